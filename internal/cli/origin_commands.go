@@ -1,3 +1,5 @@
 package cli
 
-type originCommands struct{}
+type originCommands struct {
+	Keygen keygenCommand `cmd:"" help:"Make a farm's key, or a narrower key from it."`
+}

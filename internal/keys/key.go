@@ -1,0 +1,144 @@
+// Package keys holds a farm's key files and makes TLS 1.3 configurations from them.
+//
+// A farm is an Ed25519 key. It signs one certificate for each role, and a peer is whatever
+// role a trusted farm has signed for it. Host names and clocks play no part.
+package keys
+
+import (
+	"bytes"
+	"crypto/ed25519"
+	"crypto/hkdf"
+	"crypto/sha256"
+	"crypto/tls"
+	"crypto/x509"
+	"crypto/x509/pkix"
+	"encoding/hex"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"math/big"
+	"slices"
+	"time"
+)
+
+// Role is what a key may do.
+type Role string
+
+// The roles.
+const (
+	Node      Role = "node"      // reads images, serves peers, checks in
+	Origin    Role = "origin"    // serves the store and the roster
+	Publisher Role = "publisher" // publishes, removes and collects images
+)
+
+var roles = []Role{Node, Origin, Publisher}
+
+const fileVersion = 1
+
+// keyFile is the stored form. Without a Certificate, Secret is the farm's own key.
+type keyFile struct {
+	Version     int      `json:"swarmboot_key"`
+	Farm        []byte   `json:"farm"`   // the farm's public key
+	Secret      []byte   `json:"secret"` // an Ed25519 seed
+	Certificate []byte   `json:"certificate,omitempty"`
+	AlsoTrusts  [][]byte `json:"also_trusts,omitempty"` // other farms' public keys
+}
+
+// key is a checked keyFile. It never changes.
+type key struct {
+	file  keyFile
+	certs map[Role]*tls.Certificate
+}
+
+func parse(data []byte) (*key, error) {
+	var file keyFile
+	if err := json.Unmarshal(data, &file); err != nil || file.Version == 0 {
+		return nil, errors.New("not a Swarmboot key file; `swarmboot keygen` makes one")
+	}
+	if file.Version != fileVersion {
+		return nil, fmt.Errorf("key file version %d; this Swarmboot reads version %d", file.Version, fileVersion)
+	}
+	return open(file)
+}
+
+func open(file keyFile) (*key, error) {
+	damaged := errors.New("the key file is damaged")
+	k := &key{file: file, certs: map[Role]*tls.Certificate{}}
+	wrongSize := func(farm []byte) bool { return len(farm) != ed25519.PublicKeySize }
+	if len(file.Secret) != ed25519.SeedSize || slices.ContainsFunc(k.trusted(), wrongSize) {
+		return nil, damaged
+	}
+	secret := ed25519.NewKeyFromSeed(file.Secret)
+	public := secret.Public().(ed25519.PublicKey)
+	if file.Certificate != nil {
+		cert, err := x509.ParseCertificate(file.Certificate)
+		if err != nil || !signedBy(file.Farm, cert) || !public.Equal(cert.PublicKey) {
+			return nil, damaged
+		}
+		k.certs[roleOf(cert)] = &tls.Certificate{Certificate: [][]byte{cert.Raw}, PrivateKey: secret, Leaf: cert}
+		return k, nil
+	}
+	if !bytes.Equal(public, file.Farm) {
+		return nil, damaged
+	}
+	for _, role := range roles {
+		cert, err := certify(secret, role)
+		if err != nil {
+			return nil, err
+		}
+		k.certs[role] = cert
+	}
+	return k, nil
+}
+
+// certify derives a role's key from the farm's and signs it. The result is the same every time.
+func certify(farm ed25519.PrivateKey, role Role) (*tls.Certificate, error) {
+	seed, err := hkdf.Key(sha256.New, farm.Seed(), nil, "swarmboot role "+string(role), ed25519.SeedSize)
+	if err != nil {
+		return nil, err
+	}
+	secret := ed25519.NewKeyFromSeed(seed)
+	template := &x509.Certificate{
+		SerialNumber: big.NewInt(1),
+		Subject:      pkix.Name{CommonName: string(role)},
+		NotBefore:    time.Unix(0, 0),
+		NotAfter:     time.Date(9999, 12, 31, 23, 59, 59, 0, time.UTC), // X.509's "never"
+	}
+	issuer := &x509.Certificate{Subject: pkix.Name{CommonName: farmID(farm.Public().(ed25519.PublicKey))}}
+	raw, err := x509.CreateCertificate(nil, template, issuer, secret.Public(), farm)
+	if err != nil {
+		return nil, err
+	}
+	leaf, err := x509.ParseCertificate(raw)
+	return &tls.Certificate{Certificate: [][]byte{raw}, PrivateKey: secret, Leaf: leaf}, err
+}
+
+func (k *key) trusted() [][]byte { return append([][]byte{k.file.Farm}, k.file.AlsoTrusts...) }
+
+func (k *key) isFarm() bool { return k.file.Certificate == nil }
+
+func (k *key) role() Role {
+	if k.isFarm() {
+		return ""
+	}
+	for role := range k.certs {
+		return role
+	}
+	return ""
+}
+
+func (k *key) can(role Role) error {
+	if k.certs[role] == nil {
+		return fmt.Errorf("this is a key for the %s role, and the %s role is needed here", k.role(), role)
+	}
+	return nil
+}
+
+// farmID is a farm's short name in messages.
+func farmID(public []byte) string { return hex.EncodeToString(public[:4]) }
+
+func roleOf(cert *x509.Certificate) Role { return Role(cert.Subject.CommonName) }
+
+func signedBy(farm []byte, cert *x509.Certificate) bool {
+	return ed25519.Verify(farm, cert.RawTBSCertificate, cert.Signature)
+}

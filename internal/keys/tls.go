@@ -1,0 +1,92 @@
+package keys
+
+import (
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+)
+
+// ErrWrongKey marks a handshake that failed because of either side's key.
+var ErrWrongKey = errors.New("wrong key")
+
+// Server returns a configuration that acts in a role and accepts any role of a trusted farm.
+func (r *Ring) Server(as Role) (*tls.Config, error) {
+	config, err := r.config(as, "")
+	if err != nil {
+		return nil, err
+	}
+	config.ClientAuth = tls.RequireAnyClientCert
+	config.GetCertificate = func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return r.current().certs[as], nil }
+	return config, nil
+}
+
+// Client returns a configuration that acts in a role and accepts only a server in the role want.
+func (r *Ring) Client(as, want Role) (*tls.Config, error) {
+	config, err := r.config(as, want)
+	if err != nil {
+		return nil, err
+	}
+	config.InsecureSkipVerify = true // VerifyConnection checks the farm's signature instead of a host name
+	config.GetClientCertificate = func(*tls.CertificateRequestInfo) (*tls.Certificate, error) {
+		return r.current().certs[as], nil
+	}
+	return config, nil
+}
+
+func (r *Ring) config(as, want Role) (*tls.Config, error) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if err := r.key.can(as); err != nil {
+		return nil, err
+	}
+	r.inUse[as] = true
+	return &tls.Config{
+		MinVersion:                  tls.VersionTLS13,
+		CurvePreferences:            []tls.CurveID{tls.X25519},
+		SessionTicketsDisabled:      true,
+		DynamicRecordSizingDisabled: true,
+		VerifyConnection: func(state tls.ConnectionState) error {
+			if len(state.PeerCertificates) == 0 {
+				return fmt.Errorf("%w: the other side has none", ErrWrongKey)
+			}
+			return r.current().verify(state.PeerCertificates[0], want)
+		},
+	}, nil
+}
+
+func (k *key) verify(cert *x509.Certificate, want Role) error {
+	role := roleOf(cert)
+	// All holders of a role present the same certificate, so links between nodes need no signature check.
+	own := k.certs[role] != nil && k.certs[role].Leaf.Equal(cert)
+	if !own && !slices.ContainsFunc(k.trusted(), func(farm []byte) bool { return signedBy(farm, cert) }) {
+		return fmt.Errorf("%w: the other side belongs to farm %.20q, and the key here trusts only farm %s",
+			ErrWrongKey, cert.Issuer.CommonName, strings.Join(k.info().Trusts, " and "))
+	}
+	if want != "" && role != want {
+		return fmt.Errorf("%w: the other side acts in the %s role, not the %s role", ErrWrongKey, role, want)
+	}
+	return nil
+}
+
+// PeerRole is the verified role of a connection's other side, or "" before the handshake.
+func PeerRole(state tls.ConnectionState) Role {
+	if len(state.PeerCertificates) == 0 {
+		return ""
+	}
+	return roleOf(state.PeerCertificates[0])
+}
+
+// refusal is how crypto/tls words the alert that follows a failed verify. It has no exported type.
+const refusal = "remote error: tls: bad certificate"
+
+// Explain turns the other side's refusal of this key into ErrWrongKey, and leaves other errors alone.
+// In TLS 1.3 a client learns of the refusal at its first read, after the handshake.
+func (r *Ring) Explain(err error) error {
+	if err != nil && strings.Contains(err.Error(), refusal) {
+		return fmt.Errorf("%w: the other side refused the key here, which belongs to farm %s", ErrWrongKey, r.Info().Farm)
+	}
+	return err
+}
