@@ -1,0 +1,189 @@
+package cache
+
+import (
+	"errors"
+	"slices"
+	"syscall"
+	"time"
+)
+
+const (
+	writeBatch = 1 << 20               // bytes that are worth waking the writer for
+	writeDelay = 20 * time.Millisecond // how long fewer bytes wait
+	retryDelay = 500 * time.Millisecond
+)
+
+// writer is the state of the one goroutine that creates, extends and deletes segments.
+type writer struct {
+	*Cache
+	segmentSize int64
+	slots       int // records in a new segment's table
+	maxSegments int
+	open        [worths]*segment // pieces of one worth share segments, and so are evicted together
+	undeleted   []string
+	failing     bool // the last write failed
+	data, table []byte
+}
+
+func newWriter(c *Cache) *writer {
+	size := min(c.config.Limit/16, maxSegmentSize)
+	return &writer{
+		Cache: c, segmentSize: size, slots: int(min(max(size/(8<<10), 64), maxRecords)),
+		maxSegments: int(max(256, 2*c.config.Limit/size)),
+	}
+}
+
+func (w *writer) loop() {
+	for w.next(w.queued) {
+		await(w.hurry, writeDelay)
+		if !w.drain() {
+			if await(w.stop, retryDelay) {
+				break
+			}
+			w.queued.raise()
+		}
+	}
+	w.drain()
+}
+
+// drain writes out the buffer, and reports false if the disk refused.
+func (w *writer) drain() bool {
+	for _, s := range w.snapshot() {
+		w.mu.Lock()
+		broken := s.broken
+		w.mu.Unlock()
+		if broken {
+			w.discard(s)
+		}
+	}
+	for more := true; more; {
+		var batches [worths][]*entry
+		batches, more = w.take()
+		for worth := range batches {
+			if err := w.writeAll(Worth(worth), &batches[worth]); err != nil {
+				w.failed(err, slices.Concat(batches[:]...))
+				return false
+			}
+		}
+	}
+	return true
+}
+
+// take moves the oldest pieces out of the buffer, and reports whether more remain.
+// Until they are written or put back, nobody changes their held bytes.
+func (w *writer) take() (batches [worths][]*entry, more bool) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	for leave := max(0, w.buffer.bytes-2*writeBatch); w.buffer.bytes > leave; {
+		if e := w.buffer.pop(); w.live(e) {
+			batches[e.worth] = append(batches[e.worth], e)
+		}
+	}
+	return batches, w.buffer.bytes > 0
+}
+
+// failed puts unwritten pieces back, where they stay readable.
+func (w *writer) failed(err error, unwritten []*entry) {
+	w.mu.Lock()
+	w.stats.WriteErrors++
+	var front fifo
+	for _, e := range unwritten {
+		front.push(e)
+	}
+	w.buffer = fifo{append(front.entries, w.buffer.entries...), front.bytes + w.buffer.bytes}
+	w.trimBuffer()
+	w.mu.Unlock()
+	if w.failing {
+		return
+	}
+	w.failing = true
+	w.config.Log.Warn("cannot write to the cache; new pieces stay in memory for a while", "error", err)
+	if errors.Is(err, syscall.ENOSPC) {
+		w.evict() // only one, unless that lets a write through
+	}
+}
+
+// writeAll leaves in batch what it could not write.
+func (w *writer) writeAll(worth Worth, batch *[]*entry) error {
+	for len(*batch) > 0 {
+		n, err := w.write(worth, *batch)
+		if err != nil {
+			return err
+		}
+		*batch, w.failing = (*batch)[n:], false
+	}
+	return nil
+}
+
+// write appends as many pieces as fit to a segment, and then their records.
+func (w *writer) write(worth Worth, batch []*entry) (int, error) {
+	s := w.open[worth]
+	slot, start := 0, int64(w.slots*recordSize)
+	var oldSize int64
+	if s != nil && len(s.entries) < w.slots && s.size < w.segmentSize {
+		slot, start, oldSize = len(s.entries), max(start, s.size), s.size
+	} else {
+		s, w.open[worth] = nil, nil
+	}
+	n := w.gather(worth, batch[:min(len(batch), w.slots-slot)], start)
+	end := start + int64(len(w.data))
+	if err := w.makeRoom(end - oldSize); err != nil || s != w.open[worth] {
+		return 0, err // or the segment itself was evicted: start again
+	}
+	if s == nil {
+		var err error
+		if s, err = createSegment(w.config.FS, w.config.Dir); err != nil {
+			return 0, err
+		}
+		w.mu.Lock()
+		w.segments, w.open[worth] = append(w.segments, s), s
+		w.mu.Unlock()
+	}
+	_, err := s.file.WriteAt(w.data, start)
+	if err == nil {
+		_, err = s.file.WriteAt(w.table, int64(slot*recordSize))
+	}
+	if err != nil {
+		if slot == 0 {
+			w.discard(s)
+		} else if s.file.Truncate(oldSize) != nil {
+			w.commit(s, nil, end)
+		}
+		return 0, err
+	}
+	w.commit(s, batch[:n], start)
+	return n, nil
+}
+
+// gather lays out pieces and their records for a write at start, and returns how many it took.
+func (w *writer) gather(worth Worth, batch []*entry, start int64) int {
+	w.data, w.table = w.data[:0], w.table[:0]
+	for n, e := range batch {
+		at := len(w.data)
+		if n > 0 && (at >= writeBatch/4 || start+int64(at) >= w.segmentSize) {
+			return n
+		}
+		w.data = append(w.data, *e.held...)
+		w.key.Make(&e.tag, w.data[at:])
+		// Only the writer moves the clock, so it reads it without the lock.
+		r := record{name: e.name, worth: worth, offset: uint32(start) + uint32(at), size: e.size, clock: w.clock + uint64(len(w.data))}
+		w.table = r.appendTo(w.table)
+	}
+	return len(batch)
+}
+
+// commit notes that pieces now lie in s from offset on.
+func (w *writer) commit(s *segment, pieces []*entry, offset int64) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	for _, e := range pieces {
+		w.clock += uint64(e.size)
+		e.segment, e.offset, e.sealed, e.used = s, uint32(offset), true, w.clock
+		offset += int64(e.size)
+		w.keepRecent(e)
+	}
+	s.entries = append(s.entries, pieces...)
+	w.stats.Bytes += offset - s.size
+	s.size = offset
+	w.written.raise()
+}
