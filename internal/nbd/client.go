@@ -1,0 +1,187 @@
+package nbd
+
+import (
+	"bufio"
+	"cmp"
+	"fmt"
+	"io"
+	"net"
+	"sync"
+	"time"
+)
+
+const (
+	clientBuffer   = 16<<10 + simpleReplySize // a small read's reply takes one system call
+	maxZero        = 1 << 30                  // in one request
+	goodbyeTimeout = time.Second
+)
+
+// Client is one connection, safe for concurrent use. An Errno leaves it usable; any other error means that it broke.
+//
+// It has no goroutine: one of the waiting callers reads replies, for the others too, until its own arrives.
+type Client struct {
+	offer
+	conn net.Conn
+
+	turn  chan struct{} // holds a token while nobody reads
+	input *bufio.Reader // belongs to whoever took the token
+
+	sending sync.Mutex
+	header  [requestSize]byte
+	parts   [2][]byte
+	unsent  net.Buffers
+
+	mu      sync.Mutex
+	cookie  uint64 // the last one used
+	pending map[uint64]*call
+	broken  error // once set, never changes
+}
+
+type call struct {
+	into []byte     // for a read's payload
+	done chan error // gets one result, from whoever took the call out of pending
+}
+
+var calls = sync.Pool{New: func() any { return &call{done: make(chan error, 1)} }}
+
+func newClient(conn net.Conn, o offer) *Client {
+	c := &Client{
+		offer: o, conn: conn, turn: make(chan struct{}, 1),
+		input: bufio.NewReaderSize(conn, clientBuffer), pending: map[uint64]*call{},
+	}
+	c.turn <- struct{}{}
+	return c
+}
+
+// Size is the export's length in bytes.
+func (c *Client) Size() int64 { return c.size }
+
+// ReadAt fills p from the export.
+func (c *Client) ReadAt(p []byte, off int64) error {
+	return inSteps(int64(len(p)), maxPayload, func(from, to int64) error {
+		return c.do(cmdRead, off+from, to-from, nil, p[from:to])
+	})
+}
+
+// WriteAt stores p in the export.
+func (c *Client) WriteAt(p []byte, off int64) error {
+	return inSteps(int64(len(p)), maxPayload, func(from, to int64) error {
+		return c.do(cmdWrite, off+from, to-from, p[from:to], nil)
+	})
+}
+
+// Zero makes a range read as zeros.
+func (c *Client) Zero(off, length int64) error {
+	return inSteps(length, maxZero, func(from, to int64) error { return c.do(cmdZero, off+from, to-from, nil, nil) })
+}
+
+// Flush makes completed writes durable. A server that offers no flush claims that they already are.
+func (c *Client) Flush() error {
+	if c.flags&canFlush == 0 {
+		return nil
+	}
+	return c.do(cmdFlush, 0, 0, nil, nil)
+}
+
+// Close fails the calls in progress. If there are none, it says goodbye and gives the server a moment to hang up,
+// so that the disk is no longer in use afterwards. It can be repeated.
+func (c *Client) Close() error {
+	c.mu.Lock()
+	idle := c.broken == nil && len(c.pending) == 0
+	c.broken = cmp.Or(c.broken, fmt.Errorf("nbd: %w", net.ErrClosed))
+	c.mu.Unlock()
+	if idle && c.conn.SetDeadline(time.Now().Add(goodbyeTimeout)) == nil && c.send(request{command: cmdDisconnect}, nil) == nil {
+		_, _ = c.conn.Read(make([]byte, 1)) // nothing depends on the answer
+	}
+	c.conn.Close()
+	return nil
+}
+
+func inSteps(length, step int64, do func(from, to int64) error) error {
+	for from := int64(0); from < length; from += step {
+		if err := do(from, min(from+step, length)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (c *Client) do(command uint16, off, length int64, payload, into []byte) error {
+	mine := calls.Get().(*call)
+	mine.into = into
+	defer func() { mine.into = nil; calls.Put(mine) }()
+
+	c.mu.Lock()
+	c.cookie++
+	cookie, broken := c.cookie, c.broken
+	if broken == nil {
+		c.pending[cookie] = mine
+	}
+	c.mu.Unlock()
+	if broken != nil {
+		return broken
+	}
+	if err := c.send(request{0, command, cookie, uint64(off), uint32(length)}, payload); err != nil {
+		c.fail(err)
+	}
+	select {
+	case err := <-mine.done:
+		return err
+	case <-c.turn:
+	}
+	for len(mine.done) == 0 {
+		c.receive()
+	}
+	c.turn <- struct{}{}
+	return <-mine.done
+}
+
+func (c *Client) send(r request, payload []byte) error {
+	c.sending.Lock()
+	defer c.sending.Unlock()
+	c.parts = [2][]byte{r.append(c.header[:0]), payload}
+	c.unsent = c.parts[:]
+	_, err := c.unsent.WriteTo(c.conn)
+	return err
+}
+
+// receive completes one call, or fails them all.
+func (c *Client) receive() {
+	header, err := c.input.Peek(simpleReplySize)
+	if err != nil {
+		c.fail(err)
+		return
+	}
+	magic, code, cookie := be.Uint32(header), Errno(be.Uint32(header[4:])), be.Uint64(header[8:])
+	_, _ = c.input.Discard(simpleReplySize) // they are buffered
+	c.mu.Lock()
+	answered := c.pending[cookie]
+	if magic == simpleMagic {
+		delete(c.pending, cookie)
+	}
+	c.mu.Unlock()
+	switch {
+	case magic != simpleMagic || answered == nil:
+		c.fail(fmt.Errorf("malformed reply (magic %#08x, cookie %d)", magic, cookie))
+	case code != 0:
+		answered.done <- code
+	default:
+		if _, err = io.ReadFull(c.input, answered.into); err != nil {
+			err = c.fail(err)
+		}
+		answered.done <- err
+	}
+}
+
+// fail breaks the connection and ends every pending call. It returns the first cause.
+func (c *Client) fail(cause error) error {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.broken = cmp.Or(c.broken, fmt.Errorf("nbd: the connection broke: %w", cause))
+	c.conn.Close()
+	for cookie, waiting := range c.pending {
+		delete(c.pending, cookie)
+		waiting.done <- c.broken
+	}
+	return c.broken
+}

@@ -1,0 +1,247 @@
+package nbd
+
+import (
+	"bufio"
+	"context"
+	"fmt"
+	"io"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+)
+
+const (
+	inputBuffer  = 64<<10 + requestSize
+	outputBuffer = 256<<10 + headroom
+	smallRead    = 16 << 10 // cheaper to answer than to hand to another core
+	memoryBudget = 64 << 20 // for one connection's requests in progress
+	maxRequests  = 256      // in progress on one connection
+)
+
+// connection serves one client after the handshake.
+//
+// One goroutine at a time is the reader. It answers at once what cannot block. A request that may block goes to
+// a new goroutine if others are waiting behind it. If none is, the reader steps away and serves it itself, with the
+// socket's alarm set: should input arrive meanwhile, the watcher starts a new reader. So a client that sends one
+// request at a time meets no hand-off, and no request waits for another.
+type connection struct {
+	terms
+	server *Server
+	disk   Disk
+	size   uint64
+	socket *socket
+	opened time.Time
+
+	ctx    context.Context // ends when nobody is left to take a reply
+	cancel context.CancelFunc
+
+	input  *bufio.Reader // the reader's
+	output []byte        // the reader's: replies that leave together before it next waits
+	ended  chan error    // the last reader says why it stopped
+
+	alarm sync.Mutex // keeps the socket's alarm in step with away
+	away  bool       // there is no reader; whoever clears this becomes the reader
+
+	budget  *semaphore.Weighted // of memoryBudget
+	working sync.WaitGroup      // readers and requests in progress
+	sending sync.Mutex
+}
+
+func newConnection(s *Server, socket *socket, agreed terms) *connection {
+	c := &connection{
+		terms: agreed, server: s, disk: s.export.Disk, size: uint64(s.export.Disk.Size()), socket: socket,
+		input:  bufio.NewReaderSize(socket, inputBuffer),
+		output: make([]byte, 0, outputBuffer),
+		ended:  make(chan error, 1),
+		opened: time.Now(),
+		budget: semaphore.NewWeighted(memoryBudget),
+	}
+	c.ctx, c.cancel = context.WithCancel(s.ctx)
+	return c
+}
+
+// run returns once the client has gone or the server is closed, and no request is in progress.
+func (c *connection) run() error {
+	var helpers sync.WaitGroup
+	c.working.Go(c.read)
+	helpers.Go(c.watch)
+	helpers.Go(func() {
+		<-c.ctx.Done()
+		c.socket.hangUp()
+	})
+	err := <-c.ended
+	if err != nil { // after a goodbye, though, the client still gets its replies
+		c.cancel()
+	}
+	c.working.Wait()
+	c.cancel()
+	helpers.Wait()
+	return err
+}
+
+// watch replaces a reader that is away when input arrives, until the socket hangs up.
+func (c *connection) watch() {
+	for !c.socket.awaitAlarm() {
+		if c.comeBack() {
+			c.working.Go(c.read)
+		}
+	}
+	c.cancel() // frees stalled reads, so a reader comes back and finds the input's end
+}
+
+// comeBack tells whether the caller has become the reader.
+func (c *connection) comeBack() bool {
+	c.alarm.Lock()
+	defer c.alarm.Unlock()
+	wasAway := c.away
+	c.away = false
+	c.socket.setAlarm(false)
+	return wasAway
+}
+
+func (c *connection) stepAway() {
+	c.alarm.Lock()
+	defer c.alarm.Unlock()
+	c.away = true
+	c.socket.setAlarm(true)
+}
+
+// read serves requests until the input ends or another goroutine has become the reader.
+func (c *connection) read() {
+	for {
+		r, err := c.nextRequest()
+		if err == nil && r.command != cmdDisconnect {
+			var replaced bool
+			if replaced, err = c.dispatch(r); replaced {
+				return
+			} else if err == nil {
+				continue
+			}
+		}
+		c.flush()
+		c.ended <- err
+		return
+	}
+}
+
+func (c *connection) nextRequest() (request, error) {
+	if !c.requestWaiting() {
+		c.flush()
+	}
+	header, err := c.input.Peek(requestSize)
+	if err != nil {
+		return request{}, err
+	}
+	_, _ = c.input.Discard(requestSize) // they are buffered
+	return parseRequest(header)
+}
+
+func (c *connection) requestWaiting() bool { return c.input.Buffered() >= requestSize }
+
+func (c *connection) dispatch(r request) (replaced bool, err error) {
+	if code, why := c.check(r); code != 0 {
+		return false, c.refuse(r, code, why)
+	}
+	if r.command == cmdRead && (r.length <= smallRead || !c.requestWaiting()) && c.tryRead(r) {
+		return false, nil
+	}
+	c.flush()
+	j := c.admit(r)
+	if r.command == cmdWrite {
+		if _, err := io.ReadFull(c.input, j.buffer.payload()); err != nil {
+			c.finish(j, nil)
+			return false, err
+		}
+	}
+	if c.input.Buffered() > 0 {
+		c.start(j)
+		return false, nil
+	}
+	c.stepAway()
+	reply := c.execute(j)
+	replaced = !c.comeBack() // before the reply, which brings the next request
+	c.finish(j, reply)
+	return replaced, nil
+}
+
+func (c *connection) refuse(r request, code Errno, why string) error {
+	c.flush()
+	if r.command == cmdWrite && r.length <= maxPayload {
+		if _, err := c.input.Discard(int(r.length)); err != nil {
+			return err
+		}
+	}
+	c.output = c.appendError(c.output, r, code, why)
+	if r.command == cmdWrite && r.length > maxPayload {
+		return fmt.Errorf("a write has %d bytes, and the limit is %d", r.length, maxPayload)
+	}
+	return nil
+}
+
+// tryRead adds the reply to a read to the output, if the disk has the bytes at hand.
+func (c *connection) tryRead(r request) bool {
+	room := headroom + int(r.length)
+	if room > cap(c.output) {
+		return false
+	}
+	if room > cap(c.output)-len(c.output) {
+		c.flush()
+	}
+	began := c.now()
+	b := c.appendReadHeader(c.output, r)
+	end := len(b) + int(r.length)
+	if !c.disk.TryReadAt(b[len(b):end:end], int64(r.offset)) {
+		return false
+	}
+	c.output = b[:end]
+	c.reportRead(r, began, nil)
+	return true
+}
+
+// job is a request that holds a share of the budget.
+type job struct {
+	request
+	buffer *buffer
+	share  int64
+}
+
+// admit waits until the budget has room for r.
+func (c *connection) admit(r request) job {
+	size := 0
+	switch r.command {
+	case cmdRead, cmdWrite:
+		size = int(r.length)
+	case cmdBlockStatus:
+		size = maxExtents * extentSize
+	}
+	share := max(int64(1)<<bufferClass(size), memoryBudget/maxRequests)
+	_ = c.budget.Acquire(context.Background(), share) // fails only when its context ends
+	return job{r, newBuffer(size), share}
+}
+
+func (c *connection) start(j job) {
+	c.working.Go(func() { c.finish(j, c.execute(j)) })
+}
+
+func (c *connection) finish(j job, reply []byte) {
+	c.send(reply)
+	j.buffer.release()
+	c.budget.Release(j.share)
+}
+
+func (c *connection) flush() {
+	c.send(c.output)
+	c.output = c.output[:0]
+}
+
+func (c *connection) send(replies []byte) {
+	if len(replies) == 0 {
+		return
+	}
+	c.sending.Lock()
+	defer c.sending.Unlock()
+	if c.socket.write(replies) != nil {
+		c.socket.hangUp() // nothing may follow half a reply
+	}
+}
