@@ -1,0 +1,48 @@
+package link
+
+import (
+	"context"
+	"crypto/tls"
+	"net"
+
+	"swarmboot/internal/wire"
+)
+
+// Caller is one attempt at a link to a host or an origin. It is not used again once it ends.
+type Caller struct{ out *outbox }
+
+// NewCaller returns a caller that keeps what it is given to send until Run has connected.
+func NewCaller() *Caller { return &Caller{newOutbox()} }
+
+// Send queues a message. It never blocks.
+func (c *Caller) Send(m *wire.Message) { c.out.put(m) }
+
+// Run dials addr and hands each message to receive, starting with a Hello, until the link
+// breaks or ctx ends. The message is reused for the next one; its slices are not.
+func (c *Caller) Run(ctx context.Context, self, addr string, config *tls.Config, receive func(*wire.Message)) error {
+	raw, err := (&net.Dialer{Timeout: handshakeTime, KeepAlive: -1}).DialContext(ctx, "tcp", addr)
+	if err != nil {
+		return err
+	}
+	defer raw.Close()
+	defer context.AfterFunc(ctx, func() { raw.Close() })()
+	config = config.Clone()
+	config.NextProtos = []string{Protocol}
+	conn := tls.Client(raw, config)
+	if _, err := greet(conn, self); err != nil {
+		return err
+	}
+	receive(&wire.Message{Kind: wire.Hello})
+	var buf []byte
+	return exchange(conn, c.out, func() (err error) {
+		if buf, err = c.out.take(buf[:0]); err == nil && len(buf) > 0 {
+			_, err = conn.Write(buf)
+		}
+		return err
+	}, func(m *wire.Message) {
+		if m.Receipt {
+			c.Send(&wire.Message{Kind: wire.Got})
+		}
+		receive(m)
+	})
+}

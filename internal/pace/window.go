@@ -1,0 +1,57 @@
+// Package pace sizes the amount of prefetch in flight, so that it fills a link but not the
+// link's queue, where a guest's read would have to wait behind it.
+package pace
+
+import "time"
+
+// Window grows while transfers see little queueing and shrinks when they see more.
+// It judges a round by its quickest transfer: a busy peer delays some, a full queue all.
+type Window struct {
+	Bytes    int // the current size, within [Min, Max]
+	Min, Max int
+	Target   time.Duration // the queueing to aim for
+
+	roundStart time.Duration
+	samples    int
+	quickest   time.Duration
+	limited    bool
+}
+
+const (
+	roundTime    = 10 * time.Millisecond
+	roundSamples = 16
+)
+
+// Limited notes that the window held something back. Only then is there reason to grow.
+func (w *Window) Limited() { w.limited = true }
+
+// Observe takes the time that one transfer spent in queues.
+func (w *Window) Observe(now, queued time.Duration) {
+	if w.samples == 0 {
+		w.roundStart, w.quickest = now, queued
+	}
+	w.samples++
+	w.quickest = min(w.quickest, queued)
+	if w.samples < roundSamples || now-w.roundStart < roundTime {
+		return
+	}
+	switch {
+	case w.quickest > w.Target:
+		w.Bytes = max(w.Min, w.Bytes-w.Bytes/8)
+	case w.limited:
+		w.Bytes = min(w.Max, w.Bytes+w.Bytes/8)
+	}
+	w.samples, w.limited = 0, false
+}
+
+// Path remembers the shortest delay seen on one link.
+type Path struct{ shortest time.Duration }
+
+// Queued returns how much of a delay was spent in queues.
+func (p *Path) Queued(delay time.Duration) time.Duration {
+	delay = max(delay, 1)
+	if p.shortest == 0 || delay < p.shortest {
+		p.shortest = delay
+	}
+	return delay - p.shortest
+}

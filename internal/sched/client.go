@@ -1,0 +1,21 @@
+package sched
+
+import (
+	"time"
+
+	"swarmboot/internal/piece"
+	"swarmboot/internal/wire"
+)
+
+// Client is the answering end of a link that another host dialled. Its methods never block.
+type Client interface {
+	// Addr is where the other host listens.
+	Addr() string
+	Send(m *wire.Message)
+	// Upload queues a piece that was asked for some time ago; nil data means the stored copy.
+	Upload(ref piece.Ref, urgency piece.Urgency, data []byte, ago time.Duration)
+}
+
+func refuse(c Client, name piece.Name, holder string) {
+	c.Send(&wire.Message{Kind: wire.Refuse, Name: name, Addr: holder})
+}

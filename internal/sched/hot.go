@@ -1,0 +1,41 @@
+package sched
+
+import (
+	"time"
+
+	"swarmboot/internal/piece"
+	"swarmboot/internal/wire"
+)
+
+const (
+	// A piece that no plan lists is hot once this many hosts of a row have needed it.
+	hotHosts = 2
+	// A host follows its row only this long after one of its own guests last missed a piece.
+	followTime = time.Second
+	// hotTag marks the prefetch that the row's demand caused.
+	hotTag = ^uint64(0)
+)
+
+// needed counts a request from this row, and tells the row when the piece turns out to be hot.
+func (s *Scheduler) needed(c Client, ref piece.Ref) {
+	if p := s.peers.byAddr[c.Addr()]; p == nil || !p.inRow || s.isExpected(ref.Name) {
+		return
+	}
+	count, _ := s.needs.Get(ref.Name.Key())
+	if count >= hotHosts {
+		return
+	}
+	s.needs.Set(ref.Name.Key(), count+1)
+	if count+1 == hotHosts {
+		s.message = wire.Message{Kind: wire.Hot, Name: ref.Name, Size: ref.Size}
+		for _, subscriber := range s.subscribers {
+			subscriber.Send(&s.message)
+		}
+	}
+}
+
+func (s *Scheduler) heardHot(ref piece.Ref) {
+	if s.now-s.lastDemand < followTime {
+		s.Prefetch(hotTag, []piece.Ref{ref}, piece.Bulk)
+	}
+}

@@ -1,0 +1,101 @@
+// Package seed is an origin's piece service: sched.Origin on real links.
+package seed
+
+import (
+	"context"
+	"crypto/tls"
+	"log/slog"
+	"sync"
+
+	"swarmboot/internal/link"
+	"swarmboot/internal/piece"
+	"swarmboot/internal/recent"
+	"swarmboot/internal/sched"
+	"swarmboot/internal/wire"
+)
+
+// Config says where the pieces are.
+type Config struct {
+	// Read returns a verified piece. Any error makes the caller look elsewhere.
+	Read func(piece.Name) ([]byte, error)
+	Log  *slog.Logger
+}
+
+// Stats counts what an origin has sent since it started.
+type Stats struct {
+	Bytes  int64 `json:"bytes"`
+	Pieces int64 `json:"pieces"`
+	// DistinctBytes counts a piece once, unless a million others were sent in between.
+	DistinctBytes int64 `json:"distinct_bytes"`
+	Links         int64 `json:"links"`
+}
+
+// Server serves pieces to hosts.
+type Server struct {
+	config Config
+	links  *link.Server
+	ctx    context.Context
+	stop   context.CancelFunc
+
+	mu            sync.Mutex
+	origin        *sched.Origin
+	sent          recent.Map[struct{}]
+	distinctBytes int64
+}
+
+// New returns a server with no links.
+func New(config Config) *Server {
+	s := &Server{config: config, origin: sched.NewOrigin(), sent: recent.Map[struct{}]{Limit: 1 << 20}}
+	s.ctx, s.stop = context.WithCancel(context.Background())
+	s.links = link.NewServer(true, s.read, config.Log)
+	return s
+}
+
+// ServeConn runs one link, accepted through link.Listen, until it ends.
+func (s *Server) ServeConn(conn *tls.Conn) { s.links.Serve(s.ctx, conn, handler{s}) }
+
+// Close ends all links.
+func (s *Server) Close() { s.stop() }
+
+// Stats returns the counts so far.
+func (s *Server) Stats() Stats {
+	bytes, pieces := s.links.Sent()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return Stats{Bytes: bytes, Pieces: pieces, DistinctBytes: s.distinctBytes, Links: int64(s.origin.Links())}
+}
+
+func (s *Server) read(name piece.Name, _ []byte) ([]byte, bool) {
+	stored, err := s.config.Read(name)
+	if err != nil {
+		s.config.Log.Debug("refused a piece", "piece", name, "err", err)
+		return nil, false
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if _, again := s.sent.Get(name.Key()); !again {
+		s.sent.Set(name.Key(), struct{}{})
+		s.distinctBytes += int64(len(stored))
+	}
+	return stored, true
+}
+
+type handler struct{ *Server }
+
+func (h handler) Opened(c *link.Client) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.origin.Opened(c)
+}
+
+func (h handler) Received(c *link.Client, m *wire.Message) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.origin.Received(c, m)
+}
+
+func (h handler) Closed(c *link.Client) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.origin.Closed(c)
+}
