@@ -1,0 +1,28 @@
+package cli
+
+import (
+	"fmt"
+	"io"
+	"runtime"
+	"runtime/debug"
+)
+
+// release is set by the linker in a release build.
+var release string
+
+// version is the release, or else what the Go toolchain made of the checkout.
+func version() string {
+	if info, ok := debug.ReadBuildInfo(); ok && release == "" {
+		return info.Main.Version
+	}
+	return release
+}
+
+type versionCommand struct{}
+
+func (versionCommand) Run(e *env) error {
+	result := map[string]string{"version": version(), "go": runtime.Version(), "arch": runtime.GOARCH}
+	return e.print(result, func(w io.Writer) {
+		fmt.Fprintf(w, "swarmboot %s (%s, %s)\n", result["version"], result["go"], result["arch"])
+	})
+}
