@@ -1,0 +1,297 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"swarmboot/internal/index"
+	"swarmboot/internal/piece"
+)
+
+const (
+	// uploadGrace spares pieces that no image has claimed yet.
+	uploadGrace = 24 * time.Hour
+	// A pack is rewritten once it is more than 1/rewriteShare dead.
+	rewriteShare = 16
+)
+
+// Report says what Collect did, or would do.
+type Report struct {
+	Images    []string `json:"images"`    // removed images whose records go
+	Spared    []string `json:"spared"`    // removed images that are still in use
+	Deleted   int      `json:"deleted"`   // packs, the rewritten ones included
+	Rewritten int      `json:"rewritten"` // packs whose live pieces are copied first
+	Freed     int64    `json:"freed"`     // bytes
+	Kept      int64    `json:"kept"`      // bytes
+}
+
+// Collect frees the space of removed images, except those whose digests are in keep, and of
+// uploads abandoned for a day. It waits for publishes to end, and holds up new ones. It deletes
+// nothing if damage hides what an image needs.
+func (s *Store) Collect(ctx context.Context, keep []piece.Name, dryRun bool) (Report, error) {
+	return s.collect(ctx, keep, nil, dryRun)
+}
+
+// Preview reports what Collect would do after the removal of some names.
+func (s *Store) Preview(ctx context.Context, keep []piece.Name, remove []string) (Report, error) {
+	return s.collect(ctx, keep, remove, true)
+}
+
+// A collection is one run of Collect.
+type collection struct {
+	*Store
+	table  *table
+	fates  []fate // parallels table.entries; set on a piece's first entry
+	whole  bool   // every needed piece is in the table
+	report Report
+}
+
+type fate uint8
+
+const (
+	unclaimed fate = iota
+	retired        // only removed images use it
+	needed
+)
+
+func (s *Store) collect(ctx context.Context, keep []piece.Name, remove []string, dryRun bool) (Report, error) {
+	mode := exclusive
+	if dryRun {
+		mode = shared
+	}
+	release, err := s.lock(ctx, &s.content, mode)
+	if err != nil {
+		return Report{}, err
+	}
+	defer release()
+	t, err := s.refresh()
+	if err != nil {
+		return Report{}, err
+	}
+	c := &collection{Store: s, table: t, fates: make([]fate, len(t.entries)), whole: true}
+	if err := c.mark(ctx, keep, remove); err != nil {
+		return Report{}, err
+	}
+	live, err := c.chooseCopies(ctx)
+	if err != nil {
+		return Report{}, err
+	}
+	doomed := c.choosePacks(live)
+	if dryRun {
+		return c.report, nil
+	}
+	return c.report, c.sweep(ctx, doomed, live)
+}
+
+// mark sets the fates.
+func (c *collection) mark(ctx context.Context, keep []piece.Name, remove []string) error {
+	images, err := c.catalog()
+	if err != nil {
+		return err
+	}
+	const advice = "nothing was deleted, because what it needs is unknown; repair or remove it first"
+	for name, err := range images.unreadable {
+		return fmt.Errorf("image %s: %s: %w", name, advice, err)
+	}
+	for _, r := range append(images.removed, images.live...) {
+		_, removed := slices.BinarySearch(images.tombstones, r.Name)
+		switch removed = removed || slices.Contains(remove, r.Name); {
+		case !removed:
+			if err := c.markImage(ctx, r.Digest, needed, true); err != nil {
+				return fmt.Errorf("image %s: %s: %w", r.Name, advice, err)
+			}
+		case slices.Contains(keep, r.Digest):
+			c.report.Spared = append(c.report.Spared, r.Name)
+		default:
+			c.report.Images = append(c.report.Images, r.Name)
+			_ = c.markImage(ctx, r.Digest, retired, false) // what damage hides goes after uploadGrace
+		}
+	}
+	for _, digest := range keep {
+		if err := c.markImage(ctx, digest, needed, false); err != nil {
+			return fmt.Errorf("image %s, which is in use: %s: %w", digest, advice, err)
+		}
+	}
+	return ctx.Err()
+}
+
+// markImage fails on a page that is damaged or, if the image is bound, absent.
+func (c *collection) markImage(ctx context.Context, digest piece.Name, f fate, bound bool) error {
+	var damage error
+	err := c.walk(ctx, digest, index.AnySize, func(ref piece.Ref, readable bool) {
+		k := keyOf(ref.Name)
+		i := c.table.entries.search(k)
+		present := i < len(c.fates) && c.table.entries[i].key == k
+		if present {
+			c.fates[i] = max(c.fates[i], f)
+		} else if f == needed {
+			c.whole = false
+		}
+		if !readable && (present || bound || len(c.table.unreadable) > 0) {
+			damage = fmt.Errorf("index page %s is missing or %w", ref.Name, ErrDamaged)
+		}
+	})
+	return errors.Join(err, damage)
+}
+
+// chooseCopies returns the locations to keep, by pack.
+func (c *collection) chooseCopies(ctx context.Context) (map[uint32][]location, error) {
+	live := map[uint32][]location{}
+	young := func(e entry) bool { return time.Since(packTime(c.table.packs[e.pack].name)) < uploadGrace }
+	buf := make([]byte, piece.MaxStored)
+	for i := 0; i < len(c.fates) && ctx.Err() == nil; {
+		first := i
+		for i < len(c.fates) && c.table.entries[i].key == c.table.entries[first].key {
+			i++
+		}
+		copies := c.table.entries[first:i]
+		if f := c.fates[first]; f == retired || f == unclaimed && !slices.ContainsFunc(copies, young) {
+			continue
+		}
+		if len(copies) > 1 { // one good copy is enough; if none is, all stay
+			// The newest is preferred, so that a pack whose rewriting was cut short is all dead.
+			copies = slices.SortedFunc(slices.Values(copies), func(a, b entry) int {
+				return strings.Compare(c.table.packs[b.pack].name, c.table.packs[a.pack].name)
+			})
+			good := slices.IndexFunc(copies, func(e entry) bool {
+				stored, err := c.files.read(c.fs, c.table.packs[e.pack], e.location, buf)
+				return err == nil && keyOf(piece.Sum(stored)) == e.key
+			})
+			if good >= 0 {
+				copies = copies[good : good+1]
+			}
+		}
+		for _, e := range copies {
+			live[e.pack] = append(live[e.pack], e.location)
+		}
+	}
+	return live, ctx.Err()
+}
+
+// choosePacks returns the packs to delete, those with nothing to copy first.
+func (c *collection) choosePacks(live map[uint32][]location) []*pack {
+	var dead, partly []*pack
+	for _, number := range slices.Sorted(maps.Keys(c.table.packs)) {
+		p, liveBytes := c.table.packs[number], int64(footerBytes)
+		for _, at := range live[number] {
+			liveBytes += int64(at.size) + int64(rowBytes)
+		}
+		switch {
+		case len(live[number]) == 0:
+			dead, liveBytes = append(dead, p), 0
+		case p.size-liveBytes > p.size/rewriteShare:
+			partly = append(partly, p)
+		default:
+			liveBytes = p.size
+		}
+		c.report.Kept += liveBytes
+		c.report.Freed += p.size - liveBytes
+	}
+	for name, err := range c.table.unreadable {
+		// A file that is no pack any more stays until nothing can be salvaged from it.
+		if info, statErr := c.fs.Stat(c.path(packsDir, name)); statErr == nil && c.whole && errors.Is(err, ErrDamaged) {
+			dead = append(dead, &pack{path: c.path(packsDir, name)})
+			c.report.Freed += info.Size()
+		}
+	}
+	c.report.Deleted, c.report.Rewritten = len(dead)+len(partly), len(partly)
+	return append(dead, partly...)
+}
+
+func (c *collection) sweep(ctx context.Context, doomed []*pack, live map[uint32][]location) error {
+	if err := c.clearIncoming(); err != nil {
+		return err
+	}
+	// Another process may not yet have synced the tombstones and copies that the plan rests on.
+	if err := errors.Join(c.fs.SyncDir(c.path(removedDir)), c.fs.SyncDir(c.path(packsDir))); err != nil {
+		return err
+	}
+	// Each batch makes about one new pack, so a nearly full disk can still be collected.
+	for len(doomed) > 0 {
+		count, bytes := 0, int64(0)
+		for ; count < len(doomed); count++ {
+			var more int64
+			for _, at := range live[doomed[count].number] {
+				more += int64(at.size)
+			}
+			if count > 0 && more > 0 && (bytes == 0 || bytes+more > c.packBytes) {
+				break
+			}
+			bytes += more
+		}
+		if err := c.replace(ctx, doomed[:count], live); err != nil {
+			return err
+		}
+		doomed = doomed[count:]
+	}
+	// Records go last, so that an interrupted collection still knows what was retired.
+	for _, name := range c.report.Images {
+		if err := c.fs.Remove(c.recordPath(name)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+	}
+	_, err := c.refresh()
+	return errors.Join(err, c.fs.SyncDir(c.path(packsDir)), c.fs.SyncDir(c.path(imagesDir)))
+}
+
+// replace durably copies some packs' live pieces, and then deletes the packs.
+func (c *collection) replace(ctx context.Context, packs []*pack, live map[uint32][]location) error {
+	w, err := c.NewWriter()
+	if err != nil {
+		return err
+	}
+	defer w.Abort()
+	for _, p := range packs {
+		if err := errors.Join(ctx.Err(), c.copyLive(w, p, live[p.number])); err != nil {
+			return err
+		}
+	}
+	if err := w.Commit(); err != nil {
+		return err
+	}
+	for _, p := range packs {
+		if err := c.fs.Remove(p.path); err != nil {
+			return err
+		}
+		p.swap(nil)
+	}
+	return nil
+}
+
+func (c *collection) copyLive(w *Writer, p *pack, live []location) error {
+	if len(live) == 0 {
+		return nil
+	}
+	rows, _, err := readPackTable(c.fs, p.path)
+	if err != nil {
+		return err
+	}
+	wanted := make(map[location]bool, len(live))
+	for _, at := range live {
+		wanted[at] = true
+	}
+	buf := make([]byte, piece.MaxStored)
+	for _, row := range rows {
+		at := location{p.number, row.offset, row.size}
+		if !wanted[at] {
+			continue
+		}
+		stored, err := c.files.read(c.fs, p, at, buf)
+		if err != nil {
+			return err
+		}
+		if piece.Sum(stored) != row.name {
+			continue // damaged: Verify lists it as missing from now on
+		}
+		if err := w.write(row.name, row.hint, stored); err != nil {
+			return err
+		}
+	}
+	return nil
+}
