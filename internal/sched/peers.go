@@ -208,6 +208,9 @@ func (s *Scheduler) watchPeers() {
 		switch {
 		case p.state == broken && s.now >= p.redialAt && p.neighbour:
 			s.dial(p)
+		case p.state == broken && s.now >= p.redialAt:
+			p.state, p.failures, p.suspect = unlinked, 0, false // it is dialled again when it is next needed
+			s.world.HangUp(p.addr)
 		case p.pinged && s.now-p.pingedAt >= deadAfter:
 			s.world.HangUp(p.addr)
 			s.linkDown(p)
@@ -232,7 +235,7 @@ func (s *Scheduler) forget(p *peer) bool {
 	if p.neighbour || s.now-p.lastAsked < linger || s.now < p.shunnedUntil {
 		return false
 	}
-	if p.state == dialling || p.state == linked {
+	if p.state != unlinked {
 		s.world.HangUp(p.addr)
 	}
 	p.state, p.failures = broken, 1
@@ -250,9 +253,7 @@ func (s *Scheduler) nextPeerEvent() time.Duration {
 	for _, p := range s.peers.all {
 		switch {
 		case p.state == broken:
-			if p.neighbour {
-				next = min(next, p.redialAt)
-			}
+			next = min(next, p.redialAt)
 		case p.pinged && p.suspect:
 			next = min(next, p.pingedAt+deadAfter)
 		case p.pinged:

@@ -23,7 +23,7 @@ type World interface {
 
 	// Dial starts a link. A Hello from addr follows, or LinkDown.
 	Dial(addr string, origin bool)
-	// HangUp ends a link; nothing more is heard from it, not even LinkDown.
+	// HangUp ends a link, if there is one; nothing more is heard from it, not even LinkDown.
 	HangUp(addr string)
 	// Send queues a message on a link that is up or being dialled.
 	Send(addr string, m *wire.Message)

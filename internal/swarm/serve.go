@@ -1,0 +1,44 @@
+package swarm
+
+import (
+	"crypto/tls"
+	"errors"
+	"net"
+	"time"
+
+	"swarmboot/internal/link"
+	"swarmboot/internal/wire"
+)
+
+// acceptPause is the wait after a failed Accept, as when descriptors have run out.
+const acceptPause = 50 * time.Millisecond
+
+func (s *Swarm) accept(listener net.Listener) {
+	for {
+		conn, err := listener.Accept()
+		switch {
+		case errors.Is(err, net.ErrClosed):
+			return
+		case err != nil:
+			s.config.Log.Warn("cannot accept a peer", "err", err)
+			time.Sleep(acceptPause)
+		default:
+			s.tasks.Go(func() { s.server.Serve(s.ctx, conn.(*tls.Conn), handler{s}) })
+		}
+	}
+}
+
+// handler passes peers' requests to the scheduler.
+type handler struct{ *Swarm }
+
+func (handler) Opened(*link.Client) {}
+
+func (h handler) Received(c *link.Client, m *wire.Message) {
+	if m.Kind == wire.Complain {
+		h.cache.Recheck(m.Name)
+		return
+	}
+	h.locked(func() { h.sched.Requested(c, m) })
+}
+
+func (h handler) Closed(c *link.Client) { h.locked(func() { h.sched.ClientGone(c) }) }

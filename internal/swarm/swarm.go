@@ -1,0 +1,223 @@
+// Package swarm gives a host verified pieces, from its cache or from the network, and serves its
+// peers. It is a thin shell that runs a sched.Scheduler on real links, a real clock and a cache.
+package swarm
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"net"
+	"slices"
+	"sync"
+	"time"
+
+	"swarmboot/internal/cache"
+	"swarmboot/internal/grid"
+	"swarmboot/internal/keys"
+	"swarmboot/internal/link"
+	"swarmboot/internal/piece"
+	"swarmboot/internal/retry"
+	"swarmboot/internal/sched"
+)
+
+// DefaultPatience is how long a read waits for a piece that nobody can supply.
+const DefaultPatience = time.Minute
+
+// Config describes one host.
+type Config struct {
+	Self     string       // the address at which peers reach Listener
+	Listener net.Listener // the swarm closes it
+	Origins  []string
+	Keys     *keys.Ring
+	Cache    cache.Config  // the swarm opens it, and sets OnDurable
+	Patience time.Duration // default DefaultPatience
+	// BackgroundRate caps prefetch of Idle urgency, in bytes a second; 0 is no cap.
+	BackgroundRate int64
+	Log            *slog.Logger
+}
+
+// Swarm is safe for concurrent use.
+type Swarm struct {
+	config Config
+	cache  *cache.Cache
+	server *link.Server
+
+	toPeers, toOrigins *tls.Config
+
+	born  time.Time
+	ctx   context.Context
+	stop  context.CancelFunc
+	tasks sync.WaitGroup
+
+	mu    sync.Mutex // guards the rest, and is held during every call to world
+	sched *sched.Scheduler
+	calls map[string]*call
+	timer *time.Timer
+}
+
+// New starts serving peers and dials the origins.
+func New(config Config) (*Swarm, error) {
+	config.Patience = cmp.Or(config.Patience, DefaultPatience)
+	s := &Swarm{config: config, born: time.Now(), calls: map[string]*call{}}
+	serving, err := config.Keys.Server(keys.Node)
+	if err != nil {
+		return nil, err
+	}
+	if s.toPeers, err = config.Keys.Client(keys.Node, keys.Node); err != nil {
+		return nil, err
+	}
+	if s.toOrigins, err = config.Keys.Client(keys.Node, keys.Origin); err != nil {
+		return nil, err
+	}
+
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	config.Cache.OnDurable = func(names []piece.Name) { s.locked(func() { s.sched.Advertise(names) }) }
+	config.Cache.Log = cmp.Or(config.Cache.Log, config.Log)
+	if s.cache, err = cache.Open(config.Cache); err != nil {
+		return nil, err
+	}
+	s.ctx, s.stop = context.WithCancel(context.Background())
+	s.server = link.NewServer(false, s.cache.Get, config.Log)
+	s.timer = time.AfterFunc(time.Hour, func() { s.locked(func() { s.sched.Tick() }) })
+	s.sched = sched.New(sched.Config{
+		Self: config.Self, Origins: config.Origins, IdleRate: config.BackgroundRate,
+		Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
+	}, world{s})
+	serving.NextProtos = []string{link.Protocol}
+	s.tasks.Go(func() { s.accept(tls.NewListener(link.Listen(config.Listener), serving)) })
+	return s, nil
+}
+
+// Close ends all links and reads, and writes out the cache.
+func (s *Swarm) Close() error {
+	s.locked(func() {
+		s.stop()
+		s.timer.Stop()
+	})
+	err := s.config.Listener.Close()
+	s.tasks.Wait()
+	if errors.Is(err, net.ErrClosed) {
+		err = nil
+	}
+	return errors.Join(err, s.cache.Close())
+}
+
+// locked runs a call to the scheduler, unless the swarm is closed.
+func (s *Swarm) locked(call func()) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.ctx.Err() == nil {
+		call()
+	}
+}
+
+// SetRoster replaces the list of hosts.
+func (s *Swarm) SetRoster(members []grid.Member) {
+	members = slices.Clone(members)
+	for i := range members {
+		members[i].Down = members[i].Down && members[i].Addr != s.config.Self
+	}
+	g := grid.New(members)
+	s.locked(func() { s.sched.SetGrid(g) })
+}
+
+// reader is one call of Get.
+type reader struct {
+	done       chan struct{}
+	data       []byte
+	fromOrigin bool
+}
+
+func (r *reader) Deliver(data []byte, fromOrigin bool) {
+	r.data, r.fromOrigin = data, fromOrigin
+	close(r.done)
+}
+
+// Get returns a verified piece. It fails only when ctx ends or Patience runs out.
+func (s *Swarm) Get(ctx context.Context, ref piece.Ref, urgency piece.Urgency) ([]byte, error) {
+	account, start := accountOf(ctx), time.Now()
+	r := &reader{done: make(chan struct{})}
+	// A piece can arrive between the miss and the lock; then the cache gets one more try.
+	for attempt, asked := 0, false; !asked; attempt++ {
+		if data, ok := s.cache.Get(ref.Name, nil); ok {
+			account.Disk.Add(int64(time.Since(start)))
+			return data, nil
+		}
+		asked = true
+		s.locked(func() {
+			if asked = attempt > 0 || !s.cache.Has(ref.Name); asked {
+				s.sched.Want(ref, urgency, r)
+			}
+		})
+	}
+	asked := time.Now()
+	account.Disk.Add(int64(asked.Sub(start)))
+
+	patience := time.NewTimer(s.config.Patience)
+	defer patience.Stop()
+	var err error
+	select {
+	case <-r.done:
+		account.network(r.fromOrigin).Add(int64(time.Since(asked)))
+		return r.data, nil
+	case <-ctx.Done():
+		err = context.Cause(ctx)
+	case <-s.ctx.Done():
+		err = retry.Later(errors.New("the node is stopping"))
+	case <-patience.C:
+		err = retry.Later(fmt.Errorf("no host or origin supplied piece %s within %v", ref.Name, s.config.Patience))
+	}
+	account.Origin.Add(int64(time.Since(asked)))
+	s.locked(func() { s.sched.Abandon(ref.Name, r) })
+	return nil, err
+}
+
+// TryGet returns a checked piece, perhaps in buf, if that takes no waiting.
+func (s *Swarm) TryGet(name piece.Name, buf []byte) ([]byte, bool) { return s.cache.TryGet(name, buf) }
+
+// Has reports whether the cache lists a piece.
+func (s *Swarm) Has(name piece.Name) bool { return s.cache.Has(name) }
+
+// Prefetch queues pieces behind others of the same urgency. It never waits for them.
+func (s *Swarm) Prefetch(tag uint64, refs []piece.Ref, urgency piece.Urgency) {
+	s.inBatches(refs, func(batch []piece.Ref) { s.sched.Prefetch(tag, batch, urgency) })
+}
+
+// Expect says that many hosts will want these pieces, so they should always take their routes.
+func (s *Swarm) Expect(refs []piece.Ref) { s.inBatches(refs, s.sched.Expect) }
+
+// inBatches lets guests' reads in between the parts of a long list.
+func (s *Swarm) inBatches(refs []piece.Ref, call func([]piece.Ref)) {
+	for batch := range slices.Chunk(refs, 512) {
+		s.locked(func() { call(batch) })
+	}
+}
+
+// Forget drops the queued prefetch that has a tag.
+func (s *Swarm) Forget(tag uint64) { s.locked(func() { s.sched.Forget(tag) }) }
+
+// Owns reports whether this host is a piece's root (rank 0) or second root (rank 1).
+func (s *Swarm) Owns(name piece.Name, rank int) (owns bool) {
+	s.locked(func() { owns = s.sched.IsRoot(name, rank) })
+	return owns
+}
+
+// Stats is a snapshot of a host's part in the swarm.
+type Stats struct {
+	sched.Status
+	Sent  int64       `json:"sent"` // bytes of pieces
+	Cache cache.Stats `json:"cache"`
+}
+
+// Stats returns a snapshot.
+func (s *Swarm) Stats() Stats {
+	stats := Stats{Cache: s.cache.Stats()}
+	stats.Sent, _ = s.server.Sent()
+	s.locked(func() { stats.Status = s.sched.Status() })
+	return stats
+}

@@ -1,0 +1,91 @@
+package swarm
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"swarmboot/internal/cache"
+	"swarmboot/internal/keys"
+	"swarmboot/internal/link"
+	"swarmboot/internal/piece"
+	"swarmboot/internal/sched"
+	"swarmboot/internal/wire"
+)
+
+// world is the sched.World of a real host.
+type world struct{ *Swarm }
+
+var worth = [...]cache.Worth{sched.Relayed: cache.Relayed, sched.Wanted: cache.Used, sched.Share: cache.Share}
+
+func (w world) Now() time.Duration         { return time.Since(w.born) }
+func (w world) WakeAt(at time.Duration)    { w.timer.Reset(at - w.Now()) }
+func (w world) Congested() bool            { return w.cache.Congested() }
+func (w world) Durable(n int) []piece.Name { return w.cache.Durable(n) }
+
+func (w world) Keep(name piece.Name, data []byte, reason sched.Reason) {
+	w.cache.Put(name, data, worth[reason])
+}
+
+// call is the latest link that this host dialled to one address.
+type call struct {
+	*link.Caller
+	hangUp context.CancelFunc
+	warned bool // of a fault that will not pass by itself, since the link was last up
+}
+
+func (w world) Send(addr string, m *wire.Message) { w.calls[addr].Send(m) }
+
+func (w world) HangUp(addr string) {
+	if c := w.calls[addr]; c != nil {
+		c.hangUp()
+		delete(w.calls, addr)
+	}
+}
+
+func (w world) Dial(addr string, origin bool) {
+	config := w.toPeers
+	if origin {
+		config = w.toOrigins
+	}
+	ctx, hangUp := context.WithCancel(w.ctx)
+	c := &call{Caller: link.NewCaller(), hangUp: hangUp, warned: w.calls[addr] != nil && w.calls[addr].warned}
+	w.calls[addr] = c
+	w.tasks.Go(func() {
+		defer hangUp()
+		err := c.Run(ctx, w.config.Self, addr, config, func(m *wire.Message) { w.received(addr, c, m) })
+		w.linkEnded(addr, c, w.config.Keys.Explain(err))
+	})
+}
+
+// received is the one place where pieces enter a host, and where they are verified.
+func (s *Swarm) received(addr string, c *call, m *wire.Message) {
+	forged := m.Kind == wire.Piece && piece.Sum(m.Data) != m.Name
+	if forged {
+		s.config.Log.Warn("shunning a source that sent wrong bytes", "source", addr, "piece", m.Name)
+	}
+	s.locked(func() {
+		switch {
+		case s.calls[addr] != c:
+		case forged:
+			s.sched.Forged(addr, m.Name)
+		default:
+			c.warned = false
+			s.sched.Received(addr, m)
+		}
+	})
+}
+
+func (s *Swarm) linkEnded(addr string, c *call, err error) {
+	lasting := errors.Is(err, keys.ErrWrongKey) || errors.Is(err, wire.ErrMalformed) || errors.As(err, new(*link.VersionError))
+	warn := false
+	s.locked(func() {
+		if s.calls[addr] == c {
+			warn, c.warned = lasting && !c.warned, lasting
+			s.sched.LinkDown(addr)
+		}
+	})
+	if warn {
+		s.config.Log.Warn("cannot use a link", "to", addr, "err", err)
+	}
+}
