@@ -1,0 +1,193 @@
+package farm
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"net/url"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"swarmboot/internal/keys"
+	"swarmboot/internal/retry"
+)
+
+const (
+	dialTimeout = 5 * time.Second
+	// An origin that sends nothing for pingAfter is pinged, and dropped pingTimeout later.
+	pingAfter   = 2 * time.Second
+	pingTimeout = 5 * time.Second
+	// callTimeout bounds the calls that do little work.
+	callTimeout = 10 * time.Second
+)
+
+// Client talks to a farm's origins, over one connection each.
+type Client struct {
+	origins   []string // sorted, so that all hosts prefer the same one
+	ring      *keys.Ring
+	transport *http.Transport
+
+	holds      holds
+	tombstones atomic.Int64 // see HeaderTombstones
+
+	life       context.Context // ends at Close
+	end        context.CancelFunc
+	mu         sync.Mutex     // orders new stragglers before Close
+	stragglers sync.WaitGroup // calls that may outlive their caller
+}
+
+// CheckAddress reports whether addr has the form host:port.
+func CheckAddress(addr string) error {
+	parsed, err := url.Parse("https://" + addr)
+	if err != nil || parsed.Host != addr || parsed.Hostname() == "" || parsed.Port() == "" ||
+		len(addr) > 260 || strings.Contains(addr, ",") {
+		return fmt.Errorf("%.80q is not an address: want HOST:PORT", addr)
+	}
+	return nil
+}
+
+// NewClient returns a client that acts in a role. It connects when first used.
+func NewClient(origins []string, ring *keys.Ring, as keys.Role) (*Client, error) {
+	origins = slices.Compact(slices.Sorted(slices.Values(origins)))
+	if len(origins) == 0 || len(origins) > MaxOrigins {
+		return nil, fmt.Errorf("want 1 to %d origins, not %d", MaxOrigins, len(origins))
+	}
+	for _, origin := range origins {
+		if err := CheckAddress(origin); err != nil {
+			return nil, fmt.Errorf("origin %w", err)
+		}
+	}
+	config, err := ring.Client(as, keys.Origin)
+	if err != nil {
+		return nil, err
+	}
+	c := &Client{origins: origins, ring: ring, transport: &http.Transport{
+		DialContext:         (&net.Dialer{Timeout: dialTimeout}).DialContext,
+		TLSClientConfig:     config,
+		TLSHandshakeTimeout: dialTimeout,
+		MaxConnsPerHost:     1,
+		DisableCompression:  true,
+		Protocols:           new(http.Protocols),
+		HTTP2:               &http.HTTP2Config{SendPingTimeout: pingAfter, PingTimeout: pingTimeout, MaxReadFrameSize: 256 << 10},
+	}}
+	c.transport.Protocols.SetHTTP2(true)
+	c.life, c.end = context.WithCancel(context.Background())
+	return c, nil
+}
+
+// Close abandons unfinished calls and drops the connections.
+func (c *Client) Close() {
+	c.mu.Lock()
+	c.end()
+	c.mu.Unlock()
+	c.stragglers.Wait()
+	c.transport.CloseIdleConnections()
+}
+
+// post sends one request to one origin. The caller closes the reply.
+func (c *Client) post(ctx context.Context, origin, path string, body io.Reader) (io.ReadCloser, error) {
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, "https://"+origin+path, body)
+	if err != nil {
+		return nil, err
+	}
+	others := slices.DeleteFunc(slices.Clone(c.origins), func(other string) bool { return other == origin })
+	request.Header.Set(HeaderVersion, Version)
+	request.Header.Set(HeaderOrigins, strings.Join(others, ","))
+	request.Header.Set(HeaderTombstones, strconv.FormatInt(c.tombstones.Load(), 10))
+	response, err := c.transport.RoundTrip(request)
+	if err != nil {
+		return nil, c.unreachable(origin, err)
+	}
+	if response.StatusCode != http.StatusOK {
+		defer response.Body.Close()
+		return nil, fmt.Errorf("origin %s: %w", origin, readError(response))
+	}
+	return response.Body, nil
+}
+
+// unreachable describes a broken connection, which is worth retrying unless a key is at fault.
+func (c *Client) unreachable(origin string, err error) error {
+	err = fmt.Errorf("origin %s: %w", origin, c.ring.Explain(err))
+	if errors.Is(err, keys.ErrWrongKey) {
+		return err
+	}
+	return retry.Later(err)
+}
+
+func (c *Client) postJSON(ctx context.Context, origin, path string, request any) (io.ReadCloser, error) {
+	body, err := json.Marshal(request)
+	if err != nil {
+		return nil, err
+	}
+	return c.post(ctx, origin, path, bytes.NewReader(body))
+}
+
+// call exchanges JSON with one origin.
+func call[Reply any](ctx context.Context, c *Client, origin, path string, request any) (reply Reply, err error) {
+	body, err := c.postJSON(ctx, origin, path, request)
+	if err != nil {
+		return reply, err
+	}
+	defer body.Close()
+	if err := json.NewDecoder(io.LimitReader(body, maxReply)).Decode(&reply); err != nil {
+		return reply, c.unreachable(origin, err)
+	}
+	return reply, nil
+}
+
+type outcome[Reply any] struct {
+	origin string
+	reply  Reply
+	err    error
+}
+
+// gather calls every origin at once, and returns the outcomes so far, in the origins' order, once all
+// are in or once the first success is patience(reply) old. The other calls go on by themselves.
+func gather[Reply any](ctx context.Context, c *Client, path string, request any,
+	patience func(Reply) time.Duration) ([]outcome[Reply], error) {
+	arrivals := make(chan outcome[Reply], len(c.origins))
+	c.mu.Lock()
+	if c.life.Err() != nil {
+		c.mu.Unlock()
+		return nil, retry.Later(net.ErrClosed)
+	}
+	for _, origin := range c.origins {
+		c.stragglers.Go(func() {
+			ctx, cancel := context.WithTimeout(c.life, callTimeout)
+			defer cancel()
+			reply, err := call[Reply](ctx, c, origin, path, request)
+			arrivals <- outcome[Reply]{origin, reply, err}
+		})
+	}
+	c.mu.Unlock()
+
+	var outcomes []outcome[Reply]
+	var enough <-chan time.Time
+	for waiting := true; waiting && len(outcomes) < len(c.origins); {
+		select {
+		case arrived := <-arrivals:
+			outcomes = append(outcomes, arrived)
+			if arrived.err == nil && enough == nil {
+				enough = time.After(patience(arrived.reply))
+			}
+		case <-enough:
+			waiting = false
+		case <-ctx.Done():
+			if enough == nil {
+				return nil, retry.Later(fmt.Errorf("waiting for the origins: %w", context.Cause(ctx)))
+			}
+			waiting = false
+		}
+	}
+	slices.SortFunc(outcomes, func(a, b outcome[Reply]) int { return strings.Compare(a.origin, b.origin) })
+	return outcomes, nil
+}

@@ -1,0 +1,143 @@
+package farm
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"encoding/json"
+	"io"
+	"log/slog"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"swarmboot/internal/grid"
+	"swarmboot/internal/store"
+)
+
+const (
+	reportPeriod = time.Second      // while the report changes
+	repeatPeriod = 30 * time.Second // while it does not
+	// A host that cannot check in tries again after a pause that grows between these.
+	minPause = 20 * time.Millisecond
+	maxPause = time.Second
+)
+
+// Follower is a host's side of Follow. Any of its functions may be nil.
+type Follower struct {
+	Self grid.Member
+	// Known is the roster from before a restart. It stands until an origin knows better.
+	Known []grid.Member
+	// Report is called about once a second for each origin, perhaps concurrently.
+	Report func() Report
+	// OnRoster receives each new roster, sorted by address, with Self always up. It may keep the slice.
+	OnRoster func([]grid.Member)
+	// OnImages receives the newest images, oldest first, whenever they change.
+	OnImages func([]store.Record)
+	Log      *slog.Logger
+}
+
+// Follow checks in with every origin, and keeps trying those that are down, until ctx ends.
+// The origins then mark the host Down. OnRoster and OnImages are called one at a time.
+func (c *Client) Follow(ctx context.Context, f Follower) {
+	f.Log = cmp.Or(f.Log, slog.Default())
+	hello := Hello{Self: f.Self, Run: c.holds.identify(f.Self.Addr)}
+	merged := newMerger(f)
+	var all sync.WaitGroup
+	for _, origin := range c.origins {
+		all.Go(func() {
+			pause, complaint := minPause, ""
+			for {
+				err := c.checkIn(ctx, origin, hello, f.Report, func(u Update) {
+					if complaint != "" {
+						f.Log.Info("checked in", "origin", origin)
+					}
+					pause, complaint = minPause, ""
+					if u.Catalog != nil {
+						c.sawTombstones(u.Catalog.Tombstones)
+					}
+					merged.apply(origin, u)
+				})
+				if ctx.Err() != nil {
+					return
+				}
+				merged.lose(origin)
+				if kind := failureKind(err); kind != complaint {
+					complaint = kind
+					f.Log.Warn("cannot check in; trying again", "error", err)
+				}
+				select {
+				case <-time.After(pause/2 + rand.N(pause/2)):
+					pause = min(maxPause, pause+pause/4)
+				case <-ctx.Done():
+					return
+				}
+			}
+		})
+	}
+	all.Wait()
+}
+
+func (c *Client) sawTombstones(count int64) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.tombstones.Store(max(count, c.tombstones.Load()))
+}
+
+// checkIn runs one check-in until it breaks.
+func (c *Client) checkIn(ctx context.Context, origin string, hello Hello, report func() Report, apply func(Update)) error {
+	var sender sync.WaitGroup
+	defer sender.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	outgoing, pulses := io.Pipe()
+	context.AfterFunc(ctx, func() { outgoing.Close() })
+	accepted := make(chan struct{})
+	sender.Go(func() {
+		defer pulses.Close()
+		if json.NewEncoder(pulses).Encode(hello) != nil {
+			return
+		}
+		// A pulse from before the origin started could release a hold that is newer than it.
+		select {
+		case <-accepted:
+			c.sendPulses(ctx, pulses, report)
+		case <-ctx.Done():
+		}
+	})
+	body, err := c.post(ctx, origin, PathCheckIn, outgoing)
+	if err != nil {
+		return err
+	}
+	defer body.Close()
+	close(accepted)
+	for updates := ReadMessages(body, maxReply); ; {
+		var update Update
+		if err := updates.Next(&update); err != nil {
+			return c.unreachable(origin, err)
+		}
+		apply(update)
+	}
+}
+
+func (c *Client) sendPulses(ctx context.Context, w io.Writer, report func() Report) {
+	tick := time.NewTicker(reportPeriod)
+	defer tick.Stop()
+	var last []byte
+	var sent time.Time
+	for {
+		line, err := json.Marshal(c.holds.pulse(report))
+		if err == nil && (!bytes.Equal(line, last) || time.Since(sent) > repeatPeriod) {
+			last, sent = line, time.Now()
+			_, err = w.Write(append(line, '\n'))
+		}
+		if err != nil {
+			return
+		}
+		select {
+		case <-tick.C:
+		case <-ctx.Done():
+			return
+		}
+	}
+}

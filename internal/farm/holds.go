@@ -1,0 +1,97 @@
+package farm
+
+import (
+	"bytes"
+	"crypto/rand"
+	"slices"
+	"sync"
+	"time"
+
+	"swarmboot/internal/piece"
+)
+
+// unreleasedLife is how long an image that nobody releases stays held without a VM.
+const unreleasedLife = 10 * time.Minute
+
+// Holds lists, for each digest, the hosts that have VMs on it.
+type Holds map[piece.Name][]string
+
+// holds covers the time between resolving an image and reporting a VM that stands on it.
+type holds struct {
+	mu        sync.Mutex
+	holder    Holder // Host is empty until Follow
+	resolving int
+	resolved  map[uint64]resolvedImage // by ticket
+}
+
+type resolvedImage struct {
+	digest piece.Name
+	at     time.Time
+}
+
+// Release ends the hold that Resolve took. Call it once the Follower's Report lists the new VM,
+// or when there will be none.
+func (c *Client) Release(image Image) {
+	c.holds.mu.Lock()
+	defer c.holds.mu.Unlock()
+	delete(c.holds.resolved, image.ticket)
+}
+
+// identify names the host, and returns its run.
+func (h *holds) identify(host string) string {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if h.resolved == nil {
+		h.holder.Run, h.resolved = rand.Text(), map[uint64]resolvedImage{}
+	}
+	h.holder.Host = host
+	return h.holder.Run
+}
+
+// begin notes a query. It returns nil on a client that is not a host.
+func (h *holds) begin() *Holder {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if h.holder.Host == "" {
+		return nil
+	}
+	h.holder.Ticket++
+	h.resolving++
+	return new(h.holder)
+}
+
+// finish notes a query's result, which is zero if it failed.
+func (h *holds) finish(holder *Holder, image *Image) {
+	if holder == nil {
+		return
+	}
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.resolving--
+	if image.Name != "" {
+		image.ticket = holder.Ticket
+		h.resolved[holder.Ticket] = resolvedImage{image.Digest, time.Now()}
+	}
+}
+
+// pulse describes the host. It calls report last, so that an image released meanwhile is in the report.
+func (h *holds) pulse(report func() Report) Pulse {
+	h.mu.Lock()
+	pulse := Pulse{Ticket: h.holder.Ticket, Resolving: h.resolving > 0}
+	for ticket, image := range h.resolved {
+		pulse.Holds = append(pulse.Holds, image.digest)
+		if time.Since(image.at) > unreleasedLife {
+			delete(h.resolved, ticket)
+		}
+	}
+	h.mu.Unlock()
+	if report != nil {
+		pulse.Report = report()
+	}
+	for _, vm := range pulse.Report.VMs {
+		pulse.Holds = append(pulse.Holds, vm.Digest)
+	}
+	slices.SortFunc(pulse.Holds, func(a, b piece.Name) int { return bytes.Compare(a[:], b[:]) })
+	pulse.Holds = slices.Compact(pulse.Holds)
+	return pulse
+}

@@ -1,0 +1,103 @@
+package roster
+
+import (
+	"context"
+	"encoding/json"
+	"slices"
+	"strings"
+	"time"
+
+	"swarmboot/internal/farm"
+	"swarmboot/internal/grid"
+)
+
+// feed batches the roster's changes. Each batch is encoded once, whatever the number of listeners.
+type feed struct {
+	changed    map[string]bool // addresses since the last batch
+	newCatalog bool
+	timer      *time.Timer // non-nil while a batch is due
+	sent       time.Time
+	next       *news
+	// whole is the roster at some moment since the last batch, or nil. Updates state facts,
+	// not differences, so it does no harm that the next batch repeats some of it.
+	whole []byte
+}
+
+// news is one batch in a list that each listener walks at its own pace.
+type news struct {
+	ready chan struct{} // closed once the other fields are set
+	line  []byte
+	next  *news
+}
+
+func newNews() *news { return &news{ready: make(chan struct{})} }
+
+// Listen passes send the whole roster and then its changes, each a farm.Update on one line,
+// until send fails or ctx ends. Unsent changes pile up behind send, so it must have a deadline.
+func (r *Roster) Listen(ctx context.Context, send func(line []byte) error) error {
+	line, next := r.whole()
+	for {
+		if err := send(line); err != nil {
+			return err
+		}
+		select {
+		case <-next.ready:
+			line, next = next.line, next.next
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}
+
+func (r *Roster) whole() ([]byte, *news) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.feed.whole == nil {
+		update := farm.Update{Catalog: r.catalog}
+		for _, e := range r.hosts {
+			update.Members = append(update.Members, e.Member)
+		}
+		r.feed.whole = r.encode(update)
+	}
+	return r.feed.whole, r.feed.next
+}
+
+func (r *Roster) announce(addr string) {
+	r.feed.changed[addr] = true
+	r.schedule()
+}
+
+// schedule sends a batch at once after a quiet spell, and otherwise when the last is old enough.
+func (r *Roster) schedule() {
+	if r.feed.timer == nil && !r.closed {
+		r.feed.timer = time.AfterFunc(time.Until(r.feed.sent.Add(coalesce)), r.sendBatch)
+	}
+}
+
+func (r *Roster) sendBatch() {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	var update farm.Update
+	for addr := range r.feed.changed {
+		if e := r.hosts[addr]; e != nil {
+			update.Members = append(update.Members, e.Member)
+		} else {
+			update.Gone = append(update.Gone, addr)
+		}
+	}
+	if r.feed.newCatalog {
+		update.Catalog = r.catalog
+	}
+	batch := r.feed.next
+	batch.line, batch.next = r.encode(update), newNews()
+	r.feed = feed{changed: map[string]bool{}, sent: time.Now(), next: batch.next}
+	close(batch.ready)
+}
+
+func (r *Roster) encode(update farm.Update) []byte {
+	update.Settled = r.settled
+	// Hosts keep their rosters sorted, so sorted input is appended, not inserted.
+	slices.SortFunc(update.Members, func(a, b grid.Member) int { return strings.Compare(a.Addr, b.Addr) })
+	line, _ := json.Marshal(update) // its strings, numbers and times all came from JSON or from the clock
+	return append(line, '\n')
+}

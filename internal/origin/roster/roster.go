@@ -1,0 +1,169 @@
+// Package roster is an origin's list of hosts. It is soft state: check-ins rebuild it after a restart.
+package roster
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"swarmboot/internal/farm"
+	"swarmboot/internal/grid"
+	"swarmboot/internal/retry"
+)
+
+const (
+	// MaxHosts bounds the roster, Down hosts included.
+	MaxHosts = 1 << 16
+	// coalesce is the least time between updates.
+	coalesce = 50 * time.Millisecond
+	// linger is how long a Down host keeps its place.
+	linger = 5 * time.Minute
+	// settle is how long after the start every live host has checked in: enough for one to
+	// give up on a silent connection and on a dial, and to try again.
+	settle = 15 * time.Second
+)
+
+// Host is a member and its latest report.
+type Host struct {
+	grid.Member
+	Since    time.Time   `json:"since"`    // when it last came up or went down
+	Reported time.Time   `json:"reported"` // zero before its first report
+	Report   farm.Report `json:"report"`   // shared: do not change it
+}
+
+type entry struct {
+	Host
+	checkIns int         // open now; after a restart the old one may outlast the new one's start
+	expiry   *time.Timer // runs while the host is Down
+}
+
+// Roster lists the hosts and feeds its changes to them.
+type Roster struct {
+	mu      sync.Mutex
+	hosts   map[string]*entry
+	settled bool
+	catalog *farm.Catalog
+	closed  bool
+	settler *time.Timer
+	feed    feed
+}
+
+// New returns an empty roster.
+func New() *Roster {
+	r := &Roster{hosts: map[string]*entry{}, feed: feed{changed: map[string]bool{}, next: newNews()}}
+	r.settler = time.AfterFunc(settle, func() {
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		r.settled = true
+		r.schedule()
+	})
+	return r
+}
+
+// Close stops the roster's timers.
+func (r *Roster) Close() {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.closed = true
+	stop(r.settler)
+	stop(r.feed.timer)
+	for _, e := range r.hosts {
+		stop(e.expiry)
+	}
+}
+
+func stop(timer *time.Timer) {
+	if timer != nil {
+		timer.Stop()
+	}
+}
+
+// Join marks a host up. Each success needs one Leave.
+func (r *Roster) Join(member grid.Member) error {
+	member.Down = false
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	e := r.hosts[member.Addr]
+	if e == nil {
+		if len(r.hosts) >= MaxHosts {
+			return retry.Later(fmt.Errorf("the roster is full at %d hosts", MaxHosts))
+		}
+		e = &entry{}
+		r.hosts[member.Addr] = e
+	}
+	e.checkIns++
+	stop(e.expiry)
+	if e.Member != member {
+		e.Member, e.Since = member, time.Now()
+		r.announce(member.Addr)
+	}
+	return nil
+}
+
+// Leave ends a check-in. A host with none left is Down, and is dropped five minutes later.
+func (r *Roster) Leave(addr string) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	e := r.hosts[addr]
+	if e.checkIns--; e.checkIns > 0 || r.closed {
+		return
+	}
+	e.Down, e.Since = true, time.Now()
+	e.expiry = time.AfterFunc(linger, func() { r.drop(addr, linger) })
+	r.announce(addr)
+}
+
+// Forget drops a host now if it is Down, and reports whether it did.
+func (r *Roster) Forget(addr string) bool { return r.drop(addr, 0) }
+
+func (r *Roster) drop(addr string, downFor time.Duration) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	e := r.hosts[addr]
+	if e == nil || !e.Down || time.Since(e.Since) < downFor {
+		return false
+	}
+	stop(e.expiry)
+	delete(r.hosts, addr)
+	r.announce(addr)
+	return true
+}
+
+// Up reports whether a host is checked in.
+func (r *Roster) Up(addr string) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.hosts[addr] != nil && !r.hosts[addr].Down
+}
+
+// SetReport keeps the latest report of a host that has joined and not left.
+func (r *Roster) SetReport(addr string, report farm.Report) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.hosts[addr].Report, r.hosts[addr].Reported = report, time.Now()
+}
+
+// SetCatalog tells the hosts what the store holds.
+func (r *Roster) SetCatalog(catalog farm.Catalog) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	sameImages := r.catalog != nil && slices.EqualFunc(r.catalog.Images, catalog.Images, farm.SameImage)
+	if !sameImages || r.catalog.Tombstones != catalog.Tombstones {
+		r.catalog, r.feed.newCatalog = &catalog, true
+		r.schedule()
+	}
+}
+
+// Hosts returns every host, sorted by address.
+func (r *Roster) Hosts() []Host {
+	r.mu.Lock()
+	hosts := make([]Host, 0, len(r.hosts))
+	for _, e := range r.hosts {
+		hosts = append(hosts, e.Host)
+	}
+	r.mu.Unlock()
+	slices.SortFunc(hosts, func(a, b Host) int { return strings.Compare(a.Addr, b.Addr) })
+	return hosts
+}
