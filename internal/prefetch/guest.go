@@ -1,0 +1,124 @@
+package prefetch
+
+import (
+	"slices"
+	"sync"
+	"time"
+
+	"swarmboot/internal/index"
+	"swarmboot/internal/piece"
+	"swarmboot/internal/profile"
+)
+
+// Guest watches one guest's reads, records them, and prefetches what it will read next.
+type Guest struct {
+	image *Image
+	tag   uint64
+
+	mu      sync.Mutex
+	closed  bool
+	seen    map[int64]struct{} // offsets of pieces read; emptied when it reaches MaxBootPieces
+	offsets []int64            // the first MaxBootPieces of them, in order
+	read    int64              // stored bytes of the pieces read
+	lastNew time.Time
+	steer   steering // its guide is nil until the plan arrives
+	ahead   readAhead
+	batch   []piece.Ref   // scratch
+	entries []index.Entry // scratch
+}
+
+// Guest starts following a new guest.
+func (m *Image) Guest() *Guest {
+	g := &Guest{image: m, tag: tags.Add(1), seen: map[int64]struct{}{}, lastNew: time.Now()}
+	m.lastBusy.Store(int64(g.lastNew.Sub(m.started)))
+	select {
+	case m.inUse <- struct{}{}:
+	default:
+	}
+	return g
+}
+
+// Touched reports that the guest is about to read a piece. It does no I/O, and may be called concurrently.
+func (g *Guest) Touched(e index.Entry) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if _, again := g.seen[e.Offset]; again || g.closed {
+		return
+	}
+	g.record(e)
+	g.batch = g.batch[:0]
+	if !g.followPlan(e) {
+		after, before := g.ahead.next(e)
+		g.addExtent(after)
+		g.addExtent(before)
+	}
+	if batch := within(g.batch, g.image.lead()); len(batch) > 0 {
+		g.image.Swarm.Prefetch(g.tag, batch, piece.Soon)
+	}
+}
+
+func (g *Guest) record(e index.Entry) {
+	if len(g.seen) == profile.MaxBootPieces {
+		clear(g.seen)
+	}
+	g.seen[e.Offset] = struct{}{}
+	if len(g.offsets) < profile.MaxBootPieces {
+		g.offsets = append(g.offsets, e.Offset)
+	}
+	g.read += int64(e.Ref.Size)
+	since := time.Since(g.image.started)
+	g.lastNew = g.image.started.Add(since)
+	g.image.lastBusy.Store(int64(since))
+}
+
+// followPlan reports whether the plan knows e.
+func (g *Guest) followPlan(e index.Entry) bool {
+	guide := g.image.guide.Load()
+	if guide == nil {
+		return false
+	}
+	if g.steer.guide == nil {
+		g.steer = steering{guide, make([]bool, len(guide.refs))}
+	}
+	if g.read >= g.image.bulkDue.Load() {
+		g.image.releaseBulk(guide, g.read)
+	}
+	p, planned := guide.number[e.Ref.Name.Key()]
+	if planned {
+		g.batch = g.steer.follow(g.batch, p)
+	}
+	return planned && (aheadRare == 0 || aheadRare == 1 && int(p) < guide.hot)
+}
+
+// addExtent batches the pieces of x, unless their index page is not in memory.
+func (g *Guest) addExtent(x extent) {
+	if x.end = min(x.end, g.image.Index.Size()); x.start >= x.end {
+		return
+	}
+	g.entries, _ = g.image.Index.TryLookup(g.entries[:0], x.start, x.end-x.start)
+	for _, e := range g.entries {
+		g.batch = append(g.batch, e.Ref)
+	}
+}
+
+// Boot returns the guest's first reads so far.
+func (g *Guest) Boot() profile.Boot {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return profile.Boot{Offsets: slices.Clone(g.offsets)}
+}
+
+// LastNewPiece is when the guest last read a piece for the first time, or else when it attached.
+func (g *Guest) LastNewPiece() time.Time {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return g.lastNew
+}
+
+// Close drops what is queued for this guest. Boot still works afterwards.
+func (g *Guest) Close() {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.closed, g.seen = true, nil
+	g.image.Swarm.Forget(g.tag)
+}

@@ -1,0 +1,103 @@
+package profile
+
+import "swarmboot/internal/piece"
+
+var (
+	// guessedRun bounds the changed pieces that one unchanged neighbour brings into a boot.
+	guessedRun = int32(Knob("GUESS", 16))
+	alignRuns  = Knob("ALIGN", 1)
+	stretch    = int32(Knob("STRETCH", 4))
+)
+
+// inheritance turns an ancestor's boots into the boots that its descendant can expect.
+type inheritance struct {
+	ancestor *layout
+	// heirs[i] are the descendant's entries that are read in place of the ancestor's entry i.
+	heirs []span
+}
+
+type span struct{ from, to int32 }
+
+func (s span) length() int32 { return s.to - s.from }
+
+// matches gives, for each entry of a, an entry of b with the same piece, or -1.
+// Among equal pieces it prefers the one that continues the last match.
+func matches(a, b *layout) []int32 {
+	first := make(map[piece.Name]int32, len(b.entries))
+	for i := len(b.entries) - 1; i >= 0; i-- {
+		first[b.entries[i].Ref.Name] = int32(i)
+	}
+	matched := make([]int32, len(a.entries))
+	next := int32(0)
+	for i, e := range a.entries {
+		at, ok := next, int(next) < len(b.entries) && b.entries[next].Ref.Name == e.Ref.Name
+		if !ok {
+			at, ok = first[e.Ref.Name]
+		}
+		if matched[i] = -1; ok {
+			matched[i], next = at, at+1
+		}
+	}
+	return matched
+}
+
+// unmatched returns the longest run of unmatched entries that starts at from, or ends at to if from > to.
+func runAfter(matched []int32, from int32) span {
+	run := span{from, from}
+	for int(run.to) < len(matched) && matched[run.to] < 0 {
+		run.to++
+	}
+	return run
+}
+
+func runBefore(matched []int32, to int32) span {
+	run := span{to, to}
+	for run.from > 0 && matched[run.from-1] < 0 {
+		run.from--
+	}
+	return run
+}
+
+func newInheritance(ancestor, image *layout) *inheritance {
+	forward, backward := matches(ancestor, image), matches(image, ancestor)
+	h := &inheritance{ancestor: ancestor, heirs: make([]span, len(forward))}
+	for i := int32(0); int(i) < len(forward); i++ {
+		if at := forward[i]; at >= 0 {
+			before, after := runBefore(backward, at), runAfter(backward, at+1)
+			h.heirs[i] = span{max(before.from, at-guessedRun), min(after.to, at+1+guessedRun)}
+			continue
+		}
+		// A run of pieces that are gone was replaced by the changed run beside the same neighbour.
+		gone := runAfter(forward, i)
+		changed := runAfter(backward, 0)
+		if i > 0 {
+			changed = runAfter(backward, forward[i-1]+1)
+		}
+		if changed.length() == 0 && int(gone.to) < len(forward) {
+			changed = runBefore(backward, forward[gone.to])
+		}
+		if alignRuns > 0 {
+			h.spread(gone, changed)
+		}
+		i = gone.to - 1
+	}
+	return h
+}
+
+// spread gives each piece that is gone the changed pieces at the same fraction of their run.
+func (h *inheritance) spread(gone, changed span) {
+	old, now := int64(gone.length()), int64(min(changed.length(), stretch*gone.length()+guessedRun))
+	for i := range old {
+		h.heirs[int64(gone.from)+i] = span{changed.from + int32(i*now/old), changed.from + int32(((i+1)*now+old-1)/old)}
+	}
+}
+
+func (h *inheritance) path(b Boot) path {
+	var p path
+	for _, at := range h.ancestor.path(b) {
+		for heir := h.heirs[at].from; heir < h.heirs[at].to; heir++ {
+			p = append(p, heir)
+		}
+	}
+	return p
+}
