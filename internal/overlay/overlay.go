@@ -1,0 +1,163 @@
+// Package overlay keeps one guest's writes over a read-only base disk.
+//
+// Writes are appended to a log of checksummed records, and a map in memory says where each
+// range's newest bytes are. A checkpoint saves the map, so that opening replays only the log's
+// tail. docs/formats/overlay.md gives the formats and the order of writes.
+package overlay
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io/fs"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+	"syscall"
+
+	"swarmboot/internal/vfs"
+)
+
+// ErrDamaged means that saved data is missing or fails its checksum.
+var ErrDamaged = errors.New("overlay is damaged")
+
+// Base is the disk that shows wherever the guest has not written. Its methods are Disk's.
+type Base interface {
+	Size() int64
+	TryReadAt(p []byte, off int64) bool
+	ReadAt(ctx context.Context, p []byte, off int64) error
+	Extents(ctx context.Context, off, length int64, yield func(length int64, zero bool) bool) error
+}
+
+// Options may differ from one Open to the next.
+type Options struct {
+	Size  int64 // at least the base's size, which 0 stands for; the rest reads as zeros
+	Limit int64 // bytes on disk, past which writes fail with ENOSPC; 0 = none
+}
+
+// Disk is an open overlay, safe for concurrent use. No lock is held while the base is read.
+// Locks are taken in the order of the fields.
+type Disk struct {
+	fs             vfs.FS
+	dir            string
+	base           Base
+	size, baseSize int64
+	salt           salt
+	policy         policy
+
+	wake, stop chan struct{}
+	background sync.WaitGroup
+	closed     atomic.Bool
+	broken     atomic.Pointer[error] // a failed sync; never cleared
+
+	maintaining sync.Mutex // one compaction or checkpoint at a time
+
+	syncing sync.Mutex
+	mark    vfs.File
+	durable atomic.Int64 // the log is synced up to here; set under syncing
+
+	appending sync.Mutex // held from choosing a record's position until it is in the map
+	record    []byte     // reused
+
+	mu       sync.RWMutex // never held during I/O
+	extents  extentMap    // changed under appending too
+	segments segments     // changed under appending too; holds every extent's record
+	end      int64        // of the log; changed under appending too
+	tally    tally
+}
+
+// Create durably makes an empty overlay in dir, whose parent must exist durably. It can be
+// repeated until the first write; after that it fails with fs.ErrExist.
+func Create(disk vfs.FS, dir string) error {
+	if err := disk.MkdirAll(dir, 0o700); err != nil {
+		return err
+	}
+	starts, err := listSegments(disk, dir)
+	if err != nil {
+		return err
+	}
+	if len(starts) > 0 {
+		return fmt.Errorf("overlay %s has been written to: %w", dir, fs.ErrExist)
+	}
+	var random [4]byte
+	_, _ = rand.Read(random[:]) // never fails
+	empty := checkpoint{salt: salt(le.Uint32(random[:])), extents: newExtentMap()}
+	if err := vfs.ReplaceFile(disk, filepath.Join(dir, checkpointName), empty.encode(), 0o600); err != nil {
+		return err
+	}
+	return disk.SyncDir(filepath.Dir(filepath.Clean(dir)))
+}
+
+// Open recovers the overlay in dir, which must not be open elsewhere. It never reads base.
+func Open(disk vfs.FS, dir string, base Base, o Options) (*Disk, error) {
+	return open(disk, dir, base, o.Size, newPolicy(o.Limit))
+}
+
+func open(disk vfs.FS, dir string, base Base, size int64, p policy) (*Disk, error) {
+	d := &Disk{
+		fs: disk, dir: dir, base: base, size: cmp.Or(size, base.Size()), baseSize: base.Size(), policy: p,
+		wake: make(chan struct{}, 1), stop: make(chan struct{}),
+	}
+	if d.size < d.baseSize || d.size > maxPosition {
+		return nil, fmt.Errorf("disk size %d is not between the image's size, %d, and 2^62", d.size, d.baseSize)
+	}
+	if p.limit < 0 {
+		return nil, fmt.Errorf("overlay limit %d is negative", p.limit)
+	}
+	if err := d.recover(); err != nil {
+		return nil, errors.Join(fmt.Errorf("open overlay %s: %w", dir, err), d.closeFiles())
+	}
+	d.background.Go(d.maintainInBackground)
+	return d, nil
+}
+
+// Size returns the size of the guest's disk.
+func (d *Disk) Size() int64 { return d.size }
+
+// Usage returns the bytes that the overlay takes on disk.
+func (d *Disk) Usage() int64 {
+	d.mu.RLock()
+	defer d.mu.RUnlock()
+	return d.tally.usage()
+}
+
+// Close flushes and closes the overlay. It can be repeated.
+func (d *Disk) Close() error {
+	if d.closed.Swap(true) {
+		return nil
+	}
+	close(d.stop)
+	d.background.Wait()
+	d.maintaining.Lock()
+	defer d.maintaining.Unlock()
+	d.syncing.Lock()
+	defer d.syncing.Unlock()
+	d.appending.Lock()
+	defer d.appending.Unlock()
+	err := d.syncLog()
+	if err == nil && d.end > 0 {
+		_ = d.mark.Sync() // only a hint
+	}
+	return errors.Join(err, d.closeFiles())
+}
+
+func (d *Disk) closeFiles() (err error) {
+	for _, s := range d.segments {
+		err = errors.Join(err, s.file.Close())
+	}
+	if d.mark != nil {
+		err = errors.Join(err, d.mark.Close())
+	}
+	return err
+}
+
+func (d *Disk) path(name string) string { return filepath.Join(d.dir, name) }
+
+func (d *Disk) checkRange(off, length int64) error {
+	if !within(off, length, d.size) {
+		return fmt.Errorf("%d bytes at %d are outside a disk of %d: %w", length, off, d.size, syscall.EINVAL)
+	}
+	return nil
+}

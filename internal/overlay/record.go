@@ -1,0 +1,111 @@
+package overlay
+
+import (
+	"encoding/binary"
+	"hash/crc32"
+)
+
+// The byte formats are in docs/formats/overlay.md.
+const (
+	recordMagic = "SBrc"
+	headerSize  = 40
+	chunkSize   = 4096 // bytes of guest data under one checksum
+	sumSize     = 4
+	chunkStride = chunkSize + sumSize
+	maxRecord   = 1 << 20 // bytes of guest data
+	maxPosition = 1 << 62 // bounds offsets and log positions, so that sums cannot overflow
+
+	kindData = 1
+	kindZero = 2
+)
+
+var (
+	le         = binary.LittleEndian
+	castagnoli = crc32.MakeTable(crc32.Castagnoli)
+)
+
+// salt is an overlay's random number. Checksums depend on it and on the position in the log, so
+// neither misplaced bytes nor a guest's imitation of a record can pass for one.
+type salt uint32
+
+func (s salt) sum(p []byte, pos int64) uint32 {
+	return crc32.Update(uint32(s)^uint32(pos)^uint32(pos>>32), castagnoli, p)
+}
+
+// header starts a record. A data record's body follows it: chunks, each with its checksum.
+type header struct {
+	kind        uint32
+	off, length int64  // the range of the guest's disk
+	durable     int64  // the log was synced up to here when the record was written
+	bodySum     uint32 // the sum of the chunks' checksums, which ties the body to this header
+}
+
+func bodySize(length int64) int64 { return length + (length+chunkSize-1)/chunkSize*sumSize }
+
+func (h header) size() int64 {
+	if h.kind == kindZero {
+		return headerSize
+	}
+	return headerSize + bodySize(h.length)
+}
+
+// extent is what the record at pos adds to the map.
+func (h header) extent(pos int64) extent {
+	e := extent{off: h.off, end: h.off + h.length}
+	if h.kind == kindData {
+		e.body, e.size = pos+headerSize, uint32(h.length)
+	}
+	return e
+}
+
+// encode builds the record for position pos in buf.
+func (s salt) encode(buf []byte, pos int64, h header, data []byte) []byte {
+	buf = append(buf[:0], make([]byte, headerSize)...)
+	for len(data) > 0 {
+		n := min(len(data), chunkSize)
+		buf = append(buf, data[:n]...) // summing the copy keeps it valid even if data changes
+		sum := s.sum(buf[len(buf)-n:], pos+int64(len(buf)-n))
+		buf = le.AppendUint32(buf, sum)
+		h.bodySum += sum
+		data = data[n:]
+	}
+	copy(buf, recordMagic)
+	le.PutUint32(buf[4:], h.kind)
+	le.PutUint64(buf[8:], uint64(h.off))
+	le.PutUint64(buf[16:], uint64(h.length))
+	le.PutUint64(buf[24:], uint64(h.durable))
+	le.PutUint32(buf[32:], h.bodySum)
+	le.PutUint32(buf[36:], s.sum(buf[:36], pos))
+	return buf
+}
+
+// parseHeader reports whether p, found at pos, starts with a sound header.
+func (s salt) parseHeader(p []byte, pos int64) (header, bool) {
+	if len(p) < headerSize || string(p[:4]) != recordMagic || le.Uint32(p[36:]) != s.sum(p[:36], pos) {
+		return header{}, false
+	}
+	h := header{
+		kind: le.Uint32(p[4:]), off: int64(le.Uint64(p[8:])), length: int64(le.Uint64(p[16:])),
+		durable: int64(le.Uint64(p[24:])), bodySum: le.Uint32(p[32:]),
+	}
+	return h, within(h.off, h.length, maxPosition) && h.length > 0 && h.durable <= pos &&
+		(h.kind == kindZero || h.kind == kindData && h.length <= maxRecord)
+}
+
+// checkChunks checks whole chunks found at pos, and returns the sum of their checksums.
+func (s salt) checkChunks(p []byte, pos int64) (total uint32, ok bool) {
+	for ; len(p) > 0; pos += chunkStride {
+		n := min(len(p), chunkStride) - sumSize
+		if n <= 0 || le.Uint32(p[n:]) != s.sum(p[:n], pos) {
+			return 0, false
+		}
+		total += le.Uint32(p[n:])
+		p = p[n+sumSize:]
+	}
+	return total, true
+}
+
+// within reports whether [off, off+length) lies in [0, size).
+func within(off, length, size int64) bool {
+	return off >= 0 && length >= 0 && off <= size && length <= size-off
+}
