@@ -1,0 +1,218 @@
+package base
+
+import (
+	"context"
+	"errors"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"pgregory.net/rapid"
+
+	"swarmboot/internal/index"
+	"swarmboot/internal/piece"
+)
+
+func TestReadsAndExtentsMatchAByteArray(t *testing.T) {
+	images := []*image{newImage(t, 1, 1), newImage(t, 2, 3*blockSize), newImage(t, 3, 1<<20+513), newImage(t, 4, 2<<20)}
+	rapid.Check(t, func(r *rapid.T) {
+		m := images[rapid.IntRange(0, len(images)-1).Draw(r, "image")]
+		pool := NewPool(Config{Pieces: m, Memory: 1})
+		defer pool.Close()
+		disks := []*Disk{pool.Disk(m.index, nil), pool.Disk(m.index, nil)}
+		for range 20 {
+			d := disks[rapid.IntRange(0, 1).Draw(r, "guest")]
+			grain := rapid.SampledFrom([]int{1, 512, blockSize}).Draw(r, "grain")
+			off := grain * rapid.IntRange(0, len(m.plain)/grain).Draw(r, "offset")
+			length := grain * rapid.IntRange(0, min(len(m.plain)-off, 600<<10)/grain).Draw(r, "length")
+			m.remote.Store(rapid.Bool().Draw(r, "remote"))
+			if err := errors.Join(m.read(d, off, length), checkExtents(m, d, int64(off), int64(length))); err != nil {
+				r.Fatal(err)
+			}
+		}
+	})
+}
+
+func checkExtents(m *image, d *Disk, off, length int64) error {
+	at, sound := off, true
+	err := d.Extents(context.Background(), off, length, func(n int64, zero bool) bool {
+		var data int64
+		for _, e := range m.entries {
+			data += max(0, min(e.End(), at+n)-max(e.Offset, at))
+		}
+		at, sound = at+n, sound && n > 0 && (zero && data == 0 || !zero && data == n)
+		return true
+	})
+	if err == nil && (!sound || at != off+length) {
+		return errors.New("wrong extents")
+	}
+	return err
+}
+
+func TestExtentsMergeAcrossStepsAndStopWhenTold(t *testing.T) {
+	m := newImage(t, 1, 0)
+	builder := index.NewBuilder(m.add)
+	const start, size = 3*extentStep - blockSize, 5 * extentStep
+	must(t, builder.Add(index.Entry{Offset: start, Length: 2 * blockSize, Ref: piece.Ref{Name: piece.Name{1}, Size: 1}}))
+	digest, err := builder.Finish(size)
+	must(t, err)
+	d := m.pool(t, Config{}).Disk(index.New(m, digest, size), nil)
+	want := []int64{start, 2 * blockSize, size - start - 2*blockSize}
+	for most := 1; most <= len(want); most++ {
+		var got []int64
+		must(t, d.Extents(t.Context(), 0, size, func(n int64, _ bool) bool {
+			got = append(got, n)
+			return len(got) < most
+		}))
+		if !slices.Equal(got, want[:most]) {
+			t.Fatalf("got %v, want %v", got, want[:most])
+		}
+	}
+}
+
+func TestRangesOutsideTheImageAreRefused(t *testing.T) {
+	m := newImage(t, 1, 1<<20)
+	d := m.pool(t, Config{}).Disk(m.index, nil)
+	p := make([]byte, 2)
+	for _, off := range []int64{-1, 1<<20 - 1, math.MaxInt64} {
+		if d.TryReadAt(p, off) || d.ReadAt(t.Context(), p, off) == nil || d.Extents(t.Context(), off, 2, nil) == nil {
+			t.Errorf("a read at %d was accepted", off)
+		}
+	}
+}
+
+func TestMissingPiecesAreAnnouncedThenFetchedTogether(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		m := newImage(t, 1, 1<<20)
+		var touched []index.Entry
+		d := m.pool(t, Config{}).Disk(m.index, func(e index.Entry) { touched = append(touched, e) })
+		m.before = func(context.Context, piece.Name) error {
+			if !slices.Equal(touched, m.entries) {
+				return errors.New("fetched before every piece was announced")
+			}
+			time.Sleep(time.Second)
+			return nil
+		}
+		start := time.Now()
+		must(t, m.read(d, 0, len(m.plain)))
+		if took := time.Since(start); took != time.Second {
+			t.Fatalf("%d pieces took %v", len(m.entries), took)
+		}
+	})
+}
+
+func TestAFailedFetchEndsTheReadAndIsTriedAgain(t *testing.T) {
+	m := newImage(t, 1, 1<<20)
+	d := m.pool(t, Config{}).Disk(m.index, nil)
+	down := errors.New("down")
+	m.before = func(ctx context.Context, name piece.Name) error {
+		if name != m.entries[2].Ref.Name {
+			<-ctx.Done()
+		}
+		return down
+	}
+	if err := m.read(d, 0, len(m.plain)); !errors.Is(err, down) {
+		t.Fatal(err)
+	}
+	m.before = nil
+	must(t, m.read(d, 0, len(m.plain)))
+}
+
+func TestAPieceOfTheWrongLengthIsAnError(t *testing.T) {
+	for _, claimed := range []uint32{blockSize, 3 * blockSize} {
+		m := newImage(t, 1, 0)
+		m.plain = []byte(strings.Repeat("x", 8*blockSize))
+		stored := piece.Encode(nil, m.plain[:2*blockSize])
+		ref := piece.Ref{Name: piece.Sum(stored), Size: uint32(len(stored))}
+		m.stored[ref.Name] = stored
+		m.entries = []index.Entry{{Length: 2 * blockSize, Ref: ref}, {Offset: 2 * blockSize, Length: claimed, Ref: ref}}
+		m.build(t)
+		d := m.pool(t, Config{}).Disk(m.index, nil)
+		for range 2 { // the second time, the piece is in memory
+			if err := m.read(d, 2*blockSize, 1); err == nil || !strings.Contains(err.Error(), "index says") {
+				t.Fatal(err)
+			}
+			must(t, m.read(d, 0, 1))
+		}
+	}
+}
+
+func TestGuestsShareOneDecode(t *testing.T) {
+	m := newImage(t, 1, 8<<20)
+	pool := m.pool(t, Config{})
+	var guests sync.WaitGroup
+	for _, d := range []*Disk{pool.Disk(m.index, nil), pool.Disk(m.index, nil), pool.Disk(m.index, nil)} {
+		guests.Go(func() { m.scan(t, d, 5*blockSize) })
+	}
+	guests.Wait()
+	// A repeated piece may be let go at one offset while it is still wanted at another.
+	var repeated int64
+	for i, e := range m.entries[1:] {
+		if e.Ref == m.entries[i].Ref {
+			repeated += int64(e.Length)
+		}
+	}
+	if got := pool.Stats().Decoded; got > m.dataBytes()+6*repeated {
+		t.Fatalf("decoded %d bytes for %d", got, m.dataBytes())
+	}
+}
+
+func kept(pool *Pool) (pieces int) {
+	for i := range pool.memory.shards {
+		pieces += len(pool.memory.shards[i].pieces)
+	}
+	return pieces
+}
+
+func TestBlocksAreKeptOnlyWhileSomeGuestMayWantThem(t *testing.T) {
+	m := newImage(t, 1, 4<<20)
+	pool := m.pool(t, Config{})
+	first, second, detached := pool.Disk(m.index, nil), pool.Disk(m.index, nil), pool.Disk(m.index, nil)
+	detached.Close()
+	if m.scan(t, first, 3*blockSize); kept(pool) == 0 {
+		t.Fatal("nothing was kept for the second guest")
+	}
+	if m.scan(t, second, 7*blockSize); kept(pool) != 0 {
+		t.Fatalf("%d pieces are kept that both guests have read", kept(pool))
+	}
+	m.scan(t, first, blockSize)
+	decoded := pool.Stats().Decoded
+	if m.scan(t, first, blockSize); pool.Stats().Decoded != decoded {
+		t.Fatal("a guest that keeps reading the same blocks keeps decoding them")
+	}
+	first.Close()
+	if second.Close(); len(pool.families) != 0 {
+		t.Fatal("closed disks are remembered")
+	}
+}
+
+// The arena and the scratch file are far smaller than the image, so both are reused all the time.
+func TestReuseAndCloseNeverGiveAWrongRead(t *testing.T) {
+	m := newImage(t, 1, 16<<20)
+	pool := m.pool(t, Config{Memory: 1, SpillDir: t.TempDir(), SpillLimit: 2 << 20})
+	var guests sync.WaitGroup
+	var reads atomic.Int64
+	for seed := range uint64(8) {
+		guests.Go(func() {
+			d, random := pool.Disk(m.index, nil), rand.New(rand.NewPCG(seed, 0))
+			defer d.Close()
+			for range 500 {
+				if reads.Add(1) == 3500 {
+					pool.Close()
+				}
+				m.remote.Store(random.IntN(4) == 0)
+				if err := m.read(d, 512*random.IntN(30<<10), 512*random.IntN(200)); err != nil {
+					t.Error(err)
+					return
+				}
+			}
+		})
+	}
+	guests.Wait()
+}
