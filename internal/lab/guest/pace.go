@@ -1,0 +1,31 @@
+package guest
+
+import (
+	"context"
+	"time"
+)
+
+// pacer spends think time. Timer overshoot and the time spent checking bytes become a debt
+// that later think time pays off, so a boot lasts its think time plus its waits for the disk.
+type pacer struct {
+	idleSince time.Time // when the guest was last free to go on
+	debt      time.Duration
+}
+
+func (p *pacer) think(ctx context.Context, think time.Duration) bool {
+	due := p.idleSince.Add(think - p.debt)
+	alive := SleepUntil(ctx, due)
+	p.debt = max(0, time.Since(due))
+	return alive
+}
+
+// SleepUntil returns true at the given time, or false as soon as ctx ends.
+func SleepUntil(ctx context.Context, when time.Time) bool {
+	if wait := time.Until(when); wait > 0 {
+		select {
+		case <-time.After(wait):
+		case <-ctx.Done():
+		}
+	}
+	return ctx.Err() == nil
+}

@@ -1,0 +1,167 @@
+package rig
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"sync"
+	"syscall"
+	"time"
+
+	"swarmboot/internal/lab/probe"
+)
+
+// Machine is a host or an origin. A change to Bin, Flags or Env holds from its next start.
+type Machine struct {
+	probe.Node        // Data is a host's data folder, or an origin's store
+	Name, Addr string // such as "host3" or "origin0", and IP:PORT
+	Rack       string // "" for an origin
+	Flags, Env []string
+
+	rig    *Rig
+	number int     // in the network
+	mbit   float64 // the link's normal rate
+
+	mu      sync.Mutex
+	daemon  *daemon // nil unless running
+	crashes []error
+}
+
+type daemon struct {
+	process  *os.Process
+	stopping bool
+	exited   chan struct{}
+}
+
+// Only is the group of this machine alone.
+func (m *Machine) Only() Group { return Group{m} }
+
+// Command prepares a swarmboot command that runs on this machine's network.
+func (m *Machine) Command(ctx context.Context, args ...string) *exec.Cmd {
+	argv := append([]string{m.Bin}, args...)
+	if m.rig.network != nil {
+		argv = m.rig.network.Enter(m.number, argv...)
+	}
+	cmd := probe.Command(ctx, argv...)
+	for _, setting := range os.Environ() {
+		if name, _, _ := strings.Cut(setting, "="); !strings.HasSuffix(strings.ToLower(name), "_proxy") {
+			cmd.Env = append(cmd.Env, setting)
+		}
+	}
+	cmd.Env = append(cmd.Env, m.Env...)
+	return cmd
+}
+
+// PID is the daemon's process ID, or 0 if it is not running.
+func (m *Machine) PID() int {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if m.daemon == nil {
+		return 0
+	}
+	return m.daemon.process.Pid
+}
+
+// Usage reads the running daemon's CPU time, memory and descriptors.
+func (m *Machine) Usage() (probe.Usage, error) { return probe.UsageOf(m.PID()) }
+
+// Log is all that the machine's daemons have printed.
+func (m *Machine) Log() string {
+	text, _ := os.ReadFile(m.logPath()) // missing before the first start
+	return string(text)
+}
+
+func (m *Machine) logPath() string { return filepath.Join(m.rig.config.Logs, m.Name+".log") }
+
+func (m *Machine) start() error {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if m.daemon != nil {
+		return nil
+	}
+	args := []string{"origin", "--store", m.Data}
+	if m.Rack != "" {
+		args = []string{"node", "--data", m.Data, "--origins", m.rig.Origins.Addrs(), "--rack", m.Rack}
+	}
+	cmd := m.Command(context.Background(), append(append(args, "--listen", m.Addr, "--key", m.rig.Key), m.Flags...)...)
+	log, err := os.OpenFile(m.logPath(), os.O_CREATE|os.O_APPEND|os.O_WRONLY, 0o644)
+	if err != nil {
+		return err
+	}
+	defer log.Close()
+	cmd.Stdout, cmd.Stderr = log, log
+	if err := cmd.Start(); err != nil {
+		return err
+	}
+	d := &daemon{process: cmd.Process, exited: make(chan struct{})}
+	m.daemon = d
+	go func() {
+		defer close(d.exited)
+		_ = cmd.Wait() // ProcessState tells how it ended
+		m.mu.Lock()
+		defer m.mu.Unlock()
+		if m.daemon = nil; !d.stopping {
+			text := m.Log()
+			m.crashes = append(m.crashes, fmt.Errorf("ended by itself (%v); its log ends:\n%s", cmd.ProcessState, text[max(0, len(text)-2000):]))
+		}
+	}()
+	return nil
+}
+
+func (m *Machine) crashed() error {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return errors.Join(m.crashes...)
+}
+
+// signal returns the daemon that it reached, if any.
+func (m *Machine) signal(sig syscall.Signal) *daemon {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if d := m.daemon; d != nil {
+		d.stopping = d.stopping || sig == syscall.SIGKILL || sig == syscall.SIGTERM
+		_ = d.process.Signal(sig) // it may just have ended
+	}
+	return m.daemon
+}
+
+func (m *Machine) end(sig syscall.Signal) error {
+	const grace = 15 * time.Second
+	d := m.signal(sig)
+	if d == nil {
+		return nil
+	}
+	m.signal(syscall.SIGCONT)
+	kill := time.AfterFunc(grace, func() { _ = d.process.Kill() })
+	<-d.exited
+	if !kill.Stop() && sig != syscall.SIGKILL {
+		return fmt.Errorf("had to be killed %v after SIGTERM", grace)
+	}
+	return nil
+}
+
+func (m *Machine) await(ctx context.Context, members int) error {
+	var last error
+	for {
+		status, err := m.Status(ctx)
+		switch {
+		case err == nil && status.Members >= members:
+			return nil
+		case err == nil:
+			last = fmt.Errorf("it knows %d of %d members", status.Members, members)
+		case m.PID() == 0:
+			return errors.Join(errors.New("it is not running"), m.crashed())
+		case ctx.Err() == nil:
+			last = err
+		}
+		select {
+		case <-ctx.Done():
+			return errors.Join(ctx.Err(), last)
+		case <-time.After(50 * time.Millisecond):
+		}
+	}
+}

@@ -1,0 +1,174 @@
+// Package rig runs a farm of real swarmboot processes on one computer, and breaks it on request.
+//
+//	r := rigtest.New(t, rig.Config{Hosts: 8}) // or rig.New and Close
+//	r.Publish(ctx, "rc", "gen:64MiB")
+//	r.Up(ctx)
+//	uri, err := r.Hosts[0].Attach(ctx, "rc", "vm0")
+//	r.Rack(1).Pause()
+package rig
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"syscall"
+
+	"swarmboot/internal/lab/netlab"
+	"swarmboot/internal/lab/probe"
+)
+
+const maxMachines = 2000
+
+// Config describes a farm. Only Bin and Hosts are needed.
+type Config struct {
+	Bin      string
+	Hosts    int
+	Origins  int // default 2
+	RackSize int // default 20
+	// Dir holds the rig's own temporary folder. It must be short, as socket paths must be.
+	Dir   string
+	Logs  string // a folder that outlives the rig, for the daemons' logs; by default they go with it
+	Tmpfs bool   // keep the hosts' data in memory; needs root
+
+	// Namespaces gives each machine a network of its own, which rates and cuts need. It needs root.
+	Namespaces           bool
+	HostMbit, OriginMbit float64 // each link's rate; 0 is no limit
+
+	NodeFlags, OriginFlags, Env []string
+}
+
+// Rig is a farm. Nothing runs in it until Up, or Start on some of its machines.
+type Rig struct {
+	Hosts, Origins Group
+	Dir            string // removed by Close
+	Key            string // the farm's key file
+
+	config  Config
+	network *netlab.Network // nil on loopback
+	undo    []func() error  // Close runs these, last first
+}
+
+// New lays out a farm and makes its key.
+func New(ctx context.Context, c Config) (_ *Rig, err error) {
+	c.Origins, c.RackSize = cmp.Or(c.Origins, 2), cmp.Or(c.RackSize, 20)
+	if c.Hosts < 0 || c.Origins < 1 || c.RackSize < 1 || c.Hosts+c.Origins > maxMachines {
+		return nil, fmt.Errorf("a rig needs an origin and a rack size, and has at most %d machines", maxMachines)
+	}
+	if !c.Namespaces && c.HostMbit+c.OriginMbit != 0 {
+		return nil, ErrLoopback
+	}
+	r := &Rig{config: c}
+	defer func() {
+		if err != nil {
+			err = errors.Join(err, r.Close())
+		}
+	}()
+	if err := r.makeFolders(); err != nil {
+		return nil, err
+	}
+	address, err := r.makeNetwork()
+	if err != nil {
+		return nil, err
+	}
+	for i := range c.Origins + c.Hosts {
+		m := &Machine{rig: r, number: i, Addr: address(i), Node: probe.Node{Bin: c.Bin}, Env: slices.Clone(c.Env)}
+		if host := i - c.Origins; host < 0 {
+			m.Name, m.Flags, m.mbit = fmt.Sprint("origin", i), slices.Clone(c.OriginFlags), c.OriginMbit
+			m.Data, r.Origins = filepath.Join(r.Dir, m.Name), append(r.Origins, m)
+		} else {
+			m.Name, m.Flags, m.mbit = fmt.Sprint("host", host), slices.Clone(c.NodeFlags), c.HostMbit
+			m.Data, r.Hosts = filepath.Join(r.Dir, "h", strconv.Itoa(host)), append(r.Hosts, m)
+			m.Rack = fmt.Sprint("rack", host/c.RackSize)
+		}
+		if err := os.Mkdir(m.Data, 0o700); err != nil {
+			return nil, err
+		}
+	}
+	r.undo = append(r.undo, r.All().Kill)
+	_, err = probe.Output(probe.Command(ctx, c.Bin, "keygen", "--out", r.Key))
+	return r, err
+}
+
+func (r *Rig) makeFolders() error {
+	parent, err := filepath.Abs(cmp.Or(r.config.Dir, shortTempDir()))
+	if err != nil {
+		return err
+	}
+	if r.Dir, err = os.MkdirTemp(parent, "sb"); err != nil {
+		return err
+	}
+	r.undo = append(r.undo, func() error { return os.RemoveAll(r.Dir) })
+	r.Key, r.config.Logs = filepath.Join(r.Dir, "farm.key"), cmp.Or(r.config.Logs, r.Dir)
+	hosts := filepath.Join(r.Dir, "h")
+	if err := errors.Join(os.Mkdir(hosts, 0o700), os.MkdirAll(r.config.Logs, 0o755)); err != nil || !r.config.Tmpfs {
+		return err
+	}
+	if err := syscall.Mount("swarmlab", hosts, "tmpfs", 0, "size=75%"); err != nil {
+		return fmt.Errorf("mounting a tmpfs (this needs root): %w", err)
+	}
+	r.undo = append(r.undo, func() error { return syscall.Unmount(hosts, syscall.MNT_DETACH) })
+	return nil
+}
+
+// shortTempDir leaves room for the rest of a socket's path, which may have 107 bytes.
+func shortTempDir() string {
+	if dir := os.TempDir(); len(dir) <= 40 {
+		return dir
+	}
+	return "/tmp"
+}
+
+func (r *Rig) makeNetwork() (address func(machine int) string, err error) {
+	c := r.config
+	if c.Namespaces {
+		r.network, err = netlab.New(append(slices.Repeat([]float64{c.OriginMbit}, c.Origins), slices.Repeat([]float64{c.HostMbit}, c.Hosts)...))
+		if err == nil {
+			r.undo = append(r.undo, r.network.Close)
+		}
+		return func(i int) string { return netlab.IP(i) + ":7400" }, err
+	}
+	// Machines share a port below the ephemeral range, on a block of loopback addresses that
+	// this listener claims against other rigs.
+	for range 20 {
+		block, port := 1+rand.IntN(250), 20000+rand.IntN(10000)
+		var claim net.Listener
+		if claim, err = net.Listen("tcp", fmt.Sprintf("127.%d.255.1:%d", block, port)); err == nil {
+			r.undo = append(r.undo, claim.Close)
+			return func(i int) string { return fmt.Sprintf("127.%d.%d.%d:%d", block, i/250, 1+i%250, port) }, nil
+		}
+	}
+	return nil, err
+}
+
+// Close kills every process, and removes the network and the folders.
+func (r *Rig) Close() (err error) {
+	for _, undo := range slices.Backward(r.undo) {
+		err = errors.Join(err, undo())
+	}
+	r.undo = nil
+	return err
+}
+
+// All is the origins and the hosts.
+func (r *Rig) All() Group { return slices.Concat(r.Origins, r.Hosts) }
+
+// Rack is the hosts of rack i.
+func (r *Rig) Rack(i int) Group {
+	size := r.config.RackSize
+	return r.Hosts[min(i*size, len(r.Hosts)):min((i+1)*size, len(r.Hosts))]
+}
+
+// Up starts whatever is not running, and waits until every host knows all the others.
+func (r *Rig) Up(ctx context.Context) error {
+	if err := r.All().Start(); err != nil {
+		return err
+	}
+	return r.Hosts.Await(ctx, len(r.Hosts))
+}

@@ -1,0 +1,151 @@
+// Package workload says what each guest of a storm does and when it starts. Guest i's trace is
+// a function of the Spec and i alone, so every machine can make its own guests' traces.
+package workload
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"os"
+	"path/filepath"
+	"strings"
+	"time"
+
+	"swarmboot/internal/lab/synth"
+	"swarmboot/internal/lab/trace"
+)
+
+// Spec is a whole workload. Its tags make it command-line flags too.
+type Spec struct {
+	Image   string        `json:"image" default:"gen:4GiB" help:"The image: gen:SIZE[,seed=N][,release=N], layout:FILE or a raw file."`
+	Traces  string        `json:"traces,omitempty" placeholder:"DIR" help:"Boot these recorded traces, in turn, instead of generated ones."`
+	Think   float64       `json:"think_scale" name:"think-scale" default:"1" help:"Multiply think times by this (0.0417 for the recorded boots)."`
+	Hosts   int           `json:"hosts" default:"8" help:"Hosts in the farm."`
+	Guests  int           `json:"guests" default:"2" help:"Guests on each host."`
+	Scale   float64       `json:"scale" default:"1" help:"Size of a generated boot; 1 reads 700 MB and thinks for 3.3 s."`
+	Private float64       `json:"private" default:"0.03" help:"Share of a generated boot that it alone reads."`
+	Seed    uint64        `json:"seed" default:"1" help:"Another seed gives other guests of the same image."`
+	Spread  time.Duration `json:"spread_ns" help:"Spread the guests' starts over this long."`
+	Waves   int           `json:"waves" help:"Start in this many waves of hosts, first to last within --spread, instead of at random."`
+	Depth   int           `json:"depth" default:"1" help:"Reads in flight for each guest."`
+}
+
+// Small is a workload for tests: a 64 MiB image and boots that read 14 MB.
+func Small(hosts int) Spec {
+	return Spec{Image: "gen:64MiB", Think: 1, Hosts: hosts, Guests: 2, Scale: 0.02, Private: 0.03, Seed: 1, Depth: 1}
+}
+
+// Check refuses values that make no sense.
+func (s Spec) Check() error {
+	switch {
+	case s.Hosts < 1 || s.Hosts > 100_000 || s.Guests < 1 || s.Guests > 256:
+		return errors.New("want 1 to 100000 hosts and 1 to 256 guests on each")
+	case !(s.Scale > 0 && s.Scale <= 1):
+		return errors.New("the scale must be above 0 and at most 1")
+	case !(s.Private >= 0 && s.Private <= 1):
+		return errors.New("the private share must be 0 to 1")
+	case !(s.Think >= 0 && s.Think <= 1000):
+		return errors.New("the think scale must be 0 to 1000")
+	case s.Spread < 0 || s.Waves < 0 || s.Waves > 1 && s.Spread == 0:
+		return errors.New("waves need a spread, and neither may be negative")
+	case s.Depth < 1 || s.Depth > 256:
+		return errors.New("the depth must be 1 to 256")
+	}
+	return nil
+}
+
+// Start is when guest i starts, after the storm's own start. It runs on host i / Guests.
+func (s Spec) Start(i int) time.Duration {
+	if s.Waves > 0 {
+		return s.Spread * time.Duration(i/s.Guests%s.Waves) / time.Duration(max(1, s.Waves-1))
+	}
+	return time.Duration(float64(s.Spread) * float64(synth.Mix(synth.Mix(s.Seed)+uint64(i))) / math.MaxUint64)
+}
+
+// Workload is a Spec made ready. It is safe for concurrent use.
+type Workload struct {
+	Spec
+	Source synth.Source
+
+	recorded  []trace.Trace
+	generator *generator // nil if there are recorded traces
+}
+
+// New opens the spec's image and traces.
+func New(s Spec) (*Workload, error) {
+	source, err := synth.Open(s.Image)
+	if err != nil {
+		return nil, err
+	}
+	return On(s, source)
+}
+
+// On is New for an image that is already open.
+func On(s Spec, source synth.Source) (*Workload, error) {
+	if err := s.Check(); err != nil {
+		return nil, err
+	}
+	w := &Workload{Spec: s, Source: source}
+	if s.Traces != "" {
+		return w, w.load()
+	}
+	files, generated, err := synth.SpecOf(s.Image)
+	if err != nil {
+		return nil, err
+	}
+	if !generated { // any other image is read as if it held a generated one's files
+		files = synth.Spec{Size: source.Size(), Seed: 1, Release: 1}
+	}
+	w.generator, err = newGenerator(s, files)
+	return w, err
+}
+
+func (w *Workload) load() error {
+	entries, err := os.ReadDir(w.Traces)
+	if err != nil {
+		return err
+	}
+	for _, entry := range entries {
+		if !strings.HasSuffix(strings.TrimSuffix(strings.ToLower(entry.Name()), ".gz"), ".csv") {
+			continue
+		}
+		t, err := trace.Load(filepath.Join(w.Traces, entry.Name()))
+		if err != nil {
+			return err
+		}
+		if err := t.Fits(w.Source.Size()); err != nil {
+			return fmt.Errorf("trace %s: %w", entry.Name(), err)
+		}
+		t.ScaleThink(w.Think)
+		w.recorded = append(w.recorded, t)
+	}
+	if len(w.recorded) == 0 {
+		return fmt.Errorf("%s holds no .csv or .csv.gz trace", w.Traces)
+	}
+	return nil
+}
+
+// Trace is guest i's boot. Callers must not change it.
+func (w *Workload) Trace(i int) trace.Trace {
+	if w.generator == nil {
+		return w.recorded[i%len(w.recorded)]
+	}
+	t := w.generator.boot(i)
+	t.ScaleThink(w.Think)
+	return t
+}
+
+// Training splits off n boots to train on, as guests 0 to n-1 of the first result. The second is
+// the workload without them: recorded traces are held out as long as one is left.
+func (w *Workload) Training(n int) (training, rest *Workload) {
+	a, b := *w, *w
+	a.Hosts, a.Guests, a.Spread, a.Waves = 1, n, 0, 0
+	if w.generator != nil {
+		other := *w.generator
+		other.seed = ^other.seed
+		a.generator = &other
+	} else if n < len(w.recorded) {
+		a.recorded, b.recorded = w.recorded[:n], w.recorded[n:]
+	}
+	return &a, &b
+}
