@@ -1,3 +1,25 @@
 package cli
 
-type hostCommands struct{}
+import (
+	"github.com/dustin/go-humanize"
+
+	"swarmboot/internal/control"
+)
+
+type hostCommands struct {
+	Node   nodeCommand   `cmd:"" help:"Run this host's daemon."`
+	Status statusCommand `cmd:"" help:"Show the node's state, and what reads are waiting for."`
+	Attach attachCommand `cmd:"" help:"Give a VM a disk, and print its NBD URI."`
+	Detach detachCommand `cmd:"" help:"Delete a VM's disk, or keep it for inspection."`
+	VMs    vmsCommand    `cmd:"" name:"vms" help:"List this host's disks."`
+	Warm   warmCommand   `cmd:"" help:"Fetch what an image's boots read, ahead of any guest."`
+}
+
+// dataFlag names the node that a command is for.
+type dataFlag struct {
+	Data string `default:"/var/lib/swarmboot/node" placeholder:"DIR" help:"The node's data folder (default: ${default})."`
+}
+
+func (f dataFlag) node() control.Client { return control.Client{Data: f.Data} }
+
+func binarySize(bytes int64) string { return humanize.IBytes(uint64(max(bytes, 0))) }

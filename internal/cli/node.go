@@ -1,0 +1,72 @@
+package cli
+
+import (
+	"errors"
+	"time"
+
+	"github.com/coreos/go-systemd/v22/daemon"
+
+	"swarmboot/internal/config"
+	"swarmboot/internal/keys"
+	"swarmboot/internal/node"
+	"swarmboot/internal/systemd"
+	"swarmboot/internal/tune"
+)
+
+type nodeCommand struct {
+	dataFlag
+	Listen         string        `default:":7401" placeholder:"IP:PORT" help:"Where peers connect (default: ${default})."`
+	Advertise      string        `placeholder:"HOST[:PORT]" help:"The address that peers dial (default: that of --listen, or else this machine's)."`
+	Origins        []string      `required:"" placeholder:"HOST:PORT" help:"The origins."`
+	Key            string        `default:"/etc/swarmboot/swarm.key" placeholder:"FILE" help:"A node key or the farm key (default: ${default})."`
+	Rack           string        `help:"This host's rack. A piece enters each rack once."`
+	CacheSize      config.Size   `default:"20GiB" help:"The most that the cache keeps on disk."`
+	BackgroundRate config.Rate   `placeholder:"RATE" help:"The most that background fill fetches, such as 10MB/s (default: no cap)."`
+	ReadPatience   time.Duration `default:"60s" help:"How long a read waits for a piece that nobody supplies before it fails."`
+
+	Pprof      string `hidden:"" placeholder:"IP:PORT" help:"Serve Go's profiles on this address."`
+	CPUProfile string `hidden:"" name:"cpu-profile" placeholder:"DIR" help:"Write CPU and allocation profiles into this folder at exit."`
+}
+
+const minCacheSize = 1 << 20
+
+func (c *nodeCommand) Validate() error {
+	if c.CacheSize < minCacheSize {
+		return errors.New("--cache-size must be at least 1MiB")
+	}
+	if c.ReadPatience <= 0 {
+		return errors.New("--read-patience must be positive")
+	}
+	return nil
+}
+
+func (c *nodeCommand) Run(e *env) (err error) {
+	ring, err := keys.Load(c.Key)
+	if err != nil {
+		return err
+	}
+	tune.Collector()
+	stopProfiling, err := tune.Profile(c.Pprof, c.CPUProfile)
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, stopProfiling()) }()
+	n, err := node.Start(node.Config{
+		Data: c.Data, Listen: c.Listen, Advertise: c.Advertise, Origins: c.Origins, Rack: c.Rack, Keys: ring,
+		CacheLimit: int64(c.CacheSize), BackgroundRate: int64(c.BackgroundRate), Patience: c.ReadPatience,
+		Sockets: systemd.Inherit(e.log), Version: version(), Log: e.log,
+	})
+	if err != nil {
+		return err
+	}
+	e.ready()
+	<-e.ctx.Done()
+	return n.Close()
+}
+
+// ready tells systemd, if it started this daemon, that it serves.
+func (e *env) ready() {
+	if _, err := daemon.SdNotify(false, daemon.SdNotifyReady); err != nil {
+		e.log.Warn("could not notify systemd", "err", err)
+	}
+}

@@ -1,0 +1,41 @@
+package cli
+
+import (
+	"cmp"
+	"fmt"
+	"io"
+	"strings"
+	"text/tabwriter"
+	"time"
+)
+
+type statusCommand struct{ dataFlag }
+
+func (c *statusCommand) Run(e *env) error {
+	s, err := c.node().Status(e.ctx)
+	if err != nil {
+		return err
+	}
+	return e.print(s, func(w io.Writer) {
+		table := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
+		defer table.Flush()
+		fmt.Fprintf(table, "node\t%s, rack %q, version %s, up %s\n", s.Addr, s.Rack, s.Version, time.Since(s.Started).Round(time.Second))
+		fmt.Fprintf(table, "members\t%d, with %d links\n", s.Members, s.Links)
+		fmt.Fprintf(table, "received\t%s from peers (%s from other racks), %s from origins\n",
+			binarySize(s.FromPeers), binarySize(s.FromOtherRacks), binarySize(s.FromOrigins))
+		fmt.Fprintf(table, "sent\t%s\n", binarySize(s.Sent))
+		fmt.Fprintf(table, "cache\t%s of %s, %d pieces, %d found damaged\n",
+			binarySize(s.Cache.Bytes), binarySize(s.Cache.Limit), s.Cache.Pieces, s.Cache.Damaged)
+		fmt.Fprintf(table, "disks\t%d\n", len(s.VMs))
+		if len(s.Warming) > 0 {
+			fmt.Fprintf(table, "warming\t%s\n", strings.Join(s.Warming, ", "))
+		}
+		if len(s.Suspects) > 0 {
+			fmt.Fprintf(table, "suspects\t%s\n", strings.Join(s.Suspects, ", "))
+		}
+		for _, wait := range s.Waiting {
+			fmt.Fprintf(table, "waiting\t%s for piece %.12s, asked of %s\n",
+				wait.For.Round(time.Millisecond), wait.Piece, cmp.Or(strings.Join(wait.Asked, " and "), "nobody: no source can be reached"))
+		}
+	})
+}

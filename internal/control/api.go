@@ -1,0 +1,111 @@
+// Package control is how commands talk to the node on their host: JSON over HTTP on a Unix socket.
+package control
+
+import (
+	"context"
+	"path/filepath"
+	"time"
+
+	"swarmboot/internal/cache"
+	"swarmboot/internal/farm"
+	"swarmboot/internal/piece"
+	"swarmboot/internal/sched"
+)
+
+// Socket is where the node of a data folder listens for commands.
+func Socket(data string) string { return filepath.Join(data, "control.sock") }
+
+// Node is what the socket offers. Every call can be repeated.
+type Node interface {
+	Status(context.Context) (Status, error)
+	Disks(context.Context) ([]Disk, error)
+	Attach(context.Context, Attach) (Disk, error)
+	Detach(context.Context, Detach) (Detached, error)
+	Warm(context.Context, Warm) (Warmed, error)
+}
+
+// Status is a node's view of itself and of the farm. Byte counts run from the node's start.
+type Status struct {
+	Version string    `json:"version"`
+	Addr    string    `json:"addr"`
+	Rack    string    `json:"rack"`
+	Started time.Time `json:"started"`
+	// Members counts the hosts that are known and not down, this one included.
+	Members        int          `json:"members"`
+	FromPeers      int64        `json:"from_peers"`
+	FromOrigins    int64        `json:"from_origins"`
+	FromOtherRacks int64        `json:"from_other_racks"`
+	Sent           int64        `json:"sent"`
+	Links          int          `json:"links"`
+	Suspects       []string     `json:"suspects"`
+	Waiting        []sched.Wait `json:"waiting"`
+	Cache          cache.Stats  `json:"cache"`
+	Warming        []string     `json:"warming"`
+	VMs            []Disk       `json:"vms"`
+}
+
+// Owner is who may open a disk's socket. An ID of -1 is left as it is.
+type Owner struct {
+	UID int `json:"uid"`
+	GID int `json:"gid"`
+}
+
+// Attach asks for a VM's disk.
+type Attach struct {
+	VM           string `json:"vm"`
+	Image        string `json:"image"` // NAME or NAME@DIGEST
+	ReadOnly     bool   `json:"read_only,omitempty"`
+	Size         int64  `json:"size,omitempty"`          // 0 = the image's
+	OverlayLimit int64  `json:"overlay_limit,omitempty"` // 0 = none
+	Owner        *Owner `json:"owner,omitempty"`         // nil = the node's user
+}
+
+// Disk describes one VM's disk.
+type Disk struct {
+	VM           string     `json:"vm"`
+	Image        string     `json:"image"`
+	Digest       piece.Name `json:"digest"`
+	Size         int64      `json:"size"`
+	ReadOnly     bool       `json:"read_only"`
+	Kept         bool       `json:"kept"`
+	Attached     time.Time  `json:"attached"`
+	URI          string     `json:"uri,omitempty"`
+	Socket       string     `json:"socket,omitempty"`
+	Clients      int        `json:"clients"`
+	OverlayBytes int64      `json:"overlay_bytes"`
+	OverlayLimit int64      `json:"overlay_limit"`
+	// Refused says why the disk is not served. It then has no URI.
+	Refused string `json:"refused,omitempty"`
+	// Activity is what the node tells the origins about the VM.
+	Activity farm.VM `json:"activity"`
+}
+
+// Detach ends a VM's use of its disk.
+type Detach struct {
+	VM    string `json:"vm"`
+	Force bool   `json:"force,omitempty"` // even if a client is connected
+	Keep  bool   `json:"keep,omitempty"`  // serve it read-only instead of deleting it
+}
+
+// Detached is the outcome of a Detach.
+type Detached struct {
+	VM       string `json:"vm"`
+	Existed  bool   `json:"existed"`
+	HandedIn bool   `json:"profile_handed_in"`
+	Kept     *Disk  `json:"kept,omitempty"`
+}
+
+// Warm asks for what an image's boots read to be fetched now.
+type Warm struct {
+	Image string `json:"image"`
+	Wait  bool   `json:"wait,omitempty"`
+}
+
+// Warmed is the outcome of a Warm.
+type Warmed struct {
+	Image  string     `json:"image"`
+	Digest piece.Name `json:"digest"`
+	// Profiled is false if no boot of the image or its ancestors tells what to fetch.
+	Profiled bool `json:"profiled"`
+	Done     bool `json:"done"`
+}

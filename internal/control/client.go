@@ -1,0 +1,83 @@
+package control
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"net"
+	"net/http"
+	"strings"
+
+	"swarmboot/internal/retry"
+)
+
+// Client is the Node that runs on the data folder Data.
+type Client struct{ Data string }
+
+// Status implements Node.
+func (c Client) Status(ctx context.Context) (Status, error) {
+	return call[Status](ctx, c, http.MethodGet, "status", nil)
+}
+
+// Disks implements Node.
+func (c Client) Disks(ctx context.Context) ([]Disk, error) {
+	return call[[]Disk](ctx, c, http.MethodGet, "disks", nil)
+}
+
+// Attach implements Node.
+func (c Client) Attach(ctx context.Context, a Attach) (Disk, error) {
+	return call[Disk](ctx, c, http.MethodPost, "attach", a)
+}
+
+// Detach implements Node.
+func (c Client) Detach(ctx context.Context, d Detach) (Detached, error) {
+	return call[Detached](ctx, c, http.MethodPost, "detach", d)
+}
+
+// Warm implements Node.
+func (c Client) Warm(ctx context.Context, w Warm) (Warmed, error) {
+	return call[Warmed](ctx, c, http.MethodPost, "warm", w)
+}
+
+func call[Out any](ctx context.Context, c Client, method, name string, in any) (out Out, err error) {
+	socket := Socket(c.Data)
+	if err := CheckSocketPath(socket); err != nil {
+		return out, err
+	}
+	var body []byte
+	if in != nil {
+		if body, err = json.Marshal(in); err != nil {
+			return out, err
+		}
+	}
+	request, err := http.NewRequestWithContext(ctx, method, "http://node/v1/"+name, bytes.NewReader(body))
+	if err != nil {
+		return out, err
+	}
+	transport := &http.Transport{
+		DisableKeepAlives: true,
+		DialContext: func(ctx context.Context, _, _ string) (net.Conn, error) {
+			return new(net.Dialer).DialContext(ctx, "unix", socket)
+		},
+	}
+	response, err := transport.RoundTrip(request)
+	if errors.Is(err, fs.ErrPermission) {
+		return out, fmt.Errorf("only the node's user and root may control it: %w", err)
+	} else if err != nil {
+		return out, retry.Later(fmt.Errorf("no node answers for the data folder %s: %w", c.Data, err))
+	}
+	defer response.Body.Close()
+	if response.StatusCode == http.StatusOK {
+		return out, retry.Later(json.NewDecoder(response.Body).Decode(&out))
+	}
+	text, _ := io.ReadAll(io.LimitReader(response.Body, maxRequest))
+	err = errors.New(strings.TrimSpace(string(text)))
+	if response.StatusCode == http.StatusServiceUnavailable {
+		err = retry.Later(err)
+	}
+	return out, err
+}

@@ -1,0 +1,62 @@
+// Package hypervisor describes a disk to QEMU and to libvirt.
+package hypervisor
+
+import (
+	"encoding/xml"
+	"fmt"
+	"strings"
+)
+
+// reconnectSeconds is how long a guest waits for its node to come back before its requests fail.
+const reconnectSeconds = 600
+
+// Export is an NBD export on a Unix socket.
+type Export struct {
+	Name, Socket string
+	ReadOnly     bool
+}
+
+// Blockdev is the argument of QEMU's -blockdev and of QMP's blockdev-add, lacking only a node-name.
+type Blockdev map[string]any
+
+// Blockdev describes the export in QEMU's JSON.
+func (e Export) Blockdev() Blockdev {
+	return Blockdev{
+		"driver": "nbd", "export": e.Name, "server": map[string]string{"type": "unix", "path": e.Socket},
+		"reconnect-delay": reconnectSeconds, "read-only": e.ReadOnly, "discard": "unmap",
+	}
+}
+
+// QEMU is the value of a -drive option: one argument, not quoted for a shell.
+// The format is stated, so that a guest cannot write a header that QEMU would later believe.
+func (e Export) QEMU() string {
+	escape := strings.NewReplacer(",", ",,").Replace
+	drive := fmt.Sprintf("if=virtio,format=raw,discard=unmap,file.driver=nbd,file.server.type=unix,file.server.path=%s,file.export=%s,file.reconnect-delay=%d",
+		escape(e.Socket), escape(e.Name), reconnectSeconds)
+	if e.ReadOnly {
+		drive += ",readonly=on"
+	}
+	return drive
+}
+
+// Libvirt is a <disk> element of a domain's XML.
+func (e Export) Libvirt() string {
+	readOnly := ""
+	if e.ReadOnly {
+		readOnly = "\n  <readonly/>"
+	}
+	return fmt.Sprintf(`<disk type="network" device="disk">
+  <driver name="qemu" type="raw" discard="unmap"/>
+  <source protocol="nbd" name="%s">
+    <host transport="unix" socket="%s"/>
+    <reconnect delay="%d"/>
+  </source>
+  <target dev="vda" bus="virtio"/>%s
+</disk>`, escapeXML(e.Name), escapeXML(e.Socket), reconnectSeconds, readOnly)
+}
+
+func escapeXML(text string) string {
+	var out strings.Builder
+	_ = xml.EscapeText(&out, []byte(text)) // a Builder takes every write
+	return out.String()
+}

@@ -1,0 +1,120 @@
+package node
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"swarmboot/internal/control"
+	"swarmboot/internal/node/records"
+)
+
+const (
+	sector  = 512
+	maxSize = 1 << 46 // 64 TiB
+)
+
+// Attach gives a VM its disk. When it returns, the VM is bound to the image's digest durably.
+func (n *Node) Attach(ctx context.Context, a control.Attach) (control.Disk, error) {
+	return withVM(ctx, n, a.VM, func(ctx context.Context, current *vm) (control.Disk, error) {
+		ref, err := parseImageRef(a.Image)
+		if err != nil {
+			return control.Disk{}, err
+		}
+		if current == nil {
+			current, err = n.create(ctx, ref, a)
+		} else {
+			current, err = n.reattach(current, ref, a)
+		}
+		if err != nil {
+			return control.Disk{}, err
+		}
+		return n.describe(current), nil
+	})
+}
+
+func (n *Node) create(ctx context.Context, ref imageRef, a control.Attach) (*vm, error) {
+	if a.Size < 0 || a.Size > maxSize || a.Size%sector != 0 {
+		return nil, fmt.Errorf("a disk's size must be a multiple of %d bytes and at most 64 TiB, not %d", sector, a.Size)
+	}
+	if a.OverlayLimit < 0 {
+		return nil, errors.New("the overlay limit is negative")
+	}
+	record := records.VM{Name: a.VM, ReadOnly: a.ReadOnly, OverlayLimit: a.OverlayLimit, Owner: a.Owner, Attached: time.Now()}
+	if err := control.CheckSocketPath(n.socket(record)); err != nil {
+		return nil, err
+	}
+	image, err := n.catalog.resolve(ctx, ref)
+	if err != nil {
+		return nil, err
+	}
+	defer n.farm.Release(image) // by then the VM is in the report
+	record.Image, record.Digest, record.ImageSize, record.Size = image.Name, image.Digest, image.Size, cmp.Or(a.Size, image.Size)
+	if record.Size < image.Size {
+		return nil, fmt.Errorf("a disk of %d bytes cannot hold the image %s, which has %d", record.Size, image.Name, image.Size)
+	}
+	listener, err := n.listen(record)
+	if err != nil {
+		return nil, err
+	}
+	b := n.newBoot(record, image, true) // prefetch runs while the disk syncs
+	if err := n.folders.Create(record); err != nil {
+		listener.Close()
+		b.close()
+		return nil, fmt.Errorf("making the disk of VM %s: %w", a.VM, err)
+	}
+	v, err := n.serve(record, listener, b)
+	if err != nil {
+		return nil, errors.Join(err, n.folders.Remove(a.VM))
+	}
+	n.setVM(a.VM, v)
+	n.catalog.booted(image.Digest)
+	n.log.Info("attached", "vm", a.VM, "image", image.Name, "took", time.Since(record.Attached))
+	return v, nil
+}
+
+// reattach returns the disk that a VM already has, with no word to the origins.
+func (n *Node) reattach(v *vm, ref imageRef, a control.Attach) (*vm, error) {
+	if v.refused != nil { // the cause may have been mended
+		v = n.restore(n.load(a.VM))
+		n.setVM(a.VM, v)
+	}
+	if err := v.usable(); err != nil {
+		return nil, err
+	}
+	r := v.record
+	if !ref.matches(r.Image, r.Digest) {
+		return nil, fmt.Errorf("VM %s stands on %s@%s, not on %s: detach it first", r.Name, r.Image, r.Digest, a.Image)
+	}
+	if setting := conflict(r, a); setting != "" {
+		return nil, fmt.Errorf("VM %s is already attached with another %s: detach it first", r.Name, setting)
+	}
+	if r.Kept {
+		return n.setKept(v, false)
+	}
+	return v, nil
+}
+
+func (v *vm) usable() error {
+	if v.refused == nil {
+		return nil
+	}
+	return fmt.Errorf("the disk of VM %s is refused, and detach discards it: %w", v.record.Name, v.refused)
+}
+
+// conflict names a setting that a repeated attach asks for and the disk lacks.
+func conflict(r records.VM, a control.Attach) string {
+	switch {
+	case a.ReadOnly != r.ReadOnly:
+		return "read-only setting"
+	case a.Size != 0 && a.Size != r.Size:
+		return "size"
+	case a.OverlayLimit != 0 && a.OverlayLimit != r.OverlayLimit:
+		return "overlay limit"
+	case a.Owner != nil && (r.Owner == nil || *a.Owner != *r.Owner):
+		return "socket owner"
+	}
+	return ""
+}

@@ -1,0 +1,73 @@
+package node
+
+import (
+	"context"
+	"errors"
+
+	"swarmboot/internal/node/records"
+	"swarmboot/internal/retry"
+)
+
+var errStopping = retry.Later(errors.New("the node is stopping"))
+
+// begin counts a task that Close must wait for. Its context also ends when the node stops.
+func (n *Node) begin(ctx context.Context) (_ context.Context, end func(), _ error) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if n.ctx.Err() != nil {
+		return nil, nil, errStopping
+	}
+	n.tasks.Add(1)
+	ctx, cancel := context.WithCancelCause(ctx)
+	unlink := context.AfterFunc(n.ctx, func() { cancel(errStopping) })
+	return ctx, func() {
+		unlink()
+		cancel(nil)
+		n.tasks.Done()
+	}, nil
+}
+
+// withVM runs change alone among the commands for one VM; those for other VMs run beside it.
+// current is nil if there is no such VM.
+func withVM[T any](ctx context.Context, n *Node, name string, change func(ctx context.Context, current *vm) (T, error)) (none T, err error) {
+	if err := records.CheckName(name); err != nil {
+		return none, err
+	}
+	ctx, end, err := n.begin(ctx)
+	if err != nil {
+		return none, err
+	}
+	defer end()
+	n.mu.Lock()
+	for n.busy[name] != nil {
+		other := n.busy[name]
+		n.mu.Unlock()
+		select {
+		case <-other:
+		case <-ctx.Done():
+			return none, context.Cause(ctx)
+		}
+		n.mu.Lock()
+	}
+	mine, current := make(chan struct{}), n.vms[name]
+	n.busy[name] = mine
+	n.mu.Unlock()
+	defer func() {
+		n.mu.Lock()
+		defer n.mu.Unlock()
+		delete(n.busy, name)
+		close(mine)
+	}()
+	return change(ctx, current)
+}
+
+// setVM publishes a VM's new state; nil forgets it.
+func (n *Node) setVM(name string, v *vm) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if v == nil {
+		delete(n.vms, name)
+	} else {
+		n.vms[name] = v
+	}
+}

@@ -1,0 +1,86 @@
+package node
+
+import (
+	"log/slog"
+	"sync"
+
+	"swarmboot/internal/farm"
+	"swarmboot/internal/index"
+	"swarmboot/internal/piece"
+	"swarmboot/internal/prefetch"
+	"swarmboot/internal/swarm"
+)
+
+// images shares an index among the users of an image, and a prefetcher among those who also have the same plan.
+type images struct {
+	swarm      *swarm.Swarm
+	cacheLimit int64
+	log        *slog.Logger
+
+	mu          sync.Mutex
+	indexes     shared[piece.Name, *index.Index]
+	prefetchers shared[[2]piece.Name, *prefetch.Image] // by digest and plan
+}
+
+func newImages(swarm *swarm.Swarm, cacheLimit int64, log *slog.Logger) *images {
+	return &images{swarm: swarm, cacheLimit: cacheLimit, log: log,
+		indexes: shared[piece.Name, *index.Index]{}, prefetchers: shared[[2]piece.Name, *prefetch.Image]{}}
+}
+
+type imageUse struct {
+	index    *index.Index
+	prefetch *prefetch.Image // nil unless asked for
+	release  func()
+}
+
+// use never waits for the network.
+func (s *images) use(image farm.Image, prefetched bool) imageUse {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	var use imageUse
+	key := [2]piece.Name{image.Digest, image.Plan.Name}
+	use.index = s.indexes.take(image.Digest, func() *index.Index { return index.New(s.swarm, image.Digest, image.Size) })
+	if prefetched {
+		use.prefetch = s.prefetchers.take(key, func() *prefetch.Image {
+			return prefetch.New(prefetch.Config{
+				Swarm: s.swarm, Index: use.index, Plan: image.Plan, Log: s.log,
+				CacheLimit: s.cacheLimit, CacheUsed: func() int64 { return s.swarm.Stats().Cache.Bytes },
+			})
+		})
+	}
+	use.release = func() {
+		s.mu.Lock()
+		s.indexes.drop(image.Digest)
+		last := prefetched && s.prefetchers.drop(key)
+		s.mu.Unlock()
+		if last {
+			use.prefetch.Close()
+		}
+	}
+	return use
+}
+
+// shared holds values for as long as they have users.
+type shared[K comparable, V any] map[K]*sharedValue[V]
+
+type sharedValue[V any] struct {
+	value V
+	users int
+}
+
+func (s shared[K, V]) take(key K, create func() V) V {
+	if s[key] == nil {
+		s[key] = &sharedValue[V]{value: create()}
+	}
+	s[key].users++
+	return s[key].value
+}
+
+// drop reports whether that was the last user.
+func (s shared[K, V]) drop(key K) bool {
+	if s[key].users--; s[key].users > 0 {
+		return false
+	}
+	delete(s, key)
+	return true
+}

@@ -1,0 +1,241 @@
+// Package node is the daemon on every host. It joins the swarm to the VMs' virtual disks:
+//
+//	guest -> nbd -> overlay -> base -> swarm -> cache | peers | origin
+package node
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"syscall"
+	"time"
+
+	"swarmboot/internal/base"
+	"swarmboot/internal/cache"
+	"swarmboot/internal/control"
+	"swarmboot/internal/farm"
+	"swarmboot/internal/grid"
+	"swarmboot/internal/keys"
+	"swarmboot/internal/node/records"
+	"swarmboot/internal/swarm"
+	"swarmboot/internal/systemd"
+	"swarmboot/internal/vfs"
+)
+
+// maxSpill bounds the part of the cache that holds decoded pieces.
+const maxSpill = 2 << 30
+
+// Config describes a node.
+type Config struct {
+	Data      string
+	Listen    string
+	Advertise string // HOST or HOST:PORT at which peers reach Listen; "" = work it out
+	Origins   []string
+	Rack      string
+	Keys      *keys.Ring
+
+	CacheLimit     int64
+	BackgroundRate int64         // bytes a second; 0 = no cap
+	Patience       time.Duration // how long a read waits before it fails; 0 = the swarm's default
+	Quiet          time.Duration // a boot is over when it has read nothing new for this long; 0 = 5 s
+
+	Sockets *systemd.Sockets // may be nil
+	Version string
+	Log     *slog.Logger
+}
+
+// Node is a running node. It implements control.Node.
+type Node struct {
+	config  Config
+	log     *slog.Logger
+	self    grid.Member
+	started time.Time
+
+	swarm   *swarm.Swarm
+	pool    *base.Pool
+	farm    *farm.Client
+	folders *records.VMs
+	roster  *records.Hint[[]grid.Member]
+	catalog *catalog
+	images  *images
+	warmer  *warmer
+
+	ctx   context.Context // ends when the node begins to stop
+	stop  context.CancelFunc
+	tasks sync.WaitGroup // commands and background work, all of which end soon after ctx
+	undo  []func() error // what Close does, last first
+
+	mu   sync.Mutex
+	vms  map[string]*vm           // an entry changes only under its name's claim
+	busy map[string]chan struct{} // claimed VM names; closed on release
+}
+
+// Start returns once the node serves its VMs and its control socket. It needs no origin for that.
+func Start(config Config) (_ *Node, err error) {
+	if config.Data, err = filepath.Abs(config.Data); err != nil {
+		return nil, err
+	}
+	if err := control.CheckSocketPath(control.Socket(config.Data)); err != nil {
+		return nil, err
+	}
+	n := &Node{config: config, log: config.Log, started: time.Now(), vms: map[string]*vm{}, busy: map[string]chan struct{}{}}
+	n.ctx, n.stop = context.WithCancel(context.Background())
+	defer func() {
+		if err != nil {
+			n.Close()
+		}
+	}()
+	if n.farm, err = farm.NewClient(config.Origins, config.Keys, keys.Node); err != nil {
+		return nil, err
+	}
+	n.onClose(func() error { n.farm.Close(); return nil })
+	if err := n.lockData(); err != nil {
+		return nil, err
+	}
+	// Sockets come first: a guest that reconnects now waits in the backlog, while one that is refused backs off for seconds.
+	if err := n.findVMs(); err != nil {
+		return nil, err
+	}
+	if err := n.joinSwarm(); err != nil {
+		return nil, errors.Join(err, n.closeVMs())
+	}
+	n.restoreVMs()
+	n.onClose(n.closeVMs)
+	n.tasks.Go(func() {
+		n.farm.Follow(n.ctx, farm.Follower{
+			Self: n.self, Known: n.roster.Get(), Report: n.report, OnRoster: n.setRoster, OnImages: n.warmer.published, Log: n.log,
+		})
+	})
+	if err := n.serveControl(); err != nil {
+		return nil, err
+	}
+	n.log.Info("serving", "addr", n.self.Addr, "rack", n.self.Rack, "data", config.Data, "version", config.Version)
+	return n, nil
+}
+
+// Close stops the node. Guests are served until the last moment, and their disks come back with the next Start.
+func (n *Node) Close() error {
+	n.mu.Lock()
+	n.stop()
+	n.mu.Unlock()
+	n.tasks.Wait()
+	var errs []error
+	for _, undo := range slices.Backward(n.undo) {
+		errs = append(errs, undo())
+	}
+	n.undo = nil
+	return errors.Join(errs...)
+}
+
+func (n *Node) onClose(undo func() error) { n.undo = append(n.undo, undo) }
+
+func (n *Node) path(names ...string) string {
+	return filepath.Join(n.config.Data, filepath.Join(names...))
+}
+
+// lockData makes the data folder and keeps other nodes out of it.
+func (n *Node) lockData() error {
+	// A socket's owner must be able to pass through.
+	if err := os.MkdirAll(n.path(socketFolder), 0o711); err != nil {
+		return err
+	}
+	lock, err := os.OpenFile(n.path("lock"), os.O_RDWR|os.O_CREATE, 0o600)
+	if err != nil {
+		return err
+	}
+	n.onClose(lock.Close)
+	err = syscall.Flock(int(lock.Fd()), syscall.LOCK_EX|syscall.LOCK_NB)
+	if errors.Is(err, syscall.EWOULDBLOCK) {
+		return fmt.Errorf("another node is already running on the data folder %s", n.config.Data)
+	}
+	return os.NewSyscallError("flock", err)
+}
+
+func (n *Node) joinSwarm() error {
+	c := n.config
+	listener, err := net.Listen("tcp", c.Listen)
+	if err != nil {
+		return err
+	}
+	n.self.Rack = c.Rack
+	if n.self.Addr, err = advertised(c.Advertise, listener.Addr().(*net.TCPAddr), c.Origins); err != nil {
+		listener.Close()
+		return err
+	}
+	spill := min(c.CacheLimit/8, maxSpill)
+	n.swarm, err = swarm.New(swarm.Config{
+		Self: n.self.Addr, Listener: listener, Origins: c.Origins, Keys: c.Keys,
+		Cache:    cache.Config{FS: vfs.OS, Dir: n.path("cache"), Limit: c.CacheLimit - spill, Log: n.log},
+		Patience: c.Patience, BackgroundRate: c.BackgroundRate, Log: n.log,
+	})
+	if err != nil {
+		listener.Close()
+		return err
+	}
+	n.onClose(n.swarm.Close)
+	n.pool = base.NewPool(base.Config{Pieces: n.swarm, SpillDir: n.path("cache"), SpillLimit: spill, Log: n.log})
+	n.roster = records.OpenHint[[]grid.Member](vfs.OS, n.path("roster.json"), n.log)
+	n.swarm.SetRoster(n.withSelf(n.roster.Get()))
+	n.catalog = &catalog{
+		farm: n.farm, log: n.log, patience: min(resolveTime, cmp.Or(c.Patience, resolveTime)),
+		known: records.OpenHint[[]knownImage](vfs.OS, n.path("images.json"), n.log),
+	}
+	n.images = newImages(n.swarm, c.CacheLimit-spill, n.log)
+	n.warmer = newWarmer(n)
+	n.onClose(func() error {
+		n.pool.Close()
+		n.roster.Flush()
+		n.catalog.known.Flush()
+		return nil
+	})
+	return nil
+}
+
+func (n *Node) serveControl() error {
+	listener, err := control.Listen(control.Socket(n.config.Data), nil)
+	if err != nil {
+		return err
+	}
+	server := &http.Server{
+		Handler:           control.Handler(n),
+		ReadHeaderTimeout: time.Minute,
+		ErrorLog:          slog.NewLogLogger(n.log.Handler(), slog.LevelWarn),
+	}
+	done := make(chan struct{})
+	go func() {
+		defer close(done)
+		if err := server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
+			n.log.Error("the control socket failed", "err", err)
+		}
+	}()
+	n.onClose(func() error {
+		err := server.Close()
+		<-done
+		return err
+	})
+	return nil
+}
+
+func (n *Node) setRoster(members []grid.Member) {
+	members = n.withSelf(members)
+	n.swarm.SetRoster(members)
+	n.roster.Update(func([]grid.Member) []grid.Member { return members })
+}
+
+// withSelf returns a copy of a roster in which this host is up, whatever the origins last thought.
+func (n *Node) withSelf(members []grid.Member) []grid.Member {
+	members = slices.Clone(members)
+	if i := slices.IndexFunc(members, func(m grid.Member) bool { return m.Addr == n.self.Addr }); i >= 0 {
+		members[i] = n.self
+		return members
+	}
+	return append(members, n.self)
+}

@@ -1,0 +1,71 @@
+package records
+
+import (
+	"errors"
+	"io/fs"
+	"log/slog"
+	"sync"
+	"time"
+
+	"swarmboot/internal/vfs"
+)
+
+// saveDelay gathers a burst of changes into one write, after the moment when it would slow a boot's start.
+const saveDelay = 2 * time.Second
+
+// Hint is a value that is useful after a restart but can be learned again.
+// It is saved in the background, and lost without an error.
+type Hint[T any] struct {
+	disk vfs.FS
+	path string
+	log  *slog.Logger
+
+	saving sync.Mutex // held through a write; taken before mu
+
+	mu      sync.Mutex
+	value   T           // replaced, never changed in place
+	pending *time.Timer // nil unless value is newer than the file
+}
+
+// OpenHint loads the last saved value, or starts with the zero value.
+func OpenHint[T any](disk vfs.FS, path string, log *slog.Logger) *Hint[T] {
+	value, err := Load[T](disk, path)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		log.Warn("ignoring a saved file", "err", err)
+	}
+	return &Hint[T]{disk: disk, path: path, log: log, value: value}
+}
+
+// Get returns the value. Do not change what it points to.
+func (h *Hint[T]) Get() T {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return h.value
+}
+
+// Update replaces the value by what change makes of it, and never waits for the disk.
+func (h *Hint[T]) Update(change func(old T) T) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.value = change(h.value)
+	if h.pending == nil {
+		h.pending = time.AfterFunc(saveDelay, h.Flush)
+	}
+}
+
+// Flush saves any change now.
+func (h *Hint[T]) Flush() {
+	h.saving.Lock()
+	defer h.saving.Unlock()
+	h.mu.Lock()
+	value, pending := h.value, h.pending
+	h.pending = nil
+	h.mu.Unlock()
+	if pending == nil {
+		return
+	}
+	pending.Stop()
+	if err := Save(h.disk, h.path, value); err != nil {
+		h.log.Warn("could not save", "file", h.path, "err", err)
+	}
+}

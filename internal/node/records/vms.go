@@ -1,0 +1,147 @@
+package records
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"swarmboot/internal/control"
+	"swarmboot/internal/overlay"
+	"swarmboot/internal/piece"
+	"swarmboot/internal/vfs"
+)
+
+// VM binds a VM's name to an image. Only Kept ever changes.
+type VM struct {
+	Name         string         `json:"name"`
+	Image        string         `json:"image"`
+	Digest       piece.Name     `json:"digest"`
+	ImageSize    int64          `json:"image_size"`
+	Size         int64          `json:"size"` // at least ImageSize
+	ReadOnly     bool           `json:"read_only"`
+	OverlayLimit int64          `json:"overlay_limit"`
+	Owner        *control.Owner `json:"owner,omitempty"`
+	Attached     time.Time      `json:"attached"`
+	Kept         bool           `json:"kept"`
+}
+
+// Folders on their way in or out have these prefixes, which no VM's name can have.
+const (
+	arriving = ".new-"
+	leaving  = ".gone-"
+)
+
+const recordFile = "vm.json"
+
+var vmName = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]*$`)
+
+// CheckName refuses a VM name that is not safe as a file name, an export name and part of a URI.
+func CheckName(name string) error {
+	if len(name) > 64 || !vmName.MatchString(name) {
+		return fmt.Errorf("%.80q is not a VM name: use up to 64 letters, digits, dots, dashes and underscores, starting with a letter or digit", name)
+	}
+	return nil
+}
+
+// VMs is a folder with one folder for each VM, which appears and disappears whole.
+// Calls for one VM must not overlap.
+type VMs struct {
+	disk vfs.FS
+	dir  string
+}
+
+// OpenVMs clears away what a crash left half made, and returns the names of the VMs.
+func OpenVMs(disk vfs.FS, dir string) (*VMs, []string, error) {
+	if err := disk.MkdirAll(dir, 0o700); err != nil {
+		return nil, nil, err
+	}
+	// A dead node's last rename may not be durable yet, and we are about to vouch for it.
+	if err := errors.Join(disk.SyncDir(dir), disk.SyncDir(filepath.Dir(dir))); err != nil {
+		return nil, nil, err
+	}
+	entries, err := disk.ReadDir(dir)
+	if err != nil {
+		return nil, nil, err
+	}
+	var names []string
+	for _, entry := range entries {
+		switch name := entry.Name(); {
+		case strings.HasPrefix(name, arriving), strings.HasPrefix(name, leaving):
+			_ = disk.RemoveAll(filepath.Join(dir, name)) // if it stays, it only takes space
+		case CheckName(name) == nil:
+			_ = disk.SyncDir(filepath.Join(dir, name)) // likewise; Load reports a folder that is unusable
+			names = append(names, name)
+		}
+	}
+	return &VMs{disk: disk, dir: dir}, names, nil
+}
+
+// Overlay is the folder of a VM's overlay.
+func (s *VMs) Overlay(name string) string { return filepath.Join(s.dir, name, "overlay") }
+
+// Load reads a VM's record.
+func (s *VMs) Load(name string) (VM, error) {
+	vm, err := Load[VM](s.disk, filepath.Join(s.dir, name, recordFile))
+	if err == nil && vm.Name != name {
+		return VM{}, fmt.Errorf("the folder %s holds the record of VM %q", filepath.Join(s.dir, name), vm.Name)
+	}
+	return vm, err
+}
+
+// Create durably makes a VM's record and empty overlay, or neither.
+func (s *VMs) Create(vm VM) (err error) {
+	staging, final := filepath.Join(s.dir, arriving+vm.Name), filepath.Join(s.dir, vm.Name)
+	if err := s.disk.RemoveAll(staging); err != nil {
+		return err
+	}
+	defer func() {
+		if err != nil {
+			_ = s.disk.RemoveAll(staging)
+		}
+	}()
+	// Both folders exist before Save syncs the outer one.
+	if err := s.disk.MkdirAll(s.Overlay(arriving+vm.Name), 0o700); err != nil {
+		return err
+	}
+	var both errgroup.Group
+	both.Go(func() error { return overlay.Create(s.disk, s.Overlay(arriving+vm.Name)) })
+	both.Go(func() error { return Save(s.disk, filepath.Join(staging, recordFile), vm) })
+	if err := both.Wait(); err != nil {
+		return err
+	}
+	if err := s.disk.Rename(staging, final); err != nil {
+		return err
+	}
+	if err := s.disk.SyncDir(s.dir); err != nil {
+		return errors.Join(err, s.Remove(vm.Name))
+	}
+	return nil
+}
+
+// Update durably replaces a VM's record.
+func (s *VMs) Update(vm VM) error {
+	return Save(s.disk, filepath.Join(s.dir, vm.Name, recordFile), vm)
+}
+
+// Remove durably deletes a VM's record and overlay. After an error it can be repeated.
+func (s *VMs) Remove(name string) error {
+	gone := filepath.Join(s.dir, leaving+name)
+	if _, err := s.disk.Stat(filepath.Join(s.dir, name)); !errors.Is(err, fs.ErrNotExist) {
+		if err := s.disk.RemoveAll(gone); err != nil {
+			return err
+		}
+		if err := s.disk.Rename(filepath.Join(s.dir, name), gone); err != nil {
+			return err
+		}
+	}
+	if err := s.disk.SyncDir(s.dir); err != nil {
+		return err
+	}
+	return s.disk.RemoveAll(gone)
+}

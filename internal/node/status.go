@@ -1,0 +1,91 @@
+package node
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"swarmboot/internal/control"
+	"swarmboot/internal/farm"
+	"swarmboot/internal/nbd"
+	"swarmboot/internal/sched"
+)
+
+// Status describes the node.
+func (n *Node) Status(ctx context.Context) (control.Status, error) {
+	stats := n.swarm.Stats()
+	status := control.Status{
+		Version: n.config.Version, Addr: n.self.Addr, Rack: n.self.Rack, Started: n.started,
+		FromPeers: stats.FromPeers, FromOrigins: stats.FromOrigins, FromOtherRacks: stats.FromOtherRacks, Sent: stats.Sent,
+		Links: stats.Links, Cache: stats.Cache, Warming: n.warmer.names(),
+		// JSON shows these as lists even when they are empty.
+		Suspects: append([]string{}, stats.Suspects...), Waiting: append([]sched.Wait{}, stats.Waiting...),
+	}
+	for _, member := range n.withSelf(n.roster.Get()) {
+		if !member.Down {
+			status.Members++
+		}
+	}
+	var err error
+	status.VMs, err = n.Disks(ctx)
+	return status, err
+}
+
+// Disks lists the VMs' disks by name.
+func (n *Node) Disks(context.Context) ([]control.Disk, error) {
+	disks := []control.Disk{}
+	for _, v := range n.allVMs() {
+		disks = append(disks, n.describe(v))
+	}
+	return disks, nil
+}
+
+// report is what the origins hear. It has kept and refused disks too, so that their images are spared.
+func (n *Node) report() farm.Report {
+	stats := n.swarm.Stats()
+	report := farm.Report{FromPeers: stats.FromPeers, FromOrigins: stats.FromOrigins, Sent: stats.Sent, Suspects: stats.Suspects}
+	for _, v := range n.allVMs() {
+		report.VMs = append(report.VMs, v.activity())
+	}
+	return report
+}
+
+func (n *Node) allVMs() []*vm {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return slices.SortedFunc(maps.Values(n.vms), func(a, b *vm) int { return strings.Compare(a.record.Name, b.record.Name) })
+}
+
+func (n *Node) describe(v *vm) control.Disk {
+	r := v.record
+	disk := control.Disk{
+		VM: r.Name, Image: r.Image, Digest: r.Digest, Size: r.Size, ReadOnly: r.ReadOnly || r.Kept, Kept: r.Kept,
+		Attached: r.Attached, OverlayLimit: r.OverlayLimit, Activity: v.activity(),
+	}
+	if v.refused != nil {
+		disk.Refused = v.refused.Error()
+		return disk
+	}
+	disk.Socket = n.socket(r)
+	disk.URI = nbd.URI(r.Name, disk.Socket)
+	disk.Clients, disk.OverlayBytes = v.server.Clients(), v.disk.Usage()
+	return disk
+}
+
+func (v *vm) activity() farm.VM {
+	r := v.record
+	out := farm.VM{Name: r.Name, Image: r.Image, Digest: r.Digest, Attached: r.Attached, Kept: r.Kept}
+	b := v.boot
+	if b == nil {
+		return out
+	}
+	b.reads.fill(&out)
+	b.base.fill(&out)
+	out.Boot = time.Duration(b.took.Load())
+	if b.id != "" && out.Boot == 0 && b.touchedAny() {
+		out.Booting, out.Boot = true, b.elapsed()
+	}
+	return out
+}

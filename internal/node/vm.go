@@ -1,0 +1,140 @@
+package node
+
+import (
+	"errors"
+	"net"
+	"sync"
+
+	"swarmboot/internal/control"
+	"swarmboot/internal/farm"
+	"swarmboot/internal/nbd"
+	"swarmboot/internal/node/records"
+	"swarmboot/internal/overlay"
+	"swarmboot/internal/vfs"
+)
+
+const socketFolder = "nbd"
+
+// vm is one disk, served or refused. It does not change once it is in Node.vms.
+type vm struct {
+	record  records.VM // only Name is set if the record is unreadable
+	refused error      // if set, the fields below are nil
+
+	listener net.Listener
+	boot     *boot
+	disk     *overlay.Disk
+	server   *nbd.Server
+}
+
+// socket is a disk's path. A kept disk has another, since QEMU spins if it reconnects to a disk that has become read-only.
+func (n *Node) socket(record records.VM) string {
+	if record.Kept {
+		return n.path(socketFolder, record.Name+".kept")
+	}
+	return n.path(socketFolder, record.Name+".sock")
+}
+
+func (n *Node) listen(record records.VM) (net.Listener, error) {
+	path := n.socket(record)
+	return n.config.Sockets.Listen(path, func() (net.Listener, error) { return control.Listen(path, record.Owner) })
+}
+
+// findVMs reads the VMs' records and opens their sockets.
+func (n *Node) findVMs() error {
+	folders, names, err := records.OpenVMs(vfs.OS, n.path("vms"))
+	if err != nil {
+		return err
+	}
+	n.folders = folders
+	for _, name := range names {
+		n.vms[name] = n.load(name)
+	}
+	n.config.Sockets.DropUnclaimed()
+	return nil
+}
+
+// load returns a VM that listens but is not yet served, or is refused.
+func (n *Node) load(name string) *vm {
+	record, err := n.folders.Load(name)
+	if err != nil {
+		return n.refuse(records.VM{Name: name}, err)
+	}
+	listener, err := n.listen(record)
+	if err != nil {
+		return n.refuse(record, err)
+	}
+	return &vm{record: record, listener: listener}
+}
+
+func (n *Node) refuse(record records.VM, cause error) *vm {
+	n.log.Error("refusing a disk", "vm", record.Name, "err", cause)
+	return &vm{record: record, refused: cause}
+}
+
+// restoreVMs serves what findVMs found.
+func (n *Node) restoreVMs() {
+	var all sync.WaitGroup
+	for _, v := range n.allVMs() {
+		all.Go(func() { n.setVM(v.record.Name, n.restore(v)) })
+	}
+	all.Wait()
+}
+
+// restore serves a loaded VM.
+func (n *Node) restore(v *vm) *vm {
+	if v.refused != nil {
+		return v
+	}
+	image := farm.Image{Plan: n.catalog.plan(v.record.Digest)}
+	image.Digest, image.Size = v.record.Digest, v.record.ImageSize
+	served, err := n.serve(v.record, v.listener, n.newBoot(v.record, image, false))
+	if err != nil {
+		return n.refuse(v.record, err)
+	}
+	return served
+}
+
+// serve builds a disk's layers. It closes the listener and the boot if it fails.
+func (n *Node) serve(record records.VM, listener net.Listener, b *boot) (*vm, error) {
+	disk, err := overlay.Open(vfs.OS, n.folders.Overlay(record.Name), b.base,
+		overlay.Options{Size: record.Size, Limit: record.OverlayLimit})
+	if err != nil {
+		listener.Close()
+		b.close()
+		return nil, err
+	}
+	server := nbd.Serve(listener, nbd.Export{
+		Name: record.Name, Disk: disk, ReadOnly: record.ReadOnly || record.Kept,
+		OnRead: b.reads.add, Log: n.log.With("vm", record.Name),
+	})
+	return &vm{record: record, listener: listener, boot: b, disk: disk, server: server}, nil
+}
+
+// close drops the clients and makes their writes durable.
+func (v *vm) close() error {
+	if v.refused != nil {
+		return nil
+	}
+	if v.server == nil {
+		return v.listener.Close()
+	}
+	defer v.boot.close()
+	return errors.Join(v.server.Close(), v.disk.Close())
+}
+
+func (n *Node) closeVMs() error {
+	n.config.Sockets.Stopping()
+	vms := n.allVMs()
+	errs := make([]error, len(vms))
+	var all sync.WaitGroup
+	for i, v := range vms {
+		all.Go(func() {
+			if v.disk != nil {
+				_ = v.disk.Flush() // most of the wait is then over before the guest pauses; close reports a failure
+			}
+			errs[i] = v.close()
+		})
+	}
+	all.Wait()
+	return errors.Join(errs...)
+}

@@ -1,0 +1,134 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"swarmboot/internal/control"
+	"swarmboot/internal/farm"
+	"swarmboot/internal/piece"
+	"swarmboot/internal/retry"
+	"swarmboot/internal/store"
+)
+
+const (
+	maxWarming = 16
+	// maxExpected bounds what a host that was away catches up on: older candidates have been superseded.
+	maxExpected = 2
+	warmRetry   = 10 * time.Second
+)
+
+// warmer fetches images' hot sets ahead of any guest.
+type warmer struct {
+	node *Node
+
+	mu      sync.Mutex
+	running map[imageRef]bool // in the background
+}
+
+func newWarmer(n *Node) *warmer { return &warmer{node: n, running: map[imageRef]bool{}} }
+
+// Warm fetches what most boots of an image read.
+func (n *Node) Warm(ctx context.Context, w control.Warm) (out control.Warmed, err error) {
+	ref, err := parseImageRef(w.Image)
+	if err != nil {
+		return out, err
+	}
+	ctx, end, err := n.begin(ctx)
+	if err != nil {
+		return out, err
+	}
+	defer end()
+	image, err := n.catalog.resolve(ctx, ref)
+	if err != nil {
+		return out, err
+	}
+	defer n.farm.Release(image)
+	out = control.Warmed{Image: image.Name, Digest: image.Digest, Profiled: image.Plan.Name != piece.Name{}, Done: w.Wait}
+	if w.Wait {
+		return out, n.warmer.fetch(ctx, image)
+	}
+	return out, n.warmer.start(imageRef{image.Name, image.Digest})
+}
+
+// published warms the newest images whose parents this host has booted.
+func (w *warmer) published(all []store.Record) {
+	all = slices.DeleteFunc(slices.Clone(all), func(r store.Record) bool { return !w.node.catalog.succeeds(r) })
+	slices.SortFunc(all, func(a, b store.Record) int { return b.Published.Compare(a.Published) })
+	for _, record := range all[:min(len(all), maxExpected)] {
+		if w.node.catalog.cold(record.Digest) {
+			_ = w.start(imageRef{record.Name, record.Digest}) // if refused, the next list brings it up again
+		}
+	}
+}
+
+// start warms an image in the background, until it is done or the origins refuse it.
+func (w *warmer) start(ref imageRef) error {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.running[ref] {
+		return nil
+	}
+	if len(w.running) >= maxWarming {
+		return retry.Later(errors.New("too many images are being warmed"))
+	}
+	ctx, end, err := w.node.begin(context.Background())
+	if err != nil {
+		return err
+	}
+	w.running[ref] = true
+	go func() {
+		defer end()
+		w.persist(ctx, ref)
+		w.mu.Lock()
+		defer w.mu.Unlock()
+		delete(w.running, ref)
+	}()
+	return nil
+}
+
+func (w *warmer) persist(ctx context.Context, ref imageRef) {
+	for pause := warmRetry; ; pause *= 2 {
+		image, err := w.node.catalog.resolve(ctx, ref)
+		if err == nil {
+			err = w.fetch(ctx, image)
+			w.node.farm.Release(image)
+		}
+		if err == nil || ctx.Err() != nil {
+			return
+		}
+		w.node.log.Warn("warming failed", "image", ref.name, "err", err)
+		if !retry.Worthwhile(err) || pause > 10*time.Minute || !sleep(ctx, pause) {
+			return
+		}
+	}
+}
+
+func (w *warmer) fetch(ctx context.Context, image farm.Image) error {
+	start := time.Now()
+	use := w.node.images.use(image, true)
+	defer use.release()
+	if err := use.prefetch.Warm(ctx); err != nil {
+		return retry.Later(fmt.Errorf("warming %s: %w", image.Name, err))
+	}
+	if image.Plan.Name != (piece.Name{}) { // with no plan there was nothing to fetch, but there may be later
+		w.node.catalog.warmed(image.Digest)
+		w.node.log.Info("warmed", "image", image.Name, "took", time.Since(start))
+	}
+	return nil
+}
+
+func (w *warmer) names() []string {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	names := []string{}
+	for ref := range w.running {
+		names = append(names, ref.name)
+	}
+	slices.Sort(names)
+	return names
+}
