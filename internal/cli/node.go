@@ -6,6 +6,7 @@ import (
 
 	"github.com/coreos/go-systemd/v22/daemon"
 
+	"swarmboot/internal/base"
 	"swarmboot/internal/config"
 	"swarmboot/internal/keys"
 	"swarmboot/internal/node"
@@ -28,7 +29,11 @@ type nodeCommand struct {
 	CPUProfile string `hidden:"" name:"cpu-profile" placeholder:"DIR" help:"Write CPU and allocation profiles into this folder at exit."`
 }
 
-const minCacheSize = 1 << 20
+const (
+	minCacheSize = 1 << 20
+	// runtimeBudget is what is left of 256 MB after the binary's pages and the decoded blocks, which are outside Go's heap.
+	runtimeBudget = 256e6 - 20<<20 - base.DefaultMemory
+)
 
 func (c *nodeCommand) Validate() error {
 	if c.CacheSize < minCacheSize {
@@ -45,7 +50,7 @@ func (c *nodeCommand) Run(e *env) (err error) {
 	if err != nil {
 		return err
 	}
-	tune.Collector()
+	tune.Collector(runtimeBudget)
 	stopProfiling, err := tune.Profile(c.Pprof, c.CPUProfile)
 	if err != nil {
 		return err

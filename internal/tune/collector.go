@@ -12,30 +12,28 @@ const (
 	// headroom is the garbage allowed between collections. A storm passes hundreds of megabytes
 	// through a heap that starts almost empty, which by default would be collected every few.
 	headroom = 64 << 20
-	// budget is what the runtime may hold in all, leaving room for the binary within 256 MB.
-	budget = 208 << 20
 	// leastHeap is the runtime's smallest goal at GOGC=100. It scales with the percentage.
 	leastHeap = 4 << 20
 )
 
-// Collector paces garbage collection for a node, unless GOGC or GOMEMLIMIT is set.
-func Collector() {
+// Collector paces garbage collection so that the runtime holds at most budget bytes, unless GOGC or GOMEMLIMIT is set.
+func Collector(budget int64) {
 	if os.Getenv("GOGC") == "" && os.Getenv("GOMEMLIMIT") == "" {
-		adjust(struct{}{})
+		adjust(budget)
 	}
 }
 
 // adjust runs again after each collection.
-func adjust(struct{}) {
+func adjust(budget int64) {
 	sample := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
 	metrics.Read(sample)
-	percent, limit := pace(int64(sample[0].Value.Uint64()))
+	percent, limit := pace(int64(sample[0].Value.Uint64()), budget)
 	debug.SetGCPercent(percent)
 	debug.SetMemoryLimit(limit)
-	runtime.AddCleanup(new(*byte), adjust, struct{}{})
+	runtime.AddCleanup(new(*byte), adjust, budget)
 }
 
 // pace lets the limit rise with a heap that really is large, where a fixed one would have the collector run without pause.
-func pace(live int64) (percent int, limit int64) {
+func pace(live, budget int64) (percent int, limit int64) {
 	return int(max(headroom*100/max(live, leastHeap), 33)), max(budget, live+live/3+16<<20)
 }
