@@ -1,3 +1,5 @@
 package cli
 
-type imageCommands struct{}
+type imageCommands struct {
+	Publish publishCommand `cmd:"" help:"Turn a disk image into pieces, and give it a name for good."`
+}

@@ -73,10 +73,13 @@ func (f *Finder) Find(plain []byte) (piece.Ref, bool) {
 }
 
 // Closest returns the digest of the image that shares most bytes with r, which must be whole,
-// or zero if none shares any. Of equals it takes the newest.
+// or zero if none shares any. Of equals it takes the newest. A second name for the same bytes
+// gets the first one's parent, so that parents form no loop.
 func (s *Store) Closest(ctx context.Context, r Record) (piece.Name, error) {
 	others, err := s.Images()
-	others = slices.DeleteFunc(others, func(other Record) bool { return other.Digest == r.Digest })
+	if twin := slices.IndexFunc(others, func(other Record) bool { return other.Digest == r.Digest }); twin >= 0 {
+		return others[twin].Parent, nil
+	}
 	if err != nil || len(others) == 0 {
 		return piece.Name{}, err
 	}

@@ -1,0 +1,188 @@
+package publish
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"runtime"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"swarmboot/internal/index"
+	"swarmboot/internal/piece"
+)
+
+// segmentBytes is how much of the image one goroutine handles. It has no effect on the result.
+const segmentBytes = 2 << 20
+
+// A segment is read, marked and compressed in parallel with others. Only cutting goes in
+// order: each segment hands the blocks of its unfinished piece to the next.
+type segment struct {
+	offset int64
+	length int
+	last   bool
+	*buffers
+
+	before <-chan leftover
+	after  chan leftover
+
+	done    chan struct{} // closed once the fields below are set
+	entries []index.Entry
+	counts  Progress
+}
+
+type leftover struct {
+	data  []byte
+	marks []mark
+}
+
+type buffers struct {
+	window        [piece.MaxPlain + segmentBytes]byte // room for a leftover, then the segment
+	stored, plain [piece.MaxStored + 64]byte
+}
+
+func (s *segment) data() []byte { return s.window[piece.MaxPlain:][:s.length] }
+
+// encode sends an image's pieces and pages to a destination.
+func encode(ctx context.Context, in *input, to Destination, report func(Progress)) (digest piece.Name, size int64, err error) {
+	inFlight := 2*runtime.GOMAXPROCS(0) + 2
+	segments, free := make(chan *segment, inFlight), make(chan *buffers, inFlight)
+	for range inFlight {
+		free <- nil // allocated on first use
+	}
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error {
+		defer close(segments)
+		return in.split(ctx, free, func(s *segment) {
+			segments <- s
+			group.Go(func() error { return s.process(ctx, in, to) })
+		})
+	})
+	group.Go(func() (err error) {
+		digest, size, err = assemble(ctx, segments, free, in.size, to, report)
+		return err
+	})
+	err = group.Wait()
+	return digest, size, err
+}
+
+// split starts the image's segments in order, leaving out all but the first of each long hole.
+func (in *input) split(ctx context.Context, free <-chan *buffers, start func(*segment)) error {
+	before := make(chan leftover, 1)
+	before <- leftover{}
+	for offset := int64(0); in.size < 0 || offset < in.size; {
+		s := &segment{offset: offset, before: before, after: make(chan leftover, 1), done: make(chan struct{})}
+		var err error
+		if s.buffers, err = receive(ctx, free); err != nil {
+			return err
+		} else if s.buffers == nil {
+			s.buffers = new(buffers)
+		}
+		if in.stream != nil {
+			s.length, s.last, err = in.readStream(ctx, s.window[piece.MaxPlain:])
+			offset += segmentBytes
+		} else {
+			s.length, s.last = int(min(segmentBytes, in.size-offset)), in.size-offset <= segmentBytes
+			offset = max(offset+segmentBytes, in.disk.nextData(offset)/segmentBytes*segmentBytes)
+		}
+		if err != nil {
+			return err
+		}
+		before = s.after
+		if start(s); s.last {
+			break
+		}
+	}
+	return nil
+}
+
+func receive[T any](ctx context.Context, c <-chan T) (value T, err error) {
+	select {
+	case value = <-c:
+	case <-ctx.Done():
+	}
+	return value, ctx.Err()
+}
+
+func (s *segment) process(ctx context.Context, in *input, to Destination) error {
+	if in.stream == nil {
+		if err := in.disk.read(s.data(), s.offset); err != nil {
+			return fmt.Errorf("reading %s: %w", in.name, err)
+		}
+	}
+	marks := appendMarks(make([]mark, 0, segmentBytes/piece.BlockSize), s.data())
+
+	left, err := receive(ctx, s.before)
+	if err != nil {
+		return err
+	}
+	data, offset := s.window[piece.MaxPlain-len(left.data):piece.MaxPlain+s.length], s.offset-int64(len(left.data))
+	marks = append(left.marks, marks...)
+	spans, rest := cut(marks, s.last)
+	s.after <- leftover{bytes.Clone(data[min(rest*piece.BlockSize, len(data)):]), slices.Clone(marks[rest:])}
+	copy(data, left.data)
+
+	for _, at := range spans {
+		plain := data[at.first*piece.BlockSize : min(at.end*piece.BlockSize, len(data))]
+		e := index.Entry{Offset: offset + int64(at.first*piece.BlockSize), Length: uint32(len(plain))}
+		if e.Ref, err = s.store(plain, to); err != nil {
+			return err
+		}
+		s.entries = append(s.entries, e)
+	}
+	close(s.done)
+	return nil
+}
+
+func (s *segment) store(plain []byte, to Destination) (piece.Ref, error) {
+	s.counts.Data += int64(len(plain))
+	if ref, found := to.Find(plain); found {
+		s.counts.Known += int64(len(plain))
+		return ref, nil
+	}
+	stored := piece.Encode(s.stored[:], plain)
+	ref := piece.Ref{Name: piece.Sum(stored), Size: uint32(len(stored))}
+	if decoded, err := piece.Decode(s.plain[:], stored); err != nil || !bytes.Equal(decoded, plain) {
+		return ref, fmt.Errorf("a piece near offset %d does not decode to what was encoded; suspect this machine's memory", s.offset)
+	}
+	s.counts.Added += int64(len(stored))
+	return ref, to.Add(ref.Name, stored, plain)
+}
+
+// assemble builds the index from the segments, in order. size is negative for a stream.
+func assemble(ctx context.Context, segments <-chan *segment, free chan<- *buffers, size int64,
+	to Destination, report func(Progress)) (piece.Name, int64, error) {
+	progress := Progress{Total: size}
+	builder := index.NewBuilder(func(name piece.Name, stored []byte) error {
+		plain, err := piece.Decode(nil, stored)
+		if ref, found := to.Find(plain); err != nil || found && ref.Name == name {
+			return err
+		}
+		progress.Added += int64(len(stored))
+		return to.Add(name, stored, plain)
+	})
+	if report == nil {
+		report = func(Progress) {}
+	}
+	for s := range segments {
+		if _, err := receive(ctx, s.done); err != nil {
+			return piece.Name{}, 0, err
+		}
+		free <- s.buffers
+		for _, e := range s.entries {
+			if err := builder.Add(e); err != nil {
+				return piece.Name{}, 0, err
+			}
+		}
+		progress.Done = s.offset + int64(s.length)
+		progress.Data += s.counts.Data
+		progress.Known += s.counts.Known
+		progress.Added += s.counts.Added
+		report(progress)
+	}
+	progress.Done = max(progress.Done, size)
+	digest, err := builder.Finish(progress.Done)
+	report(progress)
+	return digest, progress.Done, err
+}

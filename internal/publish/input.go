@@ -1,0 +1,226 @@
+package publish
+
+import (
+	"bufio"
+	"bytes"
+	"cmp"
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+
+	"golang.org/x/sys/unix"
+
+	"swarmboot/internal/index"
+	"swarmboot/internal/piece"
+)
+
+// input is the image as a guest will see it: a disk, or else a stream.
+type input struct {
+	name   string // for messages
+	size   int64  // -1 for a stream
+	disk   disk
+	stream io.Reader
+
+	checks []func(size int64) error // to pass once everything has been read
+	files  []io.Closer
+}
+
+// A disk can be read anywhere, concurrently.
+type disk interface {
+	// read fills p from a range inside the disk.
+	read(p []byte, off int64) error
+	// nextData returns an offset, from off to the size, before which there are only zeros.
+	nextData(off int64) int64
+}
+
+func openInput(ctx context.Context, c Config) (*input, error) {
+	in := &input{name: c.Path, size: -1}
+	if err := in.open(ctx, c); err != nil {
+		in.close()
+		return nil, err
+	}
+	return in, nil
+}
+
+func (in *input) open(ctx context.Context, c Config) error {
+	if c.Stream != nil {
+		in.name = "the input"
+		return in.openStream(ctx, c, c.Stream)
+	}
+	file := os.Stdin
+	if c.Path == "-" {
+		in.name = "standard input"
+	} else {
+		var err error
+		// Opening a named pipe waits for its writer.
+		if file, err = interruptibly(ctx, func() (*os.File, error) { return os.Open(c.Path) }); err != nil {
+			return err
+		}
+		in.files = append(in.files, file)
+	}
+	info, err := file.Stat()
+	if err != nil {
+		return err
+	}
+	if info.Mode()&(os.ModeNamedPipe|os.ModeSocket) != 0 {
+		_, _ = unix.FcntlInt(file.Fd(), unix.F_SETPIPE_SZ, 1<<20) // fewer wake-ups, if allowed
+		return in.openStream(ctx, c, file)
+	}
+	raw, err := in.openFile(file)
+	if err != nil {
+		return err
+	}
+	if in.disk, in.size, err = in.openDisk(raw, c, 0); err != nil {
+		return err
+	}
+	if in.size == 0 || in.size > index.MaxSize {
+		return fmt.Errorf("%s describes a disk of %d bytes; the limits are 1 byte and %d TiB", in.name, in.size, index.MaxSize>>40)
+	}
+	if c.SHA256 != (piece.Name{}) {
+		var sum piece.Name
+		hashed := make(chan error, 1)
+		go func() { hashed <- raw.hash(ctx, &sum) }()
+		in.checks = append([]func(int64) error{func(int64) error {
+			if err := <-hashed; err != nil {
+				return err
+			}
+			return in.checkSum(sum, c.SHA256)
+		}}, in.checks...)
+	}
+	return nil
+}
+
+// openFile accepts a file or a block device, which must not change while it is published.
+func (in *input) openFile(file *os.File) (*rawFile, error) {
+	before, err := file.Stat()
+	if err != nil {
+		return nil, err
+	}
+	if kind := before.Mode().Type(); kind != 0 && kind != os.ModeDevice {
+		return nil, fmt.Errorf("%s is not a file, a block device or a pipe", file.Name())
+	}
+	size, err := file.Seek(0, io.SeekEnd)
+	if err != nil {
+		return nil, err
+	}
+	if size == 0 {
+		return nil, fmt.Errorf("%s is empty", file.Name())
+	}
+	in.checks = append(in.checks, func(int64) error {
+		after, err := file.Stat()
+		if err == nil && (after.Size() != before.Size() || !after.ModTime().Equal(before.ModTime())) {
+			return fmt.Errorf("%s changed while it was being published", file.Name())
+		}
+		return err
+	})
+	return &rawFile{file: file, size: size}, nil
+}
+
+// openDisk tells a file's format from its content. depth counts the qcow2 files above it.
+func (in *input) openDisk(raw *rawFile, c Config, depth int) (disk, int64, error) {
+	head, tail := make([]byte, min(headBytes, raw.size)), make([]byte, min(tailBytes, raw.size))
+	if err := errors.Join(raw.read(head, 0), raw.read(tail, raw.size-int64(len(tail)))); err != nil {
+		return nil, 0, err
+	}
+	if isQcow2(head) {
+		return in.openQcow2(raw, head, c, depth)
+	}
+	err := refuseForeign(raw.Name(), head, tail)
+	if err == nil && !c.AllowTruncated && depth == 0 {
+		err = refuseTruncated(raw.Name(), head, raw.size)
+	}
+	return raw, raw.size, err
+}
+
+func (in *input) openStream(ctx context.Context, c Config, r io.Reader) error {
+	if c.SHA256 != (piece.Name{}) {
+		hash := sha256.New()
+		r = io.TeeReader(r, hash)
+		in.checks = append(in.checks, func(int64) error { return in.checkSum(piece.Name(hash.Sum(nil)), c.SHA256) })
+	}
+	var tail lastBytes
+	buffered := bufio.NewReaderSize(io.TeeReader(r, &tail), headBytes)
+	head, err := interruptibly(ctx, func() ([]byte, error) { return buffered.Peek(headBytes) })
+	head = bytes.Clone(head)
+	switch {
+	case err != nil && !errors.Is(err, io.EOF):
+		return fmt.Errorf("reading %s: %w", in.name, err)
+	case len(head) == 0:
+		return fmt.Errorf("%s is empty", in.name)
+	case isQcow2(head):
+		return fmt.Errorf("%s is a qcow2 image, which cannot be read from a pipe; save it to a file first", in.name)
+	}
+	in.stream = buffered
+	in.checks = append(in.checks, func(size int64) error {
+		if err := refuseForeign(in.name, head, tail); err != nil || c.AllowTruncated {
+			return err
+		}
+		return refuseTruncated(in.name, head, size)
+	})
+	return refuseForeign(in.name, head, nil)
+}
+
+// lastBytes keeps the last tailBytes written to it.
+type lastBytes []byte
+
+func (l *lastBytes) Write(p []byte) (int, error) {
+	*l = append(*l, p[max(0, len(p)-tailBytes):]...)
+	*l = (*l)[max(0, len(*l)-tailBytes):]
+	return len(p), nil
+}
+
+// readStream fills p, unless the stream ends first.
+func (in *input) readStream(ctx context.Context, p []byte) (n int, last bool, err error) {
+	n, err = interruptibly(ctx, func() (n int, err error) {
+		// io.ReadFull would hide a reader's own io.ErrUnexpectedEOF, which means truncation.
+		for more := 0; n < len(p) && err == nil; n += more {
+			more, err = in.stream.Read(p[n:])
+		}
+		return n, err
+	})
+	if err != nil && err != io.EOF { //nolint:errorlint // only the bare value means a clean end
+		return 0, false, fmt.Errorf("reading %s: %w", in.name, err)
+	}
+	return n, err != nil, nil
+}
+
+// interruptibly abandons a call that may block for ever, once ctx ends.
+func interruptibly[T any](ctx context.Context, call func() (T, error)) (T, error) {
+	type result struct {
+		value T
+		err   error
+	}
+	done := make(chan result, 1)
+	go func() {
+		value, err := call()
+		done <- result{value, err}
+	}()
+	r, err := receive(ctx, done)
+	return r.value, cmp.Or(err, r.err)
+}
+
+func (in *input) checkSum(got, want piece.Name) error {
+	if got != want {
+		return fmt.Errorf("%s has SHA-256 %s, not %s", in.name, got, want)
+	}
+	return nil
+}
+
+// confirm makes the checks that need the whole input.
+func (in *input) confirm(size int64) error {
+	for _, check := range in.checks {
+		if err := check(size); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (in *input) close() {
+	for _, file := range in.files {
+		file.Close()
+	}
+}
