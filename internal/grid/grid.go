@@ -46,7 +46,8 @@ func New(members []Member) *Grid {
 	rows := makeRows(members)
 	podName := func(r *row) string { return r.name }
 	if len(rows) > maxPods {
-		count := bucketCount(len(rows), int(math.Sqrt(float64(len(rows)))))
+		// Another pod costs a host about two links, and another row of its own pod one.
+		count := bucketCount(len(rows), 2*int(math.Sqrt(float64(len(rows)))))
 		podName = func(r *row) string { return bucket(r.name, count) }
 	}
 	byPod := groupBy(rows, podName)

@@ -14,9 +14,6 @@ import (
 	"swarmboot/internal/wire"
 )
 
-// stallCheck is how often a paced server looks for overdue receipts.
-const stallCheck = 25 * time.Millisecond
-
 // Server is the answering end of many links. It sends pieces in order of urgency, and
 // answers pings; a Handler decides what to send.
 type Server struct {
@@ -86,19 +83,13 @@ func (s *Server) locked(call func()) {
 }
 
 func (c *Client) receive(m *wire.Message, handler Handler) {
-	switch m.Kind {
-	case wire.Ping:
+	if m.Kind == wire.Ping {
 		c.Send(&wire.Message{Kind: wire.Pong})
-	case wire.Got:
-		c.server.locked(func() { c.queue.Got(c.server.now()) })
-	case wire.Promote:
-		handler.Received(c, m) // first, or a piece could reach the queue after the search
-		c.server.locked(func() { c.queue.Promote(m.Name, m.Urgency) })
-	case wire.Cancel:
-		handler.Received(c, m)
-		c.server.locked(func() { c.queue.Cancel(m.Name) })
-	default:
-		handler.Received(c, m)
+		return
+	}
+	handler.Received(c, m) // first, or a piece could reach the queue just after its promotion
+	if m.Kind != wire.Ask {
+		c.server.locked(func() { c.queue.Apply(m, c.server.now()) })
 	}
 }
 
@@ -156,7 +147,7 @@ func (c *Client) pop() (upload.Item, bool) {
 	item, ok := c.queue.Pop(s.now())
 	if ok && s.queue.Paced() && !s.checking {
 		s.checking = true
-		time.AfterFunc(stallCheck, s.checkStalls)
+		time.AfterFunc(upload.TickInterval, s.checkStalls)
 	}
 	return item, ok
 }
@@ -165,7 +156,7 @@ func (s *Server) checkStalls() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.checking = s.queue.Tick(s.now()); s.checking {
-		time.AfterFunc(stallCheck, s.checkStalls)
+		time.AfterFunc(upload.TickInterval, s.checkStalls)
 	}
 }
 

@@ -83,7 +83,7 @@ func (s *Scheduler) askNext(f *fetch) bool {
 }
 
 // choose goes down the list: the row's delegate, a known holder, the rest of the route,
-// the origins, and last a search of the other rows.
+// the origins, and last a search of the other rows, which moves up if no origin can be reached.
 func (s *Scheduler) choose(f *fetch) (*peer, wire.Mode) {
 	key := f.ref.Name.Key()
 	if delegate := s.view.Row()[s.view.Delegate(key)].Addr; len(f.route) > 0 && f.route[0] == delegate {
@@ -94,6 +94,11 @@ func (s *Scheduler) choose(f *fetch) (*peer, wire.Mode) {
 	if p := s.holder(f); p != nil {
 		return p, wire.Held
 	}
+	if len(f.readers) > 0 && !slices.ContainsFunc(s.peers.origins, func(p *peer) bool { return p.failures == 0 }) {
+		if p := s.search(f); p != nil {
+			return p, wire.Held
+		}
+	}
 	if p := s.firstWorthAsking(f, f.route); p != nil {
 		return p, wire.Routed
 	}
@@ -103,7 +108,7 @@ func (s *Scheduler) choose(f *fetch) (*peer, wire.Mode) {
 		return p, wire.Routed
 	}
 	if len(f.readers) > 0 && !s.hopeful(f) {
-		return s.firstWorthAsking(f, s.column), wire.Held
+		return s.search(f), wire.Held
 	}
 	return nil, 0
 }
@@ -115,6 +120,17 @@ func (s *Scheduler) worthAsking(f *fetch, p *peer) bool {
 func (s *Scheduler) firstWorthAsking(f *fetch, addrs []string) *peer {
 	for _, addr := range addrs {
 		if p := s.peer(addr); s.worthAsking(f, p) {
+			return p
+		}
+	}
+	return nil
+}
+
+// search returns a host of another row, which knows what its row holds. Hosts on the route are
+// left to be asked in the usual way, since they may be able to reach an origin.
+func (s *Scheduler) search(f *fetch) *peer {
+	for _, addr := range s.column {
+		if p := s.peer(addr); s.worthAsking(f, p) && !slices.Contains(f.route, addr) {
 			return p
 		}
 	}

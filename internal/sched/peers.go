@@ -146,8 +146,8 @@ func (s *Scheduler) linkDown(p *peer) {
 	p.state, p.pinged = broken, false
 	p.failures++
 	p.redialAt = s.now + wait/2 + time.Duration(s.config.Random.Int64N(int64(wait/2)))
-	for i := len(s.active) - 1; i >= 0; i-- {
-		if f := s.active[i]; f.dropAsk(p) {
+	for _, f := range slices.Backward(s.active) {
+		if f.dropAsk(p) {
 			s.advance(f)
 		}
 	}

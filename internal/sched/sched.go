@@ -159,8 +159,8 @@ func (s *Scheduler) Tick() {
 	s.excusePeers(s.now - s.nextTick)
 	s.hedges = min(maxHedges, s.hedges+hedgesPerTick)
 	s.watchPeers()
-	for i := len(s.active) - 1; i >= 0; i-- {
-		s.review(s.active[i])
+	for _, f := range slices.Backward(s.active) {
+		s.review(f)
 	}
 	s.pump()
 	s.nextTick = s.now + TickInterval

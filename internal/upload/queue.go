@@ -8,11 +8,14 @@ import (
 
 	"swarmboot/internal/pace"
 	"swarmboot/internal/piece"
+	"swarmboot/internal/wire"
 )
 
 const (
 	// MaxOpen bounds the requests that one link may have queued.
 	MaxOpen = 8192
+	// TickInterval is how often a paced queue with pieces in flight needs a Tick.
+	TickInterval = 25 * time.Millisecond
 	// stallTime is how long a receipt may take before its link stops counting against the others.
 	stallTime = 100 * time.Millisecond
 	// typicalSize stands for a size that the caller did not know.
@@ -98,16 +101,24 @@ func (l *Link) Push(item Item) bool {
 	return true
 }
 
-// Promote makes a queued piece more urgent.
-func (l *Link) Promote(name piece.Name, urgency piece.Urgency) {
-	if item, ok := l.Cancel(name); ok {
-		item.Urgency = min(item.Urgency, urgency)
-		l.Push(item)
+// Apply acts on the caller's promotions, cancellations and receipts, and ignores other messages.
+func (l *Link) Apply(m *wire.Message, now time.Duration) {
+	switch m.Kind {
+	case wire.Promote:
+		if item, ok := l.remove(m.Name); ok {
+			item.Urgency = min(item.Urgency, m.Urgency)
+			l.Push(item)
+		}
+	case wire.Cancel:
+		l.remove(m.Name)
+	case wire.Got:
+		l.got(now)
+	default:
 	}
 }
 
-// Cancel takes a piece out of the queue, unless it is about to be sent.
-func (l *Link) Cancel(name piece.Name) (Item, bool) {
+// remove takes a piece out of the queue, unless it is about to be sent.
+func (l *Link) remove(name piece.Name) (Item, bool) {
 	for urgency, items := range l.waiting {
 		for i := range items {
 			if items[i].Ref.Name == name {
@@ -120,7 +131,7 @@ func (l *Link) Cancel(name piece.Name) (Item, bool) {
 	return Item{}, false
 }
 
-// Pop returns the piece to send now. If the queue is paced, Got or Unsent must follow.
+// Pop returns the piece to send now. If the queue is paced, a receipt or Unsent must follow.
 func (l *Link) Pop(now time.Duration) (Item, bool) {
 	if !l.queue.Paced() {
 		for urgency := range l.waiting {
@@ -154,8 +165,8 @@ func (l *Link) Unsent() {
 	}
 }
 
-// Got takes the receipt for the oldest piece sent.
-func (l *Link) Got(now time.Duration) {
+// got takes the receipt for the oldest piece sent.
+func (l *Link) got(now time.Duration) {
 	if len(l.sent) == 0 {
 		return
 	}

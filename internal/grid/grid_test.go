@@ -1,0 +1,104 @@
+package grid
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"pgregory.net/rapid"
+)
+
+func farm(hosts int, rack func(host int) string) (members []Member) {
+	for i := range hosts {
+		members = append(members, Member{Addr: fmt.Sprint("h", i), Rack: rack(i)})
+	}
+	return members
+}
+
+func racksOf(size int) func(int) string {
+	return func(host int) string { return fmt.Sprint("r", host/size) }
+}
+
+func TestRoutesFallInRankAndUseOnlyNeighbours(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		racks := rapid.IntRange(1, 150).Draw(t, "racks")
+		random := rand.New(rand.NewPCG(rapid.Uint64().Draw(t, "seed"), 0))
+		members := farm(rapid.IntRange(1, 900).Draw(t, "hosts"), func(int) string {
+			return []string{"", fmt.Sprint(random.IntN(racks))}[min(1, random.IntN(20))]
+		})
+		for i := 1; i < len(members); i++ {
+			members[i].Down = random.IntN(10) == 0
+		}
+		g := New(members)
+		view := g.View("h0")
+		neighbours := view.Column()
+		for _, m := range view.Row() {
+			neighbours = appendLive(neighbours, m)
+		}
+		for range 300 {
+			key := random.Uint64()
+			rank, route := view.Route(nil, key)
+			for _, addr := range route {
+				if next, _ := g.View(addr).Route(nil, key); next >= rank || !slices.Contains(neighbours, addr) {
+					t.Fatalf("h0 (rank %d) would ask %s (rank %d); its neighbours are %v", rank, addr, next, neighbours)
+				}
+			}
+		}
+	})
+}
+
+func TestEachKeyHasOneRootAndLoadIsEven(t *testing.T) {
+	const keys = 4000
+	for name, members := range map[string][]Member{
+		"one rack":   farm(10, racksOf(10)),
+		"uneven":     farm(46, racksOf(20)),
+		"unlabelled": farm(60, func(int) string { return "" }),
+	} {
+		g, load := New(members), map[string]int{}
+		for key := range uint64(keys) {
+			roots := 0
+			for _, m := range members {
+				if g.View(m.Addr).IsRoot(key, 0) {
+					roots++
+					load[m.Addr]++
+				}
+			}
+			if roots != 1 {
+				t.Fatalf("%s: key %d has %d roots", name, key, roots)
+			}
+		}
+		for addr, count := range load {
+			if count > keys/len(members)*3/2 {
+				t.Errorf("%s: %s is the root of %d of %d keys", name, addr, count, keys)
+			}
+		}
+	}
+}
+
+func TestLinksStayFew(t *testing.T) {
+	for _, c := range []struct{ hosts, rackSize, links int }{
+		{400, 20, 38}, {400, 1, 100}, {400, 400, 75}, {1000, 20, 68}, {10000, 20, 110},
+	} {
+		g := New(farm(c.hosts, racksOf(c.rackSize)))
+		for host := 0; host < c.hosts; host += 7 {
+			view := g.View(fmt.Sprint("h", host))
+			if links := len(view.Row()) - 1 + len(view.Column()); links > c.links {
+				t.Fatalf("%d hosts in racks of %d: a host has %d links, want at most %d", c.hosts, c.rackSize, links, c.links)
+			}
+		}
+	}
+}
+
+func TestRowWithNoLiveHostOwnsNothing(t *testing.T) {
+	members := farm(20, racksOf(10))
+	for i := 10; i < 20; i++ {
+		members[i].Down = true
+	}
+	view := New(members).View("h0")
+	for key := range uint64(200) {
+		if view.Delegate(key) == view.Position() && !view.IsRoot(key, 0) {
+			t.Fatalf("key %d has its root in the dead rack", key)
+		}
+	}
+}

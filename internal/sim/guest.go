@@ -1,0 +1,103 @@
+package sim
+
+import (
+	"time"
+
+	"swarmboot/internal/piece"
+)
+
+// Boot is one guest's work.
+type Boot struct {
+	Host  int
+	Start time.Duration
+	// Plan is prefetched from the start.
+	Plan []piece.Ref
+	// Next returns the guest's next read. The read's slices stay valid until the next call.
+	Next func() (Read, bool)
+}
+
+// Read is one read by a guest.
+type Read struct {
+	Think  time.Duration // before it
+	Bytes  int
+	Pieces []piece.Ref
+	Ahead  []piece.Ref // what steering asks for on seeing it
+}
+
+// Outcome is how a boot went.
+type Outcome struct {
+	Finished    bool
+	Took        time.Duration
+	SlowestRead time.Duration
+}
+
+type guest struct {
+	Boot
+	Outcome
+	host    *host
+	started bool
+	read    Read
+	asked   time.Duration
+	missing int // pieces of the read in hand
+}
+
+func (g *guest) begin() {
+	g.started = true
+	g.resume()
+	g.think()
+}
+
+// resume tells a node that has just started what the guest is waiting for.
+func (g *guest) resume() {
+	if !g.started || g.Finished || g.host.sched == nil {
+		return
+	}
+	if g.missing > 0 {
+		g.ask()
+	}
+	g.host.sched.Expect(g.Plan)
+	g.host.sched.Prefetch(0, g.Plan, piece.Bulk)
+}
+
+func (g *guest) think() {
+	f := g.host.farm
+	read, ok := g.Next()
+	if g.read = read; !ok {
+		g.Finished, g.Took = true, f.now-g.Start
+		f.booting--
+		return
+	}
+	f.after(read.Think, func() {
+		g.asked = f.now
+		g.host.run(g.ask)
+	})
+}
+
+func (g *guest) ask() {
+	h := g.host
+	if g.missing = 1; h.sched == nil {
+		return
+	}
+	for _, ref := range g.read.Pieces {
+		if !h.Has(ref.Name) {
+			g.missing++
+			h.sched.Want(ref, piece.Demand, g)
+		}
+	}
+	if len(g.read.Ahead) > 0 {
+		h.sched.Prefetch(0, g.read.Ahead, piece.Soon)
+	}
+	g.Deliver(nil, false)
+}
+
+// Deliver counts off one piece of the read in hand.
+func (g *guest) Deliver([]byte, bool) {
+	if g.missing--; g.missing > 0 {
+		return
+	}
+	h := g.host
+	h.farm.at(h.cpu.use(h.farm.now, h.CPUPerMessage+perMB(h.CPUPerMBRead, g.read.Bytes)), func() {
+		g.SlowestRead = max(g.SlowestRead, h.farm.now-g.asked)
+		g.think()
+	})
+}

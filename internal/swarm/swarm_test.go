@@ -1,0 +1,174 @@
+package swarm_test
+
+import (
+	"bytes"
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"math/rand/v2"
+	"net"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"go.uber.org/goleak"
+
+	"swarmboot/internal/cache"
+	"swarmboot/internal/grid"
+	"swarmboot/internal/keys"
+	"swarmboot/internal/link"
+	"swarmboot/internal/piece"
+	"swarmboot/internal/retry"
+	"swarmboot/internal/seed"
+	"swarmboot/internal/swarm"
+	"swarmboot/internal/wire"
+)
+
+func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
+
+var quiet = slog.New(slog.DiscardHandler)
+
+// must unwraps the result of set-up that cannot fail on a working machine.
+func must[T any](value T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return value
+}
+
+type farm struct {
+	t       *testing.T
+	ring    *keys.Ring
+	pieces  map[piece.Name][]byte
+	refs    []piece.Ref
+	origins []string
+	members []grid.Member
+}
+
+func newFarm(t *testing.T) *farm {
+	f := &farm{t: t, ring: must(keys.Generate()), pieces: map[piece.Name][]byte{}}
+	random := rand.NewChaCha8([32]byte{})
+	for i := range 200 {
+		data := make([]byte, 100+i*300)
+		must(random.Read(data))
+		f.pieces[piece.Sum(data)] = data
+		f.refs = append(f.refs, piece.Ref{Name: piece.Sum(data), Size: uint32(len(data))})
+	}
+	return f
+}
+
+func (f *farm) honest(name piece.Name) ([]byte, error) {
+	if data, ok := f.pieces[name]; ok {
+		return data, nil
+	}
+	return nil, errors.New("not here")
+}
+
+func (f *farm) origin(read func(piece.Name) ([]byte, error)) *seed.Server {
+	config := must(f.ring.Server(keys.Origin))
+	listener := tls.NewListener(link.Listen(must(net.Listen("tcp", "127.0.0.1:0"))), config)
+	server := seed.New(seed.Config{Read: read, Log: quiet})
+	go func() {
+		for conn, err := listener.Accept(); err == nil; conn, err = listener.Accept() {
+			go server.ServeConn(conn.(*tls.Conn))
+		}
+	}()
+	f.t.Cleanup(func() { listener.Close(); server.Close() })
+	f.origins = append(f.origins, listener.Addr().String())
+	return server
+}
+
+func (f *farm) hosts(count int, patience time.Duration) (hosts []*swarm.Swarm) {
+	for i := range count {
+		listener := must(net.Listen("tcp", "127.0.0.1:0"))
+		f.members = append(f.members, grid.Member{Addr: listener.Addr().String(), Rack: fmt.Sprint(i / 4)})
+		host := must(swarm.New(swarm.Config{
+			Self: listener.Addr().String(), Listener: listener, Origins: f.origins, Keys: f.ring,
+			Cache: cache.Config{Dir: f.t.TempDir(), Limit: 64 << 20}, Patience: patience, Log: quiet,
+		}))
+		f.t.Cleanup(func() { host.Close() })
+		hosts = append(hosts, host)
+	}
+	for _, host := range hosts {
+		host.SetRoster(f.members)
+	}
+	return hosts
+}
+
+func (f *farm) readAll(hosts []*swarm.Swarm) {
+	var wg sync.WaitGroup
+	for _, host := range hosts {
+		wg.Go(func() {
+			for _, ref := range f.refs {
+				if data, err := host.Get(f.t.Context(), ref, piece.Demand); err != nil || !bytes.Equal(data, f.pieces[ref.Name]) {
+					f.t.Errorf("piece %s: got %d bytes, %v", ref.Name, len(data), err)
+					return
+				}
+			}
+		})
+	}
+	wg.Wait()
+}
+
+func TestPiecesLeaveTheOriginAboutOnce(t *testing.T) {
+	f := newFarm(t)
+	origin := f.origin(f.honest)
+	hosts := f.hosts(8, 0)
+	hosts[0].Prefetch(1, f.refs, piece.Bulk)
+	f.readAll(hosts)
+	if stats := origin.Stats(); stats.Bytes > stats.DistinctBytes*12/10 {
+		t.Errorf("the origin sent %d bytes of %d distinct", stats.Bytes, stats.DistinctBytes)
+	}
+}
+
+func TestLyingOriginIsShunned(t *testing.T) {
+	f := newFarm(t)
+	f.origin(func(name piece.Name) ([]byte, error) { return append([]byte{0}, f.pieces[name][1:]...), nil })
+	f.origin(f.honest)
+	hosts := f.hosts(1, 0)
+	f.readAll(hosts)
+	if suspects := hosts[0].Stats().Suspects; !slices.Contains(suspects, f.origins[0]) {
+		t.Errorf("the suspects are %v", suspects)
+	}
+}
+
+func TestMissingPieceFailsAndLeavesNothingWaiting(t *testing.T) {
+	f := newFarm(t)
+	f.origin(f.honest)
+	host := f.hosts(4, 300*time.Millisecond)[0]
+	if _, err := host.Get(t.Context(), piece.Ref{Name: piece.Name{1}}, piece.Demand); !retry.Worthwhile(err) {
+		t.Errorf("got %v, want an error worth retrying", err)
+	}
+	ctx, cancel := context.WithCancel(t.Context())
+	cancel()
+	if _, err := host.Get(ctx, piece.Ref{Name: piece.Name{2}}, piece.Demand); !errors.Is(err, context.Canceled) {
+		t.Errorf("got %v, want the context's error", err)
+	}
+	if waiting := host.Stats().Waiting; len(waiting) > 0 {
+		t.Errorf("still waiting for %v", waiting)
+	}
+}
+
+func TestBadFramesEndOnlyTheirLink(t *testing.T) {
+	f := newFarm(t)
+	f.origin(f.honest)
+	hosts := f.hosts(2, 0)
+	hello := wire.Append(nil, &wire.Message{Kind: wire.Hello, Size: wire.Version})
+	for name, sent := range map[string][]byte{
+		"garbage":         append(slices.Clone(hello), bytes.Repeat([]byte{0xff}, wire.HeaderSize)...),
+		"another version": wire.Append(nil, &wire.Message{Kind: wire.Hello, Size: wire.Version + 1}),
+		"no greeting":     wire.Append(nil, &wire.Message{Kind: wire.Ping}),
+	} {
+		conn := must(tls.Dial("tcp", f.members[0].Addr, must(f.ring.Client(keys.Node, keys.Node))))
+		must(conn.Write(sent))
+		if got, _ := io.ReadAll(conn); !bytes.Equal(got, hello) {
+			t.Errorf("%s: the host answered %x before it hung up, want only its greeting", name, got)
+		}
+		conn.Close()
+	}
+	f.readAll(hosts)
+}
