@@ -47,10 +47,16 @@ func (g *Guest) Touched(e index.Entry) {
 	}
 	g.record(e)
 	g.batch = g.batch[:0]
-	if !g.followPlan(e) {
+	if g.ahead.offPlan *= 1 - 1/lostPace; !g.followPlan(e) {
+		g.ahead.offPlan += 1 / lostPace
 		after, before := g.ahead.next(e)
 		g.addExtent(after)
 		g.addExtent(before)
+		if aheadNear > 0 {
+			g.image.Swarm.Prefetch(g.tag, g.batch, piece.Bulk)
+			g.batch = g.batch[:0]
+			g.addExtent(extent{e.End(), min(g.ahead.streams[0].end, e.End()+aheadNear)})
+		}
 	}
 	if batch := within(g.batch, g.image.lead()); len(batch) > 0 {
 		g.image.Swarm.Prefetch(g.tag, batch, piece.Soon)

@@ -6,13 +6,16 @@ import (
 )
 
 var (
-	streamCount = int(profile.Knob("STREAMS", 32))
-	aheadFirst  = int64(profile.Knob("FIRST", 0)) << 10
-	aheadFree   = int64(profile.Knob("FREE", 0)) << 10
-	aheadGain   = profile.Knob("GAIN", 2)
+	streamCount = int(profile.Knob("STREAMS", 64))
+	aheadFirst  = int64(profile.Knob("FIRST", 256)) << 10
+	aheadFree   = int64(profile.Knob("FREE", 256)) << 10
+	aheadGain   = profile.Knob("GAIN", 4)
 	aheadMax    = int64(profile.Knob("MAX", 2048)) << 10
-	aheadSlack  = int64(profile.Knob("SLACK", 0)) << 10
-	aheadBack   = profile.Knob("BEHIND", 0)
+	aheadSlack  = int64(profile.Knob("SLACK", 128)) << 10
+	aheadBack   = profile.Knob("BEHIND", 0.5)
+	lostAbove   = profile.Knob("LOST", 0.4)
+	lostPace    = profile.Knob("PACE", 32)
+	aheadNear   = int64(profile.Knob("NEAR", 0)) << 10
 	aheadRare   = profile.Knob("AHEADRARE", 0)
 )
 
@@ -28,6 +31,7 @@ type stream struct {
 // readAhead finds streams in one guest's first reads.
 type readAhead struct {
 	streams []stream // latest first
+	offPlan float64  // the share of recent first reads that the plan lacked
 }
 
 // next returns what to prefetch after and before e.
@@ -44,7 +48,10 @@ func (r *readAhead) next(e index.Entry) (after, before extent) {
 		r.streams = append(r.streams, s)
 	}
 	copy(r.streams[1:], r.streams[:min(at, len(r.streams)-1)])
-	window := min(aheadFirst+int64(aheadGain*float64(max(0, s.hits-aheadFree))), aheadMax)
+	window := min(int64(2*float64(max(0, s.hits-aheadFree))), aheadMax)
+	if r.offPlan > lostAbove {
+		window = min(aheadFirst+int64(aheadGain*float64(s.hits)), aheadMax)
+	}
 	if s.end = max(s.end, read.end); s.end < read.end+window*3/4 {
 		after = extent{s.end, read.end + window}
 		s.end = after.end

@@ -80,7 +80,7 @@ func shortestBoot(lineage []Generation) (int, bool) {
 	return lengths[len(lengths)*3/4] / 16, true
 }
 
-var useMerged, recordedTracks = Knob("MERGED", 1), int(Knob("TRACKS", 3))
+var useMerged, recordedTracks = Knob("MERGED", 1), int(Knob("TRACKS", 0))
 
 func (t *tally) plan(l *layout) *Plan {
 	plan := &Plan{Boots: len(t.boots)}

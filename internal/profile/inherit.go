@@ -4,7 +4,7 @@ import "swarmboot/internal/piece"
 
 var (
 	// guessedRun bounds the changed pieces that one unchanged neighbour brings into a boot.
-	guessedRun = int32(Knob("GUESS", 16))
+	guessedRun = int32(Knob("GUESS", 4))
 	alignRuns  = Knob("ALIGN", 1)
 	stretch    = int32(Knob("STRETCH", 4))
 )

@@ -9,7 +9,7 @@ var (
 	voteReach     = int(Knob("REACH", 16))
 	voteDecay     = Knob("DECAY", 0.7)
 	voteFloor     = Knob("FLOOR", 0.02)
-	bulkOrder     = Knob("BULK", 0)
+	bulkOrder     = Knob("BULK", 2)
 	surpriseReach = int32(Knob("SREACH", 16))
 	surpriseGain  = Knob("SGAIN", 8)
 )

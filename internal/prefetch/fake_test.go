@@ -1,0 +1,101 @@
+package prefetch
+
+import (
+	"context"
+	"errors"
+	"runtime"
+	"sync"
+	"testing"
+	"testing/synctest"
+
+	"go.uber.org/goleak"
+
+	"swarmboot/internal/piece"
+)
+
+func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
+
+func must[T any](value T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return value
+}
+
+// fakeSwarm notes what it is asked. Only Get makes it hold a piece.
+type fakeSwarm struct {
+	pieces   map[piece.Name][]byte
+	fallback piece.Source
+
+	mu        sync.Mutex
+	queued    [piece.Urgencies][]piece.Ref
+	got       [piece.Urgencies][]piece.Ref
+	calls     int
+	expected  map[piece.Name]bool
+	held      map[piece.Name]bool
+	forgotten int
+	down      bool
+	ranks     map[piece.Name]int
+}
+
+func newFakeSwarm() *fakeSwarm {
+	return &fakeSwarm{pieces: map[piece.Name][]byte{}, expected: map[piece.Name]bool{}, held: map[piece.Name]bool{}}
+}
+
+func (s *fakeSwarm) Get(ctx context.Context, ref piece.Ref, u piece.Urgency) ([]byte, error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	stored, ok := s.pieces[ref.Name]
+	if !ok && s.fallback != nil {
+		return s.fallback.Get(ctx, ref, u)
+	}
+	if !ok || s.down {
+		return nil, errors.New("no answer")
+	}
+	s.got[u], s.held[ref.Name] = append(s.got[u], ref), true
+	return stored, nil
+}
+
+func (s *fakeSwarm) Prefetch(_ uint64, refs []piece.Ref, u piece.Urgency) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.queued[u] = append(s.queued[u], refs...)
+	s.calls++
+}
+
+func (s *fakeSwarm) Forget(uint64) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.forgotten++
+}
+
+func (s *fakeSwarm) Expect(refs []piece.Ref) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, ref := range refs {
+		s.expected[ref.Name] = true
+	}
+}
+
+func (s *fakeSwarm) Owns(name piece.Name, rank int) bool {
+	own, ok := s.ranks[name]
+	return ok && own == rank
+}
+
+func (s *fakeSwarm) Has(name piece.Name) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.held[name]
+}
+
+// inBubble runs test on a fake clock. Pooled zstd coders hold channels, which must not cross
+// the bubble's edge; two collections empty a sync.Pool.
+func inBubble(t *testing.T, test func(*testing.T)) {
+	emptyPools := func() {
+		runtime.GC()
+		runtime.GC()
+	}
+	emptyPools()
+	defer emptyPools()
+	synctest.Test(t, test)
+}
