@@ -11,8 +11,8 @@ import (
 	"sync"
 	"time"
 
-	"swarmboot/internal/piece"
 	"swarmboot/internal/cache/seal"
+	"swarmboot/internal/piece"
 	"swarmboot/internal/vfs"
 )
 
@@ -71,7 +71,7 @@ type entry struct {
 	size    uint32
 	worth   Worth
 	sealed  bool
-	durable bool // implies sealed
+	durable bool // implies sealed, and still in the cache
 }
 
 // Cache is safe for concurrent use.
@@ -161,24 +161,17 @@ func (c *Cache) Has(name piece.Name) bool {
 	return e != nil && (e.held != nil || c.overdue == 0)
 }
 
-// Durable lists at most limit pieces that may be advertised, the most recently used first.
+// Durable lists at most limit pieces that may be advertised, the newest segment's newest first.
 func (c *Cache) Durable(limit int) []piece.Name {
-	type candidate struct {
-		*entry
-		at uint64
-	}
 	c.mu.Lock()
-	found := make([]candidate, 0, len(c.entries))
-	for _, e := range c.entries {
-		if e.durable {
-			found = append(found, candidate{e, e.used})
+	defer c.mu.Unlock()
+	names := make([]piece.Name, 0, max(0, min(limit, len(c.entries))))
+	for _, s := range newestFirst(c.segments) {
+		for i := len(s.entries) - 1; i >= 0 && len(names) < limit; i-- {
+			if s.entries[i].durable {
+				names = append(names, s.entries[i].name)
+			}
 		}
-	}
-	c.mu.Unlock()
-	slices.SortFunc(found, func(a, b candidate) int { return cmp.Compare(b.at, a.at) })
-	names := make([]piece.Name, max(0, min(limit, len(found))))
-	for i := range names {
-		names[i] = found[i].name
 	}
 	return names
 }
@@ -217,6 +210,7 @@ func (c *Cache) remove(e *entry, reason *int64) {
 	}
 	delete(c.entries, e.name.Key())
 	*reason++
+	e.durable = false
 	c.news[e.name] = false
 	c.changed.raise()
 }

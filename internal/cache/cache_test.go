@@ -17,6 +17,7 @@ import (
 )
 
 func TestBadConfigIsRefused(t *testing.T) {
+	t.Parallel()
 	for _, config := range []Config{{Limit: MinLimit}, {Dir: t.TempDir(), Limit: MinLimit - 1}} {
 		if _, err := Open(config); err == nil {
 			t.Errorf("%+v was accepted", config)
@@ -25,6 +26,7 @@ func TestBadConfigIsRefused(t *testing.T) {
 }
 
 func TestAWarmRestartLosesNothing(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		disk := crashfs.New(1)
 		r := openRig(t, disk, 8<<20)
@@ -45,6 +47,7 @@ func TestAWarmRestartLosesNothing(t *testing.T) {
 }
 
 func TestDurableListsTheNewestFirst(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		r := openRig(t, crashfs.New(1), MinLimit)
 		r.fill(1, 20, 100, Used)
@@ -58,6 +61,7 @@ func TestDurableListsTheNewestFirst(t *testing.T) {
 }
 
 func TestEvictionGoesByWorth(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		const limit = 4 << 20
 		disk := crashfs.New(1)
@@ -82,9 +86,10 @@ func TestEvictionGoesByWorth(t *testing.T) {
 }
 
 func TestEvictionSparesWhatIsRead(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		r := openRig(t, crashfs.New(1), 4<<20)
-		hot := r.fill(1, 40, 20000, Used)
+		hot := r.fill(1, 39, 20000, Used) // three whole segments: that is the unit of eviction
 		for seed := range uint64(20) {
 			r.fill(2+seed, 30, 20000, Used)
 			r.holds(hot)
@@ -93,6 +98,7 @@ func TestEvictionSparesWhatIsRead(t *testing.T) {
 }
 
 func TestALowerLimitShrinksTheCache(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		disk := crashfs.New(1)
 		r := openRig(t, disk, 8<<20)
@@ -106,6 +112,7 @@ func TestALowerLimitShrinksTheCache(t *testing.T) {
 }
 
 func TestNamesThatShareAKeyAreNotConfused(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		r := openRig(t, crashfs.New(1), MinLimit)
 		all := r.fill(1, 1, 100, Used)
@@ -120,6 +127,7 @@ func TestNamesThatShareAKeyAreNotConfused(t *testing.T) {
 }
 
 func TestAnyHistoryMatchesAMap(t *testing.T) {
+	t.Parallel()
 	var stored [][]byte
 	all := pieces{}
 	for i := range 60 {
@@ -162,6 +170,7 @@ func TestAnyHistoryMatchesAMap(t *testing.T) {
 }
 
 func TestConcurrentUseOfARealDisk(t *testing.T) {
+	t.Parallel()
 	c, err := Open(Config{Dir: t.TempDir(), Limit: 16 << 20})
 	must(t, err)
 	defer c.Close()

@@ -38,6 +38,7 @@ func (p promise) check(t *testing.T, all pieces) {
 }
 
 func TestPowerLossAtEveryStepKeepsWhatWasAdvertised(t *testing.T) {
+	t.Parallel()
 	for _, size := range []int{3000, 40000} { // the larger pieces overflow the cache
 		synctest.Test(t, func(t *testing.T) {
 			disk := crashfs.New(1)
@@ -69,6 +70,7 @@ func TestPowerLossAtEveryStepKeepsWhatWasAdvertised(t *testing.T) {
 }
 
 func TestOnDurableComesOnlyAfterTheSync(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		disk := crashfs.New(1)
 		disk.SetHook(func(op crashfs.Op) error {
@@ -97,6 +99,7 @@ func TestOnDurableComesOnlyAfterTheSync(t *testing.T) {
 }
 
 func TestAnErrorAtEveryStepNeverBreaksAPromise(t *testing.T) {
+	t.Parallel()
 	for step, reached := int64(1), true; reached; step++ {
 		synctest.Test(t, func(t *testing.T) {
 			disk := crashfs.New(uint64(step))
@@ -119,6 +122,7 @@ func TestAnErrorAtEveryStepNeverBreaksAPromise(t *testing.T) {
 }
 
 func TestAKilledNodeSyncsBeforeItAdvertises(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		disk := crashfs.New(1)
 		all := openRig(t, disk, MinLimit).fill(1, 20, 3000, Used)

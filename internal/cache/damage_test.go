@@ -67,6 +67,7 @@ func (r *rig) heals(all pieces) {
 }
 
 func TestDamageWhileDownIsNeverAdvertisedAndHeals(t *testing.T) {
+	t.Parallel()
 	for name, change := range damages {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
@@ -93,6 +94,7 @@ func TestDamageWhileDownIsNeverAdvertisedAndHeals(t *testing.T) {
 }
 
 func TestDamageWhileRunningIsAMissAndHeals(t *testing.T) {
+	t.Parallel()
 	for name, change := range damages {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
@@ -113,6 +115,7 @@ func TestDamageWhileRunningIsAMissAndHeals(t *testing.T) {
 }
 
 func TestRecheckDropsOnlyABadPiece(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		disk := crashfs.New(1)
 		r := openRig(t, disk, MinLimit)
@@ -132,6 +135,7 @@ func TestRecheckDropsOnlyABadPiece(t *testing.T) {
 }
 
 func TestTheFolderMayBeDeleted(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		disk := crashfs.New(1)
 		r := openRig(t, disk, 4<<20)

@@ -1,13 +1,11 @@
 package cache
 
 import (
-	"cmp"
 	"errors"
 	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
-	"slices"
 	"strings"
 	"time"
 
@@ -34,7 +32,9 @@ func (w *writer) recoverSegments() []*segment {
 	if err := w.makeRoom(0); err != nil {
 		w.config.Log.Warn("cannot tidy the cache", "error", err)
 	}
-	return w.snapshot()
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return newestFirst(w.segments)
 }
 
 // load reports whether the file holds anything worth keeping.
@@ -56,7 +56,7 @@ func (w *writer) load(path string, head []byte) bool {
 	for _, r := range records {
 		e := &entry{name: r.name, segment: s, used: r.clock, offset: r.offset, size: r.size, worth: r.worth}
 		s.entries = append(s.entries, e)
-		w.clock = max(w.clock, r.clock)
+		w.clock, s.clock = max(w.clock, r.clock), r.clock
 		// A piece is written twice only if its first copy went bad.
 		if other := w.entries[r.name.Key()]; other == nil || other.segment != nil && other.used < r.clock {
 			w.entries[r.name.Key()] = e
@@ -72,15 +72,6 @@ func (w *writer) load(path string, head []byte) bool {
 // reverify syncs and hashes recovered pieces, the newest segment first, and reports the sound
 // ones as durable. It rests as long as it works, to leave the disk to guests.
 func (c *Cache) reverify(recovered []*segment) {
-	newest := func(s *segment) uint64 {
-		if len(s.entries) == 0 {
-			return 0
-		}
-		return s.entries[len(s.entries)-1].used
-	}
-	c.mu.Lock()
-	slices.SortFunc(recovered, func(a, b *segment) int { return cmp.Compare(newest(b), newest(a)) })
-	c.mu.Unlock()
 	buf := make([]byte, piece.MaxStored)
 	for _, s := range recovered {
 		c.mu.Lock()

@@ -1,6 +1,7 @@
 package cache
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -24,10 +25,16 @@ type segment struct {
 
 	// Guarded by Cache.mu. Only the writer changes size and entries.
 	size    int64
+	clock   uint64   // at the last write
 	entries []*entry // in the table's order, removed ones included
 	synced  int      // entries[:synced] need no sync
 	listed  bool     // the file's name is durable
 	broken  bool     // a sync failed, so nothing in the file can be called durable
+}
+
+// newestFirst needs Cache.mu.
+func newestFirst(segments []*segment) []*segment {
+	return slices.SortedFunc(slices.Values(segments), func(a, b *segment) int { return cmp.Compare(b.clock, a.clock) })
 }
 
 // createSegment never reuses a name, so it cannot disturb a file that it failed to load.
@@ -90,9 +97,14 @@ func (w *writer) discard(s *segment) {
 	w.unlink(s.path)
 }
 
-// unlink deletes a file, or remembers it: nothing more is written until it is gone.
+// unlink deletes a file, or remembers it: nothing more is written until it is gone for good.
+// If a power loss brought it back, it would push advertised pieces over the limit.
 func (w *writer) unlink(path string) {
-	if err := w.config.FS.RemoveAll(path); err != nil && !errors.Is(err, fs.ErrNotExist) {
+	err := w.config.FS.RemoveAll(path)
+	if err == nil {
+		err = w.config.FS.SyncDir(w.config.Dir)
+	}
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		w.undeleted = append(w.undeleted, path)
 	}
 }

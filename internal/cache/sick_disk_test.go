@@ -27,6 +27,7 @@ func hang(t *testing.T, disk *crashfs.FS) (cure func()) {
 }
 
 func TestASickDiskCostsBoundedMemoryAndRecovers(t *testing.T) {
+	t.Parallel()
 	for name, sicken := range map[string]func(*testing.T, *crashfs.FS) func(){
 		"hung": hang,
 		"full": func(_ *testing.T, disk *crashfs.FS) func() {
@@ -61,6 +62,7 @@ func TestASickDiskCostsBoundedMemoryAndRecovers(t *testing.T) {
 }
 
 func TestAHungDiskDelaysOneReadAndCloseBriefly(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		disk := crashfs.New(1)
 		r := openRig(t, disk, 4<<20)
@@ -94,6 +96,7 @@ func TestAHungDiskDelaysOneReadAndCloseBriefly(t *testing.T) {
 }
 
 func TestADiskThatOthersFilledStillTurnsOver(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		disk := crashfs.New(1)
 		r := openRig(t, disk, 4<<20)
@@ -110,6 +113,7 @@ func TestADiskThatOthersFilledStillTurnsOver(t *testing.T) {
 }
 
 func TestAFileThatCannotBeDeletedStillCountsTowardTheLimit(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		disk := crashfs.New(1)
 		disk.SetHook(func(op crashfs.Op) error {

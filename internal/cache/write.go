@@ -184,6 +184,6 @@ func (w *writer) commit(s *segment, pieces []*entry, offset int64) {
 	}
 	s.entries = append(s.entries, pieces...)
 	w.stats.Bytes += offset - s.size
-	s.size = offset
+	s.size, s.clock = offset, w.clock
 	w.written.raise()
 }
