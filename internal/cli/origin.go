@@ -1,0 +1,37 @@
+package cli
+
+import (
+	"errors"
+	"net"
+
+	"swarmboot/internal/keys"
+	"swarmboot/internal/origin"
+)
+
+type originCommand struct {
+	Store  string   `default:"/var/lib/swarmboot/store" placeholder:"DIR" help:"The image store. It is made if need be."`
+	Listen string   `default:":7400" placeholder:"IP:PORT" help:"Where to serve hosts, publishers and other origins."`
+	Key    string   `default:"/etc/swarmboot/swarm.key" placeholder:"KEYFILE" help:"The farm's key, or an origin key."`
+	Peers  []string `placeholder:"HOST:PORT" help:"The other origins, to copy from. This one may be among them."`
+}
+
+func (c *originCommand) Run(e *env) error {
+	ring, err := keys.Load(c.Key)
+	if err != nil {
+		return err
+	}
+	listener, err := net.Listen("tcp", c.Listen)
+	if err != nil {
+		return err
+	}
+	o, err := origin.Start(origin.Config{Store: c.Store, Listener: listener, Keys: ring, Peers: c.Peers, Log: e.log})
+	if err != nil {
+		return err
+	}
+	select {
+	case <-e.ctx.Done():
+		return o.Close()
+	case <-o.Done():
+		return errors.Join(errors.New("the origin stopped listening"), o.Close())
+	}
+}

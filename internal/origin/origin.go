@@ -1,0 +1,176 @@
+// Package origin is the daemon beside a store. On one port it serves pieces to the swarm,
+// and the control API of package farm.
+package origin
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"crypto/tls"
+	"errors"
+	"log/slog"
+	"net"
+	"net/http"
+	"path/filepath"
+	"sync"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"swarmboot/internal/keys"
+	"swarmboot/internal/link"
+	"swarmboot/internal/origin/holds"
+	"swarmboot/internal/origin/roster"
+	"swarmboot/internal/piece"
+	"swarmboot/internal/profile"
+	"swarmboot/internal/seed"
+	"swarmboot/internal/store"
+	"swarmboot/internal/vfs"
+)
+
+const (
+	// A caller that sends nothing for pingAfter is pinged, and dropped pingTimeout later.
+	// Its kernel cannot answer for it, so this finds paused hosts too.
+	pingAfter   = 3 * time.Second
+	pingTimeout = 4 * time.Second
+	// stallTimeout bounds a handshake, a request's arrival, and any one write.
+	stallTimeout = 20 * time.Second
+)
+
+// Config describes an origin.
+type Config struct {
+	Store    string
+	Listener net.Listener // the origin closes it, even if Start fails
+	Keys     *keys.Ring
+	Peers    []string // other origins; this one may be among them
+	FS       vfs.FS   // nil = the machine's
+	Log      *slog.Logger
+}
+
+// Origin is a running origin.
+type Origin struct {
+	id   string // new for each process, so that an origin knows itself under any address
+	addr string
+	log  *slog.Logger
+
+	store   *store.Store
+	library *profile.Library
+	roster  *roster.Roster
+	holds   *holds.Table
+	seed    *seed.Server
+	server  *http.Server
+
+	diskTrouble rate.Sometimes // keeps a failing disk from flooding the log
+
+	ctx   context.Context // ends at Close
+	stop  context.CancelFunc
+	mu    sync.Mutex     // orders new tasks before Close
+	tasks sync.WaitGroup // requests, links and background work
+}
+
+// Start opens the store and serves it.
+func Start(config Config) (*Origin, error) {
+	o := &Origin{id: rand.Text(), addr: config.Listener.Addr().String(), log: cmp.Or(config.Log, slog.Default())}
+	tlsConfig, err := config.Keys.Server(keys.Origin)
+	if err == nil {
+		err = o.open(config)
+	}
+	if err != nil {
+		config.Listener.Close()
+		return nil, err
+	}
+	o.ctx, o.stop = context.WithCancel(context.Background())
+	o.diskTrouble.Interval = 10 * time.Second
+	o.roster = roster.New()
+	o.seed = seed.New(seed.Config{Read: o.read, Log: o.log})
+	o.server = o.newServer(config.Keys)
+	tlsConfig.NextProtos = []string{link.Protocol, "h2"}
+	o.tasks.Go(o.watchStore)
+	o.tasks.Go(func() {
+		if err := o.server.Serve(tls.NewListener(link.Listen(config.Listener), tlsConfig)); !errors.Is(err, http.ErrServerClosed) {
+			o.log.Error("stopped listening", "error", err)
+			o.stop()
+		}
+	})
+	o.log.Info("serving", "addr", o.addr, "store", config.Store)
+	return o, nil
+}
+
+func (o *Origin) open(config Config) (err error) {
+	disk := cmp.Or(config.FS, vfs.OS)
+	if o.store, err = store.Open(disk, config.Store); err != nil {
+		return err
+	}
+	if o.holds, err = holds.Open(disk, filepath.Join(config.Store, "holds.json")); err != nil {
+		return err
+	}
+	o.library, err = profile.OpenLibrary(disk, filepath.Join(config.Store, "profiles"), o.store)
+	return err
+}
+
+func (o *Origin) newServer(ring *keys.Ring) *http.Server {
+	server := &http.Server{
+		Handler:           o.routes(),
+		ReadHeaderTimeout: stallTimeout,
+		MaxHeaderBytes:    16 << 10,
+		ErrorLog:          newServerLog(o.log, ring),
+		Protocols:         new(http.Protocols),
+		HTTP2: &http.HTTP2Config{
+			SendPingTimeout: pingAfter, PingTimeout: pingTimeout, WriteByteTimeout: stallTimeout,
+			MaxReceiveBufferPerConnection: 4<<20 - 1, MaxReceiveBufferPerStream: 4<<20 - 1,
+		},
+		TLSNextProto: map[string]func(*http.Server, *tls.Conn, http.Handler){
+			link.Protocol: func(_ *http.Server, conn *tls.Conn, _ http.Handler) {
+				if o.enter() {
+					defer o.tasks.Done()
+					o.seed.ServeConn(conn)
+				}
+			},
+		},
+	}
+	server.Protocols.SetHTTP2(true)
+	return server
+}
+
+// enter counts a task, unless the origin is closing.
+func (o *Origin) enter() bool {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if o.ctx.Err() != nil {
+		return false
+	}
+	o.tasks.Add(1)
+	return true
+}
+
+func (o *Origin) read(name piece.Name) ([]byte, error) {
+	if stored, ok := o.library.Read(name); ok {
+		return stored, nil
+	}
+	return o.store.Read(name)
+}
+
+// Done is closed when the origin stops serving, by Close or because its listener failed.
+func (o *Origin) Done() <-chan struct{} { return o.ctx.Done() }
+
+// Close drops all connections and waits for the work in progress to end.
+func (o *Origin) Close() error {
+	o.mu.Lock()
+	o.stop()
+	o.mu.Unlock()
+	o.roster.Close() // first, or the last hosts connected would hear that all the others are down
+	o.seed.Close()
+	err := o.server.Close()
+	o.tasks.Wait()
+	o.library.Close()
+	return errors.Join(err, o.store.Close())
+}
+
+// Addr is the address that the origin listens on.
+func (o *Origin) Addr() string { return o.addr }
+
+// Hosts returns the roster, with each host's latest report.
+func (o *Origin) Hosts() []roster.Host { return o.roster.Hosts() }
+
+// Stats counts the pieces served.
+func (o *Origin) Stats() seed.Stats { return o.seed.Stats() }
