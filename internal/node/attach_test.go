@@ -1,0 +1,181 @@
+package node
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync"
+	"syscall"
+	"testing"
+	"time"
+
+	"swarmboot/internal/control"
+	"swarmboot/internal/nbd"
+	"swarmboot/internal/retry"
+	"swarmboot/internal/store"
+	"swarmboot/internal/vfs"
+)
+
+func TestADiskIsPrivateRepeatableAndOutlivesARestart(t *testing.T) {
+	f := newFarm(t)
+	h := f.newHost()
+	one, two := h.attach("one", "rc"), h.attach("two", "rc@"+f.record.Digest.String())
+	want := f.scribble(one)
+	f.expect(two, f.image)
+	for _, socket := range []string{one.Socket, control.Socket(h.Data)} {
+		if mode := must(os.Stat(socket)).Mode().Perm(); mode != 0o600 {
+			t.Errorf("%s has mode %o", socket, mode)
+		}
+	}
+
+	f.stopOrigin()
+	h.restart()
+	f.expect(one, want)
+	f.expect(two, f.image)
+	if again := h.attach("one", "rc"); again.URI != one.URI || !again.Attached.Equal(one.Attached) {
+		t.Errorf("repeating the attach gave %+v, not %+v", again, one)
+	}
+	f.expect(one, want)
+}
+
+func TestSimultaneousAttachesOfAVMMakeOneDisk(t *testing.T) {
+	f := newFarm(t)
+	h := f.newHost()
+	disks := make([]control.Disk, 16)
+	var all sync.WaitGroup
+	for i := range disks {
+		all.Go(func() { disks[i] = h.attach(fmt.Sprint("vm", i%4), "rc") })
+	}
+	all.Wait()
+	for i, disk := range disks {
+		if !disk.Attached.Equal(disks[i%4].Attached) {
+			t.Errorf("%s was made twice", disk.VM)
+		}
+		f.expect(disk, f.image)
+	}
+}
+
+func TestBadAttachesLeaveNothingBehind(t *testing.T) {
+	f := newFarm(t)
+	f.publish("other", "", randomImage(2))
+	h := f.newHost(func(c *Config) { c.Data = filepath.Join(c.Data, strings.Repeat("d", 80-len(c.Data))) })
+	h.Data = h.config.Data
+	taken := h.attach("taken", "rc")
+	want := f.scribble(taken)
+	wrongDigest := "rc@" + strings.Repeat("1", 64)
+	for _, bad := range []struct {
+		control.Attach
+		words string
+	}{
+		{control.Attach{VM: "../up", Image: "rc"}, "not a VM name"},
+		{control.Attach{VM: "a/b", Image: "rc"}, "not a VM name"},
+		{control.Attach{VM: ".new-taken", Image: "rc"}, "not a VM name"},
+		{control.Attach{VM: "", Image: "rc"}, "not a VM name"},
+		{control.Attach{VM: strings.Repeat("v", 40), Image: "rc"}, "Linux allows 107"},
+		{control.Attach{VM: "vm", Image: "missing"}, "not found"},
+		{control.Attach{VM: "vm", Image: "../rc"}, "name"},
+		{control.Attach{VM: "vm", Image: "rc@beef"}, "not a digest"},
+		{control.Attach{VM: "vm", Image: wrongDigest}, "has digest"},
+		{control.Attach{VM: "vm", Image: "rc", Size: 4096}, "cannot hold"},
+		{control.Attach{VM: "vm", Image: "rc", Size: 1<<30 + 1}, "multiple of 512"},
+		{control.Attach{VM: "vm", Image: "rc", Size: 1 << 60}, "64 TiB"},
+		{control.Attach{VM: "vm", Image: "rc", OverlayLimit: -1}, "negative"},
+		{control.Attach{VM: "taken", Image: "other"}, "stands on rc@"},
+		{control.Attach{VM: "taken", Image: wrongDigest}, "stands on rc@"},
+		{control.Attach{VM: "taken", Image: "rc", ReadOnly: true}, "read-only"},
+		{control.Attach{VM: "taken", Image: "rc", Size: 1 << 30}, "size"},
+	} {
+		_, err := h.Attach(t.Context(), bad.Attach)
+		if wantError(t, err, bad.words); retry.Worthwhile(err) {
+			t.Errorf("%v is not worth retrying", err)
+		}
+	}
+	for _, folder := range []string{"vms", socketFolder} {
+		if entries := must(os.ReadDir(h.node.path(folder))); len(entries) != 1 {
+			t.Errorf("%s holds %v", folder, entries)
+		}
+	}
+	f.expect(taken, want)
+}
+
+func TestDiskOptionsOutliveARestart(t *testing.T) {
+	f := newFarm(t)
+	h := f.newHost()
+	attach := func(a control.Attach) control.Disk { a.Image = "rc"; return must(h.Attach(t.Context(), a)) }
+	readOnly := attach(control.Attach{VM: "ro", ReadOnly: true})
+	large := attach(control.Attach{VM: "large", Size: 1 << 30})
+	limited := attach(control.Attach{VM: "limited", OverlayLimit: 1 << 20})
+	shared := attach(control.Attach{VM: "shared", Owner: &control.Owner{UID: os.Getuid(), GID: os.Getgid()}})
+	h.restart()
+
+	if err := f.write(readOnly, []byte{1}, 0); !errors.Is(err, nbd.Errno(syscall.EPERM)) {
+		t.Errorf("writing to a read-only disk: %v", err)
+	}
+	if err := f.write(limited, f.image, 0); !errors.Is(err, nbd.Errno(syscall.ENOSPC)) {
+		t.Errorf("writing past the limit: %v", err)
+	}
+	check(f.write(large, f.image, 1<<30-int64(len(f.image))))
+	f.expect(large, append(bytes.Clone(f.image), make([]byte, 1<<20)...))
+	if mode := must(os.Stat(shared.Socket)).Mode().Perm(); mode != 0o660 {
+		t.Errorf("a group's socket has mode %o", mode)
+	}
+}
+
+func TestADamagedVMIsRefusedAlone(t *testing.T) {
+	f := newFarm(t)
+	h := f.newHost()
+	good, noOverlay, noRecord := h.attach("good", "rc"), h.attach("no-overlay", "rc"), h.attach("no-record", "rc")
+	want, mislaid := f.scribble(good), f.scribble(noOverlay)
+	check(h.node.Close())
+	overlay := h.node.folders.Overlay(noOverlay.VM)
+	check(os.Rename(overlay, overlay+"-away"))
+	check(os.Truncate(h.node.path("vms", noRecord.VM, "vm.json"), 20))
+	h.start()
+
+	f.expect(good, want)
+	for i, disk := range []control.Disk{noOverlay, noRecord} {
+		if _, err := nbd.Dial(t.Context(), disk.URI); err == nil {
+			t.Errorf("%s is served", disk.VM)
+		}
+		_, err := h.Attach(t.Context(), control.Attach{VM: disk.VM, Image: "rc"})
+		wantError(t, err, "refused")
+		if listed := h.status().VMs[i+1]; listed.Refused == "" || listed.URI != "" {
+			t.Errorf("listed as %+v", listed)
+		}
+	}
+	check(os.Rename(overlay+"-away", overlay))
+	f.expect(h.attach(noOverlay.VM, "rc"), mislaid)
+	must(h.Detach(t.Context(), control.Detach{VM: noRecord.VM}))
+	f.expect(h.attach(noRecord.VM, "rc"), f.image)
+}
+
+func TestOnlyKnownImagesAttachWithoutAnOrigin(t *testing.T) {
+	f := newFarm(t)
+	f.publish("unseen", "", randomImage(2))
+	f.publish("withdrawn", "", randomImage(3))
+	h := f.newHost()
+	f.expect(h.attach("first", "rc"), f.image)
+	h.attach("early", "withdrawn")
+	st := must(store.Open(vfs.OS, f.store))
+	check(errors.Join(st.Remove("withdrawn"), st.Close()))
+	eventually(t, "the removal is seen", func() bool {
+		_, err := h.Warm(t.Context(), control.Warm{Image: "withdrawn", Wait: true})
+		return err != nil && strings.Contains(err.Error(), "removed")
+	})
+
+	f.stopOrigin()
+	h.config.Patience = time.Second
+	h.restart()
+	f.expect(h.attach("second", "rc"), f.image)
+	for _, image := range []string{"unseen", "withdrawn"} {
+		if _, err := h.Attach(t.Context(), control.Attach{VM: "third", Image: image}); !retry.Worthwhile(err) {
+			t.Errorf("%s: got %v; want an error worth retrying", image, err)
+		}
+	}
+	if result := must(h.Detach(t.Context(), control.Detach{VM: "second"})); !result.Existed || result.HandedIn {
+		t.Errorf("detach gave %+v", result)
+	}
+}

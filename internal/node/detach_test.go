@@ -1,0 +1,81 @@
+package node
+
+import (
+	"os"
+	"testing"
+	"time"
+
+	"swarmboot/internal/control"
+	"swarmboot/internal/nbd"
+)
+
+func TestDetachSparesAConnectedDiskAndCanBeRepeated(t *testing.T) {
+	f := newFarm(t)
+	h := f.newHost()
+	disk := h.attach("vm", "rc")
+	want := f.scribble(disk)
+	client := must(nbd.Dial(t.Context(), disk.URI))
+	defer client.Close()
+	for _, keep := range []bool{false, true} {
+		_, err := h.Detach(t.Context(), control.Detach{VM: "vm", Keep: keep})
+		wantError(t, err, "--force")
+	}
+	f.expect(disk, want)
+
+	for _, existed := range []bool{true, false} {
+		if result := must(h.Detach(t.Context(), control.Detach{VM: "vm", Force: true})); result.Existed != existed || result.HandedIn != existed {
+			t.Errorf("got %+v", result)
+		}
+	}
+	if client.ReadAt(make([]byte, 1), 0) == nil {
+		t.Error("the client still reads")
+	}
+	for _, folder := range []string{"vms", socketFolder} {
+		if entries := must(os.ReadDir(h.node.path(folder))); len(entries) != 0 {
+			t.Errorf("%s holds %v", folder, entries)
+		}
+	}
+	if images := h.node.images; len(images.indexes)+len(images.prefetchers) != 0 {
+		t.Error("the image is still in use")
+	}
+	f.expect(h.attach("vm", "rc"), f.image)
+}
+
+func TestDetachWaitsForAPartingClient(t *testing.T) {
+	f := newFarm(t)
+	h := f.newHost()
+	client := must(nbd.Dial(t.Context(), h.attach("vm", "rc").URI))
+	time.AfterFunc(20*time.Millisecond, func() { client.Close() })
+	must(h.Detach(t.Context(), control.Detach{VM: "vm"}))
+}
+
+func TestAKeptDiskIsReadOnlyReportedAndRevivable(t *testing.T) {
+	f := newFarm(t)
+	h := f.newHost()
+	live := h.attach("vm", "rc")
+	want := f.scribble(live)
+	_, err := h.Detach(t.Context(), control.Detach{VM: "other", Keep: true})
+	wantError(t, err, "no VM")
+	kept := *must(h.Detach(t.Context(), control.Detach{VM: "vm", Keep: true})).Kept
+	h.restart()
+
+	if again := must(h.Detach(t.Context(), control.Detach{VM: "vm", Keep: true})).Kept; again.URI != kept.URI {
+		t.Errorf("keeping it again gave %s", again.URI)
+	}
+	if _, err := nbd.Dial(t.Context(), live.URI); err == nil {
+		t.Error("the live socket is still served")
+	}
+	if f.write(kept, []byte{1}, 0) == nil {
+		t.Error("a kept disk took a write")
+	}
+	f.expect(kept, want)
+	eventually(t, "the origin hears of the kept disk", func() bool {
+		hosts := f.origin.Hosts()
+		return len(hosts) == 1 && len(hosts[0].Report.VMs) == 1 &&
+			hosts[0].Report.VMs[0].Kept && hosts[0].Report.VMs[0].Digest == f.record.Digest
+	})
+
+	h.attach("vm", "rc")
+	f.expect(live, want)
+	f.scribble(live)
+}

@@ -1,0 +1,159 @@
+package node
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"log/slog"
+	"math/rand/v2"
+	"net"
+	"os"
+	"strings"
+	"testing"
+	"time"
+
+	"go.uber.org/goleak"
+
+	"swarmboot/internal/control"
+	"swarmboot/internal/keys"
+	"swarmboot/internal/nbd"
+	"swarmboot/internal/origin"
+	"swarmboot/internal/publish"
+	"swarmboot/internal/store"
+)
+
+func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
+
+func must[T any](value T, err error) T {
+	check(err)
+	return value
+}
+
+func check(err error) {
+	if err != nil {
+		panic(err)
+	}
+}
+
+func wantError(t *testing.T, err error, words string) {
+	t.Helper()
+	if err == nil || !strings.Contains(err.Error(), words) {
+		t.Errorf("got %v; want an error with %q", err, words)
+	}
+}
+
+func eventually(t *testing.T, what string, holds func() bool) {
+	t.Helper()
+	for deadline := time.Now().Add(30 * time.Second); !holds(); time.Sleep(10 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatal("never happened: " + what)
+		}
+	}
+}
+
+// testFarm is one origin on loopback, which holds the image "rc".
+type testFarm struct {
+	*testing.T
+	keys        *keys.Ring
+	store, addr string
+	origin      *origin.Origin
+	image       []byte
+	record      store.Record
+}
+
+func newFarm(t *testing.T) *testFarm {
+	t.Parallel()
+	f := &testFarm{T: t, keys: must(keys.Generate()), store: t.TempDir(), image: randomImage(1)}
+	f.record = f.publish("rc", "", f.image)
+	f.startOrigin()
+	t.Cleanup(f.stopOrigin)
+	return f
+}
+
+func randomImage(seed byte) []byte {
+	image := make([]byte, 2<<20)
+	must(rand.NewChaCha8([32]byte{seed}).Read(image))
+	return image
+}
+
+func (f *testFarm) log() *slog.Logger { return slog.New(slog.NewTextHandler(f.Output(), nil)) }
+
+func (f *testFarm) publish(name, parent string, image []byte) store.Record {
+	return must(publish.Run(f.Context(), publish.Config{Stream: bytes.NewReader(image), Name: name, Parent: parent, Store: f.store}))
+}
+
+func (f *testFarm) startOrigin() {
+	listener := must(net.Listen("tcp", cmp.Or(f.addr, "127.0.0.1:0")))
+	f.origin = must(origin.Start(origin.Config{Store: f.store, Listener: listener, Keys: f.keys, Log: f.log()}))
+	f.addr = f.origin.Addr()
+}
+
+func (f *testFarm) stopOrigin() {
+	if f.origin != nil {
+		check(f.origin.Close())
+		f.origin = nil
+	}
+}
+
+// host is a node, driven through its control socket.
+type host struct {
+	control.Client
+	farm   *testFarm
+	config Config
+	node   *Node
+}
+
+func (f *testFarm) newHost(change ...func(*Config)) *host {
+	data := must(os.MkdirTemp("", "node")) // TempDir's paths can be too long for a socket
+	h := &host{Client: control.Client{Data: data}, farm: f, config: Config{
+		Data: data, Listen: "127.0.0.1:0", Origins: []string{f.addr}, Keys: must(f.keys.Issue(keys.Node)),
+		CacheLimit: 64 << 20, Quiet: time.Hour, Log: f.log(),
+	}}
+	for _, apply := range change {
+		apply(&h.config)
+	}
+	h.start()
+	f.Cleanup(func() { check(errors.Join(h.node.Close(), os.RemoveAll(data))) })
+	return h
+}
+
+func (h *host) start() {
+	h.node = must(Start(h.config))
+	h.config.Listen = h.node.self.Addr
+}
+
+func (h *host) restart() {
+	check(h.node.Close())
+	h.start()
+}
+
+func (h *host) status() control.Status { return must(h.Status(h.farm.Context())) }
+
+func (h *host) attach(vm, image string) control.Disk {
+	return must(h.Attach(h.farm.Context(), control.Attach{VM: vm, Image: image}))
+}
+
+func (f *testFarm) write(disk control.Disk, data []byte, off int64) error {
+	client := must(nbd.Dial(f.Context(), disk.URI))
+	defer client.Close()
+	return client.WriteAt(data, off)
+}
+
+// expect reads the start of a disk.
+func (f *testFarm) expect(disk control.Disk, want []byte) {
+	f.Helper()
+	client := must(nbd.Dial(f.Context(), disk.URI))
+	defer client.Close()
+	got := make([]byte, len(want))
+	if err := client.ReadAt(got, 0); err != nil || !bytes.Equal(got, want) {
+		f.Fatalf("VM %s reads other bytes than expected (error: %v)", disk.VM, err)
+	}
+}
+
+// scribble writes to a disk that shows the farm's image, and returns what it then holds.
+func (f *testFarm) scribble(disk control.Disk) []byte {
+	want, mark := bytes.Clone(f.image), []byte("written by "+disk.VM)
+	copy(want[5000:], mark)
+	check(f.write(disk, mark, 5000))
+	return want
+}

@@ -1,0 +1,163 @@
+package node
+
+import (
+	"bytes"
+	"errors"
+	"net"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"swarmboot/internal/control"
+	"swarmboot/internal/nbd"
+	"swarmboot/internal/retry"
+)
+
+func TestStartRefusals(t *testing.T) {
+	f := newFarm(t)
+	h := f.newHost()
+	disk := h.attach("vm", "rc")
+	elsewhere := filepath.Join(h.Data, "elsewhere")
+	for words, change := range map[string]func(*Config){
+		"another node":   func(*Config) {},
+		"Linux allows":   func(c *Config) { c.Data += "/" + strings.Repeat("d", 100) },
+		"already in use": func(c *Config) { c.Data = elsewhere },
+		"HOST:PORT":      func(c *Config) { c.Origins = []string{"no-port"} },
+		"cannot dial":    func(c *Config) { c.Data, c.Listen, c.Advertise = elsewhere, "127.0.0.1:0", "0.0.0.0" },
+	} {
+		config := h.config
+		change(&config)
+		_, err := Start(config)
+		wantError(t, err, words)
+	}
+	f.expect(disk, f.image)
+	h.status()
+
+	check(h.node.Close())
+	if _, err := h.Status(t.Context()); !retry.Worthwhile(err) {
+		t.Errorf("status of a stopped node: %v", err)
+	}
+}
+
+func TestAdvertisedAddress(t *testing.T) {
+	listening := &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1), Port: 7401}
+	for given, want := range map[string]string{
+		"": "127.0.0.1:7401", "host7": "host7:7401", "host7:80": "host7:80", "::1": "[::1]:7401", "[::1]:80": "[::1]:80",
+		":80": "", "host7:0": "", "host7:http": "", "[::]:80": "", "http://host7": "",
+	} {
+		if got, err := advertised(given, listening, nil); got != want || (err == nil) != (want != "") {
+			t.Errorf("%q gave %q, %v; want %q", given, got, err, want)
+		}
+	}
+	// Whether the machine has an address or not, peers must never be told to dial themselves.
+	if got, err := advertised("", &net.TCPAddr{IP: net.IPv6zero, Port: 7401}, nil); err == nil {
+		if !must(net.ResolveTCPAddr("tcp", got)).IP.IsGlobalUnicast() {
+			t.Errorf("the default is %s", got)
+		}
+	}
+}
+
+func TestTheRosterIsLearnedLateAndRemembered(t *testing.T) {
+	f := newFarm(t)
+	f.stopOrigin()
+	byName := func(c *Config) { c.Origins = []string{strings.Replace(f.addr, "127.0.0.1", "localhost", 1)} }
+	a, b, c := f.newHost(), f.newHost(byName), f.newHost()
+	if members := a.status().Members; members != 1 {
+		t.Errorf("a lone host counts %d members", members)
+	}
+	f.startOrigin()
+	eventually(t, "three members", func() bool { return a.status().Members == 3 && b.status().Members == 3 })
+	check(c.node.Close())
+	eventually(t, "two members", func() bool { return a.status().Members == 2 })
+
+	f.stopOrigin()
+	a.restart()
+	if members := a.status().Members; members != 2 {
+		t.Errorf("%d members after a restart", members)
+	}
+	check(a.node.Close())
+	check(os.WriteFile(a.node.path("roster.json"), []byte("{"), 0o600))
+	a.start()
+	if members := a.status().Members; members != 1 {
+		t.Errorf("%d members after damage", members)
+	}
+}
+
+func TestStopInterruptsWaitingWork(t *testing.T) {
+	f := newFarm(t)
+	h := f.newHost()
+	disk := h.attach("vm", "rc")
+	f.stopOrigin()
+	client := must(nbd.Dial(t.Context(), disk.URI))
+	defer client.Close()
+	read, attach := make(chan error), make(chan error)
+	go func() { read <- client.ReadAt(make([]byte, len(f.image)), 0) }()
+	go func() {
+		_, err := h.Attach(t.Context(), control.Attach{VM: "late", Image: "unseen"})
+		attach <- err
+	}()
+	eventually(t, "status shows the waiting read", func() bool { return len(h.status().Waiting) > 0 })
+	check(h.node.Close())
+	// An error reply would reach the guest, where a broken connection makes QEMU try again.
+	if err := <-read; err == nil || errors.As(err, new(nbd.Errno)) {
+		t.Errorf("the read ended with %v", err)
+	}
+	if err := <-attach; !retry.Worthwhile(err) {
+		t.Errorf("the attach ended with %v", err)
+	}
+}
+
+func TestAQuietBootIsTimedAndHandedIn(t *testing.T) {
+	f := newFarm(t)
+	h := f.newHost(func(c *Config) { c.Quiet = 100 * time.Millisecond })
+	h.attach("unused", "rc")
+	f.expect(h.attach("vm", "rc"), f.image)
+	eventually(t, "the image has a profile", func() bool { return must(h.Warm(t.Context(), control.Warm{Image: "rc"})).Profiled })
+	vms := h.status().VMs
+	if unused := vms[0].Activity; unused.Booting || unused.Boot != 0 {
+		t.Errorf("a disk that nobody read has %+v", unused)
+	}
+	if a := vms[1].Activity; a.Booting || a.Boot <= 0 || a.Reads == 0 || a.ReadMax < a.ReadP50 || a.ReadP50 <= 0 || a.WaitOrigin <= 0 {
+		t.Errorf("the boot has %+v", a)
+	}
+}
+
+func TestWarmWaitsForTheProfiledPieces(t *testing.T) {
+	f := newFarm(t)
+	trainer := f.newHost()
+	if must(trainer.Warm(t.Context(), control.Warm{Image: "rc", Wait: true})).Profiled {
+		t.Error("an image that never booted has a profile")
+	}
+	f.expect(trainer.attach("vm", "rc"), f.image)
+	must(trainer.Detach(t.Context(), control.Detach{VM: "vm"}))
+	check(trainer.node.Close())
+
+	h := f.newHost()
+	if result := must(h.Warm(t.Context(), control.Warm{Image: "rc", Wait: true})); !result.Profiled || !result.Done {
+		t.Errorf("got %+v", result)
+	}
+	f.stopOrigin()
+	f.expect(h.attach("vm", "rc"), f.image)
+}
+
+func TestOnlyAHostThatBootedTheParentWarmsANewImage(t *testing.T) {
+	f := newFarm(t)
+	veteran := f.newHost()
+	f.expect(veteran.attach("vm", "rc"), f.image)
+	must(veteran.Detach(t.Context(), control.Detach{VM: "vm"}))
+	veteran.restart()
+	bystander := f.newHost()
+
+	next := bytes.Clone(f.image)
+	copy(next[1<<20:], randomImage(2)[:100<<10])
+	record := f.publish("rc2", "rc", next)
+	eventually(t, "the new image is warm", func() bool { return !veteran.node.catalog.cold(record.Digest) })
+	if known := bystander.node.catalog.known.Get(); len(known) != 0 {
+		t.Errorf("the bystander looked up %v", known)
+	}
+	check(bystander.node.Close())
+	f.stopOrigin()
+	f.expect(veteran.attach("vm", "rc2"), next)
+}
