@@ -53,7 +53,7 @@ func TestOverwritingTakesBoundedSpace(t *testing.T) {
 	defer d.Close()
 	for i := range int64(2000) {
 		must(t, d.WriteAt(noise(1, 1000), i*7919%(diskSize-1000)))
-		if used := disk.Used(); used > 2*diskSize+8*tiny.slack || d.Usage() > used || d.Usage() < used-markSize {
+		if used := disk.Used(); used > 2*diskSize+8*tiny.slack || d.Usage() > used || d.Usage() < used-markSize-tiny.padding {
 			t.Fatalf("%d bytes on disk, and Usage says %d", used, d.Usage())
 		}
 	}

@@ -54,12 +54,14 @@ type Disk struct {
 
 	maintaining sync.Mutex // one compaction or checkpoint at a time
 
-	syncing sync.Mutex
-	mark    vfs.File
-	durable atomic.Int64 // the log is synced up to here; set under syncing
+	syncing      sync.Mutex
+	mark         vfs.File
+	durable      atomic.Int64 // the log is synced up to here; set under syncing
+	worthPadding atomic.Bool  // the last sync was small, and waited for a device
 
 	appending sync.Mutex // held from choosing a record's position until it is in the map
 	record    []byte     // reused
+	padded    int64      // zeros have been written up to this log position
 
 	mu       sync.RWMutex // never held during I/O
 	extents  extentMap    // changed under appending too
@@ -116,7 +118,7 @@ func open(disk vfs.FS, dir string, base Base, size int64, p policy) (*Disk, erro
 // Size returns the size of the guest's disk.
 func (d *Disk) Size() int64 { return d.size }
 
-// Usage returns the bytes that the overlay takes on disk.
+// Usage returns the bytes that the overlay takes on disk, apart from up to 1 MiB of padding.
 func (d *Disk) Usage() int64 {
 	d.mu.RLock()
 	defer d.mu.RUnlock()

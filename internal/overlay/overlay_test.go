@@ -24,7 +24,7 @@ const (
 )
 
 // tiny makes a few dozen small writes go through every kind of maintenance.
-var tiny = policy{segmentSize: 12 << 10, recordSize: 8 << 10, slack: 16 << 10, manyExtents: 12, maxExtents: 1 << 20}
+var tiny = policy{segmentSize: 12 << 10, recordSize: 8 << 10, slack: 16 << 10, manyExtents: 12, maxExtents: 1 << 20, padding: 12 << 10}
 
 type memoryBase []byte
 

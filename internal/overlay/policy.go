@@ -4,19 +4,24 @@ import (
 	"fmt"
 	"math"
 	"syscall"
+	"time"
 )
 
-// replayPerRecord is the cost of replaying a record, as the bytes that take as long to check.
-const replayPerRecord = 2048
+const (
+	replayPerRecord = 2048 // the cost of replaying a record, as the bytes that take as long to check
+	maxPadding      = 1 << 20
+)
 
 // policy holds the sizes that decide when to maintain the log, and when to refuse a write.
 type policy struct {
-	limit       int64 // bytes on disk; 0 = none
-	segmentSize int64 // a segment this long takes no more records
-	recordSize  int64 // the most data in one record; a multiple of chunkSize
-	slack       int64 // the garbage, or the replay, that is worth a pass of maintenance
-	manyExtents int   // past this, neighbouring extents are joined
-	maxExtents  int   // past this, writes fail
+	limit       int64         // bytes on disk; 0 = none
+	segmentSize int64         // a segment this long takes no more records
+	recordSize  int64         // the most data in one record; a multiple of chunkSize
+	slack       int64         // the garbage, or the replay, that is worth a pass of maintenance
+	manyExtents int           // past this, neighbouring extents are joined
+	maxExtents  int           // past this, writes fail
+	padding     int64         // zeros written ahead of the log at a time
+	slowSync    time.Duration // a quicker sync has met no device, so padding would gain nothing
 }
 
 func newPolicy(limit int64) policy {
@@ -26,6 +31,7 @@ func newPolicy(limit int64) policy {
 		p.slack = min(p.slack, max(limit/4, chunkSize))
 	}
 	p.recordSize = min(maxRecord, p.segmentSize/chunkSize*chunkSize)
+	p.padding, p.slowSync = min(maxPadding, p.segmentSize), 30*time.Microsecond
 	return p
 }
 
@@ -67,7 +73,7 @@ func (d *Disk) room() int64 {
 	if d.policy.limit == 0 {
 		return math.MaxInt64
 	}
-	return d.policy.limit - d.tally.log - max(d.tally.checkpoint, d.nextCheckpoint()) - d.nextCheckpoint()
+	return d.policy.limit - d.policy.padding - d.tally.log - max(d.tally.checkpoint, d.nextCheckpoint()) - d.nextCheckpoint()
 }
 
 func (d *Disk) nextCheckpoint() int64 { return checkpointSize(len(d.segments)+2, d.extents.count()+4) }

@@ -1,8 +1,6 @@
 package overlay
 
 import (
-	"fmt"
-	"io/fs"
 	"os"
 	"slices"
 )
@@ -60,10 +58,24 @@ func (d *Disk) appendRecord(h header, data []byte) error {
 		return err
 	}
 	d.mu.Lock()
-	defer d.mu.Unlock()
 	d.apply(head, h)
 	d.wakeIfDue()
+	d.mu.Unlock()
+	d.pad(head)
 	return nil
+}
+
+var zeros [maxPadding]byte
+
+// pad writes zeros ahead of the log for a guest that flushes often. A sync that only overwrites
+// has no metadata to commit, and takes half the time. The caller holds d.appending.
+func (d *Disk) pad(head *segment) {
+	n := min(d.policy.padding, head.start+d.policy.segmentSize-d.end)
+	if d.end < d.padded || n <= 0 || !d.worthPadding.Load() || d.end-d.durable.Load() > d.policy.padding {
+		return
+	}
+	_, _ = head.file.WriteAt(zeros[:n], d.end-head.start) // the log is as good without
+	d.padded = d.end + n
 }
 
 // apply takes in the record at the end of the log, which is in s.
@@ -93,69 +105,4 @@ func (d *Disk) head() (*segment, error) {
 	defer d.mu.Unlock()
 	d.segments = append(slices.Clip(d.segments), s)
 	return s, nil
-}
-
-func (d *Disk) usable() error {
-	if d.closed.Load() {
-		return fs.ErrClosed
-	}
-	return d.syncFailure()
-}
-
-func (d *Disk) syncFailure() error {
-	if err := d.broken.Load(); err != nil {
-		return *err
-	}
-	return nil
-}
-
-// Flush makes every finished write survive a power loss. Concurrent flushes share one sync.
-// After a sync has failed, every flush and write fails until the overlay is opened again.
-func (d *Disk) Flush() error {
-	d.mu.RLock()
-	target := d.end
-	d.mu.RUnlock()
-	if d.durable.Load() < target {
-		d.syncing.Lock()
-		defer d.syncing.Unlock()
-	}
-	if err := d.usable(); err != nil || d.durable.Load() >= target {
-		return err
-	}
-	return d.syncLog()
-}
-
-// syncLog makes the whole log durable. The caller holds d.syncing.
-func (d *Disk) syncLog() error {
-	d.mu.RLock()
-	log, end := d.segments, d.end
-	d.mu.RUnlock()
-	durable := d.durable.Load()
-	if err := d.syncFailure(); err != nil || end == durable {
-		return err
-	}
-	if err := d.syncSince(log, durable); err != nil {
-		// The kernel may have dropped the pages that it could not write; a retry would succeed.
-		failure := fmt.Errorf("overlay %s could not be synced: %w", d.dir, err)
-		d.broken.Store(&failure)
-		return failure
-	}
-	d.setDurable(end)
-	return nil
-}
-
-// syncSince syncs the files that reach past pos, and the names of those that may be new.
-func (d *Disk) syncSince(log segments, pos int64) error {
-	for _, s := range slices.Backward(log) {
-		if err := s.file.Sync(); err != nil {
-			return err
-		}
-		if s.start <= pos {
-			break
-		}
-	}
-	if len(log) == 0 || log[len(log)-1].start >= pos {
-		return d.fs.SyncDir(d.dir)
-	}
-	return nil
 }
