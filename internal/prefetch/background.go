@@ -5,8 +5,6 @@ import (
 	"errors"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"swarmboot/internal/index"
 	"swarmboot/internal/piece"
 )
@@ -18,7 +16,9 @@ const (
 
 	quietBeforeFill = 5 * time.Second
 	retryFillAfter  = 30 * time.Second
-	fillBatch       = 32
+	fillPatience    = time.Minute
+	fillPoll        = 100 * time.Millisecond
+	fillBatch       = 128
 )
 
 var errCacheFull = errors.New("the cache has no room to spare")
@@ -61,12 +61,13 @@ func (m *Image) prefetchIndex(ctx context.Context) error {
 
 // fill fetches the pieces of which this host is the root, then those of which it is the second root.
 func (m *Image) fill(ctx context.Context) error {
-	f := filler{Image: m, used: m.CacheUsed}
+	f := filler{Image: m, fillTag: tags.Add(1), used: m.CacheUsed}
 	if f.used == nil {
 		f.used = func() int64 { return f.counted }
 	}
 	for rank := range 2 {
-		if err := m.awaitQuiet(ctx); err != nil {
+		// With nothing batched, this checks that the walk, which caches the index, may begin.
+		if err := f.flush(ctx); err != nil {
 			return err
 		}
 		err := m.Index.Walk(ctx, piece.Idle, nil, func(e index.Entry) error {
@@ -94,30 +95,46 @@ func (m *Image) fill(ctx context.Context) error {
 
 type filler struct {
 	*Image
+	fillTag uint64
 	used    func() int64
 	counted int64 // stored bytes of this image found cached or fetched
 	batch   []piece.Ref
 }
 
-// flush fetches the batch and waits for it. It leaves a quarter of the cache free for the next boot.
+// flush queues the batch and waits for it. It leaves a quarter of the cache free for the next boot.
 func (f *filler) flush(ctx context.Context) error {
 	if err := f.awaitQuiet(ctx); err != nil {
 		return err
 	}
-	fits := within(f.batch, f.CacheLimit-f.lead()-f.used())
-	var group errgroup.Group
-	for _, ref := range fits {
-		group.Go(func() error {
-			_, err := f.Swarm.Get(ctx, ref, piece.Idle)
-			return err
-		})
+	room := f.CacheLimit - f.lead() - f.used()
+	fits := within(f.batch, room)
+	if err := f.fetch(ctx, fits); err != nil {
+		return err
 	}
-	err := group.Wait()
-	if err == nil && len(fits) < len(f.batch) {
+	if room <= 0 || len(fits) < len(f.batch) {
 		return errCacheFull
 	}
 	f.counted, f.batch = f.counted+storedSize(fits), f.batch[:0]
-	return err
+	return nil
+}
+
+// fetch goes through the prefetch queue, because Get would not wait for an idle link or heed the rate cap.
+func (f *filler) fetch(ctx context.Context, refs []piece.Ref) error {
+	if len(refs) == 0 {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, fillPatience)
+	defer cancel()
+	f.Swarm.Prefetch(f.fillTag, refs, piece.Idle)
+	for _, ref := range refs {
+		for !f.Swarm.Has(ref.Name) {
+			if !sleep(ctx, fillPoll) {
+				f.Swarm.Forget(f.fillTag)
+				return ctx.Err()
+			}
+		}
+	}
+	return nil
 }
 
 func (m *Image) awaitQuiet(ctx context.Context) error {

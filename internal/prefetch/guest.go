@@ -46,20 +46,17 @@ func (g *Guest) Touched(e index.Entry) {
 		return
 	}
 	g.record(e)
-	g.batch = g.batch[:0]
-	if g.ahead.offPlan *= 1 - 1/lostPace; !g.followPlan(e) {
-		g.ahead.offPlan += 1 / lostPace
-		after, before := g.ahead.next(e)
-		g.addExtent(after)
-		g.addExtent(before)
-		if aheadNear > 0 {
-			g.image.Swarm.Prefetch(g.tag, g.batch, piece.Bulk)
-			g.batch = g.batch[:0]
-			g.addExtent(extent{e.End(), min(g.ahead.streams[0].end, e.End()+aheadNear)})
-		}
+	planned := g.followPlan(e)
+	if g.ahead.note(planned); !planned {
+		near, far, behind := g.ahead.next(e)
+		g.prefetch(g.piecesOf(g.batch[:0], near), piece.Soon)
+		g.prefetch(g.piecesOf(g.piecesOf(g.batch[:0], far), behind), piece.Bulk)
 	}
-	if batch := within(g.batch, g.image.lead()); len(batch) > 0 {
-		g.image.Swarm.Prefetch(g.tag, batch, piece.Soon)
+}
+
+func (g *Guest) prefetch(batch []piece.Ref, u piece.Urgency) {
+	if g.batch = within(batch, g.image.lead()); len(g.batch) > 0 {
+		g.image.Swarm.Prefetch(g.tag, g.batch, u)
 	}
 }
 
@@ -84,27 +81,28 @@ func (g *Guest) followPlan(e index.Entry) bool {
 		return false
 	}
 	if g.steer.guide == nil {
-		g.steer = steering{guide, make([]bool, len(guide.refs))}
+		g.steer = steering{guide, make([]bool, len(guide.order))}
 	}
 	if g.read >= g.image.bulkDue.Load() {
 		g.image.releaseBulk(guide, g.read)
 	}
-	p, planned := guide.number[e.Ref.Name.Key()]
+	place, planned := guide.places[e.Ref.Name.Key()]
 	if planned {
-		g.batch = g.steer.follow(g.batch, p)
+		g.prefetch(g.steer.follow(g.batch[:0], int(place)), piece.Soon)
 	}
-	return planned && (aheadRare == 0 || aheadRare == 1 && int(p) < guide.hot)
+	return planned
 }
 
-// addExtent batches the pieces of x, unless their index page is not in memory.
-func (g *Guest) addExtent(x extent) {
+// piecesOf appends the pieces of x, unless their index page is not in memory.
+func (g *Guest) piecesOf(batch []piece.Ref, x extent) []piece.Ref {
 	if x.end = min(x.end, g.image.Index.Size()); x.start >= x.end {
-		return
+		return batch
 	}
 	g.entries, _ = g.image.Index.TryLookup(g.entries[:0], x.start, x.end-x.start)
 	for _, e := range g.entries {
-		g.batch = append(g.batch, e.Ref)
+		batch = append(batch, e.Ref)
 	}
+	return batch
 }
 
 // Boot returns the guest's first reads so far.

@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -129,7 +130,7 @@ func (m *Image) fetchPlan(ctx context.Context) error {
 		return err
 	}
 	g := newGuide(plan)
-	m.Swarm.Expect(g.refs)
+	m.Swarm.Expect(g.order)
 	m.guide.Store(g)
 	m.releaseBulk(g, 0)
 	return nil
@@ -139,13 +140,13 @@ func (m *Image) fetchPlan(ctx context.Context) error {
 func (m *Image) releaseBulk(g *guide, read int64) {
 	m.bulkMu.Lock()
 	defer m.bulkMu.Unlock()
-	batch := within(g.refs[m.bulkNext:g.hot], read+m.lead()-m.bulkSize)
+	batch := within(g.hot[m.bulkNext:], read+m.lead()-m.bulkSize)
 	m.bulkNext, m.bulkSize = m.bulkNext+len(batch), m.bulkSize+storedSize(batch)
 	if len(batch) > 0 {
 		m.Swarm.Prefetch(m.tag, batch, piece.Bulk)
 	}
-	if m.bulkDue.Store(read + m.lead()/8); m.bulkNext == g.hot {
-		m.bulkDue.Store(1 << 62)
+	if m.bulkDue.Store(read + m.lead()/8); m.bulkNext == len(g.hot) {
+		m.bulkDue.Store(math.MaxInt64)
 	}
 }
 
@@ -163,7 +164,7 @@ func (m *Image) Warm(ctx context.Context) error {
 	}
 	group, fetching := errgroup.WithContext(ctx)
 	group.SetLimit(warmRequests)
-	for _, ref := range within(g.refs[:g.hot], m.CacheLimit/2) {
+	for _, ref := range within(g.hot, m.CacheLimit/2) {
 		if fetching.Err() == nil && !m.Swarm.Has(ref.Name) {
 			group.Go(func() error {
 				_, err := m.Swarm.Get(fetching, ref, piece.Bulk)

@@ -3,19 +3,20 @@ package prefetch
 import (
 	"container/heap"
 	"context"
+	"flag"
 	"time"
 
 	"swarmboot/internal/piece"
-	"swarmboot/internal/profile"
 )
 
 // The model's farm: a piece crosses the origins' link once, and then, after a latency, each host's link.
 const linkRate = 115e6 // bytes a second
 
+const hostWindow = 2 << 20 // prefetched bytes that a host has in flight
+
 var (
-	minLatency = time.Duration(profile.Knob("MINLAT", 3) * 1e6)
-	maxLatency = time.Duration(profile.Knob("MAXLAT", 10) * 1e6)
-	hostWindow = int64(profile.Knob("INFLIGHT", 2048)) << 10 // prefetched bytes that a host has in flight
+	minLatency = flag.Duration("min-latency", 3*time.Millisecond, "the least that a fetch takes on idle links")
+	maxLatency = flag.Duration("max-latency", 10*time.Millisecond, "the most")
 )
 
 type event struct {
@@ -171,7 +172,7 @@ func (h *modelHost) pump() {
 			h.pump()
 		})
 		h.origin.transfer(t.ref, t.urgency, &h.origin.ready).then(func() {
-			h.clock.after(minLatency+time.Duration(t.ref.Name.Key()%uint64(maxLatency-minLatency)), func() {
+			h.clock.after(*minLatency+time.Duration(t.ref.Name.Key()%uint64(max(1, *maxLatency-*minLatency))), func() {
 				h.ready.push(t)
 				h.send()
 			})

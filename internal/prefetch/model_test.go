@@ -25,9 +25,9 @@ var (
 	modelOld    = flag.String("old", "rc1", "the image that has booted")
 	modelNew    = flag.String("new", "rc2-rebuilt", "its next release")
 	modelCases  = flag.String("cases", "", "a pattern for the cases to run")
-
-	perRequest = time.Duration(profile.Knob("PERREQ", 120)) * time.Microsecond // what a cached request costs
 )
+
+const perRequest = 120 * time.Microsecond // what a cached request costs a guest
 
 // TestModel replays traces through this package's real policy in a model of a storm, and prints
 // modelled times. It is deterministic. docs/prefetch.md has the command.
@@ -67,7 +67,7 @@ func TestModel(t *testing.T) {
 		{"next2", next, lineage{booted(next, nil), booted(old, oldTraces[3:])}, nextTraces},
 		{"private", old, lineage{booted(old, private(oldTraces[:3], 3, 2))}, private(oldTraces[3:], 28, 3)},
 		{"stale", old, lineage{booted(old, nextTraces)}, oldTraces[:4]},
-		{"blind", old, lineage{booted(old, nil)}, slices.Repeat(oldTraces, 1)},
+		{"blind", old, lineage{booted(old, nil)}, oldTraces},
 		{"blindprivate", old, lineage{booted(old, nil)}, private(oldTraces, 28, 4)},
 	} {
 		if regexp.MustCompile(*modelCases).MatchString(c.name) {

@@ -1,66 +1,87 @@
 package prefetch
 
-import (
-	"swarmboot/internal/index"
-	"swarmboot/internal/profile"
+import "swarmboot/internal/index"
+
+// Sizes are in plain bytes.
+const (
+	maxStreams  = 64
+	streamSlack = 128 << 10 // a read this close to a stream belongs to it
+	maxWindow   = 2 << 20
+	nearWindow  = 512 << 10 // the part of a window that is urgent
+
+	// A guest is lost while the plan lacks over lostShare of about its last lostMemory pieces.
+	lostShare  = 0.4
+	lostMemory = 32
+	// lostWindow is what follows even the first read of a stream, if the guest is lost.
+	lostWindow = 512 << 10
+	// strayAllowance is how much more a stream must read before anything follows, if the guest is not lost.
+	// Its reads are then probably private, and all waste crosses the origins' link.
+	strayAllowance = 256 << 10
 )
 
-var (
-	streamCount = int(profile.Knob("STREAMS", 64))
-	aheadFirst  = int64(profile.Knob("FIRST", 256)) << 10
-	aheadFree   = int64(profile.Knob("FREE", 256)) << 10
-	aheadGain   = profile.Knob("GAIN", 4)
-	aheadMax    = int64(profile.Knob("MAX", 2048)) << 10
-	aheadSlack  = int64(profile.Knob("SLACK", 128)) << 10
-	aheadBack   = profile.Knob("BEHIND", 0.5)
-	lostAbove   = profile.Knob("LOST", 0.4)
-	lostPace    = profile.Knob("PACE", 32)
-	aheadNear   = int64(profile.Knob("NEAR", 0)) << 10
-	aheadRare   = profile.Knob("AHEADRARE", 0)
-)
-
-// extent is a range of the image.
+// extent is a range of the image. It is empty unless start < end.
 type extent struct{ start, end int64 }
 
 // stream is a place in the image where a guest keeps reading.
 type stream struct {
 	extent       // read or prefetched
-	hits   int64 // plain bytes read there, the first piece aside
+	urgent int64 // where the last near extent ended
+	hits   int64 // bytes read there, the first piece aside
 }
 
-// readAhead finds streams in one guest's first reads.
+// readAhead finds streams among the reads of one guest that the plan lacks.
 type readAhead struct {
 	streams []stream // latest first
-	offPlan float64  // the share of recent first reads that the plan lacked
+	offPlan float64  // the share of recent pieces that the plan lacked
 }
 
-// next returns what to prefetch after and before e.
-func (r *readAhead) next(e index.Entry) (after, before extent) {
-	read := extent{e.Offset, e.Offset + int64(e.Length)}
-	s, at := stream{extent: read}, len(r.streams)
+func (r *readAhead) note(planned bool) {
+	if r.offPlan -= r.offPlan / lostMemory; !planned {
+		r.offPlan += 1.0 / lostMemory
+	}
+}
+
+// next returns what to prefetch around e. Each end moves only in steps of a quarter of its reach, which makes batches.
+func (r *readAhead) next(e index.Entry) (near, far, behind extent) {
+	s := r.streamOf(e)
+	window := min(2*max(0, s.hits-strayAllowance), maxWindow)
+	if r.offPlan > lostShare {
+		window = min(lostWindow+s.hits, maxWindow)
+	}
+	reach := min(window, nearWindow)
+	if s.urgent < e.End() || s.urgent > e.End()+nearWindow {
+		s.urgent = e.End()
+	}
+	if s.urgent < e.End()+reach*3/4 {
+		near = extent{s.urgent, e.End() + reach}
+		s.urgent = near.end
+	}
+	if s.end = max(s.end, s.urgent); s.end < e.End()+window*3/4 {
+		far = extent{s.end, e.End() + window}
+		s.end = far.end
+	}
+	back := min(window/4, e.Offset)
+	if s.start = min(s.start, e.Offset); s.start > e.Offset-back*3/4 {
+		behind = extent{e.Offset - back, s.start}
+		s.start = behind.start
+	}
+	return near, far, behind
+}
+
+// streamOf moves e's stream to the front. A new one pushes out the oldest.
+func (r *readAhead) streamOf(e index.Entry) *stream {
+	s, at := stream{extent: extent{e.Offset, e.End()}}, len(r.streams)
 	for i, old := range r.streams {
-		if read.start <= old.end+aheadSlack && read.end > old.start-aheadSlack {
-			s, at = stream{old.extent, old.hits + int64(e.Length)}, i
+		if e.Offset <= old.end+streamSlack && e.End() > old.start-streamSlack {
+			s, at = old, i
+			s.hits += int64(e.Length)
 			break
 		}
 	}
-	if at == len(r.streams) && at < streamCount {
+	if at == len(r.streams) && at < maxStreams {
 		r.streams = append(r.streams, s)
 	}
-	copy(r.streams[1:], r.streams[:min(at, len(r.streams)-1)])
-	window := min(int64(2*float64(max(0, s.hits-aheadFree))), aheadMax)
-	if r.offPlan > lostAbove {
-		window = min(aheadFirst+int64(aheadGain*float64(s.hits)), aheadMax)
-	}
-	if s.end = max(s.end, read.end); s.end < read.end+window*3/4 {
-		after = extent{s.end, read.end + window}
-		s.end = after.end
-	}
-	back := int64(float64(window) * aheadBack)
-	if s.start = min(s.start, read.start); s.start > max(0, read.start-back*3/4) {
-		before = extent{max(0, read.start-back), s.start}
-		s.start = before.start
-	}
+	copy(r.streams[1:], r.streams[:at])
 	r.streams[0] = s
-	return after, before
+	return &r.streams[0]
 }

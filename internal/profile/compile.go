@@ -35,7 +35,12 @@ func Compile(ctx context.Context, lineage []Generation) (*Plan, error) {
 	}
 	var paths []path
 	for age, g := range lineage {
-		if len(paths) >= enoughBoots || len(g.Boots) == 0 {
+		// Older boots only make up the numbers, so that they cannot outvote newer ones.
+		room := sampleSize
+		if len(paths) > 0 {
+			room = enoughBoots
+		}
+		if len(paths) >= room || len(g.Boots) == 0 {
 			continue
 		}
 		translate := image.path
@@ -45,11 +50,6 @@ func Compile(ctx context.Context, lineage []Generation) (*Plan, error) {
 				continue // It may have been collected since.
 			}
 			translate = newInheritance(ancestor, image).path
-		}
-		// Older boots only make up the numbers, so that they cannot outvote newer ones.
-		room := sampleSize
-		if len(paths) > 0 {
-			room = enoughBoots
 		}
 		for _, boot := range g.Boots {
 			if p := translate(boot); len(p) > 0 && len(boot.Offsets) >= shortest && len(paths) < room {
@@ -80,40 +80,22 @@ func shortestBoot(lineage []Generation) (int, bool) {
 	return lengths[len(lengths)*3/4] / 16, true
 }
 
-var useMerged, recordedTracks = Knob("MERGED", 1), int(Knob("TRACKS", 0))
-
 func (t *tally) plan(l *layout) *Plan {
 	plan := &Plan{Boots: len(t.boots)}
 	merged := t.merged()
-	hot := t.bulk(merged)
-	pages := t.pagesFor(l, hot)
-	listed := make([]int32, len(t.refs)) // each piece's index in plan.Pieces
-	list := func(p int32) {
-		listed[p] = int32(len(plan.Pieces))
+	listed := make([]int32, len(merged)) // each piece's index in plan.Pieces
+	for i, p := range merged {
+		listed[p] = int32(i)
 		plan.Pieces = append(plan.Pieces, Planned{Ref: t.refs[p], Boots: uint8(t.counts[p])})
 	}
+	hot := t.bulk(merged)
+	pages := t.pagesFor(l, hot)
 	for i, p := range hot {
 		for ; len(pages) > 0 && pages[0].first/pageLead <= i; pages = pages[1:] {
+			plan.Hot = append(plan.Hot, int32(len(plan.Pieces)))
 			plan.Pieces = append(plan.Pieces, Planned{Ref: pages[0].ref})
 		}
-		list(p)
-	}
-	plan.Hot = len(plan.Pieces)
-	for _, p := range merged {
-		if !t.hot(p) {
-			list(p)
-		}
-	}
-	orders := slices.Clone(t.boots[:min(len(t.boots), recordedTracks)])
-	if useMerged > 0 {
-		orders = append(orders, merged)
-	}
-	for _, order := range orders {
-		track := make([]int32, len(order))
-		for i, p := range order {
-			track[i] = listed[p]
-		}
-		plan.Tracks = append(plan.Tracks, track)
+		plan.Hot = append(plan.Hot, listed[p])
 	}
 	return plan
 }

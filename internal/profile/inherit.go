@@ -1,17 +1,21 @@
 package profile
 
-import "swarmboot/internal/piece"
+import (
+	"math"
 
-var (
-	// guessedRun bounds the changed pieces that one unchanged neighbour brings into a boot.
-	guessedRun = int32(Knob("GUESS", 4))
-	alignRuns  = Knob("ALIGN", 1)
-	stretch    = int32(Knob("STRETCH", 4))
+	"swarmboot/internal/piece"
+)
+
+const (
+	// guessedRun bounds the changed pieces that an unchanged neighbour brings into a boot, on each side.
+	guessedRun = 256
+	// maxGrowth bounds how many times longer a run may be than the one that it replaces.
+	maxGrowth = 4
 )
 
 // inheritance turns an ancestor's boots into the boots that its descendant can expect.
 type inheritance struct {
-	ancestor *layout
+	ancestor, image *layout
 	// heirs[i] are the descendant's entries that are read in place of the ancestor's entry i.
 	heirs []span
 }
@@ -41,18 +45,19 @@ func matches(a, b *layout) []int32 {
 	return matched
 }
 
-// unmatched returns the longest run of unmatched entries that starts at from, or ends at to if from > to.
-func runAfter(matched []int32, from int32) span {
+// runAfter returns up to limit unmatched entries, starting at from.
+func runAfter(matched []int32, from, limit int32) span {
 	run := span{from, from}
-	for int(run.to) < len(matched) && matched[run.to] < 0 {
+	for run.length() < limit && int(run.to) < len(matched) && matched[run.to] < 0 {
 		run.to++
 	}
 	return run
 }
 
-func runBefore(matched []int32, to int32) span {
+// runBefore returns up to limit unmatched entries, ending before to.
+func runBefore(matched []int32, to, limit int32) span {
 	run := span{to, to}
-	for run.from > 0 && matched[run.from-1] < 0 {
+	for run.length() < limit && run.from > 0 && matched[run.from-1] < 0 {
 		run.from--
 	}
 	return run
@@ -60,25 +65,23 @@ func runBefore(matched []int32, to int32) span {
 
 func newInheritance(ancestor, image *layout) *inheritance {
 	forward, backward := matches(ancestor, image), matches(image, ancestor)
-	h := &inheritance{ancestor: ancestor, heirs: make([]span, len(forward))}
+	h := &inheritance{ancestor: ancestor, image: image, heirs: make([]span, len(forward))}
 	for i := int32(0); int(i) < len(forward); i++ {
 		if at := forward[i]; at >= 0 {
-			before, after := runBefore(backward, at), runAfter(backward, at+1)
-			h.heirs[i] = span{max(before.from, at-guessedRun), min(after.to, at+1+guessedRun)}
+			h.heirs[i] = span{runBefore(backward, at, guessedRun).from, runAfter(backward, at+1, guessedRun).to}
 			continue
 		}
 		// A run of pieces that are gone was replaced by the changed run beside the same neighbour.
-		gone := runAfter(forward, i)
-		changed := runAfter(backward, 0)
+		gone := runAfter(forward, i, math.MaxInt32)
+		limit := maxGrowth * gone.length()
+		changed := runAfter(backward, 0, limit)
 		if i > 0 {
-			changed = runAfter(backward, forward[i-1]+1)
+			changed = runAfter(backward, forward[i-1]+1, limit)
 		}
 		if changed.length() == 0 && int(gone.to) < len(forward) {
-			changed = runBefore(backward, forward[gone.to])
+			changed = runBefore(backward, forward[gone.to], limit)
 		}
-		if alignRuns > 0 {
-			h.spread(gone, changed)
-		}
+		h.spread(gone, changed)
 		i = gone.to - 1
 	}
 	return h
@@ -86,7 +89,7 @@ func newInheritance(ancestor, image *layout) *inheritance {
 
 // spread gives each piece that is gone the changed pieces at the same fraction of their run.
 func (h *inheritance) spread(gone, changed span) {
-	old, now := int64(gone.length()), int64(min(changed.length(), stretch*gone.length()+guessedRun))
+	old, now := int64(gone.length()), int64(changed.length())
 	for i := range old {
 		h.heirs[int64(gone.from)+i] = span{changed.from + int32(i*now/old), changed.from + int32(((i+1)*now+old-1)/old)}
 	}
@@ -94,9 +97,12 @@ func (h *inheritance) spread(gone, changed span) {
 
 func (h *inheritance) path(b Boot) path {
 	var p path
+	listed := make([]bool, len(h.image.entries))
 	for _, at := range h.ancestor.path(b) {
 		for heir := h.heirs[at].from; heir < h.heirs[at].to; heir++ {
-			p = append(p, heir)
+			if !listed[heir] {
+				p, listed[heir] = append(p, heir), true
+			}
 		}
 	}
 	return p

@@ -20,7 +20,7 @@ type page struct {
 	start, end int64 // the part of the image that it covers
 }
 
-// path is a boot as indexes into a layout's entries. It may repeat one.
+// path is a boot as indexes into a layout's entries.
 type path []int32
 
 func readLayout(ctx context.Context, x *index.Index) (*layout, error) {

@@ -2,20 +2,19 @@ package profile
 
 import (
 	"cmp"
+	"math"
 	"slices"
 )
 
-var (
-	voteReach     = int(Knob("REACH", 16))
-	voteDecay     = Knob("DECAY", 0.7)
-	voteFloor     = Knob("FLOOR", 0.02)
-	bulkOrder     = Knob("BULK", 2)
-	surpriseReach = int32(Knob("SREACH", 16))
-	surpriseGain  = Knob("SGAIN", 8)
+const (
+	voteReach = 16   // how many of its followers in a boot a piece votes for
+	voteDecay = 0.7  // what is left of a vote after each piece placed
+	voteFloor = 0.02 // below this a candidate is dropped
 )
 
 // merged is one order of all pieces that keeps the runs on which the boots agree. Each piece
-// placed votes for those that follow it in each boot, and the votes fade.
+// placed votes for those that follow it in each boot, and the votes fade. That separates
+// programs that one boot happened to run side by side.
 func (t *tally) merged() []int32 {
 	order := make([]int32, 0, len(t.refs))
 	placed, votes := make([]bool, len(t.refs)), make([]float64, len(t.refs))
@@ -57,46 +56,15 @@ func (t *tally) merged() []int32 {
 	return order
 }
 
-// bulk is the order in which to fetch the hot set.
+// bulk is the hot set, each piece as early as any boot read it.
 func (t *tally) bulk(merged []int32) []int32 {
-	order := slices.DeleteFunc(slices.Clone(merged), func(p int32) bool { return !t.hot(p) })
-	due := make([]float64, len(t.refs))
-	for _, p := range order {
-		first := int32(1 << 30)
-		for _, places := range t.places {
-			if places[p] >= 0 {
-				first = min(first, places[p])
-			}
-		}
-		switch bulkOrder {
-		case 0: // merged order
-		case 1: // mean place
-			due[p] = float64(p)
-		default: // earliest place
-			due[p] = float64(first)
+	earliest := slices.Repeat([]int{math.MaxInt}, len(t.refs))
+	for _, boot := range t.boots {
+		for place, p := range boot {
+			earliest[p] = min(earliest[p], place)
 		}
 	}
-	if bulkOrder >= 3 {
-		// A piece that a boot reached with none of its predecessors just before is one that steering misses.
-		for i, p := range order {
-			if bulkOrder == 4 {
-				due[p] = float64(p)
-			}
-			if bulkOrder == 5 {
-				due[p] = float64(i)
-			}
-			surprises := 0
-			for _, places := range t.places {
-				foreseen := func(q int32) bool {
-					return places[q] >= 0 && places[q] < places[p]-surpriseReach/4 && places[q] > places[p]-4*surpriseReach
-				}
-				if places[p] >= 0 && !slices.ContainsFunc(order[max(0, i-int(surpriseReach)):i], foreseen) {
-					surprises++
-				}
-			}
-			due[p] /= 1 + surpriseGain*float64(surprises)/float64(t.counts[p])
-		}
-	}
-	slices.SortStableFunc(order, func(a, b int32) int { return cmp.Compare(due[a], due[b]) })
-	return order
+	hot := slices.DeleteFunc(slices.Clone(merged), func(p int32) bool { return !t.hot(p) })
+	slices.SortStableFunc(hot, func(a, b int32) int { return cmp.Compare(earliest[a], earliest[b]) })
+	return hot
 }

@@ -17,8 +17,7 @@ const (
 	planMagic = "SBP\x01"
 
 	maxPlanPieces = 1 << 17
-	maxTracks     = 8
-	maxPlanPages  = 256
+	maxPlanPages  = 128
 	planPageBytes = 64 << 10
 	headPieces    = 128 // about 4 MB, which keeps a link busy until the pages arrive
 )
@@ -27,12 +26,11 @@ const (
 type Plan struct {
 	// Boots is how many boots the plan was made from, inherited ones included.
 	Boots int
-	// Pieces lists the hot set in the order in which to fetch it, then the rarer pieces.
+	// Pieces are in the order in which guests are likely to read them. Index pages come last.
 	Pieces []Planned
-	// Hot is the length of the hot set: what most boots read, and the index pages that lead there.
-	Hot int
-	// Tracks are orders in which guests are likely to read, as indexes into Pieces.
-	Tracks [][]int32
+	// Hot is what most boots read and the index pages that lead there, as indexes
+	// into Pieces, in the order in which to fetch them.
+	Hot []int32
 }
 
 // Planned is a piece of a plan.
@@ -59,9 +57,10 @@ func (p *Plan) Encode() (piece.Ref, map[piece.Name][]byte) {
 		pieces[name] = stored
 		return piece.Ref{Name: name, Size: uint32(len(stored))}
 	}
-	head := appendNumber([]byte(planMagic), min(p.Hot, headPieces))
-	for _, first := range p.Pieces[:min(p.Hot, headPieces)] {
-		head = appendRef(head, first.Ref)
+	first := p.Hot[:min(len(p.Hot), headPieces)]
+	head := appendNumber([]byte(planMagic), len(first))
+	for _, at := range first {
+		head = appendRef(head, p.Pieces[at].Ref)
 	}
 	pages := slices.Collect(slices.Chunk(p.body(), planPageBytes))
 	head = appendNumber(head, len(pages))
@@ -76,12 +75,9 @@ func (p *Plan) body() []byte {
 	for _, planned := range p.Pieces {
 		data = appendNumber(appendRef(data, planned.Ref), int(planned.Boots))
 	}
-	data = appendNumber(appendNumber(data, p.Hot), len(p.Tracks))
-	for _, track := range p.Tracks {
-		data = appendNumber(data, len(track))
-		for _, at := range track {
-			data = appendNumber(data, int(at))
-		}
+	data = appendNumber(data, len(p.Hot))
+	for _, at := range p.Hot {
+		data = appendNumber(data, int(at))
 	}
 	return data
 }
@@ -142,14 +138,9 @@ func parseBody(data []byte) (*Plan, error) {
 	for i := range p.Pieces {
 		p.Pieces[i] = Planned{Ref: r.ref(), Boots: uint8(r.number(p.Boots))}
 	}
-	p.Hot = r.number(len(p.Pieces))
-	p.Tracks = make([][]int32, r.length(maxTracks))
-	for i := range p.Tracks {
-		track := make([]int32, r.length(len(p.Pieces)))
-		for j := range track {
-			track[j] = int32(r.number(len(p.Pieces) - 1))
-		}
-		p.Tracks[i] = track
+	p.Hot = make([]int32, r.length(len(p.Pieces)))
+	for i := range p.Hot {
+		p.Hot[i] = int32(r.number(len(p.Pieces) - 1))
 	}
 	return p, r.finish()
 }

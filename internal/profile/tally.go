@@ -64,7 +64,5 @@ func newTally(l *layout, paths []path) *tally {
 	return t
 }
 
-var hotShare = Knob("HOT", 0.5)
-
 // hot reports whether most boots read p.
-func (t *tally) hot(p int32) bool { return float64(t.counts[p]) > hotShare*float64(len(t.boots)) }
+func (t *tally) hot(p int32) bool { return 2*t.counts[p] > len(t.boots) }
