@@ -15,7 +15,7 @@ const maxSocketPath = len(syscall.RawSockaddrUnix{}.Path) - 1
 // CheckSocketPath refuses a path that a Unix socket's address cannot hold.
 func CheckSocketPath(path string) error {
 	if len(path) > maxSocketPath {
-		return fmt.Errorf("the socket path %s has %d bytes, and Linux allows %d: shorten the data folder's path or the VM's name",
+		return fmt.Errorf("the socket path %s has %d bytes, and Linux allows %d: shorten the data folder's path",
 			path, len(path), maxSocketPath)
 	}
 	return nil

@@ -12,6 +12,7 @@ import (
 )
 
 const (
+	maxVMs  = 1024
 	sector  = 512
 	maxSize = 1 << 46 // 64 TiB
 )
@@ -42,10 +43,10 @@ func (n *Node) create(ctx context.Context, ref imageRef, a control.Attach) (*vm,
 	if a.OverlayLimit < 0 {
 		return nil, errors.New("the overlay limit is negative")
 	}
-	record := records.VM{Name: a.VM, ReadOnly: a.ReadOnly, OverlayLimit: a.OverlayLimit, Owner: a.Owner, Attached: time.Now()}
-	if err := control.CheckSocketPath(n.socket(record)); err != nil {
-		return nil, err
+	if len(n.allVMs()) >= maxVMs {
+		return nil, fmt.Errorf("this host already has %d disks: look for leaked ones with `swarmboot vms`", maxVMs)
 	}
+	record := records.VM{Name: a.VM, ID: newID(), ReadOnly: a.ReadOnly, OverlayLimit: a.OverlayLimit, Owner: a.Owner, Attached: time.Now()}
 	image, err := n.catalog.resolve(ctx, ref)
 	if err != nil {
 		return nil, err

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"path/filepath"
 	"strings"
 	"sync"
 	"syscall"
@@ -61,8 +60,7 @@ func TestSimultaneousAttachesOfAVMMakeOneDisk(t *testing.T) {
 func TestBadAttachesLeaveNothingBehind(t *testing.T) {
 	f := newFarm(t)
 	f.publish("other", "", randomImage(2))
-	h := f.newHost(func(c *Config) { c.Data = filepath.Join(c.Data, strings.Repeat("d", 80-len(c.Data))) })
-	h.Data = h.config.Data
+	h := f.newHost()
 	taken := h.attach("taken", "rc")
 	want := f.scribble(taken)
 	wrongDigest := "rc@" + strings.Repeat("1", 64)
@@ -74,7 +72,7 @@ func TestBadAttachesLeaveNothingBehind(t *testing.T) {
 		{control.Attach{VM: "a/b", Image: "rc"}, "not a VM name"},
 		{control.Attach{VM: ".new-taken", Image: "rc"}, "not a VM name"},
 		{control.Attach{VM: "", Image: "rc"}, "not a VM name"},
-		{control.Attach{VM: strings.Repeat("v", 40), Image: "rc"}, "Linux allows 107"},
+		{control.Attach{VM: strings.Repeat("v", 65), Image: "rc"}, "not a VM name"},
 		{control.Attach{VM: "vm", Image: "missing"}, "not found"},
 		{control.Attach{VM: "vm", Image: "../rc"}, "name"},
 		{control.Attach{VM: "vm", Image: "rc@beef"}, "not a digest"},

@@ -39,6 +39,9 @@ func TestDetachSparesAConnectedDiskAndCanBeRepeated(t *testing.T) {
 		t.Error("the image is still in use")
 	}
 	f.expect(h.attach("vm", "rc"), f.image)
+	if _, err := nbd.Dial(t.Context(), disk.URI); err == nil {
+		t.Error("the old disk's client could reconnect to the new disk")
+	}
 }
 
 func TestDetachWaitsForAPartingClient(t *testing.T) {

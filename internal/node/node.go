@@ -83,10 +83,10 @@ func Start(config Config) (_ *Node, err error) {
 	if config.Data, err = filepath.Abs(config.Data); err != nil {
 		return nil, err
 	}
-	if err := control.CheckSocketPath(control.Socket(config.Data)); err != nil {
+	n := &Node{config: config, log: config.Log, started: time.Now(), vms: map[string]*vm{}, busy: map[string]chan struct{}{}}
+	if err := control.CheckSocketPath(n.socket(records.VM{ID: newID()})); err != nil { // the longest
 		return nil, err
 	}
-	n := &Node{config: config, log: config.Log, started: time.Now(), vms: map[string]*vm{}, busy: map[string]chan struct{}{}}
 	n.ctx, n.stop = context.WithCancel(context.Background())
 	defer func() {
 		if err != nil {
@@ -143,8 +143,7 @@ func (n *Node) path(names ...string) string {
 
 // lockData makes the data folder and keeps other nodes out of it.
 func (n *Node) lockData() error {
-	// A socket's owner must be able to pass through.
-	if err := os.MkdirAll(n.path(socketFolder), 0o711); err != nil {
+	if err := makeFolder(n.path(socketFolder)); err != nil {
 		return err
 	}
 	lock, err := os.OpenFile(n.path("lock"), os.O_RDWR|os.O_CREATE, 0o600)
@@ -157,6 +156,21 @@ func (n *Node) lockData() error {
 		return fmt.Errorf("another node is already running on the data folder %s", n.config.Data)
 	}
 	return os.NewSyscallError("flock", err)
+}
+
+// makeFolder durably makes a folder and its parents. Anyone may pass through them, as a socket's owner must.
+func makeFolder(path string) error {
+	if _, err := os.Stat(path); !errors.Is(err, os.ErrNotExist) {
+		return err
+	}
+	parent := filepath.Dir(path)
+	if err := makeFolder(parent); err != nil {
+		return err
+	}
+	if err := os.MkdirAll(path, 0o711); err != nil {
+		return err
+	}
+	return vfs.OS.SyncDir(parent)
 }
 
 func (n *Node) joinSwarm() error {

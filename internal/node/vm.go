@@ -1,8 +1,11 @@
 package node
 
 import (
+	"crypto/rand"
 	"errors"
 	"net"
+	"os"
+	"strings"
 	"sync"
 
 	"swarmboot/internal/control"
@@ -13,7 +16,12 @@ import (
 	"swarmboot/internal/vfs"
 )
 
-const socketFolder = "nbd"
+const (
+	socketFolder = "nbd"
+	idLength     = 8 // characters of 5 random bits
+)
+
+func newID() string { return strings.ToLower(rand.Text()[:idLength]) }
 
 // vm is one disk, served or refused. It does not change once it is in Node.vms.
 type vm struct {
@@ -26,12 +34,13 @@ type vm struct {
 	server   *nbd.Server
 }
 
-// socket is a disk's path. A kept disk has another, since QEMU spins if it reconnects to a disk that has become read-only.
+// socket is a disk's path, which no other disk ever has: a QEMU that outlived its disk keeps reconnecting, and
+// would write to whatever it found. A kept disk has another, since QEMU spins on a disk that has become read-only.
 func (n *Node) socket(record records.VM) string {
 	if record.Kept {
-		return n.path(socketFolder, record.Name+".kept")
+		return n.path(socketFolder, record.ID+".kept")
 	}
-	return n.path(socketFolder, record.Name+".sock")
+	return n.path(socketFolder, record.ID+".sock")
 }
 
 func (n *Node) listen(record records.VM) (net.Listener, error) {
@@ -46,10 +55,18 @@ func (n *Node) findVMs() error {
 		return err
 	}
 	n.folders = folders
+	live := map[string]bool{}
 	for _, name := range names {
-		n.vms[name] = n.load(name)
+		v := n.load(name)
+		n.vms[name], live[n.socket(v.record)] = v, v.refused == nil
 	}
 	n.config.Sockets.DropUnclaimed()
+	sockets, _ := os.ReadDir(n.path(socketFolder)) // a leftover does no harm
+	for _, socket := range sockets {
+		if path := n.path(socketFolder, socket.Name()); socket.Type() == os.ModeSocket && !live[path] {
+			_ = os.Remove(path)
+		}
+	}
 	return nil
 }
 

@@ -20,6 +20,7 @@ import (
 // VM binds a VM's name to an image. Only Kept ever changes.
 type VM struct {
 	Name         string         `json:"name"`
+	ID           string         `json:"id"` // random: tells this disk from earlier ones of the same name
 	Image        string         `json:"image"`
 	Digest       piece.Name     `json:"digest"`
 	ImageSize    int64          `json:"image_size"`

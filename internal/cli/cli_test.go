@@ -1,0 +1,65 @@
+package cli
+
+import (
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"swarmboot/internal/control"
+)
+
+func configFile(t *testing.T, text string) string {
+	path := filepath.Join(t.TempDir(), "farm.toml")
+	if err := os.WriteFile(path, []byte(text), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	return path
+}
+
+func TestTheConfigFileSuppliesRequiredFlags(t *testing.T) {
+	t.Setenv("SWARMBOOT_CONFIG", configFile(t, "origins = ['a:1', 'b:1']\nlog-level = 'warn'\n[node]\ncache-size = '1GiB'\nrack = 'file'"))
+	t.Setenv("SWARMBOOT_RACK", "environment")
+	line, _, err := parse([]string{"node", "--background-rate", "1MB/s"})
+	if err != nil {
+		t.Fatal(err)
+	}
+	n := line.Host.Node
+	if !slices.Equal(n.Origins, []string{"a:1", "b:1"}) || n.CacheSize != 1<<30 || n.Rack != "environment" || n.BackgroundRate != 1e6 {
+		t.Errorf("got %+v", n)
+	}
+	if line.LogLevel.String() != "WARN" {
+		t.Errorf("the log level is %v", line.LogLevel)
+	}
+}
+
+func TestExitCodes(t *testing.T) {
+	t.Setenv("SWARMBOOT_CONFIG", configFile(t, ""))
+	empty := t.TempDir()
+	for _, c := range []struct {
+		code int
+		args []string
+	}{
+		{0, []string{"version"}},
+		{exitUsage, []string{"version", "--config", filepath.Join(empty, "missing")}},
+		{exitUsage, []string{"version", "--config", configFile(t, "no-such-flag = 1")}},
+		{exitUsage, []string{"attach", "rc", "--data", empty}},
+		{exitUsage, []string{"attach", "rc", "--data", empty, "--vm", "a", "--size", "big"}},
+		{exitFailed, []string{"attach", "rc", "--data", empty, "--vm", "a", "--socket-owner", "no such user"}},
+		{exitFailed, []string{"status", "--data", filepath.Join(empty, strings.Repeat("d", 100))}},
+		{exitRetry, []string{"status", "--data", empty}},
+	} {
+		if code := Main(c.args); code != c.code {
+			t.Errorf("%q exited with %d, not %d", c.args, code, c.code)
+		}
+	}
+}
+
+func TestSocketOwners(t *testing.T) {
+	for text, want := range map[string]control.Owner{"root": {UID: 0, GID: -1}, "12:root": {UID: 12, GID: 0}, ":34": {UID: -1, GID: 34}} {
+		if got, err := lookupOwner(text); err != nil || *got != want {
+			t.Errorf("%q gave %v, %v", text, got, err)
+		}
+	}
+}
