@@ -19,6 +19,7 @@ const sendBuffer = 2 << 20
 type socket struct {
 	fd    int
 	epoll int
+	trial
 }
 
 // newSocket duplicates peer, which the caller must close and not use again.
@@ -45,12 +46,13 @@ func newSocket(peer net.Conn) (*socket, error) {
 		s.close()
 		return nil, fmt.Errorf("preparing the socket: %w", err)
 	}
+	s.startTrial()
 	return s, nil
 }
 
 func (s *socket) Read(p []byte) (int, error) {
 	for {
-		n, err := unix.Read(s.fd, p)
+		n, err := s.trialRead(p)
 		switch {
 		case err == unix.EINTR:
 		case err != nil:
@@ -65,7 +67,7 @@ func (s *socket) Read(p []byte) (int, error) {
 
 func (s *socket) write(p []byte) error {
 	for len(p) > 0 {
-		n, err := unix.Write(s.fd, p)
+		n, err := s.trialWrite(p)
 		if err == nil {
 			p = p[n:]
 		} else if err != unix.EINTR {
@@ -99,6 +101,7 @@ func (s *socket) hangUp() { _ = unix.Shutdown(s.fd, unix.SHUT_RDWR) }
 
 // close needs every other call to have returned.
 func (s *socket) close() {
+	s.file.Close()
 	_ = unix.Close(s.epoll)
 	_ = unix.Close(s.fd)
 }
