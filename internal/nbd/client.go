@@ -2,7 +2,6 @@ package nbd
 
 import (
 	"bufio"
-	"cmp"
 	"fmt"
 	"io"
 	"net"
@@ -88,7 +87,9 @@ func (c *Client) Flush() error {
 func (c *Client) Close() error {
 	c.mu.Lock()
 	idle := c.broken == nil && len(c.pending) == 0
-	c.broken = cmp.Or(c.broken, fmt.Errorf("nbd: %w", net.ErrClosed))
+	if c.broken == nil {
+		c.broken = fmt.Errorf("nbd: %w", net.ErrClosed)
+	}
 	c.mu.Unlock()
 	if idle && c.conn.SetDeadline(time.Now().Add(goodbyeTimeout)) == nil && c.send(request{command: cmdDisconnect}, nil) == nil {
 		_, _ = c.conn.Read(make([]byte, 1)) // nothing depends on the answer
@@ -139,8 +140,10 @@ func (c *Client) do(command uint16, off, length int64, payload, into []byte) err
 func (c *Client) send(r request, payload []byte) error {
 	c.sending.Lock()
 	defer c.sending.Unlock()
-	c.parts = [2][]byte{r.append(c.header[:0]), payload}
-	c.unsent = c.parts[:]
+	c.unsent = append(c.parts[:0], r.append(c.header[:0]))
+	if len(payload) > 0 {
+		c.unsent = append(c.unsent, payload)
+	}
 	_, err := c.unsent.WriteTo(c.conn)
 	return err
 }
@@ -167,21 +170,23 @@ func (c *Client) receive() {
 		answered.done <- code
 	default:
 		if _, err = io.ReadFull(c.input, answered.into); err != nil {
-			err = c.fail(err)
+			c.fail(err)
+			err = c.broken // now set for good
 		}
 		answered.done <- err
 	}
 }
 
-// fail breaks the connection and ends every pending call. It returns the first cause.
-func (c *Client) fail(cause error) error {
+// fail breaks the connection and ends every pending call.
+func (c *Client) fail(cause error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.broken = cmp.Or(c.broken, fmt.Errorf("nbd: the connection broke: %w", cause))
+	if c.broken == nil {
+		c.broken = fmt.Errorf("nbd: the connection broke: %w", cause)
+	}
 	c.conn.Close()
 	for cookie, waiting := range c.pending {
 		delete(c.pending, cookie)
 		waiting.done <- c.broken
 	}
-	return c.broken
 }

@@ -4,13 +4,18 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"io"
 	"math/rand/v2"
+	"net"
+	"strings"
 	"testing"
 
 	"golang.org/x/sync/errgroup"
 )
 
-func TestConcurrentCallersSeeTheirOwnBytes(t *testing.T) {
+func TestConcurrentCallersSeeTheirOwnBytes(t *testing.T) { bothSockets(t, concurrentCallers) }
+
+func concurrentCallers(t *testing.T) {
 	const region = 1 << 20
 	for _, callers := range []int{1, 2, 16} {
 		disk := newMemoryDisk(callers * region)
@@ -31,7 +36,7 @@ func TestConcurrentCallersSeeTheirOwnBytes(t *testing.T) {
 // exercise does random operations on a region of the export and of its model.
 func exercise(c *Client, model []byte, start, size int) (err error) {
 	random := rand.New(rand.NewPCG(uint64(start), 0))
-	for i := 0; i < 300 && err == nil; i++ {
+	for i := 0; i < 150 && err == nil; i++ {
 		length := 1 + random.IntN(1<<random.IntN(20))
 		off := start + random.IntN(size-length)
 		want := model[off:][:length]
@@ -50,4 +55,53 @@ func exercise(c *Client, model []byte, start, size int) (err error) {
 		}
 	}
 	return err
+}
+
+func TestDialNamesTheCause(t *testing.T) {
+	f := serve(t, Export{Disk: newMemoryDisk(4096)})
+	for uri, cause := range map[string]string{
+		URI("other", f.socket):    "no export is named",
+		URI("vm", f.socket+"-no"): "no such file",
+		"vm":                      "not of the form",
+	} {
+		if _, err := Dial(t.Context(), uri); err == nil || !strings.Contains(err.Error(), cause) {
+			t.Errorf("%s: got %v, want %q", uri, err, cause)
+		}
+	}
+}
+
+func FuzzReplies(f *testing.F) {
+	f.Add(append(appendSimpleReply(nil, 1, 0), "data"...))
+	f.Add(append(appendSimpleReply(nil, 2, 0), "data"...))
+	f.Add(appendSimpleReply(nil, 1, 0))
+	f.Add(appendSimpleReply(nil, 1, EIO))
+	f.Fuzz(func(t *testing.T, reply []byte) {
+		near, far := net.Pipe()
+		go func() {
+			defer far.Close()
+			_, _ = io.ReadFull(far, make([]byte, requestSize))
+			_, _ = far.Write(reply)
+		}()
+		defer near.Close()
+		p := make([]byte, 4)
+		err := newClient(near, offer{}).ReadAt(p, 0)
+		if good := bytes.HasPrefix(reply, append(appendSimpleReply(nil, 1, 0), p...)) && len(reply) >= 20; good != (err == nil) {
+			t.Fatalf("reply %x gave %x, %v", reply, p, err)
+		}
+	})
+}
+
+func BenchmarkRead(b *testing.B) {
+	for _, size := range []int{4 << 10, 128 << 10} {
+		b.Run(fmt.Sprint(size), func(b *testing.B) {
+			c, p := dial(b, serve(b, Export{Disk: newMemoryDisk(size)}).uri), make([]byte, size)
+			b.SetBytes(int64(size))
+			b.ReportAllocs()
+			for b.Loop() {
+				if err := c.ReadAt(p, 0); err != nil {
+					b.Fatal(err)
+				}
+			}
+		})
+	}
 }

@@ -40,11 +40,11 @@ type connection struct {
 	output []byte        // the reader's: replies that leave together before it next waits
 	ended  chan error    // the last reader says why it stopped
 
-	alarm sync.Mutex // keeps the socket's alarm in step with away
-	away  bool       // there is no reader; whoever clears this becomes the reader
+	turn sync.Mutex // keeps the socket's alarm in step with away
+	away bool       // there is no reader; whoever clears this becomes the reader
 
 	budget  *semaphore.Weighted // of memoryBudget
-	working sync.WaitGroup      // readers and requests in progress
+	working sync.WaitGroup      // requests in progress; only the reader adds to it
 	sending sync.Mutex
 }
 
@@ -64,7 +64,7 @@ func newConnection(s *Server, socket *socket, agreed terms) *connection {
 // run returns once the client has gone or the server is closed, and no request is in progress.
 func (c *connection) run() error {
 	var helpers sync.WaitGroup
-	c.working.Go(c.read)
+	go c.read()
 	helpers.Go(c.watch)
 	helpers.Go(func() {
 		<-c.ctx.Done()
@@ -82,29 +82,29 @@ func (c *connection) run() error {
 
 // watch replaces a reader that is away when input arrives, until the socket hangs up.
 func (c *connection) watch() {
-	for !c.socket.awaitAlarm() {
+	c.socket.alarm.untilHangUp(func() {
 		if c.comeBack() {
-			c.working.Go(c.read)
+			go c.read()
 		}
-	}
+	})
 	c.cancel() // frees stalled reads, so a reader comes back and finds the input's end
 }
 
 // comeBack tells whether the caller has become the reader.
 func (c *connection) comeBack() bool {
-	c.alarm.Lock()
-	defer c.alarm.Unlock()
+	c.turn.Lock()
+	defer c.turn.Unlock()
 	wasAway := c.away
 	c.away = false
-	c.socket.setAlarm(false)
+	c.socket.alarm.set(false)
 	return wasAway
 }
 
 func (c *connection) stepAway() {
-	c.alarm.Lock()
-	defer c.alarm.Unlock()
+	c.turn.Lock()
+	defer c.turn.Unlock()
 	c.away = true
-	c.socket.setAlarm(true)
+	c.socket.alarm.set(true)
 }
 
 // read serves requests until the input ends or another goroutine has become the reader.
@@ -115,7 +115,8 @@ func (c *connection) read() {
 			var replaced bool
 			if replaced, err = c.dispatch(r); replaced {
 				return
-			} else if err == nil {
+			}
+			if err == nil {
 				continue
 			}
 		}
@@ -158,6 +159,8 @@ func (c *connection) dispatch(r request) (replaced bool, err error) {
 		c.start(j)
 		return false, nil
 	}
+	c.working.Add(1)
+	defer c.working.Done()
 	c.stepAway()
 	reply := c.execute(j)
 	replaced = !c.comeBack() // before the reply, which brings the next request
@@ -241,7 +244,7 @@ func (c *connection) send(replies []byte) {
 	}
 	c.sending.Lock()
 	defer c.sending.Unlock()
-	if c.socket.write(replies) != nil {
+	if _, err := c.socket.Write(replies); err != nil {
 		c.socket.hangUp() // nothing may follow half a reply
 	}
 }
