@@ -1,3 +1,26 @@
 package cli
 
-type labCommands struct{}
+import (
+	"cmp"
+	"os"
+)
+
+type labCommands struct {
+	Demo   demoCommand   `cmd:"" help:"Watch a small farm boot guests on this machine."`
+	Replay replayCommand `cmd:"" help:"Replay a boot's trace against an NBD disk, and check every byte."`
+	Lab    struct {
+		Image    labImageCommand    `cmd:"" help:"Write a generated image."`
+		Trace    labTraceCommand    `cmd:"" help:"Print one guest's trace."`
+		Storm    labStormCommand    `cmd:"" help:"Run a boot storm on this machine."`
+		Host     labHostCommand     `cmd:"" help:"Play one host's part in a storm on separate machines."`
+		Distinct labDistinctCommand `cmd:"" help:"Count the distinct stored bytes that a storm reads."`
+		Report   labReportCommand   `cmd:"" help:"Merge the hosts' records of a storm."`
+		Serve    labServeCommand    `cmd:"" hidden:"" help:"Serve one local disk, for --local."`
+	} `cmd:"" help:"Benchmarks and fault tests."`
+}
+
+// ownBinary is the given build of swarmboot, or else the running one.
+func ownBinary(given string) (string, error) {
+	self, err := os.Executable()
+	return cmp.Or(given, self), err
+}

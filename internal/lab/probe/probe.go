@@ -21,8 +21,9 @@ type Node struct{ Bin, Data string }
 // Status is the part of "swarmboot status --json" that the lab uses.
 type Status struct {
 	Counters
-	Members int `json:"members"`
-	Links   int `json:"links"`
+	Rack    string `json:"rack"`
+	Members int    `json:"members"`
+	Links   int    `json:"links"`
 }
 
 // Counters are bytes of pieces since a node started.

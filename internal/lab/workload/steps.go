@@ -27,6 +27,16 @@ const (
 	switchJob    = 0.55
 )
 
+// TooSmallError says that an image has too little data for boots of the scale asked for.
+type TooSmallError struct {
+	Data  int64
+	Scale float64 // one to try
+}
+
+func (e TooSmallError) Error() string {
+	return fmt.Sprintf("an image with %d MB of data is too small for such boots: try --scale %.2g", e.Data/1e6, e.Scale)
+}
+
 // read is a run of blocks.
 type read struct{ start, blocks int64 }
 
@@ -45,11 +55,8 @@ type generator struct {
 // newGenerator deals the image's hot files out to the steps. Nothing it draws depends on the
 // release, so a step reads the same parts of the same files in each.
 func newGenerator(s Spec, image synth.Spec) (*generator, error) {
-	if image.Size < synth.MinSize {
-		return nil, fmt.Errorf("generated boots need an image of %d MiB or more", synth.MinSize>>20)
-	}
 	_, files := image.Build()
-	random := rand.New(rand.NewPCG(image.Seed, 1))
+	random := rand.New(rand.NewPCG(image.Seed, 1+s.Job))
 	var folders [][]synth.File
 	for i, file := range files {
 		if file.Hot && (i == 0 || !files[i-1].Hot || len(folders[len(folders)-1]) >= 8) {
@@ -71,8 +78,7 @@ func newGenerator(s Spec, image synth.Spec) (*generator, error) {
 		g.suites = append(g.suites, take(suiteBytes))
 	}
 	if len(g.suites) <= suitesABoot {
-		return nil, fmt.Errorf("an image of %d MB is too small for boots of scale %g: try --scale %.2g",
-			image.Size/1e6, s.Scale, min(s.Scale/2, float64(image.Size)/4e9))
+		return nil, TooSmallError{image.Size, min(s.Scale/2, float64(image.Size)/3e9)}
 	}
 	return g, nil
 }

@@ -15,6 +15,9 @@ import (
 	"swarmboot/internal/lab/trace"
 )
 
+// MaxHosts bounds a workload.
+const MaxHosts = 100_000
+
 // Spec is a whole workload. Its tags make it command-line flags too.
 type Spec struct {
 	Image   string        `json:"image" default:"gen:4GiB" help:"The image: gen:SIZE[,seed=N][,release=N], layout:FILE or a raw file."`
@@ -25,6 +28,7 @@ type Spec struct {
 	Scale   float64       `json:"scale" default:"1" help:"Size of a generated boot; 1 reads 700 MB and thinks for 3.3 s."`
 	Private float64       `json:"private" default:"0.03" help:"Share of a generated boot that it alone reads."`
 	Seed    uint64        `json:"seed" default:"1" help:"Another seed gives other guests of the same image."`
+	Job     uint64        `json:"job" help:"Another job reads other files of the same image."`
 	Spread  time.Duration `json:"spread_ns" help:"Spread the guests' starts over this long."`
 	Waves   int           `json:"waves" help:"Start in this many waves of hosts, first to last within --spread, instead of at random."`
 	Depth   int           `json:"depth" default:"1" help:"Reads in flight for each guest."`
@@ -38,7 +42,7 @@ func Small(hosts int) Spec {
 // Check refuses values that make no sense.
 func (s Spec) Check() error {
 	switch {
-	case s.Hosts < 1 || s.Hosts > 100_000 || s.Guests < 1 || s.Guests > 256:
+	case s.Hosts < 1 || s.Hosts > MaxHosts || s.Guests < 1 || s.Guests > 256:
 		return errors.New("want 1 to 100000 hosts and 1 to 256 guests on each")
 	case !(s.Scale > 0 && s.Scale <= 1):
 		return errors.New("the scale must be above 0 and at most 1")
@@ -68,7 +72,8 @@ type Workload struct {
 	Source synth.Source
 
 	recorded  []trace.Trace
-	generator *generator // nil if there are recorded traces
+	generator *generator  // nil if there are recorded traces
+	data      *dataChunks // nil unless the generator's boots must be moved onto another image
 }
 
 // New opens the spec's image and traces.
@@ -93,8 +98,11 @@ func On(s Spec, source synth.Source) (*Workload, error) {
 	if err != nil {
 		return nil, err
 	}
-	if !generated { // any other image is read as if it held a generated one's files
-		files = synth.Spec{Size: source.Size(), Seed: 1, Release: 1}
+	if !generated {
+		if w.data, err = findData(source); err != nil {
+			return nil, err
+		}
+		files = w.data.packed()
 	}
 	w.generator, err = newGenerator(s, files)
 	return w, err
@@ -132,6 +140,9 @@ func (w *Workload) Trace(i int) trace.Trace {
 	}
 	t := w.generator.boot(i)
 	t.ScaleThink(w.Think)
+	if w.data != nil {
+		w.data.place(t)
+	}
 	return t
 }
 
@@ -148,4 +159,10 @@ func (w *Workload) Training(n int) (training, rest *Workload) {
 		a.recorded, b.recorded = w.recorded[:n], w.recorded[n:]
 	}
 	return &a, &b
+}
+
+// ReadsAs reports whether two specs' guests read the same ranges, whenever they do so.
+func (s Spec) ReadsAs(other Spec) bool {
+	s.Think, s.Spread, s.Waves, s.Depth = other.Think, other.Spread, other.Waves, other.Depth
+	return s == other
 }

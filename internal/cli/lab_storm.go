@@ -1,0 +1,50 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"path/filepath"
+
+	"swarmboot/internal/lab/record"
+	"swarmboot/internal/lab/report"
+	"swarmboot/internal/lab/storm"
+	"swarmboot/internal/lab/workload"
+)
+
+type labStormCommand struct {
+	Workload workload.Spec `embed:""`
+	Storm    storm.Config  `embed:""`
+	Out      string        `placeholder:"DIR" help:"Keep result.json, chart.svg, the hosts' records and the daemons' logs here."`
+}
+
+func (c *labStormCommand) Run(e *env) error {
+	w, err := workload.New(c.Workload)
+	if err != nil {
+		return err
+	}
+	if c.Storm.Bin, err = ownBinary(c.Storm.Bin); err != nil {
+		return err
+	}
+	if c.Storm.Log = e.log; c.Out != "" {
+		c.Storm.Logs = filepath.Join(c.Out, "logs")
+	}
+	result, err := storm.Run(e.ctx, c.Storm, w)
+	if err != nil {
+		return err
+	}
+	if c.Out != "" {
+		err = errors.Join(record.Save(filepath.Join(c.Out, "result.json"), result), saveChart(filepath.Join(c.Out, "chart.svg"), result.Report),
+			record.Save(filepath.Join(c.Out, "distinct.json"), result.Records.Distinct))
+		for _, h := range result.Records.Hosts {
+			err = errors.Join(err, record.Save(filepath.Join(c.Out, fmt.Sprintf("host%d.json", h.Index)), h))
+		}
+	}
+	return errors.Join(err, e.verdict(result, result.Report, func(w io.Writer) {
+		if !result.Local {
+			fmt.Fprintf(w, "set-up: publish %.1f s, join %.1f s, %s fetched in warming; the origins then used %.2f CPU-seconds\n",
+				result.Publish, result.Join, report.MB(result.Warming), result.OriginCPU)
+		}
+		result.WriteText(w)
+	}))
+}

@@ -1,0 +1,72 @@
+// Package demo is a storm small enough for a laptop, that needs no root and no set-up.
+package demo
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/lima-vm/go-qcow2reader"
+
+	"swarmboot/internal/lab/storm"
+	"swarmboot/internal/lab/synth"
+	"swarmboot/internal/lab/workload"
+	"swarmboot/internal/publish"
+)
+
+// Config describes a demo.
+type Config struct {
+	Image string // a raw or qcow2 file, or a generated image
+	Hosts int
+	Bin   string
+	Log   *slog.Logger
+	Watch func(storm.Progress)
+}
+
+// Run boots two guests on each host, after one boot to learn from. A boot is a fifth of a real
+// one, or less if the image is small.
+func Run(ctx context.Context, c Config) (*storm.Result, error) {
+	image, err := open(ctx, &c.Image)
+	if err != nil {
+		return nil, err
+	}
+	spec := workload.Spec{Image: c.Image, Think: 1, Hosts: c.Hosts, Guests: 2, Scale: 0.2, Private: 0.03, Seed: 1, Depth: 1}
+	w, err := workload.On(spec, image)
+	for small := (workload.TooSmallError{}); errors.As(err, &small); w, err = workload.On(spec, image) {
+		spec.Scale = small.Scale
+	}
+	if err != nil {
+		return nil, err
+	}
+	return storm.Run(ctx, storm.Config{
+		Train: "same", TrainBoots: 1, Origins: 2, RackSize: 20, Grace: 2 * time.Minute, Bin: c.Bin, Log: c.Log, Watch: c.Watch,
+	}, w)
+}
+
+// open returns the image as a guest sees it, and makes a file's path absolute.
+func open(ctx context.Context, ref *string) (_ synth.Source, err error) {
+	if synth.Generated(*ref) {
+		return synth.Open(*ref)
+	}
+	if *ref, err = filepath.Abs(*ref); err != nil {
+		return nil, err
+	}
+	if info, err := os.Stat(*ref); err == nil && !info.Mode().IsRegular() {
+		return nil, fmt.Errorf("%s is not a file", *ref)
+	}
+	// The qcow2 library trusts its input, so let publish refuse what it would refuse anyway.
+	acceptable := errors.New("acceptable")
+	_, err = publish.Run(ctx, publish.Config{Path: *ref, Name: "demo", To: func(context.Context) (publish.Destination, error) { return nil, acceptable }})
+	if !errors.Is(err, acceptable) {
+		return nil, err
+	}
+	file, err := os.Open(*ref)
+	if err != nil {
+		return nil, err
+	}
+	return qcow2reader.Open(file)
+}

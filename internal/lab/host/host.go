@@ -1,0 +1,147 @@
+// Package host plays one host's part in a storm: it boots that host's guests through the real
+// command line, watches the node, and makes the host's record. It talks to no other machine.
+package host
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"swarmboot/internal/lab/guest"
+	"swarmboot/internal/lab/local"
+	"swarmboot/internal/lab/probe"
+	"swarmboot/internal/lab/record"
+	"swarmboot/internal/lab/trace"
+	"swarmboot/internal/lab/workload"
+)
+
+// Config describes one host's part.
+type Config struct {
+	Workload  *workload.Workload
+	Index     int
+	Node      probe.Node
+	Name      string        // under which the image is published
+	Grace     time.Duration // how long past its think time a guest may take
+	PowerLoss bool          // as in guest.Config
+	Local     bool          // boot from the image itself, with the writes under Node.Data
+}
+
+// Host is one host's part. Call Boot, then Finish, and Close in any case.
+type Host struct {
+	config  Config
+	vms     []*vm
+	start   time.Time
+	late    time.Duration
+	read    atomic.Int64
+	planned int64 // bytes that the guests will read
+	watch   watcher
+	stops   []func()
+}
+
+type vm struct {
+	*guest.Guest
+	id     int
+	name   string
+	trace  trace.Trace
+	result guest.Result
+}
+
+// New does the work that must precede the start: the traces, and any local servers.
+func New(ctx context.Context, c Config) (*Host, error) {
+	w := c.Workload
+	if c.Index < 0 || c.Index >= w.Hosts {
+		return nil, fmt.Errorf("there is no host %d: the workload has hosts 0 to %d", c.Index, w.Hosts-1)
+	}
+	h := &Host{config: c, watch: watcher{node: c.Node}}
+	run := time.Now().UnixMilli() % 1e9 // a VM left by an earlier run holds that run's writes
+	for id := c.Index * w.Guests; id < (c.Index+1)*w.Guests; id++ {
+		v := &vm{id: id, name: fmt.Sprintf("g%d-%x", id, run), trace: w.Trace(id)}
+		attach := func(ctx context.Context) (string, error) { return c.Node.Attach(ctx, c.Name, v.name) }
+		if c.Local {
+			uri, stop, err := local.Start(ctx, c.Node.Bin, w.Image, c.Node.Data)
+			if err != nil {
+				h.Close()
+				return nil, err
+			}
+			h.stops, attach = append(h.stops, stop), func(context.Context) (string, error) { return uri, nil }
+		}
+		v.Guest = guest.New(guest.Config{ID: id, Image: w.Source, Depth: w.Depth, Attach: attach, PowerLoss: c.PowerLoss, Progress: &h.read})
+		for _, op := range v.trace {
+			if op.Kind == trace.Read {
+				h.planned += int64(op.Length)
+			}
+		}
+		h.vms, h.stops = append(h.vms, v), append(h.stops, v.Close)
+	}
+	return h, nil
+}
+
+// Boot returns when every guest has finished or run out of time. Watching goes on until Finish.
+func (h *Host) Boot(ctx context.Context, start time.Time) {
+	h.start, h.late = start, max(0, time.Since(start))
+	if !h.config.Local {
+		h.watch.begin(ctx, start)
+	}
+	h.eachVM(func(v *vm) {
+		start := start.Add(h.config.Workload.Start(v.id))
+		ctx, cancel := context.WithDeadlineCause(ctx, start.Add(v.trace.Think()+h.config.Grace), errors.New("out of time"))
+		defer cancel()
+		v.result = v.Replay(ctx, start, v.trace)
+	})
+}
+
+// Progress is the bytes that the guests have read and will read, and what the node has moved.
+func (h *Host) Progress() (read, planned int64, moved probe.Counters) {
+	return h.read.Load(), h.planned, h.watch.moved()
+}
+
+// StopWatching takes the last sample, if Finish is to come later.
+func (h *Host) StopWatching() { h.watch.end() }
+
+// Finish has the guests read back their writes, and detaches them. The error is only of detaching.
+func (h *Host) Finish(ctx context.Context) (record.Host, error) {
+	h.StopWatching()
+	c := h.config
+	errs := make([]error, len(h.vms))
+	h.eachVM(func(v *vm) {
+		ctx, cancel := context.WithTimeout(ctx, c.Grace)
+		defer cancel()
+		v.result = v.Audit(ctx)
+		v.Close()
+		if !c.Local && v.result.Finished {
+			errs[v.id%len(errs)] = c.Node.Detach(ctx, v.name)
+		}
+	})
+	return h.Record(), errors.Join(errs...)
+}
+
+// Record is what has happened so far. Watching must have stopped.
+func (h *Host) Record() record.Host {
+	c, r := h.config, h.watch.record
+	r.Format, r.Workload, r.Index, r.Start, r.Late, r.Local = record.HostFormat, c.Workload.Spec, c.Index, h.start, h.late, c.Local
+	for _, v := range h.vms {
+		r.Guests = append(r.Guests, v.result)
+		r.Reads.Merge(v.result.Reads)
+	}
+	return r
+}
+
+// Close releases what is left.
+func (h *Host) Close() {
+	h.StopWatching()
+	for _, stop := range h.stops {
+		stop()
+	}
+	h.stops = nil
+}
+
+func (h *Host) eachVM(do func(*vm)) {
+	var all sync.WaitGroup
+	for _, v := range h.vms {
+		all.Go(func() { do(v) })
+	}
+	all.Wait()
+}

@@ -1,0 +1,53 @@
+package probe
+
+import (
+	"context"
+	"errors"
+	"net"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"swarmboot/internal/control"
+)
+
+// Reading is a node at one moment.
+type Reading struct {
+	Status
+	Usage
+	Started time.Time // tells one process from the next
+}
+
+// Read asks the node's control socket itself: starting a command for every sample would take
+// more CPU than the node does.
+func (n Node) Read(ctx context.Context) (Reading, error) {
+	s, err := control.Client{Data: n.Data}.Status(ctx)
+	if err != nil {
+		return Reading{}, err
+	}
+	pid, err := listenerPID(ctx, control.Socket(n.Data))
+	if err != nil {
+		return Reading{}, err
+	}
+	usage, err := UsageOf(pid)
+	return Reading{Status{Counters{s.FromPeers, s.FromOrigins, s.FromOtherRacks, s.Sent}, s.Rack, s.Members, s.Links}, usage, s.Started}, err
+}
+
+func listenerPID(ctx context.Context, socket string) (pid int, err error) {
+	conn, err := new(net.Dialer).DialContext(ctx, "unix", socket)
+	if err != nil {
+		return 0, err
+	}
+	defer conn.Close()
+	raw, err := conn.(*net.UnixConn).SyscallConn()
+	if err != nil {
+		return 0, err
+	}
+	controlErr := raw.Control(func(fd uintptr) {
+		var peer *unix.Ucred
+		if peer, err = unix.GetsockoptUcred(int(fd), unix.SOL_SOCKET, unix.SO_PEERCRED); err == nil {
+			pid = int(peer.Pid)
+		}
+	})
+	return pid, errors.Join(err, controlErr)
+}
