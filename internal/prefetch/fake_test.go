@@ -22,7 +22,7 @@ func must[T any](value T, err error) T {
 	return value
 }
 
-// fakeSwarm notes what it is asked. Only Get makes it hold a piece.
+// fakeSwarm notes what it is asked. It comes to hold what is got, or prefetched at Idle, unless it is down.
 type fakeSwarm struct {
 	pieces   map[piece.Name][]byte
 	fallback piece.Source
@@ -61,6 +61,11 @@ func (s *fakeSwarm) Prefetch(_ uint64, refs []piece.Ref, u piece.Urgency) {
 	defer s.mu.Unlock()
 	s.queued[u] = append(s.queued[u], refs...)
 	s.calls++
+	for _, ref := range refs {
+		if u == piece.Idle && !s.down {
+			s.held[ref.Name] = true
+		}
+	}
 }
 
 func (s *fakeSwarm) Forget(uint64) {

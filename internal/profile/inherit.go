@@ -2,6 +2,7 @@ package profile
 
 import (
 	"math"
+	"slices"
 
 	"swarmboot/internal/piece"
 )
@@ -28,8 +29,8 @@ func (s span) length() int32 { return s.to - s.from }
 // Among equal pieces it prefers the one that continues the last match.
 func matches(a, b *layout) []int32 {
 	first := make(map[piece.Name]int32, len(b.entries))
-	for i := len(b.entries) - 1; i >= 0; i-- {
-		first[b.entries[i].Ref.Name] = int32(i)
+	for i, e := range slices.Backward(b.entries) {
+		first[e.Ref.Name] = int32(i)
 	}
 	matched := make([]int32, len(a.entries))
 	next := int32(0)

@@ -215,8 +215,11 @@ var errDamaged = errors.New("the boot's file is damaged")
 
 func encodeFile(bootID string, b Boot) ([]byte, error) {
 	boot, err := b.MarshalBinary()
-	data := slices.Concat([]byte(fileMagic), []byte{byte(len(bootID))}, []byte(bootID), boot)
-	return binary.LittleEndian.AppendUint32(data, crc32.ChecksumIEEE(data)), err
+	return withChecksum(slices.Concat([]byte(fileMagic), []byte{byte(len(bootID))}, []byte(bootID), boot)), err
+}
+
+func withChecksum(data []byte) []byte {
+	return binary.LittleEndian.AppendUint32(slices.Clip(data), crc32.ChecksumIEEE(data))
 }
 
 func decodeFile(data []byte) (bootID string, b Boot, err error) {

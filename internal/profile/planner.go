@@ -172,11 +172,13 @@ func (p *planner) compile(c *compiled, rec store.Record) error {
 		if err != nil {
 			return err
 		}
-		c.lineage = append(c.lineage, r.Digest)
+		// The parent is listed even if its record is not here yet: its boots may follow it.
+		c.lineage = append(c.lineage[:age], r.Digest, r.Parent)
 		lineage = append(lineage, Generation{index.New(p.store, r.Digest, r.Size), boots})
 		if age == 0 {
 			c.full = len(boots) == sampleSize
 		} else if inherited += len(boots); inherited >= enoughBoots {
+			c.lineage = c.lineage[:age+1]
 			break
 		}
 	}

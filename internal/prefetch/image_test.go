@@ -1,0 +1,154 @@
+package prefetch
+
+import (
+	"errors"
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"swarmboot/internal/piece"
+	"swarmboot/internal/profile"
+)
+
+func TestTheHotSetIsQueuedAtOnceAndAllOfThePlanIsExpected(t *testing.T) {
+	scenario(t, func(f *fixture) {
+		hot := slices.Concat(count(500, 700), count(0, 100))
+		f.plan(count(0, 1000), hot)
+		f.start()
+		f.want(piece.Bulk, hot)
+		if !f.expected[f.entries[999].Ref.Name] || f.expected[f.entries[1000].Ref.Name] {
+			f.Error("Expect does not match the plan")
+		}
+	})
+}
+
+func TestPrefetchLeadsByAtMostAQuarterOfTheCache(t *testing.T) {
+	scenario(t, func(f *fixture) {
+		f.config.CacheLimit = 4 * 80 * storedEach
+		f.plan(count(0, 1000), count(0, 1000))
+		g := f.start().Guest()
+		f.want(piece.Bulk, count(0, 80))
+		f.read(g, count(0, 100)...)
+		f.want(piece.Bulk, count(80, 180))
+	})
+}
+
+func TestWarmHoldsTheHotSetOrHalfACache(t *testing.T) {
+	for limit, want := range map[int64]int{1 << 30: 300, 200 * storedEach: 100} {
+		scenario(t, func(f *fixture) {
+			f.config.CacheLimit = limit
+			f.plan(count(0, 1000), count(0, 300))
+			m := f.start()
+			f.setDown(true)
+			if m.Warm(f.Context()) == nil {
+				f.Error("warm, though nothing arrived")
+			}
+			f.setDown(false)
+			if err := m.Warm(f.Context()); err != nil {
+				f.Fatal(err)
+			}
+			for n, e := range f.entries {
+				if f.Has(e.Ref.Name) != (n < want) {
+					f.Fatalf("piece %d is held: %v", n, n >= want)
+				}
+			}
+		})
+	}
+}
+
+func TestALatePlanIsTakenUp(t *testing.T) {
+	scenario(t, func(f *fixture) {
+		f.plan(count(0, 100), count(0, 100))
+		f.down = true
+		g := f.start().Guest()
+		f.read(g, 0)
+		f.want(piece.Bulk)
+		f.setDown(false)
+		time.Sleep(retryPlanAfter)
+		f.want(piece.Bulk, count(0, 100))
+		f.read(g, 50)
+		f.want(piece.Soon, count(51, 83))
+	})
+}
+
+func TestABadPlanLeavesReadAhead(t *testing.T) {
+	scenario(t, func(f *fixture) {
+		f.config.Plan = f.entries[0].Ref
+		m := f.start()
+		if err := m.Warm(f.Context()); !errors.Is(err, profile.ErrBadPlan) {
+			f.Errorf("Warm: %v", err)
+		}
+		if f.read(m.Guest(), count(0, 20)...); !slices.Contains(f.take(piece.Soon), 21) {
+			f.Error("no read-ahead")
+		}
+	})
+}
+
+func TestTheIndexAndTheFillWaitForAGuest(t *testing.T) {
+	scenario(t, func(f *fixture) {
+		f.own(0, count(0, 10))
+		m := f.start()
+		time.Sleep(time.Hour)
+		if synctest.Wait(); f.calls > 0 {
+			f.Error("an unused image was prefetched")
+		}
+		m.Guest()
+		if synctest.Wait(); len(f.queued[piece.Bulk]) != f.pages {
+			f.Errorf("%d of %d pages were queued", len(f.queued[piece.Bulk]), f.pages)
+		}
+	})
+}
+
+func (f *fixture) own(rank int, numbers []int) {
+	if f.ranks == nil {
+		f.ranks = map[piece.Name]int{}
+	}
+	for _, n := range numbers {
+		f.ranks[f.entries[n].Ref.Name] = rank
+	}
+}
+
+func TestFillTakesRootsThenSecondRootsOnceGuestsAreQuiet(t *testing.T) {
+	scenario(t, func(f *fixture) {
+		f.own(0, count(1000, 1300))
+		f.own(1, count(0, 200))
+		f.held[f.entries[1000].Ref.Name] = true
+		g := f.start().Guest()
+		for n := range 5 {
+			time.Sleep(quietBeforeFill - time.Second)
+			f.read(g, 3000+100*n)
+		}
+		f.want(piece.Idle)
+		time.Sleep(quietBeforeFill)
+		f.want(piece.Idle, count(1001, 1300), count(0, 200))
+	})
+}
+
+func TestFillWaitsForEachBatchAndResumesAfterAnOutage(t *testing.T) {
+	scenario(t, func(f *fixture) {
+		f.own(0, count(0, 1000))
+		f.down = true
+		f.start().Guest()
+		time.Sleep(time.Hour)
+		f.want(piece.Idle, count(0, fillBatch))
+		f.setDown(false)
+		time.Sleep(time.Hour)
+		f.want(piece.Idle, count(0, 1000))
+	})
+}
+
+func TestFillLeavesAQuarterOfTheCacheFree(t *testing.T) {
+	for _, c := range []struct {
+		used func() int64
+		want int
+	}{{nil, 300}, {func() int64 { return 290 * storedEach }, 10}, {func() int64 { return 350 * storedEach }, 0}} {
+		scenario(t, func(f *fixture) {
+			f.own(0, count(0, imageCount)) // a farm of one host
+			f.config.CacheLimit, f.config.CacheUsed = 400*storedEach, c.used
+			f.start().Guest()
+			time.Sleep(time.Hour)
+			f.want(piece.Idle, count(0, c.want))
+		})
+	}
+}
