@@ -28,7 +28,6 @@ const (
 // back must match a tag in memory, so damage, or being overwritten meanwhile, is only a miss.
 type spill struct {
 	config          Config
-	key             *seal.Key
 	buffers         chan []byte // free ones; nil until first used
 	queue           chan spillJob
 	stop, stopped   chan struct{}
@@ -65,7 +64,7 @@ func newSpill(config Config) *spill {
 		close(s.stopped)
 		return s
 	}
-	s.key, s.pieces, s.decodes = seal.NewKey(), map[piece.Name]*spilled{}, map[uint64]uint8{}
+	s.pieces, s.decodes = map[piece.Name]*spilled{}, map[uint64]uint8{}
 	s.buffers, s.queue = make(chan []byte, spillBuffers), make(chan spillJob, spillBuffers)
 	for range spillBuffers {
 		s.buffers <- nil
@@ -128,7 +127,7 @@ func (s *spill) read(part *part) bool {
 	}
 	ok := found.file.TryReadAt(blocks, found.at%s.config.SpillLimit+int64(start))
 	for i := 0; ok && i < blocksIn(len(blocks)); i++ {
-		ok = s.key.Matches(&found.tags[first+i], blockOf(blocks, i))
+		ok = seal.Of(blockOf(blocks, i)) == found.tags[first+i]
 	}
 	if !ok {
 		s.forget(found)
@@ -214,7 +213,7 @@ func (s *spill) write(path string, job spillJob) error {
 		s.ring[0], s.ring = nil, s.ring[1:]
 	}
 	for i := range added.tags {
-		s.key.Make(&added.tags[i], blockOf(job.plain, i))
+		added.tags[i] = seal.Of(blockOf(job.plain, i))
 	}
 	if _, err := s.file.WriteAt(job.plain, added.at%limit); err != nil {
 		return err

@@ -77,7 +77,6 @@ type entry struct {
 // Cache is safe for concurrent use.
 type Cache struct {
 	config  Config
-	key     *seal.Key
 	readers chan struct{} // a token for each read that waits for the device
 	stop    chan struct{}
 	stopped chan struct{} // closed once every file is
@@ -108,7 +107,7 @@ func Open(config Config) (*Cache, error) {
 	config.FS = cmp.Or(config.FS, vfs.OS)
 	config.Log = cmp.Or(config.Log, slog.New(slog.DiscardHandler))
 	c := &Cache{
-		config: config, key: seal.NewKey(), readers: make(chan struct{}, maxReaders),
+		config: config, readers: make(chan struct{}, maxReaders),
 		stop: make(chan struct{}), stopped: make(chan struct{}),
 		queued: newSignal(), hurry: newSignal(), written: newSignal(), changed: newSignal(),
 		entries: map[uint64]*entry{}, news: map[piece.Name]bool{},

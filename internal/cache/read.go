@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"swarmboot/internal/cache/seal"
 	"swarmboot/internal/piece"
 )
 
@@ -70,7 +71,7 @@ func (c *Cache) Recheck(name piece.Name) {
 // Without a seal it takes the SHA-256, and seals e so that later checks are cheap.
 func (c *Cache) check(e *entry, stored []byte, sealed bool) bool {
 	switch {
-	case sealed && c.key.Matches(&e.tag, stored):
+	case sealed && seal.Of(stored) == e.tag:
 		return true
 	case sealed || piece.Sum(stored) != e.name:
 		c.damaged(e)
@@ -79,8 +80,7 @@ func (c *Cache) check(e *entry, stored []byte, sealed bool) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if !e.sealed {
-		c.key.Make(&e.tag, stored)
-		e.sealed = true
+		e.tag, e.sealed = seal.Of(stored), true
 	}
 	return true
 }

@@ -5,6 +5,8 @@ import (
 	"slices"
 	"syscall"
 	"time"
+
+	"swarmboot/internal/cache/seal"
 )
 
 const (
@@ -164,7 +166,7 @@ func (w *writer) gather(worth Worth, batch []*entry, start int64) int {
 			return n
 		}
 		w.data = append(w.data, *e.held...)
-		w.key.Make(&e.tag, w.data[at:])
+		e.tag = seal.Of(w.data[at:])
 		// Only the writer moves the clock, so it reads it without the lock.
 		r := record{name: e.name, worth: worth, offset: uint32(start) + uint32(at), size: e.size, clock: w.clock + uint64(len(w.data))}
 		w.table = r.appendTo(w.table)
