@@ -3,6 +3,7 @@ package base
 import (
 	"context"
 	"fmt"
+	"runtime"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
@@ -26,7 +27,8 @@ type Disk struct {
 	index   *index.Index
 	touched func(index.Entry)
 	family  *family
-	seen    seen
+	seen    *seen
+	leave   func()
 }
 
 // Disk returns a disk for one VM; Close it at detach. It calls touched, if not nil, for each
@@ -36,12 +38,13 @@ func (p *Pool) Disk(x *index.Index, touched func(index.Entry)) *Disk {
 		touched = func(index.Entry) {}
 	}
 	d := &Disk{pool: p, index: x, touched: touched, seen: newSeen(x.Size())}
-	p.join(x.Digest(), d)
+	d.family, d.leave = p.join(x.Digest(), d.seen)
+	runtime.AddCleanup(d, func(leave func()) { leave() }, d.leave)
 	return d
 }
 
-// Close stops the pool from keeping blocks for this guest.
-func (d *Disk) Close() { d.pool.leave(d.index.Digest(), d) }
+// Close stops the pool from keeping blocks for this guest, as does the disk becoming garbage.
+func (d *Disk) Close() { d.leave() }
 
 // Size is the image's length in bytes.
 func (d *Disk) Size() int64 { return d.index.Size() }
@@ -157,7 +160,8 @@ func (d *Disk) settle(parts []part) {
 	for i := range parts {
 		part := &parts[i]
 		d.seen.mark(part.Entry, part.covered())
-		d.pool.memory.trim(part.Ref.Name, d.wantedAfter(part))
+		wanted, _ := d.wantedAfter(part)
+		d.pool.memory.trim(part.Ref.Name, wanted)
 	}
 }
 

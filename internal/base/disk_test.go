@@ -5,13 +5,12 @@ import (
 	"errors"
 	"math"
 	"math/rand/v2"
+	"runtime"
 	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
-	"time"
 
 	"pgregory.net/rapid"
 
@@ -20,6 +19,7 @@ import (
 )
 
 func TestReadsAndExtentsMatchAByteArray(t *testing.T) {
+	t.Parallel()
 	images := []*image{newImage(t, 1, 1), newImage(t, 2, 3*blockSize), newImage(t, 3, 1<<20+513), newImage(t, 4, 2<<20)}
 	rapid.Check(t, func(r *rapid.T) {
 		m := images[rapid.IntRange(0, len(images)-1).Draw(r, "image")]
@@ -56,6 +56,7 @@ func checkExtents(m *image, d *Disk, off, length int64) error {
 }
 
 func TestExtentsMergeAcrossStepsAndStopWhenTold(t *testing.T) {
+	t.Parallel()
 	m := newImage(t, 1, 0)
 	builder := index.NewBuilder(m.add)
 	const start, size = 3*extentStep - blockSize, 5 * extentStep
@@ -77,6 +78,7 @@ func TestExtentsMergeAcrossStepsAndStopWhenTold(t *testing.T) {
 }
 
 func TestRangesOutsideTheImageAreRefused(t *testing.T) {
+	t.Parallel()
 	m := newImage(t, 1, 1<<20)
 	d := m.pool(t, Config{}).Disk(m.index, nil)
 	p := make([]byte, 2)
@@ -88,26 +90,25 @@ func TestRangesOutsideTheImageAreRefused(t *testing.T) {
 }
 
 func TestMissingPiecesAreAnnouncedThenFetchedTogether(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		m := newImage(t, 1, 1<<20)
-		var touched []index.Entry
-		d := m.pool(t, Config{}).Disk(m.index, func(e index.Entry) { touched = append(touched, e) })
-		m.before = func(context.Context, piece.Name) error {
-			if !slices.Equal(touched, m.entries) {
-				return errors.New("fetched before every piece was announced")
-			}
-			time.Sleep(time.Second)
-			return nil
+	t.Parallel()
+	m := newImage(t, 1, 1<<20)
+	var touched []index.Entry
+	d := m.pool(t, Config{}).Disk(m.index, func(e index.Entry) { touched = append(touched, e) })
+	var asked sync.WaitGroup
+	asked.Add(len(m.entries))
+	m.before = func(context.Context, piece.Name) error {
+		asked.Done()
+		asked.Wait() // for ever, if fetches take turns
+		if !slices.Equal(touched, m.entries) {
+			return errors.New("fetched before every piece was announced")
 		}
-		start := time.Now()
-		must(t, m.read(d, 0, len(m.plain)))
-		if took := time.Since(start); took != time.Second {
-			t.Fatalf("%d pieces took %v", len(m.entries), took)
-		}
-	})
+		return nil
+	}
+	must(t, m.read(d, 0, len(m.plain)))
 }
 
 func TestAFailedFetchEndsTheReadAndIsTriedAgain(t *testing.T) {
+	t.Parallel()
 	m := newImage(t, 1, 1<<20)
 	d := m.pool(t, Config{}).Disk(m.index, nil)
 	down := errors.New("down")
@@ -125,6 +126,7 @@ func TestAFailedFetchEndsTheReadAndIsTriedAgain(t *testing.T) {
 }
 
 func TestAPieceOfTheWrongLengthIsAnError(t *testing.T) {
+	t.Parallel()
 	for _, claimed := range []uint32{blockSize, 3 * blockSize} {
 		m := newImage(t, 1, 0)
 		m.plain = []byte(strings.Repeat("x", 8*blockSize))
@@ -144,13 +146,16 @@ func TestAPieceOfTheWrongLengthIsAnError(t *testing.T) {
 }
 
 func TestGuestsShareOneDecode(t *testing.T) {
+	t.Parallel()
 	m := newImage(t, 1, 8<<20)
 	pool := m.pool(t, Config{})
 	var guests sync.WaitGroup
-	for _, d := range []*Disk{pool.Disk(m.index, nil), pool.Disk(m.index, nil), pool.Disk(m.index, nil)} {
+	disks := []*Disk{pool.Disk(m.index, nil), pool.Disk(m.index, nil), pool.Disk(m.index, nil)}
+	for _, d := range disks {
 		guests.Go(func() { m.scan(t, d, 5*blockSize) })
 	}
 	guests.Wait()
+	runtime.KeepAlive(disks)
 	// A repeated piece may be let go at one offset while it is still wanted at another.
 	var repeated int64
 	for i, e := range m.entries[1:] {
@@ -171,6 +176,7 @@ func kept(pool *Pool) (pieces int) {
 }
 
 func TestBlocksAreKeptOnlyWhileSomeGuestMayWantThem(t *testing.T) {
+	t.Parallel()
 	m := newImage(t, 1, 4<<20)
 	pool := m.pool(t, Config{})
 	first, second, detached := pool.Disk(m.index, nil), pool.Disk(m.index, nil), pool.Disk(m.index, nil)
@@ -194,6 +200,7 @@ func TestBlocksAreKeptOnlyWhileSomeGuestMayWantThem(t *testing.T) {
 
 // The arena and the scratch file are far smaller than the image, so both are reused all the time.
 func TestReuseAndCloseNeverGiveAWrongRead(t *testing.T) {
+	t.Parallel()
 	m := newImage(t, 1, 16<<20)
 	pool := m.pool(t, Config{Memory: 1, SpillDir: t.TempDir(), SpillLimit: 2 << 20})
 	var guests sync.WaitGroup

@@ -102,11 +102,12 @@ func (p *Pool) decode(part *part, stored []byte, d *Disk) error {
 	}
 	p.decoded.Add(int64(len(plain)))
 	copy(part.dst, plain[part.skip:])
-	if again := d.seen.blocks(part.Entry)&part.covered() != 0; again {
-		p.memory.keep(part.Ref.Name, plain, allBlocks(len(plain)), true)
-	} else {
-		p.memory.keep(part.Ref.Name, plain, d.wantedAfter(part), false)
+	wanted, yetToCome := d.wantedAfter(part)
+	reread := d.seen.blocks(part.Entry)&part.covered() != 0
+	if reread {
+		wanted = allBlocks(len(plain))
 	}
-	p.spill.offer(part.Ref.Name, plain)
+	p.memory.keep(part.Ref.Name, plain, wanted, reread)
+	p.spill.offer(part.Ref.Name, plain, yetToCome)
 	return nil
 }

@@ -1,9 +1,6 @@
 package base
 
 import (
-	"errors"
-	"os"
-	"path/filepath"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -18,6 +15,7 @@ const (
 	// spillAfter is the decode at which a piece goes to the file. Fresh page-cache pages cost more
 	// than a decode, so two guests must not get there.
 	spillAfter    = 4
+	crowd         = 3       // with this many guests yet to read a piece, its second decode is enough
 	spillBuffers  = 16      // pieces waiting to be written; further ones are not spilled this time
 	maxCounted    = 1 << 16 // pieces whose decodes are counted; then counting starts afresh
 	spillRetry    = 5 * time.Second
@@ -88,7 +86,7 @@ func (s *spill) close() {
 }
 
 // offer counts a decode, and queues the piece if it has had enough. It never waits.
-func (s *spill) offer(name piece.Name, plain []byte) {
+func (s *spill) offer(name piece.Name, plain []byte, guestsToCome int) {
 	if s.queue == nil {
 		return
 	}
@@ -99,7 +97,7 @@ func (s *spill) offer(name piece.Name, plain []byte) {
 	count := min(s.decodes[name.Key()]+1, spillAfter)
 	s.decodes[name.Key()] = count
 	s.mu.Unlock()
-	if count < spillAfter {
+	if count < spillAfter && (count == 1 || guestsToCome < crowd) {
 		return
 	}
 	select {
@@ -149,79 +147,4 @@ func (s *spill) forget(old *spilled) {
 		delete(s.pieces, old.name)
 		delete(s.decodes, old.name.Key()) // it must earn its place again
 	}
-}
-
-func (s *spill) run() {
-	defer close(s.stopped)
-	path := filepath.Join(s.config.SpillDir, spillName)
-	_ = s.config.FS.RemoveAll(path) // an earlier run's
-	var retryAt time.Time
-	for {
-		select {
-		case job := <-s.queue:
-			if time.Now().After(retryAt) {
-				if err := s.write(path, job); err != nil {
-					s.config.Log.Debug("cannot write decoded pieces", "error", err)
-					s.drop(path) // the cache and the overlays need the room more
-					retryAt = time.Now().Add(spillRetry)
-				}
-			}
-			s.buffers <- job.plain
-		case <-s.stop:
-			s.drop(path)
-			return
-		}
-	}
-}
-
-// drop deletes the file.
-func (s *spill) drop(path string) {
-	for _, old := range s.ring {
-		s.forget(old)
-	}
-	if s.file != nil {
-		_ = errors.Join(s.file.Close(), s.config.FS.Remove(path))
-	}
-	s.file, s.head, s.ring = nil, 0, nil
-}
-
-func (s *spill) write(path string, job spillJob) error {
-	s.mu.RLock()
-	present := s.pieces[job.name] != nil
-	s.mu.RUnlock()
-	if present {
-		return nil
-	}
-	if s.file == nil {
-		if err := s.config.FS.MkdirAll(s.config.SpillDir, 0o700); err != nil {
-			return err
-		}
-		file, err := s.config.FS.OpenFile(path, os.O_RDWR|os.O_CREATE|os.O_TRUNC, 0o600)
-		if err != nil {
-			return err
-		}
-		s.file = file
-	}
-	limit, count := s.config.SpillLimit, blocksIn(len(job.plain))
-	if rest := limit - s.head%limit; rest < int64(count*blockSize) {
-		s.head += rest
-	}
-	added := &spilled{name: job.name, file: s.file, at: s.head, length: uint32(len(job.plain)), tags: make([]seal.Tag, count)}
-	s.head += int64(count * blockSize)
-	for len(s.ring) > 0 && s.ring[0].at < s.head-limit {
-		s.forget(s.ring[0])
-		s.ring[0], s.ring = nil, s.ring[1:]
-	}
-	for i := range added.tags {
-		added.tags[i] = seal.Of(blockOf(job.plain, i))
-	}
-	if _, err := s.file.WriteAt(job.plain, added.at%limit); err != nil {
-		return err
-	}
-	s.ring = append(s.ring, added)
-	s.mu.Lock()
-	s.pieces[job.name] = added
-	s.mu.Unlock()
-	s.written.Add(int64(len(job.plain)))
-	return nil
 }
