@@ -12,8 +12,8 @@ import (
 // Piece sizes, in blocks. Changing one changes the digests of images published afterwards,
 // which then share little with earlier ones.
 const (
-	minBlocks  = 16 << 10 / piece.BlockSize
-	cutEvery   = 64 << 10 / piece.BlockSize // one block in this many may end a piece
+	minBlocks  = 48 << 10 / piece.BlockSize
+	cutEvery   = 4 // one block in this many may end a piece, so pieces average 60 KiB
 	maxBlocks  = piece.MaxPlain / piece.BlockSize
 	holeBlocks = 16 << 10 / piece.BlockSize // shorter runs of zeros stay inside a piece
 )

@@ -39,7 +39,7 @@ type leftover struct {
 
 type buffers struct {
 	window        [piece.MaxPlain + segmentBytes]byte // room for a leftover, then the segment
-	stored, plain [piece.MaxStored + 64]byte
+	stored, plain [piece.BufferSize]byte
 }
 
 func (s *segment) data() []byte { return s.window[piece.MaxPlain:][:s.length] }

@@ -15,25 +15,40 @@ import (
 	"swarmboot/internal/vfs"
 )
 
+const (
+	// maxOpenPacks is above one because the kernel lets only one thread at a time write to a file.
+	maxOpenPacks = 4
+	flushBytes   = 1 << 20
+)
+
 // Writer adds pieces to a store. None is visible before Commit. Adding is safe for concurrent use.
 // A piece that the store already has is stored again, which is how a damaged one is repaired.
 type Writer struct {
 	store   *Store
 	release func()
+	turns   chan struct{}  // one for each pack being appended to
 	sealing errgroup.Group // full packs being synced
 
 	mu    sync.Mutex
 	added map[key]struct{}
-	names []string  // of the packs in incomingDir
-	open  *openPack // the last of them, or nil
-	err   error     // once set, nothing more is added
+	names []string    // of the packs in incomingDir
+	idle  []*openPack // unfinished, and not being appended to
+	err   error       // once set, nothing more is added
 }
 
 type openPack struct {
-	file   vfs.File
-	rows   []packRow
-	size   int64
-	writes sync.WaitGroup // under way
+	file    vfs.File
+	rows    []packRow
+	flushed int64
+	pending []byte // follows the flushed bytes
+}
+
+func (p *openPack) size() int64 { return p.flushed + int64(len(p.pending)) }
+
+func (p *openPack) flush() error {
+	_, err := p.file.WriteAt(p.pending, p.flushed)
+	p.flushed, p.pending = p.size(), p.pending[:0]
+	return err
 }
 
 var errWriterClosed = errors.New("the store's writer is closed")
@@ -46,13 +61,14 @@ func (s *Store) NewWriter() (*Writer, error) {
 	if err != nil {
 		return nil, err
 	}
-	w := &Writer{store: s, release: sync.OnceFunc(release), added: map[key]struct{}{}}
+	w := &Writer{store: s, release: sync.OnceFunc(release), added: map[key]struct{}{},
+		turns: make(chan struct{}, maxOpenPacks)}
 	w.sealing.SetLimit(8)
 	return w, nil
 }
 
 // A buffer fits any piece, stored or plain.
-type buffer [piece.MaxStored + 64]byte
+type buffer [piece.BufferSize]byte
 
 var buffers = sync.Pool{New: func() any { return new(buffer) }}
 
@@ -76,45 +92,49 @@ func (w *Writer) AddEncoded(name piece.Name, stored, plain []byte) error {
 }
 
 func (w *Writer) write(name piece.Name, hint key, stored []byte) error {
-	p, offset, full, err := w.reserve(packRow{name: name, hint: hint, size: uint32(len(stored))})
+	w.turns <- struct{}{}
+	defer func() { <-w.turns }()
+	p, err := w.packFor(name)
 	if p == nil {
 		return err
 	}
-	if _, err = p.file.WriteAt(stored, offset); err != nil {
-		w.fail(err)
+	p.rows = append(p.rows, packRow{name: name, hint: hint, offset: uint32(p.size()), size: uint32(len(stored))})
+	if p.pending = append(p.pending, stored...); len(p.pending) >= flushBytes {
+		if err = p.flush(); err != nil {
+			_ = w.fail(err)
+		}
 	}
-	p.writes.Done()
-	if full {
+	if p.size() >= w.store.packBytes || len(p.rows) == maxPackRows {
 		w.seal(p)
+		return err
 	}
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.idle = append(w.idle, p)
 	return err
 }
 
-// reserve finds a place for a piece. It returns no pack for one that was added before.
-func (w *Writer) reserve(row packRow) (p *openPack, offset int64, full bool, err error) {
+// packFor takes an idle pack, or starts one. It returns none for a piece that was added before.
+func (w *Writer) packFor(name piece.Name) (*openPack, error) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	if _, again := w.added[keyOf(row.name)]; again || w.err != nil {
-		return nil, 0, false, w.err
+	if _, again := w.added[keyOf(name)]; again || w.err != nil {
+		return nil, w.err
 	}
-	if w.open == nil {
-		name := newPackName()
-		file, err := w.store.fs.OpenFile(w.store.path(incomingDir, name), os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o666)
-		if err != nil {
-			w.err = err
-			return nil, 0, false, err
-		}
-		w.open, w.names = &openPack{file: file}, append(w.names, name)
+	w.added[keyOf(name)] = struct{}{}
+	if last := len(w.idle) - 1; last >= 0 {
+		p := w.idle[last]
+		w.idle = w.idle[:last]
+		return p, nil
 	}
-	p, offset = w.open, w.open.size
-	row.offset = uint32(offset)
-	p.rows, p.size = append(p.rows, row), p.size+int64(row.size)
-	p.writes.Add(1)
-	w.added[keyOf(row.name)] = struct{}{}
-	if full = p.size >= w.store.packBytes || len(p.rows) == maxPackRows; full {
-		w.open = nil
+	packName := newPackName()
+	file, err := w.store.fs.OpenFile(w.store.path(incomingDir, packName), os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o666)
+	if err != nil {
+		w.err = err
+		return nil, err
 	}
-	return p, offset, full, nil
+	w.names = append(w.names, packName)
+	return &openPack{file: file}, nil
 }
 
 // fail stops the writer, and returns the error that had already stopped it, if any.
@@ -130,10 +150,9 @@ func (w *Writer) fail(err error) (earlier error) {
 // seal finishes a pack in the background.
 func (w *Writer) seal(p *openPack) {
 	w.sealing.Go(func() error {
-		p.writes.Wait()
-		_, err := p.file.WriteAt(appendPackTable(nil, p.rows), p.size)
-		if err = errors.Join(err, p.file.Sync(), p.file.Close()); err != nil {
-			w.fail(err)
+		p.pending = appendPackTable(p.pending, p.rows)
+		if err := errors.Join(p.flush(), p.file.Sync(), p.file.Close()); err != nil {
+			_ = w.fail(err)
 		}
 		return nil
 	})
@@ -142,10 +161,10 @@ func (w *Writer) seal(p *openPack) {
 // Commit makes the pieces durable and visible. No Add may be under way.
 func (w *Writer) Commit() error {
 	defer w.Abort()
-	if p := w.open; p != nil {
-		w.open = nil
+	for _, p := range w.idle {
 		w.seal(p)
 	}
+	w.idle = nil
 	_ = w.sealing.Wait() // errors go to w.err
 	if err := w.fail(errWriterClosed); err != nil {
 		return err
@@ -165,14 +184,14 @@ func (w *Writer) Commit() error {
 
 // Abort discards what was not committed. No Add may be under way.
 func (w *Writer) Abort() {
-	w.fail(errWriterClosed)
-	if w.open != nil {
-		w.open.file.Close()
+	_ = w.fail(errWriterClosed)
+	for _, p := range w.idle {
+		p.file.Close()
 	}
 	_ = w.sealing.Wait()
 	for _, name := range w.names {
 		_ = w.store.fs.Remove(w.store.path(incomingDir, name)) // or the next publish or gc will
 	}
-	w.open, w.names = nil, nil
+	w.idle, w.names = nil, nil
 	w.release()
 }
