@@ -7,7 +7,7 @@ import (
 	"swarmboot/internal/piece"
 )
 
-// ErrSkipPage, returned by Walk's page callback, leaves out that page and all that it covers.
+// ErrSkipPage tells Walk, from the page callback, to leave out that page and all that it covers.
 var ErrSkipPage = errors.New("skip this page")
 
 // Walk visits the tree in offset order, each page before it is fetched and before what it

@@ -121,6 +121,14 @@ func (s *Store) refresh() (*table, error) {
 	for _, p := range gone {
 		p.swap(nil)
 	}
+	if len(gone) > 0 {
+		s.bad.Range(func(at, _ any) bool {
+			if t.packs[at.(location).pack] == nil {
+				s.bad.Delete(at)
+			}
+			return true
+		})
+	}
 	return t, nil
 }
 
