@@ -105,3 +105,12 @@ func BenchmarkRead(b *testing.B) {
 		})
 	}
 }
+
+func TestClosedClientIsNoLongerCounted(t *testing.T) {
+	f := serve(t, Export{Disk: newMemoryDisk(4096)})
+	for range 200 {
+		if dial(t, f.uri).Close(); f.Clients() != 0 {
+			t.Fatal("the server still counts a client whose Close has returned")
+		}
+	}
+}

@@ -45,6 +45,7 @@ type connection struct {
 
 	budget  *semaphore.Weighted // of memoryBudget
 	working sync.WaitGroup      // requests in progress; only the reader adds to it
+	helpers sync.WaitGroup      // goroutines that end with ctx
 	sending sync.Mutex
 }
 
@@ -63,10 +64,9 @@ func newConnection(s *Server, socket *socket, agreed terms) *connection {
 
 // run returns once the client has gone or the server is closed, and no request is in progress.
 func (c *connection) run() error {
-	var helpers sync.WaitGroup
 	go c.read()
-	helpers.Go(c.watch)
-	helpers.Go(func() {
+	c.helpers.Go(c.watch)
+	c.helpers.Go(func() {
 		<-c.ctx.Done()
 		c.socket.hangUp()
 	})
@@ -75,9 +75,14 @@ func (c *connection) run() error {
 		c.cancel()
 	}
 	c.working.Wait()
-	c.cancel()
-	helpers.Wait()
 	return err
+}
+
+// close must follow run.
+func (c *connection) close() {
+	c.cancel()
+	c.helpers.Wait()
+	c.socket.release()
 }
 
 // watch replaces a reader that is away when input arrives, until the socket hangs up.

@@ -106,7 +106,7 @@ func (s *Server) accept() {
 func (s *Server) serve(peer net.Conn) {
 	c, err := s.open(peer)
 	if err == nil {
-		defer c.socket.release() // after the count has fallen: a client that sees the end is no longer counted
+		defer c.close() // after the count has fallen: a client that said goodbye and sees the end is not counted
 		err = c.run()
 	}
 	s.clients.Add(-1)
