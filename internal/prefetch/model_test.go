@@ -21,7 +21,7 @@ import (
 
 var (
 	modelStore  = flag.String("store", "", "a store that holds the images -old and -new")
-	modelTraces = flag.String("traces", "", "a folder with a folder of traces for each image, at least 10 of -old")
+	modelTraces = flag.String("traces", "../../testdata/boots/traces", "a folder with a folder of traces for each image, at least 5 of -old")
 	modelOld    = flag.String("old", "rc1", "the image that has booted")
 	modelNew    = flag.String("new", "rc2-rebuilt", "its next release")
 	modelCases  = flag.String("cases", "", "a pattern for the cases to run")
@@ -33,11 +33,15 @@ const perRequest = 120 * time.Microsecond // what a cached request costs a guest
 // modelled times. It is deterministic. docs/prefetch.md has the command.
 func TestModel(t *testing.T) {
 	if *modelStore == "" {
-		t.Skip("a measuring tool: give -store and -traces")
+		t.Skip("a measuring tool: give -store")
 	}
 	st := must(store.Open(vfs.OS, *modelStore))
 	old, next := must(st.Image(*modelOld)), must(st.Image(*modelNew))
 	oldTraces, nextTraces := loadTraces(old.Name), loadTraces(next.Name)
+	n := len(oldTraces)
+	if n < 5 || len(nextTraces) == 0 {
+		t.Fatalf("%s has %d traces of %s and %d of %s; at least 5 and 1 are needed", *modelTraces, n, old.Name, len(nextTraces), next.Name)
+	}
 	booted := func(rec store.Record, traces []trace.Trace) profile.Generation {
 		g := profile.Generation{Index: index.New(st, rec.Digest, rec.Size)}
 		for _, ops := range traces {
@@ -60,8 +64,8 @@ func TestModel(t *testing.T) {
 		guests  []trace.Trace
 	}{
 		{"same", old, lineage{booted(old, oldTraces[:3])}, slices.Repeat(oldTraces[3:], 2)},
-		{"same2", old, lineage{booted(old, oldTraces[7:])}, slices.Repeat(oldTraces[:7], 2)},
-		{"one", old, lineage{booted(old, oldTraces[4:5])}, slices.Concat(oldTraces[:4], oldTraces[6:])},
+		{"same2", old, lineage{booted(old, oldTraces[n-3:])}, slices.Repeat(oldTraces[:n-3], 2)},
+		{"one", old, lineage{booted(old, oldTraces[4:5])}, slices.Concat(oldTraces[:4], oldTraces[min(6, n):])},
 		{"many", old, lineage{booted(old, private(oldTraces[4:], 30, 1))}, oldTraces[:4]},
 		{"next", next, lineage{booted(next, nil), booted(old, oldTraces[:3])}, nextTraces},
 		{"next2", next, lineage{booted(next, nil), booted(old, oldTraces[3:])}, nextTraces},
