@@ -202,8 +202,47 @@ func TestTornTailNeverReturns(t *testing.T) {
 		d = opened(t, disk, tiny)
 		want := contents(t, d)
 		copy(want[30<<10:], noise(2, 1000))
-		must(t, d.WriteAt(noise(2, 1000), 30<<10), d.Flush())
+		for full := false; !full; full = seed%2 == 0 || d.end >= tiny.segmentSize {
+			must(t, d.WriteAt(noise(2, 1000), 30<<10), d.Flush())
+		}
 		expectSectorsFrom(t, recovered(t, disk.Crash(), tiny), want)
 		must(t, d.Close())
 	}
+}
+
+// The process dies while compacting, and the power goes during the restart.
+func TestKillThenCrashAtEveryStep(t *testing.T) {
+	t.Parallel()
+	killThenCrash(t, 0)
+	killThenCrash(t, 100)
+}
+
+func killThenCrash(t *testing.T, bytesToMove int64) {
+	start, want := created(t, 1), blankDisk()
+	d := stepwise(opened(t, start, tiny))
+	defer d.Close()
+	must(t, d.WriteAt(want[baseSize-bytesToMove:baseSize], baseSize-bytesToMove))
+	for i := range uint64(4) {
+		copy(want, noise(i, 14000))
+		must(t, d.WriteAt(want[:14000], 0)) // fills a segment
+	}
+	must(t, d.Flush())
+	calm := tiny
+	calm.slack = 1 << 20
+	start.CrashEach(func(disk *crashfs.FS) {
+		if d, err := open(disk, dir, image, diskSize, calm); err == nil {
+			defer d.Close()
+			_, _ = d.compact(4) // fails when the power goes
+		}
+		disk.Kill().CrashEach(func(disk *crashfs.FS) {
+			if d, err := open(disk, dir, image, diskSize, calm); err == nil {
+				defer d.Close()
+			}
+			for range 8 {
+				d := opened(t, disk.Crash(), calm)
+				expectContents(t, d, want)
+				must(t, d.Close())
+			}
+		})
+	})
 }

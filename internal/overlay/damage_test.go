@@ -185,3 +185,14 @@ func FuzzCheckpoint(f *testing.F) {
 		}
 	})
 }
+
+// A power loss can mix a record with a failed attempt that it overwrote.
+func TestAHeaderTakesOnlyItsOwnBody(t *testing.T) {
+	disk := created(t, 1)
+	d := opened(t, disk, tiny)
+	must(t, d.Close())
+	failed := d.salt.encode(nil, 0, header{kind: kindData, off: 0, length: 512}, noise(1, 512))
+	next := d.salt.encode(nil, 0, header{kind: kindData, off: 512, length: 512}, noise(2, 512))
+	must(t, vfs.ReplaceFile(disk, filepath.Join(dir, firstSegment), append(next[:headerSize], failed[headerSize:]...), 0o600))
+	expectSectorsFrom(t, recovered(t, disk, tiny), blankDisk())
+}

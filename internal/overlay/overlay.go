@@ -111,6 +111,7 @@ func open(disk vfs.FS, dir string, base Base, size int64, p policy) (*Disk, erro
 	if err := d.recover(); err != nil {
 		return nil, errors.Join(fmt.Errorf("open overlay %s: %w", dir, err), d.closeFiles())
 	}
+	d.wakeIfDue()
 	d.background.Go(d.maintainInBackground)
 	return d, nil
 }

@@ -66,7 +66,7 @@ func (d *Disk) fragmented() bool {
 func (d *Disk) due() bool { return d.wasteful(1) || d.slowToOpen(1) || d.fragmented() }
 
 // overdue reports whether maintenance is so far behind that writes must wait for it.
-func (d *Disk) overdue() bool { return d.wasteful(4) || d.slowToOpen(4) }
+func (d *Disk) overdue() bool { return d.wasteful(4) || d.slowToOpen(2) }
 
 // room is what the log may grow by, leaving enough under the limit to replace the checkpoint.
 func (d *Disk) room() int64 {

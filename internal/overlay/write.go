@@ -83,6 +83,7 @@ func (d *Disk) apply(s *segment, h header) {
 	d.extents.put(h.extent(d.end))
 	d.end += h.size()
 	s.end = d.end
+	d.tally.extentsLeft = min(d.tally.extentsLeft, d.extents.count())
 	d.tally.log += h.size()
 	d.tally.replay += h.size() + replayPerRecord
 }
