@@ -25,9 +25,11 @@ func (c *demoCommand) Run(e *env) error {
 	if err != nil {
 		return err
 	}
-	fmt.Fprintf(os.Stderr, "Starting 2 origins and %d hosts, each a process of its own. Ctrl-C stops and cleans up.\n", c.Hosts)
+	say("A farm of 2 origins and %d hosts, each a process of its own. Ctrl-C stops it and cleans up.", c.Hosts)
+	ctx, stop := outliveTerminal(e.ctx)
+	defer stop()
 	watch, endLine := stormProgress()
-	result, err := demo.Run(e.ctx, demo.Config{Image: c.Image, Hosts: c.Hosts, Bin: bin, Log: e.log, Watch: watch})
+	result, err := demo.Run(ctx, demo.Config{Image: c.Image, Hosts: c.Hosts, Bin: bin, Say: say, Watch: watch})
 	endLine()
 	if err != nil {
 		return err

@@ -2,7 +2,11 @@ package cli
 
 import (
 	"cmp"
+	"context"
+	"fmt"
 	"os"
+	"os/signal"
+	"syscall"
 )
 
 type labCommands struct {
@@ -23,4 +27,12 @@ type labCommands struct {
 func ownBinary(given string) (string, error) {
 	self, err := os.Executable()
 	return cmp.Or(given, self), err
+}
+
+func say(format string, args ...any) { fmt.Fprintf(os.Stderr, format+"\n", args...) }
+
+// outliveTerminal lets a farm be cleaned up after its terminal, or the pipe that it prints to, has closed.
+func outliveTerminal(ctx context.Context) (context.Context, context.CancelFunc) {
+	signal.Notify(make(chan os.Signal, 1), syscall.SIGPIPE)
+	return signal.NotifyContext(ctx, syscall.SIGHUP)
 }

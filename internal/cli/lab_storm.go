@@ -26,10 +26,12 @@ func (c *labStormCommand) Run(e *env) error {
 	if c.Storm.Bin, err = ownBinary(c.Storm.Bin); err != nil {
 		return err
 	}
-	if c.Storm.Log = e.log; c.Out != "" {
+	if c.Storm.Say = say; c.Out != "" {
 		c.Storm.Logs = filepath.Join(c.Out, "logs")
 	}
-	result, err := storm.Run(e.ctx, c.Storm, w)
+	ctx, stop := outliveTerminal(e.ctx)
+	defer stop()
+	result, err := storm.Run(ctx, c.Storm, w)
 	if err != nil {
 		return err
 	}

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"log/slog"
 	"os"
 	"path/filepath"
 	"time"
@@ -23,7 +22,7 @@ type Config struct {
 	Image string // a raw or qcow2 file, or a generated image
 	Hosts int
 	Bin   string
-	Log   *slog.Logger
+	Say   func(format string, args ...any)
 	Watch func(storm.Progress)
 }
 
@@ -43,7 +42,7 @@ func Run(ctx context.Context, c Config) (*storm.Result, error) {
 		return nil, err
 	}
 	return storm.Run(ctx, storm.Config{
-		Train: "same", TrainBoots: 1, Origins: 2, RackSize: 20, Grace: 2 * time.Minute, Bin: c.Bin, Log: c.Log, Watch: c.Watch,
+		Train: "same", TrainBoots: 1, Origins: 2, RackSize: 20, Grace: 2 * time.Minute, Bin: c.Bin, Say: c.Say, Watch: c.Watch,
 	}, w)
 }
 

@@ -7,6 +7,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -27,7 +28,9 @@ type Config struct {
 	// PowerLoss forgives losing unflushed writes when the connection breaks.
 	// Otherwise every acknowledged write must survive.
 	PowerLoss bool
-	Progress  *atomic.Int64 // if set, grows by the bytes of each read
+	// StopIfWrong ends the boot before any write that follows a wrong read: the disk may be somebody's.
+	StopIfWrong bool
+	Progress    *atomic.Int64 // if set, grows by the bytes of each read
 }
 
 // Guest is one stand-in. Its methods must not overlap, and its disk must start out as the image.
@@ -67,8 +70,8 @@ func (g *Guest) Replay(ctx context.Context, start time.Time, t trace.Trace) Resu
 		g.result.Lag = pace.debt
 	}
 	g.result.Boot = max(0, time.Since(start))
-	if !g.result.Finished && g.result.LastError == "" {
-		g.result.LastError = "stopped while waiting: " + fmt.Sprint(context.Cause(ctx))
+	if !g.result.Finished && ctx.Err() != nil {
+		g.result.LastError = strings.TrimSuffix(fmt.Sprintf("%v; %s", context.Cause(ctx), g.result.LastError), "; ")
 	}
 	return g.result
 }
@@ -127,6 +130,10 @@ func (g *Guest) replay(ctx context.Context, t trace.Trace, pace *pacer) bool {
 		waitWhile(func() bool {
 			return op.Kind == trace.Write && slices.ContainsFunc(flying, func(r trace.Op) bool { return r.Offset < op.End() && op.Offset < r.End() })
 		})
+		if op.Kind == trace.Write && g.config.StopIfWrong && g.sawWrong() {
+			alive = false
+			break
+		}
 		buf := free[len(free)-1]
 		if op.Kind != trace.Read || depth == 1 {
 			f := g.timed(ctx, op, buf)
@@ -139,6 +146,12 @@ func (g *Guest) replay(ctx context.Context, t trace.Trace, pace *pacer) bool {
 	}
 	waitWhile(func() bool { return len(flying) > 0 })
 	return alive
+}
+
+func (g *Guest) sawWrong() bool {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return g.result.WrongBytes > 0
 }
 
 func (g *Guest) timed(ctx context.Context, op trace.Op, buf *[]byte) flight {

@@ -189,8 +189,8 @@ func differences(got, want []byte) (count, first int64) {
 	if bytes.Equal(got, want) {
 		return 0, 0
 	}
-	for i := len(got) - 1; i >= 0; i-- {
-		if got[i] != want[i] {
+	for i, b := range slices.Backward(got) {
+		if b != want[i] {
 			count, first = count+1, int64(i)
 		}
 	}

@@ -25,6 +25,7 @@ type Config struct {
 	Node      probe.Node
 	Name      string        // under which the image is published
 	Grace     time.Duration // how long past its think time a guest may take
+	Interval  time.Duration // between samples of the node, at first; at least 250 ms
 	PowerLoss bool          // as in guest.Config
 	Local     bool          // boot from the image itself, with the writes under Node.Data
 }
@@ -83,7 +84,7 @@ func New(ctx context.Context, c Config) (*Host, error) {
 func (h *Host) Boot(ctx context.Context, start time.Time) {
 	h.start, h.late = start, max(0, time.Since(start))
 	if !h.config.Local {
-		h.watch.begin(ctx, start)
+		h.watch.begin(ctx, start, max(minInterval, h.config.Interval))
 	}
 	h.eachVM(func(v *vm) {
 		start := start.Add(h.config.Workload.Start(v.id))

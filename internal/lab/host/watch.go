@@ -15,7 +15,7 @@ const (
 	// Lead is how long before the start Boot should be called, to read the node's counters first.
 	Lead = 500 * time.Millisecond
 
-	firstInterval = 250 * time.Millisecond
+	minInterval   = 250 * time.Millisecond
 	maxSamples    = 100 // keeps a record small however long the run
 	sampleTimeout = 2 * time.Second
 )
@@ -31,7 +31,7 @@ type watcher struct {
 	last   probe.Reading // zero before the first
 }
 
-func (w *watcher) begin(ctx context.Context, start time.Time) {
+func (w *watcher) begin(ctx context.Context, start time.Time, interval time.Duration) {
 	running, cancel := context.WithCancel(ctx)
 	done := make(chan struct{})
 	w.stop = func() {
@@ -44,7 +44,7 @@ func (w *watcher) begin(ctx context.Context, start time.Time) {
 		if before, err := w.read(running); err == nil && before.Started.Before(start) {
 			w.last = before
 		}
-		for interval, due := firstInterval, start; ; {
+		for due := start; ; {
 			if due = due.Add(interval); !guest.SleepUntil(running, due) {
 				break
 			}

@@ -77,7 +77,7 @@ func (s *storm) prepare(ctx context.Context, training *workload.Workload) error 
 }
 
 func (s *storm) publish(ctx context.Context, name, image string) error {
-	s.Log.Info("publishing", "image", image)
+	s.Say("publishing %s", image)
 	began := time.Now()
 	_, err := s.rig.Publish(ctx, name, image)
 	s.result.Publish = time.Since(began).Seconds()
@@ -96,7 +96,9 @@ func (s *storm) release(ctx context.Context, trainedOn string) (err error) {
 }
 
 func (s *storm) join(ctx context.Context, hosts rig.Group) error {
-	s.Log.Info("starting nodes", "hosts", len(hosts))
+	if len(hosts) > 1 {
+		s.Say("starting %d nodes", len(hosts))
+	}
 	ctx, cancel := context.WithTimeout(ctx, readyLimit)
 	defer cancel()
 	began := time.Now()
@@ -114,7 +116,7 @@ func (s *storm) train(ctx context.Context, training *workload.Workload, name str
 	if err := s.join(ctx, first); err != nil {
 		return err
 	}
-	s.Log.Info("training", "boots", training.Guests)
+	s.Say("training: %d boot(s) on one host, which is then emptied", training.Guests)
 	return errors.Join(s.bootUntimed(ctx, training, name), first.Stop(), os.RemoveAll(first[0].Data), os.Mkdir(first[0].Data, 0o700))
 }
 
@@ -123,7 +125,7 @@ func (s *storm) warm(ctx context.Context, training *workload.Workload, name stri
 	if err := s.join(ctx, s.rig.Hosts); err != nil {
 		return err
 	}
-	s.Log.Info("warming")
+	s.Say("warming every host")
 	everywhere := *training
 	everywhere.Hosts, everywhere.Guests = s.workload.Hosts, s.workload.Guests
 	if err := s.bootUntimed(ctx, &everywhere, name); err != nil {

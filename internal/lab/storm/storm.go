@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"log/slog"
 	"slices"
 	"sync"
 	"time"
@@ -19,9 +18,10 @@ import (
 )
 
 const (
-	imageName     = "rc"
-	readyLimit    = 5 * time.Minute
-	watchInterval = 250 * time.Millisecond
+	imageName      = "rc"
+	readyLimit     = 5 * time.Minute
+	watchInterval  = 250 * time.Millisecond
+	samplesASecond = 400 // of all nodes together, so that watching a large farm does not load it
 )
 
 // Config describes a storm. Its tags make it command-line flags too.
@@ -47,9 +47,9 @@ type Config struct {
 	Tmpfs       bool          `help:"Keep the hosts' data in memory (needs root)."`
 	Grace       time.Duration `default:"5m" help:"How long past its think time a guest may take."`
 
-	Logs  string         `kong:"-"` // keeps the daemons' logs, if set
-	Log   *slog.Logger   `kong:"-"`
-	Watch func(Progress) `kong:"-"` // if set, called a few times a second while guests boot
+	Logs  string                           `kong:"-"` // keeps the daemons' logs, if set
+	Say   func(format string, args ...any) `kong:"-"` // announces each stage
+	Watch func(Progress)                   `kong:"-"` // if set, called a few times a second while guests boot
 }
 
 // Progress is a storm so far.
@@ -119,7 +119,8 @@ func (s *storm) hosts(ctx context.Context, w *workload.Workload, name string) (h
 	hosts = make([]*host.Host, w.Hosts)
 	err = s.rig.Hosts[:w.Hosts].Each(func(m *rig.Machine) (err error) {
 		i := slices.Index(s.rig.Hosts, m)
-		hosts[i], err = host.New(ctx, host.Config{Workload: w, Index: i, Node: m.Node, Name: name, Grace: s.Grace, Local: s.Local})
+		hosts[i], err = host.New(ctx, host.Config{Workload: w, Index: i, Node: m.Node, Name: name, Grace: s.Grace, Local: s.Local,
+			Interval: time.Duration(w.Hosts) * time.Second / samplesASecond})
 		return err
 	})
 	return hosts, func() {
@@ -147,7 +148,7 @@ func (s *storm) measure(ctx context.Context, faults *schedule) error {
 	if err != nil {
 		return err
 	}
-	s.Log.Info("booting", "guests", s.workload.Hosts*s.workload.Guests, "hosts", s.workload.Hosts)
+	s.Say("booting %d guests", s.workload.Hosts*s.workload.Guests)
 	start, originCPU := time.Now().Add(host.Lead), s.originCPU()
 	if s.ColdJoin {
 		faults.faults = slices.Insert(faults.faults, 0, Fault{Action: "restart"})

@@ -76,6 +76,12 @@ func (s Spec) Build() (*Image, []File) {
 	coldRate := max(0, changedShare-hotRate*hotShare) / (1 - hotShare)
 	longest := float64(min(maxFileBlocks, total/128))
 
+	releases := map[bool][]changes{} // by File.Hot; from release 2 on
+	for release := range uint64(s.Release - 1) {
+		releases[true] = append(releases[true], changes{random: rand.New(rand.NewPCG(s.Seed, Mix(2*release+1))), share: hotRate})
+		releases[false] = append(releases[false], changes{random: rand.New(rand.NewPCG(s.Seed, Mix(2*release+2))), share: coldRate})
+	}
+
 	m := &Image{salt: Mix(s.Seed)}
 	var files []File
 	var hot bool
@@ -85,13 +91,14 @@ func (s Spec) Build() (*Image, []File) {
 			hot = float64(hotBlocks) < hotShare*float64(used)+(random.Float64()-0.25)*4*longest
 		}
 		file := File{Start: m.blocks, Blocks: min(int64(math.Pow(longest, random.Float64())), room-used), Hot: hot}
-		rate := coldRate
 		if hot {
-			rate, hotBlocks = hotRate, hotBlocks+file.Blocks
+			hotBlocks += file.Blocks
 		}
-		version, growth := s.lastChange(len(files), rate), int64(0)
-		if version > 1 {
-			growth = min(file.Blocks/16+1, spare)
+		version, growth := uint64(1), int64(0)
+		for i := range releases[hot] {
+			if releases[hot][i].pick(file.Blocks, longest) {
+				version, growth = uint64(i)+2, min(file.Blocks/16+1, spare)
+			}
 		}
 		m.add(file.Blocks+growth, version<<40+2*uint64(used))
 		files, used, spare = append(files, file), used+file.Blocks, spare-growth
@@ -100,11 +107,18 @@ func (s Spec) Build() (*Image, []File) {
 	return m, files
 }
 
-// lastChange is the newest release, up to this one, that rewrote the file.
-func (s Spec) lastChange(file int, rate float64) uint64 {
-	release := uint64(s.Release)
-	for release > 1 && float64(Mix(Mix(s.Seed+release<<32)+uint64(file))) >= rate*math.MaxUint64 {
-		release--
+// changes picks the files of one kind that each release rewrites. It makes up for bad luck as it
+// goes, since a few large files would otherwise decide how hard a release is.
+type changes struct {
+	random *rand.Rand
+	share  float64 // of the blocks
+	owed   float64 // blocks by which it is behind that share
+}
+
+func (c *changes) pick(blocks int64, longest float64) bool {
+	picked := c.random.Float64() < c.share*(1+c.owed/longest)
+	if c.owed += c.share * float64(blocks); picked {
+		c.owed -= float64(blocks)
 	}
-	return release
+	return picked
 }

@@ -2,6 +2,7 @@ package synth
 
 import (
 	"bytes"
+	"errors"
 	"io"
 	"math/rand/v2"
 	"strings"
@@ -38,7 +39,7 @@ func TestAnyRangeMatchesTheStream(t *testing.T) {
 	for range 2000 {
 		off, got := random.Int64N(image.Size()), make([]byte, random.IntN(40000))
 		n, err := image.ReadAt(got, off)
-		if want := all[off:min(off+int64(len(got)), image.Size())]; !bytes.Equal(got[:n], want) || (err == io.EOF) != (n < len(got)) {
+		if want := all[off:min(off+int64(len(got)), image.Size())]; !bytes.Equal(got[:n], want) || errors.Is(err, io.EOF) != (n < len(got)) {
 			t.Fatalf("%d bytes at %d differ (%v)", len(got), off, err)
 		}
 	}

@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"strconv"
 	"strings"
 )
@@ -17,7 +18,8 @@ const (
 	gzipMagic = "\x1f\x8b"
 )
 
-// Read checks the header, then calls row with each row's trimmed fields. Empty rows are skipped.
+// Read finds the header's columns by name, then calls row with each row's trimmed fields in the
+// header's order. Empty rows and other columns are skipped.
 func Read(r io.Reader, header string, row func(fields []string) error) error {
 	buffered := bufio.NewReader(r)
 	r = buffered
@@ -34,30 +36,37 @@ func Read(r io.Reader, header string, row func(fields []string) error) error {
 	}
 	rows := csv.NewReader(text)
 	rows.ReuseRecord, rows.FieldsPerRecord, rows.TrimLeadingSpace = true, -1, true
-	columns, seenHeader := strings.Count(header, ",")+1, false
+	var places []int // of the header's columns in the file; nil until its header is read
+	var wanted []string
+	var width int
 	for {
 		fields, err := rows.Read()
 		switch {
 		case limited.N == 0:
 			return fmt.Errorf("the file holds more than %d MiB of text", maxBytes>>20)
-		case err == io.EOF && !seenHeader:
+		case errors.Is(err, io.EOF) && places == nil:
 			return fmt.Errorf("the file is empty: want the header %q", header)
-		case err == io.EOF:
+		case errors.Is(err, io.EOF):
 			return nil
 		case err != nil:
 			return err
 		}
-		switch fields = trim(fields, columns); {
-		case len(fields) == 0:
-		case !seenHeader:
-			seenHeader = true
-			if got := strings.Join(fields, ","); !strings.EqualFold(got, header) {
-				err = fmt.Errorf("want the header %q (UTF-8, separated by commas), not %.60q", header, got)
-			}
-		case len(fields) != columns:
-			err = fmt.Errorf("want the %d fields %s, not %d", columns, header, len(fields))
+		for i := range fields {
+			fields[i] = strings.TrimSpace(fields[i])
+		}
+		switch {
+		case slices.Max(fields) == "":
+		case places == nil:
+			places, err = findColumns(fields, header)
+			width = len(fields)
+		case len(fields) <= slices.Max(places) || len(fields) > width && slices.Max(fields[width:]) != "":
+			err = fmt.Errorf("want the header's %d fields, not %d", width, len(fields))
 		default:
-			err = row(fields)
+			wanted = wanted[:0]
+			for _, place := range places {
+				wanted = append(wanted, fields[place])
+			}
+			err = row(wanted)
 		}
 		if err != nil {
 			line, _ := rows.FieldPos(0)
@@ -66,18 +75,16 @@ func Read(r io.Reader, header string, row func(fields []string) error) error {
 	}
 }
 
-// trim drops spaces around fields and empty fields past the last column. An empty row becomes nil.
-func trim(fields []string, columns int) []string {
-	filled := 0
-	for i := range fields {
-		if fields[i] = strings.TrimSpace(fields[i]); fields[i] != "" {
-			filled = i + 1
+func findColumns(fields []string, header string) (places []int, err error) {
+	for name := range strings.SplitSeq(header, ",") {
+		named := func(field string) bool { return strings.EqualFold(field, name) }
+		place := slices.IndexFunc(fields, named)
+		if place < 0 || slices.ContainsFunc(fields[place+1:], named) {
+			return nil, fmt.Errorf("want the header %q (UTF-8, separated by commas), not %.60q", header, strings.Join(fields, ","))
 		}
+		places = append(places, place)
 	}
-	if filled == 0 {
-		return nil
-	}
-	return fields[:min(len(fields), max(filled, columns))]
+	return places, nil
 }
 
 // Number parses a field that holds a whole number from 0 to most.
