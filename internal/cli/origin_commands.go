@@ -3,4 +3,9 @@ package cli
 type originCommands struct {
 	Keygen keygenCommand `cmd:"" help:"Make a farm's key, or a narrower key from it."`
 	Origin originCommand `cmd:"" help:"Serve a store of images, and the roster of hosts."`
+	Images imagesCommand `cmd:"" group:"Images" help:"List the farm's images."`
+	Rm     rmCommand     `cmd:"" group:"Images" help:"Remove images' names for good. VMs that stand on them go on working."`
+	GC     gcCommand     `cmd:"" name:"gc" group:"Images" help:"Free the space of removed images, and optionally remove old ones."`
+	Verify verifyCommand `cmd:"" help:"Check every byte of a store, and repair it from the origins."`
+	Forget forgetCommand `cmd:"" help:"Tell the origins that a host or an origin is gone for good."`
 }

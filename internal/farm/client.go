@@ -28,6 +28,8 @@ const (
 	pingTimeout = 5 * time.Second
 	// callTimeout bounds the calls that do little work.
 	callTimeout = 10 * time.Second
+	// transferTimeout bounds the copying of one piece, or of one image's boots.
+	transferTimeout = time.Minute
 )
 
 // Client talks to a farm's origins, over one connection each.
@@ -37,6 +39,7 @@ type Client struct {
 	transport *http.Transport
 
 	holds      holds
+	absent     sync.Map     // set of origins whose last check-in failed
 	tombstones atomic.Int64 // see HeaderTombstones
 
 	life       context.Context // ends at Close
@@ -71,7 +74,6 @@ func NewClient(origins []string, ring *keys.Ring, as keys.Role) (*Client, error)
 		return nil, err
 	}
 	c := &Client{origins: origins, ring: ring, transport: &http.Transport{
-		DialContext:         (&net.Dialer{Timeout: dialTimeout}).DialContext,
 		TLSClientConfig:     config,
 		TLSHandshakeTimeout: dialTimeout,
 		MaxConnsPerHost:     1,
@@ -79,9 +81,29 @@ func NewClient(origins []string, ring *keys.Ring, as keys.Role) (*Client, error)
 		Protocols:           new(http.Protocols),
 		HTTP2:               &http.HTTP2Config{SendPingTimeout: pingAfter, PingTimeout: pingTimeout, MaxReadFrameSize: 256 << 10},
 	}}
+	c.transport.DialContext = c.dial
 	c.transport.Protocols.SetHTTP2(true)
 	c.life, c.end = context.WithCancel(context.Background())
 	return c, nil
+}
+
+// dial makes a connection that Close ends, whether or not net/http thinks it idle.
+func (c *Client) dial(ctx context.Context, network, addr string) (net.Conn, error) {
+	conn, err := (&net.Dialer{Timeout: dialTimeout}).DialContext(ctx, network, addr)
+	if err != nil {
+		return nil, err
+	}
+	return ownedConn{conn, context.AfterFunc(c.life, func() { conn.Close() })}, nil
+}
+
+type ownedConn struct {
+	net.Conn
+	disown func() bool
+}
+
+func (c ownedConn) Close() error {
+	c.disown()
+	return c.Conn.Close()
 }
 
 // Close abandons unfinished calls and drops the connections.
@@ -90,7 +112,7 @@ func (c *Client) Close() {
 	c.end()
 	c.mu.Unlock()
 	c.stragglers.Wait()
-	c.transport.CloseIdleConnections()
+	c.transport.CloseIdleConnections() // also ends any dial
 }
 
 // post sends one request to one origin. The caller closes the reply.
@@ -142,52 +164,4 @@ func call[Reply any](ctx context.Context, c *Client, origin, path string, reques
 		return reply, c.unreachable(origin, err)
 	}
 	return reply, nil
-}
-
-type outcome[Reply any] struct {
-	origin string
-	reply  Reply
-	err    error
-}
-
-// gather calls every origin at once, and returns the outcomes so far, in the origins' order, once all
-// are in or once the first success is patience(reply) old. The other calls go on by themselves.
-func gather[Reply any](ctx context.Context, c *Client, path string, request any,
-	patience func(Reply) time.Duration) ([]outcome[Reply], error) {
-	arrivals := make(chan outcome[Reply], len(c.origins))
-	c.mu.Lock()
-	if c.life.Err() != nil {
-		c.mu.Unlock()
-		return nil, retry.Later(net.ErrClosed)
-	}
-	for _, origin := range c.origins {
-		c.stragglers.Go(func() {
-			ctx, cancel := context.WithTimeout(c.life, callTimeout)
-			defer cancel()
-			reply, err := call[Reply](ctx, c, origin, path, request)
-			arrivals <- outcome[Reply]{origin, reply, err}
-		})
-	}
-	c.mu.Unlock()
-
-	var outcomes []outcome[Reply]
-	var enough <-chan time.Time
-	for waiting := true; waiting && len(outcomes) < len(c.origins); {
-		select {
-		case arrived := <-arrivals:
-			outcomes = append(outcomes, arrived)
-			if arrived.err == nil && enough == nil {
-				enough = time.After(patience(arrived.reply))
-			}
-		case <-enough:
-			waiting = false
-		case <-ctx.Done():
-			if enough == nil {
-				return nil, retry.Later(fmt.Errorf("waiting for the origins: %w", context.Cause(ctx)))
-			}
-			waiting = false
-		}
-	}
-	slices.SortFunc(outcomes, func(a, b outcome[Reply]) int { return strings.Compare(a.origin, b.origin) })
-	return outcomes, nil
 }

@@ -53,6 +53,7 @@ func (c *Client) Follow(ctx context.Context, f Follower) {
 						f.Log.Info("checked in", "origin", origin)
 					}
 					pause, complaint = minPause, ""
+					c.absent.Delete(origin)
 					if u.Catalog != nil {
 						c.sawTombstones(u.Catalog.Tombstones)
 					}
@@ -62,6 +63,7 @@ func (c *Client) Follow(ctx context.Context, f Follower) {
 					return
 				}
 				merged.lose(origin)
+				c.absent.Store(origin, nil)
 				if kind := failureKind(err); kind != complaint {
 					complaint = kind
 					f.Log.Warn("cannot check in; trying again", "error", err)

@@ -13,13 +13,16 @@ import (
 	"net/http"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
 	"swarmboot/internal/keys"
 	"swarmboot/internal/link"
 	"swarmboot/internal/origin/holds"
+	"swarmboot/internal/origin/peers"
 	"swarmboot/internal/origin/roster"
 	"swarmboot/internal/piece"
 	"swarmboot/internal/profile"
@@ -53,19 +56,31 @@ type Origin struct {
 	addr string
 	log  *slog.Logger
 
+	disk     vfs.FS
+	profiles string // the library's folder
+
 	store   *store.Store
 	library *profile.Library
 	roster  *roster.Roster
 	holds   *holds.Table
+	peers   *peers.Set
 	seed    *seed.Server
 	server  *http.Server
 
-	diskTrouble rate.Sometimes // keeps a failing disk from flooding the log
+	catalog     atomic.Pointer[catalog]
+	announcing  sync.Mutex          // held from listing the store to publishing the list
+	collecting  sync.Mutex          // no name is removed between choosing what to keep and freeing the rest
+	leases      *semaphore.Weighted // see maxLeases
+	claims      claims              // names being bound
+	damaged     chan piece.Name     // pieces for the copier to fetch again
+	diskTrouble rate.Sometimes      // keeps a failing disk from flooding the log
 
 	ctx   context.Context // ends at Close
 	stop  context.CancelFunc
-	mu    sync.Mutex     // orders new tasks before Close
 	tasks sync.WaitGroup // requests, links and background work
+
+	mu        sync.Mutex // also orders new tasks before Close
+	witnessed int64      // the highest farm.HeaderTombstones
 }
 
 // Start opens the store and serves it.
@@ -80,12 +95,18 @@ func Start(config Config) (*Origin, error) {
 		return nil, err
 	}
 	o.ctx, o.stop = context.WithCancel(context.Background())
+	o.claims.names, o.damaged = map[string]piece.Name{}, make(chan piece.Name, 1024)
+	o.leases = semaphore.NewWeighted(maxLeases)
 	o.diskTrouble.Interval = 10 * time.Second
 	o.roster = roster.New()
 	o.seed = seed.New(seed.Config{Read: o.read, Log: o.log})
 	o.server = o.newServer(config.Keys)
 	tlsConfig.NextProtos = []string{link.Protocol, "h2"}
+	o.catalog.Store(&catalog{})
+	o.announce()
+	o.peers.Start()
 	o.tasks.Go(o.watchStore)
+	o.tasks.Go(o.copyFromPeers)
 	o.tasks.Go(func() {
 		if err := o.server.Serve(tls.NewListener(link.Listen(config.Listener), tlsConfig)); !errors.Is(err, http.ErrServerClosed) {
 			o.log.Error("stopped listening", "error", err)
@@ -97,15 +118,22 @@ func Start(config Config) (*Origin, error) {
 }
 
 func (o *Origin) open(config Config) (err error) {
-	disk := cmp.Or(config.FS, vfs.OS)
-	if o.store, err = store.Open(disk, config.Store); err != nil {
+	o.disk, o.profiles = cmp.Or(config.FS, vfs.OS), filepath.Join(config.Store, "profiles")
+	if o.holds, err = holds.Open(o.disk, filepath.Join(config.Store, "holds.json")); err != nil {
 		return err
 	}
-	if o.holds, err = holds.Open(disk, filepath.Join(config.Store, "holds.json")); err != nil {
+	o.peers, err = peers.Open(peers.Config{ID: o.id, Addr: o.addr, Given: config.Peers, Absorb: o.absorb,
+		FS: o.disk, Path: filepath.Join(config.Store, "peers.json"), Keys: config.Keys, Log: o.log})
+	if err != nil {
 		return err
 	}
-	o.library, err = profile.OpenLibrary(disk, filepath.Join(config.Store, "profiles"), o.store)
-	return err
+	if o.store, err = store.Open(o.disk, config.Store); err != nil {
+		return err
+	}
+	if o.library, err = profile.OpenLibrary(o.disk, o.profiles, o.store); err != nil {
+		return errors.Join(err, o.store.Close())
+	}
+	return nil
 }
 
 func (o *Origin) newServer(ring *keys.Ring) *http.Server {
@@ -117,6 +145,7 @@ func (o *Origin) newServer(ring *keys.Ring) *http.Server {
 		Protocols:         new(http.Protocols),
 		HTTP2: &http.HTTP2Config{
 			SendPingTimeout: pingAfter, PingTimeout: pingTimeout, WriteByteTimeout: stallTimeout,
+			MaxConcurrentStreams:          1024,
 			MaxReceiveBufferPerConnection: 4<<20 - 1, MaxReceiveBufferPerStream: 4<<20 - 1,
 		},
 		TLSNextProto: map[string]func(*http.Server, *tls.Conn, http.Handler){
@@ -147,7 +176,14 @@ func (o *Origin) read(name piece.Name) ([]byte, error) {
 	if stored, ok := o.library.Read(name); ok {
 		return stored, nil
 	}
-	return o.store.Read(name)
+	stored, err := o.store.Read(name)
+	if errors.Is(err, store.ErrDamaged) {
+		select {
+		case o.damaged <- name:
+		default:
+		}
+	}
+	return stored, err
 }
 
 // Done is closed when the origin stops serving, by Close or because its listener failed.
@@ -162,6 +198,7 @@ func (o *Origin) Close() error {
 	o.seed.Close()
 	err := o.server.Close()
 	o.tasks.Wait()
+	o.peers.Close()
 	o.library.Close()
 	return errors.Join(err, o.store.Close())
 }

@@ -24,6 +24,17 @@ func (o *Origin) routes() http.Handler {
 	route(farm.PathCheckIn, o.checkIn, keys.Node)
 	route(farm.PathResolve, answer(o.resolve), everyone...)
 	route(farm.PathHandIn, answer(o.handIn), everyone...)
+	route(farm.PathNotes, answer(o.giveNotes), everyone...)
+	route(farm.PathPiece, o.givePiece, keys.Origin, keys.Publisher)
+	route(farm.PathBoots, answer(o.listBoots), keys.Origin)
+	route(farm.PathBoot, answer(o.giveBoot), keys.Origin)
+	route(farm.PathLease, o.lease, keys.Publisher)
+	route(farm.PathOffer, answer(o.offer), keys.Publisher)
+	route(farm.PathUpload, o.upload, keys.Publisher)
+	route(farm.PathBind, answer(o.bind), keys.Publisher)
+	route(farm.PathRemove, answer(o.removeNames), keys.Publisher)
+	route(farm.PathCollect, answer(o.collect), keys.Publisher)
+	route(farm.PathForget, answer(o.forget), keys.Publisher)
 	mux.Handle("/", o.guard(func(_ http.ResponseWriter, r *http.Request) error {
 		return refused("this origin does not know the request %.80q: upgrade it", r.URL.Path)
 	}, everyone))
@@ -44,6 +55,7 @@ func (o *Origin) guard(h handler, roles []keys.Role) http.HandlerFunc {
 			err = retry.Later(errors.New("the origin is stopping"))
 		default:
 			defer o.tasks.Done()
+			o.learn(r, role)
 			err = h(w, r)
 		}
 		if err != nil {

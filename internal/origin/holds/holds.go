@@ -3,16 +3,14 @@
 package holds
 
 import (
-	"encoding/json"
-	"errors"
 	"fmt"
-	"io/fs"
 	"maps"
 	"slices"
 	"sync"
 	"time"
 
 	"swarmboot/internal/farm"
+	"swarmboot/internal/origin/statefile"
 	"swarmboot/internal/piece"
 	"swarmboot/internal/vfs"
 )
@@ -22,11 +20,6 @@ const (
 	maxHosts    = 1 << 16
 	maxPerHost  = 4096
 )
-
-type file struct {
-	Version int        `json:"version"`
-	Holds   farm.Holds `json:"holds"`
-}
 
 type hold struct {
 	added uint64 // the table's version that first had it
@@ -55,20 +48,11 @@ type save struct {
 // Open reads the table at path. A missing file is an empty table.
 func Open(disk vfs.FS, path string) (*Table, error) {
 	t := &Table{disk: disk, path: path, hosts: map[string]map[piece.Name]hold{}}
-	data, err := vfs.ReadFile(disk, path)
-	if errors.Is(err, fs.ErrNotExist) {
-		return t, nil
-	} else if err != nil {
+	stored, err := statefile.Read[farm.Holds](disk, path, fileVersion)
+	if err != nil {
 		return nil, err
 	}
-	var stored file
-	if err := json.Unmarshal(data, &stored); err != nil {
-		return nil, fmt.Errorf("%s is damaged: %w", path, err)
-	}
-	if stored.Version != fileVersion {
-		return nil, fmt.Errorf("%s has version %d; this Swarmboot reads version %d", path, stored.Version, fileVersion)
-	}
-	err = t.addAll(stored.Holds)
+	err = t.addAll(stored)
 	t.saved = t.version
 	return t, err
 }
@@ -203,12 +187,9 @@ func (t *Table) await(version uint64) error {
 
 func (t *Table) write(s *save) {
 	t.saving = s
-	version, contents := t.version, file{fileVersion, t.all()}
+	version, all := t.version, t.all()
 	t.mu.Unlock()
-	data, err := json.Marshal(contents)
-	if err == nil {
-		err = vfs.ReplaceFile(t.disk, t.path, data, 0o644)
-	}
+	err := statefile.Write(t.disk, t.path, fileVersion, all)
 	t.mu.Lock()
 	if s.err, t.saving = err, nil; err == nil {
 		t.saved = version

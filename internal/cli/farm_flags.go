@@ -1,0 +1,27 @@
+package cli
+
+import (
+	"cmp"
+	"errors"
+
+	"swarmboot/internal/farm"
+	"swarmboot/internal/keys"
+)
+
+// farmFlags are those of the commands that talk to the origins.
+type farmFlags struct {
+	Origins []string `placeholder:"HOST:PORT" help:"The farm's origins."`
+	Key     string   `default:"/etc/swarmboot/swarm.key" placeholder:"FILE" help:"The farm's key, or a narrower one (default: ${default})."`
+}
+
+// connect returns a client in a role, or in whichever the key has if as is empty.
+func (f farmFlags) connect(as keys.Role) (*farm.Client, error) {
+	if len(f.Origins) == 0 {
+		return nil, errors.New("name the origins with --origins")
+	}
+	ring, err := keys.Load(f.Key)
+	if err != nil {
+		return nil, err
+	}
+	return farm.NewClient(f.Origins, ring, cmp.Or(as, ring.Info().Role, keys.Publisher))
+}

@@ -1,0 +1,38 @@
+package cli
+
+import (
+	"fmt"
+	"io"
+	"slices"
+
+	"swarmboot/internal/keys"
+)
+
+type forgetCommand struct {
+	Addr string    `arg:"" name:"host:port" help:"The host or origin that is gone for good."`
+	Farm farmFlags `embed:""`
+}
+
+func (c *forgetCommand) Run(e *env) error {
+	// A config file may still list the origin that is being forgotten.
+	c.Farm.Origins = slices.DeleteFunc(c.Farm.Origins, func(origin string) bool { return origin == c.Addr })
+	client, err := c.Farm.connect(keys.Publisher)
+	if err != nil {
+		return err
+	}
+	defer client.Close()
+	was, err := client.Forget(e.ctx, c.Addr)
+	if err != nil {
+		return err
+	}
+	return e.print(was, func(w io.Writer) {
+		switch {
+		case was.Origin:
+			fmt.Fprintf(w, "forgot origin %s: publishing and gc no longer wait for it\n", c.Addr)
+		case was.Host:
+			fmt.Fprintf(w, "forgot host %s: gc no longer spares the images of its VMs\n", c.Addr)
+		default:
+			fmt.Fprintf(w, "no origin knows %s\n", c.Addr)
+		}
+	})
+}

@@ -1,0 +1,73 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"os"
+
+	"github.com/dustin/go-humanize/english"
+
+	"swarmboot/internal/store"
+	"swarmboot/internal/vfs"
+)
+
+type verifyCommand struct {
+	Store string    `default:"/var/lib/swarmboot/store" placeholder:"DIR" help:"The store to check. Its origin may be running."`
+	Farm  farmFlags `embed:""`
+}
+
+type verifyResult struct {
+	Images  int            `json:"images"`
+	Damaged []damagedImage `json:"damaged"`
+}
+
+type damagedImage struct {
+	Name     string `json:"name"`
+	Reason   string `json:"reason"`
+	Repaired bool   `json:"repaired"`
+}
+
+func (c *verifyCommand) Run(e *env) error {
+	if _, err := os.Stat(c.Store); err != nil {
+		return fmt.Errorf("no store: %w", err)
+	}
+	st, err := store.Open(vfs.OS, c.Store)
+	if err != nil {
+		return err
+	}
+	defer st.Close()
+	found, err := st.Verify(e.ctx)
+	if err != nil {
+		return err
+	}
+	result := verifyResult{Damaged: []damagedImage{}}
+	var failures error
+	for _, damage := range found {
+		err := c.repair(e, st, damage)
+		if err != nil {
+			failures = errors.Join(failures, fmt.Errorf("cannot repair %s: %w", damage.Name, err))
+		}
+		result.Damaged = append(result.Damaged, damagedImage{damage.Name, damage.Reason, err == nil})
+	}
+	images, err := st.Images()
+	result.Images = len(images)
+	return errors.Join(failures, err, e.print(result, func(w io.Writer) {
+		for _, image := range result.Damaged {
+			if fmt.Fprintf(w, "%s: %s", image.Name, image.Reason); image.Repaired {
+				fmt.Fprint(w, "; repaired")
+			}
+			fmt.Fprintln(w)
+		}
+		fmt.Fprintf(w, "checked %s: %d damaged\n", english.Plural(result.Images, "image", ""), len(found))
+	}))
+}
+
+func (c *verifyCommand) repair(e *env, st *store.Store, damage store.Damage) error {
+	client, err := c.Farm.connect("")
+	if err != nil {
+		return err
+	}
+	defer client.Close()
+	return client.Repair(e.ctx, st, damage)
+}

@@ -1,0 +1,255 @@
+package farm
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+	"strings"
+	"sync"
+
+	"swarmboot/internal/piece"
+	"swarmboot/internal/profile"
+	"swarmboot/internal/store"
+)
+
+// The paths that publishers and other origins use.
+const (
+	PathNotes   = "/notes"   // Introduction -> Notes
+	PathPiece   = "/piece"   // piece.Name -> the stored bytes
+	PathBoots   = "/boots"   // a digest -> []profile.Summary
+	PathBoot    = "/boot"    // Boot without Data -> Boot
+	PathLease   = "/lease"   // a reply that stays open, and keeps gc away meanwhile
+	PathOffer   = "/offer"   // []piece.Name -> []bool: whether the origin lacks each
+	PathUpload  = "/upload"  // pieces, see ReadPiece
+	PathBind    = "/bind"    // store.Record -> the store.Record as bound
+	PathRemove  = "/remove"  // []string of names
+	PathCollect = "/collect" // Collection -> store.Report
+	PathForget  = "/forget"  // an address -> Forgotten
+)
+
+// Introduction accompanies a request for Notes.
+type Introduction struct {
+	Addr string `json:"addr,omitempty"` // the caller's, if it is an origin and knows it
+}
+
+// Notes is all that one origin knows of images. It reads the fields in this order, so that
+// a name that moves from one list to a later one meanwhile is in at least one of them.
+type Notes struct {
+	ID      string                `json:"id"`               // new for each process
+	Claims  map[string]piece.Name `json:"claims,omitempty"` // names that it is about to bind
+	Images  []store.Record        `json:"images"`
+	Removed []string              `json:"removed"` // sorted
+	Holds   Holds                 `json:"holds"`
+	// Profiles has, for each digest with boots, a number that changes when they do.
+	Profiles map[piece.Name]uint64 `json:"profiles,omitempty"`
+	// Awaited are the peers with which it has not compared notes since it started.
+	Awaited []string `json:"awaited,omitempty"`
+}
+
+// Collection asks an origin to free what removed images leave.
+type Collection struct {
+	DryRun bool     `json:"dry_run,omitempty"`
+	Assume []string `json:"assume,omitempty"` // names that a dry run takes as removed
+}
+
+// Forgotten says what an origin knew an address as.
+type Forgotten struct {
+	Host   bool `json:"host"`
+	Origin bool `json:"origin"`
+}
+
+// each calls every origin at once, and returns the successes by origin and the failures joined.
+func each[Reply any](ctx context.Context, c *Client, path string, request any) (map[string]Reply, error) {
+	replies, errs := make([]Reply, len(c.origins)), make([]error, len(c.origins))
+	var all sync.WaitGroup
+	for i, origin := range c.origins {
+		all.Go(func() { replies[i], errs[i] = call[Reply](ctx, c, origin, path, request) })
+	}
+	all.Wait()
+	byOrigin := map[string]Reply{}
+	for i, origin := range c.origins {
+		if errs[i] == nil {
+			byOrigin[origin] = replies[i]
+		}
+	}
+	return byOrigin, errors.Join(errs...)
+}
+
+// Notes returns the notes of the origins that answer, and an error if any does not.
+func (c *Client) Notes(ctx context.Context, from Introduction) (map[string]Notes, error) {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	return each[Notes](ctx, c, PathNotes, from)
+}
+
+// Get makes the client a piece.Source for copying stores. It tries each origin in turn.
+func (c *Client) Get(ctx context.Context, ref piece.Ref, _ piece.Urgency) ([]byte, error) {
+	var errs error
+	for _, origin := range c.origins {
+		stored, err := c.getFrom(ctx, origin, ref.Name)
+		if err == nil {
+			return stored, nil
+		}
+		errs = errors.Join(errs, err)
+	}
+	return nil, errs
+}
+
+func (c *Client) getFrom(ctx context.Context, origin string, name piece.Name) ([]byte, error) {
+	ctx, cancel := context.WithTimeout(ctx, transferTimeout)
+	defer cancel()
+	body, err := c.postJSON(ctx, origin, PathPiece, name)
+	if err != nil {
+		return nil, err
+	}
+	defer body.Close()
+	stored, err := io.ReadAll(io.LimitReader(body, piece.MaxStored))
+	if err != nil {
+		return nil, c.unreachable(origin, err)
+	}
+	if piece.Sum(stored) != name {
+		return nil, fmt.Errorf("origin %s sent wrong bytes for piece %s", origin, name)
+	}
+	return stored, nil
+}
+
+// Boots calls take for each boot of an image that an origin keeps and that want accepts.
+func (c *Client) Boots(ctx context.Context, digest piece.Name, want func(profile.Summary) bool, take func(Boot) error) error {
+	ctx, cancel := context.WithTimeout(ctx, transferTimeout)
+	defer cancel()
+	lists, err := each[[]profile.Summary](ctx, c, PathBoots, digest)
+	for origin, list := range lists {
+		for _, summary := range list {
+			if !want(summary) {
+				continue
+			}
+			boot, err := call[Boot](ctx, c, origin, PathBoot, Boot{Digest: digest, ID: summary.ID})
+			if err == nil {
+				err = take(boot)
+			}
+			if err != nil && !errors.Is(err, ErrNotFound) { // a newer boot may have displaced it
+				return err
+			}
+		}
+	}
+	return err
+}
+
+// Listing is an image as the whole farm sees it.
+type Listing struct {
+	store.Record
+	Origins []string `json:"origins"` // those that hold it
+	Hosts   []string `json:"hosts"`   // those with a VM on it, running or kept
+}
+
+// List merges origins' notes, oldest image first. A name that they disagree about is listed once for each digest.
+func List(notes map[string]Notes) []Listing {
+	type binding struct {
+		name   string
+		digest piece.Name
+	}
+	listings := map[binding]Listing{}
+	for _, origin := range slices.Sorted(maps.Keys(notes)) {
+		for _, record := range notes[origin].Images {
+			if isRemoved(notes, record.Name) {
+				continue
+			}
+			key := binding{record.Name, record.Digest}
+			listings[key] = Listing{record, append(listings[key].Origins, origin), holders(notes, record.Digest)}
+		}
+	}
+	return append([]Listing{}, slices.SortedFunc(maps.Values(listings), func(a, b Listing) int { return OldestFirst(a.Record, b.Record) })...)
+}
+
+func isRemoved(notes map[string]Notes, name string) bool {
+	for _, n := range notes {
+		if _, removed := slices.BinarySearch(n.Removed, name); removed {
+			return true
+		}
+	}
+	return false
+}
+
+func holders(notes map[string]Notes, digest piece.Name) []string {
+	hosts := []string{}
+	for _, n := range notes {
+		hosts = append(hosts, n.Holds[digest]...)
+	}
+	slices.Sort(hosts)
+	return slices.Compact(hosts)
+}
+
+// Remove retires names for good on every origin, and returns the images that they named.
+// It removes nothing unless all origins answer and each name is, or was, an image's.
+func (c *Client) Remove(ctx context.Context, names []string) ([]Listing, error) {
+	notes, err := c.Notes(ctx, Introduction{})
+	if err != nil {
+		return nil, err
+	}
+	listings := slices.DeleteFunc(List(notes), func(l Listing) bool { return !slices.Contains(names, l.Name) })
+	for _, name := range names {
+		if err := store.CheckName(name); err != nil {
+			return nil, err
+		}
+		if !isRemoved(notes, name) && !slices.ContainsFunc(listings, func(l Listing) bool { return l.Name == name }) {
+			return nil, fmt.Errorf("image %s: %w", name, ErrNotFound)
+		}
+	}
+	_, err = each[struct{}](ctx, c, PathRemove, names)
+	return listings, err
+}
+
+// Retention says which images Collect removes first.
+type Retention struct {
+	KeepLast int    // how many of the newest stay; 0 = all
+	Prefix   string // only names that start with this count
+	DryRun   bool
+}
+
+// Collected is what Collect did, or would do.
+type Collected struct {
+	Removed []string                `json:"removed"`
+	InUse   []string                `json:"in_use"` // old enough to go, but a VM stands on each
+	Origins map[string]store.Report `json:"origins"`
+}
+
+// Collect removes the old images that no VM stands on, and has every origin free what is no longer needed.
+func (c *Client) Collect(ctx context.Context, r Retention) (Collected, error) {
+	result := Collected{Removed: []string{}, InUse: []string{}}
+	notes, err := c.Notes(ctx, Introduction{})
+	if err != nil {
+		return result, err
+	}
+	if r.KeepLast > 0 {
+		listings := slices.DeleteFunc(List(notes), func(l Listing) bool { return !strings.HasPrefix(l.Name, r.Prefix) })
+		for _, old := range listings[:max(0, len(listings)-r.KeepLast)] {
+			if len(old.Hosts) > 0 {
+				result.InUse = append(result.InUse, old.Name)
+			} else {
+				result.Removed = append(result.Removed, old.Name)
+			}
+		}
+	}
+	if !r.DryRun && len(result.Removed) > 0 {
+		if _, err := each[struct{}](ctx, c, PathRemove, result.Removed); err != nil {
+			return result, err
+		}
+	}
+	result.Origins, err = each[store.Report](ctx, c, PathCollect, Collection{DryRun: r.DryRun, Assume: result.Removed})
+	return result, err
+}
+
+// Forget tells every origin that a host or another origin is gone for good.
+func (c *Client) Forget(ctx context.Context, addr string) (all Forgotten, err error) {
+	if err := CheckAddress(addr); err != nil {
+		return all, err
+	}
+	replies, err := each[Forgotten](ctx, c, PathForget, addr)
+	for _, reply := range replies {
+		all = Forgotten{all.Host || reply.Host, all.Origin || reply.Origin}
+	}
+	return all, err
+}

@@ -1,0 +1,132 @@
+package origin
+
+import (
+	"io"
+	"net/http"
+	"strings"
+	"testing"
+
+	"swarmboot/internal/farm"
+	"swarmboot/internal/keys"
+)
+
+func TestHostsJoinLeaveAndReturn(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 2)
+	var hosts []*host
+	for i := range 50 {
+		hosts = append(hosts, r.host(i))
+	}
+	for _, h := range hosts {
+		h.await(t, 50, 0)
+	}
+	hosts[1].leave()
+	hosts[0].await(t, 49, 1)
+	r.host(1).await(t, 50, 0)
+	hosts[0].await(t, 50, 0)
+}
+
+func TestHostsWaitForOriginsAndOutliveThem(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 1)
+	r.origins[0].stop()
+	first, second := r.host(0), r.host(1)
+	r.origins[0].start()
+	first.await(t, 2, 0)
+
+	r.origins[0].stop()
+	second.leave()
+	r.origins[0].start()
+	r.host(2)
+	first.await(t, 3, 0) // the new roster lacks the second host, but is too young to be believed
+}
+
+func TestHostIsUpIfAnyOriginSaysSo(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 2)
+	watcher, cutOff := r.host(0), r.host(1)
+	eventually(t, "both origins list both hosts", func() bool { return len(r.origins[0].Hosts())+len(r.origins[1].Hosts()) == 4 })
+	r.joined(1, r.origins[1])
+	cutOff.leave()
+	eventually(t, "one origin marks it down", func() bool { return r.origins[0].Hosts()[1].Down })
+	r.host(2, r.origins[0]) // announced after that
+	watcher.await(t, 3, 0)
+	r.origins[1].stop()
+	watcher.await(t, 2, 1)
+}
+
+func TestSilenceIsNoticedOnBothSides(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 1)
+	h := r.joined(0)
+	r.origins[0].gate.paused.Store(true)
+	eventually(t, "the silent host is marked down", func() bool { return r.origins[0].Hosts()[0].Down })
+	r.origins[0].gate.resume()
+	r.host(1)
+	h.await(t, 2, 0)
+	eventually(t, "it is up again", func() bool { return !r.origins[0].Hosts()[0].Down })
+}
+
+func TestReportsAndImagesTravel(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 1)
+	h := r.joined(0)
+	record := r.origins[0].publishLocally("rc", randomImage(1, 1<<20))
+	eventually(t, "the host hears of the image", func() (heard bool) {
+		h.with(func() { heard = len(h.images) == 1 && farm.SameImage(h.images[0], record) })
+		return heard
+	})
+	_, err := h.attach(t.Context(), "rc")
+	check(t, err)
+	eventually(t, "the origin hears of the VM", func() bool {
+		vms := r.origins[0].Hosts()[0].Report.VMs
+		return len(vms) == 1 && vms[0].Digest == record.Digest
+	})
+}
+
+func TestBadRequestsAreRefusedWithTheCause(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 1)
+	for _, c := range []struct {
+		as                        keys.Role
+		version, path, body, want string
+	}{
+		{keys.Node, "0", farm.PathResolve, `{"name":"rc"}`, "upgrade the older one"},
+		{keys.Node, farm.Version, "/future", ``, "does not know the request"},
+		{keys.Node, farm.Version, farm.PathResolve, `{`, "unreadable request"},
+		{keys.Node, farm.Version, farm.PathResolve, `{"name":"../x"}`, "not an image name"},
+		{keys.Node, farm.Version, farm.PathResolve, `{"name":"` + strings.Repeat("x", farm.MaxMessage), "too large"},
+		{keys.Node, farm.Version, farm.PathHandIn, `{"data":"AAAA"}`, "not a boot record"},
+		{keys.Node, farm.Version, farm.PathCheckIn, `{"self":{"addr":"nowhere"}}`, "not an address"},
+		{keys.Node, farm.Version, farm.PathUpload, ``, "may not use"},
+		{keys.Node, farm.Version, farm.PathBind, `{}`, "may not use"},
+		{keys.Node, farm.Version, farm.PathRemove, `["rc"]`, "may not use"},
+		{keys.Node, farm.Version, farm.PathCollect, `{}`, "may not use"},
+		{keys.Origin, farm.Version, farm.PathForget, `"a:1"`, "may not use"},
+		{keys.Publisher, farm.Version, farm.PathCheckIn, `{"self":{"addr":"a:1"}}`, "may not use"},
+		{keys.Publisher, farm.Version, farm.PathRemove, `["../x"]`, "not an image name"},
+		{keys.Publisher, farm.Version, farm.PathUpload, strings.Repeat("n", 32) + "\x00\x00\x00\x02ab", "do not have that hash"},
+		{keys.Publisher, farm.Version, farm.PathUpload, strings.Repeat("n", 36), "cannot have"},
+	} {
+		if reply := r.origins[0].rawPost(c.as, c.version, c.path, c.body); !strings.Contains(reply, c.want) {
+			t.Errorf("%s to %s: got %q, want %q", c.as, c.path, reply, c.want)
+		}
+	}
+}
+
+func (s *site) rawPost(as keys.Role, version, path, body string) string {
+	t := s.rig.t
+	config, err := s.rig.ring.Client(as, keys.Origin)
+	check(t, err)
+	transport := &http.Transport{TLSClientConfig: config, ForceAttemptHTTP2: true}
+	defer transport.CloseIdleConnections()
+	request, err := http.NewRequestWithContext(t.Context(), http.MethodPost, "https://"+s.addr+path, strings.NewReader(body))
+	check(t, err)
+	request.Header.Set(farm.HeaderVersion, version)
+	response, err := transport.RoundTrip(request)
+	check(t, err)
+	defer response.Body.Close()
+	reply, err := io.ReadAll(response.Body)
+	check(t, err)
+	return string(reply)
+}

@@ -1,0 +1,121 @@
+package origin
+
+import (
+	"errors"
+	"maps"
+	"net/http"
+	"slices"
+
+	"swarmboot/internal/farm"
+	"swarmboot/internal/piece"
+	"swarmboot/internal/store"
+)
+
+func (o *Origin) removeNames(_ *http.Request, names []string) (done struct{}, err error) {
+	for _, name := range names {
+		if err := store.CheckName(name); err != nil {
+			return done, refused("%w", err)
+		}
+	}
+	return done, o.remove(names, true)
+}
+
+// remove writes tombstones. With again, it also syncs those that exist, which a failed try may have left.
+func (o *Origin) remove(names []string, again bool) error {
+	removed, err := o.store.Removed()
+	if err != nil {
+		return err
+	}
+	names = slices.DeleteFunc(slices.Clone(names), func(name string) bool {
+		_, exists := slices.BinarySearch(removed, name)
+		return exists && !again
+	})
+	if len(names) == 0 {
+		return nil
+	}
+	o.collecting.Lock()
+	defer o.collecting.Unlock()
+	defer o.announce()
+	for _, name := range names {
+		if err := o.store.Remove(name); err != nil {
+			return err
+		}
+		o.log.Info("removed", "image", name)
+	}
+	return nil
+}
+
+// collect frees the images that every origin has removed and that no origin has a hold on.
+func (o *Origin) collect(r *http.Request, c farm.Collection) (none store.Report, err error) {
+	ctx := r.Context()
+	if !c.DryRun {
+		if err := o.leases.Acquire(ctx, maxLeases); err != nil {
+			return none, err
+		}
+		defer o.leases.Release(maxLeases)
+	}
+	if _, err := o.peers.Compare(ctx); err != nil {
+		return none, err
+	}
+	o.collecting.Lock()
+	defer o.collecting.Unlock()
+	all, err := o.peers.Fetch(ctx)
+	if err != nil {
+		return none, err
+	}
+	own, err := o.notes()
+	if err != nil {
+		return none, err
+	}
+	keep := map[piece.Name]bool{}
+	for _, notes := range append(all, own) {
+		for digest := range notes.Holds {
+			keep[digest] = true
+		}
+		for _, image := range notes.Images { // an origin that lists it can still grant a hold
+			if !c.DryRun || !slices.Contains(c.Assume, image.Name) {
+				keep[image.Digest] = true
+			}
+		}
+	}
+	if c.DryRun {
+		return o.store.Preview(ctx, slices.Collect(maps.Keys(keep)), c.Assume)
+	}
+	report, err := o.store.Collect(ctx, slices.Collect(maps.Keys(keep)), false)
+	if err != nil {
+		return report, err
+	}
+	o.log.Info("collected", "images", len(report.Images), "freed", report.Freed)
+	return report, o.dropProfiles(keep)
+}
+
+// dropProfiles drops the boots of images that the store no longer has.
+func (o *Origin) dropProfiles(keep map[piece.Name]bool) error {
+	folders, err := o.disk.ReadDir(o.profiles)
+	if err != nil {
+		return err
+	}
+	for _, folder := range folders {
+		var digest piece.Name
+		if digest.UnmarshalText([]byte(folder.Name())) != nil || keep[digest] {
+			continue
+		}
+		if _, gone := o.store.ByDigest(digest); errors.Is(gone, store.ErrNotFound) {
+			err = errors.Join(err, o.library.Drop(digest))
+		}
+	}
+	return err
+}
+
+// forget drops a dead host with its holds, or a dead origin.
+func (o *Origin) forget(r *http.Request, addr string) (was farm.Forgotten, err error) {
+	if o.roster.Up(addr) {
+		return was, refused("host %s is up, and only a host that is down can be forgotten", addr)
+	}
+	if was.Host, err = o.holds.Forget(addr); err != nil {
+		return was, err
+	}
+	was.Host = o.roster.Forget(addr) || was.Host
+	was.Origin, err = o.peers.Forget(r.Context(), addr)
+	return was, err
+}

@@ -1,0 +1,158 @@
+package origin
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"testing"
+
+	"swarmboot/internal/farm"
+	"swarmboot/internal/keys"
+	"swarmboot/internal/store"
+)
+
+func (r *rig) collect(retention farm.Retention) farm.Collected {
+	r.t.Helper()
+	result, err := r.client(keys.Publisher).Collect(r.t.Context(), retention)
+	check(r.t, err)
+	return result
+}
+
+func (r *rig) wantData(record store.Record, want bool) {
+	r.t.Helper()
+	for _, s := range r.origins {
+		if s.hasData(record) != want {
+			r.t.Fatalf("origin %s: the data of %s is there: %v", s.addr, record.Name, !want)
+		}
+	}
+}
+
+func TestKeepLast(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 2)
+	other := r.publish("other", randomImage(9, 1<<20))
+	var rc []store.Record
+	for i := range 4 {
+		rc = append(rc, r.publish(fmt.Sprint("rc", i), randomImage(byte(i), 1<<20)))
+	}
+	h := r.joined(0)
+	check(t, h.HandIn(t.Context(), rc[1].Digest, "boot", someBoot))
+	_, err := h.attach(t.Context(), "rc0")
+	check(t, err)
+	for _, dryRun := range []bool{true, false} {
+		result := r.collect(farm.Retention{KeepLast: 2, Prefix: "rc", DryRun: dryRun})
+		if !slices.Equal(result.Removed, []string{"rc1"}) || !slices.Equal(result.InUse, []string{"rc0"}) ||
+			result.Origins[r.origins[1].addr].Freed < 1<<20 {
+			t.Fatalf("dry run %v: %+v", dryRun, result)
+		}
+		r.wantData(rc[1], dryRun)
+	}
+	for _, kept := range []store.Record{other, rc[0], rc[2], rc[3]} {
+		r.wantData(kept, true)
+	}
+	if boots, _ := r.origins[0].library.List(rc[1].Digest); len(boots) > 0 {
+		t.Fatal("a collected image's boots are still kept")
+	}
+	_, _, err = upload(t.Context(), r.client(keys.Publisher), "rc1", randomImage(1, 1<<20))
+	wantError(t, err, farm.ErrRemoved)
+
+	h.detachAll()
+	eventually(t, "the detached image goes", func() bool {
+		return slices.Contains(r.collect(farm.Retention{KeepLast: 2, Prefix: "rc"}).Removed, "rc0")
+	})
+}
+
+// The host dies before its first report, and only one origin ever heard of the VM.
+func TestHoldOutlivesHostAndOriginsUntilForgotten(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 2)
+	ctx := t.Context()
+	record := r.publish("rc", randomImage(1, 1<<20))
+	h := r.joined(0, r.origins[0])
+	_, err := r.client(keys.Publisher).Forget(ctx, h.addr)
+	wantError(t, err, farm.ErrRefused)
+	_, err = h.Resolve(ctx, "rc")
+	check(t, err)
+	r.origins[0].stop()
+	h.leave()
+	r.origins[0].start()
+
+	operator := r.client(keys.Publisher)
+	if removed, err := operator.Remove(ctx, []string{"rc"}); err != nil || !slices.Equal(removed[0].Hosts, []string{h.addr}) {
+		t.Fatal(removed, err)
+	}
+	r.collect(farm.Retention{})
+	r.wantData(record, true)
+
+	r.origins[0].stop()
+	_, err = r.client(keys.Publisher, r.origins[1]).Collect(ctx, farm.Retention{})
+	wantRetry(t, err)
+	r.origins[0].start()
+
+	if was, err := r.client(keys.Publisher).Forget(ctx, h.addr); err != nil || !was.Host {
+		t.Fatal(was, err)
+	}
+	r.collect(farm.Retention{})
+	r.wantData(record, false)
+}
+
+func TestRemoveIsAllOrNothing(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 2)
+	r.publish("rc", tinyImage)
+	operator := r.client(keys.Publisher)
+	_, err := operator.Remove(t.Context(), []string{"rc", "typo"})
+	wantError(t, err, farm.ErrNotFound)
+	r.origins[1].stop()
+	_, err = operator.Remove(t.Context(), []string{"rc"})
+	wantRetry(t, err)
+	if !r.origins[0].has("rc") {
+		t.Fatal("a refused removal removed the image")
+	}
+}
+
+// Each release shares half its bytes with one that is being collected, while an attach races its removal.
+func TestCollectBesidePublishesAndAttaches(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 2)
+	h, operator := r.joined(0), r.client(keys.Publisher)
+	ctx, stop := context.WithCancel(t.Context())
+	var collector sync.WaitGroup
+	defer collector.Wait()
+	defer stop()
+	collector.Go(func() {
+		for client := r.client(keys.Publisher); ctx.Err() == nil; {
+			if _, err := client.Collect(ctx, farm.Retention{}); err != nil && ctx.Err() == nil {
+				t.Error(err)
+			}
+		}
+	})
+	var attached []store.Record
+	for i := range 30 {
+		name := fmt.Sprint("rc", i)
+		record := r.publish(name, slices.Concat(randomImage(byte(i), 256<<10), randomImage(byte(i+1), 256<<10)))
+		r.wantData(record, true)
+		var attaching sync.WaitGroup
+		if i%2 == 0 {
+			attaching.Go(func() {
+				if _, err := h.attach(ctx, name); err == nil {
+					attached = append(attached, record)
+				} else if !errors.Is(err, farm.ErrRemoved) {
+					t.Error(err)
+				}
+			})
+		}
+		if i%4 == 0 {
+			attaching.Wait()
+		}
+		_, err := operator.Remove(ctx, []string{name})
+		attaching.Wait()
+		check(t, err)
+	}
+	r.collect(farm.Retention{})
+	for _, record := range attached {
+		r.wantData(record, true)
+	}
+}

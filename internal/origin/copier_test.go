@@ -1,0 +1,185 @@
+package origin
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+
+	"swarmboot/internal/farm"
+	"swarmboot/internal/keys"
+	"swarmboot/internal/store"
+	"swarmboot/internal/vfs"
+	"swarmboot/internal/vfs/crashfs"
+)
+
+func TestEmptyOriginCatchesUp(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 2)
+	full, empty := r.origins[0], r.origins[1]
+	ctx := t.Context()
+	live, removed := r.publish("live", randomImage(1, 4<<20)), r.publish("removed", randomImage(2, 1<<20))
+	h := r.joined(0)
+	check(t, h.HandIn(ctx, live.Digest, "boot", someBoot))
+	_, err := h.attach(ctx, "removed")
+	check(t, err)
+	eventually(t, "the hold and the boot are on the origin that stays", func() bool {
+		boots, _ := full.library.List(live.Digest)
+		return len(full.holds.All()) == 1 && len(boots) == 1
+	})
+	h.leave()
+	_, err = r.client(keys.Publisher).Remove(ctx, []string{"removed"})
+	check(t, err)
+
+	full.stop()
+	empty.stop()
+	empty.disk, empty.peers = crashfs.New(2), []string{full.addr, empty.addr}
+	empty.start()
+	alone := r.client(keys.Publisher, empty)
+	_, err = alone.Resolve(ctx, "live")
+	wantRetry(t, err)
+	_, _, err = upload(ctx, alone, "live", randomImage(3, 4096))
+	wantRetry(t, err)
+	_, err = alone.Collect(ctx, farm.Retention{})
+	wantRetry(t, err)
+
+	full.start()
+	eventually(t, "the image resolves", func() bool {
+		image, err := alone.Resolve(ctx, "live")
+		if err != nil {
+			wantRetry(t, err)
+		}
+		return image.Record == live
+	})
+	eventually(t, "the profile and the removed image that a VM stands on arrive", func() bool {
+		boots, _ := empty.library.List(live.Digest)
+		return len(boots) == 1 && empty.has("live") && empty.hasData(removed)
+	})
+	_, err = alone.Resolve(ctx, "removed")
+	wantError(t, err, farm.ErrRemoved)
+	if hosts := empty.holds.All()[removed.Digest]; len(hosts) != 1 {
+		t.Fatalf("the dead host's hold was not copied: %v", hosts)
+	}
+}
+
+func TestOriginsLearnOfEachOtherFromHostsAndRemember(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 2)
+	r.origins[0].publishLocally("first", randomImage(1, 1<<20))
+	h := r.host(0)
+	eventually(t, "the first image is copied", func() bool { return r.origins[1].has("first") })
+	h.leave()
+	r.origins[0].stop()
+	r.origins[1].restart()
+	_, err := r.client(keys.Node, r.origins[1]).Resolve(t.Context(), "second")
+	wantRetry(t, err)
+	r.origins[0].publishLocally("second", randomImage(2, 1<<20))
+	r.origins[0].start()
+	eventually(t, "the second image is copied", func() bool { return r.origins[1].has("second") })
+}
+
+func TestOldDiskDoesNotBringARemovedNameBack(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 2)
+	current, old := r.origins[0], r.origins[1]
+	ctx := t.Context()
+	r.publish("rc", randomImage(1, 1<<20))
+	backup := old.backup()
+	_, err := r.client(keys.Publisher).Remove(ctx, []string{"rc"})
+	check(t, err)
+	witness := r.joined(0)
+
+	current.stop()
+	old.stop()
+	old.disk = backup
+	old.start()
+	_, err = witness.Resolve(ctx, "rc")
+	wantRetry(t, err)
+	_, err = r.joined(1).Resolve(ctx, "rc") // this host saw nothing, but the origin has heard the witness
+	wantRetry(t, err)
+
+	current.start()
+	eventually(t, "the tombstone is copied", func() bool { return !old.has("rc") })
+	for _, s := range r.origins {
+		_, err = r.client(keys.Node, s).Resolve(ctx, "rc")
+		wantError(t, err, farm.ErrRemoved)
+	}
+}
+
+func TestRestartedOriginServesAloneAndPublishesOnceItsPeerIsForgotten(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 2)
+	left, lost := r.origins[0], r.origins[1]
+	ctx := t.Context()
+	r.publish("removed", tinyImage)
+	r.publish("rc", randomImage(1, 1<<20))
+	_, err := r.client(keys.Publisher).Remove(ctx, []string{"removed"})
+	check(t, err)
+	h, operator := r.joined(0), r.client(keys.Publisher, left)
+	_, err = operator.Forget(ctx, lost.addr)
+	wantError(t, err, farm.ErrRefused)
+
+	lost.stop()
+	left.restart()
+	eventually(t, "attach works", func() bool { _, err := h.attach(ctx, "rc"); return err == nil })
+	_, _, err = upload(ctx, operator, "next", tinyImage)
+	wantRetry(t, err)
+	if was, err := operator.Forget(ctx, lost.addr); err != nil || !was.Origin {
+		t.Fatal(was, err)
+	}
+	left.restart()
+	eventually(t, "the host, which still lists the lost origin, is back", func() bool { return len(left.Hosts()) == 1 })
+	_, _, err = upload(ctx, r.client(keys.Publisher, left), "next", tinyImage)
+	check(t, err)
+
+	lost.start()
+	eventually(t, "a forgotten origin that returns catches up", func() bool { return lost.has("next") })
+}
+
+func flipByte(t *testing.T, pattern string, offset int64) {
+	paths, _ := filepath.Glob(pattern)
+	if len(paths) != 1 {
+		t.Fatalf("%s matches %v", pattern, paths)
+	}
+	data, err := os.ReadFile(paths[0])
+	check(t, err)
+	data[offset] ^= 1
+	check(t, os.WriteFile(paths[0], data, 0o644))
+}
+
+func TestRepair(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 2)
+	damaged := r.origins[0]
+	damaged.onRealDisk()
+	r.publish("rc", randomImage(1, 4<<20))
+	damaged.stop()
+	flipByte(t, filepath.Join(damaged.dir, "packs", "*"), 1<<20)
+	flipByte(t, filepath.Join(damaged.dir, "images", "*"), 30)
+
+	st, err := store.Open(vfs.OS, damaged.dir)
+	check(t, err)
+	defer st.Close()
+	found, err := st.Verify(t.Context())
+	if err != nil || len(found) != 1 {
+		t.Fatal(found, err)
+	}
+	check(t, r.client(keys.Origin).Repair(t.Context(), st, found[0]))
+	damaged.start()
+	if !damaged.has("rc") {
+		t.Fatal("the image is still damaged")
+	}
+}
+
+func TestDamageThatAReadFindsIsMended(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 2)
+	damaged := r.origins[0]
+	damaged.onRealDisk()
+	record := r.publish("rc", randomImage(1, 4<<20))
+	flipByte(t, filepath.Join(damaged.dir, "packs", "*"), 1<<20)
+	refs, err := damaged.store.Damaged(t.Context(), record)
+	if err != nil || len(refs) != 1 {
+		t.Fatal(refs, err)
+	}
+	eventually(t, "the piece reads again", func() bool { _, err := damaged.read(refs[0].Name); return err == nil })
+}

@@ -1,0 +1,123 @@
+package origin
+
+import (
+	"errors"
+	"strings"
+	"testing"
+
+	"golang.org/x/sync/errgroup"
+
+	"swarmboot/internal/farm"
+	"swarmboot/internal/keys"
+	"swarmboot/internal/piece"
+	"swarmboot/internal/profile"
+	"swarmboot/internal/retry"
+)
+
+var someBoot = profile.Boot{Offsets: []int64{0}}
+
+func wantRetry(t *testing.T, err error) {
+	t.Helper()
+	if !retry.Worthwhile(err) || errors.Is(err, farm.ErrNotFound) {
+		t.Fatalf("got %v, want an error worth retrying", err)
+	}
+}
+
+func wantError(t *testing.T, err, want error) {
+	t.Helper()
+	if !errors.Is(err, want) || retry.Worthwhile(err) {
+		t.Fatalf("got %v, want the final error %q", err, want)
+	}
+}
+
+func TestResolve(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 2)
+	record := r.origins[1].publishLocally("rc", randomImage(1, 1<<20))
+	h := r.joined(0)
+	for _, ref := range []string{"rc", "rc@" + record.Digest.String()} {
+		if image, err := h.Resolve(t.Context(), ref); err != nil || image.Digest != record.Digest {
+			t.Fatalf("%s: got %v, %v", ref, image, err)
+		}
+	}
+	if _, err := h.Resolve(t.Context(), "rc@"+piece.Sum(nil).String()); err == nil || retry.Worthwhile(err) {
+		t.Fatalf("a wrong digest gave %v", err)
+	}
+	eventually(t, "not found is final", func() bool {
+		_, err := h.Resolve(t.Context(), "other")
+		return errors.Is(err, farm.ErrNotFound) && !retry.Worthwhile(err)
+	})
+	r.origins[0].stop()
+	_, err := h.Resolve(t.Context(), "other")
+	wantRetry(t, err)
+	_, err = h.Resolve(t.Context(), "rc")
+	check(t, err)
+}
+
+func TestManyResolveAtOnce(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 2)
+	r.publish("rc", randomImage(1, 1<<20))
+	h := r.joined(0)
+	var all errgroup.Group
+	for range 800 {
+		all.Go(func() error { _, err := h.attach(t.Context(), "rc"); return err })
+	}
+	check(t, all.Wait())
+}
+
+func TestSilentOriginHoldsUpNeitherResolveNorHandIn(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 2)
+	record := r.publish("rc", randomImage(1, 1<<20))
+	h := r.joined(0)
+	r.origins[0].gate.paused.Store(true)
+	check(t, h.HandIn(t.Context(), record.Digest, "boot", someBoot))
+	r.origins[1].restart()
+	eventually(t, "the plan of the boot handed in", func() bool {
+		image, err := h.Resolve(t.Context(), "rc")
+		if err != nil || image.Plan == (piece.Ref{}) {
+			return false
+		}
+		_, err = r.origins[1].read(image.Plan.Name)
+		check(t, err)
+		return true
+	})
+	r.origins[0].stop()
+	r.origins[1].stop()
+	wantRetry(t, h.HandIn(t.Context(), record.Digest, "boot", someBoot))
+}
+
+func TestDisagreementIsAnErrorThatRemovalSettles(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 2)
+	r.origins[0].publishLocally("rc", randomImage(1, 1<<20))
+	r.origins[1].publishLocally("rc", randomImage(2, 1<<20))
+	h := r.joined(0)
+	eventually(t, "both answer in time", func() bool {
+		_, err := h.Resolve(t.Context(), "rc")
+		return err != nil && strings.Contains(err.Error(), "disagree")
+	})
+	_, err := r.client(keys.Publisher).Remove(t.Context(), []string{"rc"})
+	check(t, err)
+	_, err = h.Resolve(t.Context(), "rc")
+	wantError(t, err, farm.ErrRemoved)
+}
+
+func TestWrongKeyIsNamed(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 1)
+	stranger, err := keys.Generate()
+	check(t, err)
+	trusting, err := stranger.Trusting(r.ring)
+	check(t, err)
+	for _, ring := range []*keys.Ring{stranger, trusting} {
+		client, err := farm.NewClient([]string{r.origins[0].addr}, ring, keys.Node)
+		check(t, err)
+		defer client.Close()
+		for range 20 {
+			_, err = client.Resolve(t.Context(), "rc")
+			wantError(t, err, keys.ErrWrongKey)
+		}
+	}
+}

@@ -1,0 +1,128 @@
+package origin
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"testing"
+
+	"swarmboot/internal/farm"
+	"swarmboot/internal/keys"
+	"swarmboot/internal/store"
+	"swarmboot/internal/vfs/crashfs"
+)
+
+func TestPublishSendsOnlyWhatIsMissingAndSurvivesPowerLoss(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 2)
+	client := r.client(keys.Publisher)
+	image := randomImage(1, 20<<20)
+	first, sent, err := upload(t.Context(), client, "rc1", image)
+	check(t, err)
+	if sent < 2*int64(len(image)) {
+		t.Fatalf("sent %d bytes of %d to two origins", sent, len(image))
+	}
+	changed := slices.Clone(image)
+	copy(changed[5<<20:], "new")
+	second, sent, err := upload(t.Context(), client, "rc2", changed)
+	if err != nil || sent > 2<<20 || second.Parent != first.Digest {
+		t.Fatalf("the next release: sent %d bytes, parent %s, error %v", sent, second.Parent, err)
+	}
+	if again, sent, err := upload(t.Context(), client, "rc2", changed); err != nil || sent != 0 || again != second {
+		t.Fatalf("a repeat: sent %d bytes, got %v, %v", sent, again, err)
+	}
+	_, _, err = upload(t.Context(), client, "rc2", image)
+	wantError(t, err, farm.ErrTaken)
+	for _, s := range r.origins {
+		s.restart()
+		if record, _ := s.store.Image("rc2"); record != second || !s.has("rc1") || !s.has("rc2") {
+			t.Fatalf("origin %s has %v", s.addr, record)
+		}
+	}
+}
+
+func TestInterruptedPublishGoesOn(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 2)
+	client := r.client(keys.Publisher)
+	image := randomImage(1, 16<<20)
+	r.origins[1].gate.budget.Store(12 << 20)
+	_, _, err := upload(t.Context(), client, "rc", image)
+	wantRetry(t, err)
+	for _, s := range r.origins {
+		_, err := s.store.Image("rc")
+		wantError(t, err, farm.ErrNotFound)
+	}
+	eventually(t, "the origin keeps what arrived", func() bool {
+		report, err := r.origins[1].store.Preview(t.Context(), nil, nil)
+		return err == nil && report.Kept > 0
+	})
+	_, sent, err := upload(t.Context(), client, "rc", image)
+	if err != nil || sent >= 2*int64(len(image)) || !r.origins[0].has("rc") || !r.origins[1].has("rc") {
+		t.Fatalf("sent %d bytes, error %v", sent, err)
+	}
+}
+
+// The second origin's disk dies at each step of a publish in turn.
+func TestPublishSucceedsOnlyIfDurableEverywhere(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 2)
+	for step, done := int64(1), false; !done; step++ {
+		name, image := fmt.Sprint("rc", step), randomImage(byte(step), 128<<10)
+		var changes atomic.Int64
+		r.origins[1].disk.(*crashfs.FS).SetHook(func(op crashfs.Op) error {
+			if op.Changes() && changes.Add(1) >= step {
+				return syscall.EIO
+			}
+			return nil
+		})
+		_, _, err := upload(t.Context(), r.client(keys.Publisher), name, image)
+		r.origins[1].restart()
+		if done = err == nil; !done {
+			r.publish(name, image)
+		}
+		if !r.origins[0].has(name) || !r.origins[1].has(name) {
+			t.Fatalf("step %d: the image is not on both origins", step)
+		}
+	}
+}
+
+func TestRacingPublishersLeaveOneImage(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 2)
+	r.publish("introduces-the-origins", tinyImage)
+	// Two publishers each know one origin only, and the third knows both.
+	clients := []*farm.Client{r.client(keys.Publisher, r.origins[0]), r.client(keys.Publisher, r.origins[1]), r.client(keys.Publisher)}
+	const rounds = 25
+	winners := map[string]store.Record{}
+	for round := range rounds {
+		name := fmt.Sprint("rc", round)
+		records, errs := make([]store.Record, len(clients)), make([]error, len(clients))
+		var racers sync.WaitGroup
+		for i, client := range clients {
+			racers.Go(func() { records[i], _, errs[i] = upload(t.Context(), client, name, randomImage(byte(3*round+i), 4096)) })
+		}
+		racers.Wait()
+		for i, err := range errs {
+			if _, taken := winners[name]; err == nil && !taken {
+				winners[name] = records[i]
+			} else if !errors.Is(err, farm.ErrTaken) {
+				t.Fatalf("%s: publisher %d got %v; all got %v", name, i, err, errs)
+			}
+		}
+	}
+	if len(winners) != rounds {
+		t.Fatalf("%d of %d races had a winner", len(winners), rounds)
+	}
+	for name, winner := range winners {
+		for _, s := range r.origins {
+			eventually(t, "both origins have "+name, func() bool { return s.has(name) })
+			if record, _ := s.store.Image(name); record != winner {
+				t.Fatalf("origin %s has %v, and the winner was %v", s.addr, record, winner)
+			}
+		}
+	}
+}
