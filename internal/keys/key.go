@@ -12,6 +12,7 @@ import (
 	"crypto/tls"
 	"crypto/x509"
 	"crypto/x509/pkix"
+	"encoding/asn1"
 	"encoding/hex"
 	"encoding/json"
 	"errors"
@@ -48,6 +49,8 @@ type keyFile struct {
 type key struct {
 	file  keyFile
 	certs map[Role]*tls.Certificate
+	// issuers only names the trusted farms to clients; verify decides.
+	issuers *x509.CertPool
 }
 
 func parse(data []byte) (*key, error) {
@@ -63,10 +66,17 @@ func parse(data []byte) (*key, error) {
 
 func open(file keyFile) (*key, error) {
 	damaged := errors.New("the key file is damaged")
-	k := &key{file: file, certs: map[Role]*tls.Certificate{}}
+	k := &key{file: file, certs: map[Role]*tls.Certificate{}, issuers: x509.NewCertPool()}
 	wrongSize := func(farm []byte) bool { return len(farm) != ed25519.PublicKeySize }
 	if len(file.Secret) != ed25519.SeedSize || slices.ContainsFunc(k.trusted(), wrongSize) {
 		return nil, damaged
+	}
+	for _, farm := range k.trusted() {
+		name, err := asn1.Marshal(issuerName(farm).ToRDNSequence())
+		if err != nil {
+			return nil, err
+		}
+		k.issuers.AddCert(&x509.Certificate{Raw: name, RawSubject: name})
 	}
 	secret := ed25519.NewKeyFromSeed(file.Secret)
 	public := secret.Public().(ed25519.PublicKey)
@@ -104,7 +114,7 @@ func certify(farm ed25519.PrivateKey, role Role) (*tls.Certificate, error) {
 		NotBefore:    time.Unix(0, 0),
 		NotAfter:     time.Date(9999, 12, 31, 23, 59, 59, 0, time.UTC), // X.509's "never"
 	}
-	issuer := &x509.Certificate{Subject: pkix.Name{CommonName: farmID(farm.Public().(ed25519.PublicKey))}}
+	issuer := &x509.Certificate{Subject: issuerName(farm.Public().(ed25519.PublicKey))}
 	raw, err := x509.CreateCertificate(nil, template, issuer, secret.Public(), farm)
 	if err != nil {
 		return nil, err
@@ -136,6 +146,8 @@ func (k *key) can(role Role) error {
 
 // farmID is a farm's short name in messages.
 func farmID(public []byte) string { return hex.EncodeToString(public[:4]) }
+
+func issuerName(farm []byte) pkix.Name { return pkix.Name{CommonName: farmID(farm)} }
 
 func roleOf(cert *x509.Certificate) Role { return Role(cert.Subject.CommonName) }
 

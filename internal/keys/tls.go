@@ -13,13 +13,18 @@ import (
 var ErrWrongKey = errors.New("wrong key")
 
 // Server returns a configuration that acts in a role and accepts any role of a trusted farm.
+// Set NextProtos and the like on the value returned, not on a clone.
 func (r *Ring) Server(as Role) (*tls.Config, error) {
 	config, err := r.config(as, "")
 	if err != nil {
 		return nil, err
 	}
 	config.ClientAuth = tls.RequireAnyClientCert
-	config.GetCertificate = func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return r.current().certs[as], nil }
+	config.GetConfigForClient = func(*tls.ClientHelloInfo) (*tls.Config, error) {
+		k, now := r.current(), config.Clone()
+		now.Certificates, now.ClientCAs = []tls.Certificate{*k.certs[as]}, k.issuers
+		return now, nil
+	}
 	return config, nil
 }
 
@@ -30,8 +35,13 @@ func (r *Ring) Client(as, want Role) (*tls.Config, error) {
 		return nil, err
 	}
 	config.InsecureSkipVerify = true // VerifyConnection checks the farm's signature instead of a host name
-	config.GetClientCertificate = func(*tls.CertificateRequestInfo) (*tls.Certificate, error) {
-		return r.current().certs[as], nil
+	config.GetClientCertificate = func(request *tls.CertificateRequestInfo) (*tls.Certificate, error) {
+		// The server would refuse only after the client's handshake had ended, when the cause is easily lost.
+		k := r.current()
+		if request.SupportsCertificate(k.certs[as]) != nil {
+			return nil, k.refused()
+		}
+		return k.certs[as], nil
 	}
 	return config, nil
 }
@@ -82,11 +92,14 @@ func PeerRole(state tls.ConnectionState) Role {
 // refusal is how crypto/tls words the alert that follows a failed verify. It has no exported type.
 const refusal = "remote error: tls: bad certificate"
 
-// Explain turns the other side's refusal of this key into ErrWrongKey, and leaves other errors alone.
-// In TLS 1.3 a client learns of the refusal at its first read, after the handshake.
+// Explain turns a client's refusal of this server's key into ErrWrongKey, and leaves other errors alone.
 func (r *Ring) Explain(err error) error {
 	if err != nil && strings.Contains(err.Error(), refusal) {
-		return fmt.Errorf("%w: the other side refused the key here, which belongs to farm %s", ErrWrongKey, r.Info().Farm)
+		return r.current().refused()
 	}
 	return err
+}
+
+func (k *key) refused() error {
+	return fmt.Errorf("%w: the other side does not trust farm %s, to which the key here belongs", ErrWrongKey, farmID(k.file.Farm))
 }

@@ -76,8 +76,7 @@ func TestReportsAndImagesTravel(t *testing.T) {
 		h.with(func() { heard = len(h.images) == 1 && farm.SameImage(h.images[0], record) })
 		return heard
 	})
-	_, err := h.attach(t.Context(), "rc")
-	check(t, err)
+	check(t, h.attach(t.Context(), "rc"))
 	eventually(t, "the origin hears of the VM", func() bool {
 		vms := r.origins[0].Hosts()[0].Report.VMs
 		return len(vms) == 1 && vms[0].Digest == record.Digest

@@ -39,8 +39,7 @@ func TestKeepLast(t *testing.T) {
 	}
 	h := r.joined(0)
 	check(t, h.HandIn(t.Context(), rc[1].Digest, "boot", someBoot))
-	_, err := h.attach(t.Context(), "rc0")
-	check(t, err)
+	check(t, h.attach(t.Context(), "rc0"))
 	for _, dryRun := range []bool{true, false} {
 		result := r.collect(farm.Retention{KeepLast: 2, Prefix: "rc", DryRun: dryRun})
 		if !slices.Equal(result.Removed, []string{"rc1"}) || !slices.Equal(result.InUse, []string{"rc0"}) ||
@@ -55,7 +54,7 @@ func TestKeepLast(t *testing.T) {
 	if boots, _ := r.origins[0].library.List(rc[1].Digest); len(boots) > 0 {
 		t.Fatal("a collected image's boots are still kept")
 	}
-	_, _, err = upload(t.Context(), r.client(keys.Publisher), "rc1", randomImage(1, 1<<20))
+	_, _, err := upload(t.Context(), r.client(keys.Publisher), "rc1", randomImage(1, 1<<20))
 	wantError(t, err, farm.ErrRemoved)
 
 	h.detachAll()
@@ -137,7 +136,7 @@ func TestCollectBesidePublishesAndAttaches(t *testing.T) {
 		var attaching sync.WaitGroup
 		if i%2 == 0 {
 			attaching.Go(func() {
-				if _, err := h.attach(ctx, name); err == nil {
+				if err := h.attach(ctx, name); err == nil {
 					attached = append(attached, record)
 				} else if !errors.Is(err, farm.ErrRemoved) {
 					t.Error(err)

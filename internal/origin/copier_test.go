@@ -20,14 +20,13 @@ func TestEmptyOriginCatchesUp(t *testing.T) {
 	live, removed := r.publish("live", randomImage(1, 4<<20)), r.publish("removed", randomImage(2, 1<<20))
 	h := r.joined(0)
 	check(t, h.HandIn(ctx, live.Digest, "boot", someBoot))
-	_, err := h.attach(ctx, "removed")
-	check(t, err)
+	check(t, h.attach(ctx, "removed"))
 	eventually(t, "the hold and the boot are on the origin that stays", func() bool {
 		boots, _ := full.library.List(live.Digest)
 		return len(full.holds.All()) == 1 && len(boots) == 1
 	})
 	h.leave()
-	_, err = r.client(keys.Publisher).Remove(ctx, []string{"removed"})
+	_, err := r.client(keys.Publisher).Remove(ctx, []string{"removed"})
 	check(t, err)
 
 	full.stop()
@@ -120,7 +119,7 @@ func TestRestartedOriginServesAloneAndPublishesOnceItsPeerIsForgotten(t *testing
 
 	lost.stop()
 	left.restart()
-	eventually(t, "attach works", func() bool { _, err := h.attach(ctx, "rc"); return err == nil })
+	eventually(t, "attach works", func() bool { return h.attach(ctx, "rc") == nil })
 	_, _, err = upload(ctx, operator, "next", tinyImage)
 	wantRetry(t, err)
 	if was, err := operator.Forget(ctx, lost.addr); err != nil || !was.Origin {

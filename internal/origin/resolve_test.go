@@ -61,7 +61,7 @@ func TestManyResolveAtOnce(t *testing.T) {
 	h := r.joined(0)
 	var all errgroup.Group
 	for range 800 {
-		all.Go(func() error { _, err := h.attach(t.Context(), "rc"); return err })
+		all.Go(func() error { return h.attach(t.Context(), "rc") })
 	}
 	check(t, all.Wait())
 }

@@ -245,13 +245,13 @@ func (h *host) await(t testing.TB, wantUp, wantDown int) {
 	})
 }
 
-func (h *host) attach(ctx context.Context, name string) (farm.Image, error) {
+func (h *host) attach(ctx context.Context, name string) error {
 	image, err := h.Resolve(ctx, name)
 	if err == nil {
 		h.with(func() { h.vms = append(h.vms, farm.VM{Name: "vm", Image: name, Digest: image.Digest}) })
 		h.Release(image)
 	}
-	return image, err
+	return err
 }
 
 func (h *host) detachAll() { h.with(func() { h.vms = nil }) }

@@ -1,0 +1,98 @@
+package roster
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"reflect"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"swarmboot/internal/farm"
+	"swarmboot/internal/grid"
+)
+
+// listen returns a function that lets time pass, and returns the updates since its last call.
+func listen(t *testing.T, r *Roster) func(time.Duration) []farm.Update {
+	updates := make(chan farm.Update, 100)
+	ctx, cancel := context.WithCancel(context.Background())
+	t.Cleanup(func() { cancel(); r.Close() })
+	go func() {
+		_ = r.Listen(ctx, func(line []byte) error {
+			var update farm.Update
+			err := json.Unmarshal(line, &update)
+			updates <- update
+			return err
+		})
+	}()
+	return func(d time.Duration) (got []farm.Update) {
+		time.Sleep(d)
+		synctest.Wait()
+		for range len(updates) {
+			got = append(got, <-updates)
+		}
+		return got
+	}
+}
+
+func TestLifeOfAHost(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := New()
+		after := listen(t, r)
+		expect := func(d time.Duration, want ...farm.Update) {
+			t.Helper()
+			if got := after(d); !reflect.DeepEqual(got, want) {
+				t.Fatalf("got %+v, want %+v", got, want)
+			}
+		}
+		host := grid.Member{Addr: "a:1", Rack: "r"}
+		join := func() {
+			if err := r.Join(host); err != nil {
+				t.Fatal(err)
+			}
+		}
+		up := farm.Update{Members: []grid.Member{host}, Settled: true}
+		down := farm.Update{Members: []grid.Member{{Addr: "a:1", Rack: "r", Down: true}}, Settled: true}
+
+		expect(settle-1, farm.Update{})
+		expect(time.Second, farm.Update{Settled: true})
+		join()
+		expect(0, up)
+		join() // restarted, while the old check-in lingers
+		r.Leave(host.Addr)
+		expect(time.Second)
+		r.Leave(host.Addr)
+		expect(time.Minute, down)
+		join()
+		expect(time.Hour, up)
+		r.Leave(host.Addr)
+		expect(linger-1, down)
+		expect(1, farm.Update{Gone: []string{"a:1"}, Settled: true})
+	})
+}
+
+func TestJoinsAreCoalescedAndPrompt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := New()
+		after := listen(t, r)
+		after(0)
+		updates, told := 0, 0
+		for i := range 1100 {
+			if i < 1000 {
+				if err := r.Join(grid.Member{Addr: fmt.Sprint("h:", i)}); err != nil {
+					t.Fatal(err)
+				}
+			}
+			for _, update := range after(time.Millisecond) {
+				updates, told = updates+1, told+len(update.Members)
+			}
+			if told < min(1000, i-100) {
+				t.Fatalf("after %d ms only %d joins were told", i, told)
+			}
+		}
+		if told != 1000 || updates > 21 {
+			t.Fatalf("%d joins in %d updates", told, updates)
+		}
+	})
+}
