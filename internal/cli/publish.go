@@ -12,6 +12,8 @@ import (
 	"github.com/vbauerster/mpb/v8/decor"
 	"golang.org/x/term"
 
+	"swarmboot/internal/farm"
+	"swarmboot/internal/keys"
 	"swarmboot/internal/piece"
 	"swarmboot/internal/publish"
 	"swarmboot/internal/store"
@@ -20,7 +22,10 @@ import (
 type publishCommand struct {
 	Image string `arg:"" help:"A raw or qcow2 file, a block device, or - for raw bytes on standard input."`
 	Name  string `required:"" help:"The name that guests attach by. It can never stand for other bytes."`
-	Store string `required:"" placeholder:"DIR" help:"The store's folder."`
+	Store string `placeholder:"DIR" help:"Publish into this store's folder."`
+
+	To  []string `placeholder:"HOST:PORT" help:"Publish to these origins instead. It succeeds only if all hold the image."`
+	Key string   `default:"/etc/swarmboot/swarm.key" placeholder:"FILE" help:"With --to: a publisher key or the farm key (default: ${default})."`
 
 	Parent         string     `placeholder:"NAME" help:"The image whose boots predict this one's (default: the one that it shares most with)."`
 	SHA256         piece.Name `name:"sha256" env:"SWARMBOOT_SHA256" placeholder:"HEX" help:"Refuse the input file unless it has this checksum."`
@@ -28,27 +33,54 @@ type publishCommand struct {
 	AllowTruncated bool       `help:"Accept a raw image that is shorter than its partition table or file system says."`
 }
 
+// Validate is called by the parser.
+func (c *publishCommand) Validate() error {
+	if c.Store == "" && len(c.To) == 0 {
+		return errors.New("say where to, with --store or --to")
+	}
+	return nil
+}
+
 func (c *publishCommand) Run(e *env) error {
-	var progress publish.Progress
-	show, finish := progressBar(c.Name)
-	record, err := publish.Run(e.ctx, publish.Config{
+	config := publish.Config{
 		Path: c.Image, Name: c.Name, Store: c.Store, Parent: c.Parent, SHA256: c.SHA256,
 		FollowBacking: c.FollowBacking, AllowTruncated: c.AllowTruncated,
-		Progress: func(p publish.Progress) { progress = p; show(p.Done, p.Total) },
-	})
+	}
+	var upload *farm.Upload
+	if len(c.To) > 0 {
+		client, err := farmFlags{c.To, c.Key}.connect(keys.Publisher)
+		if err != nil {
+			return err
+		}
+		defer client.Close()
+		config.To = func(ctx context.Context) (_ publish.Destination, err error) {
+			upload, err = client.Upload(ctx)
+			return upload, err
+		}
+	}
+	var progress publish.Progress
+	show, finish := progressBar(c.Name)
+	config.Progress = func(p publish.Progress) { progress = p; show(p.Done, p.Total) }
+	record, err := publish.Run(e.ctx, config)
 	finish()
-	if errors.Is(err, context.Canceled) {
-		return fmt.Errorf("interrupted; %s was not published", c.Name)
+	if err != nil && e.ctx.Err() != nil {
+		return fmt.Errorf("interrupted; the same command finishes publishing %s", c.Name)
 	} else if err != nil {
 		return err
+	}
+	size := func(n int64) string { return humanize.Bytes(uint64(n)) }
+	cost := fmt.Sprintf("%s was already stored, and the rest took %s", size(progress.Known), size(progress.Added))
+	var sent *int64
+	if upload != nil {
+		sent = new(upload.Sent())
+		cost = fmt.Sprintf("it compresses to %s, and %s went to the origins in all", size(progress.Added), size(*sent))
 	}
 	return e.print(struct {
 		store.Record
 		publish.Progress
-	}{record, progress}, func(w io.Writer) {
-		size := func(n int64) string { return humanize.Bytes(uint64(n)) }
-		fmt.Fprintf(os.Stderr, "%s: a disk of %s with %s of data; %s was already stored, and the rest took %s\n",
-			record.Name, size(record.Size), size(progress.Data), size(progress.Known), size(progress.Added))
+		Sent *int64 `json:"sent,omitempty"`
+	}{record, progress, sent}, func(w io.Writer) {
+		fmt.Fprintf(os.Stderr, "%s: a disk of %s with %s of data; %s\n", record.Name, size(record.Size), size(progress.Data), cost)
 		fmt.Fprintln(w, record.Digest)
 	})
 }

@@ -6,6 +6,8 @@ import (
 	"syscall"
 	"testing"
 	"time"
+
+	"swarmboot/internal/vfs"
 )
 
 func cpuTime() time.Duration {
@@ -66,4 +68,21 @@ func BenchmarkResolve800(b *testing.B) {
 	slices.Sort(took)
 	b.ReportMetric(1000*took[len(took)/2].Seconds(), "median-ms")
 	b.ReportMetric(1000*took[len(took)-1].Seconds(), "slowest-ms")
+}
+
+// An origin with an empty disk copies an image of 1 GiB, which does not compress.
+func BenchmarkCatchUp(b *testing.B) {
+	r := newRig(b, 1)
+	r.origins[0].onRealDisk()
+	const size = 1 << 30
+	r.publish("rc", randomImage(1, size))
+	b.SetBytes(size)
+	cpu := cpuTime()
+	for b.Loop() {
+		empty := &site{rig: r, addr: "127.0.0.1:0", disk: vfs.OS, dir: b.TempDir(), peers: []string{r.origins[0].addr}}
+		empty.start()
+		eventually(b, "the copy", func() bool { _, err := empty.store.Image("rc"); return err == nil })
+		empty.stop()
+	}
+	b.ReportMetric((cpuTime()-cpu).Seconds()/float64(b.N), "cpu-s/op")
 }
