@@ -20,7 +20,7 @@ It counts MB decoded; two guests start within 0.1 s, and the figure is the mean 
 | **Blocks that some guest has not read, LRU** | 801 | 1720 | 1544 | 1450 | 1389 | 26828 |
 | The same; past the newest quarter, evict at random | 825 | 1756 | 1574 | 1472 | 1395 | 27590 |
 | The same; evict the newest | 918 | 1992 | 1781 | 1631 | 1517 | 32859 |
-| The same; evict what fewest guests still want | 802 | 1778 | 1597 | 1485 | 1415 | 30599 |
+| The same; evict what fewest guests still want | 802 | 1778 | 1597 | 1485 | 1405 | 30599 |
 | Knowing the future | 778 | 1429 | 1296 | 1226 | 1172 | 15375 |
 | Unlimited memory | 771 | 836 | 836 | 836 | 836 | 930 |
 
