@@ -124,6 +124,9 @@ func (s *segment) process(ctx context.Context, in *input, to Destination) error 
 	copy(data, left.data)
 
 	for _, at := range spans {
+		if err := ctx.Err(); err != nil {
+			return err
+		}
 		plain := data[at.first*piece.BlockSize : min(at.end*piece.BlockSize, len(data))]
 		e := index.Entry{Offset: offset + int64(at.first*piece.BlockSize), Length: uint32(len(plain))}
 		if e.Ref, err = s.store(plain, to); err != nil {

@@ -104,18 +104,18 @@ func (s *Store) refresh() (*table, error) {
 	for _, p := range old.packs {
 		gone[p.name] = p
 	}
-	var added entries
+	var added []entries
 	for _, name := range names {
 		if p := gone[name]; p != nil {
 			t.packs[p.number] = p
 			delete(gone, name)
 		} else if strings.HasSuffix(name, packSuffix) {
-			added = s.addPack(t, name, added)
+			added = append(added, s.addPack(t, name))
 		}
 	}
 	if len(gone) > 0 || t.lastNumber != old.lastNumber {
 		t.version++
-		t.entries = t.merge(added)
+		t.entries = t.merge(slices.Concat(added...))
 	}
 	s.table.Store(t)
 	for _, p := range gone {
@@ -132,28 +132,31 @@ func (s *Store) refresh() (*table, error) {
 	return t, nil
 }
 
-func (s *Store) addPack(t *table, name string, added entries) entries {
+func (s *Store) addPack(t *table, name string) entries {
 	p := &pack{name: name, path: s.path(packsDir, name)}
 	rows, size, err := readPackTable(s.fs, p.path)
 	if errors.Is(err, fs.ErrNotExist) {
 		t.version++ // it was just rewritten, so a reader should look again
-		return added
+		return nil
 	} else if err != nil {
 		t.unreadable[name] = err
-		return added
+		return nil
 	}
 	t.lastNumber++
 	p.number, p.size = t.lastNumber, size
 	t.packs[p.number] = p
-	for _, row := range rows {
-		added = append(added, entry{keyOf(row.name), location{p.number, row.offset, row.size}})
+	added := make(entries, len(rows))
+	for i, row := range rows {
+		added[i] = entry{keyOf(row.name), location{p.number, row.offset, row.size}}
 	}
 	return added
 }
 
 // merge joins added to those of the table's entries whose packs remain. Newer copies come first.
 func (t *table) merge(added entries) entries {
-	added.sort()
+	if added.sort(); len(t.entries) == 0 {
+		return added
+	}
 	merged := make(entries, 0, len(t.entries)+len(added))
 	for _, e := range t.entries {
 		for len(added) > 0 && added[0].key.compare(&e.key) <= 0 {
