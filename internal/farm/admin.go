@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"maps"
 	"slices"
 	"strings"
@@ -18,12 +17,12 @@ import (
 // The paths that publishers and other origins use.
 const (
 	PathNotes   = "/notes"   // Introduction -> Notes
-	PathPiece   = "/piece"   // piece.Name -> the stored bytes
+	PathPieces  = "/pieces"  // []piece.Name -> those that the origin has, see AppendPiece
 	PathBoots   = "/boots"   // a digest -> []profile.Summary
 	PathBoot    = "/boot"    // Boot without Data -> Boot
 	PathLease   = "/lease"   // a reply that stays open, and keeps gc away meanwhile
 	PathOffer   = "/offer"   // []piece.Name -> []bool: whether the origin lacks each
-	PathUpload  = "/upload"  // pieces, see ReadPiece
+	PathUpload  = "/upload"  // pieces, see AppendPiece
 	PathBind    = "/bind"    // store.Record -> the store.Record as bound
 	PathRemove  = "/remove"  // []string of names
 	PathCollect = "/collect" // Collection -> store.Report
@@ -83,37 +82,6 @@ func (c *Client) Notes(ctx context.Context, from Introduction) (map[string]Notes
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	return each[Notes](ctx, c, PathNotes, from)
-}
-
-// Get makes the client a piece.Source for copying stores. It tries each origin in turn.
-func (c *Client) Get(ctx context.Context, ref piece.Ref, _ piece.Urgency) ([]byte, error) {
-	var errs error
-	for _, origin := range c.origins {
-		stored, err := c.getFrom(ctx, origin, ref.Name)
-		if err == nil {
-			return stored, nil
-		}
-		errs = errors.Join(errs, err)
-	}
-	return nil, errs
-}
-
-func (c *Client) getFrom(ctx context.Context, origin string, name piece.Name) ([]byte, error) {
-	ctx, cancel := context.WithTimeout(ctx, transferTimeout)
-	defer cancel()
-	body, err := c.postJSON(ctx, origin, PathPiece, name)
-	if err != nil {
-		return nil, err
-	}
-	defer body.Close()
-	stored, err := io.ReadAll(io.LimitReader(body, piece.MaxStored))
-	if err != nil {
-		return nil, c.unreachable(origin, err)
-	}
-	if piece.Sum(stored) != name {
-		return nil, fmt.Errorf("origin %s sent wrong bytes for piece %s", origin, name)
-	}
-	return stored, nil
 }
 
 // Boots calls take for each boot of an image that an origin keeps and that want accepts.

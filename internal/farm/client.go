@@ -28,8 +28,8 @@ const (
 	pingTimeout = 5 * time.Second
 	// callTimeout bounds the calls that do little work.
 	callTimeout = 10 * time.Second
-	// transferTimeout bounds the copying of one piece, or of one image's boots.
-	transferTimeout = time.Minute
+	// transferTimeout bounds the copying of a batch of pieces, or of one image's boots.
+	transferTimeout = 5 * time.Minute
 )
 
 // Client talks to a farm's origins, over one connection each.

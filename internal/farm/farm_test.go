@@ -91,10 +91,10 @@ func TestChoose(t *testing.T) {
 }
 
 func FuzzReadPiece(f *testing.F) {
-	f.Add(appendPiece(nil, piece.Name{1}, []byte("stored")))
+	f.Add(AppendPiece(nil, piece.Name{1}, []byte("stored")))
 	buf := new([piece.MaxStored]byte)
 	f.Fuzz(func(t *testing.T, data []byte) {
-		if name, stored, err := ReadPiece(bytes.NewReader(data), buf); err == nil && !bytes.HasPrefix(data, appendPiece(nil, name, stored)) {
+		if name, stored, err := readPiece(bytes.NewReader(data), buf); err == nil && !bytes.HasPrefix(data, AppendPiece(nil, name, stored)) {
 			t.Fatal("the piece is not what was sent")
 		}
 	})

@@ -108,7 +108,7 @@ func (u *Upload) Add(name piece.Name, stored, _ []byte) error {
 			b.data = make([]byte, 0, batchBytes+pieceHeader+piece.MaxStored)
 		}
 		start := len(b.data)
-		b.data = appendPiece(b.data, name, stored)
+		b.data = AppendPiece(b.data, name, stored)
 		b.names, b.frames = append(b.names, name), append(b.frames, b.data[start:])
 		if len(b.data) >= batchBytes || len(b.names) == batchPieces {
 			u.flush()

@@ -3,8 +3,7 @@ package origin
 import (
 	"errors"
 	"fmt"
-	"io/fs"
-	"net/http"
+	"maps"
 	"slices"
 	"time"
 
@@ -79,7 +78,7 @@ func (c *copier) round() {
 		for digest := range peer.Notes.Holds {
 			if !listed[digest] {
 				c.try(job{peer.Addr, "a removed image that is in use", digest, 0}, func() error {
-					return c.store.Fetch(c.ctx, store.Record{Digest: digest, Size: index.AnySize}, peer.Client)
+					return peer.Client.CopyImage(c.ctx, c.store, store.Record{Digest: digest, Size: index.AnySize})
 				})
 			}
 		}
@@ -107,7 +106,7 @@ func (c *copier) copyImage(peer peers.Peer, image store.Record) error {
 	case errors.Is(err, store.ErrTaken):
 		return fmt.Errorf("the origins disagree, and only removing the name settles it: %w", err)
 	}
-	err := c.store.Fetch(c.ctx, image, peer.Client)
+	err := peer.Client.CopyImage(c.ctx, c.store, image)
 	if err == nil {
 		err = c.store.Restore(image)
 	}
@@ -131,61 +130,17 @@ func (c *copier) copyBoots(peer peers.Peer, digest piece.Name) error {
 
 // repair fetches again the pieces that reads have found damaged, starting with first.
 func (c *copier) repair(first piece.Name) {
-	writer, err := c.store.NewWriter()
-	if err != nil {
-		return // the next read of the piece brings it up again
-	}
-	names := map[piece.Name]bool{first: true}
+	set := map[piece.Name]bool{first: true}
 	for range len(c.damaged) {
-		names[<-c.damaged] = true
+		set[<-c.damaged] = true
 	}
-	repaired := 0
-	for name := range names {
-		for _, peer := range c.peers.Heard(false) {
-			if c.store.Has(name) {
-				break
-			}
-			if stored, err := peer.Client.Get(c.ctx, piece.Ref{Name: name}, piece.Bulk); err == nil && writer.Add(name, stored) == nil {
-				repaired++
-				break
-			}
-		}
+	names := slices.Collect(maps.Keys(set))
+	var err error
+	for _, peer := range c.peers.Heard(false) {
+		err = errors.Join(err, peer.Client.CopyPieces(c.ctx, c.store, names))
 	}
-	err = writer.Commit()
 	c.diskTrouble.Do(func() {
-		c.log.Warn("the store is damaged: run `swarmboot verify`", "pieces", len(names), "fetched_again", repaired, "error", err)
+		c.log.Warn("the store is damaged: run `swarmboot verify`",
+			"pieces", len(set), "not_mended", len(slices.DeleteFunc(names, c.store.Has)), "error", err)
 	})
-}
-
-// What follows is the other side: the requests that copiers and `verify` make.
-
-func (o *Origin) givePiece(w http.ResponseWriter, r *http.Request) error {
-	name, err := decode[piece.Name](w, r)
-	if err != nil {
-		return err
-	}
-	stored, err := o.store.Read(name)
-	if err != nil {
-		return err
-	}
-	_, _ = w.Write(stored) // fails only if the caller has gone
-	return nil
-}
-
-func (o *Origin) listBoots(_ *http.Request, digest piece.Name) ([]profile.Summary, error) {
-	if err := o.checkDigest(digest); err != nil {
-		return nil, err
-	}
-	return o.library.List(digest)
-}
-
-func (o *Origin) giveBoot(_ *http.Request, wanted farm.Boot) (farm.Boot, error) {
-	boot, err := o.library.Boot(wanted.Digest, wanted.ID)
-	if errors.Is(err, fs.ErrNotExist) {
-		err = fmt.Errorf("boot %.80q: %w", wanted.ID, farm.ErrNotFound)
-	}
-	if err == nil {
-		wanted.Data, err = boot.MarshalBinary()
-	}
-	return wanted, err
 }

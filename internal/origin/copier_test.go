@@ -134,15 +134,20 @@ func TestRestartedOriginServesAloneAndPublishesOnceItsPeerIsForgotten(t *testing
 	eventually(t, "a forgotten origin that returns catches up", func() bool { return lost.has("next") })
 }
 
-func flipByte(t *testing.T, pattern string, offset int64) {
-	paths, _ := filepath.Glob(pattern)
-	if len(paths) != 1 {
-		t.Fatalf("%s matches %v", pattern, paths)
-	}
-	data, err := os.ReadFile(paths[0])
+// flipByte damages the middle of the largest file in a folder.
+func flipByte(t *testing.T, dir string) {
+	files, err := os.ReadDir(dir)
 	check(t, err)
-	data[offset] ^= 1
-	check(t, os.WriteFile(paths[0], data, 0o644))
+	var path string
+	var largest []byte
+	for _, file := range files {
+		data, err := os.ReadFile(filepath.Join(dir, file.Name()))
+		if check(t, err); len(data) > len(largest) {
+			path, largest = filepath.Join(dir, file.Name()), data
+		}
+	}
+	largest[len(largest)/2] ^= 1
+	check(t, os.WriteFile(path, largest, 0o644))
 }
 
 func TestRepair(t *testing.T) {
@@ -152,8 +157,8 @@ func TestRepair(t *testing.T) {
 	damaged.onRealDisk()
 	r.publish("rc", randomImage(1, 4<<20))
 	damaged.stop()
-	flipByte(t, filepath.Join(damaged.dir, "packs", "*"), 1<<20)
-	flipByte(t, filepath.Join(damaged.dir, "images", "*"), 30)
+	flipByte(t, filepath.Join(damaged.dir, "packs"))
+	flipByte(t, filepath.Join(damaged.dir, "images"))
 
 	st, err := store.Open(vfs.OS, damaged.dir)
 	check(t, err)
@@ -175,7 +180,7 @@ func TestDamageThatAReadFindsIsMended(t *testing.T) {
 	damaged := r.origins[0]
 	damaged.onRealDisk()
 	record := r.publish("rc", randomImage(1, 4<<20))
-	flipByte(t, filepath.Join(damaged.dir, "packs", "*"), 1<<20)
+	flipByte(t, filepath.Join(damaged.dir, "packs"))
 	refs, err := damaged.store.Damaged(t.Context(), record)
 	if err != nil || len(refs) != 1 {
 		t.Fatal(refs, err)

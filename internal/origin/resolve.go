@@ -84,7 +84,7 @@ func (o *Origin) hold(by farm.Holder, record store.Record) error {
 		return err
 	}
 	if err := o.holds.Add(by, record.Digest); err != nil {
-		return err
+		return retry.Later(err)
 	}
 	_, err := o.store.Image(record.Name)
 	return err

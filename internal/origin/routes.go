@@ -25,7 +25,7 @@ func (o *Origin) routes() http.Handler {
 	route(farm.PathResolve, answer(o.resolve), everyone...)
 	route(farm.PathHandIn, answer(o.handIn), everyone...)
 	route(farm.PathNotes, answer(o.giveNotes), everyone...)
-	route(farm.PathPiece, o.givePiece, keys.Origin, keys.Publisher)
+	route(farm.PathPieces, o.givePieces, keys.Origin, keys.Publisher)
 	route(farm.PathBoots, answer(o.listBoots), keys.Origin)
 	route(farm.PathBoot, answer(o.giveBoot), keys.Origin)
 	route(farm.PathLease, o.lease, keys.Publisher)

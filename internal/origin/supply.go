@@ -1,0 +1,54 @@
+package origin
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"net/http"
+
+	"swarmboot/internal/farm"
+	"swarmboot/internal/piece"
+	"swarmboot/internal/profile"
+)
+
+// supplyBytes is how much is gathered for one write.
+const supplyBytes = 1 << 20
+
+// givePieces serves other origins' copiers, and `verify`. It leaves out what it has no good copy of.
+func (o *Origin) givePieces(w http.ResponseWriter, r *http.Request) error {
+	names, err := decode[[]piece.Name](w, r)
+	if err != nil {
+		return err
+	}
+	var stream []byte
+	for i, name := range names {
+		if stored, err := o.read(name); err == nil {
+			stream = farm.AppendPiece(stream, name, stored)
+		}
+		if len(stream) >= supplyBytes || i == len(names)-1 {
+			if send(w, stream) != nil {
+				break // the caller has gone
+			}
+			stream = stream[:0]
+		}
+	}
+	return nil
+}
+
+func (o *Origin) listBoots(_ *http.Request, digest piece.Name) ([]profile.Summary, error) {
+	if err := o.checkDigest(digest); err != nil {
+		return nil, err
+	}
+	return o.library.List(digest)
+}
+
+func (o *Origin) giveBoot(_ *http.Request, wanted farm.Boot) (farm.Boot, error) {
+	boot, err := o.library.Boot(wanted.Digest, wanted.ID)
+	if errors.Is(err, fs.ErrNotExist) {
+		err = fmt.Errorf("boot %.80q: %w", wanted.ID, farm.ErrNotFound)
+	}
+	if err == nil {
+		wanted.Data, err = boot.MarshalBinary()
+	}
+	return wanted, err
+}
