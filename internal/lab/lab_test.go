@@ -52,7 +52,7 @@ func TestStorms(t *testing.T) {
 		"--train previous --warm":  func(r storm.Result) bool { return r.Train == "previous" && r.FromOrigins < r.Distinct },
 		"--train none --cold-join": func(r storm.Result) bool { return r.FromOrigins > r.Distinct/2 && r.Distinct > 0 },
 		"--local --depth 4":        func(r storm.Result) bool { return r.Local && r.FromOrigins == 0 },
-		"--train stale --think-scale 30 --fault 500ms:corrupt:host1,600ms:restart:host1,0s:pause:host2": func(r storm.Result) bool {
+		"--train stale --think-scale 90 --fault 500ms:corrupt:host1,600ms:restart:host1,0s:pause:host2": func(r storm.Result) bool {
 			return r.Guests.Count == 2 && r.Faulted.Unfinished == 2 && r.Restarts == 1
 		},
 	} {

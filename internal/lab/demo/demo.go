@@ -61,7 +61,7 @@ func open(ctx context.Context, ref *string) (_ synth.Source, err error) {
 	acceptable := errors.New("acceptable")
 	_, err = publish.Run(ctx, publish.Config{Path: *ref, Name: "demo", To: func(context.Context) (publish.Destination, error) { return nil, acceptable }})
 	if !errors.Is(err, acceptable) {
-		return nil, err
+		return nil, fmt.Errorf("a plain publish refuses this image: %w", err)
 	}
 	file, err := os.Open(*ref)
 	if err != nil {
