@@ -1,6 +1,6 @@
 # The lab
 
-All timings here are from a 32-core AMD EPYC that other work kept at a load of 35 to 80, so they are pessimistic and
+All timings here are from a 32-core AMD EPYC that other work kept at a load of 15 to 80, so they are pessimistic and
 only comparable within one table.
 
 ## Blocks that are cheap to check and dear to decode
@@ -17,6 +17,10 @@ numbers walk through all 8,192 variants, so a compressor finds nothing to share 
 Generating ran at 17 GB/s on a core, and generating and comparing at 7.0 to 11.8 GB/s (`BenchmarkGenerate`,
 `BenchmarkCheck`). A 30 GB image takes 2.8 s to write to /dev/null. Through a pipe it took 22 s under a load of 80, nearly
 all of it in the kernel.
+
+In place, with cold caches, checking is slower. Two full boots of a 30 GB image, pinned to one core, cost the stand-in guests
+1.0 and 1.8 CPU-seconds in two runs, and 35 MB. In the first, 0.29 s was checking (about 5 GB/s) and half was system calls,
+which a hypervisor would make too.
 
 The lengths of literals and repeats set the decoding speed. Each row is three runs on 64 KiB pieces, alternating with pieces
 of Debian's shared libraries, which packed 3.04 to 1:

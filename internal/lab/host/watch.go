@@ -77,6 +77,9 @@ func (w *watcher) sample(ctx context.Context, start time.Time) int {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if err == nil {
+		if w.last.Started.IsZero() && now.Started.Before(start.Add(-Lead)) {
+			w.last = now // it was silent at the start, and its counters hold earlier work
+		}
 		w.add(now, time.Since(start))
 	}
 	return len(w.record.Samples)
