@@ -9,6 +9,7 @@ import (
 	"swarmboot/internal/base"
 	"swarmboot/internal/config"
 	"swarmboot/internal/keys"
+	"swarmboot/internal/monitor"
 	"swarmboot/internal/node"
 	"swarmboot/internal/systemd"
 	"swarmboot/internal/tune"
@@ -24,6 +25,7 @@ type nodeCommand struct {
 	CacheSize      config.Size   `default:"20GiB" help:"The most that the cache keeps on disk."`
 	BackgroundRate config.Rate   `placeholder:"RATE" help:"The most that background fill fetches, such as 10MB/s (default: no cap)."`
 	ReadPatience   time.Duration `default:"60s" help:"How long a read waits for a piece that nobody supplies before it fails."`
+	Monitor        string        `placeholder:"IP:PORT" help:"Where to serve metrics and health checks, or off (default: 127.0.0.1:7481, if it is free)."`
 
 	Pprof      string `hidden:"" placeholder:"IP:PORT" help:"Serve Go's profiles on this address."`
 	CPUProfile string `hidden:"" name:"cpu-profile" placeholder:"DIR" help:"Write CPU and allocation profiles into this folder at exit."`
@@ -64,8 +66,13 @@ func (c *nodeCommand) Run(e *env) (err error) {
 	if err != nil {
 		return err
 	}
+	stopMonitor, err := monitor.Serve(c.Monitor, monitor.Node(n.Status), e.log)
+	if err != nil {
+		return errors.Join(err, n.Close())
+	}
 	e.ready()
 	<-e.ctx.Done()
+	stopMonitor()
 	return n.Close()
 }
 

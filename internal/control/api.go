@@ -32,6 +32,8 @@ type Status struct {
 	Started time.Time `json:"started"`
 	// Members counts the hosts that are known and not down, this one included.
 	Members        int          `json:"members"`
+	Origins        []string     `json:"origins"` // those that the node is checked in with
+	Reads          farm.Reads   `json:"reads"`
 	FromPeers      int64        `json:"from_peers"`
 	FromOrigins    int64        `json:"from_origins"`
 	FromOtherRacks int64        `json:"from_other_racks"`

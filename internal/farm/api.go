@@ -107,10 +107,12 @@ type Catalog struct {
 
 // Report is a host's account of itself.
 type Report struct {
-	FromPeers   int64    `json:"from_peers"` // bytes since the node started
-	FromOrigins int64    `json:"from_origins"`
-	Sent        int64    `json:"sent"`
-	Suspects    []string `json:"suspects,omitempty"`
+	Started     time.Time `json:"started"`    // the node's start
+	FromPeers   int64     `json:"from_peers"` // bytes since the node started
+	FromOrigins int64     `json:"from_origins"`
+	Sent        int64     `json:"sent"`
+	Reads       Reads     `json:"reads"`
+	Suspects    []string  `json:"suspects,omitempty"`
 	// VMs must list every disk on the host, kept ones included: gc spares only what they stand on.
 	VMs []VM `json:"vms,omitempty"`
 }

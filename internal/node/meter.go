@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -13,10 +14,32 @@ import (
 	"swarmboot/internal/swarm"
 )
 
-const (
-	slowRead = 2 * time.Second        // the promised bound on a read
-	stall    = 100 * time.Millisecond // a wait this long extends a boot, even if its piece is not new
-)
+const stall = 100 * time.Millisecond // a wait this long extends a boot, even if its piece is not new
+
+// allReads counts every read that the process has served, so it outlives the VMs.
+var allReads readTotals
+
+type readTotals struct {
+	byLatency      [len(farm.LatencyBounds) + 1]atomic.Int64
+	failed, micros atomic.Int64
+}
+
+func (t *readTotals) add(took time.Duration, err error) {
+	class, _ := slices.BinarySearch(farm.LatencyBounds[:], took)
+	t.byLatency[class].Add(1)
+	t.micros.Add(took.Microseconds())
+	if err != nil {
+		t.failed.Add(1)
+	}
+}
+
+func (t *readTotals) load() farm.Reads {
+	reads := farm.Reads{Failed: t.failed.Load(), Seconds: float64(t.micros.Load()) / 1e6}
+	for i := range t.byLatency {
+		reads.ByLatency[i] = t.byLatency[i].Load()
+	}
+	return reads
+}
 
 // readStats counts one guest's reads.
 type readStats struct {
@@ -31,11 +54,12 @@ func newReadStats() *readStats {
 }
 
 func (s *readStats) add(_ int, took time.Duration, err error) {
+	allReads.add(took, err)
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	_ = s.micros.RecordValue(min(took, time.Hour).Microseconds()) // always in range
 	s.longest = max(s.longest, took)
-	if took > slowRead {
+	if took > farm.SlowRead {
 		s.slow++
 	}
 	if err != nil {

@@ -1,0 +1,66 @@
+package monitor
+
+import (
+	"context"
+	"errors"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"swarmboot/internal/control"
+)
+
+// Node describes a node through its status.
+func Node(status func(context.Context) (control.Status, error)) Daemon {
+	return Daemon{
+		defaultAddr: "127.0.0.1:7481",
+		metrics: func(m metrics) {
+			if s, err := status(context.Background()); err != nil {
+				m(prometheus.NewInvalidMetric(describe("node_info", "", nil), err))
+			} else {
+				nodeMetrics(m, s)
+			}
+		},
+		ready: func(ctx context.Context) error {
+			s, err := status(ctx)
+			if err == nil && len(s.Origins) == 0 {
+				return errors.New("no origin can be reached")
+			}
+			return err
+		},
+	}
+}
+
+func nodeMetrics(m metrics, s control.Status) {
+	m.gauge("node_info", "The node's version.", 1, prometheus.Labels{"version": s.Version})
+	m.traffic("node", s.FromPeers, s.FromOrigins, s.Reads)
+	m.counter("node_cross_rack_bytes_total", "Bytes received from peers in other racks.", s.FromOtherRacks, nil)
+	m.counter("node_sent_bytes_total", "Bytes of pieces sent to peers.", s.Sent, nil)
+	m.gauge("node_origins", "Origins that the node is checked in with.", float64(len(s.Origins)), nil)
+	m.gauge("node_members", "Hosts known to be up, this one included.", float64(s.Members), nil)
+	m.gauge("node_links", "Links that the node has dialled.", float64(s.Links), nil)
+	m.gauge("node_suspects", "Neighbours that are slow, unreachable or shunned.", float64(len(s.Suspects)), nil)
+	m.gauge("node_cache_bytes", "Bytes of pieces in the cache.", float64(s.Cache.Bytes), nil)
+	m.gauge("node_cache_limit_bytes", "The most that the cache keeps of pieces.", float64(s.Cache.Limit), nil)
+	m.counter("node_cache_damaged_total", "Cached pieces or records that failed a check.", s.Cache.Damaged, nil)
+	m.counter("node_cache_evicted_total", "Pieces removed to make room.", s.Cache.Evicted, nil)
+	m.counter("node_cache_write_errors_total", "Failed writes and syncs of the cache.", s.Cache.WriteErrors, nil)
+	var overlays int64
+	disks := map[string]float64{"refused": 0, "kept": 0, "booting": 0, "attached": 0}
+	for _, disk := range s.VMs {
+		overlays += disk.OverlayBytes
+		switch {
+		case disk.Refused != "":
+			disks["refused"]++
+		case disk.Kept:
+			disks["kept"]++
+		case disk.Activity.Booting:
+			disks["booting"]++
+		default:
+			disks["attached"]++
+		}
+	}
+	m.gauge("node_overlay_bytes", "Disk space that guests' writes take.", float64(overlays), nil)
+	for state, count := range disks {
+		m.gauge("node_disks", "VMs' disks.", count, prometheus.Labels{"state": state})
+	}
+}

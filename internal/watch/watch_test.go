@@ -1,0 +1,185 @@
+package watch
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"go.uber.org/goleak"
+
+	"swarmboot/internal/farm"
+	"swarmboot/internal/grid"
+	"swarmboot/internal/origin/roster"
+	"swarmboot/internal/seed"
+)
+
+func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
+
+// fixture is a watcher on a real roster, with a clock that only the test moves.
+type fixture struct {
+	*roster.Roster
+	t       *testing.T
+	watcher *Watcher
+	started time.Time
+}
+
+func (fixture) Stats() seed.Stats { return seed.Stats{} }
+
+func watching(t *testing.T, hosts int, test func(f *fixture)) {
+	synctest.Test(t, func(t *testing.T) {
+		f := &fixture{Roster: roster.New(), t: t, started: time.Now()}
+		defer f.Close()
+		f.watcher = New(f)
+		ctx, stop := context.WithCancel(t.Context())
+		defer stop()
+		go f.watcher.Run(ctx)
+		for i := range hosts {
+			if err := f.Join(grid.Member{Addr: addr(i), Rack: fmt.Sprint("rack", i/20)}); err != nil {
+				t.Fatal(err)
+			}
+		}
+		time.Sleep(Period / 2)
+		test(f)
+	})
+}
+
+func addr(host int) string { return fmt.Sprintf("host%d:7401", host) }
+
+// report hands in a report, and lets one sample pass.
+func (f *fixture) report(host int, report farm.Report) {
+	if report.Started.IsZero() {
+		report.Started = f.started
+	}
+	f.SetReport(addr(host), report)
+	time.Sleep(Period)
+}
+
+func (f *fixture) view() View { return f.watcher.View(farm.WatchQuery{}) }
+
+func (f *fixture) expect(what string, got, want any) {
+	f.t.Helper()
+	if fmt.Sprint(got) != fmt.Sprint(want) {
+		f.t.Errorf("%s: got %v, want %v", what, got, want)
+	}
+}
+
+func (f *fixture) expectStates(want ...State) {
+	f.t.Helper()
+	var got []State
+	for _, h := range f.view().Hosts {
+		got = append(got, h.State)
+	}
+	f.expect("states", got, want)
+}
+
+func TestTrafficIsCountedOnceAcrossRestarts(t *testing.T) {
+	watching(t, 2, func(f *fixture) {
+		f.report(0, farm.Report{FromPeers: 100})
+		f.report(0, farm.Report{FromPeers: 130})
+		f.report(0, farm.Report{FromPeers: 500, Started: time.Now()}) // restarted, and already past its old count
+		old := f.started.Add(-time.Hour)
+		f.report(1, farm.Report{FromPeers: 9000, Started: old}) // from before the origin started
+		f.report(1, farm.Report{FromPeers: 9007, Started: old})
+		var got []int64
+		for _, s := range f.view().Samples {
+			got = append(got, s.FromPeers)
+		}
+		f.expect("samples", got, []int64{100, 30, 500, 0, 7})
+		time.Sleep(time.Hour)
+		f.expect("total", f.view().Total.FromPeers, 637)
+		f.expect("samples kept", len(f.view().Samples), maxSamples)
+	})
+}
+
+func TestImagesKeepTheirDetachedBootsAndTheirOwnBytes(t *testing.T) {
+	watching(t, 1, func(f *fixture) {
+		idle := farm.VM{Name: "idle", Image: "old", Attached: time.Now(), Boot: time.Second, Reads: 5}
+		f.report(0, farm.Report{FromOrigins: 40, VMs: []farm.VM{idle}})
+		quick := farm.VM{Name: "quick", Image: "new", Attached: time.Now(), Boot: 2 * time.Second, Reads: 10}
+		late := farm.VM{Name: "late", Image: "new", Attached: time.Now(), Boot: 9 * time.Second, Booting: true, Reads: 20, SlowReads: 1}
+		f.report(0, farm.Report{FromOrigins: 50, FromPeers: 600, VMs: []farm.VM{idle, quick, late}})
+		f.expect("booting", f.view().Counts, Counts{Up: 1, VMs: 3, Booting: 1})
+		kept := farm.VM{Name: "late", Image: "new", Attached: late.Attached, Kept: true}
+		f.report(0, farm.Report{FromOrigins: 50, FromPeers: 700, VMs: []farm.VM{idle, kept}})
+		f.report(0, farm.Report{FromOrigins: 50, FromPeers: 5000, VMs: []farm.VM{idle, kept}}) // warming
+
+		v := f.watcher.View(farm.WatchQuery{VM: "late"})
+		var got []string
+		for _, i := range v.Images {
+			got = append(got, fmt.Sprintln(i.Name, i.Boots, i.Reads, i.SlowReads, i.FromPeers, i.FromOrigins, i.Slowest[0].Name))
+		}
+		f.expect("images", got, []string{"new 2 30 1 700 10 late\n", "old 1 5 0 0 40 idle\n"})
+		f.expect("counts", v.Counts, Counts{Up: 1, VMs: 1})
+		f.expect("the named VM", []any{len(v.Named), v.Named[0].State(), v.Named[0].BootTime()}, []any{1, "ended", "≥ 9.0 s"})
+	})
+}
+
+func TestEndedVMsAreBounded(t *testing.T) {
+	watching(t, 1, func(f *fixture) {
+		for range 12 {
+			var vms []farm.VM
+			for i := range 1000 {
+				vms = append(vms, farm.VM{Name: fmt.Sprint("vm", i), Image: "rc", Attached: time.Now(), Boot: time.Second})
+			}
+			f.report(0, farm.Report{VMs: vms})
+		}
+		f.expect("boots", f.view().Images[0].Boots, maxEnded+1000)
+	})
+}
+
+func TestSlowHosts(t *testing.T) {
+	watching(t, 3, func(f *fixture) {
+		f.report(0, farm.Report{Suspects: []string{addr(1), addr(2)}})
+		f.expectStates(Up, Up, Up)
+		f.report(1, farm.Report{Suspects: []string{addr(2)}})
+		f.expectStates(Up, Up, Slow)
+		var reads farm.Reads
+		reads.ByLatency[len(farm.LatencyBounds)] = 1
+		f.report(0, farm.Report{Reads: reads})
+		f.expectStates(Slow, Up, Up)
+		time.Sleep(slowFor)
+		f.expectStates(Up, Up, Up)
+	})
+}
+
+func TestMissingHostsOutlastTheRoster(t *testing.T) {
+	watching(t, 3, func(f *fixture) {
+		f.report(1, farm.Report{VMs: []farm.VM{{Name: "vm", Image: "rc", Booting: true, Boot: time.Second}}})
+		f.expectStates(Up, Booting, Up)
+		f.Leave(addr(1))
+		f.Leave(addr(2))
+		time.Sleep(time.Hour)
+		f.expect("hosts in the roster", len(f.Hosts()), 1)
+		f.expect("counts", f.view().Counts, Counts{Up: 1, Missing: 2})
+		f.expect("why", f.view().Hosts[1].Why, "not checked in for 1h0m0s")
+		f.expect("forgotten", f.watcher.Forget(addr(2)), true)
+		f.expectStates(Up, Missing)
+		time.Sleep(missingLife)
+		f.expectStates(Up)
+	})
+}
+
+func TestMergeTakesTheFullestView(t *testing.T) {
+	now := time.Now()
+	f := Merge([]string{"a", "b", "c", "d"}, map[string]View{
+		"b": {Counts: Counts{Up: 3}, Started: now.Add(-time.Hour), Served: seed.Stats{Bytes: 7}},
+		"c": {Counts: Counts{Up: 4}, Started: now},
+		"d": {Counts: Counts{Up: 4}, Started: now.Add(-time.Minute)},
+	})
+	want := []Origin{{Addr: "a"}, {"b", true, 3, seed.Stats{Bytes: 7}}, {Addr: "c", Up: true, HostsUp: 4}, {Addr: "d", Up: true, HostsUp: 4}}
+	if f.SeenFrom != "d" || !slices.Equal(f.Origins, want) {
+		t.Errorf("got %s and %+v", f.SeenFrom, f.Origins)
+	}
+}
+
+func TestTextIsNotObeyedByATerminal(t *testing.T) {
+	var out strings.Builder
+	Farm{View: View{Hosts: []Host{{Addr: "a:1", Rack: "r\x1b[2J\n", State: Missing, Why: "gone"}}}}.WriteText(&out)
+	if !strings.Contains(out.String(), `r\x1b[2J\n`) {
+		t.Errorf("got %q", out.String())
+	}
+}
