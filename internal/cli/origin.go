@@ -5,14 +5,16 @@ import (
 	"net"
 
 	"swarmboot/internal/keys"
+	"swarmboot/internal/monitor"
 	"swarmboot/internal/origin"
 )
 
 type originCommand struct {
-	Store  string   `default:"/var/lib/swarmboot/store" placeholder:"DIR" help:"The image store. It is made if need be."`
-	Listen string   `default:":7400" placeholder:"IP:PORT" help:"Where to serve hosts, publishers and other origins."`
-	Key    string   `default:"/etc/swarmboot/swarm.key" placeholder:"KEYFILE" help:"The farm's key, or an origin key."`
-	Peers  []string `placeholder:"HOST:PORT" help:"The other origins, to copy from. This one may be among them."`
+	Store   string   `default:"/var/lib/swarmboot/store" placeholder:"DIR" help:"The image store. It is made if need be."`
+	Listen  string   `default:":7400" placeholder:"IP:PORT" help:"Where to serve hosts, publishers and other origins."`
+	Key     string   `default:"/etc/swarmboot/swarm.key" placeholder:"KEYFILE" help:"The farm's key, or an origin key."`
+	Peers   []string `placeholder:"HOST:PORT" help:"The other origins, to copy from. This one may be among them."`
+	Monitor string   `placeholder:"IP:PORT" help:"Where to serve the live page, metrics and health checks, or off (default: 127.0.0.1:7480, if it is free)."`
 }
 
 func (c *originCommand) Run(e *env) error {
@@ -28,6 +30,12 @@ func (c *originCommand) Run(e *env) error {
 	if err != nil {
 		return err
 	}
+	stopMonitor, err := monitor.Serve(c.Monitor, monitor.Origin(o, version()), e.log)
+	if err != nil {
+		return errors.Join(err, o.Close())
+	}
+	defer stopMonitor()
+	e.ready()
 	select {
 	case <-e.ctx.Done():
 		return o.Close()

@@ -116,6 +116,7 @@ func (o *Origin) forget(r *http.Request, addr string) (was farm.Forgotten, err e
 		return was, err
 	}
 	was.Host = o.roster.Forget(addr) || was.Host
+	was.Host = o.watcher.Forget(addr) || was.Host
 	was.Origin, err = o.peers.Forget(r.Context(), addr)
 	return was, err
 }

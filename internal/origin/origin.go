@@ -29,6 +29,7 @@ import (
 	"swarmboot/internal/seed"
 	"swarmboot/internal/store"
 	"swarmboot/internal/vfs"
+	"swarmboot/internal/watch"
 )
 
 const (
@@ -65,6 +66,7 @@ type Origin struct {
 	holds   *holds.Table
 	peers   *peers.Set
 	seed    *seed.Server
+	watcher *watch.Watcher
 	server  *http.Server
 
 	catalog     atomic.Pointer[catalog]
@@ -100,11 +102,13 @@ func Start(config Config) (*Origin, error) {
 	o.diskTrouble.Interval = 10 * time.Second
 	o.roster = roster.New()
 	o.seed = seed.New(seed.Config{Read: o.read, Log: o.log})
+	o.watcher = watch.New(o)
 	o.server = o.newServer(config.Keys)
 	tlsConfig.NextProtos = []string{link.Protocol, "h2"}
 	o.catalog.Store(&catalog{})
 	o.announce()
 	o.peers.Start()
+	o.tasks.Go(func() { o.watcher.Run(o.ctx) })
 	o.tasks.Go(o.watchStore)
 	o.tasks.Go(o.copyFromPeers)
 	o.tasks.Go(func() {

@@ -35,6 +35,7 @@ func (o *Origin) routes() http.Handler {
 	route(farm.PathRemove, answer(o.removeNames), keys.Publisher)
 	route(farm.PathCollect, answer(o.collect), keys.Publisher)
 	route(farm.PathForget, answer(o.forget), keys.Publisher)
+	route(farm.PathWatch, answer(o.giveView), everyone...)
 	mux.Handle("/", o.guard(func(_ http.ResponseWriter, r *http.Request) error {
 		return refused("this origin does not know the request %.80q: upgrade it", r.URL.Path)
 	}, everyone))
