@@ -51,16 +51,15 @@ func (f watchedFarm) until(what string, condition func() (saw any, ok bool)) {
 	}
 }
 
-func (f watchedFarm) await(what string, condition func(watch.Farm) bool) (seen watch.Farm) {
+func (f watchedFarm) await(what string, condition func(watch.Farm) bool) {
 	f.t.Helper()
 	f.until(what, func() (any, bool) {
 		out, err := f.farm("--json")
 		check(f.t, err)
-		seen = watch.Farm{}
+		var seen watch.Farm
 		check(f.t, json.Unmarshal([]byte(out), &seen))
 		return out, condition(seen)
 	})
-	return seen
 }
 
 func (f watchedFarm) url(m *rig.Machine) (url string) {

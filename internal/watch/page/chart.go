@@ -7,6 +7,8 @@ import (
 	"strings"
 	"time"
 
+	"github.com/dustin/go-humanize"
+
 	"swarmboot/internal/farm"
 	"swarmboot/internal/watch"
 )
@@ -50,7 +52,7 @@ func trafficChart(samples []watch.Sample) traffic {
 // bar is the reads of one class of latency.
 type bar struct {
 	Label        string
-	Count        int64
+	Count        string
 	X, Y, Height int
 	Slow         bool
 }
@@ -63,13 +65,21 @@ func latencyChart(samples []watch.Sample) (bars []bar) {
 	}
 	scale := plotHeight / math.Log1p(float64(max(1, slices.Max(sum.ByLatency[:]))))
 	for i, count := range sum.ByLatency {
-		b := bar{Label: "over 2 s", Count: count, X: i * 52, Height: int(scale * math.Log1p(float64(max(0, count))))}
+		b := bar{Label: "over 2 s", Count: brief(count), X: i * 52, Height: int(scale * math.Log1p(float64(max(0, count))))}
 		if b.Y, b.Slow = plotHeight-b.Height, i == len(farm.LatencyBounds); !b.Slow {
 			b.Label = fmt.Sprint("≤", farm.LatencyBounds[i])
 		}
 		bars = append(bars, b)
 	}
 	return bars
+}
+
+// brief spells a count in the width of a bar.
+func brief(count int64) string {
+	if count < 100_000 {
+		return humanize.Comma(count)
+	}
+	return humanize.SIWithDigits(float64(count), 1, "")
 }
 
 // wait is one source's part of a VM's waiting.
