@@ -1,46 +1,78 @@
 package monitor
 
 import (
-	"github.com/prometheus/client_golang/prometheus"
+	"fmt"
+	"io"
+	"strings"
+
+	"github.com/prometheus/procfs"
 
 	"swarmboot/internal/farm"
 )
 
-// metrics takes the values of one scrape.
-type metrics func(prometheus.Metric)
-
-// collector is a prometheus.Collector whose metrics are not declared beforehand.
-type collector func(metrics)
-
-func (collector) Describe(chan<- *prometheus.Desc) {}
-
-func (c collector) Collect(out chan<- prometheus.Metric) { c(func(m prometheus.Metric) { out <- m }) }
-
-func describe(name, help string, labels prometheus.Labels) *prometheus.Desc {
-	return prometheus.NewDesc("swarmboot_"+name, help, nil, labels)
+// metrics writes Prometheus's text format. Prometheus's own library would add half to every command's start-up.
+type metrics struct {
+	w      io.Writer
+	family string // the last one declared; a family's samples must be consecutive
 }
 
-func (m metrics) counter(name, help string, value int64, labels prometheus.Labels) {
-	m(prometheus.MustNewConstMetric(describe(name, help, labels), prometheus.CounterValue, float64(value)))
+var escapeLabel = strings.NewReplacer(`\`, `\\`, `"`, `\"`, "\n", `\n`)
+
+func label(name, value string) string { return "{" + name + `="` + escapeLabel.Replace(value) + `"}` }
+
+func (m *metrics) declare(kind, name, help string) {
+	if name != m.family {
+		m.family = name
+		fmt.Fprintf(m.w, "# HELP swarmboot_%s %s\n# TYPE swarmboot_%[1]s %[3]s\n", name, help, kind)
+	}
 }
 
-func (m metrics) gauge(name, help string, value float64, labels prometheus.Labels) {
-	m(prometheus.MustNewConstMetric(describe(name, help, labels), prometheus.GaugeValue, value))
+// sample takes a number of any type.
+func (m *metrics) sample(name string, value any, labels ...string) {
+	fmt.Fprintf(m.w, "swarmboot_%s%s %v\n", name, strings.Join(labels, ""), value)
+}
+
+func (m *metrics) counter(name, help string, value any, label ...string) {
+	m.declare("counter", name, help)
+	m.sample(name, value, label...)
+}
+
+func (m *metrics) gauge(name, help string, value any, label ...string) {
+	m.declare("gauge", name, help)
+	m.sample(name, value, label...)
 }
 
 // traffic gives what a node, or the whole farm, has received and read.
-func (m metrics) traffic(scope string, fromPeers, fromOrigins int64, reads farm.Reads) {
+func (m *metrics) traffic(scope string, fromPeers, fromOrigins int64, reads farm.Reads) {
 	const received = "Bytes of pieces received, as stored."
-	m.counter(scope+"_received_bytes_total", received, fromPeers, prometheus.Labels{"source": "peer"})
-	m.counter(scope+"_received_bytes_total", received, fromOrigins, prometheus.Labels{"source": "origin"})
-	m.counter(scope+"_failed_reads_total", "Guests' reads that failed.", reads.Failed, nil)
-	m.counter(scope+"_slow_reads_total", "Guests' reads that took over 2 s.", reads.Slow(), nil)
-	var count uint64
-	buckets := map[float64]uint64{}
+	m.counter(scope+"_received_bytes_total", received, fromPeers, label("source", "peer"))
+	m.counter(scope+"_received_bytes_total", received, fromOrigins, label("source", "origin"))
+	m.counter(scope+"_failed_reads_total", "Guests' reads that failed.", reads.Failed)
+	m.counter(scope+"_slow_reads_total", "Guests' reads that took over 2 s.", reads.Slow())
+	name := scope + "_read_seconds"
+	m.declare("histogram", name, "The latency of guests' reads.")
+	var count int64
 	for i, bound := range farm.LatencyBounds {
-		count += uint64(reads.ByLatency[i])
-		buckets[bound.Seconds()] = count
+		count += reads.ByLatency[i]
+		m.sample(name+"_bucket", count, label("le", fmt.Sprint(bound.Seconds())))
 	}
-	m(prometheus.MustNewConstHistogram(describe(scope+"_read_seconds", "The latency of guests' reads.", nil),
-		count+uint64(reads.Slow()), reads.Seconds, buckets))
+	count += reads.Slow()
+	m.sample(name+"_bucket", count, label("le", "+Inf"))
+	m.sample(name+"_sum", reads.Seconds)
+	m.sample(name+"_count", count)
+}
+
+// process gives what the daemon uses of its machine, if /proc tells.
+func (m *metrics) process() {
+	self, err := procfs.Self()
+	if err != nil {
+		return
+	}
+	if stat, err := self.Stat(); err == nil {
+		m.counter("process_cpu_seconds_total", "CPU time used.", stat.CPUTime())
+		m.gauge("process_resident_bytes", "Memory in use.", stat.ResidentMemory())
+	}
+	if open, err := self.FileDescriptorsLen(); err == nil {
+		m.gauge("process_open_fds", "Open file descriptors.", open)
+	}
 }

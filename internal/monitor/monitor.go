@@ -3,17 +3,15 @@
 package monitor
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"fmt"
+	"io"
 	"log/slog"
 	"net"
 	"net/http"
 	"time"
-
-	"github.com/prometheus/client_golang/prometheus"
-	"github.com/prometheus/client_golang/prometheus/collectors"
-	"github.com/prometheus/client_golang/prometheus/promhttp"
 )
 
 const (
@@ -26,9 +24,9 @@ const (
 // Daemon is what a port tells of.
 type Daemon struct {
 	defaultAddr string
-	metrics     func(metrics)               // takes the daemon's main locks, so it returns only if the daemon is alive
-	ready       func(context.Context) error // nil if the daemon can do its job
-	page        http.Handler                // may be nil
+	metrics     func(context.Context, *metrics) error // takes the daemon's main locks, so it returns only if the daemon is alive
+	ready       func(context.Context) error           // nil if the daemon can do its job
+	page        http.Handler                          // may be nil
 }
 
 // Serve serves d at addr until stop. If addr is "" it tries the daemon's default, and does without
@@ -45,7 +43,7 @@ func Serve(addr string, d Daemon, log *slog.Logger) (stop func(), err error) {
 		return nil, fmt.Errorf("--monitor: %w", err)
 	}
 	server := &http.Server{
-		Handler:     http.TimeoutHandler(d.routes(), patience, "the daemon is stuck\n"),
+		Handler:     d.routes(),
 		ReadTimeout: time.Minute, WriteTimeout: time.Minute, MaxHeaderBytes: 16 << 10,
 		ErrorLog: slog.NewLogLogger(log.Handler(), slog.LevelWarn),
 	}
@@ -57,23 +55,27 @@ func Serve(addr string, d Daemon, log *slog.Logger) (stop func(), err error) {
 func (d Daemon) routes() http.Handler {
 	mux := http.NewServeMux()
 	mux.HandleFunc("GET /metrics", func(w http.ResponseWriter, r *http.Request) {
-		registry := prometheus.NewRegistry()
-		registry.MustRegister(collector(d.metrics), collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
-		promhttp.HandlerFor(registry, promhttp.HandlerOpts{DisableCompression: true}).ServeHTTP(w, r)
+		var text bytes.Buffer
+		m := &metrics{w: &text}
+		m.process()
+		err := d.metrics(r.Context(), m)
+		reply(w, text.String(), err)
 	})
-	mux.HandleFunc("GET /healthz", func(w http.ResponseWriter, _ *http.Request) {
-		d.metrics(func(prometheus.Metric) {})
-		fmt.Fprintln(w, "ok")
+	mux.HandleFunc("GET /healthz", func(w http.ResponseWriter, r *http.Request) {
+		reply(w, "ok\n", d.metrics(r.Context(), &metrics{w: io.Discard}))
 	})
-	mux.HandleFunc("GET /readyz", func(w http.ResponseWriter, r *http.Request) {
-		if err := d.ready(r.Context()); err != nil {
-			http.Error(w, err.Error(), http.StatusServiceUnavailable)
-			return
-		}
-		fmt.Fprintln(w, "ok")
-	})
+	mux.HandleFunc("GET /readyz", func(w http.ResponseWriter, r *http.Request) { reply(w, "ok\n", d.ready(r.Context())) })
 	if d.page != nil {
 		mux.Handle("GET /{$}", d.page)
 	}
-	return mux
+	return http.TimeoutHandler(mux, patience, "the daemon is stuck\n")
+}
+
+func reply(w http.ResponseWriter, text string, err error) {
+	if err != nil {
+		http.Error(w, err.Error(), http.StatusServiceUnavailable)
+		return
+	}
+	w.Header().Set("Content-Type", "text/plain; version=0.0.4; charset=utf-8")
+	fmt.Fprint(w, text)
 }

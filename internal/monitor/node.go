@@ -4,8 +4,6 @@ import (
 	"context"
 	"errors"
 
-	"github.com/prometheus/client_golang/prometheus"
-
 	"swarmboot/internal/control"
 )
 
@@ -13,12 +11,10 @@ import (
 func Node(status func(context.Context) (control.Status, error)) Daemon {
 	return Daemon{
 		defaultAddr: "127.0.0.1:7481",
-		metrics: func(m metrics) {
-			if s, err := status(context.Background()); err != nil {
-				m(prometheus.NewInvalidMetric(describe("node_info", "", nil), err))
-			} else {
-				nodeMetrics(m, s)
-			}
+		metrics: func(ctx context.Context, m *metrics) error {
+			s, err := status(ctx)
+			nodeMetrics(m, s)
+			return err
 		},
 		ready: func(ctx context.Context) error {
 			s, err := status(ctx)
@@ -30,22 +26,22 @@ func Node(status func(context.Context) (control.Status, error)) Daemon {
 	}
 }
 
-func nodeMetrics(m metrics, s control.Status) {
-	m.gauge("node_info", "The node's version.", 1, prometheus.Labels{"version": s.Version})
+func nodeMetrics(m *metrics, s control.Status) {
+	m.gauge("node_info", "The node's version.", 1, label("version", s.Version))
 	m.traffic("node", s.FromPeers, s.FromOrigins, s.Reads)
-	m.counter("node_cross_rack_bytes_total", "Bytes received from peers in other racks.", s.FromOtherRacks, nil)
-	m.counter("node_sent_bytes_total", "Bytes of pieces sent to peers.", s.Sent, nil)
-	m.gauge("node_origins", "Origins that the node is checked in with.", float64(len(s.Origins)), nil)
-	m.gauge("node_members", "Hosts known to be up, this one included.", float64(s.Members), nil)
-	m.gauge("node_links", "Links that the node has dialled.", float64(s.Links), nil)
-	m.gauge("node_suspects", "Neighbours that are slow, unreachable or shunned.", float64(len(s.Suspects)), nil)
-	m.gauge("node_cache_bytes", "Bytes of pieces in the cache.", float64(s.Cache.Bytes), nil)
-	m.gauge("node_cache_limit_bytes", "The most that the cache keeps of pieces.", float64(s.Cache.Limit), nil)
-	m.counter("node_cache_damaged_total", "Cached pieces or records that failed a check.", s.Cache.Damaged, nil)
-	m.counter("node_cache_evicted_total", "Pieces removed to make room.", s.Cache.Evicted, nil)
-	m.counter("node_cache_write_errors_total", "Failed writes and syncs of the cache.", s.Cache.WriteErrors, nil)
+	m.counter("node_cross_rack_bytes_total", "Bytes received from peers in other racks.", s.FromOtherRacks)
+	m.counter("node_sent_bytes_total", "Bytes of pieces sent to peers.", s.Sent)
+	m.gauge("node_origins", "Origins that the node is checked in with.", len(s.Origins))
+	m.gauge("node_members", "Hosts known to be up, this one included.", s.Members)
+	m.gauge("node_links", "Links that the node has dialled.", s.Links)
+	m.gauge("node_suspects", "Neighbours that are slow, unreachable or shunned.", len(s.Suspects))
+	m.gauge("node_cache_bytes", "Bytes of pieces in the cache.", s.Cache.Bytes)
+	m.gauge("node_cache_limit_bytes", "The most that the cache keeps of pieces.", s.Cache.Limit)
+	m.counter("node_cache_damaged_total", "Cached pieces or records that failed a check.", s.Cache.Damaged)
+	m.counter("node_cache_evicted_total", "Pieces removed to make room.", s.Cache.Evicted)
+	m.counter("node_cache_write_errors_total", "Failed writes and syncs of the cache.", s.Cache.WriteErrors)
 	var overlays int64
-	disks := map[string]float64{"refused": 0, "kept": 0, "booting": 0, "attached": 0}
+	disks := map[string]int{"refused": 0, "kept": 0, "booting": 0, "attached": 0}
 	for _, disk := range s.VMs {
 		overlays += disk.OverlayBytes
 		switch {
@@ -59,8 +55,8 @@ func nodeMetrics(m metrics, s control.Status) {
 			disks["attached"]++
 		}
 	}
-	m.gauge("node_overlay_bytes", "Disk space that guests' writes take.", float64(overlays), nil)
+	m.gauge("node_overlay_bytes", "Disk space that guests' writes take.", overlays)
 	for state, count := range disks {
-		m.gauge("node_disks", "VMs' disks.", count, prometheus.Labels{"state": state})
+		m.gauge("node_disks", "VMs' disks.", count, label("state", state))
 	}
 }

@@ -1,0 +1,53 @@
+package monitor
+
+import (
+	"context"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"testing"
+	"testing/synctest"
+
+	"github.com/prometheus/common/expfmt"
+	"github.com/prometheus/common/model"
+
+	"swarmboot/internal/control"
+)
+
+func get(d Daemon, path string) *httptest.ResponseRecorder {
+	reply := httptest.NewRecorder()
+	d.routes().ServeHTTP(reply, httptest.NewRequest(http.MethodGet, path, nil))
+	return reply
+}
+
+func TestPrometheusParsesWhatWasMeant(t *testing.T) {
+	status := control.Status{Version: "a\"b\\c\nd", FromPeers: 1 << 50}
+	status.Reads.ByLatency[0], status.Reads.ByLatency[2], status.Reads.ByLatency[10] = 5, 2, 1
+	reply := get(Node(func(context.Context) (control.Status, error) { return status, nil }), "/metrics")
+	parser := expfmt.NewTextParser(model.LegacyValidation)
+	families, err := parser.TextToMetricFamilies(reply.Body)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if got := families["swarmboot_node_info"].Metric[0].Label[0].GetValue(); got != status.Version {
+		t.Errorf("the version is %q", got)
+	}
+	if got := families["swarmboot_node_received_bytes_total"].Metric; len(got) != 2 || got[0].Counter.GetValue() != 1<<50 {
+		t.Errorf("received %v", got)
+	}
+	reads := families["swarmboot_node_read_seconds"].Metric[0].Histogram
+	if ms := reads.Bucket[2]; reads.GetSampleCount() != 8 || ms.GetUpperBound() != 0.001 || ms.GetCumulativeCount() != 7 {
+		t.Errorf("reads %v", reads)
+	}
+}
+
+func TestAStuckDaemonIsUnhealthy(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		lock := make(chan struct{})
+		defer close(lock)
+		reply := get(Node(func(context.Context) (control.Status, error) { <-lock; return control.Status{}, nil }), "/healthz")
+		if reply.Code != http.StatusServiceUnavailable || !strings.Contains(reply.Body.String(), "stuck") {
+			t.Errorf("got %d %s", reply.Code, reply.Body)
+		}
+	})
+}
