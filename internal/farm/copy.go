@@ -46,7 +46,7 @@ func (c *Client) copyUntilWhole(ctx context.Context, st *store.Store, list func(
 			return err
 		}
 		if slices.Equal(wanted, before) {
-			return errors.Join(fmt.Errorf("no origin supplied piece %s, nor %d others", wanted[0].Name, len(wanted)-1), trouble)
+			return errors.Join(fmt.Errorf("no origin supplied the missing pieces (%d, the first %s)", len(wanted), wanted[0].Name), trouble)
 		}
 		names := make([]piece.Name, len(wanted))
 		for i, ref := range wanted {
