@@ -202,6 +202,10 @@ func (c *Client) Collect(ctx context.Context, r Retention) (Collected, error) {
 		}
 	}
 	if !r.DryRun && len(result.Removed) > 0 {
+		// Removal is for good, so first make sure that every origin is fit to say what is in use.
+		if _, err := each[store.Report](ctx, c, PathCollect, Collection{DryRun: true}); err != nil {
+			return result, err
+		}
 		if _, err := each[struct{}](ctx, c, PathRemove, result.Removed); err != nil {
 			return result, err
 		}

@@ -63,6 +63,9 @@ func (o *Origin) collect(r *http.Request, c farm.Collection) (none store.Report,
 	if err != nil {
 		return none, err
 	}
+	if err := o.holds.CheckComplete(); err != nil && len(all) == 0 { // a peer has the holds too
+		return none, err
+	}
 	own, err := o.notes()
 	if err != nil {
 		return none, err

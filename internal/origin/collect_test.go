@@ -5,12 +5,15 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 
 	"swarmboot/internal/farm"
 	"swarmboot/internal/keys"
+	"swarmboot/internal/piece"
 	"swarmboot/internal/store"
+	"swarmboot/internal/vfs"
 )
 
 func (r *rig) collect(retention farm.Retention) farm.Collected {
@@ -93,6 +96,32 @@ func TestHoldOutlivesHostAndOriginsUntilForgotten(t *testing.T) {
 	if was, err := r.client(keys.Publisher).Forget(ctx, h.addr); err != nil || !was.Host {
 		t.Fatal(was, err)
 	}
+	r.collect(farm.Retention{})
+	r.wantData(record, false)
+}
+
+func TestDamagedHoldsStopGCButNotTheOrigin(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 1)
+	s := r.origins[0]
+	record := r.publish("rc", tinyImage)
+	h := r.joined(0)
+	check(t, h.attach(t.Context(), "rc"))
+	h.leave()
+	s.stop()
+	data, err := vfs.ReadFile(s.disk, "/store/holds.json")
+	check(t, err)
+	otherImage := strings.Replace(string(data), record.Digest.String(), piece.Sum(nil).String(), 1)
+	check(t, vfs.ReplaceFile(s.disk, "/store/holds.json", []byte(otherImage), 0o644))
+	s.start()
+	operator := r.client(keys.Publisher)
+	_, err = operator.Remove(t.Context(), []string{"rc"})
+	check(t, err)
+	if _, err := operator.Collect(t.Context(), farm.Retention{}); err == nil || !strings.Contains(err.Error(), "holds.json.damaged") {
+		t.Fatalf("gc gave %v", err)
+	}
+	r.wantData(record, true)
+	check(t, s.disk.Remove("/store/holds.json.damaged"))
 	r.collect(farm.Retention{})
 	r.wantData(record, false)
 }

@@ -123,7 +123,7 @@ func Start(config Config) (*Origin, error) {
 
 func (o *Origin) open(config Config) (err error) {
 	o.disk, o.profiles = cmp.Or(config.FS, vfs.OS), filepath.Join(config.Store, "profiles")
-	if o.holds, err = holds.Open(o.disk, filepath.Join(config.Store, "holds.json")); err != nil {
+	if o.holds, err = holds.Open(o.disk, filepath.Join(config.Store, "holds.json"), o.log); err != nil {
 		return err
 	}
 	o.peers, err = peers.Open(peers.Config{ID: o.id, Addr: o.addr, Given: config.Peers, Absorb: o.absorb,

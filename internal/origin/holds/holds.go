@@ -3,7 +3,10 @@
 package holds
 
 import (
+	"errors"
 	"fmt"
+	"io/fs"
+	"log/slog"
 	"maps"
 	"slices"
 	"sync"
@@ -45,16 +48,26 @@ type save struct {
 	err  error
 }
 
-// Open reads the table at path. A missing file is an empty table.
-func Open(disk vfs.FS, path string) (*Table, error) {
+// Open reads the table at path. A missing or damaged file is an empty table.
+func Open(disk vfs.FS, path string, log *slog.Logger) (*Table, error) {
 	t := &Table{disk: disk, path: path, hosts: map[string]map[piece.Name]hold{}}
-	stored, err := statefile.Read[farm.Holds](disk, path, fileVersion)
+	stored, err := statefile.Read[farm.Holds](disk, path, fileVersion, log)
 	if err != nil {
 		return nil, err
 	}
 	err = t.addAll(stored)
 	t.saved = t.version
 	return t, err
+}
+
+// CheckComplete fails if damage has cost the table holds, until the operator accepts the loss.
+func (t *Table) CheckComplete() error {
+	damaged := t.path + statefile.DamagedSuffix
+	if _, err := t.disk.Stat(damaged); errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	return fmt.Errorf("damage cost it the record of which images are in use: "+
+		"once every host with a VM has checked in again, delete %s", damaged)
 }
 
 // Add records a hold, and returns once it is durable.

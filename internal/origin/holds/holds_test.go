@@ -2,6 +2,7 @@ package holds
 
 import (
 	"fmt"
+	"log/slog"
 	"slices"
 	"sync"
 	"syscall"
@@ -10,16 +11,19 @@ import (
 
 	"swarmboot/internal/farm"
 	"swarmboot/internal/grid"
+	"swarmboot/internal/origin/statefile"
 	"swarmboot/internal/piece"
 	"swarmboot/internal/vfs"
 	"swarmboot/internal/vfs/crashfs"
 )
 
+var quiet = slog.New(slog.DiscardHandler)
+
 var image = piece.Sum([]byte("image"))
 
 func open(t *testing.T, disk vfs.FS) *Table {
 	t.Helper()
-	table, err := Open(disk, "/holds.json")
+	table, err := Open(disk, "/holds.json", quiet)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -57,7 +61,7 @@ func TestOnlyAPulseThatKnowsOfAHoldEndsIt(t *testing.T) {
 
 func TestConfirmedHoldsSurviveAnyFault(t *testing.T) {
 	run := func(disk *crashfs.FS) {
-		table, err := Open(disk, "/holds.json")
+		table, err := Open(disk, "/holds.json", quiet)
 		if err != nil {
 			return
 		}
@@ -81,14 +85,17 @@ func TestConfirmedHoldsSurviveAnyFault(t *testing.T) {
 }
 
 func FuzzOpen(f *testing.F) {
-	f.Add(fmt.Appendf(nil, `{"version":1,"state":{"%s":["h:1"]}}`, image))
-	f.Add([]byte(`{"version":2}`))
+	seed := crashfs.New(1)
+	_ = statefile.Write(seed, "/seed", fileVersion, farm.Holds{image: {"h:1"}})
+	data, _ := vfs.ReadFile(seed, "/seed")
+	f.Add(data)
+	f.Add(data[:len(data)/2])
 	f.Fuzz(func(t *testing.T, data []byte) {
 		disk := crashfs.New(1)
 		if err := vfs.ReplaceFile(disk, "/holds.json", data, 0o644); err != nil {
 			t.Fatal(err)
 		}
-		if table, err := Open(disk, "/holds.json"); err == nil {
+		if table, err := Open(disk, "/holds.json", quiet); err == nil {
 			if err := table.Adopt(farm.Holds{image: {"new:1"}}); err != nil || !slices.Contains(open(t, disk).All()[image], "new:1") {
 				t.Fatalf("an accepted file cannot be extended: %v", err)
 			}

@@ -1,6 +1,7 @@
 package peers
 
 import (
+	"log/slog"
 	"maps"
 	"sync"
 
@@ -20,8 +21,8 @@ type memory struct {
 	peers   map[string]bool // true: it has answered; false: the operator said to forget it
 }
 
-func openMemory(disk vfs.FS, path string) (*memory, error) {
-	peers, err := statefile.Read[map[string]bool](disk, path, fileVersion)
+func openMemory(disk vfs.FS, path string, log *slog.Logger) (*memory, error) {
+	peers, err := statefile.Read[map[string]bool](disk, path, fileVersion, log)
 	return &memory{disk: disk, path: path, peers: peers}, err
 }
 

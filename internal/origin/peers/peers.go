@@ -71,7 +71,7 @@ func Open(config Config) (*Set, error) {
 	if len(config.Given) > farm.MaxOrigins {
 		return nil, fmt.Errorf("a farm has at most %d origins", farm.MaxOrigins)
 	}
-	memory, err := openMemory(config.FS, config.Path)
+	memory, err := openMemory(config.FS, config.Path, config.Log)
 	if err != nil {
 		return nil, err
 	}
