@@ -26,8 +26,8 @@ func (o *Origin) givePieces(w http.ResponseWriter, r *http.Request) error {
 			stream = farm.AppendPiece(stream, name, stored)
 		}
 		if len(stream) >= supplyBytes || i == len(names)-1 {
-			if send(w, stream) != nil {
-				break // the caller has gone
+			if err := send(w, stream); err != nil {
+				return err // the stream is broken, so the caller sees no more of it
 			}
 			stream = stream[:0]
 		}
