@@ -27,7 +27,8 @@ names back.
 The hosts are witnesses. The number of tombstones never falls, so each host sends the highest that it has seen. An
 origin that has not reached its peers and has fewer refuses; one with as many serves. That costs one integer, where
 sending hosts the removed names would grow for ever. It fails only if the disk is old, all peers are unreachable and
-every host has restarted since the removal.
+no witness has checked in. The first version missed the moment before the witnesses reconnect: on two cores, the test's
+new host got the removed name in two runs of five. An origin that awaits a peer now holds lookups for its first 2 s.
 
 ## Holds
 

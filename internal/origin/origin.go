@@ -57,6 +57,8 @@ type Origin struct {
 	addr string
 	log  *slog.Logger
 
+	started time.Time // when it began to accept connections
+
 	disk     vfs.FS
 	profiles string // the library's folder
 
@@ -109,6 +111,7 @@ func Start(config Config) (*Origin, error) {
 	o.announce()
 	o.peers.Start()
 	o.tasks.Go(func() { o.watcher.Run(o.ctx) })
+	o.started = time.Now()
 	o.tasks.Go(o.watchStore)
 	o.tasks.Go(o.copyFromPeers)
 	o.tasks.Go(func() {

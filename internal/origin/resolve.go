@@ -16,8 +16,12 @@ import (
 	"swarmboot/internal/store"
 )
 
-// firstTryPatience is how long a lookup waits for a new peer's first answer, if it depends on that.
-const firstTryPatience = time.Second
+const (
+	// firstTryPatience is how long a lookup waits for a new peer's first answer, if it depends on that.
+	firstTryPatience = time.Second
+	// witnessTime is how long after the start the hosts that were trying to check in have done so.
+	witnessTime = 2 * time.Second
+)
 
 func (o *Origin) resolve(r *http.Request, q farm.Query) (farm.Answer, error) {
 	if err := store.CheckName(q.Name); err != nil {
@@ -42,6 +46,14 @@ func (o *Origin) resolve(r *http.Request, q farm.Query) (farm.Answer, error) {
 // find looks a name up, allowing for a disk that is empty or old. The record is confirmed
 // if this origin has compared notes with all its peers.
 func (o *Origin) find(ctx context.Context, name string) (record store.Record, confirmed bool, err error) {
+	// Until a peer or the hosts have spoken, nothing would show that the disk is old.
+	for time.Since(o.started) < witnessTime && len(o.peers.Awaited()) > 0 {
+		select {
+		case <-time.After(5 * time.Millisecond):
+		case <-ctx.Done():
+			return record, false, retry.Later(ctx.Err())
+		}
+	}
 	confirmed = len(o.peers.Awaited()) == 0
 	record, err = o.store.Image(name)
 	if !confirmed && (errors.Is(err, store.ErrNotFound) || err == nil && o.missesTombstones()) {
