@@ -19,6 +19,7 @@ type labCommands struct {
 		Host     labHostCommand     `cmd:"" help:"Play one host's part in a storm on separate machines."`
 		Distinct labDistinctCommand `cmd:"" help:"Count the distinct stored bytes that a storm reads."`
 		Report   labReportCommand   `cmd:"" help:"Merge the hosts' records of a storm."`
+		Simulate labSimulateCommand `cmd:"" help:"Predict a cold storm on a simulated farm."`
 		Serve    labServeCommand    `cmd:"" hidden:"" help:"Serve one local disk, for --local."`
 	} `cmd:"" help:"Benchmarks and fault tests."`
 }

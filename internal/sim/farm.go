@@ -70,6 +70,7 @@ type Result struct {
 	sched.Counts // summed over the hosts
 	Boots        []Outcome
 	OriginsSent  int64
+	HostsSent    int64
 	LargestSent  int64 // by one host
 	MostLinks    int   // dialled by one host
 	Backlog      int   // prefetch still to do, and reads still waiting
@@ -92,6 +93,7 @@ func (f *Farm) Run(limit, settle time.Duration) Result {
 		result.OriginsSent += o.sent
 	}
 	for _, h := range f.hosts {
+		result.HostsSent += h.sent
 		result.LargestSent = max(result.LargestSent, h.sent)
 		add(&result.Counts, h.before)
 		if h.sched != nil {

@@ -12,6 +12,8 @@ type Boot struct {
 	Start time.Duration
 	// Plan is prefetched from the start.
 	Plan []piece.Ref
+	// Expected is what else other hosts will want, and Idle is fetched when links are idle.
+	Expected, Idle []piece.Ref
 	// Next returns the guest's next read. The read's slices stay valid until the next call.
 	Next func() (Read, bool)
 }
@@ -20,8 +22,10 @@ type Boot struct {
 type Read struct {
 	Think  time.Duration // before it
 	Bytes  int
+	Pages  []piece.Ref // of the index: fetched one after another, before the pieces
 	Pieces []piece.Ref
 	Ahead  []piece.Ref // what steering asks for on seeing it
+	Later  []piece.Ref // the same, with less urgency
 }
 
 // Outcome is how a boot went.
@@ -56,7 +60,11 @@ func (g *guest) resume() {
 		g.ask()
 	}
 	g.host.sched.Expect(g.Plan)
+	g.host.sched.Expect(g.Expected)
 	g.host.sched.Prefetch(0, g.Plan, piece.Bulk)
+	if len(g.Idle) > 0 {
+		g.host.sched.Prefetch(0, g.Idle, piece.Idle)
+	}
 }
 
 func (g *guest) think() {
@@ -78,6 +86,12 @@ func (g *guest) ask() {
 	if g.missing = 1; h.sched == nil {
 		return
 	}
+	for ; len(g.read.Pages) > 0; g.read.Pages = g.read.Pages[1:] {
+		if page := g.read.Pages[0]; !h.Has(page.Name) {
+			h.sched.Want(page, piece.Demand, g)
+			return
+		}
+	}
 	for _, ref := range g.read.Pieces {
 		if !h.Has(ref.Name) {
 			g.missing++
@@ -86,6 +100,9 @@ func (g *guest) ask() {
 	}
 	if len(g.read.Ahead) > 0 {
 		h.sched.Prefetch(0, g.read.Ahead, piece.Soon)
+	}
+	if len(g.read.Later) > 0 {
+		h.sched.Prefetch(0, g.read.Later, piece.Bulk)
 	}
 	g.Deliver(nil, false)
 }
@@ -96,6 +113,11 @@ func (g *guest) Deliver([]byte, bool) {
 		return
 	}
 	h := g.host
+	if len(g.read.Pages) > 0 {
+		g.read.Pages = g.read.Pages[1:]
+		h.farm.after(0, func() { h.run(g.ask) })
+		return
+	}
 	h.farm.at(h.cpu.use(h.farm.now, h.CPUPerMessage+perMB(h.CPUPerMBRead, g.read.Bytes)), func() {
 		g.SlowestRead = max(g.SlowestRead, h.farm.now-g.asked)
 		g.think()
