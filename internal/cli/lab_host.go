@@ -27,7 +27,8 @@ type labHostCommand struct {
 	Linger    time.Duration `help:"Go on sampling the node until this long after the start, so that what it sends to later guests counts."`
 	Grace     time.Duration `default:"5m" help:"How long past its think time a guest may take."`
 	PowerLoss bool          `help:"Forgive losing unflushed writes when the node dies."`
-	Local     bool          `help:"The yardstick: boot from the image itself, with no node and the writes under --data."`
+	Journal   string        `placeholder:"DIR" xor:"journal" help:"Note the guests' progress here, so that the same command goes on after a power loss."`
+	Local     bool          `xor:"journal" help:"The yardstick: boot from the image itself, with no node and the writes under --data."`
 	Bin       string        `placeholder:"FILE" help:"The build whose attach and detach to run (default: this one)."`
 }
 
@@ -57,8 +58,12 @@ func (c *labHostCommand) Run(e *env) error {
 	if err := os.MkdirAll(filepath.Dir(c.Out), 0o755); err != nil {
 		return err
 	}
+	if c.Journal != "" {
+		c.Journal = filepath.Join(c.Journal, strconv.FormatInt(start.UnixMilli(), 10))
+	}
 	h, err := host.New(e.ctx, host.Config{
 		Workload: w, Index: c.Index, Node: probe.Node{Bin: c.Bin, Data: c.Data}, Name: c.Name, Grace: c.Grace, PowerLoss: c.PowerLoss, Local: c.Local,
+		Journals: c.Journal,
 	})
 	if err != nil {
 		return err

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"bytes"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -11,12 +12,14 @@ import (
 	"swarmboot/internal/lab/report"
 	"swarmboot/internal/lab/storm"
 	"swarmboot/internal/lab/workload"
+	"swarmboot/internal/seed"
 )
 
 type labReportCommand struct {
 	Dirs        []string `arg:"" name:"dir" help:"Folders that hold one storm's records, at any depth, or the records themselves."`
 	Faulted     []string `placeholder:"N[-M]" help:"Hosts to report apart, such as 3,40-59."`
 	OriginsLost bool     `help:"At some time no origin was there, so reads may take over 2 s."`
+	Farm        string   `placeholder:"FILE" help:"What \"swarmboot farm --json\" printed after the storm, for the origins' own counts."`
 	Chart       string   `placeholder:"FILE" help:"Draw boots and traffic over time, as SVG."`
 }
 
@@ -26,6 +29,11 @@ func (c *labReportCommand) Run(e *env) error {
 		return err
 	}
 	options := report.Options{OriginsLost: c.OriginsLost}
+	if c.Farm != "" {
+		if options.Served, err = servedIn(c.Farm); err != nil {
+			return fmt.Errorf("--farm: %w", err)
+		}
+	}
 	for _, text := range c.Faulted {
 		first, last, err := storm.ParseRange(text, workload.MaxHosts)
 		if err != nil {
@@ -43,6 +51,18 @@ func (c *labReportCommand) Run(e *env) error {
 		err = saveChart(c.Chart, r)
 	}
 	return errors.Join(err, e.verdict(r, r, r.WriteText))
+}
+
+func servedIn(path string) ([]seed.Stats, error) {
+	data, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	var farm struct{ Origins []seed.Stats }
+	if err := json.Unmarshal(data, &farm); err != nil || len(farm.Origins) == 0 {
+		return nil, errors.Join(fmt.Errorf("%s lists no origins", path), err)
+	}
+	return farm.Origins, nil
 }
 
 func saveChart(path string, r *report.Report) error {

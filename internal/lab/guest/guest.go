@@ -6,6 +6,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"os"
 	"slices"
 	"strings"
 	"sync"
@@ -38,9 +39,10 @@ type Guest struct {
 	config Config
 	line   line
 
-	mu     sync.Mutex // guards what follows
-	model  *model
-	result Result
+	mu      sync.Mutex // guards what follows
+	model   *model
+	result  Result
+	journal *os.File // nil unless Resume gave one
 }
 
 // New returns a guest that has not attached yet.
@@ -194,7 +196,17 @@ func (g *Guest) perform(ctx context.Context, op trace.Op, buf *[]byte) (at time.
 		if wrong, first, err = g.model.check(data, op.Offset); wrong > 0 && g.result.WrongBytes == 0 {
 			g.result.FirstWrong = fmt.Sprintf("offset %d, in a read of %d bytes at %d", first, op.Length, op.Offset)
 		}
-		g.result.WrongBytes += wrong
+		if wrong > 0 {
+			g.result.WrongBytes += wrong
+			g.log(readWrong)
+		}
+	}
+	switch {
+	case op.Kind == trace.Read || !answered:
+	case err == nil:
+		g.log(succeeded)
+	default:
+		g.log(failed)
 	}
 	if err != nil {
 		g.result.LastError = fmt.Sprintf("%c at %d: %v", op.Kind, op.Offset, err)

@@ -64,6 +64,7 @@ func (l *line) broke(ctx context.Context, client *nbd.Client, err error) {
 	g.result.Reconnects++
 	if g.config.PowerLoss {
 		g.model.lostPower()
+		g.log(powerLost)
 	}
 }
 

@@ -6,6 +6,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"hash/crc32"
+	"os"
+	"path/filepath"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -28,6 +31,8 @@ type Config struct {
 	Interval  time.Duration // between samples of the node, at first; at least 250 ms
 	PowerLoss bool          // as in guest.Config
 	Local     bool          // boot from the image itself, with the writes under Node.Data
+	// Journals, if set, is a folder for this storm alone. Guests go on from the journals in it.
+	Journals string
 }
 
 // Host is one host's part. Call Boot, then Finish, and Close in any case.
@@ -44,10 +49,11 @@ type Host struct {
 
 type vm struct {
 	*guest.Guest
-	id     int
-	name   string
-	trace  trace.Trace
-	result guest.Result
+	id      int
+	name    string
+	trace   trace.Trace
+	result  guest.Result
+	journal string // its path, if it has one
 }
 
 // New does the work that must precede the start: the traces, and any local servers.
@@ -58,6 +64,9 @@ func New(ctx context.Context, c Config) (*Host, error) {
 	}
 	h := &Host{config: c, watch: watcher{node: c.Node}}
 	run := time.Now().UnixMilli() % 1e9 // a VM left by an earlier run holds that run's writes
+	if c.Journals != "" {
+		run = int64(crc32.ChecksumIEEE([]byte(filepath.Base(c.Journals))))
+	}
 	for id := c.Index * w.Guests; id < (c.Index+1)*w.Guests; id++ {
 		v := &vm{id: id, name: fmt.Sprintf("g%d-%x", id, run), trace: w.Trace(id)}
 		attach := func(ctx context.Context) (string, error) { return c.Node.Attach(ctx, c.Name, v.name) }
@@ -70,6 +79,10 @@ func New(ctx context.Context, c Config) (*Host, error) {
 			h.stops, attach = append(h.stops, stop), func(context.Context) (string, error) { return uri, nil }
 		}
 		v.Guest = guest.New(guest.Config{ID: id, Image: w.Source, Depth: w.Depth, Attach: attach, PowerLoss: c.PowerLoss, Progress: &h.read})
+		if err := h.resume(v); err != nil {
+			h.Close()
+			return nil, err
+		}
 		for _, op := range v.trace {
 			if op.Kind == trace.Read {
 				h.planned += int64(op.Length)
@@ -78,6 +91,22 @@ func New(ctx context.Context, c Config) (*Host, error) {
 		h.vms, h.stops = append(h.vms, v), append(h.stops, v.Close)
 	}
 	return h, nil
+}
+
+func (h *Host) resume(v *vm) error {
+	if h.config.Journals == "" {
+		return nil
+	}
+	if err := os.MkdirAll(h.config.Journals, 0o755); err != nil {
+		return err
+	}
+	journal, err := os.OpenFile(filepath.Join(h.config.Journals, v.name), os.O_CREATE|os.O_RDWR|os.O_APPEND, 0o644)
+	if err != nil {
+		return err
+	}
+	h.stops, v.journal = append(h.stops, func() { journal.Close() }), journal.Name()
+	v.trace, err = v.Resume(journal, v.trace)
+	return err
 }
 
 // Boot returns when every guest has finished or run out of time. Watching goes on until Finish.
@@ -113,7 +142,11 @@ func (h *Host) Finish(ctx context.Context) (record.Host, error) {
 		v.result = v.Audit(ctx)
 		v.Close()
 		if !c.Local && v.result.Finished {
-			errs[v.id%len(errs)] = c.Node.Detach(ctx, v.name)
+			var err error
+			if v.journal != "" { // it must not outlive the disk
+				err = os.Remove(v.journal)
+			}
+			errs[v.id%len(errs)] = errors.Join(err, c.Node.Detach(ctx, v.name))
 		}
 	})
 	return h.Record(), errors.Join(errs...)

@@ -11,6 +11,7 @@ import (
 	"swarmboot/internal/lab/probe"
 	"swarmboot/internal/lab/record"
 	"swarmboot/internal/lab/workload"
+	"swarmboot/internal/seed"
 )
 
 const maxProblems = 10
@@ -19,6 +20,8 @@ const maxProblems = 10
 type Options struct {
 	Faulted     []int // hosts to report apart
 	OriginsLost bool  // at some time no origin was in good order
+	// Served is what each origin counted, from a start with the storm.
+	Served []seed.Stats
 }
 
 // Report is a whole storm. Times are seconds, and sizes are bytes.
@@ -70,6 +73,9 @@ type Traffic struct {
 	OriginOverDistinct float64 `json:"origin_over_distinct"`
 	RackEntries        float64 `json:"rack_entries_per_piece"`
 	UploadOverMean     float64 `json:"largest_upload_over_mean"`
+	// By the origins' own counts. A piece that two of them sent is distinct in each.
+	OriginsSent   int64   `json:"origins_sent"`
+	SendsPerPiece float64 `json:"origin_sends_per_piece"`
 }
 
 // Nodes is what the nodes used, by host.
@@ -99,6 +105,11 @@ func New(set record.Set, o Options) (*Report, error) {
 		r.Faulted = new(r.group(true, len(r.faulted)))
 	}
 	r.addNodes(set.Distinct)
+	var distinctSent int64
+	for _, served := range o.Served {
+		r.OriginsSent, distinctSent = r.OriginsSent+served.Bytes, distinctSent+served.DistinctBytes
+	}
+	r.SendsPerPiece = ratio(float64(r.OriginsSent), distinctSent)
 	r.judge()
 	return r, nil
 }

@@ -14,6 +14,7 @@ import (
 	"swarmboot/internal/lab/probe"
 	"swarmboot/internal/lab/record"
 	"swarmboot/internal/lab/workload"
+	"swarmboot/internal/seed"
 )
 
 // storm has ten hosts. Host i boots in i+1 seconds and sends as many megabytes.
@@ -31,12 +32,12 @@ func storm() record.Set {
 }
 
 func TestFigures(t *testing.T) {
-	r, err := New(storm(), Options{Faulted: []int{9}})
+	r, err := New(storm(), Options{Faulted: []int{9}, Served: []seed.Stats{{Bytes: 4, DistinctBytes: 3}, {Bytes: 1, DistinctBytes: 1}}})
 	if err != nil {
 		t.Fatal(err)
 	}
 	if r.Guests.Boot != (Range{5, 9}) || r.Guests.SlowestHost != 8 || r.Faulted.Boot.Max != 10 || r.Guests.Reads.Count != 9 ||
-		r.OriginOverDistinct != 1.25 || r.RackEntries != 1.5 || r.UploadOverMean != 10/5.5 {
+		r.SendsPerPiece != 1.25 || r.OriginOverDistinct != 1.25 || r.RackEntries != 1.5 || r.UploadOverMean != 10/5.5 {
 		t.Errorf("got %+v", r)
 	}
 	var megabits float64
@@ -95,8 +96,8 @@ func TestRecordsOfDifferentStormsAreRefused(t *testing.T) {
 }
 
 func FuzzRecord(f *testing.F) {
-	seed, _ := json.Marshal(storm().Hosts[0])
-	f.Add(seed)
+	valid, _ := json.Marshal(storm().Hosts[0])
+	f.Add(valid)
 	f.Fuzz(func(t *testing.T, data []byte) {
 		var set record.Set
 		if set.Add(data) != nil {

@@ -18,6 +18,9 @@ func (r *Report) WriteText(w io.Writer) {
 		if r.Distinct > 0 {
 			fmt.Fprintf(table, "  distinct\t%s read; origins sent %.2fx that; %.2f rack entries a piece\n", MB(r.Distinct), r.OriginOverDistinct, r.RackEntries)
 		}
+		if r.OriginsSent > 0 {
+			fmt.Fprintf(table, "  origins\tcounted %s, and sent each piece %.2f times\n", MB(r.OriginsSent), r.SendsPerPiece)
+		}
 		fmt.Fprintf(table, "  upload\tthe largest is %.2fx the mean\n", r.UploadOverMean)
 		fmt.Fprintf(table, "nodes\tmedian/most: CPU %.2f/%.2f s, memory %.0f/%.0f MB, links %.0f/%.0f; %d restarts\n",
 			r.CPU.Median, r.CPU.Max, r.PeakRSS.Median/1e6, r.PeakRSS.Max/1e6, r.Links.Median, r.Links.Max, r.Restarts)
