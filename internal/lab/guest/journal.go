@@ -35,6 +35,7 @@ func (g *Guest) Resume(journal *os.File, t trace.Trace) (trace.Trace, error) {
 	if t, err = g.recall(append(events, powerLost), t); err != nil {
 		return nil, fmt.Errorf("%s: %w", journal.Name(), err)
 	}
+	g.result.Resumed = true
 	g.log(powerLost)
 	return append(g.model.written(), t...), nil
 }

@@ -11,6 +11,7 @@ import (
 type Result struct {
 	ID       int           `json:"id"`
 	Finished bool          `json:"finished"`
+	Resumed  bool          `json:"resumed,omitempty"` // from a journal: its host came back
 	Start    time.Time     `json:"start"`
 	Boot     time.Duration `json:"boot_ns"`   // from Start to the last reply, or to giving up
 	Attach   time.Duration `json:"attach_ns"` // from Start to the first open connection

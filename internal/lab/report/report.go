@@ -183,7 +183,7 @@ func (r *Report) addNodes(distinct *record.Distinct) {
 	}
 }
 
-// judge lists what fails a run. On a faulted host only a wrong byte does.
+// judge lists what fails a run. On a faulted host only a wrong byte does, unless the host came back.
 func (r *Report) judge() {
 	if r.Guests.Missing > 0 {
 		r.Fail(fmt.Errorf("%d guests are missing: their hosts left no record", r.Guests.Missing))
@@ -193,7 +193,7 @@ func (r *Report) judge() {
 	}
 	for _, h := range r.hosts {
 		for _, guest := range h.Guests {
-			if err := guest.Err(); err != nil && (guest.WrongBytes > 0 || !r.faulted[h.Index] && (r.Healthy || !guest.Finished)) {
+			if err := guest.Err(); err != nil && (guest.WrongBytes > 0 || guest.Resumed || !r.faulted[h.Index] && (r.Healthy || !guest.Finished)) {
 				r.Fail(fmt.Errorf("host %d: %w", h.Index, err))
 			}
 		}

@@ -58,6 +58,7 @@ func TestVerdicts(t *testing.T) {
 	failed := func(s *record.Set) { s.Hosts[9].Guests[0].FailedReads = 1 }
 	wrong := func(s *record.Set) { s.Hosts[9].Guests[0].WrongBytes = 1 }
 	unfinished := func(s *record.Set) { s.Hosts[9].Guests[0].Finished = false }
+	lostOnReturn := func(s *record.Set) { s.Hosts[9].Guests[0].Resumed, s.Hosts[9].Guests[0].Finished = true, false }
 	missing := func(s *record.Set) { s.Hosts = s.Hosts[:9] }
 	itself, another, many := Options{Faulted: []int{9}}, Options{Faulted: []int{0}}, Options{Faulted: []int{0, 1}}
 	for i, c := range []struct {
@@ -68,7 +69,7 @@ func TestVerdicts(t *testing.T) {
 		{slow, another, false}, {slow, itself, true}, {slow, many, true}, {slow, Options{OriginsLost: true}, true},
 		{failed, another, false}, {failed, itself, true},
 		{wrong, itself, false}, {wrong, many, false},
-		{unfinished, many, false}, {unfinished, itself, true},
+		{unfinished, many, false}, {unfinished, itself, true}, {lostOnReturn, itself, false},
 		{missing, many, false}, {missing, itself, true},
 	} {
 		set := storm()
