@@ -42,6 +42,8 @@ type Notes struct {
 	Images  []store.Record        `json:"images"`
 	Removed []string              `json:"removed"` // sorted
 	Holds   Holds                 `json:"holds"`
+	// Damage, if set, says why its holds or its list of peers may be incomplete.
+	Damage string `json:"damage,omitempty"`
 	// Profiles has, for each digest with boots, a number that changes when they do.
 	Profiles map[piece.Name]uint64 `json:"profiles,omitempty"`
 	// Awaited are the peers with which it has not compared notes since it started.

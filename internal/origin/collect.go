@@ -2,6 +2,7 @@ package origin
 
 import (
 	"errors"
+	"fmt"
 	"maps"
 	"net/http"
 	"slices"
@@ -63,15 +64,15 @@ func (o *Origin) collect(r *http.Request, c farm.Collection) (none store.Report,
 	if err != nil {
 		return none, err
 	}
-	if err := o.holds.CheckComplete(); err != nil && len(all) == 0 { // a peer has the holds too
-		return none, err
-	}
 	own, err := o.notes()
 	if err != nil {
 		return none, err
 	}
 	keep := map[piece.Name]bool{}
 	for _, notes := range append(all, own) {
+		if notes.Damage != "" { // a hold may have been on that origin alone
+			return none, fmt.Errorf("which images are in use is not known: %s", notes.Damage)
+		}
 		for digest := range notes.Holds {
 			keep[digest] = true
 		}

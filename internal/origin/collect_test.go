@@ -126,6 +126,28 @@ func TestDamagedHoldsStopGCButNotTheOrigin(t *testing.T) {
 	r.wantData(record, false)
 }
 
+func TestDamageOnOneOriginStopsGCOnAll(t *testing.T) {
+	t.Parallel()
+	for _, file := range []string{"holds.json", "peers.json"} {
+		r := newRig(t, 2)
+		s := r.origins[0]
+		record := r.publish("rc", tinyImage)
+		h := r.joined(0, s)
+		check(t, h.attach(t.Context(), "rc"))
+		h.leave()
+		s.stop()
+		check(t, vfs.ReplaceFile(s.disk, "/store/"+file, []byte("{}"), 0o644))
+		s.start()
+		operator := r.client(keys.Publisher)
+		_, err := operator.Remove(t.Context(), []string{"rc"})
+		check(t, err)
+		if _, err := operator.Collect(t.Context(), farm.Retention{}); err == nil || !strings.Contains(err.Error(), file+".damaged") {
+			t.Fatalf("gc gave %v", err)
+		}
+		r.wantData(record, true)
+	}
+}
+
 func TestRemoveIsAllOrNothing(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, 2)

@@ -51,6 +51,9 @@ func (o *Origin) notes() (notes farm.Notes, err error) {
 		return notes, err
 	}
 	notes.Holds = o.holds.All()
+	if err := cmp.Or(o.holds.CheckComplete(), o.peers.CheckComplete()); err != nil {
+		notes.Damage = fmt.Sprintf("on origin %s, %v", o.addr, err)
+	}
 	for _, image := range notes.Images {
 		if boots, _ := o.library.List(image.Digest); len(boots) > 0 { // unreadable ones cannot be copied anyway
 			notes.Profiles[image.Digest] = cmp.Or(xxh3.Hash(fmt.Append(nil, boots)), 1)

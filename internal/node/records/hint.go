@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"swarmboot/internal/statefile"
 	"swarmboot/internal/vfs"
 )
 
@@ -29,7 +30,7 @@ type Hint[T any] struct {
 
 // OpenHint loads the last saved value, or starts with the zero value.
 func OpenHint[T any](disk vfs.FS, path string, log *slog.Logger) *Hint[T] {
-	value, err := Load[T](disk, path)
+	value, err := statefile.Read[T](disk, path, version)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		log.Warn("ignoring a saved file", "err", err)
 	}
@@ -65,7 +66,7 @@ func (h *Hint[T]) Flush() {
 		return
 	}
 	pending.Stop()
-	if err := Save(h.disk, h.path, value); err != nil {
+	if err := statefile.Write(h.disk, h.path, version, value); err != nil {
 		h.log.Warn("could not save", "file", h.path, "err", err)
 	}
 }

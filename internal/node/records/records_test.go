@@ -1,7 +1,6 @@
 package records
 
 import (
-	"bytes"
 	"context"
 	"fmt"
 	"log/slog"
@@ -14,6 +13,7 @@ import (
 
 	"swarmboot/internal/overlay"
 	"swarmboot/internal/piece"
+	"swarmboot/internal/statefile"
 	"swarmboot/internal/vfs"
 	"swarmboot/internal/vfs/crashfs"
 )
@@ -143,7 +143,7 @@ func TestAFailedStepCanBeRepeated(t *testing.T) {
 
 func TestDamageNeverChangesARecord(t *testing.T) {
 	disk := crashfs.New(1)
-	if err := Save(disk, "/f", sample); err != nil {
+	if err := statefile.Write(disk, "/f", version, sample); err != nil {
 		t.Fatal(err)
 	}
 	good := must(vfs.ReadFile(disk, "/f"))
@@ -153,14 +153,14 @@ func TestDamageNeverChangesARecord(t *testing.T) {
 		if err := vfs.ReplaceFile(disk, "/f", bad, 0o600); err != nil {
 			t.Fatal(err)
 		}
-		if vm, err := Load[VM](disk, "/f"); err == nil && vm != sample {
+		if vm, err := statefile.Read[VM](disk, "/f", version); err == nil && vm != sample {
 			t.Fatalf("bit %d gave %+v", bit, vm)
 		}
 	}
-	if err := vfs.ReplaceFile(disk, "/f", bytes.Replace(good, []byte(`"version":1`), []byte(`"version":2`), 1), 0o600); err != nil {
+	if err := statefile.Write(disk, "/f", 2, sample); err != nil {
 		t.Fatal(err)
 	}
-	if _, err := Load[VM](disk, "/f"); !strings.Contains(fmt.Sprint(err), "version 2") {
+	if _, err := statefile.Read[VM](disk, "/f", version); !strings.Contains(fmt.Sprint(err), "version 2") {
 		t.Errorf("a newer format gave %v", err)
 	}
 }
@@ -179,13 +179,13 @@ func TestAHintIsSavedByFlushAndSurvivesDamage(t *testing.T) {
 }
 
 func FuzzLoad(f *testing.F) {
-	f.Add([]byte(`{"version":1,"crc32":2745614147,"body":{}}`))
+	f.Add([]byte(`{"version":1,"crc32":3017911172,"body":{}}`))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		disk := crashfs.New(1)
 		if err := vfs.ReplaceFile(disk, "/f", data, 0o600); err != nil {
 			t.Fatal(err)
 		}
-		if vm, err := Load[VM](disk, "/f"); err != nil && vm != (VM{}) {
+		if vm, err := statefile.Read[VM](disk, "/f", version); err != nil && vm != (VM{}) {
 			t.Errorf("%+v came with %v", vm, err)
 		}
 	})

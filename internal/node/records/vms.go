@@ -14,6 +14,7 @@ import (
 	"swarmboot/internal/control"
 	"swarmboot/internal/overlay"
 	"swarmboot/internal/piece"
+	"swarmboot/internal/statefile"
 	"swarmboot/internal/vfs"
 )
 
@@ -88,7 +89,7 @@ func (s *VMs) Overlay(name string) string { return filepath.Join(s.dir, name, "o
 
 // Load reads a VM's record.
 func (s *VMs) Load(name string) (VM, error) {
-	vm, err := Load[VM](s.disk, filepath.Join(s.dir, name, recordFile))
+	vm, err := statefile.Read[VM](s.disk, filepath.Join(s.dir, name, recordFile), version)
 	if err == nil && vm.Name != name {
 		return VM{}, fmt.Errorf("the folder %s holds the record of VM %q", filepath.Join(s.dir, name), vm.Name)
 	}
@@ -106,13 +107,13 @@ func (s *VMs) Create(vm VM) (err error) {
 			_ = s.disk.RemoveAll(staging)
 		}
 	}()
-	// Both folders exist before Save syncs the outer one.
+	// Both folders exist before the write syncs the outer one.
 	if err := s.disk.MkdirAll(s.Overlay(arriving+vm.Name), 0o700); err != nil {
 		return err
 	}
 	var both errgroup.Group
 	both.Go(func() error { return overlay.Create(s.disk, s.Overlay(arriving+vm.Name)) })
-	both.Go(func() error { return Save(s.disk, filepath.Join(staging, recordFile), vm) })
+	both.Go(func() error { return statefile.Write(s.disk, filepath.Join(staging, recordFile), version, vm) })
 	if err := both.Wait(); err != nil {
 		return err
 	}
@@ -127,7 +128,7 @@ func (s *VMs) Create(vm VM) (err error) {
 
 // Update durably replaces a VM's record.
 func (s *VMs) Update(vm VM) error {
-	return Save(s.disk, filepath.Join(s.dir, vm.Name, recordFile), vm)
+	return statefile.Write(s.disk, filepath.Join(s.dir, vm.Name, recordFile), version, vm)
 }
 
 // Remove durably deletes a VM's record and overlay. After an error it can be repeated.

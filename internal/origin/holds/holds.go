@@ -3,9 +3,7 @@
 package holds
 
 import (
-	"errors"
 	"fmt"
-	"io/fs"
 	"log/slog"
 	"maps"
 	"slices"
@@ -13,8 +11,8 @@ import (
 	"time"
 
 	"swarmboot/internal/farm"
-	"swarmboot/internal/origin/statefile"
 	"swarmboot/internal/piece"
+	"swarmboot/internal/statefile"
 	"swarmboot/internal/vfs"
 )
 
@@ -51,7 +49,7 @@ type save struct {
 // Open reads the table at path. A missing or damaged file is an empty table.
 func Open(disk vfs.FS, path string, log *slog.Logger) (*Table, error) {
 	t := &Table{disk: disk, path: path, hosts: map[string]map[piece.Name]hold{}}
-	stored, err := statefile.Read[farm.Holds](disk, path, fileVersion, log)
+	stored, err := statefile.ReadOrSetAside[farm.Holds](disk, path, fileVersion, log)
 	if err != nil {
 		return nil, err
 	}
@@ -61,14 +59,7 @@ func Open(disk vfs.FS, path string, log *slog.Logger) (*Table, error) {
 }
 
 // CheckComplete fails if damage has cost the table holds, until the operator accepts the loss.
-func (t *Table) CheckComplete() error {
-	damaged := t.path + statefile.DamagedSuffix
-	if _, err := t.disk.Stat(damaged); errors.Is(err, fs.ErrNotExist) {
-		return nil
-	}
-	return fmt.Errorf("damage cost it the record of which images are in use: "+
-		"once every host with a VM has checked in again, delete %s", damaged)
-}
+func (t *Table) CheckComplete() error { return statefile.CheckIntact(t.disk, t.path) }
 
 // Add records a hold, and returns once it is durable.
 func (t *Table) Add(by farm.Holder, digest piece.Name) error {

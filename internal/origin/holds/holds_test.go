@@ -11,8 +11,8 @@ import (
 
 	"swarmboot/internal/farm"
 	"swarmboot/internal/grid"
-	"swarmboot/internal/origin/statefile"
 	"swarmboot/internal/piece"
+	"swarmboot/internal/statefile"
 	"swarmboot/internal/vfs"
 	"swarmboot/internal/vfs/crashfs"
 )

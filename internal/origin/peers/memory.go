@@ -5,7 +5,7 @@ import (
 	"maps"
 	"sync"
 
-	"swarmboot/internal/origin/statefile"
+	"swarmboot/internal/statefile"
 	"swarmboot/internal/vfs"
 )
 
@@ -22,7 +22,7 @@ type memory struct {
 }
 
 func openMemory(disk vfs.FS, path string, log *slog.Logger) (*memory, error) {
-	peers, err := statefile.Read[map[string]bool](disk, path, fileVersion, log)
+	peers, err := statefile.ReadOrSetAside[map[string]bool](disk, path, fileVersion, log)
 	return &memory{disk: disk, path: path, peers: peers}, err
 }
 

@@ -14,6 +14,7 @@ import (
 	"swarmboot/internal/farm"
 	"swarmboot/internal/keys"
 	"swarmboot/internal/retry"
+	"swarmboot/internal/statefile"
 	"swarmboot/internal/vfs"
 )
 
@@ -78,6 +79,14 @@ func Open(config Config) (*Set, error) {
 	s := &Set{config: config, memory: memory, peers: map[string]*peer{}}
 	s.ctx, s.stop = context.WithCancel(context.Background())
 	return s, nil
+}
+
+// CheckComplete fails if damage may have cost the set a peer, until the operator accepts the loss.
+func (s *Set) CheckComplete() error {
+	if len(s.config.Given) > 0 {
+		return nil
+	}
+	return statefile.CheckIntact(s.config.FS, s.config.Path)
 }
 
 // Start begins the comparisons, and so the calls to Absorb.
