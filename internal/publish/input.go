@@ -79,6 +79,9 @@ func (in *input) open(ctx context.Context, c Config) error {
 	if in.size == 0 || in.size > index.MaxSize {
 		return fmt.Errorf("%s describes a disk of %d bytes; the limits are 1 byte and %d TiB", in.name, in.size, index.MaxSize>>40)
 	}
+	if err := in.checkSize(in.size, c.Size); err != nil {
+		return err
+	}
 	if c.SHA256 != (piece.Name{}) {
 		var sum piece.Name
 		hashed := make(chan error, 1)
@@ -160,7 +163,33 @@ func (in *input) openStream(ctx context.Context, c Config, r io.Reader) error {
 		}
 		return refuseTruncated(in.name, head, size)
 	})
-	return refuseForeign(in.name, head, nil)
+	if err := refuseForeign(in.name, head, nil); err != nil || c.Stream != nil || c.Size != 0 || c.SHA256 != (piece.Name{}) {
+		return err
+	}
+	return in.expectStatedSize(head)
+}
+
+// expectStatedSize has a pipe's content confirm its length, since a writer that dies looks like the image's end.
+func (in *input) expectStatedSize(head []byte) error {
+	const advice = "so a writer that died would go unnoticed: give --size or --sha256"
+	what, stated := statedSize(head)
+	if stated == 0 {
+		return fmt.Errorf("%s has no partition table or file system that states its length, %s", in.name, advice)
+	}
+	in.checks = append(in.checks, func(size int64) error {
+		if float64(size) != stated {
+			return fmt.Errorf("%s has %d bytes and its %s states %.0f, %s", in.name, size, what, stated, advice)
+		}
+		return nil
+	})
+	return nil
+}
+
+func (in *input) checkSize(got, want int64) error {
+	if want != 0 && got != want {
+		return fmt.Errorf("%s has a disk of %d bytes, not the %d of --size", in.name, got, want)
+	}
+	return nil
 }
 
 // lastBytes keeps the last tailBytes written to it.

@@ -17,7 +17,7 @@ import (
 type Config struct {
 	// Path is a raw or qcow2 file, a block device, or a pipe of raw bytes. "-" is standard input.
 	Path string
-	// Stream, if set, supplies raw bytes in place of Path.
+	// Stream, if set, supplies raw bytes in place of Path. Unlike a pipe, it must fail if it is cut short.
 	Stream io.Reader
 	Name   string
 
@@ -28,6 +28,7 @@ type Config struct {
 
 	Parent         string     // the name of the image whose boots this one inherits; by default the most alike
 	SHA256         piece.Name // of the input file; zero = unchecked
+	Size           int64      // of the disk; 0 = unchecked
 	FollowBacking  bool       // read the files that a qcow2 image names
 	AllowTruncated bool       // publish a raw image that is shorter than its own tables say
 
@@ -93,6 +94,9 @@ func Run(ctx context.Context, c Config) (store.Record, error) {
 		return store.Record{}, err
 	}
 	if r.Digest, r.Size, err = encode(ctx, in, to, c.Progress); err != nil {
+		return store.Record{}, err
+	}
+	if err := in.checkSize(r.Size, c.Size); err != nil {
 		return store.Record{}, err
 	}
 	if err := in.confirm(r.Size); err != nil {

@@ -274,7 +274,7 @@ func TestANamedPipe(t *testing.T) {
 	written := make(chan error)
 	go func() { written <- os.WriteFile(path, data, 0) }()
 	disk := crashfs.New(1)
-	mustRun(t, disk, Config{Name: "a", Path: path})
+	mustRun(t, disk, Config{Name: "a", Path: path, Size: int64(len(data))})
 	must(t, <-written)
 	mustHold(t, disk, "a", data)
 }

@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"strings"
 
 	"swarmboot/internal/lab/probe"
@@ -27,6 +28,7 @@ func (r *Rig) Publish(ctx context.Context, name, image string, flags ...string) 
 		defer reader.Close()
 		go func() { writer.CloseWithError(synth.Stream(ctx, writer, source)) }()
 		image, input = "-", reader
+		flags = append([]string{"--size", strconv.FormatInt(source.Size(), 10)}, flags...)
 	}
 	first := r.Origins[0]
 	cmd := probe.Command(ctx, slices.Concat([]string{first.Bin, "publish", "--name", name, "--store", first.Data}, flags, []string{"--", image})...)
