@@ -41,7 +41,9 @@ type Notes struct {
 	Claims  map[string]piece.Name `json:"claims,omitempty"` // names that it is about to bind
 	Images  []store.Record        `json:"images"`
 	Removed []string              `json:"removed"` // sorted
-	Holds   Holds                 `json:"holds"`
+	// Remembered has the hosts that would attach each digest if no origin answered.
+	Remembered Holds `json:"remembered,omitempty"`
+	Holds      Holds `json:"holds"`
 	// Damage, if set, says why its holds or its list of peers may be incomplete.
 	Damage string `json:"damage,omitempty"`
 	// Profiles has, for each digest with boots, a number that changes when they do.

@@ -85,6 +85,8 @@ type Pulse struct {
 	Report Report `json:"report"`
 	// Holds are the images that the host's VMs stand on, or are about to.
 	Holds []piece.Name `json:"holds,omitempty"`
+	// Remembered are the images that the host would attach if no origin answered.
+	Remembered []piece.Name `json:"remembered,omitempty"`
 	// Holds covers every Query up to Ticket, unless Resolving: one was unanswered.
 	Ticket    uint64 `json:"ticket"`
 	Resolving bool   `json:"resolving,omitempty"`
@@ -97,12 +99,13 @@ type Update struct {
 	// Settled means that the origin has run long enough for every live host to have checked in.
 	Settled bool     `json:"settled,omitempty"`
 	Catalog *Catalog `json:"catalog,omitempty"` // nil if unchanged
+	Removed []string `json:"removed,omitempty"` // images' names
 }
 
 // Catalog is what hosts hear of an origin's store.
 type Catalog struct {
-	Images     []store.Record `json:"images"` // the newest ones
-	Tombstones int64          `json:"tombstones"`
+	Images     []store.Record `json:"images"`     // the newest ones
+	Tombstones int            `json:"tombstones"` // how many names are removed
 }
 
 // Report is a host's account of itself.

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"swarmboot/internal/grid"
+	"swarmboot/internal/piece"
 	"swarmboot/internal/store"
 )
 
@@ -34,7 +35,13 @@ type Follower struct {
 	OnRoster func([]grid.Member)
 	// OnImages receives the newest images, oldest first, whenever they change.
 	OnImages func([]store.Record)
-	Log      *slog.Logger
+	// Removed is how many removed names the host knows from before a restart.
+	Removed int
+	// OnRemoved receives removed names, perhaps again and concurrently.
+	OnRemoved func([]string)
+	// Remembered lists images for gc to spare; see Pulse. It is called like Report.
+	Remembered func() []piece.Name
+	Log        *slog.Logger
 }
 
 // Follow checks in with every origin, and keeps trying those that are down, until ctx ends.
@@ -43,12 +50,13 @@ func (c *Client) Follow(ctx context.Context, f Follower) {
 	f.Log = cmp.Or(f.Log, slog.Default())
 	hello := Hello{Self: f.Self, Run: c.holds.identify(f.Self.Addr)}
 	merged := newMerger(f)
+	c.sawTombstones(f.Removed)
 	var all sync.WaitGroup
 	for _, origin := range c.origins {
 		all.Go(func() {
 			pause, complaint := minPause, ""
 			for {
-				err := c.checkIn(ctx, origin, hello, f.Report, func(u Update) {
+				err := c.checkIn(ctx, origin, hello, f, func(u Update) {
 					if complaint != "" {
 						f.Log.Info("checked in", "origin", origin)
 					}
@@ -56,6 +64,9 @@ func (c *Client) Follow(ctx context.Context, f Follower) {
 					c.absent.Delete(origin)
 					if u.Catalog != nil {
 						c.sawTombstones(u.Catalog.Tombstones)
+					}
+					if len(u.Removed) > 0 && f.OnRemoved != nil {
+						f.OnRemoved(u.Removed)
 					}
 					merged.apply(origin, u)
 				})
@@ -80,14 +91,14 @@ func (c *Client) Follow(ctx context.Context, f Follower) {
 	all.Wait()
 }
 
-func (c *Client) sawTombstones(count int64) {
+func (c *Client) sawTombstones(count int) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.tombstones.Store(max(count, c.tombstones.Load()))
+	c.tombstones.Store(max(int64(count), c.tombstones.Load()))
 }
 
 // checkIn runs one check-in until it breaks.
-func (c *Client) checkIn(ctx context.Context, origin string, hello Hello, report func() Report, apply func(Update)) error {
+func (c *Client) checkIn(ctx context.Context, origin string, hello Hello, f Follower, apply func(Update)) error {
 	var sender sync.WaitGroup
 	defer sender.Wait()
 	ctx, cancel := context.WithCancel(ctx)
@@ -103,7 +114,7 @@ func (c *Client) checkIn(ctx context.Context, origin string, hello Hello, report
 		// A pulse from before the origin started could release a hold that is newer than it.
 		select {
 		case <-accepted:
-			c.sendPulses(ctx, pulses, report)
+			c.sendPulses(ctx, pulses, f)
 		case <-ctx.Done():
 		}
 	})
@@ -122,13 +133,13 @@ func (c *Client) checkIn(ctx context.Context, origin string, hello Hello, report
 	}
 }
 
-func (c *Client) sendPulses(ctx context.Context, w io.Writer, report func() Report) {
+func (c *Client) sendPulses(ctx context.Context, w io.Writer, f Follower) {
 	tick := time.NewTicker(reportPeriod)
 	defer tick.Stop()
 	var last []byte
 	var sent time.Time
 	for {
-		line, err := json.Marshal(c.holds.pulse(report))
+		line, err := json.Marshal(c.holds.pulse(f))
 		if err == nil && (!bytes.Equal(line, last) || time.Since(sent) > repeatPeriod) {
 			last, sent = line, time.Now()
 			_, err = w.Write(append(line, '\n'))

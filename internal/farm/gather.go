@@ -2,6 +2,7 @@ package farm
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net"
 	"slices"
@@ -19,7 +20,8 @@ type outcome[Reply any] struct {
 
 // gather calls every origin at once, and returns the outcomes so far, in the origins' order, once all
 // are in or once the first success is patience(reply) old. After a success it does not wait
-// for origins that this host cannot check in with. The other calls go on by themselves.
+// for origins that this host cannot check in with. One origin's ErrRemoved is final.
+// The other calls go on by themselves.
 func gather[Reply any](ctx context.Context, c *Client, path string, request any,
 	patience func(Reply) time.Duration) ([]outcome[Reply], error) {
 	arrivals := make(chan outcome[Reply], len(c.origins))
@@ -49,7 +51,7 @@ func gather[Reply any](ctx context.Context, c *Client, path string, request any,
 			if arrived.err == nil && enough == nil {
 				enough = time.After(patience(arrived.reply))
 			}
-			waiting = len(pending) > 0 && (enough == nil || slices.ContainsFunc(pending, c.present))
+			waiting = len(pending) > 0 && !errors.Is(arrived.err, ErrRemoved) && (enough == nil || slices.ContainsFunc(pending, c.present))
 		case <-enough:
 			waiting = false
 		case <-ctx.Done():

@@ -29,7 +29,13 @@ type resolvedImage struct {
 	at     time.Time
 }
 
-// Release ends the hold that Resolve took. Call it once the Follower's Report lists the new VM,
+// Hold is Resolve for an image that the Follower lists as remembered. It asks no origin.
+func (c *Client) Hold(image Image) Image {
+	c.holds.finish(c.holds.begin(), &image)
+	return image
+}
+
+// Release ends the hold that Resolve or Hold took. Call it once the Follower's Report lists the new VM,
 // or when there will be none.
 func (c *Client) Release(image Image) {
 	c.holds.mu.Lock()
@@ -74,10 +80,14 @@ func (h *holds) finish(holder *Holder, image *Image) {
 	}
 }
 
-// pulse describes the host. It calls report last, so that an image released meanwhile is in the report.
-func (h *holds) pulse(report func() Report) Pulse {
+// pulse describes the host. An image goes from being remembered to being held to having a VM,
+// and it reads those in the same order, so as to miss none that moves meanwhile.
+func (h *holds) pulse(f Follower) (pulse Pulse) {
+	if f.Remembered != nil {
+		pulse.Remembered = f.Remembered()
+	}
 	h.mu.Lock()
-	pulse := Pulse{Ticket: h.holder.Ticket, Resolving: h.resolving > 0}
+	pulse.Ticket, pulse.Resolving = h.holder.Ticket, h.resolving > 0
 	for ticket, image := range h.resolved {
 		pulse.Holds = append(pulse.Holds, image.digest)
 		if time.Since(image.at) > unreleasedLife {
@@ -85,8 +95,8 @@ func (h *holds) pulse(report func() Report) Pulse {
 		}
 	}
 	h.mu.Unlock()
-	if report != nil {
-		pulse.Report = report()
+	if f.Report != nil {
+		pulse.Report = f.Report()
 	}
 	for _, vm := range pulse.Report.VMs {
 		pulse.Holds = append(pulse.Holds, vm.Digest)

@@ -168,11 +168,11 @@ func TestOnlyKnownImagesAttachWithoutAnOrigin(t *testing.T) {
 	h.config.Patience = time.Second
 	h.restart()
 	f.expect(h.attach("second", "rc"), f.image)
-	for _, image := range []string{"unseen", "withdrawn"} {
-		if _, err := h.Attach(t.Context(), control.Attach{VM: "third", Image: image}); !retry.Worthwhile(err) {
-			t.Errorf("%s: got %v; want an error worth retrying", image, err)
-		}
+	if _, err := h.Attach(t.Context(), control.Attach{VM: "third", Image: "unseen"}); !retry.Worthwhile(err) {
+		t.Errorf("got %v; want an error worth retrying", err)
 	}
+	_, err := h.Attach(t.Context(), control.Attach{VM: "third", Image: "withdrawn"})
+	wantError(t, err, "removed")
 	if result := must(h.Detach(t.Context(), control.Detach{VM: "second"})); !result.Existed || result.HandedIn {
 		t.Errorf("detach gave %+v", result)
 	}

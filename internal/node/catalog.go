@@ -17,7 +17,9 @@ import (
 
 const (
 	maxKnownImages = 256
-	resolveTime    = 10 * time.Second
+	// maxRemembered is how many of those, the latest, can be attached while no origin answers.
+	maxRemembered = 16
+	resolveTime   = 10 * time.Second
 	// refreshTime is the wait for a known image, for which the origins can only add a newer plan or a removal.
 	refreshTime = 500 * time.Millisecond
 )
@@ -50,6 +52,7 @@ type catalog struct {
 	log      *slog.Logger
 	patience time.Duration               // the wait for an image that is not known
 	known    *records.Hint[[]knownImage] // the latest resolved first; one entry a name
+	removed  *records.Hint[[]string]     // every removed name that the host has heard of, sorted
 }
 
 type knownImage struct {
@@ -61,7 +64,23 @@ type knownImage struct {
 // resolve asks the origins. A name is bound for good, so while they are away an earlier answer will do.
 // The origins spare the image from gc until the caller passes it to the farm client's Release.
 func (c *catalog) resolve(ctx context.Context, ref imageRef) (farm.Image, error) {
-	earlier, isKnown := c.find(func(k knownImage) bool { return ref.matches(k.Image.Name, k.Image.Digest) })
+	if err := c.checkNotRemoved(ref.name); err != nil {
+		return farm.Image{}, err
+	}
+	image, err := c.ask(ctx, ref)
+	if err != nil {
+		return farm.Image{}, err
+	}
+	// The image is held by now, so a removal that this misses cannot leave it to gc.
+	if err := c.checkNotRemoved(ref.name); err != nil {
+		c.farm.Release(image)
+		return farm.Image{}, err
+	}
+	return image, nil
+}
+
+func (c *catalog) ask(ctx context.Context, ref imageRef) (farm.Image, error) {
+	_, isKnown := c.recall(ref)
 	patience := c.patience
 	if isKnown {
 		patience = refreshTime
@@ -78,17 +97,20 @@ func (c *catalog) resolve(ctx context.Context, ref imageRef) (farm.Image, error)
 		return image, nil
 	case ctx.Err() != nil:
 		return farm.Image{}, context.Cause(ctx)
-	case errors.Is(err, farm.ErrRemoved), errors.Is(err, farm.ErrNotFound):
+	case errors.Is(err, farm.ErrRemoved):
+		c.noteRemoved([]string{ref.name})
+		return farm.Image{}, err
+	case errors.Is(err, farm.ErrNotFound):
 		c.forget(ref) // or the next outage would bring it back
 		return farm.Image{}, err
 	case asking.Err() == nil && !retry.Worthwhile(err):
 		return farm.Image{}, err
-	case isKnown:
-		c.log.Warn("no origin answered: using what is known of the image", "image", ref.name, "err", err)
-		return earlier.Image, nil
-	default:
-		return farm.Image{}, retry.Later(fmt.Errorf("no origin answered for %s within %v: %w", ref.name, patience, err))
 	}
+	if earlier, isKnown := c.recall(ref); isKnown {
+		c.log.Warn("no origin answered: using what is known of the image", "image", ref.name, "err", err)
+		return c.farm.Hold(earlier), nil
+	}
+	return farm.Image{}, retry.Later(fmt.Errorf("no origin answered for %s within %v: %w", ref.name, patience, err))
 }
 
 func (c *catalog) find(match func(knownImage) bool) (knownImage, bool) {

@@ -112,6 +112,7 @@ func Start(config Config) (_ *Node, err error) {
 	n.tasks.Go(func() {
 		n.farm.Follow(n.ctx, farm.Follower{
 			Self: n.self, Known: n.roster.Get(), Report: n.report, OnRoster: n.setRoster, OnImages: n.warmer.published, Log: n.log,
+			Removed: len(n.catalog.removed.Get()), OnRemoved: n.catalog.noteRemoved, Remembered: n.catalog.remembered,
 		})
 	})
 	if err := n.serveControl(); err != nil {
@@ -200,7 +201,8 @@ func (n *Node) joinSwarm() error {
 	n.swarm.SetRoster(n.withSelf(n.roster.Get()))
 	n.catalog = &catalog{
 		farm: n.farm, log: n.log, patience: min(resolveTime, cmp.Or(c.Patience, resolveTime)),
-		known: records.OpenHint[[]knownImage](vfs.OS, n.path("images.json"), n.log),
+		known:   records.OpenHint[[]knownImage](vfs.OS, n.path("images.json"), n.log),
+		removed: records.OpenHint[[]string](vfs.OS, n.path("removed.json"), n.log),
 	}
 	n.images = newImages(n.swarm, c.CacheLimit-spill, n.log)
 	n.warmer = newWarmer(n)
@@ -208,6 +210,7 @@ func (n *Node) joinSwarm() error {
 		n.pool.Close()
 		n.roster.Flush()
 		n.catalog.known.Flush()
+		n.catalog.removed.Flush()
 		return nil
 	})
 	return nil

@@ -49,7 +49,8 @@ func (o *Origin) announce() {
 		c.names[image.Name], c.digests[image.Digest] = image.Digest, true
 	}
 	o.catalog.Store(c)
-	o.roster.SetCatalog(farm.Catalog{Images: images[max(0, len(images)-announced):], Tombstones: int64(len(removed))})
+	o.roster.SetRemoved(removed)
+	o.roster.SetCatalog(farm.Catalog{Images: images[max(0, len(images)-announced):], Tombstones: len(removed)})
 }
 
 // checkDigest fails unless the store has an image with a digest, if only a removed one.

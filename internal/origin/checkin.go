@@ -60,7 +60,12 @@ func (o *Origin) takePulses(hello farm.Hello, opened time.Time, messages farm.Me
 			return
 		}
 		o.roster.SetReport(hello.Self.Addr, pulse.Report)
-		if err := o.holds.Update(hello, opened, pulse); err != nil {
+		// The holds go first: a host that forgets an image may have just started a VM on it.
+		err := o.holds.Update(hello, opened, pulse)
+		if err == nil {
+			err = o.memories.Update(hello, opened, farm.Pulse{Holds: pulse.Remembered})
+		}
+		if err != nil {
 			o.diskTrouble.Do(func() { o.log.Error("cannot record a host's holds", "host", hello.Self.Addr, "error", err) })
 		}
 	}

@@ -1,16 +1,21 @@
 package origin
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"maps"
 	"net/http"
 	"slices"
+	"time"
 
 	"swarmboot/internal/farm"
 	"swarmboot/internal/piece"
 	"swarmboot/internal/store"
 )
+
+// forgetPatience covers a host's write of a removal, and its next pulse.
+const forgetPatience = 3 * time.Second
 
 func (o *Origin) removeNames(_ *http.Request, names []string) (done struct{}, err error) {
 	for _, name := range names {
@@ -46,7 +51,7 @@ func (o *Origin) remove(names []string, again bool) error {
 	return nil
 }
 
-// collect frees the images that every origin has removed and that no origin has a hold on.
+// collect frees the images that every origin has removed and that no host holds or remembers.
 func (o *Origin) collect(r *http.Request, c farm.Collection) (none store.Report, err error) {
 	ctx := r.Context()
 	if !c.DryRun {
@@ -58,23 +63,26 @@ func (o *Origin) collect(r *http.Request, c farm.Collection) (none store.Report,
 	if _, err := o.peers.Compare(ctx); err != nil {
 		return none, err
 	}
+	o.awaitForgetting(ctx)
 	o.collecting.Lock()
 	defer o.collecting.Unlock()
-	all, err := o.peers.Fetch(ctx)
-	if err != nil {
-		return none, err
-	}
-	own, err := o.notes()
+	all, err := o.allNotes(ctx)
 	if err != nil {
 		return none, err
 	}
 	keep := map[piece.Name]bool{}
-	for _, notes := range append(all, own) {
+	for _, notes := range all {
 		if notes.Damage != "" { // a hold may have been on that origin alone
 			return none, fmt.Errorf("which images are in use is not known: %s", notes.Damage)
 		}
 		for digest := range notes.Holds {
 			keep[digest] = true
+		}
+		for digest, hosts := range notes.Remembered {
+			// A dry run takes it that the hosts that are up will hear of its removals.
+			if !c.DryRun || slices.ContainsFunc(hosts, func(host string) bool { return !o.roster.Up(host) }) {
+				keep[digest] = true
+			}
 		}
 		for _, image := range notes.Images { // an origin that lists it can still grant a hold
 			if !c.DryRun || !slices.Contains(c.Assume, image.Name) {
@@ -91,6 +99,32 @@ func (o *Origin) collect(r *http.Request, c farm.Collection) (none store.Report,
 	}
 	o.log.Info("collected", "images", len(report.Images), "freed", report.Freed)
 	return report, o.dropProfiles(keep)
+}
+
+func (o *Origin) allNotes(ctx context.Context) ([]farm.Notes, error) {
+	all, err := o.peers.Fetch(ctx)
+	if err != nil {
+		return nil, err
+	}
+	own, err := o.notes()
+	return append(all, own), err
+}
+
+// awaitForgetting gives the hosts that are up time to confirm the latest removals. It only lets gc free more.
+func (o *Origin) awaitForgetting(ctx context.Context) {
+	lags := func(notes farm.Notes) bool {
+		for digest, hosts := range notes.Remembered {
+			if !o.catalog.Load().digests[digest] && slices.ContainsFunc(hosts, o.roster.Up) {
+				return true
+			}
+		}
+		return false
+	}
+	for deadline := time.Now().Add(forgetPatience); time.Now().Before(deadline); time.Sleep(forgetPatience / 20) {
+		if all, err := o.allNotes(ctx); err != nil || !slices.ContainsFunc(all, lags) {
+			return
+		}
+	}
 }
 
 // dropProfiles drops the boots of images that the store no longer has.
@@ -119,7 +153,11 @@ func (o *Origin) forget(r *http.Request, addr string) (was farm.Forgotten, err e
 	if was.Host, err = o.holds.Forget(addr); err != nil {
 		return was, err
 	}
-	was.Host = o.roster.Forget(addr) || was.Host
+	remembered, err := o.memories.Forget(addr)
+	if err != nil {
+		return was, err
+	}
+	was.Host = o.roster.Forget(addr) || remembered || was.Host
 	was.Host = o.watcher.Forget(addr) || was.Host
 	was.Origin, err = o.peers.Forget(r.Context(), addr)
 	return was, err

@@ -2,6 +2,7 @@ package origin
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"net"
 	"net/http"
@@ -50,8 +51,9 @@ func (o *Origin) notes() (notes farm.Notes, err error) {
 	if notes.Removed, err = o.store.Removed(); err != nil {
 		return notes, err
 	}
+	notes.Remembered = o.memories.All()
 	notes.Holds = o.holds.All()
-	if err := cmp.Or(o.holds.CheckComplete(), o.peers.CheckComplete()); err != nil {
+	if err := cmp.Or(o.holds.CheckComplete(), o.memories.CheckComplete(), o.peers.CheckComplete()); err != nil {
 		notes.Damage = fmt.Sprintf("on origin %s, %v", o.addr, err)
 	}
 	for _, image := range notes.Images {
@@ -66,13 +68,17 @@ func (o *Origin) notes() (notes farm.Notes, err error) {
 func (o *Origin) absorb(theirs farm.Notes, first bool) error {
 	// A host that is up says for itself what it holds. For the rest, this disk may be new or old.
 	if first {
-		absent := farm.Holds{}
-		for digest, hosts := range theirs.Holds {
-			absent[digest] = slices.DeleteFunc(slices.Clone(hosts), o.roster.Up)
-		}
-		if err := o.holds.Adopt(absent); err != nil {
+		if err := errors.Join(o.holds.Adopt(o.ofAbsent(theirs.Holds)), o.memories.Adopt(o.ofAbsent(theirs.Remembered))); err != nil {
 			return err
 		}
 	}
 	return o.remove(theirs.Removed, false)
+}
+
+func (o *Origin) ofAbsent(all farm.Holds) farm.Holds {
+	absent := farm.Holds{}
+	for digest, hosts := range all {
+		absent[digest] = slices.DeleteFunc(slices.Clone(hosts), o.roster.Up)
+	}
+	return absent
 }

@@ -62,14 +62,15 @@ type Origin struct {
 	disk     vfs.FS
 	profiles string // the library's folder
 
-	store   *store.Store
-	library *profile.Library
-	roster  *roster.Roster
-	holds   *holds.Table
-	peers   *peers.Set
-	seed    *seed.Server
-	watcher *watch.Watcher
-	server  *http.Server
+	store    *store.Store
+	library  *profile.Library
+	roster   *roster.Roster
+	holds    *holds.Table
+	memories *holds.Table // see farm.Pulse.Remembered
+	peers    *peers.Set
+	seed     *seed.Server
+	watcher  *watch.Watcher
+	server   *http.Server
 
 	catalog     atomic.Pointer[catalog]
 	announcing  sync.Mutex          // held from listing the store to publishing the list
@@ -127,6 +128,9 @@ func Start(config Config) (*Origin, error) {
 func (o *Origin) open(config Config) (err error) {
 	o.disk, o.profiles = cmp.Or(config.FS, vfs.OS), filepath.Join(config.Store, "profiles")
 	if o.holds, err = holds.Open(o.disk, filepath.Join(config.Store, "holds.json"), o.log); err != nil {
+		return err
+	}
+	if o.memories, err = holds.Open(o.disk, filepath.Join(config.Store, "remembered.json"), o.log); err != nil {
 		return err
 	}
 	o.peers, err = peers.Open(peers.Config{ID: o.id, Addr: o.addr, Given: config.Peers, Absorb: o.absorb,

@@ -1,9 +1,11 @@
 package origin
 
 import (
+	"context"
 	"errors"
 	"strings"
 	"testing"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -86,6 +88,19 @@ func TestSilentOriginHoldsUpNeitherResolveNorHandIn(t *testing.T) {
 	r.origins[0].stop()
 	r.origins[1].stop()
 	wantRetry(t, h.HandIn(t.Context(), record.Digest, "boot", someBoot))
+}
+
+func TestSilentOriginDoesNotHideARemoval(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 2)
+	r.publish("rc", tinyImage)
+	_, err := r.client(keys.Publisher).Remove(t.Context(), []string{"rc"})
+	check(t, err)
+	r.origins[0].gate.paused.Store(true)
+	ctx, cancel := context.WithTimeout(t.Context(), 4*time.Second) // before the silent one's call fails
+	defer cancel()
+	_, err = r.client(keys.Node).Resolve(ctx, "rc")
+	wantError(t, err, farm.ErrRemoved)
 }
 
 func TestDisagreementIsAnErrorThatRemovalSettles(t *testing.T) {

@@ -15,6 +15,7 @@ import (
 type feed struct {
 	changed    map[string]bool // addresses since the last batch
 	newCatalog bool
+	removed    []string    // names since the last batch
 	timer      *time.Timer // non-nil while a batch is due
 	sent       time.Time
 	next       *news
@@ -53,7 +54,7 @@ func (r *Roster) whole() ([]byte, *news) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if r.feed.whole == nil {
-		update := farm.Update{Catalog: r.catalog}
+		update := farm.Update{Catalog: r.catalog, Removed: r.removed}
 		for _, e := range r.hosts {
 			update.Members = append(update.Members, e.Member)
 		}
@@ -77,7 +78,7 @@ func (r *Roster) schedule() {
 func (r *Roster) sendBatch() {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	var update farm.Update
+	update := farm.Update{Removed: r.feed.removed}
 	for addr := range r.feed.changed {
 		if e := r.hosts[addr]; e != nil {
 			update.Members = append(update.Members, e.Member)

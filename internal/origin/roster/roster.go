@@ -45,6 +45,7 @@ type Roster struct {
 	hosts   map[string]*entry
 	settled bool
 	catalog *farm.Catalog
+	removed []string // sorted
 	closed  bool
 	settler *time.Timer
 	feed    feed
@@ -154,6 +155,19 @@ func (r *Roster) SetCatalog(catalog farm.Catalog) {
 		r.catalog, r.feed.newCatalog = &catalog, true
 		r.schedule()
 	}
+}
+
+// SetRemoved tells the hosts of removed names, which must be sorted.
+func (r *Roster) SetRemoved(names []string) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for _, name := range names {
+		if _, told := slices.BinarySearch(r.removed, name); !told {
+			r.feed.removed = append(r.feed.removed, name)
+			r.schedule()
+		}
+	}
+	r.removed = names
 }
 
 // Hosts returns every host, sorted by address.

@@ -1,0 +1,71 @@
+package node
+
+import (
+	"os"
+	"slices"
+	"testing"
+
+	"swarmboot/internal/control"
+	"swarmboot/internal/farm"
+	"swarmboot/internal/keys"
+)
+
+func (f *testFarm) operator() *farm.Client {
+	client := must(farm.NewClient([]string{f.addr}, f.keys, keys.Publisher))
+	f.Cleanup(client.Close)
+	return client
+}
+
+func (f *testFarm) collect() (freed []string) {
+	return must(f.operator().Collect(f.Context(), farm.Retention{})).Origins[f.addr].Images
+}
+
+// remembering returns a host that knows "rc" and has no VM, once the origin has heard both.
+func (f *testFarm) remembering() *host {
+	h, operator := f.newHost(), f.operator()
+	h.attach("first", "rc")
+	must(h.Detach(f.Context(), control.Detach{VM: "first"}))
+	eventually(f.T, "a pulse", func() bool {
+		notes := must(operator.Notes(f.Context(), farm.Introduction{}))[f.addr]
+		return len(notes.Holds) == 0 && len(notes.Remembered) == 1
+	})
+	return h
+}
+
+func TestARemovedNameComesBackNeitherFromMemoryNorFromAnOldDisk(t *testing.T) {
+	f := newFarm(t)
+	backup := t.TempDir()
+	check(os.CopyFS(backup, os.DirFS(f.store)))
+	h := f.remembering()
+	must(f.operator().Remove(t.Context(), []string{"rc"}))
+	if freed := f.collect(); !slices.Equal(freed, []string{"rc"}) {
+		t.Fatalf("gc freed %v, though the only host is up", freed)
+	}
+	f.stopOrigin()
+	h.restart()
+	_, err := h.Attach(t.Context(), control.Attach{VM: "vm", Image: "rc"})
+	wantError(t, err, "removed")
+	f.store = backup
+	f.startOrigin()
+	_, err = h.Attach(t.Context(), control.Attach{VM: "vm", Image: "rc"})
+	wantError(t, err, "removed")
+}
+
+func TestGCSparesWhatAHostThatIsCutOffCanAttach(t *testing.T) {
+	f := newFarm(t)
+	h := f.remembering()
+	f.stopOrigin()
+	disk := h.attach("vm", "rc")
+	check(h.node.Close())
+
+	f.startOrigin()
+	must(f.operator().Remove(t.Context(), []string{"rc"}))
+	if freed := f.collect(); len(freed) > 0 {
+		t.Errorf("gc freed %v", freed)
+	}
+	h.start()
+	if freed := f.collect(); len(freed) > 0 {
+		t.Errorf("once the host was back, gc freed %v", freed)
+	}
+	f.expect(disk, f.image)
+}
