@@ -1,0 +1,70 @@
+package history
+
+import (
+	"encoding/json"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+)
+
+// patch changes one of the product's files, for one build only. Old must occur exactly once.
+type patch struct{ file, old, new string }
+
+// journaling is all that sets the checked binary apart from the released one.
+var journaling = map[string]string{"cmd/swarmboot/powercut.go": "testdata/powercut.go.txt"}
+
+// The planted binary has these additions and patches. Each does nothing unless $PLANT names it.
+var (
+	plantFiles = map[string]string{
+		"cmd/swarmboot/powercut.go": "testdata/powercut.go.txt",
+		"internal/piece/planted.go": "testdata/piece.go.txt",
+		"internal/cache/planted.go": "testdata/cache.go.txt",
+		// The overlay's bugs wrap its methods, which the patches rename.
+		"internal/overlay/planted.go": "testdata/overlay.go.txt",
+	}
+	plantPatches = []patch{
+		{"internal/link/server.go", "m := wire.Message{Kind: wire.Piece", "data = piece.PlantedLie(data); m := wire.Message{Kind: wire.Piece"},
+		{"internal/swarm/world.go", "piece.Sum(m.Data) != m.Name", `piece.Plant != "skip-hash" && piece.Sum(m.Data) != m.Name`},
+		{"internal/cache/cache.go", "func Open(", "func unplantedOpen("},
+		{"internal/cache/durable.go", ") sync(", ") unplantedSync("},
+		{"internal/overlay/write.go", ") WriteAt(", ") unplantedWriteAt("},
+		{"internal/overlay/flush.go", ") Flush(", ") unplantedFlush("},
+	}
+)
+
+// build makes swarmboot with files added and patched, leaving the checkout as it is.
+func build(t *testing.T, added map[string]string, patches []patch) string {
+	t.Helper()
+	dir, replace := t.TempDir(), map[string]string{}
+	inCheckout := func(file string) string { return filepath.Join("..", "..", file) }
+	for file, source := range added {
+		replace[inCheckout(file)] = source
+	}
+	for i, p := range patches {
+		text, err := os.ReadFile(inCheckout(p.file))
+		must(t, err)
+		if n := strings.Count(string(text), p.old); n != 1 {
+			t.Fatalf("a planted bug no longer applies: %s has %q %d times; update plantPatches", p.file, p.old, n)
+		}
+		replace[inCheckout(p.file)] = filepath.Join(dir, fmt.Sprint(i, ".go"))
+		must(t, os.WriteFile(replace[inCheckout(p.file)], []byte(strings.Replace(string(text), p.old, p.new, 1)), 0o600))
+	}
+	overlay, err := json.Marshal(map[string]any{"Replace": replace})
+	must(t, err)
+	list, binary := filepath.Join(dir, "overlay.json"), filepath.Join(dir, "swarmboot")
+	must(t, os.WriteFile(list, overlay, 0o600))
+	if out, err := exec.Command("go", "build", "-buildvcs=false", "-overlay", list, "-o", binary, "swarmboot/cmd/swarmboot").CombinedOutput(); err != nil {
+		t.Fatalf("building with %d patches: %v\n%s", len(patches), err, out)
+	}
+	return binary
+}
+
+func must(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}

@@ -1,0 +1,108 @@
+package check
+
+import (
+	"fmt"
+	"slices"
+	"time"
+)
+
+// Promise names a section of docs/promises.md.
+type Promise string
+
+// The promises.
+const (
+	RightBytes    Promise = "1 (right bytes)"
+	HonestAdverts Promise = "2 (honest advertisements)"
+	PrivateWrites Promise = "3 (private writes)"
+	TimelyReads   Promise = "4 (timely reads)"
+	KeptWrites    Promise = "5 (kept writes)"
+	KeptImages    Promise = "6 (kept images)"
+	FixedNames    Promise = "7 (fixed names)"
+	FlatUsage     Promise = "8 (flat memory and descriptors)"
+)
+
+// maxExamples bounds the violations described for each promise.
+const maxExamples = 12
+
+// Verdict is the result of a check.
+type Verdict struct {
+	Violations map[Promise][]string
+	// Judged counts the cases that each rule was applied to, so that an empty run cannot pass for a good one.
+	Judged map[string]int
+	// Slowest is the longest of the reads that had a deadline.
+	Slowest time.Duration
+}
+
+type checker struct {
+	*Record
+	Verdict
+}
+
+// Check applies every rule.
+func Check(r *Record) Verdict {
+	c := &checker{r, Verdict{Violations: map[Promise][]string{}, Judged: map[string]int{}}}
+	for _, d := range r.Disks {
+		c.contents(d)
+		c.service(d)
+	}
+	c.peers()
+	c.names()
+	c.usage()
+	return c.Verdict
+}
+
+func (c *checker) violate(p Promise, format string, args ...any) {
+	if len(c.Violations[p]) < maxExamples {
+		c.Violations[p] = append(c.Violations[p], fmt.Sprintf(format, args...))
+	}
+}
+
+func (s Span) String() string { return fmt.Sprintf("%.3f-%.3f s", s.Start.Seconds(), s.End.Seconds()) }
+
+// faultsIn returns the faults that were active at some point of a span.
+func (c *checker) faultsIn(s Span) (active []Fault) {
+	for _, f := range c.Faults {
+		if f.overlaps(s) {
+			active = append(active, f)
+		}
+	}
+	return active
+}
+
+// failed counts the machines that any of the faults struck.
+func failed(faults []Fault, machines ...string) (n int) {
+	for _, m := range machines {
+		if slices.ContainsFunc(faults, func(f Fault) bool { return slices.Contains(f.Machines, m) }) {
+			n++
+		}
+	}
+	return n
+}
+
+// usage compares the last quarter of each process's samples with the second, by which time it is warm.
+func (c *checker) usage() {
+	const growth, spareBytes, spareDescriptors = 1.2, 8 << 20, 8
+	for machine, samples := range c.Usage {
+		quarter := len(samples) / 4
+		if quarter == 0 {
+			continue
+		}
+		c.Judged["processes watched"]++
+		early, late := Median(samples[quarter:2*quarter]), Median(samples[3*quarter:])
+		if float64(late.RSS) > growth*float64(early.RSS)+spareBytes ||
+			float64(late.Descriptors) > growth*float64(early.Descriptors)+spareDescriptors {
+			c.violate(FlatUsage, "%s grew from %+v to %+v", machine, early, late)
+		}
+	}
+}
+
+// Median takes each field's median.
+func Median(samples []Usage) Usage {
+	rss, descriptors := make([]int64, len(samples)), make([]int, len(samples))
+	for i, s := range samples {
+		rss[i], descriptors[i] = s.RSS, s.Descriptors
+	}
+	slices.Sort(rss)
+	slices.Sort(descriptors)
+	return Usage{rss[len(rss)/2], descriptors[len(rss)/2]}
+}

@@ -1,0 +1,153 @@
+package check
+
+import (
+	"math"
+	"slices"
+	"time"
+)
+
+const (
+	readDeadline = 2 * time.Second
+	never        = time.Duration(math.MaxInt64)
+)
+
+// change is a write or a zeroing.
+type change struct {
+	*Op
+	number int
+	// From done, a read must see this change or a later one, until lost: the power loss that found it unflushed.
+	done, lost time.Duration
+}
+
+// contents treats each sector as a register. A read may return any change that began before the
+// read ended, unless another change surely came between the two.
+func (c *checker) contents(d *Disk) {
+	bySector := make([][]*change, d.Sectors)
+	for _, w := range c.changes(d) {
+		for sector := w.First; sector < w.First+w.Count; sector++ {
+			bySector[sector] = append(bySector[sector], w)
+		}
+	}
+	for i := range d.Ops {
+		if read := &d.Ops[i]; read.Kind == Read && read.Error == "" {
+			c.Judged["reads"]++
+			c.read(d, read, bySector)
+		}
+	}
+}
+
+func (c *checker) changes(d *Disk) (all []*change) {
+	for i := range d.Ops {
+		op := &d.Ops[i]
+		if op.Kind != Write && op.Kind != Zero {
+			continue
+		}
+		w := &change{Op: op, number: i, done: never, lost: never}
+		all = append(all, w)
+		if op.Error != "" { // it may land at any time, or not at all
+			continue
+		}
+		w.done = op.End
+		c.Judged["writes"]++
+		if loss := c.nextPowerLoss(d.Host, op.Start); loss <= d.Ops[len(d.Ops)-1].End {
+			if slices.ContainsFunc(d.Ops[i:], func(f Op) bool { return f.Kind == Flush && f.Error == "" && op.End < f.Start && f.End < loss }) {
+				c.Judged["flushed writes that met a power loss"]++
+			} else {
+				w.lost = loss
+			}
+		}
+	}
+	return all
+}
+
+func (c *checker) nextPowerLoss(host string, after time.Duration) time.Duration {
+	next := never
+	for _, l := range c.Lives {
+		if l.PowerLost && l.Host == host && l.End > after {
+			next = min(next, l.End)
+		}
+	}
+	return next
+}
+
+func (c *checker) read(d *Disk, read *Op, bySector [][]*change) {
+	sector := read.First
+	for _, run := range read.Got {
+		for range run.Count {
+			if promise, why, over := judge(read, run.Content, bySector[sector]); promise != "" {
+				c.violate(promise, "%s on %s, read at %v: sector %d holds %s: %+v%s", d.VM, d.Host, read.Span, sector, why, run.Content, over)
+				return
+			}
+			sector++
+		}
+	}
+	if sector != read.First+read.Count {
+		c.violate(RightBytes, "%s on %s, read at %v: %d sectors came for %d", d.VM, d.Host, read.Span, sector-read.First, read.Count)
+	}
+}
+
+// judge returns the promise that one sector of a read breaks, if any.
+func judge(read *Op, got Content, changes []*change) (promise Promise, why, over string) {
+	var latest *change // of those that the read must not miss, the last to begin
+	for _, w := range changes {
+		if w.done < read.Start && read.End < w.lost && (latest == nil || w.Start > latest.Start) {
+			latest = w
+		}
+	}
+	once := got.Image // the sector did hold this at some time
+	for _, w := range changes {
+		if w.Start < read.End && (w.Kind == Zero && got.Zeros || got.Written && got.Write == w.number) {
+			if once = true; latest == nil || w.done >= latest.Start {
+				return "", "", ""
+			}
+		}
+	}
+	switch {
+	case got.Image && latest == nil:
+		return "", "", ""
+	case once:
+		return KeptWrites, "old data", ", in spite of the " + latest.Kind.String() + " at " + latest.String()
+	case got.Foreign:
+		return PrivateWrites, "another guest's write", ""
+	default:
+		return RightBytes, "neither the image nor a write of its own", ""
+	}
+}
+
+// service checks that requests succeed, and reads in time. No fault lasts as long as a read's
+// patience, so only the end of the guest's own node excuses a failure.
+func (c *checker) service(d *Disk) {
+	for _, op := range d.Ops {
+		faults := c.faultsIn(op.Span)
+		switch {
+		case op.Broken && c.nodeEnded(d.Host, op.Span):
+			c.Judged["requests cut off by a restart"]++
+		case op.Error != "":
+			promise := KeptWrites
+			if op.Kind == Read {
+				promise = TimelyReads
+			}
+			c.violate(promise, "%s on %s: the %v at %v failed: %s; faults: %v", d.VM, d.Host, op.Kind, op.Span, op.Error, faults)
+		case op.Kind != Read:
+		case failed(faults, d.Host) > 0 || 10*failed(faults, c.Hosts...) > len(c.Hosts) || failed(faults, c.Origins...) == len(c.Origins):
+			c.Judged["reads with no deadline"]++
+		default:
+			if len(faults) > 0 {
+				c.Judged["reads with a deadline, during a fault"]++
+			}
+			if c.Slowest = max(c.Slowest, op.took()); op.took() > readDeadline {
+				c.violate(TimelyReads, "%s on %s: the read at %v was late; faults then or just before: %v",
+					d.VM, d.Host, op.Span, c.faultsIn(Span{op.Start - 5*time.Second, op.End}))
+			}
+		}
+	}
+}
+
+// nodeEnded reports whether a fault that ended one of a host's processes was active during a span.
+func (c *checker) nodeEnded(host string, s Span) bool {
+	return slices.ContainsFunc(c.faultsIn(s), func(f Fault) bool {
+		return slices.Contains(f.Machines, host) && slices.ContainsFunc(c.Lives, func(l *Life) bool {
+			return l.Host == host && f.overlaps(Span{l.End, l.End})
+		})
+	})
+}

@@ -1,0 +1,64 @@
+package check
+
+func set(keys []uint64) map[uint64]bool {
+	members := make(map[uint64]bool, len(keys))
+	for _, key := range keys {
+		members[key] = true
+	}
+	return members
+}
+
+// peers checks what hosts advertised and served. Each host's lives are in order.
+func (c *checker) peers() {
+	private := set(c.Private)
+	owed := map[string][]uint64{} // by host: advertised, and neither damaged nor evicted since
+	for _, l := range c.Lives {
+		for _, key := range l.Adverts {
+			if private[key] {
+				c.violate(PrivateWrites, "%s (%v) advertised a guest's write as %016x", l.Host, l.Span, key)
+			}
+		}
+		for _, a := range l.Answers {
+			c.answer(l, a, private[a.Key])
+		}
+		if l.Tainted {
+			owed[l.Host] = nil
+		}
+		if owed[l.Host] = append(owed[l.Host], l.Adverts...); l.Crowded {
+			owed[l.Host] = nil
+		}
+		if l.PowerLost {
+			c.survivors(l, owed[l.Host])
+		}
+	}
+}
+
+func (c *checker) answer(l *Life, a Answer, private bool) {
+	if private {
+		c.Judged["requests for guests' writes"]++
+	} else if !a.Refused {
+		c.Judged["pieces served"]++
+	}
+	switch {
+	case a.Private || private && !a.Refused:
+		c.violate(PrivateWrites, "%s (%v) served a guest's write as %016x", l.Host, l.Span, a.Key)
+	case a.Wrong && !l.Lying:
+		c.violate(HonestAdverts, "%s (%v) served wrong bytes for %016x", l.Host, l.Span, a.Key)
+	case a.Wrong:
+		c.Judged["lies heard"]++
+	case a.Refused && a.Advertised && !l.Crowded:
+		c.violate(HonestAdverts, "%s (%v) advertised %016x, and then did not have it", l.Host, l.Span, a.Key)
+	}
+}
+
+func (c *checker) survivors(l *Life, owed []uint64) {
+	searched, found := set(c.Pieces[:l.Searched]), set(l.Survivors)
+	for key := range set(owed) {
+		if !searched[key] { // such as a prefetch plan's piece, whose name only the origins know
+			continue
+		}
+		if c.Judged["advertised pieces that met a power loss"]++; !found[key] {
+			c.violate(HonestAdverts, "%s (%v) advertised %016x, which its power loss took", l.Host, l.Span, key)
+		}
+	}
+}

@@ -1,0 +1,134 @@
+// Package check judges a record of a farm's run against docs/promises.md. It does no I/O, and
+// imports nothing of Swarmboot.
+package check
+
+import "time"
+
+// Span is a stretch of time, counted from the start of the run on one clock. The event that it
+// describes happened somewhere inside it.
+type Span struct{ Start, End time.Duration }
+
+func (s Span) overlaps(other Span) bool { return s.Start <= other.End && other.Start <= s.End }
+func (s Span) took() time.Duration      { return s.End - s.Start }
+
+// Record is all that was seen from outside a farm. Machines go by name.
+type Record struct {
+	Hosts, Origins []string
+	Faults         []Fault
+	Disks          []*Disk
+	Pieces         []uint64 // the keys of published pieces, in the order that they became known
+	Private        []uint64 // keys that guests' writes would have, if they were pieces
+	Lives          []*Life
+	Commands       []Command
+	Stores         []Store
+	Usage          map[string][]Usage // of machines that never restarted, at even intervals
+}
+
+// Fault lasts from just before the damage until the machines serve again.
+type Fault struct {
+	Span
+	Kind     string
+	Machines []string
+}
+
+// Disk is one VM's history.
+type Disk struct {
+	Host, VM string
+	Sectors  int
+	Ops      []Op // a write's number is its index here
+}
+
+// OpKind is a request's type.
+type OpKind uint8
+
+// The requests.
+const (
+	Read OpKind = iota
+	Write
+	Zero
+	Flush
+	Connect // recorded only if the guest gave up
+)
+
+func (k OpKind) String() string { return [...]string{"read", "write", "zero", "flush", "connect"}[k] }
+
+// Op is a request and its answer, in sectors of 512 bytes.
+type Op struct {
+	Span
+	Kind         OpKind
+	First, Count int
+	Error        string // "" if it was acknowledged
+	Broken       bool   // the error was the connection's end, so the request may have taken effect
+	Got          []Run  // what a read returned
+}
+
+// Run is a stretch of sectors with the same kind of content.
+type Run struct {
+	Count int
+	Content
+}
+
+// Content is what a sector's bytes equal. Only Image and Zeros can both be true; with no field set, it is garbage.
+type Content struct {
+	Image   bool // the published image at this place
+	Zeros   bool
+	Foreign bool // some other guest's write
+	Written bool // what this guest's write number Write put at this place
+	Write   int
+}
+
+// Life is one process of a host, as a peer saw it.
+type Life struct {
+	Span
+	Host    string
+	Lying   bool // it was built to send wrong bytes
+	Tainted bool // its cache was damaged, emptied or replaced just before it started
+	Crowded bool // its cache ended up so full that it may have evicted pieces
+	Adverts []uint64
+	Answers []Answer
+
+	PowerLost bool // it ended so. Then its cache was searched for Record.Pieces[:Searched]
+	Searched  int
+	Survivors []uint64 // the pieces found whole
+}
+
+// Answer is a host's reply to a request for what it holds.
+type Answer struct {
+	Key        uint64
+	Advertised bool // in this life, before the request
+	Refused    bool
+	Wrong      bool // the bytes do not hash to the name
+	Private    bool // the bytes hold a guest's write
+}
+
+// Command is one run of publish, attach, detach, rm, gc or verify.
+type Command struct {
+	Span
+	Verb, Name string
+	Host       string // for attach and detach
+	Exit       int
+	Error      string
+	Digest     string   // printed by publish or attach
+	Content    string   // publish: equal for equal bytes
+	KeepLast   int      // gc
+	Removed    []string // gc
+}
+
+// The exit codes that the docs give.
+const (
+	exitDone  = 0
+	exitRetry = 75
+)
+
+// Store is what one origin had on its disk, after it lost power, caught up or was repaired.
+type Store struct {
+	Span
+	Origin string
+	Whole  map[string]string // the digests of the images with every piece sound, by name
+}
+
+// Usage is one sample of a process.
+type Usage struct {
+	RSS         int64
+	Descriptors int
+}

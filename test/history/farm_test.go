@@ -1,0 +1,233 @@
+package history
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"sync"
+	"testing"
+	"time"
+
+	"swarmboot/internal/cache"
+	"swarmboot/internal/lab/rig"
+	"swarmboot/internal/lab/rigtest"
+	"swarmboot/internal/piece"
+	"swarmboot/test/history/check"
+	"swarmboot/test/history/powercut"
+)
+
+const (
+	roomyCache = 128 << 20
+	smallCache = 4 << 20 // less than one image
+	// patience is how long anything may take once the faults allow it.
+	patience = 60 * time.Second
+)
+
+// setup describes a run.
+type setup struct {
+	seed         uint64
+	hosts        int
+	bin, planted string
+	plant        string // the bug in every host, if any
+	network      bool   // namespaces, for cuts and crawls
+	steady       bool   // the first origin and two hosts never restart, so that leaks add up
+}
+
+// farm is a run in progress.
+type farm struct {
+	setup
+	t              *testing.T
+	rig            *rig.Rig
+	hosts, origins []*machine
+	desk           *rig.Machine // where the operator's commands run
+	born           time.Time
+
+	mu      sync.Mutex
+	record  check.Record
+	names   map[uint64]piece.Name // of record.Pieces
+	images  []*image              // confirmed, oldest first
+	removed []*image
+}
+
+// machine is a host or an origin. Only its lane of faults starts and ends it.
+type machine struct {
+	*rig.Machine
+	farm      *farm
+	disk      powercut.Disk
+	steady    bool
+	cacheSize int64
+	files     sync.RWMutex // held while its folder is changed from outside
+
+	// These are guarded by farm.mu.
+	life    *check.Life  // of the running process
+	private []piece.Name // that its guests' writes would have, not yet asked for
+	// advertised has a token after each advertisement.
+	advertised chan struct{}
+}
+
+func newFarm(t *testing.T, s setup) *farm {
+	r := rigtest.New(t, rig.Config{Bin: s.bin, Hosts: s.hosts + 1, RackSize: 4, Namespaces: s.network, Logs: *logs})
+	f := &farm{setup: s, t: t, rig: r, desk: r.Hosts[s.hosts], born: time.Now(), names: map[uint64]piece.Name{}}
+	add := func(m *rig.Machine, steady bool) *machine {
+		return &machine{Machine: m, farm: f, steady: steady && s.steady, advertised: make(chan struct{}, 1),
+			disk: powercut.Disk{Dir: m.Data, Seed: f.random("disk " + m.Name).Uint64()}}
+	}
+	for i, m := range r.Origins {
+		m.Flags = []string{"--peers", r.Origins.Addrs()}
+		f.origins, f.record.Origins = append(f.origins, add(m, i == 0)), append(f.record.Origins, m.Name)
+	}
+	for i, m := range r.Hosts[:s.hosts] {
+		host := add(m, i < 2)
+		if host.cacheSize = roomyCache; i%8 == 1 {
+			host.cacheSize = smallCache
+		}
+		m.Flags = []string{"--cache-size", strconv.FormatInt(host.cacheSize, 10)}
+		f.hosts, f.record.Hosts = append(f.hosts, host), append(f.record.Hosts, m.Name)
+	}
+	for _, m := range slices.Concat(f.origins, f.hosts) {
+		must(t, errors.Join(m.disk.Settle(), m.launch(check.Life{})))
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), patience)
+	defer cancel()
+	must(t, r.Hosts[:s.hosts].Await(ctx, s.hosts))
+	return f
+}
+
+func (f *farm) now() time.Duration { return time.Since(f.born) }
+
+// random gives each part of a run a sequence of its own.
+func (f *farm) random(part string) *rand.Rand {
+	return rand.New(rand.NewPCG(f.seed, piece.Sum([]byte(part)).Key()))
+}
+
+func (f *farm) locked(call func()) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	call()
+}
+
+func (m *machine) isHost() bool { return m.Rack != "" }
+
+// launch starts a process, with the fields of life that describe its start.
+func (m *machine) launch(life check.Life) error {
+	f := m.farm
+	m.Bin, m.Env = f.bin, nil
+	if life.Lying {
+		m.Bin, m.Env = f.planted, []string{"PLANT=lie"}
+	} else if f.plant != "" && m.isHost() {
+		m.Bin, m.Env = f.planted, []string{"PLANT=" + f.plant}
+	}
+	if !m.steady {
+		m.Env = append(m.Env, powercut.Variable+"="+m.disk.Journal())
+	}
+	life.Host, life.Start = m.Name, f.now()
+	f.locked(func() {
+		if m.life = &life; m.isHost() {
+			f.record.Lives = append(f.record.Lives, m.life)
+		}
+	})
+	return m.Only().Start()
+}
+
+// start launches a process, and waits until it serves.
+func (m *machine) start(life check.Life) error {
+	if err := m.launch(life); err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), patience)
+	defer cancel()
+	if m.isHost() {
+		return m.Only().Await(ctx, 1)
+	}
+	for m.farm.desk.Command(ctx, "images", "--origins", m.Addr, "--key", m.farm.rig.Key).Run() != nil {
+		if !sleep(ctx, 20*time.Millisecond) {
+			return fmt.Errorf("%s did not answer after its start", m.Name)
+		}
+	}
+	return nil
+}
+
+// end ends the process by stop, and leaves in its folder what that, or a power loss, would.
+func (m *machine) end(stop func(rig.Group) error, powerLost bool) error {
+	f, life, began := m.farm, m.life, m.farm.now()
+	if err := stop(m.Only()); err != nil {
+		return err
+	}
+	// With an eighth set aside and a sixteenth evicted at a time, a cache that has evicted stays fuller than this.
+	crowded := m.isHost() && (m.cacheSize == smallCache || bytesIn(m.pieces()) > m.cacheSize*7/10)
+	f.locked(func() { life.End, life.PowerLost, life.Crowded = f.now(), powerLost, crowded })
+	if m.steady {
+		return nil
+	}
+	m.files.Lock()
+	err := m.disk.Ended(powerLost)
+	m.files.Unlock()
+	switch {
+	case err != nil || !powerLost:
+		return err
+	case m.isHost():
+		return m.searchCache(life)
+	default:
+		return m.searchStore(began)
+	}
+}
+
+// pieces is the folder that faults may damage.
+func (m *machine) pieces() string {
+	if m.isHost() {
+		return filepath.Join(m.Data, "cache")
+	}
+	return m.Data
+}
+
+// searchCache records which published pieces a node would find in its cache.
+func (m *machine) searchCache(life *check.Life) error {
+	c, err := cache.Open(cache.Config{FS: m.disk.Copy(), Dir: m.pieces(), Limit: 2 * roomyCache, Log: slog.New(slog.DiscardHandler)})
+	if err != nil {
+		return err
+	}
+	var names []piece.Name
+	m.farm.locked(func() {
+		for _, key := range m.farm.record.Pieces {
+			names = append(names, m.farm.names[key])
+		}
+	})
+	for _, name := range names {
+		if stored, ok := c.Get(name, nil); ok && piece.Sum(stored) == name {
+			life.Survivors = append(life.Survivors, name.Key())
+		}
+	}
+	life.Searched = len(names)
+	return c.Close()
+}
+
+func bytesIn(dir string) (total int64) {
+	_ = filepath.WalkDir(dir, func(path string, _ fs.DirEntry, _ error) error { // a missing folder is empty
+		if info, err := os.Stat(path); err == nil {
+			total += info.Size()
+		}
+		return nil
+	})
+	return total
+}
+
+// sleep reports whether ctx outlasted the wait.
+func sleep(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-ctx.Done():
+		return false
+	case <-time.After(d):
+		return true
+	}
+}
+
+func between(random *rand.Rand, least, most time.Duration) time.Duration {
+	return least + time.Duration(random.Int64N(int64(most-least)))
+}

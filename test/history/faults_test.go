@@ -1,0 +1,155 @@
+package history
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"slices"
+	"time"
+
+	"swarmboot/internal/lab/rig"
+	"swarmboot/test/history/check"
+)
+
+// fault breaks one machine, calls hold, and mends it.
+type fault struct {
+	kind    string
+	strike  func(m *machine, hold func()) error
+	count   int  // of machines struck at once; 0 is 1
+	gentle  bool // the process lives through it
+	network bool // it needs namespaces
+}
+
+var (
+	powerLoss = fault{kind: "power loss", strike: losePower}
+	lying     = fault{kind: "lying", strike: lie}
+	either    = []fault{
+		powerLoss, lying,
+		{kind: "kill", strike: restart(rig.Group.Kill)},
+		{kind: "empty disk", strike: tamper(func(m *machine) error { return m.Only().Wipe() })},
+		{kind: "damaged disk", strike: tamper(func(m *machine) error { return m.Only().Corrupt() })},
+		{kind: "old disk", strike: rewind},
+		{kind: "pause", strike: pause, gentle: true},
+		{kind: "cut", strike: onLink(rig.Group.Cut), gentle: true, network: true},
+		{kind: "crawl", strike: onLink(func(g rig.Group) error { return g.Slow(2) }), gentle: true, network: true},
+	}
+	hostFaults = append([]fault{
+		powerLoss,
+		{kind: "clean restart", strike: restart(rig.Group.Stop)},
+		{kind: "cut outwards", strike: onLink(func(g rig.Group) error { return g.CutTo(g.Others()) }), gentle: true, network: true},
+		{kind: "cut inwards", strike: onLink(func(g rig.Group) error { return g.Others().CutTo(g) }), gentle: true, network: true},
+		{kind: "cut of many", strike: onLink(rig.Group.Cut), count: 4, gentle: true, network: true},
+		{kind: "power loss of many", strike: losePower, count: 5},
+	}, either...)
+	originFaults = append([]fault{{kind: "pause of all", strike: pause, count: 2, gentle: true}}, either...)
+)
+
+// lane deals faults to machines, one at a time in a random order, until all were dealt and it is late enough.
+// A fault is held for longer than a read may take.
+func (f *farm) lane(ctx context.Context, machines []*machine, deck []fault, gap, until time.Duration) error {
+	random := f.random("faults " + machines[0].Name)
+	for dealt := 0; ; {
+		for _, i := range random.Perm(len(deck)) {
+			if dealt++; dealt > len(deck) && f.now() > until || !sleep(ctx, between(random, gap/2, gap*3/2)) {
+				return nil
+			}
+			if err := f.deal(deck[i], machines, random); err != nil {
+				return fmt.Errorf("%s at %v: %w", deck[i].kind, f.now(), err)
+			}
+		}
+	}
+}
+
+func (f *farm) deal(d fault, machines []*machine, random *rand.Rand) error {
+	if d.network && !f.network {
+		return nil
+	}
+	machines = slices.DeleteFunc(slices.Clone(machines), func(m *machine) bool { return m.steady && !d.gentle })
+	random.Shuffle(len(machines), func(i, j int) { machines[i], machines[j] = machines[j], machines[i] })
+	victims := machines[:min(max(d.count, 1), len(machines))]
+	hold := between(random, 2200*time.Millisecond, 3500*time.Millisecond)
+	entry, results := check.Fault{Kind: d.kind, Span: check.Span{Start: f.now()}}, make(chan error)
+	for _, m := range victims {
+		entry.Machines = append(entry.Machines, m.Name)
+		go func() { results <- d.strike(m, func() { time.Sleep(hold) }) }()
+	}
+	var err error
+	for range victims {
+		err = errors.Join(err, <-results)
+	}
+	entry.End = f.now()
+	f.locked(func() { f.record.Faults = append(f.record.Faults, entry) })
+	return err
+}
+
+func pause(m *machine, hold func()) error {
+	err := m.Only().Pause()
+	hold()
+	return errors.Join(err, m.Only().Resume())
+}
+
+func onLink(harm func(rig.Group) error) func(*machine, func()) error {
+	return func(m *machine, hold func()) error {
+		err := harm(m.Only())
+		hold()
+		return errors.Join(err, m.Only().Heal())
+	}
+}
+
+func restart(stop func(rig.Group) error) func(*machine, func()) error {
+	return func(m *machine, hold func()) error {
+		err := m.end(stop, false)
+		hold()
+		return errors.Join(err, m.start(check.Life{}))
+	}
+}
+
+// losePower strikes a host on the heels of an advertisement, when a late sync has yet to happen.
+func losePower(m *machine, _ func()) error {
+	select {
+	case <-m.advertised: // an old one
+	default:
+	}
+	select {
+	case <-m.advertised:
+	case <-time.After(time.Second):
+	}
+	return errors.Join(m.end(rig.Group.Kill, true), m.start(check.Life{}))
+}
+
+func lie(m *machine, hold func()) error {
+	err := errors.Join(m.end(rig.Group.Kill, false), m.start(check.Life{Lying: true}))
+	hold()
+	return errors.Join(err, m.end(rig.Group.Kill, false), m.start(check.Life{}))
+}
+
+// tamper changes a cache or a store while its daemon is down.
+func tamper(change func(*machine) error) func(*machine, func()) error {
+	return func(m *machine, hold func()) error {
+		err := errors.Join(m.end(rig.Group.Kill, false), m.change(change), m.start(check.Life{Tainted: true}))
+		if m.isHost() || err != nil {
+			return err
+		}
+		hold()
+		return m.recoverStore()
+	}
+}
+
+func (m *machine) change(change func(*machine) error) error {
+	m.files.Lock()
+	defer m.files.Unlock()
+	return errors.Join(change(m), m.disk.Settle())
+}
+
+// rewind copies a cache or a store, lets it go on for a while, and puts the copy back.
+func rewind(m *machine, hold func()) error {
+	old := m.Data + ".old"
+	err := errors.Join(m.end(rig.Group.Kill, false), os.MkdirAll(m.pieces(), 0o700), os.CopyFS(old, os.DirFS(m.pieces())),
+		m.disk.Settle(), m.start(check.Life{}))
+	hold()
+	return errors.Join(err, tamper(func(m *machine) error {
+		return errors.Join(os.RemoveAll(m.pieces()), os.Rename(old, m.pieces()))
+	})(m, func() {}))
+}

@@ -1,0 +1,174 @@
+// Package history records what guests, peers and an operator see of a farm of real processes under
+// random faults, and has package check judge the record. docs/promises.md describes it.
+package history
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"flag"
+	"maps"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"swarmboot/internal/lab/rig"
+	"swarmboot/internal/lab/rigtest"
+	"swarmboot/test/history/check"
+)
+
+var (
+	seed = flag.Uint64("seed", 0, "what decides the faults and the guests' requests (default: random)")
+	soak = flag.Duration("soak", 0, "go on for this long, and check that memory and descriptors stay flat")
+	logs = flag.String("logs", "", "keep the daemons' logs in this folder")
+)
+
+func newSetup(t *testing.T) setup {
+	s := setup{seed: *seed, bin: build(t, journaling, nil), planted: build(t, plantFiles, plantPatches)}
+	if s.seed == 0 {
+		s.seed = 1 + rand.Uint64N(1<<30)
+	}
+	t.Logf("-seed %d", s.seed)
+	return s
+}
+
+// run puts the farm under load for as long as the lanes of faults go on, and checks the record.
+func (f *farm) run(lanes ...func(context.Context) error) check.Verdict {
+	t := f.t
+	must(t, f.publish(t.Context(), f.newImage(0)))
+	if len(f.images) == 0 {
+		t.Fatal("the first image was not published")
+	}
+	ctx, stop := context.WithCancel(t.Context())
+	defer stop()
+	load, ctx := errgroup.WithContext(ctx)
+	load.Go(func() error { return f.keepPublishing(ctx) })
+	load.Go(func() error { f.keepHouse(ctx); return nil })
+	load.Go(func() error { return f.watchUsage(ctx) })
+	for _, m := range f.hosts {
+		namespace, err := m.namespace()
+		must(t, err)
+		load.Go(func() error { return m.observe(ctx, namespace) })
+		for slot := range 2 {
+			load.Go(func() error { m.runGuests(ctx, slot); return nil })
+		}
+	}
+	faults, faultCtx := errgroup.WithContext(ctx)
+	for _, lane := range lanes {
+		faults.Go(func() error { return lane(faultCtx) })
+	}
+	err := faults.Wait()
+	stop()
+	err = errors.Join(err, load.Wait())
+	for _, m := range slices.Concat(f.hosts, f.origins) { // one at a time, since each takes memory
+		err = errors.Join(err, m.end(rig.Group.Kill, !m.steady))
+	}
+	if err != nil {
+		t.Error(err)
+	}
+	return check.Check(&f.record)
+}
+
+func (f *farm) watchUsage(ctx context.Context) error {
+	f.record.Usage = map[string][]check.Usage{}
+	for sleep(ctx, time.Second) {
+		for _, m := range slices.Concat(f.hosts, f.origins) {
+			if m.steady {
+				usage, err := m.Usage()
+				if err != nil {
+					return err
+				}
+				f.record.Usage[m.Name] = append(f.record.Usage[m.Name], check.Usage{RSS: usage.RSS, Descriptors: usage.Descriptors})
+			}
+		}
+	}
+	return nil
+}
+
+func TestPromisesHoldUnderFaults(t *testing.T) {
+	s := newSetup(t)
+	s.hosts, s.steady = 10, *soak > 0
+	t.Run("cuts and crawls", func(t *testing.T) { rigtest.NeedRoot(t); s.network = true })
+	f := newFarm(t, s)
+	verdict := f.run(
+		func(ctx context.Context) error { return f.lane(ctx, f.hosts, hostFaults, time.Second, *soak) },
+		func(ctx context.Context) error { return f.lane(ctx, f.origins, originFaults, 3*time.Second, *soak) },
+	)
+	f.report(verdict)
+	for promise, examples := range verdict.Violations {
+		for _, example := range examples {
+			t.Errorf("promise %s: %s", promise, example)
+		}
+	}
+	for _, rule := range []string{
+		"reads", "reads with a deadline, during a fault", "flushed writes that met a power loss", "requests cut off by a restart",
+		"advertised pieces that met a power loss", "pieces served", "requests for guests' writes",
+		"publishes confirmed", "publishes refused", "attaches of existing images", "attaches of removed images", "images sought in a store",
+	} {
+		if verdict.Judged[rule] == 0 {
+			t.Errorf("the run had no %s", rule)
+		}
+	}
+}
+
+func (f *farm) report(verdict check.Verdict) {
+	t := f.t
+	for _, rule := range slices.Sorted(maps.Keys(verdict.Judged)) {
+		t.Logf("%9d %s", verdict.Judged[rule], rule)
+	}
+	t.Logf("%d faults and %d VMs in %v; the slowest read with a deadline took %v",
+		len(f.record.Faults), len(f.record.Disks), f.now().Round(time.Second), verdict.Slowest.Round(time.Millisecond))
+	for name, samples := range f.record.Usage {
+		for quarter := range slices.Chunk(samples, (len(samples)+3)/4) {
+			t.Logf("%s, by quarter: %+v", name, check.Median(quarter))
+		}
+	}
+	if *logs != "" {
+		timeline, err := json.MarshalIndent(map[string]any{"Start": f.born, "Faults": f.record.Faults, "Commands": f.record.Commands}, "", " ")
+		must(t, errors.Join(err, os.WriteFile(filepath.Join(*logs, "timeline.json"), timeline, 0o644)))
+	}
+}
+
+// TestPlantedBugsAreCaught runs the same load and the same check on hosts that have one bug each.
+func TestPlantedBugsAreCaught(t *testing.T) {
+	if *soak > 0 {
+		t.Skip("not part of a soak")
+	}
+	s := newSetup(t)
+	s.hosts = 3
+	everyHost := powerLoss
+	everyHost.count = s.hosts
+	for _, c := range []struct {
+		plant   string
+		breaks  check.Promise
+		origins bool // the faults strike them, not hosts
+		faults  []fault
+	}{
+		{"advertise-early", check.HonestAdverts, false, slices.Repeat([]fault{everyHost}, 8)},
+		{"skip-hash", check.RightBytes, true, []fault{{kind: "lying", strike: lie, count: 2}}},
+		{"serve-overlay", check.PrivateWrites, false, []fault{everyHost}},
+		{"drop-write", check.KeptWrites, false, []fault{{kind: "pause", strike: pause}}},
+		{"skip-flush", check.KeptWrites, false, slices.Repeat([]fault{everyHost}, 3)},
+	} {
+		t.Run(c.plant, func(t *testing.T) {
+			t.Parallel()
+			s := s
+			s.plant = c.plant
+			f := newFarm(t, s)
+			machines := f.hosts
+			if c.origins {
+				machines = f.origins
+			}
+			verdict := f.run(func(ctx context.Context) error { return f.lane(ctx, machines, c.faults, time.Second, 0) })
+			if len(verdict.Violations[c.breaks]) == 0 {
+				t.Fatalf("promise %s seemed to hold; the verdict: %+v", c.breaks, verdict)
+			}
+			t.Logf("caught %d times or more: %s", len(verdict.Violations[c.breaks]), verdict.Violations[c.breaks][0])
+		})
+	}
+}

@@ -1,0 +1,165 @@
+package history
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"slices"
+	"strconv"
+	"time"
+
+	"swarmboot/internal/lab/probe"
+	"swarmboot/internal/lab/synth"
+	"swarmboot/internal/piece"
+	"swarmboot/test/history/check"
+)
+
+const (
+	keepLast  = 3
+	exitRetry = 75
+)
+
+type image struct {
+	name   string
+	spec   synth.Spec
+	source synth.Source
+}
+
+// newImage makes the nth image. Every other one shares nothing with those before, so that reads keep missing.
+func (f *farm) newImage(n int) *image {
+	spec := synth.Spec{Size: synth.MinSize, Seed: f.seed<<20 + uint64(n/2), Release: 1 + n%2}
+	source, _ := spec.Build()
+	return &image{fmt.Sprint("rc", n), spec, source}
+}
+
+// result is the part of the commands' JSON that the record keeps.
+type result struct {
+	URI     string     `json:"uri"`
+	Digest  piece.Name `json:"digest"`
+	Size    int64      `json:"size"`
+	Removed []string   `json:"removed"`
+}
+
+// command runs and records one.
+func (f *farm) command(c check.Command, input io.Reader, args ...string) (out result, exit int) {
+	ctx, cancel := context.WithTimeout(context.Background(), 2*patience)
+	defer cancel()
+	cmd := f.desk.Command(ctx, slices.Concat([]string{c.Verb, "--json"}, args)...)
+	cmd.Stdin, c.Start = input, f.now()
+	text, err := probe.Output(cmd)
+	if c.End, c.Exit = f.now(), cmd.ProcessState.ExitCode(); err != nil {
+		c.Error = err.Error()
+	} else if slices.Contains([]string{"publish", "attach", "gc"}, c.Verb) {
+		if err := json.Unmarshal([]byte(text), &out); err != nil {
+			f.t.Errorf("%s printed %q: %v", c.Verb, text, err)
+		}
+		c.Digest, c.Removed = out.Digest.String(), out.Removed
+	}
+	f.locked(func() { f.record.Commands = append(f.record.Commands, c) })
+	return out, c.Exit
+}
+
+func (f *farm) toOrigins(flag string, args ...string) []string {
+	return append(args, flag, f.rig.Origins.Addrs(), "--key", f.rig.Key)
+}
+
+func (m *machine) attach(image *image, vm string) (uri string, ok bool) {
+	out, exit := m.farm.command(check.Command{Verb: "attach", Name: image.name, Host: m.Name}, nil, image.name, "--vm", vm, "--data", m.Data)
+	return out.URI, exit == 0
+}
+
+// detach also follows a failed attach, which may have made the disk before its node died.
+func (m *machine) detach(vm string) {
+	for deadline := time.Now().Add(patience); time.Now().Before(deadline); time.Sleep(200 * time.Millisecond) {
+		if _, exit := m.farm.command(check.Command{Verb: "detach", Host: m.Name}, nil, vm, "--data", m.Data); exit != exitRetry {
+			return
+		}
+	}
+	m.farm.t.Errorf("%s could not be detached", vm)
+}
+
+func (f *farm) publishAs(name string, image *image) (result, int) {
+	return f.command(check.Command{Verb: "publish", Name: name, Content: image.spec.String()},
+		io.NewSectionReader(image.source, 0, image.source.Size()), f.toOrigins("--to", "-", "--name", name)...)
+}
+
+// publish repeats a publish until it is confirmed, and then offers the image to guests.
+func (f *farm) publish(ctx context.Context, image *image) error {
+	for {
+		out, exit := f.publishAs(image.name, image)
+		if exit == 0 {
+			f.learnPieces(out.Digest, out.Size)
+			f.locked(func() { f.images = append(f.images, image) })
+			return nil
+		}
+		if exit != exitRetry {
+			return fmt.Errorf("the publish of %s failed for good at %v", image.name, f.now())
+		}
+		if !sleep(ctx, 200*time.Millisecond) {
+			return nil
+		}
+	}
+}
+
+// keepPublishing follows the first image with more.
+func (f *farm) keepPublishing(ctx context.Context) error {
+	random := f.random("publisher")
+	for n := 1; sleep(ctx, between(random, time.Second, 3*time.Second)); n++ {
+		if err := f.publish(ctx, f.newImage(n)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// pickImage prefers the newest, which is the least cached.
+func (f *farm) pickImage(random *rand.Rand) (picked *image) {
+	f.locked(func() {
+		if picked = f.images[len(f.images)-1]; random.IntN(3) == 0 {
+			picked = f.images[random.IntN(len(f.images))]
+		}
+	})
+	return picked
+}
+
+// keepHouse removes and collects images beside the publishes, and tries what must be refused.
+func (f *farm) keepHouse(ctx context.Context) {
+	random := f.random("housekeeper")
+	for n := 0; sleep(ctx, between(random, 300*time.Millisecond, time.Second)); n++ {
+		var images, removed []*image
+		f.locked(func() { images, removed = slices.Clone(f.images), slices.Clone(f.removed) })
+		switch other := f.newImage(1 << 19); {
+		case n%5 == 0:
+			out, _ := f.command(check.Command{Verb: "gc", KeepLast: keepLast}, nil, f.toOrigins("--origins", "--keep-last", strconv.Itoa(keepLast))...)
+			f.noteRemoved(out.Removed...)
+		case n%10 == 1 && len(images) > keepLast:
+			name := images[random.IntN(len(images)-1)].name // whatever stands on it
+			if _, exit := f.command(check.Command{Verb: "rm", Name: name}, nil, f.toOrigins("--origins", name)...); exit == 0 {
+				f.noteRemoved(name)
+			}
+		case n%10 == 2:
+			f.publishAs(images[random.IntN(len(images))].name, other)
+		case n%10 == 7 && len(removed) > 0:
+			f.publishAs(removed[len(removed)-1].name, removed[len(removed)-1])
+		case len(removed) > 0:
+			host, vm := f.hosts[random.IntN(len(f.hosts))], fmt.Sprint("ghost", n)
+			host.attach(removed[max(0, len(removed)-1-random.IntN(3))], vm)
+			host.detach(vm)
+		}
+	}
+}
+
+func (f *farm) noteRemoved(names ...string) {
+	f.locked(func() {
+		newest := f.images[len(f.images)-1] // guests always need one to try
+		f.images = slices.DeleteFunc(f.images, func(i *image) bool {
+			gone := slices.Contains(names, i.name) && i != newest
+			if gone {
+				f.removed = append(f.removed, i)
+			}
+			return gone
+		})
+	})
+}

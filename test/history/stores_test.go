@@ -1,0 +1,102 @@
+package history
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"swarmboot/internal/index"
+	"swarmboot/internal/lab/rig"
+	"swarmboot/internal/piece"
+	"swarmboot/internal/store"
+	"swarmboot/internal/vfs"
+	"swarmboot/test/history/check"
+)
+
+// readStore opens an origin's store, which may be in use.
+func (m *machine) readStore(read func(*store.Store) error) error {
+	m.files.RLock()
+	defer m.files.RUnlock()
+	s, err := store.Open(vfs.OS, m.Data)
+	if err != nil {
+		return err
+	}
+	defer s.Close()
+	return read(s)
+}
+
+// learnPieces notes the names of an image's pieces, since an advertisement gives only their keys.
+func (f *farm) learnPieces(digest piece.Name, size int64) {
+	note := func(ref piece.Ref) error {
+		f.locked(func() {
+			if key := ref.Name.Key(); f.names[key] != ref.Name {
+				f.names[key], f.record.Pieces = ref.Name, append(f.record.Pieces, key)
+			}
+		})
+		return nil
+	}
+	var failures error
+	for _, m := range f.origins {
+		err := m.readStore(func(s *store.Store) error {
+			return index.New(s, digest, size).Walk(context.Background(), piece.Demand,
+				func(ref piece.Ref, _, _ int64) error { return note(ref) }, func(e index.Entry) error { return note(e.Ref) })
+		})
+		if err == nil {
+			return
+		}
+		failures = errors.Join(failures, err)
+	}
+	f.t.Errorf("no origin has the index of %s, just published: %v", digest, failures)
+}
+
+// searchStore records the images that a stopped origin holds whole.
+func (m *machine) searchStore(since time.Duration) error {
+	found := check.Store{Origin: m.Name, Whole: map[string]string{}, Span: check.Span{Start: since, End: m.farm.now()}}
+	defer m.farm.locked(func() { m.farm.record.Stores = append(m.farm.record.Stores, found) })
+	return m.readStore(func(s *store.Store) error {
+		records, err := s.Images()
+		for _, r := range records {
+			if damaged, err := s.Damaged(context.Background(), r); err == nil && len(damaged) == 0 {
+				found.Whole[r.Name] = r.Digest.String()
+			}
+		}
+		return err
+	})
+}
+
+// listed returns the names that an origin has bound or removed, leaving out what it cannot read.
+func (m *machine) listed() (bound, removed []string) {
+	_ = m.readStore(func(s *store.Store) error {
+		records, _ := s.Images()
+		for _, r := range records {
+			bound = append(bound, r.Name)
+		}
+		removed, _ = s.Removed()
+		return nil
+	})
+	return bound, removed
+}
+
+// recoverStore does what an operator would after an origin's disk trouble: it runs verify, and
+// lets the origin catch up. Then it looks at what the origin has made durable.
+func (m *machine) recoverStore() error {
+	f, began := m.farm, m.farm.now()
+	err := errors.Join(m.end(rig.Group.Kill, false), m.change(func(m *machine) error {
+		f.command(check.Command{Verb: "verify"}, nil, f.toOrigins("--origins", "--store", m.Data)...)
+		return nil
+	}), m.start(check.Life{}))
+	other := f.origins[1-slices.Index(f.origins, m)]
+	wantBound, wantRemoved := other.listed()
+	for deadline := time.Now().Add(patience); time.Now().Before(deadline); time.Sleep(100 * time.Millisecond) {
+		bound, removed := m.listed()
+		if containsAll(removed, wantRemoved) && containsAll(append(bound, removed...), wantBound) {
+			break
+		}
+	}
+	return errors.Join(err, m.end(rig.Group.Stop, false), m.searchStore(began), m.start(check.Life{}))
+}
+
+func containsAll(have, want []string) bool {
+	return !slices.ContainsFunc(want, func(name string) bool { return !slices.Contains(have, name) })
+}
