@@ -64,7 +64,9 @@ func (f *farm) run(lanes ...func(context.Context) error) check.Verdict {
 	}
 	err := faults.Wait()
 	stop()
-	err = errors.Join(err, load.Wait())
+	if err = errors.Join(err, load.Wait()); err == nil && !persist(f.collect) {
+		err = errors.New("gc does not work, although every fault has ended")
+	}
 	for _, m := range slices.Concat(f.hosts, f.origins) { // one at a time, since each takes memory
 		err = errors.Join(err, m.end(rig.Group.Kill, !m.steady))
 	}
@@ -149,9 +151,9 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 		origins bool // the faults strike them, not hosts
 		faults  []fault
 	}{
-		{"advertise-early", check.HonestAdverts, false, slices.Repeat([]fault{everyHost}, 8)},
+		{"advertise-early", check.HonestAdverts, false, slices.Repeat([]fault{everyHost}, 6)},
 		{"skip-hash", check.RightBytes, true, []fault{{kind: "lying", strike: lie, count: 2}}},
-		{"serve-overlay", check.PrivateWrites, false, []fault{everyHost}},
+		{"serve-overlay", check.PrivateWrites, false, []fault{{kind: "pause", strike: pause}}},
 		{"drop-write", check.KeptWrites, false, []fault{{kind: "pause", strike: pause}}},
 		{"skip-flush", check.KeptWrites, false, slices.Repeat([]fault{everyHost}, 3)},
 	} {
@@ -164,7 +166,7 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 			if c.origins {
 				machines = f.origins
 			}
-			verdict := f.run(func(ctx context.Context) error { return f.lane(ctx, machines, c.faults, time.Second, 0) })
+			verdict := f.run(func(ctx context.Context) error { return f.lane(ctx, machines, c.faults, time.Second, f.now()+8*time.Second) })
 			if len(verdict.Violations[c.breaks]) == 0 {
 				t.Fatalf("promise %s seemed to hold; the verdict: %+v", c.breaks, verdict)
 			}

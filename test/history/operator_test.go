@@ -72,12 +72,12 @@ func (m *machine) attach(image *image, vm string) (uri string, ok bool) {
 
 // detach also follows a failed attach, which may have made the disk before its node died.
 func (m *machine) detach(vm string) {
-	for deadline := time.Now().Add(patience); time.Now().Before(deadline); time.Sleep(200 * time.Millisecond) {
-		if _, exit := m.farm.command(check.Command{Verb: "detach", Host: m.Name}, nil, vm, "--data", m.Data); exit != exitRetry {
-			return
-		}
+	if !persist(func() int {
+		_, exit := m.farm.command(check.Command{Verb: "detach", Host: m.Name}, nil, vm, "--data", m.Data)
+		return exit
+	}) {
+		m.farm.t.Errorf("%s could not be detached", vm)
 	}
-	m.farm.t.Errorf("%s could not be detached", vm)
 }
 
 func (f *farm) publishAs(name string, image *image) (result, int) {
@@ -132,8 +132,7 @@ func (f *farm) keepHouse(ctx context.Context) {
 		f.locked(func() { images, removed = slices.Clone(f.images), slices.Clone(f.removed) })
 		switch other := f.newImage(1 << 19); {
 		case n%5 == 0:
-			out, _ := f.command(check.Command{Verb: "gc", KeepLast: keepLast}, nil, f.toOrigins("--origins", "--keep-last", strconv.Itoa(keepLast))...)
-			f.noteRemoved(out.Removed...)
+			f.collect()
 		case n%10 == 1 && len(images) > keepLast:
 			name := images[random.IntN(len(images)-1)].name // whatever stands on it
 			if _, exit := f.command(check.Command{Verb: "rm", Name: name}, nil, f.toOrigins("--origins", name)...); exit == 0 {
@@ -149,6 +148,22 @@ func (f *farm) keepHouse(ctx context.Context) {
 			host.detach(vm)
 		}
 	}
+}
+
+func (f *farm) collect() (exit int) {
+	out, exit := f.command(check.Command{Verb: "gc", KeepLast: keepLast}, nil, f.toOrigins("--origins", "--keep-last", strconv.Itoa(keepLast))...)
+	f.noteRemoved(out.Removed...)
+	return exit
+}
+
+// persist repeats a command while it says that it is worth retrying, and reports whether it succeeded.
+func persist(command func() (exit int)) bool {
+	for deadline := time.Now().Add(patience); time.Now().Before(deadline); time.Sleep(200 * time.Millisecond) {
+		if exit := command(); exit != exitRetry {
+			return exit == 0
+		}
+	}
+	return false
 }
 
 func (f *farm) noteRemoved(names ...string) {

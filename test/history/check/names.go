@@ -39,7 +39,7 @@ func (c *checker) names() {
 			c.Judged["publishes refused"]++
 		case cmd.Verb == "attach" && n != nil:
 			c.attach(n, cmd)
-		case cmd.Verb == "verify" && cmd.Exit != exitDone, cmd.Verb == "detach" && cmd.Exit != exitDone && cmd.Exit != exitRetry:
+		case cmd.Verb == "verify" && cmd.Exit != exitDone:
 			c.violate(KeptImages, "%s at %v failed: %s", cmd.Verb, cmd.Span, cmd.Error)
 		}
 	}
