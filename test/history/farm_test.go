@@ -89,6 +89,9 @@ func newFarm(t *testing.T, s setup) *farm {
 			host.cacheSize = smallCache
 		}
 		m.Flags = []string{"--cache-size", strconv.FormatInt(host.cacheSize, 10)}
+		if s.plant != "" { // a bug may send a host after a piece that does not exist
+			m.Flags = append(m.Flags, "--read-patience", "5s")
+		}
 		f.hosts, f.record.Hosts = append(f.hosts, host), append(f.record.Hosts, m.Name)
 	}
 	for _, m := range slices.Concat(f.origins, f.hosts) {

@@ -35,6 +35,7 @@ type guest struct {
 	readers int // requests in a round, beside two of any kind
 	hot     int // the first hot sector
 	written []check.Op
+	dialled time.Duration
 	disk    check.Disk
 }
 
@@ -91,6 +92,7 @@ func (g *guest) connect(uri string) *nbd.Client {
 	ctx, cancel := context.WithTimeout(context.Background(), patience)
 	defer cancel()
 	for start := f.now(); ; {
+		g.dialled = f.now()
 		client, err := nbd.Dial(ctx, uri)
 		if err == nil {
 			return client
@@ -142,7 +144,7 @@ func (g *guest) send(client *nbd.Client, number int) {
 		}
 	}
 	var err error
-	op.Start = f.now()
+	op.Dialled, op.Start = g.dialled, f.now()
 	switch op.Kind {
 	case check.Write:
 		err = client.WriteAt(data, off)

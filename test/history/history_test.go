@@ -166,7 +166,9 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 			if c.origins {
 				machines = f.origins
 			}
-			verdict := f.run(func(ctx context.Context) error { return f.lane(ctx, machines, c.faults, time.Second, f.now()+8*time.Second) })
+			verdict := f.run(func(ctx context.Context) error {
+				return f.lane(ctx, machines, c.faults, time.Second, f.now()+8*time.Second)
+			})
 			if len(verdict.Violations[c.breaks]) == 0 {
 				t.Fatalf("promise %s seemed to hold; the verdict: %+v", c.breaks, verdict)
 			}

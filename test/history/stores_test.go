@@ -28,7 +28,7 @@ func (m *machine) readStore(read func(*store.Store) error) error {
 
 // learnPieces notes the names of an image's pieces, since an advertisement gives only their keys.
 func (f *farm) learnPieces(digest piece.Name, size int64) {
-	note := func(ref piece.Ref) error {
+	note := func(ref piece.Ref, _, _ int64) error {
 		f.locked(func() {
 			if key := ref.Name.Key(); f.names[key] != ref.Name {
 				f.names[key], f.record.Pieces = ref.Name, append(f.record.Pieces, key)
@@ -39,8 +39,8 @@ func (f *farm) learnPieces(digest piece.Name, size int64) {
 	var failures error
 	for _, m := range f.origins {
 		err := m.readStore(func(s *store.Store) error {
-			return index.New(s, digest, size).Walk(context.Background(), piece.Demand,
-				func(ref piece.Ref, _, _ int64) error { return note(ref) }, func(e index.Entry) error { return note(e.Ref) })
+			return index.New(s, digest, size).Walk(context.Background(), piece.Demand, note,
+				func(e index.Entry) error { return note(e.Ref, 0, 0) })
 		})
 		if err == nil {
 			return

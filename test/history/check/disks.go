@@ -120,7 +120,7 @@ func (c *checker) service(d *Disk) {
 	for _, op := range d.Ops {
 		faults := c.faultsIn(op.Span)
 		switch {
-		case op.Broken && c.nodeEnded(d.Host, op.Span):
+		case op.Broken && c.nodeEnded(d.Host, Span{op.Dialled, op.End}):
 			c.Judged["requests cut off by a restart"]++
 		case op.Error != "":
 			promise := KeptWrites
@@ -143,11 +143,11 @@ func (c *checker) service(d *Disk) {
 	}
 }
 
-// nodeEnded reports whether a fault that ended one of a host's processes was active during a span.
+// nodeEnded reports whether a fault may have ended one of a host's processes during a span.
 func (c *checker) nodeEnded(host string, s Span) bool {
 	return slices.ContainsFunc(c.faultsIn(s), func(f Fault) bool {
 		return slices.Contains(f.Machines, host) && slices.ContainsFunc(c.Lives, func(l *Life) bool {
-			return l.Host == host && f.overlaps(Span{l.End, l.End})
+			return l.Host == host && s.Start < l.End && f.overlaps(Span{l.End, l.End})
 		})
 	})
 }

@@ -57,9 +57,10 @@ type Op struct {
 	Span
 	Kind         OpKind
 	First, Count int
-	Error        string // "" if it was acknowledged
-	Broken       bool   // the error was the connection's end, so the request may have taken effect
-	Got          []Run  // what a read returned
+	Error        string        // "" if it was acknowledged
+	Broken       bool          // the error was the connection's end, so the request may have taken effect
+	Dialled      time.Duration // when the guest began to make that connection
+	Got          []Run         // what a read returned
 }
 
 // Run is a stretch of sectors with the same kind of content.

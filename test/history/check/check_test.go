@@ -1,0 +1,118 @@
+package check
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"testing"
+	"time"
+)
+
+func at(start, end time.Duration) Span { return Span{start * time.Second, end * time.Second} }
+
+func op(kind OpKind, start, end time.Duration) Op {
+	return Op{Kind: kind, Span: at(start, end), Count: 1}
+}
+
+func read(start, end time.Duration, got Content) Op {
+	return Op{Span: at(start, end), Count: 1, Got: []Run{{1, got}}}
+}
+
+func broken(o Op) Op {
+	o.Error, o.Broken = "EOF", true
+	return o
+}
+
+func wrote(number int) Content { return Content{Written: true, Write: number} }
+
+func guest(ops ...Op) []*Disk { return []*Disk{{Host: "h0", Sectors: 1, Ops: ops}} }
+
+func down(s Span, machines ...string) []Fault { return []Fault{{Span: s, Machines: machines}} }
+
+func TestRules(t *testing.T) {
+	image := Content{Image: true}
+	restart, killed := down(at(9, 11), "h0"), []*Life{{Host: "h0", Span: at(0, 10)}}
+	powerLost := []*Life{{Host: "h0", Span: at(0, 10), PowerLost: true}}
+	late := guest(read(1, 4, image))
+	lostAdvert := func(first, second Life) Record {
+		first.Adverts, second.PowerLost, second.Searched = []uint64{7}, true, 1
+		return Record{Pieces: []uint64{7}, Lives: []*Life{&first, &second}}
+	}
+	answered := func(l Life, a Answer) Record {
+		l.Answers = []Answer{a}
+		return Record{Private: []uint64{9}, Lives: []*Life{&l}}
+	}
+	published := Command{Verb: "publish", Name: "a", Digest: "d", Content: "c", Span: at(1, 2)}
+	removed := Command{Verb: "rm", Name: "a", Span: at(3, 4)}
+	attach := func(exit int, digest string) Command {
+		return Command{Verb: "attach", Name: "a", Host: "h0", Exit: exit, Digest: digest, Span: at(7, 7)}
+	}
+	after := func(commands ...Command) Record { return Record{Commands: append([]Command{published}, commands...)} }
+	next := Command{Verb: "publish", Name: "b", Span: at(3, 4)}
+	gc := Command{Verb: "gc", KeepLast: 1, Removed: []string{"a"}, Span: at(5, 6)}
+	usage := func(last Usage) Record {
+		return Record{Usage: map[string][]Usage{"h0": {{1, 1}, {100 << 20, 50}, {100 << 20, 50}, last}}}
+	}
+
+	for _, c := range []struct {
+		name   string
+		breaks Promise
+		Record
+	}{
+		{"garbage", RightBytes, Record{Disks: guest(read(1, 2, Content{}))}},
+		{"zeros for data", RightBytes, Record{Disks: guest(read(1, 2, Content{Zeros: true}))}},
+		{"a write from the future", RightBytes, Record{Disks: guest(read(1, 2, wrote(1)), op(Write, 3, 4))}},
+		{"another guest's write", PrivateWrites, Record{Disks: guest(read(1, 2, Content{Foreign: true}))}},
+		{"a read beside a write", "", Record{Disks: guest(op(Write, 1, 3), read(2, 4, image), read(2, 4, wrote(0)))}},
+		{"writes side by side", "", Record{Disks: guest(op(Write, 1, 3), op(Write, 2, 4), read(5, 6, wrote(0)))}},
+		{"an overwritten write", KeptWrites, Record{Disks: guest(op(Write, 1, 2), op(Write, 3, 4), read(5, 6, wrote(0)))}},
+		{"the image behind zeros", KeptWrites, Record{Disks: guest(op(Zero, 1, 2), read(3, 4, image))}},
+		{"a write lost to a kill", KeptWrites, Record{Lives: killed, Disks: guest(op(Write, 1, 2), read(12, 13, image))}},
+		{"a write lost with the power", "", Record{Lives: powerLost, Disks: guest(op(Write, 1, 2), read(12, 13, image))}},
+		{"a write lost before the power", KeptWrites, Record{Lives: powerLost, Disks: guest(op(Write, 1, 2), read(3, 4, image), op(Write, 12, 13))}},
+		{"a flushed write lost", KeptWrites, Record{Lives: powerLost, Disks: guest(op(Write, 1, 2), op(Flush, 3, 4), read(12, 13, image))}},
+		{"a flush beside the write", "", Record{Lives: powerLost, Disks: guest(op(Write, 1, 3), op(Flush, 2, 4), read(12, 13, image))}},
+		{"a write cut off", "", Record{Faults: restart, Lives: killed, Disks: guest(broken(op(Write, 9, 10)), read(12, 13, wrote(0)))}},
+		{"a break noticed late", "", Record{Faults: restart, Lives: killed, Disks: guest(broken(op(Read, 12, 13)))}},
+		{"a break after reconnecting", TimelyReads, Record{Faults: restart, Lives: killed, Disks: guest(broken(Op{Span: at(12, 13), Dialled: 11 * time.Second}))}},
+		{"a break with no restart", TimelyReads, Record{Faults: restart, Disks: guest(broken(op(Read, 9, 10)))}},
+		{"an I/O error", TimelyReads, Record{Faults: restart, Lives: killed, Disks: guest(Op{Span: at(9, 10), Error: "EIO"})}},
+		{"late, with a tenth down", TimelyReads, Record{Faults: down(at(0, 5), "h1", "o0"), Disks: late}},
+		{"late, with a fifth down", "", Record{Faults: down(at(0, 5), "h1", "h2"), Disks: late}},
+		{"late, with no origin", "", Record{Faults: down(at(0, 5), "o0", "o1"), Disks: late}},
+		{"late, on the failed host", "", Record{Faults: down(at(0, 5), "h0"), Disks: late}},
+
+		{"an advertised piece lost", HonestAdverts, lostAdvert(Life{}, Life{})},
+		{"an advertised piece kept", "", lostAdvert(Life{}, Life{Survivors: []uint64{7}})},
+		{"an advertised piece evicted", "", lostAdvert(Life{Crowded: true}, Life{})},
+		{"an advertised piece wiped", "", lostAdvert(Life{}, Life{Tainted: true})},
+		{"an advertised piece refused", HonestAdverts, answered(Life{}, Answer{Advertised: true, Refused: true})},
+		{"wrong bytes served", HonestAdverts, answered(Life{}, Answer{Wrong: true})},
+		{"a write served by name", PrivateWrites, answered(Life{}, Answer{Key: 9})},
+		{"a write served as a piece", PrivateWrites, answered(Life{Lying: true}, Answer{Wrong: true, Private: true})},
+		{"a write refused", "", answered(Life{}, Answer{Key: 9, Refused: true})},
+
+		{"an image not found", KeptImages, after(attach(1, ""))},
+		{"an image with a new digest", FixedNames, after(attach(0, "e"))},
+		{"a name with new bytes", FixedNames, after(Command{Verb: "publish", Name: "a", Digest: "d", Span: at(5, 6)})},
+		{"a removed image not found", "", after(removed, attach(1, ""))},
+		{"a removed image attached", FixedNames, after(removed, attach(0, "d"))},
+		{"a removed name published", FixedNames, after(removed, Command{Verb: "publish", Name: "a", Digest: "d", Content: "c", Span: at(5, 6)})},
+		{"an old image collected", "", after(next, gc, attach(1, ""))},
+		{"the newest image collected", KeptImages, after(gc, attach(1, ""))},
+		{"an image lost from a store", KeptImages, Record{Commands: []Command{published}, Stores: []Store{{Span: at(5, 6)}}}},
+
+		{"flat usage", "", usage(Usage{110 << 20, 55})},
+		{"growing memory", FlatUsage, usage(Usage{140 << 20, 50})},
+		{"growing descriptors", FlatUsage, usage(Usage{100 << 20, 80})},
+	} {
+		c.Origins = []string{"o0", "o1"}
+		for i := range 10 {
+			c.Hosts = append(c.Hosts, fmt.Sprint("h", i))
+		}
+		got := Check(&c.Record).Violations
+		if want := slices.DeleteFunc([]Promise{c.breaks}, func(p Promise) bool { return p == "" }); !slices.Equal(slices.Collect(maps.Keys(got)), want) {
+			t.Errorf("%s: got %v, want a violation of %q only", c.name, got, c.breaks)
+		}
+	}
+}
