@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"os"
-	"path/filepath"
 	"slices"
 	"time"
 
@@ -30,7 +29,7 @@ var (
 		powerLoss, lying,
 		{kind: "kill", strike: restart(rig.Group.Kill)},
 		{kind: "empty disk", strike: tamper(func(m *machine) error { return m.Only().Wipe() })},
-		{kind: "damaged disk", strike: tamper(spareState)},
+		{kind: "damaged disk", strike: tamper(func(m *machine) error { return m.Only().Corrupt() })},
 		{kind: "old disk", strike: rewind},
 		{kind: "pause", strike: pause, gentle: true},
 		{kind: "cut", strike: onLink(rig.Group.Cut), gentle: true, network: true},
@@ -142,21 +141,6 @@ func (m *machine) change(change func(*machine) error) error {
 	m.files.Lock()
 	defer m.files.Unlock()
 	return errors.Join(change(m), m.disk.Settle())
-}
-
-// spareState damages a cache or a store, but not an origin's holds.json and peers.json: they have
-// no checksum yet, and an origin that cannot parse one refuses to start.
-func spareState(m *machine) error {
-	paths, err := filepath.Glob(filepath.Join(m.pieces(), "*.json"))
-	aside := func(path string) string { return m.Data + "." + filepath.Base(path) }
-	for _, path := range paths {
-		err = errors.Join(err, os.Rename(path, aside(path)))
-	}
-	err = errors.Join(err, m.Only().Corrupt())
-	for _, path := range paths {
-		err = errors.Join(err, os.Rename(aside(path), path))
-	}
-	return err
 }
 
 // rewind copies a cache or a store, lets it go on for a while, and puts the copy back.

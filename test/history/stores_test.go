@@ -3,6 +3,8 @@ package history
 import (
 	"context"
 	"errors"
+	"os"
+	"path/filepath"
 	"slices"
 	"time"
 
@@ -28,19 +30,18 @@ func (m *machine) readStore(read func(*store.Store) error) error {
 
 // learnPieces notes the names of an image's pieces, since an advertisement gives only their keys.
 func (f *farm) learnPieces(digest piece.Name, size int64) {
-	note := func(ref piece.Ref, _, _ int64) error {
+	note := func(ref piece.Ref) {
 		f.locked(func() {
 			if key := ref.Name.Key(); f.names[key] != ref.Name {
 				f.names[key], f.record.Pieces = ref.Name, append(f.record.Pieces, key)
 			}
 		})
-		return nil
 	}
 	var failures error
 	for _, m := range f.origins {
 		err := m.readStore(func(s *store.Store) error {
-			return index.New(s, digest, size).Walk(context.Background(), piece.Demand, note,
-				func(e index.Entry) error { return note(e.Ref, 0, 0) })
+			return index.New(s, digest, size).Walk(context.Background(), piece.Demand,
+				func(page piece.Ref, _, _ int64) error { note(page); return nil }, func(e index.Entry) error { note(e.Ref); return nil })
 		})
 		if err == nil {
 			return
@@ -78,13 +79,13 @@ func (m *machine) listed() (bound, removed []string) {
 	return bound, removed
 }
 
-// recoverStore does what an operator would after an origin's disk trouble: it runs verify, and
-// lets the origin catch up. Then it looks at what the origin has made durable.
+// recoverStore does what docs/origins.md asks after an origin's disk trouble: it runs verify, allows
+// gc again, and lets the origin catch up. Then it looks at what the origin holds.
 func (m *machine) recoverStore() error {
 	f, began := m.farm, m.farm.now()
 	err := errors.Join(m.end(rig.Group.Kill, false), m.change(func(m *machine) error {
 		f.command(check.Command{Verb: "verify"}, nil, f.toOrigins("--origins", "--store", m.Data)...)
-		return nil
+		return os.RemoveAll(filepath.Join(m.Data, "holds.json.damaged"))
 	}), m.start(check.Life{}))
 	other := f.origins[1-slices.Index(f.origins, m)]
 	wantBound, wantRemoved := other.listed()
