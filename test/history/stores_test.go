@@ -3,8 +3,6 @@ package history
 import (
 	"context"
 	"errors"
-	"os"
-	"path/filepath"
 	"slices"
 	"time"
 
@@ -79,13 +77,13 @@ func (m *machine) listed() (bound, removed []string) {
 	return bound, removed
 }
 
-// recoverStore does what docs/origins.md asks after an origin's disk trouble: it runs verify, allows
-// gc again, and lets the origin catch up. Then it looks at what the origin holds.
+// recoverStore does what docs/origins.md asks after an origin's disk trouble: it runs verify,
+// and lets the origin catch up. Then it looks at what the origin holds.
 func (m *machine) recoverStore() error {
 	f, began := m.farm, m.farm.now()
 	err := errors.Join(m.end(rig.Group.Kill, false), m.change(func(m *machine) error {
 		f.command(check.Command{Verb: "verify"}, nil, f.toOrigins("--origins", "--store", m.Data)...)
-		return os.RemoveAll(filepath.Join(m.Data, "holds.json.damaged"))
+		return nil
 	}), m.start(check.Life{}))
 	other := f.origins[1-slices.Index(f.origins, m)]
 	wantBound, wantRemoved := other.listed()
