@@ -160,8 +160,8 @@ func (m *machine) start(life check.Life) error {
 // end ends the process by stop, and leaves in its folder what that, or a power loss, would.
 func (m *machine) end(stop func(rig.Group) error, powerLost bool) error {
 	f, life, began := m.farm, m.life, m.farm.now()
-	if err := stop(m.Only()); err != nil {
-		return err
+	if err := stop(m.Only()); err != nil { // it was killed instead
+		f.t.Errorf("at %v: %v", f.now(), err)
 	}
 	// With an eighth set aside and a sixteenth evicted at a time, a cache that has evicted stays fuller than this.
 	crowded := m.isHost() && (m.cacheSize == smallCache || bytesIn(m.pieces()) > m.cacheSize*7/10)

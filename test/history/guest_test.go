@@ -44,9 +44,11 @@ func (m *machine) runGuests(ctx context.Context, slot int) {
 	f, random := m.farm, m.farm.random(fmt.Sprint("guests ", m.Name, slot))
 	for n := 0; ctx.Err() == nil; n++ {
 		vm, image := fmt.Sprintf("%s-%d-%d", m.Name, slot, n), f.pickImage(random)
+		began := f.now()
 		if uri, ok := m.attach(image, vm); ok {
 			g := &guest{host: m, id: piece.Sum([]byte(vm)).Key(), image: image.source, random: f.random(vm), readers: []int{2, 16}[slot%2]}
-			g.disk = check.Disk{Host: m.Name, VM: vm, Sectors: int(image.source.Size() / sectorSize)}
+			g.disk = check.Disk{Host: m.Name, VM: vm, Image: image.name, Attached: check.Span{Start: began, End: f.now()},
+				Sectors: int(image.source.Size() / sectorSize)}
 			g.hot = g.random.IntN(g.disk.Sectors - 2*hotSectors)
 			span := between(random, 2*time.Second, 8*time.Second)
 			if random.IntN(8) == 0 { // long enough to outlive its image

@@ -36,11 +36,13 @@ type Verdict struct {
 type checker struct {
 	*Record
 	Verdict
+	byName map[string]*name
 }
 
 // Check applies every rule.
 func Check(r *Record) Verdict {
-	c := &checker{r, Verdict{Violations: map[Promise][]string{}, Judged: map[string]int{}}}
+	c := &checker{Record: r, Verdict: Verdict{Violations: map[Promise][]string{}, Judged: map[string]int{}}}
+	c.byName = c.histories()
 	for _, d := range r.Disks {
 		c.contents(d)
 		c.service(d)
@@ -58,6 +60,8 @@ func (c *checker) violate(p Promise, format string, args ...any) {
 }
 
 func (s Span) String() string { return fmt.Sprintf("%.3f-%.3f s", s.Start.Seconds(), s.End.Seconds()) }
+
+func (f Fault) String() string { return fmt.Sprint(f.Kind, " ", f.Machines, " at ", f.Span) }
 
 // faultsIn returns the faults that were active at some point of a span.
 func (c *checker) faultsIn(s Span) (active []Fault) {

@@ -50,6 +50,11 @@ func TestRules(t *testing.T) {
 	after := func(commands ...Command) Record { return Record{Commands: append([]Command{published}, commands...)} }
 	next := Command{Verb: "publish", Name: "b", Span: at(3, 4)}
 	gc := Command{Verb: "gc", KeepLast: 1, Removed: []string{"a"}, Span: at(5, 6)}
+	failsAfterRemoval := func(attached Span) Record {
+		r := after(removed)
+		r.Disks = []*Disk{{Image: "a", Attached: attached, Ops: []Op{{Span: at(9, 69), Error: "EIO"}}}}
+		return r
+	}
 	usage := func(last Usage) Record {
 		return Record{Usage: map[string][]Usage{"h0": {{1, 1}, {100 << 20, 50}, {100 << 20, 50}, last}}}
 	}
@@ -100,6 +105,10 @@ func TestRules(t *testing.T) {
 		{"a removed name published", FixedNames, after(removed, Command{Verb: "publish", Name: "a", Digest: "d", Content: "c", Span: at(5, 6)})},
 		{"an old image collected", "", after(next, gc, attach(1, ""))},
 		{"the newest image collected", KeptImages, after(gc, attach(1, ""))},
+		{"gc under a VM", TimelyReads, failsAfterRemoval(at(2, 2))},
+		{"gc before an attach from memory", "", failsAfterRemoval(at(7, 8))},
+		{"an image published after a failed gc", KeptImages, Record{Commands: []Command{
+			{Verb: "publish", Name: "b"}, {Verb: "gc", KeepLast: 1, Exit: 75, Span: at(0, 1)}, published, next, attach(1, "")}}},
 		{"an image lost from a store", KeptImages, Record{Commands: []Command{published}, Stores: []Store{{Span: at(5, 6)}}}},
 
 		{"flat usage", "", usage(Usage{110 << 20, 55})},

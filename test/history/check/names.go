@@ -11,7 +11,7 @@ const memoryWait = 500 * time.Millisecond
 // name is the history of one image's name. Times are never if the event did not happen.
 type name struct {
 	digest, content string
-	publishes       Span          // from the first attempt's start to the last one's end
+	publishes       Span          // from the first attempt's start to the end of the one that succeeded
 	confirmed       time.Duration // a publish had succeeded
 	doomed          time.Duration // a command that may have removed it had begun
 	removed         time.Duration // a removal had succeeded
@@ -21,9 +21,8 @@ type name struct {
 func (n *name) exists(s Span) bool { return n.confirmed < s.Start && s.End < n.doomed }
 
 func (c *checker) names() {
-	names := c.histories()
 	for _, cmd := range c.Commands {
-		n := names[cmd.Name]
+		n := c.byName[cmd.Name]
 		switch {
 		case cmd.Verb == "publish" && cmd.Exit == exitDone:
 			c.Judged["publishes confirmed"]++
@@ -44,7 +43,7 @@ func (c *checker) names() {
 		}
 	}
 	for _, store := range c.Stores {
-		c.store(names, store)
+		c.store(store)
 	}
 }
 
@@ -57,9 +56,10 @@ func (c *checker) histories() map[string]*name {
 		if names[cmd.Name] == nil {
 			names[cmd.Name] = &name{publishes: cmd.Span, confirmed: never, doomed: never, removed: never}
 		}
-		n := names[cmd.Name]
-		if n.publishes.End = max(n.publishes.End, cmd.End); cmd.Exit == exitDone {
-			n.confirmed = min(n.confirmed, cmd.End)
+		if n := names[cmd.Name]; n.confirmed == never {
+			if n.publishes.End = cmd.End; cmd.Exit == exitDone {
+				n.confirmed = cmd.End
+			}
 		}
 	}
 	for _, cmd := range c.Commands {
@@ -109,16 +109,27 @@ func (c *checker) attach(n *name, cmd Command) {
 	if cmd.Exit == exitDone {
 		c.bound(n, cmd.Name, cmd.Digest, "attach", cmd.Span)
 	}
-	fromMemory := cmd.took() >= memoryWait || failed(faults, cmd.Host) > 0 || failed(faults, c.Origins...) == len(c.Origins)
-	if n.removed < cmd.Start && !fromMemory {
+	if n.removed < cmd.Start && !c.fromMemory(cmd.Host, cmd.Span) {
 		if c.Judged["attaches of removed images"]++; cmd.Exit == exitDone {
 			c.violate(FixedNames, "attach on %s at %v found the removed name %s; faults: %v", cmd.Host, cmd.Span, cmd.Name, faults)
 		}
 	}
 }
 
-func (c *checker) store(names map[string]*name, store Store) {
-	for text, n := range names {
+// fromMemory reports whether an attach may have had no origin's answer.
+func (c *checker) fromMemory(host string, attach Span) bool {
+	faults := c.faultsIn(attach)
+	return attach.took() >= memoryWait || failed(faults, host) > 0 || failed(faults, c.Origins...) == len(c.Origins)
+}
+
+// orphan reports whether a disk may stand on an image that was removed before the origins heard of the disk.
+func (c *checker) orphan(d *Disk) bool {
+	n := c.byName[d.Image]
+	return n != nil && n.doomed < d.Attached.End && c.fromMemory(d.Host, d.Attached)
+}
+
+func (c *checker) store(store Store) {
+	for text, n := range c.byName {
 		digest, whole := store.Whole[text]
 		if whole {
 			c.bound(n, text, digest, store.Origin, store.Span)

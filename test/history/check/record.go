@@ -34,6 +34,8 @@ type Fault struct {
 // Disk is one VM's history.
 type Disk struct {
 	Host, VM string
+	Image    string
+	Attached Span
 	Sectors  int
 	Ops      []Op // a write's number is its index here
 }
