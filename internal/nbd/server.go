@@ -109,10 +109,10 @@ func (s *Server) serve(peer net.Conn) {
 		defer c.close() // after the count has fallen: a client that said goodbye and sees the end is not counted
 		err = c.run()
 	}
-	s.clients.Add(-1)
 	if err != nil && !isDeparture(err) && s.ctx.Err() == nil {
 		s.warn("dropped an NBD client", "error", err)
 	}
+	s.clients.Add(-1)
 }
 
 // open negotiates with peer, and closes it in favour of the returned connection's socket.
