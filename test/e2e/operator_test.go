@@ -1,0 +1,132 @@
+package e2e
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"swarmboot/internal/lab/probe"
+	"swarmboot/internal/lab/rig"
+	"swarmboot/internal/lab/rigtest"
+	"swarmboot/internal/lab/synth"
+)
+
+// operator types commands in a rig's folder. The environment names the origins, the key and the first host.
+type operator struct {
+	*rig.Rig
+	t *testing.T
+}
+
+func newOperator(t *testing.T, hosts int) operator {
+	return operator{rigtest.New(t, rig.Config{Hosts: hosts, RackSize: 2, Env: []string{"SWARMBOOT_MONITOR=off"}}), t}
+}
+
+func (o operator) up() operator {
+	check(o.t, o.Up(o.t.Context()))
+	o.until("the origins serve", func() bool { _, err := o.try("images"); return err == nil })
+	return o
+}
+
+// command splits a line at spaces.
+func (o operator) command(ctx context.Context, line string) *exec.Cmd {
+	cmd := o.Hosts[0].Command(ctx, strings.Fields(line)...)
+	cmd.Dir = o.Dir
+	cmd.Env = append(cmd.Env, "SWARMBOOT_ORIGINS="+o.Origins.Addrs(), "SWARMBOOT_TO="+o.Origins.Addrs(),
+		"SWARMBOOT_KEY="+o.Key, "SWARMBOOT_DATA="+o.Hosts[0].Data)
+	return cmd
+}
+
+func (o operator) try(line string) (string, error) {
+	ctx, cancel := context.WithTimeout(o.t.Context(), time.Minute)
+	defer cancel()
+	return probe.Output(o.command(ctx, line))
+}
+
+// run returns the output of a command that must succeed and print these parts.
+func (o operator) run(line string, parts ...string) string {
+	o.t.Helper()
+	out, err := o.try(line)
+	check(o.t, err)
+	o.mentions(out, parts...)
+	return out
+}
+
+// fails runs a command that must end with this code, and name this cause.
+func (o operator) fails(line string, code int, cause string) {
+	o.t.Helper()
+	_, err := o.try(line)
+	exit, ok := errors.AsType[*exec.ExitError](err)
+	if !ok || exit.ExitCode() != code {
+		o.t.Errorf("%s: got %v, want exit code %d", line, err, code)
+		return
+	}
+	said, _, _ := strings.Cut(err.Error(), " (exit status")
+	o.mentions(said, cause)
+}
+
+func (o operator) mentions(text string, parts ...string) {
+	o.t.Helper()
+	for _, part := range parts {
+		if !strings.Contains(text, part) {
+			o.t.Errorf("%q is not in:\n%s", part, text)
+		}
+	}
+}
+
+func (o operator) until(what string, holds func() bool) {
+	o.t.Helper()
+	for deadline := time.Now().Add(time.Minute); !holds(); time.Sleep(50 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			o.t.Fatalf("never happened: %s", what)
+		}
+	}
+}
+
+func (o operator) logs(m *rig.Machine, text string) {
+	o.t.Helper()
+	o.until(m.Name+" logs "+text, func() bool { return strings.Contains(m.Log(), text) })
+}
+
+func (o operator) path(name string) string { return filepath.Join(o.Dir, name) }
+
+func (o operator) write(name string, data []byte) {
+	check(o.t, os.WriteFile(o.path(name), data, 0o600))
+}
+
+// image writes a generated image to a file.
+func (o operator) image(name, spec string) []byte {
+	source, err := synth.Open(spec)
+	check(o.t, err)
+	data := make([]byte, source.Size())
+	_, err = source.ReadAt(data, 0)
+	check(o.t, err)
+	o.write(name, data)
+	return data
+}
+
+// publish sends a generated image to the origins.
+func (o operator) publish(name, spec string) []byte {
+	data := o.image(name+".raw", spec)
+	o.run("publish " + name + ".raw --name " + name)
+	return data
+}
+
+func (o operator) names() string {
+	var names []string
+	for _, image := range runJSON[[]struct{ Name string }](o, "images") {
+		names = append(names, image.Name)
+	}
+	return strings.Join(names, " ")
+}
+
+func runJSON[T any](o operator, line string) (result T) {
+	o.t.Helper()
+	check(o.t, json.Unmarshal([]byte(o.run(line+" --json")), &result))
+	return result
+}
