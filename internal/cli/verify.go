@@ -8,6 +8,7 @@ import (
 
 	"github.com/dustin/go-humanize/english"
 
+	"swarmboot/internal/origin/holds"
 	"swarmboot/internal/store"
 	"swarmboot/internal/vfs"
 )
@@ -37,12 +38,12 @@ func (c *verifyCommand) Run(e *env) error {
 		return err
 	}
 	defer st.Close()
-	found, err := st.Verify(e.ctx)
+	held, failures := holds.Digests(vfs.OS, c.Store) // the images that are not removed can be checked anyway
+	found, err := st.Verify(e.ctx, held...)
 	if err != nil {
 		return err
 	}
 	result := verifyResult{Damaged: []damagedImage{}}
-	var failures error
 	for _, damage := range found {
 		err := c.repair(e, st, damage)
 		if err != nil {

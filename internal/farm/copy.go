@@ -30,7 +30,7 @@ func (c *Client) Repair(ctx context.Context, st *store.Store, damage store.Damag
 		}
 		record = listings[0].Record
 	}
-	if err := c.copyUntilWhole(ctx, st, func() ([]piece.Ref, error) { return st.Damaged(ctx, record) }); err != nil {
+	if err := c.copyUntilWhole(ctx, st, func() ([]piece.Ref, error) { return st.Damaged(ctx, record) }); err != nil || damage.Removed {
 		return err
 	}
 	return st.Restore(record)

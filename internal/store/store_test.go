@@ -149,8 +149,6 @@ func TestOpenFilesAreBounded(t *testing.T) {
 
 func TestDamageStaysLocalAndIsRepaired(t *testing.T) {
 	a, b := newImage("a", 0, 600, 1), newImage("b", 1000, 1010, 1)
-	good := open(t, crashfs.New(1), "store")
-	must(t, a.publish(good))
 	lastPack := func(s *Store) string { return s.path(packsDir, slices.Max(mustList(t, s, packsDir))) }
 	rewrite := func(s *Store, path string, change func([]byte) []byte) {
 		data, err := vfs.ReadFile(s.fs, path)
@@ -183,7 +181,12 @@ func TestDamageStaysLocalAndIsRepaired(t *testing.T) {
 					t.Fatalf("a read gave wrong bytes, or %v", err)
 				}
 			}
-			must(t, s.Fetch(t.Context(), a.Record, good), s.Restore(a.Record))
+			w, err := s.NewWriter()
+			must(t, err)
+			for _, stored := range a.pieces {
+				must(t, w.Add(piece.Sum(stored), stored))
+			}
+			must(t, w.Commit(), s.Restore(a.Record))
 			_, err = s.Collect(t.Context(), nil, false) // must keep the good copy
 			must(t, err)
 			s = open(t, s.fs, "store")
@@ -192,6 +195,18 @@ func TestDamageStaysLocalAndIsRepaired(t *testing.T) {
 				t.Fatal(found, err)
 			}
 		})
+	}
+}
+
+func TestVerifyReadsARemovedImageThatIsHeld(t *testing.T) {
+	s, a := open(t, crashfs.New(1), "store"), newImage("a", 0, 5, 1)
+	must(t, a.publish(s), s.Remove("a"))
+	flip(t, s, a.pieces[3])
+	if found, err := s.Verify(t.Context()); err != nil || len(found) != 0 {
+		t.Fatal(found, err)
+	}
+	if found, err := s.Verify(t.Context(), a.Digest); err != nil || len(found) != 1 || !found[0].Removed || len(found[0].Pieces) != 1 {
+		t.Fatal(found, err)
 	}
 }
 

@@ -9,8 +9,6 @@ import (
 	"slices"
 	"sync"
 
-	"golang.org/x/sync/errgroup"
-
 	"swarmboot/internal/index"
 	"swarmboot/internal/piece"
 )
@@ -96,13 +94,15 @@ type Damage struct {
 	Name string `json:"name"`
 	// Record is zero if it is unreadable; Restore replaces it.
 	Record Record `json:"record,omitzero"`
+	// Removed means that only the pieces are needed, for a VM.
+	Removed bool `json:"removed,omitempty"`
 	// Pieces have no good copy; a Writer supplies one. Repairing a page may show more.
 	Pieces []piece.Ref `json:"pieces,omitempty"`
 	Reason string      `json:"reason"`
 }
 
-// Verify reads every image and lists the damaged ones.
-func (s *Store) Verify(ctx context.Context) ([]Damage, error) {
+// Verify reads every image, removed ones too if their digests are held, and lists the damaged ones.
+func (s *Store) Verify(ctx context.Context, held ...piece.Name) ([]Damage, error) {
 	c, err := s.catalog()
 	if err != nil {
 		return nil, err
@@ -112,7 +112,16 @@ func (s *Store) Verify(ctx context.Context) ([]Damage, error) {
 		found = append(found, Damage{Name: name, Reason: c.unreadable[name].Error()})
 	}
 	checked := map[key]struct{}{}
-	for _, r := range c.live {
+	images := slices.Clone(c.live)
+	for _, digest := range held {
+		is := func(r Record) bool { return r.Digest == digest }
+		if i := slices.IndexFunc(c.removed, is); i >= 0 {
+			images = append(images, c.removed[i])
+		} else if !slices.ContainsFunc(images, is) { // copied from another origin after its removal
+			images = append(images, Record{Name: digest.String(), Digest: digest, Size: index.AnySize})
+		}
+	}
+	for _, r := range images {
 		pieces, err := s.damaged(ctx, r, checked)
 		if ctx.Err() != nil {
 			return nil, ctx.Err()
@@ -120,46 +129,10 @@ func (s *Store) Verify(ctx context.Context) ([]Damage, error) {
 		if err == nil && len(pieces) > 0 {
 			err = fmt.Errorf("%d pieces are missing or damaged", len(pieces))
 		}
-		if _, gone := s.Image(r.Name); err != nil && !errors.Is(gone, ErrRemoved) {
-			found = append(found, Damage{Name: r.Name, Record: r, Pieces: pieces, Reason: err.Error()})
+		_, gone := s.Image(r.Name)
+		if err != nil && (!errors.Is(gone, ErrRemoved) || slices.Contains(held, r.Digest)) {
+			found = append(found, Damage{Name: r.Name, Record: r, Removed: !slices.ContainsFunc(c.live, func(l Record) bool { return l.Name == r.Name }), Pieces: pieces, Reason: err.Error()})
 		}
 	}
 	return found, nil
-}
-
-// Fetch copies from source whatever Missing lists, until the image is whole. It binds no name.
-// What arrived before an error is kept, so that a repeat goes on from there.
-func (s *Store) Fetch(ctx context.Context, r Record, source piece.Source) error {
-	var before []piece.Ref
-	for {
-		missing, err := s.Missing(ctx, r)
-		if err != nil || len(missing) == 0 {
-			return err
-		}
-		if slices.Equal(missing, before) {
-			return fmt.Errorf("image %s is %w: pieces written to %s cannot be read back", r.Name, ErrIncomplete, s.dir)
-		}
-		before = missing
-		w, err := s.NewWriter()
-		if err != nil {
-			return err
-		}
-		group, ctx := errgroup.WithContext(ctx)
-		group.SetLimit(32)
-		for _, ref := range missing {
-			if ctx.Err() != nil {
-				break
-			}
-			group.Go(func() error {
-				stored, err := source.Get(ctx, ref, piece.Bulk)
-				if err != nil {
-					return err
-				}
-				return w.Add(ref.Name, stored)
-			})
-		}
-		if err := errors.Join(group.Wait(), w.Commit()); err != nil {
-			return err
-		}
-	}
 }

@@ -3,9 +3,12 @@
 package holds
 
 import (
+	"errors"
 	"fmt"
+	"io/fs"
 	"log/slog"
 	"maps"
+	"path/filepath"
 	"slices"
 	"sync"
 	"time"
@@ -15,6 +18,9 @@ import (
 	"swarmboot/internal/statefile"
 	"swarmboot/internal/vfs"
 )
+
+// File is the name of the VMs' table in a store's folder.
+const File = "holds.json"
 
 const (
 	fileVersion = 1
@@ -56,6 +62,15 @@ func Open(disk vfs.FS, path string, log *slog.Logger) (*Table, error) {
 	err = t.addAll(stored)
 	t.saved = t.version
 	return t, err
+}
+
+// Digests lists the images held in a store's folder. Its origin may be running.
+func Digests(disk vfs.FS, store string) ([]piece.Name, error) {
+	stored, err := statefile.Read[farm.Holds](disk, filepath.Join(store, File), fileVersion)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	}
+	return slices.Collect(maps.Keys(stored)), err
 }
 
 // CheckComplete fails if damage has cost the table holds, until the operator accepts the loss.
