@@ -2,7 +2,9 @@ package profile
 
 import (
 	"bytes"
+	"cmp"
 	"context"
+	"crypto/rand"
 	"crypto/sha256"
 	"encoding/binary"
 	"encoding/hex"
@@ -15,6 +17,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"time"
 
 	"swarmboot/internal/piece"
 	"swarmboot/internal/store"
@@ -22,8 +25,8 @@ import (
 )
 
 const (
-	// sampleSize is how many boots are kept for each image: those whose IDs hash lowest,
-	// so that origins keep the same ones in whatever order they arrive.
+	// sampleSize is how many boots are kept for each image: those of the latest days, and within a day those
+	// whose IDs hash lowest, so that origins keep the same ones in whatever order they arrive.
 	sampleSize = 32
 	maxBootID  = 255
 
@@ -83,7 +86,7 @@ func (l *Library) Add(ctx context.Context, digest piece.Name, bootID string, b B
 	}
 	return l.withShelf(digest, func(s *shelf) error {
 		name := fileName(bootID)
-		if ctx.Err() != nil || !s.admits(name) {
+		if ctx.Err() != nil || !s.admits(bootID) {
 			return ctx.Err()
 		}
 		if len(s.files) == 0 {
@@ -192,10 +195,21 @@ func (l *Library) trim(s *shelf) {
 	}
 }
 
-func (s *shelf) names() []string { return slices.Sorted(maps.Keys(s.files)) }
+// names lists the files, the one with the best claim to a place first.
+func (s *shelf) names() []string {
+	return slices.SortedFunc(maps.Keys(s.files), func(a, b string) int { return compareClaims(s.files[a].ID, s.files[b].ID) })
+}
 
-func (s *shelf) admits(name string) bool {
-	return len(s.files) < sampleSize || name <= s.names()[sampleSize-1]
+func (s *shelf) admits(bootID string) bool {
+	return len(s.files) < sampleSize || compareClaims(bootID, s.files[s.names()[sampleSize-1]].ID) <= 0
+}
+
+// NewBootID names a boot that starts now. The day in it lets later boots displace it.
+func NewBootID(now time.Time) string { return now.UTC().Format(time.DateOnly) + "/" + rand.Text() }
+
+func compareClaims(a, b string) int {
+	day := func(id string) string { return id[:strings.IndexByte(id, '/')+1] }
+	return cmp.Or(cmp.Compare(day(b), day(a)), cmp.Compare(fileName(a), fileName(b)))
 }
 
 func fileName(bootID string) string {
