@@ -74,6 +74,7 @@ type Origin struct {
 
 	catalog     atomic.Pointer[catalog]
 	announcing  sync.Mutex          // held from listing the store to publishing the list
+	planned     map[string]bool     // under announcing: whether each announced image's first plan is done
 	collecting  sync.Mutex          // no name is removed between choosing what to keep and freeing the rest
 	leases      *semaphore.Weighted // see maxLeases
 	claims      claims              // names being bound
@@ -127,7 +128,7 @@ func Start(config Config) (*Origin, error) {
 
 func (o *Origin) open(config Config) (err error) {
 	o.disk, o.profiles = cmp.Or(config.FS, vfs.OS), filepath.Join(config.Store, "profiles")
-	if o.holds, err = holds.Open(o.disk, filepath.Join(config.Store, "holds.json"), o.log); err != nil {
+	if o.holds, err = holds.Open(o.disk, filepath.Join(config.Store, holds.File), o.log); err != nil {
 		return err
 	}
 	if o.memories, err = holds.Open(o.disk, filepath.Join(config.Store, "remembered.json"), o.log); err != nil {

@@ -103,6 +103,25 @@ func TestSilentOriginDoesNotHideARemoval(t *testing.T) {
 	wantError(t, err, farm.ErrRemoved)
 }
 
+func TestAnAnnouncedImageHasItsInheritedPlanReady(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 1)
+	data := randomImage(1, 1<<20)
+	parent, h := r.publish("rc1", data), r.joined(0)
+	check(t, h.HandIn(t.Context(), parent.Digest, "boot", someBoot))
+	time.Sleep(300 * time.Millisecond) // lets the compiling that a hand-in causes pass
+	child := r.publish("rc2", append(data, tinyImage...))
+	eventually(t, "the announcement", func() (heard bool) {
+		h.with(func() { heard = len(h.images) == 2 })
+		return heard
+	})
+	impatient, cancel := context.WithCancel(t.Context())
+	cancel()
+	if plan, err := r.origins[0].library.Plan(impatient, child); err != nil || plan == (piece.Ref{}) {
+		t.Fatalf("got the plan %v, %v", plan, err)
+	}
+}
+
 func TestDisagreementIsAnErrorThatRemovalSettles(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, 2)
