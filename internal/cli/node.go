@@ -23,7 +23,7 @@ type nodeCommand struct {
 	Key            string        `default:"/etc/swarmboot/swarm.key" placeholder:"FILE" help:"A node key or the farm key (default: ${default})."`
 	Rack           string        `help:"This host's rack. A piece enters each rack once."`
 	CacheSize      config.Size   `default:"20GiB" help:"The most that the cache keeps on disk."`
-	BackgroundRate config.Rate   `placeholder:"RATE" help:"The most that background fill fetches, such as 10MB/s (default: no cap)."`
+	BackgroundRate config.Rate   `placeholder:"RATE" help:"The most that background fill and warming on publish fetch, such as 10MB/s (default: no cap)."`
 	ReadPatience   time.Duration `default:"60s" help:"How long a read waits for a piece that nobody supplies before it fails."`
 	Monitor        string        `placeholder:"IP:PORT" help:"Where to serve metrics and health checks, or off (default: 127.0.0.1:7481, if it is free)."`
 

@@ -118,6 +118,8 @@ type Report struct {
 	Suspects    []string  `json:"suspects,omitempty"`
 	// VMs must list every disk on the host, kept ones included: gc spares only what they stand on.
 	VMs []VM `json:"vms,omitempty"`
+	// Detached has the last figures of the VMs detached lately.
+	Detached []VM `json:"detached,omitempty"`
 }
 
 // VM is one guest's disk in a Report.

@@ -3,7 +3,6 @@ package node
 import (
 	"cmp"
 	"context"
-	"crypto/rand"
 	"log/slog"
 	"sync/atomic"
 	"time"
@@ -17,7 +16,10 @@ import (
 
 const (
 	defaultQuiet = 5 * time.Second
-	handInTime   = 3 * time.Second // the most that silent origins delay a detach
+	// A guest that has read under earlyPieces, and under one for each 16 MiB of its image, gets earlyQuiets times as long.
+	earlyPieces = 128
+	earlyQuiets = 12
+	handInTime  = 3 * time.Second // the most that silent origins delay a detach
 )
 
 // boot follows one guest's reads: it steers prefetch by them, times them, and hands in their order.
@@ -39,8 +41,12 @@ type boot struct {
 }
 
 func (n *Node) newBoot(record records.VM, image farm.Image, fresh bool) *boot {
-	b := &boot{record: record, farm: n.farm, log: n.log, reads: newReadStats(), stopWatching: func() {}}
-	use := n.images.use(image, !record.Kept)
+	b := &boot{record: record, farm: n.farm, log: n.log, reads: newReadStats(&n.reads), stopWatching: func() {}}
+	pace := eager
+	if record.Kept {
+		pace = never
+	}
+	use := n.images.use(image, pace)
 	b.release = use.release
 	var touched func(index.Entry)
 	if use.prefetch != nil {
@@ -49,7 +55,7 @@ func (n *Node) newBoot(record records.VM, image farm.Image, fresh bool) *boot {
 	}
 	b.base = &meteredBase{Disk: n.pool.Disk(use.index, touched)}
 	if fresh {
-		b.id = rand.Text()
+		b.id = profile.NewBootID(time.Now())
 		ctx, cancel := context.WithCancel(n.ctx)
 		done := make(chan struct{})
 		b.stopWatching = func() { cancel(); <-done }
@@ -74,7 +80,7 @@ func (b *boot) touchedAny() bool { return b.guest.LastNewPiece().After(b.since) 
 
 // watch waits for the boot to go quiet, and then hands it in until an origin takes it.
 func (b *boot) watch(ctx context.Context, quiet time.Duration) {
-	for !b.touchedAny() || time.Since(b.guest.LastNewPiece()) < quiet || b.base.waitedWithin(quiet) {
+	for !b.touchedAny() || !b.over(quiet) {
 		if !sleep(ctx, quiet/5) {
 			return
 		}
@@ -85,6 +91,15 @@ func (b *boot) watch(ctx context.Context, quiet time.Duration) {
 	for pause := quiet; !b.handIn(ctx, b.guest.Boot()) && sleep(ctx, pause); {
 		pause = min(2*pause, 5*time.Minute)
 	}
+}
+
+// over reports whether the guest has gone quiet. One that has read little may be in its firmware or boot menu.
+func (b *boot) over(quiet time.Duration) bool {
+	still := time.Since(b.guest.LastNewPiece())
+	if still < quiet || b.base.waitedWithin(quiet) {
+		return false
+	}
+	return still >= earlyQuiets*quiet || int64(len(b.guest.Boot().Offsets)) >= min(earlyPieces, b.record.ImageSize>>24)
 }
 
 // elapsed is the time from attach to the guest's latest progress.

@@ -36,6 +36,9 @@ func (n *Node) Detach(ctx context.Context, d control.Detach) (control.Detached, 
 			}
 		}
 		handIn := v.boot.lastHandIn()
+		if !v.record.Kept { // before the VM leaves the reports, so that none lacks it
+			n.detached.add(v.activity())
+		}
 		if d.Keep {
 			if v, err = n.setKept(v, true); err == nil {
 				out.Kept = new(n.describe(v))

@@ -82,3 +82,17 @@ func TestAKeptDiskIsReadOnlyReportedAndRevivable(t *testing.T) {
 	f.expect(live, want)
 	f.scribble(live)
 }
+
+func TestReportsOutliveADetach(t *testing.T) {
+	f := newFarm(t)
+	h, idle := f.newHost(), f.newHost()
+	f.expect(h.attach("vm", "rc"), f.image)
+	eventually(t, "the read is counted", func() bool { return h.node.report().VMs[0].Reads > 0 })
+	must(h.Detach(t.Context(), control.Detach{VM: "vm"}))
+	if report := h.node.report(); len(report.VMs) != 0 || len(report.Detached) != 1 || report.Detached[0].Reads == 0 {
+		t.Errorf("the report is %+v", report)
+	}
+	if reads := idle.status().Reads; reads.Seconds != 0 {
+		t.Errorf("another node counts %+v", reads)
+	}
+}

@@ -19,12 +19,26 @@ type images struct {
 
 	mu          sync.Mutex
 	indexes     shared[piece.Name, *index.Index]
-	prefetchers shared[[2]piece.Name, *prefetch.Image] // by digest and plan
+	prefetchers shared[prefetcherKey, *prefetch.Image]
 }
+
+type prefetcherKey struct {
+	digest, plan piece.Name
+	pace         pace
+}
+
+// pace is how a user of an image wants it prefetched.
+type pace uint8
+
+const (
+	never pace = iota
+	idle       // as background work
+	eager
+)
 
 func newImages(swarm *swarm.Swarm, cacheLimit int64, log *slog.Logger) *images {
 	return &images{swarm: swarm, cacheLimit: cacheLimit, log: log,
-		indexes: shared[piece.Name, *index.Index]{}, prefetchers: shared[[2]piece.Name, *prefetch.Image]{}}
+		indexes: shared[piece.Name, *index.Index]{}, prefetchers: shared[prefetcherKey, *prefetch.Image]{}}
 }
 
 type imageUse struct {
@@ -34,16 +48,16 @@ type imageUse struct {
 }
 
 // use never waits for the network.
-func (s *images) use(image farm.Image, prefetched bool) imageUse {
+func (s *images) use(image farm.Image, pace pace) imageUse {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	var use imageUse
-	key := [2]piece.Name{image.Digest, image.Plan.Name}
+	key, prefetched := prefetcherKey{image.Digest, image.Plan.Name, pace}, pace != never
 	use.index = s.indexes.take(image.Digest, func() *index.Index { return index.New(s.swarm, image.Digest, image.Size) })
 	if prefetched {
 		use.prefetch = s.prefetchers.take(key, func() *prefetch.Image {
 			return prefetch.New(prefetch.Config{
-				Swarm: s.swarm, Index: use.index, Plan: image.Plan, Log: s.log,
+				Swarm: s.swarm, Index: use.index, Plan: image.Plan, Idle: pace == idle, Log: s.log,
 				CacheLimit: s.cacheLimit, CacheUsed: func() int64 { return s.swarm.Stats().Cache.Bytes },
 			})
 		})

@@ -16,9 +16,7 @@ import (
 
 const stall = 100 * time.Millisecond // a wait this long extends a boot, even if its piece is not new
 
-// allReads counts every read that the process has served, so it outlives the VMs.
-var allReads readTotals
-
+// readTotals counts every read that a node has served, so it outlives the VMs.
 type readTotals struct {
 	byLatency      [len(farm.LatencyBounds) + 1]atomic.Int64
 	failed, micros atomic.Int64
@@ -43,18 +41,20 @@ func (t *readTotals) load() farm.Reads {
 
 // readStats counts one guest's reads.
 type readStats struct {
+	totals *readTotals
+
 	mu           sync.Mutex
 	micros       *hdrhistogram.Histogram
 	slow, failed int64
 	longest      time.Duration
 }
 
-func newReadStats() *readStats {
-	return &readStats{micros: hdrhistogram.New(1, time.Hour.Microseconds(), 2)}
+func newReadStats(totals *readTotals) *readStats {
+	return &readStats{totals: totals, micros: hdrhistogram.New(1, time.Hour.Microseconds(), 2)}
 }
 
 func (s *readStats) add(_ int, took time.Duration, err error) {
-	allReads.add(took, err)
+	s.totals.add(took, err)
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	_ = s.micros.RecordValue(min(took, time.Hour).Microseconds()) // always in range

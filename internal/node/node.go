@@ -68,6 +68,9 @@ type Node struct {
 	images  *images
 	warmer  *warmer
 
+	reads    readTotals
+	detached detachedVMs
+
 	ctx   context.Context // ends when the node begins to stop
 	stop  context.CancelFunc
 	tasks sync.WaitGroup // commands and background work, all of which end soon after ctx

@@ -19,7 +19,7 @@ func (n *Node) Status(ctx context.Context) (control.Status, error) {
 	status := control.Status{
 		Version: n.config.Version, Addr: n.self.Addr, Rack: n.self.Rack, Started: n.started,
 		FromPeers: stats.FromPeers, FromOrigins: stats.FromOrigins, FromOtherRacks: stats.FromOtherRacks, Sent: stats.Sent,
-		Links: stats.Links, Cache: stats.Cache, Warming: n.warmer.names(), Origins: n.farm.CheckedIn(), Reads: allReads.load(),
+		Links: stats.Links, Cache: stats.Cache, Warming: n.warmer.names(), Origins: n.farm.CheckedIn(), Reads: n.reads.load(),
 		// JSON shows these as lists even when they are empty.
 		Suspects: append([]string{}, stats.Suspects...), Waiting: append([]sched.Wait{}, stats.Waiting...),
 	}
@@ -47,11 +47,12 @@ func (n *Node) report() farm.Report {
 	stats := n.swarm.Stats()
 	report := farm.Report{
 		Started: n.started, FromPeers: stats.FromPeers, FromOrigins: stats.FromOrigins, Sent: stats.Sent,
-		Reads: allReads.load(), Suspects: stats.Suspects,
+		Reads: n.reads.load(), Suspects: stats.Suspects,
 	}
 	for _, v := range n.allVMs() {
 		report.VMs = append(report.VMs, v.activity())
 	}
+	report.Detached = n.detached.list() // read last: a VM enters it before it leaves the others
 	return report
 }
 

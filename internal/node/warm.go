@@ -50,24 +50,28 @@ func (n *Node) Warm(ctx context.Context, w control.Warm) (out control.Warmed, er
 	defer n.farm.Release(image)
 	out = control.Warmed{Image: image.Name, Digest: image.Digest, Profiled: image.Plan.Name != piece.Name{}, Done: w.Wait}
 	if w.Wait {
-		return out, n.warmer.fetch(ctx, image)
+		return out, n.warmer.fetch(ctx, image, eager)
 	}
-	return out, n.warmer.start(imageRef{image.Name, image.Digest})
+	return out, n.warmer.start(imageRef{image.Name, image.Digest}, eager)
 }
 
 // published warms the newest images whose parents this host has booted.
 func (w *warmer) published(all []store.Record) {
 	all = slices.DeleteFunc(slices.Clone(all), func(r store.Record) bool { return !w.node.catalog.succeeds(r) })
 	slices.SortFunc(all, func(a, b store.Record) int { return b.Published.Compare(a.Published) })
+	pace := eager
+	if w.node.config.BackgroundRate > 0 {
+		pace = idle
+	}
 	for _, record := range all[:min(len(all), maxExpected)] {
 		if w.node.catalog.cold(record.Digest) {
-			_ = w.start(imageRef{record.Name, record.Digest}) // if refused, the next list brings it up again
+			_ = w.start(imageRef{record.Name, record.Digest}, pace) // if refused, the next list brings it up again
 		}
 	}
 }
 
 // start warms an image in the background, until it is done or the origins refuse it.
-func (w *warmer) start(ref imageRef) error {
+func (w *warmer) start(ref imageRef, pace pace) error {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if w.running[ref] {
@@ -83,7 +87,7 @@ func (w *warmer) start(ref imageRef) error {
 	w.running[ref] = true
 	go func() {
 		defer end()
-		w.persist(ctx, ref)
+		w.persist(ctx, ref, pace)
 		w.mu.Lock()
 		defer w.mu.Unlock()
 		delete(w.running, ref)
@@ -91,11 +95,11 @@ func (w *warmer) start(ref imageRef) error {
 	return nil
 }
 
-func (w *warmer) persist(ctx context.Context, ref imageRef) {
+func (w *warmer) persist(ctx context.Context, ref imageRef, pace pace) {
 	for pause := warmRetry; ; pause *= 2 {
 		image, err := w.node.catalog.resolve(ctx, ref)
 		if err == nil {
-			err = w.fetch(ctx, image)
+			err = w.fetch(ctx, image, pace)
 			w.node.farm.Release(image)
 		}
 		if err == nil || ctx.Err() != nil {
@@ -108,9 +112,9 @@ func (w *warmer) persist(ctx context.Context, ref imageRef) {
 	}
 }
 
-func (w *warmer) fetch(ctx context.Context, image farm.Image) error {
+func (w *warmer) fetch(ctx context.Context, image farm.Image, pace pace) error {
 	start := time.Now()
-	use := w.node.images.use(image, true)
+	use := w.node.images.use(image, pace)
 	defer use.release()
 	if err := use.prefetch.Warm(ctx); err != nil {
 		return retry.Later(fmt.Errorf("warming %s: %w", image.Name, err))

@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"log/slog"
 	"math"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -50,7 +51,9 @@ type Config struct {
 	CacheLimit int64
 	// CacheUsed returns the bytes now cached, for all images. If nil, only this image's are counted.
 	CacheUsed func() int64
-	Log       *slog.Logger
+	// Idle is for an Image that only warms, as background work, which heeds the swarm's rate cap.
+	Idle bool
+	Log  *slog.Logger
 }
 
 // tags are unique in the process, because images and guests share one swarm.
@@ -124,7 +127,9 @@ func (m *Image) fetchPlan(ctx context.Context) error {
 	m.Swarm.Expect(head.Pages)
 	m.Swarm.Expect(head.First)
 	m.Swarm.Prefetch(m.tag, head.Pages, piece.Soon)
-	m.Swarm.Prefetch(m.tag, within(head.First, m.lead()), piece.Bulk)
+	if !m.Idle {
+		m.Swarm.Prefetch(m.tag, within(head.First, m.lead()), piece.Bulk)
+	}
 	plan, err := head.FetchPlan(ctx, m.Swarm)
 	if err != nil {
 		return err
@@ -132,7 +137,9 @@ func (m *Image) fetchPlan(ctx context.Context) error {
 	g := newGuide(plan)
 	m.Swarm.Expect(g.order)
 	m.guide.Store(g)
-	m.releaseBulk(g, 0)
+	if !m.Idle {
+		m.releaseBulk(g, 0)
+	}
 	return nil
 }
 
@@ -162,9 +169,13 @@ func (m *Image) Warm(ctx context.Context) error {
 	if g == nil {
 		return m.planErr
 	}
+	hot := within(g.hot, m.CacheLimit/2)
+	if m.Idle {
+		return m.warmIdly(ctx, hot)
+	}
 	group, fetching := errgroup.WithContext(ctx)
 	group.SetLimit(warmRequests)
-	for _, ref := range within(g.hot, m.CacheLimit/2) {
+	for _, ref := range hot {
 		if fetching.Err() == nil && !m.Swarm.Has(ref.Name) {
 			group.Go(func() error {
 				_, err := m.Swarm.Get(fetching, ref, piece.Bulk)
@@ -174,6 +185,16 @@ func (m *Image) Warm(ctx context.Context) error {
 	}
 	if err := cmp.Or(group.Wait(), ctx.Err()); err != nil {
 		return fmt.Errorf("warming the image: %w", err)
+	}
+	return nil
+}
+
+func (m *Image) warmIdly(ctx context.Context, hot []piece.Ref) error {
+	f := filler{Image: m, fillTag: tags.Add(1)}
+	for batch := range slices.Chunk(hot, fillBatch) {
+		if err := f.fetch(ctx, batch); err != nil {
+			return fmt.Errorf("warming the image: %w", err)
+		}
 	}
 	return nil
 }

@@ -57,6 +57,21 @@ func TestWarmHoldsTheHotSetOrHalfACache(t *testing.T) {
 	}
 }
 
+func TestIdleWarmingUsesOnlyTheCappedQueue(t *testing.T) {
+	scenario(t, func(f *fixture) {
+		f.plan(count(0, 1000), count(0, 300))
+		f.config.Idle = true
+		if err := f.start().Warm(f.Context()); err != nil {
+			f.Fatal(err)
+		}
+		f.mu.Lock()
+		defer f.mu.Unlock()
+		if idle, eager := len(f.queued[piece.Idle]), len(f.queued[piece.Bulk])+len(f.got[piece.Bulk]); idle != 300 || eager > 0 {
+			f.Errorf("%d pieces were asked for as idle work, and %d sooner", idle, eager)
+		}
+	})
+}
+
 func TestALatePlanIsTakenUp(t *testing.T) {
 	scenario(t, func(f *fixture) {
 		f.plan(count(0, 100), count(0, 100))

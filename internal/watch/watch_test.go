@@ -183,3 +183,22 @@ func TestTextIsNotObeyedByATerminal(t *testing.T) {
 		t.Errorf("got %q", out.String())
 	}
 }
+
+func TestADetachedVMsLastFiguresCountOnce(t *testing.T) {
+	watching(t, 1, func(f *fixture) {
+		long, brief := farm.VM{Name: "long", Attached: f.started, Reads: 1}, farm.VM{Name: "brief", Attached: f.started, Reads: 5}
+		f.report(0, farm.Report{VMs: []farm.VM{long}})
+		long.Reads = 9
+		f.report(0, farm.Report{VMs: []farm.VM{long}, Detached: []farm.VM{long}})
+		long.Reads = 10
+		for range 2 {
+			f.report(0, farm.Report{Detached: []farm.VM{long, brief}})
+		}
+		f.report(0, farm.Report{})
+		f.watcher.mu.Lock()
+		defer f.watcher.mu.Unlock()
+		if ended := f.watcher.ended; len(ended) != 2 || ended[0].Reads+ended[1].Reads != 15 {
+			t.Fatalf("the ended VMs are %+v", ended)
+		}
+	})
+}

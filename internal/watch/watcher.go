@@ -3,7 +3,9 @@
 package watch
 
 import (
+	"cmp"
 	"context"
+	"maps"
 	"sync"
 	"time"
 
@@ -44,6 +46,7 @@ type host struct {
 	listed      bool      // in the roster at the last look
 	slowRead    time.Time // when it last reported a read over the bound
 	vms         map[vmKey]*VM
+	detached    map[vmKey]*VM // those in its last report, all ended
 }
 
 // vmKey tells apart VMs that had one name.
@@ -149,7 +152,7 @@ func (w *Watcher) count(h *host, report farm.Report) {
 		h.slowRead = time.Now()
 	}
 	// Pieces belong to no one VM, so the VMs that were busy share the host's bytes.
-	busy := w.updateVMs(h, report.VMs)
+	busy := w.updateVMs(h, report.VMs, report.Detached)
 	for _, vm := range busy {
 		vm.FromPeers += news.FromPeers / int64(len(busy))
 		vm.FromOrigins += news.FromOrigins / int64(len(busy))
@@ -157,8 +160,9 @@ func (w *Watcher) count(h *host, report farm.Report) {
 }
 
 // updateVMs returns the VMs that were new, booting or reading since the last report.
-func (w *Watcher) updateVMs(h *host, reported []farm.VM) (busy []*VM) {
-	gone := h.vms
+func (w *Watcher) updateVMs(h *host, reported, detached []farm.VM) (busy []*VM) {
+	gone := map[vmKey]*VM{}
+	maps.Copy(gone, h.vms)
 	h.vms = make(map[vmKey]*VM, len(reported))
 	for _, now := range reported {
 		if now.Kept {
@@ -174,6 +178,20 @@ func (w *Watcher) updateVMs(h *host, reported []farm.VM) (busy []*VM) {
 		}
 		vm.VM, h.vms[key] = now, vm
 		delete(gone, key)
+	}
+	before := h.detached
+	h.detached = make(map[vmKey]*VM, len(detached))
+	for _, last := range detached {
+		key := vmKey{last.Name, last.Attached.UnixNano()}
+		vm := before[key]
+		if vm == nil && h.vms[key] == nil {
+			vm = cmp.Or(gone[key], &VM{Host: h.Addr})
+			if last.Reads != vm.Reads && !last.Booting {
+				busy = append(busy, vm)
+			}
+			vm.VM, gone[key] = last, vm
+		}
+		h.detached[key] = vm
 	}
 	for _, vm := range gone {
 		if vm.Booting || vm.Reads == 0 {
