@@ -75,7 +75,7 @@ func (c *publishCommand) Run(e *env) error {
 	var sent *int64
 	if upload != nil {
 		sent = new(upload.Sent())
-		cost = fmt.Sprintf("it compresses to %s, and %s went to the origins in all", size(progress.Added), size(*sent))
+		cost += fmt.Sprintf("; %s went to the origins in all", size(*sent))
 	}
 	return e.print(struct {
 		store.Record

@@ -21,6 +21,7 @@ const (
 	PathBoots   = "/boots"   // a digest -> []profile.Summary
 	PathBoot    = "/boot"    // Boot without Data -> Boot
 	PathLease   = "/lease"   // a reply that stays open, and keeps gc away meanwhile
+	PathFind    = "/find"    // []store.Content -> []piece.Ref, zero for what the origin lacks; needs a lease
 	PathOffer   = "/offer"   // []piece.Name -> []bool: whether the origin lacks each
 	PathUpload  = "/upload"  // pieces, see AppendPiece
 	PathBind    = "/bind"    // store.Record -> the store.Record as bound

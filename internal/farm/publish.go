@@ -94,8 +94,35 @@ func (u *Upload) Image(ctx context.Context, name string) (store.Record, error) {
 	return store.Record{}, fmt.Errorf("image %s: %w", name, ErrNotFound)
 }
 
-// Find finds nothing: origins are asked for a piece by its name, once it is compressed.
-func (*Upload) Find([]byte) (piece.Ref, bool) { return piece.Ref{}, false }
+// Find returns the pieces that every origin has just read and found to hold these contents.
+func (u *Upload) Find(plains ...[]byte) []piece.Ref {
+	agreed, contents := make([]piece.Ref, len(plains)), make([]store.Content, len(plains))
+	if len(plains) == 0 {
+		return agreed
+	}
+	for i, plain := range plains {
+		contents[i] = store.Describe(plain)
+	}
+	replies, err := each[[]piece.Ref](u.ctx, u.client, PathFind, contents)
+	for origin, refs := range replies {
+		if len(refs) != len(plains) {
+			err = fmt.Errorf("origin %s answered for %d pieces of %d", origin, len(refs), len(plains))
+		}
+	}
+	if err != nil {
+		u.fail(err) // which the next Add reports
+		return agreed
+	}
+	copy(agreed, replies[u.client.origins[0]])
+	for _, refs := range replies {
+		for i, ref := range refs {
+			if ref != agreed[i] {
+				agreed[i] = piece.Ref{}
+			}
+		}
+	}
+	return agreed
+}
 
 // Add queues a piece for the origins that lack it. It blocks while they are behind.
 func (u *Upload) Add(name piece.Name, stored, _ []byte) error {

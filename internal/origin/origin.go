@@ -12,6 +12,7 @@ import (
 	"net"
 	"net/http"
 	"path/filepath"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -77,6 +78,8 @@ type Origin struct {
 	planned     map[string]bool     // under announcing: whether each announced image's first plan is done
 	collecting  sync.Mutex          // no name is removed between choosing what to keep and freeing the rest
 	leases      *semaphore.Weighted // see maxLeases
+	finders     sync.Map            // set of *store.Finder: one for each lease
+	finding     *semaphore.Weighted // leaves half of the cores to guests
 	claims      claims              // names being bound
 	damaged     chan piece.Name     // pieces for the copier to fetch again
 	diskTrouble rate.Sometimes      // keeps a failing disk from flooding the log
@@ -103,6 +106,7 @@ func Start(config Config) (*Origin, error) {
 	o.ctx, o.stop = context.WithCancel(context.Background())
 	o.claims.names, o.damaged = map[string]piece.Name{}, make(chan piece.Name, 1024)
 	o.leases = semaphore.NewWeighted(maxLeases)
+	o.finding = semaphore.NewWeighted(int64(runtime.GOMAXPROCS(0)+1) / 2)
 	o.diskTrouble.Interval = 10 * time.Second
 	o.roster = roster.New()
 	o.seed = seed.New(seed.Config{Read: o.read, Log: o.log})

@@ -29,6 +29,7 @@ func (o *Origin) routes() http.Handler {
 	route(farm.PathBoots, answer(o.listBoots), keys.Origin)
 	route(farm.PathBoot, answer(o.giveBoot), keys.Origin)
 	route(farm.PathLease, o.lease, keys.Publisher)
+	route(farm.PathFind, answer(o.findContents), keys.Publisher)
 	route(farm.PathOffer, answer(o.offer), keys.Publisher)
 	route(farm.PathUpload, o.upload, keys.Publisher)
 	route(farm.PathBind, answer(o.bind), keys.Publisher)

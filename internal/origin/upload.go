@@ -5,6 +5,7 @@ import (
 
 	"swarmboot/internal/farm"
 	"swarmboot/internal/piece"
+	"swarmboot/internal/store"
 )
 
 // maxLeases bounds the publishes under way. A collection takes all the leases.
@@ -16,10 +17,33 @@ func (o *Origin) lease(w http.ResponseWriter, r *http.Request) error {
 		return err
 	}
 	defer o.leases.Release(1)
+	finder, err := o.store.NewFinder(r.Context())
+	if err != nil {
+		return err
+	}
+	defer finder.Close()
+	o.finders.Store(finder, nil)
+	defer o.finders.Delete(finder)
 	if send(w, nil) == nil {
 		<-r.Context().Done()
 	}
 	return nil
+}
+
+// findContents spares a publisher from compressing what is here. Any lease's finder will do: an older one only finds less.
+func (o *Origin) findContents(r *http.Request, contents []store.Content) ([]piece.Ref, error) {
+	if err := o.finding.Acquire(r.Context(), 1); err != nil {
+		return nil, err
+	}
+	defer o.finding.Release(1)
+	refs := make([]piece.Ref, len(contents))
+	for finder := range o.finders.Range {
+		for i, content := range contents {
+			refs[i], _ = finder.(*store.Finder).FindContent(content)
+		}
+		break
+	}
+	return refs, nil
 }
 
 // offer says, for each piece, whether the store lacks it.

@@ -123,13 +123,16 @@ func (s *segment) process(ctx context.Context, in *input, to Destination) error 
 	s.after <- leftover{bytes.Clone(data[min(rest*piece.BlockSize, len(data)):]), slices.Clone(marks[rest:])}
 	copy(data, left.data)
 
-	for _, at := range spans {
+	plains := make([][]byte, len(spans))
+	for i, at := range spans {
+		plains[i] = data[at.first*piece.BlockSize : min(at.end*piece.BlockSize, len(data))]
+	}
+	for i, found := range to.Find(plains...) {
 		if err := ctx.Err(); err != nil {
 			return err
 		}
-		plain := data[at.first*piece.BlockSize : min(at.end*piece.BlockSize, len(data))]
-		e := index.Entry{Offset: offset + int64(at.first*piece.BlockSize), Length: uint32(len(plain))}
-		if e.Ref, err = s.store(plain, to); err != nil {
+		e := index.Entry{Offset: offset + int64(spans[i].first*piece.BlockSize), Length: uint32(len(plains[i]))}
+		if e.Ref, err = s.store(plains[i], found, to); err != nil {
 			return err
 		}
 		s.entries = append(s.entries, e)
@@ -138,11 +141,11 @@ func (s *segment) process(ctx context.Context, in *input, to Destination) error 
 	return nil
 }
 
-func (s *segment) store(plain []byte, to Destination) (piece.Ref, error) {
+func (s *segment) store(plain []byte, found piece.Ref, to Destination) (piece.Ref, error) {
 	s.counts.Data += int64(len(plain))
-	if ref, found := to.Find(plain); found {
+	if found != (piece.Ref{}) {
 		s.counts.Known += int64(len(plain))
-		return ref, nil
+		return found, nil
 	}
 	stored := piece.Encode(s.stored[:], plain)
 	ref := piece.Ref{Name: piece.Sum(stored), Size: uint32(len(stored))}
@@ -159,7 +162,7 @@ func assemble(ctx context.Context, segments <-chan *segment, free chan<- *buffer
 	progress := Progress{Total: size}
 	builder := index.NewBuilder(func(name piece.Name, stored []byte) error {
 		plain, err := piece.Decode(nil, stored)
-		if ref, found := to.Find(plain); err != nil || found && ref.Name == name {
+		if err != nil || to.Find(plain)[0].Name == name {
 			return err
 		}
 		progress.Added += int64(len(stored))

@@ -41,6 +41,14 @@ func (l *local) Image(_ context.Context, name string) (store.Record, error) {
 	return l.store.Image(name)
 }
 
+func (l *local) Find(plains ...[]byte) []piece.Ref {
+	refs := make([]piece.Ref, len(plains))
+	for i, plain := range plains {
+		refs[i], _ = l.Finder.Find(plain)
+	}
+	return refs
+}
+
 func (l *local) Add(name piece.Name, stored, plain []byte) error {
 	return l.writer.AddEncoded(name, stored, plain)
 }

@@ -49,8 +49,8 @@ type Progress struct {
 type Destination interface {
 	// Image looks up a name, failing with store.ErrNotFound or store.ErrRemoved.
 	Image(ctx context.Context, name string) (store.Record, error)
-	// Find returns a sound piece with these plain bytes that the destination already holds.
-	Find(plain []byte) (piece.Ref, bool)
+	// Find returns, for each of some plain contents, a sound piece that the destination already holds, or the zero Ref.
+	Find(plains ...[]byte) []piece.Ref
 	// Add takes a piece or an index page, perhaps more than once.
 	Add(name piece.Name, stored, plain []byte) error
 	// Finish makes the pieces durable and then binds the name. It chooses the parent if r has none,

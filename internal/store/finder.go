@@ -53,10 +53,33 @@ func (f *Finder) Find(plain []byte) (piece.Ref, bool) {
 	if len(f.byHint) == 0 {
 		return piece.Ref{}, false
 	}
+	return f.find(hintOf(plain), func(decoded []byte) bool { return bytes.Equal(decoded, plain) })
+}
+
+// Content stands for plain bytes that are elsewhere.
+type Content struct {
+	Hint   []byte     `json:"hint"`
+	SHA256 piece.Name `json:"sha256"`
+}
+
+// Describe hashes plain bytes for FindContent.
+func Describe(plain []byte) Content {
+	hint := hintOf(plain)
+	return Content{hint[:], piece.Sum(plain)}
+}
+
+// FindContent is Find with the plain bytes' SHA-256 in their place.
+func (f *Finder) FindContent(c Content) (piece.Ref, bool) {
+	var hint key
+	copy(hint[:], c.Hint)
+	return f.find(hint, func(decoded []byte) bool { return piece.Sum(decoded) == c.SHA256 })
+}
+
+func (f *Finder) find(hint key, matches func(decoded []byte) bool) (piece.Ref, bool) {
 	storedBuf, plainBuf := buffers.Get().(*buffer), buffers.Get().(*buffer)
 	defer buffers.Put(storedBuf)
 	defer buffers.Put(plainBuf)
-	for _, e := range f.byHint.find(hintOf(plain)) {
+	for _, e := range f.byHint.find(hint) {
 		stored, err := f.store.files.read(f.store.fs, f.table.packs[e.pack], e.location, storedBuf[:])
 		if err != nil {
 			continue
@@ -65,7 +88,7 @@ func (f *Finder) Find(plain []byte) (piece.Ref, bool) {
 		if !slices.Contains(f.table.entries.find(keyOf(name)), entry{keyOf(name), e.location}) {
 			continue
 		}
-		if decoded, err := piece.Decode(plainBuf[:], stored); err == nil && bytes.Equal(decoded, plain) {
+		if decoded, err := piece.Decode(plainBuf[:], stored); err == nil && matches(decoded) {
 			return piece.Ref{Name: name, Size: e.size}, true
 		}
 	}
