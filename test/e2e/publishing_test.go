@@ -22,7 +22,7 @@ func TestPublishOutlivesAKillAndSendsOnlyWhatIsMissing(t *testing.T) {
 	o := newOperator(t, 1).up()
 	data := o.image("rc1.raw", "gen:64MiB")
 
-	killed := o.command(t.Context(), "publish - --name rc1")
+	killed := o.command(t.Context(), "publish - --name rc1 --size 64MiB")
 	input, err := killed.StdinPipe()
 	check(t, errors.Join(err, killed.Start()))
 	_, err = input.Write(data[:48*mib])

@@ -82,7 +82,7 @@ func (m *machine) detach(vm string) {
 
 func (f *farm) publishAs(name string, image *image) (result, int) {
 	return f.command(check.Command{Verb: "publish", Name: name, Content: image.spec.String()},
-		io.NewSectionReader(image.source, 0, image.source.Size()), f.toOrigins("--to", "-", "--name", name)...)
+		io.NewSectionReader(image.source, 0, image.source.Size()), f.toOrigins("--to", "-", "--name", name, "--size", strconv.FormatInt(image.source.Size(), 10))...)
 }
 
 // publish repeats a publish until it is confirmed, and then offers the image to guests.

@@ -3,6 +3,8 @@ package history
 import (
 	"context"
 	"errors"
+	"os"
+	"path/filepath"
 	"slices"
 	"time"
 
@@ -77,13 +79,17 @@ func (m *machine) listed() (bound, removed []string) {
 	return bound, removed
 }
 
-// recoverStore does what docs/origins.md asks after an origin's disk trouble: it runs verify,
-// and lets the origin catch up. Then it looks at what the origin holds.
+// recoverStore does what docs/origins.md asks after an origin's disk trouble: it runs verify, allows
+// gc again, and lets the origin catch up. Then it looks at what the origin holds.
 func (m *machine) recoverStore() error {
 	f, began := m.farm, m.farm.now()
 	err := errors.Join(m.end(rig.Group.Kill, false), m.change(func(m *machine) error {
 		f.command(check.Command{Verb: "verify"}, nil, f.toOrigins("--origins", "--store", m.Data)...)
-		return nil
+		setAside, err := filepath.Glob(filepath.Join(m.Data, "*.json.damaged"))
+		for _, path := range setAside {
+			err = errors.Join(err, os.Remove(path))
+		}
+		return err
 	}), m.start(check.Life{}))
 	other := f.origins[1-slices.Index(f.origins, m)]
 	wantBound, wantRemoved := other.listed()
