@@ -9,13 +9,19 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"swarmboot/internal/farm"
 	"swarmboot/internal/piece"
+	"swarmboot/internal/retry"
 	"swarmboot/internal/store"
 )
 
 // forgetPatience covers a host's write of a removal, and its next pulse.
 const forgetPatience = 3 * time.Second
+
+// concurrentRemovals lets syncs overlap, for an empty origin that learns of every name ever removed.
+const concurrentRemovals = 32
 
 func (o *Origin) removeNames(_ *http.Request, names []string) (done struct{}, err error) {
 	for _, name := range names {
@@ -42,13 +48,21 @@ func (o *Origin) remove(names []string, again bool) error {
 	o.collecting.Lock()
 	defer o.collecting.Unlock()
 	defer o.announce()
+	group, ctx := errgroup.WithContext(o.ctx)
+	group.SetLimit(concurrentRemovals)
 	for _, name := range names {
-		if err := o.store.Remove(name); err != nil {
-			return err
-		}
-		o.log.Info("removed", "image", name)
+		group.Go(func() error {
+			if err := ctx.Err(); err != nil {
+				return retry.Later(err)
+			}
+			if err := o.store.Remove(name); err != nil {
+				return err
+			}
+			o.log.Info("removed", "image", name)
+			return nil
+		})
 	}
-	return nil
+	return group.Wait()
 }
 
 // collect frees the images that every origin has removed and that no host holds or remembers.

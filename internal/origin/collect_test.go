@@ -14,6 +14,7 @@ import (
 	"swarmboot/internal/piece"
 	"swarmboot/internal/store"
 	"swarmboot/internal/vfs"
+	"swarmboot/internal/vfs/crashfs"
 )
 
 func (r *rig) collect(retention farm.Retention) farm.Collected {
@@ -204,5 +205,24 @@ func TestCollectBesidePublishesAndAttaches(t *testing.T) {
 	r.collect(farm.Retention{})
 	for _, record := range attached {
 		r.wantData(record, true)
+	}
+}
+
+func TestAStoppingOriginAbandonsALongListOfRemovals(t *testing.T) {
+	t.Parallel()
+	s := newRig(t, 1).origins[0]
+	names := make([]string, 1000)
+	for i := range names {
+		names[i] = fmt.Sprint("rc", i)
+	}
+	s.disk.(*crashfs.FS).SetHook(func(op crashfs.Op) error {
+		if op.Kind == crashfs.Sync {
+			s.Origin.stop()
+		}
+		return nil
+	})
+	wantRetry(t, s.remove(names, false))
+	if removed, err := s.store.Removed(); err != nil || len(removed) > concurrentRemovals {
+		t.Fatalf("it went on to write %d tombstones (%v)", len(removed), err)
 	}
 }
