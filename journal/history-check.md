@@ -32,9 +32,9 @@ data; the promises do not forbid it.
 |---|---|
 | The first, 72 s | One flipped byte in an origin's `peers.json` made a ghost peer, which blocked every `gc`. The run passed: only its log showed it. The file now has a checksum, and a run ends with a `gc` that must work |
 | Both long soaks | An origin refilling an empty disk wrote removed names one by one, 75 ms each, and outlasted SIGTERM by 15 s. See "Write an empty origin's tombstones concurrently, and stop on request" |
-| Both long soaks | A host that heard no origin for 0.5 s attached, from memory, an image collected minutes before. Its guest got EIO after 60 s |
+| Both long soaks | A host that heard no origin for 0.5 s attached, from memory, an image collected minutes before. Its guest got EIO after 60 s. Hosts now keep the removed names |
 
-The soaks, on a busy 32-core machine:
+The soaks, on a busy 32-core machine, all before the last two fixes:
 
 | Seed | Length | Faults | VMs | Reads | Wrong bytes or lost writes | Result |
 |---|---|---|---|---|---|---|
