@@ -130,7 +130,7 @@ func TestAPieceOfTheWrongLengthIsAnError(t *testing.T) {
 	for _, claimed := range []uint32{blockSize, 3 * blockSize} {
 		m := newImage(t, 1, 0)
 		m.plain = []byte(strings.Repeat("x", 8*blockSize))
-		stored := piece.Encode(nil, m.plain[:2*blockSize])
+		stored := piece.Zstd.Encode(nil, m.plain[:2*blockSize])
 		ref := piece.Ref{Name: piece.Sum(stored), Size: uint32(len(stored))}
 		m.stored[ref.Name] = stored
 		m.entries = []index.Entry{{Length: 2 * blockSize, Ref: ref}, {Offset: 2 * blockSize, Length: claimed, Ref: ref}}

@@ -76,7 +76,7 @@ func newImage(t testing.TB, seed uint64, size int) *image {
 				copy(plain[i:i+16], plain[i/64:])
 			}
 		}
-		stored := piece.Encode(nil, plain)
+		stored := piece.Zstd.Encode(nil, plain)
 		ref := piece.Ref{Name: piece.Sum(stored), Size: uint32(len(stored))}
 		m.stored[ref.Name] = stored
 		m.entries = append(m.entries, index.Entry{Offset: int64(at), Length: uint32(len(plain)), Ref: ref})

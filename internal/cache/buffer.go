@@ -31,7 +31,12 @@ func (q *fifo) pop() *entry {
 // Put adds stored bytes that hash to name, or raises the worth of a piece already held.
 // It never waits for the disk, and the piece is readable at once. The cache keeps the slice,
 // so nobody may change it. When the write buffer is full, its oldest pieces are dropped.
-func (c *Cache) Put(name piece.Name, stored []byte, worth Worth) {
+func (c *Cache) Put(name piece.Name, stored []byte, worth Worth) { c.put(name, stored, worth, false) }
+
+// Give is Put for a slice that nobody else holds, so that its memory can be used again.
+func (c *Cache) Give(name piece.Name, stored []byte, worth Worth) { c.put(name, stored, worth, true) }
+
+func (c *Cache) put(name piece.Name, stored []byte, worth Worth, given bool) {
 	if len(stored) == 0 || len(stored) > piece.MaxStored {
 		return
 	}
@@ -51,7 +56,7 @@ func (c *Cache) Put(name piece.Name, stored []byte, worth Worth) {
 	if c.closed || c.entries[name.Key()] != nil {
 		return
 	}
-	e := &entry{name: name, held: &stored, used: c.clock, size: uint32(len(stored)), worth: worth}
+	e := &entry{name: name, held: &stored, used: c.clock, size: uint32(len(stored)), worth: worth, given: given}
 	c.entries[name.Key()] = e
 	c.buffer.push(e)
 	c.trimBuffer()
@@ -68,11 +73,29 @@ func (c *Cache) trimBuffer() {
 	}
 }
 
-// keepRecent leaves a written piece in memory until newer ones push it out. It needs c.mu.
+// keepRecent leaves a written piece in memory until newer ones push it out, unless it was given.
+// It needs c.mu.
 func (c *Cache) keepRecent(e *entry) {
+	if e.given {
+		piece.Recycle(*e.held)
+		e.held, e.given = nil, false
+		return
+	}
 	class := e.worth / Share
 	q := &c.recent[class]
 	for q.push(e); q.bytes > recentLimits[class]; {
 		q.pop().held = nil
+	}
+}
+
+// heldBytes returns bytes that stay valid after c.mu is released, perhaps in buf, or nil.
+func (e *entry) heldBytes(buf []byte) []byte {
+	switch {
+	case e.held == nil:
+		return nil
+	case e.given:
+		return append(buf[:0], *e.held...)
+	default:
+		return *e.held
 	}
 }

@@ -71,6 +71,7 @@ type entry struct {
 	size    uint32
 	worth   Worth
 	sealed  bool
+	given   bool // held is the cache's alone: it is copied out under the lock, and recycled once written
 	durable bool // implies sealed, and still in the cache
 }
 

@@ -28,10 +28,10 @@ func (c *Cache) get(name piece.Name, buf []byte, wait bool) ([]byte, bool) {
 		return nil, false
 	}
 	e.used = c.clock
-	held, sealed := e.held, e.sealed
+	held, sealed := e.heldBytes(buf), e.sealed
 	c.mu.Unlock()
 	if held != nil {
-		return *held, true
+		return held, true
 	}
 	buf = slices.Grow(buf[:0], int(e.size))[:e.size]
 	if !e.segment.file.TryReadAt(buf, int64(e.offset)) {
@@ -56,9 +56,9 @@ func (c *Cache) Recheck(name piece.Name) {
 		c.mu.Unlock()
 		return
 	}
-	held, written := e.held, e.segment != nil
+	held, written := e.heldBytes(nil), e.segment != nil
 	c.mu.Unlock()
-	if held != nil && piece.Sum(*held) != name {
+	if held != nil && piece.Sum(held) != name {
 		c.damaged(e)
 	} else if written {
 		if stored := c.readPatiently(e); stored != nil {

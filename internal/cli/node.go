@@ -61,7 +61,7 @@ func (c *nodeCommand) Run(e *env) (err error) {
 	n, err := node.Start(node.Config{
 		Data: c.Data, Listen: c.Listen, Advertise: c.Advertise, Origins: c.Origins, Rack: c.Rack, Keys: ring,
 		CacheLimit: int64(c.CacheSize), BackgroundRate: int64(c.BackgroundRate), Patience: c.ReadPatience,
-		Sockets: systemd.Inherit(e.log), Version: version(), Log: e.log,
+		OnVMs: tune.Processors(), Sockets: systemd.Inherit(e.log), Version: version(), Log: e.log,
 	})
 	if err != nil {
 		return err

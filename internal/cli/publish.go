@@ -28,12 +28,15 @@ type publishCommand struct {
 	To  []string `placeholder:"HOST:PORT" help:"Publish to these origins instead. It succeeds only if all hold the image."`
 	Key string   `default:"/etc/swarmboot/swarm.key" placeholder:"FILE" help:"With --to: a publisher key or the farm key (default: ${default})."`
 
+	Codec          string      `enum:"zstd,lz4" default:"zstd" help:"How new pieces are compressed: zstd sends fewer bytes, and lz4 costs hosts less CPU."`
 	Parent         string      `placeholder:"NAME" help:"The image whose boots predict this one's (default: the one that it shares most with)."`
 	SHA256         piece.Name  `name:"sha256" env:"SWARMBOOT_SHA256" placeholder:"HEX" help:"Refuse the input file unless it has this checksum."`
 	Size           config.Size `placeholder:"SIZE" help:"Refuse a disk of any other size. A pipe needs this or --sha256, unless its content states its length."`
 	FollowBacking  bool        `help:"Read the backing files that a qcow2 image names."`
 	AllowTruncated bool        `help:"Accept a raw image that is shorter than its partition table or file system says."`
 }
+
+var codecs = map[string]piece.Codec{"zstd": piece.Zstd, "lz4": piece.LZ4}
 
 // Validate is called by the parser.
 func (c *publishCommand) Validate() error {
@@ -46,7 +49,7 @@ func (c *publishCommand) Validate() error {
 func (c *publishCommand) Run(e *env) error {
 	config := publish.Config{
 		Path: c.Image, Name: c.Name, Store: c.Store, Parent: c.Parent, SHA256: c.SHA256, Size: int64(c.Size),
-		FollowBacking: c.FollowBacking, AllowTruncated: c.AllowTruncated,
+		Codec: codecs[c.Codec], FollowBacking: c.FollowBacking, AllowTruncated: c.AllowTruncated,
 	}
 	var upload *farm.Upload
 	if len(c.To) > 0 {

@@ -90,7 +90,7 @@ func (b *Builder) write(level int, start, end int64) (piece.Ref, error) {
 		p.rows[i].start -= start
 	}
 	b.open[level] = p.rows[:0]
-	stored := piece.EncodeRaw(nil, p.marshal())
+	stored := piece.Raw.Encode(nil, p.marshal())
 	ref := piece.Ref{Name: piece.Sum(stored), Size: uint32(len(stored))}
 	return ref, b.emit(ref.Name, stored)
 }

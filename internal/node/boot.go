@@ -72,6 +72,7 @@ func (b *boot) close() {
 	if b.guest != nil {
 		b.guest.Close()
 	}
+	b.base.Close()
 	b.release()
 }
 

@@ -70,4 +70,12 @@ func (n *Node) setVM(name string, v *vm) {
 	} else {
 		n.vms[name] = v
 	}
+	n.countVMs()
+}
+
+// countVMs needs n.mu, unless the node is still starting.
+func (n *Node) countVMs() {
+	if n.config.OnVMs != nil {
+		n.config.OnVMs(len(n.vms))
+	}
 }

@@ -48,6 +48,7 @@ type Config struct {
 	Quiet          time.Duration // a boot is over when it has read nothing new for this long; 0 = 5 s
 
 	Sockets *systemd.Sockets // may be nil
+	OnVMs   func(count int)  // may be nil; called at the start, and when the number of VMs may have changed
 	Version string
 	Log     *slog.Logger
 }

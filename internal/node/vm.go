@@ -60,6 +60,7 @@ func (n *Node) findVMs() error {
 		v := n.load(name)
 		n.vms[name], live[n.socket(v.record)] = v, v.refused == nil
 	}
+	n.countVMs()
 	n.config.Sockets.DropUnclaimed()
 	sockets, _ := os.ReadDir(n.path(socketFolder)) // a leftover does no harm
 	for _, socket := range sockets {

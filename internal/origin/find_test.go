@@ -13,7 +13,7 @@ func TestContentIsFoundOnlyIfEveryOriginHasThoseVeryBytes(t *testing.T) {
 	r := newRig(t, 2)
 	other := randomImage(1, 4096)
 	r.publish("rc", tinyImage)
-	theirs := piece.Encode(nil, other)
+	theirs := piece.Zstd.Encode(nil, other)
 	w, err := r.origins[0].store.NewWriter()
 	check(t, err)
 	check(t, w.AddEncoded(piece.Sum(theirs), theirs, other))

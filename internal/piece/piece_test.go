@@ -27,7 +27,8 @@ func TestEncodingIsReversibleBoundedAndRepeatable(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		plain := sample(rapid.Uint64().Draw(t, "seed"), rapid.IntRange(0, MaxPlain).Draw(t, "length"),
 			rapid.SampledFrom([]int{1, 16, 250, 256}).Draw(t, "letters"))
-		stored := Encode(nil, plain)
+		codec := rapid.SampledFrom([]Codec{Raw, Zstd, LZ4}).Draw(t, "codec")
+		stored := codec.Encode(nil, plain)
 		if len(stored) > len(plain)+1 {
 			t.Fatalf("%d bytes grew to %d", len(plain), len(stored))
 		}
@@ -35,8 +36,8 @@ func TestEncodingIsReversibleBoundedAndRepeatable(t *testing.T) {
 			t.Fatalf("decoding gave %d bytes: %v", len(got), err)
 		}
 		// Digests rest on this: what an encoder has seen before must not matter.
-		Encode(nil, plain[len(plain)/3:])
-		if !bytes.Equal(Encode(make([]byte, BufferSize), plain), stored) {
+		codec.Encode(nil, plain[len(plain)/3:])
+		if !bytes.Equal(codec.Encode(make([]byte, BufferSize), plain), stored) {
 			t.Fatal("a second encoding differs")
 		}
 	})
@@ -44,14 +45,16 @@ func TestEncodingIsReversibleBoundedAndRepeatable(t *testing.T) {
 
 func TestDecodeRefusesBadInput(t *testing.T) {
 	encoder, _ := zstd.NewWriter(nil, zstd.WithEncoderConcurrency(1))
-	good := Encode(nil, sample(1, MaxPlain, 16))
+	good := Zstd.Encode(nil, sample(1, MaxPlain, 16))
 	for name, stored := range map[string][]byte{
-		"empty":      nil,
-		"too long":   make([]byte, MaxStored+1),
-		"new codec":  {9, 1, 2},
-		"truncated":  good[:len(good)/2],
-		"a bomb":     encoder.EncodeAll(make([]byte, MaxPlain+1), []byte{codecZstd}),
-		"two frames": append(bytes.Clone(good), Encode(nil, make([]byte, 5000))[1:]...),
+		"empty":       nil,
+		"too long":    make([]byte, MaxStored+1),
+		"new codec":   {9, 1, 2},
+		"truncated":   good[:len(good)/2],
+		"a bomb":      encoder.EncodeAll(make([]byte, MaxPlain+1), []byte{byte(Zstd)}),
+		"short LZ4":   LZ4.Encode(nil, sample(1, 3000, 16))[:900],
+		"an LZ4 bomb": {byte(LZ4), 0, 0, 0, 1, 0},
+		"two frames":  append(bytes.Clone(good), Zstd.Encode(nil, make([]byte, 5000))[1:]...),
 	} {
 		if _, err := Decode(nil, stored); err == nil {
 			t.Errorf("%s: accepted", name)
@@ -73,8 +76,9 @@ func TestNameAsText(t *testing.T) {
 }
 
 func FuzzDecode(f *testing.F) {
-	f.Add(Encode(nil, sample(1, 3000, 16)))
-	f.Add(Encode(nil, sample(1, 30, 256)))
+	f.Add(Zstd.Encode(nil, sample(1, 3000, 16)))
+	f.Add(LZ4.Encode(nil, sample(1, 3000, 16)))
+	f.Add(Raw.Encode(nil, sample(1, 30, 256)))
 	f.Fuzz(func(t *testing.T, stored []byte) {
 		if plain, err := Decode(nil, stored); err == nil && len(plain) > MaxPlain {
 			t.Fatalf("decoded %d bytes", len(plain))

@@ -6,8 +6,8 @@ import (
 )
 
 const (
-	steerWindow = 32 // pieces ahead of a guest: about 1 MB stored, or 15 ms of its reading
-	steerRefill = 24 // nothing is asked for until a piece this near is wanted, which makes batches
+	steerWindow = 96 // pieces ahead of a guest: about 2.4 MB stored, or 30 ms of its reading
+	steerRefill = 48 // nothing is asked for until a piece this near is wanted, which makes batches
 )
 
 // guide is a plan arranged for look-up. It never changes.

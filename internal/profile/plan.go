@@ -52,7 +52,7 @@ type Head struct {
 func (p *Plan) Encode() (piece.Ref, map[piece.Name][]byte) {
 	pieces := map[piece.Name][]byte{}
 	add := func(plain []byte) piece.Ref {
-		stored := piece.Encode(nil, plain)
+		stored := piece.Zstd.Encode(nil, plain)
 		name := piece.Sum(stored)
 		pieces[name] = stored
 		return piece.Ref{Name: name, Size: uint32(len(stored))}

@@ -45,7 +45,7 @@ type buffers struct {
 func (s *segment) data() []byte { return s.window[piece.MaxPlain:][:s.length] }
 
 // encode sends an image's pieces and pages to a destination.
-func encode(ctx context.Context, in *input, to Destination, report func(Progress)) (digest piece.Name, size int64, err error) {
+func encode(ctx context.Context, in *input, codec piece.Codec, to Destination, report func(Progress)) (digest piece.Name, size int64, err error) {
 	inFlight := 2*runtime.GOMAXPROCS(0) + 2
 	segments, free := make(chan *segment, inFlight), make(chan *buffers, inFlight)
 	for range inFlight {
@@ -56,7 +56,7 @@ func encode(ctx context.Context, in *input, to Destination, report func(Progress
 		defer close(segments)
 		return in.split(ctx, free, func(s *segment) {
 			segments <- s
-			group.Go(func() error { return s.process(ctx, in, to) })
+			group.Go(func() error { return s.process(ctx, in, codec, to) })
 		})
 	})
 	group.Go(func() (err error) {
@@ -105,7 +105,7 @@ func receive[T any](ctx context.Context, c <-chan T) (value T, err error) {
 	return value, ctx.Err()
 }
 
-func (s *segment) process(ctx context.Context, in *input, to Destination) error {
+func (s *segment) process(ctx context.Context, in *input, codec piece.Codec, to Destination) error {
 	if in.stream == nil {
 		if err := in.disk.read(s.data(), s.offset); err != nil {
 			return fmt.Errorf("reading %s: %w", in.name, err)
@@ -132,7 +132,7 @@ func (s *segment) process(ctx context.Context, in *input, to Destination) error 
 			return err
 		}
 		e := index.Entry{Offset: offset + int64(spans[i].first*piece.BlockSize), Length: uint32(len(plains[i]))}
-		if e.Ref, err = s.store(plains[i], found, to); err != nil {
+		if e.Ref, err = s.store(plains[i], found, codec, to); err != nil {
 			return err
 		}
 		s.entries = append(s.entries, e)
@@ -141,13 +141,13 @@ func (s *segment) process(ctx context.Context, in *input, to Destination) error 
 	return nil
 }
 
-func (s *segment) store(plain []byte, found piece.Ref, to Destination) (piece.Ref, error) {
+func (s *segment) store(plain []byte, found piece.Ref, codec piece.Codec, to Destination) (piece.Ref, error) {
 	s.counts.Data += int64(len(plain))
 	if found != (piece.Ref{}) {
 		s.counts.Known += int64(len(plain))
 		return found, nil
 	}
-	stored := piece.Encode(s.stored[:], plain)
+	stored := codec.Encode(s.stored[:], plain)
 	ref := piece.Ref{Name: piece.Sum(stored), Size: uint32(len(stored))}
 	if decoded, err := piece.Decode(s.plain[:], stored); err != nil || !bytes.Equal(decoded, plain) {
 		return ref, fmt.Errorf("a piece near offset %d does not decode to what was encoded; suspect this machine's memory", s.offset)

@@ -2,6 +2,7 @@
 package publish
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -26,11 +27,12 @@ type Config struct {
 	// To opens another destination, once the input has been found readable.
 	To func(ctx context.Context) (Destination, error)
 
-	Parent         string     // the name of the image whose boots this one inherits; by default the most alike
-	SHA256         piece.Name // of the input file; zero = unchecked
-	Size           int64      // of the disk; 0 = unchecked
-	FollowBacking  bool       // read the files that a qcow2 image names
-	AllowTruncated bool       // publish a raw image that is shorter than its own tables say
+	Codec          piece.Codec // for new pieces; default Zstd
+	Parent         string      // the name of the image whose boots this one inherits; by default the most alike
+	SHA256         piece.Name  // of the input file; zero = unchecked
+	Size           int64       // of the disk; 0 = unchecked
+	FollowBacking  bool        // read the files that a qcow2 image names
+	AllowTruncated bool        // publish a raw image that is shorter than its own tables say
 
 	// Progress, if set, is called often, by one goroutine at a time.
 	Progress func(Progress)
@@ -93,7 +95,7 @@ func Run(ctx context.Context, c Config) (store.Record, error) {
 	if err := checkFree(ctx, to, c.Name, func(old store.Record) bool { return in.size < 0 || old.Size == in.size }); err != nil {
 		return store.Record{}, err
 	}
-	if r.Digest, r.Size, err = encode(ctx, in, to, c.Progress); err != nil {
+	if r.Digest, r.Size, err = encode(ctx, in, cmp.Or(c.Codec, piece.Zstd), to, c.Progress); err != nil {
 		return store.Record{}, err
 	}
 	if err := in.checkSize(r.Size, c.Size); err != nil {

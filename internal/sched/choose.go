@@ -150,18 +150,16 @@ func (s *Scheduler) holder(f *fetch) *peer {
 	return s.firstWorthAsking(f, []string{f.lead})
 }
 
-// origin returns the origin to ask. An origin that is slow but well is waited for. One that
+// origin returns the origin to ask. An origin whose link is busy is waited for. One that
 // is not trusted is asked only by a fetch that is waiting for no other origin.
 func (s *Scheduler) origin(f *fetch) *peer {
 	var lastResort *peer
 	waiting := false
-	for p := range s.originsFor(f) {
-		switch {
-		case f.askOf(p) >= 0 && s.trusted(p):
+	for _, a := range f.asks {
+		if a.peer.origin && s.trusted(a.peer) && !s.withholds(f, a) {
 			return nil
-		case f.askOf(p) >= 0:
-			waiting = true
 		}
+		waiting = waiting || a.peer.origin
 	}
 	for p := range s.originsFor(f) {
 		if s.worthAsking(f, p) {
@@ -172,6 +170,12 @@ func (s *Scheduler) origin(f *fetch) *peer {
 		}
 	}
 	return lastResort
+}
+
+// withholds reports that an origin has not sent a piece that a guest waits for, though its link is
+// clear and it has sent nothing else.
+func (s *Scheduler) withholds(f *fetch, a ask) bool {
+	return f.urgency == piece.Demand && s.now-max(a.at, a.peer.lastPiece) >= demandHedge && s.delay(a.peer) < probeAfter
 }
 
 // originsFor yields the origins in the order that every host uses for this piece.

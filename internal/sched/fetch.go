@@ -141,6 +141,7 @@ func (f *fetch) dropAsk(p *peer) bool {
 // arrived stores a piece and passes it to all who wait for it.
 func (s *Scheduler) arrived(p *peer, m *wire.Message) {
 	s.count(p, len(m.Data))
+	p.lastPiece = s.now
 	f := s.fetches[m.Name]
 	if f == nil {
 		return
@@ -152,7 +153,10 @@ func (s *Scheduler) arrived(p *peer, m *wire.Message) {
 		}
 		f.dropAsk(p)
 	}
-	s.world.Keep(m.Name, m.Data, s.reason(f))
+	for _, a := range f.asks {
+		s.overtaken(a)
+	}
+	s.world.Keep(m.Name, m.Data, s.reason(f), len(f.readers)+len(f.waiters) > 0)
 	for _, r := range f.readers {
 		r.Deliver(m.Data, p.origin)
 	}

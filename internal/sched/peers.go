@@ -54,6 +54,8 @@ type peer struct {
 
 	pinged     bool // a ping is unanswered
 	pingedAt   time.Duration
+	pingTook   time.Duration // the last that it answered
+	lastPiece  time.Duration // when it last sent one
 	lastPrompt time.Duration // when it last showed that it answers promptly
 
 	suspect      bool
@@ -172,8 +174,8 @@ func (s *Scheduler) answeredPing(p *peer) {
 	if !p.pinged {
 		return
 	}
-	p.pinged = false
 	took, patience := s.now-p.pingedAt, s.patience(p)
+	p.pinged, p.pingTook = false, took
 	s.peers.usualPing += (min(took, patience) - s.peers.usualPing) / 16
 	if took < patience {
 		p.lastPrompt, p.suspect = s.now, false
@@ -182,10 +184,33 @@ func (s *Scheduler) answeredPing(p *peer) {
 
 func (s *Scheduler) patience(p *peer) time.Duration {
 	patience := min(max(3*s.peers.usualPing, minPatience), maxPatience)
-	if p.origin {
-		return originPatience * patience
+	if !p.origin {
+		return patience
 	}
-	return patience
+	// An origin is late only beside the quickest other: when all are slow, moving gains nothing.
+	quickest := maxPatience
+	for _, other := range s.peers.origins {
+		if other != p && other.state == linked {
+			quickest = min(quickest, s.delay(other))
+		}
+	}
+	return originPatience * max(patience, quickest)
+}
+
+// delay is the latest measure of how long p takes to answer.
+func (s *Scheduler) delay(p *peer) time.Duration {
+	if p.pinged {
+		return max(p.pingTook, s.now-p.pingedAt)
+	}
+	return p.pingTook
+}
+
+// overtaken judges a request whose piece has come from elsewhere. A peer that answers pings but
+// has sent no piece for that long may have a hung disk.
+func (s *Scheduler) overtaken(a ask) {
+	if p := a.peer; s.now-a.at > demandHedge && p.lastPiece < a.at && !p.suspect && s.delay(p) < probeAfter {
+		s.suspect(p)
+	}
 }
 
 // excusePeers discounts time in which this host itself did not run.

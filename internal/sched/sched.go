@@ -29,10 +29,12 @@ type World interface {
 	Send(addr string, m *wire.Message)
 
 	Has(name piece.Name) bool
-	// Keep stores a verified piece.
-	Keep(name piece.Name, data []byte, reason Reason)
+	// Keep stores a verified piece. If it is shared, others hold data too.
+	Keep(name piece.Name, data []byte, reason Reason, shared bool)
 	// Congested reports whether the disk is behind, so that prefetch should wait.
 	Congested() bool
+	// Busy reports whether tasks are queueing for the processor, so that guests should have it.
+	Busy() bool
 	// Durable lists at most n pieces that may be advertised.
 	Durable(n int) []piece.Name
 }

@@ -79,12 +79,13 @@ func (h *host) HangUp(addr string) {
 }
 
 func (h *host) Has(name piece.Name) bool { return h.held.Bit(numberOf(name)) == 1 }
+func (h *host) Busy() bool               { return h.cpu.freeAt > h.farm.now+time.Millisecond }
 func (h *host) Congested() bool          { return false }
 
 // Durable leaves out the inventory that a real host sends on a new link.
 func (h *host) Durable(int) []piece.Name { return nil }
 
-func (h *host) Keep(name piece.Name, _ []byte, _ sched.Reason) {
+func (h *host) Keep(name piece.Name, _ []byte, _ sched.Reason, _ bool) {
 	h.held.SetBit(&h.held, numberOf(name), 1)
 	if h.unsynced = append(h.unsynced, name); len(h.unsynced) == 1 {
 		h.farm.after(syncDelay, func() { h.run(h.sync) })

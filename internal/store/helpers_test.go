@@ -45,7 +45,7 @@ func newImage(name string, from, to, step int) testImage {
 	m := testImage{Record: Record{Name: name, Published: time.Now().UTC()}}
 	builder := index.NewBuilder(func(_ piece.Name, stored []byte) error { m.pieces = append(m.pieces, stored); return nil })
 	for n := from; n < to; n += step {
-		stored := piece.EncodeRaw(nil, bytes.Repeat(fmt.Appendf(nil, "%010d", n), 100))
+		stored := piece.Raw.Encode(nil, bytes.Repeat(fmt.Appendf(nil, "%010d", n), 100))
 		m.pieces = append(m.pieces, stored)
 		_ = builder.Add(index.Entry{Offset: m.Size, Length: piece.BlockSize, Ref: piece.Ref{Name: piece.Sum(stored), Size: uint32(len(stored))}})
 		m.Size += piece.BlockSize

@@ -22,6 +22,7 @@ import (
 	"swarmboot/internal/piece"
 	"swarmboot/internal/retry"
 	"swarmboot/internal/sched"
+	"swarmboot/internal/tune"
 )
 
 // DefaultPatience is how long a read waits for a piece that nobody can supply.
@@ -53,10 +54,11 @@ type Swarm struct {
 	stop  context.CancelFunc
 	tasks sync.WaitGroup
 
-	mu    sync.Mutex // guards the rest, and is held during every call to world
-	sched *sched.Scheduler
-	calls map[string]*call
-	timer *time.Timer
+	mu       sync.Mutex // guards the rest, and is held during every call to world
+	sched    *sched.Scheduler
+	calls    map[string]*call
+	timer    *time.Timer
+	pressure tune.Pressure
 }
 
 // New starts serving peers and dials the origins.

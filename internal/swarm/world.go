@@ -20,11 +20,16 @@ var worth = [...]cache.Worth{sched.Relayed: cache.Relayed, sched.Wanted: cache.U
 
 func (w world) Now() time.Duration         { return time.Since(w.born) }
 func (w world) WakeAt(at time.Duration)    { w.timer.Reset(at - w.Now()) }
+func (w world) Busy() bool                 { return w.pressure.Busy() }
 func (w world) Congested() bool            { return w.cache.Congested() }
 func (w world) Durable(n int) []piece.Name { return w.cache.Durable(n) }
 
-func (w world) Keep(name piece.Name, data []byte, reason sched.Reason) {
-	w.cache.Put(name, data, worth[reason])
+func (w world) Keep(name piece.Name, data []byte, reason sched.Reason, shared bool) {
+	if shared || reason == sched.Share { // the row is about to ask for it
+		w.cache.Put(name, data, worth[reason])
+	} else {
+		w.cache.Give(name, data, worth[reason])
+	}
 }
 
 // call is the latest link that this host dialled to one address.

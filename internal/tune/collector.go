@@ -11,7 +11,7 @@ import (
 const (
 	// headroom is the garbage allowed between collections. A storm passes hundreds of megabytes
 	// through a heap that starts almost empty, which by default would be collected every few.
-	headroom = 64 << 20
+	headroom = 24 << 20
 	// leastHeap is the runtime's smallest goal at GOGC=100. It scales with the percentage.
 	leastHeap = 4 << 20
 )

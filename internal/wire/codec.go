@@ -47,7 +47,7 @@ type Decoder struct {
 	header [HeaderSize]byte
 }
 
-// Read decodes the next frame into m. Its slices are newly allocated.
+// Read decodes the next frame into m. Its slices are the caller's own.
 func (d *Decoder) Read(m *Message) error {
 	h := d.header[:]
 	if _, err := io.ReadFull(d.From, h); err != nil {
@@ -66,13 +66,14 @@ func (d *Decoder) Read(m *Message) error {
 	case length == 0:
 		return nil
 	}
-	tail := make([]byte, length)
+	tail := piece.NewBuffer(int(length))
 	if _, err := io.ReadFull(d.From, tail); err != nil {
 		return err
 	}
 	switch m.Kind {
 	case Piece:
 		m.Data = tail
+		return nil
 	case Have:
 		m.Keys = make([]uint64, length/8)
 		for i := range m.Keys {
@@ -81,6 +82,7 @@ func (d *Decoder) Read(m *Message) error {
 	default:
 		m.Addr = string(tail)
 	}
+	piece.Recycle(tail)
 	return nil
 }
 

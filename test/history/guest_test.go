@@ -164,7 +164,7 @@ func (g *guest) send(client *nbd.Client, number int) {
 	case op.Kind == check.Read:
 		op.Got = g.describe(data, op.First)
 	case op.Kind == check.Write && number%8 == 0:
-		g.host.notePrivate(piece.Sum(data), piece.Sum(piece.EncodeRaw(nil, data)), piece.Sum(piece.Encode(nil, data)))
+		g.host.notePrivate(piece.Sum(data), piece.Sum(piece.Raw.Encode(nil, data)), piece.Sum(piece.Zstd.Encode(nil, data)))
 	}
 }
 

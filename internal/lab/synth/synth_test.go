@@ -48,7 +48,7 @@ func TestAnyRangeMatchesTheStream(t *testing.T) {
 func TestCompressesLikeRealDataAndNoSectorRepeats(t *testing.T) {
 	all, stored := whole(t, open(t, "gen:16MiB,release=2")), 0
 	for at := 0; at < len(all); at += 64 << 10 {
-		stored += len(piece.Encode(nil, all[at:at+64<<10]))
+		stored += len(piece.Zstd.Encode(nil, all[at:at+64<<10]))
 	}
 	if ratio := float64(len(all)) / float64(stored); ratio < 2.3 || ratio > 2.6 {
 		t.Errorf("zstd packs it %.2f to 1", ratio)
@@ -138,7 +138,7 @@ func BenchmarkDecode(b *testing.B) {
 	var pieces [][]byte
 	stored := 0
 	for at := 0; at < len(all); at += len(buf) {
-		pieces = append(pieces, piece.Encode(nil, all[at:at+len(buf)]))
+		pieces = append(pieces, piece.Zstd.Encode(nil, all[at:at+len(buf)]))
 		stored += len(pieces[len(pieces)-1])
 	}
 	b.SetBytes(int64(len(buf)))
