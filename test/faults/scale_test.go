@@ -14,6 +14,7 @@ func TestEveryGuestMissesTheSameHead(t *testing.T) {
 	}{
 		{name: "on running hosts"},
 		{name: "as the hosts start", coldJoin: true},
+		{name: "with overloaded origins", originMbit: 20},
 	} {
 		t.Run(c.name, func(t *testing.T) {
 			f := newFarm(t, "gen:48MiB", rig.Config{Hosts: swarmSize, Namespaces: c.originMbit > 0, OriginMbit: c.originMbit})
