@@ -16,6 +16,7 @@ import (
 	"swarmboot/internal/grid"
 	"swarmboot/internal/keys"
 	"swarmboot/internal/lab/rig"
+	"swarmboot/internal/lab/trace"
 	"swarmboot/internal/link"
 	"swarmboot/internal/piece"
 	"swarmboot/internal/store"
@@ -28,7 +29,8 @@ type misbehaviour func(conn io.ReadWriter, wrong *wire.Message)
 func send(conn io.Writer, m *wire.Message) { _, _ = conn.Write(append(wire.Append(nil, m), m.Data...)) }
 
 var misbehaviours = map[string]misbehaviour{
-	"sends wrong bytes": func(conn io.ReadWriter, wrong *wire.Message) { send(conn, wrong) },
+	"sends wrong bytes":  func(conn io.ReadWriter, wrong *wire.Message) { send(conn, wrong) },
+	"answers only pings": func(io.ReadWriter, *wire.Message) {},
 	"stalls midway": func(conn io.ReadWriter, wrong *wire.Message) {
 		_, _ = conn.Write(append(wire.Append(nil, wrong), wrong.Data[:len(wrong.Data)/2]...))
 		_, _ = io.Copy(io.Discard, conn)
@@ -178,4 +180,23 @@ func (a *audit) holds(key uint64) bool {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	return a.served[key]
+}
+
+// A read far from the last waits for an index page and then for its piece, so delays add up.
+func TestScatteredReadsWhileAnOriginAnswersOnlyPings(t *testing.T) {
+	f := newFarm(t, "gen:1GiB", rig.Config{Hosts: swarmSize})
+	f.up()
+	f.must(f.Origins[:1].Kill())
+	_, asked := f.impostor(f.Origins[0].Addr, keys.Origin, misbehaviours["answers only pings"])
+	for _, m := range f.Hosts {
+		f.until("the host trusts it", func() bool { return len(f.status(m).Suspects) == 0 })
+	}
+	var reads trace.Trace
+	for at := range int64(depth) {
+		reads = append(reads, trace.Op{Kind: trace.Read, Offset: at * 64 * mib, Length: 128 << 10})
+	}
+	f.launch(f.Hosts, func(int) trace.Trace { return reads }).finishInTime(f.Hosts)
+	if asked.Load() == 0 {
+		t.Error("it was never asked")
+	}
 }
