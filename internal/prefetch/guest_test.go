@@ -18,26 +18,26 @@ func TestSteeringFollowsTheGuestInBatches(t *testing.T) {
 		f.plan(order, order)
 		g := f.start().Guest()
 		f.read(g, 1090)
-		f.want(piece.Soon, count(1091, 1100), count(0, 23))
+		f.want(piece.Soon, count(1091, 1100), count(0, steerWindow-9))
 		before := f.calls
 		f.read(g, count(0, 200)...)
 		if got := f.take(piece.Soon); got[len(got)-1] < 199+steerRefill || got[len(got)-1] > 199+steerWindow || f.calls-before > 25 {
 			f.Errorf("%d calls asked for %v", f.calls-before, got)
 		}
 		f.read(g, 400)
-		f.want(piece.Soon, count(401, 433))
+		f.want(piece.Soon, count(401, 401+steerWindow))
 	})
 }
 
 func TestRarePiecesWaitUntilTheGuestEntersTheirRun(t *testing.T) {
 	scenario(t, func(f *fixture) {
-		f.plan(count(0, 100), count(0, 10))
+		f.plan(count(0, 200), count(0, 10))
 		g := f.start().Guest()
 		f.read(g, count(0, 10)...)
 		f.want(piece.Soon, count(1, 10))
 		f.want(piece.Bulk, count(0, 10))
 		f.read(g, 10)
-		f.want(piece.Soon, count(11, 43))
+		f.want(piece.Soon, count(11, 11+steerWindow))
 	})
 }
 
