@@ -54,7 +54,7 @@ type peer struct {
 
 	pinged     bool // a ping is unanswered
 	pingedAt   time.Duration
-	pingTook   time.Duration // the last that it answered
+	pingTook   time.Duration // a recent peak
 	lastPiece  time.Duration // when it last sent one
 	lastPrompt time.Duration // when it last showed that it answers promptly
 
@@ -175,7 +175,7 @@ func (s *Scheduler) answeredPing(p *peer) {
 		return
 	}
 	took, patience := s.now-p.pingedAt, s.patience(p)
-	p.pinged, p.pingTook = false, took
+	p.pinged, p.pingTook = false, max(min(took, maxPatience), p.pingTook*3/4)
 	s.peers.usualPing += (min(took, patience) - s.peers.usualPing) / 16
 	if took < patience {
 		p.lastPrompt, p.suspect = s.now, false
@@ -188,6 +188,9 @@ func (s *Scheduler) patience(p *peer) time.Duration {
 		return patience
 	}
 	// An origin is late only beside the quickest other: when all are slow, moving gains nothing.
+	if p.lastPiece > p.pingedAt {
+		patience *= 2 // the answer is queued behind pieces
+	}
 	quickest := maxPatience
 	for _, other := range s.peers.origins {
 		if other != p && other.state == linked {
@@ -197,7 +200,7 @@ func (s *Scheduler) patience(p *peer) time.Duration {
 	return originPatience * max(patience, quickest)
 }
 
-// delay is the latest measure of how long p takes to answer.
+// delay is how long p has lately taken to answer.
 func (s *Scheduler) delay(p *peer) time.Duration {
 	if p.pinged {
 		return max(p.pingTook, s.now-p.pingedAt)
