@@ -80,8 +80,8 @@ func (h *holds) finish(holder *Holder, image *Image) {
 	}
 }
 
-// pulse describes the host. An image goes from being remembered to being held to having a VM,
-// and it reads those in the same order, so as to miss none that moves meanwhile.
+// pulse describes the host. An image goes from being remembered to being held, and then to having a VM
+// or only being remembered. It reads those in the same order, so as to miss none that moves meanwhile.
 func (h *holds) pulse(f Follower) (pulse Pulse) {
 	if f.Remembered != nil {
 		pulse.Remembered = f.Remembered()
@@ -101,7 +101,14 @@ func (h *holds) pulse(f Follower) (pulse Pulse) {
 	for _, vm := range pulse.Report.VMs {
 		pulse.Holds = append(pulse.Holds, vm.Digest)
 	}
-	slices.SortFunc(pulse.Holds, func(a, b piece.Name) int { return bytes.Compare(a[:], b[:]) })
-	pulse.Holds = slices.Compact(pulse.Holds)
+	if f.Remembered != nil {
+		pulse.Remembered = append(pulse.Remembered, f.Remembered()...)
+	}
+	pulse.Holds, pulse.Remembered = distinct(pulse.Holds), distinct(pulse.Remembered)
 	return pulse
+}
+
+func distinct(digests []piece.Name) []piece.Name {
+	slices.SortFunc(digests, func(a, b piece.Name) int { return bytes.Compare(a[:], b[:]) })
+	return slices.Compact(digests)
 }

@@ -106,7 +106,7 @@ func TestRules(t *testing.T) {
 		{"an old image collected", "", after(next, gc, attach(1, ""))},
 		{"the newest image collected", KeptImages, after(gc, attach(1, ""))},
 		{"gc under a VM", TimelyReads, failsAfterRemoval(at(2, 2))},
-		{"gc before an attach from memory", "", failsAfterRemoval(at(7, 8))},
+		{"gc before an attach from memory", TimelyReads, failsAfterRemoval(at(7, 8))},
 		{"an image published after a failed gc", KeptImages, Record{Commands: []Command{
 			{Verb: "publish", Name: "b"}, {Verb: "gc", KeepLast: 1, Exit: 75, Span: at(0, 1)}, published, next, attach(1, "")}}},
 		{"an image lost from a store", KeptImages, Record{Commands: []Command{published}, Stores: []Store{{Span: at(5, 6)}}}},

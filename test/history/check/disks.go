@@ -115,16 +115,13 @@ func judge(read *Op, got Content, changes []*change) (promise Promise, why, over
 }
 
 // service checks that requests succeed, and reads in time. No fault lasts as long as a read's
-// patience, so only the end of the guest's own node, or of its image, excuses a failure.
+// patience, so only the end of the guest's own node excuses a failure.
 func (c *checker) service(d *Disk) {
-	orphan := c.orphan(d)
 	for _, op := range d.Ops {
 		faults := c.faultsIn(op.Span)
 		switch {
 		case op.Broken && c.nodeEnded(d.Host, Span{op.Dialled, op.End}):
 			c.Judged["requests cut off by a restart"]++
-		case orphan && op.Kind == Read:
-			c.Judged["reads of a removed image, attached from memory"]++
 		case op.Error != "":
 			promise := KeptWrites
 			if op.Kind == Read {

@@ -122,12 +122,6 @@ func (c *checker) fromMemory(host string, attach Span) bool {
 	return attach.took() >= memoryWait || failed(faults, host) > 0 || failed(faults, c.Origins...) == len(c.Origins)
 }
 
-// orphan reports whether a disk may stand on an image that was removed before the origins heard of the disk.
-func (c *checker) orphan(d *Disk) bool {
-	n := c.byName[d.Image]
-	return n != nil && n.doomed < d.Attached.End && c.fromMemory(d.Host, d.Attached)
-}
-
 func (c *checker) store(store Store) {
 	for text, n := range c.byName {
 		digest, whole := store.Whole[text]
