@@ -58,8 +58,19 @@ Single runs on a shared 32-core machine under heavy load, with stores in memory 
 | `publish --to`, first release | 6.8 s | 2.7 GB |
 | `publish --to`, the release rebuilt | 4.8 s | 359 MB |
 
-The rebuilt release still costs the publisher 107 CPU-seconds, as much as the first: a piece's name is the hash of its
-compressed bytes, so it must be compressed to ask for it. Asking by plain hash would save that, and is not built.
+The rebuilt release still cost the publisher 107 CPU-seconds, as much as the first: a piece's name is the hash of its
+compressed bytes, so it had to be compressed to ask for it. The publisher now asks first by plain hash, 2 MiB at a time. The
+packs' hint (XXH3) is not collision-proof, so each origin decodes the piece and compares SHA-256. Single runs with real
+Debian images (3.3 GB of data), the publisher on 8 cores, on the same shared machine:
+
+| | Time | Publisher's CPU | Each origin's CPU |
+|---|---|---|---|
+| First release, compress and then offer | 7.4 s | 57 s | 14 s |
+| First release, **ask first** | 8.0 s | 60 s | 15 s |
+| Rebuilt release, compress and then offer | 5.8 s | 44 s | 2 s |
+| Rebuilt release, **ask first** | 2.4 s | 13 s | 10 s |
+
+The digests were the same. Work moves to the origins, so they give it at most half of their cores.
 
 Copying between origins, with `go test ./internal/origin -run - -bench CatchUp -benchtime 1x` (1 GiB, CPU of both
 sides, three alternating runs under a load of about 50):
