@@ -38,12 +38,19 @@ func (c *verifyCommand) Run(e *env) error {
 		return err
 	}
 	defer st.Close()
-	held, failures := holds.Digests(vfs.OS, c.Store) // the images that are not removed can be checked anyway
+	held, err := holds.Digests(vfs.OS, c.Store)
+	if err != nil {
+		e.log.Warn("checking every removed image, since any may be in use", "err", err)
+		if held, err = st.Uncollected(); err != nil {
+			return err
+		}
+	}
 	found, err := st.Verify(e.ctx, held...)
 	if err != nil {
 		return err
 	}
 	result := verifyResult{Damaged: []damagedImage{}}
+	var failures error
 	for _, damage := range found {
 		err := c.repair(e, st, damage)
 		if err != nil {

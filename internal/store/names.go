@@ -108,6 +108,15 @@ func (s *Store) ByDigest(digest piece.Name) (Record, error) {
 	return Record{}, fmt.Errorf("image %s: %w", digest, ErrNotFound)
 }
 
+// Uncollected lists the digests of the removed images whose data gc has yet to free.
+func (s *Store) Uncollected() (digests []piece.Name, err error) {
+	c, err := s.catalog()
+	for _, r := range c.removed {
+		digests = append(digests, r.Digest)
+	}
+	return digests, err
+}
+
 // Removed lists the names that have a tombstone, sorted.
 func (s *Store) Removed() ([]string, error) {
 	names, err := s.list(removedDir)
