@@ -1,0 +1,113 @@
+// Package formats checks that this version opens what every earlier one stored.
+// Each folder in testdata was written by one version, and is never changed.
+package formats
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"encoding/hex"
+	"errors"
+	"log/slog"
+	"net"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"swarmboot/internal/control"
+	"swarmboot/internal/farm"
+	"swarmboot/internal/index"
+	"swarmboot/internal/keys"
+	"swarmboot/internal/nbd"
+	"swarmboot/internal/node"
+	"swarmboot/internal/origin"
+	"swarmboot/internal/piece"
+	"swarmboot/internal/store"
+	"swarmboot/internal/vfs"
+)
+
+func must[T any](value T, err error) T {
+	check(err)
+	return value
+}
+
+func check(err error) {
+	if err != nil {
+		panic(err)
+	}
+}
+
+// scratch is a folder whose path is short enough for sockets.
+func scratch(t *testing.T) string {
+	dir := must(os.MkdirTemp("", "formats"))
+	t.Cleanup(func() { check(os.RemoveAll(dir)) })
+	return dir
+}
+
+// start runs an origin and a node on a fixture's files.
+func start(t *testing.T, dir string) (n *node.Node, operator *farm.Client, stop func()) {
+	log, ring := slog.New(slog.NewTextHandler(t.Output(), nil)), must(keys.Load(filepath.Join(dir, "test-only.key")))
+	o := must(origin.Start(origin.Config{Store: filepath.Join(dir, "store"), Listener: must(net.Listen("tcp", "127.0.0.1:0")), Keys: ring, Log: log}))
+	n = must(node.Start(node.Config{Data: filepath.Join(dir, "node"), Listen: "127.0.0.1:0", Origins: []string{o.Addr()},
+		Keys: ring, CacheLimit: 64 << 20, Log: log}))
+	operator = must(farm.NewClient([]string{o.Addr()}, ring, keys.Publisher))
+	return n, operator, func() {
+		operator.Close()
+		check(errors.Join(n.Close(), o.Close()))
+	}
+}
+
+func read(t *testing.T, disk control.Disk) []byte {
+	client := must(nbd.Dial(t.Context(), disk.URI))
+	defer client.Close()
+	data := make([]byte, client.Size())
+	check(client.ReadAt(data, 0))
+	return data
+}
+
+func sumLine(data []byte) []byte {
+	sum := sha256.Sum256(data)
+	return []byte(hex.EncodeToString(sum[:]) + "\n")
+}
+
+func TestEveryEarlierVersionsFilesOpen(t *testing.T) {
+	for _, version := range must(os.ReadDir("testdata")) {
+		t.Run(version.Name(), func(t *testing.T) {
+			dir := scratch(t)
+			check(os.CopyFS(dir, os.DirFS(filepath.Join("testdata", version.Name()))))
+			st := must(store.Open(vfs.OS, filepath.Join(dir, "store")))
+			if damaged := must(st.Verify(t.Context())); len(damaged) > 0 {
+				t.Errorf("the store is damaged: %v", damaged)
+			}
+			record, codecs := must(st.Image("rc")), map[byte]bool{}
+			check(index.New(st, record.Digest, record.Size).Walk(t.Context(), piece.Bulk, nil, func(e index.Entry) error {
+				codecs[must(st.Read(e.Ref.Name))[0]] = true
+				return nil
+			}))
+			if len(codecs) < 3 {
+				t.Errorf("the image uses only the codecs %v", codecs)
+			}
+			check(st.Close())
+
+			n, operator, stop := start(t, dir)
+			defer stop()
+			for vm, file := range map[string]string{"written": "written.sha256", "fresh": "image.sha256"} {
+				disk := must(n.Attach(t.Context(), control.Attach{VM: vm, Image: "rc"}))
+				if !bytes.Equal(sumLine(read(t, disk)), must(os.ReadFile(filepath.Join(dir, file)))) {
+					t.Errorf("VM %s does not match %s", vm, file)
+				}
+			}
+			if _, err := operator.Resolve(t.Context(), "old"); !errors.Is(err, farm.ErrRemoved) {
+				t.Errorf("the removed name gave %v", err)
+			}
+			if image := must(operator.Resolve(t.Context(), "rc")); image.Plan == (piece.Ref{}) {
+				t.Error("the stored boot gave no plan")
+			}
+			// A VM stands on the removed image. Holds that could not be read would stop gc.
+			for _, report := range must(operator.Collect(t.Context(), farm.Retention{})).Origins {
+				if len(report.Spared) != 1 {
+					t.Errorf("gc did %+v", report)
+				}
+			}
+		})
+	}
+}
