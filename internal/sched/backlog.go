@@ -110,8 +110,7 @@ func (s *Scheduler) pump() {
 }
 
 // refill starts what the lane has room for. Bulk waits until the lane is half empty,
-// so that requests, and so answers, travel in batches. On a busy processor it leaves all but this
-// host's share to steering, which fetches the same pieces just before the guests need them.
+// so that requests, and so answers, travel in batches.
 func (s *Scheduler) refill(l *lane) {
 	room := s.backlog.window.Bytes / len(s.backlog.lanes)
 	if l.own {
@@ -120,7 +119,7 @@ func (s *Scheduler) refill(l *lane) {
 	s.start(l, piece.Soon, 2*room)
 	if len(l.queues[piece.Bulk]) > 0 {
 		s.backlog.window.Limited()
-		if (l.own || !s.world.Busy()) && l.inFlight <= room/2 && !s.world.Congested() {
+		if l.inFlight <= room/2 && !s.world.Congested() {
 			s.start(l, piece.Bulk, room)
 		}
 	}

@@ -8,7 +8,7 @@ import (
 )
 
 const (
-	// A piece that no plan lists is hot once this many hosts of a row have needed it.
+	// A piece that no plan lists is hot once this many hosts of a row have had a guest wait for it.
 	hotHosts = 2
 	// A host follows its row only this long after one of its own guests last missed a piece.
 	followTime = time.Second

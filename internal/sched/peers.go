@@ -23,6 +23,9 @@ const (
 	// A link that leaves a ping unanswered this long is dialled afresh.
 	deadAfter            = 5 * time.Second
 	minRedial, maxRedial = 50 * time.Millisecond, 2 * time.Second
+	// While hosts pour in, each roster names other neighbours. So they are dialled only when
+	// needed, until the roster has stood this long.
+	rosterSettle = 150 * time.Millisecond
 	// A link to a host that is no neighbour is closed once it has gone unused this long.
 	linger = 30 * time.Second
 )
@@ -73,6 +76,7 @@ type peerSet struct {
 
 	usualPing time.Duration // a moving average over all links
 	keptAlive time.Duration
+	linkAt    time.Duration // when neighbours that nothing has needed yet are dialled
 }
 
 func newPeerSet() peerSet {
@@ -96,7 +100,8 @@ func (s *Scheduler) trusted(p *peer) bool {
 	return p.failures == 0 && !p.suspect && s.now >= p.shunnedUntil
 }
 
-// linkNeighbours dials the origins, the row and the column. Other links stay while they are used.
+// linkNeighbours marks the links to keep: the origins, the row and the column.
+// Other links stay while they are used.
 func (s *Scheduler) linkNeighbours() {
 	for _, p := range s.peers.all {
 		p.inRow, p.neighbour = false, p.origin
@@ -112,11 +117,12 @@ func (s *Scheduler) linkNeighbours() {
 		s.peer(addr).neighbour = true
 	}
 	for _, p := range s.peers.all {
-		if p.neighbour && (p.state == unlinked || p.state == broken) {
+		if p.neighbour && p.state == broken || p.origin && p.state == unlinked {
 			s.dial(p)
 		}
 		s.subscribe(p)
 	}
+	s.peers.linkAt = s.now + rosterSettle
 }
 
 func (s *Scheduler) placePeer(p *peer) {
@@ -234,7 +240,7 @@ func (s *Scheduler) watchPeers() {
 	s.peers.all = slices.DeleteFunc(s.peers.all, s.forget)
 	for _, p := range s.peers.all {
 		switch {
-		case p.state == broken && s.now >= p.redialAt && p.neighbour:
+		case p.neighbour && (p.state == broken && s.now >= p.redialAt || p.state == unlinked && s.now >= s.peers.linkAt):
 			s.dial(p)
 		case p.state == broken && s.now >= p.redialAt:
 			p.state, p.failures, p.suspect = unlinked, 0, false // it is dialled again when it is next needed
@@ -280,6 +286,8 @@ func (s *Scheduler) nextPeerEvent() time.Duration {
 	next := s.peers.keptAlive + keepAlive
 	for _, p := range s.peers.all {
 		switch {
+		case p.state == unlinked && p.neighbour:
+			next = min(next, s.peers.linkAt)
 		case p.state == broken:
 			next = min(next, p.redialAt)
 		case p.pinged && p.suspect:

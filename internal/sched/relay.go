@@ -59,7 +59,7 @@ func (s *Scheduler) serve(c Client, m *wire.Message) {
 	if m.Urgency < piece.Idle {
 		s.lastBusy = s.now
 	}
-	if m.Urgency <= piece.Soon && m.Mode == wire.Routed {
+	if m.Urgency == piece.Demand && m.Mode == wire.Routed {
 		s.needed(c, m.Ref())
 	}
 	if s.world.Has(m.Name) {

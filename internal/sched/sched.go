@@ -33,8 +33,6 @@ type World interface {
 	Keep(name piece.Name, data []byte, reason Reason, shared bool)
 	// Congested reports whether the disk is behind, so that prefetch should wait.
 	Congested() bool
-	// Busy reports whether tasks are queueing for the processor, so that guests should have it.
-	Busy() bool
 	// Durable lists at most n pieces that may be advertised.
 	Durable(n int) []piece.Name
 }

@@ -79,7 +79,6 @@ func (h *host) HangUp(addr string) {
 }
 
 func (h *host) Has(name piece.Name) bool { return h.held.Bit(numberOf(name)) == 1 }
-func (h *host) Busy() bool               { return h.cpu.freeAt > h.farm.now+time.Millisecond }
 func (h *host) Congested() bool          { return false }
 
 // Durable leaves out the inventory that a real host sends on a new link.

@@ -22,7 +22,6 @@ import (
 	"swarmboot/internal/piece"
 	"swarmboot/internal/retry"
 	"swarmboot/internal/sched"
-	"swarmboot/internal/tune"
 )
 
 // DefaultPatience is how long a read waits for a piece that nobody can supply.
@@ -54,11 +53,10 @@ type Swarm struct {
 	stop  context.CancelFunc
 	tasks sync.WaitGroup
 
-	mu       sync.Mutex // guards the rest, and is held during every call to world
-	sched    *sched.Scheduler
-	calls    map[string]*call
-	timer    *time.Timer
-	pressure tune.Pressure
+	mu    sync.Mutex // guards the rest, and is held during every call to world
+	sched *sched.Scheduler
+	calls map[string]*call
+	timer *time.Timer
 }
 
 // New starts serving peers and dials the origins.

@@ -20,7 +20,6 @@ var worth = [...]cache.Worth{sched.Relayed: cache.Relayed, sched.Wanted: cache.U
 
 func (w world) Now() time.Duration         { return time.Since(w.born) }
 func (w world) WakeAt(at time.Duration)    { w.timer.Reset(at - w.Now()) }
-func (w world) Busy() bool                 { return w.pressure.Busy() }
 func (w world) Congested() bool            { return w.cache.Congested() }
 func (w world) Durable(n int) []piece.Name { return w.cache.Durable(n) }
 
