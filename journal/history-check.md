@@ -55,3 +55,8 @@ descriptors; an origin's was 67, 75, 71 and 74 MB, with 62 to 66.
   for 609. The counts of cases judged, printed by every run, gave it away.
 - The lying peer first changed a frame's length without its body. Hosts dropped the link as malformed, and the skipped hash
   check showed no wrong byte. Lies now decode cleanly.
+- The skipped hash check then escaped promise 1 in 1 run of 12 (seed 287678712), and was caught only under promise 2. The origins
+  lied for about 3 s at a time, by one bit in half of the pieces, and the guests' random reads had to meet such a bit. Lies in index
+  pages probably made that rarer, since they stall a guest or fail its read. In that plant's run the origins now lie from their
+  start, in the data and never in the index, and one more guest reads a whole image. The assertion is unchanged, and so are the lies
+  of the run without planted bugs.

@@ -36,6 +36,7 @@ type setup struct {
 	hosts        int
 	bin, planted string
 	plant        string // the bug in every host, if any
+	falseData    bool   // the origins lie about the images' data, from start to end
 	network      bool   // namespaces, for cuts and crawls
 	steady       bool   // the first origin and two hosts never restart, so that leaks add up
 }
@@ -122,9 +123,12 @@ func (m *machine) isHost() bool { return m.Rack != "" }
 func (m *machine) launch(life check.Life) error {
 	f := m.farm
 	m.Bin, m.Env = f.bin, nil
-	if life.Lying {
+	switch {
+	case life.Lying:
 		m.Bin, m.Env = f.planted, []string{"PLANT=lie"}
-	} else if f.plant != "" && m.isHost() {
+	case f.falseData && !m.isHost():
+		m.Bin, m.Env = f.planted, []string{"PLANT=lie-in-data"}
+	case f.plant != "" && m.isHost():
 		m.Bin, m.Env = f.planted, []string{"PLANT=" + f.plant}
 	}
 	if !m.steady {

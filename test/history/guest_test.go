@@ -44,11 +44,8 @@ func (m *machine) runGuests(ctx context.Context, slot int) {
 	f, random := m.farm, m.farm.random(fmt.Sprint("guests ", m.Name, slot))
 	for n := 0; ctx.Err() == nil; n++ {
 		vm, image := fmt.Sprintf("%s-%d-%d", m.Name, slot, n), f.pickImage(random)
-		began := f.now()
-		if uri, ok := m.attach(image, vm); ok {
-			g := &guest{host: m, id: piece.Sum([]byte(vm)).Key(), image: image.source, random: f.random(vm), readers: []int{2, 16}[slot%2]}
-			g.disk = check.Disk{Host: m.Name, VM: vm, Image: image.name, Attached: check.Span{Start: began, End: f.now()},
-				Sectors: int(image.source.Size() / sectorSize)}
+		if g, uri := m.newGuest(image, vm); g != nil {
+			g.readers = []int{2, 16}[slot%2]
 			g.hot = g.random.IntN(g.disk.Sectors - 2*hotSectors)
 			span := between(random, 2*time.Second, 8*time.Second)
 			if random.IntN(8) == 0 { // long enough to outlive its image
@@ -61,6 +58,40 @@ func (m *machine) runGuests(ctx context.Context, slot int) {
 		}
 		m.detach(vm)
 	}
+}
+
+// newGuest returns nil if the attach failed.
+func (m *machine) newGuest(image *image, vm string) (g *guest, uri string) {
+	f := m.farm
+	began := f.now()
+	uri, ok := m.attach(image, vm)
+	if !ok {
+		return nil, ""
+	}
+	return &guest{host: m, id: piece.Sum([]byte(vm)).Key(), image: image.source, random: f.random(vm), disk: check.Disk{
+		Host: m.Name, VM: vm, Image: image.name, Attached: check.Span{Start: began, End: f.now()}, Sectors: int(image.source.Size() / sectorSize),
+	}}, uri
+}
+
+// readWhole runs one VM that reads every sector of the newest image.
+func (m *machine) readWhole() error {
+	const vm, sectorsAtOnce = "whole", 2048
+	f := m.farm
+	var newest *image
+	f.locked(func() { newest = f.images[len(f.images)-1] })
+	defer m.detach(vm)
+	g, uri := m.newGuest(newest, vm)
+	if g == nil {
+		return fmt.Errorf("%s could not attach %s", m.Name, newest.name)
+	}
+	if client := g.connect(uri); client != nil {
+		defer client.Close()
+		for first := 0; first < g.disk.Sectors; first += sectorsAtOnce {
+			g.round(client, []check.Op{{Kind: check.Read, First: first, Count: min(sectorsAtOnce, g.disk.Sectors-first)}})
+		}
+	}
+	f.locked(func() { f.record.Disks = append(f.record.Disks, &g.disk) })
+	return nil
 }
 
 // run connects again after each break, and now and then by choice. Each connection begins by

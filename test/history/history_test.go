@@ -146,13 +146,13 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 	everyHost := powerLoss
 	everyHost.count = s.hosts
 	for _, c := range []struct {
-		plant   string
-		breaks  check.Promise
-		origins bool // the faults strike them, not hosts
-		faults  []fault
+		plant     string
+		breaks    check.Promise
+		falseData bool
+		faults    []fault // for the hosts
 	}{
 		{"advertise-early", check.HonestAdverts, false, slices.Repeat([]fault{everyHost}, 6)},
-		{"skip-hash", check.RightBytes, true, []fault{{kind: "lying", strike: lie, count: 2}}},
+		{"skip-hash", check.RightBytes, true, nil},
 		{"serve-overlay", check.PrivateWrites, false, []fault{{kind: "pause", strike: pause}}},
 		{"drop-write", check.KeptWrites, false, []fault{{kind: "pause", strike: pause}}},
 		{"skip-flush", check.KeptWrites, false, slices.Repeat([]fault{everyHost}, 3)},
@@ -160,14 +160,13 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 		t.Run(c.plant, func(t *testing.T) {
 			t.Parallel()
 			s := s
-			s.plant = c.plant
+			s.plant, s.falseData = c.plant, c.falseData
 			f := newFarm(t, s)
-			machines := f.hosts
-			if c.origins {
-				machines = f.origins
-			}
 			verdict := f.run(func(ctx context.Context) error {
-				return f.lane(ctx, machines, c.faults, time.Second, f.now()+8*time.Second)
+				if c.falseData {
+					return f.hosts[0].readWhole()
+				}
+				return f.lane(ctx, f.hosts, c.faults, time.Second, f.now()+8*time.Second)
 			})
 			if len(verdict.Violations[c.breaks]) == 0 {
 				t.Fatalf("promise %s seemed to hold; the verdict: %+v", c.breaks, verdict)
