@@ -17,4 +17,8 @@ func NewBuffer(size int) []byte {
 }
 
 // Recycle offers a buffer for reuse. Nobody may hold a reference to it.
-func Recycle(buf []byte) { buffers[cap(buf)/bufferStep].Put(&buf) }
+func Recycle(buf []byte) {
+	if steps := cap(buf) / bufferStep; steps < len(buffers) {
+		buffers[steps].Put(&buf)
+	}
+}
