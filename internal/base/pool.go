@@ -77,8 +77,7 @@ func (p *Pool) Stats() Stats {
 	return Stats{Decoded: p.decoded.Load(), Spilled: p.spill.written.Load(), FromSpill: p.spill.served.Load()}
 }
 
-// plainBuffers have room past the largest piece, which lets zstd copy in whole words.
-var plainBuffers = sync.Pool{New: func() any { return new([piece.MaxPlain + 64]byte) }}
+var plainBuffers = sync.Pool{New: func() any { return new([piece.BufferSize]byte) }}
 
 // copyDecoded fills a part if its blocks need no decoding.
 func (p *Pool) copyDecoded(part *part) bool { return p.memory.read(part) || p.spill.read(part) }
@@ -91,7 +90,7 @@ func (p *Pool) decode(part *part, stored []byte, d *Disk) error {
 	if p.memory.read(part) {
 		return nil
 	}
-	buf := plainBuffers.Get().(*[piece.MaxPlain + 64]byte)
+	buf := plainBuffers.Get().(*[piece.BufferSize]byte)
 	defer plainBuffers.Put(buf)
 	plain, err := piece.Decode(buf[:], stored)
 	if err != nil {

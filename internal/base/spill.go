@@ -119,7 +119,7 @@ func (s *spill) read(part *part) bool {
 	start, end := first*blockSize, min(blocksIn(part.skip+len(part.dst))*blockSize, int(found.length))
 	blocks, aligned := part.dst, end-start == len(part.dst)
 	if !aligned {
-		buf := plainBuffers.Get().(*[piece.MaxPlain + 64]byte)
+		buf := plainBuffers.Get().(*[piece.BufferSize]byte)
 		defer plainBuffers.Put(buf)
 		blocks = buf[:end-start]
 	}

@@ -13,6 +13,7 @@ import (
 
 	"swarmboot/internal/grid"
 	"swarmboot/internal/piece"
+	"swarmboot/internal/retry"
 	"swarmboot/internal/store"
 )
 
@@ -79,12 +80,10 @@ func (c *Client) Follow(ctx context.Context, f Follower) {
 					complaint = kind
 					f.Log.Warn("cannot check in; trying again", "error", err)
 				}
-				select {
-				case <-time.After(pause/2 + rand.N(pause/2)):
-					pause = min(maxPause, pause+pause/4)
-				case <-ctx.Done():
+				if !retry.Sleep(ctx, pause/2+rand.N(pause/2)) {
 					return
 				}
+				pause = min(maxPause, pause+pause/4)
 			}
 		})
 	}

@@ -1,7 +1,6 @@
 package farm
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -200,10 +199,8 @@ func (u *Upload) Finish(ctx context.Context, r store.Record) (bound store.Record
 		if bound, err = u.bind(ctx, r); !retry.Worthwhile(err) || try == bindTries {
 			return bound, err
 		}
-		select {
-		case <-time.After(rand.N(10 * time.Millisecond << try)):
-		case <-ctx.Done():
-			return bound, cmp.Or(ctx.Err(), err)
+		if !retry.Sleep(ctx, rand.N(10*time.Millisecond<<try)) {
+			return bound, ctx.Err()
 		}
 	}
 }

@@ -12,6 +12,7 @@ import (
 	"swarmboot/internal/node/records"
 	"swarmboot/internal/prefetch"
 	"swarmboot/internal/profile"
+	"swarmboot/internal/retry"
 )
 
 const (
@@ -82,14 +83,14 @@ func (b *boot) touchedAny() bool { return b.guest.LastNewPiece().After(b.since) 
 // watch waits for the boot to go quiet, and then hands it in until an origin takes it.
 func (b *boot) watch(ctx context.Context, quiet time.Duration) {
 	for !b.touchedAny() || !b.over(quiet) {
-		if !sleep(ctx, quiet/5) {
+		if !retry.Sleep(ctx, quiet/5) {
 			return
 		}
 	}
 	took := b.elapsed()
 	b.took.Store(int64(took))
 	b.log.Info("booted", "vm", b.record.Name, "image", b.record.Image, "took", took)
-	for pause := quiet; !b.handIn(ctx, b.guest.Boot()) && sleep(ctx, pause); {
+	for pause := quiet; !b.handIn(ctx, b.guest.Boot()) && retry.Sleep(ctx, pause); {
 		pause = min(2*pause, 5*time.Minute)
 	}
 }
@@ -125,14 +126,4 @@ func (b *boot) handIn(ctx context.Context, order profile.Boot) bool {
 		b.log.Warn("no origin took the boot's profile", "vm", b.record.Name, "err", err)
 	}
 	return err == nil
-}
-
-// sleep reports whether ctx outlived the pause.
-func sleep(ctx context.Context, pause time.Duration) bool {
-	select {
-	case <-time.After(pause):
-		return true
-	case <-ctx.Done():
-		return false
-	}
 }

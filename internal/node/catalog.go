@@ -88,7 +88,7 @@ func (c *catalog) ask(ctx context.Context, ref imageRef) (farm.Image, error) {
 	asking, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	image, err := c.farm.Resolve(asking, ref.String())
-	for pause := 50 * time.Millisecond; !isKnown && retry.Worthwhile(err) && sleep(asking, pause); pause *= 2 {
+	for pause := 50 * time.Millisecond; !isKnown && retry.Worthwhile(err) && retry.Sleep(asking, pause); pause *= 2 {
 		image, err = c.farm.Resolve(asking, ref.String())
 	}
 	switch {

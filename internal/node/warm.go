@@ -106,7 +106,7 @@ func (w *warmer) persist(ctx context.Context, ref imageRef, pace pace) {
 			return
 		}
 		w.node.log.Warn("warming failed", "image", ref.name, "err", err)
-		if !retry.Worthwhile(err) || pause > 10*time.Minute || !sleep(ctx, pause) {
+		if !retry.Worthwhile(err) || pause > 10*time.Minute || !retry.Sleep(ctx, pause) {
 			return
 		}
 	}

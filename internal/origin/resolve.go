@@ -48,9 +48,7 @@ func (o *Origin) resolve(r *http.Request, q farm.Query) (farm.Answer, error) {
 func (o *Origin) find(ctx context.Context, name string) (record store.Record, confirmed bool, err error) {
 	// Until a peer or the hosts have spoken, nothing would show that the disk is old.
 	for time.Since(o.started) < witnessTime && len(o.peers.Awaited()) > 0 {
-		select {
-		case <-time.After(5 * time.Millisecond):
-		case <-ctx.Done():
+		if !retry.Sleep(ctx, 5*time.Millisecond) {
 			return record, false, retry.Later(ctx.Err())
 		}
 	}

@@ -7,6 +7,7 @@ import (
 
 	"swarmboot/internal/index"
 	"swarmboot/internal/piece"
+	"swarmboot/internal/retry"
 )
 
 const (
@@ -39,7 +40,7 @@ func (m *Image) background(ctx context.Context) {
 			return
 		}
 		m.Log.Debug("background fill will be retried", "image", m.Index.Digest(), "error", err)
-		if !sleep(ctx, retryFillAfter) {
+		if !retry.Sleep(ctx, retryFillAfter) {
 			return
 		}
 	}
@@ -128,7 +129,7 @@ func (f *filler) fetch(ctx context.Context, refs []piece.Ref) error {
 	f.Swarm.Prefetch(f.fillTag, refs, piece.Idle)
 	for _, ref := range refs {
 		for !f.Swarm.Has(ref.Name) {
-			if !sleep(ctx, fillPoll) {
+			if !retry.Sleep(ctx, fillPoll) {
 				f.Swarm.Forget(f.fillTag)
 				return ctx.Err()
 			}
@@ -140,7 +141,7 @@ func (f *filler) fetch(ctx context.Context, refs []piece.Ref) error {
 func (m *Image) awaitQuiet(ctx context.Context) error {
 	for {
 		left := time.Duration(m.lastBusy.Load()) + quietBeforeFill - time.Since(m.started)
-		if left <= 0 || !sleep(ctx, left) {
+		if left <= 0 || !retry.Sleep(ctx, left) {
 			return ctx.Err()
 		}
 	}

@@ -19,6 +19,7 @@ import (
 	"swarmboot/internal/index"
 	"swarmboot/internal/piece"
 	"swarmboot/internal/profile"
+	"swarmboot/internal/retry"
 )
 
 const (
@@ -112,7 +113,7 @@ func (m *Image) loadPlan(ctx context.Context) error {
 	}
 	for attempt := 1; ; attempt++ {
 		err := m.fetchPlan(ctx)
-		if err == nil || attempt == 3 || errors.Is(err, profile.ErrBadPlan) || !sleep(ctx, retryPlanAfter) {
+		if err == nil || attempt == 3 || errors.Is(err, profile.ErrBadPlan) || !retry.Sleep(ctx, retryPlanAfter) {
 			return err
 		}
 	}
@@ -214,13 +215,4 @@ func storedSize(refs []piece.Ref) (size int64) {
 		size += int64(ref.Size)
 	}
 	return size
-}
-
-// sleep reports whether ctx is still live afterwards.
-func sleep(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-time.After(d):
-	case <-ctx.Done():
-	}
-	return ctx.Err() == nil
 }

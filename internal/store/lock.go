@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"swarmboot/internal/retry"
 )
 
 // A folderLock is a reader-writer lock among goroutines and processes. It locks a folder
@@ -64,10 +66,8 @@ func (s *Store) lock(ctx context.Context, l *folderLock, mode int) (release func
 		if release, err := l.try(mode); !errors.Is(err, errBusy) {
 			return release, err
 		}
-		select {
-		case <-ctx.Done():
+		if !retry.Sleep(ctx, 10*time.Millisecond) {
 			return nil, fmt.Errorf("waiting for a publish or gc in %s: %w", s.dir, ctx.Err())
-		case <-time.After(10 * time.Millisecond):
 		}
 	}
 }

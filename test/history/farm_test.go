@@ -19,6 +19,7 @@ import (
 	"swarmboot/internal/lab/rig"
 	"swarmboot/internal/lab/rigtest"
 	"swarmboot/internal/piece"
+	"swarmboot/internal/retry"
 	"swarmboot/test/history/check"
 	"swarmboot/test/history/powercut"
 )
@@ -154,7 +155,7 @@ func (m *machine) start(life check.Life) error {
 		return m.Only().Await(ctx, 1)
 	}
 	for m.farm.desk.Command(ctx, "images", "--origins", m.Addr, "--key", m.farm.rig.Key).Run() != nil {
-		if !sleep(ctx, 20*time.Millisecond) {
+		if !retry.Sleep(ctx, 20*time.Millisecond) {
 			return fmt.Errorf("%s did not answer after its start", m.Name)
 		}
 	}
@@ -223,16 +224,6 @@ func bytesIn(dir string) (total int64) {
 		return nil
 	})
 	return total
-}
-
-// sleep reports whether ctx outlasted the wait.
-func sleep(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-ctx.Done():
-		return false
-	case <-time.After(d):
-		return true
-	}
 }
 
 func between(random *rand.Rand, least, most time.Duration) time.Duration {

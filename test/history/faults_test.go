@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"swarmboot/internal/lab/rig"
+	"swarmboot/internal/retry"
 	"swarmboot/test/history/check"
 )
 
@@ -52,7 +53,7 @@ func (f *farm) lane(ctx context.Context, machines []*machine, deck []fault, gap,
 	random := f.random("faults " + machines[0].Name)
 	for dealt := 0; ; {
 		for _, i := range random.Perm(len(deck)) {
-			if dealt++; dealt > len(deck) && f.now() > until || !sleep(ctx, between(random, gap/2, gap*3/2)) {
+			if dealt++; dealt > len(deck) && f.now() > until || !retry.Sleep(ctx, between(random, gap/2, gap*3/2)) {
 				return nil
 			}
 			if err := f.deal(deck[i], machines, random); err != nil {

@@ -15,6 +15,7 @@ import (
 	"swarmboot/internal/lab/synth"
 	"swarmboot/internal/nbd"
 	"swarmboot/internal/piece"
+	"swarmboot/internal/retry"
 	"swarmboot/test/history/check"
 )
 
@@ -111,7 +112,7 @@ func (g *guest) run(life context.Context, uri string) {
 		for batch := range slices.Chunk(g.written[max(0, len(g.written)-64):], g.readers) {
 			alive = alive && g.round(client, batch)
 		}
-		for alive && g.random.IntN(60) > 0 && sleep(life, between(g.random, 0, 2*think)) {
+		for alive && g.random.IntN(60) > 0 && retry.Sleep(life, between(g.random, 0, 2*think)) {
 			alive = g.round(client, g.plan())
 		}
 		if client.Close(); last && alive {
@@ -130,7 +131,7 @@ func (g *guest) connect(uri string) *nbd.Client {
 		if err == nil {
 			return client
 		}
-		if !sleep(ctx, 20*time.Millisecond) {
+		if !retry.Sleep(ctx, 20*time.Millisecond) {
 			g.disk.Ops = append(g.disk.Ops, check.Op{Kind: check.Connect, Span: check.Span{Start: start, End: f.now()}, Error: err.Error()})
 			return nil
 		}

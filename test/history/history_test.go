@@ -19,6 +19,7 @@ import (
 
 	"swarmboot/internal/lab/rig"
 	"swarmboot/internal/lab/rigtest"
+	"swarmboot/internal/retry"
 	"swarmboot/test/history/check"
 )
 
@@ -78,7 +79,7 @@ func (f *farm) run(lanes ...func(context.Context) error) check.Verdict {
 
 func (f *farm) watchUsage(ctx context.Context) error {
 	f.record.Usage = map[string][]check.Usage{}
-	for sleep(ctx, time.Second) {
+	for retry.Sleep(ctx, time.Second) {
 		for _, m := range slices.Concat(f.hosts, f.origins) {
 			if m.steady {
 				usage, err := m.Usage()

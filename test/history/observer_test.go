@@ -17,6 +17,7 @@ import (
 	"swarmboot/internal/keys"
 	"swarmboot/internal/link"
 	"swarmboot/internal/piece"
+	"swarmboot/internal/retry"
 	"swarmboot/internal/wire"
 	"swarmboot/test/history/check"
 )
@@ -49,7 +50,7 @@ func (m *machine) observe(ctx context.Context, namespace string) (err error) {
 			return err
 		}
 	}
-	for random := m.farm.random("observer " + m.Name); sleep(ctx, 20*time.Millisecond); {
+	for random := m.farm.random("observer " + m.Name); retry.Sleep(ctx, 20*time.Millisecond); {
 		m.observeLife(ctx, config, random)
 	}
 	return nil
@@ -89,7 +90,7 @@ func (m *machine) observeLife(ctx context.Context, config *tls.Config, random *r
 	asking := make(chan struct{})
 	go func() {
 		defer close(asking)
-		for sleep(ctx, 100*time.Millisecond) {
+		for retry.Sleep(ctx, 100*time.Millisecond) {
 			f.locked(func() {
 				for _, name := range m.private {
 					ask(name, false)

@@ -13,6 +13,7 @@ import (
 	"swarmboot/internal/lab/probe"
 	"swarmboot/internal/lab/synth"
 	"swarmboot/internal/piece"
+	"swarmboot/internal/retry"
 	"swarmboot/test/history/check"
 )
 
@@ -97,7 +98,7 @@ func (f *farm) publish(ctx context.Context, image *image) error {
 		if exit != exitRetry {
 			return fmt.Errorf("the publish of %s failed for good at %v", image.name, f.now())
 		}
-		if !sleep(ctx, 200*time.Millisecond) {
+		if !retry.Sleep(ctx, 200*time.Millisecond) {
 			return nil
 		}
 	}
@@ -106,7 +107,7 @@ func (f *farm) publish(ctx context.Context, image *image) error {
 // keepPublishing follows the first image with more.
 func (f *farm) keepPublishing(ctx context.Context) error {
 	random := f.random("publisher")
-	for n := 1; sleep(ctx, between(random, time.Second, 3*time.Second)); n++ {
+	for n := 1; retry.Sleep(ctx, between(random, time.Second, 3*time.Second)); n++ {
 		if err := f.publish(ctx, f.newImage(n)); err != nil {
 			return err
 		}
@@ -127,7 +128,7 @@ func (f *farm) pickImage(random *rand.Rand) (picked *image) {
 // keepHouse removes and collects images beside the publishes, and tries what must be refused.
 func (f *farm) keepHouse(ctx context.Context) {
 	random := f.random("housekeeper")
-	for n := 0; sleep(ctx, between(random, 300*time.Millisecond, time.Second)); n++ {
+	for n := 0; retry.Sleep(ctx, between(random, 300*time.Millisecond, time.Second)); n++ {
 		var images, removed []*image
 		f.locked(func() { images, removed = slices.Clone(f.images), slices.Clone(f.removed) })
 		switch other := f.newImage(1 << 19); {

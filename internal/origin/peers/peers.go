@@ -175,9 +175,7 @@ func (s *Set) watch(ctx context.Context, p *peer) {
 			s.config.Log.Warn("cannot compare notes; trying again", "error", err)
 			complained = true
 		}
-		select {
-		case <-time.After(pause):
-		case <-ctx.Done():
+		if !retry.Sleep(ctx, pause) {
 			return
 		}
 	}
