@@ -7,15 +7,12 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"log/slog"
 	"net"
 	"net/http"
-	"os"
 	"path/filepath"
 	"slices"
 	"sync"
-	"syscall"
 	"time"
 
 	"swarmboot/internal/base"
@@ -141,42 +138,6 @@ func (n *Node) Close() error {
 }
 
 func (n *Node) onClose(undo func() error) { n.undo = append(n.undo, undo) }
-
-func (n *Node) path(names ...string) string {
-	return filepath.Join(n.config.Data, filepath.Join(names...))
-}
-
-// lockData makes the data folder and keeps other nodes out of it.
-func (n *Node) lockData() error {
-	if err := makeFolder(n.path(socketFolder)); err != nil {
-		return err
-	}
-	lock, err := os.OpenFile(n.path("lock"), os.O_RDWR|os.O_CREATE, 0o600)
-	if err != nil {
-		return err
-	}
-	n.onClose(lock.Close)
-	err = syscall.Flock(int(lock.Fd()), syscall.LOCK_EX|syscall.LOCK_NB)
-	if errors.Is(err, syscall.EWOULDBLOCK) {
-		return fmt.Errorf("another node is already running on the data folder %s", n.config.Data)
-	}
-	return os.NewSyscallError("flock", err)
-}
-
-// makeFolder durably makes a folder and its parents. Anyone may pass through them, as a socket's owner must.
-func makeFolder(path string) error {
-	if _, err := os.Stat(path); !errors.Is(err, os.ErrNotExist) {
-		return err
-	}
-	parent := filepath.Dir(path)
-	if err := makeFolder(parent); err != nil {
-		return err
-	}
-	if err := os.MkdirAll(path, 0o711); err != nil {
-		return err
-	}
-	return vfs.OS.SyncDir(parent)
-}
 
 func (n *Node) joinSwarm() error {
 	c := n.config

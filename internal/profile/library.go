@@ -1,16 +1,11 @@
 package profile
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"crypto/rand"
-	"crypto/sha256"
-	"encoding/binary"
-	"encoding/hex"
 	"errors"
 	"fmt"
-	"hash/crc32"
 	"io/fs"
 	"maps"
 	"path/filepath"
@@ -29,9 +24,6 @@ const (
 	// whose IDs hash lowest, so that origins keep the same ones in whatever order they arrive.
 	sampleSize = 32
 	maxBootID  = 255
-
-	fileMagic  = "SBF\x01"
-	fileSuffix = ".boot"
 )
 
 // Library keeps a sample of each image's boots on an origin, and the plans made from them.
@@ -212,40 +204,10 @@ func compareClaims(a, b string) int {
 	return cmp.Or(cmp.Compare(day(b), day(a)), cmp.Compare(fileName(a), fileName(b)))
 }
 
-func fileName(bootID string) string {
-	sum := sha256.Sum256([]byte(bootID))
-	return hex.EncodeToString(sum[:16]) + fileSuffix
-}
-
 func (l *Library) readFile(path string) (string, Boot, error) {
 	data, err := vfs.ReadFile(l.disk, path)
 	if err != nil {
 		return "", Boot{}, err
 	}
 	return decodeFile(data)
-}
-
-var errDamaged = errors.New("the boot's file is damaged")
-
-func encodeFile(bootID string, b Boot) ([]byte, error) {
-	boot, err := b.MarshalBinary()
-	return withChecksum(slices.Concat([]byte(fileMagic), []byte{byte(len(bootID))}, []byte(bootID), boot)), err
-}
-
-func withChecksum(data []byte) []byte {
-	return binary.LittleEndian.AppendUint32(slices.Clip(data), crc32.ChecksumIEEE(data))
-}
-
-func decodeFile(data []byte) (bootID string, b Boot, err error) {
-	end := len(data) - crc32.Size
-	if end < 0 || crc32.ChecksumIEEE(data[:end]) != binary.LittleEndian.Uint32(data[end:]) {
-		return "", b, errDamaged
-	}
-	rest, ok := bytes.CutPrefix(data[:end], []byte(fileMagic))
-	if !ok || len(rest) == 0 || len(rest) <= int(rest[0]) {
-		return "", b, errors.New("not a boot file of version 1")
-	}
-	id, boot := rest[1:1+int(rest[0])], rest[1+int(rest[0]):]
-	err = b.UnmarshalBinary(boot)
-	return string(id), b, err
 }
