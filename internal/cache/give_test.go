@@ -14,12 +14,16 @@ import (
 
 const givenSize = 20000
 
-// give hands the cache copies of pieces, in buffers such as a link reads into.
+// linkBuffer copies a piece into a buffer such as a link reads into.
+func linkBuffer(stored []byte) []byte {
+	buf := piece.NewBuffer(len(stored))
+	copy(buf, stored)
+	return buf
+}
+
 func (r *rig) give(all pieces) {
 	for name, stored := range all {
-		buf := piece.NewBuffer(len(stored))
-		copy(buf, stored)
-		r.Give(name, buf, Used)
+		r.Give(name, linkBuffer(stored), Used)
 	}
 }
 
@@ -83,7 +87,7 @@ func TestASharedSliceIsNeverRecycled(t *testing.T) {
 		var shared [][]byte
 		put := func(all pieces) {
 			for name, stored := range all {
-				buf := append(piece.NewBuffer(givenSize)[:0], stored...)
+				buf := linkBuffer(stored)
 				shared = append(shared, buf)
 				r.Put(name, buf, Used)
 			}
