@@ -7,6 +7,7 @@ import (
 	"github.com/coreos/go-systemd/v22/daemon"
 
 	"swarmboot/internal/base"
+	"swarmboot/internal/cache"
 	"swarmboot/internal/config"
 	"swarmboot/internal/keys"
 	"swarmboot/internal/monitor"
@@ -31,14 +32,11 @@ type nodeCommand struct {
 	CPUProfile string `hidden:"" name:"cpu-profile" placeholder:"DIR" help:"Write CPU and allocation profiles into this folder at exit."`
 }
 
-const (
-	minCacheSize = 1 << 20
-	// runtimeBudget is what is left of 256 MB after the binary's pages and the decoded blocks, which are outside Go's heap.
-	runtimeBudget = 256e6 - 20<<20 - base.DefaultMemory
-)
+// runtimeBudget is what is left of 256 MB after the binary's pages and the decoded blocks, which are outside Go's heap.
+const runtimeBudget = 256e6 - 20<<20 - base.DefaultMemory
 
 func (c *nodeCommand) Validate() error {
-	if c.CacheSize < minCacheSize {
+	if c.CacheSize < cache.MinLimit {
 		return errors.New("--cache-size must be at least 1MiB")
 	}
 	if c.ReadPatience <= 0 {

@@ -150,7 +150,7 @@ func (n *Node) joinSwarm() error {
 		listener.Close()
 		return err
 	}
-	spill := min(c.CacheLimit/8, maxSpill)
+	spill := min(c.CacheLimit/8, maxSpill, max(c.CacheLimit-cache.MinLimit, 0))
 	n.swarm, err = swarm.New(swarm.Config{
 		Self: n.self.Addr, Listener: listener, Origins: c.Origins, Keys: c.Keys,
 		Cache:    cache.Config{FS: vfs.OS, Dir: n.path("cache"), Limit: c.CacheLimit - spill, Log: n.log},

@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"swarmboot/internal/cache"
 	"swarmboot/internal/control"
 	"swarmboot/internal/nbd"
 	"swarmboot/internal/retry"
@@ -39,6 +40,12 @@ func TestStartRefusals(t *testing.T) {
 	if _, err := h.Status(t.Context()); !retry.Worthwhile(err) {
 		t.Errorf("status of a stopped node: %v", err)
 	}
+}
+
+func TestTheSmallestCacheServesAnImage(t *testing.T) {
+	f := newFarm(t)
+	h := f.newHost(func(c *Config) { c.CacheLimit = cache.MinLimit })
+	f.expect(h.attach("vm", "rc"), f.image)
 }
 
 func TestAdvertisedAddress(t *testing.T) {
