@@ -2,4 +2,7 @@ package cli
 
 type imageCommands struct {
 	Publish publishCommand `cmd:"" help:"Turn a disk image into pieces, and give it a name for good."`
+	Images  imagesCommand  `cmd:"" help:"List the farm's images."`
+	Rm      rmCommand      `cmd:"" help:"Remove images' names for good. VMs that stand on them go on working."`
+	GC      gcCommand      `cmd:"" name:"gc" help:"Free the space of removed images, and optionally remove old ones."`
 }

@@ -4,9 +4,6 @@ type originCommands struct {
 	Keygen keygenCommand `cmd:"" help:"Make a farm's key, or a narrower key from it."`
 	Origin originCommand `cmd:"" help:"Serve a store of images, and the roster of hosts."`
 	Farm   farmCommand   `cmd:"" help:"Show hosts that are missing or slow, and each image's slowest boots."`
-	Images imagesCommand `cmd:"" group:"Images" help:"List the farm's images."`
-	Rm     rmCommand     `cmd:"" group:"Images" help:"Remove images' names for good. VMs that stand on them go on working."`
-	GC     gcCommand     `cmd:"" name:"gc" group:"Images" help:"Free the space of removed images, and optionally remove old ones."`
 	Verify verifyCommand `cmd:"" help:"Check every byte of a store, and repair it from the origins."`
 	Forget forgetCommand `cmd:"" help:"Tell the origins that a host or an origin is gone for good."`
 }
