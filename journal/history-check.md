@@ -59,4 +59,5 @@ descriptors; an origin's was 67, 75, 71 and 74 MB, with 62 to 66.
   lied for about 3 s at a time, by one bit in half of the pieces, and the guests' random reads had to meet such a bit. Lies in index
   pages probably made that rarer, since they stall a guest or fail its read. In that plant's run the origins now lie from their
   start, in the data and never in the index, and one more guest reads a whole image. The assertion is unchanged, and so are the lies
-  of the run without planted bugs.
+  of the run without planted bugs. That plant was then caught in 12 runs of 12. In one control run, with the same origins and
+  hosts that do check hashes, reads failed and promise 1 held.

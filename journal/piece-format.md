@@ -9,7 +9,7 @@ rebuilt with 4% changed. Their content is synthetic, so every codec result was r
 
 ## Where to cut
 
-The starting design was the usual "16/64/256": at least 16 KiB, then end at one block in 16. Its lengths are nearly
+The first choice was the usual "16/64/256": at least 16 KiB, then end at one block in 16. Its lengths are nearly
 exponential, and a read lands in a piece in proportion to its length, so the piece that a read meets is about 1.6 times the mean.
 The expectation was that only a smaller mean would help. That was wrong: a narrower spread gives most of the gain.
 

@@ -38,7 +38,7 @@ A rebuilt Debian release with 4% changed stores 13% more than its parent.
   neighbours in a pack, which a store on spinning disks would feel.
 - **zstd's level.** With all cores busy, "better" took 165 s of user time against 94 for the default, more than
   the 1.5 times measured on one core. It stays because every host gains from it; see [piece-format.md](piece-format.md).
-- **Finding unchanged content.** The design said to look it up by a hash of the plain bytes. A trusted hash would need SHA-256 of
+- **Finding unchanged content.** The first plan was to look it up by a hash of the plain bytes. A trusted hash would need SHA-256 of
   the whole image, and the stored piece would still have to be read to rule out damage. Decoding is about as fast as SHA-256, so the
   hash became an untrusted XXH3 hint, and the piece is decoded and compared. Nothing then rests on a pack's table being right.
 - **qcow2.** Reading go-qcow2reader showed four things to guard against: it opens any backing file that a header names;

@@ -84,7 +84,7 @@ Fetching the heads of runs first looked clever, and is a draw. It was dropped.
 | As much behind as ahead | 7.34 | 8.24 | 10.10 | 10.88 | 13.17 | 583 |
 | All of it Soon | 7.76 | 8.25 | 10.27 | 11.56 | 13.46 | 535 |
 
-The starting design allowed read-ahead only after sequential hits. On real traces the first miss pays too, 11.3 s against 16.6,
+The first plan allowed read-ahead only after sequential hits. On real traces the first miss pays too, 11.3 s against 16.6,
 because files that are read together lie together. For private reads it does not: the origins send 1,044 MB instead of 676. Hence the
 two regimes, told apart by how much of a guest's recent reading the plan lacked. The bolder rows gain at most 0.5 s for 7 to 9%
 more bytes, which cost CPU that the model leaves out, so they were not taken.
