@@ -2,7 +2,6 @@ package cli
 
 import (
 	"bytes"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -58,11 +57,7 @@ func servedIn(path string) ([]seed.Stats, error) {
 	if err != nil {
 		return nil, err
 	}
-	var farm struct{ Origins []seed.Stats }
-	if err := json.Unmarshal(data, &farm); err != nil || len(farm.Origins) == 0 {
-		return nil, errors.Join(fmt.Errorf("%s lists no origins", path), err)
-	}
-	return farm.Origins, nil
+	return report.ParseServed(data)
 }
 
 func saveChart(path string, r *report.Report) error {

@@ -44,8 +44,11 @@ func (c *labStormCommand) Run(e *env) error {
 	}
 	return errors.Join(err, e.verdict(result, result.Report, func(w io.Writer) {
 		if !result.Local {
-			fmt.Fprintf(w, "set-up: publish %.1f s, join %.1f s, %s fetched in warming; the origins then used %.2f CPU-seconds\n",
-				result.Publish, result.Join, report.MB(result.Warming), result.OriginCPU)
+			fmt.Fprintf(w, "set-up: publish %.1f s, join %.1f s, %s fetched in warming; the origins then used %.2f CPU-seconds, and each at most %s\n",
+				result.Publish, result.Join, report.MB(result.Warming), result.OriginCPU, report.MB(result.OriginRSS))
+		}
+		if result.Idle != nil {
+			fmt.Fprintln(w, "idle:", result.Idle)
 		}
 		result.WriteText(w)
 	}))

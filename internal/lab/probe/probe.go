@@ -69,7 +69,7 @@ func (n Node) Status(ctx context.Context) (s Status, err error) {
 func Command(ctx context.Context, argv ...string) *exec.Cmd {
 	cmd := exec.CommandContext(ctx, argv[0], argv[1:]...)
 	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true, Pdeathsig: syscall.SIGKILL}
-	cmd.WaitDelay = time.Second
+	cmd.WaitDelay = 10 * time.Second // one second is too short on an overloaded machine
 	return cmd
 }
 

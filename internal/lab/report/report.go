@@ -2,6 +2,7 @@
 package report
 
 import (
+	"encoding/json"
 	"errors"
 	"fmt"
 	"slices"
@@ -76,6 +77,8 @@ type Traffic struct {
 	// By the origins' own counts. A piece that two of them sent is distinct in each.
 	OriginsSent   int64   `json:"origins_sent"`
 	SendsPerPiece float64 `json:"origin_sends_per_piece"`
+	// Unread is the distinct bytes sent beyond Distinct: background fill, and wrong guesses of prefetch.
+	Unread int64 `json:"origins_sent_unread"`
 }
 
 // Nodes is what the nodes used, by host.
@@ -110,8 +113,20 @@ func New(set record.Set, o Options) (*Report, error) {
 		r.OriginsSent, distinctSent = r.OriginsSent+served.Bytes, distinctSent+served.DistinctBytes
 	}
 	r.SendsPerPiece = ratio(float64(r.OriginsSent), distinctSent)
+	if r.Distinct > 0 {
+		r.Unread = max(0, distinctSent-r.Distinct)
+	}
 	r.judge()
 	return r, nil
+}
+
+// ParseServed takes the origins' counts from the output of "swarmboot farm --json".
+func ParseServed(data []byte) ([]seed.Stats, error) {
+	var farm struct{ Origins []seed.Stats }
+	if err := json.Unmarshal(data, &farm); err != nil || len(farm.Origins) == 0 {
+		return nil, errors.Join(errors.New("it lists no origins"), err)
+	}
+	return farm.Origins, nil
 }
 
 func checkSet(set record.Set) error {

@@ -32,12 +32,12 @@ func storm() record.Set {
 }
 
 func TestFigures(t *testing.T) {
-	r, err := New(storm(), Options{Faulted: []int{9}, Served: []seed.Stats{{Bytes: 4, DistinctBytes: 3}, {Bytes: 1, DistinctBytes: 1}}})
+	r, err := New(storm(), Options{Faulted: []int{9}, Served: []seed.Stats{{Bytes: 12e6, DistinctBytes: 9e6}, {Bytes: 3e6, DistinctBytes: 3e6}}})
 	if err != nil {
 		t.Fatal(err)
 	}
 	if r.Guests.Boot != (Range{5, 9}) || r.Guests.SlowestHost != 8 || r.Faulted.Boot.Max != 10 || r.Guests.Reads.Count != 9 ||
-		r.SendsPerPiece != 1.25 || r.OriginOverDistinct != 1.25 || r.RackEntries != 1.5 || r.UploadOverMean != 10/5.5 {
+		r.SendsPerPiece != 1.25 || r.Unread != 4e6 || r.OriginOverDistinct != 1.25 || r.RackEntries != 1.5 || r.UploadOverMean != 10/5.5 {
 		t.Errorf("got %+v", r)
 	}
 	var megabits float64

@@ -21,6 +21,9 @@ func (r *Report) WriteText(w io.Writer) {
 		if r.OriginsSent > 0 {
 			fmt.Fprintf(table, "  origins\tcounted %s, and sent each piece %.2f times\n", MB(r.OriginsSent), r.SendsPerPiece)
 		}
+		if r.Unread > 0 {
+			fmt.Fprintf(table, "  unread\t%s of that was background fill, or prefetched in vain\n", MB(r.Unread))
+		}
 		fmt.Fprintf(table, "  upload\tthe largest is %.2fx the mean\n", r.UploadOverMean)
 		fmt.Fprintf(table, "nodes\tmedian/most: CPU %.2f/%.2f s, memory %.0f/%.0f MB, links %.0f/%.0f; %d restarts\n",
 			r.CPU.Median, r.CPU.Max, r.PeakRSS.Median/1e6, r.PeakRSS.Max/1e6, r.Links.Median, r.Links.Max, r.Restarts)

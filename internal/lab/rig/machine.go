@@ -40,10 +40,13 @@ type daemon struct {
 // Only is the group of this machine alone.
 func (m *Machine) Only() Group { return Group{m} }
 
+// HasOwnNetwork reports whether the machine has a network namespace to itself.
+func (m *Machine) HasOwnNetwork() bool { return m.rig.network != nil }
+
 // Command prepares a swarmboot command that runs on this machine's network.
 func (m *Machine) Command(ctx context.Context, args ...string) *exec.Cmd {
 	argv := append([]string{m.Bin}, args...)
-	if m.rig.network != nil {
+	if m.HasOwnNetwork() {
 		argv = m.rig.network.Enter(m.number, argv...)
 	}
 	cmd := probe.Command(ctx, argv...)
@@ -147,7 +150,7 @@ func (m *Machine) end(sig syscall.Signal) error {
 func (m *Machine) await(ctx context.Context, members int) error {
 	var last error
 	for {
-		status, err := m.Status(ctx)
+		status, err := m.Read(ctx) // a command for each try would slow a large farm's joining
 		switch {
 		case err == nil && status.Members >= members:
 			return nil

@@ -70,7 +70,12 @@ func (s *storm) prepare(ctx context.Context, training *workload.Workload) error 
 	if s.Warm {
 		return s.warm(ctx, training, trainOn)
 	}
-	if err := s.release(ctx, trainOn); err != nil || s.ColdJoin {
+	if training != nil { // so that the origins' counts are the storm's alone
+		if err := errors.Join(s.rig.Origins.Stop(), s.rig.Origins.Start()); err != nil {
+			return err
+		}
+	}
+	if err := errors.Join(s.release(ctx, trainOn), s.awaitOrigins(ctx)); err != nil || s.ColdJoin {
 		return err
 	}
 	return s.join(ctx, s.rig.Hosts)

@@ -45,6 +45,7 @@ type Config struct {
 	OriginFlags []string      `name:"origin-flag" sep:"none" placeholder:"FLAG" help:"Pass this to every origin."`
 	Dir         string        `placeholder:"DIR" help:"Where to make the farm's temporary folder. Keep it short."`
 	Tmpfs       bool          `help:"Keep the hosts' data in memory (needs root)."`
+	Idle        time.Duration `placeholder:"DURATION" help:"Before the storm, watch the joined nodes do nothing for this long."`
 	Grace       time.Duration `default:"5m" help:"How long past its think time a guest may take."`
 
 	Logs  string                           `kong:"-"` // keeps the daemons' logs, if set
@@ -67,6 +68,8 @@ type Result struct {
 	Join      float64 `json:"join_s"`       // from starting the nodes until each knew all the others
 	Warming   int64   `json:"warmed_bytes"` // fetched by warm hosts between the publish and the start
 	OriginCPU float64 `json:"origin_cpu_s"` // of those that still run, since the start or their restart
+	OriginRSS int64   `json:"origin_peak_rss"`
+	Idle      *Idle   `json:"idle,omitempty"`
 
 	Records record.Set `json:"-"`
 }
@@ -83,6 +86,9 @@ type storm struct {
 func Run(ctx context.Context, c Config, w *workload.Workload) (_ *Result, err error) {
 	if c.Origins < 1 || c.RackSize < 1 || c.TrainBoots < 1 || c.Grace <= 0 || !(c.HostMbit >= 0 && c.OriginMbit >= 0) {
 		return nil, errors.New("origins, rack size, training boots, grace and link rates must be positive")
+	}
+	if c.Idle > 0 && (c.Local || c.ColdJoin) {
+		return nil, errors.New("--idle needs nodes that run before the storm")
 	}
 	if c.Local {
 		c.Train, c.Faults, c.HostMbit, c.OriginMbit = "none", nil, 0, 0
@@ -104,6 +110,9 @@ func Run(ctx context.Context, c Config, w *workload.Workload) (_ *Result, err er
 	faults, err := newSchedule(s.rig, c)
 	if err == nil && !c.Local {
 		err = s.prepare(ctx, training)
+	}
+	if err == nil && c.Idle > 0 {
+		s.result.Idle, err = s.idle(ctx)
 	}
 	if err == nil {
 		err = s.measure(ctx, faults)
@@ -179,6 +188,13 @@ func (s *storm) measure(ctx context.Context, faults *schedule) error {
 		return fmt.Errorf("applying faults: %w", err)
 	}
 
+	options := report.Options{OriginsLost: faults.originsLost, Served: s.served(ctx, faults)}
+	for _, m := range s.rig.Origins {
+		if usage, err := m.Usage(); err == nil {
+			s.result.OriginRSS = max(s.result.OriginRSS, usage.PeakRSS)
+		}
+	}
+
 	records, problems := make([]record.Host, len(hosts)), make([]error, len(hosts))
 	together(hosts, func(i int, h *host.Host) {
 		if leftDown(i) {
@@ -187,7 +203,6 @@ func (s *storm) measure(ctx context.Context, faults *schedule) error {
 			records[i], problems[i] = h.Finish(ctx)
 		}
 	})
-	options := report.Options{OriginsLost: faults.originsLost}
 	for i, m := range s.rig.Hosts {
 		if _, faulted := faults.state[m]; faulted {
 			options.Faulted = append(options.Faulted, i)

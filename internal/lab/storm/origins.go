@@ -1,0 +1,53 @@
+package storm
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"swarmboot/internal/lab/guest"
+	"swarmboot/internal/lab/probe"
+	"swarmboot/internal/lab/report"
+	"swarmboot/internal/lab/rig"
+	"swarmboot/internal/seed"
+)
+
+// askOrigins returns the counts of these origins.
+func (s *storm) askOrigins(ctx context.Context, origins rig.Group) ([]seed.Stats, error) {
+	out, err := probe.Output(origins[0].Command(ctx, "farm", "--json", "--origins", origins.Addrs(), "--key", s.rig.Key))
+	if err != nil {
+		return nil, err
+	}
+	return report.ParseServed([]byte(out))
+}
+
+// awaitOrigins returns once every origin answers.
+func (s *storm) awaitOrigins(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, readyLimit)
+	defer cancel()
+	return s.rig.Origins.Each(func(m *rig.Machine) error {
+		for {
+			_, err := s.askOrigins(ctx, m.Only())
+			if err == nil || m.PID() == 0 || !guest.SleepUntil(ctx, time.Now().Add(20*time.Millisecond)) {
+				return errors.Join(err, m.Only().Crashes())
+			}
+		}
+	})
+}
+
+// served is the origins' own counts, or nil unless they are of this storm, and of all of it.
+func (s *storm) served(ctx context.Context, faults *schedule) []seed.Stats {
+	faulted := func(m *rig.Machine) bool {
+		_, ok := faults.state[m]
+		return ok
+	}
+	if s.Local || s.Warm || slices.ContainsFunc(s.rig.Origins, faulted) {
+		return nil
+	}
+	served, err := s.askOrigins(ctx, s.rig.Origins)
+	if err != nil {
+		s.Say("the origins' own counts are missing: %v", err)
+	}
+	return served
+}
