@@ -113,7 +113,7 @@ func (s *Scheduler) pump() {
 // so that requests, and so answers, travel in batches.
 func (s *Scheduler) refill(l *lane) {
 	room := s.backlog.window.Bytes / len(s.backlog.lanes)
-	if l.own && Variant != "no-lead" {
+	if l.own {
 		room = max(room, shareWindow)
 	}
 	s.start(l, piece.Soon, 2*room)

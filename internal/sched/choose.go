@@ -86,9 +86,6 @@ func (s *Scheduler) askNext(f *fetch) bool {
 // the origins, and last a search of the other rows, which moves up if no origin can be reached.
 func (s *Scheduler) choose(f *fetch) (*peer, wire.Mode) {
 	key := f.ref.Name.Key()
-	if p := s.holder(f); p != nil && Variant == "holder-first" {
-		return p, wire.Held
-	}
 	if delegate := s.view.Row()[s.view.Delegate(key)].Addr; len(f.route) > 0 && f.route[0] == delegate {
 		if p := s.peer(delegate); s.worthAsking(f, p) {
 			return p, wire.Routed

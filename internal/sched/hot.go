@@ -35,7 +35,7 @@ func (s *Scheduler) needed(c Client, ref piece.Ref) {
 }
 
 func (s *Scheduler) heardHot(ref piece.Ref) {
-	if s.now-s.lastDemand < followTime && Variant != "no-hot" {
+	if s.now-s.lastDemand < followTime {
 		s.Prefetch(hotTag, []piece.Ref{ref}, piece.Bulk)
 	}
 }

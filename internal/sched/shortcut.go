@@ -16,9 +16,6 @@ type shortcut struct {
 const shortcutProbe = 16
 
 func (c *shortcut) worthTrying() bool {
-	if Variant == "route-only" || Variant == "always-direct" {
-		return Variant == "always-direct"
-	}
 	if c.skipped++; c.success < 0.5 && c.skipped < shortcutProbe {
 		return false
 	}

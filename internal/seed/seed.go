@@ -47,7 +47,7 @@ type Server struct {
 func New(config Config) *Server {
 	s := &Server{config: config, origin: sched.NewOrigin(), sent: recent.Map[struct{}]{Limit: 1 << 20}}
 	s.ctx, s.stop = context.WithCancel(context.Background())
-	s.links = link.NewServer(sched.Variant != "unpaced", s.read, config.Log)
+	s.links = link.NewServer(true, s.read, config.Log)
 	return s
 }
 

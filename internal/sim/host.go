@@ -104,7 +104,7 @@ type origin struct {
 	logic *sched.Origin
 }
 
-func (o *origin) start() { o.server, o.queue, o.logic = o, upload.New(sched.Variant != "unpaced"), sched.NewOrigin() }
+func (o *origin) start() { o.server, o.queue, o.logic = o, upload.New(true), sched.NewOrigin() }
 
 func (o *origin) opened(c sched.Client)                     { o.logic.Opened(c) }
 func (o *origin) requested(c sched.Client, m *wire.Message) { o.logic.Received(c, m) }
