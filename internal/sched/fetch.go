@@ -36,9 +36,8 @@ type fetch struct {
 
 // ask is an open request to a peer.
 type ask struct {
-	peer     *peer
-	at       time.Duration
-	shortcut bool
+	peer *peer
+	at   time.Duration
 }
 
 // Reader is someone on this host who waits for a piece.
@@ -58,7 +57,6 @@ func (s *Scheduler) Want(ref piece.Ref, urgency piece.Urgency, r Reader) {
 		if f.insistAt == 0 {
 			f.insistAt = s.now + insistAfter
 		}
-		s.tryShortcut(f)
 	}
 	s.advance(f)
 }
@@ -148,9 +146,6 @@ func (s *Scheduler) arrived(p *peer, m *wire.Message) {
 	}
 	if i := f.askOf(p); i >= 0 {
 		s.timed(p, s.now-f.asks[i].at-m.Time)
-		if f.asks[i].shortcut {
-			s.shortcut.record(true)
-		}
 		f.dropAsk(p)
 	}
 	for _, a := range f.asks {
@@ -204,16 +199,11 @@ func (s *Scheduler) finish(f *fetch) *lane {
 
 func (s *Scheduler) refused(p *peer, name piece.Name, holder string) {
 	f := s.fetches[name]
-	if f == nil || f.askOf(p) < 0 {
+	if f == nil || !f.dropAsk(p) {
 		return
 	}
-	wasShortcut := f.asks[f.askOf(p)].shortcut
-	f.dropAsk(p)
 	s.retract(p, name)
 	switch {
-	case wasShortcut:
-		s.shortcut.record(false)
-		f.tried = f.tried[:0] // the origin may yet be needed, at the end of the route
 	case p.origin && holder != "":
 		f.lead, f.insist = holder, true
 		f.tried = slices.DeleteFunc(f.tried, func(other *peer) bool { return other == p })

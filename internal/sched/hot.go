@@ -16,6 +16,18 @@ const (
 	hotTag = ^uint64(0)
 )
 
+// Expect notes pieces that a plan lists, and that therefore need not be announced as hot.
+func (s *Scheduler) Expect(refs []piece.Ref) {
+	for i := range refs {
+		s.expected.Set(refs[i].Name.Key(), struct{}{})
+	}
+}
+
+func (s *Scheduler) isExpected(name piece.Name) bool {
+	_, expected := s.expected.Get(name.Key())
+	return expected
+}
+
 // needed counts a request from this row, and tells the row when the piece turns out to be hot.
 func (s *Scheduler) needed(c Client, ref piece.Ref) {
 	if p := s.peers.byAddr[c.Addr()]; p == nil || !p.inRow || s.isExpected(ref.Name) {

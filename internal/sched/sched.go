@@ -74,8 +74,7 @@ type Scheduler struct {
 	fetches     map[piece.Name]*fetch
 	active      []*fetch // the values of fetches
 	backlog     backlog
-	hedges      float64 // how many may be sent now
-	shortcut    shortcut
+	hedges      float64        // how many may be sent now
 	relayed     map[Client]int // how many waiters each client has
 	subscribers []Client
 	holders     recent.Map[[2]uint32] // by piece key: the numbers of two peers that advertised it
@@ -106,7 +105,6 @@ func New(config Config, world World) *Scheduler {
 		hedges:  maxHedges,
 		relayed: map[Client]int{},
 
-		shortcut:   shortcut{success: 1},
 		holders:    recent.Map[[2]uint32]{Limit: 128 << 10},
 		expected:   recent.Map[struct{}]{Limit: 128 << 10},
 		needs:      recent.Map[uint8]{Limit: 32 << 10},

@@ -188,7 +188,7 @@ func (s *Swarm) Prefetch(tag uint64, refs []piece.Ref, urgency piece.Urgency) {
 	s.inBatches(refs, func(batch []piece.Ref) { s.sched.Prefetch(tag, batch, urgency) })
 }
 
-// Expect says that many hosts will want these pieces, so they should always take their routes.
+// Expect says that a plan lists these pieces, so the row need not be told when guests wait for them.
 func (s *Swarm) Expect(refs []piece.Ref) { s.inBatches(refs, s.sched.Expect) }
 
 // inBatches lets guests' reads in between the parts of a long list.
