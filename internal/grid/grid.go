@@ -131,6 +131,12 @@ func (v View) Row() []Member { return v.self.pod.rows[v.self.row].members }
 // Position is this host's index in Row.
 func (v View) Position() int { return v.self.host }
 
+// Knows reports whether the roster lists a host.
+func (v View) Knows(addr string) bool {
+	_, listed := v.grid.places[addr]
+	return listed
+}
+
 // Rack returns a host's rack label.
 func (v View) Rack(addr string) (string, bool) {
 	at, ok := v.grid.places[addr]

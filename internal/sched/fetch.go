@@ -94,7 +94,10 @@ func (s *Scheduler) promote(f *fetch, urgency piece.Urgency) {
 		return
 	}
 	f.urgency = urgency
-	f.hedgeAt = min(f.hedgeAt, s.now+hedgeAfter(urgency))
+	f.hedgeAt = min(f.hedgeAt, s.now+s.hedgeAfter(f))
+	if urgency == piece.Demand && f.retryAt != 0 { // a guest does not sit out a prefetch's pause
+		f.retryAt, f.rounds, f.tried = 0, 0, f.tried[:0]
+	}
 	for _, a := range f.asks {
 		s.send(a.peer, wire.Message{Kind: wire.Promote, Name: f.ref.Name, Urgency: urgency})
 	}
@@ -106,7 +109,7 @@ func (s *Scheduler) ask(f *fetch, p *peer, mode wire.Mode) {
 	}
 	p.lastAsked = s.now
 	f.asks, f.tried = append(f.asks, ask{peer: p, at: s.now}), append(f.tried, p)
-	f.hedgeAt = s.now + hedgeAfter(f.urgency)
+	f.hedgeAt = s.now + s.hedgeAfter(f)
 	s.send(p, wire.Message{
 		Kind: wire.Ask, Name: f.ref.Name, Size: f.ref.Size, Urgency: f.urgency, Mode: mode, Rank: f.rank, Time: s.timeLeft(f),
 	})
@@ -174,7 +177,7 @@ func (s *Scheduler) timed(p *peer, transit time.Duration) {
 
 func (s *Scheduler) reason(f *fetch) Reason {
 	switch {
-	case s.view.Delegate(f.ref.Name.Key()) == s.view.Position():
+	case s.isDelegate(f.ref.Name):
 		return Share
 	case len(f.readers) > 0 || f.lane != nil:
 		return Wanted
@@ -207,7 +210,7 @@ func (s *Scheduler) refused(p *peer, name piece.Name, holder string) {
 	case p.origin && holder != "":
 		f.lead, f.insist = holder, true
 		f.tried = slices.DeleteFunc(f.tried, func(other *peer) bool { return other == p })
-	case holder != "":
+	case s.view.Knows(holder):
 		f.lead = holder
 	}
 	s.advance(f)

@@ -46,8 +46,8 @@ func (s *Scheduler) needed(c Client, ref piece.Ref) {
 	}
 }
 
-func (s *Scheduler) heardHot(ref piece.Ref) {
-	if s.now-s.lastDemand < followTime {
+func (s *Scheduler) heardHot(p *peer, ref piece.Ref) {
+	if p.subscribed && s.trusted(p) && s.now-s.lastDemand < followTime {
 		s.Prefetch(hotTag, []piece.Ref{ref}, piece.Bulk)
 	}
 }

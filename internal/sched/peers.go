@@ -137,6 +137,9 @@ func (s *Scheduler) dial(p *peer) {
 }
 
 func (s *Scheduler) linkUp(p *peer) {
+	if p.state != dialling {
+		return
+	}
 	p.state, p.failures, p.lastPrompt = linked, 0, s.now
 	p.pingedAt = s.now // the handshake was not the peer's delay
 	p.suspect = false

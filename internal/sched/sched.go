@@ -146,7 +146,7 @@ func (s *Scheduler) Received(addr string, m *wire.Message) {
 	case wire.Have:
 		s.advertised(p, m.Keys)
 	case wire.Hot:
-		s.heardHot(m.Ref())
+		s.heardHot(p, m.Ref())
 	default:
 	}
 }

@@ -14,6 +14,8 @@ import (
 const (
 	// MaxOpen bounds the requests that one link may have queued.
 	MaxOpen = 8192
+	// maxPinned bounds the bytes that a link's queue keeps in memory. Further pieces are read from the store.
+	maxPinned = 4 << 20
 	// TickInterval is how often a paced queue with pieces in flight needs a Tick.
 	TickInterval = 25 * time.Millisecond
 	// stallTime is how long a receipt may take before its link stops counting against the others.
@@ -59,6 +61,7 @@ type Link struct {
 	granted []Item // prefetch that the window has let through
 	sent    []receipt
 	charged int // this link's bytes in granted and sent
+	pinned  int // the bytes of Data in waiting
 	stalled bool
 	path    pace.Path
 }
@@ -92,6 +95,10 @@ func (l *Link) Push(item Item) bool {
 	if open >= MaxOpen {
 		return false
 	}
+	if l.pinned >= maxPinned {
+		item.Data = nil
+	}
+	l.pinned += len(item.Data)
 	l.waiting[item.Urgency] = append(l.waiting[item.Urgency], item)
 	if item.Urgency == piece.Demand || !l.queue.Paced() {
 		l.wake()
@@ -123,6 +130,7 @@ func (l *Link) remove(name piece.Name) (Item, bool) {
 		for i := range items {
 			if items[i].Ref.Name == name {
 				item := items[i]
+				l.pinned -= len(item.Data)
 				l.waiting[urgency] = slices.Delete(items, i, i+1)
 				return item, true
 			}
@@ -136,7 +144,7 @@ func (l *Link) Pop(now time.Duration) (Item, bool) {
 	if !l.queue.Paced() {
 		for urgency := range l.waiting {
 			if len(l.waiting[urgency]) > 0 {
-				return shift(&l.waiting[urgency]), true
+				return l.next(piece.Urgency(urgency)), true
 			}
 		}
 		return Item{}, false
@@ -144,7 +152,7 @@ func (l *Link) Pop(now time.Duration) (Item, bool) {
 	var item Item
 	switch {
 	case len(l.waiting[piece.Demand]) > 0:
-		item = shift(&l.waiting[piece.Demand])
+		item = l.next(piece.Demand)
 		l.charge(item.size())
 	case len(l.granted) > 0:
 		item = shift(&l.granted)
@@ -181,9 +189,10 @@ func (l *Link) got(now time.Duration) {
 func (q *Queue) Tick(now time.Duration) (again bool) {
 	for _, l := range q.links {
 		l.setStalled(l.overdue(now))
+		again = again || len(l.sent) > 0
 	}
 	q.grant()
-	return q.inFlight > 0
+	return again
 }
 
 // grant lets prefetch through while the window has room. A link that gets some goes to the back.
@@ -200,11 +209,18 @@ func (q *Queue) grant() {
 		}
 		l := q.links[i]
 		q.links = append(slices.Delete(q.links, i, i+1), l)
-		item := shift(&l.waiting[urgency])
+		item := l.next(urgency)
 		l.granted = append(l.granted, item)
 		l.charge(item.size())
 		l.wake()
 	}
+}
+
+// next takes the oldest waiting piece of an urgency.
+func (l *Link) next(urgency piece.Urgency) Item {
+	item := shift(&l.waiting[urgency])
+	l.pinned -= len(item.Data)
+	return item
 }
 
 func (l *Link) overdue(now time.Duration) bool {

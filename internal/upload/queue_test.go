@@ -80,3 +80,27 @@ func TestQueueIsBounded(t *testing.T) {
 		t.Error("a link must hold exactly MaxOpen requests")
 	}
 }
+
+func TestQueuePinsBoundedMemory(t *testing.T) {
+	l, data := New(false).Open(func() {}), make([]byte, size)
+	for range 2 {
+		for range 100 {
+			l.Push(Item{Data: data})
+		}
+		pinned := 0
+		for item, ok := l.Pop(0); ok; item, ok = l.Pop(0) {
+			pinned += len(item.Data)
+		}
+		if pinned != maxPinned {
+			t.Errorf("the queue held %d bytes, want %d", pinned, maxPinned)
+		}
+	}
+}
+
+// A stalled link may recover, fill the window, and stall again; only a Tick can notice that.
+func TestTicksGoOnWhileAStalledLinkOwesReceipts(t *testing.T) {
+	q, _, _ := full(t)
+	if !q.Tick(2 * stallTime) {
+		t.Error("Tick asked for no other")
+	}
+}
