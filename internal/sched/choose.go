@@ -22,19 +22,11 @@ const (
 	prefetchRounds = 5
 )
 
-func (s *Scheduler) hedgeAfter(f *fetch) time.Duration {
-	switch {
-	case f.urgency != piece.Demand:
-		return prefetchHedge
-	case len(f.waiters) > 0 && !s.isDelegate(f.ref.Name):
-		return demandHedge / 2 // a detour: someone has already given up on the usual way
-	default:
+func hedgeAfter(urgency piece.Urgency) time.Duration {
+	if urgency == piece.Demand {
 		return demandHedge
 	}
-}
-
-func (s *Scheduler) isDelegate(name piece.Name) bool {
-	return s.view.Delegate(name.Key()) == s.view.Position()
+	return prefetchHedge
 }
 
 // advance makes sure that a fetch is waiting for a trusted peer, if there is one left to ask,
@@ -73,7 +65,7 @@ func (s *Scheduler) review(f *fetch) {
 		f.insistAt = s.now + insistEvery
 		s.insist(f)
 	case s.now >= f.hedgeAt && s.hedges >= 1 && s.hopeful(f):
-		f.hedgeAt = s.now + s.hedgeAfter(f)
+		f.hedgeAt = s.now + hedgeAfter(f.urgency)
 		if s.askNext(f) {
 			s.hedges--
 		}

@@ -94,7 +94,7 @@ func (s *Scheduler) promote(f *fetch, urgency piece.Urgency) {
 		return
 	}
 	f.urgency = urgency
-	f.hedgeAt = min(f.hedgeAt, s.now+s.hedgeAfter(f))
+	f.hedgeAt = min(f.hedgeAt, s.now+hedgeAfter(f.urgency))
 	if urgency == piece.Demand && f.retryAt != 0 { // a guest does not sit out a prefetch's pause
 		f.retryAt, f.rounds, f.tried = 0, 0, f.tried[:0]
 	}
@@ -109,7 +109,7 @@ func (s *Scheduler) ask(f *fetch, p *peer, mode wire.Mode) {
 	}
 	p.lastAsked = s.now
 	f.asks, f.tried = append(f.asks, ask{peer: p, at: s.now}), append(f.tried, p)
-	f.hedgeAt = s.now + s.hedgeAfter(f)
+	f.hedgeAt = s.now + hedgeAfter(f.urgency)
 	s.send(p, wire.Message{
 		Kind: wire.Ask, Name: f.ref.Name, Size: f.ref.Size, Urgency: f.urgency, Mode: mode, Rank: f.rank, Time: s.timeLeft(f),
 	})
@@ -177,7 +177,7 @@ func (s *Scheduler) timed(p *peer, transit time.Duration) {
 
 func (s *Scheduler) reason(f *fetch) Reason {
 	switch {
-	case s.isDelegate(f.ref.Name):
+	case s.view.Delegate(f.ref.Name.Key()) == s.view.Position():
 		return Share
 	case len(f.readers) > 0 || f.lane != nil:
 		return Wanted

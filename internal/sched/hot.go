@@ -30,7 +30,7 @@ func (s *Scheduler) isExpected(name piece.Name) bool {
 
 // needed counts a request from this row, and tells the row when the piece turns out to be hot.
 func (s *Scheduler) needed(c Client, ref piece.Ref) {
-	if p := s.peers.byAddr[c.Addr()]; p == nil || !p.inRow || s.isExpected(ref.Name) {
+	if !s.inRow(c.Addr()) || s.isExpected(ref.Name) {
 		return
 	}
 	count, _ := s.needs.Get(ref.Name.Key())

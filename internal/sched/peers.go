@@ -95,6 +95,11 @@ func (s *Scheduler) peer(addr string) *peer {
 	return p
 }
 
+func (s *Scheduler) inRow(addr string) bool {
+	p := s.peers.byAddr[addr]
+	return p != nil && p.inRow
+}
+
 // trusted reports whether p is expected to answer promptly and truthfully.
 func (s *Scheduler) trusted(p *peer) bool {
 	return p.failures == 0 && !p.suspect && s.now >= p.shunnedUntil

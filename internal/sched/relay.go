@@ -74,6 +74,10 @@ func (s *Scheduler) serve(c Client, m *wire.Message) {
 		return
 	}
 	f := s.fetchFor(m.Ref(), m.Urgency)
+	if s.inRow(c.Addr()) && len(f.tried) == 0 {
+		// The sender has given up on the row's earlier delegates. Finding out why would take as long again.
+		f.route = slices.DeleteFunc(f.route, s.inRow)
+	}
 	s.relayed[c]++
 	f.waiters = append(f.waiters, waiter{c, m.Urgency, m.Mode != wire.Routed, s.now, s.now + min(m.Time, maxWait)})
 	s.advance(f)
