@@ -9,7 +9,7 @@ fiftieth of the real size. Each figure is from one run, with other work on the m
 | Idle node: share of a core, bytes sent a second | 0.17%, 500 | 0.28%, 2,263 | 0.28%, 2,406 |
 | Idle origin: share of a core, memory | 0.9%, 40 MB | 4.7%, 97 MB | 11.2%, 212 MB |
 | Links in a storm on a settled farm, median/most | 12/15 | 41/46 | 68/143 |
-| The same, straight after all joined | 16/20 | 114/245 | 190/757 |
+| Links in a spread-out storm, straight after all joined | | 110/248 | 190/838 |
 | Median node's CPU in a same-second storm | 0.24 s | 0.58 s | 1.18 s |
 | Slowest boot in it | 0.39 s | 8.97 s | 42.1 s |
 
