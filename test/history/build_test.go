@@ -30,6 +30,7 @@ var (
 		{"internal/swarm/world.go", "piece.Sum(m.Data) != m.Name", `piece.Plant != "skip-hash" && piece.Sum(m.Data) != m.Name`},
 		{"internal/cache/cache.go", "func Open(", "func unplantedOpen("},
 		{"internal/cache/durable.go", ") sync(", ") unplantedSync("},
+		{"internal/cache/recover.go", "c.check(e, stored, false)", `if piece.Plant != "trust-cache" { c.check(e, stored, false) }`},
 		{"internal/overlay/write.go", ") WriteAt(", ") unplantedWriteAt("},
 		{"internal/overlay/flush.go", ") Flush(", ") unplantedFlush("},
 	}

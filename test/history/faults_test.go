@@ -26,11 +26,12 @@ type fault struct {
 var (
 	powerLoss = fault{kind: "power loss", strike: losePower}
 	lying     = fault{kind: "lying", strike: lie}
+	damage    = fault{kind: "damaged disk", strike: tamper(func(m *machine) error { return m.Only().Corrupt() })}
 	either    = []fault{
 		powerLoss, lying,
 		{kind: "kill", strike: restart(rig.Group.Kill)},
 		{kind: "empty disk", strike: tamper(func(m *machine) error { return m.Only().Wipe() })},
-		{kind: "damaged disk", strike: tamper(func(m *machine) error { return m.Only().Corrupt() })},
+		damage,
 		{kind: "old disk", strike: rewind},
 		{kind: "pause", strike: pause, gentle: true},
 		{kind: "cut", strike: onLink(rig.Group.Cut), gentle: true, network: true},

@@ -44,8 +44,12 @@ type guest struct {
 func (m *machine) runGuests(ctx context.Context, slot int) {
 	f, random := m.farm, m.farm.random(fmt.Sprint("guests ", m.Name, slot))
 	for n := 0; ctx.Err() == nil; n++ {
-		vm, image := fmt.Sprintf("%s-%d-%d", m.Name, slot, n), f.pickImage(random)
-		if g, uri := m.newGuest(image, vm); g != nil {
+		label, image := fmt.Sprintf("%s-%d-%d", m.Name, slot, n), f.pickImage(random)
+		vm := label
+		if slot == 0 { // nothing of a detached disk may show in the next one of its name
+			vm = "reused"
+		}
+		if g, uri := m.newGuest(image, vm, label); g != nil {
 			g.readers = []int{2, 16}[slot%2]
 			g.hot = g.random.IntN(g.disk.Sectors - 2*hotSectors)
 			span := between(random, 2*time.Second, 8*time.Second)
@@ -61,16 +65,16 @@ func (m *machine) runGuests(ctx context.Context, slot int) {
 	}
 }
 
-// newGuest returns nil if the attach failed.
-func (m *machine) newGuest(image *image, vm string) (g *guest, uri string) {
+// newGuest returns nil if the attach failed. The label is unique in the run, unlike the VM's name.
+func (m *machine) newGuest(image *image, vm, label string) (g *guest, uri string) {
 	f := m.farm
 	began := f.now()
 	uri, ok := m.attach(image, vm)
 	if !ok {
 		return nil, ""
 	}
-	return &guest{host: m, id: piece.Sum([]byte(vm)).Key(), image: image.source, random: f.random(vm), disk: check.Disk{
-		Host: m.Name, VM: vm, Image: image.name, Attached: check.Span{Start: began, End: f.now()}, Sectors: int(image.source.Size() / sectorSize),
+	return &guest{host: m, id: piece.Sum([]byte(label)).Key(), image: image.source, random: f.random(label), disk: check.Disk{
+		Host: m.Name, VM: label, Image: image.name, Attached: check.Span{Start: began, End: f.now()}, Sectors: int(image.source.Size() / sectorSize),
 	}}, uri
 }
 
@@ -81,7 +85,7 @@ func (m *machine) readWhole() error {
 	var newest *image
 	f.locked(func() { newest = f.images[len(f.images)-1] })
 	defer m.detach(vm)
-	g, uri := m.newGuest(newest, vm)
+	g, uri := m.newGuest(newest, vm, vm)
 	if g == nil {
 		return fmt.Errorf("%s could not attach %s", m.Name, newest.name)
 	}

@@ -144,8 +144,8 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 	}
 	s := newSetup(t)
 	s.hosts = 3
-	everyHost := powerLoss
-	everyHost.count = s.hosts
+	everyHost, everyCache := powerLoss, damage
+	everyHost.count, everyCache.count = s.hosts, s.hosts
 	for _, c := range []struct {
 		plant     string
 		breaks    check.Promise
@@ -153,6 +153,7 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 		faults    []fault // for the hosts
 	}{
 		{"advertise-early", check.HonestAdverts, false, slices.Repeat([]fault{everyHost}, 6)},
+		{"trust-cache", check.HonestAdverts, false, []fault{everyCache}},
 		{"skip-hash", check.RightBytes, true, nil},
 		{"serve-overlay", check.PrivateWrites, false, []fault{{kind: "pause", strike: pause}}},
 		{"drop-write", check.KeptWrites, false, []fault{{kind: "pause", strike: pause}}},

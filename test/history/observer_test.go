@@ -22,6 +22,10 @@ import (
 	"swarmboot/test/history/check"
 )
 
+// sweepStep is how many advertised pieces are asked for at a time, in order, of a host whose cache was
+// tampered with. Other hosts' advertisements are only sampled.
+const sweepStep = 32
+
 // observe is a peer that subscribes to a host's advertisements, and asks it both for what it
 // advertised and for its guests' writes. It dials from the host's own network, so no cut hides anything.
 func (m *machine) observe(ctx context.Context, namespace string) (err error) {
@@ -87,18 +91,25 @@ func (m *machine) observeLife(ctx context.Context, config *tls.Config, random *r
 			caller.Send(&wire.Message{Kind: wire.Ask, Name: name, Mode: wire.Held, Urgency: piece.Idle, Time: time.Second})
 		}
 	}
+	askFor := func(advertised uint64) {
+		if name, ok := f.names[advertised]; ok {
+			ask(name, true)
+		}
+	}
 	asking := make(chan struct{})
 	go func() {
 		defer close(asking)
+		swept := 0 // of life.Adverts
 		for retry.Sleep(ctx, 100*time.Millisecond) {
 			f.locked(func() {
 				for _, name := range m.private {
 					ask(name, false)
 				}
 				if m.private = nil; len(life.Adverts) > 0 {
-					if name, ok := f.names[life.Adverts[random.IntN(len(life.Adverts))]]; ok {
-						ask(name, true)
-					}
+					askFor(life.Adverts[random.IntN(len(life.Adverts))])
+				}
+				for end := min(swept+sweepStep, len(life.Adverts)); life.Tainted && swept < end; swept++ {
+					askFor(life.Adverts[swept])
 				}
 			})
 		}

@@ -145,7 +145,7 @@ func (f *farm) keepHouse(ctx context.Context) {
 			f.publishAs(removed[len(removed)-1].name, removed[len(removed)-1])
 		case len(removed) > 0:
 			host, vm := f.hosts[random.IntN(len(f.hosts))], fmt.Sprint("ghost", n)
-			host.attach(removed[max(0, len(removed)-1-random.IntN(3))], vm)
+			host.attach(removed[max(0, len(removed)-1-random.IntN(8))], vm)
 			host.detach(vm)
 		}
 	}

@@ -83,6 +83,11 @@ func failed(faults []Fault, machines ...string) (n int) {
 	return n
 }
 
+// isolated reports whether the faults struck a host, or every origin.
+func (c *checker) isolated(faults []Fault, host string) bool {
+	return failed(faults, host) > 0 || failed(faults, c.Origins...) == len(c.Origins)
+}
+
 // usage compares the last quarter of each process's samples with the second, by which time it is warm.
 func (c *checker) usage() {
 	const growth, spareBytes, spareDescriptors = 1.2, 8 << 20, 8

@@ -55,6 +55,11 @@ func TestRules(t *testing.T) {
 		r.Disks = []*Disk{{Image: "a", Attached: attached, Ops: []Op{{Span: at(9, 69), Error: "EIO"}}}}
 		return r
 	}
+	attachWhileCut := func(cut Span) Record {
+		r := after(removed, Command{Verb: "attach", Name: "a", Host: "h0", Digest: "d", Span: at(20, 21)})
+		r.Faults = down(cut, "h0")
+		return r
+	}
 	usage := func(last Usage) Record {
 		return Record{Usage: map[string][]Usage{"h0": {{1, 1}, {100 << 20, 50}, {100 << 20, 50}, last}}}
 	}
@@ -78,12 +83,16 @@ func TestRules(t *testing.T) {
 		{"a flushed write lost", KeptWrites, Record{Lives: powerLost, Disks: guest(op(Write, 1, 2), op(Flush, 3, 4), read(12, 13, image))}},
 		{"a flush beside the write", "", Record{Lives: powerLost, Disks: guest(op(Write, 1, 3), op(Flush, 2, 4), read(12, 13, image))}},
 		{"a write cut off", "", Record{Faults: restart, Lives: killed, Disks: guest(broken(op(Write, 9, 10)), read(12, 13, wrote(0)))}},
+		{"a write cut off, over a later one", KeptWrites, Record{Faults: restart, Lives: killed,
+			Disks: guest(broken(op(Write, 9, 10)), op(Write, 12, 13), read(14, 15, wrote(0)))}},
 		{"a break noticed late", "", Record{Faults: restart, Lives: killed, Disks: guest(broken(op(Read, 12, 13)))}},
 		{"a break after reconnecting", TimelyReads, Record{Faults: restart, Lives: killed, Disks: guest(broken(Op{Span: at(12, 13), Dialled: 11 * time.Second}))}},
 		{"a break with no restart", TimelyReads, Record{Faults: restart, Disks: guest(broken(op(Read, 9, 10)))}},
 		{"an I/O error", TimelyReads, Record{Faults: restart, Lives: killed, Disks: guest(Op{Span: at(9, 10), Error: "EIO"})}},
 		{"late, with a tenth down", TimelyReads, Record{Faults: down(at(0, 5), "h1", "o0"), Disks: late}},
 		{"late, with a fifth down", "", Record{Faults: down(at(0, 5), "h1", "h2"), Disks: late}},
+		{"late, with one host down after another", TimelyReads, Record{Faults: append(down(at(0, 1), "h1"), down(at(2, 5), "h2")...), Disks: late}},
+		{"late, before a fifth went down", TimelyReads, Record{Faults: down(at(4, 5), "h1", "h2"), Disks: late}},
 		{"late, with no origin", "", Record{Faults: down(at(0, 5), "o0", "o1"), Disks: late}},
 		{"late, on the failed host", "", Record{Faults: down(at(0, 5), "h0"), Disks: late}},
 
@@ -102,9 +111,13 @@ func TestRules(t *testing.T) {
 		{"a name with new bytes", FixedNames, after(Command{Verb: "publish", Name: "a", Digest: "d", Span: at(5, 6)})},
 		{"a removed image not found", "", after(removed, attach(1, ""))},
 		{"a removed image attached", FixedNames, after(removed, attach(0, "d"))},
+		{"a removal that a host missed", "", attachWhileCut(at(3, 21))},
+		{"a removal that a host forgot", FixedNames, attachWhileCut(at(19, 21))},
 		{"a removed name published", FixedNames, after(removed, Command{Verb: "publish", Name: "a", Digest: "d", Content: "c", Span: at(5, 6)})},
 		{"an old image collected", "", after(next, gc, attach(1, ""))},
 		{"the newest image collected", KeptImages, after(gc, attach(1, ""))},
+		{"an image collected while in use", KeptImages, Record{Commands: []Command{published, next, gc},
+			Disks: []*Disk{{Image: "a", Attached: at(2, 3), Ops: []Op{op(Flush, 7, 8)}}}}},
 		{"gc under a VM", TimelyReads, failsAfterRemoval(at(2, 2))},
 		{"gc before an attach from memory", TimelyReads, failsAfterRemoval(at(7, 8))},
 		{"an image published after a failed gc", KeptImages, Record{Commands: []Command{

@@ -44,7 +44,7 @@ func (c *checker) changes(d *Disk) (all []*change) {
 		}
 		w := &change{Op: op, number: i, done: never, lost: never}
 		all = append(all, w)
-		if op.Error != "" { // it may land at any time, or not at all
+		if op.Error != "" { // it may or may not have landed
 			continue
 		}
 		w.done = op.End
@@ -97,7 +97,7 @@ func judge(read *Op, got Content, changes []*change) (promise Promise, why, over
 	once := got.Image // the sector did hold this at some time
 	for _, w := range changes {
 		if w.Start < read.End && (w.Kind == Zero && got.Zeros || got.Written && got.Write == w.number) {
-			if once = true; latest == nil || w.done >= latest.Start {
+			if once = true; latest == nil || w.End >= latest.Start {
 				return "", "", ""
 			}
 		}
@@ -129,7 +129,7 @@ func (c *checker) service(d *Disk) {
 			}
 			c.violate(promise, "%s on %s: the %v at %v failed: %s; faults: %v", d.VM, d.Host, op.Kind, op.Span, op.Error, faults)
 		case op.Kind != Read:
-		case failed(faults, d.Host) > 0 || 10*failed(faults, c.Hosts...) > len(c.Hosts) || failed(faults, c.Origins...) == len(c.Origins):
+		case !c.hasDeadline(d.Host, op.Span):
 			c.Judged["reads with no deadline"]++
 		default:
 			if len(faults) > 0 {
@@ -141,6 +141,16 @@ func (c *checker) service(d *Disk) {
 			}
 		}
 	}
+}
+
+// hasDeadline reports whether the farm was healthy at every moment until a read was due. Faults that
+// only follow one another do not add up, and one that begins when the read is already late excuses nothing.
+func (c *checker) hasDeadline(host string, read Span) bool {
+	return !slices.ContainsFunc(c.faultsIn(Span{read.Start, min(read.End, read.Start+readDeadline)}), func(f Fault) bool {
+		moment := max(f.Start, read.Start)
+		atOnce := c.faultsIn(Span{moment, moment})
+		return c.isolated(atOnce, host) || 10*failed(atOnce, c.Hosts...) > len(c.Hosts)
+	})
 }
 
 // nodeEnded reports whether a fault may have ended one of a host's processes during a span.

@@ -5,8 +5,12 @@ import (
 	"time"
 )
 
-// memoryWait is how long attach waits for the origins before it trusts the host's memory.
-const memoryWait = 500 * time.Millisecond
+const (
+	// memoryWait is how long attach waits for the origins before it trusts the host's memory.
+	memoryWait = 500 * time.Millisecond
+	// hearingTime is enough for a host to reach an origin again, and to save the removals that it hears of.
+	hearingTime = 5 * time.Second
+)
 
 // name is the history of one image's name. Times are never if the event did not happen.
 type name struct {
@@ -38,6 +42,8 @@ func (c *checker) names() {
 			c.Judged["publishes refused"]++
 		case cmd.Verb == "attach" && n != nil:
 			c.attach(n, cmd)
+		case cmd.Verb == "gc" && cmd.Exit == exitDone:
+			c.spared(cmd)
 		case cmd.Verb == "verify" && cmd.Exit != exitDone:
 			c.violate(KeptImages, "%s at %v failed: %s", cmd.Verb, cmd.Span, cmd.Error)
 		}
@@ -109,7 +115,7 @@ func (c *checker) attach(n *name, cmd Command) {
 	if cmd.Exit == exitDone {
 		c.bound(n, cmd.Name, cmd.Digest, "attach", cmd.Span)
 	}
-	if n.removed < cmd.Start && !c.fromMemory(cmd.Host, cmd.Span) {
+	if n.removed < cmd.Start && (!c.fromMemory(cmd.Host, cmd.Span) || c.inTouch(cmd.Host, Span{n.removed, cmd.Start})) {
 		if c.Judged["attaches of removed images"]++; cmd.Exit == exitDone {
 			c.violate(FixedNames, "attach on %s at %v found the removed name %s; faults: %v", cmd.Host, cmd.Span, cmd.Name, faults)
 		}
@@ -118,8 +124,28 @@ func (c *checker) attach(n *name, cmd Command) {
 
 // fromMemory reports whether an attach may have had no origin's answer.
 func (c *checker) fromMemory(host string, attach Span) bool {
-	faults := c.faultsIn(attach)
-	return attach.took() >= memoryWait || failed(faults, host) > 0 || failed(faults, c.Origins...) == len(c.Origins)
+	return attach.took() >= memoryWait || c.isolated(c.faultsIn(attach), host)
+}
+
+// inTouch reports whether a host and some origin were both sound for hearingTime on end, within a span.
+func (c *checker) inTouch(host string, s Span) bool {
+	soundFrom := func(start time.Duration) bool {
+		return start+hearingTime <= s.End && !c.isolated(c.faultsIn(Span{start + 1, start + hearingTime}), host)
+	}
+	return soundFrom(s.Start) || slices.ContainsFunc(c.faultsIn(s), func(f Fault) bool { return soundFrom(f.End) })
+}
+
+// spared checks that a gc removed the name of no image that a VM stood on throughout. A hold that
+// was taken during a fault may have reached one origin only, which may since have lost its disk.
+func (c *checker) spared(gc Command) {
+	for _, d := range c.Disks {
+		if len(d.Ops) == 0 || d.Attached.End > gc.Start || d.Ops[len(d.Ops)-1].End < gc.End || len(c.faultsIn(d.Attached)) > 0 {
+			continue
+		}
+		if c.Judged["VMs that met a gc"]++; slices.Contains(gc.Removed, d.Image) {
+			c.violate(KeptImages, "gc at %v removed %s from under %s", gc.Span, d.Image, d.VM)
+		}
+	}
 }
 
 func (c *checker) store(store Store) {
