@@ -34,6 +34,22 @@ func TestTheConfigFileSuppliesRequiredFlags(t *testing.T) {
 	}
 }
 
+func TestPublishGoesWhereTheCommandLineSays(t *testing.T) {
+	t.Setenv("SWARMBOOT_CONFIG", configFile(t, "store = 'file'\n[publish]\nto = ['file:1']"))
+	for flags, want := range map[string][]string{"": {"file:1"}, "--store typed": nil, "--to typed:1": {"typed:1"}} {
+		line, _, err := parse(strings.Fields("publish image --name rc " + flags))
+		if err != nil {
+			t.Fatal(err)
+		}
+		if got := line.Image.Publish.To; !slices.Equal(got, want) {
+			t.Errorf("with %q it publishes to %v, not %v", flags, got, want)
+		}
+	}
+	if _, _, err := parse(strings.Fields("publish image --name rc --store typed --to typed:1")); err == nil {
+		t.Error("two destinations were accepted")
+	}
+}
+
 func TestExitCodes(t *testing.T) {
 	t.Setenv("SWARMBOOT_CONFIG", configFile(t, ""))
 	empty := t.TempDir()

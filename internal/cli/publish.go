@@ -6,7 +6,9 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"slices"
 
+	"github.com/alecthomas/kong"
 	"github.com/dustin/go-humanize"
 	"github.com/vbauerster/mpb/v8"
 	"github.com/vbauerster/mpb/v8/decor"
@@ -38,8 +40,17 @@ type publishCommand struct {
 
 var codecs = map[string]piece.Codec{"zstd": piece.Zstd, "lz4": piece.LZ4}
 
-// Validate is called by the parser.
-func (c *publishCommand) Validate() error {
+// Validate is called by the parser. A --store that was typed overrides origins from the config file or the environment.
+func (c *publishCommand) Validate(ctx *kong.Context) error {
+	typed := func(flag string) bool {
+		return slices.ContainsFunc(ctx.Path, func(p *kong.Path) bool { return p.Flag != nil && p.Flag.Name == flag && !p.Resolved })
+	}
+	if typed("store") {
+		if typed("to") {
+			return errors.New("give --store or --to, not both")
+		}
+		c.To = nil
+	}
 	if c.Store == "" && len(c.To) == 0 {
 		return errors.New("say where to, with --store or --to")
 	}
