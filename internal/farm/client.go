@@ -136,8 +136,14 @@ func (c *Client) post(ctx context.Context, origin, path string, body io.Reader) 
 	return response.Body, nil
 }
 
-// unreachable describes a broken connection, which is worth retrying unless a key is at fault.
+// noControl is how crypto/tls words a server's refusal of the control protocol. It has no exported type.
+const noControl = "remote error: tls: no application protocol"
+
+// unreachable describes a broken connection, which is worth retrying unless a key or the address is at fault.
 func (c *Client) unreachable(origin string, err error) error {
+	if strings.Contains(err.Error(), noControl) {
+		return fmt.Errorf("%s is not an origin: it may be a host (%w)", origin, err)
+	}
 	err = fmt.Errorf("origin %s: %w", origin, c.ring.Explain(err))
 	if errors.Is(err, keys.ErrWrongKey) {
 		return err

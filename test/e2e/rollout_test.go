@@ -85,6 +85,7 @@ func TestANodeKeyCanOnlyBeANode(t *testing.T) {
 	o.fails("keygen --from node.key --role origin --out origin.key", 1, "only a farm's key")
 
 	// The other side checks too: a host that is named as an origin is not believed.
+	o.fails("images --origins "+o.Hosts[1].Addr, 1, "is not an origin")
 	ring, err := keys.Load(o.Key)
 	check(t, err)
 	config, err := ring.Client(keys.Node, keys.Origin)
