@@ -7,6 +7,8 @@ import (
 	"strings"
 	"text/tabwriter"
 	"time"
+
+	"github.com/dustin/go-humanize/english"
 )
 
 type statusCommand struct{ dataFlag }
@@ -20,7 +22,7 @@ func (c *statusCommand) Run(e *env) error {
 		table := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
 		defer table.Flush()
 		fmt.Fprintf(table, "node\t%s, rack %q, version %s, up %s\n", s.Addr, s.Rack, s.Version, time.Since(s.Started).Round(time.Second))
-		fmt.Fprintf(table, "members\t%d, with %d links\n", s.Members, s.Links)
+		fmt.Fprintf(table, "members\t%d, with %s\n", s.Members, english.Plural(s.Links, "link", ""))
 		fmt.Fprintf(table, "received\t%s from peers (%s from other racks), %s from origins\n",
 			binarySize(s.FromPeers), binarySize(s.FromOtherRacks), binarySize(s.FromOrigins))
 		fmt.Fprintf(table, "sent\t%s\n", binarySize(s.Sent))

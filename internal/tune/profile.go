@@ -24,6 +24,7 @@ func Profile(addr, dir string) (stop func() error, err error) {
 	if dir == "" {
 		return server.Close, nil
 	}
+	_ = os.MkdirAll(dir, 0o700) // Create reports a failure
 	stem := filepath.Join(dir, fmt.Sprint(os.Getpid()))
 	cpu, err := os.Create(stem + ".cpu")
 	if err == nil {
