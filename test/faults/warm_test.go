@@ -14,8 +14,10 @@ import (
 func TestWarming(t *testing.T) {
 	t.Parallel()
 	const image, scale = "gen:512MiB", 0.15
-	f := newFarm(t, image, rig.Config{Hosts: 3, NodeFlags: []string{noFill}})
+	f := newFarm(t, image, rig.Config{Hosts: 3})
 	veteran, cold, told := f.Hosts[0], f.Hosts[1], f.Hosts[2]
+	// The cap would stop warming on publish too. The veteran's guests never idle, so it fills nothing anyway.
+	cold.Flags, told.Flags = []string{noFill}, []string{noFill}
 	f.start(veteran.Only())
 	for vm := range 3 {
 		f.boot(veteran.Only(), f.boots(scale, 0))
