@@ -46,7 +46,7 @@ func (s *storm) served(ctx context.Context, faults *schedule) []seed.Stats {
 		return nil
 	}
 	served, err := s.askOrigins(ctx, s.rig.Origins)
-	if err != nil {
+	if err != nil && ctx.Err() == nil {
 		s.Say("the origins' own counts are missing: %v", err)
 	}
 	return served
