@@ -109,6 +109,9 @@ func (s *Scheduler) trusted(p *peer) bool {
 // Other links stay while they are used.
 func (s *Scheduler) linkNeighbours() {
 	for _, p := range s.peers.all {
+		if !p.neighbour {
+			p.redialAt = 0 // should it now be one, it is dialled at once; others keep their back-off
+		}
 		p.inRow, p.neighbour = false, p.origin
 		s.placePeer(p)
 	}
@@ -122,7 +125,7 @@ func (s *Scheduler) linkNeighbours() {
 		s.peer(addr).neighbour = true
 	}
 	for _, p := range s.peers.all {
-		if p.neighbour && p.state == broken || p.origin && p.state == unlinked {
+		if p.origin && p.state == unlinked {
 			s.dial(p)
 		}
 		s.subscribe(p)
