@@ -89,6 +89,7 @@ func (f *Finder) find(hint key, matches func(decoded []byte) bool) (piece.Ref, b
 			continue
 		}
 		if decoded, err := piece.Decode(plainBuf[:], stored); err == nil && matches(decoded) {
+			f.store.bad.Delete(e.location) // or it would be neither sent again nor counted as held
 			return piece.Ref{Name: name, Size: e.size}, true
 		}
 	}

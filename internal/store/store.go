@@ -145,8 +145,9 @@ func (s *Store) readFrom(t *table, name piece.Name, buf []byte) ([]byte, error) 
 		stored, err := s.readCopy(t, e.location, name, buf)
 		if err == nil {
 			return stored, nil
+		} else if errors.Is(err, ErrDamaged) {
+			damage = err
 		}
-		damage = err
 	}
 	if damage != nil {
 		return nil, fmt.Errorf("piece %s: a good copy was %w: %w", name, ErrNotFound, damage)
@@ -157,8 +158,12 @@ func (s *Store) readFrom(t *table, name piece.Name, buf []byte) ([]byte, error) 
 func (s *Store) readCopy(t *table, at location, name piece.Name, buf []byte) ([]byte, error) {
 	p := t.packs[at.pack]
 	stored, err := s.files.read(s.fs, p, at, buf)
-	if err == nil && piece.Sum(stored) != name {
-		err = errors.New("wrong hash")
+	if err == nil {
+		if sum := piece.Sum(stored); keyOf(sum) != keyOf(name) {
+			err = errors.New("wrong hash")
+		} else if sum != name { // the copy is sound, and the name only begins like its own
+			return nil, ErrNotFound
+		}
 	}
 	if err != nil {
 		s.bad.Store(at, nil)

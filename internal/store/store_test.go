@@ -147,6 +147,35 @@ func TestOpenFilesAreBounded(t *testing.T) {
 	}
 }
 
+func TestAskingForANearNameCondemnsNothing(t *testing.T) {
+	s, a := open(t, crashfs.New(1), "store"), newImage("a", 0, 10, 1)
+	must(t, a.publish(s))
+	name := piece.Sum(a.pieces[0])
+	near := name
+	near[len(near)-1] ^= 1
+	if got, err := s.Read(near); got != nil || !errors.Is(err, ErrNotFound) || errors.Is(err, ErrDamaged) {
+		t.Errorf("got %d bytes and %v", len(got), err)
+	}
+	if !s.Has(name) {
+		t.Error("the sound piece counts as damaged")
+	}
+}
+
+// A publisher does not send what Find has found, so binding must not miss it.
+func TestAPieceThatIsFoundSoundIsHeldAgain(t *testing.T) {
+	s, a := open(t, crashfs.New(1), "store"), newImage("a", 0, 10, 1)
+	must(t, a.publish(s))
+	name := piece.Sum(a.pieces[0])
+	s.bad.Store(s.recent().entries.find(keyOf(name))[0].location, nil) // as after a passing read error
+	plain, decodeErr := piece.Decode(nil, a.pieces[0])
+	finder, err := s.NewFinder(t.Context())
+	must(t, decodeErr, err)
+	defer finder.Close()
+	if _, found := finder.Find(plain); !found || !s.Has(name) {
+		t.Errorf("found: %v; held: %v", found, s.Has(name))
+	}
+}
+
 func TestDamageStaysLocalAndIsRepaired(t *testing.T) {
 	a, b := newImage("a", 0, 600, 1), newImage("b", 1000, 1010, 1)
 	lastPack := func(s *Store) string { return s.path(packsDir, slices.Max(mustList(t, s, packsDir))) }
