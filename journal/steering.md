@@ -96,3 +96,8 @@ private files are at most 512 KiB, which flatters the 256 KiB allowance; with no
 
 The first version fetched with `Get` at Idle urgency, which tells when a batch has arrived. But `Get` starts at once, past the wait
 for an idle link and the rate cap. Fill now uses the prefetch queue and polls the cache.
+
+## The window is now 96
+
+The model has no processor costs. On real processes, 96 pieces in batches of 48 beat 32 by a second, because requests travel in fewer
+messages ([cpu.md](cpu.md)). In the model the wider window is within 5% in every case but `private`, which went from 6.87 to 7.52 s.
