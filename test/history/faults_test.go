@@ -123,8 +123,26 @@ func losePower(m *machine, _ func()) error {
 
 func lie(m *machine, hold func()) error {
 	err := errors.Join(m.end(rig.Group.Kill, false), m.start(check.Life{Lying: true}))
+	if err == nil && !m.isHost() {
+		err = m.farm.awaitColdImage()
+	}
 	hold()
 	return errors.Join(err, m.end(rig.Group.Kill, false), m.start(check.Life{}))
+}
+
+// awaitColdImage waits for two more images, one of which shares nothing with the rest.
+// Until then the swarm may hold all that guests read, and nobody would hear an origin's lies.
+func (f *farm) awaitColdImage() error {
+	published := func() (n int) {
+		f.locked(func() { n = len(f.images) + len(f.removed) })
+		return n
+	}
+	for want, deadline := published()+2, time.Now().Add(patience); published() < want; time.Sleep(50 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			return errors.New("nothing was published")
+		}
+	}
+	return nil
 }
 
 // tamper changes a cache or a store while its daemon is down.

@@ -144,17 +144,18 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 	}
 	s := newSetup(t)
 	s.hosts = 3
-	everyHost, everyCache := powerLoss, damage
-	everyHost.count, everyCache.count = s.hosts, s.hosts
+	everyHost, everyCache, everyOrigin := powerLoss, damage, lying
+	everyHost.count, everyCache.count, everyOrigin.count = s.hosts, s.hosts, 2
 	for _, c := range []struct {
 		plant     string
 		breaks    check.Promise
 		falseData bool
-		faults    []fault // for the hosts
+		faults    []fault // for the hosts, but origins do the lying
 	}{
 		{"advertise-early", check.HonestAdverts, false, slices.Repeat([]fault{everyHost}, 6)},
 		{"trust-cache", check.HonestAdverts, false, []fault{everyCache}},
 		{"skip-hash", check.RightBytes, true, nil},
+		{"skip-hash", check.HonestAdverts, false, []fault{everyOrigin}}, // with only the lies that a real run has
 		{"serve-overlay", check.PrivateWrites, false, []fault{{kind: "pause", strike: pause}}},
 		{"drop-write", check.KeptWrites, false, []fault{{kind: "pause", strike: pause}}},
 		{"skip-flush", check.KeptWrites, false, slices.Repeat([]fault{everyHost}, 3)},
@@ -168,7 +169,11 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 				if c.falseData {
 					return f.hosts[0].readWhole()
 				}
-				return f.lane(ctx, f.hosts, c.faults, time.Second, f.now()+8*time.Second)
+				victims := f.hosts
+				if c.faults[0].kind == lying.kind {
+					victims = f.origins
+				}
+				return f.lane(ctx, victims, c.faults, time.Second, f.now()+8*time.Second)
 			})
 			if len(verdict.Violations[c.breaks]) == 0 {
 				t.Fatalf("promise %s seemed to hold; the verdict: %+v", c.breaks, verdict)
