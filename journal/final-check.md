@@ -1,0 +1,82 @@
+# The final check
+
+The promises were listed again from the design and the docs, by a model that wrote none of the code or tests, before it read
+the [history check](history-check.md). Then the README and the operator's pages were followed in a fresh clone.
+
+## What the history check let through
+
+| Gap | Now |
+|---|---|
+| A read lost its deadline if two hosts failed at any time during it. A long stall runs into the next fault, so it excused itself | Only faults at the same moment, within the read's first 2 s, count |
+| Any slow attach, or any on a failed host, could return a removed name, however old the removal | Excused only until the host and an origin have been sound for 5 s |
+| A write that a restart cut off could surface at any time, even over later writes | A later acknowledged write must cover it |
+| Nothing checked that `gc --keep-last` spares the name of an image in use | Checked, for VMs attached outside faults |
+| No VM's name was used twice | Half of the VMs reuse one |
+| After a cache was damaged, only ten advertised pieces a second were asked for, and no planted bug tested the recheck at start | They are asked for in order, 320 a second. A new planted bug shows that this catches it |
+| An origin could lie for its 3 s while nobody fetched from it | It lies until an image that no host has is published |
+
+The check still leaves out FUA, block status, several connections to a disk, and read-only, kept or limited disks.
+[docs/promises.md](../docs/promises.md#the-history-check) lists what it does not see.
+
+## Two earlier changes to tests
+
+**"Put a lie in front of a guest for certain when the hash check is skipped" (52dec2b).** The assertion and the run without planted
+bugs were unchanged, so the product was judged as strictly. But the planted bug proved less: that the checker knows a wrong byte,
+no longer that a real run's lies would expose a skipped hash. Tried with those lies alone, the bug broke no promise in 1 run of 10.
+That is the last gap above. Both forms are now planted; the second was caught in 143 runs of 143.
+
+**`TestBothOriginsAreGone` waits for the saved roster and image names.** That is less strict than its first draft, which was never
+committed. A host killed within 2 s of learning either, and back while every origin is down, lacks it until an origin returns.
+No byte is wrong, and the numbered promises do not cover it. Closing the window would put a sync into `attach`, so the wait stays and
+docs/hosts.md now states the limit.
+
+## The soak
+
+`TMPDIR=/dev/shm go test ./test/history -v -timeout 30m -soak 20m -seed 2`, once, at 0464f8b, as root, on 28 cores of an AMD EPYC
+virtual machine whose other 4 were busy. It passed. It had all the changes above but the last,
+though hosts did shun a lying origin 245 times, and it came before the fix to the store below.
+
+| Figure | |
+|---|---|
+| Faults, VMs | 540 and 3,004, in 20 min 19 s |
+| Reads | 2,403,108, none wrong. 1,710,854 had a deadline during a fault, and 338,796 had none |
+| Slowest read with a deadline | 1.62 s. Its cause was not recorded |
+| Writes | 563,014; 48,896 were flushed and then met a power loss. None was lost |
+| Advertised pieces that met a power loss | 77,228 |
+| Publishes; removals; attaches of removed names | 366; 295; 506 judged, all refused |
+
+| Medians by quarter | Memory, MB | Descriptors |
+|---|---|---|
+| A host | 192, 201, 204, 203 | 58, 61, 60, 60 |
+| A host with a 4 MiB cache | 193, 200, 204, 204 | 58, 58, 57, 58 |
+| An origin | 62, 70, 71, 76 | 74, 74, 79, 74 |
+
+The origin is within the limit, but had not levelled off. It remembers 10,000 ended VMs, which may be why; that was not examined.
+
+## A publish that could never finish
+
+With origins that lied for longer, to hosts that skip hashes, nothing was published for a minute in 1 run of 12, and then for 25 s in
+2 of 92. The first guesses, a wrong exit code or a deadlock between leases, were wrong: 94 publishes under killed origins all ended well.
+The commands' errors showed the cause. A host believed a false index page, and asked for a name with one bit changed. The store keys
+pieces by half of their name, so it read the sound copy, saw another hash and marked that copy as damaged. `publish` was told that the
+origin had the content, and binding that it had not. A passing read error would have led to the same loop. Both halves are fixed in cd8a844.
+
+## As a newcomer
+
+A fresh clone, a user without root, empty Go caches, and 2 cores.
+
+| Step | Took |
+|---|---|
+| Fetching modules from a nearby proxy; building | 2 s; 28 s |
+| `go run ./cmd/swarmboot demo`, once built | 13 s, with a slowest boot of 5.9 s |
+| The README's test command, at 6c6a39f, with a warm build cache | 6 min 47 s: 1,113 passed, 12 skipped for want of root, and 2 tools that need a flag |
+
+| Found | Fix |
+|---|---|
+| The test command failed. `TestWarming` capped background traffic at 1 KB/s, and warming on publish had since come under that cap | The host that must warm has no cap. The assertions are unchanged |
+| With the deployment guide's config file, `publish --store DIR` ignored DIR and bound the name on the farm | A typed `--store` wins |
+| `--origins` naming a host gave a TLS alert and exit 75 | It says so, and exits 1 |
+| `--cpu-profile` needed its folder to exist | It makes it |
+
+Not tried: systemd, libvirt, installing the package, and the benchmarks but `publish.sh`. `verify` can print "checked 1 image: 2 damaged",
+since its total leaves out removed images that are in use.
