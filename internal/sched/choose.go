@@ -150,13 +150,14 @@ func (s *Scheduler) holder(f *fetch) *peer {
 	return s.firstWorthAsking(f, []string{f.lead})
 }
 
-// origin returns the origin to ask. An origin whose link is busy is waited for. One that
-// is not trusted is asked only by a fetch that is waiting for no other origin.
+// origin returns the origin to ask. An origin whose link is busy is waited for, and so is the host
+// that an origin named, whose copy may still be on that link. An origin that is not trusted is
+// asked only by a fetch that is waiting for no other origin.
 func (s *Scheduler) origin(f *fetch) *peer {
 	var lastResort *peer
 	waiting := false
 	for _, a := range f.asks {
-		if a.peer.origin && s.trusted(a.peer) && !s.withholds(f, a) {
+		if s.trusted(a.peer) && (a.peer.origin && !s.withholds(f, a) || f.insist && a.peer.addr == f.lead) {
 			return nil
 		}
 		waiting = waiting || a.peer.origin
@@ -198,7 +199,14 @@ func (s *Scheduler) insist(f *fetch) {
 			best = p
 		}
 	}
-	if f.insist = true; best != nil {
+	first := !f.overdue
+	f.overdue = true
+	switch {
+	case best == nil:
+	case first && s.delay(best) >= probeAfter:
+		s.ask(f, best, wire.Routed) // a second copy would only lengthen its queue, so it may still refuse
+	default:
+		f.insist = true
 		s.ask(f, best, wire.Insist)
 	}
 }

@@ -32,6 +32,7 @@ type fetch struct {
 	insistAt time.Duration // 0 unless a guest on this host is waiting
 	retryAt  time.Duration // 0 unless this round has run out of peers
 	rounds   int
+	overdue  bool // insistAt has passed before
 }
 
 // ask is an open request to a peer.
