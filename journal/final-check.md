@@ -80,3 +80,31 @@ A fresh clone, a user without root, empty Go caches, and 2 cores.
 
 Not tried: systemd, libvirt, installing the package, and the benchmarks but `publish.sh`. `verify` can print "checked 1 image: 2 damaged",
 since its total leaves out removed images that are in use.
+
+## After the scheduler changed
+
+"Do not let hedges fetch a second copy from an overloaded origin" (5f1f28b) came after all of the above. So
+`TMPDIR=/dev/shm go test ./test/history -v -timeout 12m -soak 7m -seed 5` ran once at that commit, as root, on 32 cores shared with
+other tests. It passed.
+
+| Figure | |
+|---|---|
+| Faults, VMs | 187 and 1,075, in 7 min 12 s |
+| Reads | 836,822, none wrong. 601,046 had a deadline during a fault, and 115,607 had none |
+| Slowest read with a deadline | 1.025 s |
+| Writes | 195,931; 22,931 were flushed and then met a power loss. None was lost |
+| Last quarter | Both hosts 200 MB, with 59 and 57 descriptors; the origin 67 MB and 71 |
+
+Reading the change found a case that the soak does not deal: an origin names a holder that answers pings but sends nothing.
+The scheduler alone, with scripted peers and a simulated clock, took this long for one piece:
+
+| Fetch | At 3ed7941 | At 5f1f28b |
+|---|---|---|
+| A guest's read; origins answer in 1 ms | 0.22 s | 0.80 s |
+| A guest's read; origins answer in 50 ms | 0.31 s | 1.35 s |
+| Prefetch | 3.0 to 3.1 s | Not done after 10 minutes |
+
+A read that lacks an index page fetches it before the piece, so two such waits could pass 2 s. That was not seen on real processes.
+
+The change to `TestWarming` (98a28b2) left it as strict. The host that lost its cap fetched 74.8 MB before the release,
+and 74.9 MB with the cap (one run each), so background fill does not help it pass.
