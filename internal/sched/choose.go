@@ -16,6 +16,8 @@ const (
 	// A guest's read goes to an origin after insistAfter, whatever the budget says,
 	// and to another every insistEvery.
 	insistAfter, insistEvery = 800 * time.Millisecond, 500 * time.Millisecond
+	// A holder that a busy origin named is waited for this long before that origin is asked again.
+	holderPatience = 600 * time.Millisecond
 	// When nobody is left to ask, a new round starts after a pause that doubles.
 	minRetry, maxRetry = 50 * time.Millisecond, 800 * time.Millisecond
 	// Prefetch gives up after this many rounds.
@@ -150,14 +152,13 @@ func (s *Scheduler) holder(f *fetch) *peer {
 	return s.firstWorthAsking(f, []string{f.lead})
 }
 
-// origin returns the origin to ask. An origin whose link is busy is waited for, and so is the host
-// that an origin named, whose copy may still be on that link. An origin that is not trusted is
-// asked only by a fetch that is waiting for no other origin.
+// origin returns the origin to ask. An origin whose link is busy is waited for. One that is not
+// trusted is asked only by a fetch that is waiting for no other origin.
 func (s *Scheduler) origin(f *fetch) *peer {
 	var lastResort *peer
 	waiting := false
 	for _, a := range f.asks {
-		if s.trusted(a.peer) && (a.peer.origin && !s.withholds(f, a) || f.insist && a.peer.addr == f.lead) {
+		if s.trusted(a.peer) && (a.peer.origin && !s.withholds(f, a) || s.awaitsCopy(f, a)) {
 			return nil
 		}
 		waiting = waiting || a.peer.origin
@@ -171,6 +172,13 @@ func (s *Scheduler) origin(f *fetch) *peer {
 		}
 	}
 	return lastResort
+}
+
+// awaitsCopy reports that a request is to the host that an origin named, and that this host's
+// own copy may still be queued on a busy origin's link.
+func (s *Scheduler) awaitsCopy(f *fetch, a ask) bool {
+	return f.insist && a.peer.addr == f.lead && s.now-a.at < holderPatience &&
+		slices.ContainsFunc(s.peers.origins, func(p *peer) bool { return s.delay(p) >= probeAfter })
 }
 
 // withholds reports that an origin has not sent a piece that a guest waits for, though its link is
