@@ -54,4 +54,5 @@ case; they stay for the first.
 | Simulator | Two bad delegates in one row: the third found both out again, and a read took 600 ms | Halving a detour's hedge time left 519 ms. Now a detour skips the delegates that its sender gave up on |
 | Real processes | That change sent hedges to overloaded origins by a second path. They named the holder, whose copy was still queued, and the next hedge insisted: 1.58 copies | A named holder is waited for like the origin itself (1.01 to 1.19 in eight runs), and the request at 800 ms lets a busy origin refuse: 1.00 to 1.05 in 24 runs |
 | Scripted peers | That wait had no bound: a named holder that only answered pings cost a read 1.35 s, and stalled prefetch for good | It lasts 600 ms, and only while an origin is busy: 0.71 s, and 1.02 to 1.14 copies under overload. At 750 ms the read took over 1 s |
+| History check, seed 865907087 | With one origin down, a read took 2.014 s on a host whose own link had stopped crawling 0.4 s before | That host suspects everyone, so a read with no trusted peer now pings all suspects at once. The cause is inferred; TCP's own back-off may be another, and is not addressed |
 | 400 processes | A mass start dialled the neighbours of every partial roster: up to 245 links | Neighbours are dialled on first use until the roster has stood for 150 ms |

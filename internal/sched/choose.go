@@ -59,6 +59,9 @@ func (s *Scheduler) review(f *fetch) {
 			s.probe(a.peer)
 		}
 	}
+	if f.insistAt != 0 && !s.hopeful(f) {
+		s.reconsider()
+	}
 	if f.retryAt != 0 && s.now >= f.retryAt {
 		f.retryAt, f.tried = 0, f.tried[:0]
 	}

@@ -194,8 +194,24 @@ func (s *Scheduler) answeredPing(p *peer) {
 	took, patience := s.now-p.pingedAt, s.patience(p)
 	p.pinged, p.pingTook = false, max(min(took, maxPatience), p.pingTook*3/4)
 	s.peers.usualPing += (min(took, patience) - s.peers.usualPing) / 16
-	if took < patience {
-		p.lastPrompt, p.suspect = s.now, false
+	if took >= patience {
+		return
+	}
+	if p.suspect {
+		for _, f := range s.active {
+			f.retryAt = min(f.retryAt, s.now) // those that ran out of peers have one again
+		}
+	}
+	p.lastPrompt, p.suspect = s.now, false
+}
+
+// reconsider pings the suspects without waiting for their probation. If the trouble was this
+// host's own link, it suspects everyone, and would go on doing so long after the link recovered.
+func (s *Scheduler) reconsider() {
+	for _, p := range s.peers.all {
+		if p.suspect {
+			s.ping(p)
+		}
 	}
 }
 
