@@ -108,3 +108,8 @@ A read that lacks an index page fetches it before the piece, so two such waits c
 
 The change to `TestWarming` (98a28b2) left it as strict. The host that lost its cap fetched 74.8 MB before the release,
 and 74.9 MB with the cap (one run each), so background fill does not help it pass.
+
+"Bound the wait for a holder that an origin named" (90ce929) fixes that regression: the table's cases take 0.22 s, 0.71 s and 3.0 to 3.1 s,
+and its test fails on the scheduler of 5f1f28b. With an origin 200 ms away a read takes 1.20 s, so two such waits could still pass 2 s.
+`TMPDIR=/dev/shm go test ./test/history -v -timeout 5m -soak 3m -seed 9` ran once at that commit and passed: 83 faults and 438 VMs in 3 min 9 s;
+361,818 reads, none wrong, and 616 ms for the slowest with a deadline; 85,129 writes, of which 8,884 were flushed, met a power loss and were kept.
