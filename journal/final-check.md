@@ -113,3 +113,8 @@ and 74.9 MB with the cap (one run each), so background fill does not help it pas
 and its test fails on the scheduler of 5f1f28b. With an origin 200 ms away a read takes 1.20 s, so two such waits could still pass 2 s.
 `TMPDIR=/dev/shm go test ./test/history -v -timeout 5m -soak 3m -seed 9` ran once at that commit and passed: 83 faults and 438 VMs in 3 min 9 s;
 361,818 reads, none wrong, and 616 ms for the slowest with a deadline; 85,129 writes, of which 8,884 were flushed, met a power loss and were kept.
+
+## A late read at 90ce929
+
+A default run (seed 865907087) then found one read of 2.014 s; [routing.md](routing.md) has the case and the change, a2a8dba. The same seed
+gave 411 ms afterwards. A seed does not fix the timing, so one pass does not prove the cause. The scheduler's author made that run.
