@@ -51,7 +51,7 @@ func newHost(b *testing.B) *host {
 	h.cache, err = cache.Open(cache.Config{Dir: b.TempDir(), Limit: 20 << 30})
 	must(b, err)
 	b.Cleanup(func() { _ = h.cache.Close() })
-	entries, err := h.index.Lookup(b.Context(), piece.Demand, nil, 0, record.Size)
+	entries, err := h.index.Lookup(b.Context(), piece.Need{Urgency: piece.Demand}, nil, 0, record.Size)
 	must(b, err)
 	for _, e := range entries {
 		stored, err := pieces.Read(e.Ref.Name)

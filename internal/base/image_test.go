@@ -28,8 +28,8 @@ func (s *source) add(name piece.Name, stored []byte) error {
 	return nil
 }
 
-func (s *source) Get(ctx context.Context, ref piece.Ref, urgency piece.Urgency) ([]byte, error) {
-	if urgency != piece.Demand {
+func (s *source) Get(ctx context.Context, ref piece.Ref, need piece.Need) ([]byte, error) {
+	if need.Urgency != piece.Demand {
 		return nil, errors.New("a guest's read must be a demand")
 	}
 	if s.before != nil {
@@ -95,7 +95,7 @@ func (m *image) build(t testing.TB) {
 	digest, err := builder.Finish(int64(len(m.plain)))
 	must(t, err)
 	m.index = index.New(m, digest, int64(len(m.plain)))
-	_, err = m.index.Lookup(context.Background(), piece.Demand, nil, 0, m.index.Size())
+	_, err = m.index.Lookup(context.Background(), piece.Need{Urgency: piece.Demand}, nil, 0, m.index.Size())
 	must(t, err)
 }
 

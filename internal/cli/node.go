@@ -25,7 +25,7 @@ type nodeCommand struct {
 	Rack           string        `help:"This host's rack. A piece enters each rack once."`
 	CacheSize      config.Size   `default:"20GiB" help:"The most that the cache keeps on disk."`
 	BackgroundRate config.Rate   `placeholder:"RATE" help:"The most that background fill and warming on publish fetch, such as 10MB/s (default: no cap)."`
-	ReadPatience   time.Duration `default:"60s" help:"How long a read waits for a piece that nobody supplies before it fails."`
+	ReadPatience   time.Duration `default:"60s" help:"How long a read waits, while no origin that has its piece can be reached, before it fails."`
 	Monitor        string        `placeholder:"IP:PORT" help:"Where to serve metrics and health checks, or off (default: 127.0.0.1:7481, if it is free)."`
 
 	Pprof      string `hidden:"" placeholder:"IP:PORT" help:"Serve Go's profiles on this address."`

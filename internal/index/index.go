@@ -48,9 +48,9 @@ func (x *Index) Size() int64 { return x.top.rows[0].length }
 func (x *Index) Digest() piece.Name { return x.top.rows[0].ref.Name }
 
 // Lookup appends to dst the entries that overlap a range, in order.
-func (x *Index) Lookup(ctx context.Context, urgency piece.Urgency, dst []Entry, off, length int64) ([]Entry, error) {
+func (x *Index) Lookup(ctx context.Context, need piece.Need, dst []Entry, off, length int64) ([]Entry, error) {
 	return x.lookup(dst, off, length, func(parent *page, i int) (*page, error) {
-		return x.load(ctx, urgency, parent, i, true)
+		return x.load(ctx, need, parent, i, true)
 	})
 }
 
@@ -113,9 +113,9 @@ func (r *row) entry(base int64) Entry {
 // load fetches and parses a page. Every caller asks the source itself, which merges the
 // requests: that way a demand read promotes a prefetch of the page, and never inherits
 // another caller's cancellation. One of them parses.
-func (x *Index) load(ctx context.Context, urgency piece.Urgency, parent *page, i int, evict bool) (*page, error) {
+func (x *Index) load(ctx context.Context, need piece.Need, parent *page, i int, evict bool) (*page, error) {
 	r, s := &parent.rows[i], &parent.slots[i]
-	stored, err := x.source.Get(ctx, r.ref, urgency)
+	stored, err := x.source.Get(ctx, r.ref, need)
 	if err != nil {
 		return nil, fmt.Errorf("index page %s: %w", r.ref.Name, err)
 	}

@@ -23,7 +23,7 @@ type memory struct {
 
 var errAbsent = errors.New("absent")
 
-func (m *memory) Get(_ context.Context, ref piece.Ref, _ piece.Urgency) ([]byte, error) {
+func (m *memory) Get(_ context.Context, ref piece.Ref, _ piece.Need) ([]byte, error) {
 	m.gets.Add(1)
 	if stored, ok := m.pages[ref.Name]; ok {
 		return stored, nil
@@ -87,7 +87,7 @@ func TestIndexMatchesAList(t *testing.T) {
 			if got, ok := x.TryLookup(nil, off, length); ok && !slices.Equal(got, want) || !ok && got != nil {
 				r.Fatalf("TryLookup gave %v, %v; want %v", got, ok, want)
 			}
-			if got, err := x.Lookup(t.Context(), piece.Demand, nil, off, length); err != nil || !slices.Equal(got, want) {
+			if got, err := x.Lookup(t.Context(), piece.Need{Urgency: piece.Demand}, nil, off, length); err != nil || !slices.Equal(got, want) {
 				r.Fatalf("Lookup gave %v, %v; want %v", got, err, want)
 			}
 			if x.cache.rows > x.cache.limit {
@@ -108,7 +108,7 @@ func TestIndexMatchesAList(t *testing.T) {
 func TestThirtyGigabytesTakeTwoFetches(t *testing.T) {
 	entries, size := randomEntries(1, 30<<30/(64<<10))
 	x, m := build(t, standardShape, entries, size)
-	if _, err := x.Lookup(t.Context(), piece.Demand, nil, entries[len(entries)/2].Offset, 1); err != nil || m.gets.Load() != 2 {
+	if _, err := x.Lookup(t.Context(), piece.Need{Urgency: piece.Demand}, nil, entries[len(entries)/2].Offset, 1); err != nil || m.gets.Load() != 2 {
 		t.Fatalf("%d fetches: %v", m.gets.Load(), err)
 	}
 	pages, bytes := 0, 0
@@ -150,7 +150,7 @@ func TestConcurrentLookupsUnderEviction(t *testing.T) {
 		group.Go(func() {
 			for range 500 {
 				want := entries[rand.IntN(len(entries))]
-				got, err := x.Lookup(t.Context(), piece.Demand, nil, want.Offset, 1)
+				got, err := x.Lookup(t.Context(), piece.Need{Urgency: piece.Demand}, nil, want.Offset, 1)
 				if err != nil || len(got) != 1 || got[0] != want {
 					t.Errorf("got %v, %v; want %v", got, err, want)
 				}
@@ -163,17 +163,17 @@ func TestConcurrentLookupsUnderEviction(t *testing.T) {
 func TestFailuresAreReportedAndNotRemembered(t *testing.T) {
 	entries, size := randomEntries(4, 50)
 	x, m := build(t, tinyShape, entries, size)
-	_, err := New(m, x.Digest(), size+1).Lookup(t.Context(), piece.Demand, nil, 0, 1)
+	_, err := New(m, x.Digest(), size+1).Lookup(t.Context(), piece.Need{Urgency: piece.Demand}, nil, 0, 1)
 	if err == nil || !strings.Contains(err.Error(), "covers") {
 		t.Fatalf("a wrong size gave %v", err)
 	}
 	pages := m.pages
 	m.pages = nil
-	if _, err := x.Lookup(t.Context(), piece.Demand, nil, 0, size); !errors.Is(err, errAbsent) {
+	if _, err := x.Lookup(t.Context(), piece.Need{Urgency: piece.Demand}, nil, 0, size); !errors.Is(err, errAbsent) {
 		t.Fatalf("an absent page gave %v", err)
 	}
 	m.pages = pages
-	if got, err := x.Lookup(t.Context(), piece.Demand, nil, 0, size); err != nil || !slices.Equal(got, entries) {
+	if got, err := x.Lookup(t.Context(), piece.Need{Urgency: piece.Demand}, nil, 0, size); err != nil || !slices.Equal(got, entries) {
 		t.Fatalf("the next lookup gave %d entries, %v", len(got), err)
 	}
 }
@@ -221,7 +221,7 @@ func FuzzParsePage(f *testing.F) {
 func BenchmarkTryLookup(b *testing.B) {
 	entries, size := randomEntries(6, 200_000)
 	x, _ := build(b, standardShape, entries, size)
-	dst, _ := x.Lookup(b.Context(), piece.Demand, nil, 0, size)
+	dst, _ := x.Lookup(b.Context(), piece.Need{Urgency: piece.Demand}, nil, 0, size)
 	b.ReportAllocs()
 	for b.Loop() {
 		dst, _ = x.TryLookup(dst[:0], rand.Int64N(size), 4096)

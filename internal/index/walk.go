@@ -15,7 +15,9 @@ var ErrSkipPage = errors.New("skip this page")
 // fetched. A walk pushes no page out of memory.
 func (x *Index) Walk(ctx context.Context, urgency piece.Urgency,
 	onPage func(ref piece.Ref, off, length int64) error, onEntry func(Entry) error) error {
-	load := func(parent *page, i int) (*page, error) { return x.load(ctx, urgency, parent, i, false) }
+	load := func(parent *page, i int) (*page, error) {
+		return x.load(ctx, piece.Need{Urgency: urgency}, parent, i, false)
+	}
 	var walk func(p *page, base int64) error
 	walk = func(p *page, base int64) error {
 		for i := range p.rows {

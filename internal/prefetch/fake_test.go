@@ -42,17 +42,17 @@ func newFakeSwarm() *fakeSwarm {
 	return &fakeSwarm{pieces: map[piece.Name][]byte{}, expected: map[piece.Name]bool{}, held: map[piece.Name]bool{}}
 }
 
-func (s *fakeSwarm) Get(ctx context.Context, ref piece.Ref, u piece.Urgency) ([]byte, error) {
+func (s *fakeSwarm) Get(ctx context.Context, ref piece.Ref, need piece.Need) ([]byte, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	stored, ok := s.pieces[ref.Name]
 	if !ok && s.fallback != nil {
-		return s.fallback.Get(ctx, ref, u)
+		return s.fallback.Get(ctx, ref, need)
 	}
 	if !ok || s.down {
 		return nil, errors.New("no answer")
 	}
-	s.got[u], s.held[ref.Name] = append(s.got[u], ref), true
+	s.got[need.Urgency], s.held[ref.Name] = append(s.got[need.Urgency], ref), true
 	return stored, nil
 }
 

@@ -44,7 +44,7 @@ func newFixture(t testing.TB) *fixture {
 		}
 	}
 	x := index.New(f.fakeSwarm, must(builder.Finish(imageCount*plainSize)), imageCount*plainSize)
-	must(x.Lookup(t.Context(), piece.Demand, nil, 0, x.Size()))
+	must(x.Lookup(t.Context(), piece.Need{Urgency: piece.Demand}, nil, 0, x.Size()))
 	f.config = Config{Swarm: f.fakeSwarm, Index: x, CacheLimit: 1 << 30, Log: slog.New(slog.DiscardHandler)}
 	return f
 }

@@ -179,7 +179,7 @@ func (m *Image) Warm(ctx context.Context) error {
 	for _, ref := range hot {
 		if fetching.Err() == nil && !m.Swarm.Has(ref.Name) {
 			group.Go(func() error {
-				_, err := m.Swarm.Get(fetching, ref, piece.Bulk)
+				_, err := m.Swarm.Get(fetching, ref, piece.Need{Urgency: piece.Bulk})
 				return err
 			})
 		}

@@ -188,11 +188,11 @@ func (h *modelHost) Prefetch(_ uint64, refs []piece.Ref, u piece.Urgency) {
 	}
 }
 
-func (h *modelHost) Get(ctx context.Context, ref piece.Ref, u piece.Urgency) ([]byte, error) {
-	if u == piece.Demand {
+func (h *modelHost) Get(ctx context.Context, ref piece.Ref, need piece.Need) ([]byte, error) {
+	if need.Urgency == piece.Demand {
 		h.demanded = append(h.demanded, ref)
 	}
-	return h.source.Get(ctx, ref, u)
+	return h.source.Get(ctx, ref, need)
 }
 
 func (*modelHost) Forget(uint64)             {}

@@ -121,7 +121,7 @@ func record(t *testing.T, m *Image, ops trace.Trace) profile.Boot {
 	defer g.Close()
 	for _, op := range ops {
 		if op.Kind == trace.Read {
-			for _, e := range must(m.Index.Lookup(t.Context(), piece.Demand, nil, op.Offset, int64(op.Length))) {
+			for _, e := range must(m.Index.Lookup(t.Context(), piece.Need{Urgency: piece.Demand}, nil, op.Offset, int64(op.Length))) {
 				g.Touched(e)
 			}
 		}
@@ -191,7 +191,7 @@ func (g *modelGuest) next() {
 			return
 		}
 		g.host.demanded = nil
-		entries := must(g.guest.image.Index.Lookup(g.t.Context(), piece.Demand, nil, op.Offset, int64(op.Length)))
+		entries := must(g.guest.image.Index.Lookup(g.t.Context(), piece.Need{Urgency: piece.Demand}, nil, op.Offset, int64(op.Length)))
 		g.await(g.host.demanded, func() {
 			var refs []piece.Ref
 			for _, e := range entries {

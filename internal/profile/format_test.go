@@ -13,7 +13,7 @@ import (
 
 type sourceFunc func(piece.Name) ([]byte, bool)
 
-func (read sourceFunc) Get(_ context.Context, ref piece.Ref, _ piece.Urgency) ([]byte, error) {
+func (read sourceFunc) Get(_ context.Context, ref piece.Ref, _ piece.Need) ([]byte, error) {
 	if stored, ok := read(ref.Name); ok {
 		return stored, nil
 	}

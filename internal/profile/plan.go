@@ -114,7 +114,7 @@ func (h Head) FetchPlan(ctx context.Context, source piece.Source) (*Plan, error)
 var ErrBadPlan = errors.New("not a well-formed prefetch plan of version 1")
 
 func fetchPlain(ctx context.Context, source piece.Source, ref piece.Ref) ([]byte, error) {
-	stored, err := source.Get(ctx, ref, piece.Soon)
+	stored, err := source.Get(ctx, ref, piece.Need{Urgency: piece.Soon})
 	if err != nil {
 		return nil, fmt.Errorf("fetching the prefetch plan: %w", err)
 	}

@@ -54,6 +54,7 @@ func (s *Scheduler) hopeful(f *fetch) bool {
 
 // review does what time has made due for one fetch.
 func (s *Scheduler) review(f *fetch) {
+	s.dismissReaders(f)
 	for _, a := range f.asks {
 		if s.now-a.at >= probeAfter {
 			s.probe(a.peer)

@@ -25,6 +25,7 @@ func (w *muteHolder) Has(piece.Name) bool                   { return false }
 func (w *muteHolder) Keep(piece.Name, []byte, Reason, bool) {}
 func (w *muteHolder) Congested() bool                       { return false }
 func (w *muteHolder) Durable(int) []piece.Name              { return nil }
+func (w *muteHolder) Fail()                                 {}
 func (w *muteHolder) Deliver([]byte, bool)                  { w.delivered = true }
 
 func (w *muteHolder) Send(addr string, m *wire.Message) {
@@ -70,7 +71,7 @@ func TestANamedHolderIsNotWaitedForWithoutEnd(t *testing.T) {
 		w := &muteHolder{originDelay: c.originDelay, due: map[time.Duration][]func(){}}
 		w.sched = New(Config{Self: "self", Origins: []string{"origin"}, Random: rand.New(rand.NewPCG(1, 1))}, w)
 		w.run(keepAlive + time.Second) // so that the origin's delay has been measured
-		w.sched.Want(piece.Ref{}, c.urgency, w)
+		w.sched.Want(piece.Ref{}, Need{Urgency: c.urgency, Since: w.now}, w)
 		if w.run(c.limit); !w.delivered {
 			t.Errorf("urgency %d, origin %v away: nothing came within %v", c.urgency, c.originDelay, c.limit)
 		}

@@ -16,16 +16,17 @@ type fetch struct {
 	urgency  piece.Urgency // the most pressing that anyone has asked for
 	position int           // in Scheduler.active
 
-	readers []Reader // on this host
+	readers []reader // on this host
 	waiters []waiter // on other hosts
 	lane    *lane    // set if prefetch started it
 
-	rank   grid.Rank // fixed, and below that of every routed waiter
-	route  []string
-	asks   []ask
-	tried  []*peer // asked in this round
-	lead   string  // a host that someone said holds the piece
-	insist bool    // an origin has already pointed elsewhere
+	rank    grid.Rank // fixed, and below that of every routed waiter
+	route   []string
+	asks    []ask
+	tried   []*peer // asked in this round
+	lead    string  // a host that someone said holds the piece
+	lacking []*peer // the origins that have no good copy
+	insist  bool    // an origin has already pointed elsewhere
 
 	started  time.Duration
 	hedgeAt  time.Duration
@@ -41,19 +42,32 @@ type ask struct {
 	at   time.Duration
 }
 
-// Reader is someone on this host who waits for a piece.
+// Reader is someone on this host who waits for a piece. Its methods never block.
 type Reader interface {
-	// Deliver must not block.
 	Deliver(data []byte, fromOrigin bool)
+	// Fail says that Config.Patience has run out.
+	Fail()
+}
+
+// Need says who waits for a piece, and since when.
+type Need struct {
+	Urgency piece.Urgency
+	Guest   uint32        // tells this host's VMs apart
+	Since   time.Duration // when the read began, by World.Now
+}
+
+type reader struct {
+	Reader
+	hopeAt time.Duration // when an origin last could have sent the piece
 }
 
 // Want fetches a piece for a reader, whether or not it is stored. It keeps trying until it
-// can deliver, or until Abandon.
-func (s *Scheduler) Want(ref piece.Ref, urgency piece.Urgency, r Reader) {
+// can deliver, until Abandon, or until Config.Patience runs out.
+func (s *Scheduler) Want(ref piece.Ref, need Need, r Reader) {
 	s.begin()
-	f := s.fetchFor(ref, urgency)
-	f.readers = append(f.readers, r)
-	if urgency == piece.Demand {
+	f := s.fetchFor(ref, need.Urgency)
+	f.readers = append(f.readers, reader{r, s.now})
+	if need.Urgency == piece.Demand {
 		s.lastDemand = s.now
 		if f.insistAt == 0 {
 			f.insistAt = s.now + insistAfter
@@ -66,11 +80,28 @@ func (s *Scheduler) Want(ref piece.Ref, urgency piece.Urgency, r Reader) {
 func (s *Scheduler) Abandon(name piece.Name, r Reader) {
 	s.begin()
 	if f := s.fetches[name]; f != nil {
-		f.readers = slices.DeleteFunc(f.readers, func(other Reader) bool { return other == r })
+		f.readers = slices.DeleteFunc(f.readers, func(other reader) bool { return other.Reader == r })
 		if len(f.readers) == 0 {
 			f.insistAt = 0
 		}
 		s.advance(f)
+	}
+}
+
+// dismissReaders fails the readers whose patience has run out. It runs only while no origin that
+// may have the piece is linked, so a slow link or a long queue fails nobody.
+func (s *Scheduler) dismissReaders(f *fetch) {
+	hope := slices.ContainsFunc(s.peers.origins, func(p *peer) bool { return p.state == linked && !slices.Contains(f.lacking, p) })
+	for i := len(f.readers) - 1; i >= 0; i-- {
+		if r := &f.readers[i]; hope {
+			r.hopeAt = s.now
+		} else if s.config.Patience > 0 && s.now-r.hopeAt >= s.config.Patience {
+			r.Fail()
+			f.readers = slices.Delete(f.readers, i, i+1)
+		}
+	}
+	if len(f.readers) == 0 {
+		f.insistAt = 0
 	}
 }
 
@@ -211,6 +242,8 @@ func (s *Scheduler) refused(p *peer, name piece.Name, holder string) {
 	case p.origin && holder != "":
 		f.lead, f.insist = holder, true
 		f.tried = slices.DeleteFunc(f.tried, func(other *peer) bool { return other == p })
+	case p.origin && !slices.Contains(f.lacking, p):
+		f.lacking = append(f.lacking, p)
 	case s.view.Knows(holder):
 		f.lead = holder
 	}

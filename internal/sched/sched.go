@@ -53,6 +53,8 @@ type Config struct {
 	Origins []string
 	// IdleRate caps prefetch of Idle urgency, in bytes a second; 0 is no cap.
 	IdleRate int64
+	// Patience is how long a reader waits while no origin that may have its piece is linked; 0 is for ever.
+	Patience time.Duration
 	Random   *rand.Rand
 }
 

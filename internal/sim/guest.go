@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"swarmboot/internal/piece"
+	"swarmboot/internal/sched"
 )
 
 // Boot is one guest's work.
@@ -38,6 +39,7 @@ type Outcome struct {
 type guest struct {
 	Boot
 	Outcome
+	id      uint32
 	host    *host
 	started bool
 	read    Read
@@ -86,16 +88,17 @@ func (g *guest) ask() {
 	if g.missing = 1; h.sched == nil {
 		return
 	}
+	need := sched.Need{Urgency: piece.Demand, Guest: g.id, Since: g.asked}
 	for ; len(g.read.Pages) > 0; g.read.Pages = g.read.Pages[1:] {
 		if page := g.read.Pages[0]; !h.Has(page.Name) {
-			h.sched.Want(page, piece.Demand, g)
+			h.sched.Want(page, need, g)
 			return
 		}
 	}
 	for _, ref := range g.read.Pieces {
 		if !h.Has(ref.Name) {
 			g.missing++
-			h.sched.Want(ref, piece.Demand, g)
+			h.sched.Want(ref, need, g)
 		}
 	}
 	if len(g.read.Ahead) > 0 {
@@ -106,6 +109,9 @@ func (g *guest) ask() {
 	}
 	g.Deliver(nil, false)
 }
+
+// Fail is never called: a simulated host has no end of patience.
+func (g *guest) Fail() {}
 
 // Deliver counts off one piece of the read in hand.
 func (g *guest) Deliver([]byte, bool) {

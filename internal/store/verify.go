@@ -35,7 +35,7 @@ func (s *Store) walk(ctx context.Context, digest piece.Name, size int64, visit f
 // lastPage supplies a walk with the page that it has just announced.
 type lastPage []byte
 
-func (p *lastPage) Get(context.Context, piece.Ref, piece.Urgency) ([]byte, error) { return *p, nil }
+func (p *lastPage) Get(context.Context, piece.Ref, piece.Need) ([]byte, error) { return *p, nil }
 
 // Missing lists an image's pages and pieces that are absent or known to be damaged, as far as
 // the pages present tell. If there are none, the image is whole. It reads only the pages.

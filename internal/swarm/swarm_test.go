@@ -104,7 +104,7 @@ func (f *farm) readAll(hosts []*swarm.Swarm) {
 	for _, host := range hosts {
 		wg.Go(func() {
 			for _, ref := range f.refs {
-				if data, err := host.Get(f.t.Context(), ref, piece.Demand); err != nil || !bytes.Equal(data, f.pieces[ref.Name]) {
+				if data, err := host.Get(f.t.Context(), ref, piece.Need{Urgency: piece.Demand}); err != nil || !bytes.Equal(data, f.pieces[ref.Name]) {
 					f.t.Errorf("piece %s: got %d bytes, %v", ref.Name, len(data), err)
 					return
 				}
@@ -140,16 +140,32 @@ func TestMissingPieceFailsAndLeavesNothingWaiting(t *testing.T) {
 	f := newFarm(t)
 	f.origin(f.honest)
 	host := f.hosts(4, 300*time.Millisecond)[0]
-	if _, err := host.Get(t.Context(), piece.Ref{Name: piece.Name{1}}, piece.Demand); !retry.Worthwhile(err) {
+	if _, err := host.Get(t.Context(), piece.Ref{Name: piece.Name{1}}, piece.Need{Urgency: piece.Demand}); !retry.Worthwhile(err) {
 		t.Errorf("got %v, want an error worth retrying", err)
 	}
 	ctx, cancel := context.WithCancel(t.Context())
 	cancel()
-	if _, err := host.Get(ctx, piece.Ref{Name: piece.Name{2}}, piece.Demand); !errors.Is(err, context.Canceled) {
+	if _, err := host.Get(ctx, piece.Ref{Name: piece.Name{2}}, piece.Need{Urgency: piece.Demand}); !errors.Is(err, context.Canceled) {
 		t.Errorf("got %v, want the context's error", err)
 	}
 	if waiting := host.Stats().Waiting; len(waiting) > 0 {
 		t.Errorf("still waiting for %v", waiting)
+	}
+}
+
+func TestReadOutlastsItsPatienceWhileAnOriginIsAtWork(t *testing.T) {
+	const patience = 200 * time.Millisecond
+	f := newFarm(t)
+	f.origin(func(name piece.Name) ([]byte, error) {
+		time.Sleep(5 * patience)
+		return f.honest(name)
+	})
+	host := f.hosts(1, patience)[0]
+	for host.Stats().Links == 0 {
+		time.Sleep(time.Millisecond)
+	}
+	if _, err := host.Get(t.Context(), f.refs[0], piece.Need{Urgency: piece.Demand}); err != nil {
+		t.Error(err)
 	}
 }
 

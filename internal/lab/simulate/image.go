@@ -72,7 +72,7 @@ func (m *image) addPage(name piece.Name, stored []byte) {
 }
 
 // Get makes the image a piece.Source of its pages.
-func (m *image) Get(_ context.Context, ref piece.Ref, _ piece.Urgency) ([]byte, error) {
+func (m *image) Get(_ context.Context, ref piece.Ref, _ piece.Need) ([]byte, error) {
 	return m.stored[ref.Name], nil
 }
 
