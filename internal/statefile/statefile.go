@@ -40,7 +40,7 @@ func Write(disk vfs.FS, path string, version int, value any) (err error) {
 	if err != nil {
 		return err
 	}
-	return vfs.ReplaceFile(disk, path, append(data, '\n'), 0o644)
+	return vfs.ReplaceFile(disk, path, append(data, '\n'), 0o600)
 }
 
 // Read returns a file's value, or the zero value with any error.
