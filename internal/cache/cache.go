@@ -9,6 +9,7 @@ import (
 	"log/slog"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"swarmboot/internal/cache/seal"
@@ -42,6 +43,8 @@ type Config struct {
 	Dir   string
 	Limit int64 // bytes on disk
 	Log   *slog.Logger
+	// Precedence, if set, can take disk space from the cache.
+	Precedence *Precedence
 	// OnDurable reports pieces that are verified, recorded and synced; OnGone, evicted or damaged ones.
 	// One goroutine calls both, holding no lock. Either may be nil.
 	OnDurable, OnGone func([]piece.Name)
@@ -84,6 +87,9 @@ type Cache struct {
 	// Signals for the writer, the syncer and the reporter.
 	queued, hurry, written, changed signal
 
+	claims    chan claim   // for disk space, served by the writer
+	discarded atomic.Int64 // segments
+
 	mu       sync.Mutex        // never held during I/O or a callback
 	entries  map[uint64]*entry // by Name.Key; of two names with one key, only the first is kept
 	segments []*segment
@@ -111,7 +117,10 @@ func Open(config Config) (*Cache, error) {
 		config: config, readers: make(chan struct{}, maxReaders),
 		stop: make(chan struct{}), stopped: make(chan struct{}),
 		queued: newSignal(), hurry: newSignal(), written: newSignal(), changed: newSignal(),
-		entries: map[uint64]*entry{}, news: map[piece.Name]bool{},
+		entries: map[uint64]*entry{}, news: map[piece.Name]bool{}, claims: make(chan claim, maxClaims),
+	}
+	if config.Precedence != nil {
+		config.Precedence.cache.Store(c)
 	}
 	loaded := make(chan struct{})
 	go c.run(loaded)

@@ -54,7 +54,7 @@ func openRig(t *testing.T, disk vfs.FS, limit int64) *rig {
 		}
 	}
 	var err error
-	r.Cache, err = Open(Config{FS: disk, Dir: testDir, Limit: limit, OnDurable: report(true), OnGone: report(false)})
+	r.Cache, err = Open(Config{FS: disk, Dir: testDir, Limit: limit, Precedence: new(Precedence), OnDurable: report(true), OnGone: report(false)})
 	must(t, err)
 	t.Cleanup(func() { _ = r.Close() })
 	return r

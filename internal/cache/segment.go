@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"syscall"
 
 	"swarmboot/internal/vfs"
 )
@@ -87,7 +88,6 @@ func (w *writer) discard(s *segment) {
 		w.remove(e, &w.stats.Evicted)
 	}
 	w.segments = slices.DeleteFunc(w.segments, func(other *segment) bool { return other == s })
-	w.stats.Bytes -= s.size
 	s.entries, s.synced = nil, 0
 	w.mu.Unlock()
 	if i := slices.Index(w.open[:], s); i >= 0 {
@@ -95,6 +95,10 @@ func (w *writer) discard(s *segment) {
 	}
 	_ = s.file.Close()
 	w.unlink(s.path)
+	w.discarded.Add(1)
+	w.mu.Lock()
+	w.stats.Bytes -= s.size // only now, so that a claim waits for the space
+	w.mu.Unlock()
 }
 
 // unlink deletes a file, or remembers it: nothing more is written until it is gone for good.
@@ -109,7 +113,7 @@ func (w *writer) unlink(path string) {
 	}
 }
 
-// makeRoom evicts until that many bytes, and one more file, fit within the limits.
+// makeRoom evicts until that many bytes, and one more file, fit within the limits and leave the reserve free.
 func (w *writer) makeRoom(bytes int64) error {
 	retry := w.undeleted
 	w.undeleted = nil
@@ -120,8 +124,15 @@ func (w *writer) makeRoom(bytes int64) error {
 		w.mu.Lock()
 		fits := w.stats.Bytes+bytes <= w.config.Limit && len(w.segments) < w.maxSegments
 		w.mu.Unlock()
-		if fits || !w.evict() {
+		spare := w.leavesReserve(bytes)
+		if fits && spare {
 			return nil
+		}
+		if !w.evict() {
+			if spare {
+				return nil
+			}
+			return syscall.ENOSPC
 		}
 	}
 	return fmt.Errorf("cannot delete %s", w.undeleted[0])

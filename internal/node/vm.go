@@ -13,7 +13,6 @@ import (
 	"swarmboot/internal/nbd"
 	"swarmboot/internal/node/records"
 	"swarmboot/internal/overlay"
-	"swarmboot/internal/vfs"
 )
 
 const (
@@ -45,12 +44,18 @@ func (n *Node) socket(record records.VM) string {
 
 func (n *Node) listen(record records.VM) (net.Listener, error) {
 	path := n.socket(record)
-	return n.config.Sockets.Listen(path, func() (net.Listener, error) { return control.Listen(path, record.Owner) })
+	return n.config.Sockets.Listen(path, func() (listener net.Listener, err error) {
+		err = n.precedence.Do(func() (err error) {
+			listener, err = control.Listen(path, record.Owner)
+			return err
+		})
+		return listener, err
+	})
 }
 
 // findVMs reads the VMs' records and opens their sockets.
 func (n *Node) findVMs() error {
-	folders, names, err := records.OpenVMs(vfs.OS, n.path("vms"))
+	folders, names, err := records.OpenVMs(n.vmFiles, n.path("vms"))
 	if err != nil {
 		return err
 	}
@@ -114,7 +119,7 @@ func (n *Node) restore(v *vm) *vm {
 
 // serve builds a disk's layers. It closes the listener and the boot if it fails.
 func (n *Node) serve(record records.VM, listener net.Listener, b *boot) (*vm, error) {
-	disk, err := overlay.Open(vfs.OS, n.folders.Overlay(record.Name), b.base,
+	disk, err := overlay.Open(n.vmFiles, n.folders.Overlay(record.Name), b.base,
 		overlay.Options{Size: record.Size, Limit: record.OverlayLimit})
 	if err != nil {
 		listener.Close()

@@ -3,6 +3,7 @@
 package crashfs
 
 import (
+	"cmp"
 	"errors"
 	"maps"
 	"math/rand/v2"
@@ -81,6 +82,14 @@ func (f *FS) Used() int64 {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	return f.root.used(map[*node]bool{})
+}
+
+// Space implements vfs.FS.
+func (f *FS) Space(string) (free, size int64, err error) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	size = cmp.Or(f.capacity, 1<<50)
+	return max(0, size-f.root.used(map[*node]bool{})), size, nil
 }
 
 // Crash returns what a power loss now could leave: all that was synced, and a random share of

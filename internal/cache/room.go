@@ -1,0 +1,81 @@
+package cache
+
+import (
+	"errors"
+	"sync/atomic"
+	"syscall"
+	"time"
+)
+
+const (
+	maxReserve    = 256 << 20 // the cache leaves this much of its disk free, or a sixteenth if that is less
+	claimPatience = 30 * time.Second
+	maxClaims     = 64
+)
+
+// Precedence lets data that cannot be fetched again take disk space from a cache.
+// The zero value is ready for use, and has no effect until a Config names it.
+type Precedence struct{ cache atomic.Pointer[Cache] }
+
+// Do runs an operation, and repeats it for as long as it finds the disk full and the cache can give way.
+func (p *Precedence) Do(operation func() error) error {
+	err := operation()
+	for before := int64(-1); errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT); err = operation() {
+		c := p.cache.Load()
+		if c == nil {
+			break
+		}
+		discarded := c.giveWay(errors.Is(err, syscall.EDQUOT))
+		if discarded == before {
+			break
+		}
+		before = discarded
+	}
+	return err
+}
+
+// claim asks the writer for disk space.
+type claim struct {
+	overQuota bool // which the disk's free space does not show
+	served    chan struct{}
+}
+
+// giveWay waits for the writer to free its reserve, and returns how many segments it has ever discarded.
+func (c *Cache) giveWay(overQuota bool) int64 {
+	if c.Stats().Bytes > 0 {
+		request := claim{overQuota, make(chan struct{})}
+		timeout := time.After(claimPatience)
+		for claims, waiting := c.claims, true; waiting; claims = nil {
+			select {
+			case claims <- request:
+				c.queued.raise()
+				c.hurry.raise()
+			case <-request.served:
+				waiting = false
+			case <-c.stop:
+				waiting = false
+			case <-timeout:
+				waiting = false
+			}
+		}
+	}
+	return c.discarded.Load()
+}
+
+func (w *writer) serveClaims() {
+	for range len(w.claims) {
+		request := <-w.claims
+		if request.overQuota {
+			w.evict()
+		}
+		_ = w.makeRoom(0) // the claimant finds out whether that was enough
+		close(request.served)
+	}
+}
+
+// leavesReserve reports whether that many more bytes would leave the reserve free.
+// So a cache on a disk of its own loses nothing when another disk is full.
+func (w *writer) leavesReserve(bytes int64) bool {
+	free, size, err := w.config.FS.Space(w.config.Dir)
+	return err != nil || free-bytes >= min(size/16, maxReserve)
+}
