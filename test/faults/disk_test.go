@@ -45,10 +45,18 @@ func (f *farm) freezableCache(m *rig.Machine) cacheDisk {
 func (d cacheDisk) freeze() error { return system("fsfreeze", "--freeze", string(d)) }
 func (d cacheDisk) thaw() error   { return system("fsfreeze", "--unfreeze", string(d)) }
 
-// fill takes all the free space, as another program might.
+// fill takes all of an 8 MiB disk, as another program might: first the free space, and then what the cache gives up.
 func (d cacheDisk) fill() error {
-	if err := os.WriteFile(filepath.Join(string(d), "other"), make([]byte, 32*mib), 0o600); !errors.Is(err, syscall.ENOSPC) {
-		return errors.Join(errors.New("the disk did not fill"), err)
+	file, err := os.Create(filepath.Join(string(d), "other"))
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	for taken, began := 0, time.Now(); taken < 8*mib; time.Sleep(time.Millisecond) {
+		n, err := file.Write(make([]byte, 8*mib))
+		if taken += n; err != nil && !errors.Is(err, syscall.ENOSPC) || time.Since(began) > 20*time.Second {
+			return errors.Join(errors.New("the disk did not fill"), err)
+		}
 	}
 	return nil
 }
