@@ -58,20 +58,25 @@ func (c *Client) Size() int64 { return c.size }
 // ReadAt fills p from the export.
 func (c *Client) ReadAt(p []byte, off int64) error {
 	return inSteps(int64(len(p)), maxPayload, func(from, to int64) error {
-		return c.do(cmdRead, off+from, to-from, nil, p[from:to])
+		return c.do(cmdRead, 0, off+from, to-from, nil, p[from:to])
 	})
 }
 
 // WriteAt stores p in the export.
-func (c *Client) WriteAt(p []byte, off int64) error {
+func (c *Client) WriteAt(p []byte, off int64) error { return c.write(p, off, 0) }
+
+// WriteDurablyAt stores p as if a Flush followed. The server must offer FUA.
+func (c *Client) WriteDurablyAt(p []byte, off int64) error { return c.write(p, off, flagFUA) }
+
+func (c *Client) write(p []byte, off int64, flags uint16) error {
 	return inSteps(int64(len(p)), maxPayload, func(from, to int64) error {
-		return c.do(cmdWrite, off+from, to-from, p[from:to], nil)
+		return c.do(cmdWrite, flags, off+from, to-from, p[from:to], nil)
 	})
 }
 
 // Zero makes a range read as zeros.
 func (c *Client) Zero(off, length int64) error {
-	return inSteps(length, maxZero, func(from, to int64) error { return c.do(cmdZero, off+from, to-from, nil, nil) })
+	return inSteps(length, maxZero, func(from, to int64) error { return c.do(cmdZero, 0, off+from, to-from, nil, nil) })
 }
 
 // Flush makes completed writes durable. A server that offers no flush claims that they already are.
@@ -79,7 +84,7 @@ func (c *Client) Flush() error {
 	if c.flags&canFlush == 0 {
 		return nil
 	}
-	return c.do(cmdFlush, 0, 0, nil, nil)
+	return c.do(cmdFlush, 0, 0, 0, nil, nil)
 }
 
 // Close fails the calls in progress. If there are none, it says goodbye and gives the server a moment to hang up,
@@ -107,7 +112,7 @@ func inSteps(length, step int64, do func(from, to int64) error) error {
 	return nil
 }
 
-func (c *Client) do(command uint16, off, length int64, payload, into []byte) error {
+func (c *Client) do(command, flags uint16, off, length int64, payload, into []byte) error {
 	mine := calls.Get().(*call)
 	mine.into = into
 	defer func() { mine.into = nil; calls.Put(mine) }()
@@ -122,7 +127,7 @@ func (c *Client) do(command uint16, off, length int64, payload, into []byte) err
 	if broken != nil {
 		return broken
 	}
-	if err := c.send(request{0, command, cookie, uint64(off), uint32(length)}, payload); err != nil {
+	if err := c.send(request{flags, command, cookie, uint64(off), uint32(length)}, payload); err != nil {
 		c.fail(err)
 	}
 	select {

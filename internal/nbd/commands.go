@@ -3,7 +3,6 @@ package nbd
 import (
 	"errors"
 	"fmt"
-	"syscall"
 	"time"
 )
 
@@ -48,6 +47,11 @@ func (c *connection) check(r request) (Errno, string) {
 		return EINVAL, "a read or write may have 32 MiB at most"
 	case r.offset > c.size || uint64(r.length) > c.size-r.offset:
 		return command.pastEnd, "the range goes past the end of the disk"
+	case command.modifies:
+		if err := c.pass.MayWrite(); err != nil {
+			c.server.warn("refused a write", "error", err)
+			return EPERM, err.Error()
+		}
 	}
 	return 0, ""
 }
@@ -73,11 +77,7 @@ func (c *connection) execute(j job) []byte {
 	}
 	c.server.warn("an NBD request failed",
 		"command", commands[j.command].name, "offset", j.offset, "length", j.length, "error", err)
-	code := EIO
-	if errors.Is(err, syscall.ENOSPC) {
-		code = ENOSPC
-	}
-	return c.appendError(j.buffer.bytes[:0], j.request, code, fmt.Sprintf("%.500v", err))
+	return c.appendError(j.buffer.bytes[:0], j.request, errnoOf(err), fmt.Sprintf("%.500v", err))
 }
 
 func (c *connection) readAt(j job) ([]byte, error) {

@@ -6,8 +6,9 @@ import (
 	"io"
 )
 
-// terms are what a client chose during the handshake.
+// terms are what a client was granted, and what it chose during the handshake.
 type terms struct {
+	pass       Pass
 	structured bool // replies
 	allocation bool // it may ask for block status; implies structured
 }

@@ -2,6 +2,7 @@ package nbd
 
 import (
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"syscall"
 )
@@ -123,6 +124,14 @@ const (
 	EINVAL Errno = 22
 	ENOSPC Errno = 28
 )
+
+// errnoOf is the reply to a disk's error.
+func errnoOf(err error) Errno {
+	if errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) || errors.Is(err, syscall.EFBIG) {
+		return ENOSPC
+	}
+	return EIO
+}
 
 func (e Errno) Error() string { return fmt.Sprintf("nbd: the server answered: %v", e.Unwrap()) }
 

@@ -23,7 +23,7 @@ const (
 )
 
 // Disk is what a server exports. Its methods are called concurrently, with non-empty ranges inside the disk.
-// An error that matches syscall.ENOSPC reaches the client as ENOSPC, and any other as EIO.
+// An error that matches ENOSPC, EDQUOT or EFBIG reaches the client as ENOSPC, and any other as EIO.
 type Disk interface {
 	Size() int64
 	// TryReadAt fills p only if that needs no network and no device wait.
@@ -46,8 +46,26 @@ type Export struct {
 	ReadOnly bool
 	// OnRead, if set, hears of each read of the disk, concurrently, unless its client left meanwhile.
 	OnRead func(bytes int, took time.Duration, err error)
-	Log    *slog.Logger // nil logs nothing
+	// Admit, if set, says what a client may do, before its handshake. An error turns it away.
+	Admit func(ctx context.Context, peer net.Conn) (Pass, error)
+	Log   *slog.Logger // nil logs nothing
 }
+
+// Pass is one connection's right to the disk.
+type Pass interface {
+	// ReadOnly has the disk offered as read-only.
+	ReadOnly() bool
+	// MayWrite is asked before each change to the disk. An error reaches the client as EPERM.
+	MayWrite() error
+	// Leave is called once no request is in progress. served says whether the handshake was completed.
+	Leave(served bool)
+}
+
+type freePass struct{}
+
+func (freePass) ReadOnly() bool  { return false }
+func (freePass) MayWrite() error { return nil }
+func (freePass) Leave(bool)      {}
 
 // Server serves one export on one listener.
 type Server struct {
@@ -63,6 +81,9 @@ type Server struct {
 // Serve starts serving e on l, which must yield real sockets, and takes l over.
 func Serve(l net.Listener, e Export) *Server {
 	e.Log = cmp.Or(e.Log, slog.New(slog.DiscardHandler))
+	if e.Admit == nil {
+		e.Admit = func(context.Context, net.Conn) (Pass, error) { return freePass{}, nil }
+	}
 	s := &Server{export: e, listener: l, warnings: rate.Sometimes{First: 10, Interval: time.Second}}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	s.running.Go(s.accept)
@@ -108,6 +129,7 @@ func (s *Server) serve(peer net.Conn) {
 	if err == nil {
 		defer c.close() // after the count has fallen: a client that said goodbye and sees the end is not counted
 		err = c.run()
+		c.pass.Leave(true)
 	}
 	if err != nil && !isDeparture(err) && s.ctx.Err() == nil {
 		s.warn("dropped an NBD client", "error", err)
@@ -116,16 +138,28 @@ func (s *Server) serve(peer net.Conn) {
 }
 
 // open negotiates with peer, and closes it in favour of the returned connection's socket.
-func (s *Server) open(peer net.Conn) (*connection, error) {
+func (s *Server) open(peer net.Conn) (_ *connection, err error) {
 	defer peer.Close()
 	defer context.AfterFunc(s.ctx, func() { peer.Close() })()
 	if err := peer.SetDeadline(time.Now().Add(handshakeTimeout)); err != nil {
 		return nil, err
 	}
-	agreed, err := negotiate(peer, &s.export)
+	pass, err := s.export.Admit(s.ctx, peer)
 	if err != nil {
 		return nil, err
 	}
+	defer func() {
+		if err != nil {
+			pass.Leave(false)
+		}
+	}()
+	offered := s.export
+	offered.ReadOnly = offered.ReadOnly || pass.ReadOnly()
+	agreed, err := negotiate(peer, &offered)
+	if err != nil {
+		return nil, err
+	}
+	agreed.pass = pass
 	socket, err := newSocket(peer)
 	if err != nil {
 		return nil, err

@@ -1,0 +1,200 @@
+// Package clients knows which processes use one disk, and lets one of them write at a time.
+//
+// A process uses a disk from its first connection until it closes its last. One that the node cut off goes on
+// using it for as long as it lives, because QEMU reconnects only when its guest next needs the disk.
+package clients
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"swarmboot/internal/process"
+	"swarmboot/internal/retry"
+	"swarmboot/internal/vfs"
+)
+
+// partingTime is how long a client that has just hung up gets to be noticed as gone.
+const partingTime = time.Second
+
+// Role is what a process may do to the disk.
+type Role string
+
+// A process that has seen the disk while another wrote to it never writes: what it has cached may be out of date.
+const (
+	Open   Role = "open"   // it becomes the writer with its first write
+	Writer Role = "writer" // at most one process
+	Reader Role = "reader" // it came while another was the writer, and was offered a read-only disk
+	Barred Role = "barred" // it was open when another became the writer
+)
+
+var errOtherWriter = errors.New("another process has written to this disk")
+
+// Client describes a process that uses the disk.
+type Client struct {
+	PID  int  `json:"pid"`
+	Role Role `json:"role"`
+	// Connections is 0 for a process that has not reconnected since the node restarted.
+	Connections int `json:"connections"`
+}
+
+type client struct {
+	marker
+	connections int
+	cutOff      bool        // by an earlier run of the node, and it has not hung up since
+	writes      atomic.Bool // role is Writer, which it then stays
+}
+
+// Set is the clients of one disk.
+type Set struct {
+	folder folder
+
+	mu      sync.Mutex
+	clients []*client
+	closed  bool
+}
+
+// Load finds the clients that an earlier run of the node left in dir, whose parent must exist.
+func Load(disk vfs.FS, dir string, log *slog.Logger) *Set {
+	s := &Set{folder: folder{disk, dir, log}}
+	for _, m := range s.folder.list() {
+		c := &client{marker: m, cutOff: true}
+		c.writes.Store(m.role == Writer)
+		s.clients = append(s.clients, c)
+	}
+	return s
+}
+
+// Close must come before the node drops the connections, so that their processes are remembered.
+func (s *Set) Close() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.closed = true
+}
+
+// Forget must follow Close, if the clients have lost the disk for good.
+func (s *Set) Forget() { s.folder.clear() }
+
+// List returns the clients in the order of their arrival.
+func (s *Set) List() []Client {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.prune()
+	list := make([]Client, len(s.clients))
+	for i, c := range s.clients {
+		list[i] = Client{c.id.PID, c.role, c.connections}
+	}
+	return list
+}
+
+// AwaitNone gives the clients a moment to go, and describes one that stays.
+func (s *Set) AwaitNone(ctx context.Context) error {
+	var left []Client
+	if await(ctx, func() bool { left = s.List(); return len(left) == 0 }) {
+		return nil
+	}
+	if left[0].Connections == 0 {
+		return fmt.Errorf("process %d had it open when the node restarted, and still runs", left[0].PID)
+	}
+	return fmt.Errorf("process %d is connected to it", left[0].PID)
+}
+
+func await(ctx context.Context, done func() bool) bool {
+	ctx, cancel := context.WithTimeout(ctx, partingTime)
+	defer cancel()
+	for !done() {
+		if !retry.Sleep(ctx, 2*time.Millisecond) {
+			return false
+		}
+	}
+	return true
+}
+
+// Admit counts a connection of a process. A newcomer first gives the writer a moment to go.
+func (s *Set) Admit(ctx context.Context, id process.ID) *Pass {
+	var pass *Pass
+	if !await(ctx, func() bool { pass = s.admit(id, false); return pass != nil }) {
+		pass = s.admit(id, true)
+	}
+	return pass
+}
+
+func (s *Set) admit(id process.ID, asReader bool) *Pass {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.prune()
+	i := slices.IndexFunc(s.clients, func(c *client) bool { return c.id.PID == id.PID && c.id.Alive() })
+	if i < 0 {
+		c := &client{marker: marker{id, Open}}
+		if slices.ContainsFunc(s.clients, func(c *client) bool { return c.role == Writer }) {
+			if !asReader {
+				return nil
+			}
+			c.role = Reader
+			s.folder.log.Warn("a process gets the disk read-only, because another is writing to it", "pid", id.PID)
+		}
+		s.folder.add(c.marker)
+		i, s.clients = len(s.clients), append(s.clients, c)
+	}
+	c := s.clients[i]
+	c.connections++
+	return &Pass{set: s, client: c, readOnly: c.role == Reader}
+}
+
+// prune drops the processes that no longer use the disk. It needs s.mu.
+func (s *Set) prune() {
+	s.clients = slices.DeleteFunc(s.clients, func(c *client) bool {
+		if s.closed || c.connections > 0 || c.cutOff && c.id.Alive() {
+			return false
+		}
+		s.folder.remove(c.marker)
+		return true
+	})
+}
+
+// Pass is one connection's. It implements nbd.Pass.
+type Pass struct {
+	set      *Set
+	client   *client
+	readOnly bool
+}
+
+// ReadOnly reports whether the process must be offered a read-only disk.
+func (p *Pass) ReadOnly() bool { return p.readOnly }
+
+// MayWrite makes the process the writer, or says why not.
+func (p *Pass) MayWrite() error {
+	if p.client.writes.Load() {
+		return nil
+	}
+	s := p.set
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if p.client.role == Open {
+		for _, other := range s.clients { // these first: a crash in between must not leave one open beside a writer
+			if other != p.client && other.role == Open {
+				s.folder.change(&other.marker, Barred)
+			}
+		}
+		s.folder.change(&p.client.marker, Writer)
+		p.client.writes.Store(true)
+	}
+	if p.client.role != Writer {
+		return errOtherWriter
+	}
+	return nil
+}
+
+// Leave ends the connection. One that was never served is only an attempt, after which the process may try again.
+func (p *Pass) Leave(served bool) {
+	p.set.mu.Lock()
+	defer p.set.mu.Unlock()
+	p.client.connections--
+	p.client.cutOff = p.client.cutOff && !served
+	p.set.prune()
+}

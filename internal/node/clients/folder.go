@@ -1,0 +1,70 @@
+package clients
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"os"
+	"path/filepath"
+
+	"swarmboot/internal/process"
+	"swarmboot/internal/vfs"
+)
+
+// marker is an empty file whose name says who uses the disk; see docs/formats/vm.md.
+type marker struct {
+	id   process.ID
+	role Role
+}
+
+const markerName = "v1 %d %d %s %s"
+
+// folder keeps markers for the node's next run. Nothing is synced, since no process outlives a power loss.
+// A failure is only logged: a guest must be able to read while the host's disk is full or sick.
+type folder struct {
+	disk vfs.FS
+	dir  string
+	log  *slog.Logger
+}
+
+func (f folder) path(m marker) string {
+	return filepath.Join(f.dir, fmt.Sprintf(markerName, m.id.PID, m.id.Start, m.role, m.id.Boot))
+}
+
+func (f folder) list() (markers []marker) {
+	entries, err := f.disk.ReadDir(f.dir)
+	f.note(err)
+	for _, entry := range entries {
+		var m marker
+		if fields, _ := fmt.Sscanf(entry.Name(), markerName, &m.id.PID, &m.id.Start, &m.role, &m.id.Boot); fields >= 3 {
+			markers = append(markers, m)
+		}
+	}
+	return markers
+}
+
+func (f folder) add(m marker) {
+	f.note(f.disk.MkdirAll(f.dir, 0o700))
+	file, err := f.disk.OpenFile(f.path(m), os.O_WRONLY|os.O_CREATE, 0o600)
+	if err == nil {
+		err = file.Close()
+	}
+	f.note(err)
+}
+
+func (f folder) change(m *marker, role Role) {
+	old := f.path(*m)
+	m.role = role
+	f.note(f.disk.Rename(old, f.path(*m)))
+}
+
+func (f folder) remove(m marker) { f.note(f.disk.Remove(f.path(m))) }
+
+func (f folder) clear() { f.note(f.disk.RemoveAll(f.dir)) }
+
+func (f folder) note(err error) {
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		f.log.Warn("cannot keep track of the disk's clients over a restart", "err", err)
+	}
+}

@@ -1,0 +1,75 @@
+// Package process names a process on this host in a way that outlasts the one who asks.
+package process
+
+import (
+	"errors"
+	"fmt"
+	"net"
+	"os"
+	"strings"
+	"sync"
+	"syscall"
+
+	"github.com/prometheus/procfs"
+)
+
+// ID tells a process from every other that the host has run or will run.
+type ID struct {
+	Boot string `json:"boot"` // the kernel's boot ID
+	// PID is 0 for a process outside this PID namespace, which never counts as alive.
+	PID int `json:"pid"`
+	// Start is in clock ticks since the boot. It is 0 if /proc hides the process, and then any process with its PID passes for it.
+	Start uint64 `json:"start"`
+}
+
+var boot = sync.OnceValue(func() string {
+	id, _ := os.ReadFile("/proc/sys/kernel/random/boot_id") // without it, the start time must do
+	return strings.TrimSpace(string(id))
+})
+
+// Of identifies the process that has a PID now.
+func Of(pid int) ID {
+	stat, _ := statOf(pid)
+	return ID{Boot: boot(), PID: pid, Start: stat.Starttime}
+}
+
+// Peer identifies the process that dialled a Unix socket, and its user.
+func Peer(conn net.Conn) (_ ID, uid int, _ error) {
+	unix, ok := conn.(*net.UnixConn)
+	if !ok {
+		return ID{}, 0, fmt.Errorf("%T is not a Unix socket", conn)
+	}
+	raw, err := unix.SyscallConn()
+	if err != nil {
+		return ID{}, 0, err
+	}
+	var peer *syscall.Ucred
+	closed := raw.Control(func(fd uintptr) {
+		peer, err = syscall.GetsockoptUcred(int(fd), syscall.SOL_SOCKET, syscall.SO_PEERCRED)
+	})
+	if err = errors.Join(closed, err); err != nil {
+		return ID{}, 0, err
+	}
+	return Of(int(peer.Pid)), int(peer.Uid), nil
+}
+
+// Alive reports whether the process still runs. In doubt, it does.
+func (id ID) Alive() bool {
+	if id.PID <= 0 || id.Boot != boot() {
+		return false
+	}
+	stat, err := statOf(id.PID)
+	if err != nil {
+		return !errors.Is(syscall.Kill(id.PID, 0), syscall.ESRCH)
+	}
+	ended := stat.State == "Z" && stat.NumThreads <= 1
+	return !ended && (id.Start == 0 || id.Start == stat.Starttime)
+}
+
+func statOf(pid int) (procfs.ProcStat, error) {
+	process, err := procfs.NewProc(pid)
+	if err != nil {
+		return procfs.ProcStat{}, err
+	}
+	return process.Stat()
+}

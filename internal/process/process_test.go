@@ -1,0 +1,50 @@
+package process
+
+import (
+	"net"
+	"os"
+	"os/exec"
+	"testing"
+	"time"
+)
+
+func TestAnIDEndsWithItsProcess(t *testing.T) {
+	child := exec.CommandContext(t.Context(), "sleep", "1000")
+	if err := child.Start(); err != nil {
+		t.Fatal(err)
+	}
+	id := Of(child.Process.Pid)
+	successor, lastBoot, hidden := id, id, id
+	successor.Start++
+	lastBoot.Boot, hidden.Start = "another", 0
+	if !id.Alive() || !hidden.Alive() || successor.Alive() || lastBoot.Alive() || Of(0).Alive() {
+		t.Errorf("%+v is mistaken for another process", id)
+	}
+	if err := child.Process.Kill(); err != nil {
+		t.Fatal(err)
+	}
+	for deadline := time.Now().Add(time.Minute); id.Alive(); time.Sleep(time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatal("a process that nobody has waited for counts as alive")
+		}
+	}
+	if _ = child.Wait(); id.Alive() || hidden.Alive() {
+		t.Error("an ended process counts as alive")
+	}
+}
+
+func TestPeerIsTheProcessThatDialled(t *testing.T) {
+	listener, err := net.ListenUnix("unix", &net.UnixAddr{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer listener.Close()
+	conn, err := net.Dial("unix", listener.Addr().String())
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer conn.Close()
+	if id, uid, err := Peer(conn); err != nil || id != Of(os.Getpid()) || id.Start == 0 || uid != os.Geteuid() {
+		t.Errorf("got %+v, user %d, %v", id, uid, err)
+	}
+}
