@@ -126,6 +126,10 @@ func (d *Disk) Usage() int64 {
 	return d.tally.usage()
 }
 
+// Written reports whether the guest has ever written or zeroed anything, before or since Open.
+// Only a power loss before the first flush can make it false again.
+func (d *Disk) Written() bool { return d.check(func() bool { return d.extents.count() > 0 }) }
+
 // Close flushes and closes the overlay. It can be repeated.
 func (d *Disk) Close() error {
 	if d.closed.Swap(true) {

@@ -104,6 +104,7 @@ func TestDiskActsLikeAByteArray(t *testing.T) {
 		disk, model := created(t, rapid.Uint64().Draw(t, "seed")), blankDisk()
 		d := opened(t, disk, p)
 		defer func() { must(t, d.Close()) }()
+		written := false
 		pick := func() (off, end int64) {
 			off = rapid.Int64Range(0, diskSize).Draw(t, "off")
 			return off, rapid.Int64Range(off, diskSize).Draw(t, "end")
@@ -117,11 +118,13 @@ func TestDiskActsLikeAByteArray(t *testing.T) {
 				off, end := pick()
 				copy(model[off:], noise(rapid.Uint64().Draw(t, "data"), end-off))
 				must(t, d.WriteAt(model[off:end], off))
+				written = written || end > off
 			},
 			"zero": func(t *rapid.T) {
 				off, end := pick()
 				clear(model[off:end])
 				must(t, d.Zero(off, end-off))
+				written = written || end > off
 			},
 			"read": func(t *rapid.T) {
 				off, end := pick()
@@ -152,7 +155,11 @@ func TestDiskActsLikeAByteArray(t *testing.T) {
 				must(t, d.Flush())
 				restart(disk.Crash())
 			},
-			"": func(t *rapid.T) { expectContents(t, d, model) },
+			"": func(t *rapid.T) {
+				if expectContents(t, d, model); d.Written() != written {
+					t.Fatalf("Written is %v", !written)
+				}
+			},
 		})
 	})
 }
