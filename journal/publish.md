@@ -41,10 +41,6 @@ A rebuilt Debian release with 4% changed stores 13% more than its parent.
 - **Finding unchanged content.** The first plan was to look it up by a hash of the plain bytes. A trusted hash would need SHA-256 of
   the whole image, and the stored piece would still have to be read to rule out damage. Decoding is about as fast as SHA-256, so the
   hash became an untrusted XXH3 hint, and the piece is decoded and compared. Nothing then rests on a pack's table being right.
-- **qcow2.** Reading go-qcow2reader showed four things to guard against: it opens any backing file that a header names;
-  it answers a backing file's end-of-file with zeros, so a truncated one would be published silently; it allocates what the
-  header asks for; and under a backing file its extents call a whole cluster zero when only its start is. So the header is checked first,
-  the files it reads never report end-of-file, and its extents are used only without a backing file.
 - **A truncated raw file** looks like a smaller disk. The partition table or superblock is the only witness, so it is consulted.
 
 ## The store

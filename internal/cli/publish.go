@@ -19,6 +19,7 @@ import (
 	"swarmboot/internal/keys"
 	"swarmboot/internal/piece"
 	"swarmboot/internal/publish"
+	"swarmboot/internal/retry"
 	"swarmboot/internal/store"
 )
 
@@ -30,12 +31,13 @@ type publishCommand struct {
 	To  []string `placeholder:"HOST:PORT" help:"Publish to these origins instead. It succeeds only if all hold the image."`
 	Key string   `default:"/etc/swarmboot/swarm.key" placeholder:"FILE" help:"With --to: a publisher key or the farm key (default: ${default})."`
 
-	Codec          string      `enum:"zstd,lz4" default:"zstd" help:"How new pieces are compressed: zstd sends fewer bytes, and lz4 costs hosts less CPU."`
-	Parent         string      `placeholder:"NAME" help:"The image whose boots predict this one's (default: the one that it shares most with)."`
-	SHA256         piece.Name  `name:"sha256" env:"SWARMBOOT_SHA256" placeholder:"HEX" help:"Refuse the input file unless it has this checksum."`
-	Size           config.Size `placeholder:"SIZE" help:"Refuse a disk of any other size. A pipe needs this or --sha256, unless its content states its length."`
-	FollowBacking  bool        `help:"Read the backing files that a qcow2 image names."`
-	AllowTruncated bool        `help:"Accept a raw image that is shorter than its partition table or file system says."`
+	Format         publish.Format `env:"SWARMBOOT_IMAGE_FORMAT" config:"table" placeholder:"raw|qcow2" help:"How the file holds its disk. Without it, a file that could be either is refused."`
+	Codec          string         `enum:"zstd,lz4" default:"zstd" help:"How new pieces are compressed: zstd sends fewer bytes, and lz4 costs hosts less CPU."`
+	Parent         string         `placeholder:"NAME" help:"The image whose boots predict this one's (default: the one that it shares most with)."`
+	SHA256         piece.Name     `name:"sha256" env:"SWARMBOOT_SHA256" placeholder:"HEX" help:"Refuse the input file unless it has this checksum."`
+	Size           config.Size    `placeholder:"SIZE" help:"Refuse a disk of any other size. A pipe needs this or --sha256, unless its content states its length."`
+	FollowBacking  bool           `help:"Read the backing files that a qcow2 image names."`
+	AllowTruncated bool           `help:"Accept a disk that is shorter than its partition table or file system says."`
 }
 
 var codecs = map[string]piece.Codec{"zstd": piece.Zstd, "lz4": piece.LZ4}
@@ -59,7 +61,7 @@ func (c *publishCommand) Validate(ctx *kong.Context) error {
 
 func (c *publishCommand) Run(e *env) error {
 	config := publish.Config{
-		Path: c.Image, Name: c.Name, Store: c.Store, Parent: c.Parent, SHA256: c.SHA256, Size: int64(c.Size),
+		Path: c.Image, Format: c.Format, Name: c.Name, Store: c.Store, Parent: c.Parent, SHA256: c.SHA256, Size: int64(c.Size),
 		Codec: codecs[c.Codec], FollowBacking: c.FollowBacking, AllowTruncated: c.AllowTruncated,
 	}
 	var upload *farm.Upload
@@ -80,7 +82,7 @@ func (c *publishCommand) Run(e *env) error {
 	record, err := publish.Run(e.ctx, config)
 	finish()
 	if err != nil && e.ctx.Err() != nil {
-		return fmt.Errorf("interrupted; the same command finishes publishing %s", c.Name)
+		return retry.Later(fmt.Errorf("interrupted; the same command finishes publishing %s", c.Name))
 	} else if err != nil {
 		return err
 	}

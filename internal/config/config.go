@@ -132,7 +132,8 @@ func (f *File) Resolve(ctx *kong.Context, _ *kong.Path, flag *kong.Flag) (any, e
 	}
 	for command := ctx.Selected(); command != nil; command = command.Parent {
 		value := f.values[command][flag.Name]
-		if value == nil {
+		// The tag is for a flag whose name means something else to another command.
+		if value == nil || command.Parent == nil && flag.Tag.Get("config") == "table" {
 			continue
 		}
 		// A trial run, so that the error can name the file.

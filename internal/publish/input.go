@@ -24,9 +24,9 @@ type input struct {
 	files  []io.Closer
 }
 
-// A disk can be read anywhere, concurrently.
+// A disk can be read anywhere.
 type disk interface {
-	// read fills p from a range inside the disk.
+	// read fills p from a range inside the disk. It is safe for concurrent use.
 	read(p []byte, off int64) error
 	// nextData returns an offset, from off to the size, before which there are only zeros.
 	nextData(off int64) int64
@@ -69,7 +69,7 @@ func (in *input) open(ctx context.Context, c Config) error {
 	if err != nil {
 		return err
 	}
-	if in.disk, in.size, err = in.openDisk(raw, c, 0); err != nil {
+	if in.disk, in.size, err = in.openDisk(raw, c.Format, c, 0); err != nil {
 		return err
 	}
 	if in.size == 0 || in.size > index.MaxSize {
@@ -101,6 +101,9 @@ func (in *input) openFile(file *os.File) (*rawFile, error) {
 	if kind := before.Mode().Type(); kind != 0 && kind != os.ModeDevice {
 		return nil, fmt.Errorf("%s is not a file, a block device or a pipe", file.Name())
 	}
+	if err := in.excludeWriters(file, before); err != nil {
+		return nil, err
+	}
 	size, err := file.Seek(0, io.SeekEnd)
 	if err != nil {
 		return nil, err
@@ -115,23 +118,54 @@ func (in *input) openFile(file *os.File) (*rawFile, error) {
 		}
 		return err
 	})
-	return &rawFile{file: file, size: size}, nil
+	return &rawFile{file: file, size: size, device: !before.Mode().IsRegular()}, nil
 }
 
-// openDisk tells a file's format from its content. depth counts the qcow2 files above it.
-func (in *input) openDisk(raw *rawFile, c Config, depth int) (disk, int64, error) {
-	head, tail := make([]byte, min(headBytes, raw.size)), make([]byte, min(tailBytes, raw.size))
-	if err := errors.Join(raw.read(head, 0), raw.read(tail, raw.size-int64(len(tail)))); err != nil {
+func (in *input) openBacking(path string, format Format, c Config, depth int) (disk, int64, error) {
+	if format != "" && format != Raw && format != Qcow2 {
+		return nil, 0, fmt.Errorf("the backing file %q is %.20q, and only raw and qcow2 can be read; %s", path, format, convert)
+	}
+	file, err := os.OpenFile(path, os.O_RDONLY|unix.O_NONBLOCK, 0) // a named pipe would wait for its writer
+	if err != nil {
+		return nil, 0, fmt.Errorf("a backing file of %s: %w", in.name, err)
+	}
+	in.files = append(in.files, file)
+	raw, err := in.openFile(file)
+	if err != nil {
 		return nil, 0, err
 	}
-	if isQcow2(head) {
-		return in.openQcow2(raw, head, c, depth)
+	return in.openDisk(raw, format, c, depth)
+}
+
+// openDisk reads a file in its declared format, or else in its evident one. depth counts the qcow2 files above it.
+func (in *input) openDisk(raw *rawFile, format Format, c Config, depth int) (d disk, size int64, err error) {
+	head, err := readHead(raw, min(headBytes, raw.size))
+	tail := make([]byte, min(tailBytes, raw.size))
+	if err = errors.Join(err, raw.read(tail, raw.size-int64(len(tail)))); err == nil && !isQcow2(head) {
+		err = refuseForeign(raw.Name(), head, tail, raw.size, format)
 	}
-	err := refuseForeign(raw.Name(), head, tail)
-	if err == nil && !c.AllowTruncated && depth == 0 {
-		err = refuseTruncated(raw.Name(), head, raw.size)
+	if err == nil && format == "" {
+		advice := "say which it is with --format raw or --format qcow2"
+		if depth > 0 {
+			advice = "record its format in the image above it with `qemu-img rebase -u -F`"
+		}
+		format, err = guessFormat(raw, head, advice)
 	}
-	return raw, raw.size, err
+	d, size = raw, raw.size
+	if err == nil && format == Qcow2 {
+		if d, size, err = in.openQcow2(raw, c, depth); err == nil {
+			head, err = readHead(d, min(headBytes, size))
+		}
+	}
+	if err == nil && !c.AllowTruncated {
+		err = refuseTruncated(raw.Name(), head, size)
+	}
+	return d, size, err
+}
+
+func readHead(d disk, length int64) ([]byte, error) {
+	head := make([]byte, length)
+	return head, d.read(head, 0)
 }
 
 func (in *input) checkSize(got, want int64) error {
@@ -162,4 +196,33 @@ func (in *input) close() {
 	for _, file := range in.files {
 		file.Close()
 	}
+}
+
+// Disk is an image file as a guest would see it.
+type Disk struct {
+	*io.SectionReader
+	in *input
+}
+
+// OpenDisk opens the file in c.Path, and refuses what Run would refuse at its start.
+func OpenDisk(ctx context.Context, c Config) (*Disk, error) {
+	in, err := openInput(ctx, c)
+	if err != nil {
+		return nil, err
+	} else if in.disk == nil {
+		in.close()
+		return nil, fmt.Errorf("%s is not a file", in.name)
+	}
+	return &Disk{io.NewSectionReader(in, 0, in.size), in}, nil
+}
+
+// Close closes the image's files.
+func (d *Disk) Close() { d.in.close() }
+
+// ReadAt reads a range inside the disk.
+func (in *input) ReadAt(p []byte, off int64) (int, error) {
+	if err := in.disk.read(p, off); err != nil {
+		return 0, err
+	}
+	return len(p), nil
 }

@@ -3,6 +3,7 @@ package publish
 import (
 	"bytes"
 	"encoding/binary"
+	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -50,10 +51,16 @@ func patched(patches map[int]string) []byte {
 }
 
 var truncatedDisks = map[string][]byte{
-	"GPT": patched(map[int]string{512: "EFI PART", 512 + 32: "\x80"}),
-	"MBR": patched(map[int]string{510: "\x55\xaa", 446 + 4: "\x83", 446 + 8: "\x01", 446 + 12: "\x80"}),
-	"ext": patched(map[int]string{1024 + 56: "\x53\xef", 1024 + 4: "\x11", 1024 + 24: "\x02"}),
-	"XFS": patched(map[int]string{0: "XFSB\x00\x00\x10\x00", 15: "\x11"}),
+	"GPT":      patched(map[int]string{512: "EFI PART", 512 + 32: "\x80"}),
+	"MBR":      patched(map[int]string{510: "\x55\xaa", 446 + 4: "\x83", 446 + 8: "\x01", 446 + 12: "\x80"}),
+	"ext":      patched(map[int]string{1024 + 56: "\x53\xef", 1024 + 4: "\x11", 1024 + 24: "\x02"}),
+	"ISO":      patched(map[int]string{32768: "\x01CD001", 32768 + 80: "\x21", 32768 + 128: "\x00\x08"}),
+	"NTFS":     patched(map[int]string{3: "NTFS    \x00\x02", 40: "\x80", 510: "\x55\xaa"}),
+	"exFAT":    patched(map[int]string{3: "EXFAT   ", 72: "\x81", 108: "\x09", 510: "\x55\xaa"}),
+	"FAT":      patched(map[int]string{11: "\x00\x02", 19: "\x81", 54: "FAT16", 510: "\x55\xaa"}),
+	"SquashFS": patched(map[int]string{0: "hsqs", 40: "\x00\x02\x01"}),
+	"EROFS":    patched(map[int]string{1024: "\xe2\xe1\xf5\xe0", 1024 + 12: "\x0c", 1024 + 36: "\x11"}),
+	"XFS":      patched(map[int]string{0: "XFSB\x00\x00\x10\x00", 15: "\x11"}),
 }
 
 func TestBadInputIsNamed(t *testing.T) {
@@ -80,6 +87,70 @@ func TestBadInputIsNamed(t *testing.T) {
 	}
 }
 
+func TestAFailedDownloadTakesNoName(t *testing.T) {
+	for text, want := range map[string]string{
+		"<html><body>404 Not Found</body></html>\n":                               "a web page",
+		fmt.Sprintf("%-4096s", "\n<!DOCTYPE html>"):                               "a web page",
+		`<?xml version="1.0"?><Error><Code>AccessDenied</Code></Error>`:           "AccessDenied",
+		"version https://git-lfs.github.com/spec/v1\noid sha256:abc\nsize 1234\n": "git lfs pull",
+		fmt.Sprintf("%-512s", `{"errors":[{"status":401}]}`):                      "text that starts",
+		"Not Found":          `"Not Found"`,
+		"\xff\xfeN\x00o\x00": "text that starts",
+	} {
+		mustRefuse(t, Config{Path: writeSparse(t, []byte(text))}, want)
+		mustRefuse(t, stream("a", []byte(text)), want)
+		if len(text)%sectorSize != 0 {
+			mustRefuse(t, Config{Path: writeSparse(t, []byte(text)), Format: Raw}, want)
+		}
+	}
+	reserved := filepath.Join(t.TempDir(), "reserved.iso")
+	must(t, os.WriteFile(reserved, patched(nil), 0o600))
+	mustRefuse(t, Config{Path: reserved}, "unfinished download")
+	for _, disk := range []string{strings.Repeat("line\n", 1024), strings.Repeat("B", 1000)} {
+		mustRun(t, crashfs.New(1), Config{Name: "a", Path: writeSparse(t, []byte(disk))})
+	}
+}
+
+func TestATruncatedDiskIsRefusedInsideQcow2(t *testing.T) {
+	short := patched(nil)
+	short = append(short, patched(map[int]string{64: "_BHRfS_M", 209: "\x00\x00\x10"})...)
+	raw := writeSparse(t, short)
+	qemu(t, "qemu-img", "convert", "-f", "raw", "-O", "qcow2", raw, raw+".copy")
+	qemu(t, "qemu-img", "create", "-f", "qcow2", "-b", raw, "-F", "raw", raw+".top", "1M")
+	for _, path := range []string{raw, raw + ".copy", raw + ".top"} {
+		mustRefuse(t, Config{Path: path, FollowBacking: true}, "Btrfs file system needs 1048576")
+	}
+}
+
+func TestAGuestCannotChooseItsDisksFormat(t *testing.T) {
+	secret := writeSparse(t, content(1, 1<<20))
+	qemu(t, "qemu-img", "create", "-f", "qcow2", secret+".plain", "4M")
+	qemu(t, "qemu-img", "create", "-f", "qcow2", "-b", secret, "-F", "raw", secret+".raw")
+	must(t, os.WriteFile(secret+".tar", patched(map[int]string{257: "ustar"}), 0o600))
+	for written, want := range map[string]string{".plain": "--format raw", ".raw": secret, ".tar": "--format raw"} {
+		start, err := os.ReadFile(secret + written)
+		must(t, err)
+		data := content(2, 4<<20)
+		copy(data, start)
+		path := writeSparse(t, data)
+		mustRefuse(t, Config{Path: path, FollowBacking: true}, want)
+		for _, c := range []Config{{Name: "a", Path: path}, stream("a", data)} {
+			disk := crashfs.New(1)
+			c.Format, c.FollowBacking = Raw, true
+			mustRun(t, disk, c)
+			mustHold(t, disk, "a", data)
+		}
+		// The same disk as a backing file.
+		disk := crashfs.New(1)
+		qemu(t, "qemu-img", "create", "-f", "qcow2", "-b", path, "-F", "raw", path+".top")
+		mustRun(t, disk, Config{Name: "a", Path: path + ".top", FollowBacking: true})
+		mustHold(t, disk, "a", data)
+	}
+	mustRefuse(t, Config{Path: secret + ".raw", FollowBacking: true}, "its name says raw")
+	mustRun(t, crashfs.New(1), Config{Name: "a", Path: secret + ".raw", FollowBacking: true, Format: Qcow2})
+	mustRefuse(t, Config{Path: secret, Format: Qcow2}, "does not start with a qcow2 header")
+}
+
 func TestOtherDiskFormatsAreRefusedByName(t *testing.T) {
 	dir := t.TempDir()
 	for want, options := range map[string]string{
@@ -100,7 +171,8 @@ func TestQcow2HasItsRawImagesDigest(t *testing.T) {
 	raw := writeSparse(t, data)
 	want, _ := mustRun(t, crashfs.New(1), Config{Name: "a", Path: raw})
 	for _, options := range []string{"", "-c", "-c -o compression_type=zstd", "-o compat=0.10", "-o cluster_size=512",
-		"-c -o cluster_size=2M", "-c -o cluster_size=2M,compression_type=zstd", "-o extended_l2=on", "-o preallocation=metadata"} {
+		"-c -o cluster_size=2M", "-c -o cluster_size=2M,compression_type=zstd", "-o extended_l2=on", "-o preallocation=metadata",
+		"-o refcount_bits=1", "-o refcount_bits=64,cluster_size=4096"} {
 		path := filepath.Join(t.TempDir(), "disk.raw")
 		qemu(t, "qemu-img", slices.Concat([]string{"convert", "-f", "raw", "-O", "qcow2"}, strings.Fields(options), []string{raw, path})...)
 		if got, _ := mustRun(t, crashfs.New(1), Config{Name: "a", Path: path}); got.Digest != want.Digest {
@@ -164,7 +236,11 @@ func FuzzInput(f *testing.F) {
 	path := filepath.Join(f.TempDir(), "image")
 	f.Fuzz(func(t *testing.T, data []byte) {
 		must(t, os.WriteFile(path, data, 0o600))
-		in, err := openInput(t.Context(), Config{Path: path})
+		c := Config{Path: path}
+		if isQcow2(data) {
+			c.Format = Qcow2
+		}
+		in, err := openInput(t.Context(), c)
 		if err != nil {
 			return
 		}

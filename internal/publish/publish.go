@@ -20,6 +20,7 @@ type Config struct {
 	Path string
 	// Stream, if set, supplies raw bytes in place of Path. Unlike a pipe, it must fail if it is cut short.
 	Stream io.Reader
+	Format Format // by default, whichever is beyond doubt
 	Name   string
 
 	// Store is a store's folder. It is not used if To is set.
@@ -32,7 +33,7 @@ type Config struct {
 	SHA256         piece.Name  // of the input file; zero = unchecked
 	Size           int64       // of the disk; 0 = unchecked
 	FollowBacking  bool        // read the files that a qcow2 image names
-	AllowTruncated bool        // publish a raw image that is shorter than its own tables say
+	AllowTruncated bool        // publish a disk that is shorter than its own tables say
 
 	// Progress, if set, is called often, by one goroutine at a time.
 	Progress func(Progress)

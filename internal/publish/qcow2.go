@@ -1,192 +1,225 @@
 package publish
 
 import (
+	"bytes"
 	"encoding/binary"
-	"errors"
 	"fmt"
 	"io"
-	"os"
+	"slices"
 	"sync"
 
 	"github.com/klauspost/compress/flate"
 	"github.com/klauspost/compress/zstd"
-	"github.com/lima-vm/go-qcow2reader/image"
-	"github.com/lima-vm/go-qcow2reader/image/qcow2"
-	qcow2log "github.com/lima-vm/go-qcow2reader/log"
-
-	"swarmboot/internal/index"
 )
 
-const maxBackingFiles = 32
+// The parts of an entry in a qcow2 table.
+const (
+	offsetMask     = 1<<56 - 512
+	zeroFlag       = 1 << 0
+	compressedFlag = 1 << 62
+	subclusters    = 32
+)
 
-func init() {
-	qcow2log.SetWarnFunc(func(string) {}) // checkQcow2Header refuses what matters
-	qcow2.SetDecompressor(qcow2.CompressionTypeZlib, pooled(func() (io.Reader, func(io.Reader) error) {
-		r := flate.NewReader(nil)
-		return r, func(from io.Reader) error { return r.(flate.Resetter).Reset(from, nil) }
-	}))
-	qcow2.SetDecompressor(qcow2.CompressionTypeZstd, pooled(func() (io.Reader, func(io.Reader) error) {
-		r, _ := zstd.NewReader(nil, zstd.WithDecoderConcurrency(1), zstd.WithDecoderMaxMemory(8<<20)) // valid options
-		return r, r.Reset
-	}))
+// qcow2Disk is the disk that a qcow2 file describes.
+type qcow2Disk struct {
+	qcow2Header
+	file *rawFile
+	l1   []byte
+
+	backing     disk // nil if there is none
+	backingSize int64
+
+	holeStart, holeEnd int64 // the last answer of nextOwnData, which a dense backing file would ask for again and again
 }
 
-// clusterReader decompresses one cluster after another.
-type clusterReader struct {
-	reader io.Reader
-	reset  func(io.Reader) error
-	pool   *sync.Pool
+type extentKind uint8
+
+const (
+	inBacking extentKind = iota
+	allZeros
+	inFile
+	compressed
+)
+
+// An extent is a range of the disk that is stored in one way.
+type extent struct {
+	kind        extentKind
+	off, length int64
+	at          int64 // in the file
+	packed      int64 // the most bytes that a compressed cluster takes there
 }
 
-func pooled(create func() (io.Reader, func(io.Reader) error)) qcow2.Decompressor {
-	pool := new(sync.Pool)
-	pool.New = func() any {
-		reader, reset := create()
-		return &clusterReader{reader, reset, pool}
+// extents maps the disk from off to end, or to the end of off's L2 table if that comes first.
+func (q *qcow2Disk) extents(off, end int64) ([]extent, error) {
+	tableSpan := q.tableSpan()
+	end = min(end, (off/tableSpan+1)*tableSpan)
+	table := int64(binary.BigEndian.Uint64(q.l1[off/tableSpan*8:]) & offsetMask)
+	if table == 0 {
+		return []extent{{kind: inBacking, off: off, length: end - off}}, nil
 	}
-	return func(from io.Reader) (io.ReadCloser, error) {
-		c := pool.Get().(*clusterReader)
-		return c, c.reset(from)
+	first, last := off/q.cluster, (end-1)/q.cluster
+	entries := make([]byte, (last-first+1)*q.entryBytes)
+	if table%q.cluster != 0 {
+		return nil, q.damaged(off)
+	} else if err := q.file.read(entries, table+off%tableSpan/q.cluster*q.entryBytes); err != nil {
+		return nil, err
 	}
-}
-
-// Read fills p, since the library would answer a short read by decompressing the cluster again.
-func (c *clusterReader) Read(p []byte) (int, error) {
-	n, err := io.ReadFull(c.reader, p)
-	if errors.Is(err, io.EOF) {
-		err = io.ErrUnexpectedEOF
-	}
-	return n, err
-}
-
-func (c *clusterReader) Close() error {
-	c.pool.Put(c)
-	return nil
-}
-
-func isQcow2(head []byte) bool { return has(head, 0, qcow2.Magic) }
-
-// checkQcow2Header comes before the library, which trusts the header's sizes and opens any file that it names.
-func checkQcow2Header(head []byte, fileSize int64, followBacking bool) error {
-	if len(head) < 512 {
-		return errors.New("it is truncated")
-	}
-	be32 := func(at int) uint64 { return uint64(binary.BigEndian.Uint32(head[at:])) }
-	be64 := func(at int) uint64 { return binary.BigEndian.Uint64(head[at:]) }
-	version, backing, clusterBits, size, encryption := be32(4), be64(8), be32(20), be64(24), be32(32)
-	l1Entries, l1Offset, refcountOffset := be32(36), be64(40), be64(48)
-	var features uint64
-	if version == 3 {
-		features = be64(72)
-	}
-	switch {
-	case version != 2 && version != 3:
-		return fmt.Errorf("it is qcow version %d; %s", version, convert)
-	case encryption != 0:
-		return errors.New("it is an encrypted qcow2 image; " + convert)
-	case features&(1<<qcow2.IncompatibleFeaturesCorruptBit) != 0:
-		return errors.New("QEMU has marked it as corrupt; run `qemu-img check`")
-	case features&(1<<qcow2.IncompatibleFeaturesExternalDataFileBit) != 0:
-		return errors.New("it keeps its data in an external data file; " + convert)
-	case backing != 0 && !followBacking:
-		return errors.New("it has a backing file; give --follow-backing to publish that file's content too")
-	case clusterBits < 9 || clusterBits > 21 || size > index.MaxSize || l1Entries > 4<<20 || be32(60) > 65536:
-		return errors.New("its header is damaged, or the disk is too large")
-	case max(l1Offset, l1Offset+8*l1Entries, refcountOffset) > uint64(fileSize):
-		return errors.New("it is truncated")
-	}
-	return nil
-}
-
-func (in *input) openQcow2(raw *rawFile, head []byte, c Config, depth int) (disk, int64, error) {
-	var backingErr error
-	openBacking := func(opened io.ReaderAt, format image.Type) (image.Image, error) {
-		var b backingDisk
-		b.disk, b.size, backingErr = in.openBacking(opened.(*os.File), format, c, depth+1)
-		return b, backingErr
-	}
-	var img *qcow2.Qcow2
-	err := checkQcow2Header(head, raw.size, c.FollowBacking)
-	if err == nil {
-		img, err = qcow2.Open(raw, openBacking)
-	}
-	if backingErr != nil {
-		return nil, 0, backingErr
-	}
-	if err == nil {
-		err = img.Readable()
-	}
-	if err != nil {
-		return nil, 0, fmt.Errorf("cannot read %s as qcow2: %w", raw.Name(), err)
-	}
-	return qcow2Disk{img}, img.Size(), nil
-}
-
-func (in *input) openBacking(file *os.File, format image.Type, c Config, depth int) (disk, int64, error) {
-	in.files = append(in.files, file)
-	if depth > maxBackingFiles {
-		return nil, 0, fmt.Errorf("%s has a loop of backing files, or more than %d", in.name, maxBackingFiles)
-	}
-	raw, err := in.openFile(file)
-	if err != nil {
-		return nil, 0, err
-	}
-	if format == "raw" { // a guest may have written anything at its start
-		return raw, raw.size, nil
-	}
-	d, size, err := in.openDisk(raw, c, depth)
-	if _, isRaw := d.(*rawFile); err == nil && isRaw && format != "" {
-		err = fmt.Errorf("backing file %s should be %.20q, and is not qcow2", file.Name(), format)
-	}
-	return d, size, err
-}
-
-type qcow2Disk struct{ img *qcow2.Qcow2 }
-
-func (q qcow2Disk) read(p []byte, off int64) error {
-	n, err := q.img.ReadAt(p, off)
-	if n == len(p) && (err == nil || errors.Is(err, io.EOF)) {
-		return nil
-	}
-	if err == nil || errors.Is(err, io.EOF) {
-		return fmt.Errorf("the qcow2 image is damaged near offset %d", off+int64(n))
-	}
-	return err
-}
-
-func (q qcow2Disk) nextData(off int64) int64 {
-	// The library's extents are too coarse under a backing file, and slow with subclusters.
-	if q.img.BackingFile != "" || q.img.HeaderFieldsV3 != nil &&
-		q.img.IncompatibleFeatures&(1<<qcow2.IncompatibleFeaturesExtendedL2EntriesBit) != 0 {
-		return off
-	}
-	for off < q.img.Size() {
-		extent, err := q.img.Extent(off, min(segmentBytes, q.img.Size()-off))
-		if err != nil || !extent.Zero || extent.Length <= 0 {
-			break
+	var list []extent
+	for entry := range slices.Chunk(entries, int(q.entryBytes)) {
+		for stop := min(end, (off/q.cluster+1)*q.cluster); off < stop; {
+			e, ok := q.locate(entry, off)
+			if !ok {
+				return nil, q.damaged(off)
+			}
+			e.length = min(e.length, stop-off)
+			off += e.length
+			if n := len(list) - 1; n >= 0 && list[n].continuesIn(e) {
+				list[n].length += e.length
+			} else {
+				list = append(list, e)
+			}
 		}
-		off += extent.Length
+	}
+	return list, nil
+}
+
+func (e extent) continuesIn(next extent) bool {
+	return e.kind == next.kind && e.kind != compressed && (e.kind != inFile || e.at+e.length == next.at)
+}
+
+// locate reads an L2 entry for the rest of off's cluster or subcluster, and reports whether the entry is valid.
+func (q *qcow2Disk) locate(entry []byte, off int64) (extent, bool) {
+	word, inside := binary.BigEndian.Uint64(entry), off%q.cluster
+	e := extent{off: off, length: q.cluster - inside}
+	if word&compressedFlag != 0 {
+		sectorCounts := uint64(q.cluster / 256)
+		e.kind, e.at = compressed, int64(word%(compressedFlag/sectorCounts))
+		e.packed = int64(word%compressedFlag/(compressedFlag/sectorCounts)+1)*sectorSize - e.at%sectorSize
+		return e, true
+	}
+	at := int64(word & offsetMask)
+	stored, zero := at != 0, word&zeroFlag != 0
+	if len(entry) > 8 {
+		zeroMap, storedMap := binary.BigEndian.Uint32(entry[8:]), binary.BigEndian.Uint32(entry[12:])
+		if zeroMap&storedMap != 0 || storedMap != 0 && at == 0 {
+			return e, false
+		}
+		size := q.cluster / subclusters
+		stored, zero = storedMap>>(inside/size)&1 != 0, zeroMap>>(inside/size)&1 != 0
+		if mixed := func(bits uint32) bool { return bits != 0 && ^bits != 0 }; mixed(zeroMap) || mixed(storedMap) {
+			e.length = size - inside%size
+		}
+	}
+	if zero {
+		e.kind = allZeros
+	} else if stored {
+		e.kind, e.at = inFile, at+inside
+	}
+	return e, at%q.cluster == 0
+}
+
+func (q *qcow2Disk) damaged(off int64) error {
+	return fmt.Errorf("%s is damaged or truncated near offset %d of its disk; run `qemu-img check`", q.file.Name(), off)
+}
+
+func (q *qcow2Disk) read(p []byte, off int64) error {
+	for len(p) > 0 {
+		extents, err := q.extents(off, off+int64(len(p)))
+		if err != nil {
+			return err
+		}
+		for _, e := range extents {
+			if err := q.readExtent(p[:e.length], e); err != nil {
+				return err
+			}
+			p, off = p[e.length:], off+e.length
+		}
+	}
+	return nil
+}
+
+func (q *qcow2Disk) readExtent(p []byte, e extent) error {
+	switch {
+	case e.kind == inFile:
+		return q.file.read(p, e.at)
+	case e.kind == compressed:
+		return q.decompress(p, e)
+	case e.kind == inBacking && e.off < q.backingSize:
+		inside := min(e.length, q.backingSize-e.off)
+		clear(p[inside:])
+		return q.backing.read(p[:inside], e.off)
+	}
+	clear(p)
+	return nil
+}
+
+// A decompressor is the memory for decompressing one cluster.
+type decompressor struct {
+	packed, plain []byte
+	flate         io.ReadCloser
+	zstd          *zstd.Decoder
+}
+
+var decompressors = sync.Pool{New: func() any {
+	decoder, _ := zstd.NewReader(nil, zstd.WithDecoderConcurrency(1), zstd.WithDecoderMaxMemory(8<<20)) // valid options
+	return &decompressor{flate: flate.NewReader(nil), zstd: decoder}
+}}
+
+func (q *qcow2Disk) decompress(p []byte, e extent) error {
+	d := decompressors.Get().(*decompressor)
+	defer decompressors.Put(d)
+	length := max(1, min(e.packed, q.file.size-e.at)) // the file may end inside its last sector
+	d.packed, d.plain = slices.Grow(d.packed[:0], int(length))[:length], slices.Grow(d.plain[:0], int(q.cluster))[:q.cluster]
+	err := q.file.read(d.packed, e.at)
+	if err != nil {
+		return err
+	}
+	var plain io.Reader
+	if packed := bytes.NewReader(d.packed); q.zstd {
+		plain, err = d.zstd, d.zstd.Reset(packed)
+	} else {
+		plain, err = d.flate, d.flate.(flate.Resetter).Reset(packed, nil)
+	}
+	if err == nil {
+		_, err = io.ReadFull(plain, d.plain)
+	}
+	if err != nil {
+		return q.damaged(e.off)
+	}
+	copy(p, d.plain[e.off%q.cluster:])
+	return nil
+}
+
+func (q *qcow2Disk) nextData(off int64) int64 {
+	if off < q.holeStart || off >= q.holeEnd {
+		q.holeStart, q.holeEnd = off, q.nextOwnData(off)
+	}
+	if off < q.backingSize {
+		if next := q.backing.nextData(off); next < q.backingSize {
+			return min(next, q.holeEnd)
+		}
+	}
+	return q.holeEnd
+}
+
+// nextOwnData is nextData without the backing file.
+func (q *qcow2Disk) nextOwnData(off int64) int64 {
+	for step := int64(segmentBytes); off < q.size; step = min(2*step, q.tableSpan()) {
+		extents, err := q.extents(off, min(q.size, off+step))
+		if err != nil {
+			return off // reading there reports it
+		}
+		for _, e := range extents {
+			if e.kind == compressed {
+				return off
+			}
+			if e.kind == inFile { // a preallocated cluster may be a hole in the file
+				if hole := q.file.nextData(e.at) - e.at; hole < e.length {
+					return off + max(0, hole)
+				}
+			}
+			off += e.length
+		}
 	}
 	return off
-}
-
-// backingDisk gives the library the methods that it uses of a backing file.
-type backingDisk struct {
-	image.Image
-	disk disk
-	size int64
-}
-
-func (b backingDisk) Close() error { return nil } // the input closes its files
-
-// ReadAt gives zeros past the end, as the format requires.
-func (b backingDisk) ReadAt(p []byte, off int64) (int, error) {
-	inside := max(0, min(int64(len(p)), b.size-off))
-	clear(p[inside:])
-	if inside > 0 {
-		if err := b.disk.read(p[:inside], off); err != nil {
-			return 0, err
-		}
-	}
-	return len(p), nil
 }

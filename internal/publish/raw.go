@@ -15,23 +15,18 @@ import (
 
 // rawFile is a file or block device taken byte for byte.
 type rawFile struct {
-	file *os.File
-	size int64
+	file   *os.File
+	size   int64
+	device bool
 }
 
 func (r *rawFile) Name() string { return r.file.Name() }
 
-// ReadAt never returns io.EOF, which the qcow2 library would answer with zeros.
-func (r *rawFile) ReadAt(p []byte, off int64) (int, error) {
-	n, err := r.file.ReadAt(p, off)
-	if errors.Is(err, io.EOF) {
-		err = fmt.Errorf("%s is truncated: it ends before offset %d", r.Name(), off+int64(len(p)))
-	}
-	return n, err
-}
-
 func (r *rawFile) read(p []byte, off int64) error {
-	_, err := r.ReadAt(p, off)
+	_, err := r.file.ReadAt(p, off)
+	if errors.Is(err, io.EOF) {
+		return fmt.Errorf("%s is truncated: it ends before offset %d", r.Name(), off+int64(len(p)))
+	}
 	return err
 }
 

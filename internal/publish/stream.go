@@ -28,17 +28,22 @@ func (in *input) openStream(ctx context.Context, c Config, r io.Reader) error {
 		return fmt.Errorf("reading %s: %w", in.name, err)
 	case len(head) == 0:
 		return fmt.Errorf("%s is empty", in.name)
-	case isQcow2(head):
-		return fmt.Errorf("%s is a qcow2 image, which cannot be read from a pipe; save it to a file first", in.name)
+	case c.Format == Qcow2 || c.Format == "" && isQcow2(head):
+		return fmt.Errorf("%s is a qcow2 image, which cannot be read from a pipe; save it to a file first, "+
+			"or give --format raw if it is a raw disk", in.name)
 	}
 	in.stream = buffered
 	in.checks = append(in.checks, func(size int64) error {
-		if err := refuseForeign(in.name, head, tail); err != nil || c.AllowTruncated {
+		if err := refuseForeign(in.name, head, tail, size, c.Format); err != nil || c.AllowTruncated {
 			return err
 		}
 		return refuseTruncated(in.name, head, size)
 	})
-	if err := refuseForeign(in.name, head, nil); err != nil || c.Stream != nil || c.Size != 0 || c.SHA256 != (piece.Name{}) {
+	size := int64(-1)
+	if len(head) < headBytes {
+		size = int64(len(head))
+	}
+	if err := refuseForeign(in.name, head, nil, size, c.Format); err != nil || c.Stream != nil || c.Size != 0 || c.SHA256 != (piece.Name{}) {
 		return err
 	}
 	return in.expectStatedSize(head)

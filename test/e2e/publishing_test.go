@@ -43,6 +43,20 @@ func TestPublishOutlivesAKillAndSendsOnlyWhatIsMissing(t *testing.T) {
 	expect(t, dial(t, o.run("attach rc2@"+next.Digest+" --vm vm")), 0, data)
 }
 
+func TestAnInterruptedPublishIsWorthRetrying(t *testing.T) {
+	t.Parallel()
+	o := newOperator(t, 1).up()
+	interrupted := o.command(t.Context(), "publish - --name rc1 --size 64MiB")
+	input, err := interrupted.StdinPipe()
+	check(t, errors.Join(err, interrupted.Start()))
+	_, err = input.Write(o.image("rc1.raw", "gen:16MiB"))
+	check(t, errors.Join(err, interrupted.Process.Signal(os.Interrupt)))
+	if err := interrupted.Wait(); interrupted.ProcessState.ExitCode() != 75 {
+		t.Errorf("it ended with %v", err)
+	}
+	o.run("publish rc1.raw --name rc1")
+}
+
 func TestPublishTellsFormatsByContent(t *testing.T) {
 	t.Parallel()
 	o := newOperator(t, 1).up()
@@ -55,6 +69,9 @@ func TestPublishTellsFormatsByContent(t *testing.T) {
 	o.fails("publish vmware.raw --name vmware", 1, "VMDK")
 	o.fails("publish layer.img --name layer", 1, "--follow-backing")
 	o.run("publish layer.img --name layer --follow-backing", digest)
+	o.fails("publish layer.img --name other --format vmdk", 2, "neither raw nor qcow2")
+	o.write("attach.toml", []byte(`format = "qemu"`))
+	o.run("publish raw.qcow2 --name raw --store other --config attach.toml", digest)
 	if names := o.names(); names != "raw compressed layer" {
 		t.Errorf("the images are %s", names)
 	}

@@ -9,8 +9,6 @@ import (
 	"path/filepath"
 	"time"
 
-	"github.com/lima-vm/go-qcow2reader"
-
 	"swarmboot/internal/lab/storm"
 	"swarmboot/internal/lab/synth"
 	"swarmboot/internal/lab/workload"
@@ -57,15 +55,9 @@ func open(ctx context.Context, ref *string) (_ synth.Source, err error) {
 	if info, err := os.Stat(*ref); err == nil && !info.Mode().IsRegular() {
 		return nil, fmt.Errorf("%s is not a file", *ref)
 	}
-	// The qcow2 library trusts its input, so let publish refuse what it would refuse anyway.
-	acceptable := errors.New("acceptable")
-	_, err = publish.Run(ctx, publish.Config{Path: *ref, Name: "demo", To: func(context.Context) (publish.Destination, error) { return nil, acceptable }})
-	if !errors.Is(err, acceptable) {
+	disk, err := publish.OpenDisk(ctx, publish.Config{Path: *ref})
+	if err != nil {
 		return nil, fmt.Errorf("a plain publish refuses this image: %w", err)
 	}
-	file, err := os.Open(*ref)
-	if err != nil {
-		return nil, err
-	}
-	return qcow2reader.Open(file)
+	return disk, nil
 }

@@ -1,0 +1,44 @@
+# Reading the right bytes
+
+A name is bound for good, so a publish that reads the wrong bytes cannot be undone. Five ways to do that were reproduced at
+de13a33: a backing file found by resolving `..` as text, an image that QEMU still had open, a mounted device, a raw disk with a
+qcow2 header, and downloads that had failed.
+
+## A qcow2 reader of our own
+
+The first reader was go-qcow2reader, inside a wrapper that had grown as long as a reader. The library opens any backing file
+that a header names, by a path that it cleans as text. It answers a backing file's end with zeros, and allocates what the header
+asks for. Its extents are too coarse under a backing file, and with subclusters it reads a whole L2 table for each cluster.
+
+| Option | Result |
+|---|---|
+| Keep the library, and hide the backing name from it | Would mend the path. Holes would still need our own walk of the tables, which is most of a reader |
+| Run `qemu-img map` or `qemu-nbd` | Right by definition, but the static binary would need QEMU on every CI machine |
+| **Map the tables ourselves** | One function serves both reading and finding holes |
+
+A sparse 40 GiB image with subclusters went from 66 s to under 1 s, and so did an empty 1 TiB overlay.
+`TestRandomChainsReadAsInQEMU` compares random chains of three layers with `qemu-img convert`.
+
+## When a format is ambiguous
+
+Requiring `--format` for every qcow2 file is the only complete answer, but it would break every existing pipeline. The first try
+refused a file whose name disagreed with its content. That broke the documented rule that names do not matter, and Ubuntu's
+qcow2 images end in `.img`. The evidence used instead is the reference count of the file's last cluster: QEMU's own files use it,
+and an image that a guest wrote at the start of its disk does not. A real image whose last clusters were discarded looks like
+the second, so a name that ends in `.qcow2` settles that case.
+
+A hostile guest can forge the count. It then gains only what `--follow-backing` allows, and `--format raw` stops it.
+
+## Writers
+
+QEMU keeps a qcow2 file's tables in memory, so the file can look unchanged and read as zeros. `publish` takes the byte locks that
+`qemu-img convert` takes, and opens a block device with `O_EXCL`, which a mount also needs.
+
+A read lease (`F_SETLEASE`) would reveal every process that has the file open for writing. It was left out without a trial: it needs
+the file's owner, and it would refuse a script that holds its finished temporary file open.
+
+## Failed downloads
+
+Requiring a partition table or file system would refuse blank data disks and generated test images. So only positive evidence
+refuses a file. A guest's disk is whole sectors, and an error page almost never is. That is why `--format raw`, which a careful
+pipeline always gives, still refuses a page or a gzip file of a ragged length.
