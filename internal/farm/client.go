@@ -3,6 +3,7 @@ package farm
 import (
 	"bytes"
 	"context"
+	"crypto/tls"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -17,12 +18,13 @@ import (
 	"sync/atomic"
 	"time"
 
+	"swarmboot/internal/gate"
 	"swarmboot/internal/keys"
 	"swarmboot/internal/retry"
 )
 
 const (
-	dialTimeout = 5 * time.Second
+	handshakeTimeout = 5 * time.Second
 	// An origin that sends nothing for pingAfter is pinged, and dropped pingTimeout later.
 	pingAfter   = 2 * time.Second
 	pingTimeout = 5 * time.Second
@@ -74,26 +76,34 @@ func NewClient(origins []string, ring *keys.Ring, as keys.Role) (*Client, error)
 		return nil, err
 	}
 	c := &Client{origins: origins, ring: ring, transport: &http.Transport{
-		TLSClientConfig:     config,
-		TLSHandshakeTimeout: dialTimeout,
-		MaxConnsPerHost:     1,
-		DisableCompression:  true,
-		Protocols:           new(http.Protocols),
-		HTTP2:               &http.HTTP2Config{SendPingTimeout: pingAfter, PingTimeout: pingTimeout, MaxReadFrameSize: 256 << 10},
+		TLSClientConfig:    config,
+		MaxConnsPerHost:    1,
+		DisableCompression: true,
+		Protocols:          new(http.Protocols),
+		HTTP2:              &http.HTTP2Config{SendPingTimeout: pingAfter, PingTimeout: pingTimeout, MaxReadFrameSize: 256 << 10},
 	}}
-	c.transport.DialContext = c.dial
+	config.NextProtos = []string{"h2"}
+	c.transport.DialTLSContext = c.dial
 	c.transport.Protocols.SetHTTP2(true)
 	c.life, c.end = context.WithCancel(context.Background())
 	return c, nil
 }
 
 // dial makes a connection that Close ends, whether or not net/http thinks it idle.
-func (c *Client) dial(ctx context.Context, network, addr string) (net.Conn, error) {
-	conn, err := (&net.Dialer{Timeout: dialTimeout}).DialContext(ctx, network, addr)
+func (c *Client) dial(ctx context.Context, _, addr string) (net.Conn, error) {
+	raw, err := gate.Dial(ctx, addr)
 	if err != nil {
 		return nil, err
 	}
-	return ownedConn{conn, context.AfterFunc(c.life, func() { conn.Close() })}, nil
+	conn := tls.Client(ownedConn{raw, context.AfterFunc(c.life, func() { raw.Close() })}, c.transport.TLSClientConfig)
+	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
+	defer cancel()
+	if err := conn.HandshakeContext(ctx); err != nil {
+		conn.Close()
+		return nil, fmt.Errorf("TLS handshake: %w", err)
+	}
+	c.ring.Watch(conn)
+	return conn, nil
 }
 
 type ownedConn struct {

@@ -32,6 +32,8 @@ type Ring struct {
 	data    []byte // the file as last read, usable or not
 	checked time.Time
 	inUse   map[Role]bool // a changed file must still allow these
+
+	watching watchList
 }
 
 // Generate makes a new farm's key.

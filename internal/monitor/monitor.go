@@ -12,6 +12,8 @@ import (
 	"net"
 	"net/http"
 	"time"
+
+	"swarmboot/internal/gate"
 )
 
 const (
@@ -47,7 +49,7 @@ func Serve(addr string, d Daemon, log *slog.Logger) (stop func(), err error) {
 		ReadTimeout: time.Minute, WriteTimeout: time.Minute, MaxHeaderBytes: 16 << 10,
 		ErrorLog: slog.NewLogLogger(log.Handler(), slog.LevelWarn),
 	}
-	go server.Serve(listener) //nolint:errcheck // it ends with Close
+	go server.Serve(gate.ListenPlain(listener)) //nolint:errcheck // it ends with Close
 	log.Info("monitoring", "url", "http://"+listener.Addr().String())
 	return func() { server.Close() }, nil
 }

@@ -70,7 +70,7 @@ func (f *farm) honest(name piece.Name) ([]byte, error) {
 
 func (f *farm) origin(read func(piece.Name) ([]byte, error)) *seed.Server {
 	config := must(f.ring.Server(keys.Origin))
-	listener := tls.NewListener(link.Listen(must(net.Listen("tcp", "127.0.0.1:0"))), config)
+	listener := link.Listen(must(net.Listen("tcp", "127.0.0.1:0")), f.ring, config)
 	server := seed.New(seed.Config{Read: read, Log: quiet})
 	go func() {
 		for conn, err := listener.Accept(); err == nil; conn, err = listener.Accept() {

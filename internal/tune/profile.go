@@ -9,6 +9,8 @@ import (
 	"os"
 	"path/filepath"
 	"runtime/pprof"
+
+	"swarmboot/internal/gate"
 )
 
 // Profile serves Go's profiles on addr, and writes PID.cpu and PID.allocs into dir at stop. Either may be "".
@@ -19,7 +21,7 @@ func Profile(addr, dir string) (stop func() error, err error) {
 		if err != nil {
 			return nil, err
 		}
-		go server.Serve(listener) //nolint:errcheck // it ends with Close
+		go server.Serve(gate.ListenPlain(listener)) //nolint:errcheck // it ends with Close
 	}
 	if dir == "" {
 		return server.Close, nil

@@ -148,7 +148,7 @@ func TestKeysRotateUnderLoad(t *testing.T) {
 			o.run("keygen --out next.key --role " + role + " " + step)
 			check(t, os.Rename(o.path("next.key"), o.path(role+".key")))
 			time.Sleep(time.Second) // daemons look at their key files this often
-			// Open links outlive any key, so make new ones.
+			// Most open links outlive the step, so make new ones.
 			check(t, errors.Join(restarted.Only().Wipe(), restarted.Only().Start(), restarted.Only().Await(t.Context(), len(o.Hosts))))
 			boots++
 			boot(restarted, boots)

@@ -125,7 +125,8 @@ type audit struct {
 
 // audit keeps dialling each host until the test ends. A host must serve what it advertised.
 func (f *farm) audit(hosts rig.Group) (audits []*audit) {
-	config, err := f.ring().Client(keys.Node, keys.Node)
+	ring := f.ring()
+	config, err := ring.Client(keys.Node, keys.Node)
 	f.must(err)
 	refs, _ := f.pieces()
 	var running sync.WaitGroup
@@ -137,7 +138,7 @@ func (f *farm) audit(hosts rig.Group) (audits []*audit) {
 			for ; f.t.Context().Err() == nil; time.Sleep(5 * time.Millisecond) {
 				c := link.NewCaller()
 				c.Send(&wire.Message{Kind: wire.Subscribe})
-				_ = c.Run(f.t.Context(), "127.0.0.1:1", host.Addr, config, func(m *wire.Message) {
+				_ = c.Run(f.t.Context(), "127.0.0.1:1", host.Addr, ring, config, func(m *wire.Message) {
 					if m.Kind == wire.Refuse || m.Kind == wire.Piece && piece.Sum(m.Data) != m.Name {
 						f.t.Errorf("%s advertised %s, and cannot serve it", host.Name, m.Name)
 					}

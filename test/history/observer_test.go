@@ -55,7 +55,7 @@ func (m *machine) observe(ctx context.Context, namespace string) (err error) {
 		}
 	}
 	for random := m.farm.random("observer " + m.Name); retry.Sleep(ctx, 20*time.Millisecond); {
-		m.observeLife(ctx, config, random)
+		m.observeLife(ctx, ring, config, random)
 	}
 	return nil
 }
@@ -79,7 +79,7 @@ func (m *machine) namespace() (string, error) {
 }
 
 // observeLife keeps one link until it breaks.
-func (m *machine) observeLife(ctx context.Context, config *tls.Config, random *rand.Rand) {
+func (m *machine) observeLife(ctx context.Context, ring *keys.Ring, config *tls.Config, random *rand.Rand) {
 	f, caller := m.farm, link.NewCaller()
 	ctx, hangUp := context.WithCancel(ctx)
 	var life *check.Life
@@ -116,7 +116,7 @@ func (m *machine) observeLife(ctx context.Context, config *tls.Config, random *r
 	}()
 	caller.Send(&wire.Message{Kind: wire.Subscribe})
 	stale := false
-	_ = caller.Run(ctx, "observer:1", m.Addr, config, func(message *wire.Message) { // links break all the time
+	_ = caller.Run(ctx, "observer:1", m.Addr, ring, config, func(message *wire.Message) { // links break all the time
 		f.locked(func() {
 			if stale = stale || message.Kind == wire.Hello && m.life != life; stale {
 				hangUp() // it cannot tell which process answered

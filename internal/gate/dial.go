@@ -1,0 +1,114 @@
+package gate
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"net"
+	"net/netip"
+	"sync"
+	"time"
+)
+
+const (
+	// connectTime starts once the name has been looked up. The resolver has limits of its own.
+	connectTime = 5 * time.Second
+	// headStart is how long a fresh lookup, or one of a name's addresses, has before the next best is tried.
+	headStart = 250 * time.Millisecond
+)
+
+// names remembers each name's latest addresses. A stale one does no harm, since keys say who is who.
+type names struct {
+	lookup func(ctx context.Context, host string) ([]string, error)
+	known  sync.Map
+}
+
+var system = &names{lookup: net.DefaultResolver.LookupHost}
+
+// Dial connects to HOST:PORT, with no keep-alive: both protocols ping.
+func Dial(ctx context.Context, addr string) (net.Conn, error) { return system.dial(ctx, addr) }
+
+// Lookup returns a host's addresses, or those that it last had if the name servers are slow or down.
+// The lookup outlives ctx, so a caller that gives up on it profits at its next try.
+func Lookup(ctx context.Context, host string) ([]string, error) { return system.addresses(ctx, host) }
+
+type outcome[T any] struct {
+	value T
+	err   error
+}
+
+func (n *names) addresses(ctx context.Context, host string) ([]string, error) {
+	if _, err := netip.ParseAddr(host); err == nil {
+		return []string{host}, nil
+	}
+	answer := make(chan outcome[[]string], 1)
+	go func() {
+		found, err := n.lookup(context.WithoutCancel(ctx), host)
+		if err == nil {
+			n.known.Store(host, found)
+		}
+		answer <- outcome[[]string]{found, err}
+	}()
+	var impatient <-chan time.Time
+	last, known := n.known.Load(host)
+	if known {
+		impatient = time.After(headStart)
+	}
+	select {
+	case <-ctx.Done():
+		return nil, &net.DNSError{UnwrapErr: ctx.Err(), Err: "no name server has answered", Name: host}
+	case <-impatient:
+	case fresh := <-answer:
+		if failure, ok := errors.AsType[*net.DNSError](fresh.err); !known || !ok || failure.IsNotFound {
+			return fresh.value, fresh.err
+		}
+	}
+	return last.([]string), nil
+}
+
+func (n *names) dial(ctx context.Context, addr string) (net.Conn, error) {
+	host, port, err := net.SplitHostPort(addr)
+	if err != nil {
+		return nil, err
+	}
+	addresses, err := n.addresses(ctx, host)
+	if err != nil {
+		return nil, err
+	}
+	return race(ctx, addresses, port)
+}
+
+// race returns the first connection to any of the addresses. Each is tried when the one before it has failed or had its head start.
+func race(ctx context.Context, addresses []string, port string) (net.Conn, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	dialer := net.Dialer{Timeout: connectTime, KeepAlive: -1}
+	attempts, decided := make(chan outcome[net.Conn]), make(chan struct{})
+	defer close(decided)
+	var firstErr error
+	for started, failed := 0, 0; failed < len(addresses); {
+		var next <-chan time.Time
+		if started < len(addresses) {
+			go func(ip string) {
+				conn, err := dialer.DialContext(ctx, "tcp", net.JoinHostPort(ip, port))
+				select {
+				case attempts <- outcome[net.Conn]{conn, err}:
+				case <-decided:
+					if err == nil {
+						conn.Close()
+					}
+				}
+			}(addresses[started])
+			started, next = started+1, time.After(headStart)
+		}
+		select {
+		case <-next:
+		case attempt := <-attempts:
+			if attempt.err == nil {
+				return attempt.value, nil
+			}
+			failed, firstErr = failed+1, cmp.Or(firstErr, attempt.err)
+		}
+	}
+	return nil, firstErr
+}
