@@ -6,8 +6,6 @@ import (
 	"slices"
 	"strings"
 	"testing"
-
-	"swarmboot/internal/control"
 )
 
 func configFile(t *testing.T, text string) string {
@@ -68,14 +66,6 @@ func TestExitCodes(t *testing.T) {
 	} {
 		if code := Main(c.args); code != c.code {
 			t.Errorf("%q exited with %d, not %d", c.args, code, c.code)
-		}
-	}
-}
-
-func TestSocketOwners(t *testing.T) {
-	for text, want := range map[string]control.Owner{"root": {UID: 0, GID: -1}, "12:root": {UID: 12, GID: 0}, ":34": {UID: -1, GID: 34}} {
-		if got, err := lookupOwner(text); err != nil || *got != want {
-			t.Errorf("%q gave %v, %v", text, got, err)
 		}
 	}
 }

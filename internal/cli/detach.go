@@ -10,20 +10,23 @@ import (
 type detachCommand struct {
 	VM string `arg:"" name:"vm" help:"The VM's name."`
 	dataFlag
-	Force bool `help:"Detach even if a client is connected."`
-	Keep  bool `help:"Keep the disk, and print a read-only URI from which to copy it."`
+	Force   bool `help:"Detach even if a process is using the disk."`
+	Keep    bool `xor:"fate" help:"Keep the disk, and print a read-only URI from which to copy it."`
+	Discard bool `xor:"fate" help:"Delete the disk even if it was kept."`
 }
 
 func (c *detachCommand) Run(e *env) error {
-	result, err := c.node().Detach(e.ctx, control.Detach{VM: c.VM, Force: c.Force, Keep: c.Keep})
+	result, err := c.node().Detach(e.ctx, control.Detach{VM: c.VM, Force: c.Force, Keep: c.Keep, Discard: c.Discard})
 	if err != nil {
 		return err
 	}
 	if !result.Existed {
 		e.log.Info("there is no such VM, so nothing was detached", "vm", c.VM)
+	} else if result.Kept != nil && !c.Keep {
+		e.log.Info("the disk was kept, so it stays until detach --discard", "vm", c.VM)
 	}
 	return e.print(result, func(w io.Writer) {
-		if result.Kept != nil {
+		if c.Keep {
 			fmt.Fprintln(w, result.Kept.URI)
 		}
 	})

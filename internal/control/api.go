@@ -8,6 +8,7 @@ import (
 
 	"swarmboot/internal/cache"
 	"swarmboot/internal/farm"
+	"swarmboot/internal/node/clients"
 	"swarmboot/internal/piece"
 	"swarmboot/internal/sched"
 )
@@ -60,22 +61,28 @@ type Attach struct {
 	Size         int64  `json:"size,omitempty"`          // 0 = the image's
 	OverlayLimit int64  `json:"overlay_limit,omitempty"` // 0 = none
 	Owner        *Owner `json:"owner,omitempty"`         // nil = the node's user
+	// A VM that has a written or kept disk gets none, unless one of these is set.
+	Resume bool `json:"resume,omitempty"` // go on with that disk
+	Fresh  bool `json:"fresh,omitempty"`  // delete it, and make a new one
 }
 
 // Disk describes one VM's disk.
 type Disk struct {
-	VM           string     `json:"vm"`
-	Image        string     `json:"image"`
-	Digest       piece.Name `json:"digest"`
-	Size         int64      `json:"size"`
-	ReadOnly     bool       `json:"read_only"`
-	Kept         bool       `json:"kept"`
-	Attached     time.Time  `json:"attached"`
-	URI          string     `json:"uri,omitempty"`
-	Socket       string     `json:"socket,omitempty"`
-	Clients      int        `json:"clients"`
-	OverlayBytes int64      `json:"overlay_bytes"`
-	OverlayLimit int64      `json:"overlay_limit"`
+	VM       string     `json:"vm"`
+	Image    string     `json:"image"`
+	Digest   piece.Name `json:"digest"`
+	Size     int64      `json:"size"`
+	ReadOnly bool       `json:"read_only"`
+	Kept     bool       `json:"kept"`
+	Written  bool       `json:"written"`
+	Attached time.Time  `json:"attached"`
+	URI      string     `json:"uri,omitempty"`
+	Socket   string     `json:"socket,omitempty"`
+	// Clients counts the open connections, and the processes that have yet to reconnect after a restart.
+	Clients      int              `json:"clients"`
+	Processes    []clients.Client `json:"processes"`
+	OverlayBytes int64            `json:"overlay_bytes"`
+	OverlayLimit int64            `json:"overlay_limit"`
 	// Refused says why the disk is not served. It then has no URI.
 	Refused string `json:"refused,omitempty"`
 	// Activity is what the node tells the origins about the VM.
@@ -84,9 +91,10 @@ type Disk struct {
 
 // Detach ends a VM's use of its disk.
 type Detach struct {
-	VM    string `json:"vm"`
-	Force bool   `json:"force,omitempty"` // even if a client is connected
-	Keep  bool   `json:"keep,omitempty"`  // serve it read-only instead of deleting it
+	VM      string `json:"vm"`
+	Force   bool   `json:"force,omitempty"`   // even if a process uses the disk
+	Keep    bool   `json:"keep,omitempty"`    // serve it read-only instead of deleting it
+	Discard bool   `json:"discard,omitempty"` // delete it even if it is kept
 }
 
 // Detached is the outcome of a Detach.
@@ -94,7 +102,7 @@ type Detached struct {
 	VM       string `json:"vm"`
 	Existed  bool   `json:"existed"`
 	HandedIn bool   `json:"profile_handed_in"`
-	Kept     *Disk  `json:"kept,omitempty"`
+	Kept     *Disk  `json:"kept,omitempty"` // the disk, if it is still there
 }
 
 // Warm asks for what an image's boots read to be fetched now.

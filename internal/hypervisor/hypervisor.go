@@ -27,11 +27,22 @@ func (e Export) Blockdev() Blockdev {
 	}
 }
 
+// Device is the argument of QEMU's -device and of QMP's device_add, lacking only a drive.
+type Device map[string]any
+
+// Device describes the guest's side of the disk in QEMU's JSON. Like every form here, it passes a failed write
+// on to the guest, where QEMU would by default pause the VM on ENOSPC.
+func (Export) Device() Device {
+	return Device{"driver": "virtio-blk", "werror": "report", "rerror": "report"}
+}
+
 // QEMU is the value of a -drive option: one argument, not quoted for a shell.
 // The format is stated, so that a guest cannot write a header that QEMU would later believe.
+// Without auto-read-only=off, QEMU would boot a guest on a disk that another process is writing to.
 func (e Export) QEMU() string {
 	escape := strings.NewReplacer(",", ",,").Replace
-	drive := fmt.Sprintf("if=virtio,format=raw,discard=unmap,file.driver=nbd,file.server.type=unix,file.server.path=%s,file.export=%s,file.reconnect-delay=%d",
+	drive := fmt.Sprintf("if=virtio,werror=report,rerror=report,format=raw,discard=unmap,auto-read-only=off,"+
+		"file.driver=nbd,file.server.type=unix,file.server.path=%s,file.export=%s,file.reconnect-delay=%d",
 		escape(e.Socket), escape(e.Name), reconnectSeconds)
 	if e.ReadOnly {
 		drive += ",readonly=on"
@@ -46,7 +57,7 @@ func (e Export) Libvirt() string {
 		readOnly = "\n  <readonly/>"
 	}
 	return fmt.Sprintf(`<disk type="network" device="disk">
-  <driver name="qemu" type="raw" discard="unmap"/>
+  <driver name="qemu" type="raw" discard="unmap" error_policy="report"/>
   <source protocol="nbd" name="%s">
     <host transport="unix" socket="%s"/>
     <reconnect delay="%d"/>

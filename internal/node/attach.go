@@ -13,7 +13,6 @@ import (
 
 const (
 	maxVMs  = 1024
-	sector  = 512
 	maxSize = 1 << 46 // 64 TiB
 )
 
@@ -21,13 +20,16 @@ const (
 func (n *Node) Attach(ctx context.Context, a control.Attach) (control.Disk, error) {
 	return withVM(ctx, n, a.VM, func(ctx context.Context, current *vm) (control.Disk, error) {
 		ref, err := parseImageRef(a.Image)
-		if err != nil {
-			return control.Disk{}, err
-		}
-		if current == nil {
-			current, err = n.create(ctx, ref, a)
-		} else {
-			current, err = n.reattach(current, ref, a)
+		switch {
+		case err != nil:
+		case a.Resume && a.Fresh:
+			err = errors.New("--resume and --fresh exclude each other")
+		case a.Resume && current == nil:
+			err = control.NoDisk.Errorf("VM %s has no disk to resume", a.VM)
+		case a.Fresh || current == nil:
+			current, err = n.create(ctx, ref, a, current)
+		default:
+			current, err = n.reattach(ctx, current, ref, a)
 		}
 		if err != nil {
 			return control.Disk{}, err
@@ -36,14 +38,15 @@ func (n *Node) Attach(ctx context.Context, a control.Attach) (control.Disk, erro
 	})
 }
 
-func (n *Node) create(ctx context.Context, ref imageRef, a control.Attach) (*vm, error) {
-	if a.Size < 0 || a.Size > maxSize || a.Size%sector != 0 {
-		return nil, fmt.Errorf("a disk's size must be a multiple of %d bytes and at most 64 TiB, not %d", sector, a.Size)
+// create makes a new disk. The old one, if any, goes only once the request has proved sound.
+func (n *Node) create(ctx context.Context, ref imageRef, a control.Attach, old *vm) (*vm, error) {
+	if a.Size < 0 || a.Size > maxSize || a.Size%records.Sector != 0 {
+		return nil, fmt.Errorf("a disk's size must be a multiple of %d bytes and at most 64 TiB, not %d", records.Sector, a.Size)
 	}
 	if a.OverlayLimit < 0 {
 		return nil, errors.New("the overlay limit is negative")
 	}
-	if len(n.allVMs()) >= maxVMs {
+	if old == nil && len(n.allVMs()) >= maxVMs {
 		return nil, fmt.Errorf("this host already has %d disks: look for leaked ones with `swarmboot vms`", maxVMs)
 	}
 	record := records.VM{Name: a.VM, ID: newID(), ReadOnly: a.ReadOnly, OverlayLimit: a.OverlayLimit, Owner: a.Owner, Attached: time.Now()}
@@ -52,7 +55,7 @@ func (n *Node) create(ctx context.Context, ref imageRef, a control.Attach) (*vm,
 		return nil, err
 	}
 	defer n.farm.Release(image) // by then the VM is in the report
-	record.Image, record.Digest, record.ImageSize, record.Size = image.Name, image.Digest, image.Size, cmp.Or(a.Size, image.Size)
+	record.Image, record.Digest, record.ImageSize, record.Size = image.Name, image.Digest, image.Size, cmp.Or(a.Size, records.WholeSectors(image.Size))
 	if record.Size < image.Size {
 		return nil, fmt.Errorf("a disk of %d bytes cannot hold the image %s, which has %d", record.Size, image.Name, image.Size)
 	}
@@ -60,13 +63,19 @@ func (n *Node) create(ctx context.Context, ref imageRef, a control.Attach) (*vm,
 	if err != nil {
 		return nil, err
 	}
+	if old != nil {
+		if err := n.replace(ctx, old); err != nil {
+			listener.Close()
+			return nil, err
+		}
+	}
 	b := n.newBoot(record, image, true) // prefetch runs while the disk syncs
 	if err := n.folders.Create(record); err != nil {
 		listener.Close()
 		b.close()
 		return nil, fmt.Errorf("making the disk of VM %s: %w", a.VM, err)
 	}
-	v, err := n.serve(record, listener, b)
+	v, err := n.serve(n.unserved(record, listener), b)
 	if err != nil {
 		return nil, errors.Join(err, n.folders.Remove(a.VM))
 	}
@@ -76,9 +85,19 @@ func (n *Node) create(ctx context.Context, ref imageRef, a control.Attach) (*vm,
 	return v, nil
 }
 
+// replace deletes a disk that nobody uses. Its boot is no profile: the job that made it may have died halfway.
+func (n *Node) replace(ctx context.Context, old *vm) error {
+	if err := old.awaitParting(ctx); err != nil {
+		return err
+	}
+	n.noteDetached(old)
+	return n.discard(old)
+}
+
 // reattach returns the disk that a VM already has, with no word to the origins.
-func (n *Node) reattach(v *vm, ref imageRef, a control.Attach) (*vm, error) {
+func (n *Node) reattach(ctx context.Context, v *vm, ref imageRef, a control.Attach) (*vm, error) {
 	if v.refused != nil { // the cause may have been mended
+		v.clients.Close()
 		v = n.restore(n.load(a.VM))
 		n.setVM(a.VM, v)
 	}
@@ -87,12 +106,21 @@ func (n *Node) reattach(v *vm, ref imageRef, a control.Attach) (*vm, error) {
 	}
 	r := v.record
 	if !ref.matches(r.Image, r.Digest) {
-		return nil, fmt.Errorf("VM %s stands on %s@%s, not on %s: detach it first", r.Name, r.Image, r.Digest, a.Image)
+		return nil, control.Conflict.Errorf("VM %s stands on %s@%s, not on %s: --fresh replaces its disk", r.Name, r.Image, r.Digest, a.Image)
 	}
 	if setting := conflict(r, a); setting != "" {
-		return nil, fmt.Errorf("VM %s is already attached with another %s: detach it first", r.Name, setting)
+		return nil, control.Conflict.Errorf("VM %s is already attached with another %s: --fresh replaces its disk", r.Name, setting)
 	}
-	if r.Kept {
+	const waysOut = "--resume goes on with it, and --fresh replaces it with a clean one"
+	switch {
+	case r.Kept && !a.Resume:
+		return nil, control.Kept.Errorf("the disk of VM %s was kept for inspection: %s", r.Name, waysOut)
+	case v.disk.Written() && !a.Resume:
+		return nil, control.Written.Errorf("the disk of VM %s has been written to: %s", r.Name, waysOut)
+	case r.Kept:
+		if err := v.awaitParting(ctx); err != nil { // someone may be copying it
+			return nil, err
+		}
 		return n.setKept(v, false)
 	}
 	return v, nil
@@ -102,7 +130,7 @@ func (v *vm) usable() error {
 	if v.refused == nil {
 		return nil
 	}
-	return fmt.Errorf("the disk of VM %s is refused, and detach discards it: %w", v.record.Name, v.refused)
+	return control.Damaged.Errorf("the disk of VM %s is refused, and `detach --discard` deletes it: %w", v.record.Name, v.refused)
 }
 
 // conflict names a setting that a repeated attach asks for and the disk lacks.

@@ -34,10 +34,10 @@ func TestADiskIsPrivateRepeatableAndOutlivesARestart(t *testing.T) {
 	h.restart()
 	f.expect(one, want)
 	f.expect(two, f.image)
-	if again := h.attach("one", "rc"); again.URI != one.URI || !again.Attached.Equal(one.Attached) {
-		t.Errorf("repeating the attach gave %+v, not %+v", again, one)
+	if again := h.attach("two", "rc"); again.URI != two.URI || !again.Attached.Equal(two.Attached) {
+		t.Errorf("repeating the attach gave %+v, not %+v", again, two)
 	}
-	f.expect(one, want)
+	f.expect(h.resume("one"), want)
 }
 
 func TestSimultaneousAttachesOfAVMMakeOneDisk(t *testing.T) {
@@ -145,7 +145,7 @@ func TestADamagedVMIsRefusedAlone(t *testing.T) {
 		}
 	}
 	check(os.Rename(overlay+"-away", overlay))
-	f.expect(h.attach(noOverlay.VM, "rc"), mislaid)
+	f.expect(h.resume(noOverlay.VM), mislaid)
 	must(h.Detach(t.Context(), control.Detach{VM: noRecord.VM}))
 	f.expect(h.attach(noRecord.VM, "rc"), f.image)
 }

@@ -4,14 +4,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"time"
 
 	"swarmboot/internal/control"
 	"swarmboot/internal/retry"
 )
-
-// partingTime is how long a client that has just hung up gets to be noticed as gone.
-const partingTime = time.Second
 
 var errDetaching = errors.New("it is being detached")
 
@@ -20,25 +16,25 @@ func (n *Node) Detach(ctx context.Context, d control.Detach) (control.Detached, 
 	return withVM(ctx, n, d.VM, func(ctx context.Context, v *vm) (out control.Detached, err error) {
 		out = control.Detached{VM: d.VM, Existed: v != nil}
 		switch {
+		case d.Keep && d.Discard:
+			return out, errors.New("--keep and --discard exclude each other")
 		case v == nil && d.Keep:
-			return out, fmt.Errorf("there is no VM %s to keep", d.VM)
+			return out, control.NoDisk.Errorf("there is no VM %s to keep", d.VM)
 		case v == nil:
 			return out, nil
 		case d.Keep && v.refused != nil:
 			return out, v.usable()
-		case d.Keep && v.record.Kept:
+		case v.record.Kept && !d.Discard:
 			out.Kept = new(n.describe(v))
 			return out, nil
 		}
-		if v.refused == nil && !d.Force {
+		if !d.Force {
 			if err := v.awaitParting(ctx); err != nil {
 				return out, err
 			}
 		}
 		handIn := v.boot.lastHandIn()
-		if !v.record.Kept { // before the VM leaves the reports, so that none lacks it
-			n.detached.add(v.activity())
-		}
+		n.noteDetached(v)
 		if d.Keep {
 			if v, err = n.setKept(v, true); err == nil {
 				out.Kept = new(n.describe(v))
@@ -56,17 +52,22 @@ func (n *Node) Detach(ctx context.Context, d control.Detach) (control.Detached, 
 }
 
 func (v *vm) awaitParting(ctx context.Context) error {
-	for deadline := time.Now().Add(partingTime); v.server.Clients() > 0; time.Sleep(2 * time.Millisecond) {
-		if time.Now().After(deadline) || ctx.Err() != nil {
-			return retry.Later(fmt.Errorf("a client is connected to the disk of VM %s: stop it, or use --force", v.record.Name))
-		}
+	if err := v.clients.AwaitNone(ctx); err != nil {
+		return retry.Later(control.InUse.Errorf("the disk of VM %s is in use: %w; stop that process, or use `detach --force`", v.record.Name, err))
 	}
 	return nil
 }
 
+// noteDetached must come before the VM leaves the reports, so that none lacks it.
+func (n *Node) noteDetached(v *vm) {
+	if !v.record.Kept {
+		n.detached.add(v.activity())
+	}
+}
+
 func (n *Node) discard(v *vm) error {
 	name := v.record.Name
-	n.setVM(name, &vm{record: v.record, refused: errDetaching})
+	n.setVM(name, &vm{record: v.record, clients: v.clients, refused: errDetaching})
 	_ = v.close() // a failed flush loses only what is about to be deleted
 	if err := n.folders.Remove(name); err != nil {
 		n.setVM(name, n.refuse(v.record, err))
@@ -83,8 +84,9 @@ func (n *Node) setKept(v *vm, kept bool) (*vm, error) {
 	if err := n.folders.Update(record); err != nil {
 		return nil, fmt.Errorf("saving the record of VM %s: %w", record.Name, err)
 	}
-	n.setVM(record.Name, &vm{record: record, refused: errDetaching})
+	n.setVM(record.Name, &vm{record: record, clients: v.clients, refused: errDetaching})
 	closeErr := v.close()
+	v.clients.Forget()
 	v = n.restore(n.load(record.Name))
 	n.setVM(record.Name, v)
 	return v, errors.Join(closeErr, v.usable())

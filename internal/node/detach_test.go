@@ -78,7 +78,7 @@ func TestAKeptDiskIsReadOnlyReportedAndRevivable(t *testing.T) {
 			hosts[0].Report.VMs[0].Kept && hosts[0].Report.VMs[0].Digest == f.record.Digest
 	})
 
-	h.attach("vm", "rc")
+	h.resume("vm")
 	f.expect(live, want)
 	f.scribble(live)
 }

@@ -43,5 +43,19 @@ func makeFolder(path string) error {
 	if err := os.MkdirAll(path, 0o711); err != nil {
 		return err
 	}
-	return vfs.OS.SyncDir(parent)
+	return errors.Join(letThrough(path), vfs.OS.SyncDir(parent))
+}
+
+// letThrough lets anyone pass through the node's own folders, whatever umask they were made under.
+func letThrough(folders ...string) error {
+	for _, folder := range folders {
+		info, err := os.Stat(folder)
+		if err == nil && info.Mode()&0o111 != 0o111 {
+			err = os.Chmod(folder, info.Mode()|0o111)
+		}
+		if err != nil && !errors.Is(err, os.ErrPermission) { // someone else's folder is theirs to open
+			return err
+		}
+	}
+	return nil
 }

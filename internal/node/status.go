@@ -66,7 +66,10 @@ func (n *Node) describe(v *vm) control.Disk {
 	r := v.record
 	disk := control.Disk{
 		VM: r.Name, Image: r.Image, Digest: r.Digest, Size: r.Size, ReadOnly: r.ReadOnly || r.Kept, Kept: r.Kept,
-		Attached: r.Attached, OverlayLimit: r.OverlayLimit, Activity: v.activity(),
+		Attached: r.Attached, OverlayLimit: r.OverlayLimit, Activity: v.activity(), Processes: v.clients.List(),
+	}
+	for _, client := range disk.Processes {
+		disk.Clients += max(client.Connections, 1)
 	}
 	if v.refused != nil {
 		disk.Refused = v.refused.Error()
@@ -74,7 +77,7 @@ func (n *Node) describe(v *vm) control.Disk {
 	}
 	disk.Socket = n.socket(r)
 	disk.URI = nbd.URI(r.Name, disk.Socket)
-	disk.Clients, disk.OverlayBytes = v.server.Clients(), v.disk.Usage()
+	disk.Written, disk.OverlayBytes = v.disk.Written(), v.disk.Usage()
 	return disk
 }
 

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"context"
 	"crypto/rand"
 	"errors"
 	"net"
@@ -11,8 +12,10 @@ import (
 	"swarmboot/internal/control"
 	"swarmboot/internal/farm"
 	"swarmboot/internal/nbd"
+	"swarmboot/internal/node/clients"
 	"swarmboot/internal/node/records"
 	"swarmboot/internal/overlay"
+	"swarmboot/internal/process"
 )
 
 const (
@@ -25,7 +28,8 @@ func newID() string { return strings.ToLower(rand.Text()[:idLength]) }
 // vm is one disk, served or refused. It does not change once it is in Node.vms.
 type vm struct {
 	record  records.VM // only Name is set if the record is unreadable
-	refused error      // if set, the fields below are nil
+	clients *clients.Set
+	refused error // if set, the fields below are nil
 
 	listener net.Listener
 	boot     *boot
@@ -44,6 +48,11 @@ func (n *Node) socket(record records.VM) string {
 
 func (n *Node) listen(record records.VM) (net.Listener, error) {
 	path := n.socket(record)
+	if record.Owner != nil {
+		if err := letThrough(n.path(), n.path(socketFolder)); err != nil {
+			return nil, err
+		}
+	}
 	return n.config.Sockets.Listen(path, func() (listener net.Listener, err error) {
 		err = n.precedence.Do(func() (err error) {
 			listener, err = control.Listen(path, record.Owner)
@@ -86,12 +95,18 @@ func (n *Node) load(name string) *vm {
 	if err != nil {
 		return n.refuse(record, err)
 	}
-	return &vm{record: record, listener: listener}
+	return n.unserved(record, listener)
+}
+
+func (n *Node) unserved(record records.VM, listener net.Listener) *vm {
+	return &vm{record: record, listener: listener, clients: clients.Load(n.vmFiles, n.folders.Clients(record.Name), n.log.With("vm", record.Name))}
 }
 
 func (n *Node) refuse(record records.VM, cause error) *vm {
 	n.log.Error("refusing a disk", "vm", record.Name, "err", cause)
-	return &vm{record: record, refused: cause}
+	v := n.unserved(record, nil)
+	v.refused = cause
+	return v
 }
 
 // restoreVMs serves what findVMs found.
@@ -110,7 +125,7 @@ func (n *Node) restore(v *vm) *vm {
 	}
 	image := farm.Image{Plan: n.catalog.plan(v.record.Digest)}
 	image.Digest, image.Size = v.record.Digest, v.record.ImageSize
-	served, err := n.serve(v.record, v.listener, n.newBoot(v.record, image, false))
+	served, err := n.serve(v, n.newBoot(v.record, image, false))
 	if err != nil {
 		return n.refuse(v.record, err)
 	}
@@ -118,7 +133,8 @@ func (n *Node) restore(v *vm) *vm {
 }
 
 // serve builds a disk's layers. It closes the listener and the boot if it fails.
-func (n *Node) serve(record records.VM, listener net.Listener, b *boot) (*vm, error) {
+func (n *Node) serve(v *vm, b *boot) (*vm, error) {
+	record, listener := v.record, v.listener
 	disk, err := overlay.Open(n.vmFiles, n.folders.Overlay(record.Name), b.base,
 		overlay.Options{Size: record.Size, Limit: record.OverlayLimit})
 	if err != nil {
@@ -128,13 +144,22 @@ func (n *Node) serve(record records.VM, listener net.Listener, b *boot) (*vm, er
 	}
 	server := nbd.Serve(listener, nbd.Export{
 		Name: record.Name, Disk: disk, ReadOnly: record.ReadOnly || record.Kept,
-		OnRead: b.reads.add, Log: n.log.With("vm", record.Name),
+		Admit: v.admit, OnRead: b.reads.add, Log: n.log.With("vm", record.Name),
 	})
-	return &vm{record: record, listener: listener, boot: b, disk: disk, server: server}, nil
+	return &vm{record: record, clients: v.clients, listener: listener, boot: b, disk: disk, server: server}, nil
+}
+
+func (v *vm) admit(ctx context.Context, peer net.Conn) (nbd.Pass, error) {
+	id, _, err := process.Peer(peer)
+	if err != nil {
+		return nil, err
+	}
+	return v.clients.Admit(ctx, id), nil
 }
 
 // close drops the clients and makes their writes durable.
 func (v *vm) close() error {
+	v.clients.Close()
 	if v.refused != nil {
 		return nil
 	}

@@ -21,7 +21,7 @@ import (
 
 // imageOptions turns the argument of QEMU's -drive into that of its tools' --image-opts.
 func imageOptions(drive string) string {
-	return strings.Replace(drive, "if=virtio,format=", "driver=", 1)
+	return strings.Replace(drive, "if=virtio,werror=report,rerror=report,format=", "driver=", 1)
 }
 
 func TestAttachOptionsAndFormats(t *testing.T) {
@@ -87,7 +87,9 @@ func TestListingKeepingAndDetaching(t *testing.T) {
 	if copied, err := os.ReadFile(o.path("copy")); err != nil || !bytes.Equal(copied, data) {
 		t.Errorf("the kept disk's copy differs: %v", err)
 	}
-	for _, vm := range []string{"failed", "failed", "leaked", "never"} {
+	o.run("detach failed")
+	o.fails("attach rc --vm failed", 1, "was kept")
+	for _, vm := range []string{"failed --discard", "failed --discard", "leaked", "never"} {
 		o.run("detach " + vm)
 	}
 	if left, err := os.ReadDir(o.path("h/0/vms")); err != nil || len(left) > 0 {

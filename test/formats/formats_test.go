@@ -91,7 +91,7 @@ func TestEveryEarlierVersionsFilesOpen(t *testing.T) {
 			n, operator, stop := start(t, dir)
 			defer stop()
 			for vm, file := range map[string]string{"written": "written.sha256", "fresh": "image.sha256"} {
-				disk := must(n.Attach(t.Context(), control.Attach{VM: vm, Image: "rc"}))
+				disk := must(n.Attach(t.Context(), control.Attach{VM: vm, Image: "rc", Resume: vm == "written"}))
 				if !bytes.Equal(sumLine(read(t, disk)), must(os.ReadFile(filepath.Join(dir, file)))) {
 					t.Errorf("VM %s does not match %s", vm, file)
 				}

@@ -25,13 +25,19 @@ type VM struct {
 	Image        string         `json:"image"`
 	Digest       piece.Name     `json:"digest"`
 	ImageSize    int64          `json:"image_size"`
-	Size         int64          `json:"size"` // at least ImageSize
+	Size         int64          `json:"size"` // whole sectors, and at least ImageSize
 	ReadOnly     bool           `json:"read_only"`
 	OverlayLimit int64          `json:"overlay_limit"`
 	Owner        *control.Owner `json:"owner,omitempty"`
 	Attached     time.Time      `json:"attached"`
 	Kept         bool           `json:"kept"`
 }
+
+// Sector is the unit of a disk's size. QEMU rounds any other size up, and its guest may write there.
+const Sector = 512
+
+// WholeSectors rounds a size up.
+func WholeSectors(size int64) int64 { return (size + Sector - 1) / Sector * Sector }
 
 // Folders on their way in or out have these prefixes, which no VM's name can have.
 const (
@@ -87,12 +93,16 @@ func OpenVMs(disk vfs.FS, dir string) (*VMs, []string, error) {
 // Overlay is the folder of a VM's overlay.
 func (s *VMs) Overlay(name string) string { return filepath.Join(s.dir, name, "overlay") }
 
+// Clients is the folder that says which processes use a VM's disk.
+func (s *VMs) Clients(name string) string { return filepath.Join(s.dir, name, "clients") }
+
 // Load reads a VM's record.
 func (s *VMs) Load(name string) (VM, error) {
 	vm, err := statefile.Read[VM](s.disk, filepath.Join(s.dir, name, recordFile), version)
 	if err == nil && vm.Name != name {
 		return VM{}, fmt.Errorf("the folder %s holds the record of VM %q", filepath.Join(s.dir, name), vm.Name)
 	}
+	vm.Size = WholeSectors(vm.Size) // a record may hold the image's size as it is
 	return vm, err
 }
 
