@@ -192,7 +192,7 @@ func (s *Scheduler) arrived(p *peer, m *wire.Message) {
 	}
 	for _, w := range f.waiters {
 		s.release(w.client)
-		w.client.Upload(f.ref, w.urgency, m.Data, s.now-w.since)
+		w.client.Upload(f.ref, w.urgency, 0, m.Data, s.now-w.since)
 	}
 	if lane := s.finish(f); lane != nil {
 		s.refill(lane)

@@ -36,14 +36,21 @@ func (o *Origin) Links() int { return len(o.ids) }
 
 // Received takes a message from a caller.
 func (o *Origin) Received(c Client, m *wire.Message) {
-	if m.Kind != wire.Ask {
-		return
+	switch m.Kind {
+	case wire.Ask:
+		o.serve(c, m)
+	case wire.Ping:
+		c.Send(&wire.Message{Kind: wire.Pong})
+	default:
 	}
+}
+
+func (o *Origin) serve(c Client, m *wire.Message) {
 	earlier, _ := o.sentTo.Get(m.Name.Key())
 	if holder := o.addrs[earlier]; holder != "" && holder != c.Addr() && m.Mode != wire.Insist {
 		refuse(c, m.Name, holder)
 		return
 	}
 	o.sentTo.Set(m.Name.Key(), o.ids[c])
-	c.Upload(m.Ref(), m.Urgency, nil, 0)
+	c.Upload(m.Ref(), m.Urgency, m.Guest, nil, 0)
 }

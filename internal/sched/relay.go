@@ -38,6 +38,8 @@ func (s *Scheduler) Requested(c Client, m *wire.Message) {
 		if f, i := s.waiterOf(c, m.Name); i >= 0 {
 			s.dropWaiter(f, i)
 		}
+	case wire.Ping:
+		c.Send(&wire.Message{Kind: wire.Pong, Size: uint32(s.relayed[c])})
 	case wire.Subscribe:
 		s.subscribed(c)
 	default:
@@ -63,7 +65,7 @@ func (s *Scheduler) serve(c Client, m *wire.Message) {
 		s.needed(c, m.Ref())
 	}
 	if s.world.Has(m.Name) {
-		c.Upload(m.Ref(), m.Urgency, nil, 0)
+		c.Upload(m.Ref(), m.Urgency, m.Guest, nil, 0)
 		return
 	}
 	if _, i := s.waiterOf(c, m.Name); i >= 0 {

@@ -96,6 +96,7 @@ type conn struct {
 	out, back pipe
 	queue     *upload.Link // set while the server has it open
 	writing   bool
+	batch     int  // bytes sent since the last batch ended
 	hungUp    bool // by the caller
 }
 
@@ -143,10 +144,6 @@ func (c *conn) request(m wire.Message) {
 		if c.queue == nil {
 			return
 		}
-		if m.Kind == wire.Ping {
-			c.Send(&wire.Message{Kind: wire.Pong})
-			return
-		}
 		c.server().server.requested(c, &m)
 		c.queue.Apply(&m, c.server().farm.now)
 	})
@@ -162,19 +159,19 @@ func (c *conn) answer(m wire.Message) time.Duration {
 		if c.hungUp {
 			return
 		}
-		if m.Receipt {
+		switch {
+		case m.Kind == wire.Mark:
 			c.request(wire.Message{Kind: wire.Got})
-		}
-		if forged {
+		case forged:
 			c.caller.sched.Forged(c.server().addr, m.Name)
-		} else {
+		default:
 			c.caller.sched.Received(c.server().addr, &m)
 		}
 	})
 }
 
-func (c *conn) Upload(ref piece.Ref, urgency piece.Urgency, _ []byte, ago time.Duration) {
-	if !c.queue.Push(upload.Item{Ref: ref, Urgency: urgency, Asked: c.server().farm.now - ago}) {
+func (c *conn) Upload(ref piece.Ref, urgency piece.Urgency, guest wire.Guest, _ []byte, ago time.Duration) {
+	if !c.queue.Push(upload.Item{Ref: ref, Urgency: urgency, Guest: guest, Asked: c.server().farm.now - ago}) {
 		c.Send(&wire.Message{Kind: wire.Refuse, Name: ref.Name})
 	}
 }
@@ -196,21 +193,32 @@ func (c *conn) write() {
 		if c.writing = false; c.queue == nil {
 			return
 		}
-		item, ok := c.queue.Pop(m.farm.now)
+		item, ok := c.queue.Pop()
 		if !ok {
+			c.endBatch()
 			return
 		}
 		c.writing = true
 		m.sent += int64(item.Ref.Size)
 		m.farm.at(c.answer(wire.Message{
-			Kind: wire.Piece, Name: item.Ref.Name, Data: filler[:item.Ref.Size], Receipt: m.queue.Paced(), Time: m.farm.now - item.Asked,
+			Kind: wire.Piece, Name: item.Ref.Name, Data: filler[:item.Ref.Size], Time: m.farm.now - item.Asked,
 		}), c.write)
-		m.checkStalls()
+		c.batch += int(item.Ref.Size)
+		if _, more := c.queue.Next(); !more || c.batch >= upload.BatchBytes {
+			c.endBatch()
+		}
 	})
 }
 
+func (c *conn) endBatch() {
+	if c.batch = 0; c.queue.Sent(c.server().farm.now) {
+		c.Send(&wire.Message{Kind: wire.Mark})
+		c.server().checkStalls()
+	}
+}
+
 func (m *machine) checkStalls() {
-	if m.queue.Paced() && !m.checking {
+	if !m.checking {
 		m.checking = true
 		m.farm.after(upload.TickInterval, func() {
 			if m.checking = false; m.queue.Tick(m.farm.now) {

@@ -34,10 +34,6 @@ type handler struct{ *Swarm }
 func (handler) Opened(*link.Client) {}
 
 func (h handler) Received(c *link.Client, m *wire.Message) {
-	if m.Kind == wire.Complain {
-		h.cache.Recheck(m.Name)
-		return
-	}
 	h.locked(func() { h.sched.Requested(c, m) })
 }
 

@@ -12,8 +12,8 @@ import (
 
 var samples = []Message{
 	{Kind: Hello, Size: Version, Addr: "host:7400"},
-	{Kind: Ask, Name: piece.Name{1}, Size: 99, Urgency: piece.Bulk, Mode: Insist, Rank: 7, Time: time.Second},
-	{Kind: Piece, Name: piece.Name{2}, Data: []byte("bytes"), Receipt: true},
+	{Kind: Ask, Name: piece.Name{1}, Size: 99, Urgency: piece.Bulk, Mode: Insist, Rank: 7, Guest: 1<<31 + 5, Time: time.Second},
+	{Kind: Piece, Name: piece.Name{2}, Data: []byte("bytes")},
 	{Kind: Have, Keys: []uint64{1, 1 << 63}},
 	{Kind: Pong},
 }
@@ -35,7 +35,7 @@ func TestRoundTrip(t *testing.T) {
 
 func TestMalformedFramesAreRefusedFromTheHeader(t *testing.T) {
 	for _, m := range []Message{
-		{Kind: 0}, {Kind: Hot + 1}, {Kind: Ask, Urgency: piece.Idle + 1}, {Kind: Ask, Mode: Insist + 1},
+		{Kind: 0}, {Kind: Mark + 1}, {Kind: Ask, Urgency: piece.Idle + 1}, {Kind: Ask, Mode: Insist + 1},
 		{Kind: Ask, Size: piece.MaxStored + 1}, {Kind: Ping, Addr: "x"}, {Kind: Have, Addr: "odd"},
 		{Kind: Piece, Data: make([]byte, piece.MaxStored+1)}, {Kind: Have, Keys: make([]uint64, MaxKeys+1)},
 	} {

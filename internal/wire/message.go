@@ -12,7 +12,7 @@ import (
 )
 
 // Version is the protocol's version. Both ends of a link must have the same.
-const Version = 1
+const Version = 2
 
 // Kind says what a message means, and which of its fields are set.
 type Kind uint8
@@ -20,19 +20,20 @@ type Kind uint8
 // Messages from the caller, then from the server.
 const (
 	Hello     Kind = iota + 1 // Size (the version), Addr (the caller's); the server answers in kind
-	Ask                       // Name, Size, Urgency, Mode, Rank, Time (left to answer)
-	Promote                   // Name, Urgency: an open request became more urgent
+	Ask                       // Name, Size, Urgency, Guest, Mode, Rank, Time (left to answer)
+	Promote                   // Name, Urgency, Guest: an open request became more urgent
 	Cancel                    // Name
 	Complain                  // Name: the bytes sent for it were wrong
-	Got                       // the oldest piece that wanted a receipt has arrived
+	Got                       // the oldest Mark that is not yet answered has arrived
 	Ping                      // answered by Pong
 	Subscribe                 // send Have and Hot from now on
 
-	Piece  // Name, Data, Receipt, Time (since the request arrived)
+	Piece  // Name, Data, Time (since the request arrived)
 	Refuse // Name, Addr (a host that may hold it, if any)
-	Pong   // the server is alive
+	Pong   // Size: how many of the link's requests wait for the server's own sources
 	Have   // Keys: verified and synced here
 	Hot    // Name, Size: several hosts of the row have needed it
+	Mark   // ends a batch of pieces, and is answered by Got
 )
 
 // Mode says how far a server should go for a piece.
@@ -49,6 +50,10 @@ const (
 	Insist
 )
 
+// Guest labels demand with the VM that waits for it, so that servers can take VMs in turn.
+// Two VMs that draw one label only share a turn.
+type Guest uint32
+
 // Limits on a message's parts.
 const (
 	MaxKeys = 4096
@@ -61,7 +66,7 @@ type Message struct {
 	Urgency piece.Urgency
 	Mode    Mode
 	Rank    grid.Rank
-	Receipt bool // the server wants a Got
+	Guest   Guest
 	Size    uint32
 	Time    time.Duration
 	Name    piece.Name
