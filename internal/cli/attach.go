@@ -7,6 +7,7 @@ import (
 	"swarmboot/internal/config"
 	"swarmboot/internal/control"
 	"swarmboot/internal/hypervisor"
+	"swarmboot/internal/node"
 )
 
 type attachCommand struct {
@@ -25,7 +26,10 @@ type attachCommand struct {
 func (c *attachCommand) Run(e *env) error {
 	owner, err := lookupOwner(e.ctx, c.SocketOwner)
 	if err != nil {
-		return fmt.Errorf("--socket-owner: %w", err)
+		return wrongValue{fmt.Errorf("--socket-owner: %w", err)}
+	}
+	if err := node.CheckSize(int64(c.Size)); err != nil {
+		return wrongValue{fmt.Errorf("--size: %w", err)}
 	}
 	disk, err := c.node().Attach(e.ctx, control.Attach{
 		VM: c.VM, Image: c.Image, ReadOnly: c.ReadOnly, Size: int64(c.Size), OverlayLimit: int64(c.OverlayLimit), Owner: owner,

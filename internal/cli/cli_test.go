@@ -60,8 +60,9 @@ func TestExitCodes(t *testing.T) {
 		{exitUsage, []string{"version", "--config", configFile(t, "no-such-flag = 1")}},
 		{exitUsage, []string{"attach", "rc", "--data", empty}},
 		{exitUsage, []string{"attach", "rc", "--data", empty, "--vm", "a", "--size", "big"}},
-		{exitFailed, []string{"attach", "rc", "--data", empty, "--vm", "a", "--socket-owner", "no such user"}},
-		{exitFailed, []string{"status", "--data", filepath.Join(empty, strings.Repeat("d", 100))}},
+		{exitUsage, []string{"attach", "rc", "--data", empty, "--vm", "a", "--size", "513"}},
+		{exitUsage, []string{"attach", "rc", "--data", empty, "--vm", "a", "--socket-owner", "no such user"}},
+		{exitUsage, []string{"status", "--data", filepath.Join(empty, strings.Repeat("d", 100))}},
 		{exitRetry, []string{"status", "--data", empty}},
 	} {
 		if code := Main(c.args); code != c.code {

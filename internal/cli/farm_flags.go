@@ -17,7 +17,7 @@ type farmFlags struct {
 // connect returns a client in a role, or in whichever the key has if as is empty.
 func (f farmFlags) connect(as keys.Role) (*farm.Client, error) {
 	if len(f.Origins) == 0 {
-		return nil, errors.New("name the origins with --origins")
+		return nil, wrongValue{errors.New("name the origins with --origins")}
 	}
 	ring, err := keys.Load(f.Key)
 	if err != nil {

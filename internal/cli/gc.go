@@ -22,7 +22,7 @@ type gcCommand struct {
 
 func (c *gcCommand) Run(e *env) error {
 	if c.KeepLast != nil && *c.KeepLast < 1 {
-		return errors.New("--keep-last must be at least 1; `swarmboot rm` removes the last image")
+		return wrongValue{errors.New("--keep-last must be at least 1; `swarmboot rm` removes the last image")}
 	}
 	retention := farm.Retention{Prefix: c.Prefix, DryRun: c.DryRun}
 	if c.KeepLast != nil {

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"os"
 	"strings"
 
 	"swarmboot/internal/keys"
@@ -12,8 +13,15 @@ import (
 type keygenCommand struct {
 	Out   string    `required:"" placeholder:"KEYFILE" help:"The file to write. It must not exist."`
 	From  string    `placeholder:"KEYFILE" help:"Start from this key instead of making a new farm."`
-	Role  keys.Role `placeholder:"ROLE" help:"Issue a key for one role only: node, origin or publisher. Needs --from."`
+	Role  keys.Role `enum:"node,origin,publisher," default:"" placeholder:"ROLE" help:"Issue a key for one role only: node, origin or publisher. Needs --from."`
 	Trust []string  `placeholder:"KEYFILE" help:"Also trust the farm of this key, while keys are rotated."`
+}
+
+func (c *keygenCommand) Validate() error {
+	if c.Role != "" && c.From == "" {
+		return errors.New("--role needs --from, the farm's key")
+	}
+	return nil
 }
 
 func (c *keygenCommand) Run(e *env) error {
@@ -33,6 +41,9 @@ func (c *keygenCommand) Run(e *env) error {
 	if err := ring.Save(c.Out); err != nil {
 		return err
 	}
+	if file, err := os.Stat(c.Out); err == nil && file.Mode()&0o077 != 0 {
+		e.log.Warn("this file system ignores modes, so other users may be able to read the key", "file", c.Out, "mode", file.Mode())
+	}
 	info := ring.Info()
 	return e.print(info, func(w io.Writer) {
 		kind := "the key"
@@ -45,9 +56,6 @@ func (c *keygenCommand) Run(e *env) error {
 
 func (c *keygenCommand) key() (*keys.Ring, error) {
 	if c.From == "" {
-		if c.Role != "" {
-			return nil, errors.New("--role needs --from, the farm's key")
-		}
 		return keys.Generate()
 	}
 	ring, err := keys.Load(c.From)

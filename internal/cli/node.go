@@ -36,6 +36,9 @@ type nodeCommand struct {
 const runtimeBudget = 256e6 - 20<<20 - base.DefaultMemory
 
 func (c *nodeCommand) Validate() error {
+	if len(c.Origins) == 0 {
+		return errors.New("name the origins with --origins")
+	}
 	if c.CacheSize < cache.MinLimit {
 		return errors.New("--cache-size must be at least 1MiB")
 	}
@@ -53,7 +56,7 @@ func (c *nodeCommand) Run(e *env) (err error) {
 	tune.Collector(runtimeBudget)
 	stopProfiling, err := tune.Profile(c.Pprof, c.CPUProfile)
 	if err != nil {
-		return err
+		return cannotStart(err)
 	}
 	defer func() { err = errors.Join(err, stopProfiling()) }()
 	n, err := node.Start(node.Config{
@@ -62,11 +65,11 @@ func (c *nodeCommand) Run(e *env) (err error) {
 		OnVMs: tune.Processors(), Sockets: systemd.Inherit(e.log), Version: version(), Log: e.log,
 	})
 	if err != nil {
-		return err
+		return cannotStart(err)
 	}
 	stopMonitor, err := monitor.Serve(c.Monitor, monitor.Node(n.Status), e.log)
 	if err != nil {
-		return errors.Join(err, n.Close())
+		return errors.Join(cannotStart(err), n.Close())
 	}
 	e.ready()
 	<-e.ctx.Done()

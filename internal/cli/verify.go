@@ -74,7 +74,7 @@ func (c *verifyCommand) Run(e *env) error {
 func (c *verifyCommand) repair(e *env, st *store.Store, damage store.Damage) error {
 	client, err := c.Farm.connect("")
 	if err != nil {
-		return err
+		return errors.New(err.Error()) // the exit code tells of the damage, not of the flags
 	}
 	defer client.Close()
 	return client.Repair(e.ctx, st, damage)

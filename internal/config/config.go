@@ -14,7 +14,6 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/BurntSushi/toml"
 	"github.com/alecthomas/kong"
 )
 
@@ -53,8 +52,8 @@ func Load(path string, app *kong.Application) (*File, error) {
 }
 
 func parse(text string, app *kong.Application) (*File, error) {
-	var table map[string]any
-	if _, err := toml.Decode(text, &table); err != nil {
+	table, err := decode(text)
+	if err != nil {
 		return nil, err
 	}
 	file := &File{values: map[*kong.Node]map[string]any{}}
@@ -103,7 +102,7 @@ func takes(command *kong.Node, name string) bool {
 // asText spells a value as it would be typed, so that the file and the command line share one parser.
 func asText(value any) (any, error) {
 	switch value := value.(type) {
-	case string, bool, int64, float64:
+	case string, bool:
 		return fmt.Sprint(value), nil
 	case []any:
 		list := make([]any, len(value))

@@ -1,6 +1,7 @@
 package config
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"reflect"
@@ -68,10 +69,22 @@ func TestSpellings(t *testing.T) {
 	for _, text := range []string{
 		"rack = '7'\norigins = ['a:1', 'b:1']\ncache-size = '20GiB'\npatience = '1m'\njson = true",
 		"\ufeffrack = 7\r\norigins = 'a:1,b:1'\r\n[node]\r\ncache_size = 21474836480\r\npatience = '60s'\r\njson = true",
+		"\xff\xfe" + strings.Join(strings.Split("rack = 7\norigins = 'a:1,b:1'\ncache-size = '20G'\npatience = '1m'\njson = true", ""), "\x00") + "\x00", // UTF-16
 	} {
 		app, err := run(t, text, "node")
 		if err != nil || !reflect.DeepEqual(app.Node, want) || !app.JSON {
 			t.Errorf("%q gave %+v, %v", text, app, err)
+		}
+	}
+}
+
+func TestANumberKeepsItsSpelling(t *testing.T) {
+	for _, rack := range []string{"1.10", "1_2", "0x10", "1e3", "+7", "nan", "99999999999999999999"} {
+		for _, form := range []string{"cache-size = 1_024 # 1.0\nrack = %s", "node = {cache-size = 1024, rack = %s}"} {
+			app, err := run(t, fmt.Sprintf(form, rack), "node")
+			if err != nil || app.Node.Rack != rack || app.Node.CacheSize != 1024 {
+				t.Errorf("%s gave %+v, %v", rack, app.Node, err)
+			}
 		}
 	}
 }

@@ -17,7 +17,7 @@ var sizeForm = regexp.MustCompile(`^(?:\d+ ?B?|\d+(?:\.\d+)? ?(?:[KMGTkmgt](?:i?
 
 // UnmarshalText parses a size.
 func (s *Size) UnmarshalText(text []byte) error {
-	written := strings.TrimSpace(string(text))
+	written := strings.ReplaceAll(strings.TrimSpace(string(text)), "_", "") // TOML's separator of digits
 	form := sizeForm.FindStringSubmatch(written)
 	if form == nil {
 		return fmt.Errorf("%.40q is not a size: write bytes, as in 4096, 500MB or 1.5GiB", text)

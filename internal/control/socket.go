@@ -15,8 +15,8 @@ const maxSocketPath = len(syscall.RawSockaddrUnix{}.Path) - 1
 // CheckSocketPath refuses a path that a Unix socket's address cannot hold.
 func CheckSocketPath(path string) error {
 	if len(path) > maxSocketPath {
-		return fmt.Errorf("the socket path %s has %d bytes, and Linux allows %d: shorten the data folder's path",
-			path, len(path), maxSocketPath)
+		return fmt.Errorf("%w: the socket path %s has %d bytes, and Linux allows %d: shorten the data folder's path",
+			syscall.ENAMETOOLONG, path, len(path), maxSocketPath)
 	}
 	return nil
 }

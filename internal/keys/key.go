@@ -20,6 +20,9 @@ import (
 	"math/big"
 	"slices"
 	"time"
+
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
 )
 
 // Role is what a key may do.
@@ -33,6 +36,12 @@ const (
 )
 
 var roles = []Role{Node, Origin, Publisher}
+
+// Errors to test for with errors.Is.
+var (
+	ErrNoKey     = errors.New("no usable key") // from Load, when the fault is the file's or its path's
+	ErrWrongRole = errors.New("wrong role")
+)
 
 const fileVersion = 1
 
@@ -55,7 +64,8 @@ type key struct {
 
 func parse(data []byte) (*key, error) {
 	var file keyFile
-	if err := json.Unmarshal(data, &file); err != nil || file.Version == 0 {
+	text, _, err := transform.Bytes(unicode.BOMOverride(transform.Nop), data)
+	if err != nil || json.Unmarshal(text, &file) != nil || file.Version == 0 {
 		return nil, errors.New("not a Swarmboot key file; `swarmboot keygen` makes one")
 	}
 	if file.Version != fileVersion {
@@ -139,7 +149,7 @@ func (k *key) role() Role {
 
 func (k *key) can(role Role) error {
 	if k.certs[role] == nil {
-		return fmt.Errorf("this is a key for the %s role, and the %s role is needed here", k.role(), role)
+		return fmt.Errorf("%w: this is a key for the %s role, and the %s role is needed here", ErrWrongRole, k.role(), role)
 	}
 	return nil
 }

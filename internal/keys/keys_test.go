@@ -8,6 +8,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"strings"
 	"syscall"
 	"testing"
 	"testing/synctest"
@@ -117,6 +118,22 @@ func TestSaveIsPrivateAndNeverOverwrites(t *testing.T) {
 	}
 	if mode := must(os.Stat(path)).Mode(); mode != 0o600 || len(must(os.ReadDir(dir))) != 1 {
 		t.Errorf("mode %v, or a leftover file", mode)
+	}
+}
+
+func TestAKeyLoadsAsEditorsSaveIt(t *testing.T) {
+	farm, path := must(Generate()), filepath.Join(t.TempDir(), "key")
+	text := string(must(json.Marshal(farm.key.file))) + "\r\n"
+	for form, saved := range map[string]string{
+		"UTF-8 with a BOM": "\ufeff" + text,
+		"UTF-16":           "\xfe\xff\x00" + strings.Join(strings.Split(text, ""), "\x00"),
+	} {
+		if err := os.WriteFile(path, []byte(saved), 0o600); err != nil {
+			t.Fatal(err)
+		}
+		if ring, err := Load(path); err != nil || ring.Info().Farm != farm.Info().Farm {
+			t.Errorf("%s: %v", form, err)
+		}
 	}
 }
 

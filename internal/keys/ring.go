@@ -12,6 +12,7 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
+	"syscall"
 	"time"
 
 	"swarmboot/internal/vfs"
@@ -56,12 +57,14 @@ func inMemory(file keyFile) (*Ring, error) {
 // Load reads a key file.
 func Load(path string) (*Ring, error) {
 	data, err := readFile(path)
-	if err != nil {
+	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, fs.ErrPermission) || errors.Is(err, syscall.EISDIR) || errors.Is(err, syscall.ENOTDIR) {
+		return nil, fmt.Errorf("%w: %w", ErrNoKey, err)
+	} else if err != nil {
 		return nil, fmt.Errorf("reading the key: %w", err)
 	}
 	k, err := parse(data)
 	if err != nil {
-		return nil, fmt.Errorf("%s: %w", path, err)
+		return nil, fmt.Errorf("%w: %s: %w", ErrNoKey, path, err)
 	}
 	return &Ring{path: path, key: k, data: data, checked: time.Now(), inUse: map[Role]bool{}}, nil
 }
@@ -139,22 +142,18 @@ func (r *Ring) Save(path string) error {
 	if err != nil {
 		return err
 	}
-	dir := filepath.Dir(path)
-	file, err := os.CreateTemp(dir, ".key-*")
-	if err != nil {
-		return fmt.Errorf("writing %s: %w", path, errors.Unwrap(err))
-	}
-	defer os.Remove(file.Name())
-	_, err = file.Write(append(data, '\n'))
-	if err = errors.Join(err, file.Sync(), file.Close()); err != nil {
-		return err
-	}
-	if err := os.Link(file.Name(), path); errors.Is(err, fs.ErrExist) {
+	// Not by way of a hard link: a key is often kept on a memory stick, whose file system has none.
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+	if errors.Is(err, fs.ErrExist) {
 		return fmt.Errorf("%s exists, and a key is never overwritten", path)
 	} else if err != nil {
 		return err
 	}
-	return vfs.OS.SyncDir(dir)
+	_, err = file.Write(append(data, '\n'))
+	if err = errors.Join(err, file.Sync(), file.Close()); err != nil {
+		return errors.Join(err, os.Remove(path))
+	}
+	return vfs.OS.SyncDir(filepath.Dir(path))
 }
 
 // Info describes a key without giving it away.

@@ -7,6 +7,8 @@ import (
 	"strconv"
 	"strings"
 	"time"
+
+	"swarmboot/internal/farm"
 )
 
 // advertised returns the address at which peers reach the listener, which is also this host's identity.
@@ -25,13 +27,18 @@ func advertised(advertise string, listening *net.TCPAddr, origins []string) (str
 	return net.JoinHostPort(ip.String(), port), nil
 }
 
+// CheckAdvertise reports whether other hosts could dial a Config.Advertise.
+func CheckAdvertise(address string) error {
+	_, err := completeAddress(address, "1")
+	return err
+}
+
 func completeAddress(address, defaultPort string) (string, error) {
 	host, port, err := net.SplitHostPort(address)
 	if err != nil {
 		host, port = strings.Trim(address, "[]"), defaultPort
 	}
-	number, err := strconv.ParseUint(port, 10, 16)
-	if err != nil || number == 0 || host == "" || strings.ContainsAny(host, " /") || net.ParseIP(host).IsUnspecified() {
+	if farm.CheckAddress(net.JoinHostPort(host, port)) != nil || net.ParseIP(host).IsUnspecified() {
 		return "", fmt.Errorf("other hosts cannot dial %.80q: --advertise takes HOST or HOST:PORT", address)
 	}
 	return net.JoinHostPort(host, port), nil

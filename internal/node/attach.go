@@ -38,10 +38,18 @@ func (n *Node) Attach(ctx context.Context, a control.Attach) (control.Disk, erro
 	})
 }
 
+// CheckSize reports whether a disk can have a size.
+func CheckSize(size int64) error {
+	if size < 0 || size > maxSize || size%records.Sector != 0 {
+		return fmt.Errorf("a disk's size must be a multiple of %d bytes and at most 64 TiB, not %d", records.Sector, size)
+	}
+	return nil
+}
+
 // create makes a new disk. The old one, if any, goes only once the request has proved sound.
 func (n *Node) create(ctx context.Context, ref imageRef, a control.Attach, old *vm) (*vm, error) {
-	if a.Size < 0 || a.Size > maxSize || a.Size%records.Sector != 0 {
-		return nil, fmt.Errorf("a disk's size must be a multiple of %d bytes and at most 64 TiB, not %d", records.Sector, a.Size)
+	if err := CheckSize(a.Size); err != nil {
+		return nil, err
 	}
 	if a.OverlayLimit < 0 {
 		return nil, errors.New("the overlay limit is negative")

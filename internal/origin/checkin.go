@@ -2,6 +2,7 @@ package origin
 
 import (
 	"context"
+	"fmt"
 	"net/http"
 	"sync"
 	"time"
@@ -46,9 +47,17 @@ func checkHost(addr string, labels ...string) error {
 		return refused("the host's address: %w", err)
 	}
 	for _, label := range labels {
-		if len(label) > maxLabel {
-			return refused("the name %.40q is longer than %d bytes", label, maxLabel)
+		if err := CheckLabel(label); err != nil {
+			return refused("%w", err)
 		}
+	}
+	return nil
+}
+
+// CheckLabel reports whether an origin accepts a rack's name or a run's.
+func CheckLabel(label string) error {
+	if len(label) > maxLabel {
+		return fmt.Errorf("the name %.40q is longer than %d bytes", label, maxLabel)
 	}
 	return nil
 }

@@ -1,0 +1,104 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"net"
+	"reflect"
+	"slices"
+	"strings"
+	"syscall"
+
+	"github.com/alecthomas/kong"
+
+	"swarmboot/internal/farm"
+	"swarmboot/internal/keys"
+	"swarmboot/internal/monitor"
+	"swarmboot/internal/node"
+	"swarmboot/internal/node/records"
+	"swarmboot/internal/origin"
+	"swarmboot/internal/store"
+)
+
+// checks holds a test for the text of each flag or argument, by its name. A name means the same to every command.
+var checks = map[string]func(string) error{
+	"origins":   farm.CheckAddress,
+	"peers":     farm.CheckAddress,
+	"to":        farm.CheckAddress,
+	"host:port": farm.CheckAddress,
+	"listen":    checkListen,
+	"pprof":     checkListen,
+	"monitor":   checkMonitor,
+	"advertise": node.CheckAdvertise,
+	"rack":      origin.CheckLabel,
+	"name":      store.CheckName,
+	"parent":    store.CheckName,
+	"vm":        records.CheckName,
+}
+
+// checkValues refuses, before anything is done, the values that could never work.
+func checkValues(ctx *kong.Context) error {
+	if strings.HasPrefix(ctx.Command(), "lab ") {
+		return nil
+	}
+	for _, value := range ctx.Selected().Values() {
+		if value.Default != "" && value.Target.Interface() == any("") {
+			return fmt.Errorf("%s is empty", value.ShortSummary())
+		}
+		check := checks[value.Name]
+		if check == nil || value.Target.IsZero() {
+			continue
+		}
+		texts, _ := reflect.TypeAssert[[]string](value.Target)
+		if text, ok := reflect.TypeAssert[string](value.Target); ok {
+			texts = []string{text}
+		}
+		if value.Flag != nil && len(slices.Compact(slices.Sorted(slices.Values(texts)))) > farm.MaxOrigins {
+			return fmt.Errorf("%s: a farm has at most %d origins", value.ShortSummary(), farm.MaxOrigins)
+		}
+		for _, text := range texts {
+			if err := check(text); err != nil {
+				return fmt.Errorf("%s: %w", value.ShortSummary(), err)
+			}
+		}
+	}
+	return nil
+}
+
+func checkListen(addr string) error {
+	host, port, err := net.SplitHostPort(addr)
+	if err == nil {
+		_, err = net.LookupPort("tcp", port)
+	}
+	if err != nil || host != "" && net.ParseIP(host) == nil && strings.ContainsAny(host, " /,") {
+		return fmt.Errorf("%.80q is not an address to listen on: want IP:PORT or :PORT", addr)
+	}
+	return nil
+}
+
+func checkMonitor(addr string) error {
+	if addr == monitor.Off {
+		return nil
+	}
+	return checkListen(addr)
+}
+
+// wrongValue marks the error of a flag that could be judged only once the command ran.
+type wrongValue struct{ error }
+
+func (w wrongValue) Unwrap() error { return w.error }
+
+func isWrongValue(err error) bool {
+	return errors.As(err, new(wrongValue)) || errors.Is(err, keys.ErrNoKey) || errors.Is(err, syscall.ENAMETOOLONG)
+}
+
+// cannotStart blames a daemon's flags for the failures that no restart would mend. A port that is taken,
+// or an address that the machine does not have yet, is not among them.
+func cannotStart(err error) error {
+	causes := []error{keys.ErrWrongRole, fs.ErrPermission, syscall.ENOTDIR}
+	if slices.ContainsFunc(causes, func(cause error) bool { return errors.Is(err, cause) }) {
+		return wrongValue{err}
+	}
+	return err
+}
