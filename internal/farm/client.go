@@ -94,6 +94,12 @@ func NewClient(origins []string, ring *keys.Ring, as keys.Role) (*Client, error)
 	return c, nil
 }
 
+// briefly bounds a call that does little work. Slow name servers do not use up its time.
+func briefly(ctx context.Context, origins ...string) (context.Context, context.CancelFunc) {
+	gate.Learn(ctx, origins...)
+	return context.WithTimeout(ctx, callTimeout)
+}
+
 // dial makes a connection that Close ends, whether or not net/http thinks it idle.
 func (c *Client) dial(ctx context.Context, _, addr string) (net.Conn, error) {
 	raw, err := gate.Dial(ctx, addr)

@@ -32,7 +32,7 @@ func gather[Reply any](ctx context.Context, c *Client, path string, request any,
 	}
 	for _, origin := range c.origins {
 		c.stragglers.Go(func() {
-			ctx, cancel := context.WithTimeout(c.life, callTimeout)
+			ctx, cancel := briefly(c.life, origin)
 			defer cancel()
 			reply, err := call[Reply](ctx, c, origin, path, request)
 			arrivals <- outcome[Reply]{origin, reply, err}

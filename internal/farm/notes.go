@@ -36,7 +36,7 @@ type Notes struct {
 
 // Notes returns the notes of the origins that answer, and an error if any does not.
 func (c *Client) Notes(ctx context.Context, from Introduction) (map[string]Notes, error) {
-	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	ctx, cancel := briefly(ctx, c.origins...)
 	defer cancel()
 	return each[Notes](ctx, c, PathNotes, from)
 }

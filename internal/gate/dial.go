@@ -28,6 +28,9 @@ var system = &names{lookup: net.DefaultResolver.LookupHost}
 // Dial connects to HOST:PORT, with no keep-alive: both protocols ping.
 func Dial(ctx context.Context, addr string) (net.Conn, error) { return system.dial(ctx, addr) }
 
+// Learn looks up the names that have never been resolved, so that a time limit can start afterwards. Dial reports any failure.
+func Learn(ctx context.Context, addrs ...string) { system.learn(ctx, addrs) }
+
 // Lookup returns a host's addresses, or those that it last had if the name servers are slow or down.
 // The lookup outlives ctx, so a caller that gives up on it profits at its next try.
 func Lookup(ctx context.Context, host string) ([]string, error) { return system.addresses(ctx, host) }
@@ -64,6 +67,17 @@ func (n *names) addresses(ctx context.Context, host string) ([]string, error) {
 		}
 	}
 	return last.([]string), nil
+}
+
+func (n *names) learn(ctx context.Context, addrs []string) {
+	var lookups sync.WaitGroup
+	for _, addr := range addrs {
+		host, _, _ := net.SplitHostPort(addr)
+		if _, known := n.known.Load(host); !known {
+			lookups.Go(func() { _, _ = n.addresses(ctx, host) })
+		}
+	}
+	lookups.Wait()
 }
 
 func (n *names) dial(ctx context.Context, addr string) (net.Conn, error) {

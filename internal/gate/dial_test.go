@@ -61,6 +61,18 @@ func TestSlowAndDeadNameServersCostLittle(t *testing.T) {
 	})
 }
 
+func TestLearnWaitsOnlyForNewNames(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n := &names{lookup: (&zone{delay: time.Minute, addresses: []string{"127.0.0.1"}}).lookup}
+		for _, want := range []time.Duration{time.Minute, 0} {
+			start := time.Now()
+			if n.learn(t.Context(), []string{"a:1", "b:1", "127.0.0.1:1"}); time.Since(start) != want {
+				t.Errorf("it took %v, not %v", time.Since(start), want)
+			}
+		}
+	})
+}
+
 func TestDialWaitsForTheLookupAndTriesEveryAddress(t *testing.T) {
 	t.Parallel()
 	listener := must(net.Listen("tcp", "127.0.0.1:0"))

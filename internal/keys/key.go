@@ -65,7 +65,13 @@ type key struct {
 func parse(data []byte) (*key, error) {
 	var file keyFile
 	text, _, err := transform.Bytes(unicode.BOMOverride(transform.Nop), data)
-	if err != nil || json.Unmarshal(text, &file) != nil || file.Version == 0 {
+	if err == nil {
+		err = json.Unmarshal(text, &file)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("not a Swarmboot key file, which is JSON as `swarmboot keygen` wrote it: %w", err)
+	}
+	if file.Version == 0 {
 		return nil, errors.New("not a Swarmboot key file; `swarmboot keygen` makes one")
 	}
 	if file.Version != fileVersion {
