@@ -97,6 +97,9 @@ func race(ctx context.Context, addresses []string, port string) (net.Conn, error
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	dialer := net.Dialer{Timeout: connectTime, KeepAlive: -1}
+	if len(addresses) == 1 { // on the caller's thread, and so in its network namespace
+		return dialer.DialContext(ctx, "tcp", net.JoinHostPort(addresses[0], port))
+	}
 	attempts, decided := make(chan outcome[net.Conn]), make(chan struct{})
 	defer close(decided)
 	var firstErr error
