@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"os/exec"
 	"runtime"
 	"slices"
 	"sync"
@@ -25,6 +26,8 @@ const (
 	writeMark = "a guest wrote me"
 	// hotSectors is the size of the area where a guest's writes overlap each other.
 	hotSectors = 512
+	// overlayLimit is what a limited guest reaches in about a second.
+	overlayLimit = 512 << 10
 )
 
 // guest is one VM. It sends its requests in rounds, all of a round at once.
@@ -36,8 +39,26 @@ type guest struct {
 	readers int // requests in a round, beside two of any kind
 	hot     int // the first hot sector
 	written []check.Op
-	dialled time.Duration
 	disk    check.Disk
+
+	vm           string
+	uri, keptURI string
+	kept         bool
+	connections  int // at once
+}
+
+// line is one of a guest's connections.
+type line struct {
+	*nbd.Client
+	dialled time.Duration
+}
+
+type lines []line
+
+func (all lines) close() {
+	for _, l := range all {
+		l.Close()
+	}
 }
 
 // runGuests runs one VM after another in one of a host's slots.
@@ -49,16 +70,18 @@ func (m *machine) runGuests(ctx context.Context, slot int) {
 		if slot == 0 { // nothing of a detached disk may show in the next one of its name
 			vm = "reused"
 		}
-		if g, uri := m.newGuest(image, vm, label); g != nil {
-			g.readers = []int{2, 16}[slot%2]
+		limit := []int64{0, 0, 0, overlayLimit}[random.IntN(4)]
+		if g := m.newGuest(image, vm, label, limit); g != nil {
+			g.readers, g.connections = []int{2, 16}[slot%2], 1+random.IntN(3)
 			g.hot = g.random.IntN(g.disk.Sectors - 2*hotSectors)
 			span := between(random, 2*time.Second, 8*time.Second)
 			if random.IntN(8) == 0 { // long enough to outlive its image
 				span *= 5
 			}
 			life, end := context.WithTimeout(ctx, span)
-			g.run(life, uri)
+			g.run(life)
 			end()
+			g.settle("detach", vm)
 			f.locked(func() { f.record.Disks = append(f.record.Disks, &g.disk) })
 		}
 		m.detach(vm)
@@ -66,16 +89,17 @@ func (m *machine) runGuests(ctx context.Context, slot int) {
 }
 
 // newGuest returns nil if the attach failed. The label is unique in the run, unlike the VM's name.
-func (m *machine) newGuest(image *image, vm, label string) (g *guest, uri string) {
+func (m *machine) newGuest(image *image, vm, label string, limit int64) *guest {
 	f := m.farm
 	began := f.now()
-	uri, ok := m.attach(image, vm)
+	uri, ok := m.attach(image, vm, "--overlay-limit", fmt.Sprint(limit))
 	if !ok {
-		return nil, ""
+		return nil
 	}
-	return &guest{host: m, id: piece.Sum([]byte(label)).Key(), image: image.source, random: f.random(label), disk: check.Disk{
-		Host: m.Name, VM: label, Image: image.name, Attached: check.Span{Start: began, End: f.now()}, Sectors: int(image.source.Size() / sectorSize),
-	}}, uri
+	return &guest{host: m, vm: vm, uri: uri, connections: 1, id: piece.Sum([]byte(label)).Key(), image: image.source, random: f.random(label), disk: check.Disk{
+		Limit: limit,
+		Host:  m.Name, VM: label, Image: image.name, Attached: check.Span{Start: began, End: f.now()}, Sectors: int(image.source.Size() / sectorSize),
+	}}
 }
 
 // readWhole runs one VM that reads every sector of the newest image.
@@ -85,12 +109,12 @@ func (m *machine) readWhole() error {
 	var newest *image
 	f.locked(func() { newest = f.images[len(f.images)-1] })
 	defer m.detach(vm)
-	g, uri := m.newGuest(newest, vm, vm)
+	g := m.newGuest(newest, vm, vm, 0)
 	if g == nil {
 		return fmt.Errorf("%s could not attach %s", m.Name, newest.name)
 	}
-	if client := g.connect(uri); client != nil {
-		defer client.Close()
+	if client := g.connect(g.uri); client != nil {
+		defer client.close()
 		for first := 0; first < g.disk.Sectors; first += sectorsAtOnce {
 			g.round(client, []check.Op{{Kind: check.Read, First: first, Count: min(sectorsAtOnce, g.disk.Sectors-first)}})
 		}
@@ -99,47 +123,93 @@ func (m *machine) readWhole() error {
 	return nil
 }
 
-// run connects again after each break, and now and then by choice. Each connection begins by
-// reading back the latest writes, and the last one does nothing else.
-func (g *guest) run(life context.Context, uri string) {
+// run connects again after each break, and now and then by choice, when it may first have its disk kept for a while.
+// It begins each time by reading back the latest writes, and the last time it does nothing else.
+func (g *guest) run(life context.Context) {
 	think := time.Duration(g.readers+2) * 8 * time.Millisecond
 	if runtime.NumCPU() < 8 {
 		think *= 3
 	}
 	for {
-		client := g.connect(uri)
+		client := g.connect(g.uri)
 		if client == nil {
 			return
 		}
 		last := life.Err() != nil
-		alive := g.round(client, []check.Op{{First: g.hot, Count: hotSectors}})
-		for batch := range slices.Chunk(g.written[max(0, len(g.written)-64):], g.readers) {
-			alive = alive && g.round(client, batch)
-		}
+		alive := g.readBack(client)
 		for alive && g.random.IntN(60) > 0 && retry.Sleep(life, between(g.random, 0, 2*think)) {
 			alive = g.round(client, g.plan())
 		}
-		if client.Close(); last && alive {
+		if client.close(); last && alive {
 			return
+		}
+		if g.random.IntN(4) == 0 {
+			g.keepAndResume()
 		}
 	}
 }
 
-func (g *guest) connect(uri string) *nbd.Client {
+func (g *guest) readBack(client lines) (alive bool) {
+	alive = g.round(client, []check.Op{{First: g.hot, Count: hotSectors}})
+	for batch := range slices.Chunk(g.written[max(0, len(g.written)-64):], g.readers) {
+		alive = alive && g.round(client, batch)
+	}
+	return alive
+}
+
+// keepAndResume keeps the disk, puts it through a job's usual commands, and looks at it before going on.
+func (g *guest) keepAndResume() {
+	g.keptURI, g.kept = g.settle("detach", g.vm, "--keep"), true
+	g.settle("detach", g.vm)
+	if _, err := g.host.Attach(context.Background(), g.disk.Image, g.vm); err == nil {
+		g.host.farm.t.Errorf("a plain attach got the kept disk of %s", g.disk.VM)
+	}
+	if client := g.connect(g.keptURI); client != nil {
+		_ = g.round(client, []check.Op{{Kind: check.Write, First: g.hot, Count: 1}}) && g.readBack(client)
+		client.close()
+	}
+	g.settle("attach", g.disk.Image, "--vm", g.vm, "--resume")
+	g.kept = false
+}
+
+// settle repeats a command that needs the disk to be unused, and returns its output. A node that missed
+// the guest's hanging up takes it for idle, since this process lives on, so it hangs up again between tries.
+func (g *guest) settle(args ...string) string {
+	ctx, cancel := context.WithTimeout(context.Background(), patience)
+	defer cancel()
+	for {
+		out, err := g.host.Run(ctx, args...)
+		if err == nil {
+			return out
+		}
+		if exit, ok := errors.AsType[*exec.ExitError](err); !ok || exit.ExitCode() != 75 || !retry.Sleep(ctx, 100*time.Millisecond) {
+			g.host.farm.t.Errorf("%s at %v: %v", g.disk.VM, g.host.farm.now(), err)
+			return ""
+		}
+		for _, uri := range []string{g.uri, g.keptURI} {
+			if client, err := nbd.Dial(ctx, uri); err == nil {
+				client.Close()
+			}
+		}
+	}
+}
+
+// connect returns nil if it gave up.
+func (g *guest) connect(uri string) (all lines) {
 	f := g.host.farm
 	ctx, cancel := context.WithTimeout(context.Background(), patience)
 	defer cancel()
-	for start := f.now(); ; {
-		g.dialled = f.now()
-		client, err := nbd.Dial(ctx, uri)
-		if err == nil {
-			return client
-		}
-		if !retry.Sleep(ctx, 20*time.Millisecond) {
+	for start := f.now(); len(all) < g.connections; {
+		dialled := f.now()
+		if client, err := nbd.Dial(ctx, uri); err == nil {
+			all = append(all, line{client, dialled})
+		} else if !retry.Sleep(ctx, 20*time.Millisecond) {
 			g.disk.Ops = append(g.disk.Ops, check.Op{Kind: check.Connect, Span: check.Span{Start: start, End: f.now()}, Error: err.Error()})
+			all.close()
 			return nil
 		}
 	}
+	return all
 }
 
 func (g *guest) plan() []check.Op {
@@ -151,6 +221,7 @@ func (g *guest) plan() []check.Op {
 		}
 		if i < 2 {
 			op.Kind = []check.OpKind{check.Read, check.Write, check.Write, check.Write, check.Write, check.Write, check.Zero, check.Flush}[g.random.IntN(8)]
+			op.FUA = op.Kind == check.Write && g.random.IntN(5) == 0
 		}
 		if op.Kind == check.Write || op.Kind == check.Zero {
 			g.written = append(g.written, check.Op{First: op.First, Count: op.Count})
@@ -160,20 +231,22 @@ func (g *guest) plan() []check.Op {
 	return ops
 }
 
-// round reports whether the connection survived. It breaks one that hangs.
-func (g *guest) round(client *nbd.Client, ops []check.Op) bool {
-	defer time.AfterFunc(2*patience, func() { client.Close() }).Stop()
+// round spreads requests over the connections, and reports whether all survived. It breaks those that hang.
+func (g *guest) round(client lines, ops []check.Op) bool {
+	defer time.AfterFunc(2*patience, client.close).Stop()
 	first := len(g.disk.Ops)
 	g.disk.Ops = append(g.disk.Ops, ops...)
 	var all sync.WaitGroup
 	for i := range ops {
-		all.Go(func() { g.send(client, first+i) })
+		op := &g.disk.Ops[first+i]
+		op.Kept, op.Connection = g.kept, g.random.IntN(len(client))
+		all.Go(func() { g.send(client[op.Connection], first+i) })
 	}
 	all.Wait()
 	return !slices.ContainsFunc(g.disk.Ops[first:], func(op check.Op) bool { return op.Broken })
 }
 
-func (g *guest) send(client *nbd.Client, number int) {
+func (g *guest) send(client line, number int) {
 	f, op := g.host.farm, &g.disk.Ops[number]
 	data, off := make([]byte, op.Count*sectorSize), int64(op.First)*sectorSize
 	if op.Kind == check.Write {
@@ -182,10 +255,14 @@ func (g *guest) send(client *nbd.Client, number int) {
 		}
 	}
 	var err error
-	op.Dialled, op.Start = g.dialled, f.now()
+	op.Dialled, op.Start = client.dialled, f.now()
 	switch op.Kind {
 	case check.Write:
-		err = client.WriteAt(data, off)
+		write := client.WriteAt
+		if op.FUA {
+			write = client.WriteDurablyAt
+		}
+		err = write(data, off)
 	case check.Zero:
 		err = client.Zero(off, int64(len(data)))
 	case check.Flush:
@@ -196,7 +273,7 @@ func (g *guest) send(client *nbd.Client, number int) {
 	op.End = f.now()
 	switch {
 	case err != nil:
-		op.Error, op.Broken = err.Error(), !errors.As(err, new(nbd.Errno))
+		op.Error, op.Broken, op.Full = err.Error(), !errors.As(err, new(nbd.Errno)), errors.Is(err, nbd.ENOSPC)
 	case op.Kind == check.Read:
 		op.Got = g.describe(data, op.First)
 	case op.Kind == check.Write && number%8 == 0:

@@ -66,8 +66,8 @@ func (f *farm) toOrigins(flag string, args ...string) []string {
 	return append(args, flag, f.rig.Origins.Addrs(), "--key", f.rig.Key)
 }
 
-func (m *machine) attach(image *image, vm string) (uri string, ok bool) {
-	out, exit := m.farm.command(check.Command{Verb: "attach", Name: image.name, Host: m.Name}, nil, image.name, "--vm", vm, "--data", m.Data)
+func (m *machine) attach(image *image, vm string, flags ...string) (uri string, ok bool) {
+	out, exit := m.farm.command(check.Command{Verb: "attach", Name: image.name, Host: m.Name}, nil, append(flags, image.name, "--vm", vm, "--data", m.Data)...)
 	return out.URI, exit == 0
 }
 

@@ -195,6 +195,8 @@ func (p *Pass) Leave(served bool) {
 	p.set.mu.Lock()
 	defer p.set.mu.Unlock()
 	p.client.connections--
-	p.client.cutOff = p.client.cutOff && !served
+	for _, c := range p.set.clients { // a sick disk may have left two markers of one process
+		c.cutOff = c.cutOff && (!served || c.id.PID != p.client.id.PID)
+	}
 	p.set.prune()
 }

@@ -60,6 +60,9 @@ func TestRules(t *testing.T) {
 		r.Faults = down(cut, "h0")
 		return r
 	}
+	full := func(limit int64) Record {
+		return Record{Disks: []*Disk{{Sectors: 1, Limit: limit, Ops: []Op{{Kind: Write, Count: 1, Error: "ENOSPC", Full: true}}}}}
+	}
 	usage := func(last Usage) Record {
 		return Record{Usage: map[string][]Usage{"h0": {{1, 1}, {100 << 20, 50}, {100 << 20, 50}, last}}}
 	}
@@ -82,6 +85,13 @@ func TestRules(t *testing.T) {
 		{"a write lost before the power", KeptWrites, Record{Lives: powerLost, Disks: guest(op(Write, 1, 2), read(3, 4, image), op(Write, 12, 13))}},
 		{"a flushed write lost", KeptWrites, Record{Lives: powerLost, Disks: guest(op(Write, 1, 2), op(Flush, 3, 4), read(12, 13, image))}},
 		{"a flush beside the write", "", Record{Lives: powerLost, Disks: guest(op(Write, 1, 3), op(Flush, 2, 4), read(12, 13, image))}},
+		{"a FUA write lost", KeptWrites, Record{Lives: powerLost, Disks: guest(Op{Kind: Write, FUA: true, Span: at(1, 2), Count: 1}, read(12, 13, image))}},
+		{"a write to a kept disk", KeptWrites, Record{Disks: guest(Op{Kind: Write, Kept: true, Count: 1})}},
+		{"a kept disk that refuses", "", Record{Disks: guest(Op{Kind: Write, Kept: true, Count: 1, Error: "EPERM"})}},
+		{"a kept disk that refuses, but changes", RightBytes, Record{Disks: guest(Op{Kind: Write, Kept: true, Count: 1, Error: "EPERM"}, read(1, 2, wrote(0)))}},
+		{"full at the limit", "", full(1024)},
+		{"full far below the limit", KeptWrites, full(1 << 20)},
+		{"full with no limit", KeptWrites, full(0)},
 		{"a write cut off", "", Record{Faults: restart, Lives: killed, Disks: guest(broken(op(Write, 9, 10)), read(12, 13, wrote(0)))}},
 		{"a write cut off, over a later one", KeptWrites, Record{Faults: restart, Lives: killed,
 			Disks: guest(broken(op(Write, 9, 10)), op(Write, 12, 13), read(14, 15, wrote(0)))}},

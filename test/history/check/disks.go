@@ -30,7 +30,9 @@ func (c *checker) contents(d *Disk) {
 	}
 	for i := range d.Ops {
 		if read := &d.Ops[i]; read.Kind == Read && read.Error == "" {
-			c.Judged["reads"]++
+			if c.Judged["reads"]++; read.Kept {
+				c.Judged["reads of kept disks"]++
+			}
 			c.read(d, read, bySector)
 		}
 	}
@@ -39,7 +41,7 @@ func (c *checker) contents(d *Disk) {
 func (c *checker) changes(d *Disk) (all []*change) {
 	for i := range d.Ops {
 		op := &d.Ops[i]
-		if op.Kind != Write && op.Kind != Zero {
+		if op.Kind != Write && op.Kind != Zero || op.Kept {
 			continue
 		}
 		w := &change{Op: op, number: i, done: never, lost: never}
@@ -50,10 +52,17 @@ func (c *checker) changes(d *Disk) (all []*change) {
 		w.done = op.End
 		c.Judged["writes"]++
 		if loss := c.nextPowerLoss(d.Host, op.Start); loss <= d.Ops[len(d.Ops)-1].End {
-			if slices.ContainsFunc(d.Ops[i:], func(f Op) bool { return f.Kind == Flush && f.Error == "" && op.End < f.Start && f.End < loss }) {
-				c.Judged["flushed writes that met a power loss"]++
-			} else {
+			flush := slices.IndexFunc(d.Ops[i:], func(f Op) bool { return f.Kind == Flush && f.Error == "" && op.End < f.Start && f.End < loss })
+			switch {
+			case op.FUA:
+				c.Judged["FUA writes that met a power loss"]++
+			case flush < 0:
 				w.lost = loss
+			case d.Ops[i+flush].Connection != op.Connection:
+				c.Judged["writes flushed on another connection that met a power loss"]++
+				fallthrough
+			default:
+				c.Judged["flushed writes that met a power loss"]++
 			}
 		}
 	}
@@ -115,13 +124,24 @@ func judge(read *Op, got Content, changes []*change) (promise Promise, why, over
 }
 
 // service checks that requests succeed, and reads in time. No fault lasts as long as a read's
-// patience, so only the end of the guest's own node excuses a failure.
+// patience, so only the end of the guest's own node excuses a failure, or a limit
+// that the guest has written at least half of. A kept disk must refuse every write.
 func (c *checker) service(d *Disk) {
+	var written int64
 	for _, op := range d.Ops {
 		faults := c.faultsIn(op.Span)
+		if op.Kind == Write {
+			written += int64(op.Count) * 512
+		}
 		switch {
 		case op.Broken && c.nodeEnded(d.Host, Span{op.Dialled, op.End}):
 			c.Judged["requests cut off by a restart"]++
+		case op.Kept && op.Kind == Write && !op.Broken:
+			if c.Judged["writes to kept disks"]++; op.Error == "" {
+				c.violate(KeptWrites, "%s on %s: the kept disk took the write at %v", d.VM, d.Host, op.Span)
+			}
+		case op.Full && (op.Kind == Write || op.Kind == Zero) && d.Limit > 0 && written >= d.Limit/2:
+			c.Judged["writes refused at a limit"]++
 		case op.Error != "":
 			promise := KeptWrites
 			if op.Kind == Read {

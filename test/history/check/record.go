@@ -37,7 +37,8 @@ type Disk struct {
 	Image    string
 	Attached Span
 	Sectors  int
-	Ops      []Op // a write's number is its index here
+	Limit    int64 // of its overlay, in bytes; 0 is none
+	Ops      []Op  // a write's number is its index here
 }
 
 // OpKind is a request's type.
@@ -59,6 +60,10 @@ type Op struct {
 	Span
 	Kind         OpKind
 	First, Count int
+	FUA          bool          // a write that must be durable once acknowledged
+	Kept         bool          // it was sent to the disk while that was kept
+	Connection   int           // which of the guest's connections took it
+	Full         bool          // the error was ENOSPC
 	Error        string        // "" if it was acknowledged
 	Broken       bool          // the error was the connection's end, so the request may have taken effect
 	Dialled      time.Duration // when the guest began to make that connection
