@@ -26,7 +26,7 @@ var (
 		"internal/overlay/planted.go": "testdata/overlay.go.txt",
 	}
 	plantPatches = []patch{
-		{"internal/link/server.go", "m := wire.Message{Kind: wire.Piece", "data = piece.PlantedLie(data); m := wire.Message{Kind: wire.Piece"},
+		{"internal/link/server.go", "Name: item.Ref.Name, Data: data,", "Name: item.Ref.Name, Data: piece.PlantedLie(data),"},
 		{"internal/swarm/world.go", "piece.Sum(m.Data) != m.Name", `piece.Plant != "skip-hash" && piece.Sum(m.Data) != m.Name`},
 		{"internal/cache/cache.go", "func Open(", "func unplantedOpen("},
 		{"internal/cache/durable.go", ") sync(", ") unplantedSync("},
