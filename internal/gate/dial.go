@@ -31,15 +31,13 @@ func Dial(ctx context.Context, addr string) (net.Conn, error) { return system.di
 // Learn looks up the names that have never been resolved, so that a time limit can start afterwards. Dial reports any failure.
 func Learn(ctx context.Context, addrs ...string) { system.learn(ctx, addrs) }
 
-// Lookup returns a host's addresses, or those that it last had if the name servers are slow or down.
-// The lookup outlives ctx, so a caller that gives up on it profits at its next try.
-func Lookup(ctx context.Context, host string) ([]string, error) { return system.addresses(ctx, host) }
-
 type outcome[T any] struct {
 	value T
 	err   error
 }
 
+// addresses returns a host's addresses, or those that it last had if the name servers are slow or down.
+// The lookup outlives ctx, so a caller that gives up on it profits at its next try.
 func (n *names) addresses(ctx context.Context, host string) ([]string, error) {
 	if _, err := netip.ParseAddr(host); err == nil {
 		return []string{host}, nil
