@@ -1,61 +1,80 @@
 package cli
 
 import (
+	"context"
+	"errors"
 	"fmt"
 	"io"
+	"time"
 
 	"swarmboot/internal/config"
 	"swarmboot/internal/control"
-	"swarmboot/internal/hypervisor"
 	"swarmboot/internal/node"
 )
 
-type attachCommand struct {
+// diskFlags describe the disk that attach and run ask for.
+type diskFlags struct {
 	Image string `arg:"" help:"NAME, or NAME@DIGEST to pin the bytes."`
-	VM    string `name:"vm" required:"" help:"The VM's name, which is also the NBD export's."`
 	dataFlag
 	ReadOnly     bool        `help:"Refuse writes."`
 	Size         config.Size `placeholder:"SIZE" help:"Make the disk larger than the image; the rest reads as zeros."`
 	OverlayLimit config.Size `placeholder:"SIZE" help:"Fail this guest's writes with ENOSPC once they fill this much of the host's disk."`
-	SocketOwner  string      `placeholder:"USER[:GROUP]" help:"Who may open the disk's socket (default: the node's user)."`
+	SocketOwner  string      `placeholder:"USER[:GROUP]" help:"Who may open the disk's socket (default: those who may control the node)."`
 	Resume       bool        `xor:"old" help:"Go on with the VM's disk, although it has been written to or kept."`
 	Fresh        bool        `xor:"old" help:"If the VM has a disk, delete it and make a clean one."`
-	Format       string      `enum:"uri,qemu,libvirt,json" default:"uri" help:"What to print: ${enum}."`
+	ttlFlag
+}
+
+type ttlFlag struct {
+	TTL time.Duration `name:"ttl" placeholder:"DURATION" help:"Delete the disk, even if it is kept, once nobody has used it for this long, such as 48h."`
+}
+
+func (f ttlFlag) check() error {
+	if f.TTL < 0 {
+		return wrongValue{errors.New("--ttl is negative")}
+	}
+	return nil
+}
+
+// attach completes a request from the flags, and sends it through call.
+func (f *diskFlags) attach(e *env, a control.Attach, call func(context.Context, control.Attach) (control.Disk, error)) (disk control.Disk, err error) {
+	if a.Owner, err = lookupOwner(e.ctx, f.SocketOwner); err != nil {
+		return disk, wrongValue{fmt.Errorf("--socket-owner: %w", err)}
+	}
+	if err := node.CheckSize(int64(f.Size)); err != nil {
+		return disk, wrongValue{fmt.Errorf("--size: %w", err)}
+	}
+	if err := f.check(); err != nil {
+		return disk, err
+	}
+	a.Image, a.ReadOnly, a.Size, a.OverlayLimit = f.Image, f.ReadOnly, int64(f.Size), int64(f.OverlayLimit)
+	a.Resume, a.Fresh, a.TTLSeconds = f.Resume, f.Fresh, f.TTL.Seconds()
+	if disk, err = call(e.ctx, a); err != nil {
+		return disk, err
+	}
+	if folder := barrier(disk.Socket, a.Owner); folder != "" {
+		e.log.Warn("the socket's owner may be unable to pass through a folder on the way to it: use chmod o+x", "folder", folder)
+	}
+	return disk, nil
+}
+
+// forms returns the ways to name a disk, by the value of --format.
+func forms(disk control.Disk) map[string]string {
+	export := disk.Export()
+	return map[string]string{"uri": disk.URI, "qemu": export.QEMU(), "libvirt": export.Libvirt(), "blockdev": export.NamedBlockdev()}
+}
+
+type attachCommand struct {
+	VM string `name:"vm" required:"" help:"The VM's name, which is also the NBD export's."`
+	diskFlags
+	Format string `enum:"uri,qemu,libvirt,blockdev,json" default:"uri" help:"What to print: ${enum}."`
 }
 
 func (c *attachCommand) Run(e *env) error {
-	owner, err := lookupOwner(e.ctx, c.SocketOwner)
-	if err != nil {
-		return wrongValue{fmt.Errorf("--socket-owner: %w", err)}
-	}
-	if err := node.CheckSize(int64(c.Size)); err != nil {
-		return wrongValue{fmt.Errorf("--size: %w", err)}
-	}
-	disk, err := c.node().Attach(e.ctx, control.Attach{
-		VM: c.VM, Image: c.Image, ReadOnly: c.ReadOnly, Size: int64(c.Size), OverlayLimit: int64(c.OverlayLimit), Owner: owner,
-		Resume: c.Resume, Fresh: c.Fresh,
-	})
+	disk, err := c.attach(e, control.Attach{VM: c.VM}, c.node().Attach)
 	if err != nil {
 		return err
 	}
-	if folder := barrier(disk.Socket, owner); folder != "" {
-		e.log.Warn("the socket's owner may be unable to pass through a folder on the way to it: use chmod o+x", "folder", folder)
-	}
-	export := hypervisor.Export{Name: disk.VM, Socket: disk.Socket, ReadOnly: disk.ReadOnly}
-	result := struct {
-		control.Disk
-		Blockdev hypervisor.Blockdev `json:"blockdev"`
-		Device   hypervisor.Device   `json:"device"`
-	}{disk, export.Blockdev(), export.Device()}
 	e.json = e.json || c.Format == "json"
-	return e.print(result, func(w io.Writer) {
-		switch c.Format {
-		case "qemu":
-			fmt.Fprintln(w, export.QEMU())
-		case "libvirt":
-			fmt.Fprintln(w, export.Libvirt())
-		default:
-			fmt.Fprintln(w, disk.URI)
-		}
-	})
+	return e.print(disk.WithForms(), func(w io.Writer) { fmt.Fprintln(w, forms(disk)[c.Format]) })
 }

@@ -13,10 +13,14 @@ type detachCommand struct {
 	Force   bool `help:"Detach even if a process is using the disk."`
 	Keep    bool `xor:"fate" help:"Keep the disk, and print a read-only URI from which to copy it."`
 	Discard bool `xor:"fate" help:"Delete the disk even if it was kept."`
+	ttlFlag
 }
 
 func (c *detachCommand) Run(e *env) error {
-	result, err := c.node().Detach(e.ctx, control.Detach{VM: c.VM, Force: c.Force, Keep: c.Keep, Discard: c.Discard})
+	if err := c.check(); err != nil {
+		return err
+	}
+	result, err := c.node().Detach(e.ctx, control.Detach{VM: c.VM, Force: c.Force, Keep: c.Keep, Discard: c.Discard, TTLSeconds: c.TTL.Seconds()})
 	if err != nil {
 		return err
 	}

@@ -9,6 +9,7 @@ import (
 type hostCommands struct {
 	Node   nodeCommand   `cmd:"" help:"Run this host's daemon."`
 	Status statusCommand `cmd:"" help:"Show the node's state, and what reads are waiting for."`
+	Run    runCommand    `cmd:"" help:"Run a job on a disk of its own, which ends with it."`
 	Attach attachCommand `cmd:"" help:"Give a VM a disk, and print its NBD URI."`
 	Detach detachCommand `cmd:"" help:"Delete a VM's disk, or keep it for inspection."`
 	VMs    vmsCommand    `cmd:"" name:"vms" help:"List this host's disks."`

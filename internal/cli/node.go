@@ -2,6 +2,7 @@ package cli
 
 import (
 	"errors"
+	"fmt"
 	"time"
 
 	"github.com/coreos/go-systemd/v22/daemon"
@@ -9,6 +10,7 @@ import (
 	"swarmboot/internal/base"
 	"swarmboot/internal/cache"
 	"swarmboot/internal/config"
+	"swarmboot/internal/control"
 	"swarmboot/internal/keys"
 	"swarmboot/internal/monitor"
 	"swarmboot/internal/node"
@@ -26,6 +28,7 @@ type nodeCommand struct {
 	CacheSize      config.Size   `default:"20GiB" help:"The most that the cache keeps on disk."`
 	BackgroundRate config.Rate   `placeholder:"RATE" help:"The most that background fill and warming on publish fetch, such as 10MB/s (default: no cap)."`
 	ReadPatience   time.Duration `default:"60s" help:"How long a read waits, while no origin that has its piece can be reached, before it fails."`
+	ControlGroup   string        `placeholder:"GROUP" help:"Let this group's members control the node and open its disks, without root."`
 	Monitor        string        `placeholder:"IP:PORT" help:"Where to serve metrics and health checks, or off (default: 127.0.0.1:7481, if it is free)."`
 
 	Pprof      string `hidden:"" placeholder:"IP:PORT" help:"Serve Go's profiles on this address."`
@@ -53,6 +56,12 @@ func (c *nodeCommand) Run(e *env) (err error) {
 	if err != nil {
 		return err
 	}
+	var controllers *control.Owner
+	if c.ControlGroup != "" {
+		if controllers, err = lookupOwner(e.ctx, ":"+c.ControlGroup); err != nil {
+			return wrongValue{fmt.Errorf("--control-group: %w", err)}
+		}
+	}
 	tune.Collector(runtimeBudget)
 	stopProfiling, err := tune.Profile(c.Pprof, c.CPUProfile)
 	if err != nil {
@@ -62,7 +71,7 @@ func (c *nodeCommand) Run(e *env) (err error) {
 	n, err := node.Start(node.Config{
 		Data: c.Data, Listen: c.Listen, Advertise: c.Advertise, Origins: c.Origins, Rack: c.Rack, Keys: ring,
 		CacheLimit: int64(c.CacheSize), BackgroundRate: int64(c.BackgroundRate), Patience: c.ReadPatience,
-		OnVMs: tune.Processors(), Sockets: systemd.Inherit(e.log), Version: version(), Log: e.log,
+		Controllers: controllers, OnVMs: tune.Processors(), Sockets: systemd.Inherit(e.log), Version: version(), Log: e.log,
 	})
 	if err != nil {
 		return cannotStart(err)

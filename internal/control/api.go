@@ -60,14 +60,20 @@ type Attach struct {
 	ReadOnly     bool   `json:"read_only,omitempty"`
 	Size         int64  `json:"size,omitempty"`          // 0 = the image's
 	OverlayLimit int64  `json:"overlay_limit,omitempty"` // 0 = none
-	Owner        *Owner `json:"owner,omitempty"`         // nil = the node's user
+	Owner        *Owner `json:"owner,omitempty"`         // nil = those who may control the node
 	// A VM that has a written or kept disk gets none, unless one of these is set.
 	Resume bool `json:"resume,omitempty"` // go on with that disk
 	Fresh  bool `json:"fresh,omitempty"`  // delete it, and make a new one
+	// TTLSeconds has the disk deleted once nobody has used it for so long. 0 leaves it as it is, which at first is for ever.
+	TTLSeconds float64 `json:"ttl_seconds,omitempty"`
+	// UntilExit makes the calling process the disk's job, with which it ends.
+	UntilExit     bool `json:"until_exit,omitempty"`
+	KeepOnFailure bool `json:"keep_on_failure,omitempty"` // the job's exit without a detach keeps the disk
 }
 
 // Disk describes one VM's disk.
 type Disk struct {
+	ID       string     `json:"id"` // tells this disk from others that the VM had or will have
 	VM       string     `json:"vm"`
 	Image    string     `json:"image"`
 	Digest   piece.Name `json:"digest"`
@@ -83,6 +89,9 @@ type Disk struct {
 	Processes    []clients.Client `json:"processes"`
 	OverlayBytes int64            `json:"overlay_bytes"`
 	OverlayLimit int64            `json:"overlay_limit"`
+	Job          int              `json:"job,omitempty"` // the PID of the process with which the disk ends
+	TTLSeconds   float64          `json:"ttl_seconds,omitempty"`
+	Expires      time.Time        `json:"expires,omitzero"` // unless it is used before then
 	// Refused says why the disk is not served. It then has no URI.
 	Refused string `json:"refused,omitempty"`
 	// Activity is what the node tells the origins about the VM.
@@ -91,10 +100,12 @@ type Disk struct {
 
 // Detach ends a VM's use of its disk.
 type Detach struct {
-	VM      string `json:"vm"`
-	Force   bool   `json:"force,omitempty"`   // even if a process uses the disk
-	Keep    bool   `json:"keep,omitempty"`    // serve it read-only instead of deleting it
-	Discard bool   `json:"discard,omitempty"` // delete it even if it is kept
+	VM         string  `json:"vm"`
+	Force      bool    `json:"force,omitempty"`       // even if a process uses the disk
+	Keep       bool    `json:"keep,omitempty"`        // serve it read-only instead of deleting it
+	Discard    bool    `json:"discard,omitempty"`     // delete it even if it is kept
+	ID         string  `json:"id,omitempty"`          // if set, any other disk counts as absent
+	TTLSeconds float64 `json:"ttl_seconds,omitempty"` // with Keep; as in Attach
 }
 
 // Detached is the outcome of a Detach.

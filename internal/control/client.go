@@ -66,16 +66,23 @@ func call[Out any](ctx context.Context, c Client, method, name string, in any) (
 	}
 	response, err := transport.RoundTrip(request)
 	if errors.Is(err, fs.ErrPermission) {
-		return out, fmt.Errorf("only the node's user and root may control it: %w", err)
+		return out, fmt.Errorf("only root, the node's user and its --control-group may control it: %w", err)
 	} else if err != nil {
-		return out, retry.Later(fmt.Errorf("no node answers for the data folder %s: %w", c.Data, err))
+		return out, retry.Later(NodeDown.Errorf("no node answers for the data folder %s: %w", c.Data, err))
 	}
 	defer response.Body.Close()
 	if response.StatusCode == http.StatusOK {
-		return out, retry.Later(json.NewDecoder(response.Body).Decode(&out))
+		if err := json.NewDecoder(response.Body).Decode(&out); err != nil {
+			return out, retry.Later(NodeDown.Errorf("the node's reply broke off: %w", err))
+		}
+		return out, nil
 	}
 	text, _ := io.ReadAll(io.LimitReader(response.Body, maxRequest))
-	err = errors.New(strings.TrimSpace(string(text)))
+	var f failure
+	if json.Unmarshal(text, &f) != nil { // not from this version's node
+		f.Error.Code, f.Error.Message = Failed, strings.TrimSpace(string(text))
+	}
+	err = f.Error.Code.Errorf("%s", f.Error.Message)
 	if response.StatusCode == http.StatusServiceUnavailable {
 		err = retry.Later(err)
 	}

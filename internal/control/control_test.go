@@ -3,6 +3,7 @@ package control
 import (
 	"context"
 	"errors"
+	"log/slog"
 	"net/http"
 	"net/http/httptest"
 	"strings"
@@ -17,7 +18,7 @@ type detacher struct{ Client }
 func (detacher) Detach(_ context.Context, d Detach) (Detached, error) {
 	switch d.VM {
 	case "busy":
-		return Detached{}, retry.Later(errors.New("busy"))
+		return Detached{}, retry.Later(InUse.Errorf("busy"))
 	case "broken":
 		return Detached{}, errors.New("broken")
 	}
@@ -30,11 +31,11 @@ func TestErrorsKeepTheirWordsAndWhetherToRetry(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	server := &httptest.Server{Listener: listener, Config: &http.Server{Handler: Handler(detacher{})}}
+	server := &httptest.Server{Listener: listener, Config: NewServer(detacher{}, slog.Default())}
 	server.Start()
 	defer server.Close()
 	for vm, worthwhile := range map[string]bool{"busy": true, "broken": false} {
-		if _, err := client.Detach(t.Context(), Detach{VM: vm}); err == nil || err.Error() != vm || retry.Worthwhile(err) != worthwhile {
+		if _, err := client.Detach(t.Context(), Detach{VM: vm}); err == nil || err.Error() != vm || retry.Worthwhile(err) != worthwhile || errors.Is(err, InUse) != worthwhile {
 			t.Errorf("%s gave %v", vm, err)
 		}
 	}
@@ -42,7 +43,7 @@ func TestErrorsKeepTheirWordsAndWhetherToRetry(t *testing.T) {
 
 func post(body string) int {
 	reply := httptest.NewRecorder()
-	Handler(detacher{}).ServeHTTP(reply, httptest.NewRequest(http.MethodPost, "/v1/detach", strings.NewReader(body)))
+	handler(detacher{}).ServeHTTP(reply, httptest.NewRequest(http.MethodPost, "/v1/detach", strings.NewReader(body)))
 	return reply.Code
 }
 

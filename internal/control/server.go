@@ -4,23 +4,50 @@ import (
 	"context"
 	"encoding/json"
 	"io"
+	"log/slog"
+	"net"
 	"net/http"
+	"time"
 
-	"swarmboot/internal/retry"
+	"swarmboot/internal/process"
 )
 
 const maxRequest = 64 << 10
 
-// Handler serves a node's calls. An error is a line of text, with status 503 if it is worth retrying.
-func Handler(n Node) *http.ServeMux {
+type callerKey struct{}
+
+// Caller is the process that made the call. If that is unknown, it is not alive.
+func Caller(ctx context.Context) process.ID {
+	id, _ := ctx.Value(callerKey{}).(process.ID)
+	return id
+}
+
+// NewServer serves a node's calls, as docs/api.md describes them.
+func NewServer(n Node, log *slog.Logger) *http.Server {
+	return &http.Server{
+		Handler:           handler(n),
+		ReadHeaderTimeout: time.Minute,
+		IdleTimeout:       time.Minute,
+		ErrorLog:          slog.NewLogLogger(log.Handler(), slog.LevelWarn),
+		ConnContext: func(ctx context.Context, conn net.Conn) context.Context {
+			id, _ := process.Peer(conn)
+			return context.WithValue(ctx, callerKey{}, id)
+		},
+	}
+}
+
+func handler(n Node) http.Handler {
 	mux := http.NewServeMux()
 	mux.Handle("GET /v1/status", query(n.Status))
 	mux.Handle("GET /v1/disks", query(n.Disks))
-	mux.Handle("POST /v1/attach", command(n.Attach))
+	mux.Handle("POST /v1/attach", command(func(ctx context.Context, a Attach) (Attached, error) {
+		disk, err := n.Attach(ctx, a)
+		return disk.WithForms(), err
+	}))
 	mux.Handle("POST /v1/detach", command(n.Detach))
 	mux.Handle("POST /v1/warm", command(n.Warm))
-	mux.HandleFunc("/", func(w http.ResponseWriter, _ *http.Request) {
-		http.Error(w, "the node does not know this command: is it an older version?", http.StatusNotFound)
+	mux.HandleFunc("/", func(w http.ResponseWriter, r *http.Request) {
+		reply(w, nil, UnknownCall.Errorf("the node has no call %.20s %.80q: is it an older version?", r.Method, r.URL.Path))
 	})
 	return mux
 }
@@ -38,7 +65,7 @@ func command[In, Out any](call func(context.Context, In) (Out, error)) http.Hand
 		decoder := json.NewDecoder(http.MaxBytesReader(w, r.Body, maxRequest))
 		decoder.DisallowUnknownFields() // an old node must not ignore an option such as "keep"
 		if err := decoder.Decode(&in); err != nil {
-			http.Error(w, "the node does not understand the request: "+err.Error(), http.StatusBadRequest)
+			reply(w, nil, BadRequest.Errorf("the node does not understand the request: %w", err))
 			return
 		}
 		// The server notices a caller's departure only once the body has been read to its end.
@@ -49,13 +76,11 @@ func command[In, Out any](call func(context.Context, In) (Out, error)) http.Hand
 }
 
 func reply(w http.ResponseWriter, out any, err error) {
-	switch {
-	case err == nil:
-		w.Header().Set("Content-Type", "application/json")
-		_ = json.NewEncoder(w).Encode(out) // fails only if the caller has gone
-	case retry.Worthwhile(err):
-		http.Error(w, err.Error(), http.StatusServiceUnavailable)
-	default:
-		http.Error(w, err.Error(), http.StatusUnprocessableEntity)
+	w.Header().Set("Content-Type", "application/json")
+	if err != nil {
+		f := describeFailure(err)
+		w.WriteHeader(f.status())
+		out = f
 	}
+	_ = json.NewEncoder(w).Encode(out) // fails only if the caller has gone
 }

@@ -2,6 +2,7 @@
 package hypervisor
 
 import (
+	"encoding/json"
 	"encoding/xml"
 	"fmt"
 	"strings"
@@ -25,6 +26,14 @@ func (e Export) Blockdev() Blockdev {
 		"driver": "nbd", "export": e.Name, "server": map[string]string{"type": "unix", "path": e.Socket},
 		"reconnect-delay": reconnectSeconds, "read-only": e.ReadOnly, "discard": "unmap",
 	}
+}
+
+// NamedBlockdev is the value of a -blockdev option, for QEMU or its storage daemon. The node's name is "disk".
+func (e Export) NamedBlockdev() string {
+	blockdev := e.Blockdev()
+	blockdev["node-name"] = "disk"
+	text, _ := json.Marshal(blockdev) // it holds only strings, numbers and booleans
+	return string(text)
 }
 
 // Device is the argument of QEMU's -device and of QMP's device_add, lacking only a drive.

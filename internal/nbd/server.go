@@ -46,7 +46,7 @@ type Export struct {
 	ReadOnly bool
 	// OnRead, if set, hears of each read of the disk, concurrently, unless its client left meanwhile.
 	OnRead func(bytes int, took time.Duration, err error)
-	// Admit, if set, says what a client may do, before its handshake. An error turns it away.
+	// Admit, if set, says what a client may do, before its handshake. An error turns it away, and net.ErrClosed does so quietly.
 	Admit func(ctx context.Context, peer net.Conn) (Pass, error)
 	Log   *slog.Logger // nil logs nothing
 }
@@ -175,5 +175,5 @@ func (s *Server) warn(message string, args ...any) {
 // isDeparture tells whether err only says that the client has gone, as a killed VM's does at any moment.
 func isDeparture(err error) bool {
 	return errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) ||
-		errors.Is(err, syscall.ECONNRESET) || errors.Is(err, syscall.EPIPE)
+		errors.Is(err, syscall.ECONNRESET) || errors.Is(err, syscall.EPIPE) || errors.Is(err, net.ErrClosed)
 }

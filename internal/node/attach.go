@@ -22,8 +22,9 @@ func (n *Node) Attach(ctx context.Context, a control.Attach) (control.Disk, erro
 		ref, err := parseImageRef(a.Image)
 		switch {
 		case err != nil:
+			err = control.BadRequest.Errorf("%w", err)
 		case a.Resume && a.Fresh:
-			err = errors.New("--resume and --fresh exclude each other")
+			err = control.BadRequest.Errorf("--resume and --fresh exclude each other")
 		case a.Resume && current == nil:
 			err = control.NoDisk.Errorf("VM %s has no disk to resume", a.VM)
 		case a.Fresh || current == nil:
@@ -49,15 +50,20 @@ func CheckSize(size int64) error {
 // create makes a new disk. The old one, if any, goes only once the request has proved sound.
 func (n *Node) create(ctx context.Context, ref imageRef, a control.Attach, old *vm) (*vm, error) {
 	if err := CheckSize(a.Size); err != nil {
-		return nil, err
+		return nil, control.BadRequest.Errorf("%w", err)
 	}
 	if a.OverlayLimit < 0 {
-		return nil, errors.New("the overlay limit is negative")
+		return nil, control.BadRequest.Errorf("the overlay limit is negative")
+	}
+	job, ttl, err := lifeOf(ctx, a)
+	if err != nil {
+		return nil, err
 	}
 	if old == nil && len(n.allVMs()) >= maxVMs {
 		return nil, fmt.Errorf("this host already has %d disks: look for leaked ones with `swarmboot vms`", maxVMs)
 	}
 	record := records.VM{Name: a.VM, ID: newID(), ReadOnly: a.ReadOnly, OverlayLimit: a.OverlayLimit, Owner: a.Owner, Attached: time.Now()}
+	record.Job, record.TTL, record.Renewed = job, ttl, record.Attached
 	image, err := n.catalog.resolve(ctx, ref)
 	if err != nil {
 		return nil, err
@@ -95,6 +101,9 @@ func (n *Node) create(ctx context.Context, ref imageRef, a control.Attach, old *
 
 // replace deletes a disk that nobody uses. Its boot is no profile: the job that made it may have died halfway.
 func (n *Node) replace(ctx context.Context, old *vm) error {
+	if err := old.checkNoOtherJob(ctx); err != nil {
+		return err
+	}
 	if err := old.awaitParting(ctx); err != nil {
 		return err
 	}
@@ -104,6 +113,10 @@ func (n *Node) replace(ctx context.Context, old *vm) error {
 
 // reattach returns the disk that a VM already has, with no word to the origins.
 func (n *Node) reattach(ctx context.Context, v *vm, ref imageRef, a control.Attach) (*vm, error) {
+	job, ttl, err := lifeOf(ctx, a)
+	if err = cmp.Or(err, v.checkNoOtherJob(ctx)); err != nil {
+		return nil, err
+	}
 	if v.refused != nil { // the cause may have been mended
 		v.clients.Close()
 		v = n.restore(n.load(a.VM))
@@ -125,13 +138,20 @@ func (n *Node) reattach(ctx context.Context, v *vm, ref imageRef, a control.Atta
 		return nil, control.Kept.Errorf("the disk of VM %s was kept for inspection: %s", r.Name, waysOut)
 	case v.disk.Written() && !a.Resume:
 		return nil, control.Written.Errorf("the disk of VM %s has been written to: %s", r.Name, waysOut)
-	case r.Kept:
-		if err := v.awaitParting(ctx); err != nil { // someone may be copying it
+	case job != nil && r.Job == nil && !a.Resume: // the job's end would delete it
+		return nil, control.Conflict.Errorf("VM %s already has a disk: %s", r.Name, waysOut)
+	case r.Kept || job != nil && r.Job == nil: // someone may be copying it, or booting from it
+		if err := v.awaitParting(ctx); err != nil {
 			return nil, err
 		}
-		return n.setKept(v, false)
+	case r.TTL == 0 && ttl == 0:
+		return v, nil
 	}
-	return v, nil
+	r.Kept, r.Job, r.TTL = false, cmp.Or(job, r.Job), cmp.Or(ttl, r.TTL)
+	if v, err = n.renew(v, r); err != nil {
+		return nil, err
+	}
+	return v, v.usable()
 }
 
 func (v *vm) usable() error {

@@ -2,13 +2,13 @@ package node
 
 import (
 	"context"
-	"errors"
 
+	"swarmboot/internal/control"
 	"swarmboot/internal/node/records"
 	"swarmboot/internal/retry"
 )
 
-var errStopping = retry.Later(errors.New("the node is stopping"))
+var errStopping = retry.Later(control.NodeDown.Errorf("the node is stopping"))
 
 // begin counts a task that Close must wait for. Its context also ends when the node stops.
 func (n *Node) begin(ctx context.Context) (_ context.Context, end func(), _ error) {
@@ -28,10 +28,10 @@ func (n *Node) begin(ctx context.Context) (_ context.Context, end func(), _ erro
 }
 
 // withVM runs change alone among the commands for one VM; those for other VMs run beside it.
-// current is nil if there is no such VM.
+// current is nil if there is no such VM. If it has a job, that was alive a moment ago.
 func withVM[T any](ctx context.Context, n *Node, name string, change func(ctx context.Context, current *vm) (T, error)) (none T, err error) {
 	if err := records.CheckName(name); err != nil {
-		return none, err
+		return none, control.BadRequest.Errorf("%w", err)
 	}
 	ctx, end, err := n.begin(ctx)
 	if err != nil {
@@ -58,6 +58,9 @@ func withVM[T any](ctx context.Context, n *Node, name string, change func(ctx co
 		delete(n.busy, name)
 		close(mine)
 	}()
+	if current, err = n.followJob(current); err != nil {
+		return none, err
+	}
 	return change(ctx, current)
 }
 

@@ -1,11 +1,14 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"swarmboot/internal/control"
+	"swarmboot/internal/node/records"
 	"swarmboot/internal/retry"
 )
 
@@ -14,33 +17,35 @@ var errDetaching = errors.New("it is being detached")
 // Detach deletes or keeps a VM's disk, and hands in its boot's profile if an origin takes it soon.
 func (n *Node) Detach(ctx context.Context, d control.Detach) (control.Detached, error) {
 	return withVM(ctx, n, d.VM, func(ctx context.Context, v *vm) (out control.Detached, err error) {
+		if v != nil && d.ID != "" && d.ID != v.record.ID {
+			v = nil
+		}
 		out = control.Detached{VM: d.VM, Existed: v != nil}
+		ttl, err := ttlOf(d.TTLSeconds)
 		switch {
+		case err != nil:
+			return out, err
 		case d.Keep && d.Discard:
-			return out, errors.New("--keep and --discard exclude each other")
+			return out, control.BadRequest.Errorf("--keep and --discard exclude each other")
 		case v == nil && d.Keep:
 			return out, control.NoDisk.Errorf("there is no VM %s to keep", d.VM)
 		case v == nil:
 			return out, nil
 		case d.Keep && v.refused != nil:
 			return out, v.usable()
-		case v.record.Kept && !d.Discard:
+		case v.record.Kept && !d.Keep && !d.Discard:
 			out.Kept = new(n.describe(v))
 			return out, nil
 		}
-		if !d.Force {
-			if err := v.awaitParting(ctx); err != nil {
-				return out, err
-			}
+		if err := v.awaitRelease(ctx, d); err != nil {
+			return out, err
 		}
 		handIn := v.boot.lastHandIn()
 		n.noteDetached(v)
-		if d.Keep {
-			if v, err = n.setKept(v, true); err == nil {
-				out.Kept = new(n.describe(v))
-			}
-		} else {
+		if !d.Keep {
 			err = n.discard(v)
+		} else if v, err = n.keep(v, ttl); err == nil {
+			out.Kept, err = new(n.describe(v)), v.usable()
 		}
 		if err != nil {
 			return out, err
@@ -51,11 +56,26 @@ func (n *Node) Detach(ctx context.Context, d control.Detach) (control.Detached, 
 	})
 }
 
+// awaitRelease fails if the request would take the disk from someone. A job's own commands may keep its disk.
+func (v *vm) awaitRelease(ctx context.Context, d control.Detach) error {
+	if d.Force || d.Keep && v.record.Kept {
+		return nil
+	}
+	if err := v.checkNoOtherJob(ctx); err != nil && !d.Keep {
+		return err
+	}
+	return v.awaitParting(ctx)
+}
+
 func (v *vm) awaitParting(ctx context.Context) error {
 	if err := v.clients.AwaitNone(ctx); err != nil {
-		return retry.Later(control.InUse.Errorf("the disk of VM %s is in use: %w; stop that process, or use `detach --force`", v.record.Name, err))
+		return v.inUse(err)
 	}
 	return nil
+}
+
+func (v *vm) inUse(how error) error {
+	return retry.Later(control.InUse.Errorf("the disk of VM %s is in use: %w; stop that process, or use `detach --force`", v.record.Name, how))
 }
 
 // noteDetached must come before the VM leaves the reports, so that none lacks it.
@@ -77,17 +97,29 @@ func (n *Node) discard(v *vm) error {
 	return nil
 }
 
-// setKept moves a disk between its live socket and its read-only one.
-func (n *Node) setKept(v *vm, kept bool) (*vm, error) {
+// keep makes a disk read-only, and free of its job. A ttl of 0 leaves the old one.
+func (n *Node) keep(v *vm, ttl time.Duration) (*vm, error) {
 	record := v.record
-	record.Kept = kept
+	record.Kept, record.Job, record.TTL = true, nil, cmp.Or(ttl, record.TTL)
+	return n.renew(v, record)
+}
+
+// renew saves a changed record, and if need be moves the disk between its live socket and its read-only one.
+// The disk that it returns may be refused.
+func (n *Node) renew(v *vm, record records.VM) (*vm, error) {
+	record.Renewed = time.Now()
 	if err := n.folders.Update(record); err != nil {
 		return nil, fmt.Errorf("saving the record of VM %s: %w", record.Name, err)
 	}
-	n.setVM(record.Name, &vm{record: record, clients: v.clients, refused: errDetaching})
-	closeErr := v.close()
-	v.clients.Forget()
-	v = n.restore(n.load(record.Name))
-	n.setVM(record.Name, v)
-	return v, errors.Join(closeErr, v.usable())
+	renewed := new(*v)
+	renewed.record = record
+	var closeErr error
+	if record.Kept != v.record.Kept {
+		n.setVM(record.Name, &vm{record: record, clients: v.clients, refused: errDetaching})
+		closeErr = v.close()
+		v.clients.Forget()
+		renewed = n.restore(n.load(record.Name))
+	}
+	n.setVM(record.Name, renewed)
+	return renewed, closeErr
 }

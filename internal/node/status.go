@@ -65,8 +65,12 @@ func (n *Node) allVMs() []*vm {
 func (n *Node) describe(v *vm) control.Disk {
 	r := v.record
 	disk := control.Disk{
+		ID: r.ID, TTLSeconds: r.TTL.Seconds(), Expires: v.expiry(),
 		VM: r.Name, Image: r.Image, Digest: r.Digest, Size: r.Size, ReadOnly: r.ReadOnly || r.Kept, Kept: r.Kept,
 		Attached: r.Attached, OverlayLimit: r.OverlayLimit, Activity: v.activity(), Processes: v.clients.List(),
+	}
+	if r.Job != nil {
+		disk.Job = r.Job.Process.PID
 	}
 	for _, client := range disk.Processes {
 		disk.Clients += max(client.Connections, 1)

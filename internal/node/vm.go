@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -48,18 +49,23 @@ func (n *Node) socket(record records.VM) string {
 
 func (n *Node) listen(record records.VM) (net.Listener, error) {
 	path := n.socket(record)
-	if record.Owner != nil {
+	return n.config.Sockets.Listen(path, func() (net.Listener, error) {
+		return n.listenFor(path, cmp.Or(record.Owner, n.config.Controllers))
+	})
+}
+
+// listenFor opens a socket in the data folder. The owner is nil for the node's user.
+func (n *Node) listenFor(path string, owner *control.Owner) (listener net.Listener, err error) {
+	if owner != nil {
 		if err := letThrough(n.path(), n.path(socketFolder)); err != nil {
 			return nil, err
 		}
 	}
-	return n.config.Sockets.Listen(path, func() (listener net.Listener, err error) {
-		err = n.precedence.Do(func() (err error) {
-			listener, err = control.Listen(path, record.Owner)
-			return err
-		})
-		return listener, err
+	err = n.precedence.Do(func() (err error) {
+		listener, err = control.Listen(path, owner)
+		return err
 	})
+	return listener, err
 }
 
 // findVMs reads the VMs' records and opens their sockets.
@@ -150,11 +156,14 @@ func (n *Node) serve(v *vm, b *boot) (*vm, error) {
 }
 
 func (v *vm) admit(ctx context.Context, peer net.Conn) (nbd.Pass, error) {
-	id, _, err := process.Peer(peer)
+	id, err := process.Peer(peer)
 	if err != nil {
 		return nil, err
 	}
-	return v.clients.Admit(ctx, id), nil
+	if pass := v.clients.Admit(ctx, id); pass != nil {
+		return pass, nil
+	}
+	return nil, net.ErrClosed
 }
 
 // close drops the clients and makes their writes durable.

@@ -1,4 +1,4 @@
-// Package process names a process on this host in a way that outlasts the one who asks.
+// Package process names the processes on this host in a way that outlasts the one who asks, and runs jobs.
 package process
 
 import (
@@ -33,24 +33,24 @@ func Of(pid int) ID {
 	return ID{Boot: boot(), PID: pid, Start: stat.Starttime}
 }
 
-// Peer identifies the process that dialled a Unix socket, and its user.
-func Peer(conn net.Conn) (_ ID, uid int, _ error) {
+// Peer identifies the process that dialled a Unix socket.
+func Peer(conn net.Conn) (ID, error) {
 	unix, ok := conn.(*net.UnixConn)
 	if !ok {
-		return ID{}, 0, fmt.Errorf("%T is not a Unix socket", conn)
+		return ID{}, fmt.Errorf("%T is not a Unix socket", conn)
 	}
 	raw, err := unix.SyscallConn()
 	if err != nil {
-		return ID{}, 0, err
+		return ID{}, err
 	}
 	var peer *syscall.Ucred
 	closed := raw.Control(func(fd uintptr) {
 		peer, err = syscall.GetsockoptUcred(int(fd), syscall.SOL_SOCKET, syscall.SO_PEERCRED)
 	})
 	if err = errors.Join(closed, err); err != nil {
-		return ID{}, 0, err
+		return ID{}, err
 	}
-	return Of(int(peer.Pid)), int(peer.Uid), nil
+	return Of(int(peer.Pid)), nil
 }
 
 // Alive reports whether the process still runs. In doubt, it does.

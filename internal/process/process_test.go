@@ -44,7 +44,7 @@ func TestPeerIsTheProcessThatDialled(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer conn.Close()
-	if id, uid, err := Peer(conn); err != nil || id != Of(os.Getpid()) || id.Start == 0 || uid != os.Geteuid() {
-		t.Errorf("got %+v, user %d, %v", id, uid, err)
+	if id, err := Peer(conn); err != nil || id != Of(os.Getpid()) || id.Start == 0 {
+		t.Errorf("got %+v, %v", id, err)
 	}
 }

@@ -57,11 +57,13 @@ type Set struct {
 	mu      sync.Mutex
 	clients []*client
 	closed  bool
+	lastUse time.Time
 }
 
 // Load finds the clients that an earlier run of the node left in dir, whose parent must exist.
 func Load(disk vfs.FS, dir string, log *slog.Logger) *Set {
 	s := &Set{folder: folder{disk, dir, log}}
+	s.lastUse = s.folder.changed()
 	for _, m := range s.folder.list() {
 		c := &client{marker: m, cutOff: true}
 		c.writes.Store(m.role == Writer)
@@ -75,6 +77,24 @@ func (s *Set) Close() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.closed = true
+}
+
+// UnusedSince says when the last client went, or the zero time if there never was one.
+func (s *Set) UnusedSince() (since time.Time, unused bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.prune()
+	return s.lastUse, len(s.clients) == 0
+}
+
+// CloseIfUnused closes the set if it has had no client since a time, and admits none in between.
+func (s *Set) CloseIfUnused(since time.Time) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.prune()
+	unused := len(s.clients) == 0 && !s.lastUse.After(since)
+	s.closed = s.closed || unused
+	return unused
 }
 
 // Forget must follow Close, if the clients have lost the disk for good.
@@ -115,7 +135,7 @@ func await(ctx context.Context, done func() bool) bool {
 	return true
 }
 
-// Admit counts a connection of a process. A newcomer first gives the writer a moment to go.
+// Admit counts a connection of a process, and returns nil after Close. A newcomer first gives the writer a moment to go.
 func (s *Set) Admit(ctx context.Context, id process.ID) *Pass {
 	var pass *Pass
 	if !await(ctx, func() bool { pass = s.admit(id, false); return pass != nil }) {
@@ -127,6 +147,9 @@ func (s *Set) Admit(ctx context.Context, id process.ID) *Pass {
 func (s *Set) admit(id process.ID, asReader bool) *Pass {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	if s.closed {
+		return nil
+	}
 	s.prune()
 	i := slices.IndexFunc(s.clients, func(c *client) bool { return c.id.PID == id.PID && c.id.Alive() })
 	if i < 0 {
@@ -153,6 +176,7 @@ func (s *Set) prune() {
 			return false
 		}
 		s.folder.remove(c.marker)
+		s.lastUse = time.Now()
 		return true
 	})
 }

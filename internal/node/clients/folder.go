@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"time"
 
 	"swarmboot/internal/process"
 	"swarmboot/internal/vfs"
@@ -42,6 +43,15 @@ func (f folder) list() (markers []marker) {
 		}
 	}
 	return markers
+}
+
+// changed is when a client last came or went, or the zero time.
+func (f folder) changed() time.Time {
+	info, err := f.disk.Stat(f.dir)
+	if err != nil {
+		return time.Time{}
+	}
+	return info.ModTime()
 }
 
 func (f folder) add(m marker) {

@@ -14,11 +14,12 @@ import (
 	"swarmboot/internal/control"
 	"swarmboot/internal/overlay"
 	"swarmboot/internal/piece"
+	"swarmboot/internal/process"
 	"swarmboot/internal/statefile"
 	"swarmboot/internal/vfs"
 )
 
-// VM binds a VM's name to an image. Only Kept ever changes.
+// VM binds a VM's name to an image. Only Kept and the fields after it ever change.
 type VM struct {
 	Name         string         `json:"name"`
 	ID           string         `json:"id"` // random: tells this disk from earlier ones of the same name
@@ -31,6 +32,15 @@ type VM struct {
 	Owner        *control.Owner `json:"owner,omitempty"`
 	Attached     time.Time      `json:"attached"`
 	Kept         bool           `json:"kept"`
+	Job          *Job           `json:"job,omitempty"`
+	TTL          time.Duration  `json:"ttl_ns,omitempty"` // counted from Renewed or the last use, whichever is later; 0 = for ever
+	Renewed      time.Time      `json:"renewed,omitzero"` // by the last attach or keep that changed the record
+}
+
+// Job is the process with which a disk ends.
+type Job struct {
+	Process       process.ID `json:"process"`
+	KeepOnFailure bool       `json:"keep_on_failure"`
 }
 
 // Sector is the unit of a disk's size. QEMU rounds any other size up, and its guest may write there.

@@ -1,0 +1,90 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"strings"
+	"time"
+
+	"swarmboot/internal/control"
+	"swarmboot/internal/process"
+	"swarmboot/internal/retry"
+)
+
+// restartTime is how long run waits for a node that is not there, before its command and after it.
+const restartTime = 15 * time.Second
+
+// exitStatus ends swarmboot with another program's exit code, and no word of its own.
+type exitStatus int
+
+func (s exitStatus) Error() string { return fmt.Sprint("exit status ", int(s)) }
+
+type runCommand struct {
+	VM string `name:"vm" help:"The VM's name (default: a random one)."`
+	diskFlags
+	KeepOnFailure bool     `help:"Keep the disk unless the command exits with 0."`
+	Command       []string `arg:"" help:"What to run, after --. An argument may begin with {drive}, {uri} or {blockdev}."`
+}
+
+func (c *runCommand) Run(e *env) error {
+	if _, err := exec.LookPath(c.Command[0]); err != nil {
+		return wrongValue{err}
+	}
+	request := control.Attach{VM: cmp.Or(c.VM, "run-"+strings.ToLower(rand.Text()[:8])), UntilExit: true, KeepOnFailure: c.KeepOnFailure}
+	disk, err := c.attach(e, request, func(ctx context.Context, a control.Attach) (control.Disk, error) {
+		return overRestart(ctx, e, c.node().Attach, a)
+	})
+	if err != nil {
+		return err
+	}
+	code, err := process.Run(e.ctx, c.command(disk))
+	c.detach(e, disk, c.KeepOnFailure && (code != 0 || err != nil))
+	if err == nil && code != 0 {
+		return exitStatus(code)
+	}
+	return err
+}
+
+// command gives the job its disk. Only the start of an argument is replaced, so that a script's ${uri} stays as it is.
+func (c *runCommand) command(disk control.Disk) *exec.Cmd {
+	form := forms(disk)
+	cmd := exec.Command(c.Command[0], c.Command[1:]...)
+	cmd.Stdin, cmd.Stdout, cmd.Stderr = os.Stdin, os.Stdout, os.Stderr
+	cmd.Env = append(os.Environ(), "SWARMBOOT_VM_NAME="+disk.VM, "SWARMBOOT_LIBVIRT="+form["libvirt"])
+	for name, value := range map[string]string{"uri": form["uri"], "drive": form["qemu"], "blockdev": form["blockdev"]} {
+		cmd.Env = append(cmd.Env, "SWARMBOOT_"+strings.ToUpper(name)+"="+value)
+		for i, argument := range c.Command {
+			if rest, found := strings.CutPrefix(argument, "{"+name+"}"); found {
+				cmd.Args[i] = value + rest
+			}
+		}
+	}
+	return cmd
+}
+
+// detach only logs a failure: the node ends the disk anyway, once it sees that this process has gone.
+func (c *runCommand) detach(e *env, disk control.Disk, keep bool) {
+	result, err := overRestart(context.WithoutCancel(e.ctx), e, c.node().Detach, control.Detach{VM: disk.VM, ID: disk.ID, Force: true, Keep: keep})
+	if err != nil {
+		e.log.Warn("leaving the disk to the node", "vm", disk.VM, "err", err)
+	} else if result.Kept != nil {
+		e.log.Info("the disk is kept until detach --discard", "vm", disk.VM, "uri", result.Kept.URI)
+	}
+}
+
+// overRestart repeats a call while the node is down.
+func overRestart[In, Out any](ctx context.Context, e *env, call func(context.Context, In) (Out, error), in In) (Out, error) {
+	out, err := call(ctx, in)
+	if errors.Is(err, control.NodeDown) {
+		e.log.Info("waiting for the node", "at_most", restartTime, "err", err)
+	}
+	for deadline := time.Now().Add(restartTime); errors.Is(err, control.NodeDown) && time.Now().Before(deadline) && retry.Sleep(ctx, 50*time.Millisecond); {
+		out, err = call(ctx, in)
+	}
+	return out, err
+}

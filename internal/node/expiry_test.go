@@ -1,0 +1,71 @@
+package node
+
+import (
+	"errors"
+	"slices"
+	"testing"
+	"time"
+
+	"swarmboot/internal/control"
+	"swarmboot/internal/nbd"
+)
+
+func (h *host) has(vm string) bool {
+	return slices.ContainsFunc(h.status().VMs, func(d control.Disk) bool { return d.VM == vm })
+}
+
+func TestOnlyUnusedDisksExpire(t *testing.T) {
+	f := newFarm(t)
+	h := f.newHost()
+	const ttl = 0.2
+	attach := func(a control.Attach) { a.Image = "rc"; must(h.Attach(t.Context(), a)) }
+	h.attach("lasting", "rc")
+	idle := h.attach("idle", "rc")
+	defer must(nbd.Dial(t.Context(), idle.URI)).Close()
+	attach(control.Attach{VM: "idle", TTLSeconds: ttl})
+	attach(control.Attach{VM: "job", TTLSeconds: ttl, UntilExit: true})
+	h.restart()
+	busy := must(nbd.Dial(t.Context(), h.attach("busy", "rc").URI))
+	defer busy.Close()
+	attach(control.Attach{VM: "busy", TTLSeconds: ttl})
+
+	h.attach("kept", "rc")
+	must(h.Detach(t.Context(), control.Detach{VM: "kept", Keep: true, TTLSeconds: ttl}))
+	attach(control.Attach{VM: "leaked", TTLSeconds: ttl})
+	eventually(t, "the unused disks go", func() bool { return !h.has("kept") && !h.has("leaked") })
+	if vms := h.status().VMs; len(vms) != 4 {
+		t.Fatalf("the disks left are %+v", vms)
+	}
+	f.expect(idle, f.image)
+	busy.Close()
+	eventually(t, "the others go after use", func() bool { return !h.has("idle") && !h.has("busy") })
+}
+
+func TestADisksTimeRunsFromItsLastUseOverRestarts(t *testing.T) {
+	f := newFarm(t)
+	h := f.newHost()
+	disk := must(h.Attach(t.Context(), control.Attach{VM: "vm", Image: "rc", TTLSeconds: 3600}))
+	time.Sleep(200 * time.Millisecond)
+	f.expect(disk, f.image)
+	used := h.status().VMs[0].Expires
+	time.Sleep(200 * time.Millisecond)
+	restarted := time.Now()
+	h.restart()
+	if expires := h.status().VMs[0].Expires; expires.Sub(disk.Expires) < 100*time.Millisecond || expires.After(used) || !expires.Before(restarted.Add(time.Hour)) {
+		t.Errorf("it was to expire at %v, after use at %v, and after a restart at %v", disk.Expires, used, expires)
+	}
+}
+
+func TestAJobTakesAndDeletesNoOtherDisk(t *testing.T) {
+	f := newFarm(t)
+	h := f.newHost()
+	first := h.attach("vm", "rc")
+	if _, err := h.Attach(t.Context(), control.Attach{VM: "vm", Image: "rc", UntilExit: true}); !errors.Is(err, control.Conflict) {
+		t.Errorf("a job's attach gave %v", err)
+	}
+	second := must(h.Attach(t.Context(), control.Attach{VM: "vm", Image: "rc", Fresh: true}))
+	if must(h.Detach(t.Context(), control.Detach{VM: "vm", ID: first.ID, Force: true})).Existed {
+		t.Error("detaching a disk took its successor")
+	}
+	f.expect(second, f.image)
+}
