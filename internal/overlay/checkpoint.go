@@ -1,91 +1,142 @@
 package overlay
 
 import (
+	"bufio"
 	"fmt"
 	"hash/crc32"
+	"io"
 )
 
 const (
 	checkpointName  = "checkpoint"
 	checkpointMagic = "SBoverly"
-	formatVersion   = 1
+	formatVersion   = 2
+	// optionalMark is the version that could lose its mark in a power loss. Its bytes are the same.
+	optionalMark = 1
 
 	checkpointHeaderSize = 32
 	segmentEntrySize     = 16
-	extentEntrySize      = 32
+	streamBuffer         = 256 << 10
 )
 
-// checkpoint is the state that replaying the log up to end would give.
+// checkpoint says where the replay of the log starts. On disk the map's extents follow it.
 type checkpoint struct {
+	version  uint32
 	salt     salt
 	end      int64
-	segments segments // without files; the last one, if any, ends at end
-	extents  extentMap
+	segments segments // the last one, if any, ends at end
 }
+
+// extentWalk visits extents in order, until the first error.
+type extentWalk func(visit func(extent) error) error
+
+func noExtents(func(extent) error) error { return nil }
 
 func checkpointSize(segments, extents int) int64 {
-	return int64(checkpointHeaderSize + segments*segmentEntrySize + extents*extentEntrySize + sumSize)
+	return int64(checkpointHeaderSize + segments*segmentEntrySize + extents*extentSize + sumSize)
 }
 
-func (c checkpoint) encode() []byte {
-	p := append(make([]byte, 0, checkpointSize(len(c.segments), c.extents.count())), checkpointMagic...)
-	p = le.AppendUint32(le.AppendUint32(p, formatVersion), uint32(c.salt))
+// writeTo returns the checkpoint's size.
+func (c checkpoint) writeTo(w io.Writer, extents extentWalk) (size int64, err error) {
+	p := le.AppendUint32(le.AppendUint32([]byte(checkpointMagic), c.version), uint32(c.salt))
 	p = le.AppendUint64(le.AppendUint64(p, uint64(c.end)), uint64(len(c.segments)))
 	for _, s := range c.segments {
 		p = le.AppendUint64(le.AppendUint64(p, uint64(s.start)), uint64(s.end))
 	}
-	for e := range c.extents.all {
-		p = le.AppendUint64(le.AppendUint64(p, uint64(e.off)), uint64(e.end))
-		p = le.AppendUint32(le.AppendUint32(le.AppendUint64(p, uint64(e.body)), e.skip), e.size)
+	var sum uint32
+	err = extents(func(e extent) error {
+		if p = e.appendTo(p); len(p) < streamBuffer {
+			return nil
+		}
+		_, err := w.Write(p)
+		size, sum, p = size+int64(len(p)), crc32.Update(sum, castagnoli, p), p[:0]
+		return err
+	})
+	if err != nil {
+		return 0, err
 	}
-	return le.AppendUint32(p, crc32.Checksum(p, castagnoli))
+	n, err := w.Write(le.AppendUint32(p, crc32.Update(sum, castagnoli, p)))
+	return size + int64(n), err
 }
 
 var errBadCheckpoint = fmt.Errorf("%w: its checkpoint is not sound", ErrDamaged)
 
-func parseCheckpoint(p []byte) (checkpoint, error) {
-	n := len(p) - sumSize
-	if n < checkpointHeaderSize || string(p[:8]) != checkpointMagic || le.Uint32(p[n:]) != crc32.Checksum(p[:n], castagnoli) {
-		return checkpoint{}, errBadCheckpoint
+// readCheckpoint checks a checkpoint of that size, and passes its extents to add.
+func readCheckpoint(file io.ReaderAt, size int64, add func(extent)) (checkpoint, error) {
+	if err := checkCheckpointSum(file, size); err != nil {
+		return checkpoint{}, err
 	}
-	if version := le.Uint32(p[8:]); version != formatVersion {
-		return checkpoint{}, fmt.Errorf("its format is version %d, and this program reads version %d", version, formatVersion)
+	r := bufio.NewReaderSize(io.NewSectionReader(file, 0, size-sumSize), int(min(size, streamBuffer)))
+	p := make([]byte, checkpointHeaderSize)
+	if _, err := io.ReadFull(r, p); err != nil {
+		return checkpoint{}, err
 	}
-	c := checkpoint{salt: salt(le.Uint32(p[12:])), end: int64(le.Uint64(p[16:])), extents: newExtentMap()}
-	count, rest := le.Uint64(p[24:]), p[checkpointHeaderSize:n]
-	if count > uint64(len(rest)/segmentEntrySize) || c.end > maxPosition ||
-		!c.parseSegments(rest[:count*segmentEntrySize]) || !c.parseExtents(rest[count*segmentEntrySize:]) {
-		return checkpoint{}, errBadCheckpoint
+	c := checkpoint{version: le.Uint32(p[8:]), salt: salt(le.Uint32(p[12:])), end: int64(le.Uint64(p[16:]))}
+	if string(p[:8]) != checkpointMagic {
+		return c, errBadCheckpoint
 	}
-	return c, nil
+	if c.version < optionalMark || c.version > formatVersion {
+		return c, fmt.Errorf("its format is version %d, and this program reads versions up to %d", c.version, formatVersion)
+	}
+	count, rest := le.Uint64(p[24:]), uint64(size-checkpointSize(0, 0))
+	if count > rest/segmentEntrySize || (rest-count*segmentEntrySize)%extentSize != 0 || c.end > maxPosition {
+		return c, errBadCheckpoint
+	}
+	if err := c.readSegments(r, count); err != nil {
+		return c, err
+	}
+	return c, c.readExtents(r, (rest-count*segmentEntrySize)/extentSize, add)
 }
 
-func (c *checkpoint) parseSegments(p []byte) bool {
-	previous := &segment{start: -1}
-	for ; len(p) > 0; p = p[segmentEntrySize:] {
+func checkCheckpointSum(file io.ReaderAt, size int64) error {
+	if size < checkpointSize(0, 0) {
+		return errBadCheckpoint
+	}
+	sum, buf := crc32.New(castagnoli), make([]byte, min(size, streamBuffer))
+	if _, err := io.CopyBuffer(sum, io.NewSectionReader(file, 0, size-sumSize), buf); err != nil {
+		return err
+	}
+	if _, err := file.ReadAt(buf[:sumSize], size-sumSize); err != nil {
+		return err
+	}
+	if le.Uint32(buf) != sum.Sum32() {
+		return errBadCheckpoint
+	}
+	return nil
+}
+
+func (c *checkpoint) readSegments(r io.Reader, count uint64) error {
+	p, previous := make([]byte, segmentEntrySize), &segment{start: -1}
+	for range count {
+		if _, err := io.ReadFull(r, p); err != nil {
+			return err
+		}
 		s := &segment{start: int64(le.Uint64(p)), end: int64(le.Uint64(p[8:]))}
 		if s.start < previous.end || s.start == previous.start || s.end < s.start {
-			return false
+			return errBadCheckpoint
 		}
 		c.segments, previous = append(c.segments, s), s
 	}
-	return previous.end == c.end
+	if previous.end != c.end {
+		return errBadCheckpoint
+	}
+	return nil
 }
 
-func (c *checkpoint) parseExtents(p []byte) bool {
-	for previous := (extent{}); len(p) >= extentEntrySize; p = p[extentEntrySize:] {
-		e := extent{
-			off: int64(le.Uint64(p)), end: int64(le.Uint64(p[8:])),
-			body: int64(le.Uint64(p[16:])), skip: le.Uint32(p[24:]), size: le.Uint32(p[28:]),
+func (c *checkpoint) readExtents(r io.Reader, count uint64, add func(extent)) error {
+	p, previous := make([]byte, extentSize), extent{}
+	for range count {
+		if _, err := io.ReadFull(r, p); err != nil {
+			return err
 		}
+		e := parseExtent(p)
 		if e.off < previous.end || e.end <= e.off || e.end > maxPosition || !e.zero() && !c.holds(e) {
-			return false
+			return errBadCheckpoint
 		}
-		c.extents.byEnd.Load(e.end, e)
-		c.extents.live += e.cost()
+		add(e)
 		previous = e
 	}
-	return len(p) == 0
+	return nil
 }
 
 // holds reports whether e lies in a record that lies in a segment.

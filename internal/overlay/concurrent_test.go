@@ -76,6 +76,7 @@ func TestFlushesShareSyncsAndBlockNoWrite(t *testing.T) {
 	disk := created(t, 1)
 	d := opened(t, disk, newPolicy(0))
 	defer d.Close()
+	must(t, d.WriteAt([]byte{1}, 0), d.Flush()) // a segment's first flush syncs the mark too
 	reached, resume, syncs := pauseAt(disk, crashfs.Sync)
 	must(t, d.Flush(), d.WriteAt([]byte{1}, 0))
 	var flushes errgroup.Group

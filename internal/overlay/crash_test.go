@@ -31,7 +31,16 @@ func stepwise(d *Disk) *Disk {
 }
 
 // step does one random operation, and whatever maintenance falls due.
-func (h *history) step(d *Disk, random *rand.Rand) (err error) {
+func (h *history) step(d *Disk, random *rand.Rand) error {
+	end := d.logEnd()
+	if err := h.change(d, random); err != nil || d.logEnd() == end {
+		return err
+	}
+	return d.maintainIf(d.due)
+}
+
+// change does one random write, zeroing or flush.
+func (h *history) change(d *Disk, random *rand.Rand) (err error) {
 	off := random.Int64N(diskSize - 1)
 	end := min(diskSize, off+1+random.Int64N([]int64{700, 700, 5000, 20000}[random.IntN(4)]))
 	next := bytes.Clone(h.latest())
@@ -53,7 +62,7 @@ func (h *history) step(d *Disk, random *rand.Rand) (err error) {
 		return err
 	}
 	h.states = append(h.states, next)
-	return d.maintainIf(d.due)
+	return nil
 }
 
 // run steps until the first error.
@@ -101,7 +110,7 @@ func recovered(t *testing.T, disk *crashfs.FS, p policy) []byte {
 }
 
 // underLimit makes writes wait for compaction.
-var underLimit = policy{limit: 110 << 10, segmentSize: 4 << 10, recordSize: 4 << 10, slack: 1 << 20, manyExtents: 1 << 20, maxExtents: 1 << 20}
+var underLimit = policy{limit: 110 << 10, segmentSize: 4 << 10, recordSize: 4 << 10, slack: 1 << 20, pageExtents: 8, budget: crowded}
 
 func TestCrashAtEveryStep(t *testing.T) {
 	t.Parallel()

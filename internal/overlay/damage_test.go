@@ -89,9 +89,15 @@ func twoFlushedWrites(t *testing.T) *crashfs.FS {
 	return disk
 }
 
-func TestLaterRecordsProveDamageWithoutTheMark(t *testing.T) {
+func saltOf(t *testing.T, disk vfs.FS) salt {
+	p, err := vfs.ReadFile(disk, filepath.Join(dir, checkpointName))
+	must(t, err)
+	return salt(le.Uint32(p[12:]))
+}
+
+func TestLaterRecordsProveDamageWhenTheMarkLags(t *testing.T) {
 	disk := twoFlushedWrites(t)
-	must(t, disk.Remove(filepath.Join(dir, markName)))
+	edit(t, disk, markName, func([]byte) []byte { return saltOf(t, disk).encodeMark(0) })
 	edit(t, disk, firstSegment, flip(100))
 	for range 2 { // a refusal destroys no evidence
 		if _, err := Open(disk, dir, image, Options{}); !errors.Is(err, ErrDamaged) {
@@ -128,22 +134,26 @@ func TestOpenRefusesWhatItCannotServe(t *testing.T) {
 		}
 	}
 	edit(t, disk, checkpointName, func(p []byte) []byte { return resum(flip(8)(p)) })
-	if _, err := Open(disk, dir, image, Options{}); err == nil || !strings.Contains(err.Error(), "version 17") {
+	if _, err := Open(disk, dir, image, Options{}); err == nil || !strings.Contains(err.Error(), "version 18") {
 		t.Errorf("another version: %v", err)
 	}
 }
 
-// testdata/v1 is what version 1 wrote for this workload. Every later version must read it.
-func TestVersion1StillOpens(t *testing.T) {
+// Each folder in testdata is what that version wrote for this workload. Every later version must read it.
+func TestEveryVersionStillOpens(t *testing.T) {
 	h, scratch := newHistory(blankDisk()), created(t, 1)
 	d := stepwise(opened(t, scratch, tiny))
 	must(t, h.run(d, 5, 40), d.Close())
-	copied := t.TempDir()
-	must(t, os.CopyFS(copied, os.DirFS("testdata/v1")))
-	d, err := Open(vfs.OS, copied, image, Options{Size: diskSize})
-	must(t, err)
-	defer d.Close()
-	expectContents(t, d, h.latest())
+	for _, version := range []string{"v1", "v2"} {
+		copied := t.TempDir()
+		must(t, os.CopyFS(copied, os.DirFS(filepath.Join("testdata", version))))
+		for range 2 { // the first time brings it to the present version
+			d, err := Open(vfs.OS, copied, image, Options{Size: diskSize})
+			must(t, err)
+			expectContents(t, d, h.latest())
+			must(t, d.Close())
+		}
+	}
 }
 
 // FuzzRecord replays any bytes as the log, with the first header's checksum made right.
@@ -156,7 +166,8 @@ func FuzzRecord(f *testing.F) {
 			le.PutUint32(log[36:], s.sum(log[:36], 0))
 		}
 		disk := created(t, 1)
-		edit(t, disk, checkpointName, func([]byte) []byte { return checkpoint{salt: s, extents: newExtentMap()}.encode() })
+		edit(t, disk, checkpointName, func([]byte) []byte { return encode(t, checkpoint{version: formatVersion, salt: s}) })
+		edit(t, disk, markName, func([]byte) []byte { return s.encodeMark(0) })
 		must(t, vfs.ReplaceFile(disk, filepath.Join(dir, firstSegment), log, 0o600))
 		d, err := open(disk, dir, image, diskSize, tiny)
 		if errors.Is(err, ErrDamaged) {
@@ -169,19 +180,29 @@ func FuzzRecord(f *testing.F) {
 	})
 }
 
+func encode(t testing.TB, c checkpoint, extents ...extent) []byte {
+	var encoded bytes.Buffer
+	_, err := c.writeTo(&encoded, func(visit func(extent) error) (err error) {
+		for _, e := range extents {
+			err = errors.Join(err, visit(e))
+		}
+		return err
+	})
+	must(t, err)
+	return encoded.Bytes()
+}
+
 func FuzzCheckpoint(f *testing.F) {
-	c := checkpoint{end: 9000, segments: segments{{start: 0, end: 9000}}, extents: newExtentMap()}
-	c.extents.put(extent{off: 0, end: 5000, body: headerSize, size: 5000})
-	c.extents.put(extent{off: 100, end: 200})
-	f.Add(c.encode())
+	c := checkpoint{version: formatVersion, end: 9000, segments: segments{{start: 0, end: 9000}}}
+	f.Add(encode(f, c, extent{off: 0, end: 100, body: headerSize, size: 5000}, extent{off: 100, end: 200}))
 	f.Fuzz(func(t *testing.T, p []byte) {
 		if len(p) >= sumSize {
 			p = resum(p)
 		}
-		if c, err := parseCheckpoint(p); err == nil {
-			if c.live(); !bytes.Equal(c.encode(), p) {
-				t.Fatal("the checkpoint does not encode as it was")
-			}
+		var extents []extent
+		c, err := readCheckpoint(bytes.NewReader(p), int64(len(p)), func(e extent) { extents = append(extents, e) })
+		if err == nil && !bytes.Equal(encode(t, c, extents...), p) {
+			t.Fatal("the checkpoint does not encode as it was")
 		}
 	})
 }

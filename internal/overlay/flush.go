@@ -1,10 +1,13 @@
 package overlay
 
 import (
+	"errors"
 	"fmt"
 	"io/fs"
 	"slices"
 	"time"
+
+	"swarmboot/internal/vfs"
 )
 
 func (d *Disk) usable() error {
@@ -21,12 +24,16 @@ func (d *Disk) syncFailure() error {
 	return nil
 }
 
+func (d *Disk) logEnd() int64 {
+	d.mu.RLock()
+	defer d.mu.RUnlock()
+	return d.end
+}
+
 // Flush makes every finished write survive a power loss. Concurrent flushes share one sync.
 // After a sync has failed, every flush and write fails until the overlay is opened again.
 func (d *Disk) Flush() error {
-	d.mu.RLock()
-	target := d.end
-	d.mu.RUnlock()
+	target := d.logEnd()
 	if d.durable.Load() < target {
 		d.syncing.Lock()
 		defer d.syncing.Unlock()
@@ -46,30 +53,45 @@ func (d *Disk) syncLog() error {
 	if err := d.syncFailure(); err != nil || end == durable {
 		return err
 	}
-	began := time.Now()
-	if err := d.syncSince(log, durable); err != nil {
-		// The kernel may have dropped the pages that it could not write; a retry would succeed.
+	began, head := time.Now(), log[len(log)-1]
+	grown := head.start >= durable // the log has a new segment
+	err := syncSince(log, durable)
+	if err == nil && grown {
+		err = d.fs.SyncDir(d.dir)
+	}
+	if err != nil {
 		failure := fmt.Errorf("overlay %s could not be synced: %w", d.dir, err)
-		d.broken.Store(&failure)
+		if !errors.Is(err, vfs.ErrSyncNotTried) {
+			// The kernel may have dropped the pages that it could not write; a retry would succeed.
+			d.broken.Store(&failure)
+		}
 		return failure
 	}
 	d.worthPadding.Store(end-durable < d.policy.padding/2 && time.Since(began) >= d.policy.slowSync)
-	d.setDurable(end)
+	d.durable.Store(end)
+	_ = d.writeMark(grown) // the log is safe without
+	if grown {
+		d.syncedBefore(head.start)
+	}
 	return nil
 }
 
-// syncSince syncs the files that reach past pos, and the names of those that may be new.
-func (d *Disk) syncSince(log segments, pos int64) error {
+// syncSince syncs the files that reach past pos.
+func syncSince(log segments, pos int64) error {
 	for _, s := range slices.Backward(log) {
-		if err := s.file.Sync(); err != nil {
+		if err := s.unsynced().Sync(); err != nil || s.start <= pos {
 			return err
 		}
-		if s.start <= pos {
-			break
-		}
-	}
-	if len(log) == 0 || log[len(log)-1].start >= pos {
-		return d.fs.SyncDir(d.dir)
 	}
 	return nil
+}
+
+// flushAndMark is Flush, after which recovery also refuses a log that is any shorter.
+func (d *Disk) flushAndMark() error {
+	if err := d.Flush(); err != nil {
+		return err
+	}
+	d.syncing.Lock()
+	defer d.syncing.Unlock()
+	return d.writeMark(true)
 }

@@ -47,37 +47,40 @@ func TestLimitIsNeverPassedAndAFullGuestCanGoOn(t *testing.T) {
 	expectContents(t, d, model)
 }
 
+// usedWithSpill also counts the spill file, which has no name.
+func usedWithSpill(t *testing.T, disk *crashfs.FS, d *Disk) int64 {
+	if d.spill.file == nil {
+		return disk.Used()
+	}
+	size, err := d.spill.file.Size()
+	must(t, err)
+	return disk.Used() + size
+}
+
+func TestTheLimitCoversTheSpilledMap(t *testing.T) {
+	disk := created(t, 1)
+	d := stepwise(opened(t, disk, underLimit))
+	defer d.Close()
+	var err error
+	for off := int64(0); err == nil; off += 2 {
+		err = d.WriteAt([]byte{2}, off)
+	}
+	// The next checkpoint is written beside the last.
+	if used := usedWithSpill(t, disk, d); !errors.Is(err, syscall.ENOSPC) || used+d.nextCheckpoint() > underLimit.limit {
+		t.Fatalf("%d bytes on disk: %v", used, err)
+	}
+}
+
 func TestOverwritingTakesBoundedSpace(t *testing.T) {
 	disk := created(t, 1)
 	d := stepwise(opened(t, disk, tiny)) // as if maintenance never got its turn
 	defer d.Close()
 	for i := range int64(2000) {
 		must(t, d.WriteAt(noise(1, 1000), i*7919%(diskSize-1000)))
-		if used := disk.Used(); used > 2*diskSize+8*tiny.slack || d.Usage() > used || d.Usage() < used-markSize-tiny.padding {
+		if used := usedWithSpill(t, disk, d); used > 2*diskSize+8*tiny.slack || d.Usage() > used+tiny.slotSize() || d.Usage() < used-markSize-tiny.padding {
 			t.Fatalf("%d bytes on disk, and Usage says %d", used, d.Usage())
 		}
 	}
-}
-
-func TestTheMapIsBounded(t *testing.T) {
-	p := newPolicy(0)
-	p.maxExtents = 100
-	d := opened(t, created(t, 1), p)
-	defer d.Close()
-	want := blankDisk()
-	for i := range int64(1000) { // neighbours are joined
-		want[i] = 2
-		must(t, d.WriteAt([]byte{2}, i))
-	}
-	expectContents(t, d, want)
-	var err error
-	for i := int64(0); i < 200 && err == nil; i++ {
-		err = d.WriteAt([]byte{2}, 2000+2*i)
-	}
-	if !errors.Is(err, syscall.ENOSPC) {
-		t.Fatal(err)
-	}
-	must(t, d.Zero(0, diskSize), d.WriteAt([]byte{2}, 5))
 }
 
 func TestFullDiskIsRecoverable(t *testing.T) {

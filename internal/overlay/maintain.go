@@ -13,6 +13,7 @@ func (d *Disk) maintainInBackground() {
 			return
 		case <-d.wake:
 		}
+		d.fitBudget()
 		// A failure loses nothing, and a guest meets its cause on its own next write or flush.
 		if d.maintainIf(d.due) != nil {
 			select {
@@ -23,6 +24,15 @@ func (d *Disk) maintainInBackground() {
 	}
 }
 
+// fitBudget gives up what an idle overlay holds beyond its part.
+func (d *Disk) fitBudget() {
+	_ = d.syncIfShortOfFiles()
+	d.closeExcess()
+	d.appending.Lock()
+	defer d.appending.Unlock()
+	_ = d.spillExcess()
+}
+
 // maintainIf does what is due, if the condition still holds once it is this caller's turn.
 func (d *Disk) maintainIf(condition func() bool) error {
 	d.maintaining.Lock()
@@ -30,24 +40,12 @@ func (d *Disk) maintainIf(condition func() bool) error {
 	if !d.check(condition) {
 		return nil
 	}
-	if d.check(d.fragmented) {
-		if err := d.joinExtents(); err != nil {
-			return err
-		}
-	}
-	if d.check(func() bool { return d.wasteful(1) }) {
+	d.pacer.maintaining.Store(true)
+	defer d.pacer.maintaining.Store(false)
+	if d.check(d.wasteful) {
 		if freed, err := d.compact(2); freed || err != nil {
 			return err
 		}
 	}
 	return d.saveCheckpoint()
-}
-
-// squeeze frees what it can for a guest at its limit, and reports whether it freed anything.
-// Like all below, it needs d.maintaining.
-func (d *Disk) squeeze() (bool, error) {
-	if d.check(func() bool { return d.extents.count() >= max(d.policy.maxExtents, d.tally.extentsLeft+1) }) {
-		return true, d.joinExtents()
-	}
-	return d.compact(8)
 }

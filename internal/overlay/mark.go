@@ -1,29 +1,51 @@
 package overlay
 
-import "os"
+import (
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+)
 
-// The mark says how far the log has been synced. It is written after each sync and may lag, or be
-// lost. It lets recovery tell damage to the newest flushed records from a torn tail.
+// The mark says how far the log has been synced. It lets recovery tell the loss of the newest
+// flushed records from a torn tail. It may lag after a power loss, but never by a whole segment.
 const (
 	markName = "mark"
 	markSize = 12
 )
 
-// openMark returns the marked position, or 0 if there is no sound mark.
-func (d *Disk) openMark() (pos int64, err error) {
-	if d.mark, err = d.fs.OpenFile(d.path(markName), os.O_RDWR|os.O_CREATE, 0o600); err != nil {
+var errNoMark = fmt.Errorf("%w: its file %q is missing or not sound, so flushed writes may be lost", ErrDamaged, markName)
+
+func (s salt) encodeMark(pos int64) []byte {
+	p := le.AppendUint64(make([]byte, 0, markSize), uint64(pos))
+	return le.AppendUint32(p, s.sum(p, 0))
+}
+
+// openMark returns the marked position, or errNoMark.
+func (d *Disk) openMark(flag int) (pos int64, err error) {
+	if d.mark, err = d.fs.OpenFile(d.path(markName), os.O_RDWR|flag, 0o600); errors.Is(err, fs.ErrNotExist) {
+		return 0, errNoMark
+	} else if err != nil {
 		return 0, err
 	}
 	var p [markSize]byte
-	if n, _ := d.mark.ReadAt(p[:], 0); n < markSize || le.Uint32(p[8:]) != d.salt.sum(p[:8], 0) {
-		return 0, nil
+	n, err := d.mark.ReadAt(p[:], 0)
+	if err != nil && !errors.Is(err, io.EOF) {
+		return 0, err
+	}
+	if n < markSize || le.Uint32(p[8:]) != d.salt.sum(p[:8], 0) {
+		return 0, errNoMark
 	}
 	return int64(le.Uint64(p[:])), nil
 }
 
-// setDurable notes that the log has been synced up to pos.
-func (d *Disk) setDurable(pos int64) {
-	p := le.AppendUint64(make([]byte, 0, markSize), uint64(pos))
-	_, _ = d.mark.WriteAt(le.AppendUint32(p, d.salt.sum(p, 0)), 0) // an older mark is still true
-	d.durable.Store(pos)
+// writeMark notes how far the log has been synced. If it fails, the older mark is still true.
+// The caller holds d.syncing.
+func (d *Disk) writeMark(durably bool) error {
+	_, err := d.mark.WriteAt(d.salt.encodeMark(d.durable.Load()), 0)
+	if err == nil && durably {
+		err = d.mark.Sync()
+	}
+	return err
 }

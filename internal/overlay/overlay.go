@@ -1,8 +1,8 @@
 // Package overlay keeps one guest's writes over a read-only base disk.
 //
-// Writes are appended to a log of checksummed records, and a map in memory says where each
-// range's newest bytes are. A checkpoint saves the map, so that opening replays only the log's
-// tail. docs/formats/overlay.md gives the formats and the order of writes.
+// Writes are appended to a log of checksummed records, and a map says where each range's newest
+// bytes are. A checkpoint saves the map, so that opening replays only the log's tail.
+// docs/formats/overlay.md gives the formats and the order of writes.
 package overlay
 
 import (
@@ -11,11 +11,15 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
+	"os"
 	"path/filepath"
 	"sync"
 	"sync/atomic"
 	"syscall"
+
+	"golang.org/x/sync/errgroup"
 
 	"swarmboot/internal/vfs"
 )
@@ -33,8 +37,9 @@ type Base interface {
 
 // Options may differ from one Open to the next.
 type Options struct {
-	Size  int64 // at least the base's size, which 0 stands for; the rest reads as zeros
-	Limit int64 // bytes on disk, past which writes fail with ENOSPC; 0 = none
+	Size   int64   // at least the base's size, which 0 stands for; the rest reads as zeros
+	Limit  int64   // bytes on disk, past which writes fail with ENOSPC; 0 = none
+	Budget *Budget // shared by the host's overlays; nil = one of its own
 }
 
 // Disk is an open overlay, safe for concurrent use. No lock is held while the base is read.
@@ -52,6 +57,8 @@ type Disk struct {
 	closed     atomic.Bool
 	broken     atomic.Pointer[error] // a failed sync; never cleared
 
+	pacer pacer
+
 	maintaining sync.Mutex // one compaction or checkpoint at a time
 
 	syncing      sync.Mutex
@@ -67,7 +74,10 @@ type Disk struct {
 	extents  extentMap    // changed under appending too
 	segments segments     // changed under appending too; holds every extent's record
 	end      int64        // of the log; changed under appending too
+	spill    spillFile    // changed under appending too
 	tally    tally
+
+	files openFiles
 }
 
 // Create durably makes an empty overlay in dir, whose parent must exist durably. It can be
@@ -85,8 +95,23 @@ func Create(disk vfs.FS, dir string) error {
 	}
 	var random [4]byte
 	_, _ = rand.Read(random[:]) // never fails
-	empty := checkpoint{salt: salt(le.Uint32(random[:])), extents: newExtentMap()}
-	if err := vfs.ReplaceFile(disk, filepath.Join(dir, checkpointName), empty.encode(), 0o600); err != nil {
+	empty := checkpoint{version: formatVersion, salt: salt(le.Uint32(random[:]))}
+	mark, err := disk.OpenFile(filepath.Join(dir, markName), os.O_WRONLY|os.O_CREATE, 0o600)
+	if err != nil {
+		return err
+	}
+	var both errgroup.Group // attach waits for these syncs
+	both.Go(func() error {
+		_, err := mark.WriteAt(empty.salt.encodeMark(0), 0)
+		return errors.Join(err, mark.Sync(), mark.Close())
+	})
+	both.Go(func() error {
+		return vfs.ReplaceFileWith(disk, filepath.Join(dir, checkpointName), 0o600, func(w io.Writer) error {
+			_, err := empty.writeTo(w, noExtents)
+			return err
+		})
+	})
+	if err := both.Wait(); err != nil {
 		return err
 	}
 	return disk.SyncDir(filepath.Dir(filepath.Clean(dir)))
@@ -94,7 +119,9 @@ func Create(disk vfs.FS, dir string) error {
 
 // Open recovers the overlay in dir, which must not be open elsewhere. It never reads base.
 func Open(disk vfs.FS, dir string, base Base, o Options) (*Disk, error) {
-	return open(disk, dir, base, o.Size, newPolicy(o.Limit))
+	p := newPolicy(o.Limit)
+	p.budget = o.Budget
+	return open(disk, dir, base, o.Size, p)
 }
 
 func open(disk vfs.FS, dir string, base Base, size int64, p policy) (*Disk, error) {
@@ -108,8 +135,13 @@ func open(disk vfs.FS, dir string, base Base, size int64, p policy) (*Disk, erro
 	if p.limit < 0 {
 		return nil, fmt.Errorf("overlay limit %d is negative", p.limit)
 	}
+	if p.budget == nil {
+		d.policy.budget = NewBudget(0, 0)
+	}
+	d.extents = newExtentMap(p.pageExtents, &d.policy.budget.pages)
+	d.policy.budget.join(d)
 	if err := d.recover(); err != nil {
-		return nil, errors.Join(fmt.Errorf("open overlay %s: %w", dir, err), d.closeFiles())
+		return nil, errors.Join(fmt.Errorf("open overlay %s: %w", dir, err), d.release())
 	}
 	d.wakeIfDue()
 	d.background.Go(d.maintainInBackground)
@@ -123,12 +155,12 @@ func (d *Disk) Size() int64 { return d.size }
 func (d *Disk) Usage() int64 {
 	d.mu.RLock()
 	defer d.mu.RUnlock()
-	return d.tally.usage()
+	return d.tally.log + d.tally.checkpoint + int64(d.spill.slots)*d.policy.slotSize()
 }
 
 // Written reports whether the guest has ever written or zeroed anything, before or since Open.
 // Only a power loss before the first flush can make it false again.
-func (d *Disk) Written() bool { return d.check(func() bool { return d.extents.count() > 0 }) }
+func (d *Disk) Written() bool { return d.check(func() bool { return d.extents.count > 0 }) }
 
 // Close flushes and closes the overlay. It can be repeated.
 func (d *Disk) Close() error {
@@ -145,19 +177,14 @@ func (d *Disk) Close() error {
 	defer d.appending.Unlock()
 	err := d.syncLog()
 	if err == nil && d.end > 0 {
-		_ = d.mark.Sync() // only a hint
+		_ = d.writeMark(true) // the log is safe without
 	}
-	return errors.Join(err, d.closeFiles())
+	return errors.Join(err, d.release())
 }
 
-func (d *Disk) closeFiles() (err error) {
-	for _, s := range d.segments {
-		err = errors.Join(err, s.file.Close())
-	}
-	if d.mark != nil {
-		err = errors.Join(err, d.mark.Close())
-	}
-	return err
+func (d *Disk) release() error {
+	d.policy.budget.leave(d)
+	return d.closeFiles()
 }
 
 func (d *Disk) path(name string) string { return filepath.Join(d.dir, name) }

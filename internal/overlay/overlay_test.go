@@ -23,8 +23,15 @@ const (
 	diskSize = 64 << 10
 )
 
+// crowded leaves each overlay the least memory and descriptors.
+var crowded = func() *Budget {
+	b := NewBudget(1<<40, 1)
+	b.parts.Store(1 << 30)
+	return b
+}()
+
 // tiny makes a few dozen small writes go through every kind of maintenance.
-var tiny = policy{segmentSize: 12 << 10, recordSize: 8 << 10, slack: 16 << 10, manyExtents: 12, maxExtents: 1 << 20, padding: 12 << 10}
+var tiny = policy{segmentSize: 12 << 10, recordSize: 8 << 10, slack: 16 << 10, pageExtents: 4, budget: crowded, padding: 12 << 10}
 
 type memoryBase []byte
 

@@ -14,18 +14,18 @@ const (
 
 // policy holds the sizes that decide when to maintain the log, and when to refuse a write.
 type policy struct {
+	budget      *Budget       // nil until open gives it one
 	limit       int64         // bytes on disk; 0 = none
 	segmentSize int64         // a segment this long takes no more records
 	recordSize  int64         // the most data in one record; a multiple of chunkSize
 	slack       int64         // the garbage, or the replay, that is worth a pass of maintenance
-	manyExtents int           // past this, neighbouring extents are joined
-	maxExtents  int           // past this, writes fail
+	pageExtents int           // the most in one page of the map
 	padding     int64         // zeros written ahead of the log at a time
 	slowSync    time.Duration // a quicker sync has met no device, so padding would gain nothing
 }
 
 func newPolicy(limit int64) policy {
-	p := policy{limit: limit, segmentSize: 16 << 20, slack: 128 << 20, manyExtents: 1 << 18, maxExtents: 1 << 23}
+	p := policy{limit: limit, segmentSize: 16 << 20, slack: 128 << 20, pageExtents: pageExtents}
 	if limit > 0 {
 		p.segmentSize = min(p.segmentSize, max(limit/64, chunkSize))
 		p.slack = min(p.slack, max(limit/4, chunkSize))
@@ -35,65 +35,75 @@ func newPolicy(limit int64) policy {
 	return p
 }
 
+// slotSize is the room for one page in the spill file.
+func (p policy) slotSize() int64 { return int64(p.pageExtents+2) * extentSize }
+
 // tally counts what maintenance can reduce.
 type tally struct {
 	log, checkpoint int64 // bytes on disk
 	replay          int64 // the cost of replaying what follows the checkpoint
 	garbageLeft     int64 // by the last compaction, which could do no better
-	extentsLeft     int   // by the last joining of extents
+	moved           int64 // by the compaction under way, as the cost of replaying it
 }
-
-func (t tally) usage() int64 { return t.log + t.checkpoint }
 
 // The methods below, up to admit, need d.mu.
 
 func (d *Disk) garbage() int64 { return d.tally.log - d.extents.live }
 
-// wasteful reports whether garbage exceeds live data by so many times the slack.
-func (d *Disk) wasteful(times int64) bool {
-	return d.garbage() > max(d.extents.live, d.tally.garbageLeft)+times*d.policy.slack
+// excessGarbage is the garbage beyond the live data and the slack.
+func (d *Disk) excessGarbage() int64 {
+	return d.garbage() - max(d.extents.live, d.tally.garbageLeft) - d.policy.slack
 }
 
-// slowToOpen reports whether a checkpoint is due. Large ones are written less often.
-func (d *Disk) slowToOpen(times int64) bool {
-	return d.tally.replay > 2*d.tally.checkpoint+times*d.policy.slack
+// excessReplay is how far a checkpoint is past due. Large ones are written less often.
+func (d *Disk) excessReplay() int64 { return d.tally.replay - 2*d.tally.checkpoint - d.policy.slack }
+
+func (d *Disk) wasteful() bool { return d.excessGarbage() > 0 }
+
+func (d *Disk) due() bool { return d.wasteful() || d.excessReplay() > 0 }
+
+// headroom falls from 1, when maintenance is due, to 0, when writes must wait for it.
+func (d *Disk) headroom() float64 {
+	used := func(excess, allowed int64) float64 {
+		return float64(excess-d.tally.moved) / float64(allowed+d.tally.checkpoint)
+	}
+	return 1 - max(used(d.excessGarbage(), 3*d.policy.slack), used(d.excessReplay(), d.policy.slack))
 }
 
-func (d *Disk) fragmented() bool {
-	return d.extents.count() > max(d.policy.manyExtents, d.tally.extentsLeft*3/2)
-}
+func (d *Disk) overdue() bool { return d.headroom() <= 0 }
 
-func (d *Disk) due() bool { return d.wasteful(1) || d.slowToOpen(1) || d.fragmented() }
-
-// overdue reports whether maintenance is so far behind that writes must wait for it.
-func (d *Disk) overdue() bool { return d.wasteful(4) || d.slowToOpen(2) }
-
-// room is what the log may grow by, leaving enough under the limit to replace the checkpoint.
+// room is what the log may grow by, leaving enough under the limit to replace the checkpoint
+// and to spill the map.
 func (d *Disk) room() int64 {
 	if d.policy.limit == 0 {
 		return math.MaxInt64
 	}
-	return d.policy.limit - d.policy.padding - d.tally.log - max(d.tally.checkpoint, d.nextCheckpoint()) - d.nextCheckpoint()
+	spill := int64(max(d.spill.slots, len(d.extents.pages)-1)) * d.policy.slotSize()
+	return d.policy.limit - d.policy.padding - d.tally.log - spill - max(d.tally.checkpoint, d.nextCheckpoint()) - d.nextCheckpoint()
 }
 
-func (d *Disk) nextCheckpoint() int64 { return checkpointSize(len(d.segments)+2, d.extents.count()+4) }
+func (d *Disk) nextCheckpoint() int64 { return checkpointSize(len(d.segments)+2, d.extents.count+4) }
 
 // fits reports whether a guest may append size bytes. It must leave compaction room to move a
 // segment; zeroing, which is how a guest frees space, may go a little further.
 func (d *Disk) fits(size int64, zeroing bool) bool {
-	reserve, maxExtents := 4*d.policy.segmentSize, d.policy.maxExtents
+	reserve, pages := 4*d.policy.segmentSize, len(d.extents.pages)
 	if zeroing {
-		reserve, maxExtents = 3*d.policy.segmentSize, maxExtents+maxExtents/8
+		reserve, pages = 3*d.policy.segmentSize, pages*7/8
 	}
-	return size+reserve <= d.room() && d.extents.count() < maxExtents
+	return size+reserve <= d.room() && d.policy.budget.allowsMorePages(pages)
 }
 
 func (d *Disk) wakeIfDue() {
 	if d.due() {
-		select {
-		case d.wake <- struct{}{}:
-		default:
-		}
+		d.wakeUp()
+	}
+}
+
+func (d *Disk) wakeUp() {
+	select {
+	case d.wake <- struct{}{}:
+	default:
 	}
 }
 
@@ -106,8 +116,14 @@ func (d *Disk) check(condition func() bool) bool {
 
 // admit waits until size bytes may be appended. If it succeeds, the caller holds d.appending.
 func (d *Disk) admit(size int64, zeroing bool) error {
-	if d.check(d.overdue) {
+	d.mu.RLock()
+	headroom := d.headroom()
+	d.mu.RUnlock()
+	if d.pacer.rest(float64(size+replayPerRecord)/float64(d.policy.slack), headroom); headroom <= 0 {
 		_ = d.maintainIf(d.overdue) // if the disk is at fault, the write will find that out
+	}
+	if err := d.syncIfShortOfFiles(); err != nil {
+		return err
 	}
 	fits := func() bool { return d.fits(size, zeroing) }
 	d.appending.Lock()
@@ -125,11 +141,11 @@ func (d *Disk) admit(size int64, zeroing bool) error {
 		}
 		d.appending.Unlock()
 		if !freed {
-			return fmt.Errorf("overlay %s has reached its limit of %d bytes or %d separate ranges: %w",
-				d.dir, d.policy.limit, d.policy.maxExtents, syscall.ENOSPC)
+			return fmt.Errorf("overlay %s has reached its limit of %d bytes, or has too many separate ranges for the host's memory: %w",
+				d.dir, d.policy.limit, syscall.ENOSPC)
 		}
 		var err error
-		if freed, err = d.squeeze(); err != nil {
+		if freed, err = d.compact(8); err != nil {
 			return err
 		}
 	}

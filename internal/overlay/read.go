@@ -3,22 +3,12 @@ package overlay
 import (
 	"context"
 	"errors"
-	"math"
 
 	"golang.org/x/sync/errgroup"
 )
 
-const (
-	baseReadsAtOnce = 16   // for one guest read that the overlay cuts into several
-	extentsAtOnce   = 1024 // how many Extents takes from the map under the lock
-)
-
-// find is extentMap.find, with the segments that hold what it found.
-func (d *Disk) find(dst []extent, off, end int64, limit int) ([]extent, segments) {
-	d.mu.RLock()
-	defer d.mu.RUnlock()
-	return d.extents.find(dst, off, end, limit), d.segments
-}
+// baseReadsAtOnce is for one guest read that the overlay cuts into several.
+const baseReadsAtOnce = 16
 
 // span is the range [off, end) of the guest's disk.
 type span struct{ off, end int64 }
@@ -27,7 +17,6 @@ type span struct{ off, end int64 }
 func (d *Disk) readOwn(gaps []span, p []byte, off int64, wait bool) ([]span, error) {
 	var few [8]extent
 	end := off + int64(len(p))
-	found, log := d.find(few[:0], off, end, math.MaxInt)
 	at := off
 	gapUntil := func(next int64) {
 		if baseEnd := min(next, d.baseSize); at < baseEnd {
@@ -35,26 +24,38 @@ func (d *Disk) readOwn(gaps []span, p []byte, off int64, wait bool) ([]span, err
 		}
 		clear(p[at-off : next-off])
 	}
-	for _, e := range found {
-		gapUntil(e.off)
-		at = e.end
-		if e.zero() {
-			clear(p[e.off-off : e.end-off])
-			continue
-		}
-		s := log.holding(e.body)
-		if err := s.readExtent(p[e.off-off:e.end-off], e, d.salt, wait); err != nil {
-			if s.dropped.Load() {
-				return nil, errMoved
-			}
+	for from := off; from < end; {
+		found, log, next, err := d.find(few[:0], from, end, wait)
+		if err != nil {
 			return nil, err
 		}
+		for _, e := range found {
+			gapUntil(e.off)
+			at = e.end
+			if err := d.readFound(p[e.off-off:e.end-off], e, log, wait); err != nil {
+				return nil, err
+			}
+		}
+		from = next
 	}
 	gapUntil(end)
 	return gaps, nil
 }
 
 var errMoved = errors.New("compaction moved the data")
+
+func (d *Disk) readFound(p []byte, e extent, log segments, wait bool) error {
+	if e.zero() {
+		clear(p)
+		return nil
+	}
+	s := log.holding(e.body)
+	err := d.readExtent(s, p, e, wait)
+	if err != nil && s.dropped.Load() {
+		return errMoved
+	}
+	return err
+}
 
 // TryReadAt fills p if that needs no wait for the network or a device, and reports whether it did.
 func (d *Disk) TryReadAt(p []byte, off int64) bool {
@@ -105,14 +106,17 @@ func (d *Disk) Extents(ctx context.Context, off, length int64, yield func(length
 	}
 	var err error
 	var batch []extent
+	searched := off // batch holds all extents up to here
 	more := true
 	emit := func(length int64, zero bool) bool {
 		more = more && yield(length, zero)
 		return more
 	}
 	for end := off + length; off < end && more && err == nil; {
-		if len(batch) == 0 {
-			batch, _ = d.find(nil, off, end, extentsAtOnce)
+		for len(batch) == 0 && searched < end {
+			if batch, _, searched, err = d.find(nil, searched, end, true); err != nil {
+				return err
+			}
 		}
 		next := end
 		if len(batch) > 0 {

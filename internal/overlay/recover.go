@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
-	"io/fs"
 	"os"
 	"slices"
 
@@ -18,15 +17,26 @@ func (d *Disk) recover() error {
 	if err != nil {
 		return err
 	}
-	if err := d.loadCheckpoint(); err != nil {
-		return err
-	}
-	marked, err := d.openMark()
+	version, err := d.loadCheckpoint()
 	if err != nil {
 		return err
 	}
+	flag := 0
+	if version == optionalMark {
+		flag = os.O_CREATE
+	}
+	marked, markErr := d.openMark(flag)
+	if markErr != nil && (version != optionalMark || !errors.Is(markErr, errNoMark)) {
+		return markErr
+	}
 	durable := max(d.end, marked)
 	if err := d.replay(starts, durable); err != nil {
+		return err
+	}
+	if markErr != nil && d.end == 0 {
+		return markErr // either all writes are lost or there were none, so refusing loses nothing
+	}
+	if err := d.checkSegments(); err != nil {
 		return err
 	}
 	for _, start := range starts {
@@ -39,7 +49,13 @@ func (d *Disk) recover() error {
 	if d.end < marked {
 		return fmt.Errorf("%w: its log was flushed up to byte %d, but is sound only up to %d", ErrDamaged, marked, d.end)
 	}
-	return d.settle(starts, durable)
+	if err := d.settle(starts, durable); err != nil {
+		return err
+	}
+	if version != formatVersion {
+		_ = d.saveCheckpoint() // on a full disk, a later checkpoint brings the new version
+	}
+	return nil
 }
 
 // listSegments returns the start of each segment in dir, in order.
@@ -54,34 +70,40 @@ func listSegments(disk vfs.FS, dir string) (starts []int64, err error) {
 	return starts, err
 }
 
-func (d *Disk) loadCheckpoint() error {
-	data, err := vfs.ReadFile(d.fs, d.path(checkpointName))
+func (d *Disk) loadCheckpoint() (version uint32, err error) {
+	file, err := d.fs.OpenFile(d.path(checkpointName), os.O_RDONLY, 0)
 	if err != nil {
-		return err
+		return 0, err
 	}
-	c, err := parseCheckpoint(data)
+	defer file.Close()
+	size, err := file.Size()
 	if err != nil {
-		return err
+		return 0, err
 	}
-	d.salt, d.end, d.extents, d.tally.checkpoint = c.salt, c.end, c.extents, int64(len(data))
-	for _, s := range c.segments {
-		if err := d.openSegment(s); err != nil {
-			return err
+	c, err := readCheckpoint(file, size, func(e extent) {
+		if d.extents.push(e) {
+			_ = d.spillExcess() // on a full disk the map stays in memory
 		}
+	})
+	d.salt, d.end, d.segments, d.tally.checkpoint = c.salt, c.end, c.segments, size
+	for _, s := range c.segments {
 		d.tally.log += s.end - s.start
 	}
-	return nil
+	return c.version, err
 }
 
-func (d *Disk) openSegment(s *segment) (err error) {
-	s.file, err = d.fs.OpenFile(d.path(s.name()), os.O_RDWR, 0)
-	if errors.Is(err, fs.ErrNotExist) {
-		return fmt.Errorf("%w: %s is missing", ErrDamaged, s.name())
+// checkSegments makes sure that every segment's file is there, and long enough for its records.
+func (d *Disk) checkSegments() error {
+	for _, s := range d.segments {
+		info, err := d.fs.Stat(d.path(s.name()))
+		if err != nil {
+			return s.damagedIfMissing(err)
+		}
+		if info.Size() < s.end-s.start {
+			return s.cutShort()
+		}
 	}
-	if err == nil {
-		d.segments = append(d.segments, s)
-	}
-	return err
+	return nil
 }
 
 // replay applies records until one is not sound. A segment named for the position reached
@@ -90,47 +112,60 @@ func (d *Disk) replay(starts []int64, durable int64) error {
 	for {
 		n := len(d.segments)
 		if _, named := slices.BinarySearch(starts, d.end); named && (n == 0 || d.segments[n-1].start != d.end) {
-			if err := d.openSegment(&segment{start: d.end, end: d.end}); err != nil {
-				return err
-			}
+			d.segments = append(d.segments, &segment{start: d.end, end: d.end})
 		} else if n == 0 {
 			return nil
 		}
-		if err := d.replayRecord(d.segments[len(d.segments)-1], durable); errors.Is(err, ErrDamaged) {
+		head := d.segments[len(d.segments)-1]
+		if head.file.Load() == nil {
+			if head.start <= durable {
+				d.syncedBefore(head.start)
+			}
+			file, err := d.openSegment(head, os.O_RDWR)
+			if err != nil {
+				return err
+			}
+			d.keepOpen(head, file)
+		}
+		h, err := d.nextRecord(head, durable)
+		if errors.Is(err, ErrDamaged) {
 			return nil
 		} else if err != nil {
 			return err
 		}
+		_ = d.spillExcess() // on a full disk the map stays in memory
+		if err := d.loadPages(h); err != nil {
+			return err
+		}
+		d.apply(head, h)
 	}
 }
 
-// replayRecord applies the next record, or returns ErrDamaged. The body of a record known to be
-// durable is left for reads to check.
-func (d *Disk) replayRecord(s *segment, durable int64) error {
+// nextRecord returns the header of the record at the end of the log, or ErrDamaged. The body of a
+// record known to be durable is left for reads to check.
+func (d *Disk) nextRecord(s *segment, durable int64) (header, error) {
 	d.record = slices.Grow(d.record[:0], headerSize)[:headerSize]
-	if err := s.readAt(d.record, d.end); err != nil {
-		return err
+	if err := d.readLog(s, d.record, d.end, true); err != nil {
+		return header{}, err
 	}
 	h, ok := d.salt.parseHeader(d.record, d.end)
 	if !ok {
-		return ErrDamaged
+		return h, ErrDamaged
 	}
-	if d.end >= durable {
-		d.record = slices.Grow(d.record, int(h.size())-headerSize)[:h.size()]
-		body := d.record[headerSize:]
-		if err := s.readAt(body, d.end+headerSize); err != nil {
-			return err
-		}
-		if sum, ok := d.salt.checkChunks(body, d.end+headerSize); !ok || sum != h.bodySum {
-			return ErrDamaged
-		}
-		// After a failed sync the record may be in memory only, yet clean. Make it dirty again.
-		if _, err := s.file.WriteAt(d.record, d.end-s.start); err != nil {
-			return err
-		}
+	if d.end < durable {
+		return h, nil
 	}
-	d.apply(s, h)
-	return nil
+	d.record = slices.Grow(d.record, int(h.size())-headerSize)[:h.size()]
+	body := d.record[headerSize:]
+	if err := d.readLog(s, body, d.end+headerSize, true); err != nil {
+		return h, err
+	}
+	if sum, ok := d.salt.checkChunks(body, d.end+headerSize); !ok || sum != h.bodySum {
+		return h, ErrDamaged
+	}
+	// After a failed sync the record may be in memory only, yet clean. Make it dirty again.
+	_, err := s.unsynced().WriteAt(d.record, d.end-s.start)
+	return h, err
 }
 
 // provenDurable searches a segment, past the end of the replay, for headers that say how far the
@@ -139,18 +174,18 @@ func (d *Disk) provenDurable(start int64, starts []int64) (durable int64, err er
 	if i, _ := slices.BinarySearch(starts, start); i+1 < len(starts) && starts[i+1] <= d.end {
 		return 0, nil
 	}
-	s := &segment{start: start}
-	if s.file, err = d.fs.OpenFile(d.path(s.name()), os.O_RDONLY, 0); err != nil {
+	file, err := d.openSegment(&segment{start: start}, os.O_RDONLY)
+	if err != nil {
 		return 0, err
 	}
-	defer s.file.Close()
-	size, err := s.file.Size()
+	defer file.Close()
+	size, err := file.Size()
 	pos := max(start, d.end)
 	if err != nil || start+size <= pos {
 		return 0, err
 	}
 	rest := make([]byte, start+size-pos)
-	if err := s.readAt(rest, pos); err != nil {
+	if _, err := file.ReadAt(rest, pos-start); err != nil {
 		return 0, err
 	}
 	for {
@@ -170,15 +205,19 @@ func (d *Disk) provenDurable(start int64, starts []int64) (durable int64, err er
 func (d *Disk) settle(starts []int64, durable int64) error {
 	if n := len(d.segments); n > 0 {
 		head := d.segments[n-1]
-		if err := head.file.Truncate(d.end - head.start); err != nil {
+		if err := head.unsynced().Truncate(d.end - head.start); err != nil {
 			return err
 		}
 	}
 	// This also makes the checkpoint's name durable before the files that it replaces go.
-	if err := errors.Join(d.syncSince(d.segments, durable), d.fs.SyncDir(d.dir)); err != nil {
+	if err := errors.Join(syncSince(d.segments, durable), d.fs.SyncDir(d.dir)); err != nil {
 		return err
 	}
-	d.setDurable(d.end)
+	d.durable.Store(d.end)
+	_ = d.writeMark(d.end > 0) // the log is safe without
+	if n := len(d.segments); n > 0 {
+		d.syncedBefore(d.segments[n-1].start)
+	}
 	unused := slices.DeleteFunc(starts, func(start int64) bool {
 		return len(d.segments) > 0 && start >= d.segments[0].start && d.segments.holding(start).start == start
 	})

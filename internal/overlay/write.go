@@ -52,9 +52,15 @@ func (d *Disk) appendRecord(h header, data []byte) error {
 	if err != nil {
 		return err
 	}
+	if err := d.spillExcess(); err != nil {
+		return err
+	}
+	if err := d.loadPages(h); err != nil {
+		return err
+	}
 	h.durable = d.durable.Load()
 	d.record = d.salt.encode(d.record, d.end, h, data)
-	if _, err := head.file.WriteAt(d.record, d.end-head.start); err != nil {
+	if _, err := head.unsynced().WriteAt(d.record, d.end-head.start); err != nil {
 		return err
 	}
 	d.mu.Lock()
@@ -74,16 +80,15 @@ func (d *Disk) pad(head *segment) {
 	if d.end < d.padded || n <= 0 || !d.worthPadding.Load() || d.end-d.durable.Load() > d.policy.padding {
 		return
 	}
-	_, _ = head.file.WriteAt(zeros[:n], d.end-head.start) // the log is as good without
+	_, _ = head.unsynced().WriteAt(zeros[:n], d.end-head.start) // the log is as good without
 	d.padded = d.end + n
 }
 
-// apply takes in the record at the end of the log, which is in s.
+// apply takes in the record at the end of the log, which is in s. It must follow loadPages.
 func (d *Disk) apply(s *segment, h header) {
 	d.extents.put(h.extent(d.end))
 	d.end += h.size()
 	s.end = d.end
-	d.tally.extentsLeft = min(d.tally.extentsLeft, d.extents.count())
 	d.tally.log += h.size()
 	d.tally.replay += h.size() + replayPerRecord
 }
@@ -98,10 +103,11 @@ func (d *Disk) head() (*segment, error) {
 		return d.segments[n-1], nil
 	}
 	s := &segment{start: d.end, end: d.end}
-	var err error
-	if s.file, err = d.fs.OpenFile(d.path(s.name()), os.O_RDWR|os.O_CREATE, 0o600); err != nil {
+	file, err := d.openSegment(s, os.O_RDWR|os.O_CREATE)
+	if err != nil {
 		return nil, err
 	}
+	d.keepOpen(s, file)
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	d.segments = append(slices.Clip(d.segments), s)

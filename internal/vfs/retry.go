@@ -1,9 +1,30 @@
 package vfs
 
-import "io/fs"
+import (
+	"errors"
+	"io/fs"
+	"syscall"
+	"time"
+)
 
-// Retrying returns disk with every operation that takes up space passed through retry, which may repeat it.
-// Syncs are left out: a second one can succeed although the first lost data.
+const (
+	descriptorPatience = 10 * time.Second
+	descriptorPoll     = 10 * time.Millisecond
+)
+
+// AwaitDescriptor runs an operation, and repeats it for up to 10 s while no file descriptor is free.
+func AwaitDescriptor(operation func() error) error {
+	for waited := time.Duration(0); ; waited += descriptorPoll {
+		err := operation()
+		if waited >= descriptorPatience || !errors.Is(err, syscall.EMFILE) && !errors.Is(err, syscall.ENFILE) {
+			return err
+		}
+		time.Sleep(descriptorPoll)
+	}
+}
+
+// Retrying returns disk with every operation that takes space or a descriptor passed through retry, which may repeat it.
+// A sync that has been tried is never repeated: a second one can succeed although the first lost data.
 func Retrying(disk FS, retry func(operation func() error) error) FS { return retryingFS{disk, retry} }
 
 type retryingFS struct {
@@ -21,6 +42,24 @@ func (r retryingFS) Rename(from, to string) error {
 
 func (r retryingFS) Link(from, to string) error {
 	return r.retry(func() error { return r.FS.Link(from, to) })
+}
+
+func (r retryingFS) ReadDir(path string) (entries []fs.DirEntry, err error) {
+	err = r.retry(func() (err error) {
+		entries, err = r.FS.ReadDir(path)
+		return err
+	})
+	return entries, err
+}
+
+func (r retryingFS) SyncDir(path string) (err error) {
+	_ = r.retry(func() error { // err holds the last result
+		if err = r.FS.SyncDir(path); errors.Is(err, ErrSyncNotTried) {
+			return err
+		}
+		return nil
+	})
+	return err
 }
 
 func (r retryingFS) OpenFile(path string, flag int, perm fs.FileMode) (File, error) {

@@ -1,0 +1,68 @@
+package overlay
+
+import (
+	"cmp"
+	"sync"
+	"sync/atomic"
+)
+
+const (
+	// DefaultMemory is a Budget's memory unless another is given.
+	DefaultMemory = 64 << 20
+	defaultFiles  = 64
+
+	pageOverhead = 96 // bytes of memory that a page takes even while it is spilled
+	leastPages   = 2  // in memory: a write changes up to two
+	leastFiles   = 2  // segments kept open
+	otherFiles   = 3  // the mark, the spill file, and a checkpoint being written
+)
+
+// Budget bounds the memory and the descriptors of all the overlays that share it.
+// Each gets an equal part, so that no guest can take its neighbours'.
+type Budget struct {
+	memory, files int64
+	parts, pages  atomic.Int64 // of all open overlays
+
+	mu    sync.Mutex
+	disks map[*Disk]bool
+}
+
+// NewBudget allows that many bytes for maps, and that many open files. Zero stands for a default.
+func NewBudget(memory, files int64) *Budget {
+	return &Budget{memory: cmp.Or(memory, DefaultMemory), files: cmp.Or(files, defaultFiles), disks: map[*Disk]bool{}}
+}
+
+func (b *Budget) join(d *Disk) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.parts.Add(1)
+	for other := range b.disks {
+		other.wakeUp() // its part has shrunk
+	}
+	b.disks[d] = true
+}
+
+func (b *Budget) leave(d *Disk) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	delete(b.disks, d)
+	b.parts.Add(-1)
+	b.pages.Add(-int64(len(d.extents.pages)))
+}
+
+func (b *Budget) partOf(total int64) int64 { return total / max(1, b.parts.Load()) }
+
+// residentPages is how many pages each overlay may keep in memory.
+func (b *Budget) residentPages() int {
+	return int(max(leastPages, b.partOf(b.memory-b.pages.Load()*pageOverhead)/pageSize))
+}
+
+// openSegments is how many segments each overlay may keep open.
+func (b *Budget) openSegments() int { return int(max(leastFiles, b.partOf(b.files)-otherFiles)) }
+
+// allowsMorePages reports whether a map of that many pages may grow. Once the overhead of all
+// pages fills half of the memory, only maps within their part of that half may.
+func (b *Budget) allowsMorePages(pages int) bool {
+	most := b.memory / 2 / pageOverhead
+	return b.pages.Load() < most || int64(pages) < b.partOf(most)
+}
