@@ -98,30 +98,37 @@ func TestAnIdleQEMUKeepsItsDiskAndItsRightToWrite(t *testing.T) {
 	o.run("detach vm")
 }
 
-// fillingBootSector writes to its disk through the BIOS until that fails, and then makes QEMU exit with 3.
+// The boot sector's request to the BIOS says where the next copy goes, and each goes copyStep bytes further.
+const targetField, copyStep = 0x28, 256 * 512
+
+// fillingBootSector copies itself to its disk 18 times a second until that fails, and then makes QEMU exit with 3.
 func fillingBootSector() []byte {
 	sector := make([]byte, 512)
 	copy(sector, []byte{
-		0xb8, 0x00, 0x43, // again: mov ax, 0x4300
+		0xfb, 0xf4, // again: sti; hlt
+		0xff, 0x06, targetField + 1, 0x7c, // inc word [target+1]
+		0xb8, 0x00, 0x43, // mov ax, 0x4300
 		0xb2, 0x80, // mov dl, 0x80
-		0xbe, 0x20, 0x7c, // mov si, request
+		0xbe, targetField - 8, 0x7c, // mov si, request
 		0xcd, 0x13, // int 0x13
-		0x72, 0x06, // jc full
-		0xff, 0x06, 0x29, 0x7c, // inc word [request+9]
-		0xeb, 0xee, // jmp again
-		0xb0, 0x01, 0xe6, 0xf4, // full: mov al, 1; out 0xf4, al
+		0x73, 0xee, // jnc again
+		0xb0, 0x01, 0xe6, 0xf4, // mov al, 1; out 0xf4, al
 	})
-	copy(sector[0x20:], []byte{16, 0, 64, 0, 0, 0, 0, 0x10, 1}) // request: 64 sectors from 1000:0000, to sector 1
+	copy(sector[targetField-8:], []byte{16, 0, 64, 0, 0x00, 0x7c}) // request: 64 sectors from 0000:7c00
 	copy(sector[510:], []byte{0x55, 0xaa})
 	return sector
+}
+
+func (o operator) publishFillingGuest() {
+	o.write("rc.raw", append(fillingBootSector(), make([]byte, mib)...))
+	o.run("publish rc.raw --name rc")
 }
 
 func TestAGuestSeesItsDiskFillUp(t *testing.T) {
 	t.Parallel()
 	o := newOperator(t, 1).up()
-	o.write("rc.raw", append(fillingBootSector(), make([]byte, mib)...))
-	o.run("publish rc.raw --name rc")
-	const attach = "attach rc --fresh --vm vm --size 1GiB --overlay-limit 2MiB"
+	o.publishFillingGuest()
+	const attach = "attach rc --fresh --vm vm --size 1GiB --overlay-limit 512KiB"
 	for format, arguments := range map[string]func() []string{
 		"qemu": func() []string { return []string{"-drive", o.run(attach + " --format qemu")} },
 		"json": func() []string {
