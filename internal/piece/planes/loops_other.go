@@ -1,0 +1,5 @@
+//go:build !amd64
+
+package planes
+
+func fastest() loops { return portable }
