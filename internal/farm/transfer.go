@@ -8,6 +8,8 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"golang.org/x/sync/errgroup"
+
 	"swarmboot/internal/piece"
 	"swarmboot/internal/store"
 )
@@ -72,37 +74,48 @@ func (c *Client) startTransfer(ctx context.Context, origins []string) (*transfer
 }
 
 // Find returns the pieces that every origin has just read and found to hold these contents.
-func (u *transfer) Find(plains ...[]byte) []piece.Ref {
-	agreed, contents := make([]piece.Ref, len(plains)), make([]store.Content, len(plains))
-	if len(plains) == 0 {
+func (u *transfer) Find(contents ...store.Content) []store.Found {
+	agreed := make([]store.Found, len(contents))
+	if len(contents) == 0 {
 		return agreed
 	}
-	for i, plain := range plains {
-		contents[i] = store.Describe(plain)
+	replies := make([]Finds, len(u.origins))
+	var asking errgroup.Group
+	for i, origin := range u.origins {
+		asking.Go(func() (err error) {
+			replies[i], err = callForEach[Finds](u, origin, PathFind, Contents(contents))
+			return err
+		})
 	}
-	replies, err := each[[]piece.Ref](u.ctx, u.client, PathFind, contents)
-	for origin, refs := range replies {
-		if len(refs) != len(plains) {
-			err = fmt.Errorf("origin %s answered for %d pieces of %d", origin, len(refs), len(plains))
-		}
-	}
-	if err != nil {
+	if err := asking.Wait(); err != nil {
 		u.fail(err) // which the next Add reports
 		return agreed
 	}
-	copy(agreed, replies[u.origins[0]])
-	for _, refs := range replies {
-		for i, ref := range refs {
-			if ref != agreed[i] {
-				agreed[i] = piece.Ref{}
+	copy(agreed, replies[0])
+	for _, finds := range replies[1:] {
+		for i, found := range finds {
+			if found.Ref != agreed[i].Ref {
+				agreed[i].Ref = piece.Ref{}
+			}
+			if !agreed[i].Seen {
+				agreed[i].Seen, agreed[i].Codec = found.Seen, found.Codec
 			}
 		}
 	}
 	return agreed
 }
 
+// callForEach asks an origin about some pieces, and expects one answer for each.
+func callForEach[Answers ~[]A, Questions ~[]Q, A, Q any](u *transfer, origin, path string, questions Questions) (Answers, error) {
+	answers, err := call[Answers](u.ctx, u.client, origin, path, questions)
+	if err == nil && len(answers) != len(questions) {
+		err = fmt.Errorf("origin %s answered for %d pieces of %d", origin, len(answers), len(questions))
+	}
+	return answers, err
+}
+
 // Add queues a piece for the origins that lack it. It blocks while they are behind.
-func (u *transfer) Add(name piece.Name, stored, _ []byte) error {
+func (u *transfer) Add(name piece.Name, stored []byte, _ store.Content) error {
 	u.mu.Lock()
 	defer u.mu.Unlock()
 	if key := [16]byte(name[:]); !u.seen[key] {
@@ -136,10 +149,7 @@ func (u *transfer) flush() {
 }
 
 func (u *transfer) send(origin string, stream io.Writer, b *batch) {
-	lacks, err := call[[]bool](u.ctx, u.client, origin, PathOffer, b.names)
-	if err == nil && len(lacks) != len(b.names) {
-		err = fmt.Errorf("origin %s answered for %d pieces of %d", origin, len(lacks), len(b.names))
-	}
+	lacks, err := callForEach[[]bool](u, origin, PathOffer, b.names)
 	if err != nil {
 		u.fail(err)
 		return

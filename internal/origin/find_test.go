@@ -1,6 +1,7 @@
 package origin
 
 import (
+	"bytes"
 	"testing"
 
 	"swarmboot/internal/keys"
@@ -11,24 +12,19 @@ import (
 func TestContentIsFoundOnlyIfEveryOriginHasThoseVeryBytes(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, 2)
-	other := randomImage(1, 4096)
+	other := bytes.Repeat(randomImage(1, 512), 8)
 	r.publish("rc", tinyImage)
-	theirs := piece.Zstd.Encode(nil, other)
-	w, err := r.origins[0].store.NewWriter()
+	theirs := piece.LZ4.Encode(nil, other)
+	w, err := r.origins[1].store.NewWriter()
 	check(t, err)
-	check(t, w.AddEncoded(piece.Sum(theirs), theirs, other))
+	check(t, w.Add(piece.Sum(theirs), theirs))
 	check(t, w.Commit())
 
 	u, err := r.client(keys.Publisher).Upload(t.Context())
 	check(t, err)
 	defer u.Close()
-	if refs := u.Find(tinyImage, other); !r.origins[1].store.Has(refs[0].Name) || refs[1] != (piece.Ref{}) {
-		t.Errorf("found %v", refs)
-	}
-	finder, err := r.origins[0].store.NewFinder(t.Context())
-	check(t, err)
-	defer finder.Close()
-	if ref, found := finder.FindContent(store.Content{Hint: store.Describe(tinyImage).Hint, SHA256: piece.Sum(other)}); found {
-		t.Errorf("a hint alone found %v", ref)
+	finds := u.Find(store.Describe(tinyImage), store.Describe(other), store.Content{Hint: store.Describe(tinyImage).Hint})
+	if !r.origins[1].store.Has(finds[0].Ref.Name) || finds[1] != (store.Found{Seen: true, Codec: piece.LZ4}) || finds[2].Ref != (piece.Ref{}) {
+		t.Errorf("found %v", finds)
 	}
 }

@@ -31,19 +31,19 @@ func (o *Origin) lease(w http.ResponseWriter, r *http.Request) error {
 }
 
 // findContents spares a publisher from compressing what is here. Any lease's finder will do: an older one only finds less.
-func (o *Origin) findContents(r *http.Request, contents []store.Content) ([]piece.Ref, error) {
+func (o *Origin) findContents(r *http.Request, contents farm.Contents) (farm.Finds, error) {
 	if err := o.finding.Acquire(r.Context(), 1); err != nil {
 		return nil, err
 	}
 	defer o.finding.Release(1)
-	refs := make([]piece.Ref, len(contents))
+	finds := make(farm.Finds, len(contents))
 	for finder := range o.finders.Range {
 		for i, content := range contents {
-			refs[i], _ = finder.(*store.Finder).FindContent(content)
+			finds[i] = finder.(*store.Finder).Find(content)
 		}
 		break
 	}
-	return refs, nil
+	return finds, nil
 }
 
 // offer says, for each piece, whether the store lacks it.

@@ -11,6 +11,7 @@ import (
 
 	"swarmboot/internal/index"
 	"swarmboot/internal/piece"
+	"swarmboot/internal/store"
 )
 
 // segmentBytes is how much of the image one goroutine handles. It has no effect on the result.
@@ -123,16 +124,17 @@ func (s *segment) process(ctx context.Context, in *input, codec piece.Codec, to 
 	s.after <- leftover{bytes.Clone(data[min(rest*piece.BlockSize, len(data)):]), slices.Clone(marks[rest:])}
 	copy(data, left.data)
 
-	plains := make([][]byte, len(spans))
+	plains, contents := make([][]byte, len(spans)), make([]store.Content, len(spans))
 	for i, at := range spans {
 		plains[i] = data[at.first*piece.BlockSize : min(at.end*piece.BlockSize, len(data))]
+		contents[i] = store.Describe(plains[i])
 	}
-	for i, found := range to.Find(plains...) {
+	for i, found := range to.Find(contents...) {
 		if err := ctx.Err(); err != nil {
 			return err
 		}
 		e := index.Entry{Offset: offset + int64(spans[i].first*piece.BlockSize), Length: uint32(len(plains[i]))}
-		if e.Ref, err = s.store(plains[i], found, codec, to); err != nil {
+		if e.Ref, err = s.store(plains[i], contents[i], found, codec, to); err != nil {
 			return err
 		}
 		s.entries = append(s.entries, e)
@@ -141,11 +143,14 @@ func (s *segment) process(ctx context.Context, in *input, codec piece.Codec, to 
 	return nil
 }
 
-func (s *segment) store(plain []byte, found piece.Ref, codec piece.Codec, to Destination) (piece.Ref, error) {
+func (s *segment) store(plain []byte, content store.Content, found store.Found, codec piece.Codec, to Destination) (piece.Ref, error) {
 	s.counts.Data += int64(len(plain))
-	if found != (piece.Ref{}) {
+	if found.Ref != (piece.Ref{}) {
 		s.counts.Known += int64(len(plain))
-		return found, nil
+		return found.Ref, nil
+	}
+	if found.Seen { // a piece that is damaged, or that only some origins have, keeps its name
+		codec = found.Codec
 	}
 	stored := codec.Encode(s.stored[:], plain)
 	ref := piece.Ref{Name: piece.Sum(stored), Size: uint32(len(stored))}
@@ -153,7 +158,7 @@ func (s *segment) store(plain []byte, found piece.Ref, codec piece.Codec, to Des
 		return ref, fmt.Errorf("a piece near offset %d does not decode to what was encoded; suspect this machine's memory", s.offset)
 	}
 	s.counts.Added += int64(len(stored))
-	return ref, to.Add(ref.Name, stored, plain)
+	return ref, to.Add(ref.Name, stored, content)
 }
 
 // assemble builds the index from the segments, in order. size is negative for a stream.
@@ -162,11 +167,12 @@ func assemble(ctx context.Context, segments <-chan *segment, free chan<- *buffer
 	progress := Progress{Total: size}
 	builder := index.NewBuilder(func(name piece.Name, stored []byte) error {
 		plain, err := piece.Decode(nil, stored)
-		if err != nil || to.Find(plain)[0].Name == name {
+		content := store.Describe(plain)
+		if err != nil || to.Find(content)[0].Ref.Name == name {
 			return err
 		}
 		progress.Added += int64(len(stored))
-		return to.Add(name, stored, plain)
+		return to.Add(name, stored, content)
 	})
 	if report == nil {
 		report = func(Progress) {}

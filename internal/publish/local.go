@@ -41,16 +41,16 @@ func (l *local) Image(_ context.Context, name string) (store.Record, error) {
 	return l.store.Image(name)
 }
 
-func (l *local) Find(plains ...[]byte) []piece.Ref {
-	refs := make([]piece.Ref, len(plains))
-	for i, plain := range plains {
-		refs[i], _ = l.Finder.Find(plain)
+func (l *local) Find(contents ...store.Content) []store.Found {
+	finds := make([]store.Found, len(contents))
+	for i, content := range contents {
+		finds[i] = l.Finder.Find(content)
 	}
-	return refs
+	return finds
 }
 
-func (l *local) Add(name piece.Name, stored, plain []byte) error {
-	return l.writer.AddEncoded(name, stored, plain)
+func (l *local) Add(name piece.Name, stored []byte, content store.Content) error {
+	return l.writer.AddEncoded(name, stored, content)
 }
 
 func (l *local) Finish(ctx context.Context, r store.Record) (store.Record, error) {

@@ -52,10 +52,10 @@ type Progress struct {
 type Destination interface {
 	// Image looks up a name, failing with store.ErrNotFound or store.ErrRemoved.
 	Image(ctx context.Context, name string) (store.Record, error)
-	// Find returns, for each of some plain contents, a sound piece that the destination already holds, or the zero Ref.
-	Find(plains ...[]byte) []piece.Ref
+	// Find says, for each of some contents, whether the destination already holds a sound piece with it.
+	Find(contents ...store.Content) []store.Found
 	// Add takes a piece or an index page, perhaps more than once.
-	Add(name piece.Name, stored, plain []byte) error
+	Add(name piece.Name, stored []byte, content store.Content) error
 	// Finish makes the pieces durable and then binds the name. It chooses the parent if r has none,
 	// and returns the record that stands, which is an earlier one if this publish is a repeat.
 	Finish(ctx context.Context, r store.Record) (store.Record, error)

@@ -206,9 +206,9 @@ func TestTheNextReleaseReusesMovedContent(t *testing.T) {
 	}
 }
 
-func TestDamagedPiecesAreNotReused(t *testing.T) {
+func TestPublishingAgainRepairsDamagedPiecesInTheirOwnCodec(t *testing.T) {
 	disk, data := crashfs.New(1), content(1, 1<<20)
-	mustRun(t, disk, stream("a", data))
+	mustRun(t, disk, Config{Name: "a", Stream: bytes.NewReader(data), Codec: piece.Zstd})
 	packs, err := disk.ReadDir("store/packs")
 	must(t, err)
 	path := "store/packs/" + packs[0].Name()
@@ -216,8 +216,8 @@ func TestDamagedPiecesAreNotReused(t *testing.T) {
 	must(t, err)
 	pack[30]++
 	must(t, vfs.ReplaceFile(disk, path, pack, 0o666))
-	mustRun(t, disk, stream("b", data))
-	mustHold(t, disk, "b", data)
+	mustRun(t, disk, stream("a", data))
+	mustHold(t, disk, "a", data)
 }
 
 func TestFailuresLeaveNothingHalfMade(t *testing.T) {

@@ -1,7 +1,6 @@
 package store
 
 import (
-	"bytes"
 	"context"
 	"runtime"
 	"slices"
@@ -15,7 +14,7 @@ import (
 type Finder struct {
 	store   *Store
 	table   *table
-	byHint  entries
+	byHint  entries // where the rows are
 	release func()
 }
 
@@ -37,7 +36,7 @@ func (s *Store) NewFinder(ctx context.Context) (*Finder, error) {
 	for _, p := range t.packs {
 		rows, _, _ := readPackTable(s.fs, p.path) // what is not found is only compressed again
 		for _, row := range rows {
-			f.byHint = append(f.byHint, entry{row.hint, location{p.number, row.offset, row.size}})
+			f.byHint = append(f.byHint, entry{row.hint, location{p.number, row.place.offset, row.place.size}})
 		}
 	}
 	f.byHint.sort()
@@ -47,53 +46,53 @@ func (s *Store) NewFinder(ctx context.Context) (*Finder, error) {
 // Close lets collection go on.
 func (f *Finder) Close() { f.release() }
 
-// Find returns a stored piece that it has just read, verified, decoded and found equal to plain.
-// It is safe for concurrent use.
-func (f *Finder) Find(plain []byte) (piece.Ref, bool) {
-	if len(f.byHint) == 0 {
-		return piece.Ref{}, false
-	}
-	return f.find(hintOf(plain), func(decoded []byte) bool { return bytes.Equal(decoded, plain) })
+// Found is what a store has of some content.
+type Found struct {
+	Ref piece.Ref // of a sound piece, or zero
+	// If Seen, the content seems to have been stored with Codec. Using that again gives the same name.
+	Seen  bool
+	Codec piece.Codec
 }
 
-// Content stands for plain bytes that are elsewhere.
-type Content struct {
-	Hint   []byte     `json:"hint"`
-	SHA256 piece.Name `json:"sha256"`
-}
-
-// Describe hashes plain bytes for FindContent.
-func Describe(plain []byte) Content {
-	hint := hintOf(plain)
-	return Content{hint[:], piece.Sum(plain)}
-}
-
-// FindContent is Find with the plain bytes' SHA-256 in their place.
-func (f *Finder) FindContent(c Content) (piece.Ref, bool) {
-	var hint key
-	copy(hint[:], c.Hint)
-	return f.find(hint, func(decoded []byte) bool { return piece.Sum(decoded) == c.SHA256 })
-}
-
-func (f *Finder) find(hint key, matches func(decoded []byte) bool) (piece.Ref, bool) {
-	storedBuf, plainBuf := buffers.Get().(*buffer), buffers.Get().(*buffer)
-	defer buffers.Put(storedBuf)
-	defer buffers.Put(plainBuf)
-	for _, e := range f.byHint.find(hint) {
-		stored, err := f.store.files.read(f.store.fs, f.table.packs[e.pack], e.location, storedBuf[:])
+// Find looks for a piece that it has just read, and found to hold this content. It is safe for concurrent use.
+func (f *Finder) Find(c Content) (found Found) {
+	buf := buffers.Get().(*buffer)
+	defer buffers.Put(buf)
+	for _, e := range f.byHint.find(c.Hint) {
+		p := f.table.packs[e.pack]
+		data, err := f.store.files.read(f.store.fs, p, e.location, buf[:])
 		if err != nil {
 			continue
 		}
-		name := piece.Sum(stored)
-		if !slices.Contains(f.table.entries.find(keyOf(name)), entry{keyOf(name), e.location}) {
+		row := parseRow(data, place{e.offset, e.size})
+		at := location{e.pack, row.offset, row.size}
+		if !slices.Contains(f.table.entries.find(keyOf(row.name)), entry{keyOf(row.name), at}) {
 			continue
 		}
-		if decoded, err := piece.Decode(plainBuf[:], stored); err == nil && matches(decoded) {
-			f.store.bad.Delete(e.location) // or it would be neither sent again nor counted as held
-			return piece.Ref{Name: name, Size: e.size}, true
+		stored, err := f.store.files.read(f.store.fs, p, at, buf[:])
+		if err == nil {
+			found.Seen, found.Codec = true, piece.Codec(stored[0])
 		}
+		switch {
+		case err == nil && row.seal == sealOf(row.name, stored, c):
+		case err != nil || piece.Sum(stored) != row.name:
+			f.store.bad.Store(at, nil) // so that the piece is asked for when it is offered
+			continue
+		case !decodesTo(stored, c):
+			continue
+		}
+		f.store.bad.Delete(at) // or it would be neither sent again nor counted as held
+		found.Ref = piece.Ref{Name: row.name, Size: row.size}
+		break
 	}
-	return piece.Ref{}, false
+	return found
+}
+
+func decodesTo(stored []byte, c Content) bool {
+	buf := buffers.Get().(*buffer)
+	defer buffers.Put(buf)
+	plain, err := piece.Decode(buf[:], stored)
+	return err == nil && Describe(plain) == c
 }
 
 // Closest returns the digest of the image that shares most bytes with r, which must be whole,

@@ -9,31 +9,44 @@ import (
 	"strings"
 	"time"
 
-	"github.com/zeebo/xxh3"
-
 	"swarmboot/internal/piece"
 	"swarmboot/internal/vfs"
 )
 
-// A pack file is pieces back to back, then one row for each, then the row count and packMagic.
-// Rows carry no checksum: a piece is checked against its name whenever it is read, so a damaged
-// row costs only its own piece.
+// A pack file is pieces back to back, then one row for each, then the row count, packMagic and the version.
+// Rows carry no checksum: a piece is checked against its name or its seal whenever it is read, so a
+// damaged row costs only its own piece.
 const (
 	packSuffix  = ".pack"
-	packMagic   = "swbpack1"
-	rowBytes    = len(piece.Name{}) + len(key{}) + 4 + 4
-	footerBytes = 4 + len(packMagic)
+	packMagic   = "swbpack"
+	packVersion = '2'
+	rowBytes    = unsealedRowBytes + len(key{})
+	footerBytes = 4 + len(packMagic) + 1
 	maxPackRows = 1 << 20
+
+	unsealedVersion  = '1'
+	unsealedRowBytes = len(piece.Name{}) + len(key{}) + 4 + 4
 )
 
 type packRow struct {
 	name         piece.Name
-	hint         key // of the plain bytes
+	hint         key // see Content
 	offset, size uint32
+	seal         key // see sealOf; zero in version 1
+
+	place place // where the row itself was read from
 }
 
-// hintOf hashes plain bytes. A match only nominates a piece for comparison.
-func hintOf(plain []byte) key { return xxh3.Hash128(plain).Bytes() }
+// A place is a range of a pack.
+type place struct{ offset, size uint32 }
+
+func parseRow(data []byte, from place) (row packRow) {
+	data = data[copy(row.name[:], data):]
+	data = data[copy(row.hint[:], data):]
+	row.offset, row.size, row.place = binary.BigEndian.Uint32(data), binary.BigEndian.Uint32(data[4:]), from
+	copy(row.seal[:], data[8:from.size-uint32(len(row.name)+len(row.hint))])
+	return row
+}
 
 // newPackName starts with the time, so that names sort by age and copying a store keeps the ages.
 func newPackName() string {
@@ -50,8 +63,9 @@ func appendPackTable(data []byte, rows []packRow) []byte {
 	for _, row := range rows {
 		data = append(append(data, row.name[:]...), row.hint[:]...)
 		data = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(data, row.offset), row.size)
+		data = append(data, row.seal[:]...)
 	}
-	return append(binary.BigEndian.AppendUint32(data, uint32(len(rows))), packMagic...)
+	return append(binary.BigEndian.AppendUint32(data, uint32(len(rows))), packMagic+string(packVersion)...)
 }
 
 // readPackTable returns a pack's plausible rows and the file's size. The error is
@@ -72,22 +86,22 @@ func readPackTable(disk vfs.FS, path string) ([]packRow, int64, error) {
 			return nil, size, err
 		}
 	}
-	count, magic := int64(binary.BigEndian.Uint32(footer[:])), string(footer[4:])
-	if last := len(packMagic) - 1; magic[:last] == packMagic[:last] && magic[last] > packMagic[last] && magic[last] <= '9' {
-		return nil, size, fmt.Errorf("%s has version %s; this Swarmboot reads version %s", path, magic[last:], packMagic[last:])
+	count, magic, version := int64(binary.BigEndian.Uint32(footer[:])), string(footer[4:footerBytes-1]), footer[footerBytes-1]
+	if magic == packMagic && version > packVersion && version <= '9' {
+		return nil, size, fmt.Errorf("%s has version %c; this Swarmboot reads up to version %c", path, version, packVersion)
 	}
-	dataBytes := size - int64(footerBytes) - count*int64(rowBytes)
-	if magic != packMagic || count > maxPackRows || dataBytes < 0 || dataBytes > math.MaxUint32 {
+	width := map[byte]int64{unsealedVersion: int64(unsealedRowBytes), packVersion: int64(rowBytes)}[version]
+	dataBytes := size - int64(footerBytes) - count*width
+	if magic != packMagic || width == 0 || count > maxPackRows || dataBytes < 0 || size > math.MaxUint32 {
 		return nil, size, fmt.Errorf("%s is %w: it does not end with a table of pieces", path, ErrDamaged)
 	}
-	data := make([]byte, count*int64(rowBytes))
+	data := make([]byte, count*width)
 	if _, err := file.ReadAt(data, dataBytes); err != nil {
 		return nil, size, err
 	}
 	rows := make([]packRow, 0, count)
-	for ; len(data) > 0; data = data[rowBytes:] {
-		row := packRow{name: piece.Name(data), hint: key(data[len(piece.Name{}):]),
-			offset: binary.BigEndian.Uint32(data[rowBytes-8:]), size: binary.BigEndian.Uint32(data[rowBytes-4:])}
+	for at := int64(0); at < count*width; at += width {
+		row := parseRow(data[at:], place{uint32(dataBytes + at), uint32(width)})
 		if row.size > 0 && row.size <= piece.MaxStored && int64(row.offset)+int64(row.size) <= dataBytes {
 			rows = append(rows, row)
 		}

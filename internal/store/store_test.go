@@ -171,7 +171,7 @@ func TestAPieceThatIsFoundSoundIsHeldAgain(t *testing.T) {
 	finder, err := s.NewFinder(t.Context())
 	must(t, decodeErr, err)
 	defer finder.Close()
-	if _, found := finder.Find(plain); !found || !s.Has(name) {
+	if found := finder.Find(Describe(plain)); found.Ref.Name != name || !s.Has(name) {
 		t.Errorf("found: %v; held: %v", found, s.Has(name))
 	}
 }
@@ -189,7 +189,7 @@ func TestDamageStaysLocalAndIsRepaired(t *testing.T) {
 		"deleted pack": func(s *Store) { must(t, s.fs.Remove(lastPack(s))) },
 		"cut pack":     func(s *Store) { rewrite(s, lastPack(s), func(d []byte) []byte { return d[:len(d)/2] }) },
 		"pack's table": func(s *Store) {
-			rewrite(s, lastPack(s), func(d []byte) []byte { d[len(d)-footerBytes-1]++; return d })
+			rewrite(s, lastPack(s), func(d []byte) []byte { d[len(d)-footerBytes-len(key{})-1]++; return d })
 		},
 		"record": func(s *Store) {
 			rewrite(s, s.recordPath("a"), func(d []byte) []byte { return bytes.Replace(d, []byte(`"size":2`), []byte(`"size":3`), 1) })
@@ -239,25 +239,6 @@ func TestVerifyReadsARemovedImageThatIsHeld(t *testing.T) {
 	}
 }
 
-func TestFinderReturnsOnlySoundPieces(t *testing.T) {
-	s, a := open(t, crashfs.New(1), "store"), newImage("a", 0, 5, 1)
-	must(t, a.publish(s))
-	flip(t, s, a.pieces[0])
-	finder, err := s.NewFinder(t.Context())
-	must(t, err)
-	defer finder.Close()
-	for i, stored := range a.pieces {
-		if ref, found := finder.Find(stored[1:]); found != (i > 0) || found && ref.Name != piece.Sum(stored) {
-			t.Errorf("piece %d: %v, %v", i, ref, found)
-		}
-	}
-	// A hint that points at other content is not believed.
-	finder.byHint = entries{{hintOf([]byte("other")), s.recent().entries.find(keyOf(a.Digest))[0].location}}
-	if _, found := finder.Find([]byte("other")); found {
-		t.Fatal("found a piece by its hint alone")
-	}
-}
-
 func TestClosestSharesMost(t *testing.T) {
 	s := open(t, crashfs.New(1), "store")
 	much, little := newImage("much", 0, 20, 1), newImage("little", 18, 40, 1)
@@ -275,7 +256,7 @@ func TestClosestSharesMost(t *testing.T) {
 
 func FuzzPackTable(f *testing.F) {
 	f.Add(appendPackTable([]byte("\x00abc"), []packRow{{name: piece.Sum([]byte("\x00abc")), size: 4}}))
-	f.Add([]byte("\x00\x00\x00\x00swbpack2"))
+	f.Add([]byte("\x00\x00\x00\x00swbpack1"))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		disk := crashfs.New(1)
 		must(t, disk.MkdirAll(packsDir, 0o777), vfs.ReplaceFile(disk, packsDir+"/a.pack", data, 0o666))
@@ -316,7 +297,7 @@ func benchmarkStore(b *testing.B, count, size int) (string, []piece.Name) {
 	for i := range names {
 		copy(stored[1:], fmt.Sprint(i))
 		names[i] = piece.Sum(stored)
-		must(b, w.AddEncoded(names[i], stored, nil))
+		must(b, w.AddEncoded(names[i], stored, Content{}))
 	}
 	must(b, w.Commit())
 	return dir, names

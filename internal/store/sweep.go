@@ -93,7 +93,7 @@ func (c *collection) copyLive(w *Writer, p *pack, live []location) error {
 		if piece.Sum(stored) != row.name {
 			continue // damaged: Verify lists it as missing from now on
 		}
-		if err := w.write(row.name, row.hint, stored); err != nil {
+		if err := w.Add(row.name, stored); err != nil {
 			return err
 		}
 	}

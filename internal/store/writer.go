@@ -79,26 +79,23 @@ func (w *Writer) Add(name piece.Name, stored []byte) error {
 	}
 	buf := buffers.Get().(*buffer)
 	defer buffers.Put(buf)
-	var hint key
+	var content Content
 	if plain, err := piece.Decode(buf[:], stored); err == nil { // one in a newer codec can still be served
-		hint = hintOf(plain)
+		content = Describe(plain)
 	}
-	return w.write(name, hint, stored)
+	return w.AddEncoded(name, stored, content)
 }
 
-// AddEncoded is Add for a caller that has itself made stored from plain, and hashed it.
-func (w *Writer) AddEncoded(name piece.Name, stored, plain []byte) error {
-	return w.write(name, hintOf(plain), stored)
-}
-
-func (w *Writer) write(name piece.Name, hint key, stored []byte) error {
+// AddEncoded is Add for a caller that has itself hashed stored, and seen it decode to this content.
+func (w *Writer) AddEncoded(name piece.Name, stored []byte, content Content) error {
+	seal := sealOf(name, stored, content)
 	w.turns <- struct{}{}
 	defer func() { <-w.turns }()
 	p, err := w.packFor(name)
 	if p == nil {
 		return err
 	}
-	p.rows = append(p.rows, packRow{name: name, hint: hint, offset: uint32(p.size()), size: uint32(len(stored))})
+	p.rows = append(p.rows, packRow{name: name, hint: content.Hint, seal: seal, offset: uint32(p.size()), size: uint32(len(stored))})
 	if p.pending = append(p.pending, stored...); len(p.pending) >= flushBytes {
 		if err = p.flush(); err != nil {
 			_ = w.fail(err)

@@ -1,0 +1,35 @@
+package formats
+
+import (
+	"bytes"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"swarmboot/internal/index"
+	"swarmboot/internal/piece"
+	"swarmboot/internal/publish"
+	"swarmboot/internal/store"
+	"swarmboot/internal/vfs"
+)
+
+func TestEveryEarlierVersionsPiecesAreReused(t *testing.T) {
+	for _, version := range must(os.ReadDir("testdata")) {
+		dir := t.TempDir()
+		check(os.CopyFS(dir, os.DirFS(filepath.Join("testdata", version.Name(), "store"))))
+		st := must(store.Open(vfs.OS, dir))
+		old := must(st.Image("rc"))
+		image := make([]byte, old.Size)
+		check(index.New(st, old.Digest, old.Size).Walk(t.Context(), piece.Bulk, nil, func(e index.Entry) error {
+			copy(image[e.Offset:], must(piece.Decode(nil, must(st.Read(e.Ref.Name)))))
+			return nil
+		}))
+		check(st.Close())
+		var added int64
+		again := must(publish.Run(t.Context(), publish.Config{Name: "again", Stream: bytes.NewReader(image), Store: dir,
+			Progress: func(p publish.Progress) { added = p.Added }}))
+		if again.Digest != old.Digest || added > 0 {
+			t.Errorf("%s: the same bytes got the digest %s, and added %d bytes", version.Name(), again.Digest, added)
+		}
+	}
+}
