@@ -34,6 +34,11 @@ Giving each disk's socket to the calling user would keep jobs from reading each 
 developer could not open the disk that CI had kept, and the node would always need `CAP_CHOWN`. So the group gets all sockets, and
 `--socket-owner` narrows one.
 
+## The storage daemon's recipe
+
+The first recipe used `--daemonize`, and sent the daemon SIGTERM as the script ended. `run` then deleted the disk before the daemon had
+closed it, and the FUSE mount stayed behind. The script now waits for the daemon, which also stays in the job's process group.
+
 ## A test that hung
 
 The first test of the FUSE export opened the file in the test's own process, and then never got the node restarted. The
