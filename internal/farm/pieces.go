@@ -1,11 +1,13 @@
 package farm
 
 import (
+	"bufio"
 	"context"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
+	"runtime"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
@@ -18,7 +20,8 @@ const (
 	pieceHeader = len(piece.Name{}) + 4
 	// commitBytes is how much of a stream the receiver's death can cost.
 	commitBytes = 512 << 20
-	verifiers   = 4
+	// shareBytes is how much of a stream is read, or handed to a verifier, at once. Each hand-over wakes a thread.
+	shareBytes = 512 << 10
 )
 
 // AppendPiece adds to a stream of pieces: the name, the length in four big-endian bytes, and the stored bytes.
@@ -45,6 +48,7 @@ func readPiece(r io.Reader, buf *[piece.MaxStored]byte) (name piece.Name, stored
 
 // StorePieces verifies a stream of pieces and stores them durably. What arrived before an error is kept.
 func StorePieces(st *store.Store, stream io.Reader) error {
+	stream = bufio.NewReaderSize(stream, shareBytes)
 	for {
 		writer, err := st.NewWriter()
 		if err != nil {
@@ -57,25 +61,53 @@ func StorePieces(st *store.Store, stream io.Reader) error {
 	}
 }
 
-var pieceBuffers = sync.Pool{New: func() any { return new([piece.MaxStored]byte) }}
+// A share is some pieces for one verifier.
+type share struct {
+	names  []piece.Name
+	pieces [][]byte // parts of data
+	data   [shareBytes + piece.MaxStored]byte
+}
+
+var shares = sync.Pool{New: func() any { return new(share) }}
+
+// fill returns the bytes that it read. After an error, the share has the pieces that came before it.
+func (s *share) fill(stream io.Reader) (size int, err error) {
+	s.names, s.pieces = s.names[:0], s.pieces[:0]
+	for size < shareBytes {
+		name, stored, err := readPiece(stream, (*[piece.MaxStored]byte)(s.data[size:]))
+		if err != nil {
+			return size, err
+		}
+		s.names, s.pieces, size = append(s.names, name), append(s.pieces, stored), size+len(stored)
+	}
+	return size, nil
+}
+
+func (s *share) addTo(writer *store.Writer) error {
+	for i, name := range s.names {
+		if err := writer.Add(name, s.pieces[i]); err != nil {
+			return err
+		}
+	}
+	return nil
+}
 
 // receive adds up to commitBytes of pieces, and reports whether the stream has ended.
-func receive(writer *store.Writer, body io.Reader) (ended bool, err error) {
+func receive(writer *store.Writer, stream io.Reader) (ended bool, err error) {
 	adding, failed := errgroup.WithContext(context.Background())
-	adding.SetLimit(verifiers)
+	adding.SetLimit(max(2, runtime.GOMAXPROCS(0)/2)) // the other cores are for guests
 	for bytes := 0; bytes < commitBytes && failed.Err() == nil; {
-		buf := pieceBuffers.Get().(*[piece.MaxStored]byte)
-		name, stored, err := readPiece(body, buf)
-		if errors.Is(err, io.EOF) {
+		s := shares.Get().(*share)
+		size, err := s.fill(stream)
+		adding.Go(func() error {
+			defer shares.Put(s)
+			return s.addTo(writer)
+		})
+		if bytes += size; errors.Is(err, io.EOF) {
 			return true, adding.Wait()
 		} else if err != nil {
 			return true, errors.Join(fmt.Errorf("receiving pieces: %w", err), adding.Wait())
 		}
-		bytes += len(stored)
-		adding.Go(func() error {
-			defer pieceBuffers.Put(buf)
-			return writer.Add(name, stored)
-		})
 	}
 	return false, adding.Wait()
 }

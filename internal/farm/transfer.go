@@ -16,9 +16,9 @@ import (
 
 const (
 	// Pieces are offered to the origins in batches of this size, offers of them at once.
-	batchBytes  = 8 << 20
+	batchBytes  = 2 << 20
 	batchPieces = 8192
-	offers      = 4
+	offers      = 8
 )
 
 // A transfer sends some origins the pieces that they lack, while an image is being cut.
@@ -154,15 +154,19 @@ func (u *transfer) send(origin string, stream io.Writer, b *batch) {
 		u.fail(err)
 		return
 	}
-	for i, frame := range b.frames {
-		if !lacks[i] {
+	for first, end := 0, 0; first < len(lacks); first = end + 1 {
+		size := 0
+		for end = first; end < len(lacks) && lacks[end]; end++ {
+			size += len(b.frames[end])
+		}
+		if size == 0 {
 			continue
 		}
-		// Each frame is one write, which a pipe never interleaves with another.
-		if _, err := stream.Write(frame); err != nil {
+		// A run of frames is one write, which a pipe never interleaves with another.
+		if _, err := stream.Write(b.frames[first][:size]); err != nil {
 			return // the stream's reply has the reason
 		}
-		u.sent.Add(int64(len(frame) - pieceHeader))
+		u.sent.Add(int64(size - (end-first)*pieceHeader))
 	}
 }
 

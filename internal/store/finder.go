@@ -4,6 +4,7 @@ import (
 	"context"
 	"runtime"
 	"slices"
+	"sync"
 
 	"golang.org/x/sync/errgroup"
 
@@ -14,7 +15,7 @@ import (
 type Finder struct {
 	store   *Store
 	table   *table
-	byHint  entries // where the rows are
+	byHint  func() entries // where the rows are
 	release func()
 }
 
@@ -32,15 +33,19 @@ func (s *Store) NewFinder(ctx context.Context) (*Finder, error) {
 		release()
 		return nil, err
 	}
-	f := &Finder{store: s, table: t, byHint: make(entries, 0, len(t.entries)), release: release}
-	for _, p := range t.packs {
-		rows, _, _ := readPackTable(s.fs, p.path) // what is not found is only compressed again
-		for _, row := range rows {
-			f.byHint = append(f.byHint, entry{row.hint, location{p.number, row.place.offset, row.place.size}})
+	// Sorting waits for the first Find, so that a publisher's origins do it at the same time.
+	byHint := sync.OnceValue(func() entries {
+		list := make(entries, 0, len(t.entries))
+		for _, p := range t.packs {
+			rows, _, _ := readPackTable(s.fs, p.path) // what is not found is only compressed again
+			for _, row := range rows {
+				list = append(list, entry{row.hint, location{p.number, row.place.offset, row.place.size}})
+			}
 		}
-	}
-	f.byHint.sort()
-	return f, nil
+		list.sort()
+		return list
+	})
+	return &Finder{store: s, table: t, byHint: byHint, release: release}, nil
 }
 
 // Close lets collection go on.
@@ -58,7 +63,7 @@ type Found struct {
 func (f *Finder) Find(c Content) (found Found) {
 	buf := buffers.Get().(*buffer)
 	defer buffers.Put(buf)
-	for _, e := range f.byHint.find(c.Hint) {
+	for _, e := range f.byHint().find(c.Hint) {
 		p := f.table.packs[e.pack]
 		data, err := f.store.files.read(f.store.fs, p, e.location, buf[:])
 		if err != nil {

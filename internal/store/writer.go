@@ -19,6 +19,8 @@ const (
 	// maxOpenPacks is above one because the kernel lets only one thread at a time write to a file.
 	maxOpenPacks = 4
 	flushBytes   = 1 << 20
+	// syncBytes keeps the disk at work while pieces arrive, so that little is left for Commit.
+	syncBytes = 8 << 20
 )
 
 // Writer adds pieces to a store. None is visible before Commit. Adding is safe for concurrent use.
@@ -47,6 +49,9 @@ func (p *openPack) size() int64 { return p.flushed + int64(len(p.pending)) }
 
 func (p *openPack) flush() error {
 	_, err := p.file.WriteAt(p.pending, p.flushed)
+	if err == nil && p.size()/syncBytes > p.flushed/syncBytes {
+		err = p.file.Sync()
+	}
 	p.flushed, p.pending = p.size(), p.pending[:0]
 	return err
 }
