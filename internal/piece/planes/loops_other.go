@@ -1,5 +1,0 @@
-//go:build !amd64
-
-package planes
-
-func fastest() loops { return portable }
