@@ -2,8 +2,11 @@ package grid
 
 import (
 	"fmt"
+	"maps"
 	"math/rand/v2"
+	"reflect"
 	"slices"
+	"strings"
 	"testing"
 
 	"pgregory.net/rapid"
@@ -100,5 +103,58 @@ func TestRowWithNoLiveHostOwnsNothing(t *testing.T) {
 		if view.Delegate(key) == view.Position() && !view.IsRoot(key, 0) {
 			t.Fatalf("key %d has its root in the dead rack", key)
 		}
+	}
+}
+
+func TestHostsOfAPartRackJoinAnotherRow(t *testing.T) {
+	for hosts := 401; hosts < 400+minRow; hosts++ {
+		view := New(farm(hosts, racksOf(20))).View("h400")
+		if links := len(view.Row()) - 1 + len(view.Column()); links > 64 {
+			t.Errorf("of %d hosts, one in the last rack has %d links", hosts, links)
+		}
+	}
+}
+
+func TestChangedGridIsTheGridOfItsRoster(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		racks := rapid.IntRange(1, 90).Draw(t, "racks")
+		random := rand.New(rand.NewPCG(rapid.Uint64().Draw(t, "seed"), 0))
+		byAddr, g := map[string]Member{}, New(nil)
+		for range 20 {
+			for range 1 << random.IntN(8) {
+				m := Member{Addr: fmt.Sprint("h", random.IntN(600)), Rack: strings.Repeat("r", random.IntN(racks)), Down: random.IntN(5) == 0}
+				if byAddr[m.Addr] = m; random.IntN(5) == 0 {
+					delete(byAddr, m.Addr)
+				}
+			}
+			members := slices.Collect(maps.Values(byAddr))
+			if g = g.With(members); !reflect.DeepEqual(g.pods, New(members).pods) {
+				t.Fatal("the grid depends on the rosters before")
+			}
+		}
+	})
+}
+
+func TestOneHostsChangeRebuildsOneRow(t *testing.T) {
+	members := farm(400, racksOf(20))
+	before := New(members)
+	members[0].Down = true
+	after := before.With(members)
+	for host := 0; host < len(members); host += 20 {
+		addr := members[host].Addr
+		if shared := &before.View(addr).Row()[0] == &after.View(addr).Row()[0]; shared != (host > 0) {
+			t.Errorf("the row of %s is shared: %v", addr, shared)
+		}
+	}
+}
+
+func BenchmarkRosterBatchAt10000Hosts(b *testing.B) {
+	members := farm(10000, racksOf(20))
+	slices.SortFunc(members, byAddr)
+	g := New(members)
+	for i := 0; b.Loop(); i++ {
+		members[i%len(members)].Down = !members[i%len(members)].Down
+		g = g.With(members)
+		g.View("h0")
 	}
 }

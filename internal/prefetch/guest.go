@@ -29,7 +29,7 @@ type Guest struct {
 
 // Guest starts following a new guest.
 func (m *Image) Guest() *Guest {
-	g := &Guest{image: m, tag: tags.Add(1), seen: map[int64]struct{}{}, lastNew: time.Now()}
+	g := &Guest{image: m, tag: tags.Add(1) | piece.Guess, seen: map[int64]struct{}{}, lastNew: time.Now()}
 	m.lastBusy.Store(int64(g.lastNew.Sub(m.started)))
 	select {
 	case m.inUse <- struct{}{}:

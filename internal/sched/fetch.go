@@ -16,9 +16,13 @@ type fetch struct {
 	urgency  piece.Urgency // the most pressing that anyone has asked for
 	position int           // in Scheduler.active
 
+	guest      wire.Guest // who first demanded it
+	demandedAt time.Duration
+
 	readers []reader // on this host
 	waiters []waiter // on other hosts
 	lane    *lane    // set if prefetch started it
+	share   *share   // set if it takes up a guest's room
 
 	rank    grid.Rank // fixed, and below that of every routed waiter
 	route   []string
@@ -28,13 +32,22 @@ type fetch struct {
 	lacking []*peer // the origins that have no good copy
 	insist  bool    // an origin has already pointed elsewhere
 
-	started  time.Duration
-	hedgeAt  time.Duration
-	insistAt time.Duration // 0 unless a guest on this host is waiting
-	retryAt  time.Duration // 0 unless this round has run out of peers
-	rounds   int
-	overdue  bool // insistAt has passed before
+	started    time.Duration
+	since      time.Duration // when the deadline began to run
+	guestWaits bool          // on this host
+	retryAt    time.Duration // 0 unless this round has run out of peers
+	rounds     int
+
+	// The usual fetch needs no memory but its own.
+	room struct {
+		route   [4]string
+		asks    [1]ask
+		tried   [1]*peer
+		readers [1]reader
+	}
 }
+
+func (f *fetch) demanded() bool { return f.urgency == piece.Demand }
 
 // ask is an open request to a peer.
 type ask struct {
@@ -42,96 +55,38 @@ type ask struct {
 	at   time.Duration
 }
 
-// Reader is someone on this host who waits for a piece. Its methods never block.
-type Reader interface {
-	Deliver(data []byte, fromOrigin bool)
-	// Fail says that Config.Patience has run out.
-	Fail()
-}
-
-// Need says who waits for a piece, and since when.
-type Need struct {
-	Urgency piece.Urgency
-	Guest   uint32        // tells this host's VMs apart
-	Since   time.Duration // when the read began, by World.Now
-}
-
-type reader struct {
-	Reader
-	hopeAt time.Duration // when an origin last could have sent the piece
-}
-
-// Want fetches a piece for a reader, whether or not it is stored. It keeps trying until it
-// can deliver, until Abandon, or until Config.Patience runs out.
-func (s *Scheduler) Want(ref piece.Ref, need Need, r Reader) {
-	s.begin()
-	f := s.fetchFor(ref, need.Urgency)
-	f.readers = append(f.readers, reader{r, s.now})
-	if need.Urgency == piece.Demand {
-		s.lastDemand = s.now
-		if f.insistAt == 0 {
-			f.insistAt = s.now + insistAfter
-		}
-	}
-	s.advance(f)
-}
-
-// Abandon says that a reader no longer waits.
-func (s *Scheduler) Abandon(name piece.Name, r Reader) {
-	s.begin()
-	if f := s.fetches[name]; f != nil {
-		f.readers = slices.DeleteFunc(f.readers, func(other reader) bool { return other.Reader == r })
-		if len(f.readers) == 0 {
-			f.insistAt = 0
-		}
-		s.advance(f)
-	}
-}
-
-// dismissReaders fails the readers whose patience has run out. It runs only while no origin that
-// may have the piece is linked, so a slow link or a long queue fails nobody.
-func (s *Scheduler) dismissReaders(f *fetch) {
-	hope := slices.ContainsFunc(s.peers.origins, func(p *peer) bool { return p.state == linked && !slices.Contains(f.lacking, p) })
-	for i := len(f.readers) - 1; i >= 0; i-- {
-		if r := &f.readers[i]; hope {
-			r.hopeAt = s.now
-		} else if s.config.Patience > 0 && s.now-r.hopeAt >= s.config.Patience {
-			r.Fail()
-			f.readers = slices.Delete(f.readers, i, i+1)
-		}
-	}
-	if len(f.readers) == 0 {
-		f.insistAt = 0
-	}
-}
-
 // fetchFor returns the piece's fetch, at least as urgent as given. A new one has asked nobody yet.
-func (s *Scheduler) fetchFor(ref piece.Ref, urgency piece.Urgency) *fetch {
+func (s *Scheduler) fetchFor(ref piece.Ref, urgency piece.Urgency, guest wire.Guest) *fetch {
 	if urgency < piece.Idle {
 		s.lastBusy = s.now
 	}
 	f := s.fetches[ref.Name]
 	if f == nil {
-		f = &fetch{ref: ref, urgency: urgency, position: len(s.active), started: s.now}
-		f.rank, f.route = s.view.Route(make([]string, 0, 4), ref.Name.Key())
+		f = &fetch{ref: ref, urgency: queued, position: len(s.active), started: s.now}
+		f.asks, f.tried, f.readers = f.room.asks[:0], f.room.tried[:0], f.room.readers[:0]
+		f.rank, f.route = s.view.Route(f.room.route[:0], ref.Name.Key())
 		s.fetches[ref.Name], s.active = f, append(s.active, f)
 	}
-	s.promote(f, urgency)
+	s.promote(f, urgency, guest)
 	return f
 }
 
 // promote raises a fetch's urgency, all the way up its route.
-func (s *Scheduler) promote(f *fetch, urgency piece.Urgency) {
+func (s *Scheduler) promote(f *fetch, urgency piece.Urgency, guest wire.Guest) {
 	if urgency >= f.urgency {
 		return
 	}
-	f.urgency = urgency
-	f.hedgeAt = min(f.hedgeAt, s.now+hedgeAfter(f.urgency))
-	if urgency == piece.Demand && f.retryAt != 0 { // a guest does not sit out a prefetch's pause
+	if f.urgency == queued {
+		f.since = s.now
+	}
+	if f.urgency = urgency; f.demanded() {
+		f.guest, f.demandedAt = guest, s.now
+	}
+	if f.demanded() && f.retryAt != 0 { // a guest does not sit out a prefetch's pause
 		f.retryAt, f.rounds, f.tried = 0, 0, f.tried[:0]
 	}
 	for _, a := range f.asks {
-		s.send(a.peer, wire.Message{Kind: wire.Promote, Name: f.ref.Name, Urgency: urgency})
+		s.send(a.peer, wire.Message{Kind: wire.Promote, Name: f.ref.Name, Urgency: urgency, Guest: f.guest})
 	}
 }
 
@@ -139,11 +94,10 @@ func (s *Scheduler) ask(f *fetch, p *peer, mode wire.Mode) {
 	if p.state == unlinked {
 		s.dial(p)
 	}
-	p.lastAsked = s.now
+	p.lastUsed = s.now
 	f.asks, f.tried = append(f.asks, ask{peer: p, at: s.now}), append(f.tried, p)
-	f.hedgeAt = s.now + hedgeAfter(f.urgency)
 	s.send(p, wire.Message{
-		Kind: wire.Ask, Name: f.ref.Name, Size: f.ref.Size, Urgency: f.urgency, Mode: mode, Rank: f.rank, Time: s.timeLeft(f),
+		Kind: wire.Ask, Name: f.ref.Name, Size: f.ref.Size, Urgency: f.urgency, Guest: f.guest, Mode: mode, Rank: f.rank, Time: s.timeLeft(f),
 	})
 }
 
@@ -174,7 +128,7 @@ func (f *fetch) dropAsk(p *peer) bool {
 // arrived stores a piece and passes it to all who wait for it.
 func (s *Scheduler) arrived(p *peer, m *wire.Message) {
 	s.count(p, len(m.Data))
-	p.lastPiece = s.now
+	p.lastWork = s.now
 	f := s.fetches[m.Name]
 	if f == nil {
 		return
@@ -183,18 +137,19 @@ func (s *Scheduler) arrived(p *peer, m *wire.Message) {
 		s.timed(p, s.now-f.asks[i].at-m.Time)
 		f.dropAsk(p)
 	}
-	for _, a := range f.asks {
-		s.overtaken(a)
-	}
 	s.world.Keep(m.Name, m.Data, s.reason(f), len(f.readers)+len(f.waiters) > 0)
 	for _, r := range f.readers {
 		r.Deliver(m.Data, p.origin)
 	}
 	for _, w := range f.waiters {
 		s.release(w.client)
-		w.client.Upload(f.ref, w.urgency, 0, m.Data, s.now-w.since)
+		w.client.Upload(f.ref, w.urgency, w.guest, m.Data, s.now-w.since)
 	}
-	if lane := s.finish(f); lane != nil {
+	share, lane := f.share, f.lane
+	if s.finish(f); share != nil {
+		s.admit(share)
+	}
+	if lane != nil {
 		s.refill(lane)
 	}
 }
@@ -202,7 +157,10 @@ func (s *Scheduler) arrived(p *peer, m *wire.Message) {
 // timed takes how long a request and its answer spent between the two hosts.
 func (s *Scheduler) timed(p *peer, transit time.Duration) {
 	if transit < probeAfter {
-		p.lastPrompt = s.now
+		p.lastPrompt, p.silences = s.now, 0
+	}
+	if s.slowAt = never; transit >= minPatience {
+		s.slowAt = s.now
 	}
 	s.backlog.window.Observe(s.now, p.path.Queued(transit))
 }
@@ -218,9 +176,8 @@ func (s *Scheduler) reason(f *fetch) Reason {
 	}
 }
 
-// finish ends a fetch, and returns the lane in which it made room, if any.
-// Only f and the last of s.active change places.
-func (s *Scheduler) finish(f *fetch) *lane {
+// finish ends a fetch. Only f and the last of s.active change places.
+func (s *Scheduler) finish(f *fetch) {
 	for _, a := range f.asks {
 		s.send(a.peer, wire.Message{Kind: wire.Cancel, Name: f.ref.Name})
 	}
@@ -229,7 +186,9 @@ func (s *Scheduler) finish(f *fetch) *lane {
 	s.active[f.position], last.position = last, f.position
 	s.active[end], s.active = nil, s.active[:end]
 	delete(s.fetches, f.ref.Name)
-	return f.leaveLane()
+	f.leaveLane()
+	f.leaveShare()
+	f.readers = nil // it may still be in a guest's queue
 }
 
 func (s *Scheduler) refused(p *peer, name piece.Name, holder string) {
@@ -238,13 +197,13 @@ func (s *Scheduler) refused(p *peer, name piece.Name, holder string) {
 		return
 	}
 	s.retract(p, name)
-	switch {
+	switch _, listed := s.view.Rack(holder); {
 	case p.origin && holder != "":
 		f.lead, f.insist = holder, true
 		f.tried = slices.DeleteFunc(f.tried, func(other *peer) bool { return other == p })
 	case p.origin && !slices.Contains(f.lacking, p):
 		f.lacking = append(f.lacking, p)
-	case s.view.Knows(holder):
+	case listed:
 		f.lead = holder
 	}
 	s.advance(f)

@@ -5,29 +5,28 @@ import (
 	"time"
 
 	"swarmboot/internal/pace"
-	"swarmboot/internal/wire"
 )
 
 const (
-	// A peer that has owed an answer for probeAfter, and given no prompt one, is pinged.
-	probeAfter = 40 * time.Millisecond
-	// A ping is late after three times the usual wait, within these bounds. Origins get longer,
-	// because going round a busy origin only makes the other one busier.
-	minPatience, maxPatience = 100 * time.Millisecond, 600 * time.Millisecond
-	originPatience           = 3
-	// A suspect must answer promptly after its probation, which doubles with each relapse.
-	minProbation, maxProbation = 200 * time.Millisecond, 10 * time.Second
-	shunTime                   = time.Minute
 	// Idle links are pinged together at this interval, to keep their paths warm.
 	keepAlive = 10 * time.Second
-	// A link that leaves a ping unanswered this long is dialled afresh.
-	deadAfter            = 5 * time.Second
-	minRedial, maxRedial = 50 * time.Millisecond, 2 * time.Second
+	// A link that has been pinged and stays wholly silent this long is dialled afresh. The next one
+	// gets twice as long, and so on up to maxSilences times, in case it is this host's link that crawls.
+	deadAfter, maxSilences = 5 * time.Second, 4
+	minRedial, maxRedial   = 50 * time.Millisecond, 2 * time.Second
+	// hurriedDead replaces deadAfter for an origin that keeps a guest waiting: TCP may be backing
+	// off on a path that works again.
+	hurriedDead = time.Second
+	// While a guest's read has nobody left to ask, suspects are pinged and origins dialled this often.
+	hurriedRetry = 100 * time.Millisecond
 	// While hosts pour in, each roster names other neighbours. So they are dialled only when
 	// needed, until the roster has stood this long.
 	rosterSettle = 150 * time.Millisecond
 	// A link to a host that is no neighbour is closed once it has gone unused this long.
-	linger = 30 * time.Second
+	linger = 5 * time.Second
+	// Past this many such links, idle ones are closed at once, and a holder that would need
+	// another is passed over if an origin is trusted.
+	maxStrangers = 32
 )
 
 type linkState uint8
@@ -48,23 +47,16 @@ type peer struct {
 	neighbour bool // in this host's row or column
 	otherRack bool
 
-	state      linkState
-	failures   int           // attempts since the link was last up
-	redialAt   time.Duration // when broken
-	subscribed bool
-	lastAsked  time.Duration
-	path       pace.Path
+	state            linkState
+	failures         int           // attempts since the link was last up
+	silences         int           // links given up as dead since one was last quick or idle
+	brokeAt, backOff time.Duration // when broken
+	subscribed       bool
+	lastUsed         time.Duration // when it last had an open request
+	lastHeard        time.Duration
+	path             pace.Path
 
-	pinged     bool // a ping is unanswered
-	pingedAt   time.Duration
-	pingTook   time.Duration // a recent peak
-	lastPiece  time.Duration // when it last sent one
-	lastPrompt time.Duration // when it last showed that it answers promptly
-
-	suspect      bool
-	suspectedAt  time.Duration
-	probation    time.Duration
-	shunnedUntil time.Duration
+	health
 }
 
 type peerSet struct {
@@ -87,7 +79,7 @@ func (s *Scheduler) peer(addr string) *peer {
 	p := s.peers.byAddr[addr]
 	if p == nil {
 		s.peers.numbered++
-		p = &peer{addr: addr, number: s.peers.numbered, lastAsked: s.now, lastPrompt: never, suspectedAt: never, shunnedUntil: never}
+		p = &peer{addr: addr, number: s.peers.numbered, lastUsed: s.now, health: newHealth()}
 		s.placePeer(p)
 		s.peers.all = append(s.peers.all, p)
 		s.peers.byAddr[addr], s.peers.byNumber[p.number] = p, p
@@ -100,17 +92,12 @@ func (s *Scheduler) inRow(addr string) bool {
 	return p != nil && p.inRow
 }
 
-// trusted reports whether p is expected to answer promptly and truthfully.
-func (s *Scheduler) trusted(p *peer) bool {
-	return p.failures == 0 && !p.suspect && s.now >= p.shunnedUntil
-}
-
 // linkNeighbours marks the links to keep: the origins, the row and the column.
 // Other links stay while they are used.
 func (s *Scheduler) linkNeighbours() {
 	for _, p := range s.peers.all {
 		if !p.neighbour {
-			p.redialAt = 0 // should it now be one, it is dialled at once; others keep their back-off
+			p.backOff = 0 // should it now be one, it is dialled at once; others keep their back-off
 		}
 		p.inRow, p.neighbour = false, p.origin
 		s.placePeer(p)
@@ -150,7 +137,11 @@ func (s *Scheduler) linkUp(p *peer) {
 	}
 	p.state, p.failures, p.lastPrompt = linked, 0, s.now
 	p.pingedAt = s.now // the handshake was not the peer's delay
-	p.suspect = false
+	p.distance = maxPatience
+	s.trust(p)
+	if p.origin {
+		s.ping(p) // to learn its distance before it is busy
+	}
 	s.subscribe(p)
 }
 
@@ -164,7 +155,7 @@ func (s *Scheduler) linkDown(p *peer) {
 	wait := min(maxRedial, minRedial<<min(p.failures, 10))
 	p.state, p.pinged = broken, false
 	p.failures++
-	p.redialAt = s.now + wait/2 + time.Duration(s.config.Random.Int64N(int64(wait/2)))
+	p.brokeAt, p.backOff = s.now, wait/2+time.Duration(s.config.Random.Int64N(int64(wait/2)))
 	for _, f := range slices.Backward(s.active) {
 		if f.dropAsk(p) {
 			s.advance(f)
@@ -172,90 +163,38 @@ func (s *Scheduler) linkDown(p *peer) {
 	}
 }
 
-func (s *Scheduler) ping(p *peer) {
-	if !p.pinged && (p.state == linked || p.state == dialling) {
-		p.pinged, p.pingedAt = true, s.now
-		s.send(p, wire.Message{Kind: wire.Ping})
+// hurried shortens a wait while a guest's read has nobody left to ask.
+func (s *Scheduler) hurried(wait time.Duration) time.Duration {
+	if s.stranded {
+		return min(wait, hurriedRetry)
 	}
+	return wait
 }
 
-// probe checks on a peer that owes an answer. A relay that is only waiting for its own
-// parent answers the ping, and so is not blamed.
-func (s *Scheduler) probe(p *peer) {
-	if !p.suspect && s.now-p.lastPrompt >= probeAfter {
-		s.ping(p)
+func (s *Scheduler) redialAt(p *peer) time.Duration {
+	if p.origin {
+		return p.brokeAt + s.hurried(p.backOff)
 	}
+	return p.brokeAt + p.backOff
 }
 
-func (s *Scheduler) answeredPing(p *peer) {
-	if !p.pinged {
-		return
+// deadAt is when to give up on a link that has been pinged.
+func (s *Scheduler) deadAt(p *peer) time.Duration {
+	limit := deadAfter
+	if p.origin && p.state == linked && p.owesSince != 0 && !s.crawling() {
+		limit = hurriedDead
 	}
-	took, patience := s.now-p.pingedAt, s.patience(p)
-	p.pinged, p.pingTook = false, max(min(took, maxPatience), p.pingTook*3/4)
-	s.peers.usualPing += (min(took, patience) - s.peers.usualPing) / 16
-	if took >= patience {
-		return
-	}
-	if p.suspect {
-		for _, f := range s.active {
-			f.retryAt = min(f.retryAt, s.now) // those that ran out of peers have one again
-		}
-	}
-	p.lastPrompt, p.suspect = s.now, false
+	return max(p.pingedAt, p.lastHeard, s.resumedAt) + limit<<p.silences
 }
 
-// reconsider pings the suspects without waiting for their probation. If the trouble was this
-// host's own link, it suspects everyone, and would go on doing so long after the link recovered.
-func (s *Scheduler) reconsider() {
+// strangers counts the links to hosts that are no neighbours.
+func (s *Scheduler) strangers() (count int) {
 	for _, p := range s.peers.all {
-		if p.suspect {
-			s.ping(p)
+		if !p.neighbour && p.state != unlinked {
+			count++
 		}
 	}
-}
-
-func (s *Scheduler) patience(p *peer) time.Duration {
-	patience := min(max(3*s.peers.usualPing, minPatience), maxPatience)
-	if !p.origin {
-		return patience
-	}
-	// An origin is late only beside the quickest other: when all are slow, moving gains nothing.
-	if p.lastPiece > p.pingedAt {
-		patience *= 2 // the answer is queued behind pieces
-	}
-	quickest := maxPatience
-	for _, other := range s.peers.origins {
-		if other != p && other.state == linked {
-			quickest = min(quickest, s.delay(other))
-		}
-	}
-	return originPatience * max(patience, quickest)
-}
-
-// delay is how long p has lately taken to answer.
-func (s *Scheduler) delay(p *peer) time.Duration {
-	if p.pinged {
-		return max(p.pingTook, s.now-p.pingedAt)
-	}
-	return p.pingTook
-}
-
-// overtaken judges a request whose piece has come from elsewhere. A peer that answers pings but
-// has sent no piece for that long may have a hung disk.
-func (s *Scheduler) overtaken(a ask) {
-	if p := a.peer; s.now-a.at > demandHedge && p.lastPiece < a.at && !p.suspect && s.delay(p) < probeAfter {
-		s.suspect(p)
-	}
-}
-
-// excusePeers discounts time in which this host itself did not run.
-func (s *Scheduler) excusePeers(late time.Duration) {
-	if late > TickInterval {
-		for _, p := range s.peers.all {
-			p.pingedAt = min(s.now, p.pingedAt+late)
-		}
-	}
+	return count
 }
 
 // watchPeers suspects, pardons, redials and forgets peers.
@@ -264,48 +203,46 @@ func (s *Scheduler) watchPeers() {
 	if warm {
 		s.peers.keptAlive = s.now
 	}
-	s.peers.all = slices.DeleteFunc(s.peers.all, s.forget)
+	surplus := s.strangers() - maxStrangers
+	s.peers.all = slices.DeleteFunc(s.peers.all, func(p *peer) bool {
+		unused := s.now - p.lastUsed
+		if p.neighbour || s.now < p.shunnedUntil || unused == 0 || unused < linger && surplus <= 0 {
+			return false
+		}
+		if p.state != unlinked {
+			surplus--
+		}
+		s.forget(p)
+		return true
+	})
 	for _, p := range s.peers.all {
 		switch {
-		case p.neighbour && (p.state == broken && s.now >= p.redialAt || p.state == unlinked && s.now >= s.peers.linkAt):
+		case p.neighbour && (p.state == broken && s.now >= s.redialAt(p) || p.state == unlinked && s.now >= s.peers.linkAt):
 			s.dial(p)
-		case p.state == broken && s.now >= p.redialAt:
+		case p.state == broken && s.now >= s.redialAt(p):
 			p.state, p.failures, p.suspect = unlinked, 0, false // it is dialled again when it is next needed
 			s.world.HangUp(p.addr)
-		case p.pinged && s.now-p.pingedAt >= deadAfter:
+		case p.pinged && s.now >= s.deadAt(p):
+			if p.state == linked {
+				p.silences = min(p.silences+1, maxSilences)
+			}
 			s.world.HangUp(p.addr)
 			s.linkDown(p)
-		case p.pinged && !p.suspect && s.now-p.pingedAt >= s.patience(p):
-			s.suspect(p)
-		case p.suspect && s.now-max(p.suspectedAt, p.pingedAt) >= p.probation, warm && !p.suspect:
-			s.ping(p)
+		default:
+			if s.judge(p); warm && !p.suspect {
+				s.ping(p)
+			}
 		}
 	}
 }
 
-func (s *Scheduler) suspect(p *peer) {
-	if s.now-p.suspectedAt > 2*maxProbation {
-		p.probation = 0
-	}
-	p.suspect, p.suspectedAt = true, s.now
-	p.probation = min(max(2*p.probation, minProbation), maxProbation)
-}
-
-// forget drops a peer that is neither a neighbour nor in use, and reports whether it did.
-func (s *Scheduler) forget(p *peer) bool {
-	if p.neighbour || s.now-p.lastAsked < linger || s.now < p.shunnedUntil {
-		return false
-	}
+// forget drops a peer that has no open request.
+func (s *Scheduler) forget(p *peer) {
 	if p.state != unlinked {
 		s.world.HangUp(p.addr)
 	}
-	p.state, p.failures = broken, 1
-	for _, f := range s.active {
-		f.dropAsk(p)
-	}
 	delete(s.peers.byAddr, p.addr)
 	delete(s.peers.byNumber, p.number)
-	return true
 }
 
 // nextPeerEvent is when watchPeers next has something to do.
@@ -316,9 +253,9 @@ func (s *Scheduler) nextPeerEvent() time.Duration {
 		case p.state == unlinked && p.neighbour:
 			next = min(next, s.peers.linkAt)
 		case p.state == broken:
-			next = min(next, p.redialAt)
+			next = min(next, s.redialAt(p))
 		case p.pinged && p.suspect:
-			next = min(next, p.pingedAt+deadAfter)
+			next = min(next, s.deadAt(p))
 		case p.pinged:
 			next = min(next, p.pingedAt+s.patience(p))
 		case p.suspect:

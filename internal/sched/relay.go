@@ -19,6 +19,7 @@ const (
 type waiter struct {
 	client       Client
 	urgency      piece.Urgency
+	guest        wire.Guest
 	held         bool // it may wait only for a piece on its way from an origin
 	since, until time.Duration
 }
@@ -31,8 +32,8 @@ func (s *Scheduler) Requested(c Client, m *wire.Message) {
 		s.serve(c, m)
 	case wire.Promote:
 		if f, i := s.waiterOf(c, m.Name); i >= 0 {
-			f.waiters[i].urgency = min(f.waiters[i].urgency, m.Urgency)
-			s.promote(f, m.Urgency)
+			f.waiters[i].urgency, f.waiters[i].guest = min(f.waiters[i].urgency, m.Urgency), m.Guest
+			s.promote(f, m.Urgency, m.Guest)
 		}
 	case wire.Cancel:
 		if f, i := s.waiterOf(c, m.Name); i >= 0 {
@@ -75,13 +76,13 @@ func (s *Scheduler) serve(c Client, m *wire.Message) {
 		refuse(c, m.Name, s.advertiser(m.Name))
 		return
 	}
-	f := s.fetchFor(m.Ref(), m.Urgency)
+	f := s.fetchFor(m.Ref(), m.Urgency, m.Guest)
 	if s.inRow(c.Addr()) && len(f.tried) == 0 {
 		// The sender has given up on the row's earlier delegates. Finding out why would take as long again.
 		f.route = slices.DeleteFunc(f.route, s.inRow)
 	}
 	s.relayed[c]++
-	f.waiters = append(f.waiters, waiter{c, m.Urgency, m.Mode != wire.Routed, s.now, s.now + min(m.Time, maxWait)})
+	f.waiters = append(f.waiters, waiter{c, m.Urgency, m.Guest, m.Mode != wire.Routed, s.now, s.now + min(m.Time, maxWait)})
 	s.advance(f)
 }
 

@@ -59,7 +59,7 @@ func newStage() *stage {
 	s.sched.SetGrid(roster(strings.Fields("a0 a1 a2 a3 b1 b2 b3 b4 c1 c2 c3 c4")...))
 	s.run(time.Second, false)
 	s.start = s.now
-	for _, word := range strings.Fields("ask promote cancel complain deliver fail send refuse tell answer status") {
+	for word := range strings.FieldsSeq("ask promote cancel complain deliver fail send refuse tell answer status") {
 		s.shown[word] = true
 	}
 	return s
@@ -141,6 +141,8 @@ func (s *stage) do(st step) error {
 		s.note(piece.Name{}, "status is: suspects %v, %d waiting, backlog %d, %d links", status.Suspects, len(status.Waiting), status.Backlog, status.Links)
 	case "prefetch":
 		s.sched.Prefetch(uint64(st.number("tag", 0)), refs, urgency)
+	case "guess":
+		s.sched.Prefetch(piece.Guess, refs, urgency)
 	case "forget":
 		s.sched.Forget(uint64(st.number("tag", 0)))
 	case "expect":

@@ -8,6 +8,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/zeebo/xxh3"
+
 	"swarmboot/internal/grid"
 	"swarmboot/internal/piece"
 	"swarmboot/internal/recent"
@@ -68,15 +70,18 @@ type Scheduler struct {
 	view   grid.View
 	column []string
 
-	now      time.Duration // of the event in hand
-	nextTick time.Duration
-	message  wire.Message // scratch space for sending
+	now       time.Duration // of the event in hand
+	nextTick  time.Duration
+	resumedAt time.Duration // when this host last ran again after a pause
+	message   wire.Message  // scratch space for sending
 
 	peers       peerSet
 	fetches     map[piece.Name]*fetch
 	active      []*fetch // the values of fetches
 	backlog     backlog
-	hedges      float64        // how many may be sent now
+	shares      []*share       // of the guests that wait
+	firstGuest  wire.Guest     // the label of guest 0, which differs from host to host
+	stranded    bool           // at the last tick, a guest's read had nobody left to ask
 	relayed     map[Client]int // how many waiters each client has
 	subscribers []Client
 	holders     recent.Map[[2]uint32] // by piece key: the numbers of two peers that advertised it
@@ -84,6 +89,7 @@ type Scheduler struct {
 	needs       recent.Map[uint8]     // by piece key: how many hosts have needed it
 	lastDemand  time.Duration         // when this host's guests last missed a piece
 	lastBusy    time.Duration         // when anything but Idle work was last asked for or of this host
+	slowAt      time.Duration         // when a piece last came slowly, unless a quick answer has come since
 	counts      Counts
 }
 
@@ -101,16 +107,16 @@ const never = -1000 * time.Hour
 func New(config Config, world World) *Scheduler {
 	s := &Scheduler{
 		config: config, world: world, now: world.Now(), view: grid.New(nil).View(config.Self),
-		peers:   newPeerSet(),
-		fetches: map[piece.Name]*fetch{},
-		backlog: newBacklog(),
-		hedges:  maxHedges,
-		relayed: map[Client]int{},
+		peers:      newPeerSet(),
+		fetches:    map[piece.Name]*fetch{},
+		backlog:    newBacklog(),
+		firstGuest: wire.Guest(xxh3.HashString(config.Self)),
+		relayed:    map[Client]int{},
 
-		holders:    recent.Map[[2]uint32]{Limit: 128 << 10},
-		expected:   recent.Map[struct{}]{Limit: 128 << 10},
-		needs:      recent.Map[uint8]{Limit: 32 << 10},
-		lastDemand: never, lastBusy: never,
+		holders:  recent.Map[[2]uint32]{Limit: 128 << 10},
+		expected: recent.Map[struct{}]{Limit: 128 << 10},
+		needs:    recent.Map[uint8]{Limit: 32 << 10},
+		slowAt:   never, lastDemand: never, lastBusy: never,
 	}
 	for _, addr := range slices.Compact(slices.Sorted(slices.Values(config.Origins))) {
 		p := s.peer(addr)
@@ -136,11 +142,12 @@ func (s *Scheduler) SetGrid(g *grid.Grid) {
 func (s *Scheduler) Received(addr string, m *wire.Message) {
 	s.begin()
 	p := s.peers.byAddr[addr]
+	p.lastHeard = s.now
 	switch m.Kind {
 	case wire.Hello:
 		s.linkUp(p)
 	case wire.Pong:
-		s.answeredPing(p)
+		s.answeredPing(p, m.Size > 0)
 	case wire.Piece:
 		s.arrived(p, m)
 	case wire.Refuse:
@@ -155,13 +162,14 @@ func (s *Scheduler) Received(addr string, m *wire.Message) {
 
 // Tick does what time alone makes due.
 func (s *Scheduler) Tick() {
-	s.now = s.world.Now()
-	s.excusePeers(s.now - s.nextTick)
-	s.hedges = min(maxHedges, s.hedges+hedgesPerTick)
+	s.readClock()
+	s.examine()
 	s.watchPeers()
 	for _, f := range slices.Backward(s.active) {
 		s.review(f)
 	}
+	s.stranded = slices.ContainsFunc(s.active, func(f *fetch) bool { return f.guestWaits && f.retryAt != 0 })
+	s.admitAll()
 	s.pump()
 	s.nextTick = s.now + TickInterval
 	if len(s.active) == 0 && s.backlog.queued == 0 {
@@ -172,10 +180,17 @@ func (s *Scheduler) Tick() {
 
 // begin starts on an event that may bring work, and so a need to watch the time.
 func (s *Scheduler) begin() {
-	s.now = s.world.Now()
+	s.readClock()
 	if s.nextTick == 0 || s.nextTick > s.now+TickInterval {
 		s.nextTick = s.now + TickInterval
 		s.world.WakeAt(s.nextTick)
+	}
+}
+
+// readClock also tells from a late tick that this host was paused.
+func (s *Scheduler) readClock() {
+	if s.now = s.world.Now(); s.now-max(s.nextTick, s.resumedAt) > probeAfter {
+		s.resumedAt = s.now
 	}
 }
 

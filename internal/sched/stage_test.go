@@ -161,7 +161,7 @@ func (s *stage) Send(addr string, m *wire.Message) {
 			how += fmt.Sprint(", for ", m.Time)
 		}
 		if s.shown["guests"] {
-			how += fmt.Sprint(", guest ", m.Guest)
+			how += fmt.Sprint(", guest ", s.guest(m.Guest))
 		}
 		s.note(name, "ask %s (%s)", addr, how)
 		a.asked(m.Name, m.Mode)
@@ -185,10 +185,18 @@ func (s *stage) Send(addr string, m *wire.Message) {
 	}
 }
 
+// guest names this host's guests by their numbers.
+func (s *stage) guest(label wire.Guest) string {
+	if own := label - s.sched.firstGuest; own < 100 {
+		return fmt.Sprint(own, " of ", self)
+	}
+	return fmt.Sprint(label)
+}
+
 func (a *actor) asked(name piece.Name, mode wire.Mode) {
 	switch {
 	case a.does == "refuses" || a.does == "redirects" && mode != wire.Insist:
-		a.answer(a.delay, wire.Message{Kind: wire.Refuse, Name: name, Addr: a.holder})
+		a.answer(a.delay, wire.Message{Kind: wire.Refuse, Name: name, Addr: strings.Replace(a.holder, "*", a.names[name], 1)})
 	case a.does == "lies":
 		a.after(a.delay, func() { a.sched.Forged(a.addr, name) })
 	case a.does == "serves" || a.does == "redirects" || a.does == "relays":
@@ -212,7 +220,7 @@ func (a *actor) Addr() string { return a.addr }
 
 func (a *actor) Upload(ref piece.Ref, urgency piece.Urgency, guest wire.Guest, _ []byte, _ time.Duration) {
 	if a.shown["guests"] {
-		a.note(ref.Name, "send to %s (%s, guest %d)", a.addr, urgencies[urgency], guest)
+		a.note(ref.Name, "send to %s (%s, guest %s)", a.addr, urgencies[urgency], a.guest(guest))
 	} else {
 		a.note(ref.Name, "send to %s (%s)", a.addr, urgencies[urgency])
 	}

@@ -41,7 +41,7 @@ func (s *Scheduler) Status() Status {
 		if f.lane != nil {
 			status.Backlog++
 		}
-		if f.insistAt != 0 && len(status.Waiting) < maxWaits {
+		if f.guestWaits && len(status.Waiting) < maxWaits {
 			wait := Wait{Piece: f.ref.Name, For: s.now - f.started, Asked: []string{}}
 			for _, a := range f.asks {
 				wait.Asked = append(wait.Asked, a.peer.addr)

@@ -3,7 +3,9 @@
 package sim
 
 import (
+	"cmp"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"time"
 
@@ -56,7 +58,7 @@ func New(config Config) *Farm {
 
 // Boot schedules a guest.
 func (f *Farm) Boot(boot Boot) {
-	g := &guest{Boot: boot, id: uint32(len(f.guests) + 1), host: f.hosts[boot.Host]}
+	g := &guest{Boot: boot, id: cmp.Or(boot.VM, math.MaxUint32-uint32(len(f.guests))), host: f.hosts[boot.Host]}
 	f.guests, g.host.guests = append(f.guests, g), append(g.host.guests, g)
 	f.booting++
 	f.at(boot.Start, func() { g.host.run(g.begin) })

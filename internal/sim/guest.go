@@ -9,7 +9,9 @@ import (
 
 // Boot is one guest's work.
 type Boot struct {
-	Host  int
+	Host int
+	// VM, unless 0, is shared by boots on one host that stand for one guest's reads in flight.
+	VM    uint32
 	Start time.Duration
 	// Plan is prefetched from the start.
 	Plan []piece.Ref
@@ -102,10 +104,10 @@ func (g *guest) ask() {
 		}
 	}
 	if len(g.read.Ahead) > 0 {
-		h.sched.Prefetch(0, g.read.Ahead, piece.Soon)
+		h.sched.Prefetch(piece.Guess, g.read.Ahead, piece.Soon)
 	}
 	if len(g.read.Later) > 0 {
-		h.sched.Prefetch(0, g.read.Later, piece.Bulk)
+		h.sched.Prefetch(piece.Guess, g.read.Later, piece.Bulk)
 	}
 	g.Deliver(nil, false)
 }

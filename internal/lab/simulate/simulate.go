@@ -17,6 +17,7 @@ import (
 
 const (
 	origins = 2
+	outage  = 2 * time.Second
 	grace   = 10 * time.Minute // of simulated time, after the last guest's start
 )
 
@@ -30,6 +31,9 @@ type Farm struct {
 	Attach     time.Duration `json:"attach_ns" default:"0s" help:"From a guest's start to its first request."`
 	Flush      time.Duration `json:"flush_ns" default:"0s" help:"What a guest's flush takes."`
 
+	Fail   string        `json:"fail" default:"none" enum:"none,kill,pause" help:"What befalls a tenth of the hosts, for 2 s, and one origin, for good: ${enum}."`
+	FailAt time.Duration `json:"fail_at_ns" default:"1s" help:"When it does."`
+
 	CPUMessage  time.Duration `json:"cpu_message_ns" name:"cpu-message" default:"0s" help:"A host's processor time for each message or guest's request."`
 	CPUSent     time.Duration `json:"cpu_sent_ns" name:"cpu-sent" default:"0s" help:"The same for each MB sent."`
 	CPUReceived time.Duration `json:"cpu_received_ns" name:"cpu-received" default:"0s" help:"The same for each MB received."`
@@ -42,7 +46,7 @@ func (f Farm) check(w *workload.Workload) error {
 		return errors.New("want at least 1 host in a rack, and 0 to 100 training boots")
 	case !(f.HostMbit >= 1 && f.OriginMbit >= 1):
 		return errors.New("a link needs at least 1 Mb/s")
-	case min(f.RoundTrip, f.Attach, f.Flush, f.CPUMessage, f.CPUSent, f.CPUReceived, f.CPURead) < 0:
+	case min(f.FailAt, f.RoundTrip, f.Attach, f.Flush, f.CPUMessage, f.CPUSent, f.CPUReceived, f.CPURead) < 0:
 		return errors.New("no time may be negative")
 	case w.Depth != 1:
 		return errors.New("a simulated guest has one read in flight: leave out --depth")
@@ -57,7 +61,7 @@ type Result struct {
 	Unfinished         int           `json:"unfinished"`
 	SlowestBoot        float64       `json:"slowest_boot_s"`
 	MedianBoot         float64       `json:"median_boot_s"`
-	SlowestRead        float64       `json:"slowest_read_s"`
+	SlowestRead        float64       `json:"slowest_read_s"` // on a host that did not fail
 	OriginsSent        int64         `json:"origins_sent"`
 	OriginOverDistinct float64       `json:"origin_over_distinct"`
 	RackEntries        float64       `json:"rack_entries_per_piece"`
@@ -102,11 +106,31 @@ func Run(ctx context.Context, w *workload.Workload, f Farm) (*Result, error) {
 		needed.add(t, boot.Host/f.RackSize)
 		farm.Boot(boot)
 	}
+	f.breakDown(farm, w.Hosts)
 	end := farm.Run(w.Spread+grace, 0)
 	if ctx.Err() != nil {
 		return nil, ctx.Err()
 	}
 	return summarize(w.Spec, f, end, needed), nil
+}
+
+// fails reports whether a host is one of the tenth, which are spread over racks and places in them.
+func (f Farm) fails(host int) bool {
+	return (f.Fail == "kill" || f.Fail == "pause") && host%10 == host/10%10
+}
+
+func (f Farm) breakDown(farm *sim.Farm, hosts int) {
+	harm := map[string]func(int){"kill": func(n int) { farm.Kill(n, false) }, "pause": farm.Pause}[f.Fail]
+	if harm == nil {
+		return
+	}
+	farm.At(f.FailAt, func() { harm(hosts) })
+	for n := range hosts {
+		if f.fails(n) {
+			farm.At(f.FailAt, func() { harm(n) })
+			farm.At(f.FailAt+outage, func() { farm.Repair(n) })
+		}
+	}
 }
 
 func summarize(w workload.Spec, f Farm, end sim.Result, needed *needs) *Result {
@@ -117,11 +141,13 @@ func summarize(w workload.Spec, f Farm, end sim.Result, needed *needs) *Result {
 		UploadOverMean:     float64(end.LargestSent) * float64(w.Hosts) / float64(max(1, end.HostsSent)),
 	}
 	var boots []float64
-	for _, boot := range end.Boots {
+	for i, boot := range end.Boots {
 		if !boot.Finished {
 			r.Unfinished, boot.Took = r.Unfinished+1, grace
 		}
-		boots, r.SlowestRead = append(boots, (f.Attach+boot.Took).Seconds()), max(r.SlowestRead, boot.SlowestRead.Seconds())
+		if boots = append(boots, (f.Attach + boot.Took).Seconds()); !f.fails(i / w.Guests) {
+			r.SlowestRead = max(r.SlowestRead, boot.SlowestRead.Seconds())
+		}
 	}
 	slices.Sort(boots)
 	r.MedianBoot, r.SlowestBoot = boots[len(boots)/2], boots[len(boots)-1]

@@ -1,0 +1,78 @@
+package sched
+
+import (
+	"slices"
+	"time"
+
+	"swarmboot/internal/wire"
+)
+
+// A deadline catches what health cannot see: a route on which every peer seems to be at work.
+const (
+	// readDeadline runs from the start of a guest's read, across its index pages and pieces.
+	readDeadline = 400 * time.Millisecond
+	// fetchDeadline is for prefetch, and for what is relayed: the guest's own host keeps its deadline.
+	fetchDeadline = 3 * time.Second
+	// Both grow by this many times the origins' queue. Asking a busy origin for second copies would make all reads late.
+	queueWeight = 8
+)
+
+// startDeadline notes that a guest on this host waits for the fetch, in a read that began at since.
+// However old the read, each of its pieces gets a moment on its route.
+func (s *Scheduler) startDeadline(f *fetch, since time.Duration) {
+	if since = max(since, s.now-readDeadline+minPatience); !f.guestWaits {
+		f.guestWaits, f.since = true, since
+	} else {
+		f.since = min(f.since, since)
+	}
+}
+
+// keepDeadline asks one more peer each time that a deadline passes: for a guest, an origin if it can.
+func (s *Scheduler) keepDeadline(f *fetch) {
+	limit, age := fetchDeadline, s.now-f.since
+	if f.guestWaits {
+		limit = readDeadline
+	}
+	if f.urgency == queued || age < limit/2 {
+		return
+	}
+	for _, p := range s.peers.origins {
+		s.probe(p) // so that their queues are known in time
+	}
+	if age < limit+queueWeight*s.originQueue() {
+		return
+	}
+	f.since = s.now
+	if p := s.origin(f, true); p != nil && f.guestWaits {
+		s.ask(f, p, wire.Insist)
+	} else if s.hopeful(f) {
+		s.askNext(f)
+	}
+}
+
+// originQueue is how long answers wait at the least busy of the trusted origins.
+func (s *Scheduler) originQueue() time.Duration {
+	shortest := time.Duration(-1)
+	for _, p := range s.peers.origins {
+		if queue := max(0, max(p.pingTook, s.lag(p))-p.distance); s.trusted(p) && (shortest < 0 || queue < shortest) {
+			shortest = queue
+		}
+	}
+	return max(shortest, 0)
+}
+
+// dismissReaders fails the readers whose patience has run out. It runs only while no origin that
+// may have the piece is linked, and not while this host's own link crawls, so a long queue fails nobody.
+func (s *Scheduler) dismissReaders(f *fetch) {
+	hope := slices.ContainsFunc(s.peers.origins, func(p *peer) bool {
+		return (p.state == linked || s.crawling()) && !slices.Contains(f.lacking, p)
+	})
+	for i := len(f.readers) - 1; i >= 0; i-- {
+		if r := &f.readers[i]; hope {
+			r.hopeAt = s.now
+		} else if s.config.Patience > 0 && s.now-r.hopeAt >= s.config.Patience {
+			r.Fail()
+			f.dropReader(i)
+		}
+	}
+}
