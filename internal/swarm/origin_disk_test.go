@@ -9,6 +9,7 @@ import (
 	"swarmboot/internal/keys"
 	"swarmboot/internal/link"
 	"swarmboot/internal/piece"
+	"swarmboot/internal/seed"
 	"swarmboot/internal/upload"
 	"swarmboot/internal/wire"
 )
@@ -56,5 +57,17 @@ func TestALinkReadsTheDiskInParallelAndStillAnswersPings(t *testing.T) {
 	caller.Send(&wire.Message{Kind: wire.Ping})
 	for range upload.MaxParked {
 		await("a piece", pieces)
+	}
+}
+
+// The first copy of every piece is damaged, and only Read, which hashes, finds the second.
+func TestAComplaintMakesAnOriginCheckWhatItSends(t *testing.T) {
+	f := newFarm(t)
+	origin := f.originOf(seed.Config{Read: f.honest, Log: quiet, TryRead: func(name piece.Name, buf []byte) ([]byte, bool) {
+		return append(buf[:0], f.pieces[name][1:]...), true
+	}})
+	f.readAll(f.hosts(1, 10*time.Second))
+	if wrong := int(origin.Stats().Pieces) - len(f.refs); wrong < 1 || wrong > 5 {
+		t.Errorf("%d wrong pieces were sent; want the first, and few more", wrong)
 	}
 }

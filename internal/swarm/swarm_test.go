@@ -69,9 +69,13 @@ func (f *farm) honest(name piece.Name) ([]byte, error) {
 }
 
 func (f *farm) origin(read func(piece.Name) ([]byte, error)) *seed.Server {
+	return f.originOf(seed.Config{Read: read, Log: quiet})
+}
+
+func (f *farm) originOf(pieces seed.Config) *seed.Server {
 	config := must(f.ring.Server(keys.Origin))
 	listener := link.Listen(must(net.Listen("tcp", "127.0.0.1:0")), f.ring, config)
-	server := seed.New(seed.Config{Read: read, Log: quiet})
+	server := seed.New(pieces)
 	go func() {
 		for conn, err := listener.Accept(); err == nil; conn, err = listener.Accept() {
 			go server.ServeConn(conn.(*tls.Conn))
