@@ -32,7 +32,7 @@ type publishCommand struct {
 	Key string   `default:"/etc/swarmboot/swarm.key" placeholder:"FILE" help:"With --to: a publisher key or the farm key (default: ${default})."`
 
 	Format         publish.Format `env:"SWARMBOOT_IMAGE_FORMAT" config:"table" placeholder:"raw|qcow2" help:"How the file holds its disk. Without it, a file that could be either is refused."`
-	Codec          string         `enum:"zstd,lz4" default:"zstd" help:"How new pieces are compressed: zstd sends fewer bytes, and lz4 costs hosts less CPU."`
+	Codec          string         `enum:"zstd,zstd-small,lz4" default:"zstd" help:"How new pieces are compressed: ${enum}. zstd-small sends the fewest bytes, and lz4 costs hosts the least CPU."`
 	Parent         string         `placeholder:"NAME" help:"The image whose boots predict this one's (default: the one that it shares most with)."`
 	SHA256         piece.Name     `name:"sha256" env:"SWARMBOOT_SHA256" placeholder:"HEX" help:"Refuse the input file unless it has this checksum."`
 	Size           config.Size    `placeholder:"SIZE" help:"Refuse a disk of any other size. A pipe needs this or --sha256, unless its content states its length."`
@@ -40,7 +40,7 @@ type publishCommand struct {
 	AllowTruncated bool           `help:"Accept a disk that is shorter than its partition table or file system says."`
 }
 
-var codecs = map[string]piece.Codec{"zstd": piece.Zstd, "lz4": piece.LZ4}
+var codecs = map[string]piece.Codec{"zstd": piece.Zstd, "zstd-small": piece.ZstdSmall, "lz4": piece.LZ4}
 
 // Validate is called by the parser. A --store that was typed overrides origins from the config file or the environment.
 func (c *publishCommand) Validate(ctx *kong.Context) error {

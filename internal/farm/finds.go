@@ -19,7 +19,7 @@ type Finds []store.Found
 
 const (
 	contentBytes = len(store.Content{}.Hint) + len(store.Content{}.Hash)
-	foundBytes   = len(piece.Name{}) + 4 + 1 + 1
+	foundBytes   = len(piece.Name{}) + 4 + 1
 )
 
 // MarshalText implements encoding.TextMarshaler.
@@ -42,10 +42,10 @@ func (list *Contents) UnmarshalText(text []byte) (err error) {
 func (list Finds) MarshalText() ([]byte, error) {
 	return packList(list, foundBytes, func(data []byte, f store.Found) []byte {
 		data = binary.BigEndian.AppendUint32(append(data, f.Ref.Name[:]...), f.Ref.Size)
-		if f.Seen {
-			return append(data, 1, byte(f.Codec))
+		if f.Held {
+			return append(data, 1)
 		}
-		return append(data, 0, 0)
+		return append(data, 0)
 	})
 }
 
@@ -53,7 +53,7 @@ func (list Finds) MarshalText() ([]byte, error) {
 func (list *Finds) UnmarshalText(text []byte) (err error) {
 	*list, err = unpackList(text, foundBytes, func(data []byte) (f store.Found) {
 		data = data[copy(f.Ref.Name[:], data):]
-		f.Ref.Size, f.Seen, f.Codec = binary.BigEndian.Uint32(data), data[4] != 0, piece.Codec(data[5])
+		f.Ref.Size, f.Held = binary.BigEndian.Uint32(data), data[4] != 0
 		return f
 	})
 	return err

@@ -1,6 +1,7 @@
 package farm
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -73,7 +74,7 @@ func (c *Client) startTransfer(ctx context.Context, origins []string) (*transfer
 	return u, nil
 }
 
-// Find returns the pieces that every origin has just read and found to hold these contents.
+// Find counts a piece as held if every origin has just read it, and found it to have the content.
 func (u *transfer) Find(contents ...store.Content) []store.Found {
 	agreed := make([]store.Found, len(contents))
 	if len(contents) == 0 {
@@ -94,11 +95,8 @@ func (u *transfer) Find(contents ...store.Content) []store.Found {
 	copy(agreed, replies[0])
 	for _, finds := range replies[1:] {
 		for i, found := range finds {
-			if found.Ref != agreed[i].Ref {
-				agreed[i].Ref = piece.Ref{}
-			}
-			if !agreed[i].Seen {
-				agreed[i].Seen, agreed[i].Codec = found.Seen, found.Codec
+			if found != agreed[i] {
+				agreed[i] = store.Found{Ref: cmp.Or(agreed[i].Ref, found.Ref)}
 			}
 		}
 	}

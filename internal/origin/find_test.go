@@ -24,7 +24,7 @@ func TestContentIsFoundOnlyIfEveryOriginHasThoseVeryBytes(t *testing.T) {
 	check(t, err)
 	defer u.Close()
 	finds := u.Find(store.Describe(tinyImage), store.Describe(other), store.Content{Hint: store.Describe(tinyImage).Hint})
-	if !r.origins[1].store.Has(finds[0].Ref.Name) || finds[1] != (store.Found{Seen: true, Codec: piece.LZ4}) || finds[2].Ref != (piece.Ref{}) {
+	if !finds[0].Held || !r.origins[1].store.Has(finds[0].Ref.Name) || finds[1].Held || finds[1].Ref.Name != piece.Sum(theirs) || finds[2].Held {
 		t.Errorf("found %v", finds)
 	}
 }

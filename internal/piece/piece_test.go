@@ -27,7 +27,7 @@ func TestEncodingIsReversibleBoundedAndRepeatable(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		plain := sample(rapid.Uint64().Draw(t, "seed"), rapid.IntRange(0, MaxPlain).Draw(t, "length"),
 			rapid.SampledFrom([]int{1, 16, 250, 256}).Draw(t, "letters"))
-		codec := rapid.SampledFrom([]Codec{Raw, Zstd, LZ4}).Draw(t, "codec")
+		codec := rapid.SampledFrom([]Codec{Raw, Zstd, ZstdSmall, LZ4}).Draw(t, "codec")
 		stored := codec.Encode(nil, plain)
 		if len(stored) > len(plain)+1 {
 			t.Fatalf("%d bytes grew to %d", len(plain), len(stored))

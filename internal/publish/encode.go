@@ -145,20 +145,31 @@ func (s *segment) process(ctx context.Context, in *input, codec piece.Codec, to 
 
 func (s *segment) store(plain []byte, content store.Content, found store.Found, codec piece.Codec, to Destination) (piece.Ref, error) {
 	s.counts.Data += int64(len(plain))
-	if found.Ref != (piece.Ref{}) {
+	if found.Held {
 		s.counts.Known += int64(len(plain))
 		return found.Ref, nil
 	}
-	if found.Seen { // a piece that is damaged, or that only some origins have, keeps its name
-		codec = found.Codec
-	}
-	stored := codec.Encode(s.stored[:], plain)
-	ref := piece.Ref{Name: piece.Sum(stored), Size: uint32(len(stored))}
+	stored, ref := s.compress(plain, codec, found.Ref)
 	if decoded, err := piece.Decode(s.plain[:], stored); err != nil || !bytes.Equal(decoded, plain) {
 		return ref, fmt.Errorf("a piece near offset %d does not decode to what was encoded; suspect this machine's memory", s.offset)
 	}
 	s.counts.Added += int64(len(stored))
 	return ref, to.Add(ref.Name, stored, content)
+}
+
+// compress first tries to make an earlier piece again, so that one that is damaged, or that only some origins have, keeps its name.
+func (s *segment) compress(plain []byte, codec piece.Codec, earlier piece.Ref) (stored []byte, ref piece.Ref) {
+	codecs := []piece.Codec{codec}
+	if earlier != (piece.Ref{}) {
+		codecs = []piece.Codec{piece.Raw, piece.Zstd, piece.ZstdSmall, piece.LZ4, codec}
+	}
+	for _, codec := range codecs {
+		stored = codec.Encode(s.stored[:], plain)
+		if ref = (piece.Ref{Name: piece.Sum(stored), Size: uint32(len(stored))}); ref == earlier {
+			break
+		}
+	}
+	return stored, ref
 }
 
 // assemble builds the index from the segments, in order. size is negative for a stream.
@@ -168,7 +179,7 @@ func assemble(ctx context.Context, segments <-chan *segment, free chan<- *buffer
 	builder := index.NewBuilder(func(name piece.Name, stored []byte) error {
 		plain, err := piece.Decode(nil, stored)
 		content := store.Describe(plain)
-		if err != nil || to.Find(content)[0].Ref.Name == name {
+		if err != nil || to.Find(content)[0] == (store.Found{Ref: piece.Ref{Name: name, Size: uint32(len(stored))}, Held: true}) {
 			return err
 		}
 		progress.Added += int64(len(stored))

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"math/rand/v2"
 	"os"
@@ -207,17 +208,23 @@ func TestTheNextReleaseReusesMovedContent(t *testing.T) {
 }
 
 func TestPublishingAgainRepairsDamagedPiecesInTheirOwnCodec(t *testing.T) {
-	disk, data := crashfs.New(1), content(1, 1<<20)
-	mustRun(t, disk, Config{Name: "a", Stream: bytes.NewReader(data), Codec: piece.Zstd})
-	packs, err := disk.ReadDir("store/packs")
-	must(t, err)
-	path := "store/packs/" + packs[0].Name()
-	pack, err := vfs.ReadFile(disk, path)
-	must(t, err)
-	pack[30]++
-	must(t, vfs.ReplaceFile(disk, path, pack, 0o666))
-	mustRun(t, disk, stream("a", data))
-	mustHold(t, disk, "a", data)
+	var data []byte
+	for i := range 1 << 16 {
+		data = fmt.Appendf(data, "%016x", i*i)
+	}
+	for _, codec := range []piece.Codec{piece.Zstd, piece.ZstdSmall, piece.LZ4} {
+		disk := crashfs.New(1)
+		mustRun(t, disk, Config{Name: "a", Stream: bytes.NewReader(data), Codec: codec})
+		packs, err := disk.ReadDir("store/packs")
+		must(t, err)
+		path := "store/packs/" + packs[0].Name()
+		pack, err := vfs.ReadFile(disk, path)
+		must(t, err)
+		pack[30]++
+		must(t, vfs.ReplaceFile(disk, path, pack, 0o666))
+		mustRun(t, disk, stream("a", data))
+		mustHold(t, disk, "a", data)
+	}
 }
 
 func TestFailuresLeaveNothingHalfMade(t *testing.T) {

@@ -53,13 +53,11 @@ func (f *Finder) Close() { f.release() }
 
 // Found is what a store has of some content.
 type Found struct {
-	Ref piece.Ref // of a sound piece, or zero
-	// If Seen, the content seems to have been stored with Codec. Using that again gives the same name.
-	Seen  bool
-	Codec piece.Codec
+	Ref  piece.Ref // of a piece that seems to have it, or zero
+	Held bool      // the piece is sound, and has it
 }
 
-// Find looks for a piece that it has just read, and found to hold this content. It is safe for concurrent use.
+// Find reads the pieces that may have some content, until one does. It is safe for concurrent use.
 func (f *Finder) Find(c Content) (found Found) {
 	buf := buffers.Get().(*buffer)
 	defer buffers.Put(buf)
@@ -75,9 +73,7 @@ func (f *Finder) Find(c Content) (found Found) {
 			continue
 		}
 		stored, err := f.store.files.read(f.store.fs, p, at, buf[:])
-		if err == nil {
-			found.Seen, found.Codec = true, piece.Codec(stored[0])
-		}
+		found.Ref = piece.Ref{Name: row.name, Size: row.size}
 		switch {
 		case err == nil && row.seal == sealOf(row.name, stored, c):
 		case err != nil || piece.Sum(stored) != row.name:
@@ -87,7 +83,7 @@ func (f *Finder) Find(c Content) (found Found) {
 			continue
 		}
 		f.store.bad.Delete(at) // or it would be neither sent again nor counted as held
-		found.Ref = piece.Ref{Name: row.name, Size: row.size}
+		found.Held = true
 		break
 	}
 	return found

@@ -13,7 +13,10 @@ func find(t *testing.T, s *Store, c Content) piece.Ref {
 	finder, err := s.NewFinder(t.Context())
 	must(t, err)
 	defer finder.Close()
-	return finder.Find(c).Ref
+	if found := finder.Find(c); found.Held {
+		return found.Ref
+	}
+	return piece.Ref{}
 }
 
 func TestFinderReturnsOnlySoundPieces(t *testing.T) {

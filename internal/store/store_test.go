@@ -171,7 +171,7 @@ func TestAPieceThatIsFoundSoundIsHeldAgain(t *testing.T) {
 	finder, err := s.NewFinder(t.Context())
 	must(t, decodeErr, err)
 	defer finder.Close()
-	if found := finder.Find(Describe(plain)); found.Ref.Name != name || !s.Has(name) {
+	if found := finder.Find(Describe(plain)); !found.Held || !s.Has(name) {
 		t.Errorf("found: %v; held: %v", found, s.Has(name))
 	}
 }

@@ -13,7 +13,7 @@ import (
 	"swarmboot/internal/vfs"
 )
 
-func TestEveryEarlierVersionsPiecesAreReused(t *testing.T) {
+func TestEveryEarlierVersionsPiecesAreReusedAndRepaired(t *testing.T) {
 	for _, version := range must(os.ReadDir("testdata")) {
 		dir := t.TempDir()
 		check(os.CopyFS(dir, os.DirFS(filepath.Join("testdata", version.Name(), "store"))))
@@ -30,6 +30,14 @@ func TestEveryEarlierVersionsPiecesAreReused(t *testing.T) {
 			Progress: func(p publish.Progress) { added = p.Added }}))
 		if again.Digest != old.Digest || added > 0 {
 			t.Errorf("%s: the same bytes got the digest %s, and added %d bytes", version.Name(), again.Digest, added)
+		}
+		for _, pack := range must(filepath.Glob(filepath.Join(dir, "packs", "*"))) {
+			data := must(os.ReadFile(pack))
+			clear(data[:len(data)/2])
+			check(os.WriteFile(pack, data, 0o600))
+		}
+		if _, err := publish.Run(t.Context(), publish.Config{Name: "rc", Stream: bytes.NewReader(image), Store: dir}); err != nil {
+			t.Errorf("%s: publishing again does not repair the image: %v", version.Name(), err)
 		}
 	}
 }
