@@ -85,13 +85,3 @@ func syncSince(log segments, pos int64) error {
 	}
 	return nil
 }
-
-// flushAndMark is Flush, after which recovery also refuses a log that is any shorter.
-func (d *Disk) flushAndMark() error {
-	if err := d.Flush(); err != nil {
-		return err
-	}
-	d.syncing.Lock()
-	defer d.syncing.Unlock()
-	return d.writeMark(true)
-}

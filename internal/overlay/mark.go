@@ -49,3 +49,13 @@ func (d *Disk) writeMark(durably bool) error {
 	}
 	return err
 }
+
+// flushAndMark is Flush, after which recovery also refuses a log that is any shorter.
+func (d *Disk) flushAndMark() error {
+	if err := d.Flush(); err != nil {
+		return err
+	}
+	d.syncing.Lock()
+	defer d.syncing.Unlock()
+	return d.writeMark(true)
+}

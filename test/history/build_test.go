@@ -33,6 +33,7 @@ var (
 		{"internal/cache/recover.go", "c.check(e, stored, false)", `if piece.Plant != "trust-cache" { c.check(e, stored, false) }`},
 		{"internal/overlay/write.go", ") WriteAt(", ") unplantedWriteAt("},
 		{"internal/overlay/flush.go", ") Flush(", ") unplantedFlush("},
+		{"internal/overlay/mark.go", "d.Flush()", "d.unplantedFlush()"}, // or the overlay itself notices the loss, and is refused
 	}
 )
 
