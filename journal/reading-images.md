@@ -42,3 +42,13 @@ the file's owner, and it would refuse a script that holds its finished temporary
 Requiring a partition table or file system would refuse blank data disks and generated test images. So only positive evidence
 refuses a file. A guest's disk is whole sectors, and an error page almost never is. That is why `--format raw`, which a careful
 pipeline always gives, still refuses a page or a gzip file of a ragged length.
+
+Refusing all ragged text was too strict: the lab's own test publishes a repeated sentence. Only text under 68 KiB is refused now.
+
+## Downloads
+
+Reading a URL by ranges would let qcow2 be published in place, and raw on many connections. But `--sha256` needs the bytes in
+order, and a server that ignores `Range` needs a second way anyhow. So there is one way: a stream that reconnects, saved to a
+nameless file if it is qcow2. A resumed download must not join two versions of a file. `Range` is therefore used only under a strong
+ETag or `--sha256`. Otherwise the start is read again and compared with a running hash, which also covers servers that ignore `Range`.
+Go's client passes the first address to a redirect's target as `Referer`, signature included, so that header is removed.

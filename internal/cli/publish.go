@@ -24,7 +24,7 @@ import (
 )
 
 type publishCommand struct {
-	Image string `arg:"" help:"A raw or qcow2 file, a block device, or - for raw bytes on standard input."`
+	Image string `arg:"" help:"A raw or qcow2 file or https:// URL, a block device, or - for raw bytes on standard input."`
 	Name  string `required:"" help:"The name that guests attach by. It can never stand for other bytes."`
 	Store string `placeholder:"DIR" help:"Publish into this store's folder."`
 

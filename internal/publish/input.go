@@ -19,6 +19,7 @@ type input struct {
 	size   int64  // -1 for a stream
 	disk   disk
 	stream io.Reader
+	remote bool
 
 	checks []func(size int64) error // to pass once everything has been read
 	files  []io.Closer
@@ -46,6 +47,9 @@ func (in *input) open(ctx context.Context, c Config) error {
 		in.name = "the input"
 		return in.openStream(ctx, c, c.Stream)
 	}
+	if isURL(c.Path) {
+		return in.openURL(ctx, c)
+	}
 	file := os.Stdin
 	if c.Path == "-" {
 		in.name = "standard input"
@@ -69,6 +73,10 @@ func (in *input) open(ctx context.Context, c Config) error {
 	if err != nil {
 		return err
 	}
+	return in.useFile(ctx, raw, c)
+}
+
+func (in *input) useFile(ctx context.Context, raw *rawFile, c Config) (err error) {
 	if in.disk, in.size, err = in.openDisk(raw, c.Format, c, 0); err != nil {
 		return err
 	}
@@ -118,7 +126,7 @@ func (in *input) openFile(file *os.File) (*rawFile, error) {
 		}
 		return err
 	})
-	return &rawFile{file: file, size: size, device: !before.Mode().IsRegular()}, nil
+	return &rawFile{file: file, name: file.Name(), size: size, device: !before.Mode().IsRegular()}, nil
 }
 
 func (in *input) openBacking(path string, format Format, c Config, depth int) (disk, int64, error) {

@@ -106,7 +106,7 @@ func TestAFailedDownloadTakesNoName(t *testing.T) {
 	reserved := filepath.Join(t.TempDir(), "reserved.iso")
 	must(t, os.WriteFile(reserved, patched(nil), 0o600))
 	mustRefuse(t, Config{Path: reserved}, "unfinished download")
-	for _, disk := range []string{strings.Repeat("line\n", 1024), strings.Repeat("B", 1000)} {
+	for _, disk := range []string{strings.Repeat("line\n", 1024), strings.Repeat("line\n", 20_001), strings.Repeat("B", 1000)} {
 		mustRun(t, crashfs.New(1), Config{Name: "a", Path: writeSparse(t, []byte(disk))})
 	}
 }

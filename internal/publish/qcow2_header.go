@@ -142,9 +142,12 @@ func (in *input) openQcow2(file *rawFile, c Config, depth int) (disk, int64, err
 	if err := file.read(q.l1, h.l1Offset); err != nil || h.backingName == "" {
 		return q, h.size, err
 	}
-	if !c.FollowBacking {
+	switch {
+	case in.remote:
+		return nil, 0, fmt.Errorf("%s has the backing file %q, which is never followed from a download", file.Name(), h.backingName)
+	case !c.FollowBacking:
 		return nil, 0, fmt.Errorf("%s has the backing file %q; give --follow-backing to publish that file's content too", file.Name(), h.backingName)
-	} else if depth == maxBackingFiles {
+	case depth == maxBackingFiles:
 		return nil, 0, fmt.Errorf("%s has a loop of backing files, or more than %d", in.name, maxBackingFiles)
 	}
 	path := h.backingName

@@ -16,11 +16,12 @@ import (
 // rawFile is a file or block device taken byte for byte.
 type rawFile struct {
 	file   *os.File
+	name   string
 	size   int64
 	device bool
 }
 
-func (r *rawFile) Name() string { return r.file.Name() }
+func (r *rawFile) Name() string { return r.name }
 
 func (r *rawFile) read(p []byte, off int64) error {
 	_, err := r.file.ReadAt(p, off)

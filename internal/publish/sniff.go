@@ -81,6 +81,8 @@ func identify(head, tail []byte, ragged bool) (what, advice string) {
 		}
 	}
 	kind := http.DetectContentType(head)
+	// A server's message is short. Disks for tests are often long text, or one letter.
+	short, filled := len(head) < headBytes, bytes.Count(head, head[:1]) == len(head)
 	switch {
 	case has(tail, 0, "conectix"):
 		return "a fixed-size VHD image", "convert it with `qemu-img convert -f vpc -O raw`"
@@ -88,7 +90,7 @@ func identify(head, tail []byte, ragged bool) (what, advice string) {
 		return "a DMG image", "convert it with `qemu-img convert -f dmg -O raw`"
 	case strings.HasPrefix(kind, "text/html"), strings.HasPrefix(kind, "text/xml"):
 		return fmt.Sprintf("a web page that starts %.60q", head), downloadAgain
-	case strings.HasPrefix(kind, "text/") && (ragged || json.Valid(head)) && bytes.Count(head, head[:1]) < len(head):
+	case strings.HasPrefix(kind, "text/") && short && !filled && (ragged || json.Valid(head)):
 		return fmt.Sprintf("text that starts %.60q", head), downloadAgain
 	}
 	return "", ""
