@@ -16,6 +16,7 @@ import (
 	"swarmboot/internal/lab/workload"
 	"swarmboot/internal/piece"
 	"swarmboot/internal/publish"
+	"swarmboot/internal/resident"
 	"swarmboot/internal/store"
 	"swarmboot/internal/vfs"
 )
@@ -92,31 +93,30 @@ func cpuSeconds() float64 {
 	return float64(usage.Utime.Nano()+usage.Stime.Nano()) / 1e9
 }
 
-func (h *host) boots(b *testing.B, guests int, config Config) {
+func (h *host) boots(b *testing.B, guests int, memory int64) {
 	var boots []trace.Trace
 	for i := range guests {
 		boots = append(boots, h.work.Trace(i))
 	}
 	for b.Loop() {
-		pool, start := NewPool(config), cpuSeconds()
+		set, start := newSet(b, resident.Config{Max: memory}), cpuSeconds()
 		var running sync.WaitGroup
 		for _, boot := range boots {
-			d := pool.Disk(h.index, nil)
+			d := New(h, set, h.index, nil)
 			running.Go(func() { h.boot(b, d, boot) })
 		}
 		running.Wait()
 		b.ReportMetric(cpuSeconds()-start, "cpu-s")
-		b.ReportMetric(float64(pool.Stats().Decoded)/1e6, "decoded-MB")
-		b.ReportMetric(float64(pool.Stats().Spilled)/1e6, "spilled-MB")
-		pool.Close()
+		b.ReportMetric(float64(set.Stats().Decoded)/1e6, "decoded-MB")
+		set.Close()
 	}
 }
 
-// random reads within 700 MB, once the pool has seen that done for a while.
-func (h *host) random(b *testing.B, size int, config Config) {
-	pool, p := NewPool(config), make([]byte, size)
-	defer pool.Close()
-	d := pool.Disk(h.index, nil)
+// random reads within 700 MB, after a first pass.
+func (h *host) random(b *testing.B, size int, memory int64) {
+	set, p := newSet(b, resident.Config{Max: memory}), make([]byte, size)
+	defer set.Close()
+	d := New(h, set, h.index, nil)
 	read := func() { h.read(b, d, p, int64(size)*rand.Int64N(min(700e6, d.Size())/int64(size))) }
 	for range 80000 {
 		read()
@@ -131,13 +131,12 @@ func (h *host) random(b *testing.B, size int, config Config) {
 // BenchmarkHost boots guests, and reads at random, with every piece in the cache. TMPDIR needs 4 GB.
 func BenchmarkHost(b *testing.B) {
 	h := newHost(b)
-	for _, spill := range []int64{0, 2 << 30} {
-		config := Config{Pieces: h, SpillDir: b.TempDir(), SpillLimit: spill}
+	for _, memory := range []int64{64 << 20, 2 << 30} {
 		for _, guests := range []int{1, 2, 4, 8, 32} {
-			b.Run(fmt.Sprintf("guests=%d/spill=%t", guests, spill > 0), func(b *testing.B) { h.boots(b, guests, config) })
+			b.Run(fmt.Sprintf("guests=%d/MiB=%d", guests, memory>>20), func(b *testing.B) { h.boots(b, guests, memory) })
 		}
 		for _, size := range []int{4 << 10, 128 << 10} {
-			b.Run(fmt.Sprintf("random=%d/spill=%t", size, spill > 0), func(b *testing.B) { h.random(b, size, config) })
+			b.Run(fmt.Sprintf("random=%d/MiB=%d", size, memory>>20), func(b *testing.B) { h.random(b, size, memory) })
 		}
 	}
 }

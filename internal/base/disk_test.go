@@ -5,7 +5,6 @@ import (
 	"errors"
 	"math"
 	"math/rand/v2"
-	"runtime"
 	"slices"
 	"strings"
 	"sync"
@@ -16,6 +15,7 @@ import (
 
 	"swarmboot/internal/index"
 	"swarmboot/internal/piece"
+	"swarmboot/internal/resident"
 )
 
 func TestReadsAndExtentsMatchAByteArray(t *testing.T) {
@@ -23,9 +23,9 @@ func TestReadsAndExtentsMatchAByteArray(t *testing.T) {
 	images := []*image{newImage(t, 1, 1), newImage(t, 2, 3*blockSize), newImage(t, 3, 1<<20+513), newImage(t, 4, 2<<20)}
 	rapid.Check(t, func(r *rapid.T) {
 		m := images[rapid.IntRange(0, len(images)-1).Draw(r, "image")]
-		pool := NewPool(Config{Pieces: m, Memory: 1})
-		defer pool.Close()
-		disks := []*Disk{pool.Disk(m.index, nil), pool.Disk(m.index, nil)}
+		set := newSet(t, resident.Config{Max: 2 << 20})
+		defer set.Close()
+		disks := []*Disk{New(m, set, m.index, nil), New(m, set, m.index, nil)}
 		for range 20 {
 			d := disks[rapid.IntRange(0, 1).Draw(r, "guest")]
 			grain := rapid.SampledFrom([]int{1, 512, blockSize}).Draw(r, "grain")
@@ -63,7 +63,8 @@ func TestExtentsMergeAcrossStepsAndStopWhenTold(t *testing.T) {
 	must(t, builder.Add(index.Entry{Offset: start, Length: 2 * blockSize, Ref: piece.Ref{Name: piece.Name{1}, Size: 1}}))
 	digest, err := builder.Finish(size)
 	must(t, err)
-	d := m.pool(t, Config{}).Disk(index.New(m, digest, size), nil)
+	m.index = index.New(m, digest, size)
+	d := m.disk(t, nil)
 	want := []int64{start, 2 * blockSize, size - start - 2*blockSize}
 	for most := 1; most <= len(want); most++ {
 		var got []int64
@@ -80,7 +81,7 @@ func TestExtentsMergeAcrossStepsAndStopWhenTold(t *testing.T) {
 func TestRangesOutsideTheImageAreRefused(t *testing.T) {
 	t.Parallel()
 	m := newImage(t, 1, 1<<20)
-	d := m.pool(t, Config{}).Disk(m.index, nil)
+	d := m.disk(t, nil)
 	p := make([]byte, 2)
 	for _, off := range []int64{-1, 1<<20 - 1, math.MaxInt64} {
 		if d.TryReadAt(p, off) || d.ReadAt(t.Context(), p, off) == nil || d.Extents(t.Context(), off, 2, nil) == nil {
@@ -93,7 +94,7 @@ func TestMissingPiecesAreAnnouncedThenFetchedTogether(t *testing.T) {
 	t.Parallel()
 	m := newImage(t, 1, 1<<20)
 	var touched []index.Entry
-	d := m.pool(t, Config{}).Disk(m.index, func(e index.Entry) { touched = append(touched, e) })
+	d := m.disk(t, func(e index.Entry) { touched = append(touched, e) })
 	var asked sync.WaitGroup
 	asked.Add(len(m.entries))
 	m.before = func(context.Context, piece.Name) error {
@@ -104,14 +105,15 @@ func TestMissingPiecesAreAnnouncedThenFetchedTogether(t *testing.T) {
 		}
 		return nil
 	}
-	must(t, m.read(d, 0, len(m.plain)))
+	must(t, d.ReadAt(t.Context(), make([]byte, len(m.plain)), 0))
 }
 
 func TestAFailedFetchEndsTheReadAndIsTriedAgain(t *testing.T) {
 	t.Parallel()
 	m := newImage(t, 1, 1<<20)
-	d := m.pool(t, Config{}).Disk(m.index, nil)
+	d := m.disk(t, nil)
 	down := errors.New("down")
+	m.remote.Store(true)
 	m.before = func(ctx context.Context, name piece.Name) error {
 		if name != m.entries[2].Ref.Name {
 			<-ctx.Done()
@@ -135,7 +137,7 @@ func TestAPieceOfTheWrongLengthIsAnError(t *testing.T) {
 		m.stored[ref.Name] = stored
 		m.entries = []index.Entry{{Length: 2 * blockSize, Ref: ref}, {Offset: 2 * blockSize, Length: claimed, Ref: ref}}
 		m.build(t)
-		d := m.pool(t, Config{}).Disk(m.index, nil)
+		d := m.disk(t, nil)
 		for range 2 { // the second time, the piece is in memory
 			if err := m.read(d, 2*blockSize, 1); err == nil || !strings.Contains(err.Error(), "index says") {
 				t.Fatal(err)
@@ -148,70 +150,34 @@ func TestAPieceOfTheWrongLengthIsAnError(t *testing.T) {
 func TestGuestsShareOneDecode(t *testing.T) {
 	t.Parallel()
 	m := newImage(t, 1, 8<<20)
-	pool := m.pool(t, Config{})
+	set := newSet(t, resident.Config{Max: 32 << 20})
+	defer set.Close()
 	var guests sync.WaitGroup
-	disks := []*Disk{pool.Disk(m.index, nil), pool.Disk(m.index, nil), pool.Disk(m.index, nil)}
-	for _, d := range disks {
-		guests.Go(func() { m.scan(t, d, 5*blockSize) })
+	for range 3 {
+		guests.Go(func() { m.scan(t, New(m, set, m.index, nil), 5*blockSize) })
 	}
 	guests.Wait()
-	runtime.KeepAlive(disks)
-	// A repeated piece may be let go at one offset while it is still wanted at another.
-	var repeated int64
-	for i, e := range m.entries[1:] {
-		if e.Ref == m.entries[i].Ref {
-			repeated += int64(e.Length)
-		}
-	}
-	if got := pool.Stats().Decoded; got > m.dataBytes()+6*repeated {
+	if got := set.Stats().Decoded; got != m.dataBytes() {
 		t.Fatalf("decoded %d bytes for %d", got, m.dataBytes())
 	}
-}
-
-func kept(pool *Pool) (pieces int) {
-	for i := range pool.memory.shards {
-		pieces += len(pool.memory.shards[i].pieces)
-	}
-	return pieces
-}
-
-func TestBlocksAreKeptOnlyWhileSomeGuestMayWantThem(t *testing.T) {
-	t.Parallel()
-	m := newImage(t, 1, 4<<20)
-	pool := m.pool(t, Config{})
-	first, second, detached := pool.Disk(m.index, nil), pool.Disk(m.index, nil), pool.Disk(m.index, nil)
-	detached.Close()
-	if m.scan(t, first, 3*blockSize); kept(pool) == 0 {
-		t.Fatal("nothing was kept for the second guest")
-	}
-	if m.scan(t, second, 7*blockSize); kept(pool) != 0 {
-		t.Fatalf("%d pieces are kept that both guests have read", kept(pool))
-	}
-	m.scan(t, first, blockSize)
-	decoded := pool.Stats().Decoded
-	if m.scan(t, first, blockSize); pool.Stats().Decoded != decoded {
-		t.Fatal("a guest that keeps reading the same blocks keeps decoding them")
-	}
-	first.Close()
-	if second.Close(); len(pool.families) != 0 {
-		t.Fatal("closed disks are remembered")
+	if !New(m, set, m.index, nil).Lend(0, maxLend, func([][]byte) {}) {
+		t.Fatal("a later guest is not lent what the others read")
 	}
 }
 
-// The arena and the scratch file are far smaller than the image, so both are reused all the time.
+// The set is far smaller than the image, so its memory is reused all the time.
 func TestReuseAndCloseNeverGiveAWrongRead(t *testing.T) {
 	t.Parallel()
 	m := newImage(t, 1, 16<<20)
-	pool := m.pool(t, Config{Memory: 1, SpillDir: t.TempDir(), SpillLimit: 2 << 20})
+	set := newSet(t, resident.Config{Max: 4 << 20})
 	var guests sync.WaitGroup
 	var reads atomic.Int64
 	for seed := range uint64(8) {
 		guests.Go(func() {
-			d, random := pool.Disk(m.index, nil), rand.New(rand.NewPCG(seed, 0))
-			defer d.Close()
+			d, random := New(m, set, m.index, nil), rand.New(rand.NewPCG(seed, 0))
 			for range 500 {
 				if reads.Add(1) == 3500 {
-					pool.Close()
+					set.Close()
 				}
 				m.remote.Store(random.IntN(4) == 0)
 				if err := m.read(d, 512*random.IntN(30<<10), 512*random.IntN(200)); err != nil {

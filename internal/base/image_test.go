@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
+	"slices"
 	"sync/atomic"
 	"testing"
 
@@ -12,7 +13,10 @@ import (
 
 	"swarmboot/internal/index"
 	"swarmboot/internal/piece"
+	"swarmboot/internal/resident"
 )
+
+const blockSize = piece.BlockSize
 
 func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
 
@@ -99,17 +103,24 @@ func (m *image) build(t testing.TB) {
 	must(t, err)
 }
 
-func (m *image) pool(t testing.TB, config Config) *Pool {
-	config.Pieces = m
-	pool := NewPool(config)
-	t.Cleanup(pool.Close)
-	return pool
+func newSet(t testing.TB, config resident.Config) *resident.Set {
+	set, err := resident.New(config)
+	must(t, err)
+	return set
+}
+
+// disk has room for 4 MiB of decoded pieces.
+func (m *image) disk(t testing.TB, touched func(index.Entry)) *Disk {
+	set := newSet(t, resident.Config{Max: 4 << 20})
+	t.Cleanup(set.Close)
+	return New(m, set, m.index, touched)
 }
 
 // read reads as the NBD server does, into a dirty buffer, and compares.
 func (m *image) read(d *Disk, off, length int) error {
 	p := bytes.Repeat([]byte{0xAA}, length)
-	if !d.TryReadAt(p, int64(off)) {
+	lent := d.Lend(int64(off), int64(length), func(parts [][]byte) { p = slices.Concat(parts...) })
+	if !lent && !d.TryReadAt(p, int64(off)) {
 		if err := d.ReadAt(context.Background(), p, int64(off)); err != nil {
 			return err
 		}
@@ -128,10 +139,13 @@ func (m *image) scan(t testing.TB, d *Disk, step int) {
 	}
 }
 
-// dataBytes is the cost of decoding every entry once.
+// dataBytes is the cost of decoding every piece once.
 func (m *image) dataBytes() (total int64) {
+	counted := map[piece.Name]bool{}
 	for _, e := range m.entries {
-		total += int64(e.Length)
+		if !counted[e.Ref.Name] {
+			total, counted[e.Ref.Name] = total+int64(e.Length), true
+		}
 	}
 	return total
 }

@@ -43,6 +43,8 @@ type Config struct {
 	Dir   string
 	Limit int64 // bytes on disk
 	Log   *slog.Logger
+	// InMemory, if set, reports whether the host's guests can do without reading a piece from the cache.
+	InMemory func(piece.Name) bool
 	// Precedence, if set, can take disk space from the cache.
 	Precedence *Precedence
 	// OnDurable reports pieces that are verified, recorded and synced; OnGone, evicted or damaged ones.

@@ -40,6 +40,9 @@ type rig struct {
 	advertised map[piece.Name]bool
 }
 
+// someAreInMemory mixes direct writes with ordinary ones.
+func someAreInMemory(name piece.Name) bool { return name[0]%4 != 0 }
+
 func openRig(t *testing.T, disk vfs.FS, limit int64) *rig {
 	r := &rig{t: t, advertised: map[piece.Name]bool{}}
 	report := func(durable bool) func([]piece.Name) {
@@ -54,7 +57,7 @@ func openRig(t *testing.T, disk vfs.FS, limit int64) *rig {
 		}
 	}
 	var err error
-	r.Cache, err = Open(Config{FS: disk, Dir: testDir, Limit: limit, Precedence: new(Precedence), OnDurable: report(true), OnGone: report(false)})
+	r.Cache, err = Open(Config{FS: disk, Dir: testDir, Limit: limit, InMemory: someAreInMemory, Precedence: new(Precedence), OnDurable: report(true), OnGone: report(false)})
 	must(t, err)
 	t.Cleanup(func() { _ = r.Close() })
 	return r

@@ -1,17 +1,18 @@
 package cli
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"time"
 
 	"github.com/coreos/go-systemd/v22/daemon"
 
-	"swarmboot/internal/base"
 	"swarmboot/internal/cache"
 	"swarmboot/internal/config"
 	"swarmboot/internal/control"
 	"swarmboot/internal/keys"
+	"swarmboot/internal/memory"
 	"swarmboot/internal/monitor"
 	"swarmboot/internal/node"
 	"swarmboot/internal/systemd"
@@ -26,6 +27,7 @@ type nodeCommand struct {
 	Key            string        `default:"/etc/swarmboot/swarm.key" placeholder:"FILE" help:"A node key or the farm key (default: ${default})."`
 	Rack           string        `help:"This host's rack. A piece enters each rack once."`
 	CacheSize      config.Size   `default:"20GiB" help:"The most that the cache keeps on disk."`
+	Memory         config.Size   `help:"The most memory that the node uses (default: a sixteenth of the machine's, from 256MiB to 4GiB, and at most half of its cgroup's)."`
 	BackgroundRate config.Rate   `placeholder:"RATE" help:"The most that background fill and warming on publish fetch, such as 10MB/s (default: no cap)."`
 	ReadPatience   time.Duration `default:"60s" help:"How long a read waits, while no origin that has its piece can be reached, before it fails."`
 	ControlGroup   string        `placeholder:"GROUP" help:"Let this group's members control the node and open its disks, without root."`
@@ -35,15 +37,15 @@ type nodeCommand struct {
 	CPUProfile string `hidden:"" name:"cpu-profile" placeholder:"DIR" help:"Write CPU and allocation profiles into this folder at exit."`
 }
 
-// runtimeBudget is what is left of 256 MB after the binary's pages and the decoded blocks, which are outside Go's heap.
-const runtimeBudget = 256e6 - 20<<20 - base.DefaultMemory
-
 func (c *nodeCommand) Validate() error {
 	if len(c.Origins) == 0 {
 		return errors.New("name the origins with --origins")
 	}
 	if c.CacheSize < cache.MinLimit {
 		return errors.New("--cache-size must be at least 1MiB")
+	}
+	if c.Memory != 0 && memory.Budget(c.Memory) < memory.Least {
+		return errors.New("--memory must be at least 128MiB")
 	}
 	if c.ReadPatience <= 0 {
 		return errors.New("--read-patience must be positive")
@@ -62,7 +64,8 @@ func (c *nodeCommand) Run(e *env) (err error) {
 			return wrongValue{fmt.Errorf("--control-group: %w", err)}
 		}
 	}
-	tune.Collector(runtimeBudget)
+	budget := cmp.Or(memory.Budget(c.Memory), memory.Default())
+	tune.Collector(budget.Heap())
 	stopProfiling, err := tune.Profile(c.Pprof, c.CPUProfile)
 	if err != nil {
 		return cannotStart(err)
@@ -70,7 +73,7 @@ func (c *nodeCommand) Run(e *env) (err error) {
 	defer func() { err = errors.Join(err, stopProfiling()) }()
 	n, err := node.Start(node.Config{
 		Data: c.Data, Listen: c.Listen, Advertise: c.Advertise, Origins: c.Origins, Rack: c.Rack, Keys: ring,
-		CacheLimit: int64(c.CacheSize), BackgroundRate: int64(c.BackgroundRate), Patience: c.ReadPatience,
+		CacheLimit: int64(c.CacheSize), Memory: budget, BackgroundRate: int64(c.BackgroundRate), Patience: c.ReadPatience,
 		Controllers: controllers, OnVMs: tune.Processors(), Sockets: systemd.Inherit(e.log), Version: version(), Log: e.log,
 	})
 	if err != nil {

@@ -28,6 +28,7 @@ func (c *statusCommand) Run(e *env) error {
 		fmt.Fprintf(table, "sent\t%s\n", binarySize(s.Sent))
 		fmt.Fprintf(table, "cache\t%s of %s, %d pieces, %d found damaged\n",
 			binarySize(s.Cache.Bytes), binarySize(s.Cache.Limit), s.Cache.Pieces, s.Cache.Damaged)
+		fmt.Fprintf(table, "decoded\t%s of %s in memory\n", binarySize(s.Decoded.Bytes), binarySize(s.Decoded.Limit))
 		fmt.Fprintf(table, "disks\t%d\n", len(s.VMs))
 		if len(s.Warming) > 0 {
 			fmt.Fprintf(table, "warming\t%s\n", strings.Join(s.Warming, ", "))

@@ -10,6 +10,7 @@ import (
 	"swarmboot/internal/farm"
 	"swarmboot/internal/node/clients"
 	"swarmboot/internal/piece"
+	"swarmboot/internal/resident"
 	"swarmboot/internal/sched"
 )
 
@@ -32,19 +33,20 @@ type Status struct {
 	Rack    string    `json:"rack"`
 	Started time.Time `json:"started"`
 	// Members counts the hosts that are known and not down, this one included.
-	Members        int          `json:"members"`
-	Origins        []string     `json:"origins"` // those that the node is checked in with
-	Reads          farm.Reads   `json:"reads"`
-	FromPeers      int64        `json:"from_peers"`
-	FromOrigins    int64        `json:"from_origins"`
-	FromOtherRacks int64        `json:"from_other_racks"`
-	Sent           int64        `json:"sent"`
-	Links          int          `json:"links"`
-	Suspects       []string     `json:"suspects"`
-	Waiting        []sched.Wait `json:"waiting"`
-	Cache          cache.Stats  `json:"cache"`
-	Warming        []string     `json:"warming"`
-	VMs            []Disk       `json:"vms"`
+	Members        int            `json:"members"`
+	Origins        []string       `json:"origins"` // those that the node is checked in with
+	Reads          farm.Reads     `json:"reads"`
+	FromPeers      int64          `json:"from_peers"`
+	FromOrigins    int64          `json:"from_origins"`
+	FromOtherRacks int64          `json:"from_other_racks"`
+	Sent           int64          `json:"sent"`
+	Links          int            `json:"links"`
+	Suspects       []string       `json:"suspects"`
+	Waiting        []sched.Wait   `json:"waiting"`
+	Cache          cache.Stats    `json:"cache"`
+	Decoded        resident.Stats `json:"decoded"`
+	Warming        []string       `json:"warming"`
+	VMs            []Disk         `json:"vms"`
 }
 
 // Owner is who may open a disk's socket. An ID of -1 is left as it is.

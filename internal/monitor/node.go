@@ -37,6 +37,8 @@ func nodeMetrics(m *metrics, s control.Status) {
 	m.gauge("node_suspects", "Neighbours that are slow, unreachable or shunned.", len(s.Suspects))
 	m.gauge("node_cache_bytes", "Bytes of pieces in the cache.", s.Cache.Bytes)
 	m.gauge("node_cache_limit_bytes", "The most that the cache keeps of pieces.", s.Cache.Limit)
+	m.gauge("node_decoded_bytes", "Memory that holds decoded pieces.", s.Decoded.Bytes)
+	m.gauge("node_decoded_limit_bytes", "The most that decoded pieces may hold now.", s.Decoded.Limit)
 	m.counter("node_cache_damaged_total", "Cached pieces or records that failed a check.", s.Cache.Damaged)
 	m.counter("node_cache_evicted_total", "Pieces removed to make room.", s.Cache.Evicted)
 	m.counter("node_cache_write_errors_total", "Failed writes and syncs of the cache.", s.Cache.WriteErrors)

@@ -48,7 +48,9 @@ type Export struct {
 	OnRead func(bytes int, took time.Duration, err error)
 	// Admit, if set, says what a client may do, before its handshake. An error turns it away, and net.ErrClosed does so quietly.
 	Admit func(ctx context.Context, peer net.Conn) (Pass, error)
-	Log   *slog.Logger // nil logs nothing
+	// Budget is shared with the host's other exports. If nil, this one has a small one of its own.
+	Budget *Budget
+	Log    *slog.Logger // nil logs nothing
 }
 
 // Pass is one connection's right to the disk.
@@ -81,6 +83,7 @@ type Server struct {
 // Serve starts serving e on l, which must yield real sockets, and takes l over.
 func Serve(l net.Listener, e Export) *Server {
 	e.Log = cmp.Or(e.Log, slog.New(slog.DiscardHandler))
+	e.Budget = cmp.Or(e.Budget, NewBudget(0))
 	if e.Admit == nil {
 		e.Admit = func(context.Context, net.Conn) (Pass, error) { return freePass{}, nil }
 	}

@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"swarmboot/internal/base"
 	"swarmboot/internal/farm"
 	"swarmboot/internal/index"
 	"swarmboot/internal/node/records"
@@ -54,7 +55,7 @@ func (n *Node) newBoot(record records.VM, image farm.Image, fresh bool) *boot {
 		b.guest = use.prefetch.Guest()
 		touched, b.since = b.guest.Touched, b.guest.LastNewPiece()
 	}
-	b.base = &meteredBase{Disk: n.pool.Disk(use.index, touched)}
+	b.base = &meteredBase{Disk: base.New(n.swarm, n.decoded, use.index, touched)}
 	if fresh {
 		b.id = profile.NewBootID(time.Now())
 		ctx, cancel := context.WithCancel(n.ctx)
@@ -73,7 +74,6 @@ func (b *boot) close() {
 	if b.guest != nil {
 		b.guest.Close()
 	}
-	b.base.Close()
 	b.release()
 }
 

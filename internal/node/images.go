@@ -8,12 +8,14 @@ import (
 	"swarmboot/internal/index"
 	"swarmboot/internal/piece"
 	"swarmboot/internal/prefetch"
+	"swarmboot/internal/resident"
 	"swarmboot/internal/swarm"
 )
 
 // images shares an index among the users of an image, and a prefetcher among those who also have the same plan.
 type images struct {
 	swarm      *swarm.Swarm
+	decoded    *resident.Set
 	cacheLimit int64
 	log        *slog.Logger
 
@@ -36,8 +38,8 @@ const (
 	eager
 )
 
-func newImages(swarm *swarm.Swarm, cacheLimit int64, log *slog.Logger) *images {
-	return &images{swarm: swarm, cacheLimit: cacheLimit, log: log,
+func newImages(swarm *swarm.Swarm, decoded *resident.Set, cacheLimit int64, log *slog.Logger) *images {
+	return &images{swarm: swarm, decoded: decoded, cacheLimit: cacheLimit, log: log,
 		indexes: shared[piece.Name, *index.Index]{}, prefetchers: shared[prefetcherKey, *prefetch.Image]{}}
 }
 
@@ -57,7 +59,7 @@ func (s *images) use(image farm.Image, pace pace) imageUse {
 	if prefetched {
 		use.prefetch = s.prefetchers.take(key, func() *prefetch.Image {
 			return prefetch.New(prefetch.Config{
-				Swarm: s.swarm, Index: use.index, Plan: image.Plan, Idle: pace == idle, Log: s.log,
+				Swarm: s.swarm, Decode: s.decoded.Expect, Index: use.index, Plan: image.Plan, Idle: pace == idle, Log: s.log,
 				CacheLimit: s.cacheLimit, CacheUsed: func() int64 { return s.swarm.Stats().Cache.Bytes },
 			})
 		})

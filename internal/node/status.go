@@ -19,7 +19,7 @@ func (n *Node) Status(ctx context.Context) (control.Status, error) {
 	status := control.Status{
 		Version: n.config.Version, Addr: n.self.Addr, Rack: n.self.Rack, Started: n.started,
 		FromPeers: stats.FromPeers, FromOrigins: stats.FromOrigins, FromOtherRacks: stats.FromOtherRacks, Sent: stats.Sent,
-		Links: stats.Links, Cache: stats.Cache, Warming: n.warmer.names(), Origins: n.farm.CheckedIn(), Reads: n.reads.load(),
+		Links: stats.Links, Cache: stats.Cache, Decoded: n.decoded.Stats(), Warming: n.warmer.names(), Origins: n.farm.CheckedIn(), Reads: n.reads.load(),
 		// JSON shows these as lists even when they are empty.
 		Suspects: append([]string{}, stats.Suspects...), Waiting: append([]sched.Wait{}, stats.Waiting...),
 	}

@@ -150,7 +150,7 @@ func (n *Node) serve(v *vm, b *boot) (*vm, error) {
 	}
 	server := nbd.Serve(listener, nbd.Export{
 		Name: record.Name, Disk: disk, ReadOnly: record.ReadOnly || record.Kept,
-		Admit: v.admit, OnRead: b.reads.add, Log: n.log.With("vm", record.Name),
+		Admit: v.admit, OnRead: b.reads.add, Budget: n.requests, Log: n.log.With("vm", record.Name),
 	})
 	return &vm{record: record, clients: v.clients, listener: listener, boot: b, disk: disk, server: server}, nil
 }

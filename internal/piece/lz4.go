@@ -23,14 +23,18 @@ func appendLZ4(stored, plain []byte) []byte {
 	return stored[:len(stored)+n]
 }
 
-func decodeLZ4(buf, body []byte) ([]byte, error) {
-	if len(body) < 4 || binary.LittleEndian.Uint32(body) > MaxPlain {
-		return nil, errors.New("piece: plain length is out of range")
+var errLZ4 = errors.New("piece: malformed LZ4 block")
+
+func lz4Size(body []byte) (uint64, error) {
+	if len(body) < 4 {
+		return 0, errLZ4
 	}
-	length := int(binary.LittleEndian.Uint32(body))
-	plain := slices.Grow(buf[:0], length)[:length]
-	if n, err := lz4.UncompressBlock(body[4:], plain); err != nil || n != length {
-		return nil, errors.New("piece: malformed LZ4 block")
+	return uint64(binary.LittleEndian.Uint32(body)), nil
+}
+
+func decodeLZ4(plain, body []byte) error {
+	if n, err := lz4.UncompressBlock(body[4:], plain); err != nil || n != len(plain) {
+		return errLZ4
 	}
-	return plain, nil
+	return nil
 }

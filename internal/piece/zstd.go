@@ -1,6 +1,7 @@
 package piece
 
 import (
+	"errors"
 	"sync"
 
 	"github.com/klauspost/compress/zstd"
@@ -32,8 +33,31 @@ func appendZstd(stored, plain []byte, encoders *sync.Pool) []byte {
 	return encoder.EncodeAll(plain, stored)
 }
 
-func decodeZstd(buf, body []byte) ([]byte, error) {
+var errZstd = errors.New("piece: the zstd frame does not state its length correctly")
+
+func zstdSize(body []byte) (uint64, error) {
+	var header zstd.Header
+	if err := header.Decode(body); err != nil {
+		return 0, err
+	}
+	if !header.HasFCS {
+		return 0, errZstd
+	}
+	return header.FrameContentSize, nil
+}
+
+func decodeZstd(plain, body []byte) error {
 	decoder := zstdDecoders.Get().(*zstd.Decoder)
 	defer zstdDecoders.Put(decoder)
-	return decoder.DecodeAll(body, buf[:0])
+	decoded, err := decoder.DecodeAll(body, plain[:0])
+	if err != nil {
+		return err
+	}
+	if len(decoded) != len(plain) {
+		return errZstd
+	}
+	if len(plain) > 0 && &decoded[0] != &plain[0] {
+		copy(plain, decoded)
+	}
+	return nil
 }

@@ -19,6 +19,7 @@ type Guest struct {
 	closed  bool
 	seen    map[int64]struct{} // offsets of pieces read; emptied when it reaches MaxBootPieces
 	offsets []int64            // the first MaxBootPieces of them, in order
+	refs    []piece.Ref        // the pieces at offsets
 	read    int64              // stored bytes of the pieces read
 	lastNew time.Time
 	steer   steering // its guide is nil until the plan arrives
@@ -56,7 +57,7 @@ func (g *Guest) Touched(e index.Entry) {
 
 func (g *Guest) prefetch(batch []piece.Ref, u piece.Urgency) {
 	if g.batch = within(batch, g.image.lead()); len(g.batch) > 0 {
-		g.image.Swarm.Prefetch(g.tag, g.batch, u)
+		g.image.prepare(g.tag, g.batch, u)
 	}
 }
 
@@ -66,7 +67,7 @@ func (g *Guest) record(e index.Entry) {
 	}
 	g.seen[e.Offset] = struct{}{}
 	if len(g.offsets) < profile.MaxBootPieces {
-		g.offsets = append(g.offsets, e.Offset)
+		g.offsets, g.refs = append(g.offsets, e.Offset), append(g.refs, e.Ref)
 	}
 	g.read += int64(e.Ref.Size)
 	since := time.Since(g.image.started)
@@ -119,10 +120,11 @@ func (g *Guest) LastNewPiece() time.Time {
 	return g.lastNew
 }
 
-// Close drops what is queued for this guest. Boot still works afterwards.
+// Close drops what is queued for this guest, and has what it read made ready for the next. Boot still works afterwards.
 func (g *Guest) Close() {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	g.closed, g.seen = true, nil
+	g.image.Decode(g.refs, piece.Bulk)
+	g.closed, g.seen, g.refs = true, nil, nil
 	g.image.Swarm.Forget(g.tag)
 }

@@ -45,7 +45,9 @@ type Swarm interface {
 // Config describes an image on a host.
 type Config struct {
 	Swarm Swarm
-	Index *index.Index
+	// Decode, if set, hears of the pieces that guests will probably read, so that it can have them ready.
+	Decode func(refs []piece.Ref, u piece.Urgency)
+	Index  *index.Index
 	// Plan is the plan's head, or zero if there is none.
 	Plan piece.Ref
 	// CacheLimit is the cache's size in bytes.
@@ -84,6 +86,9 @@ type Image struct {
 // New starts prefetching an image.
 func New(c Config) *Image {
 	c.Log = cmp.Or(c.Log, slog.Default())
+	if c.Decode == nil {
+		c.Decode = func([]piece.Ref, piece.Urgency) {}
+	}
 	ctx, stop := context.WithCancel(context.Background())
 	m := &Image{Config: c, tag: tags.Add(1), stop: stop, planned: make(chan struct{}), started: time.Now(), inUse: make(chan struct{}, 1)}
 	m.workers.Go(func() {
@@ -102,6 +107,12 @@ func (m *Image) Close() {
 	m.stop()
 	m.workers.Wait()
 	m.Swarm.Forget(m.tag)
+}
+
+// prepare has pieces fetched and decoded.
+func (m *Image) prepare(tag uint64, refs []piece.Ref, u piece.Urgency) {
+	m.Decode(refs, u)
+	m.Swarm.Prefetch(tag, refs, u)
 }
 
 // lead is how far, in stored bytes, prefetch may run ahead of a guest.
@@ -129,7 +140,7 @@ func (m *Image) fetchPlan(ctx context.Context) error {
 	m.Swarm.Expect(head.First)
 	m.Swarm.Prefetch(m.tag, head.Pages, piece.Soon)
 	if !m.Idle {
-		m.Swarm.Prefetch(m.tag, within(head.First, m.lead()), piece.Bulk)
+		m.prepare(m.tag, within(head.First, m.lead()), piece.Bulk)
 	}
 	plan, err := head.FetchPlan(ctx, m.Swarm)
 	if err != nil {
@@ -151,7 +162,7 @@ func (m *Image) releaseBulk(g *guide, read int64) {
 	batch := within(g.hot[m.bulkNext:], read+m.lead()-m.bulkSize)
 	m.bulkNext, m.bulkSize = m.bulkNext+len(batch), m.bulkSize+storedSize(batch)
 	if len(batch) > 0 {
-		m.Swarm.Prefetch(m.tag, batch, piece.Bulk)
+		m.prepare(m.tag, batch, piece.Bulk)
 	}
 	if m.bulkDue.Store(read + m.lead()/8); m.bulkNext == len(g.hot) {
 		m.bulkDue.Store(math.MaxInt64)
@@ -171,7 +182,7 @@ func (m *Image) Warm(ctx context.Context) error {
 		return m.planErr
 	}
 	hot := within(g.hot, m.CacheLimit/2)
-	if m.Idle {
+	if m.Decode(hot, piece.Bulk); m.Idle {
 		return m.warmIdly(ctx, hot)
 	}
 	group, fetching := errgroup.WithContext(ctx)

@@ -65,7 +65,7 @@ background-rate = "1MB/s"
 	for _, host := range hosts {
 		expect(t, dial(t, o.run("attach rc --vm vm --data "+host)), 0, data)
 		if limit := runJSON[control.Status](o, "status --data "+host).Cache.Limit; limit != 56*mib {
-			t.Errorf("the cache's limit is %d, not 64 MiB less an eighth", limit)
+			t.Errorf("the cache's limit is %d, not 64 MiB", limit)
 		}
 	}
 }

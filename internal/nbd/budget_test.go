@@ -1,0 +1,24 @@
+package nbd
+
+import (
+	"bytes"
+	"testing"
+	"time"
+)
+
+func TestDisksShareABudgetButEachKeepsItsOrdinaryReads(t *testing.T) {
+	const large, ordinary = 8 << 20, 256 << 10
+	budget := NewBudget(10 * large)
+	disk, stalled, _ := stallingDisk(large)
+	send := func(size uint32, count int, wantStalled int32) {
+		t.Helper()
+		serve(t, Export{Disk: disk, Budget: budget}).transmit(t, false).put(bytes.Repeat(request{command: cmdRead, length: size}.append(nil), count))
+		eventually(t, "the reads reach the disk", func() bool { return stalled.Load() >= wantStalled })
+		if time.Sleep(10 * time.Millisecond); stalled.Load() != wantStalled { // room for a mistake
+			t.Fatalf("%d requests are in progress, want %d", stalled.Load(), wantStalled)
+		}
+	}
+	send(large, 7, 7)
+	send(large, 7, 10)
+	send(ordinary, 20, 10+16)
+}

@@ -1,0 +1,31 @@
+package overlay
+
+import (
+	"bytes"
+	"testing"
+)
+
+func (b memoryBase) Lend(off, length int64, use func([][]byte)) bool {
+	use([][]byte{b[off:][:length]})
+	return true
+}
+
+func TestOnlyUntouchedRangesAreLent(t *testing.T) {
+	d := opened(t, created(t, 1), tiny)
+	defer func() { must(t, d.Close()) }()
+	for off := int64(0); off < baseSize/2; off += 97 { // enough for several pages of the map
+		must(t, d.WriteAt([]byte{^image[off]}, off))
+	}
+	must(t, d.Zero(baseSize-1000, 10))
+	want, lent := contents(t, d), 0
+	for off := int64(0); off+90 <= diskSize; off += 7 {
+		d.Lend(off, 90, func(parts [][]byte) {
+			if lent++; !bytes.Equal(parts[0], want[off:][:90]) {
+				t.Fatalf("the base's bytes at %d were lent", off)
+			}
+		})
+	}
+	if lent == 0 {
+		t.Fatal("nothing was lent")
+	}
+}

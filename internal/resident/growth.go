@@ -1,0 +1,117 @@
+package resident
+
+import (
+	"runtime"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"swarmboot/internal/piece"
+)
+
+// New memory normally costs far less than decoding its contents again, and the set grows to its limit.
+// But in a VM that hands free pages back, or when the kernel must compact to find huge pages, it can cost five times
+// more. So the processor time of each new slab, past breakEven, is charged to a credit that decoding slowly earns.
+// Without credit the set is a small window that is reused, until the guests are idle and growth delays nobody.
+const (
+	breakEven    = 1600 * time.Microsecond // about what decoding a slab takes
+	earnedPerMiB = 100 * time.Microsecond
+	firstCredit  = 120 * time.Millisecond
+	idleAfter    = time.Second
+
+	// staleAfter is how long a slab is safe from pieces that no guest is about to read.
+	staleAfter = time.Minute
+	tendEvery  = time.Second
+	// The limit is asked for again whenever the set has grown by this many slabs.
+	slabsPerCheck = 8
+)
+
+// nextSlab chooses where to decode next, or nil if a piece of this urgency should not be. It needs s.mu.
+func (s *Set) nextSlab(urgency piece.Urgency, now time.Duration) *slab {
+	switch oldest, unbacked := s.arena.oldest(), s.arena.unbacked(); {
+	case oldest != nil && oldest.used == never:
+		return oldest
+	case unbacked != nil && (s.arena.credit > 0 || s.idle(now) || oldest == nil):
+		return unbacked
+	case oldest != nil && (urgency <= piece.Soon || now-oldest.used > staleAfter):
+		return oldest
+	}
+	return nil
+}
+
+func (s *Set) idle(now time.Duration) bool { return now-s.lastRead >= idleAfter }
+
+// grow adds an empty slab, and charges for it. It needs s.mu, which it lets go of meanwhile.
+func (s *Set) grow() {
+	fresh := s.arena.take()
+	fresh.pins.Add(1)
+	defer fresh.pins.Add(-1)
+	check := len(s.arena.slabs)%slabsPerCheck == 1
+	s.mu.Unlock()
+	cost := s.populate(fresh.bytes)
+	if check {
+		s.heedLimit()
+	}
+	s.mu.Lock()
+	if !s.idle(s.now()) {
+		s.arena.credit = min(s.arena.credit+breakEven-cost, firstCredit)
+	}
+}
+
+// populate backs address space with memory, and returns the processor time that took.
+func populate(bytes []byte) time.Duration {
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	before := threadTime()
+	_ = unix.Madvise(bytes, unix.MADV_POPULATE_WRITE) // an old kernel does it at the first touch
+	return threadTime() - before
+}
+
+func threadTime() time.Duration {
+	var t unix.Timespec
+	_ = unix.ClockGettime(unix.CLOCK_THREAD_CPUTIME_ID, &t) // always there on Linux
+	return time.Duration(t.Nano())
+}
+
+// tend follows the limit, and has the loaders look again at what had no room.
+func (s *Set) tend() {
+	ticker := time.NewTicker(tendEvery)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-s.stop:
+			return
+		case <-ticker.C:
+		}
+		if stats := s.Stats(); stats.Bytes > 0 || stats.Limit < s.config.Max {
+			s.heedLimit()
+			s.wakeLoader()
+		}
+	}
+}
+
+func (s *Set) heedLimit() {
+	if s.config.Limit != nil {
+		s.shrink(min(s.config.Limit(s.Stats().Bytes), s.config.Max))
+	}
+}
+
+// shrink sets the limit, gives back what is over it and not pinned, and returns what is left.
+func (s *Set) shrink(limit int64) (held int64) {
+	for more := true; more; { // guests get the lock between slabs
+		s.mu.Lock()
+		if more = false; !s.closed || limit == 0 {
+			s.arena.limit = limit
+		}
+		if s.arena.held() > limit {
+			if victim := s.arena.oldest(); victim != nil {
+				s.evict(victim)
+				s.arena.drop(victim)
+				more = true
+			}
+		}
+		held = s.arena.held()
+		s.mu.Unlock()
+	}
+	return held
+}
