@@ -64,7 +64,7 @@ background-rate = "1MB/s"
 	o.run(fmt.Sprint("publish rc.raw --name rc --to localhost:", port))
 	for _, host := range hosts {
 		expect(t, dial(t, o.run("attach rc --vm vm --data "+host)), 0, data)
-		if limit := runJSON[control.Status](o, "status --data "+host).Cache.Limit; limit != 56*mib {
+		if limit := runJSON[control.Status](o, "status --data "+host).Cache.Limit; limit != 64*mib {
 			t.Errorf("the cache's limit is %d, not 64 MiB", limit)
 		}
 	}
