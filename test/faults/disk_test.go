@@ -121,7 +121,7 @@ func TestTheCacheDisk(t *testing.T) {
 
 func TestFastSourcesAndAHungDiskLeaveMemoryBounded(t *testing.T) {
 	t.Parallel()
-	f := newFarm(t, "gen:768MiB", rig.Config{Hosts: 1})
+	f := newFarm(t, "gen:768MiB", rig.Config{Hosts: 1, NodeFlags: []string{"--memory=256MB"}})
 	host := f.Hosts[0]
 	disk := f.freezableCache(host)
 	f.up()
