@@ -24,6 +24,7 @@ type Node interface {
 	Attach(context.Context, Attach) (Disk, error)
 	Detach(context.Context, Detach) (Detached, error)
 	Warm(context.Context, Warm) (Warmed, error)
+	Changes(context.Context, Compare) (Changes, error)
 }
 
 // Status is a node's view of itself and of the farm. Byte counts run from the node's start.

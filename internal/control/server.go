@@ -46,6 +46,7 @@ func handler(n Node) http.Handler {
 	}))
 	mux.Handle("POST /v1/detach", command(n.Detach))
 	mux.Handle("POST /v1/warm", command(n.Warm))
+	mux.Handle("POST /v1/changes", command(n.Changes))
 	mux.HandleFunc("/", func(w http.ResponseWriter, r *http.Request) {
 		reply(w, nil, UnknownCall.Errorf("the node has no call %.20s %.80q: is it an older version?", r.Method, r.URL.Path))
 	})

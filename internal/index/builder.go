@@ -14,10 +14,11 @@ var standardShape = shape{minLeaf: 256, maxLeaf: 1024, inner: 2048}
 
 // Builder makes an index from entries in offset order, holding one open page for each level.
 type Builder struct {
-	emit  func(name piece.Name, stored []byte) error
-	shape shape
-	open  [][]row // by level; starts are absolute
-	end   int64   // of the last entry
+	emit   func(name piece.Name, stored []byte) error
+	shape  shape
+	open   [][]row // by level; starts are absolute
+	end    int64   // of the last entry
+	reused []Part  // yet to be added
 }
 
 // NewBuilder passes each finished page to emit, which may keep it. The root comes last.
@@ -27,16 +28,17 @@ func NewBuilder(emit func(name piece.Name, stored []byte) error) *Builder {
 
 // Add appends an entry.
 func (b *Builder) Add(e Entry) error {
-	if e.Offset < b.end || e.Offset > MaxSize || e.Offset%piece.BlockSize != 0 || b.end%piece.BlockSize != 0 ||
-		e.Length == 0 || e.Length > piece.MaxPlain || e.Ref.Size > piece.MaxStored {
-		return fmt.Errorf("index: a piece of %d bytes at %d cannot follow one that ends at %d", e.Length, e.Offset, b.end)
+	if err := b.addReused(e.Offset); err != nil {
+		return err
 	}
-	b.end = e.End()
-	return b.push(0, row{start: e.Offset, length: int64(e.Length), ref: e.Ref})
+	return b.addPart(Part{Range: Range{e.Offset, int64(e.Length)}, Ref: e.Ref})
 }
 
 // Finish writes the remaining pages and returns the image's digest.
 func (b *Builder) Finish(size int64) (piece.Name, error) {
+	if err := b.addReused(MaxSize); err != nil {
+		return piece.Name{}, err
+	}
 	if size < b.end || size > MaxSize || size > b.end && b.end%piece.BlockSize != 0 {
 		return piece.Name{}, fmt.Errorf("index: an image of %d bytes cannot have its last piece end at %d", size, b.end)
 	}
@@ -73,9 +75,12 @@ func (b *Builder) full(level int) bool {
 		len(rows) >= b.shape.minLeaf && rows[len(rows)-1].ref.Name.Key()%uint64(b.shape.minLeaf) == 0
 }
 
-// close turns a level's open rows, of which there is at least one, into a row of the next.
+// close turns a level's open rows, if it has any, into a row of the next.
 func (b *Builder) close(level int) error {
 	rows := b.open[level]
+	if len(rows) == 0 {
+		return nil
+	}
 	start, end := rows[0].start, rows[len(rows)-1].end()
 	ref, err := b.write(level, start, end)
 	if err != nil {

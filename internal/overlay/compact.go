@@ -160,12 +160,9 @@ func (d *Disk) appendUnchanged(p []byte, off, since int64) error {
 		if !d.check(func() bool { return run.cost() <= d.room() }) {
 			return nil
 		}
-		if err := d.appendRecord(header{kind: kindData, off: run.off, length: run.length()}, p[run.off-off:run.end-off]); err != nil {
+		if err := d.appendRecord(header{kind: kindData, off: run.off, length: run.length()}, p[run.off-off:run.end-off], byCompaction); err != nil {
 			return err
 		}
-		d.mu.Lock()
-		d.tally.moved += run.cost() + replayPerRecord
-		d.mu.Unlock()
 	}
 	return nil
 }

@@ -75,6 +75,7 @@ type Disk struct {
 	segments segments     // changed under appending too; holds every extent's record
 	end      int64        // of the log; changed under appending too
 	spill    spillFile    // changed under appending too
+	revision uint64       // starts at random, and counts the guest's records
 	tally    tally
 
 	files openFiles
@@ -93,9 +94,7 @@ func Create(disk vfs.FS, dir string) error {
 	if len(starts) > 0 {
 		return fmt.Errorf("overlay %s has been written to: %w", dir, fs.ErrExist)
 	}
-	var random [4]byte
-	_, _ = rand.Read(random[:]) // never fails
-	empty := checkpoint{version: formatVersion, salt: salt(le.Uint32(random[:]))}
+	empty := checkpoint{version: formatVersion, salt: salt(random())}
 	mark, err := disk.OpenFile(filepath.Join(dir, markName), os.O_WRONLY|os.O_CREATE, 0o600)
 	if err != nil {
 		return err
@@ -117,6 +116,12 @@ func Create(disk vfs.FS, dir string) error {
 	return disk.SyncDir(filepath.Dir(filepath.Clean(dir)))
 }
 
+func random() uint64 {
+	var p [8]byte
+	_, _ = rand.Read(p[:]) // never fails
+	return le.Uint64(p[:])
+}
+
 // Open recovers the overlay in dir, which must not be open elsewhere. It never reads base.
 func Open(disk vfs.FS, dir string, base Base, o Options) (*Disk, error) {
 	p := newPolicy(o.Limit)
@@ -127,7 +132,7 @@ func Open(disk vfs.FS, dir string, base Base, o Options) (*Disk, error) {
 func open(disk vfs.FS, dir string, base Base, size int64, p policy) (*Disk, error) {
 	d := &Disk{
 		fs: disk, dir: dir, base: base, size: cmp.Or(size, base.Size()), baseSize: base.Size(), policy: p,
-		wake: make(chan struct{}, 1), stop: make(chan struct{}),
+		wake: make(chan struct{}, 1), stop: make(chan struct{}), revision: random(),
 	}
 	if d.size < d.baseSize || d.size > maxPosition {
 		return nil, fmt.Errorf("disk size %d is not between the image's size, %d, and 2^62", d.size, d.baseSize)

@@ -29,7 +29,7 @@ func (d *Disk) Zero(off, length int64) error {
 		return err
 	}
 	defer d.appending.Unlock()
-	return d.appendRecord(header{kind: kindZero, off: off, length: length}, nil)
+	return d.appendRecord(header{kind: kindZero, off: off, length: length}, nil, byGuest)
 }
 
 // appendData cuts p into records at the edges of the guest's blocks, so that a power loss tears
@@ -37,7 +37,7 @@ func (d *Disk) Zero(off, length int64) error {
 func (d *Disk) appendData(p []byte, off int64) error {
 	for len(p) > 0 {
 		n := min(int64(len(p)), d.policy.recordSize-off%chunkSize)
-		if err := d.appendRecord(header{kind: kindData, off: off, length: n}, p[:n]); err != nil {
+		if err := d.appendRecord(header{kind: kindData, off: off, length: n}, p[:n], byGuest); err != nil {
 			return err
 		}
 		p, off = p[n:], off+n
@@ -45,9 +45,17 @@ func (d *Disk) appendData(p []byte, off int64) error {
 	return nil
 }
 
+// author says who appends a record.
+type author bool
+
+const (
+	byGuest      author = true
+	byCompaction author = false
+)
+
 // appendRecord adds a record to the log and the map. What a failed attempt leaves in the file is
 // overwritten by the next. The caller holds d.appending.
-func (d *Disk) appendRecord(h header, data []byte) error {
+func (d *Disk) appendRecord(h header, data []byte, by author) error {
 	head, err := d.head()
 	if err != nil {
 		return err
@@ -64,7 +72,11 @@ func (d *Disk) appendRecord(h header, data []byte) error {
 		return err
 	}
 	d.mu.Lock()
-	d.apply(head, h)
+	if d.apply(head, h); by == byGuest {
+		d.revision++
+	} else {
+		d.tally.moved += h.size() + replayPerRecord
+	}
 	d.wakeIfDue()
 	d.mu.Unlock()
 	d.pad(head)

@@ -61,18 +61,18 @@ func encode(ctx context.Context, in *input, codec piece.Codec, to Destination, r
 		})
 	})
 	group.Go(func() (err error) {
-		digest, size, err = assemble(ctx, segments, free, in.size, to, report)
+		digest, size, err = assemble(ctx, segments, free, in.size, in.patch.kept(), to, report)
 		return err
 	})
 	err = group.Wait()
 	return digest, size, err
 }
 
-// split starts the image's segments in order, leaving out all but the first of each long hole.
-func (in *input) split(ctx context.Context, free <-chan *buffers, start func(*segment)) error {
+// splitRange starts a range's segments in order, leaving out all but the first of each long hole. A stream's end is negative.
+func (in *input) splitRange(ctx context.Context, offset, end int64, free <-chan *buffers, start func(*segment)) error {
 	before := make(chan leftover, 1)
 	before <- leftover{}
-	for offset := int64(0); in.size < 0 || offset < in.size; {
+	for end < 0 || offset < end {
 		s := &segment{offset: offset, before: before, after: make(chan leftover, 1), done: make(chan struct{})}
 		var err error
 		if s.buffers, err = receive(ctx, free); err != nil {
@@ -84,7 +84,7 @@ func (in *input) split(ctx context.Context, free <-chan *buffers, start func(*se
 			s.length, s.last, err = in.readStream(ctx, s.window[piece.MaxPlain:])
 			offset += segmentBytes
 		} else {
-			s.length, s.last = int(min(segmentBytes, in.size-offset)), in.size-offset <= segmentBytes
+			s.length, s.last = int(min(segmentBytes, end-offset)), end-offset <= segmentBytes
 			offset = max(offset+segmentBytes, in.disk.nextData(offset)/segmentBytes*segmentBytes)
 		}
 		if err != nil {
@@ -173,7 +173,7 @@ func (s *segment) compress(plain []byte, codec piece.Codec, earlier piece.Ref) (
 }
 
 // assemble builds the index from the segments, in order. size is negative for a stream.
-func assemble(ctx context.Context, segments <-chan *segment, free chan<- *buffers, size int64,
+func assemble(ctx context.Context, segments <-chan *segment, free chan<- *buffers, size int64, kept []index.Part,
 	to Destination, report func(Progress)) (piece.Name, int64, error) {
 	progress := Progress{Total: size}
 	builder := index.NewBuilder(func(name piece.Name, stored []byte) error {
@@ -185,6 +185,7 @@ func assemble(ctx context.Context, segments <-chan *segment, free chan<- *buffer
 		progress.Added += int64(len(stored))
 		return to.Add(name, stored, content)
 	})
+	builder.Reuse(kept)
 	if report == nil {
 		report = func(Progress) {}
 	}

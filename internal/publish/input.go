@@ -19,6 +19,7 @@ type input struct {
 	size   int64  // -1 for a stream
 	disk   disk
 	stream io.Reader
+	patch  *Patch // if set, it is also the disk
 	remote bool
 
 	checks []func(size int64) error // to pass once everything has been read
@@ -43,6 +44,10 @@ func openInput(ctx context.Context, c Config) (*input, error) {
 }
 
 func (in *input) open(ctx context.Context, c Config) error {
+	if c.Patch != nil {
+		in.openPatch(c.Patch)
+		return nil
+	}
 	if c.Stream != nil {
 		in.name = "the input"
 		return in.openStream(ctx, c, c.Stream)

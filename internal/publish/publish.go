@@ -20,6 +20,8 @@ type Config struct {
 	Path string
 	// Stream, if set, supplies raw bytes in place of Path. Unlike a pipe, it must fail if it is cut short.
 	Stream io.Reader
+	// Patch, if set, supplies the disk in place of Path, and the parent.
+	Patch  *Patch
 	Format Format // by default, whichever is beyond doubt
 	Name   string
 
@@ -85,7 +87,12 @@ func Run(ctx context.Context, c Config) (store.Record, error) {
 	defer to.Close()
 
 	r := store.Record{Name: c.Name}
-	if c.Parent != "" {
+	if c.Patch != nil {
+		if err := c.Patch.checkParent(ctx, to); err != nil {
+			return store.Record{}, err
+		}
+		r.Parent = c.Patch.Digest
+	} else if c.Parent != "" {
 		parent, err := to.Image(ctx, c.Parent)
 		if err != nil {
 			return store.Record{}, fmt.Errorf("parent: %w", err)

@@ -1,0 +1,87 @@
+package index
+
+import (
+	"context"
+	"fmt"
+
+	"swarmboot/internal/piece"
+)
+
+// Range is a stretch of an image.
+type Range struct {
+	Offset int64 `json:"offset"`
+	Length int64 `json:"length"`
+}
+
+// End is the offset just past the range.
+func (r Range) End() int64 { return r.Offset + r.Length }
+
+// Part is a data piece, or a whole leaf page, that a later image can take over in the same place.
+type Part struct {
+	Range
+	Ref  piece.Ref `json:"ref"`
+	Leaf bool      `json:"leaf,omitempty"`
+}
+
+// Unchanged returns, in order, the largest parts for which changed is false. It fetches only the leaves that have changed.
+func (x *Index) Unchanged(ctx context.Context, changed func(Range) (bool, error)) (parts []Part, err error) {
+	load := func(parent *page, i int) (*page, error) {
+		return x.load(ctx, piece.Need{Urgency: piece.Soon}, parent, i, false)
+	}
+	var search func(p *page, base int64) error
+	search = func(p *page, base int64) error {
+		for i, r := range p.rows {
+			at := Range{base + r.start, r.length}
+			switch isChanged, err := changed(at); {
+			case err != nil:
+				return err
+			case !isChanged && p.level <= 1:
+				parts = append(parts, Part{at, r.ref, p.level == 1})
+			case p.level > 0:
+				below, err := child(p, i, load)
+				if err == nil {
+					err = search(below, at.Offset)
+				}
+				if err != nil {
+					return err
+				}
+			}
+		}
+		return nil
+	}
+	err = search(&x.top, 0)
+	return parts, err
+}
+
+// Reuse has the builder put parts of an earlier image, which must be in order, between the entries that it is given.
+func (b *Builder) Reuse(parts []Part) { b.reused = parts }
+
+// addReused adds the parts that start before off.
+func (b *Builder) addReused(off int64) error {
+	for len(b.reused) > 0 && b.reused[0].Offset < off {
+		part := b.reused[0]
+		b.reused = b.reused[1:]
+		if err := b.addPart(part); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (b *Builder) addPart(p Part) error {
+	level, longest := 0, int64(piece.MaxPlain)
+	if p.Leaf {
+		level, longest = 1, MaxSize
+	}
+	if p.Offset < b.end || p.Offset > MaxSize || p.Offset%piece.BlockSize != 0 || b.end%piece.BlockSize != 0 ||
+		p.Length <= 0 || p.Length > longest || p.Ref.Size > piece.MaxStored {
+		return fmt.Errorf("index: a piece of %d bytes at %d cannot follow one that ends at %d", p.Length, p.Offset, b.end)
+	}
+	if p.Leaf {
+		if err := b.close(0); err != nil {
+			return err
+		}
+	}
+	b.end = p.End()
+	return b.push(level, row{start: p.Offset, length: p.Length, ref: p.Ref})
+}

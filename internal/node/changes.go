@@ -1,0 +1,79 @@
+package node
+
+import (
+	"context"
+
+	"swarmboot/internal/control"
+	"swarmboot/internal/farm"
+	"swarmboot/internal/index"
+	"swarmboot/internal/overlay"
+	"swarmboot/internal/piece"
+	"swarmboot/internal/retry"
+)
+
+// Changes compares a disk with its image, in time that follows the guest's writes. Nobody may be able to write to it.
+func (n *Node) Changes(ctx context.Context, c control.Compare) (control.Changes, error) {
+	return withVM(ctx, n, c.VM, func(ctx context.Context, v *vm) (out control.Changes, err error) {
+		if v == nil {
+			return out, control.NoDisk.Errorf("there is no VM %s", c.VM)
+		}
+		if err := v.usable(); err != nil {
+			return out, err
+		}
+		if c.Revision != "" {
+			if c.Revision != v.disk.Revision() {
+				return out, retry.Later(control.InUse.Errorf("the disk of VM %s was changed or reopened while it was being read", c.VM))
+			}
+			return control.Changes{Disk: n.describe(v), Revision: c.Revision}, nil
+		}
+		if !v.record.Kept && !v.record.ReadOnly {
+			if err := v.clients.AwaitNone(ctx); err != nil {
+				return out, retry.Later(control.InUse.Errorf("the disk of VM %s is in use: %w; shut the VM down first", c.VM, err))
+			}
+		}
+		out = control.Changes{Disk: n.describe(v), Revision: v.disk.Revision()}
+		if out.Kept, err = n.keptParts(ctx, v); err != nil {
+			return out, retry.Later(err)
+		}
+		out.Data, err = dataBetween(ctx, v.disk, out.Kept)
+		return out, err
+	})
+}
+
+func (n *Node) keptParts(ctx context.Context, v *vm) ([]index.Part, error) {
+	var image farm.Image
+	image.Digest, image.Size = v.record.Digest, v.record.ImageSize
+	use := n.images.use(image, never)
+	defer use.release()
+	return use.index.Unchanged(ctx, func(r index.Range) (bool, error) {
+		if r.End()%piece.BlockSize != 0 && r.End() < v.disk.Size() {
+			return true, nil // only an image's last piece may end inside a block, and this disk is longer
+		}
+		return v.disk.Changed(r.Offset, r.Length)
+	})
+}
+
+// dataBetween returns the blocks outside the kept parts that may not be zeros.
+func dataBetween(ctx context.Context, disk *overlay.Disk, kept []index.Part) (data []index.Range, err error) {
+	var at int64
+	add := func(length int64, zero bool) bool {
+		from, to := at/piece.BlockSize*piece.BlockSize, min((at+length+piece.BlockSize-1)/piece.BlockSize*piece.BlockSize, disk.Size())
+		switch last := len(data) - 1; {
+		case zero:
+		case last >= 0 && from <= data[last].End():
+			data[last].Length = to - data[last].Offset
+		default:
+			data = append(data, index.Range{Offset: from, Length: to - from})
+		}
+		at += length
+		return true
+	}
+	for _, part := range kept {
+		if err := disk.Extents(ctx, at, part.Offset-at, add); err != nil {
+			return nil, err
+		}
+		at = part.End()
+	}
+	err = disk.Extents(ctx, at, disk.Size()-at, add)
+	return data, err
+}

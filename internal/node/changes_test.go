@@ -1,0 +1,124 @@
+package node
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync/atomic"
+	"testing"
+
+	"swarmboot/internal/commit"
+	"swarmboot/internal/control"
+	"swarmboot/internal/nbd"
+	"swarmboot/internal/publish"
+	"swarmboot/internal/retry"
+	"swarmboot/internal/store"
+)
+
+// commit publishes a VM's disk into a store, after calling meddle before each read.
+func (h *host) commit(vm, name, folder string, meddle func(length int)) (store.Record, error) {
+	patch, release, err := commit.Open(h.farm.Context(), h, vm)
+	if err != nil {
+		return store.Record{}, err
+	}
+	defer release()
+	read := patch.Read
+	patch.Read = func(p []byte, off int64) error {
+		meddle(len(p))
+		return read(p, off)
+	}
+	return publish.Run(h.farm.Context(), publish.Config{Patch: patch, Name: name, Store: folder})
+}
+
+func leaveAlone(int) {}
+
+func TestACommitHoldsTheDisksBytes(t *testing.T) {
+	f := newFarm(t)
+	h, random := f.newHost(), rand.New(rand.NewPCG(1, 1))
+	model := slices.Concat(f.image, make([]byte, 1<<20), randomImage(2), f.image[:1000]) // it ends inside a block
+	parent := f.publish("gen0", "", model)
+	for generation := 1; generation <= 8; generation++ {
+		name := fmt.Sprint("gen", generation)
+		size := (len(model)+511)/512*512 + []int{0, 512, 0, 3 << 20}[generation%4]
+		model = append(model, make([]byte, size-len(model))...)
+		disk := must(h.Attach(f.Context(), control.Attach{VM: name, Image: parent.Name, Size: int64(size)}))
+		guest := must(nbd.Dial(f.Context(), disk.URI))
+		for range 12 {
+			off := random.IntN(size)
+			part := model[off:min(size, off+1+random.IntN(1<<random.IntN(21)))]
+			if random.IntN(3) == 0 {
+				clear(part)
+				check(guest.Zero(int64(off), int64(len(part))))
+			} else {
+				copy(part, randomImage(byte(random.Uint32())))
+				check(guest.WriteAt(part, int64(off)))
+			}
+		}
+		check(guest.Close())
+		if generation%2 == 0 {
+			must(h.Detach(f.Context(), control.Detach{VM: name, Keep: true}))
+		}
+		record := must(h.commit(name, name, f.store, leaveAlone))
+		if record.Parent != parent.Digest || record.Size != int64(size) {
+			t.Fatalf("the commit of %+v is %+v", parent, record)
+		}
+		if again := must(h.commit(name, name, f.store, leaveAlone)); again.Digest != record.Digest {
+			t.Fatal("a repeated commit gave another digest")
+		}
+		f.expect(h.attach("copy-"+name, name), model)
+		parent = record
+	}
+}
+
+func TestACommitReadsOnlyWhatChanged(t *testing.T) {
+	f := newFarm(t)
+	h := f.newHost()
+	var read atomic.Int64
+	count := func(length int) { read.Add(int64(length)) }
+	disk := h.attach("vm", "rc")
+	if record := must(h.commit("vm", "same", f.store, count)); record.Digest != f.record.Digest || read.Load() != 0 {
+		t.Fatalf("an untouched disk gave %+v, after reading %d bytes", record, read.Load())
+	}
+	want := f.scribble(disk)
+	guest := must(nbd.Dial(f.Context(), disk.URI))
+	clear(want[500_000:])
+	check(errors.Join(guest.Zero(500_000, int64(len(want))-500_000), guest.Close()))
+	must(h.commit("vm", "next", f.store, count))
+	if f.expect(h.attach("copy", "next"), want); read.Load() > 256<<10 {
+		t.Fatalf("it read %d bytes", read.Load())
+	}
+}
+
+func TestACommitRefusesADiskThatMayChange(t *testing.T) {
+	f := newFarm(t)
+	h := f.newHost()
+	_, err := h.commit("vm", "next", f.store, leaveAlone)
+	wantError(t, err, "no VM vm")
+	disk := h.attach("vm", "rc")
+	f.scribble(disk)
+	_, err = h.commit("vm", "next", t.TempDir(), leaveAlone)
+	wantError(t, err, "needs the image rc")
+	_, err = h.commit("vm", "rc", f.store, leaveAlone)
+	if !errors.Is(err, store.ErrTaken) {
+		t.Errorf("a name that is taken: %v", err)
+	}
+
+	guest := must(nbd.Dial(f.Context(), disk.URI))
+	_, err = h.commit("vm", "next", f.store, leaveAlone)
+	wantError(t, err, "shut the VM down")
+	check(guest.Close())
+	for what, meddle := range map[string]func(int){
+		"a write":   func(int) { check(f.write(disk, bytes.Repeat([]byte{1}, 512), 1<<20)) },
+		"a restart": func(int) { h.restart() },
+	} {
+		must(h.Detach(f.Context(), control.Detach{VM: "vm", Force: true}))
+		disk = h.attach("vm", "rc")
+		f.scribble(disk)
+		if _, err = h.commit("vm", "next", f.store, meddle); !retry.Worthwhile(err) {
+			t.Errorf("with %s meanwhile: %v", what, err)
+		}
+	}
+	f.publish("next", "", f.image) // the name is still free
+}
