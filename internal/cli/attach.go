@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"os"
 	"time"
 
 	"swarmboot/internal/config"
@@ -14,7 +15,7 @@ import (
 
 // diskFlags describe the disk that attach and run ask for.
 type diskFlags struct {
-	Image string `arg:"" help:"NAME, or NAME@DIGEST to pin the bytes."`
+	Image string `arg:"" help:"A name or a tag, or either with @DIGEST to pin the bytes."`
 	dataFlag
 	ReadOnly     bool        `help:"Refuse writes."`
 	Size         config.Size `placeholder:"SIZE" help:"Make the disk larger than the image; the rest reads as zeros."`
@@ -51,6 +52,12 @@ func (f *diskFlags) attach(e *env, a control.Attach, call func(context.Context, 
 	a.Resume, a.Fresh, a.TTLSeconds = f.Resume, f.Fresh, f.TTL.Seconds()
 	if disk, err = call(e.ctx, a); err != nil {
 		return disk, err
+	}
+	if disk.Tag != "" {
+		fmt.Fprintf(os.Stderr, "%s stands on %s@%.12s, from the tag %s\n", disk.VM, disk.Image, disk.Digest, disk.Tag)
+	}
+	if disk.TagUnsure {
+		e.log.Warn("an origin did not answer; if the tag was moved on it alone, with --min-origins, this is the old image", "tag", disk.Tag)
 	}
 	if folder := barrier(disk.Socket, a.Owner); folder != "" {
 		e.log.Warn("the socket's owner may be unable to pass through a folder on the way to it: use chmod o+x", "folder", folder)

@@ -5,15 +5,21 @@ import (
 	"io"
 	"slices"
 
+	"swarmboot/internal/catalog"
+	"swarmboot/internal/farm"
 	"swarmboot/internal/keys"
 )
 
 type forgetCommand struct {
-	Addr string    `arg:"" name:"host:port" help:"The host or origin that is gone for good."`
-	Farm farmFlags `embed:""`
+	Addr  string    `arg:"" name:"host:port" help:"The host or origin that is gone for good. A host's ID will also do."`
+	Force bool      `help:"Forget a host although it has VMs. gc may then free their images."`
+	Farm  farmFlags `embed:""`
 }
 
 func (c *forgetCommand) Run(e *env) error {
+	if err := farm.CheckAddress(c.Addr); err != nil && !catalog.IsID(c.Addr) {
+		return wrongValue{err}
+	}
 	// A config file may still list the origin that is being forgotten.
 	c.Farm.Origins = slices.DeleteFunc(c.Farm.Origins, func(origin string) bool { return origin == c.Addr })
 	client, err := c.Farm.connect(keys.Publisher)
@@ -21,7 +27,7 @@ func (c *forgetCommand) Run(e *env) error {
 		return err
 	}
 	defer client.Close()
-	was, err := client.Forget(e.ctx, c.Addr)
+	was, err := client.Forget(e.ctx, c.Addr, c.Force)
 	if err != nil {
 		return err
 	}
@@ -30,7 +36,7 @@ func (c *forgetCommand) Run(e *env) error {
 		case was.Origin:
 			fmt.Fprintf(w, "forgot origin %s: publishing and gc no longer wait for it\n", c.Addr)
 		case was.Host:
-			fmt.Fprintf(w, "forgot host %s: gc no longer spares the images of its VMs\n", c.Addr)
+			fmt.Fprintf(w, "forgot host %s: gc no longer spares any image for it\n", c.Addr)
 		default:
 			fmt.Fprintf(w, "no origin knows %s\n", c.Addr)
 		}

@@ -6,16 +6,18 @@ import (
 	"io"
 	"maps"
 	"slices"
+	"strings"
 
 	"github.com/dustin/go-humanize"
 
+	"swarmboot/internal/catalog"
 	"swarmboot/internal/farm"
 	"swarmboot/internal/keys"
 )
 
 type gcCommand struct {
-	KeepLast *int      `placeholder:"N" help:"First remove all images but the newest N, and those that a VM stands on."`
-	Prefix   string    `placeholder:"TEXT" help:"Apply --keep-last only to the names that start with this."`
+	KeepLast *int      `placeholder:"N" help:"First remove all images but the newest N, and those with a VM or a tag."`
+	Prefix   *string   `placeholder:"TEXT" help:"Apply --keep-last only to the names that start with this."`
 	DryRun   bool      `help:"Say what would happen, and change nothing."`
 	Farm     farmFlags `embed:""`
 }
@@ -24,7 +26,13 @@ func (c *gcCommand) Run(e *env) error {
 	if c.KeepLast != nil && *c.KeepLast < 1 {
 		return wrongValue{errors.New("--keep-last must be at least 1; `swarmboot rm` removes the last image")}
 	}
-	retention := farm.Retention{Prefix: c.Prefix, DryRun: c.DryRun}
+	if c.Prefix != nil && *c.Prefix == "" {
+		return wrongValue{errors.New("--prefix is empty; to apply --keep-last to every image, leave it out")}
+	}
+	retention := farm.Retention{DryRun: c.DryRun}
+	if c.Prefix != nil {
+		retention.Prefix = *c.Prefix
+	}
 	if c.KeepLast != nil {
 		retention.KeepLast = *c.KeepLast
 	}
@@ -48,12 +56,42 @@ func (c *gcCommand) Run(e *env) error {
 		for _, name := range result.InUse {
 			fmt.Fprintf(w, "spared %s: a VM stands on it\n", name)
 		}
+		for _, name := range result.Tagged {
+			fmt.Fprintf(w, "spared %s: it has a tag\n", name)
+		}
+		var spares []catalog.Spare
 		for _, origin := range slices.Sorted(maps.Keys(result.Origins)) {
 			report := result.Origins[origin]
 			fmt.Fprintf(w, "%s: %s %s, keeping %s\n", origin, freed, humanize.Bytes(uint64(report.Freed)), humanize.Bytes(uint64(report.Kept)))
-			for _, name := range report.Spared {
-				fmt.Fprintf(w, "%s: the data of the removed image %s is still in use\n", origin, name)
-			}
+			spares = append(spares, report.SparedFor...)
 		}
+		explainSpares(w, spares)
 	})
+}
+
+// explainSpares says, for each removed image that stays, which hosts it stays for.
+func explainSpares(w io.Writer, spares []catalog.Spare) {
+	const mostNamed = 5
+	up := map[string]bool{}
+	for _, s := range spares {
+		up[s.ID] = up[s.ID] || s.Up
+	}
+	hosts := map[string][]string{} // by the start of their line
+	for _, s := range spares {
+		why, host := "is still in use on", s.Host
+		if !s.InUse && up[s.ID] {
+			why = "stays for hosts that cannot vouch for their disks (see `swarmboot vms` and the log there):"
+		} else if !s.InUse {
+			why, host = "stays for hosts that are down, until they return or you run `swarmboot forget` on them:", s.Host+" ("+s.ID+")"
+		}
+		line := fmt.Sprintf("the data of the removed image %s %s", s.Image, why)
+		hosts[line] = append(hosts[line], host)
+	}
+	for _, line := range slices.Sorted(maps.Keys(hosts)) {
+		named := slices.Compact(slices.Sorted(slices.Values(hosts[line])))
+		if len(named) > mostNamed {
+			named = append(named[:mostNamed], fmt.Sprintf("and %d more, which --json lists", len(named)-mostNamed))
+		}
+		fmt.Fprintln(w, line, strings.Join(named, ", "))
+	}
 }

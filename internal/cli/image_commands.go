@@ -3,6 +3,9 @@ package cli
 type imageCommands struct {
 	Publish publishCommand `cmd:"" help:"Turn a disk image into pieces, and give it a name for good."`
 	Images  imagesCommand  `cmd:"" help:"List the farm's images."`
+	Tag     tagCommand     `cmd:"" help:"Point a movable tag at an image. The same command rolls a release back."`
+	Untag   untagCommand   `cmd:"" help:"Delete a tag."`
+	Tags    tagsCommand    `cmd:"" help:"Show where tags point, and where they have pointed."`
 	Rm      rmCommand      `cmd:"" help:"Remove images' names for good. VMs that stand on them go on working."`
 	GC      gcCommand      `cmd:"" name:"gc" help:"Free the space of removed images, and optionally remove old ones."`
 }

@@ -1,8 +1,10 @@
 package cli
 
 import (
+	"cmp"
 	"fmt"
 	"io"
+	"strings"
 	"text/tabwriter"
 	"time"
 
@@ -16,27 +18,32 @@ type imagesCommand struct {
 }
 
 func (c *imagesCommand) Run(e *env) error {
-	client, err := c.Farm.connect("")
+	return showOverview(e, c.Farm, func(all farm.Overview) error {
+		return e.print(all.Images, func(w io.Writer) {
+			table := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
+			fmt.Fprintln(table, "NAME\tDIGEST\tSIZE\tPUBLISHED\tORIGINS\tHOSTS\tTAGS")
+			for _, l := range all.Images {
+				fmt.Fprintf(table, "%s\t%.12s\t%s\t%s\t%d/%d\t%d\t%s\n", l.Name, l.Digest, humanize.Bytes(uint64(l.Size)),
+					l.Published.Local().Format(time.DateTime), len(l.Origins), all.Origins, len(l.Hosts), cmp.Or(strings.Join(l.Tags, ","), "-"))
+			}
+			table.Flush()
+		})
+	})
+}
+
+// showOverview shows what the origins that answer know, and fails if any does not.
+func showOverview(e *env, flags farmFlags, show func(farm.Overview) error) error {
+	client, err := flags.connect("")
 	if err != nil {
 		return err
 	}
 	defer client.Close()
-	notes, silent := client.Notes(e.ctx, farm.Introduction{})
-	if len(notes) == 0 {
+	all, silent := client.List(e.ctx)
+	if all.Answered == 0 {
 		return silent
 	}
-	listings := farm.List(notes)
-	err = e.print(listings, func(w io.Writer) {
-		table := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
-		fmt.Fprintln(table, "NAME\tDIGEST\tSIZE\tPUBLISHED\tORIGINS\tHOSTS")
-		for _, l := range listings {
-			fmt.Fprintf(table, "%s\t%.12s\t%s\t%s\t%d/%d\t%d\n", l.Name, l.Digest, humanize.Bytes(uint64(l.Size)),
-				l.Published.Local().Format(time.DateTime), len(l.Origins), len(c.Farm.Origins), len(l.Hosts))
-		}
-		table.Flush()
-	})
-	if err == nil && silent != nil {
-		err = fmt.Errorf("the list may be incomplete: %w", silent)
+	if err = show(all); silent != nil {
+		return fmt.Errorf("the list may be incomplete: %w", silent)
 	}
 	return err
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/vbauerster/mpb/v8/decor"
 	"golang.org/x/term"
 
+	"swarmboot/internal/catalog"
 	"swarmboot/internal/config"
 	"swarmboot/internal/farm"
 	"swarmboot/internal/keys"
@@ -30,6 +31,8 @@ type publishCommand struct {
 
 	To  []string `placeholder:"HOST:PORT" help:"Publish to these origins instead. It succeeds only if all hold the image."`
 	Key string   `default:"/etc/swarmboot/swarm.key" placeholder:"FILE" help:"With --to: a publisher key or the farm key (default: ${default})."`
+	Tag string   `help:"With --to: then point this tag at the image."`
+	quorumFlag
 
 	Format         publish.Format `env:"SWARMBOOT_IMAGE_FORMAT" config:"table" placeholder:"raw|qcow2" help:"How the file holds its disk. Without it, a file that could be either is refused."`
 	Codec          string         `enum:"zstd,zstd-small,lz4" default:"zstd" help:"How new pieces are compressed: ${enum}. zstd-small sends the fewest bytes, and lz4 costs hosts the least CPU."`
@@ -56,23 +59,33 @@ func (c *publishCommand) Validate(ctx *kong.Context) error {
 	if c.Store == "" && len(c.To) == 0 {
 		return errors.New("say where to, with --store or --to")
 	}
+	if c.Tag != "" && len(c.To) == 0 {
+		return errors.New("only origins keep tags: use --to, or run `swarmboot tag` afterwards")
+	}
+	if c.Tag == c.Name && c.Tag != "" {
+		return errors.New("--tag must differ from --name")
+	}
 	return nil
 }
 
 func (c *publishCommand) Run(e *env) error {
+	least, err := c.least()
+	if err != nil {
+		return err
+	}
 	config := publish.Config{
 		Path: c.Image, Format: c.Format, Name: c.Name, Store: c.Store, Parent: c.Parent, SHA256: c.SHA256, Size: int64(c.Size),
 		Codec: codecs[c.Codec], FollowBacking: c.FollowBacking, AllowTruncated: c.AllowTruncated,
 	}
 	var upload *farm.Upload
+	var client *farm.Client
 	if len(c.To) > 0 {
-		client, err := farmFlags{c.To, c.Key}.connect(keys.Publisher)
-		if err != nil {
+		if client, err = (farmFlags{c.To, c.Key}).connect(keys.Publisher); err != nil {
 			return err
 		}
 		defer client.Close()
 		config.To = func(ctx context.Context) (_ publish.Destination, err error) {
-			upload, err = client.Upload(ctx)
+			upload, err = client.Upload(ctx, least)
 			return upload, err
 		}
 	}
@@ -89,15 +102,27 @@ func (c *publishCommand) Run(e *env) error {
 	size := func(n int64) string { return humanize.Bytes(uint64(n)) }
 	cost := fmt.Sprintf("%s was already stored, and the rest took %s", size(progress.Known), size(progress.Added))
 	var sent *int64
+	var held, origins int
 	if upload != nil {
 		sent = new(upload.Sent())
-		cost += fmt.Sprintf("; %s went to the origins in all", size(*sent))
+		held, origins = upload.Copies()
+		cost += fmt.Sprintf("; %s went to the origins in all; it is %s", size(*sent), copies(held, origins))
+	}
+	if c.Tag != "" {
+		moved, err := client.Tag(e.ctx, catalog.Tagging{Tag: c.Tag, Image: catalog.Ref{Name: record.Name}}, least)
+		if err != nil {
+			return fmt.Errorf("%s is published, but tagging it failed: %w", record.Name, err)
+		}
+		cost += "\n" + describeMove(moved)
 	}
 	return e.print(struct {
 		store.Record
 		publish.Progress
-		Sent *int64 `json:"sent,omitempty"`
-	}{record, progress, sent}, func(w io.Writer) {
+		Sent    *int64 `json:"sent,omitempty"`
+		Copies  int    `json:"copies,omitempty"`
+		Origins int    `json:"origins,omitempty"`
+		Tag     string `json:"tag,omitempty"`
+	}{record, progress, sent, held, origins, c.Tag}, func(w io.Writer) {
 		fmt.Fprintf(os.Stderr, "%s: a disk of %s with %s of data; %s\n", record.Name, size(record.Size), size(progress.Data), cost)
 		fmt.Fprintln(w, record.Digest)
 	})

@@ -8,7 +8,7 @@ import (
 
 	"github.com/dustin/go-humanize/english"
 
-	"swarmboot/internal/origin/holds"
+	"swarmboot/internal/catalog"
 	"swarmboot/internal/store"
 	"swarmboot/internal/vfs"
 )
@@ -38,11 +38,15 @@ func (c *verifyCommand) Run(e *env) error {
 		return err
 	}
 	defer st.Close()
-	held, err := holds.Digests(vfs.OS, c.Store)
+	held, err := catalog.InUse(vfs.OS, c.Store)
 	if err != nil {
 		e.log.Warn("checking every removed image, since any may be in use", "err", err)
-		if held, err = st.Uncollected(); err != nil {
+		records, err := st.Records()
+		if err != nil {
 			return err
+		}
+		for _, record := range records {
+			held = append(held, record.Digest)
 		}
 	}
 	found, err := st.Verify(e.ctx, held...)

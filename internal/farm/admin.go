@@ -8,35 +8,34 @@ import (
 	"strings"
 	"sync"
 
+	"swarmboot/internal/catalog"
 	"swarmboot/internal/store"
 )
 
-// The paths that publishers and other origins use.
+// The paths that operators' commands use. Those that take an Order name its content.
 const (
-	PathNotes   = "/notes"   // Introduction -> Notes
-	PathPieces  = "/pieces"  // []piece.Name -> those that the origin has, see AppendPiece
-	PathBoots   = "/boots"   // a digest -> []profile.Summary
-	PathBoot    = "/boot"    // Boot without Data -> Boot
-	PathLease   = "/lease"   // a reply that stays open, and keeps gc away meanwhile
-	PathFind    = "/find"    // []store.Content -> []piece.Ref, zero for what the origin lacks; needs a lease
-	PathOffer   = "/offer"   // []piece.Name -> []bool: whether the origin lacks each
-	PathUpload  = "/upload"  // pieces, see AppendPiece
+	PathRun     = "/run"     // -> a word that is new for each process
+	PathList    = "/list"    // -> Inventory
+	PathLookUp  = "/lookup"  // a name or a tag -> store.Record
+	PathWho     = "/who"     // a host's address or ID -> []KnownHost
+	PathMeet    = "/meet"    // nothing: fails if a change would
 	PathBind    = "/bind"    // store.Record -> the store.Record as bound
-	PathRemove  = "/remove"  // []string of names
-	PathCollect = "/collect" // Collection -> store.Report
-	PathForget  = "/forget"  // an address -> Forgotten
+	PathTag     = "/tag"     // catalog.Tagging -> catalog.Tagged
+	PathRemove  = "/remove"  // []string of names -> []catalog.Listing
+	PathRetire  = "/retire"  // catalog.Retention -> catalog.Retired
+	PathCollect = "/collect" // Collection -> Freed
+	PathForget  = "/forget"  // Forgetting -> Forgotten
+
+	PathLease  = "/lease"  // a reply that stays open, and keeps gc away meanwhile
+	PathFind   = "/find"   // []store.Content -> []piece.Ref, zero for what the origin lacks; needs a lease
+	PathOffer  = "/offer"  // []piece.Name -> []bool: whether the origin lacks each
+	PathUpload = "/upload" // pieces, see AppendPiece
 )
 
-// Collection asks an origin to free what removed images leave.
-type Collection struct {
-	DryRun bool     `json:"dry_run,omitempty"`
-	Assume []string `json:"assume,omitempty"` // names that a dry run takes as removed
-}
-
-// Forgotten says what an origin knew an address as.
-type Forgotten struct {
-	Host   bool `json:"host"`
-	Origin bool `json:"origin"`
+// Order is a request that changes the farm.
+type Order[T any] struct {
+	Quorum catalog.Quorum `json:"quorum"`
+	What   T              `json:"what"`
 }
 
 // each calls every origin at once, and returns the successes by origin and the failures joined.
@@ -56,78 +55,161 @@ func each[Reply any](ctx context.Context, c *Client, path string, request any) (
 	return byOrigin, errors.Join(errs...)
 }
 
+// askEach is each for a call that does little work.
+func askEach[Reply any](ctx context.Context, c *Client, path string, request any) (map[string]Reply, error) {
+	ctx, cancel := briefly(ctx, c.origins...)
+	defer cancel()
+	return each[Reply](ctx, c, path, request)
+}
+
+// A quorum is the origins that answered a command.
+type quorum struct {
+	*Client // has only those
+	catalog.Quorum
+}
+
+// convene finds the origins that answer, and fails if they are fewer than least. With 0 it needs all.
+func (c *Client) convene(ctx context.Context, least int) (quorum, error) {
+	runs, err := askEach[string](ctx, c, PathRun, nil)
+	if err != nil && (least == 0 || len(runs) < least) {
+		return quorum{}, err
+	} else if len(runs) < least {
+		return quorum{}, fmt.Errorf("%d origins are needed, and only %d are named", least, len(runs))
+	}
+	q := quorum{c.only(runs), catalog.Quorum{Runs: map[string]string{}, Min: least}}
+	for _, origin := range c.origins {
+		q.Runs[origin] = runs[origin]
+	}
+	// A load balancer would take a second connection elsewhere.
+	second := q.only(runs)
+	second.transport = c.transport.Clone()
+	defer second.transport.CloseIdleConnections()
+	again, _ := askEach[string](ctx, second, PathRun, nil) // the command itself meets any failure
+	for origin, run := range again {
+		if run != runs[origin] {
+			return q, catalog.Balanced(origin)
+		}
+	}
+	return q, nil
+}
+
+// only returns a view of a client that has some of its origins. It needs no Close.
+func (c *Client) only(origins map[string]string) *Client {
+	some := slices.DeleteFunc(c.Origins(), func(origin string) bool { return origins[origin] == "" })
+	return &Client{origins: some, ring: c.ring, transport: c.transport, life: c.life}
+}
+
+// order has one origin make a change, which it passes on to the others before it answers.
+func order[Reply, T any](ctx context.Context, q quorum, path string, what T) (Reply, error) {
+	return call[Reply](ctx, q.Client, q.origins[0], path, Order[T]{q.Quorum, what})
+}
+
+// Tag moves a tag on every origin or, if least is not 0, on at least that many.
+func (c *Client) Tag(ctx context.Context, t catalog.Tagging, least int) (catalog.Tagged, error) {
+	q, err := c.convene(ctx, least)
+	if err != nil {
+		return catalog.Tagged{}, err
+	}
+	return order[catalog.Tagged](ctx, q, PathTag, t)
+}
+
 // Remove retires names for good on every origin, and returns the images that they named.
 // It removes nothing unless all origins answer and each name is, or was, an image's.
-func (c *Client) Remove(ctx context.Context, names []string) ([]Listing, error) {
-	notes, err := c.Notes(ctx, Introduction{})
+func (c *Client) Remove(ctx context.Context, names []string) ([]catalog.Listing, error) {
+	q, err := c.convene(ctx, 0)
 	if err != nil {
 		return nil, err
 	}
-	listings := slices.DeleteFunc(List(notes), func(l Listing) bool { return !slices.Contains(names, l.Name) })
-	for _, name := range names {
-		if err := store.CheckName(name); err != nil {
-			return nil, err
-		}
-		if !isRemoved(notes, name) && !slices.ContainsFunc(listings, func(l Listing) bool { return l.Name == name }) {
-			return nil, fmt.Errorf("image %s: %w", name, ErrNotFound)
-		}
-	}
-	_, err = each[struct{}](ctx, c, PathRemove, names)
-	return listings, err
+	return order[[]catalog.Listing](ctx, q, PathRemove, names)
 }
 
-// Retention says which images Collect removes first.
-type Retention struct {
-	KeepLast int    // how many of the newest stay; 0 = all
-	Prefix   string // only names that start with this count
-	DryRun   bool
+// Collection asks an origin to free what removed images leave.
+type Collection struct {
+	DryRun bool     `json:"dry_run,omitempty"`
+	Assume []string `json:"assume,omitempty"` // names that a dry run takes as removed
 }
+
+// Freed is one origin's collection.
+type Freed struct {
+	store.Report
+	SparedFor []catalog.Spare `json:"spared_for,omitempty"`
+}
+
+// Retention says which images Collect removes first: none if KeepLast is 0.
+type Retention = catalog.Retention
 
 // Collected is what Collect did, or would do.
 type Collected struct {
-	Removed []string                `json:"removed"`
-	InUse   []string                `json:"in_use"` // old enough to go, but a VM stands on each
-	Origins map[string]store.Report `json:"origins"`
+	catalog.Retired
+	Origins map[string]Freed `json:"origins"`
 }
 
-// Collect removes the old images that no VM stands on, and has every origin free what is no longer needed.
+// Collect removes the old images that have no VM and no tag, and has every origin free what is no longer needed.
 func (c *Client) Collect(ctx context.Context, r Retention) (Collected, error) {
-	result := Collected{Removed: []string{}, InUse: []string{}}
-	notes, err := c.Notes(ctx, Introduction{})
-	if err != nil {
-		return result, err
+	result := Collected{Retired: catalog.Retired{Removed: []string{}, InUse: []string{}, Tagged: []string{}}}
+	q, err := c.convene(ctx, 0)
+	if err == nil && r.KeepLast > 0 {
+		result.Retired, err = order[catalog.Retired](ctx, q, PathRetire, r)
 	}
-	if r.KeepLast > 0 {
-		listings := slices.DeleteFunc(List(notes), func(l Listing) bool { return !strings.HasPrefix(l.Name, r.Prefix) })
-		for _, old := range listings[:max(0, len(listings)-r.KeepLast)] {
-			if len(old.Hosts) > 0 {
-				result.InUse = append(result.InUse, old.Name)
-			} else {
-				result.Removed = append(result.Removed, old.Name)
-			}
-		}
+	if err == nil {
+		result.Origins, err = each[Freed](ctx, c, PathCollect, Order[Collection]{q.Quorum, Collection{r.DryRun, result.Removed}})
 	}
-	if !r.DryRun && len(result.Removed) > 0 {
-		// Removal is for good, so first make sure that every origin is fit to say what is in use.
-		if _, err := each[store.Report](ctx, c, PathCollect, Collection{DryRun: true}); err != nil {
-			return result, err
-		}
-		if _, err := each[struct{}](ctx, c, PathRemove, result.Removed); err != nil {
-			return result, err
-		}
-	}
-	result.Origins, err = each[store.Report](ctx, c, PathCollect, Collection{DryRun: r.DryRun, Assume: result.Removed})
 	return result, err
 }
 
-// Forget tells every origin that a host or another origin is gone for good.
-func (c *Client) Forget(ctx context.Context, addr string) (all Forgotten, err error) {
-	if err := CheckAddress(addr); err != nil {
+// KnownHost is a data folder that an origin knows.
+type KnownHost struct {
+	ID     string   `json:"id"`
+	Up     bool     `json:"up"`
+	Images []string `json:"images"` // that its VMs stood on, when it last spoke
+}
+
+// Forgetting names what is gone for good.
+type Forgetting struct {
+	Addr  string   `json:"addr"`
+	Hosts []string `json:"hosts"` // IDs
+}
+
+// Forgotten says what the origins knew an address as.
+type Forgotten struct {
+	Host   bool `json:"host"`
+	Origin bool `json:"origin"`
+}
+
+// Forget tells every origin that another origin, or the hosts that are down and have an address or an ID,
+// are gone for good. Hosts that had VMs need force.
+func (c *Client) Forget(ctx context.Context, who string, force bool) (all Forgotten, err error) {
+	q, err := c.convene(ctx, 0)
+	if err != nil {
 		return all, err
 	}
-	replies, err := each[Forgotten](ctx, c, PathForget, addr)
-	for _, reply := range replies {
-		all = Forgotten{all.Host || reply.Host, all.Origin || reply.Origin}
+	known, err := askEach[[]KnownHost](ctx, c, PathWho, who)
+	if err != nil {
+		return all, err
 	}
-	return all, err
+	var hosts []KnownHost
+	for _, origin := range c.origins {
+		hosts = append(hosts, known[origin]...)
+	}
+	gone := Forgetting{Addr: who}
+	for _, host := range hosts {
+		if slices.ContainsFunc(hosts, func(h KnownHost) bool { return h.ID == host.ID && h.Up }) {
+			continue
+		} else if len(host.Images) > 0 && !force {
+			return all, fmt.Errorf("%w: host %s has VMs on %s, and gc could then free those images; if its disks are gone for good, add --force",
+				ErrRefused, who, strings.Join(host.Images, ", "))
+		}
+		gone.Hosts = append(gone.Hosts, host.ID)
+	}
+	if len(hosts) > 0 && len(gone.Hosts) == 0 {
+		return all, fmt.Errorf("%w: host %s is up, and only a host that is down can be forgotten", ErrRefused, who)
+	}
+	for _, origin := range c.origins {
+		was, err := call[Forgotten](ctx, c, origin, PathForget, Order[Forgetting]{q.Quorum, gone})
+		if err != nil {
+			return all, err
+		}
+		all = Forgotten{all.Host || was.Host, all.Origin || was.Origin}
+	}
+	return all, nil
 }

@@ -5,34 +5,28 @@ package farm
 import (
 	"time"
 
+	"swarmboot/internal/catalog"
 	"swarmboot/internal/grid"
 	"swarmboot/internal/piece"
 	"swarmboot/internal/store"
 )
 
 // Version changes whenever two releases cannot use each other's control API.
-const Version = "1"
+const Version = "2"
 
-// Headers of every request.
-const (
-	HeaderVersion = "Swarmboot-Version"
-	// HeaderOrigins lists the other origins that the caller knows, so that origins find each other.
-	HeaderOrigins = "Swarmboot-Origins"
-	// HeaderTombstones is the most removed names that the caller has seen an origin count.
-	// The count never falls, so an origin with fewer has an old disk.
-	HeaderTombstones = "Swarmboot-Tombstones"
-)
+// HeaderVersion is in every request.
+const HeaderVersion = "Swarmboot-Version"
 
 // Limits of the API.
 const (
 	MaxOrigins = 16
 	MaxMessage = 4 << 20  // bytes of JSON in a request, or in one Pulse
-	maxReply   = 64 << 20 // bytes of JSON in a reply, or in one Update
+	MaxReply   = 64 << 20 // bytes of JSON in a reply, an exchange or one Update
 )
 
 // The API's paths. All take POST.
 const (
-	PathCheckIn = "/checkin" // a Hello and then Pulses -> Updates
+	PathCheckIn = "/checkin" // a Hello and then Pulses -> a Welcome and then Updates
 	PathResolve = "/resolve" // Query -> Answer
 	PathHandIn  = "/handin"  // Boot
 )
@@ -41,30 +35,22 @@ const (
 type Image struct {
 	store.Record
 	Plan piece.Ref `json:"plan"` // zero if there is none
-
-	ticket uint64 // see Client.Release
+	Tag  string    `json:"-"`    // the tag that led to it, if any
+	// Unsure means that an origin which did not answer may know of a later move of the tag.
+	Unsure bool `json:"-"`
 }
 
 // Query asks one origin for an image.
 type Query struct {
-	Name string `json:"name"`
-	// Holder, if set, is about to start a VM on the image.
-	Holder *Holder `json:"holder,omitempty"`
-}
-
-// Holder names a host, and a moment in the life of its process.
-type Holder struct {
-	Host   string `json:"host"`
-	Run    string `json:"run"`    // new for each process
-	Ticket uint64 `json:"ticket"` // how many queries this run has begun
+	Name string `json:"name"` // or a tag
+	// By, if set, is about to start a VM on the image.
+	By *catalog.Caller `json:"by,omitempty"`
 }
 
 // Answer is one origin's reply to a Query.
 type Answer struct {
-	Record store.Record `json:"record"`
-	Plan   piece.Ref    `json:"plan"`
-	// Unconfirmed means that the origin has yet to compare notes with its peers.
-	Unconfirmed bool `json:"unconfirmed,omitempty"`
+	catalog.Answer
+	Plan piece.Ref `json:"plan"`
 }
 
 // Boot is a guest's profile on its way to an origin.
@@ -76,20 +62,26 @@ type Boot struct {
 
 // Hello opens a check-in. The host is up for as long as the check-in stays open.
 type Hello struct {
-	Self grid.Member `json:"self"`
-	Run  string      `json:"run"` // as in Holder
+	Self   grid.Member    `json:"self"`
+	Run    string         `json:"run"` // new for each process
+	Caller catalog.Caller `json:"caller"`
+	// Formerly and Knows are from its ledger: catalog.Page's Formerly, and the names of its Known.
+	Formerly string   `json:"formerly,omitempty"`
+	Knows    []string `json:"knows,omitempty"`
 }
 
-// Pulse is what a host says during a check-in.
+// Welcome answers a Hello.
+type Welcome struct {
+	Version uint64   `json:"version"`           // of the host's last statement that the origin had
+	Removed []string `json:"removed,omitempty"` // among Hello.Knows
+	Origins int      `json:"origins"`           // members
+	Clash   bool     `json:"clash,omitempty"`   // another host is checked in with this address
+}
+
+// Pulse is what a host says during a check-in. Each part is nil if it is unchanged.
 type Pulse struct {
-	Report Report `json:"report"`
-	// Holds are the images that the host's VMs stand on, or are about to.
-	Holds []piece.Name `json:"holds,omitempty"`
-	// Remembered are the images that the host would attach if no origin answered.
-	Remembered []piece.Name `json:"remembered,omitempty"`
-	// Holds covers every Query up to Ticket, unless Resolving: one was unanswered.
-	Ticket    uint64 `json:"ticket"`
-	Resolving bool   `json:"resolving,omitempty"`
+	Report    *Report            `json:"report,omitempty"`
+	Statement *catalog.Statement `json:"statement,omitempty"`
 }
 
 // Update is a change to an origin's view of the farm. A check-in's first holds the whole view.
@@ -97,15 +89,12 @@ type Update struct {
 	Members []grid.Member `json:"members,omitempty"` // new or changed
 	Gone    []string      `json:"gone,omitempty"`
 	// Settled means that the origin has run long enough for every live host to have checked in.
-	Settled bool     `json:"settled,omitempty"`
-	Catalog *Catalog `json:"catalog,omitempty"` // nil if unchanged
-	Removed []string `json:"removed,omitempty"` // images' names
-}
-
-// Catalog is what hosts hear of an origin's store.
-type Catalog struct {
-	Images     []store.Record `json:"images"`     // the newest ones
-	Tombstones int            `json:"tombstones"` // how many names are removed
+	Settled bool `json:"settled,omitempty"`
+	// Images join the list of the newest, and the names in Unlisted leave it.
+	Images   []store.Record `json:"images,omitempty"`
+	Unlisted []string       `json:"unlisted,omitempty"`
+	// Doomed, unless nil, is all the removed images that the origin still holds.
+	Doomed *[]store.Record `json:"doomed,omitempty"`
 }
 
 // Report is a host's account of itself.
@@ -116,8 +105,7 @@ type Report struct {
 	Sent        int64     `json:"sent"`
 	Reads       Reads     `json:"reads"`
 	Suspects    []string  `json:"suspects,omitempty"`
-	// VMs must list every disk on the host, kept ones included: gc spares only what they stand on.
-	VMs []VM `json:"vms,omitempty"`
+	VMs         []VM      `json:"vms,omitempty"` // kept ones too
 	// Detached has the last figures of the VMs detached lately.
 	Detached []VM `json:"detached,omitempty"`
 }

@@ -15,9 +15,9 @@ import (
 	"strconv"
 	"strings"
 	"sync"
-	"sync/atomic"
 	"time"
 
+	"swarmboot/internal/catalog"
 	"swarmboot/internal/gate"
 	"swarmboot/internal/keys"
 	"swarmboot/internal/retry"
@@ -40,9 +40,9 @@ type Client struct {
 	ring      *keys.Ring
 	transport *http.Transport
 
-	holds      holds
-	absent     sync.Map     // set of origins whose last check-in failed
-	tombstones atomic.Int64 // see HeaderTombstones
+	ledger *catalog.Ledger // nil unless the client is a host's
+	absent sync.Map        // set of origins whose last check-in failed
+	rivals sync.Map        // for each name that origins have announced with two digests, the error
 
 	life       context.Context // ends at Close
 	end        context.CancelFunc
@@ -142,10 +142,7 @@ func (c *Client) post(ctx context.Context, origin, path string, body io.Reader) 
 	if err != nil {
 		return nil, err
 	}
-	others := slices.DeleteFunc(slices.Clone(c.origins), func(other string) bool { return other == origin })
 	request.Header.Set(HeaderVersion, Version)
-	request.Header.Set(HeaderOrigins, strings.Join(others, ","))
-	request.Header.Set(HeaderTombstones, strconv.FormatInt(c.tombstones.Load(), 10))
 	response, err := c.transport.RoundTrip(request)
 	if err != nil {
 		return nil, c.unreachable(origin, err)
@@ -187,7 +184,7 @@ func call[Reply any](ctx context.Context, c *Client, origin, path string, reques
 		return reply, err
 	}
 	defer body.Close()
-	if err := json.NewDecoder(io.LimitReader(body, maxReply)).Decode(&reply); err != nil {
+	if err := json.NewDecoder(io.LimitReader(body, MaxReply)).Decode(&reply); err != nil {
 		return reply, c.unreachable(origin, err)
 	}
 	return reply, nil

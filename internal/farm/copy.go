@@ -23,8 +23,8 @@ func (c *Client) CopyImage(ctx context.Context, st *store.Store, record store.Re
 func (c *Client) Repair(ctx context.Context, st *store.Store, damage store.Damage) error {
 	record := damage.Record
 	if record.Name == "" {
-		notes, silent := c.Notes(ctx, Introduction{})
-		listings := slices.DeleteFunc(List(notes), func(l Listing) bool { return l.Name != damage.Name })
+		all, silent := c.List(ctx)
+		listings := slices.DeleteFunc(all.Images, func(l Listing) bool { return l.Name != damage.Name })
 		if len(listings) != 1 {
 			return errors.Join(fmt.Errorf("the origins have %d versions of its record", len(listings)), silent)
 		}

@@ -7,6 +7,7 @@ import (
 	"io"
 	"net/http"
 
+	"swarmboot/internal/catalog"
 	"swarmboot/internal/retry"
 	"swarmboot/internal/store"
 )
@@ -16,6 +17,8 @@ var (
 	ErrNotFound = store.ErrNotFound
 	ErrRemoved  = store.ErrRemoved
 	ErrTaken    = store.ErrTaken
+	ErrDisputed = catalog.ErrDisputed
+	ErrCloned   = errors.New("two hosts have one ID, so each takes a new one")
 	ErrRefused  = errors.New("refused") // the request itself is at fault: its form, version or role
 )
 
@@ -25,6 +28,8 @@ var statuses = []struct {
 }{
 	{http.StatusGone, ErrRemoved},
 	{http.StatusConflict, ErrTaken},
+	{http.StatusUnprocessableEntity, ErrDisputed},
+	{http.StatusPreconditionFailed, ErrCloned},
 	{http.StatusNotFound, ErrNotFound},
 	{http.StatusBadRequest, ErrRefused},
 }

@@ -5,10 +5,12 @@ import (
 	"errors"
 	"fmt"
 	"strings"
+	"sync"
 	"testing"
 
 	"go.uber.org/goleak"
 
+	"swarmboot/internal/catalog"
 	"swarmboot/internal/grid"
 	"swarmboot/internal/piece"
 	"swarmboot/internal/retry"
@@ -29,7 +31,7 @@ func members(text string) (list []grid.Member) {
 
 func TestMerge(t *testing.T) {
 	var got []grid.Member
-	m := newMerger(Follower{Self: grid.Member{Addr: "me"}, Known: members("a old"), OnRoster: func(r []grid.Member) { got = r }})
+	m := newMerger(Follower{Self: grid.Member{Addr: "me"}, Known: members("a old"), OnRoster: func(r []grid.Member) { got = r }}, new(sync.Map))
 	for _, step := range []struct {
 		why, origin string
 		update      *Update // nil: the connection breaks
@@ -60,7 +62,7 @@ func TestMerge(t *testing.T) {
 
 func TestChoose(t *testing.T) {
 	found := func(digest, plan byte) outcome[Answer] {
-		return outcome[Answer]{reply: Answer{Record: store.Record{Digest: piece.Name{digest}}, Plan: piece.Ref{Name: piece.Name{plan}}}}
+		return outcome[Answer]{reply: Answer{Answer: catalog.Answer{Record: store.Record{Digest: piece.Name{digest}}}, Plan: piece.Ref{Name: piece.Name{plan}}}}
 	}
 	absent, removed := outcome[Answer]{err: ErrNotFound}, outcome[Answer]{err: ErrRemoved}
 	dead := outcome[Answer]{err: retry.Later(errors.New("dead"))}
@@ -100,22 +102,11 @@ func FuzzReadPiece(f *testing.F) {
 	})
 }
 
-func FuzzParseRef(f *testing.F) {
-	f.Add("rc@" + piece.Sum(nil).String())
-	f.Add("rc@")
-	f.Fuzz(func(t *testing.T, ref string) {
-		name, digest, err := ParseRef(ref)
-		if err == nil && ref != name && !strings.EqualFold(ref, name+"@"+digest.String()) {
-			t.Fatalf("%q became %q and %s", ref, name, digest)
-		}
-	})
-}
-
 func FuzzUpdates(f *testing.F) {
-	f.Add([]byte(`{"members":[{"addr":"b"},{"addr":"me","down":true}],"catalog":{}}` + "\n" + `{"gone":["b","me"],"settled":true}`))
+	f.Add([]byte(`{"members":[{"addr":"b"},{"addr":"me","down":true}],"images":[{"name":"rc"}]}` + "\n" + `{"gone":["b","me"],"settled":true}`))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		self := grid.Member{Addr: "me"}
-		m := newMerger(Follower{Self: self})
+		m := newMerger(Follower{Self: self}, new(sync.Map))
 		for messages := ReadMessages(bytes.NewReader(data), 1<<16); ; {
 			var update Update
 			if messages.Next(&update) != nil {

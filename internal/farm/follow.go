@@ -1,18 +1,19 @@
 package farm
 
 import (
-	"bytes"
 	"cmp"
 	"context"
+	cryptorand "crypto/rand"
 	"encoding/json"
+	"errors"
 	"io"
 	"log/slog"
 	"math/rand/v2"
+	"reflect"
 	"sync"
 	"time"
 
 	"swarmboot/internal/grid"
-	"swarmboot/internal/piece"
 	"swarmboot/internal/retry"
 	"swarmboot/internal/store"
 )
@@ -20,6 +21,7 @@ import (
 const (
 	reportPeriod = time.Second      // while the report changes
 	repeatPeriod = 30 * time.Second // while it does not
+	savePeriod   = 2 * time.Second  // of the ledger, while it changes
 	// A host that cannot check in tries again after a pause that grows between these.
 	minPause = 20 * time.Millisecond
 	maxPause = time.Second
@@ -36,118 +38,162 @@ type Follower struct {
 	OnRoster func([]grid.Member)
 	// OnImages receives the newest images, oldest first, whenever they change.
 	OnImages func([]store.Record)
-	// Removed is how many removed names the host knows from before a restart.
-	Removed int
-	// OnRemoved receives removed names, perhaps again and concurrently.
-	OnRemoved func([]string)
-	// Remembered lists images for gc to spare; see Pulse. It is called like Report.
-	Remembered func() []piece.Name
-	Log        *slog.Logger
+	Log      *slog.Logger
 }
 
 // Follow checks in with every origin, and keeps trying those that are down, until ctx ends.
 // The origins then mark the host Down. OnRoster and OnImages are called one at a time.
 func (c *Client) Follow(ctx context.Context, f Follower) {
 	f.Log = cmp.Or(f.Log, slog.Default())
-	hello := Hello{Self: f.Self, Run: c.holds.identify(f.Self.Addr)}
-	merged := newMerger(f)
-	c.sawTombstones(f.Removed)
+	host := &following{Follower: f, client: c, run: cryptorand.Text(), merged: newMerger(f, &c.rivals), hurry: make(chan struct{}, 1)}
 	var all sync.WaitGroup
 	for _, origin := range c.origins {
-		all.Go(func() {
-			pause, complaint := minPause, ""
-			for {
-				err := c.checkIn(ctx, origin, hello, f, func(u Update) {
-					if complaint != "" {
-						f.Log.Info("checked in", "origin", origin)
-					}
-					pause, complaint = minPause, ""
-					c.absent.Delete(origin)
-					if u.Catalog != nil {
-						c.sawTombstones(u.Catalog.Tombstones)
-					}
-					if len(u.Removed) > 0 && f.OnRemoved != nil {
-						f.OnRemoved(u.Removed)
-					}
-					merged.apply(origin, u)
-				})
-				if ctx.Err() != nil {
-					return
-				}
-				merged.lose(origin)
-				c.absent.Store(origin, nil)
-				if kind := failureKind(err); kind != complaint {
-					complaint = kind
-					f.Log.Warn("cannot check in; trying again", "error", err)
-				}
-				if !retry.Sleep(ctx, pause/2+rand.N(pause/2)) {
-					return
-				}
-				pause = min(maxPause, pause+pause/4)
-			}
-		})
+		all.Go(func() { host.follow(ctx, origin) })
 	}
+	host.keepLedger(ctx)
 	all.Wait()
 }
 
-func (c *Client) sawTombstones(count int) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	c.tombstones.Store(max(int64(count), c.tombstones.Load()))
+// following is one call of Follow.
+type following struct {
+	Follower
+	client *Client
+	run    string
+	merged *merger
+	hurry  chan struct{} // gc is waiting for the ledger to be saved
+}
+
+func (f *following) keepLedger(ctx context.Context) {
+	tick := time.NewTicker(savePeriod)
+	defer tick.Stop()
+	for failing := false; ctx.Err() == nil; {
+		select {
+		case <-tick.C:
+		case <-f.hurry:
+		case <-ctx.Done():
+		}
+		err := f.client.ledger.Save()
+		if err != nil && !failing {
+			f.Log.Warn("gc spares this host's images until it can save its ledger", "error", err)
+		}
+		failing = err != nil
+	}
+}
+
+func (f *following) follow(ctx context.Context, origin string) {
+	pause, complaint := minPause, ""
+	for {
+		err := f.checkIn(ctx, origin, func() {
+			if complaint != "" {
+				f.Log.Info("checked in", "origin", origin)
+			}
+			pause, complaint = minPause, ""
+			f.client.absent.Delete(origin)
+		})
+		if ctx.Err() != nil {
+			return
+		}
+		f.merged.lose(origin)
+		f.client.absent.Store(origin, nil)
+		if kind := failureKind(err); kind != complaint {
+			complaint = kind
+			f.Log.Warn("cannot check in; trying again", "error", err)
+		}
+		if !retry.Sleep(ctx, pause/2+rand.N(pause/2)) {
+			return
+		}
+		pause = min(maxPause, pause+pause/4)
+	}
 }
 
 // checkIn runs one check-in until it breaks.
-func (c *Client) checkIn(ctx context.Context, origin string, hello Hello, f Follower, apply func(Update)) error {
+func (f *following) checkIn(ctx context.Context, origin string, welcomed func()) error {
+	ledger := f.client.ledger
+	hello := Hello{Self: f.Self, Run: f.run, Caller: ledger.Statement(), Formerly: ledger.Page().Formerly}
+	for _, known := range ledger.Page().Known {
+		hello.Knows = append(hello.Knows, known.Name)
+	}
 	var sender sync.WaitGroup
 	defer sender.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	outgoing, pulses := io.Pipe()
 	context.AfterFunc(ctx, func() { outgoing.Close() })
-	accepted := make(chan struct{})
-	sender.Go(func() {
-		defer pulses.Close()
-		if json.NewEncoder(pulses).Encode(hello) != nil {
-			return
-		}
-		// A pulse from before the origin started could release a hold that is newer than it.
-		select {
-		case <-accepted:
-			c.sendPulses(ctx, pulses, f)
-		case <-ctx.Done():
-		}
-	})
-	body, err := c.post(ctx, origin, PathCheckIn, outgoing)
+	sender.Go(func() { _ = json.NewEncoder(pulses).Encode(hello) }) // the request reports any failure
+	body, err := f.client.post(ctx, origin, PathCheckIn, outgoing)
+	if errors.Is(err, ErrCloned) {
+		ledger.Renew(hello.Caller.ID)
+	}
 	if err != nil {
 		return err
 	}
 	defer body.Close()
-	close(accepted)
-	for updates := ReadMessages(body, maxReply); ; {
+	messages := ReadMessages(body, MaxReply)
+	var welcome Welcome
+	if err := messages.Next(&welcome); err != nil {
+		return f.client.unreachable(origin, err)
+	}
+	f.heed(welcome)
+	welcomed()
+	sender.Go(func() {
+		defer pulses.Close()
+		f.sendPulses(ctx, json.NewEncoder(pulses), hello.Caller.ID)
+	})
+	for {
 		var update Update
-		if err := updates.Next(&update); err != nil {
-			return c.unreachable(origin, err)
+		if err := messages.Next(&update); err != nil {
+			return f.client.unreachable(origin, err)
 		}
-		apply(update)
+		if update.Doomed != nil {
+			ledger.Doom(origin, *update.Doomed)
+			select {
+			case f.hurry <- struct{}{}:
+			default:
+			}
+		}
+		f.merged.apply(origin, update)
 	}
 }
 
-func (c *Client) sendPulses(ctx context.Context, w io.Writer, f Follower) {
+func (f *following) heed(welcome Welcome) {
+	f.client.ledger.Pass(welcome.Version)
+	f.client.ledger.Refuse(welcome.Removed)
+	if welcome.Clash {
+		f.Log.Error("another host has this one's address, so peers cannot reach both: give each its own with --advertise", "addr", f.Self.Addr)
+	}
+	if welcome.Origins > len(f.client.origins) {
+		f.Log.Error("the swarm may be split: --origins must name every origin by an address of its own, with no load balancer",
+			"named", len(f.client.origins), "origins", welcome.Origins)
+	}
+}
+
+// sendPulses sends a statement as soon as it changes, and a report at most once a period.
+// It ends if the host takes a new ID.
+func (f *following) sendPulses(ctx context.Context, to *json.Encoder, id string) {
 	tick := time.NewTicker(reportPeriod)
 	defer tick.Stop()
-	var last []byte
+	var said uint64
+	var reported Report
 	var sent time.Time
-	for {
-		line, err := json.Marshal(c.holds.pulse(f))
-		if err == nil && (!bytes.Equal(line, last) || time.Since(sent) > repeatPeriod) {
-			last, sent = line, time.Now()
-			_, err = w.Write(append(line, '\n'))
+	for due := true; ; {
+		changed, now := f.client.ledger.Changed(), f.client.ledger.Statement()
+		var pulse Pulse
+		if now.Version != said {
+			said, pulse.Statement = now.Version, &now.Statement
 		}
-		if err != nil {
+		if due && f.Report != nil {
+			if report := f.Report(); !reflect.DeepEqual(report, reported) || time.Since(sent) > repeatPeriod {
+				reported, sent, pulse.Report = report, time.Now(), &report
+			}
+		}
+		if now.ID != id || pulse != (Pulse{}) && to.Encode(pulse) != nil {
 			return
 		}
 		select {
 		case <-tick.C:
+			due = true
+		case <-changed:
+			due = false
 		case <-ctx.Done():
 			return
 		}

@@ -20,7 +20,7 @@ type outcome[Reply any] struct {
 
 // gather calls every origin at once, and returns the outcomes so far, in the origins' order, once all
 // are in or once the first success is patience(reply) old. After a success it does not wait
-// for origins that this host cannot check in with. One origin's ErrRemoved is final.
+// for origins that this host cannot check in with. One origin's verdict is final.
 // The other calls go on by themselves.
 func gather[Reply any](ctx context.Context, c *Client, path string, request any,
 	patience func(Reply) time.Duration) ([]outcome[Reply], error) {
@@ -51,7 +51,7 @@ func gather[Reply any](ctx context.Context, c *Client, path string, request any,
 			if arrived.err == nil && enough == nil {
 				enough = time.After(patience(arrived.reply))
 			}
-			waiting = len(pending) > 0 && !errors.Is(arrived.err, ErrRemoved) && (enough == nil || slices.ContainsFunc(pending, c.present))
+			waiting = len(pending) > 0 && !isVerdict(arrived.err) && (enough == nil || slices.ContainsFunc(pending, c.present))
 		case <-enough:
 			waiting = false
 		case <-ctx.Done():
@@ -64,6 +64,9 @@ func gather[Reply any](ctx context.Context, c *Client, path string, request any,
 	slices.SortFunc(outcomes, func(a, b outcome[Reply]) int { return strings.Compare(a.origin, b.origin) })
 	return outcomes, nil
 }
+
+// isVerdict reports whether an error stands whatever the other origins say.
+func isVerdict(err error) bool { return errors.Is(err, ErrRemoved) || errors.Is(err, ErrDisputed) }
 
 func (c *Client) present(origin string) bool {
 	_, absent := c.absent.Load(origin)

@@ -1,12 +1,12 @@
 package farm
 
 import (
-	"cmp"
 	"maps"
 	"slices"
 	"strings"
 	"sync"
 
+	"swarmboot/internal/catalog"
 	"swarmboot/internal/grid"
 	"swarmboot/internal/store"
 )
@@ -15,12 +15,13 @@ import (
 type view struct {
 	members map[string]grid.Member
 	settled bool
-	images  []store.Record
+	images  map[string]store.Record
 }
 
 // merger makes one roster and one list of images from the connected origins' views.
 type merger struct {
 	follower Follower
+	rivals   *sync.Map // see Client
 
 	mu     sync.Mutex
 	views  map[string]*view // by origin
@@ -29,8 +30,8 @@ type merger struct {
 	images []store.Record
 }
 
-func newMerger(f Follower) *merger {
-	m := &merger{follower: f, views: map[string]*view{}}
+func newMerger(f Follower, rivals *sync.Map) *merger {
+	m := &merger{follower: f, rivals: rivals, views: map[string]*view{}}
 	for _, member := range f.Known {
 		m.set(member)
 	}
@@ -43,7 +44,7 @@ func (m *merger) apply(origin string, u Update) {
 	defer m.mu.Unlock()
 	v := m.views[origin]
 	if v == nil {
-		v = &view{members: map[string]grid.Member{}}
+		v = &view{members: map[string]grid.Member{}, images: map[string]store.Record{}}
 		m.views[origin] = v
 	}
 	touched := slices.Clone(u.Gone)
@@ -59,8 +60,13 @@ func (m *merger) apply(origin string, u Update) {
 		touched = append(touched, m.addresses()...)
 	}
 	m.reconsider(touched)
-	if u.Catalog != nil {
-		v.images = u.Catalog.Images
+	for _, name := range u.Unlisted {
+		delete(v.images, name)
+	}
+	for _, image := range u.Images {
+		v.images[image.Name] = image
+	}
+	if len(u.Images)+len(u.Unlisted) > 0 {
 		m.mergeImages()
 	}
 }
@@ -134,19 +140,17 @@ func (m *merger) mergeImages() {
 	byName := map[string]store.Record{}
 	for _, v := range m.views {
 		for _, image := range v.images {
+			if other, listed := byName[image.Name]; listed && other.Digest != image.Digest {
+				m.rivals.Store(image.Name, catalog.Disputed(image.Name, other.Digest, image.Digest))
+			}
 			byName[image.Name] = image
 		}
 	}
-	images := slices.SortedFunc(maps.Values(byName), OldestFirst)
+	images := slices.SortedFunc(maps.Values(byName), store.OldestFirst)
 	same := slices.EqualFunc(images, m.images, SameImage)
 	if m.images = images; !same && m.follower.OnImages != nil {
 		m.follower.OnImages(slices.Clone(images))
 	}
-}
-
-// OldestFirst orders images by when they were published.
-func OldestFirst(a, b store.Record) int {
-	return cmp.Or(a.Published.Compare(b.Published), strings.Compare(a.Name, b.Name))
 }
 
 // SameImage reports whether two records bind one name to one digest.

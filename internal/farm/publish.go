@@ -2,7 +2,8 @@ package farm
 
 import (
 	"context"
-	"fmt"
+	"errors"
+	"maps"
 	"math/rand/v2"
 	"time"
 
@@ -10,43 +11,53 @@ import (
 	"swarmboot/internal/store"
 )
 
-// bindTries covers lost races with other publishers.
+// bindTries covers a moment in which the origins cannot reach each other.
 const bindTries = 8
 
-// Upload sends an image to every origin while it is being cut into pieces. It is a publish.Destination.
+// Upload sends an image to the origins while it is being cut into pieces. It is a publish.Destination.
 // After any failure a new Upload goes on from the pieces that each origin has kept.
 type Upload struct {
 	*transfer
+	quorum  quorum
+	members int
 }
 
-// Upload starts an upload, after waiting for any gc to end. Until it is closed, no gc starts.
-func (c *Client) Upload(ctx context.Context) (*Upload, error) {
-	t, err := c.startTransfer(ctx, c.origins)
+// Upload starts an upload to every origin or, if least is not 0, to those that answer if they are that many.
+// It waits for any gc to end. Until it is closed, no gc starts.
+func (c *Client) Upload(ctx context.Context, least int) (*Upload, error) {
+	q, err := c.convene(ctx, least)
 	if err != nil {
 		return nil, err
 	}
-	return &Upload{t}, nil
-}
-
-// Image looks up a name on every origin.
-func (u *Upload) Image(ctx context.Context, name string) (store.Record, error) {
-	notes, err := u.client.Notes(ctx, Introduction{})
+	members, err := order[int](ctx, q, PathMeet, struct{}{})
 	if err != nil {
-		return store.Record{}, err
+		return nil, err
 	}
-	if isRemoved(notes, name) {
-		return store.Record{}, fmt.Errorf("image %s was %w", name, ErrRemoved)
+	t, err := q.startTransfer(ctx, q.origins)
+	if err != nil {
+		return nil, err
 	}
-	for _, listing := range List(notes) {
-		if listing.Name == name {
-			return listing.Record, nil
-		}
-	}
-	return store.Record{}, fmt.Errorf("image %s: %w", name, ErrNotFound)
+	return &Upload{t, q, members}, nil
 }
 
-// Finish returns once every origin holds the image durably, under its name. No origin binds the
-// name until all have the pieces. The origins set the time, and the parent if r has none.
+// Copies says how many origins take the image, and how many the farm has.
+func (u *Upload) Copies() (copies, origins int) {
+	runs := map[string]bool{}
+	for _, origin := range u.quorum.origins {
+		runs[u.quorum.Runs[origin]] = true
+	}
+	return len(runs), u.members
+}
+
+// Image looks up a name or a tag.
+func (u *Upload) Image(ctx context.Context, name string) (store.Record, error) {
+	ctx, cancel := briefly(ctx)
+	defer cancel()
+	return call[store.Record](ctx, u.client, u.quorum.origins[0], PathLookUp, name)
+}
+
+// Finish returns once each origin of the upload holds the image durably, under its name. No origin binds the
+// name until all have the pieces. The origins set the time and the order, and the parent if r has none.
 func (u *Upload) Finish(ctx context.Context, r store.Record) (bound store.Record, err error) {
 	if err := u.complete(); err != nil {
 		return bound, err
@@ -58,15 +69,21 @@ func (u *Upload) Finish(ctx context.Context, r store.Record) (bound store.Record
 		if !retry.Sleep(ctx, rand.N(10*time.Millisecond<<try)) {
 			return bound, ctx.Err()
 		}
+		runs, silent := askEach[string](ctx, u.client, PathRun, nil) // one may have restarted
+		if silent != nil {
+			return bound, errors.Join(err, silent)
+		}
+		maps.Copy(u.quorum.Runs, runs)
 	}
 }
 
-// bind goes to one origin at a time, because each backs off if it sees another's claim on the name.
-func (u *Upload) bind(ctx context.Context, r store.Record) (bound store.Record, err error) {
-	for _, origin := range u.client.origins {
-		if bound, err = call[store.Record](ctx, u.client, origin, PathBind, r); err != nil {
-			break
+// bind goes to one origin at a time, since the origins decide one change at a time.
+func (u *Upload) bind(ctx context.Context, r store.Record) (store.Record, error) {
+	for _, origin := range u.quorum.origins {
+		var err error
+		if r, err = call[store.Record](ctx, u.client, origin, PathBind, Order[store.Record]{u.quorum.Quorum, r}); err != nil {
+			return store.Record{}, err
 		}
 	}
-	return bound, err
+	return r, nil
 }

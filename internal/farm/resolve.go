@@ -4,46 +4,35 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"strings"
+	"slices"
 	"time"
 
+	"swarmboot/internal/catalog"
 	"swarmboot/internal/piece"
 	"swarmboot/internal/profile"
-	"swarmboot/internal/store"
 )
 
 // How long the other origins get once one has answered.
 const (
 	resolveGrace     = 50 * time.Millisecond
-	unconfirmedGrace = 500 * time.Millisecond // the answer may come from an old disk
+	unconfirmedGrace = 500 * time.Millisecond // the answer may come from an old disk, or be about a tag
 	handInGrace      = 250 * time.Millisecond
 )
 
-// ParseRef splits NAME or NAME@DIGEST. The digest is zero if there is none.
-func ParseRef(ref string) (name string, digest piece.Name, err error) {
-	name, hex, pinned := strings.Cut(ref, "@")
-	if err = store.CheckName(name); err == nil && pinned {
-		if err = digest.UnmarshalText([]byte(hex)); err == nil && digest == (piece.Name{}) {
-			err = errors.New("no image has a digest of zeros")
-		}
-	}
-	return name, digest, err
-}
+// SpeakFor makes this a host's client. Call it before Follow and Resolve.
+func (c *Client) SpeakFor(ledger *catalog.Ledger) { c.ledger = ledger }
 
-// Resolve finds the image that NAME or NAME@DIGEST means. It returns ErrNotFound only if every
-// origin says so, and ErrRemoved if any does.
+// Resolve finds the image that a name or a tag means. It returns ErrNotFound only if every origin says so,
+// and ErrRemoved or ErrDisputed if any does.
 //
-// On a client that is following the farm, the image is safe from gc when Resolve returns. It stays
-// safe until Release, or for ten minutes, and after that for as long as a reported VM stands on it.
-func (c *Client) Resolve(ctx context.Context, ref string) (image Image, err error) {
-	name, pinned, err := ParseRef(ref)
-	if err != nil {
-		return Image{}, err
+// On a host's client, the image is safe from gc until Release, and after that while a VM stands on it.
+func (c *Client) Resolve(ctx context.Context, ref catalog.Ref) (Image, error) {
+	query := Query{Name: ref.Name}
+	if c.ledger != nil {
+		query.By = new(c.ledger.Statement())
 	}
-	holder := c.holds.begin()
-	defer func() { c.holds.finish(holder, &image) }()
-	outcomes, err := gather(ctx, c, PathResolve, Query{Name: name, Holder: holder}, func(first Answer) time.Duration {
-		if first.Unconfirmed {
+	outcomes, err := gather(ctx, c, PathResolve, query, func(first Answer) time.Duration {
+		if first.Unconfirmed || len(first.Moves) > 0 {
 			return unconfirmedGrace
 		}
 		return resolveGrace
@@ -51,47 +40,66 @@ func (c *Client) Resolve(ctx context.Context, ref string) (image Image, err erro
 	if err != nil {
 		return Image{}, err
 	}
-	answer, err := choose(name, outcomes)
+	image, err := choose(ref.Name, outcomes)
 	if err != nil {
+		if c.ledger != nil {
+			c.ledger.Pass(0) // in case the origins have forgotten this host
+		}
 		return Image{}, err
 	}
-	if pinned != (piece.Name{}) && pinned != answer.Record.Digest {
-		return Image{}, fmt.Errorf("image %q has digest %s, not %s", name, answer.Record.Digest, pinned)
-	}
-	return Image{Record: answer.Record, Plan: answer.Plan}, nil
+	return image, c.take(ref, image)
 }
 
-// choose makes one answer of the origins': the first with a plan, or else the first.
-func choose(name string, outcomes []outcome[Answer]) (Answer, error) {
-	var found []outcome[Answer]
+// Recall is Resolve from the host's memory, which has names and no tags.
+func (c *Client) Recall(ref catalog.Ref) (image Image, err error) {
+	if image.Record, err = c.ledger.Recall(ref.Name); err != nil {
+		return image, err
+	}
+	return image, c.take(ref, image)
+}
+
+func (c *Client) take(ref catalog.Ref, image Image) error {
+	if dispute, heard := c.rivals.Load(image.Name); heard {
+		return dispute.(error)
+	}
+	if err := ref.Check(image.Record); err != nil || c.ledger == nil {
+		return err
+	}
+	return c.ledger.Take(image.Record)
+}
+
+// Release follows a Resolve or a Recall that succeeded, once the host lists the new VM or there will be none.
+func (c *Client) Release(image Image) { c.ledger.Drop(image.Digest) }
+
+// choose makes one image of the origins' answers, with the first plan that any has for it.
+func choose(name string, outcomes []outcome[Answer]) (image Image, err error) {
+	var answers []catalog.Answer
 	var failures []error
 	for _, o := range outcomes {
 		switch {
 		case o.err == nil:
-			found = append(found, o)
-		case errors.Is(o.err, ErrRemoved):
-			return Answer{}, o.err
+			answers = append(answers, o.reply.Answer)
+		case isVerdict(o.err):
+			return image, o.err
 		case !errors.Is(o.err, ErrNotFound):
 			failures = append(failures, o.err)
 		}
 	}
-	if len(found) == 0 && len(failures) == 0 {
-		return Answer{}, fmt.Errorf("image %q: %w", name, ErrNotFound)
+	if len(answers) == 0 && len(failures) == 0 {
+		return image, fmt.Errorf("image %q: %w", name, ErrNotFound)
+	} else if len(answers) == 0 {
+		return image, fmt.Errorf("cannot look up image %q: %w", name, errors.Join(failures...))
 	}
-	if len(found) == 0 {
-		return Answer{}, fmt.Errorf("cannot look up image %q: %w", name, errors.Join(failures...))
+	record, sure, err := catalog.Choose(name, answers)
+	if image = (Image{Record: record, Unsure: !sure}); record.Name != name {
+		image.Tag = name
 	}
-	best := found[0]
-	for _, o := range found[1:] {
-		if o.reply.Record.Digest != best.reply.Record.Digest {
-			return Answer{}, fmt.Errorf("the origins disagree about image %q: %s has %s, and %s has %s",
-				name, best.origin, best.reply.Record.Digest, o.origin, o.reply.Record.Digest)
-		}
-		if best.reply.Plan == (piece.Ref{}) {
-			best = o
+	for _, o := range slices.Backward(outcomes) {
+		if o.reply.Record.Digest == record.Digest && o.reply.Plan != (piece.Ref{}) {
+			image.Plan = o.reply.Plan
 		}
 	}
-	return best.reply, nil
+	return image, err
 }
 
 // HandIn sends a boot's profile to every origin, and succeeds if one has stored it durably.

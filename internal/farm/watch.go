@@ -45,9 +45,7 @@ func (r Reads) Plus(sign int64, other Reads) Reads {
 
 // Watch returns the views of the origins that answer, and an error if any does not.
 func Watch[View any](ctx context.Context, c *Client, query WatchQuery) (map[string]View, error) {
-	ctx, cancel := briefly(ctx, c.origins...)
-	defer cancel()
-	return each[View](ctx, c, PathWatch, query)
+	return askEach[View](ctx, c, PathWatch, query)
 }
 
 // Origins lists the client's origins, sorted.

@@ -1,30 +1,48 @@
 package node
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"net"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
 
 	"swarmboot/internal/farm"
+	"swarmboot/internal/node/records"
+	"swarmboot/internal/vfs"
 )
 
-// advertised returns the address at which peers reach the listener, which is also this host's identity.
-func advertised(advertise string, listening *net.TCPAddr, origins []string) (string, error) {
+// How long the start waits for the origins' names: the first time, and once an address has been found by them.
+const (
+	firstLookupTime = 15 * time.Second
+	laterLookupTime = 250 * time.Millisecond
+)
+
+// advertised returns the address at which peers reach the listener.
+func (n *Node) advertised(listening *net.TCPAddr) (string, error) {
 	port := strconv.Itoa(listening.Port)
-	if advertise != "" {
-		return completeAddress(advertise, port)
+	if n.config.Advertise != "" {
+		return completeAddress(n.config.Advertise, port)
 	}
 	if !listening.IP.IsUnspecified() {
 		return listening.String(), nil
 	}
-	ip, err := ownAddress(origins)
+	usable, err := ownAddresses()
 	if err != nil {
 		return "", err
 	}
-	return net.JoinHostPort(ip.String(), port), nil
+	last := records.OpenHint[string](vfs.OS, n.path("address.json"), n.log)
+	ip, sure := chooseAddress(usable, last.Get(), func(patience time.Duration) string { return leadingTo(n.config.Origins, patience) })
+	if !sure {
+		n.log.Warn("no route to an origin was found, so this host's address is a guess: set --advertise if it is wrong", "address", ip)
+	} else if ip != last.Get() {
+		last.Update(func(string) string { return ip })
+		last.Flush()
+	}
+	return net.JoinHostPort(ip, port), nil
 }
 
 // CheckAdvertise reports whether other hosts could dial a Config.Advertise.
@@ -44,34 +62,64 @@ func completeAddress(address, defaultPort string) (string, error) {
 	return net.JoinHostPort(host, port), nil
 }
 
-// ownAddress is the machine's only address or, among several, the one that leads to an origin.
-func ownAddress(origins []string) (net.IP, error) {
-	all, err := net.InterfaceAddrs()
+// chooseAddress takes the machine's only address, or the one that leads to an origin, or the one that last did.
+// The node must start even while the origins' names do not resolve, so failing those it guesses the first.
+func chooseAddress(usable []string, last string, leading func(patience time.Duration) string) (ip string, sure bool) {
+	if len(usable) == 1 {
+		return usable[0], true
+	}
+	if slices.Contains(usable, last) {
+		return cmp.Or(leading(laterLookupTime), last), true
+	}
+	ip = leading(firstLookupTime)
+	return cmp.Or(ip, usable[0]), ip != ""
+}
+
+// ownAddresses lists those that other hosts might dial. Bridges for guests and containers come last,
+// since every machine gives those the same addresses.
+func ownAddresses() ([]string, error) {
+	interfaces, err := net.Interfaces()
 	if err != nil {
 		return nil, err
 	}
-	var usable []net.IP
-	for _, address := range all {
-		if network, ok := address.(*net.IPNet); ok && network.IP.IsGlobalUnicast() {
-			usable = append(usable, network.IP)
-		}
-	}
-	if len(usable) == 0 {
-		return nil, errors.New("this machine has no address that other hosts could dial: give --listen IP:PORT or --advertise")
-	}
-	if len(usable) == 1 {
-		return usable[0], nil
-	}
-	// Connecting a UDP socket asks the routing table, and sends nothing.
-	dialer := net.Dialer{Timeout: 250 * time.Millisecond}
-	for _, origin := range origins {
-		if conn, err := dialer.Dial("udp", origin); err == nil {
-			ip := conn.LocalAddr().(*net.UDPAddr).IP
-			conn.Close()
-			if ip.IsGlobalUnicast() {
-				return ip, nil
+	var usable, bridged []string
+	for _, device := range interfaces {
+		addresses, _ := device.Addrs() // one that has just gone has none
+		for _, address := range addresses {
+			switch network, ok := address.(*net.IPNet); {
+			case !ok || !network.IP.IsGlobalUnicast():
+			case strings.HasPrefix(device.Name, "virbr") || strings.HasPrefix(device.Name, "docker"):
+				bridged = append(bridged, network.IP.String())
+			default:
+				usable = append(usable, network.IP.String())
 			}
 		}
 	}
-	return usable[0], nil // the node must start even while the origins' names do not resolve
+	if usable = append(usable, bridged...); len(usable) == 0 {
+		return nil, errors.New("this machine has no address that other hosts could dial: give --listen IP:PORT or --advertise")
+	}
+	return usable, nil
+}
+
+// leadingTo returns this machine's address on the way to the first origin whose name resolves, or "".
+func leadingTo(origins []string, patience time.Duration) string {
+	found := make(chan string, len(origins))
+	for _, origin := range origins {
+		go func() {
+			// Connecting a UDP socket asks the routing table, and sends nothing.
+			conn, err := net.DialTimeout("udp", origin, patience)
+			if err != nil {
+				found <- ""
+				return
+			}
+			defer conn.Close()
+			found <- conn.LocalAddr().(*net.UDPAddr).IP.String()
+		}()
+	}
+	for range origins {
+		if ip := <-found; net.ParseIP(ip).IsGlobalUnicast() {
+			return ip
+		}
+	}
+	return ""
 }

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"time"
 
+	"swarmboot/internal/catalog"
 	"swarmboot/internal/control"
 	"swarmboot/internal/node/records"
 )
@@ -19,7 +20,7 @@ const (
 // Attach gives a VM its disk. When it returns, the VM is bound to the image's digest durably.
 func (n *Node) Attach(ctx context.Context, a control.Attach) (control.Disk, error) {
 	return withVM(ctx, n, a.VM, func(ctx context.Context, current *vm) (control.Disk, error) {
-		ref, err := parseImageRef(a.Image)
+		ref, err := catalog.ParseRef(a.Image)
 		switch {
 		case err != nil:
 			err = control.BadRequest.Errorf("%w", err)
@@ -29,6 +30,8 @@ func (n *Node) Attach(ctx context.Context, a control.Attach) (control.Disk, erro
 			err = control.NoDisk.Errorf("VM %s has no disk to resume", a.VM)
 		case a.Fresh || current == nil:
 			current, err = n.create(ctx, ref, a, current)
+		case ref.Name == current.record.Tag && !a.Resume:
+			return n.reattachByTag(ctx, current, ref, a)
 		default:
 			current, err = n.reattach(ctx, current, ref, a)
 		}
@@ -48,7 +51,7 @@ func CheckSize(size int64) error {
 }
 
 // create makes a new disk. The old one, if any, goes only once the request has proved sound.
-func (n *Node) create(ctx context.Context, ref imageRef, a control.Attach, old *vm) (*vm, error) {
+func (n *Node) create(ctx context.Context, ref catalog.Ref, a control.Attach, old *vm) (*vm, error) {
 	if err := CheckSize(a.Size); err != nil {
 		return nil, control.BadRequest.Errorf("%w", err)
 	}
@@ -69,6 +72,7 @@ func (n *Node) create(ctx context.Context, ref imageRef, a control.Attach, old *
 		return nil, err
 	}
 	defer n.farm.Release(image) // by then the VM is in the report
+	record.Tag, record.TagUnsure = image.Tag, image.Unsure
 	record.Image, record.Digest, record.ImageSize, record.Size = image.Name, image.Digest, image.Size, cmp.Or(a.Size, records.WholeSectors(image.Size))
 	if record.Size < image.Size {
 		return nil, fmt.Errorf("a disk of %d bytes cannot hold the image %s, which has %d", record.Size, image.Name, image.Size)
@@ -112,7 +116,7 @@ func (n *Node) replace(ctx context.Context, old *vm) error {
 }
 
 // reattach returns the disk that a VM already has, with no word to the origins.
-func (n *Node) reattach(ctx context.Context, v *vm, ref imageRef, a control.Attach) (*vm, error) {
+func (n *Node) reattach(ctx context.Context, v *vm, ref catalog.Ref, a control.Attach) (*vm, error) {
 	job, ttl, err := lifeOf(ctx, a)
 	if err = cmp.Or(err, v.checkNoOtherJob(ctx)); err != nil {
 		return nil, err
@@ -126,7 +130,7 @@ func (n *Node) reattach(ctx context.Context, v *vm, ref imageRef, a control.Atta
 		return nil, err
 	}
 	r := v.record
-	if !ref.matches(r.Image, r.Digest) {
+	if ref.Name != r.Image && ref.Name != r.Tag || !ref.Allows(r.Digest) {
 		return nil, control.Conflict.Errorf("VM %s stands on %s@%s, not on %s: --fresh replaces its disk", r.Name, r.Image, r.Digest, a.Image)
 	}
 	if setting := conflict(r, a); setting != "" {
@@ -152,6 +156,24 @@ func (n *Node) reattach(ctx context.Context, v *vm, ref imageRef, a control.Atta
 		return nil, err
 	}
 	return v, v.usable()
+}
+
+// reattachByTag keeps a repeated attach from passing off a tag's old image as its present one.
+func (n *Node) reattachByTag(ctx context.Context, v *vm, ref catalog.Ref, a control.Attach) (control.Disk, error) {
+	now, err := n.catalog.resolve(ctx, ref)
+	if err != nil {
+		return control.Disk{}, err
+	}
+	if n.farm.Release(now); now.Name != v.record.Image {
+		return control.Disk{}, control.Conflict.Errorf("VM %s stands on %s, and %s has moved to %s: --fresh replaces its disk, and --resume goes on with it",
+			a.VM, v.record.Image, ref.Name, now.Name)
+	}
+	if v, err = n.reattach(ctx, v, ref, a); err != nil {
+		return control.Disk{}, err
+	}
+	disk := n.describe(v)
+	disk.TagUnsure = now.Unsure
+	return disk, nil
 }
 
 func (v *vm) usable() error {

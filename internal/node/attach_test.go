@@ -14,8 +14,6 @@ import (
 	"swarmboot/internal/control"
 	"swarmboot/internal/nbd"
 	"swarmboot/internal/retry"
-	"swarmboot/internal/store"
-	"swarmboot/internal/vfs"
 )
 
 func TestADiskIsPrivateRepeatableAndOutlivesARestart(t *testing.T) {
@@ -157,8 +155,7 @@ func TestOnlyKnownImagesAttachWithoutAnOrigin(t *testing.T) {
 	h := f.newHost()
 	f.expect(h.attach("first", "rc"), f.image)
 	h.attach("early", "withdrawn")
-	st := must(store.Open(vfs.OS, f.store))
-	check(errors.Join(st.Remove("withdrawn"), st.Close()))
+	must(f.operator().Remove(t.Context(), []string{"withdrawn"}))
 	eventually(t, "the removal is seen", func() bool {
 		_, err := h.Warm(t.Context(), control.Warm{Image: "withdrawn", Wait: true})
 		return err != nil && strings.Contains(err.Error(), "removed")

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"swarmboot/internal/catalog"
 	"swarmboot/internal/farm"
 	"swarmboot/internal/node/records"
 	"swarmboot/internal/piece"
@@ -17,42 +18,23 @@ import (
 
 const (
 	maxKnownImages = 256
-	// maxRemembered is how many of those, the latest, can be attached while no origin answers.
-	maxRemembered = 16
-	resolveTime   = 10 * time.Second
+	resolveTime    = 10 * time.Second
 	// refreshTime is the wait for a known image, for which the origins can only add a newer plan or a removal.
 	refreshTime = 500 * time.Millisecond
 )
 
-// imageRef is NAME or NAME@DIGEST.
-type imageRef struct {
-	name   string
-	digest piece.Name // zero = any
-}
-
-func parseImageRef(text string) (imageRef, error) {
-	name, digest, err := farm.ParseRef(text)
-	return imageRef{name, digest}, err
-}
-
-func (r imageRef) matches(name string, digest piece.Name) bool {
-	return r.name == name && (r.digest == piece.Name{} || r.digest == digest)
-}
-
-func (r imageRef) String() string {
-	if r.digest == (piece.Name{}) {
-		return r.name
-	}
-	return r.name + "@" + r.digest.String()
-}
-
-// catalog resolves images' names, and remembers what this host has done with them.
-type catalog struct {
+// imageCatalog resolves images' names, and remembers what this host has done with them.
+type imageCatalog struct {
 	farm     *farm.Client
+	ledger   *catalog.Ledger
 	log      *slog.Logger
 	patience time.Duration               // the wait for an image that is not known
 	known    *records.Hint[[]knownImage] // the latest resolved first; one entry a name
-	removed  *records.Hint[[]string]     // every removed name that the host has heard of, sorted
+}
+
+// pinned refers to exactly one image.
+func pinned(record store.Record) catalog.Ref {
+	return catalog.Ref{Name: record.Name, Digest: record.Digest.String()}
 }
 
 type knownImage struct {
@@ -63,57 +45,45 @@ type knownImage struct {
 
 // resolve asks the origins. A name is bound for good, so while they are away an earlier answer will do.
 // The origins spare the image from gc until the caller passes it to the farm client's Release.
-func (c *catalog) resolve(ctx context.Context, ref imageRef) (farm.Image, error) {
-	if err := c.checkNotRemoved(ref.name); err != nil {
+func (c *imageCatalog) resolve(ctx context.Context, ref catalog.Ref) (farm.Image, error) {
+	_, err := c.ledger.Recall(ref.Name)
+	if errors.Is(err, farm.ErrRemoved) {
 		return farm.Image{}, err
 	}
-	image, err := c.ask(ctx, ref)
-	if err != nil {
-		return farm.Image{}, err
-	}
-	// The image is held by now, so a removal that this misses cannot leave it to gc.
-	if err := c.checkNotRemoved(ref.name); err != nil {
-		c.farm.Release(image)
-		return farm.Image{}, err
-	}
-	return image, nil
-}
-
-func (c *catalog) ask(ctx context.Context, ref imageRef) (farm.Image, error) {
-	_, isKnown := c.recall(ref)
-	patience := c.patience
+	isKnown, patience := err == nil, c.patience
 	if isKnown {
 		patience = refreshTime
 	}
 	asking, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
-	image, err := c.farm.Resolve(asking, ref.String())
+	image, err := c.farm.Resolve(asking, ref)
 	for pause := 50 * time.Millisecond; !isKnown && retry.Worthwhile(err) && retry.Sleep(asking, pause); pause *= 2 {
-		image, err = c.farm.Resolve(asking, ref.String())
+		image, err = c.farm.Resolve(asking, ref)
 	}
 	switch {
 	case err == nil:
-		c.remember(farm.Image{Record: image.Record, Plan: image.Plan})
+		c.remember(image)
 		return image, nil
 	case ctx.Err() != nil:
 		return farm.Image{}, context.Cause(ctx)
-	case errors.Is(err, farm.ErrRemoved):
-		c.noteRemoved([]string{ref.name})
+	case isKnown && errors.Is(err, farm.ErrRemoved):
+		c.ledger.Refuse([]string{ref.Name})
 		return farm.Image{}, err
-	case errors.Is(err, farm.ErrNotFound):
-		c.forget(ref) // or the next outage would bring it back
+	case isKnown && errors.Is(err, farm.ErrNotFound):
+		c.ledger.Unknow(ref.Name)
 		return farm.Image{}, err
-	case asking.Err() == nil && !retry.Worthwhile(err):
+	case !retry.Worthwhile(err):
 		return farm.Image{}, err
+	case !isKnown:
+		return farm.Image{}, retry.Later(fmt.Errorf("no origin answered for %s within %v: %w", ref.Name, patience, err))
 	}
-	if earlier, isKnown := c.recall(ref); isKnown {
-		c.log.Warn("no origin answered: using what is known of the image", "image", ref.name, "err", err)
-		return c.farm.Hold(earlier), nil
-	}
-	return farm.Image{}, retry.Later(fmt.Errorf("no origin answered for %s within %v: %w", ref.name, patience, err))
+	c.log.Warn("no origin answered: using what is known of the image", "image", ref.Name, "err", err)
+	image, err = c.farm.Recall(ref)
+	image.Plan = c.plan(image.Digest)
+	return image, err
 }
 
-func (c *catalog) find(match func(knownImage) bool) (knownImage, bool) {
+func (c *imageCatalog) find(match func(knownImage) bool) (knownImage, bool) {
 	known := c.known.Get()
 	if i := slices.IndexFunc(known, match); i >= 0 {
 		return known[i], true
@@ -121,14 +91,14 @@ func (c *catalog) find(match func(knownImage) bool) (knownImage, bool) {
 	return knownImage{}, false
 }
 
-func (c *catalog) byDigest(digest piece.Name) knownImage {
+func (c *imageCatalog) byDigest(digest piece.Name) knownImage {
 	known, _ := c.find(func(k knownImage) bool { return k.Image.Digest == digest })
 	return known
 }
 
-func (c *catalog) plan(digest piece.Name) piece.Ref { return c.byDigest(digest).Image.Plan }
+func (c *imageCatalog) plan(digest piece.Name) piece.Ref { return c.byDigest(digest).Image.Plan }
 
-func (c *catalog) remember(image farm.Image) {
+func (c *imageCatalog) remember(image farm.Image) {
 	c.known.Update(func(old []knownImage) []knownImage {
 		known := []knownImage{{Image: image}}
 		for _, k := range old {
@@ -143,13 +113,7 @@ func (c *catalog) remember(image farm.Image) {
 	})
 }
 
-func (c *catalog) forget(ref imageRef) {
-	c.known.Update(func(old []knownImage) []knownImage {
-		return slices.DeleteFunc(slices.Clone(old), func(k knownImage) bool { return ref.matches(k.Image.Name, k.Image.Digest) })
-	})
-}
-
-func (c *catalog) booted(digest piece.Name) {
+func (c *imageCatalog) booted(digest piece.Name) {
 	c.note(digest, func(k *knownImage) {
 		if k.Booted.IsZero() {
 			k.Booted = time.Now()
@@ -157,9 +121,11 @@ func (c *catalog) booted(digest piece.Name) {
 	})
 }
 
-func (c *catalog) warmed(digest piece.Name) { c.note(digest, func(k *knownImage) { k.Warmed = true }) }
+func (c *imageCatalog) warmed(digest piece.Name) {
+	c.note(digest, func(k *knownImage) { k.Warmed = true })
+}
 
-func (c *catalog) note(digest piece.Name, change func(*knownImage)) {
+func (c *imageCatalog) note(digest piece.Name, change func(*knownImage)) {
 	c.known.Update(func(old []knownImage) []knownImage {
 		known := slices.Clone(old)
 		for i := range known {
@@ -172,12 +138,12 @@ func (c *catalog) note(digest piece.Name, change func(*knownImage)) {
 }
 
 // succeeds reports whether an image came out after this host had booted its parent.
-func (c *catalog) succeeds(record store.Record) bool {
+func (c *imageCatalog) succeeds(record store.Record) bool {
 	booted := c.byDigest(record.Parent).Booted
 	return !booted.IsZero() && record.Published.After(booted)
 }
 
-func (c *catalog) cold(digest piece.Name) bool {
+func (c *imageCatalog) cold(digest piece.Name) bool {
 	known := c.byDigest(digest)
 	return known.Booted.IsZero() && !known.Warmed
 }

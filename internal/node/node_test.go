@@ -3,6 +3,7 @@ package node
 import (
 	"bytes"
 	"errors"
+	"log/slog"
 	"net"
 	"os"
 	"path/filepath"
@@ -54,14 +55,37 @@ func TestAdvertisedAddress(t *testing.T) {
 		"": "127.0.0.1:7401", "host7": "host7:7401", "host7:80": "host7:80", "::1": "[::1]:7401", "[::1]:80": "[::1]:80",
 		":80": "", "host7:0": "", "host7:http": "", "[::]:80": "", "http://host7": "",
 	} {
-		if got, err := advertised(given, listening, nil); got != want || (err == nil) != (want != "") {
+		if got, err := (&Node{config: Config{Advertise: given}}).advertised(listening); got != want || (err == nil) != (want != "") {
 			t.Errorf("%q gave %q, %v; want %q", given, got, err, want)
 		}
 	}
 	// Whether the machine has an address or not, peers must never be told to dial themselves.
-	if got, err := advertised("", &net.TCPAddr{IP: net.IPv6zero, Port: 7401}, nil); err == nil {
+	n := &Node{config: Config{Data: t.TempDir()}, log: slog.New(slog.DiscardHandler)}
+	if got, err := n.advertised(&net.TCPAddr{IP: net.IPv6zero, Port: 7401}); err == nil {
 		if !must(net.ResolveTCPAddr("tcp", got)).IP.IsGlobalUnicast() {
 			t.Errorf("the default is %s", got)
+		}
+	}
+}
+
+func TestSlowNameServersDoNotChooseTheAddress(t *testing.T) {
+	const bridge, own = "192.168.122.1", "10.9.0.11"
+	for _, c := range []struct {
+		lookup     time.Duration
+		last, want string
+		sure       bool
+	}{
+		{300 * time.Millisecond, "", own, true}, {10 * time.Second, "10.0.0.1", own, true},
+		{time.Hour, own, own, true}, {0, bridge, own, true}, {time.Hour, "", bridge, false},
+	} {
+		got, sure := chooseAddress([]string{bridge, own}, c.last, func(patience time.Duration) string {
+			if patience < c.lookup {
+				return ""
+			}
+			return own
+		})
+		if got != c.want || sure != c.sure {
+			t.Errorf("%+v: got %s, sure %v", c, got, sure)
 		}
 	}
 }

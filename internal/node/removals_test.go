@@ -20,14 +20,13 @@ func (f *testFarm) collect() (freed []string) {
 	return must(f.operator().Collect(f.Context(), farm.Retention{})).Origins[f.addr].Images
 }
 
-// remembering returns a host that knows "rc" and has no VM, once the origin has heard both.
+// remembering returns a host that knows "rc" and has no VM.
 func (f *testFarm) remembering() *host {
 	h, operator := f.newHost(), f.operator()
 	h.attach("first", "rc")
 	must(h.Detach(f.Context(), control.Detach{VM: "first"}))
 	eventually(f.T, "a pulse", func() bool {
-		notes := must(operator.Notes(f.Context(), farm.Introduction{}))[f.addr]
-		return len(notes.Holds) == 0 && len(notes.Remembered) == 1
+		return len(must(operator.List(f.Context())).Images[0].Hosts) == 0
 	})
 	return h
 }

@@ -42,7 +42,7 @@ func (n *Node) Disks(context.Context) ([]control.Disk, error) {
 	return disks, nil
 }
 
-// report is what the origins hear. It has kept and refused disks too, so that their images are spared.
+// report is what the origins hear.
 func (n *Node) report() farm.Report {
 	stats := n.swarm.Stats()
 	report := farm.Report{
@@ -66,7 +66,7 @@ func (n *Node) describe(v *vm) control.Disk {
 	r := v.record
 	disk := control.Disk{
 		ID: r.ID, TTLSeconds: r.TTL.Seconds(), Expires: v.expiry(),
-		VM: r.Name, Image: r.Image, Digest: r.Digest, Size: r.Size, ReadOnly: r.ReadOnly || r.Kept, Kept: r.Kept,
+		VM: r.Name, Image: r.Image, Tag: r.Tag, TagUnsure: r.TagUnsure, Digest: r.Digest, Size: r.Size, ReadOnly: r.ReadOnly || r.Kept, Kept: r.Kept,
 		Attached: r.Attached, OverlayLimit: r.OverlayLimit, Activity: v.activity(), Processes: v.clients.List(),
 	}
 	if r.Job != nil {

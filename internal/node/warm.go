@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"swarmboot/internal/catalog"
 	"swarmboot/internal/control"
 	"swarmboot/internal/farm"
 	"swarmboot/internal/piece"
@@ -27,14 +28,14 @@ type warmer struct {
 	node *Node
 
 	mu      sync.Mutex
-	running map[imageRef]bool // in the background
+	running map[catalog.Ref]bool // in the background
 }
 
-func newWarmer(n *Node) *warmer { return &warmer{node: n, running: map[imageRef]bool{}} }
+func newWarmer(n *Node) *warmer { return &warmer{node: n, running: map[catalog.Ref]bool{}} }
 
 // Warm fetches what most boots of an image read.
 func (n *Node) Warm(ctx context.Context, w control.Warm) (out control.Warmed, err error) {
-	ref, err := parseImageRef(w.Image)
+	ref, err := catalog.ParseRef(w.Image)
 	if err != nil {
 		return out, err
 	}
@@ -52,26 +53,26 @@ func (n *Node) Warm(ctx context.Context, w control.Warm) (out control.Warmed, er
 	if w.Wait {
 		return out, n.warmer.fetch(ctx, image, eager)
 	}
-	return out, n.warmer.start(imageRef{image.Name, image.Digest}, eager)
+	return out, n.warmer.start(pinned(image.Record), eager)
 }
 
 // published warms the newest images whose parents this host has booted.
 func (w *warmer) published(all []store.Record) {
 	all = slices.DeleteFunc(slices.Clone(all), func(r store.Record) bool { return !w.node.catalog.succeeds(r) })
-	slices.SortFunc(all, func(a, b store.Record) int { return b.Published.Compare(a.Published) })
+	slices.SortFunc(all, func(a, b store.Record) int { return store.OldestFirst(b, a) })
 	pace := eager
 	if w.node.config.BackgroundRate > 0 {
 		pace = idle
 	}
 	for _, record := range all[:min(len(all), maxExpected)] {
 		if w.node.catalog.cold(record.Digest) {
-			_ = w.start(imageRef{record.Name, record.Digest}, pace) // if refused, the next list brings it up again
+			_ = w.start(pinned(record), pace) // if refused, the next list brings it up again
 		}
 	}
 }
 
 // start warms an image in the background, until it is done or the origins refuse it.
-func (w *warmer) start(ref imageRef, pace pace) error {
+func (w *warmer) start(ref catalog.Ref, pace pace) error {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if w.running[ref] {
@@ -95,7 +96,7 @@ func (w *warmer) start(ref imageRef, pace pace) error {
 	return nil
 }
 
-func (w *warmer) persist(ctx context.Context, ref imageRef, pace pace) {
+func (w *warmer) persist(ctx context.Context, ref catalog.Ref, pace pace) {
 	for pause := warmRetry; ; pause *= 2 {
 		image, err := w.node.catalog.resolve(ctx, ref)
 		if err == nil {
@@ -105,7 +106,7 @@ func (w *warmer) persist(ctx context.Context, ref imageRef, pace pace) {
 		if err == nil || ctx.Err() != nil {
 			return
 		}
-		w.node.log.Warn("warming failed", "image", ref.name, "err", err)
+		w.node.log.Warn("warming failed", "image", ref.Name, "err", err)
 		if !retry.Worthwhile(err) || pause > 10*time.Minute || !retry.Sleep(ctx, pause) {
 			return
 		}
@@ -131,7 +132,7 @@ func (w *warmer) names() []string {
 	defer w.mu.Unlock()
 	names := []string{}
 	for ref := range w.running {
-		names = append(names, ref.name)
+		names = append(names, ref.Name)
 	}
 	slices.Sort(names)
 	return names

@@ -43,7 +43,7 @@ func BenchmarkJoin1000(b *testing.B) {
 	b.ReportMetric(100*(cpuTime()-cpu).Seconds()/idle.Seconds()/1000, "idle-%core/host")
 }
 
-// Two guests on each of 400 hosts attach at once, and each hold goes to the disk under TMPDIR.
+// Two guests on each of 400 hosts attach at once, and the stores are under TMPDIR.
 // Run it with -benchtime 1x.
 func BenchmarkResolve800(b *testing.B) {
 	r := newRig(b, 2)

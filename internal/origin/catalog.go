@@ -1,61 +1,55 @@
 package origin
 
 import (
-	"cmp"
 	"context"
 	"errors"
+	"slices"
 	"time"
 
-	"swarmboot/internal/farm"
 	"swarmboot/internal/piece"
+	"swarmboot/internal/retry"
 	"swarmboot/internal/store"
 )
 
 const (
-	// watchPeriod is how soon hosts hear of an image that another process published into the store.
-	watchPeriod = time.Second
+	// lookPeriod is how soon hosts hear of an image that another process published into the store.
+	lookPeriod = time.Second
+	// savePause gathers hosts' statements into one write.
+	savePause = 250 * time.Millisecond
 	// announced is how many of the newest images hosts hear of.
 	announced = 64
 	// plannedAhead is how many of those get their plans compiled before anyone asks.
 	plannedAhead = 4
 )
 
-// catalog is the store's live images as last listed. It saves work, and decides no answer.
-type catalog struct {
-	names   map[string]piece.Name
-	digests map[piece.Name]bool
-}
-
-func (o *Origin) watchStore() {
-	tick := time.NewTicker(watchPeriod)
-	defer tick.Stop()
-	for {
-		select {
-		case <-tick.C:
-			o.announce()
-		case <-o.ctx.Done():
-			return
+// every runs a chore until the origin stops, and logs its failures.
+func (o *Origin) every(period time.Duration, what string, chore func() error) {
+	for retry.Sleep(o.ctx, period) {
+		if err := chore(); err != nil && o.ctx.Err() == nil {
+			o.diskTrouble.Do(func() { o.log.Error("cannot "+what, "error", err) })
 		}
 	}
 }
 
-// announce lists the store, and tells the hosts of any change.
+// look lists the store, and tells the hosts of any change.
+func (o *Origin) look() error {
+	o.looking.Lock()
+	err := o.catalog.Look()
+	o.looking.Unlock()
+	o.announce()
+	return err
+}
+
+// announce tells the hosts of any change to the catalogue's images.
 func (o *Origin) announce() {
 	o.announcing.Lock()
 	defer o.announcing.Unlock()
-	images, err := o.store.Images()
-	removed, removedErr := o.store.Removed()
-	if err = cmp.Or(err, removedErr); err != nil {
-		o.diskTrouble.Do(func() { o.log.Error("cannot list the store", "error", err) })
-		return
+	live, removed := o.catalog.Held()
+	if len(live) > 0 && live[len(live)-1].Seq > o.horizon {
+		o.horizon = live[len(live)-1].Seq
+		o.catalog.Hear(o.visits.callers()...) // so that their attaches will write nothing
 	}
-	c := &catalog{map[string]piece.Name{}, map[piece.Name]bool{}}
-	for _, image := range images {
-		c.names[image.Name], c.digests[image.Digest] = image.Digest, true
-	}
-	o.catalog.Store(c)
-	o.roster.SetRemoved(removed)
-	o.roster.SetCatalog(farm.Catalog{Images: o.withPlans(images[max(0, len(images)-announced):]), Tombstones: len(removed)})
+	o.roster.SetImages(o.withPlans(live[max(0, len(live)-announced):]), removed)
 }
 
 // withPlans leaves out the new images whose plans are still being compiled, and starts on those.
@@ -93,7 +87,7 @@ func (o *Origin) planAhead(image store.Record) {
 
 // checkDigest fails unless the store has an image with a digest, if only a removed one.
 func (o *Origin) checkDigest(digest piece.Name) error {
-	if o.catalog.Load().digests[digest] {
+	if live, _ := o.catalog.Held(); slices.ContainsFunc(live, func(r store.Record) bool { return r.Digest == digest }) {
 		return nil
 	}
 	_, err := o.store.ByDigest(digest)

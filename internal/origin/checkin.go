@@ -2,11 +2,15 @@ package origin
 
 import (
 	"context"
+	"encoding/json"
+	"errors"
 	"fmt"
+	"net"
 	"net/http"
 	"sync"
 	"time"
 
+	"swarmboot/internal/catalog"
 	"swarmboot/internal/farm"
 )
 
@@ -14,32 +18,65 @@ const maxLabel = 128 // bytes in a rack's name or a run's
 
 // checkIn keeps a host in the roster, takes its pulses and sends it the roster, until either side stops.
 func (o *Origin) checkIn(w http.ResponseWriter, r *http.Request) error {
-	opened := time.Now()
 	messages := farm.ReadMessages(r.Body, farm.MaxMessage)
 	var hello farm.Hello
 	if err := messages.Next(&hello); err != nil {
 		return refused("unreadable check-in: %w", err)
 	}
-	if err := checkHost(hello.Self.Addr, hello.Self.Rack, hello.Run); err != nil {
+	if err := errors.Join(checkHost(hello.Self.Addr, hello.Self.Rack, hello.Run), checkCaller(hello.Caller)); err != nil {
 		return err
 	}
+	ctx, cancel := context.WithCancel(r.Context())
+	defer cancel()
+	v := &visit{Hello: hello, end: cancel}
+	v.from, _, _ = net.SplitHostPort(r.RemoteAddr)
+	clash, err := o.visits.begin(v)
+	if err != nil {
+		return err
+	}
+	defer o.visits.finish(v)
 	if err := o.roster.Join(hello.Self); err != nil {
 		return err
 	}
 	defer o.roster.Leave(hello.Self.Addr)
+	if err := send(w, o.welcome(v, clash)); err != nil {
+		return err
+	}
 
-	ctx, cancel := context.WithCancel(r.Context())
-	defer cancel()
 	var reader sync.WaitGroup
 	reader.Go(func() {
 		defer cancel()
-		o.takePulses(hello, opened, messages)
+		o.takePulses(hello, messages)
 	})
 	// However the feed ends, the host is Down until it checks in again.
 	_ = o.roster.Listen(ctx, func(line []byte) error { return send(w, line) })
 	r.Body.Close()
 	reader.Wait()
 	return nil
+}
+
+// welcome enters a host in the catalogue, and returns the first line for it.
+func (o *Origin) welcome(v *visit, clash bool) []byte {
+	welcome := farm.Welcome{Version: o.catalog.Host(v.Caller.ID).Version, Origins: o.catalog.Origins(), Clash: clash}
+	o.catalog.Hear(v.Caller)
+	o.catalog.Succeed(v.Formerly)
+	for _, name := range v.Knows {
+		if _, err := o.catalog.Image(name); errors.Is(err, farm.ErrRemoved) {
+			welcome.Removed = append(welcome.Removed, name)
+		}
+	}
+	if clash {
+		o.log.Warn("two hosts have one address: give each its own with --advertise", "addr", v.Self.Addr, "from", v.from)
+	}
+	line, _ := json.Marshal(welcome) // it has only strings and numbers
+	return append(line, '\n')
+}
+
+func checkCaller(c catalog.Caller) error {
+	if c.ID == "" {
+		return refused("the host has no ID")
+	}
+	return checkHost(c.Addr, c.ID)
 }
 
 func checkHost(addr string, labels ...string) error {
@@ -62,20 +99,17 @@ func CheckLabel(label string) error {
 	return nil
 }
 
-func (o *Origin) takePulses(hello farm.Hello, opened time.Time, messages farm.Messages) {
+func (o *Origin) takePulses(hello farm.Hello, messages farm.Messages) {
 	for {
 		var pulse farm.Pulse
 		if messages.Next(&pulse) != nil {
 			return
 		}
-		o.roster.SetReport(hello.Self.Addr, pulse.Report)
-		// The holds go first: a host that forgets an image may have just started a VM on it.
-		err := o.holds.Update(hello, opened, pulse)
-		if err == nil {
-			err = o.memories.Update(hello, opened, farm.Pulse{Holds: pulse.Remembered})
+		if pulse.Statement != nil {
+			o.catalog.Hear(catalog.Caller{ID: hello.Caller.ID, Statement: *pulse.Statement})
 		}
-		if err != nil {
-			o.diskTrouble.Do(func() { o.log.Error("cannot record a host's holds", "host", hello.Self.Addr, "error", err) })
+		if pulse.Report != nil {
+			o.roster.SetReport(hello.Self.Addr, *pulse.Report)
 		}
 	}
 }

@@ -3,105 +3,91 @@ package origin
 import (
 	"context"
 	"errors"
-	"fmt"
-	"maps"
-	"net/http"
 	"slices"
 	"time"
 
+	"swarmboot/internal/catalog"
 	"swarmboot/internal/farm"
 	"swarmboot/internal/piece"
+	"swarmboot/internal/retry"
 	"swarmboot/internal/store"
 )
 
-// forgetPatience covers a host's write of a removal, and its next pulse.
-const forgetPatience = 3 * time.Second
+const (
+	// releasePatience covers a host's write of a removal, and its next statement.
+	releasePatience = 3 * time.Second
+	// returnTime is how long after the start the hosts that were trying to check in have done so.
+	returnTime = 1500 * time.Millisecond
+)
 
-// collect frees the images that every origin has removed and that no host holds or remembers.
-func (o *Origin) collect(r *http.Request, c farm.Collection) (none store.Report, err error) {
-	ctx := r.Context()
+// awaitHosts keeps a disk from a backup from missing the hosts that came after it.
+func (o *Origin) awaitHosts(ctx context.Context) {
+	retry.Sleep(ctx, time.Until(o.started.Add(returnTime)))
+}
+
+// collect frees the removed images that every host has released.
+func (o *Origin) collect(ctx context.Context, q catalog.Quorum, c farm.Collection) (freed farm.Freed, err error) {
+	o.awaitHosts(ctx)
 	if !c.DryRun {
 		if err := o.leases.Acquire(ctx, maxLeases); err != nil {
-			return none, err
+			return freed, err
 		}
 		defer o.leases.Release(maxLeases)
 	}
-	if _, err := o.peers.Compare(ctx); err != nil {
-		return none, err
+	// The first meeting brings any removal that this origin has missed.
+	if err := errors.Join(o.catalog.Check(ctx, q), o.look()); err != nil {
+		return freed, err
 	}
-	o.awaitForgetting(ctx)
-	o.collecting.Lock()
-	defer o.collecting.Unlock()
-	all, err := o.allNotes(ctx)
+	plan, spares, err := o.plan(ctx, q, c)
 	if err != nil {
-		return none, err
+		return freed, err
 	}
-	keep := map[piece.Name]bool{}
-	for _, notes := range all {
-		if notes.Damage != "" { // a hold may have been on that origin alone
-			return none, fmt.Errorf("which images are in use is not known: %s", notes.Damage)
-		}
-		for digest := range notes.Holds {
-			keep[digest] = true
-		}
-		for digest, hosts := range notes.Remembered {
-			// A dry run takes it that the hosts that are up will hear of its removals.
-			if !c.DryRun || slices.ContainsFunc(hosts, func(host string) bool { return !o.roster.Up(host) }) {
-				keep[digest] = true
-			}
-		}
-		for _, image := range notes.Images { // an origin that lists it can still grant a hold
-			if !c.DryRun || !slices.Contains(c.Assume, image.Name) {
-				keep[image.Digest] = true
-			}
-		}
+	freed.SparedFor = spares
+	if freed.Report, err = o.store.Collect(ctx, plan); err != nil || c.DryRun {
+		return freed, err
 	}
-	if c.DryRun {
-		return o.store.Preview(ctx, slices.Collect(maps.Keys(keep)), c.Assume)
-	}
-	report, err := o.store.Collect(ctx, slices.Collect(maps.Keys(keep)), false)
-	if err != nil {
-		return report, err
-	}
-	o.log.Info("collected", "images", len(report.Images), "freed", report.Freed)
-	return report, o.dropProfiles(keep)
+	o.log.Info("collected", "images", len(freed.Images), "freed", freed.Freed)
+	return freed, errors.Join(o.look(), o.dropProfiles(plan.Keep))
 }
 
-func (o *Origin) allNotes(ctx context.Context) ([]farm.Notes, error) {
-	all, err := o.peers.Fetch(ctx)
-	if err != nil {
-		return nil, err
+// plan gives the hosts that are up time to release the latest removals. A dry run takes it that they will.
+func (o *Origin) plan(ctx context.Context, q catalog.Quorum, c farm.Collection) (store.Plan, []catalog.Spare, error) {
+	if !c.DryRun {
+		c.Assume = nil
 	}
-	own, err := o.notes()
-	return append(all, own), err
-}
-
-// awaitForgetting gives the hosts that are up time to confirm the latest removals. It only lets gc free more.
-func (o *Origin) awaitForgetting(ctx context.Context) {
-	lags := func(notes farm.Notes) bool {
-		for digest, hosts := range notes.Remembered {
-			if !o.catalog.Load().digests[digest] && slices.ContainsFunc(hosts, o.roster.Up) {
-				return true
+	for began := time.Now(); ; retry.Sleep(ctx, releasePatience/100) {
+		plan, spares, err := o.catalog.Collectable(ctx, q, c.Assume)
+		up, expected, firm := o.visits.up(), map[string]bool{}, map[string]bool{}
+		for i, spare := range spares {
+			if spares[i].Up = up[spare.ID]; spares[i].Up && !spare.InUse {
+				expected[spare.Image] = true
+			} else {
+				firm[spare.Image] = true
 			}
 		}
-		return false
-	}
-	for deadline := time.Now().Add(forgetPatience); time.Now().Before(deadline); time.Sleep(forgetPatience / 20) {
-		if all, err := o.allNotes(ctx); err != nil || !slices.ContainsFunc(all, lags) {
-			return
+		if plan.DryRun = c.DryRun; c.DryRun {
+			for name := range expected {
+				if !firm[name] {
+					plan.Free = append(plan.Free, name)
+				}
+			}
+			return plan, slices.DeleteFunc(spares, func(s catalog.Spare) bool { return s.Up && !s.InUse }), err
+		}
+		if len(expected) == 0 || time.Since(began) > releasePatience || ctx.Err() != nil {
+			return plan, spares, err
 		}
 	}
 }
 
 // dropProfiles drops the boots of images that the store no longer has.
-func (o *Origin) dropProfiles(keep map[piece.Name]bool) error {
+func (o *Origin) dropProfiles(keep []piece.Name) error {
 	folders, err := o.disk.ReadDir(o.profiles)
 	if err != nil {
 		return err
 	}
 	for _, folder := range folders {
 		var digest piece.Name
-		if digest.UnmarshalText([]byte(folder.Name())) != nil || keep[digest] {
+		if digest.UnmarshalText([]byte(folder.Name())) != nil || slices.Contains(keep, digest) {
 			continue
 		}
 		if _, gone := o.store.ByDigest(digest); errors.Is(gone, store.ErrNotFound) {

@@ -9,12 +9,12 @@ import (
 	"sync"
 	"testing"
 
+	"swarmboot/internal/catalog"
 	"swarmboot/internal/farm"
 	"swarmboot/internal/keys"
 	"swarmboot/internal/piece"
 	"swarmboot/internal/store"
 	"swarmboot/internal/vfs"
-	"swarmboot/internal/vfs/crashfs"
 )
 
 func (r *rig) collect(retention farm.Retention) farm.Collected {
@@ -44,6 +44,7 @@ func TestKeepLast(t *testing.T) {
 	h := r.joined(0)
 	check(t, h.HandIn(t.Context(), rc[1].Digest, "boot", someBoot))
 	check(t, h.attach(t.Context(), "rc0"))
+	r.origins[0].heard("rc0")
 	for _, dryRun := range []bool{true, false} {
 		result := r.collect(farm.Retention{KeepLast: 2, Prefix: "rc", DryRun: dryRun})
 		if !slices.Equal(result.Removed, []string{"rc1"}) || !slices.Equal(result.InUse, []string{"rc0"}) ||
@@ -68,68 +69,73 @@ func TestKeepLast(t *testing.T) {
 }
 
 // The host dies before its first report, and only one origin ever heard of the VM.
-func TestHoldOutlivesHostAndOriginsUntilForgotten(t *testing.T) {
+func TestASilentHostKeepsItsImagesUntilForgotten(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, 2)
 	ctx := t.Context()
 	record := r.publish("rc", randomImage(1, 1<<20))
 	h := r.joined(0, r.origins[0])
-	_, err := r.client(keys.Publisher).Forget(ctx, h.addr)
-	wantError(t, err, farm.ErrRefused)
-	_, err = h.Resolve(ctx, "rc")
+	r.origins[1].stop()
+	_, err := h.Resolve(ctx, catalog.Ref{Name: "rc"})
 	check(t, err)
 	r.origins[0].stop()
 	h.leave()
 	r.origins[0].start()
+	r.origins[1].start()
 
 	operator := r.client(keys.Publisher)
-	if removed, err := operator.Remove(ctx, []string{"rc"}); err != nil || !slices.Equal(removed[0].Hosts, []string{h.addr}) {
-		t.Fatal(removed, err)
+	later := r.publish("later", randomImage(2, 1<<20))
+	_, err = operator.Remove(ctx, []string{"rc", "later"})
+	check(t, err)
+	if spares := r.collect(farm.Retention{}).Origins[r.origins[1].addr].SparedFor; len(spares) != 1 || spares[0].Host != h.addr {
+		t.Fatal(spares)
 	}
-	r.collect(farm.Retention{})
 	r.wantData(record, true)
+	r.wantData(later, false)
 
 	r.origins[0].stop()
 	_, err = r.client(keys.Publisher, r.origins[1]).Collect(ctx, farm.Retention{})
 	wantRetry(t, err)
 	r.origins[0].start()
 
-	if was, err := r.client(keys.Publisher).Forget(ctx, h.addr); err != nil || !was.Host {
+	if was, err := r.client(keys.Publisher).Forget(ctx, h.addr, true); err != nil || !was.Host {
 		t.Fatal(was, err)
 	}
 	r.collect(farm.Retention{})
 	r.wantData(record, false)
 }
 
-func TestDamagedHoldsStopGCButNotTheOrigin(t *testing.T) {
+func TestDamagedHostsStopGCButNotTheOrigin(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, 1)
 	s := r.origins[0]
 	record := r.publish("rc", tinyImage)
 	h := r.joined(0)
 	check(t, h.attach(t.Context(), "rc"))
+	s.heard("rc")
 	h.leave()
+	check(t, s.catalog.SaveHosts())
 	s.stop()
-	data, err := vfs.ReadFile(s.disk, "/store/holds.json")
+	data, err := vfs.ReadFile(s.disk, "/store/hosts.json")
 	check(t, err)
 	otherImage := strings.Replace(string(data), record.Digest.String(), piece.Sum(nil).String(), 1)
-	check(t, vfs.ReplaceFile(s.disk, "/store/holds.json", []byte(otherImage), 0o644))
+	check(t, vfs.ReplaceFile(s.disk, "/store/hosts.json", []byte(otherImage), 0o644))
 	s.start()
 	operator := r.client(keys.Publisher)
 	_, err = operator.Remove(t.Context(), []string{"rc"})
 	check(t, err)
-	if _, err := operator.Collect(t.Context(), farm.Retention{}); err == nil || !strings.Contains(err.Error(), "holds.json.damaged") {
+	if _, err := operator.Collect(t.Context(), farm.Retention{}); err == nil || !strings.Contains(err.Error(), "hosts.json.damaged") {
 		t.Fatalf("gc gave %v", err)
 	}
 	r.wantData(record, true)
-	check(t, s.disk.Remove("/store/holds.json.damaged"))
+	check(t, s.disk.Remove("/store/hosts.json.damaged"))
 	r.collect(farm.Retention{})
 	r.wantData(record, false)
 }
 
 func TestDamageOnOneOriginStopsGCOnAll(t *testing.T) {
 	t.Parallel()
-	for _, file := range []string{"holds.json", "peers.json"} {
+	for _, file := range []string{"hosts.json", "catalog.json"} {
 		r := newRig(t, 2)
 		s := r.origins[0]
 		record := r.publish("rc", tinyImage)
@@ -205,24 +211,5 @@ func TestCollectBesidePublishesAndAttaches(t *testing.T) {
 	r.collect(farm.Retention{})
 	for _, record := range attached {
 		r.wantData(record, true)
-	}
-}
-
-func TestAStoppingOriginAbandonsALongListOfRemovals(t *testing.T) {
-	t.Parallel()
-	s := newRig(t, 1).origins[0]
-	names := make([]string, 1000)
-	for i := range names {
-		names[i] = fmt.Sprint("rc", i)
-	}
-	s.disk.(*crashfs.FS).SetHook(func(op crashfs.Op) error {
-		if op.Kind == crashfs.Sync {
-			s.Origin.stop()
-		}
-		return nil
-	})
-	wantRetry(t, s.remove(names, false))
-	if removed, err := s.store.Removed(); err != nil || len(removed) > concurrentRemovals {
-		t.Fatalf("it went on to write %d tombstones (%v)", len(removed), err)
 	}
 }

@@ -2,21 +2,18 @@ package origin
 
 import (
 	"errors"
-	"fmt"
 	"maps"
 	"slices"
 	"time"
 
 	"swarmboot/internal/farm"
-	"swarmboot/internal/index"
-	"swarmboot/internal/origin/peers"
 	"swarmboot/internal/piece"
 	"swarmboot/internal/profile"
 	"swarmboot/internal/store"
 )
 
 const (
-	copyPeriod = 250 * time.Millisecond
+	copyPeriod = time.Second
 	// copyPause is the wait before a failed copy is tried again.
 	copyPause = 10 * time.Second
 )
@@ -59,31 +56,27 @@ func (o *Origin) copyFromPeers() {
 
 func (c *copier) round() {
 	c.nextDone = map[job]attempt{}
-	for _, peer := range c.peers.Heard(false) {
-		// Between two origins that both await a third, either may have a name that the third has removed.
-		if len(c.peers.Awaited()) > 0 && len(peer.Notes.Awaited) > 0 {
-			continue
-		}
-		listed := map[piece.Name]bool{}
-		for _, image := range slices.Backward(peer.Notes.Images) { // the newest is likeliest to be booted
-			listed[image.Digest] = true
-			own := c.catalog.Load()
-			if own.names[image.Name] != image.Digest {
-				c.try(job{peer.Addr, "image " + image.Name, image.Digest, 0}, func() error { return c.copyImage(peer, image) })
+	for addr, peer := range c.others {
+		stock, _ := peer.Stock(c.ctx) // keepInStep reports an origin that does not answer
+		for _, image := range stock.Images {
+			if c.catalog.Lacks(image) {
+				c.try(job{addr, "image " + image.Name, image.Digest, 0}, func() error { return c.copyImage(peer, image) })
 			}
-			if version := peer.Notes.Profiles[image.Digest]; version != 0 && c.catalog.Load().digests[image.Digest] {
-				c.try(job{peer.Addr, "the profile of " + image.Name, image.Digest, version}, func() error { return c.copyBoots(peer, image.Digest) })
-			}
-		}
-		for digest := range peer.Notes.Holds {
-			if !listed[digest] {
-				c.try(job{peer.Addr, "a removed image that is in use", digest, 0}, func() error {
-					return peer.Client.CopyImage(c.ctx, c.store, store.Record{Digest: digest, Size: index.AnySize})
-				})
+			if version := stock.Profiles[image.Digest]; version != 0 && c.catalog.Holds(image.Name) {
+				c.try(job{addr, "the profile of " + image.Name, image.Digest, version}, func() error { return c.copyBoots(peer, image.Digest) })
 			}
 		}
 	}
 	c.done = c.nextDone
+}
+
+// others yields the other origins, with their addresses.
+func (c *copier) others(yield func(string, *farm.Client) bool) {
+	for _, addr := range c.catalog.Others() {
+		if client, err := c.peers.client(addr); err == nil && !yield(addr, client) {
+			return
+		}
+	}
 }
 
 // try runs a job unless it has succeeded, or has just failed.
@@ -99,25 +92,18 @@ func (c *copier) try(j job, run func() error) {
 	c.nextDone[j] = last
 }
 
-func (c *copier) copyImage(peer peers.Peer, image store.Record) error {
-	switch err := c.checkFree(image); {
-	case errors.Is(err, store.ErrRemoved):
-		return nil
-	case errors.Is(err, store.ErrTaken):
-		return fmt.Errorf("the origins disagree, and only removing the name settles it: %w", err)
-	}
-	err := peer.Client.CopyImage(c.ctx, c.store, image)
+func (c *copier) copyImage(peer *farm.Client, image store.Record) error {
+	err := peer.CopyImage(c.ctx, c.store, image)
 	if err == nil {
-		err = c.store.Restore(image)
+		err = c.shelve(image)
 	}
 	if err == nil {
-		c.log.Info("copied", "image", image.Name, "peer", peer.Addr)
-		c.announce()
+		c.log.Info("copied", "image", image.Name, "peer", peer.Origins()[0])
 	}
 	return err
 }
 
-func (c *copier) copyBoots(peer peers.Peer, digest piece.Name) error {
+func (c *copier) copyBoots(peer *farm.Client, digest piece.Name) error {
 	own, err := c.library.List(digest)
 	if err != nil {
 		return err
@@ -125,7 +111,7 @@ func (c *copier) copyBoots(peer peers.Peer, digest piece.Name) error {
 	want := func(theirs profile.Summary) bool {
 		return !slices.ContainsFunc(own, func(s profile.Summary) bool { return s.ID == theirs.ID && s.Pieces >= theirs.Pieces })
 	}
-	return peer.Client.Boots(c.ctx, digest, want, func(boot farm.Boot) error { return c.addBoot(c.ctx, boot) })
+	return peer.Boots(c.ctx, digest, want, func(boot farm.Boot) error { return c.addBoot(c.ctx, boot) })
 }
 
 // repair fetches again the pieces that reads have found damaged, starting with first.
@@ -136,8 +122,8 @@ func (c *copier) repair(first piece.Name) {
 	}
 	names := slices.Collect(maps.Keys(set))
 	var err error
-	for _, peer := range c.peers.Heard(false) {
-		err = errors.Join(err, peer.Client.CopyPieces(c.ctx, c.store, names))
+	for _, peer := range c.others {
+		err = errors.Join(err, peer.CopyPieces(c.ctx, c.store, names))
 	}
 	c.diskTrouble.Do(func() {
 		c.log.Warn("the store is damaged: run `swarmboot verify`",

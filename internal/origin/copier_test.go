@@ -1,10 +1,12 @@
 package origin
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"testing"
 
+	"swarmboot/internal/catalog"
 	"swarmboot/internal/farm"
 	"swarmboot/internal/keys"
 	"swarmboot/internal/store"
@@ -21,20 +23,22 @@ func TestEmptyOriginCatchesUp(t *testing.T) {
 	h := r.joined(0)
 	check(t, h.HandIn(ctx, live.Digest, "boot", someBoot))
 	check(t, h.attach(ctx, "removed"))
-	eventually(t, "the hold and the boot are on the origin that stays", func() bool {
+	eventually(t, "the boot is on the origin that stays", func() bool {
 		boots, _ := full.library.List(live.Digest)
-		return len(full.holds.All()) == 1 && len(boots) == 1
+		return len(boots) == 1
 	})
+	full.heard("removed")
 	h.leave()
 	_, err := r.client(keys.Publisher).Remove(ctx, []string{"removed"})
 	check(t, err)
 
+	check(t, full.catalog.SaveHosts())
 	full.stop()
 	empty.stop()
 	empty.disk, empty.peers = crashfs.New(2), []string{full.addr, empty.addr}
 	empty.start()
 	alone := r.client(keys.Publisher, empty)
-	_, err = alone.Resolve(ctx, "live")
+	_, err = alone.Resolve(ctx, catalog.Ref{Name: "live"})
 	wantRetry(t, err)
 	_, _, err = upload(ctx, alone, "live", randomImage(3, 4096))
 	wantRetry(t, err)
@@ -43,7 +47,7 @@ func TestEmptyOriginCatchesUp(t *testing.T) {
 
 	full.start()
 	eventually(t, "the image resolves", func() bool {
-		image, err := alone.Resolve(ctx, "live")
+		image, err := alone.Resolve(ctx, catalog.Ref{Name: "live"})
 		if err != nil {
 			wantRetry(t, err)
 		}
@@ -53,23 +57,21 @@ func TestEmptyOriginCatchesUp(t *testing.T) {
 		boots, _ := empty.library.List(live.Digest)
 		return len(boots) == 1 && empty.has("live") && empty.hasData(removed)
 	})
-	_, err = alone.Resolve(ctx, "removed")
+	_, err = alone.Resolve(ctx, catalog.Ref{Name: "removed"})
 	wantError(t, err, farm.ErrRemoved)
-	if hosts := empty.holds.All()[removed.Digest]; len(hosts) != 1 {
-		t.Fatalf("the dead host's hold was not copied: %v", hosts)
-	}
+	r.collect(farm.Retention{})
+	r.wantData(removed, true)
 }
 
-func TestOriginsLearnOfEachOtherFromHostsAndRemember(t *testing.T) {
+func TestOriginsLearnOfEachOtherFromACommandAndRemember(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, 2)
 	r.origins[0].publishLocally("first", randomImage(1, 1<<20))
-	h := r.host(0)
+	r.collect(farm.Retention{})
 	eventually(t, "the first image is copied", func() bool { return r.origins[1].has("first") })
-	h.leave()
 	r.origins[0].stop()
 	r.origins[1].restart()
-	_, err := r.client(keys.Node, r.origins[1]).Resolve(t.Context(), "second")
+	_, err := r.client(keys.Node, r.origins[1]).Resolve(t.Context(), catalog.Ref{Name: "second"})
 	wantRetry(t, err)
 	r.origins[0].publishLocally("second", randomImage(2, 1<<20))
 	r.origins[0].start()
@@ -86,20 +88,22 @@ func TestOldDiskDoesNotBringARemovedNameBack(t *testing.T) {
 	_, err := r.client(keys.Publisher).Remove(ctx, []string{"rc"})
 	check(t, err)
 	witness := r.joined(0)
+	eventually(t, "the host hears of the removal", func() bool {
+		_, err := witness.Recall(catalog.Ref{Name: "rc"})
+		return errors.Is(err, farm.ErrRemoved)
+	})
 
 	current.stop()
 	old.stop()
 	old.disk = backup
 	old.start()
-	_, err = witness.Resolve(ctx, "rc")
-	wantRetry(t, err)
-	_, err = r.joined(1).Resolve(ctx, "rc") // this host saw nothing, but the origin has heard the witness
-	wantRetry(t, err)
+	_, err = witness.Resolve(ctx, catalog.Ref{Name: "rc"})
+	wantError(t, err, farm.ErrRemoved)
 
 	current.start()
 	eventually(t, "the tombstone is copied", func() bool { return !old.has("rc") })
 	for _, s := range r.origins {
-		_, err = r.client(keys.Node, s).Resolve(ctx, "rc")
+		_, err = r.client(keys.Node, s).Resolve(ctx, catalog.Ref{Name: "rc"})
 		wantError(t, err, farm.ErrRemoved)
 	}
 }
@@ -114,15 +118,16 @@ func TestRestartedOriginServesAloneAndPublishesOnceItsPeerIsForgotten(t *testing
 	_, err := r.client(keys.Publisher).Remove(ctx, []string{"removed"})
 	check(t, err)
 	h, operator := r.joined(0), r.client(keys.Publisher, left)
-	_, err = operator.Forget(ctx, lost.addr)
-	wantError(t, err, farm.ErrRefused)
+	if _, err = operator.Forget(ctx, lost.addr, false); err == nil {
+		t.Fatal("a running origin was forgotten")
+	}
 
 	lost.stop()
 	left.restart()
 	eventually(t, "attach works", func() bool { return h.attach(ctx, "rc") == nil })
 	_, _, err = upload(ctx, operator, "next", tinyImage)
 	wantRetry(t, err)
-	if was, err := operator.Forget(ctx, lost.addr); err != nil || !was.Origin {
+	if was, err := operator.Forget(ctx, lost.addr, false); err != nil || !was.Origin {
 		t.Fatal(was, err)
 	}
 	left.restart()
@@ -132,6 +137,7 @@ func TestRestartedOriginServesAloneAndPublishesOnceItsPeerIsForgotten(t *testing
 
 	lost.start()
 	eventually(t, "a forgotten origin that returns catches up", func() bool { return lost.has("next") })
+	eventually(t, "it is a member again", func() bool { return left.catalog.Origins() == 2 })
 }
 
 // flipByte damages the middle of the largest file in a folder.

@@ -20,7 +20,7 @@ func TestContentIsFoundOnlyIfEveryOriginHasThoseVeryBytes(t *testing.T) {
 	check(t, w.Add(piece.Sum(theirs), theirs))
 	check(t, w.Commit())
 
-	u, err := r.client(keys.Publisher).Upload(t.Context())
+	u, err := r.client(keys.Publisher).Upload(t.Context(), 0)
 	check(t, err)
 	defer u.Close()
 	finds := u.Find(store.Describe(tinyImage), store.Describe(other), store.Content{Hint: store.Describe(tinyImage).Hint})

@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"swarmboot/internal/catalog"
 	"swarmboot/internal/farm"
 	"swarmboot/internal/keys"
 	"swarmboot/internal/piece"
@@ -37,22 +38,23 @@ func TestResolve(t *testing.T) {
 	r := newRig(t, 2)
 	record := r.origins[1].publishLocally("rc", randomImage(1, 1<<20))
 	h := r.joined(0)
-	for _, ref := range []string{"rc", "rc@" + record.Digest.String()} {
+	for _, digest := range []string{"", record.Digest.String(), record.Digest.String()[:catalog.ShortDigest]} {
+		ref := catalog.Ref{Name: "rc", Digest: digest}
 		if image, err := h.Resolve(t.Context(), ref); err != nil || image.Digest != record.Digest {
 			t.Fatalf("%s: got %v, %v", ref, image, err)
 		}
 	}
-	if _, err := h.Resolve(t.Context(), "rc@"+piece.Sum(nil).String()); err == nil || retry.Worthwhile(err) {
+	if _, err := h.Resolve(t.Context(), catalog.Ref{Name: "rc", Digest: piece.Sum(nil).String()}); err == nil || retry.Worthwhile(err) {
 		t.Fatalf("a wrong digest gave %v", err)
 	}
 	eventually(t, "not found is final", func() bool {
-		_, err := h.Resolve(t.Context(), "other")
+		_, err := h.Resolve(t.Context(), catalog.Ref{Name: "other"})
 		return errors.Is(err, farm.ErrNotFound) && !retry.Worthwhile(err)
 	})
 	r.origins[0].stop()
-	_, err := h.Resolve(t.Context(), "other")
+	_, err := h.Resolve(t.Context(), catalog.Ref{Name: "other"})
 	wantRetry(t, err)
-	_, err = h.Resolve(t.Context(), "rc")
+	_, err = h.Resolve(t.Context(), catalog.Ref{Name: "rc"})
 	check(t, err)
 }
 
@@ -77,7 +79,7 @@ func TestSilentOriginHoldsUpNeitherResolveNorHandIn(t *testing.T) {
 	check(t, h.HandIn(t.Context(), record.Digest, "boot", someBoot))
 	r.origins[1].restart()
 	eventually(t, "the plan of the boot handed in", func() bool {
-		image, err := h.Resolve(t.Context(), "rc")
+		image, err := h.Resolve(t.Context(), catalog.Ref{Name: "rc"})
 		if err != nil || image.Plan == (piece.Ref{}) {
 			return false
 		}
@@ -99,7 +101,7 @@ func TestSilentOriginDoesNotHideARemoval(t *testing.T) {
 	r.origins[0].gate.paused.Store(true)
 	ctx, cancel := context.WithTimeout(t.Context(), 4*time.Second) // before the silent one's call fails
 	defer cancel()
-	_, err = r.client(keys.Node).Resolve(ctx, "rc")
+	_, err = r.client(keys.Node).Resolve(ctx, catalog.Ref{Name: "rc"})
 	wantError(t, err, farm.ErrRemoved)
 }
 
@@ -129,12 +131,12 @@ func TestDisagreementIsAnErrorThatRemovalSettles(t *testing.T) {
 	r.origins[1].publishLocally("rc", randomImage(2, 1<<20))
 	h := r.joined(0)
 	eventually(t, "both answer in time", func() bool {
-		_, err := h.Resolve(t.Context(), "rc")
+		_, err := h.Resolve(t.Context(), catalog.Ref{Name: "rc"})
 		return err != nil && strings.Contains(err.Error(), "disagree")
 	})
 	_, err := r.client(keys.Publisher).Remove(t.Context(), []string{"rc"})
 	check(t, err)
-	_, err = h.Resolve(t.Context(), "rc")
+	_, err = h.Resolve(t.Context(), catalog.Ref{Name: "rc"})
 	wantError(t, err, farm.ErrRemoved)
 }
 
@@ -150,7 +152,7 @@ func TestWrongKeyIsNamed(t *testing.T) {
 		check(t, err)
 		defer client.Close()
 		for range 20 {
-			_, err = client.Resolve(t.Context(), "rc")
+			_, err = client.Resolve(t.Context(), catalog.Ref{Name: "rc"})
 			wantError(t, err, keys.ErrWrongKey)
 		}
 	}

@@ -17,9 +17,11 @@ import (
 
 	"go.uber.org/goleak"
 
+	"swarmboot/internal/catalog"
 	"swarmboot/internal/farm"
 	"swarmboot/internal/grid"
 	"swarmboot/internal/keys"
+	"swarmboot/internal/piece"
 	"swarmboot/internal/publish"
 	"swarmboot/internal/store"
 	"swarmboot/internal/vfs"
@@ -152,10 +154,14 @@ func (r *rig) client(as keys.Role, sites ...*site) *farm.Client {
 }
 
 func upload(ctx context.Context, client *farm.Client, name string, image []byte) (record store.Record, sent int64, err error) {
+	return uploadTo(ctx, client, 0, name, image)
+}
+
+func uploadTo(ctx context.Context, client *farm.Client, least int, name string, image []byte) (record store.Record, sent int64, err error) {
 	var u *farm.Upload
 	record, err = publish.Run(ctx, publish.Config{Stream: bytes.NewReader(image), Name: name,
 		To: func(ctx context.Context) (_ publish.Destination, err error) {
-			u, err = client.Upload(ctx)
+			u, err = client.Upload(ctx, least)
 			return u, err
 		}})
 	if u != nil {
@@ -182,8 +188,9 @@ func randomImage(seed byte, size int) []byte {
 // host is a node as far as the origins can tell.
 type host struct {
 	*farm.Client
-	addr  string
-	leave func()
+	addr   string
+	ledger *catalog.Ledger
+	leave  func()
 
 	mu     sync.Mutex
 	roster []grid.Member
@@ -192,7 +199,21 @@ type host struct {
 }
 
 func (r *rig) host(number int, sites ...*site) *host {
+	return r.hostOn(crashfs.New(1), number, sites...)
+}
+
+func (r *rig) hostOn(disk vfs.FS, number int, sites ...*site) *host {
 	h := &host{Client: r.client(keys.Node, sites...), addr: fmt.Sprintf("host%04d.invalid:1", number)}
+	h.ledger = catalog.OpenLedger(catalog.LedgerConfig{FS: disk, Path: "/host.json", Addr: h.addr, Log: quiet,
+		VMs: func() (digests []piece.Name) {
+			h.with(func() {
+				for _, vm := range h.vms {
+					digests = append(digests, vm.Digest)
+				}
+			})
+			return digests
+		}})
+	h.SpeakFor(h.ledger)
 	ctx, cancel := context.WithCancel(context.Background())
 	var following sync.WaitGroup
 	following.Go(func() {
@@ -246,12 +267,19 @@ func (h *host) await(t testing.TB, wantUp, wantDown int) {
 }
 
 func (h *host) attach(ctx context.Context, name string) error {
-	image, err := h.Resolve(ctx, name)
+	image, err := h.Resolve(ctx, catalog.Ref{Name: name})
 	if err == nil {
 		h.with(func() { h.vms = append(h.vms, farm.VM{Name: "vm", Image: name, Digest: image.Digest}) })
 		h.Release(image)
 	}
 	return err
+}
+
+// heard waits until an origin knows that a VM stands on an image.
+func (s *site) heard(name string) {
+	eventually(s.rig.t, "the origin hears of a VM on "+name, func() bool {
+		return slices.ContainsFunc(s.catalog.Listings(), func(l catalog.Listing) bool { return l.Name == name && len(l.Hosts) > 0 })
+	})
 }
 
 func (h *host) detachAll() { h.with(func() { h.vms = nil }) }

@@ -24,7 +24,9 @@ func (o *Origin) routes() http.Handler {
 	route(farm.PathCheckIn, o.checkIn, keys.Node)
 	route(farm.PathResolve, answer(o.resolve), everyone...)
 	route(farm.PathHandIn, answer(o.handIn), everyone...)
-	route(farm.PathNotes, answer(o.giveNotes), everyone...)
+	route(farm.PathList, answer(o.list), everyone...)
+	route(farm.PathExchange, answer(o.exchange), keys.Origin)
+	route(farm.PathStock, answer(o.giveStock), keys.Origin)
 	route(farm.PathPieces, o.givePieces, keys.Origin, keys.Publisher)
 	route(farm.PathBoots, answer(o.listBoots), keys.Origin)
 	route(farm.PathBoot, answer(o.giveBoot), keys.Origin)
@@ -32,10 +34,16 @@ func (o *Origin) routes() http.Handler {
 	route(farm.PathFind, answer(o.findContents), keys.Publisher)
 	route(farm.PathOffer, answer(o.offer), keys.Publisher)
 	route(farm.PathUpload, o.upload, keys.Publisher)
-	route(farm.PathBind, answer(o.bind), keys.Publisher)
-	route(farm.PathRemove, answer(o.removeNames), keys.Publisher)
-	route(farm.PathCollect, answer(o.collect), keys.Publisher)
-	route(farm.PathForget, answer(o.forget), keys.Publisher)
+	route(farm.PathRun, answer(o.giveRun), keys.Publisher)
+	route(farm.PathLookUp, answer(o.lookUp), keys.Publisher)
+	route(farm.PathWho, answer(o.who), keys.Publisher)
+	route(farm.PathMeet, obey(o.meet), keys.Publisher)
+	route(farm.PathBind, obey(o.bind), keys.Publisher)
+	route(farm.PathTag, obey(o.tag), keys.Publisher)
+	route(farm.PathRemove, obey(o.remove), keys.Publisher)
+	route(farm.PathRetire, obey(o.retire), keys.Publisher)
+	route(farm.PathCollect, obey(o.collect), keys.Publisher)
+	route(farm.PathForget, obey(o.forget), keys.Publisher)
 	route(farm.PathWatch, answer(o.giveView), everyone...)
 	mux.Handle("/", o.guard(func(_ http.ResponseWriter, r *http.Request) error {
 		return refused("this origin does not know the request %.80q: upgrade it", r.URL.Path)
@@ -57,7 +65,6 @@ func (o *Origin) guard(h handler, roles []keys.Role) http.HandlerFunc {
 			err = retry.Later(errors.New("the origin is stopping"))
 		default:
 			defer o.tasks.Done()
-			o.learn(r, role)
 			err = h(w, r)
 		}
 		if err != nil {
@@ -86,7 +93,11 @@ func decode[Request any](w http.ResponseWriter, r *http.Request) (request Reques
 	if err := http.NewResponseController(w).SetReadDeadline(time.Now().Add(stallTimeout)); err != nil {
 		return request, err
 	}
-	if err := json.NewDecoder(http.MaxBytesReader(w, r.Body, farm.MaxMessage)).Decode(&request); err != nil {
+	limit := int64(farm.MaxMessage)
+	if r.URL.Path == farm.PathExchange {
+		limit = farm.MaxReply
+	}
+	if err := json.NewDecoder(http.MaxBytesReader(w, r.Body, limit)).Decode(&request); err != nil {
 		return request, refused("unreadable request: %w", err)
 	}
 	return request, nil

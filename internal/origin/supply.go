@@ -1,10 +1,14 @@
 package origin
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
 	"net/http"
+	"slices"
+
+	"github.com/zeebo/xxh3"
 
 	"swarmboot/internal/farm"
 	"swarmboot/internal/piece"
@@ -33,6 +37,18 @@ func (o *Origin) givePieces(w http.ResponseWriter, r *http.Request) error {
 		}
 	}
 	return nil
+}
+
+func (o *Origin) giveStock(*http.Request, struct{}) (farm.Stock, error) {
+	live, removed := o.catalog.Held()
+	stock := farm.Stock{Images: append(removed, live...), Profiles: map[piece.Name]uint64{}}
+	slices.Reverse(stock.Images) // the newest is likeliest to be booted
+	for _, image := range live {
+		if boots, _ := o.library.List(image.Digest); len(boots) > 0 { // unreadable ones cannot be copied anyway
+			stock.Profiles[image.Digest] = cmp.Or(xxh3.Hash(fmt.Append(nil, boots)), 1)
+		}
+	}
+	return stock, nil
 }
 
 func (o *Origin) listBoots(_ *http.Request, digest piece.Name) ([]profile.Summary, error) {

@@ -57,7 +57,7 @@ func TestInterruptedPublishGoesOn(t *testing.T) {
 		wantError(t, err, farm.ErrNotFound)
 	}
 	eventually(t, "the origin keeps what arrived", func() bool {
-		report, err := r.origins[1].store.Preview(t.Context(), nil, nil)
+		report, err := r.origins[1].store.Collect(t.Context(), store.Plan{DryRun: true})
 		return err == nil && report.Kept > 0
 	})
 	_, sent, err := upload(t.Context(), client, "rc", image)
@@ -103,7 +103,9 @@ func TestRacingPublishersLeaveOneImage(t *testing.T) {
 		records, errs := make([]store.Record, len(clients)), make([]error, len(clients))
 		var racers sync.WaitGroup
 		for i, client := range clients {
-			racers.Go(func() { records[i], _, errs[i] = upload(t.Context(), client, name, randomImage(byte(3*round+i), 4096)) })
+			racers.Go(func() {
+				records[i], _, errs[i] = uploadTo(t.Context(), client, 1, name, randomImage(byte(3*round+i), 4096))
+			})
 		}
 		racers.Wait()
 		for i, err := range errs {

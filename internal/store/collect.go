@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -30,16 +31,11 @@ type Report struct {
 	Kept      int64    `json:"kept"`      // bytes
 }
 
-// Collect frees the space of removed images, except those whose digests are in keep, and of
-// uploads abandoned for a day. It waits for publishes to end, and holds up new ones. It deletes
-// nothing if damage hides what an image needs.
-func (s *Store) Collect(ctx context.Context, keep []piece.Name, dryRun bool) (Report, error) {
-	return s.collect(ctx, keep, nil, dryRun)
-}
-
-// Preview reports what Collect would do after the removal of some names.
-func (s *Store) Preview(ctx context.Context, keep []piece.Name, remove []string) (Report, error) {
-	return s.collect(ctx, keep, remove, true)
+// Plan says what Collect may free.
+type Plan struct {
+	Free   []string     // removed images; a dry run takes these names as removed
+	Keep   []piece.Name // digests in use, with or without a record
+	DryRun bool
 }
 
 // A collection is one run of Collect.
@@ -59,9 +55,11 @@ const (
 	needed
 )
 
-func (s *Store) collect(ctx context.Context, keep []piece.Name, remove []string, dryRun bool) (Report, error) {
+// Collect frees the space of a plan's images, and of uploads abandoned for a day. It waits for publishes
+// to end, and holds up new ones. It deletes nothing if damage hides what an image needs.
+func (s *Store) Collect(ctx context.Context, plan Plan) (Report, error) {
 	mode := exclusive
-	if dryRun {
+	if plan.DryRun {
 		mode = shared
 	}
 	release, err := s.lock(ctx, &s.content, mode)
@@ -74,7 +72,7 @@ func (s *Store) collect(ctx context.Context, keep []piece.Name, remove []string,
 		return Report{}, err
 	}
 	c := &collection{Store: s, table: t, fates: make([]fate, len(t.entries)), whole: true}
-	if err := c.mark(ctx, keep, remove); err != nil {
+	if err := c.mark(ctx, plan); err != nil {
 		return Report{}, err
 	}
 	live, err := c.chooseCopies(ctx)
@@ -82,14 +80,14 @@ func (s *Store) collect(ctx context.Context, keep []piece.Name, remove []string,
 		return Report{}, err
 	}
 	doomed := c.choosePacks(live)
-	if dryRun {
+	if plan.DryRun {
 		return c.report, nil
 	}
 	return c.report, c.sweep(ctx, doomed, live)
 }
 
 // mark sets the fates.
-func (c *collection) mark(ctx context.Context, keep []piece.Name, remove []string) error {
+func (c *collection) mark(ctx context.Context, plan Plan) error {
 	images, err := c.catalog()
 	if err != nil {
 		return err
@@ -98,15 +96,16 @@ func (c *collection) mark(ctx context.Context, keep []piece.Name, remove []strin
 	for name, err := range images.unreadable {
 		return fmt.Errorf("image %s: %s: %w", name, advice, err)
 	}
-	for _, r := range append(images.removed, images.live...) {
-		_, removed := slices.BinarySearch(images.tombstones, r.Name)
-		switch removed = removed || slices.Contains(remove, r.Name); {
-		case !removed:
+	keep := slices.Clone(plan.Keep)
+	for i, r := range slices.Concat(images.removed, images.live) {
+		switch free := slices.Contains(plan.Free, r.Name); {
+		case i >= len(images.removed) && (!free || !plan.DryRun):
 			if err := c.markImage(ctx, r.Digest, needed, true); err != nil {
 				return fmt.Errorf("image %s: %s: %w", r.Name, advice, err)
 			}
-		case slices.Contains(keep, r.Digest):
+		case !free || slices.Contains(plan.Keep, r.Digest):
 			c.report.Spared = append(c.report.Spared, r.Name)
+			keep = append(keep, r.Digest)
 		default:
 			c.report.Images = append(c.report.Images, r.Name)
 			_ = c.markImage(ctx, r.Digest, retired, false) // what damage hides goes after uploadGrace
@@ -173,9 +172,10 @@ func (c *collection) chooseCopies(ctx context.Context) (map[uint32][]location, e
 	return live, ctx.Err()
 }
 
-// choosePacks returns the packs to delete, those with nothing to copy first.
+// choosePacks returns the packs to delete, those with least to copy first, so that each makes room for the next.
 func (c *collection) choosePacks(live map[uint32][]location) []*pack {
 	var dead, partly []*pack
+	toCopy := map[*pack]int64{}
 	for _, number := range slices.Sorted(maps.Keys(c.table.packs)) {
 		p, liveBytes := c.table.packs[number], int64(footerBytes)
 		for _, at := range live[number] {
@@ -185,7 +185,7 @@ func (c *collection) choosePacks(live map[uint32][]location) []*pack {
 		case len(live[number]) == 0:
 			dead, liveBytes = append(dead, p), 0
 		case p.size-liveBytes > p.size/rewriteShare:
-			partly = append(partly, p)
+			partly, toCopy[p] = append(partly, p), liveBytes
 		default:
 			liveBytes = p.size
 		}
@@ -200,5 +200,6 @@ func (c *collection) choosePacks(live map[uint32][]location) []*pack {
 		}
 	}
 	c.report.Deleted, c.report.Rewritten = len(dead)+len(partly), len(partly)
+	slices.SortStableFunc(partly, func(a, b *pack) int { return cmp.Compare(toCopy[a], toCopy[b]) })
 	return append(dead, partly...)
 }

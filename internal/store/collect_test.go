@@ -17,9 +17,14 @@ import (
 	"swarmboot/internal/vfs/crashfs"
 )
 
+func freeRemoved(s *Store, keep ...piece.Name) Plan {
+	removed, _ := s.Removed() // what cannot be listed stays
+	return Plan{Free: removed, Keep: keep}
+}
+
 func collect(t testing.TB, s *Store, keep ...piece.Name) Report {
 	t.Helper()
-	report, err := s.Collect(t.Context(), keep, false)
+	report, err := s.Collect(t.Context(), freeRemoved(s, keep...))
 	must(t, err)
 	return report
 }
@@ -29,12 +34,12 @@ func TestCollectReclaimsPartlyDeadPacks(t *testing.T) {
 	s, a, b := open(t, vfs.OS, dir), newImage("a", 0, 100, 1), newImage("b", 0, 100, 2)
 	must(t, a.publish(s), b.publish(s))
 	reader, before := open(t, vfs.OS, dir), packBytes(t, s)
-	preview, err := s.Preview(t.Context(), nil, []string{"a"})
+	preview, err := s.Collect(t.Context(), Plan{Free: []string{"a"}, DryRun: true})
 	must(t, err, s.Remove("a"))
 	if report := collect(t, s, a.Digest); report.Freed != 0 || !slices.Equal(report.Spared, []string{"a"}) {
 		t.Fatalf("an image in use was collected: %+v", report)
 	}
-	dry, err := s.Collect(t.Context(), nil, true)
+	dry, err := s.Collect(t.Context(), Plan{Free: []string{"a"}, DryRun: true})
 	if err != nil || packBytes(t, s) != before {
 		t.Fatalf("a dry run changed the store: %v", err)
 	}
@@ -78,7 +83,7 @@ func TestCollectWaitsForAPublishInAnotherProcess(t *testing.T) {
 	ctx, cancel := context.WithTimeout(t.Context(), 50*time.Millisecond)
 	defer cancel()
 	s := open(t, vfs.OS, dir)
-	if _, err := s.Collect(ctx, nil, false); !errors.Is(err, context.DeadlineExceeded) {
+	if _, err := s.Collect(ctx, freeRemoved(s)); !errors.Is(err, context.DeadlineExceeded) {
 		t.Fatal(err)
 	}
 	finder.Close()
@@ -95,7 +100,7 @@ func TestCollectDeletesNothingWhenDamageHidesNeeds(t *testing.T) {
 		must(t, a.publish(s), b.publish(s), s.Remove("a"))
 		damage(s)
 		before := packBytes(t, s)
-		if _, err := s.Collect(t.Context(), nil, false); !errors.Is(err, ErrDamaged) || packBytes(t, s) != before {
+		if _, err := s.Collect(t.Context(), freeRemoved(s)); !errors.Is(err, ErrDamaged) || packBytes(t, s) != before {
 			t.Fatalf("%s: %v", name, err)
 		}
 		must(t, s.Remove("b"))
@@ -124,7 +129,7 @@ func TestPublishersReadersAndCollectorsTogether(t *testing.T) {
 		})
 		background.Go(func() {
 			for ctx.Err() == nil {
-				if _, err := collector.Collect(ctx, nil, false); err != nil && ctx.Err() == nil {
+				if _, err := collector.Collect(ctx, freeRemoved(collector)); err != nil && ctx.Err() == nil {
 					t.Error(err)
 				}
 				time.Sleep(20 * time.Millisecond)

@@ -58,7 +58,7 @@ func TestRemoveAndCollectSurviveACrashAtEveryStep(t *testing.T) {
 		if err := s.Remove("gone"); err != nil {
 			return err
 		}
-		_, err := s.Collect(t.Context(), nil, false)
+		_, err := s.Collect(t.Context(), freeRemoved(s))
 		return err
 	}
 	atEveryStep(t, disk, removeAndCollect, func(s *Store, done bool) {

@@ -1,7 +1,6 @@
 package store
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -25,12 +24,20 @@ func (s *Store) Image(name string) (Record, error) {
 	}
 	r, err := s.readRecord(name)
 	// The tombstone is checked last, because gc may have deleted the record.
-	if _, statErr := s.fs.Stat(s.path(removedDir, name)); statErr == nil {
+	if removed, err := s.isRemoved(name); err != nil {
+		return Record{}, err
+	} else if removed {
 		return Record{}, fmt.Errorf("image %s was %w", name, ErrRemoved)
-	} else if !errors.Is(statErr, fs.ErrNotExist) {
-		return Record{}, statErr
 	}
 	return r, err
+}
+
+func (s *Store) isRemoved(name string) (bool, error) {
+	_, err := s.fs.Stat(s.path(removedDir, name))
+	if errors.Is(err, fs.ErrNotExist) {
+		return false, nil
+	}
+	return err == nil, err
 }
 
 func (s *Store) readRecord(name string) (Record, error) {
@@ -54,7 +61,6 @@ func (s *Store) readRecord(name string) (Record, error) {
 type catalog struct {
 	live, removed []Record         // oldest first
 	unreadable    map[string]error // by name; none is removed
-	tombstones    []string
 }
 
 func (s *Store) catalog() (catalog, error) {
@@ -63,15 +69,15 @@ func (s *Store) catalog() (catalog, error) {
 		return catalog{}, err
 	}
 	c := catalog{unreadable: map[string]error{}}
-	if c.tombstones, err = s.Removed(); err != nil {
-		return catalog{}, err
-	}
 	for _, file := range files {
 		name, isRecord := strings.CutSuffix(file, recordSuffix)
 		if !isRecord || CheckName(name) != nil {
 			continue
 		}
-		_, removed := slices.BinarySearch(c.tombstones, name)
+		removed, err := s.isRemoved(name)
+		if err != nil {
+			return catalog{}, err
+		}
 		switch r, err := s.readRecord(name); {
 		case err == nil && removed:
 			c.removed = append(c.removed, r)
@@ -81,9 +87,8 @@ func (s *Store) catalog() (catalog, error) {
 			c.unreadable[name] = err
 		}
 	}
-	byAge := func(a, b Record) int { return cmp.Or(a.Published.Compare(b.Published), cmp.Compare(a.Name, b.Name)) }
-	slices.SortFunc(c.live, byAge)
-	slices.SortFunc(c.removed, byAge)
+	slices.SortFunc(c.live, OldestFirst)
+	slices.SortFunc(c.removed, OldestFirst)
 	return c, nil
 }
 
@@ -108,13 +113,11 @@ func (s *Store) ByDigest(digest piece.Name) (Record, error) {
 	return Record{}, fmt.Errorf("image %s: %w", digest, ErrNotFound)
 }
 
-// Uncollected lists the digests of the removed images whose data gc has yet to free.
-func (s *Store) Uncollected() (digests []piece.Name, err error) {
+// Records lists the images, and the removed ones whose data gc has yet to free.
+func (s *Store) Records() ([]Record, error) {
+	s.recent() // as in Images
 	c, err := s.catalog()
-	for _, r := range c.removed {
-		digests = append(digests, r.Digest)
-	}
-	return digests, err
+	return append(c.removed, c.live...), err
 }
 
 // Removed lists the names that have a tombstone, sorted.
@@ -123,33 +126,46 @@ func (s *Store) Removed() ([]string, error) {
 	return slices.DeleteFunc(names, func(name string) bool { return CheckName(name) != nil }), err
 }
 
-// Remove durably retires a name for good, whether or not this store has seen it. It can be repeated.
-func (s *Store) Remove(name string) error {
-	if err := CheckName(name); err != nil {
-		return err
-	}
+// Remove durably retires names for good, whether or not this store has seen them. It can be repeated.
+func (s *Store) Remove(names ...string) error {
 	if err := s.prepare(); err != nil {
 		return err
 	}
-	file, err := s.fs.OpenFile(s.path(removedDir, name), os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o666)
-	if err == nil {
-		err = errors.Join(file.Sync(), file.Close())
-	}
-	if err != nil && !errors.Is(err, fs.ErrExist) {
-		return err
+	for _, name := range names {
+		if err := CheckName(name); err != nil {
+			return err
+		}
+		file, err := s.fs.OpenFile(s.path(removedDir, name), os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o666)
+		if err == nil {
+			err = file.Close()
+		}
+		if err != nil && !errors.Is(err, fs.ErrExist) {
+			return err
+		}
 	}
 	return s.fs.SyncDir(s.path(removedDir))
 }
 
-// Bind durably gives an image its name. It fails with ErrIncomplete, ErrTaken, ErrRemoved or,
-// if the name's record is unreadable, ErrDamaged. Binding the same digest again changes nothing.
-func (s *Store) Bind(r Record) error { return s.bind(r, false) }
+// Bind durably gives an image its name, as the store's newest. It fails with ErrIncomplete, ErrTaken,
+// ErrRemoved or, if the name's record is unreadable, ErrDamaged. Binding the same digest again changes nothing.
+func (s *Store) Bind(r Record) error {
+	others, err := s.Records()
+	if err != nil {
+		return err
+	}
+	r.Seq = 1
+	for _, other := range others {
+		r.Seq = max(r.Seq, other.Seq+1)
+	}
+	return s.bind(r, s.Image, false)
+}
 
-// Restore is Bind for a record copied from another origin: it also replaces a damaged one.
-func (s *Store) Restore(r Record) error { return s.bind(r, true) }
+// Restore is Bind for a record that the origins have agreed on. It replaces a damaged one, and it takes
+// a removed one, for the VMs that stand on it.
+func (s *Store) Restore(r Record) error { return s.bind(r, s.readRecord, true) }
 
-func (s *Store) bind(r Record, replaceDamaged bool) error {
-	if err := r.check(); err != nil {
+func (s *Store) bind(r Record, lookUp func(name string) (Record, error), replaceDamaged bool) error {
+	if err := r.Check(); err != nil {
 		return err
 	}
 	ctx := context.Background()
@@ -159,8 +175,15 @@ func (s *Store) bind(r Record, replaceDamaged bool) error {
 	}
 	defer release()
 
+	boundTo := func() error {
+		bound, err := lookUp(r.Name)
+		if err == nil && bound.Digest != r.Digest {
+			return Taken(bound)
+		}
+		return err
+	}
 	var install func(from, to string) error
-	switch err := s.boundTo(r); {
+	switch err := boundTo(); {
 	case errors.Is(err, ErrNotFound):
 		install = s.fs.Link // of several processes, only one succeeds
 	case errors.Is(err, ErrDamaged) && replaceDamaged:
@@ -185,16 +208,12 @@ func (s *Store) bind(r Record, replaceDamaged bool) error {
 	if err := s.fs.SyncDir(s.path(imagesDir)); err != nil {
 		return err
 	}
-	return s.boundTo(r)
+	return boundTo()
 }
 
-// boundTo checks that r's name stands for r's digest.
-func (s *Store) boundTo(r Record) error {
-	bound, err := s.Image(r.Name)
-	if err == nil && bound.Digest != r.Digest {
-		return fmt.Errorf("%s %w (its digest is %s)", r.Name, ErrTaken, bound.Digest)
-	}
-	return err
+// Taken is the error for giving other bytes a record's name.
+func Taken(bound Record) error {
+	return fmt.Errorf("%s %w (its digest is %s)", bound.Name, ErrTaken, bound.Digest)
 }
 
 func (s *Store) writeRecord(r Record, install func(from, to string) error) error {

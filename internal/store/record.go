@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -18,6 +19,13 @@ type Record struct {
 	Size      int64      `json:"size"`
 	Parent    piece.Name `json:"parent,omitzero"` // an earlier image's digest, or zero
 	Published time.Time  `json:"published"`
+	// Seq is higher than that of every image known when this one was bound. The first release left it 0.
+	Seq uint64 `json:"seq,omitempty"`
+}
+
+// OldestFirst orders images by when they were bound. Clocks only break ties.
+func OldestFirst(a, b Record) int {
+	return cmp.Or(cmp.Compare(a.Seq, b.Seq), a.Published.Compare(b.Published), cmp.Compare(a.Name, b.Name))
 }
 
 var validName = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._+-]{0,127}$`)
@@ -30,7 +38,8 @@ func CheckName(name string) error {
 	return nil
 }
 
-func (r Record) check() error {
+// Check refuses a record that no image can have.
+func (r Record) Check() error {
 	if r.Size < 0 || r.Size > index.MaxSize {
 		return fmt.Errorf("an image cannot have %d bytes", r.Size)
 	}
@@ -70,5 +79,5 @@ func parseRecord(data []byte) (Record, error) {
 	if err := json.Unmarshal(file.Record, &r); err != nil {
 		return Record{}, err
 	}
-	return r, r.check()
+	return r, r.Check()
 }

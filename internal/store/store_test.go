@@ -30,9 +30,15 @@ func TestARunningStoreSeesLaterPublishes(t *testing.T) {
 		t.Fatal("Has missed a new piece")
 	}
 	a.mustBeWhole(t, reader)
-	if images, err := reader.Images(); err != nil || len(images) != 1 || images[0] != a.Record {
+	if images, err := reader.Images(); err != nil || len(images) != 1 || images[0] != first(a.Record) {
 		t.Fatal(images, err)
 	}
+}
+
+// first is a record as an empty store binds it.
+func first(r Record) Record {
+	r.Seq = 1
+	return r
 }
 
 func TestNamesAreBoundForGood(t *testing.T) {
@@ -46,7 +52,7 @@ func TestNamesAreBoundForGood(t *testing.T) {
 	}
 	expect(s.Bind(a.Record), ErrIncomplete)
 	must(t, a.publish(s), newImage("a", 0, 5, 1).publish(s))
-	if r, _ := s.Image("a"); r != a.Record {
+	if r, _ := s.Image("a"); r != first(a.Record) {
 		t.Fatalf("a repeat changed the record to %+v", r)
 	}
 	expect(other.publish(s), ErrTaken)
@@ -57,10 +63,10 @@ func TestNamesAreBoundForGood(t *testing.T) {
 	}
 
 	must(t, s.Remove("a"), s.Remove("a"), s.Remove("never-seen"))
-	if r, err := s.ByDigest(a.Digest); err != nil || r != a.Record {
+	if r, err := s.ByDigest(a.Digest); err != nil || r != first(a.Record) {
 		t.Fatal(r, err)
 	}
-	_, err := s.Collect(t.Context(), nil, false)
+	_, err := s.Collect(t.Context(), freeRemoved(s))
 	must(t, err)
 	_, err = s.Image("a")
 	expect(err, ErrRemoved)
@@ -116,7 +122,7 @@ func TestHardLinkedStoresAreIndependent(t *testing.T) {
 	finder, err := open(t, vfs.OS, two).NewFinder(t.Context()) // must not hold up the other store
 	must(t, err, s.Remove("a"))
 	defer finder.Close()
-	_, err = s.Collect(t.Context(), nil, false)
+	_, err = s.Collect(t.Context(), freeRemoved(s))
 	must(t, err)
 	a.mustBeWhole(t, open(t, vfs.OS, two))
 }
@@ -216,7 +222,7 @@ func TestDamageStaysLocalAndIsRepaired(t *testing.T) {
 				must(t, w.Add(piece.Sum(stored), stored))
 			}
 			must(t, w.Commit(), s.Restore(a.Record))
-			_, err = s.Collect(t.Context(), nil, false) // must keep the good copy
+			_, err = s.Collect(t.Context(), freeRemoved(s)) // must keep the good copy
 			must(t, err)
 			s = open(t, s.fs, "store")
 			a.mustBeWhole(t, s)

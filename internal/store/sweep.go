@@ -16,15 +16,22 @@ func (c *collection) sweep(ctx context.Context, doomed []*pack, live map[uint32]
 	if err := errors.Join(c.fs.SyncDir(c.path(removedDir)), c.fs.SyncDir(c.path(packsDir))); err != nil {
 		return err
 	}
-	// Each batch makes about one new pack, so a nearly full disk can still be collected.
+	if c.report.Rewritten > 0 {
+		c.spend(reserveFiles)
+	}
+	// Each batch makes about one new pack, or less on a disk that is nearly full.
 	for len(doomed) > 0 {
+		free, _, err := c.fs.Space(c.dir)
+		if err != nil {
+			return err
+		}
 		count, bytes := 0, int64(0)
 		for ; count < len(doomed); count++ {
 			var more int64
 			for _, at := range live[doomed[count].number] {
 				more += int64(at.size)
 			}
-			if count > 0 && more > 0 && (bytes == 0 || bytes+more > c.packBytes) {
+			if count > 0 && more > 0 && (bytes == 0 || bytes+more > min(c.packBytes, free/2)) {
 				break
 			}
 			bytes += more

@@ -81,6 +81,8 @@ func (w *Watcher) snapshot() (View, []*VM) {
 		switch {
 		case h.Down:
 			out.State, out.Why = Missing, fmt.Sprint("not checked in for ", time.Since(h.Since).Round(time.Second))
+		case h.Clash:
+			out.State, out.Why = Slow, "several hosts have this address: give each its own with --advertise"
 		case suspectedBy[h.Addr] >= witnesses:
 			out.State, out.Why = Slow, fmt.Sprintf("suspected by %d of its neighbours", suspectedBy[h.Addr])
 		case time.Since(h.slowRead) < slowFor:

@@ -104,7 +104,7 @@ func (w *Watcher) look() {
 			h = &host{}
 			w.hosts[now.Addr] = h
 		}
-		h.listed, h.Member, h.Since = true, now.Member, now.Since
+		h.listed, h.Member, h.Since, h.Clash = true, now.Member, now.Since, now.Clash
 		if now.Reported.After(h.Reported) {
 			w.count(h, now.Report)
 			h.Reported, h.Report = now.Reported, now.Report

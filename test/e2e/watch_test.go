@@ -162,7 +162,7 @@ func TestWatchingAStorm(t *testing.T) {
 			`<b>&lt;b id="rack"&gt;r&amp;d&lt;/b&gt;</b>`, `<polyline class="peers"`)
 	})
 
-	_, err = probe.Output(f.Hosts[0].Command(t.Context(), "forget", f.Hosts[3].Addr, "--origins", f.Origins.Addrs(), "--key", f.Key))
+	_, err = probe.Output(f.Hosts[0].Command(t.Context(), "forget", "--force", f.Hosts[3].Addr, "--origins", f.Origins.Addrs(), "--key", f.Key))
 	check(t, err)
 	f.await("the host to be forgotten", func(s watch.Farm) bool { return len(s.Hosts) == 3 })
 }

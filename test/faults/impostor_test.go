@@ -12,6 +12,7 @@ import (
 	"testing"
 	"time"
 
+	"swarmboot/internal/catalog"
 	api "swarmboot/internal/farm"
 	"swarmboot/internal/grid"
 	"swarmboot/internal/keys"
@@ -20,6 +21,7 @@ import (
 	"swarmboot/internal/link"
 	"swarmboot/internal/piece"
 	"swarmboot/internal/store"
+	"swarmboot/internal/vfs/crashfs"
 	"swarmboot/internal/wire"
 )
 
@@ -78,6 +80,7 @@ func (f *farm) impostor(addr string, role keys.Role, answer misbehaviour) (strin
 func (f *farm) join(addr string) {
 	client, err := api.NewClient(strings.Split(f.Origins.Addrs(), ","), f.ring(), keys.Node)
 	f.must(err)
+	client.SpeakFor(catalog.OpenLedger(catalog.LedgerConfig{FS: crashfs.New(1), Path: "/host.json", Addr: addr, VMs: func() []piece.Name { return nil }}))
 	var following sync.WaitGroup
 	following.Go(func() {
 		client.Follow(f.t.Context(), api.Follower{Self: grid.Member{Addr: addr, Rack: "rack0"}, Log: slog.New(slog.DiscardHandler),

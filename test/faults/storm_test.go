@@ -143,6 +143,7 @@ func TestOneOrigin(t *testing.T) {
 	}
 	t.Run("returns old", func(t *testing.T) {
 		f := stormFarm(t, rig.Config{})
+		f.Origins[0].Flags = []string{"--peers", f.Origins.Addrs()} // no command introduces them
 		origin, restore := f.Origins[:1], f.snapshot(f.Origins[0].Data)
 		f.release("rc2", stormImage+",release=2")
 		f.up()

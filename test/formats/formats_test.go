@@ -13,6 +13,7 @@ import (
 	"path/filepath"
 	"testing"
 
+	"swarmboot/internal/catalog"
 	"swarmboot/internal/control"
 	"swarmboot/internal/farm"
 	"swarmboot/internal/index"
@@ -96,10 +97,10 @@ func TestEveryEarlierVersionsFilesOpen(t *testing.T) {
 					t.Errorf("VM %s does not match %s", vm, file)
 				}
 			}
-			if _, err := operator.Resolve(t.Context(), "old"); !errors.Is(err, farm.ErrRemoved) {
+			if _, err := operator.Resolve(t.Context(), catalog.Ref{Name: "old"}); !errors.Is(err, farm.ErrRemoved) {
 				t.Errorf("the removed name gave %v", err)
 			}
-			if image := must(operator.Resolve(t.Context(), "rc")); image.Plan == (piece.Ref{}) {
+			if image := must(operator.Resolve(t.Context(), catalog.Ref{Name: "rc"})); image.Plan == (piece.Ref{}) {
 				t.Error("the stored boot gave no plan")
 			}
 			// A VM stands on the removed image. Holds that could not be read would stop gc.

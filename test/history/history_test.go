@@ -50,6 +50,7 @@ func (f *farm) run(lanes ...func(context.Context) error) check.Verdict {
 	load, ctx := errgroup.WithContext(ctx)
 	load.Go(func() error { return f.keepPublishing(ctx) })
 	load.Go(func() error { f.keepHouse(ctx); return nil })
+	load.Go(func() error { f.keepTagging(ctx); return nil })
 	load.Go(func() error { return f.watchUsage(ctx) })
 	for _, m := range f.hosts {
 		namespace, err := m.namespace()
@@ -114,6 +115,7 @@ func TestPromisesHoldUnderFaults(t *testing.T) {
 		"reads of kept disks", "writes to kept disks", "writes refused at a limit",
 		"advertised pieces that met a power loss", "pieces served", "requests for guests' writes",
 		"publishes confirmed", "publishes refused", "attaches of existing images", "attaches of removed images", "images sought in a store",
+		"attaches by tag",
 	} {
 		if verdict.Judged[rule] == 0 {
 			t.Errorf("the run had no %s", rule)

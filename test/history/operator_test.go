@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"strconv"
+	"strings"
 	"time"
 
 	"swarmboot/internal/lab/probe"
@@ -37,10 +38,13 @@ func (f *farm) newImage(n int) *image {
 
 // result is the part of the commands' JSON that the record keeps.
 type result struct {
-	URI     string     `json:"uri"`
-	Digest  piece.Name `json:"digest"`
-	Size    int64      `json:"size"`
-	Removed []string   `json:"removed"`
+	URI     string          `json:"uri"`
+	Digest  piece.Name      `json:"digest"`
+	Size    int64           `json:"size"`
+	Removed []string        `json:"removed"`
+	Image   json.RawMessage `json:"image"` // attach: its name
+	Unsure  bool            `json:"tag_unsure"`
+	Copies  int             `json:"copies"`
 }
 
 // command runs and records one.
@@ -52,11 +56,12 @@ func (f *farm) command(c check.Command, input io.Reader, args ...string) (out re
 	text, err := probe.Output(cmd)
 	if c.End, c.Exit = f.now(), cmd.ProcessState.ExitCode(); err != nil {
 		c.Error = err.Error()
-	} else if slices.Contains([]string{"publish", "attach", "gc"}, c.Verb) {
+	} else if slices.Contains([]string{"publish", "attach", "gc", "tag"}, c.Verb) {
 		if err := json.Unmarshal([]byte(text), &out); err != nil {
 			f.t.Errorf("%s printed %q: %v", c.Verb, text, err)
 		}
 		c.Digest, c.Removed = out.Digest.String(), out.Removed
+		c.Got, c.Unsure, c.Copies = strings.Trim(string(out.Image), `"`), out.Unsure, out.Copies
 	}
 	f.locked(func() { f.record.Commands = append(f.record.Commands, c) })
 	return out, c.Exit
@@ -148,6 +153,24 @@ func (f *farm) keepHouse(ctx context.Context) {
 			host.attach(removed[max(0, len(removed)-1-random.IntN(8))], vm)
 			host.detach(vm)
 		}
+	}
+}
+
+// keepTagging moves a tag among the newest images, every third time with one origin enough, and attaches it.
+func (f *farm) keepTagging(ctx context.Context) {
+	const tag = "latest"
+	random := f.random("tagger")
+	for n := 0; retry.Sleep(ctx, between(random, 300*time.Millisecond, time.Second)); n++ {
+		var name string
+		f.locked(func() { name = f.images[max(0, len(f.images)-1-n%2)].name })
+		args := f.toOrigins("--origins", name, tag)
+		if n%3 == 0 {
+			args = append(args, "--min-origins", "1")
+		}
+		f.command(check.Command{Verb: "tag", Name: name, Tag: tag}, nil, args...)
+		host, vm := f.hosts[random.IntN(len(f.hosts))], fmt.Sprint("tagged", n)
+		f.command(check.Command{Verb: "attach", Tag: tag, Host: host.Name}, nil, tag, "--vm", vm, "--data", host.Data)
+		host.detach(vm)
 	}
 }
 

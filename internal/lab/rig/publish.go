@@ -50,8 +50,10 @@ func linkStore(from, to string) error {
 		switch {
 		case err != nil:
 			return err
-		case path == "profiles": // each origin keeps its own
+		case path == "profiles" || path == "reserve": // each origin keeps its own
 			return fs.SkipDir
+		case !entry.IsDir() && filepath.Dir(path) == ".": // and its own catalogue
+			return nil
 		case entry.IsDir():
 			return os.MkdirAll(filepath.Join(to, path), 0o755)
 		}

@@ -25,7 +25,6 @@ type Hint[T any] struct {
 
 	mu      sync.Mutex
 	value   T           // replaced, never changed in place
-	saved   T           // as in the file
 	pending *time.Timer // nil unless value is newer than the file
 }
 
@@ -35,7 +34,7 @@ func OpenHint[T any](disk vfs.FS, path string, log *slog.Logger) *Hint[T] {
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		log.Warn("ignoring a saved file", "err", err)
 	}
-	return &Hint[T]{disk: disk, path: path, log: log, value: value, saved: value}
+	return &Hint[T]{disk: disk, path: path, log: log, value: value}
 }
 
 // Get returns the value. Do not change what it points to.
@@ -55,22 +54,6 @@ func (h *Hint[T]) Update(change func(old T) T) {
 	}
 }
 
-// Saved returns the value that a restart would find.
-func (h *Hint[T]) Saved() T {
-	h.mu.Lock()
-	defer h.mu.Unlock()
-	return h.saved
-}
-
-// Hurry starts saving any change now, and does not wait.
-func (h *Hint[T]) Hurry() {
-	h.mu.Lock()
-	defer h.mu.Unlock()
-	if h.pending != nil {
-		h.pending.Reset(0)
-	}
-}
-
 // Flush saves any change now.
 func (h *Hint[T]) Flush() {
 	h.saving.Lock()
@@ -85,9 +68,5 @@ func (h *Hint[T]) Flush() {
 	pending.Stop()
 	if err := statefile.Write(h.disk, h.path, version, value); err != nil {
 		h.log.Warn("could not save", "file", h.path, "err", err)
-		return
 	}
-	h.mu.Lock()
-	defer h.mu.Unlock()
-	h.saved = value
 }

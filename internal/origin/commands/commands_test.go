@@ -119,14 +119,14 @@ func TestOperatorsDay(t *testing.T) {
 	o.expect(1, "is up", "forget", host.Addr)
 	o.check(o.Hosts.Stop())
 	for range 1000 { // until the origins have seen the connections close
-		if _, _, code := o.run("forget", host.Addr); code == 0 {
+		if _, _, code := o.run("forget", host.Addr, "--force"); code == 0 {
 			break
 		}
 	}
 	o.expect(0, `"images":["rc1"]`, "gc", "--json")
 
 	o.check(o.Origins[:1].Corrupt())
-	o.check(os.WriteFile(filepath.Join(o.Origins[0].Data, "holds.json"), []byte("damaged"), 0o644))
+	o.check(os.WriteFile(filepath.Join(o.Origins[0].Data, "hosts.json"), []byte("damaged"), 0o644))
 	o.expect(75, "cannot repair", "verify", "--store", o.Origins[0].Data, "--origins", o.Origins[0].Addr)
 	o.expect(0, "repaired", "verify", "--store", o.Origins[0].Data)
 	o.expect(0, "1 image: 0 damaged", "verify", "--store", o.Origins[0].Data)

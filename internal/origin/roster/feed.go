@@ -3,6 +3,7 @@ package roster
 import (
 	"context"
 	"encoding/json"
+	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -13,15 +14,19 @@ import (
 
 // feed batches the roster's changes. Each batch is encoded once, whatever the number of listeners.
 type feed struct {
-	changed    map[string]bool // addresses since the last batch
-	newCatalog bool
-	removed    []string    // names since the last batch
-	timer      *time.Timer // non-nil while a batch is due
-	sent       time.Time
-	next       *news
+	changed   map[string]bool // addresses since the last batch
+	images    map[string]bool // names since the last batch
+	newDoomed bool
+	timer     *time.Timer // non-nil while a batch is due
+	sent      time.Time
+	next      *news
 	// whole is the roster at some moment since the last batch, or nil. Updates state facts,
 	// not differences, so it does no harm that the next batch repeats some of it.
 	whole []byte
+}
+
+func newFeed(next *news) feed {
+	return feed{changed: map[string]bool{}, images: map[string]bool{}, next: next}
 }
 
 // news is one batch in a list that each listener walks at its own pace.
@@ -54,7 +59,10 @@ func (r *Roster) whole() ([]byte, *news) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if r.feed.whole == nil {
-		update := farm.Update{Catalog: r.catalog, Removed: r.removed}
+		update := farm.Update{Images: r.images}
+		if len(r.doomed) > 0 {
+			update.Doomed = &r.doomed
+		}
 		for _, e := range r.hosts {
 			update.Members = append(update.Members, e.Member)
 		}
@@ -78,7 +86,7 @@ func (r *Roster) schedule() {
 func (r *Roster) sendBatch() {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	update := farm.Update{Removed: r.feed.removed}
+	var update farm.Update
 	for addr := range r.feed.changed {
 		if e := r.hosts[addr]; e != nil {
 			update.Members = append(update.Members, e.Member)
@@ -86,12 +94,19 @@ func (r *Roster) sendBatch() {
 			update.Gone = append(update.Gone, addr)
 		}
 	}
-	if r.feed.newCatalog {
-		update.Catalog = r.catalog
+	for _, image := range r.images {
+		if r.feed.images[image.Name] {
+			update.Images = append(update.Images, image)
+			delete(r.feed.images, image.Name)
+		}
+	}
+	if update.Unlisted = slices.Collect(maps.Keys(r.feed.images)); r.feed.newDoomed {
+		update.Doomed = &r.doomed
 	}
 	batch := r.feed.next
 	batch.line, batch.next = r.encode(update), newNews()
-	r.feed = feed{changed: map[string]bool{}, sent: time.Now(), next: batch.next}
+	r.feed = newFeed(batch.next)
+	r.feed.sent = time.Now()
 	close(batch.ready)
 }
 

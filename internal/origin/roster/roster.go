@@ -11,6 +11,7 @@ import (
 	"swarmboot/internal/farm"
 	"swarmboot/internal/grid"
 	"swarmboot/internal/retry"
+	"swarmboot/internal/store"
 )
 
 const (
@@ -28,9 +29,10 @@ const (
 // Host is a member and its latest report.
 type Host struct {
 	grid.Member
-	Since    time.Time   `json:"since"`    // when it last came up or went down
-	Reported time.Time   `json:"reported"` // zero before its first report
-	Report   farm.Report `json:"report"`   // shared: do not change it
+	Since    time.Time   `json:"since"`           // when it last came up or went down
+	Reported time.Time   `json:"reported"`        // zero before its first report
+	Report   farm.Report `json:"report"`          // shared: do not change it
+	Clash    bool        `json:"clash,omitempty"` // several hosts have its address; for the origin to fill in
 }
 
 type entry struct {
@@ -44,8 +46,8 @@ type Roster struct {
 	mu      sync.Mutex
 	hosts   map[string]*entry
 	settled bool
-	catalog *farm.Catalog
-	removed []string // sorted
+	images  []store.Record // the newest
+	doomed  []store.Record
 	closed  bool
 	settler *time.Timer
 	feed    feed
@@ -53,7 +55,7 @@ type Roster struct {
 
 // New returns an empty roster.
 func New() *Roster {
-	r := &Roster{hosts: map[string]*entry{}, feed: feed{changed: map[string]bool{}, next: newNews()}}
+	r := &Roster{hosts: map[string]*entry{}, feed: newFeed(newNews())}
 	r.settler = time.AfterFunc(settle, func() {
 		r.mu.Lock()
 		defer r.mu.Unlock()
@@ -146,28 +148,21 @@ func (r *Roster) SetReport(addr string, report farm.Report) {
 	r.hosts[addr].Report, r.hosts[addr].Reported = report, time.Now()
 }
 
-// SetCatalog tells the hosts what the store holds.
-func (r *Roster) SetCatalog(catalog farm.Catalog) {
+// SetImages tells the hosts of the newest images, and of the removed ones that the store still holds.
+func (r *Roster) SetImages(images, doomed []store.Record) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	sameImages := r.catalog != nil && slices.EqualFunc(r.catalog.Images, catalog.Images, farm.SameImage)
-	if !sameImages || r.catalog.Tombstones != catalog.Tombstones {
-		r.catalog, r.feed.newCatalog = &catalog, true
-		r.schedule()
+	if slices.EqualFunc(r.images, images, farm.SameImage) && slices.EqualFunc(r.doomed, doomed, farm.SameImage) {
+		return
 	}
-}
-
-// SetRemoved tells the hosts of removed names, which must be sorted.
-func (r *Roster) SetRemoved(names []string) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	for _, name := range names {
-		if _, told := slices.BinarySearch(r.removed, name); !told {
-			r.feed.removed = append(r.feed.removed, name)
-			r.schedule()
+	for _, image := range slices.Concat(r.images, images) {
+		if !slices.Contains(r.images, image) || !slices.Contains(images, image) {
+			r.feed.images[image.Name] = true
 		}
 	}
-	r.removed = names
+	r.feed.newDoomed = r.feed.newDoomed || !slices.EqualFunc(r.doomed, doomed, farm.SameImage)
+	r.images, r.doomed = images, append([]store.Record{}, doomed...)
+	r.schedule()
 }
 
 // Hosts returns every host, sorted by address.

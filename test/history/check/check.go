@@ -17,7 +17,7 @@ const (
 	TimelyReads   Promise = "4 (timely reads)"
 	KeptWrites    Promise = "5 (kept writes)"
 	KeptImages    Promise = "6 (kept images)"
-	FixedNames    Promise = "7 (fixed names)"
+	FixedNames    Promise = "7 (fixed names and fresh tags)"
 	FlatUsage     Promise = "8 (flat memory and descriptors)"
 )
 
@@ -49,6 +49,7 @@ func Check(r *Record) Verdict {
 	}
 	c.peers()
 	c.names()
+	c.tags()
 	c.usage()
 	return c.Verdict
 }

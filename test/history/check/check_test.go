@@ -63,6 +63,12 @@ func TestRules(t *testing.T) {
 	full := func(limit int64) Record {
 		return Record{Disks: []*Disk{{Sectors: 1, Limit: limit, Ops: []Op{{Kind: Write, Count: 1, Error: "ENOSPC", Full: true}}}}}
 	}
+	stale := func(copies int, unsure bool, faults ...Fault) Record {
+		return Record{Origins: []string{"o0", "o1"}, Faults: faults, Commands: []Command{
+			{Verb: "tag", Tag: "t", Name: "a", Copies: 2, Span: at(1, 2)}, {Verb: "tag", Tag: "t", Name: "b", Copies: copies, Span: at(3, 4)},
+			{Verb: "attach", Tag: "t", Got: "a", Unsure: unsure, Span: at(5, 6)}}}
+	}
+	lostDisk := Fault{Span: at(4, 5), Kind: "empty disk", Machines: []string{"o0"}}
 	usage := func(last Usage) Record {
 		return Record{Usage: map[string][]Usage{"h0": {{1, 1}, {100 << 20, 50}, {100 << 20, 50}, last}}}
 	}
@@ -118,6 +124,10 @@ func TestRules(t *testing.T) {
 
 		{"an image not found", KeptImages, after(attach(1, ""))},
 		{"an image with a new digest", FixedNames, after(attach(0, "e"))},
+		{"a tag's old image", FixedNames, stale(2, true, lostDisk)},
+		{"a tag's old image, after a move on one origin", FixedNames, stale(1, false)},
+		{"the same with a warning", "", stale(1, true)},
+		{"the same after a lost disk", "", stale(1, false, lostDisk)},
 		{"a name with new bytes", FixedNames, after(Command{Verb: "publish", Name: "a", Digest: "d", Span: at(5, 6)})},
 		{"a removed image not found", "", after(removed, attach(1, ""))},
 		{"a removed image attached", FixedNames, after(removed, attach(0, "d"))},

@@ -109,7 +109,7 @@ type Answer struct {
 	Private    bool // the bytes hold a guest's write
 }
 
-// Command is one run of publish, attach, detach, rm, gc or verify.
+// Command is one run of publish, tag, attach, detach, rm, gc or verify.
 type Command struct {
 	Span
 	Verb, Name string
@@ -120,6 +120,10 @@ type Command struct {
 	Content    string   // publish: equal for equal bytes
 	KeepLast   int      // gc
 	Removed    []string // gc
+	Tag        string   // the one that tag points at Name, or that attach is given
+	Copies     int      // tag: the origins that took it
+	Got        string   // attach: the image's name
+	Unsure     bool     // attach: it said that the tag may have moved
 }
 
 // The exit codes that the docs give.

@@ -1,0 +1,120 @@
+package cli
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+	"text/tabwriter"
+	"time"
+
+	"swarmboot/internal/catalog"
+	"swarmboot/internal/farm"
+	"swarmboot/internal/keys"
+)
+
+// quorumFlag is that of the commands that can do without an origin.
+type quorumFlag struct {
+	MinOrigins *int `placeholder:"N" help:"Succeed if this many origins take the change; the rest catch up (default: every origin)."`
+}
+
+// least is 0 for every origin.
+func (f quorumFlag) least() (int, error) {
+	if f.MinOrigins == nil {
+		return 0, nil
+	} else if *f.MinOrigins < 1 {
+		return 0, wrongValue{errors.New("--min-origins must be at least 1")}
+	}
+	return *f.MinOrigins, nil
+}
+
+// copies words how far a change has got.
+func copies(copies, origins int) string {
+	text := fmt.Sprintf("on %d of %d origins", copies, origins)
+	if copies < origins {
+		text += ", and the rest catch up when they return"
+	}
+	return text
+}
+
+type tagCommand struct {
+	Image string `arg:"" help:"NAME, NAME@DIGEST, or another tag."`
+	Tag   string `arg:"" help:"The tag to make or move."`
+	quorumFlag
+	Farm farmFlags `embed:""`
+}
+
+func (c *tagCommand) Run(e *env) error {
+	ref, err := catalog.ParseRef(c.Image)
+	if err != nil {
+		return wrongValue{err}
+	}
+	return moveTag(e, c.Farm, c.quorumFlag, catalog.Tagging{Tag: c.Tag, Image: ref})
+}
+
+type untagCommand struct {
+	Tag string `arg:"" help:"The tag to delete. Its image and its history stay."`
+	quorumFlag
+	Farm farmFlags `embed:""`
+}
+
+func (c *untagCommand) Run(e *env) error {
+	return moveTag(e, c.Farm, c.quorumFlag, catalog.Tagging{Tag: c.Tag})
+}
+
+func moveTag(e *env, flags farmFlags, quorum quorumFlag, tagging catalog.Tagging) error {
+	least, err := quorum.least()
+	if err != nil {
+		return err
+	}
+	client, err := flags.connect(keys.Publisher)
+	if err != nil {
+		return err
+	}
+	defer client.Close()
+	done, err := client.Tag(e.ctx, tagging, least)
+	if err != nil {
+		return err
+	}
+	return e.print(done, func(w io.Writer) { fmt.Fprintln(w, describeMove(done)) })
+}
+
+func describeMove(done catalog.Tagged) string {
+	text := done.Tag + " is deleted"
+	if done.Image.Name != "" {
+		text = fmt.Sprintf("%s is now %s@%.12s", done.Tag, done.Image.Name, done.Image.Digest)
+	}
+	if done.Was != "" && done.Was != done.Image.Name {
+		text += " (it was " + done.Was + ")"
+	}
+	return text + " " + copies(done.Copies, done.Origins)
+}
+
+type tagsCommand struct {
+	Tag  string    `arg:"" optional:"" help:"Only this tag."`
+	Farm farmFlags `embed:""`
+}
+
+func (c *tagsCommand) Run(e *env) error {
+	return showOverview(e, c.Farm, func(all farm.Overview) error {
+		maps.DeleteFunc(all.Tags, func(tag string, _ catalog.Tag) bool { return c.Tag != "" && tag != c.Tag })
+		if c.Tag != "" && len(all.Tags) == 0 {
+			return fmt.Errorf("tag %s: %w", c.Tag, farm.ErrNotFound)
+		}
+		return e.print(all.Tags, func(w io.Writer) {
+			table := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
+			fmt.Fprintln(table, "TAG\tMOVE\tIMAGE\tWHEN")
+			for _, tag := range slices.Sorted(maps.Keys(all.Tags)) {
+				for _, move := range all.Tags[tag] {
+					fmt.Fprintf(table, "%s\t%d\t%s\t%s\n", tag, move.Number, cmp.Or(move.Image, "(deleted)"), move.At.Local().Format(time.DateTime))
+				}
+				if !all.Tags[tag].Settled() {
+					fmt.Fprintf(table, "%s\t?\t(disputed: tag the right image again)\n", tag)
+				}
+			}
+			table.Flush()
+		})
+	})
+}

@@ -1,0 +1,106 @@
+package origin
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"swarmboot/internal/catalog"
+	"swarmboot/internal/farm"
+	"swarmboot/internal/keys"
+	"swarmboot/internal/vfs/crashfs"
+)
+
+func TestAttachNeedsNoWriteAtAnOrigin(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 2)
+	h := r.joined(0)
+	eventually(t, "both origins list the host", func() bool { return len(r.origins[0].Hosts())+len(r.origins[1].Hosts()) == 2 })
+	r.publish("rc", tinyImage)
+	for _, s := range r.origins {
+		s.disk.(*crashfs.FS).SetHook(func(op crashfs.Op) error {
+			if op.Changes() {
+				return syscall.EROFS
+			}
+			return nil
+		})
+	}
+	check(t, h.attach(t.Context(), "rc"))
+	wantRetry(t, r.joined(1).attach(t.Context(), "rc")) // gc could come to overlook a host that no origin has saved
+}
+
+func TestAnIdleOriginDoesNoWorkForRemovedNames(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 2)
+	r.publish("rc", tinyImage)
+	names := make([]string, 2000)
+	for i := range names {
+		names[i] = fmt.Sprint("old", i)
+	}
+	first, second := r.origins[0], r.origins[1]
+	check(t, first.store.Remove(names...))
+	first.restart()
+	eventually(t, "the other origin has them", func() bool {
+		_, err := second.catalog.Image(names[len(names)-1])
+		return errors.Is(err, farm.ErrRemoved)
+	})
+	var touches atomic.Int64
+	second.disk.(*crashfs.FS).SetHook(func(op crashfs.Op) error {
+		if !op.Changes() && strings.Contains(op.Path, "/removed") && !strings.HasSuffix(op.Path, "/rc") {
+			touches.Add(1)
+		}
+		return nil
+	})
+	before, err := second.catalog.Serve(catalog.Exchange{})
+	check(t, err)
+	time.Sleep(2*maxSyncPause + lookPeriod)
+	since, err := second.catalog.Serve(catalog.Exchange{Run: before.Run, Change: before.Change})
+	if err != nil || len(since.Names) > 0 || touches.Load() > 0 {
+		t.Errorf("it would send %d names again, and went to the tombstones %d times (%v)", len(since.Names), touches.Load(), err)
+	}
+}
+
+func TestCopiesOfAWholeDiskBecomeTwoHosts(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 2)
+	record := r.publish("rc", tinyImage)
+	disk := crashfs.New(1)
+	first := r.hostOn(disk, 0)
+	first.await(t, 1, 0)
+	shared, second := first.ledger.Page().ID, r.hostOn(disk.Crash(), 1)
+	eventually(t, "each has an ID of its own at both origins", func() bool {
+		a, b := first.ledger.Page().ID, second.ledger.Page().ID
+		one, other := r.origins[0].visits.up(), r.origins[1].visits.up()
+		return a != shared && b != shared && one[a] && one[b] && other[a] && other[b]
+	})
+	operator := r.client(keys.Publisher)
+	eventually(t, "the shared ID is forgotten", func() bool { _, err := operator.Forget(t.Context(), shared, false); return err == nil })
+	check(t, first.attach(t.Context(), "rc"))
+	first.leave()
+	_, err := operator.Remove(t.Context(), []string{"rc"})
+	check(t, err)
+	r.collect(farm.Retention{})
+	r.wantData(record, true)
+}
+
+func TestAForgottenHostThatReturnsLosesWhatWasFreed(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 1)
+	record, operator, disk := r.publish("rc", tinyImage), r.client(keys.Publisher), crashfs.New(1)
+	h := r.hostOn(disk, 0)
+	check(t, h.attach(t.Context(), "rc"))
+	h.leave()
+	eventually(t, "it is forgotten", func() bool { was, _ := operator.Forget(t.Context(), h.addr, true); return was.Host })
+	_, err := operator.Remove(t.Context(), []string{"rc"})
+	check(t, err)
+	r.collect(farm.Retention{})
+	r.wantData(record, false)
+
+	h = r.hostOn(disk, 0)
+	eventually(t, "it will not attach the image from memory", func() bool { _, err := h.ledger.Recall("rc"); return errors.Is(err, farm.ErrRemoved) })
+	eventually(t, "it is a host again", func() bool { return len(r.origins[0].catalog.Hosts()) == 1 })
+}

@@ -1,0 +1,163 @@
+package origin
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"net/http"
+	"slices"
+	"time"
+
+	"swarmboot/internal/catalog"
+	"swarmboot/internal/farm"
+	"swarmboot/internal/retry"
+	"swarmboot/internal/store"
+)
+
+// turnPatience is how long a command waits for others to be decided.
+const turnPatience = 30 * time.Second
+
+// obey makes a handler of a function that carries out an order. It runs that again while the catalogue is busy.
+func obey[T, Reply any](f func(context.Context, catalog.Quorum, T) (Reply, error)) handler {
+	return answer(func(r *http.Request, order farm.Order[T]) (reply Reply, err error) {
+		if len(order.Quorum.Runs) > farm.MaxOrigins {
+			return reply, refused("a farm has at most %d origins", farm.MaxOrigins)
+		}
+		for pause, began := 4*time.Millisecond, time.Now(); ; pause = min(2*pause, 200*time.Millisecond) {
+			reply, err = f(r.Context(), order.Quorum, order.What)
+			if !errors.Is(err, catalog.ErrBusy) || time.Since(began) > turnPatience || !retry.Sleep(r.Context(), rand.N(pause)) {
+				return reply, err
+			}
+		}
+	})
+}
+
+func (o *Origin) giveRun(*http.Request, struct{}) (string, error) { return o.catalog.Run, nil }
+
+func (o *Origin) list(*http.Request, struct{}) (farm.Inventory, error) {
+	err := o.look()
+	return farm.Inventory{Images: o.catalog.Listings(), Tags: o.catalog.Tags(), Origins: o.catalog.Origins()}, err
+}
+
+func (o *Origin) lookUp(_ *http.Request, name string) (store.Record, error) {
+	o.notice(name)
+	return o.catalog.LookUp(name)
+}
+
+// notice does not leave an image that another process has just published to the next look.
+func (o *Origin) notice(name string) {
+	if !o.catalog.Holds(name) {
+		if _, err := o.store.Image(name); err == nil {
+			_ = o.look() // the next one logs any failure
+		}
+	}
+}
+
+func (o *Origin) meet(ctx context.Context, q catalog.Quorum, _ struct{}) (int, error) {
+	err := o.catalog.Check(ctx, q)
+	return o.catalog.Origins(), err
+}
+
+// bind gives an uploaded image its name. Every origin has the name before any offers the image.
+func (o *Origin) bind(ctx context.Context, q catalog.Quorum, record store.Record) (_ store.Record, err error) {
+	if err := record.Check(); err != nil {
+		return record, refused("%w", err)
+	}
+	o.notice(record.Name)
+	if _, err := o.catalog.Image(record.Name); errors.Is(err, store.ErrNotFound) {
+		if _, unknown := o.store.ByDigest(record.Parent); unknown != nil {
+			if record.Parent, err = o.store.Closest(ctx, record); err != nil {
+				return record, err
+			}
+		}
+	}
+	record.Published = time.Now().UTC()
+	if record, err = o.catalog.Bind(ctx, q, record); err != nil {
+		return record, err
+	}
+	if err := o.shelve(record); errors.Is(err, store.ErrIncomplete) {
+		return record, retry.Later(err) // a piece that the upload relied on has since been found damaged
+	} else if err != nil {
+		return record, err
+	}
+	o.log.Info("published", "image", record.Name, "digest", record.Digest)
+	return record, nil
+}
+
+// shelve records that the store holds an image whole, and offers it to the hosts.
+func (o *Origin) shelve(record store.Record) error {
+	if err := o.store.WithRoom(func() error { return o.store.Restore(record) }); err != nil {
+		return err
+	}
+	err := o.look()
+	_ = o.catalog.SaveHosts() // or else the first attach will
+	return err
+}
+
+func (o *Origin) tag(ctx context.Context, q catalog.Quorum, t catalog.Tagging) (catalog.Tagged, error) {
+	o.notice(t.Image.Name)
+	t.At = time.Now().UTC()
+	done, err := o.catalog.Tag(ctx, q, t)
+	if err == nil {
+		o.log.Info("tagged", "tag", t.Tag, "image", done.Image.Name, "was", done.Was)
+	}
+	return done, err
+}
+
+func (o *Origin) remove(ctx context.Context, q catalog.Quorum, names []string) ([]catalog.Listing, error) {
+	for _, name := range names {
+		if err := store.CheckName(name); err != nil {
+			return nil, refused("%w", err)
+		}
+		o.notice(name)
+	}
+	removed, err := o.catalog.Remove(ctx, q, names)
+	if err == nil {
+		o.log.Info("removed", "images", names)
+	}
+	return removed, err
+}
+
+func (o *Origin) retire(ctx context.Context, q catalog.Quorum, rule catalog.Retention) (catalog.Retired, error) {
+	o.awaitHosts(ctx)
+	if err := o.look(); err != nil {
+		return catalog.Retired{}, err
+	}
+	old, err := o.catalog.Retire(ctx, q, rule)
+	if err == nil && !rule.DryRun && len(old.Removed) > 0 {
+		o.log.Info("removed", "images", old.Removed)
+	}
+	return old, err
+}
+
+func (o *Origin) who(_ *http.Request, who string) (hosts []farm.KnownHost, _ error) {
+	records := slices.Concat(o.catalog.Held())
+	for id, host := range o.catalog.Hosts() {
+		if id != who && host.Addr != who {
+			continue
+		}
+		known := farm.KnownHost{ID: id, Up: o.visits.up()[id]}
+		for _, digest := range host.Uses {
+			name := digest.String()[:catalog.ShortDigest]
+			if i := slices.IndexFunc(records, func(r store.Record) bool { return r.Digest == digest }); i >= 0 {
+				name = records[i].Name
+			}
+			known.Images = append(known.Images, name)
+		}
+		hosts = append(hosts, known)
+	}
+	return hosts, nil
+}
+
+func (o *Origin) forget(ctx context.Context, q catalog.Quorum, gone farm.Forgetting) (was farm.Forgotten, err error) {
+	if was.Host = len(gone.Hosts) > 0; was.Host {
+		err = o.catalog.ForgetHosts(ctx, q, gone.Hosts)
+	} else {
+		was.Origin, err = o.catalog.ForgetOrigin(ctx, gone.Addr)
+	}
+	if err == nil && !o.roster.Up(gone.Addr) {
+		was.Host = o.roster.Forget(gone.Addr) || was.Host
+		was.Host = o.watcher.Forget(gone.Addr) || was.Host
+	}
+	return was, err
+}

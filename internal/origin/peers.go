@@ -1,0 +1,101 @@
+package origin
+
+import (
+	"context"
+	"net/http"
+	"slices"
+	"sync"
+	"time"
+
+	"swarmboot/internal/catalog"
+	"swarmboot/internal/farm"
+	"swarmboot/internal/keys"
+	"swarmboot/internal/retry"
+)
+
+// The pause between exchanges with one origin: the least, after a change, and the most.
+const (
+	minSyncPause = 30 * time.Millisecond
+	maxSyncPause = time.Second
+)
+
+// peers has a client for each address at which an origin has been sought.
+type peers struct {
+	ring    *keys.Ring
+	clients sync.Map
+}
+
+func (p *peers) client(addr string) (*farm.Client, error) {
+	if client, exists := p.clients.Load(addr); exists {
+		return client.(*farm.Client), nil
+	}
+	fresh, err := farm.NewClient([]string{addr}, p.ring, keys.Origin)
+	if err != nil {
+		return nil, err
+	}
+	client, _ := p.clients.LoadOrStore(addr, fresh) // an unused client needs no Close
+	return client.(*farm.Client), nil
+}
+
+func (p *peers) call(ctx context.Context, addr string, request catalog.Exchange) (catalog.Exchange, error) {
+	client, err := p.client(addr)
+	if err != nil {
+		return catalog.Exchange{}, err
+	}
+	return client.Exchange(ctx, request)
+}
+
+func (p *peers) close() {
+	for _, client := range p.clients.Range {
+		client.(*farm.Client).Close()
+	}
+}
+
+func (o *Origin) exchange(_ *http.Request, request catalog.Exchange) (catalog.Exchange, error) {
+	return o.catalog.Serve(request)
+}
+
+// followCatalog passes each change on to the hosts, and keeps in step with each origin that the catalogue names.
+func (o *Origin) followCatalog() {
+	for followed := map[string]bool{}; o.ctx.Err() == nil; {
+		changed := o.catalog.Changed()
+		for _, addr := range o.catalog.Addresses() {
+			if !followed[addr] {
+				followed[addr] = true
+				o.tasks.Go(func() { o.keepInStep(addr) })
+			}
+		}
+		o.announce()
+		o.pause(changed, time.Hour)
+	}
+}
+
+func (o *Origin) keepInStep(addr string) {
+	pause, complained := minSyncPause, false // origins often start together
+	for first := true; o.ctx.Err() == nil; first, pause = false, min(maxSyncPause, 2*pause) {
+		changed := o.catalog.Changed()
+		if first || slices.Contains(o.catalog.Others(), addr) {
+			switch _, err := o.catalog.Sync(o.ctx, addr); {
+			case err == nil && complained:
+				o.log.Info("in step again", "peer", addr)
+				complained = false
+			case err != nil:
+				if changed = nil; !complained && pause == maxSyncPause && o.ctx.Err() == nil {
+					o.log.Warn("cannot keep in step with an origin; trying again", "error", err)
+					complained = true
+				}
+			}
+		}
+		o.pause(changed, pause)
+	}
+}
+
+// pause waits for a change, but for at least minSyncPause and at most longest.
+func (o *Origin) pause(changed <-chan struct{}, longest time.Duration) {
+	retry.Sleep(o.ctx, minSyncPause)
+	select {
+	case <-changed:
+	case <-time.After(longest - minSyncPause):
+	case <-o.ctx.Done():
+	}
+}

@@ -1,0 +1,80 @@
+package origin
+
+import (
+	"sync"
+
+	"swarmboot/internal/catalog"
+	"swarmboot/internal/farm"
+)
+
+// A visit is one check-in.
+type visit struct {
+	farm.Hello
+	from string // the IP address that it came from
+	end  func()
+}
+
+// visits knows the hosts that are checked in, by their IDs. The roster knows them by their addresses.
+type visits struct {
+	mu     sync.Mutex
+	open   map[*visit]bool
+	cloned map[string]bool // IDs that two hosts have shown
+}
+
+// begin adds a visit, and reports whether another host has its address. A restarted host's last visit
+// may still be open, but it is from the same place. One from elsewhere means a copy of a whole disk.
+func (all *visits) begin(v *visit) (clash bool, err error) {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	id := v.Caller.ID
+	for other := range all.open {
+		sameAddr := other.Self.Addr == v.Self.Addr
+		if other.Caller.ID != id {
+			clash = clash || sameAddr
+		} else if other.Run != v.Run && (!sameAddr || other.from != v.from) {
+			all.cloned[id] = true
+			other.end()
+		}
+	}
+	if all.cloned[id] {
+		return false, farm.ErrCloned
+	}
+	all.open[v] = true
+	return clash, nil
+}
+
+func (all *visits) finish(v *visit) {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	delete(all.open, v)
+}
+
+// callers returns each host as it introduced itself.
+func (all *visits) callers() (callers []catalog.Caller) {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	for v := range all.open {
+		callers = append(callers, v.Caller)
+	}
+	return callers
+}
+
+func (all *visits) up() map[string]bool {
+	ids := map[string]bool{}
+	for _, caller := range all.callers() {
+		ids[caller.ID] = true
+	}
+	return ids
+}
+
+// clashes returns the addresses that several hosts have.
+func (all *visits) clashes() map[string]bool {
+	owners, shared := map[string]string{}, map[string]bool{}
+	for _, caller := range all.callers() {
+		if owner, taken := owners[caller.Addr]; taken && owner != caller.ID {
+			shared[caller.Addr] = true
+		}
+		owners[caller.Addr] = caller.ID
+	}
+	return shared
+}

@@ -1,0 +1,76 @@
+package store
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"os"
+	"syscall"
+)
+
+// The reserve is files of no meaning. It gives a full disk the room to record a removal and to rewrite a pack.
+const (
+	reserveFile  = 1 << 20 // bytes
+	reserveFiles = 160     // at most
+	reserveShare = 8       // a small store keeps this fraction of its size
+)
+
+// Reserve sets room aside, as far as the disk has it.
+func (s *Store) Reserve(ctx context.Context) error {
+	var stored int64
+	for _, p := range s.recent().packs {
+		stored += p.size
+	}
+	files, err := s.list(reserveDir)
+	lacking := min(reserveFiles, 1+int(stored/reserveShare/reserveFile)) - len(files)
+	if err != nil || lacking <= 0 || s.full() {
+		return err
+	}
+	release, err := s.lock(ctx, &s.content, shared) // a collection needs the room
+	if err != nil {
+		return err
+	}
+	defer release()
+	filler := make([]byte, reserveFile)
+	for ; lacking > 0 && err == nil && !s.full(); lacking-- {
+		rand.Read(filler) // a file system may compress anything else
+		err = s.writeFiller(s.path(reserveDir, randomName()), filler)
+	}
+	return err
+}
+
+func (s *Store) full() bool {
+	free, _, err := s.fs.Space(s.dir)
+	return err == nil && free < 2*reserveFile
+}
+
+func (s *Store) writeFiller(path string, filler []byte) error {
+	file, err := s.fs.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o666)
+	if err != nil {
+		return err
+	}
+	_, err = file.WriteAt(filler, 0)
+	if err = errors.Join(err, file.Close()); err != nil {
+		return errors.Join(err, s.fs.Remove(path))
+	}
+	return nil
+}
+
+// WithRoom repeats a small write that finds the disk full, giving up a little of the reserve each time.
+func (s *Store) WithRoom(write func() error) error {
+	for {
+		if err := write(); !errors.Is(err, syscall.ENOSPC) && !errors.Is(err, syscall.EDQUOT) || !s.spend(1) {
+			return err
+		}
+	}
+}
+
+// spend deletes up to count files of the reserve, and reports whether there were any.
+func (s *Store) spend(count int) (spent bool) {
+	files, _ := s.list(reserveDir) // what cannot be listed cannot be spent
+	for _, name := range files[:min(count, len(files))] {
+		spent = s.fs.Remove(s.path(reserveDir, name)) == nil || spent
+	}
+	_ = s.fs.SyncDir(s.path(reserveDir)) // some file systems reuse the room only then
+	return spent
+}

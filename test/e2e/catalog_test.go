@@ -1,0 +1,279 @@
+package e2e
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync"
+	"syscall"
+	"testing"
+	"time"
+
+	"swarmboot/internal/farm"
+	"swarmboot/internal/lab/rig"
+	"swarmboot/internal/lab/rigtest"
+	"swarmboot/internal/store"
+	"swarmboot/internal/vfs"
+)
+
+const smallImage = "gen:16MiB,seed="
+
+// withVM returns a farm whose first host has a VM on "old". Only the origins have that image's data.
+func withVM(t *testing.T, hosts int) (o operator, uri string, data []byte) {
+	t.Parallel()
+	o = newOperator(t, hosts)
+	for _, origin := range o.Origins {
+		origin.Flags = []string{"--peers", o.Origins.Addrs()}
+	}
+	for _, host := range o.Hosts {
+		host.Flags = []string{"--read-patience", "2s"}
+	}
+	data = o.up().publish("old", smallImage+"1")
+	return o, o.run("attach old --vm vm"), data
+}
+
+// settle leaves time for reports and copies, whose absence must do no harm either.
+func settle() { time.Sleep(2500 * time.Millisecond) }
+
+func (o operator) start(g rig.Group) {
+	check(o.t, g.Start())
+	if g[0].Rack != "" {
+		check(o.t, g.Await(o.t.Context(), 1))
+	}
+}
+
+// survivesGC removes and collects "old", and then has the first host come back to read it.
+func (o operator) survivesGC(mend func(), uri string, data []byte) {
+	settle()
+	o.run("rm old")
+	o.run("gc")
+	o.run("gc")
+	check(o.t, o.Hosts.Wipe())
+	mend()
+	o.start(o.Hosts[:1])
+	expect(o.t, dial(o.t, uri), 0, data)
+}
+
+func TestTwoHostsWithOneAddressAreTwoHosts(t *testing.T) {
+	o, uri, data := withVM(t, 2)
+	settle()
+	o.Hosts[1].Flags = []string{"--advertise", o.Hosts[0].Addr}
+	check(t, o.Hosts[1:].Stop())
+	o.start(o.Hosts[1:])
+	o.survivesGC(func() {}, uri, data)
+	o.start(o.Hosts[1:])
+	o.logs(o.Hosts[1], "another host has this one's address")
+	o.until("farm shows the clash", func() bool { out, _ := o.try("farm"); return strings.Contains(out, "several hosts have this address") })
+}
+
+func TestAHostThatTakesAnAddressDoesNotSpeakForTheLastOne(t *testing.T) {
+	o, uri, data := withVM(t, 2)
+	check(t, o.Hosts.Stop())
+	o.Hosts[1].Addr = o.Hosts[0].Addr
+	o.start(o.Hosts[1:])
+	o.survivesGC(func() {}, uri, data)
+}
+
+func TestAStartOnAnUnmountedDiskReleasesNothing(t *testing.T) {
+	o, uri, data := withVM(t, 1)
+	folder := o.Hosts[0].Data
+	check(t, errors.Join(o.Hosts.Stop(), os.Rename(folder, folder+".away")))
+	o.start(o.Hosts)
+	o.survivesGC(func() { check(t, errors.Join(os.RemoveAll(folder), os.Rename(folder+".away", folder))) }, uri, data)
+}
+
+func TestADamagedVMRecordReleasesNothing(t *testing.T) {
+	o, uri, data := withVM(t, 1)
+	path := filepath.Join(o.Hosts[0].Data, "vms", "vm", "vm.json")
+	sound, err := os.ReadFile(path)
+	check(t, errors.Join(err, o.Hosts.Stop(), os.WriteFile(path, append([]byte("x"), sound[1:]...), 0o600)))
+	o.start(o.Hosts)
+	o.survivesGC(func() { check(t, os.WriteFile(path, sound, 0o600)) }, uri, data)
+}
+
+func TestAVMOutlivesTheOnlyOriginThatSawItsAttach(t *testing.T) {
+	o, _, _ := withVM(t, 1)
+	check(t, errors.Join(o.Hosts.Stop(), os.RemoveAll(o.Hosts[0].Data)))
+	data := o.publish("next", smallImage+"2")
+	check(t, o.Origins[1:].Pause())
+	o.start(o.Hosts) // a host that the paused origin has never met
+	uri := o.run("attach next --vm vm")
+	check(t, errors.Join(o.Hosts.Wipe(), o.Origins[1:].Resume()))
+	settle()
+	check(t, errors.Join(o.Origins[:1].Wipe(), o.Origins.Start()))
+	settle()
+	o.run("rm next")
+	o.run("gc")
+	o.start(o.Hosts)
+	expect(t, dial(t, uri), 0, data)
+}
+
+func TestACopiedDataFolderIsAnotherHost(t *testing.T) {
+	t.Parallel()
+	o := newOperator(t, 2).up()
+	data := o.publish("old", smallImage+"1")
+	check(t, errors.Join(o.Hosts.Stop(), os.RemoveAll(o.Hosts[1].Data)))
+	tool(t, "cp", "-a", o.Hosts[0].Data, o.Hosts[1].Data)
+	o.start(o.Hosts[:1])
+	uri := o.run("attach old --vm vm")
+	check(t, o.Hosts.Kill())
+	o.start(o.Hosts[1:])
+	o.survivesGC(func() {}, uri, data)
+}
+
+func TestForgettingAHostWithVMsNeedsForce(t *testing.T) {
+	o, _, _ := withVM(t, 1)
+	check(t, o.Hosts.Stop())
+	settle()
+	o.fails("forget "+o.Hosts[0].Addr, 1, "has VMs on old")
+	o.run("rm old")
+	o.run("gc", "still in use on "+o.Hosts[0].Addr)
+	o.run("forget --force "+o.Hosts[0].Addr, "forgot host")
+	o.run("gc --json", `"images":["old"]`)
+}
+
+func TestKeepLastTrustsNoClockAndNoEmptyPrefix(t *testing.T) {
+	t.Parallel()
+	o := newOperator(t, 1).up()
+	o.publish("first", smallImage+"1")
+	check(t, o.Origins.Stop())
+	for _, origin := range o.Origins { // as if its clock had been a year ahead
+		st, err := store.Open(vfs.OS, origin.Data)
+		check(t, err)
+		record, err := st.Image("first")
+		record.Published = record.Published.AddDate(1, 0, 0)
+		path := filepath.Join(origin.Data, "images", "first.json")
+		check(t, errors.Join(err, os.Remove(path), st.Restore(record), st.Close(), os.RemoveAll(filepath.Join(origin.Data, "catalog.json"))))
+	}
+	o.up().publish("second", smallImage+"2")
+	o.fails("gc --keep-last 1 --prefix=", 2, "--prefix is empty")
+	o.run("gc --keep-last 1")
+	if names := o.names(); names != "second" {
+		t.Errorf("gc left %q", names)
+	}
+}
+
+func TestANameWithTwoMeaningsIsRefusedWhileAnOriginPauses(t *testing.T) {
+	t.Parallel()
+	o := newOperator(t, 1)
+	for i, origin := range o.Origins {
+		o.image("rc.raw", fmt.Sprint(smallImage, i+1))
+		o.run("publish rc.raw --name rc --store " + origin.Data)
+	}
+	o.up()
+	settle()
+	for _, origin := range o.Origins {
+		check(t, origin.Only().Pause())
+		o.fails("attach rc --vm "+origin.Name, 1, "disagree")
+		check(t, origin.Only().Resume())
+	}
+}
+
+func TestOnlyAnOperatorsWordChangesTheOrigins(t *testing.T) {
+	o, _, _ := withVM(t, 1)
+	first, mistyped := o.Origins[0].Addr, strings.Split(o.Origins[0].Addr, ":")[0]+":1"
+	o.fails("images --origins "+first+","+mistyped, 75, mistyped)
+	o.run("publish old.raw --name a")
+	o.run("gc")
+
+	check(t, o.Origins[1:].Kill())
+	o.run("forget "+o.Origins[1].Addr, "forgot origin")
+	o.fails("publish old.raw --name b", 75, o.Origins[1].Addr)
+	o.run("publish old.raw --name b --to " + first)
+}
+
+// balance passes connections to each origin in turn, and returns its address.
+func balance(t *testing.T, origins rig.Group) string {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	check(t, err)
+	var relays sync.WaitGroup
+	t.Cleanup(func() { listener.Close(); relays.Wait() })
+	relays.Go(func() {
+		for turn := 0; ; turn++ {
+			front, err := listener.Accept()
+			if err != nil {
+				return
+			}
+			back, err := net.Dial("tcp", origins[turn%len(origins)].Addr)
+			if err != nil {
+				front.Close()
+				continue
+			}
+			context.AfterFunc(t.Context(), func() { back.Close() })
+			relays.Go(func() { _, _ = io.Copy(front, back); front.Close() })
+			relays.Go(func() { _, _ = io.Copy(back, front); back.Close() })
+		}
+	})
+	return listener.Addr().String()
+}
+
+func TestALoadBalancerIsRefused(t *testing.T) {
+	o, _, _ := withVM(t, 1)
+	balancer := balance(t, o.Origins)
+	o.fails("publish old.raw --name new --to "+balancer, 75, "load balancer")
+	o.fails("gc --keep-last 1 --origins "+balancer, 75, "load balancer")
+	o.fails("gc --keep-last 1 --origins "+balance(t, o.Origins[:1]), 1, "load balancer") // one that keeps a client on one origin
+	origins := o.Origins
+	o.Origins = rig.Group{{Addr: balancer}}
+	err := o.Hosts.Restart()
+	o.Origins = origins
+	check(t, err)
+	o.logs(o.Hosts[0], "load balancer")
+}
+
+// onSmallDisks returns a farm whose origins each have a file system of some size.
+func onSmallDisks(t *testing.T, size string) operator {
+	rigtest.NeedRoot(t)
+	t.Parallel()
+	o := newOperator(t, 1)
+	for _, origin := range o.Origins {
+		check(t, os.MkdirAll(origin.Data, 0o700))
+		tool(t, "mount", "-t", "tmpfs", "-o", "size="+size, "none", origin.Data)
+		t.Cleanup(func() { check(t, errors.Join(origin.Only().Kill(), syscall.Unmount(origin.Data, 0))) })
+	}
+	return o.up()
+}
+
+func (o operator) fillOrigins() {
+	for _, origin := range o.Origins {
+		if err := os.WriteFile(filepath.Join(origin.Data, "other"), make([]byte, 100*mib), 0o600); !errors.Is(err, syscall.ENOSPC) {
+			o.t.Fatalf("the disk did not fill: %v", err)
+		}
+	}
+}
+
+func TestFullOriginsStillBootAndCollect(t *testing.T) {
+	o := onSmallDisks(t, "96m")
+	data := make([]byte, 32*mib)
+	for release := range 4 { // each replaces a quarter, so no pack is all dead
+		for block := 0; block < len(data); block += mib {
+			if release == 0 || block/mib%4 == release {
+				rand.Read(data[block : block+mib])
+			}
+		}
+		o.write("rc.raw", data)
+		o.run(fmt.Sprint("publish rc.raw --name rc", release))
+	}
+	settle()
+	o.fillOrigins()
+	expect(t, dial(t, o.run("attach rc3 --vm vm")), 0, data)
+	for origin, report := range runJSON[farm.Collected](o, "gc --keep-last 1").Origins {
+		if report.Freed < 20*mib {
+			t.Errorf("%s: %+v", origin, report)
+		}
+	}
+}
+
+func TestTheShortDigestPinsAnImage(t *testing.T) {
+	o, _, _ := withVM(t, 1)
+	short := strings.Fields(strings.Split(o.run("images"), "\n")[1])[1]
+	o.run("attach old@" + short + " --vm pinned")
+	o.fails("attach old@000000000000 --vm other", 1, "has digest "+short)
+	o.fails("attach old@"+short[:6]+" --vm other", 1, "first 12")
+}
