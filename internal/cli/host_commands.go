@@ -12,6 +12,7 @@ type hostCommands struct {
 	Run    runCommand    `cmd:"" help:"Run a job on a disk of its own, which ends with it."`
 	Attach attachCommand `cmd:"" help:"Give a VM a disk, and print its NBD URI."`
 	Detach detachCommand `cmd:"" help:"Delete a VM's disk, or keep it for inspection."`
+	Commit commitCommand `cmd:"" help:"Publish a stopped or kept VM's disk as a new image."`
 	VMs    vmsCommand    `cmd:"" name:"vms" help:"List this host's disks."`
 	Warm   warmCommand   `cmd:"" help:"Fetch what an image's boots read, ahead of any guest."`
 }

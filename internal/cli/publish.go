@@ -26,6 +26,25 @@ import (
 
 type publishCommand struct {
 	Image string `arg:"" help:"A raw or qcow2 file or https:// URL, a block device, or - for raw bytes on standard input."`
+	releaseFlags
+
+	Format         publish.Format `env:"SWARMBOOT_IMAGE_FORMAT" config:"table" placeholder:"raw|qcow2" help:"How the file holds its disk. Without it, a file that could be either is refused."`
+	Parent         string         `placeholder:"NAME" help:"The image whose boots predict this one's (default: the one that it shares most with)."`
+	SHA256         piece.Name     `name:"sha256" env:"SWARMBOOT_SHA256" placeholder:"HEX" help:"Refuse the input file unless it has this checksum."`
+	Size           config.Size    `placeholder:"SIZE" help:"Refuse a disk of any other size. A pipe needs this or --sha256, unless its content states its length."`
+	FollowBacking  bool           `help:"Read the backing files that a qcow2 image names."`
+	AllowTruncated bool           `help:"Accept a disk that is shorter than its partition table or file system says."`
+}
+
+func (c *publishCommand) Run(e *env) error {
+	return c.publish(e, publish.Config{
+		Path: c.Image, Format: c.Format, Parent: c.Parent, SHA256: c.SHA256, Size: int64(c.Size),
+		FollowBacking: c.FollowBacking, AllowTruncated: c.AllowTruncated,
+	})
+}
+
+// releaseFlags say what a new image is called, and where it goes.
+type releaseFlags struct {
 	Name  string `required:"" help:"The name that guests attach by. It can never stand for other bytes."`
 	Store string `placeholder:"DIR" help:"Publish into this store's folder."`
 
@@ -34,19 +53,13 @@ type publishCommand struct {
 	Tag string   `help:"With --to: then point this tag at the image."`
 	quorumFlag
 
-	Format         publish.Format `env:"SWARMBOOT_IMAGE_FORMAT" config:"table" placeholder:"raw|qcow2" help:"How the file holds its disk. Without it, a file that could be either is refused."`
-	Codec          string         `enum:"zstd,zstd-small,lz4" default:"zstd" help:"How new pieces are compressed: ${enum}. zstd-small sends the fewest bytes, and lz4 costs hosts the least CPU."`
-	Parent         string         `placeholder:"NAME" help:"The image whose boots predict this one's (default: the one that it shares most with)."`
-	SHA256         piece.Name     `name:"sha256" env:"SWARMBOOT_SHA256" placeholder:"HEX" help:"Refuse the input file unless it has this checksum."`
-	Size           config.Size    `placeholder:"SIZE" help:"Refuse a disk of any other size. A pipe needs this or --sha256, unless its content states its length."`
-	FollowBacking  bool           `help:"Read the backing files that a qcow2 image names."`
-	AllowTruncated bool           `help:"Accept a disk that is shorter than its partition table or file system says."`
+	Codec string `enum:"zstd,zstd-small,lz4" default:"zstd" help:"How new pieces are compressed: ${enum}. zstd-small sends the fewest bytes, and lz4 costs hosts the least CPU."`
 }
 
 var codecs = map[string]piece.Codec{"zstd": piece.Zstd, "zstd-small": piece.ZstdSmall, "lz4": piece.LZ4}
 
 // Validate is called by the parser. A --store that was typed overrides origins from the config file or the environment.
-func (c *publishCommand) Validate(ctx *kong.Context) error {
+func (c *releaseFlags) Validate(ctx *kong.Context) error {
 	typed := func(flag string) bool {
 		return slices.ContainsFunc(ctx.Path, func(p *kong.Path) bool { return p.Flag != nil && p.Flag.Name == flag && !p.Resolved })
 	}
@@ -68,15 +81,13 @@ func (c *publishCommand) Validate(ctx *kong.Context) error {
 	return nil
 }
 
-func (c *publishCommand) Run(e *env) error {
+// publish sends the input that config describes, and prints the outcome.
+func (c *releaseFlags) publish(e *env, config publish.Config) error {
 	least, err := c.least()
 	if err != nil {
 		return err
 	}
-	config := publish.Config{
-		Path: c.Image, Format: c.Format, Name: c.Name, Store: c.Store, Parent: c.Parent, SHA256: c.SHA256, Size: int64(c.Size),
-		Codec: codecs[c.Codec], FollowBacking: c.FollowBacking, AllowTruncated: c.AllowTruncated,
-	}
+	config.Name, config.Store, config.Codec = c.Name, c.Store, codecs[c.Codec]
 	var upload *farm.Upload
 	var client *farm.Client
 	if len(c.To) > 0 {
@@ -101,6 +112,10 @@ func (c *publishCommand) Run(e *env) error {
 	}
 	size := func(n int64) string { return humanize.Bytes(uint64(n)) }
 	cost := fmt.Sprintf("%s was already stored, and the rest took %s", size(progress.Known), size(progress.Added))
+	data := "data"
+	if config.Patch != nil {
+		data = "changed data"
+	}
 	var sent *int64
 	var held, origins int
 	if upload != nil {
@@ -123,7 +138,7 @@ func (c *publishCommand) Run(e *env) error {
 		Origins int    `json:"origins,omitempty"`
 		Tag     string `json:"tag,omitempty"`
 	}{record, progress, sent, held, origins, c.Tag}, func(w io.Writer) {
-		fmt.Fprintf(os.Stderr, "%s: a disk of %s with %s of data; %s\n", record.Name, size(record.Size), size(progress.Data), cost)
+		fmt.Fprintf(os.Stderr, "%s: a disk of %s with %s of %s; %s\n", record.Name, size(record.Size), size(progress.Data), data, cost)
 		fmt.Fprintln(w, record.Digest)
 	})
 }

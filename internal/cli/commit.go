@@ -1,0 +1,21 @@
+package cli
+
+import (
+	"swarmboot/internal/commit"
+	"swarmboot/internal/publish"
+)
+
+type commitCommand struct {
+	VM string `arg:"" name:"vm" help:"A VM that is stopped, or whose disk was kept."`
+	dataFlag
+	releaseFlags
+}
+
+func (c *commitCommand) Run(e *env) error {
+	patch, release, err := commit.Open(e.ctx, c.node(), c.VM)
+	if err != nil {
+		return err
+	}
+	defer release()
+	return c.publish(e, publish.Config{Patch: patch})
+}
