@@ -13,19 +13,27 @@ type farmCommand struct {
 	VM   string    `name:"vm" placeholder:"NAME" help:"Say where this VM's waiting went, instead."`
 }
 
-func (c *farmCommand) Run(e *env) error {
-	client, err := c.Farm.connect("")
+// watch returns the fullest of the origins' views.
+func (f farmFlags) watch(e *env, query farm.WatchQuery) (watch.Farm, error) {
+	client, err := f.connect("")
 	if err != nil {
-		return err
+		return watch.Farm{}, err
 	}
 	defer client.Close()
-	views, silent := farm.Watch[watch.View](e.ctx, client, farm.WatchQuery{VM: c.VM})
+	views, silent := farm.Watch[watch.View](e.ctx, client, query)
 	if len(views) == 0 {
-		return silent
+		return watch.Farm{}, silent
 	} else if silent != nil {
 		e.log.Warn("not every origin answered", "err", silent)
 	}
-	seen := watch.Merge(client.Origins(), views)
+	return watch.Merge(client.Origins(), views), nil
+}
+
+func (c *farmCommand) Run(e *env) error {
+	seen, err := c.Farm.watch(e, farm.WatchQuery{VM: c.VM})
+	if err != nil {
+		return err
+	}
 	if c.VM == "" {
 		return e.print(seen, seen.WriteText)
 	}

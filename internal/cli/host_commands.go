@@ -13,7 +13,8 @@ type hostCommands struct {
 	Attach attachCommand `cmd:"" help:"Give a VM a disk, and print its NBD URI."`
 	Detach detachCommand `cmd:"" help:"Delete a VM's disk, or keep it for inspection."`
 	Commit commitCommand `cmd:"" help:"Publish a stopped or kept VM's disk as a new image."`
-	VMs    vmsCommand    `cmd:"" name:"vms" help:"List this host's disks."`
+	VMs    vmsCommand    `cmd:"" name:"vms" help:"List this host's disks, or the whole farm's."`
+	Drain  drainCommand  `cmd:"" help:"Take this host out of service, or put it back."`
 	Warm   warmCommand   `cmd:"" help:"Fetch what an image's boots read, ahead of any guest."`
 }
 

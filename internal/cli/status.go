@@ -22,6 +22,9 @@ func (c *statusCommand) Run(e *env) error {
 		table := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
 		defer table.Flush()
 		fmt.Fprintf(table, "node\t%s, rack %q, version %s, up %s\n", s.Addr, s.Rack, s.Version, time.Since(s.Started).Round(time.Second))
+		if s.Drain != "" {
+			fmt.Fprintf(table, "state\t%s\n", s.Drain)
+		}
 		fmt.Fprintf(table, "members\t%d, with %s\n", s.Members, english.Plural(s.Links, "link", ""))
 		fmt.Fprintf(table, "received\t%s from peers (%s from other racks), %s from origins\n",
 			binarySize(s.FromPeers), binarySize(s.FromOtherRacks), binarySize(s.FromOrigins))

@@ -3,29 +3,44 @@ package cli
 import (
 	"fmt"
 	"io"
+	"slices"
 	"text/tabwriter"
 	"time"
 
 	"swarmboot/internal/control"
+	"swarmboot/internal/farm"
 )
 
-type vmsCommand struct{ dataFlag }
+type vmsCommand struct {
+	dataFlag
+	All   bool      `help:"List the whole farm's disks, as the origins last heard of them."`
+	Image string    `placeholder:"NAME" help:"List only the disks that stand on this image, or were attached by this tag."`
+	Farm  farmFlags `embed:""`
+}
 
 func (c *vmsCommand) Run(e *env) error {
+	if c.All {
+		seen, err := c.Farm.watch(e, farm.WatchQuery{Disks: true, Image: c.Image})
+		if err != nil {
+			return err
+		}
+		return e.print(seen.Disks, seen.Disks.WriteText)
+	}
 	disks, err := c.node().Disks(e.ctx)
 	if err != nil {
 		return err
 	}
+	disks = slices.DeleteFunc(disks, func(d control.Disk) bool { return !d.Activity.Matches(c.Image) })
 	return e.print(disks, func(w io.Writer) {
 		table := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
 		defer table.Flush()
 		fmt.Fprintln(table, "VM\tIMAGE\tAGE\tCLIENTS\tOVERLAY\tEXPIRES\tSTATE")
 		for _, disk := range disks {
-			age := "-"
-			if !disk.Attached.IsZero() {
-				age = time.Since(disk.Attached).Round(time.Second).String()
+			state := disk.Activity.State()
+			if disk.Refused != "" {
+				state += ": " + disk.Refused
 			}
-			fmt.Fprintf(table, "%s\t%s\t%s\t%d\t%s\t%s\t%s\n", disk.VM, disk.Image, age, disk.Clients, binarySize(disk.OverlayBytes), expires(disk), diskState(disk))
+			fmt.Fprintf(table, "%s\t%s\t%s\t%d\t%s\t%s\t%s\n", disk.VM, disk.Image, disk.Activity.Age(), disk.Clients, binarySize(disk.OverlayBytes), expires(disk), state)
 		}
 	})
 }
@@ -40,20 +55,5 @@ func expires(disk control.Disk) string {
 		return "after use"
 	default:
 		return "never"
-	}
-}
-
-func diskState(disk control.Disk) string {
-	switch {
-	case disk.Refused != "":
-		return "refused: " + disk.Refused
-	case disk.Kept:
-		return "kept"
-	case disk.Activity.Booting:
-		return "booting"
-	case disk.Activity.Boot > 0:
-		return "booted in " + disk.Activity.Boot.Round(100*time.Millisecond).String()
-	default:
-		return "attached"
 	}
 }

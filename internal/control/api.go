@@ -8,6 +8,7 @@ import (
 
 	"swarmboot/internal/cache"
 	"swarmboot/internal/farm"
+	"swarmboot/internal/grid"
 	"swarmboot/internal/node/clients"
 	"swarmboot/internal/piece"
 	"swarmboot/internal/resident"
@@ -23,16 +24,18 @@ type Node interface {
 	Disks(context.Context) ([]Disk, error)
 	Attach(context.Context, Attach) (Disk, error)
 	Detach(context.Context, Detach) (Detached, error)
+	Drain(context.Context, Drain) (Drained, error)
 	Warm(context.Context, Warm) (Warmed, error)
 	Changes(context.Context, Compare) (Changes, error)
 }
 
 // Status is a node's view of itself and of the farm. Byte counts run from the node's start.
 type Status struct {
-	Version string    `json:"version"`
-	Addr    string    `json:"addr"`
-	Rack    string    `json:"rack"`
-	Started time.Time `json:"started"`
+	Version string     `json:"version"`
+	Addr    string     `json:"addr"`
+	Rack    string     `json:"rack"`
+	Started time.Time  `json:"started"`
+	Drain   grid.Drain `json:"drain"` // "" for a host in service
 	// Members counts the hosts that are known and not down, this one included.
 	Members        int            `json:"members"`
 	Origins        []string       `json:"origins"` // those that the node is checked in with
@@ -119,6 +122,18 @@ type Detached struct {
 	Existed  bool   `json:"existed"`
 	HandedIn bool   `json:"profile_handed_in"`
 	Kept     *Disk  `json:"kept,omitempty"` // the disk, if it is still there
+}
+
+// Drain takes the host out of service, or puts it back.
+type Drain struct {
+	Undo bool `json:"undo,omitempty"`
+}
+
+// Drained is the outcome of a Drain.
+type Drained struct {
+	State grid.Drain `json:"state"`
+	VMs   []string   `json:"vms"`   // whose disks are not kept
+	Heard bool       `json:"heard"` // the origins that answer know the state, and at least one does
 }
 
 // Warm asks for what an image's boots read to be fetched now.

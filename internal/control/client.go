@@ -38,6 +38,11 @@ func (c Client) Detach(ctx context.Context, d Detach) (Detached, error) {
 	return call[Detached](ctx, c, http.MethodPost, "detach", d)
 }
 
+// Drain implements Node.
+func (c Client) Drain(ctx context.Context, d Drain) (Drained, error) {
+	return call[Drained](ctx, c, http.MethodPost, "drain", d)
+}
+
 // Warm implements Node.
 func (c Client) Warm(ctx context.Context, w Warm) (Warmed, error) {
 	return call[Warmed](ctx, c, http.MethodPost, "warm", w)

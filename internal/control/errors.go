@@ -24,6 +24,7 @@ const (
 	Damaged     Code = "damaged"
 	Failed      Code = "failed"
 	InUse       Code = "in_use"
+	Draining    Code = "draining"
 	NodeDown    Code = "node_down"
 	Unavailable Code = "unavailable"
 )

@@ -45,6 +45,7 @@ func handler(n Node) http.Handler {
 		return disk.WithForms(), err
 	}))
 	mux.Handle("POST /v1/detach", command(n.Detach))
+	mux.Handle("POST /v1/drain", command(n.Drain))
 	mux.Handle("POST /v1/warm", command(n.Warm))
 	mux.Handle("POST /v1/changes", command(n.Changes))
 	mux.HandleFunc("/", func(w http.ResponseWriter, r *http.Request) {

@@ -99,13 +99,15 @@ type Update struct {
 
 // Report is a host's account of itself.
 type Report struct {
-	Started     time.Time `json:"started"`    // the node's start
-	FromPeers   int64     `json:"from_peers"` // bytes since the node started
-	FromOrigins int64     `json:"from_origins"`
-	Sent        int64     `json:"sent"`
-	Reads       Reads     `json:"reads"`
-	Suspects    []string  `json:"suspects,omitempty"`
-	VMs         []VM      `json:"vms,omitempty"` // kept ones too
+	Hostname    string     `json:"hostname,omitempty"`
+	Drain       grid.Drain `json:"drain,omitempty"`
+	Started     time.Time  `json:"started"`    // the node's start
+	FromPeers   int64      `json:"from_peers"` // bytes since the node started
+	FromOrigins int64      `json:"from_origins"`
+	Sent        int64      `json:"sent"`
+	Reads       Reads      `json:"reads"`
+	Suspects    []string   `json:"suspects,omitempty"`
+	VMs         []VM       `json:"vms,omitempty"` // kept ones too
 	// Detached has the last figures of the VMs detached lately.
 	Detached []VM `json:"detached,omitempty"`
 }
@@ -114,7 +116,9 @@ type Report struct {
 type VM struct {
 	Name        string        `json:"name"`
 	Image       string        `json:"image"`
+	Tag         string        `json:"tag,omitempty"` // by which it was attached
 	Digest      piece.Name    `json:"digest"`
+	Refused     bool          `json:"refused,omitempty"`
 	Attached    time.Time     `json:"attached"`
 	Kept        bool          `json:"kept,omitempty"`
 	Booting     bool          `json:"booting,omitempty"`
@@ -128,4 +132,31 @@ type VM struct {
 	WaitPeer    time.Duration `json:"wait_peer_ns"`
 	WaitOrigin  time.Duration `json:"wait_origin_ns"`
 	WaitDisk    time.Duration `json:"wait_disk_ns"`
+}
+
+// State says in a few words what the disk is doing.
+func (vm VM) State() string {
+	switch {
+	case vm.Refused:
+		return "refused"
+	case vm.Kept:
+		return "kept"
+	case vm.Booting:
+		return "booting"
+	case vm.Boot > 0:
+		return "booted in " + vm.Boot.Round(100*time.Millisecond).String()
+	default:
+		return "attached"
+	}
+}
+
+// Matches reports whether the disk has this image or tag. Any disk matches "".
+func (vm VM) Matches(image string) bool { return image == "" || image == vm.Image || image == vm.Tag }
+
+// Age says how long ago the disk was made, if that is known.
+func (vm VM) Age() string {
+	if vm.Attached.IsZero() {
+		return "-"
+	}
+	return time.Since(vm.Attached).Round(time.Second).String()
 }

@@ -42,6 +42,7 @@ type Client struct {
 
 	ledger *catalog.Ledger // nil unless the client is a host's
 	absent sync.Map        // set of origins whose last check-in failed
+	drains sync.Map        // for each origin, the grid.Drain with which it last listed this host
 	rivals sync.Map        // for each name that origins have announced with two digests, the error
 
 	life       context.Context // ends at Close

@@ -110,6 +110,9 @@ func (f *following) follow(ctx context.Context, origin string) {
 func (f *following) checkIn(ctx context.Context, origin string, welcomed func()) error {
 	ledger := f.client.ledger
 	hello := Hello{Self: f.Self, Run: f.run, Caller: ledger.Statement(), Formerly: ledger.Page().Formerly}
+	if f.Report != nil {
+		hello.Self.Drain = f.Report().Drain
+	}
 	for _, known := range ledger.Page().Known {
 		hello.Knows = append(hello.Knows, known.Name)
 	}
@@ -149,6 +152,11 @@ func (f *following) checkIn(ctx context.Context, origin string, welcomed func())
 			select {
 			case f.hurry <- struct{}{}:
 			default:
+			}
+		}
+		for _, member := range update.Members {
+			if member.Addr == f.Self.Addr {
+				f.client.drains.Store(origin, member.Drain)
 			}
 		}
 		f.merged.apply(origin, update)

@@ -4,6 +4,8 @@ import (
 	"context"
 	"slices"
 	"time"
+
+	"swarmboot/internal/grid"
 )
 
 // PathWatch takes a WatchQuery, and answers with a watch.View.
@@ -11,7 +13,9 @@ const PathWatch = "/watch"
 
 // WatchQuery asks what an origin sees of the farm.
 type WatchQuery struct {
-	VM string `json:"vm,omitempty"` // also list the VMs of this name
+	VM    string `json:"vm,omitempty"`    // also list the VMs of this name
+	Disks bool   `json:"disks,omitempty"` // also list every disk
+	Image string `json:"image,omitempty"` // but only those attached by this name or tag
 }
 
 // SlowRead is the promised bound on a read.
@@ -56,5 +60,14 @@ func (c *Client) CheckedIn() []string {
 	return slices.DeleteFunc(c.Origins(), func(origin string) bool {
 		_, absent := c.absent.Load(origin)
 		return absent
+	})
+}
+
+// Heard reports whether the host is checked in anywhere, and every origin that it is checked in with lists it with this drain.
+func (c *Client) Heard(drain grid.Drain) bool {
+	origins := c.CheckedIn()
+	return len(origins) > 0 && !slices.ContainsFunc(origins, func(origin string) bool {
+		listed, _ := c.drains.Load(origin)
+		return listed != drain
 	})
 }

@@ -6,5 +6,29 @@ type Member struct {
 	Addr string `json:"addr"` // host:port; also the host's identity
 	Rack string `json:"rack"`
 	// Down marks a host that stopped checking in. It keeps its range while alternates cover it.
-	Down bool `json:"down,omitempty"`
+	Down  bool  `json:"down,omitempty"`
+	Drain Drain `json:"drain,omitempty"` // "" for a host in service
+}
+
+// Drain is how far a host has been taken out of service.
+type Drain string
+
+const (
+	// Draining is a host that takes no new VMs, but still has some. Nobody is routed to it. It keeps its
+	// range as if it were down, so that it agrees with the others on the routes of its guests' reads.
+	Draining Drain = "draining"
+	// Drained is such a host with no VMs. Its range is shared out.
+	Drained Drain = "drained"
+)
+
+// SeenBy returns the members that a host routes by. It is itself always among them, and up.
+func SeenBy(self string, members []Member) []Member {
+	seen := make([]Member, 0, len(members))
+	for _, m := range members {
+		if m.Addr == self || m.Drain != Drained {
+			m.Down, m.Drain = m.Addr != self && (m.Down || m.Drain != ""), ""
+			seen = append(seen, m)
+		}
+	}
+	return seen
 }

@@ -18,6 +18,9 @@ func Node(status func(context.Context) (control.Status, error)) Daemon {
 		},
 		ready: func(ctx context.Context) error {
 			s, err := status(ctx)
+			if s.Drain != "" {
+				return errors.New("the host is " + string(s.Drain))
+			}
 			if err == nil && len(s.Origins) == 0 {
 				return errors.New("no origin can be reached")
 			}

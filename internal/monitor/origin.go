@@ -35,7 +35,7 @@ func originMetrics(m *metrics, v watch.View) {
 	m.counter("origin_distinct_bytes_total", "Bytes of pieces sent, each piece counted once.", v.Served.DistinctBytes)
 	m.gauge("origin_links", "Hosts' links for pieces.", v.Served.Links)
 	m.traffic("farm", v.Total.FromPeers, v.Total.FromOrigins, v.Total.Reads)
-	for state, count := range map[string]int{"ok": v.Counts.Up - v.Counts.Slow, "slow": v.Counts.Slow, "missing": v.Counts.Missing} {
+	for state, count := range map[string]int{"ok": v.Counts.Up - v.Counts.Slow, "slow": v.Counts.Slow, "missing": v.Counts.Missing, "drained": v.Counts.Drained} {
 		m.gauge("farm_hosts", "Hosts that the origin knows.", count, label("state", state))
 	}
 	m.gauge("farm_vms", "VMs on hosts that are up.", v.Counts.VMs)

@@ -28,6 +28,8 @@ func (n *Node) Attach(ctx context.Context, a control.Attach) (control.Disk, erro
 			err = control.BadRequest.Errorf("--resume and --fresh exclude each other")
 		case a.Resume && current == nil:
 			err = control.NoDisk.Errorf("VM %s has no disk to resume", a.VM)
+		case n.drain.on.Load() && (a.Fresh || current == nil || current.record.Kept):
+			err = errDraining
 		case a.Fresh || current == nil:
 			current, err = n.create(ctx, ref, a, current)
 		case ref.Name == current.record.Tag && !a.Resume:

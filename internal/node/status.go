@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"maps"
+	"os"
 	"slices"
 	"strings"
 	"time"
@@ -17,7 +18,7 @@ import (
 func (n *Node) Status(ctx context.Context) (control.Status, error) {
 	stats := n.swarm.Stats()
 	status := control.Status{
-		Version: n.config.Version, Addr: n.self.Addr, Rack: n.self.Rack, Started: n.started,
+		Version: n.config.Version, Addr: n.self.Addr, Rack: n.self.Rack, Started: n.started, Drain: n.drainState(n.guests()),
 		FromPeers: stats.FromPeers, FromOrigins: stats.FromOrigins, FromOtherRacks: stats.FromOtherRacks, Sent: stats.Sent,
 		Links: stats.Links, Cache: stats.Cache, Decoded: n.decoded.Stats(), Warming: n.warmer.names(), Origins: n.farm.CheckedIn(), Reads: n.reads.load(),
 		// JSON shows these as lists even when they are empty.
@@ -45,7 +46,9 @@ func (n *Node) Disks(context.Context) ([]control.Disk, error) {
 // report is what the origins hear.
 func (n *Node) report() farm.Report {
 	stats := n.swarm.Stats()
+	hostname, _ := os.Hostname() // only a label
 	report := farm.Report{
+		Hostname: hostname, Drain: n.drainState(n.guests()),
 		Started: n.started, FromPeers: stats.FromPeers, FromOrigins: stats.FromOrigins, Sent: stats.Sent,
 		Reads: n.reads.load(), Suspects: stats.Suspects,
 	}
@@ -87,7 +90,7 @@ func (n *Node) describe(v *vm) control.Disk {
 
 func (v *vm) activity() farm.VM {
 	r := v.record
-	out := farm.VM{Name: r.Name, Image: r.Image, Digest: r.Digest, Attached: r.Attached, Kept: r.Kept}
+	out := farm.VM{Name: r.Name, Image: r.Image, Digest: r.Digest, Attached: r.Attached, Kept: r.Kept, Tag: r.Tag, Refused: v.refused != nil}
 	b := v.boot
 	if b == nil {
 		return out

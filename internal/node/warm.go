@@ -58,6 +58,9 @@ func (n *Node) Warm(ctx context.Context, w control.Warm) (out control.Warmed, er
 
 // published warms the newest images whose parents this host has booted.
 func (w *warmer) published(all []store.Record) {
+	if w.node.drain.on.Load() {
+		return
+	}
 	all = slices.DeleteFunc(slices.Clone(all), func(r store.Record) bool { return !w.node.catalog.succeeds(r) })
 	slices.SortFunc(all, func(a, b store.Record) int { return store.OldestFirst(b, a) })
 	pace := eager

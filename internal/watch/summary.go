@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"swarmboot/internal/farm"
+	"swarmboot/internal/grid"
 )
 
 const (
@@ -21,7 +22,8 @@ const (
 
 // View describes the farm now.
 func (w *Watcher) View(query farm.WatchQuery) View {
-	v, vms := w.snapshot()
+	v, vms := w.snapshot(query)
+	slices.SortFunc(v.Disks, byHost)
 	v.Served = w.source.Stats()
 	slices.SortFunc(v.Hosts, func(a, b Host) int { return cmp.Or(naturally(a.Rack, b.Rack), naturally(a.Addr, b.Addr)) })
 	slices.SortFunc(vms, func(a, b *VM) int {
@@ -47,15 +49,22 @@ func (w *Watcher) View(query farm.WatchQuery) View {
 }
 
 // snapshot returns a view with its hosts, and VMs that will not change.
-func (w *Watcher) snapshot() (View, []*VM) {
+func (w *Watcher) snapshot(query farm.WatchQuery) (View, []*VM) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	w.look()
 	// JSON shows lists as lists even when they are empty.
 	v := View{Taken: time.Now(), Started: w.started, Total: w.total, Samples: append([]Sample{}, w.samples...),
 		Hosts: make([]Host, 0, len(w.hosts)), Booting: []VM{}, Named: []VM{}}
+	if query.Disks {
+		v.Disks = w.disks(query.Image)
+	}
 	suspectedBy := map[string]int{}
 	for _, h := range w.hosts {
+		if h.Drain == grid.Drained {
+			v.Counts.Drained++
+			continue
+		}
 		if h.Down {
 			v.Counts.Missing++
 			continue
@@ -70,7 +79,7 @@ func (w *Watcher) snapshot() (View, []*VM) {
 	witnesses := min(2, max(1, v.Counts.Up-1))
 	vms := slices.Clone(w.ended)
 	for _, h := range w.hosts {
-		out := Host{Addr: h.Addr, Rack: h.Rack, State: Up, VMs: len(h.vms)}
+		out := Host{Addr: h.Addr, Name: h.Report.Hostname, Rack: h.Rack, State: Up, VMs: len(h.vms)}
 		for _, vm := range h.vms {
 			vm := *vm
 			vm.HostMissing = h.Down
@@ -79,6 +88,8 @@ func (w *Watcher) snapshot() (View, []*VM) {
 			}
 		}
 		switch {
+		case h.Drain == grid.Drained:
+			out.State = Drained
 		case h.Down:
 			out.State, out.Why = Missing, fmt.Sprint("not checked in for ", time.Since(h.Since).Round(time.Second))
 		case h.Clash:
@@ -87,6 +98,8 @@ func (w *Watcher) snapshot() (View, []*VM) {
 			out.State, out.Why = Slow, fmt.Sprintf("suspected by %d of its neighbours", suspectedBy[h.Addr])
 		case time.Since(h.slowRead) < slowFor:
 			out.State, out.Why = Slow, fmt.Sprintf("a read took over 2 s, %v ago", time.Since(h.slowRead).Round(time.Second))
+		case h.Drain == grid.Draining:
+			out.State = Draining
 		}
 		if v.Hosts = append(v.Hosts, out); out.State == Slow {
 			v.Counts.Slow++

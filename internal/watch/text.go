@@ -18,7 +18,11 @@ func (f Farm) WriteText(w io.Writer) {
 	table := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
 	defer table.Flush()
 	c := f.Counts
-	fmt.Fprintf(table, "hosts: %d up, %d of them slow, %d missing\nVMs: %d, %d of them booting\n", c.Up, c.Slow, c.Missing, c.VMs, c.Booting)
+	fmt.Fprintf(table, "hosts: %d up, %d of them slow, %d missing", c.Up, c.Slow, c.Missing)
+	if c.Drained > 0 {
+		fmt.Fprintf(table, ", %d drained", c.Drained)
+	}
+	fmt.Fprintf(table, "\nVMs: %d, %d of them booting\n", c.VMs, c.Booting)
 	fmt.Fprintln(table, "\nORIGIN\tHOSTS\tSENT\tDISTINCT")
 	for _, o := range f.Origins {
 		if o.Up {

@@ -15,19 +15,21 @@ type View struct {
 	Served  seed.Stats `json:"served"` // by this origin alone
 	Counts  Counts     `json:"counts"`
 	Total   Sample     `json:"total"`
-	Hosts   []Host     `json:"hosts"`   // by rack, then address
-	Images  []Image    `json:"images"`  // the last attached first, at most maxImages
-	Booting []VM       `json:"booting"` // the longest first, at most maxListed
-	Named   []VM       `json:"named"`   // those that the query named, the last attached first, at most maxListed
-	Samples []Sample   `json:"samples"` // one each Period, oldest first
+	Hosts   []Host     `json:"hosts"`          // by rack, then address
+	Images  []Image    `json:"images"`         // the last attached first, at most maxImages
+	Booting []VM       `json:"booting"`        // the longest first, at most maxListed
+	Named   []VM       `json:"named"`          // those that the query named, the last attached first, at most maxListed
+	Disks   Disks      `json:"disks,omitzero"` // if the query asked for them
+	Samples []Sample   `json:"samples"`        // one each Period, oldest first
 }
 
-// Counts sizes the farm. A host that is Up is not Missing, but may be Slow.
+// Counts sizes the farm. A host is Up, Missing or Drained. One that is Up may be Slow.
 type Counts struct {
 	Up      int `json:"hosts_up"`
 	Slow    int `json:"hosts_slow"`
 	Missing int `json:"hosts_missing"`
-	VMs     int `json:"vms"` // attached to hosts that are up
+	Drained int `json:"hosts_drained"` // whether they run or not
+	VMs     int `json:"vms"`           // attached to hosts that are up
 	Booting int `json:"booting"`
 }
 
@@ -48,15 +50,18 @@ type State string
 
 // A host's states.
 const (
-	Missing State = "missing"
-	Slow    State = "slow"
-	Booting State = "booting"
-	Up      State = "up"
+	Missing  State = "missing"
+	Slow     State = "slow"
+	Drained  State = "drained"
+	Draining State = "draining"
+	Booting  State = "booting"
+	Up       State = "up"
 )
 
 // Host is one host in a View.
 type Host struct {
 	Addr  string `json:"addr"`
+	Name  string `json:"hostname"`
 	Rack  string `json:"rack"`
 	State State  `json:"state"`
 	Why   string `json:"why,omitempty"` // set if and only if it is Missing or Slow

@@ -81,7 +81,8 @@ func (m *machine) runGuests(ctx context.Context, slot int) {
 			life, end := context.WithTimeout(ctx, span)
 			g.run(life)
 			end()
-			g.settle("detach", vm)
+			// A guest that could not reconnect has recorded that, and has no way to hang up.
+			g.settle("detach", vm, fmt.Sprint("--force=", g.disk.Ops[len(g.disk.Ops)-1].Kind == check.Connect))
 			f.locked(func() { f.record.Disks = append(f.record.Disks, &g.disk) })
 		}
 		m.detach(vm)

@@ -145,7 +145,12 @@ func (r *Roster) Up(addr string) bool {
 func (r *Roster) SetReport(addr string, report farm.Report) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.hosts[addr].Report, r.hosts[addr].Reported = report, time.Now()
+	e := r.hosts[addr]
+	e.Report, e.Reported = report, time.Now()
+	if e.Drain != report.Drain {
+		e.Drain = report.Drain
+		r.announce(addr)
+	}
 }
 
 // SetImages tells the hosts of the newest images, and of the removed ones that the store still holds.

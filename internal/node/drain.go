@@ -1,0 +1,92 @@
+package node
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"swarmboot/internal/control"
+	"swarmboot/internal/grid"
+	"swarmboot/internal/node/records"
+	"swarmboot/internal/retry"
+)
+
+// echoTime is how long a drain waits for the origins to hear of it. Reports leave once a second.
+const echoTime = 3 * time.Second
+
+var errDraining = retry.Later(control.Draining.Errorf("this host is drained and takes no new VM: use another, or `drain --undo`"))
+
+// drainSwitch says whether the operator has drained the host.
+type drainSwitch struct {
+	changing sync.Mutex
+	on       atomic.Bool
+}
+
+// Drain stops or allows new disks, durably, and gives the origins a moment to hear of it.
+func (n *Node) Drain(ctx context.Context, d control.Drain) (out control.Drained, err error) {
+	ctx, end, err := n.begin(ctx)
+	if err != nil {
+		return out, err
+	}
+	defer end()
+	if err := n.switchDrain(!d.Undo); err != nil {
+		return out, err
+	}
+	n.mu.Lock()
+	commands := slices.Collect(maps.Values(n.busy))
+	n.mu.Unlock()
+	for _, done := range commands { // an attach that came just before may yet make a disk
+		select {
+		case <-done:
+		case <-ctx.Done():
+			return out, context.Cause(ctx)
+		}
+	}
+	for deadline := time.Now().Add(echoTime); ; {
+		out.VMs = n.guests()
+		out.State = n.drainState(out.VMs)
+		out.Heard = n.farm.Heard(out.State)
+		if out.Heard || time.Now().After(deadline) || !retry.Sleep(ctx, 20*time.Millisecond) {
+			return out, nil
+		}
+	}
+}
+
+func (n *Node) switchDrain(on bool) error {
+	n.drain.changing.Lock()
+	defer n.drain.changing.Unlock()
+	if n.drain.on.Load() == on {
+		return nil
+	}
+	if err := records.SetDrained(n.vmFiles, n.path(), on); err != nil {
+		return err
+	}
+	n.drain.on.Store(on)
+	n.log.Info("the host's drain has changed", "drained", on)
+	return nil
+}
+
+// guests names the VMs whose disks are not kept.
+func (n *Node) guests() []string {
+	names := []string{}
+	for _, v := range n.allVMs() {
+		if !v.record.Kept {
+			names = append(names, v.record.Name)
+		}
+	}
+	return names
+}
+
+func (n *Node) drainState(guests []string) grid.Drain {
+	switch {
+	case !n.drain.on.Load():
+		return ""
+	case len(guests) > 0:
+		return grid.Draining
+	default:
+		return grid.Drained
+	}
+}
