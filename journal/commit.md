@@ -22,3 +22,16 @@ without being read.
 
 Each changed run is cut on its own, so its last piece may end where a full `publish` would have gone on, and the digests differ.
 Matching them would mean reading on until the cuts agree again, and rebuilding neighbouring leaves, for no gain to a guest.
+
+## Measured
+
+`bench/commit.sh 1GiB 10GiB`, one run on three cores of a heavily loaded machine, which the origin and the node shared. The
+host's cache was cold.
+
+| Seconds | Untouched | 1,000 scattered writes of 4 KiB | 1 GB in a row |
+|---|---|---|---|
+| 1 GiB image | 0.06 | 2.5 | 3.9 |
+| 10 GiB image | 0.27 | 3.8 | 4.0 |
+
+A scattered write costs a whole piece, so those 4 MB became 63 MB to fetch and compress. The origin still checks that it has
+every piece of the new image before it binds the name, which is probably what grows in the first column.
