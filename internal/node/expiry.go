@@ -74,7 +74,7 @@ func (n *Node) sweep() {
 	for pause := sweepEvery; retry.Sleep(n.ctx, pause); {
 		var all errgroup.Group
 		for _, v := range n.allVMs() {
-			if v.jobEnded() || v.expired() {
+			if (v.jobEnded() || v.expired()) && !n.claimed(v.record.Name) { // a long command must not hold up the other disks
 				all.Go(func() error {
 					_, err := withVM(n.ctx, n, v.record.Name, func(_ context.Context, v *vm) (*vm, error) { return nil, n.expire(v) })
 					return err

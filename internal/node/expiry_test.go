@@ -1,6 +1,7 @@
 package node
 
 import (
+	"context"
 	"errors"
 	"slices"
 	"testing"
@@ -68,4 +69,21 @@ func TestAJobTakesAndDeletesNoOtherDisk(t *testing.T) {
 		t.Error("detaching a disk took its successor")
 	}
 	f.expect(second, f.image)
+}
+
+func TestALongCommandHoldsUpOnlyItsOwnDisksEnd(t *testing.T) {
+	f := newFarm(t)
+	h := f.newHost()
+	must(h.Attach(t.Context(), control.Attach{VM: "held", Image: "rc", TTLSeconds: 3600}))
+	must(withVM(t.Context(), h.node, "held", func(_ context.Context, v *vm) (*vm, error) {
+		record := v.record
+		record.TTL = time.Nanosecond
+		must(h.node.renew(v, record))
+		for _, other := range []string{"first", "second"} {
+			must(h.Attach(t.Context(), control.Attach{VM: other, Image: "rc", TTLSeconds: 0.001}))
+			eventually(t, other+" expires", func() bool { return !h.has(other) })
+		}
+		return v, nil
+	}))
+	eventually(t, "the held disk expires", func() bool { return !h.has("held") })
 }
