@@ -2,6 +2,7 @@ package publish
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"fmt"
 	"runtime"
@@ -16,6 +17,9 @@ import (
 
 // segmentBytes is how much of the image one goroutine handles. It has no effect on the result.
 const segmentBytes = 2 << 20
+
+// maxAhead is how many segments may be finished behind a slow one. They hold only their entries.
+const maxAhead = 1024
 
 // A segment is read, marked and compressed in parallel with others. Only cutting goes in
 // order: each segment hands the blocks of its unfinished piece to the next.
@@ -48,7 +52,7 @@ func (s *segment) data() []byte { return s.window[piece.MaxPlain:][:s.length] }
 // encode sends an image's pieces and pages to a destination.
 func encode(ctx context.Context, in *input, codec piece.Codec, to Destination, report func(Progress)) (digest piece.Name, size int64, err error) {
 	inFlight := 2*runtime.GOMAXPROCS(0) + 2
-	segments, free := make(chan *segment, inFlight), make(chan *buffers, inFlight)
+	segments, free := make(chan *segment, maxAhead), make(chan *buffers, inFlight)
 	for range inFlight {
 		free <- nil // allocated on first use
 	}
@@ -56,12 +60,18 @@ func encode(ctx context.Context, in *input, codec piece.Codec, to Destination, r
 	group.Go(func() error {
 		defer close(segments)
 		return in.split(ctx, free, func(s *segment) {
-			segments <- s
-			group.Go(func() error { return s.process(ctx, in, codec, to) })
+			select {
+			case segments <- s:
+			case <-ctx.Done():
+			}
+			group.Go(func() error {
+				defer func() { free <- s.buffers }()
+				return s.process(ctx, in, codec, to)
+			})
 		})
 	})
 	group.Go(func() (err error) {
-		digest, size, err = assemble(ctx, segments, free, in.size, in.patch.kept(), to, report)
+		digest, size, err = assemble(ctx, segments, in.size, in.patch.kept(), to, report)
 		return err
 	})
 	err = group.Wait()
@@ -173,18 +183,12 @@ func (s *segment) compress(plain []byte, codec piece.Codec, earlier piece.Ref) (
 }
 
 // assemble builds the index from the segments, in order. size is negative for a stream.
-func assemble(ctx context.Context, segments <-chan *segment, free chan<- *buffers, size int64, kept []index.Part,
+func assemble(ctx context.Context, segments <-chan *segment, size int64, kept []index.Part,
 	to Destination, report func(Progress)) (piece.Name, int64, error) {
 	progress := Progress{Total: size}
-	builder := index.NewBuilder(func(name piece.Name, stored []byte) error {
-		plain, err := piece.Decode(nil, stored)
-		content := store.Describe(plain)
-		if err != nil || to.Find(content)[0] == (store.Found{Ref: piece.Ref{Name: name, Size: uint32(len(stored))}, Held: true}) {
-			return err
-		}
-		progress.Added += int64(len(stored))
-		return to.Add(name, stored, content)
-	})
+	pages := newPageWriter(to)
+	defer func() { _, _ = pages.wait() }() // after a failure too, since the destination is about to be closed
+	builder := index.NewBuilder(pages.add)
 	builder.Reuse(kept)
 	if report == nil {
 		report = func(Progress) {}
@@ -193,7 +197,6 @@ func assemble(ctx context.Context, segments <-chan *segment, free chan<- *buffer
 		if _, err := receive(ctx, s.done); err != nil {
 			return piece.Name{}, 0, err
 		}
-		free <- s.buffers
 		for _, e := range s.entries {
 			if err := builder.Add(e); err != nil {
 				return piece.Name{}, 0, err
@@ -207,6 +210,8 @@ func assemble(ctx context.Context, segments <-chan *segment, free chan<- *buffer
 	}
 	progress.Done = max(progress.Done, size)
 	digest, err := builder.Finish(progress.Done)
+	added, pagesErr := pages.wait()
+	progress.Added += added
 	report(progress)
-	return digest, progress.Done, err
+	return digest, progress.Done, cmp.Or(err, pagesErr)
 }

@@ -186,6 +186,39 @@ func TestHolesAreNotRead(t *testing.T) {
 	}
 }
 
+// slowStart holds up the image's first piece until the last has arrived.
+type slowStart struct {
+	Destination
+	first, last store.Content
+	arrived     chan struct{}
+}
+
+func (s slowStart) Add(name piece.Name, stored []byte, content store.Content) error {
+	switch content {
+	case s.first:
+		<-s.arrived
+	case s.last:
+		close(s.arrived)
+	}
+	return s.Destination.Add(name, stored, content)
+}
+
+func TestASlowSegmentHoldsUpNoOthers(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+	disk, data := crashfs.New(1), make([]byte, 8*segmentBytes)
+	first, last := content(1, piece.BlockSize), content(2, piece.BlockSize)
+	copy(data, first)
+	copy(data[len(data)-len(last):], last)
+	c := stream("a", data)
+	c.To = func(ctx context.Context) (Destination, error) {
+		to, err := ToStore(ctx, disk, "store")
+		return slowStart{to, store.Describe(first), store.Describe(last), make(chan struct{})}, err
+	}
+	_, err := Run(t.Context(), c)
+	must(t, err)
+	mustHold(t, disk, "a", data)
+}
+
 func TestTheNextReleaseReusesMovedContent(t *testing.T) {
 	disk, first := crashfs.New(1), content(1, 8<<20)
 	next := slices.Concat(first[:1<<20], content(2, 3*4096), first[1<<20:])
