@@ -21,7 +21,7 @@ prepare() {
 	cat "$image" >/dev/null
 }
 
-stored() { du -sb "$dir/store0" | cut -f1; }
+stored() { du -sb "$dir/store0/packs" | cut -f1; }
 origin_ticks() { for pid in "${pids[@]}"; do cat "/proc/$pid/stat"; done | awk '{ sum += $14 + $15 } END { print sum + 0 }'; }
 
 # measure LABEL RELEASE FLAG...
@@ -42,7 +42,7 @@ for _ in $(runs); do
 		"$BIN" origin --store "$dir/store$i" --listen "${origins[i]}" --key "$dir/key" --monitor off --log-level error &
 		pids+=($!)
 	done
-	mkdir -p "$dir/store0"
+	mkdir -p "$dir/store0/packs"
 	await "$BIN" images --origins "${to[@]:1}"
 	measure "first release, two origins" 1 "${to[@]}"
 	measure "next release, two origins" 2 "${to[@]}"
@@ -50,7 +50,7 @@ for _ in $(runs); do
 	wait
 	pids=()
 	rm -rf "$dir"/store?
-	mkdir "$dir/store0"
+	mkdir -p "$dir/store0/packs"
 	measure "first release, one store" 1 --store "$dir/store0"
 	measure "next release, one store" 2 --store "$dir/store0"
 	rm -rf "$dir/store0"

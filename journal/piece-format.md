@@ -78,3 +78,31 @@ addition from 216 to 181 MB.
   wait at a prefetch's urgency, or fail with another caller's cancellation.
 - A lookup in parsed pages takes no lock and allocates nothing: 0.57 µs at random offsets in 13 GB
   (`go test ./internal/index -bench TryLookup`).
+
+## Settings that decode faster
+
+A host's largest cost in a storm is zstd, at about 1 CPU-s a boot. The question was whether the publisher could lower it at the
+same size. The table has MB of plain data a second on one busy core, as the best of nine alternating runs over about 40 MB of pieces. Runs
+differ by 15%. "Files" is an eighth of a real `/usr`, with each file starting on a block.
+
+| Encoder | rc1: size | encode | decode | Files: size | encode | decode |
+|---|---|---|---|---|---|---|
+| zstd better | | 41 | 1,141 | | 48 | 1,107 |
+| zstd default | +4.4% | 108 | 1,111 | +1.3% | 124 | 1,153 |
+| zstd fastest | +6.3% | 165 | 1,103 | +5.4% | 217 | 1,168 |
+| zstd fastest, always entropy-coding literals | +6.3% | 166 | 1,068 | +5.4% | 198 | 1,223 |
+| zstd better, literals not entropy-coded | +24.5% | 57 | 2,087 | +7.7% | 52 | 1,579 |
+| zstd better, pieces of at least 16 KiB | +0.1% | | 1,002 | +3.1% | | 966 |
+| zstd better, pieces of at least 112 KiB | +0.3% | | 1,300 | -1.3% | | 1,445 |
+| "planes", our own format | -0.4% | 229 | 2,245 | 0.0% | 155 | 2,261 |
+
+No setting of zstd decodes faster at the same size. The library has no setting for the shortest match. The two rows for piece sizes
+were not alternated with the rest; larger pieces would also make a boot read more, and would share nothing with stored releases.
+C's zstd decoded rc1's data at 916 MB/s on the same core, so the library is not the limit.
+
+**The floor is about half of zstd's time.** "planes" cuts data into literals and matches as zstd does, but gathers each field into a plane
+of bytes with its own Huffman code, so that decoding is two plain loops. Commit 0401cd6 adds it, 7beb6ab has its benchmark, and 161bcd2
+removes it. In Go alone it decoded no faster than zstd's assembly, although three times as fast had been expected: the compiler
+spent ten instructions on a symbol. With both loops in AVX2 and BMI assembly it decoded 1.6 to 2 times as fast, which would save a
+boot about 0.45 CPU-s. With a longer shortest match it decoded only about 5% faster, for up to 2.5% more bytes of real files. It was dropped because it would be a stored format for
+good, with assembly and a Go twin to keep in step, and no assembly for other processors.

@@ -3,6 +3,8 @@
 The budget, on 32 cores: a first release in the time of `zstd -3 -T0` plus one SHA-256 pass; the next, 4% changed, in a
 third of that, storing at most 20% more. The digest must not depend on the core count.
 
+[publish-cost.md](publish-cost.md) continues this page: it lowered zstd's level, and replaced decoding with a seal.
+
 ## Cutting in parallel
 
 Forcing a cut at the edge of each worker's segment is the easy way, but a rebuilt file system moves its content past those
