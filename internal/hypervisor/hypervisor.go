@@ -47,10 +47,9 @@ func (Export) Device() Device {
 
 // QEMU is the value of a -drive option: one argument, not quoted for a shell.
 // The format is stated, so that a guest cannot write a header that QEMU would later believe.
-// Without auto-read-only=off, QEMU would boot a guest on a disk that another process is writing to.
 func (e Export) QEMU() string {
 	escape := strings.NewReplacer(",", ",,").Replace
-	drive := fmt.Sprintf("if=virtio,werror=report,rerror=report,format=raw,discard=unmap,auto-read-only=off,"+
+	drive := fmt.Sprintf("if=virtio,werror=report,rerror=report,format=raw,discard=unmap,"+
 		"file.driver=nbd,file.server.type=unix,file.server.path=%s,file.export=%s,file.reconnect-delay=%d",
 		escape(e.Socket), escape(e.Name), reconnectSeconds)
 	if e.ReadOnly {
