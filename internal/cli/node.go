@@ -28,7 +28,7 @@ type nodeCommand struct {
 	Rack           string        `help:"This host's rack. A piece enters each rack once."`
 	CacheSize      config.Size   `default:"20GiB" help:"The most that the cache keeps on disk."`
 	Memory         config.Size   `help:"The most memory that the node uses (default: a sixteenth of the machine's, from 256MiB to 4GiB, and at most half of its cgroup's)."`
-	BackgroundRate config.Rate   `placeholder:"RATE" help:"The most that background fill and warming on publish fetch, such as 10MB/s (default: no cap)."`
+	BackgroundRate config.Rate   `placeholder:"RATE" help:"The most that placing and warming on publish fetch, such as 10MB/s (default: no cap)."`
 	ReadPatience   time.Duration `default:"60s" help:"How long a read waits, while no origin that has its piece can be reached, before it fails."`
 	ControlGroup   string        `placeholder:"GROUP" help:"Let this group's members control the node and open its disks, without root."`
 	Monitor        string        `placeholder:"IP:PORT" help:"Where to serve metrics and health checks, or off (default: 127.0.0.1:7481, if it is free)."`

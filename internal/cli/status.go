@@ -36,6 +36,9 @@ func (c *statusCommand) Run(e *env) error {
 		if len(s.Warming) > 0 {
 			fmt.Fprintf(table, "warming\t%s\n", strings.Join(s.Warming, ", "))
 		}
+		if len(s.Placing) > 0 {
+			fmt.Fprintf(table, "placing\t%s\n", strings.Join(s.Placing, ", "))
+		}
 		if len(s.Suspects) > 0 {
 			fmt.Fprintf(table, "suspects\t%s\n", strings.Join(s.Suspects, ", "))
 		}

@@ -50,6 +50,7 @@ type Status struct {
 	Cache          cache.Stats    `json:"cache"`
 	Decoded        resident.Stats `json:"decoded"`
 	Warming        []string       `json:"warming"`
+	Placing        []string       `json:"placing"`
 	VMs            []Disk         `json:"vms"`
 }
 

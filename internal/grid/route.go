@@ -60,6 +60,15 @@ func (v View) Route(addrs []string, key uint64) (Rank, []string) {
 // Delegate returns the index in Row of the key's first delegate.
 func (v View) Delegate(key uint64) int { return pick(hostPoint(key, 0), len(v.Row())) }
 
+// Share is the part of the key line for which a host is its row's first delegate. The zero Share is empty.
+type Share struct{ Position, Of int }
+
+// Share returns this host's share.
+func (v View) Share() Share { return Share{v.self.host, len(v.Row())} }
+
+// Holds reports whether a key is in the share.
+func (s Share) Holds(key uint64) bool { return s.Of > 0 && pick(hostPoint(key, 0), s.Of) == s.Position }
+
 // IsRoot reports whether this host is the key's first root (n = 0) or a later one.
 // In a farm of one row, the later roots are that row's later delegates.
 func (v View) IsRoot(key uint64, n int) bool {

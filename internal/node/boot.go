@@ -47,6 +47,8 @@ func (n *Node) newBoot(record records.VM, image farm.Image, fresh bool) *boot {
 	pace := eager
 	if record.Kept {
 		pace = never
+	} else {
+		n.placer.Place(prefetch.Release{Name: record.Image, Digest: image.Digest, Size: image.Size})
 	}
 	use := n.images.use(image, pace)
 	b.release = use.release

@@ -65,6 +65,7 @@ func (n *Node) switchDrain(on bool) error {
 		return err
 	}
 	n.drain.on.Store(on)
+	n.followShare()
 	n.log.Info("the host's drain has changed", "drained", on)
 	return nil
 }

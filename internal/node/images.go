@@ -60,7 +60,7 @@ func (s *images) use(image farm.Image, pace pace) imageUse {
 		use.prefetch = s.prefetchers.take(key, func() *prefetch.Image {
 			return prefetch.New(prefetch.Config{
 				Swarm: s.swarm, Decode: s.decoded.Expect, Index: use.index, Plan: image.Plan, Idle: pace == idle, Log: s.log,
-				CacheLimit: s.cacheLimit, CacheUsed: func() int64 { return s.swarm.Stats().Cache.Bytes },
+				CacheLimit: s.cacheLimit,
 			})
 		})
 	}

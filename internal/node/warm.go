@@ -23,9 +23,10 @@ const (
 	warmRetry   = 10 * time.Second
 )
 
-// warmer fetches images' hot sets ahead of any guest.
+// warmer fetches images' hot sets ahead of any guest, and then has the images placed.
 type warmer struct {
-	node *Node
+	node   *Node
+	listed []store.Record // the origins' last list; only published uses it
 
 	mu      sync.Mutex
 	running map[catalog.Ref]bool // in the background
@@ -58,7 +59,8 @@ func (n *Node) Warm(ctx context.Context, w control.Warm) (out control.Warmed, er
 
 // published warms the newest images whose parents this host has booted.
 func (w *warmer) published(all []store.Record) {
-	if w.node.drain.on.Load() {
+	w.node.followList(w.listed, all)
+	if w.listed = all; w.node.drain.on.Load() {
 		return
 	}
 	all = slices.DeleteFunc(slices.Clone(all), func(r store.Record) bool { return !w.node.catalog.succeeds(r) })
@@ -123,6 +125,7 @@ func (w *warmer) fetch(ctx context.Context, image farm.Image, pace pace) error {
 	if err := use.prefetch.Warm(ctx); err != nil {
 		return retry.Later(fmt.Errorf("warming %s: %w", image.Name, err))
 	}
+	w.node.placer.Place(releaseOf(image.Record))
 	if image.Plan.Name != (piece.Name{}) { // with no plan there was nothing to fetch, but there may be later
 		w.node.catalog.warmed(image.Digest)
 		w.node.log.Info("warmed", "image", image.Name, "took", time.Since(start))

@@ -22,7 +22,7 @@ func must[T any](value T, err error) T {
 	return value
 }
 
-// fakeSwarm notes what it is asked. It comes to hold what is got, or prefetched at Idle, unless it is down.
+// fakeSwarm notes what it is asked. It comes to hold what is got, unless it is down.
 type fakeSwarm struct {
 	pieces   map[piece.Name][]byte
 	fallback piece.Source
@@ -35,7 +35,7 @@ type fakeSwarm struct {
 	held      map[piece.Name]bool
 	forgotten int
 	down      bool
-	ranks     map[piece.Name]int
+	busy      int
 }
 
 func newFakeSwarm() *fakeSwarm {
@@ -61,11 +61,6 @@ func (s *fakeSwarm) Prefetch(_ uint64, refs []piece.Ref, u piece.Urgency) {
 	defer s.mu.Unlock()
 	s.queued[u] = append(s.queued[u], refs...)
 	s.calls++
-	for _, ref := range refs {
-		if u == piece.Idle && !s.down {
-			s.held[ref.Name] = true
-		}
-	}
 }
 
 func (s *fakeSwarm) Forget(uint64) {
@@ -82,9 +77,10 @@ func (s *fakeSwarm) Expect(refs []piece.Ref) {
 	}
 }
 
-func (s *fakeSwarm) Owns(name piece.Name, rank int) bool {
-	own, ok := s.ranks[name]
-	return ok && own == rank
+func (s *fakeSwarm) Busy(pieces int) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.busy += pieces
 }
 
 func (s *fakeSwarm) Has(name piece.Name) bool {

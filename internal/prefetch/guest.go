@@ -10,6 +10,9 @@ import (
 	"swarmboot/internal/profile"
 )
 
+// busyBatch is how many of a guest's new pieces the swarm hears of at once.
+const busyBatch = 16
+
 // Guest watches one guest's reads, records them, and prefetches what it will read next.
 type Guest struct {
 	image *Image
@@ -31,7 +34,6 @@ type Guest struct {
 // Guest starts following a new guest.
 func (m *Image) Guest() *Guest {
 	g := &Guest{image: m, tag: tags.Add(1) | piece.Guess, seen: map[int64]struct{}{}, lastNew: time.Now()}
-	m.lastBusy.Store(int64(g.lastNew.Sub(m.started)))
 	select {
 	case m.inUse <- struct{}{}:
 	default:
@@ -70,9 +72,9 @@ func (g *Guest) record(e index.Entry) {
 		g.offsets, g.refs = append(g.offsets, e.Offset), append(g.refs, e.Ref)
 	}
 	g.read += int64(e.Ref.Size)
-	since := time.Since(g.image.started)
-	g.lastNew = g.image.started.Add(since)
-	g.image.lastBusy.Store(int64(since))
+	if g.lastNew = time.Now(); len(g.seen)%busyBatch == 0 {
+		g.image.Swarm.Busy(busyBatch)
+	}
 }
 
 // followPlan reports whether the plan knows e.

@@ -9,12 +9,9 @@ import (
 	"fmt"
 	"log/slog"
 	"math"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	"swarmboot/internal/index"
 	"swarmboot/internal/piece"
@@ -22,10 +19,7 @@ import (
 	"swarmboot/internal/retry"
 )
 
-const (
-	retryPlanAfter = time.Second
-	warmRequests   = 64
-)
+const retryPlanAfter = time.Second
 
 // Swarm is what prefetch needs of the swarm.
 type Swarm interface {
@@ -37,8 +31,8 @@ type Swarm interface {
 	Forget(tag uint64)
 	// Expect says that other hosts will want these pieces too.
 	Expect(refs []piece.Ref)
-	// Owns reports whether this host is the piece's root (rank 0) or second root (rank 1).
-	Owns(name piece.Name, rank int) bool
+	// Busy says that guests have read so many new pieces.
+	Busy(pieces int)
 	Has(name piece.Name) bool
 }
 
@@ -52,8 +46,6 @@ type Config struct {
 	Plan piece.Ref
 	// CacheLimit is the cache's size in bytes.
 	CacheLimit int64
-	// CacheUsed returns the bytes now cached, for all images. If nil, only this image's are counted.
-	CacheUsed func() int64
 	// Idle is for an Image that only warms, as background work, which heeds the swarm's rate cap.
 	Idle bool
 	Log  *slog.Logger
@@ -73,9 +65,7 @@ type Image struct {
 	planned chan struct{}         // closed once guide or planErr is set, or at once without a plan
 	planErr error
 
-	started  time.Time
-	lastBusy atomic.Int64  // when a guest last attached or read a new piece, since started
-	inUse    chan struct{} // holds a token once a guest has attached
+	inUse chan struct{} // holds a token once a guest has attached
 
 	bulkMu   sync.Mutex
 	bulkNext int          // the hot pieces before this one have been queued
@@ -90,7 +80,7 @@ func New(c Config) *Image {
 		c.Decode = func([]piece.Ref, piece.Urgency) {}
 	}
 	ctx, stop := context.WithCancel(context.Background())
-	m := &Image{Config: c, tag: tags.Add(1), stop: stop, planned: make(chan struct{}), started: time.Now(), inUse: make(chan struct{}, 1)}
+	m := &Image{Config: c, tag: tags.Add(1), stop: stop, planned: make(chan struct{}), inUse: make(chan struct{}, 1)}
 	m.workers.Go(func() {
 		m.planErr = m.loadPlan(ctx)
 		close(m.planned)
@@ -181,32 +171,12 @@ func (m *Image) Warm(ctx context.Context) error {
 	if g == nil {
 		return m.planErr
 	}
-	hot := within(g.hot, m.CacheLimit/2)
+	hot, urgency := within(g.hot, m.CacheLimit/2), piece.Bulk
 	if m.Decode(hot, piece.Bulk); m.Idle {
-		return m.warmIdly(ctx, hot)
+		urgency = piece.Idle
 	}
-	group, fetching := errgroup.WithContext(ctx)
-	group.SetLimit(warmRequests)
-	for _, ref := range hot {
-		if fetching.Err() == nil && !m.Swarm.Has(ref.Name) {
-			group.Go(func() error {
-				_, err := m.Swarm.Get(fetching, ref, piece.Need{Urgency: piece.Bulk})
-				return err
-			})
-		}
-	}
-	if err := cmp.Or(group.Wait(), ctx.Err()); err != nil {
+	if err := getAll(ctx, m.Swarm, hot, urgency); err != nil {
 		return fmt.Errorf("warming the image: %w", err)
-	}
-	return nil
-}
-
-func (m *Image) warmIdly(ctx context.Context, hot []piece.Ref) error {
-	f := filler{Image: m, fillTag: tags.Add(1)}
-	for batch := range slices.Chunk(hot, fillBatch) {
-		if err := f.fetch(ctx, batch); err != nil {
-			return fmt.Errorf("warming the image: %w", err)
-		}
 	}
 	return nil
 }

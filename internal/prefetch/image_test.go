@@ -57,7 +57,7 @@ func TestWarmHoldsTheHotSetOrHalfACache(t *testing.T) {
 	}
 }
 
-func TestIdleWarmingUsesOnlyTheCappedQueue(t *testing.T) {
+func TestIdleWarmingIsAllIdleWork(t *testing.T) {
 	scenario(t, func(f *fixture) {
 		f.plan(count(0, 1000), count(0, 300))
 		f.config.Idle = true
@@ -66,7 +66,7 @@ func TestIdleWarmingUsesOnlyTheCappedQueue(t *testing.T) {
 		}
 		f.mu.Lock()
 		defer f.mu.Unlock()
-		if idle, eager := len(f.queued[piece.Idle]), len(f.queued[piece.Bulk])+len(f.got[piece.Bulk]); idle != 300 || eager > 0 {
+		if idle, eager := len(f.got[piece.Idle]), len(f.queued[piece.Bulk])+len(f.got[piece.Bulk]); idle != 300 || eager > 0 {
 			f.Errorf("%d pieces were asked for as idle work, and %d sooner", idle, eager)
 		}
 	})
@@ -100,9 +100,8 @@ func TestABadPlanLeavesReadAhead(t *testing.T) {
 	})
 }
 
-func TestTheIndexAndTheFillWaitForAGuest(t *testing.T) {
+func TestTheIndexWaitsForAGuest(t *testing.T) {
 	scenario(t, func(f *fixture) {
-		f.own(0, count(0, 10))
 		m := f.start()
 		time.Sleep(time.Hour)
 		if synctest.Wait(); f.calls > 0 {
@@ -113,57 +112,4 @@ func TestTheIndexAndTheFillWaitForAGuest(t *testing.T) {
 			f.Errorf("%d of %d pages were queued", len(f.queued[piece.Bulk]), f.pages)
 		}
 	})
-}
-
-func (f *fixture) own(rank int, numbers []int) {
-	if f.ranks == nil {
-		f.ranks = map[piece.Name]int{}
-	}
-	for _, n := range numbers {
-		f.ranks[f.entries[n].Ref.Name] = rank
-	}
-}
-
-func TestFillTakesRootsThenSecondRootsOnceGuestsAreQuiet(t *testing.T) {
-	scenario(t, func(f *fixture) {
-		f.own(0, count(1000, 1300))
-		f.own(1, count(0, 200))
-		f.held[f.entries[1000].Ref.Name] = true
-		g := f.start().Guest()
-		for n := range 5 {
-			time.Sleep(quietBeforeFill - time.Second)
-			f.read(g, 3000+100*n)
-		}
-		f.want(piece.Idle)
-		time.Sleep(quietBeforeFill)
-		f.want(piece.Idle, count(1001, 1300), count(0, 200))
-	})
-}
-
-func TestFillWaitsForEachBatchAndResumesAfterAnOutage(t *testing.T) {
-	scenario(t, func(f *fixture) {
-		f.own(0, count(0, 1000))
-		f.down = true
-		f.start().Guest()
-		time.Sleep(time.Hour)
-		f.want(piece.Idle, count(0, fillBatch))
-		f.setDown(false)
-		time.Sleep(time.Hour)
-		f.want(piece.Idle, count(0, 1000))
-	})
-}
-
-func TestFillLeavesAQuarterOfTheCacheFree(t *testing.T) {
-	for _, c := range []struct {
-		used func() int64
-		want int
-	}{{nil, 300}, {func() int64 { return 290 * storedEach }, 10}, {func() int64 { return 350 * storedEach }, 0}} {
-		scenario(t, func(f *fixture) {
-			f.own(0, count(0, imageCount)) // a farm of one host
-			f.config.CacheLimit, f.config.CacheUsed = 400*storedEach, c.used
-			f.start().Guest()
-			time.Sleep(time.Hour)
-			f.want(piece.Idle, count(0, c.want))
-		})
-	}
 }

@@ -195,7 +195,7 @@ func (h *modelHost) Get(ctx context.Context, ref piece.Ref, need piece.Need) ([]
 	return h.source.Get(ctx, ref, need)
 }
 
-func (*modelHost) Forget(uint64)             {}
-func (*modelHost) Expect([]piece.Ref)        {}
-func (*modelHost) Owns(piece.Name, int) bool { return false }
-func (*modelHost) Has(piece.Name) bool       { return false }
+func (*modelHost) Forget(uint64)       {}
+func (*modelHost) Expect([]piece.Ref)  {}
+func (*modelHost) Busy(int)            {}
+func (*modelHost) Has(piece.Name) bool { return false }

@@ -12,7 +12,7 @@ import (
 // minShare. The rest of a guest's demand waits on its own host, where it is in nobody's way.
 const demandWindow, minShare = 2 << 20, 256 << 10
 
-// queued is the urgency of a fetch that has not started, because it waits for room in a guest's share.
+// queued is the urgency of a fetch that has not started, because it waits for room in a guest's share or a lane.
 const queued = piece.Urgency(piece.Urgencies)
 
 // Reader is someone on this host who waits for a piece. Its methods never block.
@@ -45,13 +45,17 @@ type share struct {
 // can deliver, until Abandon, or until Config.Patience runs out.
 func (s *Scheduler) Want(ref piece.Ref, need Need, r Reader) {
 	s.begin()
-	if need.Urgency != piece.Demand {
+	if need.Urgency == piece.Idle {
+		s.wantIdly(ref, r)
+		return
+	} else if need.Urgency != piece.Demand {
 		f := s.fetchFor(ref, need.Urgency, 0)
 		f.readers = append(f.readers, reader{r, s.now})
 		s.advance(f)
 		return
 	}
-	s.lastDemand, s.lastBusy = s.now, s.now
+	s.lastDemand = s.now
+	s.putOffIdle(1)
 	f, sh := s.fetchFor(ref, queued, 0), s.shareOf(s.firstGuest+wire.Guest(need.Guest))
 	f.readers = append(f.readers, reader{r, s.now})
 	if f.demanded() || len(sh.queue) == 0 && s.hasRoom(sh) {

@@ -58,7 +58,7 @@ type ask struct {
 // fetchFor returns the piece's fetch, at least as urgent as given. A new one has asked nobody yet.
 func (s *Scheduler) fetchFor(ref piece.Ref, urgency piece.Urgency, guest wire.Guest) *fetch {
 	if urgency < piece.Idle {
-		s.lastBusy = s.now
+		s.putOffIdle(1)
 	}
 	f := s.fetches[ref.Name]
 	if f == nil {

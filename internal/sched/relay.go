@@ -60,7 +60,7 @@ func (s *Scheduler) ClientGone(c Client) {
 
 func (s *Scheduler) serve(c Client, m *wire.Message) {
 	if m.Urgency < piece.Idle {
-		s.lastBusy = s.now
+		s.putOffIdle(1)
 	}
 	if m.Urgency == piece.Demand && m.Mode == wire.Routed {
 		s.needed(c, m.Ref())

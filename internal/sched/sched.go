@@ -88,7 +88,7 @@ type Scheduler struct {
 	expected    recent.Map[struct{}]  // the keys of pieces that a plan lists
 	needs       recent.Map[uint8]     // by piece key: how many hosts have needed it
 	lastDemand  time.Duration         // when this host's guests last missed a piece
-	lastBusy    time.Duration         // when anything but Idle work was last asked for or of this host
+	busyUntil   time.Duration         // Idle work waits until then
 	slowAt      time.Duration         // when a piece last came slowly, unless a quick answer has come since
 	counts      Counts
 }
@@ -116,7 +116,7 @@ func New(config Config, world World) *Scheduler {
 		holders:  recent.Map[[2]uint32]{Limit: 128 << 10},
 		expected: recent.Map[struct{}]{Limit: 128 << 10},
 		needs:    recent.Map[uint8]{Limit: 32 << 10},
-		slowAt:   never, lastDemand: never, lastBusy: never,
+		slowAt:   never, lastDemand: never, busyUntil: never,
 	}
 	for _, addr := range slices.Compact(slices.Sorted(slices.Values(config.Origins))) {
 		p := s.peer(addr)

@@ -36,7 +36,7 @@ const (
 	mib      = 1 << 20
 	depth    = 16              // reads in flight for each guest, as QEMU keeps
 	patience = 2 * time.Minute // turns a hang into a failure
-	// noFill keeps background fill from fetching what a test needs to stay cold.
+	// noFill keeps placement from fetching what a test needs to stay cold.
 	noFill = "--background-rate=1KB/s"
 )
 

@@ -16,13 +16,14 @@ func TestWarming(t *testing.T) {
 	const image, scale = "gen:512MiB", 0.15
 	f := newFarm(t, image, rig.Config{Hosts: 3})
 	veteran, cold, told := f.Hosts[0], f.Hosts[1], f.Hosts[2]
-	// The cap would stop warming on publish too. The veteran's guests never idle, so it fills nothing anyway.
+	// The cap would stop warming on publish too. The veteran is alone, so its share is the whole image.
 	cold.Flags, told.Flags = []string{noFill}, []string{noFill}
 	f.start(veteran.Only())
 	for vm := range 3 {
 		f.boot(veteran.Only(), f.boots(scale, 0))
 		f.must(veteran.Detach(t.Context(), fmt.Sprint("vm", vm+1)))
 	}
+	f.until("the first release is placed", func() bool { return len(f.status(veteran).Placing) == 0 })
 	before := f.fetched(veteran)
 
 	f.release("rc2", image+",release=2")
@@ -53,7 +54,7 @@ func TestWarming(t *testing.T) {
 	}
 }
 
-func TestBackgroundFillOutlivesTheOrigins(t *testing.T) {
+func TestAPlacedImageOutlivesTheOrigins(t *testing.T) {
 	t.Parallel()
 	f := stormFarm(t, rig.Config{})
 	f.up()

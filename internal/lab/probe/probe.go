@@ -21,9 +21,10 @@ type Node struct{ Bin, Data string }
 // Status is the part of "swarmboot status --json" that the lab uses.
 type Status struct {
 	Counters
-	Rack    string `json:"rack"`
-	Members int    `json:"members"`
-	Links   int    `json:"links"`
+	Rack    string   `json:"rack"`
+	Members int      `json:"members"`
+	Links   int      `json:"links"`
+	Placing []string `json:"placing"`
 }
 
 // Counters are bytes of pieces since a node started.

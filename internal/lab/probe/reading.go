@@ -30,7 +30,7 @@ func (n Node) Read(ctx context.Context) (Reading, error) {
 		return Reading{}, err
 	}
 	usage, err := UsageOf(pid)
-	return Reading{Status{Counters{s.FromPeers, s.FromOrigins, s.FromOtherRacks, s.Sent}, s.Rack, s.Members, s.Links}, usage, s.Started}, err
+	return Reading{Status{Counters{s.FromPeers, s.FromOrigins, s.FromOtherRacks, s.Sent}, s.Rack, s.Members, s.Links, s.Placing}, usage, s.Started}, err
 }
 
 func listenerPID(ctx context.Context, socket string) (pid int, err error) {

@@ -77,7 +77,7 @@ type Traffic struct {
 	// By the origins' own counts. A piece that two of them sent is distinct in each.
 	OriginsSent   int64   `json:"origins_sent"`
 	SendsPerPiece float64 `json:"origin_sends_per_piece"`
-	// Unread is the distinct bytes sent beyond Distinct: background fill, and wrong guesses of prefetch.
+	// Unread is the distinct bytes sent beyond Distinct: placement, and wrong guesses of prefetch.
 	Unread int64 `json:"origins_sent_unread"`
 }
 

@@ -22,7 +22,7 @@ func (r *Report) WriteText(w io.Writer) {
 			fmt.Fprintf(table, "  origins\tcounted %s, and sent each piece %.2f times\n", MB(r.OriginsSent), r.SendsPerPiece)
 		}
 		if r.Unread > 0 {
-			fmt.Fprintf(table, "  unread\t%s of that was background fill, or prefetched in vain\n", MB(r.Unread))
+			fmt.Fprintf(table, "  unread\t%s of that was placed, or prefetched in vain\n", MB(r.Unread))
 		}
 		fmt.Fprintf(table, "  upload\tthe largest is %.2fx the mean\n", r.UploadOverMean)
 		fmt.Fprintf(table, "nodes\tmedian/most: CPU %.2f/%.2f s, memory %.0f/%.0f MB, links %.0f/%.0f; %d restarts\n",

@@ -14,6 +14,7 @@ import (
 	"swarmboot/internal/lab/rig"
 	"swarmboot/internal/lab/synth"
 	"swarmboot/internal/lab/workload"
+	"swarmboot/internal/retry"
 )
 
 // training returns the boots that come before the storm, or nil. It may hold traces out of the storm.
@@ -136,11 +137,17 @@ func (s *storm) warm(ctx context.Context, training *workload.Workload, name stri
 	if err := s.bootUntimed(ctx, &everywhere, name); err != nil {
 		return fmt.Errorf("warming: %w", err)
 	}
-	var fetched atomic.Int64
+	began := time.Now()
+	if err := s.awaitPlacement(ctx); err != nil {
+		return err
+	}
+	s.result.Placing = time.Since(began).Seconds()
+	var fetched, fromOrigins atomic.Int64
 	count := func(sign int64) error {
 		return s.rig.Hosts.Each(func(m *rig.Machine) error {
 			status, err := m.Status(ctx)
 			fetched.Add(sign * (status.FromOrigins + status.FromPeers))
+			fromOrigins.Add(sign * status.FromOrigins)
 			return err
 		})
 	}
@@ -150,9 +157,24 @@ func (s *storm) warm(ctx context.Context, training *workload.Workload, name stri
 	err := errors.Join(s.rig.Hosts.Each(func(m *rig.Machine) error {
 		_, err := m.Run(ctx, "warm", imageName, "--wait")
 		return err
-	}), count(1))
-	s.result.Warming = fetched.Load()
+	}), s.awaitPlacement(ctx), count(1))
+	s.result.Warming, s.result.WarmingFromOrigins = fetched.Load(), fromOrigins.Load()
 	return err
+}
+
+func (s *storm) awaitPlacement(ctx context.Context) error {
+	if !s.Placed {
+		return nil
+	}
+	s.Say("waiting for the hosts to place the image")
+	return s.rig.Hosts.Each(func(m *rig.Machine) error {
+		for retry.Sleep(ctx, watchInterval) {
+			if status, err := m.Status(ctx); err != nil || len(status.Placing) == 0 {
+				return err
+			}
+		}
+		return ctx.Err()
+	})
 }
 
 func (s *storm) bootUntimed(ctx context.Context, w *workload.Workload, name string) error {

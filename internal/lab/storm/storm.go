@@ -31,6 +31,7 @@ type Config struct {
 	PreviousImage  string `placeholder:"IMAGE" help:"For --train=previous (default: a generated image's release before)."`
 	PreviousTraces string `placeholder:"DIR" help:"With --traces: the boots for --train=previous or stale."`
 	Warm           bool   `xor:"hosts" help:"Every host boots the training image first, and warms this one."`
+	Placed         bool   `help:"With --warm: wait until the racks hold each release."`
 	ColdJoin       bool   `xor:"hosts" help:"Start the nodes at the same moment as their guests."`
 	Local          bool   `xor:"hosts" help:"The yardstick: no farm, and every guest boots from the image itself."`
 
@@ -63,13 +64,15 @@ type Progress struct {
 // Result is a finished storm.
 type Result struct {
 	*report.Report
-	Train     string  `json:"train"`
-	Publish   float64 `json:"publish_s"`
-	Join      float64 `json:"join_s"`       // from starting the nodes until each knew all the others
-	Warming   int64   `json:"warmed_bytes"` // fetched by warm hosts between the publish and the start
-	OriginCPU float64 `json:"origin_cpu_s"` // of those that still run, since the start or their restart
-	OriginRSS int64   `json:"origin_peak_rss"`
-	Idle      *Idle   `json:"idle,omitempty"`
+	Train              string  `json:"train"`
+	Publish            float64 `json:"publish_s"`
+	Join               float64 `json:"join_s"`       // from starting the nodes until each knew all the others
+	Warming            int64   `json:"warmed_bytes"` // fetched by warm hosts between the publish and the start
+	WarmingFromOrigins int64   `json:"warmed_from_origins"`
+	Placing            float64 `json:"placing_s"`    // from the end of the hosts' first boots until that image was placed
+	OriginCPU          float64 `json:"origin_cpu_s"` // of those that still run, since the start or their restart
+	OriginRSS          int64   `json:"origin_peak_rss"`
+	Idle               *Idle   `json:"idle,omitempty"`
 
 	Records record.Set `json:"-"`
 }
