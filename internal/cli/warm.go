@@ -1,19 +1,36 @@
 package cli
 
 import (
+	"errors"
 	"fmt"
 	"io"
+	"maps"
+	"slices"
+	"strings"
+	"time"
 
+	"github.com/dustin/go-humanize/english"
+	"golang.org/x/time/rate"
+
+	"swarmboot/internal/catalog"
 	"swarmboot/internal/control"
+	"swarmboot/internal/farm"
+	"swarmboot/internal/keys"
+	"swarmboot/internal/retry"
 )
 
 type warmCommand struct {
-	Image string `arg:"" help:"NAME or NAME@DIGEST."`
+	Image string `arg:"" help:"NAME, NAME@DIGEST, or a tag."`
 	dataFlag
-	Wait bool `help:"Return only when this host holds it."`
+	Wait      bool      `help:"Return only when this host holds it, or with --farm when they all do."`
+	WholeFarm bool      `name:"farm" help:"Warm every host, and have every rack hold the whole image."`
+	Farm      farmFlags `embed:""`
 }
 
 func (c *warmCommand) Run(e *env) error {
+	if c.WholeFarm {
+		return c.warmFarm(e)
+	}
 	result, err := c.node().Warm(e.ctx, control.Warm{Image: c.Image, Wait: c.Wait})
 	if err != nil {
 		return err
@@ -28,4 +45,60 @@ func (c *warmCommand) Run(e *env) error {
 			fmt.Fprintf(w, "warming %s\n", result.Image)
 		}
 	})
+}
+
+func (c *warmCommand) warmFarm(e *env) error {
+	ref, err := catalog.ParseRef(c.Image)
+	if err != nil {
+		return wrongValue{err}
+	}
+	client, err := c.Farm.connect(keys.Publisher)
+	if err != nil {
+		return err
+	}
+	defer client.Close()
+	image, err := client.Resolve(e.ctx, ref)
+	if err != nil {
+		return err
+	}
+	progress := rate.Sometimes{Interval: 10 * time.Second}
+	result, err := client.Warm(e.ctx, image.Record, func(so farm.Warming) bool {
+		if c.Wait {
+			progress.Do(func() { e.log.Info("waiting", "warm", so.Warm, "pending", len(so.Pending), "for", someOf(so.Pending)) })
+		}
+		return c.Wait
+	})
+	if err != nil {
+		return err
+	}
+	return errors.Join(e.print(result, func(w io.Writer) { describeWarming(w, result) }), judgeWarming(result))
+}
+
+func describeWarming(w io.Writer, result farm.Warming) {
+	if result.Done {
+		fmt.Fprintf(w, "%s is warm on %s\n", result.Image, english.Plural(result.Warm, "host", ""))
+	} else {
+		fmt.Fprintf(w, "warming %s on %s\n", result.Image, english.Plural(result.Warm+len(result.Pending), "host", ""))
+	}
+	if len(result.Absent) > 0 {
+		fmt.Fprintf(w, "down or drained: %s\n", someOf(result.Absent))
+	}
+}
+
+func judgeWarming(result farm.Warming) error {
+	if failed := slices.Sorted(maps.Keys(result.Failed)); len(failed) > 0 {
+		return fmt.Errorf("warming failed on %s; %s says: %s", someOf(failed), failed[0], result.Failed[failed[0]])
+	} else if result.Done && result.Warm == 0 {
+		return retry.Later(errors.New("no host is up"))
+	}
+	return nil
+}
+
+// someOf names the first few of many hosts.
+func someOf(hosts []string) string {
+	const named = 3
+	if len(hosts) <= named {
+		return strings.Join(hosts, ", ")
+	}
+	return fmt.Sprintf("%s and %d more", strings.Join(hosts[:named], ", "), len(hosts)-named)
 }

@@ -95,6 +95,8 @@ type Update struct {
 	Unlisted []string       `json:"unlisted,omitempty"`
 	// Doomed, unless nil, is all the removed images that the origin still holds.
 	Doomed *[]store.Record `json:"doomed,omitempty"`
+	// Orders are those given lately. A host may hear of one more than once.
+	Orders []WarmOrder `json:"orders,omitempty"`
 }
 
 // Report is a host's account of itself.
@@ -110,6 +112,8 @@ type Report struct {
 	VMs         []VM       `json:"vms,omitempty"` // kept ones too
 	// Detached has the last figures of the VMs detached lately.
 	Detached []VM `json:"detached,omitempty"`
+	// Warmed is by the IDs of the latest orders.
+	Warmed map[string]WarmOutcome `json:"warmed,omitempty"`
 }
 
 // VM is one guest's disk in a Report.

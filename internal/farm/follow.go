@@ -38,7 +38,9 @@ type Follower struct {
 	OnRoster func([]grid.Member)
 	// OnImages receives the newest images, oldest first, whenever they change.
 	OnImages func([]store.Record)
-	Log      *slog.Logger
+	// OnOrder receives each WarmOrder, perhaps more than once and concurrently.
+	OnOrder func(WarmOrder)
+	Log     *slog.Logger
 }
 
 // Follow checks in with every origin, and keeps trying those that are down, until ctx ends.
@@ -160,6 +162,11 @@ func (f *following) checkIn(ctx context.Context, origin string, welcomed func())
 			}
 		}
 		f.merged.apply(origin, update)
+		for _, order := range update.Orders {
+			if f.OnOrder != nil {
+				f.OnOrder(order)
+			}
+		}
 	}
 }
 

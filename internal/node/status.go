@@ -56,6 +56,7 @@ func (n *Node) report() farm.Report {
 	for _, v := range n.allVMs() {
 		report.VMs = append(report.VMs, v.activity())
 	}
+	report.Warmed = n.orders.outcomes()
 	report.Detached = n.detached.list() // read last: a VM enters it before it leaves the others
 	return report
 }

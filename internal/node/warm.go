@@ -93,7 +93,7 @@ func (w *warmer) start(ref catalog.Ref, pace pace) error {
 	w.running[ref] = true
 	go func() {
 		defer end()
-		w.persist(ctx, ref, pace)
+		_, _ = w.persist(ctx, ref, pace) // it logs its failures
 		w.mu.Lock()
 		defer w.mu.Unlock()
 		delete(w.running, ref)
@@ -101,7 +101,7 @@ func (w *warmer) start(ref catalog.Ref, pace pace) error {
 	return nil
 }
 
-func (w *warmer) persist(ctx context.Context, ref catalog.Ref, pace pace) {
+func (w *warmer) persist(ctx context.Context, ref catalog.Ref, pace pace) (store.Record, error) {
 	for pause := warmRetry; ; pause *= 2 {
 		image, err := w.node.catalog.resolve(ctx, ref)
 		if err == nil {
@@ -109,11 +109,11 @@ func (w *warmer) persist(ctx context.Context, ref catalog.Ref, pace pace) {
 			w.node.farm.Release(image)
 		}
 		if err == nil || ctx.Err() != nil {
-			return
+			return image.Record, err
 		}
 		w.node.log.Warn("warming failed", "image", ref.Name, "err", err)
 		if !retry.Worthwhile(err) || pause > 10*time.Minute || !retry.Sleep(ctx, pause) {
-			return
+			return image.Record, err
 		}
 	}
 }

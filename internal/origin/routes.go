@@ -44,6 +44,7 @@ func (o *Origin) routes() http.Handler {
 	route(farm.PathRetire, obey(o.retire), keys.Publisher)
 	route(farm.PathCollect, obey(o.collect), keys.Publisher)
 	route(farm.PathForget, obey(o.forget), keys.Publisher)
+	route(farm.PathWarm, answer(o.warm), keys.Publisher)
 	route(farm.PathWatch, answer(o.giveView), everyone...)
 	mux.Handle("/", o.guard(func(_ http.ResponseWriter, r *http.Request) error {
 		return refused("this origin does not know the request %.80q: upgrade it", r.URL.Path)

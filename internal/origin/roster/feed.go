@@ -17,7 +17,8 @@ type feed struct {
 	changed   map[string]bool // addresses since the last batch
 	images    map[string]bool // names since the last batch
 	newDoomed bool
-	timer     *time.Timer // non-nil while a batch is due
+	orders    []farm.WarmOrder // since the last batch
+	timer     *time.Timer      // non-nil while a batch is due
 	sent      time.Time
 	next      *news
 	// whole is the roster at some moment since the last batch, or nil. Updates state facts,
@@ -58,8 +59,8 @@ func (r *Roster) Listen(ctx context.Context, send func(line []byte) error) error
 func (r *Roster) whole() ([]byte, *news) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if r.feed.whole == nil {
-		update := farm.Update{Images: r.images}
+	if orders := r.liveOrders(); r.feed.whole == nil {
+		update := farm.Update{Images: r.images, Orders: orders}
 		if len(r.doomed) > 0 {
 			update.Doomed = &r.doomed
 		}
@@ -86,7 +87,7 @@ func (r *Roster) schedule() {
 func (r *Roster) sendBatch() {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	var update farm.Update
+	update := farm.Update{Orders: r.feed.orders}
 	for addr := range r.feed.changed {
 		if e := r.hosts[addr]; e != nil {
 			update.Members = append(update.Members, e.Member)

@@ -48,6 +48,7 @@ type Roster struct {
 	settled bool
 	images  []store.Record // the newest
 	doomed  []store.Record
+	orders  []order // the latest asked last
 	closed  bool
 	settler *time.Timer
 	feed    feed

@@ -1,0 +1,70 @@
+package node
+
+import (
+	"context"
+	"slices"
+	"sync"
+
+	"swarmboot/internal/farm"
+)
+
+// orders are the latest that `warm --farm` has given this host.
+type orders struct {
+	mu   sync.Mutex
+	list []*order // the oldest first
+}
+
+type order struct {
+	id      string
+	cancel  context.CancelFunc
+	outcome farm.WarmOutcome
+}
+
+// obey starts on an order, unless it has been given before: every origin passes it on.
+func (n *Node) obey(given farm.WarmOrder) {
+	n.orders.mu.Lock()
+	defer n.orders.mu.Unlock()
+	if slices.ContainsFunc(n.orders.list, func(o *order) bool { return o.id == given.ID }) {
+		return
+	}
+	if len(n.orders.list) == farm.MaxWarmOrders {
+		n.orders.list[0].cancel()
+		n.orders.list = n.orders.list[1:]
+	}
+	ctx, cancel := context.WithCancel(n.ctx)
+	o := &order{given.ID, cancel, farm.WarmOutcome{State: farm.WarmPending}}
+	n.orders.list = append(n.orders.list, o)
+	n.tasks.Go(func() {
+		defer cancel()
+		outcome := n.carryOut(ctx, given)
+		n.orders.mu.Lock()
+		defer n.orders.mu.Unlock()
+		if ctx.Err() == nil { // a host that is stopping has not failed
+			o.outcome = outcome
+		}
+	})
+}
+
+func (n *Node) carryOut(ctx context.Context, order farm.WarmOrder) farm.WarmOutcome {
+	if n.drain.on.Load() {
+		return farm.WarmOutcome{State: farm.WarmFailed, Error: "the host was drained when the order came"}
+	}
+	image, err := n.warmer.persist(ctx, order.Image, eager)
+	if err == nil {
+		err = n.placer.Await(ctx, releaseOf(image))
+	}
+	if err != nil {
+		return farm.WarmOutcome{State: farm.WarmFailed, Error: err.Error()}
+	}
+	return farm.WarmOutcome{State: farm.WarmDone}
+}
+
+func (all *orders) outcomes() map[string]farm.WarmOutcome {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	outcomes := map[string]farm.WarmOutcome{}
+	for _, o := range all.list {
+		outcomes[o.id] = o.outcome
+	}
+	return outcomes
+}

@@ -1,0 +1,49 @@
+package roster
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"swarmboot/internal/farm"
+)
+
+// orderLife is how long after it was last asked an order still reaches a host that checks in.
+const orderLife = 10 * time.Minute
+
+type order struct {
+	farm.WarmOrder
+	asked time.Time
+}
+
+// Warm passes an order on to the hosts, unless it is a repeat, and returns what they have reported of it.
+func (r *Roster) Warm(o farm.WarmOrder) farm.WarmProgress {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if i := slices.IndexFunc(r.orders, func(known order) bool { return known.WarmOrder == o }); i >= 0 {
+		r.orders = slices.Delete(r.orders, i, i+1)
+	} else {
+		r.feed.orders = append(r.feed.orders, o)
+		r.schedule()
+	}
+	r.orders = append(r.orders[max(0, len(r.orders)+1-farm.MaxWarmOrders):], order{o, time.Now()})
+
+	progress := farm.WarmProgress{Hosts: map[string]farm.WarmOutcome{}, Settled: r.settled}
+	for addr, e := range r.hosts {
+		if progress.Hosts[addr] = (farm.WarmOutcome{State: farm.WarmAbsent}); !e.Down && e.Drain == "" {
+			progress.Hosts[addr] = cmp.Or(e.Report.Warmed[o.ID], farm.WarmOutcome{State: farm.WarmPending})
+		}
+	}
+	return progress
+}
+
+// liveOrders forgets the orders that have expired, and returns the rest. It needs mu.
+func (r *Roster) liveOrders() (orders []farm.WarmOrder) {
+	for len(r.orders) > 0 && time.Since(r.orders[0].asked) > orderLife {
+		r.orders, r.feed.whole = r.orders[1:], nil
+	}
+	for _, o := range r.orders {
+		orders = append(orders, o.WarmOrder)
+	}
+	return orders
+}

@@ -1,0 +1,68 @@
+package roster
+
+import (
+	"fmt"
+	"reflect"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"swarmboot/internal/farm"
+	"swarmboot/internal/grid"
+)
+
+func ordersIn(updates []farm.Update) (orders []farm.WarmOrder) {
+	for _, update := range updates {
+		orders = append(orders, update.Orders...)
+	}
+	return orders
+}
+
+func TestAnOrderReachesEachHostOnceUntilItExpires(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r, order := New(), farm.WarmOrder{ID: "1"}
+		expect := func(after func(time.Duration) []farm.Update, want int) {
+			t.Helper()
+			if got := ordersIn(after(time.Minute)); len(got) != want {
+				t.Fatalf("got %v, want %d orders", got, want)
+			}
+		}
+		early := listen(t, r)
+		expect(early, 0)
+		r.Warm(order)
+		expect(early, 1)
+		r.Warm(order)
+		expect(early, 0)
+		expect(listen(t, r), 1)
+		time.Sleep(orderLife)
+		expect(listen(t, r), 0)
+
+		for i := range 2 * farm.MaxWarmOrders {
+			r.Warm(farm.WarmOrder{ID: fmt.Sprint(i)})
+		}
+		time.Sleep(time.Second)
+		expect(listen(t, r), farm.MaxWarmOrders)
+	})
+}
+
+func TestProgressCountsOnlyThisOrderAndHostsInService(t *testing.T) {
+	r := New()
+	defer r.Close()
+	done := farm.WarmOutcome{State: farm.WarmDone}
+	for addr, report := range map[string]farm.Report{
+		"done:1":    {Warmed: map[string]farm.WarmOutcome{"new": done}},
+		"earlier:1": {Warmed: map[string]farm.WarmOutcome{"old": done}},
+		"down:1":    {Warmed: map[string]farm.WarmOutcome{"new": done}},
+		"drained:1": {Drain: grid.Drained},
+	} {
+		if err := r.Join(grid.Member{Addr: addr}); err != nil {
+			t.Fatal(err)
+		}
+		r.SetReport(addr, report)
+	}
+	r.Leave("down:1")
+	want := map[string]farm.WarmOutcome{"done:1": done, "earlier:1": {State: farm.WarmPending}, "down:1": {}, "drained:1": {}}
+	if got := r.Warm(farm.WarmOrder{ID: "new"}).Hosts; !reflect.DeepEqual(got, want) {
+		t.Errorf("got %v", got)
+	}
+}

@@ -1,0 +1,39 @@
+package e2e
+
+import (
+	"testing"
+
+	"swarmboot/internal/farm"
+	"swarmboot/internal/keys"
+)
+
+func TestWarmingTheFarmLeavesBootsNoNeedOfAnOrigin(t *testing.T) {
+	t.Parallel()
+	o := newOperator(t, 4).up()
+	image := o.publish("rc", smallImage+"1")
+	o.run("tag rc latest")
+	o.fails("warm typo --farm", 1, "not found")
+	o.fails("warm rc@0 --farm", 2, "not a digest")
+	o.run("keygen --from " + o.Key + " --role " + string(keys.Node) + " --out node.key")
+	o.fails("warm rc --farm --key node.key", 1, "publisher")
+	o.run("warm latest --farm", "warming rc on 4 hosts")
+
+	// A host that cannot hold its share fails the command, and one that is down does not.
+	last := o.Hosts[3]
+	last.Flags = []string{"--cache-size=1MiB"}
+	check(t, last.Only().Restart())
+	o.fails("warm rc --farm --wait", 1, "raise --cache-size")
+	check(t, last.Only().Stop())
+	o.run("warm rc --farm --wait", "rc is warm on 3 hosts", "down or drained: "+last.Addr)
+
+	// Each order is checked afresh, and one origin is enough.
+	last.Flags = nil
+	check(t, o.Hosts.Wipe())
+	check(t, o.Up(t.Context()))
+	check(t, o.Origins[:1].Kill())
+	if result := runJSON[farm.Warming](o, "warm rc --farm --wait"); !result.Done || result.Warm != 4 {
+		t.Errorf("got %+v", result)
+	}
+	check(t, o.Origins.Kill())
+	expect(t, dial(t, o.run("attach rc --vm a")), 0, image)
+}
