@@ -106,7 +106,6 @@ func (a *arena) add(e *entry, size int, now time.Duration) {
 	s.pins.Add(1)
 	s.used, s.entries = now, append(s.entries, e)
 	a.filled += room(size)
-	a.credit += time.Duration(size) * earnedPerMiB >> 20
 }
 
 // drop gives an empty slab's memory back to the system.

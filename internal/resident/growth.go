@@ -11,11 +11,13 @@ import (
 
 // New memory normally costs far less than decoding its contents again, and the set grows to its limit.
 // But in a VM that hands free pages back, or when the kernel must compact to find huge pages, it can cost five times
-// more. So the processor time of each new slab, past breakEven, is charged to a credit that decoding slowly earns.
+// more. So the processor time of each new slab, past breakEven, is charged to a credit that decoding earns: slowly
+// at first, and fast for a piece that has been evicted twice already, since that will probably go on.
 // Without credit the set is a small window that is reused, until the guests are idle and growth delays nobody.
 const (
 	breakEven    = 1600 * time.Microsecond // about what decoding a slab takes
 	earnedPerMiB = 100 * time.Microsecond
+	thrashPerMiB = 4 * time.Millisecond
 	firstCredit  = 120 * time.Millisecond
 	idleAfter    = time.Second
 
@@ -37,6 +39,15 @@ func (s *Set) nextSlab(urgency piece.Urgency, now time.Duration) *slab {
 		return oldest
 	}
 	return nil
+}
+
+// earn needs s.mu.
+func (s *Set) earn(name piece.Name, size int) {
+	rate := earnedPerMiB
+	if evictions, _ := s.evictions.Get(name.Key()); evictions >= 2 {
+		rate = thrashPerMiB
+	}
+	s.arena.credit = min(s.arena.credit+time.Duration(size)*rate>>20, firstCredit)
 }
 
 func (s *Set) idle(now time.Duration) bool { return now-s.lastRead >= idleAfter }

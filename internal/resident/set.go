@@ -48,6 +48,7 @@ type Set struct {
 	lastRead    time.Duration             // by a guest
 	lastCrowded time.Duration             // when a slab was last reused before it was stale
 	expected    recent.Map[piece.Urgency] // by Name.Key
+	evictions   recent.Map[uint8]         // by Name.Key
 	soon        []piece.Name              // expected, and in the cache
 	later       []piece.Name
 	stats       Stats
@@ -80,7 +81,8 @@ func (l Loan) Return() {
 func New(config Config) (*Set, error) {
 	s := &Set{
 		config: config, born: time.Now(), wake: make(chan struct{}, 1), stop: make(chan struct{}), populate: populate,
-		pieces: map[uint64]*entry{}, expected: recent.Map[piece.Urgency]{Limit: maxExpected}, lastRead: never, lastCrowded: never,
+		pieces: map[uint64]*entry{}, expected: recent.Map[piece.Urgency]{Limit: maxExpected}, evictions: recent.Map[uint8]{Limit: maxExpected},
+		lastRead: never, lastCrowded: never,
 	}
 	if err := s.arena.open(config.Max); err != nil {
 		return nil, err
@@ -224,6 +226,7 @@ func (s *Set) place(name piece.Name, size int, urgency piece.Urgency) *entry {
 	e.decoding.Lock()
 	s.arena.add(e, size, now)
 	s.pieces[name.Key()] = e
+	s.earn(name, size)
 	s.stats.Decoded += int64(size)
 	if urgency == piece.Demand {
 		s.stats.Late += int64(size)
@@ -234,7 +237,10 @@ func (s *Set) place(name piece.Name, size int, urgency piece.Urgency) *entry {
 // evict forgets the pieces of a slab that is not pinned. It needs s.mu.
 func (s *Set) evict(victim *slab) {
 	for _, e := range victim.entries {
-		delete(s.pieces, e.name.Key())
+		key := e.name.Key()
+		delete(s.pieces, key)
+		before, _ := s.evictions.Get(key)
+		s.evictions.Set(key, min(before+1, 2))
 	}
 	clear(victim.entries)
 	victim.entries = victim.entries[:0]

@@ -153,6 +153,21 @@ func TestDearMemoryIsReusedUntilTheGuestsAreIdle(t *testing.T) {
 	})
 }
 
+func TestDearMemoryIsBoughtForPiecesThatAreDecodedAgainAndAgain(t *testing.T) {
+	withRig(t, 40, 30*perSlab, 8*time.Millisecond, func(r *rig) {
+		r.read(r.refs)
+		if r.read(r.refs) == 0 {
+			r.t.Fatal("the set grew at once")
+		}
+		for range 4 {
+			r.read(r.refs)
+		}
+		if r.read(r.refs) != 0 {
+			r.t.Fatalf("%+v", r.Stats())
+		}
+	})
+}
+
 func TestExpectedPiecesAreDecodedBeforeTheGuestAsks(t *testing.T) {
 	withRig(t, 8, 90, 0, func(r *rig) {
 		arriving, cached, unexpected := r.refs[:30], r.refs[30:60], r.refs[60:]
