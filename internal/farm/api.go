@@ -136,6 +136,14 @@ type VM struct {
 	WaitPeer    time.Duration `json:"wait_peer_ns"`
 	WaitOrigin  time.Duration `json:"wait_origin_ns"`
 	WaitDisk    time.Duration `json:"wait_disk_ns"`
+	// WaitNode is how long, during the boot, its node was paused or down. No read's time includes that.
+	WaitNode time.Duration `json:"wait_node_ns,omitempty"`
+	// Waiting counts the reads in progress, and WaitingFor is the age of the oldest.
+	Waiting      int           `json:"waiting,omitempty"`
+	WaitingFor   time.Duration `json:"waiting_ns,omitempty"`
+	FailedWrites int64         `json:"failed_writes,omitempty"`
+	Failure      string        `json:"failure,omitempty"` // why the last read or write failed
+	Copy         bool          `json:"copy,omitempty"`    // the whole disk was read in order, which is no boot
 }
 
 // State says in a few words what the disk is doing.
@@ -145,14 +153,26 @@ func (vm VM) State() string {
 		return "refused"
 	case vm.Kept:
 		return "kept"
+	case vm.Failed():
+		return "I/O errors"
+	case vm.Stuck():
+		return "stuck"
 	case vm.Booting:
 		return "booting"
 	case vm.Boot > 0:
 		return "booted in " + vm.Boot.Round(100*time.Millisecond).String()
+	case vm.Copy:
+		return "copied"
 	default:
 		return "attached"
 	}
 }
+
+// Failed reports whether any of the guest's reads or writes has failed.
+func (vm VM) Failed() bool { return vm.FailedReads+vm.FailedWrites > 0 }
+
+// Stuck reports whether a read in progress is already slow.
+func (vm VM) Stuck() bool { return vm.WaitingFor > SlowRead }
 
 // Matches reports whether the disk has this image or tag. Any disk matches "".
 func (vm VM) Matches(image string) bool { return image == "" || image == vm.Image || image == vm.Tag }

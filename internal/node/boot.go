@@ -4,11 +4,12 @@ import (
 	"cmp"
 	"context"
 	"log/slog"
-	"sync/atomic"
+	"sync"
 	"time"
 
 	"swarmboot/internal/base"
 	"swarmboot/internal/farm"
+	"swarmboot/internal/health"
 	"swarmboot/internal/index"
 	"swarmboot/internal/node/records"
 	"swarmboot/internal/prefetch"
@@ -17,33 +18,37 @@ import (
 )
 
 const (
-	defaultQuiet = 5 * time.Second
-	// A guest that has read under earlyPieces, and under one for each 16 MiB of its image, gets earlyQuiets times as long.
-	earlyPieces = 128
-	earlyQuiets = 12
-	handInTime  = 3 * time.Second // the most that silent origins delay a detach
+	handInTime = 3 * time.Second // the most that silent origins delay a detach
+	// maxOutage is how long after its last known progress a boot can go on over a restart of the node.
+	maxOutage = 10 * time.Minute
 )
 
 // boot follows one guest's reads: it steers prefetch by them, times them, and hands in their order.
 type boot struct {
-	record records.VM
-	farm   *farm.Client
-	log    *slog.Logger
-	// id is "" unless the node has seen the disk from its start. Half a boot is no profile, and has no duration.
+	record  records.VM
+	farm    *farm.Client
+	folders *records.VMs
+	pauses  *health.Pauses
+	log     *slog.Logger
+	// id is "" unless the node has seen the disk from its start. Half a boot is no profile.
 	id string
 
+	index *index.Index
 	base  *meteredBase
 	reads *readStats
 	guest *prefetch.Guest // nil for a kept disk
-	since time.Time       // what guest.LastNewPiece returns before any read
-	took  atomic.Int64    // nanoseconds from attach to the last new piece; 0 until the boot goes quiet
+	since time.Time       // when the node began to serve the disk
+
+	mu    sync.Mutex
+	timer bootTimer
 
 	stopWatching func() // returns once watch has
 	release      func()
 }
 
 func (n *Node) newBoot(record records.VM, image farm.Image, fresh bool) *boot {
-	b := &boot{record: record, farm: n.farm, log: n.log, reads: newReadStats(&n.reads), stopWatching: func() {}}
+	b := &boot{record: record, farm: n.farm, folders: n.folders, pauses: &n.pauses, log: n.log,
+		reads: newReadStats(&n.reads), since: time.Now(), stopWatching: func() {}}
 	pace := eager
 	if record.Kept {
 		pace = never
@@ -51,21 +56,30 @@ func (n *Node) newBoot(record records.VM, image farm.Image, fresh bool) *boot {
 		n.placer.Place(prefetch.Release{Name: record.Image, Digest: image.Digest, Size: image.Size})
 	}
 	use := n.images.use(image, pace)
-	b.release = use.release
+	b.release, b.index = use.release, use.index
 	var touched func(index.Entry)
 	if use.prefetch != nil {
 		b.guest = use.prefetch.Guest()
-		touched, b.since = b.guest.Touched, b.guest.LastNewPiece()
+		touched = b.guest.Touched
 	}
 	b.base = &meteredBase{Disk: base.New(n.swarm, n.decoded, use.index, touched)}
+	b.timer = bootTimer{attached: record.Attached, quiet: cmp.Or(n.config.Quiet, defaultQuiet)}
 	if fresh {
 		b.id = profile.NewBootID(time.Now())
+		b.timer.Phase, b.timer.early = records.Reading, int(min(earlyPieces, record.ImageSize>>24))
+	} else {
+		b.timer.Boot = n.folders.LoadBoot(record.Name)
+		if b.timer.before = b.timer.Pieces; b.guest == nil || time.Since(record.Attached.Add(b.timer.Took)) > maxOutage {
+			b.timer.Phase = records.Over
+		}
+	}
+	if start := b.timer; start.Phase != records.Over {
 		ctx, cancel := context.WithCancel(n.ctx)
 		done := make(chan struct{})
 		b.stopWatching = func() { cancel(); <-done }
 		go func() {
 			defer close(done)
-			b.watch(ctx, cmp.Or(n.config.Quiet, defaultQuiet))
+			b.watch(ctx, start.Boot, start.quiet)
 		}()
 	}
 	return b
@@ -79,41 +93,80 @@ func (b *boot) close() {
 	b.release()
 }
 
-// touchedAny reports whether the guest has read any of the image's data.
-func (b *boot) touchedAny() bool { return b.guest.LastNewPiece().After(b.since) }
+func (b *boot) progress() progress {
+	if b.guest == nil {
+		return progress{}
+	}
+	return progress{b.guest.Pieces(), later(b.guest.LastNewPiece(), b.base.lastWait()), later(b.since, b.pauses.Last().To)}
+}
 
-// watch waits for the boot to go quiet, and then hands it in until an origin takes it.
-func (b *boot) watch(ctx context.Context, quiet time.Duration) {
-	for !b.touchedAny() || !b.over(quiet) {
-		if !retry.Sleep(ctx, quiet/5) {
-			return
+func later(a, b time.Time) time.Time {
+	if a.After(b) {
+		return a
+	}
+	return b
+}
+
+// advance brings the timer up to date. A copy of the disk is no boot, and adds nothing to one that came before it.
+func (b *boot) advance(detaching bool) records.Boot {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	was, p := b.timer.Boot, b.progress()
+	b.timer.advance(time.Now(), p)
+	if b.id == "" && p.pieces == 0 && time.Since(p.heard) >= longQuiets*b.timer.quiet {
+		b.timer.Phase = records.Over // the guest had nothing left to read
+	}
+	due := detaching || b.timer.Phase != was.Phase || p.pieces >= profile.SweepPieces
+	if due && p.pieces > 0 && !was.Copy && b.guest.Boot().IsCopy(b.index) {
+		b.timer.Boot = records.Boot{Phase: records.Over, Took: was.Took, Pieces: was.Pieces, Copy: true}
+	}
+	return b.timer.Boot
+}
+
+// watch follows the boot until it is over. At each lull it hands in what is new, until an origin takes it.
+func (b *boot) watch(ctx context.Context, saved records.Boot, quiet time.Duration) {
+	handed, pause, retryAt := 0, quiet, time.Time{}
+	for retry.Sleep(ctx, quiet/5) {
+		now := b.advance(false)
+		if now != saved {
+			if now.Took != saved.Took {
+				b.log.Info("booted", "vm", b.record.Name, "image", b.record.Image, "took", now.Took)
+			}
+			saved = now
+			_ = b.folders.SaveBoot(b.record.Name, now) // only a figure depends on it
+		}
+		owed := now.Pieces
+		if now.Phase == records.Over {
+			owed = b.guest.Pieces()
+		}
+		switch {
+		case b.id == "" || now.Copy || handed >= owed:
+			if now.Phase == records.Over {
+				return
+			}
+		case now.Phase != records.Reading && time.Now().After(retryAt):
+			if order := b.guest.Boot(); b.handIn(ctx, order) {
+				handed = len(order.Offsets)
+			} else {
+				retryAt, pause = time.Now().Add(pause), min(2*pause, 5*time.Minute)
+			}
 		}
 	}
-	took := b.elapsed()
-	b.took.Store(int64(took))
-	b.log.Info("booted", "vm", b.record.Name, "image", b.record.Image, "took", took)
-	for pause := quiet; !b.handIn(ctx, b.guest.Boot()) && retry.Sleep(ctx, pause); {
-		pause = min(2*pause, 5*time.Minute)
-	}
 }
 
-// over reports whether the guest has gone quiet. One that has read little may be in its firmware or boot menu.
-func (b *boot) over(quiet time.Duration) bool {
-	still := time.Since(b.guest.LastNewPiece())
-	if still < quiet || b.base.waitedWithin(quiet) {
-		return false
-	}
-	return still >= earlyQuiets*quiet || int64(len(b.guest.Boot().Offsets)) >= min(earlyPieces, b.record.ImageSize>>24)
-}
-
-// elapsed is the time from attach to the guest's latest progress.
-func (b *boot) elapsed() time.Duration {
-	return max(b.guest.LastNewPiece().Sub(b.record.Attached), b.base.lastWait().Sub(b.record.Attached))
+// fill adds the guest's figures to a report.
+func (b *boot) fill(out *farm.VM) {
+	b.reads.fill(out)
+	b.base.fill(out)
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	out.Boot, out.Booting = b.timer.read(b.progress())
+	out.Copy, out.WaitNode = b.timer.Copy, b.pauses.Between(b.since, b.record.Attached.Add(out.Boot))
 }
 
 // lastHandIn notes the boot as it is now, and returns a call that hands it in, even after close.
 func (b *boot) lastHandIn() func(context.Context) bool {
-	if b == nil || b.id == "" || !b.touchedAny() {
+	if b == nil || b.advance(true).Copy || b.id == "" || b.guest.Pieces() == 0 {
 		return func(context.Context) bool { return false }
 	}
 	order := b.guest.Boot()

@@ -6,7 +6,6 @@ import (
 	"os"
 	"slices"
 	"strings"
-	"time"
 
 	"swarmboot/internal/control"
 	"swarmboot/internal/farm"
@@ -93,15 +92,8 @@ func (n *Node) describe(v *vm) control.Disk {
 func (v *vm) activity() farm.VM {
 	r := v.record
 	out := farm.VM{Name: r.Name, Image: r.Image, Digest: r.Digest, Attached: r.Attached, Kept: r.Kept, Tag: r.Tag, Refused: v.refused != nil}
-	b := v.boot
-	if b == nil {
-		return out
-	}
-	b.reads.fill(&out)
-	b.base.fill(&out)
-	out.Boot = time.Duration(b.took.Load())
-	if b.id != "" && out.Boot == 0 && b.touchedAny() {
-		out.Booting, out.Boot = true, b.elapsed()
+	if v.boot != nil {
+		v.boot.fill(&out)
 	}
 	return out
 }

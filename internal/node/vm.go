@@ -149,7 +149,7 @@ func (n *Node) serve(v *vm, b *boot) (*vm, error) {
 		return nil, err
 	}
 	server := nbd.Serve(listener, nbd.Export{
-		Name: record.Name, Disk: disk, ReadOnly: record.ReadOnly || record.Kept,
+		Name: record.Name, Disk: meteredOverlay{disk, b.reads}, ReadOnly: record.ReadOnly || record.Kept,
 		Admit: v.admit, OnRead: b.reads.add, Budget: n.requests, Log: n.log.With("vm", record.Name),
 	})
 	return &vm{record: record, clients: v.clients, listener: listener, boot: b, disk: disk, server: server}, nil

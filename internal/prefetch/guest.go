@@ -115,6 +115,13 @@ func (g *Guest) Boot() profile.Boot {
 	return profile.Boot{Offsets: slices.Clone(g.offsets)}
 }
 
+// Pieces is the length of Boot.
+func (g *Guest) Pieces() int {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return len(g.offsets)
+}
+
 // LastNewPiece is when the guest last read a piece for the first time, or else when it attached.
 func (g *Guest) LastNewPiece() time.Time {
 	g.mu.Lock()

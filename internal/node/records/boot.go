@@ -1,0 +1,42 @@
+package records
+
+import (
+	"path/filepath"
+	"time"
+
+	"swarmboot/internal/statefile"
+)
+
+const bootFile = "boot.json"
+
+// Phase says whether a boot's time can still grow.
+type Phase string
+
+// A boot's phases.
+const (
+	Reading Phase = "reading"
+	Lull    Phase = "lull" // it counts as done, but may go on
+	Over    Phase = "over"
+)
+
+// Boot is how far a guest's boot has come, so that it is still timed after a restart of the node.
+type Boot struct {
+	Phase  Phase         `json:"phase"`
+	Took   time.Duration `json:"took_ns"` // up to the last lull
+	Pieces int           `json:"pieces"`  // read by then
+	Copy   bool          `json:"copy,omitempty"`
+}
+
+// LoadBoot returns what SaveBoot saved, or else a boot that has had no lull.
+func (s *VMs) LoadBoot(name string) Boot {
+	boot, err := statefile.Read[Boot](s.disk, filepath.Join(s.dir, name, bootFile), version)
+	if err != nil {
+		return Boot{Phase: Reading}
+	}
+	return boot
+}
+
+// SaveBoot may overlap with any call but the VM's Remove.
+func (s *VMs) SaveBoot(name string, boot Boot) error {
+	return statefile.Write(s.disk, filepath.Join(s.dir, name, bootFile), version, boot)
+}
