@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -118,6 +119,28 @@ func TestTheFirstReleasesHoldsLastUntilTheirHostsReturn(t *testing.T) {
 	expect()
 	r.Succeed("b:1")
 	expect("remembered")
+}
+
+func TestARemovalDuringGCsMeetingWaitsForTheNextGC(t *testing.T) {
+	var a, b *Replica
+	open := func(run string, peers ...string) *Replica {
+		disk := emptyDisk(1)
+		disk.records["rc"] = store.Record{Name: "rc", Digest: piece.Name{1}, Seq: 1}
+		r, err := Open(Config{Run: run, Peers: peers, FS: disk.files, Dir: "/", Shelf: disk, Log: quiet,
+			Call: func(_ context.Context, _ string, request Exchange) (Exchange, error) {
+				reply, err := b.Serve(request)
+				_, attachErr := b.Resolve("rc", &Caller{"host", Statement{Version: 1, Addr: "h:1"}})
+				return reply, errors.Join(err, attachErr, a.commit(a.removal([]string{"rc"})))
+			}})
+		if err != nil {
+			t.Fatal(err)
+		}
+		return r
+	}
+	a, b = open("a", "b:1"), open("b")
+	if plan, _, err := a.Collectable(always, Quorum{Runs: map[string]string{"b:1": "b"}}, nil); err != nil || len(plan.Free) > 0 {
+		t.Errorf("gc would free %v (%v)", plan.Free, err)
+	}
 }
 
 func TestAHostReleasesOnlyWhatItHasSaved(t *testing.T) {

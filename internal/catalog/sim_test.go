@@ -26,7 +26,7 @@ var (
 )
 
 const (
-	simSteps = 900
+	simSteps = 1200
 	never    = math.MaxInt
 	desk     = "desk" // where the operator sits
 	theTag   = "latest"
@@ -98,7 +98,7 @@ type tagHistory struct {
 }
 
 func newSim(seed uint64) *sim {
-	s := &sim{world: world{Rand: rand.New(rand.NewPCG(seed, 0)), cuts: map[[2]string]bool{}}, lone: seed%2 == 0, judged: map[string]int{}}
+	s := &sim{world: world{Rand: rand.New(rand.NewPCG(seed, 0)), cuts: map[[2]string]bool{}, calm: 10 << (seed % 3 * 2)}, lone: seed%2 == 0, judged: map[string]int{}}
 	addresses := []string{"a:1", "b:1", "c:1"}[:2+seed%7/6]
 	for _, addr := range addresses {
 		o := &simOrigin{addr: addr, peers: addresses, disk: emptyDisk(seed), unknew: map[string]bool{}}
@@ -134,12 +134,14 @@ func (s *sim) run() {
 		action func()
 	}{
 		{8, s.publish}, {4, s.remove}, {2, s.retire}, {8, s.collect}, {4, s.tag}, {12, s.attach}, {3, s.detach},
-		{8, s.chores}, {12, s.checkIn}, {8, s.mend}, {3, s.failOrigin}, {3, s.failHost}, {3, s.cut}, {2, s.race}, {2, s.split}, {2, s.restore},
+		{8, s.chores}, {12, s.checkIn}, {8, s.mend}, {3, s.failOrigin}, {3, s.failHost}, {3, s.cut}, {2, s.race}, {3, s.cleanUp}, {2, s.split}, {2, s.restore},
 	} {
-		deck = append(deck, slices.Repeat([]func(){card.action}, 1+s.IntN(2*card.weight))...)
+		if card.weight > 4 || s.IntN(2) == 0 { // a seed with few kinds of fault gets further with each
+			deck = append(deck, slices.Repeat([]func(){card.action}, 1+s.IntN(2*card.weight))...)
+		}
 	}
 	for crowd := 1 + s.IntN(5); s.now < simSteps && s.violation == ""; s.step() {
-		if len(s.tasks) == 0 || len(s.tasks) < crowd && s.IntN(2) == 0 {
+		if awake := len(s.awake()); awake == 0 || awake < crowd && s.IntN(2) == 0 {
 			s.spawn(pick(&s.world, deck))
 		}
 	}
@@ -189,10 +191,14 @@ func (s *sim) publish() {
 	if s.IntN(3) == 0 {
 		s.newName()
 	}
-	n, began := s.names[max(0, len(s.names)-1-s.IntN(2))], s.now
+	s.publishAs(s.names[max(0, len(s.names)-1-s.IntN(2))], s.least())
+}
+
+func (s *sim) publishAs(n *nameHistory, least int) {
+	began := s.now
 	record := store.Record{Name: n.name, Digest: piece.Name{1, byte(len(s.names) + s.IntN(2))}}
 	n.began = min(n.began, began)
-	q, reached, ok := s.convene(s.least())
+	q, reached, ok := s.convene(least)
 	if !ok {
 		return
 	}
@@ -213,7 +219,10 @@ func (s *sim) publish() {
 		if errors.Is(err, store.ErrTaken) {
 			s.judged["refused as taken"]++
 		} else if errors.Is(err, ErrDisputed) {
-			s.judged["disputes"]++
+			// A lost disk may have had the only record of a decision that is still on its way to the others.
+			if s.judged["disputes"]++; !s.lone && s.lastLoss <= n.began {
+				s.violate("two publishers both bound %s", n.name)
+			}
 		}
 		if err != nil {
 			return
@@ -226,8 +235,9 @@ func (s *sim) publish() {
 	}
 }
 
-func (s *sim) remove() {
-	n := s.recentName()
+func (s *sim) remove() { s.removeName(s.recentName()) }
+
+func (s *sim) removeName(n *nameHistory) {
 	if q, _, ok := s.convene(0); ok {
 		_, err := ask(&s.world, desk, pick(&s.world, s.origins), func(r *Replica) ([]Listing, error) { return r.Remove(always, q, []string{n.name}) })
 		if s.note("rm %s: %v", n.name, err); err == nil {
@@ -297,9 +307,11 @@ func (s *sim) free(o *simOrigin, name string) {
 	}
 }
 
-func (s *sim) tag() {
+func (s *sim) tag() { s.moveTag(s.least()) }
+
+func (s *sim) moveTag(least int) {
 	move := &tagHistory{image: s.recentName().name, start: s.now, end: never}
-	q, reached, ok := s.convene(s.least())
+	q, reached, ok := s.convene(least)
 	if !ok {
 		return
 	}
@@ -325,8 +337,11 @@ func (s *sim) checkTag(image string, began int, sure bool) {
 }
 
 func (s *sim) attach() {
-	h, name, began := pick(&s.world, s.hosts), pick(&s.world, []string{theTag, s.recentName().name, s.recentName().name}), s.now
-	ledger, f := h.Ledger, h.folder
+	s.attachOn(pick(&s.world, s.hosts), pick(&s.world, []string{theTag, s.recentName().name, s.recentName().name}))
+}
+
+func (s *sim) attachOn(h *simHost, name string) {
+	ledger, f, began := h.Ledger, h.folder, s.now
 	if ledger == nil {
 		return
 	}
@@ -359,12 +374,17 @@ func (s *sim) attach() {
 		return
 	}
 	defer ledger.Drop(record.Digest)
-	if s.yield(); h.Ledger != ledger {
+	for range 4 { // making a disk takes a while
+		s.yield()
+	}
+	if h.Ledger != ledger {
 		return
 	}
 	s.note("%s %s %s as %s", h.name, how, name, record.Name)
 	s.judged[how]++
-	f.vms = append(f.vms, record)
+	if f.vms = append(f.vms, record); s.IntN(2) == 0 {
+		_ = ledger.Save()
+	}
 	if s.means(record, h.name); name == theTag {
 		s.checkTag(record.Name, began, sure)
 	}
@@ -389,7 +409,7 @@ func (s *sim) checkIn() { s.checkInAt(pick(&s.world, s.hosts), pick(&s.world, s.
 
 // checkInAt is a short visit: the host speaks, hears of removals, and speaks again.
 func (s *sim) checkInAt(h *simHost, o *simOrigin) {
-	ledger := h.Ledger
+	ledger, diskHangs := h.Ledger, s.IntN(3) == 0
 	for range 2 {
 		if ledger == nil || h.Ledger != ledger {
 			return
@@ -406,7 +426,7 @@ func (s *sim) checkInAt(h *simHost, o *simOrigin) {
 			return
 		}
 		ledger.Pass(version)
-		if ledger.Doom(o.addr, doomed); s.IntN(4) > 0 {
+		if ledger.Doom(o.addr, doomed); !diskHangs {
 			_ = ledger.Save()
 		}
 	}
@@ -420,7 +440,13 @@ func (s *sim) chores() {
 		return
 	}
 	for _, addr := range r.Addresses() {
-		_, _ = r.Sync(always, addr)
+		had := r.since(0).Names
+		reply, err := r.Sync(always, addr)
+		for _, other := range s.origins {
+			if err == nil && other.Replica != nil && other.Run == reply.Run && len(other.names.news(had)) > 0 {
+				s.violate("%s lacks what %s has just passed on", other.addr, o.addr)
+			}
+		}
 	}
 	if o.Replica == r && r.SaveHosts() == nil && len(r.Unmet()) == 0 && r.Origins() == len(s.origins) {
 		o.behind = false
@@ -518,37 +544,80 @@ func (s *sim) confine(to *simOrigin, machines ...string) {
 	}
 }
 
-// The three stories below are too rare by chance. Other tasks and faults go on during them.
+// The stories below are too rare by chance. Other tasks and faults go on during them.
 
 func (s *sim) race() {
-	s.spawn(s.attach)
 	s.spawn(s.publish)
-	s.spawn(s.publish)
-	if s.remove(); s.IntN(2) == 0 {
-		s.collect()
+	s.publish()
+}
+
+// cleanUp removes and collects an image at once, with attaches and perhaps a power cut at each stage.
+func (s *sim) cleanUp() {
+	n, h := s.names[len(s.names)-1], pick(&s.world, s.hosts)
+	attach := func() { s.attachOn(h, n.name) }
+	speak := func() {
+		for _, h := range s.hosts {
+			s.checkInAt(h, pick(&s.world, s.origins))
+		}
+	}
+	remove := func() { s.spawn(s.collect); s.removeName(n) }
+	for _, stage := range []func(){speak, attach, remove, speak, s.collect, s.collect} {
+		switch stage(); s.IntN(8) {
+		case 0:
+			s.spawn(attach)
+		case 3, 4:
+			h.folder.vms = nil
+		case 1:
+			s.note("%s restarts", h.name)
+			h.crash()
+			s.boot(h)
+			if record, err := h.Recall(n.name); err == nil && s.history(n.name).freed && h.folder.late[n.name] == nil {
+				s.violate("%s would attach %s from memory, after it was freed", h.name, record.Name)
+			}
+		case 2:
+			s.note("the origins restart, and %s is cut off", h.name)
+			for _, o := range s.origins {
+				o.crash()
+				s.start(o)
+				s.cuts[[2]string{h.name, o.addr}] = true
+			}
+			s.spawn(attach)
+		}
 	}
 }
 
 // split has the operator work on each side of a partition.
 func (s *sim) split() {
-	work := pick(&s.world, []func(){s.publish, s.tag})
+	if !s.lone {
+		return
+	}
+	s.newName()
+	n := s.names[len(s.names)-1]
 	for _, o := range s.origins {
 		s.confine(o, desk)
-		work()
+		s.publishAs(n, 1)
+		for range s.IntN(3) {
+			s.moveTag(1)
+		}
 		s.attach()
 	}
 	clear(s.cuts)
+	s.chores()
+	s.attach()
 }
 
-// restore brings back a disk from before a removal, where hosts can reach no other.
+// restore brings back a disk from before some changes, where nobody can reach another.
 func (s *sim) restore() {
 	o := pick(&s.world, s.origins)
 	backup := o.disk.afterPowerLoss()
-	s.remove()
+	n := s.recentName()
+	s.removeName(n)
+	s.moveTag(0)
 	s.loseDisk(o, backup)
-	s.confine(o, "host0", "host1", "host2")
-	s.attach()
-	s.attach()
+	s.confine(o, desk, "host0", "host1", "host2")
+	s.attachOn(pick(&s.world, s.hosts), n.name)
+	s.attachOn(pick(&s.world, s.hosts), theTag)
+	s.publishAs(n, s.least())
 	clear(s.cuts)
 }
 

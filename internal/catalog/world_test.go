@@ -29,39 +29,55 @@ type world struct {
 	*rand.Rand
 	now     int
 	trace   []string
-	tasks   []func() (struct{}, bool)
+	tasks   []*task
 	yield   func() // of the running task
 	origins []*simOrigin
 	hosts   []*simHost
 	cuts    map[[2]string]bool // from, to
 	serial  int
+	calm    int // one step in this many stalls its task
+}
+
+type task struct {
+	next func() (struct{}, bool)
+	wake int // it is stalled until then
 }
 
 func (w *world) note(format string, args ...any) {
 	w.trace = append(w.trace, fmt.Sprint(w.now, " ")+fmt.Sprintf(format, args...))
 }
 
-func (w *world) spawn(task func()) {
+func (w *world) spawn(work func()) {
 	next, _ := iter.Pull(func(yield func(struct{}) bool) {
 		var giveWay func()
 		giveWay = func() { yield(struct{}{}); w.yield = giveWay }
 		w.yield = giveWay
-		task()
+		work()
 	})
-	w.tasks = append(w.tasks, next)
+	w.tasks = append(w.tasks, &task{next: next})
 }
 
-// step lets one task go on. Young tasks are likelier, so that a few messages are very late.
+func (w *world) awake() []*task {
+	return slices.DeleteFunc(slices.Clone(w.tasks), func(t *task) bool { return t.wake > w.now })
+}
+
+// step lets one task go on. Now and then one stalls for as long as several whole commands take.
 func (w *world) step() {
 	w.now++
-	i := max(w.IntN(len(w.tasks)), w.IntN(len(w.tasks)))
-	if _, more := w.tasks[i](); !more {
-		w.tasks = slices.Delete(w.tasks, i, i+1)
+	awake := w.awake()
+	if len(awake) == 0 {
+		return
+	}
+	t := pick(w, awake)
+	if _, more := t.next(); !more {
+		w.tasks = slices.DeleteFunc(w.tasks, func(other *task) bool { return other == t })
+	} else if w.IntN(w.calm) == 0 {
+		t.wake = w.now + w.IntN(200)
 	}
 }
 
-func (w *world) finish(task func()) {
-	for w.spawn(task); len(w.tasks) > 0; {
+func (w *world) finish(work func()) {
+	for w.spawn(work); len(w.tasks) > 0; {
 		w.step()
 	}
 }
