@@ -81,6 +81,13 @@ func (r *Replica) Check(ctx context.Context, q Quorum) error {
 // meet syncs with every member, and checks that those who answer are enough for a command.
 func (r *Replica) meet(ctx context.Context, q Quorum, deciding bool) (meeting, error) {
 	m := meeting{runs: map[string]string{"": r.Run}, silent: map[string]error{}, damage: r.damage()}
+	r.mu.RLock()
+	for _, addr := range r.others() {
+		if run, named := q.Runs[addr]; q.Min > 0 && named && run == "" && r.failing[addr] != nil {
+			m.silent[addr] = r.failing[addr] // the command has already waited for it
+		}
+	}
+	r.mu.RUnlock()
 	for {
 		// An exchange may bring more members.
 		addresses := slices.DeleteFunc(r.Others(), func(addr string) bool { return m.runs[addr] != "" || m.silent[addr] != nil })

@@ -46,10 +46,15 @@ func (r *Replica) Serve(request Exchange) (Exchange, error) {
 
 // Sync returns once the origin at an address has all that this one had, and this one all that it has.
 // Its last reply comes back without the facts.
-func (r *Replica) Sync(ctx context.Context, addr string) (Exchange, error) {
+func (r *Replica) Sync(ctx context.Context, addr string) (_ Exchange, err error) {
 	r.mu.RLock()
 	p := r.peers[addr]
 	r.mu.RUnlock()
+	defer func() {
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		r.failing[addr] = err
+	}()
 	for range 3 {
 		own := r.since(p.sent)
 		reply, err := r.Call(ctx, addr, Exchange{Facts: own.Facts, Run: p.run, Change: p.got})

@@ -61,11 +61,12 @@ type Replica struct {
 	held    map[string]store.Record // the shelf's records, by name
 	saved   table[Host]             // as on disk
 	peers   map[string]peer         // by address: those that have answered since the start
+	failing map[string]error        // by address: how the latest Sync ended
 }
 
 // Open reads a replica. It writes nothing, unless a file is damaged.
 func Open(config Config) (*Replica, error) {
-	r := &Replica{Config: config, changed: make(chan struct{}), peers: map[string]peer{}}
+	r := &Replica{Config: config, changed: make(chan struct{}), peers: map[string]peer{}, failing: map[string]error{}}
 	main, mainErr := read[Facts](r, mainFile)
 	hosts, hostsErr := read[map[string]Host](r, hostsFile)
 	first, firstErr := r.readFirstRelease()

@@ -82,7 +82,9 @@ func explainSpares(w io.Writer, spares []catalog.Spare) {
 		if !s.InUse && up[s.ID] {
 			why = "stays for hosts that cannot vouch for their disks (see `swarmboot vms` and the log there):"
 		} else if !s.InUse {
-			why, host = "stays for hosts that are down, until they return or you run `swarmboot forget` on them:", s.Host+" ("+s.ID+")"
+			if why = "stays for hosts that are down, until they return or you run `swarmboot forget` on them:"; s.ID != s.Host {
+				host += " (" + s.ID + ")"
+			}
 		}
 		line := fmt.Sprintf("the data of the removed image %s %s", s.Image, why)
 		hosts[line] = append(hosts[line], host)
