@@ -1,5 +1,7 @@
 # Origins that agree without a leader
 
+[One catalogue](catalogue.md) later replaced the claims, witnesses and holds below.
+
 ## The problem
 
 A name is bound to one digest for good, a removed name never returns, and `gc` spares what a VM stands on. There are

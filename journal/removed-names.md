@@ -17,4 +17,4 @@ Reading the code showed a second way: with one origin silent, the lookup timed o
 None of these was timed; they were chosen by what they guarantee. A host drops a name from its report only once the removal
 is on its disk, so a restart cannot bring back an image that `gc` has freed. Reports go every second, so attaching from
 memory is limited to 16 images: 1 KB a report, where all 256 known ones would take 17 KB. The cost is that a dead host keeps
-up to 16 removed images on the origins until `forget`. [origins.md](../docs/origins.md#what-can-still-go-wrong) lists what is left.
+up to 16 removed images on the origins until `forget`. [One catalogue](catalogue.md) later replaced this.

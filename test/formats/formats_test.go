@@ -44,18 +44,29 @@ func scratch(t *testing.T) string {
 	return dir
 }
 
-// start runs an origin and a node on a fixture's files.
-func start(t *testing.T, dir string) (n *node.Node, operator *farm.Client, stop func()) {
-	log, ring := slog.New(slog.NewTextHandler(t.Output(), nil)), must(keys.Load(filepath.Join(dir, "test-only.key")))
-	o := must(origin.Start(origin.Config{Store: filepath.Join(dir, "store"), Listener: must(net.Listen("tcp", "127.0.0.1:0")), Keys: ring, Log: log}))
-	n = must(node.Start(node.Config{Data: filepath.Join(dir, "node"), Listen: "127.0.0.1:0", Origins: []string{o.Addr()},
-		Keys: ring, CacheLimit: 64 << 20, Log: log}))
+// startOrigin runs an origin on a fixture's store.
+func startOrigin(t *testing.T, dir string) (operator *farm.Client, ring *keys.Ring, stop func()) {
+	ring = must(keys.Load(filepath.Join(dir, "test-only.key")))
+	o := must(origin.Start(origin.Config{Store: filepath.Join(dir, "store"), Listener: must(net.Listen("tcp", "127.0.0.1:0")), Keys: ring, Log: logTo(t)}))
 	operator = must(farm.NewClient([]string{o.Addr()}, ring, keys.Publisher))
-	return n, operator, func() {
+	return operator, ring, func() {
 		operator.Close()
-		check(errors.Join(n.Close(), o.Close()))
+		check(o.Close())
 	}
 }
+
+// start runs an origin and a node on a fixture's files.
+func start(t *testing.T, dir string) (n *node.Node, operator *farm.Client, stop func()) {
+	operator, ring, stopOrigin := startOrigin(t, dir)
+	n = must(node.Start(node.Config{Data: filepath.Join(dir, "node"), Listen: "127.0.0.1:0", Origins: operator.Origins(),
+		Keys: ring, CacheLimit: 64 << 20, Log: logTo(t)}))
+	return n, operator, func() {
+		check(n.Close())
+		stopOrigin()
+	}
+}
+
+func logTo(t *testing.T) *slog.Logger { return slog.New(slog.NewTextHandler(t.Output(), nil)) }
 
 func read(t *testing.T, disk control.Disk) []byte {
 	client := must(nbd.Dial(t.Context(), disk.URI))
@@ -103,12 +114,23 @@ func TestEveryEarlierVersionsFilesOpen(t *testing.T) {
 			if image := must(operator.Resolve(t.Context(), catalog.Ref{Name: "rc"})); image.Plan == (piece.Ref{}) {
 				t.Error("the stored boot gave no plan")
 			}
-			// A VM stands on the removed image. Holds that could not be read would stop gc.
-			for _, report := range must(operator.Collect(t.Context(), farm.Retention{})).Origins {
-				if len(report.Spared) != 1 {
-					t.Errorf("gc did %+v", report)
-				}
+			if version.Name() != "1" && must(operator.Resolve(t.Context(), catalog.Ref{Name: "latest"})).Name != "rc" {
+				t.Error("the tag has moved")
 			}
 		})
+	}
+}
+
+// A VM stands on the removed image, and only the origin's files say so.
+func TestEveryEarlierVersionsHostsKeepTheirImages(t *testing.T) {
+	for _, version := range must(os.ReadDir("testdata")) {
+		dir := scratch(t)
+		check(os.CopyFS(dir, os.DirFS(filepath.Join("testdata", version.Name()))))
+		operator, _, stop := startOrigin(t, dir)
+		report := must(operator.Collect(t.Context(), farm.Retention{})).Origins[operator.Origins()[0]]
+		if len(report.Spared) != 1 || len(report.SparedFor) != 1 || !report.SparedFor[0].InUse {
+			t.Errorf("%s: gc did %+v", version.Name(), report)
+		}
+		stop()
 	}
 }

@@ -11,13 +11,12 @@ import (
 	"slices"
 	"testing"
 
+	"swarmboot/internal/catalog"
 	"swarmboot/internal/control"
 	"swarmboot/internal/keys"
 	"swarmboot/internal/nbd"
 	"swarmboot/internal/piece"
 	"swarmboot/internal/publish"
-	"swarmboot/internal/store"
-	"swarmboot/internal/vfs"
 )
 
 var newFixture = flag.String("write", "", "add a fixture of this name to testdata")
@@ -47,7 +46,7 @@ func TestWriteFixture(t *testing.T) {
 		c.Store = filepath.Join(dir, "store")
 		must(publish.Run(t.Context(), c))
 	}
-	n, _, stop := start(t, dir)
+	n, operator, stop := start(t, dir)
 	read(t, must(n.Attach(t.Context(), control.Attach{VM: "booted", Image: "rc"})))
 	must(n.Detach(t.Context(), control.Detach{VM: "booted"}))
 	must(n.Attach(t.Context(), control.Attach{VM: "holder", Image: "old"}))
@@ -60,9 +59,10 @@ func TestWriteFixture(t *testing.T) {
 	}
 	clear(written[1024:8192])
 	check(errors.Join(client.Zero(1024, 8192-1024), client.Flush(), client.Close()))
+	must(operator.Tag(t.Context(), catalog.Tagging{Tag: "latest", Image: catalog.Ref{Name: "rc"}}, 0))
+	must(operator.Remove(t.Context(), []string{"old"}))
 	stop()
-	st := must(store.Open(vfs.OS, filepath.Join(dir, "store")))
-	check(errors.Join(st.Remove("old"), st.Close()))
+	check(os.RemoveAll(filepath.Join(dir, "store", "reserve")))
 
 	for _, name := range []string{"cache", "nbd", "lock", "control.sock", "roster.json"} {
 		check(os.RemoveAll(filepath.Join(dir, "node", name)))
