@@ -90,7 +90,7 @@ an origin. 20,000 seeds passed, with 190,000 attaches, 47,000 images freed and 2
     go test ./internal/catalog -v -seeds 20000
 
 The first version passed 6,000 seeds, and that meant little: of 14 bugs planted by hand with `go build -overlay`, six survived 2,000
-seeds. Tasks took turns too evenly for an attach to outlast a removal and a collection. Long stalls caught four of those but starved
+seeds. Tasks took turns too evenly for an attach to outlast a removal and a collection. Long stalls caught four of those, but starved
 the lone changes, and three other bugs got through. Leaving kinds of fault out of each seed, and scripting four openings, brought it to 13:
 
 | Planted bug | First seed reported |
