@@ -40,7 +40,8 @@ type Swarm interface {
 type Config struct {
 	Swarm Swarm
 	// Decode, if set, hears of the pieces that guests will probably read, so that it can have them ready.
-	Decode func(refs []piece.Ref, u piece.Urgency)
+	// It returns those that must first be fetched.
+	Decode func(refs []piece.Ref, u piece.Urgency) []piece.Ref
 	Index  *index.Index
 	// Plan is the plan's head, or zero if there is none.
 	Plan piece.Ref
@@ -77,7 +78,7 @@ type Image struct {
 func New(c Config) *Image {
 	c.Log = cmp.Or(c.Log, slog.Default())
 	if c.Decode == nil {
-		c.Decode = func([]piece.Ref, piece.Urgency) {}
+		c.Decode = func(refs []piece.Ref, _ piece.Urgency) []piece.Ref { return refs }
 	}
 	ctx, stop := context.WithCancel(context.Background())
 	m := &Image{Config: c, tag: tags.Add(1), stop: stop, planned: make(chan struct{}), inUse: make(chan struct{}, 1)}
@@ -101,8 +102,9 @@ func (m *Image) Close() {
 
 // prepare has pieces fetched and decoded.
 func (m *Image) prepare(tag uint64, refs []piece.Ref, u piece.Urgency) {
-	m.Decode(refs, u)
-	m.Swarm.Prefetch(tag, refs, u)
+	if missing := m.Decode(refs, u); len(missing) > 0 {
+		m.Swarm.Prefetch(tag, missing, u)
+	}
 }
 
 // lead is how far, in stored bytes, prefetch may run ahead of a guest.

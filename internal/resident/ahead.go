@@ -13,26 +13,34 @@ const (
 
 // Expect says that guests will probably read these pieces, in this order. Each is decoded when it arrives or,
 // if the cache has it, in the background. A piece that is wanted Soon takes the place of others; a Bulk one needs room.
-func (s *Set) Expect(refs []piece.Ref, urgency piece.Urgency) {
+// It returns the pieces that have yet to arrive.
+func (s *Set) Expect(refs []piece.Ref, urgency piece.Urgency) (missing []piece.Ref) {
+	var cached []piece.Name
 	for batch := range slices.Chunk(refs, 128) { // guests get the lock in between
-		var buf [128]piece.Name
-		absent := s.markExpected(buf[:0], batch, urgency)
-		cached := slices.DeleteFunc(absent, func(name piece.Name) bool { return !s.config.Has(name) })
-		if len(cached) > 0 {
-			s.enqueue(cached, urgency)
-		}
+		missing = s.markExpected(missing, batch, urgency)
 	}
+	missing = slices.DeleteFunc(missing, func(ref piece.Ref) bool {
+		has := s.config.Has(ref.Name)
+		if has {
+			cached = append(cached, ref.Name)
+		}
+		return has
+	})
+	if len(cached) > 0 {
+		s.enqueue(cached, urgency)
+	}
+	return missing
 }
 
 // markExpected appends the pieces that the set lacks.
-func (s *Set) markExpected(absent []piece.Name, refs []piece.Ref, urgency piece.Urgency) []piece.Name {
+func (s *Set) markExpected(absent, refs []piece.Ref, urgency piece.Urgency) []piece.Ref {
 	now := s.now()
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for i := range refs {
 		if name := refs[i].Name; s.use(name, now) == nil {
 			s.expected.Set(name.Key(), urgency)
-			absent = append(absent, name)
+			absent = append(absent, refs[i])
 		}
 	}
 	return absent

@@ -171,11 +171,15 @@ func TestDearMemoryIsBoughtForPiecesThatAreDecodedAgainAndAgain(t *testing.T) {
 func TestExpectedPiecesAreDecodedBeforeTheGuestAsks(t *testing.T) {
 	withRig(t, 8, 90, 0, func(r *rig) {
 		arriving, cached, unexpected := r.refs[:30], r.refs[30:60], r.refs[60:]
-		r.Expect(arriving, piece.Bulk)
+		if missing := r.Expect(arriving, piece.Bulk); len(missing) != len(arriving) {
+			r.t.Fatalf("%d pieces are said to be missing", len(missing))
+		}
 		r.arrive(arriving)
 		r.arrive(unexpected)
 		r.cached.Store(true)
-		r.Expect(cached, piece.Soon)
+		if missing := r.Expect(r.refs[:60], piece.Soon); len(missing) != 0 {
+			r.t.Fatalf("%d pieces are said to be missing", len(missing))
+		}
 		if a, c, u := r.read(arriving), r.read(cached), r.read(unexpected); a != 0 || c != 0 || u != 30 {
 			r.t.Fatalf("late: %d that arrived, %d from the cache, %d unexpected", a, c, u)
 		}
