@@ -20,7 +20,7 @@ const Guess uint64 = 1 << 63
 // Guest is a VM, as a Source sees it. Demand is shared fairly between guests.
 type Guest struct {
 	ID uint32 // unique on this host, and never 0
-	// The nanoseconds that its reads have waited, by who supplied the piece.
+	// The nanoseconds that its reads have waited, by who held the piece up.
 	// A wait that nobody ended counts against the origins.
 	WaitPeer, WaitOrigin, WaitDisk atomic.Int64
 }

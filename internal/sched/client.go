@@ -13,7 +13,8 @@ type Client interface {
 	Addr() string
 	Send(m *wire.Message)
 	// Upload queues a piece that was asked for some time ago; nil data means the stored copy.
-	Upload(ref piece.Ref, urgency piece.Urgency, guest wire.Guest, data []byte, ago time.Duration)
+	// Of that time, forOrigin went on waiting for an origin.
+	Upload(ref piece.Ref, urgency piece.Urgency, guest wire.Guest, data []byte, ago, forOrigin time.Duration)
 }
 
 func refuse(c Client, name piece.Name, holder string) {

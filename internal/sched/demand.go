@@ -17,7 +17,8 @@ const queued = piece.Urgency(piece.Urgencies)
 
 // Reader is someone on this host who waits for a piece. Its methods never block.
 type Reader interface {
-	Deliver(data []byte, fromOrigin bool)
+	// Deliver says how long the piece was held up by an origin, on this host or on its way here.
+	Deliver(data []byte, forOrigin time.Duration)
 	// Fail says that Config.Patience has run out.
 	Fail()
 }

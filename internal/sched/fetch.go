@@ -1,6 +1,7 @@
 package sched
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -138,12 +139,16 @@ func (s *Scheduler) arrived(p *peer, m *wire.Message) {
 		f.dropAsk(p)
 	}
 	s.world.Keep(m.Name, m.Data, s.reason(f), len(f.readers)+len(f.waiters) > 0)
+	forOrigin := m.Origin
+	if p.origin {
+		forOrigin = math.MaxInt64 // all of any wait
+	}
 	for _, r := range f.readers {
-		r.Deliver(m.Data, p.origin)
+		r.Deliver(m.Data, forOrigin)
 	}
 	for _, w := range f.waiters {
 		s.release(w.client)
-		w.client.Upload(f.ref, w.urgency, w.guest, m.Data, s.now-w.since)
+		w.client.Upload(f.ref, w.urgency, w.guest, m.Data, s.now-w.since, min(forOrigin, s.now-w.since))
 	}
 	share, lane := f.share, f.lane
 	if s.finish(f); share != nil {

@@ -52,5 +52,5 @@ func (o *Origin) serve(c Client, m *wire.Message) {
 		return
 	}
 	o.sentTo.Set(m.Name.Key(), o.ids[c])
-	c.Upload(m.Ref(), m.Urgency, m.Guest, nil, 0)
+	c.Upload(m.Ref(), m.Urgency, m.Guest, nil, 0, 0)
 }

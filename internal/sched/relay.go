@@ -66,7 +66,7 @@ func (s *Scheduler) serve(c Client, m *wire.Message) {
 		s.needed(c, m.Ref())
 	}
 	if s.world.Has(m.Name) {
-		c.Upload(m.Ref(), m.Urgency, m.Guest, nil, 0)
+		c.Upload(m.Ref(), m.Urgency, m.Guest, nil, 0, 0)
 		return
 	}
 	if _, i := s.waiterOf(c, m.Name); i >= 0 {

@@ -218,7 +218,7 @@ func (a *actor) settle(name piece.Name) (owed bool) {
 
 func (a *actor) Addr() string { return a.addr }
 
-func (a *actor) Upload(ref piece.Ref, urgency piece.Urgency, guest wire.Guest, _ []byte, _ time.Duration) {
+func (a *actor) Upload(ref piece.Ref, urgency piece.Urgency, guest wire.Guest, _ []byte, _, _ time.Duration) {
 	if a.shown["guests"] {
 		a.note(ref.Name, "send to %s (%s, guest %s)", a.addr, urgencies[urgency], a.guest(guest))
 	} else {
@@ -244,5 +244,5 @@ type read struct {
 	name piece.Name
 }
 
-func (r read) Deliver([]byte, bool) { r.note(r.name, "deliver") }
-func (r read) Fail()                { r.note(r.name, "fail") }
+func (r read) Deliver([]byte, time.Duration) { r.note(r.name, "deliver") }
+func (r read) Fail()                         { r.note(r.name, "fail") }

@@ -109,14 +109,14 @@ func (g *guest) ask() {
 	if len(g.read.Later) > 0 {
 		h.sched.Prefetch(piece.Guess, g.read.Later, piece.Bulk)
 	}
-	g.Deliver(nil, false)
+	g.Deliver(nil, 0)
 }
 
 // Fail is never called: a simulated host has no end of patience.
 func (g *guest) Fail() {}
 
 // Deliver counts off one piece of the read in hand.
-func (g *guest) Deliver([]byte, bool) {
+func (g *guest) Deliver([]byte, time.Duration) {
 	if g.missing--; g.missing > 0 {
 		return
 	}

@@ -170,7 +170,7 @@ func (c *conn) answer(m wire.Message) time.Duration {
 	})
 }
 
-func (c *conn) Upload(ref piece.Ref, urgency piece.Urgency, guest wire.Guest, _ []byte, ago time.Duration) {
+func (c *conn) Upload(ref piece.Ref, urgency piece.Urgency, guest wire.Guest, _ []byte, ago, _ time.Duration) {
 	if !c.queue.Push(upload.Item{Ref: ref, Urgency: urgency, Guest: guest, Asked: c.server().farm.now - ago}) {
 		c.Send(&wire.Message{Kind: wire.Refuse, Name: ref.Name})
 	}

@@ -192,3 +192,29 @@ func TestBadFramesEndOnlyTheirLink(t *testing.T) {
 	}
 	f.readAll(hosts)
 }
+
+func TestAWaitForARelayThatWaitsForAnOriginIsTheOrigins(t *testing.T) {
+	const slow = 100 * time.Millisecond // so that nobody hedges
+	f := newFarm(t)
+	f.origin(func(name piece.Name) ([]byte, error) {
+		time.Sleep(slow)
+		return f.honest(name)
+	})
+	hosts, cold, warm := f.hosts(8, time.Minute), piece.NewGuest(), piece.NewGuest()
+	refs := f.refs[:16]
+	for _, ref := range refs {
+		must(hosts[0].Get(t.Context(), ref, cold.Reads()))
+	}
+	if hosts[0].Stats().FromPeers == 0 {
+		t.Fatal("no piece came through a peer")
+	}
+	if waited := time.Duration(cold.WaitOrigin.Load()); waited < slow*time.Duration(len(refs))*3/4 {
+		t.Errorf("waited %v for the origin and %v for peers", waited, time.Duration(cold.WaitPeer.Load()))
+	}
+	for _, ref := range refs {
+		must(hosts[1].Get(t.Context(), ref, warm.Reads()))
+	}
+	if warm.WaitPeer.Load() == 0 {
+		t.Error("no wait for pieces that peers hold counts against them")
+	}
+}

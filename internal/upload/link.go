@@ -27,6 +27,7 @@ type Item struct {
 	Guest   wire.Guest    // who waits for it, if it is demand
 	Data    []byte        // nil if it is to be read when its turn comes
 	Asked   time.Duration // when the request arrived
+	Origin  time.Duration // how long it has waited for an origin since
 	Parked  bool          // it has been to the disk, so nil Data means that there is no copy
 
 	round  uint64 // demand leaves in rounds, and a guest has one piece in each

@@ -13,7 +13,7 @@ import (
 var samples = []Message{
 	{Kind: Hello, Size: Version, Addr: "host:7400"},
 	{Kind: Ask, Name: piece.Name{1}, Size: 99, Urgency: piece.Bulk, Mode: Insist, Rank: 7, Guest: 1<<31 + 5, Time: time.Second},
-	{Kind: Piece, Name: piece.Name{2}, Data: []byte("bytes")},
+	{Kind: Piece, Name: piece.Name{2}, Data: []byte("bytes"), Time: time.Second, Origin: time.Millisecond},
 	{Kind: Have, Keys: []uint64{1, 1 << 63}},
 	{Kind: Pong},
 }

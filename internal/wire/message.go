@@ -28,7 +28,7 @@ const (
 	Ping                      // answered by Pong
 	Subscribe                 // send Have and Hot from now on
 
-	Piece  // Name, Data, Time (since the request arrived)
+	Piece  // Name, Data, Time (since the request arrived), Origin
 	Refuse // Name, Addr (a host that may hold it, if any)
 	Pong   // Size: how many of the link's requests wait for the server's own sources
 	Have   // Keys: verified and synced here
@@ -69,6 +69,7 @@ type Message struct {
 	Guest   Guest
 	Size    uint32
 	Time    time.Duration
+	Origin  time.Duration // the part of Time that went on waiting for an origin
 	Name    piece.Name
 	Addr    string
 	Keys    []uint64
