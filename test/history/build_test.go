@@ -34,6 +34,8 @@ var (
 		{"internal/overlay/write.go", ") WriteAt(", ") unplantedWriteAt("},
 		{"internal/overlay/flush.go", ") Flush(", ") unplantedFlush("},
 		{"internal/overlay/mark.go", "d.Flush()", "d.unplantedFlush()"}, // or the overlay itself notices the loss, and is refused
+		{"internal/base/disk.go", "use(l.parts)", "piece.PlantedDawdle(); use(l.parts)"},
+		{"internal/resident/arena.go", "s.pins.Load() == 0", `(s.pins.Load() == 0 || piece.Plant == "ignore-pins")`},
 	}
 )
 

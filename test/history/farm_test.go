@@ -56,6 +56,7 @@ type farm struct {
 	names   map[uint64]piece.Name // of record.Pieces
 	images  []*image              // confirmed, oldest first
 	removed []*image
+	evicted int64 // the most bytes of decoded pieces that one process was seen to have dropped
 }
 
 // machine is a host or an origin. Only its lane of faults starts and ends it.
@@ -90,7 +91,7 @@ func newFarm(t *testing.T, s setup) *farm {
 		if host.cacheSize = roomyCache; i%8 == 1 {
 			host.cacheSize = smallCache
 		}
-		m.Flags = []string{"--cache-size", strconv.FormatInt(host.cacheSize, 10)}
+		m.Flags = []string{"--cache-size", strconv.FormatInt(host.cacheSize, 10), "--memory", []string{"128MiB", "256MiB"}[i%2]}
 		if s.plant != "" { // a bug may send a host after a piece that does not exist
 			m.Flags = append(m.Flags, "--read-patience", "5s")
 		}

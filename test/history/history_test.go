@@ -52,6 +52,7 @@ func (f *farm) run(lanes ...func(context.Context) error) check.Verdict {
 	load.Go(func() error { f.keepHouse(ctx); return nil })
 	load.Go(func() error { f.keepTagging(ctx); return nil })
 	load.Go(func() error { return f.watchUsage(ctx) })
+	load.Go(func() error { f.watchEviction(ctx); return nil })
 	for _, m := range f.hosts {
 		namespace, err := m.namespace()
 		must(t, err)
@@ -108,6 +109,9 @@ func TestPromisesHoldUnderFaults(t *testing.T) {
 		for _, example := range examples {
 			t.Errorf("promise %s: %s", promise, example)
 		}
+	}
+	if t.Logf("a host evicted %d MB of decoded pieces or more", f.evicted/1e6); f.evicted == 0 {
+		t.Error("the run had no eviction")
 	}
 	for _, rule := range []string{
 		"reads", "reads with a deadline, during a fault", "flushed writes that met a power loss", "requests cut off by a restart",

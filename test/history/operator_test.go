@@ -30,8 +30,10 @@ type image struct {
 }
 
 // newImage makes the nth image. Every other one shares nothing with those before, so that reads keep missing.
-func (f *farm) newImage(n int) *image {
-	spec := synth.Spec{Size: synth.MinSize, Seed: f.seed<<20 + uint64(n/2), Release: 1 + n%2}
+func (f *farm) newImage(n int) *image { return f.newImageOf(n, synth.MinSize) }
+
+func (f *farm) newImageOf(n int, size int64) *image {
+	spec := synth.Spec{Size: size, Seed: f.seed<<20 + uint64(n/2), Release: 1 + n%2}
 	source, _ := spec.Build()
 	return &image{fmt.Sprint("rc", n), spec, source}
 }
