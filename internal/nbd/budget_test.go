@@ -22,3 +22,21 @@ func TestDisksShareABudgetButEachKeepsItsOrdinaryReads(t *testing.T) {
 	send(large, 7, 10)
 	send(ordinary, 20, 10+16)
 }
+
+func TestADisksConnectionsShareItsAllowance(t *testing.T) {
+	const ordinary, connections = 256 << 10, 4
+	disk, stalled, _ := stallingDisk(ordinary)
+	f := serve(t, Export{Disk: disk, Budget: NewBudget(2 * ordinary)})
+	var wires []wire
+	for range connections {
+		wires = append(wires, f.transmit(t, false))
+	}
+	for _, w := range wires {
+		w.put(bytes.Repeat(request{command: cmdRead, length: ordinary}.append(nil), 20))
+	}
+	const want = ownBytes/ordinary + 2
+	eventually(t, "the reads reach the disk", func() bool { return stalled.Load() >= want })
+	if time.Sleep(10 * time.Millisecond); stalled.Load() != want { // room for a mistake
+		t.Fatalf("%d requests are in progress, want %d", stalled.Load(), want)
+	}
+}

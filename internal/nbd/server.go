@@ -83,7 +83,7 @@ type Server struct {
 // Serve starts serving e on l, which must yield real sockets, and takes l over.
 func Serve(l net.Listener, e Export) *Server {
 	e.Log = cmp.Or(e.Log, slog.New(slog.DiscardHandler))
-	e.Budget = cmp.Or(e.Budget, NewBudget(0))
+	e.Budget = cmp.Or(e.Budget, NewBudget(2*maxPayload))
 	if e.Admit == nil {
 		e.Admit = func(context.Context, net.Conn) (Pass, error) { return freePass{}, nil }
 	}

@@ -24,7 +24,7 @@ const (
 	// staleAfter is how long a slab is safe from pieces that no guest is about to read.
 	staleAfter = time.Minute
 	tendEvery  = time.Second
-	// The limit is asked for again whenever the set has grown by this many slabs.
+	// The limit is asked for again whenever the set has grown by this many slabs, or filled as many.
 	slabsPerCheck = 8
 )
 

@@ -20,7 +20,7 @@ type Config struct {
 	// Max is the most that the set ever holds, in bytes.
 	Max int64
 	// Limit, if set, says how much the set may hold now, given what it does hold.
-	// It is asked as the set grows, and every second.
+	// It is asked as the set grows or turns over, and every second.
 	Limit func(held int64) int64
 }
 
@@ -51,6 +51,7 @@ type Set struct {
 	evictions   recent.Map[uint8]         // by Name.Key
 	soon        []piece.Name              // expected, and in the cache
 	later       []piece.Name
+	started     int // slabs, new or reused
 	stats       Stats
 	closed      bool // the limit stays at 0
 }
@@ -217,6 +218,11 @@ func (s *Set) place(name piece.Name, size int, urgency piece.Urgency) *entry {
 			}
 			s.evict(next)
 			s.arena.start(next)
+			if s.started++; s.started%slabsPerCheck == 0 { // the heap may be growing as fast as the set turns over
+				s.mu.Unlock()
+				s.heedLimit()
+				s.mu.Lock()
+			}
 		}
 	}
 	if s.pieces[name.Key()] != nil {

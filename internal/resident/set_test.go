@@ -137,6 +137,16 @@ func TestMemoryIsTakenWhenNeededAndGivenBackUnderPressure(t *testing.T) {
 	})
 }
 
+func TestASetThatTurnsOverFastGivesWayAsFast(t *testing.T) {
+	withRig(t, 4, 2*slabsPerCheck*perSlab, 0, func(r *rig) {
+		r.read(r.refs[:6*perSlab])
+		r.limit.Store(2 * slabSize)
+		if r.read(r.refs[6*perSlab:]); r.now() >= tendEvery || r.backed() > 2*slabSize {
+			r.t.Fatalf("%d bytes are in memory after %v", r.backed(), r.now())
+		}
+	})
+}
+
 func TestDearMemoryIsReusedUntilTheGuestsAreIdle(t *testing.T) {
 	withRig(t, 20, 12*perSlab, firstCredit/2, func(r *rig) {
 		if r.read(r.refs); r.Stats().Bytes > 3*slabSize {
