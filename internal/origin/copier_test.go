@@ -9,6 +9,7 @@ import (
 	"swarmboot/internal/catalog"
 	"swarmboot/internal/farm"
 	"swarmboot/internal/keys"
+	"swarmboot/internal/retry"
 	"swarmboot/internal/store"
 	"swarmboot/internal/vfs"
 	"swarmboot/internal/vfs/crashfs"
@@ -97,7 +98,10 @@ func TestOldDiskDoesNotBringARemovedNameBack(t *testing.T) {
 	old.stop()
 	old.disk = backup
 	old.start()
-	_, err = witness.Resolve(ctx, catalog.Ref{Name: "rc"})
+	eventually(t, "the host reaches the restarted origin", func() bool {
+		_, err = witness.Resolve(ctx, catalog.Ref{Name: "rc"})
+		return !retry.Worthwhile(err)
+	})
 	wantError(t, err, farm.ErrRemoved)
 
 	current.start()

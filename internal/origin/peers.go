@@ -71,22 +71,25 @@ func (o *Origin) followCatalog() {
 }
 
 func (o *Origin) keepInStep(addr string) {
-	pause, complained := minSyncPause, false // origins often start together
-	for first := true; o.ctx.Err() == nil; first, pause = false, min(maxSyncPause, 2*pause) {
+	const complainAt = 5 // failures in a row: origins often start together
+	for first, failures := true, 0; o.ctx.Err() == nil; first = false {
 		changed := o.catalog.Changed()
+		var err error
 		if first || slices.Contains(o.catalog.Others(), addr) {
-			switch _, err := o.catalog.Sync(o.ctx, addr); {
-			case err == nil && complained:
-				o.log.Info("in step again", "peer", addr)
-				complained = false
-			case err != nil:
-				if changed = nil; !complained && pause == maxSyncPause && o.ctx.Err() == nil {
-					o.log.Warn("cannot keep in step with an origin; trying again", "error", err)
-					complained = true
-				}
-			}
+			_, err = o.catalog.Sync(o.ctx, addr)
 		}
-		o.pause(changed, pause)
+		if err == nil {
+			if failures >= complainAt {
+				o.log.Info("in step again", "peer", addr)
+			}
+			failures = 0
+			o.pause(changed, maxSyncPause)
+			continue
+		}
+		if failures++; failures == complainAt && o.ctx.Err() == nil {
+			o.log.Warn("cannot keep in step with an origin; trying again", "error", err)
+		}
+		retry.Sleep(o.ctx, min(maxSyncPause, minSyncPause<<min(failures, 10)))
 	}
 }
 
