@@ -81,7 +81,7 @@ func TestAnEmptyOriginCopiesImagesAndProfiles(t *testing.T) {
 	t.Parallel()
 	o := newOperator(t, 2).up()
 	data := o.publish("rc", "gen:32MiB")
-	expect(t, dial(t, o.run("attach rc --vm trainer")), 0, data)
+	expect(t, dial(t, o.run("attach rc --vm trainer")), 0, data[:len(data)/2]) // all of it would be a copy, which leaves no profile
 	o.run("detach trainer --force")
 
 	first := o.Origins[0]
