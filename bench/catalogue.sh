@@ -25,7 +25,7 @@ ticks() { awk '{print $14 + $15}' "/proc/$!/stat"; }
 
 start new
 echo "publish, median of 21: $(publishes) ms"
-kill $(jobs -p) && wait
+jobs -p | xargs kill && wait
 
 mkdir -p old1/removed && (cd old1/removed && seq -f 'nightly-%06g' 50000 | xargs touch) && cp -al old1 old2
 start old
