@@ -127,16 +127,29 @@ func (l *Link) Apply(m *wire.Message, now time.Duration) {
 	}
 }
 
-// remove takes a piece out of the queue, unless it is about to be sent.
+// remove takes a piece out of the queue, unless it has gone to the disk or the wire.
 func (l *Link) remove(name piece.Name) (Item, bool) {
-	for urgency, items := range l.waiting {
-		for i := range items {
-			if items[i].Ref.Name == name {
-				item := items[i]
-				l.pinned -= len(item.Data)
-				l.waiting[urgency] = slices.Delete(items, i, i+1)
-				return item, true
-			}
+	for urgency := range l.waiting {
+		if item, ok := take(&l.waiting[urgency], name); ok {
+			l.pinned -= len(item.Data)
+			return item, true
+		}
+	}
+	item, ok := take(&l.granted, name)
+	if ok {
+		l.charge(-item.charge)
+		item.charge = 0
+		l.queue.grant()
+	}
+	return item, ok
+}
+
+func take(items *[]Item, name piece.Name) (Item, bool) {
+	for i := range *items {
+		if (*items)[i].Ref.Name == name {
+			item := (*items)[i]
+			*items = slices.Delete(*items, i, i+1)
+			return item, true
 		}
 	}
 	return Item{}, false
@@ -152,11 +165,10 @@ func (l *Link) Next() (piece.Urgency, bool) {
 
 // nextLine returns the list whose first piece is due, if there is one.
 func (l *Link) nextLine() *[]Item {
-	demand := len(l.waiting[piece.Demand]) > 0 && l.parked < MaxParked
 	switch {
-	case len(l.loaded) > 0 && (!demand || l.loaded[0].Urgency == piece.Demand):
+	case len(l.loaded) > 0: // even prefetch, since a guest may have come to want it at the disk
 		return &l.loaded
-	case demand:
+	case len(l.waiting[piece.Demand]) > 0 && l.parked < MaxParked:
 		return &l.waiting[piece.Demand]
 	case l.parked >= MaxParked/2:
 		return nil

@@ -176,3 +176,13 @@ func BenchmarkPacedPieceAmong10000Links(b *testing.B) {
 		l.Apply(&wire.Message{Kind: wire.Got}, 0)
 	}
 }
+
+func TestPrefetchThatTheWindowLetThroughCanStillBePromoted(t *testing.T) {
+	l := New(true).Open(func() {})
+	push(l, 1, piece.Bulk)
+	l.Apply(&wire.Message{Kind: wire.Promote, Name: piece.Name{1}}, 0)
+	push(l, 2, piece.Demand)
+	if got := drain(l); !slices.Equal(got, []byte{1, 2}) || l.queue.inFlight != 0 {
+		t.Errorf("sent %v, and %d bytes of the window are taken", got, l.queue.inFlight)
+	}
+}
