@@ -31,6 +31,7 @@ type fakeSwarm struct {
 	queued    [piece.Urgencies][]piece.Ref
 	got       [piece.Urgencies][]piece.Ref
 	calls     int
+	guesses   int
 	expected  map[piece.Name]bool
 	held      map[piece.Name]bool
 	forgotten int
@@ -56,9 +57,12 @@ func (s *fakeSwarm) Get(ctx context.Context, ref piece.Ref, need piece.Need) ([]
 	return stored, nil
 }
 
-func (s *fakeSwarm) Prefetch(_ uint64, refs []piece.Ref, u piece.Urgency) {
+func (s *fakeSwarm) Prefetch(tag uint64, refs []piece.Ref, u piece.Urgency) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	if tag&piece.Guess != 0 {
+		s.guesses += len(refs)
+	}
 	s.queued[u] = append(s.queued[u], refs...)
 	s.calls++
 }

@@ -29,6 +29,16 @@ func TestSteeringFollowsTheGuestInBatches(t *testing.T) {
 	})
 }
 
+func TestWhatFollowsAGuestMayExpireButThePlanMayNot(t *testing.T) {
+	scenario(t, func(f *fixture) {
+		f.plan(count(0, 200), count(0, 10))
+		f.read(f.start().Guest(), 0)
+		if steered := f.take(piece.Soon); len(steered) == 0 || f.guesses != len(steered) {
+			f.Errorf("%d pieces are guesses; want only %v", f.guesses, steered)
+		}
+	})
+}
+
 func TestRarePiecesWaitUntilTheGuestEntersTheirRun(t *testing.T) {
 	scenario(t, func(f *fixture) {
 		f.plan(count(0, 200), count(0, 10))

@@ -82,7 +82,7 @@ func (s *Scheduler) choose(f *fetch) (*peer, wire.Mode) {
 	} else if p != nil {
 		return p, wire.Routed
 	}
-	if len(f.readers) > 0 && !s.hopeful(f) {
+	if len(f.readers) > 0 {
 		return s.search(f), wire.Held
 	}
 	return nil, 0

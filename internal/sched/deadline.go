@@ -13,16 +13,17 @@ const (
 	readDeadline = 400 * time.Millisecond
 	// fetchDeadline is for prefetch, and for what is relayed: the guest's own host keeps its deadline.
 	fetchDeadline = 3 * time.Second
-	// Both grow by this many times the origins' queue. Asking a busy origin for second copies would make all reads late.
-	queueWeight = 8
+	// Both double each time that they pass, and grow by this many times the origins' queue.
+	// Asking a busy origin for second copies would make all reads late.
+	queueWeight = 4
 )
 
 // startDeadline notes that a guest on this host waits for the fetch, in a read that began at since.
 // However old the read, each of its pieces gets a moment on its route.
 func (s *Scheduler) startDeadline(f *fetch, since time.Duration) {
 	if since = max(since, s.now-readDeadline+minPatience); !f.guestWaits {
-		f.guestWaits, f.since = true, since
-	} else {
+		f.guestWaits, f.since, f.missed = true, since, 0
+	} else if f.missed == 0 {
 		f.since = min(f.since, since)
 	}
 }
@@ -37,12 +38,13 @@ func (s *Scheduler) keepDeadline(f *fetch) {
 		return
 	}
 	for _, p := range s.peers.origins {
-		s.probe(p) // so that their queues are known in time
+		s.probe(p, f.since) // so that their queues are known in time
 	}
-	if age < limit+queueWeight*s.originQueue() {
+	if s.behind = s.behind || f.guestWaits && age >= limit; age < limit<<min(f.missed, 6)+queueWeight*s.originQueue() {
 		return
 	}
 	f.since = s.now
+	f.missed++
 	if p := s.origin(f, true); p != nil && f.guestWaits {
 		s.ask(f, p, wire.Insist)
 	} else if s.hopeful(f) {
@@ -50,11 +52,13 @@ func (s *Scheduler) keepDeadline(f *fetch) {
 	}
 }
 
-// originQueue is how long answers wait at the least busy of the trusted origins.
+// originQueue is how long guests' pieces now take at the least busy origin. A pong passes the
+// origin's own queue, and is taken to see half of the wait.
 func (s *Scheduler) originQueue() time.Duration {
 	shortest := time.Duration(-1)
 	for _, p := range s.peers.origins {
-		if queue := max(0, max(p.pingTook, s.lag(p))-p.distance); s.trusted(p) && (shortest < 0 || queue < shortest) {
+		queue := max(0, p.busyUntil-s.now, 2*(max(p.pingTook, s.lag(p))-p.distance))
+		if p.state == linked && (shortest < 0 || queue < shortest) {
 			shortest = queue
 		}
 	}

@@ -35,6 +35,7 @@ type fetch struct {
 
 	started    time.Duration
 	since      time.Duration // when the deadline began to run
+	missed     int           // deadlines so far
 	guestWaits bool          // on this host
 	retryAt    time.Duration // 0 unless this round has run out of peers
 	rounds     int
@@ -98,19 +99,8 @@ func (s *Scheduler) ask(f *fetch, p *peer, mode wire.Mode) {
 	p.lastUsed = s.now
 	f.asks, f.tried = append(f.asks, ask{peer: p, at: s.now}), append(f.tried, p)
 	s.send(p, wire.Message{
-		Kind: wire.Ask, Name: f.ref.Name, Size: f.ref.Size, Urgency: f.urgency, Guest: f.guest, Mode: mode, Rank: f.rank, Time: s.timeLeft(f),
+		Kind: wire.Ask, Name: f.ref.Name, Size: f.ref.Size, Urgency: f.urgency, Guest: f.guest, Mode: mode, Rank: f.rank,
 	})
-}
-
-// timeLeft is how long anyone will still wait for the fetch.
-func (s *Scheduler) timeLeft(f *fetch) (left time.Duration) {
-	if len(f.readers) > 0 || f.lane != nil {
-		return maxWait
-	}
-	for _, w := range f.waiters {
-		left = max(left, w.until-s.now)
-	}
-	return left
 }
 
 func (f *fetch) askOf(p *peer) int {
@@ -136,6 +126,9 @@ func (s *Scheduler) arrived(p *peer, m *wire.Message) {
 	}
 	if i := f.askOf(p); i >= 0 {
 		s.timed(p, s.now-f.asks[i].at-m.Time)
+		if f.demanded() {
+			p.busyUntil = max(p.busyUntil, s.now+s.now-max(f.asks[i].at, f.demandedAt))
+		}
 		f.dropAsk(p)
 	}
 	s.world.Keep(m.Name, m.Data, s.reason(f), len(f.readers)+len(f.waiters) > 0)

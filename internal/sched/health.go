@@ -23,10 +23,12 @@ type health struct {
 	pinged   bool // a ping is unanswered
 	pingedAt time.Duration
 	pingTook time.Duration // a recent peak
-	distance time.Duration // the quickest ping on this link
 
 	owesSince  time.Duration // the oldest open request for a guest, as of the last tick; 0 if there was none
 	lastWork   time.Duration // when it last sent a piece, or said that it waits for its own source
+	distance   time.Duration // the quickest ping on this link
+	idleSince  time.Duration // the first ping that it has answered, since owesSince and lastWork, with no work to show
+	busyUntil  time.Duration // each piece for a guest sets this as far ahead as the piece took
 	lastPrompt time.Duration // when it last answered promptly
 
 	suspect      bool
@@ -53,14 +55,20 @@ func (s *Scheduler) lag(p *peer) (lag time.Duration) {
 	if p.pinged {
 		lag = s.waited(p.pingedAt)
 	}
-	if p.owesSince != 0 {
-		lag = max(lag, s.waited(max(p.owesSince, p.lastWork))-probeAfter)
+	if p.idles() {
+		lag = max(lag, s.waited(p.idleSince))
 	}
 	return lag
 }
 
+func (p *peer) idles() bool { return p.owesSince != 0 && p.idleSince > max(p.owesSince, p.lastWork) }
+
+func (s *Scheduler) usualPatience() time.Duration {
+	return min(max(3*s.peers.usualPing, minPatience), maxPatience)
+}
+
 func (s *Scheduler) patience(p *peer) time.Duration {
-	patience := min(max(3*s.peers.usualPing, minPatience), maxPatience)
+	patience := s.usualPatience()
 	if !p.origin {
 		return patience
 	}
@@ -77,6 +85,11 @@ func (s *Scheduler) patience(p *peer) time.Duration {
 	return 3 * max(patience, quickest)
 }
 
+// paced stretches an interval as far as patience has grown. Where processors are short, watching must not use them up.
+func (s *Scheduler) paced(interval time.Duration) time.Duration {
+	return interval * (s.usualPatience() / minPatience)
+}
+
 // examine pings the peers that owe answers, and notes which of them keep a guest waiting.
 func (s *Scheduler) examine() {
 	for _, p := range s.peers.all {
@@ -84,14 +97,22 @@ func (s *Scheduler) examine() {
 	}
 	for _, f := range s.active {
 		for _, a := range f.asks {
-			if a.peer.lastUsed = s.now; s.now-a.at < probeAfter {
-				continue
+			p, since := a.peer, max(a.at, f.demandedAt)
+			if p.lastUsed = s.now; f.demanded() && (p.owesSince == 0 || since < p.owesSince) {
+				p.owesSince = since
 			}
-			s.probe(a.peer)
-			if since := max(a.at, f.demandedAt); f.demanded() && (a.peer.owesSince == 0 || since < a.peer.owesSince) {
-				a.peer.owesSince = since
+			if s.now-a.at >= s.paced(probeAfter) {
+				s.probe(p, since)
 			}
 		}
+	}
+}
+
+// probe pings a peer on behalf of a wait that began at since. The older the wait, the fewer pings
+// it causes, or an overloaded farm would do nothing else.
+func (s *Scheduler) probe(p *peer, since time.Duration) {
+	if !p.suspect && s.now-max(p.lastPrompt, p.pingedAt) >= max(s.paced(probeAfter), (s.now-since)/2) {
+		s.ping(p)
 	}
 }
 
@@ -111,12 +132,6 @@ func (s *Scheduler) judge(p *peer) {
 	}
 }
 
-func (s *Scheduler) probe(p *peer) {
-	if !p.suspect && s.now-p.lastPrompt >= probeAfter {
-		s.ping(p)
-	}
-}
-
 func (s *Scheduler) ping(p *peer) {
 	if !p.pinged && (p.state == linked || p.state == dialling) {
 		p.pinged, p.pingedAt = true, s.now
@@ -133,7 +148,7 @@ func (s *Scheduler) answeredPing(p *peer, relaying bool) {
 	took, patience := s.waited(p.pingedAt), s.patience(p)
 	p.pinged, p.pingTook = false, max(min(took, maxPatience), p.pingTook*3/4)
 	p.distance = min(p.distance, s.now-p.pingedAt)
-	s.peers.usualPing += (min(took, patience) - s.peers.usualPing) / 16
+	s.peers.usualPing += (min(s.now-p.pingedAt, patience) - s.peers.usualPing) / 16
 	if s.now-p.lastUsed > linger {
 		p.silences = 0
 	}
@@ -142,6 +157,8 @@ func (s *Scheduler) answeredPing(p *peer, relaying bool) {
 	}
 	if relaying {
 		p.lastWork = s.now
+	} else if !p.idles() {
+		p.idleSince = p.pingedAt
 	}
 	if took < patience {
 		p.lastPrompt = s.now

@@ -5,20 +5,21 @@ import (
 	"time"
 
 	"swarmboot/internal/pace"
+	"swarmboot/internal/wire"
 )
 
 const (
 	// Idle links are pinged together at this interval, to keep their paths warm.
 	keepAlive = 10 * time.Second
-	// A link that has been pinged and stays wholly silent this long is dialled afresh. The next one
+	// A link that has been pinged and stays wholly silent this long is dialled afresh if its path fails. The next one
 	// gets twice as long, and so on up to maxSilences times, in case it is this host's link that crawls.
 	deadAfter, maxSilences = 5 * time.Second, 4
-	minRedial, maxRedial   = 50 * time.Millisecond, 2 * time.Second
+	// A link that is silent for stuckAfter is dialled afresh even if its path works.
+	stuckAfter           = time.Minute
+	minRedial, maxRedial = 50 * time.Millisecond, 2 * time.Second
 	// hurriedDead replaces deadAfter for an origin that keeps a guest waiting: TCP may be backing
 	// off on a path that works again.
 	hurriedDead = time.Second
-	// While a guest's read has nobody left to ask, suspects are pinged and origins dialled this often.
-	hurriedRetry = 100 * time.Millisecond
 	// While hosts pour in, each roster names other neighbours. So they are dialled only when
 	// needed, until the roster has stood this long.
 	rosterSettle = 150 * time.Millisecond
@@ -53,6 +54,7 @@ type peer struct {
 	brokeAt, backOff time.Duration // when broken
 	subscribed       bool
 	lastUsed         time.Duration // when it last had an open request
+	testedAt         time.Duration
 	lastHeard        time.Duration
 	path             pace.Path
 
@@ -137,9 +139,8 @@ func (s *Scheduler) linkUp(p *peer) {
 	}
 	p.state, p.failures, p.lastPrompt = linked, 0, s.now
 	p.pingedAt = s.now // the handshake was not the peer's delay
-	p.distance = maxPatience
 	s.trust(p)
-	if p.origin {
+	if p.distance = maxPatience; p.origin {
 		s.ping(p) // to learn its distance before it is busy
 	}
 	s.subscribe(p)
@@ -163,10 +164,10 @@ func (s *Scheduler) linkDown(p *peer) {
 	}
 }
 
-// hurried shortens a wait while a guest's read has nobody left to ask.
+// hurried shortens a probation, or the wait to redial an origin, while a guest's read has nobody left to ask.
 func (s *Scheduler) hurried(wait time.Duration) time.Duration {
 	if s.stranded {
-		return min(wait, hurriedRetry)
+		return min(wait, s.usualPatience())
 	}
 	return wait
 }
@@ -178,13 +179,28 @@ func (s *Scheduler) redialAt(p *peer) time.Duration {
 	return p.brokeAt + p.backOff
 }
 
-// deadAt is when to give up on a link that has been pinged.
+// deadAt is when to test the path of a link that has been pinged.
 func (s *Scheduler) deadAt(p *peer) time.Duration {
 	limit := deadAfter
 	if p.origin && p.state == linked && p.owesSince != 0 && !s.crawling() {
 		limit = hurriedDead
 	}
-	return max(p.pingedAt, p.lastHeard, s.resumedAt) + limit<<p.silences
+	return max(p.pingedAt, p.lastHeard, p.testedAt, s.resumedAt) + limit<<p.silences
+}
+
+// testPath gives up a silent link, unless its path works. Then the peer is only slow, and
+// handshakes would slow it further. One more ping shows by the next test whether the path still works.
+func (s *Scheduler) testPath(p *peer) {
+	if p.state == linked && s.world.Acknowledged(p.addr) && s.now-max(p.pingedAt, p.lastHeard) < stuckAfter {
+		p.testedAt = s.now
+		s.send(p, wire.Message{Kind: wire.Ping})
+		return
+	}
+	if p.state == linked {
+		p.silences = min(p.silences+1, maxSilences)
+	}
+	s.world.HangUp(p.addr)
+	s.linkDown(p)
 }
 
 // strangers counts the links to hosts that are no neighbours.
@@ -223,11 +239,7 @@ func (s *Scheduler) watchPeers() {
 			p.state, p.failures, p.suspect = unlinked, 0, false // it is dialled again when it is next needed
 			s.world.HangUp(p.addr)
 		case p.pinged && s.now >= s.deadAt(p):
-			if p.state == linked {
-				p.silences = min(p.silences+1, maxSilences)
-			}
-			s.world.HangUp(p.addr)
-			s.linkDown(p)
+			s.testPath(p)
 		default:
 			if s.judge(p); warm && !p.suspect {
 				s.ping(p)

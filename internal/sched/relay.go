@@ -8,20 +8,16 @@ import (
 	"swarmboot/internal/wire"
 )
 
-const (
-	// maxWait bounds how long a relay keeps another host's request.
-	maxWait = 10 * time.Second
-	// maxRelayed bounds the requests that one host may have waiting here.
-	maxRelayed = 4096
-)
+// maxRelayed bounds the requests that one host may have waiting here.
+const maxRelayed = 4096
 
 // waiter is another host's request, merged into a fetch.
 type waiter struct {
-	client       Client
-	urgency      piece.Urgency
-	guest        wire.Guest
-	held         bool // it may wait only for a piece on its way from an origin
-	since, until time.Duration
+	client  Client
+	urgency piece.Urgency
+	guest   wire.Guest
+	held    bool // it may wait only for a piece on its way from an origin
+	since   time.Duration
 }
 
 // Requested takes a message from a link that another host dialled.
@@ -82,7 +78,7 @@ func (s *Scheduler) serve(c Client, m *wire.Message) {
 		f.route = slices.DeleteFunc(f.route, s.inRow)
 	}
 	s.relayed[c]++
-	f.waiters = append(f.waiters, waiter{c, m.Urgency, m.Guest, m.Mode != wire.Routed, s.now, s.now + min(m.Time, maxWait)})
+	f.waiters = append(f.waiters, waiter{c, m.Urgency, m.Guest, m.Mode != wire.Routed, s.now})
 	s.advance(f)
 }
 
@@ -106,10 +102,10 @@ func (f *fetch) awaitsOrigin() bool {
 	return slices.ContainsFunc(f.asks, func(a ask) bool { return a.peer.origin })
 }
 
-// dismissWaiters refuses the requests that are out of time, or that would do better elsewhere.
+// dismissWaiters refuses the requests that would do better elsewhere.
 func (s *Scheduler) dismissWaiters(f *fetch) {
 	f.waiters = slices.DeleteFunc(f.waiters, func(w waiter) bool {
-		if len(f.asks) > 0 && s.now < w.until && (!w.held || f.awaitsOrigin()) {
+		if len(f.asks) > 0 && (!w.held || f.awaitsOrigin()) {
 			return false
 		}
 		s.release(w.client)

@@ -134,6 +134,8 @@ func (s *stage) do(st step) error {
 		}
 	case "restart-transcript":
 		s.start, s.lines = s.now, nil
+	case "lossy":
+		s.lossy = true
 	case "disk":
 		s.congested = rest[0] == "congested"
 	case "status":
@@ -188,7 +190,7 @@ func (s *stage) hear(a *actor, what string, refs []piece.Ref, st step) error {
 	}
 	for _, ref := range refs {
 		m := wire.Message{
-			Kind: kinds[what], Name: ref.Name, Size: ref.Size, Keys: []uint64{ref.Name.Key()}, Time: st.duration("for", "10s"),
+			Kind: kinds[what], Name: ref.Name, Size: ref.Size, Keys: []uint64{ref.Name.Key()},
 			Urgency: piece.Urgency(st.choice(urgencies)), Mode: wire.Mode(st.choice(modes)),
 			Guest: wire.Guest(st.number("guest", 0)), Rank: grid.Rank(st.number("rank", 255)),
 		}

@@ -29,6 +29,8 @@ type World interface {
 	HangUp(addr string)
 	// Send queues a message on a link that is up or being dialled.
 	Send(addr string, m *wire.Message)
+	// Acknowledged reports whether the other end's kernel takes what is sent on a link, whatever its program does.
+	Acknowledged(addr string) bool
 
 	Has(name piece.Name) bool
 	// Keep stores a verified piece. If it is shared, others hold data too.
@@ -81,6 +83,7 @@ type Scheduler struct {
 	backlog     backlog
 	shares      []*share       // of the guests that wait
 	firstGuest  wire.Guest     // the label of guest 0, which differs from host to host
+	behind      bool           // at the last tick, a guest's read was past its deadline
 	stranded    bool           // at the last tick, a guest's read had nobody left to ask
 	relayed     map[Client]int // how many waiters each client has
 	subscribers []Client
@@ -165,13 +168,14 @@ func (s *Scheduler) Tick() {
 	s.readClock()
 	s.examine()
 	s.watchPeers()
+	s.behind = false
 	for _, f := range slices.Backward(s.active) {
 		s.review(f)
 	}
 	s.stranded = slices.ContainsFunc(s.active, func(f *fetch) bool { return f.guestWaits && f.retryAt != 0 })
 	s.admitAll()
 	s.pump()
-	s.nextTick = s.now + TickInterval
+	s.nextTick = s.now + s.paced(TickInterval)
 	if len(s.active) == 0 && s.backlog.queued == 0 {
 		s.nextTick = max(s.nextTick, s.nextPeerEvent())
 	}
@@ -181,15 +185,15 @@ func (s *Scheduler) Tick() {
 // begin starts on an event that may bring work, and so a need to watch the time.
 func (s *Scheduler) begin() {
 	s.readClock()
-	if s.nextTick == 0 || s.nextTick > s.now+TickInterval {
-		s.nextTick = s.now + TickInterval
+	if s.nextTick == 0 || s.nextTick > s.now+s.paced(TickInterval) {
+		s.nextTick = s.now + s.paced(TickInterval)
 		s.world.WakeAt(s.nextTick)
 	}
 }
 
 // readClock also tells from a late tick that this host was paused.
 func (s *Scheduler) readClock() {
-	if s.now = s.world.Now(); s.now-max(s.nextTick, s.resumedAt) > probeAfter {
+	if s.now = s.world.Now(); s.now-max(s.nextTick, s.resumedAt) > s.paced(probeAfter) {
 		s.resumedAt = s.now
 	}
 }

@@ -23,6 +23,7 @@ type stage struct {
 	names     map[piece.Name]string
 	stored    map[piece.Name]bool
 	congested bool
+	lossy     bool // TCP retransmits on every link
 
 	shown map[string]bool // by the first word of a line
 	lines []line
@@ -109,6 +110,8 @@ func (s *stage) Keep(name piece.Name, _ []byte, _ Reason, _ bool) { s.stored[nam
 func (s *stage) Congested() bool                                  { return s.congested }
 func (s *stage) Durable(int) []piece.Name                         { return nil }
 
+func (s *stage) Acknowledged(addr string) bool { return s.actor(addr).does != "silent" && !s.lossy }
+
 func (s *stage) HangUp(addr string) {
 	s.note(piece.Name{}, "hang up on %s", addr)
 	s.actor(addr).link++
@@ -157,9 +160,6 @@ func (s *stage) Send(addr string, m *wire.Message) {
 	switch m.Kind {
 	case wire.Ask:
 		how := strings.TrimSuffix(urgencies[m.Urgency]+", "+modes[m.Mode], ", routed")
-		if m.Time < maxWait {
-			how += fmt.Sprint(", for ", m.Time)
-		}
 		if s.shown["guests"] {
 			how += fmt.Sprint(", guest ", s.guest(m.Guest))
 		}
@@ -178,7 +178,7 @@ func (s *stage) Send(addr string, m *wire.Message) {
 		s.note(name, "ping %s", addr)
 		if a.does == "relays" {
 			a.answer(a.delay, wire.Message{Kind: wire.Pong, Size: uint32(len(a.owes))})
-		} else if a.does != "silent" && a.does != "down" {
+		} else if a.does != "silent" && a.does != "paused" && a.does != "down" {
 			a.answer(a.delay, wire.Message{Kind: wire.Pong})
 		}
 	default:

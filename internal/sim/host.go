@@ -71,6 +71,11 @@ func (h *host) WakeAt(at time.Duration) {
 func (h *host) Dial(addr string, _ bool)          { h.calls[addr] = dial(h, h.farm.machines[addr]) }
 func (h *host) Send(addr string, m *wire.Message) { h.calls[addr].request(*m) }
 
+func (h *host) Acknowledged(addr string) bool {
+	peer := h.farm.machines[addr]
+	return !h.deaf && !h.mute && !peer.deaf && !peer.mute
+}
+
 func (h *host) HangUp(addr string) {
 	if c := h.calls[addr]; c != nil {
 		c.hangUp()

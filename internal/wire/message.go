@@ -20,7 +20,7 @@ type Kind uint8
 // Messages from the caller, then from the server.
 const (
 	Hello     Kind = iota + 1 // Size (the version), Addr (the caller's); the server answers in kind
-	Ask                       // Name, Size, Urgency, Guest, Mode, Rank, Time (left to answer)
+	Ask                       // Name, Size, Urgency, Guest, Mode, Rank
 	Promote                   // Name, Urgency, Guest: an open request became more urgent
 	Cancel                    // Name
 	Complain                  // Name: the bytes sent for it were wrong

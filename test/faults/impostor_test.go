@@ -163,7 +163,7 @@ func (a *audit) received(c *link.Caller, m *wire.Message, refs map[uint64]piece.
 		ref, ours := refs[key]
 		if _, asked := a.served[key]; ours && !asked {
 			a.served[key] = false
-			c.Send(&wire.Message{Kind: wire.Ask, Mode: wire.Held, Urgency: piece.Bulk, Name: ref.Name, Size: ref.Size, Time: patience})
+			c.Send(&wire.Message{Kind: wire.Ask, Mode: wire.Held, Urgency: piece.Bulk, Name: ref.Name, Size: ref.Size})
 		}
 	}
 }

@@ -88,7 +88,7 @@ func (m *machine) observeLife(ctx context.Context, ring *keys.Ring, config *tls.
 	ask := func(name piece.Name, advertised bool) {
 		if _, asked := open[name]; !asked {
 			open[name] = advertised
-			caller.Send(&wire.Message{Kind: wire.Ask, Name: name, Mode: wire.Held, Urgency: piece.Idle, Time: time.Second})
+			caller.Send(&wire.Message{Kind: wire.Ask, Name: name, Mode: wire.Held, Urgency: piece.Idle})
 		}
 	}
 	askFor := func(advertised uint64) {
