@@ -75,6 +75,12 @@ func (o *Origin) bind(ctx context.Context, q catalog.Quorum, record store.Record
 	if record, err = o.catalog.Bind(ctx, q, record); err != nil {
 		return record, err
 	}
+	if o.enter() { // the plan is compiled while the store checks that it has every piece
+		go func() {
+			defer o.tasks.Done()
+			_, _ = o.library.Plan(o.ctx, record) // whoever needs it hears of any failure
+		}()
+	}
 	if err := o.shelve(record); errors.Is(err, store.ErrIncomplete) {
 		return record, retry.Later(err) // a piece that the upload relied on has since been found damaged
 	} else if err != nil {
