@@ -97,6 +97,8 @@ type Update struct {
 	Doomed *[]store.Record `json:"doomed,omitempty"`
 	// Orders are those given lately. A host may hear of one more than once.
 	Orders []WarmOrder `json:"orders,omitempty"`
+	// Previews are of the images being uploaded. A host that checks in later never hears of them.
+	Previews []Preview `json:"previews,omitempty"`
 }
 
 // Report is a host's account of itself.

@@ -40,7 +40,9 @@ type Follower struct {
 	OnImages func([]store.Record)
 	// OnOrder receives each WarmOrder, perhaps more than once and concurrently.
 	OnOrder func(WarmOrder)
-	Log     *slog.Logger
+	// OnPreview likewise receives each Preview.
+	OnPreview func(Preview)
+	Log       *slog.Logger
 }
 
 // Follow checks in with every origin, and keeps trying those that are down, until ctx ends.
@@ -162,6 +164,11 @@ func (f *following) checkIn(ctx context.Context, origin string, welcomed func())
 			}
 		}
 		f.merged.apply(origin, update)
+		for _, preview := range update.Previews {
+			if f.OnPreview != nil {
+				f.OnPreview(preview)
+			}
+		}
 		for _, order := range update.Orders {
 			if f.OnOrder != nil {
 				f.OnOrder(order)

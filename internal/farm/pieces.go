@@ -47,14 +47,15 @@ func readPiece(r io.Reader, buf *[piece.MaxStored]byte) (name piece.Name, stored
 }
 
 // StorePieces verifies a stream of pieces and stores them durably. What arrived before an error is kept.
-func StorePieces(st *store.Store, stream io.Reader) error {
+// Unless it is nil, see is shown each piece in turn, before it is verified.
+func StorePieces(st *store.Store, stream io.Reader, see func(piece.Name, []byte)) error {
 	stream = bufio.NewReaderSize(stream, shareBytes)
 	for {
 		writer, err := st.NewWriter()
 		if err != nil {
 			return err
 		}
-		ended, err := receive(writer, stream)
+		ended, err := receive(writer, stream, see)
 		if err = errors.Join(err, writer.Commit()); ended || err != nil {
 			return err
 		}
@@ -93,12 +94,15 @@ func (s *share) addTo(writer *store.Writer) error {
 }
 
 // receive adds up to commitBytes of pieces, and reports whether the stream has ended.
-func receive(writer *store.Writer, stream io.Reader) (ended bool, err error) {
+func receive(writer *store.Writer, stream io.Reader, see func(piece.Name, []byte)) (ended bool, err error) {
 	adding, failed := errgroup.WithContext(context.Background())
 	adding.SetLimit(max(2, runtime.GOMAXPROCS(0)/2)) // the other cores are for guests
 	for bytes := 0; bytes < commitBytes && failed.Err() == nil; {
 		s := shares.Get().(*share)
 		size, err := s.fill(stream)
+		for i := 0; see != nil && i < len(s.names); i++ {
+			see(s.names[i], s.pieces[i])
+		}
 		adding.Go(func() error {
 			defer shares.Put(s)
 			return s.addTo(writer)

@@ -1,6 +1,7 @@
 package index
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -89,4 +90,18 @@ func parsePage(data []byte) (*page, error) {
 		p.slots = make([]slot, len(p.rows))
 	}
 	return p, nil
+}
+
+// LeafRefs returns the pieces that a page of the lowest level lists, in order, or nil if stored is anything else.
+func LeafRefs(stored []byte) (refs []piece.Ref) {
+	plain, isRaw := bytes.CutPrefix(stored, piece.Raw.Encode(nil, nil))
+	if !isRaw {
+		return nil
+	}
+	if p, err := parsePage(plain); err == nil && p.level == 0 {
+		for _, r := range p.rows {
+			refs = append(refs, r.ref)
+		}
+	}
+	return refs
 }

@@ -4,6 +4,7 @@ import (
 	"os"
 	"slices"
 
+	"swarmboot/internal/farm"
 	"swarmboot/internal/grid"
 	"swarmboot/internal/piece"
 	"swarmboot/internal/prefetch"
@@ -22,6 +23,21 @@ func (n *Node) startPlacer() {
 	}
 	n.followShare()
 	n.tasks.Go(func() { n.placer.Run(n.ctx) })
+	n.early = prefetch.NewEarly(prefetch.EarlyConfig{
+		Swarm: n.swarm, Decode: n.decoded.Expect, WasRead: n.decoded.Holds, Share: n.swarm.Share, CacheLimit: n.config.CacheLimit,
+	})
+	n.tasks.Go(func() { n.early.Run(n.ctx) })
+}
+
+// preview takes a page of an image that is being published. A host with no decoded pieces has nothing to go by.
+// One that is capped or drained must not fetch at a boot's pace.
+func (n *Node) preview(p farm.Preview) {
+	if os.Getenv("PLACEMENT_TRIAL") == "late" {
+		return
+	}
+	if n.decoded.Stats().Bytes > 0 && n.config.BackgroundRate == 0 && !n.drain.on.Load() {
+		n.early.Hear(p.Page, p.IsNew)
+	}
 }
 
 // followShare tells the placer this host's share. A drained host has none, since nobody asks it.

@@ -2,13 +2,18 @@ package node
 
 import (
 	"bytes"
+	"context"
+	"errors"
 	"os"
 	"slices"
 	"testing"
 
 	"swarmboot/internal/control"
+	"swarmboot/internal/farm"
 	"swarmboot/internal/index"
+	"swarmboot/internal/keys"
 	"swarmboot/internal/piece"
+	"swarmboot/internal/publish"
 	"swarmboot/internal/store"
 	"swarmboot/internal/vfs"
 )
@@ -87,4 +92,63 @@ func TestHostsTakeOverTheShareOfOneThatIsDrained(t *testing.T) {
 	eventually(t, "the share is placed", func() bool { return len(hosts[0].status().Placing) == 0 })
 	must(hosts[1].Drain(t.Context(), control.Drain{}))
 	eventually(t, "the other host holds it all", func() bool { return hosts[0].node.swarm.Share().Of == 1 && f.holdShares(hosts[:1], f.record) })
+}
+
+// unfinished is an upload that pauses before its image gets a name.
+type unfinished struct {
+	*farm.Upload
+	pause func() error
+}
+
+func (u unfinished) Finish(ctx context.Context, r store.Record) (store.Record, error) {
+	for seed := range byte(2) { // as the rest of a larger image would, these push the changes out of the publisher's buffer
+		for plain := range slices.Chunk(randomImage(10+seed), piece.MaxPlain) {
+			stored := piece.Raw.Encode(nil, plain)
+			check(u.Add(piece.Sum(stored), stored, store.Describe(plain)))
+		}
+	}
+	if err := u.pause(); err != nil {
+		return r, err
+	}
+	return u.Upload.Finish(ctx, r)
+}
+
+func TestAHostFetchesChangesDuringAPublishAndIsUnharmedIfThatIsAbandoned(t *testing.T) {
+	f := newFarm(t)
+	veteran := f.newHost()
+	f.expect(veteran.attach("vm", "rc"), f.image)
+	before := veteran.status().FromOrigins
+
+	const changed = 300 << 10
+	next := bytes.Clone(f.image)
+	copy(next[1<<20:], randomImage(2)[:changed])
+	client := must(farm.NewClient([]string{f.addr}, f.keys, keys.Publisher))
+	defer client.Close()
+	abandoned := errors.New("the publisher gave up")
+	_, err := publish.Run(t.Context(), publish.Config{Stream: bytes.NewReader(next), Name: "rc2", To: func(ctx context.Context) (publish.Destination, error) {
+		return unfinished{must(client.Upload(ctx, 0)), func() error {
+			eventually(t, "the host has the changes", func() bool { return veteran.status().FromOrigins-before >= changed })
+			return abandoned
+		}}, nil
+	}})
+	if !errors.Is(err, abandoned) {
+		t.Fatal(err)
+	}
+
+	// The name is still free, and what the host has fetched is no part of the image that takes it.
+	copy(next[1<<20:], randomImage(3)[:changed])
+	f.publish("rc2", "", next)
+	f.expect(veteran.attach("next", "rc2"), next)
+}
+
+func TestAHostThatHasBootedNothingIgnoresAPublish(t *testing.T) {
+	f := newFarm(t)
+	h := f.newHost()
+	h.node.preview(farm.Preview{Page: piece.Ref{Name: f.record.Digest}})
+	// A page that it had taken up would have come long before this other image.
+	other := f.publish("other", "", randomImage(2))
+	f.expect(h.attach("vm", other.Name), randomImage(2))
+	if h.node.swarm.Has(f.record.Digest) {
+		t.Error("the host fetched the page")
+	}
 }

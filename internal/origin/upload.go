@@ -56,5 +56,6 @@ func (o *Origin) offer(_ *http.Request, names []piece.Name) ([]bool, error) {
 }
 
 func (o *Origin) upload(_ http.ResponseWriter, r *http.Request) error {
-	return farm.StorePieces(o.store, r.Body)
+	defer o.arrivals.begin()()
+	return farm.StorePieces(o.store, r.Body, o.arrived)
 }

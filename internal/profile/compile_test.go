@@ -105,7 +105,7 @@ func TestAHugeNewFileIsNotAllHot(t *testing.T) {
 	old := f.publish("old", noParent, count(0, 10))
 	next := f.publish("next", old.Digest, count(0, 10), count(1000, 3000))
 	plan := f.compile(f.booted(next), f.booted(old, old.boot(count(0, 10))))
-	f.want("hot", f.hot(plan), count(0, 10), count(1000, 1000+guessedRun))
+	f.want("hot", f.hot(plan), count(0, 10), count(1000, 1000+GuessedRun))
 }
 
 func TestOwnBootsOutvoteInheritedOnes(t *testing.T) {

@@ -8,8 +8,8 @@ import (
 )
 
 const (
-	// guessedRun bounds the changed pieces that an unchanged neighbour brings into a boot, on each side.
-	guessedRun = 256
+	// GuessedRun bounds the changed pieces that an unchanged neighbour brings into a boot, on each side.
+	GuessedRun = 256
 	// maxGrowth bounds how many times longer a run may be than the one that it replaces.
 	maxGrowth = 4
 )
@@ -69,7 +69,7 @@ func newInheritance(ancestor, image *layout) *inheritance {
 	h := &inheritance{ancestor: ancestor, image: image, heirs: make([]span, len(forward))}
 	for i := int32(0); int(i) < len(forward); i++ {
 		if at := forward[i]; at >= 0 {
-			h.heirs[i] = span{runBefore(backward, at, guessedRun).from, runAfter(backward, at+1, guessedRun).to}
+			h.heirs[i] = span{runBefore(backward, at, GuessedRun).from, runAfter(backward, at+1, GuessedRun).to}
 			continue
 		}
 		// A run of pieces that are gone was replaced by the changed run beside the same neighbour.

@@ -127,6 +127,13 @@ func (s *Set) Keeps(name piece.Name) bool {
 	return s.pieces[name.Key()] != nil && now-s.lastCrowded > staleAfter
 }
 
+// Holds reports whether the set has a piece.
+func (s *Set) Holds(name piece.Name) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.pieces[name.Key()] != nil
+}
+
 // Borrow lends a piece to a guest, if the set has it.
 func (s *Set) Borrow(name piece.Name) (Loan, bool) {
 	now := s.now()

@@ -17,6 +17,7 @@ type feed struct {
 	changed   map[string]bool // addresses since the last batch
 	images    map[string]bool // names since the last batch
 	newDoomed bool
+	previews  []farm.Preview
 	orders    []farm.WarmOrder // since the last batch
 	timer     *time.Timer      // non-nil while a batch is due
 	sent      time.Time
@@ -72,6 +73,14 @@ func (r *Roster) whole() ([]byte, *news) {
 	return r.feed.whole, r.feed.next
 }
 
+// Preview tells the hosts that are checked in of a page.
+func (r *Roster) Preview(p farm.Preview) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.feed.previews = append(r.feed.previews, p)
+	r.schedule()
+}
+
 func (r *Roster) announce(addr string) {
 	r.feed.changed[addr] = true
 	r.schedule()
@@ -87,7 +96,7 @@ func (r *Roster) schedule() {
 func (r *Roster) sendBatch() {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	update := farm.Update{Orders: r.feed.orders}
+	update := farm.Update{Orders: r.feed.orders, Previews: r.feed.previews}
 	for addr := range r.feed.changed {
 		if e := r.hosts[addr]; e != nil {
 			update.Members = append(update.Members, e.Member)
