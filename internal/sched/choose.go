@@ -1,6 +1,7 @@
 package sched
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -130,18 +131,20 @@ func (s *Scheduler) holder(f *fetch) *peer {
 	return s.firstWorthAsking(f, []string{f.lead})
 }
 
-// origin returns a trusted origin that has not been asked, in the order that every host uses for
-// this piece. If there is none and anyWillDo, it returns one that is merely linked.
-func (s *Scheduler) origin(f *fetch, anyWillDo bool) (lastResort *peer) {
+// origin returns a trusted origin that has not been asked, in the order that every host uses for this
+// piece, but shunned ones last. If there is none and anyWillDo, it returns one that is merely linked.
+func (s *Scheduler) origin(f *fetch, anyWillDo bool) *peer {
+	var shunned, lastResort *peer
 	origins := s.peers.origins
 	for i := range origins {
-		p := origins[(f.ref.Name.Key()+uint64(i))%uint64(len(origins))]
-		if s.worthAsking(f, p) {
+		switch p := origins[(f.ref.Name.Key()+uint64(i))%uint64(len(origins))]; {
+		case s.worthAsking(f, p) && !s.shunned(p):
 			return p
-		}
-		if anyWillDo && lastResort == nil && p.state == linked && f.untried(p) {
-			lastResort = p
+		case s.worthAsking(f, p):
+			shunned = cmp.Or(shunned, p)
+		case anyWillDo && p.state == linked && f.untried(p):
+			lastResort = cmp.Or(lastResort, p)
 		}
 	}
-	return lastResort
+	return cmp.Or(shunned, lastResort)
 }

@@ -39,10 +39,12 @@ type health struct {
 
 func newHealth() health { return health{lastPrompt: never, suspectedAt: never, shunnedUntil: never} }
 
-// trusted reports whether p is expected to answer promptly and truthfully.
+// trusted reports whether p is worth waiting for. A shunned origin is, since it checks what it sends once it has been told.
 func (s *Scheduler) trusted(p *peer) bool {
-	return p.failures == 0 && !p.suspect && s.now >= p.shunnedUntil
+	return p.failures == 0 && !p.suspect && (p.origin || !s.shunned(p))
 }
+
+func (s *Scheduler) shunned(p *peer) bool { return s.now < p.shunnedUntil }
 
 // waited is the time since then, unless this host itself has since been paused.
 func (s *Scheduler) waited(since time.Duration) time.Duration { return s.now - max(since, s.resumedAt) }

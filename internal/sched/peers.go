@@ -222,7 +222,7 @@ func (s *Scheduler) watchPeers() {
 	surplus := s.strangers() - maxStrangers
 	s.peers.all = slices.DeleteFunc(s.peers.all, func(p *peer) bool {
 		unused := s.now - p.lastUsed
-		if p.neighbour || s.now < p.shunnedUntil || unused == 0 || unused < linger && surplus <= 0 {
+		if p.neighbour || s.shunned(p) || unused == 0 || unused < linger && surplus <= 0 {
 			return false
 		}
 		if p.state != unlinked {
