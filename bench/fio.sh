@@ -31,8 +31,11 @@ compare() {
 	echo "${*:2}: swarmboot ${we[*]}; $1 ${they[*]}"
 }
 
-rate "$ours" --rw=read --bs=128k --iodepth=16 --loops=3 >/dev/null
+# One pass puts the image in the node's cache. The next is timed on its own, since nothing has been read twice yet.
+rate "$ours" --rw=read --bs=128k --iodepth=16 >/dev/null
 sync
+first=(--rw=randread --bs=128k --iodepth=1)
+echo "first pass, ${first[*]}: swarmboot $(rate "$ours" "${first[@]}"); nbdkit $(rate "nbd+unix:///?socket=$dir/nbdkit" "${first[@]}")"
 for size in 4k 128k; do
 	for depth in 1 16; do
 		compare nbdkit --rw=randread --bs=$size --iodepth=$depth
