@@ -240,6 +240,24 @@ func TestTheNextReleaseReusesMovedContent(t *testing.T) {
 	}
 }
 
+func damageFirstPiece(t *testing.T, disk vfs.FS) {
+	packs, err := disk.ReadDir("store/packs")
+	must(t, err)
+	path := "store/packs/" + packs[0].Name()
+	pack, err := vfs.ReadFile(disk, path)
+	must(t, err)
+	pack[30]++
+	must(t, vfs.ReplaceFile(disk, path, pack, 0o666))
+}
+
+func TestDamagedPiecesAreNotReused(t *testing.T) {
+	disk, data := crashfs.New(1), content(1, 1<<20)
+	mustRun(t, disk, stream("a", data))
+	damageFirstPiece(t, disk)
+	mustRun(t, disk, stream("b", data))
+	mustHold(t, disk, "b", data)
+}
+
 func TestPublishingAgainRepairsDamagedPiecesInTheirOwnCodec(t *testing.T) {
 	var data []byte
 	for i := range 1 << 16 {
@@ -248,13 +266,7 @@ func TestPublishingAgainRepairsDamagedPiecesInTheirOwnCodec(t *testing.T) {
 	for _, codec := range []piece.Codec{piece.Zstd, piece.ZstdSmall, piece.LZ4} {
 		disk := crashfs.New(1)
 		mustRun(t, disk, Config{Name: "a", Stream: bytes.NewReader(data), Codec: codec})
-		packs, err := disk.ReadDir("store/packs")
-		must(t, err)
-		path := "store/packs/" + packs[0].Name()
-		pack, err := vfs.ReadFile(disk, path)
-		must(t, err)
-		pack[30]++
-		must(t, vfs.ReplaceFile(disk, path, pack, 0o666))
+		damageFirstPiece(t, disk)
 		mustRun(t, disk, stream("a", data))
 		mustHold(t, disk, "a", data)
 	}

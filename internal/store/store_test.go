@@ -245,6 +245,25 @@ func TestVerifyReadsARemovedImageThatIsHeld(t *testing.T) {
 	}
 }
 
+// An origin that refills an empty disk takes in every removal at once, and must still stop promptly.
+func TestALongListOfRemovalsSharesItsSyncs(t *testing.T) {
+	disk, names, syncs := crashfs.New(1), make([]string, 1000), 0
+	s := open(t, disk, "store")
+	for i := range names {
+		names[i] = fmt.Sprint("rc", i)
+	}
+	disk.SetHook(func(op crashfs.Op) error {
+		if op.Kind == crashfs.Sync || op.Kind == crashfs.SyncDir {
+			syncs++
+		}
+		return nil
+	})
+	must(t, s.Remove(names...))
+	if removed, err := open(t, disk.Crash(), "store").Removed(); err != nil || len(removed) != len(names) || syncs > 16 {
+		t.Fatalf("%d removals outlived a power loss, after %d syncs (%v)", len(removed), syncs, err)
+	}
+}
+
 func TestClosestSharesMost(t *testing.T) {
 	s := open(t, crashfs.New(1), "store")
 	much, little := newImage("much", 0, 20, 1), newImage("little", 18, 40, 1)

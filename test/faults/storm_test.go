@@ -141,17 +141,26 @@ func TestOneOrigin(t *testing.T) {
 			f.storm(nil, func() error { return harm(f, f.Origins[:1]) }, nil)
 		})
 	}
-	t.Run("returns old", func(t *testing.T) {
-		f := stormFarm(t, rig.Config{})
-		f.Origins[0].Flags = []string{"--peers", f.Origins.Addrs()} // no command introduces them
-		origin, restore := f.Origins[:1], f.snapshot(f.Origins[0].Data)
-		f.release("rc2", stormImage+",release=2")
-		f.up()
-		f.storm(nil, func() error { return errors.Join(origin.Kill(), restore(), origin.Start()) }, nil)
-		f.until("it catches up", exists(origin[0].Data, "images", "rc2.json"))
-		f.must(f.Origins[1:].Kill(), f.Hosts.Wipe(), f.Hosts[:1].Start())
-		f.boot(f.Hosts[:1], scan(128*mib))
-	})
+	for name, peers := range map[string]bool{"returns old": true, "returns old, knowing no other": false} {
+		t.Run(name, func(t *testing.T) {
+			f := stormFarm(t, rig.Config{})
+			if peers {
+				f.Origins[0].Flags = []string{"--peers", f.Origins.Addrs()}
+			}
+			origin, restore := f.Origins[:1], f.snapshot(f.Origins[0].Data)
+			f.release("rc2", stormImage+",release=2")
+			f.up()
+			f.storm(nil, func() error { return errors.Join(origin.Kill(), restore(), origin.Start()) }, nil)
+			if !peers { // then only a command introduces them
+				f.until("gc reaches both", func() bool {
+					return origin[0].Command(t.Context(), "gc", "--origins", f.Origins.Addrs(), "--key", f.Key).Run() == nil
+				})
+			}
+			f.until("it catches up", exists(origin[0].Data, "images", "rc2.json"))
+			f.must(f.Origins[1:].Kill(), f.Hosts.Wipe(), f.Hosts[:1].Start())
+			f.boot(f.Hosts[:1], scan(128*mib))
+		})
+	}
 }
 
 func TestCollectionSparesARunningImage(t *testing.T) {
