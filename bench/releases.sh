@@ -11,12 +11,9 @@ done
 same=(--think-scale 0.0417 --image "$dir/rc1" --traces "$boots/traces/rc1")
 next=(--think-scale 0.0417 --image "$dir/rc2-rebuilt" --traces "$boots/traces/rc2-rebuilt")
 previous=(--train previous --previous-image "$dir/rc1" --previous-traces "$boots/traces/rc1")
-# Training takes the first three traces out of a storm, so the yardstick leaves them out too.
-mkdir "$dir/untrained"
-cp $boots/traces/rc1/0[45].csv.gz "$dir/untrained"
 
 for _ in $(runs); do
-	storm "same, local" --think-scale 0.0417 --image "$dir/rc1" --traces "$dir/untrained" --local
+	storm "same, local" "${same[@]}" --local
 	storm "next, local" "${next[@]}" --local
 	storm "next, warm, zstd, 1000 Mb/s" "${next[@]}" "${previous[@]}" --warm --host-mbit 1000 --origin-mbit 10000
 	for mbit in 1000 10000; do

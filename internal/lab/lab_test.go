@@ -49,11 +49,12 @@ func decode[T any](t *testing.T, text string) (value T) {
 
 func TestStorms(t *testing.T) {
 	for flags, expected := range map[string]func(storm.Result) bool{
-		"--train previous --warm": func(r storm.Result) bool { return r.Train == "previous" && r.FromOrigins < r.Distinct },
+		"--train previous --warm":              func(r storm.Result) bool { return r.Train == "previous" && r.FromOrigins < r.Distinct },
+		"--train previous --warm --at-publish": func(r storm.Result) bool { return r.Publish > 0 && r.Warming == 0 },
 		"--train none --cold-join": func(r storm.Result) bool {
 			return r.FromOrigins > r.Distinct/2 && r.Distinct > 0 && r.SendsPerPiece >= 1
 		},
-		"--local --depth 4": func(r storm.Result) bool { return r.Local && r.FromOrigins == 0 },
+		"--local --depth 4": func(r storm.Result) bool { return r.Local && r.FromOrigins == 0 && r.PeakRSS.Median > 0 },
 		"--train stale --think-scale 90 --fault 500ms:corrupt:host1,600ms:restart:host1,0s:pause:host2": func(r storm.Result) bool {
 			return r.Guests.Count == 2 && r.Faulted.Unfinished == 2 && r.Restarts == 1
 		},

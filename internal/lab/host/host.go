@@ -21,11 +21,19 @@ import (
 	"swarmboot/internal/lab/workload"
 )
 
+// Server gives a host's guests their disks: a node, or something that stands in its place.
+type Server interface {
+	Attach(ctx context.Context, image, vm string) (uri string, err error)
+	Detach(ctx context.Context, vm string) error
+	Read(context.Context) (probe.Reading, error)
+}
+
 // Config describes one host's part.
 type Config struct {
 	Workload  *workload.Workload
 	Index     int
 	Node      probe.Node
+	Server    Server        // by default, Node
 	Name      string        // under which the image is published
 	Grace     time.Duration // how long past its think time a guest may take
 	Interval  time.Duration // between samples of the node, at first; at least 250 ms
@@ -62,32 +70,32 @@ func New(ctx context.Context, c Config) (*Host, error) {
 	if c.Index < 0 || c.Index >= w.Hosts {
 		return nil, fmt.Errorf("there is no host %d: the workload has hosts 0 to %d", c.Index, w.Hosts-1)
 	}
-	h := &Host{config: c, watch: watcher{node: c.Node}}
+	h, disks := &Host{}, local.New()
+	if c.Local {
+		c.Server, h.stops = disks, append(h.stops, disks.Close)
+	} else if c.Server == nil {
+		c.Server = c.Node
+	}
+	h.config, h.watch.node = c, c.Server
 	run := time.Now().UnixMilli() % 1e9 // a VM left by an earlier run holds that run's writes
 	if c.Journals != "" {
 		run = int64(crc32.ChecksumIEEE([]byte(filepath.Base(c.Journals))))
 	}
 	for id := c.Index * w.Guests; id < (c.Index+1)*w.Guests; id++ {
 		v := &vm{id: id, name: fmt.Sprintf("g%d-%x", id, run), trace: w.Trace(id)}
-		attach := func(ctx context.Context) (string, error) { return c.Node.Attach(ctx, c.Name, v.name) }
+		attach := func(ctx context.Context) (string, error) { return c.Server.Attach(ctx, c.Name, v.name) }
 		if c.Local {
-			uri, stop, err := local.Start(ctx, c.Node.Bin, w.Image, c.Node.Data)
-			if err != nil {
+			if err := disks.Add(ctx, c.Node, w.Image, v.name); err != nil {
 				h.Close()
 				return nil, err
 			}
-			h.stops, attach = append(h.stops, stop), func(context.Context) (string, error) { return uri, nil }
 		}
 		v.Guest = guest.New(guest.Config{ID: id, Image: w.Source, Depth: w.Depth, Attach: attach, PowerLoss: c.PowerLoss, Progress: &h.read})
 		if err := h.resume(v); err != nil {
 			h.Close()
 			return nil, err
 		}
-		for _, op := range v.trace {
-			if op.Kind == trace.Read {
-				h.planned += int64(op.Length)
-			}
-		}
+		h.planned += v.trace.BytesRead()
 		h.vms, h.stops = append(h.vms, v), append(h.stops, v.Close)
 	}
 	return h, nil
@@ -112,9 +120,7 @@ func (h *Host) resume(v *vm) error {
 // Boot returns when every guest has finished or run out of time. Watching goes on until Finish.
 func (h *Host) Boot(ctx context.Context, start time.Time) {
 	h.start, h.late = start, max(0, time.Since(start))
-	if !h.config.Local {
-		h.watch.begin(ctx, start, max(minInterval, h.config.Interval))
-	}
+	h.watch.begin(ctx, start, max(minInterval, h.config.Interval))
 	h.eachVM(func(v *vm) {
 		start := start.Add(h.config.Workload.Start(v.id))
 		ctx, cancel := context.WithDeadlineCause(ctx, start.Add(v.trace.Think()+h.config.Grace), errors.New("out of time"))
@@ -141,12 +147,12 @@ func (h *Host) Finish(ctx context.Context) (record.Host, error) {
 		defer cancel()
 		v.result = v.Audit(ctx)
 		v.Close()
-		if !c.Local && v.result.Finished {
+		if v.result.Finished {
 			var err error
 			if v.journal != "" { // it must not outlive the disk
 				err = os.Remove(v.journal)
 			}
-			errs[v.id%len(errs)] = errors.Join(err, c.Node.Detach(ctx, v.name))
+			errs[v.id%len(errs)] = errors.Join(err, c.Server.Detach(ctx, v.name))
 		}
 	})
 	return h.Record(), errors.Join(errs...)

@@ -23,7 +23,7 @@ const (
 // watcher samples a node, and adds up its counters over restarts.
 // What a node did between its last sample and its death is lost.
 type watcher struct {
-	node probe.Node
+	node Server
 	stop func() // nil unless watching
 
 	mu     sync.Mutex

@@ -21,14 +21,24 @@ import (
 
 func socket(dir string) string { return filepath.Join(dir, "nbd") }
 
-// Start runs a process that serves one guest's disk, with its writes in a new folder under parent:
-// nbdkit's file plugin and cow filter for an image file, and Serve for a generated image.
-func Start(ctx context.Context, bin, image, parent string) (uri string, stop func(), err error) {
-	dir, err := os.MkdirTemp(parent, "l")
+// Disks is one host's servers, a process for each guest.
+type Disks struct {
+	sockets map[string]string // by VM
+	pids    []int
+	stops   []func()
+}
+
+// New returns a host with no disk yet.
+func New() *Disks { return &Disks{sockets: map[string]string{}} }
+
+// Add starts a VM's server, with its writes in a new folder under the node's: nbdkit's file plugin
+// and cow filter for an image file, and Serve for a generated image. Call Close even if it fails.
+func (d *Disks) Add(ctx context.Context, node probe.Node, image, vm string) error {
+	dir, err := os.MkdirTemp(node.Data, "l")
 	if err != nil {
-		return "", nil, err
+		return err
 	}
-	argv := []string{bin, "lab", "serve", image, "--dir", dir}
+	argv := []string{node.Bin, "lab", "serve", image, "--dir", dir}
 	if !synth.Generated(image) {
 		argv = []string{"nbdkit", "--foreground", "--threads=1", "--unix", socket(dir), "--filter=cow", "file", "file=" + image, "cow-block-size=4096"}
 	}
@@ -40,20 +50,36 @@ func Start(ctx context.Context, bin, image, parent string) (uri string, stop fun
 		_, err := probe.Output(cmd)
 		kill(err)
 	}()
-	stop = func() {
+	d.stops = append(d.stops, func() {
 		kill(nil)
 		<-exited
 		os.RemoveAll(dir)
-	}
-	for uri = nbd.URI("", socket(dir)); running.Err() == nil && guest.SleepUntil(ctx, time.Now().Add(10*time.Millisecond)); {
-		if client, err := nbd.Dial(ctx, uri); err == nil {
-			client.Close()
-			return uri, stop, nil
+	})
+	for running.Err() == nil && guest.SleepUntil(ctx, time.Now().Add(10*time.Millisecond)) {
+		if pid, err := probe.ListenerPID(ctx, socket(dir)); err == nil {
+			d.sockets[vm], d.pids = socket(dir), append(d.pids, pid)
+			return nil
 		}
 	}
-	err = fmt.Errorf("%s did not start: %w", strings.Join(argv[:3], " "), errors.Join(ctx.Err(), context.Cause(running)))
-	stop()
-	return "", nil, err
+	return fmt.Errorf("%s did not start: %w", strings.Join(argv[:3], " "), errors.Join(ctx.Err(), context.Cause(running)))
+}
+
+// Attach returns the URI of the disk that Add made for a VM.
+func (d *Disks) Attach(_ context.Context, _, vm string) (string, error) {
+	return nbd.URI("", d.sockets[vm]), nil
+}
+
+// Detach leaves the disk to Close.
+func (*Disks) Detach(context.Context, string) error { return nil }
+
+// Read adds up what the servers have used.
+func (d *Disks) Read(context.Context) (probe.Reading, error) { return probe.ReadProcesses(d.pids...) }
+
+// Close ends the servers, and removes their folders.
+func (d *Disks) Close() {
+	for _, stop := range d.stops {
+		stop()
+	}
 }
 
 // Serve exports the image under a new overlay in dir, on the socket dir/nbd, until ctx ends.

@@ -25,7 +25,7 @@ func (n Node) Read(ctx context.Context) (Reading, error) {
 	if err != nil {
 		return Reading{}, err
 	}
-	pid, err := listenerPID(ctx, control.Socket(n.Data))
+	pid, err := ListenerPID(ctx, control.Socket(n.Data))
 	if err != nil {
 		return Reading{}, err
 	}
@@ -33,7 +33,21 @@ func (n Node) Read(ctx context.Context) (Reading, error) {
 	return Reading{Status{Counters{s.FromPeers, s.FromOrigins, s.FromOtherRacks, s.Sent}, s.Rack, s.Members, s.Links, s.Placing}, usage, s.Started}, err
 }
 
-func listenerPID(ctx context.Context, socket string) (pid int, err error) {
+// ReadProcesses is a reading of processes that are not a node: their usage together, and no status.
+func ReadProcesses(pids ...int) (r Reading, err error) {
+	for _, pid := range pids {
+		u, err := UsageOf(pid)
+		if err != nil {
+			return Reading{}, err
+		}
+		r.Usage = Usage{r.CPU + u.CPU, r.RSS + u.RSS, r.PeakRSS + u.PeakRSS, r.Descriptors + u.Descriptors}
+		r.Started = time.Unix(int64(pid), 0) // it need only be past, and change with a restart
+	}
+	return r, nil
+}
+
+// ListenerPID is the process that listens on a Unix socket.
+func ListenerPID(ctx context.Context, socket string) (pid int, err error) {
 	conn, err := new(net.Dialer).DialContext(ctx, "unix", socket)
 	if err != nil {
 		return 0, err

@@ -12,6 +12,8 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/prometheus/procfs"
+
 	"swarmboot/internal/lab/probe"
 )
 
@@ -21,6 +23,7 @@ type Machine struct {
 	Name, Addr string // such as "host3" or "origin0", and IP:PORT
 	Rack       string // "" for an origin
 	Flags, Env []string
+	Daemon     []string // if set, the command that runs in place of swarmboot's daemon
 
 	rig    *Rig
 	number int     // in the network
@@ -45,7 +48,10 @@ func (m *Machine) HasOwnNetwork() bool { return m.rig.network != nil }
 
 // Command prepares a swarmboot command that runs on this machine's network.
 func (m *Machine) Command(ctx context.Context, args ...string) *exec.Cmd {
-	argv := append([]string{m.Bin}, args...)
+	return m.command(ctx, append([]string{m.Bin}, args...))
+}
+
+func (m *Machine) command(ctx context.Context, argv []string) *exec.Cmd {
 	if m.HasOwnNetwork() {
 		argv = m.rig.network.Enter(m.number, argv...)
 	}
@@ -72,6 +78,19 @@ func (m *Machine) PID() int {
 // Usage reads the running daemon's CPU time, memory and descriptors.
 func (m *Machine) Usage() (probe.Usage, error) { return probe.UsageOf(m.PID()) }
 
+// Sent is the bytes that the machine's link has sent, with headers. It needs a running daemon, and is 0 on loopback.
+func (m *Machine) Sent() (int64, error) {
+	if !m.HasOwnNetwork() {
+		return 0, nil
+	}
+	process, err := procfs.NewProc(m.PID())
+	if err != nil {
+		return 0, err
+	}
+	devices, err := process.NetDev()
+	return int64(devices["eth0"].TxBytes), err
+}
+
 // Log is all that the machine's daemons have printed.
 func (m *Machine) Log() string {
 	text, _ := os.ReadFile(m.logPath()) // missing before the first start
@@ -80,17 +99,24 @@ func (m *Machine) Log() string {
 
 func (m *Machine) logPath() string { return filepath.Join(m.rig.config.Logs, m.Name+".log") }
 
+func (m *Machine) daemonCommand() []string {
+	if m.Daemon != nil {
+		return m.Daemon
+	}
+	argv := []string{m.Bin, "origin", "--store", m.Data}
+	if m.Rack != "" {
+		argv = []string{m.Bin, "node", "--data", m.Data, "--origins", m.rig.Origins.Addrs(), "--rack", m.Rack}
+	}
+	return append(append(argv, "--listen", m.Addr, "--key", m.rig.Key), m.Flags...)
+}
+
 func (m *Machine) start() error {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	if m.daemon != nil {
 		return nil
 	}
-	args := []string{"origin", "--store", m.Data}
-	if m.Rack != "" {
-		args = []string{"node", "--data", m.Data, "--origins", m.rig.Origins.Addrs(), "--rack", m.Rack}
-	}
-	cmd := m.Command(context.Background(), append(append(args, "--listen", m.Addr, "--key", m.rig.Key), m.Flags...)...)
+	cmd := m.command(context.Background(), m.daemonCommand())
 	log, err := os.OpenFile(m.logPath(), os.O_CREATE|os.O_APPEND|os.O_WRONLY, 0o644)
 	if err != nil {
 		return err

@@ -18,6 +18,22 @@ import (
 // Publish puts an image (a file, or any form that synth.Open takes) in every origin's store,
 // and returns its digest. The stores share hard links.
 func (r *Rig) Publish(ctx context.Context, name, image string, flags ...string) (digest string, err error) {
+	first := r.Origins[0]
+	digest, err = first.publish(ctx, name, image, append([]string{"--store", first.Data}, flags...))
+	for _, other := range r.Origins[1:] {
+		if err == nil {
+			err = linkStore(first.Data, other.Data)
+		}
+	}
+	return digest, err
+}
+
+// Upload is Publish to the running origins, over their links.
+func (r *Rig) Upload(ctx context.Context, name, image string, flags ...string) (digest string, err error) {
+	return r.publisher.publish(ctx, name, image, append([]string{"--to", r.Origins.Addrs(), "--key", r.Key}, flags...))
+}
+
+func (m *Machine) publish(ctx context.Context, name, image string, flags []string) (digest string, err error) {
 	var input io.Reader
 	if synth.Generated(image) {
 		source, err := synth.Open(image)
@@ -30,15 +46,9 @@ func (r *Rig) Publish(ctx context.Context, name, image string, flags ...string) 
 		image, input = "-", reader
 		flags = append([]string{"--size", strconv.FormatInt(source.Size(), 10)}, flags...)
 	}
-	first := r.Origins[0]
-	cmd := probe.Command(ctx, slices.Concat([]string{first.Bin, "publish", "--name", name, "--store", first.Data}, flags, []string{"--", image})...)
+	cmd := m.Command(ctx, slices.Concat([]string{"publish", "--name", name}, flags, []string{"--", image})...)
 	cmd.Stdin = input
 	out, err := probe.Output(cmd)
-	for _, other := range r.Origins[1:] {
-		if err == nil {
-			err = linkStore(first.Data, other.Data)
-		}
-	}
 	return out[strings.LastIndexByte(out, '\n')+1:], err
 }
 

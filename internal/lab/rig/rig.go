@@ -28,7 +28,7 @@ const maxMachines = 2000
 
 // Config describes a farm. Only Bin and Hosts are needed.
 type Config struct {
-	Bin      string
+	Bin      string // or "" if every machine is given a Daemon
 	Hosts    int
 	Origins  int // default 2
 	RackSize int // default 20
@@ -50,9 +50,10 @@ type Rig struct {
 	Dir            string // removed by Close
 	Key            string // the farm's key file
 
-	config  Config
-	network *netlab.Network // nil on loopback
-	undo    []func() error  // Close runs these, last first
+	config    Config
+	publisher *Machine        // has no daemon, and a link of no limit
+	network   *netlab.Network // nil on loopback
+	undo      []func() error  // Close runs these, last first
 }
 
 // New lays out a farm and makes its key.
@@ -92,7 +93,10 @@ func New(ctx context.Context, c Config) (_ *Rig, err error) {
 		}
 	}
 	r.undo = append(r.undo, r.All().Kill)
-	_, err = probe.Output(probe.Command(ctx, c.Bin, "keygen", "--out", r.Key))
+	r.publisher = &Machine{rig: r, number: c.Origins + c.Hosts, Node: probe.Node{Bin: c.Bin}, Env: c.Env}
+	if c.Bin != "" {
+		_, err = probe.Output(probe.Command(ctx, c.Bin, "keygen", "--out", r.Key))
+	}
 	return r, err
 }
 
@@ -128,7 +132,7 @@ func shortTempDir() string {
 func (r *Rig) makeNetwork() (address func(machine int) string, err error) {
 	c := r.config
 	if c.Namespaces {
-		r.network, err = netlab.New(append(slices.Repeat([]float64{c.OriginMbit}, c.Origins), slices.Repeat([]float64{c.HostMbit}, c.Hosts)...))
+		r.network, err = netlab.New(slices.Concat(slices.Repeat([]float64{c.OriginMbit}, c.Origins), slices.Repeat([]float64{c.HostMbit}, c.Hosts), []float64{0}))
 		if err == nil {
 			r.undo = append(r.undo, r.network.Close)
 		}

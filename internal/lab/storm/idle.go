@@ -6,8 +6,6 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/prometheus/procfs"
-
 	"swarmboot/internal/lab/guest"
 	"swarmboot/internal/lab/rig"
 )
@@ -64,18 +62,11 @@ func meanUse(machines rig.Group) (mean Cost, err error) {
 		mean.Cores += share * usage.CPU
 		mean.RSS += share * float64(usage.RSS)
 		mean.Descriptors += share * float64(usage.Descriptors)
-		if !m.HasOwnNetwork() {
-			continue
-		}
-		process, err := procfs.NewProc(m.PID())
+		sent, err := m.Sent()
 		if err != nil {
-			return mean, err
+			return mean, fmt.Errorf("%s: %w", m.Name, err)
 		}
-		devices, err := process.NetDev()
-		if err != nil {
-			return mean, err
-		}
-		mean.Sent += share * float64(devices.Total().TxBytes)
+		mean.Sent += share * float64(sent)
 	}
 	return mean, nil
 }

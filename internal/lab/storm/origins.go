@@ -42,7 +42,7 @@ func (s *storm) served(ctx context.Context, faults *schedule) []seed.Stats {
 		_, ok := faults.state[m]
 		return ok
 	}
-	if s.Local || s.Warm || slices.ContainsFunc(s.rig.Origins, faulted) {
+	if s.Local || s.Warm || s.Rival != nil || slices.ContainsFunc(s.rig.Origins, faulted) {
 		return nil
 	}
 	served, err := s.askOrigins(ctx, s.rig.Origins)

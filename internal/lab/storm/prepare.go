@@ -53,6 +53,11 @@ func (s *storm) training() (training *workload.Workload, err error) {
 
 // prepare brings the farm to the moment before the storm.
 func (s *storm) prepare(ctx context.Context, training *workload.Workload) error {
+	if s.Rival != nil {
+		took, err := s.Rival.Prepare(ctx, s.rig, s.workload, training)
+		s.result.Publish = took.Seconds()
+		return err
+	}
 	trainOn, trainImage := imageName, s.workload.Image
 	if s.Train == "previous" {
 		trainOn, trainImage = "previous", training.Image
@@ -85,7 +90,11 @@ func (s *storm) prepare(ctx context.Context, training *workload.Workload) error 
 func (s *storm) publish(ctx context.Context, name, image string) error {
 	s.Say("publishing %s", image)
 	began := time.Now()
-	_, err := s.rig.Publish(ctx, name, image)
+	how := s.rig.Publish
+	if s.AtPublish && name == imageName {
+		how = s.rig.Upload
+	}
+	_, err := how(ctx, name, image)
 	s.result.Publish = time.Since(began).Seconds()
 	return err
 }
@@ -142,6 +151,9 @@ func (s *storm) warm(ctx context.Context, training *workload.Workload, name stri
 		return err
 	}
 	s.result.Placing = time.Since(began).Seconds()
+	if s.AtPublish {
+		return nil
+	}
 	var fetched, fromOrigins atomic.Int64
 	count := func(sign int64) error {
 		return s.rig.Hosts.Each(func(m *rig.Machine) error {

@@ -21,7 +21,8 @@ const (
 	imageName      = "rc"
 	readyLimit     = 5 * time.Minute
 	watchInterval  = 250 * time.Millisecond
-	samplesASecond = 400 // of all nodes together, so that watching a large farm does not load it
+	shortLead      = 20 * time.Millisecond // for --at-publish, where a longer one would be time to fetch in
+	samplesASecond = 400                   // of all nodes together, so that watching a large farm does not load it
 )
 
 // Config describes a storm. Its tags make it command-line flags too.
@@ -32,6 +33,7 @@ type Config struct {
 	PreviousTraces string `placeholder:"DIR" help:"With --traces: the boots for --train=previous or stale."`
 	Warm           bool   `xor:"hosts" help:"Every host boots the training image first, and warms this one."`
 	Placed         bool   `help:"With --warm: wait until the racks hold each release."`
+	AtPublish      bool   `help:"With --warm and --train=previous: publish to the running origins, and start the guests as that ends."`
 	ColdJoin       bool   `xor:"hosts" help:"Start the nodes at the same moment as their guests."`
 	Local          bool   `xor:"hosts" help:"The yardstick: no farm, and every guest boots from the image itself."`
 
@@ -49,9 +51,17 @@ type Config struct {
 	Idle        time.Duration `placeholder:"DURATION" help:"Before the storm, watch the joined nodes do nothing for this long."`
 	Grace       time.Duration `default:"5m" help:"How long past its think time a guest may take."`
 
+	Rival Rival                            `kong:"-"` // if set, it runs in Swarmboot's place
 	Logs  string                           `kong:"-"` // keeps the daemons' logs, if set
 	Say   func(format string, args ...any) `kong:"-"` // announces each stage
 	Watch func(Progress)                   `kong:"-"` // if set, called a few times a second while guests boot
+}
+
+// Rival is another system, to be measured with the same guests and network. bench/libtorrent is one.
+type Rival interface {
+	// Prepare brings the rig to the moment before the storm, and returns how long publishing took. training may be nil.
+	Prepare(ctx context.Context, r *rig.Rig, storm, training *workload.Workload) (time.Duration, error)
+	Server(*rig.Machine) host.Server
 }
 
 // Progress is a storm so far.
@@ -69,8 +79,9 @@ type Result struct {
 	Join               float64 `json:"join_s"`       // from starting the nodes until each knew all the others
 	Warming            int64   `json:"warmed_bytes"` // fetched by warm hosts between the publish and the start
 	WarmingFromOrigins int64   `json:"warmed_from_origins"`
-	Placing            float64 `json:"placing_s"`    // from the end of the hosts' first boots until that image was placed
-	OriginCPU          float64 `json:"origin_cpu_s"` // of those that still run, since the start or their restart
+	Placing            float64 `json:"placing_s"`         // from the end of the hosts' first boots until that image was placed
+	OriginCPU          float64 `json:"origin_cpu_s"`      // of those that still run, since the start or their restart
+	OriginWire         int64   `json:"origin_wire_bytes"` // sent on their links since the start, by the kernel's count; 0 on loopback
 	OriginRSS          int64   `json:"origin_peak_rss"`
 	Idle               *Idle   `json:"idle,omitempty"`
 
@@ -93,7 +104,13 @@ func Run(ctx context.Context, c Config, w *workload.Workload) (_ *Result, err er
 	if c.Idle > 0 && (c.Local || c.ColdJoin) {
 		return nil, errors.New("--idle needs nodes that run before the storm")
 	}
+	if c.AtPublish && (!c.Warm || c.Train != "previous") {
+		return nil, errors.New("--at-publish needs --warm and --train=previous")
+	}
 	if c.Local {
+		if c.Train == "same" { // the yardstick boots the traces that the farm would
+			_, w = w.Training(c.TrainBoots)
+		}
 		c.Train, c.Faults, c.HostMbit, c.OriginMbit = "none", nil, 0, 0
 	}
 	s := &storm{Config: c, workload: w, result: Result{Train: c.Train}}
@@ -103,7 +120,7 @@ func Run(ctx context.Context, c Config, w *workload.Workload) (_ *Result, err er
 	}
 	s.rig, err = rig.New(ctx, rig.Config{
 		Bin: c.Bin, Hosts: w.Hosts, Origins: c.Origins, RackSize: c.RackSize, Dir: c.Dir, Logs: c.Logs, Tmpfs: c.Tmpfs,
-		Namespaces: c.HostMbit+c.OriginMbit > 0 || slices.ContainsFunc(c.Faults, func(f Fault) bool { return actions[f.Action].network }),
+		Namespaces: c.Rival != nil || c.HostMbit+c.OriginMbit > 0 || slices.ContainsFunc(c.Faults, func(f Fault) bool { return actions[f.Action].network }),
 		HostMbit:   c.HostMbit, OriginMbit: c.OriginMbit / float64(c.Origins), NodeFlags: c.NodeFlags, OriginFlags: c.OriginFlags,
 	})
 	if err != nil {
@@ -131,8 +148,12 @@ func (s *storm) hosts(ctx context.Context, w *workload.Workload, name string) (h
 	hosts = make([]*host.Host, w.Hosts)
 	err = s.rig.Hosts[:w.Hosts].Each(func(m *rig.Machine) (err error) {
 		i := slices.Index(s.rig.Hosts, m)
-		hosts[i], err = host.New(ctx, host.Config{Workload: w, Index: i, Node: m.Node, Name: name, Grace: s.Grace, Local: s.Local,
-			Interval: time.Duration(w.Hosts) * time.Second / samplesASecond})
+		c := host.Config{Workload: w, Index: i, Node: m.Node, Name: name, Grace: s.Grace, Local: s.Local,
+			Interval: time.Duration(w.Hosts) * time.Second / samplesASecond}
+		if s.Rival != nil {
+			c.Server = s.Rival.Server(m)
+		}
+		hosts[i], err = host.New(ctx, c)
 		return err
 	})
 	return hosts, func() {
@@ -160,8 +181,15 @@ func (s *storm) measure(ctx context.Context, faults *schedule) error {
 	if err != nil {
 		return err
 	}
+	lead := host.Lead
+	if s.AtPublish {
+		if err := s.publish(ctx, imageName, s.workload.Image); err != nil {
+			return err
+		}
+		lead = shortLead
+	}
 	s.Say("booting %d guests", s.workload.Hosts*s.workload.Guests)
-	start, originCPU := time.Now().Add(host.Lead), s.originCPU()
+	start, originCPU, originWire := time.Now().Add(lead), s.originCPU(), s.originWire()
 	if s.ColdJoin {
 		faults.faults = slices.Insert(faults.faults, 0, Fault{Action: "restart"})
 		faults.targets = slices.Insert(faults.targets, 0, s.rig.Hosts)
@@ -186,6 +214,9 @@ func (s *storm) measure(ctx context.Context, faults *schedule) error {
 	together(hosts, func(_ int, h *host.Host) { h.StopWatching() })
 	for m, cpu := range s.originCPU() {
 		s.result.OriginCPU += cpu - originCPU[m]
+	}
+	for m, sent := range s.originWire() {
+		s.result.OriginWire += sent - originWire[m]
 	}
 	if err := <-faultsDone; err != nil {
 		return fmt.Errorf("applying faults: %w", err)
@@ -235,6 +266,17 @@ func (s *storm) originCPU() map[int]float64 {
 		}
 	}
 	return cpu
+}
+
+// originWire is what the running origins' links have sent.
+func (s *storm) originWire() map[*rig.Machine]int64 {
+	wire := map[*rig.Machine]int64{}
+	for _, m := range s.rig.Origins {
+		if sent, err := m.Sent(); err == nil {
+			wire[m] = sent
+		}
+	}
+	return wire
 }
 
 func (s *storm) watch(ctx context.Context, start time.Time, hosts []*host.Host) {

@@ -51,6 +51,16 @@ func (t Trace) Think() (sum time.Duration) {
 	return sum
 }
 
+// BytesRead is the length of all reads.
+func (t Trace) BytesRead() (sum int64) {
+	for _, op := range t {
+		if op.Kind == Read {
+			sum += int64(op.Length)
+		}
+	}
+	return sum
+}
+
 // ScaleThink multiplies every think time, in place.
 func (t Trace) ScaleThink(factor float64) {
 	for i := range t {

@@ -27,6 +27,7 @@ type Spec struct {
 	Guests  int           `json:"guests" default:"2" help:"Guests on each host."`
 	Scale   float64       `json:"scale" default:"1" help:"Size of a generated boot; 1 reads 700 MB and thinks for 3.3 s."`
 	Private float64       `json:"private" default:"0.03" help:"Share of a generated boot that it alone reads."`
+	Added   float64       `json:"added_private,omitempty" name:"add-private" placeholder:"SHARE" help:"Add this share of reads, at each guest's own random places, to a recorded boot."`
 	Seed    uint64        `json:"seed" default:"1" help:"Another seed gives other guests of the same image."`
 	Job     uint64        `json:"job" help:"Another job reads other files of the same image."`
 	Spread  time.Duration `json:"spread_ns" help:"Spread the guests' starts over this long."`
@@ -46,8 +47,10 @@ func (s Spec) Check() error {
 		return errors.New("want 1 to 100000 hosts and 1 to 256 guests on each")
 	case !(s.Scale > 0 && s.Scale <= 1):
 		return errors.New("the scale must be above 0 and at most 1")
-	case !(s.Private >= 0 && s.Private <= 1):
+	case !(s.Private >= 0 && s.Private <= 1 && s.Added >= 0 && s.Added <= 1):
 		return errors.New("the private share must be 0 to 1")
+	case s.Added > 0 && s.Traces == "":
+		return errors.New("--add-private needs --traces: a generated boot has --private")
 	case !(s.Think >= 0 && s.Think <= 1000):
 		return errors.New("the think scale must be 0 to 1000")
 	case s.Spread < 0 || s.Waves < 0 || s.Waves > 1 && s.Spread == 0:
@@ -73,7 +76,7 @@ type Workload struct {
 
 	recorded  []trace.Trace
 	generator *generator  // nil if there are recorded traces
-	data      *dataChunks // nil unless the generator's boots must be moved onto another image
+	data      *dataChunks // nil unless reads must be moved onto the image's data
 }
 
 // New opens the spec's image and traces.
@@ -92,7 +95,11 @@ func On(s Spec, source synth.Source) (*Workload, error) {
 	}
 	w := &Workload{Spec: s, Source: source}
 	if s.Traces != "" {
-		return w, w.load()
+		err := w.load()
+		if err == nil && s.Added > 0 {
+			w.data, err = findData(source)
+		}
+		return w, err
 	}
 	files, generated, err := synth.SpecOf(s.Image)
 	if err != nil {
@@ -136,7 +143,7 @@ func (w *Workload) load() error {
 // Trace is guest i's boot. Callers must not change it.
 func (w *Workload) Trace(i int) trace.Trace {
 	if w.generator == nil {
-		return w.recorded[i%len(w.recorded)]
+		return w.addPrivate(w.recorded[i%len(w.recorded)], i)
 	}
 	t := w.generator.boot(i)
 	t.ScaleThink(w.Think)
@@ -150,7 +157,7 @@ func (w *Workload) Trace(i int) trace.Trace {
 // the workload without them: recorded traces are held out as long as one is left.
 func (w *Workload) Training(n int) (training, rest *Workload) {
 	a, b := *w, *w
-	a.Hosts, a.Guests, a.Spread, a.Waves = 1, n, 0, 0
+	a.Hosts, a.Guests, a.Spread, a.Waves, a.Added = 1, n, 0, 0, 0
 	if w.generator != nil {
 		other := *w.generator
 		other.seed = ^other.seed
