@@ -25,6 +25,12 @@ func (c *statusCommand) Run(e *env) error {
 		if s.Drain != "" {
 			fmt.Fprintf(table, "state\t%s\n", s.Drain)
 		}
+		for _, problem := range s.Problems {
+			fmt.Fprintf(table, "problem\t%s\n", problem)
+		}
+		if s.Reads.Failed+s.FailedWrites > 0 {
+			fmt.Fprintf(table, "failed\t%d reads and %d writes of guests\n", s.Reads.Failed, s.FailedWrites)
+		}
 		fmt.Fprintf(table, "members\t%d, with %s\n", s.Members, english.Plural(s.Links, "link", ""))
 		fmt.Fprintf(table, "received\t%s from peers (%s from other racks), %s from origins\n",
 			binarySize(s.FromPeers), binarySize(s.FromOtherRacks), binarySize(s.FromOrigins))

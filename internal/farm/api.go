@@ -7,6 +7,7 @@ import (
 
 	"swarmboot/internal/catalog"
 	"swarmboot/internal/grid"
+	"swarmboot/internal/health"
 	"swarmboot/internal/piece"
 	"swarmboot/internal/store"
 )
@@ -103,15 +104,19 @@ type Update struct {
 
 // Report is a host's account of itself.
 type Report struct {
-	Hostname    string     `json:"hostname,omitempty"`
-	Drain       grid.Drain `json:"drain,omitempty"`
-	Started     time.Time  `json:"started"`    // the node's start
-	FromPeers   int64      `json:"from_peers"` // bytes since the node started
-	FromOrigins int64      `json:"from_origins"`
-	Sent        int64      `json:"sent"`
-	Reads       Reads      `json:"reads"`
-	Suspects    []string   `json:"suspects,omitempty"`
-	VMs         []VM       `json:"vms,omitempty"` // kept ones too
+	Hostname     string       `json:"hostname,omitempty"`
+	Drain        grid.Drain   `json:"drain,omitempty"`
+	Started      time.Time    `json:"started"`    // the node's start
+	FromPeers    int64        `json:"from_peers"` // bytes since the node started
+	FromOrigins  int64        `json:"from_origins"`
+	Sent         int64        `json:"sent"`
+	Reads        Reads        `json:"reads"`
+	Suspects     []string     `json:"suspects,omitempty"`
+	VMs          []VM         `json:"vms,omitempty"` // kept ones too
+	FailedWrites int64        `json:"failed_writes,omitempty"`
+	Problem      string       `json:"problem,omitempty"` // with its disk
+	Pause        health.Pause `json:"pause,omitzero"`    // the node's last
+	Awaited      []string     `json:"awaited,omitempty"` // those asked for the piece that a slow read has longest waited for
 	// Detached has the last figures of the VMs detached lately.
 	Detached []VM `json:"detached,omitempty"`
 	// Warmed is by the IDs of the latest orders.

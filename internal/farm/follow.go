@@ -98,7 +98,7 @@ func (f *following) follow(ctx context.Context, origin string) {
 			return
 		}
 		f.merged.lose(origin)
-		f.client.absent.Store(origin, nil)
+		f.client.absent.Store(origin, err)
 		if kind := failureKind(err); kind != complaint {
 			complaint = kind
 			f.Log.Warn("cannot check in; trying again", "error", err)

@@ -2,6 +2,7 @@ package farm
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"time"
 
@@ -16,6 +17,8 @@ type WatchQuery struct {
 	VM    string `json:"vm,omitempty"`    // also list the VMs of this name
 	Disks bool   `json:"disks,omitempty"` // also list every disk
 	Image string `json:"image,omitempty"` // but only those attached by this name or tag
+	Find  string `json:"find,omitempty"`  // also list the VMs that match this
+	Brief bool   `json:"brief,omitempty"` // tell only of the origin itself
 }
 
 // SlowRead is the promised bound on a read.
@@ -61,6 +64,18 @@ func (c *Client) CheckedIn() []string {
 		_, absent := c.absent.Load(origin)
 		return absent
 	})
+}
+
+// Absence says why the host is checked in with no origin. It is nil if it is checked in with any.
+func (c *Client) Absence() (err error) {
+	for _, origin := range c.origins {
+		why, absent := c.absent.Load(origin)
+		if !absent {
+			return nil
+		}
+		err = errors.Join(err, why.(error))
+	}
+	return err
 }
 
 // Heard reports whether the host is checked in anywhere, and every origin that it is checked in with lists it with this drain.

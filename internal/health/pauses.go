@@ -18,7 +18,8 @@ const (
 
 // Pause is a time in which the process did not run, to within a second.
 type Pause struct {
-	From, To time.Time
+	From time.Time `json:"from"`
+	To   time.Time `json:"to"`
 }
 
 // Length is how long the pause was.

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"io"
 	"strings"
+	"time"
 
 	"github.com/prometheus/procfs"
 
@@ -43,11 +44,12 @@ func (m *metrics) gauge(name, help string, value any, label ...string) {
 }
 
 // traffic gives what a node, or the whole farm, has received and read.
-func (m *metrics) traffic(scope string, fromPeers, fromOrigins int64, reads farm.Reads) {
+func (m *metrics) traffic(scope string, fromPeers, fromOrigins int64, reads farm.Reads, failedWrites int64) {
 	const received = "Bytes of pieces received, as stored."
 	m.counter(scope+"_received_bytes_total", received, fromPeers, label("source", "peer"))
 	m.counter(scope+"_received_bytes_total", received, fromOrigins, label("source", "origin"))
 	m.counter(scope+"_failed_reads_total", "Guests' reads that failed.", reads.Failed)
+	m.counter(scope+"_failed_writes_total", "Guests' writes, trims and flushes that failed.", failedWrites)
 	m.counter(scope+"_slow_reads_total", "Guests' reads that took over 2 s.", reads.Slow())
 	name := scope + "_read_seconds"
 	m.declare("histogram", name, "The latency of guests' reads.")
@@ -60,6 +62,12 @@ func (m *metrics) traffic(scope string, fromPeers, fromOrigins int64, reads farm
 	m.sample(name+"_bucket", count, label("le", "+Inf"))
 	m.sample(name+"_sum", reads.Seconds)
 	m.sample(name+"_count", count)
+}
+
+// inProgress gives the reads that no counter has yet.
+func (m *metrics) inProgress(scope string, reads int, longest time.Duration) {
+	m.gauge(scope+"_reads_in_progress", "Guests' reads that are waiting for a piece.", reads)
+	m.gauge(scope+"_oldest_read_seconds", "How long the oldest of those reads has waited.", longest.Seconds())
 }
 
 // process gives what the daemon uses of its machine, if /proc tells.

@@ -68,7 +68,7 @@ func (d Daemon) routes() http.Handler {
 	})
 	mux.HandleFunc("GET /readyz", func(w http.ResponseWriter, r *http.Request) { reply(w, "ok\n", d.ready(r.Context())) })
 	if d.page != nil {
-		mux.Handle("GET /{$}", d.page)
+		mux.Handle("GET /", d.page)
 	}
 	return http.TimeoutHandler(mux, patience, "the daemon is stuck\n")
 }

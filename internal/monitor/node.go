@@ -3,6 +3,8 @@ package monitor
 import (
 	"context"
 	"errors"
+	"strings"
+	"time"
 
 	"swarmboot/internal/control"
 )
@@ -21,8 +23,8 @@ func Node(status func(context.Context) (control.Status, error)) Daemon {
 			if s.Drain != "" {
 				return errors.New("the host is " + string(s.Drain))
 			}
-			if err == nil && len(s.Origins) == 0 {
-				return errors.New("no origin can be reached")
+			if len(s.Problems) > 0 {
+				return errors.New(strings.Join(s.Problems, "\n"))
 			}
 			return err
 		},
@@ -31,7 +33,9 @@ func Node(status func(context.Context) (control.Status, error)) Daemon {
 
 func nodeMetrics(m *metrics, s control.Status) {
 	m.gauge("node_info", "The node's version.", 1, label("version", s.Version))
-	m.traffic("node", s.FromPeers, s.FromOrigins, s.Reads)
+	m.traffic("node", s.FromPeers, s.FromOrigins, s.Reads, s.FailedWrites)
+	m.gauge("node_problems", "Reasons, other than a drain, for which the node is not ready.", len(s.Problems))
+	m.gauge("node_disk_free_bytes", "Free space on the data folder's disk.", s.FreeBytes)
 	m.counter("node_cross_rack_bytes_total", "Bytes received from peers in other racks.", s.FromOtherRacks)
 	m.counter("node_sent_bytes_total", "Bytes of pieces sent to peers.", s.Sent)
 	m.gauge("node_origins", "Origins that the node is checked in with.", len(s.Origins))
@@ -46,9 +50,12 @@ func nodeMetrics(m *metrics, s control.Status) {
 	m.counter("node_cache_evicted_total", "Pieces removed to make room.", s.Cache.Evicted)
 	m.counter("node_cache_write_errors_total", "Failed writes and syncs of the cache.", s.Cache.WriteErrors)
 	var overlays int64
+	var waiting int
+	var longest time.Duration
 	disks := map[string]int{"refused": 0, "kept": 0, "booting": 0, "attached": 0}
 	for _, disk := range s.VMs {
 		overlays += disk.OverlayBytes
+		waiting, longest = waiting+disk.Activity.Waiting, max(longest, disk.Activity.WaitingFor)
 		switch {
 		case disk.Refused != "":
 			disks["refused"]++
@@ -60,6 +67,7 @@ func nodeMetrics(m *metrics, s control.Status) {
 			disks["attached"]++
 		}
 	}
+	m.inProgress("node", waiting, longest)
 	m.gauge("node_overlay_bytes", "Disk space that guests' writes take.", overlays)
 	for state, count := range disks {
 		m.gauge("node_disks", "VMs' disks.", count, label("state", state))

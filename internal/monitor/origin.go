@@ -10,7 +10,6 @@ import (
 
 // Watched is an origin.
 type Watched interface {
-	Addr() string
 	View(farm.WatchQuery) watch.View
 	Ready() error
 }
@@ -25,7 +24,7 @@ func Origin(o Watched, version string) Daemon {
 			return nil
 		},
 		ready: func(context.Context) error { return o.Ready() },
-		page:  page.Handler(o.Addr(), o.View),
+		page:  page.Handler(o.View),
 	}
 }
 
@@ -34,13 +33,20 @@ func originMetrics(m *metrics, v watch.View) {
 	m.counter("origin_sent_pieces_total", "Pieces sent to hosts.", v.Served.Pieces)
 	m.counter("origin_distinct_bytes_total", "Bytes of pieces sent, each piece counted once.", v.Served.DistinctBytes)
 	m.gauge("origin_links", "Hosts' links for pieces.", v.Served.Links)
-	m.traffic("farm", v.Total.FromPeers, v.Total.FromOrigins, v.Total.Reads)
-	for state, count := range map[string]int{"ok": v.Counts.Up - v.Counts.Slow, "slow": v.Counts.Slow, "missing": v.Counts.Missing, "drained": v.Counts.Drained} {
+	m.gauge("origin_problems", "Problems with the origin's disk or its callers' keys.", len(v.Health.Problems))
+	m.gauge("origin_disk_free_bytes", "Free space on the store's disk.", v.Health.FreeBytes)
+	m.gauge("origin_store_bytes", "Space that the store's pieces take.", v.Health.StoreBytes)
+	m.gauge("origin_lacking_images", "Images that the origin has yet to copy from another.", v.Health.Lacking)
+	m.gauge("origin_copy_lag_seconds", "The age of the oldest image that it has yet to copy.", v.Health.CopyLag.Seconds())
+	m.traffic("farm", v.Total.FromPeers, v.Total.FromOrigins, v.Total.Reads, v.Total.FailedWrites)
+	m.inProgress("farm", v.Counts.Waiting, v.Counts.WaitingFor)
+	c := v.Counts
+	for state, count := range map[string]int{"ok": c.Up - c.Slow - c.Faulty, "slow": c.Slow, "faulty": c.Faulty, "missing": c.Missing, "drained": c.Drained} {
 		m.gauge("farm_hosts", "Hosts that the origin knows.", count, label("state", state))
 	}
 	m.gauge("farm_vms", "VMs on hosts that are up.", v.Counts.VMs)
 	m.gauge("farm_booting_vms", "VMs that are booting.", v.Counts.Booting)
-	for _, image := range v.Images {
+	for _, image := range v.Images[:min(len(v.Images), watch.RecentImages)] {
 		if len(image.Slowest) > 0 {
 			m.gauge("farm_slowest_boot_seconds", "The slowest remembered boot of a recent image.",
 				image.Slowest[0].Boot.Seconds(), label("image", image.Name))

@@ -32,7 +32,7 @@ func (n *Node) obey(given farm.WarmOrder) {
 		n.orders.list = n.orders.list[1:]
 	}
 	ctx, cancel := context.WithCancel(n.ctx)
-	o := &order{given.ID, cancel, farm.WarmOutcome{State: farm.WarmPending}}
+	o := &order{given.ID, cancel, farm.WarmOutcome{State: farm.WarmPending, Image: given.Image.Name}}
 	n.orders.list = append(n.orders.list, o)
 	n.tasks.Go(func() {
 		defer cancel()
@@ -40,7 +40,7 @@ func (n *Node) obey(given farm.WarmOrder) {
 		n.orders.mu.Lock()
 		defer n.orders.mu.Unlock()
 		if ctx.Err() == nil { // a host that is stopping has not failed
-			o.outcome = outcome
+			o.outcome.State, o.outcome.Error = outcome.State, outcome.Error
 		}
 	})
 }

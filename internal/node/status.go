@@ -29,7 +29,15 @@ func (n *Node) Status(ctx context.Context) (control.Status, error) {
 			status.Members++
 		}
 	}
-	var err error
+	var diskProblem, err error
+	status.FreeBytes, diskProblem = n.dataDisk.State()
+	status.FailedWrites, status.Problems = n.reads.failedWrites.Load(), []string{}
+	if diskProblem != nil {
+		status.Problems = append(status.Problems, diskProblem.Error())
+	}
+	if why := n.farm.Absence(); why != nil {
+		status.Problems = append(status.Problems, "no origin can be reached: "+strings.ReplaceAll(why.Error(), "\n", "; "))
+	}
 	status.VMs, err = n.Disks(ctx)
 	return status, err
 }
@@ -50,7 +58,16 @@ func (n *Node) report() farm.Report {
 	report := farm.Report{
 		Hostname: hostname, Drain: n.drainState(n.guests()),
 		Started: n.started, FromPeers: stats.FromPeers, FromOrigins: stats.FromOrigins, Sent: stats.Sent,
-		Reads: n.reads.load(), Suspects: stats.Suspects,
+		Reads: n.reads.load(), Suspects: stats.Suspects, FailedWrites: n.reads.failedWrites.Load(), Pause: n.pauses.Last(),
+	}
+	if _, problem := n.dataDisk.State(); problem != nil {
+		report.Problem = problem.Error()
+	}
+	longest := farm.SlowRead
+	for _, wait := range stats.Waiting {
+		if wait.For > longest {
+			longest, report.Awaited = wait.For, wait.Asked
+		}
 	}
 	for _, v := range n.allVMs() {
 		report.VMs = append(report.VMs, v.activity())

@@ -1,12 +1,107 @@
 package origin
 
 import (
+	"errors"
 	"fmt"
 	"net/http"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
 
+	"swarmboot/internal/catalog"
 	"swarmboot/internal/farm"
+	"swarmboot/internal/health"
+	"swarmboot/internal/retry"
+	"swarmboot/internal/store"
 	"swarmboot/internal/watch"
 )
+
+// askPeriod is the pause between asking the other origins how they are.
+const askPeriod = 2 * time.Second
+
+// condition is what an origin knows of its own health and the others'.
+type condition struct {
+	disk       health.Disk
+	storeBytes atomic.Int64
+	wrongKey   health.Lately
+	unreadable health.Lately // a piece
+	others     atomic.Pointer[[]watch.Origin]
+}
+
+// startWatching needs the watcher.
+func (o *Origin) startWatching(dir string) {
+	disk := &o.condition.disk
+	disk.FS, disk.Dir, disk.Check, disk.Log = o.disk, dir, o.tryStore, o.log
+	o.condition.others.Store(new([]watch.Origin))
+	o.tasks.Go(func() { disk.Run(o.ctx) })
+	o.tasks.Go(func() { o.watcher.Run(o.ctx) })
+	o.tasks.Go(func() { o.every(askPeriod, "ask the other origins", o.askOthers) })
+	o.tasks.Go(func() {
+		if retry.Sleep(o.ctx, returnTime) { // the roster starts empty, but the catalogue remembers hosts
+			for _, host := range o.catalog.Hosts() {
+				o.watcher.Expect(host.Addr)
+			}
+		}
+	})
+}
+
+// tryStore measures the store, lists the images, and reads a piece of the newest.
+func (o *Origin) tryStore() error {
+	o.condition.storeBytes.Store(o.store.Size())
+	images, err := o.store.Images()
+	if err == nil && len(images) > 0 {
+		newest := slices.MaxFunc(images, store.OldestFirst)
+		if _, err = o.read(newest.Digest); err != nil {
+			if _, gone := o.store.Image(newest.Name); errors.Is(gone, store.ErrRemoved) {
+				return nil
+			}
+		}
+	}
+	if err != nil {
+		return fmt.Errorf("the store cannot be read: %w", err)
+	}
+	return nil
+}
+
+func (o *Origin) askOthers() error {
+	addrs := o.catalog.Others()
+	others := make([]watch.Origin, len(addrs))
+	var all sync.WaitGroup
+	for i, addr := range addrs {
+		all.Go(func() {
+			var views map[string]watch.View
+			client, err := o.peers.client(addr)
+			if err == nil {
+				views, err = farm.Watch[watch.View](o.ctx, client, farm.WatchQuery{Brief: true})
+			}
+			if others[i] = views[addr].Origin(addr); err != nil {
+				others[i] = watch.Origin{Addr: addr, Health: watch.Health{Problems: []string{err.Error()}}}
+			}
+		})
+	}
+	all.Wait()
+	o.condition.others.Store(&others)
+	return nil
+}
+
+// Others describes the other origins, as of a moment ago.
+func (o *Origin) Others() []watch.Origin { return *o.condition.others.Load() }
+
+// Images lists the images that are not removed, oldest first.
+func (o *Origin) Images() []catalog.Listing { return o.catalog.Listings() }
+
+// Health describes this origin's disk, and who was turned away.
+func (o *Origin) Health() watch.Health {
+	free, problem := o.condition.disk.State()
+	h := watch.Health{FreeBytes: free, StoreBytes: o.condition.storeBytes.Load()}
+	for _, err := range []error{problem, o.condition.unreadable.Err(), o.condition.wrongKey.Err()} {
+		if err != nil {
+			h.Problems = append(h.Problems, err.Error())
+		}
+	}
+	return h
+}
 
 // View describes the farm as this origin sees it.
 func (o *Origin) View(query farm.WatchQuery) watch.View { return o.watcher.View(query) }
@@ -15,10 +110,11 @@ func (o *Origin) giveView(_ *http.Request, query farm.WatchQuery) (watch.View, e
 	return o.View(query), nil
 }
 
-// Ready fails if the store cannot be read.
+// Ready fails if the disk is unusable, or if every host that calls has another farm's key.
 func (o *Origin) Ready() error {
-	if _, err := o.store.Images(); err != nil {
-		return fmt.Errorf("the store cannot be read: %w", err)
+	_, problem := o.condition.disk.State()
+	if err := o.condition.wrongKey.Err(); err != nil && len(o.visits.up()) == 0 {
+		return errors.Join(problem, err)
 	}
-	return nil
+	return problem
 }

@@ -15,14 +15,18 @@ const (
 	reserveShare = 8       // a small store keeps this fraction of its size
 )
 
+// Size is the bytes that the packs take.
+func (s *Store) Size() (bytes int64) {
+	for _, p := range s.recent().packs {
+		bytes += p.size
+	}
+	return bytes
+}
+
 // Reserve sets room aside, as far as the disk has it.
 func (s *Store) Reserve(ctx context.Context) error {
-	var stored int64
-	for _, p := range s.recent().packs {
-		stored += p.size
-	}
 	files, err := s.list(reserveDir)
-	lacking := min(reserveFiles, 1+int(stored/reserveShare/reserveFile)) - len(files)
+	lacking := min(reserveFiles, 1+int(s.Size()/reserveShare/reserveFile)) - len(files)
 	if err != nil || lacking <= 0 || s.full() {
 		return err
 	}

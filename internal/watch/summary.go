@@ -3,28 +3,31 @@ package watch
 import (
 	"cmp"
 	"fmt"
-	"maps"
 	"slices"
 	"strings"
 	"time"
 
 	"swarmboot/internal/farm"
 	"swarmboot/internal/grid"
+	"swarmboot/internal/health"
 )
 
 const (
-	maxImages  = 20
-	maxSlowest = 5
-	maxListed  = 10
-	// slowFor is how long a read over the bound marks its host as slow.
-	slowFor = time.Minute
+	// RecentImages is how many of the newest images a terminal and the metrics show.
+	RecentImages = 20
+	maxSlowest   = 5
+	maxListed    = 10
 )
 
 // View describes the farm now.
 func (w *Watcher) View(query farm.WatchQuery) View {
-	v, vms := w.snapshot(query)
+	v, vms, warmth := w.snapshot(query)
+	listings := w.source.Images()
+	v.Served, v.Health = w.source.Stats(), w.source.Health()
+	if v.Health.shelve(listings); query.Brief {
+		return View{Counts: v.Counts, Served: v.Served, Health: v.Health}
+	}
 	slices.SortFunc(v.Disks, byHost)
-	v.Served = w.source.Stats()
 	slices.SortFunc(v.Hosts, func(a, b Host) int { return cmp.Or(naturally(a.Rack, b.Rack), naturally(a.Addr, b.Addr)) })
 	slices.SortFunc(vms, func(a, b *VM) int {
 		if a.Boot != b.Boot {
@@ -32,15 +35,22 @@ func (w *Watcher) View(query farm.WatchQuery) View {
 		}
 		return cmp.Or(strings.Compare(a.Name, b.Name), strings.Compare(a.Host, b.Host))
 	})
-	v.Images = sumImages(vms)
+	v.Images = sumImages(listings, vms, warmth)
+	v.setOrigins(append([]Origin{v.Origin(w.source.Addr())}, w.source.Others()...))
 	for _, vm := range vms {
 		if vm.inProgress() {
 			if v.Counts.Booting++; len(v.Booting) < maxListed {
 				v.Booting = append(v.Booting, *vm)
 			}
 		}
+		if !vm.Ended && (vm.Failed() || vm.stuck()) {
+			v.Failing = append(v.Failing, *vm)
+		}
 		if vm.Name == query.VM {
 			v.Named = append(v.Named, *vm)
+		}
+		if query.Find != "" && Matches(query.Find, vm.State(), vm.Name, vm.Image, vm.Tag, vm.Host, vm.Hostname) {
+			v.Found = append(v.Found, *vm)
 		}
 	}
 	slices.SortStableFunc(v.Named, func(a, b VM) int { return b.Attached.Compare(a.Attached) })
@@ -48,18 +58,24 @@ func (w *Watcher) View(query farm.WatchQuery) View {
 	return v
 }
 
-// snapshot returns a view with its hosts, and VMs that will not change.
-func (w *Watcher) snapshot(query farm.WatchQuery) (View, []*VM) {
+// Matches reports whether some text is a state, or is part of one of the names, in either case.
+func Matches(text, state string, names ...string) bool {
+	text = strings.ToLower(text)
+	return strings.EqualFold(text, state) || slices.ContainsFunc(names, func(name string) bool { return strings.Contains(strings.ToLower(name), text) })
+}
+
+// snapshot returns a view with its hosts, VMs that will not change, and how warm each image is.
+func (w *Watcher) snapshot(query farm.WatchQuery) (View, []*VM, map[string]Warmth) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	w.look()
 	// JSON shows lists as lists even when they are empty.
 	v := View{Taken: time.Now(), Started: w.started, Total: w.total, Samples: append([]Sample{}, w.samples...),
-		Hosts: make([]Host, 0, len(w.hosts)), Booting: []VM{}, Named: []VM{}}
+		Hosts: make([]Host, 0, len(w.hosts)), Booting: []VM{}, Failing: []VM{}, Named: []VM{}}
 	if query.Disks {
 		v.Disks = w.disks(query.Image)
 	}
-	suspectedBy := map[string]int{}
+	suspectedBy, warmth := map[string]int{}, map[string]Warmth{}
 	for _, h := range w.hosts {
 		if h.Drain == grid.Drained {
 			v.Counts.Drained++
@@ -71,80 +87,67 @@ func (w *Watcher) snapshot(query farm.WatchQuery) (View, []*VM) {
 		}
 		v.Counts.Up++
 		v.Counts.VMs += len(h.vms)
+		for _, vm := range h.vms {
+			v.Counts.Waiting, v.Counts.WaitingFor = v.Counts.Waiting+vm.Waiting, max(v.Counts.WaitingFor, vm.WaitingFor)
+		}
 		for _, suspect := range h.Report.Suspects {
 			suspectedBy[suspect]++
 		}
+		countWarmth(warmth, h.Report.Warmed)
 	}
 	// One witness is too few where there can be two: a host on a bad link suspects everyone.
 	witnesses := min(2, max(1, v.Counts.Up-1))
 	vms := slices.Clone(w.ended)
 	for _, h := range w.hosts {
-		out := Host{Addr: h.Addr, Name: h.Report.Hostname, Rack: h.Rack, State: Up, VMs: len(h.vms)}
+		out := Host{Addr: h.Addr, Name: h.Report.Hostname, Rack: h.Rack, VMs: len(h.vms)}
+		out.State, out.Why = h.state(suspectedBy[h.Addr], witnesses)
 		for _, vm := range h.vms {
 			vm := *vm
 			vm.HostMissing = h.Down
-			if vms = append(vms, &vm); vm.Booting {
+			if vms = append(vms, &vm); vm.Booting && out.State == Up {
 				out.State = Booting
 			}
 		}
-		switch {
-		case h.Drain == grid.Drained:
-			out.State = Drained
-		case h.Down:
-			out.State, out.Why = Missing, fmt.Sprint("not checked in for ", time.Since(h.Since).Round(time.Second))
-		case h.Clash:
-			out.State, out.Why = Slow, "several hosts have this address: give each its own with --advertise"
-		case suspectedBy[h.Addr] >= witnesses:
-			out.State, out.Why = Slow, fmt.Sprintf("suspected by %d of its neighbours", suspectedBy[h.Addr])
-		case time.Since(h.slowRead) < slowFor:
-			out.State, out.Why = Slow, fmt.Sprintf("a read took over 2 s, %v ago", time.Since(h.slowRead).Round(time.Second))
-		case h.Drain == grid.Draining:
-			out.State = Draining
-		}
 		if v.Hosts = append(v.Hosts, out); out.State == Slow {
 			v.Counts.Slow++
+		} else if out.State == Faulty {
+			v.Counts.Faulty++
 		}
 	}
-	return v, vms
+	return v, vms, warmth
 }
 
-// sumImages takes VMs with the slowest boot first.
-func sumImages(vms []*VM) []Image {
-	byImage := map[string][]*VM{} // a name is bound to one digest for good
-	for _, vm := range vms {
-		byImage[vm.Image] = append(byImage[vm.Image], vm)
+// state is the most pressing thing about a host, and why if that is trouble.
+func (h *host) state(suspectedBy, witnesses int) (State, string) {
+	ago := func(t time.Time) time.Duration { return time.Since(t).Round(time.Second) }
+	var waiting time.Duration
+	for _, vm := range h.vms {
+		waiting = max(waiting, vm.WaitingFor)
 	}
-	delete(byImage, "") // disks whose records cannot be read
-	images := []Image{}
-	for _, name := range slices.Sorted(maps.Keys(byImage)) {
-		images = append(images, sumImage(byImage[name]))
+	switch {
+	case h.Drain == grid.Drained:
+		return Drained, ""
+	case h.Down:
+		return Missing, fmt.Sprint("not checked in for ", ago(h.Since))
+	case h.Report.Problem != "":
+		return Faulty, h.Report.Problem
+	case time.Since(h.failed) < health.Memory:
+		return Faulty, fmt.Sprintf("%s, %v ago", h.failure, ago(h.failed))
+	case h.Clash:
+		return Slow, "several hosts have this address: give each its own with --advertise"
+	case waiting > farm.SlowRead:
+		return Slow, fmt.Sprintf("a read has waited for %s, on %s", Span(waiting), cmp.Or(strings.Join(h.Report.Awaited, " and "), "its disk, or no source can be reached"))
+	case time.Since(h.paused) < health.Memory:
+		return Slow, fmt.Sprintf("its node was paused for %.0f s, %v ago", h.Report.Pause.Length().Seconds(), ago(h.paused))
+	case suspectedBy >= witnesses:
+		return Slow, fmt.Sprintf("suspected by %d of its neighbours", suspectedBy)
+	case time.Since(h.slowRead) < health.Memory:
+		return Slow, fmt.Sprintf("a read took over 2 s, %v ago", ago(h.slowRead))
+	case h.Drain == grid.Draining:
+		return Draining, ""
+	default:
+		return Up, ""
 	}
-	slices.SortStableFunc(images, func(a, b Image) int { return b.LastAttached.Compare(a.LastAttached) })
-	return images[:min(len(images), maxImages)]
-}
-
-func sumImage(vms []*VM) Image {
-	image := Image{Name: vms[0].Image, Digest: vms[0].Digest, Slowest: []VM{}}
-	for _, vm := range vms {
-		if vm.Attached.After(image.LastAttached) {
-			image.LastAttached = vm.Attached
-		}
-		if vm.Boot > 0 {
-			if image.Boots++; image.Boots <= maxSlowest {
-				image.Slowest = append(image.Slowest, *vm)
-			}
-		}
-		if vm.inProgress() {
-			image.Booting++
-		}
-		image.Reads += vm.Reads
-		image.SlowReads += vm.SlowReads
-		image.FailedReads += vm.FailedReads
-		image.FromPeers += vm.FromPeers
-		image.FromOrigins += vm.FromOrigins
-	}
-	image.MedianBoot = vms[image.Boots/2].Boot
-	return image
 }
 
 // naturally puts rack2 before rack10.

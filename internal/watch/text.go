@@ -1,17 +1,17 @@
 package watch
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 	"strconv"
+	"strings"
 	"text/tabwriter"
 	"time"
 
 	"github.com/dustin/go-humanize"
+	"github.com/dustin/go-humanize/english"
 )
-
-// maxTroubled bounds the hosts that the text names.
-const maxTroubled = 40
 
 // WriteText describes the farm for a terminal.
 func (f Farm) WriteText(w io.Writer) {
@@ -19,37 +19,73 @@ func (f Farm) WriteText(w io.Writer) {
 	defer table.Flush()
 	c := f.Counts
 	fmt.Fprintf(table, "hosts: %d up, %d of them slow, %d missing", c.Up, c.Slow, c.Missing)
+	if c.Faulty > 0 {
+		fmt.Fprintf(table, ", %d faulty", c.Faulty)
+	}
 	if c.Drained > 0 {
 		fmt.Fprintf(table, ", %d drained", c.Drained)
 	}
 	fmt.Fprintf(table, "\nVMs: %d, %d of them booting\n", c.VMs, c.Booting)
-	fmt.Fprintln(table, "\nORIGIN\tHOSTS\tSENT\tDISTINCT")
+	fmt.Fprintln(table, "\nORIGIN\tHOSTS\tSENT\tDISTINCT\tSTORE\tFREE\tSTATE")
 	for _, o := range f.Origins {
 		if o.Up {
-			fmt.Fprintf(table, "%s\t%d\t%s\t%s\n", o.Addr, o.HostsUp, Size(o.Bytes), Size(o.DistinctBytes))
+			fmt.Fprintf(table, "%s\t%d\t%s\t%s\t%s\t%s\t%s\n", o.Addr, o.HostsUp, Size(o.Bytes), Size(o.DistinctBytes),
+				Size(o.StoreBytes), Size(o.FreeBytes), plain(o.State()))
 		} else {
-			fmt.Fprintf(table, "%s\tno answer\t-\t-\n", o.Addr)
+			fmt.Fprintf(table, "%s\t-\t-\t-\t-\t-\tno answer\n", o.Addr)
 		}
 	}
 	for i, h := range f.Troubled() {
 		if i == 0 {
 			fmt.Fprintln(table, "\nHOST\tRACK\tSTATE\tWHY")
-		} else if i == maxTroubled {
-			fmt.Fprintf(table, "and %d more, which --json lists\n", c.Slow+c.Missing-i)
-			break
 		}
-		fmt.Fprintf(table, "%s\t%s\t%s\t%s\n", plain(h.Addr), plain(h.Rack), h.State, h.Why)
+		fmt.Fprintf(table, "%s\t%s\t%s\t%s\n", plain(h.Addr), plain(h.Rack), h.State, plain(h.Why))
 	}
-	for _, image := range f.Images {
-		fmt.Fprintf(table, "\nimage %s: %d boots, median %s; %d reads, %d over 2 s, %d failed; %s from peers, %s from origins\n",
-			plain(image.Name), image.Boots, Span(image.MedianBoot), image.Reads, image.SlowReads, image.FailedReads,
-			Size(image.FromPeers), Size(image.FromOrigins))
-		for i, vm := range image.Slowest {
-			if i == 0 {
-				fmt.Fprintln(table, "  SLOWEST\tHOST\tBOOT\tSTATE\tWORST READ\tOVER 2 S")
-			}
-			fmt.Fprintf(table, "  %s\t%s\t%s\t%s\t%s\t%d\n", plain(vm.Name), plain(vm.Host), vm.BootTime(), vm.State(), Span(vm.ReadMax), vm.SlowReads)
+	for i, vm := range f.Failing {
+		if i == 0 {
+			fmt.Fprintln(table, "\nVM\tHOST\tTROUBLE")
 		}
+		fmt.Fprintf(table, "%s\t%s\t%s\n", plain(vm.Name), plain(vm.Host), plain(vm.Trouble()))
+	}
+	for i, image := range f.Images {
+		if i < RecentImages || image.Booting > 0 {
+			image.writeText(table)
+		}
+	}
+}
+
+func (image Image) writeText(w io.Writer) {
+	fmt.Fprintf(w, "\nimage %s: %d boots, median %s; %d reads, %d over 2 s, %d failed; %s from peers, %s from origins\n",
+		plain(image.Name), image.Boots, Span(image.MedianBoot), image.Reads, image.SlowReads, image.FailedReads,
+		Size(image.FromPeers), Size(image.FromOrigins))
+	fmt.Fprintf(w, "  %d started, %d booting, %d done; on %s", image.Guests, image.Booting, image.Booted, english.Plural(len(image.Origins), "origin", ""))
+	if image.Warm.Asked() > 0 {
+		fmt.Fprintf(w, "; warm on %d of %d hosts", image.Warm.Done, image.Warm.Asked())
+	}
+	if len(image.Tags) > 0 {
+		fmt.Fprintf(w, "; tagged %s", plain(strings.Join(image.Tags, ", ")))
+	}
+	fmt.Fprintln(w)
+	for i, vm := range image.Slowest {
+		if i == 0 {
+			fmt.Fprintln(w, "  SLOWEST\tHOST\tBOOT\tSTATE\tWORST WAIT\tOVER 2 S\tTROUBLE")
+		}
+		fmt.Fprintf(w, "  %s\t%s\t%s\t%s\t%s\t%d\t%s\n", plain(vm.Name), plain(vm.Host), vm.BootTime(), vm.State(),
+			Span(vm.WorstWait()), vm.SlowReads, plain(cmp.Or(vm.Trouble(), "-")))
+	}
+}
+
+// State says what is wrong with an origin, or else how far it has got with copying.
+func (o Origin) State() string {
+	switch {
+	case !o.Up:
+		return strings.Join(append([]string{"no answer"}, o.Problems...), ": ")
+	case len(o.Problems) > 0:
+		return strings.Join(o.Problems, "; ")
+	case o.Lacking > 0:
+		return fmt.Sprintf("copying %s, %v behind", english.Plural(o.Lacking, "image", ""), o.CopyLag.Round(time.Second))
+	default:
+		return "ok"
 	}
 }
 
@@ -60,33 +96,8 @@ func (vm VM) WriteText(w io.Writer) {
 	fmt.Fprintf(w, "  reads   %d: median %s, p99 %s, worst %s; %d over 2 s, %d failed\n",
 		vm.Reads, Span(vm.ReadP50), Span(vm.ReadP99), Span(vm.ReadMax), vm.SlowReads, vm.FailedReads)
 	fmt.Fprintf(w, "  waited  %s for peers, %s for origins, %s for the local disk\n", Span(vm.WaitPeer), Span(vm.WaitOrigin), Span(vm.WaitDisk))
-}
-
-// State says how far the VM's boot has come.
-func (vm VM) State() string {
-	switch {
-	case vm.HostMissing:
-		return "host missing"
-	case vm.inProgress():
-		return "booting"
-	case vm.Ended:
-		return "ended"
-	case vm.Boot > 0:
-		return "booted"
-	default:
-		return "attached"
-	}
-}
-
-// BootTime spells the boot's length, which is a lower bound unless the boot was seen to finish.
-func (vm VM) BootTime() string {
-	switch {
-	case vm.Boot == 0:
-		return "-"
-	case vm.Booting:
-		return "≥ " + Span(vm.Boot)
-	default:
-		return Span(vm.Boot)
+	if trouble := vm.Trouble(); trouble != "" {
+		fmt.Fprintf(w, "  trouble %s\n", plain(trouble))
 	}
 }
 

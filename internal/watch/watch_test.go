@@ -3,7 +3,7 @@ package watch
 import (
 	"context"
 	"fmt"
-	"slices"
+	"reflect"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -11,10 +11,13 @@ import (
 
 	"go.uber.org/goleak"
 
+	"swarmboot/internal/catalog"
 	"swarmboot/internal/farm"
 	"swarmboot/internal/grid"
+	"swarmboot/internal/health"
 	"swarmboot/internal/origin/roster"
 	"swarmboot/internal/seed"
+	"swarmboot/internal/store"
 )
 
 func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
@@ -25,9 +28,20 @@ type fixture struct {
 	t       *testing.T
 	watcher *Watcher
 	started time.Time
+	images  []catalog.Listing
 }
 
-func (fixture) Stats() seed.Stats { return seed.Stats{} }
+func (fixture) Stats() seed.Stats           { return seed.Stats{} }
+func (fixture) Addr() string                { return "origin:7400" }
+func (fixture) Health() Health              { return Health{} }
+func (fixture) Others() []Origin            { return nil }
+func (f fixture) Images() []catalog.Listing { return f.images }
+
+func (f *fixture) publish(names ...string) {
+	for _, name := range names {
+		f.images = append(f.images, catalog.Listing{Record: store.Record{Name: name, Published: time.Now()}, Held: true})
+	}
+}
 
 func watching(t *testing.T, hosts int, test func(f *fixture)) {
 	synctest.Test(t, func(t *testing.T) {
@@ -97,6 +111,7 @@ func TestTrafficIsCountedOnceAcrossRestarts(t *testing.T) {
 
 func TestImagesKeepTheirDetachedBootsAndTheirOwnBytes(t *testing.T) {
 	watching(t, 1, func(f *fixture) {
+		f.publish("old", "new")
 		idle := farm.VM{Name: "idle", Image: "old", Attached: time.Now(), Boot: time.Second, Reads: 5}
 		f.report(0, farm.Report{FromOrigins: 40, VMs: []farm.VM{idle}})
 		quick := farm.VM{Name: "quick", Image: "new", Attached: time.Now(), Boot: 2 * time.Second, Reads: 10}
@@ -120,6 +135,7 @@ func TestImagesKeepTheirDetachedBootsAndTheirOwnBytes(t *testing.T) {
 
 func TestEndedVMsAreBounded(t *testing.T) {
 	watching(t, 1, func(f *fixture) {
+		f.publish("rc")
 		for range 12 {
 			var vms []farm.VM
 			for i := range 1000 {
@@ -141,7 +157,7 @@ func TestSlowHosts(t *testing.T) {
 		reads.ByLatency[len(farm.LatencyBounds)] = 1
 		f.report(0, farm.Report{Reads: reads})
 		f.expectStates(Slow, Up, Up)
-		time.Sleep(slowFor)
+		time.Sleep(health.Memory)
 		f.expectStates(Up, Up, Up)
 	})
 }
@@ -170,8 +186,8 @@ func TestMergeTakesTheFullestView(t *testing.T) {
 		"c": {Counts: Counts{Up: 4}, Started: now},
 		"d": {Counts: Counts{Up: 4}, Started: now.Add(-time.Minute)},
 	})
-	want := []Origin{{Addr: "a"}, {"b", true, 3, seed.Stats{Bytes: 7}}, {Addr: "c", Up: true, HostsUp: 4}, {Addr: "d", Up: true, HostsUp: 4}}
-	if f.SeenFrom != "d" || !slices.Equal(f.Origins, want) {
+	want := []Origin{{Addr: "a"}, {Addr: "b", Up: true, HostsUp: 3, Stats: seed.Stats{Bytes: 7}}, {Addr: "c", Up: true, HostsUp: 4}, {Addr: "d", Up: true, HostsUp: 4}}
+	if f.SeenFrom != "d" || !reflect.DeepEqual(f.Origins, want) {
 		t.Errorf("got %s and %+v", f.SeenFrom, f.Origins)
 	}
 }
@@ -200,5 +216,82 @@ func TestADetachedVMsLastFiguresCountOnce(t *testing.T) {
 		if ended := f.watcher.ended; len(ended) != 2 || ended[0].Reads+ended[1].Reads != 15 {
 			t.Fatalf("the ended VMs are %+v", ended)
 		}
+	})
+}
+
+func (f *fixture) named(name string) VM {
+	f.t.Helper()
+	vms := f.watcher.View(farm.WatchQuery{VM: name}).Named
+	if len(vms) != 1 {
+		f.t.Fatalf("the VMs named %s are %+v", name, vms)
+	}
+	return vms[0]
+}
+
+func TestAVMIsOneAcrossItsNodesRestarts(t *testing.T) {
+	watching(t, 1, func(f *fixture) {
+		restart := func(vm farm.VM) VM {
+			vm.Name, vm.Attached = "vm", f.started
+			f.report(0, farm.Report{Started: time.Now(), VMs: []farm.VM{vm}})
+			return f.named("vm")
+		}
+		restart(farm.VM{Booting: true, Boot: 2 * time.Second, Reads: 100, ReadMax: time.Second})
+		time.Sleep(9 * time.Second)
+		vm := restart(farm.VM{})
+		f.expect("before the guest is back", []any{vm.State(), vm.BootTime(), vm.Reads}, []any{"interrupted", "≥ 2.0 s", 100})
+		time.Sleep(4 * time.Second)
+		vm = restart(farm.VM{Boot: 21 * time.Second, Reads: 50})
+		f.expect("after its boot", []any{vm.State(), vm.BootTime(), vm.Reads, vm.ReadMax, vm.WaitNode}, []any{"booted", "21.0 s", 150, "1s", "15s"})
+		time.Sleep(time.Minute)
+		vm = restart(farm.VM{Boot: 21 * time.Second})
+		f.expect("after a later restart", []any{vm.State(), vm.BootTime(), vm.Reads, vm.WaitNode}, []any{"booted", "21.0 s", 150, "15s"})
+	})
+}
+
+func TestTroubleMarksAVMAndItsHost(t *testing.T) {
+	for _, c := range []struct {
+		report       farm.Report
+		vm           farm.VM
+		host         State
+		why, vmState string
+	}{
+		{farm.Report{Awaited: []string{"peer:1"}}, farm.VM{Waiting: 1, WaitingFor: 20 * time.Second}, Slow, "20.0 s, on peer:1", "stuck"},
+		{farm.Report{Reads: farm.Reads{Failed: 1}}, farm.VM{FailedReads: 1, Failure: "no source"}, Faulty, "VM vm had an I/O error (no source)", "I/O errors"},
+		{farm.Report{FailedWrites: 1}, farm.VM{FailedWrites: 1, Failure: "no space"}, Faulty, "no space", "I/O errors"},
+		{farm.Report{Problem: "the disk is full"}, farm.VM{}, Faulty, "the disk is full", "booted"},
+		{farm.Report{Pause: health.Pause{From: time.Unix(0, 0), To: time.Unix(12, 0)}}, farm.VM{}, Slow, "paused for 12 s", "booted"},
+	} {
+		watching(t, 1, func(f *fixture) {
+			c.vm.Name, c.vm.Boot = "vm", time.Second
+			c.report.VMs = []farm.VM{c.vm}
+			f.report(0, c.report)
+			v := f.view()
+			if h := v.Hosts[0]; h.State != c.host || !strings.Contains(h.Why, c.why) {
+				t.Errorf("the host is %+v, not %s with %q", h, c.host, c.why)
+			}
+			f.expect("the VM", []any{f.named("vm").State(), len(v.Failing) == 1}, []any{c.vmState, c.vmState != "booted"})
+			c.report.VMs, c.report.Problem = nil, ""
+			f.report(0, c.report)
+			time.Sleep(health.Memory)
+			f.expectStates(Up)
+		})
+	}
+}
+
+func TestImagesAreTheCataloguesNewestFirst(t *testing.T) {
+	watching(t, 3, func(f *fixture) {
+		f.publish("old", "new")
+		f.images[1].Held = false
+		for host, state := range []farm.WarmState{farm.WarmDone, farm.WarmPending, farm.WarmFailed} {
+			f.report(host, farm.Report{VMs: []farm.VM{{Image: "removed", Boot: time.Second}, {Name: "b", Image: "old", Boot: time.Second, Booting: host == 0}},
+				Warmed: map[string]farm.WarmOutcome{"first": {Image: "new", State: state}, "again": {Image: "new", State: farm.WarmPending}}})
+		}
+		v := f.view()
+		var got []string
+		for _, i := range v.Images {
+			got = append(got, fmt.Sprintln(i.Name, i.Origins, i.Warm, i.Guests, i.Booting, i.Booted))
+		}
+		f.expect("images", got, []string{"new [] {1 1 1} 0 0 0\n", "old [origin:7400] {0 0 0} 3 1 2\n"})
+		f.expect("the origin", v.Origins[0].State(), "copying 1 image, 3s behind")
 	})
 }

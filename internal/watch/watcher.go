@@ -5,11 +5,15 @@ package watch
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"maps"
+	"slices"
 	"sync"
 	"time"
 
+	"swarmboot/internal/catalog"
 	"swarmboot/internal/farm"
+	"swarmboot/internal/grid"
 	"swarmboot/internal/origin/roster"
 	"swarmboot/internal/seed"
 )
@@ -24,8 +28,12 @@ const (
 
 // Source is the origin that is watched.
 type Source interface {
+	Addr() string
 	Hosts() []roster.Host
 	Stats() seed.Stats
+	Health() Health
+	Others() []Origin
+	Images() []catalog.Listing // the oldest first
 }
 
 // Watcher remembers what reports forget: past traffic, detached VMs and hosts that have gone.
@@ -45,6 +53,9 @@ type host struct {
 	roster.Host           // its Report is the last one counted
 	listed      bool      // in the roster at the last look
 	slowRead    time.Time // when it last reported a read over the bound
+	paused      time.Time // when it last reported a pause
+	failed      time.Time // when it last reported a failed read or write
+	failure     string
 	vms         map[vmKey]*VM
 	detached    map[vmKey]*VM // those in its last report, all ended
 }
@@ -71,6 +82,15 @@ func (w *Watcher) Run(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		}
+	}
+}
+
+// Expect lists a host as missing, unless it has checked in.
+func (w *Watcher) Expect(addr string) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if addr != "" && w.hosts[addr] == nil {
+		w.hosts[addr] = &host{Host: roster.Host{Member: grid.Member{Addr: addr, Down: true}, Since: w.started}}
 	}
 }
 
@@ -106,7 +126,7 @@ func (w *Watcher) look() {
 		}
 		h.listed, h.Member, h.Since, h.Clash = true, now.Member, now.Since, now.Clash
 		if now.Reported.After(h.Reported) {
-			w.count(h, now.Report)
+			w.count(h, now.Report, now.Reported)
 			h.Reported, h.Report = now.Reported, now.Report
 		}
 	}
@@ -136,23 +156,31 @@ func (w *Watcher) end(vms map[vmKey]*VM) {
 }
 
 // count adds what a report has that the host's last one had not.
-func (w *Watcher) count(h *host, report farm.Report) {
+func (w *Watcher) count(h *host, report farm.Report, at time.Time) {
 	news := sampleOf(report)
 	switch {
 	case h.Reported.IsZero() && report.Started.Before(w.started):
-		news = Sample{} // it happened at some unknown time before the origin started
+		news, h.Report.Pause = Sample{}, report.Pause // it happened at some unknown time before the origin started
 	case report.Started.Equal(h.Report.Started):
 		news = news.Plus(-1, sampleOf(h.Report))
 	default: // the node has restarted, and so have its VMs' counts
-		w.end(h.vms)
-		h.vms = nil
+		for _, vm := range h.vms {
+			vm.restarted(at.Sub(h.Reported))
+		}
+		h.paused = time.Time{}
 	}
 	w.total = w.total.Plus(1, news)
 	if news.Reads.Slow() > 0 {
 		h.slowRead = time.Now()
 	}
+	if report.Pause.To.After(h.Report.Pause.To) {
+		h.paused = time.Now()
+	}
+	if news.Reads.Failed+news.FailedWrites > 0 {
+		h.failed, h.failure = time.Now(), failureIn(report)
+	}
 	// Pieces belong to no one VM, so the VMs that were busy share the host's bytes.
-	busy := w.updateVMs(h, report.VMs, report.Detached)
+	busy := w.updateVMs(h, report)
 	for _, vm := range busy {
 		vm.FromPeers += news.FromPeers / int64(len(busy))
 		vm.FromOrigins += news.FromOrigins / int64(len(busy))
@@ -160,7 +188,8 @@ func (w *Watcher) count(h *host, report farm.Report) {
 }
 
 // updateVMs returns the VMs that were new, booting or reading since the last report.
-func (w *Watcher) updateVMs(h *host, reported, detached []farm.VM) (busy []*VM) {
+func (w *Watcher) updateVMs(h *host, report farm.Report) (busy []*VM) {
+	reported, detached := report.VMs, report.Detached
 	gone := map[vmKey]*VM{}
 	maps.Copy(gone, h.vms)
 	h.vms = make(map[vmKey]*VM, len(reported))
@@ -171,12 +200,12 @@ func (w *Watcher) updateVMs(h *host, reported, detached []farm.VM) (busy []*VM) 
 		key := vmKey{now.Name, now.Attached.UnixNano()}
 		vm, known := gone[key]
 		if !known {
-			vm = &VM{Host: h.Addr}
+			vm = &VM{Host: h.Addr, Hostname: report.Hostname}
 		}
-		if !known || now.Booting || now.Reads != vm.Reads {
+		if vm.update(now) || !known || now.Booting {
 			busy = append(busy, vm)
 		}
-		vm.VM, h.vms[key] = now, vm
+		h.vms[key] = vm
 		delete(gone, key)
 	}
 	before := h.detached
@@ -185,11 +214,11 @@ func (w *Watcher) updateVMs(h *host, reported, detached []farm.VM) (busy []*VM) 
 		key := vmKey{last.Name, last.Attached.UnixNano()}
 		vm := before[key]
 		if vm == nil && h.vms[key] == nil {
-			vm = cmp.Or(gone[key], &VM{Host: h.Addr})
-			if last.Reads != vm.Reads && !last.Booting {
+			vm = cmp.Or(gone[key], &VM{Host: h.Addr, Hostname: report.Hostname})
+			if vm.update(last) && !last.Booting {
 				busy = append(busy, vm)
 			}
-			vm.VM, gone[key] = last, vm
+			gone[key] = vm
 		}
 		h.detached[key] = vm
 	}
@@ -203,7 +232,18 @@ func (w *Watcher) updateVMs(h *host, reported, detached []farm.VM) (busy []*VM) 
 }
 
 func sampleOf(report farm.Report) Sample {
-	return Sample{FromPeers: report.FromPeers, FromOrigins: report.FromOrigins, Reads: report.Reads}
+	return Sample{FromPeers: report.FromPeers, FromOrigins: report.FromOrigins, Reads: report.Reads, FailedWrites: report.FailedWrites}
+}
+
+// failureIn names the newest VM whose reads or writes have failed.
+func failureIn(report farm.Report) string {
+	failure, newest := "a guest's read or write failed", time.Time{}
+	for _, vm := range slices.Concat(report.VMs, report.Detached) {
+		if vm.Failed() && !vm.Attached.Before(newest) {
+			failure, newest = fmt.Sprintf("VM %s had an I/O error (%s)", vm.Name, vm.Failure), vm.Attached
+		}
+	}
+	return failure
 }
 
 func appendBounded[T any](list []T, item T, limit int) []T {

@@ -7,7 +7,6 @@ import (
 	"io"
 	"net"
 	"net/http"
-	"os"
 	"os/exec"
 	"path/filepath"
 	"regexp"
@@ -22,6 +21,7 @@ import (
 	"swarmboot/internal/lab/rigtest"
 	"swarmboot/internal/nbd"
 	"swarmboot/internal/watch"
+	"swarmboot/test/browsertest"
 )
 
 // watchedFarm is a rig whose daemons each have a monitoring port.
@@ -79,6 +79,15 @@ func (f watchedFarm) get(m *rig.Machine, path string) (int, string) {
 	body, err := io.ReadAll(reply.Body)
 	check(f.t, err)
 	return reply.StatusCode, string(body)
+}
+
+// answers waits for a status, with a body that has some words.
+func (f watchedFarm) answers(m *rig.Machine, path string, want int, words ...string) {
+	f.t.Helper()
+	f.until(fmt.Sprintln(m.Name, path, want, words), func() (any, bool) {
+		status, body := f.get(m, path)
+		return body, status == want && strings.Contains(body, strings.Join(words, " "))
+	})
 }
 
 func (f watchedFarm) expectText(text string, parts ...string) {
@@ -152,14 +161,10 @@ func TestWatchingAStorm(t *testing.T) {
 	f.expectMetrics(f.Origins[0], "farm_read_seconds_count 64", `farm_hosts{state="missing"} 1`, "farm_vms 2")
 
 	t.Run("in a browser", func(t *testing.T) {
-		argv := []string{"chromium", "--headless", "--disable-gpu", "--disable-quic", "--no-first-run", "--disable-background-networking",
-			"--disable-component-update", "--disable-sync", "--user-data-dir=" + t.TempDir()}
-		if os.Geteuid() == 0 {
-			argv = append(argv, "--no-sandbox")
-		}
-		document := tool(t, append(argv, "--dump-dom", f.url(f.Origins[0])+"/?paused&vm=vm1")...)
-		watchedFarm{f.Rig, t}.expectText(document, `<dd id="up">3</dd>`, `<dd id="missing" class="bad">1</dd>`, "<h2>Image rc", "<h2>VM vm1",
-			`<b>&lt;b id="rack"&gt;r&amp;d&lt;/b&gt;</b>`, `<polyline class="peers"`)
+		page := browsertest.Open(t, f.url(f.Origins[0])+"/?q=vm1")
+		page.Await(`document.querySelector("#images").innerText.includes("` + f.Origins[0].Addr + `")`)
+		watchedFarm{f.Rig, t}.expectText(page.Eval("document.body.innerHTML"), `<dd id="up">3</dd>`, `<dd id="missing" class="bad">1</dd>`,
+			"Slowest boots of rc", "“vm1”", `<b>&lt;b id="rack"&gt;r&amp;d&lt;/b&gt;</b>`, `<polyline class="peers"`)
 	})
 
 	_, err = probe.Output(f.Hosts[0].Command(t.Context(), "forget", "--force", f.Hosts[3].Addr, "--origins", f.Origins.Addrs(), "--key", f.Key))
@@ -181,13 +186,7 @@ func TestHealthAsOriginsFail(t *testing.T) {
 	check(t, err)
 	f.expectText(string(notice[:n]), "READY=1")
 
-	answers := func(m *rig.Machine, path string, want int) {
-		t.Helper()
-		f.until(fmt.Sprintln(m.Name, path, want), func() (any, bool) {
-			status, body := f.get(m, path)
-			return body, status == want
-		})
-	}
+	answers := f.answers
 	for _, m := range f.All() {
 		answers(m, "/healthz", http.StatusOK)
 		answers(m, "/readyz", http.StatusOK)

@@ -1,12 +1,16 @@
-// Package page shows a watch.View in a browser: one document that reloads itself, with no script.
+// Package page shows a watch.View in a browser. The origin renders it whole, and a small script keeps it up to date in place.
 package page
 
 import (
 	"bytes"
-	_ "embed"
+	"cmp"
+	"embed"
 	"html/template"
 	"net/http"
+	"slices"
+	"strings"
 	"sync"
+	"time"
 
 	"github.com/dustin/go-humanize"
 
@@ -14,31 +18,29 @@ import (
 	"swarmboot/internal/watch"
 )
 
-// Lists are cut to these lengths, so that a bad day fits on the page.
-const (
-	maxTroubled = 10
-	maxImages   = 5
-)
+// firstRows is how much of a search's result shows until all of it is asked for.
+const firstRows = 50
 
-//go:embed page.html
-var source string
+//go:embed page.html page.css page.js
+var files embed.FS
 
 // layout is parsed at first use, since every command pays for work done at start-up.
 var layout = sync.OnceValue(func() *template.Template {
-	return template.Must(template.New("page").Funcs(template.FuncMap{
-		"size": watch.Size, "span": watch.Span, "count": humanize.Comma, "waits": waits,
-	}).Parse(source))
+	return template.Must(template.New("page.html").Funcs(template.FuncMap{
+		"size": watch.Size, "span": watch.Span, "count": humanize.Comma, "waits": waits, "ago": ago,
+	}).ParseFS(files, "page.html"))
 })
 
 type content struct {
 	watch.View
-	Origin, VM   string
-	Paused       bool
-	Racks        []rack
-	Trouble      []watch.Host
-	MoreTroubled int
-	Traffic      traffic
-	Latency      []bar
+	Find       string
+	FoundHosts []watch.Host
+	FoundAll   int  // VMs and hosts
+	Cut        bool // only the first of those are listed
+	Racks      []rack
+	Latest     *watch.Image // the one attached last
+	Traffic    traffic
+	Latency    []bar
 }
 
 type rack struct {
@@ -46,27 +48,48 @@ type rack struct {
 	Hosts []watch.Host
 }
 
-// Handler serves the page of the origin at an address. ?vm=NAME adds that VM, and ?paused stops the reloading.
-func Handler(origin string, view func(farm.WatchQuery) watch.View) http.HandlerFunc {
-	return func(w http.ResponseWriter, r *http.Request) {
+// Handler serves the page and its files. ?q=TEXT adds the VMs and hosts that match, and ?all does not shorten those lists.
+func Handler(view func(farm.WatchQuery) watch.View) http.Handler {
+	mux := http.NewServeMux()
+	mux.Handle("GET /page.css", http.FileServerFS(files))
+	mux.Handle("GET /page.js", http.FileServerFS(files))
+	mux.HandleFunc("GET /{$}", func(w http.ResponseWriter, r *http.Request) {
 		query := r.URL.Query()
-		c := content{Origin: origin, VM: query.Get("vm"), Paused: query.Has("paused")}
-		c.View = view(farm.WatchQuery{VM: c.VM})
-		c.Racks, c.Traffic, c.Latency = racks(c.Hosts), trafficChart(c.Samples), latencyChart(c.Samples)
-		c.Images = c.Images[:min(len(c.Images), maxImages)]
-		if c.Trouble = c.Troubled(); len(c.Trouble) > maxTroubled {
-			c.Trouble, c.MoreTroubled = c.Trouble[:maxTroubled], len(c.Trouble)-maxTroubled
-		}
+		find := strings.TrimSpace(cmp.Or(query.Get("q"), query.Get("vm")))
 		var page bytes.Buffer
-		if err := layout().Execute(&page, c); err != nil {
+		if err := layout().Execute(&page, arrange(view(farm.WatchQuery{Find: find}), find, query.Has("all"))); err != nil {
 			http.Error(w, err.Error(), http.StatusInternalServerError)
 			return
 		}
 		w.Header().Set("Content-Type", "text/html; charset=utf-8")
-		w.Header().Set("Content-Security-Policy", "default-src 'none'; style-src 'unsafe-inline'; img-src data:; frame-ancestors 'none'")
+		w.Header().Set("Content-Security-Policy",
+			"default-src 'none'; script-src 'self'; connect-src 'self'; style-src 'self' 'unsafe-inline'; img-src data:; frame-ancestors 'none'")
 		w.Header().Set("Cache-Control", "no-store")
 		_, _ = page.WriteTo(w) // fails only if the browser has gone
+	})
+	return mux
+}
+
+func arrange(v watch.View, find string, all bool) content {
+	c := content{View: v, Find: find, Racks: racks(v.Hosts), Traffic: trafficChart(v.Samples), Latency: latencyChart(v.Samples)}
+	for _, h := range v.Hosts {
+		if find != "" && watch.Matches(find, string(h.State), h.Addr, h.Name, h.Rack) {
+			c.FoundHosts = append(c.FoundHosts, h)
+		}
 	}
+	if i := slices.IndexFunc(c.Found, func(vm watch.VM) bool { return vm.Name == find }); i > 0 {
+		c.Found = slices.Concat(c.Found[i:i+1], c.Found[:i], c.Found[i+1:]) // vm1 comes before vm10
+	}
+	c.FoundAll = len(c.Found) + len(c.FoundHosts)
+	if c.Cut = !all && max(len(c.Found), len(c.FoundHosts)) > firstRows; c.Cut {
+		c.Found, c.FoundHosts = c.Found[:min(len(c.Found), firstRows)], c.FoundHosts[:min(len(c.FoundHosts), firstRows)]
+	}
+	for i, image := range v.Images {
+		if image.Boots > 0 && (c.Latest == nil || image.LastAttached.After(c.Latest.LastAttached)) {
+			c.Latest = &v.Images[i]
+		}
+	}
+	return c
 }
 
 // racks groups hosts that are sorted by rack.
@@ -80,3 +103,5 @@ func racks(hosts []watch.Host) (racks []rack) {
 	}
 	return racks
 }
+
+func ago(t time.Time) string { return humanize.Time(t) }

@@ -1,0 +1,106 @@
+package watch
+
+import (
+	"slices"
+	"time"
+
+	"swarmboot/internal/catalog"
+	"swarmboot/internal/farm"
+)
+
+// Warmth counts the hosts that `warm --farm` has asked for an image.
+type Warmth struct {
+	Done    int `json:"done"`
+	Pending int `json:"pending"`
+	Failed  int `json:"failed"`
+}
+
+// Asked is how many hosts the counts cover.
+func (w Warmth) Asked() int { return w.Done + w.Pending + w.Failed }
+
+// countWarmth adds one host's outcomes. Of several orders for one image, the best counts.
+func countWarmth(images map[string]Warmth, outcomes map[string]farm.WarmOutcome) {
+	best := map[string]farm.WarmState{}
+	for _, outcome := range outcomes {
+		best[outcome.Image] = max(best[outcome.Image], outcome.State)
+	}
+	for image, state := range best {
+		sum := images[image]
+		switch state {
+		case farm.WarmDone:
+			sum.Done++
+		case farm.WarmFailed:
+			sum.Failed++
+		default:
+			sum.Pending++
+		}
+		images[image] = sum
+	}
+}
+
+// shelve says which of the images an origin holds.
+func (h *Health) shelve(listings []catalog.Listing) {
+	for _, image := range listings {
+		if image.Held {
+			h.Images = append(h.Images, image.Name)
+		} else {
+			h.Lacking, h.CopyLag = h.Lacking+1, max(h.CopyLag, time.Since(image.Published))
+		}
+	}
+}
+
+// sumImages takes listings with the oldest first, and VMs with the slowest boot first.
+func sumImages(listings []catalog.Listing, vms []*VM, warmth map[string]Warmth) []Image {
+	byImage := map[string][]*VM{} // a name is bound to one digest for good
+	for _, vm := range vms {
+		byImage[vm.Image] = append(byImage[vm.Image], vm)
+	}
+	images := []Image{}
+	for _, l := range slices.Backward(listings) {
+		image := Image{Name: l.Name, Digest: l.Digest, Size: l.Size, Published: l.Published, Tags: l.Tags, Warm: warmth[l.Name], Slowest: []VM{}}
+		image.sum(byImage[l.Name])
+		images = append(images, image)
+	}
+	return images
+}
+
+func (image *Image) sum(vms []*VM) {
+	for _, vm := range vms {
+		if vm.Attached.After(image.LastAttached) {
+			image.LastAttached = vm.Attached
+		}
+		if vm.Boot > 0 {
+			if image.Boots++; image.Boots <= maxSlowest {
+				image.Slowest = append(image.Slowest, *vm)
+			}
+		}
+		if vm.inProgress() {
+			image.Booting++
+		} else if vm.Boot > 0 && !vm.Booting && !vm.Interrupted {
+			image.Booted++
+		}
+		image.Reads += vm.Reads
+		image.SlowReads += vm.SlowReads
+		image.FailedReads += vm.FailedReads
+		image.FailedWrites += vm.FailedWrites
+		image.FromPeers += vm.FromPeers
+		image.FromOrigins += vm.FromOrigins
+	}
+	if image.Guests = len(vms); image.Boots > 0 {
+		image.MedianBoot = vms[image.Boots/2].Boot
+	}
+}
+
+// setOrigins lists the origins, and for each image those that hold it.
+func (v *View) setOrigins(origins []Origin) {
+	holders := map[string][]string{}
+	for _, origin := range origins {
+		for _, name := range origin.Images {
+			holders[name] = append(holders[name], origin.Addr)
+		}
+	}
+	v.Origins, v.Images = origins, slices.Clone(v.Images)
+	for i, image := range v.Images {
+		v.Images[i].Origins = append([]string{}, holders[image.Name]...)
+	}
+}

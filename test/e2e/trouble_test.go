@@ -1,0 +1,198 @@
+package e2e
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net/http"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"swarmboot/internal/lab/probe"
+	"swarmboot/internal/lab/rig"
+	"swarmboot/internal/lab/rigtest"
+	"swarmboot/internal/nbd"
+	"swarmboot/internal/watch"
+	"swarmboot/test/browsertest"
+)
+
+// start brings the farm up with the image "rc".
+func (f watchedFarm) start() watchedFarm {
+	_, err := f.Publish(f.t.Context(), "rc", "gen:64MiB")
+	check(f.t, errors.Join(err, f.Up(f.t.Context())))
+	return f
+}
+
+func (f watchedFarm) attach(m *rig.Machine, vm string, flags ...string) string {
+	uri, err := m.Run(f.t.Context(), append([]string{"attach", "rc", "--vm", vm}, flags...)...)
+	check(f.t, err)
+	return uri
+}
+
+func (f watchedFarm) dial(uri string) *nbd.Client {
+	disk, err := nbd.Dial(f.t.Context(), uri)
+	check(f.t, err)
+	f.t.Cleanup(func() { disk.Close() })
+	return disk
+}
+
+// readEighth reads one of the image's eight parts.
+func readEighth(disk *nbd.Client, part int64) error {
+	return disk.ReadAt(make([]byte, 8*mib), part*8*mib)
+}
+
+func (f watchedFarm) awaitVM(name string, condition func(watch.VM) bool) watch.VM {
+	f.t.Helper()
+	var named []watch.VM
+	f.until("VM "+name, func() (any, bool) {
+		out, err := f.farm("--vm", name, "--json")
+		named = nil
+		return out, err == nil && json.Unmarshal([]byte(out), &named) == nil && len(named) == 1 && condition(named[0])
+	})
+	return named[0]
+}
+
+// says waits until both `farm` and the first origin's page have some words.
+func (f watchedFarm) says(words string) {
+	f.t.Helper()
+	f.until(words, func() (any, bool) {
+		out, _ := f.farm()
+		_, page := f.get(f.Origins[0], "/")
+		return out, strings.Contains(out, words) && strings.Contains(page, words)
+	})
+}
+
+func (f watchedFarm) statusSays(m *rig.Machine, words string) {
+	f.t.Helper()
+	out, err := m.Run(f.t.Context(), "status")
+	check(f.t, err)
+	f.expectText(out, words)
+}
+
+func TestABootThatItsNodeInterruptsIsTheSlowest(t *testing.T) {
+	t.Parallel()
+	const away = 5 * time.Second
+	f := newWatchedFarm(t, 3).start()
+	uris, disks := make([]string, 3), make([]*nbd.Client, 3)
+	for i, name := range []string{"calm", "killed", "paused"} {
+		uris[i] = f.attach(f.Hosts[i], name)
+		disks[i] = f.dial(uris[i])
+		check(t, readEighth(disks[i], 0))
+	}
+	f.awaitVM("killed", func(vm watch.VM) bool { return vm.Reads > 0 })
+	check(t, errors.Join(f.Hosts[1].Only().Kill(), f.Hosts[2].Only().Pause()))
+	time.Sleep(away)
+	check(t, errors.Join(f.Hosts[1].Only().Start(), f.Hosts[2].Only().Resume(), f.Hosts[1].Only().Await(t.Context(), 3)))
+	check(t, errors.Join(readEighth(f.dial(uris[1]), 3), readEighth(disks[2], 3)))
+	for _, name := range []string{"killed", "paused"} {
+		vm := f.awaitVM(name, func(vm watch.VM) bool { return vm.State() == "booted" && vm.Reads == 2 })
+		if vm.Boot < away || vm.WaitNode < away-time.Second || vm.WorstWait() < vm.WaitNode {
+			t.Errorf("VM %s has %+v", name, vm)
+		}
+	}
+	f.await("the calm boot to be the fastest", func(s watch.Farm) bool { return s.Images[0].Boots == 3 && s.Images[0].Slowest[2].Name == "calm" })
+	f.says("while its node was paused or down")
+	f.says("its node was paused for")
+}
+
+func TestAHangingReadAndAFailingWriteShow(t *testing.T) {
+	t.Parallel()
+	f := newWatchedFarm(t, 1)
+	f.Hosts[0].Flags = append(slices.Clone(f.Hosts[0].Flags), "--read-patience", "8s")
+	host := f.start().Hosts[0]
+	disk := f.dial(f.attach(host, "vm", "--overlay-limit", "4MiB"))
+	for _, origin := range f.Origins { // they stay in touch, but have nothing to give
+		packs, err := filepath.Glob(filepath.Join(origin.Data, "packs", "*"))
+		check(t, err)
+		for _, pack := range packs {
+			check(t, os.Truncate(pack, 0))
+		}
+	}
+	read := make(chan error, 1)
+	go func() { read <- readEighth(disk, 7) }()
+	f.await("a slow host with a stuck VM", func(s watch.Farm) bool {
+		return s.Counts.Slow == 1 && s.Counts.Waiting == 1 && len(s.Failing) == 1 && s.Failing[0].State() == "stuck"
+	})
+	f.expectMetrics(host, "node_reads_in_progress 1")
+	f.answers(f.Origins[0], "/readyz", http.StatusServiceUnavailable, "the store cannot be read")
+	f.says("the store cannot be read")
+	if <-read == nil {
+		t.Fatal("the read succeeded")
+	}
+	f.says("1 reads and 0 writes failed")
+	if disk.WriteAt([]byte(strings.Repeat("x", 8*mib)), 0) == nil {
+		t.Fatal("the write succeeded")
+	}
+	f.says("1 reads and 1 writes failed")
+	f.says("VM vm had an I/O error")
+	f.statusSays(host, "1 reads and 1 writes")
+	f.expectMetrics(f.Origins[0], "farm_failed_writes_total 1", `farm_hosts{state="faulty"} 1`)
+}
+
+func TestFullDisksShow(t *testing.T) {
+	t.Parallel()
+	rigtest.NeedRoot(t)
+	f := newWatchedFarm(t, 1)
+	for _, origin := range f.Origins {
+		origin.Flags = append(slices.Clone(origin.Flags), "--peers", f.Origins.Addrs())
+	}
+	machines := rig.Group{f.Hosts[0], f.Origins[1]}
+	for _, m := range machines {
+		check(t, errors.Join(os.MkdirAll(m.Data, 0o700), syscall.Mount("none", m.Data, "tmpfs", 0, "size=16m")))
+		t.Cleanup(func() { check(t, syscall.Unmount(m.Data, syscall.MNT_DETACH)) })
+	}
+	check(t, f.Up(t.Context()))
+	for _, m := range machines {
+		filler, full := filepath.Join(m.Data, "filler"), fmt.Sprintf("the disk of %s is full", m.Data)
+		if err := os.WriteFile(filler, make([]byte, 16*mib), 0o600); !errors.Is(err, syscall.ENOSPC) {
+			t.Fatal(err)
+		}
+		f.answers(m, "/readyz", http.StatusServiceUnavailable, full)
+		if f.says(full); m == f.Hosts[0] {
+			f.statusSays(m, full)
+		}
+		check(t, os.Remove(filler))
+		f.answers(m, "/readyz", http.StatusOK)
+	}
+}
+
+func TestAWrongKeyShows(t *testing.T) {
+	t.Parallel()
+	f := newWatchedFarm(t, 1)
+	host, other := f.Hosts[0], filepath.Join(f.Dir, "other.key")
+	_, err := probe.Output(host.Command(t.Context(), "keygen", "--out", other))
+	host.Flags = append(slices.Clone(host.Flags), "--key", other)
+	check(t, errors.Join(err, f.All().Start()))
+	f.answers(host, "/readyz", http.StatusServiceUnavailable, "wrong key")
+	f.statusSays(host, "wrong key")
+	f.answers(f.Origins[0], "/readyz", http.StatusServiceUnavailable, "wrong key")
+	f.says("a caller at 127.")
+}
+
+func TestThePageOutlivesItsOrigin(t *testing.T) {
+	t.Parallel()
+	f := newWatchedFarm(t, 2)
+	origin := f.Origins[0]
+	origin.Flags = []string{"--monitor", strings.Split(origin.Addr, ":")[0] + ":7479"} // the same after a restart
+	f.start()
+	page := browsertest.Open(t, "http://"+origin.Flags[1])
+	shows := func(stale bool, up, missing int) {
+		t.Helper()
+		page.Await(fmt.Sprintf(`stale.checkVisibility() == %v && window.up.innerText == %d && window.missing.innerText == %d`, stale, up, missing))
+	}
+	shows(false, 2, 0)
+	check(t, origin.Only().Pause())
+	shows(true, 2, 0)
+	check(t, origin.Only().Resume())
+	shows(false, 2, 0)
+
+	check(t, origin.Only().Stop())
+	shows(true, 2, 0)
+	check(t, errors.Join(f.Hosts[1].Only().Kill(), origin.Only().Start()))
+	shows(false, 1, 1)
+}
