@@ -143,6 +143,51 @@ func TestARemovalDuringGCsMeetingWaitsForTheNextGC(t *testing.T) {
 	}
 }
 
+// Neither origin has its own address among its peers.
+func TestAForgottenOriginCountsOnlyOnceItIsTakenBack(t *testing.T) {
+	up := map[string]*Replica{}
+	open := func(addr, peer string) *Replica {
+		own := emptyDisk(1)
+		own.records["rc"] = store.Record{Name: "rc", Digest: piece.Name{1}, Seq: 1}
+		up[addr], _ = Open(Config{Run: addr, Peers: []string{peer}, FS: own.files, Dir: "/", Shelf: own, Log: quiet,
+			Call: func(_ context.Context, to string, request Exchange) (Exchange, error) {
+				if up[to] == nil {
+					return Exchange{}, errNoAnswer
+				}
+				return up[to].Serve(request)
+			}})
+		return up[addr]
+	}
+	a := open("a:1", "b:1")
+	if _, err := a.ForgetOrigin(always, "b:1"); err != nil || len(a.Sought()) > 0 {
+		t.Fatalf("it still calls %v (%v)", a.Sought(), err)
+	}
+	b, both := open("b:1", "a:1"), Quorum{Runs: map[string]string{"a:1": "a:1", "b:1": "b:1"}}
+	if err := b.Check(always, both); !retry.Worthwhile(err) {
+		t.Errorf("it would decide a command that the other knows nothing of: %v", err)
+	}
+	if answer, err := b.Resolve("rc", nil); err != nil || !answer.Lone {
+		t.Errorf("it answered %+v (%v), though commands do without it", answer, err)
+	}
+	_, err := a.Sync(always, a.Sought()[0])
+	if err = errors.Join(err, b.Check(always, both)); err != nil || a.Origins() != 2 {
+		t.Errorf("%d origins (%v)", a.Origins(), err)
+	}
+}
+
+func TestAnOriginThatKnowsNoOtherHeedsAWitness(t *testing.T) {
+	disk := emptyDisk(1)
+	disk.records["rc"] = store.Record{Name: "rc", Digest: piece.Name{1}, Seq: 1}
+	r, err := Open(Config{Run: "run", FS: disk.files, Dir: "/", Shelf: disk, Log: quiet})
+	if err != nil {
+		t.Fatal(err)
+	}
+	r.Hear(Caller{"witness", Statement{Version: 1, Addr: "h:1", Removals: 1}})
+	if _, err := r.Resolve("rc", &Caller{"new", Statement{Version: 1, Addr: "h:2"}}); !retry.Worthwhile(err) {
+		t.Errorf("a backup from before the origins met answered: %v", err)
+	}
+}
+
 func TestAHostReleasesOnlyWhatItHasSaved(t *testing.T) {
 	disk, record := crashfs.New(1), store.Record{Name: "rc", Digest: piece.Name{1}}
 	open := func(place string) *Ledger {

@@ -9,12 +9,19 @@ import (
 	"net/netip"
 	"slices"
 	"strings"
+	"time"
 
 	"swarmboot/internal/retry"
 )
 
 // ErrBusy means that another command is being decided. It is worth trying again at once.
 var ErrBusy = errors.New("another command is changing the catalogue")
+
+const (
+	forgetAdvice = "`swarmboot forget` drops an origin that is gone for good"
+	// secondChance is how long an origin waits for one that a command has given up on.
+	secondChance = 300 * time.Millisecond
+)
 
 // Quorum says which origins an operator's command named, and how many it needs.
 type Quorum struct {
@@ -58,8 +65,8 @@ func (r *Replica) decide(ctx context.Context, q Quorum, change func(meeting) (Fa
 		return 0, err
 	}
 	told := map[string]bool{r.Run: true}
-	for _, addr := range sortedKeys(m.runs) {
-		if m.runs[addr] != r.Run {
+	for _, addr := range r.Others() { // one may have rejoined since the meeting
+		if m.silent[addr] == nil {
 			reply, syncErr := r.Sync(ctx, addr)
 			if err = errors.Join(err, syncErr); syncErr == nil {
 				told[reply.Run] = true
@@ -81,13 +88,6 @@ func (r *Replica) Check(ctx context.Context, q Quorum) error {
 // meet syncs with every member, and checks that those who answer are enough for a command.
 func (r *Replica) meet(ctx context.Context, q Quorum, deciding bool) (meeting, error) {
 	m := meeting{runs: map[string]string{"": r.Run}, silent: map[string]error{}, damage: r.damage()}
-	r.mu.RLock()
-	for _, addr := range r.others() {
-		if run, named := q.Runs[addr]; q.Min > 0 && named && run == "" && r.failing[addr] != nil {
-			m.silent[addr] = r.failing[addr] // the command has already waited for it
-		}
-	}
-	r.mu.RUnlock()
 	for {
 		// An exchange may bring more members.
 		addresses := slices.DeleteFunc(r.Others(), func(addr string) bool { return m.runs[addr] != "" || m.silent[addr] != nil })
@@ -99,7 +99,7 @@ func (r *Replica) meet(ctx context.Context, q Quorum, deciding bool) (meeting, e
 			}
 		}
 		for _, addr := range addresses {
-			switch reply, err := r.Sync(ctx, addr); {
+			switch reply, err := r.summon(ctx, q, addr); {
 			case err != nil:
 				m.silent[addr] = err
 			case deciding && reply.Deciding && reply.Run != r.Run:
@@ -111,6 +111,22 @@ func (r *Replica) meet(ctx context.Context, q Quorum, deciding bool) (meeting, e
 			}
 		}
 	}
+}
+
+// summon is Sync, without a second long wait for an origin that did not answer the command.
+func (r *Replica) summon(ctx context.Context, q Quorum, addr string) (Exchange, error) {
+	if q.Min > 0 && slices.Contains(slices.Collect(maps.Values(q.Runs)), "") && q.Runs[addr] == "" {
+		r.mu.RLock()
+		err := r.failing[addr]
+		r.mu.RUnlock()
+		if err != nil {
+			return Exchange{}, err
+		}
+		var cancel func()
+		ctx, cancel = context.WithTimeout(ctx, secondChance)
+		defer cancel()
+	}
+	return r.Sync(ctx, addr)
 }
 
 // enrol makes members of the origins that a command reached, unless Peers says who they are.
@@ -167,14 +183,16 @@ func Balanced(addr string) error {
 
 // enough checks a meeting against a command's quorum.
 func (r *Replica) enough(q Quorum, m meeting) error {
-	const advice = "`swarmboot forget` drops an origin that is gone for good"
 	var silence error
 	for _, addr := range sortedKeys(m.silent) {
 		silence = errors.Join(silence, m.silent[addr])
 	}
 	if q.Min == 0 {
 		if silence != nil {
-			return retry.Later(fmt.Errorf("it needs every origin (%s): %w", advice, silence))
+			return retry.Later(fmt.Errorf("it needs every origin (%s): %w", forgetAdvice, silence))
+		}
+		if unmet := r.Unmet(); len(unmet) > 0 {
+			return retry.Later(fmt.Errorf("origin %s has yet to take it back", unmet[0]))
 		}
 		named := meeting{runs: q.Runs}
 		for _, addr := range sortedKeys(m.runs) {
@@ -192,7 +210,7 @@ func (r *Replica) enough(q Quorum, m meeting) error {
 	}
 	if len(unmet) > 0 {
 		return retry.Later(fmt.Errorf("its store may be out of date, since it has not reached origin %s since it started (%s)",
-			strings.Join(unmet, " or "), advice))
+			strings.Join(unmet, " or "), forgetAdvice))
 	}
 	if met := len(slices.Compact(slices.Sorted(maps.Values(m.runs)))); met < q.Min {
 		return retry.Later(errors.Join(fmt.Errorf("it reaches %d origins, and needs %d", met, q.Min), silence))

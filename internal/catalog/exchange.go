@@ -12,7 +12,9 @@ type Exchange struct {
 	// In a reply: the run that answers, and its last change.
 	Run    string `json:"run"`
 	Change uint64 `json:"change"`
+	From   string `json:"from,omitempty"` // in a request: the caller's run
 	// A reply also says:
+	Stranger bool   `json:"stranger,omitempty"` // the caller may be a forgotten origin, which commands do not wait for
 	Deciding bool   `json:"deciding,omitempty"`
 	Damage   string `json:"damage,omitempty"`
 }
@@ -21,6 +23,7 @@ type Exchange struct {
 type peer struct {
 	run       string
 	got, sent uint64 // the last change of each side that the other has
+	shuns     bool   // it last took this origin for a stranger
 }
 
 func (r *Replica) since(change uint64) Exchange {
@@ -38,9 +41,15 @@ func (r *Replica) Serve(request Exchange) (Exchange, error) {
 	if request.Run != r.Run {
 		request.Change = 0
 	}
+	r.mu.Lock()
+	stranger := r.isStranger(request.From)
+	if stranger {
+		r.stranger = request.From
+	}
+	r.mu.Unlock()
 	deciding := r.deciding.Load() // read first: a decision that has ended by then is among the facts
 	reply := r.since(request.Change)
-	reply.Deciding, reply.Damage = deciding, r.damage()
+	reply.Stranger, reply.Deciding, reply.Damage = stranger, deciding, r.damage()
 	return reply, nil
 }
 
@@ -48,7 +57,7 @@ func (r *Replica) Serve(request Exchange) (Exchange, error) {
 // Its last reply comes back without the facts.
 func (r *Replica) Sync(ctx context.Context, addr string) (_ Exchange, err error) {
 	r.mu.RLock()
-	p := r.peers[addr]
+	p, member := r.peers[addr], r.members.rows[addr]
 	r.mu.RUnlock()
 	defer func() {
 		r.mu.Lock()
@@ -57,7 +66,7 @@ func (r *Replica) Sync(ctx context.Context, addr string) (_ Exchange, err error)
 	}()
 	for range 3 {
 		own := r.since(p.sent)
-		reply, err := r.Call(ctx, addr, Exchange{Facts: own.Facts, Run: p.run, Change: p.got})
+		reply, err := r.Call(ctx, addr, Exchange{Facts: own.Facts, Run: p.run, Change: p.got, From: r.Run})
 		if err == nil {
 			err = r.commit(reply.Facts)
 		}
@@ -65,28 +74,24 @@ func (r *Replica) Sync(ctx context.Context, addr string) (_ Exchange, err error)
 			return Exchange{}, err
 		}
 		whole := reply.Run == p.run || p.sent == 0 // a new run may have an old disk, and is told everything
-		if p = (peer{run: reply.Run, got: reply.Change}); whole {
+		if p = (peer{run: reply.Run, got: reply.Change, shuns: reply.Stranger}); whole {
 			p.sent, reply.Facts = own.Change, Facts{}
 			r.mu.Lock()
 			r.peers[addr] = p
 			r.mu.Unlock()
-			return reply, r.rejoin()
+			if member.forgotten() { // hosts may use it, so commands must wait for it again
+				err = r.commit(Facts{Members: map[string]Member{addr: member + 1}})
+			}
+			return reply, err
 		}
 	}
 	return Exchange{}, Balanced(addr)
 }
 
-// rejoin undoes the forgetting of this origin: hosts may use it, so the others must wait for it again.
-func (r *Replica) rejoin() error {
-	back := map[string]Member{}
-	r.mu.RLock()
-	for addr, p := range r.peers {
-		if member := r.members.rows[addr]; p.run == r.Run && member.forgotten() {
-			back[addr] = member + 1
-		}
-	}
-	r.mu.RUnlock()
-	return r.commit(Facts{Members: back})
+// isStranger reports whether a run may be that of a forgotten origin. The caller holds mu.
+func (r *Replica) isStranger(run string) bool {
+	return run != "" && run != r.Run && slices.ContainsFunc(r.addresses(), func(addr string) bool { return r.members.rows[addr].forgotten() }) &&
+		!slices.ContainsFunc(r.others(), func(addr string) bool { return r.peers[addr].run == run })
 }
 
 // addresses lists every origin's, forgotten or not. The caller holds mu.
@@ -111,14 +116,17 @@ func (r *Replica) Others() []string {
 	return r.others()
 }
 
-// Addresses is Others with the forgotten ones, each worth one try: it may be this origin's.
-func (r *Replica) Addresses() []string {
+// Sought is Others and, once a stranger has called, the forgotten addresses: one that answers is a member again.
+func (r *Replica) Sought() []string {
 	r.mu.RLock()
 	defer r.mu.RUnlock()
-	return r.addresses()
+	if r.isStranger(r.stranger) {
+		return r.addresses()
+	}
+	return r.others()
 }
 
-// Unmet lists the members that have not answered since the start. Until they have, this disk may be old.
+// Unmet lists the members that have not answered since the start, or that do not count this origin. Until they have, this disk may be old.
 func (r *Replica) Unmet() []string {
 	r.mu.RLock()
 	defer r.mu.RUnlock()
@@ -126,7 +134,7 @@ func (r *Replica) Unmet() []string {
 }
 
 func (r *Replica) unmet() []string {
-	return slices.DeleteFunc(r.others(), func(addr string) bool { return r.peers[addr].run != "" })
+	return slices.DeleteFunc(r.others(), func(addr string) bool { return r.peers[addr].run != "" && !r.peers[addr].shuns })
 }
 
 // Origins counts the members, this one included.

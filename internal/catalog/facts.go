@@ -59,6 +59,8 @@ type Statement struct {
 	Uses    []piece.Name `json:"uses,omitempty"` // what its VMs stand on, or are about to
 	// Released are removed names that nothing on the host stands on, or ever will again.
 	Released []string `json:"released,omitempty"`
+	// Removals is the most removed names that it has heard an origin count. A store with fewer is old.
+	Removals int `json:"removals,omitempty"`
 }
 
 // Host is a data folder that has called an origin.

@@ -50,6 +50,7 @@ type Page struct {
 	Formerly string         `json:"formerly,omitempty"` // the address by which the first release knew the host
 	Known    []store.Record `json:"known,omitempty"`    // what origins have let this ID attach, the latest first
 	Removed  []string       `json:"removed,omitempty"`  // sorted; never attached again, whatever an origin says
+	Removals int            `json:"removals,omitempty"` // see Statement
 }
 
 // Ledger is a host's side of the catalogue.
@@ -173,6 +174,16 @@ func (l *Ledger) Refuse(names []string) {
 	}
 }
 
+// Witness takes in an origin's count of removed names.
+func (l *Ledger) Witness(removals int) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if removals > l.page.Removals {
+		l.page.Removals, l.unsaved = removals, true
+		l.announce()
+	}
+}
+
 // Unknow drops a name that no origin has, or the next outage would bring it back.
 func (l *Ledger) Unknow(name string) {
 	l.mu.Lock()
@@ -235,7 +246,7 @@ func (l *Ledger) Statement() Caller {
 	now := l.survey()
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if l.said == nil || !slices.Equal(now.Uses, l.said.Uses) || !slices.Equal(now.Released, l.said.Released) {
+	if l.said == nil || now.Removals != l.said.Removals || !slices.Equal(now.Uses, l.said.Uses) || !slices.Equal(now.Released, l.said.Released) {
 		l.version++
 		now.Version, l.said = l.version, &now
 	}
@@ -245,7 +256,7 @@ func (l *Ledger) Statement() Caller {
 func (l *Ledger) survey() Statement {
 	// An image goes from not being removed to being taken, and then to having a VM. Read in that order, none is missed.
 	l.mu.Lock()
-	c := Statement{Addr: l.config.Addr}
+	c := Statement{Addr: l.config.Addr, Removals: l.page.Removals}
 	saved, uses, doomed := l.saved, slices.Collect(maps.Keys(l.taken)), slices.Concat(slices.Collect(maps.Values(l.doomed))...)
 	l.mu.Unlock()
 	uses = append(uses, l.config.VMs()...)

@@ -111,13 +111,16 @@ type Answer struct {
 	Moves   Tag          `json:"moves,omitempty"` // a tag's latest
 	Run     string       `json:"run"`
 	Origins int          `json:"origins"` // members
-	// Unconfirmed means that the origin has members that it has yet to meet.
-	Unconfirmed bool `json:"unconfirmed,omitempty"`
+	// Lone means that another member may know better: of a later move, a removal or another digest.
+	Lone bool `json:"lone,omitempty"`
 }
 
 // Resolve finds an image that this origin holds. If a host asks, gc spares the image until the host releases it.
 // That takes a write only for a host that is not checked in.
 func (r *Replica) Resolve(name string, by *Caller) (Answer, error) {
+	if by != nil && by.Removals > r.Host(by.ID).Removals {
+		r.apply(Facts{Hosts: map[string]Host{by.ID: {Statement: by.Statement}}})
+	}
 	answer, covered, err := r.resolve(name, by)
 	if err != nil || covered {
 		return answer, err
@@ -137,13 +140,19 @@ func (r *Replica) resolve(name string, by *Caller) (a Answer, covered bool, err 
 	r.mu.RLock()
 	defer r.mu.RUnlock()
 	unmet := r.unmet()
-	a = Answer{Run: r.Run, Origins: r.origins(), Unconfirmed: len(unmet) > 0}
+	a = Answer{Run: r.Run, Origins: r.origins()}
 	a.Record, a.Moves, err = r.lookUp(name)
+	a.Lone = len(unmet) > 0 || slices.ContainsFunc(r.others(), func(addr string) bool {
+		return len(a.Moves) > 0 || r.peers[addr].sent < r.names.changed[name]
+	})
 	switch {
-	case a.Unconfirmed && (len(a.Moves) > 0 || errors.Is(err, store.ErrNotFound)):
+	case len(unmet) > 0 && (len(a.Moves) > 0 || errors.Is(err, store.ErrNotFound)):
 		return a, false, retry.Later(fmt.Errorf("its store may be out of date, and it has yet to reach origin %s", strings.Join(unmet, " and ")))
 	case err != nil:
 		return a, false, err
+	case (len(unmet) > 0 || len(r.addresses()) == 0) && r.witnessed() > r.removals:
+		return a, false, retry.Later(fmt.Errorf("its store is out of date: hosts know of %d removed names, and it has %d. It needs another origin, from --peers (%s)",
+			r.witnessed(), r.removals, forgetAdvice))
 	case r.held[a.Record.Name].Digest != a.Record.Digest:
 		return a, false, retry.Later(fmt.Errorf("it has yet to get image %s from another origin, or from a repeat of its publish", a.Record.Name))
 	}
@@ -151,7 +160,7 @@ func (r *Replica) resolve(name string, by *Caller) (a Answer, covered bool, err 
 	return a, by == nil || r.saved.rows[by.ID].covers(a.Record.Seq) && !r.hosts.rows[by.ID].Forgotten, nil
 }
 
-// Choose makes one of several origins' answers. A tag is sure if every origin answered.
+// Choose makes one of several origins' answers. It is sure if every origin answered, or if the others cannot know better.
 func Choose(name string, answers []Answer) (record store.Record, sure bool, err error) {
 	last := func(a Answer) (move Move) {
 		if len(a.Moves) > 0 {
@@ -160,9 +169,9 @@ func Choose(name string, answers []Answer) (record store.Record, sure bool, err 
 		return move
 	}
 	best := slices.MaxFunc(answers, func(a, b Answer) int { return last(a).Number - last(b).Number })
-	runs, origins := map[string]bool{}, 0
+	runs, origins, lone := map[string]bool{}, 0, true
 	for _, a := range answers {
-		runs[a.Run], origins = true, max(origins, a.Origins)
+		runs[a.Run], origins, lone = true, max(origins, a.Origins), lone && a.Lone
 		if a.Record.Name == best.Record.Name && a.Record.Digest != best.Record.Digest {
 			return record, false, Disputed(a.Record.Name, best.Record.Digest, a.Record.Digest)
 		}
@@ -174,5 +183,5 @@ func Choose(name string, answers []Answer) (record store.Record, sure bool, err 
 			return record, false, retry.Later(fmt.Errorf("the origins have yet to agree on tag %s", name))
 		}
 	}
-	return best.Record, len(best.Moves) == 0 || len(runs) >= origins, nil
+	return best.Record, len(best.Moves) == 0 && !lone || len(runs) >= origins, nil
 }

@@ -51,17 +51,19 @@ type Replica struct {
 	// Each is held through a write of its file, and taken before mu.
 	savingMain, savingHosts sync.Mutex
 
-	mu      sync.RWMutex
-	names   table[Name]
-	tags    table[Tag]
-	members table[Member]
-	hosts   table[Host]
-	changes uint64
-	changed chan struct{}           // closed at the next change
-	held    map[string]store.Record // the shelf's records, by name
-	saved   table[Host]             // as on disk
-	peers   map[string]peer         // by address: those that have answered since the start
-	failing map[string]error        // by address: how the latest Sync ended
+	mu       sync.RWMutex
+	names    table[Name]
+	tags     table[Tag]
+	members  table[Member]
+	hosts    table[Host]
+	removals int // how many of the names are removed
+	changes  uint64
+	changed  chan struct{}           // closed at the next change
+	held     map[string]store.Record // the shelf's records, by name
+	saved    table[Host]             // as on disk
+	peers    map[string]peer         // by address: those that have answered since the start
+	failing  map[string]error        // by address: how the latest Sync ended
+	stranger string                  // the run that last called without being known as a member's
 }
 
 // Open reads a replica. It writes nothing, unless a file is damaged.
@@ -133,6 +135,11 @@ func (r *Replica) Changed() <-chan struct{} {
 func (r *Replica) apply(f Facts) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	for key, name := range f.Names {
+		if old, known := r.names.rows[key]; name.removed() && (!known || !old.removed()) {
+			r.removals++
+		}
+	}
 	next := r.changes + 1
 	if slices.Contains([]bool{r.names.merge(f.Names, next), r.tags.merge(f.Tags, next),
 		r.members.merge(f.Members, next), r.hosts.merge(f.Hosts, next)}, true) {

@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"flag"
@@ -55,7 +56,8 @@ func TestNoImageInUseIsFreedAndNoNameHasTwoMeanings(t *testing.T) {
 	all.Wait()
 	t.Log(judged)
 	for _, what := range []string{"published", "refused as taken", "attached", "attached from memory", "attached by tag",
-		"attached through an old disk", "removed", "retired", "freed", "spared for a silent host", "disputes", "lost disks"} {
+		"attached through an old disk", "removed", "retired", "freed", "spared for a silent host", "disputes", "lost disks",
+		"refused on a witness's word", "attached a name with a warning", "forgotten origins", "origins taken back"} {
 		if judged[what] == 0 && *seeds >= 1000 && !t.Failed() {
 			t.Errorf("no seed %s", what)
 		}
@@ -79,14 +81,15 @@ type sim struct {
 
 	names    []*nameHistory
 	moves    []*tagHistory
-	lastLoss int
+	lastLoss int // of a disk, or of a forgotten origin
 }
 
 type nameHistory struct {
 	name             string
-	digest           piece.Name // as first seen
-	began, confirmed int        // its publishes
-	removed          int        // a removal had succeeded
+	digest           piece.Name         // as first seen
+	began, confirmed int                // its publishes
+	removed          int                // a removal had succeeded
+	published        map[piece.Name]int // when each digest's publish first succeeded
 	freed            bool
 	alone            map[string]int // when each origin was first asked to bind it by itself
 }
@@ -135,6 +138,7 @@ func (s *sim) run() {
 	}{
 		{8, s.publish}, {4, s.remove}, {2, s.retire}, {8, s.collect}, {4, s.tag}, {12, s.attach}, {3, s.detach},
 		{8, s.chores}, {12, s.checkIn}, {8, s.mend}, {3, s.failOrigin}, {3, s.failHost}, {3, s.cut}, {2, s.race}, {3, s.cleanUp}, {2, s.split}, {2, s.restore},
+		{2, s.forgetOrigin},
 	} {
 		if card.weight > 4 || s.IntN(2) == 0 { // a seed with few kinds of fault gets further with each
 			deck = append(deck, slices.Repeat([]func(){card.action}, 1+s.IntN(2*card.weight))...)
@@ -151,7 +155,8 @@ func (s *sim) run() {
 }
 
 func (s *sim) newName() {
-	s.names = append(s.names, &nameHistory{name: fmt.Sprint("rc", len(s.names)), began: never, confirmed: never, removed: never, alone: map[string]int{}})
+	s.names = append(s.names, &nameHistory{name: fmt.Sprint("rc", len(s.names)), began: never, confirmed: never, removed: never, alone: map[string]int{},
+		published: map[piece.Name]int{}})
 }
 
 func (s *sim) recentName() *nameHistory { return s.names[max(0, len(s.names)-1-s.IntN(4))] }
@@ -160,14 +165,20 @@ func (s *sim) history(name string) *nameHistory {
 	return s.names[slices.IndexFunc(s.names, func(n *nameHistory) bool { return n.name == name })]
 }
 
+// named is the origins in the operator's commands.
+func (s *sim) named() []*simOrigin {
+	return slices.DeleteFunc(slices.Clone(s.origins), func(o *simOrigin) bool { return o.retired })
+}
+
 func (s *sim) convene(least int) (q Quorum, reached []*simOrigin, ok bool) {
 	q = Quorum{Runs: map[string]string{}, Min: least}
-	for _, o := range s.origins {
+	named := s.named()
+	for _, o := range named {
 		if q.Runs[o.addr], _ = ask(&s.world, desk, o, func(r *Replica) (string, error) { return r.Run, nil }); q.Runs[o.addr] != "" {
 			reached = append(reached, o)
 		}
 	}
-	return q, reached, len(reached) == len(s.origins) || least > 0 && len(reached) >= least
+	return q, reached, len(reached) == len(named) || least > 0 && len(reached) >= least
 }
 
 func (s *sim) least() int {
@@ -230,6 +241,7 @@ func (s *sim) publishAs(n *nameHistory, least int) {
 	}
 	s.judged["published"]++
 	n.confirmed = min(n.confirmed, s.now)
+	n.published[record.Digest] = cmp.Or(n.published[record.Digest], s.now)
 	if s.means(record, "a publisher"); n.removed < began {
 		s.violate("the removed name %s was published", n.name)
 	}
@@ -238,8 +250,8 @@ func (s *sim) publishAs(n *nameHistory, least int) {
 func (s *sim) remove() { s.removeName(s.recentName()) }
 
 func (s *sim) removeName(n *nameHistory) {
-	if q, _, ok := s.convene(0); ok {
-		_, err := ask(&s.world, desk, pick(&s.world, s.origins), func(r *Replica) ([]Listing, error) { return r.Remove(always, q, []string{n.name}) })
+	if q, reached, ok := s.convene(0); ok {
+		_, err := ask(&s.world, desk, pick(&s.world, reached), func(r *Replica) ([]Listing, error) { return r.Remove(always, q, []string{n.name}) })
 		if s.note("rm %s: %v", n.name, err); err == nil {
 			s.judged["removed"]++
 			n.removed = min(n.removed, s.now)
@@ -248,11 +260,11 @@ func (s *sim) removeName(n *nameHistory) {
 }
 
 func (s *sim) retire() {
-	q, _, ok := s.convene(0)
+	q, reached, ok := s.convene(0)
 	if !ok {
 		return
 	}
-	old, err := ask(&s.world, desk, pick(&s.world, s.origins), func(r *Replica) (Retired, error) { return r.Retire(always, q, Retention{KeepLast: 1}) })
+	old, err := ask(&s.world, desk, pick(&s.world, reached), func(r *Replica) (Retired, error) { return r.Retire(always, q, Retention{KeepLast: 1}) })
 	if s.note("keep the last: %v, %v", old.Removed, err); err != nil {
 		return
 	}
@@ -268,8 +280,8 @@ func (s *sim) retire() {
 }
 
 func (s *sim) collect() {
-	if q, _, ok := s.convene(0); ok {
-		s.collectOn(pick(&s.world, s.origins), q)
+	if q, reached, ok := s.convene(0); ok {
+		s.collectOn(pick(&s.world, reached), q)
 	}
 }
 
@@ -320,7 +332,7 @@ func (s *sim) moveTag(least int) {
 		return r.Tag(always, q, Tagging{Tag: theTag, Image: Ref{Name: move.image}, At: s.clock()})
 	})
 	if s.note("%s tags %s: %d copies, %v", reached[0].addr, move.image, done.Copies, err); err == nil {
-		move.end, move.lone = s.now, done.Copies < len(s.origins)
+		move.end, move.lone = s.now, done.Copies < done.Origins
 	}
 }
 
@@ -333,6 +345,39 @@ func (s *sim) checkTag(image string, began int, sure bool) {
 		})
 	}) {
 		s.violate("the tag gave its old image, %s", image)
+	}
+}
+
+// checkOffer excuses a removed name only from an origin that says that it is alone, and that no host has shown to be behind.
+func (s *sim) checkOffer(o *simOrigin, f *folder, answer Answer, began int) {
+	name := answer.Record.Name
+	if o.unknew[name] || o.away {
+		f.late[name] = o
+	}
+	if s.history(name).removed >= began {
+		return
+	}
+	if !answer.Lone && len(o.addresses()) > 0 {
+		s.violate("%s offered the removed name %s", o.addr, name)
+	}
+	for _, h := range s.hosts {
+		if h.Ledger != nil && o.Host(h.Page().ID).Removals > len(o.disk.removed) {
+			s.violate("%s offered the removed name %s, though %s had told it of more removals", o.addr, name, h.name)
+		}
+	}
+}
+
+// checkName demands that an attach with no warning gets the bytes of every publish that had succeeded.
+func (s *sim) checkName(record store.Record, began int, sure bool) {
+	n := s.history(record.Name)
+	if !sure {
+		s.judged["attached a name with a warning"]++
+		return
+	}
+	for digest, at := range n.published {
+		if digest != record.Digest && at < began && s.lastLoss <= n.began {
+			s.violate("%s silently gave other bytes than were published", n.name)
+		}
 	}
 }
 
@@ -350,11 +395,10 @@ func (s *sim) attachOn(h *simHost, name string) {
 	for _, o := range s.origins {
 		answer, err := ask(&s.world, h.name, o, func(r *Replica) (Answer, error) {
 			answer, err := r.Resolve(name, &caller)
-			if got := answer.Record.Name; err == nil && o.unknew[got] {
-				f.late[got] = o
-			}
-			if err == nil && !answer.Unconfirmed && o.peers != nil && s.history(answer.Record.Name).removed < began {
-				s.violate("%s offered the removed name %s", o.addr, answer.Record.Name)
+			if err == nil {
+				s.checkOffer(o, f, answer, began)
+			} else if strings.Contains(err.Error(), "hosts know of") {
+				s.judged["refused on a witness's word"]++
 			}
 			return answer, err
 		})
@@ -387,6 +431,8 @@ func (s *sim) attachOn(h *simHost, name string) {
 	}
 	if s.means(record, h.name); name == theTag {
 		s.checkTag(record.Name, began, sure)
+	} else {
+		s.checkName(record, began, sure)
 	}
 	if before, got := h.got[record.Name]; got && before != record.Digest {
 		s.violate("%s got two images as %s", h.name, record.Name)
@@ -414,10 +460,10 @@ func (s *sim) checkInAt(h *simHost, o *simOrigin) {
 		if ledger == nil || h.Ledger != ledger {
 			return
 		}
-		caller, version := ledger.Statement(), uint64(0)
+		caller, version, removals := ledger.Statement(), uint64(0), 0
 		doomed, err := ask(&s.world, h.name, o, func(r *Replica) ([]store.Record, error) {
 			s.note("%s tells %s that it has released %v", h.name, o.addr, caller.Released)
-			version = r.Host(caller.ID).Version
+			version, removals = r.Host(caller.ID).Version, r.Removals()
 			r.Hear(caller)
 			_, doomed := r.Held()
 			return doomed, nil
@@ -426,6 +472,7 @@ func (s *sim) checkInAt(h *simHost, o *simOrigin) {
 			return
 		}
 		ledger.Pass(version)
+		ledger.Witness(removals)
 		if ledger.Doom(o.addr, doomed); !diskHangs {
 			_ = ledger.Save()
 		}
@@ -433,13 +480,14 @@ func (s *sim) checkInAt(h *simHost, o *simOrigin) {
 }
 
 // chores are an origin's work in the background.
-func (s *sim) chores() {
-	o, from := pick(&s.world, s.origins), pick(&s.world, s.origins)
-	r := o.Replica
+func (s *sim) chores() { s.choresOf(pick(&s.world, s.origins)) }
+
+func (s *sim) choresOf(o *simOrigin) {
+	r, from := o.Replica, pick(&s.world, s.origins)
 	if r == nil {
 		return
 	}
-	for _, addr := range r.Addresses() {
+	for _, addr := range r.Sought() {
 		had := r.since(0).Names
 		reply, err := r.Sync(always, addr)
 		for _, other := range s.origins {
@@ -449,7 +497,11 @@ func (s *sim) chores() {
 		}
 	}
 	if o.Replica == r && r.SaveHosts() == nil && len(r.Unmet()) == 0 && r.Origins() == len(s.origins) {
-		o.behind = false
+		if o.away {
+			s.judged["origins taken back"]++
+			s.note("%s is back", o.addr)
+		}
+		o.behind, o.away, o.retired = false, false, false
 	}
 	stock, _ := ask(&s.world, o.addr, from, func(r *Replica) ([]store.Record, error) { return slices.Concat(r.Held()), nil })
 	for _, record := range stock {
@@ -463,7 +515,9 @@ func (s *sim) failOrigin() {
 	o := pick(&s.world, s.origins)
 	switch s.IntN(6) {
 	case 0:
-		o.backup = o.disk.afterPowerLoss()
+		if !s.unsettled() {
+			o.backup = o.disk.afterPowerLoss()
+		}
 	case 1:
 		o.disk.full = true
 	case 2:
@@ -481,7 +535,7 @@ func (s *sim) failOrigin() {
 // loseDisk keeps to the promises' condition: another origin is sound, and knows of the hosts that this one served.
 func (s *sim) loseDisk(o *simOrigin, replacement *simDisk) {
 	other := pick(&s.world, s.origins)
-	if other == o || other.Replica == nil || o.Replica == nil || slices.ContainsFunc(s.origins, func(o *simOrigin) bool { return o.behind }) {
+	if other == o || other.Replica == nil || o.Replica == nil || s.unsettled() {
 		return
 	}
 	if other.apply(Facts{Hosts: o.saved.rows}); other.SaveHosts() != nil {
@@ -492,6 +546,46 @@ func (s *sim) loseDisk(o *simOrigin, replacement *simDisk) {
 	maps.Copy(o.unknew, o.disk.removed)
 	o.Replica, o.disk, o.behind, s.lastLoss = nil, replacement, true, s.now
 	s.start(o)
+}
+
+// unsettled reports whether an origin has yet to catch up, or to hear that another is a member again.
+func (s *sim) unsettled() bool {
+	return slices.ContainsFunc(s.origins, func(o *simOrigin) bool {
+		return o.behind || o.Replica != nil && o.Origins() < len(s.origins)
+	})
+}
+
+// forgetOrigin retires an origin as the manual says, and later starts it again, where only some can reach it.
+// It keeps to the promises' condition: the others know of its hosts.
+func (s *sim) forgetOrigin() {
+	gone := pick(&s.world, s.origins)
+	if s.unsettled() || slices.ContainsFunc(s.origins, func(o *simOrigin) bool { return o.Replica == nil || o.disk.full }) {
+		return
+	}
+	for _, o := range s.origins {
+		o.apply(Facts{Hosts: gone.saved.rows})
+		_ = o.SaveHosts()
+	}
+	s.note("%s is stopped, to be forgotten", gone.addr)
+	gone.crash()
+	gone.behind, gone.away, gone.retired, gone.kept, s.lastLoss = true, true, true, true, s.now
+	for _, o := range s.named() {
+		known, err := ask(&s.world, desk, o, func(r *Replica) (bool, error) { return r.ForgetOrigin(always, gone.addr) })
+		if s.note("%s forgets it: %v", o.addr, err); known && err == nil {
+			s.judged["forgotten origins"]++
+		}
+	}
+	s.publish()
+	s.cleanUp()
+	s.tag()
+	s.note("%s starts again", gone.addr)
+	gone.kept, s.lastLoss = false, s.now
+	s.start(gone)
+	for range 3 {
+		pick(&s.world, []func(){s.cut, s.publish, s.remove, s.tag})()
+		s.choresOf(gone)
+		s.attach()
+	}
 }
 
 func (s *sim) failHost() {
@@ -609,10 +703,14 @@ func (s *sim) split() {
 // restore brings back a disk from before some changes, where nobody can reach another.
 func (s *sim) restore() {
 	o := pick(&s.world, s.origins)
+	if s.unsettled() {
+		return
+	}
 	backup := o.disk.afterPowerLoss()
 	n := s.recentName()
 	s.removeName(n)
 	s.moveTag(0)
+	s.checkIn()
 	s.loseDisk(o, backup)
 	s.confine(o, desk, "host0", "host1", "host2")
 	s.attachOn(pick(&s.world, s.hosts), n.name)
@@ -645,6 +743,12 @@ func (s *sim) recover() {
 	for _, o := range s.origins {
 		o.disk.full = false
 		s.start(o)
+	}
+	for range 3 { // a forgotten origin calls, is called back, and hears so
+		for _, o := range s.origins {
+			s.choresOf(o)
+			o.retired = false
+		}
 	}
 	q, _, _ := s.convene(0)
 	for _, o := range s.origins {

@@ -153,12 +153,14 @@ type simOrigin struct {
 	peers    []string
 	disk     *simDisk
 	backup   *simDisk
-	behind   bool            // it lost a disk, and has yet to meet the others
-	unknew   map[string]bool // removed names that went with a disk
+	behind   bool // it lost a disk, and has yet to meet the others
+	// A forgotten origin is kept stopped for a while, is retired from commands, and is away until it has caught up.
+	kept, retired, away bool
+	unknew              map[string]bool // removed names that went with a disk
 }
 
 func (w *world) start(o *simOrigin) {
-	if o.Replica != nil {
+	if o.Replica != nil || o.kept {
 		return
 	}
 	w.serial++

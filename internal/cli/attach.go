@@ -56,8 +56,8 @@ func (f *diskFlags) attach(e *env, a control.Attach, call func(context.Context, 
 	if disk.Tag != "" {
 		fmt.Fprintf(os.Stderr, "%s stands on %s@%.12s, from the tag %s\n", disk.VM, disk.Image, disk.Digest, disk.Tag)
 	}
-	if disk.TagUnsure {
-		e.log.Warn("an origin did not answer; if the tag was moved on it alone, with --min-origins, this is the old image", "tag", disk.Tag)
+	if disk.Unsure {
+		e.log.Warn("an origin did not answer, and may know of a later move, a removal or other bytes; NAME@DIGEST pins the bytes", "image", f.Image)
 	}
 	if folder := barrier(disk.Socket, a.Owner); folder != "" {
 		e.log.Warn("the socket's owner may be unable to pass through a folder on the way to it: use chmod o+x", "folder", folder)

@@ -83,19 +83,19 @@ type Attach struct {
 
 // Disk describes one VM's disk.
 type Disk struct {
-	ID        string     `json:"id"` // tells this disk from others that the VM had or will have
-	VM        string     `json:"vm"`
-	Image     string     `json:"image"`
-	Tag       string     `json:"tag,omitempty"`        // the one that led to Image
-	TagUnsure bool       `json:"tag_unsure,omitempty"` // an origin that did not answer may have known of a later move
-	Digest    piece.Name `json:"digest"`
-	Size      int64      `json:"size"`
-	ReadOnly  bool       `json:"read_only"`
-	Kept      bool       `json:"kept"`
-	Written   bool       `json:"written"`
-	Attached  time.Time  `json:"attached"`
-	URI       string     `json:"uri,omitempty"`
-	Socket    string     `json:"socket,omitempty"`
+	ID       string     `json:"id"` // tells this disk from others that the VM had or will have
+	VM       string     `json:"vm"`
+	Image    string     `json:"image"`
+	Tag      string     `json:"tag,omitempty"`    // the one that led to Image
+	Unsure   bool       `json:"unsure,omitempty"` // an origin that did not answer may have known better
+	Digest   piece.Name `json:"digest"`
+	Size     int64      `json:"size"`
+	ReadOnly bool       `json:"read_only"`
+	Kept     bool       `json:"kept"`
+	Written  bool       `json:"written"`
+	Attached time.Time  `json:"attached"`
+	URI      string     `json:"uri,omitempty"`
+	Socket   string     `json:"socket,omitempty"`
 	// Clients counts the open connections, and the processes that have yet to reconnect after a restart.
 	Clients      int              `json:"clients"`
 	Processes    []clients.Client `json:"processes"`

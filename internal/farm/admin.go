@@ -1,12 +1,14 @@
 package farm
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"slices"
 	"strings"
 	"sync"
+	"time"
 
 	"swarmboot/internal/catalog"
 	"swarmboot/internal/store"
@@ -62,6 +64,9 @@ func askEach[Reply any](ctx context.Context, c *Client, path string, request any
 	return each[Reply](ctx, c, path, request)
 }
 
+// quorumGrace is how long a command that has enough origins waits for the rest.
+const quorumGrace = time.Second
+
 // A quorum is the origins that answered a command.
 type quorum struct {
 	*Client // has only those
@@ -70,7 +75,13 @@ type quorum struct {
 
 // convene finds the origins that answer, and fails if they are fewer than least. With 0 it needs all.
 func (c *Client) convene(ctx context.Context, least int) (quorum, error) {
-	runs, err := askEach[string](ctx, c, PathRun, nil)
+	outcomes, err := gather(ctx, c, PathRun, nil, cmp.Or(least, len(c.origins)), func(string) grace { return grace{Duration: quorumGrace} })
+	runs := map[string]string{}
+	for _, o := range outcomes {
+		if err = errors.Join(err, o.err); o.err == nil {
+			runs[o.origin] = o.reply
+		}
+	}
 	if err != nil && (least == 0 || len(runs) < least) {
 		return quorum{}, err
 	} else if len(runs) < least {
@@ -78,7 +89,11 @@ func (c *Client) convene(ctx context.Context, least int) (quorum, error) {
 	}
 	q := quorum{c.only(runs), catalog.Quorum{Runs: map[string]string{}, Min: least}}
 	for _, origin := range c.origins {
-		q.Runs[origin] = runs[origin]
+		if q.Runs[origin] = runs[origin]; runs[origin] == "" {
+			c.absent.Store(origin, cmp.Or(err, context.DeadlineExceeded))
+		} else {
+			c.absent.Delete(origin)
+		}
 	}
 	// A load balancer would take a second connection elsewhere.
 	second := q.only(runs)

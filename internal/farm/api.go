@@ -37,7 +37,7 @@ type Image struct {
 	store.Record
 	Plan piece.Ref `json:"plan"` // zero if there is none
 	Tag  string    `json:"-"`    // the tag that led to it, if any
-	// Unsure means that an origin which did not answer may know of a later move of the tag.
+	// Unsure means that an origin which did not answer may know of a later move of the tag, or of a removal or another digest of the name.
 	Unsure bool `json:"-"`
 }
 
@@ -73,10 +73,11 @@ type Hello struct {
 
 // Welcome answers a Hello.
 type Welcome struct {
-	Version uint64   `json:"version"`           // of the host's last statement that the origin had
-	Removed []string `json:"removed,omitempty"` // among Hello.Knows
-	Origins int      `json:"origins"`           // members
-	Clash   bool     `json:"clash,omitempty"`   // another host is checked in with this address
+	Version  uint64   `json:"version"`            // of the host's last statement that the origin had
+	Removed  []string `json:"removed,omitempty"`  // among Hello.Knows
+	Origins  int      `json:"origins"`            // members
+	Removals int      `json:"removals,omitempty"` // see catalog.Statement
+	Clash    bool     `json:"clash,omitempty"`    // another host is checked in with this address
 }
 
 // Pulse is what a host says during a check-in. Each part is nil if it is unchanged.
@@ -95,7 +96,8 @@ type Update struct {
 	Images   []store.Record `json:"images,omitempty"`
 	Unlisted []string       `json:"unlisted,omitempty"`
 	// Doomed, unless nil, is all the removed images that the origin still holds.
-	Doomed *[]store.Record `json:"doomed,omitempty"`
+	Doomed   *[]store.Record `json:"doomed,omitempty"`
+	Removals int             `json:"removals,omitempty"` // see catalog.Statement
 	// Orders are those given lately. A host may hear of one more than once.
 	Orders []WarmOrder `json:"orders,omitempty"`
 	// Previews are of the images being uploaded. A host that checks in later never hears of them.

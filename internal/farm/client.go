@@ -41,7 +41,7 @@ type Client struct {
 	transport *http.Transport
 
 	ledger *catalog.Ledger // nil unless the client is a host's
-	absent sync.Map        // the error of each origin whose last check-in failed
+	absent sync.Map        // the error of each origin whose last check-in failed, or that a command did without
 	drains sync.Map        // for each origin, the grid.Drain with which it last listed this host
 	rivals sync.Map        // for each name that origins have announced with two digests, the error
 

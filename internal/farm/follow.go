@@ -151,6 +151,7 @@ func (f *following) checkIn(ctx context.Context, origin string, welcomed func())
 		if err := messages.Next(&update); err != nil {
 			return f.client.unreachable(origin, err)
 		}
+		ledger.Witness(update.Removals)
 		if update.Doomed != nil {
 			ledger.Doom(origin, *update.Doomed)
 			select {
@@ -180,6 +181,7 @@ func (f *following) checkIn(ctx context.Context, origin string, welcomed func())
 func (f *following) heed(welcome Welcome) {
 	f.client.ledger.Pass(welcome.Version)
 	f.client.ledger.Refuse(welcome.Removed)
+	f.client.ledger.Witness(welcome.Removals)
 	if welcome.Clash {
 		f.Log.Error("another host has this one's address, so peers cannot reach both: give each its own with --advertise", "addr", f.Self.Addr)
 	}

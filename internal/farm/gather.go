@@ -18,12 +18,17 @@ type outcome[Reply any] struct {
 	err    error
 }
 
+// grace is how long the other origins get once enough have answered.
+type grace struct {
+	time.Duration
+	evenAbsent bool // an origin may be back before this client has noticed
+}
+
 // gather calls every origin at once, and returns the outcomes so far, in the origins' order, once all
-// are in or once the first success is patience(reply) old. After a success it does not wait
-// for origins that this host cannot check in with. One origin's verdict is final.
-// The other calls go on by themselves.
-func gather[Reply any](ctx context.Context, c *Client, path string, request any,
-	patience func(Reply) time.Duration) ([]outcome[Reply], error) {
+// are in or once the last of the successes that it needs is patience(reply) old.
+// One origin's verdict is final. The other calls go on by themselves.
+func gather[Reply any](ctx context.Context, c *Client, path string, request any, need int,
+	patience func(Reply) grace) ([]outcome[Reply], error) {
 	arrivals := make(chan outcome[Reply], len(c.origins))
 	c.mu.Lock()
 	if c.life.Err() != nil {
@@ -43,15 +48,19 @@ func gather[Reply any](ctx context.Context, c *Client, path string, request any,
 	var outcomes []outcome[Reply]
 	pending := slices.Clone(c.origins)
 	var enough <-chan time.Time
+	wait := grace{evenAbsent: true}
 	for waiting := true; waiting; {
 		select {
 		case arrived := <-arrivals:
 			outcomes = append(outcomes, arrived)
 			pending = slices.DeleteFunc(pending, func(origin string) bool { return origin == arrived.origin })
-			if arrived.err == nil && enough == nil {
-				enough = time.After(patience(arrived.reply))
+			if arrived.err == nil {
+				if need--; need == 0 {
+					wait = patience(arrived.reply)
+					enough = time.After(wait.Duration)
+				}
 			}
-			waiting = len(pending) > 0 && !isVerdict(arrived.err) && (enough == nil || slices.ContainsFunc(pending, c.present))
+			waiting = len(pending) > 0 && !isVerdict(arrived.err) && (wait.evenAbsent || slices.ContainsFunc(pending, c.present))
 		case <-enough:
 			waiting = false
 		case <-ctx.Done():

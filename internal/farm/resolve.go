@@ -14,9 +14,9 @@ import (
 
 // How long the other origins get once one has answered.
 const (
-	resolveGrace     = 50 * time.Millisecond
-	unconfirmedGrace = 500 * time.Millisecond // the answer may come from an old disk, or be about a tag
-	handInGrace      = 250 * time.Millisecond
+	resolveGrace = 50 * time.Millisecond
+	loneGrace    = 500 * time.Millisecond // another origin may know better
+	handInGrace  = 250 * time.Millisecond
 )
 
 // SpeakFor makes this a host's client. Call it before Follow and Resolve.
@@ -31,11 +31,11 @@ func (c *Client) Resolve(ctx context.Context, ref catalog.Ref) (Image, error) {
 	if c.ledger != nil {
 		query.By = new(c.ledger.Statement())
 	}
-	outcomes, err := gather(ctx, c, PathResolve, query, func(first Answer) time.Duration {
-		if first.Unconfirmed || len(first.Moves) > 0 {
-			return unconfirmedGrace
+	outcomes, err := gather(ctx, c, PathResolve, query, 1, func(first Answer) grace {
+		if first.Lone {
+			return grace{loneGrace, true}
 		}
-		return resolveGrace
+		return grace{Duration: resolveGrace}
 	})
 	if err != nil {
 		return Image{}, err
@@ -55,6 +55,7 @@ func (c *Client) Recall(ref catalog.Ref) (image Image, err error) {
 	if image.Record, err = c.ledger.Recall(ref.Name); err != nil {
 		return image, err
 	}
+	image.Unsure = true
 	return image, c.take(ref, image)
 }
 
@@ -108,7 +109,7 @@ func (c *Client) HandIn(ctx context.Context, digest piece.Name, bootID string, b
 	if err != nil {
 		return err
 	}
-	outcomes, err := gather(ctx, c, PathHandIn, Boot{digest, bootID, data}, func(struct{}) time.Duration { return handInGrace })
+	outcomes, err := gather(ctx, c, PathHandIn, Boot{digest, bootID, data}, 1, func(struct{}) grace { return grace{Duration: handInGrace} })
 	for _, o := range outcomes {
 		if o.err == nil {
 			return nil

@@ -69,7 +69,7 @@ func (c *Client) Warm(ctx context.Context, image store.Record, wait func(Warming
 	order := WarmOrder{rand.Text(), catalog.Ref{Name: image.Name, Digest: image.Digest.String()}}
 	for {
 		// The origins keep orders only in memory, so each call repeats it.
-		outcomes, err := gather(ctx, c, PathWarm, order, func(WarmProgress) time.Duration { return unconfirmedGrace })
+		outcomes, err := gather(ctx, c, PathWarm, order, 1, func(WarmProgress) grace { return grace{Duration: loneGrace} })
 		if err != nil {
 			return Warming{}, err
 		}

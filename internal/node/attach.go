@@ -74,7 +74,7 @@ func (n *Node) create(ctx context.Context, ref catalog.Ref, a control.Attach, ol
 		return nil, err
 	}
 	defer n.farm.Release(image) // by then the VM is in the report
-	record.Tag, record.TagUnsure = image.Tag, image.Unsure
+	record.Tag, record.Unsure = image.Tag, image.Unsure
 	record.Image, record.Digest, record.ImageSize, record.Size = image.Name, image.Digest, image.Size, cmp.Or(a.Size, records.WholeSectors(image.Size))
 	if record.Size < image.Size {
 		return nil, fmt.Errorf("a disk of %d bytes cannot hold the image %s, which has %d", record.Size, image.Name, image.Size)
@@ -174,7 +174,7 @@ func (n *Node) reattachByTag(ctx context.Context, v *vm, ref catalog.Ref, a cont
 		return control.Disk{}, err
 	}
 	disk := n.describe(v)
-	disk.TagUnsure = now.Unsure
+	disk.Unsure = now.Unsure
 	return disk, nil
 }
 

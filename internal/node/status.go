@@ -87,7 +87,7 @@ func (n *Node) describe(v *vm) control.Disk {
 	r := v.record
 	disk := control.Disk{
 		ID: r.ID, TTLSeconds: r.TTL.Seconds(), Expires: v.expiry(),
-		VM: r.Name, Image: r.Image, Tag: r.Tag, TagUnsure: r.TagUnsure, Digest: r.Digest, Size: r.Size, ReadOnly: r.ReadOnly || r.Kept, Kept: r.Kept,
+		VM: r.Name, Image: r.Image, Tag: r.Tag, Unsure: r.Unsure, Digest: r.Digest, Size: r.Size, ReadOnly: r.ReadOnly || r.Kept, Kept: r.Kept,
 		Attached: r.Attached, OverlayLimit: r.OverlayLimit, Activity: v.activity(), Processes: v.clients.List(),
 	}
 	if r.Job != nil {

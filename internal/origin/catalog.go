@@ -49,7 +49,7 @@ func (o *Origin) announce() {
 		o.horizon = live[len(live)-1].Seq
 		o.catalog.Hear(o.visits.callers()...) // so that their attaches will write nothing
 	}
-	o.roster.SetImages(o.withPlans(live[max(0, len(live)-announced):]), removed)
+	o.roster.SetImages(o.withPlans(live[max(0, len(live)-announced):]), removed, o.catalog.Removals())
 }
 
 // withPlans leaves out the new images whose plans are still being compiled, and starts on those.

@@ -1,7 +1,6 @@
 package origin
 
 import (
-	"errors"
 	"os"
 	"path/filepath"
 	"testing"
@@ -9,7 +8,6 @@ import (
 	"swarmboot/internal/catalog"
 	"swarmboot/internal/farm"
 	"swarmboot/internal/keys"
-	"swarmboot/internal/retry"
 	"swarmboot/internal/store"
 	"swarmboot/internal/vfs"
 	"swarmboot/internal/vfs/crashfs"
@@ -89,20 +87,15 @@ func TestOldDiskDoesNotBringARemovedNameBack(t *testing.T) {
 	_, err := r.client(keys.Publisher).Remove(ctx, []string{"rc"})
 	check(t, err)
 	witness := r.joined(0)
-	eventually(t, "the host hears of the removal", func() bool {
-		_, err := witness.Recall(catalog.Ref{Name: "rc"})
-		return errors.Is(err, farm.ErrRemoved)
-	})
 
 	current.stop()
 	old.stop()
 	old.disk = backup
 	old.start()
-	eventually(t, "the host reaches the restarted origin", func() bool {
-		_, err = witness.Resolve(ctx, catalog.Ref{Name: "rc"})
-		return !retry.Worthwhile(err)
-	})
-	wantError(t, err, farm.ErrRemoved)
+	_, err = witness.Resolve(ctx, catalog.Ref{Name: "rc"})
+	wantRetry(t, err)
+	_, err = r.joined(1).Resolve(ctx, catalog.Ref{Name: "rc"}) // this host saw nothing, but the origin has heard the witness
+	wantRetry(t, err)
 
 	current.start()
 	eventually(t, "the tombstone is copied", func() bool { return !old.has("rc") })

@@ -59,23 +59,23 @@ func (o *Origin) exchange(_ *http.Request, request catalog.Exchange) (catalog.Ex
 func (o *Origin) followCatalog() {
 	for followed := map[string]bool{}; o.ctx.Err() == nil; {
 		changed := o.catalog.Changed()
-		for _, addr := range o.catalog.Addresses() {
+		for _, addr := range o.catalog.Sought() {
 			if !followed[addr] {
 				followed[addr] = true
 				o.tasks.Go(func() { o.keepInStep(addr) })
 			}
 		}
 		o.announce()
-		o.pause(changed, time.Hour)
+		o.pause(changed, maxSyncPause)
 	}
 }
 
 func (o *Origin) keepInStep(addr string) {
 	const complainAt = 5 // failures in a row: origins often start together
-	for first, failures := true, 0; o.ctx.Err() == nil; first = false {
+	for failures := 0; o.ctx.Err() == nil; {
 		changed := o.catalog.Changed()
 		var err error
-		if first || slices.Contains(o.catalog.Others(), addr) {
+		if slices.Contains(o.catalog.Sought(), addr) {
 			_, err = o.catalog.Sync(o.ctx, addr)
 		}
 		if err == nil {

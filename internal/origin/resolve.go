@@ -11,9 +11,6 @@ import (
 	"swarmboot/internal/store"
 )
 
-// meetingTime is how long after the start a lookup waits for the other origins' first answers.
-const meetingTime = time.Second
-
 func (o *Origin) resolve(r *http.Request, q farm.Query) (farm.Answer, error) {
 	if err := store.CheckName(q.Name); err != nil {
 		return farm.Answer{}, refused("%w", err)
@@ -25,7 +22,8 @@ func (o *Origin) resolve(r *http.Request, q farm.Query) (farm.Answer, error) {
 			return farm.Answer{}, err
 		}
 	}
-	for time.Since(o.started) < meetingTime && len(o.catalog.Unmet()) > 0 {
+	// The other origins' first answers, or else the hosts, may show that this disk is old.
+	for time.Since(o.started) < returnTime && len(o.catalog.Unmet()) > 0 {
 		time.Sleep(5 * time.Millisecond)
 	}
 	o.notice(q.Name)

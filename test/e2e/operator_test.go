@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -20,11 +21,17 @@ import (
 // operator types commands in a rig's folder. The environment names the origins, the key and the first host.
 type operator struct {
 	*rig.Rig
-	t *testing.T
+	t  *testing.T
+	at *rig.Machine // nil = the first host
 }
 
 func newOperator(t *testing.T, hosts int) operator {
-	return operator{rigtest.New(t, rig.Config{Hosts: hosts, RackSize: 2, Env: []string{"SWARMBOOT_MONITOR=off"}}), t}
+	return operatorOf(t, rig.Config{Hosts: hosts})
+}
+
+func operatorOf(t *testing.T, c rig.Config) operator {
+	c.RackSize, c.Env = 2, []string{"SWARMBOOT_MONITOR=off"}
+	return operator{Rig: rigtest.New(t, c), t: t}
 }
 
 func (o operator) up() operator {
@@ -35,10 +42,11 @@ func (o operator) up() operator {
 
 // command splits a line at spaces.
 func (o operator) command(ctx context.Context, line string) *exec.Cmd {
-	cmd := o.Hosts[0].Command(ctx, strings.Fields(line)...)
+	host := cmp.Or(o.at, o.Hosts[0])
+	cmd := host.Command(ctx, strings.Fields(line)...)
 	cmd.Dir = o.Dir
 	cmd.Env = append(cmd.Env, "SWARMBOOT_ORIGINS="+o.Origins.Addrs(), "SWARMBOOT_TO="+o.Origins.Addrs(),
-		"SWARMBOOT_KEY="+o.Key, "SWARMBOOT_DATA="+o.Hosts[0].Data)
+		"SWARMBOOT_KEY="+o.Key, "SWARMBOOT_DATA="+host.Data)
 	return cmd
 }
 

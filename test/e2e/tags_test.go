@@ -2,10 +2,12 @@ package e2e
 
 import (
 	"errors"
+	"fmt"
 	"strings"
 	"testing"
 
 	"swarmboot/internal/control"
+	"swarmboot/internal/lab/rig"
 )
 
 // says runs a command that must succeed and print these parts, on either stream.
@@ -79,10 +81,39 @@ func TestAReleaseGoesOutWithAnOriginDown(t *testing.T) {
 
 	check(t, left.Start())
 	o.until("both have rc2", func() bool { out, _ := o.try("images"); return strings.Count(out, "2/2") == 2 })
-	if disk := runJSON[control.Disk](o, "attach latest --vm c"); disk.Image != "rc2" || disk.Tag != "latest" || disk.TagUnsure {
+	if disk := runJSON[control.Disk](o, "attach latest --vm c"); disk.Image != "rc2" || disk.Tag != "latest" || disk.Unsure {
 		t.Errorf("attached %+v", disk)
 	}
 	check(t, errors.Join(left.Kill(), o.Hosts.Wipe()))
 	o.start(o.Hosts)
 	expect(t, dial(t, o.run("attach latest --vm d")), 0, data)
+}
+
+// on returns an operator who types on one host.
+func (o operator) on(host *rig.Machine) operator {
+	o.at = host
+	return o
+}
+
+func TestANameBoundOnBothSidesOfAPartitionIsNeverAttachedSilently(t *testing.T) {
+	t.Parallel()
+	o := operatorOf(t, rig.Config{Hosts: 2, Namespaces: true}).up()
+	o.publish("before", smallImage+"3")
+	check(t, rig.Group{o.Origins[0], o.Hosts[0]}.Cut())
+	var digest string
+	for side, host := range o.Hosts {
+		o.image("rc.raw", fmt.Sprint(smallImage, side+1))
+		o := o.on(host)
+		digest = o.run("publish rc.raw --name rc --min-origins 1")
+		o.says("attach rc --vm a", "an origin did not answer")
+		if runJSON[control.Disk](o, "attach before --vm b").Unsure {
+			t.Error("a name that both origins have came with a warning")
+		}
+	}
+	o.fails("attach rc@"+digest+" --vm c", 1, "has digest")
+	check(t, o.All().Heal())
+	o.until("the name is refused", func() bool {
+		_, err := o.try("attach rc --vm c --fresh")
+		return err != nil && strings.Contains(err.Error(), "disagree")
+	})
 }

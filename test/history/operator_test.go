@@ -45,7 +45,7 @@ type result struct {
 	Size    int64           `json:"size"`
 	Removed []string        `json:"removed"`
 	Image   json.RawMessage `json:"image"` // attach: its name
-	Unsure  bool            `json:"tag_unsure"`
+	Unsure  bool            `json:"unsure"`
 	Copies  int             `json:"copies"`
 }
 

@@ -25,7 +25,7 @@ type VM struct {
 	ID           string         `json:"id"` // random: tells this disk from earlier ones of the same name
 	Image        string         `json:"image"`
 	Tag          string         `json:"tag,omitempty"` // the one that led to Image
-	TagUnsure    bool           `json:"tag_unsure,omitempty"`
+	Unsure       bool           `json:"unsure,omitempty"`
 	Digest       piece.Name     `json:"digest"`
 	ImageSize    int64          `json:"image_size"`
 	Size         int64          `json:"size"` // whole sectors, and at least ImageSize

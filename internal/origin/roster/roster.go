@@ -43,15 +43,16 @@ type entry struct {
 
 // Roster lists the hosts and feeds its changes to them.
 type Roster struct {
-	mu      sync.Mutex
-	hosts   map[string]*entry
-	settled bool
-	images  []store.Record // the newest
-	doomed  []store.Record
-	orders  []order // the latest asked last
-	closed  bool
-	settler *time.Timer
-	feed    feed
+	mu       sync.Mutex
+	hosts    map[string]*entry
+	settled  bool
+	images   []store.Record // the newest
+	doomed   []store.Record
+	removals int
+	orders   []order // the latest asked last
+	closed   bool
+	settler  *time.Timer
+	feed     feed
 }
 
 // New returns an empty roster.
@@ -154,11 +155,11 @@ func (r *Roster) SetReport(addr string, report farm.Report) {
 	}
 }
 
-// SetImages tells the hosts of the newest images, and of the removed ones that the store still holds.
-func (r *Roster) SetImages(images, doomed []store.Record) {
+// SetImages tells the hosts of the newest images, of the removed ones that the store still holds, and how many were ever removed.
+func (r *Roster) SetImages(images, doomed []store.Record, removals int) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if slices.EqualFunc(r.images, images, farm.SameImage) && slices.EqualFunc(r.doomed, doomed, farm.SameImage) {
+	if removals == r.removals && slices.EqualFunc(r.images, images, farm.SameImage) && slices.EqualFunc(r.doomed, doomed, farm.SameImage) {
 		return
 	}
 	for _, image := range slices.Concat(r.images, images) {
@@ -167,7 +168,7 @@ func (r *Roster) SetImages(images, doomed []store.Record) {
 		}
 	}
 	r.feed.newDoomed = r.feed.newDoomed || !slices.EqualFunc(r.doomed, doomed, farm.SameImage)
-	r.images, r.doomed = images, append([]store.Record{}, doomed...)
+	r.images, r.doomed, r.removals = images, append([]store.Record{}, doomed...), removals
 	r.schedule()
 }
 
