@@ -121,6 +121,8 @@ type Report struct {
 	Awaited      []string     `json:"awaited,omitempty"` // those asked for the piece that a slow read has longest waited for
 	// Detached has the last figures of the VMs detached lately.
 	Detached []VM `json:"detached,omitempty"`
+	// Images is by name, for those that the host keeps placed or is warming. One that has failed does not fit its cache.
+	Images map[string]WarmState `json:"images,omitempty"`
 	// Warmed is by the IDs of the latest orders.
 	Warmed map[string]WarmOutcome `json:"warmed,omitempty"`
 }

@@ -43,7 +43,6 @@ const (
 type WarmOutcome struct {
 	State WarmState `json:"state"`
 	Error string    `json:"error,omitempty"`
-	Image string    `json:"image,omitempty"`
 }
 
 // WarmProgress is what one origin has heard of an order.

@@ -97,7 +97,8 @@ func (b *boot) progress() progress {
 	if b.guest == nil {
 		return progress{}
 	}
-	return progress{b.guest.Pieces(), later(b.guest.LastNewPiece(), b.base.lastWait()), later(b.since, b.pauses.Last().To)}
+	waited := b.base.lastWait()
+	return progress{b.guest.Pieces(), later(b.guest.LastNewPiece(), waited), !waited.IsZero(), later(b.since, b.pauses.Last().To)}
 }
 
 func later(a, b time.Time) time.Time {
@@ -113,7 +114,7 @@ func (b *boot) advance(detaching bool) records.Boot {
 	defer b.mu.Unlock()
 	was, p := b.timer.Boot, b.progress()
 	b.timer.advance(time.Now(), p)
-	if b.id == "" && p.pieces == 0 && time.Since(p.heard) >= longQuiets*b.timer.quiet {
+	if b.id == "" && !p.begun() && time.Since(p.heard) >= longQuiets*b.timer.quiet {
 		b.timer.Phase = records.Over // the guest had nothing left to read
 	}
 	due := detaching || b.timer.Phase != was.Phase || p.pieces >= profile.SweepPieces

@@ -48,6 +48,18 @@ func TestWhenABootEnds(t *testing.T) {
 	}
 }
 
+func TestOverlappingWaitsAreCountedByTheClock(t *testing.T) {
+	at := func(second int64) time.Time { return time.Unix(second, 0) }
+	const s = int64(time.Second)
+	var w waits
+	w.add(at(0), at(1), [3]int64{300 * s, 0, 100 * s})     // one read of 400 pieces
+	w.add(at(0), at(4), [3]int64{300 * s, 4 * s, 100 * s}) // one beside it, of one piece
+	w.add(at(9), at(11), [3]int64{301 * s, 4 * s, 100 * s})
+	if want := [3]time.Duration{1750 * time.Millisecond, 3 * time.Second, 250 * time.Millisecond}; w.spent != want {
+		t.Errorf("got %v, want %v", w.spent, want)
+	}
+}
+
 const mib = 1 << 20
 
 // largeImage publishes 64 MiB as "large".
@@ -85,6 +97,15 @@ func TestABootAndItsProfileGoOnAfterALull(t *testing.T) {
 	f.readMiBs(disk, 20, 36)
 	h.awaitVM("the boot includes the lull", func(vm farm.VM) bool { return booted(vm) && vm.Boot > first.Boot+time.Second })
 	eventually(t, "the origin has the whole profile", func() bool { return f.profiled(disk.Digest) == h.node.allVMs()[0].boot.guest.Pieces() })
+}
+
+func TestAGuestWhoseFirstReadHangsIsBooting(t *testing.T) {
+	timer := bootTimer{Boot: records.Boot{Phase: records.Reading}, attached: time.Unix(0, 0), quiet: defaultQuiet}
+	p := progress{last: time.Unix(20, 0), stalled: true} // it waits for the index, so it has named no piece
+	timer.advance(p.last, p)
+	if took, booting := timer.read(p); took != 20*time.Second || !booting {
+		t.Errorf("took %v, booting %v", took, booting)
+	}
 }
 
 func TestACopyOfTheDiskIsNoBoot(t *testing.T) {

@@ -18,10 +18,14 @@ const (
 
 // progress is how far a guest has come since the node began to serve it.
 type progress struct {
-	pieces int       // read for the first time
-	last   time.Time // its last new piece or stalled read
-	heard  time.Time // since when the node has been running, and so would have heard of more
+	pieces  int       // read for the first time
+	last    time.Time // its last new piece or stalled read
+	stalled bool      // a read is waiting, or has waited long
+	heard   time.Time // since when the node has been running, and so would have heard of more
 }
+
+// begun holds from a guest's first read, even if that hangs before it has named a piece.
+func (p progress) begun() bool { return p.pieces > 0 || p.stalled }
 
 // bootTimer decides when a boot ended. It reads no clock.
 type bootTimer struct {
@@ -38,7 +42,7 @@ func (t *bootTimer) advance(now time.Time, p progress) {
 	if t.Phase == records.Lull && pieces-t.Pieces > t.Pieces/resumeShare {
 		t.Phase = records.Reading
 	}
-	if t.Phase == records.Reading && p.pieces > 0 && (still(p.last) >= long || still(p.last) >= t.quiet && pieces >= t.early) {
+	if t.Phase == records.Reading && p.begun() && (still(p.last) >= long || still(p.last) >= t.quiet && pieces >= t.early) {
 		t.Phase, t.Took, t.Pieces = records.Lull, p.last.Sub(t.attached), pieces
 	}
 	if t.Phase == records.Lull && still(t.attached.Add(t.Took)) >= long {
@@ -48,7 +52,7 @@ func (t *bootTimer) advance(now time.Time, p progress) {
 
 // read returns the boot's length so far, and whether it is in progress.
 func (t *bootTimer) read(p progress) (time.Duration, bool) {
-	if t.Phase == records.Reading && p.pieces > 0 {
+	if t.Phase == records.Reading && p.begun() {
 		return p.last.Sub(t.attached), true
 	}
 	return t.Took, false

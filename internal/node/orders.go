@@ -16,6 +16,7 @@ type orders struct {
 
 type order struct {
 	id      string
+	image   string
 	cancel  context.CancelFunc
 	outcome farm.WarmOutcome
 }
@@ -32,7 +33,7 @@ func (n *Node) obey(given farm.WarmOrder) {
 		n.orders.list = n.orders.list[1:]
 	}
 	ctx, cancel := context.WithCancel(n.ctx)
-	o := &order{given.ID, cancel, farm.WarmOutcome{State: farm.WarmPending, Image: given.Image.Name}}
+	o := &order{given.ID, given.Image.Name, cancel, farm.WarmOutcome{State: farm.WarmPending}}
 	n.orders.list = append(n.orders.list, o)
 	n.tasks.Go(func() {
 		defer cancel()
@@ -40,7 +41,7 @@ func (n *Node) obey(given farm.WarmOrder) {
 		n.orders.mu.Lock()
 		defer n.orders.mu.Unlock()
 		if ctx.Err() == nil { // a host that is stopping has not failed
-			o.outcome.State, o.outcome.Error = outcome.State, outcome.Error
+			o.outcome = outcome
 		}
 	})
 }
@@ -67,4 +68,16 @@ func (all *orders) outcomes() map[string]farm.WarmOutcome {
 		outcomes[o.id] = o.outcome
 	}
 	return outcomes
+}
+
+// pending names the images of the orders in progress.
+func (all *orders) pending() (images []string) {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	for _, o := range all.list {
+		if o.outcome.State == farm.WarmPending {
+			images = append(images, o.image)
+		}
+	}
+	return images
 }

@@ -72,9 +72,23 @@ func (n *Node) report() farm.Report {
 	for _, v := range n.allVMs() {
 		report.VMs = append(report.VMs, v.activity())
 	}
-	report.Warmed = n.orders.outcomes()
+	report.Images, report.Warmed = n.warmth(), n.orders.outcomes()
 	report.Detached = n.detached.list() // read last: a VM enters it before it leaves the others
 	return report
+}
+
+// warmth says how far the host has got with each image, whatever set it going.
+func (n *Node) warmth() map[string]farm.WarmState {
+	states := map[string]farm.WarmState{}
+	for name, whole := range n.placer.Settled() {
+		if states[name] = farm.WarmDone; !whole {
+			states[name] = farm.WarmFailed
+		}
+	}
+	for _, name := range slices.Concat(n.placer.Pending(), n.warmer.names(), n.orders.pending()) {
+		states[name] = farm.WarmPending
+	}
+	return states
 }
 
 func (n *Node) allVMs() []*vm {

@@ -1,9 +1,11 @@
 package origin
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"net/http"
+	"path/filepath"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -11,14 +13,20 @@ import (
 
 	"swarmboot/internal/catalog"
 	"swarmboot/internal/farm"
+	"swarmboot/internal/grid"
 	"swarmboot/internal/health"
 	"swarmboot/internal/retry"
+	"swarmboot/internal/statefile"
 	"swarmboot/internal/store"
 	"swarmboot/internal/watch"
 )
 
-// askPeriod is the pause between asking the other origins how they are.
-const askPeriod = 2 * time.Second
+const (
+	// askPeriod is the pause between asking the other origins how they are.
+	askPeriod    = 2 * time.Second
+	racksFile    = "racks.json"
+	racksVersion = 1
+)
 
 // condition is what an origin knows of its own health and the others'.
 type condition struct {
@@ -37,13 +45,33 @@ func (o *Origin) startWatching(dir string) {
 	o.tasks.Go(func() { disk.Run(o.ctx) })
 	o.tasks.Go(func() { o.watcher.Run(o.ctx) })
 	o.tasks.Go(func() { o.every(askPeriod, "ask the other origins", o.askOthers) })
-	o.tasks.Go(func() {
-		if retry.Sleep(o.ctx, returnTime) { // the roster starts empty, but the catalogue remembers hosts
-			for _, host := range o.catalog.Hosts() {
-				o.watcher.Expect(host.Addr)
+	o.tasks.Go(func() { o.rememberHosts(filepath.Join(dir, racksFile)) })
+}
+
+// rememberHosts lists the hosts that have not come back since the start. The catalogue knows which
+// there are, and a file knows their racks and which were drained.
+func (o *Origin) rememberHosts(path string) {
+	saved, _ := statefile.Read[[]grid.Member](o.disk, path, racksVersion) // without it they are missing, in no rack
+	if !retry.Sleep(o.ctx, returnTime) {
+		return
+	}
+	last := map[string]grid.Member{}
+	for _, member := range saved {
+		last[member.Addr] = member
+	}
+	for _, host := range o.catalog.Hosts() {
+		o.watcher.Expect(cmp.Or(last[host.Addr], grid.Member{Addr: host.Addr}))
+	}
+	save := func() (err error) {
+		if now := o.watcher.Members(); !slices.Equal(now, saved) {
+			if err = statefile.Write(o.disk, path, racksVersion, now); err == nil {
+				saved = now
 			}
 		}
-	})
+		return err
+	}
+	o.every(watch.Period, "save the hosts' racks", save)
+	_ = save() // only labels depend on it
 }
 
 // tryStore measures the store, lists the images, and reads a piece of the newest.

@@ -51,6 +51,7 @@ type Placer struct {
 type placing struct {
 	Release
 	settled bool // it has been placed, or has not fitted, since the last change
+	whole   bool // it fitted
 	waiters []chan<- error
 }
 
@@ -58,7 +59,7 @@ func (g *placing) settle(outcome error) {
 	for _, waiter := range g.waiters {
 		waiter <- outcome
 	}
-	g.settled, g.waiters = true, nil
+	g.settled, g.whole, g.waiters = true, outcome == nil, nil
 }
 
 // NewPlacer returns a placer with nothing to place.
@@ -149,6 +150,19 @@ func (p *Placer) Pending() []string {
 		}
 	}
 	return names
+}
+
+// Settled says, of each image that is not pending, whether the host holds all of its share.
+func (p *Placer) Settled() map[string]bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	whole := map[string]bool{}
+	for _, g := range p.placings {
+		if g.settled {
+			whole[g.Name] = g.whole
+		}
+	}
+	return whole
 }
 
 // Run goes through all the images after each change, until ctx ends.

@@ -1,41 +1,49 @@
 package watch
 
 import (
+	"fmt"
 	"slices"
 	"time"
+
+	"github.com/dustin/go-humanize/english"
 
 	"swarmboot/internal/catalog"
 	"swarmboot/internal/farm"
 )
 
-// Warmth counts the hosts that `warm --farm` has asked for an image.
+// Warmth counts the hosts that are up and have fetched their part of an image, are doing so, or have too small a cache.
 type Warmth struct {
 	Done    int `json:"done"`
 	Pending int `json:"pending"`
-	Failed  int `json:"failed"`
+	NoRoom  int `json:"no_room"`
 }
 
-// Asked is how many hosts the counts cover.
-func (w Warmth) Asked() int { return w.Done + w.Pending + w.Failed }
-
-// countWarmth adds one host's outcomes. Of several orders for one image, the best counts.
-func countWarmth(images map[string]Warmth, outcomes map[string]farm.WarmOutcome) {
-	best := map[string]farm.WarmState{}
-	for _, outcome := range outcomes {
-		best[outcome.Image] = max(best[outcome.Image], outcome.State)
-	}
-	for image, state := range best {
+// countWarmth adds one host.
+func countWarmth(images map[string]Warmth, states map[string]farm.WarmState) {
+	for image, state := range states {
 		sum := images[image]
 		switch state {
 		case farm.WarmDone:
 			sum.Done++
 		case farm.WarmFailed:
-			sum.Failed++
+			sum.NoRoom++
 		default:
 			sum.Pending++
 		}
 		images[image] = sum
 	}
+}
+
+// Of spells the counts for a farm of so many hosts.
+func (w Warmth) Of(hosts int) string {
+	text := fmt.Sprintf("%d of %s", w.Done, english.Plural(hosts, "host", ""))
+	if w.Pending > 0 {
+		text += fmt.Sprintf(", %d under way", w.Pending)
+	}
+	if w.NoRoom > 0 {
+		text += fmt.Sprintf(", %d short of cache", w.NoRoom)
+	}
+	return text
 }
 
 // shelve says which of the images an origin holds.

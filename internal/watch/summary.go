@@ -43,7 +43,7 @@ func (w *Watcher) View(query farm.WatchQuery) View {
 				v.Booting = append(v.Booting, *vm)
 			}
 		}
-		if !vm.Ended && (vm.Failed() || vm.stuck()) {
+		if !vm.Ended && (vm.Failed() || vm.stuck() || vm.stranded()) {
 			v.Failing = append(v.Failing, *vm)
 		}
 		if vm.Name == query.VM {
@@ -93,7 +93,7 @@ func (w *Watcher) snapshot(query farm.WatchQuery) (View, []*VM, map[string]Warmt
 		for _, suspect := range h.Report.Suspects {
 			suspectedBy[suspect]++
 		}
-		countWarmth(warmth, h.Report.Warmed)
+		countWarmth(warmth, h.Report.Images)
 	}
 	// One witness is too few where there can be two: a host on a bad link suspects everyone.
 	witnesses := min(2, max(1, v.Counts.Up-1))

@@ -49,19 +49,17 @@ func (f Farm) WriteText(w io.Writer) {
 	}
 	for i, image := range f.Images {
 		if i < RecentImages || image.Booting > 0 {
-			image.writeText(table)
+			image.writeText(table, c.Up)
 		}
 	}
 }
 
-func (image Image) writeText(w io.Writer) {
+func (image Image) writeText(w io.Writer, hosts int) {
 	fmt.Fprintf(w, "\nimage %s: %d boots, median %s; %d reads, %d over 2 s, %d failed; %s from peers, %s from origins\n",
 		plain(image.Name), image.Boots, Span(image.MedianBoot), image.Reads, image.SlowReads, image.FailedReads,
 		Size(image.FromPeers), Size(image.FromOrigins))
-	fmt.Fprintf(w, "  %d started, %d booting, %d done; on %s", image.Guests, image.Booting, image.Booted, english.Plural(len(image.Origins), "origin", ""))
-	if image.Warm.Asked() > 0 {
-		fmt.Fprintf(w, "; warm on %d of %d hosts", image.Warm.Done, image.Warm.Asked())
-	}
+	fmt.Fprintf(w, "  %d started, %d booting, %d done; on %s; warm on %s", image.Guests, image.Booting, image.Booted,
+		english.Plural(len(image.Origins), "origin", ""), image.Warm.Of(hosts))
 	if len(image.Tags) > 0 {
 		fmt.Fprintf(w, "; tagged %s", plain(strings.Join(image.Tags, ", ")))
 	}
@@ -99,6 +97,18 @@ func (vm VM) WriteText(w io.Writer) {
 	if trouble := vm.Trouble(); trouble != "" {
 		fmt.Fprintf(w, "  trouble %s\n", plain(trouble))
 	}
+}
+
+// Failures spells counts of reads and writes, leaving out one that is zero.
+func Failures(reads, writes int64) string {
+	var parts []string
+	if reads > 0 {
+		parts = append(parts, english.Plural(int(reads), "read", ""))
+	}
+	if writes > 0 {
+		parts = append(parts, english.Plural(int(writes), "write", ""))
+	}
+	return strings.Join(parts, " and ")
 }
 
 // Size spells a number of bytes.

@@ -20,7 +20,7 @@ type View struct {
 	Hosts   []Host     `json:"hosts"`           // by rack, then address
 	Images  []Image    `json:"images"`          // the newest first
 	Booting []VM       `json:"booting"`         // the longest first, at most maxListed
-	Failing []VM       `json:"failing"`         // those attached that are stuck or have had I/O errors
+	Failing []VM       `json:"failing"`         // those attached that are stuck, have had I/O errors, or lost their host in a boot
 	Found   []VM       `json:"found,omitempty"` // those that the query looked for, the slowest boot first
 	Named   []VM       `json:"named"`           // those that the query named, the last attached first, at most maxListed
 	Disks   Disks      `json:"disks,omitzero"`  // if the query asked for them

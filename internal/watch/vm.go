@@ -61,6 +61,8 @@ func (vm VM) inProgress() bool { return vm.Booting && !vm.Ended && !vm.HostMissi
 
 func (vm VM) stuck() bool { return vm.Stuck() && !vm.Ended && !vm.HostMissing }
 
+func (vm VM) stranded() bool { return vm.Booting && vm.HostMissing }
+
 // State says how far the VM's boot has come, unless something is wrong with its disk.
 func (vm VM) State() string {
 	switch {
@@ -91,7 +93,10 @@ func (vm VM) State() string {
 func (vm VM) Trouble() string {
 	var parts []string
 	if vm.Failed() {
-		parts = append(parts, fmt.Sprintf("%d reads and %d writes failed: %s", vm.FailedReads, vm.FailedWrites, vm.Failure))
+		parts = append(parts, Failures(vm.FailedReads, vm.FailedWrites)+" failed: "+vm.Failure)
+	}
+	if vm.stranded() {
+		parts = append(parts, "its host went missing during its boot")
 	}
 	if vm.stuck() {
 		parts = append(parts, "a read has waited for "+Span(vm.WaitingFor))

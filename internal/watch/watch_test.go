@@ -284,7 +284,7 @@ func TestImagesAreTheCataloguesNewestFirst(t *testing.T) {
 		f.images[1].Held = false
 		for host, state := range []farm.WarmState{farm.WarmDone, farm.WarmPending, farm.WarmFailed} {
 			f.report(host, farm.Report{VMs: []farm.VM{{Image: "removed", Boot: time.Second}, {Name: "b", Image: "old", Boot: time.Second, Booting: host == 0}},
-				Warmed: map[string]farm.WarmOutcome{"first": {Image: "new", State: state}, "again": {Image: "new", State: farm.WarmPending}}})
+				Images: map[string]farm.WarmState{"new": state}})
 		}
 		v := f.view()
 		var got []string

@@ -85,12 +85,23 @@ func (w *Watcher) Run(ctx context.Context) {
 	}
 }
 
-// Expect lists a host as missing, unless it has checked in.
-func (w *Watcher) Expect(addr string) {
+// Members lists the hosts by address, without saying which are down.
+func (w *Watcher) Members() []grid.Member {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	if addr != "" && w.hosts[addr] == nil {
-		w.hosts[addr] = &host{Host: roster.Host{Member: grid.Member{Addr: addr, Down: true}, Since: w.started}}
+	members := make([]grid.Member, 0, len(w.hosts))
+	for _, addr := range slices.Sorted(maps.Keys(w.hosts)) {
+		members = append(members, grid.Member{Addr: addr, Rack: w.hosts[addr].Rack, Drain: w.hosts[addr].Drain})
+	}
+	return members
+}
+
+// Expect lists a host as down, unless it has checked in.
+func (w *Watcher) Expect(member grid.Member) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if member.Down = true; member.Addr != "" && w.hosts[member.Addr] == nil {
+		w.hosts[member.Addr] = &host{Host: roster.Host{Member: member, Since: w.started}}
 	}
 }
 

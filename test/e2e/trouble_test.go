@@ -57,14 +57,17 @@ func (f watchedFarm) awaitVM(name string, condition func(watch.VM) bool) watch.V
 	return named[0]
 }
 
-// says waits until both `farm` and the first origin's page have some words.
-func (f watchedFarm) says(words string) {
-	f.t.Helper()
-	f.until(words, func() (any, bool) {
-		out, _ := f.farm()
-		_, page := f.get(f.Origins[0], "/")
-		return out, strings.Contains(out, words) && strings.Contains(page, words)
-	})
+// operator opens the first origin's page. What it returns waits until both that and `farm` have some words.
+func (f watchedFarm) operator() (says func(words string)) {
+	page := browsertest.Open(f.t, f.url(f.Origins[0]))
+	return func(words string) {
+		f.t.Helper()
+		f.until(words, func() (any, bool) {
+			out, _ := f.farm()
+			return out, strings.Contains(out, words)
+		})
+		page.Await(fmt.Sprintf("document.body.innerText.includes(%q)", words))
+	}
 }
 
 func (f watchedFarm) statusSays(m *rig.Machine, words string) {
@@ -96,8 +99,9 @@ func TestABootThatItsNodeInterruptsIsTheSlowest(t *testing.T) {
 		}
 	}
 	f.await("the calm boot to be the fastest", func(s watch.Farm) bool { return s.Images[0].Boots == 3 && s.Images[0].Slowest[2].Name == "calm" })
-	f.says("while its node was paused or down")
-	f.says("its node was paused for")
+	says := f.operator()
+	says("while its node was paused or down")
+	says("its node was paused for")
 }
 
 func TestAHangingReadAndAFailingWriteShow(t *testing.T) {
@@ -116,21 +120,22 @@ func TestAHangingReadAndAFailingWriteShow(t *testing.T) {
 	read := make(chan error, 1)
 	go func() { read <- readEighth(disk, 7) }()
 	f.await("a slow host with a stuck VM", func(s watch.Farm) bool {
-		return s.Counts.Slow == 1 && s.Counts.Waiting == 1 && len(s.Failing) == 1 && s.Failing[0].State() == "stuck"
+		return s.Counts.Slow == 1 && s.Counts.Waiting == 1 && s.Counts.Booting == 1 && len(s.Failing) == 1 && s.Failing[0].State() == "stuck"
 	})
 	f.expectMetrics(host, "node_reads_in_progress 1")
 	f.answers(f.Origins[0], "/readyz", http.StatusServiceUnavailable, "the store cannot be read")
-	f.says("the store cannot be read")
+	says := f.operator()
+	says("the store cannot be read")
 	if <-read == nil {
 		t.Fatal("the read succeeded")
 	}
-	f.says("1 reads and 0 writes failed")
+	says("1 read failed")
 	if disk.WriteAt([]byte(strings.Repeat("x", 8*mib)), 0) == nil {
 		t.Fatal("the write succeeded")
 	}
-	f.says("1 reads and 1 writes failed")
-	f.says("VM vm had an I/O error")
-	f.statusSays(host, "1 reads and 1 writes")
+	says("1 read and 1 write failed")
+	says("VM vm had an I/O error")
+	f.statusSays(host, "1 read and 1 write")
 	f.expectMetrics(f.Origins[0], "farm_failed_writes_total 1", `farm_hosts{state="faulty"} 1`)
 }
 
@@ -147,18 +152,51 @@ func TestFullDisksShow(t *testing.T) {
 		t.Cleanup(func() { check(t, syscall.Unmount(m.Data, syscall.MNT_DETACH)) })
 	}
 	check(t, f.Up(t.Context()))
+	says := f.operator()
 	for _, m := range machines {
 		filler, full := filepath.Join(m.Data, "filler"), fmt.Sprintf("the disk of %s is full", m.Data)
 		if err := os.WriteFile(filler, make([]byte, 16*mib), 0o600); !errors.Is(err, syscall.ENOSPC) {
 			t.Fatal(err)
 		}
 		f.answers(m, "/readyz", http.StatusServiceUnavailable, full)
-		if f.says(full); m == f.Hosts[0] {
+		if says(full); m == f.Hosts[0] {
 			f.statusSays(m, full)
 		}
 		check(t, os.Remove(filler))
 		f.answers(m, "/readyz", http.StatusOK)
 	}
+	check(t, f.Origins[1].Only().Pause())
+	says("no answer")
+	check(t, f.Origins[1].Only().Resume())
+}
+
+func TestAReadOnlyDiskShows(t *testing.T) {
+	t.Parallel()
+	rigtest.NeedRoot(t)
+	f := newWatchedFarm(t, 1)
+	host, device := f.Hosts[0], filepath.Join(f.Dir, "ext4")
+	check(t, os.MkdirAll(host.Data, 0o700))
+	tool(t, "mkfs.ext4", "-q", device, "128M")
+	tool(t, "mount", "-o", "loop,errors=remount-ro", device, host.Data)
+	t.Cleanup(func() { check(t, syscall.Unmount(host.Data, syscall.MNT_DETACH)) })
+	says := f.start().operator()
+	f.answers(host, "/readyz", http.StatusOK)
+	tool(t, "mount", "-o", "remount,abort", host.Data) // as after an error of the device
+	const words = "the disk cannot be written"
+	f.answers(host, "/readyz", http.StatusServiceUnavailable, words)
+	f.statusSays(host, words)
+	says(words)
+	check(t, host.Only().Kill()) // it could not stop cleanly
+}
+
+func TestThePageFollowsARelease(t *testing.T) {
+	t.Parallel()
+	f := newWatchedFarm(t, 2).start()
+	says := f.operator()
+	says("0 of 2 hosts")
+	_, err := f.Hosts[0].Run(t.Context(), "warm", "rc")
+	check(t, err)
+	says("1 of 2 hosts")
 }
 
 func TestAWrongKeyShows(t *testing.T) {
@@ -171,15 +209,16 @@ func TestAWrongKeyShows(t *testing.T) {
 	f.answers(host, "/readyz", http.StatusServiceUnavailable, "wrong key")
 	f.statusSays(host, "wrong key")
 	f.answers(f.Origins[0], "/readyz", http.StatusServiceUnavailable, "wrong key")
-	f.says("a caller at 127.")
+	f.operator()("a caller at 127.")
 }
 
 func TestThePageOutlivesItsOrigin(t *testing.T) {
 	t.Parallel()
-	f := newWatchedFarm(t, 2)
+	f := newWatchedFarm(t, 3)
 	origin := f.Origins[0]
 	origin.Flags = []string{"--monitor", strings.Split(origin.Addr, ":")[0] + ":7479"} // the same after a restart
-	f.start()
+	_, err := f.start().Hosts[2].Run(t.Context(), "drain")
+	check(t, errors.Join(err, f.Hosts[2].Only().Stop())) // so it is never missing
 	page := browsertest.Open(t, "http://"+origin.Flags[1])
 	shows := func(stale bool, up, missing int) {
 		t.Helper()
@@ -195,4 +234,5 @@ func TestThePageOutlivesItsOrigin(t *testing.T) {
 	shows(true, 2, 0)
 	check(t, errors.Join(f.Hosts[1].Only().Kill(), origin.Only().Start()))
 	shows(false, 1, 1)
+	page.Await(fmt.Sprintf(`troubled.innerText.includes(%q)`, f.Hosts[1].Rack))
 }

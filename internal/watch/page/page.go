@@ -10,7 +10,6 @@ import (
 	"slices"
 	"strings"
 	"sync"
-	"time"
 
 	"github.com/dustin/go-humanize"
 
@@ -27,7 +26,7 @@ var files embed.FS
 // layout is parsed at first use, since every command pays for work done at start-up.
 var layout = sync.OnceValue(func() *template.Template {
 	return template.Must(template.New("page.html").Funcs(template.FuncMap{
-		"size": watch.Size, "span": watch.Span, "count": humanize.Comma, "waits": waits, "ago": ago,
+		"size": watch.Size, "span": watch.Span, "count": humanize.Comma, "waits": waits, "ago": humanize.Time, "failures": watch.Failures,
 	}).ParseFS(files, "page.html"))
 })
 
@@ -103,5 +102,3 @@ func racks(hosts []watch.Host) (racks []rack) {
 	}
 	return racks
 }
-
-func ago(t time.Time) string { return humanize.Time(t) }

@@ -54,7 +54,7 @@ func largeFarm() *watch.Watcher {
 		rack := fmt.Sprint("frankfurt-building-2-hall-3-test-farm-rack-", i/20)
 		h := roster.Host{Member: grid.Member{Addr: addr(i), Rack: rack, Down: i/20 == 7}, Since: now, Reported: now}
 		h.Report = farm.Report{Hostname: fmt.Sprint("host", i), Started: now, FromPeers: 3e8, FromOrigins: 1e6, Suspects: []string{addr(i/200*200 + 3)},
-			Warmed: map[string]farm.WarmOutcome{"order": {Image: "rc-42", State: farm.WarmDone}}}
+			Images: map[string]farm.WarmState{"rc-42": farm.WarmDone, "rc-43": []farm.WarmState{farm.WarmDone, farm.WarmPending}[i%2]}}
 		for j := range 2 {
 			h.Report.VMs = append(h.Report.VMs, farm.VM{Name: fmt.Sprint("job-", 2*i+j), Image: "rc-42", Attached: now, Booting: i%3 == 0, ReadMax: time.Second / 9,
 				Boot: time.Duration(4000+i*7%3000) * time.Millisecond, WaitPeer: time.Second, WaitOrigin: time.Second / 5})
@@ -91,11 +91,11 @@ func awaitCount(page browsertest.Page, selector string, want int) {
 func TestAThousandHostsInABrowser(t *testing.T) {
 	page := open(t, largeFarm().View, "/")
 	for selector, want := range map[string]int{".rack": 50, ".rack i": 1000, ".rack .missing": 20, ".rack .slow": 5, ".rack .faulty": 1,
-		"#troubled tbody": 26, "#failing tbody": 1, "#origins tbody": 2, "#images .tag": 2, "#booting tbody": 10} {
+		"#troubled tbody": 26, "#failing tbody": 15, "#origins tbody": 2, "#images .tag": 2, "#booting tbody": 10} {
 		awaitCount(page, selector, want)
 	}
 	images := page.Eval(`[...document.querySelectorAll("#images tbody")].map(row => row.innerText.replace(/\s+/g, " ")).join("|")`)
-	for _, want := range []string{"rc-43 1 minute ago origin1:7400 - 0 0 0", "|rc-42 nightly 1 hour ago origin1:7400, origin2:7400 980 of 980 hosts 2000 654 1332 "} {
+	for _, want := range []string{"rc-43 1 minute ago origin1:7400 490 of 980 hosts, 490 under way 0 0 0", "|rc-42 nightly 1 hour ago origin1:7400, origin2:7400 980 of 980 hosts 2000 654 1332 "} {
 		if !strings.Contains(images, want) {
 			t.Errorf("%q is not in %q", want, images)
 		}
