@@ -31,7 +31,7 @@ func (f *farm) watchEviction(ctx context.Context) {
 // TestPiecesAreEvictedUnderReplies has deep queues read far more than a host can keep decoded. Its threads dawdle
 // between borrowing a piece and sending it, as on a busy machine, so that eviction does reach pieces that are on loan.
 func TestPiecesAreEvictedUnderReplies(t *testing.T) {
-	if *soak > 0 {
+	if *soak > 0 || *harsh {
 		t.Skip("not part of a soak")
 	}
 	const imageBytes, turnover, guests, depth = 160 << 20, 1 << 30, 6, 32
@@ -45,7 +45,7 @@ func TestPiecesAreEvictedUnderReplies(t *testing.T) {
 			f := newFarm(t, s)
 			host, image := f.hosts[0], f.newImageOf(0, imageBytes)
 			must(t, f.publish(t.Context(), image))
-			ctx, cancel := context.WithTimeout(t.Context(), 2*patience)
+			ctx, cancel := context.WithTimeout(t.Context(), 2*patience())
 			defer cancel()
 			var all errgroup.Group
 			for i := range guests {

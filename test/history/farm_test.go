@@ -2,8 +2,10 @@ package history
 
 import (
 	"context"
+	"encoding/binary"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"io/fs"
 	"log/slog"
 	"math/rand/v2"
@@ -20,16 +22,27 @@ import (
 	"swarmboot/internal/lab/rigtest"
 	"swarmboot/internal/piece"
 	"swarmboot/internal/retry"
+	"swarmboot/internal/vfs"
 	"swarmboot/test/history/check"
 	"swarmboot/test/history/powercut"
 )
 
 const (
+	// Either origin alone can give each guest the 2 MB/s that the deadline needs, and a greedy guest fills a host's link.
+	hostMbit, originMbit = 200, 500
+
 	roomyCache = 128 << 20
-	smallCache = 4 << 20 // less than one image
-	// patience is how long anything may take once the faults allow it.
-	patience = 60 * time.Second
+	midCache   = 24 << 20 // full early in a run, but keeps a piece for a while
+	smallCache = 4 << 20  // less than one image
 )
+
+// patience is how long anything may take, a fault that holds it up included.
+func patience() time.Duration {
+	if *harsh {
+		return time.Minute + longFault
+	}
+	return time.Minute
+}
 
 // setup describes a run.
 type setup struct {
@@ -38,7 +51,7 @@ type setup struct {
 	bin, planted string
 	plant        string // the bug in every host, if any
 	falseData    bool   // the origins lie about the images' data, from start to end
-	network      bool   // namespaces, for cuts and crawls
+	network      bool   // namespaces, for rates, cuts and crawls
 	steady       bool   // the first origin and two hosts never restart, so that leaks add up
 }
 
@@ -56,7 +69,8 @@ type farm struct {
 	names   map[uint64]piece.Name // of record.Pieces
 	images  []*image              // confirmed, oldest first
 	removed []*image
-	evicted int64 // the most bytes of decoded pieces that one process was seen to have dropped
+	large   *image // of a harsh run
+	evicted int64  // the most bytes of decoded pieces that one process was seen to have dropped
 }
 
 // machine is a host or an origin. Only its lane of faults starts and ends it.
@@ -76,7 +90,11 @@ type machine struct {
 }
 
 func newFarm(t *testing.T, s setup) *farm {
-	r := rigtest.New(t, rig.Config{Bin: s.bin, Hosts: s.hosts + 1, RackSize: 4, Namespaces: s.network, Logs: *logs})
+	config := rig.Config{Bin: s.bin, Hosts: s.hosts + 1, RackSize: 4, Namespaces: s.network, Logs: *logs}
+	if s.network {
+		config.HostMbit, config.OriginMbit = hostMbit, originMbit
+	}
+	r := rigtest.New(t, config)
 	f := &farm{setup: s, t: t, rig: r, desk: r.Hosts[s.hosts], born: time.Now(), names: map[uint64]piece.Name{}}
 	add := func(m *rig.Machine, steady bool) *machine {
 		return &machine{Machine: m, farm: f, steady: steady && s.steady, advertised: make(chan struct{}, 1),
@@ -88,9 +106,8 @@ func newFarm(t *testing.T, s setup) *farm {
 	}
 	for i, m := range r.Hosts[:s.hosts] {
 		host := add(m, i < 2)
-		if host.cacheSize = roomyCache; i%8 == 1 {
-			host.cacheSize = smallCache
-		}
+		host.cacheSize = []int64{roomyCache, smallCache, midCache, roomyCache, roomyCache, roomyCache, midCache, roomyCache}[i%8]
+		host.disk.Removing = host.noteEviction
 		m.Flags = []string{"--cache-size", strconv.FormatInt(host.cacheSize, 10), "--memory", []string{"128MiB", "256MiB"}[i%2]}
 		if s.plant != "" { // a bug may send a host after a piece that does not exist
 			m.Flags = append(m.Flags, "--read-patience", "5s")
@@ -100,7 +117,7 @@ func newFarm(t *testing.T, s setup) *farm {
 	for _, m := range slices.Concat(f.origins, f.hosts) {
 		must(t, errors.Join(m.disk.Settle(), m.launch(check.Life{})))
 	}
-	ctx, cancel := context.WithTimeout(t.Context(), patience)
+	ctx, cancel := context.WithTimeout(t.Context(), patience())
 	defer cancel()
 	must(t, r.Hosts[:s.hosts].Await(ctx, s.hosts))
 	return f
@@ -150,7 +167,7 @@ func (m *machine) start(life check.Life) error {
 	if err := m.launch(life); err != nil {
 		return err
 	}
-	ctx, cancel := context.WithTimeout(context.Background(), patience)
+	ctx, cancel := context.WithTimeout(context.Background(), patience())
 	defer cancel()
 	if m.isHost() {
 		return m.Only().Await(ctx, 1)
@@ -170,7 +187,7 @@ func (m *machine) end(stop func(rig.Group) error, powerLost bool) error {
 		f.t.Errorf("at %v: %v", f.now(), err)
 	}
 	// With an eighth set aside and a sixteenth evicted at a time, a cache that has evicted stays fuller than this.
-	crowded := m.isHost() && (m.cacheSize == smallCache || bytesIn(m.pieces()) > m.cacheSize*7/10)
+	crowded := m.steady && m.isHost() && (m.cacheSize == smallCache || bytesIn(m.pieces()) > m.cacheSize*7/10)
 	f.locked(func() { life.End, life.PowerLost, life.Crowded = f.now(), powerLost, crowded })
 	if m.steady {
 		return nil
@@ -187,6 +204,30 @@ func (m *machine) end(stop func(rig.Group) error, powerLost bool) error {
 		return m.searchStore(began)
 	}
 }
+
+// noteEviction records the pieces in a segment, as docs/formats/cache.md lays it out, if the cache had no room for another write.
+func (m *machine) noteEviction(disk vfs.FS, path string) {
+	const recordSize, nameAt, largestWrite = 56, 20, 2 << 20
+	if filepath.Dir(path) != m.pieces() {
+		return
+	}
+	room := m.cacheSize
+	files, _ := disk.ReadDir(m.pieces()) // on any error, fewer pieces are excused
+	for _, file := range files {
+		if info, err := disk.Stat(filepath.Join(m.pieces(), file.Name())); err == nil {
+			room -= info.Size()
+		}
+	}
+	segment, _ := vfs.ReadFile(disk, path)
+	for at, end := 0, len(segment); room < largestWrite && at+recordSize <= end; at += recordSize {
+		if record := segment[at:]; crc32.Checksum(record[:recordSize-4], castagnoli) == binary.LittleEndian.Uint32(record[recordSize-4:]) {
+			end = min(end, int(binary.LittleEndian.Uint32(record[4:])))
+			m.farm.locked(func() { m.life.Evicted = append(m.life.Evicted, piece.Name(record[nameAt:]).Key()) })
+		}
+	}
+}
+
+var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
 // pieces is the folder that faults may damage.
 func (m *machine) pieces() string {

@@ -14,6 +14,9 @@ import (
 	"swarmboot/test/history/check"
 )
 
+// longFault outlasts a read's patience, and a link's.
+const longFault = 75 * time.Second
+
 // fault breaks one machine, calls hold, and mends it.
 type fault struct {
 	kind    string
@@ -21,6 +24,7 @@ type fault struct {
 	count   int  // of machines struck at once; 0 is 1
 	gentle  bool // the process lives through it
 	network bool // it needs namespaces
+	long    bool
 }
 
 var (
@@ -48,6 +52,16 @@ var (
 	originFaults = append([]fault{{kind: "pause of all", strike: pause, count: 2, gentle: true}}, either...)
 )
 
+// lasting returns long faults of these kinds, for a harsh run.
+func lasting(deck []fault, kinds ...string) (long []fault) {
+	for _, d := range deck {
+		if d.long = true; *harsh && slices.Contains(kinds, d.kind) {
+			long = append(long, d)
+		}
+	}
+	return long
+}
+
 // lane deals faults to machines, one at a time in a random order, until all were dealt and it is late enough.
 // A fault is held for longer than a read may take.
 func (f *farm) lane(ctx context.Context, machines []*machine, deck []fault, gap, until time.Duration) error {
@@ -72,6 +86,9 @@ func (f *farm) deal(d fault, machines []*machine, random *rand.Rand) error {
 	random.Shuffle(len(machines), func(i, j int) { machines[i], machines[j] = machines[j], machines[i] })
 	victims := machines[:min(max(d.count, 1), len(machines))]
 	hold := between(random, 2200*time.Millisecond, 3500*time.Millisecond)
+	if d.long {
+		hold = longFault
+	}
 	entry, results := check.Fault{Kind: d.kind, Span: check.Span{Start: f.now()}}, make(chan error)
 	for _, m := range victims {
 		entry.Machines = append(entry.Machines, m.Name)
@@ -137,7 +154,7 @@ func (f *farm) awaitColdImage() error {
 		f.locked(func() { n = len(f.images) + len(f.removed) })
 		return n
 	}
-	for want, deadline := published()+2, time.Now().Add(patience); published() < want; time.Sleep(50 * time.Millisecond) {
+	for want, deadline := published()+2, time.Now().Add(patience()); published() < want; time.Sleep(50 * time.Millisecond) {
 		if time.Now().After(deadline) {
 			return errors.New("nothing was published")
 		}

@@ -81,12 +81,18 @@ func (m *machine) runGuests(ctx context.Context, slot int) {
 			life, end := context.WithTimeout(ctx, span)
 			g.run(life)
 			end()
-			// A guest that could not reconnect has recorded that, and has no way to hang up.
-			g.settle("detach", vm, fmt.Sprint("--force=", g.disk.Ops[len(g.disk.Ops)-1].Kind == check.Connect))
-			f.locked(func() { f.record.Disks = append(f.record.Disks, &g.disk) })
+			g.leave()
 		}
 		m.detach(vm)
 	}
+}
+
+// leave detaches the disk, and hands in its history.
+func (g *guest) leave() {
+	// A guest that could not reconnect has recorded that, and has no way to hang up.
+	g.settle("detach", g.vm, fmt.Sprint("--force=", g.disk.Ops[len(g.disk.Ops)-1].Kind == check.Connect))
+	f := g.host.farm
+	f.locked(func() { f.record.Disks = append(f.record.Disks, &g.disk) })
 }
 
 // newGuest returns nil if the attach failed. The label is unique in the run, unlike the VM's name.
@@ -106,21 +112,14 @@ func (m *machine) newGuest(image *image, vm, label string, limit int64) *guest {
 // readWhole runs one VM that reads every sector of the newest image.
 func (m *machine) readWhole() error {
 	const vm, sectorsAtOnce = "whole", 2048
-	f := m.farm
-	var newest *image
-	f.locked(func() { newest = f.images[len(f.images)-1] })
+	newest := m.farm.newest()
 	defer m.detach(vm)
 	g := m.newGuest(newest, vm, vm, 0)
 	if g == nil {
 		return fmt.Errorf("%s could not attach %s", m.Name, newest.name)
 	}
-	if client := g.connect(g.uri); client != nil {
-		defer client.close()
-		for first := 0; first < g.disk.Sectors; first += sectorsAtOnce {
-			g.round(client, []check.Op{{Kind: check.Read, First: first, Count: min(sectorsAtOnce, g.disk.Sectors-first)}})
-		}
-	}
-	f.locked(func() { f.record.Disks = append(f.record.Disks, &g.disk) })
+	g.scan(context.Background(), g.disk.Sectors, 1, sectorsAtOnce)
+	g.leave()
 	return nil
 }
 
@@ -176,7 +175,7 @@ func (g *guest) keepAndResume() {
 // settle repeats a command that needs the disk to be unused, and returns its output. A node that missed
 // the guest's hanging up takes it for idle, since this process lives on, so it hangs up again between tries.
 func (g *guest) settle(args ...string) string {
-	ctx, cancel := context.WithTimeout(context.Background(), patience)
+	ctx, cancel := context.WithTimeout(context.Background(), patience())
 	defer cancel()
 	for {
 		out, err := g.host.Run(ctx, args...)
@@ -198,7 +197,7 @@ func (g *guest) settle(args ...string) string {
 // connect returns nil if it gave up.
 func (g *guest) connect(uri string) (all lines) {
 	f := g.host.farm
-	ctx, cancel := context.WithTimeout(context.Background(), patience)
+	ctx, cancel := context.WithTimeout(context.Background(), patience())
 	defer cancel()
 	for start := f.now(); len(all) < g.connections; {
 		dialled := f.now()
@@ -234,7 +233,7 @@ func (g *guest) plan() []check.Op {
 
 // round spreads requests over the connections, and reports whether all survived. It breaks those that hang.
 func (g *guest) round(client lines, ops []check.Op) bool {
-	defer time.AfterFunc(2*patience, client.close).Stop()
+	defer time.AfterFunc(2*patience(), client.close).Stop()
 	first := len(g.disk.Ops)
 	g.disk.Ops = append(g.disk.Ops, ops...)
 	var all sync.WaitGroup

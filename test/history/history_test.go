@@ -24,9 +24,10 @@ import (
 )
 
 var (
-	seed = flag.Uint64("seed", 0, "what decides the faults and the guests' requests (default: random)")
-	soak = flag.Duration("soak", 0, "go on for this long, and check that memory and descriptors stay flat")
-	logs = flag.String("logs", "", "keep the daemons' logs in this folder")
+	seed  = flag.Uint64("seed", 0, "what decides the faults and the guests' requests (default: random)")
+	soak  = flag.Duration("soak", 0, "go on for this long, and check that memory and descriptors stay flat")
+	harsh = flag.Bool("harsh", false, "add faults of 75 s, and an image of 22 GB that greedy guests keep reading (about 10 minutes)")
+	logs  = flag.String("logs", "", "keep the daemons' logs in this folder")
 )
 
 func newSetup(t *testing.T) setup {
@@ -45,6 +46,9 @@ func (f *farm) run(lanes ...func(context.Context) error) check.Verdict {
 	if len(f.images) == 0 {
 		t.Fatal("the first image was not published")
 	}
+	if *harsh {
+		f.publishLarge()
+	}
 	ctx, stop := context.WithCancel(t.Context())
 	defer stop()
 	load, ctx := errgroup.WithContext(ctx)
@@ -53,6 +57,9 @@ func (f *farm) run(lanes ...func(context.Context) error) check.Verdict {
 	load.Go(func() error { f.keepTagging(ctx); return nil })
 	load.Go(func() error { return f.watchUsage(ctx) })
 	load.Go(func() error { f.watchEviction(ctx); return nil })
+	for _, m := range f.hosts[:2] {
+		load.Go(func() error { m.runGreedyGuests(ctx); return nil })
+	}
 	for _, m := range f.hosts {
 		namespace, err := m.namespace()
 		must(t, err)
@@ -97,9 +104,11 @@ func (f *farm) watchUsage(ctx context.Context) error {
 
 func TestPromisesHoldUnderFaults(t *testing.T) {
 	s := newSetup(t)
-	s.hosts, s.steady = 10, *soak > 0
+	s.hosts, s.steady = 10, *soak > 0 || *harsh
 	t.Run("cuts and crawls", func(t *testing.T) { rigtest.NeedRoot(t); s.network = true })
 	f := newFarm(t, s)
+	hostFaults := slices.Concat(hostFaults, lasting(hostFaults, "kill", "pause", "cut", "crawl", "cut inwards"))
+	originFaults := slices.Concat(originFaults, lasting(originFaults, "kill", "pause of all", "cut", "lying"))
 	verdict := f.run(
 		func(ctx context.Context) error { return f.lane(ctx, f.hosts, hostFaults, time.Second, *soak) },
 		func(ctx context.Context) error { return f.lane(ctx, f.origins, originFaults, 3*time.Second, *soak) },
@@ -113,14 +122,18 @@ func TestPromisesHoldUnderFaults(t *testing.T) {
 	if t.Logf("a host evicted %d MB of decoded pieces or more", f.evicted/1e6); f.evicted == 0 {
 		t.Error("the run had no eviction")
 	}
-	for _, rule := range []string{
+	rules := []string{
 		"reads", "reads with a deadline, during a fault", "flushed writes that met a power loss", "requests cut off by a restart",
 		"FUA writes that met a power loss", "writes flushed on another connection that met a power loss",
 		"reads of kept disks", "writes to kept disks", "writes refused at a limit",
 		"advertised pieces that met a power loss", "pieces served", "requests for guests' writes",
 		"publishes confirmed", "publishes refused", "attaches of existing images", "attaches of removed images", "images sought in a store",
-		"attaches by tag",
-	} {
+		"attaches by tag", "advertised pieces that met a power loss in a full cache", "reads with a deadline, beside a greedy guest",
+	}
+	if *harsh {
+		rules = append(rules, "reads with a deadline, over a minute into a fault", "reads that failed after a minute without origins")
+	}
+	for _, rule := range rules {
 		if verdict.Judged[rule] == 0 {
 			t.Errorf("the run had no %s", rule)
 		}
@@ -147,7 +160,7 @@ func (f *farm) report(verdict check.Verdict) {
 
 // TestPlantedBugsAreCaught runs the same load and the same check on hosts that have one bug each.
 func TestPlantedBugsAreCaught(t *testing.T) {
-	if *soak > 0 {
+	if *soak > 0 || *harsh {
 		t.Skip("not part of a soak")
 	}
 	s := newSetup(t)
@@ -161,6 +174,7 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 		faults    []fault // for the hosts, but origins do the lying
 	}{
 		{"advertise-early", check.HonestAdverts, false, slices.Repeat([]fault{everyHost}, 6)},
+		{"advertise-early-when-full", check.HonestAdverts, false, slices.Repeat([]fault{everyHost}, 6)},
 		{"trust-cache", check.HonestAdverts, false, []fault{everyCache}},
 		{"skip-hash", check.RightBytes, true, nil},
 		{"skip-hash", check.HonestAdverts, false, []fault{everyOrigin}}, // with only the lies that a real run has

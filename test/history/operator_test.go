@@ -24,9 +24,10 @@ const (
 )
 
 type image struct {
-	name   string
-	spec   synth.Spec
-	source synth.Source
+	name    string
+	content string // equal for equal bytes
+	source  synth.Source
+	deep    bool // it is published with pages so small that its index has three levels or more
 }
 
 // newImage makes the nth image. Every other one shares nothing with those before, so that reads keep missing.
@@ -35,7 +36,7 @@ func (f *farm) newImage(n int) *image { return f.newImageOf(n, synth.MinSize) }
 func (f *farm) newImageOf(n int, size int64) *image {
 	spec := synth.Spec{Size: size, Seed: f.seed<<20 + uint64(n/2), Release: 1 + n%2}
 	source, _ := spec.Build()
-	return &image{fmt.Sprint("rc", n), spec, source}
+	return &image{name: fmt.Sprint("rc", n), content: spec.String(), source: source, deep: n%4 >= 2}
 }
 
 // result is the part of the commands' JSON that the record keeps.
@@ -50,11 +51,18 @@ type result struct {
 }
 
 // command runs and records one.
-func (f *farm) command(c check.Command, input io.Reader, args ...string) (out result, exit int) {
-	ctx, cancel := context.WithTimeout(context.Background(), 2*patience)
+func (f *farm) command(c check.Command, input *image, args ...string) (out result, exit int) {
+	ctx, cancel := context.WithTimeout(context.Background(), 2*patience())
 	defer cancel()
 	cmd := f.desk.Command(ctx, slices.Concat([]string{c.Verb, "--json"}, args)...)
-	cmd.Stdin, c.Start = input, f.now()
+	if input != nil {
+		cmd.Stdin = io.NewSectionReader(input.source, 0, input.source.Size())
+		if input.deep {
+			cmd.Args[slices.Index(cmd.Args, f.desk.Bin)], cmd.Env = f.planted, append(cmd.Environ(), "PLANT=small-pages")
+			cmd.Path = strings.Replace(cmd.Path, f.desk.Bin, f.planted, 1)
+		}
+	}
+	c.Start = f.now()
 	text, err := probe.Output(cmd)
 	if c.End, c.Exit = f.now(), cmd.ProcessState.ExitCode(); err != nil {
 		c.Error = err.Error()
@@ -88,9 +96,9 @@ func (m *machine) detach(vm string) {
 	}
 }
 
-func (f *farm) publishAs(name string, image *image) (result, int) {
-	return f.command(check.Command{Verb: "publish", Name: name, Content: image.spec.String()},
-		io.NewSectionReader(image.source, 0, image.source.Size()), f.toOrigins("--to", "-", "--name", name, "--size", strconv.FormatInt(image.source.Size(), 10))...)
+func (f *farm) publishAs(name string, image *image, flags ...string) (result, int) {
+	return f.command(check.Command{Verb: "publish", Name: name, Content: image.content},
+		image, f.toOrigins("--to", append(flags, "-", "--name", name, "--size", strconv.FormatInt(image.source.Size(), 10))...)...)
 }
 
 // publish repeats a publish until it is confirmed, and then offers the image to guests.
@@ -98,7 +106,9 @@ func (f *farm) publish(ctx context.Context, image *image) error {
 	for {
 		out, exit := f.publishAs(image.name, image)
 		if exit == 0 {
-			f.learnPieces(out.Digest, out.Size)
+			if levels := f.learnPieces(out.Digest, out.Size); image.deep && levels < 3 {
+				return fmt.Errorf("the index of %s has only %d levels", image.name, levels)
+			}
 			f.locked(func() { f.images = append(f.images, image) })
 			return nil
 		}
@@ -122,8 +132,16 @@ func (f *farm) keepPublishing(ctx context.Context) error {
 	return nil
 }
 
+func (f *farm) newest() (image *image) {
+	f.locked(func() { image = f.images[len(f.images)-1] })
+	return image
+}
+
 // pickImage prefers the newest, which is the least cached.
 func (f *farm) pickImage(random *rand.Rand) (picked *image) {
+	if f.large != nil && random.IntN(5) == 0 {
+		return f.large
+	}
 	f.locked(func() {
 		if picked = f.images[len(f.images)-1]; random.IntN(3) == 0 {
 			picked = f.images[random.IntN(len(f.images))]
@@ -184,7 +202,7 @@ func (f *farm) collect() (exit int) {
 
 // persist repeats a command while it says that it is worth retrying, and reports whether it succeeded.
 func persist(command func() (exit int)) bool {
-	for deadline := time.Now().Add(patience); time.Now().Before(deadline); time.Sleep(200 * time.Millisecond) {
+	for deadline := time.Now().Add(patience()); time.Now().Before(deadline); time.Sleep(200 * time.Millisecond) {
 		if exit := command(); exit != exitRetry {
 			return exit == 0
 		}

@@ -29,7 +29,8 @@ func (m *machine) readStore(read func(*store.Store) error) error {
 }
 
 // learnPieces notes the names of an image's pieces, since an advertisement gives only their keys.
-func (f *farm) learnPieces(digest piece.Name, size int64) {
+// It returns how many levels the index has.
+func (f *farm) learnPieces(digest piece.Name, size int64) (levels int) {
 	note := func(ref piece.Ref) {
 		f.locked(func() {
 			if key := ref.Name.Key(); f.names[key] != ref.Name {
@@ -40,15 +41,21 @@ func (f *farm) learnPieces(digest piece.Name, size int64) {
 	var failures error
 	for _, m := range f.origins {
 		err := m.readStore(func(s *store.Store) error {
+			root, err := s.Get(context.Background(), piece.Ref{Name: digest}, piece.Need{})
+			if err != nil {
+				return err
+			}
+			levels = 1 + int(root[2]) // after the codec and the version
 			return index.New(s, digest, size).Walk(context.Background(), piece.Demand,
 				func(page piece.Ref, _, _ int64) error { note(page); return nil }, func(e index.Entry) error { note(e.Ref); return nil })
 		})
 		if err == nil {
-			return
+			return levels
 		}
 		failures = errors.Join(failures, err)
 	}
 	f.t.Errorf("no origin has the index of %s, just published: %v", digest, failures)
+	return 0
 }
 
 // searchStore records the images that a stopped origin holds whole.
@@ -93,7 +100,7 @@ func (m *machine) recoverStore() error {
 	}), m.start(check.Life{}))
 	other := f.origins[1-slices.Index(f.origins, m)]
 	wantBound, wantRemoved := other.listed()
-	for deadline := time.Now().Add(patience); time.Now().Before(deadline); time.Sleep(100 * time.Millisecond) {
+	for deadline := time.Now().Add(patience()); time.Now().Before(deadline); time.Sleep(100 * time.Millisecond) {
 		bound, removed := m.listed()
 		if containsAll(removed, wantRemoved) && containsAll(append(bound, removed...), wantBound) {
 			break

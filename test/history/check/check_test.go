@@ -34,6 +34,9 @@ func TestRules(t *testing.T) {
 	restart, killed := down(at(9, 11), "h0"), []*Life{{Host: "h0", Span: at(0, 10)}}
 	powerLost := []*Life{{Host: "h0", Span: at(0, 10), PowerLost: true}}
 	late := guest(read(1, 4, image))
+	failedIn := func(read Span, kind, victim string) Record {
+		return Record{Faults: []Fault{{at(0, 70), kind, []string{victim}}}, Disks: guest(Op{Span: read, Error: "EIO"})}
+	}
 	lostAdvert := func(first, second Life) Record {
 		first.Adverts, second.PowerLost, second.Searched = []uint64{7}, true, 1
 		return Record{Pieces: []uint64{7}, Lives: []*Life{&first, &second}}
@@ -111,10 +114,19 @@ func TestRules(t *testing.T) {
 		{"late, before a fifth went down", TimelyReads, Record{Faults: down(at(4, 5), "h1", "h2"), Disks: late}},
 		{"late, with no origin", "", Record{Faults: down(at(0, 5), "o0", "o1"), Disks: late}},
 		{"late, on the failed host", "", Record{Faults: down(at(0, 5), "h0"), Disks: late}},
+		{"late, and greedy", "", Record{Disks: []*Disk{{Greedy: true, Ops: late[0].Ops}}}},
+		{"late, beside a greedy guest", TimelyReads, Record{Disks: []*Disk{late[0], {Host: "h0", Greedy: true, Ops: late[0].Ops}}}},
+		{"an I/O error after a minute cut off", "", failedIn(at(1, 62), "cut", "h0")},
+		{"an I/O error too soon", TimelyReads, failedIn(at(1, 55), "cut", "h0")},
+		{"an I/O error on a crawling link", TimelyReads, failedIn(at(1, 62), "crawl", "h0")},
+		{"an I/O error with an origin left", TimelyReads, failedIn(at(1, 62), "cut", "o0")},
 
 		{"an advertised piece lost", HonestAdverts, lostAdvert(Life{}, Life{})},
 		{"an advertised piece kept", "", lostAdvert(Life{}, Life{Survivors: []uint64{7}})},
-		{"an advertised piece evicted", "", lostAdvert(Life{Crowded: true}, Life{})},
+		{"an advertised piece evicted", "", lostAdvert(Life{Evicted: []uint64{7}}, Life{})},
+		{"an advertised piece lost, and another evicted", HonestAdverts, lostAdvert(Life{Evicted: []uint64{8}}, Life{})},
+		{"an advertised piece refused, and another evicted", HonestAdverts, answered(Life{Evicted: []uint64{8}}, Answer{Advertised: true, Refused: true})},
+		{"an advertised piece refused by a full cache with no journal", "", answered(Life{Crowded: true}, Answer{Advertised: true, Refused: true})},
 		{"an advertised piece wiped", "", lostAdvert(Life{}, Life{Tainted: true})},
 		{"an advertised piece refused", HonestAdverts, answered(Life{}, Answer{Advertised: true, Refused: true})},
 		{"wrong bytes served", HonestAdverts, answered(Life{}, Answer{Wrong: true})},

@@ -8,6 +8,7 @@ import (
 
 const (
 	readDeadline = 2 * time.Second
+	readPatience = time.Minute
 	never        = time.Duration(math.MaxInt64)
 )
 
@@ -22,7 +23,7 @@ type change struct {
 // contents treats each sector as a register. A read may return any change that began before the
 // read ended, unless another change surely came between the two.
 func (c *checker) contents(d *Disk) {
-	bySector := make([][]*change, d.Sectors)
+	bySector := map[int][]*change{}
 	for _, w := range c.changes(d) {
 		for sector := w.First; sector < w.First+w.Count; sector++ {
 			bySector[sector] = append(bySector[sector], w)
@@ -79,7 +80,7 @@ func (c *checker) nextPowerLoss(host string, after time.Duration) time.Duration 
 	return next
 }
 
-func (c *checker) read(d *Disk, read *Op, bySector [][]*change) {
+func (c *checker) read(d *Disk, read *Op, bySector map[int][]*change) {
 	sector := read.First
 	for _, run := range read.Got {
 		for range run.Count {
@@ -123,11 +124,11 @@ func judge(read *Op, got Content, changes []*change) (promise Promise, why, over
 	}
 }
 
-// service checks that requests succeed, and reads in time. No fault lasts as long as a read's
-// patience, so only the end of the guest's own node excuses a failure, or a limit
-// that the guest has written at least half of. A kept disk must refuse every write.
+// service checks that requests succeed, and reads in time. A failure is excused by the end of the guest's own node,
+// by a minute without origins, or by a limit that the guest has written at least half of. A kept disk must refuse every write.
 func (c *checker) service(d *Disk) {
 	var written int64
+	neighbours := c.greedySpans(d.Host)
 	for _, op := range d.Ops {
 		faults := c.faultsIn(op.Span)
 		if op.Kind == Write {
@@ -142,6 +143,8 @@ func (c *checker) service(d *Disk) {
 			}
 		case op.Full && (op.Kind == Write || op.Kind == Zero) && d.Limit > 0 && written >= d.Limit/2:
 			c.Judged["writes refused at a limit"]++
+		case op.Kind == Read && op.Error != "" && !op.Broken && c.outOfPatience(d.Host, op.Span):
+			c.Judged["reads that failed after a minute without origins"]++
 		case op.Error != "":
 			promise := KeptWrites
 			if op.Kind == Read {
@@ -149,9 +152,17 @@ func (c *checker) service(d *Disk) {
 			}
 			c.violate(promise, "%s on %s: the %v at %v failed: %s; faults: %v", d.VM, d.Host, op.Kind, op.Span, op.Error, faults)
 		case op.Kind != Read:
+		case d.Greedy:
+			c.Judged["greedy reads"]++
 		case !c.hasDeadline(d.Host, op.Span):
 			c.Judged["reads with no deadline"]++
 		default:
+			if slices.ContainsFunc(neighbours, func(s Span) bool { return s.overlaps(op.Span) }) {
+				c.Judged["reads with a deadline, beside a greedy guest"]++
+			}
+			if slices.ContainsFunc(faults, func(f Fault) bool { return op.Start-f.Start > time.Minute }) {
+				c.Judged["reads with a deadline, over a minute into a fault"]++
+			}
 			if len(faults) > 0 {
 				c.Judged["reads with a deadline, during a fault"]++
 			}
@@ -161,6 +172,25 @@ func (c *checker) service(d *Disk) {
 			}
 		}
 	}
+}
+
+// greedySpans returns when greedy guests were reading on a host.
+func (c *checker) greedySpans(host string) (spans []Span) {
+	for _, d := range c.Disks {
+		if d.Greedy && d.Host == host && len(d.Ops) > 0 {
+			spans = append(spans, Span{d.Ops[0].Start, d.Ops[len(d.Ops)-1].End})
+		}
+	}
+	return spans
+}
+
+// outOfPatience reports whether a read waited for a minute, and one fault kept its host from every origin for nearly
+// all of it. The slack is for a link that is dialled again only some seconds after the fault. A crawl excuses nothing.
+func (c *checker) outOfPatience(host string, read Span) bool {
+	const slack = 10 * time.Second
+	return read.took() >= readPatience && slices.ContainsFunc(c.faultsIn(read), func(f Fault) bool {
+		return f.Kind != "crawl" && c.isolated([]Fault{f}, host) && min(f.End, read.End)-max(f.Start, read.Start) >= readPatience-slack
+	})
 }
 
 // hasDeadline reports whether the farm was healthy at every moment until a read was due. Faults that

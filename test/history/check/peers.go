@@ -1,5 +1,7 @@
 package check
 
+import "slices"
+
 func set(keys []uint64) map[uint64]bool {
 	members := make(map[uint64]bool, len(keys))
 	for _, key := range keys {
@@ -13,27 +15,26 @@ func (c *checker) peers() {
 	private := set(c.Private)
 	owed := map[string][]uint64{} // by host: advertised, and neither damaged nor evicted since
 	for _, l := range c.Lives {
+		evicted := set(l.Evicted)
 		for _, key := range l.Adverts {
 			if private[key] {
 				c.violate(PrivateWrites, "%s (%v) advertised a guest's write as %016x", l.Host, l.Span, key)
 			}
 		}
 		for _, a := range l.Answers {
-			c.answer(l, a, private[a.Key])
+			c.answer(l, a, private[a.Key], l.Crowded || evicted[a.Key])
 		}
 		if l.Tainted {
 			owed[l.Host] = nil
 		}
-		if owed[l.Host] = append(owed[l.Host], l.Adverts...); l.Crowded {
-			owed[l.Host] = nil
-		}
+		owed[l.Host] = slices.DeleteFunc(append(owed[l.Host], l.Adverts...), func(key uint64) bool { return l.Crowded || evicted[key] })
 		if l.PowerLost {
 			c.survivors(l, owed[l.Host])
 		}
 	}
 }
 
-func (c *checker) answer(l *Life, a Answer, private bool) {
+func (c *checker) answer(l *Life, a Answer, private, evicted bool) {
 	if private {
 		c.Judged["requests for guests' writes"]++
 	} else if !a.Refused {
@@ -46,7 +47,7 @@ func (c *checker) answer(l *Life, a Answer, private bool) {
 		c.violate(HonestAdverts, "%s (%v) served wrong bytes for %016x", l.Host, l.Span, a.Key)
 	case a.Wrong:
 		c.Judged["lies heard"]++
-	case a.Refused && a.Advertised && !l.Crowded:
+	case a.Refused && a.Advertised && !evicted:
 		c.violate(HonestAdverts, "%s (%v) advertised %016x, and then did not have it", l.Host, l.Span, a.Key)
 	}
 }
@@ -56,6 +57,9 @@ func (c *checker) survivors(l *Life, owed []uint64) {
 	for key := range set(owed) {
 		if !searched[key] { // such as a prefetch plan's piece, whose name only the origins know
 			continue
+		}
+		if len(l.Evicted) > 0 {
+			c.Judged["advertised pieces that met a power loss in a full cache"]++
 		}
 		if c.Judged["advertised pieces that met a power loss"]++; !found[key] {
 			c.violate(HonestAdverts, "%s (%v) advertised %016x, which its power loss took", l.Host, l.Span, key)

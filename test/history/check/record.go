@@ -38,6 +38,7 @@ type Disk struct {
 	Attached Span
 	Sectors  int
 	Limit    int64 // of its overlay, in bytes; 0 is none
+	Greedy   bool  // it asks for more at once than the deadline is promised for
 	Ops      []Op  // a write's number is its index here
 }
 
@@ -89,9 +90,10 @@ type Content struct {
 type Life struct {
 	Span
 	Host    string
-	Lying   bool // it was built to send wrong bytes
-	Tainted bool // its cache was damaged, emptied or replaced just before it started
-	Crowded bool // its cache ended up so full that it may have evicted pieces
+	Lying   bool     // it was built to send wrong bytes
+	Tainted bool     // its cache was damaged, emptied or replaced just before it started
+	Crowded bool     // its cache may have evicted pieces, and it kept no journal that would say which
+	Evicted []uint64 // the pieces of the files that it deleted from a full cache
 	Adverts []uint64
 	Answers []Answer
 

@@ -17,9 +17,11 @@ import (
 // Disk follows one folder through the lives of the processes that journal their changes to it.
 // Its methods must be called while none of them runs.
 type Disk struct {
-	Dir   string
-	Seed  uint64
-	model *crashfs.FS
+	Dir  string
+	Seed uint64
+	// Removing, if set, is shown the folder as it was just before the process removed a path from it.
+	Removing func(disk vfs.FS, path string)
+	model    *crashfs.FS
 }
 
 // Journal is the file that the next process must keep.
@@ -71,6 +73,9 @@ func (d *Disk) replay() error {
 			return os.Remove(d.Journal())
 		} else if err != nil {
 			return err
+		}
+		if d.Removing != nil && (s.Kind == removedAll || s.Kind == crashfs.Remove) {
+			d.Removing(d.model, s.Path)
 		}
 		if err := apply(d.model, files, s); err != nil {
 			return fmt.Errorf("replaying %s %s: %w; is the folder changed other than through vfs.OS?", s.Kind, s.Path, err)
