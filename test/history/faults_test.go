@@ -17,10 +17,12 @@ import (
 // longFault outlasts a read's patience, and a link's.
 const longFault = 75 * time.Second
 
-// fault breaks one machine, calls hold, and mends it.
+// strike breaks one machine, calls hold, and mends it.
+type strike func(m *machine, hold func()) error
+
 type fault struct {
 	kind    string
-	strike  func(m *machine, hold func()) error
+	strike  strike
 	count   int  // of machines struck at once; 0 is 1
 	gentle  bool // the process lives through it
 	network bool // it needs namespaces
@@ -34,9 +36,9 @@ var (
 	either    = []fault{
 		powerLoss, lying,
 		{kind: "kill", strike: restart(rig.Group.Kill)},
-		{kind: "empty disk", strike: tamper(func(m *machine) error { return m.Only().Wipe() })},
+		{kind: "empty disk", strike: tamper(wipe)},
 		damage,
-		{kind: "old disk", strike: rewind},
+		{kind: "old disk", strike: rewind(tamper)},
 		{kind: "pause", strike: pause, gentle: true},
 		{kind: "cut", strike: onLink(rig.Group.Cut), gentle: true, network: true},
 		{kind: "crawl", strike: onLink(func(g rig.Group) error { return g.Slow(2) }), gentle: true, network: true},
@@ -49,7 +51,11 @@ var (
 		{kind: "cut of many", strike: onLink(rig.Group.Cut), count: 4, gentle: true, network: true},
 		{kind: "power loss of many", strike: losePower, count: 5},
 	}, either...)
-	originFaults = append([]fault{{kind: "pause of all", strike: pause, count: 2, gentle: true}}, either...)
+	originFaults = append([]fault{
+		{kind: "pause of all", strike: pause, count: 2, gentle: true},
+		{kind: "lone empty disk", strike: tamperAlone(wipe)},
+		{kind: "lone old disk", strike: rewind(tamperAlone)},
+	}, either...)
 )
 
 // lasting returns long faults of these kinds, for a harsh run.
@@ -109,7 +115,7 @@ func pause(m *machine, hold func()) error {
 	return errors.Join(err, m.Only().Resume())
 }
 
-func onLink(harm func(rig.Group) error) func(*machine, func()) error {
+func onLink(harm func(rig.Group) error) strike {
 	return func(m *machine, hold func()) error {
 		err := harm(m.Only())
 		hold()
@@ -117,7 +123,7 @@ func onLink(harm func(rig.Group) error) func(*machine, func()) error {
 	}
 }
 
-func restart(stop func(rig.Group) error) func(*machine, func()) error {
+func restart(stop func(rig.Group) error) strike {
 	return func(m *machine, hold func()) error {
 		err := m.end(stop, false)
 		hold()
@@ -163,7 +169,7 @@ func (f *farm) awaitColdImage() error {
 }
 
 // tamper changes a cache or a store while its daemon is down.
-func tamper(change func(*machine) error) func(*machine, func()) error {
+func tamper(change func(*machine) error) strike {
 	return func(m *machine, hold func()) error {
 		err := errors.Join(m.end(rig.Group.Kill, false), m.change(change), m.start(check.Life{Tainted: true}))
 		if m.isHost() || err != nil {
@@ -174,6 +180,21 @@ func tamper(change func(*machine) error) func(*machine, func()) error {
 	}
 }
 
+// tamperAlone has an origin come back with a changed store while the other is paused, so that it cannot catch up.
+func tamperAlone(change func(*machine) error) strike {
+	return func(m *machine, _ func()) error {
+		f := m.farm
+		absence := fault{kind: "pause", gentle: true, strike: func(other *machine, hold func()) error {
+			err := errors.Join(other.Only().Pause(), m.launch(check.Life{Tainted: true}))
+			hold()
+			return errors.Join(err, other.Only().Resume())
+		}}
+		return errors.Join(m.end(rig.Group.Kill, false), m.change(change), f.deal(absence, []*machine{m.otherOrigin()}, f.random("absence")), m.recoverStore())
+	}
+}
+
+func wipe(m *machine) error { return m.Only().Wipe() }
+
 func (m *machine) change(change func(*machine) error) error {
 	m.files.Lock()
 	defer m.files.Unlock()
@@ -181,12 +202,14 @@ func (m *machine) change(change func(*machine) error) error {
 }
 
 // rewind copies a cache or a store, lets it go on for a while, and puts the copy back.
-func rewind(m *machine, hold func()) error {
-	old := m.Data + ".old"
-	err := errors.Join(m.end(rig.Group.Kill, false), os.MkdirAll(m.pieces(), 0o700), os.CopyFS(old, os.DirFS(m.pieces())),
-		m.disk.Settle(), m.start(check.Life{}))
-	hold()
-	return errors.Join(err, tamper(func(m *machine) error {
-		return errors.Join(os.RemoveAll(m.pieces()), os.Rename(old, m.pieces()))
-	})(m, func() {}))
+func rewind(tamper func(func(*machine) error) strike) strike {
+	return func(m *machine, hold func()) error {
+		old := m.Data + ".old"
+		err := errors.Join(m.end(rig.Group.Kill, false), os.MkdirAll(m.pieces(), 0o700), os.CopyFS(old, os.DirFS(m.pieces())),
+			m.disk.Settle(), m.start(check.Life{}))
+		hold()
+		return errors.Join(err, tamper(func(m *machine) error {
+			return errors.Join(os.RemoveAll(m.pieces()), os.Rename(old, m.pieces()))
+		})(m, func() {}))
+	}
 }

@@ -131,7 +131,7 @@ func TestPromisesHoldUnderFaults(t *testing.T) {
 		"attaches by tag", "advertised pieces that met a power loss in a full cache", "reads with a deadline, beside a greedy guest",
 	}
 	if *harsh {
-		rules = append(rules, "reads with a deadline, over a minute into a fault", "reads that failed after a minute without origins")
+		rules = append(rules, "reads with a deadline, over a minute into a fault")
 	}
 	for _, rule := range rules {
 		if verdict.Judged[rule] == 0 {

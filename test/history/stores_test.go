@@ -98,8 +98,7 @@ func (m *machine) recoverStore() error {
 		}
 		return err
 	}), m.start(check.Life{}))
-	other := f.origins[1-slices.Index(f.origins, m)]
-	wantBound, wantRemoved := other.listed()
+	wantBound, wantRemoved := m.otherOrigin().listed()
 	for deadline := time.Now().Add(patience()); time.Now().Before(deadline); time.Sleep(100 * time.Millisecond) {
 		bound, removed := m.listed()
 		if containsAll(removed, wantRemoved) && containsAll(append(bound, removed...), wantBound) {
@@ -108,6 +107,8 @@ func (m *machine) recoverStore() error {
 	}
 	return errors.Join(err, m.end(rig.Group.Stop, false), m.searchStore(began), m.start(check.Life{}))
 }
+
+func (m *machine) otherOrigin() *machine { return m.farm.origins[1-slices.Index(m.farm.origins, m)] }
 
 func containsAll(have, want []string) bool {
 	return !slices.ContainsFunc(want, func(name string) bool { return !slices.Contains(have, name) })
