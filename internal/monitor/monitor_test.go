@@ -4,6 +4,8 @@ import (
 	"context"
 	"net/http"
 	"net/http/httptest"
+	"os"
+	"regexp"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -12,6 +14,8 @@ import (
 	"github.com/prometheus/common/model"
 
 	"swarmboot/internal/control"
+	"swarmboot/internal/farm"
+	"swarmboot/internal/watch"
 )
 
 func get(d Daemon, path string) *httptest.ResponseRecorder {
@@ -38,6 +42,27 @@ func TestPrometheusParsesWhatWasMeant(t *testing.T) {
 	reads := families["swarmboot_node_read_seconds"].Metric[0].Histogram
 	if ms := reads.Bucket[2]; reads.GetSampleCount() != 8 || ms.GetUpperBound() != 0.001 || ms.GetCumulativeCount() != 7 {
 		t.Errorf("reads %v", reads)
+	}
+}
+
+type emptyOrigin struct{}
+
+func (emptyOrigin) View(farm.WatchQuery) watch.View { return watch.View{} }
+func (emptyOrigin) Ready() error                    { return nil }
+
+// promtool tests the rules against made-up series, so it cannot tell that a metric has been renamed.
+func TestTheAlertRulesUseMetricsThatExist(t *testing.T) {
+	node := Node(func(context.Context) (control.Status, error) { return control.Status{}, nil })
+	served := get(node, "/metrics").Body.String() + get(Origin(emptyOrigin{}, ""), "/metrics").Body.String()
+	rules, err := os.ReadFile("../../packaging/alerts.yml")
+	used := regexp.MustCompile(`swarmboot_\w+(\{.*?\})?`).FindAllString(string(rules), -1)
+	if err != nil || len(used) == 0 {
+		t.Fatal("no rules: ", err)
+	}
+	for _, series := range used {
+		if !regexp.MustCompile(`(?m)^` + regexp.QuoteMeta(series) + `[ {]`).MatchString(served) {
+			t.Errorf("no daemon serves %s", series)
+		}
 	}
 }
 

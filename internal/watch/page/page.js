@@ -1,64 +1,90 @@
 // Fetches the page again and again, and changes only what differs, so that the selection, focus and scrolling stay.
-"use strict";
 
-const period = 2000, patience = 3000, typingPause = 150; // milliseconds
-const find = document.getElementById("find"), pause = document.getElementById("pause"), stale = document.getElementById("stale");
-const main = document.querySelector("main");
-let timer, request;
+const periodMs = 2000;
+const patienceMs = 3000;
+const typingPauseMs = 150;
 
-function schedule(delay) {
-  clearTimeout(timer);
-  timer = setTimeout(update, delay);
+/**
+ * @template {Element} T
+ * @param {ParentNode} root
+ * @param {string} selector
+ * @param {new () => T} kind
+ */
+function one(root, selector, kind) {
+  const element = root.querySelector(selector);
+  if (element instanceof kind) return element;
+  throw new Error(`the page has no ${selector}`);
 }
 
-async function update() {
-  request?.abort();
-  const own = request = new AbortController();
-  const deadline = setTimeout(() => own.abort(), patience);
+const find = one(document, "#find", HTMLInputElement);
+const pause = one(document, "#pause", HTMLInputElement);
+const stale = one(document, "#stale", HTMLElement);
+const main = one(document, "main", HTMLElement);
+let timer = 0;
+let request = new AbortController();
+
+/** @param {number} delayMs */
+function schedule(delayMs) {
+  clearTimeout(timer);
+  timer = setTimeout(update, delayMs);
+}
+
+export async function update() {
+  request.abort();
+  const own = new AbortController();
+  request = own;
   try {
-    const reply = await fetch(location.href, {signal: own.signal});
+    const reply = await fetch(location.href, { signal: AbortSignal.any([own.signal, AbortSignal.timeout(patienceMs)]) });
     if (!reply.ok) throw new Error(reply.statusText);
     const fresh = new DOMParser().parseFromString(await reply.text(), "text/html");
-    patch(main, fresh.querySelector("main"), inUse());
+    patch(main, one(fresh, "main", HTMLElement), inUse());
     document.title = fresh.title;
     stale.hidden = true;
   } catch {
     if (request === own && stale.hidden) {
-      stale.textContent = `The origin does not answer. These figures are stale: they are from ${main.querySelector("time").textContent}.`;
+      const taken = one(main, "time", HTMLElement).textContent;
+      stale.textContent = `The origin does not answer. These figures are stale: they are from ${taken}.`;
       document.title = "Swarmboot: stale";
       stale.hidden = false;
     }
   }
-  clearTimeout(deadline);
-  if (request === own && !pause.checked) schedule(period);
+  if (request === own && !pause.checked) schedule(periodMs);
 }
 
-// inUse returns the nodes that would lose the focus or the selection if they were moved or rewritten.
+/** Returns the nodes that would lose the focus or the selection if they were moved. */
 function inUse() {
   const selection = getSelection();
-  return selection.isCollapsed ? [document.activeElement] : [document.activeElement, selection.anchorNode, selection.focusNode];
+  const ends = selection && !selection.isCollapsed ? [selection.anchorNode, selection.focusNode] : [];
+  return [document.activeElement, ...ends];
 }
 
-// patch makes a node like a fresh one of the same kind.
+/**
+ * Makes a node like a fresh one of the same kind.
+ * @param {Node} node
+ * @param {Node} fresh
+ * @param {(Node | null)[]} used
+ */
 function patch(node, fresh, used) {
   if (node.isEqualNode(fresh)) return;
-  if (node.nodeType !== Node.ELEMENT_NODE) {
-    if (!used.includes(node)) node.data = fresh.data;
+  if (!(node instanceof Element && fresh instanceof Element)) {
+    node.nodeValue = fresh.nodeValue;
     return;
   }
   for (const name of node.getAttributeNames()) if (!fresh.hasAttribute(name)) node.removeAttribute(name);
-  for (const {name, value} of fresh.attributes) if (node.getAttribute(name) !== value) node.setAttribute(name, value);
+  for (const { name, value } of fresh.attributes) if (node.getAttribute(name) !== value) node.setAttribute(name, value);
 
-  const old = keyed(node), wanted = keyed(fresh);
+  const old = keyed(node);
+  const wanted = keyed(fresh);
   for (const [key, child] of old) if (!wanted.has(key)) child.remove();
   let next = node.firstChild;
   for (const [key, freshChild] of wanted) {
     const child = old.get(key) ?? freshChild;
     if (child !== freshChild) patch(child, freshChild, used);
-    if (child !== next && used.some(part => child.contains(part))) {
-      while (next !== child) { // the others make way, and come back in their turn
+    if (child !== next && used.some((part) => child.contains(part))) {
+      // The others make way, and come back in their turn.
+      while (next && next !== child) {
         next = next.nextSibling;
-        next.previousSibling.remove();
+        next?.previousSibling?.remove();
       }
     }
     if (child === next) next = next.nextSibling;
@@ -66,41 +92,52 @@ function patch(node, fresh, used) {
   }
 }
 
-// keyed names a node's children by their data-key, or else by their kind and their place among that kind.
+/**
+ * Names a node's children by their data-key, or else by their kind and their place among that kind.
+ * @param {Node} parent
+ */
 function keyed(parent) {
-  const children = new Map(), seen = new Map();
+  /** @type {Map<string, ChildNode>} */
+  const children = new Map();
+  /** @type {Map<string, number>} */
+  const seen = new Map();
   for (const child of parent.childNodes) {
-    const kind = `${child.nodeName} ${child.dataset?.key}`, place = seen.get(kind) ?? 0;
+    const kind = `${child.nodeName} ${child instanceof Element ? child.getAttribute("data-key") : ""}`;
+    const place = seen.get(kind) ?? 0;
     seen.set(kind, place + 1);
     children.set(`${place} ${kind}`, child);
   }
   return children;
 }
 
-function show(search) {
-  history.replaceState(null, "", search);
-  find.value = new URLSearchParams(search).get("q") ?? "";
-  update().then(() => document.getElementById("found")?.scrollIntoView({block: "nearest"}));
+/** @param {string} query */
+async function show(query) {
+  history.replaceState(null, "", query);
+  find.value = new URLSearchParams(query).get("q") ?? "";
+  await update();
+  document.getElementById("found")?.scrollIntoView({ block: "nearest" });
 }
 
-const searchFor = text => "?" + new URLSearchParams({q: text});
+/** @param {string} text */
+const searchFor = (text) => `?${new URLSearchParams({ q: text })}`;
 
 find.addEventListener("input", () => {
   history.replaceState(null, "", searchFor(find.value));
-  schedule(typingPause);
+  schedule(typingPauseMs);
 });
-find.form.addEventListener("submit", event => {
+find.form?.addEventListener("submit", (event) => {
   event.preventDefault();
   show(searchFor(find.value));
 });
-pause.addEventListener("change", () => pause.checked ? clearTimeout(timer) : update());
-main.addEventListener("click", event => {
+pause.addEventListener("change", () => (pause.checked ? clearTimeout(timer) : update()));
+main.addEventListener("click", (event) => {
+  if (!(event.target instanceof HTMLElement)) return;
   const link = event.target.closest("a");
   if (event.target.matches(".rack i")) {
     show(searchFor(event.target.title));
   } else if (link && !event.ctrlKey && !event.metaKey && !event.shiftKey) {
     event.preventDefault();
-    show(link.getAttribute("href"));
+    show(link.search || "?");
   }
 });
-schedule(period);
+schedule(periodMs);

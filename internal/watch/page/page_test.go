@@ -117,13 +117,19 @@ func TestAThousandHostsInABrowser(t *testing.T) {
 	page.Eval(`document.querySelector("#slowest h2 a").click()`)
 	awaitCount(page, "#found .vms tbody", 2000)
 	t.Logf("an update of 2,000 listed VMs takes %s ms", timeUpdate(page))
-	page.Eval(`show("?")`)
+	page.Eval(`document.querySelector('#found [href="?"]').click()`)
 	awaitCount(page, "#found", 0)
 	t.Logf("an update takes %s ms", timeUpdate(page))
 }
 
 func timeUpdate(page browsertest.Page) string {
-	page.Eval(`(async () => { window.took = 0; const start = performance.now(); await update(); main.offsetHeight; took = performance.now() - start })()`)
+	page.Eval(`(async () => { 
+		window.took = 0;
+		const {update} = await import("./page.js"), start = performance.now();
+		await update();
+		document.body.offsetHeight;
+		took = performance.now() - start;
+	})()`)
 	page.Await("took > 0")
 	return page.Eval("Math.round(took)")
 }
