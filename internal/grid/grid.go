@@ -98,6 +98,12 @@ func (v View) Rack(addr string) (string, bool) {
 	return v.grid.members[i].Rack, true
 }
 
+// IsDown reports whether the roster lists a host as down or draining.
+func (v View) IsDown(addr string) bool {
+	i, found := find(v.grid.members, addr)
+	return found && v.grid.members[i].Down
+}
+
 // Column returns the live hosts of other rows whose ranges overlap this host's.
 // With Row, they are all the hosts that a route can name.
 func (v View) Column() (addrs []string) {

@@ -118,17 +118,22 @@ func (s *Scheduler) search(f *fetch) *peer {
 // holder returns a host that is said to hold the piece.
 func (s *Scheduler) holder(f *fetch) *peer {
 	for _, p := range s.advertisers(f.ref.Name) {
-		if s.worthAsking(f, p) {
+		if s.worthAsking(f, p) && !s.spared(p.addr) {
 			return p
 		}
 	}
-	if f.lead == "" || f.lead == s.config.Self {
+	if f.lead == "" || f.lead == s.config.Self || s.spared(f.lead) {
 		return nil
 	}
 	if s.peers.byAddr[f.lead] == nil && s.strangers() >= maxStrangers && slices.ContainsFunc(s.peers.origins, s.trusted) {
 		return nil
 	}
 	return s.firstWorthAsking(f, []string{f.lead})
+}
+
+// spared reports whether a host is out of service, and an origin can take its place.
+func (s *Scheduler) spared(addr string) bool {
+	return s.view.IsDown(addr) && slices.ContainsFunc(s.peers.origins, s.trusted)
 }
 
 // origin returns a trusted origin that has not been asked, in the order that every host uses for this

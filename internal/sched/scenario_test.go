@@ -44,7 +44,8 @@ const self = "a0"
 func roster(addrs ...string) *grid.Grid {
 	var members []grid.Member
 	for _, addr := range addrs {
-		members = append(members, grid.Member{Addr: addr, Rack: addr[:1]})
+		addr, down := strings.CutSuffix(addr, ":down")
+		members = append(members, grid.Member{Addr: addr, Rack: addr[:1], Down: down})
 	}
 	return grid.New(members)
 }
