@@ -54,6 +54,12 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "Hosts whose disks or guests are failing: {{ $value }}. `swarmboot farm` says why."
+      - alert: SwarmbootHostsSlow
+        expr: min by (job) (swarmboot_farm_hosts{state="slow"}) > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "Hosts that are slow: {{ $value }}. `swarmboot farm` says why."
 
       # These need the nodes to be scraped too.
       - alert: SwarmbootNodeProblem

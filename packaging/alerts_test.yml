@@ -20,6 +20,7 @@ tests:
       - {series: 'swarmboot_farm_hosts{job="farm",instance="o2",state="missing"}', values: 0x20 20x3 0x40}
       - {series: 'swarmboot_farm_hosts{job="farm",instance="o1",state="drained"}', values: 3x60}
       - {series: 'swarmboot_farm_hosts{job="farm",instance="o1",state="faulty"}', values: 0x60}
+      - {series: 'swarmboot_farm_hosts{job="farm",instance="o1",state="slow"}', values: 0x9 1x2 0x48}
       - {series: 'swarmboot_node_problems{job="hosts",instance="h1"}', values: 0x9 1 0x50}
       - {series: 'swarmboot_node_disk_free_bytes{job="hosts",instance="h1"}', values: 1e9x60}
       - {series: 'swarmboot_node_cache_bytes{job="hosts",instance="h1"}', values: 2e10x60}
@@ -42,6 +43,7 @@ tests:
       - {series: 'swarmboot_farm_oldest_read_seconds{job="farm",instance="o1"}', values: 0x39 20}
       - {series: 'swarmboot_farm_hosts{job="farm",instance="o1",state="missing"}', values: 2x40}
       - {series: 'swarmboot_farm_hosts{job="farm",instance="o1",state="faulty"}', values: 1x40}
+      - {series: 'swarmboot_farm_hosts{job="farm",instance="o1",state="slow"}', values: 1x40}
       - {series: 'swarmboot_node_problems{job="hosts",instance="h1"}', values: 1x40}
       - {series: 'swarmboot_node_disk_free_bytes{job="hosts",instance="h1"}', values: 1e9x40}
       - {series: 'swarmboot_node_cache_bytes{job="hosts",instance="h1"}', values: 1e9x40}
@@ -59,6 +61,7 @@ tests:
           - {labels: '{alertname="SwarmbootSlowReads"}', value: 1}
           - {labels: '{alertname="SwarmbootHostsMissing"}', value: 1}
           - {labels: '{alertname="SwarmbootHostsFaulty"}', value: 1}
+          - {labels: '{alertname="SwarmbootHostsSlow"}', value: 1}
           - {labels: '{alertname="SwarmbootNodeProblem",instance="h1"}', value: 1}
           - {labels: '{alertname="SwarmbootNodeDiskLow",instance="h1"}', value: 1}
           - {labels: '{alertname="SwarmbootDiskRefused",instance="h1"}', value: 1}

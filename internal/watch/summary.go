@@ -37,14 +37,17 @@ func (w *Watcher) View(query farm.WatchQuery) View {
 	})
 	v.Images = sumImages(listings, vms, warmth)
 	v.setOrigins(append([]Origin{v.Origin(w.source.Addr())}, w.source.Others()...))
+	var stranded []VM // listed last, so that a dead rack buries nothing
 	for _, vm := range vms {
 		if vm.inProgress() {
 			if v.Counts.Booting++; len(v.Booting) < maxListed {
 				v.Booting = append(v.Booting, *vm)
 			}
 		}
-		if !vm.Ended && (vm.Failed() || vm.stuck() || vm.stranded()) {
+		if !vm.Ended && (vm.Failed() || vm.stuck()) {
 			v.Failing = append(v.Failing, *vm)
+		} else if vm.stranded() {
+			stranded = append(stranded, *vm)
 		}
 		if vm.Name == query.VM {
 			v.Named = append(v.Named, *vm)
@@ -53,6 +56,7 @@ func (w *Watcher) View(query farm.WatchQuery) View {
 			v.Found = append(v.Found, *vm)
 		}
 	}
+	v.Failing = append(v.Failing, stranded...)
 	slices.SortStableFunc(v.Named, func(a, b VM) int { return b.Attached.Compare(a.Attached) })
 	v.Named = v.Named[:min(len(v.Named), maxListed)]
 	return v

@@ -94,6 +94,7 @@ func TestAThousandHostsInABrowser(t *testing.T) {
 		"#troubled tbody": 26, "#failing tbody": 15, "#origins tbody": 2, "#images .tag": 2, "#booting tbody": 10} {
 		awaitCount(page, selector, want)
 	}
+	page.Await(`document.querySelector("#failing tbody").innerText.includes("no space left")`)
 	images := page.Eval(`[...document.querySelectorAll("#images tbody")].map(row => row.innerText.replace(/\s+/g, " ")).join("|")`)
 	for _, want := range []string{"rc-43 1 minute ago origin1:7400 490 of 980 hosts, 490 under way 0 0 0", "|rc-42 nightly 1 hour ago origin1:7400, origin2:7400 980 of 980 hosts 2000 654 1332 "} {
 		if !strings.Contains(images, want) {
