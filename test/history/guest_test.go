@@ -41,10 +41,10 @@ type guest struct {
 	written []check.Op
 	disk    check.Disk
 
-	vm           string
-	uri, keptURI string
-	kept         bool
-	connections  int // at once
+	vm              string
+	uri, keptURI    string
+	kept, committed bool // which disk the requests go to
+	connections     int  // at once
 }
 
 // line is one of a guest's connections.
@@ -168,8 +168,33 @@ func (g *guest) keepAndResume() {
 		_ = g.round(client, []check.Op{{Kind: check.Write, First: g.hot, Count: 1}}) && g.readBack(client)
 		client.close()
 	}
+	if g.random.IntN(4) == 0 {
+		g.commitAndCompare()
+	}
 	g.settle("attach", g.disk.Image, "--vm", g.vm, "--resume")
 	g.kept = false
+}
+
+// commitAndCompare makes an image of the kept disk, and reads that as if it were the disk.
+func (g *guest) commitAndCompare() {
+	f, name := g.host.farm, fmt.Sprint("of-", g.disk.VM, "-", len(g.disk.Ops))
+	defer f.command(check.Command{Verb: "rm", Name: name}, nil, f.toOrigins("--origins", name)...)
+	if _, exit := f.command(check.Command{Verb: "commit", Name: name}, nil, f.toOrigins("--to", g.vm, "--name", name, "--data", g.host.Data)...); exit != 0 {
+		return
+	}
+	defer g.settle("detach", name, "--force")
+	out, exit := f.command(check.Command{Verb: "attach", Name: name, Host: g.host.Name}, nil, name, "--vm", name, "--data", g.host.Data)
+	if exit != 0 {
+		if exit != exitRetry {
+			f.t.Errorf("%s was committed, and could not be attached at %v", name, f.now())
+		}
+		return
+	}
+	client := g.connect(out.URI)
+	defer client.close()
+	g.committed = true
+	_ = client != nil && g.readBack(client) && g.round(client, g.randomReads(g.readers))
+	g.committed = false
 }
 
 // settle repeats a command that needs the disk to be unused, and returns its output. A node that missed
@@ -212,21 +237,27 @@ func (g *guest) connect(uri string) (all lines) {
 	return all
 }
 
-func (g *guest) plan() []check.Op {
-	ops := make([]check.Op, g.readers+2)
+func (g *guest) randomReads(count int) []check.Op {
+	ops := make([]check.Op, count)
 	for i := range ops {
 		op := check.Op{Count: 1 + g.random.IntN(1<<g.random.IntN(9))}
 		if op.First = g.random.IntN(g.disk.Sectors - op.Count); g.random.IntN(4) == 0 {
 			op.First = g.hot + g.random.IntN(hotSectors)
 		}
-		if i < 2 {
-			op.Kind = []check.OpKind{check.Read, check.Write, check.Write, check.Write, check.Write, check.Write, check.Zero, check.Flush}[g.random.IntN(8)]
-			op.FUA = op.Kind == check.Write && g.random.IntN(5) == 0
-		}
+		ops[i] = op
+	}
+	return ops
+}
+
+func (g *guest) plan() []check.Op {
+	ops := g.randomReads(g.readers + 2)
+	for i := range 2 {
+		op := &ops[i]
+		op.Kind = []check.OpKind{check.Read, check.Write, check.Write, check.Write, check.Write, check.Write, check.Zero, check.Flush}[g.random.IntN(8)]
+		op.FUA = op.Kind == check.Write && g.random.IntN(5) == 0
 		if op.Kind == check.Write || op.Kind == check.Zero {
 			g.written = append(g.written, check.Op{First: op.First, Count: op.Count})
 		}
-		ops[i] = op
 	}
 	return ops
 }
@@ -239,7 +270,7 @@ func (g *guest) round(client lines, ops []check.Op) bool {
 	var all sync.WaitGroup
 	for i := range ops {
 		op := &g.disk.Ops[first+i]
-		op.Kept, op.Connection = g.kept, g.random.IntN(len(client))
+		op.Kept, op.Committed, op.Connection = g.kept, g.committed, g.random.IntN(len(client))
 		all.Go(func() { g.send(client[op.Connection], first+i) })
 	}
 	all.Wait()

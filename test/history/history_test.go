@@ -125,7 +125,7 @@ func TestPromisesHoldUnderFaults(t *testing.T) {
 	rules := []string{
 		"reads", "reads with a deadline, during a fault", "flushed writes that met a power loss", "requests cut off by a restart",
 		"FUA writes that met a power loss", "writes flushed on another connection that met a power loss",
-		"reads of kept disks", "writes to kept disks", "writes refused at a limit",
+		"reads of kept disks", "reads of committed disks", "writes to kept disks", "writes refused at a limit",
 		"advertised pieces that met a power loss", "pieces served", "requests for guests' writes",
 		"publishes confirmed", "publishes refused", "attaches of existing images", "attaches of removed images", "images sought in a store",
 		"attaches by tag", "advertised pieces that met a power loss in a full cache", "reads with a deadline, beside a greedy guest",

@@ -195,7 +195,7 @@ func (f *farm) keepTagging(ctx context.Context) {
 }
 
 func (f *farm) collect() (exit int) {
-	out, exit := f.command(check.Command{Verb: "gc", KeepLast: keepLast}, nil, f.toOrigins("--origins", "--keep-last", strconv.Itoa(keepLast))...)
+	out, exit := f.command(check.Command{Verb: "gc", KeepLast: keepLast}, nil, f.toOrigins("--origins", "--prefix", "rc", "--keep-last", strconv.Itoa(keepLast))...)
 	f.noteRemoved(out.Removed...)
 	return exit
 }

@@ -58,8 +58,8 @@ func TestRules(t *testing.T) {
 		r.Disks = []*Disk{{Image: "a", Attached: attached, Ops: []Op{{Span: at(9, 69), Error: "EIO"}}}}
 		return r
 	}
-	attachWhileCut := func(cut Span) Record {
-		r := after(removed, Command{Verb: "attach", Name: "a", Host: "h0", Digest: "d", Span: at(20, 21)})
+	attachWhileCut := func(cut Span, unsure bool) Record {
+		r := after(removed, Command{Verb: "attach", Name: "a", Host: "h0", Digest: "d", Unsure: unsure, Span: at(20, 21)})
 		r.Faults = down(cut, "h0")
 		return r
 	}
@@ -143,9 +143,11 @@ func TestRules(t *testing.T) {
 		{"a name with new bytes", FixedNames, after(Command{Verb: "publish", Name: "a", Digest: "d", Span: at(5, 6)})},
 		{"a removed image not found", "", after(removed, attach(1, ""))},
 		{"a removed image attached", FixedNames, after(removed, attach(0, "d"))},
-		{"a removal that a host missed", "", attachWhileCut(at(3, 21))},
-		{"a removal that a host forgot", FixedNames, attachWhileCut(at(19, 21))},
+		{"a removal that a host missed", "", attachWhileCut(at(3, 21), true)},
+		{"the same with no warning", FixedNames, attachWhileCut(at(3, 21), false)},
+		{"a removal that a host forgot", FixedNames, attachWhileCut(at(19, 21), true)},
 		{"a removed name published", FixedNames, after(removed, Command{Verb: "publish", Name: "a", Digest: "d", Content: "c", Span: at(5, 6)})},
+		{"a commit that fails in a sound farm", KeptImages, after(Command{Verb: "commit", Exit: 75})},
 		{"an old image collected", "", after(next, gc, attach(1, ""))},
 		{"the newest image collected", KeptImages, after(gc, attach(1, ""))},
 		{"an image collected while in use", KeptImages, Record{Commands: []Command{published, next, gc},

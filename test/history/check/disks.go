@@ -31,7 +31,9 @@ func (c *checker) contents(d *Disk) {
 	}
 	for i := range d.Ops {
 		if read := &d.Ops[i]; read.Kind == Read && read.Error == "" {
-			if c.Judged["reads"]++; read.Kept {
+			if c.Judged["reads"]++; read.Committed {
+				c.Judged["reads of committed disks"]++
+			} else if read.Kept {
 				c.Judged["reads of kept disks"]++
 			}
 			c.read(d, read, bySector)

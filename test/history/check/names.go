@@ -44,6 +44,8 @@ func (c *checker) names() {
 			c.attach(n, cmd)
 		case cmd.Verb == "gc" && cmd.Exit == exitDone:
 			c.spared(cmd)
+		case cmd.Verb == "commit" && cmd.Exit != exitDone && (cmd.Exit != exitRetry || len(c.faultsIn(Span{cmd.Start - hearingTime, cmd.End})) == 0):
+			c.violate(KeptImages, "commit of %s at %v failed: %s; faults: %v", cmd.Name, cmd.Span, cmd.Error, c.faultsIn(cmd.Span))
 		case cmd.Verb == "verify" && cmd.Exit != exitDone:
 			c.violate(KeptImages, "%s at %v failed: %s", cmd.Verb, cmd.Span, cmd.Error)
 		}
@@ -115,7 +117,7 @@ func (c *checker) attach(n *name, cmd Command) {
 	if cmd.Exit == exitDone {
 		c.bound(n, cmd.Name, cmd.Digest, "attach", cmd.Span)
 	}
-	if n.removed < cmd.Start && (!c.fromMemory(cmd.Host, cmd.Span) || c.inTouch(cmd.Host, Span{n.removed, cmd.Start})) {
+	if n.removed < cmd.Start && (!cmd.Unsure || !c.fromMemory(cmd.Host, cmd.Span) || c.inTouch(cmd.Host, Span{n.removed, cmd.Start})) {
 		if c.Judged["attaches of removed images"]++; cmd.Exit == exitDone {
 			c.violate(FixedNames, "attach on %s at %v found the removed name %s; faults: %v", cmd.Host, cmd.Span, cmd.Name, faults)
 		}

@@ -63,6 +63,7 @@ type Op struct {
 	First, Count int
 	FUA          bool          // a write that must be durable once acknowledged
 	Kept         bool          // it was sent to the disk while that was kept
+	Committed    bool          // it was a read of an image made from the kept disk
 	Connection   int           // which of the guest's connections took it
 	Full         bool          // the error was ENOSPC
 	Error        string        // "" if it was acknowledged
@@ -111,7 +112,7 @@ type Answer struct {
 	Private    bool // the bytes hold a guest's write
 }
 
-// Command is one run of publish, tag, attach, detach, rm, gc or verify.
+// Command is one run of publish, commit, tag, attach, detach, rm, gc or verify.
 type Command struct {
 	Span
 	Verb, Name string
@@ -125,7 +126,7 @@ type Command struct {
 	Tag        string   // the one that tag points at Name, or that attach is given
 	Copies     int      // tag: the origins that took it
 	Got        string   // attach: the image's name
-	Unsure     bool     // attach: it said that the tag may have moved
+	Unsure     bool     // attach: it warned that an origin may know better
 }
 
 // The exit codes that the docs give.
