@@ -97,14 +97,15 @@ func start(ctx context.Context, machines rig.Group) error {
 	if err := machines.Start(); err != nil {
 		return err
 	}
-	return machines.Each(func(m *rig.Machine) error {
+	err := machines.Each(func(m *rig.Machine) error {
 		for retry.Sleep(ctx, 20*time.Millisecond) {
 			if _, err := os.Stat(readyFile(m)); err == nil || m.PID() == 0 {
-				return m.Only().Crashes()
+				return nil
 			}
 		}
 		return fmt.Errorf("it never became ready: %w", ctx.Err())
 	})
+	return errors.Join(machines.Crashes(), err)
 }
 
 // drawPeers links every host to the origins, and at random to about that many hosts.
