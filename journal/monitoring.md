@@ -39,14 +39,39 @@ Bytes by image are an attribution. A piece can belong to several images, and a h
 bytes are shared among its VMs that were busy in that second. Warming and relaying on idle hosts belong to no image:
 in the pictured storm, 722 of the peers' 793 MB were attributed.
 
-## The page has no script
+## The page: rendered by the origin, patched by a script
 
-It is one `html/template` with inline SVG and a `refresh` tag, which keeps the project in one language and leaves escaping to
-the template. At 1,000 hosts it takes 11 to 13 ms to render. Each host is a 10-pixel mark whose shape, as well as colour, gives
-its state; 50 racks of 20 take 300 pixels of height, and the lists are cut to ten rows. That size was looked at with made-up reports
-(`go test ./internal/watch/page -save FILE`). The picture in the docs is of real processes:
+The first page had no script: one `html/template` with inline SVG, and a `refresh` tag. That kept the project in one language, and was a
+mistake. A reload of a restarting origin left the browser's error page, which never reloads. A reload of a frozen origin never
+ended, so a healthy page stayed for ever. Every reload also dropped the selection and the focus, so there could be no search box.
 
-    swarmboot lab storm --hosts 40 --rack-size 10 --image gen:1GiB --scale 0.05 --think-scale 20 --spread 30s \
-        --fault 4s:pause:host13,28s:resume:host13
+| Option | For | Against |
+|---|---|---|
+| `refresh` (de13a33) | No script | The faults above. A page cannot say that it is stale unless something in it runs |
+| JSON, rendered in the browser (not built) | Less to send | A second set of formatters, and escaping becomes the script's job |
+| A library that morphs the DOM (not built) | Less code of our own | With no build step it must be copied into the tree, or fetched by browsers on closed networks |
+| Fetch the same HTML, and patch what differs (chosen, 75dbfc7) | One renderer, which escapes everything | 50 lines of patching |
 
-While it ran, the page's slowest boot was 6.5 s. The guests' own clocks gave 6.56 s for the healthy hosts.
+With 1,000 made-up hosts the origin renders in 4.6 ms. A whole update in Chromium, from the fetch to the layout, takes 14 ms, and 120 to 155 ms
+with 2,000 VMs listed. So there is no paging and no virtual list: long lists scroll, and only a search stops at 50 rows until asked.
+The script has JSDoc types, which `tsc` checks, so the file that is checked is the file that is served.
+
+At first the script left selected text alone, to keep the selection. A figure that someone had double-clicked then froze on a page that looked
+live. Now a selection lasts only while its text is still true.
+
+Each host is a 10-pixel mark whose shape, as well as colour, gives its state. Lists put missing hosts and their VMs last, since in the
+screenshots one dead rack pushed the only VM with I/O errors out of sight (`go test ./internal/watch/page -shots DIR`). The picture in the docs is of real processes:
+
+    swarmboot lab storm --hosts 40 --rack-size 10 --image gen:1GiB --scale 0.05 --think-scale 60 --spread 30s \
+        --fault 14s:pause:host13,45s:resume:host13,16s:pause:host27,23s:resume:host27
+
+| In that storm | The page | The guests' own clocks |
+|---|---|---|
+| Slowest boot on a healthy host | 10.8 s | 10.80 s |
+| The stall on the host that was paused for 7 s | 6.7 s | 6.99 s |
+| Reads over 2 s | 0 | 1 |
+| Guests whose `attach` met the other paused host | Not among the slowest | Up to 34 s, 24 of them in `attach` |
+
+The last two rows are known misses. A stopped process cannot tell when a request reached its socket.
+
+[honest-figures.md](honest-figures.md) has the decisions about what the figures mean.
