@@ -3,7 +3,7 @@
 ## The problem
 
 The README compared Swarmboot with a libtorrent swarm, but the rival and its harness lived in an outside referee, so no reader could
-repeat the comparison. The figures had also gone stale without anybody here being able to see why: the README gave the rival 146 s
+repeat the comparison. The figures had also gone stale: the README gave the rival 146 s
 for a new release, while the referee's current rival, which carries its profile over to the new image, took 21 to 22 s at the same size.
 
 ## Where the driver lives
@@ -40,8 +40,9 @@ median and range in seconds.
 | `blind` | 19.2 (18.9–19.8) | 19.2 (19.2–20.6) | 1,441 | 1,455 |
 
 Medians agree within 1%. In one run each, Swarmboot's `warm` took 4.14 s after a publish of 4.69 s in the referee, and 4.11 s after
-4.74 s in the lab; the local disk took 4.00 and 4.01 s. Swarmboot's `same` took 6.1 s in the referee and 7.6 s in the lab with the same 338 MB, also
-in one run each and minutes apart. The harnesses were not compared at 40 hosts, nor in `paused`, where they freeze different hosts.
+4.74 s in the lab; the local disk took 4.00 and 4.01 s. Swarmboot's `same` first took 6.1 s in the referee and 7.6 s in the lab, minutes apart.
+That was the machine's load: three alternating pairs gave 5.9 s (5.5–6.3) and 6.0 s (5.3–6.3), with 338 MB in every run.
+The harnesses were not compared at 40 hosts, nor in `paused`, where they freeze different hosts.
 
 ## A linter that checked nothing
 
