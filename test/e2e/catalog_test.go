@@ -15,6 +15,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/prometheus/procfs"
+
 	"swarmboot/internal/farm"
 	"swarmboot/internal/lab/rig"
 	"swarmboot/internal/lab/rigtest"
@@ -152,11 +154,11 @@ func TestKeepLastTrustsNoClockAndNoEmptyPrefix(t *testing.T) {
 		check(t, errors.Join(err, os.Remove(path), st.Restore(record), st.Close(), os.RemoveAll(filepath.Join(origin.Data, "catalog.json"))))
 	}
 	o.up().publish("second", smallImage+"2")
-	o.fails("gc --keep-last 1 --prefix=", 2, "--prefix is empty")
 	o.run("gc --keep-last 1")
 	if names := o.names(); names != "second" {
 		t.Errorf("gc left %q", names)
 	}
+	o.fails("gc --keep-last 1 --prefix=", 2, "--prefix is empty")
 }
 
 func TestANameWithTwoMeaningsIsRefusedWhileAnOriginPauses(t *testing.T) {
@@ -181,7 +183,11 @@ func TestOnlyAnOperatorsWordChangesTheOrigins(t *testing.T) {
 	o.fails("images --origins "+first+","+mistyped, 75, mistyped)
 	o.run("publish old.raw --name a")
 	o.run("gc")
+}
 
+func TestAPublishToAnOldListDoesNotUndoForget(t *testing.T) {
+	o, _, _ := withVM(t, 1)
+	first := o.Origins[0].Addr
 	check(t, o.Origins[1:].Kill())
 	o.run("forget "+o.Origins[1].Addr, "forgot origin")
 	o.fails("publish old.raw --name b", 75, o.Origins[1].Addr)
@@ -262,11 +268,39 @@ func TestFullOriginsStillBootAndCollect(t *testing.T) {
 	}
 	settle()
 	o.fillOrigins()
-	expect(t, dial(t, o.run("attach rc3 --vm vm")), 0, data)
+	if uri, err := o.try("attach rc3 --vm vm"); err != nil {
+		t.Error(err)
+	} else {
+		expect(t, dial(t, uri), 0, data)
+	}
 	for origin, report := range runJSON[farm.Collected](o, "gc --keep-last 1").Origins {
 		if report.Freed < 20*mib {
 			t.Errorf("%s: %+v", origin, report)
 		}
+	}
+}
+
+func TestRemovedNamesCostAnIdleOriginNothing(t *testing.T) {
+	t.Parallel()
+	const names, form = 5000, "nightly-%06d"
+	o := newOperator(t, 1)
+	for _, origin := range o.Origins {
+		origin.Flags = []string{"--peers", o.Origins.Addrs()}
+		check(t, os.MkdirAll(filepath.Join(origin.Data, "removed"), 0o700))
+		for i := range names {
+			check(t, os.WriteFile(filepath.Join(origin.Data, "removed", fmt.Sprintf(form, i)), nil, 0o600))
+		}
+	}
+	o.up().publish("rc", smallImage+"1")
+	settle()
+	process, err := procfs.NewProc(o.Origins[0].PID())
+	check(t, err)
+	before, err := process.IO()
+	check(t, err)
+	settle()
+	after, err := process.IO()
+	if written := after.WChar - before.WChar; err != nil || written > names*uint64(len(form)) {
+		t.Errorf("an idle origin sent and wrote %d bytes, enough for all the names (%v)", written, err)
 	}
 }
 
