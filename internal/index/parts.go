@@ -2,7 +2,10 @@ package index
 
 import (
 	"context"
+	"errors"
 	"fmt"
+
+	"golang.org/x/sync/errgroup"
 
 	"swarmboot/internal/piece"
 )
@@ -23,26 +26,45 @@ type Part struct {
 	Leaf bool      `json:"leaf,omitempty"`
 }
 
+// pagesAtOnce is how many pages Unchanged waits for together.
+const pagesAtOnce = 32
+
 // Unchanged returns, in order, the largest parts for which changed is false. It fetches only the leaves that have changed.
 func (x *Index) Unchanged(ctx context.Context, changed func(Range) (bool, error)) (parts []Part, err error) {
+	ctx, fail := context.WithCancelCause(ctx)
+	defer fail(nil)
 	load := func(parent *page, i int) (*page, error) {
-		return x.load(ctx, piece.Need{Urgency: piece.Soon}, parent, i, false)
+		p, err := x.load(ctx, piece.Need{Urgency: piece.Soon}, parent, i, false)
+		if err != nil {
+			fail(err) // the other pages need not wait out their own patience
+		}
+		return p, err
 	}
 	var search func(p *page, base int64) error
 	search = func(p *page, base int64) error {
+		kept, below := make([]bool, len(p.rows)), make([]*page, len(p.rows))
+		var loads errgroup.Group
+		loads.SetLimit(pagesAtOnce)
 		for i, r := range p.rows {
-			at := Range{base + r.start, r.length}
-			switch isChanged, err := changed(at); {
-			case err != nil:
-				return err
-			case !isChanged && p.level <= 1:
-				parts = append(parts, Part{at, r.ref, p.level == 1})
-			case p.level > 0:
-				below, err := child(p, i, load)
-				if err == nil {
-					err = search(below, at.Offset)
-				}
-				if err != nil {
+			isChanged, err := changed(Range{base + r.start, r.length})
+			if err != nil {
+				return errors.Join(err, loads.Wait())
+			}
+			if kept[i] = !isChanged && p.level <= 1; !kept[i] && p.level > 0 {
+				loads.Go(func() (err error) {
+					below[i], err = child(p, i, load)
+					return err
+				})
+			}
+		}
+		if err := loads.Wait(); err != nil {
+			return err
+		}
+		for i, r := range p.rows {
+			if kept[i] {
+				parts = append(parts, Part{Range{base + r.start, r.length}, r.ref, p.level == 1})
+			} else if below[i] != nil {
+				if err := search(below[i], base+r.start); err != nil {
 					return err
 				}
 			}
