@@ -22,6 +22,7 @@ const (
 	PathWho     = "/who"     // a host's address or ID -> []KnownHost
 	PathMeet    = "/meet"    // nothing: fails if a change would
 	PathBind    = "/bind"    // store.Record -> the store.Record as bound
+	PathShelve  = "/shelve"  // a bound image's catalog.Ref, not in an Order: the origin records that it holds the image
 	PathTag     = "/tag"     // catalog.Tagging -> catalog.Tagged
 	PathRemove  = "/remove"  // []string of names -> []catalog.Listing
 	PathRetire  = "/retire"  // catalog.Retention -> catalog.Retired

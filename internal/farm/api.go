@@ -75,7 +75,7 @@ type Hello struct {
 type Welcome struct {
 	Version  uint64   `json:"version"`            // of the host's last statement that the origin had
 	Removed  []string `json:"removed,omitempty"`  // among Hello.Knows
-	Origins  int      `json:"origins"`            // members
+	Origins  int      `json:"origins"`            // members, or 0 if it is not sure
 	Removals int      `json:"removals,omitempty"` // see catalog.Statement
 	Clash    bool     `json:"clash,omitempty"`    // another host is checked in with this address
 }

@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"swarmboot/internal/catalog"
 	"swarmboot/internal/retry"
 	"swarmboot/internal/store"
 )
@@ -77,7 +78,7 @@ func (u *Upload) Finish(ctx context.Context, r store.Record) (bound store.Record
 	}
 }
 
-// bind goes to one origin at a time, since the origins decide one change at a time.
+// bind goes to one origin at a time, since the origins decide one change at a time. Then all check and record the image at once.
 func (u *Upload) bind(ctx context.Context, r store.Record) (store.Record, error) {
 	for _, origin := range u.quorum.origins {
 		var err error
@@ -85,5 +86,6 @@ func (u *Upload) bind(ctx context.Context, r store.Record) (store.Record, error)
 			return store.Record{}, err
 		}
 	}
-	return r, nil
+	_, err := each[struct{}](ctx, u.client, PathShelve, catalog.Ref{Name: r.Name, Digest: r.Digest.String()})
+	return r, err
 }

@@ -57,7 +57,10 @@ func (o *Origin) checkIn(w http.ResponseWriter, r *http.Request) error {
 
 // welcome enters a host in the catalogue, and returns the first line for it.
 func (o *Origin) welcome(v *visit, clash bool) []byte {
-	welcome := farm.Welcome{Version: o.catalog.Host(v.Caller.ID).Version, Origins: o.catalog.Origins(), Removals: o.catalog.Removals(), Clash: clash}
+	welcome := farm.Welcome{Version: o.catalog.Host(v.Caller.ID).Version, Removals: o.catalog.Removals(), Clash: clash}
+	if len(o.catalog.Unmet()) == 0 { // until then it may count itself twice
+		welcome.Origins = o.catalog.Origins()
+	}
 	o.catalog.Hear(v.Caller)
 	o.catalog.Succeed(v.Formerly)
 	for _, name := range v.Knows {

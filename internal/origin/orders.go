@@ -1,6 +1,7 @@
 package origin
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"math/rand/v2"
@@ -72,8 +73,16 @@ func (o *Origin) bind(ctx context.Context, q catalog.Quorum, record store.Record
 		}
 	}
 	record.Published = time.Now().UTC()
-	if record, err = o.catalog.Bind(ctx, q, record); err != nil {
-		return record, err
+	return o.catalog.Bind(ctx, q, record)
+}
+
+// offerImage ends a publish, once the name is bound.
+func (o *Origin) offerImage(_ *http.Request, ref catalog.Ref) (none struct{}, _ error) {
+	record, err := o.catalog.Image(ref.Name)
+	if errors.Is(err, store.ErrNotFound) {
+		return none, retry.Later(err) // it has lost its disk since
+	} else if err = cmp.Or(err, ref.Check(record)); err != nil {
+		return none, err
 	}
 	if o.enter() { // the plan is compiled while the store checks that it has every piece
 		go func() {
@@ -82,12 +91,12 @@ func (o *Origin) bind(ctx context.Context, q catalog.Quorum, record store.Record
 		}()
 	}
 	if err := o.shelve(record); errors.Is(err, store.ErrIncomplete) {
-		return record, retry.Later(err) // a piece that the upload relied on has since been found damaged
+		return none, retry.Later(err) // a piece that the upload relied on has since been found damaged
 	} else if err != nil {
-		return record, err
+		return none, err
 	}
 	o.log.Info("published", "image", record.Name, "digest", record.Digest)
-	return record, nil
+	return none, nil
 }
 
 // shelve records that the store holds an image whole, and offers it to the hosts.

@@ -39,6 +39,7 @@ func (o *Origin) routes() http.Handler {
 	route(farm.PathWho, answer(o.who), keys.Publisher)
 	route(farm.PathMeet, obey(o.meet), keys.Publisher)
 	route(farm.PathBind, obey(o.bind), keys.Publisher)
+	route(farm.PathShelve, answer(o.offerImage), keys.Publisher)
 	route(farm.PathTag, obey(o.tag), keys.Publisher)
 	route(farm.PathRemove, obey(o.remove), keys.Publisher)
 	route(farm.PathRetire, obey(o.retire), keys.Publisher)
