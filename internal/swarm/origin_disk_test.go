@@ -14,6 +14,57 @@ import (
 	"swarmboot/internal/wire"
 )
 
+// call links to the first origin.
+func (f *farm) call(receive func(*wire.Message)) *link.Caller {
+	caller := link.NewCaller()
+	var running sync.WaitGroup
+	f.t.Cleanup(running.Wait)
+	running.Go(func() {
+		_ = caller.Run(f.t.Context(), "self", f.origins[0], f.ring, must(f.ring.Client(keys.Node, keys.Origin)), receive)
+	})
+	return caller
+}
+
+func (f *farm) await(what string, event <-chan struct{}) {
+	select {
+	case <-event:
+	case <-time.After(30 * time.Second):
+		f.t.Fatal("never came:", what)
+	}
+}
+
+// The caller takes nothing until it has asked for far more than a socket holds. Each complaint shows that the origin still listens.
+func TestAFullSocketStopsNoRequestAndLosesNoByte(t *testing.T) {
+	f := newFarm(t)
+	heard, allAsked, pieces := make(chan struct{}, 1), make(chan struct{}), make(chan struct{}, len(f.refs))
+	f.originOf(seed.Config{
+		Log:     quiet,
+		TryRead: func(name piece.Name, _ []byte) ([]byte, bool) { return f.pieces[name], true },
+		Read: func(name piece.Name) ([]byte, error) {
+			heard <- struct{}{}
+			return f.honest(name)
+		},
+	})
+	caller := f.call(func(m *wire.Message) {
+		if m.Kind == wire.Piece && piece.Sum(m.Data) == m.Name {
+			select {
+			case <-allAsked:
+				pieces <- struct{}{}
+			case <-t.Context().Done():
+			}
+		}
+	})
+	for _, ref := range f.refs {
+		caller.Send(&wire.Message{Kind: wire.Ask, Name: ref.Name})
+		caller.Send(&wire.Message{Kind: wire.Complain, Name: ref.Name})
+		f.await("a look at the piece", heard)
+	}
+	close(allAsked)
+	for range f.refs {
+		f.await("a piece", pieces)
+	}
+}
+
 // The disk answers nothing until it has all the reads at once, and the ping behind them has been answered.
 func TestALinkReadsTheDiskInParallelAndStillAnswersPings(t *testing.T) {
 	f := newFarm(t)
@@ -29,34 +80,22 @@ func TestALinkReadsTheDiskInParallelAndStillAnswersPings(t *testing.T) {
 		}
 		return f.honest(name)
 	})
-	caller := link.NewCaller()
-	var running sync.WaitGroup
-	t.Cleanup(running.Wait)
-	running.Go(func() {
-		_ = caller.Run(t.Context(), "self", f.origins[0], f.ring, must(f.ring.Client(keys.Node, keys.Origin)), func(m *wire.Message) {
-			switch m.Kind {
-			case wire.Pong:
-				close(ponged)
-			case wire.Piece:
-				pieces <- struct{}{}
-			default:
-			}
-		})
-	})
-	await := func(what string, event <-chan struct{}) {
-		select {
-		case <-event:
-		case <-time.After(30 * time.Second):
-			t.Fatal("never came:", what)
+	caller := f.call(func(m *wire.Message) {
+		switch m.Kind {
+		case wire.Pong:
+			close(ponged)
+		case wire.Piece:
+			pieces <- struct{}{}
+		default:
 		}
-	}
+	})
 	for _, ref := range f.refs[:upload.MaxParked] {
 		caller.Send(&wire.Message{Kind: wire.Ask, Name: ref.Name})
 	}
-	await("all the reads at once", allReading)
+	f.await("all the reads at once", allReading)
 	caller.Send(&wire.Message{Kind: wire.Ping})
 	for range upload.MaxParked {
-		await("a piece", pieces)
+		f.await("a piece", pieces)
 	}
 }
 

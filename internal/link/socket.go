@@ -1,0 +1,139 @@
+package link
+
+import (
+	"io"
+	"net"
+	"os"
+	"sync"
+	"syscall"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+// unsentLimit keeps the kernel's queue short: what is in there cannot be overtaken.
+const unsentLimit = 128 << 10
+
+// socket is what a link's TLS runs on. It can gather writes, because crypto/tls makes one for every 16 KiB.
+//
+// Its system calls never block, so it does not announce them to Go's scheduler. Each announcement
+// in an idle process wakes the runtime's monitor thread, which costs more than the call.
+type socket struct {
+	net.Conn
+	raw syscall.RawConn
+	// onDry, if set, runs on the reading goroutine before it waits for input.
+	onDry func()
+
+	mu    sync.Mutex
+	batch *[]byte // nil unless gathering; set until all of it is sent
+	sent  int     // of the batch
+}
+
+var batches = sync.Pool{New: func() any { return new([]byte) }}
+
+func newSocket(conn net.Conn) *socket {
+	raw, _ := conn.(syscall.Conn).SyscallConn() // fails only for a nil connection
+	return &socket{Conn: conn, raw: raw}
+}
+
+// transfer makes a read or a write, and again if a signal interrupts it.
+func transfer(call, fd uintptr, p []byte) (int, syscall.Errno) {
+	for {
+		n, _, errno := unix.RawSyscall(call, fd, uintptr(unsafe.Pointer(unsafe.SliceData(p))), uintptr(len(p)))
+		if errno == 0 {
+			return int(n), 0
+		} else if errno != unix.EINTR {
+			return 0, errno
+		}
+	}
+}
+
+func (s *socket) failure(op string, errno syscall.Errno) error {
+	return &net.OpError{Op: op, Net: "tcp", Source: s.LocalAddr(), Addr: s.RemoteAddr(), Err: os.NewSyscallError(op, errno)}
+}
+
+func (s *socket) Read(p []byte) (n int, err error) {
+	var errno syscall.Errno
+	err = s.raw.Read(func(fd uintptr) bool {
+		if n, errno = transfer(unix.SYS_READ, fd, p); errno == unix.EAGAIN && s.onDry != nil {
+			s.onDry()
+		}
+		return errno != unix.EAGAIN
+	})
+	switch {
+	case err != nil:
+		return 0, err
+	case errno != 0:
+		return 0, s.failure("read", errno)
+	case n == 0 && len(p) > 0:
+		return 0, io.EOF
+	}
+	return n, nil
+}
+
+func (s *socket) Write(p []byte) (int, error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.batch == nil {
+		return s.send(p, true)
+	}
+	*s.batch = append(*s.batch, p...)
+	return len(p), nil
+}
+
+// send writes all of p or, unless it may wait, as much as the kernel takes.
+func (s *socket) send(p []byte, wait bool) (sent int, err error) {
+	var errno syscall.Errno
+	err = s.raw.Write(func(fd uintptr) bool {
+		for n := 0; sent < len(p); sent += n {
+			if n, errno = transfer(unix.SYS_WRITE, fd, p[sent:]); errno != 0 {
+				break
+			}
+		}
+		return errno != unix.EAGAIN || !wait
+	})
+	if err == nil && errno != 0 && errno != unix.EAGAIN {
+		err = s.failure("write", errno)
+	}
+	return sent, err
+}
+
+// gather holds back all writes until flush has sent them.
+func (s *socket) gather() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.batch, s.sent = batches.Get().(*[]byte), 0
+	*s.batch = (*s.batch)[:0]
+}
+
+// flush sends what was gathered, and reports whether that is done. It always is if flush may wait.
+func (s *socket) flush(wait bool) (done bool, err error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.batch == nil {
+		return true, nil
+	}
+	n, err := s.send((*s.batch)[s.sent:], wait)
+	if s.sent += n; s.sent < len(*s.batch) {
+		return false, err
+	}
+	batches.Put(s.batch)
+	s.batch = nil
+	return true, err
+}
+
+// limitUnsent is a tuning that a link works without.
+func (s *socket) limitUnsent() {
+	_ = s.raw.Control(func(fd uintptr) {
+		_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, unsentLimit)
+	})
+}
+
+// acknowledged reports that the socket is open, and that TCP is not retransmitting on it.
+func (s *socket) acknowledged() (ok bool) {
+	_ = s.raw.Control(func(fd uintptr) { // fails only if closed
+		info, err := unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO)
+		ok = err == nil && info.Retransmits == 0
+	})
+	return ok
+}
