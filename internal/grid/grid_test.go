@@ -158,3 +158,18 @@ func BenchmarkRosterBatchAt10000Hosts(b *testing.B) {
 		g.View("h0")
 	}
 }
+
+func TestOriginsShareTheKeysEquallyAndMostDelegatesNeedOnlyOne(t *testing.T) {
+	const hosts, keys = 20, 10000
+	view := New(farm(hosts, racksOf(hosts))).View("h0")
+	var taken [2]int
+	links := map[[2]int]bool{}
+	for key := range uint64(keys) {
+		origin := Origin(key, len(taken))
+		taken[origin]++
+		links[[2]int{view.Delegate(key), origin}] = true
+	}
+	if min(taken[0], taken[1]) < keys*48/100 || len(links) > hosts*5/4 {
+		t.Errorf("the origins have %v keys, and %d delegates use %d links to them", taken, hosts, len(links))
+	}
+}

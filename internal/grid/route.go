@@ -60,6 +60,13 @@ func (v View) Route(addrs []string, key uint64) (Rank, []string) {
 // Delegate returns the index in Row of the key's first delegate.
 func (v View) Delegate(key uint64) int { return pick(hostPoint(key, 0), len(v.Row())) }
 
+// originStretches is how many stretches of the key line each origin has. So even the hosts of the smallest row use all origins.
+const originStretches = 4
+
+// Origin returns which of n origins is a key's own. They have long stretches of the key line,
+// so that most roots ask only one of them, in batches that are not split.
+func Origin(key uint64, n int) int { return pick(hostPoint(key, 0), originStretches*n) % n }
+
 // Share is the part of the key line for which a host is its row's first delegate. The zero Share is empty.
 type Share struct{ Position, Of int }
 

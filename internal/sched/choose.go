@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"swarmboot/internal/grid"
 	"swarmboot/internal/wire"
 )
 
@@ -142,7 +143,7 @@ func (s *Scheduler) origin(f *fetch, anyWillDo bool) *peer {
 	var shunned, lastResort *peer
 	origins := s.peers.origins
 	for i := range origins {
-		switch p := origins[(f.ref.Name.Key()+uint64(i))%uint64(len(origins))]; {
+		switch p := origins[(grid.Origin(f.ref.Name.Key(), len(origins))+i)%len(origins)]; {
 		case s.worthAsking(f, p) && !s.shunned(p):
 			return p
 		case s.worthAsking(f, p):

@@ -207,12 +207,12 @@ func (s *stage) hear(a *actor, what string, refs []piece.Ref, st step) error {
 // define finds pieces that have a given route and origin.
 func (s *stage) define(name string, st step) error {
 	route := strings.FieldsFunc(st.options["route"], func(r rune) bool { return r == ',' })
-	origin := uint64(slices.Index([]string{"o1", "o2"}, cmp.Or(st.options["origin"], "o1")))
+	origin := slices.Index([]string{"o1", "o2"}, cmp.Or(st.options["origin"], "o1"))
 	count := st.number("count", 1)
 	for key := uint64(1); key < 1e6; key++ {
 		ref := piece.Ref{Size: uint32(st.number("kib", 32)) << 10}
 		binary.BigEndian.PutUint64(ref.Name[:], key)
-		if _, got := s.sched.view.Route(nil, key); key%2 != origin || !slices.Equal(got, route) || s.names[ref.Name] != "" {
+		if _, got := s.sched.view.Route(nil, key); grid.Origin(key, 2) != origin || !slices.Equal(got, route) || s.names[ref.Name] != "" {
 			continue
 		}
 		own := name
