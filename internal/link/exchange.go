@@ -43,7 +43,7 @@ func (e *exchange) run(receive func(*wire.Message)) error {
 			}
 		}
 	}()
-	e.socket().onDry = e.answer
+	e.socket().adopt(e.answer)
 	decoder := wire.Decoder{From: e.conn}
 	var m wire.Message
 	err := decoder.Read(&m)

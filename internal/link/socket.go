@@ -16,12 +16,11 @@ const unsentLimit = 128 << 10
 
 // socket is what a link's TLS runs on. It can gather writes, because crypto/tls makes one for every 16 KiB.
 //
-// Its system calls never block, so it does not announce them to Go's scheduler. Each announcement
-// in an idle process wakes the runtime's monitor thread, which costs more than the call.
+// Once it carries a link, it does not announce its system calls to Go's scheduler, since they never block.
+// Each announcement in an idle process wakes the runtime's monitor thread, which costs more than the call.
 type socket struct {
 	net.Conn
-	raw syscall.RawConn
-	// onDry, if set, runs on the reading goroutine before it waits for input.
+	raw   syscall.RawConn // nil until adopt, and for a connection that is no real socket
 	onDry func()
 
 	mu    sync.Mutex
@@ -31,9 +30,14 @@ type socket struct {
 
 var batches = sync.Pool{New: func() any { return new([]byte) }}
 
-func newSocket(conn net.Conn) *socket {
-	raw, _ := conn.(syscall.Conn).SyscallConn() // fails only for a nil connection
-	return &socket{Conn: conn, raw: raw}
+// adopt is called by the reading goroutine when the link begins. onDry then runs there before each wait for input.
+func (s *socket) adopt(onDry func()) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.onDry = onDry
+	if conn, ok := s.Conn.(syscall.Conn); ok {
+		s.raw, _ = conn.SyscallConn() // fails only for a nil connection
+	}
 }
 
 // transfer makes a read or a write, and again if a signal interrupts it.
@@ -53,9 +57,15 @@ func (s *socket) failure(op string, errno syscall.Errno) error {
 }
 
 func (s *socket) Read(p []byte) (n int, err error) {
+	if s.raw == nil {
+		if s.onDry != nil {
+			s.onDry()
+		}
+		return s.Conn.Read(p)
+	}
 	var errno syscall.Errno
 	err = s.raw.Read(func(fd uintptr) bool {
-		if n, errno = transfer(unix.SYS_READ, fd, p); errno == unix.EAGAIN && s.onDry != nil {
+		if n, errno = transfer(unix.SYS_READ, fd, p); errno == unix.EAGAIN {
 			s.onDry()
 		}
 		return errno != unix.EAGAIN
@@ -75,7 +85,7 @@ func (s *socket) Write(p []byte) (int, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.batch == nil {
-		return s.send(p, true)
+		return s.Conn.Write(p)
 	}
 	*s.batch = append(*s.batch, p...)
 	return len(p), nil
@@ -83,6 +93,11 @@ func (s *socket) Write(p []byte) (int, error) {
 
 // send writes all of p or, unless it may wait, as much as the kernel takes.
 func (s *socket) send(p []byte, wait bool) (sent int, err error) {
+	if s.raw == nil && wait {
+		return s.Conn.Write(p)
+	} else if s.raw == nil {
+		return 0, nil
+	}
 	var errno syscall.Errno
 	err = s.raw.Write(func(fd uintptr) bool {
 		for n := 0; sent < len(p); sent += n {
@@ -122,17 +137,24 @@ func (s *socket) flush(wait bool) (done bool, err error) {
 	return true, err
 }
 
+// control calls use with the descriptor, unless there is none or it is closed.
+func (s *socket) control(use func(fd int)) {
+	if conn, ok := s.Conn.(syscall.Conn); ok {
+		if raw, err := conn.SyscallConn(); err == nil {
+			_ = raw.Control(func(fd uintptr) { use(int(fd)) })
+		}
+	}
+}
+
 // limitUnsent is a tuning that a link works without.
 func (s *socket) limitUnsent() {
-	_ = s.raw.Control(func(fd uintptr) {
-		_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, unsentLimit)
-	})
+	s.control(func(fd int) { _ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, unsentLimit) })
 }
 
 // acknowledged reports that the socket is open, and that TCP is not retransmitting on it.
 func (s *socket) acknowledged() (ok bool) {
-	_ = s.raw.Control(func(fd uintptr) { // fails only if closed
-		info, err := unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO)
+	s.control(func(fd int) {
+		info, err := unix.GetsockoptTCPInfo(fd, unix.IPPROTO_TCP, unix.TCP_INFO)
 		ok = err == nil && info.Retransmits == 0
 	})
 	return ok
