@@ -45,6 +45,8 @@ type Config struct {
 	Log   *slog.Logger
 	// InMemory, if set, reports whether the host's guests can do without reading a piece from the cache.
 	InMemory func(piece.Name) bool
+	// Linger, if set, says how many bytes of new pieces may stay in memory for now, to leave the disk to guests.
+	Linger func() int64
 	// Precedence, if set, can take disk space from the cache.
 	Precedence *Precedence
 	// OnDurable reports pieces that are verified, recorded and synced; OnGone, evicted or damaged ones.
@@ -92,16 +94,17 @@ type Cache struct {
 	claims    chan claim   // for disk space, served by the writer
 	discarded atomic.Int64 // segments
 
-	mu       sync.Mutex        // never held during I/O or a callback
-	entries  map[uint64]*entry // by Name.Key; of two names with one key, only the first is kept
-	segments []*segment
-	buffer   fifo                // held, and not yet written
-	recent   [2]fifo             // held, and on disk: lesser pieces, then this host's share
-	news     map[piece.Name]bool // not yet reported: true for durable, false for gone
-	clock    uint64              // bytes ever written: pieces age only as others arrive
-	overdue  int                 // reads given up on that have not yet returned
-	closed   bool
-	stats    Stats
+	mu        sync.Mutex        // never held during I/O or a callback
+	entries   map[uint64]*entry // by Name.Key; of two names with one key, only the first is kept
+	segments  []*segment
+	buffer    fifo                // held, and not yet written
+	lingering int64               // the part of buffer that may be there by choice
+	recent    [2]fifo             // held, and on disk: lesser pieces, then this host's share
+	news      map[piece.Name]bool // not yet reported: true for durable, false for gone
+	clock     uint64              // bytes ever written: pieces age only as others arrive
+	overdue   int                 // reads given up on that have not yet returned
+	closed    bool
+	stats     Stats
 }
 
 // Open starts a cache. It fails only on a bad Config: with an unusable disk, the cache holds
@@ -191,7 +194,7 @@ func (c *Cache) Durable(limit int) []piece.Name {
 func (c *Cache) Congested() bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return c.buffer.bytes > bufferLimit/2 || c.overdue > 0
+	return c.backlog() > bufferLimit/2 || c.overdue > 0
 }
 
 // Stats returns a snapshot.

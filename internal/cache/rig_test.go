@@ -43,7 +43,7 @@ type rig struct {
 // someAreInMemory mixes direct writes with ordinary ones.
 func someAreInMemory(name piece.Name) bool { return name[0]%4 != 0 }
 
-func openRig(t *testing.T, disk vfs.FS, limit int64) *rig {
+func openRig(t *testing.T, disk vfs.FS, limit int64, changes ...func(*Config)) *rig {
 	r := &rig{t: t, advertised: map[piece.Name]bool{}}
 	report := func(durable bool) func([]piece.Name) {
 		return func(names []piece.Name) {
@@ -56,8 +56,12 @@ func openRig(t *testing.T, disk vfs.FS, limit int64) *rig {
 			}
 		}
 	}
+	config := Config{FS: disk, Dir: testDir, Limit: limit, InMemory: someAreInMemory, Precedence: new(Precedence), OnDurable: report(true), OnGone: report(false)}
+	for _, change := range changes {
+		change(&config)
+	}
 	var err error
-	r.Cache, err = Open(Config{FS: disk, Dir: testDir, Limit: limit, InMemory: someAreInMemory, Precedence: new(Precedence), OnDurable: report(true), OnGone: report(false)})
+	r.Cache, err = Open(config)
 	must(t, err)
 	t.Cleanup(func() { _ = r.Close() })
 	return r

@@ -56,6 +56,10 @@ func (b Budget) decoded(held, runtime, spare int64) int64 {
 	return max(min(int64(b)-program-runtime, held+spare), leastDecoded)
 }
 
+// Unwritten is how much of new pieces may wait for the cache's disk, given what Decoded returned.
+// So it too gives way under pressure, and a small budget is all spent on decoded pieces.
+func Unwritten(decoded int64) int64 { return max(0, decoded/3-64<<20) }
+
 func runtimeBytes() int64 {
 	samples := []metrics.Sample{{Name: "/memory/classes/total:bytes"}, {Name: "/memory/classes/heap/released:bytes"}}
 	metrics.Read(samples)

@@ -117,6 +117,17 @@ func (s *Set) Stats() Stats {
 	return stats
 }
 
+// LimitInUse is the set's limit while guests are reading, and 0 once they are idle.
+func (s *Set) LimitInUse() int64 {
+	now := s.now()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if now-s.lastRead >= idleAfter {
+		return 0
+	}
+	return s.arena.limit
+}
+
 func (s *Set) now() time.Duration { return time.Since(s.born) }
 
 // Keeps reports whether the set has a piece, and is not so short of memory that it will soon lose it.
