@@ -12,12 +12,14 @@ import (
 // New memory normally costs far less than decoding its contents again, and the set grows to its limit.
 // But in a VM that hands free pages back, or when the kernel must compact to find huge pages, it can cost five times
 // more. So the processor time of each new slab, past breakEven, is charged to a credit that decoding earns: slowly
-// at first, and fast for a piece that has been evicted twice already, since that will probably go on.
-// Without credit the set is a small window that is reused, until the guests are idle and growth delays nobody.
+// at first, and fast for a piece that has been evicted thrashing times, since that will probably go on. Two guests
+// that boot in different orders often evict a piece two or three times, and then never read it again.
+// Without credit the set is a small window that is reused, until guests and processors are idle and growth delays nobody.
 const (
 	breakEven    = 1600 * time.Microsecond // about what decoding a slab takes
 	earnedPerMiB = 100 * time.Microsecond
 	thrashPerMiB = 4 * time.Millisecond
+	thrashing    = 4
 	firstCredit  = 120 * time.Millisecond
 	idleAfter    = time.Second
 
@@ -44,13 +46,15 @@ func (s *Set) nextSlab(urgency piece.Urgency, now time.Duration) *slab {
 // earn needs s.mu.
 func (s *Set) earn(name piece.Name, size int) {
 	rate := earnedPerMiB
-	if evictions, _ := s.evictions.Get(name.Key()); evictions >= 2 {
+	if evictions, _ := s.evictions.Get(name.Key()); evictions >= thrashing {
 		rate = thrashPerMiB
 	}
 	s.arena.credit = min(s.arena.credit+time.Duration(size)*rate>>20, firstCredit)
 }
 
-func (s *Set) idle(now time.Duration) bool { return now-s.lastRead >= idleAfter }
+func (s *Set) guestsIdle(now time.Duration) bool { return now-s.lastRead >= idleAfter }
+
+func (s *Set) idle(now time.Duration) bool { return s.guestsIdle(now) && s.spareProcessor.Load() }
 
 // grow adds an empty slab, and charges for it. It needs s.mu, which it lets go of meanwhile.
 func (s *Set) grow() {
@@ -96,6 +100,7 @@ func (s *Set) tend() {
 		}
 		if stats := s.Stats(); stats.Bytes > 0 || stats.Limit < s.config.Max {
 			s.heedLimit()
+			s.spareProcessor.Store(s.config.Busy == nil || !s.config.Busy())
 			s.wakeLoader()
 		}
 	}

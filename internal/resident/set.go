@@ -22,6 +22,8 @@ type Config struct {
 	// Limit, if set, says how much the set may hold now, given what it does hold.
 	// It is asked as the set grows or turns over, and every second.
 	Limit func(held int64) int64
+	// Busy, if set, reports whether all of the machine's processors are in use. It is asked every second.
+	Busy func() bool
 }
 
 // Stats is a snapshot of a set, and counts since New.
@@ -41,6 +43,8 @@ type Set struct {
 	workers sync.WaitGroup
 	// populate is the function of that name, except in tests.
 	populate func(bytes []byte) time.Duration
+
+	spareProcessor atomic.Bool
 
 	mu          sync.Mutex
 	pieces      map[uint64]*entry // by Name.Key
@@ -122,7 +126,7 @@ func (s *Set) LimitInUse() int64 {
 	now := s.now()
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if now-s.lastRead >= idleAfter {
+	if s.guestsIdle(now) {
 		return 0
 	}
 	return s.arena.limit
@@ -264,7 +268,7 @@ func (s *Set) evict(victim *slab) {
 		key := e.name.Key()
 		delete(s.pieces, key)
 		before, _ := s.evictions.Get(key)
-		s.evictions.Set(key, min(before+1, 2))
+		s.evictions.Set(key, min(before+1, thrashing))
 	}
 	clear(victim.entries)
 	victim.entries = victim.entries[:0]

@@ -26,6 +26,7 @@ type rig struct {
 	refs   []piece.Ref
 	stored map[piece.Name][]byte
 	cached atomic.Bool
+	busy   atomic.Bool
 	limit  atomic.Int64
 }
 
@@ -43,7 +44,7 @@ func withRig(t *testing.T, slabs, pieces int, slabCost time.Duration, test func(
 		r.limit.Store(int64(slabs) * slabSize)
 		var err error
 		r.Set, err = New(Config{
-			Max: r.limit.Load(), Limit: func(int64) int64 { return r.limit.Load() },
+			Max: r.limit.Load(), Limit: func(int64) int64 { return r.limit.Load() }, Busy: r.busy.Load,
 			Has:  func(piece.Name) bool { return r.cached.Load() },
 			Read: func(name piece.Name, _ []byte) ([]byte, bool) { return r.stored[name], r.cached.Load() },
 		})
@@ -147,7 +148,7 @@ func TestASetThatTurnsOverFastGivesWayAsFast(t *testing.T) {
 	})
 }
 
-func TestDearMemoryIsReusedUntilTheGuestsAreIdle(t *testing.T) {
+func TestDearMemoryIsReusedUntilGuestsAndProcessorsAreIdle(t *testing.T) {
 	withRig(t, 20, 12*perSlab, firstCredit/2, func(r *rig) {
 		if r.read(r.refs); r.Stats().Bytes > 3*slabSize {
 			r.t.Fatalf("%+v", r.Stats())
@@ -157,7 +158,12 @@ func TestDearMemoryIsReusedUntilTheGuestsAreIdle(t *testing.T) {
 		if synctest.Wait(); r.Stats().Bytes > 3*slabSize {
 			r.t.Fatalf("%+v", r.Stats())
 		}
-		if time.Sleep(idleAfter + 2*tendEvery); r.read(r.refs) != 0 {
+		r.busy.Store(true)
+		if time.Sleep(idleAfter + 2*tendEvery); r.Stats().Bytes > 3*slabSize {
+			r.t.Fatalf("on a busy machine: %+v", r.Stats())
+		}
+		r.busy.Store(false)
+		if time.Sleep(2 * tendEvery); r.read(r.refs) != 0 {
 			r.t.Fatalf("%+v", r.Stats())
 		}
 	})
@@ -165,9 +171,11 @@ func TestDearMemoryIsReusedUntilTheGuestsAreIdle(t *testing.T) {
 
 func TestDearMemoryIsBoughtForPiecesThatAreDecodedAgainAndAgain(t *testing.T) {
 	withRig(t, 40, 30*perSlab, 8*time.Millisecond, func(r *rig) {
-		r.read(r.refs)
-		if r.read(r.refs) == 0 {
-			r.t.Fatal("the set grew at once")
+		for range thrashing {
+			r.read(r.refs)
+		}
+		if r.Stats().Bytes > 30*slabSize*4/5 {
+			r.t.Fatalf("the set grew for pieces that two guests read: %+v", r.Stats())
 		}
 		for range 4 {
 			r.read(r.refs)
