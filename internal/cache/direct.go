@@ -11,8 +11,11 @@ const blockSize = 4096
 func alignUp[N int | int64](n N) N { return (n + blockSize - 1) &^ (blockSize - 1) }
 
 // unlikelyToBeRead reports whether a batch would only push other things out of the page cache:
-// peers do not ask this host for it, and its guests have nearly all of it in memory.
+// peers do not ask this host for it, and its guests have had it, or have nearly all of it in memory.
 func (w *writer) unlikelyToBeRead(worth Worth, batch []*entry) bool {
+	if worth != Share && w.lingered {
+		return true
+	}
 	if worth != Used || w.config.InMemory == nil {
 		return false
 	}

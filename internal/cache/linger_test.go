@@ -49,6 +49,19 @@ func TestLingeringIsBoundedInBytesAndTime(t *testing.T) {
 	})
 }
 
+func TestPiecesThatHaveLingeredBypassThePageCache(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		disk := &directDisk{FS: crashfs.New(1)}
+		r := openRig(t, disk, 1<<30, func(c *Config) { c.InMemory, c.Linger = nil, func() int64 { return 1 << 30 } })
+		all := r.fill(1, 3*bufferLimit/piece.MaxPlain, piece.MaxPlain, Relayed)
+		time.Sleep(longestLinger)
+		if r.holds(all); disk.opened.Load() == 0 {
+			t.Fatalf("nothing was written directly: %+v", r.Stats())
+		}
+	})
+}
+
 func TestClosingWritesWhatLingers(t *testing.T) {
 	withLinger(t, func(r *rig, _ *atomic.Int64) {
 		all := r.fill(1, 20, piece.MaxPlain, Used)

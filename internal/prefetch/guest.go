@@ -53,13 +53,20 @@ func (g *Guest) Touched(e index.Entry) {
 	if g.ahead.note(planned); !planned {
 		near, far, behind := g.ahead.next(e)
 		g.prefetch(g.piecesOf(g.batch[:0], near), piece.Soon)
-		g.prefetch(g.piecesOf(g.piecesOf(g.batch[:0], far), behind), piece.Bulk)
+		g.guess(g.piecesOf(g.piecesOf(g.batch[:0], far), behind))
 	}
 }
 
 func (g *Guest) prefetch(batch []piece.Ref, u piece.Urgency) {
 	if g.batch = within(batch, g.image.lead()); len(g.batch) > 0 {
 		g.image.prepare(g.tag, g.batch, u)
+	}
+}
+
+// guess fetches pieces without decoding them, since many will not be read.
+func (g *Guest) guess(batch []piece.Ref) {
+	if g.batch = within(batch, g.image.lead()); len(g.batch) > 0 {
+		g.image.Swarm.Prefetch(g.tag, g.batch, piece.Bulk)
 	}
 }
 

@@ -116,7 +116,7 @@ func (s *Set) nextToLoad() (piece.Name, piece.Urgency, bool) {
 		}
 		name := (*queue)[0]
 		lacked := s.pieces[name.Key()] == nil
-		if lacked && urgency == piece.Bulk && !s.arena.fits(piece.MaxPlain) && s.nextSlab(urgency, now) == nil {
+		if lacked && urgency == piece.Bulk && !s.hasRoom(piece.MaxPlain, now) {
 			if s.arena.unbacked() == nil { // the set is full; otherwise it will grow once the guests are idle
 				s.later = nil
 			}

@@ -30,17 +30,27 @@ const (
 	slabsPerCheck = 8
 )
 
-// nextSlab chooses where to decode next, or nil if a piece of this urgency should not be. It needs s.mu.
-func (s *Set) nextSlab(urgency piece.Urgency, now time.Duration) *slab {
-	switch oldest, unbacked := s.arena.oldest(), s.arena.unbacked(); {
-	case oldest != nil && oldest.used == never:
-		return oldest
-	case unbacked != nil && (s.arena.credit > 0 || s.idle(now) || oldest == nil):
-		return unbacked
-	case oldest != nil && (urgency <= piece.Soon || now-oldest.used > staleAfter):
-		return oldest
+// hasRoom reports whether a piece that no guest is about to read can be kept until one does, without
+// pushing out a piece that is in use. It needs s.mu.
+func (s *Set) hasRoom(size int, now time.Duration) bool {
+	mayGrow := s.arena.unbacked() != nil && (s.arena.credit > firstCredit*3/4 || s.idle(now))
+	if mayGrow || s.arena.fits(size) && !s.crowded(now) {
+		return true
 	}
-	return nil
+	oldest := s.arena.oldest()
+	return oldest != nil && now-oldest.used > staleAfter
+}
+
+// crowded reports whether pieces in use have lately been pushed out. It needs s.mu.
+func (s *Set) crowded(now time.Duration) bool { return now-s.lastCrowded <= staleAfter }
+
+// nextSlab chooses where to decode next. It is nil if all are pinned. It needs s.mu.
+func (s *Set) nextSlab(now time.Duration) *slab {
+	oldest, unbacked := s.arena.oldest(), s.arena.unbacked()
+	if oldest == nil || oldest.used != never && unbacked != nil && (s.arena.credit > 0 || s.idle(now)) {
+		return unbacked
+	}
+	return oldest
 }
 
 // earn needs s.mu.

@@ -139,7 +139,7 @@ func (s *Set) Keeps(name piece.Name) bool {
 	now := s.now()
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return s.pieces[name.Key()] != nil && now-s.lastCrowded > staleAfter
+	return s.pieces[name.Key()] != nil && !s.crowded(now)
 }
 
 // Holds reports whether the set has a piece.
@@ -228,8 +228,11 @@ func (s *Set) place(name piece.Name, size int, urgency piece.Urgency) *entry {
 	now := s.now()
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	if urgency > piece.Soon && !s.hasRoom(size, now) {
+		return nil
+	}
 	for s.pieces[name.Key()] == nil && !s.arena.fits(size) {
-		switch next := s.nextSlab(urgency, now); {
+		switch next := s.nextSlab(now); {
 		case next == nil:
 			return nil
 		case next == s.arena.unbacked():

@@ -256,3 +256,18 @@ func mincore(mapping, pages []byte) error {
 	}
 	return nil
 }
+
+func TestPiecesForLaterDoNotTurnASmallWindowOver(t *testing.T) {
+	withRig(t, 20, 12*perSlab, firstCredit/2, func(r *rig) {
+		soon, later := r.refs[:6*perSlab], r.refs[6*perSlab:]
+		r.read(soon[:4*perSlab])
+		r.Expect(later, piece.Bulk)
+		for i := 4 * perSlab; i < len(soon); i++ {
+			r.read(soon[i : i+1])
+			r.arrive(later[i : i+1])
+		}
+		if decoded := int(r.Stats().Decoded) / pieceSize; decoded != len(soon) {
+			r.t.Fatalf("%d pieces were decoded, and the guest read %d", decoded, len(soon))
+		}
+	})
+}
