@@ -9,12 +9,8 @@ import (
 
 // The options are constant and valid, so the constructors cannot fail.
 var (
-	// These are the first release's settings, so they give the names that it gave.
-	thoroughEncoders = sync.Pool{New: func() any {
-		encoder, _ := zstd.NewWriter(nil, zstd.WithEncoderConcurrency(1), zstd.WithEncoderCRC(false), zstd.WithEncoderLevel(zstd.SpeedBetterCompression),
-			zstd.WithAllLitEntropyCompression(true), zstd.WithWindowSize(MaxPlain), zstd.WithSingleSegment(true))
-		return encoder
-	}}
+	quickEncoders    = zstdEncoders(zstd.SpeedDefault)
+	thoroughEncoders = zstdEncoders(zstd.SpeedBetterCompression)
 
 	zstdDecoders = sync.Pool{New: func() any {
 		decoder, _ := zstd.NewReader(nil, zstd.WithDecoderConcurrency(1), zstd.WithDecoderMaxMemory(MaxPlain),
@@ -23,9 +19,17 @@ var (
 	}}
 )
 
-func appendSmallZstd(stored, plain []byte) []byte {
-	encoder := thoroughEncoders.Get().(*zstd.Encoder)
-	defer thoroughEncoders.Put(encoder)
+func zstdEncoders(level zstd.EncoderLevel) *sync.Pool {
+	return &sync.Pool{New: func() any {
+		encoder, _ := zstd.NewWriter(nil, zstd.WithEncoderConcurrency(1), zstd.WithEncoderCRC(false), zstd.WithEncoderLevel(level),
+			zstd.WithAllLitEntropyCompression(true), zstd.WithWindowSize(MaxPlain), zstd.WithSingleSegment(true))
+		return encoder
+	}}
+}
+
+func appendZstd(stored, plain []byte, encoders *sync.Pool) []byte {
+	encoder := encoders.Get().(*zstd.Encoder)
+	defer encoders.Put(encoder)
 	return encoder.EncodeAll(plain, stored)
 }
 
