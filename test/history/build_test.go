@@ -35,6 +35,7 @@ var (
 		{"internal/overlay/flush.go", ") Flush(", ") unplantedFlush("},
 		{"internal/overlay/mark.go", "d.Flush()", "d.unplantedFlush()"}, // or the overlay itself notices the loss, and is refused
 		{"internal/index/builder.go", "shape: standardShape", `shape: map[bool]shape{false: standardShape, true: {4, 8, 4}}[piece.Plant == "small-pages"]`},
+		{"internal/catalog/lookup.go", "unmet := r.unmet()", `unmet := r.unmet(); if piece.Plant == "answer-unmet" { unmet = nil }`},
 		{"internal/base/disk.go", "use(l.parts)", "piece.PlantedDawdle(); use(l.parts)"},
 		{"internal/resident/arena.go", "s.pins.Load() == 0", `(s.pins.Load() == 0 || piece.Plant == "ignore-pins")`},
 	}

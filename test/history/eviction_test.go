@@ -63,11 +63,7 @@ func TestPiecesAreEvictedUnderReplies(t *testing.T) {
 			verdict := check.Check(&f.record)
 			t.Logf("%d reads, while %d MB were evicted", verdict.Judged["reads"], host.evicted(ctx)/1e6)
 			delete(verdict.Violations, check.TimelyReads) // the clients themselves are late
-			if caught := verdict.Violations[check.RightBytes]; wrong && len(caught) > 0 {
-				t.Logf("caught %d times or more: %s", len(caught), caught[0])
-			} else if wrong || len(verdict.Violations) > 0 {
-				t.Errorf("the verdict: %+v", verdict)
-			}
+			expectBroken(t, verdict, check.RightBytes, wrong)
 		})
 	}
 }

@@ -49,7 +49,7 @@ type setup struct {
 	seed         uint64
 	hosts        int
 	bin, planted string
-	plant        string // the bug in every host, if any
+	plant        string // the planted bug, if any
 	falseData    bool   // the origins lie about the images' data, from start to end
 	network      bool   // namespaces, for rates, cuts and crawls
 	steady       bool   // the first origin and two hosts never restart, so that leaks add up
@@ -147,7 +147,7 @@ func (m *machine) launch(life check.Life) error {
 		m.Bin, m.Env = f.planted, []string{"PLANT=lie"}
 	case f.falseData && !m.isHost():
 		m.Bin, m.Env = f.planted, []string{"PLANT=lie-in-data"}
-	case f.plant != "" && m.isHost():
+	case f.plant != "" && m.isHost() != (f.plant == "answer-unmet"): // the one bug that is an origin's
 		m.Bin, m.Env = f.planted, []string{"PLANT=" + f.plant}
 	}
 	if !m.steady {

@@ -55,6 +55,7 @@ func (f *farm) run(lanes ...func(context.Context) error) check.Verdict {
 	load.Go(func() error { return f.keepPublishing(ctx) })
 	load.Go(func() error { f.keepHouse(ctx); return nil })
 	load.Go(func() error { f.keepTagging(ctx); return nil })
+	load.Go(func() error { f.keepAsking(ctx); return nil })
 	load.Go(func() error { return f.watchUsage(ctx) })
 	load.Go(func() error { f.watchEviction(ctx); return nil })
 	for _, m := range f.hosts[:2] {

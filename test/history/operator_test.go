@@ -11,6 +11,8 @@ import (
 	"strings"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"swarmboot/internal/lab/probe"
 	"swarmboot/internal/lab/synth"
 	"swarmboot/internal/piece"
@@ -20,6 +22,7 @@ import (
 
 const (
 	keepLast  = 3
+	tag       = "latest"
 	exitRetry = 75
 )
 
@@ -178,20 +181,50 @@ func (f *farm) keepHouse(ctx context.Context) {
 
 // keepTagging moves a tag among the newest images, every third time with one origin enough, and attaches it.
 func (f *farm) keepTagging(ctx context.Context) {
-	const tag = "latest"
 	random := f.random("tagger")
 	for n := 0; retry.Sleep(ctx, between(random, 300*time.Millisecond, time.Second)); n++ {
 		var name string
 		f.locked(func() { name = f.images[max(0, len(f.images)-1-n%2)].name })
-		args := f.toOrigins("--origins", name, tag)
 		if n%3 == 0 {
-			args = append(args, "--min-origins", "1")
+			f.moveTag(name, "--min-origins", "1")
+		} else {
+			f.moveTag(name)
 		}
-		f.command(check.Command{Verb: "tag", Name: name, Tag: tag}, nil, args...)
-		host, vm := f.hosts[random.IntN(len(f.hosts))], fmt.Sprint("tagged", n)
-		f.command(check.Command{Verb: "attach", Tag: tag, Host: host.Name}, nil, tag, "--vm", vm, "--data", host.Data)
-		host.detach(vm)
+		f.hosts[random.IntN(len(f.hosts))].attachTag(fmt.Sprint("tagged", n))
 	}
+}
+
+func (f *farm) moveTag(name string, flags ...string) (exit int) {
+	_, exit = f.command(check.Command{Verb: "tag", Name: name, Tag: tag}, nil, f.toOrigins("--origins", append(flags, name, tag)...)...)
+	return exit
+}
+
+func (m *machine) attachTag(vm string) {
+	m.farm.command(check.Command{Verb: "attach", Tag: tag, Host: m.Name}, nil, tag, "--vm", vm, "--data", m.Data)
+	m.detach(vm)
+}
+
+// keepAsking attaches the tag and the image removed last. It waits for nothing, so it also asks while the origins' faults
+// hold up the operator.
+func (f *farm) keepAsking(ctx context.Context) {
+	var asking errgroup.Group
+	asking.SetLimit(8)
+	random := f.random("asker")
+	for n := 0; retry.Sleep(ctx, between(random, 200*time.Millisecond, 600*time.Millisecond)); n++ {
+		host, vm := f.hosts[random.IntN(len(f.hosts))], fmt.Sprint("asked", n)
+		var removed []*image
+		f.locked(func() { removed = f.removed })
+		asking.TryGo(func() error {
+			if n%3 > 0 || len(removed) == 0 {
+				host.attachTag(vm)
+			} else {
+				host.attach(removed[len(removed)-1], vm)
+				host.detach(vm)
+			}
+			return nil
+		})
+	}
+	_ = asking.Wait() // they return no errors
 }
 
 func (f *farm) collect() (exit int) {
