@@ -57,6 +57,9 @@ func (s *Scheduler) ClientGone(c Client) {
 func (s *Scheduler) serve(c Client, m *wire.Message) {
 	if m.Urgency < piece.Idle {
 		s.putOffIdle(1)
+	} else if m.Mode == wire.Routed && s.now < s.busyUntil {
+		refuse(c, m.Name, "") // the route's next host may have time for it
+		return
 	}
 	if m.Urgency == piece.Demand && m.Mode == wire.Routed {
 		s.needed(c, m.Ref())
