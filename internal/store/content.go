@@ -3,6 +3,7 @@ package store
 import (
 	"crypto/sha256"
 	"slices"
+	"sync"
 
 	"github.com/zeebo/xxh3"
 	"lukechampine.com/blake3"
@@ -16,9 +17,14 @@ type Content struct {
 	Hash [32]byte // BLAKE3
 }
 
+// A hasher takes 18 KiB.
+var hashers = sync.Pool{New: func() any { return blake3.New(len(Content{}.Hash), nil) }}
+
 // Describe hashes plain bytes.
 func Describe(plain []byte) Content {
-	c, hash := Content{Hint: xxh3.Hash128(plain).Bytes()}, blake3.New(len(Content{}.Hash), nil)
+	c, hash := Content{Hint: xxh3.Hash128(plain).Bytes()}, hashers.Get().(*blake3.Hasher)
+	defer hashers.Put(hash)
+	hash.Reset()
 	for part := range slices.Chunk(plain, 48<<10) { // a longer write would be spread over goroutines
 		_, _ = hash.Write(part)
 	}
