@@ -1,26 +1,16 @@
 package node
 
 import (
-	"os"
 	"slices"
 
 	"swarmboot/internal/farm"
 	"swarmboot/internal/grid"
-	"swarmboot/internal/piece"
 	"swarmboot/internal/prefetch"
 	"swarmboot/internal/store"
 )
 
 func (n *Node) startPlacer() {
 	n.placer = prefetch.NewPlacer(n.swarm, n.config.CacheLimit, n.log)
-	switch os.Getenv("PLACEMENT_TRIAL") {
-	case "roots":
-		n.placer.Keeps = func(name piece.Name) bool { return n.swarm.Owns(name, 0) }
-	case "all":
-		n.placer.Keeps = func(piece.Name) bool { return true }
-	case "none":
-		n.placer.Keeps = func(piece.Name) bool { return false }
-	}
 	n.followShare()
 	n.tasks.Go(func() { n.placer.Run(n.ctx) })
 	n.early = prefetch.NewEarly(prefetch.EarlyConfig{
@@ -32,9 +22,6 @@ func (n *Node) startPlacer() {
 // preview takes a page of an image that is being published. A host with no decoded pieces has nothing to go by.
 // One that is capped or drained must not fetch at a boot's pace.
 func (n *Node) preview(p farm.Preview) {
-	if os.Getenv("PLACEMENT_TRIAL") == "late" {
-		return
-	}
 	if n.decoded.Stats().Bytes > 0 && n.config.BackgroundRate == 0 && !n.drain.on.Load() {
 		n.early.Hear(p.Page, p.IsNew)
 	}

@@ -39,8 +39,6 @@ type Placer struct {
 	swarm Swarm
 	room  int64
 	log   *slog.Logger
-	// Keeps, if set, replaces the share.
-	Keeps func(piece.Name) bool
 
 	mu        sync.Mutex
 	share     grid.Share
@@ -183,7 +181,7 @@ func (p *Placer) Run(ctx context.Context) {
 
 // placeAll reports whether it has nothing to try again.
 func (p *Placer) placeAll(ctx context.Context, share grid.Share, placings []*placing) (finished bool) {
-	pass := pass{swarm: p.swarm, share: share, keeps: p.Keeps, room: p.room, counted: map[uint64]bool{}}
+	pass := pass{swarm: p.swarm, share: share, room: p.room, counted: map[uint64]bool{}}
 	finished = true
 	for _, g := range placings {
 		start := time.Now()
@@ -217,7 +215,6 @@ func (p *Placer) settle(ctx context.Context, g *placing, outcome error) {
 type pass struct {
 	swarm   Swarm
 	share   grid.Share
-	keeps   func(piece.Name) bool
 	room    int64
 	counted map[uint64]bool
 }
@@ -251,7 +248,7 @@ func (p *pass) place(ctx context.Context, r Release) (lacked int64, err error) {
 		return lacked, err
 	}
 	err = fetch(x.Walk(ctx, piece.Idle, nil, func(e index.Entry) error {
-		if p.keeps != nil && p.keeps(e.Ref.Name) || p.keeps == nil && p.share.Holds(e.Ref.Name.Key()) {
+		if p.share.Holds(e.Ref.Name.Key()) {
 			return want(e.Ref)
 		}
 		return nil

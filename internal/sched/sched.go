@@ -202,6 +202,3 @@ func (s *Scheduler) send(p *peer, m wire.Message) {
 	s.message = m
 	s.world.Send(p.addr, &s.message)
 }
-
-// IsRoot reports whether this host is a piece's first root (n = 0) or a later one.
-func (s *Scheduler) IsRoot(name piece.Name, n int) bool { return s.view.IsRoot(name.Key(), n) }
