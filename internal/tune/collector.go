@@ -5,7 +5,6 @@ import (
 	"os"
 	"runtime"
 	"runtime/debug"
-	"runtime/metrics"
 )
 
 const (
@@ -25,9 +24,7 @@ func Collector(budget int64) {
 
 // adjust runs again after each collection.
 func adjust(budget int64) {
-	sample := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
-	metrics.Read(sample)
-	percent, limit := pace(int64(sample[0].Value.Uint64()), budget)
+	percent, limit := pace(metric("/gc/heap/live:bytes"), budget)
 	debug.SetGCPercent(percent)
 	debug.SetMemoryLimit(limit)
 	runtime.AddCleanup(new(*byte), adjust, budget)

@@ -2,16 +2,9 @@ package tune
 
 import (
 	"runtime"
-	"runtime/metrics"
 	"testing"
 	"time"
 )
-
-func metric(name string) int64 {
-	sample := []metrics.Sample{{Name: name}}
-	metrics.Read(sample)
-	return int64(sample[0].Value.Uint64())
-}
 
 func TestTheCollectorFollowsTheHeap(t *testing.T) {
 	t.Setenv("GOGC", "")
