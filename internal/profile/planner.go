@@ -23,6 +23,7 @@ const (
 	maxGenerations = 8
 	keptPlans      = 64 // about 0.6 MB each
 	refreshedPlans = 8  // compiled ahead after one pause in hand-ins
+	maxCompiling   = 4  // each holds two whole indexes
 )
 
 // planner compiles plans and keeps the recent ones in memory.
@@ -33,6 +34,7 @@ type planner struct {
 	ctx     context.Context // ends at Close
 	stop    context.CancelFunc
 	workers sync.WaitGroup
+	turns   chan struct{} // one for each compilation at work
 
 	mu        sync.RWMutex
 	clock     uint64 // counts changes to samples
@@ -65,7 +67,8 @@ type compiled struct {
 }
 
 func newPlanner(st *store.Store, sample func(piece.Name) ([]Boot, error)) *planner {
-	p := &planner{store: st, sample: sample, changes: map[piece.Name]change{}, running: map[subject]*compiled{}}
+	p := &planner{store: st, sample: sample, changes: map[piece.Name]change{}, running: map[subject]*compiled{},
+		turns: make(chan struct{}, maxCompiling)}
 	p.ctx, p.stop = context.WithCancel(context.Background())
 	return p
 }
@@ -165,6 +168,8 @@ func (p *planner) start(rec store.Record) *compiled {
 }
 
 func (p *planner) compile(c *compiled, rec store.Record) error {
+	p.turns <- struct{}{}
+	defer func() { <-p.turns }()
 	var lineage []Generation
 	inherited := 0
 	for age, r := range p.lineage(rec) {
