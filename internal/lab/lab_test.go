@@ -16,6 +16,7 @@ import (
 	"go.uber.org/goleak"
 
 	"swarmboot/internal/lab/probe"
+	"swarmboot/internal/lab/record"
 	"swarmboot/internal/lab/report"
 	"swarmboot/internal/lab/rig"
 	"swarmboot/internal/lab/rigtest"
@@ -111,6 +112,31 @@ func TestSeparateHostsAndReplay(t *testing.T) {
 		if right := i > 0; (err == nil) != right || strings.Contains(out, " 0 wrong bytes") != right {
 			t.Error(against, out, err)
 		}
+	}
+}
+
+func TestAHostWithAJournalGoesOnWithItsWrittenDisk(t *testing.T) {
+	t.Parallel()
+	r, dir := rigtest.New(t, rig.Config{Hosts: 1}), t.TempDir()
+	if _, err := r.Publish(t.Context(), "rc", "gen:32MiB,release=2"); errors.Join(err, r.Up(t.Context())) != nil {
+		t.Fatal("the farm did not start", err)
+	}
+	words := fmt.Sprint("lab host --json", small, "--guests 1 --index 0 --grace 30s --power-loss --start ", time.Now().Unix())
+	paths := []string{"--data", r.Hosts[0].Data, "--journal", dir, "--out", filepath.Join(dir, "record.json")}
+	first := command(t, words+" --linger 1h", paths...)
+	if err := first.Start(); err != nil {
+		t.Fatal(err)
+	}
+	for written := false; !written; time.Sleep(10 * time.Millisecond) {
+		if journals, _ := filepath.Glob(filepath.Join(dir, "*", "g0-*")); len(journals) == 1 {
+			_, err := r.Hosts[0].Attach(t.Context(), "rc", filepath.Base(journals[0]))
+			written = err != nil && strings.Contains(err.Error(), "--resume")
+		}
+	}
+	_, _ = first.Process.Kill(), first.Wait()
+	out := run(t, words, paths...)
+	if g := decode[record.Host](t, out).Guests[0]; !g.Resumed || !g.Finished {
+		t.Error(out)
 	}
 }
 

@@ -83,7 +83,7 @@ func New(ctx context.Context, c Config) (*Host, error) {
 	}
 	for id := c.Index * w.Guests; id < (c.Index+1)*w.Guests; id++ {
 		v := &vm{id: id, name: fmt.Sprintf("g%d-%x", id, run), trace: w.Trace(id)}
-		attach := func(ctx context.Context) (string, error) { return c.Server.Attach(ctx, c.Name, v.name) }
+		attach := func(ctx context.Context) (string, error) { return h.attach(ctx, v) }
 		if c.Local {
 			if err := disks.Add(ctx, c.Node, w.Image, v.name); err != nil {
 				h.Close()
@@ -99,6 +99,20 @@ func New(ctx context.Context, c Config) (*Host, error) {
 		h.vms, h.stops = append(h.vms, v), append(h.stops, v.Close)
 	}
 	return h, nil
+}
+
+// attach gives a guest with a journal the disk that it wrote to before the power was cut, if there is one.
+func (h *Host) attach(ctx context.Context, v *vm) (string, error) {
+	c := h.config
+	uri, err := c.Server.Attach(ctx, c.Name, v.name)
+	if err == nil || v.journal == "" {
+		return uri, err
+	}
+	uri, resumeErr := c.Node.Run(ctx, "attach", c.Name, "--vm", v.name, "--resume")
+	if resumeErr != nil {
+		return "", errors.Join(err, resumeErr)
+	}
+	return uri, nil
 }
 
 func (h *Host) resume(v *vm) error {
