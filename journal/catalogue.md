@@ -56,8 +56,28 @@ replaced, and a fork that disagrees is refused.
 With two origins, one cannot know whether a silent one took a move alone. Refusing every tag while an origin is down would defeat
 `--min-origins`, so `attach` says when it is unsure. An origin that has restarted and met nobody refuses tags and lone changes.
 
-**Dropped: hosts as witnesses of an old disk.** Hosts still refuse the removals that they have heard of. A host that has heard of none
-can get a removed name's old bytes from a restored origin that reaches no other, which the tombstone count sometimes prevented.
+**Hosts are witnesses of an old disk.** The rewrite first dropped the first release's count of tombstones, and weakened
+`TestOldDiskDoesNotBringARemovedNameBack` to match. That was a mistake: a new host got a removed name's bytes from a restored origin.
+
+| Option | Verdict |
+|---|---|
+| An origin answers nothing until it has met the other | Always right, but an origin that restarts while the other is down would stop every new boot |
+| Hosts pass on the removed names | A host knows only those whose data it saw, and a node's key could then remove names |
+| Count every change, not only removals | An origin that missed a `--min-origins` publish would refuse names that it has right |
+| **Hosts state the highest count of removals that they have heard** | A removal needs every origin, so only an old disk has fewer. It is one number in the statement, which origins already save and exchange |
+
+If no host that heard of the removal reaches the origin, nothing tells its old disk from a restart. `attach` then warns.
+
+**A lone name gets a warning too.** With `--min-origins 1` on both sides of a partition, two publishers could bind one name, and each
+side's guests got their own bytes in silence. Two origins cannot prevent that and also release with either one down. Letting only one of
+them act alone gives up half of the outages, and a vote among hosts would be a second protocol. An origin does know whether the other has
+acknowledged a name, so it marks the answer, the host waits 0.5 s for the other origin, and `attach` warns if none came.
+[Promise 7](../docs/promises.md#7-fixed-names-and-fresh-tags) has the exact words. Hosts used to skip that wait for an origin whose
+check-in had failed, so for up to a second after its return they could miss its move of a tag. The wait now costs 0.5 s an attach while an
+origin is paused or cut off, and nothing if its port is closed.
+
+**The origin that forgot takes the other back.** At first a forgotten origin declared itself a member again. Working out how to simulate that
+showed two faults. It answered as a member while the other's commands still did without it. And it never rejoined unless `--peers` had its own address.
 
 **Refuse a load balancer.** Making it work needs rosters shared between origins. Commands must name every member, and check with a second
 connection that an address leads to one process.
@@ -75,17 +95,63 @@ Single runs on 4 cores of a machine with a load near 300, so only the large rati
 | The slowest of 800 lookups at once | 188, 176 ms | 111, 111 ms |
 | 1,000 hosts join, CPU of all sides | 21.9, 19.9 s | 25.6, 22.3 s |
 
-A publish now saves the catalogue on each origin before it writes the record, which probably explains the third row.
+The third row came from saving the catalogue on each origin, and then recording the image on one origin after the other. They now record it
+at the same time. On a quieter machine, three alternating runs gave 30, 27 and 27 ms for de13a33, 36, 37 and 31 before, and 31, 29 and 27 after.
 
-The aim was less code, and that was missed. `origin`, `farm`, `catalog` and the node's part went from 3,608 lines to 4,534, without
-comments and tests. That includes tags, lone changes, clone and clash detection, and the upgrade. The gain is that the rules are now in
-one package of 1,333 lines, which a simulation can run.
+### Size
+
+The aim was less code, and that was missed. These are lines without comments, blanks and tests. They leave out the files that move pieces,
+watch the farm or warm it, and the message types, routes and client that all of those share.
+
+| Part | de13a33 | Now |
+|---|---|---|
+| `origin`: names, holds, peers, check-ins, copying, `gc` | 1,188 | 745 |
+| `farm`: commands, lookups, check-ins | 578 | 656 |
+| `node`: known images and identity | 154 | 170 |
+| `catalog` | | 1,408 |
+| All | 1,920 | 2,979 |
+
+Tags and the upgrade from version 1 are roughly 250 of the new lines, so like for like it grew by about 40%. The gain is that the rules are in
+one package, which a simulation can run. A second pass removed only an origin's rejoining by itself and one timer. These were looked at and kept:
+
+| Mechanism | What it is for |
+|---|---|
+| Hosts compare the origins' announcements | Origins that have no `--peers` never meet, and could give one name two meanings |
+| A check-in lists the names that the host remembers | A forgotten host would attach a freed image from memory |
+| Tombstone files beside `catalog.json` | `publish --store` and `verify` work without an origin |
+| Members learned from commands | Origins may be started with no `--peers` |
+| The last failure to reach each origin | Each step of a lone publish would wait 0.3 s for it |
+
+## The faults, and their tests
+
+Each test is in `test/e2e`, and was run against the binary of de13a33 by pointing `rigtest.New` at it.
+
+| Fault | Test | At de13a33 |
+|---|---|---|
+| Two hosts with one address | `TestTwoHostsWithOneAddressAreTwoHosts` | EIO |
+| Slow DNS at the start | `TestSlowDNSDoesNotMakeAHostAdvertiseItsGuestsBridge` | Advertises 192.168.122.1 |
+| A reused address | `TestAHostThatTakesAnAddressDoesNotSpeakForTheLastOne` | EIO |
+| A start on an empty folder | `TestAStartOnAnUnmountedDiskReleasesNothing` | EIO |
+| A damaged `vm.json` | `TestADamagedVMRecordReleasesNothing` | EIO |
+| The only origin that saw an attach loses its disk | `TestAVMOutlivesTheOnlyOriginThatSawItsAttach` | EIO |
+| A wrong clock; an empty `--prefix` | `TestKeepLastTrustsNoClockAndNoEmptyPrefix` | Removes the newest; exits 0 |
+| One name with two meanings, and a pause | `TestANameWithTwoMeaningsIsRefusedWhileAnOriginPauses` | Attaches both |
+| Full origins: `attach`; `gc` | `TestFullOriginsStillBootAndCollect` | Both fail with ENOSPC |
+| A mistyped address | `TestOnlyAnOperatorsWordChangesTheOrigins` | `publish` is blocked |
+| An old `--to` after `forget` | `TestAPublishToAnOldListDoesNotUndoForget` | `publish` is blocked |
+| A load balancer | `TestALoadBalancerIsRefused` | `publish` and `gc` exit 0 |
+| Forgetting a host with VMs | `TestForgettingAHostWithVMsNeedsForce` | Exits 0 |
+| The cost of removed names | `TestRemovedNamesCostAnIdleOriginNothing` | Sends every name again while idle |
+
+`TestACopiedDataFolderIsAnotherHost` passes there too, as it should. `packaging/check-upgrade` opens that release's stores and data folders,
+with a hold on a removed image.
 
 ## The simulation
 
 Real replicas and ledgers run as coroutines that give way at each message. The store is a map of records, and the origin's and node's
-loops are imitated. Disks are lost only under the promise's condition, that another origin has the list of hosts. It does not forget
-an origin. 20,000 seeds passed, with 190,000 attaches, 47,000 images freed and 21,000 lost disks:
+loops are imitated. Disks are lost only under the promise's condition, that another origin has the list of hosts. An origin is forgotten
+under the same condition, and later started again where only some can reach it. 20,000 seeds passed, with 243,000 attaches, 78,000 images
+freed, 15,000 lost disks and 15,000 forgotten origins:
 
     go test ./internal/catalog -v -seeds 20000
 
@@ -108,6 +174,18 @@ the lone changes, and three other bugs got through. Leaving kinds of fault out o
 | A forked tag goes by number | 8 |
 | Images are ordered by clock | 109 |
 | `gc` lists the removals after its meeting | None; `TestARemovalDuringGCsMeetingWaitsForTheNextGC` catches it |
+
+Seven more were planted when witnesses, lone names and forgetting were added, and run for 4,000 seeds:
+
+| Planted bug | First seed reported |
+|---|---|
+| Witnesses are ignored | 41 |
+| A lone name gets no warning | 152 |
+| A forgotten origin is never taken back | 3 |
+| It answers as a member before that | 668, but only by a side effect; `TestAForgottenOriginCountsOnlyOnceItIsTakenBack` checks it |
+| It decides commands before that | None; the same test checks it |
+| An origin that knows no other ignores witnesses | None; `TestAnOriginThatKnowsNoOtherHeedsAWitness` checks it |
+| A change skips an origin that rejoined during the decision | None, and no test checks it |
 
 It found one real limit. An origin decides a name, and loses its disk while its message is still on the way. Its replacement binds other
 bytes, and then the message lands. No host saw the first meaning, but the name is disputed. That needs two racing publishers, a lost disk
