@@ -57,7 +57,7 @@ func (s *Scheduler) keepDeadline(f *fetch) {
 func (s *Scheduler) originQueue() time.Duration {
 	shortest := time.Duration(-1)
 	for _, p := range s.peers.origins {
-		queue := max(0, p.busyUntil-s.now, 2*(max(p.pingTook, s.lag(p))-p.distance))
+		queue := max(0, p.busyUntil-s.now, 2*(max(p.lastPing, s.lag(p))-p.distance))
 		if p.state == linked && (shortest < 0 || queue < shortest) {
 			shortest = queue
 		}

@@ -23,6 +23,7 @@ type health struct {
 	pinged   bool // a ping is unanswered
 	pingedAt time.Duration
 	pingTook time.Duration // a recent peak
+	lastPing time.Duration // how long the latest took
 
 	owesSince  time.Duration // the oldest open request for a guest, as of the last tick; 0 if there was none
 	lastWork   time.Duration // when it last sent a piece, or said that it waits for its own source
@@ -149,7 +150,7 @@ func (s *Scheduler) answeredPing(p *peer, relaying bool) {
 	}
 	took, patience := s.waited(p.pingedAt), s.patience(p)
 	p.pinged, p.pingTook = false, max(min(took, maxPatience), p.pingTook*3/4)
-	p.distance = min(p.distance, s.now-p.pingedAt)
+	p.lastPing, p.distance = took, min(p.distance, s.now-p.pingedAt)
 	s.peers.usualPing += (min(s.now-p.pingedAt, patience) - s.peers.usualPing) / 16
 	if s.now-p.lastUsed > linger {
 		p.silences = 0
