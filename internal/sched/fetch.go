@@ -125,7 +125,7 @@ func (s *Scheduler) arrived(p *peer, m *wire.Message) {
 		return
 	}
 	if i := f.askOf(p); i >= 0 {
-		s.timed(f, p, s.now-f.asks[i].at-m.Time)
+		s.timed(p, s.now-f.asks[i].at-m.Time)
 		if f.demanded() {
 			p.busyUntil = max(p.busyUntil, s.now+s.now-max(f.asks[i].at, f.demandedAt))
 		}
@@ -153,18 +153,14 @@ func (s *Scheduler) arrived(p *peer, m *wire.Message) {
 }
 
 // timed takes how long a request and its answer spent between the two hosts.
-func (s *Scheduler) timed(f *fetch, p *peer, transit time.Duration) {
+func (s *Scheduler) timed(p *peer, transit time.Duration) {
 	if transit < probeAfter {
 		p.lastPrompt, p.silences = s.now, 0
 	}
 	if s.slowAt = never; transit >= minPatience {
 		s.slowAt = s.now
 	}
-	queued := p.path.Queued(transit)
-	s.backlog.window.Observe(s.now, queued)
-	if f.lane != nil {
-		f.lane.window.Observe(s.now, queued)
-	}
+	s.backlog.window.Observe(s.now, p.path.Queued(transit))
 }
 
 func (s *Scheduler) reason(f *fetch) Reason {
