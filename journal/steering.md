@@ -8,7 +8,7 @@ wasted byte delays a wanted one.
 
 ## How it was measured
 
-`TestModel` in `internal/prefetch` (docs/prefetch.md describes it) drives the real policy. It began as a plan for one host, but the
+`TestModel` in `internal/prefetch` (see the end of this page) drove the real policy. It began as a plan for one host, but the
 origins' link is as narrow as a host's and serves every order at once, so it has several hosts behind one origin link. All figures
 are modelled seconds for the slowest boot. They come from ten traces of rc1, of which `testdata` holds the first five, and two of
 rc2-rebuilt, on generated images with the real layouts. Those images compress less than `swarmboot lab image`'s (381 MB a host
@@ -101,3 +101,34 @@ for an idle link and the rate cap. Fill now uses the prefetch queue and polls th
 
 The model has no processor costs. On real processes, 96 pieces in batches of 48 beat 32 by a second, because requests travel in fewer
 messages ([cpu.md](cpu.md)). In the model the wider window is within 5% in every case but `private`, which went from 6.87 to 7.52 s.
+
+## The model, and why it went
+
+`TestModel` replays real traces through the real policy in a deterministic model of a storm. Hosts have two guests each. The
+origins share one link of 115 MB/s, which each piece crosses once, and each host has another. A fetch takes 3 to 10 ms more, and a
+request costs its guest 120 µs. The model has no CPU, uplinks or learning from neighbours: it ranks policies and does not predict
+boot times.
+
+    for name in rc1 rc2-rebuilt; do
+        swarmboot lab image layout:testdata/boots/layouts/$name.csv.gz --out $name.raw
+        swarmboot publish $name.raw --name $name --store store
+    done
+    go test ./internal/prefetch -run Model -v -store "$PWD/store"
+
+`-traces DIR`, `-old NAME` and `-new NAME` choose other traces and images; `-min-latency` and `-max-latency` set the latency.
+
+| Case | What is known | Slowest boot, s | Mean stall, s | MB a host |
+|---|---|---|---|---|
+| same | Three boots; the other two run | 4.82 | 0.30 | 316 |
+| same2 | The last three boots; the first two run | 6.48 | 0.85 | 361 |
+| one | One boot | 6.41 | 1.42 | 362 |
+| many | 30 boots, made from one with different private reads | 6.54 | 1.50 | 375 |
+| next | Three boots of the last release | 5.38 | 0.77 | 338 |
+| next2 | Two other boots of the last release | 5.67 | 0.77 | 343 |
+| private | Three boots; 28 guests with 3% private reads | 7.52 | 2.65 | 348 |
+| stale | Another image's offsets, half of them wrong | 10.23 | 5.06 | 583 |
+| blind | Nothing | 11.83 | 5.74 | 463 |
+| blindprivate | Nothing; 28 guests with private reads | 12.06 | 6.71 | 533 |
+
+The model was a second simulator, and it ranked policies wrongly once processor time mattered: it chose 32 pieces of steering where
+real processes chose 96. `lab simulate` runs the same policy on the real scheduler, so the model was deleted. Commit 3398d05 has it.
