@@ -131,6 +131,9 @@ func (s *Scheduler) arrived(p *peer, m *wire.Message) {
 		}
 		f.dropAsk(p)
 	}
+	if f.demanded() {
+		s.putOffIdleAfter(s.now - f.demandedAt)
+	}
 	s.world.Keep(m.Name, m.Data, s.reason(f), len(f.readers)+len(f.waiters) > 0)
 	forOrigin := m.Origin
 	if p.origin {

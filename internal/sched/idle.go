@@ -11,6 +11,10 @@ import (
 // So a boot stops idle work altogether, while the occasional reads of a running guest leave it most of the time.
 const putOffEach, maxPutOff = 10 * time.Millisecond, time.Second
 
+// In an overloaded farm guests read few pieces, because each is slow. So a guest's wait also puts idle work off,
+// by waitWeight times its length, up to maxWaitPutOff.
+const waitWeight, maxWaitPutOff = 10, 5 * time.Second
+
 // Busy says that this host's guests have read so many new pieces, which they may have found here.
 func (s *Scheduler) Busy(pieces int) {
 	s.readClock()
@@ -18,7 +22,11 @@ func (s *Scheduler) Busy(pieces int) {
 }
 
 func (s *Scheduler) putOffIdle(pieces int) {
-	s.busyUntil = min(max(s.busyUntil, s.now)+time.Duration(pieces)*putOffEach, s.now+maxPutOff)
+	s.busyUntil = max(s.busyUntil, min(max(s.busyUntil, s.now)+time.Duration(pieces)*putOffEach, s.now+maxPutOff))
+}
+
+func (s *Scheduler) putOffIdleAfter(wait time.Duration) {
+	s.busyUntil = max(s.busyUntil, s.now+min(waitWeight*wait, maxWaitPutOff))
 }
 
 // inLull reports whether idle work may start.
