@@ -34,8 +34,37 @@ The aim was 0.3 of de13a33's time for each GB, and it is missed. `lab storm --im
 | Or hosts gather their prefetch requests for 3 or 10 ms | 4.8 and 4.2 | No |
 | Or one thread | 3.7 to 3.9 | No; an origin also takes publishes |
 
-Reading, encrypting and writing cost about 1.6 CPU-s a GB, or 0.2 of the old total. The rest is wake-ups and small reads: a batch
-averages 2.5 pieces, because steering and demand ask for few at a time and two origins split every request.
+Reading, encrypting and writing cost about 1.6 CPU-s a GB, or 0.2 of the old total. That is the floor. The rest is wake-ups: in a storm of 6 hosts
+an origin woke 3,700 times for 5,600 pieces, half of them for a receipt and a quarter for a guest's request, which cannot wait for a batch. Go's monitor thread took
+19% of the profile, and its scheduler 24%.
 
-An origin with a damaged store now sends a wrong piece before it knows. That host shuns it for a minute and complains, and the
+A second round went after those. `lab storm --tmpfs --image gen:2GiB --hosts 16 --scale 0.5 --host-mbit 1000 --origin-mbit 10000`, on 32 cores that ran
+nothing else, with switches in one build; three runs each. Waking an idle core costs more than switching on a busy one, which may be why all figures are higher here.
+
+| Design | CPU-s a GB: median (range) | Of de13a33's | Kept |
+|---|---|---|---|
+| de13a33 | 14.0 (13.6 to 17.7) | 1 | |
+| The steps kept above | 8.3 (8.0 to 9.6) | 0.59 | |
+| A: socket calls that Go's scheduler is not told of | 8.3 (7.7 to 8.6) | 0.59 | Yes, for what it adds to B |
+| B: the goroutine that reads a link writes the answers | 7.5 (7.1 to 7.9) | 0.54 | Yes |
+| A and B (9df5461) | 7.3 (6.9 to 7.5) | 0.52 | |
+| C: a root's pieces all have the same origin (50a5779) | 7.2 (7.2 to 7.6) | 0.52 | Yes |
+| A, B and C | 6.7 (6.6 to 6.7) | 0.48 | |
+| Those, and disk reads that the scheduler is not told of (7561d17) | 5.6 (5.5 to 5.8) | 0.40 | No |
+
+One announced call wakes the monitor, so A pays in full only with the last row. That row is unsafe: `RWF_NOWAIT` may still start read-ahead, and a call that
+hangs unannounced stops the collector, and so the whole process. A host's own time fell by about 3%, which is within the noise.
+At 400 hosts on separate machines, single runs gave 3.3 to 4.0 CPU-s a GB, against 6.2 and 6.4 for de13a33. Before this round they gave 3.5 and 4.4, so the gain is
+not shown there.
+
+An origin with a damaged store now sends a wrong piece before it knows. That host complains and prefers the other origin for a minute, and the
 origin then hashes everything until it restarts.
+
+## Placement through a straggler
+
+At 400 hosts, those that had booted began to place the release, and its roots included hosts that were still booting. Each of those sent 37 MB/s instead of 8,
+and one slow machine took 40 s. A busy host now refuses routed `Idle` requests (9f708ce), so the next root takes them. Holding them instead was not built: a lane
+would fill with one busy root's pieces, and move only every 3 s.
+
+With 1,003 nodes on 56 cores, guests read so few pieces a second that their hosts counted as quiet, and began to place in mid-storm. Since 5086f1c a
+slow piece puts idle work off by ten times its wait. [separate-machines.md](separate-machines.md) has the runs.
