@@ -154,7 +154,7 @@ func (f *farm) report(verdict check.Verdict) {
 		}
 	}
 	if *logs != "" {
-		timeline, err := json.MarshalIndent(map[string]any{"Start": f.born, "Faults": f.record.Faults, "Commands": f.record.Commands}, "", " ")
+		timeline, err := json.MarshalIndent(map[string]any{"Start": f.born, "Faults": f.record.Faults, "Commands": f.record.Commands, "Usage": f.record.Usage}, "", " ")
 		must(t, errors.Join(err, os.WriteFile(filepath.Join(*logs, "timeline.json"), timeline, 0o644)))
 	}
 }
