@@ -99,6 +99,7 @@ type Cache struct {
 	segments  []*segment
 	buffer    fifo                // held, and not yet written
 	lingering int64               // the part of buffer that may be there by choice
+	writing   int64               // bytes that have left the buffer, and are not yet on disk
 	recent    [2]fifo             // held, and on disk: lesser pieces, then this host's share
 	news      map[piece.Name]bool // not yet reported: true for durable, false for gone
 	clock     uint64              // bytes ever written: pieces age only as others arrive
@@ -202,7 +203,7 @@ func (c *Cache) Stats() Stats {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	stats := c.stats
-	stats.Pieces, stats.Limit, stats.Buffered = int64(len(c.entries)), c.config.Limit, c.buffer.bytes
+	stats.Pieces, stats.Limit, stats.Buffered = int64(len(c.entries)), c.config.Limit, c.buffer.bytes+c.writing
 	return stats
 }
 

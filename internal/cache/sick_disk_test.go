@@ -129,3 +129,19 @@ func TestAFileThatCannotBeDeletedStillCountsTowardTheLimit(t *testing.T) {
 		}
 	})
 }
+
+func TestAPieceCountsAsBufferedUntilItIsWritten(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		disk := crashfs.New(1)
+		r := openRig(t, disk, 64<<20)
+		cure := hang(t, disk)
+		r.fill(1, 1, 1000, Used)
+		if settle(); r.Stats().Buffered < 1000 {
+			t.Errorf("while the write hangs: %+v", r.Stats())
+		}
+		cure()
+		if settle(); r.Stats().Buffered != 0 {
+			t.Errorf("afterwards: %+v", r.Stats())
+		}
+	})
+}
