@@ -2,6 +2,7 @@ package faults
 
 import (
 	"errors"
+	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -63,8 +64,11 @@ func (d cacheDisk) fill() error {
 
 // A sick cache disk excuses nobody: its own host's guests keep their deadline.
 func TestTheCacheDisk(t *testing.T) {
+	// A quarter of a cache may linger in memory. A larger one would hold these boots, and leave its disk untouched.
+	const mayLinger = 4 * mib
+	writing := rig.Config{NodeFlags: []string{fmt.Sprint("--cache-size=", 4*mayLinger)}}
 	t.Run("fills", func(t *testing.T) {
-		f := stormFarm(t, rig.Config{})
+		f := stormFarm(t, writing)
 		disks := map[*rig.Machine]cacheDisk{}
 		for _, m := range f.Hosts {
 			disks[m] = f.mountCache(m, "-t", "tmpfs", "-o", "size=8m", "tmpfs")
@@ -76,11 +80,11 @@ func TestTheCacheDisk(t *testing.T) {
 		}
 	})
 	t.Run("hangs", func(t *testing.T) {
-		f := stormFarm(t, rig.Config{})
+		f := stormFarm(t, writing)
 		disk := f.freezableCache(f.Hosts[0])
 		f.up()
 		f.storm(nil, disk.freeze, func() error {
-			if f.status(f.Hosts[0]).Cache.Buffered == 0 {
+			if f.status(f.Hosts[0]).Cache.Buffered <= mayLinger {
 				t.Error("nothing waits for the disk")
 			}
 			return disk.thaw()
@@ -88,7 +92,7 @@ func TestTheCacheDisk(t *testing.T) {
 		f.until("the cache is written out", func() bool { return f.status(f.Hosts[0]).Cache.Buffered == 0 })
 	})
 	t.Run("is slow", func(t *testing.T) {
-		f := stormFarm(t, rig.Config{})
+		f := stormFarm(t, writing)
 		disk, stop, stopped := f.freezableCache(f.Hosts[0]), t.Context().Done(), make(chan error, 1)
 		f.up()
 		go func() {

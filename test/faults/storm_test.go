@@ -58,9 +58,12 @@ func TestATenthCrashAndReturnWithACacheThatIs(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			f := stormFarm(t, rig.Config{})
 			victims, restores := f.tenth(), []func() error{}
+			f.start(victims) // what they fetch during the storm may still be in memory at the crash
+			f.boot(victims, scan(16*mib))
+			for _, m := range victims {
+				f.until("the cache is written out", func() bool { return f.status(m).Cache.Buffered == 0 })
+			}
 			if name == "stale" { // as it was under the release before
-				f.start(victims)
-				f.boot(victims, scan(16*mib))
 				f.must(victims.Stop())
 				for _, m := range victims {
 					restores = append(restores, f.snapshot(filepath.Join(m.Data, "cache")))
