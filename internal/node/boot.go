@@ -33,11 +33,12 @@ type boot struct {
 	// id is "" unless the node has seen the disk from its start. Half a boot is no profile.
 	id string
 
-	index *index.Index
-	base  *meteredBase
-	reads *readStats
-	guest *prefetch.Guest // nil for a kept disk
-	since time.Time       // when the node began to serve the disk
+	index  *index.Index
+	base   *meteredBase
+	reads  *readStats
+	guest  *prefetch.Guest // nil for a kept disk
+	since  time.Time       // when the node began to serve the disk
+	commit commitReads
 
 	mu    sync.Mutex
 	timer bootTimer
@@ -60,7 +61,11 @@ func (n *Node) newBoot(record records.VM, image farm.Image, fresh bool) *boot {
 	var touched func(index.Entry)
 	if use.prefetch != nil {
 		b.guest = use.prefetch.Guest()
-		touched = b.guest.Touched
+		touched = func(e index.Entry) {
+			if !b.commit.reading() {
+				b.guest.Touched(e)
+			}
+		}
 	}
 	b.base = &meteredBase{Disk: base.New(n.swarm, n.decoded, use.index, touched)}
 	b.timer = bootTimer{attached: record.Attached, quiet: cmp.Or(n.config.Quiet, defaultQuiet)}

@@ -2,6 +2,8 @@ package node
 
 import (
 	"context"
+	"sync/atomic"
+	"time"
 
 	"swarmboot/internal/control"
 	"swarmboot/internal/farm"
@@ -10,6 +12,28 @@ import (
 	"swarmboot/internal/piece"
 	"swarmboot/internal/retry"
 )
+
+// commitPatience is how long after its last read a commit that never ended still counts as the reader.
+const commitPatience = 5 * time.Second
+
+// commitReads tells a commit's reads from a guest's. They are scattered, and neither read-ahead nor a profile should follow them.
+type commitReads struct{ until atomic.Pointer[time.Time] }
+
+func (c *commitReads) extend() { c.until.Store(new(time.Now().Add(commitPatience))) }
+func (c *commitReads) end()    { c.until.Store(nil) }
+
+func (c *commitReads) reading() bool {
+	until := c.until.Load()
+	if until == nil {
+		return false
+	}
+	if time.Now().After(*until) {
+		c.until.CompareAndSwap(until, nil)
+		return false
+	}
+	c.extend()
+	return true
+}
 
 // Changes compares a disk with its image, in time that follows the guest's writes. Nobody may be able to write to it.
 func (n *Node) Changes(ctx context.Context, c control.Compare) (control.Changes, error) {
@@ -21,6 +45,7 @@ func (n *Node) Changes(ctx context.Context, c control.Compare) (control.Changes,
 			return out, err
 		}
 		if c.Revision != "" {
+			v.boot.commit.end()
 			if c.Revision != v.disk.Revision() {
 				return out, retry.Later(control.InUse.Errorf("the disk of VM %s was changed or reopened while it was being read", c.VM))
 			}
@@ -36,6 +61,7 @@ func (n *Node) Changes(ctx context.Context, c control.Compare) (control.Changes,
 			return out, retry.Later(err)
 		}
 		out.Data, err = dataBetween(ctx, v.disk, out.Kept)
+		v.boot.commit.extend()
 		return out, err
 	})
 }

@@ -91,6 +91,16 @@ func TestACommitReadsOnlyWhatChanged(t *testing.T) {
 	}
 }
 
+func TestACommitsReadsAreNoBoot(t *testing.T) {
+	f := newFarm(t)
+	h := f.newHost()
+	check(f.write(h.attach("vm", "rc"), bytes.Repeat([]byte{1}, 4096), 1<<20))
+	must(h.commit("vm", "next", f.store, leaveAlone))
+	if must(h.Detach(f.Context(), control.Detach{VM: "vm"})).HandedIn {
+		t.Error("they were handed in as a profile")
+	}
+}
+
 func TestACommitRefusesADiskThatMayChange(t *testing.T) {
 	f := newFarm(t)
 	h := f.newHost()
