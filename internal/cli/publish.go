@@ -22,7 +22,6 @@ import (
 	"swarmboot/internal/publish"
 	"swarmboot/internal/retry"
 	"swarmboot/internal/store"
-	"swarmboot/internal/tune"
 )
 
 type publishCommand struct {
@@ -101,7 +100,6 @@ func (c *releaseFlags) publish(e *env, config publish.Config) error {
 			return upload, err
 		}
 	}
-	tune.HugeHeap(publish.HeapBytes())
 	var progress publish.Progress
 	show, finish := progressBar(c.Name)
 	config.Progress = func(p publish.Progress) { progress = p; show(p.Done, p.Total) }

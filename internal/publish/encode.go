@@ -49,9 +49,6 @@ type buffers struct {
 
 func (s *segment) data() []byte { return s.window[piece.MaxPlain:][:s.length] }
 
-// HeapBytes is about the memory that a publish works in: buffers and an encoder for each core, and the destination's queue.
-func HeapBytes() int { return (64 + 10*runtime.GOMAXPROCS(0)) << 20 }
-
 // encode sends an image's pieces and pages to a destination.
 func encode(ctx context.Context, in *input, codec piece.Codec, to Destination, report func(Progress)) (digest piece.Name, size int64, err error) {
 	inFlight := 2*runtime.GOMAXPROCS(0) + 2
