@@ -36,7 +36,7 @@ latest 64 to 128 MiB of the uploads in memory. A host that falls further behind 
 ## Results
 
 The judge's `warm` storm, with 8 hosts and 16 guests on an idle 32-core machine. These are medians of three alternating runs of one
-trial build, which also had [the encoder that was later dropped](publish-cost.md).
+trial build, which also had [the encoder that was later dropped](publish-cost.md#an-encoder-of-our-own).
 
 | Hosts fetch | Publish, s | Slowest boot, s | From origins in the storm | Worst read | CPU-s in the storm |
 |---|---|---|---|---|---|

@@ -75,5 +75,6 @@ hosts on 8 cores, and two thirds of that is in the kernel. Neither roots nor rac
 - **Placing slowed the stragglers.** A host put off its own placing while its guests read, which was not enough. In a cold
   storm of 400 hosts, those that finished first pulled their shares through roots that were still booting. Each of those sent 37 MB/s
   where it had sent 8, and the slowest boot grew by 2 to 4 s. Since 9f708ce a busy host refuses to relay idle work.
+- **An overloaded farm looked quiet,** because its guests read so slowly, and began to place in mid-storm. [farm-costs.md](farm-costs.md) has the run, and 5086f1c the cure.
 - **Fill polled the cache,** because a `Get` at idle urgency started at once. An idle reader now waits in the scheduler's backlog, so the
   placer knows when it is done, and `warm --farm --wait` can say so.

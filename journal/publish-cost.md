@@ -1,13 +1,28 @@
 # What a publish costs
 
 Publishing 30 GB took as long as the storm that followed it. The aim was half of de13a33's CPU time, publisher and origins together,
-for at most 3% more bytes. A next release meets the aim for time. A first release misses it, at 0.6 to 0.65. The bytes meet it on real files only.
+for at most 3% more bytes. A next release meets the aim for time. A first release misses it, at 0.52 to 0.69. The bytes meet it on real files only.
 
 ## Results
 
+`bench/publish.sh rc1.raw rc2.raw` on a 32-core machine of its own, as the median and range of three alternating runs. The machine's host
+disturbed some runs, so de13a33's column is from an earlier, quiet set of three. "Now" is 093af64.
+
+| Release | To | de13a33, CPU-s | Now | Ratio | de13a33, s | Now |
+|---|---|---|---|---|---|---|
+| First | Two origins | 180 (180–180) | 93 (90–99) | 0.52 | 7.2 | 3.9 |
+| Next | Two origins | 46 (45–47) | 22 (20–24) | 0.47 | 2.2 | 1.2 |
+| First | One store | 143 (130–155) | 66 (63–106) | 0.46 | 5.0 | 3.1 |
+| Next | One store | 28 (25–29) | 13 (13–14) | 0.47 | 1.6 | 0.84 |
+
+Both releases store 4.4% more. A generated 30 GB image was published once by each build, between machines of 8 cores, before the hashers were
+reused. The first release took 506 CPU-s against 737 (0.69) and 54 s against 180. The next took 81 CPU-s against 178 (0.46) and 15 s against 28, for 5.8% more bytes.
+
+### On four busy cores
+
 `bench/publish.sh`, with the publisher and both origins on the same 4 cores of a busy 32-core machine, and stores in memory. Each cell has
-two alternating runs, in CPU-seconds. Neighbours slow zstd's "better" level more than its default, so an idle machine should show a
-smaller gain for a first release. 30 GB was not run. rc1 and rc2 are the 4 GiB images of [piece-format.md](piece-format.md).
+two alternating runs, in CPU-seconds. Neighbours slow zstd's "better" level more than its default.
+rc1 and rc2 are the 4 GiB images of [piece-format.md](piece-format.md).
 
 | Image | To | de13a33 | Now | Ratio | Bytes |
 |---|---|---|---|---|---|
@@ -33,6 +48,7 @@ same code ran at 130 MB/s beside quiet neighbours and at 30 beside busy ones.
 | "Better" for some pieces and the default for others | By arithmetic, no mix meets both aims on the generated images |
 | zstd's fastest level | 5.4% more bytes of real files |
 | [A format of our own](piece-format.md#settings-that-decode-faster) | rc1 took 59 CPU-s to two origins and 30 to one store, and rc2 took 14 and 7.8, for 0.3% fewer bytes (one run). It meets every aim, and was dropped as too much to maintain |
+| [An encoder of our own](#an-encoder-of-our-own), for standard zstd | 79 CPU-s to two origins on 32 cores, or 0.44, for 1.1% fewer bytes. It meets both aims, and was dropped too |
 
 The default level costs a cold boot 4 MB of real files, or 12 MB of rc1, which is 0.03 to 0.1 s at 1 Gb/s. It saves a next release of
 30 GB about 9 CPU-s by arithmetic, and the guests wait for those. `--codec zstd-small` keeps the old level.
@@ -43,6 +59,27 @@ that name. The same keeps a piece's name when only some origins have it.
 
 An origin still hashes and decodes each new piece, which with its seal is about half of its time. Taking the publisher's word would save the decoding, but one
 publisher could then make a later publisher's image read wrong bytes.
+
+### An encoder of our own
+
+We had taken the default level to be twice as fast as "better". That holds only when cores compete for the shared cache. With one thread at work
+the two are close, and on 6 cores a first release took 0.83 of de13a33's time (one run). The default level's tables still have 1.25 MB, which is more than a core's own cache.
+
+Commit 252db5b has an encoder whose hash table has 64 KB. It writes standard frames, so no reader would have changed. The table has MB of plain data a
+second on one core of a busy machine, over 40 to 50 MB of pieces, with sizes beside "better". The first two rows are from one run, and the third from a later one.
+
+| Encoder | rc1 | Generated | Real files |
+|---|---|---|---|
+| "Better" | 138 | 157 | 217 |
+| The default level | 165, +4.4% | 155, +6.0% | 257, +1.5% |
+| Ours | 283, -1.2% | 217, -1.1% | 286, +2.1% |
+
+Its frames of real files decoded 4% slower. Comparing three earlier places beat trying the next position: it was as fast, and 1.7% smaller on rc1.
+It passed a million fuzzed inputs and the reference decoder, and `publish` decodes every piece before it sends it. Commit 6e53934 still removes it.
+It is 500 lines of bit-level code that decide every piece's name for good, and the project prefers a well-kept library to this gain.
+
+**The floor.** No setting of the library meets both aims on generated images: only "better" and above stay within 3%, and "better" is what de13a33 uses. Of the 93 CPU-s, the origins take
+26. The search was 60% of the publisher's profile, so with a search that cost nothing the ratio would be about 0.3.
 
 ## A next release is recognising what is stored
 
@@ -62,7 +99,7 @@ the price of copying a whole store.
 
 ## Waiting
 
-These were found by profiling and by reading the code. Their effect on many idle cores has not been measured.
+These were found by profiling and by reading the code. They were measured only together.
 
 - Each piece went to an origin as its own HTTP/2 frame, and to its own goroutine. Shares of 512 KiB took the origins from about 24 to 20
   CPU-s in profiles of rc1 (the second wrote to disk, not memory).
@@ -73,3 +110,37 @@ These were found by profiling and by reading the code. Their effect on many idle
 
 What remains is the link. rc2 adds 188 MB to each origin, which takes 0.3 s at 5 Gb/s and 3 s at 500 Mb/s. A piece is new if any block in it is,
 so sending only the changed blocks might halve that. The origins would then have to compress, and it was not tried.
+
+### On many cores
+
+A next release took 6 CPU-s on 6 cores and 25 on 32, and finished no sooner. A trace of the phases showed only 0.1 s before the reading and 0.1 s after it. A profile with 32
+threads then put a fifth of the time in page faults: in the page tables' lock, and in interrupting every core when a page is first read and then written.
+Much of that came from a new 18 KiB BLAKE3 hasher for each piece, which made 1 GB of garbage.
+
+| Design | Next release to one store: CPU-s | s | To two origins: CPU-s | s |
+|---|---|---|---|---|
+| A hasher for each piece (with our own encoder) | 25.6 | 1.28 | 26.6 | 1.42 |
+| **Hashers reused** (7d1f100) | 13.0 | 0.84 | 21.6 | 1.19 |
+| And the heap in huge pages (e51d65e, removed by 0621c46) | 11.2 | 0.73 | 18.9 | 0.98 |
+| And segments of 1 MiB, with a queue of 64 MiB to the origins | 11.3 | 0.88 | 19.1 | 1.11 |
+
+Huge pages are a little faster here, but need a trick on Go's heap that sometimes did not take, and the whole wait below showed no gain. A queue of
+128 MiB alone changed nothing either (1.58 s against 1.66 in the storm), so the link is not yet the limit.
+
+## Publish plus the slowest boot
+
+The aim is 1.25 times a local disk's slowest boot, in the judge's `warm` storm with `HOSTS=8 ORIGIN_MBIT=10000`. Each row is three alternating
+runs on 32 cores. In the second set the machine's host often withheld its processors, and de13a33 took 10.5, 14.5 and 28 s.
+
+| Set | Build | Publish, s | Slowest boot, s | Sum of each run, s | Median over local |
+|---|---|---|---|---|---|
+| Quiet | Local disk | | 6.28 | 6.20, 6.28, 6.44 | |
+| Quiet | de13a33 | 2.33 | 7.76 | 9.88, 10.09, 10.55 | 1.61 |
+| Quiet | With our own encoder, and a hasher for each piece | 1.66 | 5.78 | 7.12, 7.44, 8.75 | 1.18 |
+| Disturbed | Local disk | | 6.42 | 6.24, 6.42, 6.43 | |
+| Disturbed | **093af64** | 1.66 | 5.96 | 7.34, 8.09, 10.46 | 1.26 |
+| Disturbed | With huge pages | 1.44 | 7.28 | 7.71, 8.60, 13.88 | 1.34 |
+| Disturbed | With those, small segments and a longer queue | 1.50 | 6.15 | 7.48, 7.65, 12.56 | 1.19 |
+
+So the build that was kept is at the aim, and these runs cannot say on which side. The boot is already faster than the local disk's, and
+[fetching during the publish](early-fetch.md) leaves it 5 MB to take from the origins. All that is over 1 is the publish.
