@@ -48,3 +48,9 @@ The harnesses were not compared at 40 hosts, nor in `paused`, where they freeze 
 
 cppcheck first passed in 0.06 s. A planted out-of-bounds read showed that it had skipped the plugin and the headers that only the plugin includes,
 because of one unknown macro, and that it reports this only with `--enable=style`. With both put right, it finds the planted read.
+
+## Dragonfly
+
+Dragonfly 2.1.67 was run once, behind nbdkit's `curl`, `cache` and `cow`, with the profile's ranges prefetched. With 8 hosts at 1 Gb/s in the
+`same` storm, the slowest boot took 31.0 s. Two runs each on that machine gave Swarmboot (commit de13a33) 6.8 and 8.0 s, the libtorrent stand-in
+11.9 and 12.7 s, and a local disk 5.0 and 6.0 s. The run was lightly tuned, and its harness is not in this repository.
