@@ -55,7 +55,8 @@ The hedges, their budget and the expiry of relayed requests are gone. Expiry mad
 
 ## The worst read at 400 real hosts
 
-The aim was 0.7 s with a tenth of the hosts and an origin killed. It is missed: the best run took 0.79 s, against 1.92 for de13a33.
+The aim was 0.7 s with a tenth of the hosts and an origin killed. It is missed: two runs took 0.79 and 0.93 s, against 1.92 for de13a33, and the deadline
+has since been relaxed again.
 The farm was 40 machines of 8 cores with ten hosts each, joined by
 tunnels ([separate-machines.md](separate-machines.md)). Even with nothing killed the worst read took 1.1 to 1.9 s, against 0.8 and 1.15 for de13a33.
 
@@ -74,11 +75,16 @@ One run each. The first four share a build, and the rest a later one.
 | The same, with the kills | 22.5, 18.1 | 1.69 | |
 | Nothing changed | 21.5, 14.6 | 1.12 | |
 | A window for each lane (ea1dc02) | 23.2, 19.3 | 1.69 | No; 794 retransmissions |
-| That, and the deadline goes by the latest ping (b851d8d), with the kills | 24.0, 18.2 | 0.79 | The deadline is |
+| That, and the deadline goes by the latest ping (b851d8d), with the kills | 24.0, 18.2 | 0.79 | In part; see below |
 | That, and the first deadline is at most 600 ms, with the kills | 25.5, 18.9 | 0.95 | No |
+| The latest ping, without the lanes' windows, with the kills (3398d05) | 30.8, 21.3 | 0.93 | In part |
 
 Runs of one build differ by several seconds, so the lanes' windows may have been judged too harshly. The cap also has a price. In the simulator, overloaded origins then sent 1.43 and 1.37 times the distinct bytes instead of
 1.18 and 1.06, and boots took 21 and 30% longer. Going by the latest ping changed both by 1%.
+
+That misled: a real queue comes and goes. In `TestEveryGuestMissesTheSameHead`, with overloaded origins on busy cores, the latest ping alone let each piece leave
+1.07 to 1.32 times, over the limit of 1.2, where the peak gave 1.04 to 1.05. Earlier pings now count for up to 50 ms, which gives 1.02 to 1.06 (six runs each).
+That can put a deadline off by 400 ms, and has not run at 400 hosts.
 
 The floor on that farm is the deadline of 400 ms and then an answer through a queue of up to 300 ms. Without the queue the aim is well within
 reach: the worst read took 0.10 s with one host on each of 40 machines, and 0.30 s at 400 hosts whose racks held the release. Neither run had a kill.

@@ -16,6 +16,8 @@ const (
 	// Both double each time that they pass, and grow by this many times the origins' queue.
 	// Asking a busy origin for second copies would make all reads late.
 	queueWeight = 4
+	// A queue comes and goes, so earlier pings count too, but as no slower than this.
+	maxPastPing = 50 * time.Millisecond
 )
 
 // startDeadline notes that a guest on this host waits for the fetch, in a read that began at since.
@@ -57,7 +59,7 @@ func (s *Scheduler) keepDeadline(f *fetch) {
 func (s *Scheduler) originQueue() time.Duration {
 	shortest := time.Duration(-1)
 	for _, p := range s.peers.origins {
-		queue := max(0, p.busyUntil-s.now, 2*(max(p.lastPing, s.lag(p))-p.distance))
+		queue := max(0, p.busyUntil-s.now, 2*(max(p.lastPing, min(p.pingTook, maxPastPing), s.lag(p))-p.distance))
 		if p.state == linked && (shortest < 0 || queue < shortest) {
 			shortest = queue
 		}
