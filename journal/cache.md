@@ -47,7 +47,7 @@ Copying a segment's hot survivors forward was not built; a test showed one hot p
 
 ## What it costs
 
-`go test -run - -bench Storm -benchtime 1x ./internal/cache`, two runs each, still with GMAC:
+`go test -run - -bench Storm -benchtime 1x ./internal/swarm/cache`, two runs each, still with GMAC:
 
 | CPU, ms | ext4 | tmpfs |
 |---|---|---|

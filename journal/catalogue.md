@@ -153,7 +153,7 @@ loops are imitated. Disks are lost only under the promise's condition, that anot
 under the same condition, and later started again where only some can reach it. 20,000 seeds passed, with 243,000 attaches, 78,000 images
 freed, 15,000 lost disks and 15,000 forgotten origins:
 
-    go test ./internal/catalog -v -seeds 20000
+    go test ./internal/origin/catalog -v -seeds 20000
 
 The first version passed 6,000 seeds, and that meant little: of 14 bugs planted by hand with `go build -overlay`, six survived 2,000
 seeds. Tasks took turns too evenly for an attach to outlast a removal and a collection. Long stalls caught four of those, but starved

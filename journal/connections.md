@@ -1,6 +1,6 @@
 # How connections begin and end
 
-Three faults had one cause: each port and each client made its own connections. They now share `internal/gate`.
+Three faults had one cause: each port and each client made its own connections. They now share `internal/platform/gate`.
 
 ## Connections with no key
 

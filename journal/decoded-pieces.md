@@ -35,7 +35,7 @@ that could outlive its block. A guest that does read a block again gets plain LR
 ## The scratch file
 
 Memory cannot help 32 guests, or random reads of 700 MB. So pieces that are decoded often go to a file, with a tag
-in memory for each block. `BenchmarkHost` in `internal/base` runs the real pool on a real cache in tmpfs, here with
+in memory for each block. `BenchmarkHost` in `internal/disk/imagedisk` runs the real pool on a real cache in tmpfs, here with
 the recorded boots. Medians of three, except the first row, which is one run:
 
 | A piece is written at | 2 guests: CPU-s | MB decoded | 32 guests: CPU-s | MB decoded |

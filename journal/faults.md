@@ -13,7 +13,7 @@ pieces wait for the frozen disk, the only holder is the only one.
 | Fault | How it is made |
 |---|---|
 | A full cache disk | An 8 MiB tmpfs for each host, filled by the test mid-storm |
-| A hung or slow cache disk | `fsfreeze` on a loop-mounted ext4, held or repeated in 400 ms spells. It stops writes only; hung reads are in `internal/cache` |
+| A hung or slow cache disk | `fsfreeze` on a loop-mounted ext4, held or repeated in 400 ms spells. It stops writes only; hung reads are in `internal/swarm/cache` |
 | A lying or stalling source | A server in the test with the farm's key, on the roster or at an origin's address |
 | A false advertisement | The test subscribes to a returning host from its first moment, and asks for each piece that it names. This shows "verified"; "synced" needs the crash tests |
 | An upgrade | SIGTERM and a start, of the same binary |

@@ -60,7 +60,7 @@ At first the script left selected text alone, to keep the selection. A figure th
 live. Now a selection lasts only while its text is still true.
 
 Each host is a 10-pixel mark whose shape, as well as colour, gives its state. Lists put missing hosts and their VMs last, since in the
-screenshots one dead rack pushed the only VM with I/O errors out of sight (`go test ./internal/watch/page -shots DIR`). The picture in the docs is of real processes:
+screenshots one dead rack pushed the only VM with I/O errors out of sight (`go test ./internal/origin/dashboard/page -shots DIR`). The picture in the docs is of real processes:
 
     swarmboot lab storm --hosts 40 --rack-size 10 --image gen:1GiB --scale 0.05 --think-scale 60 --spread 30s \
         --fault 14s:pause:host13,45s:resume:host13,16s:pause:host27,23s:resume:host27

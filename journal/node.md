@@ -67,7 +67,7 @@ The guess was that a heap that starts almost empty and takes in hundreds of mega
 |---|---|---|---|
 | Go's default | 33, 39, 39 | 8.0, 8.3, 8.7 | 126, 128, 126 |
 | `GOGC=off GOMEMLIMIT=128MiB` | 25, 25, 25 | 7.9, 8.4, 8.2 | 134, 131, 134 |
-| Paced (`internal/tune`) | 25, 26, 25 | 8.1, 8.4, 7.7 | 131, 132, 134 |
+| Paced (`internal/platform/goruntime`) | 25, 26, 25 | 8.1, 8.4, 7.7 | 131, 132, 134 |
 
 The guess was mostly wrong: the CPU times differ by less than the noise. A profile put the time in system calls (26%), zstd (20%),
 copying (10%), AES-GCM (10%) and SHA-256 (7%).

@@ -77,7 +77,7 @@ addition from 216 to 181 MB.
 - Concurrent lookups of one page each ask the swarm, which merges them. Merging in the index would have made a guest's read
   wait at a prefetch's urgency, or fail with another caller's cancellation.
 - A lookup in parsed pages takes no lock and allocates nothing: 0.57 µs at random offsets in 13 GB
-  (`go test ./internal/index -bench TryLookup`).
+  (`go test ./internal/image/index -bench TryLookup`).
 
 ## Settings that decode faster
 

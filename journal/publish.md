@@ -49,7 +49,7 @@ A rebuilt Debian release with 4% changed stores 13% more than its parent.
 
 - **No database.** An embedded one changes its file in place, which rules out hard-linked stores, and admits one process.
   Each process instead sorts the packs' tables into one array, at 28 bytes a piece with no pointers. `Read` takes 42 µs for
-  24 KiB on one core, verification included (`go test ./internal/store -bench .`).
+  24 KiB on one core, verification included (`go test ./internal/image/store -bench .`).
 - **Collection beside writers.** A grace period alone is unsafe, because a publish reuses old pieces. A lock alone would
   let a stalled upload block collection, and could not span an upload's requests. So a local publish holds a shared lock, an upload
   gets a day's grace, and binding a name checks under the lock that the image is whole. The worst outcome is a repeated upload.

@@ -3,7 +3,7 @@
 Figures are from a shared 32-core AMD EPYC with a load of 20 to 25 from other work, three alternating runs each:
 
     go test ./internal/origin -run - -bench 'Join|Resolve' -benchtime 1x
-    go test ./internal/keys -run - -bench . -cpu 1
+    go test ./internal/platform/keys -run - -bench . -cpu 1
 
 The first runs 1,000 check-in clients and two origins in one process, so its CPU is that of both sides.
 

@@ -8,7 +8,7 @@ wasted byte delays a wanted one.
 
 ## How it was measured
 
-`TestModel` in `internal/prefetch` (see the end of this page) drove the real policy. It began as a plan for one host, but the
+`TestModel` in `internal/node/prefetch` (see the end of this page) drove the real policy. It began as a plan for one host, but the
 origins' link is as narrow as a host's and serves every order at once, so it has several hosts behind one origin link. All figures
 are modelled seconds for the slowest boot. They come from ten traces of rc1, of which `testdata` holds the first five, and two of
 rc2-rebuilt, on generated images with the real layouts. Those images compress less than `swarmboot lab image`'s (381 MB a host
@@ -113,7 +113,7 @@ boot times.
         swarmboot lab image layout:testdata/boots/layouts/$name.csv.gz --out $name.raw
         swarmboot publish $name.raw --name $name --store store
     done
-    go test ./internal/prefetch -run Model -v -store "$PWD/store"
+    go test ./internal/node/prefetch -run Model -v -store "$PWD/store"
 
 `-traces DIR`, `-old NAME` and `-new NAME` choose other traces and images; `-min-latency` and `-max-latency` set the latency.
 

@@ -10,13 +10,13 @@ import (
 	"strings"
 	"time"
 
+	"swarmboot/internal/disk/nbd"
 	"swarmboot/internal/lab/host"
 	"swarmboot/internal/lab/probe"
 	"swarmboot/internal/lab/rig"
 	"swarmboot/internal/lab/synth"
 	"swarmboot/internal/lab/workload"
-	"swarmboot/internal/nbd"
-	"swarmboot/internal/retry"
+	"swarmboot/internal/platform/retry"
 )
 
 const readyLimit = 5 * time.Minute

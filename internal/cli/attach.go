@@ -8,9 +8,9 @@ import (
 	"os"
 	"time"
 
-	"swarmboot/internal/config"
-	"swarmboot/internal/control"
+	"swarmboot/internal/cli/config"
 	"swarmboot/internal/node"
+	"swarmboot/internal/node/nodeapi"
 )
 
 // diskFlags describe the disk that attach and run ask for.
@@ -38,7 +38,7 @@ func (f ttlFlag) check() error {
 }
 
 // attach completes a request from the flags, and sends it through call.
-func (f *diskFlags) attach(e *env, a control.Attach, call func(context.Context, control.Attach) (control.Disk, error)) (disk control.Disk, err error) {
+func (f *diskFlags) attach(e *env, a nodeapi.Attach, call func(context.Context, nodeapi.Attach) (nodeapi.Disk, error)) (disk nodeapi.Disk, err error) {
 	if a.Owner, err = lookupOwner(e.ctx, f.SocketOwner); err != nil {
 		return disk, wrongValue{fmt.Errorf("--socket-owner: %w", err)}
 	}
@@ -66,7 +66,7 @@ func (f *diskFlags) attach(e *env, a control.Attach, call func(context.Context, 
 }
 
 // forms returns the ways to name a disk, by the value of --format.
-func forms(disk control.Disk) map[string]string {
+func forms(disk nodeapi.Disk) map[string]string {
 	export := disk.Export()
 	return map[string]string{"uri": disk.URI, "qemu": export.QEMU(), "libvirt": export.Libvirt(), "blockdev": export.NamedBlockdev()}
 }
@@ -78,7 +78,7 @@ type attachCommand struct {
 }
 
 func (c *attachCommand) Run(e *env) error {
-	disk, err := c.attach(e, control.Attach{VM: c.VM}, c.node().Attach)
+	disk, err := c.attach(e, nodeapi.Attach{VM: c.VM}, c.node().Attach)
 	if err != nil {
 		return err
 	}

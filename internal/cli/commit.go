@@ -1,8 +1,8 @@
 package cli
 
 import (
-	"swarmboot/internal/commit"
-	"swarmboot/internal/publish"
+	"swarmboot/internal/image/publish"
+	"swarmboot/internal/node/commit"
 )
 
 type commitCommand struct {

@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"io"
 
-	"swarmboot/internal/control"
+	"swarmboot/internal/node/nodeapi"
 )
 
 type detachCommand struct {
@@ -20,7 +20,7 @@ func (c *detachCommand) Run(e *env) error {
 	if err := c.check(); err != nil {
 		return err
 	}
-	result, err := c.node().Detach(e.ctx, control.Detach{VM: c.VM, Force: c.Force, Keep: c.Keep, Discard: c.Discard, TTLSeconds: c.TTL.Seconds()})
+	result, err := c.node().Detach(e.ctx, nodeapi.Detach{VM: c.VM, Force: c.Force, Keep: c.Keep, Discard: c.Discard, TTLSeconds: c.TTL.Seconds()})
 	if err != nil {
 		return err
 	}

@@ -9,9 +9,9 @@ import (
 	"strings"
 	"time"
 
-	"swarmboot/internal/control"
-	"swarmboot/internal/grid"
-	"swarmboot/internal/retry"
+	"swarmboot/internal/node/nodeapi"
+	"swarmboot/internal/platform/retry"
+	"swarmboot/internal/swarm/grid"
 )
 
 type drainCommand struct {
@@ -21,7 +21,7 @@ type drainCommand struct {
 }
 
 func (c *drainCommand) Run(e *env) error {
-	result, err := c.node().Drain(e.ctx, control.Drain{Undo: c.Undo})
+	result, err := c.node().Drain(e.ctx, nodeapi.Drain{Undo: c.Undo})
 	if err == nil && c.Wait && result.State == grid.Draining {
 		e.log.Info("waiting for VMs to end", "vms", strings.Join(result.VMs, " "))
 		result, err = c.await(e)
@@ -42,17 +42,17 @@ func (c *drainCommand) Run(e *env) error {
 }
 
 // await only looks, so that it cannot override someone else's --undo.
-func (c *drainCommand) await(e *env) (control.Drained, error) {
+func (c *drainCommand) await(e *env) (nodeapi.Drained, error) {
 	for retry.Sleep(e.ctx, 200*time.Millisecond) {
 		switch status, err := c.node().Status(e.ctx); {
-		case errors.Is(err, control.NodeDown), status.Drain == grid.Draining:
+		case errors.Is(err, nodeapi.NodeDown), status.Drain == grid.Draining:
 		case err != nil:
-			return control.Drained{}, err
+			return nodeapi.Drained{}, err
 		case status.Drain == grid.Drained:
-			return c.node().Drain(e.ctx, control.Drain{})
+			return c.node().Drain(e.ctx, nodeapi.Drain{})
 		default:
-			return control.Drained{}, errors.New("the host was put back into service meanwhile")
+			return nodeapi.Drained{}, errors.New("the host was put back into service meanwhile")
 		}
 	}
-	return control.Drained{}, retry.Later(context.Cause(e.ctx))
+	return nodeapi.Drained{}, retry.Later(context.Cause(e.ctx))
 }

@@ -4,8 +4,8 @@ import (
 	"fmt"
 	"io"
 
-	"swarmboot/internal/farm"
-	"swarmboot/internal/watch"
+	"swarmboot/internal/origin/dashboard"
+	"swarmboot/internal/origin/originapi"
 )
 
 type farmCommand struct {
@@ -14,23 +14,23 @@ type farmCommand struct {
 }
 
 // watch returns the fullest of the origins' views.
-func (f farmFlags) watch(e *env, query farm.WatchQuery) (watch.Farm, error) {
+func (f farmFlags) watch(e *env, query originapi.WatchQuery) (dashboard.Farm, error) {
 	client, err := f.connect("")
 	if err != nil {
-		return watch.Farm{}, err
+		return dashboard.Farm{}, err
 	}
 	defer client.Close()
-	views, silent := farm.Watch[watch.View](e.ctx, client, query)
+	views, silent := originapi.Watch[dashboard.View](e.ctx, client, query)
 	if len(views) == 0 {
-		return watch.Farm{}, silent
+		return dashboard.Farm{}, silent
 	} else if silent != nil {
 		e.log.Warn("not every origin answered", "err", silent)
 	}
-	return watch.Merge(client.Origins(), views), nil
+	return dashboard.Merge(client.Origins(), views), nil
 }
 
 func (c *farmCommand) Run(e *env) error {
-	seen, err := c.Farm.watch(e, farm.WatchQuery{VM: c.VM})
+	seen, err := c.Farm.watch(e, originapi.WatchQuery{VM: c.VM})
 	if err != nil {
 		return err
 	}

@@ -4,8 +4,8 @@ import (
 	"cmp"
 	"errors"
 
-	"swarmboot/internal/farm"
-	"swarmboot/internal/keys"
+	"swarmboot/internal/origin/originapi"
+	"swarmboot/internal/platform/keys"
 )
 
 // farmFlags are those of the commands that talk to the origins.
@@ -15,7 +15,7 @@ type farmFlags struct {
 }
 
 // connect returns a client in a role, or in whichever the key has if as is empty.
-func (f farmFlags) connect(as keys.Role) (*farm.Client, error) {
+func (f farmFlags) connect(as keys.Role) (*originapi.Client, error) {
 	if len(f.Origins) == 0 {
 		return nil, wrongValue{errors.New("name the origins with --origins")}
 	}
@@ -23,5 +23,5 @@ func (f farmFlags) connect(as keys.Role) (*farm.Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	return farm.NewClient(f.Origins, ring, cmp.Or(as, ring.Info().Role, keys.Publisher))
+	return originapi.NewClient(f.Origins, ring, cmp.Or(as, ring.Info().Role, keys.Publisher))
 }

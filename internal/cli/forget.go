@@ -5,9 +5,9 @@ import (
 	"io"
 	"slices"
 
-	"swarmboot/internal/catalog"
-	"swarmboot/internal/farm"
-	"swarmboot/internal/keys"
+	"swarmboot/internal/origin/catalog"
+	"swarmboot/internal/origin/originapi"
+	"swarmboot/internal/platform/keys"
 )
 
 type forgetCommand struct {
@@ -17,7 +17,7 @@ type forgetCommand struct {
 }
 
 func (c *forgetCommand) Run(e *env) error {
-	if err := farm.CheckAddress(c.Addr); err != nil && !catalog.IsID(c.Addr) {
+	if err := originapi.CheckAddress(c.Addr); err != nil && !catalog.IsID(c.Addr) {
 		return wrongValue{err}
 	}
 	// A config file may still list the origin that is being forgotten.

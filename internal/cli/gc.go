@@ -10,9 +10,9 @@ import (
 
 	"github.com/dustin/go-humanize"
 
-	"swarmboot/internal/catalog"
-	"swarmboot/internal/farm"
-	"swarmboot/internal/keys"
+	"swarmboot/internal/origin/catalog"
+	"swarmboot/internal/origin/originapi"
+	"swarmboot/internal/platform/keys"
 )
 
 type gcCommand struct {
@@ -29,7 +29,7 @@ func (c *gcCommand) Run(e *env) error {
 	if c.Prefix != nil && *c.Prefix == "" {
 		return wrongValue{errors.New("--prefix is empty; to apply --keep-last to every image, leave it out")}
 	}
-	retention := farm.Retention{DryRun: c.DryRun}
+	retention := originapi.Retention{DryRun: c.DryRun}
 	if c.Prefix != nil {
 		retention.Prefix = *c.Prefix
 	}

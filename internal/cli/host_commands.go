@@ -3,7 +3,7 @@ package cli
 import (
 	"github.com/dustin/go-humanize"
 
-	"swarmboot/internal/control"
+	"swarmboot/internal/node/nodeapi"
 )
 
 type hostCommands struct {
@@ -23,6 +23,6 @@ type dataFlag struct {
 	Data string `default:"/var/lib/swarmboot/node" placeholder:"DIR" help:"The node's data folder (default: ${default})."`
 }
 
-func (f dataFlag) node() control.Client { return control.Client{Data: f.Data} }
+func (f dataFlag) node() nodeapi.Client { return nodeapi.Client{Data: f.Data} }
 
 func binarySize(bytes int64) string { return humanize.IBytes(uint64(max(bytes, 0))) }

@@ -10,7 +10,7 @@ import (
 
 	"github.com/dustin/go-humanize"
 
-	"swarmboot/internal/farm"
+	"swarmboot/internal/origin/originapi"
 )
 
 type imagesCommand struct {
@@ -18,7 +18,7 @@ type imagesCommand struct {
 }
 
 func (c *imagesCommand) Run(e *env) error {
-	return showOverview(e, c.Farm, func(all farm.Overview) error {
+	return showOverview(e, c.Farm, func(all originapi.Overview) error {
 		return e.print(all.Images, func(w io.Writer) {
 			table := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
 			fmt.Fprintln(table, "NAME\tDIGEST\tSIZE\tPUBLISHED\tORIGINS\tHOSTS\tTAGS")
@@ -32,7 +32,7 @@ func (c *imagesCommand) Run(e *env) error {
 }
 
 // showOverview shows what the origins that answer know, and fails if any does not.
-func showOverview(e *env, flags farmFlags, show func(farm.Overview) error) error {
+func showOverview(e *env, flags farmFlags, show func(originapi.Overview) error) error {
 	client, err := flags.connect("")
 	if err != nil {
 		return err

@@ -7,7 +7,7 @@ import (
 	"os"
 	"strings"
 
-	"swarmboot/internal/keys"
+	"swarmboot/internal/platform/keys"
 )
 
 type keygenCommand struct {

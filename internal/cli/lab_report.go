@@ -11,7 +11,7 @@ import (
 	"swarmboot/internal/lab/report"
 	"swarmboot/internal/lab/storm"
 	"swarmboot/internal/lab/workload"
-	"swarmboot/internal/seed"
+	"swarmboot/internal/origin/pieceserver"
 )
 
 type labReportCommand struct {
@@ -52,7 +52,7 @@ func (c *labReportCommand) Run(e *env) error {
 	return errors.Join(err, e.verdict(r, r, r.WriteText))
 }
 
-func servedIn(path string) ([]seed.Stats, error) {
+func servedIn(path string) ([]pieceserver.Stats, error) {
 	data, err := os.ReadFile(path)
 	if err != nil {
 		return nil, err

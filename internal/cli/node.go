@@ -8,15 +8,15 @@ import (
 
 	"github.com/coreos/go-systemd/v22/daemon"
 
-	"swarmboot/internal/cache"
-	"swarmboot/internal/config"
-	"swarmboot/internal/control"
-	"swarmboot/internal/keys"
-	"swarmboot/internal/memory"
+	"swarmboot/internal/cli/config"
 	"swarmboot/internal/monitor"
 	"swarmboot/internal/node"
-	"swarmboot/internal/systemd"
-	"swarmboot/internal/tune"
+	"swarmboot/internal/node/memory"
+	"swarmboot/internal/node/nodeapi"
+	"swarmboot/internal/platform/goruntime"
+	"swarmboot/internal/platform/keys"
+	"swarmboot/internal/platform/systemd"
+	"swarmboot/internal/swarm/cache"
 )
 
 type nodeCommand struct {
@@ -58,15 +58,15 @@ func (c *nodeCommand) Run(e *env) (err error) {
 	if err != nil {
 		return err
 	}
-	var controllers *control.Owner
+	var controllers *nodeapi.Owner
 	if c.ControlGroup != "" {
 		if controllers, err = lookupOwner(e.ctx, ":"+c.ControlGroup); err != nil {
 			return wrongValue{fmt.Errorf("--control-group: %w", err)}
 		}
 	}
 	budget := cmp.Or(memory.Budget(c.Memory), memory.Default())
-	tune.Collector(budget.Heap())
-	stopProfiling, err := tune.Profile(c.Pprof, c.CPUProfile)
+	goruntime.Collector(budget.Heap())
+	stopProfiling, err := goruntime.Profile(c.Pprof, c.CPUProfile)
 	if err != nil {
 		return cannotStart(err)
 	}
@@ -74,7 +74,7 @@ func (c *nodeCommand) Run(e *env) (err error) {
 	n, err := node.Start(node.Config{
 		Data: c.Data, Listen: c.Listen, Advertise: c.Advertise, Origins: c.Origins, Rack: c.Rack, Keys: ring,
 		CacheLimit: int64(c.CacheSize), Memory: budget, BackgroundRate: int64(c.BackgroundRate), Patience: c.ReadPatience,
-		Controllers: controllers, OnVMs: tune.Processors(), Sockets: systemd.Inherit(e.log), Version: version(), Log: e.log,
+		Controllers: controllers, OnVMs: goruntime.Processors(), Sockets: systemd.Inherit(e.log), Version: version(), Log: e.log,
 	})
 	if err != nil {
 		return cannotStart(err)

@@ -10,20 +10,20 @@ import (
 	"strings"
 	"syscall"
 
-	"swarmboot/internal/control"
+	"swarmboot/internal/node/nodeapi"
 )
 
 const getentNotFound = 2 // its exit code
 
 // lookupOwner reads USER, USER:GROUP or :GROUP, each a name or a number, as chown does.
-func lookupOwner(ctx context.Context, text string) (*control.Owner, error) {
+func lookupOwner(ctx context.Context, text string) (*nodeapi.Owner, error) {
 	if text == "" {
 		return nil, nil
 	}
 	user, group, _ := strings.Cut(text, ":")
 	uid, userErr := lookupID(ctx, "passwd", user)
 	gid, groupErr := lookupID(ctx, "group", group)
-	return &control.Owner{UID: uid, GID: gid}, errors.Join(userErr, groupErr)
+	return &nodeapi.Owner{UID: uid, GID: gid}, errors.Join(userErr, groupErr)
 }
 
 // lookupID asks getent, because a static binary cannot load the modules that reach LDAP and other directories.
@@ -48,7 +48,7 @@ func lookupID(ctx context.Context, database, name string) (int, error) {
 
 // barrier returns a folder above a socket that its mode does not open to the owner, or "".
 // An ACL, another group or a bind mount may still get the owner through, so this is no reason to refuse.
-func barrier(socket string, owner *control.Owner) string {
+func barrier(socket string, owner *nodeapi.Owner) string {
 	if owner == nil || owner.UID == 0 {
 		return ""
 	}

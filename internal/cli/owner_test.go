@@ -6,11 +6,11 @@ import (
 	"strings"
 	"testing"
 
-	"swarmboot/internal/control"
+	"swarmboot/internal/node/nodeapi"
 )
 
 func TestSocketOwners(t *testing.T) {
-	for text, want := range map[string]control.Owner{"root": {UID: 0, GID: -1}, "12:root": {UID: 12, GID: 0}, ":34": {UID: -1, GID: 34}} {
+	for text, want := range map[string]nodeapi.Owner{"root": {UID: 0, GID: -1}, "12:root": {UID: 12, GID: 0}, ":34": {UID: -1, GID: 34}} {
 		if got, err := lookupOwner(t.Context(), text); err != nil || *got != want {
 			t.Errorf("%q gave %v, %v", text, got, err)
 		}
@@ -34,7 +34,7 @@ esac`
 	if err := os.WriteFile(filepath.Join(dir, "getent"), []byte(getent), 0o700); err != nil {
 		t.Fatal(err)
 	}
-	if got, err := lookupOwner(t.Context(), "ci@corp:domain users"); err != nil || *got != (control.Owner{UID: 70001, GID: 513}) {
+	if got, err := lookupOwner(t.Context(), "ci@corp:domain users"); err != nil || *got != (nodeapi.Owner{UID: 70001, GID: 513}) {
 		t.Errorf("got %v, %v", got, err)
 	}
 }
@@ -45,7 +45,7 @@ func TestAFolderThatBarsTheOwnerIsNamed(t *testing.T) {
 		t.Fatal(err)
 	}
 	stranger := os.Getuid() + 1
-	for owner, barred := range map[control.Owner]bool{
+	for owner, barred := range map[nodeapi.Owner]bool{
 		{UID: stranger, GID: -1}: true, {UID: os.Getuid(), GID: -1}: false, {UID: stranger, GID: os.Getgid()}: false,
 	} {
 		if folder := barrier(filepath.Join(dir, "socket"), &owner); (folder == dir) != barred {

@@ -14,14 +14,14 @@ import (
 	"github.com/vbauerster/mpb/v8/decor"
 	"golang.org/x/term"
 
-	"swarmboot/internal/catalog"
-	"swarmboot/internal/config"
-	"swarmboot/internal/farm"
-	"swarmboot/internal/keys"
-	"swarmboot/internal/piece"
-	"swarmboot/internal/publish"
-	"swarmboot/internal/retry"
-	"swarmboot/internal/store"
+	"swarmboot/internal/cli/config"
+	"swarmboot/internal/image/piece"
+	"swarmboot/internal/image/publish"
+	"swarmboot/internal/image/store"
+	"swarmboot/internal/origin/catalog"
+	"swarmboot/internal/origin/originapi"
+	"swarmboot/internal/platform/keys"
+	"swarmboot/internal/platform/retry"
 )
 
 type publishCommand struct {
@@ -88,8 +88,8 @@ func (c *releaseFlags) publish(e *env, config publish.Config) error {
 		return err
 	}
 	config.Name, config.Store, config.Codec = c.Name, c.Store, codecs[c.Codec]
-	var upload *farm.Upload
-	var client *farm.Client
+	var upload *originapi.Upload
+	var client *originapi.Client
 	if len(c.To) > 0 {
 		if client, err = (farmFlags{c.To, c.Key}).connect(keys.Publisher); err != nil {
 			return err

@@ -7,12 +7,12 @@ import (
 	"io"
 	"time"
 
+	"swarmboot/internal/disk/nbd"
 	"swarmboot/internal/lab/guest"
 	"swarmboot/internal/lab/latency"
 	"swarmboot/internal/lab/report"
 	"swarmboot/internal/lab/synth"
 	"swarmboot/internal/lab/trace"
-	"swarmboot/internal/nbd"
 )
 
 type replayCommand struct {

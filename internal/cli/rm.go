@@ -6,7 +6,7 @@ import (
 
 	"github.com/dustin/go-humanize/english"
 
-	"swarmboot/internal/keys"
+	"swarmboot/internal/platform/keys"
 )
 
 type rmCommand struct {

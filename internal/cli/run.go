@@ -11,9 +11,9 @@ import (
 	"strings"
 	"time"
 
-	"swarmboot/internal/control"
-	"swarmboot/internal/process"
-	"swarmboot/internal/retry"
+	"swarmboot/internal/node/nodeapi"
+	"swarmboot/internal/platform/process"
+	"swarmboot/internal/platform/retry"
 )
 
 // restartTime is how long run waits for a node that is not there, before its command and after it.
@@ -35,8 +35,8 @@ func (c *runCommand) Run(e *env) error {
 	if _, err := exec.LookPath(c.Command[0]); err != nil {
 		return wrongValue{err}
 	}
-	request := control.Attach{VM: cmp.Or(c.VM, "run-"+strings.ToLower(rand.Text()[:8])), UntilExit: true, KeepOnFailure: c.KeepOnFailure}
-	disk, err := c.attach(e, request, func(ctx context.Context, a control.Attach) (control.Disk, error) {
+	request := nodeapi.Attach{VM: cmp.Or(c.VM, "run-"+strings.ToLower(rand.Text()[:8])), UntilExit: true, KeepOnFailure: c.KeepOnFailure}
+	disk, err := c.attach(e, request, func(ctx context.Context, a nodeapi.Attach) (nodeapi.Disk, error) {
 		return overRestart(ctx, e, c.node().Attach, a)
 	})
 	if err != nil {
@@ -51,7 +51,7 @@ func (c *runCommand) Run(e *env) error {
 }
 
 // command gives the job its disk. Only the start of an argument is replaced, so that a script's ${uri} stays as it is.
-func (c *runCommand) command(disk control.Disk) *exec.Cmd {
+func (c *runCommand) command(disk nodeapi.Disk) *exec.Cmd {
 	form := forms(disk)
 	cmd := exec.Command(c.Command[0], c.Command[1:]...)
 	cmd.Stdin, cmd.Stdout, cmd.Stderr = os.Stdin, os.Stdout, os.Stderr
@@ -68,8 +68,8 @@ func (c *runCommand) command(disk control.Disk) *exec.Cmd {
 }
 
 // detach only logs a failure: the node ends the disk anyway, once it sees that this process has gone.
-func (c *runCommand) detach(e *env, disk control.Disk, keep bool) {
-	result, err := overRestart(context.WithoutCancel(e.ctx), e, c.node().Detach, control.Detach{VM: disk.VM, ID: disk.ID, Force: true, Keep: keep})
+func (c *runCommand) detach(e *env, disk nodeapi.Disk, keep bool) {
+	result, err := overRestart(context.WithoutCancel(e.ctx), e, c.node().Detach, nodeapi.Detach{VM: disk.VM, ID: disk.ID, Force: true, Keep: keep})
 	if err != nil {
 		e.log.Warn("leaving the disk to the node", "vm", disk.VM, "err", err)
 	} else if result.Kept != nil {
@@ -80,10 +80,10 @@ func (c *runCommand) detach(e *env, disk control.Disk, keep bool) {
 // overRestart repeats a call while the node is down.
 func overRestart[In, Out any](ctx context.Context, e *env, call func(context.Context, In) (Out, error), in In) (Out, error) {
 	out, err := call(ctx, in)
-	if errors.Is(err, control.NodeDown) {
+	if errors.Is(err, nodeapi.NodeDown) {
 		e.log.Info("waiting for the node", "at_most", restartTime, "err", err)
 	}
-	for deadline := time.Now().Add(restartTime); errors.Is(err, control.NodeDown) && time.Now().Before(deadline) && retry.Sleep(ctx, 50*time.Millisecond); {
+	for deadline := time.Now().Add(restartTime); errors.Is(err, nodeapi.NodeDown) && time.Now().Before(deadline) && retry.Sleep(ctx, 50*time.Millisecond); {
 		out, err = call(ctx, in)
 	}
 	return out, err

@@ -10,7 +10,7 @@ import (
 
 	"github.com/dustin/go-humanize/english"
 
-	"swarmboot/internal/watch"
+	"swarmboot/internal/origin/dashboard"
 )
 
 type statusCommand struct{ dataFlag }
@@ -31,7 +31,7 @@ func (c *statusCommand) Run(e *env) error {
 			fmt.Fprintf(table, "problem\t%s\n", problem)
 		}
 		if s.Reads.Failed+s.FailedWrites > 0 {
-			fmt.Fprintf(table, "failed\t%s of guests\n", watch.Failures(s.Reads.Failed, s.FailedWrites))
+			fmt.Fprintf(table, "failed\t%s of guests\n", dashboard.Failures(s.Reads.Failed, s.FailedWrites))
 		}
 		fmt.Fprintf(table, "members\t%d, with %s\n", s.Members, english.Plural(s.Links, "link", ""))
 		fmt.Fprintf(table, "received\t%s from peers (%s from other racks), %s from origins\n",

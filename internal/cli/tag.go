@@ -10,9 +10,9 @@ import (
 	"text/tabwriter"
 	"time"
 
-	"swarmboot/internal/catalog"
-	"swarmboot/internal/farm"
-	"swarmboot/internal/keys"
+	"swarmboot/internal/origin/catalog"
+	"swarmboot/internal/origin/originapi"
+	"swarmboot/internal/platform/keys"
 )
 
 // quorumFlag is that of the commands that can do without an origin.
@@ -98,10 +98,10 @@ type tagsCommand struct {
 }
 
 func (c *tagsCommand) Run(e *env) error {
-	return showOverview(e, c.Farm, func(all farm.Overview) error {
+	return showOverview(e, c.Farm, func(all originapi.Overview) error {
 		maps.DeleteFunc(all.Tags, func(tag string, _ catalog.Tag) bool { return c.Tag != "" && tag != c.Tag })
 		if c.Tag != "" && len(all.Tags) == 0 {
-			return fmt.Errorf("tag %s: %w", c.Tag, farm.ErrNotFound)
+			return fmt.Errorf("tag %s: %w", c.Tag, originapi.ErrNotFound)
 		}
 		return e.print(all.Tags, func(w io.Writer) {
 			table := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)

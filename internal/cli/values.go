@@ -12,20 +12,20 @@ import (
 
 	"github.com/alecthomas/kong"
 
-	"swarmboot/internal/farm"
-	"swarmboot/internal/keys"
+	"swarmboot/internal/image/store"
 	"swarmboot/internal/monitor"
 	"swarmboot/internal/node"
 	"swarmboot/internal/node/records"
 	"swarmboot/internal/origin"
-	"swarmboot/internal/store"
+	"swarmboot/internal/origin/originapi"
+	"swarmboot/internal/platform/keys"
 )
 
 // checks holds a test for the text of each flag or argument, by its name. A name means the same to every command.
 var checks = map[string]func(string) error{
-	"origins":   farm.CheckAddress,
-	"peers":     farm.CheckAddress,
-	"to":        farm.CheckAddress,
+	"origins":   originapi.CheckAddress,
+	"peers":     originapi.CheckAddress,
+	"to":        originapi.CheckAddress,
 	"listen":    checkListen,
 	"pprof":     checkListen,
 	"monitor":   checkMonitor,
@@ -54,8 +54,8 @@ func checkValues(ctx *kong.Context) error {
 		if text, ok := reflect.TypeAssert[string](value.Target); ok {
 			texts = []string{text}
 		}
-		if value.Flag != nil && len(slices.Compact(slices.Sorted(slices.Values(texts)))) > farm.MaxOrigins {
-			return fmt.Errorf("%s: a farm has at most %d origins", value.ShortSummary(), farm.MaxOrigins)
+		if value.Flag != nil && len(slices.Compact(slices.Sorted(slices.Values(texts)))) > originapi.MaxOrigins {
+			return fmt.Errorf("%s: a farm has at most %d origins", value.ShortSummary(), originapi.MaxOrigins)
 		}
 		for _, text := range texts {
 			if err := check(text); err != nil {

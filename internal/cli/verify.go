@@ -8,9 +8,9 @@ import (
 
 	"github.com/dustin/go-humanize/english"
 
-	"swarmboot/internal/catalog"
-	"swarmboot/internal/store"
-	"swarmboot/internal/vfs"
+	"swarmboot/internal/image/store"
+	"swarmboot/internal/origin/catalog"
+	"swarmboot/internal/platform/vfs"
 )
 
 type verifyCommand struct {

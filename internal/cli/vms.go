@@ -7,8 +7,8 @@ import (
 	"text/tabwriter"
 	"time"
 
-	"swarmboot/internal/control"
-	"swarmboot/internal/farm"
+	"swarmboot/internal/node/nodeapi"
+	"swarmboot/internal/origin/originapi"
 )
 
 type vmsCommand struct {
@@ -20,7 +20,7 @@ type vmsCommand struct {
 
 func (c *vmsCommand) Run(e *env) error {
 	if c.All {
-		seen, err := c.Farm.watch(e, farm.WatchQuery{Disks: true, Image: c.Image})
+		seen, err := c.Farm.watch(e, originapi.WatchQuery{Disks: true, Image: c.Image})
 		if err != nil {
 			return err
 		}
@@ -30,7 +30,7 @@ func (c *vmsCommand) Run(e *env) error {
 	if err != nil {
 		return err
 	}
-	disks = slices.DeleteFunc(disks, func(d control.Disk) bool { return !d.Activity.Matches(c.Image) })
+	disks = slices.DeleteFunc(disks, func(d nodeapi.Disk) bool { return !d.Activity.Matches(c.Image) })
 	return e.print(disks, func(w io.Writer) {
 		table := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
 		defer table.Flush()
@@ -45,7 +45,7 @@ func (c *vmsCommand) Run(e *env) error {
 	})
 }
 
-func expires(disk control.Disk) string {
+func expires(disk nodeapi.Disk) string {
 	switch {
 	case disk.Job != 0:
 		return fmt.Sprint("with process ", disk.Job)

@@ -12,11 +12,11 @@ import (
 	"github.com/dustin/go-humanize/english"
 	"golang.org/x/time/rate"
 
-	"swarmboot/internal/catalog"
-	"swarmboot/internal/control"
-	"swarmboot/internal/farm"
-	"swarmboot/internal/keys"
-	"swarmboot/internal/retry"
+	"swarmboot/internal/node/nodeapi"
+	"swarmboot/internal/origin/catalog"
+	"swarmboot/internal/origin/originapi"
+	"swarmboot/internal/platform/keys"
+	"swarmboot/internal/platform/retry"
 )
 
 type warmCommand struct {
@@ -31,7 +31,7 @@ func (c *warmCommand) Run(e *env) error {
 	if c.WholeFarm {
 		return c.warmFarm(e)
 	}
-	result, err := c.node().Warm(e.ctx, control.Warm{Image: c.Image, Wait: c.Wait})
+	result, err := c.node().Warm(e.ctx, nodeapi.Warm{Image: c.Image, Wait: c.Wait})
 	if err != nil {
 		return err
 	}
@@ -62,7 +62,7 @@ func (c *warmCommand) warmFarm(e *env) error {
 		return err
 	}
 	progress := rate.Sometimes{Interval: 10 * time.Second}
-	result, err := client.Warm(e.ctx, image.Record, func(so farm.Warming) bool {
+	result, err := client.Warm(e.ctx, image.Record, func(so originapi.Warming) bool {
 		if c.Wait {
 			progress.Do(func() { e.log.Info("waiting", "warm", so.Warm, "pending", len(so.Pending), "for", someOf(so.Pending)) })
 		}
@@ -74,7 +74,7 @@ func (c *warmCommand) warmFarm(e *env) error {
 	return errors.Join(e.print(result, func(w io.Writer) { describeWarming(w, result) }), judgeWarming(result))
 }
 
-func describeWarming(w io.Writer, result farm.Warming) {
+func describeWarming(w io.Writer, result originapi.Warming) {
 	if result.Done {
 		fmt.Fprintf(w, "%s is warm on %s\n", result.Image, english.Plural(result.Warm, "host", ""))
 	} else {
@@ -85,7 +85,7 @@ func describeWarming(w io.Writer, result farm.Warming) {
 	}
 }
 
-func judgeWarming(result farm.Warming) error {
+func judgeWarming(result originapi.Warming) error {
 	if failed := slices.Sorted(maps.Keys(result.Failed)); len(failed) > 0 {
 		return fmt.Errorf("warming failed on %s; %s says: %s", someOf(failed), failed[0], result.Failed[failed[0]])
 	} else if result.Done && result.Warm == 0 {

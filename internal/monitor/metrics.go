@@ -8,7 +8,7 @@ import (
 
 	"github.com/prometheus/procfs"
 
-	"swarmboot/internal/farm"
+	"swarmboot/internal/origin/originapi"
 )
 
 // metrics writes Prometheus's text format. Prometheus's own library would add half to every command's start-up.
@@ -44,7 +44,7 @@ func (m *metrics) gauge(name, help string, value any, label ...string) {
 }
 
 // traffic gives what a node, or the whole farm, has received and read.
-func (m *metrics) traffic(scope string, fromPeers, fromOrigins int64, reads farm.Reads, failedWrites int64) {
+func (m *metrics) traffic(scope string, fromPeers, fromOrigins int64, reads originapi.Reads, failedWrites int64) {
 	const received = "Bytes of pieces received, as stored."
 	m.counter(scope+"_received_bytes_total", received, fromPeers, label("source", "peer"))
 	m.counter(scope+"_received_bytes_total", received, fromOrigins, label("source", "origin"))
@@ -54,7 +54,7 @@ func (m *metrics) traffic(scope string, fromPeers, fromOrigins int64, reads farm
 	name := scope + "_read_seconds"
 	m.declare("histogram", name, "The latency of guests' reads.")
 	var count int64
-	for i, bound := range farm.LatencyBounds {
+	for i, bound := range originapi.LatencyBounds {
 		count += reads.ByLatency[i]
 		m.sample(name+"_bucket", count, label("le", fmt.Sprint(bound.Seconds())))
 	}

@@ -13,7 +13,7 @@ import (
 	"net/http"
 	"time"
 
-	"swarmboot/internal/gate"
+	"swarmboot/internal/platform/gate"
 )
 
 const (

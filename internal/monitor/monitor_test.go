@@ -13,9 +13,9 @@ import (
 	"github.com/prometheus/common/expfmt"
 	"github.com/prometheus/common/model"
 
-	"swarmboot/internal/control"
-	"swarmboot/internal/farm"
-	"swarmboot/internal/watch"
+	"swarmboot/internal/node/nodeapi"
+	"swarmboot/internal/origin/dashboard"
+	"swarmboot/internal/origin/originapi"
 )
 
 func get(d Daemon, path string) *httptest.ResponseRecorder {
@@ -25,9 +25,9 @@ func get(d Daemon, path string) *httptest.ResponseRecorder {
 }
 
 func TestPrometheusParsesWhatWasMeant(t *testing.T) {
-	status := control.Status{Version: "a\"b\\c\nd", FromPeers: 1 << 50}
+	status := nodeapi.Status{Version: "a\"b\\c\nd", FromPeers: 1 << 50}
 	status.Reads.ByLatency[0], status.Reads.ByLatency[2], status.Reads.ByLatency[10] = 5, 2, 1
-	reply := get(Node(func(context.Context) (control.Status, error) { return status, nil }), "/metrics")
+	reply := get(Node(func(context.Context) (nodeapi.Status, error) { return status, nil }), "/metrics")
 	parser := expfmt.NewTextParser(model.LegacyValidation)
 	families, err := parser.TextToMetricFamilies(reply.Body)
 	if err != nil {
@@ -47,12 +47,12 @@ func TestPrometheusParsesWhatWasMeant(t *testing.T) {
 
 type emptyOrigin struct{}
 
-func (emptyOrigin) View(farm.WatchQuery) watch.View { return watch.View{} }
-func (emptyOrigin) Ready() error                    { return nil }
+func (emptyOrigin) View(originapi.WatchQuery) dashboard.View { return dashboard.View{} }
+func (emptyOrigin) Ready() error                             { return nil }
 
 // promtool tests the rules against made-up series, so it cannot tell that a metric has been renamed.
 func TestTheAlertRulesUseMetricsThatExist(t *testing.T) {
-	node := Node(func(context.Context) (control.Status, error) { return control.Status{}, nil })
+	node := Node(func(context.Context) (nodeapi.Status, error) { return nodeapi.Status{}, nil })
 	served := get(node, "/metrics").Body.String() + get(Origin(emptyOrigin{}, ""), "/metrics").Body.String()
 	rules, err := os.ReadFile("../../packaging/alerts.yml")
 	used := regexp.MustCompile(`swarmboot_\w+(\{.*?\})?`).FindAllString(string(rules), -1)
@@ -70,7 +70,7 @@ func TestAStuckDaemonIsUnhealthy(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		lock := make(chan struct{})
 		defer close(lock)
-		reply := get(Node(func(context.Context) (control.Status, error) { <-lock; return control.Status{}, nil }), "/healthz")
+		reply := get(Node(func(context.Context) (nodeapi.Status, error) { <-lock; return nodeapi.Status{}, nil }), "/healthz")
 		if reply.Code != http.StatusServiceUnavailable || !strings.Contains(reply.Body.String(), "stuck") {
 			t.Errorf("got %d %s", reply.Code, reply.Body)
 		}

@@ -6,11 +6,11 @@ import (
 	"strings"
 	"time"
 
-	"swarmboot/internal/control"
+	"swarmboot/internal/node/nodeapi"
 )
 
 // Node describes a node through its status.
-func Node(status func(context.Context) (control.Status, error)) Daemon {
+func Node(status func(context.Context) (nodeapi.Status, error)) Daemon {
 	return Daemon{
 		defaultAddr: "127.0.0.1:7481",
 		metrics: func(ctx context.Context, m *metrics) error {
@@ -31,7 +31,7 @@ func Node(status func(context.Context) (control.Status, error)) Daemon {
 	}
 }
 
-func nodeMetrics(m *metrics, s control.Status) {
+func nodeMetrics(m *metrics, s nodeapi.Status) {
 	m.gauge("node_info", "The node's version.", 1, label("version", s.Version))
 	m.traffic("node", s.FromPeers, s.FromOrigins, s.Reads, s.FailedWrites)
 	m.gauge("node_problems", "Reasons, other than a drain, for which the node is not ready.", len(s.Problems))

@@ -3,14 +3,14 @@ package monitor
 import (
 	"context"
 
-	"swarmboot/internal/farm"
-	"swarmboot/internal/watch"
-	"swarmboot/internal/watch/page"
+	"swarmboot/internal/origin/dashboard"
+	"swarmboot/internal/origin/dashboard/page"
+	"swarmboot/internal/origin/originapi"
 )
 
 // Watched is an origin.
 type Watched interface {
-	View(farm.WatchQuery) watch.View
+	View(originapi.WatchQuery) dashboard.View
 	Ready() error
 }
 
@@ -20,7 +20,7 @@ func Origin(o Watched, version string) Daemon {
 		defaultAddr: "127.0.0.1:7480",
 		metrics: func(_ context.Context, m *metrics) error {
 			m.gauge("origin_info", "The origin's version.", 1, label("version", version))
-			originMetrics(m, o.View(farm.WatchQuery{}))
+			originMetrics(m, o.View(originapi.WatchQuery{}))
 			return nil
 		},
 		ready: func(context.Context) error { return o.Ready() },
@@ -28,7 +28,7 @@ func Origin(o Watched, version string) Daemon {
 	}
 }
 
-func originMetrics(m *metrics, v watch.View) {
+func originMetrics(m *metrics, v dashboard.View) {
 	m.counter("origin_sent_bytes_total", "Bytes of pieces sent to hosts.", v.Served.Bytes)
 	m.counter("origin_sent_pieces_total", "Pieces sent to hosts.", v.Served.Pieces)
 	m.counter("origin_distinct_bytes_total", "Bytes of pieces sent, each piece counted once.", v.Served.DistinctBytes)
@@ -46,7 +46,7 @@ func originMetrics(m *metrics, v watch.View) {
 	}
 	m.gauge("farm_vms", "VMs on hosts that are up.", v.Counts.VMs)
 	m.gauge("farm_booting_vms", "VMs that are booting.", v.Counts.Booting)
-	for _, image := range v.Images[:min(len(v.Images), watch.RecentImages)] {
+	for _, image := range v.Images[:min(len(v.Images), dashboard.RecentImages)] {
 		if len(image.Slowest) > 0 {
 			m.gauge("farm_slowest_boot_seconds", "The slowest remembered boot of a recent image.",
 				image.Slowest[0].Boot.Seconds(), label("image", image.Name))

@@ -10,9 +10,9 @@ import (
 	"strings"
 	"time"
 
-	"swarmboot/internal/farm"
 	"swarmboot/internal/node/records"
-	"swarmboot/internal/vfs"
+	"swarmboot/internal/origin/originapi"
+	"swarmboot/internal/platform/vfs"
 )
 
 // How long the start waits for the origins' names: the first time, and once an address has been found by them.
@@ -56,7 +56,7 @@ func completeAddress(address, defaultPort string) (string, error) {
 	if err != nil {
 		host, port = strings.Trim(address, "[]"), defaultPort
 	}
-	if farm.CheckAddress(net.JoinHostPort(host, port)) != nil || net.ParseIP(host).IsUnspecified() {
+	if originapi.CheckAddress(net.JoinHostPort(host, port)) != nil || net.ParseIP(host).IsUnspecified() {
 		return "", fmt.Errorf("other hosts cannot dial %.80q: --advertise takes HOST or HOST:PORT", address)
 	}
 	return net.JoinHostPort(host, port), nil

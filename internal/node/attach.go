@@ -7,9 +7,9 @@ import (
 	"fmt"
 	"time"
 
-	"swarmboot/internal/catalog"
-	"swarmboot/internal/control"
+	"swarmboot/internal/node/nodeapi"
 	"swarmboot/internal/node/records"
+	"swarmboot/internal/origin/catalog"
 )
 
 const (
@@ -18,16 +18,16 @@ const (
 )
 
 // Attach gives a VM its disk. When it returns, the VM is bound to the image's digest durably.
-func (n *Node) Attach(ctx context.Context, a control.Attach) (control.Disk, error) {
-	return withVM(ctx, n, a.VM, func(ctx context.Context, current *vm) (control.Disk, error) {
+func (n *Node) Attach(ctx context.Context, a nodeapi.Attach) (nodeapi.Disk, error) {
+	return withVM(ctx, n, a.VM, func(ctx context.Context, current *vm) (nodeapi.Disk, error) {
 		ref, err := catalog.ParseRef(a.Image)
 		switch {
 		case err != nil:
-			err = control.BadRequest.Errorf("%w", err)
+			err = nodeapi.BadRequest.Errorf("%w", err)
 		case a.Resume && a.Fresh:
-			err = control.BadRequest.Errorf("--resume and --fresh exclude each other")
+			err = nodeapi.BadRequest.Errorf("--resume and --fresh exclude each other")
 		case a.Resume && current == nil:
-			err = control.NoDisk.Errorf("VM %s has no disk to resume", a.VM)
+			err = nodeapi.NoDisk.Errorf("VM %s has no disk to resume", a.VM)
 		case n.drain.on.Load() && (a.Fresh || current == nil || current.record.Kept):
 			err = errDraining
 		case a.Fresh || current == nil:
@@ -38,7 +38,7 @@ func (n *Node) Attach(ctx context.Context, a control.Attach) (control.Disk, erro
 			current, err = n.reattach(ctx, current, ref, a)
 		}
 		if err != nil {
-			return control.Disk{}, err
+			return nodeapi.Disk{}, err
 		}
 		return n.describe(current), nil
 	})
@@ -53,12 +53,12 @@ func CheckSize(size int64) error {
 }
 
 // create makes a new disk. The old one, if any, goes only once the request has proved sound.
-func (n *Node) create(ctx context.Context, ref catalog.Ref, a control.Attach, old *vm) (*vm, error) {
+func (n *Node) create(ctx context.Context, ref catalog.Ref, a nodeapi.Attach, old *vm) (*vm, error) {
 	if err := CheckSize(a.Size); err != nil {
-		return nil, control.BadRequest.Errorf("%w", err)
+		return nil, nodeapi.BadRequest.Errorf("%w", err)
 	}
 	if a.OverlayLimit < 0 {
-		return nil, control.BadRequest.Errorf("the overlay limit is negative")
+		return nil, nodeapi.BadRequest.Errorf("the overlay limit is negative")
 	}
 	job, ttl, err := lifeOf(ctx, a)
 	if err != nil {
@@ -118,7 +118,7 @@ func (n *Node) replace(ctx context.Context, old *vm) error {
 }
 
 // reattach returns the disk that a VM already has, with no word to the origins.
-func (n *Node) reattach(ctx context.Context, v *vm, ref catalog.Ref, a control.Attach) (*vm, error) {
+func (n *Node) reattach(ctx context.Context, v *vm, ref catalog.Ref, a nodeapi.Attach) (*vm, error) {
 	job, ttl, err := lifeOf(ctx, a)
 	if err = cmp.Or(err, v.checkNoOtherJob(ctx)); err != nil {
 		return nil, err
@@ -133,19 +133,19 @@ func (n *Node) reattach(ctx context.Context, v *vm, ref catalog.Ref, a control.A
 	}
 	r := v.record
 	if ref.Name != r.Image && ref.Name != r.Tag || !ref.Allows(r.Digest) {
-		return nil, control.Conflict.Errorf("VM %s stands on %s@%s, not on %s: --fresh replaces its disk", r.Name, r.Image, r.Digest, a.Image)
+		return nil, nodeapi.Conflict.Errorf("VM %s stands on %s@%s, not on %s: --fresh replaces its disk", r.Name, r.Image, r.Digest, a.Image)
 	}
 	if setting := conflict(r, a); setting != "" {
-		return nil, control.Conflict.Errorf("VM %s is already attached with another %s: --fresh replaces its disk", r.Name, setting)
+		return nil, nodeapi.Conflict.Errorf("VM %s is already attached with another %s: --fresh replaces its disk", r.Name, setting)
 	}
 	const waysOut = "--resume goes on with it, and --fresh replaces it with a clean one"
 	switch {
 	case r.Kept && !a.Resume:
-		return nil, control.Kept.Errorf("the disk of VM %s was kept for inspection: %s", r.Name, waysOut)
+		return nil, nodeapi.Kept.Errorf("the disk of VM %s was kept for inspection: %s", r.Name, waysOut)
 	case v.disk.Written() && !a.Resume:
-		return nil, control.Written.Errorf("the disk of VM %s has been written to: %s", r.Name, waysOut)
+		return nil, nodeapi.Written.Errorf("the disk of VM %s has been written to: %s", r.Name, waysOut)
 	case job != nil && r.Job == nil && !a.Resume: // the job's end would delete it
-		return nil, control.Conflict.Errorf("VM %s already has a disk: %s", r.Name, waysOut)
+		return nil, nodeapi.Conflict.Errorf("VM %s already has a disk: %s", r.Name, waysOut)
 	case r.Kept || job != nil && r.Job == nil: // someone may be copying it, or booting from it
 		if err := v.awaitParting(ctx); err != nil {
 			return nil, err
@@ -161,17 +161,17 @@ func (n *Node) reattach(ctx context.Context, v *vm, ref catalog.Ref, a control.A
 }
 
 // reattachByTag keeps a repeated attach from passing off a tag's old image as its present one.
-func (n *Node) reattachByTag(ctx context.Context, v *vm, ref catalog.Ref, a control.Attach) (control.Disk, error) {
+func (n *Node) reattachByTag(ctx context.Context, v *vm, ref catalog.Ref, a nodeapi.Attach) (nodeapi.Disk, error) {
 	now, err := n.catalog.resolve(ctx, ref)
 	if err != nil {
-		return control.Disk{}, err
+		return nodeapi.Disk{}, err
 	}
 	if n.farm.Release(now); now.Name != v.record.Image {
-		return control.Disk{}, control.Conflict.Errorf("VM %s stands on %s, and %s has moved to %s: --fresh replaces its disk, and --resume goes on with it",
+		return nodeapi.Disk{}, nodeapi.Conflict.Errorf("VM %s stands on %s, and %s has moved to %s: --fresh replaces its disk, and --resume goes on with it",
 			a.VM, v.record.Image, ref.Name, now.Name)
 	}
 	if v, err = n.reattach(ctx, v, ref, a); err != nil {
-		return control.Disk{}, err
+		return nodeapi.Disk{}, err
 	}
 	disk := n.describe(v)
 	disk.Unsure = now.Unsure
@@ -182,11 +182,11 @@ func (v *vm) usable() error {
 	if v.refused == nil {
 		return nil
 	}
-	return control.Damaged.Errorf("the disk of VM %s is refused, and `detach --discard` deletes it: %w", v.record.Name, v.refused)
+	return nodeapi.Damaged.Errorf("the disk of VM %s is refused, and `detach --discard` deletes it: %w", v.record.Name, v.refused)
 }
 
 // conflict names a setting that a repeated attach asks for and the disk lacks.
-func conflict(r records.VM, a control.Attach) string {
+func conflict(r records.VM, a nodeapi.Attach) string {
 	switch {
 	case a.ReadOnly != r.ReadOnly:
 		return "read-only setting"

@@ -11,9 +11,9 @@ import (
 	"testing"
 	"time"
 
-	"swarmboot/internal/control"
-	"swarmboot/internal/nbd"
-	"swarmboot/internal/retry"
+	"swarmboot/internal/disk/nbd"
+	"swarmboot/internal/node/nodeapi"
+	"swarmboot/internal/platform/retry"
 )
 
 func TestADiskIsPrivateRepeatableAndOutlivesARestart(t *testing.T) {
@@ -22,7 +22,7 @@ func TestADiskIsPrivateRepeatableAndOutlivesARestart(t *testing.T) {
 	one, two := h.attach("one", "rc"), h.attach("two", "rc@"+f.record.Digest.String())
 	want := f.scribble(one)
 	f.expect(two, f.image)
-	for _, socket := range []string{one.Socket, control.Socket(h.Data)} {
+	for _, socket := range []string{one.Socket, nodeapi.Socket(h.Data)} {
 		if mode := must(os.Stat(socket)).Mode().Perm(); mode != 0o600 {
 			t.Errorf("%s has mode %o", socket, mode)
 		}
@@ -41,7 +41,7 @@ func TestADiskIsPrivateRepeatableAndOutlivesARestart(t *testing.T) {
 func TestSimultaneousAttachesOfAVMMakeOneDisk(t *testing.T) {
 	f := newFarm(t)
 	h := f.newHost()
-	disks := make([]control.Disk, 16)
+	disks := make([]nodeapi.Disk, 16)
 	var all sync.WaitGroup
 	for i := range disks {
 		all.Go(func() { disks[i] = h.attach(fmt.Sprint("vm", i%4), "rc") })
@@ -63,26 +63,26 @@ func TestBadAttachesLeaveNothingBehind(t *testing.T) {
 	want := f.scribble(taken)
 	wrongDigest := "rc@" + strings.Repeat("1", 64)
 	for _, bad := range []struct {
-		control.Attach
+		nodeapi.Attach
 		words string
 	}{
-		{control.Attach{VM: "../up", Image: "rc"}, "not a VM name"},
-		{control.Attach{VM: "a/b", Image: "rc"}, "not a VM name"},
-		{control.Attach{VM: ".new-taken", Image: "rc"}, "not a VM name"},
-		{control.Attach{VM: "", Image: "rc"}, "not a VM name"},
-		{control.Attach{VM: strings.Repeat("v", 65), Image: "rc"}, "not a VM name"},
-		{control.Attach{VM: "vm", Image: "missing"}, "not found"},
-		{control.Attach{VM: "vm", Image: "../rc"}, "name"},
-		{control.Attach{VM: "vm", Image: "rc@beef"}, "not a digest"},
-		{control.Attach{VM: "vm", Image: wrongDigest}, "has digest"},
-		{control.Attach{VM: "vm", Image: "rc", Size: 4096}, "cannot hold"},
-		{control.Attach{VM: "vm", Image: "rc", Size: 1<<30 + 1}, "multiple of 512"},
-		{control.Attach{VM: "vm", Image: "rc", Size: 1 << 60}, "64 TiB"},
-		{control.Attach{VM: "vm", Image: "rc", OverlayLimit: -1}, "negative"},
-		{control.Attach{VM: "taken", Image: "other"}, "stands on rc@"},
-		{control.Attach{VM: "taken", Image: wrongDigest}, "stands on rc@"},
-		{control.Attach{VM: "taken", Image: "rc", ReadOnly: true}, "read-only"},
-		{control.Attach{VM: "taken", Image: "rc", Size: 1 << 30}, "size"},
+		{nodeapi.Attach{VM: "../up", Image: "rc"}, "not a VM name"},
+		{nodeapi.Attach{VM: "a/b", Image: "rc"}, "not a VM name"},
+		{nodeapi.Attach{VM: ".new-taken", Image: "rc"}, "not a VM name"},
+		{nodeapi.Attach{VM: "", Image: "rc"}, "not a VM name"},
+		{nodeapi.Attach{VM: strings.Repeat("v", 65), Image: "rc"}, "not a VM name"},
+		{nodeapi.Attach{VM: "vm", Image: "missing"}, "not found"},
+		{nodeapi.Attach{VM: "vm", Image: "../rc"}, "name"},
+		{nodeapi.Attach{VM: "vm", Image: "rc@beef"}, "not a digest"},
+		{nodeapi.Attach{VM: "vm", Image: wrongDigest}, "has digest"},
+		{nodeapi.Attach{VM: "vm", Image: "rc", Size: 4096}, "cannot hold"},
+		{nodeapi.Attach{VM: "vm", Image: "rc", Size: 1<<30 + 1}, "multiple of 512"},
+		{nodeapi.Attach{VM: "vm", Image: "rc", Size: 1 << 60}, "64 TiB"},
+		{nodeapi.Attach{VM: "vm", Image: "rc", OverlayLimit: -1}, "negative"},
+		{nodeapi.Attach{VM: "taken", Image: "other"}, "stands on rc@"},
+		{nodeapi.Attach{VM: "taken", Image: wrongDigest}, "stands on rc@"},
+		{nodeapi.Attach{VM: "taken", Image: "rc", ReadOnly: true}, "read-only"},
+		{nodeapi.Attach{VM: "taken", Image: "rc", Size: 1 << 30}, "size"},
 	} {
 		_, err := h.Attach(t.Context(), bad.Attach)
 		if wantError(t, err, bad.words); retry.Worthwhile(err) {
@@ -100,11 +100,11 @@ func TestBadAttachesLeaveNothingBehind(t *testing.T) {
 func TestDiskOptionsOutliveARestart(t *testing.T) {
 	f := newFarm(t)
 	h := f.newHost()
-	attach := func(a control.Attach) control.Disk { a.Image = "rc"; return must(h.Attach(t.Context(), a)) }
-	readOnly := attach(control.Attach{VM: "ro", ReadOnly: true})
-	large := attach(control.Attach{VM: "large", Size: 1 << 30})
-	limited := attach(control.Attach{VM: "limited", OverlayLimit: 1 << 20})
-	shared := attach(control.Attach{VM: "shared", Owner: &control.Owner{UID: os.Getuid(), GID: os.Getgid()}})
+	attach := func(a nodeapi.Attach) nodeapi.Disk { a.Image = "rc"; return must(h.Attach(t.Context(), a)) }
+	readOnly := attach(nodeapi.Attach{VM: "ro", ReadOnly: true})
+	large := attach(nodeapi.Attach{VM: "large", Size: 1 << 30})
+	limited := attach(nodeapi.Attach{VM: "limited", OverlayLimit: 1 << 20})
+	shared := attach(nodeapi.Attach{VM: "shared", Owner: &nodeapi.Owner{UID: os.Getuid(), GID: os.Getgid()}})
 	h.restart()
 
 	if err := f.write(readOnly, []byte{1}, 0); !errors.Is(err, nbd.Errno(syscall.EPERM)) {
@@ -132,11 +132,11 @@ func TestADamagedVMIsRefusedAlone(t *testing.T) {
 	h.start()
 
 	f.expect(good, want)
-	for i, disk := range []control.Disk{noOverlay, noRecord} {
+	for i, disk := range []nodeapi.Disk{noOverlay, noRecord} {
 		if _, err := nbd.Dial(t.Context(), disk.URI); err == nil {
 			t.Errorf("%s is served", disk.VM)
 		}
-		_, err := h.Attach(t.Context(), control.Attach{VM: disk.VM, Image: "rc"})
+		_, err := h.Attach(t.Context(), nodeapi.Attach{VM: disk.VM, Image: "rc"})
 		wantError(t, err, "refused")
 		if listed := h.status().VMs[i+1]; listed.Refused == "" || listed.URI != "" {
 			t.Errorf("listed as %+v", listed)
@@ -144,7 +144,7 @@ func TestADamagedVMIsRefusedAlone(t *testing.T) {
 	}
 	check(os.Rename(overlay+"-away", overlay))
 	f.expect(h.resume(noOverlay.VM), mislaid)
-	must(h.Detach(t.Context(), control.Detach{VM: noRecord.VM}))
+	must(h.Detach(t.Context(), nodeapi.Detach{VM: noRecord.VM}))
 	f.expect(h.attach(noRecord.VM, "rc"), f.image)
 }
 
@@ -157,7 +157,7 @@ func TestOnlyKnownImagesAttachWithoutAnOrigin(t *testing.T) {
 	h.attach("early", "withdrawn")
 	must(f.operator().Remove(t.Context(), []string{"withdrawn"}))
 	eventually(t, "the removal is seen", func() bool {
-		_, err := h.Warm(t.Context(), control.Warm{Image: "withdrawn", Wait: true})
+		_, err := h.Warm(t.Context(), nodeapi.Warm{Image: "withdrawn", Wait: true})
 		return err != nil && strings.Contains(err.Error(), "removed")
 	})
 
@@ -165,12 +165,12 @@ func TestOnlyKnownImagesAttachWithoutAnOrigin(t *testing.T) {
 	h.config.Patience = time.Second
 	h.restart()
 	f.expect(h.attach("second", "rc"), f.image)
-	if _, err := h.Attach(t.Context(), control.Attach{VM: "third", Image: "unseen"}); !retry.Worthwhile(err) {
+	if _, err := h.Attach(t.Context(), nodeapi.Attach{VM: "third", Image: "unseen"}); !retry.Worthwhile(err) {
 		t.Errorf("got %v; want an error worth retrying", err)
 	}
-	_, err := h.Attach(t.Context(), control.Attach{VM: "third", Image: "withdrawn"})
+	_, err := h.Attach(t.Context(), nodeapi.Attach{VM: "third", Image: "withdrawn"})
 	wantError(t, err, "removed")
-	if result := must(h.Detach(t.Context(), control.Detach{VM: "second"})); !result.Existed || result.HandedIn {
+	if result := must(h.Detach(t.Context(), nodeapi.Detach{VM: "second"})); !result.Existed || result.HandedIn {
 		t.Errorf("detach gave %+v", result)
 	}
 }

@@ -7,14 +7,14 @@ import (
 	"sync"
 	"time"
 
-	"swarmboot/internal/base"
-	"swarmboot/internal/farm"
-	"swarmboot/internal/health"
-	"swarmboot/internal/index"
+	"swarmboot/internal/disk/imagedisk"
+	"swarmboot/internal/image/index"
+	"swarmboot/internal/image/profile"
+	"swarmboot/internal/node/prefetch"
 	"swarmboot/internal/node/records"
-	"swarmboot/internal/prefetch"
-	"swarmboot/internal/profile"
-	"swarmboot/internal/retry"
+	"swarmboot/internal/origin/originapi"
+	"swarmboot/internal/platform/health"
+	"swarmboot/internal/platform/retry"
 )
 
 const (
@@ -26,7 +26,7 @@ const (
 // boot follows one guest's reads: it steers prefetch by them, times them, and hands in their order.
 type boot struct {
 	record  records.VM
-	farm    *farm.Client
+	farm    *originapi.Client
 	folders *records.VMs
 	pauses  *health.Pauses
 	log     *slog.Logger
@@ -47,7 +47,7 @@ type boot struct {
 	release      func()
 }
 
-func (n *Node) newBoot(record records.VM, image farm.Image, fresh bool) *boot {
+func (n *Node) newBoot(record records.VM, image originapi.Image, fresh bool) *boot {
 	b := &boot{record: record, farm: n.farm, folders: n.folders, pauses: &n.pauses, log: n.log,
 		reads: newReadStats(&n.reads), since: time.Now(), stopWatching: func() {}}
 	pace := eager
@@ -67,7 +67,7 @@ func (n *Node) newBoot(record records.VM, image farm.Image, fresh bool) *boot {
 			}
 		}
 	}
-	b.base = &meteredBase{Disk: base.New(n.swarm, n.decoded, use.index, touched)}
+	b.base = &meteredBase{Disk: imagedisk.New(n.swarm, n.decoded, use.index, touched)}
 	b.timer = bootTimer{attached: record.Attached, quiet: cmp.Or(n.config.Quiet, defaultQuiet)}
 	if fresh {
 		b.id = profile.NewBootID(time.Now())
@@ -161,7 +161,7 @@ func (b *boot) watch(ctx context.Context, saved records.Boot, quiet time.Duratio
 }
 
 // fill adds the guest's figures to a report.
-func (b *boot) fill(out *farm.VM) {
+func (b *boot) fill(out *originapi.VM) {
 	b.reads.fill(out)
 	b.base.fill(out)
 	b.mu.Lock()

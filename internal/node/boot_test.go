@@ -5,13 +5,13 @@ import (
 	"testing"
 	"time"
 
-	"swarmboot/internal/control"
-	"swarmboot/internal/farm"
-	"swarmboot/internal/keys"
-	"swarmboot/internal/nbd"
+	"swarmboot/internal/disk/nbd"
+	"swarmboot/internal/image/piece"
+	"swarmboot/internal/image/profile"
+	"swarmboot/internal/node/nodeapi"
 	"swarmboot/internal/node/records"
-	"swarmboot/internal/piece"
-	"swarmboot/internal/profile"
+	"swarmboot/internal/origin/originapi"
+	"swarmboot/internal/platform/keys"
 )
 
 func TestWhenABootEnds(t *testing.T) {
@@ -69,7 +69,7 @@ func (f *testFarm) largeImage() {
 	f.publish("large", "", image)
 }
 
-func (f *testFarm) readMiBs(disk control.Disk, from, to int64) {
+func (f *testFarm) readMiBs(disk nodeapi.Disk, from, to int64) {
 	client := must(nbd.Dial(f.Context(), disk.URI))
 	defer client.Close()
 	for at, buf := from, make([]byte, mib); at < to; at++ {
@@ -77,13 +77,13 @@ func (f *testFarm) readMiBs(disk control.Disk, from, to int64) {
 	}
 }
 
-func (h *host) awaitVM(what string, holds func(farm.VM) bool) (vm farm.VM) {
+func (h *host) awaitVM(what string, holds func(originapi.VM) bool) (vm originapi.VM) {
 	h.farm.Helper()
 	eventually(h.farm.T, what, func() bool { vm = h.status().VMs[0].Activity; return holds(vm) })
 	return vm
 }
 
-func booted(vm farm.VM) bool { return vm.Boot > 0 && !vm.Booting }
+func booted(vm originapi.VM) bool { return vm.Boot > 0 && !vm.Booting }
 
 func briefQuiet(c *Config) { c.Quiet = time.Second }
 
@@ -95,7 +95,7 @@ func TestABootAndItsProfileGoOnAfterALull(t *testing.T) {
 	f.readMiBs(disk, 0, 4)
 	first := h.awaitVM("the first lull", booted)
 	f.readMiBs(disk, 20, 36)
-	h.awaitVM("the boot includes the lull", func(vm farm.VM) bool { return booted(vm) && vm.Boot > first.Boot+time.Second })
+	h.awaitVM("the boot includes the lull", func(vm originapi.VM) bool { return booted(vm) && vm.Boot > first.Boot+time.Second })
 	eventually(t, "the origin has the whole profile", func() bool { return f.profiled(disk.Digest) == h.node.allVMs()[0].boot.guest.Pieces() })
 }
 
@@ -113,14 +113,14 @@ func TestACopyOfTheDiskIsNoBoot(t *testing.T) {
 	f.largeImage()
 	h := f.newHost(briefQuiet)
 	f.readMiBs(h.attach("copy", "large"), 0, 64)
-	h.awaitVM("the copy is recognised", func(vm farm.VM) bool { return vm.Copy && vm.Boot == 0 && !vm.Booting })
+	h.awaitVM("the copy is recognised", func(vm originapi.VM) bool { return vm.Copy && vm.Boot == 0 && !vm.Booting })
 	f.readMiBs(h.attach("brief", "large"), 0, 64)
 	for _, name := range []string{"brief", "copy"} {
-		if must(h.Detach(t.Context(), control.Detach{VM: name})).HandedIn {
+		if must(h.Detach(t.Context(), nodeapi.Detach{VM: name})).HandedIn {
 			t.Errorf("VM %s handed in a profile", name)
 		}
 	}
-	if must(h.Warm(t.Context(), control.Warm{Image: "large"})).Profiled {
+	if must(h.Warm(t.Context(), nodeapi.Warm{Image: "large"})).Profiled {
 		t.Error("the image has a profile")
 	}
 
@@ -128,7 +128,7 @@ func TestACopyOfTheDiskIsNoBoot(t *testing.T) {
 	for _, at := range rand.New(rand.NewPCG(1, 1)).Perm(64) {
 		f.readMiBs(disk, int64(at), int64(at)+1)
 	}
-	if !must(h.Detach(t.Context(), control.Detach{VM: "guest"})).HandedIn {
+	if !must(h.Detach(t.Context(), nodeapi.Detach{VM: "guest"})).HandedIn {
 		t.Error("a guest that reads everything in its own order is taken for a copy")
 	}
 }
@@ -156,7 +156,7 @@ func TestABootIsTimedAcrossARestart(t *testing.T) {
 
 // profiled returns the length of the one boot that the origin keeps of an image.
 func (f *testFarm) profiled(digest piece.Name) (pieces int) {
-	client := must(farm.NewClient([]string{f.addr}, f.keys, keys.Origin))
+	client := must(originapi.NewClient([]string{f.addr}, f.keys, keys.Origin))
 	defer client.Close()
 	check(client.Boots(f.Context(), digest, func(s profile.Summary) bool { pieces = s.Pieces; return false }, nil))
 	return pieces

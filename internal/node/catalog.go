@@ -8,12 +8,12 @@ import (
 	"slices"
 	"time"
 
-	"swarmboot/internal/catalog"
-	"swarmboot/internal/farm"
+	"swarmboot/internal/image/piece"
+	"swarmboot/internal/image/store"
 	"swarmboot/internal/node/records"
-	"swarmboot/internal/piece"
-	"swarmboot/internal/retry"
-	"swarmboot/internal/store"
+	"swarmboot/internal/origin/catalog"
+	"swarmboot/internal/origin/originapi"
+	"swarmboot/internal/platform/retry"
 )
 
 const (
@@ -25,7 +25,7 @@ const (
 
 // imageCatalog resolves images' names, and remembers what this host has done with them.
 type imageCatalog struct {
-	farm     *farm.Client
+	farm     *originapi.Client
 	ledger   *catalog.Ledger
 	log      *slog.Logger
 	patience time.Duration               // the wait for an image that is not known
@@ -38,17 +38,17 @@ func pinned(record store.Record) catalog.Ref {
 }
 
 type knownImage struct {
-	Image  farm.Image `json:"image"`
-	Booted time.Time  `json:"booted,omitzero"` // the first attach
-	Warmed bool       `json:"warmed,omitempty"`
+	Image  originapi.Image `json:"image"`
+	Booted time.Time       `json:"booted,omitzero"` // the first attach
+	Warmed bool            `json:"warmed,omitempty"`
 }
 
 // resolve asks the origins. A name is bound for good, so while they are away an earlier answer will do.
 // The origins spare the image from gc until the caller passes it to the farm client's Release.
-func (c *imageCatalog) resolve(ctx context.Context, ref catalog.Ref) (farm.Image, error) {
+func (c *imageCatalog) resolve(ctx context.Context, ref catalog.Ref) (originapi.Image, error) {
 	_, err := c.ledger.Recall(ref.Name)
-	if errors.Is(err, farm.ErrRemoved) {
-		return farm.Image{}, err
+	if errors.Is(err, originapi.ErrRemoved) {
+		return originapi.Image{}, err
 	}
 	isKnown, patience := err == nil, c.patience
 	if isKnown {
@@ -65,17 +65,17 @@ func (c *imageCatalog) resolve(ctx context.Context, ref catalog.Ref) (farm.Image
 		c.remember(image)
 		return image, nil
 	case ctx.Err() != nil:
-		return farm.Image{}, context.Cause(ctx)
-	case isKnown && errors.Is(err, farm.ErrRemoved):
+		return originapi.Image{}, context.Cause(ctx)
+	case isKnown && errors.Is(err, originapi.ErrRemoved):
 		c.ledger.Refuse([]string{ref.Name})
-		return farm.Image{}, err
-	case isKnown && errors.Is(err, farm.ErrNotFound):
+		return originapi.Image{}, err
+	case isKnown && errors.Is(err, originapi.ErrNotFound):
 		c.ledger.Unknow(ref.Name)
-		return farm.Image{}, err
+		return originapi.Image{}, err
 	case !retry.Worthwhile(err):
-		return farm.Image{}, err
+		return originapi.Image{}, err
 	case !isKnown:
-		return farm.Image{}, retry.Later(fmt.Errorf("no origin answered for %s within %v: %w", ref.Name, patience, err))
+		return originapi.Image{}, retry.Later(fmt.Errorf("no origin answered for %s within %v: %w", ref.Name, patience, err))
 	}
 	c.log.Warn("no origin answered: using what is known of the image", "image", ref.Name, "err", err)
 	image, err = c.farm.Recall(ref)
@@ -98,7 +98,7 @@ func (c *imageCatalog) byDigest(digest piece.Name) knownImage {
 
 func (c *imageCatalog) plan(digest piece.Name) piece.Ref { return c.byDigest(digest).Image.Plan }
 
-func (c *imageCatalog) remember(image farm.Image) {
+func (c *imageCatalog) remember(image originapi.Image) {
 	c.known.Update(func(old []knownImage) []knownImage {
 		known := []knownImage{{Image: image}}
 		for _, k := range old {

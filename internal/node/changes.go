@@ -5,12 +5,12 @@ import (
 	"sync/atomic"
 	"time"
 
-	"swarmboot/internal/control"
-	"swarmboot/internal/farm"
-	"swarmboot/internal/index"
-	"swarmboot/internal/overlay"
-	"swarmboot/internal/piece"
-	"swarmboot/internal/retry"
+	"swarmboot/internal/disk/overlay"
+	"swarmboot/internal/image/index"
+	"swarmboot/internal/image/piece"
+	"swarmboot/internal/node/nodeapi"
+	"swarmboot/internal/origin/originapi"
+	"swarmboot/internal/platform/retry"
 )
 
 // commitPatience is how long after its last read a commit that never ended still counts as the reader.
@@ -36,10 +36,10 @@ func (c *commitReads) reading() bool {
 }
 
 // Changes compares a disk with its image, in time that follows the guest's writes. Nobody may be able to write to it.
-func (n *Node) Changes(ctx context.Context, c control.Compare) (control.Changes, error) {
-	return withVM(ctx, n, c.VM, func(ctx context.Context, v *vm) (out control.Changes, err error) {
+func (n *Node) Changes(ctx context.Context, c nodeapi.Compare) (nodeapi.Changes, error) {
+	return withVM(ctx, n, c.VM, func(ctx context.Context, v *vm) (out nodeapi.Changes, err error) {
 		if v == nil {
-			return out, control.NoDisk.Errorf("there is no VM %s", c.VM)
+			return out, nodeapi.NoDisk.Errorf("there is no VM %s", c.VM)
 		}
 		if err := v.usable(); err != nil {
 			return out, err
@@ -47,16 +47,16 @@ func (n *Node) Changes(ctx context.Context, c control.Compare) (control.Changes,
 		if c.Revision != "" {
 			v.boot.commit.end()
 			if c.Revision != v.disk.Revision() {
-				return out, retry.Later(control.InUse.Errorf("the disk of VM %s was changed or reopened while it was being read", c.VM))
+				return out, retry.Later(nodeapi.InUse.Errorf("the disk of VM %s was changed or reopened while it was being read", c.VM))
 			}
-			return control.Changes{Disk: n.describe(v), Revision: c.Revision}, nil
+			return nodeapi.Changes{Disk: n.describe(v), Revision: c.Revision}, nil
 		}
 		if !v.record.Kept && !v.record.ReadOnly {
 			if err := v.clients.AwaitNone(ctx); err != nil {
-				return out, retry.Later(control.InUse.Errorf("the disk of VM %s is in use: %w; shut the VM down first", c.VM, err))
+				return out, retry.Later(nodeapi.InUse.Errorf("the disk of VM %s is in use: %w; shut the VM down first", c.VM, err))
 			}
 		}
-		out = control.Changes{Disk: n.describe(v), Revision: v.disk.Revision()}
+		out = nodeapi.Changes{Disk: n.describe(v), Revision: v.disk.Revision()}
 		if out.Kept, err = n.keptParts(ctx, v); err != nil {
 			return out, retry.Later(err)
 		}
@@ -67,7 +67,7 @@ func (n *Node) Changes(ctx context.Context, c control.Compare) (control.Changes,
 }
 
 func (n *Node) keptParts(ctx context.Context, v *vm) ([]index.Part, error) {
-	var image farm.Image
+	var image originapi.Image
 	image.Digest, image.Size = v.record.Digest, v.record.ImageSize
 	use := n.images.use(image, never)
 	defer use.release()

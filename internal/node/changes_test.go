@@ -9,12 +9,12 @@ import (
 	"sync/atomic"
 	"testing"
 
-	"swarmboot/internal/commit"
-	"swarmboot/internal/control"
-	"swarmboot/internal/nbd"
-	"swarmboot/internal/publish"
-	"swarmboot/internal/retry"
-	"swarmboot/internal/store"
+	"swarmboot/internal/disk/nbd"
+	"swarmboot/internal/image/publish"
+	"swarmboot/internal/image/store"
+	"swarmboot/internal/node/commit"
+	"swarmboot/internal/node/nodeapi"
+	"swarmboot/internal/platform/retry"
 )
 
 // commit publishes a VM's disk into a store, after calling meddle before each read.
@@ -43,7 +43,7 @@ func TestACommitHoldsTheDisksBytes(t *testing.T) {
 		name := fmt.Sprint("gen", generation)
 		size := (len(model)+511)/512*512 + []int{0, 512, 0, 3 << 20}[generation%4]
 		model = append(model, make([]byte, size-len(model))...)
-		disk := must(h.Attach(f.Context(), control.Attach{VM: name, Image: parent.Name, Size: int64(size)}))
+		disk := must(h.Attach(f.Context(), nodeapi.Attach{VM: name, Image: parent.Name, Size: int64(size)}))
 		guest := must(nbd.Dial(f.Context(), disk.URI))
 		for range 12 {
 			off := random.IntN(size)
@@ -58,7 +58,7 @@ func TestACommitHoldsTheDisksBytes(t *testing.T) {
 		}
 		check(guest.Close())
 		if generation%2 == 0 {
-			must(h.Detach(f.Context(), control.Detach{VM: name, Keep: true}))
+			must(h.Detach(f.Context(), nodeapi.Detach{VM: name, Keep: true}))
 		}
 		record := must(h.commit(name, name, f.store, leaveAlone))
 		if record.Parent != parent.Digest || record.Size != int64(size) {
@@ -96,7 +96,7 @@ func TestACommitsReadsAreNoBoot(t *testing.T) {
 	h := f.newHost()
 	check(f.write(h.attach("vm", "rc"), bytes.Repeat([]byte{1}, 4096), 1<<20))
 	must(h.commit("vm", "next", f.store, leaveAlone))
-	if must(h.Detach(f.Context(), control.Detach{VM: "vm"})).HandedIn {
+	if must(h.Detach(f.Context(), nodeapi.Detach{VM: "vm"})).HandedIn {
 		t.Error("they were handed in as a profile")
 	}
 }
@@ -123,7 +123,7 @@ func TestACommitRefusesADiskThatMayChange(t *testing.T) {
 		"a write":   func(int) { check(f.write(disk, bytes.Repeat([]byte{1}, 512), 1<<20)) },
 		"a restart": func(int) { h.restart() },
 	} {
-		must(h.Detach(f.Context(), control.Detach{VM: "vm", Force: true}))
+		must(h.Detach(f.Context(), nodeapi.Detach{VM: "vm", Force: true}))
 		disk = h.attach("vm", "rc")
 		f.scribble(disk)
 		if _, err = h.commit("vm", "next", f.store, meddle); !retry.Worthwhile(err) {

@@ -3,12 +3,12 @@ package node
 import (
 	"context"
 
-	"swarmboot/internal/control"
+	"swarmboot/internal/node/nodeapi"
 	"swarmboot/internal/node/records"
-	"swarmboot/internal/retry"
+	"swarmboot/internal/platform/retry"
 )
 
-var errStopping = retry.Later(control.NodeDown.Errorf("the node is stopping"))
+var errStopping = retry.Later(nodeapi.NodeDown.Errorf("the node is stopping"))
 
 // begin counts a task that Close must wait for. Its context also ends when the node stops.
 func (n *Node) begin(ctx context.Context) (_ context.Context, end func(), _ error) {
@@ -31,7 +31,7 @@ func (n *Node) begin(ctx context.Context) (_ context.Context, end func(), _ erro
 // current is nil if there is no such VM. If it has a job, that was alive a moment ago.
 func withVM[T any](ctx context.Context, n *Node, name string, change func(ctx context.Context, current *vm) (T, error)) (none T, err error) {
 	if err := records.CheckName(name); err != nil {
-		return none, control.BadRequest.Errorf("%w", err)
+		return none, nodeapi.BadRequest.Errorf("%w", err)
 	}
 	ctx, end, err := n.begin(ctx)
 	if err != nil {

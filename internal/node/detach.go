@@ -7,28 +7,28 @@ import (
 	"fmt"
 	"time"
 
-	"swarmboot/internal/control"
+	"swarmboot/internal/node/nodeapi"
 	"swarmboot/internal/node/records"
-	"swarmboot/internal/retry"
+	"swarmboot/internal/platform/retry"
 )
 
 var errDetaching = errors.New("it is being detached")
 
 // Detach deletes or keeps a VM's disk, and hands in its boot's profile if an origin takes it soon.
-func (n *Node) Detach(ctx context.Context, d control.Detach) (control.Detached, error) {
-	return withVM(ctx, n, d.VM, func(ctx context.Context, v *vm) (out control.Detached, err error) {
+func (n *Node) Detach(ctx context.Context, d nodeapi.Detach) (nodeapi.Detached, error) {
+	return withVM(ctx, n, d.VM, func(ctx context.Context, v *vm) (out nodeapi.Detached, err error) {
 		if v != nil && d.ID != "" && d.ID != v.record.ID {
 			v = nil
 		}
-		out = control.Detached{VM: d.VM, Existed: v != nil}
+		out = nodeapi.Detached{VM: d.VM, Existed: v != nil}
 		ttl, err := ttlOf(d.TTLSeconds)
 		switch {
 		case err != nil:
 			return out, err
 		case d.Keep && d.Discard:
-			return out, control.BadRequest.Errorf("--keep and --discard exclude each other")
+			return out, nodeapi.BadRequest.Errorf("--keep and --discard exclude each other")
 		case v == nil && d.Keep:
-			return out, control.NoDisk.Errorf("there is no VM %s to keep", d.VM)
+			return out, nodeapi.NoDisk.Errorf("there is no VM %s to keep", d.VM)
 		case v == nil:
 			return out, nil
 		case d.Keep && v.refused != nil:
@@ -57,7 +57,7 @@ func (n *Node) Detach(ctx context.Context, d control.Detach) (control.Detached, 
 }
 
 // awaitRelease fails if the request would take the disk from someone. A job's own commands may keep its disk.
-func (v *vm) awaitRelease(ctx context.Context, d control.Detach) error {
+func (v *vm) awaitRelease(ctx context.Context, d nodeapi.Detach) error {
 	if d.Force || d.Keep && v.record.Kept {
 		return nil
 	}
@@ -75,7 +75,7 @@ func (v *vm) awaitParting(ctx context.Context) error {
 }
 
 func (v *vm) inUse(how error) error {
-	return retry.Later(control.InUse.Errorf("the disk of VM %s is in use: %w; stop that process, or use `detach --force`", v.record.Name, how))
+	return retry.Later(nodeapi.InUse.Errorf("the disk of VM %s is in use: %w; stop that process, or use `detach --force`", v.record.Name, how))
 }
 
 // noteDetached must come before the VM leaves the reports, so that none lacks it.

@@ -5,8 +5,8 @@ import (
 	"testing"
 	"time"
 
-	"swarmboot/internal/control"
-	"swarmboot/internal/nbd"
+	"swarmboot/internal/disk/nbd"
+	"swarmboot/internal/node/nodeapi"
 )
 
 func TestDetachSparesAConnectedDiskAndCanBeRepeated(t *testing.T) {
@@ -17,13 +17,13 @@ func TestDetachSparesAConnectedDiskAndCanBeRepeated(t *testing.T) {
 	client := must(nbd.Dial(t.Context(), disk.URI))
 	defer client.Close()
 	for _, keep := range []bool{false, true} {
-		_, err := h.Detach(t.Context(), control.Detach{VM: "vm", Keep: keep})
+		_, err := h.Detach(t.Context(), nodeapi.Detach{VM: "vm", Keep: keep})
 		wantError(t, err, "--force")
 	}
 	f.expect(disk, want)
 
 	for _, existed := range []bool{true, false} {
-		if result := must(h.Detach(t.Context(), control.Detach{VM: "vm", Force: true})); result.Existed != existed || result.HandedIn != existed {
+		if result := must(h.Detach(t.Context(), nodeapi.Detach{VM: "vm", Force: true})); result.Existed != existed || result.HandedIn != existed {
 			t.Errorf("got %+v", result)
 		}
 	}
@@ -49,7 +49,7 @@ func TestDetachWaitsForAPartingClient(t *testing.T) {
 	h := f.newHost()
 	client := must(nbd.Dial(t.Context(), h.attach("vm", "rc").URI))
 	time.AfterFunc(20*time.Millisecond, func() { client.Close() })
-	must(h.Detach(t.Context(), control.Detach{VM: "vm"}))
+	must(h.Detach(t.Context(), nodeapi.Detach{VM: "vm"}))
 }
 
 func TestAKeptDiskIsReadOnlyReportedAndRevivable(t *testing.T) {
@@ -57,12 +57,12 @@ func TestAKeptDiskIsReadOnlyReportedAndRevivable(t *testing.T) {
 	h := f.newHost()
 	live := h.attach("vm", "rc")
 	want := f.scribble(live)
-	_, err := h.Detach(t.Context(), control.Detach{VM: "other", Keep: true})
+	_, err := h.Detach(t.Context(), nodeapi.Detach{VM: "other", Keep: true})
 	wantError(t, err, "no VM")
-	kept := *must(h.Detach(t.Context(), control.Detach{VM: "vm", Keep: true})).Kept
+	kept := *must(h.Detach(t.Context(), nodeapi.Detach{VM: "vm", Keep: true})).Kept
 	h.restart()
 
-	if again := must(h.Detach(t.Context(), control.Detach{VM: "vm", Keep: true})).Kept; again.URI != kept.URI {
+	if again := must(h.Detach(t.Context(), nodeapi.Detach{VM: "vm", Keep: true})).Kept; again.URI != kept.URI {
 		t.Errorf("keeping it again gave %s", again.URI)
 	}
 	if _, err := nbd.Dial(t.Context(), live.URI); err == nil {
@@ -88,7 +88,7 @@ func TestReportsOutliveADetach(t *testing.T) {
 	h, idle := f.newHost(), f.newHost()
 	f.expect(h.attach("vm", "rc"), f.image)
 	eventually(t, "the read is counted", func() bool { return h.node.report().VMs[0].Reads > 0 })
-	must(h.Detach(t.Context(), control.Detach{VM: "vm"}))
+	must(h.Detach(t.Context(), nodeapi.Detach{VM: "vm"}))
 	if report := h.node.report(); len(report.VMs) != 0 || len(report.Detached) != 1 || report.Detached[0].Reads == 0 {
 		t.Errorf("the report is %+v", report)
 	}

@@ -5,7 +5,7 @@ import (
 	"sync"
 	"time"
 
-	"swarmboot/internal/farm"
+	"swarmboot/internal/origin/originapi"
 )
 
 // detachedLife is how long reports repeat a detached VM's last figures: an origin looks only at the latest report.
@@ -13,18 +13,18 @@ const detachedLife = 10 * time.Second
 
 type detachedVMs struct {
 	mu  sync.Mutex
-	vms []farm.VM   // oldest first
-	at  []time.Time // parallels vms
+	vms []originapi.VM // oldest first
+	at  []time.Time    // parallels vms
 }
 
-func (d *detachedVMs) add(vm farm.VM) {
+func (d *detachedVMs) add(vm originapi.VM) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	d.vms, d.at = append(d.vms, vm), append(d.at, time.Now())
 	d.trim()
 }
 
-func (d *detachedVMs) list() []farm.VM {
+func (d *detachedVMs) list() []originapi.VM {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	d.trim()

@@ -8,16 +8,16 @@ import (
 	"sync/atomic"
 	"time"
 
-	"swarmboot/internal/control"
-	"swarmboot/internal/grid"
+	"swarmboot/internal/node/nodeapi"
 	"swarmboot/internal/node/records"
-	"swarmboot/internal/retry"
+	"swarmboot/internal/platform/retry"
+	"swarmboot/internal/swarm/grid"
 )
 
 // echoTime is how long a drain waits for the origins to hear of it. Reports leave once a second.
 const echoTime = 3 * time.Second
 
-var errDraining = retry.Later(control.Draining.Errorf("this host is drained and takes no new VM: use another, or `drain --undo`"))
+var errDraining = retry.Later(nodeapi.Draining.Errorf("this host is drained and takes no new VM: use another, or `drain --undo`"))
 
 // drainSwitch says whether the operator has drained the host.
 type drainSwitch struct {
@@ -26,7 +26,7 @@ type drainSwitch struct {
 }
 
 // Drain stops or allows new disks, durably, and gives the origins a moment to hear of it.
-func (n *Node) Drain(ctx context.Context, d control.Drain) (out control.Drained, err error) {
+func (n *Node) Drain(ctx context.Context, d nodeapi.Drain) (out nodeapi.Drained, err error) {
 	ctx, end, err := n.begin(ctx)
 	if err != nil {
 		return out, err

@@ -9,9 +9,9 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"swarmboot/internal/control"
+	"swarmboot/internal/node/nodeapi"
 	"swarmboot/internal/node/records"
-	"swarmboot/internal/retry"
+	"swarmboot/internal/platform/retry"
 )
 
 const (
@@ -20,13 +20,13 @@ const (
 )
 
 // lifeOf reads from a request how long its disk is to last.
-func lifeOf(ctx context.Context, a control.Attach) (job *records.Job, ttl time.Duration, err error) {
+func lifeOf(ctx context.Context, a nodeapi.Attach) (job *records.Job, ttl time.Duration, err error) {
 	if a.UntilExit {
-		job = &records.Job{Process: control.Caller(ctx), KeepOnFailure: a.KeepOnFailure}
+		job = &records.Job{Process: nodeapi.Caller(ctx), KeepOnFailure: a.KeepOnFailure}
 	}
 	switch {
 	case job == nil && a.KeepOnFailure:
-		return nil, 0, control.BadRequest.Errorf("keep_on_failure needs until_exit")
+		return nil, 0, nodeapi.BadRequest.Errorf("keep_on_failure needs until_exit")
 	case job != nil && !job.Process.Alive():
 		return nil, 0, errors.New("the node cannot see the job's process: it must run in the host's PID namespace")
 	}
@@ -36,14 +36,14 @@ func lifeOf(ctx context.Context, a control.Attach) (job *records.Job, ttl time.D
 
 func ttlOf(seconds float64) (time.Duration, error) {
 	if seconds < 0 || seconds >= math.MaxInt64/1e9 {
-		return 0, control.BadRequest.Errorf("a disk cannot live for %g seconds", seconds)
+		return 0, nodeapi.BadRequest.Errorf("a disk cannot live for %g seconds", seconds)
 	}
 	return time.Duration(seconds * float64(time.Second)), nil
 }
 
 // checkNoOtherJob fails while the disk belongs to a job other than the caller.
 func (v *vm) checkNoOtherJob(ctx context.Context) error {
-	if job := v.record.Job; job != nil && job.Process != control.Caller(ctx) {
+	if job := v.record.Job; job != nil && job.Process != nodeapi.Caller(ctx) {
 		return v.inUse(fmt.Errorf("it belongs to the job of process %d", job.Process.PID))
 	}
 	return nil

@@ -14,12 +14,12 @@ import (
 
 	"go.uber.org/goleak"
 
-	"swarmboot/internal/control"
-	"swarmboot/internal/keys"
-	"swarmboot/internal/nbd"
+	"swarmboot/internal/disk/nbd"
+	"swarmboot/internal/image/publish"
+	"swarmboot/internal/image/store"
+	"swarmboot/internal/node/nodeapi"
 	"swarmboot/internal/origin"
-	"swarmboot/internal/publish"
-	"swarmboot/internal/store"
+	"swarmboot/internal/platform/keys"
 )
 
 func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
@@ -97,7 +97,7 @@ func (f *testFarm) stopOrigin() {
 
 // host is a node, driven through its control socket.
 type host struct {
-	control.Client
+	nodeapi.Client
 	farm   *testFarm
 	config Config
 	node   *Node
@@ -105,7 +105,7 @@ type host struct {
 
 func (f *testFarm) newHost(change ...func(*Config)) *host {
 	data := must(os.MkdirTemp("", "node")) // TempDir's paths can be too long for a socket
-	h := &host{Client: control.Client{Data: data}, farm: f, config: Config{
+	h := &host{Client: nodeapi.Client{Data: data}, farm: f, config: Config{
 		Data: data, Listen: "127.0.0.1:0", Origins: []string{f.addr}, Keys: must(f.keys.Issue(keys.Node)),
 		CacheLimit: 64 << 20, Quiet: time.Hour, Log: f.log(),
 	}}
@@ -127,20 +127,20 @@ func (h *host) restart() {
 	h.start()
 }
 
-func (h *host) status() control.Status { return must(h.Status(h.farm.Context())) }
+func (h *host) status() nodeapi.Status { return must(h.Status(h.farm.Context())) }
 
-func (h *host) attach(vm, image string) control.Disk {
-	return must(h.Attach(h.farm.Context(), control.Attach{VM: vm, Image: image}))
+func (h *host) attach(vm, image string) nodeapi.Disk {
+	return must(h.Attach(h.farm.Context(), nodeapi.Attach{VM: vm, Image: image}))
 }
 
-func (f *testFarm) write(disk control.Disk, data []byte, off int64) error {
+func (f *testFarm) write(disk nodeapi.Disk, data []byte, off int64) error {
 	client := must(nbd.Dial(f.Context(), disk.URI))
 	defer client.Close()
 	return client.WriteAt(data, off)
 }
 
 // expect reads the start of a disk.
-func (f *testFarm) expect(disk control.Disk, want []byte) {
+func (f *testFarm) expect(disk nodeapi.Disk, want []byte) {
 	f.Helper()
 	client := must(nbd.Dial(f.Context(), disk.URI))
 	defer client.Close()
@@ -151,7 +151,7 @@ func (f *testFarm) expect(disk control.Disk, want []byte) {
 }
 
 // scribble writes to a disk that shows the farm's image, and returns what it then holds.
-func (f *testFarm) scribble(disk control.Disk) []byte {
+func (f *testFarm) scribble(disk nodeapi.Disk) []byte {
 	want, mark := bytes.Clone(f.image), []byte("written by "+disk.VM)
 	copy(want[5000:], mark)
 	check(f.write(disk, mark, 5000))

@@ -7,7 +7,7 @@ import (
 	"path/filepath"
 	"syscall"
 
-	"swarmboot/internal/vfs"
+	"swarmboot/internal/platform/vfs"
 )
 
 func (n *Node) path(names ...string) string {

@@ -6,10 +6,10 @@ import (
 	"os"
 	"syscall"
 
-	"swarmboot/internal/catalog"
+	"swarmboot/internal/image/piece"
 	"swarmboot/internal/node/records"
-	"swarmboot/internal/piece"
-	"swarmboot/internal/vfs"
+	"swarmboot/internal/origin/catalog"
+	"swarmboot/internal/platform/vfs"
 )
 
 // firstRemembered is how many images the first release reported that it would attach from memory.

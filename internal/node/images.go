@@ -4,11 +4,11 @@ import (
 	"log/slog"
 	"sync"
 
-	"swarmboot/internal/farm"
-	"swarmboot/internal/index"
-	"swarmboot/internal/piece"
-	"swarmboot/internal/prefetch"
-	"swarmboot/internal/resident"
+	"swarmboot/internal/disk/resident"
+	"swarmboot/internal/image/index"
+	"swarmboot/internal/image/piece"
+	"swarmboot/internal/node/prefetch"
+	"swarmboot/internal/origin/originapi"
 	"swarmboot/internal/swarm"
 )
 
@@ -50,7 +50,7 @@ type imageUse struct {
 }
 
 // use never waits for the network.
-func (s *images) use(image farm.Image, pace pace) imageUse {
+func (s *images) use(image originapi.Image, pace pace) imageUse {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	var use imageUse

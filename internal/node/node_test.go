@@ -11,10 +11,10 @@ import (
 	"testing"
 	"time"
 
-	"swarmboot/internal/cache"
-	"swarmboot/internal/control"
-	"swarmboot/internal/nbd"
-	"swarmboot/internal/retry"
+	"swarmboot/internal/disk/nbd"
+	"swarmboot/internal/node/nodeapi"
+	"swarmboot/internal/platform/retry"
+	"swarmboot/internal/swarm/cache"
 )
 
 func TestStartRefusals(t *testing.T) {
@@ -126,7 +126,7 @@ func TestStopInterruptsWaitingWork(t *testing.T) {
 	read, attach := make(chan error), make(chan error)
 	go func() { read <- client.ReadAt(make([]byte, len(f.image)), 0) }()
 	go func() {
-		_, err := h.Attach(t.Context(), control.Attach{VM: "late", Image: "unseen"})
+		_, err := h.Attach(t.Context(), nodeapi.Attach{VM: "late", Image: "unseen"})
 		attach <- err
 	}()
 	eventually(t, "status shows the waiting read", func() bool { return len(h.status().Waiting) > 0 })
@@ -145,7 +145,7 @@ func TestAQuietBootIsTimedAndHandedIn(t *testing.T) {
 	h := f.newHost(func(c *Config) { c.Quiet = 100 * time.Millisecond })
 	h.attach("unused", "rc")
 	f.expect(h.attach("vm", "rc"), f.image)
-	eventually(t, "the image has a profile", func() bool { return must(h.Warm(t.Context(), control.Warm{Image: "rc"})).Profiled })
+	eventually(t, "the image has a profile", func() bool { return must(h.Warm(t.Context(), nodeapi.Warm{Image: "rc"})).Profiled })
 	vms := h.status().VMs
 	if unused := vms[0].Activity; unused.Booting || unused.Boot != 0 {
 		t.Errorf("a disk that nobody read has %+v", unused)
@@ -158,15 +158,15 @@ func TestAQuietBootIsTimedAndHandedIn(t *testing.T) {
 func TestWarmWaitsForTheProfiledPieces(t *testing.T) {
 	f := newFarm(t)
 	trainer := f.newHost()
-	if must(trainer.Warm(t.Context(), control.Warm{Image: "rc", Wait: true})).Profiled {
+	if must(trainer.Warm(t.Context(), nodeapi.Warm{Image: "rc", Wait: true})).Profiled {
 		t.Error("an image that never booted has a profile")
 	}
 	f.expect(trainer.attach("vm", "rc"), f.image)
-	must(trainer.Detach(t.Context(), control.Detach{VM: "vm"}))
+	must(trainer.Detach(t.Context(), nodeapi.Detach{VM: "vm"}))
 	check(trainer.node.Close())
 
 	h := f.newHost()
-	if result := must(h.Warm(t.Context(), control.Warm{Image: "rc", Wait: true})); !result.Profiled || !result.Done {
+	if result := must(h.Warm(t.Context(), nodeapi.Warm{Image: "rc", Wait: true})); !result.Profiled || !result.Done {
 		t.Errorf("got %+v", result)
 	}
 	f.stopOrigin()
@@ -177,7 +177,7 @@ func TestOnlyAHostThatBootedTheParentWarmsANewImage(t *testing.T) {
 	f := newFarm(t)
 	veteran := f.newHost()
 	f.expect(veteran.attach("vm", "rc"), f.image)
-	must(veteran.Detach(t.Context(), control.Detach{VM: "vm"}))
+	must(veteran.Detach(t.Context(), nodeapi.Detach{VM: "vm"}))
 	veteran.restart()
 	bystander := f.newHost()
 

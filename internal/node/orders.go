@@ -5,7 +5,7 @@ import (
 	"slices"
 	"sync"
 
-	"swarmboot/internal/farm"
+	"swarmboot/internal/origin/originapi"
 )
 
 // orders are the latest that `warm --farm` has given this host.
@@ -18,22 +18,22 @@ type order struct {
 	id      string
 	image   string
 	cancel  context.CancelFunc
-	outcome farm.WarmOutcome
+	outcome originapi.WarmOutcome
 }
 
 // obey starts on an order, unless it has been given before: every origin passes it on.
-func (n *Node) obey(given farm.WarmOrder) {
+func (n *Node) obey(given originapi.WarmOrder) {
 	n.orders.mu.Lock()
 	defer n.orders.mu.Unlock()
 	if slices.ContainsFunc(n.orders.list, func(o *order) bool { return o.id == given.ID }) {
 		return
 	}
-	if len(n.orders.list) == farm.MaxWarmOrders {
+	if len(n.orders.list) == originapi.MaxWarmOrders {
 		n.orders.list[0].cancel()
 		n.orders.list = n.orders.list[1:]
 	}
 	ctx, cancel := context.WithCancel(n.ctx)
-	o := &order{given.ID, given.Image.Name, cancel, farm.WarmOutcome{State: farm.WarmPending}}
+	o := &order{given.ID, given.Image.Name, cancel, originapi.WarmOutcome{State: originapi.WarmPending}}
 	n.orders.list = append(n.orders.list, o)
 	n.tasks.Go(func() {
 		defer cancel()
@@ -46,24 +46,24 @@ func (n *Node) obey(given farm.WarmOrder) {
 	})
 }
 
-func (n *Node) carryOut(ctx context.Context, order farm.WarmOrder) farm.WarmOutcome {
+func (n *Node) carryOut(ctx context.Context, order originapi.WarmOrder) originapi.WarmOutcome {
 	if n.drain.on.Load() {
-		return farm.WarmOutcome{State: farm.WarmFailed, Error: "the host was drained when the order came"}
+		return originapi.WarmOutcome{State: originapi.WarmFailed, Error: "the host was drained when the order came"}
 	}
 	image, err := n.warmer.persist(ctx, order.Image, eager)
 	if err == nil {
 		err = n.placer.Await(ctx, releaseOf(image))
 	}
 	if err != nil {
-		return farm.WarmOutcome{State: farm.WarmFailed, Error: err.Error()}
+		return originapi.WarmOutcome{State: originapi.WarmFailed, Error: err.Error()}
 	}
-	return farm.WarmOutcome{State: farm.WarmDone}
+	return originapi.WarmOutcome{State: originapi.WarmDone}
 }
 
-func (all *orders) outcomes() map[string]farm.WarmOutcome {
+func (all *orders) outcomes() map[string]originapi.WarmOutcome {
 	all.mu.Lock()
 	defer all.mu.Unlock()
-	outcomes := map[string]farm.WarmOutcome{}
+	outcomes := map[string]originapi.WarmOutcome{}
 	for _, o := range all.list {
 		outcomes[o.id] = o.outcome
 	}
@@ -75,7 +75,7 @@ func (all *orders) pending() (images []string) {
 	all.mu.Lock()
 	defer all.mu.Unlock()
 	for _, o := range all.list {
-		if o.outcome.State == farm.WarmPending {
+		if o.outcome.State == originapi.WarmPending {
 			images = append(images, o.image)
 		}
 	}

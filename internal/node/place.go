@@ -3,10 +3,10 @@ package node
 import (
 	"slices"
 
-	"swarmboot/internal/farm"
-	"swarmboot/internal/grid"
-	"swarmboot/internal/prefetch"
-	"swarmboot/internal/store"
+	"swarmboot/internal/image/store"
+	"swarmboot/internal/node/prefetch"
+	"swarmboot/internal/origin/originapi"
+	"swarmboot/internal/swarm/grid"
 )
 
 func (n *Node) startPlacer() {
@@ -21,7 +21,7 @@ func (n *Node) startPlacer() {
 
 // preview takes a page of an image that is being published. A host with no decoded pieces has nothing to go by.
 // One that is capped or drained must not fetch at a boot's pace.
-func (n *Node) preview(p farm.Preview) {
+func (n *Node) preview(p originapi.Preview) {
 	if n.decoded.Stats().Bytes > 0 && n.config.BackgroundRate == 0 && !n.drain.on.Load() {
 		n.early.Hear(p.Page, p.IsNew)
 	}

@@ -8,14 +8,14 @@ import (
 	"slices"
 	"testing"
 
-	"swarmboot/internal/control"
-	"swarmboot/internal/farm"
-	"swarmboot/internal/index"
-	"swarmboot/internal/keys"
-	"swarmboot/internal/piece"
-	"swarmboot/internal/publish"
-	"swarmboot/internal/store"
-	"swarmboot/internal/vfs"
+	"swarmboot/internal/image/index"
+	"swarmboot/internal/image/piece"
+	"swarmboot/internal/image/publish"
+	"swarmboot/internal/image/store"
+	"swarmboot/internal/node/nodeapi"
+	"swarmboot/internal/origin/originapi"
+	"swarmboot/internal/platform/keys"
+	"swarmboot/internal/platform/vfs"
 )
 
 // racks starts two racks of four hosts.
@@ -46,7 +46,7 @@ func (f *testFarm) holdShares(hosts []*host, image store.Record) bool {
 
 func (h *host) bootBriefly(image string) {
 	h.farm.expect(h.attach("vm", image), h.farm.image[:4096])
-	must(h.Detach(h.farm.Context(), control.Detach{VM: "vm"}))
+	must(h.Detach(h.farm.Context(), nodeapi.Detach{VM: "vm"}))
 }
 
 func TestEveryRackComesToHoldAReleaseAndItsSuccessor(t *testing.T) {
@@ -90,13 +90,13 @@ func TestHostsTakeOverTheShareOfOneThatIsDrained(t *testing.T) {
 	eventually(t, "the hosts know each other", func() bool { return hosts[0].status().Members == 2 })
 	hosts[0].bootBriefly("rc")
 	eventually(t, "the share is placed", func() bool { return len(hosts[0].status().Placing) == 0 })
-	must(hosts[1].Drain(t.Context(), control.Drain{}))
+	must(hosts[1].Drain(t.Context(), nodeapi.Drain{}))
 	eventually(t, "the other host holds it all", func() bool { return hosts[0].node.swarm.Share().Of == 1 && f.holdShares(hosts[:1], f.record) })
 }
 
 // unfinished is an upload that pauses before its image gets a name.
 type unfinished struct {
-	*farm.Upload
+	*originapi.Upload
 	pause func() error
 }
 
@@ -122,7 +122,7 @@ func TestAHostFetchesChangesDuringAPublishAndIsUnharmedIfThatIsAbandoned(t *test
 	const changed = 300 << 10
 	next := bytes.Clone(f.image)
 	copy(next[1<<20:], randomImage(2)[:changed])
-	client := must(farm.NewClient([]string{f.addr}, f.keys, keys.Publisher))
+	client := must(originapi.NewClient([]string{f.addr}, f.keys, keys.Publisher))
 	defer client.Close()
 	abandoned := errors.New("the publisher gave up")
 	_, err := publish.Run(t.Context(), publish.Config{Stream: bytes.NewReader(next), Name: "rc2", To: func(ctx context.Context) (publish.Destination, error) {
@@ -144,7 +144,7 @@ func TestAHostFetchesChangesDuringAPublishAndIsUnharmedIfThatIsAbandoned(t *test
 func TestAHostThatHasBootedNothingIgnoresAPublish(t *testing.T) {
 	f := newFarm(t)
 	h := f.newHost()
-	h.node.preview(farm.Preview{Page: piece.Ref{Name: f.record.Digest}})
+	h.node.preview(originapi.Preview{Page: piece.Ref{Name: f.record.Digest}})
 	// A page that it had taken up would have come long before this other image.
 	other := f.publish("other", "", randomImage(2))
 	f.expect(h.attach("vm", other.Name), randomImage(2))

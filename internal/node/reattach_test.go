@@ -7,13 +7,13 @@ import (
 	"path/filepath"
 	"testing"
 
-	"swarmboot/internal/control"
-	"swarmboot/internal/nbd"
-	"swarmboot/internal/retry"
+	"swarmboot/internal/disk/nbd"
+	"swarmboot/internal/node/nodeapi"
+	"swarmboot/internal/platform/retry"
 )
 
-func (h *host) resume(vm string) control.Disk {
-	return must(h.Attach(h.farm.Context(), control.Attach{VM: vm, Image: "rc", Resume: true}))
+func (h *host) resume(vm string) nodeapi.Disk {
+	return must(h.Attach(h.farm.Context(), nodeapi.Attach{VM: vm, Image: "rc", Resume: true}))
 }
 
 func TestARetriedJobMustChooseWhatBecomesOfAUsedDisk(t *testing.T) {
@@ -23,10 +23,10 @@ func TestARetriedJobMustChooseWhatBecomesOfAUsedDisk(t *testing.T) {
 	want := f.scribble(written)
 	client := must(nbd.Dial(t.Context(), trimmed.URI))
 	check(errors.Join(client.Zero(0, 512), client.Close()))
-	must(h.Detach(t.Context(), control.Detach{VM: kept.VM, Keep: true}))
+	must(h.Detach(t.Context(), nodeapi.Detach{VM: kept.VM, Keep: true}))
 	for range 2 {
-		for _, disk := range []control.Disk{written, trimmed, kept} {
-			_, err := h.Attach(t.Context(), control.Attach{VM: disk.VM, Image: "rc"})
+		for _, disk := range []nodeapi.Disk{written, trimmed, kept} {
+			_, err := h.Attach(t.Context(), nodeapi.Attach{VM: disk.VM, Image: "rc"})
 			wantError(t, err, "--resume")
 			if wantError(t, err, "--fresh"); retry.Worthwhile(err) {
 				t.Errorf("%v is not worth retrying", err)
@@ -39,13 +39,13 @@ func TestARetriedJobMustChooseWhatBecomesOfAUsedDisk(t *testing.T) {
 		t.Errorf("resuming gave %+v", again)
 	}
 	f.expect(written, want)
-	for _, old := range []control.Disk{written, kept, {VM: "new"}} {
-		fresh := must(h.Attach(t.Context(), control.Attach{VM: old.VM, Image: "rc", Fresh: true}))
+	for _, old := range []nodeapi.Disk{written, kept, {VM: "new"}} {
+		fresh := must(h.Attach(t.Context(), nodeapi.Attach{VM: old.VM, Image: "rc", Fresh: true}))
 		if f.expect(fresh, f.image); fresh.URI == old.URI || fresh.Written || fresh.Kept {
 			t.Errorf("%+v is not fresh", fresh)
 		}
 	}
-	_, err := h.Attach(t.Context(), control.Attach{VM: "never", Image: "rc", Resume: true})
+	_, err := h.Attach(t.Context(), nodeapi.Attach{VM: "never", Image: "rc", Resume: true})
 	wantError(t, err, "no disk to resume")
 }
 
@@ -56,7 +56,7 @@ func TestAFailedFreshAttachLeavesTheOldDisk(t *testing.T) {
 	want := f.scribble(disk)
 	client := must(nbd.Dial(t.Context(), disk.URI))
 	defer client.Close()
-	for words, bad := range map[string]control.Attach{
+	for words, bad := range map[string]nodeapi.Attach{
 		"not found": {Image: "missing"}, "cannot hold": {Image: "rc", Size: 4096}, "exclude": {Image: "rc", Resume: true}, "in use": {Image: "rc"},
 	} {
 		bad.VM, bad.Fresh = "vm", true
@@ -73,11 +73,11 @@ func TestOnlyDiscardDeletesAKeptDisk(t *testing.T) {
 	f := newFarm(t)
 	h := f.newHost()
 	want := f.scribble(h.attach("vm", "rc"))
-	must(h.Detach(t.Context(), control.Detach{VM: "vm", Keep: true}))
+	must(h.Detach(t.Context(), nodeapi.Detach{VM: "vm", Keep: true}))
 	for _, force := range []bool{false, true} {
-		f.expect(*must(h.Detach(t.Context(), control.Detach{VM: "vm", Force: force})).Kept, want)
+		f.expect(*must(h.Detach(t.Context(), nodeapi.Detach{VM: "vm", Force: force})).Kept, want)
 	}
-	if result := must(h.Detach(t.Context(), control.Detach{VM: "vm", Discard: true})); result.Kept != nil || len(h.status().VMs) != 0 {
+	if result := must(h.Detach(t.Context(), nodeapi.Detach{VM: "vm", Discard: true})); result.Kept != nil || len(h.status().VMs) != 0 {
 		t.Errorf("discarding gave %+v", result)
 	}
 }
@@ -93,12 +93,12 @@ func TestAClientThatARestartCutOffStillHoldsItsDisk(t *testing.T) {
 	if listed := h.status().VMs[0]; listed.Clients != 1 || listed.Processes[0].PID != os.Getpid() {
 		t.Errorf("listed as %+v", listed)
 	}
-	_, err := h.Detach(t.Context(), control.Detach{VM: "vm"})
+	_, err := h.Detach(t.Context(), nodeapi.Detach{VM: "vm"})
 	if wantError(t, err, "still runs"); !retry.Worthwhile(err) {
 		t.Errorf("%v is worth retrying", err)
 	}
 	f.expect(disk, f.image) // which reconnects, and hangs up
-	must(h.Detach(t.Context(), control.Detach{VM: "vm"}))
+	must(h.Detach(t.Context(), nodeapi.Detach{VM: "vm"}))
 }
 
 func TestTheLastSectorOfAnOddImageIsWhole(t *testing.T) {
@@ -114,7 +114,7 @@ func TestTheLastSectorOfAnOddImageIsWhole(t *testing.T) {
 	f.expect(made, want)
 	h.restart()
 	copy(want[whole-512:], f.image[:512])
-	for _, disk := range []control.Disk{made, stored} {
+	for _, disk := range []nodeapi.Disk{made, stored} {
 		check(f.write(disk, want[whole-512:], whole-512))
 		f.expect(disk, want)
 	}
@@ -124,7 +124,7 @@ func TestASocketsOwnerCanPassThroughTheNodesFolders(t *testing.T) {
 	f := newFarm(t)
 	h := f.newHost()
 	check(errors.Join(os.Chmod(h.Data, 0o750), os.Chmod(h.node.path(socketFolder), 0o710)))
-	disk := must(h.Attach(t.Context(), control.Attach{VM: "vm", Image: "rc", Owner: &control.Owner{UID: os.Getuid(), GID: -1}}))
+	disk := must(h.Attach(t.Context(), nodeapi.Attach{VM: "vm", Image: "rc", Owner: &nodeapi.Owner{UID: os.Getuid(), GID: -1}}))
 	for folder, want := range map[string]os.FileMode{h.Data: 0o751, filepath.Dir(disk.Socket): 0o711, h.node.path("vms"): 0o700} {
 		if mode := must(os.Stat(folder)).Mode().Perm(); mode != want {
 			t.Errorf("%s has mode %o", folder, mode)

@@ -5,26 +5,26 @@ import (
 	"slices"
 	"testing"
 
-	"swarmboot/internal/control"
-	"swarmboot/internal/farm"
-	"swarmboot/internal/keys"
+	"swarmboot/internal/node/nodeapi"
+	"swarmboot/internal/origin/originapi"
+	"swarmboot/internal/platform/keys"
 )
 
-func (f *testFarm) operator() *farm.Client {
-	client := must(farm.NewClient([]string{f.addr}, f.keys, keys.Publisher))
+func (f *testFarm) operator() *originapi.Client {
+	client := must(originapi.NewClient([]string{f.addr}, f.keys, keys.Publisher))
 	f.Cleanup(client.Close)
 	return client
 }
 
 func (f *testFarm) collect() (freed []string) {
-	return must(f.operator().Collect(f.Context(), farm.Retention{})).Origins[f.addr].Images
+	return must(f.operator().Collect(f.Context(), originapi.Retention{})).Origins[f.addr].Images
 }
 
 // remembering returns a host that knows "rc" and has no VM.
 func (f *testFarm) remembering() *host {
 	h, operator := f.newHost(), f.operator()
 	h.attach("first", "rc")
-	must(h.Detach(f.Context(), control.Detach{VM: "first"}))
+	must(h.Detach(f.Context(), nodeapi.Detach{VM: "first"}))
 	eventually(f.T, "a pulse", func() bool {
 		return len(must(operator.List(f.Context())).Images[0].Hosts) == 0
 	})
@@ -42,11 +42,11 @@ func TestARemovedNameComesBackNeitherFromMemoryNorFromAnOldDisk(t *testing.T) {
 	}
 	f.stopOrigin()
 	h.restart()
-	_, err := h.Attach(t.Context(), control.Attach{VM: "vm", Image: "rc"})
+	_, err := h.Attach(t.Context(), nodeapi.Attach{VM: "vm", Image: "rc"})
 	wantError(t, err, "removed")
 	f.store = backup
 	f.startOrigin()
-	_, err = h.Attach(t.Context(), control.Attach{VM: "vm", Image: "rc"})
+	_, err = h.Attach(t.Context(), nodeapi.Attach{VM: "vm", Image: "rc"})
 	wantError(t, err, "removed")
 }
 

@@ -4,16 +4,16 @@ import (
 	"errors"
 	"net/http"
 
-	"swarmboot/internal/control"
+	"swarmboot/internal/node/nodeapi"
 )
 
 // serveControl takes commands, and does those that time and the end of a job imply.
 func (n *Node) serveControl() error {
-	listener, err := n.listenFor(control.Socket(n.config.Data), n.config.Controllers)
+	listener, err := n.listenFor(nodeapi.Socket(n.config.Data), n.config.Controllers)
 	if err != nil {
 		return err
 	}
-	server, done := control.NewServer(n, n.log), make(chan struct{})
+	server, done := nodeapi.NewServer(n, n.log), make(chan struct{})
 	go func() {
 		defer close(done)
 		if err := server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {

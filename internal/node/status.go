@@ -7,16 +7,16 @@ import (
 	"slices"
 	"strings"
 
-	"swarmboot/internal/control"
-	"swarmboot/internal/farm"
-	"swarmboot/internal/nbd"
-	"swarmboot/internal/sched"
+	"swarmboot/internal/disk/nbd"
+	"swarmboot/internal/node/nodeapi"
+	"swarmboot/internal/origin/originapi"
+	"swarmboot/internal/swarm/sched"
 )
 
 // Status describes the node.
-func (n *Node) Status(ctx context.Context) (control.Status, error) {
+func (n *Node) Status(ctx context.Context) (nodeapi.Status, error) {
 	stats := n.swarm.Stats()
-	status := control.Status{
+	status := nodeapi.Status{
 		Version: n.config.Version, Addr: n.self.Addr, Rack: n.self.Rack, Started: n.started, Drain: n.drainState(n.guests()),
 		FromPeers: stats.FromPeers, FromOrigins: stats.FromOrigins, FromOtherRacks: stats.FromOtherRacks, Sent: stats.Sent,
 		Links: stats.Links, Cache: stats.Cache, Decoded: n.decoded.Stats(), Warming: n.warmer.names(), Origins: n.farm.CheckedIn(), Reads: n.reads.load(),
@@ -43,8 +43,8 @@ func (n *Node) Status(ctx context.Context) (control.Status, error) {
 }
 
 // Disks lists the VMs' disks by name.
-func (n *Node) Disks(context.Context) ([]control.Disk, error) {
-	disks := []control.Disk{}
+func (n *Node) Disks(context.Context) ([]nodeapi.Disk, error) {
+	disks := []nodeapi.Disk{}
 	for _, v := range n.allVMs() {
 		disks = append(disks, n.describe(v))
 	}
@@ -52,10 +52,10 @@ func (n *Node) Disks(context.Context) ([]control.Disk, error) {
 }
 
 // report is what the origins hear.
-func (n *Node) report() farm.Report {
+func (n *Node) report() originapi.Report {
 	stats := n.swarm.Stats()
 	hostname, _ := os.Hostname() // only a label
-	report := farm.Report{
+	report := originapi.Report{
 		Hostname: hostname, Drain: n.drainState(n.guests()),
 		Started: n.started, FromPeers: stats.FromPeers, FromOrigins: stats.FromOrigins, Sent: stats.Sent,
 		Reads: n.reads.load(), Suspects: stats.Suspects, FailedWrites: n.reads.failedWrites.Load(), Pause: n.pauses.Last(),
@@ -63,7 +63,7 @@ func (n *Node) report() farm.Report {
 	if _, problem := n.dataDisk.State(); problem != nil {
 		report.Problem = problem.Error()
 	}
-	longest := farm.SlowRead
+	longest := originapi.SlowRead
 	for _, wait := range stats.Waiting {
 		if wait.For > longest {
 			longest, report.Awaited = wait.For, wait.Asked
@@ -78,15 +78,15 @@ func (n *Node) report() farm.Report {
 }
 
 // warmth says how far the host has got with each image, whatever set it going.
-func (n *Node) warmth() map[string]farm.WarmState {
-	states := map[string]farm.WarmState{}
+func (n *Node) warmth() map[string]originapi.WarmState {
+	states := map[string]originapi.WarmState{}
 	for name, whole := range n.placer.Settled() {
-		if states[name] = farm.WarmDone; !whole {
-			states[name] = farm.WarmFailed
+		if states[name] = originapi.WarmDone; !whole {
+			states[name] = originapi.WarmFailed
 		}
 	}
 	for _, name := range slices.Concat(n.placer.Pending(), n.warmer.names(), n.orders.pending()) {
-		states[name] = farm.WarmPending
+		states[name] = originapi.WarmPending
 	}
 	return states
 }
@@ -97,9 +97,9 @@ func (n *Node) allVMs() []*vm {
 	return slices.SortedFunc(maps.Values(n.vms), func(a, b *vm) int { return strings.Compare(a.record.Name, b.record.Name) })
 }
 
-func (n *Node) describe(v *vm) control.Disk {
+func (n *Node) describe(v *vm) nodeapi.Disk {
 	r := v.record
-	disk := control.Disk{
+	disk := nodeapi.Disk{
 		ID: r.ID, TTLSeconds: r.TTL.Seconds(), Expires: v.expiry(),
 		VM: r.Name, Image: r.Image, Tag: r.Tag, Unsure: r.Unsure, Digest: r.Digest, Size: r.Size, ReadOnly: r.ReadOnly || r.Kept, Kept: r.Kept,
 		Attached: r.Attached, OverlayLimit: r.OverlayLimit, Activity: v.activity(), Processes: v.clients.List(),
@@ -120,9 +120,9 @@ func (n *Node) describe(v *vm) control.Disk {
 	return disk
 }
 
-func (v *vm) activity() farm.VM {
+func (v *vm) activity() originapi.VM {
 	r := v.record
-	out := farm.VM{Name: r.Name, Image: r.Image, Digest: r.Digest, Attached: r.Attached, Kept: r.Kept, Tag: r.Tag, Refused: v.refused != nil}
+	out := originapi.VM{Name: r.Name, Image: r.Image, Digest: r.Digest, Attached: r.Attached, Kept: r.Kept, Tag: r.Tag, Refused: v.refused != nil}
 	if v.boot != nil {
 		v.boot.fill(&out)
 	}

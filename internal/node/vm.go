@@ -10,13 +10,13 @@ import (
 	"strings"
 	"sync"
 
-	"swarmboot/internal/control"
-	"swarmboot/internal/farm"
-	"swarmboot/internal/nbd"
+	"swarmboot/internal/disk/nbd"
+	"swarmboot/internal/disk/overlay"
 	"swarmboot/internal/node/clients"
+	"swarmboot/internal/node/nodeapi"
 	"swarmboot/internal/node/records"
-	"swarmboot/internal/overlay"
-	"swarmboot/internal/process"
+	"swarmboot/internal/origin/originapi"
+	"swarmboot/internal/platform/process"
 )
 
 const (
@@ -55,14 +55,14 @@ func (n *Node) listen(record records.VM) (net.Listener, error) {
 }
 
 // listenFor opens a socket in the data folder. The owner is nil for the node's user.
-func (n *Node) listenFor(path string, owner *control.Owner) (listener net.Listener, err error) {
+func (n *Node) listenFor(path string, owner *nodeapi.Owner) (listener net.Listener, err error) {
 	if owner != nil {
 		if err := letThrough(n.path(), n.path(socketFolder)); err != nil {
 			return nil, err
 		}
 	}
 	err = n.precedence.Do(func() (err error) {
-		listener, err = control.Listen(path, owner)
+		listener, err = nodeapi.Listen(path, owner)
 		return err
 	})
 	return listener, err
@@ -129,7 +129,7 @@ func (n *Node) restore(v *vm) *vm {
 	if v.refused != nil {
 		return v
 	}
-	image := farm.Image{Plan: n.catalog.plan(v.record.Digest)}
+	image := originapi.Image{Plan: n.catalog.plan(v.record.Digest)}
 	image.Digest, image.Size = v.record.Digest, v.record.ImageSize
 	served, err := n.serve(v, n.newBoot(v.record, image, false))
 	if err != nil {

@@ -3,9 +3,9 @@ package node
 import (
 	"golang.org/x/sys/unix"
 
-	"swarmboot/internal/cache"
-	"swarmboot/internal/overlay"
-	"swarmboot/internal/vfs"
+	"swarmboot/internal/disk/overlay"
+	"swarmboot/internal/platform/vfs"
+	"swarmboot/internal/swarm/cache"
 )
 
 // newVMFiles returns the file system for the VMs' files. It outlasts a moment without descriptors, and takes space from the cache.

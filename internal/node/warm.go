@@ -8,12 +8,12 @@ import (
 	"sync"
 	"time"
 
-	"swarmboot/internal/catalog"
-	"swarmboot/internal/control"
-	"swarmboot/internal/farm"
-	"swarmboot/internal/piece"
-	"swarmboot/internal/retry"
-	"swarmboot/internal/store"
+	"swarmboot/internal/image/piece"
+	"swarmboot/internal/image/store"
+	"swarmboot/internal/node/nodeapi"
+	"swarmboot/internal/origin/catalog"
+	"swarmboot/internal/origin/originapi"
+	"swarmboot/internal/platform/retry"
 )
 
 const (
@@ -35,7 +35,7 @@ type warmer struct {
 func newWarmer(n *Node) *warmer { return &warmer{node: n, running: map[catalog.Ref]bool{}} }
 
 // Warm fetches what most boots of an image read.
-func (n *Node) Warm(ctx context.Context, w control.Warm) (out control.Warmed, err error) {
+func (n *Node) Warm(ctx context.Context, w nodeapi.Warm) (out nodeapi.Warmed, err error) {
 	ref, err := catalog.ParseRef(w.Image)
 	if err != nil {
 		return out, err
@@ -50,7 +50,7 @@ func (n *Node) Warm(ctx context.Context, w control.Warm) (out control.Warmed, er
 		return out, err
 	}
 	defer n.farm.Release(image)
-	out = control.Warmed{Image: image.Name, Digest: image.Digest, Profiled: image.Plan.Name != piece.Name{}, Done: w.Wait}
+	out = nodeapi.Warmed{Image: image.Name, Digest: image.Digest, Profiled: image.Plan.Name != piece.Name{}, Done: w.Wait}
 	if w.Wait {
 		return out, n.warmer.fetch(ctx, image, eager)
 	}
@@ -118,7 +118,7 @@ func (w *warmer) persist(ctx context.Context, ref catalog.Ref, pace pace) (store
 	}
 }
 
-func (w *warmer) fetch(ctx context.Context, image farm.Image, pace pace) error {
+func (w *warmer) fetch(ctx context.Context, image originapi.Image, pace pace) error {
 	start := time.Now()
 	use := w.node.images.use(image, pace)
 	defer use.release()

@@ -7,7 +7,7 @@ import (
 	"testing"
 	"time"
 
-	"swarmboot/internal/vfs"
+	"swarmboot/internal/platform/vfs"
 )
 
 func cpuTime() time.Duration {

@@ -6,9 +6,9 @@ import (
 	"slices"
 	"time"
 
-	"swarmboot/internal/piece"
-	"swarmboot/internal/retry"
-	"swarmboot/internal/store"
+	"swarmboot/internal/image/piece"
+	"swarmboot/internal/image/store"
+	"swarmboot/internal/platform/retry"
 )
 
 const (

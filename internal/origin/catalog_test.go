@@ -9,10 +9,10 @@ import (
 	"testing"
 	"time"
 
-	"swarmboot/internal/catalog"
-	"swarmboot/internal/farm"
-	"swarmboot/internal/keys"
-	"swarmboot/internal/vfs/crashfs"
+	"swarmboot/internal/origin/catalog"
+	"swarmboot/internal/origin/originapi"
+	"swarmboot/internal/platform/keys"
+	"swarmboot/internal/platform/vfs/crashfs"
 )
 
 func TestAttachNeedsNoWriteAtAnOrigin(t *testing.T) {
@@ -46,7 +46,7 @@ func TestAnIdleOriginDoesNoWorkForRemovedNames(t *testing.T) {
 	first.restart()
 	eventually(t, "the other origin has them", func() bool {
 		_, err := second.catalog.Image(names[len(names)-1])
-		return errors.Is(err, farm.ErrRemoved)
+		return errors.Is(err, originapi.ErrRemoved)
 	})
 	var touches atomic.Int64
 	second.disk.(*crashfs.FS).SetHook(func(op crashfs.Op) error {
@@ -83,7 +83,7 @@ func TestCopiesOfAWholeDiskBecomeTwoHosts(t *testing.T) {
 	first.leave()
 	_, err := operator.Remove(t.Context(), []string{"rc"})
 	check(t, err)
-	r.collect(farm.Retention{})
+	r.collect(originapi.Retention{})
 	r.wantData(record, true)
 }
 
@@ -97,10 +97,10 @@ func TestAForgottenHostThatReturnsLosesWhatWasFreed(t *testing.T) {
 	eventually(t, "it is forgotten", func() bool { was, _ := operator.Forget(t.Context(), h.addr, true); return was.Host })
 	_, err := operator.Remove(t.Context(), []string{"rc"})
 	check(t, err)
-	r.collect(farm.Retention{})
+	r.collect(originapi.Retention{})
 	r.wantData(record, false)
 
 	h = r.hostOn(disk, 0)
-	eventually(t, "it will not attach the image from memory", func() bool { _, err := h.ledger.Recall("rc"); return errors.Is(err, farm.ErrRemoved) })
+	eventually(t, "it will not attach the image from memory", func() bool { _, err := h.ledger.Recall("rc"); return errors.Is(err, originapi.ErrRemoved) })
 	eventually(t, "it is a host again", func() bool { return len(r.origins[0].catalog.Hosts()) == 1 })
 }

@@ -10,16 +10,16 @@ import (
 	"sync"
 	"time"
 
-	"swarmboot/internal/catalog"
-	"swarmboot/internal/farm"
+	"swarmboot/internal/origin/catalog"
+	"swarmboot/internal/origin/originapi"
 )
 
 const maxLabel = 128 // bytes in a rack's name or a run's
 
 // checkIn keeps a host in the roster, takes its pulses and sends it the roster, until either side stops.
 func (o *Origin) checkIn(w http.ResponseWriter, r *http.Request) error {
-	messages := farm.ReadMessages(r.Body, farm.MaxMessage)
-	var hello farm.Hello
+	messages := originapi.ReadMessages(r.Body, originapi.MaxMessage)
+	var hello originapi.Hello
 	if err := messages.Next(&hello); err != nil {
 		return refused("unreadable check-in: %w", err)
 	}
@@ -57,14 +57,14 @@ func (o *Origin) checkIn(w http.ResponseWriter, r *http.Request) error {
 
 // welcome enters a host in the catalogue, and returns the first line for it.
 func (o *Origin) welcome(v *visit, clash bool) []byte {
-	welcome := farm.Welcome{Version: o.catalog.Host(v.Caller.ID).Version, Removals: o.catalog.Removals(), Clash: clash}
+	welcome := originapi.Welcome{Version: o.catalog.Host(v.Caller.ID).Version, Removals: o.catalog.Removals(), Clash: clash}
 	if len(o.catalog.Unmet()) == 0 { // until then it may count itself twice
 		welcome.Origins = o.catalog.Origins()
 	}
 	o.catalog.Hear(v.Caller)
 	o.catalog.Succeed(v.Formerly)
 	for _, name := range v.Knows {
-		if _, err := o.catalog.Image(name); errors.Is(err, farm.ErrRemoved) {
+		if _, err := o.catalog.Image(name); errors.Is(err, originapi.ErrRemoved) {
 			welcome.Removed = append(welcome.Removed, name)
 		}
 	}
@@ -83,7 +83,7 @@ func checkCaller(c catalog.Caller) error {
 }
 
 func checkHost(addr string, labels ...string) error {
-	if err := farm.CheckAddress(addr); err != nil {
+	if err := originapi.CheckAddress(addr); err != nil {
 		return refused("the host's address: %w", err)
 	}
 	for _, label := range labels {
@@ -102,9 +102,9 @@ func CheckLabel(label string) error {
 	return nil
 }
 
-func (o *Origin) takePulses(hello farm.Hello, messages farm.Messages) {
+func (o *Origin) takePulses(hello originapi.Hello, messages originapi.Messages) {
 	for {
-		var pulse farm.Pulse
+		var pulse originapi.Pulse
 		if messages.Next(&pulse) != nil {
 			return
 		}

@@ -6,8 +6,8 @@ import (
 	"strings"
 	"testing"
 
-	"swarmboot/internal/farm"
-	"swarmboot/internal/keys"
+	"swarmboot/internal/origin/originapi"
+	"swarmboot/internal/platform/keys"
 )
 
 func TestHostsJoinLeaveAndReturn(t *testing.T) {
@@ -73,7 +73,7 @@ func TestReportsAndImagesTravel(t *testing.T) {
 	h := r.joined(0)
 	record := r.origins[0].publishLocally("rc", randomImage(1, 1<<20))
 	eventually(t, "the host hears of the image", func() (heard bool) {
-		h.with(func() { heard = len(h.images) == 1 && farm.SameImage(h.images[0], record) })
+		h.with(func() { heard = len(h.images) == 1 && originapi.SameImage(h.images[0], record) })
 		return heard
 	})
 	check(t, h.attach(t.Context(), "rc"))
@@ -90,25 +90,25 @@ func TestBadRequestsAreRefusedWithTheCause(t *testing.T) {
 		as                        keys.Role
 		version, path, body, want string
 	}{
-		{keys.Node, "0", farm.PathResolve, `{"name":"rc"}`, "upgrade the older one"},
-		{keys.Node, farm.Version, "/future", ``, "does not know the request"},
-		{keys.Node, farm.Version, farm.PathResolve, `{`, "unreadable request"},
-		{keys.Node, farm.Version, farm.PathResolve, `{"name":"../x"}`, "not an image name"},
-		{keys.Node, farm.Version, farm.PathResolve, `{"name":"` + strings.Repeat("x", farm.MaxMessage), "too large"},
-		{keys.Node, farm.Version, farm.PathHandIn, `{"data":"AAAA"}`, "not a boot record"},
-		{keys.Node, farm.Version, farm.PathCheckIn, `{"self":{"addr":"nowhere"}}`, "not an address"},
-		{keys.Node, farm.Version, farm.PathCheckIn, `{"self":{"addr":"a:1"}}`, "has no ID"},
-		{keys.Node, farm.Version, farm.PathExchange, `{}`, "may not use"},
-		{keys.Node, farm.Version, farm.PathTag, `{}`, "may not use"},
-		{keys.Node, farm.Version, farm.PathUpload, ``, "may not use"},
-		{keys.Node, farm.Version, farm.PathBind, `{}`, "may not use"},
-		{keys.Node, farm.Version, farm.PathRemove, `["rc"]`, "may not use"},
-		{keys.Node, farm.Version, farm.PathCollect, `{}`, "may not use"},
-		{keys.Origin, farm.Version, farm.PathForget, `"a:1"`, "may not use"},
-		{keys.Publisher, farm.Version, farm.PathCheckIn, `{"self":{"addr":"a:1"}}`, "may not use"},
-		{keys.Publisher, farm.Version, farm.PathRemove, `{"what":["../x"]}`, "not an image name"},
-		{keys.Publisher, farm.Version, farm.PathUpload, strings.Repeat("n", 32) + "\x00\x00\x00\x02ab", "do not have that hash"},
-		{keys.Publisher, farm.Version, farm.PathUpload, strings.Repeat("n", 36), "cannot have"},
+		{keys.Node, "0", originapi.PathResolve, `{"name":"rc"}`, "upgrade the older one"},
+		{keys.Node, originapi.Version, "/future", ``, "does not know the request"},
+		{keys.Node, originapi.Version, originapi.PathResolve, `{`, "unreadable request"},
+		{keys.Node, originapi.Version, originapi.PathResolve, `{"name":"../x"}`, "not an image name"},
+		{keys.Node, originapi.Version, originapi.PathResolve, `{"name":"` + strings.Repeat("x", originapi.MaxMessage), "too large"},
+		{keys.Node, originapi.Version, originapi.PathHandIn, `{"data":"AAAA"}`, "not a boot record"},
+		{keys.Node, originapi.Version, originapi.PathCheckIn, `{"self":{"addr":"nowhere"}}`, "not an address"},
+		{keys.Node, originapi.Version, originapi.PathCheckIn, `{"self":{"addr":"a:1"}}`, "has no ID"},
+		{keys.Node, originapi.Version, originapi.PathExchange, `{}`, "may not use"},
+		{keys.Node, originapi.Version, originapi.PathTag, `{}`, "may not use"},
+		{keys.Node, originapi.Version, originapi.PathUpload, ``, "may not use"},
+		{keys.Node, originapi.Version, originapi.PathBind, `{}`, "may not use"},
+		{keys.Node, originapi.Version, originapi.PathRemove, `["rc"]`, "may not use"},
+		{keys.Node, originapi.Version, originapi.PathCollect, `{}`, "may not use"},
+		{keys.Origin, originapi.Version, originapi.PathForget, `"a:1"`, "may not use"},
+		{keys.Publisher, originapi.Version, originapi.PathCheckIn, `{"self":{"addr":"a:1"}}`, "may not use"},
+		{keys.Publisher, originapi.Version, originapi.PathRemove, `{"what":["../x"]}`, "not an image name"},
+		{keys.Publisher, originapi.Version, originapi.PathUpload, strings.Repeat("n", 32) + "\x00\x00\x00\x02ab", "do not have that hash"},
+		{keys.Publisher, originapi.Version, originapi.PathUpload, strings.Repeat("n", 36), "cannot have"},
 	} {
 		if reply := r.origins[0].rawPost(c.as, c.version, c.path, c.body); !strings.Contains(reply, c.want) {
 			t.Errorf("%s to %s: got %q, want %q", c.as, c.path, reply, c.want)
@@ -124,7 +124,7 @@ func (s *site) rawPost(as keys.Role, version, path, body string) string {
 	defer transport.CloseIdleConnections()
 	request, err := http.NewRequestWithContext(t.Context(), http.MethodPost, "https://"+s.addr+path, strings.NewReader(body))
 	check(t, err)
-	request.Header.Set(farm.HeaderVersion, version)
+	request.Header.Set(originapi.HeaderVersion, version)
 	response, err := transport.RoundTrip(request)
 	check(t, err)
 	defer response.Body.Close()

@@ -6,11 +6,11 @@ import (
 	"slices"
 	"time"
 
-	"swarmboot/internal/catalog"
-	"swarmboot/internal/farm"
-	"swarmboot/internal/piece"
-	"swarmboot/internal/retry"
-	"swarmboot/internal/store"
+	"swarmboot/internal/image/piece"
+	"swarmboot/internal/image/store"
+	"swarmboot/internal/origin/catalog"
+	"swarmboot/internal/origin/originapi"
+	"swarmboot/internal/platform/retry"
 )
 
 const (
@@ -26,7 +26,7 @@ func (o *Origin) awaitHosts(ctx context.Context) {
 }
 
 // collect frees the removed images that every host has released.
-func (o *Origin) collect(ctx context.Context, q catalog.Quorum, c farm.Collection) (freed farm.Freed, err error) {
+func (o *Origin) collect(ctx context.Context, q catalog.Quorum, c originapi.Collection) (freed originapi.Freed, err error) {
 	o.awaitHosts(ctx)
 	if !c.DryRun {
 		if err := o.leases.Acquire(ctx, maxLeases); err != nil {
@@ -51,7 +51,7 @@ func (o *Origin) collect(ctx context.Context, q catalog.Quorum, c farm.Collectio
 }
 
 // plan gives the hosts that are up time to release the latest removals. A dry run takes it that they will.
-func (o *Origin) plan(ctx context.Context, q catalog.Quorum, c farm.Collection) (store.Plan, []catalog.Spare, error) {
+func (o *Origin) plan(ctx context.Context, q catalog.Quorum, c originapi.Collection) (store.Plan, []catalog.Spare, error) {
 	if !c.DryRun {
 		c.Assume = nil
 	}

@@ -9,15 +9,15 @@ import (
 	"sync"
 	"testing"
 
-	"swarmboot/internal/catalog"
-	"swarmboot/internal/farm"
-	"swarmboot/internal/keys"
-	"swarmboot/internal/piece"
-	"swarmboot/internal/store"
-	"swarmboot/internal/vfs"
+	"swarmboot/internal/image/piece"
+	"swarmboot/internal/image/store"
+	"swarmboot/internal/origin/catalog"
+	"swarmboot/internal/origin/originapi"
+	"swarmboot/internal/platform/keys"
+	"swarmboot/internal/platform/vfs"
 )
 
-func (r *rig) collect(retention farm.Retention) farm.Collected {
+func (r *rig) collect(retention originapi.Retention) originapi.Collected {
 	r.t.Helper()
 	result, err := r.client(keys.Publisher).Collect(r.t.Context(), retention)
 	check(r.t, err)
@@ -46,7 +46,7 @@ func TestKeepLast(t *testing.T) {
 	check(t, h.attach(t.Context(), "rc0"))
 	r.origins[0].heard("rc0")
 	for _, dryRun := range []bool{true, false} {
-		result := r.collect(farm.Retention{KeepLast: 2, Prefix: "rc", DryRun: dryRun})
+		result := r.collect(originapi.Retention{KeepLast: 2, Prefix: "rc", DryRun: dryRun})
 		if !slices.Equal(result.Removed, []string{"rc1"}) || !slices.Equal(result.InUse, []string{"rc0"}) ||
 			result.Origins[r.origins[1].addr].Freed < 1<<20 {
 			t.Fatalf("dry run %v: %+v", dryRun, result)
@@ -60,11 +60,11 @@ func TestKeepLast(t *testing.T) {
 		t.Fatal("a collected image's boots are still kept")
 	}
 	_, _, err := upload(t.Context(), r.client(keys.Publisher), "rc1", randomImage(1, 1<<20))
-	wantError(t, err, farm.ErrRemoved)
+	wantError(t, err, originapi.ErrRemoved)
 
 	h.detachAll()
 	eventually(t, "the detached image goes", func() bool {
-		return slices.Contains(r.collect(farm.Retention{KeepLast: 2, Prefix: "rc"}).Removed, "rc0")
+		return slices.Contains(r.collect(originapi.Retention{KeepLast: 2, Prefix: "rc"}).Removed, "rc0")
 	})
 }
 
@@ -87,21 +87,21 @@ func TestASilentHostKeepsItsImagesUntilForgotten(t *testing.T) {
 	later := r.publish("later", randomImage(2, 1<<20))
 	_, err = operator.Remove(ctx, []string{"rc", "later"})
 	check(t, err)
-	if spares := r.collect(farm.Retention{}).Origins[r.origins[1].addr].SparedFor; len(spares) != 1 || spares[0].Host != h.addr {
+	if spares := r.collect(originapi.Retention{}).Origins[r.origins[1].addr].SparedFor; len(spares) != 1 || spares[0].Host != h.addr {
 		t.Fatal(spares)
 	}
 	r.wantData(record, true)
 	r.wantData(later, false)
 
 	r.origins[0].stop()
-	_, err = r.client(keys.Publisher, r.origins[1]).Collect(ctx, farm.Retention{})
+	_, err = r.client(keys.Publisher, r.origins[1]).Collect(ctx, originapi.Retention{})
 	wantRetry(t, err)
 	r.origins[0].start()
 
 	if was, err := r.client(keys.Publisher).Forget(ctx, h.addr, true); err != nil || !was.Host {
 		t.Fatal(was, err)
 	}
-	r.collect(farm.Retention{})
+	r.collect(originapi.Retention{})
 	r.wantData(record, false)
 }
 
@@ -124,12 +124,12 @@ func TestDamagedHostsStopGCButNotTheOrigin(t *testing.T) {
 	operator := r.client(keys.Publisher)
 	_, err = operator.Remove(t.Context(), []string{"rc"})
 	check(t, err)
-	if _, err := operator.Collect(t.Context(), farm.Retention{}); err == nil || !strings.Contains(err.Error(), "hosts.json.damaged") {
+	if _, err := operator.Collect(t.Context(), originapi.Retention{}); err == nil || !strings.Contains(err.Error(), "hosts.json.damaged") {
 		t.Fatalf("gc gave %v", err)
 	}
 	r.wantData(record, true)
 	check(t, s.disk.Remove("/store/hosts.json.damaged"))
-	r.collect(farm.Retention{})
+	r.collect(originapi.Retention{})
 	r.wantData(record, false)
 }
 
@@ -148,7 +148,7 @@ func TestDamageOnOneOriginStopsGCOnAll(t *testing.T) {
 		operator := r.client(keys.Publisher)
 		_, err := operator.Remove(t.Context(), []string{"rc"})
 		check(t, err)
-		if _, err := operator.Collect(t.Context(), farm.Retention{}); err == nil || !strings.Contains(err.Error(), file+".damaged") {
+		if _, err := operator.Collect(t.Context(), originapi.Retention{}); err == nil || !strings.Contains(err.Error(), file+".damaged") {
 			t.Fatalf("gc gave %v", err)
 		}
 		r.wantData(record, true)
@@ -161,7 +161,7 @@ func TestRemoveIsAllOrNothing(t *testing.T) {
 	r.publish("rc", tinyImage)
 	operator := r.client(keys.Publisher)
 	_, err := operator.Remove(t.Context(), []string{"rc", "typo"})
-	wantError(t, err, farm.ErrNotFound)
+	wantError(t, err, originapi.ErrNotFound)
 	r.origins[1].stop()
 	_, err = operator.Remove(t.Context(), []string{"rc"})
 	wantRetry(t, err)
@@ -181,7 +181,7 @@ func TestCollectBesidePublishesAndAttaches(t *testing.T) {
 	defer stop()
 	collector.Go(func() {
 		for client := r.client(keys.Publisher); ctx.Err() == nil; {
-			if _, err := client.Collect(ctx, farm.Retention{}); err != nil && ctx.Err() == nil {
+			if _, err := client.Collect(ctx, originapi.Retention{}); err != nil && ctx.Err() == nil {
 				t.Error(err)
 			}
 		}
@@ -196,7 +196,7 @@ func TestCollectBesidePublishesAndAttaches(t *testing.T) {
 			attaching.Go(func() {
 				if err := h.attach(ctx, name); err == nil {
 					attached = append(attached, record)
-				} else if !errors.Is(err, farm.ErrRemoved) {
+				} else if !errors.Is(err, originapi.ErrRemoved) {
 					t.Error(err)
 				}
 			})
@@ -208,7 +208,7 @@ func TestCollectBesidePublishesAndAttaches(t *testing.T) {
 		attaching.Wait()
 		check(t, err)
 	}
-	r.collect(farm.Retention{})
+	r.collect(originapi.Retention{})
 	for _, record := range attached {
 		r.wantData(record, true)
 	}

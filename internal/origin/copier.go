@@ -6,10 +6,10 @@ import (
 	"slices"
 	"time"
 
-	"swarmboot/internal/farm"
-	"swarmboot/internal/piece"
-	"swarmboot/internal/profile"
-	"swarmboot/internal/store"
+	"swarmboot/internal/image/piece"
+	"swarmboot/internal/image/profile"
+	"swarmboot/internal/image/store"
+	"swarmboot/internal/origin/originapi"
 )
 
 const (
@@ -71,7 +71,7 @@ func (c *copier) round() {
 }
 
 // others yields the other origins, with their addresses.
-func (c *copier) others(yield func(string, *farm.Client) bool) {
+func (c *copier) others(yield func(string, *originapi.Client) bool) {
 	for _, addr := range c.catalog.Others() {
 		if client, err := c.peers.client(addr); err == nil && !yield(addr, client) {
 			return
@@ -92,7 +92,7 @@ func (c *copier) try(j job, run func() error) {
 	c.nextDone[j] = last
 }
 
-func (c *copier) copyImage(peer *farm.Client, image store.Record) error {
+func (c *copier) copyImage(peer *originapi.Client, image store.Record) error {
 	err := peer.CopyImage(c.ctx, c.store, image)
 	if err == nil {
 		err = c.shelve(image)
@@ -103,7 +103,7 @@ func (c *copier) copyImage(peer *farm.Client, image store.Record) error {
 	return err
 }
 
-func (c *copier) copyBoots(peer *farm.Client, digest piece.Name) error {
+func (c *copier) copyBoots(peer *originapi.Client, digest piece.Name) error {
 	own, err := c.library.List(digest)
 	if err != nil {
 		return err
@@ -111,7 +111,7 @@ func (c *copier) copyBoots(peer *farm.Client, digest piece.Name) error {
 	want := func(theirs profile.Summary) bool {
 		return !slices.ContainsFunc(own, func(s profile.Summary) bool { return s.ID == theirs.ID && s.Pieces >= theirs.Pieces })
 	}
-	return peer.Boots(c.ctx, digest, want, func(boot farm.Boot) error { return c.addBoot(c.ctx, boot) })
+	return peer.Boots(c.ctx, digest, want, func(boot originapi.Boot) error { return c.addBoot(c.ctx, boot) })
 }
 
 // repair fetches again the pieces that reads have found damaged, starting with first.

@@ -5,12 +5,12 @@ import (
 	"path/filepath"
 	"testing"
 
-	"swarmboot/internal/catalog"
-	"swarmboot/internal/farm"
-	"swarmboot/internal/keys"
-	"swarmboot/internal/store"
-	"swarmboot/internal/vfs"
-	"swarmboot/internal/vfs/crashfs"
+	"swarmboot/internal/image/store"
+	"swarmboot/internal/origin/catalog"
+	"swarmboot/internal/origin/originapi"
+	"swarmboot/internal/platform/keys"
+	"swarmboot/internal/platform/vfs"
+	"swarmboot/internal/platform/vfs/crashfs"
 )
 
 func TestEmptyOriginCatchesUp(t *testing.T) {
@@ -41,7 +41,7 @@ func TestEmptyOriginCatchesUp(t *testing.T) {
 	wantRetry(t, err)
 	_, _, err = upload(ctx, alone, "live", randomImage(3, 4096))
 	wantRetry(t, err)
-	_, err = alone.Collect(ctx, farm.Retention{})
+	_, err = alone.Collect(ctx, originapi.Retention{})
 	wantRetry(t, err)
 
 	full.start()
@@ -57,8 +57,8 @@ func TestEmptyOriginCatchesUp(t *testing.T) {
 		return len(boots) == 1 && empty.has("live") && empty.hasData(removed)
 	})
 	_, err = alone.Resolve(ctx, catalog.Ref{Name: "removed"})
-	wantError(t, err, farm.ErrRemoved)
-	r.collect(farm.Retention{})
+	wantError(t, err, originapi.ErrRemoved)
+	r.collect(originapi.Retention{})
 	r.wantData(removed, true)
 }
 
@@ -66,7 +66,7 @@ func TestOriginsLearnOfEachOtherFromACommandAndRemember(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, 2)
 	r.origins[0].publishLocally("first", randomImage(1, 1<<20))
-	r.collect(farm.Retention{})
+	r.collect(originapi.Retention{})
 	eventually(t, "the first image is copied", func() bool { return r.origins[1].has("first") })
 	r.origins[0].stop()
 	r.origins[1].restart()
@@ -101,7 +101,7 @@ func TestOldDiskDoesNotBringARemovedNameBack(t *testing.T) {
 	eventually(t, "the tombstone is copied", func() bool { return !old.has("rc") })
 	for _, s := range r.origins {
 		_, err = r.client(keys.Node, s).Resolve(ctx, catalog.Ref{Name: "rc"})
-		wantError(t, err, farm.ErrRemoved)
+		wantError(t, err, originapi.ErrRemoved)
 	}
 }
 

@@ -4,9 +4,9 @@ import (
 	"bytes"
 	"testing"
 
-	"swarmboot/internal/keys"
-	"swarmboot/internal/piece"
-	"swarmboot/internal/store"
+	"swarmboot/internal/image/piece"
+	"swarmboot/internal/image/store"
+	"swarmboot/internal/platform/keys"
 )
 
 func TestContentIsFoundOnlyIfEveryOriginHasThoseVeryBytes(t *testing.T) {

@@ -9,10 +9,10 @@ import (
 	"slices"
 	"time"
 
-	"swarmboot/internal/catalog"
-	"swarmboot/internal/farm"
-	"swarmboot/internal/retry"
-	"swarmboot/internal/store"
+	"swarmboot/internal/image/store"
+	"swarmboot/internal/origin/catalog"
+	"swarmboot/internal/origin/originapi"
+	"swarmboot/internal/platform/retry"
 )
 
 // turnPatience is how long a command waits for others to be decided.
@@ -20,9 +20,9 @@ const turnPatience = 30 * time.Second
 
 // obey makes a handler of a function that carries out an order. It runs that again while the catalogue is busy.
 func obey[T, Reply any](f func(context.Context, catalog.Quorum, T) (Reply, error)) handler {
-	return answer(func(r *http.Request, order farm.Order[T]) (reply Reply, err error) {
-		if len(order.Quorum.Runs) > farm.MaxOrigins {
-			return reply, refused("a farm has at most %d origins", farm.MaxOrigins)
+	return answer(func(r *http.Request, order originapi.Order[T]) (reply Reply, err error) {
+		if len(order.Quorum.Runs) > originapi.MaxOrigins {
+			return reply, refused("a farm has at most %d origins", originapi.MaxOrigins)
 		}
 		for pause, began := 4*time.Millisecond, time.Now(); ; pause = min(2*pause, 200*time.Millisecond) {
 			reply, err = f(r.Context(), order.Quorum, order.What)
@@ -35,9 +35,9 @@ func obey[T, Reply any](f func(context.Context, catalog.Quorum, T) (Reply, error
 
 func (o *Origin) giveRun(*http.Request, struct{}) (string, error) { return o.catalog.Run, nil }
 
-func (o *Origin) list(*http.Request, struct{}) (farm.Inventory, error) {
+func (o *Origin) list(*http.Request, struct{}) (originapi.Inventory, error) {
 	err := o.look()
-	return farm.Inventory{Images: o.catalog.Listings(), Tags: o.catalog.Tags(), Origins: o.catalog.Origins()}, err
+	return originapi.Inventory{Images: o.catalog.Listings(), Tags: o.catalog.Tags(), Origins: o.catalog.Origins()}, err
 }
 
 func (o *Origin) lookUp(_ *http.Request, name string) (store.Record, error) {
@@ -145,13 +145,13 @@ func (o *Origin) retire(ctx context.Context, q catalog.Quorum, rule catalog.Rete
 	return old, err
 }
 
-func (o *Origin) who(_ *http.Request, who string) (hosts []farm.KnownHost, _ error) {
+func (o *Origin) who(_ *http.Request, who string) (hosts []originapi.KnownHost, _ error) {
 	records := slices.Concat(o.catalog.Held())
 	for id, host := range o.catalog.Hosts() {
 		if id != who && host.Addr != who {
 			continue
 		}
-		known := farm.KnownHost{ID: id, Up: o.visits.up()[id]}
+		known := originapi.KnownHost{ID: id, Up: o.visits.up()[id]}
 		for _, digest := range host.Uses {
 			name := digest.String()[:catalog.ShortDigest]
 			if i := slices.IndexFunc(records, func(r store.Record) bool { return r.Digest == digest }); i >= 0 {
@@ -164,7 +164,7 @@ func (o *Origin) who(_ *http.Request, who string) (hosts []farm.KnownHost, _ err
 	return hosts, nil
 }
 
-func (o *Origin) forget(ctx context.Context, q catalog.Quorum, gone farm.Forgetting) (was farm.Forgotten, err error) {
+func (o *Origin) forget(ctx context.Context, q catalog.Quorum, gone originapi.Forgetting) (was originapi.Forgotten, err error) {
 	if was.Host = len(gone.Hosts) > 0; was.Host {
 		err = o.catalog.ForgetHosts(ctx, q, gone.Hosts)
 	} else {

@@ -7,10 +7,10 @@ import (
 	"sync"
 	"time"
 
-	"swarmboot/internal/catalog"
-	"swarmboot/internal/farm"
-	"swarmboot/internal/keys"
-	"swarmboot/internal/retry"
+	"swarmboot/internal/origin/catalog"
+	"swarmboot/internal/origin/originapi"
+	"swarmboot/internal/platform/keys"
+	"swarmboot/internal/platform/retry"
 )
 
 // The pause between exchanges with one origin: the least, after a change, and the most.
@@ -25,16 +25,16 @@ type peers struct {
 	clients sync.Map
 }
 
-func (p *peers) client(addr string) (*farm.Client, error) {
+func (p *peers) client(addr string) (*originapi.Client, error) {
 	if client, exists := p.clients.Load(addr); exists {
-		return client.(*farm.Client), nil
+		return client.(*originapi.Client), nil
 	}
-	fresh, err := farm.NewClient([]string{addr}, p.ring, keys.Origin)
+	fresh, err := originapi.NewClient([]string{addr}, p.ring, keys.Origin)
 	if err != nil {
 		return nil, err
 	}
 	client, _ := p.clients.LoadOrStore(addr, fresh) // an unused client needs no Close
-	return client.(*farm.Client), nil
+	return client.(*originapi.Client), nil
 }
 
 func (p *peers) call(ctx context.Context, addr string, request catalog.Exchange) (catalog.Exchange, error) {
@@ -47,7 +47,7 @@ func (p *peers) call(ctx context.Context, addr string, request catalog.Exchange)
 
 func (p *peers) close() {
 	for _, client := range p.clients.Range {
-		client.(*farm.Client).Close()
+		client.(*originapi.Client).Close()
 	}
 }
 

@@ -4,9 +4,9 @@ import (
 	"bytes"
 	"sync"
 
-	"swarmboot/internal/farm"
-	"swarmboot/internal/index"
-	"swarmboot/internal/piece"
+	"swarmboot/internal/image/index"
+	"swarmboot/internal/image/piece"
+	"swarmboot/internal/origin/originapi"
 )
 
 // generationBytes is how much of the uploads is sure to be in memory. At most twice as much is.
@@ -81,7 +81,7 @@ func (o *Origin) arrived(name piece.Name, stored []byte) {
 	if refs == nil {
 		return
 	}
-	preview, anyOld := farm.Preview{Page: piece.Ref{Name: name, Size: uint32(len(stored))}}, false
+	preview, anyOld := originapi.Preview{Page: piece.Ref{Name: name, Size: uint32(len(stored))}}, false
 	inStore := o.store.Snapshot()
 	for i, ref := range refs {
 		if o.arrivals.has(ref.Name) || !inStore(ref.Name) {

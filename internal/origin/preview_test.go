@@ -4,7 +4,7 @@ import (
 	"bytes"
 	"testing"
 
-	"swarmboot/internal/piece"
+	"swarmboot/internal/image/piece"
 )
 
 func TestArrivalsAreServedOnlyIfSoundAndRecent(t *testing.T) {

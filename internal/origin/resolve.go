@@ -5,21 +5,21 @@ import (
 	"net/http"
 	"time"
 
-	"swarmboot/internal/farm"
-	"swarmboot/internal/keys"
-	"swarmboot/internal/profile"
-	"swarmboot/internal/store"
+	"swarmboot/internal/image/profile"
+	"swarmboot/internal/image/store"
+	"swarmboot/internal/origin/originapi"
+	"swarmboot/internal/platform/keys"
 )
 
-func (o *Origin) resolve(r *http.Request, q farm.Query) (farm.Answer, error) {
+func (o *Origin) resolve(r *http.Request, q originapi.Query) (originapi.Answer, error) {
 	if err := store.CheckName(q.Name); err != nil {
-		return farm.Answer{}, refused("%w", err)
+		return originapi.Answer{}, refused("%w", err)
 	}
 	if keys.PeerRole(*r.TLS) != keys.Node {
 		q.By = nil
 	} else if q.By != nil {
 		if err := checkCaller(*q.By); err != nil {
-			return farm.Answer{}, err
+			return originapi.Answer{}, err
 		}
 	}
 	// The other origins' first answers, or else the hosts, may show that this disk is old.
@@ -29,20 +29,20 @@ func (o *Origin) resolve(r *http.Request, q farm.Query) (farm.Answer, error) {
 	o.notice(q.Name)
 	answer, err := o.catalog.Resolve(q.Name, q.By)
 	if err != nil {
-		return farm.Answer{}, err
+		return originapi.Answer{}, err
 	}
 	plan, err := o.library.Plan(r.Context(), answer.Record)
 	if err != nil && r.Context().Err() == nil { // a plan only saves time
 		o.diskTrouble.Do(func() { o.log.Warn("no fresh prefetch plan", "image", q.Name, "error", err) })
 	}
-	return farm.Answer{Answer: answer, Plan: plan}, nil
+	return originapi.Answer{Answer: answer, Plan: plan}, nil
 }
 
-func (o *Origin) handIn(r *http.Request, in farm.Boot) (struct{}, error) {
+func (o *Origin) handIn(r *http.Request, in originapi.Boot) (struct{}, error) {
 	return struct{}{}, o.addBoot(r.Context(), in)
 }
 
-func (o *Origin) addBoot(ctx context.Context, in farm.Boot) error {
+func (o *Origin) addBoot(ctx context.Context, in originapi.Boot) error {
 	var boot profile.Boot
 	if err := boot.UnmarshalBinary(in.Data); err != nil {
 		return refused("%w", err)

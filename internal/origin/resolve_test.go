@@ -9,19 +9,19 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"swarmboot/internal/catalog"
-	"swarmboot/internal/farm"
-	"swarmboot/internal/keys"
-	"swarmboot/internal/piece"
-	"swarmboot/internal/profile"
-	"swarmboot/internal/retry"
+	"swarmboot/internal/image/piece"
+	"swarmboot/internal/image/profile"
+	"swarmboot/internal/origin/catalog"
+	"swarmboot/internal/origin/originapi"
+	"swarmboot/internal/platform/keys"
+	"swarmboot/internal/platform/retry"
 )
 
 var someBoot = profile.Boot{Offsets: []int64{0}}
 
 func wantRetry(t *testing.T, err error) {
 	t.Helper()
-	if !retry.Worthwhile(err) || errors.Is(err, farm.ErrNotFound) {
+	if !retry.Worthwhile(err) || errors.Is(err, originapi.ErrNotFound) {
 		t.Fatalf("got %v, want an error worth retrying", err)
 	}
 }
@@ -49,7 +49,7 @@ func TestResolve(t *testing.T) {
 	}
 	eventually(t, "not found is final", func() bool {
 		_, err := h.Resolve(t.Context(), catalog.Ref{Name: "other"})
-		return errors.Is(err, farm.ErrNotFound) && !retry.Worthwhile(err)
+		return errors.Is(err, originapi.ErrNotFound) && !retry.Worthwhile(err)
 	})
 	r.origins[0].stop()
 	_, err := h.Resolve(t.Context(), catalog.Ref{Name: "other"})
@@ -102,7 +102,7 @@ func TestSilentOriginDoesNotHideARemoval(t *testing.T) {
 	ctx, cancel := context.WithTimeout(t.Context(), 4*time.Second) // before the silent one's call fails
 	defer cancel()
 	_, err = r.client(keys.Node).Resolve(ctx, catalog.Ref{Name: "rc"})
-	wantError(t, err, farm.ErrRemoved)
+	wantError(t, err, originapi.ErrRemoved)
 }
 
 func TestAnAnnouncedImageHasItsInheritedPlanReady(t *testing.T) {
@@ -137,7 +137,7 @@ func TestDisagreementIsAnErrorThatRemovalSettles(t *testing.T) {
 	_, err := r.client(keys.Publisher).Remove(t.Context(), []string{"rc"})
 	check(t, err)
 	_, err = h.Resolve(t.Context(), catalog.Ref{Name: "rc"})
-	wantError(t, err, farm.ErrRemoved)
+	wantError(t, err, originapi.ErrRemoved)
 }
 
 func TestWrongKeyIsNamed(t *testing.T) {
@@ -148,7 +148,7 @@ func TestWrongKeyIsNamed(t *testing.T) {
 	trusting, err := stranger.Trusting(r.ring)
 	check(t, err)
 	for _, ring := range []*keys.Ring{stranger, trusting} {
-		client, err := farm.NewClient([]string{r.origins[0].addr}, ring, keys.Node)
+		client, err := originapi.NewClient([]string{r.origins[0].addr}, ring, keys.Node)
 		check(t, err)
 		defer client.Close()
 		for range 20 {

@@ -17,15 +17,15 @@ import (
 
 	"go.uber.org/goleak"
 
-	"swarmboot/internal/catalog"
-	"swarmboot/internal/farm"
-	"swarmboot/internal/grid"
-	"swarmboot/internal/keys"
-	"swarmboot/internal/piece"
-	"swarmboot/internal/publish"
-	"swarmboot/internal/store"
-	"swarmboot/internal/vfs"
-	"swarmboot/internal/vfs/crashfs"
+	"swarmboot/internal/image/piece"
+	"swarmboot/internal/image/publish"
+	"swarmboot/internal/image/store"
+	"swarmboot/internal/origin/catalog"
+	"swarmboot/internal/origin/originapi"
+	"swarmboot/internal/platform/keys"
+	"swarmboot/internal/platform/vfs"
+	"swarmboot/internal/platform/vfs/crashfs"
+	"swarmboot/internal/swarm/grid"
 )
 
 func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
@@ -137,7 +137,7 @@ func (s *site) publishLocally(name string, image []byte) store.Record {
 }
 
 // client talks to some origins, or to all if none is given.
-func (r *rig) client(as keys.Role, sites ...*site) *farm.Client {
+func (r *rig) client(as keys.Role, sites ...*site) *originapi.Client {
 	if len(sites) == 0 {
 		sites = r.origins
 	}
@@ -147,18 +147,18 @@ func (r *rig) client(as keys.Role, sites ...*site) *farm.Client {
 	}
 	ring, err := r.ring.Issue(as)
 	check(r.t, err)
-	client, err := farm.NewClient(addresses, ring, as)
+	client, err := originapi.NewClient(addresses, ring, as)
 	check(r.t, err)
 	r.t.Cleanup(client.Close)
 	return client
 }
 
-func upload(ctx context.Context, client *farm.Client, name string, image []byte) (record store.Record, sent int64, err error) {
+func upload(ctx context.Context, client *originapi.Client, name string, image []byte) (record store.Record, sent int64, err error) {
 	return uploadTo(ctx, client, 0, name, image)
 }
 
-func uploadTo(ctx context.Context, client *farm.Client, least int, name string, image []byte) (record store.Record, sent int64, err error) {
-	var u *farm.Upload
+func uploadTo(ctx context.Context, client *originapi.Client, least int, name string, image []byte) (record store.Record, sent int64, err error) {
+	var u *originapi.Upload
 	record, err = publish.Run(ctx, publish.Config{Stream: bytes.NewReader(image), Name: name,
 		To: func(ctx context.Context) (_ publish.Destination, err error) {
 			u, err = client.Upload(ctx, least)
@@ -187,7 +187,7 @@ func randomImage(seed byte, size int) []byte {
 
 // host is a node as far as the origins can tell.
 type host struct {
-	*farm.Client
+	*originapi.Client
 	addr   string
 	ledger *catalog.Ledger
 	leave  func()
@@ -195,7 +195,7 @@ type host struct {
 	mu     sync.Mutex
 	roster []grid.Member
 	images []store.Record
-	vms    []farm.VM
+	vms    []originapi.VM
 }
 
 func (r *rig) host(number int, sites ...*site) *host {
@@ -217,9 +217,9 @@ func (r *rig) hostOn(disk vfs.FS, number int, sites ...*site) *host {
 	ctx, cancel := context.WithCancel(context.Background())
 	var following sync.WaitGroup
 	following.Go(func() {
-		h.Follow(ctx, farm.Follower{
+		h.Follow(ctx, originapi.Follower{
 			Self: grid.Member{Addr: h.addr, Rack: "r"}, Log: quiet,
-			Report: func() (report farm.Report) {
+			Report: func() (report originapi.Report) {
 				h.with(func() { report.VMs = slices.Clone(h.vms) })
 				return report
 			},
@@ -269,7 +269,7 @@ func (h *host) await(t testing.TB, wantUp, wantDown int) {
 func (h *host) attach(ctx context.Context, name string) error {
 	image, err := h.Resolve(ctx, catalog.Ref{Name: name})
 	if err == nil {
-		h.with(func() { h.vms = append(h.vms, farm.VM{Name: "vm", Image: name, Digest: image.Digest}) })
+		h.with(func() { h.vms = append(h.vms, originapi.VM{Name: "vm", Image: name, Digest: image.Digest}) })
 		h.Release(image)
 	}
 	return err

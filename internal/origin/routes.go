@@ -9,9 +9,9 @@ import (
 	"slices"
 	"time"
 
-	"swarmboot/internal/farm"
-	"swarmboot/internal/keys"
-	"swarmboot/internal/retry"
+	"swarmboot/internal/origin/originapi"
+	"swarmboot/internal/platform/keys"
+	"swarmboot/internal/platform/retry"
 )
 
 // handler serves one path. Its error becomes the reply, unless it has begun one.
@@ -21,32 +21,32 @@ func (o *Origin) routes() http.Handler {
 	everyone := []keys.Role{keys.Node, keys.Origin, keys.Publisher}
 	mux := http.NewServeMux()
 	route := func(path string, h handler, roles ...keys.Role) { mux.Handle("POST "+path, o.guard(h, roles)) }
-	route(farm.PathCheckIn, o.checkIn, keys.Node)
-	route(farm.PathResolve, answer(o.resolve), everyone...)
-	route(farm.PathHandIn, answer(o.handIn), everyone...)
-	route(farm.PathList, answer(o.list), everyone...)
-	route(farm.PathExchange, answer(o.exchange), keys.Origin)
-	route(farm.PathStock, answer(o.giveStock), keys.Origin)
-	route(farm.PathPieces, o.givePieces, keys.Origin, keys.Publisher)
-	route(farm.PathBoots, answer(o.listBoots), keys.Origin)
-	route(farm.PathBoot, answer(o.giveBoot), keys.Origin)
-	route(farm.PathLease, o.lease, keys.Publisher)
-	route(farm.PathFind, answer(o.findContents), keys.Publisher)
-	route(farm.PathOffer, answer(o.offer), keys.Publisher)
-	route(farm.PathUpload, o.upload, keys.Publisher)
-	route(farm.PathRun, answer(o.giveRun), keys.Publisher)
-	route(farm.PathLookUp, answer(o.lookUp), keys.Publisher)
-	route(farm.PathWho, answer(o.who), keys.Publisher)
-	route(farm.PathMeet, obey(o.meet), keys.Publisher)
-	route(farm.PathBind, obey(o.bind), keys.Publisher)
-	route(farm.PathShelve, answer(o.offerImage), keys.Publisher)
-	route(farm.PathTag, obey(o.tag), keys.Publisher)
-	route(farm.PathRemove, obey(o.remove), keys.Publisher)
-	route(farm.PathRetire, obey(o.retire), keys.Publisher)
-	route(farm.PathCollect, obey(o.collect), keys.Publisher)
-	route(farm.PathForget, obey(o.forget), keys.Publisher)
-	route(farm.PathWarm, answer(o.warm), keys.Publisher)
-	route(farm.PathWatch, answer(o.giveView), everyone...)
+	route(originapi.PathCheckIn, o.checkIn, keys.Node)
+	route(originapi.PathResolve, answer(o.resolve), everyone...)
+	route(originapi.PathHandIn, answer(o.handIn), everyone...)
+	route(originapi.PathList, answer(o.list), everyone...)
+	route(originapi.PathExchange, answer(o.exchange), keys.Origin)
+	route(originapi.PathStock, answer(o.giveStock), keys.Origin)
+	route(originapi.PathPieces, o.givePieces, keys.Origin, keys.Publisher)
+	route(originapi.PathBoots, answer(o.listBoots), keys.Origin)
+	route(originapi.PathBoot, answer(o.giveBoot), keys.Origin)
+	route(originapi.PathLease, o.lease, keys.Publisher)
+	route(originapi.PathFind, answer(o.findContents), keys.Publisher)
+	route(originapi.PathOffer, answer(o.offer), keys.Publisher)
+	route(originapi.PathUpload, o.upload, keys.Publisher)
+	route(originapi.PathRun, answer(o.giveRun), keys.Publisher)
+	route(originapi.PathLookUp, answer(o.lookUp), keys.Publisher)
+	route(originapi.PathWho, answer(o.who), keys.Publisher)
+	route(originapi.PathMeet, obey(o.meet), keys.Publisher)
+	route(originapi.PathBind, obey(o.bind), keys.Publisher)
+	route(originapi.PathShelve, answer(o.offerImage), keys.Publisher)
+	route(originapi.PathTag, obey(o.tag), keys.Publisher)
+	route(originapi.PathRemove, obey(o.remove), keys.Publisher)
+	route(originapi.PathRetire, obey(o.retire), keys.Publisher)
+	route(originapi.PathCollect, obey(o.collect), keys.Publisher)
+	route(originapi.PathForget, obey(o.forget), keys.Publisher)
+	route(originapi.PathWarm, answer(o.warm), keys.Publisher)
+	route(originapi.PathWatch, answer(o.giveView), everyone...)
 	mux.Handle("/", o.guard(func(_ http.ResponseWriter, r *http.Request) error {
 		return refused("this origin does not know the request %.80q: upgrade it", r.URL.Path)
 	}, everyone))
@@ -57,10 +57,10 @@ func (o *Origin) routes() http.Handler {
 func (o *Origin) guard(h handler, roles []keys.Role) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
 		var err error
-		switch version, role := r.Header.Get(farm.HeaderVersion), keys.PeerRole(*r.TLS); {
-		case version != farm.Version:
+		switch version, role := r.Header.Get(originapi.HeaderVersion), keys.PeerRole(*r.TLS); {
+		case version != originapi.Version:
 			err = refused("it speaks version %s of the control protocol, and this program version %.20s: upgrade the older one",
-				farm.Version, cmp.Or(version, "none"))
+				originapi.Version, cmp.Or(version, "none"))
 		case !slices.Contains(roles, role):
 			err = refused("a caller in the %s role may not use %s", role, r.URL.Path)
 		case !o.enter():
@@ -70,7 +70,7 @@ func (o *Origin) guard(h handler, roles []keys.Role) http.HandlerFunc {
 			err = h(w, r)
 		}
 		if err != nil {
-			farm.WriteError(w, err)
+			originapi.WriteError(w, err)
 		}
 	}
 }
@@ -95,9 +95,9 @@ func decode[Request any](w http.ResponseWriter, r *http.Request) (request Reques
 	if err := http.NewResponseController(w).SetReadDeadline(time.Now().Add(stallTimeout)); err != nil {
 		return request, err
 	}
-	limit := int64(farm.MaxMessage)
-	if r.URL.Path == farm.PathExchange {
-		limit = farm.MaxReply
+	limit := int64(originapi.MaxMessage)
+	if r.URL.Path == originapi.PathExchange {
+		limit = originapi.MaxReply
 	}
 	if err := json.NewDecoder(http.MaxBytesReader(w, r.Body, limit)).Decode(&request); err != nil {
 		return request, refused("unreadable request: %w", err)
@@ -107,5 +107,5 @@ func decode[Request any](w http.ResponseWriter, r *http.Request) (request Reques
 
 // refused blames the request.
 func refused(format string, args ...any) error {
-	return fmt.Errorf("%w: %w", farm.ErrRefused, fmt.Errorf(format, args...))
+	return fmt.Errorf("%w: %w", originapi.ErrRefused, fmt.Errorf(format, args...))
 }

@@ -12,8 +12,8 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"swarmboot/internal/health"
-	"swarmboot/internal/keys"
+	"swarmboot/internal/platform/health"
+	"swarmboot/internal/platform/keys"
 )
 
 // serverLog receives net/http's complaints. A wrong key deserves a warning, though not one for

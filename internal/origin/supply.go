@@ -10,9 +10,9 @@ import (
 
 	"github.com/zeebo/xxh3"
 
-	"swarmboot/internal/farm"
-	"swarmboot/internal/piece"
-	"swarmboot/internal/profile"
+	"swarmboot/internal/image/piece"
+	"swarmboot/internal/image/profile"
+	"swarmboot/internal/origin/originapi"
 )
 
 // supplyBytes is how much is gathered for one write.
@@ -27,7 +27,7 @@ func (o *Origin) givePieces(w http.ResponseWriter, r *http.Request) error {
 	var stream []byte
 	for i, name := range names {
 		if stored, err := o.read(name); err == nil {
-			stream = farm.AppendPiece(stream, name, stored)
+			stream = originapi.AppendPiece(stream, name, stored)
 		}
 		if len(stream) >= supplyBytes || i == len(names)-1 {
 			if err := send(w, stream); err != nil {
@@ -39,9 +39,9 @@ func (o *Origin) givePieces(w http.ResponseWriter, r *http.Request) error {
 	return nil
 }
 
-func (o *Origin) giveStock(*http.Request, struct{}) (farm.Stock, error) {
+func (o *Origin) giveStock(*http.Request, struct{}) (originapi.Stock, error) {
 	live, removed := o.catalog.Held()
-	stock := farm.Stock{Images: append(removed, live...), Profiles: map[piece.Name]uint64{}}
+	stock := originapi.Stock{Images: append(removed, live...), Profiles: map[piece.Name]uint64{}}
 	slices.Reverse(stock.Images) // the newest is likeliest to be booted
 	for _, image := range live {
 		if boots, _ := o.library.List(image.Digest); len(boots) > 0 { // unreadable ones cannot be copied anyway
@@ -58,10 +58,10 @@ func (o *Origin) listBoots(_ *http.Request, digest piece.Name) ([]profile.Summar
 	return o.library.List(digest)
 }
 
-func (o *Origin) giveBoot(_ *http.Request, wanted farm.Boot) (farm.Boot, error) {
+func (o *Origin) giveBoot(_ *http.Request, wanted originapi.Boot) (originapi.Boot, error) {
 	boot, err := o.library.Boot(wanted.Digest, wanted.ID)
 	if errors.Is(err, fs.ErrNotExist) {
-		err = fmt.Errorf("boot %.80q: %w", wanted.ID, farm.ErrNotFound)
+		err = fmt.Errorf("boot %.80q: %w", wanted.ID, originapi.ErrNotFound)
 	}
 	if err == nil {
 		wanted.Data, err = boot.MarshalBinary()

@@ -3,9 +3,9 @@ package origin
 import (
 	"net/http"
 
-	"swarmboot/internal/farm"
-	"swarmboot/internal/piece"
-	"swarmboot/internal/store"
+	"swarmboot/internal/image/piece"
+	"swarmboot/internal/image/store"
+	"swarmboot/internal/origin/originapi"
 )
 
 // maxLeases bounds the publishes under way. A collection takes all the leases.
@@ -31,12 +31,12 @@ func (o *Origin) lease(w http.ResponseWriter, r *http.Request) error {
 }
 
 // findContents spares a publisher from compressing what is here. Any lease's finder will do: an older one only finds less.
-func (o *Origin) findContents(r *http.Request, contents farm.Contents) (farm.Finds, error) {
+func (o *Origin) findContents(r *http.Request, contents originapi.Contents) (originapi.Finds, error) {
 	if err := o.finding.Acquire(r.Context(), 1); err != nil {
 		return nil, err
 	}
 	defer o.finding.Release(1)
-	finds := make(farm.Finds, len(contents))
+	finds := make(originapi.Finds, len(contents))
 	for finder := range o.finders.Range {
 		for i, content := range contents {
 			finds[i] = finder.(*store.Finder).Find(content)
@@ -57,5 +57,5 @@ func (o *Origin) offer(_ *http.Request, names []piece.Name) ([]bool, error) {
 
 func (o *Origin) upload(_ http.ResponseWriter, r *http.Request) error {
 	defer o.arrivals.begin()()
-	return farm.StorePieces(o.store, r.Body, o.arrived)
+	return originapi.StorePieces(o.store, r.Body, o.arrived)
 }

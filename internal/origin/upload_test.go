@@ -9,10 +9,10 @@ import (
 	"syscall"
 	"testing"
 
-	"swarmboot/internal/farm"
-	"swarmboot/internal/keys"
-	"swarmboot/internal/store"
-	"swarmboot/internal/vfs/crashfs"
+	"swarmboot/internal/image/store"
+	"swarmboot/internal/origin/originapi"
+	"swarmboot/internal/platform/keys"
+	"swarmboot/internal/platform/vfs/crashfs"
 )
 
 func TestPublishSendsOnlyWhatIsMissingAndSurvivesPowerLoss(t *testing.T) {
@@ -35,7 +35,7 @@ func TestPublishSendsOnlyWhatIsMissingAndSurvivesPowerLoss(t *testing.T) {
 		t.Fatalf("a repeat: sent %d bytes, got %v, %v", sent, again, err)
 	}
 	_, _, err = upload(t.Context(), client, "rc2", image)
-	wantError(t, err, farm.ErrTaken)
+	wantError(t, err, originapi.ErrTaken)
 	for _, s := range r.origins {
 		s.restart()
 		if record, _ := s.store.Image("rc2"); record != second || !s.has("rc1") || !s.has("rc2") {
@@ -54,7 +54,7 @@ func TestInterruptedPublishGoesOn(t *testing.T) {
 	wantRetry(t, err)
 	for _, s := range r.origins {
 		_, err := s.store.Image("rc")
-		wantError(t, err, farm.ErrNotFound)
+		wantError(t, err, originapi.ErrNotFound)
 	}
 	eventually(t, "the origin keeps what arrived", func() bool {
 		report, err := r.origins[1].store.Collect(t.Context(), store.Plan{DryRun: true})
@@ -95,7 +95,7 @@ func TestRacingPublishersLeaveOneImage(t *testing.T) {
 	r := newRig(t, 2)
 	r.publish("introduces-the-origins", tinyImage)
 	// Two publishers each know one origin only, and the third knows both.
-	clients := []*farm.Client{r.client(keys.Publisher, r.origins[0]), r.client(keys.Publisher, r.origins[1]), r.client(keys.Publisher)}
+	clients := []*originapi.Client{r.client(keys.Publisher, r.origins[0]), r.client(keys.Publisher, r.origins[1]), r.client(keys.Publisher)}
 	const rounds = 25
 	winners := map[string]store.Record{}
 	for round := range rounds {
@@ -111,7 +111,7 @@ func TestRacingPublishersLeaveOneImage(t *testing.T) {
 		for i, err := range errs {
 			if _, taken := winners[name]; err == nil && !taken {
 				winners[name] = records[i]
-			} else if !errors.Is(err, farm.ErrTaken) {
+			} else if !errors.Is(err, originapi.ErrTaken) {
 				t.Fatalf("%s: publisher %d got %v; all got %v", name, i, err, errs)
 			}
 		}

@@ -3,13 +3,13 @@ package origin
 import (
 	"sync"
 
-	"swarmboot/internal/catalog"
-	"swarmboot/internal/farm"
+	"swarmboot/internal/origin/catalog"
+	"swarmboot/internal/origin/originapi"
 )
 
 // A visit is one check-in.
 type visit struct {
-	farm.Hello
+	originapi.Hello
 	from string // the IP address that it came from
 	end  func()
 }
@@ -37,7 +37,7 @@ func (all *visits) begin(v *visit) (clash bool, err error) {
 		}
 	}
 	if all.cloned[id] {
-		return false, farm.ErrCloned
+		return false, originapi.ErrCloned
 	}
 	all.open[v] = true
 	return clash, nil

@@ -4,17 +4,17 @@ import (
 	"errors"
 	"net/http"
 
-	"swarmboot/internal/farm"
+	"swarmboot/internal/origin/originapi"
 )
 
 // warm passes an order on to the hosts.
-func (o *Origin) warm(_ *http.Request, order farm.WarmOrder) (farm.WarmProgress, error) {
+func (o *Origin) warm(_ *http.Request, order originapi.WarmOrder) (originapi.WarmProgress, error) {
 	record, err := o.catalog.Image(order.Image.Name)
 	if err != nil {
-		return farm.WarmProgress{}, err
+		return originapi.WarmProgress{}, err
 	}
 	if err := errors.Join(CheckLabel(order.ID), order.Image.Check(record)); err != nil {
-		return farm.WarmProgress{}, refused("%w", err)
+		return originapi.WarmProgress{}, refused("%w", err)
 	}
 	return o.roster.Warm(order), nil
 }

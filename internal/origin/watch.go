@@ -11,14 +11,14 @@ import (
 	"sync/atomic"
 	"time"
 
-	"swarmboot/internal/catalog"
-	"swarmboot/internal/farm"
-	"swarmboot/internal/grid"
-	"swarmboot/internal/health"
-	"swarmboot/internal/retry"
-	"swarmboot/internal/statefile"
-	"swarmboot/internal/store"
-	"swarmboot/internal/watch"
+	"swarmboot/internal/image/store"
+	"swarmboot/internal/origin/catalog"
+	"swarmboot/internal/origin/dashboard"
+	"swarmboot/internal/origin/originapi"
+	"swarmboot/internal/platform/health"
+	"swarmboot/internal/platform/retry"
+	"swarmboot/internal/platform/statefile"
+	"swarmboot/internal/swarm/grid"
 )
 
 const (
@@ -34,14 +34,14 @@ type condition struct {
 	storeBytes atomic.Int64
 	wrongKey   health.Lately
 	unreadable health.Lately // a piece
-	others     atomic.Pointer[[]watch.Origin]
+	others     atomic.Pointer[[]dashboard.Origin]
 }
 
 // startWatching needs the watcher.
 func (o *Origin) startWatching(dir string) {
 	disk := &o.condition.disk
 	disk.FS, disk.Dir, disk.Check, disk.Log = o.disk, dir, o.tryStore, o.log
-	o.condition.others.Store(new([]watch.Origin))
+	o.condition.others.Store(new([]dashboard.Origin))
 	o.tasks.Go(func() { disk.Run(o.ctx) })
 	o.tasks.Go(func() { o.watcher.Run(o.ctx) })
 	o.tasks.Go(func() { o.every(askPeriod, "ask the other origins", o.askOthers) })
@@ -70,7 +70,7 @@ func (o *Origin) rememberHosts(path string) {
 		}
 		return err
 	}
-	o.every(watch.Period, "save the hosts' racks", save)
+	o.every(dashboard.Period, "save the hosts' racks", save)
 	_ = save() // only labels depend on it
 }
 
@@ -94,17 +94,17 @@ func (o *Origin) tryStore() error {
 
 func (o *Origin) askOthers() error {
 	addrs := o.catalog.Others()
-	others := make([]watch.Origin, len(addrs))
+	others := make([]dashboard.Origin, len(addrs))
 	var all sync.WaitGroup
 	for i, addr := range addrs {
 		all.Go(func() {
-			var views map[string]watch.View
+			var views map[string]dashboard.View
 			client, err := o.peers.client(addr)
 			if err == nil {
-				views, err = farm.Watch[watch.View](o.ctx, client, farm.WatchQuery{Brief: true})
+				views, err = originapi.Watch[dashboard.View](o.ctx, client, originapi.WatchQuery{Brief: true})
 			}
 			if others[i] = views[addr].Origin(addr); err != nil {
-				others[i] = watch.Origin{Addr: addr, Health: watch.Health{Problems: []string{err.Error()}}}
+				others[i] = dashboard.Origin{Addr: addr, Health: dashboard.Health{Problems: []string{err.Error()}}}
 			}
 		})
 	}
@@ -114,15 +114,15 @@ func (o *Origin) askOthers() error {
 }
 
 // Others describes the other origins, as of a moment ago.
-func (o *Origin) Others() []watch.Origin { return *o.condition.others.Load() }
+func (o *Origin) Others() []dashboard.Origin { return *o.condition.others.Load() }
 
 // Images lists the images that are not removed, oldest first.
 func (o *Origin) Images() []catalog.Listing { return o.catalog.Listings() }
 
 // Health describes this origin's disk, and who was turned away.
-func (o *Origin) Health() watch.Health {
+func (o *Origin) Health() dashboard.Health {
 	free, problem := o.condition.disk.State()
-	h := watch.Health{FreeBytes: free, StoreBytes: o.condition.storeBytes.Load()}
+	h := dashboard.Health{FreeBytes: free, StoreBytes: o.condition.storeBytes.Load()}
 	for _, err := range []error{problem, o.condition.unreadable.Err(), o.condition.wrongKey.Err()} {
 		if err != nil {
 			h.Problems = append(h.Problems, err.Error())
@@ -132,9 +132,9 @@ func (o *Origin) Health() watch.Health {
 }
 
 // View describes the farm as this origin sees it.
-func (o *Origin) View(query farm.WatchQuery) watch.View { return o.watcher.View(query) }
+func (o *Origin) View(query originapi.WatchQuery) dashboard.View { return o.watcher.View(query) }
 
-func (o *Origin) giveView(_ *http.Request, query farm.WatchQuery) (watch.View, error) {
+func (o *Origin) giveView(_ *http.Request, query originapi.WatchQuery) (dashboard.View, error) {
 	return o.View(query), nil
 }
 

@@ -6,12 +6,12 @@ import (
 	"testing"
 	"time"
 
-	"swarmboot/internal/keys"
-	"swarmboot/internal/link"
-	"swarmboot/internal/piece"
-	"swarmboot/internal/seed"
-	"swarmboot/internal/upload"
-	"swarmboot/internal/wire"
+	"swarmboot/internal/image/piece"
+	"swarmboot/internal/origin/pieceserver"
+	"swarmboot/internal/platform/keys"
+	"swarmboot/internal/swarm/link"
+	"swarmboot/internal/swarm/sendqueue"
+	"swarmboot/internal/swarm/wire"
 )
 
 // call links to the first origin.
@@ -37,7 +37,7 @@ func (f *farm) await(what string, event <-chan struct{}) {
 func TestAFullSocketStopsNoRequestAndLosesNoByte(t *testing.T) {
 	f := newFarm(t)
 	heard, allAsked, pieces := make(chan struct{}, 1), make(chan struct{}), make(chan struct{}, len(f.refs))
-	f.originOf(seed.Config{
+	f.originOf(pieceserver.Config{
 		Log:     quiet,
 		TryRead: func(name piece.Name, _ []byte) ([]byte, bool) { return f.pieces[name], true },
 		Read: func(name piece.Name) ([]byte, error) {
@@ -69,9 +69,9 @@ func TestAFullSocketStopsNoRequestAndLosesNoByte(t *testing.T) {
 func TestALinkReadsTheDiskInParallelAndStillAnswersPings(t *testing.T) {
 	f := newFarm(t)
 	var reads atomic.Int32
-	allReading, ponged, pieces := make(chan struct{}), make(chan struct{}), make(chan struct{}, upload.MaxParked)
+	allReading, ponged, pieces := make(chan struct{}), make(chan struct{}), make(chan struct{}, sendqueue.MaxParked)
 	f.origin(func(name piece.Name) ([]byte, error) {
-		if reads.Add(1) == upload.MaxParked {
+		if reads.Add(1) == sendqueue.MaxParked {
 			close(allReading)
 		}
 		select {
@@ -89,12 +89,12 @@ func TestALinkReadsTheDiskInParallelAndStillAnswersPings(t *testing.T) {
 		default:
 		}
 	})
-	for _, ref := range f.refs[:upload.MaxParked] {
+	for _, ref := range f.refs[:sendqueue.MaxParked] {
 		caller.Send(&wire.Message{Kind: wire.Ask, Name: ref.Name})
 	}
 	f.await("all the reads at once", allReading)
 	caller.Send(&wire.Message{Kind: wire.Ping})
-	for range upload.MaxParked {
+	for range sendqueue.MaxParked {
 		f.await("a piece", pieces)
 	}
 }
@@ -102,7 +102,7 @@ func TestALinkReadsTheDiskInParallelAndStillAnswersPings(t *testing.T) {
 // The first copy of every piece is damaged, and only Read, which hashes, finds the second.
 func TestAComplaintMakesAnOriginCheckWhatItSends(t *testing.T) {
 	f := newFarm(t)
-	origin := f.originOf(seed.Config{Read: f.honest, Log: quiet, TryRead: func(name piece.Name, buf []byte) ([]byte, bool) {
+	origin := f.originOf(pieceserver.Config{Read: f.honest, Log: quiet, TryRead: func(name piece.Name, buf []byte) ([]byte, bool) {
 		return append(buf[:0], f.pieces[name][1:]...), true
 	}})
 	f.readAll(f.hosts(1, 10*time.Second))

@@ -6,8 +6,8 @@ import (
 	"net"
 	"time"
 
-	"swarmboot/internal/link"
-	"swarmboot/internal/wire"
+	"swarmboot/internal/swarm/link"
+	"swarmboot/internal/swarm/wire"
 )
 
 // acceptPause is the wait after a failed Accept, as when descriptors have run out.

@@ -17,15 +17,15 @@ import (
 
 	"go.uber.org/goleak"
 
-	"swarmboot/internal/cache"
-	"swarmboot/internal/grid"
-	"swarmboot/internal/keys"
-	"swarmboot/internal/link"
-	"swarmboot/internal/piece"
-	"swarmboot/internal/retry"
-	"swarmboot/internal/seed"
+	"swarmboot/internal/image/piece"
+	"swarmboot/internal/origin/pieceserver"
+	"swarmboot/internal/platform/keys"
+	"swarmboot/internal/platform/retry"
 	"swarmboot/internal/swarm"
-	"swarmboot/internal/wire"
+	"swarmboot/internal/swarm/cache"
+	"swarmboot/internal/swarm/grid"
+	"swarmboot/internal/swarm/link"
+	"swarmboot/internal/swarm/wire"
 )
 
 func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
@@ -68,14 +68,14 @@ func (f *farm) honest(name piece.Name) ([]byte, error) {
 	return nil, errors.New("not here")
 }
 
-func (f *farm) origin(read func(piece.Name) ([]byte, error)) *seed.Server {
-	return f.originOf(seed.Config{Read: read, Log: quiet})
+func (f *farm) origin(read func(piece.Name) ([]byte, error)) *pieceserver.Server {
+	return f.originOf(pieceserver.Config{Read: read, Log: quiet})
 }
 
-func (f *farm) originOf(pieces seed.Config) *seed.Server {
+func (f *farm) originOf(pieces pieceserver.Config) *pieceserver.Server {
 	config := must(f.ring.Server(keys.Origin))
 	listener := link.Listen(must(net.Listen("tcp", "127.0.0.1:0")), f.ring, config)
-	server := seed.New(pieces)
+	server := pieceserver.New(pieces)
 	go func() {
 		for conn, err := listener.Accept(); err == nil; conn, err = listener.Accept() {
 			go server.ServeConn(conn.(*tls.Conn))

@@ -10,8 +10,8 @@ import (
 	"testing"
 	"time"
 
-	"swarmboot/internal/control"
 	"swarmboot/internal/lab/rigtest"
+	"swarmboot/internal/node/nodeapi"
 )
 
 // serveNames answers every question for an IPv4 address with one address, late.
@@ -55,7 +55,7 @@ func TestSlowDNSDoesNotMakeAHostAdvertiseItsGuestsBridge(t *testing.T) {
 
 	o.background("node", "--origins", "origin.example.test:7400", "--key", o.Key, "--data", o.Hosts[0].Data, "--monitor", "off")
 	o.until("the node serves", func() bool { _, err := o.try("status"); return err == nil })
-	if addr := runJSON[control.Status](o, "status").Addr; !strings.HasPrefix(addr, "10.9.0.2:") {
+	if addr := runJSON[nodeapi.Status](o, "status").Addr; !strings.HasPrefix(addr, "10.9.0.2:") {
 		t.Errorf("the host advertises %s", addr)
 	}
 }

@@ -8,9 +8,9 @@ import (
 	"syscall"
 	"testing"
 
-	"swarmboot/internal/control"
 	"swarmboot/internal/lab/probe"
 	"swarmboot/internal/lab/rigtest"
+	"swarmboot/internal/node/nodeapi"
 )
 
 // apiReply has the fields as docs/api.md names them, and none of the product's types.
@@ -33,7 +33,7 @@ func as(t *testing.T, user *syscall.Credential, argv ...string) (string, error) 
 }
 
 func (o operator) curl(user *syscall.Credential, call, body string) (status string, reply apiReply, err error) {
-	argv := []string{"curl", "-q", "-sS", "--noproxy", "*", "-w", "%{http_code}", "--unix-socket", control.Socket(o.Hosts[0].Data), "http://localhost" + call}
+	argv := []string{"curl", "-q", "-sS", "--noproxy", "*", "-w", "%{http_code}", "--unix-socket", nodeapi.Socket(o.Hosts[0].Data), "http://localhost" + call}
 	if body != "" {
 		argv = append(argv, "-d", body)
 	}

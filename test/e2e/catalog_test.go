@@ -17,11 +17,11 @@ import (
 
 	"github.com/prometheus/procfs"
 
-	"swarmboot/internal/farm"
+	"swarmboot/internal/image/store"
 	"swarmboot/internal/lab/rig"
 	"swarmboot/internal/lab/rigtest"
-	"swarmboot/internal/store"
-	"swarmboot/internal/vfs"
+	"swarmboot/internal/origin/originapi"
+	"swarmboot/internal/platform/vfs"
 )
 
 const smallImage = "gen:16MiB,seed="
@@ -273,7 +273,7 @@ func TestFullOriginsStillBootAndCollect(t *testing.T) {
 	} else {
 		expect(t, dial(t, uri), 0, data)
 	}
-	for origin, report := range runJSON[farm.Collected](o, "gc --keep-last 1").Origins {
+	for origin, report := range runJSON[originapi.Collected](o, "gc --keep-last 1").Origins {
 		if report.Freed < 20*mib {
 			t.Errorf("%s: %+v", origin, report)
 		}

@@ -10,10 +10,10 @@ import (
 	"strings"
 	"testing"
 
+	"swarmboot/internal/disk/nbd"
 	"swarmboot/internal/lab/rig"
 	"swarmboot/internal/lab/rigtest"
 	"swarmboot/internal/lab/synth"
-	"swarmboot/internal/nbd"
 )
 
 const (

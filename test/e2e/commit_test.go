@@ -4,7 +4,7 @@ import (
 	"bytes"
 	"testing"
 
-	"swarmboot/internal/control"
+	"swarmboot/internal/node/nodeapi"
 )
 
 func TestACommittedDiskBootsOnAnotherHost(t *testing.T) {
@@ -26,7 +26,7 @@ func TestACommittedDiskBootsOnAnotherHost(t *testing.T) {
 	if sent := runJSON[struct{ Sent int64 }](o, "commit builder --name provisioned").Sent; sent > mib {
 		t.Errorf("%d bytes went to the origins", sent)
 	}
-	if warmed := runJSON[control.Warmed](o, "warm provisioned --data h/1"); !warmed.Profiled {
+	if warmed := runJSON[nodeapi.Warmed](o, "warm provisioned --data h/1"); !warmed.Profiled {
 		t.Errorf("the image inherited no profile: %+v", warmed)
 	}
 

@@ -6,8 +6,8 @@ import (
 	"strings"
 	"testing"
 
-	"swarmboot/internal/control"
-	"swarmboot/internal/watch"
+	"swarmboot/internal/node/nodeapi"
+	"swarmboot/internal/origin/dashboard"
 )
 
 func TestADrainedHostFinishesItsGuestsAndIsNotMissed(t *testing.T) {
@@ -31,7 +31,7 @@ func TestADrainedHostFinishesItsGuestsAndIsNotMissed(t *testing.T) {
 		o.fails(line, 75, "drained")
 	}
 	readElsewhere("next", second)
-	if sent := runJSON[control.Status](o, "status").Sent; sent != 0 {
+	if sent := runJSON[nodeapi.Status](o, "status").Sent; sent != 0 {
 		t.Errorf("the draining host sent %d bytes", sent)
 	}
 	guest := dial(t, uri)
@@ -39,9 +39,9 @@ func TestADrainedHostFinishesItsGuestsAndIsNotMissed(t *testing.T) {
 	guest.Close()
 
 	hostname, _ := os.Hostname()
-	o.until("the farm lists every disk", func() bool { return len(runJSON[watch.Disks](o, "vms --all")) == 5 })
+	o.until("the farm lists every disk", func() bool { return len(runJSON[dashboard.Disks](o, "vms --all")) == 5 })
 	o.run("vms --all --image next", hostname, drained.Addr, "evidence", "kept")
-	if all, here := runJSON[watch.Disks](o, "vms --all --image rc"), runJSON[[]control.Disk](o, "vms --image rc"); len(all) != 1 || all[0].Name != "guest" || len(here) != 1 {
+	if all, here := runJSON[dashboard.Disks](o, "vms --all --image rc"), runJSON[[]nodeapi.Disk](o, "vms --image rc"); len(all) != 1 || all[0].Name != "guest" || len(here) != 1 {
 		t.Errorf("the disks on rc are %+v, and on this host %+v", all, here)
 	}
 

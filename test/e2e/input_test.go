@@ -6,7 +6,7 @@ import (
 	"strings"
 	"testing"
 
-	"swarmboot/internal/control"
+	"swarmboot/internal/node/nodeapi"
 )
 
 func TestBadInputIsNamedAndLeavesNothing(t *testing.T) {
@@ -55,7 +55,7 @@ func TestBadInputIsNamedAndLeavesNothing(t *testing.T) {
 	} {
 		o.fails(c.line, c.code, c.cause)
 	}
-	if names, vms := o.names(), runJSON[[]control.Disk](o, "vms"); names != "rc" || len(vms) != 1 {
+	if names, vms := o.names(), runJSON[[]nodeapi.Disk](o, "vms"); names != "rc" || len(vms) != 1 {
 		t.Errorf("the images are %s, and the VMs %+v", names, vms)
 	}
 	o.run("verify --store origin0", "checked 1 image: 0 damaged")

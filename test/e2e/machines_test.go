@@ -11,8 +11,8 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"swarmboot/internal/control"
 	"swarmboot/internal/lab/rig"
+	"swarmboot/internal/node/nodeapi"
 )
 
 // One side of each connection drops the other's farm, and the other side notices nothing wrong with its own key.
@@ -28,7 +28,7 @@ func TestConnectionsEndWhenTheirFarmIsDropped(t *testing.T) {
 				m.Flags = []string{"--key", o.path("rotating.key")}
 			}
 			o.up().publish("rc", "gen:16MiB")
-			o.until("the host has links", func() bool { return len(runJSON[control.Status](o, "status").Origins) == 2 })
+			o.until("the host has links", func() bool { return len(runJSON[nodeapi.Status](o, "status").Origins) == 2 })
 			o.run("warm rc")
 			check(t, os.Rename(o.path("new.key"), o.path("rotating.key")))
 			o.until("the links end", func() bool { return strings.Count(o.Hosts[0].Log(), "cannot use a link") == 2 })

@@ -8,8 +8,8 @@ import (
 	"path/filepath"
 	"testing"
 
-	"swarmboot/internal/control"
-	"swarmboot/internal/farm"
+	"swarmboot/internal/node/nodeapi"
+	"swarmboot/internal/origin/originapi"
 )
 
 type published struct {
@@ -94,7 +94,7 @@ func TestAnEmptyOriginCopiesImagesAndProfiles(t *testing.T) {
 	})
 
 	check(t, errors.Join(o.Origins[1:].Kill(), o.Hosts.Wipe(), o.Hosts[1:].Start(), o.Hosts[1:].Await(t.Context(), 1)))
-	if warmed := runJSON[control.Warmed](o, "warm rc --wait --data h/1"); !warmed.Profiled {
+	if warmed := runJSON[nodeapi.Warmed](o, "warm rc --wait --data h/1"); !warmed.Profiled {
 		t.Error("the copy has no profile")
 	}
 	expect(t, dial(t, o.run("attach rc --vm last --data h/1")), 0, data)
@@ -116,7 +116,7 @@ func TestCollectionSparesRunningAndKeptVMs(t *testing.T) {
 		t.Errorf("a dry run left %s", names)
 	}
 	o.run("rm running", "its data stays")
-	for origin, report := range runJSON[farm.Collected](o, "gc --keep-last 1").Origins {
+	for origin, report := range runJSON[originapi.Collected](o, "gc --keep-last 1").Origins {
 		if report.Freed < 4*mib {
 			t.Errorf("%s: %+v", origin, report)
 		}

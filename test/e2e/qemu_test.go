@@ -12,9 +12,9 @@ import (
 	"testing"
 	"time"
 
+	"swarmboot/internal/disk/nbd"
 	"swarmboot/internal/lab/probe"
 	"swarmboot/internal/lab/rig"
-	"swarmboot/internal/nbd"
 )
 
 const qemuSystem = "qemu-system-x86_64"

@@ -13,14 +13,14 @@ import (
 	"testing"
 	"time"
 
-	"swarmboot/internal/control"
-	"swarmboot/internal/keys"
 	"swarmboot/internal/lab/guest"
 	"swarmboot/internal/lab/probe"
 	"swarmboot/internal/lab/rig"
 	"swarmboot/internal/lab/workload"
-	"swarmboot/internal/link"
-	"swarmboot/internal/wire"
+	"swarmboot/internal/node/nodeapi"
+	"swarmboot/internal/platform/keys"
+	"swarmboot/internal/swarm/link"
+	"swarmboot/internal/swarm/wire"
 )
 
 // background runs a daemon until the test ends.
@@ -64,7 +64,7 @@ background-rate = "1MB/s"
 	o.run(fmt.Sprint("publish rc.raw --name rc --to localhost:", port))
 	for _, host := range hosts {
 		expect(t, dial(t, o.run("attach rc --vm vm --data "+host)), 0, data)
-		if limit := runJSON[control.Status](o, "status --data "+host).Cache.Limit; limit != 64*mib {
+		if limit := runJSON[nodeapi.Status](o, "status --data "+host).Cache.Limit; limit != 64*mib {
 			t.Errorf("the cache's limit is %d, not 64 MiB", limit)
 		}
 	}
@@ -153,7 +153,7 @@ func TestKeysRotateUnderLoad(t *testing.T) {
 			check(t, errors.Join(restarted.Only().Wipe(), restarted.Only().Start(), restarted.Only().Await(t.Context(), len(o.Hosts))))
 			boots++
 			boot(restarted, boots)
-			if status := runJSON[control.Status](o, "status"); status.FromPeers == 0 || len(status.Origins) != 2 {
+			if status := runJSON[nodeapi.Status](o, "status"); status.FromPeers == 0 || len(status.Origins) != 2 {
 				t.Errorf("after %s for %ss: %+v", step, role, status)
 			}
 		}
@@ -198,7 +198,7 @@ func TestBadFramesAndOtherVersionsAreNamed(t *testing.T) {
 		o.logs(m, "malformed frame")
 	}
 	const exportName = "\x00\x00\x00\x03" + "IHAVEOPT\x00\x00\x00\x01\x00\x00\x00\x02vm"
-	say(net.Dial("unix", runJSON[[]control.Disk](o, "vms")[0].Socket))(exportName + strings.Repeat("?", 28))
+	say(net.Dial("unix", runJSON[[]nodeapi.Disk](o, "vms")[0].Socket))(exportName + strings.Repeat("?", 28))
 	o.logs(o.Hosts[0], "magic number")
 	expect(t, dial(t, uri), 0, data)
 }

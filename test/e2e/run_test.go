@@ -11,8 +11,8 @@ import (
 	"syscall"
 	"testing"
 
-	"swarmboot/internal/control"
-	"swarmboot/internal/process"
+	"swarmboot/internal/node/nodeapi"
+	"swarmboot/internal/platform/process"
 )
 
 // job is a run of a shell that prints its URI and its PID, and exits with the code that it then reads.
@@ -54,7 +54,7 @@ func (j *job) endsWith(code int) {
 // disks lists the host's VMs, with a star on those that are kept.
 func (o operator) disks() string {
 	var names []string
-	for _, disk := range runJSON[[]control.Disk](o, "vms") {
+	for _, disk := range runJSON[[]nodeapi.Disk](o, "vms") {
 		names = append(names, disk.VM+map[bool]string{true: "*"}[disk.Kept])
 	}
 	return strings.Join(names, " ")
@@ -91,7 +91,7 @@ func TestRunGivesACommandItsDiskAndTakesItBack(t *testing.T) {
 	failing.exit(1)
 	o.fails("run rc --vm test -- true", 1, "was kept")
 	o.wantDisks("test*")
-	kept := dial(t, runJSON[[]control.Disk](o, "vms")[0].URI)
+	kept := dial(t, runJSON[[]nodeapi.Disk](o, "vms")[0].URI)
 	expect(t, kept, 0, append([]byte("evidence"), data[8:mib]...))
 	kept.Close()
 	retried := o.startJob("--vm test --fresh")

@@ -11,10 +11,10 @@ import (
 	"testing"
 	"time"
 
-	"swarmboot/internal/control"
 	"swarmboot/internal/lab/probe"
 	"swarmboot/internal/lab/rig"
 	"swarmboot/internal/lab/rigtest"
+	"swarmboot/internal/node/nodeapi"
 )
 
 // startStorageDaemon follows the recipe in docs/hypervisors.md, and returns a call that stops the daemon.
@@ -64,7 +64,7 @@ func TestAVhostUserGuestOutlivesRestarts(t *testing.T) {
 	guest := startQEMU(t, "-m", "32M", "-object", "memory-backend-memfd,id=ram,size=32M,share=on", "-machine", "memory-backend=ram",
 		"-chardev", "socket,id=disk,path="+o.path("vhost"), "-device", "vhost-user-blk-pci,chardev=disk", "-device", "isa-debug-exit,iobase=0xf4")
 	const copyBytes = 64 * 512
-	copies := func() int64 { return runJSON[[]control.Disk](o, "vms")[0].OverlayBytes / (copyBytes + 4096) }
+	copies := func() int64 { return runJSON[[]nodeapi.Disk](o, "vms")[0].OverlayBytes / (copyBytes + 4096) }
 	progress := func() {
 		before := copies()
 		o.until("the guest writes", func() bool { return copies() > before+3 })

@@ -6,8 +6,8 @@ import (
 	"strings"
 	"testing"
 
-	"swarmboot/internal/control"
 	"swarmboot/internal/lab/rig"
+	"swarmboot/internal/node/nodeapi"
 )
 
 // says runs a command that must succeed and print these parts, on either stream.
@@ -81,7 +81,7 @@ func TestAReleaseGoesOutWithAnOriginDown(t *testing.T) {
 
 	check(t, left.Start())
 	o.until("both have rc2", func() bool { out, _ := o.try("images"); return strings.Count(out, "2/2") == 2 })
-	if disk := runJSON[control.Disk](o, "attach latest --vm c"); disk.Image != "rc2" || disk.Tag != "latest" || disk.Unsure {
+	if disk := runJSON[nodeapi.Disk](o, "attach latest --vm c"); disk.Image != "rc2" || disk.Tag != "latest" || disk.Unsure {
 		t.Errorf("attached %+v", disk)
 	}
 	check(t, errors.Join(left.Kill(), o.Hosts.Wipe()))
@@ -106,7 +106,7 @@ func TestANameBoundOnBothSidesOfAPartitionIsNeverAttachedSilently(t *testing.T) 
 		o := o.on(host)
 		digest = o.run("publish rc.raw --name rc --min-origins 1")
 		o.says("attach rc --vm a", "an origin did not answer")
-		if runJSON[control.Disk](o, "attach before --vm b").Unsure {
+		if runJSON[nodeapi.Disk](o, "attach before --vm b").Unsure {
 			t.Error("a name that both origins have came with a warning")
 		}
 	}

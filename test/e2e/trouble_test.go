@@ -13,11 +13,11 @@ import (
 	"testing"
 	"time"
 
+	"swarmboot/internal/disk/nbd"
 	"swarmboot/internal/lab/probe"
 	"swarmboot/internal/lab/rig"
 	"swarmboot/internal/lab/rigtest"
-	"swarmboot/internal/nbd"
-	"swarmboot/internal/watch"
+	"swarmboot/internal/origin/dashboard"
 	"swarmboot/test/browsertest"
 )
 
@@ -46,9 +46,9 @@ func readEighth(disk *nbd.Client, part int64) error {
 	return disk.ReadAt(make([]byte, 8*mib), part*8*mib)
 }
 
-func (f watchedFarm) awaitVM(name string, condition func(watch.VM) bool) watch.VM {
+func (f watchedFarm) awaitVM(name string, condition func(dashboard.VM) bool) dashboard.VM {
 	f.t.Helper()
-	var named []watch.VM
+	var named []dashboard.VM
 	f.until("VM "+name, func() (any, bool) {
 		out, err := f.farm("--vm", name, "--json")
 		named = nil
@@ -87,18 +87,18 @@ func TestABootThatItsNodeInterruptsIsTheSlowest(t *testing.T) {
 		disks[i] = f.dial(uris[i])
 		check(t, readEighth(disks[i], 0))
 	}
-	f.awaitVM("killed", func(vm watch.VM) bool { return vm.Reads > 0 })
+	f.awaitVM("killed", func(vm dashboard.VM) bool { return vm.Reads > 0 })
 	check(t, errors.Join(f.Hosts[1].Only().Kill(), f.Hosts[2].Only().Pause()))
 	time.Sleep(away)
 	check(t, errors.Join(f.Hosts[1].Only().Start(), f.Hosts[2].Only().Resume(), f.Hosts[1].Only().Await(t.Context(), 3)))
 	check(t, errors.Join(readEighth(f.dial(uris[1]), 3), readEighth(disks[2], 3)))
 	for _, name := range []string{"killed", "paused"} {
-		vm := f.awaitVM(name, func(vm watch.VM) bool { return vm.State() == "booted" && vm.Reads == 2 })
+		vm := f.awaitVM(name, func(vm dashboard.VM) bool { return vm.State() == "booted" && vm.Reads == 2 })
 		if vm.Boot < away || vm.WaitNode < away-time.Second || vm.WorstWait() < vm.WaitNode {
 			t.Errorf("VM %s has %+v", name, vm)
 		}
 	}
-	f.await("the calm boot to be the fastest", func(s watch.Farm) bool { return s.Images[0].Boots == 3 && s.Images[0].Slowest[2].Name == "calm" })
+	f.await("the calm boot to be the fastest", func(s dashboard.Farm) bool { return s.Images[0].Boots == 3 && s.Images[0].Slowest[2].Name == "calm" })
 	says := f.operator()
 	says("while its node was paused or down")
 	says("its node was paused for")
@@ -119,7 +119,7 @@ func TestAHangingReadAndAFailingWriteShow(t *testing.T) {
 	}
 	read := make(chan error, 1)
 	go func() { read <- readEighth(disk, 7) }()
-	f.await("a slow host with a stuck VM", func(s watch.Farm) bool {
+	f.await("a slow host with a stuck VM", func(s dashboard.Farm) bool {
 		return s.Counts.Slow == 1 && s.Counts.Waiting == 1 && s.Counts.Booting == 1 && len(s.Failing) == 1 && s.Failing[0].State() == "stuck"
 	})
 	f.expectMetrics(host, "node_reads_in_progress 1")

@@ -13,10 +13,10 @@ import (
 	"testing"
 	"time"
 
-	"swarmboot/internal/control"
+	"swarmboot/internal/disk/nbd"
 	"swarmboot/internal/lab/probe"
 	"swarmboot/internal/lab/rig"
-	"swarmboot/internal/nbd"
+	"swarmboot/internal/node/nodeapi"
 )
 
 // imageOptions turns the argument of QEMU's -drive into that of its tools' --image-opts.
@@ -75,7 +75,7 @@ func TestListingKeepingAndDetaching(t *testing.T) {
 	expect(t, disk, 0, data) // and so the host holds the image
 
 	o.run("vms", "leaked", "failed")
-	vms := runJSON[[]control.Disk](o, "vms")
+	vms := runJSON[[]nodeapi.Disk](o, "vms")
 	if len(vms) != 2 || vms[0].Clients != 1 || vms[0].OverlayBytes < mib || vms[1].Clients != 0 || time.Since(vms[1].Attached) > time.Hour {
 		t.Errorf("vms lists %+v", vms)
 	}

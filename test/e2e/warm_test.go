@@ -3,8 +3,8 @@ package e2e
 import (
 	"testing"
 
-	"swarmboot/internal/farm"
-	"swarmboot/internal/keys"
+	"swarmboot/internal/origin/originapi"
+	"swarmboot/internal/platform/keys"
 )
 
 func TestWarmingTheFarmLeavesBootsNoNeedOfAnOrigin(t *testing.T) {
@@ -31,7 +31,7 @@ func TestWarmingTheFarmLeavesBootsNoNeedOfAnOrigin(t *testing.T) {
 	check(t, o.Hosts.Wipe())
 	check(t, o.Up(t.Context()))
 	check(t, o.Origins[:1].Kill())
-	if result := runJSON[farm.Warming](o, "warm rc --farm --wait"); !result.Done || result.Warm != 4 {
+	if result := runJSON[originapi.Warming](o, "warm rc --farm --wait"); !result.Done || result.Warm != 4 {
 		t.Errorf("got %+v", result)
 	}
 	check(t, o.Origins.Kill())

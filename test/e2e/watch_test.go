@@ -16,11 +16,11 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus/testutil/promlint"
 
+	"swarmboot/internal/disk/nbd"
 	"swarmboot/internal/lab/probe"
 	"swarmboot/internal/lab/rig"
 	"swarmboot/internal/lab/rigtest"
-	"swarmboot/internal/nbd"
-	"swarmboot/internal/watch"
+	"swarmboot/internal/origin/dashboard"
 	"swarmboot/test/browsertest"
 )
 
@@ -51,12 +51,12 @@ func (f watchedFarm) until(what string, condition func() (saw any, ok bool)) {
 	}
 }
 
-func (f watchedFarm) await(what string, condition func(watch.Farm) bool) {
+func (f watchedFarm) await(what string, condition func(dashboard.Farm) bool) {
 	f.t.Helper()
 	f.until(what, func() (any, bool) {
 		out, err := f.farm("--json")
 		check(f.t, err)
-		var seen watch.Farm
+		var seen dashboard.Farm
 		check(f.t, json.Unmarshal([]byte(out), &seen))
 		return out, condition(seen)
 	})
@@ -133,14 +133,14 @@ func TestWatchingAStorm(t *testing.T) {
 		}
 		disk.Close()
 	}
-	f.await("every boot to finish", func(s watch.Farm) bool {
+	f.await("every boot to finish", func(s dashboard.Farm) bool {
 		sent, distinct := s.Origins[0].Bytes+s.Origins[1].Bytes, s.Origins[0].DistinctBytes+s.Origins[1].DistinctBytes
 		return len(s.Images) == 1 && s.Images[0].Boots == hosts && s.Images[0].Reads == hosts*reads && s.Counts.Booting == 0 &&
 			s.Images[0].FromPeers > 0 && s.Images[0].FromOrigins > 0 && distinct > 0 && sent >= s.Total.FromOrigins
 	})
 	check(t, f.Hosts[0].Detach(t.Context(), "vm0"))
 	check(t, f.Hosts[3].Only().Kill())
-	f.await("the detach and the missing host", func(s watch.Farm) bool { return s.Counts == watch.Counts{Up: 3, Missing: 1, VMs: 2} })
+	f.await("the detach and the missing host", func(s dashboard.Farm) bool { return s.Counts == dashboard.Counts{Up: 3, Missing: 1, VMs: 2} })
 
 	out, err := f.farm()
 	check(t, err)
@@ -148,7 +148,7 @@ func TestWatchingAStorm(t *testing.T) {
 	out, err = f.farm("--vm", "vm0")
 	check(t, err)
 	f.expectText(out, "VM vm0 on "+f.Hosts[0].Addr, "ended", "for peers")
-	var named []watch.VM
+	var named []dashboard.VM
 	out, err = f.farm("--vm", "vm0", "--json")
 	check(t, errors.Join(err, json.Unmarshal([]byte(out), &named)))
 	if len(named) != 1 || named[0].WaitPeer+named[0].WaitOrigin <= 0 {
@@ -169,7 +169,7 @@ func TestWatchingAStorm(t *testing.T) {
 
 	_, err = probe.Output(f.Hosts[0].Command(t.Context(), "forget", "--force", f.Hosts[3].Addr, "--origins", f.Origins.Addrs(), "--key", f.Key))
 	check(t, err)
-	f.await("the host to be forgotten", func(s watch.Farm) bool { return len(s.Hosts) == 3 })
+	f.await("the host to be forgotten", func(s dashboard.Farm) bool { return len(s.Hosts) == 3 })
 }
 
 func TestHealthAsOriginsFail(t *testing.T) {
@@ -192,7 +192,7 @@ func TestHealthAsOriginsFail(t *testing.T) {
 		answers(m, "/readyz", http.StatusOK)
 	}
 	check(t, f.Origins[0].Only().Kill())
-	f.await("one origin", func(s watch.Farm) bool { return !s.Origins[0].Up && s.Counts.Up == 1 })
+	f.await("one origin", func(s dashboard.Farm) bool { return !s.Origins[0].Up && s.Counts.Up == 1 })
 	check(t, f.Origins[1].Only().Kill())
 	answers(f.Hosts[0], "/readyz", http.StatusServiceUnavailable)
 	answers(f.Hosts[0], "/healthz", http.StatusOK)
@@ -214,7 +214,7 @@ func TestOnlyAChosenMonitoringPortMustBeFree(t *testing.T) {
 			return logs, strings.Contains(logs, "no monitoring port")
 		})
 	}
-	f.await("the whole farm", func(s watch.Farm) bool { return s.Origins[0].HostsUp == 2 && s.Origins[1].HostsUp == 2 })
+	f.await("the whole farm", func(s dashboard.Farm) bool { return s.Origins[0].HostsUp == 2 && s.Origins[1].HostsUp == 2 })
 
 	taken, err := net.Listen("tcp", "127.0.0.1:0")
 	check(t, err)

@@ -16,8 +16,9 @@ import (
 	"testing"
 	"time"
 
-	"swarmboot/internal/control"
-	"swarmboot/internal/index"
+	"swarmboot/internal/image/index"
+	"swarmboot/internal/image/piece"
+	"swarmboot/internal/image/store"
 	"swarmboot/internal/lab/guest"
 	"swarmboot/internal/lab/latency"
 	"swarmboot/internal/lab/probe"
@@ -26,10 +27,9 @@ import (
 	"swarmboot/internal/lab/synth"
 	"swarmboot/internal/lab/trace"
 	"swarmboot/internal/lab/workload"
-	"swarmboot/internal/piece"
-	"swarmboot/internal/store"
-	"swarmboot/internal/vfs"
-	"swarmboot/internal/watch"
+	"swarmboot/internal/node/nodeapi"
+	"swarmboot/internal/origin/dashboard"
+	"swarmboot/internal/platform/vfs"
 )
 
 const (
@@ -119,8 +119,8 @@ func (f *farm) until(what string, holds func() bool) {
 	}
 }
 
-func (f *farm) status(m *rig.Machine) control.Status {
-	status, err := control.Client{Data: m.Data}.Status(f.t.Context())
+func (f *farm) status(m *rig.Machine) nodeapi.Status {
+	status, err := nodeapi.Client{Data: m.Data}.Status(f.t.Context())
 	f.must(err)
 	return status
 }
@@ -138,7 +138,7 @@ func (f *farm) admin(args ...string) (string, error) {
 
 // originsSent is the bytes of pieces that have left the origins, by their own count.
 func (f *farm) originsSent() (bytes int64) {
-	var view watch.Farm
+	var view dashboard.Farm
 	out, err := f.admin("farm", "--json")
 	f.must(err, json.Unmarshal([]byte(out), &view))
 	for _, origin := range view.Origins {

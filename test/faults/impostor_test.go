@@ -12,17 +12,17 @@ import (
 	"testing"
 	"time"
 
-	"swarmboot/internal/catalog"
-	api "swarmboot/internal/farm"
-	"swarmboot/internal/grid"
-	"swarmboot/internal/keys"
+	"swarmboot/internal/image/piece"
+	"swarmboot/internal/image/store"
 	"swarmboot/internal/lab/rig"
 	"swarmboot/internal/lab/trace"
-	"swarmboot/internal/link"
-	"swarmboot/internal/piece"
-	"swarmboot/internal/store"
-	"swarmboot/internal/vfs/crashfs"
-	"swarmboot/internal/wire"
+	"swarmboot/internal/origin/catalog"
+	api "swarmboot/internal/origin/originapi"
+	"swarmboot/internal/platform/keys"
+	"swarmboot/internal/platform/vfs/crashfs"
+	"swarmboot/internal/swarm/grid"
+	"swarmboot/internal/swarm/link"
+	"swarmboot/internal/swarm/wire"
 )
 
 // misbehaviour answers a request for a piece. Its impostor does all else as it should.

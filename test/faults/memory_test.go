@@ -6,9 +6,9 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"swarmboot/internal/disk/nbd"
 	"swarmboot/internal/lab/rig"
 	"swarmboot/internal/lab/rigtest"
-	"swarmboot/internal/nbd"
 )
 
 // Eight disks are copied at once, each over four connections. Half of the clients are slow to take their replies.

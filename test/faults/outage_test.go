@@ -12,8 +12,8 @@ import (
 	"testing"
 	"time"
 
+	"swarmboot/internal/disk/nbd"
 	"swarmboot/internal/lab/rig"
-	"swarmboot/internal/nbd"
 )
 
 func (f *farm) attach(m *rig.Machine, vm string) *nbd.Client {

@@ -13,17 +13,17 @@ import (
 	"path/filepath"
 	"testing"
 
-	"swarmboot/internal/catalog"
-	"swarmboot/internal/control"
-	"swarmboot/internal/farm"
-	"swarmboot/internal/index"
-	"swarmboot/internal/keys"
-	"swarmboot/internal/nbd"
+	"swarmboot/internal/disk/nbd"
+	"swarmboot/internal/image/index"
+	"swarmboot/internal/image/piece"
+	"swarmboot/internal/image/store"
 	"swarmboot/internal/node"
+	"swarmboot/internal/node/nodeapi"
 	"swarmboot/internal/origin"
-	"swarmboot/internal/piece"
-	"swarmboot/internal/store"
-	"swarmboot/internal/vfs"
+	"swarmboot/internal/origin/catalog"
+	"swarmboot/internal/origin/originapi"
+	"swarmboot/internal/platform/keys"
+	"swarmboot/internal/platform/vfs"
 )
 
 func must[T any](value T, err error) T {
@@ -45,10 +45,10 @@ func scratch(t *testing.T) string {
 }
 
 // startOrigin runs an origin on a fixture's store.
-func startOrigin(t *testing.T, dir string) (operator *farm.Client, ring *keys.Ring, stop func()) {
+func startOrigin(t *testing.T, dir string) (operator *originapi.Client, ring *keys.Ring, stop func()) {
 	ring = must(keys.Load(filepath.Join(dir, "test-only.key")))
 	o := must(origin.Start(origin.Config{Store: filepath.Join(dir, "store"), Listener: must(net.Listen("tcp", "127.0.0.1:0")), Keys: ring, Log: logTo(t)}))
-	operator = must(farm.NewClient([]string{o.Addr()}, ring, keys.Publisher))
+	operator = must(originapi.NewClient([]string{o.Addr()}, ring, keys.Publisher))
 	return operator, ring, func() {
 		operator.Close()
 		check(o.Close())
@@ -56,7 +56,7 @@ func startOrigin(t *testing.T, dir string) (operator *farm.Client, ring *keys.Ri
 }
 
 // start runs an origin and a node on a fixture's files.
-func start(t *testing.T, dir string) (n *node.Node, operator *farm.Client, stop func()) {
+func start(t *testing.T, dir string) (n *node.Node, operator *originapi.Client, stop func()) {
 	operator, ring, stopOrigin := startOrigin(t, dir)
 	n = must(node.Start(node.Config{Data: filepath.Join(dir, "node"), Listen: "127.0.0.1:0", Origins: operator.Origins(),
 		Keys: ring, CacheLimit: 64 << 20, Log: logTo(t)}))
@@ -68,7 +68,7 @@ func start(t *testing.T, dir string) (n *node.Node, operator *farm.Client, stop 
 
 func logTo(t *testing.T) *slog.Logger { return slog.New(slog.NewTextHandler(t.Output(), nil)) }
 
-func read(t *testing.T, disk control.Disk) []byte {
+func read(t *testing.T, disk nodeapi.Disk) []byte {
 	client := must(nbd.Dial(t.Context(), disk.URI))
 	defer client.Close()
 	data := make([]byte, client.Size())
@@ -103,12 +103,12 @@ func TestEveryEarlierVersionsFilesOpen(t *testing.T) {
 			n, operator, stop := start(t, dir)
 			defer stop()
 			for vm, file := range map[string]string{"written": "written.sha256", "fresh": "image.sha256"} {
-				disk := must(n.Attach(t.Context(), control.Attach{VM: vm, Image: "rc", Resume: vm == "written"}))
+				disk := must(n.Attach(t.Context(), nodeapi.Attach{VM: vm, Image: "rc", Resume: vm == "written"}))
 				if !bytes.Equal(sumLine(read(t, disk)), must(os.ReadFile(filepath.Join(dir, file)))) {
 					t.Errorf("VM %s does not match %s", vm, file)
 				}
 			}
-			if _, err := operator.Resolve(t.Context(), catalog.Ref{Name: "old"}); !errors.Is(err, farm.ErrRemoved) {
+			if _, err := operator.Resolve(t.Context(), catalog.Ref{Name: "old"}); !errors.Is(err, originapi.ErrRemoved) {
 				t.Errorf("the removed name gave %v", err)
 			}
 			if image := must(operator.Resolve(t.Context(), catalog.Ref{Name: "rc"})); image.Plan == (piece.Ref{}) {
@@ -127,7 +127,7 @@ func TestEveryEarlierVersionsHostsKeepTheirImages(t *testing.T) {
 		dir := scratch(t)
 		check(os.CopyFS(dir, os.DirFS(filepath.Join("testdata", version.Name()))))
 		operator, _, stop := startOrigin(t, dir)
-		report := must(operator.Collect(t.Context(), farm.Retention{})).Origins[operator.Origins()[0]]
+		report := must(operator.Collect(t.Context(), originapi.Retention{})).Origins[operator.Origins()[0]]
 		if len(report.Spared) != 1 || len(report.SparedFor) != 1 || !report.SparedFor[0].InUse {
 			t.Errorf("%s: gc did %+v", version.Name(), report)
 		}

@@ -6,11 +6,11 @@ import (
 	"path/filepath"
 	"testing"
 
-	"swarmboot/internal/index"
-	"swarmboot/internal/piece"
-	"swarmboot/internal/publish"
-	"swarmboot/internal/store"
-	"swarmboot/internal/vfs"
+	"swarmboot/internal/image/index"
+	"swarmboot/internal/image/piece"
+	"swarmboot/internal/image/publish"
+	"swarmboot/internal/image/store"
+	"swarmboot/internal/platform/vfs"
 )
 
 func TestEveryEarlierVersionsPiecesAreReusedAndRepaired(t *testing.T) {

@@ -11,12 +11,12 @@ import (
 	"slices"
 	"testing"
 
-	"swarmboot/internal/catalog"
-	"swarmboot/internal/control"
-	"swarmboot/internal/keys"
-	"swarmboot/internal/nbd"
-	"swarmboot/internal/piece"
-	"swarmboot/internal/publish"
+	"swarmboot/internal/disk/nbd"
+	"swarmboot/internal/image/piece"
+	"swarmboot/internal/image/publish"
+	"swarmboot/internal/node/nodeapi"
+	"swarmboot/internal/origin/catalog"
+	"swarmboot/internal/platform/keys"
 )
 
 var newFixture = flag.String("write", "", "add a fixture of this name to testdata")
@@ -47,12 +47,12 @@ func TestWriteFixture(t *testing.T) {
 		must(publish.Run(t.Context(), c))
 	}
 	n, operator, stop := start(t, dir)
-	read(t, must(n.Attach(t.Context(), control.Attach{VM: "booted", Image: "rc"})))
-	must(n.Detach(t.Context(), control.Detach{VM: "booted"}))
-	must(n.Attach(t.Context(), control.Attach{VM: "holder", Image: "old"}))
+	read(t, must(n.Attach(t.Context(), nodeapi.Attach{VM: "booted", Image: "rc"})))
+	must(n.Detach(t.Context(), nodeapi.Detach{VM: "booted"}))
+	must(n.Attach(t.Context(), nodeapi.Attach{VM: "holder", Image: "old"}))
 
 	written, mark := append(bytes.Clone(image), make([]byte, 4096)...), bytes.Repeat([]byte("guest's!"), 128)
-	client := must(nbd.Dial(t.Context(), must(n.Attach(t.Context(), control.Attach{VM: "written", Image: "rc", Size: int64(len(written))})).URI))
+	client := must(nbd.Dial(t.Context(), must(n.Attach(t.Context(), nodeapi.Attach{VM: "written", Image: "rc", Size: int64(len(written))})).URI))
 	for _, off := range []int{512, 100 << 10, len(image)} {
 		copy(written[off:], mark)
 		check(client.WriteAt(mark, int64(off)))

@@ -19,25 +19,25 @@ var journaling = map[string]string{"cmd/swarmboot/powercut.go": "testdata/powerc
 // The planted binary has these additions and patches. Each does nothing unless $PLANT names it.
 var (
 	plantFiles = map[string]string{
-		"cmd/swarmboot/powercut.go": "testdata/powercut.go.txt",
-		"internal/piece/planted.go": "testdata/piece.go.txt",
-		"internal/cache/planted.go": "testdata/cache.go.txt",
+		"cmd/swarmboot/powercut.go":       "testdata/powercut.go.txt",
+		"internal/image/piece/planted.go": "testdata/piece.go.txt",
+		"internal/swarm/cache/planted.go": "testdata/cache.go.txt",
 		// The overlay's bugs wrap its methods, which the patches rename.
-		"internal/overlay/planted.go": "testdata/overlay.go.txt",
+		"internal/disk/overlay/planted.go": "testdata/overlay.go.txt",
 	}
 	plantPatches = []patch{
-		{"internal/link/server.go", "Name: item.Ref.Name, Data: data,", "Name: item.Ref.Name, Data: piece.PlantedLie(data),"},
+		{"internal/swarm/link/server.go", "Name: item.Ref.Name, Data: data,", "Name: item.Ref.Name, Data: piece.PlantedLie(data),"},
 		{"internal/swarm/world.go", "piece.Sum(m.Data) != m.Name", `piece.Plant != "skip-hash" && piece.Sum(m.Data) != m.Name`},
-		{"internal/cache/cache.go", "func Open(", "func unplantedOpen("},
-		{"internal/cache/durable.go", ") sync(", ") unplantedSync("},
-		{"internal/cache/recover.go", "c.check(e, stored, false)", `if piece.Plant != "trust-cache" { c.check(e, stored, false) }`},
-		{"internal/overlay/write.go", ") WriteAt(", ") unplantedWriteAt("},
-		{"internal/overlay/flush.go", ") Flush(", ") unplantedFlush("},
-		{"internal/overlay/mark.go", "d.Flush()", "d.unplantedFlush()"}, // or the overlay itself notices the loss, and is refused
-		{"internal/index/builder.go", "shape: standardShape", `shape: map[bool]shape{false: standardShape, true: {4, 8, 4}}[piece.Plant == "small-pages"]`},
-		{"internal/catalog/lookup.go", "unmet := r.unmet()", `unmet := r.unmet(); if piece.Plant == "answer-unmet" { unmet = nil }`},
-		{"internal/base/disk.go", "use(l.parts)", "piece.PlantedDawdle(); use(l.parts)"},
-		{"internal/resident/arena.go", "s.pins.Load() == 0", `(s.pins.Load() == 0 || piece.Plant == "ignore-pins")`},
+		{"internal/swarm/cache/cache.go", "func Open(", "func unplantedOpen("},
+		{"internal/swarm/cache/durable.go", ") sync(", ") unplantedSync("},
+		{"internal/swarm/cache/recover.go", "c.check(e, stored, false)", `if piece.Plant != "trust-cache" { c.check(e, stored, false) }`},
+		{"internal/disk/overlay/write.go", ") WriteAt(", ") unplantedWriteAt("},
+		{"internal/disk/overlay/flush.go", ") Flush(", ") unplantedFlush("},
+		{"internal/disk/overlay/mark.go", "d.Flush()", "d.unplantedFlush()"}, // or the overlay itself notices the loss, and is refused
+		{"internal/image/index/builder.go", "shape: standardShape", `shape: map[bool]shape{false: standardShape, true: {4, 8, 4}}[piece.Plant == "small-pages"]`},
+		{"internal/origin/catalog/lookup.go", "unmet := r.unmet()", `unmet := r.unmet(); if piece.Plant == "answer-unmet" { unmet = nil }`},
+		{"internal/disk/imagedisk/disk.go", "use(l.parts)", "piece.PlantedDawdle(); use(l.parts)"},
+		{"internal/disk/resident/arena.go", "s.pins.Load() == 0", `(s.pins.Load() == 0 || piece.Plant == "ignore-pins")`},
 	}
 )
 

@@ -8,15 +8,15 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"swarmboot/internal/control"
 	"swarmboot/internal/lab/rigtest"
-	"swarmboot/internal/retry"
+	"swarmboot/internal/node/nodeapi"
+	"swarmboot/internal/platform/retry"
 	"swarmboot/test/history/check"
 )
 
 // evicted returns at least how many bytes of decoded pieces a host has dropped since it started, or 0 if it is down.
 func (m *machine) evicted(ctx context.Context) int64 {
-	status, _ := control.Client{Data: m.Data}.Status(ctx)
+	status, _ := nodeapi.Client{Data: m.Data}.Status(ctx)
 	return max(0, status.Decoded.Decoded-status.Decoded.Bytes)
 }
 

@@ -17,12 +17,12 @@ import (
 	"testing"
 	"time"
 
-	"swarmboot/internal/cache"
+	"swarmboot/internal/image/piece"
 	"swarmboot/internal/lab/rig"
 	"swarmboot/internal/lab/rigtest"
-	"swarmboot/internal/piece"
-	"swarmboot/internal/retry"
-	"swarmboot/internal/vfs"
+	"swarmboot/internal/platform/retry"
+	"swarmboot/internal/platform/vfs"
+	"swarmboot/internal/swarm/cache"
 	"swarmboot/test/history/check"
 	"swarmboot/test/history/powercut"
 )

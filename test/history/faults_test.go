@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"swarmboot/internal/lab/rig"
-	"swarmboot/internal/retry"
+	"swarmboot/internal/platform/retry"
 	"swarmboot/test/history/check"
 )
 

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"swarmboot/internal/lab/synth"
-	"swarmboot/internal/retry"
+	"swarmboot/internal/platform/retry"
 	"swarmboot/test/history/check"
 )
 

@@ -13,10 +13,10 @@ import (
 	"sync"
 	"time"
 
+	"swarmboot/internal/disk/nbd"
+	"swarmboot/internal/image/piece"
 	"swarmboot/internal/lab/synth"
-	"swarmboot/internal/nbd"
-	"swarmboot/internal/piece"
-	"swarmboot/internal/retry"
+	"swarmboot/internal/platform/retry"
 	"swarmboot/test/history/check"
 )
 

@@ -19,7 +19,7 @@ import (
 
 	"swarmboot/internal/lab/rig"
 	"swarmboot/internal/lab/rigtest"
-	"swarmboot/internal/retry"
+	"swarmboot/internal/platform/retry"
 	"swarmboot/test/history/check"
 )
 

@@ -14,11 +14,11 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"swarmboot/internal/keys"
-	"swarmboot/internal/link"
-	"swarmboot/internal/piece"
-	"swarmboot/internal/retry"
-	"swarmboot/internal/wire"
+	"swarmboot/internal/image/piece"
+	"swarmboot/internal/platform/keys"
+	"swarmboot/internal/platform/retry"
+	"swarmboot/internal/swarm/link"
+	"swarmboot/internal/swarm/wire"
 	"swarmboot/test/history/check"
 )
 

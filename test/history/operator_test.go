@@ -13,10 +13,10 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"swarmboot/internal/image/piece"
 	"swarmboot/internal/lab/probe"
 	"swarmboot/internal/lab/synth"
-	"swarmboot/internal/piece"
-	"swarmboot/internal/retry"
+	"swarmboot/internal/platform/retry"
 	"swarmboot/test/history/check"
 )
 

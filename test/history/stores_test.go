@@ -8,11 +8,11 @@ import (
 	"slices"
 	"time"
 
-	"swarmboot/internal/index"
+	"swarmboot/internal/image/index"
+	"swarmboot/internal/image/piece"
+	"swarmboot/internal/image/store"
 	"swarmboot/internal/lab/rig"
-	"swarmboot/internal/piece"
-	"swarmboot/internal/store"
-	"swarmboot/internal/vfs"
+	"swarmboot/internal/platform/vfs"
 	"swarmboot/test/history/check"
 )
 

@@ -9,10 +9,10 @@ import (
 	"path/filepath"
 	"time"
 
+	"swarmboot/internal/image/publish"
 	"swarmboot/internal/lab/storm"
 	"swarmboot/internal/lab/synth"
 	"swarmboot/internal/lab/workload"
-	"swarmboot/internal/publish"
 )
 
 // Config describes a demo.

@@ -17,9 +17,9 @@ import (
 
 	"go.uber.org/goleak"
 
+	"swarmboot/internal/disk/nbd"
 	"swarmboot/internal/lab/synth"
 	"swarmboot/internal/lab/trace"
-	"swarmboot/internal/nbd"
 )
 
 func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }

@@ -8,8 +8,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"swarmboot/internal/disk/nbd"
 	"swarmboot/internal/lab/trace"
-	"swarmboot/internal/nbd"
 )
 
 const retryInterval = 50 * time.Millisecond

@@ -11,12 +11,12 @@ import (
 	"strings"
 	"time"
 
+	"swarmboot/internal/disk/nbd"
+	"swarmboot/internal/disk/overlay"
 	"swarmboot/internal/lab/guest"
 	"swarmboot/internal/lab/probe"
 	"swarmboot/internal/lab/synth"
-	"swarmboot/internal/nbd"
-	"swarmboot/internal/overlay"
-	"swarmboot/internal/vfs"
+	"swarmboot/internal/platform/vfs"
 )
 
 func socket(dir string) string { return filepath.Join(dir, "nbd") }

@@ -8,7 +8,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"swarmboot/internal/control"
+	"swarmboot/internal/node/nodeapi"
 )
 
 // Reading is a node at one moment.
@@ -21,11 +21,11 @@ type Reading struct {
 // Read asks the node's control socket itself: starting a command for every sample would take
 // more CPU than the node does.
 func (n Node) Read(ctx context.Context) (Reading, error) {
-	s, err := control.Client{Data: n.Data}.Status(ctx)
+	s, err := nodeapi.Client{Data: n.Data}.Status(ctx)
 	if err != nil {
 		return Reading{}, err
 	}
-	pid, err := ListenerPID(ctx, control.Socket(n.Data))
+	pid, err := ListenerPID(ctx, nodeapi.Socket(n.Data))
 	if err != nil {
 		return Reading{}, err
 	}

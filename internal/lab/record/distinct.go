@@ -4,12 +4,12 @@ import (
 	"context"
 	"fmt"
 
-	"swarmboot/internal/index"
+	"swarmboot/internal/image/index"
+	"swarmboot/internal/image/piece"
+	"swarmboot/internal/image/store"
 	"swarmboot/internal/lab/trace"
 	"swarmboot/internal/lab/workload"
-	"swarmboot/internal/piece"
-	"swarmboot/internal/store"
-	"swarmboot/internal/vfs"
+	"swarmboot/internal/platform/vfs"
 )
 
 // CountDistinct looks the workload's reads up in a published image. Host i is in rack i / rackSize.

@@ -15,7 +15,7 @@ import (
 	"swarmboot/internal/lab/latency"
 	"swarmboot/internal/lab/probe"
 	"swarmboot/internal/lab/workload"
-	"swarmboot/internal/vfs"
+	"swarmboot/internal/platform/vfs"
 )
 
 // The formats, as each file names its own.

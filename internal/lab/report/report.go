@@ -12,7 +12,7 @@ import (
 	"swarmboot/internal/lab/probe"
 	"swarmboot/internal/lab/record"
 	"swarmboot/internal/lab/workload"
-	"swarmboot/internal/seed"
+	"swarmboot/internal/origin/pieceserver"
 )
 
 const maxProblems = 10
@@ -22,7 +22,7 @@ type Options struct {
 	Faulted     []int // hosts to report apart
 	OriginsLost bool  // at some time no origin was in good order
 	// Served is what each origin counted, from a start with the storm.
-	Served []seed.Stats
+	Served []pieceserver.Stats
 }
 
 // Report is a whole storm. Times are seconds, and sizes are bytes.
@@ -121,8 +121,8 @@ func New(set record.Set, o Options) (*Report, error) {
 }
 
 // ParseServed takes the origins' counts from the output of "swarmboot farm --json".
-func ParseServed(data []byte) ([]seed.Stats, error) {
-	var farm struct{ Origins []seed.Stats }
+func ParseServed(data []byte) ([]pieceserver.Stats, error) {
+	var farm struct{ Origins []pieceserver.Stats }
 	if err := json.Unmarshal(data, &farm); err != nil || len(farm.Origins) == 0 {
 		return nil, errors.Join(errors.New("it lists no origins"), err)
 	}

@@ -14,7 +14,7 @@ import (
 	"swarmboot/internal/lab/probe"
 	"swarmboot/internal/lab/record"
 	"swarmboot/internal/lab/workload"
-	"swarmboot/internal/seed"
+	"swarmboot/internal/origin/pieceserver"
 )
 
 // storm has ten hosts. Host i boots in i+1 seconds and sends as many megabytes.
@@ -32,7 +32,7 @@ func storm() record.Set {
 }
 
 func TestFigures(t *testing.T) {
-	r, err := New(storm(), Options{Faulted: []int{9}, Served: []seed.Stats{{Bytes: 12e6, DistinctBytes: 9e6}, {Bytes: 3e6, DistinctBytes: 3e6}}})
+	r, err := New(storm(), Options{Faulted: []int{9}, Served: []pieceserver.Stats{{Bytes: 12e6, DistinctBytes: 9e6}, {Bytes: 3e6, DistinctBytes: 3e6}}})
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -9,7 +9,7 @@ import (
 	"testing"
 	"time"
 
-	"swarmboot/internal/nbd"
+	"swarmboot/internal/disk/nbd"
 )
 
 // Sluggish returns another URI for a disk. Its clients take their replies in fits and starts, so the node finds their sockets full.

@@ -4,10 +4,10 @@ import (
 	"context"
 	"time"
 
+	"swarmboot/internal/image/piece"
+	"swarmboot/internal/lab/sim"
 	"swarmboot/internal/lab/trace"
-	"swarmboot/internal/piece"
-	"swarmboot/internal/prefetch"
-	"swarmboot/internal/sim"
+	"swarmboot/internal/node/prefetch"
 )
 
 const cacheLimit = 20 << 30

@@ -6,11 +6,11 @@ import (
 	"math/rand/v2"
 	"sort"
 
-	"swarmboot/internal/index"
+	"swarmboot/internal/image/index"
+	"swarmboot/internal/image/piece"
+	"swarmboot/internal/image/profile"
+	"swarmboot/internal/lab/sim"
 	"swarmboot/internal/lab/trace"
-	"swarmboot/internal/piece"
-	"swarmboot/internal/profile"
-	"swarmboot/internal/sim"
 )
 
 // Pieces are cut at random, to about the sizes that publish gives a generated image.

@@ -10,9 +10,9 @@ import (
 	"slices"
 	"time"
 
+	"swarmboot/internal/lab/sim"
 	"swarmboot/internal/lab/trace"
 	"swarmboot/internal/lab/workload"
-	"swarmboot/internal/sim"
 )
 
 const (

@@ -10,11 +10,11 @@ import (
 	"swarmboot/internal/lab/probe"
 	"swarmboot/internal/lab/report"
 	"swarmboot/internal/lab/rig"
-	"swarmboot/internal/seed"
+	"swarmboot/internal/origin/pieceserver"
 )
 
 // askOrigins returns the counts of these origins.
-func (s *storm) askOrigins(ctx context.Context, origins rig.Group) ([]seed.Stats, error) {
+func (s *storm) askOrigins(ctx context.Context, origins rig.Group) ([]pieceserver.Stats, error) {
 	out, err := probe.Output(origins[0].Command(ctx, "farm", "--json", "--origins", origins.Addrs(), "--key", s.rig.Key))
 	if err != nil {
 		return nil, err
@@ -37,7 +37,7 @@ func (s *storm) awaitOrigins(ctx context.Context) error {
 }
 
 // served is the origins' own counts, or nil unless they are of this storm, and of all of it.
-func (s *storm) served(ctx context.Context, faults *schedule) []seed.Stats {
+func (s *storm) served(ctx context.Context, faults *schedule) []pieceserver.Stats {
 	faulted := func(m *rig.Machine) bool {
 		_, ok := faults.state[m]
 		return ok

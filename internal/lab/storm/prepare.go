@@ -14,7 +14,7 @@ import (
 	"swarmboot/internal/lab/rig"
 	"swarmboot/internal/lab/synth"
 	"swarmboot/internal/lab/workload"
-	"swarmboot/internal/retry"
+	"swarmboot/internal/platform/retry"
 )
 
 // training returns the boots that come before the storm, or nil. It may hold traces out of the storm.

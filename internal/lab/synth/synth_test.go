@@ -10,7 +10,7 @@ import (
 
 	"go.uber.org/goleak"
 
-	"swarmboot/internal/piece"
+	"swarmboot/internal/image/piece"
 )
 
 func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }

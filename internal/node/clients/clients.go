@@ -14,9 +14,9 @@ import (
 	"sync/atomic"
 	"time"
 
-	"swarmboot/internal/process"
-	"swarmboot/internal/retry"
-	"swarmboot/internal/vfs"
+	"swarmboot/internal/platform/process"
+	"swarmboot/internal/platform/retry"
+	"swarmboot/internal/platform/vfs"
 )
 
 // partingTime is how long a client that has just hung up gets to be noticed as gone.

@@ -8,9 +8,9 @@ import (
 	"testing"
 	"time"
 
-	"swarmboot/internal/process"
-	"swarmboot/internal/vfs"
-	"swarmboot/internal/vfs/crashfs"
+	"swarmboot/internal/platform/process"
+	"swarmboot/internal/platform/vfs"
+	"swarmboot/internal/platform/vfs/crashfs"
 )
 
 // spawn returns a live process, and a call that ends it.

@@ -9,8 +9,8 @@ import (
 	"path/filepath"
 	"time"
 
-	"swarmboot/internal/process"
-	"swarmboot/internal/vfs"
+	"swarmboot/internal/platform/process"
+	"swarmboot/internal/platform/vfs"
 )
 
 // marker is an empty file whose name says who uses the disk; see docs/formats/vm.md.

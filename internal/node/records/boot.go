@@ -4,7 +4,7 @@ import (
 	"path/filepath"
 	"time"
 
-	"swarmboot/internal/statefile"
+	"swarmboot/internal/platform/statefile"
 )
 
 const bootFile = "boot.json"

@@ -5,8 +5,8 @@ import (
 	"io/fs"
 	"path/filepath"
 
-	"swarmboot/internal/statefile"
-	"swarmboot/internal/vfs"
+	"swarmboot/internal/platform/statefile"
+	"swarmboot/internal/platform/vfs"
 )
 
 const drainFile = "drained.json"

@@ -7,8 +7,8 @@ import (
 	"sync"
 	"time"
 
-	"swarmboot/internal/statefile"
-	"swarmboot/internal/vfs"
+	"swarmboot/internal/platform/statefile"
+	"swarmboot/internal/platform/vfs"
 )
 
 // saveDelay gathers a burst of changes into one write, after the moment when it would slow a boot's start.

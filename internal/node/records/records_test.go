@@ -11,11 +11,11 @@ import (
 	"syscall"
 	"testing"
 
-	"swarmboot/internal/overlay"
-	"swarmboot/internal/piece"
-	"swarmboot/internal/statefile"
-	"swarmboot/internal/vfs"
-	"swarmboot/internal/vfs/crashfs"
+	"swarmboot/internal/disk/overlay"
+	"swarmboot/internal/image/piece"
+	"swarmboot/internal/platform/statefile"
+	"swarmboot/internal/platform/vfs"
+	"swarmboot/internal/platform/vfs/crashfs"
 )
 
 var sample = VM{Name: "vm1", Image: "rc", Digest: piece.Sum([]byte("rc")), ImageSize: 1 << 20, Size: 1 << 20}

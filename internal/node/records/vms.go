@@ -11,12 +11,12 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"swarmboot/internal/control"
-	"swarmboot/internal/overlay"
-	"swarmboot/internal/piece"
-	"swarmboot/internal/process"
-	"swarmboot/internal/statefile"
-	"swarmboot/internal/vfs"
+	"swarmboot/internal/disk/overlay"
+	"swarmboot/internal/image/piece"
+	"swarmboot/internal/node/nodeapi"
+	"swarmboot/internal/platform/process"
+	"swarmboot/internal/platform/statefile"
+	"swarmboot/internal/platform/vfs"
 )
 
 // VM binds a VM's name to an image. Only Kept and the fields after it ever change.
@@ -31,7 +31,7 @@ type VM struct {
 	Size         int64          `json:"size"` // whole sectors, and at least ImageSize
 	ReadOnly     bool           `json:"read_only"`
 	OverlayLimit int64          `json:"overlay_limit"`
-	Owner        *control.Owner `json:"owner,omitempty"`
+	Owner        *nodeapi.Owner `json:"owner,omitempty"`
 	Attached     time.Time      `json:"attached"`
 	Kept         bool           `json:"kept"`
 	Job          *Job           `json:"job,omitempty"`

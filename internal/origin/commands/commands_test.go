@@ -13,10 +13,10 @@ import (
 	"testing"
 	"time"
 
-	"swarmboot/internal/farm"
+	"swarmboot/internal/disk/nbd"
 	"swarmboot/internal/lab/rig"
 	"swarmboot/internal/lab/rigtest"
-	"swarmboot/internal/nbd"
+	"swarmboot/internal/origin/originapi"
 )
 
 func TestMain(m *testing.M) { os.Exit(rigtest.Main{M: m}.Run()) }
@@ -52,10 +52,10 @@ func (o operator) expect(wantCode int, wantText string, args ...string) {
 	}
 }
 
-func (o operator) await(what string, ok func([]farm.Listing) bool) {
+func (o operator) await(what string, ok func([]originapi.Listing) bool) {
 	o.Helper()
 	for deadline := time.Now().Add(time.Minute); time.Now().Before(deadline); time.Sleep(50 * time.Millisecond) {
-		var listings []farm.Listing
+		var listings []originapi.Listing
 		if stdout, _, code := o.run("images", "--json"); code == 0 && json.Unmarshal([]byte(stdout), &listings) == nil && ok(listings) {
 			return
 		}
@@ -97,7 +97,7 @@ func TestOperatorsDay(t *testing.T) {
 	o.check(o.Origins[1:].Kill())
 	o.expect(75, o.Origins[1].Addr, "publish", second, "--name", "rc2")
 	o.check(o.Origins.Start())
-	o.await("both origins answer", func([]farm.Listing) bool { return true })
+	o.await("both origins answer", func([]originapi.Listing) bool { return true })
 	o.expect(0, "", "publish", second, "--name", "rc2")
 	o.expect(0, `"sent":0`, "publish", second, "--name", "rc2", "--json")
 	o.expect(1, "never reused", "publish", second, "--name", "rc1")
@@ -110,7 +110,7 @@ func TestOperatorsDay(t *testing.T) {
 	for _, origin := range o.Origins {
 		o.check(origin.Only().Wipe())
 		o.check(o.Origins.Start())
-		o.await("the origin catches up", func(l []farm.Listing) bool { return len(l) == 2 && len(l[0].Origins)+len(l[1].Origins) == 4 })
+		o.await("the origin catches up", func(l []originapi.Listing) bool { return len(l) == 2 && len(l[0].Origins)+len(l[1].Origins) == 4 })
 	}
 	o.expect(0, "stays for the VMs on 1 host", "rm", "rc1")
 	o.expect(0, "still in use", "gc")
@@ -131,5 +131,5 @@ func TestOperatorsDay(t *testing.T) {
 	o.expect(0, "repaired", "verify", "--store", o.Origins[0].Data)
 	o.expect(0, "1 image: 0 damaged", "verify", "--store", o.Origins[0].Data)
 	o.check(o.Origins.Start())
-	o.await("the repaired origin serves", func(l []farm.Listing) bool { return len(l) == 1 && len(l[0].Origins) == 2 })
+	o.await("the repaired origin serves", func(l []originapi.Listing) bool { return len(l) == 1 && len(l[0].Origins) == 2 })
 }

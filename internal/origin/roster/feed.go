@@ -8,8 +8,8 @@ import (
 	"strings"
 	"time"
 
-	"swarmboot/internal/farm"
-	"swarmboot/internal/grid"
+	"swarmboot/internal/origin/originapi"
+	"swarmboot/internal/swarm/grid"
 )
 
 // feed batches the roster's changes. Each batch is encoded once, whatever the number of listeners.
@@ -17,9 +17,9 @@ type feed struct {
 	changed   map[string]bool // addresses since the last batch
 	images    map[string]bool // names since the last batch
 	newDoomed bool
-	previews  []farm.Preview
-	orders    []farm.WarmOrder // since the last batch
-	timer     *time.Timer      // non-nil while a batch is due
+	previews  []originapi.Preview
+	orders    []originapi.WarmOrder // since the last batch
+	timer     *time.Timer           // non-nil while a batch is due
 	sent      time.Time
 	next      *news
 	// whole is the roster at some moment since the last batch, or nil. Updates state facts,
@@ -40,7 +40,7 @@ type news struct {
 
 func newNews() *news { return &news{ready: make(chan struct{})} }
 
-// Listen passes send the whole roster and then its changes, each a farm.Update on one line,
+// Listen passes send the whole roster and then its changes, each an originapi.Update on one line,
 // until send fails or ctx ends. Unsent changes pile up behind send, so it must have a deadline.
 func (r *Roster) Listen(ctx context.Context, send func(line []byte) error) error {
 	line, next := r.whole()
@@ -61,7 +61,7 @@ func (r *Roster) whole() ([]byte, *news) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if orders := r.liveOrders(); r.feed.whole == nil {
-		update := farm.Update{Images: r.images, Orders: orders}
+		update := originapi.Update{Images: r.images, Orders: orders}
 		if len(r.doomed) > 0 {
 			update.Doomed = &r.doomed
 		}
@@ -74,7 +74,7 @@ func (r *Roster) whole() ([]byte, *news) {
 }
 
 // Preview tells the hosts that are checked in of a page.
-func (r *Roster) Preview(p farm.Preview) {
+func (r *Roster) Preview(p originapi.Preview) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.feed.previews = append(r.feed.previews, p)
@@ -96,7 +96,7 @@ func (r *Roster) schedule() {
 func (r *Roster) sendBatch() {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	update := farm.Update{Orders: r.feed.orders, Previews: r.feed.previews}
+	update := originapi.Update{Orders: r.feed.orders, Previews: r.feed.previews}
 	for addr := range r.feed.changed {
 		if e := r.hosts[addr]; e != nil {
 			update.Members = append(update.Members, e.Member)
@@ -120,7 +120,7 @@ func (r *Roster) sendBatch() {
 	close(batch.ready)
 }
 
-func (r *Roster) encode(update farm.Update) []byte {
+func (r *Roster) encode(update originapi.Update) []byte {
 	update.Settled, update.Removals = r.settled, r.removals
 	// Hosts keep their rosters sorted, so sorted input is appended, not inserted.
 	slices.SortFunc(update.Members, func(a, b grid.Member) int { return strings.Compare(a.Addr, b.Addr) })

@@ -5,19 +5,19 @@ import (
 	"slices"
 	"time"
 
-	"swarmboot/internal/farm"
+	"swarmboot/internal/origin/originapi"
 )
 
 // orderLife is how long after it was last asked an order still reaches a host that checks in.
 const orderLife = 10 * time.Minute
 
 type order struct {
-	farm.WarmOrder
+	originapi.WarmOrder
 	asked time.Time
 }
 
 // Warm passes an order on to the hosts, unless it is a repeat, and returns what they have reported of it.
-func (r *Roster) Warm(o farm.WarmOrder) farm.WarmProgress {
+func (r *Roster) Warm(o originapi.WarmOrder) originapi.WarmProgress {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if i := slices.IndexFunc(r.orders, func(known order) bool { return known.WarmOrder == o }); i >= 0 {
@@ -26,19 +26,19 @@ func (r *Roster) Warm(o farm.WarmOrder) farm.WarmProgress {
 		r.feed.orders = append(r.feed.orders, o)
 		r.schedule()
 	}
-	r.orders = append(r.orders[max(0, len(r.orders)+1-farm.MaxWarmOrders):], order{o, time.Now()})
+	r.orders = append(r.orders[max(0, len(r.orders)+1-originapi.MaxWarmOrders):], order{o, time.Now()})
 
-	progress := farm.WarmProgress{Hosts: map[string]farm.WarmOutcome{}, Settled: r.settled}
+	progress := originapi.WarmProgress{Hosts: map[string]originapi.WarmOutcome{}, Settled: r.settled}
 	for addr, e := range r.hosts {
-		if progress.Hosts[addr] = (farm.WarmOutcome{State: farm.WarmAbsent}); !e.Down && e.Drain == "" {
-			progress.Hosts[addr] = cmp.Or(e.Report.Warmed[o.ID], farm.WarmOutcome{State: farm.WarmPending})
+		if progress.Hosts[addr] = (originapi.WarmOutcome{State: originapi.WarmAbsent}); !e.Down && e.Drain == "" {
+			progress.Hosts[addr] = cmp.Or(e.Report.Warmed[o.ID], originapi.WarmOutcome{State: originapi.WarmPending})
 		}
 	}
 	return progress
 }
 
 // liveOrders forgets the orders that have expired, and returns the rest. It needs mu.
-func (r *Roster) liveOrders() (orders []farm.WarmOrder) {
+func (r *Roster) liveOrders() (orders []originapi.WarmOrder) {
 	for len(r.orders) > 0 && time.Since(r.orders[0].asked) > orderLife {
 		r.orders, r.feed.whole = r.orders[1:], nil
 	}

@@ -7,11 +7,11 @@ import (
 	"testing/synctest"
 	"time"
 
-	"swarmboot/internal/farm"
-	"swarmboot/internal/grid"
+	"swarmboot/internal/origin/originapi"
+	"swarmboot/internal/swarm/grid"
 )
 
-func ordersIn(updates []farm.Update) (orders []farm.WarmOrder) {
+func ordersIn(updates []originapi.Update) (orders []originapi.WarmOrder) {
 	for _, update := range updates {
 		orders = append(orders, update.Orders...)
 	}
@@ -20,8 +20,8 @@ func ordersIn(updates []farm.Update) (orders []farm.WarmOrder) {
 
 func TestAnOrderReachesEachHostOnceUntilItExpires(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		r, order := New(), farm.WarmOrder{ID: "1"}
-		expect := func(after func(time.Duration) []farm.Update, want int) {
+		r, order := New(), originapi.WarmOrder{ID: "1"}
+		expect := func(after func(time.Duration) []originapi.Update, want int) {
 			t.Helper()
 			if got := ordersIn(after(time.Minute)); len(got) != want {
 				t.Fatalf("got %v, want %d orders", got, want)
@@ -37,22 +37,22 @@ func TestAnOrderReachesEachHostOnceUntilItExpires(t *testing.T) {
 		time.Sleep(orderLife)
 		expect(listen(t, r), 0)
 
-		for i := range 2 * farm.MaxWarmOrders {
-			r.Warm(farm.WarmOrder{ID: fmt.Sprint(i)})
+		for i := range 2 * originapi.MaxWarmOrders {
+			r.Warm(originapi.WarmOrder{ID: fmt.Sprint(i)})
 		}
 		time.Sleep(time.Second)
-		expect(listen(t, r), farm.MaxWarmOrders)
+		expect(listen(t, r), originapi.MaxWarmOrders)
 	})
 }
 
 func TestProgressCountsOnlyThisOrderAndHostsInService(t *testing.T) {
 	r := New()
 	defer r.Close()
-	done := farm.WarmOutcome{State: farm.WarmDone}
-	for addr, report := range map[string]farm.Report{
-		"done:1":    {Warmed: map[string]farm.WarmOutcome{"new": done}},
-		"earlier:1": {Warmed: map[string]farm.WarmOutcome{"old": done}},
-		"down:1":    {Warmed: map[string]farm.WarmOutcome{"new": done}},
+	done := originapi.WarmOutcome{State: originapi.WarmDone}
+	for addr, report := range map[string]originapi.Report{
+		"done:1":    {Warmed: map[string]originapi.WarmOutcome{"new": done}},
+		"earlier:1": {Warmed: map[string]originapi.WarmOutcome{"old": done}},
+		"down:1":    {Warmed: map[string]originapi.WarmOutcome{"new": done}},
 		"drained:1": {Drain: grid.Drained},
 	} {
 		if err := r.Join(grid.Member{Addr: addr}); err != nil {
@@ -61,8 +61,8 @@ func TestProgressCountsOnlyThisOrderAndHostsInService(t *testing.T) {
 		r.SetReport(addr, report)
 	}
 	r.Leave("down:1")
-	want := map[string]farm.WarmOutcome{"done:1": done, "earlier:1": {State: farm.WarmPending}, "down:1": {}, "drained:1": {}}
-	if got := r.Warm(farm.WarmOrder{ID: "new"}).Hosts; !reflect.DeepEqual(got, want) {
+	want := map[string]originapi.WarmOutcome{"done:1": done, "earlier:1": {State: originapi.WarmPending}, "down:1": {}, "drained:1": {}}
+	if got := r.Warm(originapi.WarmOrder{ID: "new"}).Hosts; !reflect.DeepEqual(got, want) {
 		t.Errorf("got %v", got)
 	}
 }

@@ -8,10 +8,10 @@ import (
 	"sync"
 	"time"
 
-	"swarmboot/internal/farm"
-	"swarmboot/internal/grid"
-	"swarmboot/internal/retry"
-	"swarmboot/internal/store"
+	"swarmboot/internal/image/store"
+	"swarmboot/internal/origin/originapi"
+	"swarmboot/internal/platform/retry"
+	"swarmboot/internal/swarm/grid"
 )
 
 const (
@@ -29,10 +29,10 @@ const (
 // Host is a member and its latest report.
 type Host struct {
 	grid.Member
-	Since    time.Time   `json:"since"`           // when it last came up or went down
-	Reported time.Time   `json:"reported"`        // zero before its first report
-	Report   farm.Report `json:"report"`          // shared: do not change it
-	Clash    bool        `json:"clash,omitempty"` // several hosts have its address; for the origin to fill in
+	Since    time.Time        `json:"since"`           // when it last came up or went down
+	Reported time.Time        `json:"reported"`        // zero before its first report
+	Report   originapi.Report `json:"report"`          // shared: do not change it
+	Clash    bool             `json:"clash,omitempty"` // several hosts have its address; for the origin to fill in
 }
 
 type entry struct {
@@ -144,7 +144,7 @@ func (r *Roster) Up(addr string) bool {
 }
 
 // SetReport keeps the latest report of a host that has joined and not left.
-func (r *Roster) SetReport(addr string, report farm.Report) {
+func (r *Roster) SetReport(addr string, report originapi.Report) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	e := r.hosts[addr]
@@ -159,7 +159,7 @@ func (r *Roster) SetReport(addr string, report farm.Report) {
 func (r *Roster) SetImages(images, doomed []store.Record, removals int) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if removals == r.removals && slices.EqualFunc(r.images, images, farm.SameImage) && slices.EqualFunc(r.doomed, doomed, farm.SameImage) {
+	if removals == r.removals && slices.EqualFunc(r.images, images, originapi.SameImage) && slices.EqualFunc(r.doomed, doomed, originapi.SameImage) {
 		return
 	}
 	for _, image := range slices.Concat(r.images, images) {
@@ -167,7 +167,7 @@ func (r *Roster) SetImages(images, doomed []store.Record, removals int) {
 			r.feed.images[image.Name] = true
 		}
 	}
-	r.feed.newDoomed = r.feed.newDoomed || !slices.EqualFunc(r.doomed, doomed, farm.SameImage)
+	r.feed.newDoomed = r.feed.newDoomed || !slices.EqualFunc(r.doomed, doomed, originapi.SameImage)
 	r.images, r.doomed, r.removals = images, append([]store.Record{}, doomed...), removals
 	r.schedule()
 }

@@ -9,24 +9,24 @@ import (
 	"testing/synctest"
 	"time"
 
-	"swarmboot/internal/farm"
-	"swarmboot/internal/grid"
+	"swarmboot/internal/origin/originapi"
+	"swarmboot/internal/swarm/grid"
 )
 
 // listen returns a function that lets time pass, and returns the updates since its last call.
-func listen(t *testing.T, r *Roster) func(time.Duration) []farm.Update {
-	updates := make(chan farm.Update, 100)
+func listen(t *testing.T, r *Roster) func(time.Duration) []originapi.Update {
+	updates := make(chan originapi.Update, 100)
 	ctx, cancel := context.WithCancel(context.Background())
 	t.Cleanup(func() { cancel(); r.Close() })
 	go func() {
 		_ = r.Listen(ctx, func(line []byte) error {
-			var update farm.Update
+			var update originapi.Update
 			err := json.Unmarshal(line, &update)
 			updates <- update
 			return err
 		})
 	}()
-	return func(d time.Duration) (got []farm.Update) {
+	return func(d time.Duration) (got []originapi.Update) {
 		time.Sleep(d)
 		synctest.Wait()
 		for range len(updates) {
@@ -40,7 +40,7 @@ func TestLifeOfAHost(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		r := New()
 		after := listen(t, r)
-		expect := func(d time.Duration, want ...farm.Update) {
+		expect := func(d time.Duration, want ...originapi.Update) {
 			t.Helper()
 			if got := after(d); !reflect.DeepEqual(got, want) {
 				t.Fatalf("got %+v, want %+v", got, want)
@@ -52,11 +52,11 @@ func TestLifeOfAHost(t *testing.T) {
 				t.Fatal(err)
 			}
 		}
-		up := farm.Update{Members: []grid.Member{host}, Settled: true}
-		down := farm.Update{Members: []grid.Member{{Addr: "a:1", Rack: "r", Down: true}}, Settled: true}
+		up := originapi.Update{Members: []grid.Member{host}, Settled: true}
+		down := originapi.Update{Members: []grid.Member{{Addr: "a:1", Rack: "r", Down: true}}, Settled: true}
 
-		expect(settle-1, farm.Update{})
-		expect(time.Second, farm.Update{Settled: true})
+		expect(settle-1, originapi.Update{})
+		expect(time.Second, originapi.Update{Settled: true})
 		join()
 		expect(0, up)
 		join() // restarted, while the old check-in lingers
@@ -68,7 +68,7 @@ func TestLifeOfAHost(t *testing.T) {
 		expect(time.Hour, up)
 		r.Leave(host.Addr)
 		expect(linger-1, down)
-		expect(1, farm.Update{Gone: []string{"a:1"}, Settled: true})
+		expect(1, originapi.Update{Gone: []string{"a:1"}, Settled: true})
 	})
 }
 

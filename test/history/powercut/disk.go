@@ -10,8 +10,8 @@ import (
 	"os"
 	"path/filepath"
 
-	"swarmboot/internal/vfs"
-	"swarmboot/internal/vfs/crashfs"
+	"swarmboot/internal/platform/vfs"
+	"swarmboot/internal/platform/vfs/crashfs"
 )
 
 // Disk follows one folder through the lives of the processes that journal their changes to it.

@@ -10,8 +10,8 @@ import (
 	"sync"
 	"time"
 
-	"swarmboot/internal/vfs"
-	"swarmboot/internal/vfs/crashfs"
+	"swarmboot/internal/platform/vfs"
+	"swarmboot/internal/platform/vfs/crashfs"
 )
 
 // Variable is the environment variable that names a process's journal.

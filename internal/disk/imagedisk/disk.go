@@ -1,0 +1,217 @@
+// Package imagedisk presents a published image as a read-only disk.
+package imagedisk
+
+import (
+	"context"
+	"fmt"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"swarmboot/internal/disk/resident"
+	"swarmboot/internal/image/index"
+	"swarmboot/internal/image/piece"
+)
+
+const (
+	// maxLend bounds what is lent, or decoded on the goroutine of TryReadAt's caller.
+	maxLend = 1 << 20
+	// maxFetches bounds the pieces that one read waits for at once.
+	maxFetches = 64
+)
+
+// Pieces supplies verified stored bytes.
+type Pieces interface {
+	piece.Source
+	// TryGet answers only if that needs no network and no device wait. It may use the start of buf.
+	TryGet(name piece.Name, buf []byte) ([]byte, bool)
+}
+
+// Disk is one guest's view of an image. It is safe for concurrent use.
+type Disk struct {
+	Guest *piece.Guest
+
+	pieces  Pieces
+	decoded *resident.Set
+	index   *index.Index
+	touched func(index.Entry)
+}
+
+// New returns a disk for one VM. It calls touched, if not nil, for each data piece of each read, before fetching it.
+func New(pieces Pieces, decoded *resident.Set, x *index.Index, touched func(index.Entry)) *Disk {
+	if touched == nil {
+		touched = func(index.Entry) {}
+	}
+	return &Disk{Guest: piece.NewGuest(), pieces: pieces, decoded: decoded, index: x, touched: touched}
+}
+
+// Size is the image's length in bytes.
+func (d *Disk) Size() int64 { return d.index.Size() }
+
+func (d *Disk) inside(off, length int64) bool {
+	return off >= 0 && length >= 0 && off <= d.Size() && length <= d.Size()-off
+}
+
+func (d *Disk) outside(off, length int64) error {
+	return fmt.Errorf("%d bytes at %d lie outside the image's %d bytes", length, off, d.Size())
+}
+
+// lending is Lend's working space.
+type lending struct {
+	entries []index.Entry
+	loans   []resident.Loan
+	parts   [][]byte
+}
+
+var (
+	lendings = sync.Pool{New: func() any { return new(lending) }}
+	zeros    [maxLend]byte
+)
+
+// Lend calls use with a range's bytes, where they lie in memory, if all of them are decoded.
+// The bytes are valid only until use returns, and use must not wait.
+func (d *Disk) Lend(off, length int64, use func(parts [][]byte)) bool {
+	return d.lend(off, length, false, use)
+}
+
+func (d *Disk) lend(off, length int64, mayDecode bool, use func(parts [][]byte)) (ok bool) {
+	if length > maxLend || !d.inside(off, length) {
+		return false
+	}
+	l := lendings.Get().(*lending)
+	defer l.end()
+	if l.entries, ok = d.index.TryLookup(l.entries, off, length); !ok {
+		return false
+	}
+	at, end := off, off+length
+	for _, e := range l.entries {
+		d.touched(e)
+		loan, ok := d.decoded.Borrow(e.Ref.Name)
+		if !ok && mayDecode {
+			loan, ok = d.tryDecode(e)
+		}
+		if !ok {
+			return false
+		}
+		if l.loans = append(l.loans, loan); len(loan.Plain) != int(e.Length) {
+			return false // ReadAt says why
+		}
+		if at < e.Offset {
+			l.parts, at = append(l.parts, zeros[:e.Offset-at]), e.Offset
+		}
+		next := min(e.End(), end)
+		l.parts, at = append(l.parts, loan.Plain[at-e.Offset:next-e.Offset]), next
+	}
+	if at < end {
+		l.parts = append(l.parts, zeros[:end-at])
+	}
+	use(l.parts)
+	return true
+}
+
+func (l *lending) end() {
+	for _, loan := range l.loans {
+		loan.Return()
+	}
+	clear(l.loans)
+	clear(l.parts)
+	l.entries, l.loans, l.parts = l.entries[:0], l.loans[:0], l.parts[:0]
+	lendings.Put(l)
+}
+
+func (d *Disk) tryDecode(e index.Entry) (resident.Loan, bool) {
+	buf := piece.NewBuffer(min(int(e.Ref.Size), piece.MaxStored))
+	defer piece.Recycle(buf)
+	stored, ok := d.pieces.TryGet(e.Ref.Name, buf)
+	if !ok {
+		return resident.Loan{}, false
+	}
+	loan, err := d.decoded.Decode(e.Ref.Name, stored)
+	return loan, err == nil
+}
+
+// TryReadAt fills p if that needs no network and no device wait.
+func (d *Disk) TryReadAt(p []byte, off int64) bool {
+	return d.lend(off, int64(len(p)), true, func(parts [][]byte) {
+		rest := p
+		for _, part := range parts {
+			rest = rest[copy(rest, part):]
+		}
+	})
+}
+
+// ReadAt fills p, fetching missing pieces in parallel. A failure is not remembered.
+func (d *Disk) ReadAt(ctx context.Context, p []byte, off int64) error {
+	if !d.inside(off, int64(len(p))) {
+		return d.outside(off, int64(len(p)))
+	}
+	need := d.Guest.Reads()
+	var few [8]index.Entry
+	entries, err := d.index.Lookup(ctx, need, few[:0], off, int64(len(p)))
+	if err != nil {
+		return err
+	}
+	r := read{Disk: d, need: need, p: p, off: off}
+	missing, filled := entries[:0], off
+	for _, e := range entries {
+		d.touched(e)
+		clear(p[filled-off : max(e.Offset, filled)-off])
+		filled = min(e.End(), off+int64(len(p)))
+		if loan, ok := d.decoded.Borrow(e.Ref.Name); !ok {
+			missing = append(missing, e)
+		} else if err := r.fill(e, loan); err != nil {
+			return err
+		}
+	}
+	clear(p[filled-off:])
+	return r.fetchAll(ctx, missing)
+}
+
+// read is one call of ReadAt.
+type read struct {
+	*Disk
+	need piece.Need
+	p    []byte
+	off  int64
+}
+
+func (r read) fetchAll(ctx context.Context, missing []index.Entry) error {
+	switch len(missing) {
+	case 0:
+		return nil
+	case 1:
+		return r.fetch(ctx, missing[0])
+	}
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(maxFetches)
+	for _, e := range missing {
+		group.Go(func() error { return r.fetch(ctx, e) })
+	}
+	return group.Wait()
+}
+
+func (r read) fetch(ctx context.Context, e index.Entry) error {
+	if err := ctx.Err(); err != nil {
+		return err
+	}
+	stored, err := r.pieces.Get(ctx, e.Ref, r.need)
+	if err != nil {
+		return fmt.Errorf("fetch the piece at %d: %w", e.Offset, err)
+	}
+	loan, err := r.decoded.Decode(e.Ref.Name, stored)
+	if err != nil {
+		return err
+	}
+	return r.fill(e, loan)
+}
+
+// fill copies an entry's share of the read, and returns the loan.
+func (r read) fill(e index.Entry, loan resident.Loan) error {
+	defer loan.Return()
+	if len(loan.Plain) != int(e.Length) {
+		return fmt.Errorf("piece %s holds %d bytes, but the image's index says %d", e.Ref.Name, len(loan.Plain), e.Length)
+	}
+	start := max(e.Offset, r.off)
+	copy(r.p[start-r.off:], loan.Plain[start-e.Offset:])
+	return nil
+}

@@ -1,0 +1,227 @@
+package overlay
+
+import (
+	"cmp"
+	"errors"
+	"io"
+	"io/fs"
+	"slices"
+
+	"swarmboot/internal/platform/vfs"
+)
+
+// segmentsPerPass bounds what one pass adds to the log before it frees anything, unless the map is large.
+const segmentsPerPass = 16
+
+// Everything in this file needs d.maintaining.
+
+// snapshot returns the log as it is now, and the cost of replaying it. The segments are copies.
+func (d *Disk) snapshot() (checkpoint, int64) {
+	d.mu.RLock()
+	defer d.mu.RUnlock()
+	c := checkpoint{version: formatVersion, salt: d.salt, end: d.end}
+	for _, s := range d.segments {
+		c.segments = append(c.segments, &segment{start: s.start, end: s.end})
+	}
+	return c, d.tally.replay
+}
+
+// extentsOf walks the map while the guest goes on writing. It leaves out data written since c,
+// which replaying the log from c puts back.
+func (d *Disk) extentsOf(c checkpoint) extentWalk {
+	return func(visit func(extent) error) error {
+		return d.walk(0, maxPosition, func(e extent) error {
+			if e.body > c.end {
+				return nil
+			}
+			return visit(e)
+		})
+	}
+}
+
+// liveIn returns the cost of the extents in each of c's segments.
+func (d *Disk) liveIn(c checkpoint) (map[*segment]int64, error) {
+	live := make(map[*segment]int64, len(c.segments))
+	return live, d.extentsOf(c)(func(e extent) error {
+		if !e.zero() {
+			live[c.segments.holding(e.body)] += e.cost()
+		}
+		return nil
+	})
+}
+
+// compact empties the segments of which at least one part in `parts` is garbage, emptiest first,
+// as far as there is room. It reports whether it removed any.
+func (d *Disk) compact(parts int64) (freed bool, err error) {
+	d.appending.Lock()
+	_, err = d.head() // a full head becomes a candidate
+	d.appending.Unlock()
+	if err != nil {
+		return false, err
+	}
+	c, _ := d.snapshot()
+	live, err := d.liveIn(c)
+	if err != nil {
+		return false, err
+	}
+	candidates := slices.Clone(c.segments[:len(c.segments)-1])
+	slices.SortStableFunc(candidates, func(a, b *segment) int { return cmp.Compare(live[a], live[b]) })
+	d.mu.RLock()
+	room := min(max(0, d.room()), max(segmentsPerPass*d.policy.segmentSize, 2*d.tally.checkpoint))
+	d.mu.RUnlock()
+	victims := map[*segment]bool{}
+	for _, s := range candidates {
+		if size := s.end - s.start; live[s] <= min(room, size-size/parts) {
+			victims[s] = true
+			room -= live[s]
+		}
+	}
+	if len(victims) > 0 {
+		// Even if moving fails, the checkpoint may free segments, and so cure a full disk.
+		err = d.rewrite(c, func(e extent) bool { return victims[c.segments.holding(e.body)] })
+		err = errors.Join(err, d.saveCheckpoint())
+	}
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	for s := range victims {
+		freed = freed || s.start < d.segments[0].start || d.segments.holding(s.start).start != s.start
+	}
+	if d.tally.garbageLeft, d.tally.moved = 0, 0; freed {
+		d.wakeIfDue()
+	} else if err == nil {
+		d.tally.garbageLeft = d.garbage()
+	}
+	return freed, err
+}
+
+// rewrite copies the chosen extents of c to the end of the log, a record for each run of
+// neighbours. Damaged extents stay where they are, so that reading them still fails.
+func (d *Disk) rewrite(c checkpoint, chosen func(extent) bool) error {
+	d.mu.RLock()
+	log := d.segments
+	d.mu.RUnlock()
+	buf := make([]byte, maxRecord)
+	var run []extent
+	finishRun := func() error {
+		defer func() { run = run[:0] }()
+		if len(run) == 0 {
+			return nil
+		}
+		from, off := run[0].off, run[0].off
+		for _, e := range run {
+			err := d.readExtent(log.holding(e.body), buf[e.off-off:e.end-off], e, true)
+			if errors.Is(err, ErrDamaged) {
+				err, from = d.appendUnchanged(buf[from-off:e.off-off], from, c.end), e.end
+			}
+			if err != nil {
+				return err
+			}
+		}
+		return d.appendUnchanged(buf[from-off:run[len(run)-1].end-off], from, c.end)
+	}
+	err := d.extentsOf(c)(func(e extent) (err error) {
+		if e.zero() || !chosen(e) {
+			return nil
+		}
+		if len(run) > 0 && (e.off != run[len(run)-1].end || e.end-run[0].off > d.policy.recordSize) {
+			err = finishRun()
+		}
+		run = append(run, e)
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	return finishRun()
+}
+
+// appendUnchanged appends the parts of p that the guest has not changed since the log ended at
+// `since`, as far as the limit allows.
+func (d *Disk) appendUnchanged(p []byte, off, since int64) error {
+	if err := d.syncIfShortOfFiles(); err != nil {
+		return err
+	}
+	d.appending.Lock()
+	defer d.appending.Unlock()
+	var found []extent
+	if err := d.walk(off, off+int64(len(p)), func(e extent) error {
+		if !e.zero() && e.body <= since {
+			found = append(found, e)
+		}
+		return nil
+	}); err != nil {
+		return err
+	}
+	for len(found) > 0 {
+		run := found[0]
+		for found = found[1:]; len(found) > 0 && found[0].off == run.end; found = found[1:] {
+			run.end = found[0].end
+		}
+		if !d.check(func() bool { return run.cost() <= d.room() }) {
+			return nil
+		}
+		if err := d.appendRecord(header{kind: kindData, off: run.off, length: run.length()}, p[run.off-off:run.end-off], byCompaction); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// saveCheckpoint saves the map, syncs the log, and only then removes the segments it does not need.
+func (d *Disk) saveCheckpoint() error {
+	c, replay := d.snapshot()
+	live, err := d.liveIn(c)
+	if err != nil {
+		return err
+	}
+	unused := map[int64]bool{}
+	if n := len(c.segments); n > 0 {
+		head := c.segments[n-1]
+		if head.start == head.end { // no flush has had reason to sync its name
+			if err := d.fs.SyncDir(d.dir); err != nil {
+				return err
+			}
+		}
+		c.segments = slices.DeleteFunc(c.segments, func(s *segment) bool {
+			unused[s.start] = live[s] == 0 && s != head
+			return unused[s.start]
+		})
+	}
+	var size int64
+	if err := vfs.ReplaceFileWith(d.fs, d.path(checkpointName), 0o600, func(w io.Writer) (err error) {
+		if size, err = c.writeTo(w, d.extentsOf(c)); err != nil {
+			return err
+		}
+		return d.flushAndMark() // the checkpoint relies on every record that changed the map during the walks
+	}); err != nil {
+		return err
+	}
+	d.mu.Lock()
+	d.tally.checkpoint = size
+	d.tally.replay -= replay
+	log := d.segments
+	d.mu.Unlock()
+	for _, s := range log {
+		if unused[s.start] {
+			if err := d.drop(s); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// drop removes a segment that neither the map nor the checkpoint needs.
+func (d *Disk) drop(s *segment) error {
+	s.dropped.Store(true)
+	if err := d.fs.Remove(d.path(s.name())); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	d.appending.Lock()
+	d.mu.Lock()
+	d.segments = slices.DeleteFunc(slices.Clone(d.segments), func(other *segment) bool { return other == s })
+	d.tally.log -= s.end - s.start
+	d.mu.Unlock()
+	d.appending.Unlock()
+	return d.closeSegments(func(open *segment) bool { return open == s })
+}

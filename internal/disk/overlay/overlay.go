@@ -1,0 +1,202 @@
+// Package overlay keeps one guest's writes over a read-only base disk.
+//
+// Writes are appended to a log of checksummed records, and a map says where each range's newest
+// bytes are. A checkpoint saves the map, so that opening replays only the log's tail.
+// docs/formats/overlay.md gives the formats and the order of writes.
+package overlay
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+	"syscall"
+
+	"golang.org/x/sync/errgroup"
+
+	"swarmboot/internal/platform/vfs"
+)
+
+// ErrDamaged means that saved data is missing or fails its checksum.
+var ErrDamaged = errors.New("overlay is damaged")
+
+// Base is the disk that shows wherever the guest has not written. Its methods are Disk's.
+type Base interface {
+	Size() int64
+	TryReadAt(p []byte, off int64) bool
+	ReadAt(ctx context.Context, p []byte, off int64) error
+	Extents(ctx context.Context, off, length int64, yield func(length int64, zero bool) bool) error
+}
+
+// Options may differ from one Open to the next.
+type Options struct {
+	Size   int64   // at least the base's size, which 0 stands for; the rest reads as zeros
+	Limit  int64   // bytes on disk, past which writes fail with ENOSPC; 0 = none
+	Budget *Budget // shared by the host's overlays; nil = one of its own
+}
+
+// Disk is an open overlay, safe for concurrent use. No lock is held while the base is read.
+// Locks are taken in the order of the fields.
+type Disk struct {
+	fs             vfs.FS
+	dir            string
+	base           Base
+	size, baseSize int64
+	salt           salt
+	policy         policy
+
+	wake, stop chan struct{}
+	background sync.WaitGroup
+	closed     atomic.Bool
+	broken     atomic.Pointer[error] // a failed sync; never cleared
+
+	pacer pacer
+
+	maintaining sync.Mutex // one compaction or checkpoint at a time
+
+	syncing      sync.Mutex
+	mark         vfs.File
+	durable      atomic.Int64 // the log is synced up to here; set under syncing
+	worthPadding atomic.Bool  // the last sync was small, and waited for a device
+
+	appending sync.Mutex // held from choosing a record's position until it is in the map
+	record    []byte     // reused
+	padded    int64      // zeros have been written up to this log position
+
+	mu       sync.RWMutex // never held during I/O
+	extents  extentMap    // changed under appending too
+	segments segments     // changed under appending too; holds every extent's record
+	end      int64        // of the log; changed under appending too
+	spill    spillFile    // changed under appending too
+	revision uint64       // starts at random, and counts the guest's records
+	tally    tally
+
+	files openFiles
+}
+
+// Create durably makes an empty overlay in dir, whose parent must exist durably. It can be
+// repeated until the first write; after that it fails with fs.ErrExist.
+func Create(disk vfs.FS, dir string) error {
+	if err := disk.MkdirAll(dir, 0o700); err != nil {
+		return err
+	}
+	starts, err := listSegments(disk, dir)
+	if err != nil {
+		return err
+	}
+	if len(starts) > 0 {
+		return fmt.Errorf("overlay %s has been written to: %w", dir, fs.ErrExist)
+	}
+	empty := checkpoint{version: formatVersion, salt: salt(random())}
+	mark, err := disk.OpenFile(filepath.Join(dir, markName), os.O_WRONLY|os.O_CREATE, 0o600)
+	if err != nil {
+		return err
+	}
+	var both errgroup.Group // attach waits for these syncs
+	both.Go(func() error {
+		_, err := mark.WriteAt(empty.salt.encodeMark(0), 0)
+		return errors.Join(err, mark.Sync(), mark.Close())
+	})
+	both.Go(func() error {
+		return vfs.ReplaceFileWith(disk, filepath.Join(dir, checkpointName), 0o600, func(w io.Writer) error {
+			_, err := empty.writeTo(w, noExtents)
+			return err
+		})
+	})
+	if err := both.Wait(); err != nil {
+		return err
+	}
+	return disk.SyncDir(filepath.Dir(filepath.Clean(dir)))
+}
+
+func random() uint64 {
+	var p [8]byte
+	_, _ = rand.Read(p[:]) // never fails
+	return le.Uint64(p[:])
+}
+
+// Open recovers the overlay in dir, which must not be open elsewhere. It never reads base.
+func Open(disk vfs.FS, dir string, base Base, o Options) (*Disk, error) {
+	p := newPolicy(o.Limit)
+	p.budget = o.Budget
+	return open(disk, dir, base, o.Size, p)
+}
+
+func open(disk vfs.FS, dir string, base Base, size int64, p policy) (*Disk, error) {
+	d := &Disk{
+		fs: disk, dir: dir, base: base, size: cmp.Or(size, base.Size()), baseSize: base.Size(), policy: p,
+		wake: make(chan struct{}, 1), stop: make(chan struct{}), revision: random(),
+	}
+	if d.size < d.baseSize || d.size > maxPosition {
+		return nil, fmt.Errorf("disk size %d is not between the image's size, %d, and 2^62", d.size, d.baseSize)
+	}
+	if p.limit < 0 {
+		return nil, fmt.Errorf("overlay limit %d is negative", p.limit)
+	}
+	if p.budget == nil {
+		d.policy.budget = NewBudget(0, 0)
+	}
+	d.extents = newExtentMap(p.pageExtents, &d.policy.budget.pages)
+	d.policy.budget.join(d)
+	if err := d.recover(); err != nil {
+		return nil, errors.Join(fmt.Errorf("open overlay %s: %w", dir, err), d.release())
+	}
+	d.wakeIfDue()
+	d.background.Go(d.maintainInBackground)
+	return d, nil
+}
+
+// Size returns the size of the guest's disk.
+func (d *Disk) Size() int64 { return d.size }
+
+// Usage returns the bytes that the overlay takes on disk, apart from up to 1 MiB of padding.
+func (d *Disk) Usage() int64 {
+	d.mu.RLock()
+	defer d.mu.RUnlock()
+	return d.tally.log + d.tally.checkpoint + int64(d.spill.slots)*d.policy.slotSize()
+}
+
+// Written reports whether the guest has ever written or zeroed anything, before or since Open.
+// Only a power loss before the first flush can make it false again.
+func (d *Disk) Written() bool { return d.check(func() bool { return d.extents.count > 0 }) }
+
+// Close flushes and closes the overlay. It can be repeated.
+func (d *Disk) Close() error {
+	if d.closed.Swap(true) {
+		return nil
+	}
+	close(d.stop)
+	d.background.Wait()
+	d.maintaining.Lock()
+	defer d.maintaining.Unlock()
+	d.syncing.Lock()
+	defer d.syncing.Unlock()
+	d.appending.Lock()
+	defer d.appending.Unlock()
+	err := d.syncLog()
+	if err == nil && d.end > 0 {
+		_ = d.writeMark(true) // the log is safe without
+	}
+	return errors.Join(err, d.release())
+}
+
+func (d *Disk) release() error {
+	d.policy.budget.leave(d)
+	return d.closeFiles()
+}
+
+func (d *Disk) path(name string) string { return filepath.Join(d.dir, name) }
+
+func (d *Disk) checkRange(off, length int64) error {
+	if !within(off, length, d.size) {
+		return fmt.Errorf("%d bytes at %d are outside a disk of %d: %w", length, off, d.size, syscall.EINVAL)
+	}
+	return nil
+}

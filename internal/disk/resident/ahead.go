@@ -1,0 +1,130 @@
+package resident
+
+import (
+	"slices"
+
+	"swarmboot/internal/image/piece"
+)
+
+const (
+	maxExpected = 64 << 10
+	loaders     = 2 // so that one can decode while the other waits for the disk
+)
+
+// Expect says that guests will probably read these pieces, in this order. Each is decoded when it arrives or,
+// if the cache has it, in the background. A piece that is wanted Soon takes the place of others; a Bulk one needs room.
+// It returns the pieces that have yet to arrive.
+func (s *Set) Expect(refs []piece.Ref, urgency piece.Urgency) (missing []piece.Ref) {
+	var cached []piece.Name
+	for batch := range slices.Chunk(refs, 128) { // guests get the lock in between
+		missing = s.markExpected(missing, batch, urgency)
+	}
+	missing = slices.DeleteFunc(missing, func(ref piece.Ref) bool {
+		has := s.config.Has(ref.Name)
+		if has {
+			cached = append(cached, ref.Name)
+		}
+		return has
+	})
+	if len(cached) > 0 {
+		s.enqueue(cached, urgency)
+	}
+	return missing
+}
+
+// markExpected appends the pieces that the set lacks.
+func (s *Set) markExpected(absent, refs []piece.Ref, urgency piece.Urgency) []piece.Ref {
+	now := s.now()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for i := range refs {
+		if name := refs[i].Name; s.use(name, now) == nil {
+			s.expected.Set(name.Key(), urgency)
+			absent = append(absent, refs[i])
+		}
+	}
+	return absent
+}
+
+func (s *Set) enqueue(names []piece.Name, urgency piece.Urgency) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	queue := &s.later
+	if urgency <= piece.Soon {
+		queue = &s.soon
+	}
+	*queue = append(*queue, names...)
+	*queue = (*queue)[max(0, len(*queue)-maxExpected):]
+	s.wakeLoader()
+}
+
+// Arrived takes a piece that was just verified. If it is expected, it is decoded now, while the processor has it at hand.
+func (s *Set) Arrived(name piece.Name, stored []byte) {
+	s.mu.Lock()
+	urgency, expected := s.expected.Get(name.Key())
+	s.mu.Unlock()
+	if expected {
+		s.decodeAhead(name, stored, urgency)
+	}
+}
+
+// decodeAhead leaves a malformed piece for the guest that reads it to report.
+func (s *Set) decodeAhead(name piece.Name, stored []byte, urgency piece.Urgency) {
+	loan, _ := s.admit(name, stored, urgency)
+	loan.Return()
+}
+
+func (s *Set) wakeLoader() {
+	select {
+	case s.wake <- struct{}{}:
+	default:
+	}
+}
+
+// load decodes expected pieces from the cache.
+func (s *Set) load() {
+	var buf []byte
+	for {
+		select {
+		case <-s.stop:
+			return
+		case <-s.wake:
+		}
+		for name, urgency, ok := s.nextToLoad(); ok; name, urgency, ok = s.nextToLoad() {
+			if buf == nil {
+				buf = make([]byte, piece.MaxStored)
+			}
+			if stored, ok := s.config.Read(name, buf); ok {
+				s.decodeAhead(name, stored, urgency)
+			}
+		}
+	}
+}
+
+func (s *Set) nextToLoad() (piece.Name, piece.Urgency, bool) {
+	now := s.now()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for !s.closed {
+		queue, urgency := &s.soon, piece.Soon
+		if len(s.soon) == 0 {
+			queue, urgency = &s.later, piece.Bulk
+		}
+		if len(*queue) == 0 {
+			s.soon, s.later = nil, nil
+			break
+		}
+		name := (*queue)[0]
+		lacked := s.pieces[name.Key()] == nil
+		if lacked && urgency == piece.Bulk && !s.hasRoom(piece.MaxPlain, now) {
+			if s.arena.unbacked() == nil { // the set is full; otherwise it will grow once the guests are idle
+				s.later = nil
+			}
+			break
+		}
+		if *queue = (*queue)[1:]; lacked {
+			return name, urgency, true
+		}
+	}
+	return piece.Name{}, 0, false
+}

@@ -1,0 +1,273 @@
+package resident
+
+import (
+	"bytes"
+	"math/rand/v2"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+
+	"swarmboot/internal/image/piece"
+)
+
+const (
+	pieceSize = 100 << 10
+	perSlab   = slabSize / (pieceSize + piece.Slack)
+)
+
+// rig is a set on a fake clock, and some pieces. The cache has them all, or none.
+type rig struct {
+	*Set
+	t      *testing.T
+	refs   []piece.Ref
+	stored map[piece.Name][]byte
+	cached atomic.Bool
+	busy   atomic.Bool
+	limit  atomic.Int64
+}
+
+func withRig(t *testing.T, slabs, pieces int, slabCost time.Duration, test func(r *rig)) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		r := &rig{t: t, stored: map[piece.Name][]byte{}}
+		noise := rand.NewChaCha8([32]byte{})
+		for range pieces {
+			stored := make([]byte, 1+pieceSize)
+			_, _ = noise.Read(stored[1:])
+			ref := piece.Ref{Name: piece.Sum(stored)}
+			r.refs, r.stored[ref.Name] = append(r.refs, ref), stored
+		}
+		r.limit.Store(int64(slabs) * slabSize)
+		var err error
+		r.Set, err = New(Config{
+			Max: r.limit.Load(), Limit: func(int64) int64 { return r.limit.Load() }, Busy: r.busy.Load,
+			Has:  func(piece.Name) bool { return r.cached.Load() },
+			Read: func(name piece.Name, _ []byte) ([]byte, bool) { return r.stored[name], r.cached.Load() },
+		})
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer r.Close()
+		r.populate = func([]byte) time.Duration { return slabCost }
+		test(r)
+	})
+}
+
+// borrow does as a guest does.
+func (r *rig) borrow(ref piece.Ref) Loan {
+	time.Sleep(time.Millisecond)
+	loan, ok := r.Borrow(ref.Name)
+	if !ok {
+		var err error
+		if loan, err = r.Decode(ref.Name, r.stored[ref.Name]); err != nil {
+			r.t.Fatal(err)
+		}
+	}
+	r.check(ref, loan)
+	return loan
+}
+
+func (r *rig) check(ref piece.Ref, loan Loan) {
+	r.t.Helper()
+	if !bytes.Equal(loan.Plain, r.stored[ref.Name][1:]) {
+		r.t.Fatal("wrong bytes")
+	}
+}
+
+// read returns how many of the pieces had to be decoded while the guest waited.
+func (r *rig) read(refs []piece.Ref) (late int) {
+	before := r.Stats().Late
+	for _, ref := range refs {
+		r.borrow(ref).Return()
+	}
+	return int(r.Stats().Late-before) / pieceSize
+}
+
+func (r *rig) arrive(refs []piece.Ref) {
+	for _, ref := range refs {
+		r.Arrived(ref.Name, r.stored[ref.Name])
+	}
+}
+
+// backed asks the kernel how much of the arena is in memory.
+func (r *rig) backed() (size int) {
+	pages := make([]byte, len(r.arena.mapping)/unix.Getpagesize())
+	if err := mincore(r.arena.mapping, pages); err != nil {
+		r.t.Fatal(err)
+	}
+	return (len(pages) - bytes.Count(pages, []byte{0})) * unix.Getpagesize()
+}
+
+func TestALoanOutlastsEvictionAndPressure(t *testing.T) {
+	withRig(t, 3, 10*perSlab, 0, func(r *rig) {
+		loan := r.borrow(r.refs[0])
+		r.read(r.refs[1:])
+		r.check(r.refs[0], loan)
+		r.limit.Store(0)
+		time.Sleep(2 * tendEvery)
+		r.read(r.refs[1:])
+		r.check(r.refs[0], loan)
+		loan.Return()
+	})
+}
+
+func TestMemoryIsTakenWhenNeededAndGivenBackUnderPressure(t *testing.T) {
+	withRig(t, 20, 8*perSlab, 0, func(r *rig) {
+		if r.backed() != 0 {
+			r.t.Fatal("an empty set took memory")
+		}
+		if r.read(r.refs); r.Stats().Bytes != 8*slabSize || r.read(r.refs) != 0 {
+			r.t.Fatalf("%+v", r.Stats())
+		}
+		r.limit.Store(2 * slabSize)
+		if time.Sleep(2 * tendEvery); r.backed() > 2*slabSize {
+			r.t.Fatalf("%d bytes are still in memory", r.backed())
+		}
+		if r.read(r.refs[6*perSlab:]) != 0 {
+			r.t.Fatal("the pieces that were read last did not stay")
+		}
+		r.limit.Store(20 * slabSize)
+		time.Sleep(2 * tendEvery)
+		if r.read(r.refs); r.read(r.refs) != 0 {
+			r.t.Fatal("the set did not grow again")
+		}
+	})
+}
+
+func TestASetThatTurnsOverFastGivesWayAsFast(t *testing.T) {
+	withRig(t, 4, 2*slabsPerCheck*perSlab, 0, func(r *rig) {
+		r.read(r.refs[:6*perSlab])
+		r.limit.Store(2 * slabSize)
+		if r.read(r.refs[6*perSlab:]); r.now() >= tendEvery || r.backed() > 2*slabSize {
+			r.t.Fatalf("%d bytes are in memory after %v", r.backed(), r.now())
+		}
+	})
+}
+
+func TestDearMemoryIsReusedUntilGuestsAndProcessorsAreIdle(t *testing.T) {
+	withRig(t, 20, 12*perSlab, firstCredit/2, func(r *rig) {
+		if r.read(r.refs); r.Stats().Bytes > 3*slabSize {
+			r.t.Fatalf("%+v", r.Stats())
+		}
+		r.cached.Store(true)
+		r.Expect(r.refs, piece.Bulk)
+		if synctest.Wait(); r.Stats().Bytes > 3*slabSize {
+			r.t.Fatalf("%+v", r.Stats())
+		}
+		r.busy.Store(true)
+		if time.Sleep(idleAfter + 2*tendEvery); r.Stats().Bytes > 3*slabSize {
+			r.t.Fatalf("on a busy machine: %+v", r.Stats())
+		}
+		r.busy.Store(false)
+		if time.Sleep(2 * tendEvery); r.read(r.refs) != 0 {
+			r.t.Fatalf("%+v", r.Stats())
+		}
+	})
+}
+
+func TestDearMemoryIsBoughtForPiecesThatAreDecodedAgainAndAgain(t *testing.T) {
+	withRig(t, 40, 30*perSlab, 8*time.Millisecond, func(r *rig) {
+		for range thrashing {
+			r.read(r.refs)
+		}
+		if r.Stats().Bytes > 30*slabSize*4/5 {
+			r.t.Fatalf("the set grew for pieces that two guests read: %+v", r.Stats())
+		}
+		for range 4 {
+			r.read(r.refs)
+		}
+		if r.read(r.refs) != 0 {
+			r.t.Fatalf("%+v", r.Stats())
+		}
+	})
+}
+
+func TestExpectedPiecesAreDecodedBeforeTheGuestAsks(t *testing.T) {
+	withRig(t, 8, 90, 0, func(r *rig) {
+		arriving, cached, unexpected := r.refs[:30], r.refs[30:60], r.refs[60:]
+		if missing := r.Expect(arriving, piece.Bulk); len(missing) != len(arriving) {
+			r.t.Fatalf("%d pieces are said to be missing", len(missing))
+		}
+		r.arrive(arriving)
+		r.arrive(unexpected)
+		r.cached.Store(true)
+		if missing := r.Expect(r.refs[:60], piece.Soon); len(missing) != 0 {
+			r.t.Fatalf("%d pieces are said to be missing", len(missing))
+		}
+		if a, c, u := r.read(arriving), r.read(cached), r.read(unexpected); a != 0 || c != 0 || u != 30 {
+			r.t.Fatalf("late: %d that arrived, %d from the cache, %d unexpected", a, c, u)
+		}
+	})
+}
+
+func TestOnlyWhatIsWantedSoonDisplacesWhatIsInUse(t *testing.T) {
+	withRig(t, 2, 4*perSlab, 0, func(r *rig) {
+		inUse, next := r.refs[:2*perSlab], r.refs[2*perSlab:]
+		r.read(inUse)
+		r.Expect(next, piece.Bulk)
+		if r.arrive(next); r.read(inUse) != 0 {
+			r.t.Fatal("a bulk piece displaced one in use")
+		}
+		r.Expect(next, piece.Soon)
+		if r.arrive(next); r.read(next) != 0 {
+			r.t.Fatal("a piece that was wanted soon found no room")
+		}
+		time.Sleep(2 * staleAfter)
+		r.Expect(inUse, piece.Bulk)
+		if r.arrive(inUse); r.read(inUse) != 0 {
+			r.t.Fatal("stale pieces kept their place")
+		}
+	})
+}
+
+func TestAMalformedPieceIsNeverLent(t *testing.T) {
+	withRig(t, 2, 0, 0, func(r *rig) {
+		stored := piece.LZ4.Encode(nil, make([]byte, pieceSize))
+		stored = stored[:len(stored)/2]
+		name := piece.Sum(stored)
+		r.Expect([]piece.Ref{{Name: name}}, piece.Soon)
+		r.Arrived(name, stored)
+		if _, ok := r.Borrow(name); ok {
+			r.t.Fatal("it was lent")
+		}
+		if _, err := r.Decode(name, stored); err == nil {
+			r.t.Fatal("it was decoded")
+		}
+	})
+}
+
+func TestNamesThatShareAKeyAreNotConfused(t *testing.T) {
+	withRig(t, 2, 2, 0, func(r *rig) {
+		twin := r.refs[0]
+		twin.Name[31]++
+		r.stored[twin.Name] = r.stored[r.refs[1].Name]
+		r.read([]piece.Ref{r.refs[0], twin, r.refs[0], twin})
+	})
+}
+
+func mincore(mapping, pages []byte) error {
+	_, _, errno := unix.Syscall(unix.SYS_MINCORE, uintptr(unsafe.Pointer(&mapping[0])), uintptr(len(mapping)), uintptr(unsafe.Pointer(&pages[0])))
+	if errno != 0 {
+		return errno
+	}
+	return nil
+}
+
+func TestPiecesForLaterDoNotTurnASmallWindowOver(t *testing.T) {
+	withRig(t, 20, 12*perSlab, firstCredit/2, func(r *rig) {
+		soon, later := r.refs[:6*perSlab], r.refs[6*perSlab:]
+		r.read(soon[:4*perSlab])
+		r.Expect(later, piece.Bulk)
+		for i := 4 * perSlab; i < len(soon); i++ {
+			r.read(soon[i : i+1])
+			r.arrive(later[i : i+1])
+		}
+		if decoded := int(r.Stats().Decoded) / pieceSize; decoded != len(soon) {
+			r.t.Fatalf("%d pieces were decoded, and the guest read %d", decoded, len(soon))
+		}
+	})
+}

@@ -1,0 +1,107 @@
+package index
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"sort"
+
+	"swarmboot/internal/image/piece"
+)
+
+const (
+	pageVersion = 1
+	maxLevel    = 8
+	// minRowBytes is three one-byte numbers and a name.
+	minRowBytes = 3 + len(piece.Name{})
+)
+
+// A page lists the pieces (level 0) or the pages one level down that cover part of an image.
+type page struct {
+	level uint8
+	span  int64  // bytes covered, holes included
+	rows  []row  // ascending, disjoint, inside the span
+	slots []slot // one for each row of a parsed page above level 0
+}
+
+// A row starts on a block edge, and ends on one or at the end of the span.
+// Its start is relative to the page's, so that a page keeps its name when its content moves.
+type row struct {
+	start, length int64
+	ref           piece.Ref
+}
+
+func (r *row) end() int64 { return r.start + r.length }
+
+// after returns the position of the first row that ends after off.
+func (p *page) after(off int64) int {
+	return sort.Search(len(p.rows), func(i int) bool { return p.rows[i].end() > off })
+}
+
+func (p *page) marshal() []byte {
+	data := binary.AppendUvarint([]byte{pageVersion, p.level}, uint64(p.span))
+	var end int64
+	for _, r := range p.rows {
+		data = binary.AppendUvarint(data, uint64(r.start-end)/piece.BlockSize)
+		data = binary.AppendUvarint(data, uint64(r.length))
+		data = binary.AppendUvarint(data, uint64(r.ref.Size))
+		data = append(data, r.ref.Name[:]...)
+		end = r.end()
+	}
+	return data
+}
+
+var errMalformed = errors.New("not a well-formed index page")
+
+func parsePage(data []byte) (*page, error) {
+	if len(data) < 3 {
+		return nil, errMalformed
+	}
+	if data[0] != pageVersion {
+		return nil, fmt.Errorf("index page has version %d; this Swarmboot reads version %d", data[0], pageVersion)
+	}
+	p := &page{level: data[1], rows: make([]row, 0, len(data)/minRowBytes)}
+	data, ok := data[2:], p.level <= maxLevel
+	number := func(limit int64) int64 {
+		value, n := binary.Uvarint(data)
+		if n <= 0 || limit < 0 || value > uint64(limit) {
+			ok = false
+			return 0
+		}
+		data = data[n:]
+		return int64(value)
+	}
+	p.span = number(MaxSize)
+	for end := int64(0); ok && len(data) > 0; {
+		var r row
+		r.start = end + number((p.span-end)/piece.BlockSize)*piece.BlockSize
+		r.length = number(p.span - r.start)
+		r.ref.Size = uint32(number(piece.MaxStored))
+		ok = ok && r.length > 0 && r.start%piece.BlockSize == 0 && len(data) >= len(r.ref.Name) &&
+			(r.length%piece.BlockSize == 0 || r.end() == p.span) && (p.level > 0 || r.length <= piece.MaxPlain)
+		data = data[copy(r.ref.Name[:], data):]
+		p.rows, end = append(p.rows, r), r.end()
+	}
+	if !ok {
+		return nil, errMalformed
+	}
+	if p.level > 0 {
+		p.slots = make([]slot, len(p.rows))
+	}
+	return p, nil
+}
+
+// LeafRefs returns the pieces that a page of the lowest level lists, in order, or nil if stored is anything else.
+func LeafRefs(stored []byte) (refs []piece.Ref) {
+	plain, isRaw := bytes.CutPrefix(stored, piece.Raw.Encode(nil, nil))
+	if !isRaw {
+		return nil
+	}
+	if p, err := parsePage(plain); err == nil && p.level == 0 {
+		for _, r := range p.rows {
+			refs = append(refs, r.ref)
+		}
+	}
+	return refs
+}

@@ -1,0 +1,130 @@
+package profile
+
+import (
+	"cmp"
+	"context"
+	"slices"
+
+	"swarmboot/internal/image/index"
+)
+
+const (
+	// enoughBoots of its own make an image's plan independent of its ancestors.
+	enoughBoots = 3
+	// pageLead: an index page goes this many times earlier than the first hot piece below it,
+	// since a guest may reach that piece long before the hot set does.
+	pageLead = 16
+)
+
+// Generation is an image and the boots recorded on it.
+type Generation struct {
+	Index *index.Index
+	Boots []Boot
+}
+
+// Compile makes the plan for the first image of a lineage; the rest are its ancestors, nearest first.
+// The same lineage always gives the same plan. It is nil if the boots say nothing about the image.
+func Compile(ctx context.Context, lineage []Generation) (*Plan, error) {
+	shortest, ok := shortestBoot(lineage)
+	if !ok {
+		return nil, nil
+	}
+	image, err := readLayout(ctx, lineage[0].Index)
+	if err != nil {
+		return nil, err
+	}
+	var paths []path
+	for age, g := range lineage {
+		// Older boots only make up the numbers, so that they cannot outvote newer ones.
+		room := sampleSize
+		if len(paths) > 0 {
+			room = enoughBoots
+		}
+		if len(paths) >= room || len(g.Boots) == 0 {
+			continue
+		}
+		translate := image.path
+		if age > 0 {
+			ancestor, err := readLayout(ctx, g.Index)
+			if err != nil {
+				continue // It may have been collected since.
+			}
+			translate = newInheritance(ancestor, image).path
+		}
+		for _, boot := range g.Boots {
+			if p := translate(boot); len(p) > 0 && len(boot.Offsets) >= shortest && len(paths) < room {
+				paths = append(paths, p)
+			}
+		}
+	}
+	t := newTally(image, paths)
+	if len(t.refs) == 0 {
+		return nil, ctx.Err()
+	}
+	return t.plan(image), ctx.Err()
+}
+
+// shortestBoot is the length below which a record is no boot, but a probe or a guest that failed early.
+// Those would make what real boots read look rare. It reports false if there are no records.
+func shortestBoot(lineage []Generation) (int, bool) {
+	var lengths []int
+	for _, g := range lineage {
+		for _, boot := range g.Boots {
+			lengths = append(lengths, len(boot.Offsets))
+		}
+	}
+	if len(lengths) == 0 {
+		return 0, false
+	}
+	slices.Sort(lengths)
+	return lengths[len(lengths)*3/4] / 16, true
+}
+
+func (t *tally) plan(l *layout) *Plan {
+	plan := &Plan{Boots: len(t.boots)}
+	merged := t.merged()
+	listed := make([]int32, len(merged)) // each piece's index in plan.Pieces
+	for i, p := range merged {
+		listed[p] = int32(i)
+		plan.Pieces = append(plan.Pieces, Planned{Ref: t.refs[p], Boots: uint8(t.counts[p])})
+	}
+	hot := t.bulk(merged)
+	pages := t.pagesFor(l, hot)
+	for i, p := range hot {
+		for ; len(pages) > 0 && pages[0].first/pageLead <= i; pages = pages[1:] {
+			plan.Hot = append(plan.Hot, int32(len(plan.Pieces)))
+			plan.Pieces = append(plan.Pieces, Planned{Ref: pages[0].ref})
+		}
+		plan.Hot = append(plan.Hot, listed[p])
+	}
+	return plan
+}
+
+type neededPage struct {
+	page
+	first int // the place in the hot set of the first piece below the page
+}
+
+// pagesFor returns the index pages above the hot pieces, in the order in which they are needed.
+func (t *tally) pagesFor(l *layout, hot []int32) []neededPage {
+	places := slices.Repeat([]int{len(hot)}, len(t.refs))
+	for i, p := range hot {
+		places[p] = i
+	}
+	var needed []neededPage
+	for _, page := range l.pages {
+		from, _ := l.search(page.start)
+		to, _ := l.search(page.end)
+		first := len(hot)
+		for _, e := range l.entries[from:to] {
+			if p, ok := t.number[e.Ref.Name]; ok {
+				first = min(first, places[p])
+			}
+		}
+		if first < len(hot) {
+			needed = append(needed, neededPage{page, first})
+		}
+	}
+	slices.SortStableFunc(needed, func(a, b neededPage) int { return cmp.Compare(a.first, b.first) })
+	return needed[:min(len(needed), maxPlanPieces/2)]
+}

@@ -1,0 +1,53 @@
+package profile
+
+import (
+	"slices"
+
+	"swarmboot/internal/image/index"
+)
+
+const (
+	// SweepPieces is how much of a large image's start shows a copy for what it is: about 2.5 GB.
+	SweepPieces = 1 << 15
+	// minSweep spares small images, which a real boot may well read from end to end.
+	minSweep = 512
+	// sweepSlack is how far out of order a copier's parallel requests may put its pieces.
+	sweepSlack = 64
+	sweepStep  = 64 << 20 // bytes of the index that are looked at in one go
+)
+
+// IsCopy reports whether the reads are those of a copy or a scan of the whole disk: mostly in ascending order,
+// and nine tenths of the image's pieces, or of its first SweepPieces. It fetches nothing.
+func (b Boot) IsCopy(x *index.Index) bool {
+	if len(b.Offsets) < minSweep {
+		return false
+	}
+	turn := make(map[int64]int, len(b.Offsets))
+	for i, offset := range b.Offsets {
+		turn[offset] = i
+	}
+	sorted, backward := slices.Sorted(slices.Values(b.Offsets)), 0
+	for i, offset := range sorted[sweepSlack:] {
+		if turn[offset] < turn[sorted[i]] {
+			backward++
+		}
+	}
+	if backward > len(sorted)/4 {
+		return false
+	}
+	var entries []index.Entry
+	read, all := 0, 0
+	for at := int64(0); at < x.Size() && all < SweepPieces; at += sweepStep {
+		var loaded bool
+		if entries, loaded = x.TryLookup(entries[:0], at, sweepStep); !loaded {
+			return false // so nobody has read there lately
+		}
+		for _, e := range entries {
+			if _, ok := turn[e.Offset]; ok {
+				read++
+			}
+		}
+		all += len(entries)
+	}
+	return read >= all-all/10
+}

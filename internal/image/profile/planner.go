@@ -1,0 +1,260 @@
+package profile
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"swarmboot/internal/image/index"
+	"swarmboot/internal/image/piece"
+	"swarmboot/internal/image/store"
+)
+
+const (
+	// settle is the pause in hand-ins after which plans take them in.
+	settle = 100 * time.Millisecond
+	// fullSampleAge is how long a plan made from a full sample stands, since a few other boots hardly change it.
+	fullSampleAge = time.Minute
+	// patience bounds an attach's wait for a plan.
+	patience = 3 * time.Second
+
+	maxGenerations = 8
+	keptPlans      = 64 // about 0.6 MB each
+	refreshedPlans = 8  // compiled ahead after one pause in hand-ins
+	maxCompiling   = 4  // each holds two whole indexes
+)
+
+// planner compiles plans and keeps the recent ones in memory.
+type planner struct {
+	store  *store.Store
+	sample func(digest piece.Name) ([]Boot, error)
+
+	ctx     context.Context // ends at Close
+	stop    context.CancelFunc
+	workers sync.WaitGroup
+	turns   chan struct{} // one for each compilation at work
+
+	mu        sync.RWMutex
+	clock     uint64 // counts changes to samples
+	changes   map[piece.Name]change
+	refreshed uint64 // the clock at the last refresh
+	refresher *time.Timer
+	running   map[subject]*compiled
+	plans     []*compiled // newest first
+}
+
+// subject is what a plan is for. One digest may have been published with different parents.
+type subject struct{ digest, parent piece.Name }
+
+type change struct {
+	clock uint64
+	at    time.Time
+}
+
+// compiled does not change once done is closed.
+type compiled struct {
+	subject
+	began change // it includes every change up to this one
+	done  chan struct{}
+
+	lineage []piece.Name // the images whose boots it depends on
+	full    bool         // it was made from a full sample of the image's own boots
+	head    piece.Ref
+	pieces  map[piece.Name][]byte
+	err     error
+}
+
+func newPlanner(st *store.Store, sample func(piece.Name) ([]Boot, error)) *planner {
+	p := &planner{store: st, sample: sample, changes: map[piece.Name]change{}, running: map[subject]*compiled{},
+		turns: make(chan struct{}, maxCompiling)}
+	p.ctx, p.stop = context.WithCancel(context.Background())
+	return p
+}
+
+// Close stops compiling.
+func (p *planner) Close() {
+	p.mu.Lock()
+	if p.stop(); p.refresher != nil {
+		p.refresher.Stop()
+	}
+	p.mu.Unlock()
+	p.workers.Wait()
+}
+
+// Plan returns the head of the image's plan, or the zero Ref if no boot says anything about the image.
+// While boots keep arriving it returns the plan that it has; after a pause it includes them.
+// With an error comes the last plan, if there is one.
+func (p *planner) Plan(ctx context.Context, rec store.Record) (piece.Ref, error) {
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	p.mu.RLock()
+	asked := p.clock
+	p.mu.RUnlock()
+	for {
+		head, job := p.current(rec, asked)
+		if job == nil {
+			return head, nil
+		}
+		select {
+		case <-job.done:
+			if job.err != nil {
+				return head, fmt.Errorf("compiling the prefetch plan of %s: %w", rec.Name, job.err)
+			}
+			if job.began.clock >= asked {
+				return job.head, nil
+			}
+		case <-ctx.Done():
+			return head, fmt.Errorf("waiting for the prefetch plan of %s: %w", rec.Name, ctx.Err())
+		}
+	}
+}
+
+// current returns the latest plan, and a compilation to wait for if that plan will not do.
+func (p *planner) current(rec store.Record, asked uint64) (piece.Ref, *compiled) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	at := slices.IndexFunc(p.plans, func(c *compiled) bool { return c.subject == subject{rec.Digest, rec.Parent} })
+	if at < 0 {
+		return piece.Ref{}, p.start(rec)
+	}
+	c := p.plans[at]
+	last := p.lastChange(c.lineage)
+	switch {
+	case min(last.clock, asked) <= c.began.clock:
+	case c.full:
+		if time.Since(c.began.at) >= fullSampleAge {
+			p.start(rec)
+		}
+	case c.head == piece.Ref{} || time.Since(last.at) >= settle:
+		return c.head, p.start(rec)
+	}
+	return c.head, nil
+}
+
+func (p *planner) lastChange(lineage []piece.Name) (last change) {
+	for _, digest := range lineage {
+		if c := p.changes[digest]; c.clock > last.clock {
+			last = c
+		}
+	}
+	return last
+}
+
+// start returns the image's running compilation, starting one if need be. The caller holds mu.
+func (p *planner) start(rec store.Record) *compiled {
+	key := subject{rec.Digest, rec.Parent}
+	if running := p.running[key]; running != nil {
+		return running
+	}
+	c := &compiled{subject: key, began: change{p.clock, time.Now()}, done: make(chan struct{})}
+	if c.err = p.ctx.Err(); c.err != nil {
+		close(c.done)
+		return c
+	}
+	p.running[key] = c
+	p.workers.Go(func() {
+		c.err = p.compile(c, rec)
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		if delete(p.running, key); c.err == nil {
+			p.plans = slices.DeleteFunc(p.plans, func(old *compiled) bool { return old.subject == key && old.head == c.head })
+			p.plans = append([]*compiled{c}, p.plans[:min(len(p.plans), keptPlans-1)]...)
+		}
+		close(c.done)
+	})
+	return c
+}
+
+func (p *planner) compile(c *compiled, rec store.Record) error {
+	p.turns <- struct{}{}
+	defer func() { <-p.turns }()
+	var lineage []Generation
+	inherited := 0
+	for age, r := range p.lineage(rec) {
+		boots, err := p.sample(r.Digest)
+		if err != nil {
+			return err
+		}
+		// The parent is listed even if its record is not here yet: its boots may follow it.
+		c.lineage = append(c.lineage[:age], r.Digest, r.Parent)
+		lineage = append(lineage, Generation{index.New(p.store, r.Digest, r.Size), boots})
+		if age == 0 {
+			c.full = len(boots) == sampleSize
+		} else if inherited += len(boots); inherited >= enoughBoots {
+			c.lineage = c.lineage[:age+1]
+			break
+		}
+	}
+	plan, err := Compile(p.ctx, lineage)
+	if plan != nil {
+		c.head, c.pieces = plan.Encode()
+	}
+	return err
+}
+
+// lineage is the image and those of its ancestors that the store still has.
+func (p *planner) lineage(rec store.Record) []store.Record {
+	lineage := []store.Record{rec}
+	for len(lineage) < maxGenerations && rec.Parent != (piece.Name{}) {
+		parent, err := p.store.ByDigest(rec.Parent)
+		if err != nil || slices.ContainsFunc(lineage, func(r store.Record) bool { return r.Digest == parent.Digest }) {
+			break
+		}
+		rec, lineage = parent, append(lineage, parent)
+	}
+	return lineage
+}
+
+// Read returns a piece of a recent plan.
+func (p *planner) Read(name piece.Name) ([]byte, bool) {
+	p.mu.RLock()
+	defer p.mu.RUnlock()
+	for _, c := range p.plans {
+		if stored, ok := c.pieces[name]; ok {
+			return stored, true
+		}
+	}
+	return nil, false
+}
+
+func (p *planner) noteChange(digest piece.Name) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.clock++
+	p.changes[digest] = change{p.clock, time.Now()}
+	if p.refresher != nil {
+		p.refresher.Stop()
+	}
+	p.refresher = time.AfterFunc(settle, func() {
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		if since := p.refreshed; p.ctx.Err() == nil {
+			p.refreshed = p.clock
+			p.workers.Go(func() { p.refresh(since) })
+		}
+	})
+}
+
+// refresh compiles, before they are asked for, the plans of the newest images that changes since then affect.
+func (p *planner) refresh(since uint64) {
+	images, _ := p.store.Images() // Plan reports any trouble to whoever needs the plan.
+	left := refreshedPlans
+	for _, rec := range slices.Backward(images) {
+		var digests []piece.Name
+		for _, r := range p.lineage(rec) {
+			digests = append(digests, r.Digest)
+		}
+		p.mu.RLock()
+		affected := p.lastChange(digests).clock > since
+		p.mu.RUnlock()
+		if affected {
+			_, _ = p.Plan(p.ctx, rec)
+			left--
+		}
+		if left == 0 || p.ctx.Err() != nil {
+			return
+		}
+	}
+}

@@ -1,0 +1,217 @@
+package publish
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"fmt"
+	"runtime"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"swarmboot/internal/image/index"
+	"swarmboot/internal/image/piece"
+	"swarmboot/internal/image/store"
+)
+
+// segmentBytes is how much of the image one goroutine handles. It has no effect on the result.
+const segmentBytes = 2 << 20
+
+// maxAhead is how many segments may be finished behind a slow one. They hold only their entries.
+const maxAhead = 1024
+
+// A segment is read, marked and compressed in parallel with others. Only cutting goes in
+// order: each segment hands the blocks of its unfinished piece to the next.
+type segment struct {
+	offset int64
+	length int
+	last   bool
+	*buffers
+
+	before <-chan leftover
+	after  chan leftover
+
+	done    chan struct{} // closed once the fields below are set
+	entries []index.Entry
+	counts  Progress
+}
+
+type leftover struct {
+	data  []byte
+	marks []mark
+}
+
+type buffers struct {
+	window        [piece.MaxPlain + segmentBytes]byte // room for a leftover, then the segment
+	stored, plain [piece.BufferSize]byte
+}
+
+func (s *segment) data() []byte { return s.window[piece.MaxPlain:][:s.length] }
+
+// encode sends an image's pieces and pages to a destination.
+func encode(ctx context.Context, in *input, codec piece.Codec, to Destination, report func(Progress)) (digest piece.Name, size int64, err error) {
+	inFlight := 2*runtime.GOMAXPROCS(0) + 2
+	segments, free := make(chan *segment, maxAhead), make(chan *buffers, inFlight)
+	for range inFlight {
+		free <- nil // allocated on first use
+	}
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error {
+		defer close(segments)
+		return in.split(ctx, free, func(s *segment) {
+			select {
+			case segments <- s:
+			case <-ctx.Done():
+			}
+			group.Go(func() error {
+				defer func() { free <- s.buffers }()
+				return s.process(ctx, in, codec, to)
+			})
+		})
+	})
+	group.Go(func() (err error) {
+		digest, size, err = assemble(ctx, segments, in.size, in.patch.kept(), to, report)
+		return err
+	})
+	err = group.Wait()
+	return digest, size, err
+}
+
+// splitRange starts a range's segments in order, leaving out all but the first of each long hole. A stream's end is negative.
+func (in *input) splitRange(ctx context.Context, offset, end int64, free <-chan *buffers, start func(*segment)) error {
+	before := make(chan leftover, 1)
+	before <- leftover{}
+	for end < 0 || offset < end {
+		s := &segment{offset: offset, before: before, after: make(chan leftover, 1), done: make(chan struct{})}
+		var err error
+		if s.buffers, err = receive(ctx, free); err != nil {
+			return err
+		} else if s.buffers == nil {
+			s.buffers = new(buffers)
+		}
+		if in.stream != nil {
+			s.length, s.last, err = in.readStream(ctx, s.window[piece.MaxPlain:])
+			offset += segmentBytes
+		} else {
+			s.length, s.last = int(min(segmentBytes, end-offset)), end-offset <= segmentBytes
+			offset = max(offset+segmentBytes, in.disk.nextData(offset)/segmentBytes*segmentBytes)
+		}
+		if err != nil {
+			return err
+		}
+		before = s.after
+		if start(s); s.last {
+			break
+		}
+	}
+	return nil
+}
+
+func receive[T any](ctx context.Context, c <-chan T) (value T, err error) {
+	select {
+	case value = <-c:
+	case <-ctx.Done():
+	}
+	return value, ctx.Err()
+}
+
+func (s *segment) process(ctx context.Context, in *input, codec piece.Codec, to Destination) error {
+	if in.stream == nil {
+		if err := in.disk.read(s.data(), s.offset); err != nil {
+			return fmt.Errorf("reading %s: %w", in.name, err)
+		}
+	}
+	marks := appendMarks(make([]mark, 0, segmentBytes/piece.BlockSize), s.data())
+
+	left, err := receive(ctx, s.before)
+	if err != nil {
+		return err
+	}
+	data, offset := s.window[piece.MaxPlain-len(left.data):piece.MaxPlain+s.length], s.offset-int64(len(left.data))
+	marks = append(left.marks, marks...)
+	spans, rest := cut(marks, s.last)
+	s.after <- leftover{bytes.Clone(data[min(rest*piece.BlockSize, len(data)):]), slices.Clone(marks[rest:])}
+	copy(data, left.data)
+
+	plains, contents := make([][]byte, len(spans)), make([]store.Content, len(spans))
+	for i, at := range spans {
+		plains[i] = data[at.first*piece.BlockSize : min(at.end*piece.BlockSize, len(data))]
+		contents[i] = store.Describe(plains[i])
+	}
+	for i, found := range to.Find(contents...) {
+		if err := ctx.Err(); err != nil {
+			return err
+		}
+		e := index.Entry{Offset: offset + int64(spans[i].first*piece.BlockSize), Length: uint32(len(plains[i]))}
+		if e.Ref, err = s.store(plains[i], contents[i], found, codec, to); err != nil {
+			return err
+		}
+		s.entries = append(s.entries, e)
+	}
+	close(s.done)
+	return nil
+}
+
+func (s *segment) store(plain []byte, content store.Content, found store.Found, codec piece.Codec, to Destination) (piece.Ref, error) {
+	s.counts.Data += int64(len(plain))
+	if found.Held {
+		s.counts.Known += int64(len(plain))
+		return found.Ref, nil
+	}
+	stored, ref := s.compress(plain, codec, found.Ref)
+	if decoded, err := piece.Decode(s.plain[:], stored); err != nil || !bytes.Equal(decoded, plain) {
+		return ref, fmt.Errorf("a piece near offset %d does not decode to what was encoded; suspect this machine's memory", s.offset)
+	}
+	s.counts.Added += int64(len(stored))
+	return ref, to.Add(ref.Name, stored, content)
+}
+
+// compress first tries to make an earlier piece again, so that one that is damaged, or that only some origins have, keeps its name.
+func (s *segment) compress(plain []byte, codec piece.Codec, earlier piece.Ref) (stored []byte, ref piece.Ref) {
+	codecs := []piece.Codec{codec}
+	if earlier != (piece.Ref{}) {
+		codecs = []piece.Codec{piece.Raw, piece.Zstd, piece.ZstdSmall, piece.LZ4, codec}
+	}
+	for _, codec := range codecs {
+		stored = codec.Encode(s.stored[:], plain)
+		if ref = (piece.Ref{Name: piece.Sum(stored), Size: uint32(len(stored))}); ref == earlier {
+			break
+		}
+	}
+	return stored, ref
+}
+
+// assemble builds the index from the segments, in order. size is negative for a stream.
+func assemble(ctx context.Context, segments <-chan *segment, size int64, kept []index.Part,
+	to Destination, report func(Progress)) (piece.Name, int64, error) {
+	progress := Progress{Total: size}
+	pages := newPageWriter(to)
+	defer func() { _, _ = pages.wait() }() // after a failure too, since the destination is about to be closed
+	builder := index.NewBuilder(pages.add)
+	builder.Reuse(kept)
+	if report == nil {
+		report = func(Progress) {}
+	}
+	for s := range segments {
+		if _, err := receive(ctx, s.done); err != nil {
+			return piece.Name{}, 0, err
+		}
+		for _, e := range s.entries {
+			if err := builder.Add(e); err != nil {
+				return piece.Name{}, 0, err
+			}
+		}
+		progress.Done = s.offset + int64(s.length)
+		progress.Data += s.counts.Data
+		progress.Known += s.counts.Known
+		progress.Added += s.counts.Added
+		report(progress)
+	}
+	progress.Done = max(progress.Done, size)
+	digest, err := builder.Finish(progress.Done)
+	added, pagesErr := pages.wait()
+	progress.Added += added
+	report(progress)
+	return digest, progress.Done, cmp.Or(err, pagesErr)
+}

@@ -1,0 +1,256 @@
+package publish
+
+import (
+	"bytes"
+	"encoding/binary"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"swarmboot/internal/platform/vfs/crashfs"
+)
+
+func mustSay(t *testing.T, err error, want string) {
+	t.Helper()
+	if err == nil || !strings.Contains(err.Error(), want) {
+		t.Errorf("got %v, want an error with %q", err, want)
+	}
+}
+
+func mustRefuse(t *testing.T, c Config, want string) {
+	t.Helper()
+	disk := crashfs.New(1)
+	c.Name = "a"
+	_, _, err := run(t.Context(), disk, c)
+	if mustSay(t, err, want); disk.Used() > 0 {
+		t.Errorf("%q left %d bytes", want, disk.Used())
+	}
+}
+
+func qemu(t *testing.T, program string, args ...string) {
+	t.Helper()
+	if _, err := exec.LookPath(program); err != nil && os.Getenv("CI") != "true" {
+		t.Skip("needs " + program + ", from the package qemu-utils")
+	}
+	if out, err := exec.Command(program, args...).CombinedOutput(); err != nil {
+		t.Fatalf("%s %v: %v: %s", program, args, err, out)
+	}
+}
+
+// patched is 64 KiB of zeros with some strings in place.
+func patched(patches map[int]string) []byte {
+	data := make([]byte, 64<<10)
+	for at, text := range patches {
+		copy(data[at:], text)
+	}
+	return data
+}
+
+var truncatedDisks = map[string][]byte{
+	"GPT":      patched(map[int]string{512: "EFI PART", 512 + 32: "\x80"}),
+	"MBR":      patched(map[int]string{510: "\x55\xaa", 446 + 4: "\x83", 446 + 8: "\x01", 446 + 12: "\x80"}),
+	"ext":      patched(map[int]string{1024 + 56: "\x53\xef", 1024 + 4: "\x11", 1024 + 24: "\x02"}),
+	"ISO":      patched(map[int]string{32768: "\x01CD001", 32768 + 80: "\x21", 32768 + 128: "\x00\x08"}),
+	"NTFS":     patched(map[int]string{3: "NTFS    \x00\x02", 40: "\x80", 510: "\x55\xaa"}),
+	"exFAT":    patched(map[int]string{3: "EXFAT   ", 72: "\x81", 108: "\x09", 510: "\x55\xaa"}),
+	"FAT":      patched(map[int]string{11: "\x00\x02", 19: "\x81", 54: "FAT16", 510: "\x55\xaa"}),
+	"SquashFS": patched(map[int]string{0: "hsqs", 40: "\x00\x02\x01"}),
+	"EROFS":    patched(map[int]string{1024: "\xe2\xe1\xf5\xe0", 1024 + 12: "\x0c", 1024 + 36: "\x11"}),
+	"XFS":      patched(map[int]string{0: "XFSB\x00\x00\x10\x00", 15: "\x11"}),
+}
+
+func TestBadInputIsNamed(t *testing.T) {
+	mustRefuse(t, Config{Path: filepath.Join(t.TempDir(), "absent")}, "no such file")
+	mustRefuse(t, Config{Path: t.TempDir()}, "not a file")
+	mustRefuse(t, Config{Path: "/dev/zero"}, "not a file")
+	mustRefuse(t, Config{Stream: bytes.NewReader(tinyQcow2())}, "cannot be read from a pipe")
+	mustRefuse(t, Config{Path: writeSparse(t, tinyQcow2()[:100])}, "truncated")
+	inputs := map[string][]byte{
+		"is empty":         {},
+		"a fixed-size VHD": patched(map[int]string{64<<10 - 512: "conectix"}),
+		"a gzip file":      {0x1f, 0x8b, 8, 0},
+		"an xz file":       []byte("\xfd7zXZ\x00\x00"),
+		"a zstd file":      {0x28, 0xb5, 0x2f, 0xfd, 0},
+	}
+	for table, data := range truncatedDisks {
+		inputs["is truncated: it has 65536 bytes, but its "+table] = data
+		mustRun(t, crashfs.New(1), Config{Name: "a", Path: writeSparse(t, data), AllowTruncated: true})
+		mustRun(t, crashfs.New(1), stream("a", slices.Concat(data, make([]byte, 4096)))) // now long enough
+	}
+	for want, data := range inputs {
+		mustRefuse(t, Config{Path: writeSparse(t, data)}, want)
+		mustRefuse(t, stream("a", data), want)
+	}
+}
+
+func TestAFailedDownloadTakesNoName(t *testing.T) {
+	for text, want := range map[string]string{
+		"<html><body>404 Not Found</body></html>\n":                               "a web page",
+		fmt.Sprintf("%-4096s", "\n<!DOCTYPE html>"):                               "a web page",
+		`<?xml version="1.0"?><Error><Code>AccessDenied</Code></Error>`:           "AccessDenied",
+		"version https://git-lfs.github.com/spec/v1\noid sha256:abc\nsize 1234\n": "git lfs pull",
+		fmt.Sprintf("%-512s", `{"errors":[{"status":401}]}`):                      "text that starts",
+		"Not Found":          `"Not Found"`,
+		"\xff\xfeN\x00o\x00": "text that starts",
+	} {
+		mustRefuse(t, Config{Path: writeSparse(t, []byte(text))}, want)
+		mustRefuse(t, stream("a", []byte(text)), want)
+		if len(text)%sectorSize != 0 {
+			mustRefuse(t, Config{Path: writeSparse(t, []byte(text)), Format: Raw}, want)
+		}
+	}
+	reserved := filepath.Join(t.TempDir(), "reserved.iso")
+	must(t, os.WriteFile(reserved, patched(nil), 0o600))
+	mustRefuse(t, Config{Path: reserved}, "unfinished download")
+	for _, disk := range []string{strings.Repeat("line\n", 1024), strings.Repeat("line\n", 20_001), strings.Repeat("B", 1000)} {
+		mustRun(t, crashfs.New(1), Config{Name: "a", Path: writeSparse(t, []byte(disk))})
+	}
+}
+
+func TestATruncatedDiskIsRefusedInsideQcow2(t *testing.T) {
+	short := patched(nil)
+	short = append(short, patched(map[int]string{64: "_BHRfS_M", 209: "\x00\x00\x10"})...)
+	raw := writeSparse(t, short)
+	qemu(t, "qemu-img", "convert", "-f", "raw", "-O", "qcow2", raw, raw+".copy")
+	qemu(t, "qemu-img", "create", "-f", "qcow2", "-b", raw, "-F", "raw", raw+".top", "1M")
+	for _, path := range []string{raw, raw + ".copy", raw + ".top"} {
+		mustRefuse(t, Config{Path: path, FollowBacking: true}, "Btrfs file system needs 1048576")
+	}
+}
+
+func TestAGuestCannotChooseItsDisksFormat(t *testing.T) {
+	secret := writeSparse(t, content(1, 1<<20))
+	qemu(t, "qemu-img", "create", "-f", "qcow2", secret+".plain", "4M")
+	qemu(t, "qemu-img", "create", "-f", "qcow2", "-b", secret, "-F", "raw", secret+".raw")
+	must(t, os.WriteFile(secret+".tar", patched(map[int]string{257: "ustar"}), 0o600))
+	for written, want := range map[string]string{".plain": "--format raw", ".raw": secret, ".tar": "--format raw"} {
+		start, err := os.ReadFile(secret + written)
+		must(t, err)
+		data := content(2, 4<<20)
+		copy(data, start)
+		path := writeSparse(t, data)
+		mustRefuse(t, Config{Path: path, FollowBacking: true}, want)
+		for _, c := range []Config{{Name: "a", Path: path}, stream("a", data)} {
+			disk := crashfs.New(1)
+			c.Format, c.FollowBacking = Raw, true
+			mustRun(t, disk, c)
+			mustHold(t, disk, "a", data)
+		}
+		// The same disk as a backing file.
+		disk := crashfs.New(1)
+		qemu(t, "qemu-img", "create", "-f", "qcow2", "-b", path, "-F", "raw", path+".top")
+		mustRun(t, disk, Config{Name: "a", Path: path + ".top", FollowBacking: true})
+		mustHold(t, disk, "a", data)
+	}
+	mustRefuse(t, Config{Path: secret + ".raw", FollowBacking: true}, "its name says raw")
+	mustRun(t, crashfs.New(1), Config{Name: "a", Path: secret + ".raw", FollowBacking: true, Format: Qcow2})
+	mustRefuse(t, Config{Path: secret, Format: Qcow2}, "does not start with a qcow2 header")
+}
+
+func TestOtherDiskFormatsAreRefusedByName(t *testing.T) {
+	dir := t.TempDir()
+	for want, options := range map[string]string{
+		"VMDK image": "-f vmdk", "VMDK descriptor": "-f vmdk -o subformat=monolithicFlat", "a VHD image": "-f vpc",
+		"fixed-size VHD": "-f vpc -o subformat=fixed", "VHDX": "-f vhdx", "VDI": "-f vdi", "QED": "-f qed",
+		"Parallels": "-f parallels", "qcow version 1": "-f qcow",
+		"encrypted":          "-f qcow2 --object secret,id=s,data=x -o encrypt.format=aes,encrypt.key-secret=s",
+		"external data file": "-f qcow2 -o data_file=" + filepath.Join(dir, "data"),
+	} {
+		path := filepath.Join(t.TempDir(), "disk.raw")
+		qemu(t, "qemu-img", slices.Concat([]string{"create"}, strings.Fields(options), []string{path, "4M"})...)
+		mustRefuse(t, Config{Path: path, FollowBacking: true}, want)
+	}
+}
+
+func TestQcow2HasItsRawImagesDigest(t *testing.T) {
+	data := slices.Concat(content(1, 300<<10), make([]byte, 7<<20), content(2, 600<<10+512))
+	raw := writeSparse(t, data)
+	want, _ := mustRun(t, crashfs.New(1), Config{Name: "a", Path: raw})
+	for _, options := range []string{"", "-c", "-c -o compression_type=zstd", "-o compat=0.10", "-o cluster_size=512",
+		"-c -o cluster_size=2M", "-c -o cluster_size=2M,compression_type=zstd", "-o extended_l2=on", "-o preallocation=metadata",
+		"-o refcount_bits=1", "-o refcount_bits=64,cluster_size=4096"} {
+		path := filepath.Join(t.TempDir(), "disk.raw")
+		qemu(t, "qemu-img", slices.Concat([]string{"convert", "-f", "raw", "-O", "qcow2"}, strings.Fields(options), []string{raw, path})...)
+		if got, _ := mustRun(t, crashfs.New(1), Config{Name: "a", Path: path}); got.Digest != want.Digest {
+			t.Errorf("%q: the digest differs", options)
+		}
+		info, err := os.Stat(path)
+		must(t, err)
+		for _, size := range []int64{info.Size() - 5000, info.Size() / 2, 600} {
+			must(t, os.Truncate(path, size))
+			// Cutting off only padding loses nothing.
+			if got, _, err := run(t.Context(), crashfs.New(1), Config{Name: "a", Path: path}); got.Digest != want.Digest {
+				mustSay(t, err, "truncated")
+			}
+		}
+	}
+}
+
+func TestBackingFilesAreFollowedOnlyOnRequest(t *testing.T) {
+	data := content(1, 1<<20+512)
+	base := writeSparse(t, data)
+	middle, top := filepath.Join(filepath.Dir(base), "middle"), filepath.Join(filepath.Dir(base), "top")
+	qemu(t, "qemu-img", "create", "-f", "qcow2", "-o", "cluster_size=4096", "-b", "image", "-F", "raw", middle, "3M")
+	qemu(t, "qemu-io", "-c", "write -z 0 8k", "-c", "write -P 7 2052k 4k", middle)
+	qemu(t, "qemu-img", "create", "-f", "qcow2", "-o", "extended_l2=on", "-b", "middle", "-F", "qcow2", top, "5M")
+	qemu(t, "qemu-io", "-c", "write -P 9 100k 1k", "-c", "write -z 256k 16k", top)
+	data = append(data, make([]byte, 5<<20-len(data))...)
+	clear(data[:8<<10])
+	copy(data[2052<<10:], bytes.Repeat([]byte{7}, 4<<10))
+	copy(data[100<<10:], bytes.Repeat([]byte{9}, 1<<10))
+	clear(data[256<<10 : 272<<10])
+
+	mustRefuse(t, Config{Path: top}, "--follow-backing")
+	disk, follow := crashfs.New(1), Config{Name: "a", Path: top, FollowBacking: true}
+	mustRun(t, disk, follow)
+	mustHold(t, disk, "a", data)
+
+	info, err := os.Stat(middle)
+	must(t, err, os.Truncate(middle, info.Size()-100))
+	mustRefuse(t, follow, "middle is truncated")
+	must(t, os.Remove(middle))
+	mustRefuse(t, follow, "no such file")
+	must(t, os.Link(top, middle))
+	mustRefuse(t, follow, "loop of backing files")
+}
+
+// tinyQcow2 has four 512-byte clusters: the header, an L1 table, an L2 table and data.
+func tinyQcow2() []byte {
+	data := make([]byte, 2048)
+	copy(data, "QFI\xfb\x00\x00\x00\x03")
+	for at, value := range map[int]uint64{16: 9, 24: 4096, 32: 1, 40: 512, 96: 4<<32 | 104, 512: 1024, 1024: 1536, 1536: 1} {
+		binary.BigEndian.PutUint64(data[at:], value)
+	}
+	return data
+}
+
+func FuzzInput(f *testing.F) {
+	f.Add(tinyQcow2())
+	for _, data := range truncatedDisks {
+		f.Add(data[:2048])
+	}
+	path := filepath.Join(f.TempDir(), "image")
+	f.Fuzz(func(t *testing.T, data []byte) {
+		must(t, os.WriteFile(path, data, 0o600))
+		c := Config{Path: path}
+		if isQcow2(data) {
+			c.Format = Qcow2
+		}
+		in, err := openInput(t.Context(), c)
+		if err != nil {
+			return
+		}
+		defer in.close()
+		got := make([]byte, min(in.size, 64<<10))
+		if err := in.disk.read(got, 0); !isQcow2(data) && (err != nil || !bytes.HasPrefix(data, got)) {
+			t.Fatalf("a raw image reads differently: %v", err)
+		}
+		if off := max(0, in.size-1<<20) / segmentBytes * segmentBytes; in.disk.nextData(off) < off {
+			t.Fatal("the next data lies behind")
+		}
+	})
+}

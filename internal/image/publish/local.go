@@ -1,0 +1,75 @@
+package publish
+
+import (
+	"context"
+	"errors"
+
+	"swarmboot/internal/image/piece"
+	"swarmboot/internal/image/store"
+	"swarmboot/internal/platform/vfs"
+)
+
+// local is a store on this machine.
+type local struct {
+	*store.Finder
+	store  *store.Store
+	writer *store.Writer
+}
+
+// ToStore opens the store in a folder as a destination.
+func ToStore(ctx context.Context, disk vfs.FS, dir string) (Destination, error) {
+	if dir == "" {
+		return nil, errors.New("no store was given")
+	}
+	s, err := store.Open(disk, dir)
+	if err != nil {
+		return nil, err
+	}
+	finder, err := s.NewFinder(ctx)
+	if err != nil {
+		return nil, err
+	}
+	writer, err := s.NewWriter()
+	if err != nil {
+		finder.Close()
+		return nil, err
+	}
+	return &local{Finder: finder, store: s, writer: writer}, nil
+}
+
+func (l *local) Image(_ context.Context, name string) (store.Record, error) {
+	return l.store.Image(name)
+}
+
+func (l *local) Find(contents ...store.Content) []store.Found {
+	finds := make([]store.Found, len(contents))
+	for i, content := range contents {
+		finds[i] = l.Finder.Find(content)
+	}
+	return finds
+}
+
+func (l *local) Add(name piece.Name, stored []byte, content store.Content) error {
+	return l.writer.AddEncoded(name, stored, content)
+}
+
+func (l *local) Finish(ctx context.Context, r store.Record) (store.Record, error) {
+	err := l.writer.Commit()
+	if err == nil && r.Parent == (piece.Name{}) {
+		r.Parent, err = l.store.Closest(ctx, r)
+	}
+	// Ctrl-C also kills whatever feeds a pipe, which looks like the image's end.
+	if err = errors.Join(err, ctx.Err()); err == nil {
+		err = l.store.Bind(r)
+	}
+	if err != nil {
+		return store.Record{}, err
+	}
+	return l.store.Image(r.Name)
+}
+
+func (l *local) Close() {
+	l.writer.Abort()
+	l.Finder.Close()
+	l.store.Close()
+}

@@ -1,0 +1,66 @@
+package publish
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"swarmboot/internal/image/index"
+	"swarmboot/internal/image/piece"
+	"swarmboot/internal/image/store"
+)
+
+// Patch is a disk that is mostly an image which the destination holds. Only what differs is read.
+type Patch struct {
+	Name   string // for messages
+	Size   int64
+	Image  string        // the parent
+	Digest piece.Name    // the parent's
+	Kept   []index.Part  // of the image, in order
+	Data   []index.Range // to be read, in order and in whole blocks; the rest of the disk is zeros
+
+	// Read is called concurrently.
+	Read func(p []byte, off int64) error
+	// Confirm is called after the last Read, and fails if the disk may have changed.
+	Confirm func() error
+}
+
+func (in *input) openPatch(p *Patch) {
+	in.name, in.size, in.disk, in.patch = p.Name, p.Size, p, p
+	in.checks = append(in.checks, func(int64) error { return p.Confirm() })
+}
+
+// checkParent fails if the destination cannot have the kept parts. A removed image's pieces stay while a VM stands on it.
+func (p *Patch) checkParent(ctx context.Context, to Destination) error {
+	parent, err := to.Image(ctx, p.Image)
+	switch {
+	case errors.Is(err, store.ErrRemoved):
+		return nil
+	case errors.Is(err, store.ErrNotFound), err == nil && parent.Digest != p.Digest:
+		return fmt.Errorf("%s needs the image %s@%s, which the destination lacks", p.Name, p.Image, p.Digest)
+	}
+	return err
+}
+
+func (p *Patch) read(buf []byte, off int64) error { return p.Read(buf, off) }
+func (p *Patch) nextData(off int64) int64         { return off }
+
+func (p *Patch) kept() []index.Part {
+	if p == nil {
+		return nil
+	}
+	return p.Kept
+}
+
+// split starts the segments of all that must be read, in order.
+func (in *input) split(ctx context.Context, free <-chan *buffers, start func(*segment)) error {
+	if in.patch == nil {
+		return in.splitRange(ctx, 0, in.size, free, start)
+	}
+	for _, r := range in.patch.Data {
+		if err := in.splitRange(ctx, r.Offset, r.End(), free, start); err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,43 @@
+package publish
+
+import (
+	"fmt"
+	"os"
+	"slices"
+	"testing"
+
+	"swarmboot/internal/image/piece"
+	"swarmboot/internal/platform/vfs/crashfs"
+)
+
+// pipe returns the path of a pipe whose writer sends data and goes away.
+func pipe(t *testing.T, data []byte) string {
+	r, w, err := os.Pipe()
+	must(t, err)
+	t.Cleanup(func() { r.Close() })
+	go func() {
+		defer w.Close()
+		_, _ = w.Write(data)
+	}()
+	return fmt.Sprint("/dev/fd/", r.Fd())
+}
+
+func TestAPipeMustConfirmItsLength(t *testing.T) {
+	data := content(1, 1<<20)
+	size, sum, cut := int64(len(data)), piece.Sum(data), data[:len(data)/2]
+	mustRefuse(t, Config{Path: pipe(t, cut)}, "give --size or --sha256")
+	mustRefuse(t, Config{Path: pipe(t, cut), AllowTruncated: true}, "give --size or --sha256")
+	mustRefuse(t, Config{Path: pipe(t, cut), Size: size}, "not the 1048576 of --size")
+	mustRefuse(t, Config{Path: pipe(t, cut), SHA256: sum}, "has SHA-256")
+	mustRefuse(t, Config{Path: writeSparse(t, cut), Size: size}, "not the 1048576 of --size")
+	mustRun(t, crashfs.New(1), Config{Name: "a", Path: pipe(t, data), Size: size})
+	mustRun(t, crashfs.New(1), Config{Name: "a", Path: pipe(t, data), SHA256: sum})
+
+	for _, short := range truncatedDisks {
+		_, stated := statedSize(short)
+		whole := slices.Concat(short, make([]byte, int(stated)-len(short)))
+		mustRefuse(t, Config{Path: pipe(t, short)}, "is truncated")
+		mustRefuse(t, Config{Path: pipe(t, slices.Concat(whole, data))}, "give --size or --sha256")
+		mustRun(t, crashfs.New(1), Config{Name: "a", Path: pipe(t, whole)})
+	}
+}

@@ -1,0 +1,136 @@
+// Package publish turns a disk image into pieces and an index, and gives the result a name.
+package publish
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"time"
+
+	"swarmboot/internal/image/piece"
+	"swarmboot/internal/image/store"
+	"swarmboot/internal/platform/vfs"
+)
+
+// Config says what to publish, and where.
+type Config struct {
+	// Path is a raw or qcow2 file or URL, a block device, or a pipe of raw bytes. "-" is standard input.
+	Path string
+	// Stream, if set, supplies raw bytes in place of Path. Unlike a pipe, it must fail if it is cut short.
+	Stream io.Reader
+	// Patch, if set, supplies the disk in place of Path, and the parent.
+	Patch  *Patch
+	Format Format // by default, whichever is beyond doubt
+	Name   string
+
+	// Store is a store's folder. It is not used if To is set.
+	Store string
+	// To opens another destination, once the input has been found readable.
+	To func(ctx context.Context) (Destination, error)
+
+	Codec          piece.Codec // for new pieces; default Zstd
+	Parent         string      // the name of the image whose boots this one inherits; by default the most alike
+	SHA256         piece.Name  // of the input file; zero = unchecked
+	Size           int64       // of the disk; 0 = unchecked
+	FollowBacking  bool        // read the files that a qcow2 image names
+	AllowTruncated bool        // publish a disk that is shorter than its own tables say
+
+	// Progress, if set, is called often, by one goroutine at a time.
+	Progress func(Progress)
+}
+
+// Progress counts bytes.
+type Progress struct {
+	Done  int64 `json:"-"`      // of the image, from its start
+	Total int64 `json:"-"`      // -1 for a pipe
+	Data  int64 `json:"data"`   // of Done, those outside holes
+	Known int64 `json:"reused"` // of Data, those that the destination already had
+	Added int64 `json:"added"`  // stored bytes handed to the destination
+}
+
+// Destination receives an image. Find and Add are called concurrently, and must not keep their arguments.
+type Destination interface {
+	// Image looks up a name, failing with store.ErrNotFound or store.ErrRemoved.
+	Image(ctx context.Context, name string) (store.Record, error)
+	// Find says, for each of some contents, whether the destination already holds a sound piece with it.
+	Find(contents ...store.Content) []store.Found
+	// Add takes a piece or an index page, perhaps more than once.
+	Add(name piece.Name, stored []byte, content store.Content) error
+	// Finish makes the pieces durable and then binds the name. It chooses the parent if r has none,
+	// and returns the record that stands, which is an earlier one if this publish is a repeat.
+	Finish(ctx context.Context, r store.Record) (store.Record, error)
+	// Close discards whatever was not finished.
+	Close()
+}
+
+// Run publishes an image. It can be repeated, and after an error the name is as it was.
+func Run(ctx context.Context, c Config) (store.Record, error) {
+	if err := store.CheckName(c.Name); err != nil {
+		return store.Record{}, err
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	in, err := openInput(ctx, c)
+	if err != nil {
+		return store.Record{}, err
+	}
+	defer in.close()
+	if c.To == nil {
+		c.To = func(ctx context.Context) (Destination, error) { return ToStore(ctx, vfs.OS, c.Store) }
+	}
+	to, err := c.To(ctx)
+	if err != nil {
+		return store.Record{}, err
+	}
+	defer to.Close()
+
+	r := store.Record{Name: c.Name}
+	if c.Patch != nil {
+		if err := c.Patch.checkParent(ctx, to); err != nil {
+			return store.Record{}, err
+		}
+		r.Parent = c.Patch.Digest
+	} else if c.Parent != "" {
+		parent, err := to.Image(ctx, c.Parent)
+		if err != nil {
+			return store.Record{}, fmt.Errorf("parent: %w", err)
+		}
+		r.Parent = parent.Digest
+	}
+	// What can be known about the name is checked before the long work, and again before anything is kept.
+	if err := checkFree(ctx, to, c.Name, func(old store.Record) bool { return in.size < 0 || old.Size == in.size }); err != nil {
+		return store.Record{}, err
+	}
+	if r.Digest, r.Size, err = encode(ctx, in, cmp.Or(c.Codec, piece.Zstd), to, c.Progress); err != nil {
+		return store.Record{}, err
+	}
+	if err := in.checkSize(r.Size, c.Size); err != nil {
+		return store.Record{}, err
+	}
+	if err := in.confirm(r.Size); err != nil {
+		return store.Record{}, err
+	}
+	if err := checkFree(ctx, to, c.Name, func(old store.Record) bool { return old.Digest == r.Digest }); err != nil {
+		return store.Record{}, err
+	}
+	if r.Parent == r.Digest {
+		r.Parent = piece.Name{}
+	}
+	r.Published = time.Now().UTC()
+	return to.Finish(ctx, r)
+}
+
+func checkFree(ctx context.Context, to Destination, name string, same func(old store.Record) bool) error {
+	old, err := to.Image(ctx, name)
+	switch {
+	case errors.Is(err, store.ErrNotFound):
+		return ctx.Err()
+	case err != nil:
+		return err
+	case !same(old):
+		return fmt.Errorf("%s %w (its digest is %s)", name, store.ErrTaken, old.Digest)
+	}
+	return ctx.Err()
+}

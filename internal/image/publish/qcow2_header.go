@@ -1,0 +1,160 @@
+package publish
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"path/filepath"
+	"slices"
+
+	"swarmboot/internal/image/index"
+)
+
+const (
+	qcow2Magic      = "QFI\xfb"
+	maxBackingFiles = 32
+	maxL1Entries    = 4 << 20 // as in QEMU
+
+	backingFormatExtension = 0xe2792aca
+)
+
+// The features that a reader of qcow2 must know.
+const (
+	staleRefcountsFeature = 1 << iota
+	corruptFeature
+	dataFileFeature
+	compressionFeature
+	subclusterFeature
+	firstUnknownFeature
+)
+
+type qcow2Header struct {
+	size, cluster int64
+	entryBytes    int64 // in an L2 table
+	l1Offset      int64
+	zstd          bool
+
+	refcountOffset, refcountBytes int64 // of the table
+	refcountBits                  int64
+
+	backingName   string
+	backingFormat Format
+}
+
+func isQcow2(head []byte) bool { return has(head, 0, qcow2Magic) }
+
+// tableSpan is how much of the disk one L2 table maps.
+func (h *qcow2Header) tableSpan() int64 { return h.cluster / h.entryBytes * h.cluster }
+
+func (h *qcow2Header) l1Bytes() int64 { return (h.size + h.tableSpan() - 1) / h.tableSpan() * 8 }
+
+var errDamagedHeader = errors.New("its header is damaged, or the disk is too large")
+
+// readQcow2Header trusts nothing in the file.
+func readQcow2Header(file *rawFile) (h qcow2Header, err error) {
+	head, err := readHead(file, min(file.size, 2<<20)) // the largest cluster
+	switch {
+	case err != nil:
+		return h, err
+	case !isQcow2(head):
+		return h, errors.New("it does not start with a qcow2 header")
+	case len(head) < sectorSize:
+		return h, errors.New("it is truncated")
+	}
+	be32 := func(at int) uint64 { return uint64(binary.BigEndian.Uint32(head[at:])) }
+	be64 := func(at int) uint64 { return binary.BigEndian.Uint64(head[at:]) }
+	version, nameOffset, nameBytes, clusterBits, size, encryption := be32(4), be64(8), be32(16), be32(20), be64(24), be32(32)
+	l1Entries, l1Offset, refcountOffset, refcountClusters := be32(36), be64(40), be64(48), be32(56)
+	features, refcountOrder, headerBytes := uint64(0), uint64(4), uint64(72)
+	if version == 3 {
+		features, refcountOrder, headerBytes = be64(72), be32(96), be32(100)
+	}
+	if nameOffset < uint64(len(head)) && nameOffset > 0 && nameBytes < 1024 {
+		h.backingName = string(head[nameOffset:min(nameOffset+nameBytes, uint64(len(head)))])
+	}
+	h.zstd = features&compressionFeature != 0
+	switch {
+	case version != 2 && version != 3:
+		return h, fmt.Errorf("it is qcow version %d; %s", version, convert)
+	case encryption != 0:
+		return h, errors.New("it is an encrypted qcow2 image; " + convert)
+	case features&corruptFeature != 0:
+		return h, errors.New("QEMU has marked it as corrupt; run `qemu-img check`")
+	case features&dataFileFeature != 0:
+		return h, errors.New("it keeps its data in an external data file; " + convert)
+	case features >= firstUnknownFeature || h.zstd && head[104] != 1:
+		return h, errors.New("it uses a feature of qcow2 that is unknown here; " + convert)
+	case clusterBits < 9 || clusterBits > 21 || size > index.MaxSize || l1Entries > maxL1Entries || refcountOrder > 6:
+		return h, errDamagedHeader
+	case max(l1Offset, l1Offset+8*l1Entries, refcountOffset, headerBytes) > uint64(file.size):
+		return h, errors.New("it is truncated")
+	case nameOffset > 0 && uint64(len(h.backingName)) != nameBytes:
+		return h, errDamagedHeader
+	}
+	h.size, h.cluster, h.entryBytes, h.l1Offset = int64(size), 1<<clusterBits, 8, int64(l1Offset)
+	h.refcountOffset, h.refcountBytes, h.refcountBits = int64(refcountOffset), int64(refcountClusters)*h.cluster, 1<<refcountOrder
+	if features&subclusterFeature != 0 {
+		h.entryBytes = 16
+	}
+	if h.l1Bytes() > int64(8*l1Entries) || h.l1Offset%h.cluster != 0 || headerBytes > uint64(h.cluster) {
+		return h, errDamagedHeader
+	}
+	h.backingFormat = Format(findExtension(head[headerBytes:min(h.cluster, file.size)], backingFormatExtension))
+	return h, nil
+}
+
+func findExtension(list []byte, want uint32) []byte {
+	for len(list) >= 8 {
+		kind, length := binary.BigEndian.Uint32(list), int(binary.BigEndian.Uint32(list[4:]))
+		if list = list[8:]; kind == 0 || length > len(list) {
+			break
+		} else if kind == want {
+			return list[:length]
+		}
+		list = list[min(len(list), (length+7)&^7):]
+	}
+	return nil
+}
+
+// usesLastCluster reports whether the image reaches the file's end. One that a guest wrote on its disk stops short.
+func (h *qcow2Header) usesLastCluster(file *rawFile) bool {
+	last, perBlock := (file.size-1)/h.cluster, h.cluster*8/h.refcountBits
+	entry, count := make([]byte, 8), make([]byte, (h.refcountBits+7)/8)
+	if at := last / perBlock * 8; at >= h.refcountBytes || file.read(entry, h.refcountOffset+at) != nil {
+		return false
+	}
+	block, bit := int64(binary.BigEndian.Uint64(entry)&offsetMask), last%perBlock*h.refcountBits
+	if block == 0 || file.read(count, block+bit/8) != nil {
+		return false
+	}
+	if h.refcountBits < 8 {
+		count[0] &= (1<<h.refcountBits - 1) << (bit % 8)
+	}
+	return slices.Max(count) != 0
+}
+
+func (in *input) openQcow2(file *rawFile, c Config, depth int) (disk, int64, error) {
+	h, err := readQcow2Header(file)
+	if err != nil {
+		return nil, 0, fmt.Errorf("cannot read %s as qcow2: %w", file.Name(), err)
+	}
+	q := &qcow2Disk{qcow2Header: h, file: file, l1: make([]byte, h.l1Bytes())}
+	if err := file.read(q.l1, h.l1Offset); err != nil || h.backingName == "" {
+		return q, h.size, err
+	}
+	switch {
+	case in.remote:
+		return nil, 0, fmt.Errorf("%s has the backing file %q, which is never followed from a download", file.Name(), h.backingName)
+	case !c.FollowBacking:
+		return nil, 0, fmt.Errorf("%s has the backing file %q; give --follow-backing to publish that file's content too", file.Name(), h.backingName)
+	case depth == maxBackingFiles:
+		return nil, 0, fmt.Errorf("%s has a loop of backing files, or more than %d", in.name, maxBackingFiles)
+	}
+	path := h.backingName
+	if !filepath.IsAbs(path) { // filepath.Join would resolve ".." as text, which is wrong after a symbolic link
+		dir, _ := filepath.Split(file.Name())
+		path = dir + path
+	}
+	q.backing, q.backingSize, err = in.openBacking(path, h.backingFormat, c, depth+1)
+	return q, h.size, err
+}

@@ -1,0 +1,66 @@
+package publish
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"swarmboot/internal/platform/vfs/crashfs"
+)
+
+func TestBackingNamesAreResolvedAsTheKernelDoes(t *testing.T) {
+	t.Chdir(t.TempDir())
+	right := content(1, 1<<20)
+	must(t, os.MkdirAll("builds/42/out", 0o700), os.Symlink("builds/42/out", "latest"),
+		os.WriteFile("builds/42/base", right, 0o600), os.WriteFile("base", content(2, 1<<20), 0o600))
+	qemu(t, "qemu-img", "create", "-f", "qcow2", "-b", "../base", "-F", "raw", "builds/42/out/top")
+	for _, from := range [][2]string{{".", "latest/top"}, {"latest", "top"}} {
+		t.Chdir(from[0])
+		disk := crashfs.New(1)
+		mustRun(t, disk, Config{Name: "a", Path: from[1], FollowBacking: true})
+		mustHold(t, disk, "a", right)
+	}
+}
+
+func TestRandomChainsReadAsInQEMU(t *testing.T) {
+	options := []string{"cluster_size=512", "extended_l2=on,cluster_size=16k", "compat=0.10", "cluster_size=4k",
+		"extended_l2=on,cluster_size=128k", "cluster_size=64k,compression_type=zstd"}
+	random := rand.New(rand.NewPCG(1, 2))
+	for round := range options {
+		below, format := writeSparse(t, content(1, 3<<20+512)), "raw"
+		for layer := range 3 {
+			path, mib := filepath.Join(t.TempDir(), "layer"), 2+random.IntN(14)
+			qemu(t, "qemu-img", "create", "-f", "qcow2", "-o", options[(round+layer)%len(options)], "-b", below, "-F", format, path, fmt.Sprint(mib, "M"))
+			script := []string{path, "-t", "unsafe", "-c", fmt.Sprintf("write -c -P 200 %dM 256k", random.IntN(mib))}
+			for i := range 6 {
+				write := []string{fmt.Sprint("write -P ", i+1), "write -z", "write -z -u"}[random.IntN(3)]
+				script = append(script, "-c", fmt.Sprintf("%s %d %d", write, 512*random.IntN(2048*(mib-1)), 512*(1+random.IntN(400))))
+			}
+			qemu(t, "qemu-io", script...)
+			below, format = path, "qcow2"
+		}
+		qemu(t, "qemu-img", "convert", "-O", "raw", below, below+".raw")
+		want, err := os.ReadFile(below + ".raw")
+		must(t, err)
+		disk := crashfs.New(1)
+		mustRun(t, disk, Config{Name: "a", Path: below, FollowBacking: true})
+		mustHold(t, disk, "a", want)
+	}
+}
+
+func TestAQcow2ImagesHolesAreNotRead(t *testing.T) {
+	t.Chdir(t.TempDir())
+	for _, image := range [][3]string{{"subclusters", "extended_l2=on,cluster_size=128k", "40G"},
+		{"preallocated", "preallocation=metadata", "4G"}, {"overlay", "backing_file=subclusters,backing_fmt=qcow2", "1T"}} {
+		qemu(t, "qemu-img", "create", "-f", "qcow2", "-o", image[1], image[0], image[2])
+		qemu(t, "qemu-io", "-c", "write -P 1 1G 64k", "-c", "write -P 2 3G 64k", image[0])
+		var steps int
+		var last Progress
+		mustRun(t, crashfs.New(1), Config{Name: "a", Path: image[0], FollowBacking: true, Progress: func(p Progress) { steps, last = steps+1, p }})
+		if steps > 10 || last.Data != 128<<10 {
+			t.Errorf("%s: %d bytes of data took %d steps", image[0], last.Data, steps)
+		}
+	}
+}

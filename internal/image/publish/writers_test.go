@@ -1,0 +1,77 @@
+package publish
+
+import (
+	"bufio"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"strings"
+	"testing"
+
+	"golang.org/x/sys/unix"
+
+	"swarmboot/internal/platform/vfs/crashfs"
+)
+
+// openInQEMU returns once qemu-io has the image open.
+func openInQEMU(t *testing.T, args ...string) (quit func()) {
+	cmd := exec.Command("qemu-io", args...)
+	commands, err := cmd.StdinPipe()
+	must(t, err)
+	answers, err := cmd.StdoutPipe()
+	must(t, err, cmd.Start())
+	fmt.Fprintln(commands, "length")
+	_, err = bufio.NewReader(answers).ReadString('\n')
+	must(t, err)
+	return func() { must(t, commands.Close(), cmd.Wait()) }
+}
+
+func TestAnImageThatQEMUIsWritingIsRefused(t *testing.T) {
+	base := writeSparse(t, content(1, 1<<20))
+	top := Config{Name: "a", Path: base + ".top", FollowBacking: true}
+	qemu(t, "qemu-img", "create", "-f", "qcow2", "-b", base, "-F", "raw", top.Path)
+	for _, args := range [][]string{{top.Path}, {"-f", "raw", base}} {
+		quit := openInQEMU(t, args...)
+		mustRefuse(t, top, args[len(args)-1]+" is open for writing")
+		quit()
+	}
+	defer openInQEMU(t, "-r", top.Path)()
+	mustRun(t, crashfs.New(1), top)
+}
+
+func TestQEMUCannotStartWritingDuringAPublish(t *testing.T) {
+	path := writeSparse(t, content(1, 1<<20))
+	qemu(t, "qemu-img", "info", path)
+	mustRun(t, crashfs.New(1), Config{Name: "a", Path: path, Progress: func(Progress) {
+		if out, _ := exec.Command("qemu-io", "-f", "raw", "-c", "write 0 4k", path).CombinedOutput(); !strings.Contains(string(out), "lock") {
+			t.Errorf("qemu-io said %s", out)
+		}
+	}})
+}
+
+func TestADeviceInUseIsRefused(t *testing.T) {
+	data := content(1, 1<<20)
+	path := writeSparse(t, data)
+	out, err := exec.Command("losetup", "--find", "--show", path).Output()
+	if err != nil {
+		t.Skip("needs root and loop devices: ", err)
+	}
+	device := strings.TrimSpace(string(out))
+	defer func() { must(t, exec.Command("losetup", "--detach", device).Run()) }()
+	mustRefuse(t, Config{Path: path}, "can be written through "+device)
+
+	mount := func() (*os.File, error) { return os.OpenFile(device, os.O_RDONLY|os.O_EXCL, 0) } // the claim that a mount makes
+	mounted, err := mount()
+	must(t, err)
+	mustRefuse(t, Config{Path: device}, "is mounted or in use")
+	must(t, mounted.Close())
+
+	disk := crashfs.New(1)
+	mustRun(t, disk, Config{Name: "a", Path: device, Progress: func(Progress) {
+		if _, err := mount(); !errors.Is(err, unix.EBUSY) {
+			t.Errorf("a mount during the publish got %v", err)
+		}
+	}})
+	mustHold(t, disk, "a", data)
+}

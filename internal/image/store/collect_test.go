@@ -1,0 +1,197 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"reflect"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"pgregory.net/rapid"
+
+	"swarmboot/internal/image/piece"
+	"swarmboot/internal/platform/vfs"
+	"swarmboot/internal/platform/vfs/crashfs"
+)
+
+func freeRemoved(s *Store, keep ...piece.Name) Plan {
+	removed, _ := s.Removed() // what cannot be listed stays
+	return Plan{Free: removed, Keep: keep}
+}
+
+func collect(t testing.TB, s *Store, keep ...piece.Name) Report {
+	t.Helper()
+	report, err := s.Collect(t.Context(), freeRemoved(s, keep...))
+	must(t, err)
+	return report
+}
+
+func TestCollectReclaimsPartlyDeadPacks(t *testing.T) {
+	dir := t.TempDir()
+	s, a, b := open(t, vfs.OS, dir), newImage("a", 0, 100, 1), newImage("b", 0, 100, 2)
+	must(t, a.publish(s), b.publish(s))
+	reader, before := open(t, vfs.OS, dir), packBytes(t, s)
+	preview, err := s.Collect(t.Context(), Plan{Free: []string{"a"}, DryRun: true})
+	must(t, err, s.Remove("a"))
+	if report := collect(t, s, a.Digest); report.Freed != 0 || !slices.Equal(report.Spared, []string{"a"}) {
+		t.Fatalf("an image in use was collected: %+v", report)
+	}
+	dry, err := s.Collect(t.Context(), Plan{Free: []string{"a"}, DryRun: true})
+	if err != nil || packBytes(t, s) != before {
+		t.Fatalf("a dry run changed the store: %v", err)
+	}
+	report, after := collect(t, s), packBytes(t, s)
+	if !reflect.DeepEqual(report, dry) || !reflect.DeepEqual(report, preview) {
+		t.Fatalf("did %+v after promising %+v and %+v", report, dry, preview)
+	}
+	if after > before*55/100 || report.Freed > before-after || report.Freed < (before-after)*99/100 {
+		t.Fatalf("went from %d to %d bytes: %+v", before, after, report)
+	}
+	b.mustBeWhole(t, reader)
+	if reader.Has(a.Digest) {
+		t.Fatal("the reader still lists a collected piece")
+	}
+}
+
+func TestCollectSparesUploadsForADay(t *testing.T) {
+	s := open(t, vfs.OS, t.TempDir())
+	committed, abandoned, underWay := newImage("a", 0, 9, 1), newImage("b", 10, 19, 1), newImage("c", 20, 29, 1)
+	must(t, abandoned.upload(s))
+	for i, name := range mustList(t, s, packsDir) {
+		old := fmt.Sprintf("%016x-%d.pack", time.Now().Add(-uploadGrace-time.Minute).UnixNano(), i)
+		must(t, s.fs.Rename(s.path(packsDir, name), s.path(packsDir, old)))
+	}
+	w, err := s.NewWriter()
+	must(t, err, committed.upload(s))
+	for _, stored := range underWay.pieces {
+		must(t, w.Add(piece.Sum(stored), stored))
+	}
+	collect(t, open(t, vfs.OS, s.dir))
+	must(t, w.Commit(), s.Bind(underWay.Record), s.Bind(committed.Record))
+	if err := s.Bind(abandoned.Record); !errors.Is(err, ErrIncomplete) {
+		t.Fatalf("binding an abandoned upload gave %v", err)
+	}
+}
+
+func TestCollectWaitsForAPublishInAnotherProcess(t *testing.T) {
+	dir := t.TempDir()
+	finder, err := open(t, vfs.OS, dir).NewFinder(t.Context())
+	must(t, err)
+	ctx, cancel := context.WithTimeout(t.Context(), 50*time.Millisecond)
+	defer cancel()
+	s := open(t, vfs.OS, dir)
+	if _, err := s.Collect(ctx, freeRemoved(s)); !errors.Is(err, context.DeadlineExceeded) {
+		t.Fatal(err)
+	}
+	finder.Close()
+	collect(t, s)
+}
+
+func TestCollectDeletesNothingWhenDamageHidesNeeds(t *testing.T) {
+	a, b := newImage("a", 0, 20, 1), newImage("b", 0, 20, 2)
+	for name, damage := range map[string]func(*Store){
+		"page":   func(s *Store) { flip(t, s, b.pieces[len(b.pieces)-1]) },
+		"record": func(s *Store) { must(t, vfs.ReplaceFile(s.fs, s.recordPath("b"), nil, 0o666)) },
+	} {
+		s := open(t, crashfs.New(1), "store")
+		must(t, a.publish(s), b.publish(s), s.Remove("a"))
+		damage(s)
+		before := packBytes(t, s)
+		if _, err := s.Collect(t.Context(), freeRemoved(s)); !errors.Is(err, ErrDamaged) || packBytes(t, s) != before {
+			t.Fatalf("%s: %v", name, err)
+		}
+		must(t, s.Remove("b"))
+		if collect(t, s); packBytes(t, s) > before/10 {
+			t.Fatalf("%s: %d of %d bytes remain", name, packBytes(t, s), before)
+		}
+	}
+}
+
+// Each actor has its own Store, as separate processes would.
+func TestPublishersReadersAndCollectorsTogether(t *testing.T) {
+	dir := t.TempDir()
+	kept := newImage("kept", 0, 60, 3)
+	first := newImage("first", 0, 60, 1)
+	must(t, first.publish(open(t, vfs.OS, dir)), kept.publish(open(t, vfs.OS, dir)), open(t, vfs.OS, dir).Remove("first"))
+	ctx, stop := context.WithCancel(t.Context())
+	var background, publishers sync.WaitGroup
+	for range 2 {
+		reader, collector := open(t, vfs.OS, dir), open(t, vfs.OS, dir)
+		reader.files.limit = 1
+		background.Go(func() {
+			for ctx.Err() == nil {
+				kept.mustBeReadable(t, reader)
+				time.Sleep(time.Millisecond)
+			}
+		})
+		background.Go(func() {
+			for ctx.Err() == nil {
+				if _, err := collector.Collect(ctx, freeRemoved(collector)); err != nil && ctx.Err() == nil {
+					t.Error(err)
+				}
+				time.Sleep(20 * time.Millisecond)
+			}
+		})
+	}
+	for p := range 3 {
+		s := open(t, vfs.OS, dir)
+		publishers.Go(func() {
+			for i := range 8 {
+				m := newImage(fmt.Sprint("image-", p, "-", i), i+p, 60, 1+i%3)
+				err := m.publish(s)
+				for errors.Is(err, ErrIncomplete) { // it counted on a removed image's pieces
+					err = m.publish(s)
+				}
+				must(t, err)
+				m.mustBeWhole(t, s)
+				must(t, s.Remove(m.Name))
+			}
+		})
+	}
+	publishers.Wait()
+	stop()
+	background.Wait()
+}
+
+func TestStoreMatchesAModel(t *testing.T) {
+	rapid.Check(t, func(r *rapid.T) {
+		disk := crashfs.New(rapid.Uint64().Draw(r, "seed"))
+		s, live, removed := open(t, disk, "store"), map[string]testImage{}, map[string]bool{}
+		names := rapid.SampledFrom([]string{"a", "b", "c", "d", "e", "f", "g"})
+		r.Repeat(map[string]func(*rapid.T){
+			"publish": func(r *rapid.T) {
+				m := newImage(names.Draw(r, "name"), rapid.IntRange(0, 9).Draw(r, "from"), 24, rapid.IntRange(1, 4).Draw(r, "step"))
+				var want error
+				if old, bound := live[m.Name]; removed[m.Name] {
+					want = ErrRemoved
+				} else if bound && old.Digest != m.Digest {
+					want = ErrTaken
+				} else {
+					live[m.Name] = m
+				}
+				if err := m.publish(s); !errors.Is(err, want) {
+					r.Fatalf("got %v, want %v", err, want)
+				}
+			},
+			"remove": func(r *rapid.T) {
+				name := names.Draw(r, "name")
+				must(t, s.Remove(name))
+				delete(live, name)
+				removed[name] = true
+			},
+			"collect": func(*rapid.T) { collect(t, s) },
+			"crash":   func(*rapid.T) { disk = disk.Crash(); s = open(t, disk, "store") },
+			"": func(r *rapid.T) {
+				if images, err := s.Images(); err != nil || len(images) != len(live) {
+					r.Fatalf("%d images, want %d: %v", len(images), len(live), err)
+				}
+				for _, m := range live {
+					m.mustBeWhole(t, s)
+				}
+			},
+		})
+	})
+}

@@ -1,0 +1,81 @@
+package store
+
+import (
+	"os"
+	"slices"
+	"sync"
+
+	"swarmboot/internal/platform/vfs"
+)
+
+// A pack is one file in the packs folder.
+type pack struct {
+	number     uint32
+	name, path string
+	size       int64
+
+	mu   sync.RWMutex // read-locked while file is in use
+	file vfs.File     // nil while closed
+}
+
+// openFiles keeps the most recently opened packs open.
+type openFiles struct {
+	limit int
+
+	mu    sync.Mutex
+	queue []*pack // includes every open pack, oldest first
+}
+
+func (o *openFiles) read(disk vfs.FS, p *pack, at location, buf []byte) ([]byte, error) {
+	buf = slices.Grow(buf[:0], int(at.size))[:at.size]
+	p.mu.RLock()
+	if p.file != nil {
+		defer p.mu.RUnlock()
+		_, err := p.file.ReadAt(buf, int64(at.offset))
+		return buf, err
+	}
+	p.mu.RUnlock()
+
+	file, err := disk.OpenFile(p.path, os.O_RDONLY, 0)
+	if err != nil {
+		return nil, err
+	}
+	_, err = file.ReadAt(buf, int64(at.offset))
+	p.swap(file)
+	if oldest := o.admit(p); oldest != nil {
+		oldest.swap(nil)
+	}
+	return buf, err
+}
+
+// admit queues a pack that was just opened, and returns one to close if there are too many.
+func (o *openFiles) admit(p *pack) (oldest *pack) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if !slices.Contains(o.queue, p) {
+		o.queue = append(o.queue, p)
+	}
+	if len(o.queue) > o.limit {
+		oldest, o.queue = o.queue[0], o.queue[1:]
+	}
+	return oldest
+}
+
+func (o *openFiles) closeAll() {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	for _, p := range o.queue {
+		p.swap(nil)
+	}
+	o.queue = nil
+}
+
+// swap replaces the pack's open file.
+func (p *pack) swap(file vfs.File) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.file != nil {
+		p.file.Close() // read only
+	}
+	p.file = file
+}

@@ -1,0 +1,143 @@
+package store
+
+import (
+	"context"
+	"runtime"
+	"slices"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"swarmboot/internal/image/piece"
+)
+
+// Finder finds stored pieces by their plain bytes. Until it is closed, no process collects the store.
+type Finder struct {
+	store   *Store
+	table   *table
+	byHint  func() entries // where the rows are
+	release func()
+}
+
+// NewFinder waits for any collection to end, and deletes what killed writers left behind.
+func (s *Store) NewFinder(ctx context.Context) (*Finder, error) {
+	release, err := s.lock(ctx, &s.content, shared)
+	if err != nil {
+		return nil, err
+	}
+	t, err := s.refresh()
+	if err == nil {
+		err = s.clearIncoming()
+	}
+	if err != nil {
+		release()
+		return nil, err
+	}
+	// Sorting waits for the first Find, so that a publisher's origins do it at the same time.
+	byHint := sync.OnceValue(func() entries {
+		list := make(entries, 0, len(t.entries))
+		for _, p := range t.packs {
+			rows, _, _ := readPackTable(s.fs, p.path) // what is not found is only compressed again
+			for _, row := range rows {
+				list = append(list, entry{row.hint, location{p.number, row.place.offset, row.place.size}})
+			}
+		}
+		list.sort()
+		return list
+	})
+	return &Finder{store: s, table: t, byHint: byHint, release: release}, nil
+}
+
+// Close lets collection go on.
+func (f *Finder) Close() { f.release() }
+
+// Found is what a store has of some content.
+type Found struct {
+	Ref  piece.Ref // of a piece that seems to have it, or zero
+	Held bool      // the piece is sound, and has it
+}
+
+// Find reads the pieces that may have some content, until one does. It is safe for concurrent use.
+func (f *Finder) Find(c Content) (found Found) {
+	buf := buffers.Get().(*buffer)
+	defer buffers.Put(buf)
+	for _, e := range f.byHint().find(c.Hint) {
+		p := f.table.packs[e.pack]
+		data, err := f.store.files.read(f.store.fs, p, e.location, buf[:])
+		if err != nil {
+			continue
+		}
+		row := parseRow(data, place{e.offset, e.size})
+		at := location{e.pack, row.offset, row.size}
+		if !slices.Contains(f.table.entries.find(keyOf(row.name)), entry{keyOf(row.name), at}) {
+			continue
+		}
+		stored, err := f.store.files.read(f.store.fs, p, at, buf[:])
+		found.Ref = piece.Ref{Name: row.name, Size: row.size}
+		switch {
+		case err == nil && row.seal == sealOf(row.name, stored, c):
+		case err != nil || piece.Sum(stored) != row.name:
+			f.store.bad.Store(at, nil) // so that the piece is asked for when it is offered
+			continue
+		case !decodesTo(stored, c):
+			continue
+		}
+		f.store.bad.Delete(at) // or it would be neither sent again nor counted as held
+		found.Held = true
+		break
+	}
+	return found
+}
+
+func decodesTo(stored []byte, c Content) bool {
+	buf := buffers.Get().(*buffer)
+	defer buffers.Put(buf)
+	plain, err := piece.Decode(buf[:], stored)
+	return err == nil && Describe(plain) == c
+}
+
+// Closest returns the digest of the image that shares most bytes with r, which must be whole,
+// or zero if none shares any. Of equals it takes the newest. A second name for the same bytes
+// gets the first one's parent, so that parents form no loop.
+func (s *Store) Closest(ctx context.Context, r Record) (piece.Name, error) {
+	others, err := s.Images()
+	if twin := slices.IndexFunc(others, func(other Record) bool { return other.Digest == r.Digest }); twin >= 0 {
+		return others[twin].Parent, nil
+	}
+	if err != nil || len(others) == 0 {
+		return piece.Name{}, err
+	}
+	own := map[uint64]int{} // numbers r's pieces
+	err = s.walk(ctx, r.Digest, r.Size, func(ref piece.Ref, _ bool) {
+		if _, known := own[ref.Name.Key()]; !known {
+			own[ref.Name.Key()] = len(own)
+		}
+	})
+	if err != nil {
+		return piece.Name{}, err
+	}
+	sharedBytes := make([]int64, len(others))
+	var group errgroup.Group
+	group.SetLimit(min(8, runtime.GOMAXPROCS(0)))
+	for i, other := range others {
+		group.Go(func() error {
+			counted := make([]bool, len(own))
+			_ = s.walk(ctx, other.Digest, other.Size, func(ref piece.Ref, _ bool) { // a damaged image only scores less
+				if number, ok := own[ref.Name.Key()]; ok && !counted[number] {
+					counted[number] = true
+					sharedBytes[i] += int64(ref.Size)
+				}
+			})
+			return ctx.Err()
+		})
+	}
+	err = group.Wait()
+	var closest piece.Name
+	most := int64(1)
+	for i, other := range others {
+		if sharedBytes[i] >= most {
+			closest, most = other.Digest, sharedBytes[i]
+		}
+	}
+	return closest, err
+}

@@ -1,0 +1,67 @@
+package store
+
+import (
+	"bytes"
+	"testing"
+
+	"swarmboot/internal/image/piece"
+	"swarmboot/internal/platform/vfs"
+	"swarmboot/internal/platform/vfs/crashfs"
+)
+
+func find(t *testing.T, s *Store, c Content) piece.Ref {
+	finder, err := s.NewFinder(t.Context())
+	must(t, err)
+	defer finder.Close()
+	if found := finder.Find(c); found.Held {
+		return found.Ref
+	}
+	return piece.Ref{}
+}
+
+func TestFinderReturnsOnlySoundPieces(t *testing.T) {
+	s, a := open(t, crashfs.New(1), "store"), newImage("a", 0, 5, 1)
+	must(t, a.publish(s))
+	flip(t, s, a.pieces[0])
+	for i, stored := range a.pieces {
+		name := piece.Sum(stored)
+		if ref := find(t, s, Describe(stored[1:])); (ref.Name == name) != (i > 0) || s.Has(name) != (i > 0) {
+			t.Errorf("piece %d: found %v; held: %v", i, ref, s.Has(name))
+		}
+	}
+	forged := Content{Hint: Describe(a.pieces[1][1:]).Hint, Hash: Describe(a.pieces[2][1:]).Hash}
+	if ref := find(t, s, forged); ref != (piece.Ref{}) || !s.Has(piece.Sum(a.pieces[1])) {
+		t.Errorf("a hint alone found %v, or lost its piece", ref)
+	}
+}
+
+func TestNoDamageToAPackMakesTheFinderWrong(t *testing.T) {
+	s, plain := open(t, crashfs.New(1), "store"), []byte("plain bytes")
+	stored := piece.Raw.Encode(nil, plain)
+	must(t, testImage{pieces: [][]byte{stored}}.upload(s))
+	path := s.path(packsDir, mustList(t, s, packsDir)[0])
+	pack, err := vfs.ReadFile(s.fs, path)
+	must(t, err)
+	for at := range pack {
+		damaged := bytes.Clone(pack)
+		damaged[at] ^= 1
+		must(t, vfs.ReplaceFile(s.fs, path, damaged, 0o666))
+		want, sealAt := piece.Ref{}, len(stored)+unsealedRowBytes
+		if at >= sealAt && at < len(stored)+rowBytes { // without its seal, a piece is checked in full
+			want = piece.Ref{Name: piece.Sum(stored), Size: uint32(len(stored))}
+		}
+		if got := find(t, open(t, s.fs, "store"), Describe(plain)); got != want {
+			t.Errorf("with byte %d damaged it found %v", at, got)
+		}
+	}
+}
+
+func TestASealedPieceIsNotDecodedAgain(t *testing.T) {
+	s, undecodable, content := open(t, crashfs.New(1), "store"), []byte{200, 1, 2}, Describe([]byte("plain"))
+	w, err := s.NewWriter()
+	must(t, err)
+	must(t, w.AddEncoded(piece.Sum(undecodable), undecodable, content), w.Commit())
+	if ref := find(t, s, content); ref.Name != piece.Sum(undecodable) {
+		t.Errorf("found %v", ref)
+	}
+}

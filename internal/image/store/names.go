@@ -1,0 +1,236 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"slices"
+	"strings"
+
+	"swarmboot/internal/image/piece"
+	"swarmboot/internal/platform/vfs"
+)
+
+const recordSuffix = ".json"
+
+func (s *Store) recordPath(name string) string { return s.path(imagesDir, name+recordSuffix) }
+
+// Image returns a name's record, or ErrNotFound, ErrRemoved or ErrDamaged.
+func (s *Store) Image(name string) (Record, error) {
+	if err := CheckName(name); err != nil {
+		return Record{}, fmt.Errorf("%w: %w", ErrNotFound, err)
+	}
+	r, err := s.readRecord(name)
+	// The tombstone is checked last, because gc may have deleted the record.
+	if removed, err := s.isRemoved(name); err != nil {
+		return Record{}, err
+	} else if removed {
+		return Record{}, fmt.Errorf("image %s was %w", name, ErrRemoved)
+	}
+	return r, err
+}
+
+func (s *Store) isRemoved(name string) (bool, error) {
+	_, err := s.fs.Stat(s.path(removedDir, name))
+	if errors.Is(err, fs.ErrNotExist) {
+		return false, nil
+	}
+	return err == nil, err
+}
+
+func (s *Store) readRecord(name string) (Record, error) {
+	data, err := vfs.ReadFile(s.fs, s.recordPath(name))
+	if errors.Is(err, fs.ErrNotExist) {
+		return Record{}, fmt.Errorf("image %s: %w", name, ErrNotFound)
+	} else if err != nil {
+		return Record{}, err
+	}
+	r, err := parseRecord(data)
+	if err == nil && r.Name != name {
+		err = fmt.Errorf("it describes %s", r.Name)
+	}
+	if err != nil {
+		return Record{}, fmt.Errorf("%s is %w: %w", s.recordPath(name), ErrDamaged, err)
+	}
+	return r, nil
+}
+
+// A catalog is every record file, sorted by what it is.
+type catalog struct {
+	live, removed []Record         // oldest first
+	unreadable    map[string]error // by name; none is removed
+}
+
+func (s *Store) catalog() (catalog, error) {
+	files, err := s.list(imagesDir)
+	if err != nil {
+		return catalog{}, err
+	}
+	c := catalog{unreadable: map[string]error{}}
+	for _, file := range files {
+		name, isRecord := strings.CutSuffix(file, recordSuffix)
+		if !isRecord || CheckName(name) != nil {
+			continue
+		}
+		removed, err := s.isRemoved(name)
+		if err != nil {
+			return catalog{}, err
+		}
+		switch r, err := s.readRecord(name); {
+		case err == nil && removed:
+			c.removed = append(c.removed, r)
+		case err == nil:
+			c.live = append(c.live, r)
+		case !removed && !errors.Is(err, ErrNotFound):
+			c.unreadable[name] = err
+		}
+	}
+	slices.SortFunc(c.live, OldestFirst)
+	slices.SortFunc(c.removed, OldestFirst)
+	return c, nil
+}
+
+// Images lists the images, oldest first, without those that are removed or whose record is damaged.
+func (s *Store) Images() ([]Record, error) {
+	s.recent() // lets go of packs that another process has deleted
+	c, err := s.catalog()
+	return c.live, err
+}
+
+// ByDigest finds an image's record, even a removed one's until it is collected.
+func (s *Store) ByDigest(digest piece.Name) (Record, error) {
+	c, err := s.catalog()
+	if err != nil {
+		return Record{}, err
+	}
+	for _, r := range append(c.live, c.removed...) {
+		if r.Digest == digest {
+			return r, nil
+		}
+	}
+	return Record{}, fmt.Errorf("image %s: %w", digest, ErrNotFound)
+}
+
+// Records lists the images, and the removed ones whose data gc has yet to free.
+func (s *Store) Records() ([]Record, error) {
+	s.recent() // as in Images
+	c, err := s.catalog()
+	return append(c.removed, c.live...), err
+}
+
+// Removed lists the names that have a tombstone, sorted.
+func (s *Store) Removed() ([]string, error) {
+	names, err := s.list(removedDir)
+	return slices.DeleteFunc(names, func(name string) bool { return CheckName(name) != nil }), err
+}
+
+// Remove durably retires names for good, whether or not this store has seen them. It can be repeated.
+func (s *Store) Remove(names ...string) error {
+	if err := s.prepare(); err != nil {
+		return err
+	}
+	for _, name := range names {
+		if err := CheckName(name); err != nil {
+			return err
+		}
+		file, err := s.fs.OpenFile(s.path(removedDir, name), os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o666)
+		if err == nil {
+			err = file.Close()
+		}
+		if err != nil && !errors.Is(err, fs.ErrExist) {
+			return err
+		}
+	}
+	return s.fs.SyncDir(s.path(removedDir))
+}
+
+// Bind durably gives an image its name, as the store's newest. It fails with ErrIncomplete, ErrTaken,
+// ErrRemoved or, if the name's record is unreadable, ErrDamaged. Binding the same digest again changes nothing.
+func (s *Store) Bind(r Record) error {
+	others, err := s.Records()
+	if err != nil {
+		return err
+	}
+	r.Seq = 1
+	for _, other := range others {
+		r.Seq = max(r.Seq, other.Seq+1)
+	}
+	return s.bind(r, s.Image, false)
+}
+
+// Restore is Bind for a record that the origins have agreed on. It replaces a damaged one, and it takes
+// a removed one, for the VMs that stand on it.
+func (s *Store) Restore(r Record) error { return s.bind(r, s.readRecord, true) }
+
+func (s *Store) bind(r Record, lookUp func(name string) (Record, error), replaceDamaged bool) error {
+	if err := r.Check(); err != nil {
+		return err
+	}
+	ctx := context.Background()
+	release, err := s.lock(ctx, &s.content, shared)
+	if err != nil {
+		return err
+	}
+	defer release()
+
+	boundTo := func() error {
+		bound, err := lookUp(r.Name)
+		if err == nil && bound.Digest != r.Digest {
+			return Taken(bound)
+		}
+		return err
+	}
+	var install func(from, to string) error
+	switch err := boundTo(); {
+	case errors.Is(err, ErrNotFound):
+		install = s.fs.Link // of several processes, only one succeeds
+	case errors.Is(err, ErrDamaged) && replaceDamaged:
+		install = s.fs.Rename
+	case err != nil:
+		return err
+	}
+	if missing, err := s.Missing(ctx, r); err != nil {
+		return err
+	} else if len(missing) > 0 {
+		return fmt.Errorf("image %s is %w: at least %d pieces are missing", r.Name, ErrIncomplete, len(missing))
+	}
+	// Whoever added the packs may not have synced their names yet.
+	if err := s.fs.SyncDir(s.path(packsDir)); err != nil {
+		return err
+	}
+	if install != nil {
+		if err := s.writeRecord(r, install); err != nil && !errors.Is(err, fs.ErrExist) {
+			return err
+		}
+	}
+	if err := s.fs.SyncDir(s.path(imagesDir)); err != nil {
+		return err
+	}
+	return boundTo()
+}
+
+// Taken is the error for giving other bytes a record's name.
+func Taken(bound Record) error {
+	return fmt.Errorf("%s %w (its digest is %s)", bound.Name, ErrTaken, bound.Digest)
+}
+
+func (s *Store) writeRecord(r Record, install func(from, to string) error) error {
+	data, err := marshalRecord(r)
+	if err != nil {
+		return err
+	}
+	release, err := s.lock(context.Background(), &s.staging, shared)
+	if err != nil {
+		return err
+	}
+	defer release()
+	staged := s.path(incomingDir, randomName()+recordSuffix)
+	if err := vfs.ReplaceFile(s.fs, staged, data, 0o666); err != nil {
+		return err
+	}
+	err = install(staged, s.recordPath(r.Name))
+	_ = s.fs.Remove(staged) // or the next publish or gc will
+	return err
+}

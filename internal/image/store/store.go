@@ -1,0 +1,187 @@
+// Package store keeps an origin's images: immutable packs of pieces, and one small record
+// for each name. No file is ever changed in place, and several processes may share a store.
+package store
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+	"syscall"
+
+	"swarmboot/internal/image/piece"
+	"swarmboot/internal/platform/vfs"
+)
+
+// The store's folders.
+const (
+	packsDir    = "packs"
+	imagesDir   = "images"
+	removedDir  = "removed"
+	incomingDir = "incoming" // files being written; nothing reads them
+	reserveDir  = "reserve"
+)
+
+// Errors to test for with errors.Is.
+var (
+	ErrNotFound   = errors.New("not found")
+	ErrRemoved    = errors.New("removed, and a removed name is never reused")
+	ErrTaken      = errors.New("already names other bytes, and a name is never reused")
+	ErrDamaged    = errors.New("damaged")
+	ErrIncomplete = errors.New("not all in the store")
+)
+
+// Store is safe for concurrent use.
+type Store struct {
+	fs        vfs.FS
+	dir       string
+	packBytes int64 // a pack is closed once it holds this much
+
+	table      atomic.Pointer[table]
+	refreshing sync.Mutex
+	refreshes  atomic.Uint64 // started
+	files      openFiles
+	bad        sync.Map // set of locations whose last read failed
+
+	content folderLock // shared: relies on stored pieces staying; exclusive: deletes them
+	staging folderLock // shared: has files in incomingDir; exclusive: clears it
+}
+
+// Open reads the packs' tables. It writes nothing: a folder that does not exist is an empty store.
+func Open(disk vfs.FS, dir string) (*Store, error) {
+	s := &Store{fs: disk, dir: dir, packBytes: 128 << 20, files: openFiles{limit: 256}}
+	if disk == vfs.OS { // no other file system is shared between processes
+		s.content.path, s.staging.path = s.path(packsDir), s.path(incomingDir)
+	}
+	s.table.Store(&table{})
+	if _, err := s.refresh(); err != nil {
+		return nil, err
+	}
+	return s, nil
+}
+
+// Close releases the open files.
+func (s *Store) Close() error {
+	s.files.closeAll()
+	return nil
+}
+
+func (s *Store) path(parts ...string) string { return filepath.Join(s.dir, filepath.Join(parts...)) }
+
+// list returns the sorted names in one of the store's folders.
+func (s *Store) list(folder string) ([]string, error) {
+	entries, err := s.fs.ReadDir(s.path(folder))
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
+	names := make([]string, len(entries))
+	for i, entry := range entries {
+		names[i] = entry.Name()
+	}
+	return names, nil
+}
+
+// prepare makes the store's folders, durably.
+func (s *Store) prepare() error {
+	if err := s.keepPrivate(); err != nil {
+		return err
+	}
+	for _, folder := range []string{packsDir, imagesDir, removedDir, incomingDir, reserveDir} {
+		if err := s.fs.MkdirAll(s.path(folder), 0o777); err != nil {
+			return err
+		}
+	}
+	for dir := filepath.Clean(s.dir); ; dir = filepath.Dir(dir) {
+		// A folder that we may not read, or that cannot be synced, is not one that we made.
+		if err := s.fs.SyncDir(dir); err != nil && !errors.Is(err, fs.ErrPermission) && !errors.Is(err, syscall.EINVAL) {
+			return err
+		}
+		if dir == filepath.Dir(dir) {
+			return nil
+		}
+	}
+}
+
+// Read returns a piece's verified bytes. With no good copy the error is ErrNotFound,
+// and also ErrDamaged if there is a bad one.
+func (s *Store) Read(name piece.Name) ([]byte, error) {
+	t := s.table.Load()
+	stored, err := s.readFrom(t, name, nil)
+	// Another process may have added the piece, or moved it.
+	for tries := 0; err != nil && tries < 8; tries++ {
+		newer, refreshErr := s.refresh()
+		if refreshErr != nil {
+			return nil, refreshErr
+		}
+		if newer.version == t.version {
+			break
+		}
+		t = newer
+		stored, err = s.readFrom(t, name, nil)
+	}
+	return stored, err
+}
+
+// Get makes the store a piece.Source.
+func (s *Store) Get(_ context.Context, ref piece.Ref, _ piece.Need) ([]byte, error) {
+	return s.Read(ref.Name)
+}
+
+// Has reports whether the store lists a piece in a place not known to be damaged.
+func (s *Store) Has(name piece.Name) bool { return s.holds(s.recent(), name) }
+
+// Snapshot returns Has as it stands now, which is quicker for many pieces.
+func (s *Store) Snapshot() func(piece.Name) bool {
+	t := s.recent()
+	return func(name piece.Name) bool { return s.holds(t, name) }
+}
+
+func (s *Store) holds(t *table, name piece.Name) bool {
+	for _, e := range t.entries.find(keyOf(name)) {
+		if _, bad := s.bad.Load(e.location); !bad {
+			return true
+		}
+	}
+	return false
+}
+
+// readFrom returns the first good copy of a piece, reusing buf if it is large enough.
+func (s *Store) readFrom(t *table, name piece.Name, buf []byte) ([]byte, error) {
+	var damage error
+	for _, e := range t.entries.find(keyOf(name)) {
+		stored, err := s.readCopy(t, e.location, name, buf)
+		if err == nil {
+			return stored, nil
+		} else if errors.Is(err, ErrDamaged) {
+			damage = err
+		}
+	}
+	if damage != nil {
+		return nil, fmt.Errorf("piece %s: a good copy was %w: %w", name, ErrNotFound, damage)
+	}
+	return nil, fmt.Errorf("piece %s: %w", name, ErrNotFound)
+}
+
+func (s *Store) readCopy(t *table, at location, name piece.Name, buf []byte) ([]byte, error) {
+	p := t.packs[at.pack]
+	stored, err := s.files.read(s.fs, p, at, buf)
+	if err == nil {
+		if sum := piece.Sum(stored); keyOf(sum) != keyOf(name) {
+			err = errors.New("wrong hash")
+		} else if sum != name { // the copy is sound, and the name only begins like its own
+			return nil, ErrNotFound
+		}
+	}
+	if err != nil {
+		s.bad.Store(at, nil)
+		p.swap(nil) // in case the file is put back from a backup
+		return nil, fmt.Errorf("%s is %w at %d: %w", p.path, ErrDamaged, at.offset, err)
+	}
+	if _, wasBad := s.bad.Load(at); wasBad {
+		s.bad.Delete(at)
+	}
+	return stored, nil
+}

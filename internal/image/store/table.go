@@ -1,0 +1,170 @@
+package store
+
+import (
+	"cmp"
+	"encoding/binary"
+	"errors"
+	"io/fs"
+	"slices"
+	"sort"
+	"strings"
+	"time"
+
+	"swarmboot/internal/image/piece"
+)
+
+// A key is 128 bits of a hash.
+type key [16]byte
+
+func keyOf(name piece.Name) key { return key(name[:]) }
+
+func (k *key) compare(other *key) int {
+	if c := cmp.Compare(binary.BigEndian.Uint64(k[:]), binary.BigEndian.Uint64(other[:])); c != 0 {
+		return c
+	}
+	return cmp.Compare(binary.BigEndian.Uint64(k[8:]), binary.BigEndian.Uint64(other[8:]))
+}
+
+// A location is one copy of a piece.
+type location struct{ pack, offset, size uint32 }
+
+// An entry takes 28 bytes and holds no pointer.
+type entry struct {
+	key key
+	location
+}
+
+// entries are sorted by key. A piece stored twice has two.
+type entries []entry
+
+func (es entries) sort() { slices.SortFunc(es, func(a, b entry) int { return a.key.compare(&b.key) }) }
+
+func (es entries) search(k key) int {
+	return sort.Search(len(es), func(i int) bool { return es[i].key.compare(&k) >= 0 })
+}
+
+func (es entries) find(k key) entries {
+	first := es.search(k)
+	end := first
+	for end < len(es) && es[end].key == k {
+		end++
+	}
+	return es[first:end]
+}
+
+// A table is an immutable view of the packs folder.
+type table struct {
+	version    uint64           // differs if packs does
+	packs      map[uint32]*pack // a number is never reused
+	lastNumber uint32
+	entries    entries
+	unreadable map[string]error // by file name
+
+	refresh  uint64    // which refresh made it
+	taken    time.Time // when that began
+	modified time.Time // the folder's time, just before
+}
+
+// recent returns the table, refreshed if the folder seems to have changed. A folder's time
+// is too coarse to show every change, so the table also expires.
+func (s *Store) recent() *table {
+	t := s.table.Load()
+	if time.Since(t.taken) > time.Second || !s.packsModified().Equal(t.modified) {
+		if newer, err := s.refresh(); err == nil {
+			return newer
+		}
+	}
+	return t
+}
+
+func (s *Store) packsModified() time.Time {
+	info, err := s.fs.Stat(s.path(packsDir))
+	if err != nil {
+		return time.Time{}
+	}
+	return info.ModTime()
+}
+
+// refresh returns a table made after the call began. Concurrent callers share one.
+func (s *Store) refresh() (*table, error) {
+	before := s.refreshes.Load()
+	s.refreshing.Lock()
+	defer s.refreshing.Unlock()
+	old := s.table.Load()
+	if old.refresh > before {
+		return old, nil
+	}
+	t := &table{version: old.version, packs: map[uint32]*pack{}, lastNumber: old.lastNumber, entries: old.entries,
+		unreadable: map[string]error{}, refresh: s.refreshes.Add(1), taken: time.Now(), modified: s.packsModified()}
+	names, err := s.list(packsDir)
+	if err != nil {
+		return nil, err
+	}
+	gone := make(map[string]*pack, len(old.packs))
+	for _, p := range old.packs {
+		gone[p.name] = p
+	}
+	var added []entries
+	for _, name := range names {
+		if p := gone[name]; p != nil {
+			t.packs[p.number] = p
+			delete(gone, name)
+		} else if strings.HasSuffix(name, packSuffix) {
+			added = append(added, s.addPack(t, name))
+		}
+	}
+	if len(gone) > 0 || t.lastNumber != old.lastNumber {
+		t.version++
+		t.entries = t.merge(slices.Concat(added...))
+	}
+	s.table.Store(t)
+	for _, p := range gone {
+		p.swap(nil)
+	}
+	if len(gone) > 0 {
+		s.bad.Range(func(at, _ any) bool {
+			if t.packs[at.(location).pack] == nil {
+				s.bad.Delete(at)
+			}
+			return true
+		})
+	}
+	return t, nil
+}
+
+func (s *Store) addPack(t *table, name string) entries {
+	p := &pack{name: name, path: s.path(packsDir, name)}
+	rows, size, err := readPackTable(s.fs, p.path)
+	if errors.Is(err, fs.ErrNotExist) {
+		t.version++ // it was just rewritten, so a reader should look again
+		return nil
+	} else if err != nil {
+		t.unreadable[name] = err
+		return nil
+	}
+	t.lastNumber++
+	p.number, p.size = t.lastNumber, size
+	t.packs[p.number] = p
+	added := make(entries, len(rows))
+	for i, row := range rows {
+		added[i] = entry{keyOf(row.name), location{p.number, row.offset, row.size}}
+	}
+	return added
+}
+
+// merge joins added to those of the table's entries whose packs remain. Newer copies come first.
+func (t *table) merge(added entries) entries {
+	if added.sort(); len(t.entries) == 0 {
+		return added
+	}
+	merged := make(entries, 0, len(t.entries)+len(added))
+	for _, e := range t.entries {
+		for len(added) > 0 && added[0].key.compare(&e.key) <= 0 {
+			merged, added = append(merged, added[0]), added[1:]
+		}
+		if t.packs[e.pack] != nil {
+			merged = append(merged, e)
+		}
+	}
+	return append(merged, added...)
+}

@@ -1,0 +1,199 @@
+package store
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"os"
+	"strings"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"swarmboot/internal/image/piece"
+	"swarmboot/internal/platform/vfs"
+)
+
+const (
+	// maxOpenPacks is above one because the kernel lets only one thread at a time write to a file.
+	maxOpenPacks = 4
+	flushBytes   = 1 << 20
+	// syncBytes keeps the disk at work while pieces arrive, so that little is left for Commit.
+	syncBytes = 8 << 20
+)
+
+// Writer adds pieces to a store. None is visible before Commit. Adding is safe for concurrent use.
+// A piece that the store already has is stored again, which is how a damaged one is repaired.
+type Writer struct {
+	store   *Store
+	release func()
+	turns   chan struct{}  // one for each pack being appended to
+	sealing errgroup.Group // full packs being synced
+
+	mu    sync.Mutex
+	added map[key]struct{}
+	names []string    // of the packs in incomingDir
+	idle  []*openPack // unfinished, and not being appended to
+	err   error       // once set, nothing more is added
+}
+
+type openPack struct {
+	file    vfs.File
+	rows    []packRow
+	flushed int64
+	pending []byte // follows the flushed bytes
+}
+
+func (p *openPack) size() int64 { return p.flushed + int64(len(p.pending)) }
+
+func (p *openPack) flush() error {
+	_, err := p.file.WriteAt(p.pending, p.flushed)
+	if err == nil && p.size()/syncBytes > p.flushed/syncBytes {
+		err = p.file.Sync()
+	}
+	p.flushed, p.pending = p.size(), p.pending[:0]
+	return err
+}
+
+var errWriterClosed = errors.New("the store's writer is closed")
+
+func randomName() string { return strings.ToLower(rand.Text()[:16]) }
+
+// NewWriter returns a Writer, which must be committed or aborted.
+func (s *Store) NewWriter() (*Writer, error) {
+	release, err := s.lock(context.Background(), &s.staging, shared)
+	if err != nil {
+		return nil, err
+	}
+	w := &Writer{store: s, release: sync.OnceFunc(release), added: map[key]struct{}{},
+		turns: make(chan struct{}, maxOpenPacks)}
+	w.sealing.SetLimit(8)
+	return w, nil
+}
+
+// A buffer fits any piece, stored or plain.
+type buffer [piece.BufferSize]byte
+
+var buffers = sync.Pool{New: func() any { return new(buffer) }}
+
+// Add checks a piece against its name and writes it. It does not keep stored.
+func (w *Writer) Add(name piece.Name, stored []byte) error {
+	if len(stored) == 0 || len(stored) > piece.MaxStored || piece.Sum(stored) != name {
+		return fmt.Errorf("piece %s is %w: its %d bytes do not have that hash", name, ErrDamaged, len(stored))
+	}
+	buf := buffers.Get().(*buffer)
+	defer buffers.Put(buf)
+	var content Content
+	if plain, err := piece.Decode(buf[:], stored); err == nil { // one in a newer codec can still be served
+		content = Describe(plain)
+	}
+	return w.AddEncoded(name, stored, content)
+}
+
+// AddEncoded is Add for a caller that has itself hashed stored, and seen it decode to this content.
+func (w *Writer) AddEncoded(name piece.Name, stored []byte, content Content) error {
+	seal := sealOf(name, stored, content)
+	w.turns <- struct{}{}
+	defer func() { <-w.turns }()
+	p, err := w.packFor(name)
+	if p == nil {
+		return err
+	}
+	p.rows = append(p.rows, packRow{name: name, hint: content.Hint, seal: seal, offset: uint32(p.size()), size: uint32(len(stored))})
+	if p.pending = append(p.pending, stored...); len(p.pending) >= flushBytes {
+		if err = p.flush(); err != nil {
+			_ = w.fail(err)
+		}
+	}
+	if p.size() >= w.store.packBytes || len(p.rows) == maxPackRows {
+		w.seal(p)
+		return err
+	}
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.idle = append(w.idle, p)
+	return err
+}
+
+// packFor takes an idle pack, or starts one. It returns none for a piece that was added before.
+func (w *Writer) packFor(name piece.Name) (*openPack, error) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if _, again := w.added[keyOf(name)]; again || w.err != nil {
+		return nil, w.err
+	}
+	w.added[keyOf(name)] = struct{}{}
+	if last := len(w.idle) - 1; last >= 0 {
+		p := w.idle[last]
+		w.idle = w.idle[:last]
+		return p, nil
+	}
+	packName := newPackName()
+	file, err := w.store.fs.OpenFile(w.store.path(incomingDir, packName), os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o666)
+	if err != nil {
+		w.err = err
+		return nil, err
+	}
+	w.names = append(w.names, packName)
+	return &openPack{file: file}, nil
+}
+
+// fail stops the writer, and returns the error that had already stopped it, if any.
+func (w *Writer) fail(err error) (earlier error) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if earlier = w.err; earlier == nil {
+		w.err = err
+	}
+	return earlier
+}
+
+// seal finishes a pack in the background.
+func (w *Writer) seal(p *openPack) {
+	w.sealing.Go(func() error {
+		p.pending = appendPackTable(p.pending, p.rows)
+		if err := errors.Join(p.flush(), p.file.Sync(), p.file.Close()); err != nil {
+			_ = w.fail(err)
+		}
+		return nil
+	})
+}
+
+// Commit makes the pieces durable and visible. No Add may be under way.
+func (w *Writer) Commit() error {
+	defer w.Abort()
+	for _, p := range w.idle {
+		w.seal(p)
+	}
+	w.idle = nil
+	_ = w.sealing.Wait() // errors go to w.err
+	if err := w.fail(errWriterClosed); err != nil {
+		return err
+	}
+	s := w.store
+	for ; len(w.names) > 0; w.names = w.names[1:] {
+		if err := s.fs.Rename(s.path(incomingDir, w.names[0]), s.path(packsDir, w.names[0])); err != nil {
+			return err
+		}
+	}
+	if err := s.fs.SyncDir(s.path(packsDir)); err != nil {
+		return err
+	}
+	_, err := s.refresh()
+	return err
+}
+
+// Abort discards what was not committed. No Add may be under way.
+func (w *Writer) Abort() {
+	_ = w.fail(errWriterClosed)
+	for _, p := range w.idle {
+		p.file.Close()
+	}
+	_ = w.sealing.Wait()
+	for _, name := range w.names {
+		_ = w.store.fs.Remove(w.store.path(incomingDir, name)) // or the next publish or gc will
+	}
+	w.idle, w.names = nil, nil
+	w.release()
+}

@@ -1,0 +1,92 @@
+package sim
+
+import (
+	"swarmboot/internal/swarm/grid"
+)
+
+func (f *Farm) machine(n int) *machine {
+	if n < len(f.hosts) {
+		return &f.hosts[n].machine
+	}
+	return &f.origins[n-len(f.hosts)].machine
+}
+
+// Pause freezes a machine's program. Its kernel still takes what is sent to it.
+func (f *Farm) Pause(n int) { f.machine(n).paused = true }
+
+// Cut silently holds up what a machine receives, what it sends, or both.
+func (f *Farm) Cut(n int, incoming, outgoing bool) {
+	f.machine(n).deaf, f.machine(n).mute = incoming, outgoing
+}
+
+// Slow sets a machine's link to a rate in bytes a second.
+func (f *Farm) Slow(n int, rate float64) { f.machine(n).Rate = rate }
+
+// Lie makes every piece that a machine sends wrong.
+func (f *Farm) Lie(n int) { f.machine(n).lying = true }
+
+// Kill ends a machine's program, and may empty its cache.
+func (f *Farm) Kill(n int, wipe bool) {
+	m := f.machine(n)
+	if m.server == nil {
+		return
+	}
+	m.server = nil
+	for _, c := range m.conns {
+		switch {
+		case c.server() == m && c.queue != nil:
+			c.queue = nil
+			c.reset()
+		case c.server() != m && !c.hungUp:
+			c.hangUp()
+		}
+	}
+	if n < len(f.hosts) {
+		h := f.hosts[n]
+		add(&h.before, h.sched.Status().Counts)
+		h.sched = nil
+		h.timer++
+		if wipe {
+			h.held.SetInt64(0)
+		}
+	}
+}
+
+// Repair undoes every fault of a machine, and starts its program if that was killed.
+func (f *Farm) Repair(n int) {
+	m := f.machine(n)
+	m.paused, m.deaf, m.mute, m.lying = false, false, false, false
+	if m.Rate = f.config.Host.Rate; n >= len(f.hosts) {
+		m.Rate = f.config.Origin.Rate
+	}
+	switch {
+	case m.server != nil:
+	case n < len(f.hosts):
+		f.hosts[n].start()
+	default:
+		f.origins[n-len(f.hosts)].start()
+	}
+	for ; len(m.deferred) > 0; m.deferred = m.deferred[1:] {
+		m.deferred[0]()
+	}
+	for _, c := range m.conns {
+		c.out.flush()
+		c.back.flush()
+	}
+}
+
+// SetRoster makes a host believe that only some hosts exist.
+func (f *Farm) SetRoster(n int, knows func(host int) bool) {
+	var members []grid.Member
+	for i, m := range f.members {
+		if i == n || knows(i) {
+			members = append(members, m)
+		}
+	}
+	h := f.hosts[n]
+	h.run(func() {
+		if h.grid = grid.New(members); h.sched != nil {
+			h.sched.SetGrid(h.grid)
+		}
+	})
+}

@@ -1,0 +1,229 @@
+package sim
+
+import (
+	"time"
+
+	"swarmboot/internal/image/piece"
+	"swarmboot/internal/swarm/sched"
+	"swarmboot/internal/swarm/sendqueue"
+	"swarmboot/internal/swarm/wire"
+)
+
+// Machine is what a host or an origin runs on.
+type Machine struct {
+	Rate float64 // bytes a second, each way
+	// The processor is one queue. A zero cost leaves it out.
+	CPUPerMessage    time.Duration
+	CPUPerMBSent     time.Duration
+	CPUPerMBReceived time.Duration
+	CPUPerMBRead     time.Duration // by a guest
+}
+
+func perMB(cost time.Duration, bytes int) time.Duration { return cost * time.Duration(bytes) / 1e6 }
+
+// server is the program that answers a machine's links.
+type server interface {
+	opened(c sched.Client)
+	requested(c sched.Client, m *wire.Message)
+	closed(c sched.Client)
+}
+
+type machine struct {
+	Machine
+	farm          *Farm
+	addr          string
+	up, down, cpu resource
+	sent          int64
+
+	server   server // nil while killed
+	queue    *sendqueue.Queue
+	checking bool // a look for overdue receipts is scheduled
+	conns    []*conn
+
+	paused, deaf, mute, lying bool
+	deferred                  []func() // what came due while paused
+}
+
+// run does something in the machine's program, as soon as that is not paused.
+func (m *machine) run(work func()) {
+	if m.paused {
+		m.deferred = append(m.deferred, work)
+	} else {
+		work()
+	}
+}
+
+func (m *machine) wireTime(bytes int) time.Duration {
+	return time.Duration(float64(bytes) / m.Rate * float64(time.Second))
+}
+
+// pipe is one direction of a TCP connection: late perhaps, but in order and without loss.
+type pipe struct {
+	from, to *machine
+	held     []func() // arrivals that a fault is holding up
+}
+
+// send schedules arrive, and returns when the bytes will have left the sender.
+func (p *pipe) send(bytes int, arrive func()) time.Duration {
+	f, from, to := p.from.farm, p.from, p.to
+	ready := from.cpu.use(f.now, from.CPUPerMessage+perMB(from.CPUPerMBSent, bytes))
+	left := from.up.use(ready, from.wireTime(bytes))
+	f.at(left+f.config.RoundTrip/2, func() {
+		f.at(to.down.use(f.now, to.wireTime(bytes)), func() {
+			f.at(to.cpu.use(f.now, to.CPUPerMessage+perMB(to.CPUPerMBReceived, bytes)), func() {
+				if len(p.held) == 0 && p.open() {
+					arrive()
+				} else {
+					p.held = append(p.held, arrive)
+				}
+			})
+		})
+	})
+	return left
+}
+
+func (p *pipe) open() bool { return !p.from.mute && !p.to.deaf && !p.to.paused }
+
+func (p *pipe) flush() {
+	for ; len(p.held) > 0 && p.open(); p.held = p.held[1:] {
+		p.held[0]()
+	}
+}
+
+// conn is a link. It stands in for both link.Caller and link.Client.
+type conn struct {
+	caller    *host
+	out, back pipe
+	queue     *sendqueue.Link // set while the server has it open
+	writing   bool
+	batch     int  // bytes sent since the last batch ended
+	hungUp    bool // by the caller
+}
+
+func (c *conn) server() *machine { return c.out.to }
+
+func dial(caller *host, to *machine) *conn {
+	c := &conn{caller: caller, out: pipe{from: &caller.machine, to: to}, back: pipe{from: to, to: &caller.machine}}
+	caller.conns, to.conns = append(caller.conns, c), append(to.conns, c)
+	c.out.send(wire.HeaderSize, func() {
+		if to.server == nil {
+			c.reset()
+			return
+		}
+		c.queue = to.queue.Open(c.wake)
+		to.server.opened(c)
+		c.Send(&wire.Message{Kind: wire.Hello})
+	})
+	return c
+}
+
+// reset tells the caller that the server's end is gone.
+func (c *conn) reset() {
+	c.back.send(wire.HeaderSize, func() {
+		if !c.hungUp {
+			c.hungUp = true
+			c.caller.sched.LinkDown(c.server().addr)
+		}
+	})
+}
+
+func (c *conn) hangUp() {
+	c.hungUp = true
+	c.out.send(wire.HeaderSize, func() {
+		if c.queue != nil {
+			c.server().server.closed(c)
+			c.queue.Close()
+			c.queue = nil
+		}
+	})
+}
+
+// request carries a message from the caller.
+func (c *conn) request(m wire.Message) {
+	c.out.send(wire.HeaderSize, func() {
+		if c.queue == nil {
+			return
+		}
+		c.server().server.requested(c, &m)
+		c.queue.Apply(&m, c.server().farm.now)
+	})
+}
+
+func (c *conn) Addr() string { return c.caller.addr }
+
+func (c *conn) Send(m *wire.Message) { c.answer(*m) }
+
+func (c *conn) answer(m wire.Message) time.Duration {
+	forged := m.Kind == wire.Piece && c.server().lying
+	return c.back.send(wire.HeaderSize+m.TailSize(), func() {
+		if c.hungUp {
+			return
+		}
+		switch {
+		case m.Kind == wire.Mark:
+			c.request(wire.Message{Kind: wire.Got})
+		case forged:
+			c.caller.sched.Forged(c.server().addr, m.Name)
+		default:
+			c.caller.sched.Received(c.server().addr, &m)
+		}
+	})
+}
+
+func (c *conn) Upload(ref piece.Ref, urgency piece.Urgency, guest wire.Guest, _ []byte, ago, _ time.Duration) {
+	if !c.queue.Push(sendqueue.Item{Ref: ref, Urgency: urgency, Guest: guest, Asked: c.server().farm.now - ago}) {
+		c.Send(&wire.Message{Kind: wire.Refuse, Name: ref.Name})
+	}
+}
+
+func (c *conn) wake() {
+	if !c.writing {
+		c.writing = true
+		c.server().farm.after(0, c.write)
+	}
+}
+
+// filler stands for every piece's bytes.
+var filler [piece.MaxStored]byte
+
+// write sends one piece, and comes back when that has left the machine.
+func (c *conn) write() {
+	m := c.server()
+	m.run(func() {
+		if c.writing = false; c.queue == nil {
+			return
+		}
+		item, ok := c.queue.Pop()
+		if !ok {
+			c.endBatch()
+			return
+		}
+		c.writing = true
+		m.sent += int64(item.Ref.Size)
+		m.farm.at(c.answer(wire.Message{
+			Kind: wire.Piece, Name: item.Ref.Name, Data: filler[:item.Ref.Size], Time: m.farm.now - item.Asked,
+		}), c.write)
+		c.batch += int(item.Ref.Size)
+		if _, more := c.queue.Next(); !more || c.batch >= sendqueue.BatchBytes {
+			c.endBatch()
+		}
+	})
+}
+
+func (c *conn) endBatch() {
+	if c.batch = 0; c.queue.Sent(c.server().farm.now) {
+		c.Send(&wire.Message{Kind: wire.Mark})
+		c.server().checkStalls()
+	}
+}
+
+func (m *machine) checkStalls() {
+	if !m.checking {
+		m.checking = true
+		m.farm.after(sendqueue.TickInterval, func() {
+			if m.checking = false; m.queue.Tick(m.farm.now) {
+				m.checkStalls()
+			}
+		})
+	}
+}

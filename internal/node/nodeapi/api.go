@@ -1,0 +1,156 @@
+// Package nodeapi is how commands talk to the node on their host: JSON over HTTP on a Unix socket.
+package nodeapi
+
+import (
+	"context"
+	"path/filepath"
+	"time"
+
+	"swarmboot/internal/disk/resident"
+	"swarmboot/internal/image/piece"
+	"swarmboot/internal/node/clients"
+	"swarmboot/internal/origin/originapi"
+	"swarmboot/internal/swarm/cache"
+	"swarmboot/internal/swarm/grid"
+	"swarmboot/internal/swarm/sched"
+)
+
+// Socket is where the node of a data folder listens for commands.
+func Socket(data string) string { return filepath.Join(data, "control.sock") }
+
+// Node is what the socket offers. Every call can be repeated.
+type Node interface {
+	Status(context.Context) (Status, error)
+	Disks(context.Context) ([]Disk, error)
+	Attach(context.Context, Attach) (Disk, error)
+	Detach(context.Context, Detach) (Detached, error)
+	Drain(context.Context, Drain) (Drained, error)
+	Warm(context.Context, Warm) (Warmed, error)
+	Changes(context.Context, Compare) (Changes, error)
+}
+
+// Status is a node's view of itself and of the farm. Byte counts run from the node's start.
+type Status struct {
+	Version string     `json:"version"`
+	Addr    string     `json:"addr"`
+	Rack    string     `json:"rack"`
+	Started time.Time  `json:"started"`
+	Drain   grid.Drain `json:"drain"` // "" for a host in service
+	// Members counts the hosts that are known and not down, this one included.
+	Members        int             `json:"members"`
+	Origins        []string        `json:"origins"` // those that the node is checked in with
+	Reads          originapi.Reads `json:"reads"`
+	FromPeers      int64           `json:"from_peers"`
+	FromOrigins    int64           `json:"from_origins"`
+	FromOtherRacks int64           `json:"from_other_racks"`
+	Sent           int64           `json:"sent"`
+	Links          int             `json:"links"`
+	Suspects       []string        `json:"suspects"`
+	Waiting        []sched.Wait    `json:"waiting"`
+	Cache          cache.Stats     `json:"cache"`
+	Decoded        resident.Stats  `json:"decoded"`
+	Warming        []string        `json:"warming"`
+	Placing        []string        `json:"placing"`
+	VMs            []Disk          `json:"vms"`
+	FailedWrites   int64           `json:"failed_writes"`
+	FreeBytes      int64           `json:"free_bytes"` // on the data folder's disk
+	Problems       []string        `json:"problems"`   // why the host should get no new VM
+}
+
+// Owner is who may open a disk's socket. An ID of -1 is left as it is.
+type Owner struct {
+	UID int `json:"uid"`
+	GID int `json:"gid"`
+}
+
+// Attach asks for a VM's disk.
+type Attach struct {
+	VM           string `json:"vm"`
+	Image        string `json:"image"` // NAME or NAME@DIGEST
+	ReadOnly     bool   `json:"read_only,omitempty"`
+	Size         int64  `json:"size,omitempty"`          // 0 = the image's
+	OverlayLimit int64  `json:"overlay_limit,omitempty"` // 0 = none
+	Owner        *Owner `json:"owner,omitempty"`         // nil = those who may control the node
+	// A VM that has a written or kept disk gets none, unless one of these is set.
+	Resume bool `json:"resume,omitempty"` // go on with that disk
+	Fresh  bool `json:"fresh,omitempty"`  // delete it, and make a new one
+	// TTLSeconds has the disk deleted once nobody has used it for so long. 0 leaves it as it is, which at first is for ever.
+	TTLSeconds float64 `json:"ttl_seconds,omitempty"`
+	// UntilExit makes the calling process the disk's job, with which it ends.
+	UntilExit     bool `json:"until_exit,omitempty"`
+	KeepOnFailure bool `json:"keep_on_failure,omitempty"` // the job's exit without a detach keeps the disk
+}
+
+// Disk describes one VM's disk.
+type Disk struct {
+	ID       string     `json:"id"` // tells this disk from others that the VM had or will have
+	VM       string     `json:"vm"`
+	Image    string     `json:"image"`
+	Tag      string     `json:"tag,omitempty"`    // the one that led to Image
+	Unsure   bool       `json:"unsure,omitempty"` // an origin that did not answer may have known better
+	Digest   piece.Name `json:"digest"`
+	Size     int64      `json:"size"`
+	ReadOnly bool       `json:"read_only"`
+	Kept     bool       `json:"kept"`
+	Written  bool       `json:"written"`
+	Attached time.Time  `json:"attached"`
+	URI      string     `json:"uri,omitempty"`
+	Socket   string     `json:"socket,omitempty"`
+	// Clients counts the open connections, and the processes that have yet to reconnect after a restart.
+	Clients      int              `json:"clients"`
+	Processes    []clients.Client `json:"processes"`
+	OverlayBytes int64            `json:"overlay_bytes"`
+	OverlayLimit int64            `json:"overlay_limit"`
+	Job          int              `json:"job,omitempty"` // the PID of the process with which the disk ends
+	TTLSeconds   float64          `json:"ttl_seconds,omitempty"`
+	Expires      time.Time        `json:"expires,omitzero"` // unless it is used before then
+	// Refused says why the disk is not served. It then has no URI.
+	Refused string `json:"refused,omitempty"`
+	// Activity is what the node tells the origins about the VM.
+	Activity originapi.VM `json:"activity"`
+}
+
+// Detach ends a VM's use of its disk.
+type Detach struct {
+	VM         string  `json:"vm"`
+	Force      bool    `json:"force,omitempty"`       // even if a process uses the disk
+	Keep       bool    `json:"keep,omitempty"`        // serve it read-only instead of deleting it
+	Discard    bool    `json:"discard,omitempty"`     // delete it even if it is kept
+	ID         string  `json:"id,omitempty"`          // if set, any other disk counts as absent
+	TTLSeconds float64 `json:"ttl_seconds,omitempty"` // with Keep; as in Attach
+}
+
+// Detached is the outcome of a Detach.
+type Detached struct {
+	VM       string `json:"vm"`
+	Existed  bool   `json:"existed"`
+	HandedIn bool   `json:"profile_handed_in"`
+	Kept     *Disk  `json:"kept,omitempty"` // the disk, if it is still there
+}
+
+// Drain takes the host out of service, or puts it back.
+type Drain struct {
+	Undo bool `json:"undo,omitempty"`
+}
+
+// Drained is the outcome of a Drain.
+type Drained struct {
+	State grid.Drain `json:"state"`
+	VMs   []string   `json:"vms"`   // whose disks are not kept
+	Heard bool       `json:"heard"` // the origins that answer know the state, and at least one does
+}
+
+// Warm asks for what an image's boots read to be fetched now.
+type Warm struct {
+	Image string `json:"image"`
+	Wait  bool   `json:"wait,omitempty"`
+}
+
+// Warmed is the outcome of a Warm.
+type Warmed struct {
+	Image  string     `json:"image"`
+	Digest piece.Name `json:"digest"`
+	// Profiled is false if no boot of the image or its ancestors tells what to fetch.
+	Profiled bool `json:"profiled"`
+	Done     bool `json:"done"`
+}

@@ -1,0 +1,95 @@
+package nodeapi
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"net"
+	"net/http"
+	"strings"
+
+	"swarmboot/internal/platform/retry"
+)
+
+// Client is the Node that runs on the data folder Data.
+type Client struct{ Data string }
+
+// Status implements Node.
+func (c Client) Status(ctx context.Context) (Status, error) {
+	return call[Status](ctx, c, http.MethodGet, "status", nil)
+}
+
+// Disks implements Node.
+func (c Client) Disks(ctx context.Context) ([]Disk, error) {
+	return call[[]Disk](ctx, c, http.MethodGet, "disks", nil)
+}
+
+// Attach implements Node.
+func (c Client) Attach(ctx context.Context, a Attach) (Disk, error) {
+	return call[Disk](ctx, c, http.MethodPost, "attach", a)
+}
+
+// Detach implements Node.
+func (c Client) Detach(ctx context.Context, d Detach) (Detached, error) {
+	return call[Detached](ctx, c, http.MethodPost, "detach", d)
+}
+
+// Drain implements Node.
+func (c Client) Drain(ctx context.Context, d Drain) (Drained, error) {
+	return call[Drained](ctx, c, http.MethodPost, "drain", d)
+}
+
+// Warm implements Node.
+func (c Client) Warm(ctx context.Context, w Warm) (Warmed, error) {
+	return call[Warmed](ctx, c, http.MethodPost, "warm", w)
+}
+
+func call[Out any](ctx context.Context, c Client, method, name string, in any) (out Out, err error) {
+	socket := Socket(c.Data)
+	if err := CheckSocketPath(socket); err != nil {
+		return out, err
+	}
+	var body []byte
+	if in != nil {
+		if body, err = json.Marshal(in); err != nil {
+			return out, err
+		}
+	}
+	request, err := http.NewRequestWithContext(ctx, method, "http://node/v1/"+name, bytes.NewReader(body))
+	if err != nil {
+		return out, err
+	}
+	transport := &http.Transport{
+		DisableKeepAlives: true,
+		DialContext: func(ctx context.Context, _, _ string) (net.Conn, error) {
+			return new(net.Dialer).DialContext(ctx, "unix", socket)
+		},
+	}
+	response, err := transport.RoundTrip(request)
+	if errors.Is(err, fs.ErrPermission) {
+		return out, fmt.Errorf("only root, the node's user and its --control-group may control it: %w", err)
+	} else if err != nil {
+		return out, retry.Later(NodeDown.Errorf("no node answers for the data folder %s: %w", c.Data, err))
+	}
+	defer response.Body.Close()
+	if response.StatusCode == http.StatusOK {
+		if err := json.NewDecoder(response.Body).Decode(&out); err != nil {
+			return out, retry.Later(NodeDown.Errorf("the node's reply broke off: %w", err))
+		}
+		return out, nil
+	}
+	text, _ := io.ReadAll(io.LimitReader(response.Body, maxRequest))
+	var f failure
+	if json.Unmarshal(text, &f) != nil { // not from this version's node
+		f.Error.Code, f.Error.Message = Failed, strings.TrimSpace(string(text))
+	}
+	err = f.Error.Code.Errorf("%s", f.Error.Message)
+	if response.StatusCode == http.StatusServiceUnavailable {
+		err = retry.Later(err)
+	}
+	return out, err
+}

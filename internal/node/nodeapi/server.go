@@ -1,0 +1,88 @@
+package nodeapi
+
+import (
+	"context"
+	"encoding/json"
+	"io"
+	"log/slog"
+	"net"
+	"net/http"
+	"time"
+
+	"swarmboot/internal/platform/process"
+)
+
+const maxRequest = 64 << 10
+
+type callerKey struct{}
+
+// Caller is the process that made the call. If that is unknown, it is not alive.
+func Caller(ctx context.Context) process.ID {
+	id, _ := ctx.Value(callerKey{}).(process.ID)
+	return id
+}
+
+// NewServer serves a node's calls, as docs/api.md describes them.
+func NewServer(n Node, log *slog.Logger) *http.Server {
+	return &http.Server{
+		Handler:           handler(n),
+		ReadHeaderTimeout: time.Minute,
+		IdleTimeout:       time.Minute,
+		ErrorLog:          slog.NewLogLogger(log.Handler(), slog.LevelWarn),
+		ConnContext: func(ctx context.Context, conn net.Conn) context.Context {
+			id, _ := process.Peer(conn)
+			return context.WithValue(ctx, callerKey{}, id)
+		},
+	}
+}
+
+func handler(n Node) http.Handler {
+	mux := http.NewServeMux()
+	mux.Handle("GET /v1/status", query(n.Status))
+	mux.Handle("GET /v1/disks", query(n.Disks))
+	mux.Handle("POST /v1/attach", command(func(ctx context.Context, a Attach) (Attached, error) {
+		disk, err := n.Attach(ctx, a)
+		return disk.WithForms(), err
+	}))
+	mux.Handle("POST /v1/detach", command(n.Detach))
+	mux.Handle("POST /v1/drain", command(n.Drain))
+	mux.Handle("POST /v1/warm", command(n.Warm))
+	mux.Handle("POST /v1/changes", command(n.Changes))
+	mux.HandleFunc("/", func(w http.ResponseWriter, r *http.Request) {
+		reply(w, nil, UnknownCall.Errorf("the node has no call %.20s %.80q: is it an older version?", r.Method, r.URL.Path))
+	})
+	return mux
+}
+
+func query[Out any](call func(context.Context) (Out, error)) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		out, err := call(r.Context())
+		reply(w, out, err)
+	}
+}
+
+func command[In, Out any](call func(context.Context, In) (Out, error)) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		var in In
+		decoder := json.NewDecoder(http.MaxBytesReader(w, r.Body, maxRequest))
+		decoder.DisallowUnknownFields() // an old node must not ignore an option such as "keep"
+		if err := decoder.Decode(&in); err != nil {
+			reply(w, nil, BadRequest.Errorf("the node does not understand the request: %w", err))
+			return
+		}
+		// The server notices a caller's departure only once the body has been read to its end.
+		_, _ = io.CopyN(io.Discard, r.Body, maxRequest)
+		out, err := call(r.Context(), in)
+		reply(w, out, err)
+	}
+}
+
+func reply(w http.ResponseWriter, out any, err error) {
+	w.Header().Set("Content-Type", "application/json")
+	if err != nil {
+		f := describeFailure(err)
+		w.WriteHeader(f.status())
+		out = f
+	}
+	_ = json.NewEncoder(w).Encode(out) // fails only if the caller has gone
+}

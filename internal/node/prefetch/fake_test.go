@@ -1,0 +1,106 @@
+package prefetch
+
+import (
+	"context"
+	"errors"
+	"runtime"
+	"sync"
+	"testing"
+	"testing/synctest"
+
+	"go.uber.org/goleak"
+
+	"swarmboot/internal/image/piece"
+)
+
+func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
+
+func must[T any](value T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return value
+}
+
+// fakeSwarm notes what it is asked. It comes to hold what is got, unless it is down.
+type fakeSwarm struct {
+	pieces   map[piece.Name][]byte
+	fallback piece.Source
+
+	mu        sync.Mutex
+	queued    [piece.Urgencies][]piece.Ref
+	got       [piece.Urgencies][]piece.Ref
+	calls     int
+	guesses   int
+	expected  map[piece.Name]bool
+	held      map[piece.Name]bool
+	forgotten int
+	down      bool
+	busy      int
+}
+
+func newFakeSwarm() *fakeSwarm {
+	return &fakeSwarm{pieces: map[piece.Name][]byte{}, expected: map[piece.Name]bool{}, held: map[piece.Name]bool{}}
+}
+
+func (s *fakeSwarm) Get(ctx context.Context, ref piece.Ref, need piece.Need) ([]byte, error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	stored, ok := s.pieces[ref.Name]
+	if !ok && s.fallback != nil {
+		return s.fallback.Get(ctx, ref, need)
+	}
+	if !ok || s.down {
+		return nil, errors.New("no answer")
+	}
+	s.got[need.Urgency], s.held[ref.Name] = append(s.got[need.Urgency], ref), true
+	return stored, nil
+}
+
+func (s *fakeSwarm) Prefetch(tag uint64, refs []piece.Ref, u piece.Urgency) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if tag&piece.Guess != 0 {
+		s.guesses += len(refs)
+	}
+	s.queued[u] = append(s.queued[u], refs...)
+	s.calls++
+}
+
+func (s *fakeSwarm) Forget(uint64) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.forgotten++
+}
+
+func (s *fakeSwarm) Expect(refs []piece.Ref) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, ref := range refs {
+		s.expected[ref.Name] = true
+	}
+}
+
+func (s *fakeSwarm) Busy(pieces int) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.busy += pieces
+}
+
+func (s *fakeSwarm) Has(name piece.Name) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.held[name]
+}
+
+// inBubble runs test on a fake clock. Pooled zstd coders hold channels, which must not cross
+// the bubble's edge; two collections empty a sync.Pool.
+func inBubble(t *testing.T, test func(*testing.T)) {
+	emptyPools := func() {
+		runtime.GC()
+		runtime.GC()
+	}
+	emptyPools()
+	defer emptyPools()
+	synctest.Test(t, test)
+}

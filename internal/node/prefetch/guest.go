@@ -1,0 +1,146 @@
+package prefetch
+
+import (
+	"slices"
+	"sync"
+	"time"
+
+	"swarmboot/internal/image/index"
+	"swarmboot/internal/image/piece"
+	"swarmboot/internal/image/profile"
+)
+
+// busyBatch is how many of a guest's new pieces the swarm hears of at once.
+const busyBatch = 16
+
+// Guest watches one guest's reads, records them, and prefetches what it will read next.
+type Guest struct {
+	image *Image
+	tag   uint64
+
+	mu      sync.Mutex
+	closed  bool
+	seen    map[int64]struct{} // offsets of pieces read; emptied when it reaches MaxBootPieces
+	offsets []int64            // the first MaxBootPieces of them, in order
+	refs    []piece.Ref        // the pieces at offsets
+	read    int64              // stored bytes of the pieces read
+	lastNew time.Time
+	steer   steering // its guide is nil until the plan arrives
+	ahead   readAhead
+	batch   []piece.Ref   // scratch
+	entries []index.Entry // scratch
+}
+
+// Guest starts following a new guest.
+func (m *Image) Guest() *Guest {
+	g := &Guest{image: m, tag: tags.Add(1) | piece.Guess, seen: map[int64]struct{}{}, lastNew: time.Now()}
+	select {
+	case m.inUse <- struct{}{}:
+	default:
+	}
+	return g
+}
+
+// Touched reports that the guest is about to read a piece. It does no I/O, and may be called concurrently.
+func (g *Guest) Touched(e index.Entry) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if _, again := g.seen[e.Offset]; again || g.closed {
+		return
+	}
+	g.record(e)
+	planned := g.followPlan(e)
+	if g.ahead.note(planned); !planned {
+		near, far, behind := g.ahead.next(e)
+		g.prefetch(g.piecesOf(g.batch[:0], near), piece.Soon)
+		g.guess(g.piecesOf(g.piecesOf(g.batch[:0], far), behind))
+	}
+}
+
+func (g *Guest) prefetch(batch []piece.Ref, u piece.Urgency) {
+	if g.batch = within(batch, g.image.lead()); len(g.batch) > 0 {
+		g.image.prepare(g.tag, g.batch, u)
+	}
+}
+
+// guess fetches pieces without decoding them, since many will not be read.
+func (g *Guest) guess(batch []piece.Ref) {
+	if g.batch = within(batch, g.image.lead()); len(g.batch) > 0 {
+		g.image.Swarm.Prefetch(g.tag, g.batch, piece.Bulk)
+	}
+}
+
+func (g *Guest) record(e index.Entry) {
+	if len(g.seen) == profile.MaxBootPieces {
+		clear(g.seen)
+	}
+	g.seen[e.Offset] = struct{}{}
+	if len(g.offsets) < profile.MaxBootPieces {
+		g.offsets, g.refs = append(g.offsets, e.Offset), append(g.refs, e.Ref)
+	}
+	g.read += int64(e.Ref.Size)
+	if g.lastNew = time.Now(); len(g.seen)%busyBatch == 0 {
+		g.image.Swarm.Busy(busyBatch)
+	}
+}
+
+// followPlan reports whether the plan knows e.
+func (g *Guest) followPlan(e index.Entry) bool {
+	guide := g.image.guide.Load()
+	if guide == nil {
+		return false
+	}
+	if g.steer.guide == nil {
+		g.steer = steering{guide, make([]bool, len(guide.order))}
+	}
+	if g.read >= g.image.bulkDue.Load() {
+		g.image.releaseBulk(guide, g.read)
+	}
+	place, planned := guide.places[e.Ref.Name.Key()]
+	if planned {
+		g.prefetch(g.steer.follow(g.batch[:0], int(place)), piece.Soon)
+	}
+	return planned
+}
+
+// piecesOf appends the pieces of x, unless their index page is not in memory.
+func (g *Guest) piecesOf(batch []piece.Ref, x extent) []piece.Ref {
+	if x.end = min(x.end, g.image.Index.Size()); x.start >= x.end {
+		return batch
+	}
+	g.entries, _ = g.image.Index.TryLookup(g.entries[:0], x.start, x.end-x.start)
+	for _, e := range g.entries {
+		batch = append(batch, e.Ref)
+	}
+	return batch
+}
+
+// Boot returns the guest's first reads so far.
+func (g *Guest) Boot() profile.Boot {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return profile.Boot{Offsets: slices.Clone(g.offsets)}
+}
+
+// Pieces is the length of Boot.
+func (g *Guest) Pieces() int {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return len(g.offsets)
+}
+
+// LastNewPiece is when the guest last read a piece for the first time, or else when it attached.
+func (g *Guest) LastNewPiece() time.Time {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return g.lastNew
+}
+
+// Close drops what is queued for this guest, and has what it read made ready for the next. Boot still works afterwards.
+func (g *Guest) Close() {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.image.Decode(g.refs, piece.Bulk)
+	g.closed, g.seen, g.refs = true, nil, nil
+	g.image.Swarm.Forget(g.tag)
+}

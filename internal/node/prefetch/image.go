@@ -1,0 +1,201 @@
+// Package prefetch decides what a host fetches before its guests ask. It is policy only:
+// the swarm does the fetching, and no read depends on anything here. See docs/prefetch.md.
+package prefetch
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"swarmboot/internal/image/index"
+	"swarmboot/internal/image/piece"
+	"swarmboot/internal/image/profile"
+	"swarmboot/internal/platform/retry"
+)
+
+const retryPlanAfter = time.Second
+
+// Swarm is what prefetch needs of the swarm.
+type Swarm interface {
+	piece.Source
+	// Prefetch queues pieces, first in first out at each urgency. It never blocks, skips what is
+	// held or in flight, promotes what is queued, and does not keep refs.
+	Prefetch(tag uint64, refs []piece.Ref, u piece.Urgency)
+	// Forget drops the prefetches still queued under tag.
+	Forget(tag uint64)
+	// Expect says that other hosts will want these pieces too.
+	Expect(refs []piece.Ref)
+	// Busy says that guests have read so many new pieces.
+	Busy(pieces int)
+	Has(name piece.Name) bool
+}
+
+// Config describes an image on a host.
+type Config struct {
+	Swarm Swarm
+	// Decode, if set, hears of the pieces that guests will probably read, so that it can have them ready.
+	// It returns those that must first be fetched.
+	Decode func(refs []piece.Ref, u piece.Urgency) []piece.Ref
+	Index  *index.Index
+	// Plan is the plan's head, or zero if there is none.
+	Plan piece.Ref
+	// CacheLimit is the cache's size in bytes.
+	CacheLimit int64
+	// Idle is for an Image that only warms, as background work, which heeds the swarm's rate cap.
+	Idle bool
+	Log  *slog.Logger
+}
+
+// tags are unique in the process, because images and guests share one swarm.
+var tags atomic.Uint64
+
+// Image prefetches one image for all its guests on this host.
+type Image struct {
+	Config
+	tag     uint64
+	stop    context.CancelFunc
+	workers sync.WaitGroup
+
+	guide   atomic.Pointer[guide] // nil until the plan arrives
+	planned chan struct{}         // closed once guide or planErr is set, or at once without a plan
+	planErr error
+
+	inUse chan struct{} // holds a token once a guest has attached
+
+	bulkMu   sync.Mutex
+	bulkNext int          // the hot pieces before this one have been queued
+	bulkSize int64        // their stored bytes
+	bulkDue  atomic.Int64 // a guest that has read this many stored bytes releases more
+}
+
+// New starts prefetching an image.
+func New(c Config) *Image {
+	c.Log = cmp.Or(c.Log, slog.Default())
+	if c.Decode == nil {
+		c.Decode = func(refs []piece.Ref, _ piece.Urgency) []piece.Ref { return refs }
+	}
+	ctx, stop := context.WithCancel(context.Background())
+	m := &Image{Config: c, tag: tags.Add(1), stop: stop, planned: make(chan struct{}), inUse: make(chan struct{}, 1)}
+	m.workers.Go(func() {
+		m.planErr = m.loadPlan(ctx)
+		close(m.planned)
+		if m.planErr != nil && ctx.Err() == nil {
+			m.Log.Warn("prefetching without a plan", "image", m.Index.Digest(), "error", m.planErr)
+		}
+		m.background(ctx)
+	})
+	return m
+}
+
+// Close stops prefetching. Close the guests first.
+func (m *Image) Close() {
+	m.stop()
+	m.workers.Wait()
+	m.Swarm.Forget(m.tag)
+}
+
+// prepare has pieces fetched and decoded.
+func (m *Image) prepare(tag uint64, refs []piece.Ref, u piece.Urgency) {
+	if missing := m.Decode(refs, u); len(missing) > 0 {
+		m.Swarm.Prefetch(tag, missing, u)
+	}
+}
+
+// lead is how far, in stored bytes, prefetch may run ahead of a guest.
+func (m *Image) lead() int64 { return m.CacheLimit / 4 }
+
+func (m *Image) loadPlan(ctx context.Context) error {
+	if m.Plan == (piece.Ref{}) {
+		return nil
+	}
+	for attempt := 1; ; attempt++ {
+		err := m.fetchPlan(ctx)
+		if err == nil || attempt == 3 || errors.Is(err, profile.ErrBadPlan) || !retry.Sleep(ctx, retryPlanAfter) {
+			return err
+		}
+	}
+}
+
+func (m *Image) fetchPlan(ctx context.Context) error {
+	m.Swarm.Expect([]piece.Ref{m.Plan})
+	head, err := profile.FetchHead(ctx, m.Swarm, m.Plan)
+	if err != nil {
+		return err
+	}
+	m.Swarm.Expect(head.Pages)
+	m.Swarm.Expect(head.First)
+	m.Swarm.Prefetch(m.tag, head.Pages, piece.Soon)
+	if !m.Idle {
+		m.prepare(m.tag, within(head.First, m.lead()), piece.Bulk)
+	}
+	plan, err := head.FetchPlan(ctx, m.Swarm)
+	if err != nil {
+		return err
+	}
+	g := newGuide(plan)
+	m.Swarm.Expect(g.order)
+	m.guide.Store(g)
+	if !m.Idle {
+		m.releaseBulk(g, 0)
+	}
+	return nil
+}
+
+// releaseBulk queues as much of the hot set as a guest that has read so many stored bytes allows.
+func (m *Image) releaseBulk(g *guide, read int64) {
+	m.bulkMu.Lock()
+	defer m.bulkMu.Unlock()
+	batch := within(g.hot[m.bulkNext:], read+m.lead()-m.bulkSize)
+	m.bulkNext, m.bulkSize = m.bulkNext+len(batch), m.bulkSize+storedSize(batch)
+	if len(batch) > 0 {
+		m.prepare(m.tag, batch, piece.Bulk)
+	}
+	if m.bulkDue.Store(read + m.lead()/8); m.bulkNext == len(g.hot) {
+		m.bulkDue.Store(math.MaxInt64)
+	}
+}
+
+// Warm returns when the plan's hot set is held, or as much of it as fits in half of the cache.
+// Without a plan there is nothing to wait for.
+func (m *Image) Warm(ctx context.Context) error {
+	select {
+	case <-m.planned:
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+	g := m.guide.Load()
+	if g == nil {
+		return m.planErr
+	}
+	hot, urgency := within(g.hot, m.CacheLimit/2), piece.Bulk
+	if m.Decode(hot, piece.Bulk); m.Idle {
+		urgency = piece.Idle
+	}
+	if err := getAll(ctx, m.Swarm, hot, urgency); err != nil {
+		return fmt.Errorf("warming the image: %w", err)
+	}
+	return nil
+}
+
+// within returns the longest prefix of refs that takes at most budget stored bytes.
+func within(refs []piece.Ref, budget int64) []piece.Ref {
+	for i, ref := range refs {
+		if budget -= int64(ref.Size); budget < 0 {
+			return refs[:i]
+		}
+	}
+	return refs
+}
+
+func storedSize(refs []piece.Ref) (size int64) {
+	for _, ref := range refs {
+		size += int64(ref.Size)
+	}
+	return size
+}

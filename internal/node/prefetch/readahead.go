@@ -1,0 +1,87 @@
+package prefetch
+
+import "swarmboot/internal/image/index"
+
+// Sizes are in plain bytes.
+const (
+	maxStreams  = 64
+	streamSlack = 128 << 10 // a read this close to a stream belongs to it
+	maxWindow   = 2 << 20
+	nearWindow  = 512 << 10 // the part of a window that is urgent
+
+	// A guest is lost while the plan lacks over lostShare of about its last lostMemory pieces.
+	lostShare  = 0.4
+	lostMemory = 32
+	// lostWindow is what follows even the first read of a stream, if the guest is lost.
+	lostWindow = 512 << 10
+	// strayAllowance is how much more a stream must read before anything follows, if the guest is not lost.
+	// Its reads are then probably private, and all waste crosses the origins' link.
+	strayAllowance = 256 << 10
+)
+
+// extent is a range of the image. It is empty unless start < end.
+type extent struct{ start, end int64 }
+
+// stream is a place in the image where a guest keeps reading.
+type stream struct {
+	extent       // read or prefetched
+	urgent int64 // where the last near extent ended
+	hits   int64 // bytes read there, the first piece aside
+}
+
+// readAhead finds streams among the reads of one guest that the plan lacks.
+type readAhead struct {
+	streams []stream // latest first
+	offPlan float64  // the share of recent pieces that the plan lacked
+}
+
+func (r *readAhead) note(planned bool) {
+	if r.offPlan -= r.offPlan / lostMemory; !planned {
+		r.offPlan += 1.0 / lostMemory
+	}
+}
+
+// next returns what to prefetch around e. Each end moves only in steps of a quarter of its reach, which makes batches.
+func (r *readAhead) next(e index.Entry) (near, far, behind extent) {
+	s := r.streamOf(e)
+	window := min(2*max(0, s.hits-strayAllowance), maxWindow)
+	if r.offPlan > lostShare {
+		window = min(lostWindow+s.hits, maxWindow)
+	}
+	reach := min(window, nearWindow)
+	if s.urgent < e.End() || s.urgent > e.End()+nearWindow {
+		s.urgent = e.End()
+	}
+	if s.urgent < e.End()+reach*3/4 {
+		near = extent{s.urgent, e.End() + reach}
+		s.urgent = near.end
+	}
+	if s.end = max(s.end, s.urgent); s.end < e.End()+window*3/4 {
+		far = extent{s.end, e.End() + window}
+		s.end = far.end
+	}
+	back := min(window/4, e.Offset)
+	if s.start = min(s.start, e.Offset); s.start > e.Offset-back*3/4 {
+		behind = extent{e.Offset - back, s.start}
+		s.start = behind.start
+	}
+	return near, far, behind
+}
+
+// streamOf moves e's stream to the front. A new one pushes out the oldest.
+func (r *readAhead) streamOf(e index.Entry) *stream {
+	s, at := stream{extent: extent{e.Offset, e.End()}}, len(r.streams)
+	for i, old := range r.streams {
+		if e.Offset <= old.end+streamSlack && e.End() > old.start-streamSlack {
+			s, at = old, i
+			s.hits += int64(e.Length)
+			break
+		}
+	}
+	if at == len(r.streams) && at < maxStreams {
+		r.streams = append(r.streams, s)
+	}
+	copy(r.streams[1:], r.streams[:at])
+	r.streams[0] = s
+	return &r.streams[0]
+}

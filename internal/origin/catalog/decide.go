@@ -1,0 +1,219 @@
+package catalog
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"net"
+	"net/netip"
+	"slices"
+	"strings"
+	"time"
+
+	"swarmboot/internal/platform/retry"
+)
+
+// ErrBusy means that another command is being decided. It is worth trying again at once.
+var ErrBusy = errors.New("another command is changing the catalogue")
+
+const (
+	forgetAdvice = "`swarmboot forget` drops an origin that is gone for good"
+	// secondChance is how long an origin waits for one that a command has given up on.
+	secondChance = 300 * time.Millisecond
+)
+
+// Quorum says which origins an operator's command named, and how many it needs.
+type Quorum struct {
+	Runs map[string]string `json:"runs"`          // by address; empty for one that did not answer
+	Min  int               `json:"min,omitempty"` // 0 = every member
+}
+
+// A meeting is one Sync with each member.
+type meeting struct {
+	runs   map[string]string // of those that answered, by address
+	silent map[string]error
+	damage string
+}
+
+func (m meeting) has(run string) bool {
+	return slices.Contains(slices.Collect(maps.Values(m.runs)), run)
+}
+
+// decide makes one change, in knowledge of all that the members have, and returns how many then have it.
+// It raises a flag and then reads the others' flags, so of two origins that decide at once, at least one
+// sees the other and backs off. change runs under mu.
+func (r *Replica) decide(ctx context.Context, q Quorum, change func(meeting) (Facts, error)) (copies int, err error) {
+	if !r.deciding.CompareAndSwap(false, true) {
+		return 0, retry.Later(ErrBusy)
+	}
+	defer r.deciding.Store(false)
+	m, err := r.meet(ctx, q, true)
+	if err != nil {
+		return 0, err
+	}
+	r.mu.RLock()
+	facts, err := change(m)
+	r.mu.RUnlock()
+	if err == nil {
+		err = r.commit(facts)
+	}
+	if err == nil && len(facts.Hosts) > 0 {
+		err = r.Shelf.WithRoom(r.SaveHosts)
+	}
+	if err != nil {
+		return 0, err
+	}
+	told := map[string]bool{r.Run: true}
+	for _, addr := range r.Others() { // one may have rejoined since the meeting
+		if m.silent[addr] == nil {
+			reply, syncErr := r.Sync(ctx, addr)
+			if err = errors.Join(err, syncErr); syncErr == nil {
+				told[reply.Run] = true
+			}
+		}
+	}
+	if err != nil && (q.Min == 0 || len(told) < q.Min) {
+		return 0, retry.Later(fmt.Errorf("not every origin has the change yet: %w", err))
+	}
+	return len(told), nil
+}
+
+// Check fails if a command would find too few origins.
+func (r *Replica) Check(ctx context.Context, q Quorum) error {
+	_, err := r.meet(ctx, q, false)
+	return err
+}
+
+// meet syncs with every member, and checks that those who answer are enough for a command.
+func (r *Replica) meet(ctx context.Context, q Quorum, deciding bool) (meeting, error) {
+	m := meeting{runs: map[string]string{"": r.Run}, silent: map[string]error{}, damage: r.damage()}
+	for {
+		// An exchange may bring more members.
+		addresses := slices.DeleteFunc(r.Others(), func(addr string) bool { return m.runs[addr] != "" || m.silent[addr] != nil })
+		if len(addresses) == 0 {
+			if grew, err := r.enrol(ctx, q, m); err != nil {
+				return m, err
+			} else if !grew {
+				return m, r.enough(q, m)
+			}
+		}
+		for _, addr := range addresses {
+			switch reply, err := r.summon(ctx, q, addr); {
+			case err != nil:
+				m.silent[addr] = err
+			case deciding && reply.Deciding && reply.Run != r.Run:
+				return m, retry.Later(ErrBusy)
+			case reply.Damage != "":
+				m.runs[addr], m.damage = reply.Run, fmt.Sprintf("on origin %s, %s", addr, reply.Damage)
+			default:
+				m.runs[addr] = reply.Run
+			}
+		}
+	}
+}
+
+// summon is Sync, without a second long wait for an origin that did not answer the command.
+func (r *Replica) summon(ctx context.Context, q Quorum, addr string) (Exchange, error) {
+	if q.Min > 0 && slices.Contains(slices.Collect(maps.Values(q.Runs)), "") && q.Runs[addr] == "" {
+		r.mu.RLock()
+		err := r.failing[addr]
+		r.mu.RUnlock()
+		if err != nil {
+			return Exchange{}, err
+		}
+		var cancel func()
+		ctx, cancel = context.WithTimeout(ctx, secondChance)
+		defer cancel()
+	}
+	return r.Sync(ctx, addr)
+}
+
+// enrol makes members of the origins that a command reached, unless Peers says who they are.
+func (r *Replica) enrol(ctx context.Context, q Quorum, m meeting) (grew bool, err error) {
+	named := slices.DeleteFunc(sortedKeys(q.Runs), func(addr string) bool { return q.Runs[addr] == "" })
+	stranger := slices.IndexFunc(named, func(addr string) bool { return !m.has(q.Runs[addr]) })
+	if stranger < 0 || len(m.silent) > 0 && q.Min == 0 {
+		return false, nil
+	}
+	switch addr := named[stranger]; {
+	case m.runs[addr] != "" || m.silent[addr] != nil:
+		return false, errors.Join(m.silent[addr], retry.Later(fmt.Errorf("origin %s has just restarted, or cannot be reached from here", addr)))
+	case len(r.Peers) > 0 && !slices.Contains(r.Peers, addr) && len(m.silent) == 0:
+		return false, fmt.Errorf("origin %s is not among its --peers", addr)
+	case len(r.Peers) > 0:
+		return false, retry.Later(fmt.Errorf("origin %s has yet to rejoin the farm", addr))
+	case slices.ContainsFunc(named, isLoopback) && slices.ContainsFunc(named, func(addr string) bool { return !isLoopback(addr) }):
+		return false, errors.New("origins learn of each other from this command, so name each by an address that the others can reach, not a loopback one")
+	}
+	members := map[string]Member{}
+	for _, addr := range named {
+		if run := q.Runs[addr]; run != r.Run && m.has(run) {
+			continue // a member under another address
+		}
+		if _, err := r.Sync(ctx, addr); err != nil {
+			return false, retry.Later(fmt.Errorf("the origins must be able to reach each other: %w", err))
+		}
+		r.mu.RLock()
+		members[addr] = r.members.rows[addr] + r.members.rows[addr]%2
+		r.mu.RUnlock()
+		if q.Runs[addr] != r.Run {
+			grew = true
+		}
+	}
+	if err := r.commit(Facts{Members: members}); err != nil {
+		return false, err
+	}
+	if addr := named[stranger]; !slices.Contains(r.Others(), addr) {
+		return false, Balanced(addr)
+	}
+	return grew, nil
+}
+
+func isLoopback(addr string) bool {
+	host, _, _ := net.SplitHostPort(addr)
+	ip, _ := netip.ParseAddr(host)
+	return host == "localhost" || ip.IsLoopback()
+}
+
+// Balanced is the error for an address that leads now to one origin and now to another.
+func Balanced(addr string) error {
+	return retry.Later(fmt.Errorf("more than one origin has answered at %s; a load balancer in front of origins is not supported", addr))
+}
+
+// enough checks a meeting against a command's quorum.
+func (r *Replica) enough(q Quorum, m meeting) error {
+	var silence error
+	for _, addr := range sortedKeys(m.silent) {
+		silence = errors.Join(silence, m.silent[addr])
+	}
+	if q.Min == 0 {
+		if silence != nil {
+			return retry.Later(fmt.Errorf("it needs every origin (%s): %w", forgetAdvice, silence))
+		}
+		if unmet := r.Unmet(); len(unmet) > 0 {
+			return retry.Later(fmt.Errorf("origin %s has yet to take it back", unmet[0]))
+		}
+		named := meeting{runs: q.Runs}
+		for _, addr := range sortedKeys(m.runs) {
+			if addr != "" && !named.has(m.runs[addr]) {
+				return fmt.Errorf("the farm also has the origin %s: name every origin by an address of its own, with no load balancer", addr)
+			}
+		}
+		return nil
+	}
+	r.mu.RLock()
+	defer r.mu.RUnlock()
+	unmet := r.unmet()
+	if len(r.others()) == 0 { // this disk may be empty, and the command knows better
+		unmet = slices.DeleteFunc(sortedKeys(q.Runs), func(addr string) bool { return q.Runs[addr] != "" || r.members.rows[addr].forgotten() })
+	}
+	if len(unmet) > 0 {
+		return retry.Later(fmt.Errorf("its store may be out of date, since it has not reached origin %s since it started (%s)",
+			strings.Join(unmet, " or "), forgetAdvice))
+	}
+	if met := len(slices.Compact(slices.Sorted(maps.Values(m.runs)))); met < q.Min {
+		return retry.Later(errors.Join(fmt.Errorf("it reaches %d origins, and needs %d", met, q.Min), silence))
+	}
+	return nil
+}

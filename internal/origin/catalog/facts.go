@@ -1,0 +1,86 @@
+// Package catalog is what a farm knows of its images, tags, origins and hosts, and the rules that
+// keep a name to one meaning and an image under its VMs. See docs/formats/catalog.md.
+//
+// Every origin keeps a Replica. Facts only grow, so replicas can exchange them in any order. Every host
+// keeps a Ledger. The package opens no connection and starts no goroutine, so a simulation can run it.
+package catalog
+
+import (
+	"bytes"
+	"cmp"
+	"slices"
+
+	"swarmboot/internal/image/piece"
+	"swarmboot/internal/image/store"
+)
+
+// Facts is a catalogue, or some rows of one.
+type Facts struct {
+	Names   map[string]Name   `json:"names,omitempty"`
+	Tags    map[string]Tag    `json:"tags,omitempty"`
+	Members map[string]Member `json:"members,omitempty"` // by address
+	Hosts   map[string]Host   `json:"hosts,omitempty"`   // by ID
+}
+
+// Name is what an image's name stands for.
+type Name struct {
+	Seq uint64 `json:"seq,omitempty"` // the lowest of any record that it has had
+	// Records has one record, or one for each digest if the name is disputed, or none once it is removed.
+	Records []store.Record `json:"records,omitempty"`
+}
+
+func bound(record store.Record) Name { return Name{record.Seq, []store.Record{record}} }
+
+func (n Name) removed() bool { return len(n.Records) == 0 }
+
+func (n Name) join(other Name) Name {
+	joined := Name{Seq: min(n.Seq, other.Seq)}
+	if !n.removed() && !other.removed() {
+		joined.Records = slices.SortedFunc(slices.Values(slices.Concat(n.Records, other.Records)), func(a, b store.Record) int {
+			return cmp.Or(compareDigests(a.Digest, b.Digest), store.OldestFirst(a, b), compareDigests(a.Parent, b.Parent))
+		})
+		joined.Records = slices.CompactFunc(joined.Records, func(a, b store.Record) bool { return a.Digest == b.Digest })
+	}
+	return joined
+}
+
+func compareDigests(a, b piece.Name) int { return bytes.Compare(a[:], b[:]) }
+
+// Member is an origin. Each word of the operator's adds one: it is odd while the origin is forgotten.
+type Member uint64
+
+func (m Member) forgotten() bool          { return m%2 == 1 }
+func (m Member) join(other Member) Member { return max(m, other) }
+
+// Statement is a host's account of its images. Only the host makes one.
+type Statement struct {
+	Version uint64       `json:"version"`
+	Addr    string       `json:"addr"`
+	Uses    []piece.Name `json:"uses,omitempty"` // what its VMs stand on, or are about to
+	// Released are removed names that nothing on the host stands on, or ever will again.
+	Released []string `json:"released,omitempty"`
+	// Removals is the most removed names that it has heard an origin count. A store with fewer is old.
+	Removals int `json:"removals,omitempty"`
+}
+
+// Host is a data folder that has called an origin.
+type Host struct {
+	Statement
+	// Horizon bounds the Seq of the images that the host can have attached. An origin saves it before it answers.
+	Horizon   uint64 `json:"horizon,omitempty"`
+	Forgotten bool   `json:"forgotten,omitempty"` // until its next statement
+}
+
+func (h Host) join(other Host) Host {
+	horizon := max(h.Horizon, other.Horizon)
+	if other.Version > h.Version || other.Version == h.Version && other.Forgotten {
+		h = other
+	} else if h.Version == 0 && !h.Forgotten { // origins kept the first release's holds apart
+		h.Uses = slices.Compact(slices.SortedFunc(slices.Values(slices.Concat(h.Uses, other.Uses)), compareDigests))
+	}
+	h.Horizon = horizon
+	return h
+}
+
+// covers reports whether gc would spare an image for the host, until the host releases it.
+func (h Host) covers(seq uint64) bool { return h.Addr != "" && !h.Forgotten && h.Horizon >= seq }

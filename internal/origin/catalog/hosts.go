@@ -1,0 +1,121 @@
+package catalog
+
+import (
+	"context"
+	"maps"
+	"slices"
+
+	"swarmboot/internal/image/piece"
+	"swarmboot/internal/image/store"
+)
+
+// Hear takes in what hosts say, and lets them attach every image that is held here.
+// Once SaveHosts has run, Resolve needs no write for them.
+func (r *Replica) Hear(callers ...Caller) {
+	var horizon uint64
+	r.mu.RLock()
+	for _, record := range r.held {
+		horizon = max(horizon, record.Seq)
+	}
+	r.mu.RUnlock()
+	hosts := map[string]Host{}
+	for _, caller := range callers {
+		hosts[caller.ID] = Host{Statement: caller.Statement, Horizon: horizon}
+	}
+	r.apply(Facts{Hosts: hosts})
+}
+
+// Removals is the count for hosts to witness. A farm's only origin has none, since nobody could bring its old disk up to date.
+func (r *Replica) Removals() int {
+	r.mu.RLock()
+	defer r.mu.RUnlock()
+	if len(r.others()) == 0 {
+		return 0
+	}
+	return r.removals
+}
+
+// witnessed is the most removals that any host has heard of. The caller holds mu.
+func (r *Replica) witnessed() (most int) {
+	for _, host := range r.hosts.rows {
+		most = max(most, host.Removals)
+	}
+	return most
+}
+
+// Host returns what is known of a host, if anything.
+func (r *Replica) Host(id string) Host {
+	r.mu.RLock()
+	defer r.mu.RUnlock()
+	return r.hosts.rows[id]
+}
+
+// Hosts returns the hosts that are not forgotten, by ID.
+func (r *Replica) Hosts() map[string]Host {
+	r.mu.RLock()
+	defer r.mu.RUnlock()
+	hosts := maps.Clone(r.hosts.rows)
+	maps.DeleteFunc(hosts, func(_ string, h Host) bool { return h.Forgotten })
+	return hosts
+}
+
+// Spare is a host's claim on a removed image's data.
+type Spare struct {
+	Image string `json:"image"`
+	Host  string `json:"host"` // its address
+	ID    string `json:"id"`
+	InUse bool   `json:"in_use"` // otherwise it has not said that nothing stands on the image
+	Up    bool   `json:"up"`     // for the origin to fill in
+}
+
+// spares lists the hosts for which a removed image must stay: all that can have attached it and have not released it.
+func (r *Replica) spares(record store.Record) (spares []Spare) {
+	for id, host := range r.hosts.rows {
+		_, released := slices.BinarySearch(host.Released, record.Name)
+		if inUse := slices.Contains(host.Uses, record.Digest); inUse || host.covers(r.names.rows[record.Name].Seq) && !released {
+			spares = append(spares, Spare{Image: record.Name, Host: host.Addr, ID: id, InUse: inUse})
+		}
+	}
+	return spares
+}
+
+// Collectable says what this origin may free, and for whom it spares the other removed images.
+// A dry run also counts the names in assume as removed, and is not to be acted on.
+func (r *Replica) Collectable(ctx context.Context, q Quorum, assume []string) (plan store.Plan, spares []Spare, err error) {
+	// Only a removal from before the meeting has reached every origin by its end. None answers for the
+	// image after that, so the horizons that the meeting brings are final.
+	_, removed := r.Held()
+	m, err := r.meet(ctx, Quorum{Runs: q.Runs}, false)
+	if err == nil {
+		err = m.intact()
+	}
+	if err != nil {
+		return plan, nil, err
+	}
+	r.mu.RLock()
+	defer r.mu.RUnlock()
+	for _, name := range assume {
+		if record, held := r.held[name]; held {
+			removed = append(removed, record)
+		}
+	}
+	for _, record := range removed {
+		claims := r.spares(record)
+		if spares = append(spares, claims...); len(claims) == 0 {
+			plan.Free = append(plan.Free, record.Name)
+		}
+	}
+	plan.Keep = slices.Collect(maps.Keys(r.users()))
+	return plan, spares, nil
+}
+
+// users returns, for each digest in use, its hosts' addresses. The caller holds mu.
+func (r *Replica) users() map[piece.Name][]string {
+	users := map[piece.Name][]string{}
+	for _, host := range r.hosts.rows {
+		for _, digest := range host.Uses {
+			users[digest] = append(users[digest], host.Addr)
+		}
+	}
+	return users
+}

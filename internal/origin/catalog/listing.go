@@ -1,0 +1,75 @@
+package catalog
+
+import (
+	"maps"
+	"slices"
+
+	"swarmboot/internal/image/store"
+)
+
+// Listing is an image as an operator sees it.
+type Listing struct {
+	store.Record
+	Held  bool     `json:"held,omitempty"` // by the origin that lists it
+	Hosts []string `json:"hosts"`          // those with a VM on it, running or kept
+	Tags  []string `json:"tags"`
+}
+
+// Listings returns the images, oldest first. A disputed name is there once for each digest.
+func (r *Replica) Listings() []Listing {
+	r.mu.RLock()
+	defer r.mu.RUnlock()
+	return r.listings()
+}
+
+func (r *Replica) listings() []Listing {
+	listings, users, tags := []Listing{}, r.users(), sortedKeys(r.tags.rows)
+	for _, name := range r.names.rows {
+		for _, record := range name.Records {
+			l := Listing{Record: record, Held: r.held[record.Name].Digest == record.Digest, Hosts: append([]string{}, users[record.Digest]...),
+				Tags: slices.DeleteFunc(append([]string{}, tags...), func(tag string) bool { return !r.tags.rows[tag].keeps(record.Name) })}
+			slices.Sort(l.Hosts)
+			listings = append(listings, l)
+		}
+	}
+	slices.SortFunc(listings, func(a, b Listing) int { return store.OldestFirst(a.Record, b.Record) })
+	return listings
+}
+
+// Tags returns every tag's history.
+func (r *Replica) Tags() map[string]Tag {
+	r.mu.RLock()
+	defer r.mu.RUnlock()
+	return maps.Clone(r.tags.rows)
+}
+
+// Held returns the images whose data this origin has, oldest first.
+func (r *Replica) Held() (live, removed []store.Record) {
+	r.mu.RLock()
+	defer r.mu.RUnlock()
+	for _, record := range slices.SortedFunc(maps.Values(r.held), store.OldestFirst) {
+		if r.names.rows[record.Name].removed() {
+			removed = append(removed, record)
+		} else {
+			live = append(live, record)
+		}
+	}
+	return live, removed
+}
+
+// Holds reports whether this origin has the data of an image, removed or not.
+func (r *Replica) Holds(name string) bool {
+	r.mu.RLock()
+	defer r.mu.RUnlock()
+	_, held := r.held[name]
+	return held
+}
+
+// Lacks reports whether this origin should copy an image that another holds: it is live, or spared.
+func (r *Replica) Lacks(record store.Record) bool {
+	r.mu.RLock()
+	defer r.mu.RUnlock()
+	name, known := r.names.rows[record.Name]
+	_, held := r.held[record.Name]
+	return known && !held && (!name.removed() || len(r.spares(record)) > 0)
+}

@@ -1,0 +1,187 @@
+package catalog
+
+import (
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"swarmboot/internal/image/piece"
+	"swarmboot/internal/image/store"
+	"swarmboot/internal/platform/retry"
+)
+
+// ErrDisputed means that origins which were apart gave a name two meanings.
+var ErrDisputed = errors.New("the origins disagree")
+
+// Disputed is the error for a name with two digests.
+func Disputed(name string, a, b piece.Name) error {
+	return fmt.Errorf("%w about image %s, which is %s or %s: remove the name, and publish under another", ErrDisputed, name, a, b)
+}
+
+const (
+	// ShortDigest is how many digits of a digest are shown, and the fewest that a Ref takes.
+	ShortDigest = 12
+	// recentMoves is how much of a tag's history an Answer has.
+	recentMoves = 32
+)
+
+// Ref is NAME, TAG, or either with @DIGEST.
+type Ref struct {
+	Name   string `json:"name"`
+	Digest string `json:"digest,omitempty"` // its first digits, in lower case
+}
+
+// ParseRef reads a Ref.
+func ParseRef(text string) (Ref, error) {
+	name, digest, pinned := strings.Cut(text, "@")
+	ref, longest := Ref{name, strings.ToLower(digest)}, hex.EncodedLen(len(piece.Name{}))
+	if pinned && (len(digest) < ShortDigest || len(digest) > longest || strings.Trim(ref.Digest, "0123456789abcdef") != "") {
+		return ref, fmt.Errorf("%.80q is not a digest: give its first %d to %d hexadecimal digits", digest, ShortDigest, longest)
+	}
+	return ref, store.CheckName(name)
+}
+
+// Allows reports whether a digest is the one that the Ref asks for, if it asks for any.
+func (ref Ref) Allows(digest piece.Name) bool { return strings.HasPrefix(digest.String(), ref.Digest) }
+
+// Check is Allows with the reason.
+func (ref Ref) Check(record store.Record) error {
+	if !ref.Allows(record.Digest) {
+		return fmt.Errorf("image %q has digest %s, not %s", ref.Name, record.Digest, ref.Digest)
+	}
+	return nil
+}
+
+// Image looks up a name, whether or not this origin holds the image.
+func (r *Replica) Image(name string) (store.Record, error) {
+	r.mu.RLock()
+	defer r.mu.RUnlock()
+	return r.image(name)
+}
+
+func (r *Replica) image(name string) (store.Record, error) {
+	switch n, known := r.names.rows[name]; {
+	case !known:
+		return store.Record{}, fmt.Errorf("image %s: %w", name, store.ErrNotFound)
+	case n.removed():
+		return store.Record{}, fmt.Errorf("image %s was %w", name, store.ErrRemoved)
+	case len(n.Records) > 1:
+		return store.Record{}, Disputed(name, n.Records[0].Digest, n.Records[1].Digest)
+	default:
+		return n.Records[0], nil
+	}
+}
+
+// LookUp is Image for a name or a tag.
+func (r *Replica) LookUp(name string) (store.Record, error) {
+	r.mu.RLock()
+	defer r.mu.RUnlock()
+	record, _, err := r.lookUp(name)
+	return record, err
+}
+
+func (r *Replica) lookUp(name string) (record store.Record, moves Tag, err error) {
+	moves = r.tags.rows[name]
+	_, isName := r.names.rows[name]
+	switch {
+	case !moves.Settled():
+		err = fmt.Errorf("%w about tag %s, which each moved while the other was away: tag the right image again", ErrDisputed, name)
+	case moves.Image() == "":
+		record, err = r.image(name)
+		return record, nil, err
+	case isName:
+		err = fmt.Errorf("%w on whether %s is a tag or an image: delete the tag", ErrDisputed, name)
+	default:
+		record, err = r.image(moves.Image())
+	}
+	return record, moves, err
+}
+
+// Caller is a host as it speaks to an origin.
+type Caller struct {
+	ID string `json:"id"`
+	Statement
+}
+
+// Answer is one origin's word on a name or a tag.
+type Answer struct {
+	Record  store.Record `json:"record"`
+	Moves   Tag          `json:"moves,omitempty"` // a tag's latest
+	Run     string       `json:"run"`
+	Origins int          `json:"origins"` // members
+	// Lone means that another member may know better: of a later move, a removal or another digest.
+	Lone bool `json:"lone,omitempty"`
+}
+
+// Resolve finds an image that this origin holds. If a host asks, gc spares the image until the host releases it.
+// That takes a write only for a host that is not checked in.
+func (r *Replica) Resolve(name string, by *Caller) (Answer, error) {
+	if by != nil && by.Removals > r.Host(by.ID).Removals {
+		r.apply(Facts{Hosts: map[string]Host{by.ID: {Statement: by.Statement}}})
+	}
+	answer, covered, err := r.resolve(name, by)
+	if err != nil || covered {
+		return answer, err
+	}
+	r.apply(Facts{Hosts: map[string]Host{by.ID: {Statement: by.Statement, Horizon: answer.Record.Seq}}})
+	if err := r.Shelf.WithRoom(r.SaveHosts); err != nil {
+		return Answer{}, retry.Later(err)
+	}
+	// gc spreads a removal and then reads the horizons. This does the reverse, so one sees the other.
+	if answer, covered, err = r.resolve(name, by); err == nil && !covered {
+		err = retry.Later(fmt.Errorf("%s or this host's record has just changed", name))
+	}
+	return answer, err
+}
+
+func (r *Replica) resolve(name string, by *Caller) (a Answer, covered bool, err error) {
+	r.mu.RLock()
+	defer r.mu.RUnlock()
+	unmet := r.unmet()
+	a = Answer{Run: r.Run, Origins: r.origins()}
+	a.Record, a.Moves, err = r.lookUp(name)
+	a.Lone = len(unmet) > 0 || slices.ContainsFunc(r.others(), func(addr string) bool {
+		return len(a.Moves) > 0 || r.peers[addr].sent < r.names.changed[name]
+	})
+	switch {
+	case len(unmet) > 0 && (len(a.Moves) > 0 || errors.Is(err, store.ErrNotFound)):
+		return a, false, retry.Later(fmt.Errorf("its store may be out of date, and it has yet to reach origin %s", strings.Join(unmet, " and ")))
+	case err != nil:
+		return a, false, err
+	case (len(unmet) > 0 || len(r.addresses()) == 0) && r.witnessed() > r.removals:
+		return a, false, retry.Later(fmt.Errorf("its store is out of date: hosts know of %d removed names, and it has %d. It needs another origin, from --peers (%s)",
+			r.witnessed(), r.removals, forgetAdvice))
+	case r.held[a.Record.Name].Digest != a.Record.Digest:
+		return a, false, retry.Later(fmt.Errorf("it has yet to get image %s from another origin, or from a repeat of its publish", a.Record.Name))
+	}
+	a.Moves = a.Moves[max(0, len(a.Moves)-recentMoves):]
+	return a, by == nil || r.saved.rows[by.ID].covers(a.Record.Seq) && !r.hosts.rows[by.ID].Forgotten, nil
+}
+
+// Choose makes one of several origins' answers. It is sure if every origin answered, or if the others cannot know better.
+func Choose(name string, answers []Answer) (record store.Record, sure bool, err error) {
+	last := func(a Answer) (move Move) {
+		if len(a.Moves) > 0 {
+			move = a.Moves[len(a.Moves)-1]
+		}
+		return move
+	}
+	best := slices.MaxFunc(answers, func(a, b Answer) int { return last(a).Number - last(b).Number })
+	runs, origins, lone := map[string]bool{}, 0, true
+	for _, a := range answers {
+		runs[a.Run], origins, lone = true, max(origins, a.Origins), lone && a.Lone
+		if a.Record.Name == best.Record.Name && a.Record.Digest != best.Record.Digest {
+			return record, false, Disputed(a.Record.Name, best.Record.Digest, a.Record.Digest)
+		}
+		// Every move that any origin knows, as far back as can be seen, must lead to the chosen one.
+		behind := func(m Move) bool {
+			return m.Number < best.Moves[0].Number && !m.same(last(a)) || slices.ContainsFunc(best.Moves, m.same)
+		}
+		if a.Record.Name != best.Record.Name && (len(a.Moves) == 0 || slices.ContainsFunc(a.Moves, func(m Move) bool { return !behind(m) })) {
+			return record, false, retry.Later(fmt.Errorf("the origins have yet to agree on tag %s", name))
+		}
+	}
+	return best.Record, len(best.Moves) == 0 && !lone || len(runs) >= origins, nil
+}

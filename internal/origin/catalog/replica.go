@@ -1,0 +1,201 @@
+package catalog
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"maps"
+	"path/filepath"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"swarmboot/internal/image/store"
+	"swarmboot/internal/platform/statefile"
+	"swarmboot/internal/platform/vfs"
+)
+
+// A replica's files. Hosts change often and the rest seldom, so they are apart.
+const (
+	mainFile    = "catalog.json"
+	hostsFile   = "hosts.json"
+	fileVersion = 1
+)
+
+// Shelf is the store beside a replica.
+type Shelf interface {
+	Records() ([]store.Record, error)
+	Removed() ([]string, error)
+	Remove(names ...string) error
+	WithRoom(write func() error) error
+}
+
+// Config describes a replica.
+type Config struct {
+	Run   string   // new for each process, so that an origin is known under any address
+	Peers []string // if given, the members; this origin may be among them
+	FS    vfs.FS
+	Dir   string
+	Shelf Shelf
+	// Call has the origin at an address answer a request, with its replica's Serve.
+	Call func(ctx context.Context, addr string, request Exchange) (Exchange, error)
+	Log  *slog.Logger
+}
+
+// Replica is one origin's catalogue.
+type Replica struct {
+	Config
+	deciding atomic.Bool // see decide
+
+	// Each is held through a write of its file, and taken before mu.
+	savingMain, savingHosts sync.Mutex
+
+	mu       sync.RWMutex
+	names    table[Name]
+	tags     table[Tag]
+	members  table[Member]
+	hosts    table[Host]
+	removals int // how many of the names are removed
+	changes  uint64
+	changed  chan struct{}           // closed at the next change
+	held     map[string]store.Record // the shelf's records, by name
+	saved    table[Host]             // as on disk
+	peers    map[string]peer         // by address: those that have answered since the start
+	failing  map[string]error        // by address: how the latest Sync ended
+	stranger string                  // the run that last called without being known as a member's
+}
+
+// Open reads a replica. It writes nothing, unless a file is damaged.
+func Open(config Config) (*Replica, error) {
+	r := &Replica{Config: config, changed: make(chan struct{}), peers: map[string]peer{}, failing: map[string]error{}}
+	main, mainErr := read[Facts](r, mainFile)
+	hosts, hostsErr := read[map[string]Host](r, hostsFile)
+	first, firstErr := r.readFirstRelease()
+	removed, removedErr := r.Shelf.Removed()
+	if err := errors.Join(mainErr, hostsErr, firstErr, removedErr); err != nil {
+		return nil, err
+	}
+	tombstones := map[string]Name{}
+	for _, name := range removed {
+		tombstones[name] = Name{Seq: main.Names[name].Seq}
+	}
+	for _, facts := range []Facts{main, {Hosts: hosts}, first, {Names: tombstones}} {
+		r.apply(facts)
+	}
+	r.saved = table[Host]{rows: hosts, last: r.hosts.last}
+	return r, r.Look()
+}
+
+func read[T any](r *Replica, file string) (T, error) {
+	return statefile.ReadOrSetAside[T](r.FS, filepath.Join(r.Dir, file), fileVersion, r.Log)
+}
+
+func (r *Replica) write(file string, value any) error {
+	path := filepath.Join(r.Dir, file)
+	_ = r.FS.Remove(path + ".partial") // one that `cp -al` caught is another store's file
+	return statefile.Write(r.FS, path, fileVersion, value)
+}
+
+// damage says why the replica may have lost hosts or members, until the operator accepts the loss.
+func (r *Replica) damage() string {
+	for _, file := range []string{mainFile, hostsFile, firstHolds, firstRemembered} {
+		if err := statefile.CheckIntact(r.FS, filepath.Join(r.Dir, file)); err != nil {
+			return err.Error()
+		}
+	}
+	return ""
+}
+
+// Look takes in what the store holds now. Calls must not overlap.
+func (r *Replica) Look() error {
+	records, err := r.Shelf.Records()
+	if err != nil {
+		return err
+	}
+	held, names := map[string]store.Record{}, map[string]Name{}
+	for _, record := range records {
+		held[record.Name], names[record.Name] = record, bound(record)
+	}
+	r.apply(Facts{Names: names})
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.held = held
+	return nil
+}
+
+// Changed returns a channel that is closed at the next change.
+func (r *Replica) Changed() <-chan struct{} {
+	r.mu.RLock()
+	defer r.mu.RUnlock()
+	return r.changed
+}
+
+// apply merges facts in memory.
+func (r *Replica) apply(f Facts) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for key, name := range f.Names {
+		if old, known := r.names.rows[key]; name.removed() && (!known || !old.removed()) {
+			r.removals++
+		}
+	}
+	next := r.changes + 1
+	if slices.Contains([]bool{r.names.merge(f.Names, next), r.tags.merge(f.Tags, next),
+		r.members.merge(f.Members, next), r.hosts.merge(f.Hosts, next)}, true) {
+		close(r.changed)
+		r.changes, r.changed = next, make(chan struct{})
+	}
+}
+
+// commit merges facts. Names, tags and members are on disk before anyone sees them; hosts wait for SaveHosts.
+func (r *Replica) commit(f Facts) error {
+	r.apply(Facts{Hosts: f.Hosts})
+	if len(f.Names)+len(f.Tags)+len(f.Members) == 0 {
+		return nil
+	}
+	r.savingMain.Lock()
+	defer r.savingMain.Unlock()
+	r.mu.RLock()
+	news := Facts{Names: r.names.news(f.Names), Tags: r.tags.news(f.Tags), Members: r.members.news(f.Members)}
+	if len(news.Names)+len(news.Tags)+len(news.Members) == 0 {
+		r.mu.RUnlock()
+		return nil
+	}
+	all := Facts{Names: r.names.with(news.Names), Tags: r.tags.with(news.Tags), Members: r.members.with(news.Members)}
+	r.mu.RUnlock()
+	removed := slices.DeleteFunc(sortedKeys(news.Names), func(name string) bool { return !news.Names[name].removed() })
+	if len(removed) > 0 { // for the programs that use the store without an origin
+		if err := r.Shelf.WithRoom(func() error { return r.Shelf.Remove(removed...) }); err != nil {
+			return fmt.Errorf("recording a removal: %w", err)
+		}
+	}
+	if err := r.Shelf.WithRoom(func() error { return r.write(mainFile, all) }); err != nil {
+		return fmt.Errorf("saving the catalogue: %w", err)
+	}
+	r.apply(news)
+	return nil
+}
+
+// SaveHosts writes the hosts, if they have changed. Callers that overlap share a write.
+// It leaves the store's reserve to those who cannot do without the write.
+func (r *Replica) SaveHosts() error {
+	r.savingHosts.Lock()
+	defer r.savingHosts.Unlock()
+	r.mu.RLock()
+	if r.saved.last == r.hosts.last {
+		r.mu.RUnlock()
+		return nil
+	}
+	now := table[Host]{rows: maps.Clone(r.hosts.rows), last: r.hosts.last}
+	r.mu.RUnlock()
+	if err := r.write(hostsFile, now.rows); err != nil {
+		return fmt.Errorf("saving the list of hosts: %w", err)
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.saved = now
+	return nil
+}
+
+func sortedKeys[T any](m map[string]T) []string { return slices.Sorted(maps.Keys(m)) }

@@ -1,0 +1,114 @@
+package dashboard
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/dustin/go-humanize/english"
+
+	"swarmboot/internal/origin/catalog"
+	"swarmboot/internal/origin/originapi"
+)
+
+// Warmth counts the hosts that are up and have fetched their part of an image, are doing so, or have too small a cache.
+type Warmth struct {
+	Done    int `json:"done"`
+	Pending int `json:"pending"`
+	NoRoom  int `json:"no_room"`
+}
+
+// countWarmth adds one host.
+func countWarmth(images map[string]Warmth, states map[string]originapi.WarmState) {
+	for image, state := range states {
+		sum := images[image]
+		switch state {
+		case originapi.WarmDone:
+			sum.Done++
+		case originapi.WarmFailed:
+			sum.NoRoom++
+		default:
+			sum.Pending++
+		}
+		images[image] = sum
+	}
+}
+
+// Of spells the counts for a farm of so many hosts.
+func (w Warmth) Of(hosts int) string {
+	text := fmt.Sprintf("%d of %s", w.Done, english.Plural(hosts, "host", ""))
+	if w.Pending > 0 {
+		text += fmt.Sprintf(", %d under way", w.Pending)
+	}
+	if w.NoRoom > 0 {
+		text += fmt.Sprintf(", %d short of cache", w.NoRoom)
+	}
+	return text
+}
+
+// shelve says which of the images an origin holds.
+func (h *Health) shelve(listings []catalog.Listing) {
+	for _, image := range listings {
+		if image.Held {
+			h.Images = append(h.Images, image.Name)
+		} else {
+			h.Lacking, h.CopyLag = h.Lacking+1, max(h.CopyLag, time.Since(image.Published))
+		}
+	}
+}
+
+// sumImages takes listings with the oldest first, and VMs with the slowest boot first.
+func sumImages(listings []catalog.Listing, vms []*VM, warmth map[string]Warmth) []Image {
+	byImage := map[string][]*VM{} // a name is bound to one digest for good
+	for _, vm := range vms {
+		byImage[vm.Image] = append(byImage[vm.Image], vm)
+	}
+	images := []Image{}
+	for _, l := range slices.Backward(listings) {
+		image := Image{Name: l.Name, Digest: l.Digest, Size: l.Size, Published: l.Published, Tags: l.Tags, Warm: warmth[l.Name], Slowest: []VM{}}
+		image.sum(byImage[l.Name])
+		images = append(images, image)
+	}
+	return images
+}
+
+func (image *Image) sum(vms []*VM) {
+	for _, vm := range vms {
+		if vm.Attached.After(image.LastAttached) {
+			image.LastAttached = vm.Attached
+		}
+		if vm.Boot > 0 {
+			if image.Boots++; image.Boots <= maxSlowest {
+				image.Slowest = append(image.Slowest, *vm)
+			}
+		}
+		if vm.inProgress() {
+			image.Booting++
+		} else if vm.Boot > 0 && !vm.Booting && !vm.Interrupted {
+			image.Booted++
+		}
+		image.Reads += vm.Reads
+		image.SlowReads += vm.SlowReads
+		image.FailedReads += vm.FailedReads
+		image.FailedWrites += vm.FailedWrites
+		image.FromPeers += vm.FromPeers
+		image.FromOrigins += vm.FromOrigins
+	}
+	if image.Guests = len(vms); image.Boots > 0 {
+		image.MedianBoot = vms[image.Boots/2].Boot
+	}
+}
+
+// setOrigins lists the origins, and for each image those that hold it.
+func (v *View) setOrigins(origins []Origin) {
+	holders := map[string][]string{}
+	for _, origin := range origins {
+		for _, name := range origin.Images {
+			holders[name] = append(holders[name], origin.Addr)
+		}
+	}
+	v.Origins, v.Images = origins, slices.Clone(v.Images)
+	for i, image := range v.Images {
+		v.Images[i].Origins = append([]string{}, holders[image.Name]...)
+	}
+}

@@ -1,0 +1,104 @@
+// Package page shows a dashboard.View in a browser. The origin renders it whole, and a small script keeps it up to date in place.
+package page
+
+import (
+	"bytes"
+	"cmp"
+	"embed"
+	"html/template"
+	"net/http"
+	"slices"
+	"strings"
+	"sync"
+
+	"github.com/dustin/go-humanize"
+
+	"swarmboot/internal/origin/dashboard"
+	"swarmboot/internal/origin/originapi"
+)
+
+// firstRows is how much of a search's result shows until all of it is asked for.
+const firstRows = 50
+
+//go:embed page.html page.css page.js
+var files embed.FS
+
+// layout is parsed at first use, since every command pays for work done at start-up.
+var layout = sync.OnceValue(func() *template.Template {
+	return template.Must(template.New("page.html").Funcs(template.FuncMap{
+		"size": dashboard.Size, "span": dashboard.Span, "count": humanize.Comma, "waits": waits, "ago": humanize.Time, "failures": dashboard.Failures,
+	}).ParseFS(files, "page.html"))
+})
+
+type content struct {
+	dashboard.View
+	Find       string
+	FoundHosts []dashboard.Host
+	FoundAll   int  // VMs and hosts
+	Cut        bool // only the first of those are listed
+	Racks      []rack
+	Latest     *dashboard.Image // the one attached last
+	Traffic    traffic
+	Latency    []bar
+}
+
+type rack struct {
+	Name  string
+	Hosts []dashboard.Host
+}
+
+// Handler serves the page and its files. ?q=TEXT adds the VMs and hosts that match, and ?all does not shorten those lists.
+func Handler(view func(originapi.WatchQuery) dashboard.View) http.Handler {
+	mux := http.NewServeMux()
+	mux.Handle("GET /page.css", http.FileServerFS(files))
+	mux.Handle("GET /page.js", http.FileServerFS(files))
+	mux.HandleFunc("GET /{$}", func(w http.ResponseWriter, r *http.Request) {
+		query := r.URL.Query()
+		find := strings.TrimSpace(cmp.Or(query.Get("q"), query.Get("vm")))
+		var page bytes.Buffer
+		if err := layout().Execute(&page, arrange(view(originapi.WatchQuery{Find: find}), find, query.Has("all"))); err != nil {
+			http.Error(w, err.Error(), http.StatusInternalServerError)
+			return
+		}
+		w.Header().Set("Content-Type", "text/html; charset=utf-8")
+		w.Header().Set("Content-Security-Policy",
+			"default-src 'none'; script-src 'self'; connect-src 'self'; style-src 'self' 'unsafe-inline'; img-src data:; frame-ancestors 'none'")
+		w.Header().Set("Cache-Control", "no-store")
+		_, _ = page.WriteTo(w) // fails only if the browser has gone
+	})
+	return mux
+}
+
+func arrange(v dashboard.View, find string, all bool) content {
+	c := content{View: v, Find: find, Racks: racks(v.Hosts), Traffic: trafficChart(v.Samples), Latency: latencyChart(v.Samples)}
+	for _, h := range v.Hosts {
+		if find != "" && dashboard.Matches(find, string(h.State), h.Addr, h.Name, h.Rack) {
+			c.FoundHosts = append(c.FoundHosts, h)
+		}
+	}
+	if i := slices.IndexFunc(c.Found, func(vm dashboard.VM) bool { return vm.Name == find }); i > 0 {
+		c.Found = slices.Concat(c.Found[i:i+1], c.Found[:i], c.Found[i+1:]) // vm1 comes before vm10
+	}
+	c.FoundAll = len(c.Found) + len(c.FoundHosts)
+	if c.Cut = !all && max(len(c.Found), len(c.FoundHosts)) > firstRows; c.Cut {
+		c.Found, c.FoundHosts = c.Found[:min(len(c.Found), firstRows)], c.FoundHosts[:min(len(c.FoundHosts), firstRows)]
+	}
+	for i, image := range v.Images {
+		if image.Boots > 0 && (c.Latest == nil || image.LastAttached.After(c.Latest.LastAttached)) {
+			c.Latest = &v.Images[i]
+		}
+	}
+	return c
+}
+
+// racks groups hosts that are sorted by rack.
+func racks(hosts []dashboard.Host) (racks []rack) {
+	for _, h := range hosts {
+		if len(racks) == 0 || racks[len(racks)-1].Name != h.Rack {
+			racks = append(racks, rack{Name: h.Rack})
+		}
+		last := &racks[len(racks)-1]
+		last.Hosts = append(last.Hosts, h)
+	}
+	return racks
+}

@@ -1,0 +1,158 @@
+package dashboard
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"swarmboot/internal/origin/originapi"
+	"swarmboot/internal/platform/health"
+	"swarmboot/internal/swarm/grid"
+)
+
+const (
+	// RecentImages is how many of the newest images a terminal and the metrics show.
+	RecentImages = 20
+	maxSlowest   = 5
+	maxListed    = 10
+)
+
+// View describes the farm now.
+func (w *Watcher) View(query originapi.WatchQuery) View {
+	v, vms, warmth := w.snapshot(query)
+	listings := w.source.Images()
+	v.Served, v.Health = w.source.Stats(), w.source.Health()
+	if v.Health.shelve(listings); query.Brief {
+		return View{Counts: v.Counts, Served: v.Served, Health: v.Health}
+	}
+	slices.SortFunc(v.Disks, byHost)
+	slices.SortFunc(v.Hosts, func(a, b Host) int { return cmp.Or(naturally(a.Rack, b.Rack), naturally(a.Addr, b.Addr)) })
+	slices.SortFunc(vms, func(a, b *VM) int {
+		if a.Boot != b.Boot {
+			return cmp.Compare(b.Boot, a.Boot)
+		}
+		return cmp.Or(strings.Compare(a.Name, b.Name), strings.Compare(a.Host, b.Host))
+	})
+	v.Images = sumImages(listings, vms, warmth)
+	v.setOrigins(append([]Origin{v.Origin(w.source.Addr())}, w.source.Others()...))
+	var stranded []VM // listed last, so that a dead rack buries nothing
+	for _, vm := range vms {
+		if vm.inProgress() {
+			if v.Counts.Booting++; len(v.Booting) < maxListed {
+				v.Booting = append(v.Booting, *vm)
+			}
+		}
+		if !vm.Ended && (vm.Failed() || vm.stuck()) {
+			v.Failing = append(v.Failing, *vm)
+		} else if vm.stranded() {
+			stranded = append(stranded, *vm)
+		}
+		if vm.Name == query.VM {
+			v.Named = append(v.Named, *vm)
+		}
+		if query.Find != "" && Matches(query.Find, vm.State(), vm.Name, vm.Image, vm.Tag, vm.Host, vm.Hostname) {
+			v.Found = append(v.Found, *vm)
+		}
+	}
+	v.Failing = append(v.Failing, stranded...)
+	slices.SortStableFunc(v.Named, func(a, b VM) int { return b.Attached.Compare(a.Attached) })
+	v.Named = v.Named[:min(len(v.Named), maxListed)]
+	return v
+}
+
+// Matches reports whether some text is a state, or is part of one of the names, in either case.
+func Matches(text, state string, names ...string) bool {
+	text = strings.ToLower(text)
+	return strings.EqualFold(text, state) || slices.ContainsFunc(names, func(name string) bool { return strings.Contains(strings.ToLower(name), text) })
+}
+
+// snapshot returns a view with its hosts, VMs that will not change, and how warm each image is.
+func (w *Watcher) snapshot(query originapi.WatchQuery) (View, []*VM, map[string]Warmth) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.look()
+	// JSON shows lists as lists even when they are empty.
+	v := View{Taken: time.Now(), Started: w.started, Total: w.total, Samples: append([]Sample{}, w.samples...),
+		Hosts: make([]Host, 0, len(w.hosts)), Booting: []VM{}, Failing: []VM{}, Named: []VM{}}
+	if query.Disks {
+		v.Disks = w.disks(query.Image)
+	}
+	suspectedBy, warmth := map[string]int{}, map[string]Warmth{}
+	for _, h := range w.hosts {
+		if h.Drain == grid.Drained {
+			v.Counts.Drained++
+			continue
+		}
+		if h.Down {
+			v.Counts.Missing++
+			continue
+		}
+		v.Counts.Up++
+		v.Counts.VMs += len(h.vms)
+		for _, vm := range h.vms {
+			v.Counts.Waiting, v.Counts.WaitingFor = v.Counts.Waiting+vm.Waiting, max(v.Counts.WaitingFor, vm.WaitingFor)
+		}
+		for _, suspect := range h.Report.Suspects {
+			suspectedBy[suspect]++
+		}
+		countWarmth(warmth, h.Report.Images)
+	}
+	// One witness is too few where there can be two: a host on a bad link suspects everyone.
+	witnesses := min(2, max(1, v.Counts.Up-1))
+	vms := slices.Clone(w.ended)
+	for _, h := range w.hosts {
+		out := Host{Addr: h.Addr, Name: h.Report.Hostname, Rack: h.Rack, VMs: len(h.vms)}
+		out.State, out.Why = h.state(suspectedBy[h.Addr], witnesses)
+		for _, vm := range h.vms {
+			vm := *vm
+			vm.HostMissing = h.Down
+			if vms = append(vms, &vm); vm.Booting && out.State == Up {
+				out.State = Booting
+			}
+		}
+		if v.Hosts = append(v.Hosts, out); out.State == Slow {
+			v.Counts.Slow++
+		} else if out.State == Faulty {
+			v.Counts.Faulty++
+		}
+	}
+	return v, vms, warmth
+}
+
+// state is the most pressing thing about a host, and why if that is trouble.
+func (h *host) state(suspectedBy, witnesses int) (State, string) {
+	ago := func(t time.Time) time.Duration { return time.Since(t).Round(time.Second) }
+	var waiting time.Duration
+	for _, vm := range h.vms {
+		waiting = max(waiting, vm.WaitingFor)
+	}
+	switch {
+	case h.Drain == grid.Drained:
+		return Drained, ""
+	case h.Down:
+		return Missing, fmt.Sprint("not checked in for ", ago(h.Since))
+	case h.Report.Problem != "":
+		return Faulty, h.Report.Problem
+	case time.Since(h.failed) < health.Memory:
+		return Faulty, fmt.Sprintf("%s, %v ago", h.failure, ago(h.failed))
+	case h.Clash:
+		return Slow, "several hosts have this address: give each its own with --advertise"
+	case waiting > originapi.SlowRead:
+		return Slow, fmt.Sprintf("a read has waited for %s, on %s", Span(waiting), cmp.Or(strings.Join(h.Report.Awaited, " and "), "its disk, or no source can be reached"))
+	case time.Since(h.paused) < health.Memory:
+		return Slow, fmt.Sprintf("its node was paused for %.0f s, %v ago", h.Report.Pause.Length().Seconds(), ago(h.paused))
+	case suspectedBy >= witnesses:
+		return Slow, fmt.Sprintf("suspected by %d of its neighbours", suspectedBy)
+	case time.Since(h.slowRead) < health.Memory:
+		return Slow, fmt.Sprintf("a read took over 2 s, %v ago", ago(h.slowRead))
+	case h.Drain == grid.Draining:
+		return Draining, ""
+	default:
+		return Up, ""
+	}
+}
+
+// naturally puts rack2 before rack10.
+func naturally(a, b string) int { return cmp.Or(cmp.Compare(len(a), len(b)), strings.Compare(a, b)) }

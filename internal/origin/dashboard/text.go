@@ -1,0 +1,133 @@
+package dashboard
+
+import (
+	"cmp"
+	"fmt"
+	"io"
+	"strconv"
+	"strings"
+	"text/tabwriter"
+	"time"
+
+	"github.com/dustin/go-humanize"
+	"github.com/dustin/go-humanize/english"
+)
+
+// WriteText describes the farm for a terminal.
+func (f Farm) WriteText(w io.Writer) {
+	table := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
+	defer table.Flush()
+	c := f.Counts
+	fmt.Fprintf(table, "hosts: %d up, %d of them slow, %d missing", c.Up, c.Slow, c.Missing)
+	if c.Faulty > 0 {
+		fmt.Fprintf(table, ", %d faulty", c.Faulty)
+	}
+	if c.Drained > 0 {
+		fmt.Fprintf(table, ", %d drained", c.Drained)
+	}
+	fmt.Fprintf(table, "\nVMs: %d, %d of them booting\n", c.VMs, c.Booting)
+	fmt.Fprintln(table, "\nORIGIN\tHOSTS\tSENT\tDISTINCT\tSTORE\tFREE\tSTATE")
+	for _, o := range f.Origins {
+		if o.Up {
+			fmt.Fprintf(table, "%s\t%d\t%s\t%s\t%s\t%s\t%s\n", o.Addr, o.HostsUp, Size(o.Bytes), Size(o.DistinctBytes),
+				Size(o.StoreBytes), Size(o.FreeBytes), plain(o.State()))
+		} else {
+			fmt.Fprintf(table, "%s\t-\t-\t-\t-\t-\tno answer\n", o.Addr)
+		}
+	}
+	for i, h := range f.Troubled() {
+		if i == 0 {
+			fmt.Fprintln(table, "\nHOST\tRACK\tSTATE\tWHY")
+		}
+		fmt.Fprintf(table, "%s\t%s\t%s\t%s\n", plain(h.Addr), plain(h.Rack), h.State, plain(h.Why))
+	}
+	for i, vm := range f.Failing {
+		if i == 0 {
+			fmt.Fprintln(table, "\nVM\tHOST\tTROUBLE")
+		}
+		fmt.Fprintf(table, "%s\t%s\t%s\n", plain(vm.Name), plain(vm.Host), plain(vm.Trouble()))
+	}
+	for i, image := range f.Images {
+		if i < RecentImages || image.Booting > 0 {
+			image.writeText(table, c.Up)
+		}
+	}
+}
+
+func (image Image) writeText(w io.Writer, hosts int) {
+	fmt.Fprintf(w, "\nimage %s: %d boots, median %s; %d reads, %d over 2 s, %d failed; %s from peers, %s from origins\n",
+		plain(image.Name), image.Boots, Span(image.MedianBoot), image.Reads, image.SlowReads, image.FailedReads,
+		Size(image.FromPeers), Size(image.FromOrigins))
+	fmt.Fprintf(w, "  %d started, %d booting, %d done; on %s; warm on %s", image.Guests, image.Booting, image.Booted,
+		english.Plural(len(image.Origins), "origin", ""), image.Warm.Of(hosts))
+	if len(image.Tags) > 0 {
+		fmt.Fprintf(w, "; tagged %s", plain(strings.Join(image.Tags, ", ")))
+	}
+	fmt.Fprintln(w)
+	for i, vm := range image.Slowest {
+		if i == 0 {
+			fmt.Fprintln(w, "  SLOWEST\tHOST\tBOOT\tSTATE\tWORST WAIT\tOVER 2 S\tTROUBLE")
+		}
+		fmt.Fprintf(w, "  %s\t%s\t%s\t%s\t%s\t%d\t%s\n", plain(vm.Name), plain(vm.Host), vm.BootTime(), vm.State(),
+			Span(vm.WorstWait()), vm.SlowReads, plain(cmp.Or(vm.Trouble(), "-")))
+	}
+}
+
+// State says what is wrong with an origin, or else how far it has got with copying.
+func (o Origin) State() string {
+	switch {
+	case !o.Up:
+		return strings.Join(append([]string{"no answer"}, o.Problems...), ": ")
+	case len(o.Problems) > 0:
+		return strings.Join(o.Problems, "; ")
+	case o.Lacking > 0:
+		return fmt.Sprintf("copying %s, %v behind", english.Plural(o.Lacking, "image", ""), o.CopyLag.Round(time.Second))
+	default:
+		return "ok"
+	}
+}
+
+// WriteText says where a VM's waiting went.
+func (vm VM) WriteText(w io.Writer) {
+	fmt.Fprintf(w, "VM %s on %s, image %s, attached %s\n", plain(vm.Name), plain(vm.Host), plain(vm.Image), vm.Attached.Local().Format(time.DateTime))
+	fmt.Fprintf(w, "  boot    %s, %s\n", vm.BootTime(), vm.State())
+	fmt.Fprintf(w, "  reads   %d: median %s, p99 %s, worst %s; %d over 2 s, %d failed\n",
+		vm.Reads, Span(vm.ReadP50), Span(vm.ReadP99), Span(vm.ReadMax), vm.SlowReads, vm.FailedReads)
+	fmt.Fprintf(w, "  waited  %s for peers, %s for origins, %s for the local disk\n", Span(vm.WaitPeer), Span(vm.WaitOrigin), Span(vm.WaitDisk))
+	if trouble := vm.Trouble(); trouble != "" {
+		fmt.Fprintf(w, "  trouble %s\n", plain(trouble))
+	}
+}
+
+// Failures spells counts of reads and writes, leaving out one that is zero.
+func Failures(reads, writes int64) string {
+	var parts []string
+	if reads > 0 {
+		parts = append(parts, english.Plural(int(reads), "read", ""))
+	}
+	if writes > 0 {
+		parts = append(parts, english.Plural(int(writes), "write", ""))
+	}
+	return strings.Join(parts, " and ")
+}
+
+// Size spells a number of bytes.
+func Size(bytes int64) string { return humanize.Bytes(uint64(max(bytes, 0))) }
+
+// Span spells a duration to two or three figures.
+func Span(d time.Duration) string {
+	switch {
+	case d >= time.Second:
+		return fmt.Sprintf("%.1f s", d.Seconds())
+	case d >= 10*time.Millisecond || d == 0:
+		return fmt.Sprintf("%d ms", d.Milliseconds())
+	default:
+		return fmt.Sprintf("%.2f ms", d.Seconds()*1e3)
+	}
+}
+
+// plain escapes whatever a terminal would obey.
+func plain(text string) string {
+	quoted := strconv.Quote(text)
+	return quoted[1 : len(quoted)-1]
+}

@@ -1,0 +1,163 @@
+package dashboard
+
+import (
+	"time"
+
+	"swarmboot/internal/image/piece"
+	"swarmboot/internal/origin/originapi"
+	"swarmboot/internal/origin/pieceserver"
+)
+
+// View is the farm as one origin sees it. Counts run from that origin's start.
+type View struct {
+	Taken   time.Time         `json:"taken"`
+	Started time.Time         `json:"started"`
+	Served  pieceserver.Stats `json:"served"` // by this origin alone
+	Health  Health            `json:"health"` // of this origin
+	Origins []Origin          `json:"origins"`
+	Counts  Counts            `json:"counts"`
+	Total   Sample            `json:"total"`
+	Hosts   []Host            `json:"hosts"`           // by rack, then address
+	Images  []Image           `json:"images"`          // the newest first
+	Booting []VM              `json:"booting"`         // the longest first, at most maxListed
+	Failing []VM              `json:"failing"`         // those attached that are stuck, have had I/O errors, or lost their host in a boot
+	Found   []VM              `json:"found,omitempty"` // those that the query looked for, the slowest boot first
+	Named   []VM              `json:"named"`           // those that the query named, the last attached first, at most maxListed
+	Disks   Disks             `json:"disks,omitzero"`  // if the query asked for them
+	Samples []Sample          `json:"samples"`         // one each Period, oldest first
+}
+
+// Counts sizes the farm. A host is Up, Missing or Drained. One that is Up may be Slow or Faulty.
+type Counts struct {
+	Up      int `json:"hosts_up"`
+	Slow    int `json:"hosts_slow"`
+	Faulty  int `json:"hosts_faulty"`
+	Missing int `json:"hosts_missing"`
+	Drained int `json:"hosts_drained"` // whether they run or not
+	VMs     int `json:"vms"`           // attached to hosts that are up
+	Booting int `json:"booting"`
+	// Waiting counts the reads in progress, and WaitingFor is the age of the oldest.
+	Waiting    int           `json:"reads_waiting"`
+	WaitingFor time.Duration `json:"waiting_ns"`
+}
+
+// Sample is what hosts reported over some time.
+type Sample struct {
+	FromPeers    int64           `json:"from_peers"`
+	FromOrigins  int64           `json:"from_origins"`
+	Reads        originapi.Reads `json:"reads"`
+	FailedWrites int64           `json:"failed_writes"`
+}
+
+// Plus adds other, times sign.
+func (s Sample) Plus(sign int64, other Sample) Sample {
+	return Sample{s.FromPeers + sign*other.FromPeers, s.FromOrigins + sign*other.FromOrigins, s.Reads.Plus(sign, other.Reads),
+		s.FailedWrites + sign*other.FailedWrites}
+}
+
+// State is the most pressing thing about a host.
+type State string
+
+// A host's states.
+const (
+	Missing  State = "missing"
+	Faulty   State = "faulty"
+	Slow     State = "slow"
+	Drained  State = "drained"
+	Draining State = "draining"
+	Booting  State = "booting"
+	Up       State = "up"
+)
+
+// Host is one host in a View.
+type Host struct {
+	Addr  string `json:"addr"`
+	Name  string `json:"hostname"`
+	Rack  string `json:"rack"`
+	State State  `json:"state"`
+	Why   string `json:"why,omitempty"` // set if and only if it is Missing, Faulty or Slow
+	VMs   int    `json:"vms"`
+}
+
+// Image is a published image, with the sums of its remembered VMs.
+type Image struct {
+	Name         string        `json:"name"`
+	Digest       piece.Name    `json:"digest"`
+	Size         int64         `json:"size"`
+	Published    time.Time     `json:"published"`
+	Tags         []string      `json:"tags"`
+	Origins      []string      `json:"origins"` // those that answer and hold it
+	Warm         Warmth        `json:"warm"`
+	LastAttached time.Time     `json:"last_attached,omitzero"`
+	Guests       int           `json:"guests"` // attached, whether or not they read
+	Boots        int           `json:"boots"`  // those in progress included
+	Booting      int           `json:"booting"`
+	Booted       int           `json:"booted"`
+	MedianBoot   time.Duration `json:"median_boot_ns"`
+	Reads        int64         `json:"reads"`
+	SlowReads    int64         `json:"slow_reads"`
+	FailedReads  int64         `json:"failed_reads"`
+	FailedWrites int64         `json:"failed_writes"`
+	FromPeers    int64         `json:"from_peers"`
+	FromOrigins  int64         `json:"from_origins"`
+	Slowest      []VM          `json:"slowest"` // at most maxSlowest
+}
+
+// Troubled lists the hosts that are faulty, slow or missing, in that order, so that a dead rack buries nothing.
+func (v View) Troubled() (hosts []Host) {
+	for _, state := range []State{Faulty, Slow, Missing} {
+		for _, h := range v.Hosts {
+			if h.State == state {
+				hosts = append(hosts, h)
+			}
+		}
+	}
+	return hosts
+}
+
+// Health is what an origin says of itself.
+type Health struct {
+	Problems   []string      `json:"problems,omitempty"`
+	FreeBytes  int64         `json:"free_bytes"`
+	StoreBytes int64         `json:"store_bytes"`
+	Images     []string      `json:"images,omitempty"` // that it holds
+	Lacking    int           `json:"lacking"`          // images that it has yet to copy
+	CopyLag    time.Duration `json:"copy_lag_ns"`      // the age of the oldest of those
+}
+
+// Origin is one origin in a View.
+type Origin struct {
+	Addr    string `json:"addr"`
+	Up      bool   `json:"up"` // if not, only Problems may be set
+	HostsUp int    `json:"hosts_up"`
+	pieceserver.Stats
+	Health
+}
+
+// Origin describes the one that gave the view.
+func (v View) Origin(addr string) Origin { return Origin{addr, true, v.Counts.Up, v.Served, v.Health} }
+
+// Farm is the fullest of the origins' views, and what each origin says of itself.
+type Farm struct {
+	View
+	SeenFrom string `json:"seen_from"`
+}
+
+// Merge takes the view with the most hosts up, and of those the one that goes back furthest.
+// Every origin hears the same reports, so views are never summed.
+func Merge(addrs []string, views map[string]View) (f Farm) {
+	origins := make([]Origin, len(addrs))
+	for i, addr := range addrs {
+		v, up := views[addr]
+		if !up {
+			origins[i].Addr = addr
+			continue
+		}
+		origins[i] = v.Origin(addr)
+		if f.SeenFrom == "" || v.Counts.Up > f.Counts.Up || v.Counts.Up == f.Counts.Up && v.Started.Before(f.Started) {
+			f.View, f.SeenFrom = v, addr
+		}
+	}
+	f.setOrigins(origins)
+	return f
+}

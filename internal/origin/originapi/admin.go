@@ -1,0 +1,231 @@
+package originapi
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"swarmboot/internal/image/store"
+	"swarmboot/internal/origin/catalog"
+)
+
+// The paths that operators' commands use. Those that take an Order name its content.
+const (
+	PathRun     = "/run"     // -> a word that is new for each process
+	PathList    = "/list"    // -> Inventory
+	PathLookUp  = "/lookup"  // a name or a tag -> store.Record
+	PathWho     = "/who"     // a host's address or ID -> []KnownHost
+	PathMeet    = "/meet"    // nothing: fails if a change would
+	PathBind    = "/bind"    // store.Record -> the store.Record as bound
+	PathShelve  = "/shelve"  // a bound image's catalog.Ref, not in an Order: the origin records that it holds the image
+	PathTag     = "/tag"     // catalog.Tagging -> catalog.Tagged
+	PathRemove  = "/remove"  // []string of names -> []catalog.Listing
+	PathRetire  = "/retire"  // catalog.Retention -> catalog.Retired
+	PathCollect = "/collect" // Collection -> Freed
+	PathForget  = "/forget"  // Forgetting -> Forgotten
+
+	PathLease  = "/lease"  // a reply that stays open, and keeps gc away meanwhile
+	PathFind   = "/find"   // []store.Content -> []piece.Ref, zero for what the origin lacks; needs a lease
+	PathOffer  = "/offer"  // []piece.Name -> []bool: whether the origin lacks each
+	PathUpload = "/upload" // pieces, see AppendPiece
+)
+
+// Order is a request that changes the farm.
+type Order[T any] struct {
+	Quorum catalog.Quorum `json:"quorum"`
+	What   T              `json:"what"`
+}
+
+// each calls every origin at once, and returns the successes by origin and the failures joined.
+func each[Reply any](ctx context.Context, c *Client, path string, request any) (map[string]Reply, error) {
+	replies, errs := make([]Reply, len(c.origins)), make([]error, len(c.origins))
+	var all sync.WaitGroup
+	for i, origin := range c.origins {
+		all.Go(func() { replies[i], errs[i] = call[Reply](ctx, c, origin, path, request) })
+	}
+	all.Wait()
+	byOrigin := map[string]Reply{}
+	for i, origin := range c.origins {
+		if errs[i] == nil {
+			byOrigin[origin] = replies[i]
+		}
+	}
+	return byOrigin, errors.Join(errs...)
+}
+
+// askEach is each for a call that does little work.
+func askEach[Reply any](ctx context.Context, c *Client, path string, request any) (map[string]Reply, error) {
+	ctx, cancel := briefly(ctx, c.origins...)
+	defer cancel()
+	return each[Reply](ctx, c, path, request)
+}
+
+// quorumGrace is how long a command that has enough origins waits for the rest.
+const quorumGrace = time.Second
+
+// A quorum is the origins that answered a command.
+type quorum struct {
+	*Client // has only those
+	catalog.Quorum
+}
+
+// convene finds the origins that answer, and fails if they are fewer than least. With 0 it needs all.
+func (c *Client) convene(ctx context.Context, least int) (quorum, error) {
+	outcomes, err := gather(ctx, c, PathRun, nil, cmp.Or(least, len(c.origins)), func(string) grace { return grace{Duration: quorumGrace} })
+	runs := map[string]string{}
+	for _, o := range outcomes {
+		if err = errors.Join(err, o.err); o.err == nil {
+			runs[o.origin] = o.reply
+		}
+	}
+	if err != nil && (least == 0 || len(runs) < least) {
+		return quorum{}, err
+	} else if len(runs) < least {
+		return quorum{}, fmt.Errorf("%d origins are needed, and only %d are named", least, len(runs))
+	}
+	q := quorum{c.only(runs), catalog.Quorum{Runs: map[string]string{}, Min: least}}
+	for _, origin := range c.origins {
+		if q.Runs[origin] = runs[origin]; runs[origin] == "" {
+			c.absent.Store(origin, cmp.Or(err, context.DeadlineExceeded))
+		} else {
+			c.absent.Delete(origin)
+		}
+	}
+	// A load balancer would take a second connection elsewhere.
+	second := q.only(runs)
+	second.transport = c.transport.Clone()
+	defer second.transport.CloseIdleConnections()
+	again, _ := askEach[string](ctx, second, PathRun, nil) // the command itself meets any failure
+	for origin, run := range again {
+		if run != runs[origin] {
+			return q, catalog.Balanced(origin)
+		}
+	}
+	return q, nil
+}
+
+// only returns a view of a client that has some of its origins. It needs no Close.
+func (c *Client) only(origins map[string]string) *Client {
+	some := slices.DeleteFunc(c.Origins(), func(origin string) bool { return origins[origin] == "" })
+	return &Client{origins: some, ring: c.ring, transport: c.transport, life: c.life}
+}
+
+// order has one origin make a change, which it passes on to the others before it answers.
+func order[Reply, T any](ctx context.Context, q quorum, path string, what T) (Reply, error) {
+	return call[Reply](ctx, q.Client, q.origins[0], path, Order[T]{q.Quorum, what})
+}
+
+// Tag moves a tag on every origin or, if least is not 0, on at least that many.
+func (c *Client) Tag(ctx context.Context, t catalog.Tagging, least int) (catalog.Tagged, error) {
+	q, err := c.convene(ctx, least)
+	if err != nil {
+		return catalog.Tagged{}, err
+	}
+	return order[catalog.Tagged](ctx, q, PathTag, t)
+}
+
+// Remove retires names for good on every origin, and returns the images that they named.
+// It removes nothing unless all origins answer and each name is, or was, an image's.
+func (c *Client) Remove(ctx context.Context, names []string) ([]catalog.Listing, error) {
+	q, err := c.convene(ctx, 0)
+	if err != nil {
+		return nil, err
+	}
+	return order[[]catalog.Listing](ctx, q, PathRemove, names)
+}
+
+// Collection asks an origin to free what removed images leave.
+type Collection struct {
+	DryRun bool     `json:"dry_run,omitempty"`
+	Assume []string `json:"assume,omitempty"` // names that a dry run takes as removed
+}
+
+// Freed is one origin's collection.
+type Freed struct {
+	store.Report
+	SparedFor []catalog.Spare `json:"spared_for,omitempty"`
+}
+
+// Retention says which images Collect removes first: none if KeepLast is 0.
+type Retention = catalog.Retention
+
+// Collected is what Collect did, or would do.
+type Collected struct {
+	catalog.Retired
+	Origins map[string]Freed `json:"origins"`
+}
+
+// Collect removes the old images that have no VM and no tag, and has every origin free what is no longer needed.
+func (c *Client) Collect(ctx context.Context, r Retention) (Collected, error) {
+	result := Collected{Retired: catalog.Retired{Removed: []string{}, InUse: []string{}, Tagged: []string{}}}
+	q, err := c.convene(ctx, 0)
+	if err == nil && r.KeepLast > 0 {
+		result.Retired, err = order[catalog.Retired](ctx, q, PathRetire, r)
+	}
+	if err == nil {
+		result.Origins, err = each[Freed](ctx, c, PathCollect, Order[Collection]{q.Quorum, Collection{r.DryRun, result.Removed}})
+	}
+	return result, err
+}
+
+// KnownHost is a data folder that an origin knows.
+type KnownHost struct {
+	ID     string   `json:"id"`
+	Up     bool     `json:"up"`
+	Images []string `json:"images"` // that its VMs stood on, when it last spoke
+}
+
+// Forgetting names what is gone for good.
+type Forgetting struct {
+	Addr  string   `json:"addr"`
+	Hosts []string `json:"hosts"` // IDs
+}
+
+// Forgotten says what the origins knew an address as.
+type Forgotten struct {
+	Host   bool `json:"host"`
+	Origin bool `json:"origin"`
+}
+
+// Forget tells every origin that another origin, or the hosts that are down and have an address or an ID,
+// are gone for good. Hosts that had VMs need force.
+func (c *Client) Forget(ctx context.Context, who string, force bool) (all Forgotten, err error) {
+	q, err := c.convene(ctx, 0)
+	if err != nil {
+		return all, err
+	}
+	known, err := askEach[[]KnownHost](ctx, c, PathWho, who)
+	if err != nil {
+		return all, err
+	}
+	var hosts []KnownHost
+	for _, origin := range c.origins {
+		hosts = append(hosts, known[origin]...)
+	}
+	gone := Forgetting{Addr: who}
+	for _, host := range hosts {
+		if slices.ContainsFunc(hosts, func(h KnownHost) bool { return h.ID == host.ID && h.Up }) {
+			continue
+		} else if len(host.Images) > 0 && !force {
+			return all, fmt.Errorf("%w: host %s has VMs on %s, and gc could then free those images; if its disks are gone for good, add --force",
+				ErrRefused, who, strings.Join(host.Images, ", "))
+		}
+		gone.Hosts = append(gone.Hosts, host.ID)
+	}
+	if len(hosts) > 0 && len(gone.Hosts) == 0 {
+		return all, fmt.Errorf("%w: host %s is up, and only a host that is down can be forgotten", ErrRefused, who)
+	}
+	for _, origin := range c.origins {
+		was, err := call[Forgotten](ctx, c, origin, PathForget, Order[Forgetting]{q.Quorum, gone})
+		if err != nil {
+			return all, err
+		}
+		all = Forgotten{all.Host || was.Host, all.Origin || was.Origin}
+	}
+	return all, nil
+}

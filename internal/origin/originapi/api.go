@@ -1,0 +1,197 @@
+// Package originapi is the origins' control API: its messages, and the client that nodes,
+// publishers and other origins use. Pieces for guests travel over package link instead.
+package originapi
+
+import (
+	"time"
+
+	"swarmboot/internal/image/piece"
+	"swarmboot/internal/image/store"
+	"swarmboot/internal/origin/catalog"
+	"swarmboot/internal/platform/health"
+	"swarmboot/internal/swarm/grid"
+)
+
+// Version changes whenever two releases cannot use each other's control API.
+const Version = "2"
+
+// HeaderVersion is in every request.
+const HeaderVersion = "Swarmboot-Version"
+
+// Limits of the API.
+const (
+	MaxOrigins = 16
+	MaxMessage = 4 << 20  // bytes of JSON in a request, or in one Pulse
+	MaxReply   = 64 << 20 // bytes of JSON in a reply, an exchange or one Update
+)
+
+// The API's paths. All take POST.
+const (
+	PathCheckIn = "/checkin" // a Hello and then Pulses -> a Welcome and then Updates
+	PathResolve = "/resolve" // Query -> Answer
+	PathHandIn  = "/handin"  // Boot
+)
+
+// Image is a published image and its prefetch plan.
+type Image struct {
+	store.Record
+	Plan piece.Ref `json:"plan"` // zero if there is none
+	Tag  string    `json:"-"`    // the tag that led to it, if any
+	// Unsure means that an origin which did not answer may know of a later move of the tag, or of a removal or another digest of the name.
+	Unsure bool `json:"-"`
+}
+
+// Query asks one origin for an image.
+type Query struct {
+	Name string `json:"name"` // or a tag
+	// By, if set, is about to start a VM on the image.
+	By *catalog.Caller `json:"by,omitempty"`
+}
+
+// Answer is one origin's reply to a Query.
+type Answer struct {
+	catalog.Answer
+	Plan piece.Ref `json:"plan"`
+}
+
+// Boot is a guest's profile on its way to an origin.
+type Boot struct {
+	Digest piece.Name `json:"digest"`
+	ID     string     `json:"id"`
+	Data   []byte     `json:"data"` // a marshalled profile.Boot
+}
+
+// Hello opens a check-in. The host is up for as long as the check-in stays open.
+type Hello struct {
+	Self   grid.Member    `json:"self"`
+	Run    string         `json:"run"` // new for each process
+	Caller catalog.Caller `json:"caller"`
+	// Formerly and Knows are from its ledger: catalog.Page's Formerly, and the names of its Known.
+	Formerly string   `json:"formerly,omitempty"`
+	Knows    []string `json:"knows,omitempty"`
+}
+
+// Welcome answers a Hello.
+type Welcome struct {
+	Version  uint64   `json:"version"`            // of the host's last statement that the origin had
+	Removed  []string `json:"removed,omitempty"`  // among Hello.Knows
+	Origins  int      `json:"origins"`            // members, or 0 if it is not sure
+	Removals int      `json:"removals,omitempty"` // see catalog.Statement
+	Clash    bool     `json:"clash,omitempty"`    // another host is checked in with this address
+}
+
+// Pulse is what a host says during a check-in. Each part is nil if it is unchanged.
+type Pulse struct {
+	Report    *Report            `json:"report,omitempty"`
+	Statement *catalog.Statement `json:"statement,omitempty"`
+}
+
+// Update is a change to an origin's view of the farm. A check-in's first holds the whole view.
+type Update struct {
+	Members []grid.Member `json:"members,omitempty"` // new or changed
+	Gone    []string      `json:"gone,omitempty"`
+	// Settled means that the origin has run long enough for every live host to have checked in.
+	Settled bool `json:"settled,omitempty"`
+	// Images join the list of the newest, and the names in Unlisted leave it.
+	Images   []store.Record `json:"images,omitempty"`
+	Unlisted []string       `json:"unlisted,omitempty"`
+	// Doomed, unless nil, is all the removed images that the origin still holds.
+	Doomed   *[]store.Record `json:"doomed,omitempty"`
+	Removals int             `json:"removals,omitempty"` // see catalog.Statement
+	// Orders are those given lately. A host may hear of one more than once.
+	Orders []WarmOrder `json:"orders,omitempty"`
+	// Previews are of the images being uploaded. A host that checks in later never hears of them.
+	Previews []Preview `json:"previews,omitempty"`
+}
+
+// Report is a host's account of itself.
+type Report struct {
+	Hostname     string       `json:"hostname,omitempty"`
+	Drain        grid.Drain   `json:"drain,omitempty"`
+	Started      time.Time    `json:"started"`    // the node's start
+	FromPeers    int64        `json:"from_peers"` // bytes since the node started
+	FromOrigins  int64        `json:"from_origins"`
+	Sent         int64        `json:"sent"`
+	Reads        Reads        `json:"reads"`
+	Suspects     []string     `json:"suspects,omitempty"`
+	VMs          []VM         `json:"vms,omitempty"` // kept ones too
+	FailedWrites int64        `json:"failed_writes,omitempty"`
+	Problem      string       `json:"problem,omitempty"` // with its disk
+	Pause        health.Pause `json:"pause,omitzero"`    // the node's last
+	Awaited      []string     `json:"awaited,omitempty"` // those asked for the piece that a slow read has longest waited for
+	// Detached has the last figures of the VMs detached lately.
+	Detached []VM `json:"detached,omitempty"`
+	// Images is by name, for those that the host keeps placed or is warming. One that has failed does not fit its cache.
+	Images map[string]WarmState `json:"images,omitempty"`
+	// Warmed is by the IDs of the latest orders.
+	Warmed map[string]WarmOutcome `json:"warmed,omitempty"`
+}
+
+// VM is one guest's disk in a Report.
+type VM struct {
+	Name        string        `json:"name"`
+	Image       string        `json:"image"`
+	Tag         string        `json:"tag,omitempty"` // by which it was attached
+	Digest      piece.Name    `json:"digest"`
+	Refused     bool          `json:"refused,omitempty"`
+	Attached    time.Time     `json:"attached"`
+	Kept        bool          `json:"kept,omitempty"`
+	Booting     bool          `json:"booting,omitempty"`
+	Boot        time.Duration `json:"boot_ns"`
+	Reads       int64         `json:"reads"`
+	SlowReads   int64         `json:"slow_reads"`
+	FailedReads int64         `json:"failed_reads"`
+	ReadP50     time.Duration `json:"read_p50_ns"`
+	ReadP99     time.Duration `json:"read_p99_ns"`
+	ReadMax     time.Duration `json:"read_max_ns"`
+	WaitPeer    time.Duration `json:"wait_peer_ns"`
+	WaitOrigin  time.Duration `json:"wait_origin_ns"`
+	WaitDisk    time.Duration `json:"wait_disk_ns"`
+	// WaitNode is how long, during the boot, its node was paused or down. No read's time includes that.
+	WaitNode time.Duration `json:"wait_node_ns,omitempty"`
+	// Waiting counts the reads in progress, and WaitingFor is the age of the oldest.
+	Waiting      int           `json:"waiting,omitempty"`
+	WaitingFor   time.Duration `json:"waiting_ns,omitempty"`
+	FailedWrites int64         `json:"failed_writes,omitempty"`
+	Failure      string        `json:"failure,omitempty"` // why the last read or write failed
+	Copy         bool          `json:"copy,omitempty"`    // the whole disk was read in order, which is no boot
+}
+
+// State says in a few words what the disk is doing.
+func (vm VM) State() string {
+	switch {
+	case vm.Refused:
+		return "refused"
+	case vm.Kept:
+		return "kept"
+	case vm.Failed():
+		return "I/O errors"
+	case vm.Stuck():
+		return "stuck"
+	case vm.Booting:
+		return "booting"
+	case vm.Boot > 0:
+		return "booted in " + vm.Boot.Round(100*time.Millisecond).String()
+	case vm.Copy:
+		return "copied"
+	default:
+		return "attached"
+	}
+}
+
+// Failed reports whether any of the guest's reads or writes has failed.
+func (vm VM) Failed() bool { return vm.FailedReads+vm.FailedWrites > 0 }
+
+// Stuck reports whether a read in progress is already slow.
+func (vm VM) Stuck() bool { return vm.WaitingFor > SlowRead }
+
+// Matches reports whether the disk has this image or tag. Any disk matches "".
+func (vm VM) Matches(image string) bool { return image == "" || image == vm.Image || image == vm.Tag }
+
+// Age says how long ago the disk was made, if that is known.
+func (vm VM) Age() string {
+	if vm.Attached.IsZero() {
+		return "-"
+	}
+	return time.Since(vm.Attached).Round(time.Second).String()
+}

@@ -1,0 +1,192 @@
+package originapi
+
+import (
+	"bytes"
+	"context"
+	"crypto/tls"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"net/url"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"time"
+
+	"swarmboot/internal/origin/catalog"
+	"swarmboot/internal/platform/gate"
+	"swarmboot/internal/platform/keys"
+	"swarmboot/internal/platform/retry"
+)
+
+const (
+	handshakeTimeout = 5 * time.Second
+	// An origin that sends nothing for pingAfter is pinged, and dropped pingTimeout later.
+	pingAfter   = 2 * time.Second
+	pingTimeout = 5 * time.Second
+	// callTimeout bounds the calls that do little work.
+	callTimeout = 10 * time.Second
+	// transferTimeout bounds the copying of a batch of pieces, or of one image's boots.
+	transferTimeout = 5 * time.Minute
+)
+
+// Client talks to a farm's origins, over one connection each.
+type Client struct {
+	origins   []string // sorted, so that all hosts prefer the same one
+	ring      *keys.Ring
+	transport *http.Transport
+
+	ledger *catalog.Ledger // nil unless the client is a host's
+	absent sync.Map        // the error of each origin whose last check-in failed, or that a command did without
+	drains sync.Map        // for each origin, the grid.Drain with which it last listed this host
+	rivals sync.Map        // for each name that origins have announced with two digests, the error
+
+	life       context.Context // ends at Close
+	end        context.CancelFunc
+	mu         sync.Mutex     // orders new stragglers before Close
+	stragglers sync.WaitGroup // calls that may outlive their caller
+}
+
+// CheckAddress reports whether addr has the form host:port.
+func CheckAddress(addr string) error {
+	parsed, err := url.Parse("https://" + addr)
+	if err != nil || parsed.Host != addr || parsed.Hostname() == "" || !isPort(parsed.Port()) ||
+		len(addr) > 260 || strings.Contains(addr, ",") {
+		return fmt.Errorf("%.80q is not an address: want HOST:PORT", addr)
+	}
+	return nil
+}
+
+func isPort(text string) bool {
+	port, err := strconv.ParseUint(text, 10, 16)
+	return err == nil && port > 0
+}
+
+// NewClient returns a client that acts in a role. It connects when first used.
+func NewClient(origins []string, ring *keys.Ring, as keys.Role) (*Client, error) {
+	origins = slices.Compact(slices.Sorted(slices.Values(origins)))
+	if len(origins) == 0 || len(origins) > MaxOrigins {
+		return nil, fmt.Errorf("want 1 to %d origins, not %d", MaxOrigins, len(origins))
+	}
+	for _, origin := range origins {
+		if err := CheckAddress(origin); err != nil {
+			return nil, fmt.Errorf("origin %w", err)
+		}
+	}
+	config, err := ring.Client(as, keys.Origin)
+	if err != nil {
+		return nil, err
+	}
+	c := &Client{origins: origins, ring: ring, transport: &http.Transport{
+		TLSClientConfig:    config,
+		MaxConnsPerHost:    1,
+		DisableCompression: true,
+		Protocols:          new(http.Protocols),
+		HTTP2:              &http.HTTP2Config{SendPingTimeout: pingAfter, PingTimeout: pingTimeout, MaxReadFrameSize: 256 << 10},
+	}}
+	config.NextProtos = []string{"h2"}
+	c.transport.DialTLSContext = c.dial
+	c.transport.Protocols.SetHTTP2(true)
+	c.life, c.end = context.WithCancel(context.Background())
+	return c, nil
+}
+
+// briefly bounds a call that does little work. Slow name servers do not use up its time.
+func briefly(ctx context.Context, origins ...string) (context.Context, context.CancelFunc) {
+	gate.Learn(ctx, origins...)
+	return context.WithTimeout(ctx, callTimeout)
+}
+
+// dial makes a connection that Close ends, whether or not net/http thinks it idle.
+func (c *Client) dial(ctx context.Context, _, addr string) (net.Conn, error) {
+	raw, err := gate.Dial(ctx, addr)
+	if err != nil {
+		return nil, err
+	}
+	conn := tls.Client(ownedConn{raw, context.AfterFunc(c.life, func() { raw.Close() })}, c.transport.TLSClientConfig)
+	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
+	defer cancel()
+	if err := conn.HandshakeContext(ctx); err != nil {
+		conn.Close()
+		return nil, fmt.Errorf("TLS handshake: %w", err)
+	}
+	c.ring.Watch(conn)
+	return conn, nil
+}
+
+type ownedConn struct {
+	net.Conn
+	disown func() bool
+}
+
+func (c ownedConn) Close() error {
+	c.disown()
+	return c.Conn.Close()
+}
+
+// Close abandons unfinished calls and drops the connections.
+func (c *Client) Close() {
+	c.mu.Lock()
+	c.end()
+	c.mu.Unlock()
+	c.stragglers.Wait()
+	c.transport.CloseIdleConnections() // also ends any dial
+}
+
+// post sends one request to one origin. The caller closes the reply.
+func (c *Client) post(ctx context.Context, origin, path string, body io.Reader) (io.ReadCloser, error) {
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, "https://"+origin+path, body)
+	if err != nil {
+		return nil, err
+	}
+	request.Header.Set(HeaderVersion, Version)
+	response, err := c.transport.RoundTrip(request)
+	if err != nil {
+		return nil, c.unreachable(origin, err)
+	}
+	if response.StatusCode != http.StatusOK {
+		defer response.Body.Close()
+		return nil, fmt.Errorf("origin %s: %w", origin, readError(response))
+	}
+	return response.Body, nil
+}
+
+// noControl is how crypto/tls words a server's refusal of the control protocol. It has no exported type.
+const noControl = "remote error: tls: no application protocol"
+
+// unreachable describes a broken connection, which is worth retrying unless a key or the address is at fault.
+func (c *Client) unreachable(origin string, err error) error {
+	if strings.Contains(err.Error(), noControl) {
+		return fmt.Errorf("%s is not an origin: it may be a host (%w)", origin, err)
+	}
+	err = fmt.Errorf("origin %s: %w", origin, c.ring.Explain(err))
+	if errors.Is(err, keys.ErrWrongKey) {
+		return err
+	}
+	return retry.Later(err)
+}
+
+func (c *Client) postJSON(ctx context.Context, origin, path string, request any) (io.ReadCloser, error) {
+	body, err := json.Marshal(request)
+	if err != nil {
+		return nil, err
+	}
+	return c.post(ctx, origin, path, bytes.NewReader(body))
+}
+
+// call exchanges JSON with one origin.
+func call[Reply any](ctx context.Context, c *Client, origin, path string, request any) (reply Reply, err error) {
+	body, err := c.postJSON(ctx, origin, path, request)
+	if err != nil {
+		return reply, err
+	}
+	defer body.Close()
+	if err := json.NewDecoder(io.LimitReader(body, MaxReply)).Decode(&reply); err != nil {
+		return reply, c.unreachable(origin, err)
+	}
+	return reply, nil
+}

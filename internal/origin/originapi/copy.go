@@ -1,0 +1,85 @@
+package originapi
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"swarmboot/internal/image/piece"
+	"swarmboot/internal/image/store"
+)
+
+// copyPieces is how many pieces one request asks for: about commitBytes of them.
+const copyPieces = 16384
+
+// CopyImage brings what a local store lacks of an image from the origins. It binds no name.
+// What arrived before an error is kept.
+func (c *Client) CopyImage(ctx context.Context, st *store.Store, record store.Record) error {
+	return c.copyUntilWhole(ctx, st, func() ([]piece.Ref, error) { return st.Missing(ctx, record) })
+}
+
+// Repair mends one damaged image of a local store with what the origins have.
+func (c *Client) Repair(ctx context.Context, st *store.Store, damage store.Damage) error {
+	record := damage.Record
+	if record.Name == "" {
+		all, silent := c.List(ctx)
+		listings := slices.DeleteFunc(all.Images, func(l Listing) bool { return l.Name != damage.Name })
+		if len(listings) != 1 {
+			return errors.Join(fmt.Errorf("the origins have %d versions of its record", len(listings)), silent)
+		}
+		record = listings[0].Record
+	}
+	if err := c.copyUntilWhole(ctx, st, func() ([]piece.Ref, error) { return st.Damaged(ctx, record) }); err != nil || damage.Removed {
+		return err
+	}
+	return st.Restore(record)
+}
+
+// copyUntilWhole goes in rounds, since each index page that arrives reveals more pieces.
+func (c *Client) copyUntilWhole(ctx context.Context, st *store.Store, list func() ([]piece.Ref, error)) error {
+	var before []piece.Ref
+	var trouble error
+	for {
+		wanted, err := list()
+		if err != nil || len(wanted) == 0 {
+			return err
+		}
+		if slices.Equal(wanted, before) {
+			return errors.Join(fmt.Errorf("no origin supplied the missing pieces (%d, the first %s)", len(wanted), wanted[0].Name), trouble)
+		}
+		names := make([]piece.Name, len(wanted))
+		for i, ref := range wanted {
+			names[i] = ref.Name
+		}
+		before, trouble = wanted, c.CopyPieces(ctx, st, names)
+	}
+}
+
+// CopyPieces asks each origin in turn for those of some pieces that a local store still lacks.
+// It is no error if none has a piece.
+func (c *Client) CopyPieces(ctx context.Context, st *store.Store, names []piece.Name) (errs error) {
+	for _, origin := range c.origins {
+		for batch := range slices.Chunk(slices.DeleteFunc(slices.Clone(names), st.Has), copyPieces) {
+			if err := c.copyBatch(ctx, origin, st, batch); err != nil {
+				errs = errors.Join(errs, err)
+				break
+			}
+		}
+	}
+	return errs
+}
+
+func (c *Client) copyBatch(ctx context.Context, origin string, st *store.Store, names []piece.Name) error {
+	ctx, cancel := context.WithTimeout(ctx, transferTimeout)
+	defer cancel()
+	body, err := c.postJSON(ctx, origin, PathPieces, names)
+	if err != nil {
+		return err
+	}
+	defer body.Close()
+	if err := StorePieces(st, body, nil); err != nil {
+		return c.unreachable(origin, err)
+	}
+	return nil
+}

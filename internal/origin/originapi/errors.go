@@ -1,0 +1,92 @@
+package originapi
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+
+	"swarmboot/internal/image/store"
+	"swarmboot/internal/origin/catalog"
+	"swarmboot/internal/platform/retry"
+)
+
+// Errors that keep their identity across the API.
+var (
+	ErrNotFound = store.ErrNotFound
+	ErrRemoved  = store.ErrRemoved
+	ErrTaken    = store.ErrTaken
+	ErrDisputed = catalog.ErrDisputed
+	ErrCloned   = errors.New("two hosts have one ID, so each takes a new one")
+	ErrRefused  = errors.New("refused") // the request itself is at fault: its form, version or role
+)
+
+var statuses = []struct {
+	status int
+	err    error
+}{
+	{http.StatusGone, ErrRemoved},
+	{http.StatusConflict, ErrTaken},
+	{http.StatusUnprocessableEntity, ErrDisputed},
+	{http.StatusPreconditionFailed, ErrCloned},
+	{http.StatusNotFound, ErrNotFound},
+	{http.StatusBadRequest, ErrRefused},
+}
+
+type errorBody struct {
+	Error string `json:"error"`
+}
+
+// remoteError has an origin's words and a local identity.
+type remoteError struct {
+	message string
+	kind    error
+}
+
+func (e remoteError) Error() string { return e.message }
+func (e remoteError) Unwrap() error { return e.kind }
+
+// WriteError sends err as an API reply.
+func WriteError(w http.ResponseWriter, err error) {
+	w.Header().Set("Content-Type", "application/json")
+	w.WriteHeader(statusOf(err))
+	_ = json.NewEncoder(w).Encode(errorBody{err.Error()}) // fails only if the caller has gone
+}
+
+func statusOf(err error) int {
+	if retry.Worthwhile(err) {
+		return http.StatusServiceUnavailable
+	}
+	for _, known := range statuses {
+		if errors.Is(err, known.err) {
+			return known.status
+		}
+	}
+	return http.StatusInternalServerError
+}
+
+func readError(response *http.Response) error {
+	var body errorBody
+	if json.NewDecoder(io.LimitReader(response.Body, 64<<10)).Decode(&body) != nil || body.Error == "" {
+		return fmt.Errorf("unexpected reply %q", response.Status)
+	}
+	err := remoteError{message: body.Error}
+	if response.StatusCode == http.StatusServiceUnavailable {
+		return retry.Later(err)
+	}
+	for _, known := range statuses {
+		if response.StatusCode == known.status {
+			err.kind = known.err
+		}
+	}
+	return err
+}
+
+// failureKind is the same for failures that one log line covers.
+func failureKind(err error) string {
+	if retry.Worthwhile(err) {
+		return "unreachable"
+	}
+	return err.Error()
+}

@@ -1,0 +1,225 @@
+package originapi
+
+import (
+	"cmp"
+	"context"
+	cryptorand "crypto/rand"
+	"encoding/json"
+	"errors"
+	"io"
+	"log/slog"
+	"math/rand/v2"
+	"reflect"
+	"sync"
+	"time"
+
+	"swarmboot/internal/image/store"
+	"swarmboot/internal/platform/retry"
+	"swarmboot/internal/swarm/grid"
+)
+
+const (
+	reportPeriod = time.Second      // while the report changes
+	repeatPeriod = 30 * time.Second // while it does not
+	savePeriod   = 2 * time.Second  // of the ledger, while it changes
+	// A host that cannot check in tries again after a pause that grows between these.
+	minPause = 20 * time.Millisecond
+	maxPause = time.Second
+)
+
+// Follower is a host's side of Follow. Any of its functions may be nil.
+type Follower struct {
+	Self grid.Member
+	// Known is the roster from before a restart. It stands until an origin knows better.
+	Known []grid.Member
+	// Report is called about once a second for each origin, perhaps concurrently.
+	Report func() Report
+	// OnRoster receives each new roster, sorted by address, with Self always up. It may keep the slice.
+	OnRoster func([]grid.Member)
+	// OnImages receives the newest images, oldest first, whenever they change.
+	OnImages func([]store.Record)
+	// OnOrder receives each WarmOrder, perhaps more than once and concurrently.
+	OnOrder func(WarmOrder)
+	// OnPreview likewise receives each Preview.
+	OnPreview func(Preview)
+	Log       *slog.Logger
+}
+
+// Follow checks in with every origin, and keeps trying those that are down, until ctx ends.
+// The origins then mark the host Down. OnRoster and OnImages are called one at a time.
+func (c *Client) Follow(ctx context.Context, f Follower) {
+	f.Log = cmp.Or(f.Log, slog.Default())
+	host := &following{Follower: f, client: c, run: cryptorand.Text(), merged: newMerger(f, &c.rivals), hurry: make(chan struct{}, 1)}
+	var all sync.WaitGroup
+	for _, origin := range c.origins {
+		all.Go(func() { host.follow(ctx, origin) })
+	}
+	host.keepLedger(ctx)
+	all.Wait()
+}
+
+// following is one call of Follow.
+type following struct {
+	Follower
+	client *Client
+	run    string
+	merged *merger
+	hurry  chan struct{} // gc is waiting for the ledger to be saved
+}
+
+func (f *following) keepLedger(ctx context.Context) {
+	tick := time.NewTicker(savePeriod)
+	defer tick.Stop()
+	for failing := false; ctx.Err() == nil; {
+		select {
+		case <-tick.C:
+		case <-f.hurry:
+		case <-ctx.Done():
+		}
+		err := f.client.ledger.Save()
+		if err != nil && !failing {
+			f.Log.Warn("gc spares this host's images until it can save its ledger", "error", err)
+		}
+		failing = err != nil
+	}
+}
+
+func (f *following) follow(ctx context.Context, origin string) {
+	pause, complaint := minPause, ""
+	for {
+		err := f.checkIn(ctx, origin, func() {
+			if complaint != "" {
+				f.Log.Info("checked in", "origin", origin)
+			}
+			pause, complaint = minPause, ""
+			f.client.absent.Delete(origin)
+		})
+		if ctx.Err() != nil {
+			return
+		}
+		f.merged.lose(origin)
+		f.client.absent.Store(origin, err)
+		if kind := failureKind(err); kind != complaint {
+			complaint = kind
+			f.Log.Warn("cannot check in; trying again", "error", err)
+		}
+		if !retry.Sleep(ctx, pause/2+rand.N(pause/2)) {
+			return
+		}
+		pause = min(maxPause, pause+pause/4)
+	}
+}
+
+// checkIn runs one check-in until it breaks.
+func (f *following) checkIn(ctx context.Context, origin string, welcomed func()) error {
+	ledger := f.client.ledger
+	hello := Hello{Self: f.Self, Run: f.run, Caller: ledger.Statement(), Formerly: ledger.Page().Formerly}
+	if f.Report != nil {
+		hello.Self.Drain = f.Report().Drain
+	}
+	for _, known := range ledger.Page().Known {
+		hello.Knows = append(hello.Knows, known.Name)
+	}
+	var sender sync.WaitGroup
+	defer sender.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	outgoing, pulses := io.Pipe()
+	context.AfterFunc(ctx, func() { outgoing.Close() })
+	sender.Go(func() { _ = json.NewEncoder(pulses).Encode(hello) }) // the request reports any failure
+	body, err := f.client.post(ctx, origin, PathCheckIn, outgoing)
+	if errors.Is(err, ErrCloned) {
+		ledger.Renew(hello.Caller.ID)
+	}
+	if err != nil {
+		return err
+	}
+	defer body.Close()
+	messages := ReadMessages(body, MaxReply)
+	var welcome Welcome
+	if err := messages.Next(&welcome); err != nil {
+		return f.client.unreachable(origin, err)
+	}
+	f.heed(welcome)
+	welcomed()
+	sender.Go(func() {
+		defer pulses.Close()
+		f.sendPulses(ctx, json.NewEncoder(pulses), hello.Caller.ID)
+	})
+	for {
+		var update Update
+		if err := messages.Next(&update); err != nil {
+			return f.client.unreachable(origin, err)
+		}
+		ledger.Witness(update.Removals)
+		if update.Doomed != nil {
+			ledger.Doom(origin, *update.Doomed)
+			select {
+			case f.hurry <- struct{}{}:
+			default:
+			}
+		}
+		for _, member := range update.Members {
+			if member.Addr == f.Self.Addr {
+				f.client.drains.Store(origin, member.Drain)
+			}
+		}
+		f.merged.apply(origin, update)
+		for _, preview := range update.Previews {
+			if f.OnPreview != nil {
+				f.OnPreview(preview)
+			}
+		}
+		for _, order := range update.Orders {
+			if f.OnOrder != nil {
+				f.OnOrder(order)
+			}
+		}
+	}
+}
+
+func (f *following) heed(welcome Welcome) {
+	f.client.ledger.Pass(welcome.Version)
+	f.client.ledger.Refuse(welcome.Removed)
+	f.client.ledger.Witness(welcome.Removals)
+	if welcome.Clash {
+		f.Log.Error("another host has this one's address, so peers cannot reach both: give each its own with --advertise", "addr", f.Self.Addr)
+	}
+	if welcome.Origins > len(f.client.origins) {
+		f.Log.Error("the swarm may be split: --origins must name every origin by an address of its own, with no load balancer",
+			"named", len(f.client.origins), "origins", welcome.Origins)
+	}
+}
+
+// sendPulses sends a statement as soon as it changes, and a report at most once a period.
+// It ends if the host takes a new ID.
+func (f *following) sendPulses(ctx context.Context, to *json.Encoder, id string) {
+	tick := time.NewTicker(reportPeriod)
+	defer tick.Stop()
+	var said uint64
+	var reported Report
+	var sent time.Time
+	for due := true; ; {
+		changed, now := f.client.ledger.Changed(), f.client.ledger.Statement()
+		var pulse Pulse
+		if now.Version != said {
+			said, pulse.Statement = now.Version, &now.Statement
+		}
+		if due && f.Report != nil {
+			if report := f.Report(); !reflect.DeepEqual(report, reported) || time.Since(sent) > repeatPeriod {
+				reported, sent, pulse.Report = report, time.Now(), &report
+			}
+		}
+		if now.ID != id || pulse != (Pulse{}) && to.Encode(pulse) != nil {
+			return
+		}
+		select {
+		case <-tick.C:
+			due = true
+		case <-changed:
+			due = false
+		case <-ctx.Done():
+			return
+		}
+	}
+}

@@ -1,0 +1,83 @@
+package originapi
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"slices"
+	"strings"
+	"time"
+
+	"swarmboot/internal/platform/retry"
+)
+
+type outcome[Reply any] struct {
+	origin string
+	reply  Reply
+	err    error
+}
+
+// grace is how long the other origins get once enough have answered.
+type grace struct {
+	time.Duration
+	evenAbsent bool // an origin may be back before this client has noticed
+}
+
+// gather calls every origin at once, and returns the outcomes so far, in the origins' order, once all
+// are in or once the last of the successes that it needs is patience(reply) old.
+// One origin's verdict is final. The other calls go on by themselves.
+func gather[Reply any](ctx context.Context, c *Client, path string, request any, need int,
+	patience func(Reply) grace) ([]outcome[Reply], error) {
+	arrivals := make(chan outcome[Reply], len(c.origins))
+	c.mu.Lock()
+	if c.life.Err() != nil {
+		c.mu.Unlock()
+		return nil, retry.Later(net.ErrClosed)
+	}
+	for _, origin := range c.origins {
+		c.stragglers.Go(func() {
+			ctx, cancel := briefly(c.life, origin)
+			defer cancel()
+			reply, err := call[Reply](ctx, c, origin, path, request)
+			arrivals <- outcome[Reply]{origin, reply, err}
+		})
+	}
+	c.mu.Unlock()
+
+	var outcomes []outcome[Reply]
+	pending := slices.Clone(c.origins)
+	var enough <-chan time.Time
+	wait := grace{evenAbsent: true}
+	for waiting := true; waiting; {
+		select {
+		case arrived := <-arrivals:
+			outcomes = append(outcomes, arrived)
+			pending = slices.DeleteFunc(pending, func(origin string) bool { return origin == arrived.origin })
+			if arrived.err == nil {
+				if need--; need == 0 {
+					wait = patience(arrived.reply)
+					enough = time.After(wait.Duration)
+				}
+			}
+			waiting = len(pending) > 0 && !isVerdict(arrived.err) && (wait.evenAbsent || slices.ContainsFunc(pending, c.present))
+		case <-enough:
+			waiting = false
+		case <-ctx.Done():
+			if enough == nil {
+				return nil, retry.Later(fmt.Errorf("waiting for the origins: %w", context.Cause(ctx)))
+			}
+			waiting = false
+		}
+	}
+	slices.SortFunc(outcomes, func(a, b outcome[Reply]) int { return strings.Compare(a.origin, b.origin) })
+	return outcomes, nil
+}
+
+// isVerdict reports whether an error stands whatever the other origins say.
+func isVerdict(err error) bool { return errors.Is(err, ErrRemoved) || errors.Is(err, ErrDisputed) }
+
+func (c *Client) present(origin string) bool {
+	_, absent := c.absent.Load(origin)
+	return !absent
+}

@@ -1,0 +1,157 @@
+package originapi
+
+import (
+	"maps"
+	"slices"
+	"strings"
+	"sync"
+
+	"swarmboot/internal/image/store"
+	"swarmboot/internal/origin/catalog"
+	"swarmboot/internal/swarm/grid"
+)
+
+// view is what one connected origin has said.
+type view struct {
+	members map[string]grid.Member
+	settled bool
+	images  map[string]store.Record
+}
+
+// merger makes one roster and one list of images from the connected origins' views.
+type merger struct {
+	follower Follower
+	rivals   *sync.Map // see Client
+
+	mu     sync.Mutex
+	views  map[string]*view // by origin
+	roster []grid.Member    // sorted by address
+	told   bool             // OnRoster has been called
+	images []store.Record
+}
+
+func newMerger(f Follower, rivals *sync.Map) *merger {
+	m := &merger{follower: f, rivals: rivals, views: map[string]*view{}}
+	for _, member := range f.Known {
+		m.set(member)
+	}
+	m.set(f.Self)
+	return m
+}
+
+func (m *merger) apply(origin string, u Update) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	v := m.views[origin]
+	if v == nil {
+		v = &view{members: map[string]grid.Member{}, images: map[string]store.Record{}}
+		m.views[origin] = v
+	}
+	touched := slices.Clone(u.Gone)
+	for _, addr := range u.Gone {
+		delete(v.members, addr)
+	}
+	for _, member := range u.Members {
+		v.members[member.Addr] = member
+		touched = append(touched, member.Addr)
+	}
+	if u.Settled && !v.settled {
+		v.settled = true
+		touched = append(touched, m.addresses()...)
+	}
+	m.reconsider(touched)
+	for _, name := range u.Unlisted {
+		delete(v.images, name)
+	}
+	for _, image := range u.Images {
+		v.images[image.Name] = image
+	}
+	if len(u.Images)+len(u.Unlisted) > 0 {
+		m.mergeImages()
+	}
+}
+
+// lose drops the view of an origin that is no longer connected.
+func (m *merger) lose(origin string) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if m.views[origin] != nil {
+		delete(m.views, origin)
+		m.reconsider(m.addresses())
+	}
+}
+
+func (m *merger) addresses() []string {
+	addresses := make([]string, len(m.roster))
+	for i, member := range m.roster {
+		addresses[i] = member.Addr
+	}
+	return addresses
+}
+
+// reconsider works out some hosts' entries again. A host is up if any origin says so. One that no
+// origin lists stays as it was, until an origin has had the time to hear from every live host.
+func (m *merger) reconsider(addresses []string) {
+	var views []*view
+	for _, origin := range slices.Sorted(maps.Keys(m.views)) {
+		views = append(views, m.views[origin])
+	}
+	settled := slices.ContainsFunc(views, func(v *view) bool { return v.settled })
+	changed := !m.told
+	for _, addr := range addresses {
+		if addr == m.follower.Self.Addr {
+			continue
+		}
+		var best grid.Member
+		for _, v := range views {
+			if member, listed := v.members[addr]; listed && (best.Addr == "" || best.Down && !member.Down) {
+				best = member
+			}
+		}
+		if best.Addr != "" {
+			changed = m.set(best) || changed
+		} else if i, found := m.find(addr); found && settled {
+			m.roster, changed = slices.Delete(m.roster, i, i+1), true
+		}
+	}
+	if changed && m.follower.OnRoster != nil {
+		m.told = true
+		m.follower.OnRoster(slices.Clone(m.roster))
+	}
+}
+
+func (m *merger) find(addr string) (int, bool) {
+	return slices.BinarySearchFunc(m.roster, addr, func(member grid.Member, addr string) int {
+		return strings.Compare(member.Addr, addr)
+	})
+}
+
+func (m *merger) set(member grid.Member) (changed bool) {
+	i, found := m.find(member.Addr)
+	if !found {
+		m.roster = slices.Insert(m.roster, i, member)
+		return true
+	}
+	changed, m.roster[i] = m.roster[i] != member, member
+	return changed
+}
+
+func (m *merger) mergeImages() {
+	byName := map[string]store.Record{}
+	for _, v := range m.views {
+		for _, image := range v.images {
+			if other, listed := byName[image.Name]; listed && other.Digest != image.Digest {
+				m.rivals.Store(image.Name, catalog.Disputed(image.Name, other.Digest, image.Digest))
+			}
+			byName[image.Name] = image
+		}
+	}
+	images := slices.SortedFunc(maps.Values(byName), store.OldestFirst)
+	same := slices.EqualFunc(images, m.images, SameImage)
+	if m.images = images; !same && m.follower.OnImages != nil {
+		m.follower.OnImages(slices.Clone(images))
+	}
+}
+
+// SameImage reports whether two records bind one name to one digest.
+func SameImage(a, b store.Record) bool { return a.Name == b.Name && a.Digest == b.Digest }

@@ -1,0 +1,61 @@
+package originapi
+
+import (
+	"context"
+	"errors"
+
+	"swarmboot/internal/image/piece"
+	"swarmboot/internal/image/profile"
+	"swarmboot/internal/image/store"
+	"swarmboot/internal/origin/catalog"
+)
+
+// The paths that origins use among themselves.
+const (
+	PathExchange = "/exchange" // catalog.Exchange -> catalog.Exchange
+	PathStock    = "/stock"    // -> Stock
+	PathPieces   = "/pieces"   // []piece.Name -> those that the origin has, see AppendPiece
+	PathBoots    = "/boots"    // a digest -> []profile.Summary
+	PathBoot     = "/boot"     // Boot without Data -> Boot
+)
+
+// Stock is what can be copied from an origin.
+type Stock struct {
+	Images []store.Record `json:"images"` // removed ones too; the most wanted first
+	// Profiles has, for each digest with boots, a number that changes when they do.
+	Profiles map[piece.Name]uint64 `json:"profiles,omitempty"`
+}
+
+// Exchange trades changes to the catalogue with the client's only origin.
+func (c *Client) Exchange(ctx context.Context, request catalog.Exchange) (catalog.Exchange, error) {
+	replies, err := askEach[catalog.Exchange](ctx, c, PathExchange, request)
+	return replies[c.origins[0]], err
+}
+
+// Stock returns that of the client's only origin.
+func (c *Client) Stock(ctx context.Context) (Stock, error) {
+	replies, err := askEach[Stock](ctx, c, PathStock, nil)
+	return replies[c.origins[0]], err
+}
+
+// Boots calls take for each boot of an image that an origin keeps and that want accepts.
+func (c *Client) Boots(ctx context.Context, digest piece.Name, want func(profile.Summary) bool, take func(Boot) error) error {
+	ctx, cancel := context.WithTimeout(ctx, transferTimeout)
+	defer cancel()
+	lists, err := each[[]profile.Summary](ctx, c, PathBoots, digest)
+	for origin, list := range lists {
+		for _, summary := range list {
+			if !want(summary) {
+				continue
+			}
+			boot, err := call[Boot](ctx, c, origin, PathBoot, Boot{Digest: digest, ID: summary.ID})
+			if err == nil {
+				err = take(boot)
+			}
+			if err != nil && !errors.Is(err, ErrNotFound) { // a newer boot may have displaced it
+				return err
+			}
+		}
+	}
+	return err
+}

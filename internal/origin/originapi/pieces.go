@@ -1,0 +1,117 @@
+package originapi
+
+import (
+	"bufio"
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"runtime"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"swarmboot/internal/image/piece"
+	"swarmboot/internal/image/store"
+)
+
+const (
+	pieceHeader = len(piece.Name{}) + 4
+	// commitBytes is how much of a stream the receiver's death can cost.
+	commitBytes = 512 << 20
+	// shareBytes is how much of a stream is read, or handed to a verifier, at once. Each hand-over wakes a thread.
+	shareBytes = 512 << 10
+)
+
+// AppendPiece adds to a stream of pieces: the name, the length in four big-endian bytes, and the stored bytes.
+func AppendPiece(data []byte, name piece.Name, stored []byte) []byte {
+	return append(binary.BigEndian.AppendUint32(append(data, name[:]...), uint32(len(stored))), stored...)
+}
+
+// readPiece reads one piece of a stream into buf, without verifying it. It returns io.EOF only between pieces.
+func readPiece(r io.Reader, buf *[piece.MaxStored]byte) (name piece.Name, stored []byte, err error) {
+	header := buf[:pieceHeader]
+	if _, err := io.ReadFull(r, header); err != nil {
+		return name, nil, err
+	}
+	name = piece.Name(header)
+	size := binary.BigEndian.Uint32(header[len(name):])
+	if size == 0 || size > piece.MaxStored {
+		return name, nil, fmt.Errorf("%w: a piece cannot have %d bytes", ErrRefused, size)
+	}
+	if _, err = io.ReadFull(r, buf[:size]); errors.Is(err, io.EOF) {
+		err = io.ErrUnexpectedEOF
+	}
+	return name, buf[:size], err
+}
+
+// StorePieces verifies a stream of pieces and stores them durably. What arrived before an error is kept.
+// Unless it is nil, see is shown each piece in turn, before it is verified.
+func StorePieces(st *store.Store, stream io.Reader, see func(piece.Name, []byte)) error {
+	stream = bufio.NewReaderSize(stream, shareBytes)
+	for {
+		writer, err := st.NewWriter()
+		if err != nil {
+			return err
+		}
+		ended, err := receive(writer, stream, see)
+		if err = errors.Join(err, writer.Commit()); ended || err != nil {
+			return err
+		}
+	}
+}
+
+// A share is some pieces for one verifier.
+type share struct {
+	names  []piece.Name
+	pieces [][]byte // parts of data
+	data   [shareBytes + piece.MaxStored]byte
+}
+
+var shares = sync.Pool{New: func() any { return new(share) }}
+
+// fill returns the bytes that it read. After an error, the share has the pieces that came before it.
+func (s *share) fill(stream io.Reader) (size int, err error) {
+	s.names, s.pieces = s.names[:0], s.pieces[:0]
+	for size < shareBytes {
+		name, stored, err := readPiece(stream, (*[piece.MaxStored]byte)(s.data[size:]))
+		if err != nil {
+			return size, err
+		}
+		s.names, s.pieces, size = append(s.names, name), append(s.pieces, stored), size+len(stored)
+	}
+	return size, nil
+}
+
+func (s *share) addTo(writer *store.Writer) error {
+	for i, name := range s.names {
+		if err := writer.Add(name, s.pieces[i]); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// receive adds up to commitBytes of pieces, and reports whether the stream has ended.
+func receive(writer *store.Writer, stream io.Reader, see func(piece.Name, []byte)) (ended bool, err error) {
+	adding, failed := errgroup.WithContext(context.Background())
+	adding.SetLimit(max(2, runtime.GOMAXPROCS(0)/2)) // the other cores are for guests
+	for bytes := 0; bytes < commitBytes && failed.Err() == nil; {
+		s := shares.Get().(*share)
+		size, err := s.fill(stream)
+		for i := 0; see != nil && i < len(s.names); i++ {
+			see(s.names[i], s.pieces[i])
+		}
+		adding.Go(func() error {
+			defer shares.Put(s)
+			return s.addTo(writer)
+		})
+		if bytes += size; errors.Is(err, io.EOF) {
+			return true, adding.Wait()
+		} else if err != nil {
+			return true, errors.Join(fmt.Errorf("receiving pieces: %w", err), adding.Wait())
+		}
+	}
+	return false, adding.Wait()
+}

@@ -1,0 +1,91 @@
+package originapi
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"math/rand/v2"
+	"time"
+
+	"swarmboot/internal/image/store"
+	"swarmboot/internal/origin/catalog"
+	"swarmboot/internal/platform/retry"
+)
+
+// bindTries covers a moment in which the origins cannot reach each other.
+const bindTries = 8
+
+// Upload sends an image to the origins while it is being cut into pieces. It is a publish.Destination.
+// After any failure a new Upload goes on from the pieces that each origin has kept.
+type Upload struct {
+	*transfer
+	quorum  quorum
+	members int
+}
+
+// Upload starts an upload to every origin or, if least is not 0, to those that answer if they are that many.
+// It waits for any gc to end. Until it is closed, no gc starts.
+func (c *Client) Upload(ctx context.Context, least int) (*Upload, error) {
+	q, err := c.convene(ctx, least)
+	if err != nil {
+		return nil, err
+	}
+	members, err := order[int](ctx, q, PathMeet, struct{}{})
+	if err != nil {
+		return nil, err
+	}
+	t, err := q.startTransfer(ctx, q.origins)
+	if err != nil {
+		return nil, err
+	}
+	return &Upload{t, q, members}, nil
+}
+
+// Copies says how many origins take the image, and how many the farm has.
+func (u *Upload) Copies() (copies, origins int) {
+	runs := map[string]bool{}
+	for _, origin := range u.quorum.origins {
+		runs[u.quorum.Runs[origin]] = true
+	}
+	return len(runs), u.members
+}
+
+// Image looks up a name or a tag.
+func (u *Upload) Image(ctx context.Context, name string) (store.Record, error) {
+	ctx, cancel := briefly(ctx)
+	defer cancel()
+	return call[store.Record](ctx, u.client, u.quorum.origins[0], PathLookUp, name)
+}
+
+// Finish returns once each origin of the upload holds the image durably, under its name. No origin binds the
+// name until all have the pieces. The origins set the time and the order, and the parent if r has none.
+func (u *Upload) Finish(ctx context.Context, r store.Record) (bound store.Record, err error) {
+	if err := u.complete(); err != nil {
+		return bound, err
+	}
+	for try := 1; ; try++ {
+		if bound, err = u.bind(ctx, r); !retry.Worthwhile(err) || try == bindTries {
+			return bound, err
+		}
+		if !retry.Sleep(ctx, rand.N(10*time.Millisecond<<try)) {
+			return bound, ctx.Err()
+		}
+		runs, silent := askEach[string](ctx, u.client, PathRun, nil) // one may have restarted
+		if silent != nil {
+			return bound, errors.Join(err, silent)
+		}
+		maps.Copy(u.quorum.Runs, runs)
+	}
+}
+
+// bind goes to one origin at a time, since the origins decide one change at a time. Then all check and record the image at once.
+func (u *Upload) bind(ctx context.Context, r store.Record) (store.Record, error) {
+	for _, origin := range u.quorum.origins {
+		var err error
+		if r, err = call[store.Record](ctx, u.client, origin, PathBind, Order[store.Record]{u.quorum.Quorum, r}); err != nil {
+			return store.Record{}, err
+		}
+	}
+	_, err := each[struct{}](ctx, u.client, PathShelve, catalog.Ref{Name: r.Name, Digest: r.Digest.String()})
+	return r, err
+}

@@ -1,0 +1,120 @@
+package originapi
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"swarmboot/internal/image/piece"
+	"swarmboot/internal/image/profile"
+	"swarmboot/internal/origin/catalog"
+)
+
+// How long the other origins get once one has answered.
+const (
+	resolveGrace = 50 * time.Millisecond
+	loneGrace    = 500 * time.Millisecond // another origin may know better
+	handInGrace  = 250 * time.Millisecond
+)
+
+// SpeakFor makes this a host's client. Call it before Follow and Resolve.
+func (c *Client) SpeakFor(ledger *catalog.Ledger) { c.ledger = ledger }
+
+// Resolve finds the image that a name or a tag means. It returns ErrNotFound only if every origin says so,
+// and ErrRemoved or ErrDisputed if any does.
+//
+// On a host's client, the image is safe from gc until Release, and after that while a VM stands on it.
+func (c *Client) Resolve(ctx context.Context, ref catalog.Ref) (Image, error) {
+	query := Query{Name: ref.Name}
+	if c.ledger != nil {
+		query.By = new(c.ledger.Statement())
+	}
+	outcomes, err := gather(ctx, c, PathResolve, query, 1, func(first Answer) grace {
+		if first.Lone {
+			return grace{loneGrace, true}
+		}
+		return grace{Duration: resolveGrace}
+	})
+	if err != nil {
+		return Image{}, err
+	}
+	image, err := choose(ref.Name, outcomes)
+	if err != nil {
+		if c.ledger != nil {
+			c.ledger.Pass(0) // in case the origins have forgotten this host
+		}
+		return Image{}, err
+	}
+	return image, c.take(ref, image)
+}
+
+// Recall is Resolve from the host's memory, which has names and no tags.
+func (c *Client) Recall(ref catalog.Ref) (image Image, err error) {
+	if image.Record, err = c.ledger.Recall(ref.Name); err != nil {
+		return image, err
+	}
+	image.Unsure = true
+	return image, c.take(ref, image)
+}
+
+func (c *Client) take(ref catalog.Ref, image Image) error {
+	if dispute, heard := c.rivals.Load(image.Name); heard {
+		return dispute.(error)
+	}
+	if err := ref.Check(image.Record); err != nil || c.ledger == nil {
+		return err
+	}
+	return c.ledger.Take(image.Record)
+}
+
+// Release follows a Resolve or a Recall that succeeded, once the host lists the new VM or there will be none.
+func (c *Client) Release(image Image) { c.ledger.Drop(image.Digest) }
+
+// choose makes one image of the origins' answers, with the first plan that any has for it.
+func choose(name string, outcomes []outcome[Answer]) (image Image, err error) {
+	var answers []catalog.Answer
+	var failures []error
+	for _, o := range outcomes {
+		switch {
+		case o.err == nil:
+			answers = append(answers, o.reply.Answer)
+		case isVerdict(o.err):
+			return image, o.err
+		case !errors.Is(o.err, ErrNotFound):
+			failures = append(failures, o.err)
+		}
+	}
+	if len(answers) == 0 && len(failures) == 0 {
+		return image, fmt.Errorf("image %q: %w", name, ErrNotFound)
+	} else if len(answers) == 0 {
+		return image, fmt.Errorf("cannot look up image %q: %w", name, errors.Join(failures...))
+	}
+	record, sure, err := catalog.Choose(name, answers)
+	if image = (Image{Record: record, Unsure: !sure}); record.Name != name {
+		image.Tag = name
+	}
+	for _, o := range slices.Backward(outcomes) {
+		if o.reply.Record.Digest == record.Digest && o.reply.Plan != (piece.Ref{}) {
+			image.Plan = o.reply.Plan
+		}
+	}
+	return image, err
+}
+
+// HandIn sends a boot's profile to every origin, and succeeds if one has stored it durably.
+func (c *Client) HandIn(ctx context.Context, digest piece.Name, bootID string, b profile.Boot) error {
+	data, err := b.MarshalBinary()
+	if err != nil {
+		return err
+	}
+	outcomes, err := gather(ctx, c, PathHandIn, Boot{digest, bootID, data}, 1, func(struct{}) grace { return grace{Duration: handInGrace} })
+	for _, o := range outcomes {
+		if o.err == nil {
+			return nil
+		}
+		err = errors.Join(err, o.err)
+	}
+	return fmt.Errorf("handing in a profile: %w", err)
+}

@@ -1,0 +1,132 @@
+// Package pieceserver is an origin's piece service: sched.Origin on real links.
+package pieceserver
+
+import (
+	"context"
+	"crypto/tls"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+
+	"swarmboot/internal/image/piece"
+	"swarmboot/internal/platform/recent"
+	"swarmboot/internal/swarm/link"
+	"swarmboot/internal/swarm/sched"
+	"swarmboot/internal/swarm/wire"
+)
+
+// Config says where the pieces are.
+type Config struct {
+	// Read returns a verified piece. Any error makes the caller look elsewhere.
+	Read func(piece.Name) ([]byte, error)
+	// TryRead, if set, returns a piece that takes no waiting, unchecked: its host checks it anyway.
+	// If the host complains, Read is called for that piece. It may use buf.
+	TryRead func(name piece.Name, buf []byte) ([]byte, bool)
+	Log     *slog.Logger
+}
+
+// Stats counts what an origin has sent since it started.
+type Stats struct {
+	Bytes  int64 `json:"bytes"`
+	Pieces int64 `json:"pieces"`
+	// DistinctBytes counts a piece once, unless a million others were sent in between.
+	DistinctBytes int64 `json:"distinct_bytes"`
+	Links         int64 `json:"links"`
+}
+
+// Server serves pieces to hosts.
+type Server struct {
+	config  Config
+	links   *link.Server
+	ctx     context.Context
+	stop    context.CancelFunc
+	doubted atomic.Bool // a host has complained
+
+	mu            sync.Mutex
+	origin        *sched.Origin
+	sent          recent.Map[struct{}]
+	distinctBytes int64
+}
+
+// New returns a server with no links.
+func New(config Config) *Server {
+	s := &Server{config: config, origin: sched.NewOrigin(), sent: recent.Map[struct{}]{Limit: 1 << 20}}
+	s.ctx, s.stop = context.WithCancel(context.Background())
+	s.links = link.NewServer(true, store{s}, config.Log)
+	return s
+}
+
+// ServeConn runs one link, accepted through link.Listen, until it ends.
+func (s *Server) ServeConn(conn *tls.Conn) { s.links.Serve(s.ctx, conn, handler{s}) }
+
+// Close ends all links.
+func (s *Server) Close() { s.stop() }
+
+// Stats returns the counts so far.
+func (s *Server) Stats() Stats {
+	bytes, pieces := s.links.Sent()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return Stats{Bytes: bytes, Pieces: pieces, DistinctBytes: s.distinctBytes, Links: int64(s.origin.Links())}
+}
+
+// store is the link.Store of an origin.
+type store struct{ *Server }
+
+func (s store) TryGet(name piece.Name, buf []byte) (stored []byte, ok bool) {
+	if s.config.TryRead != nil {
+		stored, ok = s.config.TryRead(name, buf)
+	}
+	if !ok || s.doubted.Load() && piece.Sum(stored) != name {
+		return nil, false
+	}
+	s.count(name, stored)
+	return stored, true
+}
+
+func (s store) Get(name piece.Name, _ []byte) ([]byte, bool) {
+	stored, err := s.config.Read(name)
+	if err != nil {
+		s.config.Log.Debug("refused a piece", "piece", name, "err", err)
+		return nil, false
+	}
+	s.count(name, stored)
+	return stored, true
+}
+
+// Recheck has the store find the damage. Where there is some there may be more, so from now on every piece is checked.
+func (s store) Recheck(name piece.Name) {
+	s.doubted.Store(true)
+	if _, err := s.config.Read(name); err != nil {
+		s.config.Log.Warn("a host was sent a damaged piece", "piece", name, "err", err)
+	}
+}
+
+func (s *Server) count(name piece.Name, stored []byte) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if _, again := s.sent.Get(name.Key()); !again {
+		s.sent.Set(name.Key(), struct{}{})
+		s.distinctBytes += int64(len(stored))
+	}
+}
+
+type handler struct{ *Server }
+
+func (h handler) Opened(c *link.Client) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.origin.Opened(c)
+}
+
+func (h handler) Received(c *link.Client, m *wire.Message) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.origin.Received(c, m)
+}
+
+func (h handler) Closed(c *link.Client) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.origin.Closed(c)
+}

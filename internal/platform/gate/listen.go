@@ -1,0 +1,139 @@
+// Package gate is how TCP connections begin: every port accepts through it, and links and the control client dial through it.
+package gate
+
+import (
+	"container/list"
+	"crypto/tls"
+	"net"
+	"sync"
+	"syscall"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"swarmboot/internal/platform/keys"
+)
+
+const (
+	// A port's strangers, the connections that have proved no key, get this share of the process's descriptors.
+	strangersShare = 8
+	maxStrangers   = 2048
+	// turn is how long a stranger keeps its place while a newer connection needs one.
+	turn = 500 * time.Millisecond
+)
+
+// ListenTLS is tls.NewListener for a configuration from ring.Server. A connection is a stranger until
+// its handshake ends, and is closed once ring no longer trusts it. TLS runs on what wrap makes of the socket.
+func ListenTLS(inner net.Listener, ring *keys.Ring, config *tls.Config, wrap func(net.Conn) net.Conn) net.Listener {
+	return newListener(inner, func(raw net.Conn, leave func()) net.Conn {
+		conn := tls.Server(wrap(raw), config)
+		go func() {
+			defer leave()
+			if conn.Handshake() == nil { // the server's own call gets the same result, and sets the deadline
+				ring.Watch(conn)
+			}
+		}()
+		return conn
+	})
+}
+
+// ListenPlain is for a port that asks for no key. A connection is a stranger until it is closed.
+func ListenPlain(inner net.Listener) net.Listener {
+	return newListener(inner, func(raw net.Conn, leave func()) net.Conn { return plainConn{raw, leave} })
+}
+
+type plainConn struct {
+	net.Conn
+	leave func()
+}
+
+func (c plainConn) Close() error {
+	defer c.leave()
+	return c.Conn.Close()
+}
+
+// listener has a limited number of places for strangers. While all are taken, newer connections
+// wait in the kernel's backlog, where they cost no descriptor. One goroutine at a time may accept.
+type listener struct {
+	net.Listener
+	greet  func(raw net.Conn, leave func()) net.Conn
+	places func() int
+	left   chan struct{} // holds a token once a stranger has left
+
+	mu        sync.Mutex
+	strangers list.List // of stranger, oldest first
+}
+
+type stranger struct {
+	conn     net.Conn
+	accepted time.Time
+}
+
+func newListener(inner net.Listener, greet func(net.Conn, func()) net.Conn) *listener {
+	return &listener{Listener: inner, greet: greet, places: places, left: make(chan struct{}, 1)}
+}
+
+// places follows the descriptor limit, which can be changed while a daemon runs.
+func places() int {
+	var descriptors unix.Rlimit
+	_ = unix.Getrlimit(unix.RLIMIT_NOFILE, &descriptors) // fails only for an unknown resource
+	return int(min(max(descriptors.Cur/strangersShare, 1), maxStrangers))
+}
+
+func (l *listener) Accept() (net.Conn, error) {
+	conn, err := l.Listener.Accept()
+	if err != nil {
+		return nil, err
+	}
+	for wait := l.makeRoom(); wait > 0; wait = l.makeRoom() {
+		select {
+		case <-l.left:
+		case <-time.After(wait):
+		}
+	}
+	l.mu.Lock()
+	entry := l.strangers.PushBack(stranger{conn, time.Now()})
+	l.mu.Unlock()
+	return l.greet(conn, func() { l.leave(entry) }), nil
+}
+
+// makeRoom closes the oldest strangers until a place is free, or returns what is left of the oldest one's turn.
+func (l *listener) makeRoom() time.Duration {
+	places := l.places()
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for l.strangers.Len() >= places {
+		oldest := l.strangers.Front().Value.(stranger)
+		if wait := turn - max(time.Since(oldest.accepted), silence(oldest.conn)); wait > 0 {
+			return wait
+		}
+		oldest.conn.Close()
+		l.strangers.Remove(l.strangers.Front())
+	}
+	return 0
+}
+
+func (l *listener) leave(entry *list.Element) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.strangers.Remove(entry) // does nothing if it was turned out
+	select {
+	case l.left <- struct{}{}:
+	default:
+	}
+}
+
+// silence is how long a connection that has sent nothing has been open, the backlog included.
+// That lets a backlog full of idle connections drain at once.
+func silence(conn net.Conn) (open time.Duration) {
+	if socket, ok := conn.(syscall.Conn); ok {
+		if raw, err := socket.SyscallConn(); err == nil {
+			_ = raw.Control(func(fd uintptr) { // fails only if the connection is closed
+				if info, err := unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil && info.Bytes_received == 0 {
+					open = time.Duration(info.Last_data_recv) * time.Millisecond
+				}
+			})
+		}
+	}
+	return open
+}

@@ -1,0 +1,97 @@
+package health
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"sync"
+	"time"
+
+	"swarmboot/internal/platform/retry"
+	"swarmboot/internal/platform/vfs"
+)
+
+const (
+	probeFile   = "probe"
+	probePeriod = 3 * time.Second
+	// probePatience is how long a probe may take before the disk counts as hung.
+	probePatience = 10 * time.Second
+	minFree       = 4 << 20
+)
+
+// Disk keeps trying a daemon's folder, so that asking about it never waits for the device.
+type Disk struct {
+	FS  vfs.FS
+	Dir string
+	// Spare, if set, returns the bytes that the daemon would free if it needed them.
+	Spare func() int64
+	// Check, if set, is a further trial.
+	Check func() error
+	Log   *slog.Logger
+
+	mu      sync.Mutex
+	began   time.Time // of the probe in progress, or zero
+	free    int64
+	problem error
+}
+
+// Run probes until ctx ends.
+func (d *Disk) Run(ctx context.Context) {
+	for d.probe(); retry.Sleep(ctx, probePeriod); {
+		d.probe()
+	}
+}
+
+// State returns the free bytes, and what is wrong, if anything. The words stay the same while the problem does.
+func (d *Disk) State() (free int64, problem error) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if !d.began.IsZero() && time.Since(d.began) > probePatience {
+		return d.free, fmt.Errorf("the disk of %s does not answer", d.Dir)
+	}
+	return d.free, d.problem
+}
+
+func (d *Disk) probe() {
+	d.mu.Lock()
+	d.began = time.Now()
+	d.mu.Unlock()
+	free, problem := d.try()
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if problem != nil && d.problem == nil {
+		d.Log.Error("not ready", "err", problem)
+	} else if problem == nil && d.problem != nil {
+		d.Log.Info("the disk works again", "folder", d.Dir)
+	}
+	d.began, d.free, d.problem = time.Time{}, free, problem
+}
+
+func (d *Disk) try() (free int64, err error) {
+	if free, _, err = d.FS.Space(d.Dir); err != nil {
+		return 0, fmt.Errorf("the disk cannot be read: %w", err)
+	}
+	if free < minFree && (d.Spare == nil || free+d.Spare() < minFree) {
+		return free, fmt.Errorf("the disk of %s is full", d.Dir)
+	}
+	if err := d.write(); err != nil {
+		return free, fmt.Errorf("the disk cannot be written: %w", err)
+	}
+	if d.Check != nil {
+		err = d.Check()
+	}
+	return free, err
+}
+
+// write does not sync, which would hold up guests' own syncs. The file stays, so that a backup never sees it vanish.
+func (d *Disk) write() error {
+	file, err := d.FS.OpenFile(filepath.Join(d.Dir, probeFile), os.O_WRONLY|os.O_CREATE, 0o600)
+	if err != nil {
+		return err
+	}
+	_, err = file.WriteAt([]byte{'\n'}, 0)
+	return errors.Join(err, file.Close())
+}

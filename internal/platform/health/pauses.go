@@ -1,0 +1,72 @@
+// Package health is how a daemon notices that it cannot do its job: its disk fails, or it was not running.
+package health
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"swarmboot/internal/platform/retry"
+)
+
+const (
+	beatPeriod = time.Second
+	// longestGap is the most between two beats of a process that was never stopped for 2 s.
+	longestGap = 3 * time.Second
+	maxPauses  = 64
+)
+
+// Pause is a time in which the process did not run, to within a second.
+type Pause struct {
+	From time.Time `json:"from"`
+	To   time.Time `json:"to"`
+}
+
+// Length is how long the pause was.
+func (p Pause) Length() time.Duration { return p.To.Sub(p.From) }
+
+// Pauses notices when the process was stopped, frozen or starved. Requests wait in sockets then, where nothing times them.
+type Pauses struct {
+	mu     sync.Mutex
+	beaten time.Time
+	latest []Pause // the oldest first
+}
+
+// Run keeps watch until ctx ends.
+func (p *Pauses) Run(ctx context.Context) {
+	for p.Last(); retry.Sleep(ctx, beatPeriod); {
+		p.Last()
+	}
+}
+
+// beat comes before every answer, since after a pause any goroutine may be the first to run. It needs p.mu.
+func (p *Pauses) beat() {
+	now := time.Now()
+	if !p.beaten.IsZero() && now.Sub(p.beaten) > longestGap {
+		p.latest = append(p.latest[max(0, len(p.latest)+1-maxPauses):], Pause{p.beaten.Add(beatPeriod / 2), now})
+	}
+	p.beaten = now
+}
+
+// Last returns the latest pause, or a zero one.
+func (p *Pauses) Last() Pause {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.beat(); len(p.latest) == 0 {
+		return Pause{}
+	}
+	return p.latest[len(p.latest)-1]
+}
+
+// Between sums the pauses whose middles lie between two times.
+func (p *Pauses) Between(from, to time.Time) (sum time.Duration) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.beat()
+	for _, pause := range p.latest {
+		if middle := pause.From.Add(pause.Length() / 2); middle.After(from) && middle.Before(to) {
+			sum += pause.Length()
+		}
+	}
+	return sum
+}

@@ -1,0 +1,86 @@
+// Package statefile stores one versioned, checksummed JSON value in a file that is replaced whole.
+package statefile
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io/fs"
+	"log/slog"
+
+	"swarmboot/internal/platform/vfs"
+)
+
+// damagedSuffix ends the name under which ReadOrSetAside keeps a damaged file.
+const damagedSuffix = ".damaged"
+
+var errDamaged = errors.New("damaged")
+
+// envelope is the form of every such file; see docs/formats/vm.md.
+type envelope struct {
+	Version int             `json:"version"`
+	CRC32   uint32          `json:"crc32"`
+	Body    json.RawMessage `json:"body"`
+}
+
+// sum covers the version, so that damage to it is not taken for a later release's file.
+func (e envelope) sum() uint32 {
+	return crc32.ChecksumIEEE(fmt.Appendf(nil, "%d %s", e.Version, e.Body))
+}
+
+// Write durably replaces a file's value. Calls for one path must not overlap.
+func Write(disk vfs.FS, path string, version int, value any) (err error) {
+	file := envelope{Version: version}
+	if file.Body, err = json.Marshal(value); err != nil {
+		return err
+	}
+	file.CRC32 = file.sum()
+	data, err := json.Marshal(file)
+	if err != nil {
+		return err
+	}
+	return vfs.ReplaceFile(disk, path, append(data, '\n'), 0o600)
+}
+
+// Read returns a file's value, or the zero value with any error.
+func Read[T any](disk vfs.FS, path string, version int) (T, error) {
+	var value, zero T
+	data, err := vfs.ReadFile(disk, path)
+	if err != nil {
+		return zero, err
+	}
+	var file envelope
+	if json.Unmarshal(data, &file) != nil || file.sum() != file.CRC32 {
+		return zero, fmt.Errorf("%s is %w: its checksum does not match", path, errDamaged)
+	}
+	if file.Version != version {
+		return zero, fmt.Errorf("%s has format version %d, and this Swarmboot reads version %d", path, file.Version, version)
+	}
+	if err := json.Unmarshal(file.Body, &value); err != nil {
+		return zero, fmt.Errorf("%s is %w: %w", path, errDamaged, err)
+	}
+	return value, nil
+}
+
+// ReadOrSetAside is Read for a daemon that must start anyway: an absent or damaged file is the zero value.
+func ReadOrSetAside[T any](disk vfs.FS, path string, version int, log *slog.Logger) (T, error) {
+	value, err := Read[T](disk, path, version)
+	switch {
+	case errors.Is(err, fs.ErrNotExist):
+		return value, nil
+	case errors.Is(err, errDamaged):
+		log.Warn("setting a damaged file aside", "file", path)
+		return value, disk.Rename(path, path+damagedSuffix)
+	}
+	return value, err
+}
+
+// CheckIntact fails from when a file is set aside until the operator accepts the loss.
+func CheckIntact(disk vfs.FS, path string) error {
+	if _, err := disk.Stat(path + damagedSuffix); errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	return fmt.Errorf("%s was damaged: once every host with a VM, and every origin, has been up since, delete %s",
+		path, path+damagedSuffix)
+}

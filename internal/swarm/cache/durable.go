@@ -1,0 +1,88 @@
+package cache
+
+import (
+	"path/filepath"
+	"time"
+
+	"swarmboot/internal/image/piece"
+)
+
+// groupDelay is how long written pieces wait for others to share their sync.
+const groupDelay = 200 * time.Millisecond
+
+func (c *Cache) syncLoop() {
+	for c.next(c.written) && !await(c.stop, groupDelay) {
+		c.syncGroup()
+	}
+}
+
+// syncGroup makes everything written so far durable.
+func (c *Cache) syncGroup() {
+	for _, s := range c.snapshot() {
+		c.mu.Lock()
+		group := s.entries[s.synced:]
+		s.synced = len(s.entries)
+		c.mu.Unlock()
+		if len(group) > 0 && c.sync(s) {
+			c.markDurable(group)
+		}
+	}
+}
+
+// sync reports whether s and its name reached the device. After one failure it never does:
+// the kernel may have dropped the unwritten pages, and a second sync would not say so.
+func (c *Cache) sync(s *segment) bool {
+	c.mu.Lock()
+	listed := s.listed
+	c.mu.Unlock()
+	err := s.file.Sync()
+	if err == nil && !listed {
+		if err = c.config.FS.SyncDir(c.config.Dir); err == nil {
+			err = c.config.FS.SyncDir(filepath.Dir(filepath.Clean(c.config.Dir)))
+		}
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	s.listed = listed || err == nil
+	if err != nil && len(s.entries) > 0 { // else it was evicted meanwhile
+		s.broken = true
+		c.stats.WriteErrors++
+		c.queued.raise() // the writer discards it
+	}
+	return err == nil && !s.broken
+}
+
+func (c *Cache) markDurable(group []*entry) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, e := range group {
+		if c.live(e) {
+			e.durable, c.news[e.name] = true, true
+		}
+	}
+	c.changed.raise()
+}
+
+// reportLoop makes the callbacks. The last one to name a piece tells its present state.
+func (c *Cache) reportLoop() {
+	for c.next(c.changed) {
+		c.mu.Lock()
+		news := c.news
+		c.news = map[piece.Name]bool{}
+		c.mu.Unlock()
+		var durable, gone []piece.Name
+		for name, isDurable := range news {
+			if isDurable {
+				durable = append(durable, name)
+			} else {
+				gone = append(gone, name)
+			}
+		}
+		if len(gone) > 0 && c.config.OnGone != nil {
+			c.config.OnGone(gone)
+		}
+		if len(durable) > 0 && c.config.OnDurable != nil {
+			c.config.OnDurable(durable)
+		}
+	}
+}

@@ -1,0 +1,71 @@
+package cache
+
+import (
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"swarmboot/internal/image/piece"
+	"swarmboot/internal/platform/vfs/crashfs"
+)
+
+// withLinger runs a test on a cache in which 48 MiB may linger, which is more than its write buffer.
+func withLinger(t *testing.T, test func(r *rig, allowed *atomic.Int64)) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		var allowed atomic.Int64
+		allowed.Store(48 << 20)
+		test(openRig(t, crashfs.New(1), 256<<20, func(c *Config) { c.Linger = allowed.Load }), &allowed)
+	})
+}
+
+func TestLingeringPiecesAreReadableButNotAdvertised(t *testing.T) {
+	withLinger(t, func(r *rig, allowed *atomic.Int64) {
+		all := r.fill(1, 160, piece.MaxPlain, Used)
+		settle()
+		if r.holds(all); r.Stats().Bytes != 0 || len(r.claims()) != 0 || r.Congested() {
+			r.t.Fatalf("%d advertised; %+v", len(r.claims()), r.Stats())
+		}
+		allowed.Store(0)
+		r.fill(2, 10, piece.MaxPlain, Used)
+		settle()
+		if r.holds(all); len(r.claims()) != 170 {
+			r.t.Fatalf("%d advertised; %+v", len(r.claims()), r.Stats())
+		}
+	})
+}
+
+func TestLingeringIsBoundedInBytesAndTime(t *testing.T) {
+	withLinger(t, func(r *rig, allowed *atomic.Int64) {
+		all := r.fill(1, 240, piece.MaxPlain, Used)
+		settle()
+		if r.holds(all); r.Stats().Buffered > allowed.Load() || r.Stats().Buffered == 0 {
+			r.t.Fatalf("%+v", r.Stats())
+		}
+		if time.Sleep(longestLinger); len(r.claims()) != len(all) {
+			r.t.Fatalf("%d advertised; %+v", len(r.claims()), r.Stats())
+		}
+	})
+}
+
+func TestPiecesThatHaveLingeredBypassThePageCache(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		disk := &directDisk{FS: crashfs.New(1)}
+		r := openRig(t, disk, 1<<30, func(c *Config) { c.InMemory, c.Linger = nil, func() int64 { return 1 << 30 } })
+		all := r.fill(1, 3*bufferLimit/piece.MaxPlain, piece.MaxPlain, Relayed)
+		time.Sleep(longestLinger)
+		if r.holds(all); disk.opened.Load() == 0 {
+			t.Fatalf("nothing was written directly: %+v", r.Stats())
+		}
+	})
+}
+
+func TestClosingWritesWhatLingers(t *testing.T) {
+	withLinger(t, func(r *rig, _ *atomic.Int64) {
+		all := r.fill(1, 20, piece.MaxPlain, Used)
+		must(r.t, r.Close())
+		openRig(r.t, r.config.FS, r.config.Limit).holds(all)
+	})
+}

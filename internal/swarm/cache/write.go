@@ -1,0 +1,231 @@
+package cache
+
+import (
+	"errors"
+	"slices"
+	"syscall"
+	"time"
+
+	"swarmboot/internal/image/piece"
+	"swarmboot/internal/swarm/cache/seal"
+)
+
+const (
+	writeBatch = 1 << 20               // bytes that are worth waking the writer for
+	writeDelay = 20 * time.Millisecond // how long fewer bytes wait
+	retryDelay = 500 * time.Millisecond
+)
+
+// writer is the state of the one goroutine that creates, extends and deletes segments.
+type writer struct {
+	*Cache
+	segmentSize   int64
+	slots         int // records in a new segment's table
+	maxSegments   int
+	open          [worths]*segment // pieces of one worth share segments, and so are evicted together
+	undeleted     []string
+	failing       bool // the last write failed
+	data, table   []byte
+	bufferedSince time.Time // when the buffer last stopped being empty
+	lingered      bool      // since then, it has held far more than a slow disk would explain
+}
+
+func newWriter(c *Cache) *writer {
+	size := min(c.config.Limit/16, maxSegmentSize)
+	return &writer{
+		Cache: c, segmentSize: size, slots: int(min(max(size/(8<<10), 64), maxRecords)),
+		maxSegments: int(max(256, 2*c.config.Limit/size)),
+	}
+}
+
+func (w *writer) loop() {
+	for open := true; open; {
+		open = w.next(w.queued) && w.writeUntilEmpty()
+	}
+	w.drain(func() int64 { return 0 })
+}
+
+// writeUntilEmpty reports false if the cache closes first.
+func (w *writer) writeUntilEmpty() bool {
+	w.bufferedSince, w.lingered = time.Now(), false
+	for {
+		await(w.hurry, writeDelay)
+		w.lingered = w.lingered || w.Stats().Buffered > 2*bufferLimit
+		if !w.drain(w.mayLinger) && await(w.stop, retryDelay) {
+			return false
+		}
+		if w.Stats().Buffered == 0 {
+			if w.lingered {
+				freeBuffers()
+			}
+			return true
+		}
+		select {
+		case <-w.stop:
+			return false
+		default:
+		}
+	}
+}
+
+// drain writes out the buffer, but for what may linger, and reports false if the disk refused.
+func (w *writer) drain(mayLinger func() int64) bool {
+	for _, s := range w.snapshot() {
+		w.mu.Lock()
+		broken := s.broken
+		w.mu.Unlock()
+		if broken {
+			w.discard(s)
+		}
+	}
+	for more := true; more; {
+		w.serveClaims()
+		var batches [worths][]*entry
+		batches, more = w.take(mayLinger())
+		for worth := range batches {
+			if err := w.writeAll(Worth(worth), &batches[worth]); err != nil {
+				w.failed(err, slices.Concat(batches[:]...))
+				return false
+			}
+		}
+	}
+	return true
+}
+
+// take moves the oldest pieces out of the buffer, and reports whether more than linger bytes remain.
+// Until they are written or put back, nobody changes their held bytes.
+func (w *writer) take(linger int64) (batches [worths][]*entry, more bool) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	for leave := max(linger, w.buffer.bytes-2*writeBatch); w.buffer.bytes > leave; {
+		if e := w.buffer.pop(); w.live(e) {
+			batches[e.worth] = append(batches[e.worth], e)
+			w.writing += int64(e.size)
+		}
+	}
+	w.allowLingering(linger)
+	return batches, w.buffer.bytes > linger
+}
+
+// failed puts unwritten pieces back, where they stay readable.
+func (w *writer) failed(err error, unwritten []*entry) {
+	w.mu.Lock()
+	w.stats.WriteErrors++
+	var front fifo
+	for _, e := range unwritten {
+		front.push(e)
+	}
+	w.writing = 0
+	w.buffer = fifo{append(front.entries, w.buffer.entries...), front.bytes + w.buffer.bytes}
+	w.trimBuffer()
+	w.mu.Unlock()
+	if w.failing {
+		return
+	}
+	w.failing = true
+	w.config.Log.Warn("cannot write to the cache; new pieces stay in memory for a while", "error", err)
+	if errors.Is(err, syscall.ENOSPC) {
+		w.evict() // only one, unless that lets a write through
+	}
+}
+
+// writeAll leaves in batch what it could not write.
+func (w *writer) writeAll(worth Worth, batch *[]*entry) error {
+	for len(*batch) > 0 {
+		n, err := w.write(worth, *batch)
+		if err != nil {
+			return err
+		}
+		*batch, w.failing = (*batch)[n:], false
+	}
+	return nil
+}
+
+// write appends as many pieces as fit to a segment, and then their records.
+func (w *writer) write(worth Worth, batch []*entry) (int, error) {
+	s := w.open[worth]
+	slot, start := 0, int64(w.slots*recordSize)
+	var oldSize int64
+	if s != nil && len(s.entries) < w.slots && s.size < w.segmentSize {
+		slot, start, oldSize = len(s.entries), max(start, s.size), s.size
+	} else {
+		s, w.open[worth] = nil, nil
+	}
+	batch = batch[:min(len(batch), w.slots-slot)]
+	direct := w.unlikelyToBeRead(worth, batch)
+	if direct {
+		start = alignUp(start)
+	}
+	n := w.gather(worth, batch, start, direct)
+	end := start + int64(len(w.data))
+	if err := w.makeRoom(end - oldSize); err != nil || s != w.open[worth] {
+		return 0, err // or the segment itself was evicted: start again
+	}
+	if s == nil {
+		var err error
+		if s, err = createSegment(w.config.FS, w.config.Dir); err != nil {
+			return 0, err
+		}
+		w.mu.Lock()
+		w.segments, w.open[worth] = append(w.segments, s), s
+		w.mu.Unlock()
+	}
+	var err error
+	if !direct || !w.writeDirect(s, start) {
+		_, err = s.file.WriteAt(w.data, start)
+	}
+	if err == nil {
+		_, err = s.file.WriteAt(w.table, int64(slot*recordSize))
+	}
+	if err != nil {
+		if slot == 0 {
+			w.discard(s)
+		} else if s.file.Truncate(oldSize) != nil {
+			w.commit(s, nil, end, end)
+		}
+		return 0, err
+	}
+	w.commit(s, batch[:n], start, end)
+	return n, nil
+}
+
+// gather lays out pieces and their records for a write at start, and returns how many it took.
+func (w *writer) gather(worth Worth, batch []*entry, start int64, direct bool) (n int) {
+	enough := writeBatch / 4 // still in the processor's cache when the kernel copies it
+	if direct {
+		enough = writeBatch
+	}
+	w.data, w.table = slices.Grow(w.data[:0], writeBatch+piece.MaxStored+blockSize), w.table[:0]
+	for ; n < len(batch); n++ {
+		e, at := batch[n], len(w.data)
+		if n > 0 && (at >= enough || start+int64(at) >= w.segmentSize) {
+			break
+		}
+		w.data = append(w.data, *e.held...)
+		e.tag = seal.Of(w.data[at:])
+		// Only the writer moves the clock, so it reads it without the lock.
+		r := record{name: e.name, worth: worth, offset: uint32(start) + uint32(at), size: e.size, clock: w.clock + uint64(len(w.data))}
+		w.table = r.appendTo(w.table)
+	}
+	if direct {
+		w.data = append(w.data, make([]byte, alignUp(len(w.data))-len(w.data))...)
+	}
+	return n
+}
+
+// commit notes that pieces now lie in s from offset on, and that the file now has that size.
+func (w *writer) commit(s *segment, pieces []*entry, offset, size int64) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	for _, e := range pieces {
+		w.clock += uint64(e.size)
+		w.writing -= int64(e.size)
+		e.segment, e.offset, e.sealed, e.used = s, uint32(offset), true, w.clock
+		offset += int64(e.size)
+		w.keepRecent(e)
+	}
+	s.entries = append(s.entries, pieces...)
+	w.stats.Bytes += size - s.size
+	s.size, s.clock = size, w.clock
+	w.written.raise()
+}

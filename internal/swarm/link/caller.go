@@ -1,0 +1,72 @@
+package link
+
+import (
+	"context"
+	"crypto/tls"
+	"sync/atomic"
+	"time"
+
+	"swarmboot/internal/image/piece"
+	"swarmboot/internal/platform/gate"
+	"swarmboot/internal/platform/keys"
+	"swarmboot/internal/swarm/wire"
+)
+
+// dialTime ends a dial before the kernel waits more than a second between its tries. The scheduler decides when to try again.
+const dialTime = 1500 * time.Millisecond
+
+// Caller is one attempt at a link to a host or an origin. It is not used again once it ends.
+type Caller struct {
+	out    *outbox
+	socket atomic.Pointer[socket] // once connected
+}
+
+// NewCaller returns a caller that keeps what it is given to send until Run has connected.
+func NewCaller() *Caller { return &Caller{out: newOutbox()} }
+
+// Send queues a message. It never blocks. Prefetch leaves together with whatever the arriving pieces cause.
+func (c *Caller) Send(m *wire.Message) {
+	c.out.put(m)
+	if m.Kind == wire.Got || m.Urgency != piece.Demand {
+		c.out.wake()
+	} else {
+		c.out.wakeWriter() // the reader may have many pieces to check first
+	}
+}
+
+// Acknowledged reports that the link is connected, and that TCP is not retransmitting on it.
+func (c *Caller) Acknowledged() bool {
+	socket := c.socket.Load()
+	return socket != nil && socket.acknowledged()
+}
+
+// Run dials addr and hands each message to receive, starting with a Hello, until the link
+// breaks, ctx ends or ring stops trusting it.
+// The message is reused for the next one; its slices are not.
+func (c *Caller) Run(ctx context.Context, self, addr string, ring *keys.Ring, config *tls.Config, receive func(*wire.Message)) error {
+	dialling, cancel := context.WithTimeout(ctx, dialTime)
+	raw, err := gate.Dial(dialling, addr)
+	cancel()
+	if err != nil {
+		return err
+	}
+	defer raw.Close()
+	socket := &socket{Conn: raw}
+	c.socket.Store(socket)
+	defer context.AfterFunc(ctx, func() { raw.Close() })()
+	config = config.Clone()
+	config.NextProtos = []string{Protocol}
+	conn := tls.Client(socket, config)
+	if _, err := greet(conn, self); err != nil {
+		return err
+	}
+	ring.Watch(conn)
+	receive(&wire.Message{Kind: wire.Hello})
+	return (&exchange{conn: conn, out: c.out}).run(func(m *wire.Message) {
+		if m.Kind == wire.Mark {
+			c.Send(&wire.Message{Kind: wire.Got})
+		} else {
+			receive(m)
+		}
+	})
+}

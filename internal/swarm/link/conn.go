@@ -1,0 +1,50 @@
+// Package link carries wire messages over TLS: a Caller asks, and a Server answers.
+package link
+
+import (
+	"crypto/tls"
+	"fmt"
+	"net"
+	"time"
+
+	"swarmboot/internal/platform/gate"
+	"swarmboot/internal/platform/keys"
+	"swarmboot/internal/swarm/wire"
+)
+
+// Protocol is the ALPN name of a link.
+const Protocol = "swarmboot"
+
+const handshakeTime = 5 * time.Second
+
+// Listen returns a TLS listener whose connections can become links. config is from ring.Server.
+func Listen(l net.Listener, ring *keys.Ring, config *tls.Config) net.Listener {
+	return gate.ListenTLS(l, ring, config, func(raw net.Conn) net.Conn { return &socket{Conn: raw} })
+}
+
+// greet exchanges Hello, and returns the address that the other end gave.
+func greet(conn *tls.Conn, self string) (string, error) {
+	_ = conn.SetDeadline(time.Now().Add(handshakeTime)) // fails only if closed, as the write then does
+	if _, err := conn.Write(wire.Append(nil, &wire.Message{Kind: wire.Hello, Size: wire.Version, Addr: self})); err != nil {
+		return "", err
+	}
+	var hello wire.Message
+	if err := (&wire.Decoder{From: conn}).Read(&hello); err != nil {
+		return "", err
+	}
+	if hello.Kind != wire.Hello {
+		return "", fmt.Errorf("%w: a link must start with a greeting", wire.ErrMalformed)
+	}
+	if hello.Size != wire.Version {
+		return "", &VersionError{hello.Size}
+	}
+	return hello.Addr, conn.SetDeadline(time.Time{})
+}
+
+// VersionError says that the other end runs a Swarmboot that this one cannot talk to.
+type VersionError struct{ Theirs uint32 }
+
+func (e *VersionError) Error() string {
+	return fmt.Sprintf("it speaks version %d of the swarm protocol, and this program version %d: upgrade the older one",
+		e.Theirs, wire.Version)
+}

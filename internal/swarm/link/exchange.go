@@ -1,0 +1,98 @@
+package link
+
+import (
+	"crypto/tls"
+	"sync"
+
+	"swarmboot/internal/swarm/wire"
+)
+
+// maxHold is how much a reader takes in, without a pause, before it writes what has become due.
+const maxHold = 256 << 10
+
+// exchange is one end of a link. Its reader handles all that has arrived and then writes the
+// answers itself, in one go: waking another thread would cost more than most of them do.
+// Its writer takes what others send meanwhile, and whatever would make the reader wait.
+type exchange struct {
+	conn *tls.Conn
+	out  *outbox
+	// writePieces, if set, adds to a batch after its small messages.
+	writePieces func() error
+
+	writing sync.Mutex // held for a batch
+	frames  []byte     // scratch space, for whoever holds writing
+	unread  int        // the reader's: what is left of maxHold, or 0 while it does not hold the outbox
+}
+
+func (e *exchange) socket() *socket { return e.conn.NetConn().(*socket) }
+
+// run hands each arriving message to receive, until either direction fails. It closes the connection.
+func (e *exchange) run(receive func(*wire.Message)) error {
+	readEnded, writeEnded := make(chan struct{}), make(chan struct{})
+	go func() {
+		defer close(writeEnded)
+		defer e.socket().Close()
+		for err := error(nil); err == nil; {
+			select {
+			case <-readEnded:
+				return
+			case <-e.out.ready:
+				e.writing.Lock()
+				_, err = e.sendBatch(true)
+				e.writing.Unlock()
+			}
+		}
+	}()
+	e.socket().adopt(e.answer)
+	decoder := wire.Decoder{From: e.conn}
+	var m wire.Message
+	err := decoder.Read(&m)
+	for ; err == nil; err = decoder.Read(&m) {
+		if e.unread == 0 {
+			e.unread = maxHold
+			e.out.hold(true)
+		}
+		receive(&m)
+		if e.unread -= wire.HeaderSize + m.TailSize(); e.unread <= 0 || m.Kind == wire.Mark {
+			e.answer() // a receipt is timed, so it cannot wait
+		}
+	}
+	close(readEnded)
+	e.socket().Close()
+	<-writeEnded
+	return err
+}
+
+// answer is the reader's turn to write. It leaves any wait or error to the writer.
+func (e *exchange) answer() {
+	if e.unread = 0; !e.out.hold(false) {
+		return
+	}
+	done := e.writing.TryLock()
+	if done {
+		done, _ = e.sendBatch(false)
+		e.writing.Unlock()
+	}
+	if !done {
+		e.out.wakeWriter()
+	}
+}
+
+// sendBatch sends the rest of the last batch and then one more, and reports whether all of it has left.
+func (e *exchange) sendBatch(wait bool) (done bool, err error) {
+	socket := e.socket()
+	if done, err = socket.flush(wait); !done {
+		return false, err
+	}
+	socket.gather()
+	if e.frames, err = e.out.take(e.frames[:0]); err == nil {
+		_, err = e.conn.Write(e.frames)
+	}
+	if err == nil && e.writePieces != nil {
+		err = e.writePieces()
+	}
+	if err != nil {
+		return false, err
+	}
+	return socket.flush(wait)
+}

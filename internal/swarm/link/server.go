@@ -1,0 +1,253 @@
+package link
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"swarmboot/internal/image/piece"
+	"swarmboot/internal/swarm/sendqueue"
+	"swarmboot/internal/swarm/wire"
+)
+
+// maxDiskReads bounds the reads of all links that wait for the disk, and so the threads that a hung one can hold.
+const maxDiskReads = 128
+
+// Store holds the pieces that a server sends. It may use buf for the bytes that it returns, which are nil for a miss.
+type Store interface {
+	// TryGet misses rather than wait for a disk.
+	TryGet(name piece.Name, buf []byte) ([]byte, bool)
+	Get(name piece.Name, buf []byte) ([]byte, bool)
+	// Recheck says that a caller found a piece's bytes wrong.
+	Recheck(name piece.Name)
+}
+
+// Server is the answering end of many links. It sends pieces in order of urgency; a Handler
+// decides which. The goroutines that read and write a link never wait for the disk.
+type Server struct {
+	store     Store
+	log       *slog.Logger
+	diskReads *semaphore.Weighted
+
+	born        time.Time
+	bytes, sent atomic.Int64
+
+	mu       sync.Mutex
+	queue    *sendqueue.Queue
+	checking bool // a stall check is scheduled
+}
+
+// Handler takes one link's messages, in order, and then its end.
+type Handler interface {
+	Opened(c *Client)
+	Received(c *Client, m *wire.Message)
+	Closed(c *Client)
+}
+
+// NewServer returns a server with no links. See sendqueue.Queue for paced.
+func NewServer(paced bool, store Store, log *slog.Logger) *Server {
+	return &Server{store: store, log: log, diskReads: semaphore.NewWeighted(maxDiskReads), born: time.Now(), queue: sendqueue.New(paced)}
+}
+
+// Sent returns the bytes and the number of the pieces sent so far.
+func (s *Server) Sent() (bytes, pieces int64) { return s.bytes.Load(), s.sent.Load() }
+
+func (s *Server) now() time.Duration { return time.Since(s.born) }
+
+// Client is one link, as its server sees it.
+type Client struct {
+	exchange
+	server   *Server
+	ctx      context.Context // ends with the link
+	addr     string
+	queue    *sendqueue.Link // guarded by server.mu
+	rechecks atomic.Int32    // complaints that wait for the disk
+}
+
+// Serve runs one link, accepted through Listen, until it breaks or ctx ends.
+func (s *Server) Serve(ctx context.Context, conn *tls.Conn, handler Handler) {
+	raw := conn.NetConn().(*socket)
+	defer raw.Close()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(ctx, func() { raw.Close() })()
+	raw.limitUnsent()
+	addr, err := greet(conn, "")
+	if err == nil {
+		c := &Client{server: s, ctx: ctx, addr: addr, exchange: exchange{conn: conn, out: newOutbox()}}
+		c.writePieces = c.writeDue
+		s.locked(func() { c.queue = s.queue.Open(c.out.wake) })
+		handler.Opened(c)
+		err = c.run(func(m *wire.Message) { c.receive(m, handler) })
+		handler.Closed(c)
+		s.locked(c.queue.Close)
+	}
+	if errors.Is(err, wire.ErrMalformed) || errors.As(err, new(*VersionError)) {
+		s.log.Warn("closed a link", "from", conn.RemoteAddr(), "err", err)
+	}
+}
+
+func (s *Server) locked(call func()) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	call()
+}
+
+func (c *Client) receive(m *wire.Message, handler Handler) {
+	switch m.Kind {
+	case wire.Complain:
+		c.recheck(m.Name)
+	case wire.Got:
+		c.apply(m)
+	case wire.Promote, wire.Cancel:
+		handler.Received(c, m) // first, or a piece could reach the queue just after its promotion
+		c.apply(m)
+	default:
+		handler.Received(c, m)
+	}
+}
+
+func (c *Client) apply(m *wire.Message) { c.server.locked(func() { c.queue.Apply(m, c.server.now()) }) }
+
+func (c *Client) recheck(name piece.Name) {
+	if c.rechecks.Load() < sendqueue.MaxOpen {
+		c.rechecks.Add(1)
+		go c.atDisk(func() {
+			defer c.rechecks.Add(-1)
+			c.server.store.Recheck(name)
+		})
+	}
+}
+
+// atDisk waits for a turn to use the disk, unless the link ends first.
+func (c *Client) atDisk(use func()) {
+	if c.server.diskReads.Acquire(c.ctx, 1) == nil {
+		defer c.server.diskReads.Release(1)
+		use()
+	}
+}
+
+// Addr is the address at which the caller says that it listens.
+func (c *Client) Addr() string { return c.addr }
+
+// Send queues a small message, ahead of all pieces. It never blocks.
+func (c *Client) Send(m *wire.Message) {
+	c.out.put(m)
+	c.out.wake()
+}
+
+// Upload queues a piece that was asked for some time ago. With nil data, it is read when its
+// turn comes, and refused if that fails. It never blocks.
+func (c *Client) Upload(ref piece.Ref, urgency piece.Urgency, guest wire.Guest, data []byte, ago, forOrigin time.Duration) {
+	s := c.server
+	s.mu.Lock()
+	queued := c.queue.Push(sendqueue.Item{Ref: ref, Urgency: urgency, Guest: guest, Data: data, Asked: s.now() - ago, Origin: forOrigin})
+	s.mu.Unlock()
+	if !queued {
+		c.Send(&wire.Message{Kind: wire.Refuse, Name: ref.Name})
+	}
+}
+
+var pieceBuffers = sync.Pool{New: func() any { return new([piece.MaxStored]byte) }}
+
+// writeDue writes the next few pieces.
+func (c *Client) writeDue() error {
+	buf := pieceBuffers.Get().(*[piece.MaxStored]byte)
+	defer pieceBuffers.Put(buf)
+	for written, urgent := 0, false; ; {
+		// Demand does not wait for prefetch to be encrypted behind it.
+		item, ok := c.pop(urgent)
+		if !ok {
+			break
+		}
+		n, err := c.writePiece(item, buf[:0])
+		if err != nil {
+			return err
+		}
+		urgent = urgent || n > 0 && item.Urgency == piece.Demand
+		if written += wire.HeaderSize + n; written >= sendqueue.BatchBytes {
+			break
+		}
+	}
+	if c.endBatch() {
+		return c.write(&wire.Message{Kind: wire.Mark})
+	}
+	return nil
+}
+
+func (c *Client) pop(onlyDemand bool) (sendqueue.Item, bool) {
+	c.server.mu.Lock()
+	defer c.server.mu.Unlock()
+	if urgency, ok := c.queue.Next(); !ok || onlyDemand && urgency != piece.Demand {
+		return sendqueue.Item{}, false
+	}
+	return c.queue.Pop()
+}
+
+// endBatch reports whether the batch needs a receipt.
+func (c *Client) endBatch() bool {
+	s := c.server
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if _, more := c.queue.Next(); more {
+		c.out.wake()
+	}
+	wantsReceipt := c.queue.Sent(s.now())
+	if wantsReceipt && !s.checking {
+		s.checking = true
+		time.AfterFunc(sendqueue.TickInterval, s.checkStalls)
+	}
+	return wantsReceipt
+}
+
+func (s *Server) checkStalls() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.checking = s.queue.Tick(s.now()); s.checking {
+		time.AfterFunc(sendqueue.TickInterval, s.checkStalls)
+	}
+}
+
+// writePiece returns the piece's length, or 0 if it is refused or must first come from the disk.
+func (c *Client) writePiece(item sendqueue.Item, buf []byte) (int, error) {
+	s, data := c.server, item.Data
+	if data == nil && item.Parked {
+		return 0, c.write(&wire.Message{Kind: wire.Refuse, Name: item.Ref.Name})
+	}
+	if data == nil {
+		var found bool
+		if data, found = s.store.TryGet(item.Ref.Name, buf); !found {
+			c.load(item)
+			return 0, nil
+		}
+	}
+	s.bytes.Add(int64(len(data)))
+	s.sent.Add(1)
+	return len(data), c.write(&wire.Message{Kind: wire.Piece, Name: item.Ref.Name, Data: data, Time: s.now() - item.Asked, Origin: item.Origin})
+}
+
+func (c *Client) write(m *wire.Message) error {
+	c.frames = wire.Append(c.frames[:0], m)
+	_, err := c.conn.Write(c.frames)
+	if err == nil && len(m.Data) > 0 {
+		_, err = c.conn.Write(m.Data)
+	}
+	return err
+}
+
+// load reads a piece from the disk while the link goes on.
+func (c *Client) load(item sendqueue.Item) {
+	s := c.server
+	s.locked(func() { c.queue.Park(item) })
+	go c.atDisk(func() {
+		loaded := item
+		loaded.Data, _ = s.store.Get(item.Ref.Name, nil)
+		s.locked(func() { c.queue.Unpark(loaded) })
+	})
+}

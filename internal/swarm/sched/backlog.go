@@ -1,0 +1,178 @@
+package sched
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"swarmboot/internal/image/piece"
+	"swarmboot/internal/swarm/pace"
+)
+
+const (
+	maxBacklog = 256 << 10
+	// minCharge is what a piece of small or unknown size counts for in a window.
+	minCharge = 8 << 10
+	// shareWindow is the least that a host keeps in flight of the pieces that it is the delegate
+	// for. That runs well ahead of the row, so the row finds them here and the origins never idle.
+	shareWindow = 1 << 20
+	// A guess that has not started after this long is dropped: the guest has read it, or gone elsewhere.
+	// So is one whose turn comes while a read is late.
+	guessLife = 3 * time.Second
+	// Idle prefetch keeps little in flight.
+	idleWindow = 256 << 10
+)
+
+// backlog is the prefetch that has not started. It has a lane for each delegate of the row,
+// so that a slow delegate holds up only its own pieces, and every uplink has work.
+type backlog struct {
+	lanes  []*lane
+	queued int
+	serial uint64
+	window pace.Window   // bytes in flight, shared equally by the lanes
+	idleAt time.Duration // when the rate cap next lets an Idle piece start
+}
+
+type lane struct {
+	own      bool // this host is the delegate
+	queues   [piece.Urgencies][]wish
+	inFlight int
+}
+
+type wish struct {
+	ref         piece.Ref
+	tag, serial uint64
+	at          time.Duration
+	awaited     bool // by a reader, so it lasts as long as the piece's fetch
+}
+
+func (s *Scheduler) expired(w *wish) bool {
+	return w.tag&piece.Guess != 0 && (s.behind || s.now-w.at > guessLife)
+}
+
+func (s *Scheduler) needless(w *wish) bool {
+	if w.awaited {
+		return s.fetches[w.ref.Name] == nil
+	}
+	return s.expired(w) || s.world.Has(w.ref.Name)
+}
+
+func newBacklog() backlog {
+	return backlog{window: pace.Window{Bytes: 2 << 20, Min: 1 << 20, Max: 16 << 20, Target: 2 * time.Millisecond}}
+}
+
+// Prefetch queues pieces, in order, behind others of the same urgency. It drops what does not fit,
+// and lets a tag with piece.Guess expire.
+func (s *Scheduler) Prefetch(tag uint64, refs []piece.Ref, urgency piece.Urgency) {
+	s.begin()
+	urgency = max(urgency, piece.Soon)
+	for _, ref := range refs {
+		if f := s.fetches[ref.Name]; f != nil && f.urgency != queued {
+			s.promote(f, urgency, 0)
+			if f.lane != nil || len(f.readers) > 0 {
+				continue
+			}
+		}
+		if s.backlog.queued < maxBacklog && !s.world.Has(ref.Name) {
+			s.backlog.serial++
+			s.enqueue(wish{ref: ref, tag: tag, serial: s.backlog.serial, at: s.now}, urgency)
+		}
+	}
+	s.pump()
+}
+
+// Forget drops the queued prefetch that has a tag.
+func (s *Scheduler) Forget(tag uint64) {
+	for _, l := range s.backlog.lanes {
+		for urgency, queue := range l.queues {
+			l.queues[urgency] = slices.DeleteFunc(queue, func(w wish) bool { return w.tag == tag })
+			s.backlog.queued -= len(queue) - len(l.queues[urgency])
+		}
+	}
+}
+
+func (s *Scheduler) enqueue(w wish, urgency piece.Urgency) {
+	l := s.backlog.lanes[s.view.Delegate(w.ref.Name.Key())]
+	l.queues[urgency] = append(l.queues[urgency], w)
+	s.backlog.queued++
+}
+
+// arrangeLanes deals the backlog out again if the row has changed.
+func (s *Scheduler) arrangeLanes() {
+	old := s.backlog.lanes
+	if len(old) == len(s.view.Row()) && old[s.view.Position()].own {
+		return
+	}
+	s.backlog.lanes, s.backlog.queued = make([]*lane, len(s.view.Row())), 0
+	for i := range s.backlog.lanes {
+		s.backlog.lanes[i] = &lane{own: i == s.view.Position()}
+	}
+	for urgency := range piece.Urgency(piece.Urgencies) {
+		var wishes []wish
+		for _, l := range old {
+			wishes, l.queues[urgency] = append(wishes, l.queues[urgency]...), nil
+		}
+		slices.SortFunc(wishes, func(a, b wish) int { return cmp.Compare(a.serial, b.serial) })
+		for _, w := range wishes {
+			s.enqueue(w, urgency)
+		}
+	}
+}
+
+func (s *Scheduler) pump() {
+	for _, l := range s.backlog.lanes {
+		s.refill(l)
+	}
+}
+
+// refill starts what the lane has room for. Bulk waits until the lane is half empty,
+// so that requests, and so answers, travel in batches.
+func (s *Scheduler) refill(l *lane) {
+	room := s.backlog.window.Bytes / len(s.backlog.lanes)
+	if l.own {
+		room = max(room, shareWindow)
+	}
+	s.start(l, piece.Soon, 2*room)
+	if len(l.queues[piece.Bulk]) > 0 {
+		s.backlog.window.Limited()
+		if l.inFlight <= room/2 && !s.world.Congested() {
+			s.start(l, piece.Bulk, room)
+		}
+	}
+	if len(l.queues[piece.Idle]) > 0 && s.inLull() && !s.world.Congested() {
+		s.start(l, piece.Idle, min(room, idleWindow))
+	}
+}
+
+func (s *Scheduler) start(l *lane, urgency piece.Urgency, room int) {
+	queue := &l.queues[urgency]
+	for len(*queue) > 0 && l.inFlight < room && (urgency < piece.Idle || s.now >= s.backlog.idleAt) {
+		ref, needless := (*queue)[0].ref, s.needless(&(*queue)[0])
+		*queue = (*queue)[1:]
+		s.backlog.queued--
+		if needless {
+			continue
+		}
+		if f := s.fetchFor(ref, urgency, 0); f.lane == nil {
+			f.lane = l
+			l.inFlight += f.charge()
+			s.advance(f)
+		}
+		if urgency == piece.Idle && s.config.IdleRate > 0 {
+			s.backlog.idleAt = max(s.backlog.idleAt, s.now-TickInterval) + time.Duration(int64(ref.Size)*int64(time.Second)/s.config.IdleRate)
+		}
+	}
+	if len(*queue) == 0 {
+		*queue = nil
+	}
+}
+
+func (f *fetch) charge() int { return max(int(f.ref.Size), minCharge) }
+
+// leaveLane gives back the fetch's room.
+func (f *fetch) leaveLane() {
+	if f.lane != nil {
+		f.lane.inFlight -= f.charge()
+		f.lane = nil
+	}
+}

@@ -1,0 +1,156 @@
+package sched
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"swarmboot/internal/swarm/grid"
+	"swarmboot/internal/swarm/wire"
+)
+
+const (
+	// When nobody is left to ask, a new round starts after a pause that doubles.
+	minRetry, maxRetry = 50 * time.Millisecond, 800 * time.Millisecond
+	// Prefetch gives up after this many rounds.
+	prefetchRounds = 5
+)
+
+// advance makes sure that a fetch is waiting for a trusted peer, if there is one left to ask,
+// or ends it if nobody wants it. Only f and the last of s.active may change places.
+func (s *Scheduler) advance(f *fetch) {
+	if f.wanted() && f.urgency != queued && f.retryAt == 0 && !s.hopeful(f) && !s.askNext(f) {
+		if len(f.asks) == 0 {
+			f.leaveShare() // the guest's other reads may have better luck
+		}
+		f.retryAt = s.now + min(maxRetry, minRetry<<min(f.rounds, 10))
+		if f.rounds++; f.rounds >= prefetchRounds {
+			f.leaveLane()
+		}
+	}
+	s.dismissWaiters(f)
+	if !f.wanted() {
+		s.finish(f)
+	}
+}
+
+func (f *fetch) wanted() bool { return len(f.readers) > 0 || len(f.waiters) > 0 || f.lane != nil }
+
+func (s *Scheduler) hopeful(f *fetch) bool {
+	return slices.ContainsFunc(f.asks, func(a ask) bool { return s.trusted(a.peer) })
+}
+
+// review does what time has made due for one fetch.
+func (s *Scheduler) review(f *fetch) {
+	s.dismissReaders(f)
+	if f.retryAt != 0 && s.now >= f.retryAt {
+		f.retryAt, f.tried = 0, f.tried[:0]
+	}
+	s.keepDeadline(f)
+	s.advance(f)
+}
+
+// askNext asks the best peer not yet tried, and reports whether there was one.
+func (s *Scheduler) askNext(f *fetch) bool {
+	p, mode := s.choose(f)
+	if p != nil {
+		s.ask(f, p, mode)
+	}
+	return p != nil
+}
+
+// choose goes down the list: the row's delegate, a known holder, the rest of the route,
+// the origins, and last a search of the other rows, which moves up if no origin can be reached.
+func (s *Scheduler) choose(f *fetch) (*peer, wire.Mode) {
+	key := f.ref.Name.Key()
+	if delegate := s.view.Row()[s.view.Delegate(key)].Addr; len(f.route) > 0 && f.route[0] == delegate {
+		if p := s.peer(delegate); s.worthAsking(f, p) {
+			return p, wire.Routed
+		}
+	}
+	if p := s.holder(f); p != nil {
+		return p, wire.Held
+	}
+	if len(f.readers) > 0 && !slices.ContainsFunc(s.peers.origins, func(p *peer) bool { return p.failures == 0 }) {
+		if p := s.search(f); p != nil {
+			return p, wire.Held
+		}
+	}
+	if p := s.firstWorthAsking(f, f.route); p != nil {
+		return p, wire.Routed
+	}
+	if p := s.origin(f, !f.awaitsOrigin()); p != nil && f.insist {
+		return p, wire.Insist
+	} else if p != nil {
+		return p, wire.Routed
+	}
+	if len(f.readers) > 0 {
+		return s.search(f), wire.Held
+	}
+	return nil, 0
+}
+
+func (s *Scheduler) worthAsking(f *fetch, p *peer) bool {
+	return p != nil && s.trusted(p) && f.untried(p)
+}
+
+func (f *fetch) untried(p *peer) bool { return !slices.Contains(f.tried, p) && f.askOf(p) < 0 }
+
+func (s *Scheduler) firstWorthAsking(f *fetch, addrs []string) *peer {
+	for _, addr := range addrs {
+		if p := s.peer(addr); s.worthAsking(f, p) {
+			return p
+		}
+	}
+	return nil
+}
+
+// search returns a host of another row, which knows what its row holds. Hosts on the route are
+// left to be asked in the usual way, since they may be able to reach an origin.
+func (s *Scheduler) search(f *fetch) *peer {
+	for _, addr := range s.column {
+		if p := s.peer(addr); s.worthAsking(f, p) && !slices.Contains(f.route, addr) {
+			return p
+		}
+	}
+	return nil
+}
+
+// holder returns a host that is said to hold the piece.
+func (s *Scheduler) holder(f *fetch) *peer {
+	for _, p := range s.advertisers(f.ref.Name) {
+		if s.worthAsking(f, p) && !s.spared(p.addr) {
+			return p
+		}
+	}
+	if f.lead == "" || f.lead == s.config.Self || s.spared(f.lead) {
+		return nil
+	}
+	if s.peers.byAddr[f.lead] == nil && s.strangers() >= maxStrangers && slices.ContainsFunc(s.peers.origins, s.trusted) {
+		return nil
+	}
+	return s.firstWorthAsking(f, []string{f.lead})
+}
+
+// spared reports whether a host is out of service, and an origin can take its place.
+func (s *Scheduler) spared(addr string) bool {
+	return s.view.IsDown(addr) && slices.ContainsFunc(s.peers.origins, s.trusted)
+}
+
+// origin returns a trusted origin that has not been asked, in the order that every host uses for this
+// piece, but shunned ones last. If there is none and anyWillDo, it returns one that is merely linked.
+func (s *Scheduler) origin(f *fetch, anyWillDo bool) *peer {
+	var shunned, lastResort *peer
+	origins := s.peers.origins
+	for i := range origins {
+		switch p := origins[(grid.Origin(f.ref.Name.Key(), len(origins))+i)%len(origins)]; {
+		case s.worthAsking(f, p) && !s.shunned(p):
+			return p
+		case s.worthAsking(f, p):
+			shunned = cmp.Or(shunned, p)
+		case anyWillDo && p.state == linked && f.untried(p):
+			lastResort = cmp.Or(lastResort, p)
+		}
+	}
+	return cmp.Or(shunned, lastResort)
+}

@@ -1,0 +1,137 @@
+package sched
+
+import (
+	"slices"
+	"time"
+
+	"swarmboot/internal/image/piece"
+	"swarmboot/internal/swarm/wire"
+)
+
+// The guests that are waiting share demandWindow bytes in flight equally, and each gets at least
+// minShare. The rest of a guest's demand waits on its own host, where it is in nobody's way.
+const demandWindow, minShare = 2 << 20, 256 << 10
+
+// queued is the urgency of a fetch that has not started, because it waits for room in a guest's share or a lane.
+const queued = piece.Urgency(piece.Urgencies)
+
+// Reader is someone on this host who waits for a piece. Its methods never block.
+type Reader interface {
+	// Deliver says how long the piece was held up by an origin, on this host or on its way here.
+	Deliver(data []byte, forOrigin time.Duration)
+	// Fail says that Config.Patience has run out.
+	Fail()
+}
+
+// Need says who waits for a piece, and since when.
+type Need struct {
+	Urgency piece.Urgency
+	Guest   uint32        // tells this host's VMs apart
+	Since   time.Duration // when the read began, by World.Now
+}
+
+type reader struct {
+	Reader
+	hopeAt time.Duration // when an origin last could have sent the piece
+}
+
+// share is the demand of one guest.
+type share struct {
+	guest    wire.Guest
+	inFlight int
+	queue    []*fetch
+}
+
+// Want fetches a piece for a reader, whether or not it is stored. It keeps trying until it
+// can deliver, until Abandon, or until Config.Patience runs out.
+func (s *Scheduler) Want(ref piece.Ref, need Need, r Reader) {
+	s.begin()
+	if need.Urgency == piece.Idle {
+		s.wantIdly(ref, r)
+		return
+	} else if need.Urgency != piece.Demand {
+		f := s.fetchFor(ref, need.Urgency, 0)
+		f.readers = append(f.readers, reader{r, s.now})
+		s.advance(f)
+		return
+	}
+	s.lastDemand = s.now
+	s.putOffIdle(1)
+	f, sh := s.fetchFor(ref, queued, 0), s.shareOf(s.firstGuest+wire.Guest(need.Guest))
+	f.readers = append(f.readers, reader{r, s.now})
+	if f.demanded() || len(sh.queue) == 0 && s.hasRoom(sh) {
+		s.demand(f, sh, need.Since)
+	} else {
+		sh.queue = append(sh.queue, f)
+	}
+}
+
+// Abandon says that a reader no longer waits.
+func (s *Scheduler) Abandon(name piece.Name, r Reader) {
+	s.begin()
+	if f := s.fetches[name]; f != nil {
+		if i := slices.IndexFunc(f.readers, func(other reader) bool { return other.Reader == r }); i >= 0 {
+			f.dropReader(i)
+		}
+		s.advance(f)
+	}
+}
+
+func (f *fetch) dropReader(i int) {
+	f.readers = slices.Delete(f.readers, i, i+1)
+	f.guestWaits = f.guestWaits && len(f.readers) > 0
+}
+
+func (s *Scheduler) shareOf(guest wire.Guest) *share {
+	for _, sh := range s.shares {
+		if sh.guest == guest {
+			return sh
+		}
+	}
+	sh := &share{guest: guest}
+	s.shares = append(s.shares, sh)
+	return sh
+}
+
+func (s *Scheduler) hasRoom(sh *share) bool {
+	return sh.inFlight < max(minShare, demandWindow/len(s.shares))
+}
+
+// demand starts a fetch for a guest. Joining one that another guest has started costs no room.
+func (s *Scheduler) demand(f *fetch, sh *share, since time.Duration) {
+	if !f.demanded() {
+		f.share = sh
+		sh.inFlight += f.charge()
+		s.promote(f, piece.Demand, sh.guest)
+	}
+	s.startDeadline(f, since)
+	s.advance(f)
+}
+
+// admit starts what a share has room for. A guest's wait behind its own reads is no reason to
+// turn to an origin, so the deadline starts now.
+func (s *Scheduler) admit(sh *share) {
+	for len(sh.queue) > 0 && s.hasRoom(sh) {
+		f := sh.queue[0]
+		sh.queue[0], sh.queue = nil, sh.queue[1:]
+		if len(f.readers) > 0 {
+			s.demand(f, sh, s.now)
+		}
+	}
+}
+
+// admitAll also forgets the guests that wait for nothing.
+func (s *Scheduler) admitAll() {
+	for _, sh := range s.shares {
+		s.admit(sh)
+	}
+	s.shares = slices.DeleteFunc(s.shares, func(sh *share) bool { return sh.inFlight == 0 && len(sh.queue) == 0 })
+}
+
+// leaveShare gives back the fetch's room.
+func (f *fetch) leaveShare() {
+	if f.share != nil {
+		f.share.inFlight -= f.charge()
+		f.share = nil
+	}
+}

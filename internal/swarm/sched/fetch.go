@@ -1,0 +1,220 @@
+package sched
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"swarmboot/internal/image/piece"
+	"swarmboot/internal/swarm/grid"
+	"swarmboot/internal/swarm/wire"
+)
+
+// fetch is this host's one attempt to get a piece, shared by everyone who wants it.
+// It lasts while it has a reader, a waiter or a lane.
+type fetch struct {
+	ref      piece.Ref
+	urgency  piece.Urgency // the most pressing that anyone has asked for
+	position int           // in Scheduler.active
+
+	guest      wire.Guest // who first demanded it
+	demandedAt time.Duration
+
+	readers []reader // on this host
+	waiters []waiter // on other hosts
+	lane    *lane    // set if prefetch started it
+	share   *share   // set if it takes up a guest's room
+
+	rank    grid.Rank // fixed, and below that of every routed waiter
+	route   []string
+	asks    []ask
+	tried   []*peer // asked in this round
+	lead    string  // a host that someone said holds the piece
+	lacking []*peer // the origins that have no good copy
+	insist  bool    // an origin has already pointed elsewhere
+
+	started    time.Duration
+	since      time.Duration // when the deadline began to run
+	missed     int           // deadlines so far
+	guestWaits bool          // on this host
+	retryAt    time.Duration // 0 unless this round has run out of peers
+	rounds     int
+
+	// The usual fetch needs no memory but its own.
+	room struct {
+		route   [4]string
+		asks    [1]ask
+		tried   [1]*peer
+		readers [1]reader
+	}
+}
+
+func (f *fetch) demanded() bool { return f.urgency == piece.Demand }
+
+// ask is an open request to a peer.
+type ask struct {
+	peer *peer
+	at   time.Duration
+}
+
+// fetchFor returns the piece's fetch, at least as urgent as given. A new one has asked nobody yet.
+func (s *Scheduler) fetchFor(ref piece.Ref, urgency piece.Urgency, guest wire.Guest) *fetch {
+	if urgency < piece.Idle {
+		s.putOffIdle(1)
+	}
+	f := s.fetches[ref.Name]
+	if f == nil {
+		f = &fetch{ref: ref, urgency: queued, position: len(s.active), started: s.now}
+		f.asks, f.tried, f.readers = f.room.asks[:0], f.room.tried[:0], f.room.readers[:0]
+		f.rank, f.route = s.view.Route(f.room.route[:0], ref.Name.Key())
+		s.fetches[ref.Name], s.active = f, append(s.active, f)
+	}
+	s.promote(f, urgency, guest)
+	return f
+}
+
+// promote raises a fetch's urgency, all the way up its route.
+func (s *Scheduler) promote(f *fetch, urgency piece.Urgency, guest wire.Guest) {
+	if urgency >= f.urgency {
+		return
+	}
+	if f.urgency == queued {
+		f.since = s.now
+	}
+	if f.urgency = urgency; f.demanded() {
+		f.guest, f.demandedAt = guest, s.now
+	}
+	if f.demanded() && f.retryAt != 0 { // a guest does not sit out a prefetch's pause
+		f.retryAt, f.rounds, f.tried = 0, 0, f.tried[:0]
+	}
+	for _, a := range f.asks {
+		s.send(a.peer, wire.Message{Kind: wire.Promote, Name: f.ref.Name, Urgency: urgency, Guest: f.guest})
+	}
+}
+
+func (s *Scheduler) ask(f *fetch, p *peer, mode wire.Mode) {
+	if p.state == unlinked {
+		s.dial(p)
+	}
+	p.lastUsed = s.now
+	f.asks, f.tried = append(f.asks, ask{peer: p, at: s.now}), append(f.tried, p)
+	s.send(p, wire.Message{
+		Kind: wire.Ask, Name: f.ref.Name, Size: f.ref.Size, Urgency: f.urgency, Guest: f.guest, Mode: mode, Rank: f.rank,
+	})
+}
+
+func (f *fetch) askOf(p *peer) int {
+	return slices.IndexFunc(f.asks, func(a ask) bool { return a.peer == p })
+}
+
+// dropAsk forgets the request to p, and reports whether there was one.
+func (f *fetch) dropAsk(p *peer) bool {
+	i := f.askOf(p)
+	if i >= 0 {
+		f.asks = slices.Delete(f.asks, i, i+1)
+	}
+	return i >= 0
+}
+
+// arrived stores a piece and passes it to all who wait for it.
+func (s *Scheduler) arrived(p *peer, m *wire.Message) {
+	s.count(p, len(m.Data))
+	p.lastWork = s.now
+	f := s.fetches[m.Name]
+	if f == nil {
+		return
+	}
+	if i := f.askOf(p); i >= 0 {
+		s.timed(p, s.now-f.asks[i].at-m.Time)
+		if f.demanded() {
+			p.busyUntil = max(p.busyUntil, s.now+s.now-max(f.asks[i].at, f.demandedAt))
+		}
+		f.dropAsk(p)
+	}
+	if f.demanded() {
+		s.putOffIdleAfter(s.now - f.demandedAt)
+	}
+	s.world.Keep(m.Name, m.Data, s.reason(f), len(f.readers)+len(f.waiters) > 0)
+	forOrigin := m.Origin
+	if p.origin {
+		forOrigin = math.MaxInt64 // all of any wait
+	}
+	for _, r := range f.readers {
+		r.Deliver(m.Data, forOrigin)
+	}
+	for _, w := range f.waiters {
+		s.release(w.client)
+		w.client.Upload(f.ref, w.urgency, w.guest, m.Data, s.now-w.since, min(forOrigin, s.now-w.since))
+	}
+	share, lane := f.share, f.lane
+	if s.finish(f); share != nil {
+		s.admit(share)
+	}
+	if lane != nil {
+		s.refill(lane)
+	}
+}
+
+// timed takes how long a request and its answer spent between the two hosts.
+func (s *Scheduler) timed(p *peer, transit time.Duration) {
+	if transit < probeAfter {
+		p.lastPrompt, p.silences = s.now, 0
+	}
+	if s.slowAt = never; transit >= minPatience {
+		s.slowAt = s.now
+	}
+	s.backlog.window.Observe(s.now, p.path.Queued(transit))
+}
+
+func (s *Scheduler) reason(f *fetch) Reason {
+	switch {
+	case s.view.Delegate(f.ref.Name.Key()) == s.view.Position():
+		return Share
+	case len(f.readers) > 0 || f.lane != nil:
+		return Wanted
+	default:
+		return Relayed
+	}
+}
+
+// finish ends a fetch. Only f and the last of s.active change places.
+func (s *Scheduler) finish(f *fetch) {
+	for _, a := range f.asks {
+		s.send(a.peer, wire.Message{Kind: wire.Cancel, Name: f.ref.Name})
+	}
+	end := len(s.active) - 1
+	last := s.active[end]
+	s.active[f.position], last.position = last, f.position
+	s.active[end], s.active = nil, s.active[:end]
+	delete(s.fetches, f.ref.Name)
+	f.leaveLane()
+	f.leaveShare()
+	f.readers = nil // it may still be in a guest's queue
+}
+
+func (s *Scheduler) refused(p *peer, name piece.Name, holder string) {
+	f := s.fetches[name]
+	if f == nil || !f.dropAsk(p) {
+		return
+	}
+	s.retract(p, name)
+	switch _, listed := s.view.Rack(holder); {
+	case p.origin && holder != "":
+		f.lead, f.insist = holder, true
+		f.tried = slices.DeleteFunc(f.tried, func(other *peer) bool { return other == p })
+	case p.origin && !slices.Contains(f.lacking, p):
+		f.lacking = append(f.lacking, p)
+	case listed:
+		f.lead = holder
+	}
+	s.advance(f)
+}
+
+// Forged says that a peer sent bytes that do not match their name. It is shunned.
+func (s *Scheduler) Forged(addr string, name piece.Name) {
+	s.begin()
+	p := s.peers.byAddr[addr]
+	p.shunnedUntil = s.now + shunTime
+	s.send(p, wire.Message{Kind: wire.Complain, Name: name})
+	s.refused(p, name, "")
+}

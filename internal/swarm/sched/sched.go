@@ -1,0 +1,204 @@
+// Package sched decides what to ask of whom, and when to ask someone else. It does no I/O and
+// reads no clock, so the same code runs in a node and in the simulator. Nothing here is safe
+// for concurrent use, and nothing depends on the order of a map.
+package sched
+
+import (
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/zeebo/xxh3"
+
+	"swarmboot/internal/image/piece"
+	"swarmboot/internal/platform/recent"
+	"swarmboot/internal/swarm/grid"
+	"swarmboot/internal/swarm/wire"
+)
+
+// World is what a scheduler acts on. Its methods never block, and never call the scheduler.
+type World interface {
+	// Now is the time since any fixed moment.
+	Now() time.Duration
+	// WakeAt asks for a Tick at that time, in place of any earlier wish.
+	WakeAt(at time.Duration)
+
+	// Dial starts a link. A Hello from addr follows, or LinkDown.
+	Dial(addr string, origin bool)
+	// HangUp ends a link, if there is one; nothing more is heard from it, not even LinkDown.
+	HangUp(addr string)
+	// Send queues a message on a link that is up or being dialled.
+	Send(addr string, m *wire.Message)
+	// Acknowledged reports whether the other end's kernel takes what is sent on a link, whatever its program does.
+	Acknowledged(addr string) bool
+
+	Has(name piece.Name) bool
+	// Keep stores a verified piece. If it is shared, others hold data too.
+	Keep(name piece.Name, data []byte, reason Reason, shared bool)
+	// Congested reports whether the disk is behind, so that prefetch should wait.
+	Congested() bool
+	// Durable lists at most n pieces that may be advertised.
+	Durable(n int) []piece.Name
+}
+
+// Reason is why a host has a piece.
+type Reason uint8
+
+// The reasons, weakest first.
+const (
+	Relayed Reason = iota // another host asked
+	Wanted                // this host's guests need it, or may
+	Share                 // this host is its delegate
+)
+
+// Config describes one host.
+type Config struct {
+	Self    string
+	Origins []string
+	// IdleRate caps prefetch of Idle urgency, in bytes a second; 0 is no cap.
+	IdleRate int64
+	// Patience is how long a reader waits while no origin that may have its piece is linked; 0 is for ever.
+	Patience time.Duration
+	Random   *rand.Rand
+}
+
+// TickInterval is how often a scheduler with work in hand looks at the time.
+const TickInterval = 20 * time.Millisecond
+
+// Scheduler is one host's part in the swarm.
+type Scheduler struct {
+	config Config
+	world  World
+	view   grid.View
+	column []string
+
+	now       time.Duration // of the event in hand
+	nextTick  time.Duration
+	resumedAt time.Duration // when this host last ran again after a pause
+	message   wire.Message  // scratch space for sending
+
+	peers       peerSet
+	fetches     map[piece.Name]*fetch
+	active      []*fetch // the values of fetches
+	backlog     backlog
+	shares      []*share       // of the guests that wait
+	firstGuest  wire.Guest     // the label of guest 0, which differs from host to host
+	behind      bool           // at the last tick, a guest's read was past its deadline
+	stranded    bool           // at the last tick, a guest's read had nobody left to ask
+	relayed     map[Client]int // how many waiters each client has
+	subscribers []Client
+	holders     recent.Map[[2]uint32] // by piece key: the numbers of two peers that advertised it
+	expected    recent.Map[struct{}]  // the keys of pieces that a plan lists
+	needs       recent.Map[uint8]     // by piece key: how many hosts have needed it
+	lastDemand  time.Duration         // when this host's guests last missed a piece
+	busyUntil   time.Duration         // Idle work waits until then
+	slowAt      time.Duration         // when a piece last came slowly, unless a quick answer has come since
+	counts      Counts
+}
+
+// Counts are the bytes of the pieces that have arrived.
+type Counts struct {
+	FromPeers      int64 `json:"from_peers"`
+	FromOrigins    int64 `json:"from_origins"`
+	FromOtherRacks int64 `json:"from_other_racks"` // the part of FromPeers that crossed racks
+}
+
+// never is a time long before any clock's start.
+const never = -1000 * time.Hour
+
+// New returns the scheduler of a host that knows no other host yet, and dials the origins.
+func New(config Config, world World) *Scheduler {
+	s := &Scheduler{
+		config: config, world: world, now: world.Now(), view: grid.New(nil).View(config.Self),
+		peers:      newPeerSet(),
+		fetches:    map[piece.Name]*fetch{},
+		backlog:    newBacklog(),
+		firstGuest: wire.Guest(xxh3.HashString(config.Self)),
+		relayed:    map[Client]int{},
+
+		holders:  recent.Map[[2]uint32]{Limit: 128 << 10},
+		expected: recent.Map[struct{}]{Limit: 128 << 10},
+		needs:    recent.Map[uint8]{Limit: 32 << 10},
+		slowAt:   never, lastDemand: never, busyUntil: never,
+	}
+	for _, addr := range slices.Compact(slices.Sorted(slices.Values(config.Origins))) {
+		p := s.peer(addr)
+		p.origin = true
+		s.peers.origins = append(s.peers.origins, p)
+	}
+	s.SetGrid(grid.New(nil))
+	return s
+}
+
+// SetGrid replaces the roster. Requests in flight keep their routes.
+func (s *Scheduler) SetGrid(g *grid.Grid) {
+	s.begin()
+	s.view = g.View(s.config.Self)
+	s.column = s.view.Column()
+	s.linkNeighbours()
+	s.arrangeLanes()
+	s.pump()
+}
+
+// Received takes a message from a link that this host dialled.
+// The data of a Piece must have been checked against its name.
+func (s *Scheduler) Received(addr string, m *wire.Message) {
+	s.begin()
+	p := s.peers.byAddr[addr]
+	p.lastHeard = s.now
+	switch m.Kind {
+	case wire.Hello:
+		s.linkUp(p)
+	case wire.Pong:
+		s.answeredPing(p, m.Size > 0)
+	case wire.Piece:
+		s.arrived(p, m)
+	case wire.Refuse:
+		s.refused(p, m.Name, m.Addr)
+	case wire.Have:
+		s.advertised(p, m.Keys)
+	case wire.Hot:
+		s.heardHot(p, m.Ref())
+	default:
+	}
+}
+
+// Tick does what time alone makes due.
+func (s *Scheduler) Tick() {
+	s.readClock()
+	s.examine()
+	s.watchPeers()
+	s.behind = false
+	for _, f := range slices.Backward(s.active) {
+		s.review(f)
+	}
+	s.stranded = slices.ContainsFunc(s.active, func(f *fetch) bool { return f.guestWaits && f.retryAt != 0 })
+	s.admitAll()
+	s.pump()
+	s.nextTick = s.now + s.paced(TickInterval)
+	if len(s.active) == 0 && s.backlog.queued == 0 {
+		s.nextTick = max(s.nextTick, s.nextPeerEvent())
+	}
+	s.world.WakeAt(s.nextTick)
+}
+
+// begin starts on an event that may bring work, and so a need to watch the time.
+func (s *Scheduler) begin() {
+	s.readClock()
+	if s.nextTick == 0 || s.nextTick > s.now+s.paced(TickInterval) {
+		s.nextTick = s.now + s.paced(TickInterval)
+		s.world.WakeAt(s.nextTick)
+	}
+}
+
+// readClock also tells from a late tick that this host was paused.
+func (s *Scheduler) readClock() {
+	if s.now = s.world.Now(); s.now-max(s.nextTick, s.resumedAt) > s.paced(probeAfter) {
+		s.resumedAt = s.now
+	}
+}
+
+func (s *Scheduler) send(p *peer, m wire.Message) {
+	s.message = m
+	s.world.Send(p.addr, &s.message)
+}

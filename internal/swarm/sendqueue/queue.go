@@ -1,0 +1,91 @@
+// Package sendqueue decides which requested piece a server sends next: the most urgent first, demand
+// fairly among guests, and prefetch fairly among links. It does no I/O and is not safe for concurrent use.
+package sendqueue
+
+import (
+	"slices"
+	"time"
+
+	"swarmboot/internal/image/piece"
+	"swarmboot/internal/swarm/pace"
+)
+
+const (
+	// BatchBytes is how much a link sends in one turn, with one system call and one receipt.
+	BatchBytes = 128 << 10
+	// TickInterval is how often a paced queue with pieces in flight needs a Tick.
+	TickInterval = 25 * time.Millisecond
+	// stallTime is how long a receipt may take before its link stops counting against the others.
+	stallTime = 100 * time.Millisecond
+)
+
+// Queue holds what all of a server's links are waiting for.
+//
+// A paced queue also keeps the prefetch that is on the wire, over all links, within a window,
+// and needs receipts for it. Demand is never held back.
+type Queue struct {
+	window   *pace.Window // nil if not paced
+	inFlight int          // bytes granted or sent to links that are not stalled
+	// turns has, for each urgency of prefetch, the links that wait for the window, next first.
+	turns [piece.Urgencies][]*Link
+	owing []*Link // includes every link that owes a receipt
+}
+
+// New returns an empty queue.
+func New(paced bool) *Queue {
+	if !paced {
+		return &Queue{}
+	}
+	return &Queue{window: &pace.Window{Bytes: 1 << 20, Min: 256 << 10, Max: 64 << 20, Target: 2 * time.Millisecond}}
+}
+
+func (q *Queue) paced() bool { return q.window != nil }
+
+// Open adds a link. wake is called whenever Pop may have something new for it.
+func (q *Queue) Open(wake func()) *Link { return &Link{queue: q, wake: wake} }
+
+// Tick finds the links whose receipts are overdue, and reports whether any are outstanding.
+func (q *Queue) Tick(now time.Duration) (again bool) {
+	q.owing = slices.DeleteFunc(q.owing, func(l *Link) bool {
+		l.setStalled(l.overdue(now))
+		l.owing = len(l.sent) > 0
+		return !l.owing
+	})
+	q.grant()
+	return len(q.owing) > 0
+}
+
+// holdsBack reports whether any prefetch waits for the window.
+func (q *Queue) holdsBack() bool {
+	return slices.ContainsFunc(q.turns[:], func(links []*Link) bool { return len(links) > 0 })
+}
+
+// grant lets prefetch through while the window has room, a batch for each link in turn.
+func (q *Queue) grant() {
+	for urgency := piece.Soon; urgency <= piece.Idle; urgency++ {
+		for len(q.turns[urgency]) > 0 {
+			if q.inFlight >= q.window.Bytes {
+				q.window.Limited()
+				return
+			}
+			l := shift(&q.turns[urgency])
+			l.hasTurn[urgency] = false
+			if !l.stalled {
+				l.grant(urgency, min(BatchBytes, q.window.Bytes/4))
+				l.awaitTurn(urgency)
+			}
+		}
+	}
+}
+
+func shift[T any](queue *[]T) T {
+	var none T
+	all := *queue
+	first := all[0]
+	if all[0] = none; len(all) == 1 {
+		*queue = all[:0] // so that a queue that is mostly empty needs no new memory
+	} else {
+		*queue = all[1:]
+	}
+	return first
+}

@@ -1,0 +1,188 @@
+package sendqueue
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"swarmboot/internal/image/piece"
+	"swarmboot/internal/swarm/wire"
+)
+
+const size = 128 << 10 // eight fill the first window
+
+func push(l *Link, id byte, urgency piece.Urgency) bool {
+	return l.Push(Item{Ref: piece.Ref{Name: piece.Name{id}, Size: size}, Urgency: urgency})
+}
+
+func drain(l *Link) (ids []byte) {
+	for item, ok := l.Pop(); ok; item, ok = l.Pop() {
+		ids = append(ids, item.Ref.Name[0])
+		l.Sent(0)
+	}
+	return ids
+}
+
+func TestUrgentPiecesGoFirst(t *testing.T) {
+	l := New(false).Open(func() {})
+	for id, urgency := range []piece.Urgency{piece.Idle, piece.Bulk, piece.Bulk, piece.Bulk, piece.Soon, piece.Demand} {
+		push(l, byte(id), urgency)
+	}
+	l.Apply(&wire.Message{Kind: wire.Promote, Name: piece.Name{3}, Urgency: piece.Demand}, 0)
+	l.Apply(&wire.Message{Kind: wire.Cancel, Name: piece.Name{2}}, 0)
+	if got, want := drain(l), []byte{5, 3, 4, 1, 0}; !slices.Equal(got, want) {
+		t.Errorf("sent %v, want %v", got, want)
+	}
+}
+
+// full returns a paced queue whose window the link greedy has filled.
+func full(t *testing.T) (q *Queue, greedy, other *Link) {
+	q = New(true)
+	greedy, other = q.Open(func() {}), q.Open(func() {})
+	for id := range byte(20) {
+		push(greedy, id, piece.Bulk)
+	}
+	push(other, 100, piece.Bulk)
+	if a, b := drain(greedy), drain(other); len(a) != 8 || len(b) != 0 {
+		t.Fatalf("the window let %v and %v through", a, b)
+	}
+	return q, greedy, other
+}
+
+func TestWindowNeverHoldsDemandBack(t *testing.T) {
+	_, _, other := full(t)
+	push(other, 101, piece.Demand)
+	if got := drain(other); !slices.Equal(got, []byte{101}) {
+		t.Errorf("sent %v", got)
+	}
+}
+
+func TestLinksTakeTurnsAtTheWindow(t *testing.T) {
+	_, greedy, other := full(t)
+	for range 2 {
+		greedy.Apply(&wire.Message{Kind: wire.Got}, time.Millisecond)
+	}
+	if a, b := drain(greedy), drain(other); len(a) != 1 || len(b) != 1 {
+		t.Errorf("the links got %v and %v", a, b)
+	}
+}
+
+func TestRoomGoesToTheOtherLink(t *testing.T) {
+	for name, makeRoom := range map[string]func(*Queue, *Link){
+		"stall": func(q *Queue, _ *Link) { q.Tick(2 * stallTime) },
+		"close": func(_ *Queue, l *Link) { l.Close() },
+	} {
+		q, greedy, other := full(t)
+		makeRoom(q, greedy)
+		if a, b := drain(greedy), drain(other); len(a) != 0 || len(b) != 1 {
+			t.Errorf("%s: the links got %v and %v", name, a, b)
+		}
+	}
+}
+
+func TestQueueIsBounded(t *testing.T) {
+	l := New(false).Open(func() {})
+	for range MaxOpen {
+		push(l, 1, piece.Bulk)
+	}
+	if push(l, 1, piece.Demand) || len(drain(l)) != MaxOpen {
+		t.Error("a link must hold exactly MaxOpen requests")
+	}
+}
+
+func TestQueuePinsBoundedMemory(t *testing.T) {
+	l, data := New(false).Open(func() {}), make([]byte, size)
+	for range 2 {
+		for range 100 {
+			l.Push(Item{Data: data})
+		}
+		pinned := 0
+		for item, ok := l.Pop(); ok; item, ok = l.Pop() {
+			pinned += len(item.Data)
+		}
+		if pinned != maxPinned {
+			t.Errorf("the queue held %d bytes, want %d", pinned, maxPinned)
+		}
+	}
+}
+
+// A stalled link may recover, fill the window, and stall again; only a Tick can notice that.
+func TestTicksGoOnWhileAStalledLinkOwesReceipts(t *testing.T) {
+	q, _, _ := full(t)
+	if !q.Tick(2 * stallTime) {
+		t.Error("Tick asked for no other")
+	}
+}
+
+func TestGuestsTakeTurns(t *testing.T) {
+	l := New(false).Open(func() {})
+	ask := func(guest wire.Guest, ids ...byte) {
+		for _, id := range ids {
+			l.Push(Item{Ref: piece.Ref{Name: piece.Name{id}}, Guest: guest})
+		}
+	}
+	ask(1, 10, 11, 12, 13, 14)
+	ask(2, 20, 21, 22)
+	l.Pop()
+	push(l, 30, piece.Bulk)
+	l.Apply(&wire.Message{Kind: wire.Promote, Name: piece.Name{30}, Guest: 3}, 0)
+	if got, want := drain(l), []byte{20, 11, 21, 30, 12, 22, 13, 14}; !slices.Equal(got, want) {
+		t.Errorf("sent %v, want %v", got, want)
+	}
+}
+
+func TestDemandAloneNeedsNoReceipt(t *testing.T) {
+	l := New(true).Open(func() {})
+	push(l, 1, piece.Demand)
+	if _, ok := l.Pop(); !ok || l.Sent(0) {
+		t.Error("the piece must leave without a receipt")
+	}
+}
+
+func TestPrefetchAtTheDiskLeavesRoomForDemand(t *testing.T) {
+	l := New(false).Open(func() {})
+	parkAll := func(urgency piece.Urgency) (parked []Item) {
+		for id := range byte(2 * MaxParked) {
+			push(l, id, urgency)
+		}
+		for item, ok := l.Pop(); ok; item, ok = l.Pop() {
+			l.Park(item)
+			parked = append(parked, item)
+		}
+		return parked
+	}
+	bulk, demand := parkAll(piece.Bulk), parkAll(piece.Demand)
+	if len(bulk) != MaxParked/2 || len(demand) != MaxParked/2 {
+		t.Fatalf("%d of prefetch and %d of demand went to the disk", len(bulk), len(demand))
+	}
+	l.Unpark(bulk[0])
+	l.Unpark(demand[0])
+	if item, _ := l.Pop(); item.Urgency != piece.Demand || !item.Parked {
+		t.Errorf("first came %+v, want the demand that was read", item)
+	}
+}
+
+// The cost of a piece must not grow with the number of links.
+func BenchmarkPacedPieceAmong10000Links(b *testing.B) {
+	q := New(true)
+	links := make([]*Link, 10000)
+	for i := range links {
+		links[i] = q.Open(func() {})
+	}
+	for i := 0; b.Loop(); i += 7919 {
+		l := links[i%len(links)]
+		push(l, 0, piece.Bulk)
+		drain(l)
+		l.Apply(&wire.Message{Kind: wire.Got}, 0)
+	}
+}
+
+func TestPrefetchThatTheWindowLetThroughCanStillBePromoted(t *testing.T) {
+	l := New(true).Open(func() {})
+	push(l, 1, piece.Bulk)
+	l.Apply(&wire.Message{Kind: wire.Promote, Name: piece.Name{1}}, 0)
+	push(l, 2, piece.Demand)
+	if got := drain(l); !slices.Equal(got, []byte{1, 2}) || l.queue.inFlight != 0 {
+		t.Errorf("sent %v, and %d bytes of the window are taken", got, l.queue.inFlight)
+	}
+}
