@@ -2,6 +2,7 @@ package resident
 
 import (
 	"slices"
+	"swarmboot/internal/x"
 
 	"swarmboot/internal/image/piece"
 )
@@ -63,7 +64,7 @@ func (s *Set) Arrived(name piece.Name, stored []byte) {
 	s.mu.Lock()
 	urgency, expected := s.expected.Get(name.Key())
 	s.mu.Unlock()
-	if expected {
+	if expected && (x.Lazy == 0 || urgency <= piece.Soon) {
 		s.decodeAhead(name, stored, urgency)
 	}
 }
