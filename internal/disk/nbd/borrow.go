@@ -1,7 +1,6 @@
 package nbd
 
 import (
-	"swarmboot/internal/x"
 	"time"
 	"unsafe"
 
@@ -23,9 +22,6 @@ type borrower struct {
 	began   time.Duration
 	locked  bool // replyWith has taken connection.sending
 	vector  []unix.Iovec
-	pipe    [2]int
-	ring    []byte
-	at      int
 }
 
 // tryBorrow answers a read, if the disk lends the bytes.
@@ -69,25 +65,6 @@ func (c *connection) trySend(parts [][]byte) int {
 	c.vector = append(c.vector[:0], vectorOf(c.output))
 	for _, part := range parts {
 		c.vector = append(c.vector, vectorOf(part))
-	}
-	if x.Splice > 0 && c.current.length > 32<<10 && c.current.length <= 512<<10 && len(c.output) <= 64 {
-		if c.ring == nil {
-			c.ring = make([]byte, 1<<16)
-			unix.Pipe(c.pipe[:])
-			unix.FcntlInt(uintptr(c.pipe[1]), unix.F_SETPIPE_SZ, 1<<20)
-		}
-		c.at = (c.at + 64) % len(c.ring)
-		c.vector[0] = vectorOf(append(c.ring[c.at:c.at], c.output...))
-		n, _, _ := unix.RawSyscall6(unix.SYS_VMSPLICE, uintptr(c.pipe[1]), uintptr(unsafe.Pointer(&c.vector[0])), uintptr(len(c.vector)), 0, 0, 0)
-		for left := n; left > 0; {
-			m, _, errno := unix.RawSyscall6(unix.SYS_SPLICE, uintptr(c.pipe[0]), 0, uintptr(c.socket.fd), 0, left, 0)
-			if errno == 0 {
-				left -= m
-			} else if errno != unix.EINTR && errno != unix.EAGAIN {
-				break
-			}
-		}
-		return int(n)
 	}
 	message := unix.Msghdr{Iov: &c.vector[0]}
 	message.SetIovlen(len(c.vector))

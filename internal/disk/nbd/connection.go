@@ -5,10 +5,7 @@ import (
 	"context"
 	"fmt"
 	"io"
-	"runtime"
-	"swarmboot/internal/x"
 	"sync"
-	"syscall"
 	"time"
 )
 
@@ -117,10 +114,6 @@ func (c *connection) stepAway() {
 
 // read serves requests until the input ends or another goroutine has become the reader.
 func (c *connection) read() {
-	if x.Nice > 0 {
-		runtime.LockOSThread()
-		syscall.Setpriority(syscall.PRIO_PROCESS, syscall.Gettid(), 0)
-	}
 	for {
 		r, err := c.nextRequest()
 		if err == nil && r.command != cmdDisconnect {

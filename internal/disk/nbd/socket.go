@@ -7,11 +7,9 @@ import (
 	"net"
 	"os"
 	"runtime"
-	"swarmboot/internal/x"
 	"sync/atomic"
 	"syscall"
 	"time"
-	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -41,8 +39,7 @@ func newSocket(peer net.Conn) (*socket, error) {
 		return nil, err
 	}
 	s := &socket{fd: fd}
-	if int(threadSockets.Add(1)) <= max(x.Procs-1, runtime.GOMAXPROCS(0)/2) && x.Poll == 0 {
-		_ = unix.SetsockoptTimeval(fd, unix.SOL_SOCKET, unix.SO_RCVTIMEO, &unix.Timeval{Usec: 50_000})
+	if int(threadSockets.Add(1)) <= runtime.GOMAXPROCS(0)/2 {
 		s.ReadWriteCloser, err = &threadSocket{fd: fd}, unix.SetNonblock(fd, false)
 	} else {
 		threadSockets.Add(-1)
@@ -87,19 +84,7 @@ type threadSocket struct {
 }
 
 func (s *threadSocket) Read(p []byte) (n int, err error) {
-	if x.Raw > 0 {
-		ready, flags := uintptr(1), 0
-		if x.Raw == 1 {
-			input, wait := unix.PollFd{Fd: int32(s.fd), Events: unix.POLLIN}, unix.Timespec{Nsec: 50e6}
-			ready, _, _ = unix.RawSyscall6(unix.SYS_PPOLL, uintptr(unsafe.Pointer(&input)), 1, uintptr(unsafe.Pointer(&wait)), 0, 0, 0)
-			flags = unix.MSG_DONTWAIT
-		}
-		if ready == 1 {
-			if n, _, errno := unix.RawSyscall6(unix.SYS_RECVFROM, uintptr(s.fd), uintptr(unsafe.Pointer(&p[0])), uintptr(len(p)), uintptr(flags), 0, 0); errno == 0 && n > 0 {
-				return int(n), nil
-			}
-		}
-	} else if time.Since(s.yielded) > yieldEvery {
+	if time.Since(s.yielded) > yieldEvery {
 		s.yielded = time.Now()
 		runtime.Gosched()
 	}

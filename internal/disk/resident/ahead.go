@@ -2,7 +2,6 @@ package resident
 
 import (
 	"slices"
-	"swarmboot/internal/x"
 
 	"swarmboot/internal/image/piece"
 )
@@ -64,7 +63,7 @@ func (s *Set) Arrived(name piece.Name, stored []byte) {
 	s.mu.Lock()
 	urgency, expected := s.expected.Get(name.Key())
 	s.mu.Unlock()
-	if expected && (x.Lazy == 0 || urgency <= piece.Soon) {
+	if expected {
 		s.decodeAhead(name, stored, urgency)
 	}
 }

@@ -1,6 +1,5 @@
 package prefetch
 
-import "swarmboot/internal/x"
 import "swarmboot/internal/image/index"
 
 // Sizes are in plain bytes.
@@ -47,7 +46,7 @@ func (r *readAhead) next(e index.Entry) (near, far, behind extent) {
 	s := r.streamOf(e)
 	window := min(2*max(0, s.hits-strayAllowance), maxWindow)
 	if r.offPlan > lostShare {
-		window = min(int64(x.Lost<<10)+s.hits, int64(x.MaxW<<10))
+		window = min(lostWindow+s.hits, maxWindow)
 	}
 	reach := min(window, nearWindow)
 	if s.urgent < e.End() || s.urgent > e.End()+nearWindow {
@@ -61,7 +60,7 @@ func (r *readAhead) next(e index.Entry) (near, far, behind extent) {
 		far = extent{s.end, e.End() + window}
 		s.end = far.end
 	}
-	back := min(window/int64(x.Back), e.Offset)
+	back := min(window/4, e.Offset)
 	if s.start = min(s.start, e.Offset); s.start > e.Offset-back*3/4 {
 		behind = extent{e.Offset - back, s.start}
 		s.start = behind.start

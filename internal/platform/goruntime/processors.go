@@ -3,9 +3,6 @@ package goruntime
 import (
 	"os"
 	"runtime"
-	"strconv"
-	"swarmboot/internal/x"
-	"syscall"
 
 	"github.com/prometheus/procfs"
 )
@@ -16,18 +13,9 @@ const threadsPerCore = 8
 // serves, unless GOMAXPROCS is set. Threads that have nothing to do spin, and wake each other. But a disk is served
 // fastest by a thread of its own, which mostly sleeps, so there may be more threads than cores.
 func Processors() func(disks int) {
-	if x.Nice > 0 {
-		tasks, _ := os.ReadDir("/proc/self/task")
-		for _, t := range tasks {
-			id, _ := strconv.Atoi(t.Name())
-			_ = syscall.Setpriority(syscall.PRIO_PROCESS, id, x.Nice)
-		}
-	}
 	available := runtime.GOMAXPROCS(0)
 	return func(disks int) {
-		if x.Procs > 0 {
-			runtime.GOMAXPROCS(x.Procs)
-		} else if os.Getenv("GOMAXPROCS") == "" {
+		if os.Getenv("GOMAXPROCS") == "" {
 			runtime.GOMAXPROCS(min(threadsPerCore*available, max(4, 2*disks)))
 		}
 	}

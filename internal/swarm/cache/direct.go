@@ -2,7 +2,6 @@ package cache
 
 import (
 	"os"
-	"swarmboot/internal/x"
 	"syscall"
 )
 
@@ -14,9 +13,6 @@ func alignUp[N int | int64](n N) N { return (n + blockSize - 1) &^ (blockSize - 
 // unlikelyToBeRead reports whether a batch would only push other things out of the page cache:
 // peers do not ask this host for it, and its guests have had it, or have nearly all of it in memory.
 func (w *writer) unlikelyToBeRead(worth Worth, batch []*entry) bool {
-	if x.Direct == 0 {
-		return false
-	}
 	if worth != Share && w.lingered {
 		return true
 	}

@@ -3,7 +3,6 @@ package cache
 import (
 	"runtime"
 	"runtime/debug"
-	"swarmboot/internal/x"
 	"time"
 )
 
@@ -13,7 +12,7 @@ const longestLinger = 30 * time.Second
 
 // mayLinger returns how many buffered bytes the writer should leave unwritten for now.
 func (w *writer) mayLinger() int64 {
-	if x.Linger == 0 || w.config.Linger == nil || time.Since(w.bufferedSince) > longestLinger {
+	if w.config.Linger == nil || time.Since(w.bufferedSince) > longestLinger {
 		return 0
 	}
 	return min(w.config.Linger(), w.config.Limit/4)
