@@ -61,7 +61,8 @@ type farm struct {
 	t              *testing.T
 	rig            *rig.Rig
 	hosts, origins []*machine
-	desk           *rig.Machine // where the operator's commands run
+	desk           *rig.Machine   // where the operator's commands run
+	removals       sync.WaitGroup // of committed images
 	born           time.Time
 
 	mu      sync.Mutex

@@ -178,7 +178,7 @@ func (g *guest) keepAndResume() {
 // commitAndCompare makes an image of the kept disk, and reads that as if it were the disk.
 func (g *guest) commitAndCompare() {
 	f, name := g.host.farm, fmt.Sprint("of-", g.disk.VM, "-", len(g.disk.Ops))
-	defer f.command(check.Command{Verb: "rm", Name: name}, nil, f.toOrigins("--origins", name)...)
+	defer f.removals.Go(func() { persist(func() int { return f.remove(name) }) }) // or a soak's stores would grow
 	if _, exit := f.command(check.Command{Verb: "commit", Name: name}, nil, f.toOrigins("--to", g.vm, "--name", name, "--data", g.host.Data)...); exit != 0 {
 		return
 	}

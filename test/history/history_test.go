@@ -75,7 +75,8 @@ func (f *farm) run(lanes ...func(context.Context) error) check.Verdict {
 	}
 	err := faults.Wait()
 	stop()
-	if err = errors.Join(err, load.Wait()); err == nil && !persist(f.collect) {
+	err = errors.Join(err, load.Wait())
+	if f.removals.Wait(); err == nil && !persist(f.collect) {
 		err = errors.New("gc does not work, although every fault has ended")
 	}
 	for _, m := range slices.Concat(f.hosts, f.origins) { // one at a time, since each takes memory

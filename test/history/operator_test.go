@@ -164,7 +164,7 @@ func (f *farm) keepHouse(ctx context.Context) {
 			f.collect()
 		case n%10 == 1 && len(images) > keepLast:
 			name := images[random.IntN(len(images)-1)].name // whatever stands on it
-			if _, exit := f.command(check.Command{Verb: "rm", Name: name}, nil, f.toOrigins("--origins", name)...); exit == 0 {
+			if f.remove(name) == 0 {
 				f.noteRemoved(name)
 			}
 		case n%10 == 2:
@@ -225,6 +225,11 @@ func (f *farm) keepAsking(ctx context.Context) {
 		})
 	}
 	_ = asking.Wait() // they return no errors
+}
+
+func (f *farm) remove(name string) (exit int) {
+	_, exit = f.command(check.Command{Verb: "rm", Name: name}, nil, f.toOrigins("--origins", name)...)
+	return exit
 }
 
 func (f *farm) collect() (exit int) {
