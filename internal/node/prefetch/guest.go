@@ -51,9 +51,9 @@ func (g *Guest) Touched(e index.Entry) {
 	g.record(e)
 	planned := g.followPlan(e)
 	if g.ahead.note(planned); !planned {
-		near, far, behind := g.ahead.next(e)
+		near, far := g.ahead.next(e)
 		g.prefetch(g.piecesOf(g.batch[:0], near), piece.Soon)
-		g.guess(g.piecesOf(g.piecesOf(g.batch[:0], far), behind))
+		g.guess(g.piecesOf(g.batch[:0], far))
 	}
 }
 

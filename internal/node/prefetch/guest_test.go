@@ -80,13 +80,13 @@ func TestALostGuestReadsAheadAtOnceAndRamps(t *testing.T) {
 				f.take(piece.Soon)
 				f.take(piece.Bulk)
 				f.read(g, 2000)
-				f.want(piece.Soon, count(2001, 2009))
-				f.want(piece.Bulk, count(1998, 2000))
+				f.want(piece.Soon, count(2001, 2005))
+				f.want(piece.Bulk)
 				for i := range 100 { // two streams side by side
 					f.read(g, 2001+i, 3000+i)
 				}
 				soon, bulk := f.take(piece.Soon), f.take(piece.Bulk)
-				if !slices.Contains(soon, 2105) || slices.Contains(soon, 2110) || !slices.Contains(bulk, 2124) || slices.Max(bulk) > 3099+maxWindow/plainSize {
+				if !slices.Contains(soon, 2105) || slices.Contains(soon, 2110) || !slices.Contains(bulk, 2112) || slices.Max(bulk) > 3099+maxWindow/plainSize {
 					f.Errorf("soon %v, bulk %v", soon, bulk)
 				}
 				f.read(g, imageCount-1)

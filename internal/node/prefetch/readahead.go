@@ -6,14 +6,14 @@ import "swarmboot/internal/image/index"
 const (
 	maxStreams  = 64
 	streamSlack = 128 << 10 // a read this close to a stream belongs to it
-	maxWindow   = 2 << 20
+	maxWindow   = 1 << 20
 	nearWindow  = 512 << 10 // the part of a window that is urgent
 
 	// A guest is lost while the plan lacks over lostShare of about its last lostMemory pieces.
 	lostShare  = 0.4
 	lostMemory = 32
 	// lostWindow is what follows even the first read of a stream, if the guest is lost.
-	lostWindow = 512 << 10
+	lostWindow = 256 << 10
 	// strayAllowance is how much more a stream must read before anything follows, if the guest is not lost.
 	// Its reads are then probably private, and all waste crosses the origins' link.
 	strayAllowance = 256 << 10
@@ -41,8 +41,8 @@ func (r *readAhead) note(planned bool) {
 	}
 }
 
-// next returns what to prefetch around e. Each end moves only in steps of a quarter of its reach, which makes batches.
-func (r *readAhead) next(e index.Entry) (near, far, behind extent) {
+// next returns what to prefetch after e. Each end moves only in steps of a quarter of its reach, which makes batches.
+func (r *readAhead) next(e index.Entry) (near, far extent) {
 	s := r.streamOf(e)
 	window := min(2*max(0, s.hits-strayAllowance), maxWindow)
 	if r.offPlan > lostShare {
@@ -60,12 +60,8 @@ func (r *readAhead) next(e index.Entry) (near, far, behind extent) {
 		far = extent{s.end, e.End() + window}
 		s.end = far.end
 	}
-	back := min(window/4, e.Offset)
-	if s.start = min(s.start, e.Offset); s.start > e.Offset-back*3/4 {
-		behind = extent{e.Offset - back, s.start}
-		s.start = behind.start
-	}
-	return near, far, behind
+	s.start = min(s.start, e.Offset)
+	return near, far
 }
 
 // streamOf moves e's stream to the front. A new one pushes out the oldest.
