@@ -69,12 +69,12 @@ var (
 )
 
 // Lend calls use with a range's bytes, where they lie in memory, if all of them are decoded.
-// The bytes are valid only until use returns, and use must not wait.
-func (d *Disk) Lend(off, length int64, use func(parts [][]byte)) bool {
+// The bytes are valid only until use returns, and use must not wait. lasting is as for a resident.Loan.
+func (d *Disk) Lend(off, length int64, use func(parts [][]byte, lasting bool)) bool {
 	return d.lend(off, length, false, use)
 }
 
-func (d *Disk) lend(off, length int64, mayDecode bool, use func(parts [][]byte)) (ok bool) {
+func (d *Disk) lend(off, length int64, mayDecode bool, use func(parts [][]byte, lasting bool)) (ok bool) {
 	if length > maxLend || !d.inside(off, length) {
 		return false
 	}
@@ -83,7 +83,7 @@ func (d *Disk) lend(off, length int64, mayDecode bool, use func(parts [][]byte))
 	if l.entries, ok = d.index.TryLookup(l.entries, off, length); !ok {
 		return false
 	}
-	at, end := off, off+length
+	at, end, lasting := off, off+length, true
 	for _, e := range l.entries {
 		d.touched(e)
 		loan, ok := d.decoded.Borrow(e.Ref.Name)
@@ -96,7 +96,7 @@ func (d *Disk) lend(off, length int64, mayDecode bool, use func(parts [][]byte))
 		if l.loans = append(l.loans, loan); len(loan.Plain) != int(e.Length) {
 			return false // ReadAt says why
 		}
-		if at < e.Offset {
+		if lasting = lasting && loan.Lasting; at < e.Offset {
 			l.parts, at = append(l.parts, zeros[:e.Offset-at]), e.Offset
 		}
 		next := min(e.End(), end)
@@ -105,7 +105,7 @@ func (d *Disk) lend(off, length int64, mayDecode bool, use func(parts [][]byte))
 	if at < end {
 		l.parts = append(l.parts, zeros[:end-at])
 	}
-	use(l.parts)
+	use(l.parts, lasting)
 	return true
 }
 
@@ -132,7 +132,7 @@ func (d *Disk) tryDecode(e index.Entry) (resident.Loan, bool) {
 
 // TryReadAt fills p if that needs no network and no device wait.
 func (d *Disk) TryReadAt(p []byte, off int64) bool {
-	return d.lend(off, int64(len(p)), true, func(parts [][]byte) {
+	return d.lend(off, int64(len(p)), true, func(parts [][]byte, _ bool) {
 		rest := p
 		for _, part := range parts {
 			rest = rest[copy(rest, part):]

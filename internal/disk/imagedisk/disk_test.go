@@ -160,7 +160,7 @@ func TestGuestsShareOneDecode(t *testing.T) {
 	if got := set.Stats().Decoded; got != m.dataBytes() {
 		t.Fatalf("decoded %d bytes for %d", got, m.dataBytes())
 	}
-	if !New(m, set, m.index, nil).Lend(0, maxLend, func([][]byte) {}) {
+	if !New(m, set, m.index, nil).Lend(0, maxLend, func([][]byte, bool) {}) {
 		t.Fatal("a later guest is not lent what the others read")
 	}
 }

@@ -119,7 +119,7 @@ func (m *image) disk(t testing.TB, touched func(index.Entry)) *Disk {
 // read reads as the NBD server does, into a dirty buffer, and compares.
 func (m *image) read(d *Disk, off, length int) error {
 	p := bytes.Repeat([]byte{0xAA}, length)
-	lent := d.Lend(int64(off), int64(length), func(parts [][]byte) { p = slices.Concat(parts...) })
+	lent := d.Lend(int64(off), int64(length), func(parts [][]byte, _ bool) { p = slices.Concat(parts...) })
 	if !lent && !d.TryReadAt(p, int64(off)) {
 		if err := d.ReadAt(context.Background(), p, int64(off)); err != nil {
 			return err

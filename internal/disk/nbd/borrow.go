@@ -10,18 +10,20 @@ import (
 // Lender is a Disk whose bytes can go to the client straight from where they lie in memory.
 type Lender interface {
 	// Lend calls use with the range's bytes, if they are at hand. They may change once use returns, and use must not wait.
-	Lend(off, length int64, use func(parts [][]byte)) bool
+	// If they are lasting, though, their pages may be unmapped but are never changed, so the kernel may hold on to them.
+	Lend(off, length int64, use func(parts [][]byte, lasting bool)) bool
 }
 
 // borrower is the reader's state for a read that it answers with lent bytes.
 type borrower struct {
-	lender Lender               // nil if the disk is none
-	use    func(parts [][]byte) // connection.replyWith
+	lender Lender                             // nil if the disk is none
+	use    func(parts [][]byte, lasting bool) // connection.replyWith
 
 	current request
 	began   time.Duration
 	locked  bool // replyWith has taken connection.sending
 	vector  []unix.Iovec
+	pipe    pipe
 }
 
 // tryBorrow answers a read, if the disk lends the bytes.
@@ -45,12 +47,12 @@ func (c *connection) tryBorrow(r request) bool {
 
 // replyWith gives the kernel what it takes without waiting, and copies the rest to the output.
 // So a client that has stopped reading holds no loan. Small replies are copied, to leave with those that follow.
-func (c *connection) replyWith(parts [][]byte) {
+func (c *connection) replyWith(parts [][]byte, lasting bool) {
 	c.reportRead(c.current, c.began, nil)
 	c.output = c.appendReadHeader(c.output, c.current)
 	sent := 0
 	if c.locked = (c.current.length > smallRead || !c.requestWaiting()) && c.sending.TryLock(); c.locked {
-		sent = c.trySend(parts)
+		sent = c.trySend(parts, lasting)
 	}
 	skip := min(sent, len(c.output))
 	c.output, sent = append(c.output[:0], c.output[skip:]...), sent-skip
@@ -61,18 +63,18 @@ func (c *connection) replyWith(parts [][]byte) {
 }
 
 // trySend returns how much of the output and then the parts the socket took. The next write meets any error again.
-func (c *connection) trySend(parts [][]byte) int {
+func (c *connection) trySend(parts [][]byte, lasting bool) int {
 	c.vector = append(c.vector[:0], vectorOf(c.output))
 	for _, part := range parts {
 		c.vector = append(c.vector, vectorOf(part))
 	}
+	defer clear(c.vector)
+	if length := c.current.length; lasting && length > worthPiping && length <= pipeSize && c.pipe.ready() {
+		return c.pipe.send(c.socket.fd, c.output, c.vector[1:])
+	}
 	message := unix.Msghdr{Iov: &c.vector[0]}
 	message.SetIovlen(len(c.vector))
-	sent, _, errno := unix.RawSyscall(unix.SYS_SENDMSG, uintptr(c.socket.fd), uintptr(unsafe.Pointer(&message)), unix.MSG_DONTWAIT|unix.MSG_NOSIGNAL)
-	if clear(c.vector); errno != 0 {
-		return 0
-	}
-	return int(sent)
+	return count(unix.RawSyscall(unix.SYS_SENDMSG, uintptr(c.socket.fd), uintptr(unsafe.Pointer(&message)), unix.MSG_NOSIGNAL))
 }
 
 func vectorOf(bytes []byte) unix.Iovec {

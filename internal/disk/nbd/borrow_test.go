@@ -7,21 +7,26 @@ import (
 	"testing"
 )
 
-// lendingDisk spoils what it lent as soon as the loan ends, as eviction may.
+// lendingDisk spoils what it lent as soon as the loan ends, as eviction may, unless it said that the bytes would last.
 type lendingDisk struct {
 	*memoryDisk
 	begun, ended atomic.Int32
 }
 
-func (d *lendingDisk) Lend(off, length int64, use func([][]byte)) bool {
+func (d *lendingDisk) Lend(off, length int64, use func([][]byte, bool)) bool {
 	if off%3 == 0 {
 		return false
 	}
 	d.begun.Add(1)
 	defer d.ended.Add(1)
 	lent := bytes.Clone(d.bytes[off:][:length])
-	use(slices.Collect(slices.Chunk(lent, 50_000)))
-	clear(lent)
+	lasting := off%5 < 2
+	if lasting {
+		lent = d.bytes[off:][:length]
+	} else {
+		defer clear(lent)
+	}
+	use(slices.Collect(slices.Chunk(lent, 50_000)), lasting)
 	return true
 }
 

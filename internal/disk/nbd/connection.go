@@ -83,6 +83,7 @@ func (c *connection) close() {
 	c.cancel()
 	c.helpers.Wait()
 	c.socket.release()
+	c.pipe.close()
 }
 
 // watch replaces a reader that is away when input arrives, until the socket hangs up.

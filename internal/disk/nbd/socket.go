@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"syscall"
 	"time"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -17,9 +18,8 @@ import (
 // sendBuffer lets a whole reply leave in one write. The kernel caps it at net.core.wmem_max.
 const sendBuffer = 2 << 20
 
-// yieldEvery is well under the 10 ms after which Go's monitor thread takes the P from a goroutine that has not
-// been rescheduled. Each time it does, it goes back to waking every 20 µs, which doubles the CPU time of a boot.
-const yieldEvery = 4 * time.Millisecond
+// rawWait bounds a wait that Go's scheduler is not told of. Its signal to yield normally ends one sooner.
+const rawWait = 50 * time.Millisecond
 
 // threadSockets counts the open sockets that wait on a thread. Such a wait can keep a P from other goroutines
 // for 10 ms, so at most half of the Ps are spent this way; further sockets wait in Go's poller.
@@ -40,12 +40,12 @@ func newSocket(peer net.Conn) (*socket, error) {
 	}
 	s := &socket{fd: fd}
 	if int(threadSockets.Add(1)) <= runtime.GOMAXPROCS(0)/2 {
-		s.ReadWriteCloser, err = &threadSocket{fd: fd}, unix.SetNonblock(fd, false)
+		s.ReadWriteCloser = threadSocket(fd)
 	} else {
 		threadSockets.Add(-1)
 		s.ReadWriteCloser = os.NewFile(uintptr(fd), "socket")
 	}
-	if err = errors.Join(err, unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_SNDBUF, sendBuffer)); err == nil {
+	if err = errors.Join(unix.SetNonblock(fd, true), unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_SNDBUF, sendBuffer)); err == nil {
 		s.alarm, err = newAlarm(fd)
 	}
 	if err != nil {
@@ -77,43 +77,50 @@ func (s *socket) release() {
 	s.Close()
 }
 
-// threadSocket is a blocking socket outside Go's poller: the kernel wakes the very thread that serves the request.
-type threadSocket struct {
-	fd      int
-	yielded time.Time
-}
+// threadSocket is a socket outside Go's poller: the kernel wakes the very thread that serves the request.
+type threadSocket int
 
-func (s *threadSocket) Read(p []byte) (n int, err error) {
-	if time.Since(s.yielded) > yieldEvery {
-		s.yielded = time.Now()
-		runtime.Gosched()
-	}
-	// A thread that sleeps in read is also woken whenever the client drains a reply. One in poll is not.
-	input := [1]unix.PollFd{{Fd: int32(s.fd), Events: unix.POLLIN}}
-	for err = unix.EINTR; errors.Is(err, unix.EINTR); {
-		if _, err = unix.Poll(input[:], -1); err == nil {
-			n, err = unix.Read(s.fd, p)
+// Read first waits unseen by Go's scheduler, which would otherwise hand this thread's work to another
+// and keep its monitor awake. A busy guest's next request comes within that time.
+func (s threadSocket) Read(p []byte) (int, error) {
+	input, limit := unix.PollFd{Fd: int32(s), Events: unix.POLLIN}, unix.NsecToTimespec(int64(rawWait))
+	ready := count(unix.RawSyscall6(unix.SYS_PPOLL, uintptr(unsafe.Pointer(&input)), 1, uintptr(unsafe.Pointer(&limit)), 0, 0, 0)) > 0
+	for ; ; ready = false {
+		if !ready {
+			s.await(unix.POLLIN)
+		}
+		switch n, _, errno := unix.RawSyscall(unix.SYS_READ, uintptr(s), uintptr(unsafe.Pointer(&p[0])), uintptr(len(p))); {
+		case errno == unix.EAGAIN:
+		case errno != 0:
+			return 0, errno
+		case n == 0:
+			return 0, io.EOF
+		default:
+			return int(n), nil
 		}
 	}
-	if n == 0 && err == nil {
-		err = io.EOF
-	}
-	return max(n, 0), err
 }
 
-func (s *threadSocket) Write(p []byte) (sent int, err error) {
+func (s threadSocket) Write(p []byte) (sent int, err error) {
 	for sent < len(p) {
-		n, err := unix.Write(s.fd, p[sent:])
-		if err == nil {
+		switch n, err := unix.Write(int(s), p[sent:]); {
+		case err == nil:
 			sent += n
-		} else if !errors.Is(err, unix.EINTR) {
+		case errors.Is(err, unix.EAGAIN):
+			s.await(unix.POLLOUT)
+		default:
 			return sent, err
 		}
 	}
 	return sent, nil
 }
 
-func (s *threadSocket) Close() error {
+// await may return early. The next call on the socket meets any error.
+func (s threadSocket) await(event int16) {
+	_, _ = unix.Poll([]unix.PollFd{{Fd: int32(s), Events: event}}, -1)
+}
+
+func (s threadSocket) Close() error {
 	threadSockets.Add(-1)
-	return unix.Close(s.fd)
+	return unix.Close(int(s))
 }

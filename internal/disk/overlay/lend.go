@@ -2,11 +2,11 @@ package overlay
 
 // lender is a Base that shows its bytes where they lie in memory.
 type lender interface {
-	Lend(off, length int64, use func(parts [][]byte)) bool
+	Lend(off, length int64, use func(parts [][]byte, lasting bool)) bool
 }
 
 // Lend passes the call to the base, if the guest has neither written nor zeroed any of the range.
-func (d *Disk) Lend(off, length int64, use func(parts [][]byte)) bool {
+func (d *Disk) Lend(off, length int64, use func(parts [][]byte, lasting bool)) bool {
 	base, lends := d.base.(lender)
 	if !lends || !within(off, length, d.baseSize) {
 		return false

@@ -5,8 +5,8 @@ import (
 	"testing"
 )
 
-func (b memoryBase) Lend(off, length int64, use func([][]byte)) bool {
-	use([][]byte{b[off:][:length]})
+func (b memoryBase) Lend(off, length int64, use func([][]byte, bool)) bool {
+	use([][]byte{b[off:][:length]}, true)
 	return true
 }
 
@@ -19,7 +19,7 @@ func TestOnlyUntouchedRangesAreLent(t *testing.T) {
 	must(t, d.Zero(baseSize-1000, 10))
 	want, lent := contents(t, d), 0
 	for off := int64(0); off+90 <= diskSize; off += 7 {
-		d.Lend(off, 90, func(parts [][]byte) {
+		d.Lend(off, 90, func(parts [][]byte, _ bool) {
 			if lent++; !bytes.Equal(parts[0], want[off:][:90]) {
 				t.Fatalf("the base's bytes at %d were lent", off)
 			}

@@ -26,6 +26,8 @@ type slab struct {
 	pins    atomic.Int32 // rises only under Set.mu
 	used    time.Duration
 	entries []*entry
+	// givenAway says that a socket may still hold some of its pages, so they must not be written again.
+	givenAway bool
 }
 
 // arena is address space outside Go's heap, where pieces cost the collector nothing. Set.mu guards it.
@@ -110,8 +112,9 @@ func (a *arena) add(e *entry, size int, now time.Duration) {
 
 // drop gives an empty slab's memory back to the system.
 func (a *arena) drop(s *slab) {
-	_ = unix.Madvise(s.bytes, unix.MADV_DONTNEED) // cannot fail on a private mapping
-	a.slabs, a.spare = a.without(s), append(a.spare, s)
+	if a.slabs = a.without(s); unix.Madvise(s.bytes, unix.MADV_DONTNEED) == nil { // it fails only if memory is locked
+		a.spare, s.givenAway = append(a.spare, s), false
+	}
 	if a.current == s {
 		a.current = nil
 	}

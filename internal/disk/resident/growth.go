@@ -33,13 +33,16 @@ const (
 // hasRoom reports whether a piece that no guest is about to read can be kept until one does, without
 // pushing out a piece that is in use. It needs s.mu.
 func (s *Set) hasRoom(size int, now time.Duration) bool {
-	mayGrow := s.arena.unbacked() != nil && (s.arena.credit > firstCredit*3/4 || s.idle(now))
+	mayGrow := s.arena.unbacked() != nil && (s.memoryIsCheap() || s.idle(now))
 	if mayGrow || s.arena.fits(size) && !s.crowded(now) {
 		return true
 	}
 	oldest := s.arena.oldest()
 	return oldest != nil && now-oldest.used > staleAfter
 }
+
+// memoryIsCheap needs s.mu.
+func (s *Set) memoryIsCheap() bool { return s.arena.credit > firstCredit*3/4 }
 
 // crowded reports whether pieces in use have lately been pushed out. It needs s.mu.
 func (s *Set) crowded(now time.Duration) bool { return now-s.lastCrowded <= staleAfter }
@@ -80,6 +83,13 @@ func (s *Set) grow() {
 	s.mu.Lock()
 	if !s.idle(s.now()) {
 		s.arena.credit = min(s.arena.credit+breakEven-cost, firstCredit)
+	}
+}
+
+// renew swaps an empty slab's pages for new ones. It needs s.mu, which it lets go of meanwhile.
+func (s *Set) renew(old *slab) {
+	if s.arena.drop(old); s.arena.unbacked() != nil {
+		s.grow()
 	}
 }
 

@@ -72,7 +72,9 @@ type entry struct {
 // Loan is a decoded piece that stays unchanged until Return. Memory cannot be reused meanwhile, so keep it briefly.
 type Loan struct {
 	Plain []byte
-	slab  *slab // nil if the set had no room for it
+	// Lasting says that the pages under Plain will be given up rather than reused, so a socket that holds them may outlast the loan.
+	Lasting bool
+	slab    *slab // nil if the set had no room for it
 }
 
 // Return ends the loan.
@@ -160,8 +162,9 @@ func (s *Set) Borrow(name piece.Name) (Loan, bool) {
 		return Loan{}, false
 	}
 	e.slab.pins.Add(1)
+	loan := Loan{Plain: e.plain, Lasting: s.memoryIsCheap() && !s.crowded(now), slab: e.slab}
+	e.slab.givenAway = e.slab.givenAway || loan.Lasting
 	s.mu.Unlock()
-	loan := Loan{e.plain, e.slab}
 	if !e.awaitDecoding() {
 		loan.Return()
 		return Loan{}, false
@@ -214,7 +217,7 @@ func (s *Set) admit(name piece.Name, stored []byte, urgency piece.Urgency) (Loan
 		return Loan{}, nil
 	}
 	defer e.decoding.Unlock()
-	loan := Loan{e.plain, e.slab}
+	loan := Loan{Plain: e.plain, slab: e.slab}
 	if err := piece.DecodeInto(e.plain, stored); err != nil {
 		loan.Return()
 		return Loan{}, err
@@ -241,7 +244,10 @@ func (s *Set) place(name piece.Name, size int, urgency piece.Urgency) *entry {
 			if now-next.used <= staleAfter {
 				s.lastCrowded = now
 			}
-			s.evict(next)
+			if s.evict(next); next.givenAway {
+				s.renew(next)
+				continue
+			}
 			s.arena.start(next)
 			if s.started++; s.started%slabsPerCheck == 0 { // the heap may be growing as fast as the set turns over
 				s.mu.Unlock()

@@ -271,3 +271,31 @@ func TestPiecesForLaterDoNotTurnASmallWindowOver(t *testing.T) {
 		}
 	})
 }
+
+func TestPagesThatASocketMayHoldAreNeverWrittenAgain(t *testing.T) {
+	withRig(t, 3, 10*perSlab, 0, func(r *rig) {
+		var pipe [2]int
+		if err := unix.Pipe(pipe[:]); err != nil {
+			r.t.Fatal(err)
+		}
+		defer unix.Close(pipe[0])
+		defer unix.Close(pipe[1])
+		r.read(r.refs[:1])
+		loan := r.borrow(r.refs[0])
+		pages := unix.Iovec{Base: &loan.Plain[0]}
+		pages.SetLen(16 << 10)
+		if _, err := unix.Vmsplice(pipe[1], []unix.Iovec{pages}, 0); err != nil || !loan.Lasting {
+			r.t.Fatalf("lasting is %t: %v", loan.Lasting, err)
+		}
+		loan.Return()
+		r.read(r.refs[1:])
+		got := make([]byte, 16<<10)
+		if _, err := unix.Read(pipe[0], got); err != nil || !bytes.HasPrefix(r.stored[r.refs[0].Name][1:], got) {
+			r.t.Fatalf("the pipe's bytes changed: %v", err)
+		}
+		loan = r.borrow(r.refs[len(r.refs)-1])
+		if loan.Return(); loan.Lasting || r.Stats().Bytes != 3*slabSize {
+			r.t.Fatalf("in a crowded set, lasting is %t; %+v", loan.Lasting, r.Stats())
+		}
+	})
+}
