@@ -131,7 +131,7 @@ func (b *boot) advance(detaching bool) records.Boot {
 
 // watch follows the boot until it is over. At each lull it hands in what is new, until an origin takes it.
 func (b *boot) watch(ctx context.Context, saved records.Boot, quiet time.Duration) {
-	handed, pause, retryAt := 0, quiet, time.Time{}
+	handed, retryAt, backoff := 0, time.Time{}, retry.Backoff{Pause: quiet, Max: 5 * time.Minute}
 	for retry.Sleep(ctx, quiet/5) {
 		now := b.advance(false)
 		if now != saved {
@@ -154,7 +154,7 @@ func (b *boot) watch(ctx context.Context, saved records.Boot, quiet time.Duratio
 			if order := b.guest.Boot(); b.handIn(ctx, order) {
 				handed = len(order.Offsets)
 			} else {
-				retryAt, pause = time.Now().Add(pause), min(2*pause, 5*time.Minute)
+				retryAt = time.Now().Add(backoff.Next())
 			}
 		}
 	}

@@ -57,7 +57,8 @@ func (c *imageCatalog) resolve(ctx context.Context, ref catalog.Ref) (originapi.
 	asking, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	image, err := c.farm.Resolve(asking, ref)
-	for pause := 50 * time.Millisecond; !isKnown && retry.Worthwhile(err) && retry.Sleep(asking, pause); pause *= 2 {
+	backoff := retry.Backoff{Pause: 50 * time.Millisecond}
+	for !isKnown && retry.Worthwhile(err) && retry.Sleep(asking, backoff.Next()) {
 		image, err = c.farm.Resolve(asking, ref)
 	}
 	switch {

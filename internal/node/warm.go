@@ -102,7 +102,8 @@ func (w *warmer) start(ref catalog.Ref, pace pace) error {
 }
 
 func (w *warmer) persist(ctx context.Context, ref catalog.Ref, pace pace) (store.Record, error) {
-	for pause := warmRetry; ; pause *= 2 {
+	backoff := retry.Backoff{Pause: warmRetry}
+	for {
 		image, err := w.node.catalog.resolve(ctx, ref)
 		if err == nil {
 			err = w.fetch(ctx, image, pace)
@@ -112,7 +113,7 @@ func (w *warmer) persist(ctx context.Context, ref catalog.Ref, pace pace) (store
 			return image.Record, err
 		}
 		w.node.log.Warn("warming failed", "image", ref.Name, "err", err)
-		if !retry.Worthwhile(err) || pause > 10*time.Minute || !retry.Sleep(ctx, pause) {
+		if !retry.Worthwhile(err) || backoff.Pause > 10*time.Minute || !retry.Sleep(ctx, backoff.Next()) {
 			return image.Record, err
 		}
 	}

@@ -24,9 +24,10 @@ func obey[T, Reply any](f func(context.Context, catalog.Quorum, T) (Reply, error
 		if len(order.Quorum.Runs) > originapi.MaxOrigins {
 			return reply, refused("a farm has at most %d origins", originapi.MaxOrigins)
 		}
-		for pause, began := 4*time.Millisecond, time.Now(); ; pause = min(2*pause, 200*time.Millisecond) {
+		began, backoff := time.Now(), retry.Backoff{Pause: 4 * time.Millisecond, Max: 200 * time.Millisecond}
+		for {
 			reply, err = f(r.Context(), order.Quorum, order.What)
-			if !errors.Is(err, catalog.ErrBusy) || time.Since(began) > turnPatience || !retry.Sleep(r.Context(), rand.N(pause)) {
+			if !errors.Is(err, catalog.ErrBusy) || time.Since(began) > turnPatience || !retry.Sleep(r.Context(), rand.N(backoff.Next())) {
 				return reply, err
 			}
 		}

@@ -72,7 +72,8 @@ func (o *Origin) followCatalog() {
 
 func (o *Origin) keepInStep(addr string) {
 	const complainAt = 5 // failures in a row: origins often start together
-	for failures := 0; o.ctx.Err() == nil; {
+	fresh := retry.Backoff{Pause: 2 * minSyncPause, Max: maxSyncPause}
+	for failures, backoff := 0, fresh; o.ctx.Err() == nil; {
 		changed := o.catalog.Changed()
 		var err error
 		if slices.Contains(o.catalog.Sought(), addr) {
@@ -82,14 +83,14 @@ func (o *Origin) keepInStep(addr string) {
 			if failures >= complainAt {
 				o.log.Info("in step again", "peer", addr)
 			}
-			failures = 0
+			failures, backoff = 0, fresh
 			o.pause(changed, maxSyncPause)
 			continue
 		}
 		if failures++; failures == complainAt && o.ctx.Err() == nil {
 			o.log.Warn("cannot keep in step with an origin; trying again", "error", err)
 		}
-		retry.Sleep(o.ctx, min(maxSyncPause, minSyncPause<<min(failures, 10)))
+		retry.Sleep(o.ctx, backoff.Next())
 	}
 }
 

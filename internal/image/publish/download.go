@@ -62,6 +62,7 @@ type version struct {
 
 // Read goes on after any failure that may pass.
 func (d *download) Read(p []byte) (n int, err error) {
+	backoff := retry.Backoff{Pause: d.firstPause}
 	for setbacks := 1; ; setbacks++ {
 		if err = nil; d.body == nil {
 			err = d.connect()
@@ -83,7 +84,7 @@ func (d *download) Read(p []byte) (n int, err error) {
 		if setbacks == maxSetbacks {
 			return 0, fmt.Errorf("%d tries in a row got no further than byte %d: %w", setbacks, d.offset, err)
 		}
-		if setbacks > 1 && !retry.Sleep(d.ctx, d.firstPause<<(setbacks-2)) {
+		if setbacks > 1 && !retry.Sleep(d.ctx, backoff.Next()) {
 			return 0, d.ctx.Err()
 		}
 	}

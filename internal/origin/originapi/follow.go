@@ -22,10 +22,10 @@ const (
 	reportPeriod = time.Second      // while the report changes
 	repeatPeriod = 30 * time.Second // while it does not
 	savePeriod   = 2 * time.Second  // of the ledger, while it changes
-	// A host that cannot check in tries again after a pause that grows between these.
-	minPause = 20 * time.Millisecond
-	maxPause = time.Second
 )
+
+// checkInBackoff paces a host that cannot check in.
+var checkInBackoff = retry.Backoff{Pause: 20 * time.Millisecond, Max: time.Second, Growth: 1.25}
 
 // Follower is a host's side of Follow. Any of its functions may be nil.
 type Follower struct {
@@ -85,13 +85,13 @@ func (f *following) keepLedger(ctx context.Context) {
 }
 
 func (f *following) follow(ctx context.Context, origin string) {
-	pause, complaint := minPause, ""
+	backoff, complaint := checkInBackoff, ""
 	for {
 		err := f.checkIn(ctx, origin, func() {
 			if complaint != "" {
 				f.Log.Info("checked in", "origin", origin)
 			}
-			pause, complaint = minPause, ""
+			backoff, complaint = checkInBackoff, ""
 			f.client.absent.Delete(origin)
 		})
 		if ctx.Err() != nil {
@@ -103,10 +103,9 @@ func (f *following) follow(ctx context.Context, origin string) {
 			complaint = kind
 			f.Log.Warn("cannot check in; trying again", "error", err)
 		}
-		if !retry.Sleep(ctx, pause/2+rand.N(pause/2)) {
+		if pause := backoff.Next(); !retry.Sleep(ctx, pause/2+rand.N(pause/2)) {
 			return
 		}
-		pause = min(maxPause, pause+pause/4)
 	}
 }
 

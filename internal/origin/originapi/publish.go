@@ -63,11 +63,12 @@ func (u *Upload) Finish(ctx context.Context, r store.Record) (bound store.Record
 	if err := u.complete(); err != nil {
 		return bound, err
 	}
+	backoff := retry.Backoff{Pause: 20 * time.Millisecond}
 	for try := 1; ; try++ {
 		if bound, err = u.bind(ctx, r); !retry.Worthwhile(err) || try == bindTries {
 			return bound, err
 		}
-		if !retry.Sleep(ctx, rand.N(10*time.Millisecond<<try)) {
+		if !retry.Sleep(ctx, rand.N(backoff.Next())) {
 			return bound, ctx.Err()
 		}
 		runs, silent := askEach[string](ctx, u.client, PathRun, nil) // one may have restarted
