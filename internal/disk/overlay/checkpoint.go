@@ -3,8 +3,9 @@ package overlay
 import (
 	"bufio"
 	"fmt"
-	"hash/crc32"
 	"io"
+
+	"swarmboot/internal/platform/checksum"
 )
 
 const (
@@ -43,19 +44,19 @@ func (c checkpoint) writeTo(w io.Writer, extents extentWalk) (size int64, err er
 	for _, s := range c.segments {
 		p = le.AppendUint64(le.AppendUint64(p, uint64(s.start)), uint64(s.end))
 	}
-	var sum uint32
+	sum := checksum.Castagnoli
 	err = extents(func(e extent) error {
 		if p = e.appendTo(p); len(p) < streamBuffer {
 			return nil
 		}
-		_, err := w.Write(p)
-		size, sum, p = size+int64(len(p)), crc32.Update(sum, castagnoli, p), p[:0]
+		_, err := io.MultiWriter(w, &sum).Write(p)
+		size, p = size+int64(len(p)), p[:0]
 		return err
 	})
 	if err != nil {
 		return 0, err
 	}
-	n, err := w.Write(le.AppendUint32(p, crc32.Update(sum, castagnoli, p)))
+	n, err := w.Write(sum.Append(p, 0))
 	return size + int64(n), err
 }
 
@@ -92,14 +93,14 @@ func checkCheckpointSum(file io.ReaderAt, size int64) error {
 	if size < checkpointSize(0, 0) {
 		return errBadCheckpoint
 	}
-	sum, buf := crc32.New(castagnoli), make([]byte, min(size, streamBuffer))
-	if _, err := io.CopyBuffer(sum, io.NewSectionReader(file, 0, size-sumSize), buf); err != nil {
+	sum, buf := checksum.Castagnoli, make([]byte, min(size, streamBuffer))
+	if _, err := io.CopyBuffer(&sum, io.NewSectionReader(file, 0, size-sumSize), buf); err != nil {
 		return err
 	}
 	if _, err := file.ReadAt(buf[:sumSize], size-sumSize); err != nil {
 		return err
 	}
-	if le.Uint32(buf) != sum.Sum32() {
+	if _, sound := sum.Cut(buf[:sumSize]); !sound {
 		return errBadCheckpoint
 	}
 	return nil

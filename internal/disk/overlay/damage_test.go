@@ -3,13 +3,13 @@ package overlay
 import (
 	"bytes"
 	"errors"
-	"hash/crc32"
 	"io/fs"
 	"os"
 	"path/filepath"
 	"strings"
 	"testing"
 
+	"swarmboot/internal/platform/checksum"
 	"swarmboot/internal/platform/vfs"
 	"swarmboot/internal/platform/vfs/crashfs"
 )
@@ -120,7 +120,7 @@ func TestDamagedDataFailsAloneUntilOverwritten(t *testing.T) {
 
 func resum(p []byte) []byte {
 	n := len(p) - sumSize
-	return le.AppendUint32(p[:n:n], crc32.Checksum(p[:n], castagnoli))
+	return checksum.Castagnoli.Append(p[:n:n], 0)
 }
 
 func TestOpenRefusesWhatItCannotServe(t *testing.T) {
@@ -163,7 +163,7 @@ func FuzzRecord(f *testing.F) {
 	f.Add(s.encode(nil, 0, header{kind: kindZero, off: 1, length: 1 << 40}, nil))
 	f.Fuzz(func(t *testing.T, log []byte) {
 		if log = bytes.Clone(log); len(log) >= headerSize {
-			le.PutUint32(log[36:], s.sum(log[:36], 0))
+			le.PutUint32(log[36:], s.at(0).Sum(log[:36]))
 		}
 		disk := created(t, 1)
 		edit(t, disk, checkpointName, func([]byte) []byte { return encode(t, checkpoint{version: formatVersion, salt: s}) })

@@ -19,7 +19,7 @@ var errNoMark = fmt.Errorf("%w: its file %q is missing or not sound, so flushed 
 
 func (s salt) encodeMark(pos int64) []byte {
 	p := le.AppendUint64(make([]byte, 0, markSize), uint64(pos))
-	return le.AppendUint32(p, s.sum(p, 0))
+	return s.at(0).Append(p, 0)
 }
 
 // openMark returns the marked position, or errNoMark.
@@ -34,7 +34,7 @@ func (d *Disk) openMark(flag int) (pos int64, err error) {
 	if err != nil && !errors.Is(err, io.EOF) {
 		return 0, err
 	}
-	if n < markSize || le.Uint32(p[8:]) != d.salt.sum(p[:8], 0) {
+	if _, sound := d.salt.at(0).Cut(p[:]); n < markSize || !sound {
 		return 0, errNoMark
 	}
 	return int64(le.Uint64(p[:])), nil

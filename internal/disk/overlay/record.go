@@ -2,7 +2,8 @@ package overlay
 
 import (
 	"encoding/binary"
-	"hash/crc32"
+
+	"swarmboot/internal/platform/checksum"
 )
 
 // The byte formats are in docs/formats/overlay.md.
@@ -10,7 +11,7 @@ const (
 	recordMagic = "SBrc"
 	headerSize  = 40
 	chunkSize   = 4096 // bytes of guest data under one checksum
-	sumSize     = 4
+	sumSize     = checksum.Size
 	chunkStride = chunkSize + sumSize
 	maxRecord   = 1 << 20 // bytes of guest data
 	maxPosition = 1 << 62 // bounds offsets and log positions, so that sums cannot overflow
@@ -19,17 +20,15 @@ const (
 	kindZero = 2
 )
 
-var (
-	le         = binary.LittleEndian
-	castagnoli = crc32.MakeTable(crc32.Castagnoli)
-)
+var le = binary.LittleEndian
 
 // salt is an overlay's random number. Checksums depend on it and on the position in the log, so
 // neither misplaced bytes nor a guest's imitation of a record can pass for one.
 type salt uint32
 
-func (s salt) sum(p []byte, pos int64) uint32 {
-	return crc32.Update(uint32(s)^uint32(pos)^uint32(pos>>32), castagnoli, p)
+// at is the checksum for bytes at that position in the log.
+func (s salt) at(pos int64) checksum.CRC {
+	return checksum.Castagnoli.Salted(uint32(s) ^ uint32(pos) ^ uint32(pos>>32))
 }
 
 // header starts a record. A data record's body follows it: chunks, each with its checksum.
@@ -64,7 +63,7 @@ func (s salt) encode(buf []byte, pos int64, h header, data []byte) []byte {
 	for len(data) > 0 {
 		n := min(len(data), chunkSize)
 		buf = append(buf, data[:n]...) // summing the copy keeps it valid even if data changes
-		sum := s.sum(buf[len(buf)-n:], pos+int64(len(buf)-n))
+		sum := s.at(pos + int64(len(buf)-n)).Sum(buf[len(buf)-n:])
 		buf = le.AppendUint32(buf, sum)
 		h.bodySum += sum
 		data = data[n:]
@@ -75,13 +74,16 @@ func (s salt) encode(buf []byte, pos int64, h header, data []byte) []byte {
 	le.PutUint64(buf[16:], uint64(h.length))
 	le.PutUint64(buf[24:], uint64(h.durable))
 	le.PutUint32(buf[32:], h.bodySum)
-	le.PutUint32(buf[36:], s.sum(buf[:36], pos))
+	le.PutUint32(buf[36:], s.at(pos).Sum(buf[:36]))
 	return buf
 }
 
 // parseHeader reports whether p, found at pos, starts with a sound header.
 func (s salt) parseHeader(p []byte, pos int64) (header, bool) {
-	if len(p) < headerSize || string(p[:4]) != recordMagic || le.Uint32(p[36:]) != s.sum(p[:36], pos) {
+	if len(p) < headerSize || string(p[:4]) != recordMagic {
+		return header{}, false
+	}
+	if _, sound := s.at(pos).Cut(p[:headerSize]); !sound {
 		return header{}, false
 	}
 	h := header{
@@ -95,12 +97,12 @@ func (s salt) parseHeader(p []byte, pos int64) (header, bool) {
 // checkChunks checks whole chunks found at pos, and returns the sum of their checksums.
 func (s salt) checkChunks(p []byte, pos int64) (total uint32, ok bool) {
 	for ; len(p) > 0; pos += chunkStride {
-		n := min(len(p), chunkStride) - sumSize
-		if n <= 0 || le.Uint32(p[n:]) != s.sum(p[:n], pos) {
+		chunk, sound := s.at(pos).Cut(p[:min(len(p), chunkStride)])
+		if !sound || len(chunk) == 0 {
 			return 0, false
 		}
-		total += le.Uint32(p[n:])
-		p = p[n+sumSize:]
+		total += le.Uint32(p[len(chunk):])
+		p = p[len(chunk)+sumSize:]
 	}
 	return total, true
 }

@@ -3,10 +3,10 @@ package overlay
 import (
 	"errors"
 	"fmt"
-	"hash/crc32"
 	"os"
 	"sync"
 
+	"swarmboot/internal/platform/checksum"
 	"swarmboot/internal/platform/vfs"
 )
 
@@ -31,7 +31,7 @@ func (d *Disk) readSpilled(p page, wait bool) ([]extent, error) {
 	if err := readFile(d.spill.file, stored, d.slotOffset(p.slot), wait); err != nil {
 		return nil, err
 	}
-	if crc32.Checksum(stored, castagnoli) != p.sum {
+	if checksum.Castagnoli.Sum(stored) != p.sum {
 		return nil, fmt.Errorf("%w: a page of its map changed on disk; restarting the node rebuilds the map", ErrDamaged)
 	}
 	extents := newPageBuffer()
@@ -96,7 +96,7 @@ func (d *Disk) spillPage(p *page) error {
 	if _, err := d.spill.file.WriteAt(stored, d.slotOffset(p.slot)); err != nil {
 		return err
 	}
-	sum := crc32.Checksum(stored, castagnoli)
+	sum := checksum.Castagnoli.Sum(stored)
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	recyclePageBuffer(p.extents)

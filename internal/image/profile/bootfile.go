@@ -3,11 +3,11 @@ package profile
 import (
 	"bytes"
 	"crypto/sha256"
-	"encoding/binary"
 	"encoding/hex"
 	"errors"
-	"hash/crc32"
 	"slices"
+
+	"swarmboot/internal/platform/checksum"
 )
 
 // docs/formats/profile.md describes a boot's file.
@@ -25,19 +25,15 @@ var errDamaged = errors.New("the boot's file is damaged")
 
 func encodeFile(bootID string, b Boot) ([]byte, error) {
 	boot, err := b.MarshalBinary()
-	return withChecksum(slices.Concat([]byte(fileMagic), []byte{byte(len(bootID))}, []byte(bootID), boot)), err
-}
-
-func withChecksum(data []byte) []byte {
-	return binary.LittleEndian.AppendUint32(slices.Clip(data), crc32.ChecksumIEEE(data))
+	return checksum.IEEE.Append(slices.Concat([]byte(fileMagic), []byte{byte(len(bootID))}, []byte(bootID), boot), 0), err
 }
 
 func decodeFile(data []byte) (bootID string, b Boot, err error) {
-	end := len(data) - crc32.Size
-	if end < 0 || crc32.ChecksumIEEE(data[:end]) != binary.LittleEndian.Uint32(data[end:]) {
+	body, sound := checksum.IEEE.Cut(data)
+	if !sound {
 		return "", b, errDamaged
 	}
-	rest, ok := bytes.CutPrefix(data[:end], []byte(fileMagic))
+	rest, ok := bytes.CutPrefix(body, []byte(fileMagic))
 	if !ok || len(rest) == 0 || len(rest) <= int(rest[0]) {
 		return "", b, errors.New("not a boot file of version 1")
 	}

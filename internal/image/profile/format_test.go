@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"swarmboot/internal/image/piece"
+	"swarmboot/internal/platform/checksum"
 )
 
 type sourceFunc func(piece.Name) ([]byte, bool)
@@ -73,7 +74,7 @@ func FuzzFile(f *testing.F) {
 	f.Add(file[:len(file)-4])
 	f.Fuzz(func(t *testing.T, data []byte) {
 		_, _, _ = decodeFile(data)
-		if id, b, err := decodeFile(withChecksum(data)); err == nil {
+		if id, b, err := decodeFile(checksum.IEEE.Append(slices.Clip(data), 0)); err == nil {
 			if again, _, err := decodeFile(must(encodeFile(id, b))); err != nil || again != id {
 				t.Errorf("%q became %q: %v", id, again, err)
 			}

@@ -2,9 +2,9 @@ package cache
 
 import (
 	"encoding/binary"
-	"hash/crc32"
 
 	"swarmboot/internal/image/piece"
+	"swarmboot/internal/platform/checksum"
 )
 
 // docs/formats/cache.md describes these bytes.
@@ -13,8 +13,6 @@ const (
 	recordSize    = 56
 	maxRecords    = 16384 // in one segment
 )
-
-var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
 // record says where in its segment a piece should be. It is a hint: only the name proves the bytes.
 type record struct {
@@ -31,7 +29,7 @@ func (r record) appendTo(table []byte) []byte {
 	table = binary.LittleEndian.AppendUint32(table, r.size)
 	table = binary.LittleEndian.AppendUint64(table, r.clock)
 	table = append(table, r.name[:]...)
-	return binary.LittleEndian.AppendUint32(table, crc32.Checksum(table[start:], castagnoli))
+	return checksum.Castagnoli.Append(table, start)
 }
 
 // parseTable returns the sound records at the head of a segment, and counts the others.
@@ -48,7 +46,7 @@ func parseTable(head []byte, fileSize int64) (records []record, damaged int64) {
 			worth: Worth(raw[1]), offset: binary.LittleEndian.Uint32(raw[4:]), size: binary.LittleEndian.Uint32(raw[8:]),
 			clock: binary.LittleEndian.Uint64(raw[12:]), name: piece.Name(raw[20:]),
 		}
-		if raw[0] != recordVersion || binary.LittleEndian.Uint32(raw[52:]) != crc32.Checksum(head[at:at+52], castagnoli) ||
+		if _, sound := checksum.Castagnoli.Cut(head[at : at+recordSize]); !sound || raw[0] != recordVersion ||
 			r.worth > Share || r.size == 0 || r.size > piece.MaxStored || int(r.offset) < at+recordSize {
 			unsound++
 			continue
