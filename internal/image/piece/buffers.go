@@ -5,9 +5,9 @@ import "sync"
 // bufferStep is the difference between one size of reused buffer and the next.
 const bufferStep = 8 << 10
 
-var buffers [MaxStored/bufferStep + 2]sync.Pool // by capacity in steps
+var buffers [BufferSize/bufferStep + 2]sync.Pool // by capacity in steps
 
-// NewBuffer returns room for at most MaxStored stored bytes. It holds rubbish.
+// NewBuffer returns room for at most BufferSize bytes. It holds rubbish.
 func NewBuffer(size int) []byte {
 	steps := (size + bufferStep - 1) / bufferStep
 	if buf, ok := buffers[steps].Get().(*[]byte); ok {

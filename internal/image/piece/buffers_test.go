@@ -3,7 +3,7 @@ package piece
 import "testing"
 
 func TestNewBufferHasTheSizeAskedForWhateverWasRecycled(t *testing.T) {
-	for _, size := range []int{0, 1, bufferStep - 1, bufferStep, bufferStep + 1, MaxPlain, MaxStored} {
+	for _, size := range []int{0, 1, bufferStep - 1, bufferStep, bufferStep + 1, MaxPlain, MaxStored, BufferSize} {
 		for _, capacity := range []int{0, max(size-1, 0), size, size + 1, 4 * MaxStored} {
 			Recycle(make([]byte, 0, capacity))
 			buf := NewBuffer(size)

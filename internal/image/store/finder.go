@@ -59,11 +59,11 @@ type Found struct {
 
 // Find reads the pieces that may have some content, until one does. It is safe for concurrent use.
 func (f *Finder) Find(c Content) (found Found) {
-	buf := buffers.Get().(*buffer)
-	defer buffers.Put(buf)
+	buf := piece.NewBuffer(piece.BufferSize)
+	defer piece.Recycle(buf)
 	for _, e := range f.byHint().find(c.Hint) {
 		p := f.table.packs[e.pack]
-		data, err := f.store.files.read(f.store.fs, p, e.location, buf[:])
+		data, err := f.store.files.read(f.store.fs, p, e.location, buf)
 		if err != nil {
 			continue
 		}
@@ -72,7 +72,7 @@ func (f *Finder) Find(c Content) (found Found) {
 		if !slices.Contains(f.table.entries.find(keyOf(row.name)), entry{keyOf(row.name), at}) {
 			continue
 		}
-		stored, err := f.store.files.read(f.store.fs, p, at, buf[:])
+		stored, err := f.store.files.read(f.store.fs, p, at, buf)
 		found.Ref = piece.Ref{Name: row.name, Size: row.size}
 		switch {
 		case err == nil && row.seal == sealOf(row.name, stored, c):
@@ -90,9 +90,9 @@ func (f *Finder) Find(c Content) (found Found) {
 }
 
 func decodesTo(stored []byte, c Content) bool {
-	buf := buffers.Get().(*buffer)
-	defer buffers.Put(buf)
-	plain, err := piece.Decode(buf[:], stored)
+	buf := piece.NewBuffer(piece.BufferSize)
+	defer piece.Recycle(buf)
+	plain, err := piece.Decode(buf, stored)
 	return err == nil && Describe(plain) == c
 }
 

@@ -72,20 +72,15 @@ func (s *Store) NewWriter() (*Writer, error) {
 	return w, nil
 }
 
-// A buffer fits any piece, stored or plain.
-type buffer [piece.BufferSize]byte
-
-var buffers = sync.Pool{New: func() any { return new(buffer) }}
-
 // Add checks a piece against its name and writes it. It does not keep stored.
 func (w *Writer) Add(name piece.Name, stored []byte) error {
 	if len(stored) == 0 || len(stored) > piece.MaxStored || piece.Sum(stored) != name {
 		return fmt.Errorf("piece %s is %w: its %d bytes do not have that hash", name, ErrDamaged, len(stored))
 	}
-	buf := buffers.Get().(*buffer)
-	defer buffers.Put(buf)
+	buf := piece.NewBuffer(piece.BufferSize)
+	defer piece.Recycle(buf)
 	var content Content
-	if plain, err := piece.Decode(buf[:], stored); err == nil { // one in a newer codec can still be served
+	if plain, err := piece.Decode(buf, stored); err == nil { // one in a newer codec can still be served
 		content = Describe(plain)
 	}
 	return w.AddEncoded(name, stored, content)

@@ -154,12 +154,10 @@ func (c *Client) Upload(ref piece.Ref, urgency piece.Urgency, guest wire.Guest, 
 	}
 }
 
-var pieceBuffers = sync.Pool{New: func() any { return new([piece.MaxStored]byte) }}
-
 // writeDue writes the next few pieces.
 func (c *Client) writeDue() error {
-	buf := pieceBuffers.Get().(*[piece.MaxStored]byte)
-	defer pieceBuffers.Put(buf)
+	buf := piece.NewBuffer(piece.MaxStored)
+	defer piece.Recycle(buf)
 	for written, urgent := 0, false; ; {
 		// Demand does not wait for prefetch to be encrypted behind it.
 		item, ok := c.pop(urgent)
