@@ -26,7 +26,7 @@ const (
 func (o *Origin) every(period time.Duration, what string, chore func() error) {
 	for retry.Sleep(o.ctx, period) {
 		if err := chore(); err != nil && o.ctx.Err() == nil {
-			o.diskTrouble.Do(func() { o.log.Error("cannot "+what, "error", err) })
+			o.diskTrouble.Do(func() { o.log.Error("cannot "+what, "err", err) })
 		}
 	}
 }

@@ -85,7 +85,7 @@ func (c *copier) try(j job, run func() error) {
 	if !tried || last.err != nil && time.Since(last.at) >= copyPause {
 		err := run()
 		if err != nil && last.err == nil && c.ctx.Err() == nil {
-			c.log.Warn("cannot copy "+j.what, "peer", j.peer, "digest", j.digest, "error", err)
+			c.log.Warn("cannot copy "+j.what, "peer", j.peer, "digest", j.digest, "err", err)
 		}
 		last = attempt{time.Now(), err}
 	}
@@ -127,6 +127,6 @@ func (c *copier) repair(first piece.Name) {
 	}
 	c.diskTrouble.Do(func() {
 		c.log.Warn("the store is damaged: run `swarmboot verify`",
-			"pieces", len(set), "not_mended", len(slices.DeleteFunc(names, c.store.Has)), "error", err)
+			"pieces", len(set), "not_mended", len(slices.DeleteFunc(names, c.store.Has)), "err", err)
 	})
 }

@@ -88,7 +88,7 @@ func (o *Origin) keepInStep(addr string) {
 			continue
 		}
 		if failures++; failures == complainAt && o.ctx.Err() == nil {
-			o.log.Warn("cannot keep in step with an origin; trying again", "error", err)
+			o.log.Warn("cannot keep in step with an origin; trying again", "err", err)
 		}
 		retry.Sleep(o.ctx, backoff.Next())
 	}

@@ -33,7 +33,7 @@ func (o *Origin) resolve(r *http.Request, q originapi.Query) (originapi.Answer, 
 	}
 	plan, err := o.library.Plan(r.Context(), answer.Record)
 	if err != nil && r.Context().Err() == nil { // a plan only saves time
-		o.diskTrouble.Do(func() { o.log.Warn("no fresh prefetch plan", "image", q.Name, "error", err) })
+		o.diskTrouble.Do(func() { o.log.Warn("no fresh prefetch plan", "image", q.Name, "err", err) })
 	}
 	return originapi.Answer{Answer: answer, Plan: plan}, nil
 }

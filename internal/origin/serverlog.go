@@ -37,7 +37,7 @@ func (s *serverLog) Write(line []byte) (int, error) {
 	switch {
 	case strings.Contains(text, keys.ErrWrongKey.Error()):
 		s.wrongKey.Note(fmt.Errorf("a caller at %s has the wrong key", cmp.Or(callerIn.FindString(string(line)), "an unknown address")))
-		s.rate.Do(func() { s.log.Warn("a handshake failed", "error", text) })
+		s.rate.Do(func() { s.log.Warn("a handshake failed", "err", text) })
 	case strings.Contains(text, "panic"):
 		s.log.Error(text)
 	default:

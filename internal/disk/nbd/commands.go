@@ -49,7 +49,7 @@ func (c *connection) check(r request) (Errno, string) {
 		return command.pastEnd, "the range goes past the end of the disk"
 	case command.modifies:
 		if err := c.pass.MayWrite(); err != nil {
-			c.server.warn("refused a write", "error", err)
+			c.server.warn("refused a write", "err", err)
 			return EPERM, err.Error()
 		}
 	}
@@ -76,7 +76,7 @@ func (c *connection) execute(j job) []byte {
 		return nil // an error would reach the guest, whereas a client that reconnects asks again
 	}
 	c.server.warn("an NBD request failed",
-		"command", commands[j.command].name, "offset", j.offset, "length", j.length, "error", err)
+		"command", commands[j.command].name, "offset", j.offset, "length", j.length, "err", err)
 	return c.appendError(j.buffer.bytes[:0], j.request, errnoOf(err), fmt.Sprintf("%.500v", err))
 }
 

@@ -115,7 +115,7 @@ func (s *Server) accept() {
 		case errors.Is(err, net.ErrClosed):
 			return
 		case err != nil:
-			s.warn("cannot accept an NBD client", "error", err)
+			s.warn("cannot accept an NBD client", "err", err)
 			time.Sleep(acceptPause)
 		case s.Clients() >= maxClients:
 			s.warn("refused an NBD client: too many connections", "limit", maxClients)
@@ -135,7 +135,7 @@ func (s *Server) serve(peer net.Conn) {
 		c.pass.Leave(true)
 	}
 	if err != nil && !isDeparture(err) && s.ctx.Err() == nil {
-		s.warn("dropped an NBD client", "error", err)
+		s.warn("dropped an NBD client", "err", err)
 	}
 	s.clients.Add(-1)
 }

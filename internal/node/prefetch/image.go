@@ -86,7 +86,7 @@ func New(c Config) *Image {
 		m.planErr = m.loadPlan(ctx)
 		close(m.planned)
 		if m.planErr != nil && ctx.Err() == nil {
-			m.Log.Warn("prefetching without a plan", "image", m.Index.Digest(), "error", m.planErr)
+			m.Log.Warn("prefetching without a plan", "image", m.Index.Digest(), "err", m.planErr)
 		}
 		m.background(ctx)
 	})

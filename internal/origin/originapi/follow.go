@@ -78,7 +78,7 @@ func (f *following) keepLedger(ctx context.Context) {
 		}
 		err := f.client.ledger.Save()
 		if err != nil && !failing {
-			f.Log.Warn("gc spares this host's images until it can save its ledger", "error", err)
+			f.Log.Warn("gc spares this host's images until it can save its ledger", "err", err)
 		}
 		failing = err != nil
 	}
@@ -101,7 +101,7 @@ func (f *following) follow(ctx context.Context, origin string) {
 		f.client.absent.Store(origin, err)
 		if kind := failureKind(err); kind != complaint {
 			complaint = kind
-			f.Log.Warn("cannot check in; trying again", "error", err)
+			f.Log.Warn("cannot check in; trying again", "err", err)
 		}
 		if pause := backoff.Next(); !retry.Sleep(ctx, pause/2+rand.N(pause/2)) {
 			return

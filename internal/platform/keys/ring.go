@@ -85,7 +85,7 @@ func (r *Ring) current() *key {
 	if r.path != "" && time.Since(r.checked) >= reloadPeriod {
 		r.checked = time.Now()
 		if err := r.reload(); err != nil {
-			slog.Warn("keeping the old key, since the new one is unusable", "file", r.path, "error", err)
+			slog.Warn("keeping the old key, since the new one is unusable", "file", r.path, "err", err)
 		}
 	}
 	return r.key

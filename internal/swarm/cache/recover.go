@@ -20,7 +20,7 @@ const reverifyBatch = 8 << 20
 func (w *writer) recoverSegments() []*segment {
 	files, err := w.config.FS.ReadDir(w.config.Dir)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		w.config.Log.Warn("cannot list the cache; starting empty", "error", err)
+		w.config.Log.Warn("cannot list the cache; starting empty", "err", err)
 	}
 	head := make([]byte, maxRecords*recordSize)
 	for _, file := range files {
@@ -30,7 +30,7 @@ func (w *writer) recoverSegments() []*segment {
 		}
 	}
 	if err := w.makeRoom(0); err != nil {
-		w.config.Log.Warn("cannot tidy the cache", "error", err)
+		w.config.Log.Warn("cannot tidy the cache", "err", err)
 	}
 	w.mu.Lock()
 	defer w.mu.Unlock()

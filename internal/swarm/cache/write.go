@@ -123,7 +123,7 @@ func (w *writer) failed(err error, unwritten []*entry) {
 		return
 	}
 	w.failing = true
-	w.config.Log.Warn("cannot write to the cache; new pieces stay in memory for a while", "error", err)
+	w.config.Log.Warn("cannot write to the cache; new pieces stay in memory for a while", "err", err)
 	if errors.Is(err, syscall.ENOSPC) {
 		w.evict() // only one, unless that lets a write through
 	}
