@@ -20,6 +20,7 @@ import (
 	"swarmboot/internal/node/nodeapi"
 	"swarmboot/internal/origin"
 	"swarmboot/internal/platform/keys"
+	"swarmboot/test/poll"
 )
 
 func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
@@ -42,14 +43,7 @@ func wantError(t *testing.T, err error, words string) {
 	}
 }
 
-func eventually(t *testing.T, what string, holds func() bool) {
-	t.Helper()
-	for deadline := time.Now().Add(30 * time.Second); !holds(); time.Sleep(10 * time.Millisecond) {
-		if time.Now().After(deadline) {
-			t.Fatal("never happened: " + what)
-		}
-	}
-}
+var eventually = poll.Wait{Limit: 30 * time.Second, Every: 10 * time.Millisecond}.Until
 
 // testFarm is one origin on loopback, which holds the image "rc".
 type testFarm struct {

@@ -26,6 +26,7 @@ import (
 	"swarmboot/internal/platform/vfs"
 	"swarmboot/internal/platform/vfs/crashfs"
 	"swarmboot/internal/swarm/grid"
+	"swarmboot/test/poll"
 )
 
 func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
@@ -39,14 +40,7 @@ func check(t testing.TB, err error) {
 	}
 }
 
-func eventually(t testing.TB, what string, ok func() bool) {
-	t.Helper()
-	for deadline := time.Now().Add(time.Minute); !ok(); time.Sleep(5 * time.Millisecond) {
-		if time.Now().After(deadline) {
-			t.Fatal("never happened: " + what)
-		}
-	}
-}
+var eventually = poll.Wait{Limit: time.Minute, Every: 5 * time.Millisecond}.Until
 
 // rig is a farm of origins on loopback, each with an in-memory disk that can lose power.
 type rig struct {

@@ -8,6 +8,8 @@ import (
 	"testing"
 	"time"
 
+	"swarmboot/test/poll"
+
 	"github.com/chromedp/chromedp"
 )
 
@@ -57,10 +59,9 @@ func (p Page) Eval(script string) string {
 // Await waits until a script's value is true.
 func (p Page) Await(script string) {
 	p.t.Helper()
-	for deadline := time.Now().Add(30 * time.Second); p.Eval(script) != "true"; time.Sleep(50 * time.Millisecond) {
-		if time.Now().After(deadline) {
-			p.t.Fatalf("%s never held; the page says:\n%.3000s", script, p.Eval("document.body.innerText"))
-		}
+	wait := poll.Wait{Limit: 30 * time.Second, Every: 50 * time.Millisecond}
+	if !wait.Holds(func() bool { return p.Eval(script) == "true" }) {
+		p.t.Fatalf("%s never held; the page says:\n%.3000s", script, p.Eval("document.body.innerText"))
 	}
 }
 

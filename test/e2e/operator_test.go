@@ -16,6 +16,7 @@ import (
 	"swarmboot/internal/lab/rig"
 	"swarmboot/internal/lab/rigtest"
 	"swarmboot/internal/lab/synth"
+	"swarmboot/test/poll"
 )
 
 // operator types commands in a rig's folder. The environment names the origins, the key and the first host.
@@ -89,11 +90,7 @@ func (o operator) mentions(text string, parts ...string) {
 
 func (o operator) until(what string, holds func() bool) {
 	o.t.Helper()
-	for deadline := time.Now().Add(time.Minute); !holds(); time.Sleep(50 * time.Millisecond) {
-		if time.Now().After(deadline) {
-			o.t.Fatalf("never happened: %s", what)
-		}
-	}
+	poll.Wait{Limit: time.Minute, Every: 50 * time.Millisecond}.Until(o.t, what, holds)
 }
 
 func (o operator) logs(m *rig.Machine, text string) {

@@ -22,6 +22,7 @@ import (
 	"swarmboot/internal/lab/rigtest"
 	"swarmboot/internal/origin/dashboard"
 	"swarmboot/test/browsertest"
+	"swarmboot/test/poll"
 )
 
 // watchedFarm is a rig whose daemons each have a monitoring port.
@@ -42,12 +43,10 @@ func (f watchedFarm) farm(args ...string) (string, error) {
 // until waits for a condition, which returns what it saw.
 func (f watchedFarm) until(what string, condition func() (saw any, ok bool)) {
 	f.t.Helper()
-	for deadline := time.Now().Add(time.Minute); ; time.Sleep(100 * time.Millisecond) {
-		if saw, ok := condition(); ok {
-			return
-		} else if time.Now().After(deadline) {
-			f.t.Fatalf("waiting for %s, last saw %+v", what, saw)
-		}
+	var saw any
+	wait := poll.Wait{Limit: time.Minute, Every: 100 * time.Millisecond}
+	if !wait.Holds(func() (ok bool) { saw, ok = condition(); return ok }) {
+		f.t.Fatalf("waiting for %s, last saw %+v", what, saw)
 	}
 }
 

@@ -30,6 +30,7 @@ import (
 	"swarmboot/internal/node/nodeapi"
 	"swarmboot/internal/origin/dashboard"
 	"swarmboot/internal/platform/vfs"
+	"swarmboot/test/poll"
 )
 
 const (
@@ -112,11 +113,7 @@ func (f *farm) hostsBut(these rig.Group) rig.Group {
 
 func (f *farm) until(what string, holds func() bool) {
 	f.t.Helper()
-	for deadline := time.Now().Add(patience); !holds(); time.Sleep(10 * time.Millisecond) {
-		if time.Now().After(deadline) {
-			f.t.Fatalf("never happened: %s", what)
-		}
-	}
+	poll.Wait{Limit: patience, Every: 10 * time.Millisecond}.Until(f.t, what, holds)
 }
 
 func (f *farm) status(m *rig.Machine) nodeapi.Status {

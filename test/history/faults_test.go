@@ -12,6 +12,7 @@ import (
 	"swarmboot/internal/lab/rig"
 	"swarmboot/internal/platform/retry"
 	"swarmboot/test/history/check"
+	"swarmboot/test/poll"
 )
 
 // longFault outlasts a read's patience, and a link's.
@@ -160,10 +161,9 @@ func (f *farm) awaitColdImage() error {
 		f.locked(func() { n = len(f.images) + len(f.removed) })
 		return n
 	}
-	for want, deadline := published()+2, time.Now().Add(patience()); published() < want; time.Sleep(50 * time.Millisecond) {
-		if time.Now().After(deadline) {
-			return errors.New("nothing was published")
-		}
+	want, wait := published()+2, poll.Wait{Limit: patience(), Every: 50 * time.Millisecond}
+	if !wait.Holds(func() bool { return published() >= want }) {
+		return errors.New("nothing was published")
 	}
 	return nil
 }

@@ -18,6 +18,7 @@ import (
 	"swarmboot/internal/lab/synth"
 	"swarmboot/internal/platform/retry"
 	"swarmboot/test/history/check"
+	"swarmboot/test/poll"
 )
 
 const (
@@ -240,12 +241,9 @@ func (f *farm) collect() (exit int) {
 
 // persist repeats a command while it says that it is worth retrying, and reports whether it succeeded.
 func persist(command func() (exit int)) bool {
-	for deadline := time.Now().Add(patience()); time.Now().Before(deadline); time.Sleep(200 * time.Millisecond) {
-		if exit := command(); exit != exitRetry {
-			return exit == 0
-		}
-	}
-	return false
+	var exit int
+	wait := poll.Wait{Limit: patience(), Every: 200 * time.Millisecond}
+	return wait.Holds(func() bool { exit = command(); return exit != exitRetry }) && exit == 0
 }
 
 func (f *farm) noteRemoved(names ...string) {

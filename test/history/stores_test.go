@@ -14,6 +14,7 @@ import (
 	"swarmboot/internal/lab/rig"
 	"swarmboot/internal/platform/vfs"
 	"swarmboot/test/history/check"
+	"swarmboot/test/poll"
 )
 
 // readStore opens an origin's store, which may be in use.
@@ -99,12 +100,10 @@ func (m *machine) recoverStore() error {
 		return err
 	}), m.start(check.Life{}))
 	wantBound, wantRemoved := m.otherOrigin().listed()
-	for deadline := time.Now().Add(patience()); time.Now().Before(deadline); time.Sleep(100 * time.Millisecond) {
+	poll.Wait{Limit: patience(), Every: 100 * time.Millisecond}.Holds(func() bool {
 		bound, removed := m.listed()
-		if containsAll(removed, wantRemoved) && containsAll(append(bound, removed...), wantBound) {
-			break
-		}
-	}
+		return containsAll(removed, wantRemoved) && containsAll(append(bound, removed...), wantBound)
+	})
 	return errors.Join(err, m.end(rig.Group.Stop, false), m.searchStore(began), m.start(check.Life{}))
 }
 

@@ -5,6 +5,8 @@ import (
 	"net"
 	"testing"
 	"time"
+
+	"swarmboot/test/poll"
 )
 
 const patience = 30 * time.Second // turns a hang into a failure
@@ -116,14 +118,7 @@ func (w wire) expectEnd() {
 	}
 }
 
-func eventually(t testing.TB, what string, holds func() bool) {
-	t.Helper()
-	for deadline := time.Now().Add(patience); !holds(); time.Sleep(time.Millisecond) {
-		if time.Now().After(deadline) {
-			t.Fatalf("never happened: %s", what)
-		}
-	}
-}
+var eventually = poll.Wait{Limit: patience, Every: time.Millisecond}.Until
 
 // logged waits for the clients to be gone, stops the server and returns its log.
 func (f *fixture) logged(t testing.TB) string {

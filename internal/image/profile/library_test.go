@@ -16,6 +16,7 @@ import (
 	"swarmboot/internal/image/piece"
 	"swarmboot/internal/platform/vfs"
 	"swarmboot/internal/platform/vfs/crashfs"
+	"swarmboot/test/poll"
 )
 
 func (f *fixture) library(disk vfs.FS) *Library {
@@ -80,12 +81,10 @@ func TestDescendantsPlansAreCompiledUnasked(t *testing.T) {
 	f.add(asked, a, "1", count(10, 20))
 	f.add(unasked, a, "1", count(10, 20))
 	ref := f.plan(asked, b)
-	for deadline := time.Now().Add(10 * time.Second); time.Now().Before(deadline); time.Sleep(10 * time.Millisecond) {
-		if _, ok := unasked.Read(ref.Name); ok {
-			return
-		}
-	}
-	t.Error("the plan never appeared")
+	poll.Wait{Limit: 10 * time.Second, Every: 10 * time.Millisecond}.Until(t, "the plan appears", func() bool {
+		_, ok := unasked.Read(ref.Name)
+		return ok
+	})
 }
 
 func TestAStormLeavesTheSameBoundedSampleInAnyOrder(t *testing.T) {

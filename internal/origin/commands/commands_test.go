@@ -17,6 +17,7 @@ import (
 	"swarmboot/internal/lab/rig"
 	"swarmboot/internal/lab/rigtest"
 	"swarmboot/internal/origin/originapi"
+	"swarmboot/test/poll"
 )
 
 func TestMain(m *testing.M) { os.Exit(rigtest.Main{M: m}.Run()) }
@@ -54,13 +55,11 @@ func (o operator) expect(wantCode int, wantText string, args ...string) {
 
 func (o operator) await(what string, ok func([]originapi.Listing) bool) {
 	o.Helper()
-	for deadline := time.Now().Add(time.Minute); time.Now().Before(deadline); time.Sleep(50 * time.Millisecond) {
+	poll.Wait{Limit: time.Minute, Every: 50 * time.Millisecond}.Until(o, what, func() bool {
 		var listings []originapi.Listing
-		if stdout, _, code := o.run("images", "--json"); code == 0 && json.Unmarshal([]byte(stdout), &listings) == nil && ok(listings) {
-			return
-		}
-	}
-	o.Fatal("never happened: " + what)
+		stdout, _, code := o.run("images", "--json")
+		return code == 0 && json.Unmarshal([]byte(stdout), &listings) == nil && ok(listings)
+	})
 }
 
 func (o operator) image(seed byte) (path string, data []byte) {

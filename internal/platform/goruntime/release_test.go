@@ -5,6 +5,8 @@ import (
 	"runtime/debug"
 	"testing"
 	"time"
+
+	"swarmboot/test/poll"
 )
 
 func TestABurstsMemoryIsReturned(t *testing.T) {
@@ -13,9 +15,8 @@ func TestABurstsMemoryIsReturned(t *testing.T) {
 	runtime.GC() // so that the next collection is far off
 	runtime.KeepAlive(burst)
 	go ReturnMemory(t.Context())
-	for deadline := time.Now().Add(20 * time.Second); heldForHeap() > 48<<20; time.Sleep(50 * time.Millisecond) {
-		if time.Now().After(deadline) {
-			t.Fatalf("%d bytes are still held", heldForHeap())
-		}
+	wait := poll.Wait{Limit: 20 * time.Second, Every: 50 * time.Millisecond}
+	if !wait.Holds(func() bool { return heldForHeap() <= 48<<20 }) {
+		t.Fatalf("%d bytes are still held", heldForHeap())
 	}
 }

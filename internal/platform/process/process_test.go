@@ -6,6 +6,8 @@ import (
 	"os/exec"
 	"testing"
 	"time"
+
+	"swarmboot/test/poll"
 )
 
 func TestAnIDEndsWithItsProcess(t *testing.T) {
@@ -23,11 +25,7 @@ func TestAnIDEndsWithItsProcess(t *testing.T) {
 	if err := child.Process.Kill(); err != nil {
 		t.Fatal(err)
 	}
-	for deadline := time.Now().Add(time.Minute); id.Alive(); time.Sleep(time.Millisecond) {
-		if time.Now().After(deadline) {
-			t.Fatal("a process that nobody has waited for counts as alive")
-		}
-	}
+	poll.Wait{Limit: time.Minute, Every: time.Millisecond}.Until(t, "a process that nobody has waited for counts as ended", func() bool { return !id.Alive() })
 	if _ = child.Wait(); id.Alive() || hidden.Alive() {
 		t.Error("an ended process counts as alive")
 	}
