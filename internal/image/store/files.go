@@ -4,6 +4,7 @@ import (
 	"os"
 	"slices"
 	"sync"
+	"time"
 
 	"swarmboot/internal/platform/vfs"
 )
@@ -17,6 +18,9 @@ type pack struct {
 	mu   sync.RWMutex // read-locked while file is in use
 	file vfs.File     // nil while closed
 }
+
+// openFor is how long a pack stays open, so that descriptors follow the load and not the store's size.
+const openFor = 10 * time.Second
 
 // openFiles keeps the most recently opened packs open.
 type openFiles struct {
@@ -42,6 +46,7 @@ func (o *openFiles) read(disk vfs.FS, p *pack, at location, buf []byte) ([]byte,
 	}
 	_, err = file.ReadAt(buf, int64(at.offset))
 	p.swap(file)
+	p.closeLater(file)
 	if oldest := o.admit(p); oldest != nil {
 		oldest.swap(nil)
 	}
@@ -78,4 +83,19 @@ func (p *pack) swap(file vfs.File) {
 		p.file.Close() // read only
 	}
 	p.file = file
+}
+
+// closeLater closes file after openFor, at a moment when no read would have to wait for that.
+func (p *pack) closeLater(file vfs.File) {
+	time.AfterFunc(openFor, func() {
+		if !p.mu.TryLock() {
+			p.closeLater(file)
+			return
+		}
+		defer p.mu.Unlock()
+		if p.file == file {
+			p.file.Close() // read only
+			p.file = nil
+		}
+	})
 }

@@ -11,6 +11,8 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"swarmboot/internal/image/piece"
 	"swarmboot/internal/platform/vfs"
@@ -151,6 +153,21 @@ func TestOpenFilesAreBounded(t *testing.T) {
 	if opened > 3 {
 		t.Fatalf("%d packs are open", opened)
 	}
+}
+
+func TestAnIdleStoreKeepsNoPackOpen(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s, a := open(t, crashfs.New(1), "store"), newImage("a", 0, 100, 1)
+		must(t, a.publish(s))
+		for range 2 {
+			a.mustBeWhole(t, s)
+			time.Sleep(openFor)
+			synctest.Wait()
+			if slices.ContainsFunc(s.files.queue, func(p *pack) bool { return p.file != nil }) || len(s.files.queue) == 0 {
+				t.Fatal("a pack is still open, or none was")
+			}
+		}
+	})
 }
 
 func TestAskingForANearNameCondemnsNothing(t *testing.T) {
