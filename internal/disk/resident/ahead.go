@@ -74,9 +74,11 @@ func (s *Set) decodeAhead(name piece.Name, stored []byte, urgency piece.Urgency)
 	loan.Return()
 }
 
-func (s *Set) wakeLoader() {
+func (s *Set) wakeLoader() { raise(s.wake) }
+
+func raise(signal chan<- struct{}) {
 	select {
-	case s.wake <- struct{}{}:
+	case signal <- struct{}{}:
 	default:
 	}
 }
@@ -117,7 +119,7 @@ func (s *Set) nextToLoad() (piece.Name, piece.Urgency, bool) {
 		name := (*queue)[0]
 		lacked := s.pieces[name.Key()] == nil
 		if lacked && urgency == piece.Bulk && !s.hasRoom(piece.MaxPlain, now) {
-			if s.arena.unbacked() == nil { // the set is full; otherwise it will grow once the guests are idle
+			if s.arena.unbacked() == nil { // the set is full; otherwise it will grow once a processor is spare
 				s.later = nil
 			}
 			break

@@ -84,6 +84,16 @@ func (a *arena) oldest() (oldest *slab) {
 	return oldest
 }
 
+// empty counts the slabs that have yet to be used.
+func (a *arena) empty() (n int) {
+	for _, s := range a.slabs {
+		if s.used == never {
+			n++
+		}
+	}
+	return n
+}
+
 // take moves the unbacked slab into use.
 func (a *arena) take() *slab {
 	s := a.unbacked()

@@ -14,14 +14,13 @@ import (
 // more. So the processor time of each new slab, past breakEven, is charged to a credit that decoding earns: slowly
 // at first, and fast for a piece that has been evicted thrashing times, since that will probably go on. Two guests
 // that boot in different orders often evict a piece two or three times, and then never read it again.
-// Without credit the set is a small window that is reused, until guests and processors are idle and growth delays nobody.
+// Without credit the set is a small window that is reused, and that grows only on a processor that nobody needs.
 const (
 	breakEven    = 1600 * time.Microsecond // about what decoding a slab takes
 	earnedPerMiB = 100 * time.Microsecond
 	thrashPerMiB = 4 * time.Millisecond
 	thrashing    = 4
 	firstCredit  = 120 * time.Millisecond
-	idleAfter    = time.Second
 
 	// staleAfter is how long a slab is safe from pieces that no guest is about to read.
 	staleAfter = time.Minute
@@ -33,7 +32,7 @@ const (
 // hasRoom reports whether a piece that no guest is about to read can be kept until one does, without
 // pushing out a piece that is in use. It needs s.mu.
 func (s *Set) hasRoom(size int, now time.Duration) bool {
-	mayGrow := s.arena.unbacked() != nil && (s.memoryIsCheap() || s.idle(now))
+	mayGrow := s.arena.unbacked() != nil && s.memoryIsCheap()
 	if mayGrow || s.arena.fits(size) && !s.crowded(now) {
 		return true
 	}
@@ -48,9 +47,9 @@ func (s *Set) memoryIsCheap() bool { return s.arena.credit > firstCredit*3/4 }
 func (s *Set) crowded(now time.Duration) bool { return now-s.lastCrowded <= staleAfter }
 
 // nextSlab chooses where to decode next. It is nil if all are pinned. It needs s.mu.
-func (s *Set) nextSlab(now time.Duration) *slab {
+func (s *Set) nextSlab() *slab {
 	oldest, unbacked := s.arena.oldest(), s.arena.unbacked()
-	if oldest == nil || oldest.used != never && unbacked != nil && (s.arena.credit > 0 || s.idle(now)) {
+	if oldest == nil || oldest.used != never && unbacked != nil && s.arena.credit > 0 {
 		return unbacked
 	}
 	return oldest
@@ -65,31 +64,30 @@ func (s *Set) earn(name piece.Name, size int) {
 	s.arena.credit = min(s.arena.credit+time.Duration(size)*rate>>20, firstCredit)
 }
 
-func (s *Set) guestsIdle(now time.Duration) bool { return now-s.lastRead >= idleAfter }
-
-func (s *Set) idle(now time.Duration) bool { return s.guestsIdle(now) && s.spareProcessor.Load() }
-
-// grow adds an empty slab, and charges for it. It needs s.mu, which it lets go of meanwhile.
-func (s *Set) grow() {
+// grow adds an empty slab, and returns what that cost. It needs s.mu, which it lets go of meanwhile.
+func (s *Set) grow() (cost time.Duration) {
 	fresh := s.arena.take()
 	fresh.pins.Add(1)
 	defer fresh.pins.Add(-1)
 	check := len(s.arena.slabs)%slabsPerCheck == 1
 	s.mu.Unlock()
-	cost := s.populate(fresh.bytes)
-	if check {
+	defer s.mu.Lock()
+	if cost = s.populate(fresh.bytes); check {
 		s.heedLimit()
 	}
-	s.mu.Lock()
-	if !s.idle(s.now()) {
-		s.arena.credit = min(s.arena.credit+breakEven-cost, firstCredit)
-	}
+	return cost
+}
+
+// buy is grow, for someone who must wait for it.
+func (s *Set) buy() {
+	cost := s.grow()
+	s.arena.credit = min(s.arena.credit+breakEven-cost, firstCredit)
 }
 
 // renew swaps an empty slab's pages for new ones. It needs s.mu, which it lets go of meanwhile.
 func (s *Set) renew(old *slab) {
 	if s.arena.drop(old); s.arena.unbacked() != nil {
-		s.grow()
+		s.buy()
 	}
 }
 
@@ -120,7 +118,7 @@ func (s *Set) tend() {
 		}
 		if stats := s.Stats(); stats.Bytes > 0 || stats.Limit < s.config.Max {
 			s.heedLimit()
-			s.spareProcessor.Store(s.config.Busy == nil || !s.config.Busy())
+			raise(s.slabUsed)
 			s.wakeLoader()
 		}
 	}

@@ -22,7 +22,7 @@ type Config struct {
 	// Limit, if set, says how much the set may hold now, given what it does hold.
 	// It is asked as the set grows or turns over, and every second.
 	Limit func(held int64) int64
-	// Busy, if set, reports whether all of the machine's processors are in use. It is asked every second.
+	// Busy reports whether the machine has no processor to spare. If it is nil, the machine never has.
 	Busy func() bool
 }
 
@@ -36,15 +36,14 @@ type Stats struct {
 
 // Set is safe for concurrent use.
 type Set struct {
-	config  Config
-	born    time.Time
-	wake    chan struct{} // holds a token while a loader has something to look at
-	stop    chan struct{}
-	workers sync.WaitGroup
+	config   Config
+	born     time.Time
+	wake     chan struct{} // holds a token while a loader has something to look at
+	slabUsed chan struct{} // likewise for growAhead
+	stop     chan struct{}
+	workers  sync.WaitGroup
 	// populate is the function of that name, except in tests.
 	populate func(bytes []byte) time.Duration
-
-	spareProcessor atomic.Bool
 
 	mu          sync.Mutex
 	pieces      map[uint64]*entry // by Name.Key
@@ -87,7 +86,7 @@ func (l Loan) Return() {
 // New returns an empty set, which has taken no memory yet.
 func New(config Config) (*Set, error) {
 	s := &Set{
-		config: config, born: time.Now(), wake: make(chan struct{}, 1), stop: make(chan struct{}), populate: populate,
+		config: config, born: time.Now(), wake: make(chan struct{}, 1), slabUsed: make(chan struct{}, 1), stop: make(chan struct{}), populate: populate,
 		pieces: map[uint64]*entry{}, expected: recent.Map[piece.Urgency]{Limit: maxExpected}, evictions: recent.Map[uint8]{Limit: maxExpected},
 		lastRead: never, lastCrowded: never,
 	}
@@ -98,6 +97,7 @@ func New(config Config) (*Set, error) {
 		s.workers.Go(s.load)
 	}
 	s.workers.Go(s.tend)
+	s.workers.Go(s.growAhead)
 	return s, nil
 }
 
@@ -123,12 +123,15 @@ func (s *Set) Stats() Stats {
 	return stats
 }
 
+// idleAfter is how long guests must read nothing to count as idle.
+const idleAfter = time.Second
+
 // LimitInUse is the set's limit while guests are reading, and 0 once they are idle.
 func (s *Set) LimitInUse() int64 {
 	now := s.now()
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.guestsIdle(now) {
+	if now-s.lastRead >= idleAfter {
 		return 0
 	}
 	return s.arena.limit
@@ -235,11 +238,11 @@ func (s *Set) place(name piece.Name, size int, urgency piece.Urgency) *entry {
 		return nil
 	}
 	for s.pieces[name.Key()] == nil && !s.arena.fits(size) {
-		switch next := s.nextSlab(now); {
+		switch next := s.nextSlab(); {
 		case next == nil:
 			return nil
 		case next == s.arena.unbacked():
-			s.grow()
+			s.buy()
 		default:
 			if now-next.used <= staleAfter {
 				s.lastCrowded = now
@@ -249,6 +252,7 @@ func (s *Set) place(name piece.Name, size int, urgency piece.Urgency) *entry {
 				continue
 			}
 			s.arena.start(next)
+			raise(s.slabUsed)
 			if s.started++; s.started%slabsPerCheck == 0 { // the heap may be growing as fast as the set turns over
 				s.mu.Unlock()
 				s.heedLimit()

@@ -42,6 +42,7 @@ func withRig(t *testing.T, slabs, pieces int, slabCost time.Duration, test func(
 			r.refs, r.stored[ref.Name] = append(r.refs, ref), stored
 		}
 		r.limit.Store(int64(slabs) * slabSize)
+		r.busy.Store(true)
 		var err error
 		r.Set, err = New(Config{
 			Max: r.limit.Load(), Limit: func(int64) int64 { return r.limit.Load() }, Busy: r.busy.Load,
@@ -148,7 +149,7 @@ func TestASetThatTurnsOverFastGivesWayAsFast(t *testing.T) {
 	})
 }
 
-func TestDearMemoryIsReusedUntilGuestsAndProcessorsAreIdle(t *testing.T) {
+func TestDearMemoryIsReusedUntilAProcessorIsSpare(t *testing.T) {
 	withRig(t, 20, 12*perSlab, firstCredit/2, func(r *rig) {
 		if r.read(r.refs); r.Stats().Bytes > 3*slabSize {
 			r.t.Fatalf("%+v", r.Stats())
@@ -158,12 +159,20 @@ func TestDearMemoryIsReusedUntilGuestsAndProcessorsAreIdle(t *testing.T) {
 		if synctest.Wait(); r.Stats().Bytes > 3*slabSize {
 			r.t.Fatalf("%+v", r.Stats())
 		}
-		r.busy.Store(true)
 		if time.Sleep(idleAfter + 2*tendEvery); r.Stats().Bytes > 3*slabSize {
 			r.t.Fatalf("on a busy machine: %+v", r.Stats())
 		}
 		r.busy.Store(false)
-		if time.Sleep(2 * tendEvery); r.read(r.refs) != 0 {
+		if time.Sleep(3 * tendEvery); r.read(r.refs) != 0 {
+			r.t.Fatalf("%+v", r.Stats())
+		}
+	})
+}
+
+func TestASpareProcessorGrowsTheSetWhileGuestsRead(t *testing.T) {
+	withRig(t, 40, 12*perSlab, firstCredit/2, func(r *rig) {
+		r.busy.Store(false)
+		if r.read(r.refs); r.read(r.refs) != 0 || r.Stats().Bytes > (12+readySlabs)*slabSize {
 			r.t.Fatalf("%+v", r.Stats())
 		}
 	})

@@ -21,11 +21,11 @@ func Processors() func(disks int) {
 	}
 }
 
-// Saturated reports whether the machine has more tasks ready to run than this process has cores.
-func Saturated() bool {
+// Busy reports whether the machine's other tasks could fill half of the cores that this process has.
+func Busy() bool {
 	var stat procfs.Stat
 	if proc, err := procfs.NewDefaultFS(); err == nil {
 		stat, _ = proc.Stat() // with no /proc, it seems idle
 	}
-	return stat.ProcessesRunning > uint64(runtime.NumCPU())
+	return stat.ProcessesRunning > uint64(1+runtime.NumCPU()/2)
 }
