@@ -1,5 +1,7 @@
 # CPU: why 40 hosts on 32 cores boot in 14 s, not 8
 
+These figures led to de13a33. [resident-pieces.md](resident-pieces.md) continues from there.
+
 ## The problem
 
 The standard storm puts 40 hosts and 80 guests on one 32-core machine. With processor costs left out, the simulator boots it in

@@ -1,5 +1,7 @@
 # Keeping decoded pieces
 
+This was the design up to de13a33, under a limit of 256 MB. [resident-pieces.md](resident-pieces.md) replaced it.
+
 ## The problem
 
 Decoding is the node's largest cost: zstd is about 70% of the CPU under a guest's read. A piece averages 74 KiB and a
