@@ -9,12 +9,12 @@ import (
 	"strconv"
 	"time"
 
-	"swarmboot/internal/lab/guest"
 	"swarmboot/internal/lab/host"
 	"swarmboot/internal/lab/probe"
 	"swarmboot/internal/lab/record"
 	"swarmboot/internal/lab/report"
 	"swarmboot/internal/lab/workload"
+	"swarmboot/internal/platform/retry"
 )
 
 type labHostCommand struct {
@@ -70,7 +70,7 @@ func (c *labHostCommand) Run(e *env) error {
 	}
 	defer h.Close()
 	h.Boot(e.ctx, start)
-	guest.SleepUntil(e.ctx, start.Add(c.Linger))
+	retry.SleepUntil(e.ctx, start.Add(c.Linger))
 	r, detachErr := h.Finish(e.ctx)
 	err = errors.Join(record.Save(c.Out, r), detachErr)
 	var slowest time.Duration

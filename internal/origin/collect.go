@@ -22,7 +22,7 @@ const (
 
 // awaitHosts keeps a disk from a backup from missing the hosts that came after it.
 func (o *Origin) awaitHosts(ctx context.Context) {
-	retry.Sleep(ctx, time.Until(o.started.Add(returnTime)))
+	retry.SleepUntil(ctx, o.started.Add(returnTime))
 }
 
 // collect frees the removed images that every host has released.

@@ -15,6 +15,7 @@ import (
 
 	"swarmboot/internal/lab/synth"
 	"swarmboot/internal/lab/trace"
+	"swarmboot/internal/platform/retry"
 )
 
 // Config describes one guest.
@@ -65,7 +66,7 @@ func Boot(ctx context.Context, c Config, start time.Time, t trace.Trace) Result 
 func (g *Guest) Replay(ctx context.Context, start time.Time, t trace.Trace) Result {
 	defer g.line.breakAtEnd(ctx)()
 	g.result.Start, g.result.Think, g.result.Finished = start, t.Think(), false
-	if SleepUntil(ctx, start) && g.line.connect(ctx) != nil {
+	if retry.SleepUntil(ctx, start) && g.line.connect(ctx) != nil {
 		g.result.Attach = time.Since(start)
 		pace := pacer{idleSince: time.Now()}
 		g.result.Finished = g.replay(ctx, t, &pace)

@@ -10,6 +10,7 @@ import (
 
 	"swarmboot/internal/disk/nbd"
 	"swarmboot/internal/lab/trace"
+	"swarmboot/internal/platform/retry"
 )
 
 const retryInterval = 50 * time.Millisecond
@@ -45,7 +46,7 @@ func (l *line) request(ctx context.Context, op trace.Op, data []byte) (answered 
 		} else if l.outOfPatience(brokeAt) {
 			break
 		}
-		SleepUntil(ctx, time.Now().Add(retryInterval))
+		retry.Sleep(ctx, retryInterval)
 	}
 	return false, nil
 }
@@ -76,7 +77,7 @@ func (l *line) connect(ctx context.Context) *nbd.Client {
 		if err := l.dial(ctx); err != nil {
 			l.note(ctx, err)
 			l.gaveUp = l.gaveUp || l.outOfPatience(since)
-			SleepUntil(ctx, time.Now().Add(retryInterval))
+			retry.Sleep(ctx, retryInterval)
 		}
 	}
 	if ctx.Err() != nil {

@@ -3,6 +3,8 @@ package guest
 import (
 	"context"
 	"time"
+
+	"swarmboot/internal/platform/retry"
 )
 
 // pacer spends think time. Timer overshoot and the time spent checking bytes become a debt
@@ -14,18 +16,7 @@ type pacer struct {
 
 func (p *pacer) think(ctx context.Context, think time.Duration) bool {
 	due := p.idleSince.Add(think - p.debt)
-	alive := SleepUntil(ctx, due)
+	alive := retry.SleepUntil(ctx, due)
 	p.debt = max(0, time.Since(due))
 	return alive
-}
-
-// SleepUntil returns true at the given time, or false as soon as ctx ends.
-func SleepUntil(ctx context.Context, when time.Time) bool {
-	if wait := time.Until(when); wait > 0 {
-		select {
-		case <-time.After(wait):
-		case <-ctx.Done():
-		}
-	}
-	return ctx.Err() == nil
 }

@@ -6,9 +6,9 @@ import (
 	"sync"
 	"time"
 
-	"swarmboot/internal/lab/guest"
 	"swarmboot/internal/lab/probe"
 	"swarmboot/internal/lab/record"
+	"swarmboot/internal/platform/retry"
 )
 
 const (
@@ -40,12 +40,12 @@ func (w *watcher) begin(ctx context.Context, start time.Time, interval time.Dura
 	}
 	go func() {
 		defer close(done)
-		guest.SleepUntil(running, start.Add(-Lead))
+		retry.SleepUntil(running, start.Add(-Lead))
 		if before, err := w.read(running); err == nil && before.Started.Before(start) {
 			w.last = before
 		}
 		for due := start; ; {
-			if due = due.Add(interval); !guest.SleepUntil(running, due) {
+			if due = due.Add(interval); !retry.SleepUntil(running, due) {
 				break
 			}
 			if w.sample(running, start) == maxSamples {

@@ -13,9 +13,9 @@ import (
 
 	"swarmboot/internal/disk/nbd"
 	"swarmboot/internal/disk/overlay"
-	"swarmboot/internal/lab/guest"
 	"swarmboot/internal/lab/probe"
 	"swarmboot/internal/lab/synth"
+	"swarmboot/internal/platform/retry"
 	"swarmboot/internal/platform/vfs"
 )
 
@@ -55,7 +55,7 @@ func (d *Disks) Add(ctx context.Context, node probe.Node, image, vm string) erro
 		<-exited
 		os.RemoveAll(dir)
 	})
-	for running.Err() == nil && guest.SleepUntil(ctx, time.Now().Add(10*time.Millisecond)) {
+	for running.Err() == nil && retry.Sleep(ctx, 10*time.Millisecond) {
 		if pid, err := probe.ListenerPID(ctx, socket(dir)); err == nil {
 			d.sockets[vm], d.pids = socket(dir), append(d.pids, pid)
 			return nil

@@ -15,6 +15,7 @@ import (
 	"github.com/prometheus/procfs"
 
 	"swarmboot/internal/lab/probe"
+	"swarmboot/internal/platform/retry"
 )
 
 // Machine is a host or an origin. A change to Bin, Flags or Env holds from its next start.
@@ -187,10 +188,8 @@ func (m *Machine) await(ctx context.Context, members int) error {
 		case ctx.Err() == nil:
 			last = err
 		}
-		select {
-		case <-ctx.Done():
+		if !retry.Sleep(ctx, 50*time.Millisecond) {
 			return errors.Join(ctx.Err(), last)
-		case <-time.After(50 * time.Millisecond):
 		}
 	}
 }

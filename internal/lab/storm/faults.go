@@ -13,8 +13,8 @@ import (
 	"strings"
 	"time"
 
-	"swarmboot/internal/lab/guest"
 	"swarmboot/internal/lab/rig"
+	"swarmboot/internal/platform/retry"
 )
 
 // Fault is one step of a schedule, written AT:ACTION:TARGET, as in "1s:pause:10%" or "2s:slow=2:host3".
@@ -140,7 +140,7 @@ func newSchedule(r *rig.Rig, c Config) (*schedule, error) {
 // run applies the faults one after another, so a slow one delays the rest.
 func (s *schedule) run(ctx context.Context, start time.Time) (err error) {
 	for i, f := range s.faults {
-		if !guest.SleepUntil(ctx, start.Add(f.At)) {
+		if !retry.SleepUntil(ctx, start.Add(f.At)) {
 			break
 		}
 		if f.Action == "slow" {

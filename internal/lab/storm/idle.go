@@ -6,8 +6,8 @@ import (
 	"fmt"
 	"time"
 
-	"swarmboot/internal/lab/guest"
 	"swarmboot/internal/lab/rig"
+	"swarmboot/internal/platform/retry"
 )
 
 // settling outlasts the links that nodes made while their rosters were partial.
@@ -35,7 +35,7 @@ func (c Cost) String() string {
 
 func (s *storm) idle(ctx context.Context) (*Idle, error) {
 	s.Say("idling for %v, after %v to settle", s.Idle, settling)
-	guest.SleepUntil(ctx, time.Now().Add(settling))
+	retry.Sleep(ctx, settling)
 	var idle Idle
 	other := make(chan error)
 	go func() { other <- idle.Origin.measure(ctx, s.rig.Origins, s.Idle) }()
@@ -45,7 +45,7 @@ func (s *storm) idle(ctx context.Context) (*Idle, error) {
 func (c *Cost) measure(ctx context.Context, machines rig.Group, period time.Duration) error {
 	end := time.Now().Add(period)
 	before, err := meanUse(machines)
-	guest.SleepUntil(ctx, end)
+	retry.SleepUntil(ctx, end)
 	after, laterErr := meanUse(machines)
 	*c = Cost{(after.Cores - before.Cores) / period.Seconds(), (after.Sent - before.Sent) / period.Seconds(), after.RSS, after.Descriptors}
 	return errors.Join(err, laterErr)

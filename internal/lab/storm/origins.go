@@ -6,11 +6,11 @@ import (
 	"slices"
 	"time"
 
-	"swarmboot/internal/lab/guest"
 	"swarmboot/internal/lab/probe"
 	"swarmboot/internal/lab/report"
 	"swarmboot/internal/lab/rig"
 	"swarmboot/internal/origin/pieceserver"
+	"swarmboot/internal/platform/retry"
 )
 
 // askOrigins returns the counts of these origins.
@@ -29,7 +29,7 @@ func (s *storm) awaitOrigins(ctx context.Context) error {
 	return s.rig.Origins.Each(func(m *rig.Machine) error {
 		for {
 			_, err := s.askOrigins(ctx, m.Only())
-			if err == nil || m.PID() == 0 || !guest.SleepUntil(ctx, time.Now().Add(20*time.Millisecond)) {
+			if err == nil || m.PID() == 0 || !retry.Sleep(ctx, 20*time.Millisecond) {
 				return errors.Join(err, m.Only().Crashes())
 			}
 		}

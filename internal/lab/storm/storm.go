@@ -15,6 +15,7 @@ import (
 	"swarmboot/internal/lab/report"
 	"swarmboot/internal/lab/rig"
 	"swarmboot/internal/lab/workload"
+	"swarmboot/internal/platform/retry"
 )
 
 const (
@@ -281,11 +282,7 @@ func (s *storm) originWire() map[*rig.Machine]int64 {
 
 func (s *storm) watch(ctx context.Context, start time.Time, hosts []*host.Host) {
 	for alive := s.Watch != nil; alive; {
-		select {
-		case <-time.After(watchInterval):
-		case <-ctx.Done():
-			alive = false
-		}
+		alive = retry.Sleep(ctx, watchInterval)
 		p := Progress{Elapsed: max(0, time.Since(start))}
 		for _, h := range hosts {
 			read, planned, moved := h.Progress()
