@@ -3,8 +3,10 @@
 package synth
 
 import (
+	"errors"
 	"fmt"
 	"io"
+	"math"
 	"sort"
 
 	"swarmboot/internal/lab/table"
@@ -39,9 +41,12 @@ func (m *Image) add(blocks int64, content uint64) {
 func FromLayout(r io.Reader) (*Image, error) {
 	m := new(Image)
 	err := table.Read(r, "blocks,first_content", func(fields []string) error {
-		blocks, err := table.Number("blocks", fields[0], maxBlocks-m.blocks)
+		blocks, err := table.Number("blocks", fields[0], math.MaxInt64)
 		if err != nil {
-			return fmt.Errorf("%w (an image may have 1 TiB)", err)
+			return err
+		}
+		if blocks > maxBlocks-m.blocks {
+			return errors.New("the image would be over 1 TiB")
 		}
 		content, err := table.Number("first_content", fields[1], maxContent)
 		m.add(blocks, uint64(content))

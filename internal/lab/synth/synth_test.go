@@ -100,6 +100,17 @@ func TestLayoutsGiveHolesAndEqualBlocks(t *testing.T) {
 	}
 }
 
+func TestARefusedLayoutNamesItsOwnFault(t *testing.T) {
+	for rows, want := range map[string]string{
+		"514.0,1":          `line 2: blocks is "514.0": want a whole number in plain digits`,
+		"268435456,0\n1,1": "line 3: the image would be over 1 TiB",
+	} {
+		if _, err := FromLayout(strings.NewReader("blocks,first_content\n" + rows)); err == nil || err.Error() != want {
+			t.Errorf("%q: got %v, want %s", rows, err, want)
+		}
+	}
+}
+
 func TestBadReferencesAreRefused(t *testing.T) {
 	for _, ref := range []string{"gen:", "gen:1MB", "gen:2TiB", "gen:1GB,release=0", "gen:1GB,sed=1", "layout:missing", t.TempDir()} {
 		if _, err := Open(ref); err == nil {
