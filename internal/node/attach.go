@@ -69,11 +69,11 @@ func (n *Node) create(ctx context.Context, ref catalog.Ref, a nodeapi.Attach, ol
 	}
 	record := records.VM{Name: a.VM, ID: newID(), ReadOnly: a.ReadOnly, OverlayLimit: a.OverlayLimit, Owner: a.Owner, Attached: time.Now()}
 	record.Job, record.TTL, record.Renewed = job, ttl, record.Attached
-	image, err := n.catalog.resolve(ctx, ref)
+	image, err := n.resolver.resolve(ctx, ref)
 	if err != nil {
 		return nil, err
 	}
-	defer n.farm.Release(image) // by then the VM is in the report
+	defer n.origins.Release(image) // by then the VM is in the report
 	record.Tag, record.Unsure = image.Tag, image.Unsure
 	record.Image, record.Digest, record.ImageSize, record.Size = image.Name, image.Digest, image.Size, cmp.Or(a.Size, records.WholeSectors(image.Size))
 	if record.Size < image.Size {
@@ -100,7 +100,7 @@ func (n *Node) create(ctx context.Context, ref catalog.Ref, a nodeapi.Attach, ol
 		return nil, errors.Join(err, n.folders.Remove(a.VM))
 	}
 	n.setVM(a.VM, v)
-	n.catalog.booted(image.Digest)
+	n.resolver.booted(image.Digest)
 	n.log.Info("attached", "vm", a.VM, "image", image.Name, "took", time.Since(record.Attached))
 	return v, nil
 }
@@ -162,11 +162,11 @@ func (n *Node) reattach(ctx context.Context, v *vm, ref catalog.Ref, a nodeapi.A
 
 // reattachByTag keeps a repeated attach from passing off a tag's old image as its present one.
 func (n *Node) reattachByTag(ctx context.Context, v *vm, ref catalog.Ref, a nodeapi.Attach) (nodeapi.Disk, error) {
-	now, err := n.catalog.resolve(ctx, ref)
+	now, err := n.resolver.resolve(ctx, ref)
 	if err != nil {
 		return nodeapi.Disk{}, err
 	}
-	if n.farm.Release(now); now.Name != v.record.Image {
+	if n.origins.Release(now); now.Name != v.record.Image {
 		return nodeapi.Disk{}, nodeapi.Conflict.Errorf("VM %s stands on %s, and %s has moved to %s: --fresh replaces its disk, and --resume goes on with it",
 			a.VM, v.record.Image, ref.Name, now.Name)
 	}

@@ -26,7 +26,7 @@ const (
 // boot follows one guest's reads: it steers prefetch by them, times them, and hands in their order.
 type boot struct {
 	record  records.VM
-	farm    *originapi.Client
+	origins *originapi.Client
 	folders *records.VMs
 	pauses  *health.Pauses
 	log     *slog.Logger
@@ -48,7 +48,7 @@ type boot struct {
 }
 
 func (n *Node) newBoot(record records.VM, image originapi.Image, fresh bool) *boot {
-	b := &boot{record: record, farm: n.farm, folders: n.folders, pauses: &n.pauses, log: n.log,
+	b := &boot{record: record, origins: n.origins, folders: n.folders, pauses: &n.pauses, log: n.log,
 		reads: newReadStats(&n.reads), since: time.Now(), stopWatching: func() {}}
 	pace := eager
 	if record.Kept {
@@ -182,7 +182,7 @@ func (b *boot) lastHandIn() func(context.Context) bool {
 func (b *boot) handIn(ctx context.Context, order profile.Boot) bool {
 	attempt, cancel := context.WithTimeout(ctx, handInTime)
 	defer cancel()
-	err := b.farm.HandIn(attempt, b.record.Digest, b.id, order)
+	err := b.origins.HandIn(attempt, b.record.Digest, b.id, order)
 	if err != nil && ctx.Err() == nil {
 		b.log.Warn("no origin took the boot's profile", "vm", b.record.Name, "err", err)
 	}

@@ -48,7 +48,7 @@ func (n *Node) Drain(ctx context.Context, d nodeapi.Drain) (out nodeapi.Drained,
 	for deadline := time.Now().Add(echoTime); ; {
 		out.VMs = n.guests()
 		out.State = n.drainState(out.VMs)
-		out.Heard = n.farm.Heard(out.State)
+		out.Heard = n.origins.Heard(out.State)
 		if out.Heard || time.Now().After(deadline) || !retry.Sleep(ctx, 20*time.Millisecond) {
 			return out, nil
 		}

@@ -18,7 +18,7 @@ const firstRemembered = 16
 // openLedger gives the data folder its part in the origins' catalogue. The VMs must have been found.
 func (n *Node) openLedger() *catalog.Ledger {
 	first := catalog.Page{Removed: records.OpenHint[[]string](vfs.OS, n.path("removed.json"), n.log).Get()}
-	known := n.catalog.known.Get()
+	known := n.resolver.known.Get()
 	for _, k := range known[:min(len(known), firstRemembered)] {
 		if k.Image.Seq == 0 {
 			first.Known = append(first.Known, k.Image.Record)

@@ -184,8 +184,8 @@ func TestOnlyAHostThatBootedTheParentWarmsANewImage(t *testing.T) {
 	next := bytes.Clone(f.image)
 	copy(next[1<<20:], randomImage(2)[:100<<10])
 	record := f.publish("rc2", "rc", next)
-	eventually(t, "the new image is warm", func() bool { return !veteran.node.catalog.cold(record.Digest) })
-	if known := bystander.node.catalog.known.Get(); len(known) != 0 {
+	eventually(t, "the new image is warm", func() bool { return !veteran.node.resolver.cold(record.Digest) })
+	if known := bystander.node.resolver.known.Get(); len(known) != 0 {
 		t.Errorf("the bystander looked up %v", known)
 	}
 	check(bystander.node.Close())

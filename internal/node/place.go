@@ -52,7 +52,7 @@ func (n *Node) followList(before, now []store.Record) {
 		}
 	}
 	for _, r := range now {
-		if !lists(before, r) && !n.catalog.cold(r.Digest) {
+		if !lists(before, r) && !n.resolver.cold(r.Digest) {
 			n.placer.Place(releaseOf(r))
 		}
 	}

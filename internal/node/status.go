@@ -19,7 +19,7 @@ func (n *Node) Status(ctx context.Context) (nodeapi.Status, error) {
 	status := nodeapi.Status{
 		Version: n.config.Version, Addr: n.self.Addr, Rack: n.self.Rack, Started: n.started, Drain: n.drainState(n.guests()),
 		FromPeers: stats.FromPeers, FromOrigins: stats.FromOrigins, FromOtherRacks: stats.FromOtherRacks, Sent: stats.Sent,
-		Links: stats.Links, Cache: stats.Cache, Decoded: n.decoded.Stats(), Warming: n.warmer.names(), Origins: n.farm.CheckedIn(), Reads: n.reads.load(),
+		Links: stats.Links, Cache: stats.Cache, Decoded: n.decoded.Stats(), Warming: n.warmer.names(), Origins: n.origins.CheckedIn(), Reads: n.reads.load(),
 		Placing: n.placer.Pending(),
 		// JSON shows these as lists even when they are empty.
 		Suspects: append([]string{}, stats.Suspects...), Waiting: append([]sched.Wait{}, stats.Waiting...),
@@ -35,7 +35,7 @@ func (n *Node) Status(ctx context.Context) (nodeapi.Status, error) {
 	if diskProblem != nil {
 		status.Problems = append(status.Problems, diskProblem.Error())
 	}
-	if why := n.farm.Absence(); why != nil {
+	if why := n.origins.Absence(); why != nil {
 		status.Problems = append(status.Problems, "no origin can be reached: "+strings.ReplaceAll(why.Error(), "\n", "; "))
 	}
 	status.VMs, err = n.Disks(ctx)

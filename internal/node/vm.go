@@ -129,7 +129,7 @@ func (n *Node) restore(v *vm) *vm {
 	if v.refused != nil {
 		return v
 	}
-	image := originapi.Image{Plan: n.catalog.plan(v.record.Digest)}
+	image := originapi.Image{Plan: n.resolver.plan(v.record.Digest)}
 	image.Digest, image.Size = v.record.Digest, v.record.ImageSize
 	served, err := n.serve(v, n.newBoot(v.record, image, false))
 	if err != nil {

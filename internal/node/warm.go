@@ -45,11 +45,11 @@ func (n *Node) Warm(ctx context.Context, w nodeapi.Warm) (out nodeapi.Warmed, er
 		return out, err
 	}
 	defer end()
-	image, err := n.catalog.resolve(ctx, ref)
+	image, err := n.resolver.resolve(ctx, ref)
 	if err != nil {
 		return out, err
 	}
-	defer n.farm.Release(image)
+	defer n.origins.Release(image)
 	out = nodeapi.Warmed{Image: image.Name, Digest: image.Digest, Profiled: image.Plan.Name != piece.Name{}, Done: w.Wait}
 	if w.Wait {
 		return out, n.warmer.fetch(ctx, image, eager)
@@ -63,14 +63,14 @@ func (w *warmer) published(all []store.Record) {
 	if w.listed = all; w.node.drain.on.Load() {
 		return
 	}
-	all = slices.DeleteFunc(slices.Clone(all), func(r store.Record) bool { return !w.node.catalog.succeeds(r) })
+	all = slices.DeleteFunc(slices.Clone(all), func(r store.Record) bool { return !w.node.resolver.succeeds(r) })
 	slices.SortFunc(all, func(a, b store.Record) int { return store.OldestFirst(b, a) })
 	pace := eager
 	if w.node.config.BackgroundRate > 0 {
 		pace = idle
 	}
 	for _, record := range all[:min(len(all), maxExpected)] {
-		if w.node.catalog.cold(record.Digest) {
+		if w.node.resolver.cold(record.Digest) {
 			_ = w.start(pinned(record), pace) // if refused, the next list brings it up again
 		}
 	}
@@ -104,10 +104,10 @@ func (w *warmer) start(ref catalog.Ref, pace pace) error {
 func (w *warmer) persist(ctx context.Context, ref catalog.Ref, pace pace) (store.Record, error) {
 	backoff := retry.Backoff{Pause: warmRetry}
 	for {
-		image, err := w.node.catalog.resolve(ctx, ref)
+		image, err := w.node.resolver.resolve(ctx, ref)
 		if err == nil {
 			err = w.fetch(ctx, image, pace)
-			w.node.farm.Release(image)
+			w.node.origins.Release(image)
 		}
 		if err == nil || ctx.Err() != nil {
 			return image.Record, err
@@ -128,7 +128,7 @@ func (w *warmer) fetch(ctx context.Context, image originapi.Image, pace pace) er
 	}
 	w.node.placer.Place(releaseOf(image.Record))
 	if image.Plan.Name != (piece.Name{}) { // with no plan there was nothing to fetch, but there may be later
-		w.node.catalog.warmed(image.Digest)
+		w.node.resolver.warmed(image.Digest)
 		w.node.log.Info("warmed", "image", image.Name, "took", time.Since(start))
 	}
 	return nil

@@ -88,7 +88,7 @@ func (s *Store) Collect(ctx context.Context, plan Plan) (Report, error) {
 
 // mark sets the fates.
 func (c *collection) mark(ctx context.Context, plan Plan) error {
-	images, err := c.catalog()
+	images, err := c.readRecords()
 	if err != nil {
 		return err
 	}

@@ -57,18 +57,18 @@ func (s *Store) readRecord(name string) (Record, error) {
 	return r, nil
 }
 
-// A catalog is every record file, sorted by what it is.
-type catalog struct {
+// recordFiles is every record file, sorted by what it is.
+type recordFiles struct {
 	live, removed []Record         // oldest first
 	unreadable    map[string]error // by name; none is removed
 }
 
-func (s *Store) catalog() (catalog, error) {
+func (s *Store) readRecords() (recordFiles, error) {
 	files, err := s.list(imagesDir)
 	if err != nil {
-		return catalog{}, err
+		return recordFiles{}, err
 	}
-	c := catalog{unreadable: map[string]error{}}
+	c := recordFiles{unreadable: map[string]error{}}
 	for _, file := range files {
 		name, isRecord := strings.CutSuffix(file, recordSuffix)
 		if !isRecord || CheckName(name) != nil {
@@ -76,7 +76,7 @@ func (s *Store) catalog() (catalog, error) {
 		}
 		removed, err := s.isRemoved(name)
 		if err != nil {
-			return catalog{}, err
+			return recordFiles{}, err
 		}
 		switch r, err := s.readRecord(name); {
 		case err == nil && removed:
@@ -95,13 +95,13 @@ func (s *Store) catalog() (catalog, error) {
 // Images lists the images, oldest first, without those that are removed or whose record is damaged.
 func (s *Store) Images() ([]Record, error) {
 	s.recent() // lets go of packs that another process has deleted
-	c, err := s.catalog()
+	c, err := s.readRecords()
 	return c.live, err
 }
 
 // ByDigest finds an image's record, even a removed one's until it is collected.
 func (s *Store) ByDigest(digest piece.Name) (Record, error) {
-	c, err := s.catalog()
+	c, err := s.readRecords()
 	if err != nil {
 		return Record{}, err
 	}
@@ -116,7 +116,7 @@ func (s *Store) ByDigest(digest piece.Name) (Record, error) {
 // Records lists the images, and the removed ones whose data gc has yet to free.
 func (s *Store) Records() ([]Record, error) {
 	s.recent() // as in Images
-	c, err := s.catalog()
+	c, err := s.readRecords()
 	return append(c.removed, c.live...), err
 }
 

@@ -103,7 +103,7 @@ type Damage struct {
 
 // Verify reads every image, removed ones too if their digests are held, and lists the damaged ones.
 func (s *Store) Verify(ctx context.Context, held ...piece.Name) ([]Damage, error) {
-	c, err := s.catalog()
+	c, err := s.readRecords()
 	if err != nil {
 		return nil, err
 	}

@@ -17,7 +17,7 @@ import (
 	"swarmboot/internal/swarm/grid"
 )
 
-// Package origin tests the client against real origins.
+// The client is tested against real origins in package origin.
 func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
 
 // members reads "a -b" as a up and b down.

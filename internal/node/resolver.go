@@ -23,9 +23,9 @@ const (
 	refreshTime = 500 * time.Millisecond
 )
 
-// imageCatalog resolves images' names, and remembers what this host has done with them.
-type imageCatalog struct {
-	farm     *originapi.Client
+// resolver turns names into images, and remembers what this host has done with them.
+type resolver struct {
+	origins  *originapi.Client
 	ledger   *catalog.Ledger
 	log      *slog.Logger
 	patience time.Duration               // the wait for an image that is not known
@@ -44,63 +44,63 @@ type knownImage struct {
 }
 
 // resolve asks the origins. A name is bound for good, so while they are away an earlier answer will do.
-// The origins spare the image from gc until the caller passes it to the farm client's Release.
-func (c *imageCatalog) resolve(ctx context.Context, ref catalog.Ref) (originapi.Image, error) {
-	_, err := c.ledger.Recall(ref.Name)
+// The origins spare the image from gc until the caller passes it to the client's Release.
+func (r *resolver) resolve(ctx context.Context, ref catalog.Ref) (originapi.Image, error) {
+	_, err := r.ledger.Recall(ref.Name)
 	if errors.Is(err, originapi.ErrRemoved) {
 		return originapi.Image{}, err
 	}
-	isKnown, patience := err == nil, c.patience
+	isKnown, patience := err == nil, r.patience
 	if isKnown {
 		patience = refreshTime
 	}
 	asking, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
-	image, err := c.farm.Resolve(asking, ref)
+	image, err := r.origins.Resolve(asking, ref)
 	backoff := retry.Backoff{Pause: 50 * time.Millisecond}
 	for !isKnown && retry.Worthwhile(err) && retry.Sleep(asking, backoff.Next()) {
-		image, err = c.farm.Resolve(asking, ref)
+		image, err = r.origins.Resolve(asking, ref)
 	}
 	switch {
 	case err == nil:
-		c.remember(image)
+		r.remember(image)
 		return image, nil
 	case ctx.Err() != nil:
 		return originapi.Image{}, context.Cause(ctx)
 	case isKnown && errors.Is(err, originapi.ErrRemoved):
-		c.ledger.Refuse([]string{ref.Name})
+		r.ledger.Refuse([]string{ref.Name})
 		return originapi.Image{}, err
 	case isKnown && errors.Is(err, originapi.ErrNotFound):
-		c.ledger.Unknow(ref.Name)
+		r.ledger.Unknow(ref.Name)
 		return originapi.Image{}, err
 	case !retry.Worthwhile(err):
 		return originapi.Image{}, err
 	case !isKnown:
 		return originapi.Image{}, retry.Later(fmt.Errorf("no origin answered for %s within %v: %w", ref.Name, patience, err))
 	}
-	c.log.Warn("no origin answered: using what is known of the image", "image", ref.Name, "err", err)
-	image, err = c.farm.Recall(ref)
-	image.Plan = c.plan(image.Digest)
+	r.log.Warn("no origin answered: using what is known of the image", "image", ref.Name, "err", err)
+	image, err = r.origins.Recall(ref)
+	image.Plan = r.plan(image.Digest)
 	return image, err
 }
 
-func (c *imageCatalog) find(match func(knownImage) bool) (knownImage, bool) {
-	known := c.known.Get()
+func (r *resolver) find(match func(knownImage) bool) (knownImage, bool) {
+	known := r.known.Get()
 	if i := slices.IndexFunc(known, match); i >= 0 {
 		return known[i], true
 	}
 	return knownImage{}, false
 }
 
-func (c *imageCatalog) byDigest(digest piece.Name) knownImage {
-	known, _ := c.find(func(k knownImage) bool { return k.Image.Digest == digest })
+func (r *resolver) byDigest(digest piece.Name) knownImage {
+	known, _ := r.find(func(k knownImage) bool { return k.Image.Digest == digest })
 	return known
 }
 
-func (c *imageCatalog) plan(digest piece.Name) piece.Ref { return c.byDigest(digest).Image.Plan }
+func (r *resolver) plan(digest piece.Name) piece.Ref { return r.byDigest(digest).Image.Plan }
 
-func (c *imageCatalog) remember(image originapi.Image) {
-	c.known.Update(func(old []knownImage) []knownImage {
+func (r *resolver) remember(image originapi.Image) {
+	r.known.Update(func(old []knownImage) []knownImage {
 		known := []knownImage{{Image: image}}
 		for _, k := range old {
 			if k.Image.Digest == image.Digest {
@@ -114,20 +114,20 @@ func (c *imageCatalog) remember(image originapi.Image) {
 	})
 }
 
-func (c *imageCatalog) booted(digest piece.Name) {
-	c.note(digest, func(k *knownImage) {
+func (r *resolver) booted(digest piece.Name) {
+	r.note(digest, func(k *knownImage) {
 		if k.Booted.IsZero() {
 			k.Booted = time.Now()
 		}
 	})
 }
 
-func (c *imageCatalog) warmed(digest piece.Name) {
-	c.note(digest, func(k *knownImage) { k.Warmed = true })
+func (r *resolver) warmed(digest piece.Name) {
+	r.note(digest, func(k *knownImage) { k.Warmed = true })
 }
 
-func (c *imageCatalog) note(digest piece.Name, change func(*knownImage)) {
-	c.known.Update(func(old []knownImage) []knownImage {
+func (r *resolver) note(digest piece.Name, change func(*knownImage)) {
+	r.known.Update(func(old []knownImage) []knownImage {
 		known := slices.Clone(old)
 		for i := range known {
 			if known[i].Image.Digest == digest {
@@ -139,12 +139,12 @@ func (c *imageCatalog) note(digest piece.Name, change func(*knownImage)) {
 }
 
 // succeeds reports whether an image came out after this host had booted its parent.
-func (c *imageCatalog) succeeds(record store.Record) bool {
-	booted := c.byDigest(record.Parent).Booted
+func (r *resolver) succeeds(record store.Record) bool {
+	booted := r.byDigest(record.Parent).Booted
 	return !booted.IsZero() && record.Published.After(booted)
 }
 
-func (c *imageCatalog) cold(digest piece.Name) bool {
-	known := c.byDigest(digest)
+func (r *resolver) cold(digest piece.Name) bool {
+	known := r.byDigest(digest)
 	return known.Booted.IsZero() && !known.Warmed
 }
