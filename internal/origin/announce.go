@@ -8,7 +8,6 @@ import (
 
 	"swarmboot/internal/image/piece"
 	"swarmboot/internal/image/store"
-	"swarmboot/internal/platform/retry"
 )
 
 const (
@@ -21,15 +20,6 @@ const (
 	// plannedAhead is how many of those get their plans compiled before anyone asks.
 	plannedAhead = 4
 )
-
-// every runs a chore until the origin stops, and logs its failures.
-func (o *Origin) every(period time.Duration, what string, chore func() error) {
-	for retry.Sleep(o.ctx, period) {
-		if err := chore(); err != nil && o.ctx.Err() == nil {
-			o.diskTrouble.Do(func() { o.log.Error("cannot "+what, "err", err) })
-		}
-	}
-}
 
 // look lists the store, and tells the hosts of any change.
 func (o *Origin) look() error {

@@ -1,7 +1,6 @@
 package origin
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"net/http"
@@ -16,17 +15,10 @@ import (
 	"swarmboot/internal/origin/dashboard"
 	"swarmboot/internal/origin/originapi"
 	"swarmboot/internal/platform/health"
-	"swarmboot/internal/platform/retry"
-	"swarmboot/internal/platform/statefile"
-	"swarmboot/internal/swarm/grid"
 )
 
-const (
-	// askPeriod is the pause between asking the other origins how they are.
-	askPeriod    = 2 * time.Second
-	racksFile    = "racks.json"
-	racksVersion = 1
-)
+// askPeriod is the pause between asking the other origins how they are.
+const askPeriod = 2 * time.Second
 
 // condition is what an origin knows of its own health and the others'.
 type condition struct {
@@ -46,32 +38,6 @@ func (o *Origin) startWatching(dir string) {
 	o.tasks.Go(func() { o.watcher.Run(o.ctx) })
 	o.tasks.Go(func() { o.every(askPeriod, "ask the other origins", o.askOthers) })
 	o.tasks.Go(func() { o.rememberHosts(filepath.Join(dir, racksFile)) })
-}
-
-// rememberHosts lists the hosts that have not come back since the start. The catalogue knows which
-// there are, and a file knows their racks and which were drained.
-func (o *Origin) rememberHosts(path string) {
-	saved, _ := statefile.Read[[]grid.Member](o.disk, path, racksVersion) // without it they are missing, in no rack
-	if !retry.Sleep(o.ctx, returnTime) {
-		return
-	}
-	last := map[string]grid.Member{}
-	for _, member := range saved {
-		last[member.Addr] = member
-	}
-	for _, host := range o.catalog.Hosts() {
-		o.watcher.Expect(cmp.Or(last[host.Addr], grid.Member{Addr: host.Addr}))
-	}
-	save := func() (err error) {
-		if now := o.watcher.Members(); !slices.Equal(now, saved) {
-			if err = statefile.Write(o.disk, path, racksVersion, now); err == nil {
-				saved = now
-			}
-		}
-		return err
-	}
-	o.every(dashboard.Period, "save the hosts' racks", save)
-	_ = save() // only labels depend on it
 }
 
 // tryStore measures the store, lists the images, and reads a piece of the newest.

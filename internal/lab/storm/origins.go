@@ -51,3 +51,25 @@ func (s *storm) served(ctx context.Context, faults *schedule) []pieceserver.Stat
 	}
 	return served
 }
+
+// originCPU is the running origins' CPU time, by process.
+func (s *storm) originCPU() map[int]float64 {
+	cpu := map[int]float64{}
+	for _, m := range s.rig.Origins {
+		if usage, err := m.Usage(); err == nil {
+			cpu[m.PID()] = usage.CPU
+		}
+	}
+	return cpu
+}
+
+// originWire is what the running origins' links have sent.
+func (s *storm) originWire() map[*rig.Machine]int64 {
+	wire := map[*rig.Machine]int64{}
+	for _, m := range s.rig.Origins {
+		if sent, err := m.Sent(); err == nil {
+			wire[m] = sent
+		}
+	}
+	return wire
+}

@@ -3,16 +3,13 @@
 package dashboard
 
 import (
-	"cmp"
 	"context"
-	"fmt"
 	"maps"
 	"slices"
 	"sync"
 	"time"
 
 	"swarmboot/internal/origin/catalog"
-	"swarmboot/internal/origin/originapi"
 	"swarmboot/internal/origin/pieceserver"
 	"swarmboot/internal/origin/roster"
 	"swarmboot/internal/swarm/grid"
@@ -164,97 +161,6 @@ func (w *Watcher) end(vms map[vmKey]*VM) {
 		vm.Ended = true
 		w.ended = appendBounded(w.ended, vm, maxEnded)
 	}
-}
-
-// count adds what a report has that the host's last one had not.
-func (w *Watcher) count(h *host, report originapi.Report, at time.Time) {
-	news := sampleOf(report)
-	switch {
-	case h.Reported.IsZero() && report.Started.Before(w.started):
-		news, h.Report.Pause = Sample{}, report.Pause // it happened at some unknown time before the origin started
-	case report.Started.Equal(h.Report.Started):
-		news = news.Plus(-1, sampleOf(h.Report))
-	default: // the node has restarted, and so have its VMs' counts
-		for _, vm := range h.vms {
-			vm.restarted(at.Sub(h.Reported))
-		}
-		h.paused = time.Time{}
-	}
-	w.total = w.total.Plus(1, news)
-	if news.Reads.Slow() > 0 {
-		h.slowRead = time.Now()
-	}
-	if report.Pause.To.After(h.Report.Pause.To) {
-		h.paused = time.Now()
-	}
-	if news.Reads.Failed+news.FailedWrites > 0 {
-		h.failed, h.failure = time.Now(), failureIn(report)
-	}
-	// Pieces belong to no one VM, so the VMs that were busy share the host's bytes.
-	busy := w.updateVMs(h, report)
-	for _, vm := range busy {
-		vm.FromPeers += news.FromPeers / int64(len(busy))
-		vm.FromOrigins += news.FromOrigins / int64(len(busy))
-	}
-}
-
-// updateVMs returns the VMs that were new, booting or reading since the last report.
-func (w *Watcher) updateVMs(h *host, report originapi.Report) (busy []*VM) {
-	reported, detached := report.VMs, report.Detached
-	gone := map[vmKey]*VM{}
-	maps.Copy(gone, h.vms)
-	h.vms = make(map[vmKey]*VM, len(reported))
-	for _, now := range reported {
-		if now.Kept {
-			continue
-		}
-		key := vmKey{now.Name, now.Attached.UnixNano()}
-		vm, known := gone[key]
-		if !known {
-			vm = &VM{Host: h.Addr, Hostname: report.Hostname}
-		}
-		if vm.update(now) || !known || now.Booting {
-			busy = append(busy, vm)
-		}
-		h.vms[key] = vm
-		delete(gone, key)
-	}
-	before := h.detached
-	h.detached = make(map[vmKey]*VM, len(detached))
-	for _, last := range detached {
-		key := vmKey{last.Name, last.Attached.UnixNano()}
-		vm := before[key]
-		if vm == nil && h.vms[key] == nil {
-			vm = cmp.Or(gone[key], &VM{Host: h.Addr, Hostname: report.Hostname})
-			if vm.update(last) && !last.Booting {
-				busy = append(busy, vm)
-			}
-			gone[key] = vm
-		}
-		h.detached[key] = vm
-	}
-	for _, vm := range gone {
-		if vm.Booting || vm.Reads == 0 {
-			busy = append(busy, vm)
-		}
-	}
-	w.end(gone)
-	return busy
-}
-
-func sampleOf(report originapi.Report) Sample {
-	return Sample{FromPeers: report.FromPeers, FromOrigins: report.FromOrigins, Reads: report.Reads, FailedWrites: report.FailedWrites}
-}
-
-// failureIn names the newest VM whose reads or writes have failed.
-func failureIn(report originapi.Report) string {
-	failure, newest := "a guest's read or write failed", time.Time{}
-	for _, vm := range slices.Concat(report.VMs, report.Detached) {
-		if vm.Failed() && !vm.Attached.Before(newest) {
-			failure, newest = fmt.Sprintf("VM %s had an I/O error (%s)", vm.Name, vm.Failure), vm.Attached
-		}
-	}
-	return failure
 }
 
 func appendBounded[T any](list []T, item T, limit int) []T {

@@ -1,0 +1,171 @@
+package catalog
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+
+	"swarmboot/internal/image/piece"
+	"swarmboot/internal/image/store"
+)
+
+// named is the origins in the operator's commands.
+func (s *sim) named() []*simOrigin {
+	return slices.DeleteFunc(slices.Clone(s.origins), func(o *simOrigin) bool { return o.retired })
+}
+
+func (s *sim) convene(least int) (q Quorum, reached []*simOrigin, ok bool) {
+	q = Quorum{Runs: map[string]string{}, Min: least}
+	named := s.named()
+	for _, o := range named {
+		if q.Runs[o.addr], _ = ask(&s.world, desk, o, func(r *Replica) (string, error) { return r.Run, nil }); q.Runs[o.addr] != "" {
+			reached = append(reached, o)
+		}
+	}
+	return q, reached, len(reached) == len(named) || least > 0 && len(reached) >= least
+}
+
+func (s *sim) least() int {
+	if s.lone {
+		return s.IntN(2)
+	}
+	return 0
+}
+
+func (s *sim) publish() {
+	if s.IntN(3) == 0 {
+		s.newName()
+	}
+	s.publishAs(s.names[max(0, len(s.names)-1-s.IntN(2))], s.least())
+}
+
+func (s *sim) publishAs(n *nameHistory, least int) {
+	began := s.now
+	record := store.Record{Name: n.name, Digest: piece.Name{1, byte(len(s.names) + s.IntN(2))}}
+	n.began = min(n.began, began)
+	q, reached, ok := s.convene(least)
+	if !ok {
+		return
+	}
+	s.Shuffle(len(reached), func(i, j int) { reached[i], reached[j] = reached[j], reached[i] })
+	for _, o := range reached {
+		_, err := ask(&s.world, desk, o, func(r *Replica) (_ struct{}, err error) {
+			if _, asked := n.alone[o.addr]; q.Min > 0 && !asked {
+				n.alone[o.addr] = s.now
+			}
+			record.Published = s.clock()
+			bound, err := r.Bind(always, q, record)
+			if s.note("%s binds %s to %x, needing %d: %v", o.addr, n.name, record.Digest[1], q.Min, err); err == nil {
+				s.yield()
+				err = o.shelve(r, bound)
+			}
+			return struct{}{}, err
+		})
+		if errors.Is(err, store.ErrTaken) {
+			s.judged["refused as taken"]++
+		} else if errors.Is(err, ErrDisputed) {
+			// A lost disk may have had the only record of a decision that is still on its way to the others.
+			if s.judged["disputes"]++; !s.lone && s.lastLoss <= n.began {
+				s.violate("two publishers both bound %s", n.name)
+			}
+		}
+		if err != nil {
+			return
+		}
+	}
+	s.judged["published"]++
+	n.confirmed = min(n.confirmed, s.now)
+	n.published[record.Digest] = cmp.Or(n.published[record.Digest], s.now)
+	if s.means(record, "a publisher"); n.removed < began {
+		s.violate("the removed name %s was published", n.name)
+	}
+}
+
+func (s *sim) remove() { s.removeName(s.recentName()) }
+
+func (s *sim) removeName(n *nameHistory) {
+	if q, reached, ok := s.convene(0); ok {
+		_, err := ask(&s.world, desk, pick(&s.world, reached), func(r *Replica) ([]Listing, error) { return r.Remove(always, q, []string{n.name}) })
+		if s.note("rm %s: %v", n.name, err); err == nil {
+			s.judged["removed"]++
+			n.removed = min(n.removed, s.now)
+		}
+	}
+}
+
+func (s *sim) retire() {
+	q, reached, ok := s.convene(0)
+	if !ok {
+		return
+	}
+	old, err := ask(&s.world, desk, pick(&s.world, reached), func(r *Replica) (Retired, error) { return r.Retire(always, q, Retention{KeepLast: 1}) })
+	if s.note("keep the last: %v, %v", old.Removed, err); err != nil {
+		return
+	}
+	for _, name := range old.Removed {
+		s.judged["retired"]++
+		n := s.history(name)
+		n.removed = min(n.removed, s.now)
+		newer := func(other *nameHistory) bool { return other != n && other.began < s.now && other.confirmed > n.began }
+		if !s.lone && !slices.ContainsFunc(s.names, newer) {
+			s.violate("--keep-last removed the newest image, %s", name)
+		}
+	}
+}
+
+func (s *sim) collect() {
+	if q, reached, ok := s.convene(0); ok {
+		s.collectOn(pick(&s.world, reached), q)
+	}
+}
+
+func (s *sim) collectOn(o *simOrigin, q Quorum) {
+	_, _ = ask(&s.world, desk, o, func(r *Replica) (struct{}, error) {
+		plan, spares, err := r.Collectable(always, q, nil)
+		if s.yield(); err != nil || o.Replica != r {
+			return struct{}{}, err
+		}
+		if slices.ContainsFunc(spares, func(spare Spare) bool { return !spare.InUse }) {
+			s.judged["spared for a silent host"]++
+		}
+		for _, name := range plan.Free {
+			if record, held := o.disk.records[name]; held && !slices.Contains(plan.Keep, record.Digest) {
+				s.free(o, name)
+			}
+		}
+		return struct{}{}, r.Look()
+	})
+}
+
+func (s *sim) free(o *simOrigin, name string) {
+	s.note("%s frees %s", o.addr, name)
+	s.judged["freed"]++
+	s.history(name).freed = true
+	digest := o.disk.records[name].Digest // a disputed name has another elsewhere
+	delete(o.disk.records, name)
+	for _, h := range s.hosts {
+		for _, f := range []*folder{h.folder, h.spare} {
+			// An image that came back with an old disk need only stay on that disk.
+			if f != nil && (f.late[name] == nil || f.late[name] == o) && slices.ContainsFunc(f.vms, func(vm store.Record) bool { return vm.Name == name && vm.Digest == digest }) {
+				s.violate("%s freed %s under a VM on %s", o.addr, name, h.name)
+			}
+		}
+	}
+}
+
+func (s *sim) tag() { s.moveTag(s.least()) }
+
+func (s *sim) moveTag(least int) {
+	move := &tagHistory{image: s.recentName().name, start: s.now, end: never}
+	q, reached, ok := s.convene(least)
+	if !ok {
+		return
+	}
+	s.moves = append(s.moves, move)
+	done, err := ask(&s.world, desk, reached[0], func(r *Replica) (Tagged, error) {
+		return r.Tag(always, q, Tagging{Tag: theTag, Image: Ref{Name: move.image}, At: s.clock()})
+	})
+	if s.note("%s tags %s: %d copies, %v", reached[0].addr, move.image, done.Copies, err); err == nil {
+		move.end, move.lone = s.now, done.Copies < done.Origins
+	}
+}

@@ -1,0 +1,82 @@
+package catalog
+
+// The stories below are too rare by chance. Other tasks and faults go on during them.
+
+func (s *sim) race() {
+	s.spawn(s.publish)
+	s.publish()
+}
+
+// cleanUp removes and collects an image at once, with attaches and perhaps a power cut at each stage.
+func (s *sim) cleanUp() {
+	n, h := s.names[len(s.names)-1], pick(&s.world, s.hosts)
+	attach := func() { s.attachOn(h, n.name) }
+	speak := func() {
+		for _, h := range s.hosts {
+			s.checkInAt(h, pick(&s.world, s.origins))
+		}
+	}
+	remove := func() { s.spawn(s.collect); s.removeName(n) }
+	for _, stage := range []func(){speak, attach, remove, speak, s.collect, s.collect} {
+		switch stage(); s.IntN(8) {
+		case 0:
+			s.spawn(attach)
+		case 3, 4:
+			h.folder.vms = nil
+		case 1:
+			s.note("%s restarts", h.name)
+			h.crash()
+			s.boot(h)
+			if record, err := h.Recall(n.name); err == nil && s.history(n.name).freed && h.folder.late[n.name] == nil {
+				s.violate("%s would attach %s from memory, after it was freed", h.name, record.Name)
+			}
+		case 2:
+			s.note("the origins restart, and %s is cut off", h.name)
+			for _, o := range s.origins {
+				o.crash()
+				s.start(o)
+				s.cuts[[2]string{h.name, o.addr}] = true
+			}
+			s.spawn(attach)
+		}
+	}
+}
+
+// split has the operator work on each side of a partition.
+func (s *sim) split() {
+	if !s.lone {
+		return
+	}
+	s.newName()
+	n := s.names[len(s.names)-1]
+	for _, o := range s.origins {
+		s.confine(o, desk)
+		s.publishAs(n, 1)
+		for range s.IntN(3) {
+			s.moveTag(1)
+		}
+		s.attach()
+	}
+	clear(s.cuts)
+	s.chores()
+	s.attach()
+}
+
+// restore brings back a disk from before some changes, where nobody can reach another.
+func (s *sim) restore() {
+	o := pick(&s.world, s.origins)
+	if s.unsettled() {
+		return
+	}
+	backup := o.disk.afterPowerLoss()
+	n := s.recentName()
+	s.removeName(n)
+	s.moveTag(0)
+	s.checkIn()
+	s.loseDisk(o, backup)
+	s.confine(o, desk, "host0", "host1", "host2")
+	s.attachOn(pick(&s.world, s.hosts), n.name)
+	s.attachOn(pick(&s.world, s.hosts), theTag)
+	s.publishAs(n, s.least())
+	clear(s.cuts)
+}

@@ -1,0 +1,94 @@
+package originapi
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+
+	"swarmboot/internal/origin/catalog"
+)
+
+// Order is a request that changes the farm.
+type Order[T any] struct {
+	Quorum catalog.Quorum `json:"quorum"`
+	What   T              `json:"what"`
+}
+
+// each calls every origin at once, and returns the successes by origin and the failures joined.
+func each[Reply any](ctx context.Context, c *Client, path string, request any) (map[string]Reply, error) {
+	replies, errs := make([]Reply, len(c.origins)), make([]error, len(c.origins))
+	var all sync.WaitGroup
+	for i, origin := range c.origins {
+		all.Go(func() { replies[i], errs[i] = call[Reply](ctx, c, origin, path, request) })
+	}
+	all.Wait()
+	byOrigin := map[string]Reply{}
+	for i, origin := range c.origins {
+		if errs[i] == nil {
+			byOrigin[origin] = replies[i]
+		}
+	}
+	return byOrigin, errors.Join(errs...)
+}
+
+// askEach is each for a call that does little work.
+func askEach[Reply any](ctx context.Context, c *Client, path string, request any) (map[string]Reply, error) {
+	ctx, cancel := briefly(ctx, c.origins...)
+	defer cancel()
+	return each[Reply](ctx, c, path, request)
+}
+
+// A quorum is the origins that answered a command.
+type quorum struct {
+	*Client // has only those
+	catalog.Quorum
+}
+
+// convene finds the origins that answer, and fails if they are fewer than least. With 0 it needs all.
+func (c *Client) convene(ctx context.Context, least int) (quorum, error) {
+	outcomes, err := gather(ctx, c, PathRun, nil, cmp.Or(least, len(c.origins)), func(string) grace { return grace{Duration: quorumGrace} })
+	runs := map[string]string{}
+	for _, o := range outcomes {
+		if err = errors.Join(err, o.err); o.err == nil {
+			runs[o.origin] = o.reply
+		}
+	}
+	if err != nil && (least == 0 || len(runs) < least) {
+		return quorum{}, err
+	} else if len(runs) < least {
+		return quorum{}, fmt.Errorf("%d origins are needed, and only %d are named", least, len(runs))
+	}
+	q := quorum{c.only(runs), catalog.Quorum{Runs: map[string]string{}, Min: least}}
+	for _, origin := range c.origins {
+		if q.Runs[origin] = runs[origin]; runs[origin] == "" {
+			c.absent.Store(origin, cmp.Or(err, context.DeadlineExceeded))
+		} else {
+			c.absent.Delete(origin)
+		}
+	}
+	// A load balancer would take a second connection elsewhere.
+	second := q.only(runs)
+	second.transport = c.transport.Clone()
+	defer second.transport.CloseIdleConnections()
+	again, _ := askEach[string](ctx, second, PathRun, nil) // the command itself meets any failure
+	for origin, run := range again {
+		if run != runs[origin] {
+			return q, catalog.Balanced(origin)
+		}
+	}
+	return q, nil
+}
+
+// only returns a view of a client that has some of its origins. It needs no Close.
+func (c *Client) only(origins map[string]string) *Client {
+	some := slices.DeleteFunc(c.Origins(), func(origin string) bool { return origins[origin] == "" })
+	return &Client{origins: some, ring: c.ring, transport: c.transport, life: c.life}
+}
+
+// order has one origin make a change, which it passes on to the others before it answers.
+func order[Reply, T any](ctx context.Context, q quorum, path string, what T) (Reply, error) {
+	return call[Reply](ctx, q.Client, q.origins[0], path, Order[T]{q.Quorum, what})
+}
