@@ -1,7 +1,9 @@
 package faults
 
 import (
+	"bytes"
 	"fmt"
+	"sync/atomic"
 	"testing"
 
 	"golang.org/x/sync/errgroup"
@@ -45,5 +47,39 @@ func TestDeepQueuesOnLittleMemory(t *testing.T) {
 				t.Errorf("want at most %d MiB, and 64 MiB or more evicted", mostRSS/mib)
 			}
 		})
+	}
+}
+
+// A node with memory to spare passes a reply's pages to the socket by reference. Here the client takes only the start of
+// such a reply, and the rest once another guest has pushed everything out of the node's memory.
+func TestAnUnreadReplyOutlastsItsPiecesEviction(t *testing.T) {
+	t.Parallel()
+	const size, offset, length = 256 * mib, 64 * mib, 128 << 10
+	f := newFarm(t, fmt.Sprint("gen:", size), rig.Config{Hosts: 1, NodeFlags: []string{noFill, fmt.Sprint("--memory=", 128*mib)}})
+	f.up()
+	host := f.Hosts[0]
+	scanner := f.attach(host, "scanner")
+	uri, err := host.Attach(t.Context(), f.name, "slow")
+	f.must(err)
+	var stall atomic.Bool
+	scanned := make(chan error, 1)
+	slow, err := nbd.Dial(t.Context(), rigtest.InFits(t, uri, 4<<10, func() {
+		if stall.Swap(false) {
+			scanned <- f.compare(scanner, 0, size)
+		}
+	}))
+	f.must(err)
+	defer slow.Close()
+
+	got, want := make([]byte, length), make([]byte, length)
+	_, err = f.source.ReadAt(want, offset)
+	f.must(err, scanner.ReadAt(got, offset)) // so that the pieces are decoded
+	stall.Store(true)
+	f.must(slow.ReadAt(got, offset), <-scanned)
+	if !bytes.Equal(got, want) {
+		t.Error("the reply changed while it waited")
+	}
+	if decoded := f.status(host).Decoded; decoded.Decoded < decoded.Bytes+64*mib {
+		t.Errorf("want 64 MiB or more evicted: %+v", decoded)
 	}
 }

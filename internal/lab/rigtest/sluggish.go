@@ -15,6 +15,12 @@ import (
 // Sluggish returns another URI for a disk. Its clients take their replies in fits and starts, so the node finds their sockets full.
 func Sluggish(t *testing.T, uri string) string {
 	t.Helper()
+	return InFits(t, uri, 8<<20, func() { time.Sleep(rand.N(200 * time.Millisecond)) })
+}
+
+// InFits returns another URI for a disk. Its clients take up to most bytes of their replies at a time, and then wait for pause.
+func InFits(t *testing.T, uri string, most int64, pause func()) string {
+	t.Helper()
 	export, socket, err := nbd.ParseURI(uri)
 	if err != nil {
 		t.Fatal(err)
@@ -31,13 +37,13 @@ func Sluggish(t *testing.T, uri string) string {
 	t.Cleanup(func() { listener.Close() })
 	go func() {
 		for client, err := listener.Accept(); err == nil; client, err = listener.Accept() {
-			go relayInFits(client, socket)
+			go relayInFits(client, socket, most, pause)
 		}
 	}()
 	return nbd.URI(export, listener.Addr().String())
 }
 
-func relayInFits(client net.Conn, socket string) {
+func relayInFits(client net.Conn, socket string, most int64, pause func()) {
 	defer client.Close()
 	node, err := net.Dial("unix", socket)
 	if err != nil {
@@ -49,7 +55,7 @@ func relayInFits(client net.Conn, socket string) {
 		node.Close()
 	}()
 	for err == nil {
-		_, err = io.CopyN(client, node, rand.Int64N(8<<20))
-		time.Sleep(rand.N(200 * time.Millisecond))
+		_, err = io.CopyN(client, node, rand.Int64N(most))
+		pause()
 	}
 }
