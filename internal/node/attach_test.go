@@ -14,6 +14,7 @@ import (
 	"swarmboot/internal/disk/nbd"
 	"swarmboot/internal/node/nodeapi"
 	"swarmboot/internal/platform/retry"
+	"swarmboot/test/must"
 )
 
 func TestADiskIsPrivateRepeatableAndOutlivesARestart(t *testing.T) {
@@ -23,7 +24,7 @@ func TestADiskIsPrivateRepeatableAndOutlivesARestart(t *testing.T) {
 	want := f.scribble(one)
 	f.expect(two, f.image)
 	for _, socket := range []string{one.Socket, nodeapi.Socket(h.Data)} {
-		if mode := must(os.Stat(socket)).Mode().Perm(); mode != 0o600 {
+		if mode := must.Get(os.Stat(socket)).Mode().Perm(); mode != 0o600 {
 			t.Errorf("%s has mode %o", socket, mode)
 		}
 	}
@@ -90,7 +91,7 @@ func TestBadAttachesLeaveNothingBehind(t *testing.T) {
 		}
 	}
 	for _, folder := range []string{"vms", socketFolder} {
-		if entries := must(os.ReadDir(h.node.path(folder))); len(entries) != 1 {
+		if entries := must.Get(os.ReadDir(h.node.path(folder))); len(entries) != 1 {
 			t.Errorf("%s holds %v", folder, entries)
 		}
 	}
@@ -100,7 +101,7 @@ func TestBadAttachesLeaveNothingBehind(t *testing.T) {
 func TestDiskOptionsOutliveARestart(t *testing.T) {
 	f := newFarm(t)
 	h := f.newHost()
-	attach := func(a nodeapi.Attach) nodeapi.Disk { a.Image = "rc"; return must(h.Attach(t.Context(), a)) }
+	attach := func(a nodeapi.Attach) nodeapi.Disk { a.Image = "rc"; return must.Get(h.Attach(t.Context(), a)) }
 	readOnly := attach(nodeapi.Attach{VM: "ro", ReadOnly: true})
 	large := attach(nodeapi.Attach{VM: "large", Size: 1 << 30})
 	limited := attach(nodeapi.Attach{VM: "limited", OverlayLimit: 1 << 20})
@@ -113,9 +114,9 @@ func TestDiskOptionsOutliveARestart(t *testing.T) {
 	if err := f.write(limited, f.image, 0); !errors.Is(err, nbd.Errno(syscall.ENOSPC)) {
 		t.Errorf("writing past the limit: %v", err)
 	}
-	check(f.write(large, f.image, 1<<30-int64(len(f.image))))
+	must.Do(f.write(large, f.image, 1<<30-int64(len(f.image))))
 	f.expect(large, append(bytes.Clone(f.image), make([]byte, 1<<20)...))
-	if mode := must(os.Stat(shared.Socket)).Mode().Perm(); mode != 0o660 {
+	if mode := must.Get(os.Stat(shared.Socket)).Mode().Perm(); mode != 0o660 {
 		t.Errorf("a group's socket has mode %o", mode)
 	}
 }
@@ -125,10 +126,10 @@ func TestADamagedVMIsRefusedAlone(t *testing.T) {
 	h := f.newHost()
 	good, noOverlay, noRecord := h.attach("good", "rc"), h.attach("no-overlay", "rc"), h.attach("no-record", "rc")
 	want, mislaid := f.scribble(good), f.scribble(noOverlay)
-	check(h.node.Close())
+	must.Do(h.node.Close())
 	overlay := h.node.folders.Overlay(noOverlay.VM)
-	check(os.Rename(overlay, overlay+"-away"))
-	check(os.Truncate(h.node.path("vms", noRecord.VM, "vm.json"), 20))
+	must.Do(os.Rename(overlay, overlay+"-away"))
+	must.Do(os.Truncate(h.node.path("vms", noRecord.VM, "vm.json"), 20))
 	h.start()
 
 	f.expect(good, want)
@@ -142,9 +143,9 @@ func TestADamagedVMIsRefusedAlone(t *testing.T) {
 			t.Errorf("listed as %+v", listed)
 		}
 	}
-	check(os.Rename(overlay+"-away", overlay))
+	must.Do(os.Rename(overlay+"-away", overlay))
 	f.expect(h.resume(noOverlay.VM), mislaid)
-	must(h.Detach(t.Context(), nodeapi.Detach{VM: noRecord.VM}))
+	must.Get(h.Detach(t.Context(), nodeapi.Detach{VM: noRecord.VM}))
 	f.expect(h.attach(noRecord.VM, "rc"), f.image)
 }
 
@@ -155,7 +156,7 @@ func TestOnlyKnownImagesAttachWithoutAnOrigin(t *testing.T) {
 	h := f.newHost()
 	f.expect(h.attach("first", "rc"), f.image)
 	h.attach("early", "withdrawn")
-	must(f.operator().Remove(t.Context(), []string{"withdrawn"}))
+	must.Get(f.operator().Remove(t.Context(), []string{"withdrawn"}))
 	eventually(t, "the removal is seen", func() bool {
 		_, err := h.Warm(t.Context(), nodeapi.Warm{Image: "withdrawn", Wait: true})
 		return err != nil && strings.Contains(err.Error(), "removed")
@@ -170,7 +171,7 @@ func TestOnlyKnownImagesAttachWithoutAnOrigin(t *testing.T) {
 	}
 	_, err := h.Attach(t.Context(), nodeapi.Attach{VM: "third", Image: "withdrawn"})
 	wantError(t, err, "removed")
-	if result := must(h.Detach(t.Context(), nodeapi.Detach{VM: "second"})); !result.Existed || result.HandedIn {
+	if result := must.Get(h.Detach(t.Context(), nodeapi.Detach{VM: "second"})); !result.Existed || result.HandedIn {
 		t.Errorf("detach gave %+v", result)
 	}
 }

@@ -12,6 +12,7 @@ import (
 	"swarmboot/internal/node/records"
 	"swarmboot/internal/origin/originapi"
 	"swarmboot/internal/platform/keys"
+	"swarmboot/test/must"
 )
 
 func TestWhenABootEnds(t *testing.T) {
@@ -65,15 +66,15 @@ const mib = 1 << 20
 // largeImage publishes 64 MiB as "large".
 func (f *testFarm) largeImage() {
 	image := make([]byte, 64*mib)
-	must(rand.NewChaCha8([32]byte{2}).Read(image))
+	must.Get(rand.NewChaCha8([32]byte{2}).Read(image))
 	f.publish("large", "", image)
 }
 
 func (f *testFarm) readMiBs(disk nodeapi.Disk, from, to int64) {
-	client := must(nbd.Dial(f.Context(), disk.URI))
+	client := must.Get(nbd.Dial(f.Context(), disk.URI))
 	defer client.Close()
 	for at, buf := from, make([]byte, mib); at < to; at++ {
-		check(client.ReadAt(buf, at*mib))
+		must.Do(client.ReadAt(buf, at*mib))
 	}
 }
 
@@ -116,11 +117,11 @@ func TestACopyOfTheDiskIsNoBoot(t *testing.T) {
 	h.awaitVM("the copy is recognised", func(vm originapi.VM) bool { return vm.Copy && vm.Boot == 0 && !vm.Booting })
 	f.readMiBs(h.attach("brief", "large"), 0, 64)
 	for _, name := range []string{"brief", "copy"} {
-		if must(h.Detach(t.Context(), nodeapi.Detach{VM: name})).HandedIn {
+		if must.Get(h.Detach(t.Context(), nodeapi.Detach{VM: name})).HandedIn {
 			t.Errorf("VM %s handed in a profile", name)
 		}
 	}
-	if must(h.Warm(t.Context(), nodeapi.Warm{Image: "large"})).Profiled {
+	if must.Get(h.Warm(t.Context(), nodeapi.Warm{Image: "large"})).Profiled {
 		t.Error("the image has a profile")
 	}
 
@@ -128,7 +129,7 @@ func TestACopyOfTheDiskIsNoBoot(t *testing.T) {
 	for _, at := range rand.New(rand.NewPCG(1, 1)).Perm(64) {
 		f.readMiBs(disk, int64(at), int64(at)+1)
 	}
-	if !must(h.Detach(t.Context(), nodeapi.Detach{VM: "guest"})).HandedIn {
+	if !must.Get(h.Detach(t.Context(), nodeapi.Detach{VM: "guest"})).HandedIn {
 		t.Error("a guest that reads everything in its own order is taken for a copy")
 	}
 }
@@ -156,8 +157,8 @@ func TestABootIsTimedAcrossARestart(t *testing.T) {
 
 // profiled returns the length of the one boot that the origin keeps of an image.
 func (f *testFarm) profiled(digest piece.Name) (pieces int) {
-	client := must(originapi.NewClient([]string{f.addr}, f.keys, keys.Origin))
+	client := must.Get(originapi.NewClient([]string{f.addr}, f.keys, keys.Origin))
 	defer client.Close()
-	check(client.Boots(f.Context(), digest, func(s profile.Summary) bool { pieces = s.Pieces; return false }, nil))
+	must.Do(client.Boots(f.Context(), digest, func(s profile.Summary) bool { pieces = s.Pieces; return false }, nil))
 	return pieces
 }

@@ -15,6 +15,7 @@ import (
 	"swarmboot/internal/node/commit"
 	"swarmboot/internal/node/nodeapi"
 	"swarmboot/internal/platform/retry"
+	"swarmboot/test/must"
 )
 
 // commit publishes a VM's disk into a store, after calling meddle before each read.
@@ -43,28 +44,28 @@ func TestACommitHoldsTheDisksBytes(t *testing.T) {
 		name := fmt.Sprint("gen", generation)
 		size := (len(model)+511)/512*512 + []int{0, 512, 0, 3 << 20}[generation%4]
 		model = append(model, make([]byte, size-len(model))...)
-		disk := must(h.Attach(f.Context(), nodeapi.Attach{VM: name, Image: parent.Name, Size: int64(size)}))
-		guest := must(nbd.Dial(f.Context(), disk.URI))
+		disk := must.Get(h.Attach(f.Context(), nodeapi.Attach{VM: name, Image: parent.Name, Size: int64(size)}))
+		guest := must.Get(nbd.Dial(f.Context(), disk.URI))
 		for range 12 {
 			off := random.IntN(size)
 			part := model[off:min(size, off+1+random.IntN(1<<random.IntN(21)))]
 			if random.IntN(3) == 0 {
 				clear(part)
-				check(guest.Zero(int64(off), int64(len(part))))
+				must.Do(guest.Zero(int64(off), int64(len(part))))
 			} else {
 				copy(part, randomImage(byte(random.Uint32())))
-				check(guest.WriteAt(part, int64(off)))
+				must.Do(guest.WriteAt(part, int64(off)))
 			}
 		}
-		check(guest.Close())
+		must.Do(guest.Close())
 		if generation%2 == 0 {
-			must(h.Detach(f.Context(), nodeapi.Detach{VM: name, Keep: true}))
+			must.Get(h.Detach(f.Context(), nodeapi.Detach{VM: name, Keep: true}))
 		}
-		record := must(h.commit(name, name, f.store, leaveAlone))
+		record := must.Get(h.commit(name, name, f.store, leaveAlone))
 		if record.Parent != parent.Digest || record.Size != int64(size) {
 			t.Fatalf("the commit of %+v is %+v", parent, record)
 		}
-		if again := must(h.commit(name, name, f.store, leaveAlone)); again.Digest != record.Digest {
+		if again := must.Get(h.commit(name, name, f.store, leaveAlone)); again.Digest != record.Digest {
 			t.Fatal("a repeated commit gave another digest")
 		}
 		f.expect(h.attach("copy-"+name, name), model)
@@ -78,14 +79,14 @@ func TestACommitReadsOnlyWhatChanged(t *testing.T) {
 	var read atomic.Int64
 	count := func(length int) { read.Add(int64(length)) }
 	disk := h.attach("vm", "rc")
-	if record := must(h.commit("vm", "same", f.store, count)); record.Digest != f.record.Digest || read.Load() != 0 {
+	if record := must.Get(h.commit("vm", "same", f.store, count)); record.Digest != f.record.Digest || read.Load() != 0 {
 		t.Fatalf("an untouched disk gave %+v, after reading %d bytes", record, read.Load())
 	}
 	want := f.scribble(disk)
-	guest := must(nbd.Dial(f.Context(), disk.URI))
+	guest := must.Get(nbd.Dial(f.Context(), disk.URI))
 	clear(want[500_000:])
-	check(errors.Join(guest.Zero(500_000, int64(len(want))-500_000), guest.Close()))
-	must(h.commit("vm", "next", f.store, count))
+	must.Do(errors.Join(guest.Zero(500_000, int64(len(want))-500_000), guest.Close()))
+	must.Get(h.commit("vm", "next", f.store, count))
 	if f.expect(h.attach("copy", "next"), want); read.Load() > 256<<10 {
 		t.Fatalf("it read %d bytes", read.Load())
 	}
@@ -94,9 +95,9 @@ func TestACommitReadsOnlyWhatChanged(t *testing.T) {
 func TestACommitsReadsAreNoBoot(t *testing.T) {
 	f := newFarm(t)
 	h := f.newHost()
-	check(f.write(h.attach("vm", "rc"), bytes.Repeat([]byte{1}, 4096), 1<<20))
-	must(h.commit("vm", "next", f.store, leaveAlone))
-	if must(h.Detach(f.Context(), nodeapi.Detach{VM: "vm"})).HandedIn {
+	must.Do(f.write(h.attach("vm", "rc"), bytes.Repeat([]byte{1}, 4096), 1<<20))
+	must.Get(h.commit("vm", "next", f.store, leaveAlone))
+	if must.Get(h.Detach(f.Context(), nodeapi.Detach{VM: "vm"})).HandedIn {
 		t.Error("they were handed in as a profile")
 	}
 }
@@ -115,15 +116,15 @@ func TestACommitRefusesADiskThatMayChange(t *testing.T) {
 		t.Errorf("a name that is taken: %v", err)
 	}
 
-	guest := must(nbd.Dial(f.Context(), disk.URI))
+	guest := must.Get(nbd.Dial(f.Context(), disk.URI))
 	_, err = h.commit("vm", "next", f.store, leaveAlone)
 	wantError(t, err, "shut the VM down")
-	check(guest.Close())
+	must.Do(guest.Close())
 	for what, meddle := range map[string]func(int){
-		"a write":   func(int) { check(f.write(disk, bytes.Repeat([]byte{1}, 512), 1<<20)) },
+		"a write":   func(int) { must.Do(f.write(disk, bytes.Repeat([]byte{1}, 512), 1<<20)) },
 		"a restart": func(int) { h.restart() },
 	} {
-		must(h.Detach(f.Context(), nodeapi.Detach{VM: "vm", Force: true}))
+		must.Get(h.Detach(f.Context(), nodeapi.Detach{VM: "vm", Force: true}))
 		disk = h.attach("vm", "rc")
 		f.scribble(disk)
 		if _, err = h.commit("vm", "next", f.store, meddle); !retry.Worthwhile(err) {

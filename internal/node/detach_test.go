@@ -7,6 +7,7 @@ import (
 
 	"swarmboot/internal/disk/nbd"
 	"swarmboot/internal/node/nodeapi"
+	"swarmboot/test/must"
 )
 
 func TestDetachSparesAConnectedDiskAndCanBeRepeated(t *testing.T) {
@@ -14,7 +15,7 @@ func TestDetachSparesAConnectedDiskAndCanBeRepeated(t *testing.T) {
 	h := f.newHost()
 	disk := h.attach("vm", "rc")
 	want := f.scribble(disk)
-	client := must(nbd.Dial(t.Context(), disk.URI))
+	client := must.Get(nbd.Dial(t.Context(), disk.URI))
 	defer client.Close()
 	for _, keep := range []bool{false, true} {
 		_, err := h.Detach(t.Context(), nodeapi.Detach{VM: "vm", Keep: keep})
@@ -23,7 +24,7 @@ func TestDetachSparesAConnectedDiskAndCanBeRepeated(t *testing.T) {
 	f.expect(disk, want)
 
 	for _, existed := range []bool{true, false} {
-		if result := must(h.Detach(t.Context(), nodeapi.Detach{VM: "vm", Force: true})); result.Existed != existed || result.HandedIn != existed {
+		if result := must.Get(h.Detach(t.Context(), nodeapi.Detach{VM: "vm", Force: true})); result.Existed != existed || result.HandedIn != existed {
 			t.Errorf("got %+v", result)
 		}
 	}
@@ -31,7 +32,7 @@ func TestDetachSparesAConnectedDiskAndCanBeRepeated(t *testing.T) {
 		t.Error("the client still reads")
 	}
 	for _, folder := range []string{"vms", socketFolder} {
-		if entries := must(os.ReadDir(h.node.path(folder))); len(entries) != 0 {
+		if entries := must.Get(os.ReadDir(h.node.path(folder))); len(entries) != 0 {
 			t.Errorf("%s holds %v", folder, entries)
 		}
 	}
@@ -47,9 +48,9 @@ func TestDetachSparesAConnectedDiskAndCanBeRepeated(t *testing.T) {
 func TestDetachWaitsForAPartingClient(t *testing.T) {
 	f := newFarm(t)
 	h := f.newHost()
-	client := must(nbd.Dial(t.Context(), h.attach("vm", "rc").URI))
+	client := must.Get(nbd.Dial(t.Context(), h.attach("vm", "rc").URI))
 	time.AfterFunc(20*time.Millisecond, func() { client.Close() })
-	must(h.Detach(t.Context(), nodeapi.Detach{VM: "vm"}))
+	must.Get(h.Detach(t.Context(), nodeapi.Detach{VM: "vm"}))
 }
 
 func TestAKeptDiskIsReadOnlyReportedAndRevivable(t *testing.T) {
@@ -59,10 +60,10 @@ func TestAKeptDiskIsReadOnlyReportedAndRevivable(t *testing.T) {
 	want := f.scribble(live)
 	_, err := h.Detach(t.Context(), nodeapi.Detach{VM: "other", Keep: true})
 	wantError(t, err, "no VM")
-	kept := *must(h.Detach(t.Context(), nodeapi.Detach{VM: "vm", Keep: true})).Kept
+	kept := *must.Get(h.Detach(t.Context(), nodeapi.Detach{VM: "vm", Keep: true})).Kept
 	h.restart()
 
-	if again := must(h.Detach(t.Context(), nodeapi.Detach{VM: "vm", Keep: true})).Kept; again.URI != kept.URI {
+	if again := must.Get(h.Detach(t.Context(), nodeapi.Detach{VM: "vm", Keep: true})).Kept; again.URI != kept.URI {
 		t.Errorf("keeping it again gave %s", again.URI)
 	}
 	if _, err := nbd.Dial(t.Context(), live.URI); err == nil {
@@ -88,7 +89,7 @@ func TestReportsOutliveADetach(t *testing.T) {
 	h, idle := f.newHost(), f.newHost()
 	f.expect(h.attach("vm", "rc"), f.image)
 	eventually(t, "the read is counted", func() bool { return h.node.report().VMs[0].Reads > 0 })
-	must(h.Detach(t.Context(), nodeapi.Detach{VM: "vm"}))
+	must.Get(h.Detach(t.Context(), nodeapi.Detach{VM: "vm"}))
 	if report := h.node.report(); len(report.VMs) != 0 || len(report.Detached) != 1 || report.Detached[0].Reads == 0 {
 		t.Errorf("the report is %+v", report)
 	}

@@ -9,6 +9,7 @@ import (
 
 	"swarmboot/internal/disk/nbd"
 	"swarmboot/internal/node/nodeapi"
+	"swarmboot/test/must"
 )
 
 func (h *host) has(vm string) bool {
@@ -19,19 +20,19 @@ func TestOnlyUnusedDisksExpire(t *testing.T) {
 	f := newFarm(t)
 	h := f.newHost()
 	const ttl = 0.2
-	attach := func(a nodeapi.Attach) { a.Image = "rc"; must(h.Attach(t.Context(), a)) }
+	attach := func(a nodeapi.Attach) { a.Image = "rc"; must.Get(h.Attach(t.Context(), a)) }
 	h.attach("lasting", "rc")
 	idle := h.attach("idle", "rc")
-	defer must(nbd.Dial(t.Context(), idle.URI)).Close()
+	defer must.Get(nbd.Dial(t.Context(), idle.URI)).Close()
 	attach(nodeapi.Attach{VM: "idle", TTLSeconds: ttl})
 	attach(nodeapi.Attach{VM: "job", TTLSeconds: ttl, UntilExit: true})
 	h.restart()
-	busy := must(nbd.Dial(t.Context(), h.attach("busy", "rc").URI))
+	busy := must.Get(nbd.Dial(t.Context(), h.attach("busy", "rc").URI))
 	defer busy.Close()
 	attach(nodeapi.Attach{VM: "busy", TTLSeconds: ttl})
 
 	h.attach("kept", "rc")
-	must(h.Detach(t.Context(), nodeapi.Detach{VM: "kept", Keep: true, TTLSeconds: ttl}))
+	must.Get(h.Detach(t.Context(), nodeapi.Detach{VM: "kept", Keep: true, TTLSeconds: ttl}))
 	attach(nodeapi.Attach{VM: "leaked", TTLSeconds: ttl})
 	eventually(t, "the unused disks go", func() bool { return !h.has("kept") && !h.has("leaked") })
 	if vms := h.status().VMs; len(vms) != 4 {
@@ -45,7 +46,7 @@ func TestOnlyUnusedDisksExpire(t *testing.T) {
 func TestADisksTimeRunsFromItsLastUseOverRestarts(t *testing.T) {
 	f := newFarm(t)
 	h := f.newHost()
-	disk := must(h.Attach(t.Context(), nodeapi.Attach{VM: "vm", Image: "rc", TTLSeconds: 3600}))
+	disk := must.Get(h.Attach(t.Context(), nodeapi.Attach{VM: "vm", Image: "rc", TTLSeconds: 3600}))
 	time.Sleep(200 * time.Millisecond)
 	f.expect(disk, f.image)
 	used := h.status().VMs[0].Expires
@@ -64,8 +65,8 @@ func TestAJobTakesAndDeletesNoOtherDisk(t *testing.T) {
 	if _, err := h.Attach(t.Context(), nodeapi.Attach{VM: "vm", Image: "rc", UntilExit: true}); !errors.Is(err, nodeapi.Conflict) {
 		t.Errorf("a job's attach gave %v", err)
 	}
-	second := must(h.Attach(t.Context(), nodeapi.Attach{VM: "vm", Image: "rc", Fresh: true}))
-	if must(h.Detach(t.Context(), nodeapi.Detach{VM: "vm", ID: first.ID, Force: true})).Existed {
+	second := must.Get(h.Attach(t.Context(), nodeapi.Attach{VM: "vm", Image: "rc", Fresh: true}))
+	if must.Get(h.Detach(t.Context(), nodeapi.Detach{VM: "vm", ID: first.ID, Force: true})).Existed {
 		t.Error("detaching a disk took its successor")
 	}
 	f.expect(second, f.image)
@@ -74,13 +75,13 @@ func TestAJobTakesAndDeletesNoOtherDisk(t *testing.T) {
 func TestALongCommandHoldsUpOnlyItsOwnDisksEnd(t *testing.T) {
 	f := newFarm(t)
 	h := f.newHost()
-	must(h.Attach(t.Context(), nodeapi.Attach{VM: "held", Image: "rc", TTLSeconds: 3600}))
-	must(withVM(t.Context(), h.node, "held", func(_ context.Context, v *vm) (*vm, error) {
+	must.Get(h.Attach(t.Context(), nodeapi.Attach{VM: "held", Image: "rc", TTLSeconds: 3600}))
+	must.Get(withVM(t.Context(), h.node, "held", func(_ context.Context, v *vm) (*vm, error) {
 		record := v.record
 		record.TTL = time.Nanosecond
-		must(h.node.renew(v, record))
+		must.Get(h.node.renew(v, record))
 		for _, other := range []string{"first", "second"} {
-			must(h.Attach(t.Context(), nodeapi.Attach{VM: other, Image: "rc", TTLSeconds: 0.001}))
+			must.Get(h.Attach(t.Context(), nodeapi.Attach{VM: other, Image: "rc", TTLSeconds: 0.001}))
 			eventually(t, other+" expires", func() bool { return !h.has(other) })
 		}
 		return v, nil

@@ -20,21 +20,11 @@ import (
 	"swarmboot/internal/node/nodeapi"
 	"swarmboot/internal/origin"
 	"swarmboot/internal/platform/keys"
+	"swarmboot/test/must"
 	"swarmboot/test/poll"
 )
 
 func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
-
-func must[T any](value T, err error) T {
-	check(err)
-	return value
-}
-
-func check(err error) {
-	if err != nil {
-		panic(err)
-	}
-}
 
 func wantError(t *testing.T, err error, words string) {
 	t.Helper()
@@ -57,7 +47,7 @@ type testFarm struct {
 
 func newFarm(t *testing.T) *testFarm {
 	t.Parallel()
-	f := &testFarm{T: t, keys: must(keys.Generate()), store: t.TempDir(), image: randomImage(1)}
+	f := &testFarm{T: t, keys: must.Get(keys.Generate()), store: t.TempDir(), image: randomImage(1)}
 	f.record = f.publish("rc", "", f.image)
 	f.startOrigin()
 	t.Cleanup(f.stopOrigin)
@@ -66,25 +56,25 @@ func newFarm(t *testing.T) *testFarm {
 
 func randomImage(seed byte) []byte {
 	image := make([]byte, 2<<20)
-	must(rand.NewChaCha8([32]byte{seed}).Read(image))
+	must.Get(rand.NewChaCha8([32]byte{seed}).Read(image))
 	return image
 }
 
 func (f *testFarm) log() *slog.Logger { return slog.New(slog.NewTextHandler(f.Output(), nil)) }
 
 func (f *testFarm) publish(name, parent string, image []byte) store.Record {
-	return must(publish.Run(f.Context(), publish.Config{Stream: bytes.NewReader(image), Name: name, Parent: parent, Store: f.store}))
+	return must.Get(publish.Run(f.Context(), publish.Config{Stream: bytes.NewReader(image), Name: name, Parent: parent, Store: f.store}))
 }
 
 func (f *testFarm) startOrigin() {
-	listener := must(net.Listen("tcp", cmp.Or(f.addr, "127.0.0.1:0")))
-	f.origin = must(origin.Start(origin.Config{Store: f.store, Listener: listener, Keys: f.keys, Log: f.log()}))
+	listener := must.Get(net.Listen("tcp", cmp.Or(f.addr, "127.0.0.1:0")))
+	f.origin = must.Get(origin.Start(origin.Config{Store: f.store, Listener: listener, Keys: f.keys, Log: f.log()}))
 	f.addr = f.origin.Addr()
 }
 
 func (f *testFarm) stopOrigin() {
 	if f.origin != nil {
-		check(f.origin.Close())
+		must.Do(f.origin.Close())
 		f.origin = nil
 	}
 }
@@ -98,37 +88,37 @@ type host struct {
 }
 
 func (f *testFarm) newHost(change ...func(*Config)) *host {
-	data := must(os.MkdirTemp("", "node")) // TempDir's paths can be too long for a socket
+	data := must.Get(os.MkdirTemp("", "node")) // TempDir's paths can be too long for a socket
 	h := &host{Client: nodeapi.Client{Data: data}, farm: f, config: Config{
-		Data: data, Listen: "127.0.0.1:0", Origins: []string{f.addr}, Keys: must(f.keys.Issue(keys.Node)),
+		Data: data, Listen: "127.0.0.1:0", Origins: []string{f.addr}, Keys: must.Get(f.keys.Issue(keys.Node)),
 		CacheLimit: 64 << 20, Quiet: time.Hour, Log: f.log(),
 	}}
 	for _, apply := range change {
 		apply(&h.config)
 	}
 	h.start()
-	f.Cleanup(func() { check(errors.Join(h.node.Close(), os.RemoveAll(data))) })
+	f.Cleanup(func() { must.Do(errors.Join(h.node.Close(), os.RemoveAll(data))) })
 	return h
 }
 
 func (h *host) start() {
-	h.node = must(Start(h.config))
+	h.node = must.Get(Start(h.config))
 	h.config.Listen = h.node.self.Addr
 }
 
 func (h *host) restart() {
-	check(h.node.Close())
+	must.Do(h.node.Close())
 	h.start()
 }
 
-func (h *host) status() nodeapi.Status { return must(h.Status(h.farm.Context())) }
+func (h *host) status() nodeapi.Status { return must.Get(h.Status(h.farm.Context())) }
 
 func (h *host) attach(vm, image string) nodeapi.Disk {
-	return must(h.Attach(h.farm.Context(), nodeapi.Attach{VM: vm, Image: image}))
+	return must.Get(h.Attach(h.farm.Context(), nodeapi.Attach{VM: vm, Image: image}))
 }
 
 func (f *testFarm) write(disk nodeapi.Disk, data []byte, off int64) error {
-	client := must(nbd.Dial(f.Context(), disk.URI))
+	client := must.Get(nbd.Dial(f.Context(), disk.URI))
 	defer client.Close()
 	return client.WriteAt(data, off)
 }
@@ -136,7 +126,7 @@ func (f *testFarm) write(disk nodeapi.Disk, data []byte, off int64) error {
 // expect reads the start of a disk.
 func (f *testFarm) expect(disk nodeapi.Disk, want []byte) {
 	f.Helper()
-	client := must(nbd.Dial(f.Context(), disk.URI))
+	client := must.Get(nbd.Dial(f.Context(), disk.URI))
 	defer client.Close()
 	got := make([]byte, len(want))
 	if err := client.ReadAt(got, 0); err != nil || !bytes.Equal(got, want) {
@@ -148,6 +138,6 @@ func (f *testFarm) expect(disk nodeapi.Disk, want []byte) {
 func (f *testFarm) scribble(disk nodeapi.Disk) []byte {
 	want, mark := bytes.Clone(f.image), []byte("written by "+disk.VM)
 	copy(want[5000:], mark)
-	check(f.write(disk, mark, 5000))
+	must.Do(f.write(disk, mark, 5000))
 	return want
 }

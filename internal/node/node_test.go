@@ -15,6 +15,7 @@ import (
 	"swarmboot/internal/node/nodeapi"
 	"swarmboot/internal/platform/retry"
 	"swarmboot/internal/swarm/cache"
+	"swarmboot/test/must"
 )
 
 func TestStartRefusals(t *testing.T) {
@@ -37,7 +38,7 @@ func TestStartRefusals(t *testing.T) {
 	f.expect(disk, f.image)
 	h.status()
 
-	check(h.node.Close())
+	must.Do(h.node.Close())
 	if _, err := h.Status(t.Context()); !retry.Worthwhile(err) {
 		t.Errorf("status of a stopped node: %v", err)
 	}
@@ -62,7 +63,7 @@ func TestAdvertisedAddress(t *testing.T) {
 	// Whether the machine has an address or not, peers must never be told to dial themselves.
 	n := &Node{config: Config{Data: t.TempDir()}, log: slog.New(slog.DiscardHandler)}
 	if got, err := n.advertised(&net.TCPAddr{IP: net.IPv6zero, Port: 7401}); err == nil {
-		if !must(net.ResolveTCPAddr("tcp", got)).IP.IsGlobalUnicast() {
+		if !must.Get(net.ResolveTCPAddr("tcp", got)).IP.IsGlobalUnicast() {
 			t.Errorf("the default is %s", got)
 		}
 	}
@@ -100,7 +101,7 @@ func TestTheRosterIsLearnedLateAndRemembered(t *testing.T) {
 	}
 	f.startOrigin()
 	eventually(t, "three members", func() bool { return a.status().Members == 3 && b.status().Members == 3 })
-	check(c.node.Close())
+	must.Do(c.node.Close())
 	eventually(t, "two members", func() bool { return a.status().Members == 2 })
 
 	f.stopOrigin()
@@ -108,8 +109,8 @@ func TestTheRosterIsLearnedLateAndRemembered(t *testing.T) {
 	if members := a.status().Members; members != 2 {
 		t.Errorf("%d members after a restart", members)
 	}
-	check(a.node.Close())
-	check(os.WriteFile(a.node.path("roster.json"), []byte("{"), 0o600))
+	must.Do(a.node.Close())
+	must.Do(os.WriteFile(a.node.path("roster.json"), []byte("{"), 0o600))
 	a.start()
 	if members := a.status().Members; members != 1 {
 		t.Errorf("%d members after damage", members)
@@ -121,7 +122,7 @@ func TestStopInterruptsWaitingWork(t *testing.T) {
 	h := f.newHost()
 	disk := h.attach("vm", "rc")
 	f.stopOrigin()
-	client := must(nbd.Dial(t.Context(), disk.URI))
+	client := must.Get(nbd.Dial(t.Context(), disk.URI))
 	defer client.Close()
 	read, attach := make(chan error), make(chan error)
 	go func() { read <- client.ReadAt(make([]byte, len(f.image)), 0) }()
@@ -130,7 +131,7 @@ func TestStopInterruptsWaitingWork(t *testing.T) {
 		attach <- err
 	}()
 	eventually(t, "status shows the waiting read", func() bool { return len(h.status().Waiting) > 0 })
-	check(h.node.Close())
+	must.Do(h.node.Close())
 	// An error reply would reach the guest, where a broken connection makes QEMU try again.
 	if err := <-read; err == nil || errors.As(err, new(nbd.Errno)) {
 		t.Errorf("the read ended with %v", err)
@@ -145,7 +146,7 @@ func TestAQuietBootIsTimedAndHandedIn(t *testing.T) {
 	h := f.newHost(func(c *Config) { c.Quiet = 100 * time.Millisecond })
 	h.attach("unused", "rc")
 	f.expect(h.attach("vm", "rc"), f.image)
-	eventually(t, "the image has a profile", func() bool { return must(h.Warm(t.Context(), nodeapi.Warm{Image: "rc"})).Profiled })
+	eventually(t, "the image has a profile", func() bool { return must.Get(h.Warm(t.Context(), nodeapi.Warm{Image: "rc"})).Profiled })
 	vms := h.status().VMs
 	if unused := vms[0].Activity; unused.Booting || unused.Boot != 0 {
 		t.Errorf("a disk that nobody read has %+v", unused)
@@ -158,15 +159,15 @@ func TestAQuietBootIsTimedAndHandedIn(t *testing.T) {
 func TestWarmWaitsForTheProfiledPieces(t *testing.T) {
 	f := newFarm(t)
 	trainer := f.newHost()
-	if must(trainer.Warm(t.Context(), nodeapi.Warm{Image: "rc", Wait: true})).Profiled {
+	if must.Get(trainer.Warm(t.Context(), nodeapi.Warm{Image: "rc", Wait: true})).Profiled {
 		t.Error("an image that never booted has a profile")
 	}
 	f.expect(trainer.attach("vm", "rc"), f.image)
-	must(trainer.Detach(t.Context(), nodeapi.Detach{VM: "vm"}))
-	check(trainer.node.Close())
+	must.Get(trainer.Detach(t.Context(), nodeapi.Detach{VM: "vm"}))
+	must.Do(trainer.node.Close())
 
 	h := f.newHost()
-	if result := must(h.Warm(t.Context(), nodeapi.Warm{Image: "rc", Wait: true})); !result.Profiled || !result.Done {
+	if result := must.Get(h.Warm(t.Context(), nodeapi.Warm{Image: "rc", Wait: true})); !result.Profiled || !result.Done {
 		t.Errorf("got %+v", result)
 	}
 	f.stopOrigin()
@@ -177,7 +178,7 @@ func TestOnlyAHostThatBootedTheParentWarmsANewImage(t *testing.T) {
 	f := newFarm(t)
 	veteran := f.newHost()
 	f.expect(veteran.attach("vm", "rc"), f.image)
-	must(veteran.Detach(t.Context(), nodeapi.Detach{VM: "vm"}))
+	must.Get(veteran.Detach(t.Context(), nodeapi.Detach{VM: "vm"}))
 	veteran.restart()
 	bystander := f.newHost()
 
@@ -188,7 +189,7 @@ func TestOnlyAHostThatBootedTheParentWarmsANewImage(t *testing.T) {
 	if known := bystander.node.resolver.known.Get(); len(known) != 0 {
 		t.Errorf("the bystander looked up %v", known)
 	}
-	check(bystander.node.Close())
+	must.Do(bystander.node.Close())
 	f.stopOrigin()
 	f.expect(veteran.attach("vm", "rc2"), next)
 }

@@ -16,6 +16,7 @@ import (
 	"swarmboot/internal/origin/originapi"
 	"swarmboot/internal/platform/keys"
 	"swarmboot/internal/platform/vfs"
+	"swarmboot/test/must"
 )
 
 // racks starts two racks of four hosts.
@@ -31,9 +32,9 @@ func (f *testFarm) racks() (hosts []*host) {
 
 // holdShares reports whether each host holds every piece of an image for which it is the delegate.
 func (f *testFarm) holdShares(hosts []*host, image store.Record) bool {
-	st := must(store.Open(vfs.OS, f.store))
+	st := must.Get(store.Open(vfs.OS, f.store))
 	defer st.Close()
-	entries := must(index.New(st, image.Digest, image.Size).Lookup(f.Context(), piece.Need{}, nil, 0, image.Size))
+	entries := must.Get(index.New(st, image.Digest, image.Size).Lookup(f.Context(), piece.Need{}, nil, 0, image.Size))
 	for _, h := range hosts {
 		for _, e := range entries {
 			if h.node.swarm.Share().Holds(e.Ref.Name.Key()) && !h.node.swarm.Has(e.Ref.Name) {
@@ -46,7 +47,7 @@ func (f *testFarm) holdShares(hosts []*host, image store.Record) bool {
 
 func (h *host) bootBriefly(image string) {
 	h.farm.expect(h.attach("vm", image), h.farm.image[:4096])
-	must(h.Detach(h.farm.Context(), nodeapi.Detach{VM: "vm"}))
+	must.Get(h.Detach(h.farm.Context(), nodeapi.Detach{VM: "vm"}))
 }
 
 func TestEveryRackComesToHoldAReleaseAndItsSuccessor(t *testing.T) {
@@ -69,7 +70,7 @@ func TestEveryRackComesToHoldAReleaseAndItsSuccessor(t *testing.T) {
 	disk := hosts[0].attach("vm", "rc2")
 	f.stopOrigin()
 	for _, h := range hosts[4:] {
-		check(h.node.Close())
+		must.Do(h.node.Close())
 	}
 	f.expect(disk, next)
 }
@@ -78,8 +79,8 @@ func TestAHostPlacesAgainAfterLosingItsCache(t *testing.T) {
 	f := newFarm(t)
 	h := f.newHost()
 	h.bootBriefly("rc")
-	check(h.node.Close())
-	check(os.RemoveAll(h.node.path("cache")))
+	must.Do(h.node.Close())
+	must.Do(os.RemoveAll(h.node.path("cache")))
 	h.start()
 	eventually(t, "the image is placed", func() bool { return f.holdShares([]*host{h}, f.record) && len(h.status().Placing) == 0 })
 }
@@ -90,7 +91,7 @@ func TestHostsTakeOverTheShareOfOneThatIsDrained(t *testing.T) {
 	eventually(t, "the hosts know each other", func() bool { return hosts[0].status().Members == 2 })
 	hosts[0].bootBriefly("rc")
 	eventually(t, "the share is placed", func() bool { return len(hosts[0].status().Placing) == 0 })
-	must(hosts[1].Drain(t.Context(), nodeapi.Drain{}))
+	must.Get(hosts[1].Drain(t.Context(), nodeapi.Drain{}))
 	eventually(t, "the other host holds it all", func() bool { return hosts[0].node.swarm.Share().Of == 1 && f.holdShares(hosts[:1], f.record) })
 }
 
@@ -104,7 +105,7 @@ func (u unfinished) Finish(ctx context.Context, r store.Record) (store.Record, e
 	for seed := range byte(2) { // as the rest of a larger image would, these push the changes out of the publisher's buffer
 		for plain := range slices.Chunk(randomImage(10+seed), piece.MaxPlain) {
 			stored := piece.Raw.Encode(nil, plain)
-			check(u.Add(piece.Sum(stored), stored, store.Describe(plain)))
+			must.Do(u.Add(piece.Sum(stored), stored, store.Describe(plain)))
 		}
 	}
 	if err := u.pause(); err != nil {
@@ -122,11 +123,11 @@ func TestAHostFetchesChangesDuringAPublishAndIsUnharmedIfThatIsAbandoned(t *test
 	const changed = 300 << 10
 	next := bytes.Clone(f.image)
 	copy(next[1<<20:], randomImage(2)[:changed])
-	client := must(originapi.NewClient([]string{f.addr}, f.keys, keys.Publisher))
+	client := must.Get(originapi.NewClient([]string{f.addr}, f.keys, keys.Publisher))
 	defer client.Close()
 	abandoned := errors.New("the publisher gave up")
 	_, err := publish.Run(t.Context(), publish.Config{Stream: bytes.NewReader(next), Name: "rc2", To: func(ctx context.Context) (publish.Destination, error) {
-		return unfinished{must(client.Upload(ctx, 0)), func() error {
+		return unfinished{must.Get(client.Upload(ctx, 0)), func() error {
 			eventually(t, "the host has the changes", func() bool { return veteran.status().FromOrigins-before >= changed })
 			return abandoned
 		}}, nil

@@ -10,10 +10,11 @@ import (
 	"swarmboot/internal/disk/nbd"
 	"swarmboot/internal/node/nodeapi"
 	"swarmboot/internal/platform/retry"
+	"swarmboot/test/must"
 )
 
 func (h *host) resume(vm string) nodeapi.Disk {
-	return must(h.Attach(h.farm.Context(), nodeapi.Attach{VM: vm, Image: "rc", Resume: true}))
+	return must.Get(h.Attach(h.farm.Context(), nodeapi.Attach{VM: vm, Image: "rc", Resume: true}))
 }
 
 func TestARetriedJobMustChooseWhatBecomesOfAUsedDisk(t *testing.T) {
@@ -21,9 +22,9 @@ func TestARetriedJobMustChooseWhatBecomesOfAUsedDisk(t *testing.T) {
 	h := f.newHost()
 	written, trimmed, kept := h.attach("written", "rc"), h.attach("trimmed", "rc"), h.attach("kept", "rc")
 	want := f.scribble(written)
-	client := must(nbd.Dial(t.Context(), trimmed.URI))
-	check(errors.Join(client.Zero(0, 512), client.Close()))
-	must(h.Detach(t.Context(), nodeapi.Detach{VM: kept.VM, Keep: true}))
+	client := must.Get(nbd.Dial(t.Context(), trimmed.URI))
+	must.Do(errors.Join(client.Zero(0, 512), client.Close()))
+	must.Get(h.Detach(t.Context(), nodeapi.Detach{VM: kept.VM, Keep: true}))
 	for range 2 {
 		for _, disk := range []nodeapi.Disk{written, trimmed, kept} {
 			_, err := h.Attach(t.Context(), nodeapi.Attach{VM: disk.VM, Image: "rc"})
@@ -40,7 +41,7 @@ func TestARetriedJobMustChooseWhatBecomesOfAUsedDisk(t *testing.T) {
 	}
 	f.expect(written, want)
 	for _, old := range []nodeapi.Disk{written, kept, {VM: "new"}} {
-		fresh := must(h.Attach(t.Context(), nodeapi.Attach{VM: old.VM, Image: "rc", Fresh: true}))
+		fresh := must.Get(h.Attach(t.Context(), nodeapi.Attach{VM: old.VM, Image: "rc", Fresh: true}))
 		if f.expect(fresh, f.image); fresh.URI == old.URI || fresh.Written || fresh.Kept {
 			t.Errorf("%+v is not fresh", fresh)
 		}
@@ -54,7 +55,7 @@ func TestAFailedFreshAttachLeavesTheOldDisk(t *testing.T) {
 	h := f.newHost()
 	disk := h.attach("vm", "rc")
 	want := f.scribble(disk)
-	client := must(nbd.Dial(t.Context(), disk.URI))
+	client := must.Get(nbd.Dial(t.Context(), disk.URI))
 	defer client.Close()
 	for words, bad := range map[string]nodeapi.Attach{
 		"not found": {Image: "missing"}, "cannot hold": {Image: "rc", Size: 4096}, "exclude": {Image: "rc", Resume: true}, "in use": {Image: "rc"},
@@ -64,7 +65,7 @@ func TestAFailedFreshAttachLeavesTheOldDisk(t *testing.T) {
 		wantError(t, err, words)
 	}
 	f.expect(disk, want)
-	if sockets := must(os.ReadDir(h.node.path(socketFolder))); len(sockets) != 1 {
+	if sockets := must.Get(os.ReadDir(h.node.path(socketFolder))); len(sockets) != 1 {
 		t.Errorf("the sockets are %v", sockets)
 	}
 }
@@ -73,11 +74,11 @@ func TestOnlyDiscardDeletesAKeptDisk(t *testing.T) {
 	f := newFarm(t)
 	h := f.newHost()
 	want := f.scribble(h.attach("vm", "rc"))
-	must(h.Detach(t.Context(), nodeapi.Detach{VM: "vm", Keep: true}))
+	must.Get(h.Detach(t.Context(), nodeapi.Detach{VM: "vm", Keep: true}))
 	for _, force := range []bool{false, true} {
-		f.expect(*must(h.Detach(t.Context(), nodeapi.Detach{VM: "vm", Force: force})).Kept, want)
+		f.expect(*must.Get(h.Detach(t.Context(), nodeapi.Detach{VM: "vm", Force: force})).Kept, want)
 	}
-	if result := must(h.Detach(t.Context(), nodeapi.Detach{VM: "vm", Discard: true})); result.Kept != nil || len(h.status().VMs) != 0 {
+	if result := must.Get(h.Detach(t.Context(), nodeapi.Detach{VM: "vm", Discard: true})); result.Kept != nil || len(h.status().VMs) != 0 {
 		t.Errorf("discarding gave %+v", result)
 	}
 }
@@ -86,7 +87,7 @@ func TestAClientThatARestartCutOffStillHoldsItsDisk(t *testing.T) {
 	f := newFarm(t)
 	h := f.newHost()
 	disk := h.attach("vm", "rc")
-	idle := must(nbd.Dial(t.Context(), disk.URI))
+	idle := must.Get(nbd.Dial(t.Context(), disk.URI))
 	defer idle.Close()
 	h.restart()
 	h.restart()
@@ -98,7 +99,7 @@ func TestAClientThatARestartCutOffStillHoldsItsDisk(t *testing.T) {
 		t.Errorf("%v is worth retrying", err)
 	}
 	f.expect(disk, f.image) // which reconnects, and hangs up
-	must(h.Detach(t.Context(), nodeapi.Detach{VM: "vm"}))
+	must.Get(h.Detach(t.Context(), nodeapi.Detach{VM: "vm"}))
 }
 
 func TestTheLastSectorOfAnOddImageIsWhole(t *testing.T) {
@@ -107,15 +108,15 @@ func TestTheLastSectorOfAnOddImageIsWhole(t *testing.T) {
 	f.publish("odd", "", f.image[:size])
 	h := f.newHost()
 	made, stored := h.attach("made", "odd"), h.attach("stored", "odd")
-	record := must(h.node.folders.Load(stored.VM))
+	record := must.Get(h.node.folders.Load(stored.VM))
 	record.Size = size // as the first release stored it
-	check(h.node.folders.Update(record))
+	must.Do(h.node.folders.Update(record))
 	want := append(bytes.Clone(f.image[:size]), make([]byte, whole-size)...)
 	f.expect(made, want)
 	h.restart()
 	copy(want[whole-512:], f.image[:512])
 	for _, disk := range []nodeapi.Disk{made, stored} {
-		check(f.write(disk, want[whole-512:], whole-512))
+		must.Do(f.write(disk, want[whole-512:], whole-512))
 		f.expect(disk, want)
 	}
 }
@@ -123,10 +124,10 @@ func TestTheLastSectorOfAnOddImageIsWhole(t *testing.T) {
 func TestASocketsOwnerCanPassThroughTheNodesFolders(t *testing.T) {
 	f := newFarm(t)
 	h := f.newHost()
-	check(errors.Join(os.Chmod(h.Data, 0o750), os.Chmod(h.node.path(socketFolder), 0o710)))
-	disk := must(h.Attach(t.Context(), nodeapi.Attach{VM: "vm", Image: "rc", Owner: &nodeapi.Owner{UID: os.Getuid(), GID: -1}}))
+	must.Do(errors.Join(os.Chmod(h.Data, 0o750), os.Chmod(h.node.path(socketFolder), 0o710)))
+	disk := must.Get(h.Attach(t.Context(), nodeapi.Attach{VM: "vm", Image: "rc", Owner: &nodeapi.Owner{UID: os.Getuid(), GID: -1}}))
 	for folder, want := range map[string]os.FileMode{h.Data: 0o751, filepath.Dir(disk.Socket): 0o711, h.node.path("vms"): 0o700} {
-		if mode := must(os.Stat(folder)).Mode().Perm(); mode != want {
+		if mode := must.Get(os.Stat(folder)).Mode().Perm(); mode != want {
 			t.Errorf("%s has mode %o", folder, mode)
 		}
 	}

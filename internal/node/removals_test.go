@@ -8,25 +8,26 @@ import (
 	"swarmboot/internal/node/nodeapi"
 	"swarmboot/internal/origin/originapi"
 	"swarmboot/internal/platform/keys"
+	"swarmboot/test/must"
 )
 
 func (f *testFarm) operator() *originapi.Client {
-	client := must(originapi.NewClient([]string{f.addr}, f.keys, keys.Publisher))
+	client := must.Get(originapi.NewClient([]string{f.addr}, f.keys, keys.Publisher))
 	f.Cleanup(client.Close)
 	return client
 }
 
 func (f *testFarm) collect() (freed []string) {
-	return must(f.operator().Collect(f.Context(), originapi.Retention{})).Origins[f.addr].Images
+	return must.Get(f.operator().Collect(f.Context(), originapi.Retention{})).Origins[f.addr].Images
 }
 
 // remembering returns a host that knows "rc" and has no VM.
 func (f *testFarm) remembering() *host {
 	h, operator := f.newHost(), f.operator()
 	h.attach("first", "rc")
-	must(h.Detach(f.Context(), nodeapi.Detach{VM: "first"}))
+	must.Get(h.Detach(f.Context(), nodeapi.Detach{VM: "first"}))
 	eventually(f.T, "a pulse", func() bool {
-		return len(must(operator.List(f.Context())).Images[0].Hosts) == 0
+		return len(must.Get(operator.List(f.Context())).Images[0].Hosts) == 0
 	})
 	return h
 }
@@ -34,9 +35,9 @@ func (f *testFarm) remembering() *host {
 func TestARemovedNameComesBackNeitherFromMemoryNorFromAnOldDisk(t *testing.T) {
 	f := newFarm(t)
 	backup := t.TempDir()
-	check(os.CopyFS(backup, os.DirFS(f.store)))
+	must.Do(os.CopyFS(backup, os.DirFS(f.store)))
 	h := f.remembering()
-	must(f.operator().Remove(t.Context(), []string{"rc"}))
+	must.Get(f.operator().Remove(t.Context(), []string{"rc"}))
 	if freed := f.collect(); !slices.Equal(freed, []string{"rc"}) {
 		t.Fatalf("gc freed %v, though the only host is up", freed)
 	}
@@ -55,10 +56,10 @@ func TestGCSparesWhatAHostThatIsCutOffCanAttach(t *testing.T) {
 	h := f.remembering()
 	f.stopOrigin()
 	disk := h.attach("vm", "rc")
-	check(h.node.Close())
+	must.Do(h.node.Close())
 
 	f.startOrigin()
-	must(f.operator().Remove(t.Context(), []string{"rc"}))
+	must.Get(f.operator().Remove(t.Context(), []string{"rc"}))
 	if freed := f.collect(); len(freed) > 0 {
 		t.Errorf("gc freed %v", freed)
 	}

@@ -13,6 +13,7 @@ import (
 	"swarmboot/internal/origin/originapi"
 	"swarmboot/internal/platform/keys"
 	"swarmboot/internal/platform/vfs/crashfs"
+	"swarmboot/test/must"
 )
 
 func TestAttachNeedsNoWriteAtAnOrigin(t *testing.T) {
@@ -29,7 +30,7 @@ func TestAttachNeedsNoWriteAtAnOrigin(t *testing.T) {
 			return nil
 		})
 	}
-	check(t, h.attach(t.Context(), "rc"))
+	must.Pass(t, h.attach(t.Context(), "rc"))
 	wantRetry(t, r.joined(1).attach(t.Context(), "rc")) // gc could come to overlook a host that no origin has saved
 }
 
@@ -42,7 +43,7 @@ func TestAnIdleOriginDoesNoWorkForRemovedNames(t *testing.T) {
 		names[i] = fmt.Sprint("old", i)
 	}
 	first, second := r.origins[0], r.origins[1]
-	check(t, first.store.Remove(names...))
+	must.Pass(t, first.store.Remove(names...))
 	first.restart()
 	eventually(t, "the other origin has them", func() bool {
 		_, err := second.catalog.Image(names[len(names)-1])
@@ -56,7 +57,7 @@ func TestAnIdleOriginDoesNoWorkForRemovedNames(t *testing.T) {
 		return nil
 	})
 	before, err := second.catalog.Serve(catalog.Exchange{})
-	check(t, err)
+	must.Pass(t, err)
 	time.Sleep(2*maxSyncPause + lookPeriod)
 	since, err := second.catalog.Serve(catalog.Exchange{Run: before.Run, Change: before.Change})
 	if err != nil || len(since.Names) > 0 || touches.Load() > 0 {
@@ -79,10 +80,10 @@ func TestCopiesOfAWholeDiskBecomeTwoHosts(t *testing.T) {
 	})
 	operator := r.client(keys.Publisher)
 	eventually(t, "the shared ID is forgotten", func() bool { _, err := operator.Forget(t.Context(), shared, false); return err == nil })
-	check(t, first.attach(t.Context(), "rc"))
+	must.Pass(t, first.attach(t.Context(), "rc"))
 	first.leave()
 	_, err := operator.Remove(t.Context(), []string{"rc"})
-	check(t, err)
+	must.Pass(t, err)
 	r.collect(originapi.Retention{})
 	r.wantData(record, true)
 }
@@ -92,11 +93,11 @@ func TestAForgottenHostThatReturnsLosesWhatWasFreed(t *testing.T) {
 	r := newRig(t, 1)
 	record, operator, disk := r.publish("rc", tinyImage), r.client(keys.Publisher), crashfs.New(1)
 	h := r.hostOn(disk, 0)
-	check(t, h.attach(t.Context(), "rc"))
+	must.Pass(t, h.attach(t.Context(), "rc"))
 	h.leave()
 	eventually(t, "it is forgotten", func() bool { was, _ := operator.Forget(t.Context(), h.addr, true); return was.Host })
 	_, err := operator.Remove(t.Context(), []string{"rc"})
-	check(t, err)
+	must.Pass(t, err)
 	r.collect(originapi.Retention{})
 	r.wantData(record, false)
 

@@ -8,6 +8,7 @@ import (
 
 	"swarmboot/internal/origin/originapi"
 	"swarmboot/internal/platform/keys"
+	"swarmboot/test/must"
 )
 
 func TestHostsJoinLeaveAndReturn(t *testing.T) {
@@ -76,7 +77,7 @@ func TestReportsAndImagesTravel(t *testing.T) {
 		h.with(func() { heard = len(h.images) == 1 && originapi.SameImage(h.images[0], record) })
 		return heard
 	})
-	check(t, h.attach(t.Context(), "rc"))
+	must.Pass(t, h.attach(t.Context(), "rc"))
 	eventually(t, "the origin hears of the VM", func() bool {
 		vms := r.origins[0].Hosts()[0].Report.VMs
 		return len(vms) == 1 && vms[0].Digest == record.Digest
@@ -119,16 +120,16 @@ func TestBadRequestsAreRefusedWithTheCause(t *testing.T) {
 func (s *site) rawPost(as keys.Role, version, path, body string) string {
 	t := s.rig.t
 	config, err := s.rig.ring.Client(as, keys.Origin)
-	check(t, err)
+	must.Pass(t, err)
 	transport := &http.Transport{TLSClientConfig: config, ForceAttemptHTTP2: true}
 	defer transport.CloseIdleConnections()
 	request, err := http.NewRequestWithContext(t.Context(), http.MethodPost, "https://"+s.addr+path, strings.NewReader(body))
-	check(t, err)
+	must.Pass(t, err)
 	request.Header.Set(originapi.HeaderVersion, version)
 	response, err := transport.RoundTrip(request)
-	check(t, err)
+	must.Pass(t, err)
 	defer response.Body.Close()
 	reply, err := io.ReadAll(response.Body)
-	check(t, err)
+	must.Pass(t, err)
 	return string(reply)
 }

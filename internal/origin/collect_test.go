@@ -15,12 +15,13 @@ import (
 	"swarmboot/internal/origin/originapi"
 	"swarmboot/internal/platform/keys"
 	"swarmboot/internal/platform/vfs"
+	"swarmboot/test/must"
 )
 
 func (r *rig) collect(retention originapi.Retention) originapi.Collected {
 	r.t.Helper()
 	result, err := r.client(keys.Publisher).Collect(r.t.Context(), retention)
-	check(r.t, err)
+	must.Pass(r.t, err)
 	return result
 }
 
@@ -42,8 +43,8 @@ func TestKeepLast(t *testing.T) {
 		rc = append(rc, r.publish(fmt.Sprint("rc", i), randomImage(byte(i), 1<<20)))
 	}
 	h := r.joined(0)
-	check(t, h.HandIn(t.Context(), rc[1].Digest, "boot", someBoot))
-	check(t, h.attach(t.Context(), "rc0"))
+	must.Pass(t, h.HandIn(t.Context(), rc[1].Digest, "boot", someBoot))
+	must.Pass(t, h.attach(t.Context(), "rc0"))
 	r.origins[0].heard("rc0")
 	for _, dryRun := range []bool{true, false} {
 		result := r.collect(originapi.Retention{KeepLast: 2, Prefix: "rc", DryRun: dryRun})
@@ -77,7 +78,7 @@ func TestASilentHostKeepsItsImagesUntilForgotten(t *testing.T) {
 	h := r.joined(0, r.origins[0])
 	r.origins[1].stop()
 	_, err := h.Resolve(ctx, catalog.Ref{Name: "rc"})
-	check(t, err)
+	must.Pass(t, err)
 	r.origins[0].stop()
 	h.leave()
 	r.origins[0].start()
@@ -86,7 +87,7 @@ func TestASilentHostKeepsItsImagesUntilForgotten(t *testing.T) {
 	operator := r.client(keys.Publisher)
 	later := r.publish("later", randomImage(2, 1<<20))
 	_, err = operator.Remove(ctx, []string{"rc", "later"})
-	check(t, err)
+	must.Pass(t, err)
 	if spares := r.collect(originapi.Retention{}).Origins[r.origins[1].addr].SparedFor; len(spares) != 1 || spares[0].Host != h.addr {
 		t.Fatal(spares)
 	}
@@ -111,24 +112,24 @@ func TestDamagedHostsStopGCButNotTheOrigin(t *testing.T) {
 	s := r.origins[0]
 	record := r.publish("rc", tinyImage)
 	h := r.joined(0)
-	check(t, h.attach(t.Context(), "rc"))
+	must.Pass(t, h.attach(t.Context(), "rc"))
 	s.heard("rc")
 	h.leave()
-	check(t, s.catalog.SaveHosts())
+	must.Pass(t, s.catalog.SaveHosts())
 	s.stop()
 	data, err := vfs.ReadFile(s.disk, "/store/hosts.json")
-	check(t, err)
+	must.Pass(t, err)
 	otherImage := strings.Replace(string(data), record.Digest.String(), piece.Sum(nil).String(), 1)
-	check(t, vfs.ReplaceFile(s.disk, "/store/hosts.json", []byte(otherImage), 0o644))
+	must.Pass(t, vfs.ReplaceFile(s.disk, "/store/hosts.json", []byte(otherImage), 0o644))
 	s.start()
 	operator := r.client(keys.Publisher)
 	_, err = operator.Remove(t.Context(), []string{"rc"})
-	check(t, err)
+	must.Pass(t, err)
 	if _, err := operator.Collect(t.Context(), originapi.Retention{}); err == nil || !strings.Contains(err.Error(), "hosts.json.damaged") {
 		t.Fatalf("gc gave %v", err)
 	}
 	r.wantData(record, true)
-	check(t, s.disk.Remove("/store/hosts.json.damaged"))
+	must.Pass(t, s.disk.Remove("/store/hosts.json.damaged"))
 	r.collect(originapi.Retention{})
 	r.wantData(record, false)
 }
@@ -140,14 +141,14 @@ func TestDamageOnOneOriginStopsGCOnAll(t *testing.T) {
 		s := r.origins[0]
 		record := r.publish("rc", tinyImage)
 		h := r.joined(0, s)
-		check(t, h.attach(t.Context(), "rc"))
+		must.Pass(t, h.attach(t.Context(), "rc"))
 		h.leave()
 		s.stop()
-		check(t, vfs.ReplaceFile(s.disk, "/store/"+file, []byte("{}"), 0o644))
+		must.Pass(t, vfs.ReplaceFile(s.disk, "/store/"+file, []byte("{}"), 0o644))
 		s.start()
 		operator := r.client(keys.Publisher)
 		_, err := operator.Remove(t.Context(), []string{"rc"})
-		check(t, err)
+		must.Pass(t, err)
 		if _, err := operator.Collect(t.Context(), originapi.Retention{}); err == nil || !strings.Contains(err.Error(), file+".damaged") {
 			t.Fatalf("gc gave %v", err)
 		}
@@ -206,7 +207,7 @@ func TestCollectBesidePublishesAndAttaches(t *testing.T) {
 		}
 		_, err := operator.Remove(ctx, []string{name})
 		attaching.Wait()
-		check(t, err)
+		must.Pass(t, err)
 	}
 	r.collect(originapi.Retention{})
 	for _, record := range attached {

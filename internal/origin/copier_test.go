@@ -11,6 +11,7 @@ import (
 	"swarmboot/internal/platform/keys"
 	"swarmboot/internal/platform/vfs"
 	"swarmboot/internal/platform/vfs/crashfs"
+	"swarmboot/test/must"
 )
 
 func TestEmptyOriginCatchesUp(t *testing.T) {
@@ -20,8 +21,8 @@ func TestEmptyOriginCatchesUp(t *testing.T) {
 	ctx := t.Context()
 	live, removed := r.publish("live", randomImage(1, 4<<20)), r.publish("removed", randomImage(2, 1<<20))
 	h := r.joined(0)
-	check(t, h.HandIn(ctx, live.Digest, "boot", someBoot))
-	check(t, h.attach(ctx, "removed"))
+	must.Pass(t, h.HandIn(ctx, live.Digest, "boot", someBoot))
+	must.Pass(t, h.attach(ctx, "removed"))
 	eventually(t, "the boot is on the origin that stays", func() bool {
 		boots, _ := full.library.List(live.Digest)
 		return len(boots) == 1
@@ -29,9 +30,9 @@ func TestEmptyOriginCatchesUp(t *testing.T) {
 	full.heard("removed")
 	h.leave()
 	_, err := r.client(keys.Publisher).Remove(ctx, []string{"removed"})
-	check(t, err)
+	must.Pass(t, err)
 
-	check(t, full.catalog.SaveHosts())
+	must.Pass(t, full.catalog.SaveHosts())
 	full.stop()
 	empty.stop()
 	empty.disk, empty.peers = crashfs.New(2), []string{full.addr, empty.addr}
@@ -85,7 +86,7 @@ func TestOldDiskDoesNotBringARemovedNameBack(t *testing.T) {
 	r.publish("rc", randomImage(1, 1<<20))
 	backup := old.backup()
 	_, err := r.client(keys.Publisher).Remove(ctx, []string{"rc"})
-	check(t, err)
+	must.Pass(t, err)
 	witness := r.joined(0)
 
 	current.stop()
@@ -113,7 +114,7 @@ func TestRestartedOriginServesAloneAndPublishesOnceItsPeerIsForgotten(t *testing
 	r.publish("removed", tinyImage)
 	r.publish("rc", randomImage(1, 1<<20))
 	_, err := r.client(keys.Publisher).Remove(ctx, []string{"removed"})
-	check(t, err)
+	must.Pass(t, err)
 	h, operator := r.joined(0), r.client(keys.Publisher, left)
 	if _, err = operator.Forget(ctx, lost.addr, false); err == nil {
 		t.Fatal("a running origin was forgotten")
@@ -130,7 +131,7 @@ func TestRestartedOriginServesAloneAndPublishesOnceItsPeerIsForgotten(t *testing
 	left.restart()
 	eventually(t, "the host, which still lists the lost origin, is back", func() bool { return len(left.Hosts()) == 1 })
 	_, _, err = upload(ctx, r.client(keys.Publisher, left), "next", tinyImage)
-	check(t, err)
+	must.Pass(t, err)
 
 	lost.start()
 	eventually(t, "a forgotten origin that returns catches up", func() bool { return lost.has("next") })
@@ -140,17 +141,17 @@ func TestRestartedOriginServesAloneAndPublishesOnceItsPeerIsForgotten(t *testing
 // flipByte damages the middle of the largest file in a folder.
 func flipByte(t *testing.T, dir string) {
 	files, err := os.ReadDir(dir)
-	check(t, err)
+	must.Pass(t, err)
 	var path string
 	var largest []byte
 	for _, file := range files {
 		data, err := os.ReadFile(filepath.Join(dir, file.Name()))
-		if check(t, err); len(data) > len(largest) {
+		if must.Pass(t, err); len(data) > len(largest) {
 			path, largest = filepath.Join(dir, file.Name()), data
 		}
 	}
 	largest[len(largest)/2] ^= 1
-	check(t, os.WriteFile(path, largest, 0o644))
+	must.Pass(t, os.WriteFile(path, largest, 0o644))
 }
 
 func TestRepair(t *testing.T) {
@@ -164,13 +165,13 @@ func TestRepair(t *testing.T) {
 	flipByte(t, filepath.Join(damaged.dir, "images"))
 
 	st, err := store.Open(vfs.OS, damaged.dir)
-	check(t, err)
+	must.Pass(t, err)
 	defer st.Close()
 	found, err := st.Verify(t.Context())
 	if err != nil || len(found) != 1 {
 		t.Fatal(found, err)
 	}
-	check(t, r.client(keys.Origin).Repair(t.Context(), st, found[0]))
+	must.Pass(t, r.client(keys.Origin).Repair(t.Context(), st, found[0]))
 	damaged.start()
 	if !damaged.has("rc") {
 		t.Fatal("the image is still damaged")

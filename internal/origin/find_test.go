@@ -7,6 +7,7 @@ import (
 	"swarmboot/internal/image/piece"
 	"swarmboot/internal/image/store"
 	"swarmboot/internal/platform/keys"
+	"swarmboot/test/must"
 )
 
 func TestContentIsFoundOnlyIfEveryOriginHasThoseVeryBytes(t *testing.T) {
@@ -16,12 +17,12 @@ func TestContentIsFoundOnlyIfEveryOriginHasThoseVeryBytes(t *testing.T) {
 	r.publish("rc", tinyImage)
 	theirs := piece.LZ4.Encode(nil, other)
 	w, err := r.origins[1].store.NewWriter()
-	check(t, err)
-	check(t, w.Add(piece.Sum(theirs), theirs))
-	check(t, w.Commit())
+	must.Pass(t, err)
+	must.Pass(t, w.Add(piece.Sum(theirs), theirs))
+	must.Pass(t, w.Commit())
 
 	u, err := r.client(keys.Publisher).Upload(t.Context(), 0)
-	check(t, err)
+	must.Pass(t, err)
 	defer u.Close()
 	finds := u.Find(store.Describe(tinyImage), store.Describe(other), store.Content{Hint: store.Describe(tinyImage).Hint})
 	if !finds[0].Held || !r.origins[1].store.Has(finds[0].Ref.Name) || finds[1].Held || finds[1].Ref.Name != piece.Sum(theirs) || finds[2].Held {

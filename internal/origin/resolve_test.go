@@ -15,6 +15,7 @@ import (
 	"swarmboot/internal/origin/originapi"
 	"swarmboot/internal/platform/keys"
 	"swarmboot/internal/platform/retry"
+	"swarmboot/test/must"
 )
 
 var someBoot = profile.Boot{Offsets: []int64{0}}
@@ -55,7 +56,7 @@ func TestResolve(t *testing.T) {
 	_, err := h.Resolve(t.Context(), catalog.Ref{Name: "other"})
 	wantRetry(t, err)
 	_, err = h.Resolve(t.Context(), catalog.Ref{Name: "rc"})
-	check(t, err)
+	must.Pass(t, err)
 }
 
 func TestManyResolveAtOnce(t *testing.T) {
@@ -67,7 +68,7 @@ func TestManyResolveAtOnce(t *testing.T) {
 	for range 800 {
 		all.Go(func() error { return h.attach(t.Context(), "rc") })
 	}
-	check(t, all.Wait())
+	must.Pass(t, all.Wait())
 }
 
 func TestSilentOriginHoldsUpNeitherResolveNorHandIn(t *testing.T) {
@@ -76,7 +77,7 @@ func TestSilentOriginHoldsUpNeitherResolveNorHandIn(t *testing.T) {
 	record := r.publish("rc", randomImage(1, 1<<20))
 	h := r.joined(0)
 	r.origins[0].gate.paused.Store(true)
-	check(t, h.HandIn(t.Context(), record.Digest, "boot", someBoot))
+	must.Pass(t, h.HandIn(t.Context(), record.Digest, "boot", someBoot))
 	r.origins[1].restart()
 	eventually(t, "the plan of the boot handed in", func() bool {
 		image, err := h.Resolve(t.Context(), catalog.Ref{Name: "rc"})
@@ -84,7 +85,7 @@ func TestSilentOriginHoldsUpNeitherResolveNorHandIn(t *testing.T) {
 			return false
 		}
 		_, err = r.origins[1].read(image.Plan.Name)
-		check(t, err)
+		must.Pass(t, err)
 		return true
 	})
 	r.origins[0].stop()
@@ -97,7 +98,7 @@ func TestSilentOriginDoesNotHideARemoval(t *testing.T) {
 	r := newRig(t, 2)
 	r.publish("rc", tinyImage)
 	_, err := r.client(keys.Publisher).Remove(t.Context(), []string{"rc"})
-	check(t, err)
+	must.Pass(t, err)
 	r.origins[0].gate.paused.Store(true)
 	ctx, cancel := context.WithTimeout(t.Context(), 4*time.Second) // before the silent one's call fails
 	defer cancel()
@@ -110,7 +111,7 @@ func TestAnAnnouncedImageHasItsInheritedPlanReady(t *testing.T) {
 	r := newRig(t, 1)
 	data := randomImage(1, 1<<20)
 	parent, h := r.publish("rc1", data), r.joined(0)
-	check(t, h.HandIn(t.Context(), parent.Digest, "boot", someBoot))
+	must.Pass(t, h.HandIn(t.Context(), parent.Digest, "boot", someBoot))
 	time.Sleep(300 * time.Millisecond) // lets the compiling that a hand-in causes pass
 	child := r.publish("rc2", append(data, tinyImage...))
 	eventually(t, "the announcement", func() (heard bool) {
@@ -135,7 +136,7 @@ func TestDisagreementIsAnErrorThatRemovalSettles(t *testing.T) {
 		return err != nil && strings.Contains(err.Error(), "disagree")
 	})
 	_, err := r.client(keys.Publisher).Remove(t.Context(), []string{"rc"})
-	check(t, err)
+	must.Pass(t, err)
 	_, err = h.Resolve(t.Context(), catalog.Ref{Name: "rc"})
 	wantError(t, err, originapi.ErrRemoved)
 }
@@ -144,12 +145,12 @@ func TestWrongKeyIsNamed(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, 1)
 	stranger, err := keys.Generate()
-	check(t, err)
+	must.Pass(t, err)
 	trusting, err := stranger.Trusting(r.ring)
-	check(t, err)
+	must.Pass(t, err)
 	for _, ring := range []*keys.Ring{stranger, trusting} {
 		client, err := originapi.NewClient([]string{r.origins[0].addr}, ring, keys.Node)
-		check(t, err)
+		must.Pass(t, err)
 		defer client.Close()
 		for range 20 {
 			_, err = client.Resolve(t.Context(), catalog.Ref{Name: "rc"})

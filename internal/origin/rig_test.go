@@ -26,19 +26,13 @@ import (
 	"swarmboot/internal/platform/vfs"
 	"swarmboot/internal/platform/vfs/crashfs"
 	"swarmboot/internal/swarm/grid"
+	"swarmboot/test/must"
 	"swarmboot/test/poll"
 )
 
 func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
 
 var quiet = slog.New(slog.DiscardHandler)
-
-func check(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
 
 var eventually = poll.Wait{Limit: time.Minute, Every: 5 * time.Millisecond}.Until
 
@@ -63,7 +57,7 @@ type site struct {
 // newRig starts origins that are told nothing of each other.
 func newRig(t testing.TB, origins int) *rig {
 	ring, err := keys.Generate()
-	check(t, err)
+	must.Pass(t, err)
 	r := &rig{t: t, ring: ring}
 	for range origins {
 		// An address of its own keeps other sockets off the port while the origin is down.
@@ -79,11 +73,11 @@ func newRig(t testing.TB, origins int) *rig {
 
 func (s *site) start() {
 	listener, err := net.Listen("tcp", s.addr)
-	check(s.rig.t, err)
+	must.Pass(s.rig.t, err)
 	s.addr = listener.Addr().String()
 	s.Origin, err = Start(Config{Store: s.dir, Listener: gatedListener{listener, &s.gate}, Keys: s.rig.ring,
 		Peers: s.peers, FS: s.disk, Log: quiet})
-	check(s.rig.t, err)
+	must.Pass(s.rig.t, err)
 }
 
 // stop cuts the origin's power: its disk keeps only what was synced, and some of the rest.
@@ -95,7 +89,7 @@ func (s *site) stop() {
 		s.disk = disk.Crash()
 	}
 	s.gate.resume()
-	check(s.rig.t, s.Close())
+	must.Pass(s.rig.t, s.Close())
 	s.Origin = nil
 }
 
@@ -126,7 +120,7 @@ func (s *site) hasData(record store.Record) bool {
 func (s *site) publishLocally(name string, image []byte) store.Record {
 	record, err := publish.Run(s.rig.t.Context(), publish.Config{Stream: bytes.NewReader(image), Name: name,
 		To: func(ctx context.Context) (publish.Destination, error) { return publish.ToStore(ctx, s.disk, s.dir) }})
-	check(s.rig.t, err)
+	must.Pass(s.rig.t, err)
 	return record
 }
 
@@ -140,9 +134,9 @@ func (r *rig) client(as keys.Role, sites ...*site) *originapi.Client {
 		addresses = append(addresses, s.addr)
 	}
 	ring, err := r.ring.Issue(as)
-	check(r.t, err)
+	must.Pass(r.t, err)
 	client, err := originapi.NewClient(addresses, ring, as)
-	check(r.t, err)
+	must.Pass(r.t, err)
 	r.t.Cleanup(client.Close)
 	return client
 }
@@ -167,7 +161,7 @@ func uploadTo(ctx context.Context, client *originapi.Client, least int, name str
 func (r *rig) publish(name string, image []byte) store.Record {
 	r.t.Helper()
 	record, _, err := upload(r.t.Context(), r.client(keys.Publisher), name, image)
-	check(r.t, err)
+	must.Pass(r.t, err)
 	return record
 }
 

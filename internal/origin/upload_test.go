@@ -13,6 +13,7 @@ import (
 	"swarmboot/internal/origin/originapi"
 	"swarmboot/internal/platform/keys"
 	"swarmboot/internal/platform/vfs/crashfs"
+	"swarmboot/test/must"
 )
 
 func TestPublishSendsOnlyWhatIsMissingAndSurvivesPowerLoss(t *testing.T) {
@@ -21,7 +22,7 @@ func TestPublishSendsOnlyWhatIsMissingAndSurvivesPowerLoss(t *testing.T) {
 	client := r.client(keys.Publisher)
 	image := randomImage(1, 20<<20)
 	first, sent, err := upload(t.Context(), client, "rc1", image)
-	check(t, err)
+	must.Pass(t, err)
 	if sent < 2*int64(len(image)) {
 		t.Fatalf("sent %d bytes of %d to two origins", sent, len(image))
 	}

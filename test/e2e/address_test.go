@@ -12,6 +12,7 @@ import (
 
 	"swarmboot/internal/lab/rigtest"
 	"swarmboot/internal/node/nodeapi"
+	"swarmboot/test/must"
 )
 
 // serveNames answers every question for an IPv4 address with one address, late.
@@ -40,16 +41,16 @@ func TestSlowDNSDoesNotMakeAHostAdvertiseItsGuestsBridge(t *testing.T) {
 	o.write("resolv.conf", []byte("nameserver 127.0.0.1\n"))
 	// This thread, which ends with the test, and the programs that it starts are a machine of their own.
 	runtime.LockOSThread()
-	check(t, syscall.Unshare(syscall.CLONE_NEWNET|syscall.CLONE_NEWNS))
-	check(t, syscall.Mount("", "/", "", syscall.MS_REC|syscall.MS_PRIVATE, ""))
-	check(t, syscall.Mount(o.path("resolv.conf"), "/etc/resolv.conf", "", syscall.MS_BIND, ""))
+	must.Pass(t, syscall.Unshare(syscall.CLONE_NEWNET|syscall.CLONE_NEWNS))
+	must.Pass(t, syscall.Mount("", "/", "", syscall.MS_REC|syscall.MS_PRIVATE, ""))
+	must.Pass(t, syscall.Mount(o.path("resolv.conf"), "/etc/resolv.conf", "", syscall.MS_BIND, ""))
 	tool(t, "ip", "link", "set", "lo", "up")
 	for _, device := range [][2]string{{"virbr0", "192.168.122.1/24"}, {"guests", "192.168.123.1/24"}, {"farm", "10.9.0.2/24"}} {
 		tool(t, "ip", "link", "add", device[0], "up", "type", "bridge")
 		tool(t, "ip", "address", "add", device[1], "dev", device[0])
 	}
 	names, err := net.ListenPacket("udp4", "127.0.0.1:53")
-	check(t, err)
+	must.Pass(t, err)
 	defer names.Close()
 	go serveNames(names, net.IPv4(10, 9, 0, 1), time.Second)
 

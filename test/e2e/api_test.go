@@ -11,6 +11,7 @@ import (
 	"swarmboot/internal/lab/probe"
 	"swarmboot/internal/lab/rigtest"
 	"swarmboot/internal/node/nodeapi"
+	"swarmboot/test/must"
 )
 
 // apiReply has the fields as docs/api.md names them, and none of the product's types.
@@ -52,7 +53,7 @@ func TestCurlDrivesTheAPI(t *testing.T) {
 	call := func(path, body, want string) apiReply {
 		t.Helper()
 		status, reply, err := o.curl(nil, path, body)
-		check(t, err)
+		must.Pass(t, err)
 		if e := reply.Error; strings.TrimSpace(status+" "+e.Code) != want || e.Retry != (status == "503") || (e.Message == "") != (status == "200") {
 			t.Errorf("%s %s gave %s %+v, not %s", path, body, status, e, want)
 		}
@@ -66,7 +67,7 @@ func TestCurlDrivesTheAPI(t *testing.T) {
 	o.mentions(disk.Drive+disk.Libvirt, "file.export=vm", "<disk ")
 	client := dial(t, disk.URI)
 	expect(t, client, 0, data)
-	check(t, client.WriteAt([]byte{1}, 0))
+	must.Pass(t, client.WriteAt([]byte{1}, 0))
 
 	call("/v1/attach", attach, "422 written")
 	call("/v1/detach", `{"vm":"vm"}`, "503 in_use")
@@ -94,12 +95,12 @@ func TestAGroupNeedsNoRoot(t *testing.T) {
 	o := newOperator(t, 1)
 	o.Hosts[0].Flags = []string{"--control-group", "4321"}
 	o.up().publish("rc", "gen:16MiB")
-	check(t, os.Chmod(o.Dir, 0o711))
-	check(t, os.Chmod(o.path("h"), 0o711))
+	must.Pass(t, os.Chmod(o.Dir, 0o711))
+	must.Pass(t, os.Chmod(o.path("h"), 0o711))
 	member, stranger := &syscall.Credential{Uid: 5001, Gid: 5001, Groups: []uint32{4321}}, &syscall.Credential{Uid: 5002, Gid: 5002}
 
 	_, disk, err := o.curl(member, "/v1/attach", `{"vm":"vm","image":"rc"}`)
-	check(t, err)
+	must.Pass(t, err)
 	for user, allowed := range map[*syscall.Credential]bool{member: true, stranger: false} {
 		_, _, callErr := o.curl(user, "/v1/status", "")
 		_, writeErr := as(t, user, "qemu-io", "-f", "raw", "-c", "write 0 4k", disk.URI)
@@ -108,6 +109,6 @@ func TestAGroupNeedsNoRoot(t *testing.T) {
 		}
 	}
 	_, _, err = o.curl(member, "/v1/detach", `{"vm":"vm"}`)
-	check(t, err)
+	must.Pass(t, err)
 	o.wantDisks("")
 }

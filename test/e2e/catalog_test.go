@@ -22,6 +22,7 @@ import (
 	"swarmboot/internal/lab/rigtest"
 	"swarmboot/internal/origin/originapi"
 	"swarmboot/internal/platform/vfs"
+	"swarmboot/test/must"
 )
 
 const smallImage = "gen:16MiB,seed="
@@ -44,9 +45,9 @@ func withVM(t *testing.T, hosts int) (o operator, uri string, data []byte) {
 func settle() { time.Sleep(2500 * time.Millisecond) }
 
 func (o operator) start(g rig.Group) {
-	check(o.t, g.Start())
+	must.Pass(o.t, g.Start())
 	if g[0].Rack != "" {
-		check(o.t, g.Await(o.t.Context(), 1))
+		must.Pass(o.t, g.Await(o.t.Context(), 1))
 	}
 }
 
@@ -56,7 +57,7 @@ func (o operator) survivesGC(mend func(), uri string, data []byte) {
 	o.run("rm old")
 	o.run("gc")
 	o.run("gc")
-	check(o.t, o.Hosts.Wipe())
+	must.Pass(o.t, o.Hosts.Wipe())
 	mend()
 	o.start(o.Hosts[:1])
 	expect(o.t, dial(o.t, uri), 0, data)
@@ -66,7 +67,7 @@ func TestTwoHostsWithOneAddressAreTwoHosts(t *testing.T) {
 	o, uri, data := withVM(t, 2)
 	settle()
 	o.Hosts[1].Flags = []string{"--advertise", o.Hosts[0].Addr}
-	check(t, o.Hosts[1:].Stop())
+	must.Pass(t, o.Hosts[1:].Stop())
 	o.start(o.Hosts[1:])
 	o.survivesGC(func() {}, uri, data)
 	o.start(o.Hosts[1:])
@@ -76,7 +77,7 @@ func TestTwoHostsWithOneAddressAreTwoHosts(t *testing.T) {
 
 func TestAHostThatTakesAnAddressDoesNotSpeakForTheLastOne(t *testing.T) {
 	o, uri, data := withVM(t, 2)
-	check(t, o.Hosts.Stop())
+	must.Pass(t, o.Hosts.Stop())
 	o.Hosts[1].Addr = o.Hosts[0].Addr
 	o.start(o.Hosts[1:])
 	o.survivesGC(func() {}, uri, data)
@@ -85,30 +86,30 @@ func TestAHostThatTakesAnAddressDoesNotSpeakForTheLastOne(t *testing.T) {
 func TestAStartOnAnUnmountedDiskReleasesNothing(t *testing.T) {
 	o, uri, data := withVM(t, 1)
 	folder := o.Hosts[0].Data
-	check(t, errors.Join(o.Hosts.Stop(), os.Rename(folder, folder+".away")))
+	must.Pass(t, errors.Join(o.Hosts.Stop(), os.Rename(folder, folder+".away")))
 	o.start(o.Hosts)
-	o.survivesGC(func() { check(t, errors.Join(os.RemoveAll(folder), os.Rename(folder+".away", folder))) }, uri, data)
+	o.survivesGC(func() { must.Pass(t, errors.Join(os.RemoveAll(folder), os.Rename(folder+".away", folder))) }, uri, data)
 }
 
 func TestADamagedVMRecordReleasesNothing(t *testing.T) {
 	o, uri, data := withVM(t, 1)
 	path := filepath.Join(o.Hosts[0].Data, "vms", "vm", "vm.json")
 	sound, err := os.ReadFile(path)
-	check(t, errors.Join(err, o.Hosts.Stop(), os.WriteFile(path, append([]byte("x"), sound[1:]...), 0o600)))
+	must.Pass(t, errors.Join(err, o.Hosts.Stop(), os.WriteFile(path, append([]byte("x"), sound[1:]...), 0o600)))
 	o.start(o.Hosts)
-	o.survivesGC(func() { check(t, os.WriteFile(path, sound, 0o600)) }, uri, data)
+	o.survivesGC(func() { must.Pass(t, os.WriteFile(path, sound, 0o600)) }, uri, data)
 }
 
 func TestAVMOutlivesTheOnlyOriginThatSawItsAttach(t *testing.T) {
 	o, _, _ := withVM(t, 1)
-	check(t, errors.Join(o.Hosts.Stop(), os.RemoveAll(o.Hosts[0].Data)))
+	must.Pass(t, errors.Join(o.Hosts.Stop(), os.RemoveAll(o.Hosts[0].Data)))
 	data := o.publish("next", smallImage+"2")
-	check(t, o.Origins[1:].Pause())
+	must.Pass(t, o.Origins[1:].Pause())
 	o.start(o.Hosts) // a host that the paused origin has never met
 	uri := o.run("attach next --vm vm")
-	check(t, errors.Join(o.Hosts.Wipe(), o.Origins[1:].Resume()))
+	must.Pass(t, errors.Join(o.Hosts.Wipe(), o.Origins[1:].Resume()))
 	settle()
-	check(t, errors.Join(o.Origins[:1].Wipe(), o.Origins.Start()))
+	must.Pass(t, errors.Join(o.Origins[:1].Wipe(), o.Origins.Start()))
 	settle()
 	o.run("rm next")
 	o.run("gc")
@@ -120,18 +121,18 @@ func TestACopiedDataFolderIsAnotherHost(t *testing.T) {
 	t.Parallel()
 	o := newOperator(t, 2).up()
 	data := o.publish("old", smallImage+"1")
-	check(t, errors.Join(o.Hosts.Stop(), os.RemoveAll(o.Hosts[1].Data)))
+	must.Pass(t, errors.Join(o.Hosts.Stop(), os.RemoveAll(o.Hosts[1].Data)))
 	tool(t, "cp", "-a", o.Hosts[0].Data, o.Hosts[1].Data)
 	o.start(o.Hosts[:1])
 	uri := o.run("attach old --vm vm")
-	check(t, o.Hosts.Kill())
+	must.Pass(t, o.Hosts.Kill())
 	o.start(o.Hosts[1:])
 	o.survivesGC(func() {}, uri, data)
 }
 
 func TestForgettingAHostWithVMsNeedsForce(t *testing.T) {
 	o, _, _ := withVM(t, 1)
-	check(t, o.Hosts.Stop())
+	must.Pass(t, o.Hosts.Stop())
 	settle()
 	o.fails("forget "+o.Hosts[0].Addr, 1, "has VMs on old")
 	o.run("rm old")
@@ -144,14 +145,14 @@ func TestKeepLastTrustsNoClockAndNoEmptyPrefix(t *testing.T) {
 	t.Parallel()
 	o := newOperator(t, 1).up()
 	o.publish("first", smallImage+"1")
-	check(t, o.Origins.Stop())
+	must.Pass(t, o.Origins.Stop())
 	for _, origin := range o.Origins { // as if its clock had been a year ahead
 		st, err := store.Open(vfs.OS, origin.Data)
-		check(t, err)
+		must.Pass(t, err)
 		record, err := st.Image("first")
 		record.Published = record.Published.AddDate(1, 0, 0)
 		path := filepath.Join(origin.Data, "images", "first.json")
-		check(t, errors.Join(err, os.Remove(path), st.Restore(record), st.Close(), os.RemoveAll(filepath.Join(origin.Data, "catalog.json"))))
+		must.Pass(t, errors.Join(err, os.Remove(path), st.Restore(record), st.Close(), os.RemoveAll(filepath.Join(origin.Data, "catalog.json"))))
 	}
 	o.up().publish("second", smallImage+"2")
 	o.run("gc --keep-last 1")
@@ -171,9 +172,9 @@ func TestANameWithTwoMeaningsIsRefusedWhileAnOriginPauses(t *testing.T) {
 	o.up()
 	settle()
 	for _, origin := range o.Origins {
-		check(t, origin.Only().Pause())
+		must.Pass(t, origin.Only().Pause())
 		o.fails("attach rc --vm "+origin.Name, 1, "disagree")
-		check(t, origin.Only().Resume())
+		must.Pass(t, origin.Only().Resume())
 	}
 }
 
@@ -188,7 +189,7 @@ func TestOnlyAnOperatorsWordChangesTheOrigins(t *testing.T) {
 func TestAPublishToAnOldListDoesNotUndoForget(t *testing.T) {
 	o, _, _ := withVM(t, 1)
 	first := o.Origins[0].Addr
-	check(t, o.Origins[1:].Kill())
+	must.Pass(t, o.Origins[1:].Kill())
 	o.run("forget "+o.Origins[1].Addr, "forgot origin")
 	o.fails("publish old.raw --name b", 75, o.Origins[1].Addr)
 	o.run("publish old.raw --name b --to " + first)
@@ -197,7 +198,7 @@ func TestAPublishToAnOldListDoesNotUndoForget(t *testing.T) {
 // balance passes connections to each origin in turn, and returns its address.
 func balance(t *testing.T, origins rig.Group) string {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	check(t, err)
+	must.Pass(t, err)
 	var relays sync.WaitGroup
 	t.Cleanup(func() { listener.Close(); relays.Wait() })
 	relays.Go(func() {
@@ -229,7 +230,7 @@ func TestALoadBalancerIsRefused(t *testing.T) {
 	o.Origins = rig.Group{{Addr: balancer}}
 	err := o.Hosts.Restart()
 	o.Origins = origins
-	check(t, err)
+	must.Pass(t, err)
 	o.logs(o.Hosts[0], "load balancer")
 }
 
@@ -239,9 +240,9 @@ func onSmallDisks(t *testing.T, size string) operator {
 	t.Parallel()
 	o := newOperator(t, 1)
 	for _, origin := range o.Origins {
-		check(t, os.MkdirAll(origin.Data, 0o700))
+		must.Pass(t, os.MkdirAll(origin.Data, 0o700))
 		tool(t, "mount", "-t", "tmpfs", "-o", "size="+size, "none", origin.Data)
-		t.Cleanup(func() { check(t, errors.Join(origin.Only().Kill(), syscall.Unmount(origin.Data, 0))) })
+		t.Cleanup(func() { must.Pass(t, errors.Join(origin.Only().Kill(), syscall.Unmount(origin.Data, 0))) })
 	}
 	return o.up()
 }
@@ -286,17 +287,17 @@ func TestRemovedNamesCostAnIdleOriginNothing(t *testing.T) {
 	o := newOperator(t, 1)
 	for _, origin := range o.Origins {
 		origin.Flags = []string{"--peers", o.Origins.Addrs()}
-		check(t, os.MkdirAll(filepath.Join(origin.Data, "removed"), 0o700))
+		must.Pass(t, os.MkdirAll(filepath.Join(origin.Data, "removed"), 0o700))
 		for i := range names {
-			check(t, os.WriteFile(filepath.Join(origin.Data, "removed", fmt.Sprintf(form, i)), nil, 0o600))
+			must.Pass(t, os.WriteFile(filepath.Join(origin.Data, "removed", fmt.Sprintf(form, i)), nil, 0o600))
 		}
 	}
 	o.up().publish("rc", smallImage+"1")
 	settle()
 	process, err := procfs.NewProc(o.Origins[0].PID())
-	check(t, err)
+	must.Pass(t, err)
 	before, err := process.IO()
-	check(t, err)
+	must.Pass(t, err)
 	settle()
 	after, err := process.IO()
 	if written := after.WChar - before.WChar; err != nil || written > names*uint64(len(form)) {

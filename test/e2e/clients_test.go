@@ -14,6 +14,7 @@ import (
 	"swarmboot/internal/lab/rig"
 	"swarmboot/internal/lab/rigtest"
 	"swarmboot/internal/lab/synth"
+	"swarmboot/test/must"
 )
 
 const (
@@ -24,13 +25,13 @@ const (
 // imageWithHole writes a raw image whose size is no multiple of a block.
 func imageWithHole(t *testing.T) (path string, data []byte) {
 	source, err := synth.Open("gen:64MiB")
-	check(t, err)
+	must.Pass(t, err)
 	data = make([]byte, 48*mib+512)
 	_, err = source.ReadAt(data, 0)
-	check(t, err)
+	must.Pass(t, err)
 	clear(data[holeStart:holeEnd])
 	path = filepath.Join(t.TempDir(), "image.raw")
-	check(t, os.WriteFile(path, data, 0o600))
+	must.Pass(t, os.WriteFile(path, data, 0o600))
 	return path, data
 }
 
@@ -39,11 +40,11 @@ func TestRealClientsThroughASwarm(t *testing.T) {
 	path, data := imageWithHole(t)
 	r := rigtest.New(t, rig.Config{Hosts: 8, RackSize: 4})
 	_, err := r.Publish(t.Context(), "rc", path)
-	check(t, err)
-	check(t, r.Up(t.Context()))
+	must.Pass(t, err)
+	must.Pass(t, r.Up(t.Context()))
 	attach := func(t *testing.T, host int, vm string) string {
 		uri, err := r.Hosts[host].Attach(t.Context(), "rc", vm)
-		check(t, err)
+		must.Pass(t, err)
 		return uri
 	}
 
@@ -65,7 +66,7 @@ func TestRealClientsThroughASwarm(t *testing.T) {
 	t.Run("nbdinfo --map", func(t *testing.T) {
 		type extent struct{ Offset, Length, Type int }
 		var got []extent
-		check(t, json.Unmarshal([]byte(tool(t, "nbdinfo", "--map", "--json", attach(t, 2, "map"))), &got))
+		must.Pass(t, json.Unmarshal([]byte(tool(t, "nbdinfo", "--map", "--json", attach(t, 2, "map"))), &got))
 		want := []extent{{0, holeStart, 0}, {holeStart, holeEnd - holeStart, 3}, {holeEnd, len(data) - holeEnd, 0}}
 		if !reflect.DeepEqual(got, want) {
 			t.Errorf("got %v, want %v", got, want)
@@ -81,14 +82,14 @@ func TestRealClientsThroughASwarm(t *testing.T) {
 	t.Run("writes stay with their VM", func(t *testing.T) {
 		secret := bytes.Repeat([]byte("only this guest may see this"), 4*mib/28)
 		writer := dial(t, attach(t, 1, "writer"))
-		check(t, writer.WriteAt(secret, 512))
-		check(t, writer.Flush())
+		must.Pass(t, writer.WriteAt(secret, 512))
+		must.Pass(t, writer.Flush())
 		expect(t, writer, 512, secret)
 		for host := range r.Hosts {
 			expect(t, dial(t, attach(t, host, "reader")), 0, data)
 		}
-		check(t, r.All().Stop())
-		check(t, filepath.WalkDir(r.Dir, func(path string, entry fs.DirEntry, err error) error {
+		must.Pass(t, r.All().Stop())
+		must.Pass(t, filepath.WalkDir(r.Dir, func(path string, entry fs.DirEntry, err error) error {
 			if err != nil || !entry.Type().IsRegular() || strings.HasPrefix(path, filepath.Join(r.Hosts[1].Data, "vms", "writer")) {
 				return err
 			}
@@ -104,7 +105,7 @@ func TestRealClientsThroughASwarm(t *testing.T) {
 func dial(t *testing.T, uri string) *nbd.Client {
 	t.Helper()
 	client, err := nbd.Dial(t.Context(), uri)
-	check(t, err)
+	must.Pass(t, err)
 	t.Cleanup(func() { client.Close() })
 	return client
 }
@@ -114,7 +115,7 @@ func expect(t *testing.T, disk *nbd.Client, off int64, want []byte) {
 	t.Helper()
 	got := make([]byte, len(want))
 	for at := 0; at < len(got); at += 4 * mib {
-		check(t, disk.ReadAt(got[at:min(at+4*mib, len(got))], off+int64(at)))
+		must.Pass(t, disk.ReadAt(got[at:min(at+4*mib, len(got))], off+int64(at)))
 	}
 	if !bytes.Equal(got, want) {
 		t.Fatalf("%d bytes at %d read back wrong", len(want), off)

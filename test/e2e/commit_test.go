@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"swarmboot/internal/node/nodeapi"
+	"swarmboot/test/must"
 )
 
 func TestACommittedDiskBootsOnAnotherHost(t *testing.T) {
@@ -15,9 +16,9 @@ func TestACommittedDiskBootsOnAnotherHost(t *testing.T) {
 	expect(t, guest, 0, want[:8*mib]) // its boot
 	written := bytes.Repeat([]byte("provisioned"), 10_000)
 	copy(want[3*mib+100:], written)
-	check(t, guest.WriteAt(written, 3*mib+100))
+	must.Pass(t, guest.WriteAt(written, 3*mib+100))
 	o.fails("commit builder --name provisioned", 75, "shut the VM down")
-	check(t, guest.Close())
+	must.Pass(t, guest.Close())
 	o.run("detach builder --keep")
 
 	o.fails("commit nobody --name provisioned", 1, "no VM nobody")

@@ -8,6 +8,7 @@ import (
 
 	"swarmboot/internal/node/nodeapi"
 	"swarmboot/internal/origin/dashboard"
+	"swarmboot/test/must"
 )
 
 func TestADrainedHostFinishesItsGuestsAndIsNotMissed(t *testing.T) {
@@ -18,7 +19,7 @@ func TestADrainedHostFinishesItsGuestsAndIsNotMissed(t *testing.T) {
 	readElsewhere := func(image string, want []byte) {
 		for _, host := range others {
 			uri, err := host.Attach(t.Context(), image, image)
-			check(t, err)
+			must.Pass(t, err)
 			expect(t, dial(t, uri), 0, want)
 		}
 	}
@@ -46,9 +47,9 @@ func TestADrainedHostFinishesItsGuestsAndIsNotMissed(t *testing.T) {
 	}
 
 	waiting := o.command(t.Context(), "drain --wait")
-	check(t, waiting.Start())
+	must.Pass(t, waiting.Start())
 	o.run("detach guest")
-	check(t, errors.Join(waiting.Wait(), drained.Only().Stop()))
+	must.Pass(t, errors.Join(waiting.Wait(), drained.Only().Stop()))
 	o.until("the host is seen to be down", func() bool { return strings.Contains(o.run("vms --all"), "kept, host down") })
 	o.run("farm", "3 up", "0 missing, 1 drained")
 	readElsewhere("rc", first)

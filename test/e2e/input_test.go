@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"swarmboot/internal/node/nodeapi"
+	"swarmboot/test/must"
 )
 
 func TestBadInputIsNamedAndLeavesNothing(t *testing.T) {
@@ -19,10 +20,10 @@ func TestBadInputIsNamedAndLeavesNothing(t *testing.T) {
 	o.write("typo.toml", []byte(`cach-size = "1GiB"`))
 	o.run("keygen --out stranger.key")
 	key, err := os.ReadFile(o.Key)
-	check(t, err)
+	must.Pass(t, err)
 	o.write("short.key", key[:len(key)/2])
 	tool(t, "qemu-img", "convert", "-f", "raw", "-O", "qcow2", o.path("other.raw"), o.path("short.qcow2"))
-	check(t, os.Truncate(o.path("short.qcow2"), 8*mib))
+	must.Pass(t, os.Truncate(o.path("short.qcow2"), 8*mib))
 	zeros := strings.Repeat("0", 63) + "1"
 
 	for _, c := range []struct {
@@ -76,7 +77,7 @@ func TestWithTheOriginsDownCommandsAreWorthRetrying(t *testing.T) {
 	t.Parallel()
 	o := newOperator(t, 1)
 	o.image("rc.raw", "gen:16MiB")
-	check(t, errors.Join(o.Hosts.Start(), o.Hosts.Await(t.Context(), 1)))
+	must.Pass(t, errors.Join(o.Hosts.Start(), o.Hosts.Await(t.Context(), 1)))
 	for _, line := range []string{"publish rc.raw --name rc", "images", "rm rc", "gc", "attach rc --vm vm"} {
 		o.fails(line, 75, o.Origins[0].Addr)
 	}

@@ -13,6 +13,7 @@ import (
 
 	"swarmboot/internal/lab/rig"
 	"swarmboot/internal/node/nodeapi"
+	"swarmboot/test/must"
 )
 
 // One side of each connection drops the other's farm, and the other side notices nothing wrong with its own key.
@@ -30,7 +31,7 @@ func TestConnectionsEndWhenTheirFarmIsDropped(t *testing.T) {
 			o.up().publish("rc", "gen:16MiB")
 			o.until("the host has links", func() bool { return len(runJSON[nodeapi.Status](o, "status").Origins) == 2 })
 			o.run("warm rc")
-			check(t, os.Rename(o.path("new.key"), o.path("rotating.key")))
+			must.Pass(t, os.Rename(o.path("new.key"), o.path("rotating.key")))
 			o.until("the links end", func() bool { return strings.Count(o.Hosts[0].Log(), "cannot use a link") == 2 })
 			o.until("the control connections end", func() bool { _, err := o.try("warm unknown"); return strings.Contains(err.Error(), "wrong key") })
 		})
@@ -46,11 +47,11 @@ func TestIdleConnectionsLeaveDescriptorsForGuests(t *testing.T) {
 	data := o.up().publish("rc", "gen:16MiB")
 	const limit = 256
 	for _, m := range o.All() {
-		check(t, unix.Prlimit(m.PID(), unix.RLIMIT_NOFILE, &unix.Rlimit{Cur: limit, Max: limit}, nil))
+		must.Pass(t, unix.Prlimit(m.PID(), unix.RLIMIT_NOFILE, &unix.Rlimit{Cur: limit, Max: limit}, nil))
 		for _, addr := range []string{m.Addr, regexp.MustCompile(`url=http://(\S+)`).FindStringSubmatch(m.Log())[1]} {
 			for range limit + 1 {
 				conn, err := net.Dial("tcp", addr)
-				check(t, err)
+				must.Pass(t, err)
 				defer conn.Close()
 			}
 		}
@@ -70,9 +71,9 @@ func TestDaemonsKeepTheirFoldersToThemselves(t *testing.T) {
 	data := o.publish("rc", "gen:16MiB")
 	expect(t, dial(t, o.run("attach rc --vm vm")), 0, data)
 	o.fails("origin --listen 127.0.0.1:0 --store "+o.Origins[0].Data, 1, "another origin")
-	check(t, o.All().Stop())
+	must.Pass(t, o.All().Stop())
 	for _, m := range o.All() {
-		check(t, filepath.Walk(m.Data, func(path string, info fs.FileInfo, err error) error {
+		must.Pass(t, filepath.Walk(m.Data, func(path string, info fs.FileInfo, err error) error {
 			switch {
 			case err != nil:
 			case info.IsDir() && info.Mode()&0o011 == 0:

@@ -12,13 +12,6 @@ import (
 
 func TestMain(m *testing.M) { os.Exit(rigtest.Main{M: m}.Run()) }
 
-func check(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
 // tool runs another project's program, and returns its output. Outside CI, a missing one skips the test.
 func tool(t *testing.T, argv ...string) string {
 	t.Helper()

@@ -16,6 +16,7 @@ import (
 	"swarmboot/internal/lab/rig"
 	"swarmboot/internal/lab/rigtest"
 	"swarmboot/internal/lab/synth"
+	"swarmboot/test/must"
 	"swarmboot/test/poll"
 )
 
@@ -36,7 +37,7 @@ func operatorOf(t *testing.T, c rig.Config) operator {
 }
 
 func (o operator) up() operator {
-	check(o.t, o.Up(o.t.Context()))
+	must.Pass(o.t, o.Up(o.t.Context()))
 	o.until("the origins serve", func() bool { _, err := o.try("images"); return err == nil })
 	return o
 }
@@ -61,7 +62,7 @@ func (o operator) try(line string) (string, error) {
 func (o operator) run(line string, parts ...string) string {
 	o.t.Helper()
 	out, err := o.try(line)
-	check(o.t, err)
+	must.Pass(o.t, err)
 	o.mentions(out, parts...)
 	return out
 }
@@ -101,16 +102,16 @@ func (o operator) logs(m *rig.Machine, text string) {
 func (o operator) path(name string) string { return filepath.Join(o.Dir, name) }
 
 func (o operator) write(name string, data []byte) {
-	check(o.t, os.WriteFile(o.path(name), data, 0o600))
+	must.Pass(o.t, os.WriteFile(o.path(name), data, 0o600))
 }
 
 // image writes a generated image to a file.
 func (o operator) image(name, spec string) []byte {
 	source, err := synth.Open(spec)
-	check(o.t, err)
+	must.Pass(o.t, err)
 	data := make([]byte, source.Size())
 	_, err = source.ReadAt(data, 0)
-	check(o.t, err)
+	must.Pass(o.t, err)
 	o.write(name, data)
 	return data
 }
@@ -132,6 +133,6 @@ func (o operator) names() string {
 
 func runJSON[T any](o operator, line string) (result T) {
 	o.t.Helper()
-	check(o.t, json.Unmarshal([]byte(o.run(line+" --json")), &result))
+	must.Pass(o.t, json.Unmarshal([]byte(o.run(line+" --json")), &result))
 	return result
 }

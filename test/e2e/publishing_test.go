@@ -10,6 +10,7 @@ import (
 
 	"swarmboot/internal/node/nodeapi"
 	"swarmboot/internal/origin/originapi"
+	"swarmboot/test/must"
 )
 
 type published struct {
@@ -24,9 +25,9 @@ func TestPublishOutlivesAKillAndSendsOnlyWhatIsMissing(t *testing.T) {
 
 	killed := o.command(t.Context(), "publish - --name rc1 --size 64MiB")
 	input, err := killed.StdinPipe()
-	check(t, errors.Join(err, killed.Start()))
+	must.Pass(t, errors.Join(err, killed.Start()))
 	_, err = input.Write(data[:48*mib])
-	check(t, errors.Join(err, killed.Process.Kill()))
+	must.Pass(t, errors.Join(err, killed.Process.Kill()))
 	_ = killed.Wait() // it reports the signal
 	o.fails("attach rc1 --vm vm", 1, "not found")
 
@@ -39,7 +40,7 @@ func TestPublishOutlivesAKillAndSendsOnlyWhatIsMissing(t *testing.T) {
 	if next.Sent == 0 || next.Sent > whole.Sent/4 {
 		t.Errorf("the next release sent %d bytes, and a whole image %d", next.Sent, whole.Sent)
 	}
-	check(t, errors.Join(o.Origins.Kill(), o.Origins[1:].Start()))
+	must.Pass(t, errors.Join(o.Origins.Kill(), o.Origins[1:].Start()))
 	expect(t, dial(t, o.run("attach rc2@"+next.Digest+" --vm vm")), 0, data)
 }
 
@@ -48,9 +49,9 @@ func TestAnInterruptedPublishIsWorthRetrying(t *testing.T) {
 	o := newOperator(t, 1).up()
 	interrupted := o.command(t.Context(), "publish - --name rc1 --size 64MiB")
 	input, err := interrupted.StdinPipe()
-	check(t, errors.Join(err, interrupted.Start()))
+	must.Pass(t, errors.Join(err, interrupted.Start()))
 	_, err = input.Write(o.image("rc1.raw", "gen:16MiB"))
-	check(t, errors.Join(err, interrupted.Process.Signal(os.Interrupt)))
+	must.Pass(t, errors.Join(err, interrupted.Process.Signal(os.Interrupt)))
 	if err := interrupted.Wait(); interrupted.ProcessState.ExitCode() != 75 {
 		t.Errorf("it ended with %v", err)
 	}
@@ -85,7 +86,7 @@ func TestAnEmptyOriginCopiesImagesAndProfiles(t *testing.T) {
 	o.run("detach trainer --force")
 
 	first := o.Origins[0]
-	check(t, errors.Join(first.Only().Wipe(), first.Only().Start()))
+	must.Pass(t, errors.Join(first.Only().Wipe(), first.Only().Start()))
 	o.run("attach rc --vm meanwhile")
 	o.until("it has the image and its profile", func() bool {
 		notes, _ := filepath.Glob(filepath.Join(first.Data, "profiles", "*", "*"))
@@ -93,7 +94,7 @@ func TestAnEmptyOriginCopiesImagesAndProfiles(t *testing.T) {
 		return err == nil && len(notes) > 0
 	})
 
-	check(t, errors.Join(o.Origins[1:].Kill(), o.Hosts.Wipe(), o.Hosts[1:].Start(), o.Hosts[1:].Await(t.Context(), 1)))
+	must.Pass(t, errors.Join(o.Origins[1:].Kill(), o.Hosts.Wipe(), o.Hosts[1:].Start(), o.Hosts[1:].Await(t.Context(), 1)))
 	if warmed := runJSON[nodeapi.Warmed](o, "warm rc --wait --data h/1"); !warmed.Profiled {
 		t.Error("the copy has no profile")
 	}
@@ -121,7 +122,7 @@ func TestCollectionSparesRunningAndKeptVMs(t *testing.T) {
 			t.Errorf("%s: %+v", origin, report)
 		}
 	}
-	check(t, errors.Join(o.Origins.Kill(), o.Hosts.Wipe()))
+	must.Pass(t, errors.Join(o.Origins.Kill(), o.Hosts.Wipe()))
 	o.up()
 	if names := o.names(); names != "kept newest" {
 		t.Errorf("gc left %s", names)

@@ -15,6 +15,7 @@ import (
 	"swarmboot/internal/disk/nbd"
 	"swarmboot/internal/lab/probe"
 	"swarmboot/internal/lab/rig"
+	"swarmboot/test/must"
 )
 
 const qemuSystem = "qemu-system-x86_64"
@@ -37,7 +38,7 @@ func startQEMU(t *testing.T, args ...string) *qemu {
 	input, inErr := q.StdinPipe()
 	output, outErr := q.StdoutPipe()
 	q.Stderr, q.input, q.replies = q.Stdout, input, bufio.NewReader(output)
-	check(t, errors.Join(inErr, outErr, q.Start()))
+	must.Pass(t, errors.Join(inErr, outErr, q.Start()))
 	t.Cleanup(q.kill)
 	q.untilPrompt()
 	return q
@@ -77,7 +78,7 @@ func TestAnIdleQEMUKeepsItsDiskAndItsRightToWrite(t *testing.T) {
 	second.kill()
 
 	for _, end := range []func(rig.Group) error{rig.Group.Stop, rig.Group.Kill} {
-		check(t, errors.Join(end(o.Hosts), o.Up(t.Context())))
+		must.Pass(t, errors.Join(end(o.Hosts), o.Up(t.Context())))
 		o.fails("detach vm", 75, fmt.Sprint("process ", first.Process.Pid))
 		if _, err := probe.Output(qemuCommand(t, "-drive", drive)); err == nil || !strings.Contains(err.Error(), "read-only") {
 			t.Errorf("another QEMU ended with %v", err)
@@ -92,7 +93,7 @@ func TestAnIdleQEMUKeepsItsDiskAndItsRightToWrite(t *testing.T) {
 		}
 	}
 	o.fails("attach rc --vm vm --fresh", 75, "in use")
-	check(t, errors.Join(o.Hosts.Kill(), o.Up(t.Context())))
+	must.Pass(t, errors.Join(o.Hosts.Kill(), o.Up(t.Context())))
 	first.kill()
 	tool(t, "qemu-io", "-f", "raw", "-c", "write 0 4k", uri)
 	o.run("detach vm")

@@ -5,6 +5,8 @@ import (
 	"errors"
 	"strings"
 	"testing"
+
+	"swarmboot/test/must"
 )
 
 // TestTheLifeOfABadRelease follows docs/deploy.md from a release to its removal, with one origin down in the middle.
@@ -21,7 +23,7 @@ func TestTheLifeOfABadRelease(t *testing.T) {
 	boots("latest", "rc1.raw")
 
 	away := o.Origins[1].Only()
-	check(t, away.Kill())
+	must.Pass(t, away.Kill())
 	bad := o.image("rc2.raw", smallImage+"2")
 	o.says("publish rc2.raw --name rc2 --tag latest --min-origins 1", "on 1 of 2 origins")
 	o.write("test.sh", []byte(`qemu-io -f raw -c 'write -P 7 64k 4k' "$SWARMBOOT_URI"; exit 9`))
@@ -46,7 +48,7 @@ func TestTheLifeOfABadRelease(t *testing.T) {
 	o.until("the origin catches up", func() bool {
 		return runJSON[struct{ Images int }](o, "verify --store "+o.Origins[1].Data).Images == 2
 	})
-	check(t, errors.Join(o.Origins[0].Only().Kill(), o.Hosts.Kill(), o.Hosts.Wipe(), o.Hosts.Start(), o.Hosts.Await(t.Context(), 1)))
+	must.Pass(t, errors.Join(o.Origins[0].Only().Kill(), o.Hosts.Kill(), o.Hosts.Wipe(), o.Hosts.Start(), o.Hosts.Await(t.Context(), 1)))
 	boots("evidence", "evidence.raw")
 	boots("latest", "rc1.raw")
 	o.wantDisks("")

@@ -21,13 +21,14 @@ import (
 	"swarmboot/internal/platform/keys"
 	"swarmboot/internal/swarm/link"
 	"swarmboot/internal/swarm/wire"
+	"swarmboot/test/must"
 )
 
 // background runs a daemon until the test ends.
 func (o operator) background(argv ...string) {
 	cmd := probe.Command(o.t.Context(), append([]string{o.Hosts[0].Bin}, argv...)...)
 	cmd.Dir = o.Dir
-	check(o.t, cmd.Start())
+	must.Pass(o.t, cmd.Start())
 	o.t.Cleanup(func() { _ = cmd.Wait() }) // it was killed
 }
 
@@ -35,9 +36,9 @@ func TestOneConfigFileServesEveryHost(t *testing.T) {
 	t.Parallel()
 	o := newOperator(t, 1)
 	free, err := net.Listen("tcp", "127.0.0.1:0")
-	check(t, err)
+	must.Pass(t, err)
 	port := free.Addr().(*net.TCPAddr).Port
-	check(t, free.Close())
+	must.Pass(t, free.Close())
 	o.write("farm.toml", fmt.Appendf(nil, `origins = ["localhost:%d"]
 key = "farm.key"
 monitor = "off"
@@ -88,9 +89,9 @@ func TestANodeKeyCanOnlyBeANode(t *testing.T) {
 	// The other side checks too: a host that is named as an origin is not believed.
 	o.fails("images --origins "+o.Hosts[1].Addr, 1, "is not an origin")
 	ring, err := keys.Load(o.Key)
-	check(t, err)
+	must.Pass(t, err)
 	config, err := ring.Client(keys.Node, keys.Origin)
-	check(t, err)
+	must.Pass(t, err)
 	if _, err := tls.Dial("tcp", o.Hosts[1].Addr, config); !errors.Is(err, keys.ErrWrongKey) {
 		t.Errorf("a host passed for an origin: %v", err)
 	}
@@ -115,7 +116,7 @@ func TestKeysRotateUnderLoad(t *testing.T) {
 	spec := workload.Small(4)
 	spec.Think = 10
 	w, err := workload.New(spec)
-	check(t, err)
+	must.Pass(t, err)
 	o.up().publish("rc", w.Image)
 
 	rotating, rotated := context.WithCancel(t.Context())
@@ -147,10 +148,10 @@ func TestKeysRotateUnderLoad(t *testing.T) {
 	for _, step := range []string{"--from farm.key --trust new.key", "--from new.key --trust farm.key", "--from new.key"} {
 		for _, role := range []string{"origin", "node"} {
 			o.run("keygen --out next.key --role " + role + " " + step)
-			check(t, os.Rename(o.path("next.key"), o.path(role+".key")))
+			must.Pass(t, os.Rename(o.path("next.key"), o.path(role+".key")))
 			time.Sleep(time.Second) // daemons look at their key files this often
 			// Most open links outlive the step, so make new ones.
-			check(t, errors.Join(restarted.Only().Wipe(), restarted.Only().Start(), restarted.Only().Await(t.Context(), len(o.Hosts))))
+			must.Pass(t, errors.Join(restarted.Only().Wipe(), restarted.Only().Start(), restarted.Only().Await(t.Context(), len(o.Hosts))))
 			boots++
 			boot(restarted, boots)
 			if status := runJSON[nodeapi.Status](o, "status"); status.FromPeers == 0 || len(status.Origins) != 2 {
@@ -173,13 +174,13 @@ func TestBadFramesAndOtherVersionsAreNamed(t *testing.T) {
 	data := o.publish("rc", "gen:16MiB")
 	uri := o.run("attach rc --vm vm")
 	ring, err := keys.Load(o.Key)
-	check(t, err)
+	must.Pass(t, err)
 	say := func(conn net.Conn, err error) func(string) {
-		check(t, err)
+		must.Pass(t, err)
 		return func(text string) {
 			defer conn.Close()
 			_, err := io.WriteString(conn, text)
-			check(t, errors.Join(err, conn.SetDeadline(time.Now().Add(time.Minute))))
+			must.Pass(t, errors.Join(err, conn.SetDeadline(time.Now().Add(time.Minute))))
 			if _, err := io.Copy(io.Discard, conn); errors.Is(err, os.ErrDeadlineExceeded) {
 				t.Error("the connection stayed open")
 			}
@@ -190,7 +191,7 @@ func TestBadFramesAndOtherVersionsAreNamed(t *testing.T) {
 	}
 	for role, m := range map[keys.Role]*rig.Machine{keys.Node: o.Hosts[0], keys.Origin: o.Origins[0]} {
 		config, err := ring.Client(keys.Node, role)
-		check(t, err)
+		must.Pass(t, err)
 		config.NextProtos = []string{link.Protocol}
 		say(tls.Dial("tcp", m.Addr, config))(hello(wire.Version + 1))
 		o.logs(m, "upgrade the older one")

@@ -13,6 +13,7 @@ import (
 
 	"swarmboot/internal/node/nodeapi"
 	"swarmboot/internal/platform/process"
+	"swarmboot/test/must"
 )
 
 // job is a run of a shell that prints its URI and its PID, and exits with the code that it then reads.
@@ -30,11 +31,11 @@ func (o operator) startJob(flags string) *job {
 	input, inErr := j.StdinPipe()
 	output, outErr := j.StdoutPipe()
 	j.input, j.Stderr = input, o.t.Output()
-	check(o.t, errors.Join(inErr, outErr, j.Start()))
+	must.Pass(o.t, errors.Join(inErr, outErr, j.Start()))
 	o.t.Cleanup(func() { _, _ = j.Process.Kill(), j.Wait() })
 	var pid int
 	_, err := fmt.Fscan(bufio.NewReader(output), &j.uri, &pid)
-	check(o.t, err)
+	must.Pass(o.t, err)
 	j.shell = process.Of(pid)
 	return j
 }
@@ -78,7 +79,7 @@ func TestRunGivesACommandItsDiskAndTakesItBack(t *testing.T) {
 	o.startJob("--keep-on-failure").exit(0)
 	for signal, code := range map[syscall.Signal]int{syscall.SIGUSR1: 42, syscall.SIGTERM: 143, syscall.SIGINT: 130} {
 		j := o.startJob("")
-		check(t, j.Process.Signal(signal))
+		must.Pass(t, j.Process.Signal(signal))
 		j.endsWith(code)
 	}
 	o.wantDisks("")
@@ -87,7 +88,7 @@ func TestRunGivesACommandItsDiskAndTakesItBack(t *testing.T) {
 	for _, line := range []string{"run rc --vm test -- true", "attach rc --vm test", "attach rc --vm test --fresh", "detach test"} {
 		o.fails(line, 75, "belongs to the job")
 	}
-	check(t, dial(t, failing.uri).WriteAt([]byte("evidence"), 0)) // by a process that outlives the job
+	must.Pass(t, dial(t, failing.uri).WriteAt([]byte("evidence"), 0)) // by a process that outlives the job
 	failing.exit(1)
 	o.fails("run rc --vm test -- true", 1, "was kept")
 	o.wantDisks("test*")
@@ -107,13 +108,13 @@ func TestAJobsDiskOutlivesTheNodeButNotTheJob(t *testing.T) {
 	lasting, passing := o.startJob("--vm lasting"), o.startJob("--vm passing --keep-on-failure")
 	killed, evidence, unseen := o.startJob("--vm killed"), o.startJob("--vm evidence --keep-on-failure"), o.startJob("--vm unseen")
 	mark := bytes.Repeat([]byte{7}, 512)
-	check(t, errors.Join(dial(t, lasting.uri).WriteAt(mark, 0), dial(t, killed.uri).WriteAt(mark, 0)))
+	must.Pass(t, errors.Join(dial(t, lasting.uri).WriteAt(mark, 0), dial(t, killed.uri).WriteAt(mark, 0)))
 
-	check(t, errors.Join(killed.Process.Kill(), evidence.Process.Kill()))
+	must.Pass(t, errors.Join(killed.Process.Kill(), evidence.Process.Kill()))
 	o.until("the killed jobs' disks end", func() bool { return o.disks() == "evidence* lasting passing unseen" })
 	o.until("their commands die", func() bool { return !killed.shell.Alive() && !evidence.shell.Alive() })
 
-	check(t, errors.Join(o.Hosts.Kill(), unseen.Process.Kill()))
+	must.Pass(t, errors.Join(o.Hosts.Kill(), unseen.Process.Kill()))
 	fmt.Fprintln(passing.input, 0)
 	o.until("a job passes while the node is down", func() bool { return !passing.shell.Alive() })
 	o.up()

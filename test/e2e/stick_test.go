@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"swarmboot/internal/lab/rigtest"
+	"swarmboot/test/must"
 )
 
 // A memory stick's file system has no hard links, owners or modes.
@@ -17,11 +18,11 @@ func TestAKeyIsMadeAndUsedOnExFAT(t *testing.T) {
 	}
 	o := newOperator(t, 1)
 	o.write("stick.img", make([]byte, 8*mib))
-	check(t, os.Mkdir(o.path("stick"), 0o700))
+	must.Pass(t, os.Mkdir(o.path("stick"), 0o700))
 	tool(t, "mkfs.exfat", o.path("stick.img"))
 	tool(t, "mount.exfat-fuse", "-V")
 	tool(t, "mount", "-t", "exfat-fuse", "-o", "loop", o.path("stick.img"), o.path("stick"))
-	t.Cleanup(func() { check(t, syscall.Unmount(o.path("stick"), syscall.MNT_DETACH)) })
+	t.Cleanup(func() { must.Pass(t, syscall.Unmount(o.path("stick"), syscall.MNT_DETACH)) })
 
 	o.run("keygen --out stick/farm.key")
 	o.fails("keygen --out stick/farm.key", 1, "never overwritten")

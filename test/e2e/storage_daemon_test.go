@@ -15,6 +15,7 @@ import (
 	"swarmboot/internal/lab/rig"
 	"swarmboot/internal/lab/rigtest"
 	"swarmboot/internal/node/nodeapi"
+	"swarmboot/test/must"
 )
 
 // startStorageDaemon follows the recipe in docs/hypervisors.md, and returns a call that stops the daemon.
@@ -24,7 +25,7 @@ func (o operator) startStorageDaemon(export string) (stop func()) {
 	daemon := probe.Command(context.Background(), "qemu-storage-daemon", "--pidfile", o.path("ready"), "--blockdev", blockdev,
 		"--export", "id=export,node-name=disk,writable=on,"+export)
 	daemon.Stderr = o.t.Output()
-	check(o.t, daemon.Start())
+	must.Pass(o.t, daemon.Start())
 	stop = func() { _, _ = daemon.Process.Signal(syscall.SIGTERM), daemon.Wait() }
 	o.t.Cleanup(stop)
 	o.until("the daemon is ready", func() bool { _, err := os.Stat(o.path("ready")); return err == nil })
@@ -45,10 +46,10 @@ func TestAFileThroughTheStorageDaemonOutlivesRestarts(t *testing.T) {
 		return err
 	}
 	for i, end := range []func(rig.Group) error{rig.Group.Stop, rig.Group.Kill} {
-		check(t, errors.Join(write(1+2*i), end(o.Hosts)))
+		must.Pass(t, errors.Join(write(1+2*i), end(o.Hosts)))
 		back := make(chan error)
 		time.AfterFunc(500*time.Millisecond, func() { back <- o.Up(t.Context()) })
-		check(t, errors.Join(write(2+2*i), <-back))
+		must.Pass(t, errors.Join(write(2+2*i), <-back))
 	}
 	o.write("want", want)
 	tool(t, "cmp", "-n", fmt.Sprint(len(want)), o.path("want"), o.path("disk"))
@@ -71,7 +72,7 @@ func TestAVhostUserGuestOutlivesRestarts(t *testing.T) {
 	}
 	for _, end := range []func(rig.Group) error{rig.Group.Stop, rig.Group.Kill} {
 		progress()
-		check(t, errors.Join(end(o.Hosts), o.Up(t.Context())))
+		must.Pass(t, errors.Join(end(o.Hosts), o.Up(t.Context())))
 	}
 	progress()
 	made := copies()

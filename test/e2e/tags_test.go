@@ -8,6 +8,7 @@ import (
 
 	"swarmboot/internal/lab/rig"
 	"swarmboot/internal/node/nodeapi"
+	"swarmboot/test/must"
 )
 
 // says runs a command that must succeed and print these parts, on either stream.
@@ -65,7 +66,7 @@ func TestAReleaseGoesOutWithAnOriginDown(t *testing.T) {
 	left, away := o.Origins[:1], o.Origins[1:]
 	o.image("rc1.raw", smallImage+"1")
 	o.run("publish rc1.raw --name rc1 --tag latest")
-	check(t, away.Kill())
+	must.Pass(t, away.Kill())
 	data := o.image("rc2.raw", smallImage+"2")
 	o.fails("publish rc2.raw --name rc2 --tag latest", 75, away[0].Addr)
 	o.fails("publish rc2.raw --name rc2 --min-origins 2", 75, away[0].Addr)
@@ -73,18 +74,18 @@ func TestAReleaseGoesOutWithAnOriginDown(t *testing.T) {
 	o.says("attach latest --vm a", "stands on rc2@", "an origin did not answer")
 
 	// The origin that missed the release neither answers for the tag nor takes changes until it has caught up.
-	check(t, errors.Join(left.Kill(), away.Start()))
+	must.Pass(t, errors.Join(left.Kill(), away.Start()))
 	o.until("it serves names", func() bool { _, err := o.try("attach rc1 --vm b"); return err == nil })
 	o.fails("attach latest --vm c", 75, "may be out of date")
 	o.fails("publish rc1.raw --name rc2 --min-origins 1", 75, "may be out of date")
 	o.fails("tag rc1 latest --min-origins 1", 75, "may be out of date")
 
-	check(t, left.Start())
+	must.Pass(t, left.Start())
 	o.until("both have rc2", func() bool { out, _ := o.try("images"); return strings.Count(out, "2/2") == 2 })
 	if disk := runJSON[nodeapi.Disk](o, "attach latest --vm c"); disk.Image != "rc2" || disk.Tag != "latest" || disk.Unsure {
 		t.Errorf("attached %+v", disk)
 	}
-	check(t, errors.Join(left.Kill(), o.Hosts.Wipe()))
+	must.Pass(t, errors.Join(left.Kill(), o.Hosts.Wipe()))
 	o.start(o.Hosts)
 	expect(t, dial(t, o.run("attach latest --vm d")), 0, data)
 }
@@ -99,7 +100,7 @@ func TestANameBoundOnBothSidesOfAPartitionIsNeverAttachedSilently(t *testing.T) 
 	t.Parallel()
 	o := operatorOf(t, rig.Config{Hosts: 2, Namespaces: true}).up()
 	o.publish("before", smallImage+"3")
-	check(t, rig.Group{o.Origins[0], o.Hosts[0]}.Cut())
+	must.Pass(t, rig.Group{o.Origins[0], o.Hosts[0]}.Cut())
 	var digest string
 	for side, host := range o.Hosts {
 		o.image("rc.raw", fmt.Sprint(smallImage, side+1))
@@ -111,7 +112,7 @@ func TestANameBoundOnBothSidesOfAPartitionIsNeverAttachedSilently(t *testing.T) 
 		}
 	}
 	o.fails("attach rc@"+digest+" --vm c", 1, "has digest")
-	check(t, o.All().Heal())
+	must.Pass(t, o.All().Heal())
 	o.until("the name is refused", func() bool {
 		_, err := o.try("attach rc --vm c --fresh")
 		return err != nil && strings.Contains(err.Error(), "disagree")

@@ -19,24 +19,25 @@ import (
 	"swarmboot/internal/lab/rigtest"
 	"swarmboot/internal/origin/dashboard"
 	"swarmboot/test/browsertest"
+	"swarmboot/test/must"
 )
 
 // start brings the farm up with the image "rc".
 func (f watchedFarm) start() watchedFarm {
 	_, err := f.Publish(f.t.Context(), "rc", "gen:64MiB")
-	check(f.t, errors.Join(err, f.Up(f.t.Context())))
+	must.Pass(f.t, errors.Join(err, f.Up(f.t.Context())))
 	return f
 }
 
 func (f watchedFarm) attach(m *rig.Machine, vm string, flags ...string) string {
 	uri, err := m.Run(f.t.Context(), append([]string{"attach", "rc", "--vm", vm}, flags...)...)
-	check(f.t, err)
+	must.Pass(f.t, err)
 	return uri
 }
 
 func (f watchedFarm) dial(uri string) *nbd.Client {
 	disk, err := nbd.Dial(f.t.Context(), uri)
-	check(f.t, err)
+	must.Pass(f.t, err)
 	f.t.Cleanup(func() { disk.Close() })
 	return disk
 }
@@ -73,7 +74,7 @@ func (f watchedFarm) operator() (says func(words string)) {
 func (f watchedFarm) statusSays(m *rig.Machine, words string) {
 	f.t.Helper()
 	out, err := m.Run(f.t.Context(), "status")
-	check(f.t, err)
+	must.Pass(f.t, err)
 	f.expectText(out, words)
 }
 
@@ -85,13 +86,13 @@ func TestABootThatItsNodeInterruptsIsTheSlowest(t *testing.T) {
 	for i, name := range []string{"calm", "killed", "paused"} {
 		uris[i] = f.attach(f.Hosts[i], name)
 		disks[i] = f.dial(uris[i])
-		check(t, readEighth(disks[i], 0))
+		must.Pass(t, readEighth(disks[i], 0))
 	}
 	f.awaitVM("killed", func(vm dashboard.VM) bool { return vm.Reads > 0 })
-	check(t, errors.Join(f.Hosts[1].Only().Kill(), f.Hosts[2].Only().Pause()))
+	must.Pass(t, errors.Join(f.Hosts[1].Only().Kill(), f.Hosts[2].Only().Pause()))
 	time.Sleep(away)
-	check(t, errors.Join(f.Hosts[1].Only().Start(), f.Hosts[2].Only().Resume(), f.Hosts[1].Only().Await(t.Context(), 3)))
-	check(t, errors.Join(readEighth(f.dial(uris[1]), 3), readEighth(disks[2], 3)))
+	must.Pass(t, errors.Join(f.Hosts[1].Only().Start(), f.Hosts[2].Only().Resume(), f.Hosts[1].Only().Await(t.Context(), 3)))
+	must.Pass(t, errors.Join(readEighth(f.dial(uris[1]), 3), readEighth(disks[2], 3)))
 	for _, name := range []string{"killed", "paused"} {
 		vm := f.awaitVM(name, func(vm dashboard.VM) bool { return vm.State() == "booted" && vm.Reads == 2 })
 		if vm.Boot < away || vm.WaitNode < away-time.Second || vm.WorstWait() < vm.WaitNode {
@@ -112,9 +113,9 @@ func TestAHangingReadAndAFailingWriteShow(t *testing.T) {
 	disk := f.dial(f.attach(host, "vm", "--overlay-limit", "4MiB"))
 	for _, origin := range f.Origins { // they stay in touch, but have nothing to give
 		packs, err := filepath.Glob(filepath.Join(origin.Data, "packs", "*"))
-		check(t, err)
+		must.Pass(t, err)
 		for _, pack := range packs {
-			check(t, os.Truncate(pack, 0))
+			must.Pass(t, os.Truncate(pack, 0))
 		}
 	}
 	read := make(chan error, 1)
@@ -148,10 +149,10 @@ func TestFullDisksShow(t *testing.T) {
 	}
 	machines := rig.Group{f.Hosts[0], f.Origins[1]}
 	for _, m := range machines {
-		check(t, errors.Join(os.MkdirAll(m.Data, 0o700), syscall.Mount("none", m.Data, "tmpfs", 0, "size=16m")))
-		t.Cleanup(func() { check(t, syscall.Unmount(m.Data, syscall.MNT_DETACH)) })
+		must.Pass(t, errors.Join(os.MkdirAll(m.Data, 0o700), syscall.Mount("none", m.Data, "tmpfs", 0, "size=16m")))
+		t.Cleanup(func() { must.Pass(t, syscall.Unmount(m.Data, syscall.MNT_DETACH)) })
 	}
-	check(t, f.Up(t.Context()))
+	must.Pass(t, f.Up(t.Context()))
 	says := f.operator()
 	for _, m := range machines {
 		filler, full := filepath.Join(m.Data, "filler"), fmt.Sprintf("the disk of %s is full", m.Data)
@@ -162,12 +163,12 @@ func TestFullDisksShow(t *testing.T) {
 		if says(full); m == f.Hosts[0] {
 			f.statusSays(m, full)
 		}
-		check(t, os.Remove(filler))
+		must.Pass(t, os.Remove(filler))
 		f.answers(m, "/readyz", http.StatusOK)
 	}
-	check(t, f.Origins[1].Only().Pause())
+	must.Pass(t, f.Origins[1].Only().Pause())
 	says("no answer")
-	check(t, f.Origins[1].Only().Resume())
+	must.Pass(t, f.Origins[1].Only().Resume())
 }
 
 func TestAReadOnlyDiskShows(t *testing.T) {
@@ -175,10 +176,10 @@ func TestAReadOnlyDiskShows(t *testing.T) {
 	rigtest.NeedRoot(t)
 	f := newWatchedFarm(t, 1)
 	host, device := f.Hosts[0], filepath.Join(f.Dir, "ext4")
-	check(t, os.MkdirAll(host.Data, 0o700))
+	must.Pass(t, os.MkdirAll(host.Data, 0o700))
 	tool(t, "mkfs.ext4", "-q", device, "128M")
 	tool(t, "mount", "-o", "loop,errors=remount-ro", device, host.Data)
-	t.Cleanup(func() { check(t, syscall.Unmount(host.Data, syscall.MNT_DETACH)) })
+	t.Cleanup(func() { must.Pass(t, syscall.Unmount(host.Data, syscall.MNT_DETACH)) })
 	says := f.start().operator()
 	f.answers(host, "/readyz", http.StatusOK)
 	tool(t, "mount", "-o", "remount,abort", host.Data) // as after an error of the device
@@ -186,7 +187,7 @@ func TestAReadOnlyDiskShows(t *testing.T) {
 	f.answers(host, "/readyz", http.StatusServiceUnavailable, words)
 	f.statusSays(host, words)
 	says(words)
-	check(t, host.Only().Kill()) // it could not stop cleanly
+	must.Pass(t, host.Only().Kill()) // it could not stop cleanly
 }
 
 func TestThePageFollowsARelease(t *testing.T) {
@@ -195,7 +196,7 @@ func TestThePageFollowsARelease(t *testing.T) {
 	says := f.operator()
 	says("0 of 2 hosts")
 	_, err := f.Hosts[0].Run(t.Context(), "warm", "rc")
-	check(t, err)
+	must.Pass(t, err)
 	says("1 of 2 hosts")
 }
 
@@ -205,7 +206,7 @@ func TestAWrongKeyShows(t *testing.T) {
 	host, other := f.Hosts[0], filepath.Join(f.Dir, "other.key")
 	_, err := probe.Output(host.Command(t.Context(), "keygen", "--out", other))
 	host.Flags = append(slices.Clone(host.Flags), "--key", other)
-	check(t, errors.Join(err, f.All().Start()))
+	must.Pass(t, errors.Join(err, f.All().Start()))
 	f.answers(host, "/readyz", http.StatusServiceUnavailable, "wrong key")
 	f.statusSays(host, "wrong key")
 	f.answers(f.Origins[0], "/readyz", http.StatusServiceUnavailable, "wrong key")
@@ -218,21 +219,21 @@ func TestThePageOutlivesItsOrigin(t *testing.T) {
 	origin := f.Origins[0]
 	origin.Flags = []string{"--monitor", strings.Split(origin.Addr, ":")[0] + ":7479"} // the same after a restart
 	_, err := f.start().Hosts[2].Run(t.Context(), "drain")
-	check(t, errors.Join(err, f.Hosts[2].Only().Stop())) // so it is never missing
+	must.Pass(t, errors.Join(err, f.Hosts[2].Only().Stop())) // so it is never missing
 	page := browsertest.Open(t, "http://"+origin.Flags[1])
 	shows := func(stale bool, up, missing int) {
 		t.Helper()
 		page.Await(fmt.Sprintf(`stale.checkVisibility() == %v && window.up.innerText == %d && window.missing.innerText == %d`, stale, up, missing))
 	}
 	shows(false, 2, 0)
-	check(t, origin.Only().Pause())
+	must.Pass(t, origin.Only().Pause())
 	shows(true, 2, 0)
-	check(t, origin.Only().Resume())
+	must.Pass(t, origin.Only().Resume())
 	shows(false, 2, 0)
 
-	check(t, origin.Only().Stop())
+	must.Pass(t, origin.Only().Stop())
 	shows(true, 2, 0)
-	check(t, errors.Join(f.Hosts[1].Only().Kill(), origin.Only().Start()))
+	must.Pass(t, errors.Join(f.Hosts[1].Only().Kill(), origin.Only().Start()))
 	shows(false, 1, 1)
 	page.Await(fmt.Sprintf(`troubled.innerText.includes(%q)`, f.Hosts[1].Rack))
 }

@@ -17,6 +17,7 @@ import (
 	"swarmboot/internal/lab/probe"
 	"swarmboot/internal/lab/rig"
 	"swarmboot/internal/node/nodeapi"
+	"swarmboot/test/must"
 )
 
 // imageOptions turns the argument of QEMU's -drive into that of its tools' --image-opts.
@@ -37,7 +38,7 @@ func TestAttachOptionsAndFormats(t *testing.T) {
 	var full error
 	for at := int64(0); at < 8*mib; at += mib {
 		full = limited.WriteAt(block, at)
-		check(t, large.WriteAt(block, 1<<30-mib-at))
+		must.Pass(t, large.WriteAt(block, 1<<30-mib-at))
 	}
 	if !errors.Is(full, nbd.ENOSPC) || large.Size() != 1<<30 {
 		t.Errorf("past the limit, a write gave %v; the large disk has %d bytes", full, large.Size())
@@ -53,12 +54,12 @@ func TestAttachOptionsAndFormats(t *testing.T) {
 		Socket   string
 		Blockdev json.RawMessage
 	}
-	check(t, json.Unmarshal([]byte(o.run(attach+" --format json", `"reconnect-delay"`)), &disk))
+	must.Pass(t, json.Unmarshal([]byte(o.run(attach+" --format json", `"reconnect-delay"`)), &disk))
 	var socket syscall.Stat_t
-	if check(t, syscall.Stat(disk.Socket, &socket)); int(socket.Uid) != owner || socket.Mode&0o77 != 0 {
+	if must.Pass(t, syscall.Stat(disk.Socket, &socket)); int(socket.Uid) != owner || socket.Mode&0o77 != 0 {
 		t.Errorf("the socket has owner %d and mode %o", socket.Uid, socket.Mode)
 	}
-	check(t, xml.Unmarshal([]byte(o.run(attach+" --format libvirt", `socket="`+disk.Socket+`"`, "<reconnect delay=")), new(struct{})))
+	must.Pass(t, xml.Unmarshal([]byte(o.run(attach+" --format libvirt", `socket="`+disk.Socket+`"`, "<reconnect delay=")), new(struct{})))
 	tool(t, "qemu-img", "compare", o.path("rc.raw"), "json:"+string(disk.Blockdev))
 	tool(t, "qemu-img", "compare", "--image-opts", "driver=file,filename="+o.path("rc.raw"), imageOptions(o.run(attach+" --format qemu", "reconnect-delay=")))
 }
@@ -70,7 +71,7 @@ func TestListingKeepingAndDetaching(t *testing.T) {
 	o.run("attach rc --vm leaked")
 	disk := dial(t, o.run("attach rc --vm failed"))
 	copy(data[512:], bytes.Repeat([]byte("evidence"), mib/8))
-	check(t, disk.WriteAt(data[512:512+mib], 512))
+	must.Pass(t, disk.WriteAt(data[512:512+mib], 512))
 
 	expect(t, disk, 0, data) // and so the host holds the image
 
@@ -80,7 +81,7 @@ func TestListingKeepingAndDetaching(t *testing.T) {
 		t.Errorf("vms lists %+v", vms)
 	}
 
-	check(t, o.Origins.Kill())
+	must.Pass(t, o.Origins.Kill())
 	o.fails("detach failed", 75, "--force")
 	expect(t, disk, 0, data)
 	tool(t, "qemu-img", "convert", "-f", "raw", "-O", "raw", o.run("detach failed --force --keep"), o.path("copy"))
@@ -107,11 +108,11 @@ func TestARestartPausesQEMUBrieflyAndLosesNothing(t *testing.T) {
 	input, inErr := qemu.StdinPipe()
 	output, outErr := qemu.StdoutPipe()
 	qemu.Stderr = qemu.Stdout
-	check(t, errors.Join(inErr, outErr, qemu.Start()))
-	defer func() { check(t, errors.Join(input.Close(), qemu.Wait())) }()
+	must.Pass(t, errors.Join(inErr, outErr, qemu.Start()))
+	defer func() { must.Pass(t, errors.Join(input.Close(), qemu.Wait())) }()
 	replies := bufio.NewReader(output)
 	_, err := replies.ReadString('>')
-	check(t, err)
+	must.Pass(t, err)
 
 	const blocks = 1000
 	var longest time.Duration
@@ -131,7 +132,7 @@ func TestARestartPausesQEMUBrieflyAndLosesNothing(t *testing.T) {
 			done = len(restarted) > 0
 			do("write", written)
 		}
-		check(t, <-restarted)
+		must.Pass(t, <-restarted)
 		for n := max(0, written-blocks); n < written; n++ {
 			do("read", n)
 		}

@@ -5,6 +5,7 @@ import (
 
 	"swarmboot/internal/origin/originapi"
 	"swarmboot/internal/platform/keys"
+	"swarmboot/test/must"
 )
 
 func TestWarmingTheFarmLeavesBootsNoNeedOfAnOrigin(t *testing.T) {
@@ -21,19 +22,19 @@ func TestWarmingTheFarmLeavesBootsNoNeedOfAnOrigin(t *testing.T) {
 	// A host that cannot hold its share fails the command, and one that is down does not.
 	last := o.Hosts[3]
 	last.Flags = []string{"--cache-size=1MiB"}
-	check(t, last.Only().Restart())
+	must.Pass(t, last.Only().Restart())
 	o.fails("warm rc --farm --wait", 1, "raise --cache-size")
-	check(t, last.Only().Stop())
+	must.Pass(t, last.Only().Stop())
 	o.run("warm rc --farm --wait", "rc is warm on 3 hosts", "down or drained: "+last.Addr)
 
 	// Each order is checked afresh, and one origin is enough.
 	last.Flags = nil
-	check(t, o.Hosts.Wipe())
-	check(t, o.Up(t.Context()))
-	check(t, o.Origins[:1].Kill())
+	must.Pass(t, o.Hosts.Wipe())
+	must.Pass(t, o.Up(t.Context()))
+	must.Pass(t, o.Origins[:1].Kill())
 	if result := runJSON[originapi.Warming](o, "warm rc --farm --wait"); !result.Done || result.Warm != 4 {
 		t.Errorf("got %+v", result)
 	}
-	check(t, o.Origins.Kill())
+	must.Pass(t, o.Origins.Kill())
 	expect(t, dial(t, o.run("attach rc --vm a")), 0, image)
 }

@@ -22,6 +22,7 @@ import (
 	"swarmboot/internal/lab/rigtest"
 	"swarmboot/internal/origin/dashboard"
 	"swarmboot/test/browsertest"
+	"swarmboot/test/must"
 	"swarmboot/test/poll"
 )
 
@@ -54,9 +55,9 @@ func (f watchedFarm) await(what string, condition func(dashboard.Farm) bool) {
 	f.t.Helper()
 	f.until(what, func() (any, bool) {
 		out, err := f.farm("--json")
-		check(f.t, err)
+		must.Pass(f.t, err)
 		var seen dashboard.Farm
-		check(f.t, json.Unmarshal([]byte(out), &seen))
+		must.Pass(f.t, json.Unmarshal([]byte(out), &seen))
 		return out, condition(seen)
 	})
 }
@@ -73,10 +74,10 @@ func (f watchedFarm) url(m *rig.Machine) (url string) {
 func (f watchedFarm) get(m *rig.Machine, path string) (int, string) {
 	f.t.Helper()
 	reply, err := http.Get(f.url(m) + path)
-	check(f.t, err)
+	must.Pass(f.t, err)
 	defer reply.Body.Close()
 	body, err := io.ReadAll(reply.Body)
-	check(f.t, err)
+	must.Pass(f.t, err)
 	return reply.StatusCode, string(body)
 }
 
@@ -120,15 +121,15 @@ func TestWatchingAStorm(t *testing.T) {
 	f := newWatchedFarm(t, hosts)
 	f.Hosts[3].Rack = markup
 	_, err := f.Publish(t.Context(), "rc", "gen:64MiB")
-	check(t, err)
-	check(t, f.Up(t.Context()))
+	must.Pass(t, err)
+	must.Pass(t, f.Up(t.Context()))
 	for i, host := range f.Hosts {
 		uri, err := host.Attach(t.Context(), "rc", fmt.Sprint("vm", i))
-		check(t, err)
+		must.Pass(t, err)
 		disk, err := nbd.Dial(t.Context(), uri)
-		check(t, err)
+		must.Pass(t, err)
 		for read := range int64(reads) {
-			check(t, disk.ReadAt(make([]byte, mib), read*mib))
+			must.Pass(t, disk.ReadAt(make([]byte, mib), read*mib))
 		}
 		disk.Close()
 	}
@@ -137,19 +138,19 @@ func TestWatchingAStorm(t *testing.T) {
 		return len(s.Images) == 1 && s.Images[0].Boots == hosts && s.Images[0].Reads == hosts*reads && s.Counts.Booting == 0 &&
 			s.Images[0].FromPeers > 0 && s.Images[0].FromOrigins > 0 && distinct > 0 && sent >= s.Total.FromOrigins
 	})
-	check(t, f.Hosts[0].Detach(t.Context(), "vm0"))
-	check(t, f.Hosts[3].Only().Kill())
+	must.Pass(t, f.Hosts[0].Detach(t.Context(), "vm0"))
+	must.Pass(t, f.Hosts[3].Only().Kill())
 	f.await("the detach and the missing host", func(s dashboard.Farm) bool { return s.Counts == dashboard.Counts{Up: 3, Missing: 1, VMs: 2} })
 
 	out, err := f.farm()
-	check(t, err)
+	must.Pass(t, err)
 	f.expectText(out, "3 up", "1 missing", f.Hosts[3].Addr, "image rc: 4 boots", "64 reads", "vm0")
 	out, err = f.farm("--vm", "vm0")
-	check(t, err)
+	must.Pass(t, err)
 	f.expectText(out, "VM vm0 on "+f.Hosts[0].Addr, "ended", "for peers")
 	var named []dashboard.VM
 	out, err = f.farm("--vm", "vm0", "--json")
-	check(t, errors.Join(err, json.Unmarshal([]byte(out), &named)))
+	must.Pass(t, errors.Join(err, json.Unmarshal([]byte(out), &named)))
 	if len(named) != 1 || named[0].WaitPeer+named[0].WaitOrigin <= 0 {
 		t.Errorf("the first VM to boot must have waited for the network: %s", out)
 	}
@@ -167,7 +168,7 @@ func TestWatchingAStorm(t *testing.T) {
 	})
 
 	_, err = probe.Output(f.Hosts[0].Command(t.Context(), "forget", "--force", f.Hosts[3].Addr, "--origins", f.Origins.Addrs(), "--key", f.Key))
-	check(t, err)
+	must.Pass(t, err)
 	f.await("the host to be forgotten", func(s dashboard.Farm) bool { return len(s.Hosts) == 3 })
 }
 
@@ -175,14 +176,14 @@ func TestHealthAsOriginsFail(t *testing.T) {
 	t.Parallel()
 	f := newWatchedFarm(t, 1)
 	notices, err := net.ListenPacket("unixgram", filepath.Join(f.Dir, "notify"))
-	check(t, err)
+	must.Pass(t, err)
 	defer notices.Close()
 	f.Origins[0].Env = []string{"NOTIFY_SOCKET=" + notices.LocalAddr().String()}
-	check(t, f.Up(t.Context()))
-	check(t, notices.SetReadDeadline(time.Now().Add(time.Minute)))
+	must.Pass(t, f.Up(t.Context()))
+	must.Pass(t, notices.SetReadDeadline(time.Now().Add(time.Minute)))
 	notice := make([]byte, 100)
 	n, _, err := notices.ReadFrom(notice)
-	check(t, err)
+	must.Pass(t, err)
 	f.expectText(string(notice[:n]), "READY=1")
 
 	answers := f.answers
@@ -190,23 +191,23 @@ func TestHealthAsOriginsFail(t *testing.T) {
 		answers(m, "/healthz", http.StatusOK)
 		answers(m, "/readyz", http.StatusOK)
 	}
-	check(t, f.Origins[0].Only().Kill())
+	must.Pass(t, f.Origins[0].Only().Kill())
 	f.await("one origin", func(s dashboard.Farm) bool { return !s.Origins[0].Up && s.Counts.Up == 1 })
-	check(t, f.Origins[1].Only().Kill())
+	must.Pass(t, f.Origins[1].Only().Kill())
 	answers(f.Hosts[0], "/readyz", http.StatusServiceUnavailable)
 	answers(f.Hosts[0], "/healthz", http.StatusOK)
 	_, err = f.farm()
 	if exit, ok := errors.AsType[*exec.ExitError](err); !ok || exit.ExitCode() != 75 {
 		t.Errorf("with no origin, farm gave %v", err)
 	}
-	check(t, f.Origins.Start())
+	must.Pass(t, f.Origins.Start())
 	answers(f.Hosts[0], "/readyz", http.StatusOK)
 }
 
 func TestOnlyAChosenMonitoringPortMustBeFree(t *testing.T) {
 	t.Parallel()
 	f := watchedFarm{rigtest.New(t, rig.Config{Hosts: 2}), t}
-	check(t, f.Up(t.Context()))
+	must.Pass(t, f.Up(t.Context()))
 	for _, pair := range []rig.Group{f.Hosts, f.Origins} {
 		f.until("one of two daemons to do without", func() (any, bool) {
 			logs := pair[0].Log() + pair[1].Log()
@@ -216,7 +217,7 @@ func TestOnlyAChosenMonitoringPortMustBeFree(t *testing.T) {
 	f.await("the whole farm", func(s dashboard.Farm) bool { return s.Origins[0].HostsUp == 2 && s.Origins[1].HostsUp == 2 })
 
 	taken, err := net.Listen("tcp", "127.0.0.1:0")
-	check(t, err)
+	must.Pass(t, err)
 	defer taken.Close()
 	_, err = probe.Output(f.Hosts[0].Command(t.Context(), "origin", "--store", t.TempDir(), "--key", f.Key,
 		"--listen", "127.0.0.1:0", "--monitor", taken.Addr().String()))

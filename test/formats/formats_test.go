@@ -24,44 +24,34 @@ import (
 	"swarmboot/internal/origin/originapi"
 	"swarmboot/internal/platform/keys"
 	"swarmboot/internal/platform/vfs"
+	"swarmboot/test/must"
 )
-
-func must[T any](value T, err error) T {
-	check(err)
-	return value
-}
-
-func check(err error) {
-	if err != nil {
-		panic(err)
-	}
-}
 
 // scratch is a folder whose path is short enough for sockets.
 func scratch(t *testing.T) string {
-	dir := must(os.MkdirTemp("", "formats"))
-	t.Cleanup(func() { check(os.RemoveAll(dir)) })
+	dir := must.Get(os.MkdirTemp("", "formats"))
+	t.Cleanup(func() { must.Do(os.RemoveAll(dir)) })
 	return dir
 }
 
 // startOrigin runs an origin on a fixture's store.
 func startOrigin(t *testing.T, dir string) (operator *originapi.Client, ring *keys.Ring, stop func()) {
-	ring = must(keys.Load(filepath.Join(dir, "test-only.key")))
-	o := must(origin.Start(origin.Config{Store: filepath.Join(dir, "store"), Listener: must(net.Listen("tcp", "127.0.0.1:0")), Keys: ring, Log: logTo(t)}))
-	operator = must(originapi.NewClient([]string{o.Addr()}, ring, keys.Publisher))
+	ring = must.Get(keys.Load(filepath.Join(dir, "test-only.key")))
+	o := must.Get(origin.Start(origin.Config{Store: filepath.Join(dir, "store"), Listener: must.Get(net.Listen("tcp", "127.0.0.1:0")), Keys: ring, Log: logTo(t)}))
+	operator = must.Get(originapi.NewClient([]string{o.Addr()}, ring, keys.Publisher))
 	return operator, ring, func() {
 		operator.Close()
-		check(o.Close())
+		must.Do(o.Close())
 	}
 }
 
 // start runs an origin and a node on a fixture's files.
 func start(t *testing.T, dir string) (n *node.Node, operator *originapi.Client, stop func()) {
 	operator, ring, stopOrigin := startOrigin(t, dir)
-	n = must(node.Start(node.Config{Data: filepath.Join(dir, "node"), Listen: "127.0.0.1:0", Origins: operator.Origins(),
+	n = must.Get(node.Start(node.Config{Data: filepath.Join(dir, "node"), Listen: "127.0.0.1:0", Origins: operator.Origins(),
 		Keys: ring, CacheLimit: 64 << 20, Log: logTo(t)}))
 	return n, operator, func() {
-		check(n.Close())
+		must.Do(n.Close())
 		stopOrigin()
 	}
 }
@@ -69,10 +59,10 @@ func start(t *testing.T, dir string) (n *node.Node, operator *originapi.Client, 
 func logTo(t *testing.T) *slog.Logger { return slog.New(slog.NewTextHandler(t.Output(), nil)) }
 
 func read(t *testing.T, disk nodeapi.Disk) []byte {
-	client := must(nbd.Dial(t.Context(), disk.URI))
+	client := must.Get(nbd.Dial(t.Context(), disk.URI))
 	defer client.Close()
 	data := make([]byte, client.Size())
-	check(client.ReadAt(data, 0))
+	must.Do(client.ReadAt(data, 0))
 	return data
 }
 
@@ -82,39 +72,39 @@ func sumLine(data []byte) []byte {
 }
 
 func TestEveryEarlierVersionsFilesOpen(t *testing.T) {
-	for _, version := range must(os.ReadDir("testdata")) {
+	for _, version := range must.Get(os.ReadDir("testdata")) {
 		t.Run(version.Name(), func(t *testing.T) {
 			dir := scratch(t)
-			check(os.CopyFS(dir, os.DirFS(filepath.Join("testdata", version.Name()))))
-			st := must(store.Open(vfs.OS, filepath.Join(dir, "store")))
-			if damaged := must(st.Verify(t.Context())); len(damaged) > 0 {
+			must.Do(os.CopyFS(dir, os.DirFS(filepath.Join("testdata", version.Name()))))
+			st := must.Get(store.Open(vfs.OS, filepath.Join(dir, "store")))
+			if damaged := must.Get(st.Verify(t.Context())); len(damaged) > 0 {
 				t.Errorf("the store is damaged: %v", damaged)
 			}
-			record, codecs := must(st.Image("rc")), map[byte]bool{}
-			check(index.New(st, record.Digest, record.Size).Walk(t.Context(), piece.Bulk, nil, func(e index.Entry) error {
-				codecs[must(st.Read(e.Ref.Name))[0]] = true
+			record, codecs := must.Get(st.Image("rc")), map[byte]bool{}
+			must.Do(index.New(st, record.Digest, record.Size).Walk(t.Context(), piece.Bulk, nil, func(e index.Entry) error {
+				codecs[must.Get(st.Read(e.Ref.Name))[0]] = true
 				return nil
 			}))
 			if len(codecs) < 3 {
 				t.Errorf("the image uses only the codecs %v", codecs)
 			}
-			check(st.Close())
+			must.Do(st.Close())
 
 			n, operator, stop := start(t, dir)
 			defer stop()
 			for vm, file := range map[string]string{"written": "written.sha256", "fresh": "image.sha256"} {
-				disk := must(n.Attach(t.Context(), nodeapi.Attach{VM: vm, Image: "rc", Resume: vm == "written"}))
-				if !bytes.Equal(sumLine(read(t, disk)), must(os.ReadFile(filepath.Join(dir, file)))) {
+				disk := must.Get(n.Attach(t.Context(), nodeapi.Attach{VM: vm, Image: "rc", Resume: vm == "written"}))
+				if !bytes.Equal(sumLine(read(t, disk)), must.Get(os.ReadFile(filepath.Join(dir, file)))) {
 					t.Errorf("VM %s does not match %s", vm, file)
 				}
 			}
 			if _, err := operator.Resolve(t.Context(), catalog.Ref{Name: "old"}); !errors.Is(err, originapi.ErrRemoved) {
 				t.Errorf("the removed name gave %v", err)
 			}
-			if image := must(operator.Resolve(t.Context(), catalog.Ref{Name: "rc"})); image.Plan == (piece.Ref{}) {
+			if image := must.Get(operator.Resolve(t.Context(), catalog.Ref{Name: "rc"})); image.Plan == (piece.Ref{}) {
 				t.Error("the stored boot gave no plan")
 			}
-			if version.Name() != "1" && must(operator.Resolve(t.Context(), catalog.Ref{Name: "latest"})).Name != "rc" {
+			if version.Name() != "1" && must.Get(operator.Resolve(t.Context(), catalog.Ref{Name: "latest"})).Name != "rc" {
 				t.Error("the tag has moved")
 			}
 		})
@@ -123,11 +113,11 @@ func TestEveryEarlierVersionsFilesOpen(t *testing.T) {
 
 // A VM stands on the removed image, and only the origin's files say so.
 func TestEveryEarlierVersionsHostsKeepTheirImages(t *testing.T) {
-	for _, version := range must(os.ReadDir("testdata")) {
+	for _, version := range must.Get(os.ReadDir("testdata")) {
 		dir := scratch(t)
-		check(os.CopyFS(dir, os.DirFS(filepath.Join("testdata", version.Name()))))
+		must.Do(os.CopyFS(dir, os.DirFS(filepath.Join("testdata", version.Name()))))
 		operator, _, stop := startOrigin(t, dir)
-		report := must(operator.Collect(t.Context(), originapi.Retention{})).Origins[operator.Origins()[0]]
+		report := must.Get(operator.Collect(t.Context(), originapi.Retention{})).Origins[operator.Origins()[0]]
 		if len(report.Spared) != 1 || len(report.SparedFor) != 1 || !report.SparedFor[0].InUse {
 			t.Errorf("%s: gc did %+v", version.Name(), report)
 		}

@@ -7,6 +7,7 @@ import (
 
 	"swarmboot/internal/image/index"
 	"swarmboot/internal/image/piece"
+	"swarmboot/test/must"
 )
 
 var noParent piece.Name
@@ -65,7 +66,7 @@ func TestIndexPagesComeBeforeTheirPieces(t *testing.T) {
 	for i, at := range plan.Hot {
 		places[plan.Pieces[at].Ref.Name] = i
 	}
-	l, unneeded := must(readLayout(t.Context(), g.Index)), 0
+	l, unneeded := must.Get(readLayout(t.Context(), g.Index)), 0
 	for _, p := range l.pages {
 		place, listed := places[p.ref.Name]
 		if !listed {

@@ -12,23 +12,10 @@ import (
 	"swarmboot/internal/image/piece"
 	"swarmboot/internal/image/store"
 	"swarmboot/internal/platform/vfs"
+	"swarmboot/test/must"
 )
 
 func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
-
-func must[T any](value T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return value
-}
-
-func check(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
 
 // count returns from, from+1, ... up to but not including to.
 func count(from, to int) (numbers []int) {
@@ -51,25 +38,25 @@ type testImage struct {
 }
 
 func newFixture(t testing.TB) *fixture {
-	st := must(store.Open(vfs.OS, t.TempDir()))
-	t.Cleanup(func() { check(t, st.Close()) })
+	st := must.Get(store.Open(vfs.OS, t.TempDir()))
+	t.Cleanup(func() { must.Pass(t, st.Close()) })
 	return &fixture{TB: t, store: st, contents: map[piece.Name]int{}}
 }
 
 func (f *fixture) publish(name string, parent piece.Name, contents ...[]int) testImage {
 	m := testImage{store.Record{Name: name, Parent: parent, Published: time.Now()}, slices.Concat(contents...)}
-	w := must(f.store.NewWriter())
+	w := must.Get(f.store.NewWriter())
 	builder := index.NewBuilder(w.Add)
 	for _, content := range m.contents {
 		stored := fmt.Appendf([]byte{0}, "content %d", content)
 		ref := piece.Ref{Name: piece.Sum(stored), Size: uint32(len(stored))}
-		check(f, w.Add(ref.Name, stored))
-		check(f, builder.Add(index.Entry{Offset: m.Size, Length: piece.BlockSize, Ref: ref}))
+		must.Pass(f, w.Add(ref.Name, stored))
+		must.Pass(f, builder.Add(index.Entry{Offset: m.Size, Length: piece.BlockSize, Ref: ref}))
 		f.contents[ref.Name], m.Size = content, m.Size+piece.BlockSize
 	}
-	m.Digest = must(builder.Finish(m.Size))
-	check(f, w.Commit())
-	check(f, f.store.Bind(m.Record))
+	m.Digest = must.Get(builder.Finish(m.Size))
+	must.Pass(f, w.Commit())
+	must.Pass(f, f.store.Bind(m.Record))
 	return m
 }
 
@@ -85,7 +72,9 @@ func (f *fixture) booted(m testImage, boots ...Boot) Generation {
 	return Generation{index.New(f.store, m.Digest, m.Size), boots}
 }
 
-func (f *fixture) compile(lineage ...Generation) *Plan { return must(Compile(f.Context(), lineage)) }
+func (f *fixture) compile(lineage ...Generation) *Plan {
+	return must.Get(Compile(f.Context(), lineage))
+}
 
 // order and hot give a plan's contents, without index pages.
 func (f *fixture) order(p *Plan) (contents []int) {

@@ -10,6 +10,7 @@ import (
 
 	"swarmboot/internal/image/piece"
 	"swarmboot/internal/platform/checksum"
+	"swarmboot/test/must"
 )
 
 type sourceFunc func(piece.Name) ([]byte, bool)
@@ -34,11 +35,11 @@ func TestTheLargestPlanTravels(t *testing.T) {
 	plan := samplePlan(maxPlanPieces)
 	ref, pieces := plan.Encode()
 	source := sourceFunc(func(name piece.Name) ([]byte, bool) { return pieces[name], pieces[name] != nil })
-	head := must(FetchHead(t.Context(), source, ref))
+	head := must.Get(FetchHead(t.Context(), source, ref))
 	if ref.Size > 16<<10 || len(head.First) != headPieces || head.First[0] != plan.Pieces[plan.Hot[0]].Ref {
 		t.Errorf("the head has %d bytes and %d first pieces", ref.Size, len(head.First))
 	}
-	if !reflect.DeepEqual(must(head.FetchPlan(t.Context(), source)), plan) {
+	if !reflect.DeepEqual(must.Get(head.FetchPlan(t.Context(), source)), plan) {
 		t.Error("the plan changed on its way")
 	}
 	if _, err := FetchHead(t.Context(), source, head.Pages[1]); !errors.Is(err, ErrBadPlan) {
@@ -55,14 +56,14 @@ func TestImpossibleBootsAreRefused(t *testing.T) {
 }
 
 func FuzzBoot(f *testing.F) {
-	f.Add(must(Boot{[]int64{8192, 0, 1 << 62}}.MarshalBinary()))
+	f.Add(must.Get(Boot{[]int64{8192, 0, 1 << 62}}.MarshalBinary()))
 	f.Add([]byte(bootMagic + "\x01\x01"))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		var b, again Boot
 		if b.UnmarshalBinary(data) != nil {
 			return
 		}
-		check(t, again.UnmarshalBinary(must(b.MarshalBinary())))
+		must.Pass(t, again.UnmarshalBinary(must.Get(b.MarshalBinary())))
 		if !slices.Equal(again.Offsets, b.Offsets) {
 			t.Errorf("%v became %v", b, again)
 		}
@@ -70,12 +71,12 @@ func FuzzBoot(f *testing.F) {
 }
 
 func FuzzFile(f *testing.F) {
-	file := must(encodeFile("vm", Boot{[]int64{4096}}))
+	file := must.Get(encodeFile("vm", Boot{[]int64{4096}}))
 	f.Add(file[:len(file)-4])
 	f.Fuzz(func(t *testing.T, data []byte) {
 		_, _, _ = decodeFile(data)
 		if id, b, err := decodeFile(checksum.IEEE.Append(slices.Clip(data), 0)); err == nil {
-			if again, _, err := decodeFile(must(encodeFile(id, b))); err != nil || again != id {
+			if again, _, err := decodeFile(must.Get(encodeFile(id, b))); err != nil || again != id {
 				t.Errorf("%q became %q: %v", id, again, err)
 			}
 		}
@@ -84,7 +85,7 @@ func FuzzFile(f *testing.F) {
 
 func FuzzHead(f *testing.F) {
 	ref, pieces := samplePlan(2).Encode()
-	f.Add(must(piece.Decode(nil, pieces[ref.Name])))
+	f.Add(must.Get(piece.Decode(nil, pieces[ref.Name])))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		if head, err := parseHead(data); err == nil && (len(head.First) > headPieces || len(head.Pages) > maxPlanPages) {
 			t.Error("accepted an oversized head")
@@ -101,7 +102,7 @@ func FuzzPlan(f *testing.F) {
 			return
 		}
 		plan.Encode() // It follows indexes in Hot.
-		if !reflect.DeepEqual(must(parseBody(plan.body())), plan) {
+		if !reflect.DeepEqual(must.Get(parseBody(plan.body())), plan) {
 			t.Error("the plan changed on its way")
 		}
 	})

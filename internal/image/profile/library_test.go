@@ -16,25 +16,28 @@ import (
 	"swarmboot/internal/image/piece"
 	"swarmboot/internal/platform/vfs"
 	"swarmboot/internal/platform/vfs/crashfs"
+	"swarmboot/test/must"
 	"swarmboot/test/poll"
 )
 
 func (f *fixture) library(disk vfs.FS) *Library {
-	l := must(OpenLibrary(disk, "profiles", f.store))
+	l := must.Get(OpenLibrary(disk, "profiles", f.store))
 	f.Cleanup(l.Close)
 	return l
 }
 
 func (f *fixture) add(l *Library, m testImage, id string, contents []int) {
 	f.Helper()
-	check(f, l.Add(f.Context(), m.Digest, id, m.boot(contents)))
+	must.Pass(f, l.Add(f.Context(), m.Digest, id, m.boot(contents)))
 }
 
 func (f *fixture) fetch(l *Library, ref piece.Ref) *Plan {
-	return must(must(FetchHead(f.Context(), sourceFunc(l.Read), ref)).FetchPlan(f.Context(), sourceFunc(l.Read)))
+	return must.Get(must.Get(FetchHead(f.Context(), sourceFunc(l.Read), ref)).FetchPlan(f.Context(), sourceFunc(l.Read)))
 }
 
-func (f *fixture) plan(l *Library, m testImage) piece.Ref { return must(l.Plan(f.Context(), m.Record)) }
+func (f *fixture) plan(l *Library, m testImage) piece.Ref {
+	return must.Get(l.Plan(f.Context(), m.Record))
+}
 
 func TestPlansTakeInBootsAndReachDescendants(t *testing.T) {
 	f := newFixture(t)
@@ -55,7 +58,7 @@ func TestPlansTakeInBootsAndReachDescendants(t *testing.T) {
 	f.want("hot after a pause", f.hot(f.fetch(l, f.plan(l, c))), count(30, 40))
 	f.want("the older plan", f.hot(f.fetch(l, first)), count(10, 20))
 
-	check(t, l.Drop(a.Digest))
+	must.Pass(t, l.Drop(a.Digest))
 	time.Sleep(settle)
 	if ref := f.plan(l, c); ref != (piece.Ref{}) {
 		t.Error("a plan from dropped boots")
@@ -112,8 +115,8 @@ func TestAStormLeavesTheSameBoundedSampleInAnyOrder(t *testing.T) {
 		}
 		guests.Wait()
 		l = f.library(disk.Crash())
-		lists[i], plans[i] = must(l.List(m.Digest)), f.plan(l, m)
-		if files := must(disk.ReadDir(filepath.Join("profiles", m.Digest.String()))); len(files) != sampleSize || writes.Load() > 250 {
+		lists[i], plans[i] = must.Get(l.List(m.Digest)), f.plan(l, m)
+		if files := must.Get(disk.ReadDir(filepath.Join("profiles", m.Digest.String()))); len(files) != sampleSize || writes.Load() > 250 {
 			t.Errorf("%d files after %d writes", len(files), writes.Load())
 		}
 
@@ -133,7 +136,7 @@ func TestIDsAreNeverPaths(t *testing.T) {
 	m := f.publish("a", noParent, count(0, 10))
 	l := f.library(crashfs.New(1))
 	f.add(l, m, "../../x", count(0, 3))
-	if list := must(l.List(m.Digest)); !slices.Equal(list, []Summary{{"../../x", 3}}) {
+	if list := must.Get(l.List(m.Digest)); !slices.Equal(list, []Summary{{"../../x", 3}}) {
 		t.Errorf("List = %v", list)
 	}
 	if _, err := l.Boot(m.Digest, "x"); !errors.Is(err, fs.ErrNotExist) {
@@ -154,13 +157,13 @@ func TestADamagedFileCostsOnlyItsBoot(t *testing.T) {
 	f.add(l, m, "good", count(0, 10))
 	f.add(l, m, "bad", count(50, 60))
 	path := filepath.Join("profiles", m.Digest.String(), fileName("bad"))
-	whole := must(vfs.ReadFile(disk, path))
+	whole := must.Get(vfs.ReadFile(disk, path))
 	for i := range whole {
 		flipped := slices.Clone(whole)
 		flipped[i] ^= 4
 		for _, damaged := range [][]byte{flipped, whole[:i]} {
 			copied := disk.Kill()
-			check(t, vfs.ReplaceFile(copied, path, damaged, 0o644))
+			must.Pass(t, vfs.ReplaceFile(copied, path, damaged, 0o644))
 			l := f.library(copied)
 			f.want("order", f.order(f.fetch(l, f.plan(l, m))), count(0, 10))
 		}
@@ -187,8 +190,8 @@ func TestConfirmedBootsSurviveEveryCrashAndError(t *testing.T) {
 					t.Fatalf("boot %s has %d pieces, not %d: %v", id, len(b.Offsets), pieces, err)
 				}
 			}
-			for _, kept := range must(l.List(m.Digest)) {
-				if !slices.Equal(must(l.Boot(m.Digest, kept.ID)).Offsets, m.boot(count(0, kept.Pieces)).Offsets) {
+			for _, kept := range must.Get(l.List(m.Digest)) {
+				if !slices.Equal(must.Get(l.Boot(m.Digest, kept.ID)).Offsets, m.boot(count(0, kept.Pieces)).Offsets) {
 					t.Fatalf("boot %s is not one that was handed in", kept.ID)
 				}
 			}

@@ -12,6 +12,7 @@ import (
 	"testing"
 
 	"swarmboot/internal/platform/vfs/crashfs"
+	"swarmboot/test/must"
 )
 
 func mustSay(t *testing.T, err error, want string) {
@@ -104,7 +105,7 @@ func TestAFailedDownloadTakesNoName(t *testing.T) {
 		}
 	}
 	reserved := filepath.Join(t.TempDir(), "reserved.iso")
-	must(t, os.WriteFile(reserved, patched(nil), 0o600))
+	must.Pass(t, os.WriteFile(reserved, patched(nil), 0o600))
 	mustRefuse(t, Config{Path: reserved}, "unfinished download")
 	for _, disk := range []string{strings.Repeat("line\n", 1024), strings.Repeat("line\n", 20_001), strings.Repeat("B", 1000)} {
 		mustRun(t, crashfs.New(1), Config{Name: "a", Path: writeSparse(t, []byte(disk))})
@@ -126,10 +127,10 @@ func TestAGuestCannotChooseItsDisksFormat(t *testing.T) {
 	secret := writeSparse(t, content(1, 1<<20))
 	qemu(t, "qemu-img", "create", "-f", "qcow2", secret+".plain", "4M")
 	qemu(t, "qemu-img", "create", "-f", "qcow2", "-b", secret, "-F", "raw", secret+".raw")
-	must(t, os.WriteFile(secret+".tar", patched(map[int]string{257: "ustar"}), 0o600))
+	must.Pass(t, os.WriteFile(secret+".tar", patched(map[int]string{257: "ustar"}), 0o600))
 	for written, want := range map[string]string{".plain": "--format raw", ".raw": secret, ".tar": "--format raw"} {
 		start, err := os.ReadFile(secret + written)
-		must(t, err)
+		must.Pass(t, err)
 		data := content(2, 4<<20)
 		copy(data, start)
 		path := writeSparse(t, data)
@@ -179,9 +180,9 @@ func TestQcow2HasItsRawImagesDigest(t *testing.T) {
 			t.Errorf("%q: the digest differs", options)
 		}
 		info, err := os.Stat(path)
-		must(t, err)
+		must.Pass(t, err)
 		for _, size := range []int64{info.Size() - 5000, info.Size() / 2, 600} {
-			must(t, os.Truncate(path, size))
+			must.Pass(t, os.Truncate(path, size))
 			// Cutting off only padding loses nothing.
 			if got, _, err := run(t.Context(), crashfs.New(1), Config{Name: "a", Path: path}); got.Digest != want.Digest {
 				mustSay(t, err, "truncated")
@@ -210,11 +211,11 @@ func TestBackingFilesAreFollowedOnlyOnRequest(t *testing.T) {
 	mustHold(t, disk, "a", data)
 
 	info, err := os.Stat(middle)
-	must(t, err, os.Truncate(middle, info.Size()-100))
+	must.Pass(t, err, os.Truncate(middle, info.Size()-100))
 	mustRefuse(t, follow, "middle is truncated")
-	must(t, os.Remove(middle))
+	must.Pass(t, os.Remove(middle))
 	mustRefuse(t, follow, "no such file")
-	must(t, os.Link(top, middle))
+	must.Pass(t, os.Link(top, middle))
 	mustRefuse(t, follow, "loop of backing files")
 }
 
@@ -235,7 +236,7 @@ func FuzzInput(f *testing.F) {
 	}
 	path := filepath.Join(f.TempDir(), "image")
 	f.Fuzz(func(t *testing.T, data []byte) {
-		must(t, os.WriteFile(path, data, 0o600))
+		must.Pass(t, os.WriteFile(path, data, 0o600))
 		c := Config{Path: path}
 		if isQcow2(data) {
 			c.Format = Qcow2

@@ -8,12 +8,13 @@ import (
 
 	"swarmboot/internal/image/piece"
 	"swarmboot/internal/platform/vfs/crashfs"
+	"swarmboot/test/must"
 )
 
 // pipe returns the path of a pipe whose writer sends data and goes away.
 func pipe(t *testing.T, data []byte) string {
 	r, w, err := os.Pipe()
-	must(t, err)
+	must.Pass(t, err)
 	t.Cleanup(func() { r.Close() })
 	go func() {
 		defer w.Close()

@@ -23,16 +23,10 @@ import (
 	"swarmboot/internal/image/store"
 	"swarmboot/internal/platform/vfs"
 	"swarmboot/internal/platform/vfs/crashfs"
+	"swarmboot/test/must"
 )
 
 func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
-
-func must(t testing.TB, errs ...error) {
-	t.Helper()
-	if err := errors.Join(errs...); err != nil {
-		t.Fatal(err)
-	}
-}
 
 // content has no two blocks alike, and compresses quickly.
 func content(seed uint64, length int) []byte {
@@ -47,14 +41,14 @@ func content(seed uint64, length int) []byte {
 // writeSparse leaves holes where data has whole blocks of zeros.
 func writeSparse(t testing.TB, data []byte) string {
 	file, err := os.Create(filepath.Join(t.TempDir(), "image"))
-	must(t, err)
+	must.Pass(t, err)
 	for off := 0; off < len(data); off += piece.BlockSize {
 		if block := data[off:min(off+piece.BlockSize, len(data))]; !bytes.Equal(block, zeros[:len(block)]) {
 			_, err := file.WriteAt(block, int64(off))
-			must(t, err)
+			must.Pass(t, err)
 		}
 	}
-	must(t, file.Truncate(int64(len(data))), file.Close())
+	must.Pass(t, file.Truncate(int64(len(data))), file.Close())
 	return file.Name()
 }
 
@@ -71,7 +65,7 @@ func run(ctx context.Context, disk vfs.FS, c Config) (r store.Record, last Progr
 func mustRun(t testing.TB, disk vfs.FS, c Config) (store.Record, Progress) {
 	t.Helper()
 	r, progress, err := run(t.Context(), disk, c)
-	must(t, err)
+	must.Pass(t, err)
 	return r, progress
 }
 
@@ -81,7 +75,7 @@ func stream(name string, data []byte) Config {
 
 func readBack(t testing.TB, disk vfs.FS, name string) ([]byte, error) {
 	s, err := store.Open(disk, "store")
-	must(t, err)
+	must.Pass(t, err)
 	defer s.Close()
 	r, err := s.Image(name)
 	if err != nil {
@@ -90,7 +84,7 @@ func readBack(t testing.TB, disk vfs.FS, name string) ([]byte, error) {
 	data := make([]byte, r.Size)
 	return data, index.New(s, r.Digest, r.Size).Walk(t.Context(), piece.Bulk, nil, func(e index.Entry) error {
 		stored, err := s.Read(e.Ref.Name)
-		must(t, err)
+		must.Pass(t, err)
 		plain, err := piece.Decode(nil, stored)
 		if len(plain) != int(e.Length) || len(stored) != int(e.Ref.Size) {
 			t.Fatalf("%+v has %d plain and %d stored bytes", e, len(plain), len(stored))
@@ -178,7 +172,7 @@ func TestTheDigestIsStable(t *testing.T) {
 
 func TestHolesAreNotRead(t *testing.T) {
 	path := writeSparse(t, content(1, 5000))
-	must(t, os.Truncate(path, 1<<40))
+	must.Pass(t, os.Truncate(path, 1<<40))
 	segments := 0
 	r, _ := mustRun(t, crashfs.New(1), Config{Name: "a", Path: path, Progress: func(Progress) { segments++ }})
 	if r.Size != 1<<40 || segments > 4 {
@@ -215,7 +209,7 @@ func TestASlowSegmentHoldsUpNoOthers(t *testing.T) {
 		return slowStart{to, store.Describe(first), store.Describe(last), make(chan struct{})}, err
 	}
 	_, err := Run(t.Context(), c)
-	must(t, err)
+	must.Pass(t, err)
 	mustHold(t, disk, "a", data)
 }
 
@@ -242,12 +236,12 @@ func TestTheNextReleaseReusesMovedContent(t *testing.T) {
 
 func damageFirstPiece(t *testing.T, disk vfs.FS) {
 	packs, err := disk.ReadDir("store/packs")
-	must(t, err)
+	must.Pass(t, err)
 	path := "store/packs/" + packs[0].Name()
 	pack, err := vfs.ReadFile(disk, path)
-	must(t, err)
+	must.Pass(t, err)
 	pack[30]++
-	must(t, vfs.ReplaceFile(disk, path, pack, 0o666))
+	must.Pass(t, vfs.ReplaceFile(disk, path, pack, 0o666))
 }
 
 func TestDamagedPiecesAreNotReused(t *testing.T) {
@@ -322,11 +316,11 @@ func TestPublishCanBeRepeatedAfterACrashAtEveryStep(t *testing.T) {
 
 func TestANamedPipe(t *testing.T) {
 	path, data := filepath.Join(t.TempDir(), "pipe"), content(1, 3<<20+17)
-	must(t, syscall.Mkfifo(path, 0o600))
+	must.Pass(t, syscall.Mkfifo(path, 0o600))
 	written := make(chan error)
 	go func() { written <- os.WriteFile(path, data, 0) }()
 	disk := crashfs.New(1)
 	mustRun(t, disk, Config{Name: "a", Path: path, Size: int64(len(data))})
-	must(t, <-written)
+	must.Pass(t, <-written)
 	mustHold(t, disk, "a", data)
 }

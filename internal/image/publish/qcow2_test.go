@@ -8,12 +8,13 @@ import (
 	"testing"
 
 	"swarmboot/internal/platform/vfs/crashfs"
+	"swarmboot/test/must"
 )
 
 func TestBackingNamesAreResolvedAsTheKernelDoes(t *testing.T) {
 	t.Chdir(t.TempDir())
 	right := content(1, 1<<20)
-	must(t, os.MkdirAll("builds/42/out", 0o700), os.Symlink("builds/42/out", "latest"),
+	must.Pass(t, os.MkdirAll("builds/42/out", 0o700), os.Symlink("builds/42/out", "latest"),
 		os.WriteFile("builds/42/base", right, 0o600), os.WriteFile("base", content(2, 1<<20), 0o600))
 	qemu(t, "qemu-img", "create", "-f", "qcow2", "-b", "../base", "-F", "raw", "builds/42/out/top")
 	for _, from := range [][2]string{{".", "latest/top"}, {"latest", "top"}} {
@@ -43,7 +44,7 @@ func TestRandomChainsReadAsInQEMU(t *testing.T) {
 		}
 		qemu(t, "qemu-img", "convert", "-O", "raw", below, below+".raw")
 		want, err := os.ReadFile(below + ".raw")
-		must(t, err)
+		must.Pass(t, err)
 		disk := crashfs.New(1)
 		mustRun(t, disk, Config{Name: "a", Path: below, FollowBacking: true})
 		mustHold(t, disk, "a", want)

@@ -17,6 +17,7 @@ import (
 	"swarmboot/internal/image/piece"
 	"swarmboot/internal/platform/retry"
 	"swarmboot/internal/platform/vfs/crashfs"
+	"swarmboot/test/must"
 )
 
 const signature = "signature=a%2Fsecret"
@@ -67,7 +68,7 @@ func TestADownloadSurvivesItsServer(t *testing.T) {
 	raw := writeSparse(t, data)
 	qemu(t, "qemu-img", "convert", "-f", "raw", "-O", "qcow2", raw, raw+".qcow2")
 	qcow2, err := os.ReadFile(raw + ".qcow2")
-	must(t, err)
+	must.Pass(t, err)
 	t.Setenv("TMPDIR", t.TempDir())
 	for _, file := range [][]byte{data, qcow2} {
 		elsewhere := httptest.NewTLSServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
@@ -121,7 +122,7 @@ func TestADownloadThatFailsNamesTheCause(t *testing.T) {
 	base := writeSparse(t, data)
 	qemu(t, "qemu-img", "create", "-f", "qcow2", "-b", base, "-F", "raw", base+".top")
 	overlay, err := os.ReadFile(base + ".top")
-	must(t, err)
+	must.Pass(t, err)
 	status := func(code int) reply {
 		return func(w http.ResponseWriter, _ *http.Request, _ int) { w.WriteHeader(code) }
 	}

@@ -12,19 +12,20 @@ import (
 	"golang.org/x/sys/unix"
 
 	"swarmboot/internal/platform/vfs/crashfs"
+	"swarmboot/test/must"
 )
 
 // openInQEMU returns once qemu-io has the image open.
 func openInQEMU(t *testing.T, args ...string) (quit func()) {
 	cmd := exec.Command("qemu-io", args...)
 	commands, err := cmd.StdinPipe()
-	must(t, err)
+	must.Pass(t, err)
 	answers, err := cmd.StdoutPipe()
-	must(t, err, cmd.Start())
+	must.Pass(t, err, cmd.Start())
 	fmt.Fprintln(commands, "length")
 	_, err = bufio.NewReader(answers).ReadString('\n')
-	must(t, err)
-	return func() { must(t, commands.Close(), cmd.Wait()) }
+	must.Pass(t, err)
+	return func() { must.Pass(t, commands.Close(), cmd.Wait()) }
 }
 
 func TestAnImageThatQEMUIsWritingIsRefused(t *testing.T) {
@@ -58,14 +59,14 @@ func TestADeviceInUseIsRefused(t *testing.T) {
 		t.Skip("needs root and loop devices: ", err)
 	}
 	device := strings.TrimSpace(string(out))
-	defer func() { must(t, exec.Command("losetup", "--detach", device).Run()) }()
+	defer func() { must.Pass(t, exec.Command("losetup", "--detach", device).Run()) }()
 	mustRefuse(t, Config{Path: path}, "can be written through "+device)
 
 	mount := func() (*os.File, error) { return os.OpenFile(device, os.O_RDONLY|os.O_EXCL, 0) } // the claim that a mount makes
 	mounted, err := mount()
-	must(t, err)
+	must.Pass(t, err)
 	mustRefuse(t, Config{Path: device}, "is mounted or in use")
-	must(t, mounted.Close())
+	must.Pass(t, mounted.Close())
 
 	disk := crashfs.New(1)
 	mustRun(t, disk, Config{Name: "a", Path: device, Progress: func(Progress) {

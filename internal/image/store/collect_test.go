@@ -15,6 +15,7 @@ import (
 	"swarmboot/internal/image/piece"
 	"swarmboot/internal/platform/vfs"
 	"swarmboot/internal/platform/vfs/crashfs"
+	"swarmboot/test/must"
 )
 
 func freeRemoved(s *Store, keep ...piece.Name) Plan {
@@ -25,17 +26,17 @@ func freeRemoved(s *Store, keep ...piece.Name) Plan {
 func collect(t testing.TB, s *Store, keep ...piece.Name) Report {
 	t.Helper()
 	report, err := s.Collect(t.Context(), freeRemoved(s, keep...))
-	must(t, err)
+	must.Pass(t, err)
 	return report
 }
 
 func TestCollectReclaimsPartlyDeadPacks(t *testing.T) {
 	dir := t.TempDir()
 	s, a, b := open(t, vfs.OS, dir), newImage("a", 0, 100, 1), newImage("b", 0, 100, 2)
-	must(t, a.publish(s), b.publish(s))
+	must.Pass(t, a.publish(s), b.publish(s))
 	reader, before := open(t, vfs.OS, dir), packBytes(t, s)
 	preview, err := s.Collect(t.Context(), Plan{Free: []string{"a"}, DryRun: true})
-	must(t, err, s.Remove("a"))
+	must.Pass(t, err, s.Remove("a"))
 	if report := collect(t, s, a.Digest); report.Freed != 0 || !slices.Equal(report.Spared, []string{"a"}) {
 		t.Fatalf("an image in use was collected: %+v", report)
 	}
@@ -59,18 +60,18 @@ func TestCollectReclaimsPartlyDeadPacks(t *testing.T) {
 func TestCollectSparesUploadsForADay(t *testing.T) {
 	s := open(t, vfs.OS, t.TempDir())
 	committed, abandoned, underWay := newImage("a", 0, 9, 1), newImage("b", 10, 19, 1), newImage("c", 20, 29, 1)
-	must(t, abandoned.upload(s))
+	must.Pass(t, abandoned.upload(s))
 	for i, name := range mustList(t, s, packsDir) {
 		old := fmt.Sprintf("%016x-%d.pack", time.Now().Add(-uploadGrace-time.Minute).UnixNano(), i)
-		must(t, s.fs.Rename(s.path(packsDir, name), s.path(packsDir, old)))
+		must.Pass(t, s.fs.Rename(s.path(packsDir, name), s.path(packsDir, old)))
 	}
 	w, err := s.NewWriter()
-	must(t, err, committed.upload(s))
+	must.Pass(t, err, committed.upload(s))
 	for _, stored := range underWay.pieces {
-		must(t, w.Add(piece.Sum(stored), stored))
+		must.Pass(t, w.Add(piece.Sum(stored), stored))
 	}
 	collect(t, open(t, vfs.OS, s.dir))
-	must(t, w.Commit(), s.Bind(underWay.Record), s.Bind(committed.Record))
+	must.Pass(t, w.Commit(), s.Bind(underWay.Record), s.Bind(committed.Record))
 	if err := s.Bind(abandoned.Record); !errors.Is(err, ErrIncomplete) {
 		t.Fatalf("binding an abandoned upload gave %v", err)
 	}
@@ -79,7 +80,7 @@ func TestCollectSparesUploadsForADay(t *testing.T) {
 func TestCollectWaitsForAPublishInAnotherProcess(t *testing.T) {
 	dir := t.TempDir()
 	finder, err := open(t, vfs.OS, dir).NewFinder(t.Context())
-	must(t, err)
+	must.Pass(t, err)
 	ctx, cancel := context.WithTimeout(t.Context(), 50*time.Millisecond)
 	defer cancel()
 	s := open(t, vfs.OS, dir)
@@ -94,16 +95,16 @@ func TestCollectDeletesNothingWhenDamageHidesNeeds(t *testing.T) {
 	a, b := newImage("a", 0, 20, 1), newImage("b", 0, 20, 2)
 	for name, damage := range map[string]func(*Store){
 		"page":   func(s *Store) { flip(t, s, b.pieces[len(b.pieces)-1]) },
-		"record": func(s *Store) { must(t, vfs.ReplaceFile(s.fs, s.recordPath("b"), nil, 0o666)) },
+		"record": func(s *Store) { must.Pass(t, vfs.ReplaceFile(s.fs, s.recordPath("b"), nil, 0o666)) },
 	} {
 		s := open(t, crashfs.New(1), "store")
-		must(t, a.publish(s), b.publish(s), s.Remove("a"))
+		must.Pass(t, a.publish(s), b.publish(s), s.Remove("a"))
 		damage(s)
 		before := packBytes(t, s)
 		if _, err := s.Collect(t.Context(), freeRemoved(s)); !errors.Is(err, ErrDamaged) || packBytes(t, s) != before {
 			t.Fatalf("%s: %v", name, err)
 		}
-		must(t, s.Remove("b"))
+		must.Pass(t, s.Remove("b"))
 		if collect(t, s); packBytes(t, s) > before/10 {
 			t.Fatalf("%s: %d of %d bytes remain", name, packBytes(t, s), before)
 		}
@@ -115,7 +116,7 @@ func TestPublishersReadersAndCollectorsTogether(t *testing.T) {
 	dir := t.TempDir()
 	kept := newImage("kept", 0, 60, 3)
 	first := newImage("first", 0, 60, 1)
-	must(t, first.publish(open(t, vfs.OS, dir)), kept.publish(open(t, vfs.OS, dir)), open(t, vfs.OS, dir).Remove("first"))
+	must.Pass(t, first.publish(open(t, vfs.OS, dir)), kept.publish(open(t, vfs.OS, dir)), open(t, vfs.OS, dir).Remove("first"))
 	ctx, stop := context.WithCancel(t.Context())
 	var background, publishers sync.WaitGroup
 	for range 2 {
@@ -145,9 +146,9 @@ func TestPublishersReadersAndCollectorsTogether(t *testing.T) {
 				for errors.Is(err, ErrIncomplete) { // it counted on a removed image's pieces
 					err = m.publish(s)
 				}
-				must(t, err)
+				must.Pass(t, err)
 				m.mustBeWhole(t, s)
-				must(t, s.Remove(m.Name))
+				must.Pass(t, s.Remove(m.Name))
 			}
 		})
 	}
@@ -178,7 +179,7 @@ func TestStoreMatchesAModel(t *testing.T) {
 			},
 			"remove": func(r *rapid.T) {
 				name := names.Draw(r, "name")
-				must(t, s.Remove(name))
+				must.Pass(t, s.Remove(name))
 				delete(live, name)
 				removed[name] = true
 			},

@@ -7,6 +7,7 @@ import (
 
 	"swarmboot/internal/image/piece"
 	"swarmboot/internal/platform/vfs/crashfs"
+	"swarmboot/test/must"
 )
 
 // atEveryStep runs work with a power loss, and then with an I/O error, before each operation in
@@ -22,7 +23,7 @@ func atEveryStep(t *testing.T, start *crashfs.FS, work func(*Store) error, check
 		for _, after := range []*crashfs.FS{disk.Kill(), disk.Crash(), disk.Crash(), disk.Crash()} {
 			s := open(t, after, "a/store")
 			check(s, err == nil)
-			must(t, work(s))
+			must.Pass(t, work(s))
 			check(open(t, after.Crash(), "a/store"), true)
 		}
 	}
@@ -34,7 +35,7 @@ func TestPublishSurvivesACrashAtEveryStep(t *testing.T) {
 	for _, empty := range []bool{true, false} {
 		disk := crashfs.New(1)
 		if !empty {
-			must(t, old.publish(open(t, disk, "a/store")))
+			must.Pass(t, old.publish(open(t, disk, "a/store")))
 		}
 		atEveryStep(t, disk, m.publish, func(s *Store, done bool) {
 			if !empty {
@@ -53,7 +54,7 @@ func TestPublishSurvivesACrashAtEveryStep(t *testing.T) {
 func TestRemoveAndCollectSurviveACrashAtEveryStep(t *testing.T) {
 	disk := crashfs.New(2)
 	s, gone, kept := open(t, disk, "a/store"), newImage("gone", 0, 20, 1), newImage("kept", 0, 14, 2)
-	must(t, gone.publish(s), kept.publish(s))
+	must.Pass(t, gone.publish(s), kept.publish(s))
 	removeAndCollect := func(s *Store) error {
 		if err := s.Remove("gone"); err != nil {
 			return err
@@ -79,13 +80,13 @@ func TestAFullDiskLeavesNothingBehind(t *testing.T) {
 		t.Fatalf("%v, with %d bytes left", err, disk.Used())
 	}
 	disk.SetCapacity(0)
-	must(t, m.publish(s))
+	must.Pass(t, m.publish(s))
 }
 
 func TestCollectWorksOnANearlyFullDisk(t *testing.T) {
 	disk := crashfs.New(4)
 	s, gone, kept := open(t, disk, "store"), newImage("gone", 0, 200, 1), newImage("kept", 0, 200, 2)
-	must(t, gone.publish(s), kept.publish(s), s.Remove("gone"))
+	must.Pass(t, gone.publish(s), kept.publish(s), s.Remove("gone"))
 	disk.SetCapacity(disk.Used() + 2*s.packBytes)
 	collect(t, s)
 	kept.mustBeWhole(t, s)
@@ -94,7 +95,7 @@ func TestCollectWorksOnANearlyFullDisk(t *testing.T) {
 func TestAKilledWritersFilesAreCleared(t *testing.T) {
 	disk := crashfs.New(5)
 	w, err := open(t, disk, "store").NewWriter()
-	must(t, err, w.Add(piece.Sum([]byte("x")), []byte("x")))
+	must.Pass(t, err, w.Add(piece.Sum([]byte("x")), []byte("x")))
 	defer w.Abort()
 	s := open(t, disk.Kill(), "store")
 	before := mustList(t, s, incomingDir)

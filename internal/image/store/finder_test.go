@@ -7,11 +7,12 @@ import (
 	"swarmboot/internal/image/piece"
 	"swarmboot/internal/platform/vfs"
 	"swarmboot/internal/platform/vfs/crashfs"
+	"swarmboot/test/must"
 )
 
 func find(t *testing.T, s *Store, c Content) piece.Ref {
 	finder, err := s.NewFinder(t.Context())
-	must(t, err)
+	must.Pass(t, err)
 	defer finder.Close()
 	if found := finder.Find(c); found.Held {
 		return found.Ref
@@ -21,7 +22,7 @@ func find(t *testing.T, s *Store, c Content) piece.Ref {
 
 func TestFinderReturnsOnlySoundPieces(t *testing.T) {
 	s, a := open(t, crashfs.New(1), "store"), newImage("a", 0, 5, 1)
-	must(t, a.publish(s))
+	must.Pass(t, a.publish(s))
 	flip(t, s, a.pieces[0])
 	for i, stored := range a.pieces {
 		name := piece.Sum(stored)
@@ -38,14 +39,14 @@ func TestFinderReturnsOnlySoundPieces(t *testing.T) {
 func TestNoDamageToAPackMakesTheFinderWrong(t *testing.T) {
 	s, plain := open(t, crashfs.New(1), "store"), []byte("plain bytes")
 	stored := piece.Raw.Encode(nil, plain)
-	must(t, testImage{pieces: [][]byte{stored}}.upload(s))
+	must.Pass(t, testImage{pieces: [][]byte{stored}}.upload(s))
 	path := s.path(packsDir, mustList(t, s, packsDir)[0])
 	pack, err := vfs.ReadFile(s.fs, path)
-	must(t, err)
+	must.Pass(t, err)
 	for at := range pack {
 		damaged := bytes.Clone(pack)
 		damaged[at] ^= 1
-		must(t, vfs.ReplaceFile(s.fs, path, damaged, 0o666))
+		must.Pass(t, vfs.ReplaceFile(s.fs, path, damaged, 0o666))
 		want, sealAt := piece.Ref{}, len(stored)+unsealedRowBytes
 		if at >= sealAt && at < len(stored)+rowBytes { // without its seal, a piece is checked in full
 			want = piece.Ref{Name: piece.Sum(stored), Size: uint32(len(stored))}
@@ -59,8 +60,8 @@ func TestNoDamageToAPackMakesTheFinderWrong(t *testing.T) {
 func TestASealedPieceIsNotDecodedAgain(t *testing.T) {
 	s, undecodable, content := open(t, crashfs.New(1), "store"), []byte{200, 1, 2}, Describe([]byte("plain"))
 	w, err := s.NewWriter()
-	must(t, err)
-	must(t, w.AddEncoded(piece.Sum(undecodable), undecodable, content), w.Commit())
+	must.Pass(t, err)
+	must.Pass(t, w.AddEncoded(piece.Sum(undecodable), undecodable, content), w.Commit())
 	if ref := find(t, s, content); ref.Name != piece.Sum(undecodable) {
 		t.Errorf("found %v", ref)
 	}

@@ -12,24 +12,16 @@ import (
 	"swarmboot/internal/image/index"
 	"swarmboot/internal/image/piece"
 	"swarmboot/internal/platform/vfs"
+	"swarmboot/test/must"
 )
 
 func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
-
-func must(t testing.TB, errs ...error) {
-	t.Helper()
-	for _, err := range errs {
-		if err != nil {
-			t.Fatal(err)
-		}
-	}
-}
 
 // open makes packs of about four test pieces.
 func open(t testing.TB, disk vfs.FS, dir string) *Store {
 	t.Helper()
 	s, err := Open(disk, dir)
-	must(t, err)
+	must.Pass(t, err)
 	s.packBytes = 4000
 	t.Cleanup(func() { s.Close() })
 	return s
@@ -101,15 +93,15 @@ func flip(t *testing.T, s *Store, stored []byte) {
 	table := s.recent()
 	at := table.entries.find(keyOf(piece.Sum(stored)))[0]
 	file, err := s.fs.OpenFile(table.packs[at.pack].path, os.O_WRONLY, 0)
-	must(t, err)
+	must.Pass(t, err)
 	_, err = file.WriteAt([]byte{^stored[5]}, int64(at.offset)+5)
-	must(t, err, file.Sync(), file.Close())
+	must.Pass(t, err, file.Sync(), file.Close())
 }
 
 func mustList(t testing.TB, s *Store, folder string) []string {
 	t.Helper()
 	names, err := s.list(folder)
-	must(t, err)
+	must.Pass(t, err)
 	return names
 }
 
@@ -117,7 +109,7 @@ func packBytes(t testing.TB, s *Store) (total int64) {
 	t.Helper()
 	for _, name := range mustList(t, s, packsDir) {
 		info, err := s.fs.Stat(s.path(packsDir, name))
-		must(t, err)
+		must.Pass(t, err)
 		total += info.Size()
 	}
 	return total

@@ -17,6 +17,7 @@ import (
 	"swarmboot/internal/image/piece"
 	"swarmboot/internal/platform/vfs"
 	"swarmboot/internal/platform/vfs/crashfs"
+	"swarmboot/test/must"
 )
 
 func TestARunningStoreSeesLaterPublishes(t *testing.T) {
@@ -27,7 +28,7 @@ func TestARunningStoreSeesLaterPublishes(t *testing.T) {
 	}
 	writer := open(t, vfs.OS, dir)
 	writer.packBytes = 1 << 20
-	must(t, a.publish(writer))
+	must.Pass(t, a.publish(writer))
 	if !reader.Has(a.Digest) {
 		t.Fatal("Has missed a new piece")
 	}
@@ -53,7 +54,7 @@ func TestNamesAreBoundForGood(t *testing.T) {
 		}
 	}
 	expect(s.Bind(a.Record), ErrIncomplete)
-	must(t, a.publish(s), newImage("a", 0, 5, 1).publish(s))
+	must.Pass(t, a.publish(s), newImage("a", 0, 5, 1).publish(s))
 	if r, _ := s.Image("a"); r != first(a.Record) {
 		t.Fatalf("a repeat changed the record to %+v", r)
 	}
@@ -64,12 +65,12 @@ func TestNamesAreBoundForGood(t *testing.T) {
 		t.Fatal("bound a record with the wrong size")
 	}
 
-	must(t, s.Remove("a"), s.Remove("a"), s.Remove("never-seen"))
+	must.Pass(t, s.Remove("a"), s.Remove("a"), s.Remove("never-seen"))
 	if r, err := s.ByDigest(a.Digest); err != nil || r != first(a.Record) {
 		t.Fatal(r, err)
 	}
 	_, err := s.Collect(t.Context(), freeRemoved(s))
-	must(t, err)
+	must.Pass(t, err)
 	_, err = s.Image("a")
 	expect(err, ErrRemoved)
 	_, err = s.ByDigest(a.Digest)
@@ -87,7 +88,7 @@ func TestBadNamesAndPiecesAreRefused(t *testing.T) {
 		}
 	}
 	w, err := s.NewWriter()
-	must(t, err)
+	must.Pass(t, err)
 	defer w.Abort()
 	long := make([]byte, piece.MaxStored+1)
 	if w.Add(piece.Name{1}, []byte("x")) == nil || w.Add(piece.Sum(nil), nil) == nil || w.Add(piece.Sum(long), long) == nil {
@@ -100,7 +101,7 @@ func TestOneOfManyPublishersWins(t *testing.T) {
 	images, errs := make([]testImage, 8), make([]error, 8)
 	for i := range images {
 		images[i] = newImage("a", i, i+3, 1)
-		must(t, images[i].upload(open(t, vfs.OS, dir)))
+		must.Pass(t, images[i].upload(open(t, vfs.OS, dir)))
 	}
 	var group sync.WaitGroup
 	for i, m := range images {
@@ -120,18 +121,18 @@ func TestOneOfManyPublishersWins(t *testing.T) {
 func TestHardLinkedStoresAreIndependent(t *testing.T) {
 	one, two := filepath.Join(t.TempDir(), "one"), filepath.Join(t.TempDir(), "two")
 	a, b, s := newImage("a", 0, 20, 1), newImage("b", 0, 20, 2), open(t, vfs.OS, one)
-	must(t, a.publish(s), b.publish(s), exec.Command("cp", "-al", one, two).Run())
+	must.Pass(t, a.publish(s), b.publish(s), exec.Command("cp", "-al", one, two).Run())
 	finder, err := open(t, vfs.OS, two).NewFinder(t.Context()) // must not hold up the other store
-	must(t, err, s.Remove("a"))
+	must.Pass(t, err, s.Remove("a"))
 	defer finder.Close()
 	_, err = s.Collect(t.Context(), freeRemoved(s))
-	must(t, err)
+	must.Pass(t, err)
 	a.mustBeWhole(t, open(t, vfs.OS, two))
 }
 
 func TestOpenFilesAreBounded(t *testing.T) {
 	s, a := open(t, vfs.OS, t.TempDir()), newImage("a", 0, 100, 1)
-	must(t, a.publish(s))
+	must.Pass(t, a.publish(s))
 	s.files.limit = 3
 	var group sync.WaitGroup
 	for range 8 {
@@ -158,7 +159,7 @@ func TestOpenFilesAreBounded(t *testing.T) {
 func TestAnIdleStoreKeepsNoPackOpen(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s, a := open(t, crashfs.New(1), "store"), newImage("a", 0, 100, 1)
-		must(t, a.publish(s))
+		must.Pass(t, a.publish(s))
 		for range 2 {
 			a.mustBeWhole(t, s)
 			time.Sleep(openFor)
@@ -172,7 +173,7 @@ func TestAnIdleStoreKeepsNoPackOpen(t *testing.T) {
 
 func TestAskingForANearNameCondemnsNothing(t *testing.T) {
 	s, a := open(t, crashfs.New(1), "store"), newImage("a", 0, 10, 1)
-	must(t, a.publish(s))
+	must.Pass(t, a.publish(s))
 	name := piece.Sum(a.pieces[0])
 	near := name
 	near[len(near)-1] ^= 1
@@ -187,12 +188,12 @@ func TestAskingForANearNameCondemnsNothing(t *testing.T) {
 // A publisher does not send what Find has found, so binding must not miss it.
 func TestAPieceThatIsFoundSoundIsHeldAgain(t *testing.T) {
 	s, a := open(t, crashfs.New(1), "store"), newImage("a", 0, 10, 1)
-	must(t, a.publish(s))
+	must.Pass(t, a.publish(s))
 	name := piece.Sum(a.pieces[0])
 	s.bad.Store(s.recent().entries.find(keyOf(name))[0].location, nil) // as after a passing read error
 	plain, decodeErr := piece.Decode(nil, a.pieces[0])
 	finder, err := s.NewFinder(t.Context())
-	must(t, decodeErr, err)
+	must.Pass(t, decodeErr, err)
 	defer finder.Close()
 	if found := finder.Find(Describe(plain)); !found.Held || !s.Has(name) {
 		t.Errorf("found: %v; held: %v", found, s.Has(name))
@@ -204,12 +205,12 @@ func TestDamageStaysLocalAndIsRepaired(t *testing.T) {
 	lastPack := func(s *Store) string { return s.path(packsDir, slices.Max(mustList(t, s, packsDir))) }
 	rewrite := func(s *Store, path string, change func([]byte) []byte) {
 		data, err := vfs.ReadFile(s.fs, path)
-		must(t, err, vfs.ReplaceFile(s.fs, path, change(data), 0o666))
+		must.Pass(t, err, vfs.ReplaceFile(s.fs, path, change(data), 0o666))
 	}
 	for name, damage := range map[string]func(*Store){
 		"piece":        func(s *Store) { flip(t, s, a.pieces[3]) },
 		"root page":    func(s *Store) { flip(t, s, a.pieces[len(a.pieces)-1]) },
-		"deleted pack": func(s *Store) { must(t, s.fs.Remove(lastPack(s))) },
+		"deleted pack": func(s *Store) { must.Pass(t, s.fs.Remove(lastPack(s))) },
 		"cut pack":     func(s *Store) { rewrite(s, lastPack(s), func(d []byte) []byte { return d[:len(d)/2] }) },
 		"pack's table": func(s *Store) {
 			rewrite(s, lastPack(s), func(d []byte) []byte { d[len(d)-footerBytes-len(key{})-1]++; return d })
@@ -220,7 +221,7 @@ func TestDamageStaysLocalAndIsRepaired(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := open(t, crashfs.New(1), "store")
-			must(t, b.publish(s), a.publish(s))
+			must.Pass(t, b.publish(s), a.publish(s))
 			damage(s)
 			s = open(t, s.fs, "store")
 			b.mustBeWhole(t, s)
@@ -234,13 +235,13 @@ func TestDamageStaysLocalAndIsRepaired(t *testing.T) {
 				}
 			}
 			w, err := s.NewWriter()
-			must(t, err)
+			must.Pass(t, err)
 			for _, stored := range a.pieces {
-				must(t, w.Add(piece.Sum(stored), stored))
+				must.Pass(t, w.Add(piece.Sum(stored), stored))
 			}
-			must(t, w.Commit(), s.Restore(a.Record))
+			must.Pass(t, w.Commit(), s.Restore(a.Record))
 			_, err = s.Collect(t.Context(), freeRemoved(s)) // must keep the good copy
-			must(t, err)
+			must.Pass(t, err)
 			s = open(t, s.fs, "store")
 			a.mustBeWhole(t, s)
 			if found, err := s.Verify(t.Context()); err != nil || len(found)+len(s.recent().unreadable) > 0 {
@@ -252,7 +253,7 @@ func TestDamageStaysLocalAndIsRepaired(t *testing.T) {
 
 func TestVerifyReadsARemovedImageThatIsHeld(t *testing.T) {
 	s, a := open(t, crashfs.New(1), "store"), newImage("a", 0, 5, 1)
-	must(t, a.publish(s), s.Remove("a"))
+	must.Pass(t, a.publish(s), s.Remove("a"))
 	flip(t, s, a.pieces[3])
 	if found, err := s.Verify(t.Context()); err != nil || len(found) != 0 {
 		t.Fatal(found, err)
@@ -275,7 +276,7 @@ func TestALongListOfRemovalsSharesItsSyncs(t *testing.T) {
 		}
 		return nil
 	})
-	must(t, s.Remove(names...))
+	must.Pass(t, s.Remove(names...))
 	if removed, err := open(t, disk.Crash(), "store").Removed(); err != nil || len(removed) != len(names) || syncs > 16 {
 		t.Fatalf("%d removals outlived a power loss, after %d syncs (%v)", len(removed), syncs, err)
 	}
@@ -284,12 +285,12 @@ func TestALongListOfRemovalsSharesItsSyncs(t *testing.T) {
 func TestClosestSharesMost(t *testing.T) {
 	s := open(t, crashfs.New(1), "store")
 	much, little := newImage("much", 0, 20, 1), newImage("little", 18, 40, 1)
-	must(t, much.publish(s), little.publish(s))
+	must.Pass(t, much.publish(s), little.publish(s))
 	for _, c := range []struct {
 		image testImage
 		want  piece.Name
 	}{{newImage("x", 5, 25, 1), much.Digest}, {newImage("x", 90, 95, 1), piece.Name{}}, {newImage("twin", 0, 20, 1), piece.Name{}}} {
-		must(t, c.image.upload(s))
+		must.Pass(t, c.image.upload(s))
 		if got, err := s.Closest(t.Context(), c.image.Record); err != nil || got != c.want {
 			t.Errorf("got %v, %v; want %v", got, err, c.want)
 		}
@@ -301,7 +302,7 @@ func FuzzPackTable(f *testing.F) {
 	f.Add([]byte("\x00\x00\x00\x00swbpack1"))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		disk := crashfs.New(1)
-		must(t, disk.MkdirAll(packsDir, 0o777), vfs.ReplaceFile(disk, packsDir+"/a.pack", data, 0o666))
+		must.Pass(t, disk.MkdirAll(packsDir, 0o777), vfs.ReplaceFile(disk, packsDir+"/a.pack", data, 0o666))
 		rows, _, _ := readPackTable(disk, packsDir+"/a.pack")
 		s := open(t, disk, ".")
 		for _, row := range rows {
@@ -317,7 +318,7 @@ func FuzzPackTable(f *testing.F) {
 
 func FuzzParseRecord(f *testing.F) {
 	data, err := marshalRecord(newImage("a", 0, 1, 1).Record)
-	must(f, err)
+	must.Pass(f, err)
 	f.Add(data)
 	f.Fuzz(func(t *testing.T, data []byte) {
 		body := fmt.Appendf(nil, `{"version":1,"record":%s,"sha256":"%s"}`, data, piece.Sum(data)) // gets past the checksum
@@ -332,16 +333,16 @@ func FuzzParseRecord(f *testing.F) {
 func benchmarkStore(b *testing.B, count, size int) (string, []piece.Name) {
 	dir := b.TempDir()
 	s, err := Open(vfs.OS, dir)
-	must(b, err)
+	must.Pass(b, err)
 	w, err := s.NewWriter()
-	must(b, err)
+	must.Pass(b, err)
 	names, stored := make([]piece.Name, count), make([]byte, size)
 	for i := range names {
 		copy(stored[1:], fmt.Sprint(i))
 		names[i] = piece.Sum(stored)
-		must(b, w.AddEncoded(names[i], stored, Content{}))
+		must.Pass(b, w.AddEncoded(names[i], stored, Content{}))
 	}
-	must(b, w.Commit())
+	must.Pass(b, w.Commit())
 	return dir, names
 }
 
@@ -351,7 +352,7 @@ func BenchmarkRead(b *testing.B) {
 	b.SetBytes(24 << 10)
 	for b.Loop() {
 		_, err := s.Read(names[rand.IntN(len(names))])
-		must(b, err)
+		must.Pass(b, err)
 	}
 }
 
@@ -360,6 +361,6 @@ func BenchmarkOpenWithTwoMillionPieces(b *testing.B) {
 	b.ReportAllocs()
 	for b.Loop() {
 		_, err := Open(vfs.OS, dir)
-		must(b, err)
+		must.Pass(b, err)
 	}
 }

@@ -16,6 +16,7 @@ import (
 	"swarmboot/internal/platform/statefile"
 	"swarmboot/internal/platform/vfs"
 	"swarmboot/internal/platform/vfs/crashfs"
+	"swarmboot/test/must"
 )
 
 var sample = VM{Name: "vm1", Image: "rc", Digest: piece.Sum([]byte("rc")), ImageSize: 1 << 20, Size: 1 << 20}
@@ -25,13 +26,6 @@ type emptyBase struct{ overlay.Base }
 func (emptyBase) Size() int64                                 { return 1 << 20 }
 func (emptyBase) ReadAt(context.Context, []byte, int64) error { return nil }
 
-func must[T any](value T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return value
-}
-
 // state is what a node that started on disk would find: "absent", "live" or "kept". Anything half made fails the test.
 func state(t *testing.T, disk vfs.FS) string {
 	t.Helper()
@@ -39,7 +33,7 @@ func state(t *testing.T, disk vfs.FS) string {
 	if err != nil {
 		t.Fatal(err)
 	}
-	if entries := must(disk.ReadDir("/vms")); len(entries) != len(names) {
+	if entries := must.Get(disk.ReadDir("/vms")); len(entries) != len(names) {
 		t.Fatalf("leftovers among %v", entries)
 	}
 	if len(names) == 0 {
@@ -146,7 +140,7 @@ func TestDamageNeverChangesARecord(t *testing.T) {
 	if err := statefile.Write(disk, "/f", version, sample); err != nil {
 		t.Fatal(err)
 	}
-	good := must(vfs.ReadFile(disk, "/f"))
+	good := must.Get(vfs.ReadFile(disk, "/f"))
 	for bit := range 8 * len(good) {
 		bad := slices.Clone(good)
 		bad[bit/8] ^= 1 << (bit % 8)

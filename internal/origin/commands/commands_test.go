@@ -17,6 +17,7 @@ import (
 	"swarmboot/internal/lab/rig"
 	"swarmboot/internal/lab/rigtest"
 	"swarmboot/internal/origin/originapi"
+	"swarmboot/test/must"
 	"swarmboot/test/poll"
 )
 
@@ -27,13 +28,6 @@ type operator struct {
 	*rig.Rig
 }
 
-func (o operator) check(err error) {
-	o.Helper()
-	if err != nil {
-		o.Fatal(err)
-	}
-}
-
 // run runs a command with the farm's settings in the environment.
 func (o operator) run(args ...string) (stdout, stderr string, code int) {
 	command := exec.CommandContext(o.Context(), rigtest.Binary(o.T), args...)
@@ -41,7 +35,7 @@ func (o operator) run(args ...string) (stdout, stderr string, code int) {
 	var out, errs strings.Builder
 	command.Stdout, command.Stderr = &out, &errs
 	if err := command.Run(); !errors.As(err, new(*exec.ExitError)) {
-		o.check(err)
+		must.Pass(o, err)
 	}
 	return out.String(), errs.String(), command.ProcessState.ExitCode()
 }
@@ -65,17 +59,17 @@ func (o operator) await(what string, ok func([]originapi.Listing) bool) {
 func (o operator) image(seed byte) (path string, data []byte) {
 	path, data = filepath.Join(o.TempDir(), "image"), make([]byte, 4<<20)
 	_, _ = rand.NewChaCha8([32]byte{seed}).Read(data)
-	o.check(os.WriteFile(path, data, 0o644))
+	must.Pass(o, os.WriteFile(path, data, 0o644))
 	return path, data
 }
 
 func (o operator) wantDisk(uri string, want []byte) {
 	o.Helper()
 	disk, err := nbd.Dial(o.Context(), uri)
-	o.check(err)
+	must.Pass(o, err)
 	defer disk.Close()
 	got := make([]byte, len(want))
-	if o.check(disk.ReadAt(got, 0)); !bytes.Equal(got, want) {
+	if must.Pass(o, disk.ReadAt(got, 0)); !bytes.Equal(got, want) {
 		o.Fatal("the guest read wrong bytes")
 	}
 }
@@ -83,7 +77,7 @@ func (o operator) wantDisk(uri string, want []byte) {
 func TestOperatorsDay(t *testing.T) {
 	o := operator{t, rigtest.New(t, rig.Config{Hosts: 1})}
 	host := o.Hosts[0]
-	o.check(o.Up(t.Context()))
+	must.Pass(o, o.Up(t.Context()))
 	ci, node := filepath.Join(t.TempDir(), "ci.key"), filepath.Join(t.TempDir(), "node.key")
 	o.expect(0, "publisher key", "keygen", "--from", o.Key, "--role", "publisher", "--out", ci)
 	o.expect(0, "node key", "keygen", "--from", o.Key, "--role", "node", "--out", node)
@@ -93,9 +87,9 @@ func TestOperatorsDay(t *testing.T) {
 	second, _ := o.image(2)
 	o.expect(1, "publisher role is needed", "publish", first, "--name", "rc1", "--key", node)
 	o.expect(0, "", "publish", first, "--name", "rc1", "--key", ci)
-	o.check(o.Origins[1:].Kill())
+	must.Pass(o, o.Origins[1:].Kill())
 	o.expect(75, o.Origins[1].Addr, "publish", second, "--name", "rc2")
-	o.check(o.Origins.Start())
+	must.Pass(o, o.Origins.Start())
 	o.await("both origins answer", func([]originapi.Listing) bool { return true })
 	o.expect(0, "", "publish", second, "--name", "rc2")
 	o.expect(0, `"sent":0`, "publish", second, "--name", "rc2", "--json")
@@ -103,20 +97,20 @@ func TestOperatorsDay(t *testing.T) {
 
 	// A VM's image outlasts its name, its host's death, and the loss of each origin's disk in turn.
 	uri, err := host.Attach(t.Context(), "rc1", "vm")
-	o.check(err)
-	o.check(o.Hosts.Wipe())
+	must.Pass(o, err)
+	must.Pass(o, o.Hosts.Wipe())
 	o.expect(0, "spared rc1", "gc", "--keep-last", "1")
 	for _, origin := range o.Origins {
-		o.check(origin.Only().Wipe())
-		o.check(o.Origins.Start())
+		must.Pass(o, origin.Only().Wipe())
+		must.Pass(o, o.Origins.Start())
 		o.await("the origin catches up", func(l []originapi.Listing) bool { return len(l) == 2 && len(l[0].Origins)+len(l[1].Origins) == 4 })
 	}
 	o.expect(0, "stays for the VMs on 1 host", "rm", "rc1")
 	o.expect(0, "still in use", "gc")
-	o.check(o.Up(t.Context()))
+	must.Pass(o, o.Up(t.Context()))
 	o.wantDisk(uri, firstData)
 	o.expect(1, "is up", "forget", host.Addr)
-	o.check(o.Hosts.Stop())
+	must.Pass(o, o.Hosts.Stop())
 	for range 1000 { // until the origins have seen the connections close
 		if _, _, code := o.run("forget", host.Addr, "--force"); code == 0 {
 			break
@@ -124,11 +118,11 @@ func TestOperatorsDay(t *testing.T) {
 	}
 	o.expect(0, `"images":["rc1"]`, "gc", "--json")
 
-	o.check(o.Origins[:1].Corrupt())
-	o.check(os.WriteFile(filepath.Join(o.Origins[0].Data, "hosts.json"), []byte("damaged"), 0o644))
+	must.Pass(o, o.Origins[:1].Corrupt())
+	must.Pass(o, os.WriteFile(filepath.Join(o.Origins[0].Data, "hosts.json"), []byte("damaged"), 0o644))
 	o.expect(75, "cannot repair", "verify", "--store", o.Origins[0].Data, "--origins", o.Origins[0].Addr)
 	o.expect(0, "repaired", "verify", "--store", o.Origins[0].Data)
 	o.expect(0, "1 image: 0 damaged", "verify", "--store", o.Origins[0].Data)
-	o.check(o.Origins.Start())
+	must.Pass(o, o.Origins.Start())
 	o.await("the repaired origin serves", func(l []originapi.Listing) bool { return len(l) == 1 && len(l[0].Origins) == 2 })
 }

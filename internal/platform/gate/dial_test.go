@@ -9,6 +9,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"swarmboot/test/must"
 )
 
 // zone is a resolver with one answer for every name.
@@ -75,7 +77,7 @@ func TestLearnWaitsOnlyForNewNames(t *testing.T) {
 
 func TestDialWaitsForTheLookupAndTriesEveryAddress(t *testing.T) {
 	t.Parallel()
-	listener := must(net.Listen("tcp", "127.0.0.1:0"))
+	listener := must.Get(net.Listen("tcp", "127.0.0.1:0"))
 	_, port, _ := net.SplitHostPort(listener.Addr().String())
 	z := &zone{delay: connectTime + headStart, addresses: []string{"127.0.0.2", "127.0.0.1", "127.0.0.3"}}
 	n := &names{lookup: z.lookup}

@@ -13,16 +13,10 @@ import (
 	"time"
 
 	"swarmboot/internal/platform/keys"
+	"swarmboot/test/must"
 )
 
 const testPlaces = 32
-
-func must[T any](value T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return value
-}
 
 // port is an HTTP server with few places for strangers.
 type port struct {
@@ -32,12 +26,12 @@ type port struct {
 }
 
 func newPort(t *testing.T, secure bool) port {
-	inner := must(net.Listen("tcp", "127.0.0.1:0"))
+	inner := must.Get(net.Listen("tcp", "127.0.0.1:0"))
 	p, l := port{t: t, addr: inner.Addr().String()}, ListenPlain(inner)
 	if secure {
-		ring := must(keys.Generate())
-		p.client = must(ring.Client(keys.Node, keys.Node))
-		l = ListenTLS(inner, ring, must(ring.Server(keys.Node)), func(raw net.Conn) net.Conn { return raw })
+		ring := must.Get(keys.Generate())
+		p.client = must.Get(ring.Client(keys.Node, keys.Node))
+		l = ListenTLS(inner, ring, must.Get(ring.Server(keys.Node)), func(raw net.Conn) net.Conn { return raw })
 	}
 	l.(*listener).places = func() int { return testPlaces }
 	server := &http.Server{Handler: http.NotFoundHandler(), ErrorLog: log.New(io.Discard, "", 0)}
@@ -47,7 +41,7 @@ func newPort(t *testing.T, secure bool) port {
 }
 
 func (p port) connect() net.Conn {
-	conn := must(net.Dial("tcp", p.addr))
+	conn := must.Get(net.Dial("tcp", p.addr))
 	p.t.Cleanup(func() { conn.Close() })
 	_ = conn.SetDeadline(time.Now().Add(time.Minute))
 	return conn
@@ -85,7 +79,7 @@ func TestStrangersGiveWay(t *testing.T) {
 			var strangers []net.Conn
 			for range c.count {
 				conn := p.connect()
-				must(io.WriteString(conn, c.says))
+				must.Get(io.WriteString(conn, c.says))
 				strangers = append(strangers, conn)
 			}
 			if err := served(p.member()); err != nil {

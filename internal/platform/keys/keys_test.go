@@ -13,24 +13,19 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
-)
 
-func must[T any](value T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return value
-}
+	"swarmboot/test/must"
+)
 
 func socket(fd int) net.Conn {
 	file := os.NewFile(uintptr(fd), "socket")
 	defer file.Close()
-	return must(net.FileConn(file))
+	return must.Get(net.FileConn(file))
 }
 
 // handshake returns the role that the server saw, and each side's error.
 func handshake(client, server *tls.Config) (seen Role, clientErr, serverErr error) {
-	pair := must(syscall.Socketpair(syscall.AF_UNIX, syscall.SOCK_STREAM|syscall.SOCK_CLOEXEC, 0))
+	pair := must.Get(syscall.Socketpair(syscall.AF_UNIX, syscall.SOCK_STREAM|syscall.SOCK_CLOEXEC, 0))
 	near, far := socket(pair[0]), socket(pair[1])
 	done := make(chan struct{})
 	go func() {
@@ -55,17 +50,17 @@ func connects(client, server *tls.Config) bool {
 }
 
 func TestRoles(t *testing.T) {
-	farm := must(Generate())
-	node := must(farm.Issue(Node))
-	origin := must(must(farm.Issue(Origin)).Server(Origin))
+	farm := must.Get(Generate())
+	node := must.Get(farm.Issue(Node))
+	origin := must.Get(must.Get(farm.Issue(Origin)).Server(Origin))
 	for _, role := range roles {
-		for _, ring := range []*Ring{farm, must(farm.Issue(role))} {
-			if seen, clientErr, serverErr := handshake(must(ring.Client(role, Origin)), origin); seen != role || clientErr != nil || serverErr != nil {
+		for _, ring := range []*Ring{farm, must.Get(farm.Issue(role))} {
+			if seen, clientErr, serverErr := handshake(must.Get(ring.Client(role, Origin)), origin); seen != role || clientErr != nil || serverErr != nil {
 				t.Errorf("%s: seen as %q, errors %v and %v", role, seen, clientErr, serverErr)
 			}
 		}
 	}
-	if _, err, _ := handshake(must(node.Client(Node, Origin)), must(node.Server(Node))); !errors.Is(err, ErrWrongKey) {
+	if _, err, _ := handshake(must.Get(node.Client(Node, Origin)), must.Get(node.Server(Node))); !errors.Is(err, ErrWrongKey) {
 		t.Errorf("a node at an origin's address gave %v", err)
 	}
 	_, asOrigin := node.Server(Origin)
@@ -78,13 +73,13 @@ func TestRoles(t *testing.T) {
 }
 
 func TestOtherFarmIsRefusedWithTheCause(t *testing.T) {
-	ours, theirs := must(Generate()), must(Generate())
-	server := must(ours.Server(Node))
-	_, clientErr, serverErr := handshake(must(theirs.Client(Node, Node)), server)
+	ours, theirs := must.Get(Generate()), must.Get(Generate())
+	server := must.Get(ours.Server(Node))
+	_, clientErr, serverErr := handshake(must.Get(theirs.Client(Node, Node)), server)
 	if !errors.Is(clientErr, ErrWrongKey) || !errors.Is(ours.Explain(serverErr), ErrWrongKey) {
 		t.Errorf("got %v and %v", clientErr, serverErr)
 	}
-	oneWay := must(must(theirs.Trusting(ours)).Client(Node, Node))
+	oneWay := must.Get(must.Get(theirs.Trusting(ours)).Client(Node, Node))
 	if _, clientErr, _ = handshake(oneWay, server); !errors.Is(clientErr, ErrWrongKey) {
 		t.Errorf("with trust one way, got %v", clientErr)
 	}
@@ -98,8 +93,8 @@ func TestOtherFarmIsRefusedWithTheCause(t *testing.T) {
 }
 
 func TestClocksDoNotMatter(t *testing.T) {
-	farm := must(Generate())
-	client, server := must(farm.Client(Node, Node)), must(farm.Server(Node))
+	farm := must.Get(Generate())
+	client, server := must.Get(farm.Client(Node, Node)), must.Get(farm.Server(Node))
 	client.Time = func() time.Time { return time.Date(1969, 1, 1, 0, 0, 0, 0, time.UTC) }
 	server.Time = func() time.Time { return time.Date(12000, 1, 1, 0, 0, 0, 0, time.UTC) }
 	if !connects(client, server) {
@@ -109,21 +104,21 @@ func TestClocksDoNotMatter(t *testing.T) {
 
 func TestSaveIsPrivateAndNeverOverwrites(t *testing.T) {
 	dir := t.TempDir()
-	path, farm := filepath.Join(dir, "key"), must(Generate())
+	path, farm := filepath.Join(dir, "key"), must.Get(Generate())
 	if err := farm.Save(path); err != nil {
 		t.Fatal(err)
 	}
-	if must(Generate()).Save(path) == nil || must(Load(path)).Info().Farm != farm.Info().Farm {
+	if must.Get(Generate()).Save(path) == nil || must.Get(Load(path)).Info().Farm != farm.Info().Farm {
 		t.Error("the key was overwritten")
 	}
-	if mode := must(os.Stat(path)).Mode(); mode != 0o600 || len(must(os.ReadDir(dir))) != 1 {
+	if mode := must.Get(os.Stat(path)).Mode(); mode != 0o600 || len(must.Get(os.ReadDir(dir))) != 1 {
 		t.Errorf("mode %v, or a leftover file", mode)
 	}
 }
 
 func TestAKeyLoadsAsEditorsSaveIt(t *testing.T) {
-	farm, path := must(Generate()), filepath.Join(t.TempDir(), "key")
-	text := string(must(json.Marshal(farm.key.file))) + "\r\n"
+	farm, path := must.Get(Generate()), filepath.Join(t.TempDir(), "key")
+	text := string(must.Get(json.Marshal(farm.key.file))) + "\r\n"
 	for form, saved := range map[string]string{
 		"UTF-8 with a BOM": "\ufeff" + text,
 		"UTF-16":           "\xfe\xff\x00" + strings.Join(strings.Split(text, ""), "\x00"),
@@ -140,7 +135,7 @@ func TestAKeyLoadsAsEditorsSaveIt(t *testing.T) {
 // Two running daemons go through the documented rotation, one file at a time.
 func TestRotationWithoutOutage(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		old, fresh := must(Generate()), must(Generate())
+		old, fresh := must.Get(Generate()), must.Get(Generate())
 		paths := []string{filepath.Join(t.TempDir(), "key"), filepath.Join(t.TempDir(), "key")}
 		install := func(path string, ring *Ring) {
 			if err := errors.Join(ring.Save(path+".new"), os.Rename(path+".new", path)); err != nil {
@@ -150,12 +145,12 @@ func TestRotationWithoutOutage(t *testing.T) {
 		}
 		install(paths[0], old)
 		install(paths[1], old)
-		client, server := must(must(Load(paths[0])).Client(Node, Node)), must(must(Load(paths[1])).Server(Node))
+		client, server := must.Get(must.Get(Load(paths[0])).Client(Node, Node)), must.Get(must.Get(Load(paths[1])).Server(Node))
 		steps := []*Ring{
-			must(must(old.Issue(Node)).Trusting(fresh)),
-			must(must(fresh.Issue(Node)).Trusting(old)),
-			must(fresh.Issue(Node)),
-			must(must(Generate()).Issue(Publisher)), // a mistake, which is ignored
+			must.Get(must.Get(old.Issue(Node)).Trusting(fresh)),
+			must.Get(must.Get(fresh.Issue(Node)).Trusting(old)),
+			must.Get(fresh.Issue(Node)),
+			must.Get(must.Get(Generate()).Issue(Publisher)), // a mistake, which is ignored
 		}
 		for step, ring := range steps {
 			for _, path := range paths {
@@ -170,16 +165,16 @@ func TestRotationWithoutOutage(t *testing.T) {
 		if time.Sleep(reloadPeriod); !connects(client, server) {
 			t.Error("a damaged file caused an outage")
 		}
-		if connects(must(must(old.Trusting(fresh)).Client(Node, Node)), server) {
+		if connects(must.Get(must.Get(old.Trusting(fresh)).Client(Node, Node)), server) {
 			t.Error("the old farm is still trusted")
 		}
 	})
 }
 
 func FuzzParse(f *testing.F) {
-	farm := must(Generate())
-	f.Add(must(json.Marshal(farm.key.file)))
-	f.Add(must(json.Marshal(must(must(farm.Issue(Node)).Trusting(farm)).key.file)))
+	farm := must.Get(Generate())
+	f.Add(must.Get(json.Marshal(farm.key.file)))
+	f.Add(must.Get(json.Marshal(must.Get(must.Get(farm.Issue(Node)).Trusting(farm)).key.file)))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		k, err := parse(data)
 		if err != nil {
@@ -194,8 +189,8 @@ func FuzzParse(f *testing.F) {
 }
 
 func BenchmarkHandshake(b *testing.B) {
-	node := must(must(Generate()).Issue(Node))
-	client, server := must(node.Client(Node, Node)), must(node.Server(Node))
+	node := must.Get(must.Get(Generate()).Issue(Node))
+	client, server := must.Get(node.Client(Node, Node)), must.Get(node.Server(Node))
 	for b.Loop() {
 		if !connects(client, server) {
 			b.Fatal("the handshake failed")

@@ -10,23 +10,17 @@ import (
 
 	"swarmboot/internal/platform/vfs"
 	"swarmboot/internal/platform/vfs/crashfs"
+	"swarmboot/test/must"
 )
-
-func must(t *testing.T, errs ...error) {
-	t.Helper()
-	if err := errors.Join(errs...); err != nil {
-		t.Fatal(err)
-	}
-}
 
 // overwritten returns a disk whose file "f" has two synced sectors of 'o' under unsynced 'n'.
 func overwritten(t *testing.T) (*crashfs.FS, vfs.File) {
 	disk := crashfs.New(1)
-	must(t, vfs.ReplaceFile(disk, "f", bytes.Repeat([]byte("o"), 1024), 0o600))
+	must.Pass(t, vfs.ReplaceFile(disk, "f", bytes.Repeat([]byte("o"), 1024), 0o600))
 	file, err := disk.OpenFile("f", os.O_RDWR, 0)
-	must(t, err)
+	must.Pass(t, err)
 	_, err = file.WriteAt(bytes.Repeat([]byte("n"), 1024), 0)
-	must(t, err)
+	must.Pass(t, err)
 	return disk, file
 }
 
@@ -63,18 +57,18 @@ func TestUnsyncedDataIsLostInAnyOrder(t *testing.T) {
 	disk, file := overwritten(t)
 	expect(t, outcomes(t, disk, "f"), "oo", "on", "no", "nn")
 	expect(t, outcomes(t, disk.Kill(), "f"), "oo", "on", "no", "nn")
-	must(t, file.Sync(), file.Truncate(512))
+	must.Pass(t, file.Sync(), file.Truncate(512))
 	expect(t, outcomes(t, disk, "f"), "nn", "n")
 }
 
 func TestUnsyncedNamesAreLost(t *testing.T) {
 	disk, file := overwritten(t)
-	must(t, file.Sync(), disk.Rename("f", "g"))
+	must.Pass(t, file.Sync(), disk.Rename("f", "g"))
 	expect(t, outcomes(t, disk, "g"), "nn", "missing")
-	must(t, disk.SyncDir("/"))
+	must.Pass(t, disk.SyncDir("/"))
 	expect(t, outcomes(t, disk, "g"), "nn")
 	expect(t, outcomes(t, disk, "f"), "missing")
-	must(t, disk.MkdirAll("d", 0o700), disk.Link("g", "d/h"), disk.SyncDir("d"), disk.Remove("g"))
+	must.Pass(t, disk.MkdirAll("d", 0o700), disk.Link("g", "d/h"), disk.SyncDir("d"), disk.Remove("g"))
 	expect(t, outcomes(t, disk, "d/h"), "nn", "missing")
 	expect(t, outcomes(t, disk, "g"), "nn", "missing")
 }
@@ -86,7 +80,7 @@ func TestFailedSyncForgetsDirtySectors(t *testing.T) {
 		t.Fatal(err)
 	}
 	disk.SetHook(nil)
-	must(t, file.Sync())
+	must.Pass(t, file.Sync())
 	expect(t, outcomes(t, disk, "f"), "oo")
 }
 
@@ -100,7 +94,7 @@ func TestCapacityCutsAWriteShort(t *testing.T) {
 
 func TestReplaceFileIsAtomicAtEveryStep(t *testing.T) {
 	start, file := overwritten(t)
-	must(t, file.Sync())
+	must.Pass(t, file.Sync())
 	run := func(disk *crashfs.FS) {
 		err := vfs.ReplaceFile(disk, "f", bytes.Repeat([]byte("r"), 1024), 0o600)
 		for got := range outcomes(t, disk, "f") {
