@@ -15,8 +15,6 @@ import (
 const (
 	// MaxBootPieces bounds a boot: about 5 GB of first reads.
 	MaxBootPieces = 1 << 16
-	// MaxBootBytes bounds a marshalled boot.
-	MaxBootBytes = len(bootMagic) + (1+MaxBootPieces)*binary.MaxVarintLen64
 
 	bootMagic = "SBB\x01"
 	maxBlock  = math.MaxInt64 / piece.BlockSize
