@@ -19,6 +19,7 @@ import (
 	"swarmboot/internal/lab/workload"
 	"swarmboot/internal/platform/vfs"
 	"swarmboot/internal/swarm/cache"
+	"swarmboot/test/must"
 )
 
 var (
@@ -42,21 +43,21 @@ func newHost(b *testing.B) *host {
 		spec.Think /= 24
 	}
 	work, err := workload.New(spec)
-	must(b, err)
+	must.Pass(b, err)
 	dir := b.TempDir()
 	record, err := publish.Run(b.Context(), publish.Config{Stream: io.NewSectionReader(work.Source, 0, work.Source.Size()), Name: "image", Store: dir})
-	must(b, err)
+	must.Pass(b, err)
 	pieces, err := store.Open(vfs.OS, dir)
-	must(b, err)
+	must.Pass(b, err)
 	h := &host{Source: pieces, index: index.New(pieces, record.Digest, record.Size), work: work}
 	h.cache, err = cache.Open(cache.Config{Dir: b.TempDir(), Limit: 20 << 30})
-	must(b, err)
+	must.Pass(b, err)
 	b.Cleanup(func() { _ = h.cache.Close() })
 	entries, err := h.index.Lookup(b.Context(), piece.Need{Urgency: piece.Demand}, nil, 0, record.Size)
-	must(b, err)
+	must.Pass(b, err)
 	for _, e := range entries {
 		stored, err := pieces.Read(e.Ref.Name)
-		must(b, err)
+		must.Pass(b, err)
 		for h.cache.Put(e.Ref.Name, stored, cache.Used); h.cache.Congested(); {
 			time.Sleep(time.Millisecond)
 		}

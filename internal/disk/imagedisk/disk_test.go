@@ -16,6 +16,7 @@ import (
 	"swarmboot/internal/disk/resident"
 	"swarmboot/internal/image/index"
 	"swarmboot/internal/image/piece"
+	"swarmboot/test/must"
 )
 
 func TestReadsAndExtentsMatchAByteArray(t *testing.T) {
@@ -60,15 +61,15 @@ func TestExtentsMergeAcrossStepsAndStopWhenTold(t *testing.T) {
 	m := newImage(t, 1, 0)
 	builder := index.NewBuilder(m.add)
 	const start, size = 3*extentStep - blockSize, 5 * extentStep
-	must(t, builder.Add(index.Entry{Offset: start, Length: 2 * blockSize, Ref: piece.Ref{Name: piece.Name{1}, Size: 1}}))
+	must.Pass(t, builder.Add(index.Entry{Offset: start, Length: 2 * blockSize, Ref: piece.Ref{Name: piece.Name{1}, Size: 1}}))
 	digest, err := builder.Finish(size)
-	must(t, err)
+	must.Pass(t, err)
 	m.index = index.New(m, digest, size)
 	d := m.disk(t, nil)
 	want := []int64{start, 2 * blockSize, size - start - 2*blockSize}
 	for most := 1; most <= len(want); most++ {
 		var got []int64
-		must(t, d.Extents(t.Context(), 0, size, func(n int64, _ bool) bool {
+		must.Pass(t, d.Extents(t.Context(), 0, size, func(n int64, _ bool) bool {
 			got = append(got, n)
 			return len(got) < most
 		}))
@@ -105,7 +106,7 @@ func TestMissingPiecesAreAnnouncedThenFetchedTogether(t *testing.T) {
 		}
 		return nil
 	}
-	must(t, d.ReadAt(t.Context(), make([]byte, len(m.plain)), 0))
+	must.Pass(t, d.ReadAt(t.Context(), make([]byte, len(m.plain)), 0))
 }
 
 func TestAFailedFetchEndsTheReadAndIsTriedAgain(t *testing.T) {
@@ -124,7 +125,7 @@ func TestAFailedFetchEndsTheReadAndIsTriedAgain(t *testing.T) {
 		t.Fatal(err)
 	}
 	m.before = nil
-	must(t, m.read(d, 0, len(m.plain)))
+	must.Pass(t, m.read(d, 0, len(m.plain)))
 }
 
 func TestAPieceOfTheWrongLengthIsAnError(t *testing.T) {
@@ -142,7 +143,7 @@ func TestAPieceOfTheWrongLengthIsAnError(t *testing.T) {
 			if err := m.read(d, 2*blockSize, 1); err == nil || !strings.Contains(err.Error(), "index says") {
 				t.Fatal(err)
 			}
-			must(t, m.read(d, 0, 1))
+			must.Pass(t, m.read(d, 0, 1))
 		}
 	}
 }

@@ -14,6 +14,7 @@ import (
 	"swarmboot/internal/disk/resident"
 	"swarmboot/internal/image/index"
 	"swarmboot/internal/image/piece"
+	"swarmboot/test/must"
 )
 
 const blockSize = piece.BlockSize
@@ -94,18 +95,18 @@ func newImage(t testing.TB, seed uint64, size int) *image {
 func (m *image) build(t testing.TB) {
 	builder := index.NewBuilder(m.add)
 	for _, e := range m.entries {
-		must(t, builder.Add(e))
+		must.Pass(t, builder.Add(e))
 	}
 	digest, err := builder.Finish(int64(len(m.plain)))
-	must(t, err)
+	must.Pass(t, err)
 	m.index = index.New(m, digest, int64(len(m.plain)))
 	_, err = m.index.Lookup(context.Background(), piece.Need{Urgency: piece.Demand}, nil, 0, m.index.Size())
-	must(t, err)
+	must.Pass(t, err)
 }
 
 func newSet(t testing.TB, config resident.Config) *resident.Set {
 	set, err := resident.New(config)
-	must(t, err)
+	must.Pass(t, err)
 	return set
 }
 
@@ -135,7 +136,7 @@ func (m *image) read(d *Disk, off, length int) error {
 func (m *image) scan(t testing.TB, d *Disk, step int) {
 	t.Helper()
 	for off := 0; off < len(m.plain); off += step {
-		must(t, m.read(d, off, min(step, len(m.plain)-off)))
+		must.Pass(t, m.read(d, off, min(step, len(m.plain)-off)))
 	}
 }
 
@@ -148,11 +149,4 @@ func (m *image) dataBytes() (total int64) {
 		}
 	}
 	return total
-}
-
-func must(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
 }

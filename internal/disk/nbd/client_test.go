@@ -10,6 +10,8 @@ import (
 	"strings"
 	"testing"
 
+	"swarmboot/test/must"
+
 	"golang.org/x/sync/errgroup"
 )
 
@@ -26,7 +28,7 @@ func concurrentCallers(t *testing.T) {
 		for caller := range callers {
 			group.Go(func() error { return exercise(c, model, caller*region, region) })
 		}
-		must(t, group.Wait())
+		must.Pass(t, group.Wait())
 		if !bytes.Equal(disk.snapshot(), model) {
 			t.Fatalf("with %d callers, the disk differs from the model", callers)
 		}

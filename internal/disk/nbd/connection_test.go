@@ -15,6 +15,8 @@ import (
 	"syscall"
 	"testing"
 	"time"
+
+	"swarmboot/test/must"
 )
 
 // bothSockets runs a test with sockets that wait in Go's poller, and with ones that wait on a thread.
@@ -90,7 +92,7 @@ func TestBadRequestsEndTheConnection(t *testing.T) {
 		w := f.transmit(t, false)
 		w.put(input)
 		_, err := io.ReadAll(w)
-		must(t, err)
+		must.Pass(t, err)
 		if log := f.logged(t); !strings.Contains(log, cause) {
 			t.Errorf("the log lacks %q: %s", cause, log)
 		}
@@ -118,7 +120,7 @@ func TestDiskErrorsReachTheClient(t *testing.T) {
 	if r, w, s := c.ReadAt(p, 0), c.WriteAt(p, 0), c.Flush(); !errors.Is(r, EIO) || !errors.Is(w, ENOSPC) || !errors.Is(s, EIO) {
 		t.Fatalf("read: %v; write: %v; flush: %v", r, w, s)
 	}
-	must(t, c.ReadAt(p, 512))
+	must.Pass(t, c.ReadAt(p, 512))
 	c.Close()
 	if log := f.logged(t); served.Load() != 512 || failed.Load() != 1 || !strings.Contains(log, "no origin answers") {
 		t.Fatalf("%d bytes served, %d reads failed, log: %s", served.Load(), failed.Load(), log)
@@ -183,7 +185,7 @@ func TestBlockedRequestsHoldUpNoOthers(t *testing.T) {
 func TestDeparturesAreQuietAndLeakNothing(t *testing.T) {
 	descriptors := func() int {
 		entries, err := os.ReadDir("/proc/self/fd")
-		must(t, err)
+		must.Pass(t, err)
 		return len(entries)
 	}
 	bothSockets(t, func(t *testing.T) {
@@ -231,7 +233,7 @@ func TestCloseFailsNoRequest(t *testing.T) {
 			go func() { results <- c.ReadAt(make([]byte, 512), 0) }()
 		}
 		eventually(t, "the reads stall", func() bool { return stalled.Load() == 4 })
-		must(t, f.Close())
+		must.Pass(t, f.Close())
 		for range 4 {
 			if err := <-results; err == nil || errors.As(err, new(Errno)) {
 				t.Errorf("got %v, want a broken connection", err)

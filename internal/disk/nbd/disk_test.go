@@ -12,6 +12,8 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"swarmboot/test/must"
+
 	"go.uber.org/goleak"
 )
 
@@ -104,29 +106,22 @@ type fixture struct {
 func serve(t testing.TB, e Export) *fixture {
 	t.Helper()
 	dir, err := os.MkdirTemp("", "nbd") // t.TempDir can be too long for a socket's address
-	must(t, err)
+	must.Pass(t, err)
 	t.Cleanup(func() { os.RemoveAll(dir) })
 	f := &fixture{socket: filepath.Join(dir, "a b+c&d.sock")}
 	f.uri = URI("vm", f.socket)
 	l, err := net.Listen("unix", f.socket)
-	must(t, err)
+	must.Pass(t, err)
 	e.Name, e.Log = "vm", slog.New(slog.NewTextHandler(&f.log, nil))
 	f.Server = Serve(l, e)
-	t.Cleanup(func() { must(t, f.Close()) })
+	t.Cleanup(func() { must.Pass(t, f.Close()) })
 	return f
 }
 
 func dial(t testing.TB, uri string) *Client {
 	t.Helper()
 	c, err := Dial(t.Context(), uri)
-	must(t, err)
+	must.Pass(t, err)
 	t.Cleanup(func() { c.Close() })
 	return c
-}
-
-func must(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
 }

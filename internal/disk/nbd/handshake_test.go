@@ -6,6 +6,8 @@ import (
 	"slices"
 	"strings"
 	"testing"
+
+	"swarmboot/test/must"
 )
 
 func TestOptionsLeaveTheHandshakeUsable(t *testing.T) {
@@ -95,7 +97,7 @@ func FuzzClientHandshake(f *testing.F) {
 	var answers bytes.Buffer
 	input := bytes.NewReader(appendOption(be.AppendUint32(nil, fixedNewstyle), optGo, infoRequest("")))
 	_, err := negotiate(duplex{input, &answers}, &Export{Disk: newMemoryDisk(512)})
-	must(f, err)
+	must.Pass(f, err)
 	f.Add(answers.Bytes())
 	f.Fuzz(func(t *testing.T, answers []byte) {
 		if o, err := chooseExport(duplex{bytes.NewReader(answers), io.Discard}, ""); err == nil && (o.size < 0 || o.flags == 0) {

@@ -7,6 +7,8 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+
+	"swarmboot/test/must"
 )
 
 // tool runs a real NBD client and returns what it printed.
@@ -29,7 +31,7 @@ func TestRealClients(t *testing.T) {
 	image := randomBytes(1, size)
 	clear(image[1<<20 : 5<<20])
 	path := filepath.Join(t.TempDir(), "image.raw")
-	must(t, os.WriteFile(path, image, 0o600))
+	must.Pass(t, os.WriteFile(path, image, 0o600))
 
 	for name, use := range map[string]func(t *testing.T, uri string, disk *memoryDisk){
 		"qemu-img": func(t *testing.T, uri string, disk *memoryDisk) {
@@ -48,7 +50,7 @@ func TestRealClients(t *testing.T) {
 			}
 		},
 		"nbdinfo": func(t *testing.T, uri string, disk *memoryDisk) {
-			must(t, disk.WriteAt(image, 0))
+			must.Pass(t, disk.WriteAt(image, 0))
 			const want = "0 1048576 0 data 1048576 4194304 3 hole,zero 5242880 11534336 0 data"
 			if got := strings.Join(strings.Fields(tool(t, "nbdinfo", "--map", uri)), " "); got != want {
 				t.Fatalf("got map %q, want %q", got, want)

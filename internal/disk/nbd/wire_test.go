@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"swarmboot/test/must"
 	"swarmboot/test/poll"
 )
 
@@ -20,9 +21,9 @@ type wire struct {
 func (f *fixture) connect(t testing.TB) wire {
 	t.Helper()
 	conn, err := net.Dial("unix", f.socket)
-	must(t, err)
+	must.Pass(t, err)
 	t.Cleanup(func() { conn.Close() })
-	must(t, conn.SetDeadline(time.Now().Add(patience)))
+	must.Pass(t, conn.SetDeadline(time.Now().Add(patience)))
 	w := wire{conn, t}
 	w.take(18)
 	return w
@@ -56,14 +57,14 @@ func metaRequest(export string, queries ...string) []byte {
 func (w wire) put(b []byte) {
 	w.t.Helper()
 	_, err := w.Write(b)
-	must(w.t, err)
+	must.Pass(w.t, err)
 }
 
 func (w wire) take(n int) []byte {
 	w.t.Helper()
 	b := make([]byte, n)
 	_, err := io.ReadFull(w, b)
-	must(w.t, err)
+	must.Pass(w.t, err)
 	return b
 }
 
@@ -73,7 +74,7 @@ func (w wire) option(option uint32, body []byte) (kinds []uint32) {
 	w.put(appendOption(nil, option, body))
 	for {
 		kind, _, err := readOptionReply(w)
-		must(w.t, err)
+		must.Pass(w.t, err)
 		if kinds = append(kinds, kind); kind == repAck || kind&repError != 0 {
 			return kinds
 		}
@@ -124,6 +125,6 @@ var eventually = poll.Wait{Limit: patience, Every: time.Millisecond}.Until
 func (f *fixture) logged(t testing.TB) string {
 	t.Helper()
 	eventually(t, "the server lets go of its clients", func() bool { return f.Clients() == 0 })
-	must(t, f.Close())
+	must.Pass(t, f.Close())
 	return f.log.String()
 }

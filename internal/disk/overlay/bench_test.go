@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"swarmboot/internal/platform/vfs"
+	"swarmboot/test/must"
 )
 
 // The benchmarks use the file system of $TMPDIR.
@@ -18,15 +19,15 @@ import (
 const benchSize = 4 << 30
 
 func benchDisk(b *testing.B, path string) *Disk {
-	must(b, Create(vfs.OS, path))
+	must.Pass(b, Create(vfs.OS, path))
 	d, err := Open(vfs.OS, path, image, Options{Size: benchSize})
-	must(b, err)
+	must.Pass(b, err)
 	return d
 }
 
 func BenchmarkCreateAndOpen(b *testing.B) {
 	for b.Loop() {
-		must(b, benchDisk(b, filepath.Join(b.TempDir(), "vm")).Close())
+		must.Pass(b, benchDisk(b, filepath.Join(b.TempDir(), "vm")).Close())
 	}
 }
 
@@ -40,15 +41,15 @@ func BenchmarkBoot(b *testing.B) {
 				d.policy.padding = padding
 				for i := range int64(1450) {
 					if i%8 == 0 {
-						must(b, d.WriteAt(p, i<<18))
+						must.Pass(b, d.WriteAt(p, i<<18))
 					} else {
-						must(b, d.WriteAt(p[:4096], i<<18))
+						must.Pass(b, d.WriteAt(p[:4096], i<<18))
 					}
 					if i*600%1450 < 600 {
-						must(b, d.Flush())
+						must.Pass(b, d.Flush())
 					}
 				}
-				must(b, d.Close())
+				must.Pass(b, d.Close())
 			}
 		})
 	}
@@ -58,7 +59,7 @@ func BenchmarkTryRead(b *testing.B) {
 	d, p := benchDisk(b, b.TempDir()), noise(1, 4096)
 	defer d.Close()
 	for i := range int64(1450) {
-		must(b, d.WriteAt(p, (i+1)<<20))
+		must.Pass(b, d.WriteAt(p, (i+1)<<20))
 	}
 	for name, off := range map[string]int64{"unwritten": 0, "written": 1 << 20} {
 		b.Run(name, func(b *testing.B) {
@@ -91,9 +92,9 @@ func BenchmarkFlood(b *testing.B) {
 	} {
 		b.Run(w.name, func(b *testing.B) {
 			path, p := b.TempDir(), noise(1, w.size)
-			must(b, Create(vfs.OS, path))
+			must.Pass(b, Create(vfs.OS, path))
 			d, err := Open(vfs.OS, path, image, Options{Size: w.blocks * w.size})
-			must(b, err)
+			must.Pass(b, err)
 			var slowest time.Duration
 			var heap, descriptors, usage int64
 			b.SetBytes(total)
@@ -102,7 +103,7 @@ func BenchmarkFlood(b *testing.B) {
 				if w.stride == 0 {
 					block = rand.Int64N(w.blocks)
 				}
-				must(b, d.WriteAt(p, block*w.size))
+				must.Pass(b, d.WriteAt(p, block*w.size))
 				if slowest = max(slowest, time.Since(began)); i%(total/w.size/200) == 0 {
 					var memory runtime.MemStats
 					runtime.ReadMemStats(&memory)
@@ -111,17 +112,17 @@ func BenchmarkFlood(b *testing.B) {
 					usage = max(usage, d.Usage())
 				}
 			}
-			must(b, d.Close())
+			must.Pass(b, d.Close())
 			b.StopTimer()
 			began := time.Now()
 			d, err = Open(vfs.OS, path, image, Options{Size: w.blocks * w.size})
-			must(b, err)
+			must.Pass(b, err)
 			b.ReportMetric(time.Since(began).Seconds(), "reopen-s")
 			b.ReportMetric(slowest.Seconds(), "slowest-s")
 			b.ReportMetric(float64(heap)/1e6, "heap-MB")
 			b.ReportMetric(float64(usage)/1e9, "disk-GB")
 			b.ReportMetric(float64(descriptors), "descriptors")
-			must(b, d.Close())
+			must.Pass(b, d.Close())
 		})
 	}
 }
@@ -133,13 +134,13 @@ func BenchmarkReopen(b *testing.B) {
 			path, p := b.TempDir(), noise(1, size)
 			d := benchDisk(b, path)
 			for range 3 << 30 / size {
-				must(b, d.WriteAt(p, rand.Int64N(benchSize/size)*size))
+				must.Pass(b, d.WriteAt(p, rand.Int64N(benchSize/size)*size))
 			}
-			must(b, d.Close())
+			must.Pass(b, d.Close())
 			for b.Loop() {
 				d, err := Open(vfs.OS, path, image, Options{Size: benchSize})
-				must(b, err)
-				must(b, d.Close())
+				must.Pass(b, err)
+				must.Pass(b, d.Close())
 			}
 		})
 	}

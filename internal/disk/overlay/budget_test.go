@@ -14,6 +14,7 @@ import (
 
 	"swarmboot/internal/platform/vfs"
 	"swarmboot/internal/platform/vfs/crashfs"
+	"swarmboot/test/must"
 )
 
 // limitedFS has only so many descriptors.
@@ -62,7 +63,7 @@ func scatter(t *testing.T, d *Disk, model []byte, count int) {
 	t.Helper()
 	for _, i := range rand.New(rand.NewPCG(1, 1)).Perm(diskSize / 2)[:count] {
 		model[2*i]++
-		must(t, d.WriteAt(model[2*i:2*i+1], int64(2*i)))
+		must.Pass(t, d.WriteAt(model[2*i:2*i+1], int64(2*i)))
 	}
 }
 
@@ -89,10 +90,10 @@ func TestOverlaysShareOneBoundOnMemoryAndDescriptors(t *testing.T) {
 		var model []byte
 		for i := range 3 {
 			path := fmt.Sprint("/vm", i)
-			must(t, Create(disk.FS, path))
+			must.Pass(t, Create(disk.FS, path))
 			disk.limit.Add(3) // the others give up their excess only once it is open
 			d, err := open(disk, path, image, diskSize, p)
-			must(t, err)
+			must.Pass(t, err)
 			disks, model = append(disks, d), blankDisk()
 			expectWithinBudget()
 			disk.limit.Add(-3)
@@ -101,10 +102,10 @@ func TestOverlaysShareOneBoundOnMemoryAndDescriptors(t *testing.T) {
 			expectWithinBudget()
 		}
 		for i, d := range disks {
-			must(t, d.Flush(), d.saveCheckpoint(), d.Close())
+			must.Pass(t, d.Flush(), d.saveCheckpoint(), d.Close())
 			disk.limit.Add(3)
 			again, err := open(disk, d.dir, image, diskSize, p)
-			must(t, err)
+			must.Pass(t, err)
 			defer again.Close()
 			disks[i] = again
 			expectContents(t, again, model)
@@ -126,7 +127,7 @@ func TestAMapThatFillsTheBudgetStopsOnlyItsOwnGuest(t *testing.T) {
 		t.Fatal(err)
 	}
 	scatter(t, modest, blankDisk(), 50)
-	must(t, modest.Close(), greedy.Zero(0, diskSize), greedy.WriteAt([]byte{2}, 5), greedy.Close())
+	must.Pass(t, modest.Close(), greedy.Zero(0, diskSize), greedy.WriteAt([]byte{2}, 5), greedy.Close())
 	if pages := p.budget.pages.Load(); pages != 0 {
 		t.Fatalf("%d pages are still counted", pages)
 	}
@@ -137,13 +138,13 @@ func TestADamagedSpillFileGivesNoWrongBytes(t *testing.T) {
 	d := stepwise(opened(t, disk, tiny))
 	scatter(t, d, want, 50)
 	_, err := d.spill.file.WriteAt(make([]byte, int64(d.spill.slots)*tiny.slotSize()), 0)
-	must(t, err)
+	must.Pass(t, err)
 	for _, err := range []error{d.ReadAt(t.Context(), make([]byte, diskSize), 0), d.saveCheckpoint()} {
 		if !errors.Is(err, ErrDamaged) {
 			t.Fatal(err)
 		}
 	}
-	must(t, d.Close())
+	must.Pass(t, d.Close())
 	expectSectorsFrom(t, recovered(t, disk, tiny), want)
 }
 
@@ -153,16 +154,16 @@ func TestAMomentWithoutDescriptorsDoesNoLastingHarm(t *testing.T) {
 		power, h := created(t, 1), newHistory(blankDisk())
 		disk := limited(power, 100)
 		d := stepwise(opened(t, disk, tiny))
-		must(t, h.run(d, 1, steps))
+		must.Pass(t, h.run(d, 1, steps))
 		disk.limit.Store(0)
 		if err := errors.Join(d.Flush(), h.run(d, 2, 100)); !errors.Is(err, syscall.EMFILE) {
 			t.Fatal(err)
 		}
 		disk.limit.Store(100)
 		h = newHistory(contents(t, d))
-		must(t, d.Flush(), h.run(d, 3, 10), d.Flush())
+		must.Pass(t, d.Flush(), h.run(d, 3, 10), d.Flush())
 		expectSectorsFrom(t, recovered(t, power.Crash(), tiny), h.latest())
-		must(t, d.Close())
+		must.Pass(t, d.Close())
 	}
 }
 
@@ -174,9 +175,9 @@ func TestAGuestWaitsOutAMomentWithoutDescriptors(t *testing.T) {
 		for _, step := range []func() error{func() error { return d.WriteAt([]byte{1}, 0) }, d.Flush} {
 			disk.limit.Store(0)
 			time.AfterFunc(5*time.Second, func() { disk.limit.Store(100) })
-			must(t, step())
+			must.Pass(t, step())
 		}
-		must(t, d.Close())
+		must.Pass(t, d.Close())
 	})
 }
 
@@ -188,23 +189,23 @@ func TestWritesGoOnDuringACheckpoint(t *testing.T) {
 		p := tiny
 		p.slack = 1 << 30
 		d := stepwise(opened(t, disk, p))
-		must(t, h.run(d, seed, 60))
+		must.Pass(t, h.run(d, seed, 60))
 		random, writing := rand.New(rand.NewPCG(seed, 2)), false
 		disk.SetHook(func(op crashfs.Op) error {
 			if !writing && op.Kind == crashfs.Read && filepath.Base(op.Path) == spillName && random.IntN(3) == 0 {
 				writing = true
-				must(t, h.change(d, random))
+				must.Pass(t, h.change(d, random))
 				writing = false
 			}
 			return nil
 		})
 		before := d.end
-		must(t, d.saveCheckpoint())
+		must.Pass(t, d.saveCheckpoint())
 		if disk.SetHook(nil); d.end == before {
 			t.Fatal("nothing was written meanwhile")
 		}
 		expectSectorsFrom(t, recovered(t, disk.Crash(), p), h.latest())
-		must(t, d.Close())
+		must.Pass(t, d.Close())
 	}
 }
 
@@ -226,12 +227,12 @@ func TestAGuestThatOutrunsMaintenanceRestsBrieflyAndOften(t *testing.T) {
 			if d.check(d.overdue) {
 				t.Fatalf("write %d must wait for the whole checkpoint", i)
 			}
-			must(t, d.WriteAt([]byte{1}, i))
+			must.Pass(t, d.WriteAt([]byte{1}, i))
 			synctest.Wait()
 		}
 		if time.Since(began) < time.Second {
 			t.Fatal("no checkpoint held the guest back")
 		}
-		must(t, d.Close())
+		must.Pass(t, d.Close())
 	})
 }

@@ -12,14 +12,15 @@ import (
 
 	"swarmboot/internal/platform/vfs"
 	"swarmboot/internal/platform/vfs/crashfs"
+	"swarmboot/test/must"
 )
 
 func TestConcurrentGuestsSeeTheirWritesDuringCompaction(t *testing.T) {
 	const workers, share = 8, diskSize / 8
 	for name, disk := range map[string]vfs.FS{dir: crashfs.New(1), t.TempDir(): vfs.OS} {
-		must(t, Create(disk, name))
+		must.Pass(t, Create(disk, name))
 		d, err := open(disk, name, image, diskSize, tiny)
-		must(t, err)
+		must.Pass(t, err)
 		model := blankDisk()
 		var all sync.WaitGroup
 		for worker := range int64(workers) {
@@ -51,11 +52,11 @@ func TestConcurrentGuestsSeeTheirWritesDuringCompaction(t *testing.T) {
 			})
 		}
 		all.Wait()
-		must(t, d.Close())
+		must.Pass(t, d.Close())
 		d, err = open(disk, name, image, diskSize, tiny)
-		must(t, err)
+		must.Pass(t, err)
 		expectContents(t, d, model)
-		must(t, d.Close())
+		must.Pass(t, d.Close())
 	}
 }
 
@@ -76,18 +77,18 @@ func TestFlushesShareSyncsAndBlockNoWrite(t *testing.T) {
 	disk := created(t, 1)
 	d := opened(t, disk, newPolicy(0))
 	defer d.Close()
-	must(t, d.WriteAt([]byte{1}, 0), d.Flush()) // a segment's first flush syncs the mark too
+	must.Pass(t, d.WriteAt([]byte{1}, 0), d.Flush()) // a segment's first flush syncs the mark too
 	reached, resume, syncs := pauseAt(disk, crashfs.Sync)
-	must(t, d.Flush(), d.WriteAt([]byte{1}, 0))
+	must.Pass(t, d.Flush(), d.WriteAt([]byte{1}, 0))
 	var flushes errgroup.Group
 	flushes.Go(d.Flush)
 	<-reached
 	for i := range int64(10) {
-		must(t, d.WriteAt([]byte{2}, i))
+		must.Pass(t, d.WriteAt([]byte{2}, i))
 		flushes.Go(d.Flush)
 	}
 	close(resume)
-	must(t, flushes.Wait(), d.Flush())
+	must.Pass(t, flushes.Wait(), d.Flush())
 	if syncs.Load() != 2 {
 		t.Fatalf("%d syncs", syncs.Load())
 	}
@@ -101,7 +102,7 @@ func TestSlowReadsOfTheLogDisturbNothing(t *testing.T) {
 		d := stepwise(opened(t, disk, tiny))
 		write := func(off, length int64, seed uint64) {
 			copy(want[off:], noise(seed, length))
-			must(t, d.WriteAt(want[off:off+length], off))
+			must.Pass(t, d.WriteAt(want[off:off+length], off))
 		}
 		write(0, 2000, 1)
 		write(20000, 12000, 2)
@@ -117,7 +118,7 @@ func TestSlowReadsOfTheLogDisturbNothing(t *testing.T) {
 			clear(got)
 			slow.Go(func() error { return d.ReadAt(t.Context(), got, 0) })
 			<-reached
-			must(t, compact())
+			must.Pass(t, compact())
 		} else {
 			slow.Go(compact)
 			<-reached
@@ -125,12 +126,12 @@ func TestSlowReadsOfTheLogDisturbNothing(t *testing.T) {
 			copy(got, want)
 		}
 		close(resume)
-		must(t, slow.Wait())
+		must.Pass(t, slow.Wait())
 		if d.segments[0].start == 0 || !bytes.Equal(got, want) {
 			t.Fatal("the segment stayed, or the read was wrong")
 		}
 		expectContents(t, d, want)
-		must(t, d.Close())
+		must.Pass(t, d.Close())
 	}
 }
 
@@ -151,15 +152,15 @@ func (b unreachableBase) ReadAt(ctx context.Context, p []byte, off int64) error 
 func TestOnlyUncoveredRangesWaitForTheBase(t *testing.T) {
 	base := unreachableBase{image, make(chan span)}
 	d, err := open(created(t, 1), dir, base, diskSize, tiny)
-	must(t, err)
-	must(t, d.WriteAt(noise(1, 100), 10), d.Zero(110, 90), d.ReadAt(t.Context(), make([]byte, 190), 10))
+	must.Pass(t, err)
+	must.Pass(t, d.WriteAt(noise(1, 100), 10), d.Zero(110, 90), d.ReadAt(t.Context(), make([]byte, 190), 10))
 	ctx, cancel := context.WithCancel(t.Context())
 	var read errgroup.Group
 	read.Go(func() error { return d.ReadAt(ctx, make([]byte, diskSize), 0) })
 	if asked := map[span]bool{<-base.asked: true, <-base.asked: true}; !asked[span{0, 10}] || !asked[span{200, baseSize}] {
 		t.Errorf("the base was asked for %v", asked)
 	}
-	must(t, newHistory(blankDisk()).run(d, 1, 100), d.Close())
+	must.Pass(t, newHistory(blankDisk()).run(d, 1, 100), d.Close())
 	if cancel(); read.Wait() == nil {
 		t.Fatal("the base's error was lost")
 	}

@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"swarmboot/internal/platform/vfs/crashfs"
+	"swarmboot/test/must"
 )
 
 // history is what a guest may find on its disk.
@@ -102,7 +103,7 @@ func recovered(t *testing.T, disk *crashfs.FS, p policy) []byte {
 	defer d.Close()
 	found := contents(t, d)
 	h := newHistory(found)
-	must(t, h.run(d, uint64(disk.Used()), 3))
+	must.Pass(t, h.run(d, uint64(disk.Used()), 3))
 	again := opened(t, disk.Crash(), p)
 	defer again.Close()
 	h.expectAfterCrash(t, contents(t, again))
@@ -141,7 +142,7 @@ func TestCrashAtEveryStepOfRecovery(t *testing.T) {
 	for seed := range uint64(20) {
 		disk, h := created(t, seed), newHistory(blankDisk())
 		d := stepwise(opened(t, disk, tiny))
-		must(t, h.run(d, seed, 20+int(seed)))
+		must.Pass(t, h.run(d, seed, 20+int(seed)))
 		for _, start := range []*crashfs.FS{disk.Crash(), disk.Kill()} {
 			start.CrashEach(func(disk *crashfs.FS) {
 				if d, err := open(disk, dir, image, diskSize, tiny); err == nil {
@@ -151,7 +152,7 @@ func TestCrashAtEveryStepOfRecovery(t *testing.T) {
 				h.expectAfterCrash(t, recovered(t, disk.Kill(), tiny))
 			})
 		}
-		must(t, d.Close())
+		must.Pass(t, d.Close())
 	}
 }
 
@@ -162,7 +163,7 @@ func TestCrashAtEveryStepOfCreate(t *testing.T) {
 		for range 20 {
 			after := disk.Crash()
 			if err != nil {
-				must(t, Create(after, dir))
+				must.Pass(t, Create(after, dir))
 			}
 			expectSectorsFrom(t, recovered(t, after, tiny), blankDisk())
 			if err := Create(after, dir); !errors.Is(err, fs.ErrExist) {
@@ -187,7 +188,7 @@ func TestErrorAtEveryStep(t *testing.T) {
 			got := contents(t, d)
 			h.expectAfterKill(t, got)
 			h.states = append(h.states, got)
-			must(t, h.run(d, 2, 10))
+			must.Pass(t, h.run(d, 2, 10))
 		}
 		if d.syncFailure() != nil && (d.Flush() == nil || d.WriteAt([]byte{1}, 0) == nil) {
 			t.Fatal("a failed sync was forgotten")
@@ -204,18 +205,18 @@ func TestTornTailNeverReturns(t *testing.T) {
 		disk := created(t, seed)
 		d := opened(t, disk, tiny)
 		for i := range int64(20) {
-			must(t, d.WriteAt(noise(1, 1000), i*1024))
+			must.Pass(t, d.WriteAt(noise(1, 1000), i*1024))
 		}
 		disk = disk.Crash()
-		must(t, d.Close())
+		must.Pass(t, d.Close())
 		d = opened(t, disk, tiny)
 		want := contents(t, d)
 		copy(want[30<<10:], noise(2, 1000))
 		for full := false; !full; full = seed%2 == 0 || d.end >= tiny.segmentSize {
-			must(t, d.WriteAt(noise(2, 1000), 30<<10), d.Flush())
+			must.Pass(t, d.WriteAt(noise(2, 1000), 30<<10), d.Flush())
 		}
 		expectSectorsFrom(t, recovered(t, disk.Crash(), tiny), want)
-		must(t, d.Close())
+		must.Pass(t, d.Close())
 	}
 }
 
@@ -230,12 +231,12 @@ func killThenCrash(t *testing.T, bytesToMove int64) {
 	start, want := created(t, 1), blankDisk()
 	d := stepwise(opened(t, start, tiny))
 	defer d.Close()
-	must(t, d.WriteAt(want[baseSize-bytesToMove:baseSize], baseSize-bytesToMove))
+	must.Pass(t, d.WriteAt(want[baseSize-bytesToMove:baseSize], baseSize-bytesToMove))
 	for i := range uint64(4) {
 		copy(want, noise(i, 14000))
-		must(t, d.WriteAt(want[:14000], 0)) // fills a segment
+		must.Pass(t, d.WriteAt(want[:14000], 0)) // fills a segment
 	}
-	must(t, d.Flush())
+	must.Pass(t, d.Flush())
 	calm := tiny
 	calm.slack = 1 << 20
 	start.CrashEach(func(disk *crashfs.FS) {
@@ -250,7 +251,7 @@ func killThenCrash(t *testing.T, bytesToMove int64) {
 			for range 8 {
 				d := opened(t, disk.Crash(), calm)
 				expectContents(t, d, want)
-				must(t, d.Close())
+				must.Pass(t, d.Close())
 			}
 		})
 	})

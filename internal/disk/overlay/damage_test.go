@@ -12,13 +12,14 @@ import (
 	"swarmboot/internal/platform/checksum"
 	"swarmboot/internal/platform/vfs"
 	"swarmboot/internal/platform/vfs/crashfs"
+	"swarmboot/test/must"
 )
 
 func edit(t *testing.T, disk vfs.FS, name string, change func([]byte) []byte) {
 	path := filepath.Join(dir, name)
 	data, err := vfs.ReadFile(disk, path)
-	must(t, err)
-	must(t, vfs.ReplaceFile(disk, path, change(data), 0o600))
+	must.Pass(t, err)
+	must.Pass(t, vfs.ReplaceFile(disk, path, change(data), 0o600))
 }
 
 func flip(at int64) func([]byte) []byte {
@@ -35,7 +36,7 @@ func expectRightOrError(t *testing.T, disk vfs.FS, want []byte) {
 	if errors.Is(err, ErrDamaged) || errors.Is(err, fs.ErrNotExist) {
 		return
 	}
-	must(t, err)
+	must.Pass(t, err)
 	defer stepwise(d).Close()
 	for range 2 {
 		got := make([]byte, 2048)
@@ -50,7 +51,7 @@ func expectRightOrError(t *testing.T, disk vfs.FS, want []byte) {
 			}
 		}
 		_, err = d.compact(1 << 30)
-		must(t, err)
+		must.Pass(t, err)
 	}
 }
 
@@ -59,14 +60,14 @@ func TestDamageNeverGivesWrongBytes(t *testing.T) {
 	disk, h := created(t, 1), newHistory(blankDisk())
 	d := stepwise(opened(t, disk, tiny))
 	defer d.Close()
-	must(t, h.run(d, 3, 60))
+	must.Pass(t, h.run(d, 3, 60))
 	d.policy.slack = 1 << 20 // leave a tail of several segments
-	must(t, h.run(d, 4, 15), d.Flush())
+	must.Pass(t, h.run(d, 4, 15), d.Flush())
 	entries, err := disk.ReadDir(dir)
-	must(t, err)
+	must.Pass(t, err)
 	for _, entry := range entries {
 		info, err := entry.Info()
-		must(t, err)
+		must.Pass(t, err)
 		for at := int64(0); at < info.Size(); at += 1 + at%397 {
 			for _, change := range []func([]byte) []byte{flip(at), func(p []byte) []byte { return p[:at] }} {
 				damaged := disk.Kill()
@@ -75,7 +76,7 @@ func TestDamageNeverGivesWrongBytes(t *testing.T) {
 			}
 		}
 		damaged := disk.Kill()
-		must(t, damaged.Remove(filepath.Join(dir, entry.Name())))
+		must.Pass(t, damaged.Remove(filepath.Join(dir, entry.Name())))
 		expectRightOrError(t, damaged, h.latest())
 	}
 }
@@ -85,13 +86,13 @@ const firstSegment = "0000000000000000.log"
 func twoFlushedWrites(t *testing.T) *crashfs.FS {
 	disk := created(t, 1)
 	d := opened(t, disk, tiny)
-	must(t, d.WriteAt(noise(1, 512), 0), d.Flush(), d.WriteAt(noise(2, 512), 512), d.Close())
+	must.Pass(t, d.WriteAt(noise(1, 512), 0), d.Flush(), d.WriteAt(noise(2, 512), 512), d.Close())
 	return disk
 }
 
 func saltOf(t *testing.T, disk vfs.FS) salt {
 	p, err := vfs.ReadFile(disk, filepath.Join(dir, checkpointName))
-	must(t, err)
+	must.Pass(t, err)
 	return salt(le.Uint32(p[12:]))
 }
 
@@ -114,7 +115,7 @@ func TestDamagedDataFailsAloneUntilOverwritten(t *testing.T) {
 	if err := d.ReadAt(t.Context(), p, 0); !errors.Is(err, ErrDamaged) {
 		t.Fatal(err)
 	}
-	must(t, d.ReadAt(t.Context(), p, 512), d.WriteAt(p, 0))
+	must.Pass(t, d.ReadAt(t.Context(), p, 512), d.WriteAt(p, 0))
 	expectContents(t, d, append(bytes.Repeat(noise(2, 512), 2), blankDisk()[1024:]...))
 }
 
@@ -143,15 +144,15 @@ func TestOpenRefusesWhatItCannotServe(t *testing.T) {
 func TestEveryVersionStillOpens(t *testing.T) {
 	h, scratch := newHistory(blankDisk()), created(t, 1)
 	d := stepwise(opened(t, scratch, tiny))
-	must(t, h.run(d, 5, 40), d.Close())
+	must.Pass(t, h.run(d, 5, 40), d.Close())
 	for _, version := range []string{"v1", "v2"} {
 		copied := t.TempDir()
-		must(t, os.CopyFS(copied, os.DirFS(filepath.Join("testdata", version))))
+		must.Pass(t, os.CopyFS(copied, os.DirFS(filepath.Join("testdata", version))))
 		for range 2 { // the first time brings it to the present version
 			d, err := Open(vfs.OS, copied, image, Options{Size: diskSize})
-			must(t, err)
+			must.Pass(t, err)
 			expectContents(t, d, h.latest())
-			must(t, d.Close())
+			must.Pass(t, d.Close())
 		}
 	}
 }
@@ -168,14 +169,14 @@ func FuzzRecord(f *testing.F) {
 		disk := created(t, 1)
 		edit(t, disk, checkpointName, func([]byte) []byte { return encode(t, checkpoint{version: formatVersion, salt: s}) })
 		edit(t, disk, markName, func([]byte) []byte { return s.encodeMark(0) })
-		must(t, vfs.ReplaceFile(disk, filepath.Join(dir, firstSegment), log, 0o600))
+		must.Pass(t, vfs.ReplaceFile(disk, filepath.Join(dir, firstSegment), log, 0o600))
 		d, err := open(disk, dir, image, diskSize, tiny)
 		if errors.Is(err, ErrDamaged) {
 			return
 		}
-		must(t, err)
+		must.Pass(t, err)
 		found := contents(t, d)
-		must(t, d.Close())
+		must.Pass(t, d.Close())
 		expectSectorsFrom(t, recovered(t, disk, tiny), found)
 	})
 }
@@ -188,7 +189,7 @@ func encode(t testing.TB, c checkpoint, extents ...extent) []byte {
 		}
 		return err
 	})
-	must(t, err)
+	must.Pass(t, err)
 	return encoded.Bytes()
 }
 
@@ -211,9 +212,9 @@ func FuzzCheckpoint(f *testing.F) {
 func TestAHeaderTakesOnlyItsOwnBody(t *testing.T) {
 	disk := created(t, 1)
 	d := opened(t, disk, tiny)
-	must(t, d.Close())
+	must.Pass(t, d.Close())
 	failed := d.salt.encode(nil, 0, header{kind: kindData, off: 0, length: 512}, noise(1, 512))
 	next := d.salt.encode(nil, 0, header{kind: kindData, off: 512, length: 512}, noise(2, 512))
-	must(t, vfs.ReplaceFile(disk, filepath.Join(dir, firstSegment), append(next[:headerSize], failed[headerSize:]...), 0o600))
+	must.Pass(t, vfs.ReplaceFile(disk, filepath.Join(dir, firstSegment), append(next[:headerSize], failed[headerSize:]...), 0o600))
 	expectSectorsFrom(t, recovered(t, disk, tiny), blankDisk())
 }

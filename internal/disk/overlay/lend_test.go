@@ -3,6 +3,8 @@ package overlay
 import (
 	"bytes"
 	"testing"
+
+	"swarmboot/test/must"
 )
 
 func (b memoryBase) Lend(off, length int64, use func([][]byte, bool)) bool {
@@ -12,11 +14,11 @@ func (b memoryBase) Lend(off, length int64, use func([][]byte, bool)) bool {
 
 func TestOnlyUntouchedRangesAreLent(t *testing.T) {
 	d := opened(t, created(t, 1), tiny)
-	defer func() { must(t, d.Close()) }()
+	defer func() { must.Pass(t, d.Close()) }()
 	for off := int64(0); off < baseSize/2; off += 97 { // enough for several pages of the map
-		must(t, d.WriteAt([]byte{^image[off]}, off))
+		must.Pass(t, d.WriteAt([]byte{^image[off]}, off))
 	}
-	must(t, d.Zero(baseSize-1000, 10))
+	must.Pass(t, d.Zero(baseSize-1000, 10))
 	want, lent := contents(t, d), 0
 	for off := int64(0); off+90 <= diskSize; off += 7 {
 		d.Lend(off, 90, func(parts [][]byte, _ bool) {

@@ -8,13 +8,14 @@ import (
 	"testing"
 
 	"swarmboot/internal/platform/vfs/crashfs"
+	"swarmboot/test/must"
 )
 
 func TestLimitIsNeverPassedAndAFullGuestCanGoOn(t *testing.T) {
 	const limit, block = 1 << 20, 4096
 	disk, random := created(t, 1), rand.New(rand.NewPCG(1, 1))
 	d, err := Open(disk, dir, image, Options{Size: 2 * limit, Limit: limit})
-	must(t, err)
+	must.Pass(t, err)
 	defer d.Close()
 	disk.SetHook(func(op crashfs.Op) error {
 		if used := disk.Used(); used > limit {
@@ -40,9 +41,9 @@ func TestLimitIsNeverPassedAndAFullGuestCanGoOn(t *testing.T) {
 	}
 	const kept = limit * 3 / 4
 	clear(model[kept:full])
-	must(t, d.Zero(kept, full-kept))
+	must.Pass(t, d.Zero(kept, full-kept))
 	for range 1000 {
-		must(t, write(random.Int64N(kept/block)*block))
+		must.Pass(t, write(random.Int64N(kept/block)*block))
 	}
 	expectContents(t, d, model)
 }
@@ -53,7 +54,7 @@ func usedWithSpill(t *testing.T, disk *crashfs.FS, d *Disk) int64 {
 		return disk.Used()
 	}
 	size, err := d.spill.file.Size()
-	must(t, err)
+	must.Pass(t, err)
 	return disk.Used() + size
 }
 
@@ -76,7 +77,7 @@ func TestOverwritingTakesBoundedSpace(t *testing.T) {
 	d := stepwise(opened(t, disk, tiny)) // as if maintenance never got its turn
 	defer d.Close()
 	for i := range int64(2000) {
-		must(t, d.WriteAt(noise(1, 1000), i*7919%(diskSize-1000)))
+		must.Pass(t, d.WriteAt(noise(1, 1000), i*7919%(diskSize-1000)))
 		if used := usedWithSpill(t, disk, d); used > 2*diskSize+8*tiny.slack || d.Usage() > used+tiny.slotSize() || d.Usage() < used-markSize-tiny.padding {
 			t.Fatalf("%d bytes on disk, and Usage says %d", used, d.Usage())
 		}
@@ -87,12 +88,12 @@ func TestFullDiskIsRecoverable(t *testing.T) {
 	for spare := int64(1); spare < 30000; spare += 997 {
 		disk, h := created(t, 1), newHistory(blankDisk())
 		d := stepwise(opened(t, disk, tiny))
-		must(t, h.run(d, 1, 10))
+		must.Pass(t, h.run(d, 1, 10))
 		disk.SetCapacity(disk.Used() + spare)
 		if err := h.run(d, 2, 1000); !errors.Is(err, syscall.ENOSPC) {
 			t.Fatal(err)
 		}
-		must(t, d.Flush())
+		must.Pass(t, d.Flush())
 		got := contents(t, d)
 		h.expectAfterKill(t, got)
 
@@ -100,11 +101,11 @@ func TestFullDiskIsRecoverable(t *testing.T) {
 		restarted.SetCapacity(restarted.Used())
 		again := opened(t, restarted, tiny)
 		expectContents(t, again, got)
-		must(t, again.Close())
+		must.Pass(t, again.Close())
 
 		disk.SetCapacity(0)
 		h = newHistory(bytes.Clone(got))
-		must(t, h.run(d, 3, 20), d.Close())
+		must.Pass(t, h.run(d, 3, 20), d.Close())
 		expectSectorsFrom(t, recovered(t, disk.Crash(), tiny), h.latest())
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"swarmboot/internal/platform/vfs/crashfs"
+	"swarmboot/test/must"
 )
 
 // loss is something that can happen to one file.
@@ -15,7 +16,7 @@ type loss func(t *testing.T, disk *crashfs.FS, name string)
 
 var losses = map[string]loss{
 	"kept":    func(*testing.T, *crashfs.FS, string) {},
-	"deleted": func(t *testing.T, disk *crashfs.FS, name string) { must(t, disk.Remove(filepath.Join(dir, name))) },
+	"deleted": func(t *testing.T, disk *crashfs.FS, name string) { must.Pass(t, disk.Remove(filepath.Join(dir, name))) },
 	"emptied": func(t *testing.T, disk *crashfs.FS, name string) {
 		edit(t, disk, name, func([]byte) []byte { return nil })
 	},
@@ -26,7 +27,7 @@ var losses = map[string]loss{
 
 func segmentFiles(t *testing.T, disk *crashfs.FS) (names []string) {
 	starts, err := listSegments(disk, dir)
-	must(t, err)
+	must.Pass(t, err)
 	for _, start := range starts {
 		names = append(names, (&segment{start: start}).name())
 	}
@@ -38,7 +39,7 @@ func expectRefused(t *testing.T, disk *crashfs.FS, what ...string) {
 	for range 2 { // a refusal destroys no evidence
 		d, err := open(disk, dir, image, diskSize, tiny)
 		if err == nil {
-			must(t, d.Close())
+			must.Pass(t, d.Close())
 		}
 		if !errors.Is(err, ErrDamaged) && !errors.Is(err, fs.ErrNotExist) {
 			t.Fatalf("%s: opening gave %v", strings.Join(what, ", "), err)
@@ -54,9 +55,9 @@ func written(t *testing.T, writes, checkpointAfter int64) (disk *crashfs.FS, wan
 	d := stepwise(opened(t, disk, p))
 	defer d.Close()
 	for i := range writes {
-		must(t, d.WriteAt(noise(uint64(i), 7000), i*8192), d.Flush())
+		must.Pass(t, d.WriteAt(noise(uint64(i), 7000), i*8192), d.Flush())
 		if i+1 == checkpointAfter {
-			must(t, d.saveCheckpoint())
+			must.Pass(t, d.saveCheckpoint())
 		}
 	}
 	return disk.Kill(), contents(t, d)
@@ -120,7 +121,7 @@ func TestVersion1NeedsItsMarkOnlyIfItHasNoLog(t *testing.T) {
 			}
 			expectSectorsFrom(t, recovered(t, disk.Crash(), tiny), want)
 		})
-		must(t, opened(t, old, tiny).Close())
+		must.Pass(t, opened(t, old, tiny).Close())
 		losses["deleted"](t, old, markName)
 		expectRefused(t, old, "the upgraded overlay's mark deleted")
 	}

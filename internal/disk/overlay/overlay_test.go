@@ -13,6 +13,7 @@ import (
 
 	"swarmboot/internal/platform/vfs"
 	"swarmboot/internal/platform/vfs/crashfs"
+	"swarmboot/test/must"
 )
 
 func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
@@ -71,30 +72,23 @@ type failer interface {
 	Fatalf(string, ...any)
 }
 
-func must(t failer, errs ...error) {
-	t.Helper()
-	if err := errors.Join(errs...); err != nil {
-		t.Fatalf("%v", err)
-	}
-}
-
 func created(t failer, seed uint64) *crashfs.FS {
 	disk := crashfs.New(seed)
-	must(t, Create(disk, dir))
+	must.Pass(t, Create(disk, dir))
 	return disk
 }
 
 func opened(t failer, disk vfs.FS, p policy) *Disk {
 	t.Helper()
 	d, err := open(disk, dir, image, diskSize, p)
-	must(t, err)
+	must.Pass(t, err)
 	return d
 }
 
 func contents(t failer, d *Disk) []byte {
 	t.Helper()
 	p := bytes.Repeat([]byte{0xee}, int(d.Size()))
-	must(t, d.ReadAt(context.Background(), p, 0))
+	must.Pass(t, d.ReadAt(context.Background(), p, 0))
 	return p
 }
 
@@ -110,34 +104,34 @@ func TestDiskActsLikeAByteArray(t *testing.T) {
 		p := rapid.SampledFrom([]policy{tiny, newPolicy(0), newPolicy(4 * diskSize)}).Draw(t, "policy")
 		disk, model := created(t, rapid.Uint64().Draw(t, "seed")), blankDisk()
 		d := opened(t, disk, p)
-		defer func() { must(t, d.Close()) }()
+		defer func() { must.Pass(t, d.Close()) }()
 		written := false
 		pick := func() (off, end int64) {
 			off = rapid.Int64Range(0, diskSize).Draw(t, "off")
 			return off, rapid.Int64Range(off, diskSize).Draw(t, "end")
 		}
 		restart := func(after *crashfs.FS) {
-			must(t, d.Close())
+			must.Pass(t, d.Close())
 			disk, d = after, opened(t, after, p)
 		}
 		t.Repeat(map[string]func(*rapid.T){
 			"write": func(t *rapid.T) {
 				off, end := pick()
 				copy(model[off:], noise(rapid.Uint64().Draw(t, "data"), end-off))
-				must(t, d.WriteAt(model[off:end], off))
+				must.Pass(t, d.WriteAt(model[off:end], off))
 				written = written || end > off
 			},
 			"zero": func(t *rapid.T) {
 				off, end := pick()
 				clear(model[off:end])
-				must(t, d.Zero(off, end-off))
+				must.Pass(t, d.Zero(off, end-off))
 				written = written || end > off
 			},
 			"read": func(t *rapid.T) {
 				off, end := pick()
 				got := noise(1, end-off)
 				if !d.TryReadAt(got, off) {
-					must(t, d.ReadAt(context.Background(), got, off))
+					must.Pass(t, d.ReadAt(context.Background(), got, off))
 				}
 				if !bytes.Equal(got, model[off:end]) {
 					t.Fatalf("wrong bytes")
@@ -145,7 +139,7 @@ func TestDiskActsLikeAByteArray(t *testing.T) {
 			},
 			"extents": func(t *rapid.T) {
 				off, end := pick()
-				must(t, d.Extents(context.Background(), off, end-off, func(length int64, zero bool) bool {
+				must.Pass(t, d.Extents(context.Background(), off, end-off, func(length int64, zero bool) bool {
 					if zeros := int64(bytes.Count(model[off:off+length], []byte{0})); length == 0 || zero && zeros < length || !zero && zeros > 0 {
 						t.Fatalf("%d bytes at %d hold %d zeros, but zero is %v", length, off, zeros, zero)
 					}
@@ -159,7 +153,7 @@ func TestDiskActsLikeAByteArray(t *testing.T) {
 			"close": func(*rapid.T) { restart(disk) },
 			"kill":  func(*rapid.T) { restart(disk.Kill()) },
 			"flush and lose power": func(t *rapid.T) {
-				must(t, d.Flush())
+				must.Pass(t, d.Flush())
 				restart(disk.Crash())
 			},
 			"": func(t *rapid.T) {

@@ -7,6 +7,7 @@ import (
 	"swarmboot/internal/image/index"
 	"swarmboot/internal/image/piece"
 	"swarmboot/internal/swarm/grid"
+	"swarmboot/test/must"
 )
 
 // preview has a host hear of a page that lists the fixture's first 100 pieces, and returns what it decodes ahead.
@@ -34,7 +35,7 @@ func (f *fixture) preview(share grid.Share, read, changed []int) (decoded *[]int
 			return refs
 		},
 	})
-	early.Hear(piece.Ref{Name: must(builder.Finish(100 * plainSize))}, func(i int) bool { return slices.Contains(changed, i) })
+	early.Hear(piece.Ref{Name: must.Get(builder.Finish(100 * plainSize))}, func(i int) bool { return slices.Contains(changed, i) })
 	go early.Run(f.Context())
 	return decoded
 }

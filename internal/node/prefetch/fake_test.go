@@ -15,13 +15,6 @@ import (
 
 func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
 
-func must[T any](value T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return value
-}
-
 // fakeSwarm notes what it is asked. It comes to hold what is got, unless it is down.
 type fakeSwarm struct {
 	pieces   map[piece.Name][]byte

@@ -11,6 +11,7 @@ import (
 	"swarmboot/internal/image/index"
 	"swarmboot/internal/image/piece"
 	"swarmboot/internal/image/profile"
+	"swarmboot/test/must"
 )
 
 const (
@@ -43,8 +44,8 @@ func newFixture(t testing.TB) *fixture {
 			t.Fatal(err)
 		}
 	}
-	x := index.New(f.fakeSwarm, must(builder.Finish(imageCount*plainSize)), imageCount*plainSize)
-	must(x.Lookup(t.Context(), piece.Need{Urgency: piece.Demand}, nil, 0, x.Size()))
+	x := index.New(f.fakeSwarm, must.Get(builder.Finish(imageCount*plainSize)), imageCount*plainSize)
+	must.Get(x.Lookup(t.Context(), piece.Need{Urgency: piece.Demand}, nil, 0, x.Size()))
 	f.config = Config{Swarm: f.fakeSwarm, Index: x, CacheLimit: 1 << 30, Log: slog.New(slog.DiscardHandler)}
 	return f
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"swarmboot/internal/image/piece"
+	"swarmboot/test/must"
 )
 
 func cpuTime() time.Duration {
@@ -32,7 +33,7 @@ func BenchmarkStorm(b *testing.B) {
 	for b.Loop() {
 		config := Config{Dir: b.TempDir(), Limit: 20 << 30}
 		c, err := Open(config)
-		must(b, err)
+		must.Pass(b, err)
 		durable := func() {
 			for len(c.Durable(count)) < int(c.Stats().Pieces) {
 				time.Sleep(20 * time.Millisecond)
@@ -57,10 +58,10 @@ func BenchmarkStorm(b *testing.B) {
 				c.Get(names[i*7919%count], buf)
 			}
 		})
-		must(b, c.Close())
+		must.Pass(b, c.Close())
 		timed("open-ms", wall, func() { c, err = Open(config) })
-		must(b, err)
+		must.Pass(b, err)
 		timed("reverify-ms", wall, durable)
-		must(b, c.Close())
+		must.Pass(b, c.Close())
 	}
 }

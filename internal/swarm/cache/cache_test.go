@@ -14,6 +14,7 @@ import (
 
 	"swarmboot/internal/image/piece"
 	"swarmboot/internal/platform/vfs/crashfs"
+	"swarmboot/test/must"
 )
 
 func TestBadConfigIsRefused(t *testing.T) {
@@ -33,7 +34,7 @@ func TestAWarmRestartLosesNothing(t *testing.T) {
 		all := r.fill(1, 200, 9000, Used)
 		maps.Copy(all, r.fill(2, 300, 8, Share))
 		maps.Copy(all, r.fill(3, 1, piece.MaxStored, Relayed))
-		must(t, r.Close())
+		must.Pass(t, r.Close())
 		if r.hits(all) != 0 {
 			t.Fatal("a closed cache answered")
 		}
@@ -103,7 +104,7 @@ func TestALowerLimitShrinksTheCache(t *testing.T) {
 		disk := crashfs.New(1)
 		r := openRig(t, disk, 8<<20)
 		all := r.fill(1, 300, 20000, Used)
-		must(t, r.Close())
+		must.Pass(t, r.Close())
 		r = openRig(t, disk, 2<<20)
 		if disk.Used() > 2<<20 || r.hits(all) < 50 {
 			t.Fatalf("%d bytes on disk; %+v", disk.Used(), r.Stats())
@@ -172,7 +173,7 @@ func TestAnyHistoryMatchesAMap(t *testing.T) {
 func TestConcurrentUseOfARealDisk(t *testing.T) {
 	t.Parallel()
 	c, err := Open(Config{Dir: t.TempDir(), Limit: 16 << 20})
-	must(t, err)
+	must.Pass(t, err)
 	defer c.Close()
 	var stored [][]byte
 	var names []piece.Name

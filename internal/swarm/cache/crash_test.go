@@ -12,6 +12,7 @@ import (
 
 	"swarmboot/internal/image/piece"
 	"swarmboot/internal/platform/vfs/crashfs"
+	"swarmboot/test/must"
 )
 
 func (r *rig) workload(size int) pieces {
@@ -34,7 +35,7 @@ func (p promise) check(t *testing.T, all pieces) {
 	r := openRig(t, p.disk, MinLimit)
 	r.holds(all.only(p.names))
 	r.hits(all)
-	must(t, r.Close())
+	must.Pass(t, r.Close())
 }
 
 func TestPowerLossAtEveryStepKeepsWhatWasAdvertised(t *testing.T) {
@@ -85,10 +86,10 @@ func TestOnDurableComesOnlyAfterTheSync(t *testing.T) {
 				promises = append(promises, promise{names, disk.Crash()})
 			}
 		}})
-		must(t, err)
+		must.Pass(t, err)
 		all := (&rig{Cache: c}).workload(3000)
 		settle()
-		must(t, c.Close())
+		must.Pass(t, c.Close())
 		if len(promises) < 30 {
 			t.Fatal("too few groups")
 		}

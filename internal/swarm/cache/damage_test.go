@@ -11,6 +11,7 @@ import (
 	"swarmboot/internal/image/piece"
 	"swarmboot/internal/platform/vfs"
 	"swarmboot/internal/platform/vfs/crashfs"
+	"swarmboot/test/must"
 )
 
 // damages each turn one file's contents into others. other is the next file's.
@@ -35,18 +36,18 @@ var damages = map[string]func(own, other []byte) []byte{
 // damage changes every segment in place.
 func damage(t *testing.T, disk vfs.FS, change func(own, other []byte) []byte) {
 	files, err := disk.ReadDir(testDir)
-	must(t, err)
+	must.Pass(t, err)
 	contents := make([][]byte, len(files))
 	for i, file := range files {
 		contents[i], err = vfs.ReadFile(disk, filepath.Join(testDir, file.Name()))
-		must(t, err)
+		must.Pass(t, err)
 	}
 	for i, file := range files {
 		f, err := disk.OpenFile(filepath.Join(testDir, file.Name()), os.O_RDWR|os.O_TRUNC, 0)
-		must(t, err)
+		must.Pass(t, err)
 		_, err = f.WriteAt(change(slices.Clone(contents[i]), contents[(i+1)%len(files)]), 0)
-		must(t, err)
-		must(t, f.Close())
+		must.Pass(t, err)
+		must.Pass(t, f.Close())
 	}
 }
 
@@ -74,7 +75,7 @@ func TestDamageWhileDownIsNeverAdvertisedAndHeals(t *testing.T) {
 				disk := crashfs.New(1)
 				r := openRig(t, disk, 4<<20)
 				all := r.fill(1, 100, 8000, Used)
-				must(t, r.Close())
+				must.Pass(t, r.Close())
 				damage(t, disk, change)
 				hasty := openRig(t, disk.Kill(), 4<<20)
 				hasty.hits(all) // beside the re-verification
@@ -86,7 +87,7 @@ func TestDamageWhileDownIsNeverAdvertisedAndHeals(t *testing.T) {
 					t.Fatalf("%d pieces can be read, and %d are advertised", n, len(claimed))
 				}
 				r.heals(all)
-				must(t, r.Close())
+				must.Pass(t, r.Close())
 				openRig(t, disk, 4<<20).holds(all) // the new copies win over the damaged ones
 			})
 		})
@@ -140,11 +141,11 @@ func TestTheFolderMayBeDeleted(t *testing.T) {
 		disk := crashfs.New(1)
 		r := openRig(t, disk, 4<<20)
 		all := r.fill(1, 100, 8000, Used)
-		must(t, r.Close())
-		must(t, disk.RemoveAll(testDir))
+		must.Pass(t, r.Close())
+		must.Pass(t, disk.RemoveAll(testDir))
 		r = openRig(t, disk, 4<<20)
 		r.heals(all)
-		must(t, disk.RemoveAll(testDir))
+		must.Pass(t, disk.RemoveAll(testDir))
 		later := r.fill(2, 100, 8000, Used)
 		settle()
 		r.forgetMemory()

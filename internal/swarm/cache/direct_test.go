@@ -9,6 +9,7 @@ import (
 
 	"swarmboot/internal/image/piece"
 	"swarmboot/internal/platform/vfs"
+	"swarmboot/test/must"
 )
 
 // directDisk is the real disk. It counts the files opened for direct writes, and may refuse them.
@@ -36,23 +37,23 @@ func TestOnlyPiecesThatNobodyWillReadBypassThePageCache(t *testing.T) {
 		disk, all := &directDisk{FS: vfs.OS, refuses: c.refuses}, newPieces(1, 100)
 		config := Config{FS: disk, Dir: t.TempDir(), Limit: 64 << 20, InMemory: func(piece.Name) bool { return c.inMemory }}
 		cache, err := Open(config)
-		must(t, err)
+		must.Pass(t, err)
 		for name, stored := range all {
 			cache.Put(name, stored, c.worth)
 		}
-		must(t, cache.Close())
+		must.Pass(t, cache.Close())
 		<-cache.stopped
 		if direct := disk.opened.Load() > 0; direct != c.direct {
 			t.Errorf("%+v: direct is %t", c, direct)
 		}
 		cache, err = Open(config)
-		must(t, err)
+		must.Pass(t, err)
 		for name, want := range all {
 			if got, _ := cache.Get(name, nil); !bytes.Equal(got, want) {
 				t.Errorf("%+v: a piece did not come back", c)
 			}
 		}
-		must(t, cache.Close())
+		must.Pass(t, cache.Close())
 		<-cache.stopped
 	}
 }

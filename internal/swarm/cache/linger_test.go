@@ -8,6 +8,7 @@ import (
 
 	"swarmboot/internal/image/piece"
 	"swarmboot/internal/platform/vfs/crashfs"
+	"swarmboot/test/must"
 )
 
 // withLinger runs a test on a cache in which 48 MiB may linger, which is more than its write buffer.
@@ -65,7 +66,7 @@ func TestPiecesThatHaveLingeredBypassThePageCache(t *testing.T) {
 func TestClosingWritesWhatLingers(t *testing.T) {
 	withLinger(t, func(r *rig, _ *atomic.Int64) {
 		all := r.fill(1, 20, piece.MaxPlain, Used)
-		must(r.t, r.Close())
+		must.Pass(r.t, r.Close())
 		openRig(r.t, r.config.FS, r.config.Limit).holds(all)
 	})
 }

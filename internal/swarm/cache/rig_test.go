@@ -15,6 +15,7 @@ import (
 
 	"swarmboot/internal/image/piece"
 	"swarmboot/internal/platform/vfs"
+	"swarmboot/test/must"
 )
 
 func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
@@ -62,7 +63,7 @@ func openRig(t *testing.T, disk vfs.FS, limit int64, changes ...func(*Config)) *
 	}
 	var err error
 	r.Cache, err = Open(config)
-	must(t, err)
+	must.Pass(t, err)
 	t.Cleanup(func() { _ = r.Close() })
 	return r
 }
@@ -128,11 +129,4 @@ func (p pieces) only(names []piece.Name) pieces {
 		some[name] = p[name]
 	}
 	return some
-}
-
-func must(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
 }

@@ -9,6 +9,7 @@ import (
 
 	"swarmboot/internal/platform/vfs"
 	"swarmboot/internal/platform/vfs/crashfs"
+	"swarmboot/test/must"
 )
 
 // saveFiles writes that many files of 100 kB, ahead of the cache.
@@ -33,13 +34,13 @@ func TestTheCacheGivesWayOnAFullDisk(t *testing.T) {
 		if settle(); disk.Used() < capacity*3/4 || disk.Used() > capacity*15/16 {
 			t.Fatalf("the cache took %d bytes", disk.Used())
 		}
-		must(t, saveFiles(r, disk, 10))
+		must.Pass(t, saveFiles(r, disk, 10))
 		if r.Stats().Bytes < capacity/2 {
 			t.Fatalf("the cache gave up more than was needed: %+v", r.Stats())
 		}
 		filled := make(chan pieces)
 		go func() { filled <- r.fill(2, 300, 20000, Share) }()
-		must(t, saveFiles(r, disk, 39))
+		must.Pass(t, saveFiles(r, disk, 39))
 		<-filled
 		if err := saveFiles(r, disk, 41); !errors.Is(err, syscall.ENOSPC) || r.Stats().Bytes != 0 {
 			t.Fatalf("%v; %+v", err, r.Stats())
@@ -60,7 +61,7 @@ func TestTheCacheGivesWayUnderAQuota(t *testing.T) {
 			}
 			return nil
 		})
-		must(t, saveFiles(r, disk, 25))
+		must.Pass(t, saveFiles(r, disk, 25))
 	})
 }
 

@@ -9,6 +9,7 @@ import (
 
 	"swarmboot/internal/image/piece"
 	"swarmboot/internal/platform/vfs/crashfs"
+	"swarmboot/test/must"
 )
 
 // hang blocks every operation that may wait for the device, until cure is called.
@@ -89,7 +90,7 @@ func TestAHungDiskDelaysOneReadAndCloseBriefly(t *testing.T) {
 		hang(t, disk)
 		r.fill(2, 5, 1000, Used)
 		start = time.Now()
-		if must(t, r.Close()); time.Since(start) != closePatience {
+		if must.Pass(t, r.Close()); time.Since(start) != closePatience {
 			t.Fatalf("Close took %v", time.Since(start))
 		}
 	})
