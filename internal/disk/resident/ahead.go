@@ -59,11 +59,13 @@ func (s *Set) enqueue(names []piece.Name, urgency piece.Urgency) {
 }
 
 // Arrived takes a piece that was just verified. If it is expected, it is decoded now, while the processor has it at hand.
+// The caller is a link, so it does not wait for a slab that someone else is buying.
 func (s *Set) Arrived(name piece.Name, stored []byte) {
 	s.mu.Lock()
 	urgency, expected := s.expected.Get(name.Key())
+	wouldWait := s.buying && !s.arena.fits(piece.MaxPlain)
 	s.mu.Unlock()
-	if expected {
+	if expected && !wouldWait {
 		s.decodeAhead(name, stored, urgency)
 	}
 }
@@ -118,7 +120,7 @@ func (s *Set) nextToLoad() (piece.Name, piece.Urgency, bool) {
 		}
 		name := (*queue)[0]
 		lacked := s.pieces[name.Key()] == nil
-		if lacked && urgency == piece.Bulk && !s.hasRoom(piece.MaxPlain, now) {
+		if lacked && !s.mayDecode(piece.MaxPlain, urgency, now) {
 			if s.arena.unbacked() == nil { // the set is full; otherwise it will grow once a processor is spare
 				s.later = nil
 			}

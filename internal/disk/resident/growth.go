@@ -78,9 +78,16 @@ func (s *Set) grow() (cost time.Duration) {
 	return cost
 }
 
-// buy is grow, for someone who must wait for it.
+// buy is grow, for someone who must wait for it. Whoever comes meanwhile waits for the same slab.
 func (s *Set) buy() {
+	if s.buying {
+		s.bought.Wait()
+		return
+	}
+	s.buying = true
 	cost := s.grow()
+	s.buying = false
+	s.bought.Broadcast()
 	s.arena.credit = min(s.arena.credit+breakEven-cost, firstCredit)
 }
 

@@ -45,18 +45,21 @@ type Set struct {
 	// populate is the function of that name, except in tests.
 	populate func(bytes []byte) time.Duration
 
-	mu          sync.Mutex
-	pieces      map[uint64]*entry // by Name.Key
-	arena       arena
-	lastRead    time.Duration             // by a guest
-	lastCrowded time.Duration             // when a slab was last reused before it was stale
-	expected    recent.Map[piece.Urgency] // by Name.Key
-	evictions   recent.Map[uint8]         // by Name.Key
-	soon        []piece.Name              // expected, and in the cache
-	later       []piece.Name
-	started     int // slabs, new or reused
-	stats       Stats
-	closed      bool // the limit stays at 0
+	mu           sync.Mutex
+	pieces       map[uint64]*entry // by Name.Key
+	arena        arena
+	buying       bool
+	bought       sync.Cond // buying has ended
+	starvedUntil time.Duration
+	lastRead     time.Duration             // by a guest
+	lastCrowded  time.Duration             // when a slab was last reused before it was stale
+	expected     recent.Map[piece.Urgency] // by Name.Key
+	evictions    recent.Map[uint8]         // by Name.Key
+	soon         []piece.Name              // expected, and in the cache
+	later        []piece.Name
+	started      int // slabs, new or reused
+	stats        Stats
+	closed       bool // the limit stays at 0
 }
 
 // entry is a piece's place in a slab. Whoever reads or writes plain has the slab pinned.
@@ -90,6 +93,7 @@ func New(config Config) (*Set, error) {
 		pieces: map[uint64]*entry{}, expected: recent.Map[piece.Urgency]{Limit: maxExpected}, evictions: recent.Map[uint8]{Limit: maxExpected},
 		lastRead: never, lastCrowded: never,
 	}
+	s.bought.L = &s.mu
 	if err := s.arena.open(config.Max); err != nil {
 		return nil, err
 	}
@@ -215,6 +219,7 @@ func (s *Set) admit(name piece.Name, stored []byte, urgency piece.Urgency) (Loan
 	if err != nil {
 		return Loan{}, err
 	}
+	defer s.noteDecoding(s.now())
 	e := s.place(name, size, urgency)
 	if e == nil {
 		return Loan{}, nil
@@ -234,7 +239,7 @@ func (s *Set) place(name piece.Name, size int, urgency piece.Urgency) *entry {
 	now := s.now()
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if urgency > piece.Soon && !s.hasRoom(size, now) {
+	if !s.mayDecode(size, urgency, now) {
 		return nil
 	}
 	for s.pieces[name.Key()] == nil && !s.arena.fits(size) {

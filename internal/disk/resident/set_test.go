@@ -3,6 +3,7 @@ package resident
 import (
 	"bytes"
 	"math/rand/v2"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -305,6 +306,50 @@ func TestPagesThatASocketMayHoldAreNeverWrittenAgain(t *testing.T) {
 		loan = r.borrow(r.refs[len(r.refs)-1])
 		if loan.Return(); loan.Lasting || r.Stats().Bytes != 3*slabSize {
 			r.t.Fatalf("in a crowded set, lasting is %t; %+v", loan.Lasting, r.Stats())
+		}
+	})
+}
+
+// slowly has each new slab take that long by the clock, and no processor time.
+func (r *rig) slowly(wait time.Duration) {
+	r.populate = func([]byte) time.Duration { time.Sleep(wait); return 0 }
+}
+
+func TestOneSlabIsBoughtAtATimeAndOnlyGuestsWaitForIt(t *testing.T) {
+	withRig(t, 20, perSlab, 0, func(r *rig) {
+		r.slowly(starvedAfter / 10)
+		r.Expect(r.refs, piece.Bulk)
+		var guests sync.WaitGroup
+		for _, ref := range r.refs[1:] {
+			guests.Go(func() { r.borrow(ref).Return() })
+		}
+		time.Sleep(starvedAfter / 20)
+		if r.arrive(r.refs[:1]); r.now() != starvedAfter/20 {
+			r.t.Error("a link waited")
+		}
+		if guests.Wait(); r.Stats().Bytes != slabSize || r.read(r.refs[1:]) != 0 {
+			r.t.Fatalf("%+v", r.Stats())
+		}
+	})
+}
+
+func TestAStarvedHostDecodesOnlyWhatGuestsRead(t *testing.T) {
+	withRig(t, 20, 5*perSlab, 0, func(r *rig) {
+		const wait = 3 * starvedAfter
+		arriving, cached := r.refs[:4*perSlab], r.refs[4*perSlab:]
+		r.slowly(wait)
+		r.Expect(arriving, piece.Soon)
+		if r.arrive(arriving); r.now() > wait || r.Stats().Decoded != pieceSize {
+			r.t.Fatalf("the link was held up for %v: %+v", r.now(), r.Stats())
+		}
+		r.slowly(0)
+		r.cached.Store(true)
+		r.Expect(cached, piece.Soon)
+		if r.read(arriving); r.Stats().Decoded != r.Stats().Late+pieceSize {
+			r.t.Fatalf("%+v", r.Stats())
+		}
+		if time.Sleep(starvedWeight*wait + tendEvery); r.read(cached) != 0 {
+			r.t.Fatalf("decoding ahead did not resume: %+v", r.Stats())
 		}
 	})
 }
