@@ -7,6 +7,7 @@ import (
 	"sync"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"go.uber.org/goleak"
 
@@ -30,6 +31,7 @@ type fakeSwarm struct {
 	forgotten int
 	down      bool
 	busy      int
+	pauses    []time.Duration
 }
 
 func newFakeSwarm() *fakeSwarm {
@@ -78,6 +80,12 @@ func (s *fakeSwarm) Busy(pieces int) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.busy += pieces
+}
+
+func (s *fakeSwarm) Slow(pause time.Duration) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.pauses = append(s.pauses, pause)
 }
 
 func (s *fakeSwarm) Has(name piece.Name) bool {

@@ -13,10 +13,15 @@ import (
 // busyBatch is how many of a guest's new pieces the swarm hears of at once.
 const busyBatch = 16
 
+// On a host that is short of processors, a boot reads as few pieces a second as a running guest does. So for bootTime
+// the swarm also hears of each pause between new pieces that exceeds shortPause. The first is taken to be firstPause.
+const bootTime, shortPause, firstPause = time.Minute, 100 * time.Millisecond, 500 * time.Millisecond
+
 // Guest watches one guest's reads, records them, and prefetches what it will read next.
 type Guest struct {
-	image *Image
-	tag   uint64
+	image    *Image
+	tag      uint64
+	attached time.Time
 
 	mu      sync.Mutex
 	closed  bool
@@ -33,7 +38,9 @@ type Guest struct {
 
 // Guest starts following a new guest.
 func (m *Image) Guest() *Guest {
-	g := &Guest{image: m, tag: tags.Add(1) | piece.Guess, seen: map[int64]struct{}{}, lastNew: time.Now()}
+	now := time.Now()
+	g := &Guest{image: m, tag: tags.Add(1) | piece.Guess, attached: now, seen: map[int64]struct{}{}, lastNew: now}
+	m.Swarm.Slow(firstPause)
 	select {
 	case m.inUse <- struct{}{}:
 	default:
@@ -79,7 +86,11 @@ func (g *Guest) record(e index.Entry) {
 		g.offsets, g.refs = append(g.offsets, e.Offset), append(g.refs, e.Ref)
 	}
 	g.read += int64(e.Ref.Size)
-	if g.lastNew = time.Now(); len(g.seen)%busyBatch == 0 {
+	now := time.Now()
+	if pause := now.Sub(g.lastNew); pause > shortPause && now.Sub(g.attached) < bootTime {
+		g.image.Swarm.Slow(pause)
+	}
+	if g.lastNew = now; len(g.seen)%busyBatch == 0 {
 		g.image.Swarm.Busy(busyBatch)
 	}
 }

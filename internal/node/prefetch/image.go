@@ -33,6 +33,8 @@ type Swarm interface {
 	Expect(refs []piece.Ref)
 	// Busy says that guests have read so many new pieces.
 	Busy(pieces int)
+	// Slow says that a booting guest took so long to reach its next piece.
+	Slow(pause time.Duration)
 	Has(name piece.Name) bool
 }
 

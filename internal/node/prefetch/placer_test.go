@@ -146,3 +146,16 @@ func TestTheSwarmHearsOfAGuestsNewPiecesEvenIfTheyAreHeld(t *testing.T) {
 		}
 	})
 }
+
+func TestTheSwarmHearsOfPausesOnlyWhileAGuestBoots(t *testing.T) {
+	scenario(t, func(f *fixture) {
+		g := f.start().Guest()
+		for i, pause := range []time.Duration{shortPause / 2, time.Second, 2 * time.Second, bootTime, time.Second} {
+			time.Sleep(pause)
+			f.read(g, i)
+		}
+		if !slices.Equal(f.pauses, []time.Duration{firstPause, time.Second, 2 * time.Second}) {
+			f.Errorf("the swarm heard of %v", f.pauses)
+		}
+	})
+}

@@ -21,6 +21,12 @@ func (s *Scheduler) Busy(pieces int) {
 	s.putOffIdle(pieces)
 }
 
+// Slow says that a booting guest took so long to reach its next piece, which it may have found here.
+func (s *Scheduler) Slow(pause time.Duration) {
+	s.readClock()
+	s.putOffIdleAfter(pause)
+}
+
 func (s *Scheduler) putOffIdle(pieces int) {
 	s.busyUntil = max(s.busyUntil, min(max(s.busyUntil, s.now)+time.Duration(pieces)*putOffEach, s.now+maxPutOff))
 }

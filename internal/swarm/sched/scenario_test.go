@@ -148,6 +148,8 @@ func (s *stage) do(st step) error {
 		s.sched.Prefetch(piece.Guess, refs, urgency)
 	case "busy":
 		s.sched.Busy(st.number("pieces", 1))
+	case "slow":
+		s.sched.Slow(must(time.ParseDuration(rest[0])))
 	case "forget":
 		s.sched.Forget(uint64(st.number("tag", 0)))
 	case "expect":
