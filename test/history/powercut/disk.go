@@ -49,10 +49,25 @@ func (d *Disk) Ended(powerLost bool) error {
 		d.model = d.model.Crash()
 	}
 	// Even a plain kill needs this, as it may fall between an operation and its entry.
-	if err := os.RemoveAll(d.Dir); err != nil {
+	if err := d.empty(d.Dir); err != nil {
 		return err
 	}
 	return copyTree(d.model, vfs.OS, d.Dir, false)
+}
+
+// empty removes all but the folders that survive. Those keep their inodes, or a node would take its data for a copy and
+// become a new host, and the origins would spare every image for the old one.
+func (d *Disk) empty(dir string) error {
+	entries, err := os.ReadDir(dir)
+	for _, entry := range entries {
+		path := filepath.Join(dir, entry.Name())
+		if info, statErr := d.model.Stat(path); entry.IsDir() && statErr == nil && info.IsDir() {
+			err = errors.Join(err, d.empty(path))
+		} else {
+			err = errors.Join(err, os.RemoveAll(path))
+		}
+	}
+	return err
 }
 
 // Copy returns the folder's present contents, to do anything with.
