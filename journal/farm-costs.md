@@ -66,8 +66,9 @@ At 400 hosts, those that had booted began to place the release, and its roots in
 and one slow machine took 40 s. A busy host now refuses routed `Idle` requests (9f708ce), so the next root takes them. Holding them instead was not built: a lane
 would fill with one busy root's pieces, and move only every 3 s.
 
-## A wrong guess at 1,003 nodes
+## Wrong guesses at 1,003 nodes
 
-With 1,003 nodes on 56 cores, 4,500 to 5,900 reads took over 2 s, against 307 for de13a33, and the origins sent about 3 GB instead of 0.9. The guess was that hosts with slow
-reads counted as quiet and began to place, so since 5086f1c a slow piece puts idle work off by ten times its wait. It did not help, and nor did switching
-placement off or giving nodes less memory. The cause is not known. The next suspect is the deadline: it is 400 ms where de13a33's was 800, and does not grow when all hosts are slow.
+With 1,003 nodes on 56 cores, 4,500 to 5,900 reads took over 2 s, against 307 for de13a33, and the origins sent about 3 GB instead of 0.9. The first guess was that hosts with slow
+reads counted as quiet and began to place, so since 5086f1c a slow piece puts idle work off by ten times its wait. That did not help, and nor did switching
+placement off or giving nodes less memory, so the deadline was blamed next. Counts on one machine then cleared the deadline, and showed two causes at once: links that waited for new memory, and
+placement during boots whose reads were slow though nothing was fetched for them. [overload.md](overload.md#every-host-short-of-processors) has the counts and the fix.

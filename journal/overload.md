@@ -42,3 +42,69 @@ with 32 random reads in flight on each node for 20 s; one run each.
 An origin gets the same share of the processors as any node that is awake, so 120 nodes that only ticked and pinged left it
 a hundredth. Hosts then took its silence for a broken path, and their handshakes used up the rest. `TCP_INFO` tells the two apart.
 The remaining 10 s are the 3,840 reads in flight, at the 400 a second that two cores manage. The worst read took 30 s.
+
+## Every host short of processors
+
+On [separate machines](separate-machines.md#a-thousand-nodes), 1,003 nodes on 56 cores booted more slowly than de13a33, with 4,500 to 5,900 late reads against 307 and 1,468,
+and three times the bytes from the origins. The suspect was the new deadline, which has no budget. **That was wrong, at least on one machine, and the scheduler's deadline and suspicion are unchanged.**
+
+### Counting first
+
+The model was `lab storm --image gen:2GiB --scale 0.02 --tmpfs` with 96 or 112 nodes on 4 cores, 128 MiB caches, and the origins on a core of their own. A trial build trained the plan on boots
+five times as large, since each of the 1,003 received 42 MB for boots of 14. It also counted every request by its cause. The machine was shared, and its times are only for orientation:
+de13a33 alone took 14 to 25 s in one setting. The counts are much steadier.
+
+| For each of 112 hosts, with placement off | As it was | With no new memory for decoded pieces |
+|---|---|---|
+| Requests that a guest's deadline sent to an origin | 1.8 | Under 0.3 |
+| Second requests for prefetch or a relay, after 3 s | 226 | 13 |
+| Requests that moved because a peer became suspect | 195 | 78 |
+| Links dialled to hosts that are no neighbours | 16 | 3 |
+| Bytes received twice, MB | 4.5 | 0.9 |
+| Late reads in the whole farm; de13a33 had 16 | 261 | 79 |
+
+So the duplicates were real, but the scheduler was right to send them: links did stand still for seconds. There were two causes.
+
+1. **Links waited for memory.** A link decodes a piece as it arrives. When the slab was full, every link that came by bought a slab of its own, before any had been charged to the credit.
+   A huge page can cost 5 ms of processor time, and a starved host needs far longer by the clock. Meanwhile the link read neither pieces nor pongs.
+2. **Placement began in mid-boot.** A starved boot reads some 20 new pieces a second, mostly from its own host, and it takes 100 to hold idle work back. Hosts placed 25 to 30 MB
+   each during the storm, about as much as their boots fetched or more.
+
+Each cause had been guessed, and then ruled out because removing it alone did not help. Also, `--memory 128MiB` does not remove the first: the slabs that hurt are the first ones.
+
+### The fix
+
+- One slab is bought at a time, and a link does not wait for one that someone else is buying. A piece that takes 100 ms by the clock stops decoding ahead for 50 times as long (21afedc).
+- In a guest's first minute, a pause between its new pieces puts idle work off by ten times as long, up to 5 s, and so does its attach (4807d64). The price is that placement starts up to 5 s after an attach instead of 1.
+
+| 96 nodes on 4 cores | Runs | Slowest boot, s | Late reads | From origins, MB | From peers, GB |
+|---|---|---|---|---|---|
+| de13a33 | 12 | 14 to 26 | 1 to 10 | 99 to 112 | 2.8 |
+| Before | 1 | 38 | 265 | 616 | 5.7 |
+| Before, with placement off | 1 | 25 | 166 | 136 | 3.2 |
+| After | 3 | 20 to 35 | 3 to 17 | 110 to 113 | 3.0 |
+
+With an ordinary plan, 250 nodes on 15 cores (`--image gen:1GiB --scale 0.02 --rack-size 16`), the builds ran in turn, twice. The machine slowed down during the second round.
+
+| Build | Slowest boot, s | Worst read, s | From origins, MB | CPU-s a node |
+|---|---|---|---|---|
+| After | 9.6, 8.1 | 1.3, 1.1 | 170, 170 | 0.50, 0.41 |
+| de13a33 | 9.7, 16.3 | 1.0, 1.2 | 170, 167 | 0.51, 0.85 |
+| Before | 9.8, 19.2 | 2.3, 6.5 | 191, 374 | 0.52, 0.95 |
+
+**Still missed:** with the oversized plan, boots took about 1.35 times as long as de13a33's in runs made together. The profile is flat. New memory is 4% of it, and Go's monitor and scheduler,
+which cost by the second and not by the piece, are 29% in both builds, so any extra work is multiplied. One machine also has no starved tunnels between racks, where the deadline may matter more.
+
+### What else was tried
+
+These were trial builds, with one run each unless a row says otherwise.
+
+| Design | Result |
+|---|---|
+| Links wait for the one slab that is being bought | 43 late reads, and origins sent each piece 1.34 times. Skipping the piece gives 1.06 to 1.09 |
+| Never decode ahead | 11 to 73 late reads in three runs, so no better, and hosts with cores to spare would lose by it |
+| A booting guest's piece counts as a hundred | Origins still sent 299 MB: it holds for only a second, and not before the first read |
+| Take late ticks as the sign of starvation | Not built. Ticks were late for only 5% of the time, since the kernel favours a thread that mostly sleeps |
+| Small pages throughout | 16 s in one run, which looked like the answer, and 29 s in the next |
+| Small pages once a host is starved | 7 to 10% quicker in three pairs. Not kept: a slab of small pages cost 0.8 ms against 1.8 to 5.5, but this machine had gigabytes of fragments to take them from, and a fresh one has none |
+| The cache looks at lingering pieces every 250 ms, not every 20 | Nothing that three runs could show |

@@ -157,10 +157,10 @@ instead: its guests could not return, since `attach` had begun to refuse a writt
 The [collapse](#1003-nodes-collapsed) did not come back: all 1,003 nodes joined within seconds, and every guest booted. But de13a33 did not collapse here either, and seven 8-core
 machines are not 59 with one core.
 
-**Under this overload the new builds are worse than de13a33, and the cause is not known.** Two guesses were wrong. One was that hosts with waiting guests count as quiet
+**Under this overload these builds are worse than de13a33.** Two guesses seemed wrong. One was that hosts with waiting guests count as quiet
 and start placing, which led to 5086f1c; but the origins sent as much with placement off. The other was first touches of memory, which took a fifth of a machine; but a small
 budget changed nothing. What is left is three times the bytes from the origins, a quarter more from peers, and a third more links. That suggests that overdue reads are asked for again
-and add to the load, which has not been tested.
+and add to the load. Later [counts on one machine](overload.md#every-host-short-of-processors) showed otherwise: both guesses named a real cause, and removing one alone was not enough.
 
 ## The first farm: 59 hosts with one core each
 
