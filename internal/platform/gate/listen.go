@@ -20,16 +20,18 @@ const (
 	maxStrangers   = 2048
 	// turn is how long a stranger keeps its place while a newer connection needs one.
 	turn = 500 * time.Millisecond
+	// While handshakes are succeeding, a slow one probably waits only for a processor, so its turn stretches up to this.
+	longestTurn = 10 * turn
 )
 
 // ListenTLS is tls.NewListener for a configuration from ring.Server. A connection is a stranger until
 // its handshake ends, and is closed once ring no longer trusts it. TLS runs on what wrap makes of the socket.
 func ListenTLS(inner net.Listener, ring *keys.Ring, config *tls.Config, wrap func(net.Conn) net.Conn) net.Listener {
-	return newListener(inner, func(raw net.Conn, leave func()) net.Conn {
+	return newListener(inner, func(raw net.Conn, leave func(member bool)) net.Conn {
 		conn := tls.Server(wrap(raw), config)
 		go func() {
-			defer leave()
-			if conn.Handshake() == nil { // the server's own call gets the same result, and sets the deadline
+			member := conn.Handshake() == nil // the server's own call gets the same result, and sets the deadline
+			if leave(member); member {
 				ring.Watch(conn)
 			}
 		}()
@@ -39,16 +41,16 @@ func ListenTLS(inner net.Listener, ring *keys.Ring, config *tls.Config, wrap fun
 
 // ListenPlain is for a port that asks for no key. A connection is a stranger until it is closed.
 func ListenPlain(inner net.Listener) net.Listener {
-	return newListener(inner, func(raw net.Conn, leave func()) net.Conn { return plainConn{raw, leave} })
+	return newListener(inner, func(raw net.Conn, leave func(bool)) net.Conn { return plainConn{raw, leave} })
 }
 
 type plainConn struct {
 	net.Conn
-	leave func()
+	leave func(member bool)
 }
 
 func (c plainConn) Close() error {
-	defer c.leave()
+	defer c.leave(false)
 	return c.Conn.Close()
 }
 
@@ -56,12 +58,13 @@ func (c plainConn) Close() error {
 // wait in the kernel's backlog, where they cost no descriptor. One goroutine at a time may accept.
 type listener struct {
 	net.Listener
-	greet  func(raw net.Conn, leave func()) net.Conn
+	greet  func(raw net.Conn, leave func(member bool)) net.Conn
 	places func() int
 	left   chan struct{} // holds a token once a stranger has left
 
 	mu        sync.Mutex
 	strangers list.List // of stranger, oldest first
+	admitted  time.Time // when one last proved its key
 }
 
 type stranger struct {
@@ -69,7 +72,7 @@ type stranger struct {
 	accepted time.Time
 }
 
-func newListener(inner net.Listener, greet func(net.Conn, func()) net.Conn) *listener {
+func newListener(inner net.Listener, greet func(net.Conn, func(bool)) net.Conn) *listener {
 	return &listener{Listener: inner, greet: greet, places: places, left: make(chan struct{}, 1)}
 }
 
@@ -94,7 +97,7 @@ func (l *listener) Accept() (net.Conn, error) {
 	l.mu.Lock()
 	entry := l.strangers.PushBack(stranger{conn, time.Now()})
 	l.mu.Unlock()
-	return l.greet(conn, func() { l.leave(entry) }), nil
+	return l.greet(conn, func(member bool) { l.leave(entry, member) }), nil
 }
 
 // makeRoom closes the oldest strangers until a place is free, or returns what is left of the oldest one's turn.
@@ -104,7 +107,9 @@ func (l *listener) makeRoom() time.Duration {
 	defer l.mu.Unlock()
 	for l.strangers.Len() >= places {
 		oldest := l.strangers.Front().Value.(stranger)
-		if wait := turn - max(time.Since(oldest.accepted), silence(oldest.conn)); wait > 0 {
+		age := time.Since(oldest.accepted)
+		stalled := max(min(age, time.Since(l.admitted)), silence(oldest.conn))
+		if wait := min(turn-stalled, longestTurn-age); wait > 0 {
 			return wait
 		}
 		oldest.conn.Close()
@@ -113,9 +118,12 @@ func (l *listener) makeRoom() time.Duration {
 	return 0
 }
 
-func (l *listener) leave(entry *list.Element) {
+func (l *listener) leave(entry *list.Element, member bool) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	if member {
+		l.admitted = time.Now()
+	}
 	l.strangers.Remove(entry) // does nothing if it was turned out
 	select {
 	case l.left <- struct{}{}:

@@ -116,3 +116,34 @@ func TestAStormOfMembersGetsInAndStays(t *testing.T) {
 		}
 	}
 }
+
+// slowConn sends each write in two parts, far enough apart to outlast a turn.
+type slowConn struct{ net.Conn }
+
+func (c *slowConn) Write(p []byte) (int, error) {
+	n, _ := c.Conn.Write(p[:1])
+	time.Sleep(3 * turn / 2)
+	rest, err := c.Conn.Write(p[n:])
+	return n + rest, err
+}
+
+func TestASlowMemberKeepsItsPlaceWhileOthersGetIn(t *testing.T) {
+	p := newPort(t, true)
+	slow, done := tls.Client(&slowConn{p.connect()}, p.client), make(chan error, 1)
+	go func() { done <- slow.Handshake() }()
+	for range testPlaces - 2 {
+		must.Get(io.WriteString(p.connect(), "\x16\x03"))
+	}
+	for len(done) == 0 {
+		var pair sync.WaitGroup // one more than there are free places
+		for range 2 {
+			member := p.member()
+			pair.Go(func() { _ = served(member) })
+		}
+		pair.Wait()
+		time.Sleep(turn / 20)
+	}
+	if err := errors.Join(<-done, served(slow)); err != nil {
+		t.Fatal(err)
+	}
+}
