@@ -38,13 +38,13 @@ func (c *verifyCommand) Run(e *env) error {
 		return err
 	}
 	defer st.Close()
-	held, err := catalog.InUse(vfs.OS, c.Store)
+	records, err := st.Records()
+	if err != nil {
+		return err
+	}
+	held, err := catalog.Needed(vfs.OS, c.Store, records)
 	if err != nil {
 		e.log.Warn("checking every removed image, since any may be in use", "err", err)
-		records, err := st.Records()
-		if err != nil {
-			return err
-		}
 		for _, record := range records {
 			held = append(held, record.Digest)
 		}

@@ -117,6 +117,21 @@ func TestAVMOutlivesTheOnlyOriginThatSawItsAttach(t *testing.T) {
 	expect(t, dial(t, uri), 0, data)
 }
 
+func TestVerifyRepairsAnImageThatIsSparedForAHostThatIsDown(t *testing.T) {
+	o, _, _ := withVM(t, 1)
+	o.run("detach vm")
+	settle()
+	must.Pass(t, o.Hosts.Stop())
+	o.run("rm old")
+	for _, pack := range must.Get(filepath.Glob(filepath.Join(o.Origins[1].Data, "packs", "*.pack"))) {
+		data := must.Get(os.ReadFile(pack))
+		data[0] ^= 1
+		must.Pass(t, errors.Join(os.Remove(pack), os.WriteFile(pack, data, 0o600)))
+	}
+	o.run("verify --store "+o.Origins[1].Data, "old: ", "repaired")
+	o.run("gc")
+}
+
 func TestACopiedDataFolderIsAnotherHost(t *testing.T) {
 	t.Parallel()
 	o := newOperator(t, 2).up()

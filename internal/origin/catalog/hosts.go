@@ -71,12 +71,17 @@ type Spare struct {
 // spares lists the hosts for which a removed image must stay: all that can have attached it and have not released it.
 func (r *Replica) spares(record store.Record) (spares []Spare) {
 	for id, host := range r.hosts.rows {
-		_, released := slices.BinarySearch(host.Released, record.Name)
-		if inUse := slices.Contains(host.Uses, record.Digest); inUse || host.covers(r.names.rows[record.Name].Seq) && !released {
+		if inUse := slices.Contains(host.Uses, record.Digest); inUse || host.mayHaveAttached(record.Name, r.names.rows[record.Name].Seq) {
 			spares = append(spares, Spare{Image: record.Name, Host: host.Addr, ID: id, InUse: inUse})
 		}
 	}
 	return spares
+}
+
+// mayHaveAttached reports whether a host could have attached an image, and has not released it.
+func (h Host) mayHaveAttached(name string, seq uint64) bool {
+	_, released := slices.BinarySearch(h.Released, name)
+	return h.covers(seq) && !released
 }
 
 // Collectable says what this origin may free, and for whom it spares the other removed images.

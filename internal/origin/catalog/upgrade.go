@@ -2,14 +2,8 @@ package catalog
 
 import (
 	"errors"
-	"io/fs"
-	"maps"
-	"path/filepath"
-	"slices"
 
 	"swarmboot/internal/image/piece"
-	"swarmboot/internal/platform/statefile"
-	"swarmboot/internal/platform/vfs"
 )
 
 // The first release's files, which knew a host by its address. They are read at every start, and never written.
@@ -42,23 +36,6 @@ func (r *Replica) readFirstRelease() (Facts, error) {
 		}
 	}
 	return f, errors.Join(holdsErr, rememberedErr, peersErr)
-}
-
-// InUse lists what VMs stand on, as saved in a store's folder. Its origin may be running.
-func InUse(disk vfs.FS, dir string) (digests []piece.Name, err error) {
-	hosts, err := statefile.Read[map[string]Host](disk, filepath.Join(dir, hostsFile), fileVersion)
-	for _, host := range hosts {
-		digests = append(digests, host.Uses...)
-	}
-	if errors.Is(err, fs.ErrNotExist) {
-		var holds map[piece.Name][]string
-		if holds, err = statefile.Read[map[piece.Name][]string](disk, filepath.Join(dir, firstHolds), fileVersion); errors.Is(err, fs.ErrNotExist) {
-			return nil, nil
-		}
-		digests = slices.Collect(maps.Keys(holds))
-	}
-	slices.SortFunc(digests, compareDigests)
-	return slices.Compact(digests), err
 }
 
 // Succeed drops the first release's record of an address, once the node that had it has spoken for itself.
