@@ -1,5 +1,7 @@
 # The final check
 
+The first sections are about the first release. [The last](#the-second-release-at-20ca64e) is about the second.
+
 The promises were listed again from the design and the docs, by a model that wrote none of the code or tests, before it read
 the [history check](history-check.md). Then the README and the operator's pages were followed in a fresh clone.
 
@@ -118,3 +120,75 @@ and its test fails on the scheduler of 5f1f28b. With an origin 200 ms away a rea
 
 A default run (seed 865907087) then found one read of 2.014 s; [routing.md](routing.md) has the case and the change, a2a8dba. The same seed
 gave 411 ms afterwards. A seed does not fix the timing, so one pass does not prove the cause. The scheduler's author made that run.
+
+## The second release, at 20ca64e
+
+A model that wrote none of the product listed the promises from the design and [the docs](../docs/promises.md), and matched each to a record
+of what clients sent and got back while machines failed.
+
+| Promise | What is checked against the record |
+|---|---|
+| 1, 3, 5: right bytes, private writes, kept writes | Each sector of each read, against the image and the guest's own acknowledged and flushed writes |
+| 2: honest advertisements | Each advertised piece, against the answers to requests and what a power loss left |
+| 4: timely reads | Each read's time, against the faults at that moment |
+| 6, 7: kept images, fixed names and fresh tags | Each `attach`, and each store after a fault, against the commands that had been confirmed |
+| 8: flat memory and descriptors | Samples of three daemons that never restart |
+| A failure may cost time, but never a right answer or confirmed data | All of the above, under kills, pauses, cuts, restarts and power losses |
+| An origin with an old or empty disk catches up before it answers | 6 and 7, also while the other origin is paused, and one scripted case |
+
+Each of these ran once at 20ca64e, side by side, as root, on 4 to 7 cores of a shared 32-core machine. The times are only for orientation. All passed.
+
+| History check | Faults | Reads, none wrong | Slowest with a deadline | Writes | Flushed, and kept through a power loss |
+|---|---|---|---|---|---|
+| `-seed 21` | 29 | 73,621 | 0.39 s | 14,031 | 762 |
+| `-seed 22` | 29 | 70,140 | 0.17 s | 13,483 | 414 |
+| `-harsh -seed 23` | 38 | 316,905 | 1.18 s | 55,084 | 509 |
+| `-soak 8m -seed 6` | 191 | 336,645 | 1.30 s | 60,300 | 3,720 |
+
+In the harsh run 15 reads failed after a minute without origins, as promise 4 allows.
+
+| Other check | Result |
+|---|---|
+| `test/faults` | 21 tests, none skipped |
+| The 23 scripts that each show a fault of the first release | All hold |
+| `packaging/check-upgrade`, from de13a33 | 2,518 writes and 5,036 reads with no error, and both disks right. It took 20 minutes on 4 cores |
+| `.ci/run` | 16 min 35 s on 5 cores, and 54 minutes of processor time. It was not timed on 2 cores, where it would take over 20 minutes |
+
+### What failed on the way
+
+| Run | Failure | Cause and outcome |
+|---|---|---|
+| The soak, at bdf31fb | `gc` exited 1 after every fault had ended | `gc` refused to work while a spared image had a damaged index page, but `verify` repaired only images that a host had reported in use. With a host down, no advised step helped. Fixed in 20ca64e |
+| The same | The origin went from 76 to 113 descriptors, although it [now closed idle packs](history-check-gaps.md#runs) | A fault of the check, described below. Fixed in e9983da |
+| The soak with that fix, before 20ca64e | A host went from 64 to 86 descriptors | Not fixed, and probably no leak. See below |
+| `.ci/run`, at e52a5dc | Under `-race`, 5 of 400 members were closed as strangers | Their handshakes probably outlasted the gate's 0.5 s. Since f03683c the turn stretches, and the test is unchanged |
+
+**The check had hardly tested `gc`.** It rebuilt a node's folder at each restart. A node that finds new inodes takes its data for a copy and becomes a new
+host, so the origins spared every earlier image for the old one. The stores only grew, and an emptied origin's copying opened all their packs.
+The earlier guess, that failed uploads piled up, was at most part of the cause. With the inodes kept, `gc` removed 77 images in a soak instead of 8,
+and the origin's medians by quarter were 52, 54, 52 and 51 descriptors. The mistake did some good, since those absent hosts exposed the fault in `verify`.
+Random runs no longer have such hosts, so only `e2e.TestVerifyRepairsAnImageThatIsSparedForAHostThatIsDown` guards it.
+
+**The soak's test of a host's descriptors is noisy.** In the run that failed, the count kept returning to between 50 and 60. A disk with an overlay limit
+has small segments, and keeps up to 56 open until it is detached, so a quarter's median depends on how many such disks it had. In the final soak, that host's
+medians by quarter were 49, 57, 56 and 55 without its disks' files, and 4, 8, 6 and 18 for those files. The limit was left as it is, so a soak
+can fail this way again, and the final pass does not show otherwise. Closing idle segments, as the store closes packs, should remove the noise.
+
+### Replies by reference
+
+Since f0ebb52 a socket can hold a reply's pages after their loan has ended. Reading the change found no way to a wrong byte, a hang or a leaked descriptor.
+With a planted bug that reuses such pages, `faults.TestDeepQueuesOnLittleMemory` passed 2 runs of 2. The new
+`TestAnUnreadReplyOutlastsItsPiecesEviction` failed 5 of 6; in the sixth, new memory was probably dear, so that nothing went by reference. Both tests passed
+3 runs of 3 on a build that passed six loans in seven by reference, and cut the limit on decoded pieces as low as a sixty-fourth every 0.4 s.
+
+### As a newcomer
+
+These ran in a fresh clone, as a user without root, on 2 cores of a busy machine. Installing the package was left to `packaging/check` and `check-upgrade`.
+
+| Step | Commit | Took |
+|---|---|---|
+| The demo, with empty Go caches | e52a5dc | 60 s |
+| The README's test command, which passed | e52a5dc | 14 min 6 s |
+| `packaging/release`, for two architectures | 7c17c85 | 1 min 46 s |
+
+The README had no step that installs the program until 7c17c85. Its five commands then worked as written.

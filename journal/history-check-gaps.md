@@ -48,6 +48,7 @@ which swing between 4 and 54 within their budget.
 **The origin's descriptors do grow, up to a bound, and that is not fixed.** They rose steadily from 37 to 227 in the soak. A store keeps up to
 256 packs open, and closes one only to open another or when it is deleted. In the harsh runs the open files were packs, and none was deleted. Packs
 probably pile up because `gc` spares a failed upload for a day, and the soak had 558 publishes and commits fail. Closing idle packs should cure it.
+[The final check](final-check.md#what-failed-on-the-way) has the outcome, and corrects that guess.
 
 ## Tests that their own authors had changed
 
