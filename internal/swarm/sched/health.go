@@ -14,6 +14,9 @@ const (
 	// Patience is three times the usual lag, within these bounds. Origins get three times as
 	// long, because going round a busy origin only makes the other one busier.
 	minPatience, maxPatience = 100 * time.Millisecond, 600 * time.Millisecond
+	// Other hosts may get longer, where all are that slow: going round them would slow them further,
+	// and a guest's deadline does not wait for it.
+	maxHostPatience = 5 * time.Second
 	// A suspect is pinged after its probation, which doubles with each relapse.
 	minProbation, maxProbation = 200 * time.Millisecond, 10 * time.Second
 	shunTime                   = time.Minute
@@ -66,15 +69,17 @@ func (s *Scheduler) lag(p *peer) (lag time.Duration) {
 
 func (p *peer) idles() bool { return p.owesSince != 0 && p.idleSince > max(p.owesSince, p.lastWork) }
 
-func (s *Scheduler) usualPatience() time.Duration {
-	return min(max(3*s.peers.usualPing, minPatience), maxPatience)
+func (s *Scheduler) hostPatience() time.Duration {
+	return min(max(3*s.peers.usualPing, minPatience), maxHostPatience)
 }
 
+func (s *Scheduler) usualPatience() time.Duration { return min(s.hostPatience(), maxPatience) }
+
 func (s *Scheduler) patience(p *peer) time.Duration {
-	patience := s.usualPatience()
 	if !p.origin {
-		return patience
+		return s.hostPatience()
 	}
+	patience := s.usualPatience()
 	if p.pinged && p.lastWork > p.pingedAt {
 		patience *= 2 // the pong is queued behind pieces
 	}
