@@ -14,8 +14,8 @@ const (
 	// Patience is three times the usual lag, within these bounds. Origins get three times as
 	// long, because going round a busy origin only makes the other one busier.
 	minPatience, maxPatience = 100 * time.Millisecond, 600 * time.Millisecond
-	// Other hosts may get longer, where all are that slow: going round them would slow them further,
-	// and a guest's deadline does not wait for it.
+	// Other hosts may get longer, where all are that slow: going round them would slow them further.
+	// One prompt answer, from anyone, ends that.
 	maxHostPatience = 5 * time.Second
 	// A suspect is pinged after its probation, which doubles with each relapse.
 	minProbation, maxProbation = 200 * time.Millisecond, 10 * time.Second
@@ -162,6 +162,7 @@ func (s *Scheduler) answeredPing(p *peer, relaying bool) {
 	}
 	if took < minPatience {
 		s.slowAt = never
+		s.peers.usualPing = min(s.peers.usualPing, max(2*took, minPatience/3)) // this host is not slow, whatever it was
 	}
 	if relaying {
 		p.lastWork = s.now
