@@ -58,6 +58,6 @@ An early test of `GOMAXPROCS=4` was also void: the variable reached the guests' 
 | MinLZ, level 3 | 2.61 | 1,505 |
 
 LZ4 saves 1.3 s of decoding a host, and gives most of it back in 22 to 32% more bytes to encrypt, hash and store. It seems to win small farms by about
-5% at 1 Gb/s, where the ranges overlap, and 10% at 10 Gb/s ([figures](../docs/performance.md)). But at 400 hosts with 3% private reads, the origins' link is the
+5% at 1 Gb/s, where the ranges overlap, and 10% at 10 Gb/s. But at 400 hosts with 3% private reads, the origins' link is the
 floor: 8.4 GB take 6.7 s of a simulated 9.2 s, and that grows with the bytes. That is the farm that Swarmboot is for, so zstd is the default
 and `publish --codec lz4` is there for the others. The 400-host side of this choice is arithmetic, not a measurement.

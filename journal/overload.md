@@ -108,3 +108,28 @@ These were trial builds, with one run each unless a row says otherwise.
 | Small pages throughout | 16 s in one run, which looked like the answer, and 29 s in the next |
 | Small pages once a host is starved | 7 to 10% quicker in three pairs. Not kept: a slab of small pages cost 0.8 ms against 1.8 to 5.5, but this machine had gigabytes of fragments to take them from, and a fresh one has none |
 | The cache looks at lingering pieces every 250 ms, not every 20 | Nothing that three runs could show |
+
+## The cause on separate machines
+
+**This is not fixed.** The two fixes above did not help 1,003 nodes on 56 cores. So a trial build counted each host's requests there, for 30 s. Each row is one run.
+
+| Build | Slowest, median boot | Reads over 2 s | From origins, GB | A host's suspicions | Its repeated prefetch requests |
+|---|---|---|---|---|---|
+| de13a33, twice | 54.8, 40.4; 52.2, 39.0 | 2,896; 2,539 | 0.9 | | |
+| 4807d64, twice | 70.9, 47.4; 70.6, 47.2 | 6,713; 6,647 | 2.9; 2.6 | 97 | 958 |
+| Prefetch's deadline stretches on a slow farm | 62.7, 42.1 | 5,238 | 1.9 | 62 | 375 |
+| All patience may grow to 5 s | 59.9, 33.4 | 2,969 | 0.9 | 32 | 40 |
+| Only patience with hosts may (ce48e7e) | 57.4, 26.9 | 1,802 | 0.9 | | |
+| **That, but one prompt pong resets it** (c8bb830) | 83.0, 45.4 | 6,438 | 2.9 | | |
+
+The cause is false suspicion. A starved host's pings take longer than 600 ms, so it goes round its delegates, and the detours starve everyone further.
+
+ce48e7e cured that, and broke promise 4, as the independent check showed in the simulator. After its own link had crawled, a host stayed patient with a neighbour that then failed,
+and reads took up to 9.5 s. Its comment said that a guest's deadline would cover this. That was wrong: a guest with 16 reads in flight waits for its share, and each wave gets a new deadline.
+The check also found an older miss of the same kind, of up to 5 s when an origin paused too. Resetting the average at any prompt pong removes both (none of 800 runs took over 1.62 s).
+At 400 real hosts with a tenth and an origin killed, it took the worst read from 1.55 to 0.74 s, in one pair of runs with equal boot times.
+
+But a starved host does get a prompt pong now and then, presumably from an origin, so the gain above went with it. The promise on sound machines matters more, so that build was kept. What is
+needed is a sign of starvation that a slow link cannot give, such as the kernel's count of time that the node's threads waited for a processor.
+
+One 400-host run of ce48e7e with kills took 66 s, against 42 s before it. A fifth of the surviving origin's processor time was stolen in that run, and it was not repeated.

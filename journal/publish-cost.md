@@ -142,5 +142,5 @@ runs on 32 cores. In the second set the machine's host often withheld its proces
 | Disturbed | With huge pages | 1.44 | 7.28 | 7.71, 8.60, 13.88 | 1.34 |
 | Disturbed | With those, small segments and a longer queue | 1.50 | 6.15 | 7.48, 7.65, 12.56 | 1.19 |
 
-So the build that was kept is at the aim, and these runs cannot say on which side. The boot is already faster than the local disk's, and
+Those runs could not say on which side of the aim the build was. A later quiet set, at f0ebb52, gave 7.39, 7.08 and 7.35 s against 6.39, or 1.15; de13a33 took 9.92. The boot is already faster than the local disk's, and
 [fetching during the publish](early-fetch.md) leaves it 5 MB to take from the origins. All that is over 1 is the publish.

@@ -25,6 +25,7 @@ the memory is backed, and 2 to 4 in a VM that hands free pages back to its host.
 | Memory | Storm | Resident set | Window |
 |---|---|---|---|
 | Touched beforehand | `same`, 25914f6, several runs | 12.0 to 14.2; 6.1 to 6.9 | 14.4 to 15.6; 7.7 to 8.1 (192 MiB) |
+| Touched beforehand | `same`, three runs at 20ca64e and f0ebb52 | 11.3; 5.5 | 15.4; 8.3 (256 MiB) |
 | Not touched | 10 hosts on 8 cores, generated boots, b4fd585 | 13.9 and 14.4; 7.6 | 11.3; 4.9 (256 MiB) |
 | Not touched | 400 hosts on 40 machines, 75dbfc7 (slowest and median boot) | 24.2 and 16.9; 24.9 and 19.2 | 20.8 and 15.7 (256 MiB) |
 
@@ -92,3 +93,30 @@ while memory is cheap and nothing in use is being evicted. The reply's header is
 
 A miss looks its range up three times: to lend it, to copy it without waiting, and to wait for it. All look-ups together take 0.3 s for a host's 25,000 reads,
 or 12 µs each, against 100 µs to decode one piece, so that was left.
+
+## The targets, and what stops the misses
+
+Medians of three alternating runs; [performance.md](../docs/performance.md) has the ranges.
+
+| Target | Aim | Result | |
+|---|---|---|---|
+| Over libtorrent: `private`, `warm` | 2 | 2.03, 2.63 | Met |
+| Over libtorrent: `same`, `paused`, `next` | 2 | 1.66, 1.58, 1.78 | Missed |
+| CPU a host over de13a33's: `warm`; `same` | 0.55 | 0.38; 0.74 | Met; missed |
+| 8 hosts over local: `same`, `next` | 1.15 | 1.06, 1.08 | Met |
+| The same at 10 Gb/s | 1.05 | 0.94, 1.01 | Met |
+| 8 hosts, `warm` | 1.0 | 0.92 | Met |
+| `blind` | 15 s | 15.2 | Missed |
+| Cached reads at depth 1, from the first pass, over nbdkit | 1 | 1.6 to 2.0 | Met, unless memory is dear and processors busy |
+| A node with 32 guests | 30 CPU-s | 42, where de13a33 took 80 | Missed |
+
+**`same`, `paused` and `next`.** The machine is 84% busy, and the slowest boot is all CPU-seconds over about 27. Twice libtorrent's speed is 9.4 s, or 250 CPU-s. The guests take 78, which leaves
+4.3 s a host. The `warm` storm, which fetches and decodes almost nothing, measures serving alone at 1.9 s. The profile above puts zstd, AES, SHA-256, TCP and clearing pages at 2.6 s, all
+in libraries or the kernel. So the floor is 4.5 s with no scheduler at all, and the node takes 5.5. The prototype, which cannot evict and touches its memory beforehand, took 5.0 to 5.2 and 10.8 s.
+The designs tried are the window, the resident set, and those in the table above.
+
+**`blind`.** It receives 1.29 times the bytes of `same`, in smaller batches, and takes 8.5 CPU-s a host. Read-ahead of half the size fetched 3% less and was no faster, and twice the size was slower.
+The prototype took 14.3 to 15.9 s, and one of our three runs was under 15.
+
+**32 guests.** The node sends 22 GB through its sockets. Serving alone costs 0.94 s a guest in `warm`, which is 30 s for 32 before a byte is fetched or decoded, and the 3 GB that are
+decoded cost about 10 more. The designs tried were a window (80 CPU-s), the resident set with Go's poller for most disks (42), and a thread for each disk (39), all on a busy machine with dear memory.

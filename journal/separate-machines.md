@@ -162,6 +162,23 @@ and start placing, which led to 5086f1c; but the origins sent as much with place
 budget changed nothing. What is left is three times the bytes from the origins, a quarter more from peers, and a third more links. That suggests that overdue reads are asked for again
 and add to the load. Later [counts on one machine](overload.md#every-host-short-of-processors) showed otherwise: both guesses named a real cause, and removing one alone was not enough.
 
+## Three rounds of one build
+
+4807d64 then ran in turn with de13a33, on 40 new machines that were about half as fast. One machine that a test of the processors had shown to be twice as slow again was replaced
+before the first storm. The cold storms outlasted the 34 to 36 s after which finished guests read their writes back, which delayed the slowest boots of both builds.
+In de13a33's third cold run, a seventh of one origin's processor time was stolen.
+
+| Storm | 4807d64: slowest; median | de13a33 | Ratio of the middle slowest boots | Aim |
+|---|---|---|---|---|
+| 400 hosts, cold | 52.3, 42.2, 44.3; 29.2, 28.5, 28.3 | 44.9, 50.5, 72.8; 33.4, 42.5, 53.3 | 0.88 | 0.6 |
+| Their next release | 19.6, 18.0, 17.7; 12.0, 13.0, 13.3 | 34.4, 30.7, 29.5; 22.0, 22.3, 22.7 | 0.59 | 0.4 |
+| One host a machine, cold | 13.5, 13.7, 14.8; 9.6, 9.8, 10.0 | 16.0, 14.6, 18.3; 9.5, 10.9, 10.1 | 0.85 | |
+| One host a machine, warm; the local disk's median was 5.5 | 9.7, 9.7, 10.4; 6.4, 7.0, 6.5 | | 1.18 times local, by the median | 1.15 |
+
+Growing the decoded set on spare processors (4d13cc8) shows in the third row as 1 GB of memory and 11.4 CPU-s against de13a33's 10.1, for a median that is 3% better, as it was without.
+So it has not been shown to pay. The first release took 183 and 100 s to publish on two sets of machines, with 969 and 954 CPU-s, against 145 s and 1,324 CPU-s for de13a33. Why the first was so slow is not known.
+With kills, 4807d64's worst read was 1.55 s in two runs. [overload.md](overload.md#the-cause-on-separate-machines) has the later runs.
+
 ## The first farm: 59 hosts with one core each
 
 400 machines could not be had: most requests for more were refused, and the largest farm had 59 one-core hosts and two 8-core origins.
