@@ -115,8 +115,8 @@ Medians of three alternating runs; [performance.md](../docs/performance.md) has 
 in libraries or the kernel. So the floor is 4.5 s with no scheduler at all, and the node takes 5.5. The prototype, which cannot evict and touches its memory beforehand, took 5.0 to 5.2 and 10.8 s.
 The designs tried are the window, the resident set, and those in the table above.
 
-**`blind`.** It receives 1.29 times the bytes of `same`, in smaller batches, and takes 8.5 CPU-s a host. Read-ahead of half the size fetched 3% less and was no faster, and twice the size was slower.
+**`blind`.** It receives 1.29 times the bytes of `same`, in smaller batches, and takes 8.5 CPU-s a host. A first window of half the size fetched 3% less and was no faster, and larger windows were slower.
 The prototype took 14.3 to 15.9 s, and one of our three runs was under 15.
 
-**32 guests.** The node sends 22 GB through its sockets. Serving alone costs 0.94 s a guest in `warm`, which is 30 s for 32 before a byte is fetched or decoded, and the 3 GB that are
-decoded cost about 10 more. The designs tried were a window (80 CPU-s), the resident set with Go's poller for most disks (42), and a thread for each disk (39), all on a busy machine with dear memory.
+**32 guests.** The node sends 22 GB through its sockets. Serving alone costs 0.94 s a guest in `warm`, which is 30 s for 32 before a byte is fetched or decoded, and it also
+fetches and decodes 1.2 GB of pieces. The designs tried were a window (80 CPU-s), the resident set with Go's poller for most disks (42), and a thread for each disk (39), all on a busy machine with dear memory.
