@@ -192,3 +192,33 @@ These ran in a fresh clone, as a user without root, on 2 cores of a busy machine
 | `packaging/release`, for two architectures | 7c17c85 | 1 min 46 s |
 
 The README had no step that installs the program until 7c17c85. Its five commands then worked as written.
+
+### After the change to patience, at c8bb830
+
+**ce48e7e broke promise 4, and only a new simulation showed it.** In a farm of 10 hosts, one host's link crawled for 2 to 60 s, and a neighbour paused or
+crawled up to 30 s after the repair. The host's usual lag stayed high, so it trusted that neighbour for up to 5 s. Its guest kept 16 reads of 256 KiB in
+flight. Only reads that began after the repair counted.
+
+| Code | Runs with a read over 2 s, of 400 | Slowest read | The same with an origin paused too | Slowest read |
+|---|---|---|---|---|
+| The earlier cap of 600 ms | 0 | 1.83 s | 192 | 3.55 s |
+| ce48e7e | 197 | 7.23 s | 354 | 9.86 s |
+| c8bb830, where a prompt pong resets the usual lag | 0 | 1.62 s | 0 | 1.44 s |
+
+A reset by hosts' pongs alone still gave 6.5 s. The reset in c8bb830 was chosen on these same runs, so they are no independent test of it. It has a cost: where
+hosts are slow but an origin is quick, patience no longer grows, and the scenario `starved-farm` was changed to have slow origins too.
+
+Each of these ran once, side by side, on 8 cores of a 32-core machine, or 16 for `.ci/run`. The times are only for orientation.
+
+| Check | At 5a932ee, with the code of ce48e7e | At c8bb830 |
+|---|---|---|
+| `.ci/run` | Passed in 10 min 31 s | Passed in 11 min 28 s |
+| The history check, and its slowest read with a deadline | Seeds 32 and 33 passed; 0.22 s | Seed 34 passed; 0.24 s |
+| `-harsh -seed 31` | **Failed** on promise 3; 710,637 reads; 0.82 s | Passed; 659,980 reads; 0.90 s |
+| The 23 scripts | All hold | Not run |
+
+**The harsh failure is very probably a fault of the check, and is not fixed.** Three hosts advertised one key that the check held for a guest's write.
+Replaying the seed's requests found that write: an aligned 4 KiB, exactly over a lone block between holes of the large image. The key is that of its zstd piece,
+which is what `commit` would publish, and the check keeps a committed disk's writes on its private list. That run kept no timeline, so the commit itself
+was not seen. The later pass shows nothing about it, since timing decides which disks are committed. The check should excuse a key only if it is a piece
+of an image committed from that guest's disk. Until then a harsh run can fail this way again.
