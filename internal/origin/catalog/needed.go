@@ -28,9 +28,13 @@ func Needed(disk vfs.FS, dir string, records []store.Record) (digests []piece.Na
 	main, _ := statefile.Read[Facts](disk, filepath.Join(dir, mainFile), fileVersion)
 	for _, host := range hosts {
 		digests = append(digests, host.Uses...)
-		for _, record := range records {
-			if host.mayHaveAttached(record.Name, main.Names[record.Name].Seq) {
+	}
+	for _, record := range records {
+		seq := main.Names[record.Name].Seq
+		for _, host := range hosts {
+			if host.mayHaveAttached(record.Name, seq) {
 				digests = append(digests, record.Digest)
+				break
 			}
 		}
 	}
