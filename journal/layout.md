@@ -48,7 +48,6 @@ when they stop, reset and log; one only notes a time and does not sleep. What th
 | The scheduler's back-offs | They are computed from a count of failures, in a package that may not sleep |
 | The pools of NBD buffers, of a link's batches and of an upload's shares | Their buffers hold many pieces or a guest's request, so they can be larger than any piece |
 | A host's hints and its ledger | Both save in the background. A hint may be lost silently, while the ledger must try again and tell the origins |
-| Tests' own `must` in `swarm`, `test/faults` and `test/history` | No reason of design: they were being changed at the time |
 
 A search for runs of six equal lines found about 110 pairs. Nearly all were lists of imports, tables or a test's set-up, and none was
 product logic worth a shared function. The repeats above were each too short or too differently spelled for it, and were found by

@@ -12,6 +12,7 @@ import (
 	"swarmboot/internal/swarm/link"
 	"swarmboot/internal/swarm/sendqueue"
 	"swarmboot/internal/swarm/wire"
+	"swarmboot/test/must"
 )
 
 // call links to the first origin.
@@ -20,7 +21,7 @@ func (f *farm) call(receive func(*wire.Message)) *link.Caller {
 	var running sync.WaitGroup
 	f.t.Cleanup(running.Wait)
 	running.Go(func() {
-		_ = caller.Run(f.t.Context(), "self", f.origins[0], f.ring, must(f.ring.Client(keys.Node, keys.Origin)), receive)
+		_ = caller.Run(f.t.Context(), "self", f.origins[0], f.ring, must.Get(f.ring.Client(keys.Node, keys.Origin)), receive)
 	})
 	return caller
 }

@@ -26,19 +26,12 @@ import (
 	"swarmboot/internal/swarm/grid"
 	"swarmboot/internal/swarm/link"
 	"swarmboot/internal/swarm/wire"
+	"swarmboot/test/must"
 )
 
 func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
 
 var quiet = slog.New(slog.DiscardHandler)
-
-// must unwraps the result of set-up that cannot fail on a working machine.
-func must[T any](value T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return value
-}
 
 type farm struct {
 	t       *testing.T
@@ -50,11 +43,11 @@ type farm struct {
 }
 
 func newFarm(t *testing.T) *farm {
-	f := &farm{t: t, ring: must(keys.Generate()), pieces: map[piece.Name][]byte{}}
+	f := &farm{t: t, ring: must.Get(keys.Generate()), pieces: map[piece.Name][]byte{}}
 	random := rand.NewChaCha8([32]byte{})
 	for i := range 200 {
 		data := make([]byte, 100+i*300)
-		must(random.Read(data))
+		must.Get(random.Read(data))
 		f.pieces[piece.Sum(data)] = data
 		f.refs = append(f.refs, piece.Ref{Name: piece.Sum(data), Size: uint32(len(data))})
 	}
@@ -73,8 +66,8 @@ func (f *farm) origin(read func(piece.Name) ([]byte, error)) *pieceserver.Server
 }
 
 func (f *farm) originOf(pieces pieceserver.Config) *pieceserver.Server {
-	config := must(f.ring.Server(keys.Origin))
-	listener := link.Listen(must(net.Listen("tcp", "127.0.0.1:0")), f.ring, config)
+	config := must.Get(f.ring.Server(keys.Origin))
+	listener := link.Listen(must.Get(net.Listen("tcp", "127.0.0.1:0")), f.ring, config)
 	server := pieceserver.New(pieces)
 	go func() {
 		for conn, err := listener.Accept(); err == nil; conn, err = listener.Accept() {
@@ -88,9 +81,9 @@ func (f *farm) originOf(pieces pieceserver.Config) *pieceserver.Server {
 
 func (f *farm) hosts(count int, patience time.Duration) (hosts []*swarm.Swarm) {
 	for i := range count {
-		listener := must(net.Listen("tcp", "127.0.0.1:0"))
+		listener := must.Get(net.Listen("tcp", "127.0.0.1:0"))
 		f.members = append(f.members, grid.Member{Addr: listener.Addr().String(), Rack: fmt.Sprint(i / 4)})
-		host := must(swarm.New(swarm.Config{
+		host := must.Get(swarm.New(swarm.Config{
 			Self: listener.Addr().String(), Listener: listener, Origins: f.origins, Keys: f.ring,
 			Cache: cache.Config{Dir: f.t.TempDir(), Limit: 64 << 20}, Patience: patience, Log: quiet,
 		}))
@@ -183,8 +176,8 @@ func TestBadFramesEndOnlyTheirLink(t *testing.T) {
 		"another version": wire.Append(nil, &wire.Message{Kind: wire.Hello, Size: wire.Version + 1}),
 		"no greeting":     wire.Append(nil, &wire.Message{Kind: wire.Ping}),
 	} {
-		conn := must(tls.Dial("tcp", f.members[0].Addr, must(f.ring.Client(keys.Node, keys.Node))))
-		must(conn.Write(sent))
+		conn := must.Get(tls.Dial("tcp", f.members[0].Addr, must.Get(f.ring.Client(keys.Node, keys.Node))))
+		must.Get(conn.Write(sent))
 		if got, _ := io.ReadAll(conn); !bytes.Equal(got, hello) {
 			t.Errorf("%s: the host answered %x before it hung up, want only its greeting", name, got)
 		}
@@ -203,7 +196,7 @@ func TestAWaitForARelayThatWaitsForAnOriginIsTheOrigins(t *testing.T) {
 	hosts, cold, warm := f.hosts(8, time.Minute), piece.NewGuest(), piece.NewGuest()
 	refs := f.refs[:16]
 	for _, ref := range refs {
-		must(hosts[0].Get(t.Context(), ref, cold.Reads()))
+		must.Get(hosts[0].Get(t.Context(), ref, cold.Reads()))
 	}
 	if hosts[0].Stats().FromPeers == 0 {
 		t.Fatal("no piece came through a peer")
@@ -212,7 +205,7 @@ func TestAWaitForARelayThatWaitsForAnOriginIsTheOrigins(t *testing.T) {
 		t.Errorf("waited %v for the origin and %v for peers", waited, time.Duration(cold.WaitPeer.Load()))
 	}
 	for _, ref := range refs {
-		must(hosts[1].Get(t.Context(), ref, warm.Reads()))
+		must.Get(hosts[1].Get(t.Context(), ref, warm.Reads()))
 	}
 	if warm.WaitPeer.Load() == 0 {
 		t.Error("no wait for pieces that peers hold counts against them")

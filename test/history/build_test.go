@@ -8,6 +8,8 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+
+	"swarmboot/test/must"
 )
 
 // patch changes one of the product's files, for one build only. Old must occur exactly once.
@@ -51,26 +53,19 @@ func build(t *testing.T, added map[string]string, patches []patch) string {
 	}
 	for i, p := range patches {
 		text, err := os.ReadFile(inCheckout(p.file))
-		must(t, err)
+		must.Pass(t, err)
 		if n := strings.Count(string(text), p.old); n != 1 {
 			t.Fatalf("a planted bug no longer applies: %s has %q %d times; update plantPatches", p.file, p.old, n)
 		}
 		replace[inCheckout(p.file)] = filepath.Join(dir, fmt.Sprint(i, ".go"))
-		must(t, os.WriteFile(replace[inCheckout(p.file)], []byte(strings.Replace(string(text), p.old, p.new, 1)), 0o600))
+		must.Pass(t, os.WriteFile(replace[inCheckout(p.file)], []byte(strings.Replace(string(text), p.old, p.new, 1)), 0o600))
 	}
 	overlay, err := json.Marshal(map[string]any{"Replace": replace})
-	must(t, err)
+	must.Pass(t, err)
 	list, binary := filepath.Join(dir, "overlay.json"), filepath.Join(dir, "swarmboot")
-	must(t, os.WriteFile(list, overlay, 0o600))
+	must.Pass(t, os.WriteFile(list, overlay, 0o600))
 	if out, err := exec.Command("go", "build", "-buildvcs=false", "-overlay", list, "-o", binary, "swarmboot/cmd/swarmboot").CombinedOutput(); err != nil {
 		t.Fatalf("building with %d patches: %v\n%s", len(patches), err, out)
 	}
 	return binary
-}
-
-func must(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
 }

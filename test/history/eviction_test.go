@@ -12,6 +12,7 @@ import (
 	"swarmboot/internal/node/nodeapi"
 	"swarmboot/internal/platform/retry"
 	"swarmboot/test/history/check"
+	"swarmboot/test/must"
 )
 
 // evicted returns at least how many bytes of decoded pieces a host has dropped since it started, or 0 if it is down.
@@ -44,7 +45,7 @@ func TestPiecesAreEvictedUnderReplies(t *testing.T) {
 			s.plant, s.steady = plant, true
 			f := newFarm(t, s)
 			host, image := f.hosts[0], f.newImageOf(0, imageBytes)
-			must(t, f.publish(t.Context(), image))
+			must.Pass(t, f.publish(t.Context(), image))
 			ctx, cancel := context.WithTimeout(t.Context(), 2*patience())
 			defer cancel()
 			var all errgroup.Group
@@ -59,7 +60,7 @@ func TestPiecesAreEvictedUnderReplies(t *testing.T) {
 				f.record.Disks = append(f.record.Disks, &g.disk)
 				all.Go(func() error { return g.readTwice(ctx, func() bool { return host.evicted(ctx) < turnover }) })
 			}
-			must(t, all.Wait())
+			must.Pass(t, all.Wait())
 			verdict := check.Check(&f.record)
 			t.Logf("%d reads, while %d MB were evicted", verdict.Judged["reads"], host.evicted(ctx)/1e6)
 			delete(verdict.Violations, check.TimelyReads) // the clients themselves are late

@@ -25,6 +25,7 @@ import (
 	"swarmboot/internal/swarm/cache"
 	"swarmboot/test/history/check"
 	"swarmboot/test/history/powercut"
+	"swarmboot/test/must"
 )
 
 const (
@@ -116,11 +117,11 @@ func newFarm(t *testing.T, s setup) *farm {
 		f.hosts, f.record.Hosts = append(f.hosts, host), append(f.record.Hosts, m.Name)
 	}
 	for _, m := range slices.Concat(f.origins, f.hosts) {
-		must(t, errors.Join(m.disk.Settle(), m.launch(check.Life{})))
+		must.Pass(t, errors.Join(m.disk.Settle(), m.launch(check.Life{})))
 	}
 	ctx, cancel := context.WithTimeout(t.Context(), patience())
 	defer cancel()
-	must(t, r.Hosts[:s.hosts].Await(ctx, s.hosts))
+	must.Pass(t, r.Hosts[:s.hosts].Await(ctx, s.hosts))
 	return f
 }
 

@@ -9,6 +9,7 @@ import (
 	"swarmboot/internal/lab/synth"
 	"swarmboot/internal/platform/retry"
 	"swarmboot/test/history/check"
+	"swarmboot/test/must"
 )
 
 // denseBytes is the part of the large image that has no holes. No cache holds it, and no host's memory.
@@ -62,7 +63,7 @@ func (f *farm) publishLarge() {
 		fmt.Fprintf(&layout, "4,0\n1,%d\n", 1+random.IntN(distinct))
 	}
 	source, err := synth.FromLayout(strings.NewReader(layout.String()))
-	must(f.t, err)
+	must.Pass(f.t, err)
 	f.large = &image{name: name, content: name, source: source}
 	out, exit := f.publishAs(name, f.large, "--tag", "spared-by-gc")
 	if exit != 0 || f.learnPieces(out.Digest, out.Size) < 3 {

@@ -21,6 +21,7 @@ import (
 	"swarmboot/internal/lab/rigtest"
 	"swarmboot/internal/platform/retry"
 	"swarmboot/test/history/check"
+	"swarmboot/test/must"
 )
 
 var (
@@ -42,7 +43,7 @@ func newSetup(t *testing.T) setup {
 // run puts the farm under load for as long as the lanes of faults go on, and checks the record.
 func (f *farm) run(lanes ...func(context.Context) error) check.Verdict {
 	t := f.t
-	must(t, f.publish(t.Context(), f.newImage(0)))
+	must.Pass(t, f.publish(t.Context(), f.newImage(0)))
 	if len(f.images) == 0 {
 		t.Fatal("the first image was not published")
 	}
@@ -63,7 +64,7 @@ func (f *farm) run(lanes ...func(context.Context) error) check.Verdict {
 	}
 	for _, m := range f.hosts {
 		namespace, err := m.namespace()
-		must(t, err)
+		must.Pass(t, err)
 		load.Go(func() error { return m.observe(ctx, namespace) })
 		for slot := range 2 {
 			load.Go(func() error { m.runGuests(ctx, slot); return nil })
@@ -156,7 +157,7 @@ func (f *farm) report(verdict check.Verdict) {
 	}
 	if *logs != "" {
 		timeline, err := json.MarshalIndent(map[string]any{"Start": f.born, "Faults": f.record.Faults, "Commands": f.record.Commands, "Usage": f.record.Usage}, "", " ")
-		must(t, errors.Join(err, os.WriteFile(filepath.Join(*logs, "timeline.json"), timeline, 0o644)))
+		must.Pass(t, errors.Join(err, os.WriteFile(filepath.Join(*logs, "timeline.json"), timeline, 0o644)))
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"swarmboot/test/history/check"
+	"swarmboot/test/must"
 )
 
 // TestAnOldOriginCatchesUpBeforeItAnswers moves a tag, and has an origin come back from before that move while the
@@ -23,7 +24,7 @@ func TestAnOldOriginCatchesUpBeforeItAnswers(t *testing.T) {
 			f := newFarm(t, s)
 			release := func(n int) {
 				image := f.newImage(n)
-				must(t, f.publish(t.Context(), image))
+				must.Pass(t, f.publish(t.Context(), image))
 				if !persist(func() int { return f.moveTag(image.name) }) {
 					t.Fatal("the tag did not move")
 				}
@@ -37,7 +38,7 @@ func TestAnOldOriginCatchesUpBeforeItAnswers(t *testing.T) {
 			}}, f.origins, f.random("victim"))
 			stop()
 			<-stopped
-			must(t, err)
+			must.Pass(t, err)
 			expectBroken(t, check.Check(&f.record), check.FixedNames, wrong)
 		})
 	}

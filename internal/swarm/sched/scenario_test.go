@@ -17,6 +17,7 @@ import (
 	"swarmboot/internal/image/piece"
 	"swarmboot/internal/swarm/grid"
 	"swarmboot/internal/swarm/wire"
+	"swarmboot/test/must"
 )
 
 var only = flag.String("only", "", "play only this rule's scenario")
@@ -84,19 +85,12 @@ func parse(text string) step {
 	return st
 }
 
-func must[T any](value T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return value
-}
-
 func (st step) number(key string, otherwise int) int {
-	return must(strconv.Atoi(cmp.Or(st.options[key], fmt.Sprint(otherwise))))
+	return must.Get(strconv.Atoi(cmp.Or(st.options[key], fmt.Sprint(otherwise))))
 }
 
 func (st step) duration(key, otherwise string) time.Duration {
-	return must(time.ParseDuration(cmp.Or(st.options[key], otherwise)))
+	return must.Get(time.ParseDuration(cmp.Or(st.options[key], otherwise)))
 }
 
 // choice returns which of the names is among the words, or 0.
@@ -128,7 +122,7 @@ func (s *stage) do(st step) error {
 	case "config":
 		s.sched.config.Patience, s.sched.config.IdleRate = st.duration("patience", "0s"), int64(st.number("idle-kib", 0))<<10
 	case "run", "freeze":
-		s.run(must(time.ParseDuration(rest[0])), verb == "freeze")
+		s.run(must.Get(time.ParseDuration(rest[0])), verb == "freeze")
 	case "show", "hide":
 		for _, word := range rest {
 			s.shown[word] = verb == "show"
@@ -149,7 +143,7 @@ func (s *stage) do(st step) error {
 	case "busy":
 		s.sched.Busy(st.number("pieces", 1))
 	case "slow":
-		s.sched.Slow(must(time.ParseDuration(rest[0])))
+		s.sched.Slow(must.Get(time.ParseDuration(rest[0])))
 	case "forget":
 		s.sched.Forget(uint64(st.number("tag", 0)))
 	case "expect":

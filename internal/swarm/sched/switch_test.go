@@ -9,6 +9,8 @@ import (
 	"regexp"
 	"strings"
 	"testing"
+
+	"swarmboot/test/must"
 )
 
 var switchOff = flag.Bool("switch-off", false, "build the scheduler once without each rule, and check that its scenario fails")
@@ -20,8 +22,8 @@ func TestEachScenarioFailsWithoutItsRule(t *testing.T) {
 	if !*switchOff {
 		t.Skip("takes minutes; run with -switch-off")
 	}
-	for _, path := range must(filepath.Glob("testdata/scenarios/*")) {
-		for _, match := range ruleSwitch.FindAllStringSubmatch(string(must(os.ReadFile(path))), -1) {
+	for _, path := range must.Get(filepath.Glob("testdata/scenarios/*")) {
+		for _, match := range ruleSwitch.FindAllStringSubmatch(string(must.Get(os.ReadFile(path))), -1) {
 			file, on, off, rule := match[1], match[2], match[3], match[4]
 			t.Run(rule, func(t *testing.T) {
 				t.Parallel()
@@ -41,7 +43,7 @@ func TestEachScenarioFailsWithoutItsRule(t *testing.T) {
 // playWith plays one scenario on a scheduler in which one file has other contents.
 func playWith(t *testing.T, file, source, rule string) string {
 	changed, overlay := filepath.Join(t.TempDir(), "changed.go"), filepath.Join(t.TempDir(), "overlay.json")
-	replace := must(json.Marshal(map[string]any{"Replace": map[string]string{must(filepath.Abs(file)): changed}}))
+	replace := must.Get(json.Marshal(map[string]any{"Replace": map[string]string{must.Get(filepath.Abs(file)): changed}}))
 	for path, data := range map[string][]byte{changed: []byte(source), overlay: replace} {
 		if err := os.WriteFile(path, data, 0o600); err != nil {
 			t.Fatal(err)
