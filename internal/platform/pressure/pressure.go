@@ -1,0 +1,85 @@
+// Package pressure measures how short of processors this process is. It reads the kernel's count of the time that the process's
+// own threads were ready to run but not running. So it holds under any affinity or quota, and no slow link or disk can move it.
+package pressure
+
+import (
+	"math"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/procfs"
+)
+
+const (
+	// A thread that wakes on a free processor waits some tens of microseconds.
+	contendedFrom = 250 * time.Microsecond
+	// A wait of a whole time slice at every turn means that several others are always in the queue.
+	starvedFrom = 3 * time.Millisecond
+	// A sample costs about 15 µs for each thread, so this keeps the cost near a thousandth of a processor.
+	samplePeriod = 200 * time.Millisecond
+	// One bad sample is forgotten within a read's 2 s.
+	halfLife = 500 * time.Millisecond
+)
+
+// Wait returns how long a thread of this process has lately waited for a processor, each time that it wanted one.
+// It is 0 if the kernel does not say. Nothing runs between calls, and all but five calls a second only read the clock.
+func Wait() time.Duration { return process.read(time.Since(started)) }
+
+// Contended reports that there is no processor to spare, so spinning and work done in advance take time from others.
+func Contended() bool { return Wait() >= contendedFrom }
+
+// Starved reports that the process is slow for lack of processors, so it should do only what somebody waits for.
+func Starved() bool { return Wait() >= starvedFrom }
+
+var (
+	started = time.Now()
+	process = gauge{threads: ownThreads}
+)
+
+type gauge struct {
+	threads func() map[int]procfs.ProcSchedstat
+	wait    atomic.Int64
+	due     atomic.Int64 // when to sample next. The caller that sets it to never owns the fields below
+
+	sampledAt time.Duration
+	last      map[int]procfs.ProcSchedstat
+}
+
+func (g *gauge) read(now time.Duration) time.Duration {
+	due := g.due.Load()
+	if int64(now) >= due && g.due.CompareAndSwap(due, math.MaxInt64) {
+		g.sample(now)
+		g.due.Store(int64(now + samplePeriod))
+	}
+	return time.Duration(g.wait.Load())
+}
+
+func (g *gauge) sample(now time.Duration) {
+	threads := g.threads()
+	var waited, turns uint64
+	for id, is := range threads {
+		if was := g.last[id]; is.RunTimeslices >= was.RunTimeslices && is.WaitingNanoseconds >= was.WaitingNanoseconds {
+			waited += is.WaitingNanoseconds - was.WaitingNanoseconds
+			turns += is.RunTimeslices - was.RunTimeslices
+		}
+	}
+	kept := math.Exp2(-float64(now-g.sampledAt) / float64(halfLife))
+	g.wait.Store(int64(kept*float64(g.wait.Load()) + (1-kept)*float64(waited/max(turns, 1))))
+	g.sampledAt, g.last = now, threads
+}
+
+// ownThreads leaves out what it cannot read, such as a thread that has just ended.
+func ownThreads() map[int]procfs.ProcSchedstat {
+	tasks, err := procfs.NewFS("/proc/self/task")
+	if err != nil {
+		return nil
+	}
+	threads, _ := tasks.AllProcs()
+	stats := make(map[int]procfs.ProcSchedstat, len(threads))
+	for _, thread := range threads {
+		if stat, err := thread.Schedstat(); err == nil {
+			stats[thread.PID] = stat
+		}
+	}
+	return stats
+}

@@ -1,0 +1,89 @@
+package pressure
+
+import (
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/prometheus/procfs"
+	"golang.org/x/sys/unix"
+)
+
+func TestTheWaitFollowsTheThreadsThatLive(t *testing.T) {
+	var now time.Duration
+	var turns, waited uint64
+	ended := false
+	g := gauge{threads: func() map[int]procfs.ProcSchedstat {
+		stats := map[int]procfs.ProcSchedstat{1: {RunTimeslices: turns, WaitingNanoseconds: waited}}
+		if !ended {
+			stats[2] = procfs.ProcSchedstat{RunTimeslices: turns, WaitingNanoseconds: waited}
+		}
+		return stats
+	}}
+	after := func(span, eachWait time.Duration) (wait time.Duration) {
+		for end := now + span; now < end; wait = g.read(now) {
+			now += samplePeriod / 4
+			turns++
+			waited += uint64(eachWait)
+		}
+		return wait
+	}
+	if wait := after(time.Second, 20*time.Microsecond); wait >= contendedFrom {
+		t.Errorf("on a free processor the wait is %v", wait)
+	}
+	if wait := after(time.Second, 10*time.Millisecond); wait < starvedFrom || wait > 10*time.Millisecond {
+		t.Errorf("after waits of 10 ms the wait is %v", wait)
+	}
+	ended = true
+	if wait := after(3*time.Second, 0); wait >= contendedFrom {
+		t.Errorf("3 s after the last wait, and a thread's end, the wait is %v", wait)
+	}
+}
+
+func TestThreadsThatShareOneProcessorAreStarved(t *testing.T) {
+	const threads = 16
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(threads + 1))
+	var allowed, one unix.CPUSet
+	if err := unix.SchedGetaffinity(0, &allowed); err != nil {
+		t.Fatal(err)
+	}
+	for cpu := 0; one.Count() == 0; cpu++ {
+		if allowed.IsSet(cpu) {
+			one.Set(cpu)
+		}
+	}
+	var stop atomic.Bool
+	var spinners sync.WaitGroup
+	defer spinners.Wait()
+	defer stop.Store(true)
+	for range threads {
+		spinners.Go(func() {
+			runtime.LockOSThread() // so the thread ends with the goroutine
+			if err := unix.SchedSetaffinity(0, &one); err != nil {
+				t.Error(err)
+			}
+			for !stop.Load() {
+				runtime.KeepAlive(0)
+			}
+		})
+	}
+	for start := time.Now(); !Starved(); time.Sleep(samplePeriod) {
+		if time.Since(start) > 20*time.Second {
+			t.Fatalf("the wait is only %v", Wait())
+		}
+	}
+}
+
+func BenchmarkWait(b *testing.B) {
+	for b.Loop() {
+		Wait()
+	}
+}
+
+func BenchmarkSample(b *testing.B) {
+	for b.Loop() {
+		b.ReportMetric(float64(len(ownThreads())), "threads")
+	}
+}
