@@ -16,7 +16,7 @@ import (
 )
 
 type gcCommand struct {
-	KeepLast *int      `placeholder:"N" help:"First remove all images but the newest N, and those with a VM or a tag."`
+	KeepLast *int      `placeholder:"N" help:"First remove all images but the newest N releases, the newest N commits, and those with a VM or a tag."`
 	Prefix   *string   `placeholder:"TEXT" help:"Apply --keep-last only to the names that start with this."`
 	DryRun   bool      `help:"Say what would happen, and change nothing."`
 	Farm     farmFlags `embed:""`

@@ -91,7 +91,7 @@ func Run(ctx context.Context, c Config) (store.Record, error) {
 		if err := c.Patch.checkParent(ctx, to); err != nil {
 			return store.Record{}, err
 		}
-		r.Parent = c.Patch.Digest
+		r.Parent, r.Commit = c.Patch.Digest, true
 	} else if c.Parent != "" {
 		parent, err := to.Image(ctx, c.Parent)
 		if err != nil {

@@ -21,6 +21,9 @@ type Record struct {
 	Published time.Time  `json:"published"`
 	// Seq is higher than that of every image known when this one was bound. The first release left it 0.
 	Seq uint64 `json:"seq,omitempty"`
+	// Commit marks a VM's disk, which is no release. The catalogue clears it for good when the image is tagged,
+	// so ask the catalogue, or an origin: a store's own file never changes.
+	Commit bool `json:"commit,omitempty"`
 }
 
 // OldestFirst orders images by when they were bound. Clocks only break ties.

@@ -67,7 +67,7 @@ type Tagged struct {
 	Origins int          `json:"origins"`
 }
 
-// Tag moves a tag.
+// Tag moves a tag. A commit that gets a tag is a release from then on.
 func (r *Replica) Tag(ctx context.Context, q Quorum, t Tagging) (done Tagged, err error) {
 	if err := store.CheckName(t.Tag); err != nil {
 		return done, err
@@ -86,7 +86,12 @@ func (r *Replica) Tag(ctx context.Context, q Quorum, t Tagging) (done Tagged, er
 		}
 		done.Tag, done.Was, done.Origins = t.Tag, moves.Image(), r.origins()
 		// Even a move to where the tag is counts, since a silent origin may have moved it elsewhere.
-		return Facts{Tags: map[string]Tag{t.Tag: moves.moved(r.Run, done.Image.Name, t.At)}}, err
+		facts := Facts{Tags: map[string]Tag{t.Tag: moves.moved(r.Run, done.Image.Name, t.At)}}
+		if done.Image.Commit {
+			done.Image.Commit = false
+			facts.Names = map[string]Name{done.Image.Name: bound(done.Image)}
+		}
+		return facts, err
 	})
 	return done, err
 }
@@ -123,7 +128,7 @@ func (r *Replica) removal(names []string) Facts {
 
 // Retention says which images are old.
 type Retention struct {
-	KeepLast int    `json:"keep_last"`        // how many of the newest stay
+	KeepLast int    `json:"keep_last"`        // how many of the newest releases stay, and how many of the newest commits
 	Prefix   string `json:"prefix,omitempty"` // only names that start with this count
 	DryRun   bool   `json:"dry_run,omitempty"`
 }
@@ -146,8 +151,14 @@ func (r *Replica) Retire(ctx context.Context, q Quorum, rule Retention) (Retired
 		listings := slices.DeleteFunc(r.listings(), func(l Listing) bool {
 			return !strings.HasPrefix(l.Name, rule.Prefix) || !l.Held || len(r.names.rows[l.Name].Records) > 1
 		})
-		for _, l := range listings[:max(0, len(listings)-rule.KeepLast)] {
+		left := map[bool]int{} // by Commit: each kind is counted apart, so that debug disks push no release out
+		for _, l := range listings {
+			left[l.Commit]++
+		}
+		for _, l := range listings {
+			left[l.Commit]--
 			switch {
+			case left[l.Commit] < rule.KeepLast:
 			case len(l.Hosts) > 0:
 				old.InUse = append(old.InUse, l.Name)
 			case len(l.Tags) > 0:

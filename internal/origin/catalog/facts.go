@@ -41,7 +41,15 @@ func (n Name) join(other Name) Name {
 		})
 		joined.Records = slices.CompactFunc(joined.Records, func(a, b store.Record) bool { return a.Digest == b.Digest })
 	}
+	for i, record := range joined.Records {
+		joined.Records[i].Commit = !n.isRelease(record.Digest) && !other.isRelease(record.Digest)
+	}
 	return joined
+}
+
+// isRelease reports whether the name stands for an image that was published, or committed and then tagged.
+func (n Name) isRelease(digest piece.Name) bool {
+	return slices.ContainsFunc(n.Records, func(r store.Record) bool { return r.Digest == digest && !r.Commit })
 }
 
 func compareDigests(a, b piece.Name) int { return bytes.Compare(a[:], b[:]) }

@@ -48,9 +48,10 @@ func (r *Replica) Held() (live, removed []store.Record) {
 	r.mu.RLock()
 	defer r.mu.RUnlock()
 	for _, record := range slices.SortedFunc(maps.Values(r.held), store.OldestFirst) {
-		if r.names.rows[record.Name].removed() {
+		if name := r.names.rows[record.Name]; name.removed() {
 			removed = append(removed, record)
 		} else {
+			record.Commit = !name.isRelease(record.Digest)
 			live = append(live, record)
 		}
 	}

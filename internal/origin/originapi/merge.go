@@ -142,6 +142,8 @@ func (m *merger) mergeImages() {
 		for _, image := range v.images {
 			if other, listed := byName[image.Name]; listed && other.Digest != image.Digest {
 				m.rivals.Store(image.Name, catalog.Disputed(image.Name, other.Digest, image.Digest))
+			} else if listed && !other.Commit {
+				image.Commit = false // one origin has yet to hear of its tag
 			}
 			byName[image.Name] = image
 		}
@@ -153,5 +155,7 @@ func (m *merger) mergeImages() {
 	}
 }
 
-// SameImage reports whether two records bind one name to one digest.
-func SameImage(a, b store.Record) bool { return a.Name == b.Name && a.Digest == b.Digest }
+// SameImage reports whether two records bind one name to one digest, both as a release or both as a commit.
+func SameImage(a, b store.Record) bool {
+	return a.Name == b.Name && a.Digest == b.Digest && a.Commit == b.Commit
+}

@@ -1,0 +1,70 @@
+package catalog
+
+import (
+	"slices"
+	"testing"
+
+	"swarmboot/internal/image/piece"
+	"swarmboot/internal/image/store"
+)
+
+// only is a farm's only origin.
+type only struct {
+	*testing.T
+	simOrigin
+}
+
+func newOnly(t *testing.T) *only {
+	o := &only{t, simOrigin{disk: emptyDisk(1)}}
+	o.restart()
+	return o
+}
+
+func (o *only) restart() {
+	o.crash()
+	new(world).start(&o.simOrigin)
+}
+
+func (o *only) must(err error) {
+	if o.Helper(); err != nil {
+		o.Fatal(err)
+	}
+}
+
+func (o *only) publish(name string, commit bool) {
+	record, err := o.Bind(always, Quorum{}, store.Record{Name: name, Digest: piece.Sum([]byte(name)), Commit: commit})
+	o.must(err)
+	o.must(o.shelve(o.Replica, record))
+}
+
+func (o *only) tag(image, tag string) {
+	_, err := o.Tag(always, Quorum{}, Tagging{Tag: tag, Image: Ref{Name: image}})
+	o.must(err)
+}
+
+func TestCommitsAreNoReleasesUntilTagged(t *testing.T) {
+	o := newOnly(t)
+	expectOld := func(want ...string) {
+		t.Helper()
+		old, err := o.Retire(always, Quorum{}, Retention{KeepLast: 2, DryRun: true})
+		if err != nil || !slices.Equal(old.Removed, want) {
+			t.Fatalf("--keep-last 2 would remove %v, want %v (%v)", old.Removed, want, err)
+		}
+	}
+	o.publish("rc1", false)
+	o.publish("rc2", false)
+	for _, name := range []string{"failed1", "failed2", "fixed"} {
+		o.publish(name, true)
+	}
+	expectOld("failed1")
+	o.tag("fixed", "latest")
+	o.tag("rc2", "latest") // it stays a release, to roll forward to
+	o.restart()
+	expectOld("rc1")
+	live, _ := o.Held()
+	for _, record := range live {
+		if record.Commit != (record.Name == "failed1" || record.Name == "failed2") {
+			t.Errorf("hosts would hear of %+v", record)
+		}
+	}
+}
