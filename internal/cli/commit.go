@@ -3,6 +3,7 @@ package cli
 import (
 	"swarmboot/internal/image/publish"
 	"swarmboot/internal/node/commit"
+	"swarmboot/internal/origin/originapi"
 )
 
 type commitCommand struct {
@@ -17,5 +18,5 @@ func (c *commitCommand) Run(e *env) error {
 		return err
 	}
 	defer release()
-	return c.publish(e, publish.Config{Patch: patch})
+	return c.publish(e, publish.Config{Patch: patch}, originapi.Nobody)
 }

@@ -40,7 +40,7 @@ func (c *publishCommand) Run(e *env) error {
 	return c.publish(e, publish.Config{
 		Path: c.Image, Format: c.Format, Parent: c.Parent, SHA256: c.SHA256, Size: int64(c.Size),
 		FollowBacking: c.FollowBacking, AllowTruncated: c.AllowTruncated,
-	})
+	}, originapi.Followers)
 }
 
 // releaseFlags say what a new image is called, and where it goes.
@@ -82,7 +82,7 @@ func (c *releaseFlags) Validate(ctx *kong.Context) error {
 }
 
 // publish sends the input that config describes, and prints the outcome.
-func (c *releaseFlags) publish(e *env, config publish.Config) error {
+func (c *releaseFlags) publish(e *env, config publish.Config, audience originapi.Audience) error {
 	least, err := c.least()
 	if err != nil {
 		return err
@@ -96,7 +96,7 @@ func (c *releaseFlags) publish(e *env, config publish.Config) error {
 		}
 		defer client.Close()
 		config.To = func(ctx context.Context) (_ publish.Destination, err error) {
-			upload, err = client.Upload(ctx, least)
+			upload, err = client.UploadFor(ctx, least, audience)
 			return upload, err
 		}
 	}

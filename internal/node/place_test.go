@@ -127,7 +127,7 @@ func TestAHostFetchesChangesDuringAPublishAndIsUnharmedIfThatIsAbandoned(t *test
 	defer client.Close()
 	abandoned := errors.New("the publisher gave up")
 	_, err := publish.Run(t.Context(), publish.Config{Stream: bytes.NewReader(next), Name: "rc2", To: func(ctx context.Context) (publish.Destination, error) {
-		return unfinished{must.Get(client.Upload(ctx, 0)), func() error {
+		return unfinished{must.Get(client.UploadFor(ctx, 0, originapi.Followers)), func() error {
 			eventually(t, "the host has the changes", func() bool { return veteran.status().FromOrigins-before >= changed })
 			return abandoned
 		}}, nil

@@ -2,6 +2,7 @@ package origin
 
 import (
 	"bytes"
+	"net/http"
 	"sync"
 
 	"swarmboot/internal/image/index"
@@ -72,6 +73,14 @@ func (a *arrivals) read(name piece.Name) ([]byte, bool) {
 	stored := bytes.Clone(a.find(name))
 	a.mu.Unlock()
 	return stored, stored != nil && piece.Sum(stored) == name
+}
+
+// watchUpload returns what must see each piece of an upload, or nil if hosts may not hear of it. It may hold a guest's writes.
+func (o *Origin) watchUpload(r *http.Request) (see func(piece.Name, []byte), end func()) {
+	if originapi.AudienceOf(r) == originapi.Nobody {
+		return nil, func() {}
+	}
+	return o.arrived, o.arrivals.begin()
 }
 
 // arrived takes each piece of an upload. If it is an index page that lists some older pieces, the hosts hear of it.

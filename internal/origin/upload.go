@@ -56,6 +56,7 @@ func (o *Origin) offer(_ *http.Request, names []piece.Name) ([]bool, error) {
 }
 
 func (o *Origin) upload(_ http.ResponseWriter, r *http.Request) error {
-	defer o.arrivals.begin()()
-	return originapi.StorePieces(o.store, r.Body, o.arrived)
+	see, end := o.watchUpload(r)
+	defer end()
+	return originapi.StorePieces(o.store, r.Body, see)
 }

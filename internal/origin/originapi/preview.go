@@ -1,6 +1,25 @@
 package originapi
 
-import "swarmboot/internal/image/piece"
+import (
+	"net/http"
+
+	"swarmboot/internal/image/piece"
+)
+
+// Audience is the hosts that may fetch an upload's pieces before its image has a name.
+type Audience string
+
+// An upload that names no audience has none, so a guest's writes never spread by default.
+const (
+	Nobody    Audience = ""
+	Followers Audience = "followers" // the hosts that keep an earlier release of the image
+)
+
+// uploadPath is where an upload for this audience goes.
+func (a Audience) uploadPath() string { return PathUpload + "?for=" + string(a) }
+
+// AudienceOf reads the audience of a request to PathUpload.
+func AudienceOf(r *http.Request) Audience { return Audience(r.URL.Query().Get("for")) }
 
 // Preview is a new index page of an image that is still being published.
 type Preview struct {

@@ -26,6 +26,11 @@ type Upload struct {
 // Upload starts an upload to every origin or, if least is not 0, to those that answer if they are that many.
 // It waits for any gc to end. Until it is closed, no gc starts.
 func (c *Client) Upload(ctx context.Context, least int) (*Upload, error) {
+	return c.UploadFor(ctx, least, Nobody)
+}
+
+// UploadFor is Upload for a release, which some hosts fetch as it arrives.
+func (c *Client) UploadFor(ctx context.Context, least int, audience Audience) (*Upload, error) {
 	q, err := c.convene(ctx, least)
 	if err != nil {
 		return nil, err
@@ -34,7 +39,7 @@ func (c *Client) Upload(ctx context.Context, least int) (*Upload, error) {
 	if err != nil {
 		return nil, err
 	}
-	t, err := q.startTransfer(ctx, q.origins)
+	t, err := q.startTransfer(ctx, q.origins, audience)
 	if err != nil {
 		return nil, err
 	}

@@ -47,7 +47,7 @@ type batch struct {
 }
 
 // startTransfer starts a transfer, after waiting for any gc to end. Until it is closed, no gc starts.
-func (c *Client) startTransfer(ctx context.Context, origins []string) (*transfer, error) {
+func (c *Client) startTransfer(ctx context.Context, origins []string, audience Audience) (*transfer, error) {
 	u := &transfer{client: c, origins: origins, seen: map[[16]byte]bool{}, filling: &batch{}, free: make(chan *batch, offers+1)}
 	for range offers {
 		u.free <- &batch{}
@@ -64,7 +64,7 @@ func (c *Client) startTransfer(ctx context.Context, origins []string) (*transfer
 		context.AfterFunc(u.ctx, func() { body.Close() })
 		u.leases, u.streams = append(u.leases, lease), append(u.streams, stream)
 		u.replies.Go(func() {
-			if reply, err := c.post(u.ctx, origin, PathUpload, body); err != nil {
+			if reply, err := c.post(u.ctx, origin, audience.uploadPath(), body); err != nil {
 				u.fail(err)
 			} else {
 				reply.Close()
