@@ -10,6 +10,7 @@ import (
 	"strings"
 	"sync"
 
+	"swarmboot/internal/disk/device"
 	"swarmboot/internal/disk/nbd"
 	"swarmboot/internal/disk/overlay"
 	"swarmboot/internal/node/clients"
@@ -35,7 +36,7 @@ type vm struct {
 	listener net.Listener
 	boot     *boot
 	disk     *overlay.Disk
-	server   *nbd.Server
+	server   *device.Server
 }
 
 // socket is a disk's path, which no other disk ever has: a QEMU that outlived its disk keeps reconnecting, and
@@ -148,14 +149,14 @@ func (n *Node) serve(v *vm, b *boot) (*vm, error) {
 		b.close()
 		return nil, err
 	}
-	server := nbd.Serve(listener, nbd.Export{
+	server := nbd.Serve(listener, device.New(device.Config{
 		Name: record.Name, Disk: meteredOverlay{disk, b.reads}, ReadOnly: record.ReadOnly || record.Kept,
 		Admit: v.admit, OnRead: b.reads.add, Budget: n.requests, Log: n.log.With("vm", record.Name),
-	})
+	}))
 	return &vm{record: record, clients: v.clients, listener: listener, boot: b, disk: disk, server: server}, nil
 }
 
-func (v *vm) admit(ctx context.Context, peer net.Conn) (nbd.Pass, error) {
+func (v *vm) admit(ctx context.Context, peer net.Conn) (device.Pass, error) {
 	id, err := process.Peer(peer)
 	if err != nil {
 		return nil, err

@@ -1,26 +1,18 @@
 package nbd
 
 import (
-	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
-)
 
-// Lender is a Disk whose bytes can go to the client straight from where they lie in memory.
-type Lender interface {
-	// Lend calls use with the range's bytes, if they are at hand. They may change once use returns, and use must not wait.
-	// If they are lasting, though, their pages may be unmapped but are never changed, so the kernel may hold on to them.
-	Lend(off, length int64, use func(parts [][]byte, lasting bool)) bool
-}
+	"swarmboot/internal/disk/device"
+)
 
 // borrower is the reader's state for a read that it answers with lent bytes.
 type borrower struct {
-	lender Lender                             // nil if the disk is none
-	use    func(parts [][]byte, lasting bool) // connection.replyWith
+	lent *device.Borrower // calls connection.replyWith
 
 	current request
-	began   time.Duration
 	locked  bool // replyWith has taken connection.sending
 	vector  []unix.Iovec
 	pipe    pipe
@@ -28,18 +20,15 @@ type borrower struct {
 
 // tryBorrow answers a read, if the disk lends the bytes.
 func (c *connection) tryBorrow(r request) bool {
-	if c.lender == nil {
-		return false
-	}
-	c.current, c.began = r, c.now()
-	if !c.lender.Lend(int64(r.offset), int64(r.length), c.use) {
+	c.current = r
+	if !c.lent.TryRead(r.forDevice()) {
 		return false
 	}
 	if c.locked {
 		c.write(c.output)
 		c.output, c.locked = c.output[:0], false
 		c.sending.Unlock()
-	} else if len(c.output) > outputBuffer-headroom-smallRead {
+	} else if len(c.output) > outputBuffer-device.Headroom-smallRead {
 		c.flush()
 	}
 	return true
@@ -48,10 +37,10 @@ func (c *connection) tryBorrow(r request) bool {
 // replyWith gives the kernel what it takes without waiting, and copies the rest to the output.
 // So a client that has stopped reading holds no loan. Small replies are copied, to leave with those that follow.
 func (c *connection) replyWith(parts [][]byte, lasting bool) {
-	c.reportRead(c.current, c.began, nil)
 	c.output = c.appendReadHeader(c.output, c.current)
 	sent := 0
-	if c.locked = (c.current.length > smallRead || !c.requestWaiting()) && c.sending.TryLock(); c.locked {
+	c.locked = (c.current.length > smallRead || !c.requestWaiting()) && c.sending.TryLock()
+	if c.locked {
 		sent = c.trySend(parts, lasting)
 	}
 	skip := min(sent, len(c.output))

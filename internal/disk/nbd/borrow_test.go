@@ -5,6 +5,8 @@ import (
 	"slices"
 	"sync/atomic"
 	"testing"
+
+	"swarmboot/internal/disk/device"
 )
 
 // lendingDisk spoils what it lent as soon as the loan ends, as eviction may, unless it said that the bytes would last.
@@ -33,7 +35,7 @@ func (d *lendingDisk) Lend(off, length int64, use func([][]byte, bool)) bool {
 func TestLentBytesMayBeEvictedWhileTheirReplyIsBeingSent(t *testing.T) {
 	bothSockets(t, func(t *testing.T) {
 		disk := &lendingDisk{memoryDisk: newMemoryDisk(2 << 20)}
-		w := serve(t, Export{Disk: disk}).transmit(t, false)
+		w := serve(t, device.Config{Disk: disk}).transmit(t, false)
 		sizes := []uint32{1 << 20, 512, 4096, 300_000, smallRead, 1}
 		var requests []byte
 		const count = 200 // far more than the socket holds

@@ -4,15 +4,17 @@ import (
 	"bytes"
 	"testing"
 	"time"
+
+	"swarmboot/internal/disk/device"
 )
 
 func TestDisksShareABudgetButEachKeepsItsOrdinaryReads(t *testing.T) {
 	const large, ordinary = 8 << 20, 256 << 10
-	budget := NewBudget(10 * large)
+	budget := device.NewBudget(10 * large)
 	disk, stalled, _ := stallingDisk(large)
 	send := func(size uint32, count int, wantStalled int32) {
 		t.Helper()
-		serve(t, Export{Disk: disk, Budget: budget}).transmit(t, false).put(bytes.Repeat(request{command: cmdRead, length: size}.append(nil), count))
+		serve(t, device.Config{Disk: disk, Budget: budget}).transmit(t, false).put(bytes.Repeat(request{command: cmdRead, length: size}.append(nil), count))
 		eventually(t, "the reads reach the disk", func() bool { return stalled.Load() >= wantStalled })
 		if time.Sleep(10 * time.Millisecond); stalled.Load() != wantStalled { // room for a mistake
 			t.Fatalf("%d requests are in progress, want %d", stalled.Load(), wantStalled)
@@ -26,7 +28,7 @@ func TestDisksShareABudgetButEachKeepsItsOrdinaryReads(t *testing.T) {
 func TestADisksConnectionsShareItsAllowance(t *testing.T) {
 	const ordinary, connections = 256 << 10, 4
 	disk, stalled, _ := stallingDisk(ordinary)
-	f := serve(t, Export{Disk: disk, Budget: NewBudget(2 * ordinary)})
+	f := serve(t, device.Config{Disk: disk, Budget: device.NewBudget(2 * ordinary)})
 	var wires []wire
 	for range connections {
 		wires = append(wires, f.transmit(t, false))
@@ -34,7 +36,7 @@ func TestADisksConnectionsShareItsAllowance(t *testing.T) {
 	for _, w := range wires {
 		w.put(bytes.Repeat(request{command: cmdRead, length: ordinary}.append(nil), 20))
 	}
-	const want = ownBytes/ordinary + 2
+	const want = device.OwnBytes/ordinary + 2
 	eventually(t, "the reads reach the disk", func() bool { return stalled.Load() >= want })
 	if time.Sleep(10 * time.Millisecond); stalled.Load() != want { // room for a mistake
 		t.Fatalf("%d requests are in progress, want %d", stalled.Load(), want)

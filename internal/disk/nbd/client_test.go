@@ -10,6 +10,7 @@ import (
 	"strings"
 	"testing"
 
+	"swarmboot/internal/disk/device"
 	"swarmboot/test/must"
 
 	"golang.org/x/sync/errgroup"
@@ -23,7 +24,7 @@ func concurrentCallers(t *testing.T) {
 		disk := newMemoryDisk(callers * region)
 		disk.cold = func(off int64) bool { return off%3 == 0 }
 		model := disk.snapshot()
-		c := dial(t, serve(t, Export{Disk: disk}).uri)
+		c := dial(t, serve(t, device.Config{Disk: disk}).uri)
 		var group errgroup.Group
 		for caller := range callers {
 			group.Go(func() error { return exercise(c, model, caller*region, region) })
@@ -60,7 +61,7 @@ func exercise(c *Client, model []byte, start, size int) (err error) {
 }
 
 func TestDialNamesTheCause(t *testing.T) {
-	f := serve(t, Export{Disk: newMemoryDisk(4096)})
+	f := serve(t, device.Config{Disk: newMemoryDisk(4096)})
 	for uri, cause := range map[string]string{
 		URI("other", f.socket):    "no export is named",
 		URI("vm", f.socket+"-no"): "no such file",
@@ -96,7 +97,7 @@ func FuzzReplies(f *testing.F) {
 func BenchmarkRead(b *testing.B) {
 	for _, size := range []int{4 << 10, 128 << 10} {
 		b.Run(fmt.Sprint(size), func(b *testing.B) {
-			c, p := dial(b, serve(b, Export{Disk: newMemoryDisk(size)}).uri), make([]byte, size)
+			c, p := dial(b, serve(b, device.Config{Disk: newMemoryDisk(size)}).uri), make([]byte, size)
 			b.SetBytes(int64(size))
 			b.ReportAllocs()
 			for b.Loop() {
@@ -109,7 +110,7 @@ func BenchmarkRead(b *testing.B) {
 }
 
 func TestClosedClientIsNoLongerCounted(t *testing.T) {
-	f := serve(t, Export{Disk: newMemoryDisk(4096)})
+	f := serve(t, device.Config{Disk: newMemoryDisk(4096)})
 	for range 200 {
 		if dial(t, f.uri).Close(); f.Clients() != 0 {
 			t.Fatal("the server still counts a client whose Close has returned")

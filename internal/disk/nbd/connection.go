@@ -2,16 +2,16 @@ package nbd
 
 import (
 	"bufio"
-	"context"
 	"fmt"
 	"io"
 	"sync"
-	"time"
+
+	"swarmboot/internal/disk/device"
 )
 
 const (
 	inputBuffer  = 64<<10 + requestSize
-	outputBuffer = 256<<10 + headroom
+	outputBuffer = 256<<10 + device.Headroom
 	smallRead    = 16 << 10 // cheaper to answer than to hand to another core
 )
 
@@ -23,14 +23,8 @@ const (
 // request at a time meets no hand-off, and no request waits for another.
 type connection struct {
 	terms
-	server *Server
-	disk   Disk
-	size   uint64
-	socket *socket
-	opened time.Time
-
-	ctx    context.Context // ends when nobody is left to take a reply
-	cancel context.CancelFunc
+	session *device.Session
+	socket  *socket
 
 	input  *bufio.Reader // the reader's
 	output []byte        // the reader's: replies that leave together before it next waits
@@ -40,47 +34,38 @@ type connection struct {
 	away bool       // there is no reader; whoever clears this becomes the reader
 
 	borrower
-	allowance
 	working sync.WaitGroup // requests in progress; only the reader adds to it
-	helpers sync.WaitGroup // goroutines that end with ctx
+	helpers sync.WaitGroup // goroutines that end with the session
 	sending sync.Mutex
 }
 
-func newConnection(s *Server, socket *socket, agreed terms) *connection {
+func newConnection(s *device.Session, socket *socket, agreed terms) *connection {
 	c := &connection{
-		terms: agreed, server: s, disk: s.export.Disk, size: uint64(s.export.Disk.Size()), socket: socket,
+		terms: agreed, session: s, socket: socket,
 		input:  bufio.NewReaderSize(socket, inputBuffer),
 		output: make([]byte, 0, outputBuffer),
 		ended:  make(chan error, 1),
-		opened: time.Now(),
-
-		allowance: newAllowance(s.export.Budget),
 	}
-	c.lender, _ = c.disk.(Lender)
-	c.use = c.replyWith
-	c.ctx, c.cancel = context.WithCancel(s.ctx)
+	c.lent = s.NewBorrower(c.replyWith)
 	return c
 }
 
-// run returns once the client has gone or the server is closed, and no request is in progress.
-func (c *connection) run() error {
+func (c *connection) Run() error {
 	go c.read()
 	c.helpers.Go(c.watch)
 	c.helpers.Go(func() {
-		<-c.ctx.Done()
+		<-c.session.Context().Done()
 		c.socket.hangUp()
 	})
 	err := <-c.ended
 	if err != nil { // after a goodbye, though, the client still gets its replies
-		c.cancel()
+		c.session.End()
 	}
 	c.working.Wait()
 	return err
 }
 
-// close must follow run.
-func (c *connection) close() {
-	c.cancel()
+func (c *connection) Close() {
 	c.helpers.Wait()
 	c.socket.release()
 	c.pipe.close()
@@ -93,7 +78,7 @@ func (c *connection) watch() {
 			go c.read()
 		}
 	})
-	c.cancel() // frees stalled reads, so a reader comes back and finds the input's end
+	c.session.End() // frees stalled reads, so a reader comes back and finds the input's end
 }
 
 // comeBack tells whether the caller has become the reader.
@@ -159,7 +144,7 @@ func (c *connection) dispatch(r request) (replaced bool, err error) {
 		return false, err
 	}
 	if r.command == cmdWrite {
-		if _, err := io.ReadFull(c.input, j.buffer.payload()); err != nil {
+		if _, err := io.ReadFull(c.input, j.buffer.Payload()); err != nil {
 			c.finish(j, nil)
 			return false, err
 		}
@@ -193,21 +178,19 @@ func (c *connection) refuse(r request, code Errno, why string) error {
 
 // tryRead adds the reply to a read to the output, if the disk has the bytes at hand.
 func (c *connection) tryRead(r request) bool {
-	room := headroom + int(r.length)
+	room := device.Headroom + int(r.length)
 	if room > cap(c.output) {
 		return false
 	}
 	if room > cap(c.output)-len(c.output) {
 		c.flush()
 	}
-	began := c.now()
 	b := c.appendReadHeader(c.output, r)
 	end := len(b) + int(r.length)
-	if !c.disk.TryReadAt(b[len(b):end:end], int64(r.offset)) {
+	if !c.session.TryRead(b[len(b):end:end], r.offset) {
 		return false
 	}
 	c.output = b[:end]
-	c.reportRead(r, began, nil)
 	return true
 }
 
@@ -217,7 +200,7 @@ func (c *connection) start(j job) {
 
 func (c *connection) finish(j job, reply []byte) {
 	c.send(reply)
-	c.release(j)
+	j.buffer.Release()
 }
 
 func (c *connection) flush() {

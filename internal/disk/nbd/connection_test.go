@@ -16,6 +16,7 @@ import (
 	"testing"
 	"time"
 
+	"swarmboot/internal/disk/device"
 	"swarmboot/test/must"
 )
 
@@ -70,7 +71,7 @@ func TestRefusalsLeaveTheConnectionUsable(t *testing.T) {
 			{request{command: cmdZero, length: 512}, true, EPERM},
 		} {
 			disk := newMemoryDisk(size)
-			w := serve(t, Export{Disk: disk, ReadOnly: c.readOnly}).transmit(t, structured)
+			w := serve(t, device.Config{Disk: disk, ReadOnly: c.readOnly}).transmit(t, structured)
 			w.put(request{command: cmdFlush, cookie: 1}.append(c.withPayload()))
 			if why := w.expect(0, c.want); structured && len(why) == 0 {
 				t.Errorf("%+v: no message", c)
@@ -88,7 +89,7 @@ func TestBadRequestsEndTheConnection(t *testing.T) {
 		"magic number": make([]byte, requestSize),
 		"the limit is": request{command: cmdWrite, length: maxPayload + 1}.append(nil),
 	} {
-		f := serve(t, Export{Disk: newMemoryDisk(4096)})
+		f := serve(t, device.Config{Disk: newMemoryDisk(4096)})
 		w := f.transmit(t, false)
 		w.put(input)
 		_, err := io.ReadAll(w)
@@ -109,7 +110,7 @@ func TestDiskErrorsReachTheClient(t *testing.T) {
 		return errors.New("no origin answers")
 	}
 	var served, failed atomic.Int32
-	f := serve(t, Export{Disk: disk, OnRead: func(n int, _ time.Duration, err error) {
+	f := serve(t, device.Config{Disk: disk, OnRead: func(n int, _ time.Duration, err error) {
 		if err != nil {
 			failed.Add(1)
 		} else {
@@ -129,7 +130,7 @@ func TestDiskErrorsReachTheClient(t *testing.T) {
 
 func TestFUAFlushesBeforeTheReply(t *testing.T) {
 	disk := newMemoryDisk(maxPayload + 1)
-	w := serve(t, Export{Disk: disk}).transmit(t, false)
+	w := serve(t, device.Config{Disk: disk}).transmit(t, false)
 	for i, r := range []request{
 		{command: cmdWrite, length: maxPayload},
 		{command: cmdWrite, length: 1, flags: flagFUA},
@@ -146,7 +147,7 @@ func TestFUAFlushesBeforeTheReply(t *testing.T) {
 func TestBlockStatus(t *testing.T) {
 	disk := newMemoryDisk(8192)
 	clear(disk.bytes[2048:6144])
-	w := serve(t, Export{Disk: disk}).transmit(t, true)
+	w := serve(t, device.Config{Disk: disk}).transmit(t, true)
 	for flags, words := range map[uint16][]uint32{
 		0:          {allocationID, 1948, 0, 4096, stateHoleAndZero, 956, 0},
 		flagReqOne: {allocationID, 1948, 0},
@@ -165,7 +166,7 @@ func TestBlockStatus(t *testing.T) {
 func TestBlockedRequestsHoldUpNoOthers(t *testing.T) {
 	bothSockets(t, func(t *testing.T) {
 		disk, stalled, release := stallingDisk(8192)
-		w := serve(t, Export{Disk: disk}).transmit(t, true)
+		w := serve(t, device.Config{Disk: disk}).transmit(t, true)
 		blocked := []uint16{cmdRead, cmdWrite, cmdFlush, cmdZero, cmdBlockStatus}
 		for i, command := range blocked {
 			w.put(request{command: command, cookie: 1, length: 512}.withPayload())
@@ -190,7 +191,7 @@ func TestDeparturesAreQuietAndLeakNothing(t *testing.T) {
 	}
 	bothSockets(t, func(t *testing.T) {
 		disk, stalled, _ := stallingDisk(8 << 20)
-		f := serve(t, Export{Disk: disk})
+		f := serve(t, device.Config{Disk: disk})
 		before := descriptors()
 		f.connect(t).Close()
 		f.greet(t).option(optAbort, nil)
@@ -200,7 +201,7 @@ func TestDeparturesAreQuietAndLeakNothing(t *testing.T) {
 			stalls int32
 		}{
 			{request{command: cmdRead, length: 512}.append(nil), 1},
-			{bytes.Repeat(request{command: cmdRead, length: 512}.append(nil), 1000), maxRequests},
+			{bytes.Repeat(request{command: cmdRead, length: 512}.append(nil), 1000), device.MaxRequests},
 			{bytes.Repeat(request{command: cmdRead, length: 8 << 20}.append(nil), 20), 2 * maxPayload / (8 << 20)},
 			{bytes.Repeat(request{command: cmdRead, offset: 1, length: 1 << 20}.append(nil), 100), 0}, // replies unread
 			{request{command: cmdWrite, offset: 1, length: 4096}.withPayload()[:100], 0},
@@ -227,7 +228,7 @@ func TestDeparturesAreQuietAndLeakNothing(t *testing.T) {
 func TestCloseFailsNoRequest(t *testing.T) {
 	bothSockets(t, func(t *testing.T) {
 		disk, stalled, _ := stallingDisk(4096)
-		f := serve(t, Export{Disk: disk})
+		f := serve(t, device.Config{Disk: disk})
 		greeted, c, results := f.greet(t), dial(t, f.uri), make(chan error)
 		for range 4 {
 			go func() { results <- c.ReadAt(make([]byte, 512), 0) }()
@@ -247,9 +248,9 @@ func TestCloseFailsNoRequest(t *testing.T) {
 }
 
 func TestTooManyClientsAreRefused(t *testing.T) {
-	f := serve(t, Export{Disk: newMemoryDisk(4096)})
+	f := serve(t, device.Config{Disk: newMemoryDisk(4096)})
 	first := dial(t, f.uri)
-	for range maxClients - 1 {
+	for range device.MaxClients - 1 {
 		f.connect(t)
 	}
 	if _, err := Dial(t.Context(), f.uri); err == nil {
@@ -263,14 +264,14 @@ func FuzzRequests(f *testing.F) {
 	for command := range uint16(9) {
 		f.Add(request{command: command, offset: 100, length: 600}.withPayload(), command%2 == 1)
 	}
-	server := serve(f, Export{Disk: newMemoryDisk(4096)})
+	server := serve(f, device.Config{Disk: newMemoryDisk(4096)})
 	f.Fuzz(func(t *testing.T, input []byte, structured bool) {
 		w := server.transmit(t, structured)
 		go func() {
 			_, _ = w.Write(input)
 			_ = w.Conn.(*net.UnixConn).CloseWrite()
 		}()
-		if _, err := io.Copy(io.Discard, w); err != nil && !isDeparture(err) {
+		if _, err := io.Copy(io.Discard, w); err != nil && !device.IsDeparture(err) {
 			t.Fatal(err)
 		}
 	})

@@ -12,6 +12,7 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"swarmboot/internal/disk/device"
 	"swarmboot/test/must"
 
 	"go.uber.org/goleak"
@@ -98,12 +99,13 @@ func (d *memoryDisk) snapshot() []byte {
 
 // fixture is a server that exports "vm".
 type fixture struct {
-	*Server
+	*device.Server
+	*device.Device
 	socket, uri string
 	log         bytes.Buffer
 }
 
-func serve(t testing.TB, e Export) *fixture {
+func serve(t testing.TB, e device.Config) *fixture {
 	t.Helper()
 	dir, err := os.MkdirTemp("", "nbd") // t.TempDir can be too long for a socket's address
 	must.Pass(t, err)
@@ -113,7 +115,8 @@ func serve(t testing.TB, e Export) *fixture {
 	l, err := net.Listen("unix", f.socket)
 	must.Pass(t, err)
 	e.Name, e.Log = "vm", slog.New(slog.NewTextHandler(&f.log, nil))
-	f.Server = Serve(l, e)
+	f.Device = device.New(e)
+	f.Server = Serve(l, f.Device)
 	t.Cleanup(func() { must.Pass(t, f.Close()) })
 	return f
 }

@@ -6,16 +6,22 @@ import (
 	"io"
 )
 
-// terms are what a client was granted, and what it chose during the handshake.
+// export is a disk as one client is offered it.
+type export struct {
+	name     string
+	size     int64
+	readOnly bool
+}
+
+// terms are what a client chose during the handshake.
 type terms struct {
-	pass       Pass
 	structured bool // replies
 	allocation bool // it may ask for block status; implies structured
 }
 
 type handshake struct {
 	terms
-	export  *Export
+	export  export
 	padded  bool   // the client did not agree to noZeroes
 	option  uint32 // being answered
 	replies []byte // to that option, not yet sent
@@ -23,7 +29,7 @@ type handshake struct {
 
 // negotiate runs the server's side of the fixed-newstyle handshake, and reads nothing beyond it.
 // A client that aborts gives io.EOF.
-func negotiate(peer io.ReadWriter, e *Export) (terms, error) {
+func negotiate(peer io.ReadWriter, e export) (terms, error) {
 	greeting := be.AppendUint64(be.AppendUint64(nil, greetingMagic), optionMagic)
 	if _, err := peer.Write(be.AppendUint16(greeting, fixedNewstyle|noZeroes)); err != nil {
 		return terms{}, err
@@ -100,7 +106,7 @@ func (h *handshake) answer(body []byte) (done bool, err error) {
 			break
 		}
 		if h.option == optList {
-			h.reply(repServer, appendCounted(nil, h.export.Name))
+			h.reply(repServer, appendCounted(nil, h.export.name))
 		} else {
 			h.structured = true
 		}
@@ -126,7 +132,7 @@ func (h *handshake) describe(body []byte) (ok bool) {
 	}
 	h.reply(repInfo, h.appendExport(be.AppendUint16(nil, infoExport)))
 	// Clients must ignore information that they did not ask for, so all get the same.
-	h.reply(repInfo, append(be.AppendUint16(nil, infoName), h.export.Name...))
+	h.reply(repInfo, append(be.AppendUint16(nil, infoName), h.export.name...))
 	sizes := be.AppendUint32(be.AppendUint16(nil, infoBlockSize), 1)
 	h.reply(repInfo, be.AppendUint32(be.AppendUint32(sizes, preferredBlock), maxPayload))
 	h.reply(repAck, nil)
@@ -171,19 +177,19 @@ func parseQueries(body []byte) (export string, queries map[string]bool, ok bool)
 	return export, queries, ok && len(body) == 0
 }
 
-func (h *handshake) names(name string) bool { return name == "" || name == h.export.Name }
+func (h *handshake) names(name string) bool { return name == "" || name == h.export.name }
 
 // find refuses the option unless it names the export.
 func (h *handshake) find(name string) bool {
 	if !h.names(name) {
-		h.refuse(repErrUnknown, "no export is named %.100q: this socket serves %q", name, h.export.Name)
+		h.refuse(repErrUnknown, "no export is named %.100q: this socket serves %q", name, h.export.name)
 	}
 	return h.names(name)
 }
 
 func (h *handshake) appendExport(b []byte) []byte {
 	flags := uint16(hasFlags | canFlush | canFUA | canMultiConn)
-	if h.export.ReadOnly {
+	if h.export.readOnly {
 		flags |= isReadOnly
 	} else {
 		flags |= canTrim | canZero | canFastZero
@@ -191,7 +197,7 @@ func (h *handshake) appendExport(b []byte) []byte {
 	if h.structured {
 		flags |= canDF
 	}
-	return be.AppendUint16(be.AppendUint64(b, uint64(h.export.Disk.Size())), flags)
+	return be.AppendUint16(be.AppendUint64(b, uint64(h.export.size)), flags)
 }
 
 func (h *handshake) reply(kind uint32, body []byte) {

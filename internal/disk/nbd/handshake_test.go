@@ -7,11 +7,12 @@ import (
 	"strings"
 	"testing"
 
+	"swarmboot/internal/disk/device"
 	"swarmboot/test/must"
 )
 
 func TestOptionsLeaveTheHandshakeUsable(t *testing.T) {
-	w := serve(t, Export{Disk: newMemoryDisk(4096)}).greet(t)
+	w := serve(t, device.Config{Disk: newMemoryDisk(4096)}).greet(t)
 	described, matched := []uint32{repInfo, repInfo, repInfo, repAck}, []uint32{repMetaContext, repAck}
 	for i, step := range []struct {
 		option uint32
@@ -46,7 +47,7 @@ func TestOptionsLeaveTheHandshakeUsable(t *testing.T) {
 }
 
 func TestExportNamePadsUnlessToldNotTo(t *testing.T) {
-	f := serve(t, Export{Disk: newMemoryDisk(4096)})
+	f := serve(t, device.Config{Disk: newMemoryDisk(4096)})
 	for flags, length := range map[uint32]int{fixedNewstyle: 134, fixedNewstyle | noZeroes: 10} {
 		w := f.connect(t)
 		w.put(request{command: cmdFlush, cookie: 7}.append(appendOption(be.AppendUint32(nil, flags), optExportName, []byte("vm"))))
@@ -65,7 +66,7 @@ func TestBadHandshakesAreLogged(t *testing.T) {
 		"no export is named": appendOption(hello, optExportName, []byte("other")),
 		"the limit is":       append(appendOption(hello, optGo, nil)[:16], 255, 255, 255, 255),
 	} {
-		f := serve(t, Export{Disk: newMemoryDisk(4096)})
+		f := serve(t, device.Config{Disk: newMemoryDisk(4096)})
 		w := f.connect(t)
 		w.put(input)
 		w.expectEnd()
@@ -84,7 +85,7 @@ func FuzzHandshake(f *testing.F) {
 	f.Add(appendOption(appendOption(appendOption(nil, optStructuredReply, nil),
 		optSetMetaContext, metaRequest("vm", allocationContext)), optGo, infoRequest("vm")))
 	f.Add(appendOption(appendOption(nil, optList, nil), optAbort, nil))
-	export := &Export{Name: "vm", Disk: newMemoryDisk(512)}
+	export := export{name: "vm", size: 512}
 	f.Fuzz(func(t *testing.T, options []byte) {
 		input := bytes.NewReader(append(be.AppendUint32(nil, fixedNewstyle), options...))
 		if agreed, _ := negotiate(duplex{input, io.Discard}, export); agreed.allocation && !agreed.structured {
@@ -96,7 +97,7 @@ func FuzzHandshake(f *testing.F) {
 func FuzzClientHandshake(f *testing.F) {
 	var answers bytes.Buffer
 	input := bytes.NewReader(appendOption(be.AppendUint32(nil, fixedNewstyle), optGo, infoRequest("")))
-	_, err := negotiate(duplex{input, &answers}, &Export{Disk: newMemoryDisk(512)})
+	_, err := negotiate(duplex{input, &answers}, export{size: 512})
 	must.Pass(f, err)
 	f.Add(answers.Bytes())
 	f.Fuzz(func(t *testing.T, answers []byte) {

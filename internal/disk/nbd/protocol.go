@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"syscall"
+
+	"swarmboot/internal/disk/device"
 )
 
 // The numbers in this file come from doc/proto.md in NetworkBlockDevice/nbd.
@@ -110,7 +112,7 @@ const (
 	requestSize     = 28
 	simpleReplySize = 16
 	preferredBlock  = 4096
-	maxPayload      = 32 << 20
+	maxPayload      = device.MaxPayload
 	maxOption       = 64 << 10
 )
 

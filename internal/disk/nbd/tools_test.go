@@ -8,6 +8,7 @@ import (
 	"strings"
 	"testing"
 
+	"swarmboot/internal/disk/device"
 	"swarmboot/test/must"
 )
 
@@ -70,7 +71,7 @@ func TestRealClients(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			disk := newMemoryDisk(size)
 			disk.cold = func(off int64) bool { return off>>12%3 == 0 }
-			f := serve(t, Export{Disk: disk})
+			f := serve(t, device.Config{Disk: disk})
 			use(t, f.uri, disk)
 			if log := f.logged(t); log != "" {
 				t.Fatal(log)

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"swarmboot/internal/disk/device"
 	"swarmboot/test/must"
 	"swarmboot/test/poll"
 )
@@ -114,7 +115,7 @@ func (w wire) expect(cookie uint64, code Errno) []byte {
 
 func (w wire) expectEnd() {
 	w.t.Helper()
-	if rest, err := io.ReadAll(w); len(rest) > 0 || err != nil && !isDeparture(err) {
+	if rest, err := io.ReadAll(w); len(rest) > 0 || err != nil && !device.IsDeparture(err) {
 		w.t.Fatalf("got %d bytes and %v; want the connection's end", len(rest), err)
 	}
 }

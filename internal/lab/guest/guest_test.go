@@ -17,6 +17,7 @@ import (
 
 	"go.uber.org/goleak"
 
+	"swarmboot/internal/disk/device"
 	"swarmboot/internal/disk/nbd"
 	"swarmboot/internal/lab/synth"
 	"swarmboot/internal/lab/trace"
@@ -26,11 +27,11 @@ func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
 
 // fake is an NBD server over memory, which a test can restart and tamper with.
 type fake struct {
-	nbd.Disk // only the methods below are used
-	t        *testing.T
-	socket   string
-	server   *nbd.Server
-	onRead   func(context.Context) error
+	device.Disk // only the methods below are used
+	t           *testing.T
+	socket      string
+	server      *device.Server
+	onRead      func(context.Context) error
 
 	mu   sync.Mutex
 	data []byte
@@ -60,7 +61,7 @@ func (f *fake) start() {
 	if err != nil {
 		f.t.Fatal(err)
 	}
-	f.server = nbd.Serve(listener, nbd.Export{Disk: f})
+	f.server = nbd.Serve(listener, device.New(device.Config{Disk: f}))
 }
 
 // newFake returns the fake, which has not started, a guest's view of it, and the image.

@@ -11,6 +11,7 @@ import (
 	"strings"
 	"time"
 
+	"swarmboot/internal/disk/device"
 	"swarmboot/internal/disk/nbd"
 	"swarmboot/internal/disk/overlay"
 	"swarmboot/internal/lab/probe"
@@ -96,7 +97,7 @@ func Serve(ctx context.Context, image synth.Source, dir string) error {
 	if err != nil {
 		return errors.Join(err, disk.Close())
 	}
-	server := nbd.Serve(listener, nbd.Export{Disk: disk})
+	server := nbd.Serve(listener, device.New(device.Config{Disk: disk}))
 	<-ctx.Done()
 	return errors.Join(server.Close(), disk.Close())
 }

@@ -181,7 +181,7 @@ func (s *Set) prune() {
 	})
 }
 
-// Pass is one connection's. It implements nbd.Pass.
+// Pass is one connection's. It implements device.Pass.
 type Pass struct {
 	set      *Set
 	client   *client

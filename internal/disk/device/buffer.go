@@ -1,0 +1,54 @@
+package device
+
+import (
+	"math/bits"
+	"sync"
+)
+
+const (
+	// Headroom fits any reply's header, and keeps the payload on a cache line's edge.
+	Headroom = 64
+
+	smallestBuffer = 12 // as a power of two
+	largestBuffer  = 25 // MaxPayload
+)
+
+// Buffer holds a payload with room before it, so that header and payload leave in one write.
+// Its bytes are left over from any disk: fill it all before sending it.
+type Buffer struct {
+	bytes  []byte
+	class  int
+	charge charge
+}
+
+var bufferPools [largestBuffer + 1]sync.Pool
+
+func bufferClass(size int) int { return max(smallestBuffer, bits.Len(uint(max(size, 1)-1))) }
+
+func newBuffer(size int, c charge) *Buffer {
+	class := bufferClass(size)
+	b, _ := bufferPools[class].Get().(*Buffer)
+	if b == nil {
+		b = &Buffer{bytes: make([]byte, Headroom+1<<class), class: class}
+	}
+	b.bytes, b.charge = b.bytes[:Headroom+size], c
+	return b
+}
+
+// Payload has the size that was reserved.
+func (b *Buffer) Payload() []byte { return b.bytes[Headroom:] }
+
+// After returns header followed by the payload.
+func (b *Buffer) After(header []byte) []byte {
+	whole := b.bytes[Headroom-len(header):]
+	copy(whole, header)
+	return whole
+}
+
+// Release gives the memory back.
+func (b *Buffer) Release() {
+	c := b.charge
+	b.charge = charge{}
+	bufferPools[b.class].Put(b)
+	c.refund()
+}

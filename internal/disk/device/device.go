@@ -1,0 +1,106 @@
+// Package device is a VM's disk as every front end sees it. It decides which requests are allowed, bounds their memory,
+// counts the reads and admits the clients, so a front end is left with only its protocol.
+package device
+
+import (
+	"cmp"
+	"context"
+	"log/slog"
+	"net"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/time/rate"
+)
+
+// Disk holds a device's bytes. Its methods are called concurrently, with non-empty ranges inside the disk,
+// and never with memory that a client can reach.
+type Disk interface {
+	Size() int64
+	// TryReadAt fills p only if that needs no network and no device wait.
+	TryReadAt(p []byte, off int64) bool
+	ReadAt(ctx context.Context, p []byte, off int64) error
+	// WriteAt never waits for the network, and does not keep p.
+	WriteAt(p []byte, off int64) error
+	// Zero makes a range read as zeros. It serves Trim too.
+	Zero(off, length int64) error
+	// Flush makes every completed WriteAt and Zero durable.
+	Flush() error
+	// Extents yields consecutive runs covering [off, off+length), in order, until yield returns false.
+	Extents(ctx context.Context, off, length int64, yield func(length int64, zero bool) bool) error
+}
+
+// Lender is a Disk whose bytes can go to the client straight from where they lie in memory.
+type Lender interface {
+	// Lend calls use with the range's bytes, if they are at hand. They may change once use returns, and use must not wait.
+	// If they are lasting, though, their pages may be unmapped but are never changed, so the kernel may hold on to them.
+	Lend(off, length int64, use func(parts [][]byte, lasting bool)) bool
+}
+
+// Pass is one connection's right to the disk.
+type Pass interface {
+	// ReadOnly has the disk offered as read-only.
+	ReadOnly() bool
+	// MayWrite is asked before each change to the disk. An error refuses the change with EPERM.
+	MayWrite() error
+	// Leave is called once no request is in progress. served says whether the handshake was completed.
+	Leave(served bool)
+}
+
+type freePass struct{}
+
+func (freePass) ReadOnly() bool  { return false }
+func (freePass) MayWrite() error { return nil }
+func (freePass) Leave(bool)      {}
+
+// Config describes a device. Only Disk is needed.
+type Config struct {
+	Name     string
+	Disk     Disk
+	ReadOnly bool
+	// OnRead hears of each read of the disk, concurrently, unless its client left meanwhile.
+	OnRead func(bytes int, took time.Duration, err error)
+	// Admit says what a client may do, before its handshake. An error turns it away, and net.ErrClosed does so quietly.
+	Admit func(ctx context.Context, peer net.Conn) (Pass, error)
+	// Budget is shared with the host's other devices. If nil, this one has a small one of its own.
+	Budget *Budget
+	Log    *slog.Logger
+}
+
+// Device is one disk, on any number of sockets.
+type Device struct {
+	config   Config
+	created  time.Time
+	clients  atomic.Int32 // on all its sockets
+	warnings rate.Sometimes
+}
+
+// New returns a device that nobody serves yet.
+func New(c Config) *Device {
+	c.Log = cmp.Or(c.Log, slog.New(slog.DiscardHandler))
+	c.Budget = cmp.Or(c.Budget, NewBudget(2*MaxPayload))
+	if c.Admit == nil {
+		c.Admit = func(context.Context, net.Conn) (Pass, error) { return freePass{}, nil }
+	}
+	if c.OnRead == nil {
+		c.OnRead = func(int, time.Duration, error) {}
+	}
+	return &Device{config: c, created: time.Now(), warnings: rate.Sometimes{First: 10, Interval: time.Second}}
+}
+
+// Name is what clients may call the disk.
+func (d *Device) Name() string { return d.config.Name }
+
+// Size is the disk's length in bytes.
+func (d *Device) Size() int64 { return d.config.Disk.Size() }
+
+// Clients is the number of open connections.
+func (d *Device) Clients() int { return int(d.clients.Load()) }
+
+// warn logs at a bounded rate, since a guest can make requests fail as fast as it likes.
+func (d *Device) warn(message string, args ...any) {
+	d.warnings.Do(func() { d.config.Log.Warn(message, append(args, "export", d.config.Name)...) })
+}
+
+// now reads only the monotonic clock, which halves the cost of time.Now.
+func (d *Device) now() time.Duration { return time.Since(d.created) }
