@@ -52,3 +52,24 @@ order, and a server that ignores `Range` needs a second way anyhow. So there is 
 nameless file if it is qcow2. A resumed download must not join two versions of a file. `Range` is therefore used only under a strong
 ETag or `--sha256`. Otherwise the start is read again and compared with a running hash, which also covers servers that ignore `Range`.
 Go's client passes the first address to a redirect's target as `Referer`, signature included, so that header is removed.
+
+### One rule for downloads
+
+The paragraph above guarded only the joins between connections, and trusted any connection that ended cleanly. Three things ended
+cleanly with wrong bytes: a proxy whose upstream died, our own stall timer (263 of 4,348 runs, because the server finished its
+chunked reply on seeing the abort), and a file overwritten in place. So the end of a reply now proves nothing.
+
+| Option | Result |
+|---|---|
+| Always require `--sha256` | Complete, but it breaks every pipeline that publishes from S3 without one |
+| Always read twice | Doubles the time of a 30 GB download |
+| **A stated length, and one more request after the last byte** | One byte if the tag is the same, and a second reading otherwise |
+
+The second reading is the code that already compared a file's start, so it also accepts equal bytes from a mirror with another
+ETag, which used to be refused. nginx makes its ETag from the time in seconds, so two writes in one second share it. A file under
+2 s old is therefore waited for once, and if it is still young, its tag does not count. A link that expires during the download now
+fails at the last request, unless there is a checksum.
+
+`http.Client` quoted a redirect that it could not parse, signature included, and dropped the password on an absolute redirect. A
+loop over `RoundTrip` is shorter than the three corrections. A `Content-Encoding` is refused and not decoded, because the length,
+the ranges and perhaps the user's checksum would all describe the encoded bytes.

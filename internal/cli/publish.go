@@ -30,15 +30,22 @@ type publishCommand struct {
 
 	Format         publish.Format `env:"SWARMBOOT_IMAGE_FORMAT" config:"table" placeholder:"raw|qcow2" help:"How the file holds its disk. Without it, a file that could be either is refused."`
 	Parent         string         `placeholder:"NAME" help:"The image whose boots predict this one's (default: the one that it shares most with)."`
-	SHA256         piece.Name     `name:"sha256" env:"SWARMBOOT_SHA256" placeholder:"HEX" help:"Refuse the input file unless it has this checksum."`
-	Size           config.Size    `placeholder:"SIZE" help:"Refuse a disk of any other size. A pipe needs this or --sha256, unless its content states its length."`
+	SHA256         *piece.Name    `name:"sha256" env:"SWARMBOOT_SHA256" placeholder:"HEX" help:"Refuse the input file unless it has this checksum."`
+	Size           *config.Size   `placeholder:"SIZE" help:"Refuse a disk of any other size. A pipe needs this or --sha256, unless its content states its length."`
 	FollowBacking  bool           `help:"Read the backing files that a qcow2 image names."`
 	AllowTruncated bool           `help:"Accept a disk that is shorter than its partition table or file system says."`
 }
 
 func (c *publishCommand) Run(e *env) error {
+	var size int64
+	if c.Size != nil {
+		size = int64(*c.Size)
+		if size == 0 {
+			return errors.New("--size is 0, and no disk is empty")
+		}
+	}
 	return c.publish(e, publish.Config{
-		Path: c.Image, Format: c.Format, Parent: c.Parent, SHA256: c.SHA256, Size: int64(c.Size),
+		Path: c.Image, Format: c.Format, Parent: c.Parent, SHA256: c.SHA256, Size: size,
 		FollowBacking: c.FollowBacking, AllowTruncated: c.AllowTruncated,
 	}, originapi.Followers)
 }

@@ -3,12 +3,10 @@ package publish
 import (
 	"cmp"
 	"context"
-	"crypto/tls"
 	"errors"
 	"fmt"
 	"io"
 	"net/http"
-	"net/url"
 	"strings"
 	"time"
 
@@ -18,175 +16,170 @@ import (
 )
 
 const (
-	maxRedirects = 10
 	// A download is given up after this many connections in a row bring nothing new. The pauses between them double.
 	maxSetbacks = 8
+	// Servers make ETags from a file's time in seconds, so a file this young can change without getting a new one.
+	settleTime = 2 * time.Second
 )
 
-// A network is how downloads are made.
-type network struct {
-	transport          http.RoundTripper
-	firstPause, stalls time.Duration
-}
-
-var internet = network{http.DefaultTransport, 250 * time.Millisecond, 30 * time.Second}
-
-var (
-	errStalled = errors.New("the server has stopped sending")
-	errChanged = errors.New("the file changed on the server during the download")
-)
+var errChanged = errors.New("the file changed on the server during the download")
 
 // A download is a file on a web server, read once from its start over as many connections as that takes.
-// It ends cleanly only at the file's end. Its errors leave out the address's query, which may be a secret.
+//
+// It ends cleanly only when something proves it whole and of one version. A checksum proves both. Without one, the
+// server must state the length, and a reply made after the last byte arrived must bear the same tag or the same bytes.
 type download struct {
-	network
-	ctx     context.Context
-	address *url.URL
-	summed  bool // the whole will be checked, so its parts need not be
+	*resource
+	ctx    context.Context
+	summed bool // the caller checks the whole against a checksum
 
-	offset int64
-	soFar  *xxh3.Hasher
-	first  *version // as the first reply described the file
+	offset  int64
+	soFar   xxh3.Hasher
+	version version // under which all bytes before offset were read
+	waited  bool    // for a young file to settle
+	proven  bool
 
-	body  io.ReadCloser // nil between connections
-	stall *time.Timer
-	abort context.CancelCauseFunc
-	cause func() error
+	reply *response // nil between connections
 }
 
 // version tells one content of a file from another.
 type version struct {
 	size int64  // -1 if unknown
-	tag  string // a strong ETag, or empty
+	tag  string // empty if the server gives nothing that every write would change
+}
+
+func newDownload(ctx context.Context, from *resource, summed bool) *download {
+	return &download{resource: from, ctx: ctx, summed: summed, version: version{size: -1}}
 }
 
 // Read goes on after any failure that may pass.
-func (d *download) Read(p []byte) (n int, err error) {
+func (d *download) Read(p []byte) (int, error) {
 	backoff := retry.Backoff{Pause: d.firstPause}
 	for setbacks := 1; ; setbacks++ {
-		if err = nil; d.body == nil {
-			err = d.connect()
-		}
+		n, err := d.advance(p)
 		if err == nil {
-			n, err = d.receive(p)
-			_, _ = d.soFar.Write(p[:n])
-			d.offset += int64(n)
-		}
-		if errors.Is(err, io.EOF) && !retry.Worthwhile(err) && d.offset < d.first.size {
-			err = retry.Later(io.ErrUnexpectedEOF) // it sent only a part of the range
-		}
-		if !retry.Worthwhile(err) {
-			return n, err
-		}
-		if d.hangUp(); n > 0 {
 			return n, nil
 		}
-		if setbacks == maxSetbacks {
+		d.hangUp()
+		var pause time.Duration
+		switch {
+		case !retry.Worthwhile(err):
+			return n, err
+		case n > 0:
+			return n, nil
+		case setbacks == maxSetbacks:
 			return 0, fmt.Errorf("%d tries in a row got no further than byte %d: %w", setbacks, d.offset, err)
+		case setbacks > 1:
+			pause = backoff.Next()
 		}
-		if setbacks > 1 && !retry.Sleep(d.ctx, backoff.Next()) {
+		if told, ok := errors.AsType[*waitError](err); ok {
+			if told.pause > maxPause {
+				return 0, err
+			}
+			pause = max(pause, told.pause)
+		}
+		if !retry.Sleep(d.ctx, pause) {
 			return 0, d.ctx.Err()
 		}
 	}
 }
 
-// receive reads from the connection. Only time spent here counts as a stall.
-func (d *download) receive(p []byte) (int, error) {
-	d.stall.Reset(d.stalls)
-	defer d.stall.Stop()
-	n, err := d.body.Read(p)
-	if err != nil && err != io.EOF { //nolint:errorlint // only the bare value means a clean end
-		err = retry.Later(cmp.Or(d.cause(), err))
+func (d *download) hangUp() {
+	if d.reply != nil {
+		d.reply.close()
+		d.reply = nil
+	}
+}
+
+func (d *download) allArrived() bool { return d.offset == d.version.size }
+
+// advance uses one connection.
+func (d *download) advance(p []byte) (int, error) {
+	if d.reply == nil && !d.proven {
+		err := d.connect()
+		if err != nil && d.allArrived() && !errors.Is(err, errChanged) {
+			return 0, fmt.Errorf("asking whether the file changed during the download, which --sha256 makes needless: %w", err)
+		} else if err != nil {
+			return 0, err
+		}
+	}
+	if d.proven {
+		return 0, io.EOF
+	}
+	n, err := d.reply.Read(p)
+	_, _ = d.soFar.Write(p[:n])
+	d.offset += int64(n)
+	ended := err == io.EOF //nolint:errorlint // only the bare value means a clean end
+	switch {
+	case d.version.size >= 0 && d.offset > d.version.size:
+		return 0, errChanged
+	case d.summed && (d.allArrived() || ended && d.version.size < 0 && d.reply.StatusCode == http.StatusOK):
+		d.proven = true
+		return n, io.EOF
+	case ended: // the next connection brings the rest, or the proof
+		return n, retry.Later(io.ErrUnexpectedEOF)
 	}
 	return n, err
 }
 
-func (d *download) hangUp() {
-	if d.body != nil {
-		d.body.Close()
-		d.body = nil
-	}
-	d.abort(nil)
-}
-
-// connect starts at the given address each time, because the one that it redirects to may have expired.
-func (d *download) connect() error {
-	ctx, abort := context.WithCancelCause(d.ctx)
-	d.abort, d.cause = abort, func() error { return context.Cause(ctx) }
-	d.stall = time.AfterFunc(d.stalls, func() { abort(errStalled) })
-	defer d.stall.Stop()
-	request := (&http.Request{Method: http.MethodGet, URL: d.address, Header: http.Header{"Accept-Encoding": {"identity"}}}).WithContext(ctx)
-	if d.offset > 0 && (d.summed || d.first.tag != "") {
-		request.Header.Set("Range", fmt.Sprintf("bytes=%d-", d.offset))
-	}
-	var refusal error
-	client := http.Client{Transport: d.transport, CheckRedirect: func(next *http.Request, via []*http.Request) error {
-		refusal = d.checkRedirect(next, via)
-		return refusal
-	}}
-	reply, err := client.Do(request) //nolint:bodyclose // hangUp or the end of ctx does
-	if failure, ok := errors.AsType[*url.Error](err); ok {
-		if _, untrusted := errors.AsType[*tls.CertificateVerificationError](err); untrusted || refusal != nil {
-			return failure.Err
+// connect gets a reply that goes on from the offset, or that proves the download complete.
+func (d *download) connect() (err error) {
+	var from int64
+	if d.summed || d.version.tag != "" {
+		from = d.offset
+		if d.allArrived() {
+			from-- // the refusal of an empty range would bear no tag
 		}
-		return retry.Later(cmp.Or(d.cause(), failure.Err))
 	}
-	d.body = reply.Body
-	return d.accept(reply)
-}
-
-func (d *download) checkRedirect(next *http.Request, via []*http.Request) error {
-	next.Header.Del("Referer")
-	if len(via) > maxRedirects {
-		return fmt.Errorf("it redirects in a loop, or more than %d times", maxRedirects)
+	if d.reply, err = d.get(d.ctx, from); err != nil {
+		return err
 	}
-	return d.checkScheme(next.URL)
-}
-
-func (d *download) checkScheme(address *url.URL) error {
-	if address.Scheme == "https" || address.Scheme == "http" && d.summed {
-		return nil
-	}
-	return fmt.Errorf("%s://%s is not secure: use https, or http with --sha256", address.Scheme, address.Host)
-}
-
-// accept checks that a reply is of the same file as the first, and skips what has already been read.
-func (d *download) accept(reply *http.Response) error {
-	var start, last int64
-	got := version{size: reply.ContentLength, tag: reply.Header.Get("ETag")}
-	if strings.HasPrefix(got.tag, "W/") {
-		got.tag = ""
-	}
-	switch status := reply.StatusCode; {
-	case status == http.StatusPartialContent && reply.Request.Header.Get("Range") != "":
-		if _, err := fmt.Sscanf(reply.Header.Get("Content-Range"), "bytes %d-%d/%d", &start, &last, &got.size); err != nil || start != d.offset {
-			return fmt.Errorf("asked for the bytes from %d, the server sent %.60q", d.offset, reply.Header.Get("Content-Range"))
-		}
-	case status >= 500 || status == http.StatusRequestTimeout || status == http.StatusTooManyRequests:
-		return retry.Later(fmt.Errorf("the server answered %d %s", status, http.StatusText(status)))
-	case status == http.StatusUnauthorized || status == http.StatusForbidden:
-		return fmt.Errorf("the server answered %d %s; a signed link may have expired, or lost its quotes", status, http.StatusText(status))
-	case status != http.StatusOK:
-		return fmt.Errorf("the server answered %d %s", status, http.StatusText(status))
-	}
+	got, young := versionOf(d.reply)
+	sameTag := got.tag != "" && got.tag == d.version.tag
 	switch {
-	case !d.summed && got.size < 0 && reply.ProtoMajor == 1 && len(reply.TransferEncoding) == 0:
-		return errors.New("the server states no length, so a dropped connection would go unnoticed: give --sha256")
+	case d.reply.StatusCode == http.StatusRequestedRangeNotSatisfiable:
+		if d.version.size >= 0 {
+			return errChanged
+		}
+		d.proven = true // only a download with a checksum goes without a length
+		return nil
 	case d.offset == 0:
-		d.first = &got
-	case min(got.size, d.first.size) >= 0 && got.size != d.first.size, start > 0 && !d.summed && got.tag != d.first.tag:
+		return d.begin(got, young)
+	case min(got.size, d.version.size) >= 0 && got.size != d.version.size:
 		return errChanged
-	case start == 0:
-		return d.skip()
+	case sameTag && d.allArrived():
+		d.proven = true
+	case d.reply.start == 0:
+		if err := d.compareStart(); err != nil {
+			return err
+		}
+		d.version.tag, d.proven = got.tag, d.allArrived()
+	case !sameTag && !d.summed: // perhaps a mirror with equal bytes, which only those bytes can show
+		d.version.tag = ""
+		return retry.Later(errors.New("the file's ETag or date has changed"))
 	}
-	d.first.size = max(d.first.size, got.size)
+	d.version.size = max(d.version.size, got.size)
 	return nil
 }
 
-// skip reads the file's start again, from a server that has sent it again.
-func (d *download) skip() error {
+// begin takes the first reply's word for the file.
+func (d *download) begin(got version, young bool) error {
+	switch {
+	case d.summed:
+	case got.size < 0:
+		return errors.New("the server states no length, so a download that was cut short would go unnoticed: give --sha256")
+	case young && !d.waited: // cheaper than reading it twice
+		d.waited = true
+		return retry.Later(&waitError{errors.New("the file was written just now"), settleTime})
+	}
+	d.version, d.proven = got, got.size == 0
+	return nil
+}
+
+// compareStart reads again what has already been read.
+func (d *download) compareStart() error {
 	again := xxh3.New()
-	if _, err := io.CopyN(again, readerFunc(d.receive), d.offset); err != nil {
+	if _, err := io.CopyN(again, d.reply, d.offset); err != nil {
 		return retry.Later(fmt.Errorf("the server can only start again from the beginning, and then: %w", err))
 	} else if again.Sum128() != d.soFar.Sum128() {
 		return errChanged
@@ -194,6 +187,19 @@ func (d *download) skip() error {
 	return nil
 }
 
-type readerFunc func([]byte) (int, error)
-
-func (f readerFunc) Read(p []byte) (int, error) { return f(p) }
+// versionOf takes a strong ETag for the tag, or else the date. Neither counts if the file is young.
+func versionOf(r *response) (v version, young bool) {
+	v = version{size: r.size, tag: r.Header.Get("ETag")}
+	if strings.HasPrefix(v.tag, "W/") {
+		v.tag = ""
+	}
+	modified, err := http.ParseTime(r.Header.Get("Last-Modified"))
+	if err != nil || modified.Unix() <= 0 { // some stores give every file the date zero
+		return v, false
+	}
+	if serverTime(r.Response).Sub(modified) < settleTime {
+		return version{size: r.size}, true
+	}
+	v.tag = cmp.Or(v.tag, modified.String())
+	return v, false
+}

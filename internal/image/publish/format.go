@@ -2,8 +2,6 @@ package publish
 
 import (
 	"fmt"
-	"path/filepath"
-	"strings"
 )
 
 // Format is how a file holds its disk. The zero value means that nobody has said.
@@ -26,14 +24,11 @@ func (f *Format) UnmarshalText(text []byte) error {
 // guessFormat refuses to choose when the evidence is mixed, because a guest can write any header on its raw disk.
 // advice says how to settle that.
 func guessFormat(file *rawFile, head []byte, advice string) (Format, error) {
-	extension := strings.ToLower(filepath.Ext(file.Name()))
 	if !isQcow2(head) {
-		if _, stated := statedSize(head); extension == ".iso" && stated == 0 && !has(head, 32769, "BEA01") { // UDF
-			return "", fmt.Errorf("%s has no ISO file system, so it may be an unfinished download: %s", file.Name(), advice)
-		}
-		return Raw, nil
+		return Raw, refuseMisnamed(file.Name(), head, advice)
 	}
 	h, err := readQcow2Header(file)
+	extension := extensionOf(file.Name())
 	var doubt string
 	switch {
 	case extension == ".qcow2":

@@ -62,7 +62,7 @@ func (in *input) open(ctx context.Context, c Config) error {
 		var err error
 		// Opening a named pipe waits for its writer.
 		if file, err = interruptibly(ctx, func() (*os.File, error) { return os.Open(c.Path) }); err != nil {
-			return err
+			return hideMistypedURL(err)
 		}
 		in.files = append(in.files, file)
 	}
@@ -91,7 +91,7 @@ func (in *input) useFile(ctx context.Context, raw *rawFile, c Config) (err error
 	if err := in.checkSize(in.size, c.Size); err != nil {
 		return err
 	}
-	if c.SHA256 != (piece.Name{}) {
+	if c.SHA256 != nil {
 		var sum piece.Name
 		hashed := make(chan error, 1)
 		go func() { hashed <- raw.hash(ctx, &sum) }()
@@ -99,7 +99,7 @@ func (in *input) useFile(ctx context.Context, raw *rawFile, c Config) (err error
 			if err := <-hashed; err != nil {
 				return err
 			}
-			return in.checkSum(sum, c.SHA256)
+			return in.checkSum(sum, *c.SHA256)
 		}}, in.checks...)
 	}
 	return nil

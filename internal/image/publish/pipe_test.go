@@ -25,7 +25,7 @@ func pipe(t *testing.T, data []byte) string {
 
 func TestAPipeMustConfirmItsLength(t *testing.T) {
 	data := content(1, 1<<20)
-	size, sum, cut := int64(len(data)), piece.Sum(data), data[:len(data)/2]
+	size, sum, cut := int64(len(data)), new(piece.Sum(data)), data[:len(data)/2]
 	mustRefuse(t, Config{Path: pipe(t, cut)}, "give --size or --sha256")
 	mustRefuse(t, Config{Path: pipe(t, cut), AllowTruncated: true}, "give --size or --sha256")
 	mustRefuse(t, Config{Path: pipe(t, cut), Size: size}, "not the 1048576 of --size")

@@ -32,7 +32,7 @@ type Config struct {
 
 	Codec          piece.Codec // for new pieces; default Zstd
 	Parent         string      // the name of the image whose boots this one inherits; by default the most alike
-	SHA256         piece.Name  // of the input file; zero = unchecked
+	SHA256         *piece.Name // of the input file; nil = unchecked
 	Size           int64       // of the disk; 0 = unchecked
 	FollowBacking  bool        // read the files that a qcow2 image names
 	AllowTruncated bool        // publish a disk that is shorter than its own tables say

@@ -284,8 +284,8 @@ func TestFailuresLeaveNothingHalfMade(t *testing.T) {
 		{Config{Name: "taken", Path: path}, "already names other bytes"},
 		{Config{Name: "../a", Path: path}, "not an image name"},
 		{Config{Name: "a", Path: path, Parent: "nobody"}, "parent: image nobody: not found"},
-		{Config{Name: "a", Path: path, SHA256: piece.Name{1}}, "has SHA-256 " + piece.Sum(data).String()},
-		{Config{Name: "a", Stream: bytes.NewReader(data), SHA256: piece.Name{1}}, "has SHA-256 " + piece.Sum(data).String()},
+		{Config{Name: "a", Path: path, SHA256: &piece.Name{1}}, "has SHA-256 " + piece.Sum(data).String()},
+		{Config{Name: "a", Stream: bytes.NewReader(data), SHA256: &piece.Name{1}}, "has SHA-256 " + piece.Sum(data).String()},
 		{Config{Name: "a", Stream: broken(io.ErrUnexpectedEOF)}, "unexpected EOF"},
 		{Config{Name: "a", Path: path, Progress: func(Progress) { _ = os.Truncate(path, 4<<20) }}, "changed while"},
 		{Config{Name: "a", Stream: io.MultiReader(bytes.NewReader(data), stalled), Progress: func(Progress) { interrupt() }}, "canceled"},
@@ -295,8 +295,8 @@ func TestFailuresLeaveNothingHalfMade(t *testing.T) {
 			t.Fatalf("%q left %d bytes", c.want, disk.Used()-used)
 		}
 	}
-	mustRun(t, disk, Config{Name: "a", Path: writeSparse(t, data), SHA256: piece.Sum(data)})
-	mustRun(t, disk, Config{Name: "a", Stream: bytes.NewReader(data), SHA256: piece.Sum(data)})
+	mustRun(t, disk, Config{Name: "a", Path: writeSparse(t, data), SHA256: new(piece.Sum(data))})
+	mustRun(t, disk, Config{Name: "a", Stream: bytes.NewReader(data), SHA256: new(piece.Sum(data))})
 }
 
 func TestPublishCanBeRepeatedAfterACrashAtEveryStep(t *testing.T) {

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"path/filepath"
 	"slices"
+	"strings"
 
 	"swarmboot/internal/image/index"
 )
@@ -144,17 +145,33 @@ func (in *input) openQcow2(file *rawFile, c Config, depth int) (disk, int64, err
 	}
 	switch {
 	case in.remote:
-		return nil, 0, fmt.Errorf("%s has the backing file %q, which is never followed from a download", file.Name(), h.backingName)
+		return nil, 0, fmt.Errorf("%s has the backing file %q, which is never followed from a download", file.Name(), withoutSecrets(h.backingName))
 	case !c.FollowBacking:
-		return nil, 0, fmt.Errorf("%s has the backing file %q; give --follow-backing to publish that file's content too", file.Name(), h.backingName)
+		return nil, 0, fmt.Errorf("%s has the backing file %q; give --follow-backing to publish that file's content too",
+			file.Name(), withoutSecrets(h.backingName))
 	case depth == maxBackingFiles:
 		return nil, 0, fmt.Errorf("%s has a loop of backing files, or more than %d", in.name, maxBackingFiles)
 	}
-	path := h.backingName
-	if !filepath.IsAbs(path) { // filepath.Join would resolve ".." as text, which is wrong after a symbolic link
-		dir, _ := filepath.Split(file.Name())
-		path = dir + path
+	path, err := backingPath(file.Name(), h.backingName)
+	if err != nil {
+		return nil, 0, err
 	}
 	q.backing, q.backingSize, err = in.openBacking(path, h.backingFormat, c, depth+1)
 	return q, h.size, err
+}
+
+// backingPath resolves the name of an image's backing file as QEMU does. A colon before any slash ends a protocol's
+// name, and what follows it is not relative to the image.
+func backingPath(image, name string) (string, error) {
+	protocol, path, found := strings.Cut(name, ":")
+	switch {
+	case filepath.IsAbs(name):
+		return name, nil
+	case !found || strings.Contains(protocol, "/"):
+		dir, _ := filepath.Split(image) // filepath.Join would resolve ".." as text, which is wrong after a symbolic link
+		return dir + name, nil
+	case protocol == "file" || protocol == "host_device":
+		return path, nil
+	}
+	return "", fmt.Errorf("%s reaches its backing file through QEMU's protocol %.20q, and only files can be followed; %s", image, protocol, convert)
 }

@@ -65,3 +65,22 @@ func TestAQcow2ImagesHolesAreNotRead(t *testing.T) {
 		}
 	}
 }
+
+func TestABackingNameMayStartWithAProtocol(t *testing.T) {
+	t.Chdir(t.TempDir())
+	right, wrong := content(1, 1<<20), content(2, 1<<20)
+	must.Pass(t, os.Mkdir("out", 0o700))
+	for name, data := range map[string][]byte{"base": right, "out/a:b": right, "out/base": wrong, "out/file:base": wrong, "out/nbd:base": wrong} {
+		must.Pass(t, os.WriteFile(name, data, 0o600))
+	}
+	for _, backing := range []string{"file:base", "./a:b", "nbd:base"} {
+		qemu(t, "qemu-img", "create", "-f", "qcow2", "-u", "-b", backing, "-F", "raw", "out/top", "1M")
+		c := Config{Path: "out/top", FollowBacking: true}
+		if backing == "nbd:base" {
+			mustRefuse(t, c, `protocol "nbd"`)
+			continue
+		}
+		qemu(t, "qemu-img", "compare", "out/top", "base")
+		mustDownload(t, c, right)
+	}
+}

@@ -5,6 +5,8 @@ import (
 	"encoding/json"
 	"fmt"
 	"net/http"
+	"path/filepath"
+	"slices"
 	"strings"
 )
 
@@ -50,6 +52,14 @@ var foreignFormats = []struct {
 	{0, "\x50\x2a\x4d\x18", "a zstd file", decompress}, // as pzstd writes it
 	{0, "\x04\x22\x4d\x18", "an lz4 file", decompress},
 	{4, "1AY&SY", "a bzip2 file", decompress},
+	{0, "\x02\x21\x4c\x18", "an lz4 file", decompress}, // as the kernel's build writes it
+	{0, "\x5d\x00\x00", "an lzma file", decompress},
+	{0, "\x89LZO\x00\r\n", "an lzop file", decompress},
+	{0, "LZIP\x01", "an lzip file", decompress},
+	{0, "LRZI\x00", "an lrzip file", decompress},
+	{0, "\x1f\x9d\x90", "a compress file", decompress},
+	{0, "\xff\x06\x00\x00sNaPpY", "a Snappy file", decompress},
+	{0, "Rar!\x1a\x07", "a RAR archive", unpack},
 	{0, "PK\x03\x04", "a zip archive", unpack},
 	{0, "7z\xbc\xaf\x27\x1c", "a 7z archive", unpack},
 	{257, "ustar", "a tar or OVA archive", unpack},
@@ -72,6 +82,24 @@ func refuseForeign(name string, head, tail []byte, size int64, declared Format) 
 		override = "pad it with `truncate -s %512`, and give --format raw"
 	}
 	return fmt.Errorf("%s is %s, and only raw and qcow2 can be published: %s. If it really is a raw disk, %s", name, what, advice, override)
+}
+
+// containerExtensions end the names of files that are not raw disks. Some of these formats have no magic number.
+var containerExtensions = strings.Fields(".qcow2 .qcow .qed .vmdk .vhd .vhdx .vdi .ova .tar .tgz .zip .7z .rar " +
+	".gz .xz .zst .bz2 .lz4 .lzma .lzo .lz .br .zz")
+
+func extensionOf(name string) string { return strings.ToLower(filepath.Ext(name)) }
+
+// refuseMisnamed catches a file that would pass for a raw disk, although its name promises something else.
+// A partition table or file system outweighs the name, as in VMware's disk-flat.vmdk.
+func refuseMisnamed(name string, head []byte, advice string) error {
+	extension := extensionOf(name)
+	promises := slices.Contains(containerExtensions, extension) || extension == ".iso" && !has(head, 32769, "BEA01") // UDF
+	if _, stated := statedSize(head); promises && stated == 0 {
+		return fmt.Errorf("%s is named as a %s file, but has no header, partition table or file system that is known here, "+
+			"so it may be packed or an unfinished download. If it really is a raw disk, %s", name, extension, advice)
+	}
+	return nil
 }
 
 func identify(head, tail []byte, ragged bool) (what, advice string) {

@@ -9,15 +9,49 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"os"
 
 	"swarmboot/internal/image/piece"
 )
 
+// useProven takes a file that arrives in order, from a source that fails if it is cut short.
+// A raw image is published as it arrives. A qcow2 image is not in the disk's order, so it is saved first.
+func (in *input) useProven(ctx context.Context, c Config, source io.Reader) error {
+	buffered := bufio.NewReader(source)
+	magic, err := buffered.Peek(len(qcow2Magic))
+	if err != nil && err != io.EOF { //nolint:errorlint // only the bare value means a clean end
+		return fmt.Errorf("reading %s: %w", in.name, err)
+	}
+	if c.Format == Raw || c.Format == "" && !isQcow2(magic) {
+		c.Stream = buffered
+		return in.openStream(ctx, c, buffered)
+	}
+	raw, err := in.save(buffered)
+	if err != nil {
+		return fmt.Errorf("saving %s in %s, which TMPDIR chooses: %w", in.name, os.TempDir(), err)
+	}
+	return in.useFile(ctx, raw, c)
+}
+
+// save copies a source to a file that has no name, so that none is ever left behind.
+func (in *input) save(source io.Reader) (*rawFile, error) {
+	file, err := os.CreateTemp("", "swarmboot-*")
+	if err != nil {
+		return nil, err
+	}
+	in.files = append(in.files, file)
+	if err := os.Remove(file.Name()); err != nil {
+		return nil, err
+	}
+	size, err := io.Copy(file, source)
+	return &rawFile{file: file, name: in.name, size: size}, err
+}
+
 func (in *input) openStream(ctx context.Context, c Config, r io.Reader) error {
-	if c.SHA256 != (piece.Name{}) {
+	if c.SHA256 != nil {
 		hash := sha256.New()
 		r = io.TeeReader(r, hash)
-		in.checks = append(in.checks, func(int64) error { return in.checkSum(piece.Name(hash.Sum(nil)), c.SHA256) })
+		in.checks = append(in.checks, func(int64) error { return in.checkSum(piece.Name(hash.Sum(nil)), *c.SHA256) })
 	}
 	var tail lastBytes
 	buffered := bufio.NewReaderSize(io.TeeReader(r, &tail), headBytes)
@@ -43,7 +77,11 @@ func (in *input) openStream(ctx context.Context, c Config, r io.Reader) error {
 	if len(head) < headBytes {
 		size = int64(len(head))
 	}
-	if err := refuseForeign(in.name, head, nil, size, c.Format); err != nil || c.Stream != nil || c.Size != 0 || c.SHA256 != (piece.Name{}) {
+	err = refuseForeign(in.name, head, nil, size, c.Format)
+	if err == nil && c.Format == "" {
+		err = refuseMisnamed(in.name, head, "give --format raw")
+	}
+	if err != nil || c.Stream != nil || c.Size != 0 || c.SHA256 != nil {
 		return err
 	}
 	return in.expectStatedSize(head)

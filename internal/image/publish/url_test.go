@@ -37,7 +37,7 @@ func serve(t *testing.T, answer reply) string {
 	server.Config.ErrorLog = log.New(io.Discard, "", 0)
 	server.StartTLS()
 	usual := internet
-	internet.transport, internet.firstPause = server.Client().Transport, 0
+	internet.transport, internet.firstPause = server.Client().Transport.(*http.Transport), 0
 	t.Cleanup(func() { server.Close(); internet = usual })
 	return server.URL + "/image?" + signature
 }
@@ -103,7 +103,7 @@ func TestADownloadSurvivesItsServer(t *testing.T) {
 				send(w, r, file, `"1"`, 1<<20)
 			},
 		} {
-			for _, sum := range []piece.Name{{}, piece.Sum(file)} {
+			for _, sum := range []*piece.Name{nil, new(piece.Sum(file))} {
 				t.Run(name, func(t *testing.T) {
 					disk := crashfs.New(1)
 					mustRun(t, disk, Config{Name: "a", Path: serve(t, answer), SHA256: sum})
@@ -127,7 +127,7 @@ func TestADownloadThatFailsNamesTheCause(t *testing.T) {
 		return func(w http.ResponseWriter, _ *http.Request, _ int) { w.WriteHeader(code) }
 	}
 	whole := func(file []byte) reply {
-		return func(w http.ResponseWriter, _ *http.Request, _ int) { _, _ = w.Write(file) }
+		return func(w http.ResponseWriter, r *http.Request, _ int) { send(w, r, file, "", len(file)) }
 	}
 	redirect := func(scheme string) reply {
 		return func(w http.ResponseWriter, r *http.Request, _ int) {
@@ -144,7 +144,7 @@ func TestADownloadThatFailsNamesTheCause(t *testing.T) {
 	}
 	for _, c := range []struct {
 		answer reply
-		sum    piece.Name
+		sum    *piece.Name
 		want   string
 		later  bool
 	}{
@@ -153,13 +153,13 @@ func TestADownloadThatFailsNamesTheCause(t *testing.T) {
 		{answer: status(http.StatusBadGateway), want: "502", later: true},
 		{answer: whole(nil), want: "is empty"},
 		{answer: whole([]byte("<html>Sign in</html>")), want: "a web page"},
-		{answer: whole(data), sum: piece.Sum(other), want: "has SHA-256"},
+		{answer: whole(data), sum: new(piece.Sum(other)), want: "has SHA-256"},
 		{answer: whole(overlay), want: "never followed"},
 		{answer: redirect("https://"), want: "in a loop"},
 		{answer: redirect("http://"), want: "not secure"},
 		{answer: changes(`"1"`, `"2"`), want: "changed on the server"},
 		{answer: changes(`W/"1"`, `W/"1"`), want: "changed on the server"},
-		{answer: changes(`"1"`, `"1"`), sum: piece.Sum(data), want: "has SHA-256"},
+		{answer: changes(`"1"`, `"1"`), sum: new(piece.Sum(data)), want: "has SHA-256"},
 		{want: "can only start again", later: true, answer: func(w http.ResponseWriter, r *http.Request, n int) {
 			r.Header.Del("Range")
 			send(w, r, data, `"1"`, 100_000-n)
@@ -191,6 +191,7 @@ func TestAStalledDownloadIsResumedOrInterrupted(t *testing.T) {
 				send(w, r, data, "", len(data))
 				return
 			}
+			w.Header().Set("Content-Length", fmt.Sprint(len(data)))
 			_, _ = w.Write(data[:1<<20])
 			then()
 			<-r.Context().Done()

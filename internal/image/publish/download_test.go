@@ -1,0 +1,237 @@
+package publish
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"net/url"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"swarmboot/internal/image/piece"
+	"swarmboot/internal/platform/retry"
+	"swarmboot/internal/platform/vfs/crashfs"
+	"swarmboot/test/must"
+)
+
+func mustDownload(t *testing.T, c Config, want []byte) {
+	t.Helper()
+	disk := crashfs.New(1)
+	c.Name = "a"
+	mustRun(t, disk, c)
+	mustHold(t, disk, "a", want)
+}
+
+func TestAReplyThatEndsCleanlyProvesNothing(t *testing.T) {
+	data := content(1, 1<<20)
+	half := func(w http.ResponseWriter, _ *http.Request, _ int) { _, _ = w.Write(data[:len(data)/2]) }
+	mustRefuse(t, Config{Path: serve(t, half)}, "states no length")
+	mustRefuse(t, Config{Path: serve(t, half), SHA256: new(piece.Sum(data))}, "has SHA-256")
+}
+
+type readerFunc func([]byte) (int, error)
+
+func (f readerFunc) Read(p []byte) (int, error) { return f(p) }
+
+func TestAStallIsNoEnd(t *testing.T) {
+	r := &response{stalls: time.Millisecond}
+	r.ctx, r.abort = context.WithCancelCause(t.Context())
+	r.stall = time.AfterFunc(time.Hour, func() { r.abort(errStalled) })
+	r.Response = &http.Response{Body: io.NopCloser(readerFunc(func([]byte) (int, error) {
+		<-r.ctx.Done()
+		return 0, io.EOF
+	}))}
+	if _, err := r.Read(make([]byte, 1)); !retry.Worthwhile(err) {
+		t.Errorf("got %v", err)
+	}
+}
+
+func TestAFileOverwrittenUnderOneConnectionIsRefused(t *testing.T) {
+	older, newer := content(1, 1<<20), content(2, 1<<20)
+	torn, now := slices.Concat(older[:1<<19], newer[1<<19:]), time.Now()
+	for name, stamp := range map[string]func(overwritten bool) (tag string, date time.Time){
+		"an ETag":     func(o bool) (string, time.Time) { return fmt.Sprintf(`"%v"`, o), time.Time{} },
+		"a weak ETag": func(bool) (string, time.Time) { return `W/"1"`, time.Time{} },
+		"nothing":     func(bool) (string, time.Time) { return "", time.Time{} },
+		"a date": func(o bool) (string, time.Time) {
+			return "", now.Add(map[bool]time.Duration{false: -time.Hour, true: -time.Minute}[o])
+		},
+		"an ETag from this second": func(bool) (string, time.Time) { return `"1"`, now },
+	} {
+		t.Run(name, func(t *testing.T) {
+			first := 0
+			if _, date := stamp(false); date.Equal(now) {
+				first = 1 // after the wait
+			}
+			mustRefuse(t, Config{Path: serve(t, func(w http.ResponseWriter, r *http.Request, n int) {
+				tag, date := stamp(n > first)
+				w.Header().Set("ETag", tag)
+				w.Header().Set("Date", now.UTC().Format(http.TimeFormat))
+				http.ServeContent(w, r, "", date, bytes.NewReader(map[bool][]byte{false: torn, true: newer}[n > first]))
+			})}, "changed on the server")
+		})
+	}
+}
+
+func TestATagSparesASecondReading(t *testing.T) {
+	data := content(1, 1<<20)
+	for tag, date := range map[string]time.Time{`"1"`: {}, "": time.Now().Add(-time.Hour)} {
+		mustDownload(t, Config{Path: serve(t, func(w http.ResponseWriter, r *http.Request, n int) {
+			if n > 1 || n == 1 && r.Header.Get("Range") != fmt.Sprintf("bytes=%d-", len(data)-1) {
+				t.Errorf("request %d asks for %q", n, r.Header.Get("Range"))
+			}
+			w.Header().Set("ETag", tag)
+			http.ServeContent(w, r, "", date, bytes.NewReader(data))
+		})}, data)
+	}
+}
+
+func TestAnEncodedReplyIsRefused(t *testing.T) {
+	data := content(1, 1<<20)
+	for _, from := range []int{0, 1} {
+		mustRefuse(t, Config{Format: Raw, Path: serve(t, func(w http.ResponseWriter, r *http.Request, n int) {
+			if n >= from {
+				w.Header().Set("Content-Encoding", "br")
+			}
+			send(w, r, data, `"1"`, 600_000)
+		})}, `Content-Encoding "br"`)
+	}
+}
+
+func TestAChecksumOfZerosIsChecked(t *testing.T) {
+	data := content(1, 1<<20)
+	address := serve(t, func(w http.ResponseWriter, r *http.Request, _ int) { send(w, r, data, "", len(data)) })
+	for _, path := range []string{writeSparse(t, data), pipe(t, data), address} {
+		mustRefuse(t, Config{Path: path, Size: 1 << 20, SHA256: new(piece.Name)}, "has SHA-256")
+	}
+}
+
+func TestUnusualServersAreUnderstood(t *testing.T) {
+	data := content(1, 1<<20)
+	size := len(data)
+	unknownTotal := func(w http.ResponseWriter, r *http.Request, _ int) {
+		var from int
+		if _, err := fmt.Sscanf(r.Header.Get("Range"), "bytes=%d-", &from); err != nil {
+			send(w, r, data, `"1"`, 1000)
+		}
+		w.Header().Set("ETag", `"1"`)
+		w.Header().Set("Content-Range", fmt.Sprintf("bytes %d-%d/*", from, size-1))
+		w.WriteHeader(http.StatusPartialContent)
+		_, _ = w.Write(data[from:])
+	}
+	mustDownload(t, Config{Path: serve(t, unknownTotal)}, data)
+
+	dropsAtTheEnd := func(w http.ResponseWriter, r *http.Request, n int) {
+		if n == 0 {
+			_, _ = (&dropping{w, size}).Write(append(data[:size:size], 0))
+		}
+		send(w, r, data, "", size)
+	}
+	mustDownload(t, Config{Path: serve(t, dropsAtTheEnd), SHA256: new(piece.Sum(data))}, data)
+
+	mirrors := func(w http.ResponseWriter, r *http.Request, n int) {
+		send(w, r, data, fmt.Sprintf(`"%d"`, n), (n+1)*300_000)
+	}
+	mustDownload(t, Config{Path: serve(t, mirrors)}, data)
+}
+
+func TestAPasswordGoesOnlyToItsServer(t *testing.T) {
+	data := content(1, 1<<20)
+	elsewhere := httptest.NewTLSServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if _, _, given := r.BasicAuth(); given {
+			t.Error("the password went to another server")
+		}
+		send(w, r, data, `"1"`, len(data))
+	}))
+	defer elsewhere.Close()
+	address := serve(t, func(w http.ResponseWriter, r *http.Request, _ int) {
+		if _, password, _ := r.BasicAuth(); password != "secret" {
+			w.WriteHeader(http.StatusUnauthorized)
+		} else if r.URL.Path == "/image" {
+			http.Redirect(w, r, "https://"+r.Host+"/private?"+signature, http.StatusFound)
+		} else {
+			http.Redirect(w, r, elsewhere.URL, http.StatusFound)
+		}
+	})
+	mustDownload(t, Config{Path: strings.Replace(address, "//", "//me:secret@", 1)}, data)
+}
+
+func TestRetryAfterIsObeyed(t *testing.T) {
+	data, start := content(1, 1<<20), time.Now()
+	mustDownload(t, Config{Path: serve(t, func(w http.ResponseWriter, r *http.Request, _ int) {
+		if time.Since(start) >= time.Second {
+			send(w, r, data, `"1"`, len(data))
+			return
+		}
+		w.Header().Set("Retry-After", "1")
+		w.WriteHeader(http.StatusTooManyRequests)
+	})}, data)
+
+	_, _, err := run(t.Context(), crashfs.New(1), Config{Name: "a", Path: serve(t, func(w http.ResponseWriter, _ *http.Request, n int) {
+		if n > 0 {
+			t.Error("it did not wait")
+		}
+		w.Header().Set("Retry-After", start.Add(time.Hour).UTC().Format(http.TimeFormat))
+		w.WriteHeader(http.StatusServiceUnavailable)
+	})})
+	if mustSay(t, err, "asks for a wait of"); !retry.Worthwhile(err) {
+		t.Error("it is not worth retrying")
+	}
+}
+
+func TestAProxyIsAskedAgainOnlyIfThatMayHelp(t *testing.T) {
+	address := serve(t, nil)
+	for status, want := range map[int]int64{http.StatusForbidden: 1, http.StatusProxyAuthRequired: 1, http.StatusBadGateway: maxSetbacks} {
+		var asked atomic.Int64
+		proxy := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+			asked.Add(1)
+			w.WriteHeader(status)
+		}))
+		defer proxy.Close()
+		internet.transport.Proxy = func(*http.Request) (*url.URL, error) { return url.Parse(proxy.URL) }
+		_, _, err := run(t.Context(), crashfs.New(1), Config{Name: "a", Path: address})
+		mustSay(t, err, fmt.Sprint("the proxy answered ", status))
+		if asked.Load() != want || retry.Worthwhile(err) != (want > 1) {
+			t.Errorf("%v: asked %d times", err, asked.Load())
+		}
+	}
+}
+
+func TestNoMessageHoldsALinksSecrets(t *testing.T) {
+	address := serve(t, func(w http.ResponseWriter, r *http.Request, _ int) {
+		w.Header().Set("Location", "https://"+r.Host+"/100%.raw?"+signature)
+		w.WriteHeader(http.StatusFound)
+	})
+	withPassword := strings.Replace(address, "//", "//me:secret@", 1)
+	for _, path := range []string{withPassword, `"` + withPassword + `"`, " " + address, address + "\r",
+		strings.TrimPrefix(address, "https://"), strings.Replace(address, "//", "/", 1), "http" + strings.Replace(address, "?", "%3F", 1)[5:]} {
+		_, _, err := run(t.Context(), crashfs.New(1), Config{Name: "a", Path: path})
+		if err == nil || strings.Contains(err.Error(), "secret") || retry.Worthwhile(err) {
+			t.Errorf("%q: %v", path, err)
+		}
+	}
+}
+
+func TestAPackedOrUnfinishedFileIsNoRawDisk(t *testing.T) {
+	for want, start := range map[string]string{"lzma": "\x5d\x00\x00\x04\x00", "lzop": "\x89LZO\x00\r\n\x1a\n", "lzip": "LZIP\x01\x0c"} {
+		mustRefuse(t, Config{Path: writeSparse(t, patched(map[int]string{0: start}))}, "an "+want+" file")
+	}
+	blank := patched(nil)
+	address := serve(t, func(w http.ResponseWriter, r *http.Request, _ int) { send(w, r, blank, "", len(blank)) })
+	for _, name := range []string{"disk.qcow2", "disk.img.XZ", "disk.br", "disk.iso"} {
+		file := filepath.Join(t.TempDir(), name)
+		must.Pass(t, os.WriteFile(file, blank, 0o600))
+		for _, path := range []string{file, strings.Replace(address, "image", name, 1)} {
+			mustRefuse(t, Config{Path: path}, "unfinished download")
+			mustDownload(t, Config{Path: path, Format: Raw}, blank)
+		}
+	}
+}
