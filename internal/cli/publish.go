@@ -7,6 +7,7 @@ import (
 	"io"
 	"os"
 	"slices"
+	"strings"
 
 	"github.com/alecthomas/kong"
 	"github.com/dustin/go-humanize"
@@ -48,6 +49,16 @@ func (c *publishCommand) Run(e *env) error {
 		Path: c.Image, Format: c.Format, Parent: c.Parent, SHA256: c.SHA256, Size: size,
 		FollowBacking: c.FollowBacking, AllowTruncated: c.AllowTruncated,
 	}, originapi.Followers)
+}
+
+// hideLinks takes the secrets out of any link that the parser's error quotes.
+func hideLinks(err error, args []string) error {
+	for _, arg := range args {
+		if _, link, found := strings.Cut(arg, "://"); found && err != nil && strings.Contains(err.Error(), link) {
+			err = errors.New(strings.ReplaceAll(err.Error(), link, publish.WithoutSecrets(link)))
+		}
+	}
+	return err
 }
 
 // releaseFlags say what a new image is called, and where it goes.

@@ -16,14 +16,15 @@ var (
 	secrets = regexp.MustCompile(`(?is)(\?|%3F|[&;#]).*|[^/]*:[^/]*@`)
 )
 
-func withoutSecrets(address string) string { return secrets.ReplaceAllString(address, "") }
+// WithoutSecrets is an address as a message may show it.
+func WithoutSecrets(address string) string { return secrets.ReplaceAllString(address, "") }
 
 func (in *input) openURL(ctx context.Context, c Config) error {
 	address, err := url.Parse(c.Path)
 	if err != nil || address.Host == "" {
 		return errors.New("the image's address is not a valid URL")
 	}
-	in.name, in.remote = withoutSecrets((&url.URL{Scheme: address.Scheme, Host: address.Host, Path: address.Path}).String()), true
+	in.name, in.remote = WithoutSecrets((&url.URL{Scheme: address.Scheme, Host: address.Host, Path: address.Path}).String()), true
 	from := newResource(address, c.SHA256 != nil)
 	in.files = append(in.files, from)
 	return in.useProven(ctx, c, newDownload(ctx, from, c.SHA256 != nil))
@@ -35,5 +36,5 @@ func hideMistypedURL(err error) error {
 	if !ok || !strings.Contains(failure.Path, ":/") && !strings.Contains(failure.Path, "?") {
 		return err
 	}
-	return fmt.Errorf("open %s: %w; an address must start with https://, with no quote or space before it", withoutSecrets(failure.Path), failure.Err)
+	return fmt.Errorf("open %s: %w; an address must start with https://, with no quote or space before it", WithoutSecrets(failure.Path), failure.Err)
 }
