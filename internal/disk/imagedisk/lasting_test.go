@@ -1,0 +1,42 @@
+package imagedisk
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"swarmboot/internal/image/index"
+	"swarmboot/test/must"
+)
+
+// Loans stop lasting while the set is crowded, and last again after a quiet while, which here passes in the middle of a read.
+func TestARangeLastsOnlyIfAllItsPiecesDo(t *testing.T) {
+	m := newImage(t, 1, 8<<20)
+	off, end := m.entries[0].End()-1, m.entries[1].Offset+1
+	synctest.Test(t, func(t *testing.T) {
+		pause := time.Duration(0)
+		d := m.disk(t, func(e index.Entry) {
+			if e == m.entries[1] {
+				time.Sleep(pause)
+			}
+		})
+		lasts := func() (lasts bool) {
+			if !d.Lend(off, end-off, func(_ [][]byte, lasting bool) { lasts = lasting }) {
+				t.Fatal("the range was not lent")
+			}
+			return lasts
+		}
+		m.scan(t, d, 1<<20)
+		must.Pass(t, m.read(d, int(off), int(end-off)))
+		if lasts() {
+			t.Fatal("a range lasts in a crowded set")
+		}
+		pause = time.Hour
+		if lasts() {
+			t.Fatal("a range lasts although only its last piece does")
+		}
+		if !lasts() {
+			t.Skip("memory is so dear here that no loan lasts")
+		}
+	})
+}

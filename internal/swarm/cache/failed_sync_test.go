@@ -1,0 +1,42 @@
+package cache
+
+import (
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"testing/synctest"
+
+	"swarmboot/internal/platform/vfs/crashfs"
+)
+
+// A segment's second sync can come before the writer has discarded it, and succeeds although the first lost data.
+func TestASegmentIsNeverDurableAfterAFailedSync(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		disk := crashfs.New(1)
+		r := openRig(t, disk, 4<<20)
+		r.fill(1, 1, 1000, Used)
+		settle()
+		s := r.snapshot()[0]
+		if !r.sync(s) {
+			t.Fatal("a sound segment cannot be synced")
+		}
+
+		var failed atomic.Bool
+		writerMayGoOn := make(chan struct{})
+		defer close(writerMayGoOn)
+		disk.SetHook(func(op crashfs.Op) error {
+			if op.Kind == crashfs.Write {
+				<-writerMayGoOn
+			} else if op.Kind == crashfs.Sync && !failed.Swap(true) {
+				return syscall.EIO
+			}
+			return nil
+		})
+		r.fill(2, 1, 1000, Used)
+		settle() // the writer now waits for the disk
+		if first, second := r.sync(s), r.sync(s); first || second {
+			t.Fatalf("the failed sync counts: %t; the next one: %t", first, second)
+		}
+	})
+}
