@@ -17,6 +17,7 @@ as a failure. Every command on a VM first does the same check, so a retry that c
 job holds the disk. `run` names its disk by ID when it detaches, since a retry may have replaced it under the same name.
 
 A process that the job leaves behind loses the disk. Waiting for it would bring the leak back, as an orphaned QEMU never exits.
+(Overturned: [such a process is now ended](job-processes.md).)
 
 Placeholders are replaced only at the start of an argument. Replacing them anywhere would corrupt a shell script's `${uri}`,
 and would paste a path into shell code.

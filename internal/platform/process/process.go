@@ -7,7 +7,7 @@ import (
 	"net"
 	"os"
 	"strings"
-	"sync"
+	"sync/atomic"
 	"syscall"
 
 	"github.com/prometheus/procfs"
@@ -15,22 +15,35 @@ import (
 
 // ID tells a process from every other that the host has run or will run.
 type ID struct {
-	Boot string `json:"boot"` // the kernel's boot ID
+	Boot string `json:"boot"` // the kernel's boot ID, if it could be read
 	// PID is 0 for a process outside this PID namespace, which never counts as alive.
 	PID int `json:"pid"`
 	// Start is in clock ticks since the boot. It is 0 if /proc hides the process, and then any process with its PID passes for it.
 	Start uint64 `json:"start"`
 }
 
-var boot = sync.OnceValue(func() string {
-	id, _ := os.ReadFile("/proc/sys/kernel/random/boot_id") // without it, the start time must do
-	return strings.TrimSpace(string(id))
-})
+var (
+	bootFile  = "/proc/sys/kernel/random/boot_id"
+	knownBoot atomic.Pointer[string]
+)
+
+// Boot returns the kernel's boot ID, or "" while that cannot be read.
+func Boot() string {
+	if id := knownBoot.Load(); id != nil {
+		return *id
+	}
+	text, _ := os.ReadFile(bootFile) // the next call tries again
+	id := strings.TrimSpace(string(text))
+	if id != "" {
+		knownBoot.Store(&id)
+	}
+	return id
+}
 
 // Of identifies the process that has a PID now.
 func Of(pid int) ID {
 	stat, _ := statOf(pid)
-	return ID{Boot: boot(), PID: pid, Start: stat.Starttime}
+	return ID{Boot: Boot(), PID: pid, Start: stat.Starttime}
 }
 
 // Peer identifies the process that dialled a Unix socket.
@@ -55,7 +68,9 @@ func Peer(conn net.Conn) (ID, error) {
 
 // Alive reports whether the process still runs. In doubt, it does.
 func (id ID) Alive() bool {
-	if id.PID <= 0 || id.Boot != boot() {
+	boot := Boot()
+	rebooted := id.Boot != "" && boot != "" && id.Boot != boot
+	if id.PID <= 0 || rebooted {
 		return false
 	}
 	stat, err := statOf(id.PID)

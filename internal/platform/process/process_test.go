@@ -46,3 +46,17 @@ func TestPeerIsTheProcessThatDialled(t *testing.T) {
 		t.Errorf("got %+v, %v", id, err)
 	}
 }
+
+func TestAnUnknownBootLeavesAProcessAlive(t *testing.T) {
+	before, file := Of(os.Getpid()), bootFile
+	bootFile = t.TempDir()
+	knownBoot.Store(nil)
+	during := Of(os.Getpid())
+	if during.Boot != "" || !before.Alive() {
+		t.Errorf("%+v counts as ended while the boot ID cannot be read", before)
+	}
+	bootFile = file
+	if !during.Alive() || Boot() != before.Boot {
+		t.Errorf("%+v counts as ended, or the failure is remembered, once the boot ID can be read", during)
+	}
+}

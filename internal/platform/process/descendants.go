@@ -1,0 +1,122 @@
+package process
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"syscall"
+	"time"
+
+	"github.com/prometheus/procfs"
+	"golang.org/x/sys/unix"
+)
+
+const (
+	// killPatience is for a process to give back a large guest's memory. One that waits for a dead device never ends.
+	killPatience = 10 * time.Second
+	killPoll     = 5 * time.Millisecond
+)
+
+// adoptOrphans keeps every process that we start, however indirectly, among our descendants.
+func adoptOrphans() error {
+	return os.NewSyscallError("prctl", unix.Prctl(unix.PR_SET_CHILD_SUBREAPER, 1, 0, 0, 0))
+}
+
+// descendants lists our living children that started at that tick or later, and all that descend from them, parents first.
+func descendants(since uint64) (found []ID) {
+	if self, err := procfs.Self(); err != nil || self.PID != os.Getpid() {
+		return nil // this /proc numbers the processes of another namespace
+	}
+	all, _ := procfs.AllProcs() // the caller tries again
+	children := map[int][]ID{}
+	for _, p := range all {
+		if stat, err := p.Stat(); err == nil && stat.Starttime >= since {
+			children[stat.PPID] = append(children[stat.PPID], ID{PID: p.PID, Start: stat.Starttime})
+		}
+	}
+	for parents := []ID{{PID: os.Getpid()}}; len(parents) > 0; parents = parents[1:] {
+		next := children[parents[0].PID]
+		delete(children, parents[0].PID)
+		found, parents = append(found, next...), append(parents, next...)
+	}
+	return slices.DeleteFunc(found, func(id ID) bool { return !id.Alive() })
+}
+
+// signal never hits a successor that has the same PID.
+func (id ID) signal(s syscall.Signal) error {
+	p, err := os.FindProcess(id.PID) // holds on to the process
+	if err != nil {
+		return err
+	}
+	defer p.Release() //nolint:errcheck // it only closes a descriptor
+	if !id.Alive() {
+		return nil
+	}
+	return p.Signal(s)
+}
+
+func signalAll(ids []ID, signals ...syscall.Signal) {
+	for _, id := range ids {
+		for _, s := range signals {
+			_ = id.signal(s) // killDescendants follows
+		}
+	}
+}
+
+// killDescendants kills until none remain, since a process may start another meanwhile. It names those that it must leave.
+func killDescendants(since uint64, remain func() bool) {
+	for deadline := time.Now().Add(killPatience); remain(); time.Sleep(killPoll) {
+		late := time.Now().After(deadline)
+		for _, id := range descendants(since) {
+			err := id.signal(syscall.SIGKILL)
+			if errors.Is(err, syscall.EPERM) {
+				err = killByCgroup(id.PID)
+			}
+			if late {
+				fmt.Fprintln(os.Stderr, "swarmboot:", errors.Join(fmt.Errorf("process %d of the job could not be ended", id.PID), err))
+			}
+		}
+		if late {
+			return
+		}
+	}
+}
+
+// killByCgroup ends a process that has become a user whom we may not signal. Whoever owns a cgroup may end all that is in it.
+func killByCgroup(pid int) error {
+	own, err := ownCgroup()
+	if err != nil {
+		return err
+	}
+	dir := filepath.Join(own, "swarmboot-ending-"+strconv.Itoa(pid))
+	if err := os.Mkdir(dir, 0o700); err != nil && !errors.Is(err, os.ErrExist) {
+		return fmt.Errorf("it belongs to another user, and the job's cgroup is not delegated: %w", err)
+	}
+	if err = os.WriteFile(filepath.Join(dir, "cgroup.procs"), []byte(strconv.Itoa(pid)), 0); err == nil {
+		err = os.WriteFile(filepath.Join(dir, "cgroup.kill"), []byte("1"), 0)
+	}
+	for deadline := time.Now().Add(killPatience); errors.Is(os.Remove(dir), syscall.EBUSY) && err == nil && time.Now().Before(deadline); {
+		time.Sleep(killPoll)
+	}
+	return err
+}
+
+// ownCgroup returns our folder in the hierarchy of version 2.
+func ownCgroup() (string, error) {
+	self, err := procfs.Self()
+	if err != nil {
+		return "", err
+	}
+	groups, groupsErr := self.Cgroups()
+	mounts, mountsErr := self.MountInfo()
+	group := slices.IndexFunc(groups, func(g procfs.Cgroup) bool { return g.HierarchyID == 0 })
+	mount := slices.IndexFunc(mounts, func(m *procfs.MountInfo) bool { return m.FSType == "cgroup2" })
+	if group < 0 || mount < 0 {
+		return "", errors.Join(errors.New("it belongs to another user, and there is no cgroup of version 2"), groupsErr, mountsErr)
+	}
+	below, err := filepath.Rel(mounts[mount].Root, groups[group].Path)
+	return filepath.Join(mounts[mount].MountPoint, below), err
+}

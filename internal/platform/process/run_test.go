@@ -1,0 +1,243 @@
+package process
+
+import (
+	"bufio"
+	"context"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"swarmboot/test/must"
+	"swarmboot/test/poll"
+)
+
+// The test binary plays two more parts: a program that calls Run, and a command that prints the signals that it gets.
+func TestMain(m *testing.M) {
+	switch os.Args[len(os.Args)-1] {
+	case "as-runner":
+		cmd := exec.Command("sh", "-c", os.Getenv("JOB"))
+		cmd.Stdout, cmd.Stderr = os.Stdout, os.Stderr
+		syscall.Exit(must.Get(Run(context.Background(), cmd)))
+	case "as-listener":
+		signals := make(chan os.Signal, 16)
+		catch(signals)
+		fmt.Println("ready")
+		for s := range signals {
+			if fmt.Println(s); s == syscall.SIGUSR2 {
+				syscall.Exit(0)
+			}
+		}
+	}
+	os.Exit(m.Run())
+}
+
+var patience = poll.Wait{Limit: time.Minute, Every: time.Millisecond}
+
+// runner is a process that runs a shell script as a job, in a session of its own whose terminal is not its standard input.
+type runner struct {
+	*exec.Cmd
+	t        *testing.T
+	output   *bufio.Scanner
+	keyboard *os.File
+}
+
+func startRunner(t *testing.T, script string, adjust ...func(*exec.Cmd)) *runner {
+	keyboard := must.Get(os.OpenFile("/dev/ptmx", os.O_RDWR|unix.O_NOCTTY, 0))
+	must.Pass(t, unix.IoctlSetPointerInt(int(keyboard.Fd()), unix.TIOCSPTLCK, 0))
+	terminal := must.Get(os.OpenFile(fmt.Sprint("/dev/pts/", must.Get(unix.IoctlGetInt(int(keyboard.Fd()), unix.TIOCGPTN))), os.O_RDWR|unix.O_NOCTTY, 0))
+	defer terminal.Close()
+	output, input, err := os.Pipe()
+	must.Pass(t, err)
+	defer input.Close()
+	must.Pass(t, output.SetReadDeadline(time.Now().Add(patience.Limit)))
+	cmd := exec.CommandContext(t.Context(), "/proc/self/exe", "as-runner")
+	cmd.Env = append(os.Environ(), "JOB="+script, "SELF="+must.Get(os.Executable()))
+	cmd.Dir, cmd.Stdout, cmd.Stderr, cmd.ExtraFiles = "/", input, os.Stderr, []*os.File{terminal}
+	cmd.SysProcAttr = &syscall.SysProcAttr{Setsid: true, Setctty: true, Ctty: 3}
+	for _, f := range adjust {
+		f(cmd)
+	}
+	must.Pass(t, cmd.Start())
+	t.Cleanup(func() { _, _, _ = cmd.Wait(), keyboard.Close(), output.Close() })
+	return &runner{cmd, t, bufio.NewScanner(output), keyboard}
+}
+
+func (r *runner) line() string {
+	r.output.Scan()
+	return r.output.Text()
+}
+
+func (r *runner) expect(want any) {
+	r.t.Helper()
+	if got := r.line(); got != fmt.Sprint(want) {
+		r.t.Fatalf("the job printed %q, not %q", got, want)
+	}
+}
+
+// process reads a PID that the job prints.
+func (r *runner) process() ID {
+	id := Of(must.Get(strconv.Atoi(r.line())))
+	r.t.Cleanup(func() { _ = id.signal(syscall.SIGKILL) })
+	return id
+}
+
+// keeper waits until the keeper, whose PID the job prints, has left the runner's group.
+func (r *runner) keeper() ID {
+	id := r.process()
+	patience.Until(r.t, "the keeper has its own session", func() bool { return must.Get(unix.Getsid(id.PID)) == id.PID })
+	return id
+}
+
+func (r *runner) exitCode() int {
+	_ = r.Wait()
+	return exitCode(r.ProcessState.Sys().(syscall.WaitStatus))
+}
+
+func toRunner(r *runner, s syscall.Signal) { must.Pass(r.t, unix.Kill(r.Process.Pid, s)) }
+func toGroup(r *runner, s syscall.Signal)  { must.Pass(r.t, unix.Kill(-r.Process.Pid, s)) }
+func typed(r *runner, s syscall.Signal) {
+	must.Get(r.keyboard.WriteString(map[syscall.Signal]string{syscall.SIGINT: "\x03", syscall.SIGQUIT: "\x1c"}[s]))
+}
+
+func TestEachSignalReachesTheCommandOnce(t *testing.T) {
+	for name, prefix := range map[string]string{"in our group": "", "in a group of its own": "setsid"} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			r := startRunner(t, `echo $PPID; exec `+prefix+` "$SELF" as-listener`)
+			r.keeper()
+			r.expect("ready")
+			for _, s := range passedOn[:len(passedOn)-1] {
+				ways := []func(*runner, syscall.Signal){toGroup, toRunner, toGroup}
+				if s == syscall.SIGINT || s == syscall.SIGQUIT {
+					ways = append(ways, typed, toRunner)
+				}
+				for _, send := range ways {
+					send(r, s)
+					r.expect(s)
+					// A second copy would come before a signal that follows by way of the runner.
+					fence := map[bool]syscall.Signal{true: syscall.SIGUSR1, false: syscall.SIGTERM}[s != syscall.SIGUSR1]
+					toRunner(r, fence)
+					r.expect(fence)
+				}
+			}
+			toRunner(r, syscall.SIGUSR2)
+			r.expect(syscall.SIGUSR2)
+			r.expect("")
+		})
+	}
+}
+
+func TestAJobThatWasToldToStopHasFailed(t *testing.T) {
+	for _, c := range []struct {
+		send       func(*runner, syscall.Signal)
+		signal     syscall.Signal
+		exit, want int
+	}{
+		{toRunner, syscall.SIGTERM, 0, 143}, {toGroup, syscall.SIGHUP, 0, 129}, {typed, syscall.SIGINT, 0, 130},
+		{toRunner, syscall.SIGTERM, 7, 7}, {toRunner, syscall.SIGUSR1, 0, 0},
+	} {
+		r := startRunner(t, fmt.Sprintf(`trap "exit %d" %d; echo $PPID; while :; do sleep 0.01; done`, c.exit, c.signal))
+		r.keeper()
+		c.send(r, c.signal)
+		if got := r.exitCode(); got != c.want {
+			t.Errorf("a command that exits with %d on %v gave %d, not %d", c.exit, c.signal, got, c.want)
+		}
+	}
+}
+
+// asUser runs the runner without root. It may still change its user, as a job can through sudo.
+func asUser(cmd *exec.Cmd) {
+	cmd.SysProcAttr.Credential, cmd.SysProcAttr.AmbientCaps = &syscall.Credential{Uid: 65534, Gid: 65534}, []uintptr{unix.CAP_SETUID}
+}
+
+// inDelegatedCgroup puts the runner in a cgroup that asUser's user owns.
+func inDelegatedCgroup(t *testing.T) func(*exec.Cmd) {
+	own, err := ownCgroup()
+	if err != nil {
+		t.Skip(err)
+	}
+	dir, err := os.MkdirTemp(own, "swarmboot-test")
+	if err != nil {
+		t.Skip(err)
+	}
+	folder := must.Get(os.Open(dir))
+	t.Cleanup(func() {
+		patience.Until(t, "the job leaves its cgroup empty", func() bool { return os.Remove(dir) == nil })
+		must.Pass(t, folder.Close())
+	})
+	must.Pass(t, os.Chown(dir, 65534, 65534))
+	must.Pass(t, os.Chown(filepath.Join(dir, "cgroup.procs"), 65534, 65534))
+	return func(cmd *exec.Cmd) { cmd.SysProcAttr.UseCgroupFD, cmd.SysProcAttr.CgroupFD = true, int(folder.Fd()) }
+}
+
+func TestEverythingThatAJobStartedEndsWithIt(t *testing.T) {
+	endings := map[string]func(r *runner, keeper, command ID){
+		"the command ends":     func(_ *runner, _, command ID) { _ = command.signal(syscall.SIGKILL) },
+		"TERM":                 func(r *runner, _, _ ID) { toRunner(r, syscall.SIGTERM) },
+		"KILL":                 func(r *runner, _, _ ID) { toRunner(r, syscall.SIGKILL) },
+		"KILL to the group":    func(r *runner, _, _ ID) { toGroup(r, syscall.SIGKILL) },
+		"the keeper is killed": func(_ *runner, keeper, _ ID) { _ = keeper.signal(syscall.SIGKILL) },
+	}
+	const otherUser = "setpriv --reuid 65533 "
+	for _, user := range []string{"as we are", "root to another user", "without root", "without root to another user"} {
+		for ending, end := range endings {
+			t.Run(user+"/"+ending, func(t *testing.T) {
+				t.Parallel()
+				if user != "as we are" && os.Getuid() != 0 {
+					t.Skip("needs root")
+				}
+				change, adjust := "", []func(*exec.Cmd){}
+				if strings.HasSuffix(user, "another user") {
+					change = otherUser
+				}
+				if strings.HasPrefix(user, "without root") {
+					if adjust = append(adjust, asUser); change != "" {
+						adjust = append(adjust, inDelegatedCgroup(t))
+					}
+				}
+				sleeper := change + `sh -c 'echo $$; exec sleep 1000'`
+				// A child, a daemon and the command itself, one after the other.
+				r := startRunner(t, fmt.Sprintf(`echo $PPID; { %[1]s & } | head -1; { setsid %[1]s & } | head -1; exec %[1]s`, sleeper), adjust...)
+				keeper := r.keeper()
+				job := []ID{r.process(), r.process(), r.process()}
+				end(r, keeper, job[2])
+				killed := r.exitCode() == 137 && strings.HasPrefix(ending, "KILL")
+				for _, id := range append(job, keeper) {
+					if killed {
+						patience.Until(t, "the job's processes end", func() bool { return !id.Alive() })
+					} else if id.Alive() {
+						t.Errorf("process %d outlives Run", id.PID)
+					}
+				}
+			})
+		}
+	}
+}
+
+func TestWhatAJobLeavesIsAskedToEndAndThenKilled(t *testing.T) {
+	t.Parallel()
+	r := startRunner(t, `{ sh -c 'trap "echo asked >&4" TERM; echo $$; while :; do sleep 0.01; done' 2>&- & } 4>&3 | head -1; exit 3`, func(cmd *exec.Cmd) {
+		cmd.ExtraFiles, cmd.SysProcAttr.Setctty = []*os.File{cmd.Stdout.(*os.File)}, false // the job inherits descriptor 3
+	})
+	stubborn := r.process()
+	r.expect("asked")
+	if code := r.exitCode(); code != 3 || stubborn.Alive() {
+		t.Errorf("exit code %d, and the process is alive: %v", code, stubborn.Alive())
+	}
+}
+
+func TestACommandThatCannotStartIsAnError(t *testing.T) {
+	notAProgram := filepath.Join(t.TempDir(), "text")
+	must.Pass(t, os.WriteFile(notAProgram, []byte("text"), 0o700))
+	if _, err := Run(t.Context(), exec.Command(notAProgram)); err == nil || !strings.Contains(err.Error(), "exec format error") {
+		t.Errorf("got %v", err)
+	}
+}

@@ -1,0 +1,57 @@
+# A job's processes end with it
+
+At efbb8a3, `run` signalled only its command, and relied on the kernel's parent-death signal for SIGKILL. Three faults followed,
+each reproduced with QEMU 7.2:
+
+- A QEMU that a script had started outlived a cancelled `run`, with its disk deleted. The parent-death signal reaches one child
+  only, and the kernel clears it when that child changes its user.
+- With standard input redirected, Ctrl-C reached the command twice. So did any signal that was sent to the process group.
+- QEMU exits with 0 on SIGTERM, so a job that had timed out counted as a success.
+
+## Who ends the processes
+
+| Option | Verdict |
+|---|---|
+| Kill the job's process group | Misses whatever calls `setsid`, such as `qemu -daemonize`, and nobody is left to do it after SIGKILL |
+| The node kills them | It runs as its own user, and may be down |
+| A PID namespace | The kernel does all the work, but it needs root or a user namespace. The first breaks PID files, and the second breaks `sudo` |
+| A cgroup for each job | Exact, but only where one is delegated, and still needs somebody to write `cgroup.kill` |
+| A keeper process that adopts the job's orphans | Chosen. It needs no privilege, and learns of SIGKILL when its socket to `run` closes |
+
+[An earlier entry](disks-that-end.md) turned down a watchdog, since CI kills a whole process group. The keeper leaves the group and
+the session once it has started the command, so that does not reach it. Whoever kills a whole cgroup kills the job too. If the
+keeper alone is killed, `run` inherits the job and ends it. The keeper's name and arguments say nothing of Swarmboot or the job,
+so a `pkill` that is aimed at either misses it.
+
+The keeper reads `/proc` only if `wait4` says that a child is left, so a tidy job pays for no scan.
+
+Without root, the kernel refuses a signal to a process that has become another user, as through `sudo`. The owner of a cgroup may
+still kill all that is in it, so the keeper then moves the process to a new cgroup below its own. That works under `Delegate=yes`
+and `systemd-run --user`. Anywhere else an unprivileged process has no means at all, and the keeper names the survivor.
+
+## Each signal once
+
+`run` cannot tell a signal for itself from one for its group: `siginfo` is the same for both.
+
+| Option | Verdict |
+|---|---|
+| Guess from the terminal | What efbb8a3 did. It says nothing about `kill -TERM -PGID`, which is how CI cancels |
+| Give the command its own group, and pass everything on | Then `run` must also hand over the terminal, as a shell does. A script that calls `run` in a loop no longer sees Ctrl-C, a pager after a pipe loses the keyboard, and SIGSTOP to the group misses the guest |
+| A witness in the group that reports its signals | Its report may come late on a busy host, and then the command gets a second copy |
+| A witness that has the signals blocked | Chosen. The kernel notes them in `/proc/PID/status` as they are sent, whether or not the witness ever runs |
+
+The witness is `/bin/cat` on a pipe, because Go's runtime unblocks these signals in its own programs. Pending signals cannot be
+cleared from outside, so each group signal costs a new witness. `run` waits 50 ms before it looks, since `timeout` and systemd
+signal the processes one by one. A command that has left the group gets every signal from the keeper.
+
+The witness also closes a race: on Ctrl-C, QEMU can exit with 0 before `run`'s own handler has run.
+
+## Restarting a crashed daemon
+
+Go ends a panic with exit code 2, which the units took for a wrong flag, and did not restart.
+
+| Option | Verdict |
+|---|---|
+| Another code for a wrong flag | Breaks scripts that follow the manual |
+| `GOTRACEBACK=crash`, which ends with SIGABRT | Writes a core file of gigabytes, with guests' data in it, while they wait |
+| Restart after any exit | Chosen. A wrong config file now fills the log with one line a restart, and the daemon comes up once it is mended |
