@@ -10,22 +10,64 @@ const (
 // recentLimits bounds Cache.recent. Peers ask for a host's share again and again.
 var recentLimits = [2]int64{4 << 20, 16 << 20}
 
-// fifo is a queue of entries whose bytes are in memory. An entry is in at most one.
+// held is a piece in memory.
+type held struct {
+	name   piece.Name
+	stored []byte
+	worth  Worth
+	given  bool // stored is the cache's alone: it is copied out under the lock, and recycled once written
+}
+
+// bytes returns bytes that stay valid after c.mu is released, perhaps in buf.
+func (h *held) bytes(buf []byte) []byte {
+	if h.given {
+		return append(buf[:0], h.stored...)
+	}
+	return h.stored
+}
+
+// release ends the use of h.stored.
+func (h *held) release() {
+	if h.given {
+		piece.Recycle(h.stored)
+	}
+}
+
+// fifo is a queue of pieces in memory. A piece is in at most one.
 type fifo struct {
-	entries []*entry
-	bytes   int64
+	pieces []*held
+	bytes  int64
 }
 
-func (q *fifo) push(e *entry) {
-	q.entries = append(q.entries, e)
-	q.bytes += int64(e.size) + heldCost
+func (q *fifo) push(h *held) {
+	q.pieces = append(q.pieces, h)
+	q.bytes += int64(len(h.stored)) + heldCost
 }
 
-func (q *fifo) pop() *entry {
-	e := q.entries[0]
-	q.entries[0], q.entries = nil, q.entries[1:]
-	q.bytes -= int64(e.size) + heldCost
-	return e
+func (q *fifo) pop() *held {
+	h := q.pieces[0]
+	q.pieces[0], q.pieces = nil, q.pieces[1:]
+	q.bytes -= int64(len(h.stored)) + heldCost
+	return h
+}
+
+// recent keeps shared slices of pieces that are on disk, until newer ones push them out.
+type recent struct {
+	pieces map[uint64]*held // by Name.Key
+	queues [2]fifo          // lesser pieces, then this host's share
+}
+
+func (r *recent) add(h *held) {
+	r.pieces[h.name.Key()] = h
+	class := h.worth / Share
+	q := &r.queues[class]
+	q.push(h)
+	for q.bytes > recentLimits[class] {
+		oldest := q.pop()
+		if key := oldest.name.Key(); r.pieces[key] == oldest {
+			delete(r.pieces, key)
+		}
+	}
 }
 
 // Put adds stored bytes that hash to name, or raises the worth of a piece already held.
@@ -40,25 +82,28 @@ func (c *Cache) put(name piece.Name, stored []byte, worth Worth, given bool) {
 	if len(stored) == 0 || len(stored) > piece.MaxStored {
 		return
 	}
-	worth = min(worth, Share)
+	worth, key := min(worth, Share), name.Key()
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if e := c.find(name); e != nil && int(e.size) != len(stored) {
+	if h := c.unwritten[key]; h != nil {
+		h.worth = max(h.worth, worth)
+		return
+	}
+	if e, _ := c.onDisk(name); e != nil && int(e.size) != len(stored) {
 		c.remove(e, &c.stats.Damaged)
 	} else if e != nil {
-		e.worth, e.used = max(e.worth, worth), c.clock
-		if e.held == nil { // perhaps fetched again because the disk is slow
-			e.held = &stored
-			c.keepRecent(e)
+		e.worth, e.used = max(e.worth, worth), tickOf(c.clock)
+		if c.recent.pieces[key] == nil { // perhaps fetched again because the disk is slow
+			c.recent.add(&held{name: name, stored: stored, worth: e.worth})
 		}
 		return
 	}
-	if c.closed || c.entries[name.Key()] != nil {
+	if _, taken := c.index[key]; taken || c.closed {
 		return
 	}
-	e := &entry{name: name, held: &stored, used: c.clock, size: uint32(len(stored)), worth: worth, given: given}
-	c.entries[name.Key()] = e
-	c.buffer.push(e)
+	h := &held{name: name, stored: stored, worth: worth, given: given}
+	c.unwritten[key] = h
+	c.buffer.push(h)
 	c.trimBuffer()
 	c.queued.raise()
 	if c.backlog() >= writeBatch {
@@ -66,36 +111,34 @@ func (c *Cache) put(name piece.Name, stored []byte, worth Worth, given bool) {
 	}
 }
 
+// inMemory returns a piece that needs no disk, or nil. It needs c.mu.
+func (c *Cache) inMemory(name piece.Name) *held {
+	h := c.unwritten[name.Key()]
+	if h == nil {
+		h = c.recent.pieces[name.Key()]
+	}
+	if h == nil || h.name != name || c.closed {
+		return nil
+	}
+	return h
+}
+
+// wanted reports whether a piece from the buffer is still to be written. It needs c.mu.
+func (c *Cache) wanted(h *held) bool { return c.unwritten[h.name.Key()] == h }
+
+// abandon forgets an unwritten piece, and counts that in reason. It needs c.mu.
+func (c *Cache) abandon(h *held, reason *int64) {
+	if c.wanted(h) {
+		delete(c.unwritten, h.name.Key())
+		c.lost(h.name, reason)
+	}
+}
+
 // trimBuffer needs c.mu.
 func (c *Cache) trimBuffer() {
 	for c.backlog() > bufferLimit {
-		c.remove(c.buffer.pop(), &c.stats.Dropped)
-	}
-}
-
-// keepRecent leaves a written piece in memory until newer ones push it out, unless it was given.
-// It needs c.mu.
-func (c *Cache) keepRecent(e *entry) {
-	if e.given {
-		piece.Recycle(*e.held)
-		e.held, e.given = nil, false
-		return
-	}
-	class := e.worth / Share
-	q := &c.recent[class]
-	for q.push(e); q.bytes > recentLimits[class]; {
-		q.pop().held = nil
-	}
-}
-
-// heldBytes returns bytes that stay valid after c.mu is released, perhaps in buf, or nil.
-func (e *entry) heldBytes(buf []byte) []byte {
-	switch {
-	case e.held == nil:
-		return nil
-	case e.given:
-		return append(buf[:0], *e.held...)
-	default:
-		return *e.held
+		oldest := c.buffer.pop()
+		c.abandon(oldest, &c.stats.Dropped)
+		oldest.release()
 	}
 }

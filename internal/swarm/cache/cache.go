@@ -7,6 +7,8 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"maps"
+	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -14,7 +16,6 @@ import (
 
 	"swarmboot/internal/image/piece"
 	"swarmboot/internal/platform/vfs"
-	"swarmboot/internal/swarm/cache/seal"
 )
 
 const (
@@ -42,7 +43,9 @@ type Config struct {
 	FS    vfs.FS // default vfs.OS
 	Dir   string
 	Limit int64 // bytes on disk
-	Log   *slog.Logger
+	// MaxPieces bounds the pieces on disk, each of which takes PieceCost of memory. 0 is no bound.
+	MaxPieces int
+	Log       *slog.Logger
 	// InMemory, if set, reports whether the host's guests can do without reading a piece from the cache.
 	InMemory func(piece.Name) bool
 	// Linger, if set, says how many bytes of new pieces may stay in memory for now, to leave the disk to guests.
@@ -67,21 +70,6 @@ type Stats struct {
 	SlowReads   int64 `json:"slow_reads"`   // reads given up on
 }
 
-// entry is one piece. Its name and size never change, nor do segment, offset and tag once set.
-type entry struct {
-	name    piece.Name
-	tag     seal.Tag // valid if sealed; made from bytes known to hash to name
-	segment *segment // nil until written
-	held    *[]byte  // the stored bytes, while they are in memory
-	used    uint64   // the clock at the last Put or Get
-	offset  uint32
-	size    uint32
-	worth   Worth
-	sealed  bool
-	given   bool // held is the cache's alone: it is copied out under the lock, and recycled once written
-	durable bool // implies sealed, and still in the cache
-}
-
 // Cache is safe for concurrent use.
 type Cache struct {
 	config  Config
@@ -94,13 +82,15 @@ type Cache struct {
 	claims    chan claim   // for disk space, served by the writer
 	discarded atomic.Int64 // segments
 
-	mu        sync.Mutex        // never held during I/O or a callback
-	entries   map[uint64]*entry // by Name.Key; of two names with one key, only the first is kept
-	segments  []*segment
-	buffer    fifo                // held, and not yet written
+	mu sync.Mutex // never held during I/O or a callback
+	// The maps' keys are Name.Key. Of two names with one key, only one is kept.
+	index     map[uint64]place // the live entries
+	segments  map[uint32]*segment
+	unwritten map[uint64]*held // in buffer, or being written; not in index
+	recent    recent           // in index
+	buffer    fifo
 	lingering int64               // the part of buffer that may be there by choice
 	writing   int64               // bytes that have left the buffer, and are not yet on disk
-	recent    [2]fifo             // held, and on disk: lesser pieces, then this host's share
 	news      map[piece.Name]bool // not yet reported: true for durable, false for gone
 	clock     uint64              // bytes ever written: pieces age only as others arrive
 	overdue   int                 // reads given up on that have not yet returned
@@ -117,13 +107,15 @@ func Open(config Config) (*Cache, error) {
 	if config.Limit < MinLimit {
 		return nil, fmt.Errorf("cache: a limit of %d bytes is too small: the least is 1 MiB", config.Limit)
 	}
+	config.MaxPieces = cmp.Or(config.MaxPieces, math.MaxInt)
 	config.FS = cmp.Or(config.FS, vfs.OS)
 	config.Log = cmp.Or(config.Log, slog.New(slog.DiscardHandler))
 	c := &Cache{
 		config: config, readers: make(chan struct{}, maxReaders),
 		stop: make(chan struct{}), stopped: make(chan struct{}),
 		queued: newSignal(), hurry: newSignal(), written: newSignal(), changed: newSignal(),
-		entries: map[uint64]*entry{}, news: map[piece.Name]bool{}, claims: make(chan claim, maxClaims),
+		index: map[uint64]place{}, segments: map[uint32]*segment{}, unwritten: map[uint64]*held{}, recent: recent{pieces: map[uint64]*held{}},
+		news: map[piece.Name]bool{}, claims: make(chan claim, maxClaims),
 	}
 	if config.Precedence != nil {
 		config.Precedence.cache.Store(c)
@@ -172,16 +164,19 @@ func (c *Cache) Close() error {
 func (c *Cache) Has(name piece.Name) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	e := c.find(name)
-	return e != nil && (e.held != nil || c.overdue == 0)
+	if c.inMemory(name) != nil {
+		return true
+	}
+	e, _ := c.onDisk(name)
+	return e != nil && c.overdue == 0
 }
 
 // Durable lists at most limit pieces that may be advertised, the newest segment's newest first.
 func (c *Cache) Durable(limit int) []piece.Name {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	names := make([]piece.Name, 0, max(0, min(limit, len(c.entries))))
-	for _, s := range newestFirst(c.segments) {
+	names := make([]piece.Name, 0, max(0, min(limit, len(c.index))))
+	for _, s := range c.newestFirst() {
 		for i := len(s.entries) - 1; i >= 0 && len(names) < limit; i-- {
 			if s.entries[i].durable {
 				names = append(names, s.entries[i].name)
@@ -203,35 +198,13 @@ func (c *Cache) Stats() Stats {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	stats := c.stats
-	stats.Pieces, stats.Limit, stats.Buffered = int64(len(c.entries)), c.config.Limit, c.buffer.bytes+c.writing
+	stats.Pieces, stats.Limit, stats.Buffered = int64(len(c.index)+len(c.unwritten)), c.config.Limit, c.buffer.bytes+c.writing
 	return stats
 }
 
-// find needs c.mu.
-func (c *Cache) find(name piece.Name) *entry {
-	if e := c.entries[name.Key()]; e != nil && e.name == name && !c.closed {
-		return e
-	}
-	return nil
-}
-
-// live reports whether e is still in the cache. It needs c.mu.
-func (c *Cache) live(e *entry) bool { return c.entries[e.name.Key()] == e }
-
-// remove forgets e, and counts that in reason. It needs c.mu.
-func (c *Cache) remove(e *entry, reason *int64) {
-	if !c.live(e) {
-		return
-	}
-	delete(c.entries, e.name.Key())
-	*reason++
-	e.durable = false
-	c.news[e.name] = false
-	c.changed.raise()
-}
-
+// snapshot lists the segments in the order in which they were opened.
 func (c *Cache) snapshot() []*segment {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return slices.Clone(c.segments)
+	return slices.SortedFunc(maps.Values(c.segments), func(a, b *segment) int { return cmp.Compare(a.id, b.id) })
 }

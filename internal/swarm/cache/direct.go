@@ -12,7 +12,7 @@ func alignUp[N int | int64](n N) N { return (n + blockSize - 1) &^ (blockSize - 
 
 // unlikelyToBeRead reports whether a batch would only push other things out of the page cache:
 // peers do not ask this host for it, and its guests have had it, or have nearly all of it in memory.
-func (w *writer) unlikelyToBeRead(worth Worth, batch []*entry) bool {
+func (w *writer) unlikelyToBeRead(worth Worth, batch []*held) bool {
 	if worth != Share && w.lingered {
 		return true
 	}
@@ -20,8 +20,8 @@ func (w *writer) unlikelyToBeRead(worth Worth, batch []*entry) bool {
 		return false
 	}
 	needed := 0
-	for _, e := range batch {
-		if !w.config.InMemory(e.name) {
+	for _, h := range batch {
+		if !w.config.InMemory(h.name) {
 			needed++
 		}
 	}

@@ -20,11 +20,11 @@ func (c *Cache) syncLoop() {
 func (c *Cache) syncGroup() {
 	for _, s := range c.snapshot() {
 		c.mu.Lock()
-		group := s.entries[s.synced:]
-		s.synced = len(s.entries)
+		from, to := s.synced, len(s.entries)
+		s.synced = to
 		c.mu.Unlock()
-		if len(group) > 0 && c.sync(s) {
-			c.markDurable(group)
+		if from < to && c.sync(s) {
+			c.markDurable(s, from, to)
 		}
 	}
 }
@@ -52,11 +52,12 @@ func (c *Cache) sync(s *segment) bool {
 	return err == nil && !s.broken
 }
 
-func (c *Cache) markDurable(group []*entry) {
+// markDurable takes a range of slots.
+func (c *Cache) markDurable(s *segment, from, to int) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	for _, e := range group {
-		if c.live(e) {
+	for slot := from; slot < to; slot++ {
+		if e := c.at(place{s.id, uint32(slot)}); e != nil {
 			e.durable, c.news[e.name] = true, true
 		}
 	}

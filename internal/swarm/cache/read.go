@@ -22,19 +22,20 @@ func (c *Cache) TryGet(name piece.Name, buf []byte) ([]byte, bool) { return c.ge
 
 func (c *Cache) get(name piece.Name, buf []byte, wait bool) ([]byte, bool) {
 	c.mu.Lock()
-	e := c.find(name)
-	if e == nil {
-		c.mu.Unlock()
+	if e, _ := c.onDisk(name); e != nil {
+		e.used = tickOf(c.clock)
+	}
+	if h := c.inMemory(name); h != nil {
+		defer c.mu.Unlock()
+		return h.bytes(buf), true
+	}
+	e, ok := c.find(name)
+	c.mu.Unlock()
+	if !ok {
 		return nil, false
 	}
-	e.used = c.clock
-	held, sealed := e.heldBytes(buf), e.sealed
-	c.mu.Unlock()
-	if held != nil {
-		return held, true
-	}
 	buf = slices.Grow(buf[:0], int(e.size))[:e.size]
-	if !e.segment.file.TryReadAt(buf, int64(e.offset)) {
+	if !e.in.file.TryReadAt(buf, int64(e.offset)) {
 		if !wait {
 			return nil, false
 		}
@@ -42,58 +43,76 @@ func (c *Cache) get(name piece.Name, buf []byte, wait bool) ([]byte, bool) {
 			return nil, false
 		}
 	}
-	if !c.check(e, buf, sealed) {
+	if !c.check(e, buf) {
 		return nil, false
 	}
 	return buf, true
 }
 
+// find needs c.mu.
+func (c *Cache) find(name piece.Name) (found, bool) {
+	e, p := c.onDisk(name)
+	if e == nil {
+		return found{}, false
+	}
+	return found{*e, p, c.segments[p.segment]}, true
+}
+
 // Recheck hashes every copy of a piece, and drops the piece if one is wrong. It may take 200 ms.
 func (c *Cache) Recheck(name piece.Name) {
+	var stored []byte
 	c.mu.Lock()
-	e := c.find(name)
-	if e == nil {
-		c.mu.Unlock()
-		return
+	h := c.inMemory(name)
+	if h != nil {
+		stored = h.bytes(nil)
 	}
-	held, written := e.heldBytes(nil), e.segment != nil
+	e, written := c.find(name)
 	c.mu.Unlock()
-	if held != nil && piece.Sum(held) != name {
-		c.damaged(e)
+	if h != nil && piece.Sum(stored) != name {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		c.abandon(h, &c.stats.Damaged)
+		if e, _ := c.onDisk(name); e != nil {
+			c.remove(e, &c.stats.Damaged)
+		}
 	} else if written {
 		if stored := c.readPatiently(e); stored != nil {
-			c.check(e, stored, false)
+			e.sealed = false
+			c.check(e, stored)
 		}
 	}
 }
 
 // check reports whether bytes from the disk are e's, and drops e if not.
 // Without a seal it takes the SHA-256, and seals e so that later checks are cheap.
-func (c *Cache) check(e *entry, stored []byte, sealed bool) bool {
+func (c *Cache) check(e found, stored []byte) bool {
 	switch {
-	case sealed && seal.Of(stored) == e.tag:
+	case e.sealed && seal.Of(stored) == e.tag:
 		return true
-	case sealed || piece.Sum(stored) != e.name:
-		c.damaged(e)
+	case e.sealed || piece.Sum(stored) != e.name:
+		c.damaged(e.place)
 		return false
 	}
+	tag := seal.Of(stored)
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if !e.sealed {
-		e.tag, e.sealed = seal.Of(stored), true
+	if live := c.at(e.place); live != nil {
+		live.tag, live.sealed = tag, true
 	}
 	return true
 }
 
-func (c *Cache) damaged(e *entry) {
+func (c *Cache) damaged(p place) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.remove(e, &c.stats.Damaged)
+	if e := c.at(p); e != nil {
+		c.remove(e, &c.stats.Damaged)
+	}
 }
 
 // readPatiently returns e's unchecked bytes, or nil if the disk fails or is too slow.
 // The read has a buffer of its own, because it may finish long after the caller has left.
-func (c *Cache) readPatiently(e *entry) []byte {
+func (c *Cache) readPatiently(e found) []byte {
 	c.mu.Lock()
 	stalled := c.overdue > 0
 	c.mu.Unlock()
@@ -110,9 +129,9 @@ func (c *Cache) readPatiently(e *entry) []byte {
 	abandoned := false // guarded by c.mu
 	go func() {
 		stored := make([]byte, e.size)
-		if n, _ := e.segment.file.ReadAt(stored, int64(e.offset)); n < len(stored) {
+		if n, _ := e.in.file.ReadAt(stored, int64(e.offset)); n < len(stored) {
 			stored = nil
-			c.damaged(e)
+			c.damaged(e.place)
 		}
 		<-c.readers
 		c.mu.Lock()

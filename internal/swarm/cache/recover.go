@@ -28,13 +28,16 @@ func (w *writer) recoverSegments() []*segment {
 		if strings.HasSuffix(path, segmentSuffix) && (!file.Type().IsRegular() || !w.load(path, head)) {
 			w.unlink(path)
 		}
+		for w.entries() > w.config.MaxPieces { // a run with more memory wrote them
+			w.evict()
+		}
 	}
-	if err := w.makeRoom(0); err != nil {
+	if err := w.makeRoom(0, 0); err != nil {
 		w.config.Log.Warn("cannot tidy the cache", "err", err)
 	}
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	return newestFirst(w.segments)
+	return w.newestFirst()
 }
 
 // load reports whether the file holds anything worth keeping.
@@ -50,23 +53,31 @@ func (w *writer) load(path string, head []byte) bool {
 		_ = file.Close()
 		return false
 	}
-	s := &segment{path: path, file: file, size: size}
+	s := &segment{path: path, file: file, size: size, entries: make([]entry, 0, len(records))}
 	w.mu.Lock()
 	defer w.mu.Unlock()
+	w.add(s)
 	for _, r := range records {
-		e := &entry{name: r.name, segment: s, used: r.clock, offset: r.offset, size: r.size, worth: r.worth}
-		s.entries = append(s.entries, e)
 		w.clock, s.clock = max(w.clock, r.clock), r.clock
-		// A piece is written twice only if its first copy went bad.
-		if other := w.entries[r.name.Key()]; other == nil || other.segment != nil && other.used < r.clock {
-			w.entries[r.name.Key()] = e
+		if w.isLatest(r) {
+			w.enter(s, entry{name: r.name, used: tickOf(r.clock), offset: r.offset, size: r.size, worth: r.worth})
 		}
 	}
 	s.synced = len(s.entries)
-	w.segments = append(w.segments, s)
 	w.stats.Bytes += size
 	w.stats.Damaged += damaged
 	return true
+}
+
+// isLatest reports whether no later copy of a recovered piece is known. A piece is written twice only if its first copy went bad.
+// It needs w.mu.
+func (w *writer) isLatest(r record) bool {
+	other, ok := w.index[r.name.Key()]
+	if !ok {
+		return w.unwritten[r.name.Key()] == nil
+	}
+	later := int32(tickOf(r.clock) - w.at(other).used)
+	return later > 0 || later == 0 && r.clock >= w.segments[other.segment].clock
 }
 
 // reverify syncs and hashes recovered pieces, the newest segment first, and reports the sound
@@ -75,14 +86,14 @@ func (c *Cache) reverify(recovered []*segment) {
 	buf := make([]byte, piece.MaxStored)
 	for _, s := range recovered {
 		c.mu.Lock()
-		rest := s.entries
+		count := len(s.entries)
 		c.mu.Unlock()
 		if !c.sync(s) { // a killed node may have written it without syncing
 			continue
 		}
-		for len(rest) > 0 {
+		for slot := 0; slot < count; {
 			start := time.Now()
-			rest = c.reverifySome(rest, buf)
+			slot = c.reverifySome(s, slot, count, buf)
 			if await(c.stop, min(time.Since(start), readPatience)) {
 				return
 			}
@@ -90,25 +101,27 @@ func (c *Cache) reverify(recovered []*segment) {
 	}
 }
 
-// reverifySome checks a batch from the front of entries, and returns the rest.
-func (c *Cache) reverifySome(entries []*entry, buf []byte) []*entry {
-	n := 0
-	for bytes := 0; n < len(entries) && bytes < reverifyBatch; n++ {
-		e := entries[n]
+// reverifySome checks a batch from the front of a range of slots, and returns where it stopped.
+func (c *Cache) reverifySome(s *segment, from, to int, buf []byte) (slot int) {
+	slot = from
+	for bytes := 0; slot < to && bytes < reverifyBatch; slot++ {
+		e := found{place: place{s.id, uint32(slot)}, in: s}
 		c.mu.Lock()
-		live, sealed := c.live(e), e.sealed
+		if live := c.at(e.place); live != nil {
+			e.entry = *live
+		}
 		c.mu.Unlock()
-		if !live || sealed { // a reader has hashed it
+		if !e.live || e.sealed { // a reader has hashed it
 			continue
 		}
 		stored := buf[:e.size]
-		if read, _ := e.segment.file.ReadAt(stored, int64(e.offset)); read < len(stored) {
-			c.damaged(e)
+		if read, _ := s.file.ReadAt(stored, int64(e.offset)); read < len(stored) {
+			c.damaged(e.place)
 		} else {
-			c.check(e, stored, false)
+			c.check(e, stored)
 		}
 		bytes += len(stored)
 	}
-	c.markDurable(entries[:n])
-	return entries[n:]
+	c.markDurable(s, from, slot)
+	return slot
 }

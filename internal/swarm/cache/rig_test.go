@@ -116,11 +116,7 @@ func (r *rig) holds(all pieces) {
 func (r *rig) forgetMemory() {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	for i := range r.recent {
-		for r.recent[i].bytes > 0 {
-			r.recent[i].pop().held = nil
-		}
-	}
+	clear(r.recent.pieces)
 }
 
 func (p pieces) only(names []piece.Name) pieces {

@@ -68,7 +68,7 @@ func (w *writer) serveClaims() {
 		if request.overQuota {
 			w.evict()
 		}
-		_ = w.makeRoom(0) // the claimant finds out whether that was enough
+		_ = w.makeRoom(0, 0) // the claimant finds out whether that was enough
 		close(request.served)
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
@@ -21,21 +22,38 @@ const (
 
 // segment is one file: a table of records, then the pieces. It is evicted whole.
 type segment struct {
+	id   uint32 // within this process
 	path string
 	file vfs.File
 
 	// Guarded by Cache.mu. Only the writer changes size and entries.
 	size    int64
-	clock   uint64   // at the last write
-	entries []*entry // in the table's order, removed ones included
-	synced  int      // entries[:synced] need no sync
-	listed  bool     // the file's name is durable
-	broken  bool     // a sync failed, so nothing in the file can be called durable
+	clock   uint64  // at the last write
+	entries []entry // in the table's order, removed ones included
+	synced  int     // entries[:synced] need no sync
+	listed  bool    // the file's name is durable
+	broken  bool    // a sync failed, so nothing in the file can be called durable
 }
 
-// newestFirst needs Cache.mu.
-func newestFirst(segments []*segment) []*segment {
-	return slices.SortedFunc(slices.Values(segments), func(a, b *segment) int { return cmp.Compare(b.clock, a.clock) })
+// newestFirst needs c.mu.
+func (c *Cache) newestFirst() []*segment {
+	return slices.SortedFunc(maps.Values(c.segments), func(a, b *segment) int { return cmp.Compare(b.clock, a.clock) })
+}
+
+// add needs w.mu.
+func (w *writer) add(s *segment) {
+	w.lastID++
+	s.id, w.segments[w.lastID] = w.lastID, s
+}
+
+// entries counts the removed ones too, since they take memory until their segment goes.
+func (w *writer) entries() (n int) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	for _, s := range w.segments {
+		n += len(s.entries)
+	}
+	return n
 }
 
 // createSegment never reuses a name, so it cannot disturb a file that it failed to load.
@@ -53,10 +71,11 @@ func createSegment(disk vfs.FS, dir string) (*segment, error) {
 // so the share of an image that nobody reads does leave in the end.
 func (c *Cache) value(s *segment) float64 {
 	var value, bytes float64
-	for _, e := range s.entries {
+	for i := range s.entries {
+		e := &s.entries[i]
 		bytes += float64(e.size)
-		if c.live(e) {
-			turnovers := float64(c.clock-e.used) / float64(c.config.Limit)
+		if e.live {
+			turnovers := float64(tickOf(c.clock)-e.used) * tickSize / float64(c.config.Limit)
 			value += float64(e.size<<(3*e.worth)) / (1 + 4*turnovers)
 		}
 	}
@@ -84,10 +103,12 @@ func (w *writer) evict() bool {
 // discard forgets a segment's pieces and deletes it.
 func (w *writer) discard(s *segment) {
 	w.mu.Lock()
-	for _, e := range s.entries {
-		w.remove(e, &w.stats.Evicted)
+	for i := range s.entries {
+		if e := &s.entries[i]; e.live {
+			w.remove(e, &w.stats.Evicted)
+		}
 	}
-	w.segments = slices.DeleteFunc(w.segments, func(other *segment) bool { return other == s })
+	delete(w.segments, s.id)
 	s.entries, s.synced = nil, 0
 	w.mu.Unlock()
 	if i := slices.Index(w.open[:], s); i >= 0 {
@@ -113,8 +134,8 @@ func (w *writer) unlink(path string) {
 	}
 }
 
-// makeRoom evicts until that many bytes, and one more file, fit within the limits and leave the reserve free.
-func (w *writer) makeRoom(bytes int64) error {
+// makeRoom evicts until that many bytes and pieces, and one more file, fit within the limits and leave the reserve free.
+func (w *writer) makeRoom(bytes int64, pieces int) error {
 	retry := w.undeleted
 	w.undeleted = nil
 	for _, path := range retry {
@@ -124,6 +145,7 @@ func (w *writer) makeRoom(bytes int64) error {
 		w.mu.Lock()
 		fits := w.stats.Bytes+bytes <= w.config.Limit && len(w.segments) < w.maxSegments
 		w.mu.Unlock()
+		fits = fits && w.entries()+pieces <= w.config.MaxPieces
 		spare := w.leavesReserve(bytes)
 		if fits && spare {
 			return nil

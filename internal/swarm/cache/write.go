@@ -23,17 +23,19 @@ type writer struct {
 	slots         int // records in a new segment's table
 	maxSegments   int
 	open          [worths]*segment // pieces of one worth share segments, and so are evicted together
+	lastID        uint32           // of a segment
 	undeleted     []string
 	failing       bool // the last write failed
 	data, table   []byte
-	bufferedSince time.Time // when the buffer last stopped being empty
-	lingered      bool      // since then, it has held far more than a slow disk would explain
+	tags          []seal.Tag // of the pieces in data
+	bufferedSince time.Time  // when the buffer last stopped being empty
+	lingered      bool       // since then, it has held far more than a slow disk would explain
 }
 
 func newWriter(c *Cache) *writer {
 	size := min(c.config.Limit/16, maxSegmentSize)
 	return &writer{
-		Cache: c, segmentSize: size, slots: int(min(max(size/(8<<10), 64), maxRecords)),
+		Cache: c, segmentSize: size, slots: min(max(min(int(size/(8<<10)), c.config.MaxPieces/16), 64), maxRecords),
 		maxSegments: int(max(256, 2*c.config.Limit/size)),
 	}
 }
@@ -80,7 +82,7 @@ func (w *writer) drain(mayLinger func() int64) bool {
 	}
 	for more := true; more; {
 		w.serveClaims()
-		var batches [worths][]*entry
+		var batches [worths][]*held
 		batches, more = w.take(mayLinger())
 		for worth := range batches {
 			if err := w.writeAll(Worth(worth), &batches[worth]); err != nil {
@@ -94,29 +96,32 @@ func (w *writer) drain(mayLinger func() int64) bool {
 
 // take moves the oldest pieces out of the buffer, and reports whether more than linger bytes remain.
 // Until they are written or put back, nobody changes their held bytes.
-func (w *writer) take(linger int64) (batches [worths][]*entry, more bool) {
+func (w *writer) take(linger int64) (batches [worths][]*held, more bool) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	for leave := max(linger, w.buffer.bytes-2*writeBatch); w.buffer.bytes > leave; {
-		if e := w.buffer.pop(); w.live(e) {
-			batches[e.worth] = append(batches[e.worth], e)
-			w.writing += int64(e.size)
+		h := w.buffer.pop()
+		if !w.wanted(h) {
+			h.release()
+			continue
 		}
+		batches[h.worth] = append(batches[h.worth], h)
+		w.writing += int64(len(h.stored))
 	}
 	w.allowLingering(linger)
 	return batches, w.buffer.bytes > linger
 }
 
 // failed puts unwritten pieces back, where they stay readable.
-func (w *writer) failed(err error, unwritten []*entry) {
+func (w *writer) failed(err error, unwritten []*held) {
 	w.mu.Lock()
 	w.stats.WriteErrors++
 	var front fifo
-	for _, e := range unwritten {
-		front.push(e)
+	for _, h := range unwritten {
+		front.push(h)
 	}
 	w.writing = 0
-	w.buffer = fifo{append(front.entries, w.buffer.entries...), front.bytes + w.buffer.bytes}
+	w.buffer = fifo{append(front.pieces, w.buffer.pieces...), front.bytes + w.buffer.bytes}
 	w.trimBuffer()
 	w.mu.Unlock()
 	if w.failing {
@@ -130,7 +135,7 @@ func (w *writer) failed(err error, unwritten []*entry) {
 }
 
 // writeAll leaves in batch what it could not write.
-func (w *writer) writeAll(worth Worth, batch *[]*entry) error {
+func (w *writer) writeAll(worth Worth, batch *[]*held) error {
 	for len(*batch) > 0 {
 		n, err := w.write(worth, *batch)
 		if err != nil {
@@ -142,13 +147,16 @@ func (w *writer) writeAll(worth Worth, batch *[]*entry) error {
 }
 
 // write appends as many pieces as fit to a segment, and then their records.
-func (w *writer) write(worth Worth, batch []*entry) (int, error) {
+func (w *writer) write(worth Worth, batch []*held) (int, error) {
 	s := w.open[worth]
 	slot, start := 0, int64(w.slots*recordSize)
 	var oldSize int64
 	if s != nil && len(s.entries) < w.slots && s.size < w.segmentSize {
 		slot, start, oldSize = len(s.entries), max(start, s.size), s.size
-	} else {
+	} else if s != nil {
+		w.mu.Lock()
+		s.entries = slices.Clone(s.entries) // without the room to grow
+		w.mu.Unlock()
 		s, w.open[worth] = nil, nil
 	}
 	batch = batch[:min(len(batch), w.slots-slot)]
@@ -158,7 +166,7 @@ func (w *writer) write(worth Worth, batch []*entry) (int, error) {
 	}
 	n := w.gather(worth, batch, start, direct)
 	end := start + int64(len(w.data))
-	if err := w.makeRoom(end - oldSize); err != nil || s != w.open[worth] {
+	if err := w.makeRoom(end-oldSize, n); err != nil || s != w.open[worth] {
 		return 0, err // or the segment itself was evicted: start again
 	}
 	if s == nil {
@@ -167,7 +175,8 @@ func (w *writer) write(worth Worth, batch []*entry) (int, error) {
 			return 0, err
 		}
 		w.mu.Lock()
-		w.segments, w.open[worth] = append(w.segments, s), s
+		w.add(s)
+		w.open[worth] = s
 		w.mu.Unlock()
 	}
 	var err error
@@ -190,21 +199,21 @@ func (w *writer) write(worth Worth, batch []*entry) (int, error) {
 }
 
 // gather lays out pieces and their records for a write at start, and returns how many it took.
-func (w *writer) gather(worth Worth, batch []*entry, start int64, direct bool) (n int) {
+func (w *writer) gather(worth Worth, batch []*held, start int64, direct bool) (n int) {
 	enough := writeBatch / 4 // still in the processor's cache when the kernel copies it
 	if direct {
 		enough = writeBatch
 	}
-	w.data, w.table = slices.Grow(w.data[:0], writeBatch+piece.MaxStored+blockSize), w.table[:0]
+	w.data, w.table, w.tags = slices.Grow(w.data[:0], writeBatch+piece.MaxStored+blockSize), w.table[:0], w.tags[:0]
 	for ; n < len(batch); n++ {
-		e, at := batch[n], len(w.data)
+		h, at := batch[n], len(w.data)
 		if n > 0 && (at >= enough || start+int64(at) >= w.segmentSize) {
 			break
 		}
-		w.data = append(w.data, *e.held...)
-		e.tag = seal.Of(w.data[at:])
+		w.data = append(w.data, h.stored...)
+		w.tags = append(w.tags, seal.Of(w.data[at:]))
 		// Only the writer moves the clock, so it reads it without the lock.
-		r := record{name: e.name, worth: worth, offset: uint32(start) + uint32(at), size: e.size, clock: w.clock + uint64(len(w.data))}
+		r := record{name: h.name, worth: worth, offset: uint32(start) + uint32(at), size: uint32(len(h.stored)), clock: w.clock + uint64(len(w.data))}
 		w.table = r.appendTo(w.table)
 	}
 	if direct {
@@ -213,18 +222,29 @@ func (w *writer) gather(worth Worth, batch []*entry, start int64, direct bool) (
 	return n
 }
 
-// commit notes that pieces now lie in s from offset on, and that the file now has that size.
-func (w *writer) commit(s *segment, pieces []*entry, offset, size int64) {
+// commit notes that the gathered pieces now lie in s from offset on, and that the file now has that size.
+func (w *writer) commit(s *segment, pieces []*held, offset, size int64) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	for _, e := range pieces {
+	for i, h := range pieces {
+		e := entry{name: h.name, tag: w.tags[i], sealed: true, offset: uint32(offset), size: uint32(len(h.stored)), worth: h.worth}
 		w.clock += uint64(e.size)
 		w.writing -= int64(e.size)
-		e.segment, e.offset, e.sealed, e.used = s, uint32(offset), true, w.clock
 		offset += int64(e.size)
-		w.keepRecent(e)
+		e.used = tickOf(w.clock)
+		if !w.wanted(h) { // it was found to be damaged meanwhile
+			s.entries = append(s.entries, e)
+			h.release()
+			continue
+		}
+		w.enter(s, e)
+		delete(w.unwritten, h.name.Key())
+		if h.given {
+			h.release()
+		} else {
+			w.recent.add(h)
+		}
 	}
-	s.entries = append(s.entries, pieces...)
 	w.stats.Bytes += size - s.size
 	s.size, s.clock = size, w.clock
 	w.written.raise()
