@@ -1,26 +1,44 @@
 package device
 
 import (
+	"context"
 	"io"
+	"sync/atomic"
 
 	"golang.org/x/sync/semaphore"
 )
 
 const (
-	// OwnBytes of requests in progress are a disk's whatever others do: 16 reads of 256 KiB. Its connections have equal parts.
+	// OwnBytes of requests in progress are a disk's whatever others do: 16 reads of 256 KiB. Its connections have equal parts,
+	// and smaller ones if the host has more connections than its Budget allows for.
 	OwnBytes = 4 << 20
+	// leastPart fits most requests of a boot, and a thousand connections in a quarter of the least default budget.
+	leastPart = 32 << 10
 	// MaxRequests is how many buffers one connection can hold.
 	MaxRequests = 256
 )
 
-// Budget bounds the memory of all the requests that do not fit in their connections' own allowances.
+// Budget bounds the memory of a host's requests in progress. Each of three kinds gets the same number of bytes.
 type Budget struct {
-	bytes *semaphore.Weighted
-	half  int64
+	own         int64               // is divided among the connections
+	oversize    *semaphore.Weighted // for requests that exceed their connection's part: one for each connection
+	shared      *semaphore.Weighted // for whoever comes first
+	half        int64               // of shared
+	connections atomic.Int64
 }
 
 // NewBudget returns a budget that admits any two requests, however small it is.
-func NewBudget(bytes int64) *Budget { return &Budget{semaphore.NewWeighted(bytes), bytes / 2} }
+func NewBudget(bytes int64) *Budget {
+	own := max(bytes, OwnBytes)
+	return &Budget{own: own, oversize: semaphore.NewWeighted(own), shared: semaphore.NewWeighted(bytes), half: bytes / 2}
+}
+
+// Part is how much of requests this connection can have in progress whatever others do, for now.
+// A front end keeps its own buffers within the same size.
+func (s *Session) Part() int {
+	budget := s.config.Budget
+	return int(max(min(OwnBytes/int64(max(s.Clients(), 1)), budget.own/max(budget.connections.Load(), 1)), leastPart))
+}
 
 // allowance is what one connection's requests may hold.
 type allowance struct{ own, requests *semaphore.Weighted }
@@ -30,7 +48,7 @@ func newAllowance() allowance {
 }
 
 // Reserve waits until there is memory for a request with size bytes of payload. Only a request that is too large for the
-// connection's own allowance ever waits for other connections. It returns io.EOF if the client has gone or the server is closing.
+// connection's Part ever waits for other connections. It returns io.EOF if the client has gone or the server is closing.
 func (s *Session) Reserve(size int) (*Buffer, error) {
 	if s.requests.Acquire(s.serving, 1) != nil {
 		return nil, io.EOF
@@ -38,42 +56,65 @@ func (s *Session) Reserve(size int) (*Buffer, error) {
 	if b := s.takeAtOnce(size); b != nil {
 		return b, nil
 	}
-	bytes, own, shared := s.weigh(size)
-	ctx, from, weight := s.serving, s.own, own
-	if bytes > OwnBytes {
-		ctx, from, weight = s.ctx, s.config.Budget.bytes, shared
-	}
-	if from.Acquire(ctx, weight) != nil {
-		s.requests.Release(1)
+	c := charge{{s.requests, 1}}
+	if err := s.await(&c, size); err != nil {
+		c.refund()
 		return nil, io.EOF
 	}
-	return newBuffer(size, charge{s.requests, from, weight}), nil
+	return newBuffer(size, c), nil
 }
 
+func (s *Session) await(c *charge, size int) error {
+	budget := s.config.Budget
+	bytes, own, fits := s.weigh(size)
+	if bytes > OwnBytes {
+		return c[1].acquire(s.ctx, budget.shared, min(bytes, budget.half))
+	}
+	if err := c[1].acquire(s.serving, s.own, own); err != nil || fits {
+		return err
+	}
+	return c[2].acquire(s.serving, budget.oversize, bytes)
+}
+
+// takeAtOnce needs one of s.requests, which it charges to the buffer.
 func (s *Session) takeAtOnce(size int) *Buffer {
-	bytes, own, shared := s.weigh(size)
-	switch {
-	case bytes <= OwnBytes && s.own.TryAcquire(own):
-		return newBuffer(size, charge{s.requests, s.own, own})
-	case s.config.Budget.bytes.TryAcquire(shared):
-		return newBuffer(size, charge{s.requests, s.config.Budget.bytes, shared})
+	budget := s.config.Budget
+	bytes, own, fits := s.weigh(size)
+	switch shared := min(bytes, budget.half); {
+	case fits && s.own.TryAcquire(own):
+		return newBuffer(size, charge{{s.requests, 1}, {s.own, own}})
+	case budget.shared.TryAcquire(shared):
+		return newBuffer(size, charge{{s.requests, 1}, {budget.shared, shared}})
 	}
 	return nil
 }
 
-// weigh returns the memory that a payload takes, and what that counts for in the allowance and in the budget.
-func (s *Session) weigh(size int) (bytes, own, shared int64) {
-	bytes = 1 << bufferClass(size)
-	return bytes, min(bytes*int64(s.Clients()), OwnBytes), min(bytes, s.config.Budget.half)
+// weigh returns the memory that a payload takes, what that counts for in the allowance, and whether it is within the Part.
+func (s *Session) weigh(size int) (bytes, own int64, fits bool) {
+	bytes, part := int64(1)<<bufferClass(size), int64(s.Part())
+	return bytes, min(bytes*OwnBytes/part, OwnBytes), bytes <= part
 }
 
 // charge is what a buffer has taken.
-type charge struct {
-	requests, from *semaphore.Weighted
-	weight         int64
+type charge [3]taken
+
+type taken struct {
+	from   *semaphore.Weighted // nil if nothing
+	weight int64
 }
 
-func (c charge) refund() {
-	c.from.Release(c.weight)
-	c.requests.Release(1)
+func (t *taken) acquire(ctx context.Context, from *semaphore.Weighted, weight int64) error {
+	if err := from.Acquire(ctx, weight); err != nil {
+		return err
+	}
+	*t = taken{from, weight}
+	return nil
+}
+
+func (c *charge) refund() {
+	for _, t := range c {
+		if t.from != nil {
+			t.from.Release(t.weight)
+		}
+	}
 }

@@ -84,6 +84,8 @@ func (s *Server) accept() {
 }
 
 func (s *Server) serve(peer net.Conn) {
+	s.device.config.Budget.connections.Add(1)
+	defer s.device.config.Budget.connections.Add(-1)
 	session := s.device.newSession(s.ctx)
 	context.AfterFunc(session.ctx, func() { peer.Close() })
 	c, err := s.open(session, peer)

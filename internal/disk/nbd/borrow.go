@@ -21,14 +21,14 @@ type borrower struct {
 // tryBorrow answers a read, if the disk lends the bytes.
 func (c *connection) tryBorrow(r request) bool {
 	c.current = r
-	if !c.lent.TryRead(r.forDevice()) {
+	if int(r.length) > c.session.Part() || !c.lent.TryRead(r.forDevice()) {
 		return false
 	}
 	if c.locked {
 		c.write(c.output)
 		c.output, c.locked = c.output[:0], false
 		c.sending.Unlock()
-	} else if len(c.output) > outputBuffer-device.Headroom-smallRead {
+	} else if len(c.output) > c.outputLimit()-smallRead {
 		c.flush()
 	}
 	return true

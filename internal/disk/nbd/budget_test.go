@@ -42,3 +42,25 @@ func TestADisksConnectionsShareItsAllowance(t *testing.T) {
 		t.Fatalf("%d requests are in progress, want %d", stalled.Load(), want)
 	}
 }
+
+func TestManyDisksStayWithinTheBudget(t *testing.T) {
+	const ordinary, small, disks, each = 256 << 10, 4 << 10, 64, device.OwnBytes
+	budget := device.NewBudget(each)
+	disk, stalled, _ := stallingDisk(ordinary)
+	var wires []wire
+	for range disks {
+		wires = append(wires, serve(t, device.Config{Disk: disk, Budget: budget}).transmit(t, false))
+	}
+	stall := func(wires []wire, size uint32, count int, want int32) {
+		t.Helper()
+		for _, w := range wires {
+			w.put(bytes.Repeat(request{command: cmdRead, length: size}.append(nil), count))
+		}
+		eventually(t, "the reads reach the disk", func() bool { return stalled.Load() >= want })
+		if time.Sleep(10 * time.Millisecond); stalled.Load() != want { // room for a mistake
+			t.Fatalf("%d requests are in progress, want %d", stalled.Load(), want)
+		}
+	}
+	stall(wires[1:], ordinary, 20, 2*each/ordinary) // the shared and the oversize bytes
+	stall(wires[:1], small, 20, 2*each/ordinary+each/disks/small)
+}

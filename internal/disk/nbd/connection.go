@@ -4,14 +4,16 @@ import (
 	"bufio"
 	"fmt"
 	"io"
+	"slices"
 	"sync"
 
 	"swarmboot/internal/disk/device"
 )
 
 const (
-	inputBuffer  = 64<<10 + requestSize
-	outputBuffer = 256<<10 + device.Headroom
+	// The buffers are smaller if the session's Part is.
+	inputBuffer  = 64 << 10
+	outputBuffer = 256 << 10
 	smallRead    = 16 << 10 // cheaper to answer than to hand to another core
 )
 
@@ -42,9 +44,8 @@ type connection struct {
 func newConnection(s *device.Session, socket *socket, agreed terms) *connection {
 	c := &connection{
 		terms: agreed, session: s, socket: socket,
-		input:  bufio.NewReaderSize(socket, inputBuffer),
-		output: make([]byte, 0, outputBuffer),
-		ended:  make(chan error, 1),
+		input: bufio.NewReaderSize(socket, min(inputBuffer, s.Part()/4)+requestSize),
+		ended: make(chan error, 1),
 	}
 	c.lent = s.NewBorrower(c.replyWith)
 	return c
@@ -178,13 +179,14 @@ func (c *connection) refuse(r request, code Errno, why string) error {
 
 // tryRead adds the reply to a read to the output, if the disk has the bytes at hand.
 func (c *connection) tryRead(r request) bool {
-	room := device.Headroom + int(r.length)
-	if room > cap(c.output) {
+	limit := c.outputLimit()
+	if int(r.length) > limit {
 		return false
 	}
-	if room > cap(c.output)-len(c.output) {
+	if len(c.output)+int(r.length) > limit {
 		c.flush()
 	}
+	c.output = slices.Grow(c.output, device.Headroom+int(r.length))
 	b := c.appendReadHeader(c.output, r)
 	end := len(b) + int(r.length)
 	if !c.session.TryRead(b[len(b):end:end], r.offset) {
@@ -193,6 +195,8 @@ func (c *connection) tryRead(r request) bool {
 	c.output = b[:end]
 	return true
 }
+
+func (c *connection) outputLimit() int { return min(outputBuffer, c.session.Part()) }
 
 func (c *connection) start(j job) {
 	c.working.Go(func() { c.finish(j, c.execute(j)) })
@@ -206,6 +210,9 @@ func (c *connection) finish(j job, reply []byte) {
 func (c *connection) flush() {
 	c.send(c.output)
 	c.output = c.output[:0]
+	if cap(c.output) > 2*c.session.Part() { // it grew when the host had fewer connections
+		c.output = nil
+	}
 }
 
 func (c *connection) send(replies []byte) {

@@ -26,11 +26,7 @@ type Budget int64
 // Default leaves a host's memory to its VMs: it is a sixteenth of the machine's, and at most half of the cgroup's limit.
 func Default() Budget {
 	machine, _ := memlimit.FromSystem() // 0 if unknown
-	group, err := memlimit.FromCgroup()
-	if err != nil {
-		group = math.MaxInt64
-	}
-	return defaultFor(int64(machine), int64(group))
+	return defaultFor(int64(machine), cgroupLimit())
 }
 
 func defaultFor(machine, group int64) Budget {
@@ -42,6 +38,9 @@ func (b Budget) Requests() int64 { return min(int64(b)/16, 256<<20) }
 
 // Overlays is the part for the maps of what guests have written.
 func (b Budget) Overlays() int64 { return min(int64(b)/8, 256<<20) }
+
+// Index is the part for the list of what the cache holds. At the least default, that lists an image of 30 GB.
+func (b Budget) Index() int64 { return int64(b) / 4 }
 
 // Heap is the part that Go's heap aims to stay within.
 func (b Budget) Heap() int64 { return int64(b) / 2 }

@@ -1,0 +1,42 @@
+package e2e
+
+import (
+	"bytes"
+	"fmt"
+	"sync"
+	"testing"
+
+	"swarmboot/internal/disk/nbd"
+	"swarmboot/internal/lab/rig"
+	"swarmboot/test/must"
+)
+
+func TestANodeKeepsToItsMemoryUnderManyBusyDisks(t *testing.T) {
+	t.Parallel()
+	const budget, disks, depth, request = 192 * mib, 64, 16, 256 << 10
+	o := operatorOf(t, rig.Config{Hosts: 1, NodeFlags: []string{"--memory=192MiB"}}).up()
+	data := o.publish("rc", "gen:256MiB")
+	var clients []*nbd.Client
+	for i := range disks {
+		clients = append(clients, dial(t, o.run(fmt.Sprint("attach rc --vm vm", i))))
+	}
+	var readers sync.WaitGroup
+	for i := range disks * depth {
+		readers.Go(func() {
+			got := make([]byte, request)
+			for round := range 3 {
+				at := (i + 300*round) * request % len(data)
+				if err := clients[i%disks].ReadAt(got, int64(at)); err != nil || !bytes.Equal(got, data[at:at+request]) {
+					t.Errorf("the read at %d is wrong: %v", at, err)
+				}
+			}
+		})
+	}
+	readers.Wait()
+	usage, err := o.Hosts[0].Usage()
+	must.Pass(t, err)
+	t.Logf("the peak was %d MiB", usage.PeakRSS/mib)
+	if usage.PeakRSS > budget {
+		t.Error("that is over the budget")
+	}
+}
