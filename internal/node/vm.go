@@ -143,7 +143,7 @@ func (n *Node) restore(v *vm) *vm {
 func (n *Node) serve(v *vm, b *boot) (*vm, error) {
 	record, listener := v.record, v.listener
 	disk, err := overlay.Open(n.vmFiles, n.folders.Overlay(record.Name), b.base,
-		overlay.Options{Size: record.Size, Limit: record.OverlayLimit, Budget: n.overlays})
+		overlay.Options{Size: record.Size, Limit: record.OverlayLimit, Budget: n.overlays, Room: n.guestRoom, Log: n.log.With("vm", record.Name)})
 	if err != nil {
 		listener.Close()
 		b.close()

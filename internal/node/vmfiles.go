@@ -1,6 +1,8 @@
 package node
 
 import (
+	"fmt"
+
 	"golang.org/x/sys/unix"
 
 	"swarmboot/internal/disk/overlay"
@@ -20,4 +22,29 @@ func newOverlayBudget(memory int64) (*overlay.Budget, error) {
 	var files unix.Rlimit
 	err := unix.Getrlimit(unix.RLIMIT_NOFILE, &files)
 	return overlay.NewBudget(memory, int64(files.Cur/4)), err
+}
+
+// spaceForGuests measures the VMs' file system as if the cache had given way.
+func (n *Node) spaceForGuests() (free, size int64, err error) {
+	free, size, err = n.vmFiles.Space(n.path("vms"))
+	return free + n.cacheBesideVMs(), size, err
+}
+
+// cacheBesideVMs returns the bytes that the cache takes of the VMs' file system.
+func (n *Node) cacheBesideVMs() int64 {
+	var vms, cached unix.Stat_t
+	if unix.Stat(n.path("vms"), &vms) != nil || unix.Stat(n.path("cache"), &cached) != nil || vms.Dev != cached.Dev {
+		return 0
+	}
+	return n.precedence.Spare()
+}
+
+// leastGuestRoom is too little for any guest to boot in.
+const leastGuestRoom = 4 << 20
+
+func (n *Node) checkGuestRoom() error {
+	if n.guestRoom.Free() < leastGuestRoom {
+		return fmt.Errorf("the disk of %s is full", n.config.Data)
+	}
+	return nil
 }

@@ -66,8 +66,9 @@ func (d *Disk) compact(parts int64) (freed bool, err error) {
 	}
 	candidates := slices.Clone(c.segments[:len(c.segments)-1])
 	slices.SortStableFunc(candidates, func(a, b *segment) int { return cmp.Compare(live[a], live[b]) })
+	onHost := d.policy.room.Free() / 2 // the neighbours go on writing
 	d.mu.RLock()
-	room := min(max(0, d.room()), max(segmentsPerPass*d.policy.segmentSize, 2*d.tally.checkpoint))
+	room := min(onHost, max(0, d.room()), max(segmentsPerPass*d.policy.segmentSize, 2*d.tally.checkpoint))
 	d.mu.RUnlock()
 	victims := map[*segment]bool{}
 	for _, s := range candidates {
@@ -95,7 +96,7 @@ func (d *Disk) compact(parts int64) (freed bool, err error) {
 }
 
 // rewrite copies the chosen extents of c to the end of the log, a record for each run of
-// neighbours. Damaged extents stay where they are, so that reading them still fails.
+// neighbours. Extents that cannot be read stay where they are, so that the guest's reads of them still fail.
 func (d *Disk) rewrite(c checkpoint, chosen func(extent) bool) error {
 	d.mu.RLock()
 	log := d.segments
@@ -109,13 +110,19 @@ func (d *Disk) rewrite(c checkpoint, chosen func(extent) bool) error {
 		}
 		from, off := run[0].off, run[0].off
 		for _, e := range run {
-			err := d.readExtent(log.holding(e.body), buf[e.off-off:e.end-off], e, true)
-			if errors.Is(err, ErrDamaged) {
-				err, from = d.appendUnchanged(buf[from-off:e.off-off], from, c.end), e.end
+			s := log.holding(e.body)
+			err := d.readExtent(s, buf[e.off-off:e.end-off], e, true)
+			if err == nil {
+				continue
 			}
-			if err != nil {
+			if !s.unreadable {
+				s.unreadable = true
+				d.policy.log.Error("some of a guest's writes cannot be read, and are left where they are", "offset", e.off, "err", err)
+			}
+			if err := d.appendUnchanged(buf[from-off:e.off-off], from, c.end); err != nil {
 				return err
 			}
+			from = e.end
 		}
 		return d.appendUnchanged(buf[from-off:run[len(run)-1].end-off], from, c.end)
 	}

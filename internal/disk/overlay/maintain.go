@@ -6,6 +6,14 @@ import (
 
 const pauseAfterFailure = time.Second
 
+// failure is the last pass of maintenance, if it failed.
+type failure struct {
+	err error
+	at  time.Time
+}
+
+func (f failure) recent() bool { return f.err != nil && time.Since(f.at) < pauseAfterFailure }
+
 func (d *Disk) maintainInBackground() {
 	for {
 		select {
@@ -14,7 +22,6 @@ func (d *Disk) maintainInBackground() {
 		case <-d.wake:
 		}
 		d.fitBudget()
-		// A failure loses nothing, and a guest meets its cause on its own next write or flush.
 		if d.maintainIf(d.due) != nil {
 			select {
 			case <-d.stop:
@@ -34,12 +41,22 @@ func (d *Disk) fitBudget() {
 }
 
 // maintainIf does what is due, if the condition still holds once it is this caller's turn.
+// A failure loses nothing.
 func (d *Disk) maintainIf(condition func() bool) error {
 	d.maintaining.Lock()
 	defer d.maintaining.Unlock()
 	if !d.check(condition) {
 		return nil
 	}
+	err := d.maintain()
+	if err != nil && d.failure.err == nil && !d.closed.Load() {
+		d.policy.log.Error("cannot compact the overlay or save its map; trying again each second", "err", err)
+	}
+	d.failure = failure{err, time.Now()}
+	return err
+}
+
+func (d *Disk) maintain() error {
 	d.pacer.maintaining.Store(true)
 	defer d.pacer.maintaining.Store(false)
 	if d.check(d.wasteful) {

@@ -13,6 +13,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"log/slog"
 	"os"
 	"path/filepath"
 	"sync"
@@ -37,9 +38,11 @@ type Base interface {
 
 // Options may differ from one Open to the next.
 type Options struct {
-	Size   int64   // at least the base's size, which 0 stands for; the rest reads as zeros
-	Limit  int64   // bytes on disk, past which writes fail with ENOSPC; 0 = none
-	Budget *Budget // shared by the host's overlays; nil = one of its own
+	Size   int64        // at least the base's size, which 0 stands for; the rest reads as zeros
+	Limit  int64        // bytes on disk, past which writes fail with ENOSPC; 0 = none
+	Budget *Budget      // shared by the host's overlays; nil = one of its own
+	Room   *Room        // shared by the host's overlays; nil = all of the file system
+	Log    *slog.Logger // for failures that no request reports; nil = none
 }
 
 // Disk is an open overlay, safe for concurrent use. No lock is held while the base is read.
@@ -60,6 +63,7 @@ type Disk struct {
 	pacer pacer
 
 	maintaining sync.Mutex // one compaction or checkpoint at a time
+	failure     failure    // of maintenance; changed under maintaining
 
 	syncing      sync.Mutex
 	mark         vfs.File
@@ -125,7 +129,7 @@ func random() uint64 {
 // Open recovers the overlay in dir, which must not be open elsewhere. It never reads base.
 func Open(disk vfs.FS, dir string, base Base, o Options) (*Disk, error) {
 	p := newPolicy(o.Limit)
-	p.budget = o.Budget
+	p.budget, p.room, p.log = o.Budget, o.Room, o.Log
 	return open(disk, dir, base, o.Size, p)
 }
 
@@ -143,6 +147,7 @@ func open(disk vfs.FS, dir string, base Base, size int64, p policy) (*Disk, erro
 	if p.budget == nil {
 		d.policy.budget = NewBudget(0, 0)
 	}
+	d.policy.log = cmp.Or(p.log, slog.New(slog.DiscardHandler))
 	d.extents = newExtentMap(p.pageExtents, &d.policy.budget.pages)
 	d.policy.budget.join(d)
 	if err := d.recover(); err != nil {

@@ -1,9 +1,8 @@
 package overlay
 
 import (
-	"fmt"
+	"log/slog"
 	"math"
-	"syscall"
 	"time"
 )
 
@@ -14,7 +13,9 @@ const (
 
 // policy holds the sizes that decide when to maintain the log, and when to refuse a write.
 type policy struct {
-	budget      *Budget       // nil until open gives it one
+	budget      *Budget // nil until open gives it one
+	room        *Room
+	log         *slog.Logger  // nil until open gives it one
 	limit       int64         // bytes on disk; 0 = none
 	segmentSize int64         // a segment this long takes no more records
 	recordSize  int64         // the most data in one record; a multiple of chunkSize
@@ -46,7 +47,7 @@ type tally struct {
 	moved           int64 // by the compaction under way, as the cost of replaying it
 }
 
-// The methods below, up to admit, need d.mu.
+// The methods below, up to check, need d.mu.
 
 func (d *Disk) garbage() int64 { return d.tally.log - d.extents.live }
 
@@ -112,41 +113,4 @@ func (d *Disk) check(condition func() bool) bool {
 	d.mu.RLock()
 	defer d.mu.RUnlock()
 	return condition()
-}
-
-// admit waits until size bytes may be appended. If it succeeds, the caller holds d.appending.
-func (d *Disk) admit(size int64, zeroing bool) error {
-	d.mu.RLock()
-	headroom := d.headroom()
-	d.mu.RUnlock()
-	if d.pacer.rest(float64(size+replayPerRecord)/float64(d.policy.slack), headroom); headroom <= 0 {
-		_ = d.maintainIf(d.overdue) // if the disk is at fault, the write will find that out
-	}
-	if err := d.syncIfShortOfFiles(); err != nil {
-		return err
-	}
-	fits := func() bool { return d.fits(size, zeroing) }
-	d.appending.Lock()
-	if d.check(fits) {
-		return nil
-	}
-	d.appending.Unlock()
-
-	d.maintaining.Lock()
-	defer d.maintaining.Unlock()
-	for freed := true; ; {
-		d.appending.Lock()
-		if d.check(fits) {
-			return nil
-		}
-		d.appending.Unlock()
-		if !freed {
-			return fmt.Errorf("overlay %s has reached its limit of %d bytes, or has too many separate ranges for the host's memory: %w",
-				d.dir, d.policy.limit, syscall.ENOSPC)
-		}
-		var err error
-		if freed, err = d.compact(8); err != nil {
-			return err
-		}
-	}
 }

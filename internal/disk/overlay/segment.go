@@ -13,10 +13,11 @@ const segmentName = "%016x.log"
 
 // segment is one file of the log. It holds whole records, from log position start.
 type segment struct {
-	file    atomic.Pointer[vfs.File] // nil while closed; set under openFiles.mu
-	start   int64
-	end     int64       // where its records end; grows only in the last segment, under both of Disk's locks
-	dropped atomic.Bool // compaction has moved its data, and is removing the file
+	file       atomic.Pointer[vfs.File] // nil while closed; set under openFiles.mu
+	start      int64
+	end        int64       // where its records end; grows only in the last segment, under both of Disk's locks
+	dropped    atomic.Bool // compaction has moved its data, and is removing the file
+	unreadable bool        // compaction has logged that it cannot move all of its data; changed under Disk.maintaining
 }
 
 func (s *segment) name() string { return fmt.Sprintf(segmentName, s.start) }

@@ -92,6 +92,9 @@ func (d *Disk) pad(head *segment) {
 	if d.end < d.padded || n <= 0 || !d.worthPadding.Load() || d.end-d.durable.Load() > d.policy.padding {
 		return
 	}
+	if !d.policy.room.take(d.Usage(), n, false) {
+		return
+	}
 	_, _ = head.unsynced().WriteAt(zeros[:n], d.end-head.start) // the log is as good without
 	d.padded = d.end + n
 }

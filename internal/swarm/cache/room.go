@@ -34,6 +34,14 @@ func (p *Precedence) Do(operation func() error) error {
 	return err
 }
 
+// Spare returns the bytes that the cache could give up.
+func (p *Precedence) Spare() int64 {
+	if c := p.cache.Load(); c != nil {
+		return c.Stats().Bytes
+	}
+	return 0
+}
+
 // claim asks the writer for disk space.
 type claim struct {
 	overQuota bool // which the disk's free space does not show

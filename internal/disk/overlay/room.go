@@ -1,0 +1,75 @@
+package overlay
+
+import (
+	"math"
+	"sync"
+	"time"
+)
+
+const (
+	// An overlay grows only while it is at most this many times what is still free. So the largest is refused
+	// first, a lone guest can have eight ninths of the room, and what it leaves is enough to compact it.
+	timesFree = 8
+	// maxReserve is kept from all guests, or 1/64 of a smaller file system. A record or checkpoint of a boot takes under 100 KiB.
+	maxReserve = 64 << 20
+	// measureEvery is too short for another program to write much more than the reserve.
+	measureEvery = 50 * time.Millisecond
+)
+
+// Room shares a file system's free space among overlays, and keeps a reserve from them all. A nil Room has no bounds.
+// See journal/full-host.md.
+type Room struct {
+	space func() (free, size int64, err error)
+
+	mu            sync.Mutex
+	free, reserve int64 // free is beyond the reserve, and counts down between measurements
+	measured      time.Time
+}
+
+// NewRoom takes a call that measures the file system. Free bytes include those that others would give up.
+func NewRoom(space func() (free, size int64, err error)) *Room { return &Room{space: space} }
+
+// Free returns the bytes that are left for guests.
+func (r *Room) Free() int64 {
+	if r == nil {
+		return math.MaxInt64
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.measure()
+	return max(0, r.free)
+}
+
+// measure needs r.mu.
+func (r *Room) measure() {
+	free, size, err := r.space()
+	if err != nil || size == 0 { // the write will find out
+		free, size = math.MaxInt64, 0
+	}
+	r.reserve = min(size/64, maxReserve)
+	r.free, r.measured = free-r.reserve, time.Now()
+}
+
+// take reports whether an overlay of that usage may grow by size bytes, and counts them.
+// Zeroing, which is how a guest frees space, may use half of the reserve.
+func (r *Room) take(usage, size int64, zeroing bool) bool {
+	if r == nil {
+		return true
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	allowed := func() bool {
+		if zeroing {
+			return r.free-size >= -r.reserve/2
+		}
+		return r.free-size >= (usage+size)/timesFree
+	}
+	if time.Since(r.measured) > measureEvery || !allowed() {
+		r.measure()
+	}
+	if !allowed() {
+		return false
+	}
+	r.free -= size
+	return true
+}
