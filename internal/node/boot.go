@@ -53,7 +53,7 @@ func (n *Node) newBoot(record records.VM, image originapi.Image, fresh bool) *bo
 	pace := eager
 	if record.Kept {
 		pace = never
-	} else {
+	} else if !n.resolver.byDigest(image.Digest).Image.Commit { // one job's disk must not displace a release
 		n.placer.Place(prefetch.Release{Name: record.Image, Digest: image.Digest, Size: image.Size})
 	}
 	use := n.images.use(image, pace)

@@ -5,6 +5,8 @@ import (
 	"slices"
 	"sync"
 
+	"swarmboot/internal/image/piece"
+	"swarmboot/internal/node/prefetch"
 	"swarmboot/internal/origin/originapi"
 )
 
@@ -50,9 +52,12 @@ func (n *Node) carryOut(ctx context.Context, order originapi.WarmOrder) originap
 	if n.drain.on.Load() {
 		return originapi.WarmOutcome{State: originapi.WarmFailed, Error: "the host was drained when the order came"}
 	}
-	image, err := n.warmer.persist(ctx, order.Image, eager)
+	image, hot, err := n.warmer.persist(ctx, order.Image, eager)
 	if err == nil {
 		err = n.placer.Await(ctx, releaseOf(image))
+	}
+	if err == nil { // last, since the share outranks the hot set in a full cache
+		err = prefetch.Keep(ctx, n.swarm, hot, piece.Bulk)
 	}
 	if err != nil {
 		return originapi.WarmOutcome{State: originapi.WarmFailed, Error: err.Error()}

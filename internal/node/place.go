@@ -41,7 +41,7 @@ func releaseOf(r store.Record) prefetch.Release {
 }
 
 // followList stops placing the images that have left the origins' list, and resumes those that this host
-// had booted or warmed before it restarted. Both lists have the oldest first.
+// had warmed, or had booted as releases, before it restarted. Both lists have the oldest first.
 func (n *Node) followList(before, now []store.Record) {
 	lists := func(list []store.Record, r store.Record) bool {
 		return slices.ContainsFunc(list, func(other store.Record) bool { return other.Digest == r.Digest })
@@ -52,7 +52,8 @@ func (n *Node) followList(before, now []store.Record) {
 		}
 	}
 	for _, r := range now {
-		if !lists(before, r) && !n.resolver.cold(r.Digest) {
+		known := n.resolver.byDigest(r.Digest)
+		if !lists(before, r) && (known.Warmed || !known.Booted.IsZero() && !r.Commit) {
 			n.placer.Place(releaseOf(r))
 		}
 	}

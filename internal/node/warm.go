@@ -11,6 +11,7 @@ import (
 	"swarmboot/internal/image/piece"
 	"swarmboot/internal/image/store"
 	"swarmboot/internal/node/nodeapi"
+	"swarmboot/internal/node/prefetch"
 	"swarmboot/internal/origin/catalog"
 	"swarmboot/internal/origin/originapi"
 	"swarmboot/internal/platform/retry"
@@ -52,18 +53,23 @@ func (n *Node) Warm(ctx context.Context, w nodeapi.Warm) (out nodeapi.Warmed, er
 	defer n.origins.Release(image)
 	out = nodeapi.Warmed{Image: image.Name, Digest: image.Digest, Profiled: image.Plan.Name != piece.Name{}, Done: w.Wait}
 	if w.Wait {
-		return out, n.warmer.fetch(ctx, image, eager)
+		hot, err := n.warmer.fetch(ctx, image, eager)
+		if err != nil {
+			return out, err
+		}
+		return out, prefetch.Keep(ctx, n.swarm, hot, piece.Bulk)
 	}
 	return out, n.warmer.start(pinned(image.Record), eager)
 }
 
-// published warms the newest images whose parents this host has booted.
+// published warms the newest releases whose parents this host has booted. A commit is fetched only by hosts that ask for it.
 func (w *warmer) published(all []store.Record) {
 	w.node.followList(w.listed, all)
-	if w.listed = all; w.node.drain.on.Load() {
+	w.listed = all
+	if w.node.drain.on.Load() {
 		return
 	}
-	all = slices.DeleteFunc(slices.Clone(all), func(r store.Record) bool { return !w.node.resolver.succeeds(r) })
+	all = slices.DeleteFunc(slices.Clone(all), func(r store.Record) bool { return r.Commit || !w.node.resolver.succeeds(r) })
 	slices.SortFunc(all, func(a, b store.Record) int { return store.OldestFirst(b, a) })
 	pace := eager
 	if w.node.config.BackgroundRate > 0 {
@@ -93,7 +99,7 @@ func (w *warmer) start(ref catalog.Ref, pace pace) error {
 	w.running[ref] = true
 	go func() {
 		defer end()
-		_, _ = w.persist(ctx, ref, pace) // it logs its failures
+		_, _, _ = w.persist(ctx, ref, pace) // it logs its failures
 		w.mu.Lock()
 		defer w.mu.Unlock()
 		delete(w.running, ref)
@@ -101,37 +107,39 @@ func (w *warmer) start(ref catalog.Ref, pace pace) error {
 	return nil
 }
 
-func (w *warmer) persist(ctx context.Context, ref catalog.Ref, pace pace) (store.Record, error) {
+func (w *warmer) persist(ctx context.Context, ref catalog.Ref, pace pace) (_ store.Record, hot []piece.Ref, _ error) {
 	backoff := retry.Backoff{Pause: warmRetry}
 	for {
 		image, err := w.node.resolver.resolve(ctx, ref)
 		if err == nil {
-			err = w.fetch(ctx, image, pace)
+			hot, err = w.fetch(ctx, image, pace)
 			w.node.origins.Release(image)
 		}
 		if err == nil || ctx.Err() != nil {
-			return image.Record, err
+			return image.Record, hot, err
 		}
 		w.node.log.Warn("warming failed", "image", ref.Name, "err", err)
 		if !retry.Worthwhile(err) || backoff.Pause > 10*time.Minute || !retry.Sleep(ctx, backoff.Next()) {
-			return image.Record, err
+			return image.Record, hot, err
 		}
 	}
 }
 
-func (w *warmer) fetch(ctx context.Context, image originapi.Image, pace pace) error {
+// fetch returns the hot pieces, which may not have reached the disk yet.
+func (w *warmer) fetch(ctx context.Context, image originapi.Image, pace pace) ([]piece.Ref, error) {
 	start := time.Now()
 	use := w.node.images.use(image, pace)
 	defer use.release()
-	if err := use.prefetch.Warm(ctx); err != nil {
-		return retry.Later(fmt.Errorf("warming %s: %w", image.Name, err))
+	hot, err := use.prefetch.Warm(ctx)
+	if err != nil {
+		return nil, retry.Later(fmt.Errorf("warming %s: %w", image.Name, err))
 	}
 	w.node.placer.Place(releaseOf(image.Record))
 	if image.Plan.Name != (piece.Name{}) { // with no plan there was nothing to fetch, but there may be later
 		w.node.resolver.warmed(image.Digest)
 		w.node.log.Info("warmed", "image", image.Name, "took", time.Since(start))
 	}
-	return nil
+	return hot, nil
 }
 
 func (w *warmer) names() []string {

@@ -68,7 +68,7 @@ func (o *Origin) bind(ctx context.Context, q catalog.Quorum, record store.Record
 	o.notice(record.Name)
 	if _, err := o.catalog.Image(record.Name); errors.Is(err, store.ErrNotFound) {
 		if _, unknown := o.store.ByDigest(record.Parent); unknown != nil {
-			if record.Parent, err = o.store.Closest(ctx, record); err != nil {
+			if record.Parent, err = o.store.Closest(ctx, record, o.isRelease); err != nil {
 				return record, err
 			}
 		}

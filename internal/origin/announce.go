@@ -15,9 +15,9 @@ const (
 	lookPeriod = time.Second
 	// savePause gathers hosts' statements into one write.
 	savePause = 250 * time.Millisecond
-	// announced is how many of the newest images hosts hear of.
+	// announced is how many of the newest releases hosts hear of, and how many of the newest commits.
 	announced = 64
-	// plannedAhead is how many of those get their plans compiled before anyone asks.
+	// plannedAhead is how many of those releases get their plans compiled before anyone asks.
 	plannedAhead = 4
 )
 
@@ -39,7 +39,20 @@ func (o *Origin) announce() {
 		o.horizon = live[len(live)-1].Seq
 		o.catalog.Hear(o.visits.callers()...) // so that their attaches will write nothing
 	}
-	o.roster.SetImages(o.withPlans(live[max(0, len(live)-announced):]), removed, o.catalog.Removals())
+	images := append(o.withPlans(newest(live, false)), newest(live, true)...)
+	o.roster.SetImages(images, removed, o.catalog.Removals())
+}
+
+// newest returns the commits to announce, or the releases. They are counted apart, so that no number of commits hides a release.
+func newest(live []store.Record, commits bool) []store.Record {
+	kind := slices.DeleteFunc(slices.Clone(live), func(r store.Record) bool { return r.Commit != commits })
+	return kind[max(0, len(kind)-announced):]
+}
+
+// isRelease asks the catalogue, since a tag makes a release of a commit and the store's record does not change.
+func (o *Origin) isRelease(r store.Record) bool {
+	known, err := o.catalog.Image(r.Name)
+	return err == nil && !known.Commit
 }
 
 // withPlans leaves out the new images whose plans are still being compiled, and starts on those.

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"swarmboot/internal/image/piece"
+	"swarmboot/internal/image/store"
 )
 
 func TestArrivalsAreServedOnlyIfSoundAndRecent(t *testing.T) {
@@ -37,5 +38,15 @@ func TestArrivalsAreServedOnlyIfSoundAndRecent(t *testing.T) {
 	}
 	if end(); a.has(last) {
 		t.Error("a piece outlived the uploads")
+	}
+}
+
+func TestNoNumberOfCommitsHidesAReleaseFromTheHosts(t *testing.T) {
+	live := []store.Record{{Name: "rc"}}
+	for range 2 * announced {
+		live = append(live, store.Record{Commit: true})
+	}
+	if releases, commits := newest(live, false), newest(live, true); len(releases) != 1 || len(commits) != announced {
+		t.Errorf("hosts hear of %d releases and %d commits", len(releases), len(commits))
 	}
 }

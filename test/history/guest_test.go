@@ -179,9 +179,11 @@ func (g *guest) keepAndResume() {
 func (g *guest) commitAndCompare() {
 	f, name := g.host.farm, fmt.Sprint("of-", g.disk.VM, "-", len(g.disk.Ops))
 	defer f.removals.Go(func() { persist(func() int { return f.remove(name) }) }) // or a soak's stores would grow
-	if _, exit := f.command(check.Command{Verb: "commit", Name: name}, nil, f.toOrigins("--to", g.vm, "--name", name, "--data", g.host.Data)...); exit != 0 {
+	image, exit := f.command(check.Command{Verb: "commit", Name: name}, nil, f.toOrigins("--to", g.vm, "--name", name, "--data", g.host.Data)...)
+	if exit != 0 {
 		return
 	}
+	f.learnPieces(image.Digest, image.Size) // only now are the guest's writes no longer private
 	defer g.settle("detach", name, "--force")
 	out, exit := f.command(check.Command{Verb: "attach", Name: name, Host: g.host.Name}, nil, name, "--vm", name, "--data", g.host.Data)
 	if exit != 0 {

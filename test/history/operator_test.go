@@ -70,7 +70,7 @@ func (f *farm) command(c check.Command, input *image, args ...string) (out resul
 	text, err := probe.Output(cmd)
 	if c.End, c.Exit = f.now(), cmd.ProcessState.ExitCode(); err != nil {
 		c.Error = err.Error()
-	} else if slices.Contains([]string{"publish", "attach", "gc", "tag"}, c.Verb) {
+	} else if slices.Contains([]string{"publish", "commit", "attach", "gc", "tag"}, c.Verb) {
 		if err := json.Unmarshal([]byte(text), &out); err != nil {
 			f.t.Errorf("%s printed %q: %v", c.Verb, text, err)
 		}

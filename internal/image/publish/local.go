@@ -56,7 +56,7 @@ func (l *local) Add(name piece.Name, stored []byte, content store.Content) error
 func (l *local) Finish(ctx context.Context, r store.Record) (store.Record, error) {
 	err := l.writer.Commit()
 	if err == nil && r.Parent == (piece.Name{}) {
-		r.Parent, err = l.store.Closest(ctx, r)
+		r.Parent, err = l.store.Closest(ctx, r, nil)
 	}
 	// Ctrl-C also kills whatever feeds a pipe, which looks like the image's end.
 	if err = errors.Join(err, ctx.Err()); err == nil {

@@ -98,12 +98,14 @@ func decodesTo(stored []byte, c Content) bool {
 
 // Closest returns the digest of the image that shares most bytes with r, which must be whole,
 // or zero if none shares any. Of equals it takes the newest. A second name for the same bytes
-// gets the first one's parent, so that parents form no loop.
-func (s *Store) Closest(ctx context.Context, r Record) (piece.Name, error) {
+// gets the first one's parent, so that parents form no loop. It passes over commits, whose successors no host would follow,
+// unless isRelease, which may be nil, says that they have become releases.
+func (s *Store) Closest(ctx context.Context, r Record, isRelease func(Record) bool) (piece.Name, error) {
 	others, err := s.Images()
 	if twin := slices.IndexFunc(others, func(other Record) bool { return other.Digest == r.Digest }); twin >= 0 {
 		return others[twin].Parent, nil
 	}
+	others = slices.DeleteFunc(others, func(other Record) bool { return other.Commit && (isRelease == nil || !isRelease(other)) })
 	if err != nil || len(others) == 0 {
 		return piece.Name{}, err
 	}

@@ -291,7 +291,7 @@ func TestClosestSharesMost(t *testing.T) {
 		want  piece.Name
 	}{{newImage("x", 5, 25, 1), much.Digest}, {newImage("x", 90, 95, 1), piece.Name{}}, {newImage("twin", 0, 20, 1), piece.Name{}}} {
 		must.Pass(t, c.image.upload(s))
-		if got, err := s.Closest(t.Context(), c.image.Record); err != nil || got != c.want {
+		if got, err := s.Closest(t.Context(), c.image.Record, nil); err != nil || got != c.want {
 			t.Errorf("got %v, %v; want %v", got, err, c.want)
 		}
 	}

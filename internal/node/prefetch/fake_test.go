@@ -30,6 +30,9 @@ type fakeSwarm struct {
 	held      map[piece.Name]bool
 	forgotten int
 	down      bool
+	forgets   func(piece.Name) bool // says which pieces the cache drops at once
+	unsynced  bool
+	fault     error
 	busy      int
 	pauses    []time.Duration
 }
@@ -43,12 +46,13 @@ func (s *fakeSwarm) Get(ctx context.Context, ref piece.Ref, need piece.Need) ([]
 	defer s.mu.Unlock()
 	stored, ok := s.pieces[ref.Name]
 	if !ok && s.fallback != nil {
+		s.held[ref.Name] = true
 		return s.fallback.Get(ctx, ref, need)
 	}
 	if !ok || s.down {
 		return nil, errors.New("no answer")
 	}
-	s.got[need.Urgency], s.held[ref.Name] = append(s.got[need.Urgency], ref), true
+	s.got[need.Urgency], s.held[ref.Name] = append(s.got[need.Urgency], ref), s.forgets == nil || !s.forgets(ref.Name)
 	return stored, nil
 }
 
@@ -92,6 +96,20 @@ func (s *fakeSwarm) Has(name piece.Name) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return s.held[name]
+}
+
+func (s *fakeSwarm) Kept(name piece.Name) (listed, durable bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.held[name], s.held[name] && !s.unsynced
+}
+
+func (s *fakeSwarm) CacheRoom() int64 { return 1 << 40 }
+
+func (s *fakeSwarm) CacheFault() error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.fault
 }
 
 // inBubble runs test on a fake clock. Pooled zstd coders hold channels, which must not cross

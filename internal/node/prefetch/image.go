@@ -163,26 +163,26 @@ func (m *Image) releaseBulk(g *guide, read int64) {
 	}
 }
 
-// Warm returns when the plan's hot set is held, or as much of it as fits in half of the cache.
+// Warm fetches the plan's hot set, or as much of it as fits in half of the cache, and returns those pieces.
 // Without a plan there is nothing to wait for.
-func (m *Image) Warm(ctx context.Context) error {
+func (m *Image) Warm(ctx context.Context) ([]piece.Ref, error) {
 	select {
 	case <-m.planned:
 	case <-ctx.Done():
-		return ctx.Err()
+		return nil, ctx.Err()
 	}
 	g := m.guide.Load()
 	if g == nil {
-		return m.planErr
+		return nil, m.planErr
 	}
 	hot, urgency := within(g.hot, m.CacheLimit/2), piece.Bulk
 	if m.Decode(hot, piece.Bulk); m.Idle {
 		urgency = piece.Idle
 	}
 	if err := getAll(ctx, m.Swarm, hot, urgency); err != nil {
-		return fmt.Errorf("warming the image: %w", err)
+		return nil, fmt.Errorf("warming the image: %w", err)
 	}
-	return nil
+	return hot, nil
 }
 
 // within returns the longest prefix of refs that takes at most budget stored bytes.

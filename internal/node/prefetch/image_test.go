@@ -41,11 +41,11 @@ func TestWarmHoldsTheHotSetOrHalfACache(t *testing.T) {
 			f.plan(count(0, 1000), count(0, 300))
 			m := f.start()
 			f.setDown(true)
-			if m.Warm(f.Context()) == nil {
+			if _, err := m.Warm(f.Context()); err == nil {
 				f.Error("warm, though nothing arrived")
 			}
 			f.setDown(false)
-			if err := m.Warm(f.Context()); err != nil {
+			if _, err := m.Warm(f.Context()); err != nil {
 				f.Fatal(err)
 			}
 			for n, e := range f.entries {
@@ -61,7 +61,7 @@ func TestIdleWarmingIsAllIdleWork(t *testing.T) {
 	scenario(t, func(f *fixture) {
 		f.plan(count(0, 1000), count(0, 300))
 		f.config.Idle = true
-		if err := f.start().Warm(f.Context()); err != nil {
+		if _, err := f.start().Warm(f.Context()); err != nil {
 			f.Fatal(err)
 		}
 		f.mu.Lock()
@@ -91,7 +91,7 @@ func TestABadPlanLeavesReadAhead(t *testing.T) {
 	scenario(t, func(f *fixture) {
 		f.config.Plan = f.entries[0].Ref
 		m := f.start()
-		if err := m.Warm(f.Context()); !errors.Is(err, profile.ErrBadPlan) {
+		if _, err := m.Warm(f.Context()); !errors.Is(err, profile.ErrBadPlan) {
 			f.Errorf("Warm: %v", err)
 		}
 		if f.read(m.Guest(), count(0, 20)...); !slices.Contains(f.take(piece.Soon), 21) {

@@ -23,7 +23,7 @@ const (
 )
 
 // ErrNoRoom means that a host's share of an image is larger than its cache can spare.
-var ErrNoRoom = errors.New("the host's share of the image does not fit in a quarter of its cache: raise --cache-size")
+var ErrNoRoom = errors.New("the host's share of the image does not fit in a quarter of its cache, or on its disk: raise --cache-size or free some space")
 
 var errDropped = errors.New("the origins no longer list the image")
 
@@ -36,7 +36,7 @@ type Release struct {
 
 // Placer fetches a host's share of some images, so that its row holds all of them. It does so as idle work.
 type Placer struct {
-	swarm Swarm
+	swarm Keeper
 	room  int64
 	log   *slog.Logger
 
@@ -61,7 +61,7 @@ func (g *placing) settle(outcome error) {
 }
 
 // NewPlacer returns a placer with nothing to place.
-func NewPlacer(swarm Swarm, cacheLimit int64, log *slog.Logger) *Placer {
+func NewPlacer(swarm Keeper, cacheLimit int64, log *slog.Logger) *Placer {
 	return &Placer{swarm: swarm, room: cacheLimit / 4, log: log, interrupt: func() {}}
 }
 
@@ -181,22 +181,29 @@ func (p *Placer) Run(ctx context.Context) {
 
 // placeAll reports whether it has nothing to try again.
 func (p *Placer) placeAll(ctx context.Context, share grid.Share, placings []*placing) (finished bool) {
-	pass := pass{swarm: p.swarm, share: share, room: p.room, counted: map[uint64]bool{}}
+	// The cache evicts up to a sixteenth at a time, and its files have tables, so it never holds all that there is room for.
+	pass := pass{swarm: p.swarm, share: share, room: min(p.room, p.swarm.CacheRoom()*7/8), counted: map[uint64]bool{}}
 	finished = true
 	for _, g := range placings {
 		start := time.Now()
-		lacked, err := pass.place(ctx, g.Release)
+		var lacked int64
+		err := watchingCache(ctx, p.swarm, func(ctx context.Context) (err error) {
+			lacked, err = pass.place(ctx, g.Release)
+			return err
+		})
 		switch {
 		case ctx.Err() != nil:
 			return false
 		case err == nil && lacked > 0:
 			p.log.Info("placed", "image", g.Name, "bytes", lacked, "took", time.Since(start))
-		case errors.Is(err, ErrNoRoom):
+		case errors.Is(err, ErrNoRoom), errors.Is(err, ErrNotKept):
 			p.log.Info("placed in part", "image", g.Name, "err", err)
 		case err != nil:
 			p.log.Warn("placing will be tried again", "image", g.Name, "err", err)
 			finished = false
-			continue
+			if !errors.As(err, new(cacheError)) { // the swarm's troubles pass, so whoever waits goes on waiting
+				continue
+			}
 		}
 		p.settle(ctx, g, err)
 	}
@@ -213,7 +220,7 @@ func (p *Placer) settle(ctx context.Context, g *placing, outcome error) {
 
 // pass places images within one allowance of the cache, in which a piece that they share counts once.
 type pass struct {
-	swarm   Swarm
+	swarm   Keeper
 	share   grid.Share
 	room    int64
 	counted map[uint64]bool
@@ -230,28 +237,26 @@ func (p *pass) place(ctx context.Context, r Release) (lacked int64, err error) {
 			p.room, p.counted[key] = p.room-int64(ref.Size), true
 		}
 		if !p.swarm.Has(ref.Name) {
-			wanted = append(wanted, ref)
+			lacked += int64(ref.Size)
 		}
+		wanted = append(wanted, ref)
 		return nil
-	}
-	// fetch gets what a walk has found, even if that ran out of room.
-	fetch := func(walked error) error {
-		if walked != nil && !errors.Is(walked, ErrNoRoom) {
-			return walked
-		}
-		refs := wanted
-		wanted, lacked = nil, lacked+storedSize(refs)
-		return cmp.Or(getAll(ctx, p.swarm, refs, piece.Idle), walked)
 	}
 	x := index.New(p.swarm, r.Digest, r.Size)
-	if err := fetch(x.Walk(ctx, piece.Idle, func(page piece.Ref, _, _ int64) error { return want(page) }, nil)); err != nil {
+	err = x.Walk(ctx, piece.Idle, func(page piece.Ref, _, _ int64) error { return want(page) }, nil)
+	if err == nil {
+		err = getAll(ctx, p.swarm, wanted, piece.Idle)
+	}
+	if err == nil {
+		err = x.Walk(ctx, piece.Idle, nil, func(e index.Entry) error {
+			if p.share.Holds(e.Ref.Name.Key()) {
+				return want(e.Ref)
+			}
+			return nil
+		})
+	}
+	if err != nil && !errors.Is(err, ErrNoRoom) {
 		return lacked, err
 	}
-	err = fetch(x.Walk(ctx, piece.Idle, nil, func(e index.Entry) error {
-		if p.share.Holds(e.Ref.Name.Key()) {
-			return want(e.Ref)
-		}
-		return nil
-	}))
-	return lacked, err
+	return lacked, cmp.Or(keep(ctx, p.swarm, wanted, piece.Idle), err) // even if not all of the share fits
 }

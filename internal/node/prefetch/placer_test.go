@@ -137,6 +137,29 @@ func TestAwaitChecksAfreshAndOutlastsLaterImages(t *testing.T) {
 	})
 }
 
+func TestAwaitFailsUnlessTheShareIsOnTheDisk(t *testing.T) {
+	readOnly := errors.New("read-only file system")
+	for want, sicken := range map[error]func(*fixture){
+		ErrNotKept: func(f *fixture) { f.forgets = func(name piece.Name) bool { return name[31] < 16 } },
+		readOnly:   func(f *fixture) { f.unsynced, f.fault = true, readOnly },
+	} {
+		scenario(t, func(f *fixture) {
+			sicken(f)
+			p, rc := f.placer(third)
+			if err := p.Await(f.Context(), rc); !errors.Is(err, want) || p.Settled()[rc.Name] {
+				f.Errorf("Await: %v; settled: %v; want %v", err, p.Settled(), want)
+			}
+			f.mu.Lock()
+			f.forgets, f.unsynced, f.fault = nil, false, nil
+			f.mu.Unlock()
+			if err := p.Await(f.Context(), rc); err != nil {
+				f.Errorf("Await, with the disk mended: %v", err)
+			}
+			f.wantHeld(third)
+		})
+	}
+}
+
 func TestTheSwarmHearsOfAGuestsNewPiecesEvenIfTheyAreHeld(t *testing.T) {
 	scenario(t, func(f *fixture) {
 		g := f.start().Guest()

@@ -94,6 +94,8 @@ type Cache struct {
 	news      map[piece.Name]bool // not yet reported: true for durable, false for gone
 	clock     uint64              // bytes ever written: pieces age only as others arrive
 	overdue   int                 // reads given up on that have not yet returned
+	refusal   error               // of the last write
+	progress  progress
 	closed    bool
 	stats     Stats
 }

@@ -85,5 +85,7 @@ func (w *writer) serveClaims() {
 // So a cache on a disk of its own loses nothing when another disk is full.
 func (w *writer) leavesReserve(bytes int64) bool {
 	free, size, err := w.config.FS.Space(w.config.Dir)
-	return err != nil || free-bytes >= min(size/16, maxReserve)
+	return err != nil || free-bytes >= reserveOf(size)
 }
+
+func reserveOf(diskSize int64) int64 { return min(diskSize/16, maxReserve) }

@@ -116,6 +116,7 @@ func (w *writer) take(linger int64) (batches [worths][]*held, more bool) {
 func (w *writer) failed(err error, unwritten []*held) {
 	w.mu.Lock()
 	w.stats.WriteErrors++
+	w.refusal = err
 	var front fifo
 	for _, h := range unwritten {
 		front.push(h)
@@ -246,6 +247,6 @@ func (w *writer) commit(s *segment, pieces []*held, offset, size int64) {
 		}
 	}
 	w.stats.Bytes += size - s.size
-	s.size, s.clock = size, w.clock
+	s.size, s.clock, w.refusal = size, w.clock, nil
 	w.written.raise()
 }

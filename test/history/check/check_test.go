@@ -45,6 +45,11 @@ func TestRules(t *testing.T) {
 		l.Answers = []Answer{a}
 		return Record{Private: []uint64{9}, Lives: []*Life{&l}}
 	}
+	committed := func(bound []uint64, a Answer) Record {
+		r := answered(Life{Adverts: []uint64{9}}, a)
+		r.Pieces = bound
+		return r
+	}
 	published := Command{Verb: "publish", Name: "a", Digest: "d", Content: "c", Span: at(1, 2)}
 	removed := Command{Verb: "rm", Name: "a", Span: at(3, 4)}
 	attach := func(exit int, digest string) Command {
@@ -132,6 +137,10 @@ func TestRules(t *testing.T) {
 		{"wrong bytes served", HonestAdverts, answered(Life{}, Answer{Wrong: true})},
 		{"a write served by name", PrivateWrites, answered(Life{}, Answer{Key: 9})},
 		{"a write served as a piece", PrivateWrites, answered(Life{Lying: true}, Answer{Wrong: true, Private: true})},
+		{"a write advertised after a commit that failed", PrivateWrites, committed(nil, Answer{Key: 9, Refused: true})},
+		{"a write served after a commit that bound it", "", committed([]uint64{9}, Answer{Key: 9, Private: true})},
+		{"a write served after a commit that bound others", PrivateWrites, committed([]uint64{8}, Answer{Key: 9, Private: true})},
+		{"a write served in place of a committed piece", PrivateWrites, committed([]uint64{9}, Answer{Key: 9, Wrong: true, Private: true})},
 		{"a write refused", "", answered(Life{}, Answer{Key: 9, Refused: true})},
 
 		{"an image not found", KeptImages, after(attach(1, ""))},

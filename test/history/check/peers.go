@@ -12,7 +12,8 @@ func set(keys []uint64) map[uint64]bool {
 
 // peers checks what hosts advertised and served. Each host's lives are in order.
 func (c *checker) peers() {
-	private := set(c.Private)
+	bound := set(c.Pieces) // a guest's write may spread once it is part of an image that has a name
+	private := set(slices.DeleteFunc(slices.Clone(c.Private), func(key uint64) bool { return bound[key] }))
 	owed := map[string][]uint64{} // by host: advertised, and neither damaged nor evicted since
 	for _, l := range c.Lives {
 		evicted := set(l.Evicted)
@@ -22,6 +23,7 @@ func (c *checker) peers() {
 			}
 		}
 		for _, a := range l.Answers {
+			a.Private = a.Private && (a.Wrong || !bound[a.Key])
 			c.answer(l, a, private[a.Key], l.Crowded || evicted[a.Key])
 		}
 		if l.Tainted {

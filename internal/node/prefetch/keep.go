@@ -1,0 +1,96 @@
+package prefetch
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"time"
+
+	"swarmboot/internal/image/piece"
+	"swarmboot/internal/platform/retry"
+)
+
+const (
+	// keepTries lets a full cache replace what it evicted to make room. One that drops pieces three times will never keep them.
+	keepTries = 3
+	// keepPoll is a quarter of the time that the cache waits before it syncs.
+	keepPoll = 50 * time.Millisecond
+)
+
+// ErrNotKept means that a host's cache dropped pieces as fast as they were fetched.
+var ErrNotKept = errors.New("the cache does not keep what it fetches: check that its disk works and has room")
+
+// Keeper is a swarm that can say what has reached the host's disk.
+type Keeper interface {
+	Swarm
+	// Kept reports whether the cache lists a piece, and whether that would outlast a power loss.
+	Kept(name piece.Name) (listed, durable bool)
+	// CacheRoom is the most that the cache can hold now.
+	CacheRoom() int64
+	// CacheFault tells a caller who asks again and again that the cache's disk has stopped working.
+	CacheFault() error
+}
+
+// cacheError is a failure of the host's own disk, which whoever waits must hear of.
+type cacheError struct{ error }
+
+func (e cacheError) Unwrap() error { return e.error }
+
+// Keep returns when all of some pieces are on the host's disk at once. It fetches those that are missing.
+func Keep(ctx context.Context, host Keeper, refs []piece.Ref, u piece.Urgency) error {
+	return watchingCache(ctx, host, func(ctx context.Context) error { return keep(ctx, host, refs, u) })
+}
+
+func keep(ctx context.Context, host Keeper, refs []piece.Ref, u piece.Urgency) error {
+	isLost := func(ref piece.Ref) bool { listed, _ := host.Kept(ref.Name); return !listed }
+	for range keepTries {
+		if err := getAll(ctx, host, refs, u); err != nil {
+			return err
+		}
+		for _, ref := range refs {
+			if err := awaitDisk(ctx, host, ref.Name); err != nil {
+				return err
+			}
+		}
+		if !slices.ContainsFunc(refs, isLost) {
+			return nil
+		}
+	}
+	return cacheError{ErrNotKept}
+}
+
+// awaitDisk returns when a piece is durable, or has left the cache.
+func awaitDisk(ctx context.Context, host Keeper, name piece.Name) error {
+	for {
+		if listed, durable := host.Kept(name); durable || !listed {
+			return nil
+		}
+		if !retry.Sleep(ctx, keepPoll) {
+			return ctx.Err()
+		}
+	}
+}
+
+// watchingCache runs work, and ends it if the cache's disk stops working: idle fetches would wait for that for ever.
+func watchingCache(ctx context.Context, host Keeper, work func(context.Context) error) error {
+	var fault error
+	var watcher sync.WaitGroup
+	ctx, cancel := context.WithCancel(ctx)
+	watcher.Go(func() {
+		defer cancel()
+		for fault == nil && retry.Sleep(ctx, time.Second) {
+			if err := host.CacheFault(); err != nil {
+				fault = cacheError{err}
+			}
+		}
+	})
+	err := work(ctx)
+	cancel()
+	watcher.Wait()
+	if err == nil {
+		return nil
+	}
+	return cmp.Or(fault, err)
+}

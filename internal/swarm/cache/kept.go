@@ -1,0 +1,60 @@
+package cache
+
+import (
+	"errors"
+	"fmt"
+	"path/filepath"
+	"time"
+
+	"swarmboot/internal/image/piece"
+)
+
+// stuckAfter is far longer than a working disk takes over one write, or than it takes to evict for one.
+const stuckAfter = 10 * time.Second
+
+var errHung = errors.New("the disk does not answer")
+
+// progress is the last time that Fault found the disk at work, or with nothing to do.
+type progress struct {
+	clock uint64
+	at    time.Time
+}
+
+// Kept reports whether the cache lists a piece, and whether that would outlast a power loss.
+func (c *Cache) Kept(name piece.Name) (listed, durable bool) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if e, _ := c.onDisk(name); e != nil {
+		return true, e.durable
+	}
+	return c.inMemory(name) != nil, false
+}
+
+// Room is the most that the cache can hold now: its limit, or less if its disk has less to give.
+func (c *Cache) Room() int64 {
+	free, size, err := c.config.FS.Space(c.config.Dir)
+	if err != nil { // the folder is made by the first write
+		free, size, err = c.config.FS.Space(filepath.Dir(c.config.Dir))
+	}
+	if err != nil {
+		return c.config.Limit
+	}
+	return max(0, min(c.config.Limit, c.Stats().Bytes+free-reserveOf(size)))
+}
+
+// Fault tells a caller who asks again and again that the disk has refused or held up all work for a while.
+func (c *Cache) Fault() error {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	why := c.refusal
+	if why == nil && (c.writing > 0 || c.overdue > 0) {
+		why = errHung
+	}
+	if why == nil || c.progress.clock != c.clock || c.progress.at.IsZero() {
+		c.progress = progress{c.clock, time.Now()}
+	}
+	if time.Since(c.progress.at) < stuckAfter {
+		return nil
+	}
+	return fmt.Errorf("the cache in %s cannot be written: %w", c.config.Dir, why)
+}

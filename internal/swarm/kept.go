@@ -1,0 +1,12 @@
+package swarm
+
+import "swarmboot/internal/image/piece"
+
+// Kept reports whether the cache lists a piece, and whether that would outlast a power loss.
+func (s *Swarm) Kept(name piece.Name) (listed, durable bool) { return s.cache.Kept(name) }
+
+// CacheRoom is the most that the cache can hold now.
+func (s *Swarm) CacheRoom() int64 { return s.cache.Room() }
+
+// CacheFault tells a caller who asks again and again that the cache's disk has stopped working.
+func (s *Swarm) CacheFault() error { return s.cache.Fault() }
