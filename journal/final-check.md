@@ -217,7 +217,7 @@ Each of these ran once, side by side, on 8 cores of a 32-core machine, or 16 for
 | `-harsh -seed 31` | **Failed** on promise 3; 710,637 reads; 0.82 s | Passed; 659,980 reads; 0.90 s |
 | The 23 scripts | All hold | Not run |
 
-**The harsh failure is very probably a fault of the check, and is not fixed.** Three hosts advertised one key that the check held for a guest's write.
+(Overturned by [commits-stay-put.md](commits-stay-put.md): the product leaked too.) **The harsh failure is very probably a fault of the check, and is not fixed.** Three hosts advertised one key that the check held for a guest's write.
 Replaying the seed's requests found that write: an aligned 4 KiB, exactly over a lone block between holes of the large image. The key is that of its zstd piece,
 which is what `commit` would publish, and the check keeps a committed disk's writes on its private list. That run kept no timeline, so the commit itself
 was not seen. The later pass shows nothing about it, since timing decides which disks are committed. The check should excuse a key only if it is a piece
