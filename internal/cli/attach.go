@@ -8,8 +8,9 @@ import (
 	"os"
 	"time"
 
+	"github.com/alecthomas/kong"
+
 	"swarmboot/internal/cli/config"
-	"swarmboot/internal/node"
 	"swarmboot/internal/node/nodeapi"
 )
 
@@ -27,29 +28,38 @@ type diskFlags struct {
 }
 
 type ttlFlag struct {
-	TTL time.Duration `name:"ttl" placeholder:"DURATION" help:"Delete the disk, even if it is kept, once nobody has used it for this long, such as 48h."`
+	TTL *time.Duration `name:"ttl" placeholder:"DURATION" help:"Delete the disk, even if it is kept, once nobody has used it for this long, such as 48h; 0 is never."`
 }
 
-func (f ttlFlag) check() error {
-	if f.TTL < 0 {
-		return wrongValue{errors.New("--ttl is negative")}
+// lifetime passes on a --ttl that was typed as the disk's own, and one from the environment or the config file as a default.
+func (f ttlFlag) lifetime(line *kong.Context) (nodeapi.Lifetime, error) {
+	switch {
+	case f.TTL == nil:
+		return nodeapi.Lifetime{}, nil
+	case *f.TTL < 0:
+		return nodeapi.Lifetime{}, wrongValue{errNegativeTTL}
+	case config.Typed(line, "ttl"):
+		return nodeapi.Lifetime{TTLSeconds: new(f.TTL.Seconds())}, nil
+	default:
+		return nodeapi.Lifetime{DefaultTTLSeconds: new(f.TTL.Seconds())}, nil
 	}
-	return nil
 }
+
+var errNegativeTTL = errors.New("--ttl is negative")
 
 // attach completes a request from the flags, and sends it through call.
-func (f *diskFlags) attach(e *env, a nodeapi.Attach, call func(context.Context, nodeapi.Attach) (nodeapi.Disk, error)) (disk nodeapi.Disk, err error) {
+func (f *diskFlags) attach(e *env, line *kong.Context, a nodeapi.Attach, call func(context.Context, nodeapi.Attach) (nodeapi.Disk, error)) (disk nodeapi.Disk, err error) {
 	if a.Owner, err = lookupOwner(e.ctx, f.SocketOwner); err != nil {
 		return disk, wrongValue{fmt.Errorf("--socket-owner: %w", err)}
 	}
-	if err := node.CheckSize(int64(f.Size)); err != nil {
+	if err := nodeapi.CheckSize(int64(f.Size)); err != nil {
 		return disk, wrongValue{fmt.Errorf("--size: %w", err)}
 	}
-	if err := f.check(); err != nil {
+	if a.Lifetime, err = f.lifetime(line); err != nil {
 		return disk, err
 	}
 	a.Image, a.ReadOnly, a.Size, a.OverlayLimit = f.Image, f.ReadOnly, int64(f.Size), int64(f.OverlayLimit)
-	a.Resume, a.Fresh, a.TTLSeconds = f.Resume, f.Fresh, f.TTL.Seconds()
+	a.Resume, a.Fresh = f.Resume, f.Fresh
 	if disk, err = call(e.ctx, a); err != nil {
 		return disk, err
 	}
@@ -77,11 +87,12 @@ type attachCommand struct {
 	Format string `enum:"uri,qemu,libvirt,blockdev,json" default:"uri" help:"What to print: ${enum}."`
 }
 
-func (c *attachCommand) Run(e *env) error {
-	disk, err := c.attach(e, nodeapi.Attach{VM: c.VM}, c.node().Attach)
+func (c *attachCommand) Run(e *env, line *kong.Context) error {
+	disk, err := c.attach(e, line, nodeapi.Attach{VM: c.VM}, c.node().Attach)
 	if err != nil {
 		return err
 	}
-	e.json = e.json || c.Format == "json"
+	formatWins := config.Typed(line, "format") && !config.Typed(line, "json")
+	e.json = c.Format == "json" || e.json && !formatWins
 	return e.print(disk.WithForms(), func(w io.Writer) { fmt.Fprintln(w, forms(disk)[c.Format]) })
 }

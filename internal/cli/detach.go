@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"io"
 
+	"github.com/alecthomas/kong"
+
 	"swarmboot/internal/node/nodeapi"
 )
 
@@ -16,11 +18,15 @@ type detachCommand struct {
 	ttlFlag
 }
 
-func (c *detachCommand) Run(e *env) error {
-	if err := c.check(); err != nil {
+func (c *detachCommand) Run(e *env, line *kong.Context) (err error) {
+	request := nodeapi.Detach{VM: c.VM, Force: c.Force, Keep: c.Keep, Discard: c.Discard}
+	if request.Lifetime, err = c.lifetime(line); err != nil {
 		return err
 	}
-	result, err := c.node().Detach(e.ctx, nodeapi.Detach{VM: c.VM, Force: c.Force, Keep: c.Keep, Discard: c.Discard, TTLSeconds: c.TTL.Seconds()})
+	if err := request.Check(); err != nil {
+		return wrongValue{err}
+	}
+	result, err := c.node().Detach(e.ctx, request)
 	if err != nil {
 		return err
 	}

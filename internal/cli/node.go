@@ -30,6 +30,7 @@ type nodeCommand struct {
 	Memory         config.Size   `help:"The most memory that the node uses (default: a sixteenth of the machine's, from 256MiB to 4GiB, and at most half of its cgroup's)."`
 	BackgroundRate config.Rate   `placeholder:"RATE" help:"The most that placing and warming on publish fetch, such as 10MB/s (default: no cap)."`
 	ReadPatience   time.Duration `default:"60s" help:"How long a read waits, while no origin that has its piece can be reached, before it fails."`
+	TTL            time.Duration `name:"ttl" placeholder:"DURATION" help:"The --ttl of a new disk whose job gives none (default: it never expires)."`
 	ControlGroup   string        `placeholder:"GROUP" help:"Let this group's members control the node and open its disks, without root."`
 	Monitor        string        `placeholder:"IP:PORT" help:"Where to serve metrics and health checks, or off (default: 127.0.0.1:7481, if it is free)."`
 
@@ -46,6 +47,9 @@ func (c *nodeCommand) Validate() error {
 	}
 	if c.Memory != 0 && memory.Budget(c.Memory) < memory.Least {
 		return errors.New("--memory must be at least 128MiB")
+	}
+	if c.TTL < 0 {
+		return errNegativeTTL
 	}
 	if c.ReadPatience <= 0 {
 		return errors.New("--read-patience must be positive")
@@ -73,7 +77,7 @@ func (c *nodeCommand) Run(e *env) (err error) {
 	defer func() { err = errors.Join(err, stopProfiling()) }()
 	n, err := node.Start(node.Config{
 		Data: c.Data, Listen: c.Listen, Advertise: c.Advertise, Origins: c.Origins, Rack: c.Rack, Keys: ring,
-		CacheLimit: int64(c.CacheSize), Memory: budget, BackgroundRate: int64(c.BackgroundRate), Patience: c.ReadPatience,
+		CacheLimit: int64(c.CacheSize), Memory: budget, BackgroundRate: int64(c.BackgroundRate), Patience: c.ReadPatience, TTL: c.TTL,
 		Controllers: controllers, OnVMs: goruntime.Processors(), Sockets: systemd.Inherit(e.log), Version: version(), Log: e.log,
 	})
 	if err != nil {

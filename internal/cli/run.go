@@ -11,6 +11,8 @@ import (
 	"strings"
 	"time"
 
+	"github.com/alecthomas/kong"
+
 	"swarmboot/internal/node/nodeapi"
 	"swarmboot/internal/platform/process"
 	"swarmboot/internal/platform/retry"
@@ -27,27 +29,33 @@ func (s exitStatus) Error() string { return fmt.Sprint("exit status ", int(s)) }
 type runCommand struct {
 	VM string `name:"vm" help:"The VM's name (default: a random one)."`
 	diskFlags
-	KeepOnFailure bool     `help:"Keep the disk unless the command exits with 0."`
+	KeepOnFailure bool     `help:"Keep the disk unless the command exits with 0 of its own accord."`
 	Command       []string `arg:"" help:"What to run, after --. An argument may begin with {drive}, {uri} or {blockdev}."`
 }
 
-func (c *runCommand) Run(e *env) error {
+func (c *runCommand) Run(e *env, line *kong.Context) error {
 	if _, err := exec.LookPath(c.Command[0]); err != nil {
 		return wrongValue{err}
 	}
 	request := nodeapi.Attach{VM: cmp.Or(c.VM, "run-"+strings.ToLower(rand.Text()[:8])), UntilExit: true, KeepOnFailure: c.KeepOnFailure}
-	disk, err := c.attach(e, request, func(ctx context.Context, a nodeapi.Attach) (nodeapi.Disk, error) {
+	disk, err := c.attach(e, line, request, func(ctx context.Context, a nodeapi.Attach) (nodeapi.Disk, error) {
 		return overRestart(ctx, e, c.node().Attach, a)
 	})
 	if err != nil {
 		return err
 	}
 	code, err := process.Run(e.ctx, c.command(disk))
-	c.detach(e, disk, c.KeepOnFailure && (code != 0 || err != nil))
-	if err == nil && code != 0 {
+	switch {
+	case err != nil:
+		c.report(e, disk, nodeapi.JobNotStarted)
+		return err
+	case code != 0:
+		c.report(e, disk, nodeapi.JobFailed)
 		return exitStatus(code)
+	default:
+		c.report(e, disk, nodeapi.JobPassed)
+		return nil
 	}
-	return err
 }
 
 // command gives the job its disk. Only the start of an argument is replaced, so that a script's ${uri} stays as it is.
@@ -67,9 +75,9 @@ func (c *runCommand) command(disk nodeapi.Disk) *exec.Cmd {
 	return cmd
 }
 
-// detach only logs a failure: the node ends the disk anyway, once it sees that this process has gone.
-func (c *runCommand) detach(e *env, disk nodeapi.Disk, keep bool) {
-	result, err := overRestart(context.WithoutCancel(e.ctx), e, c.node().Detach, nodeapi.Detach{VM: disk.VM, ID: disk.ID, Force: true, Keep: keep})
+// report tells the node how the job ended. It only logs a failure: the node ends the tenancy anyway, once it sees that this process has gone.
+func (c *runCommand) report(e *env, disk nodeapi.Disk, outcome nodeapi.Outcome) {
+	result, err := overRestart(context.WithoutCancel(e.ctx), e, c.node().Detach, nodeapi.Detach{VM: disk.VM, ID: disk.ID, Outcome: outcome})
 	if err != nil {
 		e.log.Warn("leaving the disk to the node", "vm", disk.VM, "err", err)
 	} else if result.Kept != nil {

@@ -12,6 +12,7 @@ import (
 
 	"github.com/alecthomas/kong"
 
+	"swarmboot/internal/cli/config"
 	"swarmboot/internal/image/store"
 	"swarmboot/internal/monitor"
 	"swarmboot/internal/node"
@@ -35,6 +36,12 @@ var checks = map[string]func(string) error{
 	"tag":       store.CheckName,
 	"parent":    store.CheckName,
 	"vm":        records.CheckName,
+}
+
+// Validate is kong's last hook before it refuses two flags that exclude each other.
+func (*commandLine) Validate(ctx *kong.Context) error {
+	config.SettleOpposites(ctx)
+	return nil
 }
 
 // checkValues refuses, before anything is done, the values that could never work.

@@ -7,68 +7,62 @@ import (
 	"fmt"
 	"time"
 
+	"swarmboot/internal/node/life"
 	"swarmboot/internal/node/nodeapi"
 	"swarmboot/internal/node/records"
 	"swarmboot/internal/origin/catalog"
 )
 
-const (
-	maxVMs  = 1024
-	maxSize = 1 << 46 // 64 TiB
-)
+const maxVMs = 1024
 
 // Attach gives a VM its disk. When it returns, the VM is bound to the image's digest durably.
 func (n *Node) Attach(ctx context.Context, a nodeapi.Attach) (nodeapi.Disk, error) {
-	return withVM(ctx, n, a.VM, func(ctx context.Context, current *vm) (nodeapi.Disk, error) {
-		ref, err := catalog.ParseRef(a.Image)
-		switch {
-		case err != nil:
-			err = nodeapi.BadRequest.Errorf("%w", err)
-		case a.Resume && a.Fresh:
-			err = nodeapi.BadRequest.Errorf("--resume and --fresh exclude each other")
-		case a.Resume && current == nil:
-			err = nodeapi.NoDisk.Errorf("VM %s has no disk to resume", a.VM)
-		case n.drain.on.Load() && (a.Fresh || current == nil || current.record.Kept):
-			err = errDraining
-		case a.Fresh || current == nil:
-			current, err = n.create(ctx, ref, a, current)
-		case ref.Name == current.record.Tag && !a.Resume:
-			return n.reattachByTag(ctx, current, ref, a)
-		default:
-			current, err = n.reattach(ctx, current, ref, a)
+	ref, err := catalog.ParseRef(a.Image)
+	if err != nil {
+		return nodeapi.Disk{}, nodeapi.BadRequest.Errorf("%w", err)
+	}
+	if err := a.Check(); err != nil {
+		return nodeapi.Disk{}, err
+	}
+	caller := nodeapi.Caller(ctx)
+	if a.UntilExit && !caller.Alive() {
+		return nodeapi.Disk{}, errors.New("the node cannot see the job's process: it must run in the host's PID namespace")
+	}
+	return withVM(ctx, n, a.VM, func(ctx context.Context, v *vm) (nodeapi.Disk, error) {
+		var unlike error
+		var unsure bool
+		if v != nil && !a.Fresh {
+			v = n.mend(v)
+			unsure, unlike = n.compare(ctx, v.record, ref, a)
 		}
+		step, err := life.Host{Draining: n.drain.on.Load(), TTL: n.config.TTL}.Attach(v.facts(), unlike, a, caller)
 		if err != nil {
 			return nodeapi.Disk{}, err
 		}
-		return n.describe(current), nil
+		if step.Do == life.Make {
+			if v, err = n.create(ctx, ref, a, v, step); err != nil {
+				return nodeapi.Disk{}, err
+			}
+			return n.describe(v), nil
+		}
+		if err := n.awaitTurn(ctx, v, step); err != nil {
+			return nodeapi.Disk{}, err
+		}
+		if v, err = n.take(v, step); err != nil {
+			return nodeapi.Disk{}, err
+		}
+		disk := n.describe(v)
+		disk.Unsure = unsure
+		return disk, v.usable()
 	})
 }
 
-// CheckSize reports whether a disk can have a size.
-func CheckSize(size int64) error {
-	if size < 0 || size > maxSize || size%records.Sector != 0 {
-		return fmt.Errorf("a disk's size must be a multiple of %d bytes and at most 64 TiB, not %d", records.Sector, size)
-	}
-	return nil
-}
-
 // create makes a new disk. The old one, if any, goes only once the request has proved sound.
-func (n *Node) create(ctx context.Context, ref catalog.Ref, a nodeapi.Attach, old *vm) (*vm, error) {
-	if err := CheckSize(a.Size); err != nil {
-		return nil, nodeapi.BadRequest.Errorf("%w", err)
-	}
-	if a.OverlayLimit < 0 {
-		return nil, nodeapi.BadRequest.Errorf("the overlay limit is negative")
-	}
-	job, ttl, err := lifeOf(ctx, a)
-	if err != nil {
-		return nil, err
-	}
+func (n *Node) create(ctx context.Context, ref catalog.Ref, a nodeapi.Attach, old *vm, step life.Step) (*vm, error) {
 	if old == nil && len(n.allVMs()) >= maxVMs {
 		return nil, fmt.Errorf("this host already has %d disks: look for leaked ones with `swarmboot vms`", maxVMs)
 	}
-	record := records.VM{Name: a.VM, ID: newID(), ReadOnly: a.ReadOnly, OverlayLimit: a.OverlayLimit, Owner: a.Owner, Attached: time.Now()}
-	record.Job, record.TTL, record.Renewed = job, ttl, record.Attached
+	record := records.VM{Name: a.VM, State: step.Next, ReadOnly: a.ReadOnly, OverlayLimit: a.OverlayLimit, Owner: a.Owner, Attached: step.Next.Renewed}
 	image, err := n.resolver.resolve(ctx, ref)
 	if err != nil {
 		return nil, err
@@ -83,8 +77,11 @@ func (n *Node) create(ctx context.Context, ref catalog.Ref, a nodeapi.Attach, ol
 	if err != nil {
 		return nil, err
 	}
-	if old != nil {
-		if err := n.replace(ctx, old); err != nil {
+	if old != nil { // its boot is no profile: the job that made it may have died halfway
+		if err = n.awaitTurn(ctx, old, step); err == nil {
+			err = n.discard(old)
+		}
+		if err != nil {
 			listener.Close()
 			return nil, err
 		}
@@ -105,84 +102,39 @@ func (n *Node) create(ctx context.Context, ref catalog.Ref, a nodeapi.Attach, ol
 	return v, nil
 }
 
-// replace deletes a disk that nobody uses. Its boot is no profile: the job that made it may have died halfway.
-func (n *Node) replace(ctx context.Context, old *vm) error {
-	if err := old.checkNoOtherJob(ctx); err != nil {
-		return err
+// mend tries again to serve a refused disk, whose files may have been restored.
+func (n *Node) mend(v *vm) *vm {
+	if v.refused == nil {
+		return v
 	}
-	if err := old.awaitParting(ctx); err != nil {
-		return err
-	}
-	n.noteDetached(old)
-	return n.discard(old)
+	v.clients.Close()
+	v = n.restore(n.load(v.record.Name))
+	n.setVM(v.record.Name, v)
+	return v
 }
 
-// reattach returns the disk that a VM already has, with no word to the origins.
-func (n *Node) reattach(ctx context.Context, v *vm, ref catalog.Ref, a nodeapi.Attach) (*vm, error) {
-	job, ttl, err := lifeOf(ctx, a)
-	if err = cmp.Or(err, v.checkNoOtherJob(ctx)); err != nil {
-		return nil, err
-	}
-	if v.refused != nil { // the cause may have been mended
-		v.clients.Close()
-		v = n.restore(n.load(a.VM))
-		n.setVM(a.VM, v)
-	}
-	if err := v.usable(); err != nil {
-		return nil, err
-	}
-	r := v.record
+// compare says how a VM's disk differs from the one that a repeated attach asks for. It asks the origins only about a tag,
+// so that the tag's old image is not passed off as its present one.
+func (n *Node) compare(ctx context.Context, r records.VM, ref catalog.Ref, a nodeapi.Attach) (unsure bool, unlike error) {
 	if ref.Name != r.Image && ref.Name != r.Tag || !ref.Allows(r.Digest) {
-		return nil, nodeapi.Conflict.Errorf("VM %s stands on %s@%s, not on %s: --fresh replaces its disk", r.Name, r.Image, r.Digest, a.Image)
+		return false, nodeapi.Conflict.Errorf("VM %s stands on %s@%s, not on %s: --fresh replaces its disk", r.Name, r.Image, r.Digest, a.Image)
 	}
 	if setting := conflict(r, a); setting != "" {
-		return nil, nodeapi.Conflict.Errorf("VM %s is already attached with another %s: --fresh replaces its disk", r.Name, setting)
+		return false, nodeapi.Conflict.Errorf("VM %s is already attached with another %s: --fresh replaces its disk", r.Name, setting)
 	}
-	const waysOut = "--resume goes on with it, and --fresh replaces it with a clean one"
-	switch {
-	case r.Kept && !a.Resume:
-		return nil, nodeapi.Kept.Errorf("the disk of VM %s was kept for inspection: %s", r.Name, waysOut)
-	case v.disk.Written() && !a.Resume:
-		return nil, nodeapi.Written.Errorf("the disk of VM %s has been written to: %s", r.Name, waysOut)
-	case job != nil && r.Job == nil && !a.Resume: // the job's end would delete it
-		return nil, nodeapi.Conflict.Errorf("VM %s already has a disk: %s", r.Name, waysOut)
-	case r.Kept || job != nil && r.Job == nil: // someone may be copying it, or booting from it
-		if err := v.awaitParting(ctx); err != nil {
-			return nil, err
-		}
-	case r.TTL == 0 && ttl == 0:
-		return v, nil
+	if ref.Name != r.Tag || a.Resume {
+		return r.Unsure, nil
 	}
-	r.Kept, r.Job, r.TTL = false, cmp.Or(job, r.Job), cmp.Or(ttl, r.TTL)
-	if v, err = n.renew(v, r); err != nil {
-		return nil, err
-	}
-	return v, v.usable()
-}
-
-// reattachByTag keeps a repeated attach from passing off a tag's old image as its present one.
-func (n *Node) reattachByTag(ctx context.Context, v *vm, ref catalog.Ref, a nodeapi.Attach) (nodeapi.Disk, error) {
 	now, err := n.resolver.resolve(ctx, ref)
 	if err != nil {
-		return nodeapi.Disk{}, err
+		return false, err
 	}
-	if n.origins.Release(now); now.Name != v.record.Image {
-		return nodeapi.Disk{}, nodeapi.Conflict.Errorf("VM %s stands on %s, and %s has moved to %s: --fresh replaces its disk, and --resume goes on with it",
-			a.VM, v.record.Image, ref.Name, now.Name)
+	n.origins.Release(now)
+	if now.Name != r.Image {
+		return false, nodeapi.Conflict.Errorf("VM %s stands on %s, and %s has moved to %s: --fresh replaces its disk, and --resume goes on with it",
+			r.Name, r.Image, ref.Name, now.Name)
 	}
-	if v, err = n.reattach(ctx, v, ref, a); err != nil {
-		return nodeapi.Disk{}, err
-	}
-	disk := n.describe(v)
-	disk.Unsure = now.Unsure
-	return disk, nil
-}
-
-func (v *vm) usable() error {
-	if v.refused == nil {
-		return nil
-	}
-	return nodeapi.Damaged.Errorf("the disk of VM %s is refused, and `detach --discard` deletes it: %w", v.record.Name, v.refused)
+	return now.Unsure, nil
 }
 
 // conflict names a setting that a repeated attach asks for and the disk lacks.

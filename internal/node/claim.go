@@ -64,12 +64,6 @@ func withVM[T any](ctx context.Context, n *Node, name string, change func(ctx co
 	return change(ctx, current)
 }
 
-func (n *Node) claimed(name string) bool {
-	n.mu.Lock()
-	defer n.mu.Unlock()
-	return n.busy[name] != nil
-}
-
 // setVM publishes a VM's new state; nil forgets it.
 func (n *Node) setVM(name string, v *vm) {
 	n.mu.Lock()

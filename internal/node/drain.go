@@ -17,8 +17,6 @@ import (
 // echoTime is how long a drain waits for the origins to hear of it. Reports leave once a second.
 const echoTime = 3 * time.Second
 
-var errDraining = retry.Later(nodeapi.Draining.Errorf("this host is drained and takes no new VM: use another, or `drain --undo`"))
-
 // drainSwitch says whether the operator has drained the host.
 type drainSwitch struct {
 	changing sync.Mutex
@@ -61,7 +59,7 @@ func (n *Node) switchDrain(on bool) error {
 	if n.drain.on.Load() == on {
 		return nil
 	}
-	if err := records.SetDrained(n.vmFiles, n.path(), on); err != nil {
+	if err := n.reserve.Do(func() error { return records.SetDrained(n.vmFiles, n.path(), on) }); err != nil {
 		return err
 	}
 	n.drain.on.Store(on)

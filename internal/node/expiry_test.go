@@ -16,24 +16,26 @@ func (h *host) has(vm string) bool {
 	return slices.ContainsFunc(h.status().VMs, func(d nodeapi.Disk) bool { return d.VM == vm })
 }
 
+func ttl(seconds float64) nodeapi.Lifetime { return nodeapi.Lifetime{TTLSeconds: &seconds} }
+
 func TestOnlyUnusedDisksExpire(t *testing.T) {
 	f := newFarm(t)
 	h := f.newHost()
-	const ttl = 0.2
+	brief := ttl(0.2)
 	attach := func(a nodeapi.Attach) { a.Image = "rc"; must.Get(h.Attach(t.Context(), a)) }
 	h.attach("lasting", "rc")
 	idle := h.attach("idle", "rc")
 	defer must.Get(nbd.Dial(t.Context(), idle.URI)).Close()
-	attach(nodeapi.Attach{VM: "idle", TTLSeconds: ttl})
-	attach(nodeapi.Attach{VM: "job", TTLSeconds: ttl, UntilExit: true})
+	attach(nodeapi.Attach{VM: "idle", Lifetime: brief})
+	attach(nodeapi.Attach{VM: "job", Lifetime: brief, UntilExit: true})
 	h.restart()
 	busy := must.Get(nbd.Dial(t.Context(), h.attach("busy", "rc").URI))
 	defer busy.Close()
-	attach(nodeapi.Attach{VM: "busy", TTLSeconds: ttl})
+	attach(nodeapi.Attach{VM: "busy", Lifetime: brief})
 
 	h.attach("kept", "rc")
-	must.Get(h.Detach(t.Context(), nodeapi.Detach{VM: "kept", Keep: true, TTLSeconds: ttl}))
-	attach(nodeapi.Attach{VM: "leaked", TTLSeconds: ttl})
+	must.Get(h.Detach(t.Context(), nodeapi.Detach{VM: "kept", Keep: true, Lifetime: brief}))
+	attach(nodeapi.Attach{VM: "leaked", Lifetime: brief})
 	eventually(t, "the unused disks go", func() bool { return !h.has("kept") && !h.has("leaked") })
 	if vms := h.status().VMs; len(vms) != 4 {
 		t.Fatalf("the disks left are %+v", vms)
@@ -46,7 +48,7 @@ func TestOnlyUnusedDisksExpire(t *testing.T) {
 func TestADisksTimeRunsFromItsLastUseOverRestarts(t *testing.T) {
 	f := newFarm(t)
 	h := f.newHost()
-	disk := must.Get(h.Attach(t.Context(), nodeapi.Attach{VM: "vm", Image: "rc", TTLSeconds: 3600}))
+	disk := must.Get(h.Attach(t.Context(), nodeapi.Attach{VM: "vm", Image: "rc", Lifetime: ttl(3600)}))
 	time.Sleep(200 * time.Millisecond)
 	f.expect(disk, f.image)
 	used := h.status().VMs[0].Expires
@@ -75,13 +77,13 @@ func TestAJobTakesAndDeletesNoOtherDisk(t *testing.T) {
 func TestALongCommandHoldsUpOnlyItsOwnDisksEnd(t *testing.T) {
 	f := newFarm(t)
 	h := f.newHost()
-	must.Get(h.Attach(t.Context(), nodeapi.Attach{VM: "held", Image: "rc", TTLSeconds: 3600}))
+	must.Get(h.Attach(t.Context(), nodeapi.Attach{VM: "held", Image: "rc", Lifetime: ttl(3600)}))
 	must.Get(withVM(t.Context(), h.node, "held", func(_ context.Context, v *vm) (*vm, error) {
 		record := v.record
 		record.TTL = time.Nanosecond
-		must.Get(h.node.renew(v, record))
+		must.Get(h.node.adopt(v, record))
 		for _, other := range []string{"first", "second"} {
-			must.Get(h.Attach(t.Context(), nodeapi.Attach{VM: other, Image: "rc", TTLSeconds: 0.001}))
+			must.Get(h.Attach(t.Context(), nodeapi.Attach{VM: other, Image: "rc", Lifetime: ttl(0.001)}))
 			eventually(t, other+" expires", func() bool { return !h.has(other) })
 		}
 		return v, nil

@@ -102,6 +102,7 @@ func (f *testFarm) newHost(change ...func(*Config)) *host {
 }
 
 func (h *host) start() {
+	awaitForks()
 	h.node = must.Get(Start(h.config))
 	h.config.Listen = h.node.self.Addr
 }

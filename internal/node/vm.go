@@ -3,11 +3,9 @@ package node
 import (
 	"cmp"
 	"context"
-	"crypto/rand"
 	"errors"
 	"net"
 	"os"
-	"strings"
 	"sync"
 
 	"swarmboot/internal/disk/device"
@@ -18,14 +16,10 @@ import (
 	"swarmboot/internal/node/records"
 	"swarmboot/internal/origin/originapi"
 	"swarmboot/internal/platform/process"
+	"swarmboot/internal/platform/vfs"
 )
 
-const (
-	socketFolder = "nbd"
-	idLength     = 8 // characters of 5 random bits
-)
-
-func newID() string { return strings.ToLower(rand.Text()[:idLength]) }
+const socketFolder = "nbd"
 
 // vm is one disk, served or refused. It does not change once it is in Node.vms.
 type vm struct {
@@ -43,9 +37,9 @@ type vm struct {
 // would write to whatever it found. A kept disk has another, since QEMU spins on a disk that has become read-only.
 func (n *Node) socket(record records.VM) string {
 	if record.Kept {
-		return n.path(socketFolder, record.ID+".kept")
+		return n.path(socketFolder, record.Socket+".kept")
 	}
-	return n.path(socketFolder, record.ID+".sock")
+	return n.path(socketFolder, record.Socket+".sock")
 }
 
 func (n *Node) listen(record records.VM) (net.Listener, error) {
@@ -62,9 +56,11 @@ func (n *Node) listenFor(path string, owner *nodeapi.Owner) (listener net.Listen
 			return nil, err
 		}
 	}
-	err = n.precedence.Do(func() (err error) {
-		listener, err = nodeapi.Listen(path, owner)
-		return err
+	err = n.reserve.Do(func() error {
+		return n.precedence.Do(func() (err error) {
+			listener, err = nodeapi.Listen(path, owner)
+			return err
+		})
 	})
 	return listener, err
 }
@@ -98,6 +94,11 @@ func (n *Node) load(name string) *vm {
 	if err != nil {
 		return n.refuse(records.VM{Name: name}, err)
 	}
+	return n.open(record)
+}
+
+// open is load for a record that has been read.
+func (n *Node) open(record records.VM) *vm {
 	listener, err := n.listen(record)
 	if err != nil {
 		return n.refuse(record, err)
@@ -106,7 +107,11 @@ func (n *Node) load(name string) *vm {
 }
 
 func (n *Node) unserved(record records.VM, listener net.Listener) *vm {
-	return &vm{record: record, listener: listener, clients: clients.Load(n.vmFiles, n.folders.Clients(record.Name), n.log.With("vm", record.Name))}
+	known := clients.Load(vfs.Retrying(n.vmFiles, n.reserve.Do), n.folders.Clients(record.Name), n.log.With("vm", record.Name))
+	if record.Renewed.IsZero() && !record.Kept { // the first release made it, and noted no clients
+		known.PresumeOne(record.Attached)
+	}
+	return &vm{record: record, listener: listener, clients: known}
 }
 
 func (n *Node) refuse(record records.VM, cause error) *vm {

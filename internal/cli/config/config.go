@@ -124,15 +124,16 @@ func (f *File) Validate(*kong.Application) error { return nil }
 
 // Resolve implements kong.Resolver.
 func (f *File) Resolve(ctx *kong.Context, _ *kong.Path, flag *kong.Flag) (any, error) {
-	for _, variable := range flag.Envs {
-		if _, set := os.LookupEnv(variable); set {
-			return nil, nil
-		}
+	if inEnvironment(flag) {
+		return nil, nil
 	}
 	for command := ctx.Selected(); command != nil; command = command.Parent {
 		value := f.values[command][flag.Name]
 		// The tag is for a flag whose name means something else to another command.
 		if value == nil || command.Parent == nil && flag.Tag.Get("config") == "table" {
+			if slices.ContainsFunc(opposites(ctx, flag), func(other *kong.Flag) bool { return f.values[command][other.Name] == "true" }) {
+				return nil, nil // a table's choice beats the opposite one at the top
+			}
 			continue
 		}
 		// A trial run, so that the error can name the file.

@@ -2,6 +2,7 @@
 //
 // A process uses a disk from its first connection until it closes its last. One that the node cut off goes on
 // using it for as long as it lives, because QEMU reconnects only when its guest next needs the disk.
+// In doubt, a disk is in use: a client that the node cannot name, whose PID is 0, lives until the host restarts.
 package clients
 
 import (
@@ -19,8 +20,8 @@ import (
 	"swarmboot/internal/platform/vfs"
 )
 
-// partingTime is how long a client that has just hung up gets to be noticed as gone.
-const partingTime = time.Second
+// PartingTime is how long a client that has just hung up gets to be noticed as gone.
+const PartingTime = time.Second
 
 // Role is what a process may do to the disk.
 type Role string
@@ -64,12 +65,27 @@ type Set struct {
 func Load(disk vfs.FS, dir string, log *slog.Logger) *Set {
 	s := &Set{folder: folder{disk, dir, log}}
 	s.lastUse = s.folder.changed()
-	for _, m := range s.folder.list() {
+	markers, err := s.folder.list()
+	if err != nil {
+		markers = append(markers, unnamed())
+	}
+	for _, m := range markers {
 		c := &client{marker: m, cutOff: true}
 		c.writes.Store(m.role == Writer)
 		s.clients = append(s.clients, c)
 	}
 	return s
+}
+
+// PresumeOne is for a disk that was served from a time on by a node that noted no clients. It counts one that it cannot name,
+// unless the host has restarted since, or a later node has taken notes.
+func (s *Set) PresumeOne(since time.Time) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.lastUse.IsZero() && len(s.clients) == 0 && !hostRestartedSince(since) {
+		s.clients = append(s.clients, &client{marker: unnamed(), cutOff: true})
+		s.folder.add(s.clients[0].marker)
+	}
 }
 
 // Close must come before the node drops the connections, so that their processes are remembered.
@@ -118,14 +134,18 @@ func (s *Set) AwaitNone(ctx context.Context) error {
 	if await(ctx, func() bool { left = s.List(); return len(left) == 0 }) {
 		return nil
 	}
-	if left[0].Connections == 0 {
-		return fmt.Errorf("process %d had it open when the node restarted, and still runs", left[0].PID)
+	switch c := left[0]; {
+	case c.Connections > 0:
+		return fmt.Errorf("process %d is connected to it", c.PID)
+	case c.PID == 0:
+		return errors.New("a process that the node cannot name may have had it open when the node restarted")
+	default:
+		return fmt.Errorf("process %d had it open when the node restarted, and still runs", c.PID)
 	}
-	return fmt.Errorf("process %d is connected to it", left[0].PID)
 }
 
 func await(ctx context.Context, done func() bool) bool {
-	ctx, cancel := context.WithTimeout(ctx, partingTime)
+	ctx, cancel := context.WithTimeout(ctx, PartingTime)
 	defer cancel()
 	for !done() {
 		if !retry.Sleep(ctx, 2*time.Millisecond) {
@@ -150,8 +170,8 @@ func (s *Set) admit(id process.ID, asReader bool) *Pass {
 	if s.closed {
 		return nil
 	}
-	s.prune()
-	i := slices.IndexFunc(s.clients, func(c *client) bool { return c.id.PID == id.PID && c.id.Alive() })
+	s.stopPresuming(func(presumed process.ID) bool { return id.Start != 0 && id.Start <= presumed.Start })
+	i := slices.IndexFunc(s.clients, func(c *client) bool { return c.is(id) })
 	if i < 0 {
 		c := &client{marker: marker{id, Open}}
 		if slices.ContainsFunc(s.clients, func(c *client) bool { return c.role == Writer }) {
@@ -169,10 +189,20 @@ func (s *Set) admit(id process.ID, asReader bool) *Pass {
 	return &Pass{set: s, client: c, readOnly: c.role == Reader}
 }
 
+// stopPresuming forgets the client that was only presumed, if it has been accounted for, and prunes. It needs s.mu.
+func (s *Set) stopPresuming(accountedFor func(presumed process.ID) bool) {
+	for _, c := range s.clients {
+		if c.presumed() && accountedFor(c.id) {
+			c.cutOff = false
+		}
+	}
+	s.prune()
+}
+
 // prune drops the processes that no longer use the disk. It needs s.mu.
 func (s *Set) prune() {
 	s.clients = slices.DeleteFunc(s.clients, func(c *client) bool {
-		if s.closed || c.connections > 0 || c.cutOff && c.id.Alive() {
+		if s.closed || c.connections > 0 || c.cutOff && c.mayLive() {
 			return false
 		}
 		s.folder.remove(c.marker)
@@ -200,7 +230,8 @@ func (p *Pass) MayWrite() error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if p.client.role == Open {
-		for _, other := range s.clients { // these first: a crash in between must not leave one open beside a writer
+		s.stopPresuming(func(process.ID) bool { return true }) // the disk has a new guest
+		for _, other := range s.clients {                      // these first: a crash in between must not leave one open beside a writer
 			if other != p.client && other.role == Open {
 				s.folder.change(&other.marker, Barred)
 			}
@@ -220,7 +251,7 @@ func (p *Pass) Leave(served bool) {
 	defer p.set.mu.Unlock()
 	p.client.connections--
 	for _, c := range p.set.clients { // a sick disk may have left two markers of one process
-		c.cutOff = c.cutOff && (!served || c.id.PID != p.client.id.PID)
+		c.cutOff = c.cutOff && (!served || c.id.PID != p.client.id.PID || c.presumed())
 	}
 	p.set.prune()
 }

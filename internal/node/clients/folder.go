@@ -33,8 +33,11 @@ func (f folder) path(m marker) string {
 	return filepath.Join(f.dir, fmt.Sprintf(markerName, m.id.PID, m.id.Start, m.role, m.id.Boot))
 }
 
-func (f folder) list() (markers []marker) {
+func (f folder) list() (markers []marker, _ error) {
 	entries, err := f.disk.ReadDir(f.dir)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	}
 	f.note(err)
 	for _, entry := range entries {
 		var m marker
@@ -42,7 +45,7 @@ func (f folder) list() (markers []marker) {
 			markers = append(markers, m)
 		}
 	}
-	return markers
+	return markers, err
 }
 
 // changed is when a client last came or went, or the zero time.

@@ -63,6 +63,13 @@ type Owner struct {
 	GID int `json:"gid"`
 }
 
+// Lifetime has a disk deleted once nobody has used it for so long. 0 is never, and nil leaves the disk's setting as it is.
+type Lifetime struct {
+	TTLSeconds *float64 `json:"ttl_seconds,omitempty"`
+	// DefaultTTLSeconds was not chosen for this disk, so it neither replaces a time that was nor shortens any other.
+	DefaultTTLSeconds *float64 `json:"default_ttl_seconds,omitempty"`
+}
+
 // Attach asks for a VM's disk.
 type Attach struct {
 	VM           string `json:"vm"`
@@ -74,8 +81,7 @@ type Attach struct {
 	// A VM that has a written or kept disk gets none, unless one of these is set.
 	Resume bool `json:"resume,omitempty"` // go on with that disk
 	Fresh  bool `json:"fresh,omitempty"`  // delete it, and make a new one
-	// TTLSeconds has the disk deleted once nobody has used it for so long. 0 leaves it as it is, which at first is for ever.
-	TTLSeconds float64 `json:"ttl_seconds,omitempty"`
+	Lifetime
 	// UntilExit makes the calling process the disk's job, with which it ends.
 	UntilExit     bool `json:"until_exit,omitempty"`
 	KeepOnFailure bool `json:"keep_on_failure,omitempty"` // the job's exit without a detach keeps the disk
@@ -83,7 +89,7 @@ type Attach struct {
 
 // Disk describes one VM's disk.
 type Disk struct {
-	ID       string     `json:"id"` // tells this disk from others that the VM had or will have
+	ID       string     `json:"id"` // tells this tenancy from others that the VM had or will have
 	VM       string     `json:"vm"`
 	Image    string     `json:"image"`
 	Tag      string     `json:"tag,omitempty"`    // the one that led to Image
@@ -112,13 +118,24 @@ type Disk struct {
 
 // Detach ends a VM's use of its disk.
 type Detach struct {
-	VM         string  `json:"vm"`
-	Force      bool    `json:"force,omitempty"`       // even if a process uses the disk
-	Keep       bool    `json:"keep,omitempty"`        // serve it read-only instead of deleting it
-	Discard    bool    `json:"discard,omitempty"`     // delete it even if it is kept
-	ID         string  `json:"id,omitempty"`          // if set, any other disk counts as absent
-	TTLSeconds float64 `json:"ttl_seconds,omitempty"` // with Keep; as in Attach
+	VM       string  `json:"vm"`
+	Force    bool    `json:"force,omitempty"`   // even if a process uses the disk
+	Keep     bool    `json:"keep,omitempty"`    // serve it read-only instead of deleting it
+	Discard  bool    `json:"discard,omitempty"` // delete it even if it is kept
+	ID       string  `json:"id,omitempty"`      // if set, a disk with any other counts as absent
+	Outcome  Outcome `json:"outcome,omitempty"` // the caller's job has ended, and the node decides what follows
+	Lifetime         // with Keep
 }
+
+// Outcome is how a job ended.
+type Outcome string
+
+// The outcomes.
+const (
+	JobPassed     Outcome = "passed"
+	JobFailed     Outcome = "failed"
+	JobNotStarted Outcome = "not_started"
+)
 
 // Detached is the outcome of a Detach.
 type Detached struct {

@@ -2,6 +2,7 @@ package nodeapi
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"log/slog"
 	"net/http"
@@ -41,16 +42,38 @@ func TestErrorsKeepTheirWordsAndWhetherToRetry(t *testing.T) {
 	}
 }
 
-func post(body string) int {
+func post(call, body string) int {
 	reply := httptest.NewRecorder()
-	handler(detacher{}).ServeHTTP(reply, httptest.NewRequest(http.MethodPost, "/v1/detach", strings.NewReader(body)))
+	handler(detacher{}).ServeHTTP(reply, httptest.NewRequest(http.MethodPost, "/v1/"+call, strings.NewReader(body)))
 	return reply.Code
 }
 
-func TestUnknownOptionsAndLargeRequestsAreRefused(t *testing.T) {
-	for _, body := range []string{`{"vm":"a","archive":true}`, `{"vm":"` + strings.Repeat("a", maxRequest) + `"}`, `{`} {
-		if code := post(body); code != http.StatusBadRequest {
-			t.Errorf("%.40s gave status %d", body, code)
+func TestRequestsThatAreInDoubtAreRefused(t *testing.T) {
+	for call, bodies := range map[string][]string{
+		"detach": {
+			`{"vm":"a","archive":true}`, `{"vm":"` + strings.Repeat("a", maxRequest) + `"}`, `{`, `{"vm":"a"} {"keep":true}`,
+			`{"vm":"a"}]`, `{"vm":"a","keep":true,"keep":false}`, `{"vm":"a","keep":true,"KEEP":false}`,
+		},
+		"attach": {`{"owner":{"uid":1}}`, `{"owner":{"gid":1}}`, `{"owner":{"uid":1,"gid":null}}`, `{"owner":{"uid":1,"gid":1,"mode":1}}`},
+		"drain":  {``, `null`, `[]`},
+		"warm":   {`{}`, `{"image":"a b"}`},
+	} {
+		for _, body := range bodies {
+			if code := post(call, body); code != http.StatusBadRequest {
+				t.Errorf("%s %.40s gave status %d", call, body, code)
+			}
+		}
+	}
+}
+
+func TestOptionsThatCouldNeverWorkAreRefused(t *testing.T) {
+	for _, request := range []interface{ Check() error }{
+		Attach{Owner: &Owner{UID: -2}}, Attach{Owner: &Owner{GID: 1 << 32}}, Attach{KeepOnFailure: true},
+		Attach{Lifetime: Lifetime{DefaultTTLSeconds: new(-1.0)}}, Detach{Lifetime: Lifetime{TTLSeconds: new(60.0)}},
+		Detach{Keep: true, Discard: true}, Detach{Outcome: "won"}, Detach{Outcome: JobFailed, Discard: true},
+	} {
+		if err := request.Check(); !errors.Is(err, BadRequest) {
+			t.Errorf("%+v gave %v", request, err)
 		}
 	}
 }
@@ -58,7 +81,7 @@ func TestUnknownOptionsAndLargeRequestsAreRefused(t *testing.T) {
 func FuzzRequest(f *testing.F) {
 	f.Add(`{"vm":"a","keep":true}`)
 	f.Fuzz(func(t *testing.T, body string) {
-		if code := post(body); code == http.StatusOK && !strings.Contains(body, "{") && !strings.Contains(body, "null") {
+		if code := post("detach", body); code == http.StatusOK && (!json.Valid([]byte(body)) || !strings.Contains(body, "{")) {
 			t.Errorf("%q gave status %d", body, code)
 		}
 	})

@@ -3,18 +3,26 @@ package nodeapi
 import (
 	"context"
 	"encoding/json"
-	"io"
+	"errors"
 	"log/slog"
 	"net"
 	"net/http"
 	"time"
 
+	strict "github.com/go-json-experiment/json"
+
+	"swarmboot/internal/origin/catalog"
 	"swarmboot/internal/platform/process"
 )
 
 const maxRequest = 64 << 10
 
 type callerKey struct{}
+
+// WithCaller marks calls as made by a process.
+func WithCaller(ctx context.Context, id process.ID) context.Context {
+	return context.WithValue(ctx, callerKey{}, id)
+}
 
 // Caller is the process that made the call. If that is unknown, it is not alive.
 func Caller(ctx context.Context) process.ID {
@@ -31,7 +39,7 @@ func NewServer(n Node, log *slog.Logger) *http.Server {
 		ErrorLog:          slog.NewLogLogger(log.Handler(), slog.LevelWarn),
 		ConnContext: func(ctx context.Context, conn net.Conn) context.Context {
 			id, _ := process.Peer(conn)
-			return context.WithValue(ctx, callerKey{}, id)
+			return WithCaller(ctx, id)
 		},
 	}
 }
@@ -46,7 +54,12 @@ func handler(n Node) http.Handler {
 	}))
 	mux.Handle("POST /v1/detach", command(n.Detach))
 	mux.Handle("POST /v1/drain", command(n.Drain))
-	mux.Handle("POST /v1/warm", command(n.Warm))
+	mux.Handle("POST /v1/warm", command(func(ctx context.Context, w Warm) (Warmed, error) {
+		if _, err := catalog.ParseRef(w.Image); err != nil {
+			return Warmed{}, badRequest(err)
+		}
+		return n.Warm(ctx, w)
+	}))
 	mux.Handle("POST /v1/changes", command(n.Changes))
 	mux.HandleFunc("/", func(w http.ResponseWriter, r *http.Request) {
 		reply(w, nil, UnknownCall.Errorf("the node has no call %.20s %.80q: is it an older version?", r.Method, r.URL.Path))
@@ -63,16 +76,18 @@ func query[Out any](call func(context.Context) (Out, error)) http.HandlerFunc {
 
 func command[In, Out any](call func(context.Context, In) (Out, error)) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
-		var in In
-		decoder := json.NewDecoder(http.MaxBytesReader(w, r.Body, maxRequest))
-		decoder.DisallowUnknownFields() // an old node must not ignore an option such as "keep"
-		if err := decoder.Decode(&in); err != nil {
+		// Whatever is in doubt is refused: an old node must not ignore an option such as "keep", nor pick one of two.
+		// Reading the body to its end also lets the server notice a caller's departure.
+		var in *In
+		err := strict.UnmarshalRead(http.MaxBytesReader(w, r.Body, maxRequest), &in, strict.RejectUnknownMembers(true))
+		if err == nil && in == nil {
+			err = errors.New("it is null, not an object")
+		}
+		if err != nil {
 			reply(w, nil, BadRequest.Errorf("the node does not understand the request: %w", err))
 			return
 		}
-		// The server notices a caller's departure only once the body has been read to its end.
-		_, _ = io.CopyN(io.Discard, r.Body, maxRequest)
-		out, err := call(r.Context(), in)
+		out, err := call(r.Context(), *in)
 		reply(w, out, err)
 	}
 }

@@ -59,7 +59,7 @@ type step struct {
 	before, after string
 }
 
-var life = []step{
+var steps = []step{
 	{func(s *VMs) error { return s.Create(sample) }, "absent", "live"},
 	{func(s *VMs) error { kept := sample; kept.Kept = true; return s.Update(kept) }, "live", "kept"},
 	{func(s *VMs) error { return s.Remove(sample.Name) }, "kept", "absent"},
@@ -78,7 +78,7 @@ func TestACrashAtAnyStepLeavesAVMWholeOrAbsent(t *testing.T) {
 	for seed := range uint64(20) {
 		disk := crashfs.New(seed)
 		vms := open(t, disk)
-		for _, step := range life {
+		for _, step := range steps {
 			var mu sync.Mutex
 			var wrecks []*crashfs.FS
 			disk.SetHook(func(crashfs.Op) error {
@@ -118,7 +118,7 @@ func TestAFailedStepCanBeRepeated(t *testing.T) {
 			}
 			return nil
 		})
-		for _, step := range life {
+		for _, step := range steps {
 			if step.run(vms) != nil {
 				if got := state(t, disk.Kill()); step.before == "absent" && got != "absent" {
 					t.Fatalf("operation %d: a failed create left a VM", failAt)

@@ -1,6 +1,7 @@
 package records
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -13,16 +14,15 @@ import (
 
 	"swarmboot/internal/disk/overlay"
 	"swarmboot/internal/image/piece"
+	"swarmboot/internal/node/life"
 	"swarmboot/internal/node/nodeapi"
-	"swarmboot/internal/platform/process"
 	"swarmboot/internal/platform/statefile"
 	"swarmboot/internal/platform/vfs"
 )
 
-// VM binds a VM's name to an image. Only Kept and the fields after it ever change.
+// VM binds a VM's name to an image. Only its State ever changes.
 type VM struct {
 	Name         string         `json:"name"`
-	ID           string         `json:"id"` // random: tells this disk from earlier ones of the same name
 	Image        string         `json:"image"`
 	Tag          string         `json:"tag,omitempty"` // the one that led to Image
 	Unsure       bool           `json:"unsure,omitempty"`
@@ -33,23 +33,13 @@ type VM struct {
 	OverlayLimit int64          `json:"overlay_limit"`
 	Owner        *nodeapi.Owner `json:"owner,omitempty"`
 	Attached     time.Time      `json:"attached"`
-	Kept         bool           `json:"kept"`
-	Job          *Job           `json:"job,omitempty"`
-	TTL          time.Duration  `json:"ttl_ns,omitempty"` // counted from Renewed or the last use, whichever is later; 0 = for ever
-	Renewed      time.Time      `json:"renewed,omitzero"` // by the last attach or keep that changed the record
+	life.State
 }
-
-// Job is the process with which a disk ends.
-type Job struct {
-	Process       process.ID `json:"process"`
-	KeepOnFailure bool       `json:"keep_on_failure"`
-}
-
-// Sector is the unit of a disk's size. QEMU rounds any other size up, and its guest may write there.
-const Sector = 512
 
 // WholeSectors rounds a size up.
-func WholeSectors(size int64) int64 { return (size + Sector - 1) / Sector * Sector }
+func WholeSectors(size int64) int64 {
+	return (size + nodeapi.Sector - 1) / nodeapi.Sector * nodeapi.Sector
+}
 
 // Folders on their way in or out have these prefixes, which no VM's name can have.
 const (
@@ -114,7 +104,8 @@ func (s *VMs) Load(name string) (VM, error) {
 	if err == nil && vm.Name != name {
 		return VM{}, fmt.Errorf("the folder %s holds the record of VM %q", filepath.Join(s.dir, name), vm.Name)
 	}
-	vm.Size = WholeSectors(vm.Size) // a record may hold the image's size as it is
+	vm.Size = WholeSectors(vm.Size)      // a record may hold the image's size as it is
+	vm.Socket = cmp.Or(vm.Socket, vm.ID) // older records have one name for both
 	return vm, err
 }
 

@@ -1,0 +1,145 @@
+package life
+
+import (
+	"fmt"
+	"time"
+
+	"swarmboot/internal/node/nodeapi"
+	"swarmboot/internal/platform/process"
+	"swarmboot/internal/platform/retry"
+)
+
+// Disk is what the rules need to know of a VM's disk. If it has a job, that is alive.
+type Disk struct {
+	State
+	VM      string
+	Written bool
+	InUse   bool
+	Refused error // why it is not served
+}
+
+// Host is what the rules need to know of the node.
+type Host struct {
+	Draining bool
+	TTL      time.Duration // for a new disk whose request has none; 0 = none
+}
+
+var errDraining = retry.Later(nodeapi.Draining.Errorf("this host is drained and takes no new VM: use another, or `drain --undo`"))
+
+// Attach decides a request for a disk. d is nil if the VM has none, and unlike says how it differs from the one asked for.
+func (h Host) Attach(d *Disk, unlike error, a nodeapi.Attach, caller process.ID) (Step, error) {
+	switch {
+	case d == nil && a.Resume:
+		return Step{}, nodeapi.NoDisk.Errorf("VM %s has no disk to resume", a.VM)
+	case h.Draining && (d == nil || a.Fresh || d.Kept):
+		return Step{}, errDraining
+	case d == nil:
+		return h.make(a, caller), nil
+	case d.heldAgainst(caller):
+		return Step{}, d.errHeld()
+	case a.Fresh:
+		return h.make(a, caller), nil
+	case d.Refused != nil:
+		return Step{}, d.Refused
+	case unlike != nil:
+		return Step{}, unlike
+	}
+	const waysOut = "--resume goes on with it, and --fresh replaces it with a clean one"
+	newTenant := d.Kept || a.UntilExit && d.Job == nil
+	switch {
+	case a.Resume && newTenant:
+		return d.resume(a, caller), nil
+	case a.Resume:
+	case d.Kept:
+		return Step{}, nodeapi.Kept.Errorf("the disk of VM %s was kept for inspection: %s", d.VM, waysOut)
+	case d.Written:
+		return Step{}, nodeapi.Written.Errorf("the disk of VM %s has been written to: %s", d.VM, waysOut)
+	case newTenant: // the job's end would delete it
+		return Step{}, nodeapi.Conflict.Errorf("VM %s already has a disk: %s", d.VM, waysOut)
+	}
+	next := d.withTTL(a.Lifetime)
+	if next == d.State && next.TTL == 0 {
+		return Step{}, nil
+	}
+	return change(next), nil
+}
+
+func (h Host) make(a nodeapi.Attach, caller process.ID) Step {
+	name := NewName()
+	s := State{ID: name, Socket: name, TTLFrom: Unset, Renewed: time.Now()}.withTTL(a.Lifetime)
+	if s.TTLFrom == Unset && h.TTL != 0 {
+		s.TTL, s.TTLFrom = h.TTL, Default
+	}
+	if a.UntilExit {
+		s.Job = &Job{Process: caller, KeepOnFailure: a.KeepOnFailure}
+	}
+	return Step{Do: Make, Next: s, IfUnused: true}
+}
+
+// resume begins a new tenancy, unless someone is copying the disk or booting from it.
+func (d *Disk) resume(a nodeapi.Attach, caller process.ID) Step {
+	next := d.withTTL(a.Lifetime)
+	next.ID, next.Kept = NewName(), false
+	if a.UntilExit {
+		next.Job = &Job{Process: caller, KeepOnFailure: a.KeepOnFailure, Found: new(d.State)}
+	}
+	step := change(next)
+	step.IfUnused = true
+	return step
+}
+
+// Concerns reports whether a request is meant for this tenancy of the disk.
+func (s State) Concerns(r nodeapi.Detach) bool { return r.ID == "" || r.ID == s.ID }
+
+// Detach decides a request to end a tenancy. d is nil if the VM has no disk that it concerns.
+func Detach(d *Disk, r nodeapi.Detach, caller process.ID) (step Step, err error) {
+	switch {
+	case d == nil && r.Keep:
+		return Step{}, nodeapi.NoDisk.Errorf("there is no VM %s to keep", r.VM)
+	case d == nil:
+		return Step{}, nil
+	case r.Outcome != "" && d.Job != nil && d.Job.Process == caller:
+		return d.JobEnded(r.Outcome), nil
+	case r.Outcome != "": // the job has already lost the disk
+		return Step{}, nil
+	case r.Keep && d.Refused != nil:
+		return Step{}, d.Refused
+	case r.Keep: // also under a job, whose own commands may ask for it
+		step = d.withTTL(r.Lifetime).keep(r.Force && d.InUse)
+		step.IfUnused = !r.Force && !d.Kept
+		return step, nil
+	case d.heldAgainst(caller) && !r.Force:
+		return Step{}, d.errHeld()
+	case r.Discard:
+		step.Do = Delete
+	case d.Kept:
+		return Step{}, nil
+	default:
+		step = d.end()
+	}
+	step.IfUnused = !r.Force
+	return step, nil
+}
+
+// JobEnded decides what becomes of a job's disk. A process that the job left behind loses it.
+func (s State) JobEnded(outcome nodeapi.Outcome) Step {
+	switch {
+	case outcome == nodeapi.JobNotStarted && s.Job.Found != nil:
+		return change(*s.Job.Found)
+	case outcome != nodeapi.JobPassed && s.Job.KeepOnFailure:
+		return s.keep(false)
+	default:
+		return s.end()
+	}
+}
+
+func (d *Disk) heldAgainst(caller process.ID) bool { return d.Job != nil && d.Job.Process != caller }
+
+func (d *Disk) errHeld() error {
+	return InUse(d.VM, fmt.Errorf("it belongs to the job of process %d", d.Job.Process.PID))
+}
+
+// InUse is the refusal of a step that would take a disk from someone.
+func InUse(vm string, how error) error {
+	return retry.Later(nodeapi.InUse.Errorf("the disk of VM %s is in use: %w; stop that process, or use `detach --force`", vm, how))
+}

@@ -1,0 +1,84 @@
+// Package life decides who holds a disk, and what ends it. Every request and event is turned into a Step here,
+// and the node only carries that out. docs/hosts.md has the same rules as a table.
+package life
+
+import (
+	"crypto/rand"
+	"strings"
+	"time"
+
+	"swarmboot/internal/platform/process"
+)
+
+// State is the part of a disk's record that changes. A disk is kept, or has a job, or else is attached.
+type State struct {
+	// ID names the tenancy, so that a late clean-up finds neither a new disk nor one that somebody has resumed.
+	ID string `json:"id"`
+	// Socket names the disk's sockets. QEMU reconnects for ever, so whoever loses a disk must also lose its socket.
+	Socket string `json:"socket"`
+	Kept   bool   `json:"kept"`
+	Job    *Job   `json:"job,omitempty"`
+
+	TTL     time.Duration `json:"ttl_ns,omitempty"` // counted from Renewed or the last use, whichever is later; 0 = for ever
+	TTLFrom Source        `json:"ttl_from,omitempty"`
+	Renewed time.Time     `json:"renewed,omitzero"` // when the state last changed; the first release left it zero
+}
+
+// Job is the process that holds a disk until it ends.
+type Job struct {
+	Process       process.ID `json:"process"`
+	KeepOnFailure bool       `json:"keep_on_failure"`
+	Found         *State     `json:"found,omitempty"` // the disk before the job resumed it; nil if the job made it
+}
+
+// Step is what must happen to a VM's disk.
+type Step struct {
+	Do   Action
+	Next State // for Make and Change
+	// IfUnused has the step refused while a process uses the disk.
+	IfUnused bool
+}
+
+// Action is a kind of step.
+type Action uint8
+
+// The actions.
+const (
+	Nothing Action = iota
+	Make           // a new disk, in place of the old one if there is one
+	Change
+	Delete
+)
+
+const nameLength = 8 // characters of 5 random bits
+
+// NewName returns a name for a tenancy or a socket.
+func NewName() string { return strings.ToLower(rand.Text()[:nameLength]) }
+
+// change moves to s, and starts its time to live again.
+func change(s State) Step {
+	s.Renewed = time.Now()
+	return Step{Do: Change, Next: s}
+}
+
+// wasKept reports whether the disk is kept, or only lent to a job.
+func (s State) wasKept() bool {
+	return s.Kept || s.Job != nil && s.Job.Found != nil && s.Job.Found.Kept
+}
+
+// keep ends the tenancy and leaves the disk. cutOff says that a process loses it against its will.
+func (s State) keep(cutOff bool) Step {
+	if s.Job != nil || cutOff && !s.Kept {
+		s.Socket = NewName()
+	}
+	s.Kept, s.Job = true, nil
+	return change(s)
+}
+
+// end ends the tenancy, and with it any disk that nobody asked to keep.
+func (s State) end() Step {
+	if s.wasKept() {
+		return s.keep(false)
+	}
+	return Step{Do: Delete}
+}

@@ -1,0 +1,291 @@
+package node
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"flag"
+	"fmt"
+	"log/slog"
+	"maps"
+	"math/rand/v2"
+	"os"
+	"os/exec"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"swarmboot/internal/disk/nbd"
+	"swarmboot/internal/node/nodeapi"
+	"swarmboot/internal/platform/process"
+	"swarmboot/test/must"
+)
+
+var (
+	lifeSeed  = flag.Uint64("life-seed", 1, "the first seed of TestADisksLifeFollowsTheModel")
+	lifeSeeds = flag.Uint64("life-seeds", 4, "how many seeds it tries")
+)
+
+// job is a process in whose name a test calls a node.
+type job struct {
+	process.ID
+	end func()
+}
+
+// forking is held while a child has copies of this process's descriptors, which keep a stopped node's lock and port.
+var forking sync.RWMutex
+
+func awaitForks() {
+	forking.Lock()
+	defer forking.Unlock()
+}
+
+func newJob(t *testing.T) job {
+	child := exec.Command("sh", "-c", "echo; exec sleep 1000")
+	output := must.Get(child.StdoutPipe())
+	forking.RLock()
+	defer forking.RUnlock()
+	must.Do(child.Start())
+	must.Get(output.Read([]byte{0}))
+	end := sync.OnceFunc(func() { _, _ = child.Process.Kill(), child.Wait() })
+	t.Cleanup(end)
+	return job{process.Of(child.Process.Pid), end}
+}
+
+func (j job) context() context.Context { return nodeapi.WithCaller(context.Background(), j.ID) }
+
+// move is something done both to a node and to its model. Either may refuse it with a code.
+type move struct {
+	name  string
+	real  func() error
+	model func(model) (model, nodeapi.Code)
+}
+
+// trial drives one VM name of a real node at random.
+type trial struct {
+	*host
+	random   *rand.Rand
+	jobs     [actors]job
+	ids      [actors]string
+	client   *nbd.Client
+	possible map[model]bool // a race may leave several that look alike
+	story    []string
+}
+
+// Each step is one move, or two at once by different jobs. The replies and the disk must be those of the model, in some order.
+func TestADisksLifeFollowsTheModel(t *testing.T) {
+	t.Parallel()
+	for seed := *lifeSeed; seed < *lifeSeed+*lifeSeeds; seed++ {
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			r := &trial{random: rand.New(rand.NewPCG(seed, 0)), possible: map[model]bool{{}: true}}
+			r.host = newFarm(t).newHost(func(c *Config) {
+				c.Parting, c.TTL, c.Log = time.Millisecond, time.Duration(seed%2)*90*time.Minute, slog.New(slog.DiscardHandler)
+			})
+			for actor := range actors {
+				r.jobs[actor], r.ids[actor] = newJob(t), "none"
+			}
+			defer r.dropClient()
+			for range 500 {
+				actor := r.random.IntN(actors)
+				switch kind := r.random.IntN(10); {
+				case kind < 3:
+					r.step(r.command(actor), r.command((actor+1)%actors))
+				case kind < 5:
+					r.step(r.event(actor))
+				default:
+					r.step(r.command(actor))
+				}
+			}
+		})
+	}
+}
+
+func (r *trial) oneIn(n int) bool { return r.random.IntN(n) == 0 }
+
+func (r *trial) lifetime() (l nodeapi.Lifetime) {
+	seconds := new([]float64{0, 3600, 7200, 3600, 7200, 1e-9}[r.random.IntN(6)])
+	switch r.random.IntN(5) {
+	case 0:
+		l.TTLSeconds = seconds
+	case 1, 2:
+		l.DefaultTTLSeconds = seconds
+	}
+	return l
+}
+
+// command is a move that may race with another actor's.
+func (r *trial) command(actor int) move {
+	ctx := r.jobs[actor].context()
+	named := func(request any) string {
+		return fmt.Sprintf("%d: %T%s", actor, request, must.Get(json.Marshal(request)))
+	}
+	kind := r.random.IntN(16)
+	if kind == 0 {
+		return r.kill(actor)
+	}
+	if kind < 8 {
+		a := nodeapi.Attach{VM: "vm", Image: "rc", Resume: kind < 5, Fresh: kind == 5, UntilExit: !r.oneIn(3), Lifetime: r.lifetime()}
+		a.KeepOnFailure = a.UntilExit && r.oneIn(2)
+		return move{named(a), func() error {
+			disk, err := r.node.Attach(ctx, a)
+			if err == nil {
+				r.ids[actor] = disk.ID
+			}
+			return err
+		}, func(m model) (model, nodeapi.Code) { return m.attach(actor, a, r.config.TTL) }}
+	}
+	d := nodeapi.Detach{VM: "vm", Force: r.oneIn(3)}
+	if r.oneIn(2) {
+		d.ID = r.ids[actor]
+	}
+	switch kind {
+	case 8, 9:
+		d.Keep, d.Lifetime = true, r.lifetime()
+	case 10:
+		d.Discard = true
+	case 11, 12, 13, 14:
+		d.Force, d.Outcome = false, []nodeapi.Outcome{nodeapi.JobPassed, nodeapi.JobFailed, nodeapi.JobNotStarted}[r.random.IntN(3)]
+	}
+	return move{named(d), func() error { _, err := r.node.Detach(ctx, d); return err },
+		func(m model) (model, nodeapi.Code) { return m.detach(actor, d) }}
+}
+
+// kill ends an actor's process, and gives it a new one.
+func (r *trial) kill(actor int) move {
+	return move{fmt.Sprint(actor, ": killed"), func() error {
+		r.jobs[actor].end()
+		r.jobs[actor] = newJob(r.farm.T)
+		return nil
+	}, func(m model) (model, nodeapi.Code) { return m.jobEnds(actor, nodeapi.JobFailed), "" }}
+}
+
+// event is a move of the host or the guest.
+func (r *trial) event(actor int) move {
+	event := func(name string, do func(), change func(*model)) move {
+		return move{name, func() error { do(); return nil }, func(m model) (model, nodeapi.Code) { change(&m); return m, "" }}
+	}
+	disk, seen := r.look()
+	switch kind := r.random.IntN(10); {
+	case kind == 0:
+		on := r.oneIn(4)
+		return event(fmt.Sprint("drain ", on), func() { must.Do(r.node.switchDrain(on)) }, func(m *model) { m.draining = on })
+	case kind == 1:
+		kill := r.kill(actor)
+		return event(kill.name+" while the node is down", func() { must.Do(errors.Join(r.node.Close(), kill.real())); r.start() },
+			func(m *model) { *m, _ = kill.model(*m) })
+	case kind == 2 || seen.phase == absent:
+		return event("restart", r.restart, func(*model) {})
+	case seen.client:
+		return event("hang up", func() {
+			r.dropClient()
+			r.visit(disk, func(*nbd.Client) error { return nil }) // a client that a restart cut off must come back to say so
+		}, func(m *model) { m.disk.client = false })
+	case kind < 6 || seen.phase == kept:
+		return event("connect", func() {
+			r.dropClient()
+			r.client = must.Get(nbd.Dial(r.farm.Context(), disk.URI))
+		}, func(m *model) { m.disk.client = true })
+	default:
+		content := byte(1 + r.random.IntN(255))
+		return event(fmt.Sprint("write ", content), func() {
+			r.visit(disk, func(c *nbd.Client) error { return c.WriteAt([]byte{content}, 0) })
+		}, func(m *model) { m.disk.content = content })
+	}
+}
+
+func (r *trial) dropClient() {
+	if r.client != nil {
+		r.client.Close()
+		r.client = nil
+	}
+}
+
+// visit returns once the node has seen the visitor go.
+func (r *trial) visit(disk nodeapi.Disk, do func(*nbd.Client) error) {
+	client := must.Get(nbd.Dial(r.farm.Context(), disk.URI))
+	must.Do(errors.Join(do(client), client.Close()))
+	eventually(r.farm.T, "the visitor has gone", func() bool {
+		disks := must.Get(r.node.Disks(r.farm.Context()))
+		return len(disks) == 0 || disks[0].Clients == 0
+	})
+}
+
+// look first lets the node catch up. It reads the disk from within, so as not to count as a client.
+func (r *trial) look() (disk nodeapi.Disk, seen view) {
+	must.Do(r.node.catchUp("vm"))
+	vms := r.node.allVMs()
+	if len(vms) == 0 {
+		if left := must.Get(os.ReadDir(r.node.path("vms"))); len(left) > 0 {
+			r.farm.Fatalf("a deleted disk left %v", left)
+		}
+		return disk, view{job: -1}
+	}
+	must.Do(vms[0].refused)
+	disk = r.node.describe(vms[0])
+	seen = view{phase: attached, ttl: time.Duration(disk.TTLSeconds * 1e9), client: disk.Clients > 0}
+	seen.job = slices.IndexFunc(r.jobs[:], func(j job) bool { return j.PID == disk.Job })
+	if disk.Kept {
+		seen.phase = kept
+	} else if disk.Job != 0 {
+		seen.phase = running
+	}
+	for actor, id := range r.ids {
+		seen.known[actor] = id == disk.ID
+	}
+	if disk.Written {
+		content := []byte{0}
+		must.Do(vms[0].disk.ReadAt(r.farm.Context(), content, 0))
+		seen.content = content[0]
+	}
+	return disk, seen
+}
+
+func (r *trial) step(moves ...move) {
+	codes := make([]nodeapi.Code, len(moves))
+	var all sync.WaitGroup
+	for i, m := range moves {
+		all.Go(func() {
+			if err := m.real(); err != nil && !errors.As(err, &codes[i]) {
+				r.farm.Errorf("%s: %v", m.name, err)
+			}
+		})
+	}
+	all.Wait()
+	_, seen := r.look()
+	for i, m := range moves {
+		r.story = append(r.story, fmt.Sprintf("%s%s -> %q", strings.Repeat("  beside it, ", i), m.name, string(codes[i])))
+	}
+	orders := [][]int{{0}}
+	if len(moves) == 2 {
+		orders = [][]int{{0, 1}, {1, 0}}
+	}
+	next := map[model]bool{}
+	var expected []view
+	for _, order := range orders {
+		models := slices.Collect(maps.Keys(r.possible))
+		for _, i := range order {
+			models = follow(models, moves[i], codes[i])
+		}
+		for _, m := range models {
+			if m = m.later(); m.view() == seen {
+				next[m] = true
+			}
+			expected = append(expected, m.view())
+		}
+	}
+	if r.possible = next; len(next) == 0 {
+		r.farm.Fatalf("after\n%s\nthe disk is %v, and with these replies the model allows %v", strings.Join(r.story[max(0, len(r.story)-20):], "\n"), seen, expected)
+	}
+}
+
+// follow returns what a move makes of the models that give the same reply as the node. An expiry may come right after it.
+func follow(models []model, mv move, code nodeapi.Code) (after []model) {
+	for _, m := range models {
+		if m, want := mv.model(m); want == code {
+			after = append(after, m, m.later())
+		}
+	}
+	return after
+}

@@ -1,0 +1,167 @@
+package node
+
+import (
+	"fmt"
+	"time"
+
+	"swarmboot/internal/node/nodeapi"
+)
+
+// model is one VM name on a host, as the table in docs/hosts.md describes it. It shares no code with package life.
+type model struct {
+	disk      modelDisk
+	found     modelDisk // before the job resumed it
+	draining  bool
+	tenancies int
+	knows     [actors]int // the tenancy that each actor was last given
+}
+
+type modelDisk struct {
+	phase         phase
+	tenancy       int
+	job           int // an actor, in the phase running
+	keepOnFailure bool
+	ttl           time.Duration
+	ttlChosen     bool
+	ttlSet        bool
+	content       byte // of the last write, or 0
+	client        bool
+}
+
+type phase string
+
+const (
+	absent   phase = ""
+	attached phase = "attached"
+	running  phase = "running"
+	kept     phase = "kept"
+
+	actors = 3
+)
+
+func (m model) attach(actor int, a nodeapi.Attach, hostTTL time.Duration) (model, nodeapi.Code) {
+	d := m.disk
+	fresh := a.Fresh || d.phase == absent
+	takesOver := d.phase == kept || d.phase == attached && a.UntilExit
+	switch {
+	case d.phase == absent && a.Resume:
+		return m, nodeapi.NoDisk
+	case m.draining && (fresh || d.phase == kept):
+		return m, nodeapi.Draining
+	case d.phase == running && d.job != actor:
+		return m, nodeapi.InUse
+	case !fresh && !a.Resume && d.phase == kept:
+		return m, nodeapi.Kept
+	case !fresh && !a.Resume && d.content != 0:
+		return m, nodeapi.Written
+	case !fresh && !a.Resume && takesOver:
+		return m, nodeapi.Conflict
+	case (fresh || takesOver) && d.client:
+		return m, nodeapi.InUse
+	}
+	if fresh {
+		d = modelDisk{}
+	}
+	if fresh || takesOver {
+		m.found, m.tenancies = d, m.tenancies+1
+		d.phase, d.tenancy = attached, m.tenancies
+		if a.UntilExit {
+			d.phase, d.job, d.keepOnFailure = running, actor, a.KeepOnFailure
+		}
+	}
+	d.setTTL(a.Lifetime)
+	if fresh && !d.ttlSet && hostTTL != 0 {
+		d.ttl, d.ttlSet = hostTTL, true
+	}
+	m.disk, m.knows[actor] = d, d.tenancy
+	return m, ""
+}
+
+func (d *modelDisk) setTTL(l nodeapi.Lifetime) {
+	if l.TTLSeconds != nil {
+		d.ttl, d.ttlSet, d.ttlChosen = time.Duration(*l.TTLSeconds*1e9), true, true
+	} else if l.DefaultTTLSeconds != nil && !d.ttlChosen {
+		offered := time.Duration(*l.DefaultTTLSeconds * 1e9)
+		if !d.ttlSet || offered == 0 || d.ttl != 0 && offered > d.ttl {
+			d.ttl, d.ttlSet = offered, true
+		}
+	}
+}
+
+func (m model) detach(actor int, r nodeapi.Detach) (model, nodeapi.Code) {
+	d := m.disk
+	ownJob := d.phase == running && d.job == actor
+	switch missing := d.phase == absent || r.ID != "" && m.knows[actor] != d.tenancy; {
+	case missing && r.Keep:
+		return m, nodeapi.NoDisk
+	case missing, r.Outcome != "" && !ownJob, d.phase == kept && !r.Keep && !r.Discard:
+		return m, ""
+	case r.Outcome != "":
+		return m.jobEnds(actor, r.Outcome), ""
+	case d.phase == kept && r.Keep:
+		m.disk.setTTL(r.Lifetime)
+		return m, ""
+	case !r.Force && (d.client || d.phase == running && !ownJob && !r.Keep):
+		return m, nodeapi.InUse
+	case r.Keep:
+		m.disk.setTTL(r.Lifetime)
+		return m.leave(true), ""
+	default:
+		return m.leave(!r.Discard && d.phase == running && m.found.phase == kept), ""
+	}
+}
+
+func (m model) jobEnds(actor int, outcome nodeapi.Outcome) model {
+	switch d := m.disk; {
+	case d.phase != running || d.job != actor:
+		return m
+	case outcome == nodeapi.JobNotStarted && m.found.phase != absent:
+		m.disk = m.found
+		m.disk.content, m.disk.client = d.content, d.client && m.found.phase == attached
+		return m
+	default:
+		return m.leave(m.found.phase == kept || d.keepOnFailure && outcome != nodeapi.JobPassed)
+	}
+}
+
+func (m model) leave(keep bool) model {
+	m.disk.phase, m.disk.client = kept, false
+	if !keep {
+		m.disk = modelDisk{}
+	}
+	return m
+}
+
+// later is the model once any time to live of under a second has run out.
+func (m model) later() model {
+	if d := m.disk; d.phase != running && !d.client && d.ttl != 0 && d.ttl < time.Second {
+		m.disk = modelDisk{}
+	}
+	return m
+}
+
+// view is what can be seen of a disk from outside.
+type view struct {
+	phase   phase
+	job     int // an actor, or -1
+	ttl     time.Duration
+	content byte
+	client  bool
+	known   [actors]bool // its ID is the one that the actor was last given
+}
+
+func (m model) view() view {
+	d := m.disk
+	v := view{phase: d.phase, job: -1, ttl: d.ttl, content: d.content, client: d.client}
+	if d.phase == running {
+		v.job = d.job
+	}
+	for actor, tenancy := range m.knows {
+		v.known[actor] = d.phase != absent && tenancy == d.tenancy
+	}
+	return v
+}
+
+func (v view) String() string {
+	return fmt.Sprintf("{%q job:%d ttl:%v content:%d client:%v known:%v}", v.phase, v.job, v.ttl, v.content, v.client, v.known)
+}

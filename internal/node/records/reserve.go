@@ -1,0 +1,91 @@
+package records
+
+import (
+	"crypto/rand"
+	"errors"
+	"os"
+	"path/filepath"
+	"strconv"
+	"sync"
+	"syscall"
+
+	"swarmboot/internal/platform/vfs"
+)
+
+// A record takes one block and one inode. The reserve is given up in parts, because another writer may snatch what is freed.
+const (
+	reserveParts = 16
+	reservePart  = 64 << 10
+)
+
+// Reserve is room that the node holds back, so that a disk can still be kept or deleted, and the host drained, when all else is full.
+type Reserve struct {
+	disk vfs.FS
+	dir  string
+
+	mu    sync.Mutex
+	parts int // the files 0 to parts-1 are there
+}
+
+// OpenReserve finds what an earlier run held in dir.
+func OpenReserve(disk vfs.FS, dir string) *Reserve {
+	r := &Reserve{disk: disk, dir: dir}
+	for ; r.parts < reserveParts; r.parts++ {
+		if info, err := disk.Stat(r.nextPart()); err != nil || info.Size() < reservePart {
+			break
+		}
+	}
+	return r
+}
+
+func (r *Reserve) nextPart() string { return filepath.Join(r.dir, strconv.Itoa(r.parts)) }
+
+// Refill takes back as much of the reserve as there is room for.
+func (r *Reserve) Refill() {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for r.parts < reserveParts && r.writePart() == nil {
+		r.parts++
+	}
+}
+
+// writePart does not sync: a write is given its room at once, and the contents do not matter.
+func (r *Reserve) writePart() error {
+	if err := r.disk.MkdirAll(r.dir, 0o700); err != nil {
+		return err
+	}
+	file, err := r.disk.OpenFile(r.nextPart(), os.O_WRONLY|os.O_CREATE, 0o600)
+	if err != nil {
+		return err
+	}
+	filler := make([]byte, reservePart)
+	_, _ = rand.Read(filler) // zeros take no room on a file system that compresses
+	_, err = file.WriteAt(filler, 0)
+	if err = errors.Join(err, file.Close()); err != nil {
+		return errors.Join(err, r.disk.Remove(r.nextPart()))
+	}
+	return nil
+}
+
+// Do runs an operation, and repeats it while the disk is full and some of the reserve is left.
+func (r *Reserve) Do(operation func() error) error {
+	for {
+		err := operation()
+		full := errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)
+		if !full || !r.release() {
+			return err
+		}
+	}
+}
+
+func (r *Reserve) release() bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.parts == 0 {
+		return false
+	}
+	r.parts--
+	// Some file systems hand out freed blocks only once the removal is durable. If this fails, the next part may do better.
+	_ = errors.Join(r.disk.Remove(r.nextPart()), r.disk.SyncDir(r.dir))
+	return true
+}

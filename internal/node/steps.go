@@ -1,0 +1,112 @@
+package node
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+
+	"swarmboot/internal/node/clients"
+	"swarmboot/internal/node/life"
+	"swarmboot/internal/node/nodeapi"
+	"swarmboot/internal/node/records"
+)
+
+// This file carries out the steps that package life decides on. All of it needs the VM's claim.
+
+var errDetaching = errors.New("it is being detached")
+
+// facts describes a disk, or its absence, to the rules.
+func (v *vm) facts() *life.Disk {
+	if v == nil {
+		return nil
+	}
+	return &life.Disk{
+		State: v.record.State, VM: v.record.Name, Refused: v.usable(),
+		Written: v.refused == nil && v.disk.Written(), InUse: len(v.clients.List()) > 0,
+	}
+}
+
+func (v *vm) usable() error {
+	if v.refused == nil {
+		return nil
+	}
+	return nodeapi.Damaged.Errorf("the disk of VM %s is refused, and `detach --discard` deletes it: %w", v.record.Name, v.refused)
+}
+
+// awaitTurn gives a disk's clients a moment to go, if a step must not cut them off.
+func (n *Node) awaitTurn(ctx context.Context, v *vm, step life.Step) error {
+	if !step.IfUnused {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, cmp.Or(n.config.Parting, clients.PartingTime))
+	defer cancel()
+	if err := v.clients.AwaitNone(ctx); err != nil {
+		return life.InUse(v.record.Name, err)
+	}
+	return nil
+}
+
+// take durably changes or deletes a disk, and returns what is left of it, which may be refused.
+func (n *Node) take(v *vm, step life.Step) (*vm, error) {
+	switch step.Do {
+	case life.Delete:
+		return nil, n.discard(v)
+	case life.Change:
+		record := v.recordAfter(step)
+		if err := n.save(record); err != nil {
+			return v, err
+		}
+		return n.adopt(v, record)
+	default:
+		return v, nil
+	}
+}
+
+func (v *vm) recordAfter(step life.Step) records.VM {
+	record := v.record
+	record.State = step.Next
+	return record
+}
+
+func (n *Node) save(record records.VM) error {
+	if err := n.reserve.Do(func() error { return n.folders.Update(record) }); err != nil {
+		return fmt.Errorf("saving the record of VM %s: %w", record.Name, err)
+	}
+	return nil
+}
+
+// adopt serves a disk as its new record says. If that moves it to another socket, its clients lose it.
+func (n *Node) adopt(v *vm, record records.VM) (*vm, error) {
+	if n.socket(record) == n.socket(v.record) {
+		changed := new(*v)
+		changed.record = record
+		n.setVM(record.Name, changed)
+		return changed, nil
+	}
+	closeErr := n.withdraw(v)
+	v.clients.Forget()
+	v = n.restore(n.open(record))
+	n.setVM(record.Name, v)
+	return v, closeErr
+}
+
+// withdraw stops serving a disk.
+func (n *Node) withdraw(v *vm) error {
+	if !v.record.Kept {
+		n.detached.add(v.activity()) // before the VM leaves the reports, so that none lacks it
+	}
+	n.setVM(v.record.Name, &vm{record: v.record, clients: v.clients, refused: errDetaching})
+	return v.close()
+}
+
+func (n *Node) discard(v *vm) error {
+	name := v.record.Name
+	_ = n.withdraw(v) // a failed flush loses only what is about to be deleted
+	if err := n.reserve.Do(func() error { return n.folders.Remove(name) }); err != nil {
+		n.setVM(name, n.refuse(v.record, err))
+		return fmt.Errorf("deleting the disk of VM %s: %w", name, err)
+	}
+	n.setVM(name, nil)
+	return nil
+}
