@@ -3,7 +3,10 @@ groups:
   - name: swarmboot
     rules:
       - alert: SwarmbootOriginDown
-        expr: up == 0 and on (job, instance) last_over_time(swarmboot_origin_info[1d])
+        # The alert itself is the evidence that the target is an origin, once its last sample is over a day old.
+        expr: >-
+          up == 0 and on (job, instance)
+          (last_over_time(swarmboot_origin_info[1d]) or last_over_time(ALERTS{alertname="SwarmbootOriginDown"}[1d]))
         for: 1m
         labels: {severity: critical}
         annotations:
@@ -13,7 +16,7 @@ groups:
         for: 2m
         labels: {severity: critical}
         annotations:
-          summary: Origin {{ $labels.instance }} has trouble with its disk or a caller's key. `swarmboot farm` says which.
+          summary: Origin {{ $labels.instance }} refuses tags, or has trouble with its disk or a caller's key. `swarmboot farm` says which.
       - alert: SwarmbootOriginDiskLow
         expr: swarmboot_origin_disk_free_bytes < clamp_min(swarmboot_origin_store_bytes / 10, 30e9)
         for: 10m

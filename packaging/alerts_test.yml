@@ -28,6 +28,15 @@ tests:
     promql_expr_test:
       - {eval_time: 1h, expr: 'count_over_time(ALERTS{alertstate="firing"}[2h])', exp_samples: []}
 
+  - name: an origin that stays down keeps its alert until it is back
+    interval: 1m
+    input_series:
+      - {series: 'up{job="farm",instance="o1"}', values: 1 0x3000 1x9}
+      - {series: 'swarmboot_origin_info{job="farm",instance="o1"}', values: 1 stale}
+    promql_expr_test:
+      - {eval_time: 50h, expr: 'count(ALERTS{alertstate="firing"})', exp_samples: [{labels: '{}', value: 1}]}
+      - {eval_time: 50h5m, expr: ALERTS, exp_samples: []}
+
   - name: each trouble has its alert
     interval: 1m
     input_series:

@@ -41,7 +41,7 @@ func (c *gcCommand) Run(e *env) error {
 		return err
 	}
 	defer client.Close()
-	result, err := client.Collect(e.ctx, retention)
+	result, err := client.CollectAloud(e.ctx, retention, func(why error) { e.log.Warn("waiting", "for", why) })
 	if err != nil {
 		return err
 	}
@@ -79,12 +79,13 @@ func explainSpares(w io.Writer, spares []catalog.Spare) {
 	hosts := map[string][]string{} // by the start of their line
 	for _, s := range spares {
 		why, host := "is still in use on", s.Host
+		if !up[s.ID] && s.ID != s.Host {
+			host += " (" + s.ID + ")"
+		}
 		if !s.InUse && up[s.ID] {
 			why = "stays for hosts that cannot vouch for their disks (see `swarmboot vms` and the log there):"
 		} else if !s.InUse {
-			if why = "stays for hosts that are down, until they return or you run `swarmboot forget` on them:"; s.ID != s.Host {
-				host += " (" + s.ID + ")"
-			}
+			why = "stays for hosts that are down, until they return or you run `swarmboot forget` on them:"
 		}
 		line := fmt.Sprintf("the data of the removed image %s %s", s.Image, why)
 		hosts[line] = append(hosts[line], host)

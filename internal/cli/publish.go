@@ -8,6 +8,7 @@ import (
 	"os"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/alecthomas/kong"
 	"github.com/dustin/go-humanize"
@@ -74,6 +75,9 @@ type releaseFlags struct {
 	Codec string `enum:"zstd,zstd-small,lz4" default:"zstd" help:"How new pieces are compressed: ${enum}. zstd-small sends the fewest bytes, and lz4 costs hosts the least CPU."`
 }
 
+// remarkAfter is longer than the wait for an origin that --min-origins does without.
+const remarkAfter = 5 * time.Second
+
 var codecs = map[string]piece.Codec{"zstd": piece.Zstd, "zstd-small": piece.ZstdSmall, "lz4": piece.LZ4}
 
 // Validate is called by the parser. A --store that was typed overrides origins from the config file or the environment.
@@ -114,6 +118,8 @@ func (c *releaseFlags) publish(e *env, config publish.Config, audience originapi
 		}
 		defer client.Close()
 		config.To = func(ctx context.Context) (_ publish.Destination, err error) {
+			remark := time.AfterFunc(remarkAfter, func() { e.log.Warn("waiting for the origins, which may be busy with a gc or with other publishes") })
+			defer remark.Stop()
 			upload, err = client.UploadFor(ctx, least, audience)
 			return upload, err
 		}
@@ -142,11 +148,14 @@ func (c *releaseFlags) publish(e *env, config publish.Config, audience originapi
 		cost += fmt.Sprintf("; %s went to the origins in all; it is %s", size(*sent), copies(held, origins))
 	}
 	if c.Tag != "" {
-		moved, err := client.Tag(e.ctx, catalog.Tagging{Tag: c.Tag, Image: catalog.Ref{Name: record.Name}}, least)
+		moved, err := client.Tag(e.ctx, catalog.Tagging{Tag: c.Tag, Image: catalog.Ref{Name: record.Name}, Publish: true}, least)
 		if err != nil {
 			return fmt.Errorf("%s is published, but tagging it failed: %w", record.Name, err)
 		}
 		cost += "\n" + describeMove(moved)
+		if moved.Stayed {
+			c.Tag = ""
+		}
 	}
 	return e.print(struct {
 		store.Record

@@ -82,6 +82,10 @@ func moveTag(e *env, flags farmFlags, quorum quorumFlag, tagging catalog.Tagging
 }
 
 func describeMove(done catalog.Tagged) string {
+	if done.Stayed {
+		return fmt.Sprintf("%s has moved since %s was first published, and stays as it is (%s); `swarmboot tag %[2]s %[1]s` moves it",
+			done.Tag, done.Image.Name, cmp.Or(done.Was, "deleted or disputed"))
+	}
 	text := done.Tag + " is deleted"
 	if done.Image.Name != "" {
 		text = fmt.Sprintf("%s is now %s@%.12s", done.Tag, done.Image.Name, done.Image.Digest)
@@ -98,7 +102,7 @@ type tagsCommand struct {
 }
 
 func (c *tagsCommand) Run(e *env) error {
-	return showOverview(e, c.Farm, func(all originapi.Overview) error {
+	return showOverview(e, c.Farm, originapi.ListQuery{}, func(all originapi.Overview) error {
 		maps.DeleteFunc(all.Tags, func(tag string, _ catalog.Tag) bool { return c.Tag != "" && tag != c.Tag })
 		if c.Tag != "" && len(all.Tags) == 0 {
 			return fmt.Errorf("tag %s: %w", c.Tag, originapi.ErrNotFound)

@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"slices"
+	"sync"
 	"time"
 
 	"swarmboot/internal/image/store"
@@ -36,9 +37,14 @@ func obey[T, Reply any](f func(context.Context, catalog.Quorum, T) (Reply, error
 
 func (o *Origin) giveRun(*http.Request, struct{}) (string, error) { return o.catalog.Run, nil }
 
-func (o *Origin) list(*http.Request, struct{}) (originapi.Inventory, error) {
+func (o *Origin) list(r *http.Request, query originapi.ListQuery) (catalog.Inventory, error) {
 	err := o.look()
-	return originapi.Inventory{Images: o.catalog.Listings(), Tags: o.catalog.Tags(), Origins: o.catalog.Origins()}, err
+	if err == nil && query.CatchUp {
+		err = o.catalog.CatchUp(r.Context())
+	}
+	inventory := o.catalog.Inventory()
+	inventory.CaughtUp = query.CatchUp
+	return inventory, err
 }
 
 func (o *Origin) lookUp(_ *http.Request, name string) (store.Record, error) {
@@ -101,7 +107,11 @@ func (o *Origin) offerImage(_ *http.Request, ref catalog.Ref) (none struct{}, _ 
 }
 
 // shelve records that the store holds an image whole, and offers it to the hosts.
+// It returns only once gc has the room to free it again, for the disk may fill at any moment.
 func (o *Origin) shelve(record store.Record) error {
+	var reserving sync.WaitGroup
+	defer reserving.Wait()
+	reserving.Go(func() { _ = o.keepRoom() }) // the timer logs any failure
 	if err := o.store.WithRoom(func() error { return o.store.Restore(record) }); err != nil {
 		return err
 	}
@@ -114,7 +124,7 @@ func (o *Origin) tag(ctx context.Context, q catalog.Quorum, t catalog.Tagging) (
 	o.notice(t.Image.Name)
 	t.At = time.Now().UTC()
 	done, err := o.catalog.Tag(ctx, q, t)
-	if err == nil {
+	if err == nil && !done.Stayed {
 		o.log.Info("tagged", "tag", t.Tag, "image", done.Image.Name, "was", done.Was)
 	}
 	return done, err

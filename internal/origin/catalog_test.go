@@ -12,6 +12,7 @@ import (
 	"swarmboot/internal/origin/catalog"
 	"swarmboot/internal/origin/originapi"
 	"swarmboot/internal/platform/keys"
+	"swarmboot/internal/platform/statefile"
 	"swarmboot/internal/platform/vfs/crashfs"
 	"swarmboot/test/must"
 )
@@ -72,7 +73,10 @@ func TestCopiesOfAWholeDiskBecomeTwoHosts(t *testing.T) {
 	disk := crashfs.New(1)
 	first := r.hostOn(disk, 0)
 	first.await(t, 1, 0)
-	shared, second := first.ledger.Page().ID, r.hostOn(disk.Crash(), 1)
+	copied, page := disk.Crash(), first.ledger.Page()
+	page.Addr = "" // as the second release left it, so that only the origins can tell
+	must.Pass(t, statefile.Write(copied, "/host.json", 1, page))
+	shared, second := page.ID, r.hostOn(copied, 1)
 	eventually(t, "each has an ID of its own at both origins", func() bool {
 		a, b := first.ledger.Page().ID, second.ledger.Page().ID
 		one, other := r.origins[0].visits.up(), r.origins[1].visits.up()

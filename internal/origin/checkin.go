@@ -26,6 +26,10 @@ func (o *Origin) checkIn(w http.ResponseWriter, r *http.Request) error {
 	if err := errors.Join(checkHost(hello.Self.Addr, hello.Self.Rack, hello.Run), checkCaller(hello.Caller)); err != nil {
 		return err
 	}
+	if err := o.catalog.Admit(hello.Caller); err != nil {
+		o.log.Warn("a host's data folder is a copy, so it takes a new ID", "addr", hello.Self.Addr, "id", hello.Caller.ID)
+		return err
+	}
 	ctx, cancel := context.WithCancel(r.Context())
 	defer cancel()
 	v := &visit{Hello: hello, end: cancel}
@@ -109,7 +113,11 @@ func (o *Origin) takePulses(hello originapi.Hello, messages originapi.Messages) 
 			return
 		}
 		if pulse.Statement != nil {
-			o.catalog.Hear(catalog.Caller{ID: hello.Caller.ID, Statement: *pulse.Statement})
+			caller := catalog.Caller{ID: hello.Caller.ID, Statement: *pulse.Statement}
+			if o.catalog.Admit(caller) != nil {
+				return // its next check-in hears why
+			}
+			o.catalog.Hear(caller)
 		}
 		if pulse.Report != nil {
 			o.roster.SetReport(hello.Self.Addr, *pulse.Report)

@@ -1,9 +1,12 @@
 package origin
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"swarmboot/internal/image/piece"
@@ -28,12 +31,6 @@ func (o *Origin) awaitHosts(ctx context.Context) {
 // collect frees the removed images that every host has released.
 func (o *Origin) collect(ctx context.Context, q catalog.Quorum, c originapi.Collection) (freed originapi.Freed, err error) {
 	o.awaitHosts(ctx)
-	if !c.DryRun {
-		if err := o.leases.Acquire(ctx, maxLeases); err != nil {
-			return freed, err
-		}
-		defer o.leases.Release(maxLeases)
-	}
 	// The first meeting brings any removal that this origin has missed.
 	if err := errors.Join(o.catalog.Check(ctx, q), o.look()); err != nil {
 		return freed, err
@@ -43,11 +40,32 @@ func (o *Origin) collect(ctx context.Context, q catalog.Quorum, c originapi.Coll
 		return freed, err
 	}
 	freed.SparedFor = spares
-	if freed.Report, err = o.store.Collect(ctx, plan); err != nil || c.DryRun {
+	freed.Report, err = o.store.Collect(ctx, plan)
+	if errors.Is(err, store.ErrPublishing) {
+		return freed, fmt.Errorf("%w: %s", err, o.publishers())
+	} else if err != nil || c.DryRun {
 		return freed, err
 	}
+	_ = o.keepRoom() // the timer logs any failure
 	o.log.Info("collected", "images", len(freed.Images), "freed", freed.Freed)
 	return freed, errors.Join(o.look(), o.dropProfiles(plan.Keep))
+}
+
+// publishers says who keeps gc waiting.
+func (o *Origin) publishers() string {
+	var who []string
+	for _, description := range o.finders.Range {
+		who = append(who, description.(string))
+	}
+	slices.Sort(who)
+	return cmp.Or(strings.Join(who, ", "), "one with --store, on the origin's machine")
+}
+
+// keepRoom tops up the store's reserve.
+func (o *Origin) keepRoom() error {
+	o.reserving.Lock()
+	defer o.reserving.Unlock()
+	return o.store.Reserve(o.ctx)
 }
 
 // plan gives the hosts that are up time to release the latest removals. A dry run takes it that they will.

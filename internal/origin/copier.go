@@ -58,6 +58,7 @@ func (c *copier) round() {
 	c.nextDone = map[job]attempt{}
 	for addr, peer := range c.others {
 		stock, _ := peer.Stock(c.ctx) // keepInStep reports an origin that does not answer
+		c.countSpared(stock.Images)
 		for _, image := range stock.Images {
 			if c.catalog.Lacks(image) {
 				c.try(job{addr, "image " + image.Name, image.Digest, 0}, func() error { return c.copyImage(peer, image) })
@@ -68,6 +69,17 @@ func (c *copier) round() {
 		}
 	}
 	c.done = c.nextDone
+}
+
+// countSpared counts the removed images in a peer's stock that this origin lacks. The catalogue has no record of those.
+func (c *copier) countSpared(stock []store.Record) {
+	var count int64
+	for _, image := range stock {
+		if _, err := c.catalog.Image(image.Name); errors.Is(err, store.ErrRemoved) && c.catalog.Lacks(image) {
+			count++
+		}
+	}
+	c.condition.lackingSpared.Store(count)
 }
 
 // others yields the other origins, with their addresses.

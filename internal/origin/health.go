@@ -22,11 +22,12 @@ const askPeriod = 2 * time.Second
 
 // condition is what an origin knows of its own health and the others'.
 type condition struct {
-	disk       health.Disk
-	storeBytes atomic.Int64
-	wrongKey   health.Lately
-	unreadable health.Lately // a piece
-	others     atomic.Pointer[[]dashboard.Origin]
+	disk          health.Disk
+	storeBytes    atomic.Int64
+	lackingSpared atomic.Int64 // removed images that gc spares, and that it has yet to copy
+	wrongKey      health.Lately
+	unreadable    health.Lately // a piece
+	others        atomic.Pointer[[]dashboard.Origin]
 }
 
 // startWatching needs the watcher.
@@ -85,11 +86,11 @@ func (o *Origin) Others() []dashboard.Origin { return *o.condition.others.Load()
 // Images lists the images that are not removed, oldest first.
 func (o *Origin) Images() []catalog.Listing { return o.catalog.Listings() }
 
-// Health describes this origin's disk, and who was turned away.
+// Health describes this origin's disk, and who is turned away.
 func (o *Origin) Health() dashboard.Health {
 	free, problem := o.condition.disk.State()
-	h := dashboard.Health{FreeBytes: free, StoreBytes: o.condition.storeBytes.Load()}
-	for _, err := range []error{problem, o.condition.unreadable.Err(), o.condition.wrongKey.Err()} {
+	h := dashboard.Health{FreeBytes: free, StoreBytes: o.condition.storeBytes.Load(), Lacking: int(o.condition.lackingSpared.Load())}
+	for _, err := range []error{problem, o.condition.unreadable.Err(), o.condition.wrongKey.Err(), o.catalog.Refusal()} {
 		if err != nil {
 			h.Problems = append(h.Problems, err.Error())
 		}
@@ -104,9 +105,10 @@ func (o *Origin) giveView(_ *http.Request, query originapi.WatchQuery) (dashboar
 	return o.View(query), nil
 }
 
-// Ready fails if the disk is unusable, or if every host that calls has another farm's key.
+// Ready fails if the disk is unusable, if tags are refused, or if every host that calls has another farm's key.
 func (o *Origin) Ready() error {
 	_, problem := o.condition.disk.State()
+	problem = errors.Join(problem, o.catalog.Refusal())
 	if err := o.condition.wrongKey.Err(); err != nil && len(o.visits.up()) == 0 {
 		return errors.Join(problem, err)
 	}

@@ -2,13 +2,14 @@ package origin
 
 import (
 	"net/http"
+	"time"
 
 	"swarmboot/internal/image/piece"
 	"swarmboot/internal/image/store"
 	"swarmboot/internal/origin/originapi"
 )
 
-// maxLeases bounds the publishes under way. A collection takes all the leases.
+// maxLeases bounds the publishes under way.
 const maxLeases = 16
 
 // lease keeps gc away for as long as the request lasts: the publisher relies on the pieces that it is told are here.
@@ -22,7 +23,7 @@ func (o *Origin) lease(w http.ResponseWriter, r *http.Request) error {
 		return err
 	}
 	defer finder.Close()
-	o.finders.Store(finder, nil)
+	o.finders.Store(finder, "one from "+r.RemoteAddr+" since "+time.Now().UTC().Format(time.RFC3339))
 	defer o.finders.Delete(finder)
 	if send(w, nil) == nil {
 		<-r.Context().Done()

@@ -38,10 +38,13 @@ func TestTheLifeOfABadRelease(t *testing.T) {
 
 	o.up()
 	o.run("detach test --discard")
-	o.until("gc removes the bad release", func() bool {
-		_, err := o.try("gc --keep-last 1")
-		return err == nil && !strings.Contains(o.names(), "rc2")
-	})
+	o.until("the origins are in step", func() bool { _, err := o.try("images --check"); return err == nil })
+	o.run("gc --keep-last 1")
+	if names := o.names(); names != "rc1 rc2 evidence" {
+		t.Errorf("the commit pushed out the newest release, leaving %q", names)
+	}
+	o.run("rm rc2")
+	o.until("gc frees the bad release", func() bool { return strings.Contains(o.run("gc --json"), `"images":["rc2"]`) })
 	o.fails("run rc2 -- true", 1, "removed")
 
 	// What was released meanwhile is now whole on the origin that was away, for a host with an empty cache.

@@ -19,7 +19,12 @@ const (
 	uploadGrace = 24 * time.Hour
 	// A pack is rewritten once it is more than 1/rewriteShare dead.
 	rewriteShare = 16
+	// gapPatience is the wait for a moment with no publish. It is short, so that the caller can say what it waits for.
+	gapPatience = 2 * time.Second
 )
+
+// ErrPublishing means that Collect did nothing, and is worth repeating.
+var ErrPublishing = errors.New("gc has to wait for the publishes under way")
 
 // Report says what Collect did, or would do.
 type Report struct {
@@ -55,15 +60,19 @@ const (
 	needed
 )
 
-// Collect frees the space of a plan's images, and of uploads abandoned for a day. It waits for publishes
-// to end, and holds up new ones. It deletes nothing if damage hides what an image needs.
+// Collect frees the space of a plan's images, and of uploads abandoned for a day. It needs a moment with
+// no publish, and holds up new ones only from then on. It deletes nothing if damage hides what an image needs.
 func (s *Store) Collect(ctx context.Context, plan Plan) (Report, error) {
 	mode := exclusive
 	if plan.DryRun {
 		mode = shared
 	}
-	release, err := s.lock(ctx, &s.content, mode)
-	if err != nil {
+	waiting, cancel := context.WithTimeout(ctx, gapPatience)
+	defer cancel()
+	release, err := s.lock(waiting, &s.content, mode)
+	if errors.Is(err, context.DeadlineExceeded) && ctx.Err() == nil {
+		return Report{}, ErrPublishing
+	} else if err != nil {
 		return Report{}, err
 	}
 	defer release()

@@ -11,8 +11,9 @@ import (
 // The reserve is files of no meaning. It gives a full disk the room to record a removal and to rewrite a pack.
 const (
 	reserveFile  = 1 << 20 // bytes
-	reserveFiles = 160     // at most
-	reserveShare = 8       // a small store keeps this fraction of its size
+	reserveFiles = 160     // at most: a full pack, and room to spare
+	reserveShare = 8       // a small store keeps this fraction of its size, or its largest pack's if that is more
+	reserveExtra = 2       // files, for the catalogue and the tombstones
 )
 
 // Size is the bytes that the packs take.
@@ -23,10 +24,14 @@ func (s *Store) Size() (bytes int64) {
 	return bytes
 }
 
-// Reserve sets room aside, as far as the disk has it.
+// Reserve sets room aside, as far as the disk has it. Calls must not overlap.
 func (s *Store) Reserve(ctx context.Context) error {
+	bytes := s.Size() / reserveShare
+	for _, p := range s.recent().packs {
+		bytes = max(bytes, p.size) // nearly all of it may have to be copied
+	}
 	files, err := s.list(reserveDir)
-	lacking := min(reserveFiles, 1+int(s.Size()/reserveShare/reserveFile)) - len(files)
+	lacking := min(reserveFiles, reserveExtra+int(bytes/reserveFile)) - len(files)
 	if err != nil || lacking <= 0 || s.full() {
 		return err
 	}

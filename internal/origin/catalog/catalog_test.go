@@ -53,7 +53,7 @@ func TestFactsJoinInAnyOrder(t *testing.T) {
 	checkJoin(t, func(r *rand.Rand) (tag Tag) {
 		run := fmt.Sprint(r.IntN(3))
 		for range 1 + r.IntN(3) {
-			tag = tag.moved(run, run, time.Time{})
+			tag = tag.moved(run, Move{Image: run})
 		}
 		return tag
 	})
@@ -62,7 +62,7 @@ func TestFactsJoinInAnyOrder(t *testing.T) {
 func TestATagMovedOnBothSidesIsNeverGuessed(t *testing.T) {
 	move := func(tag Tag, run string, images ...string) Tag {
 		for _, image := range images {
-			tag = tag.moved(run, image, time.Time{})
+			tag = tag.moved(run, Move{Image: image})
 		}
 		return tag
 	}

@@ -56,6 +56,8 @@ type Tagging struct {
 	Tag   string    `json:"tag"`
 	Image Ref       `json:"image,omitzero"`
 	At    time.Time `json:"-"`
+	// Publish marks the end of a publish, perhaps a repeated one. It leaves alone a tag that has moved since the image was bound.
+	Publish bool `json:"publish,omitempty"`
 }
 
 // Tagged is what a Tagging did.
@@ -63,6 +65,7 @@ type Tagged struct {
 	Tag     string       `json:"tag"`
 	Image   store.Record `json:"image,omitzero"`
 	Was     string       `json:"was,omitempty"`
+	Stayed  bool         `json:"stayed,omitempty"` // at Was: see Tagging.Publish
 	Copies  int          `json:"copies"`
 	Origins int          `json:"origins"`
 }
@@ -85,8 +88,15 @@ func (r *Replica) Tag(ctx context.Context, q Quorum, t Tagging) (done Tagged, er
 			err = fmt.Errorf("tag %s: %w", t.Tag, store.ErrNotFound)
 		}
 		done.Tag, done.Was, done.Origins = t.Tag, moves.Image(), r.origins()
+		move := Move{Image: done.Image.Name, At: t.At}
+		if !t.Publish {
+			move.Newest = r.newest()
+		} else if r.movedSince(moves, done.Image) {
+			done.Stayed = done.Was != done.Image.Name
+			return Facts{}, err
+		}
 		// Even a move to where the tag is counts, since a silent origin may have moved it elsewhere.
-		facts := Facts{Tags: map[string]Tag{t.Tag: moves.moved(r.Run, done.Image.Name, t.At)}}
+		facts := Facts{Tags: map[string]Tag{t.Tag: moves.moved(r.Run, move)}}
 		if done.Image.Commit {
 			done.Image.Commit = false
 			facts.Names = map[string]Name{done.Image.Name: bound(done.Image)}
@@ -94,6 +104,11 @@ func (r *Replica) Tag(ctx context.Context, q Quorum, t Tagging) (done Tagged, er
 		return facts, err
 	})
 	return done, err
+}
+
+// movedSince reports whether a tag has moved since an image was bound. The caller holds mu.
+func (r *Replica) movedSince(moves Tag, image store.Record) bool {
+	return slices.ContainsFunc(moves, func(m Move) bool { return max(m.Newest, r.names.rows[m.Image].Seq) >= image.Seq })
 }
 
 // Remove retires names for good, all or none, and returns the images that they named.

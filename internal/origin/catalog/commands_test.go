@@ -37,8 +37,8 @@ func (o *only) publish(name string, commit bool) {
 	o.must(o.shelve(o.Replica, record))
 }
 
-func (o *only) tag(image, tag string) {
-	_, err := o.Tag(always, Quorum{}, Tagging{Tag: tag, Image: Ref{Name: image}})
+func (o *only) tag(image string) {
+	_, err := o.Tag(always, Quorum{}, Tagging{Tag: "latest", Image: Ref{Name: image}})
 	o.must(err)
 }
 
@@ -57,8 +57,8 @@ func TestCommitsAreNoReleasesUntilTagged(t *testing.T) {
 		o.publish(name, true)
 	}
 	expectOld("failed1")
-	o.tag("fixed", "latest")
-	o.tag("rc2", "latest") // it stays a release, to roll forward to
+	o.tag("fixed")
+	o.tag("rc2") // it stays a release, to roll forward to
 	o.restart()
 	expectOld("rc1")
 	live, _ := o.Held()
@@ -67,4 +67,31 @@ func TestCommitsAreNoReleasesUntilTagged(t *testing.T) {
 			t.Errorf("hosts would hear of %+v", record)
 		}
 	}
+}
+
+func TestAPublishMovesOnlyATagThatHasNotMovedSinceItsImageWasBound(t *testing.T) {
+	o := newOnly(t)
+	finish := func(image, want string) {
+		t.Helper()
+		done, err := o.Tag(always, Quorum{}, Tagging{Tag: "latest", Image: Ref{Name: image}, Publish: true})
+		if now := o.tags.rows["latest"].Image(); err != nil || now != want || done.Stayed != (image != want) {
+			t.Fatalf("after publishing %s, latest is %q, want %q (%+v, %v)", image, now, want, done, err)
+		}
+	}
+	for _, name := range []string{"rc1", "rc2", "rc3"} { // all are bound before any is tagged
+		o.publish(name, false)
+	}
+	finish("rc1", "rc1")
+	finish("rc3", "rc3")
+	finish("rc2", "rc3")
+	finish("rc3", "rc3")
+	o.publish("rc4", false) // its publish breaks off before the tag
+	o.tag("rc1")
+	o.restart()
+	finish("rc3", "rc1")
+	finish("rc4", "rc1")
+	o.publish("rc5", false)
+	finish("rc5", "rc5")
+	o.tag("")
+	finish("rc5", "")
 }

@@ -8,7 +8,6 @@ import (
 	"net"
 	"net/netip"
 	"slices"
-	"strings"
 	"time"
 
 	"swarmboot/internal/platform/retry"
@@ -209,8 +208,7 @@ func (r *Replica) enough(q Quorum, m meeting) error {
 		unmet = slices.DeleteFunc(sortedKeys(q.Runs), func(addr string) bool { return q.Runs[addr] != "" || r.members.rows[addr].forgotten() })
 	}
 	if len(unmet) > 0 {
-		return retry.Later(fmt.Errorf("its store may be out of date, since it has not reached origin %s since it started (%s)",
-			strings.Join(unmet, " or "), forgetAdvice))
+		return unmetError(unmet)
 	}
 	if met := len(slices.Compact(slices.Sorted(maps.Values(m.runs)))); met < q.Min {
 		return retry.Later(errors.Join(fmt.Errorf("it reaches %d origins, and needs %d", met, q.Min), silence))

@@ -68,7 +68,8 @@ type Statement struct {
 	// Released are removed names that nothing on the host stands on, or ever will again.
 	Released []string `json:"released,omitempty"`
 	// Removals is the most removed names that it has heard an origin count. A store with fewer is old.
-	Removals int `json:"removals,omitempty"`
+	Removals int   `json:"removals,omitempty"`
+	Trail    Trail `json:"trail,omitempty"`
 }
 
 // Host is a data folder that has called an origin.
@@ -77,18 +78,30 @@ type Host struct {
 	// Horizon bounds the Seq of the images that the host can have attached. An origin saves it before it answers.
 	Horizon   uint64 `json:"horizon,omitempty"`
 	Forgotten bool   `json:"forgotten,omitempty"` // until its next statement
+	// Forked means that two copies of a folder have spoken under this ID. Neither may again, so it releases nothing.
+	Forked bool `json:"forked,omitempty"`
 }
 
 func (h Host) join(other Host) Host {
-	horizon := max(h.Horizon, other.Horizon)
 	if other.Version > h.Version || other.Version == h.Version && other.Forgotten {
-		h = other
-	} else if h.Version == 0 && !h.Forgotten { // origins kept the first release's holds apart
+		h, other = other, h
+	}
+	h.Horizon = max(h.Horizon, other.Horizon)
+	h.Forked = h.Forked || other.Forked || !h.continues(other.Statement)
+	if h.Forgotten {
+		return h
+	}
+	if h.Forked {
+		h.Addr, h.Removals, h.Released, h.Trail = max(h.Addr, other.Addr), max(h.Removals, other.Removals), nil, nil
+	}
+	if h.Forked || h.Version == 0 { // origins kept the first release's holds apart
 		h.Uses = slices.Compact(slices.SortedFunc(slices.Values(slices.Concat(h.Uses, other.Uses)), compareDigests))
 	}
-	h.Horizon = horizon
 	return h
 }
+
+// admits reports whether a statement is from the folder that this ID stands for, and not from a copy.
+func (h Host) admits(s Statement) bool { return !h.Forked && s.continues(h.Statement) }
 
 // covers reports whether gc would spare an image for the host, until the host releases it.
 func (h Host) covers(seq uint64) bool { return h.Addr != "" && !h.Forgotten && h.Horizon >= seq }

@@ -10,7 +10,7 @@ import (
 )
 
 // Hear takes in what hosts say, and lets them attach every image that is held here.
-// Once SaveHosts has run, Resolve needs no write for them.
+// Once SaveHosts has run, Resolve needs no write for them. It ignores those that Admit refuses.
 func (r *Replica) Hear(callers ...Caller) {
 	var horizon uint64
 	r.mu.RLock()
@@ -20,9 +20,20 @@ func (r *Replica) Hear(callers ...Caller) {
 	r.mu.RUnlock()
 	hosts := map[string]Host{}
 	for _, caller := range callers {
-		hosts[caller.ID] = Host{Statement: caller.Statement, Horizon: horizon}
+		if r.Admit(caller) == nil {
+			hosts[caller.ID] = Host{Statement: caller.Statement, Horizon: horizon}
+		}
 	}
 	r.apply(Facts{Hosts: hosts})
+}
+
+// Admit returns ErrCloned if another folder has spoken under the caller's ID. That one keeps the ID.
+// If the two speak to origins that are apart, Host.join finds it out later, and neither keeps it.
+func (r *Replica) Admit(caller Caller) error {
+	if !r.Host(caller.ID).admits(caller.Statement) {
+		return ErrCloned
+	}
+	return nil
 }
 
 // Removals is the count for hosts to witness. A farm's only origin has none, since nobody could bring its old disk up to date.

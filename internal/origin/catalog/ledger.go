@@ -31,7 +31,7 @@ var IsID = regexp.MustCompile(`^[A-Z2-7]{16}$`).MatchString
 type LedgerConfig struct {
 	FS   vfs.FS
 	Path string
-	// Place differs between a data folder and a copy of it, which is then another host.
+	// A folder that turns up with another Place or Addr may be a copy, and so is another host.
 	Place string
 	Addr  string
 	// VMs lists what the host's disks stand on. A zero digest is a disk whose record cannot be read.
@@ -45,6 +45,8 @@ type LedgerConfig struct {
 type Page struct {
 	ID    string `json:"id"`
 	Place string `json:"place"`
+	Addr  string `json:"addr,omitempty"`
+	Trail Trail  `json:"trail,omitempty"`
 	// Start is where this run's versions begin, above all those of earlier runs.
 	Start    uint64         `json:"start"`
 	Formerly string         `json:"formerly,omitempty"` // the address by which the first release knew the host
@@ -63,6 +65,7 @@ type Ledger struct {
 	page    Page // its slices are replaced, never changed in place
 	unsaved bool
 	saved   []string                  // page.Removed as on disk
+	trail   Trail                     // page.Trail, without what a crash would lose of this run's step
 	doomed  map[string][]store.Record // by origin: the removed images that it still holds
 	taken   map[piece.Name]int        // images on their way to a VM
 	version uint64
@@ -79,18 +82,18 @@ func OpenLedger(config LedgerConfig) *Ledger {
 	} else if err != nil {
 		config.Log.Warn("starting as a new host", "err", err)
 	}
-	page.Start += versionsPerRun
-	l := &Ledger{config: config, page: page, unsaved: true, saved: page.Removed, version: page.Start,
+	moved := page.Place != config.Place || page.Addr != "" && page.Addr != config.Addr
+	page.Start, page.Trail, page.Addr = page.Start+versionsPerRun, page.Trail.started(), config.Addr
+	l := &Ledger{config: config, page: page, unsaved: true, saved: page.Removed, trail: page.Trail, version: page.Start,
 		doomed: map[string][]store.Record{}, taken: map[piece.Name]int{}, changed: make(chan struct{})}
-	if page.ID == "" || page.Place != config.Place {
+	if page.ID == "" || moved {
 		l.Renew(page.ID)
 	}
 	_ = l.Save() // a full disk must not stop the host's VMs, and the next Save says so
 	return l
 }
 
-// Pass makes the next statement outrank the last, and a version that an origin has. That undoes a
-// mistaken forget, and a rollback of the folder.
+// Pass makes the next statement outrank the last, and a version that an origin has. That undoes a mistaken forget.
 func (l *Ledger) Pass(version uint64) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
@@ -132,14 +135,15 @@ func (l *Ledger) Save() error {
 	err := statefile.Write(l.config.FS, l.config.Path, fileVersion, page)
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if l.unsaved = l.unsaved || err != nil; err == nil && len(l.saved) != len(page.Removed) {
-		l.saved = page.Removed
+	l.unsaved = l.unsaved || err != nil
+	if err == nil && (len(l.saved) != len(page.Removed) || !slices.Equal(l.trail, page.Trail)) {
+		l.saved, l.trail = page.Removed, page.Trail
 		l.announce()
 	}
 	return err
 }
 
-// Changed returns a channel that is closed when a statement is due.
+// Changed returns a channel that is closed when a statement or a Save is due.
 func (l *Ledger) Changed() <-chan struct{} {
 	l.mu.Lock()
 	defer l.mu.Unlock()
@@ -225,6 +229,9 @@ func (l *Ledger) Take(record store.Record) error {
 	case known.Digest != record.Digest:
 		return Disputed(record.Name, known.Digest, record.Digest)
 	}
+	if l.said == nil || !slices.Contains(l.said.Uses, record.Digest) { // a copy made before now must not speak for this use
+		l.page.Trail, l.unsaved = l.page.Trail.took(), true
+	}
 	l.taken[record.Digest]++
 	l.announce()
 	return nil
@@ -246,7 +253,8 @@ func (l *Ledger) Statement() Caller {
 	now := l.survey()
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if l.said == nil || now.Removals != l.said.Removals || !slices.Equal(now.Uses, l.said.Uses) || !slices.Equal(now.Released, l.said.Released) {
+	if l.said == nil || now.Removals != l.said.Removals || !slices.Equal(now.Trail, l.said.Trail) ||
+		!slices.Equal(now.Uses, l.said.Uses) || !slices.Equal(now.Released, l.said.Released) {
 		l.version++
 		now.Version, l.said = l.version, &now
 	}
@@ -256,7 +264,7 @@ func (l *Ledger) Statement() Caller {
 func (l *Ledger) survey() Statement {
 	// An image goes from not being removed to being taken, and then to having a VM. Read in that order, none is missed.
 	l.mu.Lock()
-	c := Statement{Addr: l.config.Addr, Removals: l.page.Removals}
+	c := Statement{Addr: l.config.Addr, Removals: l.page.Removals, Trail: l.trail}
 	saved, uses, doomed := l.saved, slices.Collect(maps.Keys(l.taken)), slices.Concat(slices.Collect(maps.Values(l.doomed))...)
 	l.mu.Unlock()
 	uses = append(uses, l.config.VMs()...)

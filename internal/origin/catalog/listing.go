@@ -13,6 +13,8 @@ type Listing struct {
 	Held  bool     `json:"held,omitempty"` // by the origin that lists it
 	Hosts []string `json:"hosts"`          // those with a VM on it, running or kept
 	Tags  []string `json:"tags"`
+	// Removed is set only in an Inventory's Removed, and in an Overview.
+	Removed bool `json:"removed,omitempty"`
 }
 
 // Listings returns the images, oldest first. A disputed name is there once for each digest.
@@ -34,13 +36,6 @@ func (r *Replica) listings() []Listing {
 	}
 	slices.SortFunc(listings, func(a, b Listing) int { return store.OldestFirst(a.Record, b.Record) })
 	return listings
-}
-
-// Tags returns every tag's history.
-func (r *Replica) Tags() map[string]Tag {
-	r.mu.RLock()
-	defer r.mu.RUnlock()
-	return maps.Clone(r.tags.rows)
 }
 
 // Held returns the images whose data this origin has, oldest first.

@@ -118,6 +118,9 @@ type Answer struct {
 // Resolve finds an image that this origin holds. If a host asks, gc spares the image until the host releases it.
 // That takes a write only for a host that is not checked in.
 func (r *Replica) Resolve(name string, by *Caller) (Answer, error) {
+	if by != nil && r.Admit(*by) != nil {
+		return Answer{}, retry.Later(ErrCloned) // its check-in renews the ID
+	}
 	if by != nil && by.Removals > r.Host(by.ID).Removals {
 		r.apply(Facts{Hosts: map[string]Host{by.ID: {Statement: by.Statement}}})
 	}
@@ -147,17 +150,41 @@ func (r *Replica) resolve(name string, by *Caller) (a Answer, covered bool, err 
 	})
 	switch {
 	case len(unmet) > 0 && (len(a.Moves) > 0 || errors.Is(err, store.ErrNotFound)):
-		return a, false, retry.Later(fmt.Errorf("its store may be out of date, and it has yet to reach origin %s", strings.Join(unmet, " and ")))
+		return a, false, unmetError(unmet)
 	case err != nil:
 		return a, false, err
-	case (len(unmet) > 0 || len(r.addresses()) == 0) && r.witnessed() > r.removals:
-		return a, false, retry.Later(fmt.Errorf("its store is out of date: hosts know of %d removed names, and it has %d. It needs another origin, from --peers (%s)",
-			r.witnessed(), r.removals, forgetAdvice))
+	case r.outdated(unmet) != nil:
+		return a, false, r.outdated(unmet)
 	case r.held[a.Record.Name].Digest != a.Record.Digest:
 		return a, false, retry.Later(fmt.Errorf("it has yet to get image %s from another origin, or from a repeat of its publish", a.Record.Name))
 	}
 	a.Moves = a.Moves[max(0, len(a.Moves)-recentMoves):]
 	return a, by == nil || r.saved.rows[by.ID].covers(a.Record.Seq) && !r.hosts.rows[by.ID].Forgotten, nil
+}
+
+// Refusal says why this origin turns down tags, or names too, if it does.
+func (r *Replica) Refusal() error {
+	r.mu.RLock()
+	defer r.mu.RUnlock()
+	unmet := r.unmet()
+	if err := r.outdated(unmet); err != nil || len(unmet) == 0 {
+		return err
+	}
+	return unmetError(unmet)
+}
+
+func unmetError(unmet []string) error {
+	return retry.Later(fmt.Errorf("it refuses tags and changes, since it has not reached origin %s since it started, and its store may be out of date: "+
+		"start that origin or, if this one missed no change, run `swarmboot forget %s`", strings.Join(unmet, " or "), unmet[0]))
+}
+
+// outdated fails if hosts have shown that this disk is old. The caller holds mu.
+func (r *Replica) outdated(unmet []string) error {
+	if (len(unmet) == 0 && len(r.addresses()) > 0) || r.witnessed() <= r.removals {
+		return nil
+	}
+	return retry.Later(fmt.Errorf("its store is out of date: hosts know of %d removed names, and it has %d. It needs another origin, from --peers (%s)",
+		r.witnessed(), r.removals, forgetAdvice))
 }
 
 // Choose makes one of several origins' answers. It is sure if every origin answered, or if the others cannot know better.

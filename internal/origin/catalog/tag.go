@@ -17,6 +17,8 @@ type Move struct {
 	After  []string  `json:"after,omitempty"` // the IDs of the moves that it replaced
 	Image  string    `json:"image,omitempty"` // none: the tag was deleted
 	At     time.Time `json:"at,omitzero"`     // for people only
+	// Newest is the highest Seq when an operator made the move. A publish's move counts as made when its image was bound.
+	Newest uint64 `json:"newest,omitempty"`
 }
 
 func (m Move) same(other Move) bool { return m.ID == other.ID }
@@ -27,8 +29,9 @@ func (t Tag) join(other Tag) Tag {
 	}), Move.same)
 }
 
-func (t Tag) moved(run, image string, at time.Time) Tag {
-	move := Move{Number: len(t) + 1, ID: fmt.Sprintf("%.10s-%d", run, len(t)+1), Image: image, At: at}
+// moved numbers a move, and adds it.
+func (t Tag) moved(run string, move Move) Tag {
+	move.Number, move.ID = len(t)+1, fmt.Sprintf("%.10s-%d", run, len(t)+1)
 	for _, old := range t.standing() {
 		move.After = append(move.After, old.ID)
 	}

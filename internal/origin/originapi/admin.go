@@ -2,6 +2,7 @@ package originapi
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -9,12 +10,13 @@ import (
 
 	"swarmboot/internal/image/store"
 	"swarmboot/internal/origin/catalog"
+	"swarmboot/internal/platform/retry"
 )
 
 // The paths that operators' commands use. Those that take an Order name its content.
 const (
 	PathRun     = "/run"     // -> a word that is new for each process
-	PathList    = "/list"    // -> Inventory
+	PathList    = "/list"    // ListQuery -> catalog.Inventory
 	PathLookUp  = "/lookup"  // a name or a tag -> store.Record
 	PathWho     = "/who"     // a host's address or ID -> []KnownHost
 	PathMeet    = "/meet"    // nothing: fails if a change would
@@ -32,8 +34,12 @@ const (
 	PathUpload = "/upload" // pieces, see AppendPiece
 )
 
-// quorumGrace is how long a command that has enough origins waits for the rest.
-const quorumGrace = time.Second
+const (
+	// quorumGrace is how long a command that has enough origins waits for the rest.
+	quorumGrace = time.Second
+	// collectPatience is how long gc waits for a moment with no publish. It outlasts a large one, and ends before a timer's next gc.
+	collectPatience = 10 * time.Minute
+)
 
 // Tag moves a tag on every origin or, if least is not 0, on at least that many.
 func (c *Client) Tag(ctx context.Context, t catalog.Tagging, least int) (catalog.Tagged, error) {
@@ -77,14 +83,33 @@ type Collected struct {
 
 // Collect removes the old images that have no VM and no tag, and has every origin free what is no longer needed.
 func (c *Client) Collect(ctx context.Context, r Retention) (Collected, error) {
+	return c.CollectAloud(ctx, r, func(error) {})
+}
+
+// CollectAloud is Collect that says why it waits, at most once for each origin, and perhaps concurrently.
+func (c *Client) CollectAloud(ctx context.Context, r Retention, waiting func(why error)) (Collected, error) {
 	result := Collected{Retired: catalog.Retired{Removed: []string{}, InUse: []string{}, Tagged: []string{}}}
 	q, err := c.convene(ctx, 0)
 	if err == nil && r.KeepLast > 0 {
 		result.Retired, err = order[catalog.Retired](ctx, q, PathRetire, r)
 	}
-	if err == nil {
-		result.Origins, err = each[Freed](ctx, c, PathCollect, Order[Collection]{q.Quorum, Collection{r.DryRun, result.Removed}})
+	if err != nil {
+		return result, err
 	}
+	request, began := Order[Collection]{q.Quorum, Collection{r.DryRun, result.Removed}}, time.Now()
+	result.Origins, err = withEach(c, func(origin string) (Freed, error) {
+		for first := true; ; first = false {
+			freed, err := call[Freed](ctx, c, origin, PathCollect, request) // it waits a while before it says that it is busy
+			switch {
+			case !errors.Is(err, ErrBusy):
+				return freed, err
+			case time.Since(began) > collectPatience:
+				return freed, retry.Later(fmt.Errorf("gave up after %v: %w", collectPatience, err))
+			case first:
+				waiting(err)
+			}
+		}
+	})
 	return result, err
 }
 

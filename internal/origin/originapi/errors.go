@@ -18,7 +18,8 @@ var (
 	ErrRemoved  = store.ErrRemoved
 	ErrTaken    = store.ErrTaken
 	ErrDisputed = catalog.ErrDisputed
-	ErrCloned   = errors.New("two hosts have one ID, so each takes a new one")
+	ErrCloned   = catalog.ErrCloned
+	ErrBusy     = store.ErrPublishing
 	ErrRefused  = errors.New("refused") // the request itself is at fault: its form, version or role
 )
 
@@ -30,6 +31,7 @@ var statuses = []struct {
 	{http.StatusConflict, ErrTaken},
 	{http.StatusUnprocessableEntity, ErrDisputed},
 	{http.StatusPreconditionFailed, ErrCloned},
+	{http.StatusLocked, ErrBusy},
 	{http.StatusNotFound, ErrNotFound},
 	{http.StatusBadRequest, ErrRefused},
 }

@@ -21,7 +21,7 @@ import (
 const (
 	reportPeriod = time.Second      // while the report changes
 	repeatPeriod = 30 * time.Second // while it does not
-	savePeriod   = 2 * time.Second  // of the ledger, while it changes
+	savePeriod   = 2 * time.Second  // of the ledger, for changes that nobody waits for
 )
 
 // checkInBackoff paces a host that cannot check in.
@@ -49,7 +49,7 @@ type Follower struct {
 // The origins then mark the host Down. OnRoster and OnImages are called one at a time.
 func (c *Client) Follow(ctx context.Context, f Follower) {
 	f.Log = cmp.Or(f.Log, slog.Default())
-	host := &following{Follower: f, client: c, run: cryptorand.Text(), merged: newMerger(f, &c.rivals), hurry: make(chan struct{}, 1)}
+	host := &following{Follower: f, client: c, run: cryptorand.Text(), merged: newMerger(f, &c.rivals)}
 	var all sync.WaitGroup
 	for _, origin := range c.origins {
 		all.Go(func() { host.follow(ctx, origin) })
@@ -64,18 +64,18 @@ type following struct {
 	client *Client
 	run    string
 	merged *merger
-	hurry  chan struct{} // gc is waiting for the ledger to be saved
 }
 
 func (f *following) keepLedger(ctx context.Context) {
 	tick := time.NewTicker(savePeriod)
 	defer tick.Stop()
-	for failing := false; ctx.Err() == nil; {
+	for failing, changed := false, f.client.ledger.Changed(); ctx.Err() == nil; {
 		select {
 		case <-tick.C:
-		case <-f.hurry:
+		case <-changed:
 		case <-ctx.Done():
 		}
+		changed = f.client.ledger.Changed()
 		err := f.client.ledger.Save()
 		if err != nil && !failing {
 			f.Log.Warn("gc spares this host's images until it can save its ledger", "err", err)
@@ -153,10 +153,6 @@ func (f *following) checkIn(ctx context.Context, origin string, welcomed func())
 		ledger.Witness(update.Removals)
 		if update.Doomed != nil {
 			ledger.Doom(origin, *update.Doomed)
-			select {
-			case f.hurry <- struct{}{}:
-			default:
-			}
 		}
 		for _, member := range update.Members {
 			if member.Addr == f.Self.Addr {

@@ -19,10 +19,15 @@ type Order[T any] struct {
 
 // each calls every origin at once, and returns the successes by origin and the failures joined.
 func each[Reply any](ctx context.Context, c *Client, path string, request any) (map[string]Reply, error) {
+	return withEach(c, func(origin string) (Reply, error) { return call[Reply](ctx, c, origin, path, request) })
+}
+
+// withEach is each for any dealing with an origin.
+func withEach[Reply any](c *Client, deal func(origin string) (Reply, error)) (map[string]Reply, error) {
 	replies, errs := make([]Reply, len(c.origins)), make([]error, len(c.origins))
 	var all sync.WaitGroup
 	for i, origin := range c.origins {
-		all.Go(func() { replies[i], errs[i] = call[Reply](ctx, c, origin, path, request) })
+		all.Go(func() { replies[i], errs[i] = deal(origin) })
 	}
 	all.Wait()
 	byOrigin := map[string]Reply{}

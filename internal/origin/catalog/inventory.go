@@ -1,0 +1,133 @@
+package catalog
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"swarmboot/internal/image/store"
+	"swarmboot/internal/platform/retry"
+)
+
+// Inventory is what one origin lists.
+type Inventory struct {
+	Images  []Listing      `json:"images"`
+	Tags    map[string]Tag `json:"tags"`
+	Origins int            `json:"origins"` // members
+	// Removed are the removed images whose data it holds, and Spared names those that gc would not free.
+	Removed []Listing `json:"removed,omitempty"`
+	Spared  []string  `json:"spared,omitempty"`
+	// CaughtUp means that CatchUp has just succeeded.
+	CaughtUp bool `json:"caught_up,omitempty"`
+}
+
+// Inventory lists what this origin knows and holds.
+func (r *Replica) Inventory() Inventory {
+	r.mu.RLock()
+	defer r.mu.RUnlock()
+	inventory, users := Inventory{Images: r.listings(), Tags: maps.Clone(r.tags.rows), Origins: r.origins()}, r.users()
+	for _, name := range sortedKeys(r.held) {
+		record := r.held[name]
+		if !r.names.rows[name].removed() {
+			continue
+		}
+		inventory.Removed = append(inventory.Removed,
+			Listing{Record: record, Held: true, Removed: true, Hosts: append([]string{}, users[record.Digest]...), Tags: []string{}})
+		if len(r.spares(record)) > 0 {
+			inventory.Spared = append(inventory.Spared, name)
+		}
+	}
+	return inventory
+}
+
+// CatchUp returns once this origin's disk has all that the other members know, and they have heard all that it knows.
+func (r *Replica) CatchUp(ctx context.Context) error {
+	m, err := r.meet(ctx, Quorum{Min: 1}, false)
+	for _, addr := range sortedKeys(m.silent) {
+		err = errors.Join(err, m.silent[addr])
+	}
+	if err = errors.Join(err, m.intact()); err != nil {
+		return err
+	}
+	return r.Shelf.WithRoom(r.SaveHosts)
+}
+
+// Stocked is an image as the whole farm sees it.
+type Stocked struct {
+	Listing
+	Origins []string `json:"origins"` // those that hold it
+}
+
+// Overview is the farm's images, oldest first, and its tags.
+// A removed image is among them only while gc would spare it and some origin lacks it.
+type Overview struct {
+	Images   []Stocked
+	Tags     map[string]Tag
+	Origins  int // members, or those named if they are more
+	Answered int
+
+	inventories map[string]Inventory
+}
+
+// Survey merges the inventories, by address, of those of the named origins that answered.
+func Survey(inventories map[string]Inventory, named int) Overview {
+	all := Overview{Images: []Stocked{}, Tags: map[string]Tag{}, Origins: named, Answered: len(inventories), inventories: inventories}
+	places, spared := map[[2]string]int{}, map[string]bool{}
+	for _, origin := range sortedKeys(inventories) {
+		inventory := inventories[origin]
+		all.Origins = max(all.Origins, inventory.Origins)
+		for name, moves := range inventory.Tags {
+			all.Tags[name] = all.Tags[name].join(moves)
+		}
+		for _, name := range inventory.Spared {
+			spared[name] = true
+		}
+		for _, image := range slices.Concat(inventory.Images, inventory.Removed) {
+			key := [2]string{image.Name, image.Digest.String()}
+			if _, listed := places[key]; !listed {
+				places[key], all.Images = len(all.Images), append(all.Images, Stocked{image, []string{}})
+			}
+			l := &all.Images[places[key]]
+			l.Held, l.Removed, l.Hosts, l.Tags = false, l.Removed || image.Removed, union(l.Hosts, image.Hosts), union(l.Tags, image.Tags)
+			if image.Held {
+				l.Origins = append(l.Origins, origin)
+			}
+		}
+	}
+	all.Images = slices.DeleteFunc(all.Images, func(l Stocked) bool { return l.Removed && (!spared[l.Name] || len(l.Origins) == all.Answered) })
+	slices.SortFunc(all.Images, func(a, b Stocked) int { return store.OldestFirst(a.Record, b.Record) })
+	return all
+}
+
+// union keeps what one list repeats, such as an address that two hosts share.
+func union(a, b []string) []string {
+	return append(a, slices.DeleteFunc(slices.Clone(b), func(item string) bool { return slices.Contains(a, item) })...)
+}
+
+// Replaceable fails unless any one origin's disk could be lost with no harm: each has caught up, and holds all that gc would keep.
+func (all Overview) Replaceable() error {
+	if all.Origins < 2 {
+		return errors.New("the farm has only one origin")
+	}
+	if all.Answered < all.Origins {
+		return retry.Later(fmt.Errorf("only %d of the farm's %d origins answered", all.Answered, all.Origins))
+	}
+	var reasons []error
+	for _, origin := range sortedKeys(all.inventories) {
+		var lacks []string
+		for _, image := range all.Images {
+			if !slices.Contains(image.Origins, origin) {
+				lacks = append(lacks, image.Name)
+			}
+		}
+		if inventory := all.inventories[origin]; !inventory.CaughtUp || inventory.Origins < all.Origins {
+			reasons = append(reasons, fmt.Errorf("origin %s has yet to catch up with the others", origin))
+		} else if len(lacks) > 0 {
+			reasons = append(reasons, fmt.Errorf("origin %s lacks %s", origin, strings.Join(lacks, ", ")))
+		}
+	}
+	return retry.Later(errors.Join(reasons...))
+}

@@ -1,0 +1,43 @@
+package catalog
+
+import (
+	"errors"
+	"math/rand/v2"
+	"slices"
+)
+
+// ErrCloned tells a host to take a new ID.
+var ErrCloned = errors.New("a copy of this host's data folder has used its ID, so it takes a new one")
+
+// trailRuns covers the restarts that an origin may miss while it is down or cut off. Each costs 20 bytes in every statement.
+const trailRuns = 8
+
+// A Trail is what a data folder has been through. Two copies of a folder leave different trails, however alike their machines are.
+// It has a step for each of the node's latest runs: a random mark in the upper half and, in the lower, how often that run took up an image.
+// It is replaced, never changed in place.
+type Trail []uint64
+
+func (t Trail) started() Trail {
+	return append(slices.Clone(t[max(0, len(t)-trailRuns+1):]), uint64(rand.Uint32())<<32)
+}
+
+func (t Trail) took() Trail {
+	t = slices.Clone(t)
+	t[len(t)-1]++
+	return t
+}
+
+func sameRun(a, b uint64) bool { return a>>32 == b>>32 }
+
+// continues reports whether the folder that made s can have been through an earlier statement, or is still in its run.
+// If not, one of the two is a copy, and neither speaks for the other.
+func (s Statement) continues(earlier Statement) bool {
+	if len(s.Trail) == 0 || len(earlier.Trail) == 0 { // a forgotten host has none, and nor has an older release
+		return true
+	}
+	last := earlier.Trail[len(earlier.Trail)-1]
+	if i := slices.IndexFunc(s.Trail, func(step uint64) bool { return sameRun(step, last) }); i >= 0 {
+		return s.Trail[i] >= last || i == len(s.Trail)-1
+	}
+	return s.Version/versionsPerRun >= earlier.Version/versionsPerRun+uint64(len(s.Trail)) // the trail does not reach back that far
+}
