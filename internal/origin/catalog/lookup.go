@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"cmp"
 	"encoding/hex"
 	"errors"
 	"fmt"
@@ -166,11 +167,10 @@ func (r *Replica) resolve(name string, by *Caller) (a Answer, covered bool, err 
 func (r *Replica) Refusal() error {
 	r.mu.RLock()
 	defer r.mu.RUnlock()
-	unmet := r.unmet()
-	if err := r.outdated(unmet); err != nil || len(unmet) == 0 {
-		return err
+	if awaited := r.unmet(); len(awaited) > 0 {
+		return cmp.Or(r.outdated(awaited), unmetError(awaited))
 	}
-	return unmetError(unmet)
+	return r.outdated(nil)
 }
 
 func unmetError(unmet []string) error {
