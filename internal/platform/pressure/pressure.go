@@ -11,17 +11,20 @@ import (
 )
 
 const (
-	// A thread that wakes on a free processor waits some tens of microseconds.
+	// With a fifth of its time lost, a process is plainly sharing its processors.
 	contendedFrom = 250 * time.Microsecond
-	// A wait of a whole time slice at every turn means that several others are always in the queue.
-	starvedFrom = 3 * time.Millisecond
+	// Three busy nodes on a core wait 6 ms and keep their deadlines. Thirty wait 25 to 70 ms, and do not.
+	starvedFrom = 10 * time.Millisecond
+	// Waking a free processor takes up to this long, which is no sign of others.
+	wakeUp = 50 * time.Microsecond
 	// A sample costs about 15 µs for each thread, so this keeps the cost near a thousandth of a processor.
-	samplePeriod = 200 * time.Millisecond
+	// A starved process has far less than a processor, so it samples five times less often.
+	samplePeriod, starvedPeriod = 200 * time.Millisecond, time.Second
 	// One bad sample is forgotten within a read's 2 s.
 	halfLife = 500 * time.Millisecond
 )
 
-// Wait returns how long a thread of this process has lately waited for a processor, each time that it wanted one.
+// Wait returns how long this process has lately waited for a processor, for each millisecond that it ran.
 // It is 0 if the kernel does not say. Nothing runs between calls, and all but five calls a second only read the clock.
 func Wait() time.Duration { return process.read(time.Since(started)) }
 
@@ -49,22 +52,27 @@ func (g *gauge) read(now time.Duration) time.Duration {
 	due := g.due.Load()
 	if int64(now) >= due && g.due.CompareAndSwap(due, math.MaxInt64) {
 		g.sample(now)
-		g.due.Store(int64(now + samplePeriod))
+		period := samplePeriod
+		if time.Duration(g.wait.Load()) >= starvedFrom {
+			period = starvedPeriod
+		}
+		g.due.Store(int64(now + period))
 	}
 	return time.Duration(g.wait.Load())
 }
 
 func (g *gauge) sample(now time.Duration) {
 	threads := g.threads()
-	var waited, turns uint64
+	// Counting a hundredth of the time as work keeps one unlucky turn of an idle process from meaning much.
+	ran, waited := float64(now-g.sampledAt)/100+1, 0.0
 	for id, is := range threads {
-		if was := g.last[id]; is.RunTimeslices >= was.RunTimeslices && is.WaitingNanoseconds >= was.WaitingNanoseconds {
-			waited += is.WaitingNanoseconds - was.WaitingNanoseconds
-			turns += is.RunTimeslices - was.RunTimeslices
+		if was := g.last[id]; is.RunningNanoseconds >= was.RunningNanoseconds && is.WaitingNanoseconds >= was.WaitingNanoseconds { // else its id was reused
+			ran += float64(is.RunningNanoseconds - was.RunningNanoseconds)
+			waited += float64(is.WaitingNanoseconds-was.WaitingNanoseconds) - float64(wakeUp)*float64(is.RunTimeslices-was.RunTimeslices)
 		}
 	}
 	kept := math.Exp2(-float64(now-g.sampledAt) / float64(halfLife))
-	g.wait.Store(int64(kept*float64(g.wait.Load()) + (1-kept)*float64(waited/max(turns, 1))))
+	g.wait.Store(int64(kept*float64(g.wait.Load()) + (1-kept)*max(waited, 0)/ran*float64(time.Millisecond)))
 	g.sampledAt, g.last = now, threads
 }
 

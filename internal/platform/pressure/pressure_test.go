@@ -16,9 +16,9 @@ func TestTheWaitFollowsTheThreadsThatLive(t *testing.T) {
 	var turns, waited uint64
 	ended := false
 	g := gauge{threads: func() map[int]procfs.ProcSchedstat {
-		stats := map[int]procfs.ProcSchedstat{1: {RunTimeslices: turns, WaitingNanoseconds: waited}}
+		stats := map[int]procfs.ProcSchedstat{1: {RunTimeslices: turns, RunningNanoseconds: turns * 1e6, WaitingNanoseconds: waited}}
 		if !ended {
-			stats[2] = procfs.ProcSchedstat{RunTimeslices: turns, WaitingNanoseconds: waited}
+			stats[2] = procfs.ProcSchedstat{RunTimeslices: turns, RunningNanoseconds: turns * 1e6, WaitingNanoseconds: waited}
 		}
 		return stats
 	}}
@@ -33,17 +33,17 @@ func TestTheWaitFollowsTheThreadsThatLive(t *testing.T) {
 	if wait := after(time.Second, 20*time.Microsecond); wait >= contendedFrom {
 		t.Errorf("on a free processor the wait is %v", wait)
 	}
-	if wait := after(time.Second, 10*time.Millisecond); wait < starvedFrom || wait > 10*time.Millisecond {
-		t.Errorf("after waits of 10 ms the wait is %v", wait)
+	if wait := after(time.Second, 30*time.Millisecond); wait < starvedFrom || wait > 30*time.Millisecond {
+		t.Errorf("after waits of 30 ms the wait is %v", wait)
 	}
 	ended = true
-	if wait := after(3*time.Second, 0); wait >= contendedFrom {
-		t.Errorf("3 s after the last wait, and a thread's end, the wait is %v", wait)
+	if wait := after(5*time.Second, 0); wait >= contendedFrom {
+		t.Errorf("5 s after the last wait, and a thread's end, the wait is %v", wait)
 	}
 }
 
 func TestThreadsThatShareOneProcessorAreStarved(t *testing.T) {
-	const threads = 16
+	const threads = 32
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(threads + 1))
 	var allowed, one unix.CPUSet
 	if err := unix.SchedGetaffinity(0, &allowed); err != nil {
