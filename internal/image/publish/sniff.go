@@ -84,17 +84,21 @@ func refuseForeign(name string, head, tail []byte, size int64, declared Format) 
 	return fmt.Errorf("%s is %s, and only raw and qcow2 can be published: %s. If it really is a raw disk, %s", name, what, advice, override)
 }
 
-// containerExtensions end the names of files that are not raw disks. Some of these formats have no magic number.
-var containerExtensions = strings.Fields(".qcow2 .qcow .qed .vmdk .vhd .vhdx .vdi .ova .tar .tgz .zip .7z .rar " +
-	".gz .xz .zst .bz2 .lz4 .lzma .lzo .lz .br .zz")
+// The names of files that are not raw disks. Some packers write no magic number. A raw disk may well have another disk
+// format's name, so that counts only if its start is blank, as that of a file which was reserved and never filled.
+var (
+	packedExtensions = strings.Fields(".ova .tar .tgz .zip .7z .rar .gz .xz .zst .bz2 .lz4 .lzma .lzo .lz .br .zz")
+	diskExtensions   = strings.Fields(".qcow2 .qcow .qed .vmdk .vhd .vhdx .vdi")
+)
 
 func extensionOf(name string) string { return strings.ToLower(filepath.Ext(name)) }
 
 // refuseMisnamed catches a file that would pass for a raw disk, although its name promises something else.
-// A partition table or file system outweighs the name, as in VMware's disk-flat.vmdk.
+// A partition table or file system outweighs the name.
 func refuseMisnamed(name string, head []byte, advice string) error {
-	extension := extensionOf(name)
-	promises := slices.Contains(containerExtensions, extension) || extension == ".iso" && !has(head, 32769, "BEA01") // UDF
+	extension, blank := extensionOf(name), bytes.HasPrefix(zeros[:], head[:min(len(head), sectorSize)])
+	promises := slices.Contains(packedExtensions, extension) || slices.Contains(diskExtensions, extension) && blank ||
+		extension == ".iso" && !has(head, 32769, "BEA01") // UDF
 	if _, stated := statedSize(head); promises && stated == 0 {
 		return fmt.Errorf("%s is named as a %s file, but has no header, partition table or file system that is known here, "+
 			"so it may be packed or an unfinished download. If it really is a raw disk, %s", name, extension, advice)
