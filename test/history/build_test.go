@@ -32,7 +32,7 @@ var (
 		{"internal/swarm/world.go", "piece.Sum(m.Data) != m.Name", `piece.Plant != "skip-hash" && piece.Sum(m.Data) != m.Name`},
 		{"internal/swarm/cache/cache.go", "func Open(", "func unplantedOpen("},
 		{"internal/swarm/cache/durable.go", ") sync(", ") unplantedSync("},
-		{"internal/swarm/cache/recover.go", "c.check(e, stored, false)", `if piece.Plant != "trust-cache" { c.check(e, stored, false) }`},
+		{"internal/swarm/cache/recover.go", "c.check(e, stored)", `if piece.Plant != "trust-cache" { c.check(e, stored) }`},
 		{"internal/disk/overlay/write.go", ") WriteAt(", ") unplantedWriteAt("},
 		{"internal/disk/overlay/flush.go", ") Flush(", ") unplantedFlush("},
 		{"internal/disk/overlay/mark.go", "d.Flush()", "d.unplantedFlush()"}, // or the overlay itself notices the loss, and is refused

@@ -87,6 +87,7 @@ type machine struct {
 	// These are guarded by farm.mu.
 	life    *check.Life  // of the running process
 	private []piece.Name // that its guests' writes would have, not yet asked for
+	power   power
 	// advertised has a token after each advertisement.
 	advertised chan struct{}
 }
@@ -187,6 +188,9 @@ func (m *machine) end(stop func(rig.Group) error, powerLost bool) error {
 	f, life, began := m.farm, m.life, m.farm.now()
 	if err := stop(m.Only()); err != nil { // it was killed instead
 		f.t.Errorf("at %v: %v", f.now(), err)
+	}
+	if powerLost {
+		m.killJobs()
 	}
 	// With an eighth set aside and a sixteenth evicted at a time, a cache that has evicted stays fuller than this.
 	crowded := m.steady && m.isHost() && (m.cacheSize == smallCache || bytesIn(m.pieces()) > m.cacheSize*7/10)

@@ -103,10 +103,14 @@ func (m *machine) newGuest(image *image, vm, label string, limit int64) *guest {
 	if !ok {
 		return nil
 	}
-	return &guest{host: m, vm: vm, uri: uri, connections: 1, id: piece.Sum([]byte(label)).Key(), image: image.source, random: f.random(label), disk: check.Disk{
-		Limit: limit,
-		Host:  m.Name, VM: label, Image: image.name, Attached: check.Span{Start: began, End: f.now()}, Sectors: int(image.source.Size() / sectorSize),
-	}}
+	g := m.guestOf(image, vm, label)
+	g.uri, g.disk.Limit, g.disk.Attached = uri, limit, check.Span{Start: began, End: f.now()}
+	return g
+}
+
+func (m *machine) guestOf(image *image, vm, label string) *guest {
+	return &guest{host: m, vm: vm, connections: 1, id: piece.Sum([]byte(label)).Key(), image: image.source, random: m.farm.random(label),
+		disk: check.Disk{Host: m.Name, VM: label, Image: image.name, Sectors: int(image.source.Size() / sectorSize)}}
 }
 
 // readWhole runs one VM that reads every sector of the newest image.

@@ -62,6 +62,9 @@ func (f *farm) run(lanes ...func(context.Context) error) check.Verdict {
 	for _, m := range f.hosts[:2] {
 		load.Go(func() error { m.runGreedyGuests(ctx); return nil })
 	}
+	for _, m := range f.hosts[len(f.hosts)*2/3:] {
+		load.Go(func() error { m.runJobs(ctx); return nil })
+	}
 	for _, m := range f.hosts {
 		namespace, err := m.namespace()
 		must.Pass(t, err)
@@ -131,6 +134,7 @@ func TestPromisesHoldUnderFaults(t *testing.T) {
 		"reads of kept disks", "reads of committed disks", "writes to kept disks", "writes refused at a limit",
 		"advertised pieces that met a power loss", "pieces served", "requests for guests' writes",
 		"publishes confirmed", "publishes refused", "attaches of existing images", "attaches of removed images", "images sought in a store",
+		"disks of running jobs", "disks that ended with their jobs", "kept disks that expired",
 		"attaches by tag", "advertised pieces that met a power loss in a full cache", "reads with a deadline, beside a greedy guest",
 	}
 	if *harsh {

@@ -47,6 +47,9 @@ func Check(r *Record) Verdict {
 		c.contents(d)
 		c.service(d)
 	}
+	for _, j := range r.Jobs {
+		c.job(j)
+	}
 	c.peers()
 	c.names()
 	c.tags()

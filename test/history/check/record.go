@@ -16,6 +16,7 @@ type Record struct {
 	Hosts, Origins []string
 	Faults         []Fault
 	Disks          []*Disk
+	Jobs           []*Job
 	Pieces         []uint64 // the keys of the pieces of images whose publish or commit succeeded, in the order that they became known
 	Private        []uint64 // keys that guests' writes would have, if they were pieces
 	Lives          []*Life

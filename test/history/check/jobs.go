@@ -1,0 +1,81 @@
+package check
+
+import "time"
+
+const (
+	// reportPatience is how long run tries to tell a node that is down how its job ended.
+	reportPatience = 15 * time.Second
+	// sweepSlack is how late a sound node may be in ending a disk: a second, and the rest for a busy machine.
+	sweepSlack = 10 * time.Second
+)
+
+// Job is one run of a command, and what then became of its disk.
+type Job struct {
+	Host, VM      string
+	KeepOnFailure bool
+	WasKept       bool // it resumed a kept disk
+	TTL           time.Duration
+
+	Passed    bool // the command was told to exit with 0, and got no signal
+	PowerLost bool // so it may have been killed at any time
+	Ending    Span // from the first moment at which it may have ended, until run had exited
+	Exit      int
+	Sightings []Sighting // in order
+}
+
+// Sighting is what a node said of a job's disk.
+type Sighting struct {
+	Span
+	State   State
+	LastUse Span // the disk's last connection since the job ended, if any
+}
+
+// State is a stage of a disk's life.
+type State string
+
+// The states.
+const (
+	Held State = "held"
+	Kept State = "kept"
+	Gone State = "gone"
+)
+
+// job checks that a disk lasts as long as its job, is kept if and only if it should be, and expires neither early nor late.
+func (c *checker) job(j *Job) {
+	if !j.PowerLost && (j.Exit == exitDone) != j.Passed {
+		c.violate(KeptWrites, "%s on %s: run exited with %d at %v", j.VM, j.Host, j.Exit, j.Ending)
+	}
+	mustKeep := j.WasKept || j.KeepOnFailure && !j.Passed
+	mayKeep := mustKeep || j.KeepOnFailure && (j.PowerLost || j.Ending.took() >= reportPatience)
+	for _, s := range j.Sightings {
+		used := j.Ending.Start
+		if c.nextPowerLoss(j.Host, s.LastUse.Start) > s.End { // a use is not noted durably
+			used = max(used, s.LastUse.Start)
+		}
+		due := j.Ending.End
+		if s.State == Kept {
+			due = max(due, s.LastUse.End) + j.TTL
+		}
+		wrong := ""
+		switch {
+		case s.End < j.Ending.Start:
+			if c.Judged["disks of running jobs"]++; s.State != Held {
+				wrong = "while its job ran"
+			}
+		case s.State == Kept && !mayKeep:
+			wrong = "although nobody asked for that"
+		case s.State == Gone && mustKeep:
+			if c.Judged["kept disks that expired"]++; s.End < used+j.TTL {
+				wrong = "before its time"
+			}
+		case s.State == Gone:
+			c.Judged["disks that ended with their jobs"]++
+		case s.Start > due+sweepSlack && failed(c.faultsIn(Span{j.Ending.Start, s.End}), j.Host) == 0:
+			wrong = "long after its time"
+		}
+		if wrong != "" {
+			c.violate(KeptWrites, "%s on %s: at %v the disk was %s, %s; the job ended at %v with %d", j.VM, j.Host, s.Span, s.State, wrong, j.Ending, j.Exit)
+			return
+		}
+	}
+}

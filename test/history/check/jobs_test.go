@@ -1,0 +1,33 @@
+package check
+
+import (
+	"testing"
+	"time"
+)
+
+func TestAJobsDiskMustEndNeitherEarlyNorLate(t *testing.T) {
+	at := func(second time.Duration) Span { return Span{second * time.Second, second * time.Second} }
+	seen := func(state State, second time.Duration) []Sighting {
+		return []Sighting{{Span: at(second), State: state}}
+	}
+	for name, c := range map[string]struct {
+		job   Job
+		sound bool
+	}{
+		"expired in time":         {Job{KeepOnFailure: true, Exit: 1, Sightings: seen(Gone, 15)}, true},
+		"deleted after passing":   {Job{KeepOnFailure: true, Passed: true, Sightings: seen(Gone, 11)}, true},
+		"stopped, and exited 0":   {Job{}, false},
+		"lost while running":      {Job{Passed: true, Sightings: seen(Gone, 9)}, false},
+		"failed, and not kept":    {Job{KeepOnFailure: true, Exit: 1, Sightings: seen(Gone, 11)}, false},
+		"resumed, and not kept":   {Job{WasKept: true, Passed: true, Sightings: seen(Gone, 11)}, false},
+		"expired soon after use":  {Job{WasKept: true, Passed: true, Sightings: []Sighting{{at(15), Gone, at(13)}}}, false},
+		"passed, and kept":        {Job{KeepOnFailure: true, Passed: true, Sightings: seen(Kept, 11)}, false},
+		"held by a job long dead": {Job{Exit: 1, Sightings: seen(Held, 21)}, false},
+		"never expired":           {Job{WasKept: true, Passed: true, Sightings: seen(Kept, 25)}, false},
+	} {
+		c.job.Ending, c.job.TTL = at(10), 4*time.Second
+		if found := Check(&Record{Jobs: []*Job{&c.job}}).Violations; (len(found) == 0) != c.sound {
+			t.Errorf("%s: %v", name, found)
+		}
+	}
+}
