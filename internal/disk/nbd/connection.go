@@ -20,9 +20,7 @@ const (
 // connection serves one client after the handshake.
 //
 // One goroutine at a time is the reader. It answers at once what cannot block. A request that may block goes to
-// a new goroutine if others are waiting behind it. If none is, the reader steps away and serves it itself, with the
-// socket's alarm set: should input arrive meanwhile, the watcher starts a new reader. So a client that sends one
-// request at a time meets no hand-off, and no request waits for another.
+// a new goroutine if others are waiting behind it. If none is, the reader steps away and serves it itself.
 type connection struct {
 	terms
 	session *device.Session
@@ -31,9 +29,6 @@ type connection struct {
 	input  *bufio.Reader // the reader's
 	output []byte        // the reader's: replies that leave together before it next waits
 	ended  chan error    // the last reader says why it stopped
-
-	turn sync.Mutex // keeps the socket's alarm in step with away
-	away bool       // there is no reader; whoever clears this becomes the reader
 
 	borrower
 	working sync.WaitGroup // requests in progress; only the reader adds to it
@@ -74,29 +69,8 @@ func (c *connection) Close() {
 
 // watch replaces a reader that is away when input arrives, until the socket hangs up.
 func (c *connection) watch() {
-	c.socket.alarm.untilHangUp(func() {
-		if c.comeBack() {
-			go c.read()
-		}
-	})
+	c.socket.relay.Watch(func() { go c.read() })
 	c.session.End() // frees stalled reads, so a reader comes back and finds the input's end
-}
-
-// comeBack tells whether the caller has become the reader.
-func (c *connection) comeBack() bool {
-	c.turn.Lock()
-	defer c.turn.Unlock()
-	wasAway := c.away
-	c.away = false
-	c.socket.alarm.set(false)
-	return wasAway
-}
-
-func (c *connection) stepAway() {
-	c.turn.Lock()
-	defer c.turn.Unlock()
-	c.away = true
-	c.socket.alarm.set(true)
 }
 
 // read serves requests until the input ends or another goroutine has become the reader.
@@ -156,9 +130,9 @@ func (c *connection) dispatch(r request) (replaced bool, err error) {
 	}
 	c.working.Add(1)
 	defer c.working.Done()
-	c.stepAway()
+	c.socket.relay.StepAway()
 	reply := c.execute(j)
-	replaced = !c.comeBack() // before the reply, which brings the next request
+	replaced = !c.socket.relay.ComeBack() // before the reply, which brings the next request
 	c.finish(j, reply)
 	return replaced, nil
 }

@@ -6,30 +6,22 @@ import (
 	"io"
 	"net"
 	"os"
-	"runtime"
-	"sync/atomic"
 	"syscall"
-	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"swarmboot/internal/disk/await"
 )
 
 // sendBuffer lets a whole reply leave in one write. The kernel caps it at net.core.wmem_max.
 const sendBuffer = 2 << 20
 
-// rawWait bounds a wait that Go's scheduler is not told of. Its signal to yield normally ends one sooner.
-const rawWait = 50 * time.Millisecond
-
-// threadSockets counts the open sockets that wait on a thread. Such a wait can keep a P from other goroutines
-// for 10 ms, so at most half of the Ps are spent this way; further sockets wait in Go's poller.
-var threadSockets atomic.Int32
-
 // socket is a client's connection after the handshake.
 type socket struct {
 	io.ReadWriteCloser
 	fd    int
-	alarm *alarm
+	relay *await.Relay
 }
 
 // newSocket duplicates peer, which the caller must close and not use again.
@@ -39,14 +31,13 @@ func newSocket(peer net.Conn) (*socket, error) {
 		return nil, err
 	}
 	s := &socket{fd: fd}
-	if int(threadSockets.Add(1)) <= runtime.GOMAXPROCS(0)/2 {
+	if await.ClaimThread() {
 		s.ReadWriteCloser = threadSocket(fd)
 	} else {
-		threadSockets.Add(-1)
 		s.ReadWriteCloser = os.NewFile(uintptr(fd), "socket")
 	}
 	if err = errors.Join(unix.SetNonblock(fd, true), unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_SNDBUF, sendBuffer)); err == nil {
-		s.alarm, err = newAlarm(fd)
+		s.relay, err = await.NewRelay(fd)
 	}
 	if err != nil {
 		s.Close()
@@ -73,7 +64,7 @@ func (s *socket) hangUp() { _ = unix.Shutdown(s.fd, unix.SHUT_RDWR) }
 
 // release needs every other call to have returned.
 func (s *socket) release() {
-	s.alarm.close()
+	s.relay.Close()
 	s.Close()
 }
 
@@ -84,7 +75,7 @@ type threadSocket int
 // and keep its monitor awake. A busy guest's next request comes within that time.
 // It waits in poll, because a thread that sleeps in read is also woken whenever the client drains a reply.
 func (s threadSocket) Read(p []byte) (int, error) {
-	input, limit := unix.PollFd{Fd: int32(s), Events: unix.POLLIN}, unix.NsecToTimespec(int64(rawWait))
+	input, limit := unix.PollFd{Fd: int32(s), Events: unix.POLLIN}, unix.NsecToTimespec(int64(await.RawLimit))
 	ready := count(unix.RawSyscall6(unix.SYS_PPOLL, uintptr(unsafe.Pointer(&input)), 1, uintptr(unsafe.Pointer(&limit)), 0, 0, 0)) > 0
 	for ; ; ready = false {
 		if !ready {
@@ -122,6 +113,6 @@ func (s threadSocket) await(event int16) {
 }
 
 func (s threadSocket) Close() error {
-	threadSockets.Add(-1)
+	await.ReleaseThread()
 	return unix.Close(int(s))
 }

@@ -1,0 +1,81 @@
+package await
+
+import (
+	"errors"
+	"os"
+	"sync"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// Relay lets the one goroutine that takes requests from a descriptor, the reader, step away to serve a request that may block.
+// If input arrives meanwhile, a new reader starts. So a client that sends one request at a time meets no hand-off, and no request
+// waits for another. Stepping away wakes no thread, unlike setting a Go timer.
+type Relay struct {
+	input, epoll int
+	file         *os.File // epoll, in Go's poller
+
+	turn sync.Mutex // keeps epoll in step with away
+	away bool       // there is no reader; whoever clears this becomes the reader
+}
+
+// NewRelay returns a relay for a descriptor, which must stay open until Close.
+func NewRelay(input int) (*Relay, error) {
+	epoll, err := unix.EpollCreate1(unix.EPOLL_CLOEXEC)
+	if err != nil {
+		return nil, os.NewSyscallError("epoll_create1", err)
+	}
+	err = errors.Join(unix.SetNonblock(epoll, true),
+		unix.EpollCtl(epoll, unix.EPOLL_CTL_ADD, input, &unix.EpollEvent{Events: unix.EPOLLONESHOT}))
+	if err != nil {
+		_ = unix.Close(epoll)
+		return nil, err
+	}
+	return &Relay{input: input, epoll: epoll, file: os.NewFile(uintptr(epoll), "relay")}, nil
+}
+
+// StepAway is for the reader.
+func (r *Relay) StepAway() { r.setAway(true) }
+
+// ComeBack tells whether the caller has become the reader.
+func (r *Relay) ComeBack() bool { return r.setAway(false) }
+
+// setAway has epoll report once: a hang-up always, and input if the reader is away.
+func (r *Relay) setAway(away bool) (was bool) {
+	r.turn.Lock()
+	defer r.turn.Unlock()
+	was, r.away = r.away, away
+	event := unix.EpollEvent{Events: unix.EPOLLONESHOT}
+	if away {
+		event.Events |= unix.EPOLLIN
+	}
+	_ = unix.EpollCtl(r.epoll, unix.EPOLL_CTL_MOD, r.input, &event) // cannot fail while both are open
+	return was
+}
+
+// Watch calls startReader whenever one is needed. It returns when the descriptor hangs up, or after Stop.
+func (r *Relay) Watch(startReader func()) {
+	raw, err := r.file.SyscallConn()
+	if err != nil {
+		return
+	}
+	_ = raw.Read(func(uintptr) (hungUp bool) { // after an error, too, the connection has to end
+		var events [1]unix.EpollEvent
+		for {
+			n, err := unix.EpollWait(r.epoll, events[:], 0)
+			if n == 0 || err != nil || events[0].Events != unix.EPOLLIN {
+				return n != 0
+			}
+			if r.ComeBack() {
+				startReader()
+			}
+		}
+	})
+}
+
+// Stop ends Watch.
+func (r *Relay) Stop() { _ = r.file.SetReadDeadline(time.Unix(1, 0)) }
+
+// Close needs every other call to have returned.
+func (r *Relay) Close() { r.file.Close() }

@@ -1,0 +1,26 @@
+// Package await is how a front end waits for a client's next request with as few wake-ups as can be.
+package await
+
+import (
+	"runtime"
+	"sync/atomic"
+	"time"
+)
+
+// RawLimit bounds a wait that Go's scheduler is not told of. Its signal to yield normally ends one sooner.
+const RawLimit = 50 * time.Millisecond
+
+var threads atomic.Int32
+
+// ClaimThread reports whether a connection may wait outside Go's poller, so that the kernel wakes the very thread that serves
+// the request. Such a wait can keep a P from other goroutines for 10 ms, so at most half of the Ps are spent this way.
+func ClaimThread() bool {
+	if int(threads.Add(1)) <= runtime.GOMAXPROCS(0)/2 {
+		return true
+	}
+	ReleaseThread()
+	return false
+}
+
+// ReleaseThread undoes a claim that succeeded.
+func ReleaseThread() { threads.Add(-1) }
