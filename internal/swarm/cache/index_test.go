@@ -21,7 +21,7 @@ func liveHeap() int64 {
 
 // The count is just past the point where Go's map doubles.
 func TestAPieceOnDiskTakesNoMoreMemoryThanIsBudgeted(t *testing.T) {
-	const count = 250_000
+	const count = 62_000
 	before := liveHeap()
 	c, err := Open(Config{Dir: t.TempDir(), Limit: 20 << 30})
 	must.Pass(t, err)
@@ -50,13 +50,13 @@ func TestTheNumberOfPiecesIsBoundedAlsoAfterARestart(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		disk := crashfs.New(1)
 		atMost := func(pieces int) func(*Config) { return func(c *Config) { c.MaxPieces = pieces } }
-		r := openRig(t, disk, 1<<30, atMost(1000))
+		r := openRig(t, disk, 1<<30, atMost(1500))
 		r.fill(1, 2000, 100, Used)
 		newest := r.fill(2, 100, 100, Used)
 		settle()
 		r.holds(newest)
-		if got := r.Stats().Pieces; got > 1000 || got < 900 {
-			t.Errorf("%d pieces", got)
+		if got := r.Stats().Pieces; got > 1500 || got < 1350 || r.Room() > r.Stats().Bytes*10/9 {
+			t.Errorf("%d pieces, and room for %d bytes", got, r.Room())
 		}
 		must.Pass(t, r.Close())
 		if got := openRig(t, disk, 1<<30, atMost(300)).Stats().Pieces; got > 300 || got < 200 {

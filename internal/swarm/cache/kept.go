@@ -30,16 +30,28 @@ func (c *Cache) Kept(name piece.Name) (listed, durable bool) {
 	return c.inMemory(name) != nil, false
 }
 
-// Room is the most that the cache can hold now: its limit, or less if its disk has less to give.
+// Room is the most that the cache can hold now: its limit, or less if its disk or its index has less to give.
 func (c *Cache) Room() int64 {
+	limit := c.listable()
 	free, size, err := c.config.FS.Space(c.config.Dir)
 	if err != nil { // the folder is made by the first write
 		free, size, err = c.config.FS.Space(filepath.Dir(c.config.Dir))
 	}
 	if err != nil {
+		return limit
+	}
+	return max(0, min(limit, c.Stats().Bytes+free-reserveOf(size)))
+}
+
+// listable is how many bytes MaxPieces come to, if they are like the pieces on disk, up to the limit.
+func (c *Cache) listable() int64 {
+	const enough = 1000 // to judge by
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if len(c.index) < enough {
 		return c.config.Limit
 	}
-	return max(0, min(c.config.Limit, c.Stats().Bytes+free-reserveOf(size)))
+	return int64(min(float64(c.stats.Bytes)/float64(len(c.index))*float64(c.config.MaxPieces), float64(c.config.Limit)))
 }
 
 // Fault tells a caller who asks again and again that the disk has refused or held up all work for a while.
