@@ -1,6 +1,7 @@
 # Disks that end with their job
 
-*[disk-life.md](disk-life.md) overturns two things here: `run` no longer chooses its disk's fate, and an ID names a tenancy.*
+*[disk-life.md](disk-life.md) overturns three things here: `run` no longer chooses its disk's fate, an ID names a tenancy, and a
+group's members do not share their disks.*
 
 A CI system ends a job with SIGKILL when it times out, so no clean-up step runs, and each such job leaked its disk for good.
 

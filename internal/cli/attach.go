@@ -21,7 +21,7 @@ type diskFlags struct {
 	ReadOnly     bool        `help:"Refuse writes."`
 	Size         config.Size `placeholder:"SIZE" help:"Make the disk larger than the image; the rest reads as zeros."`
 	OverlayLimit config.Size `placeholder:"SIZE" help:"Fail this guest's writes with ENOSPC once they fill this much of the host's disk."`
-	SocketOwner  string      `placeholder:"USER[:GROUP]" help:"Who may open the disk's socket (default: those who may control the node)."`
+	SocketOwner  string      `placeholder:"USER[:GROUP]" help:"Who may open the disk's socket (default: you, root and the node's user)."`
 	Resume       bool        `xor:"old" help:"Go on with the VM's disk, although it has been written to or kept."`
 	Fresh        bool        `xor:"old" help:"If the VM has a disk, delete it and make a clean one."`
 	ttlFlag

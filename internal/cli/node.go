@@ -31,7 +31,7 @@ type nodeCommand struct {
 	BackgroundRate config.Rate   `placeholder:"RATE" help:"The most that placing and warming on publish fetch, such as 10MB/s (default: no cap)."`
 	ReadPatience   time.Duration `default:"60s" help:"How long a read waits, while no origin that has its piece can be reached, before it fails."`
 	TTL            time.Duration `name:"ttl" placeholder:"DURATION" help:"The --ttl of a new disk whose job gives none (default: it never expires)."`
-	ControlGroup   string        `placeholder:"GROUP" help:"Let this group's members control the node and open its disks, without root."`
+	ControlGroup   string        `placeholder:"GROUP" help:"Let this group's members have disks of their own, without root."`
 	Monitor        string        `placeholder:"IP:PORT" help:"Where to serve metrics and health checks, or off (default: 127.0.0.1:7481, if it is free)."`
 
 	Pprof      string `hidden:"" placeholder:"IP:PORT" help:"Serve Go's profiles on this address."`

@@ -24,8 +24,8 @@ func (n *Node) Attach(ctx context.Context, a nodeapi.Attach) (nodeapi.Disk, erro
 	if err := a.Check(); err != nil {
 		return nodeapi.Disk{}, err
 	}
-	caller := nodeapi.Caller(ctx)
-	if a.UntilExit && !caller.Alive() {
+	caller := nodeapi.CallerOf(ctx)
+	if a.UntilExit && !caller.Process.Alive() {
 		return nodeapi.Disk{}, errors.New("the node cannot see the job's process: it must run in the host's PID namespace")
 	}
 	return withVM(ctx, n, a.VM, func(ctx context.Context, v *vm) (nodeapi.Disk, error) {
@@ -63,6 +63,7 @@ func (n *Node) create(ctx context.Context, ref catalog.Ref, a nodeapi.Attach, ol
 		return nil, fmt.Errorf("this host already has %d disks: look for leaked ones with `swarmboot vms`", maxVMs)
 	}
 	record := records.VM{Name: a.VM, State: step.Next, ReadOnly: a.ReadOnly, OverlayLimit: a.OverlayLimit, Owner: a.Owner, Attached: step.Next.Renewed}
+	record.User = new(nodeapi.CallerOf(ctx).UID)
 	image, err := n.resolver.resolve(ctx, ref)
 	if err != nil {
 		return nil, err

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"sync/atomic"
 	"time"
@@ -41,7 +42,7 @@ func (n *Node) Changes(ctx context.Context, c nodeapi.Compare) (nodeapi.Changes,
 		if v == nil {
 			return out, nodeapi.NoDisk.Errorf("there is no VM %s", c.VM)
 		}
-		if err := v.usable(); err != nil {
+		if err := cmp.Or(nodeapi.CallerOf(ctx).May(c.VM, v.record.User), v.usable()); err != nil {
 			return out, err
 		}
 		if c.Revision != "" {

@@ -17,7 +17,7 @@ func (n *Node) Detach(ctx context.Context, d nodeapi.Detach) (nodeapi.Detached, 
 			v = nil
 		}
 		out := nodeapi.Detached{VM: d.VM, Existed: v != nil}
-		step, err := life.Detach(v.facts(), d, nodeapi.Caller(ctx))
+		step, err := life.Detach(v.facts(), d, nodeapi.CallerOf(ctx))
 		if err != nil {
 			return out, err
 		}

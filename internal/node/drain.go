@@ -25,6 +25,9 @@ type drainSwitch struct {
 
 // Drain stops or allows new disks, durably, and gives the origins a moment to hear of it.
 func (n *Node) Drain(ctx context.Context, d nodeapi.Drain) (out nodeapi.Drained, err error) {
+	if !nodeapi.CallerOf(ctx).Operator() {
+		return out, nodeapi.Forbidden.Errorf("only root and the node's user may drain the host, or put it back")
+	}
 	ctx, end, err := n.begin(ctx)
 	if err != nil {
 		return out, err

@@ -31,6 +31,7 @@ var (
 // job is a process in whose name a test calls a node.
 type job struct {
 	process.ID
+	uid int
 	end func()
 }
 
@@ -51,10 +52,12 @@ func newJob(t *testing.T) job {
 	must.Get(output.Read([]byte{0}))
 	end := sync.OnceFunc(func() { _, _ = child.Process.Kill(), child.Wait() })
 	t.Cleanup(end)
-	return job{process.Of(child.Process.Pid), end}
+	return job{ID: process.Of(child.Process.Pid), end: end}
 }
 
-func (j job) context() context.Context { return nodeapi.WithCaller(context.Background(), j.ID) }
+func (j job) context() context.Context {
+	return nodeapi.WithCaller(context.Background(), nodeapi.Caller{Process: j.ID, UID: j.uid})
+}
 
 // move is something done both to a node and to its model. Either may refuse it with a code.
 type move struct {
@@ -84,14 +87,15 @@ func TestADisksLifeFollowsTheModel(t *testing.T) {
 				c.Parting, c.TTL, c.Log = time.Millisecond, time.Duration(seed%2)*90*time.Minute, slog.New(slog.DiscardHandler)
 			})
 			for actor := range actors {
-				r.jobs[actor], r.ids[actor] = newJob(t), "none"
+				r.ids[actor] = "none"
+				r.hire(actor)
 			}
 			defer r.dropClient()
-			for range 500 {
+			for range 600 {
 				actor := r.random.IntN(actors)
 				switch kind := r.random.IntN(10); {
 				case kind < 3:
-					r.step(r.command(actor), r.command((actor+1)%actors))
+					r.step(r.command(actor), r.command((actor+1+r.random.IntN(actors-1))%actors))
 				case kind < 5:
 					r.step(r.event(actor))
 				default:
@@ -100,6 +104,11 @@ func TestADisksLifeFollowsTheModel(t *testing.T) {
 			}
 		})
 	}
+}
+
+func (r *trial) hire(actor int) {
+	r.jobs[actor] = newJob(r.farm.T)
+	r.jobs[actor].uid = users[actor]
 }
 
 func (r *trial) oneIn(n int) bool { return r.random.IntN(n) == 0 }
@@ -156,7 +165,7 @@ func (r *trial) command(actor int) move {
 func (r *trial) kill(actor int) move {
 	return move{fmt.Sprint(actor, ": killed"), func() error {
 		r.jobs[actor].end()
-		r.jobs[actor] = newJob(r.farm.T)
+		r.hire(actor)
 		return nil
 	}, func(m model) (model, nodeapi.Code) { return m.jobEnds(actor, nodeapi.JobFailed), "" }}
 }

@@ -19,6 +19,7 @@ type model struct {
 type modelDisk struct {
 	phase         phase
 	tenancy       int
+	user          int
 	job           int // an actor, in the phase running
 	keepOnFailure bool
 	ttl           time.Duration
@@ -36,14 +37,23 @@ const (
 	running  phase = "running"
 	kept     phase = "kept"
 
-	actors = 3
+	actors = 4
 )
+
+// users holds each actor's user: root, two jobs of one user, and another user.
+var users = [actors]int{0, 500_001, 500_001, 500_002}
+
+func (d modelDisk) closedTo(actor int) bool {
+	return d.phase != absent && users[actor] != 0 && users[actor] != d.user
+}
 
 func (m model) attach(actor int, a nodeapi.Attach, hostTTL time.Duration) (model, nodeapi.Code) {
 	d := m.disk
 	fresh := a.Fresh || d.phase == absent
 	takesOver := d.phase == kept || d.phase == attached && a.UntilExit
 	switch {
+	case d.closedTo(actor):
+		return m, nodeapi.Forbidden
 	case d.phase == absent && a.Resume:
 		return m, nodeapi.NoDisk
 	case m.draining && (fresh || d.phase == kept):
@@ -60,7 +70,7 @@ func (m model) attach(actor int, a nodeapi.Attach, hostTTL time.Duration) (model
 		return m, nodeapi.InUse
 	}
 	if fresh {
-		d = modelDisk{}
+		d = modelDisk{user: users[actor]}
 	}
 	if fresh || takesOver {
 		m.found, m.tenancies = d, m.tenancies+1
@@ -92,6 +102,8 @@ func (m model) detach(actor int, r nodeapi.Detach) (model, nodeapi.Code) {
 	d := m.disk
 	ownJob := d.phase == running && d.job == actor
 	switch missing := d.phase == absent || r.ID != "" && m.knows[actor] != d.tenancy; {
+	case !missing && d.closedTo(actor):
+		return m, nodeapi.Forbidden
 	case missing && r.Keep:
 		return m, nodeapi.NoDisk
 	case missing, r.Outcome != "" && !ownJob, d.phase == kept && !r.Keep && !r.Discard:

@@ -101,7 +101,7 @@ func (n *Node) describe(v *vm) nodeapi.Disk {
 	r := v.record
 	disk := nodeapi.Disk{
 		ID: r.ID, TTLSeconds: r.TTL.Seconds(), Expires: v.expiry(),
-		VM: r.Name, Image: r.Image, Tag: r.Tag, Unsure: r.Unsure, Digest: r.Digest, Size: r.Size, ReadOnly: r.ReadOnly || r.Kept, Kept: r.Kept,
+		VM: r.Name, User: r.User, Image: r.Image, Tag: r.Tag, Unsure: r.Unsure, Digest: r.Digest, Size: r.Size, ReadOnly: r.ReadOnly || r.Kept, Kept: r.Kept,
 		Attached: r.Attached, OverlayLimit: r.OverlayLimit, Activity: v.activity(), Processes: v.clients.List(),
 	}
 	if r.Job != nil {

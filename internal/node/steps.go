@@ -22,7 +22,7 @@ func (v *vm) facts() *life.Disk {
 		return nil
 	}
 	return &life.Disk{
-		State: v.record.State, VM: v.record.Name, Refused: v.usable(),
+		State: v.record.State, VM: v.record.Name, User: v.record.User, Refused: v.usable(),
 		Written: v.refused == nil && v.disk.Written(), InUse: len(v.clients.List()) > 0,
 	}
 }

@@ -59,7 +59,7 @@ func TestAGuestOfTheFirstReleaseIsPresumedUntilItComesBack(t *testing.T) {
 		}))
 	}
 	h.start()
-	must.Get(h.Detach(t.Context(), nodeapi.Detach{VM: rebooted.VM}))
+	must.Get(h.node.Detach(job{uid: users[1]}.context(), nodeapi.Detach{VM: rebooted.VM})) // it has no user, so any member may
 	must.Get(h.Attach(t.Context(), nodeapi.Attach{VM: idle.VM, Image: "rc", Lifetime: ttl(3600)}))
 	for range 2 {
 		_, detachErr := h.Detach(t.Context(), nodeapi.Detach{VM: idle.VM})

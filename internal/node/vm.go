@@ -15,7 +15,6 @@ import (
 	"swarmboot/internal/node/nodeapi"
 	"swarmboot/internal/node/records"
 	"swarmboot/internal/origin/originapi"
-	"swarmboot/internal/platform/process"
 	"swarmboot/internal/platform/vfs"
 )
 
@@ -23,7 +22,7 @@ const socketFolder = "nbd"
 
 // vm is one disk, served or refused. It does not change once it is in Node.vms.
 type vm struct {
-	record  records.VM // only Name is set if the record is unreadable
+	record  records.VM // only Name and User are set if the record is unreadable
 	clients *clients.Set
 	refused error // if set, the fields below are nil
 
@@ -92,7 +91,7 @@ func (n *Node) findVMs() error {
 func (n *Node) load(name string) *vm {
 	record, err := n.folders.Load(name)
 	if err != nil {
-		return n.refuse(records.VM{Name: name}, err)
+		return n.refuse(records.VM{Name: name, User: new(os.Geteuid())}, err) // it may be anybody's, so it is left to an operator
 	}
 	return n.open(record)
 }
@@ -162,11 +161,14 @@ func (n *Node) serve(v *vm, b *boot) (*vm, error) {
 }
 
 func (v *vm) admit(ctx context.Context, peer net.Conn) (device.Pass, error) {
-	id, err := process.Peer(peer)
+	caller, err := nodeapi.Peer(peer)
+	if err == nil && v.record.Owner == nil { // the socket is open to all who may control the node
+		err = caller.May(v.record.Name, v.record.User)
+	}
 	if err != nil {
 		return nil, err
 	}
-	if pass := v.clients.Admit(ctx, id); pass != nil {
+	if pass := v.clients.Admit(ctx, caller.Process); pass != nil {
 		return pass, nil
 	}
 	return nil, net.ErrClosed

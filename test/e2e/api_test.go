@@ -89,7 +89,7 @@ func TestCurlDrivesTheAPI(t *testing.T) {
 	o.wantDisks("")
 }
 
-func TestAGroupNeedsNoRoot(t *testing.T) {
+func TestAGroupsMembersHaveDisksOfTheirOwn(t *testing.T) {
 	rigtest.NeedRoot(t)
 	t.Parallel()
 	o := newOperator(t, 1)
@@ -97,18 +97,49 @@ func TestAGroupNeedsNoRoot(t *testing.T) {
 	o.up().publish("rc", "gen:16MiB")
 	must.Pass(t, os.Chmod(o.Dir, 0o711))
 	must.Pass(t, os.Chmod(o.path("h"), 0o711))
-	member, stranger := &syscall.Credential{Uid: 5001, Gid: 5001, Groups: []uint32{4321}}, &syscall.Credential{Uid: 5002, Gid: 5002}
+	member := func(uid uint32) *syscall.Credential {
+		return &syscall.Credential{Uid: uid, Gid: uid, Groups: []uint32{4321}}
+	}
+	owner, neighbour, stranger := member(5001), member(5002), &syscall.Credential{Uid: 5003, Gid: 5003}
+	call := func(user *syscall.Credential, path, body, want string) apiReply {
+		t.Helper()
+		status, reply, _ := o.curl(user, path, body)
+		if got := strings.TrimSpace(status + " " + reply.Error.Code); got != want {
+			t.Errorf("for user %v, %s %s gave %q, not %q", user, path, body, got, want)
+		}
+		return reply
+	}
+	writers := func(disk apiReply) (names string) {
+		for i, user := range []*syscall.Credential{nil, owner, neighbour, stranger} {
+			if _, err := as(t, user, "qemu-io", "-f", "raw", "-c", "write 0 4k", disk.URI); err == nil {
+				names += []string{"root", " owner", " neighbour", " stranger"}[i]
+			}
+		}
+		return names
+	}
 
-	_, disk, err := o.curl(member, "/v1/attach", `{"vm":"vm","image":"rc"}`)
-	must.Pass(t, err)
-	for user, allowed := range map[*syscall.Credential]bool{member: true, stranger: false} {
-		_, _, callErr := o.curl(user, "/v1/status", "")
-		_, writeErr := as(t, user, "qemu-io", "-f", "raw", "-c", "write 0 4k", disk.URI)
-		if (callErr == nil) != allowed || (writeErr == nil) != allowed {
-			t.Errorf("for user %d, a call gave %v and a write %v", user.Uid, callErr, writeErr)
+	private := call(owner, "/v1/attach", `{"vm":"vm","image":"rc"}`, "200")
+	shared := call(owner, "/v1/attach", `{"vm":"shared","image":"rc","owner":{"uid":-1,"gid":4321}}`, "200")
+	must.Pass(t, o.Hosts.Kill())
+	o.up()
+	if got := writers(private) + ", " + writers(shared); got != "root owner, root owner neighbour" {
+		t.Errorf("the disks were written by %s", got)
+	}
+	o.logs(o.Hosts[0], "belongs to user 5001")
+	call(stranger, "/v1/status", "", "")
+	call(neighbour, "/v1/status", "", "200")
+	for path, bodies := range map[string][]string{
+		"/v1/attach":  {`{"vm":"vm","image":"rc","fresh":true}`, `{"vm":"vm","image":"rc","resume":true}`},
+		"/v1/detach":  {`{"vm":"vm","force":true,"discard":true}`, `{"vm":"shared","keep":true}`},
+		"/v1/changes": {`{"vm":"vm"}`},
+		"/v1/drain":   {`{}`, `{"undo":true}`},
+	} {
+		for _, body := range bodies {
+			call(neighbour, path, body, "403 forbidden")
 		}
 	}
-	_, _, err = o.curl(member, "/v1/detach", `{"vm":"vm"}`)
-	must.Pass(t, err)
+	o.wantDisks("shared vm")
+	call(owner, "/v1/detach", `{"vm":"vm"}`, "200")
+	o.run("detach shared")
 	o.wantDisks("")
 }

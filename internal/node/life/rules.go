@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"swarmboot/internal/node/nodeapi"
-	"swarmboot/internal/platform/process"
 	"swarmboot/internal/platform/retry"
 )
 
@@ -13,6 +12,7 @@ import (
 type Disk struct {
 	State
 	VM      string
+	User    *int
 	Written bool
 	InUse   bool
 	Refused error // why it is not served
@@ -27,7 +27,10 @@ type Host struct {
 var errDraining = retry.Later(nodeapi.Draining.Errorf("this host is drained and takes no new VM: use another, or `drain --undo`"))
 
 // Attach decides a request for a disk. d is nil if the VM has none, and unlike says how it differs from the one asked for.
-func (h Host) Attach(d *Disk, unlike error, a nodeapi.Attach, caller process.ID) (Step, error) {
+func (h Host) Attach(d *Disk, unlike error, a nodeapi.Attach, caller nodeapi.Caller) (Step, error) {
+	if err := d.mayBeUsedBy(caller); err != nil {
+		return Step{}, err
+	}
 	switch {
 	case d == nil && a.Resume:
 		return Step{}, nodeapi.NoDisk.Errorf("VM %s has no disk to resume", a.VM)
@@ -64,24 +67,24 @@ func (h Host) Attach(d *Disk, unlike error, a nodeapi.Attach, caller process.ID)
 	return change(next), nil
 }
 
-func (h Host) make(a nodeapi.Attach, caller process.ID) Step {
+func (h Host) make(a nodeapi.Attach, caller nodeapi.Caller) Step {
 	name := NewName()
 	s := State{ID: name, Socket: name, TTLFrom: Unset, Renewed: time.Now()}.withTTL(a.Lifetime)
 	if s.TTLFrom == Unset && h.TTL != 0 {
 		s.TTL, s.TTLFrom = h.TTL, Default
 	}
 	if a.UntilExit {
-		s.Job = &Job{Process: caller, KeepOnFailure: a.KeepOnFailure}
+		s.Job = &Job{Process: caller.Process, KeepOnFailure: a.KeepOnFailure}
 	}
 	return Step{Do: Make, Next: s, IfUnused: true}
 }
 
 // resume begins a new tenancy, unless someone is copying the disk or booting from it.
-func (d *Disk) resume(a nodeapi.Attach, caller process.ID) Step {
+func (d *Disk) resume(a nodeapi.Attach, caller nodeapi.Caller) Step {
 	next := d.withTTL(a.Lifetime)
 	next.ID, next.Kept = NewName(), false
 	if a.UntilExit {
-		next.Job = &Job{Process: caller, KeepOnFailure: a.KeepOnFailure, Found: new(d.State)}
+		next.Job = &Job{Process: caller.Process, KeepOnFailure: a.KeepOnFailure, Found: new(d.State)}
 	}
 	step := change(next)
 	step.IfUnused = true
@@ -92,13 +95,16 @@ func (d *Disk) resume(a nodeapi.Attach, caller process.ID) Step {
 func (s State) Concerns(r nodeapi.Detach) bool { return r.ID == "" || r.ID == s.ID }
 
 // Detach decides a request to end a tenancy. d is nil if the VM has no disk that it concerns.
-func Detach(d *Disk, r nodeapi.Detach, caller process.ID) (step Step, err error) {
+func Detach(d *Disk, r nodeapi.Detach, caller nodeapi.Caller) (step Step, err error) {
+	if err := d.mayBeUsedBy(caller); err != nil {
+		return Step{}, err
+	}
 	switch {
 	case d == nil && r.Keep:
 		return Step{}, nodeapi.NoDisk.Errorf("there is no VM %s to keep", r.VM)
 	case d == nil:
 		return Step{}, nil
-	case r.Outcome != "" && d.Job != nil && d.Job.Process == caller:
+	case r.Outcome != "" && d.Job != nil && d.Job.Process == caller.Process:
 		return d.JobEnded(r.Outcome), nil
 	case r.Outcome != "": // the job has already lost the disk
 		return Step{}, nil
@@ -133,7 +139,16 @@ func (s State) JobEnded(outcome nodeapi.Outcome) Step {
 	}
 }
 
-func (d *Disk) heldAgainst(caller process.ID) bool { return d.Job != nil && d.Job.Process != caller }
+func (d *Disk) mayBeUsedBy(caller nodeapi.Caller) error {
+	if d == nil {
+		return nil
+	}
+	return caller.May(d.VM, d.User)
+}
+
+func (d *Disk) heldAgainst(caller nodeapi.Caller) bool {
+	return d.Job != nil && d.Job.Process != caller.Process
+}
 
 func (d *Disk) errHeld() error {
 	return InUse(d.VM, fmt.Errorf("it belongs to the job of process %d", d.Job.Process.PID))

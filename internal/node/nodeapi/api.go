@@ -77,7 +77,7 @@ type Attach struct {
 	ReadOnly     bool   `json:"read_only,omitempty"`
 	Size         int64  `json:"size,omitempty"`          // 0 = the image's
 	OverlayLimit int64  `json:"overlay_limit,omitempty"` // 0 = none
-	Owner        *Owner `json:"owner,omitempty"`         // nil = those who may control the node
+	Owner        *Owner `json:"owner,omitempty"`         // nil = the caller
 	// A VM that has a written or kept disk gets none, unless one of these is set.
 	Resume bool `json:"resume,omitempty"` // go on with that disk
 	Fresh  bool `json:"fresh,omitempty"`  // delete it, and make a new one
@@ -91,6 +91,7 @@ type Attach struct {
 type Disk struct {
 	ID       string     `json:"id"` // tells this tenancy from others that the VM had or will have
 	VM       string     `json:"vm"`
+	User     *int       `json:"user,omitempty"` // to whom it belongs
 	Image    string     `json:"image"`
 	Tag      string     `json:"tag,omitempty"`    // the one that led to Image
 	Unsure   bool       `json:"unsure,omitempty"` // an origin that did not answer may have known better

@@ -15,6 +15,7 @@ type Code string
 // The codes; docs/api.md describes them.
 const (
 	BadRequest  Code = "bad_request"
+	Forbidden   Code = "forbidden"
 	UnknownCall Code = "unknown_call"
 	NoImage     Code = "no_image"
 	NoDisk      Code = "no_disk"
@@ -70,6 +71,8 @@ func (f failure) status() int {
 		return http.StatusServiceUnavailable
 	case f.Error.Code == BadRequest:
 		return http.StatusBadRequest
+	case f.Error.Code == Forbidden:
+		return http.StatusForbidden
 	case f.Error.Code == UnknownCall:
 		return http.StatusNotFound
 	default:

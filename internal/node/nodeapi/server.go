@@ -12,23 +12,9 @@ import (
 	strict "github.com/go-json-experiment/json"
 
 	"swarmboot/internal/origin/catalog"
-	"swarmboot/internal/platform/process"
 )
 
 const maxRequest = 64 << 10
-
-type callerKey struct{}
-
-// WithCaller marks calls as made by a process.
-func WithCaller(ctx context.Context, id process.ID) context.Context {
-	return context.WithValue(ctx, callerKey{}, id)
-}
-
-// Caller is the process that made the call. If that is unknown, it is not alive.
-func Caller(ctx context.Context) process.ID {
-	id, _ := ctx.Value(callerKey{}).(process.ID)
-	return id
-}
 
 // NewServer serves a node's calls, as docs/api.md describes them.
 func NewServer(n Node, log *slog.Logger) *http.Server {
@@ -38,8 +24,8 @@ func NewServer(n Node, log *slog.Logger) *http.Server {
 		IdleTimeout:       time.Minute,
 		ErrorLog:          slog.NewLogLogger(log.Handler(), slog.LevelWarn),
 		ConnContext: func(ctx context.Context, conn net.Conn) context.Context {
-			id, _ := process.Peer(conn)
-			return WithCaller(ctx, id)
+			caller, _ := Peer(conn)
+			return WithCaller(ctx, caller)
 		},
 	}
 }

@@ -32,6 +32,7 @@ type VM struct {
 	ReadOnly     bool           `json:"read_only"`
 	OverlayLimit int64          `json:"overlay_limit"`
 	Owner        *nodeapi.Owner `json:"owner,omitempty"`
+	User         *int           `json:"user,omitempty"` // who made it; nil if an earlier release did not record that
 	Attached     time.Time      `json:"attached"`
 	life.State
 }

@@ -46,24 +46,24 @@ func Of(pid int) ID {
 	return ID{Boot: Boot(), PID: pid, Start: stat.Starttime}
 }
 
-// Peer identifies the process that dialled a Unix socket.
-func Peer(conn net.Conn) (ID, error) {
+// Peer identifies the process that dialled a Unix socket, and the user that it then was.
+func Peer(conn net.Conn) (_ ID, uid int, _ error) {
 	unix, ok := conn.(*net.UnixConn)
 	if !ok {
-		return ID{}, fmt.Errorf("%T is not a Unix socket", conn)
+		return ID{}, -1, fmt.Errorf("%T is not a Unix socket", conn)
 	}
 	raw, err := unix.SyscallConn()
 	if err != nil {
-		return ID{}, err
+		return ID{}, -1, err
 	}
 	var peer *syscall.Ucred
 	closed := raw.Control(func(fd uintptr) {
 		peer, err = syscall.GetsockoptUcred(int(fd), syscall.SOL_SOCKET, syscall.SO_PEERCRED)
 	})
 	if err = errors.Join(closed, err); err != nil {
-		return ID{}, err
+		return ID{}, -1, err
 	}
-	return Of(int(peer.Pid)), nil
+	return Of(int(peer.Pid)), int(peer.Uid), nil
 }
 
 // Alive reports whether the process still runs. In doubt, it does.

@@ -42,7 +42,7 @@ func TestPeerIsTheProcessThatDialled(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer conn.Close()
-	if id, err := Peer(conn); err != nil || id != Of(os.Getpid()) || id.Start == 0 {
+	if id, uid, err := Peer(conn); err != nil || uid != os.Geteuid() || id != Of(os.Getpid()) || id.Start == 0 {
 		t.Errorf("got %+v, %v", id, err)
 	}
 }
