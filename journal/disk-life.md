@@ -67,6 +67,15 @@ and not EACCES; the node logs why. `--socket-owner` replaces that check with the
 A disk that an earlier release made has no user, and stays the group's, since its job must still be able to end it. One whose
 record cannot be read is left to root.
 
+## Telling a job about its disk
+
+The node decides what counts as trouble, so `run`, `detach` and the API agree. `run` asks once a second, about its own disk only:
+listing all would cost a host with 1,024 jobs a million descriptions a second. A stream of events would be quieter, but a paused
+node sends none, and that is the stall that most needs reporting. Three missed answers count as one, so a quick restart is silent.
+
+Reads were timed already. Writes are watched for progress, with two atomic words and no lock, since a flush to a hung disk never
+ends and so would never be timed.
+
 ## The model
 
 `TestADisksLifeFollowsTheModel` drives a real node with four real processes of three users as jobs: 600 steps a seed, with commands racing in

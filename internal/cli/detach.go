@@ -30,6 +30,7 @@ func (c *detachCommand) Run(e *env, line *kong.Context) (err error) {
 	if err != nil {
 		return err
 	}
+	newTroubleLog(e, c.VM).see(result.Disk)
 	if !result.Existed {
 		e.log.Info("there is no such VM, so nothing was detached", "vm", c.VM)
 	} else if result.Kept != nil && !c.Keep {

@@ -6,6 +6,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"os/exec"
 	"strings"
@@ -33,6 +34,15 @@ type runCommand struct {
 	Command       []string `arg:"" help:"What to run, after --. An argument may begin with {drive}, {uri} or {blockdev}."`
 }
 
+// runResult is the last line of the output under --json.
+type runResult struct {
+	VM       string            `json:"vm"`
+	ExitCode int               `json:"exit_code"`
+	Trouble  []nodeapi.Trouble `json:"trouble"` // of the whole job, whereas a disk's figures start again with its node
+	Disk     *nodeapi.Disk     `json:"disk"`
+	Kept     *nodeapi.Disk     `json:"kept,omitempty"`
+}
+
 func (c *runCommand) Run(e *env, line *kong.Context) error {
 	if _, err := exec.LookPath(c.Command[0]); err != nil {
 		return wrongValue{err}
@@ -44,18 +54,28 @@ func (c *runCommand) Run(e *env, line *kong.Context) error {
 	if err != nil {
 		return err
 	}
+	trouble := newTroubleLog(e, disk.VM)
+	stopWatching := trouble.watch(c.node(), disk.ID)
 	code, err := process.Run(e.ctx, c.command(disk))
-	switch {
-	case err != nil:
+	stopWatching()
+	if err != nil {
 		c.report(e, disk, nodeapi.JobNotStarted)
 		return err
-	case code != 0:
-		c.report(e, disk, nodeapi.JobFailed)
-		return exitStatus(code)
-	default:
-		c.report(e, disk, nodeapi.JobPassed)
-		return nil
 	}
+	outcome := nodeapi.JobPassed
+	if code != 0 {
+		outcome = nodeapi.JobFailed
+	}
+	ended := c.report(e, disk, outcome)
+	trouble.see(ended.Disk)
+	if e.json {
+		fmt.Println() // the command's last line may be unfinished
+	}
+	err = e.print(runResult{disk.VM, code, trouble.told, cmp.Or(trouble.disk, &disk), ended.Kept}, func(io.Writer) {})
+	if code != 0 {
+		return exitStatus(code)
+	}
+	return err
 }
 
 // command gives the job its disk. Only the start of an argument is replaced, so that a script's ${uri} stays as it is.
@@ -76,13 +96,14 @@ func (c *runCommand) command(disk nodeapi.Disk) *exec.Cmd {
 }
 
 // report tells the node how the job ended. It only logs a failure: the node ends the tenancy anyway, once it sees that this process has gone.
-func (c *runCommand) report(e *env, disk nodeapi.Disk, outcome nodeapi.Outcome) {
+func (c *runCommand) report(e *env, disk nodeapi.Disk, outcome nodeapi.Outcome) nodeapi.Detached {
 	result, err := overRestart(context.WithoutCancel(e.ctx), e, c.node().Detach, nodeapi.Detach{VM: disk.VM, ID: disk.ID, Outcome: outcome})
 	if err != nil {
 		e.log.Warn("leaving the disk to the node", "vm", disk.VM, "err", err)
 	} else if result.Kept != nil {
 		e.log.Info("the disk is kept until detach --discard", "vm", disk.VM, "uri", result.Kept.URI)
 	}
+	return result
 }
 
 // overRestart repeats a call while the node is down.

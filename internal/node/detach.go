@@ -26,6 +26,7 @@ func (n *Node) Detach(ctx context.Context, d nodeapi.Detach) (nodeapi.Detached, 
 				return out, err
 			}
 			handIn := v.boot.lastHandIn()
+			out.Disk = new(n.describe(v))
 			if v, err = n.take(v, step); err != nil {
 				return out, err
 			}

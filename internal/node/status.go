@@ -51,6 +51,17 @@ func (n *Node) Disks(context.Context) ([]nodeapi.Disk, error) {
 	return disks, nil
 }
 
+// Disk describes one VM's disk, or returns nil.
+func (n *Node) Disk(_ context.Context, name string) (*nodeapi.Disk, error) {
+	n.mu.Lock()
+	v := n.vms[name]
+	n.mu.Unlock()
+	if v == nil {
+		return nil, nil
+	}
+	return new(n.describe(v)), nil
+}
+
 // report is what the origins hear.
 func (n *Node) report() originapi.Report {
 	stats := n.swarm.Stats()
@@ -104,6 +115,7 @@ func (n *Node) describe(v *vm) nodeapi.Disk {
 		VM: r.Name, User: r.User, Image: r.Image, Tag: r.Tag, Unsure: r.Unsure, Digest: r.Digest, Size: r.Size, ReadOnly: r.ReadOnly || r.Kept, Kept: r.Kept,
 		Attached: r.Attached, OverlayLimit: r.OverlayLimit, Activity: v.activity(), Processes: v.clients.List(),
 	}
+	disk.Trouble = n.trouble(v, disk.Activity)
 	if r.Job != nil {
 		disk.Job = r.Job.Process.PID
 	}

@@ -19,22 +19,25 @@ import (
 // job is a run of a shell that prints its URI and its PID, and exits with the code that it then reads.
 type job struct {
 	*exec.Cmd
-	o     operator
-	uri   string
-	shell process.ID
-	input io.Writer
+	o      operator
+	uri    string
+	shell  process.ID
+	input  io.Writer
+	output io.Reader
 }
 
-func (o operator) startJob(flags string) *job {
+func (o operator) startJob(flags string) *job { return o.startJobLoggingTo(o.t.Output(), flags) }
+
+func (o operator) startJobLoggingTo(log io.Writer, flags string) *job {
 	j := &job{Cmd: o.command(o.t.Context(), "run rc "+flags+" -- sh -c"), o: o}
 	j.Args = append(j.Args, `trap 'exit 42' USR1; echo "$SWARMBOOT_URI $$"; read code; exit "$code"`)
 	input, inErr := j.StdinPipe()
 	output, outErr := j.StdoutPipe()
-	j.input, j.Stderr = input, o.t.Output()
+	j.input, j.output, j.Stderr = input, bufio.NewReader(output), log
 	must.Pass(o.t, errors.Join(inErr, outErr, j.Start()))
 	o.t.Cleanup(func() { _, _ = j.Process.Kill(), j.Wait() })
 	var pid int
-	_, err := fmt.Fscan(bufio.NewReader(output), &j.uri, &pid)
+	_, err := fmt.Fscan(j.output, &j.uri, &pid)
 	must.Pass(o.t, err)
 	j.shell = process.Of(pid)
 	return j

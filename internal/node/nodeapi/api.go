@@ -22,6 +22,7 @@ func Socket(data string) string { return filepath.Join(data, "control.sock") }
 type Node interface {
 	Status(context.Context) (Status, error)
 	Disks(context.Context) ([]Disk, error)
+	Disk(ctx context.Context, vm string) (*Disk, error)
 	Attach(context.Context, Attach) (Disk, error)
 	Detach(context.Context, Detach) (Detached, error)
 	Drain(context.Context, Drain) (Drained, error)
@@ -112,10 +113,28 @@ type Disk struct {
 	TTLSeconds   float64          `json:"ttl_seconds,omitempty"`
 	Expires      time.Time        `json:"expires,omitzero"` // unless it is used before then
 	// Refused says why the disk is not served. It then has no URI.
-	Refused string `json:"refused,omitempty"`
+	Refused string    `json:"refused,omitempty"`
+	Trouble []Trouble `json:"trouble"`
 	// Activity is what the node tells the origins about the VM.
 	Activity originapi.VM `json:"activity"`
 }
+
+// Trouble is a way in which the host has let a guest down. It tells a broken host from a broken test.
+type Trouble struct {
+	Kind    TroubleKind `json:"kind"`
+	Message string      `json:"message"`
+}
+
+// TroubleKind is for programs to act on.
+type TroubleKind string
+
+// The kinds; docs/api.md describes them.
+const (
+	FailedWrites TroubleKind = "failed_writes"
+	FailedReads  TroubleKind = "failed_reads"
+	Stall        TroubleKind = "stall"
+	Refused      TroubleKind = "refused"
+)
 
 // Detach ends a VM's use of its disk.
 type Detach struct {
@@ -143,6 +162,7 @@ type Detached struct {
 	VM       string `json:"vm"`
 	Existed  bool   `json:"existed"`
 	HandedIn bool   `json:"profile_handed_in"`
+	Disk     *Disk  `json:"disk,omitempty"` // as it was just before, unless nothing changed
 	Kept     *Disk  `json:"kept,omitempty"` // the disk, if it is still there
 }
 

@@ -10,6 +10,7 @@ import (
 	"io/fs"
 	"net"
 	"net/http"
+	"net/url"
 	"strings"
 
 	"swarmboot/internal/platform/retry"
@@ -26,6 +27,11 @@ func (c Client) Status(ctx context.Context) (Status, error) {
 // Disks implements Node.
 func (c Client) Disks(ctx context.Context) ([]Disk, error) {
 	return call[[]Disk](ctx, c, http.MethodGet, "disks", nil)
+}
+
+// Disk implements Node.
+func (c Client) Disk(ctx context.Context, vm string) (*Disk, error) {
+	return call[*Disk](ctx, c, http.MethodGet, "disks/"+url.PathEscape(vm), nil)
 }
 
 // Attach implements Node.

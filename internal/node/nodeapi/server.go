@@ -34,6 +34,10 @@ func handler(n Node) http.Handler {
 	mux := http.NewServeMux()
 	mux.Handle("GET /v1/status", query(n.Status))
 	mux.Handle("GET /v1/disks", query(n.Disks))
+	mux.HandleFunc("GET /v1/disks/{vm}", func(w http.ResponseWriter, r *http.Request) {
+		disk, err := n.Disk(r.Context(), r.PathValue("vm"))
+		reply(w, disk, err)
+	})
 	mux.Handle("POST /v1/attach", command(func(ctx context.Context, a Attach) (Attached, error) {
 		disk, err := n.Attach(ctx, a)
 		return disk.WithForms(), err
