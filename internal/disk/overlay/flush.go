@@ -60,20 +60,24 @@ func (d *Disk) syncLog() error {
 		err = d.fs.SyncDir(d.dir)
 	}
 	if err != nil {
-		failure := fmt.Errorf("overlay %s could not be synced: %w", d.dir, err)
-		if !errors.Is(err, vfs.ErrSyncNotTried) {
-			// The kernel may have dropped the pages that it could not write; a retry would succeed.
-			d.broken.Store(&failure)
-		}
-		return failure
+		return d.failedSync(err)
 	}
-	d.worthPadding.Store(end-durable < d.policy.padding/2 && time.Since(began) >= d.policy.slowSync)
+	d.worthPadding.Store(d.unsynced == nil && end-durable < d.policy.padding/2 && time.Since(began) >= d.policy.slowSync)
 	d.durable.Store(end)
 	_ = d.writeMark(grown) // the log is safe without
 	if grown {
 		d.syncedBefore(head.start)
 	}
 	return nil
+}
+
+// failedSync breaks the overlay, since the kernel may have dropped the pages that it could not write, and a retry would succeed.
+func (d *Disk) failedSync(err error) error {
+	failure := fmt.Errorf("overlay %s could not be synced: %w", d.dir, err)
+	if !errors.Is(err, vfs.ErrSyncNotTried) {
+		d.broken.Store(&failure)
+	}
+	return failure
 }
 
 // syncSince syncs the files that reach past pos.

@@ -43,6 +43,11 @@ type Options struct {
 	Budget *Budget      // shared by the host's overlays; nil = one of its own
 	Room   *Room        // shared by the host's overlays; nil = all of the file system
 	Log    *slog.Logger // for failures that no request reports; nil = none
+
+	// Unsynced leaves out every sync until MakeDurable, so a flush waits for no device and a short job's writes never reach one.
+	// It is off because such an overlay must never be opened after a power loss, which only the caller can know of.
+	// Turn it on for a disk that cannot outlive its job. See journal/flushes.md.
+	Unsynced bool
 }
 
 // Disk is an open overlay, safe for concurrent use. No lock is held while the base is read.
@@ -66,6 +71,7 @@ type Disk struct {
 	failure     failure    // of maintenance; changed under maintaining
 
 	syncing      sync.Mutex
+	unsynced     *vfs.Unsynced // is fs, until every sync that it left out has been made up for
 	mark         vfs.File
 	durable      atomic.Int64 // the log is synced up to here; set under syncing
 	worthPadding atomic.Bool  // the last sync was small, and waited for a device
@@ -87,6 +93,7 @@ type Disk struct {
 
 // Create durably makes an empty overlay in dir, whose parent must exist durably. It can be
 // repeated until the first write; after that it fails with fs.ErrExist.
+// For an overlay that will be opened as Unsynced, disk may be vfs.WithoutSyncs.
 func Create(disk vfs.FS, dir string) error {
 	if err := disk.MkdirAll(dir, 0o700); err != nil {
 		return err
@@ -129,7 +136,7 @@ func random() uint64 {
 // Open recovers the overlay in dir, which must not be open elsewhere. It never reads base.
 func Open(disk vfs.FS, dir string, base Base, o Options) (*Disk, error) {
 	p := newPolicy(o.Limit)
-	p.budget, p.room, p.log = o.Budget, o.Room, o.Log
+	p.budget, p.room, p.log, p.unsynced = o.Budget, o.Room, o.Log, o.Unsynced
 	return open(disk, dir, base, o.Size, p)
 }
 
@@ -148,6 +155,10 @@ func open(disk vfs.FS, dir string, base Base, size int64, p policy) (*Disk, erro
 		d.policy.budget = NewBudget(0, 0)
 	}
 	d.policy.log = cmp.Or(p.log, slog.New(slog.DiscardHandler))
+	if p.unsynced {
+		d.unsynced = vfs.WithoutSyncs(disk)
+		d.fs = d.unsynced
+	}
 	d.extents = newExtentMap(p.pageExtents, &d.policy.budget.pages)
 	d.policy.budget.join(d)
 	if err := d.recover(); err != nil {

@@ -1,0 +1,61 @@
+package overlay
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+
+	"swarmboot/internal/platform/vfs"
+)
+
+// An unsynced overlay goes through all the steps of a flush but the device's. So its mark and headers still
+// tell a restarted node what the guest had flushed, and a loss of any of that is refused as usual.
+
+// MakeDurable ends Options.Unsynced. Once it has returned nil, all that was written before, also
+// before Open, survives a power loss. The guest may go on meanwhile, and the call can be repeated.
+func (d *Disk) MakeDurable() error {
+	if err := d.catchUp(); err != nil {
+		return err
+	}
+	return d.Flush()
+}
+
+// catchUp makes up for the syncs that were left out.
+func (d *Disk) catchUp() error {
+	d.maintaining.Lock()
+	defer d.maintaining.Unlock()
+	d.syncing.Lock()
+	defer d.syncing.Unlock()
+	if err := d.usable(); err != nil || d.unsynced == nil {
+		return err
+	}
+	d.unsynced.StartSyncing()
+	d.mu.RLock()
+	log := d.segments
+	d.mu.RUnlock()
+	names := []string{checkpointName, markName}
+	for _, s := range log {
+		names = append(names, s.name())
+	}
+	for _, name := range names {
+		if err := d.syncByName(name); err != nil {
+			return d.failedSync(err)
+		}
+	}
+	for _, dir := range []string{d.dir, filepath.Dir(filepath.Clean(d.dir))} {
+		if err := d.fs.SyncDir(dir); err != nil {
+			return d.failedSync(err)
+		}
+	}
+	d.unsynced = nil
+	return nil
+}
+
+func (d *Disk) syncByName(name string) error {
+	file, err := d.fs.OpenFile(d.path(name), os.O_RDONLY, 0)
+	if err != nil {
+		return fmt.Errorf("%w: %w", vfs.ErrSyncNotTried, err)
+	}
+	return errors.Join(file.Sync(), file.Close())
+}
