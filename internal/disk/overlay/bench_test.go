@@ -31,30 +31,6 @@ func BenchmarkCreateAndOpen(b *testing.B) {
 	}
 }
 
-// BenchmarkBoot makes as many writes and flushes, of as many bytes, as a real boot.
-func BenchmarkBoot(b *testing.B) {
-	for _, padding := range []int64{0, maxPadding} {
-		b.Run(fmt.Sprint("padding=", padding), func(b *testing.B) {
-			p := noise(1, 220<<10)
-			for b.Loop() {
-				d := benchDisk(b, b.TempDir())
-				d.policy.padding = padding
-				for i := range int64(1450) {
-					if i%8 == 0 {
-						must.Pass(b, d.WriteAt(p, i<<18))
-					} else {
-						must.Pass(b, d.WriteAt(p[:4096], i<<18))
-					}
-					if i*600%1450 < 600 {
-						must.Pass(b, d.Flush())
-					}
-				}
-				must.Pass(b, d.Close())
-			}
-		})
-	}
-}
-
 func BenchmarkTryRead(b *testing.B) {
 	d, p := benchDisk(b, b.TempDir()), noise(1, 4096)
 	defer d.Close()
