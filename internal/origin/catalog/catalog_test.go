@@ -16,6 +16,7 @@ import (
 	"swarmboot/internal/platform/retry"
 	"swarmboot/internal/platform/statefile"
 	"swarmboot/internal/platform/vfs/crashfs"
+	"swarmboot/test/must"
 )
 
 func checkJoin[T fact[T]](t *testing.T, draw func(*rand.Rand) T) {
@@ -173,6 +174,33 @@ func TestAForgottenOriginCountsOnlyOnceItIsTakenBack(t *testing.T) {
 	_, err := a.Sync(always, a.Sought()[0])
 	if err = errors.Join(err, b.Check(always, both)); err != nil || a.Origins() != 2 {
 		t.Errorf("%d origins (%v)", a.Origins(), err)
+	}
+}
+
+// slowShelf lets something happen while a removal is being written.
+type slowShelf struct {
+	*simDisk
+	meanwhile func()
+}
+
+func (s slowShelf) Remove(names ...string) error {
+	s.meanwhile()
+	return s.simDisk.Remove(names...)
+}
+
+func TestAChangeReachesAnOriginThatRejoinsDuringTheDecision(t *testing.T) {
+	var a, b *Replica
+	open := func(run string, meanwhile func(), peers ...string) *Replica {
+		disk := emptyDisk(1)
+		disk.records["rc"] = store.Record{Name: "rc", Digest: piece.Name{1}, Seq: 1}
+		return must.Get(Open(Config{Run: run, Peers: peers, FS: disk.files, Dir: "/", Shelf: slowShelf{disk, meanwhile}, Log: quiet,
+			Call: func(_ context.Context, _ string, request Exchange) (Exchange, error) { return b.Serve(request) }}))
+	}
+	a, b = open("a", func() { a.apply(Facts{Members: map[string]Member{"b:1": 2}}) }, "b:1"), open("b", func() {})
+	a.apply(Facts{Members: map[string]Member{"b:1": 1}})
+	must.Get(a.Remove(always, Quorum{}, []string{"rc"}))
+	if answer, err := b.Resolve("rc", nil); !errors.Is(err, store.ErrRemoved) {
+		t.Errorf("after rm, a member answered %+v (%v)", answer, err)
 	}
 }
 

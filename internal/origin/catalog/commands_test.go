@@ -95,3 +95,12 @@ func TestAPublishMovesOnlyATagThatHasNotMovedSinceItsImageWasBound(t *testing.T)
 	o.tag("")
 	finish("rc5", "")
 }
+
+func TestAnOriginThatHasCaughtUpKnowsItsHostsAfterACrash(t *testing.T) {
+	o := newOnly(t)
+	o.apply(Facts{Hosts: map[string]Host{"host": {Statement: Statement{Version: 1, Addr: "h:1"}}}}) // as from another origin
+	o.must(o.CatchUp(always))
+	if o.restart(); len(o.Hosts()) != 1 {
+		t.Error("the host went with the crash")
+	}
+}

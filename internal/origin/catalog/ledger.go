@@ -229,9 +229,7 @@ func (l *Ledger) Take(record store.Record) error {
 	case known.Digest != record.Digest:
 		return Disputed(record.Name, known.Digest, record.Digest)
 	}
-	if l.said == nil || !slices.Contains(l.said.Uses, record.Digest) { // a copy made before now must not speak for this use
-		l.page.Trail, l.unsaved = l.page.Trail.took(), true
-	}
+	l.page.Trail, l.unsaved = l.page.Trail.took(), true // a copy made before now must not speak for this use
 	l.taken[record.Digest]++
 	l.announce()
 	return nil

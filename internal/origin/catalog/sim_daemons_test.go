@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"errors"
+	"maps"
 	"slices"
 	"strings"
 
@@ -53,7 +54,8 @@ func (s *sim) attachOn(h *simHost, name string) {
 	}
 	s.note("%s %s %s as %s", h.name, how, name, record.Name)
 	s.judged[how]++
-	if f.vms = append(f.vms, record); s.IntN(2) == 0 {
+	f.vms, f.attached[record.Name] = append(f.vms, record), began
+	if s.IntN(2) == 0 {
 		_ = ledger.Save()
 	}
 	if s.means(record, h.name); name == theTag {
@@ -66,7 +68,7 @@ func (s *sim) attachOn(h *simHost, name string) {
 	}
 	if h.got[record.Name] = record.Digest; f.late[record.Name] != nil {
 		s.judged["attached through an old disk"]++
-	} else if s.history(record.Name).freed {
+	} else if s.history(record.Name).freed && f.twinned == 0 {
 		s.violate("%s attached %s after it was freed", h.name, record.Name)
 	}
 }
@@ -88,14 +90,33 @@ func (s *sim) checkInAt(h *simHost, o *simOrigin) {
 			return
 		}
 		caller, version, removals := ledger.Statement(), uint64(0), 0
+		f, stated := h.folder, map[string]int{}
+		if slices.Equal(caller.Trail, ledger.Page().Trail) {
+			stated = maps.Clone(f.attached)
+		}
 		doomed, err := ask(&s.world, h.name, o, func(r *Replica) ([]store.Record, error) {
 			s.note("%s tells %s that it has released %v", h.name, o.addr, caller.Released)
+			if err := r.Admit(caller); err != nil {
+				return nil, err
+			}
 			version, removals = r.Host(caller.ID).Version, r.Removals()
 			r.Hear(caller)
+			if f.twinned > 0 && r.SaveHosts() == nil {
+				maps.DeleteFunc(stated, func(name string, _ int) bool { return s.history(name).doomed })
+				maps.Copy(f.heard, stated)
+			}
 			_, doomed := r.Held()
 			return doomed, nil
 		})
-		if err != nil || h.Ledger != ledger {
+		if errors.Is(err, ErrCloned) && h.Ledger == ledger {
+			s.note("%s takes a new ID", h.name)
+			s.judged["refused as a copy"]++
+			if f.twinned == 0 {
+				s.violate("%s was taken for a copy", h.name)
+			}
+			ledger.Renew(caller.ID)
+			continue
+		} else if err != nil || h.Ledger != ledger {
 			return
 		}
 		ledger.Pass(version)

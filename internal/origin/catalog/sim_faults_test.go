@@ -36,8 +36,12 @@ func (s *sim) loseDisk(o *simOrigin, replacement *simDisk) {
 	if other.apply(Facts{Hosts: o.saved.rows}); other.SaveHosts() != nil {
 		return
 	}
-	s.note("%s loses its disk, and has %v", o.addr, sortedKeys(replacement.records))
 	s.judged["lost disks"]++
+	s.swapDisk(o, replacement)
+}
+
+func (s *sim) swapDisk(o *simOrigin, replacement *simDisk) {
+	s.note("%s loses its disk, and has %v", o.addr, sortedKeys(replacement.records))
 	maps.Copy(o.unknew, o.disk.removed)
 	o.Replica, o.disk, o.behind, s.lastLoss = nil, replacement, true, s.now
 	s.start(o)
@@ -76,11 +80,35 @@ func (s *sim) forgetOrigin() {
 	s.note("%s starts again", gone.addr)
 	gone.kept, s.lastLoss = false, s.now
 	s.start(gone)
+	if s.IntN(2) == 0 { // the operator names it again at once
+		gone.retired = false
+		s.remove()
+	}
 	for range 3 {
 		pick(&s.world, []func(){s.cut, s.publish, s.remove, s.tag})()
 		s.choresOf(gone)
 		s.attach()
 	}
+}
+
+// shunned reports whether every other origin has forgotten the one that runs a replica.
+func (s *sim) shunned(r *Replica) bool {
+	i := slices.IndexFunc(s.origins, func(o *simOrigin) bool { return o.Replica == r })
+	return i >= 0 && !slices.ContainsFunc(s.origins, func(other *simOrigin) bool {
+		return other.Replica != r && (other.Replica == nil || !other.members.rows[s.origins[i].addr].forgotten())
+	})
+}
+
+// copyDisk copies a host's whole disk, so that the place stays the same. The copy discards its VMs.
+func (s *sim) copyDisk(h *simHost, sameAddress bool) *folder {
+	s.note("%s is copied; for the same address: %v", h.name, sameAddress)
+	copied := s.newFolder()
+	copied.files, copied.place = h.folder.files.Crash(), h.folder.place
+	maps.Copy(copied.late, h.folder.late)
+	if sameAddress {
+		h.folder.twinned, copied.twinned = s.now, s.now
+	}
+	return copied
 }
 
 func (s *sim) failHost() {

@@ -3,6 +3,7 @@ package catalog
 import (
 	"cmp"
 	"errors"
+	"maps"
 	"slices"
 
 	"swarmboot/internal/image/piece"
@@ -85,7 +86,13 @@ func (s *sim) remove() { s.removeName(s.recentName()) }
 
 func (s *sim) removeName(n *nameHistory) {
 	if q, reached, ok := s.convene(0); ok {
-		_, err := ask(&s.world, desk, pick(&s.world, reached), func(r *Replica) ([]Listing, error) { return r.Remove(always, q, []string{n.name}) })
+		_, err := ask(&s.world, desk, pick(&s.world, reached), func(r *Replica) ([]Listing, error) {
+			removed, err := r.Remove(always, q, []string{n.name})
+			if err == nil && s.shunned(r) {
+				s.violate("an origin that the others have forgotten removed %s", n.name)
+			}
+			return removed, err
+		})
 		if s.note("rm %s: %v", n.name, err); err == nil {
 			s.judged["removed"]++
 			n.removed = min(n.removed, s.now)
@@ -121,9 +128,16 @@ func (s *sim) collect() {
 
 func (s *sim) collectOn(o *simOrigin, q Quorum) {
 	_, _ = ask(&s.world, desk, o, func(r *Replica) (struct{}, error) {
+		_, removed := r.Held()
+		for _, record := range removed {
+			s.history(record.Name).doomed = true
+		}
 		plan, spares, err := r.Collectable(always, q, nil)
-		if s.yield(); err != nil || o.Replica != r {
+		if err != nil {
 			return struct{}{}, err
+		}
+		if s.yield(); o.Replica != r {
+			return struct{}{}, errNoAnswer
 		}
 		if slices.ContainsFunc(spares, func(spare Spare) bool { return !spare.InUse }) {
 			s.judged["spared for a silent host"]++
@@ -141,16 +155,74 @@ func (s *sim) free(o *simOrigin, name string) {
 	s.note("%s frees %s", o.addr, name)
 	s.judged["freed"]++
 	s.history(name).freed = true
-	digest := o.disk.records[name].Digest // a disputed name has another elsewhere
+	if h := s.user(o, o.disk.records[name]); h != nil {
+		s.violate("%s freed %s under a VM on %s", o.addr, name, h.name)
+	}
 	delete(o.disk.records, name)
+}
+
+// user returns a host that needs an origin's copy of an image, if any does.
+func (s *sim) user(o *simOrigin, image store.Record) *simHost {
 	for _, h := range s.hosts {
 		for _, f := range []*folder{h.folder, h.spare} {
-			// An image that came back with an old disk need only stay on that disk.
-			if f != nil && (f.late[name] == nil || f.late[name] == o) && slices.ContainsFunc(f.vms, func(vm store.Record) bool { return vm.Name == name && vm.Digest == digest }) {
-				s.violate("%s freed %s under a VM on %s", o.addr, name, h.name)
+			// An image that came back with an old disk need only stay on that disk. A disputed name has another digest elsewhere.
+			if f != nil && (f.late[image.Name] == nil || f.late[image.Name] == o) && slices.ContainsFunc(f.vms, func(vm store.Record) bool {
+				return vm.Name == image.Name && vm.Digest == image.Digest && f.promised(vm)
+			}) {
+				return h
 			}
 		}
 	}
+	return nil
+}
+
+// replaceable is `images --check`.
+func (s *sim) replaceable() bool {
+	inventories := map[string]Inventory{}
+	for _, o := range s.origins {
+		inventory, err := ask(&s.world, desk, o, func(r *Replica) (Inventory, error) {
+			err := r.CatchUp(always)
+			inventory := r.Inventory()
+			inventory.CaughtUp = true
+			return inventory, err
+		})
+		if err == nil {
+			inventories[o.addr] = inventory
+		}
+	}
+	return Survey(inventories, len(s.origins)).Replaceable() == nil
+}
+
+// replace gives an origin an empty disk as the manual says, and reports whether the check let it.
+func (s *sim) replace(o *simOrigin) bool {
+	r, began, held := o.Replica, s.now, maps.Clone(o.disk.records)
+	if r == nil {
+		return false
+	}
+	changes := r.changes
+	if !s.replaceable() || o.Replica != r || s.lastLoss >= began || slices.ContainsFunc(s.origins, func(o *simOrigin) bool { return o.away || o.Replica == nil }) {
+		return false
+	}
+	others := slices.DeleteFunc(slices.Clone(s.origins), func(other *simOrigin) bool { return other == o })
+	for _, name := range sortedKeys(held) {
+		copied := slices.ContainsFunc(others, func(other *simOrigin) bool { return other.disk.records[name].Digest == held[name].Digest })
+		if !copied && (!o.disk.removed[name] || s.user(o, held[name]) != nil) && !s.history(name).freed {
+			s.violate("replacing %s loses the only copy of %s", o.addr, name)
+		} else if copied && o.disk.removed[name] && s.user(o, held[name]) != nil {
+			s.judged["replaced under a removed image"]++
+		}
+	}
+	if late := r.hosts.since(changes); len(late) > 0 { // the check says nothing of hosts that spoke after it began
+		others[0].apply(Facts{Hosts: late})
+		_ = others[0].SaveHosts()
+	}
+	if other := others[0]; s.IntN(2) == 0 {
+		other.crash()
+		s.start(other)
+	}
+	s.judged["replaced origins"]++
+	s.swapDisk(o, emptyDisk(s.Uint64()))
+	return true
 }
 
 func (s *sim) tag() { s.moveTag(s.least()) }

@@ -1,5 +1,7 @@
 package catalog
 
+import "fmt"
+
 // The stories below are too rare by chance. Other tasks and faults go on during them.
 
 func (s *sim) race() {
@@ -27,7 +29,7 @@ func (s *sim) cleanUp() {
 			s.note("%s restarts", h.name)
 			h.crash()
 			s.boot(h)
-			if record, err := h.Recall(n.name); err == nil && s.history(n.name).freed && h.folder.late[n.name] == nil {
+			if record, err := h.Recall(n.name); err == nil && s.history(n.name).freed && h.folder.late[n.name] == nil && h.folder.twinned == 0 {
 				s.violate("%s would attach %s from memory, after it was freed", h.name, record.Name)
 			}
 		case 2:
@@ -69,6 +71,9 @@ func (s *sim) restore() {
 		return
 	}
 	backup := o.disk.afterPowerLoss()
+	if o.peers == nil && s.IntN(2) == 0 { // it is from before the origins met
+		_ = backup.files.Remove("/" + mainFile)
+	}
 	n := s.recentName()
 	s.removeName(n)
 	s.moveTag(0)
@@ -79,4 +84,42 @@ func (s *sim) restore() {
 	s.attachOn(pick(&s.world, s.hosts), theTag)
 	s.publishAs(n, s.least())
 	clear(s.cuts)
+}
+
+// clone copies a host's disk. The original attaches an image, and then the copy starts, in its stead or beside it.
+func (s *sim) clone() {
+	h, machine, n := pick(&s.world, s.hosts), pick(&s.world, s.hosts), s.names[len(s.names)-1]
+	s.boot(h)
+	addr := pick(&s.world, []string{h.addr, fmt.Sprint("copy:", s.now)})
+	copied := s.copyDisk(h, addr == h.addr)
+	if s.IntN(2) == 0 {
+		h.crash()
+		s.boot(h)
+	}
+	s.attachOn(h, n.name)
+	s.checkInAt(h, pick(&s.world, s.origins))
+	s.note("%s starts the copy at %s", machine.name, addr)
+	machine.crash()
+	machine.folder, machine.spare, machine.addr = copied, machine.folder, addr
+	s.boot(machine)
+	s.checkInAt(machine, pick(&s.world, s.origins))
+	s.removeName(n)
+	for _, h := range s.hosts {
+		s.checkInAt(h, pick(&s.world, s.origins))
+	}
+	s.collect()
+}
+
+// replaceAll removes an image under a VM, and then replaces one origin after the other, each as soon as the check allows.
+func (s *sim) replaceAll() {
+	n := s.names[len(s.names)-1]
+	s.attachOn(pick(&s.world, s.hosts), n.name)
+	if s.IntN(2) == 0 {
+		s.removeName(n)
+	}
+	for _, o := range s.origins {
+		for try := 0; try < 4 && !s.replace(o); try++ {
+			s.chores()
+		}
+	}
 }

@@ -55,7 +55,8 @@ func TestNoImageInUseIsFreedAndNoNameHasTwoMeanings(t *testing.T) {
 	t.Log(judged)
 	for _, what := range []string{"published", "refused as taken", "attached", "attached from memory", "attached by tag",
 		"attached through an old disk", "removed", "retired", "freed", "spared for a silent host", "disputes", "lost disks",
-		"refused on a witness's word", "attached a name with a warning", "forgotten origins", "origins taken back"} {
+		"refused on a witness's word", "attached a name with a warning", "forgotten origins", "origins taken back",
+		"refused as a copy", "forked IDs", "replaced origins", "replaced under a removed image"} {
 		if judged[what] == 0 && *seeds >= 1000 && !t.Failed() {
 			t.Errorf("no seed %s", what)
 		}
@@ -88,8 +89,8 @@ type nameHistory struct {
 	began, confirmed int                // its publishes
 	removed          int                // a removal had succeeded
 	published        map[piece.Name]int // when each digest's publish first succeeded
-	freed            bool
-	alone            map[string]int // when each origin was first asked to bind it by itself
+	doomed, freed    bool               // a gc has considered it; has freed it
+	alone            map[string]int     // when each origin was first asked to bind it by itself
 }
 
 type tagHistory struct {
@@ -136,7 +137,7 @@ func (s *sim) run() {
 	}{
 		{8, s.publish}, {4, s.remove}, {2, s.retire}, {8, s.collect}, {4, s.tag}, {12, s.attach}, {3, s.detach},
 		{8, s.chores}, {12, s.checkIn}, {8, s.mend}, {3, s.failOrigin}, {3, s.failHost}, {3, s.cut}, {2, s.race}, {3, s.cleanUp}, {2, s.split}, {2, s.restore},
-		{2, s.forgetOrigin},
+		{2, s.forgetOrigin}, {3, s.clone}, {2, s.replaceAll},
 	} {
 		if card.weight > 4 || s.IntN(2) == 0 { // a seed with few kinds of fault gets further with each
 			deck = append(deck, slices.Repeat([]func(){card.action}, 1+s.IntN(2*card.weight))...)
@@ -191,6 +192,9 @@ func (s *sim) checkOffer(o *simOrigin, f *folder, answer Answer, began int) {
 	if o.unknew[name] || o.away {
 		f.late[name] = o
 	}
+	if !answer.Lone && len(o.addresses()) > 0 && s.shunned(o.Replica) {
+		s.violate("%s answered as a member, though the others have forgotten it", o.addr)
+	}
 	if s.history(name).removed >= began {
 		return
 	}
@@ -222,11 +226,9 @@ func (s *sim) checkName(record store.Record, began int, sure bool) {
 func (s *sim) recover() {
 	s.note("all is mended")
 	clear(s.cuts)
-	var present []string
 	for _, h := range s.hosts {
 		h.folder.vms, h.spare = nil, nil
 		s.boot(h)
-		present = append(present, h.Page().ID)
 	}
 	for _, o := range s.origins {
 		o.disk.full = false
@@ -247,10 +249,16 @@ func (s *sim) recover() {
 	for _, o := range s.origins {
 		for _, h := range s.hosts {
 			s.checkInAt(h, o)
+			s.checkInAt(h, o) // the first may only have given it a new ID
 			_ = h.Save()
 			s.checkInAt(h, o)
 		}
-		gone := slices.DeleteFunc(sortedKeys(o.Hosts()), func(id string) bool { return slices.Contains(present, id) })
+		gone := slices.DeleteFunc(sortedKeys(o.Hosts()), func(id string) bool {
+			if o.Host(id).Forked {
+				s.judged["forked IDs"]++
+			}
+			return slices.ContainsFunc(s.hosts, func(h *simHost) bool { return h.Page().ID == id })
+		})
 		if err := o.ForgetHosts(always, q, gone); err != nil {
 			s.violate("forget failed: %v", err)
 		}

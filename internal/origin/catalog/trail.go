@@ -13,7 +13,7 @@ var ErrCloned = errors.New("a copy of this host's data folder has used its ID, s
 const trailRuns = 8
 
 // A Trail is what a data folder has been through. Two copies of a folder leave different trails, however alike their machines are.
-// It has a step for each of the node's latest runs: a random mark in the upper half and, in the lower, how often that run took up an image.
+// It has a step for each of the node's latest runs: a random mark in the upper half and, in the lower, how many attaches that run began.
 // It is replaced, never changed in place.
 type Trail []uint64
 

@@ -203,6 +203,14 @@ type folder struct {
 	damaged bool // the VMs' records cannot be read
 	// late has the names that an origin offered after a lost disk took their removal.
 	late map[string]*simOrigin
+	// A twin is a copy at the same address. Since twinned, a VM is safe only once an origin has saved a statement of it.
+	twinned         int
+	attached, heard map[string]int // by name: when its latest attach began, and the latest that is safe
+}
+
+// promised reports whether gc must keep a VM's image.
+func (f *folder) promised(vm store.Record) bool {
+	return f.twinned == 0 || f.attached[vm.Name] >= f.twinned && f.heard[vm.Name] == f.attached[vm.Name]
 }
 
 type simHost struct {
@@ -216,7 +224,8 @@ type simHost struct {
 
 func (w *world) newFolder() *folder {
 	w.serial++
-	return &folder{files: crashfs.New(w.Uint64()), place: fmt.Sprint(w.serial), late: map[string]*simOrigin{}}
+	return &folder{files: crashfs.New(w.Uint64()), place: fmt.Sprint(w.serial), late: map[string]*simOrigin{},
+		attached: map[string]int{}, heard: map[string]int{}}
 }
 
 func (w *world) boot(h *simHost) {
