@@ -22,6 +22,9 @@ func (r *Replica) Bind(ctx context.Context, q Quorum, record store.Record) (stor
 		}
 		switch old, err := r.image(record.Name); {
 		case errors.Is(err, store.ErrNotFound):
+			if err := r.checkRoom(); err != nil {
+				return Facts{}, err
+			}
 			record.Seq = r.newest() + 1
 		case err != nil:
 			return Facts{}, err
@@ -36,6 +39,22 @@ func (r *Replica) Bind(ctx context.Context, q Quorum, record store.Record) (stor
 		return record, err
 	}
 	return r.Image(record.Name) // telling the others may have shown a dispute
+}
+
+// maxEntries bounds the names, removed or not, and the tags' moves. A name is never reused, so none can be dropped, and a
+// restarted origin is sent them all in one message of at most 64 MiB.
+const maxEntries = 250_000
+
+// checkRoom fails if the catalogue can take no new name or tag. The caller holds mu.
+func (r *Replica) checkRoom() error {
+	entries := len(r.names.rows)
+	for _, moves := range r.tags.rows {
+		entries += len(moves)
+	}
+	if entries >= maxEntries {
+		return fmt.Errorf("the farm has reached its limit of %d names and tag moves, removed names included: publish to new, empty origins", maxEntries)
+	}
+	return nil
 }
 
 func tagTaken(name string) error { return fmt.Errorf("%s is a tag, and so %w", name, store.ErrTaken) }
@@ -79,6 +98,11 @@ func (r *Replica) Tag(ctx context.Context, q Quorum, t Tagging) (done Tagged, er
 		moves := r.tags.rows[t.Tag]
 		if _, isName := r.names.rows[t.Tag]; isName && t.Image.Name != "" {
 			return Facts{}, fmt.Errorf("%s is, or was, an image's name, and cannot be a tag", t.Tag)
+		}
+		if t.Image.Name != "" && len(moves) == 0 {
+			if err := r.checkRoom(); err != nil {
+				return Facts{}, err
+			}
 		}
 		if t.Image.Name != "" {
 			if done.Image, _, err = r.lookUp(t.Image.Name); err == nil {

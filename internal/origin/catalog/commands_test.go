@@ -1,7 +1,9 @@
 package catalog
 
 import (
+	"fmt"
 	"slices"
+	"strings"
 	"testing"
 
 	"swarmboot/internal/image/piece"
@@ -103,4 +105,42 @@ func TestAnOriginThatHasCaughtUpKnowsItsHostsAfterACrash(t *testing.T) {
 	if o.restart(); len(o.Hosts()) != 1 {
 		t.Error("the host went with the crash")
 	}
+}
+
+func TestATagKeepsOnlyItsLatestMoves(t *testing.T) {
+	var early, tag Tag
+	for i := range keptMoves + 10 {
+		if tag = tag.moved("a", Move{Image: fmt.Sprint("rc", i)}); i == 3 {
+			early = tag
+		}
+	}
+	// An origin that was away brings no move back, and unsettles nothing.
+	if joined := early.join(tag); len(joined) != keptMoves || joined.Image() != fmt.Sprint("rc", keptMoves+9) {
+		t.Errorf("%d moves, to %q", len(joined), joined.Image())
+	}
+	forked := tag.moved("a", Move{Image: "one"}).join(tag.moved("b", Move{Image: "other"}))
+	if forked.Settled() || forked.moved("a", Move{Image: "rc"}).Image() != "rc" {
+		t.Error("a full history hides a dispute, or cannot settle it")
+	}
+}
+
+func TestAFullCatalogueRefusesOnlyNewNamesAndTags(t *testing.T) {
+	o := newOnly(t)
+	o.publish("rc1", false)
+	o.publish("rc2", false)
+	o.tag("rc2")
+	tombstones := map[string]Name{}
+	for i := range maxEntries - 3 {
+		tombstones[fmt.Sprint("old", i)] = Name{}
+	}
+	o.apply(Facts{Names: tombstones})
+	_, early := o.LookUp("rc3")
+	_, name := o.Bind(always, Quorum{}, store.Record{Name: "rc3"})
+	_, tag := o.Tag(always, Quorum{}, Tagging{Tag: "stable", Image: Ref{Name: "rc1"}})
+	for _, err := range []error{early, name, tag} {
+		if !strings.Contains(fmt.Sprint(err), "limit of 250000") {
+			t.Errorf("got %v", err)
+		}
+	}
+	o.tag("rc1")
 }

@@ -25,11 +25,16 @@ func (r *Replica) Listings() []Listing {
 }
 
 func (r *Replica) listings() []Listing {
-	listings, users, tags := []Listing{}, r.users(), sortedKeys(r.tags.rows)
+	listings, users, tags := []Listing{}, r.users(), map[string][]string{}
+	for _, tag := range sortedKeys(r.tags.rows) {
+		for _, move := range r.tags.rows[tag].standing() { // a disputed tag may be meant for any of them
+			tags[move.Image] = append(tags[move.Image], tag)
+		}
+	}
 	for _, name := range r.names.rows {
 		for _, record := range name.Records {
 			l := Listing{Record: record, Held: r.held[record.Name].Digest == record.Digest, Hosts: append([]string{}, users[record.Digest]...),
-				Tags: slices.DeleteFunc(append([]string{}, tags...), func(tag string) bool { return !r.tags.rows[tag].keeps(record.Name) })}
+				Tags: slices.Compact(append([]string{}, tags[record.Name]...))}
 			slices.Sort(l.Hosts)
 			listings = append(listings, l)
 		}

@@ -75,11 +75,14 @@ func (r *Replica) image(name string) (store.Record, error) {
 	}
 }
 
-// LookUp is Image for a name or a tag.
+// LookUp is Image for a name or a tag. A publish starts with it, and so hears early if no name is free.
 func (r *Replica) LookUp(name string) (store.Record, error) {
 	r.mu.RLock()
 	defer r.mu.RUnlock()
 	record, _, err := r.lookUp(name)
+	if errors.Is(err, store.ErrNotFound) {
+		err = cmp.Or(r.checkRoom(), err)
+	}
 	return record, err
 }
 

@@ -7,12 +7,15 @@ import (
 	"time"
 )
 
-// Tag is every move of a tag, each after those that were known when it was made.
+// keptMoves bounds a tag's history: years of daily releases, in about 150 kB.
+const keptMoves = 1000
+
+// Tag is the latest moves of a tag, each after those that were known when it was made.
 type Tag []Move
 
 // Move points a tag at an image.
 type Move struct {
-	Number int       `json:"number"` // one more than the moves then known
+	Number int       `json:"number"` // above those of the moves then known
 	ID     string    `json:"id"`
 	After  []string  `json:"after,omitempty"` // the IDs of the moves that it replaced
 	Image  string    `json:"image,omitempty"` // none: the tag was deleted
@@ -24,23 +27,38 @@ type Move struct {
 func (m Move) same(other Move) bool { return m.ID == other.ID }
 
 func (t Tag) join(other Tag) Tag {
-	return slices.CompactFunc(slices.SortedFunc(slices.Values(slices.Concat(t, other)), func(a, b Move) int {
+	all := Tag(slices.CompactFunc(slices.SortedFunc(slices.Values(slices.Concat(t, other)), func(a, b Move) int {
 		return cmp.Or(cmp.Compare(a.Number, b.Number), cmp.Compare(a.ID, b.ID))
-	}), Move.same)
+	}), Move.same))
+	// Cutting by number keeps whatever replaced a move that stays, so no old move comes to stand again.
+	oldest := all.number() - keptMoves + 1
+	return slices.DeleteFunc(all, func(m Move) bool { return m.Number < oldest })
+}
+
+// number is the last move's.
+func (t Tag) number() int {
+	if len(t) == 0 {
+		return 0
+	}
+	return t[len(t)-1].Number
 }
 
 // moved numbers a move, and adds it.
 func (t Tag) moved(run string, move Move) Tag {
-	move.Number, move.ID = len(t)+1, fmt.Sprintf("%.10s-%d", run, len(t)+1)
+	move.Number, move.ID = t.number()+1, fmt.Sprintf("%.10s-%d", run, t.number()+1)
 	for _, old := range t.standing() {
 		move.After = append(move.After, old.ID)
 	}
-	return append(slices.Clone(t), move)
+	return t.join(Tag{move})
 }
 
 // standing returns the moves that none has replaced: several if origins moved the tag while apart.
 func (t Tag) standing() []Move {
-	if len(t) == 0 || t[len(t)-1].Number == len(t) { // it was made in knowledge of all the others
+	chain := true
+	for i := 1; i < len(t); i++ {
+		chain = chain && slices.Contains(t[i].After, t[i-1].ID)
+	}
+	if chain { // the usual case, which every attach of the tag meets
 		return t[max(0, len(t)-1):]
 	}
 	replaced := map[string]bool{}
@@ -63,9 +81,4 @@ func (t Tag) Image() string {
 		return ""
 	}
 	return t[len(t)-1].Image
-}
-
-// keeps reports whether the tag points at an image, or may be meant to.
-func (t Tag) keeps(image string) bool {
-	return slices.ContainsFunc(t.standing(), func(m Move) bool { return m.Image == image })
 }
