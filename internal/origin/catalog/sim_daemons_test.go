@@ -101,7 +101,7 @@ func (s *sim) checkInAt(h *simHost, o *simOrigin) {
 			}
 			version, removals = r.Host(caller.ID).Version, r.Removals()
 			r.Hear(caller)
-			if f.twinned > 0 && r.SaveHosts() == nil {
+			if f.twinned > 0 && !o.away && r.SaveHosts() == nil { // gc does without a forgotten origin
 				maps.DeleteFunc(stated, func(name string, _ int) bool { return s.history(name).doomed })
 				maps.Copy(f.heard, stated)
 			}
