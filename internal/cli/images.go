@@ -14,7 +14,7 @@ import (
 )
 
 type imagesCommand struct {
-	Check bool      `help:"Exit 0 only if any one origin, or its disk, can safely be replaced."`
+	Check bool      `config:"table" help:"Exit 0 only if any one origin, or its disk, can safely be replaced."`
 	Farm  farmFlags `embed:""`
 }
 

@@ -7,21 +7,35 @@ import (
 	"os"
 	"strings"
 
+	"swarmboot/internal/image/store"
 	"swarmboot/internal/platform/keys"
 )
 
 type keygenCommand struct {
-	Out   string    `required:"" placeholder:"KEYFILE" help:"The file to write. It must not exist."`
-	From  string    `placeholder:"KEYFILE" help:"Start from this key instead of making a new farm."`
-	Role  keys.Role `enum:"node,origin,publisher," default:"" placeholder:"ROLE" help:"Issue a key for one role only: node, origin or publisher. Needs --from."`
-	Trust []string  `placeholder:"KEYFILE" help:"Also trust the farm of this key, while keys are rotated."`
+	Out    string    `required:"" placeholder:"KEYFILE" help:"The file to write. It must not exist."`
+	From   string    `placeholder:"KEYFILE" help:"Start from this key instead of making a new farm."`
+	Role   keys.Role `enum:"node,origin,publisher,contributor," default:"" placeholder:"ROLE" help:"Issue a key for one role only: node, origin, publisher or contributor. Needs --from."`
+	Prefix string    `env:"SWARMBOOT_KEY_PREFIX" config:"table" placeholder:"TEXT" help:"With --role contributor: the key can only add images whose names start with this."`
+	Label  string    `env:"SWARMBOOT_KEY_LABEL" config:"table" placeholder:"TEXT" help:"With --role: say whose key it is. Origins log this with each change that the key makes."`
+	Trust  []string  `placeholder:"KEYFILE" help:"Also trust the farm of this key, while keys are rotated."`
 }
 
 func (c *keygenCommand) Validate() error {
-	if c.Role != "" && c.From == "" {
+	switch {
+	case c.holder() == keys.Holder{}:
+		return nil
+	case c.Role == "":
+		return errors.New("--label and --prefix need --role")
+	case c.From == "":
 		return errors.New("--role needs --from, the farm's key")
+	case c.Prefix != "" && store.CheckName(c.Prefix) != nil:
+		return fmt.Errorf("--prefix: %w", store.CheckName(c.Prefix))
 	}
-	return nil
+	return c.holder().Check()
+}
+
+func (c *keygenCommand) holder() keys.Holder {
+	return keys.Holder{Role: c.Role, Label: c.Label, Prefix: c.Prefix}
 }
 
 func (c *keygenCommand) Run(e *env) error {
@@ -50,6 +64,12 @@ func (c *keygenCommand) Run(e *env) error {
 		if info.Role != "" {
 			kind = "the " + string(info.Role) + " key"
 		}
+		if info.Label != "" {
+			kind += " " + info.Label
+		}
+		if info.Prefix != "" {
+			kind += " (for " + info.Prefix + "*)"
+		}
 		fmt.Fprintf(w, "%s: %s of farm %s, trusting %s\n", c.Out, kind, info.Farm, strings.Join(info.Trusts, " and "))
 	})
 }
@@ -62,5 +82,5 @@ func (c *keygenCommand) key() (*keys.Ring, error) {
 	if err != nil || c.Role == "" {
 		return ring, err
 	}
-	return ring.Issue(c.Role)
+	return ring.IssueTo(c.holder())
 }

@@ -113,7 +113,7 @@ func (c *releaseFlags) publish(e *env, config publish.Config, audience originapi
 	var upload *originapi.Upload
 	var client *originapi.Client
 	if len(c.To) > 0 {
-		if client, err = (farmFlags{c.To, c.Key}).connect(keys.Publisher); err != nil {
+		if client, err = c.connect(); err != nil {
 			return err
 		}
 		defer client.Close()
@@ -168,6 +168,21 @@ func (c *releaseFlags) publish(e *env, config publish.Config, audience originapi
 		fmt.Fprintf(os.Stderr, "%s: a disk of %s with %s of %s; %s\n", record.Name, size(record.Size), size(progress.Data), data, cost)
 		fmt.Fprintln(w, record.Digest)
 	})
+}
+
+// connect refuses at once what the origins would refuse a contributor's key only after the upload.
+func (c *releaseFlags) connect() (*originapi.Client, error) {
+	ring, err := keys.Load(c.Key)
+	if err != nil {
+		return nil, err
+	}
+	if key := ring.Info(); key.Role == keys.Contributor && c.Tag == "" {
+		if err := key.MayAdd(c.Name); err != nil {
+			return nil, err
+		}
+		return originapi.NewClient(c.To, ring, keys.Contributor)
+	}
+	return originapi.NewClient(c.To, ring, keys.Publisher)
 }
 
 // progressBar counts bytes on standard error, if that is a terminal. A negative total is unknown.

@@ -13,6 +13,7 @@ import (
 	"swarmboot/internal/image/store"
 	"swarmboot/internal/origin/catalog"
 	"swarmboot/internal/origin/originapi"
+	"swarmboot/internal/platform/keys"
 	"swarmboot/internal/platform/retry"
 )
 
@@ -25,6 +26,7 @@ func obey[T, Reply any](f func(context.Context, catalog.Quorum, T) (Reply, error
 		if len(order.Quorum.Runs) > originapi.MaxOrigins {
 			return reply, refused("a farm has at most %d origins", originapi.MaxOrigins)
 		}
+		order.Quorum.Closed = callerOf(r.Context()).Role == keys.Contributor
 		began, backoff := time.Now(), retry.Backoff{Pause: 4 * time.Millisecond, Max: 200 * time.Millisecond}
 		for {
 			reply, err = f(r.Context(), order.Quorum, order.What)
@@ -68,9 +70,11 @@ func (o *Origin) meet(ctx context.Context, q catalog.Quorum, _ struct{}) (int, e
 
 // bind gives an uploaded image its name. Every origin has the name before any offers the image.
 func (o *Origin) bind(ctx context.Context, q catalog.Quorum, record store.Record) (_ store.Record, err error) {
-	if err := record.Check(); err != nil {
+	from := callerOf(ctx)
+	if err := cmp.Or(record.Check(), from.MayAdd(record.Name)); err != nil {
 		return record, refused("%w", err)
 	}
+	record.Commit = record.Commit || from.Role == keys.Contributor // or it could push the releases out of --keep-last
 	o.notice(record.Name)
 	if _, err := o.catalog.Image(record.Name); errors.Is(err, store.ErrNotFound) {
 		if _, unknown := o.store.ByDigest(record.Parent); unknown != nil {
@@ -84,7 +88,10 @@ func (o *Origin) bind(ctx context.Context, q catalog.Quorum, record store.Record
 }
 
 // offerImage ends a publish, once the name is bound.
-func (o *Origin) offerImage(_ *http.Request, ref catalog.Ref) (none struct{}, _ error) {
+func (o *Origin) offerImage(r *http.Request, ref catalog.Ref) (none struct{}, _ error) {
+	if err := callerOf(r.Context()).MayAdd(ref.Name); err != nil {
+		return none, refused("%w", err)
+	}
 	record, err := o.catalog.Image(ref.Name)
 	if errors.Is(err, store.ErrNotFound) {
 		return none, retry.Later(err) // it has lost its disk since
@@ -102,7 +109,7 @@ func (o *Origin) offerImage(_ *http.Request, ref catalog.Ref) (none struct{}, _ 
 	} else if err != nil {
 		return none, err
 	}
-	o.log.Info("published", "image", record.Name, "digest", record.Digest)
+	o.audit(r.Context(), "published", "image", record.Name, "digest", record.Digest)
 	return none, nil
 }
 
@@ -124,8 +131,8 @@ func (o *Origin) tag(ctx context.Context, q catalog.Quorum, t catalog.Tagging) (
 	o.notice(t.Image.Name)
 	t.At = time.Now().UTC()
 	done, err := o.catalog.Tag(ctx, q, t)
-	if err == nil && !done.Stayed {
-		o.log.Info("tagged", "tag", t.Tag, "image", done.Image.Name, "was", done.Was)
+	if catalog.Made(err) && !done.Stayed {
+		o.audit(ctx, "tagged", "tag", t.Tag, "image", done.Image.Name, "was", done.Was)
 	}
 	return done, err
 }
@@ -138,8 +145,8 @@ func (o *Origin) remove(ctx context.Context, q catalog.Quorum, names []string) (
 		o.notice(name)
 	}
 	removed, err := o.catalog.Remove(ctx, q, names)
-	if err == nil {
-		o.log.Info("removed", "images", names)
+	if catalog.Made(err) {
+		o.audit(ctx, "removed", "images", names)
 	}
 	return removed, err
 }
@@ -150,8 +157,8 @@ func (o *Origin) retire(ctx context.Context, q catalog.Quorum, rule catalog.Rete
 		return catalog.Retired{}, err
 	}
 	old, err := o.catalog.Retire(ctx, q, rule)
-	if err == nil && !rule.DryRun && len(old.Removed) > 0 {
-		o.log.Info("removed", "images", old.Removed)
+	if catalog.Made(err) && !rule.DryRun && len(old.Removed) > 0 {
+		o.audit(ctx, "removed", "images", old.Removed)
 	}
 	return old, err
 }
@@ -180,6 +187,9 @@ func (o *Origin) forget(ctx context.Context, q catalog.Quorum, gone originapi.Fo
 		err = o.catalog.ForgetHosts(ctx, q, gone.Hosts)
 	} else {
 		was.Origin, err = o.catalog.ForgetOrigin(ctx, gone.Addr)
+	}
+	if catalog.Made(err) && (was.Host || was.Origin) {
+		o.audit(ctx, "forgot", "addr", gone.Addr)
 	}
 	if err == nil && !o.roster.Up(gone.Addr) {
 		was.Host = o.roster.Forget(gone.Addr) || was.Host

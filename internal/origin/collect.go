@@ -47,7 +47,7 @@ func (o *Origin) collect(ctx context.Context, q catalog.Quorum, c originapi.Coll
 		return freed, err
 	}
 	_ = o.keepRoom() // the timer logs any failure
-	o.log.Info("collected", "images", len(freed.Images), "freed", freed.Freed)
+	o.audit(ctx, "collected", "images", len(freed.Images), "freed", freed.Freed)
 	return freed, errors.Join(o.look(), o.dropProfiles(plan.Keep))
 }
 

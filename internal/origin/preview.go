@@ -8,6 +8,7 @@ import (
 	"swarmboot/internal/image/index"
 	"swarmboot/internal/image/piece"
 	"swarmboot/internal/origin/originapi"
+	"swarmboot/internal/platform/keys"
 )
 
 // generationBytes is how much of the uploads is sure to be in memory. At most twice as much is.
@@ -77,7 +78,7 @@ func (a *arrivals) read(name piece.Name) ([]byte, bool) {
 
 // watchUpload returns what must see each piece of an upload, or nil if hosts may not hear of it. It may hold a guest's writes.
 func (o *Origin) watchUpload(r *http.Request) (see func(piece.Name, []byte), end func()) {
-	if originapi.AudienceOf(r) == originapi.Nobody {
+	if originapi.AudienceOf(r) == originapi.Nobody || callerOf(r.Context()).Role == keys.Contributor {
 		return nil, func() {}
 	}
 	return o.arrived, o.arrivals.begin()

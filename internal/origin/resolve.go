@@ -15,7 +15,7 @@ func (o *Origin) resolve(r *http.Request, q originapi.Query) (originapi.Answer, 
 	if err := store.CheckName(q.Name); err != nil {
 		return originapi.Answer{}, refused("%w", err)
 	}
-	if keys.PeerRole(*r.TLS) != keys.Node {
+	if callerOf(r.Context()).Role != keys.Node {
 		q.By = nil
 	} else if q.By != nil {
 		if err := checkCaller(*q.By); err != nil {

@@ -2,6 +2,7 @@ package origin
 
 import (
 	"cmp"
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -18,28 +19,29 @@ import (
 type handler func(http.ResponseWriter, *http.Request) error
 
 func (o *Origin) routes() http.Handler {
-	everyone := []keys.Role{keys.Node, keys.Origin, keys.Publisher}
+	everyone := []keys.Role{keys.Node, keys.Origin, keys.Publisher, keys.Contributor}
+	adders := []keys.Role{keys.Publisher, keys.Contributor}
 	mux := http.NewServeMux()
 	route := func(path string, h handler, roles ...keys.Role) { mux.Handle("POST "+path, o.guard(h, roles)) }
 	route(originapi.PathCheckIn, o.checkIn, keys.Node)
 	route(originapi.PathResolve, answer(o.resolve), everyone...)
-	route(originapi.PathHandIn, answer(o.handIn), everyone...)
+	route(originapi.PathHandIn, answer(o.handIn), keys.Node, keys.Origin, keys.Publisher)
 	route(originapi.PathList, answer(o.list), everyone...)
 	route(originapi.PathExchange, answer(o.exchange), keys.Origin)
 	route(originapi.PathStock, answer(o.giveStock), keys.Origin)
 	route(originapi.PathPieces, o.givePieces, keys.Origin, keys.Publisher)
 	route(originapi.PathBoots, answer(o.listBoots), keys.Origin)
 	route(originapi.PathBoot, answer(o.giveBoot), keys.Origin)
-	route(originapi.PathLease, o.lease, keys.Publisher)
-	route(originapi.PathFind, answer(o.findContents), keys.Publisher)
-	route(originapi.PathOffer, answer(o.offer), keys.Publisher)
-	route(originapi.PathUpload, o.upload, keys.Publisher)
-	route(originapi.PathRun, answer(o.giveRun), keys.Publisher)
-	route(originapi.PathLookUp, answer(o.lookUp), keys.Publisher)
+	route(originapi.PathLease, o.lease, adders...)
+	route(originapi.PathFind, answer(o.findContents), adders...)
+	route(originapi.PathOffer, answer(o.offer), adders...)
+	route(originapi.PathUpload, o.upload, adders...)
+	route(originapi.PathRun, answer(o.giveRun), adders...)
+	route(originapi.PathLookUp, answer(o.lookUp), adders...)
 	route(originapi.PathWho, answer(o.who), keys.Publisher)
-	route(originapi.PathMeet, obey(o.meet), keys.Publisher)
-	route(originapi.PathBind, obey(o.bind), keys.Publisher)
-	route(originapi.PathShelve, answer(o.offerImage), keys.Publisher)
+	route(originapi.PathMeet, obey(o.meet), adders...)
+	route(originapi.PathBind, obey(o.bind), adders...)
+	route(originapi.PathShelve, answer(o.offerImage), adders...)
 	route(originapi.PathTag, obey(o.tag), keys.Publisher)
 	route(originapi.PathRemove, obey(o.remove), keys.Publisher)
 	route(originapi.PathRetire, obey(o.retire), keys.Publisher)
@@ -53,11 +55,29 @@ func (o *Origin) routes() http.Handler {
 	return mux
 }
 
+// caller is who sent a request.
+type caller struct {
+	keys.Holder
+	addr string
+}
+
+type callerKey struct{}
+
+// callerOf takes the context of a request that guard has admitted.
+func callerOf(ctx context.Context) caller { return ctx.Value(callerKey{}).(caller) }
+
+// audit logs a change, with the key that made it.
+func (o *Origin) audit(ctx context.Context, change string, details ...any) {
+	from := callerOf(ctx)
+	o.log.Info(change, append(details, "key", from.String(), "from", from.addr)...)
+}
+
 // guard admits callers of this version in one of the roles.
 func (o *Origin) guard(h handler, roles []keys.Role) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
 		var err error
-		switch version, role := r.Header.Get(originapi.HeaderVersion), keys.PeerRole(*r.TLS); {
+		from := caller{keys.Peer(*r.TLS), r.RemoteAddr}
+		switch version, role := r.Header.Get(originapi.HeaderVersion), from.Role; {
 		case version != originapi.Version:
 			err = refused("it speaks version %s of the control protocol, and this program version %.20s: upgrade the older one",
 				originapi.Version, cmp.Or(version, "none"))
@@ -67,7 +87,7 @@ func (o *Origin) guard(h handler, roles []keys.Role) http.HandlerFunc {
 			err = retry.Later(errors.New("the origin is stopping"))
 		default:
 			defer o.tasks.Done()
-			err = h(w, r)
+			err = h(w, r.WithContext(context.WithValue(r.Context(), callerKey{}, from)))
 		}
 		if err != nil {
 			originapi.WriteError(w, err)

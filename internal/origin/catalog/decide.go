@@ -16,6 +16,11 @@ import (
 // ErrBusy means that another command is being decided. It is worth trying again at once.
 var ErrBusy = errors.New("another command is changing the catalogue")
 
+var errUntold = errors.New("not every origin has the change yet")
+
+// Made reports whether a command that ended with err has changed the catalogue, if only on this origin so far.
+func Made(err error) bool { return err == nil || errors.Is(err, errUntold) }
+
 const (
 	forgetAdvice = "`swarmboot forget` drops an origin that is gone for good"
 	// secondChance is how long an origin waits for one that a command has given up on.
@@ -26,6 +31,8 @@ const (
 type Quorum struct {
 	Runs map[string]string `json:"runs"`          // by address; empty for one that did not answer
 	Min  int               `json:"min,omitempty"` // 0 = every member
+	// Closed means that the command's key may not make members of the origins that it names.
+	Closed bool `json:"-"`
 }
 
 // A meeting is one Sync with each member.
@@ -73,7 +80,7 @@ func (r *Replica) decide(ctx context.Context, q Quorum, change func(meeting) (Fa
 		}
 	}
 	if err != nil && (q.Min == 0 || len(told) < q.Min) {
-		return 0, retry.Later(fmt.Errorf("not every origin has the change yet: %w", err))
+		return 0, retry.Later(fmt.Errorf("%w: %w", errUntold, err))
 	}
 	return len(told), nil
 }
@@ -142,6 +149,8 @@ func (r *Replica) enrol(ctx context.Context, q Quorum, m meeting) (grew bool, er
 		return false, fmt.Errorf("origin %s is not among its --peers", addr)
 	case len(r.Peers) > 0:
 		return false, retry.Later(fmt.Errorf("origin %s has yet to rejoin the farm", addr))
+	case q.Closed:
+		return false, fmt.Errorf("origin %s is not one of the farm's: set --peers, or first run a command with a publisher's key", addr)
 	case slices.ContainsFunc(named, isLoopback) && slices.ContainsFunc(named, func(addr string) bool { return !isLoopback(addr) }):
 		return false, errors.New("origins learn of each other from this command, so name each by an address that the others can reach, not a loopback one")
 	}

@@ -1,6 +1,6 @@
 // Package keys holds a farm's key files and makes TLS 1.3 configurations from them.
 //
-// A farm is an Ed25519 key. It signs one certificate for each role, and a peer is whatever
+// A farm is an Ed25519 key. It signs one certificate for each holder, and a peer is whatever
 // role a trusted farm has signed for it. Host names and clocks play no part.
 package keys
 
@@ -33,8 +33,11 @@ const (
 	Node      Role = "node"      // reads images, serves peers, checks in
 	Origin    Role = "origin"    // serves the store and the roster
 	Publisher Role = "publisher" // publishes, removes and collects images
+	// Contributor only adds images under a prefix. It is a role of its own, so that an older origin refuses it outright.
+	Contributor Role = "contributor"
 )
 
+// roles are those in which the farm's own key can act.
 var roles = []Role{Node, Origin, Publisher}
 
 // Errors to test for with errors.Is.
@@ -108,7 +111,7 @@ func open(file keyFile) (*key, error) {
 		return nil, damaged
 	}
 	for _, role := range roles {
-		cert, err := certify(secret, role)
+		cert, err := certify(secret, Holder{Role: role})
 		if err != nil {
 			return nil, err
 		}
@@ -117,16 +120,16 @@ func open(file keyFile) (*key, error) {
 	return k, nil
 }
 
-// certify derives a role's key from the farm's and signs it. The result is the same every time.
-func certify(farm ed25519.PrivateKey, role Role) (*tls.Certificate, error) {
-	seed, err := hkdf.Key(sha256.New, farm.Seed(), nil, "swarmboot role "+string(role), ed25519.SeedSize)
+// certify derives a holder's key from the farm's and signs it. The result is the same every time.
+func certify(farm ed25519.PrivateKey, holder Holder) (*tls.Certificate, error) {
+	seed, err := hkdf.Key(sha256.New, farm.Seed(), nil, holder.derivation(), ed25519.SeedSize)
 	if err != nil {
 		return nil, err
 	}
 	secret := ed25519.NewKeyFromSeed(seed)
 	template := &x509.Certificate{
 		SerialNumber: big.NewInt(1),
-		Subject:      pkix.Name{CommonName: string(role)},
+		Subject:      holder.subject(),
 		NotBefore:    time.Unix(0, 0),
 		NotAfter:     time.Date(9999, 12, 31, 23, 59, 59, 0, time.UTC), // X.509's "never"
 	}
@@ -143,19 +146,19 @@ func (k *key) trusted() [][]byte { return append([][]byte{k.file.Farm}, k.file.A
 
 func (k *key) isFarm() bool { return k.file.Certificate == nil }
 
-func (k *key) role() Role {
+func (k *key) holder() Holder {
 	if k.isFarm() {
-		return ""
+		return Holder{}
 	}
-	for role := range k.certs {
-		return role
+	for _, cert := range k.certs {
+		return holderOf(cert.Leaf)
 	}
-	return ""
+	return Holder{}
 }
 
 func (k *key) can(role Role) error {
 	if k.certs[role] == nil {
-		return fmt.Errorf("%w: this is a key for the %s role, and the %s role is needed here", ErrWrongRole, k.role(), role)
+		return fmt.Errorf("%w: this is a key for the %s role, and the %s role is needed here", ErrWrongRole, k.holder().Role, role)
 	}
 	return nil
 }

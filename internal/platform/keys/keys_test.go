@@ -33,7 +33,7 @@ func handshake(client, server *tls.Config) (seen Role, clientErr, serverErr erro
 		defer far.Close()
 		conn := tls.Server(far, server)
 		serverErr = conn.Handshake()
-		seen = PeerRole(conn.ConnectionState())
+		seen = Peer(conn.ConnectionState()).Role
 	}()
 	conn := tls.Client(near, client)
 	if clientErr = conn.Handshake(); clientErr == nil {
@@ -69,6 +69,32 @@ func TestRoles(t *testing.T) {
 	_, unknown := farm.Issue("admin")
 	if asOrigin == nil || asPublisher == nil || issuing == nil || unknown == nil {
 		t.Errorf("want four errors: %v, %v, %v, %v", asOrigin, asPublisher, issuing, unknown)
+	}
+}
+
+func TestALimitedKeyCannotPassForAnother(t *testing.T) {
+	farm := must.Get(Generate())
+	holders := []Holder{{Role: Publisher}, {Publisher, "ci", ""}, {Contributor, "", "ci"}, {Contributor, "ci", "failed-"}, {Contributor, "ci", "f"}}
+	var files []keyFile
+	for _, holder := range holders {
+		path := filepath.Join(t.TempDir(), "key")
+		must.Pass(t, must.Get(farm.IssueTo(holder)).Save(path))
+		ring := must.Get(Load(path))
+		if got := ring.Info().Holder; got != holder {
+			t.Errorf("%#v became %#v", holder, got)
+		}
+		for _, other := range files {
+			other.Secret = ring.key.file.Secret
+			if _, err := open(other); err == nil {
+				t.Errorf("the secret of %#v fits another certificate", holder)
+			}
+		}
+		files = append(files, ring.key.file)
+	}
+	for _, holder := range []Holder{{Role: Contributor}, {Publisher, "", "failed-"}, {Publisher, "two\nlines", ""}} {
+		if _, err := farm.IssueTo(holder); err == nil {
+			t.Errorf("%#v was issued", holder)
+		}
 	}
 }
 

@@ -112,15 +112,21 @@ func (r *Ring) reload() error {
 	return nil
 }
 
-// Issue returns a key that can act in one role only, and trusts this farm only. It needs the farm's key.
-func (r *Ring) Issue(role Role) (*Ring, error) {
+// Issue is IssueTo for a plain role.
+func (r *Ring) Issue(role Role) (*Ring, error) { return r.IssueTo(Holder{Role: role}) }
+
+// IssueTo returns a key that can act in one role only, and trusts this farm only. It needs the farm's key.
+func (r *Ring) IssueTo(holder Holder) (*Ring, error) {
 	k := r.current()
 	if !k.isFarm() {
-		return nil, fmt.Errorf("only a farm's key can issue keys, and this is a key for the %s role", k.role())
+		return nil, fmt.Errorf("only a farm's key can issue keys, and this is a key for the %s role", k.holder().Role)
 	}
-	cert := k.certs[role]
-	if cert == nil {
-		return nil, fmt.Errorf("unknown role %q: want node, origin or publisher", role)
+	if err := holder.Check(); err != nil {
+		return nil, err
+	}
+	cert, err := certify(ed25519.NewKeyFromSeed(k.file.Secret), holder)
+	if err != nil {
+		return nil, err
 	}
 	return inMemory(keyFile{Version: fileVersion, Farm: k.file.Farm,
 		Secret: cert.PrivateKey.(ed25519.PrivateKey).Seed(), Certificate: cert.Leaf.Raw})
@@ -158,8 +164,8 @@ func (r *Ring) Save(path string) error {
 
 // Info describes a key without giving it away.
 type Info struct {
-	Farm   string   `json:"farm"`
-	Role   Role     `json:"role,omitempty"` // empty for the farm's own key
+	Farm string `json:"farm"`
+	Holder
 	Trusts []string `json:"trusts"`
 }
 
@@ -167,7 +173,7 @@ type Info struct {
 func (r *Ring) Info() Info { return r.current().info() }
 
 func (k *key) info() Info {
-	info := Info{Farm: farmID(k.file.Farm), Role: k.role()}
+	info := Info{Farm: farmID(k.file.Farm), Holder: k.holder()}
 	for _, farm := range k.trusted() {
 		info.Trusts = append(info.Trusts, farmID(farm))
 	}

@@ -69,7 +69,7 @@ func (r *Ring) config(as, want Role) (*tls.Config, error) {
 
 func (k *key) verify(cert *x509.Certificate, want Role) error {
 	role := roleOf(cert)
-	// All holders of a role present the same certificate, so links between nodes need no signature check.
+	// Keys with one role and label have the same certificate, so links between nodes need no signature check.
 	own := k.certs[role] != nil && k.certs[role].Leaf.Equal(cert)
 	if !own && !slices.ContainsFunc(k.trusted(), func(farm []byte) bool { return signedBy(farm, cert) }) {
 		return fmt.Errorf("%w: the other side belongs to farm %.20q, and the key here trusts only farm %s",
@@ -79,14 +79,6 @@ func (k *key) verify(cert *x509.Certificate, want Role) error {
 		return fmt.Errorf("%w: the other side acts in the %s role, not the %s role", ErrWrongKey, role, want)
 	}
 	return nil
-}
-
-// PeerRole is the verified role of a connection's other side, or "" before the handshake.
-func PeerRole(state tls.ConnectionState) Role {
-	if len(state.PeerCertificates) == 0 {
-		return ""
-	}
-	return roleOf(state.PeerCertificates[0])
 }
 
 // refusal is how crypto/tls words the alert that follows a failed verify. It has no exported type.

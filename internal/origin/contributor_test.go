@@ -1,0 +1,40 @@
+package origin
+
+import (
+	"strings"
+	"testing"
+
+	"swarmboot/internal/origin/catalog"
+	"swarmboot/internal/origin/originapi"
+	"swarmboot/internal/platform/keys"
+	"swarmboot/test/must"
+)
+
+// The client here leaves every check to the origins.
+func TestAContributorOnlyAddsImagesUnderItsPrefix(t *testing.T) {
+	t.Parallel()
+	r, ctx := newRig(t, 2), t.Context()
+	ring := must.Get(r.ring.IssueTo(keys.Holder{Role: keys.Contributor, Prefix: "failed-"}))
+	job := must.Get(originapi.NewClient([]string{r.origins[0].addr, r.origins[1].addr}, ring, keys.Contributor))
+	defer job.Close()
+	if _, _, err := upload(ctx, job, "failed-0", tinyImage); err == nil || !strings.Contains(err.Error(), "not one of the farm's") {
+		t.Errorf("it made members of the origins that it named: %v", err)
+	}
+	release := r.publish("rc", randomImage(1, 4096))
+	record, _, err := upload(ctx, job, "failed-1", tinyImage)
+	if err != nil || !record.Commit || !r.origins[0].has("failed-1") || !r.origins[1].has("failed-1") {
+		t.Fatalf("it added %+v (%v)", record, err)
+	}
+	_, _, outside := upload(ctx, job, "rc2", tinyImage)
+	_, tag := job.Tag(ctx, catalog.Tagging{Tag: "failed-tag", Image: catalog.Ref{Name: "failed-1"}}, 0)
+	_, remove := job.Remove(ctx, []string{"failed-1"})
+	_, retire := job.Collect(ctx, originapi.Retention{KeepLast: 1})
+	_, collect := job.Collect(ctx, originapi.Retention{})
+	_, forget := job.Forget(ctx, "host.invalid:1", true)
+	for _, err := range []error{outside, tag, remove, retire, collect, forget, job.HandIn(ctx, release.Digest, "boot", someBoot)} {
+		wantError(t, err, originapi.ErrRefused)
+	}
+	if all := must.Get(job.List(ctx)); len(all.Images) != 2 || len(all.Tags) > 0 {
+		t.Errorf("the farm has %+v", all)
+	}
+}
