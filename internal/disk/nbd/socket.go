@@ -6,10 +6,7 @@ import (
 	"io"
 	"net"
 	"os"
-	"runtime"
-	"sync"
 	"syscall"
-	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -71,12 +68,6 @@ func (s *socket) release() {
 	s.Close()
 }
 
-var (
-	pollFor, _           = time.ParseDuration(os.Getenv("SB_POLL"))
-	pollIdly, pollYields = os.Getenv("SB_IDLE") != "", os.Getenv("SB_YIELD") != ""
-	idleThreads          sync.Map
-)
-
 // threadSocket is a socket outside Go's poller: the kernel wakes the very thread that serves the request.
 type threadSocket int
 
@@ -85,20 +76,6 @@ type threadSocket int
 // It waits in poll, because a thread that sleeps in read is also woken whenever the client drains a reply.
 func (s threadSocket) Read(p []byte) (int, error) {
 	input, limit := unix.PollFd{Fd: int32(s), Events: unix.POLLIN}, unix.NsecToTimespec(int64(await.RawLimit))
-	if pollIdly {
-		runtime.LockOSThread()
-		if _, seen := idleThreads.LoadOrStore(unix.Gettid(), true); !seen {
-			_ = unix.SchedSetAttr(0, &unix.SchedAttr{Policy: unix.SCHED_IDLE}, 0)
-		}
-	}
-	for began := time.Now(); time.Since(began) < pollFor; {
-		if n := count(unix.RawSyscall(unix.SYS_READ, uintptr(s), uintptr(unsafe.Pointer(&p[0])), uintptr(len(p)))); n > 0 {
-			return n, nil
-		}
-		if pollYields {
-			_, _, _ = unix.RawSyscall(unix.SYS_SCHED_YIELD, 0, 0, 0)
-		}
-	}
 	ready := count(unix.RawSyscall6(unix.SYS_PPOLL, uintptr(unsafe.Pointer(&input)), 1, uintptr(unsafe.Pointer(&limit)), 0, 0, 0)) > 0
 	for ; ; ready = false {
 		if !ready {
