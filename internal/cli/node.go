@@ -13,6 +13,7 @@ import (
 	"swarmboot/internal/node"
 	"swarmboot/internal/node/memory"
 	"swarmboot/internal/node/nodeapi"
+	"swarmboot/internal/platform/awake"
 	"swarmboot/internal/platform/goruntime"
 	"swarmboot/internal/platform/keys"
 	"swarmboot/internal/platform/systemd"
@@ -31,6 +32,7 @@ type nodeCommand struct {
 	BackgroundRate config.Rate   `placeholder:"RATE" help:"The most that placing and warming on publish fetch, such as 10MB/s (default: no cap)."`
 	ReadPatience   time.Duration `default:"60s" help:"How long a read waits, while no origin that has its piece can be reached, before it fails."`
 	TTL            time.Duration `name:"ttl" placeholder:"DURATION" help:"The --ttl of a new disk whose job gives none (default: it never expires)."`
+	KeepAwake      bool          `default:"true" negatable:"" help:"Keep idle processors out of deep sleep while guests make many requests (default: on)."`
 	ControlGroup   string        `placeholder:"GROUP" help:"Let this group's members have disks of their own, without root."`
 	Monitor        string        `placeholder:"IP:PORT" help:"Where to serve metrics and health checks, or off (default: 127.0.0.1:7481, if it is free)."`
 
@@ -69,6 +71,7 @@ func (c *nodeCommand) Run(e *env) (err error) {
 		}
 	}
 	budget := cmp.Or(memory.Budget(c.Memory), memory.Default())
+	awake.ShortTurns()
 	goruntime.Collector(budget.Heap())
 	stopProfiling, err := goruntime.Profile(c.Pprof, c.CPUProfile)
 	if err != nil {
@@ -78,7 +81,7 @@ func (c *nodeCommand) Run(e *env) (err error) {
 	n, err := node.Start(node.Config{
 		Data: c.Data, Listen: c.Listen, Advertise: c.Advertise, Origins: c.Origins, Rack: c.Rack, Keys: ring,
 		CacheLimit: int64(c.CacheSize), Memory: budget, BackgroundRate: int64(c.BackgroundRate), Patience: c.ReadPatience, TTL: c.TTL,
-		Controllers: controllers, OnVMs: goruntime.Processors(), Sockets: systemd.Inherit(e.log), Version: version(), Log: e.log,
+		KeepAwake: c.KeepAwake, Controllers: controllers, OnVMs: goruntime.Processors(), Sockets: systemd.Inherit(e.log), Version: version(), Log: e.log,
 	})
 	if err != nil {
 		return cannotStart(err)

@@ -155,7 +155,7 @@ func (n *Node) serve(v *vm, b *boot) (*vm, error) {
 	}
 	server := nbd.Serve(listener, device.New(device.Config{
 		Name: record.Name, Disk: meteredOverlay{disk, b.reads}, ReadOnly: record.ReadOnly || record.Kept,
-		Admit: v.admit, OnRead: b.reads.add, Budget: n.requests, Log: n.log.With("vm", record.Name),
+		Admit: v.admit, OnRequest: n.awake.Count, OnRead: b.reads.add, Budget: n.requests, Log: n.log.With("vm", record.Name),
 	}))
 	return &vm{record: record, clients: v.clients, listener: listener, boot: b, disk: disk, server: server}, nil
 }

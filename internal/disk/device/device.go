@@ -58,6 +58,8 @@ type Config struct {
 	Name     string
 	Disk     Disk
 	ReadOnly bool
+	// OnRequest hears of each request, concurrently.
+	OnRequest func()
 	// OnRead hears of each read of the disk, concurrently, unless its client left meanwhile.
 	OnRead func(bytes int, took time.Duration, err error)
 	// Admit says what a client may do, before its handshake. An error turns it away, and net.ErrClosed does so quietly.
@@ -81,6 +83,9 @@ func New(c Config) *Device {
 	c.Budget = cmp.Or(c.Budget, NewBudget(2*MaxPayload))
 	if c.Admit == nil {
 		c.Admit = func(context.Context, net.Conn) (Pass, error) { return freePass{}, nil }
+	}
+	if c.OnRequest == nil {
+		c.OnRequest = func() {}
 	}
 	if c.OnRead == nil {
 		c.OnRead = func(int, time.Duration, error) {}

@@ -70,6 +70,7 @@ func (s *Session) ReadOnly() bool { return s.config.ReadOnly || s.pass.ReadOnly(
 
 // Check returns why r must be refused, or 0. The session's other methods take only requests that have passed.
 func (s *Session) Check(r Request) (code syscall.Errno, why string) {
+	s.config.OnRequest()
 	op := &ops[r.Op]
 	switch {
 	case r.Op == Flush:

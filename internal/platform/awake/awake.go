@@ -1,0 +1,91 @@
+// Package awake shortens wake-ups. A request wakes the node and its reply wakes the guest, and either can cost more than the
+// request itself: an idle processor must come out of its sleep, and a busy one must finish its turn. journal/awake.md has the figures.
+package awake
+
+import (
+	"context"
+	"encoding/binary"
+	"io"
+	"log/slog"
+	"os"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"swarmboot/internal/platform/retry"
+)
+
+// Guests are busy from 500 requests a second. Below that, wake-ups take under a twentieth of their time.
+// The period is also the longest that processors stay awake for nothing.
+const busyRequests, period = 50, 100 * time.Millisecond
+
+// Keeper holds idle processors out of deep sleep while requests come fast. The kernel does the waiting, in its idle loop,
+// so no task loses time to it. Nothing runs while no requests come.
+type Keeper struct {
+	requests atomic.Int64  // in this period
+	enough   chan struct{} // has a token once they have reached busyRequests
+}
+
+// New returns a keeper that does nothing until Run.
+func New() *Keeper { return &Keeper{enough: make(chan struct{}, 1)} }
+
+// Count notes one request. It never blocks.
+func (k *Keeper) Count() {
+	if k.requests.Add(1) == busyRequests {
+		select {
+		case k.enough <- struct{}{}:
+		default:
+		}
+	}
+}
+
+// Run returns when ctx ends, or when hold fails. While contended reports true, it leaves idle processors to sleep,
+// since they may share a core or a quota with busy ones.
+func (k *Keeper) Run(ctx context.Context, hold func() (io.Closer, error), contended func() bool, log *slog.Logger) {
+	for {
+		k.requests.Store(0)
+		since := time.Now()
+		select {
+		case <-ctx.Done():
+			return
+		case <-k.enough:
+		}
+		if time.Since(since) > period || contended() {
+			continue
+		}
+		held, err := hold()
+		if err != nil {
+			log.Info("cannot keep idle processors awake, so guests' requests take longer", "err", err)
+			return
+		}
+		for busy := true; busy; {
+			k.requests.Store(0)
+			busy = retry.Sleep(ctx, period) && k.requests.Load() >= busyRequests && !contended()
+		}
+		held.Close()
+		select {
+		case <-k.enough: // from a period that is over
+		default:
+		}
+	}
+}
+
+// Hold limits how long an idle processor may take to wake, until the result is closed or the process ends.
+func Hold() (io.Closer, error) {
+	// Two microseconds allow a real processor its lightest sleep, which leaves the core to its other thread.
+	// In a VM any sleep is dear, because the processor goes back to the hypervisor, and only 0 forbids that.
+	micros := uint32(2)
+	driver, _ := os.ReadFile("/sys/devices/system/cpu/cpuidle/current_driver") // with no driver, no limit has any effect
+	if strings.TrimSpace(string(driver)) == "haltpoll" {
+		micros = 0
+	}
+	limit, err := os.OpenFile("/dev/cpu_dma_latency", os.O_WRONLY, 0)
+	if err != nil {
+		return nil, err
+	}
+	if err := binary.Write(limit, binary.NativeEndian, micros); err != nil {
+		limit.Close()
+		return nil, err
+	}
+	return limit, nil
+}
