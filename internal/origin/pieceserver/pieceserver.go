@@ -52,7 +52,7 @@ type Server struct {
 func New(config Config) *Server {
 	s := &Server{config: config, origin: sched.NewOrigin(), sent: recent.Map[struct{}]{Limit: 1 << 20}}
 	s.ctx, s.stop = context.WithCancel(context.Background())
-	s.links = link.NewServer(true, store{s}, config.Log)
+	s.links = link.NewServer(true, store{s}, nil, config.Log)
 	return s
 }
 

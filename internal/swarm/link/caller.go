@@ -17,19 +17,33 @@ const dialTime = 1500 * time.Millisecond
 
 // Caller is one attempt at a link to a host or an origin. It is not used again once it ends.
 type Caller struct {
-	out    *outbox
-	socket atomic.Pointer[socket] // once connected
+	out      *outbox
+	courier  *Courier
+	exchange atomic.Pointer[exchange] // once greeted
+	socket   atomic.Pointer[socket]   // once connected
 }
 
 // NewCaller returns a caller that keeps what it is given to send until Run has connected.
 func NewCaller() *Caller { return &Caller{out: newOutbox()} }
 
+// NewCaller returns a caller whose urgent messages the courier writes.
+func (c *Courier) NewCaller(toOrigin bool) *Caller {
+	caller := NewCaller()
+	caller.courier = c
+	if toOrigin {
+		caller.out.gatherer = &gatherer{send: func() { caller.exchange.Load().writeNow() }} // it gathers only after an answer
+	}
+	return caller
+}
+
 // Send queues a message. It never blocks. Prefetch leaves together with whatever the arriving pieces cause.
 func (c *Caller) Send(m *wire.Message) {
-	c.out.put(m)
+	if !c.out.put(m) {
+		return
+	}
 	if m.Kind == wire.Got || m.Urgency != piece.Demand {
 		c.out.wake()
-	} else {
+	} else if e := c.exchange.Load(); e == nil || !c.courier.takes(e) {
 		c.out.wakeWriter() // the reader may have many pieces to check first
 	}
 }
@@ -61,8 +75,11 @@ func (c *Caller) Run(ctx context.Context, self, addr string, ring *keys.Ring, co
 		return err
 	}
 	ring.Watch(conn)
+	e := newExchange(conn, c.out)
+	c.exchange.Store(e)
 	receive(&wire.Message{Kind: wire.Hello})
-	return (&exchange{conn: conn, out: c.out}).run(func(m *wire.Message) {
+	return e.run(func(m *wire.Message) {
+		c.out.received(m)
 		if m.Kind == wire.Mark {
 			c.Send(&wire.Message{Kind: wire.Got})
 		} else {

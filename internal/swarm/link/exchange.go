@@ -24,6 +24,13 @@ type exchange struct {
 	unread  int        // the reader's: what is left of maxHold, or 0 while it does not hold the outbox
 }
 
+// newExchange takes over a connection that has been greeted. It must be called by the goroutine that will run it.
+func newExchange(conn *tls.Conn, out *outbox) *exchange {
+	e := &exchange{conn: conn, out: out}
+	e.socket().adopt(e.answer)
+	return e
+}
+
 func (e *exchange) socket() *socket { return e.conn.NetConn().(*socket) }
 
 // run hands each arriving message to receive, until either direction fails. It closes the connection.
@@ -43,7 +50,6 @@ func (e *exchange) run(receive func(*wire.Message)) error {
 			}
 		}
 	}()
-	e.socket().adopt(e.answer)
 	decoder := wire.Decoder{From: e.conn}
 	var m wire.Message
 	err := decoder.Read(&m)
@@ -53,7 +59,8 @@ func (e *exchange) run(receive func(*wire.Message)) error {
 			e.out.hold(true)
 		}
 		receive(&m)
-		if e.unread -= wire.HeaderSize + m.TailSize(); e.unread <= 0 || m.Kind == wire.Mark {
+		e.unread -= wire.HeaderSize + m.TailSize()
+		if e.unread <= 0 || m.Kind == wire.Mark {
 			e.answer() // a receipt is timed, so it cannot wait
 		}
 	}
@@ -63,11 +70,16 @@ func (e *exchange) run(receive func(*wire.Message)) error {
 	return err
 }
 
-// answer is the reader's turn to write. It leaves any wait or error to the writer.
+// answer is the reader's turn to write.
 func (e *exchange) answer() {
-	if e.unread = 0; !e.out.hold(false) {
-		return
+	e.unread = 0
+	if e.out.hold(false) {
+		e.writeNow()
 	}
+}
+
+// writeNow writes a batch on the calling goroutine. It leaves any wait or error to the writer.
+func (e *exchange) writeNow() {
 	done := e.writing.TryLock()
 	if done {
 		done, _ = e.sendBatch(false)

@@ -3,6 +3,7 @@ package link
 import (
 	"fmt"
 	"sync"
+	"time"
 
 	"swarmboot/internal/swarm/wire"
 )
@@ -18,16 +19,28 @@ type outbox struct {
 	held     bool          // the link's reader is at work, and will write when it has done
 	due      bool          // it has something to write
 	ready    chan struct{} // holds a token while the writer has something to look at
+	gatherer *gatherer     // nil unless the link leads to an origin
 }
 
 func newOutbox() *outbox { return &outbox{ready: make(chan struct{}, 1)} }
 
-// put must be followed by wake or wakeWriter.
-func (o *outbox) put(m *wire.Message) {
+// put reports whether the message is due now. Then somebody must be woken to write it.
+func (o *outbox) put(m *wire.Message) (due bool) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	if o.overflow = o.overflow || len(o.bytes) > maxOutbox; !o.overflow {
+	o.overflow = o.overflow || len(o.bytes) > maxOutbox
+	if !o.overflow {
 		o.bytes = wire.Append(o.bytes, m)
+	}
+	return o.gatherer == nil || !o.gatherer.holds(m, time.Now())
+}
+
+// received takes each message that arrives on a caller's link.
+func (o *outbox) received(m *wire.Message) {
+	if o.gatherer != nil {
+		o.mu.Lock()
+		defer o.mu.Unlock()
+		o.gatherer.received(m, time.Now())
 	}
 }
 
@@ -35,7 +48,8 @@ func (o *outbox) put(m *wire.Message) {
 func (o *outbox) wake() {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	if o.due = o.held; !o.held {
+	o.due = o.held
+	if !o.held {
 		o.wakeWriter()
 	}
 }
@@ -61,6 +75,9 @@ func (o *outbox) take(buf []byte) ([]byte, error) {
 	defer o.mu.Unlock()
 	if o.overflow {
 		return buf, fmt.Errorf("the other end has left over %d bytes unread", maxOutbox)
+	}
+	if o.gatherer != nil {
+		o.gatherer.sent(time.Now())
 	}
 	buf, o.bytes = append(buf, o.bytes...), o.bytes[:0]
 	return buf, nil

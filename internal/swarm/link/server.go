@@ -16,9 +16,6 @@ import (
 	"swarmboot/internal/swarm/wire"
 )
 
-// maxDiskReads bounds the reads of all links that wait for the disk, and so the threads that a hung one can hold.
-const maxDiskReads = 128
-
 // Store holds the pieces that a server sends. It may use buf for the bytes that it returns, which are nil for a miss.
 type Store interface {
 	// TryGet misses rather than wait for a disk.
@@ -32,6 +29,7 @@ type Store interface {
 // decides which. The goroutines that read and write a link never wait for the disk.
 type Server struct {
 	store     Store
+	courier   *Courier
 	log       *slog.Logger
 	diskReads *semaphore.Weighted
 
@@ -51,8 +49,8 @@ type Handler interface {
 }
 
 // NewServer returns a server with no links. See sendqueue.Queue for paced.
-func NewServer(paced bool, store Store, log *slog.Logger) *Server {
-	return &Server{store: store, log: log, diskReads: semaphore.NewWeighted(maxDiskReads), born: time.Now(), queue: sendqueue.New(paced)}
+func NewServer(paced bool, store Store, courier *Courier, log *slog.Logger) *Server {
+	return &Server{store: store, courier: courier, log: log, diskReads: semaphore.NewWeighted(maxDiskReads), born: time.Now(), queue: sendqueue.New(paced)}
 }
 
 // Sent returns the bytes and the number of the pieces sent so far.
@@ -62,11 +60,12 @@ func (s *Server) now() time.Duration { return time.Since(s.born) }
 
 // Client is one link, as its server sees it.
 type Client struct {
-	exchange
+	*exchange
 	server   *Server
 	ctx      context.Context // ends with the link
 	addr     string
 	queue    *sendqueue.Link // guarded by server.mu
+	carried  bool            // the courier will write, so nobody is woken; guarded by server.mu
 	rechecks atomic.Int32    // complaints that wait for the disk
 }
 
@@ -80,9 +79,9 @@ func (s *Server) Serve(ctx context.Context, conn *tls.Conn, handler Handler) {
 	raw.limitUnsent()
 	addr, err := greet(conn, "")
 	if err == nil {
-		c := &Client{server: s, ctx: ctx, addr: addr, exchange: exchange{conn: conn, out: newOutbox()}}
+		c := &Client{server: s, ctx: ctx, addr: addr, exchange: newExchange(conn, newOutbox())}
 		c.writePieces = c.writeDue
-		s.locked(func() { c.queue = s.queue.Open(c.out.wake) })
+		s.locked(func() { c.queue = s.queue.Open(c.wake) })
 		handler.Opened(c)
 		err = c.run(func(m *wire.Message) { c.receive(m, handler) })
 		handler.Closed(c)
@@ -115,24 +114,6 @@ func (c *Client) receive(m *wire.Message, handler Handler) {
 
 func (c *Client) apply(m *wire.Message) { c.server.locked(func() { c.queue.Apply(m, c.server.now()) }) }
 
-func (c *Client) recheck(name piece.Name) {
-	if c.rechecks.Load() < sendqueue.MaxOpen {
-		c.rechecks.Add(1)
-		go c.atDisk(func() {
-			defer c.rechecks.Add(-1)
-			c.server.store.Recheck(name)
-		})
-	}
-}
-
-// atDisk waits for a turn to use the disk, unless the link ends first.
-func (c *Client) atDisk(use func()) {
-	if c.server.diskReads.Acquire(c.ctx, 1) == nil {
-		defer c.server.diskReads.Release(1)
-		use()
-	}
-}
-
 // Addr is the address at which the caller says that it listens.
 func (c *Client) Addr() string { return c.addr }
 
@@ -147,10 +128,20 @@ func (c *Client) Send(m *wire.Message) {
 func (c *Client) Upload(ref piece.Ref, urgency piece.Urgency, guest wire.Guest, data []byte, ago, forOrigin time.Duration) {
 	s := c.server
 	s.mu.Lock()
+	// A piece that is asked for just now is written by the link's reader, with the others that it finds.
+	c.carried = urgency == piece.Demand && data != nil && s.courier.takes(c.exchange)
 	queued := c.queue.Push(sendqueue.Item{Ref: ref, Urgency: urgency, Guest: guest, Data: data, Asked: s.now() - ago, Origin: forOrigin})
+	c.carried = false
 	s.mu.Unlock()
 	if !queued {
 		c.Send(&wire.Message{Kind: wire.Refuse, Name: ref.Name})
+	}
+}
+
+// wake has somebody write what the queue holds. It needs server.mu.
+func (c *Client) wake() {
+	if !c.carried {
+		c.out.wake()
 	}
 }
 
@@ -164,12 +155,21 @@ func (c *Client) writeDue() error {
 		if !ok {
 			break
 		}
-		n, err := c.writePiece(item, buf[:0])
+		if item.Data == nil && !item.Parked {
+			var found bool
+			item.Data, found = c.server.store.TryGet(item.Ref.Name, buf[:0])
+			if !found {
+				c.load(item)
+				continue
+			}
+		}
+		n, err := c.writePiece(item)
 		if err != nil {
 			return err
 		}
 		urgent = urgent || n > 0 && item.Urgency == piece.Demand
-		if written += wire.HeaderSize + n; written >= sendqueue.BatchBytes {
+		written += wire.HeaderSize + n
+		if written >= sendqueue.BatchBytes {
 			break
 		}
 	}
@@ -207,23 +207,17 @@ func (c *Client) endBatch() bool {
 func (s *Server) checkStalls() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.checking = s.queue.Tick(s.now()); s.checking {
+	s.checking = s.queue.Tick(s.now())
+	if s.checking {
 		time.AfterFunc(sendqueue.TickInterval, s.checkStalls)
 	}
 }
 
-// writePiece returns the piece's length, or 0 if it is refused or must first come from the disk.
-func (c *Client) writePiece(item sendqueue.Item, buf []byte) (int, error) {
+// writePiece returns the piece's length, or 0 if there is no copy and it is refused.
+func (c *Client) writePiece(item sendqueue.Item) (int, error) {
 	s, data := c.server, item.Data
-	if data == nil && item.Parked {
-		return 0, c.write(&wire.Message{Kind: wire.Refuse, Name: item.Ref.Name})
-	}
 	if data == nil {
-		var found bool
-		if data, found = s.store.TryGet(item.Ref.Name, buf); !found {
-			c.load(item)
-			return 0, nil
-		}
+		return 0, c.write(&wire.Message{Kind: wire.Refuse, Name: item.Ref.Name})
 	}
 	s.bytes.Add(int64(len(data)))
 	s.sent.Add(1)
@@ -237,15 +231,4 @@ func (c *Client) write(m *wire.Message) error {
 		_, err = c.conn.Write(m.Data)
 	}
 	return err
-}
-
-// load reads a piece from the disk while the link goes on.
-func (c *Client) load(item sendqueue.Item) {
-	s := c.server
-	s.locked(func() { c.queue.Park(item) })
-	go c.atDisk(func() {
-		loaded := item
-		loaded.Data, _ = s.store.Get(item.Ref.Name, nil)
-		s.locked(func() { c.queue.Unpark(loaded) })
-	})
 }

@@ -1,0 +1,51 @@
+package link
+
+import "sync"
+
+// Courier lets the goroutine that queues an urgent message write it too, once it has let go of its own locks.
+// Waking the link's writer would cost more than the write. A nil Courier leaves everything to the writers.
+type Courier struct {
+	mu   sync.Mutex
+	open bool
+	due  []*exchange
+}
+
+// Collect starts a round, which Finish must end. Rounds must not overlap.
+func (c *Courier) Collect() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.open = true
+}
+
+// Finish ends the round. Its result must be delivered, and is appended to round.
+func (c *Courier) Finish(round Round) Round {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	round = append(round, c.due...)
+	clear(c.due)
+	c.open, c.due = false, c.due[:0]
+	return round
+}
+
+// Round is the links that have something urgent to write.
+type Round []*exchange
+
+// Deliver never waits for a socket or a disk.
+func (r Round) Deliver() {
+	for _, e := range r {
+		e.writeNow()
+	}
+}
+
+// takes reports whether a round will write for e.
+func (c *Courier) takes(e *exchange) bool {
+	if c == nil {
+		return false
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.open && (len(c.due) == 0 || c.due[len(c.due)-1] != e) {
+		c.due = append(c.due, e)
+	}
+	return c.open
+}

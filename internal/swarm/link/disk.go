@@ -1,0 +1,38 @@
+package link
+
+import (
+	"swarmboot/internal/image/piece"
+	"swarmboot/internal/swarm/sendqueue"
+)
+
+// maxDiskReads bounds the reads of all links that wait for the disk, and so the threads that a hung one can hold.
+const maxDiskReads = 128
+
+// load reads a piece from the disk while the link goes on.
+func (c *Client) load(item sendqueue.Item) {
+	s := c.server
+	s.locked(func() { c.queue.Park(item) })
+	go c.atDisk(func() {
+		loaded := item
+		loaded.Data, _ = s.store.Get(item.Ref.Name, nil)
+		s.locked(func() { c.queue.Unpark(loaded) })
+	})
+}
+
+func (c *Client) recheck(name piece.Name) {
+	if c.rechecks.Load() < sendqueue.MaxOpen {
+		c.rechecks.Add(1)
+		go c.atDisk(func() {
+			defer c.rechecks.Add(-1)
+			c.server.store.Recheck(name)
+		})
+	}
+}
+
+// atDisk waits for a turn to use the disk, unless the link ends first.
+func (c *Client) atDisk(use func()) {
+	if c.server.diskReads.Acquire(c.ctx, 1) == nil {
+		defer c.server.diskReads.Release(1)
+		use()
+	}
+}
