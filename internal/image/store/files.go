@@ -4,6 +4,7 @@ import (
 	"os"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"swarmboot/internal/platform/vfs"
@@ -15,8 +16,9 @@ type pack struct {
 	name, path string
 	size       int64
 
-	mu   sync.RWMutex // read-locked while file is in use
-	file vfs.File     // nil while closed
+	mu      sync.RWMutex // read-locked while file is in use
+	file    vfs.File     // nil while closed
+	serving atomic.Bool  // TryRead has used file
 }
 
 // openFor is how long a pack stays open, so that descriptors follow the load and not the store's size.
@@ -83,6 +85,7 @@ func (p *pack) swap(file vfs.File) {
 		p.file.Close() // read only
 	}
 	p.file = file
+	p.serving.Store(false)
 }
 
 // closeLater closes file after openFor, at a moment when no read would have to wait for that.

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"swarmboot/internal/image/piece"
+	"swarmboot/internal/platform/vfs"
 )
 
 // TryRead returns a piece's bytes in buf, if that needs no wait for the disk. It does not check
@@ -24,5 +25,12 @@ func (p *pack) tryRead(buf []byte, offset int64) bool {
 		return false
 	}
 	defer p.mu.RUnlock()
-	return p.file != nil && p.file.TryReadAt(buf, offset)
+	if p.file == nil {
+		return false
+	}
+	// Hosts ask for scattered pieces, so what the kernel read ahead would only take the disk's time from them.
+	if !p.serving.Load() && !p.serving.Swap(true) {
+		vfs.NoReadAhead(p.file)
+	}
+	return p.file.TryReadAt(buf, offset)
 }

@@ -85,3 +85,10 @@ func (f *osFile) control(call func(fd int) error) error {
 	}
 	return result
 }
+
+// NoReadAhead has later reads of an open file take from the device only what they ask for. It is a hint that a file may ignore.
+func NoReadAhead(file File) {
+	if f, ok := file.(*osFile); ok {
+		_ = f.control(func(fd int) error { return unix.Fadvise(fd, 0, 0, unix.FADV_RANDOM) })
+	}
+}
