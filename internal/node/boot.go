@@ -53,7 +53,10 @@ func (n *Node) newBoot(record records.VM, image originapi.Image, fresh bool) *bo
 	pace := eager
 	if record.Kept {
 		pace = never
-	} else if !n.resolver.byDigest(image.Digest).Image.Commit { // one job's disk must not displace a release
+	} else if fresh {
+		n.calm.Attached()
+	}
+	if !record.Kept && !n.resolver.byDigest(image.Digest).Image.Commit { // one job's disk must not displace a release
 		n.placer.Place(prefetch.Release{Name: record.Image, Digest: image.Digest, Size: image.Size})
 	}
 	use := n.images.use(image, pace)
@@ -67,7 +70,7 @@ func (n *Node) newBoot(record records.VM, image originapi.Image, fresh bool) *bo
 			}
 		}
 	}
-	b.base = &meteredBase{Disk: imagedisk.New(n.swarm, n.decoded, use.index, touched)}
+	b.base = &meteredBase{Disk: imagedisk.New(waitedFor{n.swarm, n.calm}, n.decoded, use.index, touched)}
 	b.timer = bootTimer{attached: record.Attached, quiet: cmp.Or(n.config.Quiet, defaultQuiet)}
 	if fresh {
 		b.id = profile.NewBootID(time.Now())

@@ -9,6 +9,7 @@ import (
 	"swarmboot/internal/image/piece"
 	"swarmboot/internal/node/prefetch"
 	"swarmboot/internal/origin/originapi"
+	"swarmboot/internal/platform/pressure"
 	"swarmboot/internal/swarm"
 )
 
@@ -16,6 +17,7 @@ import (
 type images struct {
 	swarm      *swarm.Swarm
 	decoded    *resident.Set
+	calm       *prefetch.Calm
 	cacheLimit int64
 	log        *slog.Logger
 
@@ -38,8 +40,8 @@ const (
 	eager
 )
 
-func newImages(swarm *swarm.Swarm, decoded *resident.Set, cacheLimit int64, log *slog.Logger) *images {
-	return &images{swarm: swarm, decoded: decoded, cacheLimit: cacheLimit, log: log,
+func newImages(swarm *swarm.Swarm, decoded *resident.Set, calm *prefetch.Calm, cacheLimit int64, log *slog.Logger) *images {
+	return &images{swarm: swarm, decoded: decoded, calm: calm, cacheLimit: cacheLimit, log: log,
 		indexes: shared[piece.Name, *index.Index]{}, prefetchers: shared[prefetcherKey, *prefetch.Image]{}}
 }
 
@@ -60,7 +62,7 @@ func (s *images) use(image originapi.Image, pace pace) imageUse {
 		use.prefetch = s.prefetchers.take(key, func() *prefetch.Image {
 			return prefetch.New(prefetch.Config{
 				Swarm: s.swarm, Decode: s.decoded.Expect, Index: use.index, Plan: image.Plan, Idle: pace == idle, Log: s.log,
-				CacheLimit: s.cacheLimit,
+				CacheLimit: s.cacheLimit, OnRead: s.calm.Read, Starved: pressure.Starved,
 			})
 		})
 	}

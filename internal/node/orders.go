@@ -44,6 +44,7 @@ func (n *Node) obey(given originapi.WarmOrder) {
 		defer n.orders.mu.Unlock()
 		if ctx.Err() == nil { // a host that is stopping has not failed
 			o.outcome = outcome
+			n.origins.ReportNow()
 		}
 	})
 }

@@ -1,30 +1,73 @@
 package node
 
 import (
+	"context"
 	"slices"
+	"time"
 
+	"golang.org/x/sys/unix"
+
+	"swarmboot/internal/image/piece"
 	"swarmboot/internal/image/store"
+	"swarmboot/internal/node/memory"
 	"swarmboot/internal/node/prefetch"
+	"swarmboot/internal/origin/catalog"
 	"swarmboot/internal/origin/originapi"
+	"swarmboot/internal/swarm"
 	"swarmboot/internal/swarm/grid"
+	"swarmboot/internal/swarm/sched"
 )
 
 func (n *Node) startPlacer() {
-	n.placer = prefetch.NewPlacer(n.swarm, n.config.CacheLimit, n.log)
+	n.calm = prefetch.NewCalm(func(to sched.Yield, busy bool) {
+		n.swarm.Yield(to)
+		if n.guestsBusy.Swap(busy) != busy {
+			n.origins.ReportNow()
+		}
+	})
+	n.placer = prefetch.NewPlacer(prefetch.PlacerConfig{
+		Swarm: n.swarm, CacheLimit: n.config.CacheLimit, Calm: n.calm, Plan: n.latestPlan, MayFill: n.mayFill, Log: n.log,
+	})
 	n.followShare()
 	n.tasks.Go(func() { n.placer.Run(n.ctx) })
-	n.early = prefetch.NewEarly(prefetch.EarlyConfig{
-		Swarm: n.swarm, Decode: n.decoded.Expect, WasRead: n.decoded.Holds, Share: n.swarm.Share, CacheLimit: n.config.CacheLimit,
-	})
-	n.tasks.Go(func() { n.early.Run(n.ctx) })
 }
 
-// preview takes a page of an image that is being published. A host with no decoded pieces has nothing to go by.
-// One that is capped or drained must not fetch at a boot's pace.
+// preview takes a page of an image that is being published.
 func (n *Node) preview(p originapi.Preview) {
-	if n.decoded.Stats().Bytes > 0 && n.config.BackgroundRate == 0 && !n.drain.on.Load() {
-		n.early.Hear(p.Page, p.IsNew)
+	n.placer.Hear(prefetch.Leaf{Upload: p.Upload, Page: p.Page, IsNew: p.IsNew, AnyOld: !p.AllNew, Ordered: p.Audience == originapi.Everyone})
+}
+
+// latestPlan asks the origins, since the boots that made this host place an image have changed its plan.
+func (n *Node) latestPlan(ctx context.Context, r prefetch.Release) piece.Ref {
+	image, err := n.resolver.resolve(ctx, catalog.Ref{Name: r.Name, Digest: r.Digest.String()})
+	if err != nil {
+		return piece.Ref{}
 	}
+	n.origins.Release(image)
+	return image.Plan
+}
+
+// mayFill keeps a cache that is itself in memory from taking what guests and decoded pieces need.
+// Many nodes may share that memory, so it goes by what the machine has left.
+func (n *Node) mayFill() bool {
+	var disk unix.Statfs_t
+	if unix.Statfs(n.path("cache"), &disk) != nil || disk.Type != unix.TMPFS_MAGIC {
+		return true
+	}
+	return memory.HalfIsFree()
+}
+
+// waitedFor is the swarm as a guest's disk sees it. Only reads that cannot be served at once call Get.
+type waitedFor struct {
+	*swarm.Swarm
+	calm *prefetch.Calm
+}
+
+func (s waitedFor) Get(ctx context.Context, ref piece.Ref, need piece.Need) ([]byte, error) {
+	start := time.Now()
+	stored, err := s.Swarm.Get(ctx, ref, need)
+	s.calm.Waited(time.Since(start))
+	return stored, err
 }
 
 // followShare tells the placer this host's share. A drained host has none, since nobody asks it.

@@ -7,6 +7,7 @@ import (
 	"os"
 	"slices"
 	"testing"
+	"time"
 
 	"swarmboot/internal/image/index"
 	"swarmboot/internal/image/piece"
@@ -15,6 +16,7 @@ import (
 	"swarmboot/internal/node/nodeapi"
 	"swarmboot/internal/origin/originapi"
 	"swarmboot/internal/platform/keys"
+	"swarmboot/internal/platform/retry"
 	"swarmboot/internal/platform/vfs"
 	"swarmboot/test/must"
 )
@@ -75,6 +77,39 @@ func TestEveryRackComesToHoldAReleaseAndItsSuccessor(t *testing.T) {
 	f.expect(disk, next)
 }
 
+func TestEveryHostComesToHoldAWholeImageButNotDuringAStorm(t *testing.T) {
+	f := newFarm(t)
+	hosts := f.racks()
+	busy, idle := hosts[0], hosts[7]
+	booting, stop := context.WithCancel(t.Context())
+	defer stop()
+	go func() {
+		for busy.node.calm.Attached(); retry.Sleep(booting, 10*time.Millisecond); {
+			busy.node.calm.Attached()
+		}
+	}()
+	eventually(t, "the other rack hears of the storm", func() bool {
+		brief, cancel := context.WithTimeout(t.Context(), 10*time.Millisecond)
+		defer cancel()
+		return idle.node.calm.Wait(brief) != nil
+	})
+	idle.node.placer.Place(releaseOf(f.record))
+	idle.node.swarm.Prefetch(0, []piece.Ref{{Name: f.record.Digest}}, piece.Idle)
+	time.Sleep(2 * time.Second) // longer than a new share takes to settle
+	if sent := f.origin.Stats().Bytes; sent > 0 {
+		t.Errorf("the origin sent %d bytes during the storm", sent)
+	}
+
+	stop()
+	eventually(t, "the image is placed", func() bool { return len(idle.status().Placing) == 0 })
+	disk := idle.attach("vm", "rc")
+	f.stopOrigin()
+	for _, h := range hosts[:7] {
+		must.Do(h.node.Close())
+	}
+	f.expect(disk, f.image)
+}
+
 func TestAHostPlacesAgainAfterLosingItsCache(t *testing.T) {
 	f := newFarm(t)
 	h := f.newHost()
@@ -118,6 +153,7 @@ func TestAHostFetchesChangesDuringAPublishAndIsUnharmedIfThatIsAbandoned(t *test
 	f := newFarm(t)
 	veteran := f.newHost()
 	f.expect(veteran.attach("vm", "rc"), f.image)
+	eventually(t, "the image is placed", func() bool { return len(veteran.status().Placing) == 0 })
 	before := veteran.status().FromOrigins
 
 	const changed = 300 << 10

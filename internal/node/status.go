@@ -20,7 +20,7 @@ func (n *Node) Status(ctx context.Context) (nodeapi.Status, error) {
 		Version: n.config.Version, Addr: n.self.Addr, Rack: n.self.Rack, Started: n.started, Drain: n.drainState(n.guests()),
 		FromPeers: stats.FromPeers, FromOrigins: stats.FromOrigins, FromOtherRacks: stats.FromOtherRacks, Sent: stats.Sent,
 		Links: stats.Links, Cache: stats.Cache, Decoded: n.decoded.Stats(), Warming: n.warmer.names(), Origins: n.origins.CheckedIn(), Reads: n.reads.load(),
-		Placing: n.placer.Pending(),
+		Placing: n.placer.Unfinished(),
 		// JSON shows these as lists even when they are empty.
 		Suspects: append([]string{}, stats.Suspects...), Waiting: append([]sched.Wait{}, stats.Waiting...),
 	}
@@ -83,6 +83,7 @@ func (n *Node) report() originapi.Report {
 	for _, v := range n.allVMs() {
 		report.VMs = append(report.VMs, v.activity())
 	}
+	report.Busy = n.guestsBusy.Load()
 	report.Images, report.Warmed = n.warmth(), n.orders.outcomes()
 	report.Detached = n.detached.list() // read last: a VM enters it before it leaves the others
 	return report

@@ -78,29 +78,28 @@ func (a *arrivals) read(name piece.Name) ([]byte, bool) {
 
 // watchUpload returns what must see each piece of an upload, or nil if hosts may not hear of it. It may hold a guest's writes.
 func (o *Origin) watchUpload(r *http.Request) (see func(piece.Name, []byte), end func()) {
-	if originapi.AudienceOf(r) == originapi.Nobody || callerOf(r.Context()).Role == keys.Contributor {
+	showing := originapi.ShowingOf(r)
+	mayShow := callerOf(r.Context()).Role != keys.Contributor && CheckLabel(string(showing.Audience)+showing.Upload) == nil
+	if showing.Audience == originapi.Nobody || !mayShow {
 		return nil, func() {}
 	}
-	return o.arrived, o.arrivals.begin()
+	wasStored := o.store.Snapshot()
+	return func(name piece.Name, stored []byte) {
+		o.arrivals.add(name, stored)
+		if refs := index.LeafRefs(stored); refs != nil {
+			o.roster.Preview(previewOf(showing, piece.Ref{Name: name, Size: uint32(len(stored))}, refs, wasStored))
+		}
+	}, o.arrivals.begin()
 }
 
-// arrived takes each piece of an upload. If it is an index page that lists some older pieces, the hosts hear of it.
-func (o *Origin) arrived(name piece.Name, stored []byte) {
-	o.arrivals.add(name, stored)
-	refs := index.LeafRefs(stored)
-	if refs == nil {
-		return
-	}
-	preview, anyOld := originapi.Preview{Page: piece.Ref{Name: name, Size: uint32(len(stored))}}, false
-	inStore := o.store.Snapshot()
+func previewOf(showing originapi.Showing, page piece.Ref, refs []piece.Ref, wasStored func(piece.Name) bool) originapi.Preview {
+	preview := originapi.Preview{Showing: showing, Page: page, AllNew: true}
 	for i, ref := range refs {
-		if o.arrivals.has(ref.Name) || !inStore(ref.Name) {
-			preview.SetNew(i)
+		if wasStored(ref.Name) {
+			preview.AllNew = false
 		} else {
-			anyOld = true
+			preview.SetNew(i)
 		}
 	}
-	if anyOld {
-		o.roster.Preview(preview)
-	}
+	return preview
 }

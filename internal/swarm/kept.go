@@ -10,3 +10,6 @@ func (s *Swarm) CacheRoom() int64 { return s.cache.Room() }
 
 // CacheFault tells a caller who asks again and again that the cache's disk has stopped working.
 func (s *Swarm) CacheFault() error { return s.cache.Fault() }
+
+// Renew is Has, and has the cache keep the piece as if it had just been read.
+func (s *Swarm) Renew(name piece.Name) bool { return s.cache.Renew(name) }

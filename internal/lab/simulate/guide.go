@@ -56,8 +56,6 @@ func (g *guide) Prefetch(_ uint64, refs []piece.Ref, urgency piece.Urgency) {
 
 func (g *guide) Expect(refs []piece.Ref) { g.expected = g.renamed(g.expected, refs) }
 func (*guide) Forget(uint64)             {}
-func (*guide) Slow(time.Duration)        {}
-func (*guide) Busy(int)                  {}
 func (*guide) Has(piece.Name) bool       { return false }
 
 func (g *guide) renamed(list, refs []piece.Ref) []piece.Ref {

@@ -7,7 +7,6 @@ import (
 	"sync"
 	"testing"
 	"testing/synctest"
-	"time"
 
 	"go.uber.org/goleak"
 
@@ -33,12 +32,11 @@ type fakeSwarm struct {
 	forgets   func(piece.Name) bool // says which pieces the cache drops at once
 	unsynced  bool
 	fault     error
-	busy      int
-	pauses    []time.Duration
+	room      int64
 }
 
 func newFakeSwarm() *fakeSwarm {
-	return &fakeSwarm{pieces: map[piece.Name][]byte{}, expected: map[piece.Name]bool{}, held: map[piece.Name]bool{}}
+	return &fakeSwarm{pieces: map[piece.Name][]byte{}, expected: map[piece.Name]bool{}, held: map[piece.Name]bool{}, room: 1 << 30}
 }
 
 func (s *fakeSwarm) Get(ctx context.Context, ref piece.Ref, need piece.Need) ([]byte, error) {
@@ -80,17 +78,7 @@ func (s *fakeSwarm) Expect(refs []piece.Ref) {
 	}
 }
 
-func (s *fakeSwarm) Busy(pieces int) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.busy += pieces
-}
-
-func (s *fakeSwarm) Slow(pause time.Duration) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.pauses = append(s.pauses, pause)
-}
+func (s *fakeSwarm) Renew(name piece.Name) bool { return s.Has(name) }
 
 func (s *fakeSwarm) Has(name piece.Name) bool {
 	s.mu.Lock()
@@ -104,7 +92,7 @@ func (s *fakeSwarm) Kept(name piece.Name) (listed, durable bool) {
 	return s.held[name], s.held[name] && !s.unsynced
 }
 
-func (s *fakeSwarm) CacheRoom() int64 { return 1 << 40 }
+func (s *fakeSwarm) CacheRoom() int64 { return s.room }
 
 func (s *fakeSwarm) CacheFault() error {
 	s.mu.Lock()

@@ -10,12 +10,12 @@ import (
 	"swarmboot/internal/image/profile"
 )
 
-// busyBatch is how many of a guest's new pieces the swarm hears of at once.
+// busyBatch is how many of a guest's new pieces OnRead hears of at once.
 const busyBatch = 16
 
-// On a host that is short of processors, a boot reads as few pieces a second as a running guest does. So for bootTime
-// the swarm also hears of each pause between new pieces that exceeds shortPause. The first is taken to be firstPause.
-const bootTime, shortPause, firstPause = time.Minute, 100 * time.Millisecond, 500 * time.Millisecond
+// bootTime is how long after its attach a guest that crawls on a starved host is taken to be booting.
+// After that it is a job that keeps its host's processors busy, which must not stop placement for good.
+const bootTime = time.Minute
 
 // Guest watches one guest's reads, records them, and prefetches what it will read next.
 type Guest struct {
@@ -40,7 +40,6 @@ type Guest struct {
 func (m *Image) Guest() *Guest {
 	now := time.Now()
 	g := &Guest{image: m, tag: tags.Add(1) | piece.Guess, attached: now, seen: map[int64]struct{}{}, lastNew: now}
-	m.Swarm.Slow(firstPause)
 	select {
 	case m.inUse <- struct{}{}:
 	default:
@@ -86,12 +85,12 @@ func (g *Guest) record(e index.Entry) {
 		g.offsets, g.refs = append(g.offsets, e.Offset), append(g.refs, e.Ref)
 	}
 	g.read += int64(e.Ref.Size)
-	now := time.Now()
-	if pause := now.Sub(g.lastNew); pause > shortPause && now.Sub(g.attached) < bootTime {
-		g.image.Swarm.Slow(pause)
-	}
-	if g.lastNew = now; len(g.seen)%busyBatch == 0 {
-		g.image.Swarm.Busy(busyBatch)
+	g.lastNew = time.Now()
+	if m := g.image; m.OnRead != nil {
+		starved := g.lastNew.Sub(g.attached) < bootTime && m.Starved()
+		if starved || len(g.seen)%busyBatch == 0 {
+			m.OnRead(busyBatch, starved)
+		}
 	}
 }
 

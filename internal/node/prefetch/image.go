@@ -31,10 +31,6 @@ type Swarm interface {
 	Forget(tag uint64)
 	// Expect says that other hosts will want these pieces too.
 	Expect(refs []piece.Ref)
-	// Busy says that guests have read so many new pieces.
-	Busy(pieces int)
-	// Slow says that a booting guest took so long to reach its next piece.
-	Slow(pause time.Duration)
 	Has(name piece.Name) bool
 }
 
@@ -51,7 +47,10 @@ type Config struct {
 	CacheLimit int64
 	// Idle is for an Image that only warms, as background work, which heeds the swarm's rate cap.
 	Idle bool
-	Log  *slog.Logger
+	// OnRead, if set, hears that a guest has read so many new pieces, and whether it is booting on a host that Starved says is so.
+	OnRead  func(pieces int, bootIsStarved bool)
+	Starved func() bool
+	Log     *slog.Logger
 }
 
 // tags are unique in the process, because images and guests share one swarm.

@@ -27,6 +27,8 @@ type Keeper interface {
 	Swarm
 	// Kept reports whether the cache lists a piece, and whether that would outlast a power loss.
 	Kept(name piece.Name) (listed, durable bool)
+	// Renew is Has, and has the cache keep the piece as if it had just been read.
+	Renew(name piece.Name) bool
 	// CacheRoom is the most that the cache can hold now.
 	CacheRoom() int64
 	// CacheFault tells a caller who asks again and again that the cache's disk has stopped working.

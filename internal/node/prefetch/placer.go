@@ -1,7 +1,6 @@
 package prefetch
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"log/slog"
@@ -9,7 +8,6 @@ import (
 	"sync"
 	"time"
 
-	"swarmboot/internal/image/index"
 	"swarmboot/internal/image/piece"
 	"swarmboot/internal/platform/retry"
 	"swarmboot/internal/swarm/grid"
@@ -18,12 +16,9 @@ import (
 const (
 	// maxPlaced is how many images a host keeps placed, besides those that someone is waiting for.
 	maxPlaced = 4
-	// placeAfter lets a boot that has just been attached begin, and a changing roster settle.
-	placeAfter = time.Second
+	// rosterSettles is how long a new share must stand before it is fetched.
+	rosterSettles = time.Second
 )
-
-// ErrNoRoom means that a host's share of an image is larger than its cache can spare.
-var ErrNoRoom = errors.New("the host's share of the image does not fit in a quarter of its cache, or on its disk: raise --cache-size or free some space")
 
 var errDropped = errors.New("the origins no longer list the image")
 
@@ -34,22 +29,36 @@ type Release struct {
 	Size   int64
 }
 
-// Placer fetches a host's share of some images, so that its row holds all of them. It does so as idle work.
+// PlacerConfig describes a host.
+type PlacerConfig struct {
+	Swarm      Keeper
+	CacheLimit int64
+	Calm       *Calm
+	// Plan returns the head of an image's latest plan, or zero.
+	Plan func(context.Context, Release) piece.Ref
+	// MayFill is asked now and then while a whole image is being fetched.
+	MayFill func() bool
+	Log     *slog.Logger
+}
+
+// Placer puts images on a host before guests read them, all as idle work. First it fetches the host's share of each,
+// so that the row holds them. Then it fetches what earlier boots read, and last the rest of those that fit.
 type Placer struct {
-	swarm Keeper
-	room  int64
-	log   *slog.Logger
+	PlacerConfig
+	uploads uploads
 
 	mu        sync.Mutex
 	share     grid.Share
+	sharedAt  time.Time  // when the share last changed
 	placings  []*placing // the latest first
 	interrupt func()     // ends the pass under way, or the wait after it
 }
 
 type placing struct {
 	Release
-	settled bool // it has been placed, or has not fitted, since the last change
-	whole   bool // it fitted
+	settled bool // its share has been placed, or has failed, since the last change
+	whole   bool // it has not failed
+	filling bool // and more than the share is still to come
 	waiters []chan<- error
 }
 
@@ -61,8 +70,8 @@ func (g *placing) settle(outcome error) {
 }
 
 // NewPlacer returns a placer with nothing to place.
-func NewPlacer(swarm Keeper, cacheLimit int64, log *slog.Logger) *Placer {
-	return &Placer{swarm: swarm, room: cacheLimit / 4, log: log, interrupt: func() {}}
+func NewPlacer(c PlacerConfig) *Placer {
+	return &Placer{PlacerConfig: c, uploads: uploads{leaves: make(chan Leaf, queuedLeaves)}, interrupt: func() {}}
 }
 
 // SetShare follows the roster.
@@ -70,7 +79,7 @@ func (p *Placer) SetShare(share grid.Share) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if share != p.share {
-		p.share = share
+		p.share, p.sharedAt = share, time.Now()
 		p.restart()
 	}
 }
@@ -137,13 +146,20 @@ func (p *Placer) Drop(digest piece.Name) {
 	}
 }
 
-// Pending names the images that are still being placed.
-func (p *Placer) Pending() []string {
+// Pending names the images whose shares are still being placed.
+func (p *Placer) Pending() []string { return p.names(func(g *placing) bool { return !g.settled }) }
+
+// Unfinished names the images of which anything is still to be fetched.
+func (p *Placer) Unfinished() []string {
+	return p.names(func(g *placing) bool { return !g.settled || g.filling })
+}
+
+func (p *Placer) names(match func(*placing) bool) []string {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	names := []string{}
 	for _, g := range p.placings {
-		if !g.settled {
+		if match(g) {
 			names = append(names, g.Name)
 		}
 	}
@@ -163,15 +179,20 @@ func (p *Placer) Settled() map[string]bool {
 	return whole
 }
 
-// Run goes through all the images after each change, until ctx ends.
+// Run goes through all the images after each change, and follows uploads, until ctx ends.
 func (p *Placer) Run(ctx context.Context) {
+	var readers sync.WaitGroup
+	defer readers.Wait()
+	for range leafReaders {
+		readers.Go(func() { p.followUploads(ctx) })
+	}
 	for ctx.Err() == nil {
 		unchanged, interrupt := context.WithCancel(ctx)
 		p.mu.Lock()
 		p.interrupt = interrupt
-		share, placings := p.share, slices.Clone(p.placings)
+		share, placings, pause := p.share, slices.Clone(p.placings), rosterSettles-time.Since(p.sharedAt)
 		p.mu.Unlock()
-		for pause := placeAfter; retry.Sleep(unchanged, pause) && !p.placeAll(unchanged, share, placings); {
+		for retry.Sleep(unchanged, pause) && p.Calm.Wait(unchanged) == nil && !p.placeAll(unchanged, share, placings) {
 			pause = retryAfter
 		}
 		<-unchanged.Done()
@@ -181,82 +202,74 @@ func (p *Placer) Run(ctx context.Context) {
 
 // placeAll reports whether it has nothing to try again.
 func (p *Placer) placeAll(ctx context.Context, share grid.Share, placings []*placing) (finished bool) {
-	// The cache evicts up to a sixteenth at a time, and its files have tables, so it never holds all that there is room for.
-	pass := pass{swarm: p.swarm, share: share, room: min(p.room, p.swarm.CacheRoom()*7/8), counted: map[uint64]bool{}}
+	pass, found := newPass(&p.PlacerConfig, share), make([]survey, len(placings))
 	finished = true
-	for _, g := range placings {
+	for i, g := range placings {
 		start := time.Now()
-		var lacked int64
-		err := watchingCache(ctx, p.swarm, func(ctx context.Context) (err error) {
-			lacked, err = pass.place(ctx, g.Release)
+		err := watchingCache(ctx, p.Swarm, func(ctx context.Context) (err error) {
+			found[i], err = pass.placeShare(ctx, g.Release)
 			return err
 		})
-		switch {
-		case ctx.Err() != nil:
-			return false
-		case err == nil && lacked > 0:
-			p.log.Info("placed", "image", g.Name, "bytes", lacked, "took", time.Since(start))
-		case errors.Is(err, ErrNoRoom), errors.Is(err, ErrNotKept):
-			p.log.Info("placed in part", "image", g.Name, "err", err)
-		case err != nil:
-			p.log.Warn("placing will be tried again", "image", g.Name, "err", err)
-			finished = false
-			if !errors.As(err, new(cacheError)) { // the swarm's troubles pass, so whoever waits goes on waiting
-				continue
-			}
+		if !p.judge(ctx, "placed", g, found[i].lackedShare, start, err) {
+			finished, found[i] = false, survey{}
 		}
-		p.settle(ctx, g, err)
+		if share.Of == 0 || errors.Is(err, ErrNotKept) { // a drained host will boot nothing more
+			found[i] = survey{}
+		}
+		if err == nil || errors.Is(err, ErrNoRoom) || errors.As(err, new(cacheError)) { // the swarm's troubles pass, so those are waited out
+			p.update(ctx, func() { g.settle(err); g.filling = found[i].lackedRest > 0 })
+		}
+	}
+	pass.counted = nil // it is large, and filling takes minutes
+	for i, g := range placings {
+		if found[i].lackedRest > 0 {
+			finished = p.placeRest(ctx, pass, g, found[i], i == 0) && finished
+		}
 	}
 	return finished
 }
 
-func (p *Placer) settle(ctx context.Context, g *placing, outcome error) {
+// placeRest reports whether it has nothing to try again. An image that does not fit gets what earlier boots read, if it is the latest.
+func (p *Placer) placeRest(ctx context.Context, pass *pass, g *placing, found survey, latest bool) (finished bool) {
+	start := time.Now()
+	err := watchingCache(ctx, p.Swarm, func(ctx context.Context) error {
+		if latest {
+			if err := pass.fetchKnown(ctx, g.Release); err != nil && ctx.Err() == nil { // filling needs no plan
+				p.Log.Info("placing without a plan", "image", g.Name, "err", err)
+			}
+		}
+		if !found.fits {
+			found.lackedRest = 0
+			return nil
+		}
+		return pass.fill(ctx, g.Release)
+	})
+	finished = p.judge(ctx, "filled", g, found.lackedRest, start, err)
+	p.update(ctx, func() { g.filling = !finished })
+	return finished
+}
+
+// judge logs how a step ended, and reports whether that is final.
+func (p *Placer) judge(ctx context.Context, step string, g *placing, bytes int64, start time.Time, err error) (final bool) {
+	switch {
+	case ctx.Err() != nil:
+		return false
+	case err == nil && bytes > 0:
+		p.Log.Info(step, "image", g.Name, "bytes", bytes, "took", time.Since(start))
+	case errors.Is(err, ErrNoRoom), errors.Is(err, ErrNotKept), errors.Is(err, errNoSpare):
+		p.Log.Info(step+" in part", "image", g.Name, "err", err)
+	case err != nil:
+		p.Log.Warn("placing will be tried again", "image", g.Name, "err", err)
+		return false
+	}
+	return true
+}
+
+// update changes a placing, unless something has changed since the pass began.
+func (p *Placer) update(ctx context.Context, change func()) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if ctx.Err() == nil { // or else something has changed
-		g.settle(outcome)
+	if ctx.Err() == nil {
+		change()
 	}
-}
-
-// pass places images within one allowance of the cache, in which a piece that they share counts once.
-type pass struct {
-	swarm   Keeper
-	share   grid.Share
-	room    int64
-	counted map[uint64]bool
-}
-
-// place fetches an image's index and then the share. It returns the stored bytes that the host lacked.
-func (p *pass) place(ctx context.Context, r Release) (lacked int64, err error) {
-	var wanted []piece.Ref
-	want := func(ref piece.Ref) error {
-		if key := ref.Name.Key(); !p.counted[key] {
-			if int64(ref.Size) > p.room {
-				return ErrNoRoom
-			}
-			p.room, p.counted[key] = p.room-int64(ref.Size), true
-		}
-		if !p.swarm.Has(ref.Name) {
-			lacked += int64(ref.Size)
-		}
-		wanted = append(wanted, ref)
-		return nil
-	}
-	x := index.New(p.swarm, r.Digest, r.Size)
-	err = x.Walk(ctx, piece.Idle, func(page piece.Ref, _, _ int64) error { return want(page) }, nil)
-	if err == nil {
-		err = getAll(ctx, p.swarm, wanted, piece.Idle)
-	}
-	if err == nil {
-		err = x.Walk(ctx, piece.Idle, nil, func(e index.Entry) error {
-			if p.share.Holds(e.Ref.Name.Key()) {
-				return want(e.Ref)
-			}
-			return nil
-		})
-	}
-	if err != nil && !errors.Is(err, ErrNoRoom) {
-		return lacked, err
-	}
-	return lacked, cmp.Or(keep(ctx, p.swarm, wanted, piece.Idle), err) // even if not all of the share fits
 }

@@ -1,6 +1,7 @@
 package prefetch
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"slices"
@@ -10,13 +11,22 @@ import (
 
 	"swarmboot/internal/image/piece"
 	"swarmboot/internal/swarm/grid"
+	"swarmboot/internal/swarm/sched"
+	"swarmboot/test/must"
 )
 
-// placer returns a running placer for a host that holds nothing, and the fixture's image.
-func (f *fixture) placer(share grid.Share) (*Placer, Release) {
+// placer returns a running placer for a host that holds nothing, and the fixture's image. It does not fill, unless a change lets it.
+func (f *fixture) placer(share grid.Share, changes ...func(*PlacerConfig)) (*Placer, Release) {
 	clear(f.held)
 	f.got = [piece.Urgencies][]piece.Ref{}
-	p := NewPlacer(f.fakeSwarm, f.config.CacheLimit, f.config.Log)
+	config := PlacerConfig{
+		Swarm: f.fakeSwarm, CacheLimit: f.config.CacheLimit, Calm: NewCalm(func(sched.Yield, bool) {}), Log: f.config.Log,
+		Plan: func(context.Context, Release) piece.Ref { return f.config.Plan }, MayFill: func() bool { return false },
+	}
+	for _, change := range changes {
+		change(&config)
+	}
+	p := NewPlacer(config)
 	p.SetShare(share)
 	go p.Run(f.Context())
 	return p, Release{"rc", f.config.Index.Digest(), f.config.Index.Size()}
@@ -44,7 +54,7 @@ func TestAHostPlacesItsShareAsIdleWorkOnceItIsToldTo(t *testing.T) {
 		}
 		f.wantHeld(third)
 		idle := len(f.got[piece.Idle])
-		if sooner := slices.Concat(f.got[:piece.Idle]...); idle < imageCount/4 || len(sooner)+f.calls > 0 || len(p.Pending()) > 0 {
+		if sooner := slices.Concat(f.got[:piece.Idle]...); idle < imageCount/4 || len(sooner)+len(slices.Concat(f.queued[:piece.Idle]...)) > 0 || len(p.Pending()) > 0 {
 			f.Errorf("%d pieces came as idle work and %d sooner; pending: %v", idle, len(sooner), p.Pending())
 		}
 		p.Place(rc)
@@ -115,6 +125,7 @@ func TestAwaitChecksAfreshAndOutlastsLaterImages(t *testing.T) {
 		p.Place(rc)
 		f.wantHeld(third)
 		clear(f.held) // evicted
+		p.Calm.SetStorm(true)
 		done := make(chan error)
 		go func() { done <- p.Await(f.Context(), rc) }()
 		synctest.Wait()
@@ -124,6 +135,7 @@ func TestAwaitChecksAfreshAndOutlastsLaterImages(t *testing.T) {
 		if len(p.Pending()) != maxPlaced+1 {
 			f.Errorf("pending: %v", p.Pending())
 		}
+		p.Calm.SetStorm(false)
 		if err := <-done; err != nil {
 			f.Fatal(err)
 		}
@@ -160,25 +172,87 @@ func TestAwaitFailsUnlessTheShareIsOnTheDisk(t *testing.T) {
 	}
 }
 
-func TestTheSwarmHearsOfAGuestsNewPiecesEvenIfTheyAreHeld(t *testing.T) {
+var everything = grid.Share{Position: 0, Of: 1}
+
+func mayFill(c *PlacerConfig) { c.MayFill = func() bool { return true } }
+
+// order returns the data pieces that were fetched as idle work, by their first request.
+func (f *fixture) order() (numbers []int) {
+	seen := map[int]bool{}
+	for _, ref := range f.queued[piece.Idle] {
+		if n, isData := f.numbers[ref.Name]; isData && !seen[n] {
+			seen[n], numbers = true, append(numbers, n)
+		}
+	}
+	return numbers
+}
+
+func TestAHostFetchesItsShareThenWhatBootsReadThenTheRest(t *testing.T) {
 	scenario(t, func(f *fixture) {
-		g := f.start().Guest()
-		f.read(g, count(0, 10*busyBatch)...)
-		if f.read(g, count(0, 10*busyBatch)...); f.busy != 10*busyBatch {
-			f.Errorf("the swarm heard of %d pieces", f.busy)
+		known := count(3000, 3500)
+		f.plan(known, known[:1])
+		p, rc := f.placer(third, mayFill)
+		p.Place(rc)
+		f.wantHeld(everything)
+		tier := func(n int) int {
+			if third.Holds(f.entries[n].Ref.Name.Key()) {
+				return 0
+			} else if slices.Contains(known, n) {
+				return 1
+			}
+			return 2
+		}
+		if order := f.order(); len(order) != imageCount || !slices.IsSortedFunc(order, func(a, b int) int { return tier(a) - tier(b) }) {
+			f.Errorf("the pieces were asked for in this order: %v", order)
+		}
+		if len(p.Unfinished()) > 0 || len(slices.Concat(f.got[:piece.Idle]...)) > 0 {
+			f.Errorf("unfinished: %v; not all was idle work", p.Unfinished())
 		}
 	})
 }
 
-func TestTheSwarmHearsOfPausesOnlyWhileAGuestBoots(t *testing.T) {
+func TestAnImageThatDoesNotFitGetsOnlyItsShareAndWhatBootsRead(t *testing.T) {
 	scenario(t, func(f *fixture) {
-		g := f.start().Guest()
-		for i, pause := range []time.Duration{shortPause / 2, time.Second, 2 * time.Second, bootTime, time.Second} {
-			time.Sleep(pause)
-			f.read(g, i)
+		known := count(3000, 3300)
+		f.plan(known, known[:1])
+		f.room = imageCount * storedEach * 5 / 4
+		p, rc := f.placer(third, mayFill)
+		p.Place(rc)
+		time.Sleep(time.Hour)
+		for n, e := range f.entries {
+			if want := third.Holds(e.Ref.Name.Key()) || slices.Contains(known, n); f.Has(e.Ref.Name) != want {
+				f.Fatalf("piece %d is held: %v", n, !want)
+			}
 		}
-		if !slices.Equal(f.pauses, []time.Duration{firstPause, time.Second, 2 * time.Second}) {
-			f.Errorf("the swarm heard of %v", f.pauses)
+	})
+}
+
+func TestFillingStopsWhenMemoryRunsShortAndAwaitDoesNotWaitForIt(t *testing.T) {
+	scenario(t, func(f *fixture) {
+		answers := make(chan bool)
+		p, rc := f.placer(third, func(c *PlacerConfig) { c.MayFill = func() bool { return <-answers } })
+		must.Pass(f, p.Await(f.Context(), rc))
+		if !p.Settled()[rc.Name] || len(p.Unfinished()) != 1 {
+			f.Errorf("settled: %v; unfinished: %v", p.Settled(), p.Unfinished())
 		}
+		answers <- true
+		answers <- false
+		time.Sleep(time.Hour)
+		if asked := len(f.order()); asked > imageCount/2 || len(p.Unfinished()) > 0 {
+			f.Errorf("%d pieces were asked for; unfinished: %v", asked, p.Unfinished())
+		}
+	})
+}
+
+func TestThePlacerDoesNotEvenReadAnIndexDuringAStorm(t *testing.T) {
+	scenario(t, func(f *fixture) {
+		p, rc := f.placer(third, mayFill)
+		p.Calm.SetStorm(true)
+		p.Place(rc)
+		if f.wantHeld(); len(f.got[piece.Idle]) > 0 {
+			f.Errorf("%d pieces were read", len(f.got[piece.Idle]))
+		}
+		p.Calm.SetStorm(false)
+		f.wantHeld(everything)
 	})
 }

@@ -92,6 +92,8 @@ type Update struct {
 	Gone    []string      `json:"gone,omitempty"`
 	// Settled means that the origin has run long enough for every live host to have checked in.
 	Settled bool `json:"settled,omitempty"`
+	// Storm means that guests are booting, so placement waits on every host.
+	Storm bool `json:"storm,omitempty"`
 	// Images join the list of the newest, and the names in Unlisted leave it.
 	Images   []store.Record `json:"images,omitempty"`
 	Unlisted []string       `json:"unlisted,omitempty"`
@@ -119,6 +121,8 @@ type Report struct {
 	Problem      string       `json:"problem,omitempty"` // with its disk
 	Pause        health.Pause `json:"pause,omitzero"`    // the node's last
 	Awaited      []string     `json:"awaited,omitempty"` // those asked for the piece that a slow read has longest waited for
+	// Busy means that its guests are booting, or waiting for pieces.
+	Busy bool `json:"busy,omitempty"`
 	// Detached has the last figures of the VMs detached lately.
 	Detached []VM `json:"detached,omitempty"`
 	// Images is by name, for those that the host keeps placed or is warming. One that has failed does not fit its cache.

@@ -44,6 +44,8 @@ type Client struct {
 	absent sync.Map        // the error of each origin whose last check-in failed, or that a command did without
 	drains sync.Map        // for each origin, the grid.Drain with which it last listed this host
 	rivals sync.Map        // for each name that origins have announced with two digests, the error
+	// reports has, for each origin, the channel by which ReportNow wakes its check-in.
+	reports sync.Map
 
 	life       context.Context // ends at Close
 	end        context.CancelFunc

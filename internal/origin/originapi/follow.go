@@ -42,7 +42,9 @@ type Follower struct {
 	OnOrder func(WarmOrder)
 	// OnPreview likewise receives each Preview.
 	OnPreview func(Preview)
-	Log       *slog.Logger
+	// OnStorm hears when a storm begins and ends.
+	OnStorm func(on bool)
+	Log     *slog.Logger
 }
 
 // Follow checks in with every origin, and keeps trying those that are down, until ctx ends.
@@ -64,6 +66,7 @@ type following struct {
 	client *Client
 	run    string
 	merged *merger
+	storms storms
 }
 
 func (f *following) keepLedger(ctx context.Context) {
@@ -98,6 +101,7 @@ func (f *following) follow(ctx context.Context, origin string) {
 			return
 		}
 		f.merged.lose(origin)
+		f.storms.set(origin, false, f.OnStorm)
 		f.client.absent.Store(origin, err)
 		if kind := failureKind(err); kind != complaint {
 			complaint = kind
@@ -143,13 +147,14 @@ func (f *following) checkIn(ctx context.Context, origin string, welcomed func())
 	welcomed()
 	sender.Go(func() {
 		defer pulses.Close()
-		f.sendPulses(ctx, json.NewEncoder(pulses), hello.Caller.ID)
+		f.sendPulses(ctx, json.NewEncoder(pulses), hello.Caller.ID, f.client.reportDue(origin))
 	})
 	for {
 		var update Update
 		if err := messages.Next(&update); err != nil {
 			return f.client.unreachable(origin, err)
 		}
+		f.storms.set(origin, update.Storm, f.OnStorm)
 		ledger.Witness(update.Removals)
 		if update.Doomed != nil {
 			ledger.Doom(origin, *update.Doomed)
@@ -186,9 +191,9 @@ func (f *following) heed(welcome Welcome) {
 	}
 }
 
-// sendPulses sends a statement as soon as it changes, and a report at most once a period.
+// sendPulses sends a statement as soon as it changes, and a report once a period or when it is due.
 // It ends if the host takes a new ID.
-func (f *following) sendPulses(ctx context.Context, to *json.Encoder, id string) {
+func (f *following) sendPulses(ctx context.Context, to *json.Encoder, id string, reportDue <-chan struct{}) {
 	tick := time.NewTicker(reportPeriod)
 	defer tick.Stop()
 	var said uint64
@@ -210,6 +215,8 @@ func (f *following) sendPulses(ctx context.Context, to *json.Encoder, id string)
 		}
 		select {
 		case <-tick.C:
+			due = true
+		case <-reportDue:
 			due = true
 		case <-changed:
 			due = false

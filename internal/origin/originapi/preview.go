@@ -1,7 +1,9 @@
 package originapi
 
 import (
+	"crypto/rand"
 	"net/http"
+	"net/url"
 
 	"swarmboot/internal/image/piece"
 )
@@ -13,18 +15,32 @@ type Audience string
 const (
 	Nobody    Audience = ""
 	Followers Audience = "followers" // the hosts that keep an earlier release of the image
+	Everyone  Audience = "everyone"  // those, and every other host for its share
 )
 
-// uploadPath is where an upload for this audience goes.
-func (a Audience) uploadPath() string { return PathUpload + "?for=" + string(a) }
+// Showing says who may hear of an upload, and by what ID, which is the same at every origin.
+type Showing struct {
+	Audience Audience `json:"audience,omitempty"`
+	Upload   string   `json:"upload,omitempty"`
+}
 
-// AudienceOf reads the audience of a request to PathUpload.
-func AudienceOf(r *http.Request) Audience { return Audience(r.URL.Query().Get("for")) }
+// uploadPath is where a new upload for this audience goes.
+func (a Audience) uploadPath() string {
+	return PathUpload + "?" + url.Values{"for": {string(a)}, "id": {rand.Text()}}.Encode()
+}
+
+// ShowingOf reads a request to PathUpload.
+func ShowingOf(r *http.Request) Showing {
+	query := r.URL.Query()
+	return Showing{Audience(query.Get("for")), query.Get("id")}
+}
 
 // Preview is a new index page of an image that is still being published.
 type Preview struct {
-	Page piece.Ref `json:"page"`
-	New  []byte    `json:"new"` // a bit for each of the page's pieces, the lowest first
+	Showing
+	AllNew bool      `json:"all_new,omitempty"`
+	Page   piece.Ref `json:"page"`
+	New    []byte    `json:"new"` // a bit for each of the page's pieces, the lowest first
 }
 
 // SetNew notes that the upload brings the page's piece number i.

@@ -53,6 +53,7 @@ func (c *Client) startTransfer(ctx context.Context, origins []string, audience A
 		u.free <- &batch{}
 	}
 	u.ctx, u.fail = context.WithCancelCause(ctx)
+	path := audience.uploadPath()
 	// All publishers take the leases in one order, so they cannot wait for each other.
 	for _, origin := range origins {
 		lease, err := c.post(u.ctx, origin, PathLease, nil)
@@ -64,7 +65,7 @@ func (c *Client) startTransfer(ctx context.Context, origins []string, audience A
 		context.AfterFunc(u.ctx, func() { body.Close() })
 		u.leases, u.streams = append(u.leases, lease), append(u.streams, stream)
 		u.replies.Go(func() {
-			if reply, err := c.post(u.ctx, origin, audience.uploadPath(), body); err != nil {
+			if reply, err := c.post(u.ctx, origin, path, body); err != nil {
 				u.fail(err)
 			} else {
 				reply.Close()

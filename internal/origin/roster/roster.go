@@ -38,6 +38,7 @@ type Host struct {
 type entry struct {
 	Host
 	checkIns int         // open now; after a restart the old one may outlast the new one's start
+	busy     bool        // it is up, and says that its guests are
 	expiry   *time.Timer // runs while the host is Down
 }
 
@@ -50,6 +51,7 @@ type Roster struct {
 	doomed   []store.Record
 	removals int
 	orders   []order // the latest asked last
+	storm    storm
 	closed   bool
 	settler  *time.Timer
 	feed     feed
@@ -74,6 +76,7 @@ func (r *Roster) Close() {
 	r.closed = true
 	stop(r.settler)
 	stop(r.feed.timer)
+	stop(r.storm.timer)
 	for _, e := range r.hosts {
 		stop(e.expiry)
 	}
@@ -116,6 +119,7 @@ func (r *Roster) Leave(addr string) {
 		return
 	}
 	e.Down, e.Since = true, time.Now()
+	r.setBusy(e, false)
 	e.expiry = time.AfterFunc(linger, func() { r.drop(addr, linger) })
 	r.announce(addr)
 }
@@ -149,6 +153,7 @@ func (r *Roster) SetReport(addr string, report originapi.Report) {
 	defer r.mu.Unlock()
 	e := r.hosts[addr]
 	e.Report, e.Reported = report, time.Now()
+	r.setBusy(e, report.Busy)
 	if e.Drain != report.Drain {
 		e.Drain = report.Drain
 		r.announce(addr)

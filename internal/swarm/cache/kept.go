@@ -30,6 +30,17 @@ func (c *Cache) Kept(name piece.Name) (listed, durable bool) {
 	return c.inMemory(name) != nil, false
 }
 
+// Renew reports whether the cache lists a piece, and keeps it as if it had just been read.
+func (c *Cache) Renew(name piece.Name) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	e, _ := c.onDisk(name)
+	if e != nil {
+		e.used = tickOf(c.clock)
+	}
+	return e != nil || c.inMemory(name) != nil
+}
+
 // Room is the most that the cache can hold now: its limit, or less if its disk or its index has less to give.
 func (c *Cache) Room() int64 {
 	limit := c.listable()

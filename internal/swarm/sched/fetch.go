@@ -59,9 +59,6 @@ type ask struct {
 
 // fetchFor returns the piece's fetch, at least as urgent as given. A new one has asked nobody yet.
 func (s *Scheduler) fetchFor(ref piece.Ref, urgency piece.Urgency, guest wire.Guest) *fetch {
-	if urgency < piece.Idle {
-		s.putOffIdle(1)
-	}
 	f := s.fetches[ref.Name]
 	if f == nil {
 		f = &fetch{ref: ref, urgency: queued, position: len(s.active), started: s.now}
@@ -131,9 +128,6 @@ func (s *Scheduler) arrived(p *peer, m *wire.Message) {
 		}
 		f.dropAsk(p)
 	}
-	if f.demanded() {
-		s.putOffIdleAfter(s.now - f.demandedAt)
-	}
 	s.world.Keep(m.Name, m.Data, s.reason(f), len(f.readers)+len(f.waiters) > 0)
 	forOrigin := m.Origin
 	if p.origin {
@@ -170,7 +164,7 @@ func (s *Scheduler) reason(f *fetch) Reason {
 	switch {
 	case s.view.Delegate(f.ref.Name.Key()) == s.view.Position():
 		return Share
-	case len(f.readers) > 0 || f.lane != nil:
+	case f.urgency < piece.Idle && (len(f.readers) > 0 || f.lane != nil):
 		return Wanted
 	default:
 		return Relayed

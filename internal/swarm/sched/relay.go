@@ -55,9 +55,7 @@ func (s *Scheduler) ClientGone(c Client) {
 }
 
 func (s *Scheduler) serve(c Client, m *wire.Message) {
-	if m.Urgency < piece.Idle {
-		s.putOffIdle(1)
-	} else if m.Mode == wire.Routed && s.now < s.busyUntil {
+	if m.Urgency == piece.Idle && m.Mode == wire.Routed && s.yield == ToOwnGuests {
 		refuse(c, m.Name, "") // the route's next host may have time for it
 		return
 	}

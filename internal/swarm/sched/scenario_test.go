@@ -140,10 +140,8 @@ func (s *stage) do(st step) error {
 		s.sched.Prefetch(uint64(st.number("tag", 0)), refs, urgency)
 	case "guess":
 		s.sched.Prefetch(piece.Guess, refs, urgency)
-	case "busy":
-		s.sched.Busy(st.number("pieces", 1))
-	case "slow":
-		s.sched.Slow(must.Get(time.ParseDuration(rest[0])))
+	case "yield":
+		s.sched.SetYield(map[string]Yield{"nobody": ToNobody, "guests": ToOwnGuests, "storm": ToStorm}[rest[0]])
 	case "forget":
 		s.sched.Forget(uint64(st.number("tag", 0)))
 	case "expect":

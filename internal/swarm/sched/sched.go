@@ -46,7 +46,7 @@ type Reason uint8
 
 // The reasons, weakest first.
 const (
-	Relayed Reason = iota // another host asked
+	Relayed Reason = iota // another host asked, or it only fills spare room
 	Wanted                // this host's guests need it, or may
 	Share                 // this host is its delegate
 )
@@ -91,8 +91,8 @@ type Scheduler struct {
 	expected    recent.Map[struct{}]  // the keys of pieces that a plan lists
 	needs       recent.Map[uint8]     // by piece key: how many hosts have needed it
 	lastDemand  time.Duration         // when this host's guests last missed a piece
-	busyUntil   time.Duration         // Idle work waits until then
-	slowAt      time.Duration         // when a piece last came slowly, unless a quick answer has come since
+	yield       Yield
+	slowAt      time.Duration // when a piece last came slowly, unless a quick answer has come since
 	counts      Counts
 }
 
@@ -119,7 +119,7 @@ func New(config Config, world World) *Scheduler {
 		holders:  recent.Map[[2]uint32]{Limit: 128 << 10},
 		expected: recent.Map[struct{}]{Limit: 128 << 10},
 		needs:    recent.Map[uint8]{Limit: 32 << 10},
-		slowAt:   never, lastDemand: never, busyUntil: never,
+		slowAt:   never, lastDemand: never,
 	}
 	for _, addr := range slices.Compact(slices.Sorted(slices.Values(config.Origins))) {
 		p := s.peer(addr)

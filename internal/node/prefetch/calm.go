@@ -1,0 +1,119 @@
+package prefetch
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"swarmboot/internal/swarm/sched"
+)
+
+// Guests' reads run up a debt of time, which is paid off as time passes. journal/placement.md has the trials.
+const (
+	// A boot reads thousands of new pieces a second, and a running guest a few.
+	debtPerPiece = 10 * time.Millisecond
+	// A guest that waits for a tenth of its time is being held up, however few pieces it reads.
+	debtPerWait = 10
+	// From busyDebt on the host is busy, until it owes nothing. One file's worth of reads stays under it.
+	busyDebt = 500 * time.Millisecond
+	// maxDebt outlasts the pauses within a boot, and is how soon placement goes on after one.
+	maxDebt = time.Second
+)
+
+// Calm decides whether placement may run: only while this host's guests are quiet and the origins know of no storm.
+type Calm struct {
+	onChange func(sched.Yield, bool)
+
+	mu          sync.Mutex
+	paidAt      time.Time
+	busy, storm bool
+
+	telling sync.Mutex    // held during onChange, and so never by a guest
+	begins  chan struct{} // nil while it is calm; closed when it is again
+}
+
+// NewCalm calls onChange, one call at a time, with what idle work must yield to and whether this host's guests are busy.
+func NewCalm(onChange func(to sched.Yield, busy bool)) *Calm { return &Calm{onChange: onChange} }
+
+// Attached says that a guest is about to boot.
+func (c *Calm) Attached() { c.owe(maxDebt) }
+
+// Read says that a guest has read so many new pieces. On a starved host even a boot reads few, so any number counts in full.
+func (c *Calm) Read(pieces int, bootIsStarved bool) {
+	if bootIsStarved {
+		c.owe(maxDebt)
+	} else {
+		c.owe(time.Duration(pieces) * debtPerPiece)
+	}
+}
+
+// Waited says that a guest has waited for a piece.
+func (c *Calm) Waited(wait time.Duration) { c.owe(debtPerWait * wait) }
+
+func (c *Calm) owe(more time.Duration) {
+	now := time.Now()
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	debt := min(max(0, c.paidAt.Sub(now))+more, maxDebt)
+	c.paidAt = now.Add(debt)
+	if !c.busy && debt >= busyDebt {
+		c.busy = true
+		go c.changed() // a guest's read must not wait for the scheduler
+		time.AfterFunc(debt, c.review)
+	}
+}
+
+func (c *Calm) review() {
+	c.mu.Lock()
+	debt := time.Until(c.paidAt)
+	c.busy = debt > 0
+	c.mu.Unlock()
+	if debt > 0 {
+		time.AfterFunc(debt, c.review)
+	} else {
+		c.changed()
+	}
+}
+
+// SetStorm takes the origins' word.
+func (c *Calm) SetStorm(on bool) {
+	c.mu.Lock()
+	c.storm = on
+	c.mu.Unlock()
+	c.changed()
+}
+
+func (c *Calm) changed() {
+	c.telling.Lock()
+	defer c.telling.Unlock()
+	c.mu.Lock()
+	busy, storm := c.busy, c.storm
+	c.mu.Unlock()
+	to := sched.ToNobody
+	if storm {
+		to = sched.ToStorm
+	} else if busy {
+		to = sched.ToOwnGuests
+	}
+	c.onChange(to, busy)
+	if to == sched.ToNobody && c.begins != nil {
+		close(c.begins)
+		c.begins = nil
+	} else if to != sched.ToNobody && c.begins == nil {
+		c.begins = make(chan struct{})
+	}
+}
+
+// Wait returns when it is calm. The swarm holds idle fetches back by itself, so this is for work that only takes a processor.
+func (c *Calm) Wait(ctx context.Context) error {
+	c.telling.Lock()
+	begins := c.begins
+	c.telling.Unlock()
+	if begins != nil {
+		select {
+		case <-begins:
+		case <-ctx.Done():
+		}
+	}
+	return ctx.Err()
+}

@@ -1,0 +1,204 @@
+package prefetch
+
+import (
+	"cmp"
+	"context"
+	"errors"
+
+	"swarmboot/internal/image/index"
+	"swarmboot/internal/image/piece"
+	"swarmboot/internal/image/profile"
+	"swarmboot/internal/swarm/grid"
+)
+
+// ErrNoRoom means that a host's share of an image is larger than its cache can spare.
+var ErrNoRoom = errors.New("the host's share of the image does not fit in a quarter of its cache, or on its disk: raise --cache-size or free some space")
+
+var errNoSpare = errors.New("the host has no memory to spare for a cache that is in memory")
+
+// pass goes through a host's images once, the latest first. A piece that they have in common counts once.
+type pass struct {
+	*PlacerConfig
+	share     grid.Share
+	shareRoom int64 // what is left for indexes and shares
+	fillRoom  int64 // what is left for whole images; negative once one has not fitted
+	counted   map[uint64]struct{}
+}
+
+func newPass(c *PlacerConfig, share grid.Share) *pass {
+	room := c.Swarm.CacheRoom()
+	return &pass{
+		PlacerConfig: c, share: share, counted: map[uint64]struct{}{},
+		// The cache evicts up to a sixteenth at a time, and its files have tables, so it never holds all that there is room for.
+		shareRoom: min(c.CacheLimit/4, room*7/8),
+		// The last quarter is for the next release's changes, and for what guests read of other images.
+		fillRoom: room * 3 / 4,
+	}
+}
+
+// survey is what a walk of an image has found.
+type survey struct {
+	lackedShare int64 // stored bytes, with the index
+	lackedRest  int64
+	fits        bool // the whole image, beside the later ones
+}
+
+// placeShare returns when an image's index and the host's share are on the disk.
+func (p *pass) placeShare(ctx context.Context, r Release) (found survey, err error) {
+	var wanted []piece.Ref
+	var noRoom error
+	count := func(ref piece.Ref, inShare bool) {
+		_, again := p.counted[ref.Name.Key()]
+		size := int64(ref.Size)
+		if !again {
+			p.counted[ref.Name.Key()] = struct{}{}
+			p.fillRoom -= size
+		}
+		if inShare && !again {
+			p.shareRoom -= size
+			if p.shareRoom < 0 {
+				inShare, noRoom = false, ErrNoRoom
+			}
+		}
+		if inShare {
+			wanted = append(wanted, ref)
+		}
+		switch {
+		case p.Swarm.Renew(ref.Name):
+		case inShare:
+			found.lackedShare += size
+		default:
+			found.lackedRest += size
+		}
+	}
+	x := index.New(p.Swarm, r.Digest, r.Size)
+	err = x.Walk(ctx, piece.Idle, func(page piece.Ref, _, _ int64) error {
+		count(page, true)
+		return noRoom
+	}, nil)
+	if err == nil {
+		err = getAll(ctx, p.Swarm, wanted, piece.Idle)
+	}
+	if err == nil {
+		err = p.walk(ctx, x, func(ref piece.Ref) error {
+			count(ref, noRoom == nil && p.share.Holds(ref.Name.Key()))
+			return nil
+		})
+		found.fits = p.fillRoom >= 0
+	}
+	if err != nil && !errors.Is(err, ErrNoRoom) {
+		return found, err
+	}
+	err = p.pour(ctx, func(add func(piece.Ref) error) error { return each(wanted, add) })
+	if err == nil {
+		err = keep(ctx, p.Swarm, wanted, piece.Idle)
+	}
+	return found, cmp.Or(err, noRoom)
+}
+
+// walk visits an image's pieces. Reading the index takes a processor, so it too waits while guests are busy.
+func (p *pass) walk(ctx context.Context, x *index.Index, visit func(piece.Ref) error) error {
+	return x.Walk(ctx, piece.Idle,
+		func(piece.Ref, int64, int64) error { return p.Calm.Wait(ctx) },
+		func(e index.Entry) error { return visit(e.Ref) })
+}
+
+// fetchKnown fetches what earlier boots read beyond the hot set, up to an eighth of the cache.
+func (p *pass) fetchKnown(ctx context.Context, r Release) error {
+	ref := p.Plan(ctx, r)
+	if ref == (piece.Ref{}) {
+		return nil
+	}
+	head, err := profile.FetchHead(ctx, idly{p.Swarm}, ref)
+	if err != nil {
+		return err
+	}
+	plan, err := head.FetchPlan(ctx, idly{p.Swarm})
+	if err != nil {
+		return err
+	}
+	var lacked []piece.Ref
+	for _, planned := range plan.Pieces {
+		if !p.Swarm.Has(planned.Ref.Name) {
+			lacked = append(lacked, planned.Ref)
+		}
+	}
+	return p.pour(ctx, func(add func(piece.Ref) error) error { return each(within(lacked, p.Swarm.CacheRoom()/8), add) })
+}
+
+// fill fetches the rest of an image. A full cache evicts some of it meanwhile, so it goes round again while that helps.
+func (p *pass) fill(ctx context.Context, r Release) error {
+	x := index.New(p.Swarm, r.Digest, r.Size)
+	for try := 0; ; try++ {
+		lacked := 0
+		err := p.pour(ctx, func(add func(piece.Ref) error) error {
+			return p.walk(ctx, x, func(ref piece.Ref) error {
+				if p.Swarm.Has(ref.Name) {
+					return nil
+				}
+				if try == keepTries {
+					return ErrNotKept
+				}
+				if lacked%pourBatch == 0 && !p.MayFill() {
+					return errNoSpare
+				}
+				lacked++
+				return add(ref)
+			})
+		})
+		if err != nil || lacked == 0 {
+			return err
+		}
+	}
+}
+
+// idly makes every request idle work.
+type idly struct{ piece.Source }
+
+func (s idly) Get(ctx context.Context, ref piece.Ref, _ piece.Need) ([]byte, error) {
+	return s.Source.Get(ctx, ref, piece.Need{Urgency: piece.Idle})
+}
+
+func each(refs []piece.Ref, visit func(piece.Ref) error) error {
+	for _, ref := range refs {
+		if err := visit(ref); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// pourBatch is about 15 MB, so every host of a row has several requests in each.
+const pourBatch = 512
+
+// pour fetches the pieces that list adds, as idle work. It queues one batch while it waits for the one before,
+// so that links never run dry, and few pieces need a goroutine to wait for them.
+func (p *pass) pour(ctx context.Context, list func(add func(piece.Ref) error) error) error {
+	tag := tags.Add(1)
+	defer p.Swarm.Forget(tag)
+	var queued, next []piece.Ref
+	advance := func() error {
+		p.Swarm.Prefetch(tag, next, piece.Idle)
+		if len(queued) > 0 { // a delegate's queue is in order, so after this piece most of the others have come too
+			if err := getAll(ctx, p.Swarm, queued[len(queued)-1:], piece.Idle); err != nil {
+				return err
+			}
+		}
+		err := getAll(ctx, p.Swarm, queued, piece.Idle)
+		queued, next = next, queued[:0]
+		return err
+	}
+	err := list(func(ref piece.Ref) error {
+		if !p.Swarm.Has(ref.Name) {
+			next = append(next, ref)
+		}
+		if len(next) < pourBatch {
+			return nil
+		}
+		return advance()
+	})
+	for err == nil && len(queued)+len(next) > 0 {
+		err = advance()
+	}
+	return err
+}
