@@ -36,9 +36,17 @@ type publishCommand struct {
 	Size           *config.Size   `placeholder:"SIZE" help:"Refuse a disk of any other size. A pipe needs this or --sha256, unless its content states its length."`
 	FollowBacking  bool           `help:"Read the backing files that a qcow2 image names."`
 	AllowTruncated bool           `help:"Accept a disk that is shorter than its partition table or file system says."`
+	Warm           bool           `help:"With --to: have every host fetch its share meanwhile, and return when every rack holds the image."`
 }
 
 func (c *publishCommand) Run(e *env) error {
+	audience := originapi.Followers
+	if c.Warm {
+		audience = originapi.Everyone
+	}
+	if c.Warm && len(c.To) == 0 {
+		return wrongValue{errors.New("only origins can warm hosts: use --to, or run `swarmboot warm --farm` afterwards")}
+	}
 	var size int64
 	if c.Size != nil {
 		size = int64(*c.Size)
@@ -49,7 +57,7 @@ func (c *publishCommand) Run(e *env) error {
 	return c.publish(e, publish.Config{
 		Path: c.Image, Format: c.Format, Parent: c.Parent, SHA256: c.SHA256, Size: size,
 		FollowBacking: c.FollowBacking, AllowTruncated: c.AllowTruncated,
-	}, originapi.Followers)
+	}, audience)
 }
 
 // hideLinks takes the secrets out of any link that the parser's error quotes.
@@ -147,6 +155,15 @@ func (c *releaseFlags) publish(e *env, config publish.Config, audience originapi
 		held, origins = upload.Copies()
 		cost += fmt.Sprintf("; %s went to the origins in all; it is %s", size(*sent), copies(held, origins))
 	}
+	var warming *originapi.Warming
+	if audience == originapi.Everyone { // before the tag moves, since that starts jobs
+		result, err := orderWarming(e, client, record, true)
+		if err != nil {
+			return fmt.Errorf("%s is published, but warming it failed: %w", record.Name, err)
+		}
+		warming = &result
+		cost += "\n" + describeWarming(result)
+	}
 	if c.Tag != "" {
 		moved, err := client.Tag(e.ctx, catalog.Tagging{Tag: c.Tag, Image: catalog.Ref{Name: record.Name}, Publish: true}, least)
 		if err != nil {
@@ -157,17 +174,25 @@ func (c *releaseFlags) publish(e *env, config publish.Config, audience originapi
 			c.Tag = ""
 		}
 	}
-	return e.print(struct {
+	err = e.print(struct {
 		store.Record
 		publish.Progress
-		Sent    *int64 `json:"sent,omitempty"`
-		Copies  int    `json:"copies,omitempty"`
-		Origins int    `json:"origins,omitempty"`
-		Tag     string `json:"tag,omitempty"`
-	}{record, progress, sent, held, origins, c.Tag}, func(w io.Writer) {
+		Sent    *int64             `json:"sent,omitempty"`
+		Copies  int                `json:"copies,omitempty"`
+		Origins int                `json:"origins,omitempty"`
+		Tag     string             `json:"tag,omitempty"`
+		Warming *originapi.Warming `json:"warming,omitempty"`
+	}{record, progress, sent, held, origins, c.Tag, warming}, func(w io.Writer) {
 		fmt.Fprintf(os.Stderr, "%s: a disk of %s with %s of %s; %s\n", record.Name, size(record.Size), size(progress.Data), data, cost)
 		fmt.Fprintln(w, record.Digest)
 	})
+	if err != nil || warming == nil {
+		return err
+	}
+	if err := judgeWarming(*warming); err != nil {
+		return fmt.Errorf("%s is published, but %w", record.Name, err)
+	}
+	return nil
 }
 
 // connect refuses at once what the origins would refuse a contributor's key only after the upload.

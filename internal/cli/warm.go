@@ -12,6 +12,7 @@ import (
 	"github.com/dustin/go-humanize/english"
 	"golang.org/x/time/rate"
 
+	"swarmboot/internal/image/store"
 	"swarmboot/internal/node/nodeapi"
 	"swarmboot/internal/origin/catalog"
 	"swarmboot/internal/origin/originapi"
@@ -61,28 +62,33 @@ func (c *warmCommand) warmFarm(e *env) error {
 	if err != nil {
 		return err
 	}
-	progress := rate.Sometimes{Interval: 10 * time.Second}
-	result, err := client.Warm(e.ctx, image.Record, func(so originapi.Warming) bool {
-		if c.Wait {
-			progress.Do(func() { e.log.Info("waiting", "warm", so.Warm, "pending", len(so.Pending), "for", someOf(so.Pending)) })
-		}
-		return c.Wait
-	})
+	result, err := orderWarming(e, client, image.Record, c.Wait)
 	if err != nil {
 		return err
 	}
-	return errors.Join(e.print(result, func(w io.Writer) { describeWarming(w, result) }), judgeWarming(result))
+	return errors.Join(e.print(result, func(w io.Writer) { fmt.Fprintln(w, describeWarming(result)) }), judgeWarming(result))
 }
 
-func describeWarming(w io.Writer, result originapi.Warming) {
+// orderWarming has every host warm an image, and says now and then whom it is waiting for.
+func orderWarming(e *env, client *originapi.Client, image store.Record, wait bool) (originapi.Warming, error) {
+	progress := rate.Sometimes{Interval: 10 * time.Second}
+	return client.Warm(e.ctx, image, func(so originapi.Warming) bool {
+		if wait {
+			progress.Do(func() { e.log.Info("waiting", "warm", so.Warm, "pending", len(so.Pending), "for", someOf(so.Pending)) })
+		}
+		return wait
+	})
+}
+
+func describeWarming(result originapi.Warming) string {
+	text := fmt.Sprintf("warming %s on %s", result.Image, english.Plural(result.Warm+len(result.Pending), "host", ""))
 	if result.Done {
-		fmt.Fprintf(w, "%s is warm on %s\n", result.Image, english.Plural(result.Warm, "host", ""))
-	} else {
-		fmt.Fprintf(w, "warming %s on %s\n", result.Image, english.Plural(result.Warm+len(result.Pending), "host", ""))
+		text = fmt.Sprintf("%s is warm on %s", result.Image, english.Plural(result.Warm, "host", ""))
 	}
 	if len(result.Absent) > 0 {
-		fmt.Fprintf(w, "down or drained: %s\n", someOf(result.Absent))
+		text += "\ndown or drained: " + someOf(result.Absent)
 	}
+	return text
 }
 
 func judgeWarming(result originapi.Warming) error {

@@ -57,7 +57,6 @@ func (o *Origin) offer(_ *http.Request, names []piece.Name) ([]bool, error) {
 }
 
 func (o *Origin) upload(_ http.ResponseWriter, r *http.Request) error {
-	see, end := o.watchUpload(r)
-	defer end()
+	see := o.watchUpload(r)
 	return originapi.StorePieces(o.store, r.Body, see)
 }

@@ -45,6 +45,7 @@ type Store struct {
 	refreshes  atomic.Uint64 // started
 	files      openFiles
 	bad        sync.Map // set of locations whose last read failed
+	writers    sync.Map // set of *Writer
 
 	content folderLock // shared: relies on stored pieces staying; exclusive: deletes them
 	staging folderLock // shared: has files in incomingDir; exclusive: clears it

@@ -23,7 +23,7 @@ const (
 	syncBytes = 8 << 20
 )
 
-// Writer adds pieces to a store. None is visible before Commit. Adding is safe for concurrent use.
+// Writer adds pieces to a store. Before Commit, only ReadIncoming finds them. Adding is safe for concurrent use.
 // A piece that the store already has is stored again, which is how a damaged one is repaired.
 type Writer struct {
 	store   *Store
@@ -32,15 +32,18 @@ type Writer struct {
 	sealing errgroup.Group // full packs being synced
 
 	mu    sync.Mutex
-	added map[key]struct{}
+	added map[key]incoming
 	names []string    // of the packs in incomingDir
 	idle  []*openPack // unfinished, and not being appended to
 	err   error       // once set, nothing more is added
 }
 
 type openPack struct {
-	file    vfs.File
-	rows    []packRow
+	name string
+	file vfs.File
+	rows []packRow
+
+	mu      sync.Mutex // held to change the rest, and by ReadIncoming
 	flushed int64
 	pending []byte // follows the flushed bytes
 }
@@ -52,8 +55,16 @@ func (p *openPack) flush() error {
 	if err == nil && p.size()/syncBytes > p.flushed/syncBytes {
 		err = p.file.Sync()
 	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
 	p.flushed, p.pending = p.size(), p.pending[:0]
 	return err
+}
+
+func (p *openPack) append(data []byte) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.pending = append(p.pending, data...)
 }
 
 var errWriterClosed = errors.New("the store's writer is closed")
@@ -66,9 +77,10 @@ func (s *Store) NewWriter() (*Writer, error) {
 	if err != nil {
 		return nil, err
 	}
-	w := &Writer{store: s, release: sync.OnceFunc(release), added: map[key]struct{}{},
+	w := &Writer{store: s, release: sync.OnceFunc(release), added: map[key]incoming{},
 		turns: make(chan struct{}, maxOpenPacks)}
 	w.sealing.SetLimit(8)
+	s.writers.Store(w, nil)
 	return w, nil
 }
 
@@ -96,7 +108,12 @@ func (w *Writer) AddEncoded(name piece.Name, stored []byte, content Content) err
 		return err
 	}
 	p.rows = append(p.rows, packRow{name: name, hint: content.Hint, seal: seal, offset: uint32(p.size()), size: uint32(len(stored))})
-	if p.pending = append(p.pending, stored...); len(p.pending) >= flushBytes {
+	at := incoming{p, p.size(), int64(len(stored))}
+	p.append(stored)
+	w.mu.Lock()
+	w.added[keyOf(name)] = at
+	w.mu.Unlock()
+	if len(p.pending) >= flushBytes {
 		if err = p.flush(); err != nil {
 			_ = w.fail(err)
 		}
@@ -118,7 +135,7 @@ func (w *Writer) packFor(name piece.Name) (*openPack, error) {
 	if _, again := w.added[keyOf(name)]; again || w.err != nil {
 		return nil, w.err
 	}
-	w.added[keyOf(name)] = struct{}{}
+	w.added[keyOf(name)] = incoming{}
 	if last := len(w.idle) - 1; last >= 0 {
 		p := w.idle[last]
 		w.idle = w.idle[:last]
@@ -131,7 +148,7 @@ func (w *Writer) packFor(name piece.Name) (*openPack, error) {
 		return nil, err
 	}
 	w.names = append(w.names, packName)
-	return &openPack{file: file}, nil
+	return &openPack{name: packName, file: file}, nil
 }
 
 // fail stops the writer, and returns the error that had already stopped it, if any.
@@ -147,7 +164,7 @@ func (w *Writer) fail(err error) (earlier error) {
 // seal finishes a pack in the background.
 func (w *Writer) seal(p *openPack) {
 	w.sealing.Go(func() error {
-		p.pending = appendPackTable(p.pending, p.rows)
+		p.append(appendPackTable(nil, p.rows))
 		if err := errors.Join(p.flush(), p.file.Sync(), p.file.Close()); err != nil {
 			_ = w.fail(err)
 		}
@@ -190,5 +207,6 @@ func (w *Writer) Abort() {
 		_ = w.store.fs.Remove(w.store.path(incomingDir, name)) // or the next publish or gc will
 	}
 	w.idle, w.names = nil, nil
+	w.store.writers.Delete(w)
 	w.release()
 }

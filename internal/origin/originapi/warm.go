@@ -19,7 +19,7 @@ const PathWarm = "/warm"
 const (
 	// MaxWarmOrders is how many orders an origin or a host remembers.
 	MaxWarmOrders = 16
-	warmPoll      = 250 * time.Millisecond
+	warmPoll      = 100 * time.Millisecond
 )
 
 // WarmOrder asks every host to fetch an image's hot set and its own share of the rest.
