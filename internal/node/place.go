@@ -27,6 +27,7 @@ func (n *Node) startPlacer() {
 	})
 	n.placer = prefetch.NewPlacer(prefetch.PlacerConfig{
 		Swarm: n.swarm, CacheLimit: n.config.CacheLimit, Calm: n.calm, Plan: n.latestPlan, MayFill: n.mayFill, Log: n.log,
+		Decode: n.decoded.Expect, WasRead: n.decoded.Holds,
 	})
 	n.followShare()
 	n.tasks.Go(func() { n.placer.Run(n.ctx) })

@@ -103,7 +103,7 @@ func (p *pass) walk(ctx context.Context, x *index.Index, visit func(piece.Ref) e
 		func(e index.Entry) error { return visit(e.Ref) })
 }
 
-// fetchKnown fetches what earlier boots read beyond the hot set, up to an eighth of the cache.
+// fetchKnown fetches what earlier boots read beyond the hot set, up to an eighth of the cache, and has it decoded if there is room.
 func (p *pass) fetchKnown(ctx context.Context, r Release) error {
 	ref := p.Plan(ctx, r)
 	if ref == (piece.Ref{}) {
@@ -117,12 +117,11 @@ func (p *pass) fetchKnown(ctx context.Context, r Release) error {
 	if err != nil {
 		return err
 	}
-	var lacked []piece.Ref
-	for _, planned := range plan.Pieces {
-		if !p.Swarm.Has(planned.Ref.Name) {
-			lacked = append(lacked, planned.Ref)
-		}
+	known := make([]piece.Ref, len(plan.Pieces))
+	for i, planned := range plan.Pieces {
+		known[i] = planned.Ref
 	}
+	lacked := p.Decode(known, piece.Bulk)
 	return p.pour(ctx, func(add func(piece.Ref) error) error { return each(within(lacked, p.Swarm.CacheRoom()/8), add) })
 }
 

@@ -36,6 +36,9 @@ type PlacerConfig struct {
 	Calm       *Calm
 	// Plan returns the head of an image's latest plan, or zero.
 	Plan func(context.Context, Release) piece.Ref
+	// Decode is as in Config, and WasRead reports whether the host's guests have lately read a piece.
+	Decode  func(refs []piece.Ref, u piece.Urgency) []piece.Ref
+	WasRead func(piece.Name) bool
 	// MayFill is asked now and then while a whole image is being fetched.
 	MayFill func() bool
 	Log     *slog.Logger

@@ -22,6 +22,10 @@ func (f *fixture) placer(share grid.Share, changes ...func(*PlacerConfig)) (*Pla
 	config := PlacerConfig{
 		Swarm: f.fakeSwarm, CacheLimit: f.config.CacheLimit, Calm: NewCalm(func(sched.Yield, bool) {}), Log: f.config.Log,
 		Plan: func(context.Context, Release) piece.Ref { return f.config.Plan }, MayFill: func() bool { return false },
+		WasRead: func(piece.Name) bool { return false },
+		Decode: func(refs []piece.Ref, _ piece.Urgency) []piece.Ref {
+			return slices.DeleteFunc(refs, func(ref piece.Ref) bool { return f.Has(ref.Name) })
+		},
 	}
 	for _, change := range changes {
 		change(&config)

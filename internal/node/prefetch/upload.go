@@ -8,6 +8,7 @@ import (
 
 	"swarmboot/internal/image/index"
 	"swarmboot/internal/image/piece"
+	"swarmboot/internal/image/profile"
 	"swarmboot/internal/swarm/grid"
 )
 
@@ -113,9 +114,11 @@ func (p *Placer) readLeaf(ctx context.Context, leaf Leaf) {
 	p.mu.Lock()
 	share := p.share
 	p.mu.Unlock()
+	refs := index.LeafRefs(stored)
 	p.uploads.mu.Lock()
-	wanted := u.choose(leaf, index.LeafRefs(stored), share, p.Swarm.Has)
+	wanted := u.choose(leaf, refs, share, p.Swarm.Has)
 	p.uploads.mu.Unlock()
+	p.Decode(likelyRead(leaf, refs, p.WasRead), piece.Bulk)
 	p.Swarm.Prefetch(0, wanted, piece.Idle)
 }
 
@@ -145,4 +148,20 @@ func (u *upload) choose(leaf Leaf, refs []piece.Ref, share grid.Share, has func(
 		}
 	}
 	return wanted
+}
+
+// likelyRead guesses as the inherited plan will: a piece that guests have read brings the new ones that touch it.
+// Guests that start as the publish ends then find those decoded.
+func likelyRead(leaf Leaf, refs []piece.Ref, wasRead func(piece.Name) bool) (likely []piece.Ref) {
+	for i, ref := range refs {
+		if leaf.IsNew(i) || !wasRead(ref.Name) {
+			continue
+		}
+		for _, step := range []int{-1, 1} {
+			for at, run := i+step, 0; run < profile.GuessedRun && at >= 0 && at < len(refs) && leaf.IsNew(at); at, run = at+step, run+1 {
+				likely = append(likely, refs[at])
+			}
+		}
+	}
+	return likely
 }

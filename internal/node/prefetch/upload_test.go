@@ -68,3 +68,18 @@ func TestWhatAHostFetchesOfAnUpload(t *testing.T) {
 		})
 	}
 }
+
+func TestNewPiecesThatTouchOnesThatGuestsReadAreLikelyToBeRead(t *testing.T) {
+	const pieces = "nnRnnnonnoRon" // new, old, and old and read
+	refs := make([]piece.Ref, len(pieces))
+	for i := range refs {
+		refs[i].Name[0] = byte(i)
+	}
+	var got []int
+	for _, ref := range likelyRead(Leaf{IsNew: func(i int) bool { return pieces[i] == 'n' }}, refs, func(name piece.Name) bool { return pieces[name[0]] == 'R' }) {
+		got = append(got, int(ref.Name[0]))
+	}
+	if slices.Sort(got); !slices.Equal(got, []int{0, 1, 3, 4, 5}) {
+		t.Errorf("got %v", got)
+	}
+}
