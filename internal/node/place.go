@@ -9,7 +9,6 @@ import (
 
 	"swarmboot/internal/image/piece"
 	"swarmboot/internal/image/store"
-	"swarmboot/internal/node/memory"
 	"swarmboot/internal/node/prefetch"
 	"swarmboot/internal/origin/catalog"
 	"swarmboot/internal/origin/originapi"
@@ -26,7 +25,7 @@ func (n *Node) startPlacer() {
 		}
 	})
 	n.placer = prefetch.NewPlacer(prefetch.PlacerConfig{
-		Swarm: n.swarm, CacheLimit: n.config.CacheLimit, Calm: n.calm, Plan: n.latestPlan, MayFill: n.mayFill, Log: n.log,
+		Swarm: n.swarm, CacheLimit: n.config.CacheLimit, Calm: n.calm, Plan: n.latestPlan, FillLimit: n.fillLimit(), Log: n.log,
 		Decode: n.decoded.Expect, WasRead: n.decoded.Holds,
 	})
 	n.followShare()
@@ -48,14 +47,16 @@ func (n *Node) latestPlan(ctx context.Context, r prefetch.Release) piece.Ref {
 	return image.Plan
 }
 
-// mayFill keeps a cache that is itself in memory from taking what guests and decoded pieces need.
-// Many nodes may share that memory, so it goes by what the machine has left.
-func (n *Node) mayFill() bool {
+// fillLimit keeps a cache that is itself in memory from taking what guests and decoded pieces need, for pieces of which few are read.
+func (n *Node) fillLimit() int64 {
 	var disk unix.Statfs_t
-	if unix.Statfs(n.path("cache"), &disk) != nil || disk.Type != unix.TMPFS_MAGIC {
-		return true
+	if unix.Statfs(n.path("cache"), &disk) != nil { // the first write makes the folder
+		_ = unix.Statfs(n.path(), &disk)
 	}
-	return memory.HalfIsFree()
+	if disk.Type == unix.TMPFS_MAGIC {
+		return int64(n.config.Memory) / 8
+	}
+	return n.config.CacheLimit
 }
 
 // waitedFor is the swarm as a guest's disk sees it. Only reads that cannot be served at once call Get.

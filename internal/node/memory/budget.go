@@ -48,7 +48,7 @@ func (b Budget) Heap() int64 { return int64(b) / 2 }
 // Decoded returns how much decoded pieces may take now, given what they hold. They get what the rest of the
 // process leaves of the budget, and give way when the machine has under a sixteenth of its memory available.
 func (b Budget) Decoded(held int64) int64 {
-	return b.decoded(held, runtimeBytes(), spareBytes(16))
+	return b.decoded(held, runtimeBytes(), spareBytes())
 }
 
 func (b Budget) decoded(held, runtime, spare int64) int64 {
@@ -65,11 +65,8 @@ func runtimeBytes() int64 {
 	return int64(samples[0].Value.Uint64() - samples[1].Value.Uint64())
 }
 
-// HalfIsFree reports whether half of the machine's memory is available.
-func HalfIsFree() bool { return spareBytes(2) > 0 }
-
-// spareBytes is what is available beyond one part in so many of the machine's memory. It is negative under pressure.
-func spareBytes(parts uint64) int64 {
+// spareBytes is negative under pressure.
+func spareBytes() int64 {
 	var info procfs.Meminfo
 	if proc, err := procfs.NewDefaultFS(); err == nil {
 		info, _ = proc.Meminfo()
@@ -77,5 +74,5 @@ func spareBytes(parts uint64) int64 {
 	if info.MemAvailableBytes == nil || info.MemTotalBytes == nil {
 		return math.MaxInt64 / 2 // with no /proc, the budget alone holds
 	}
-	return int64(*info.MemAvailableBytes) - int64(*info.MemTotalBytes/parts)
+	return int64(*info.MemAvailableBytes) - int64(*info.MemTotalBytes/16)
 }

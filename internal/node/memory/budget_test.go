@@ -35,7 +35,7 @@ func TestDecodedPiecesGetWhatIsLeft(t *testing.T) {
 			t.Errorf("%+v: got %d", c, got)
 		}
 	}
-	if runtimeBytes() <= 0 || spareBytes(16) > 1<<50 {
-		t.Errorf("the runtime has %d bytes, and the machine can spare %d", runtimeBytes(), spareBytes(16))
+	if runtimeBytes() <= 0 || spareBytes() > 1<<50 {
+		t.Errorf("the runtime has %d bytes, and the machine can spare %d", runtimeBytes(), spareBytes())
 	}
 }

@@ -14,8 +14,6 @@ import (
 // ErrNoRoom means that a host's share of an image is larger than its cache can spare.
 var ErrNoRoom = errors.New("the host's share of the image does not fit in a quarter of its cache, or on its disk: raise --cache-size or free some space")
 
-var errNoSpare = errors.New("the host has no memory to spare for a cache that is in memory")
-
 // pass goes through a host's images once, the latest first. A piece that they have in common counts once.
 type pass struct {
 	*PlacerConfig
@@ -32,7 +30,7 @@ func newPass(c *PlacerConfig, share grid.Share) *pass {
 		// The cache evicts up to a sixteenth at a time, and its files have tables, so it never holds all that there is room for.
 		shareRoom: min(c.CacheLimit/4, room*7/8),
 		// The last quarter is for the next release's changes, and for what guests read of other images.
-		fillRoom: room * 3 / 4,
+		fillRoom: min(room*3/4, c.FillLimit),
 	}
 }
 
@@ -129,7 +127,7 @@ func (p *pass) fetchKnown(ctx context.Context, r Release) error {
 func (p *pass) fill(ctx context.Context, r Release) error {
 	x := index.New(p.Swarm, r.Digest, r.Size)
 	for try := 0; ; try++ {
-		lacked := 0
+		lacked := false
 		err := p.pour(ctx, func(add func(piece.Ref) error) error {
 			return p.walk(ctx, x, func(ref piece.Ref) error {
 				if p.Swarm.Has(ref.Name) {
@@ -138,14 +136,11 @@ func (p *pass) fill(ctx context.Context, r Release) error {
 				if try == keepTries {
 					return ErrNotKept
 				}
-				if lacked%pourBatch == 0 && !p.MayFill() {
-					return errNoSpare
-				}
-				lacked++
+				lacked = true
 				return add(ref)
 			})
 		})
-		if err != nil || lacked == 0 {
+		if err != nil || !lacked {
 			return err
 		}
 	}

@@ -39,9 +39,9 @@ type PlacerConfig struct {
 	// Decode is as in Config, and WasRead reports whether the host's guests have lately read a piece.
 	Decode  func(refs []piece.Ref, u piece.Urgency) []piece.Ref
 	WasRead func(piece.Name) bool
-	// MayFill is asked now and then while a whole image is being fetched.
-	MayFill func() bool
-	Log     *slog.Logger
+	// FillLimit bounds the images that the host holds whole, besides the cache's own room.
+	FillLimit int64
+	Log       *slog.Logger
 }
 
 // Placer puts images on a host before guests read them, all as idle work. First it fetches the host's share of each,
@@ -61,6 +61,7 @@ type placing struct {
 	Release
 	settled bool // its share has been placed, or has failed, since the last change
 	whole   bool // it has not failed
+	fits    bool // the host is to hold all of it
 	filling bool // and more than the share is still to come
 	waiters []chan<- error
 }
@@ -220,7 +221,10 @@ func (p *Placer) placeAll(ctx context.Context, share grid.Share, placings []*pla
 			found[i] = survey{}
 		}
 		if err == nil || errors.Is(err, ErrNoRoom) || errors.As(err, new(cacheError)) { // the swarm's troubles pass, so those are waited out
-			p.update(ctx, func() { g.settle(err); g.filling = found[i].lackedRest > 0 })
+			p.update(ctx, func() {
+				g.settle(err)
+				g.fits, g.filling = found[i].fits, found[i].lackedRest > 0
+			})
 		}
 	}
 	pass.counted = nil // it is large, and filling takes minutes
@@ -259,7 +263,7 @@ func (p *Placer) judge(ctx context.Context, step string, g *placing, bytes int64
 		return false
 	case err == nil && bytes > 0:
 		p.Log.Info(step, "image", g.Name, "bytes", bytes, "took", time.Since(start))
-	case errors.Is(err, ErrNoRoom), errors.Is(err, ErrNotKept), errors.Is(err, errNoSpare):
+	case errors.Is(err, ErrNoRoom), errors.Is(err, ErrNotKept):
 		p.Log.Info(step+" in part", "image", g.Name, "err", err)
 	case err != nil:
 		p.Log.Warn("placing will be tried again", "image", g.Name, "err", err)

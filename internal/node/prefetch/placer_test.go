@@ -21,7 +21,7 @@ func (f *fixture) placer(share grid.Share, changes ...func(*PlacerConfig)) (*Pla
 	f.got = [piece.Urgencies][]piece.Ref{}
 	config := PlacerConfig{
 		Swarm: f.fakeSwarm, CacheLimit: f.config.CacheLimit, Calm: NewCalm(func(sched.Yield, bool) {}), Log: f.config.Log,
-		Plan: func(context.Context, Release) piece.Ref { return f.config.Plan }, MayFill: func() bool { return false },
+		Plan:    func(context.Context, Release) piece.Ref { return f.config.Plan },
 		WasRead: func(piece.Name) bool { return false },
 		Decode: func(refs []piece.Ref, _ piece.Urgency) []piece.Ref {
 			return slices.DeleteFunc(refs, func(ref piece.Ref) bool { return f.Has(ref.Name) })
@@ -178,7 +178,7 @@ func TestAwaitFailsUnlessTheShareIsOnTheDisk(t *testing.T) {
 
 var everything = grid.Share{Position: 0, Of: 1}
 
-func mayFill(c *PlacerConfig) { c.MayFill = func() bool { return true } }
+func mayFill(c *PlacerConfig) { c.FillLimit = 1 << 30 }
 
 // order returns the data pieces that were fetched as idle work, by their first request.
 func (f *fixture) order() (numbers []int) {
@@ -231,20 +231,16 @@ func TestAnImageThatDoesNotFitGetsOnlyItsShareAndWhatBootsRead(t *testing.T) {
 	})
 }
 
-func TestFillingStopsWhenMemoryRunsShortAndAwaitDoesNotWaitForIt(t *testing.T) {
+func TestAwaitDoesNotWaitForTheRestOfTheImage(t *testing.T) {
 	scenario(t, func(f *fixture) {
-		answers := make(chan bool)
-		p, rc := f.placer(third, func(c *PlacerConfig) { c.MayFill = func() bool { return <-answers } })
+		p, rc := f.placer(third, mayFill, func(c *PlacerConfig) {
+			c.Plan = func(context.Context, Release) piece.Ref { time.Sleep(time.Minute); return piece.Ref{} }
+		})
 		must.Pass(f, p.Await(f.Context(), rc))
 		if !p.Settled()[rc.Name] || len(p.Unfinished()) != 1 {
 			f.Errorf("settled: %v; unfinished: %v", p.Settled(), p.Unfinished())
 		}
-		answers <- true
-		answers <- false
-		time.Sleep(time.Hour)
-		if asked := len(f.order()); asked > imageCount/2 || len(p.Unfinished()) > 0 {
-			f.Errorf("%d pieces were asked for; unfinished: %v", asked, p.Unfinished())
-		}
+		f.wantHeld(everything)
 	})
 }
 

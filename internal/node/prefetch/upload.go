@@ -40,7 +40,6 @@ type upload struct {
 	id     string
 	leaves map[uint64]bool // heard of, from any origin
 	// kinship counts the older pieces in the host's share that it holds, less those that it lacks.
-	// It is positive if the upload is the next release of something that the host has placed.
 	kinship             int
 	shareRoom, restRoom int64
 }
@@ -97,6 +96,8 @@ func (p *Placer) followUploads(ctx context.Context) {
 	}
 }
 
+// readLeaf fetches the host's share of a leaf. Of its own images' next release it also fetches the new pieces
+// that guests will probably read, or all of them if it holds the last release whole.
 func (p *Placer) readLeaf(ctx context.Context, leaf Leaf) {
 	ctx, cancel := context.WithDeadline(ctx, leaf.heard.Add(leafLife))
 	defer cancel()
@@ -112,42 +113,55 @@ func (p *Placer) readLeaf(ctx context.Context, leaf Leaf) {
 		return
 	}
 	p.mu.Lock()
-	share := p.share
+	share, fills := p.share, len(p.placings) > 0 && p.placings[0].fits
 	p.mu.Unlock()
 	refs := index.LeafRefs(stored)
-	p.uploads.mu.Lock()
-	wanted := u.choose(leaf, refs, share, p.Swarm.Has)
-	p.uploads.mu.Unlock()
-	p.Decode(likelyRead(leaf, refs, p.WasRead), piece.Bulk)
-	p.Swarm.Prefetch(0, wanted, piece.Idle)
+	var likely, others []piece.Ref
+	follows := p.weigh(u, leaf, refs, share)
+	if follows {
+		likely = p.Decode(likelyRead(leaf, refs, p.WasRead), piece.Bulk)
+	}
+	for i, ref := range refs {
+		if share.Holds(ref.Name.Key()) && (follows || leaf.Ordered) || follows && fills && leaf.IsNew(i) {
+			others = append(others, ref)
+		}
+	}
+	p.Swarm.Prefetch(0, p.afford(u, share, append(likely, others...)), piece.Idle)
 }
 
-// choose returns what a host fetches of a leaf: its share, and of its own images' next release, all that is new.
-func (u *upload) choose(leaf Leaf, refs []piece.Ref, share grid.Share, has func(piece.Name) bool) (wanted []piece.Ref) {
+// weigh adds a leaf's evidence, and reports whether the upload seems to be the next release of one of the host's images.
+func (p *Placer) weigh(u *upload, leaf Leaf, refs []piece.Ref, share grid.Share) bool {
+	p.uploads.mu.Lock()
+	defer p.uploads.mu.Unlock()
 	for i, ref := range refs {
 		switch {
 		case leaf.IsNew(i) || !share.Holds(ref.Name.Key()):
-		case has(ref.Name):
+		case p.Swarm.Has(ref.Name):
 			u.kinship++
 		default:
 			u.kinship--
 		}
 	}
-	for i, ref := range refs {
-		var room *int64
-		switch follows := u.kinship > 0; {
-		case has(ref.Name):
-		case share.Holds(ref.Name.Key()) && (follows || leaf.Ordered):
+	return u.kinship > 0
+}
+
+// afford returns the pieces that the host lacks, each once, as far as the upload's room goes.
+func (p *Placer) afford(u *upload, share grid.Share, refs []piece.Ref) []piece.Ref {
+	p.uploads.mu.Lock()
+	defer p.uploads.mu.Unlock()
+	seen := map[piece.Name]bool{}
+	return slices.DeleteFunc(refs, func(ref piece.Ref) bool {
+		room := &u.restRoom
+		if share.Holds(ref.Name.Key()) {
 			room = &u.shareRoom
-		case follows && leaf.IsNew(i):
-			room = &u.restRoom
 		}
-		if room != nil && *room >= int64(ref.Size) {
-			*room -= int64(ref.Size)
-			wanted = append(wanted, ref)
+		if seen[ref.Name] || *room < int64(ref.Size) || p.Swarm.Has(ref.Name) {
+			return true
 		}
-	}
-	return wanted
+		seen[ref.Name] = true
+		*room -= int64(ref.Size)
+		return false
+	})
 }
 
 // likelyRead guesses as the inherited plan will: a piece that guests have read brings the new ones that touch it.

@@ -15,15 +15,16 @@ func TestWhatAHostFetchesOfAnUpload(t *testing.T) {
 	inShare := func(f *fixture, n int) bool { return third.Holds(f.entries[n].Ref.Name.Key()) }
 	isNew := func(n int) bool { return n < changed || n >= allNew }
 	for name, c := range map[string]struct {
-		placing, kin, ordered bool
-		limit                 int64
-		want                  func(f *fixture, n int) bool
+		placing, kin, whole, ordered bool
+		limit                        int64
+		want                         func(f *fixture, n int) bool
 	}{
-		"an empty host":               {want: func(*fixture, int) bool { return false }},
-		"a host of other images":      {placing: true, want: func(*fixture, int) bool { return false }},
-		"an empty host, ordered":      {ordered: true, want: inShare},
-		"a host of the last release":  {placing: true, kin: true, want: func(_ *fixture, n int) bool { return isNew(n) }},
-		"the same with a small cache": {placing: true, kin: true, limit: 16 * 3000 * storedEach / 10, want: nil},
+		"an empty host":                             {want: func(*fixture, int) bool { return false }},
+		"a host of other images":                    {placing: true, want: func(*fixture, int) bool { return false }},
+		"an empty host, ordered":                    {ordered: true, want: inShare},
+		"a host with its share of the last release": {placing: true, kin: true, want: func(f *fixture, n int) bool { return isNew(n) && inShare(f, n) }},
+		"a host with all of it":                     {placing: true, kin: true, whole: true, want: func(_ *fixture, n int) bool { return isNew(n) }},
+		"the same with a small cache":               {placing: true, kin: true, whole: true, limit: 16 * 3000 * storedEach / 10, want: nil},
 	} {
 		scenario(t, func(f *fixture) {
 			if c.limit > 0 {
@@ -39,6 +40,7 @@ func TestWhatAHostFetchesOfAnUpload(t *testing.T) {
 			p, _ := f.placer(third)
 			if c.placing {
 				p.Place(Release{"absent", piece.Name{1}, 1})
+				p.update(f.Context(), func() { p.placings[0].fits = c.whole })
 			}
 			f.mu.Lock()
 			for n, e := range f.entries {
