@@ -64,6 +64,18 @@ func (s *Session) Reserve(size int) (*Buffer, error) {
 	return newBuffer(size, c), nil
 }
 
+// TryReserve is Reserve for a caller that must not wait. It returns nil if there is no memory now.
+func (s *Session) TryReserve(size int) *Buffer {
+	if !s.requests.TryAcquire(1) {
+		return nil
+	}
+	b := s.takeAtOnce(size)
+	if b == nil {
+		s.requests.Release(1)
+	}
+	return b
+}
+
 func (s *Session) await(c *charge, size int) error {
 	budget := s.config.Budget
 	bytes, own, fits := s.weigh(size)

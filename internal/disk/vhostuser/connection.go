@@ -1,0 +1,137 @@
+package vhostuser
+
+import (
+	"context"
+	"net"
+	"sync"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"swarmboot/internal/disk/device"
+	"swarmboot/internal/disk/vhostuser/protocol"
+	"swarmboot/internal/disk/vhostuser/virtqueue"
+	"swarmboot/internal/platform/retry"
+)
+
+const (
+	// maxQueues is for QEMU, which asks for one for each processor of the guest unless it is told otherwise.
+	maxQueues = 64
+	// unblockPause is far longer than a connection takes to end, unless it is stuck.
+	unblockPause = 100 * time.Millisecond
+)
+
+// connection serves one front end.
+type connection struct {
+	session *device.Session
+	socket  *net.UnixConn
+	first   *protocol.Message
+	kicks   *kicks
+	working sync.WaitGroup // the goroutines that use the rings or the disk
+	drained chan struct{}  // closed once there are none
+
+	ending sync.Once
+	cause  error
+
+	// mu guards what follows, and every access to the guest's memory. It is never held while the disk is waited for.
+	mu       sync.Mutex
+	finished sync.Cond // a queue has no slow request left
+	features uint64
+	memory   *virtqueue.Memory
+	records  *virtqueue.Records // nil if the front end keeps none
+	queues   [maxQueues]queue
+	serving  []*queue // those that are started and enabled
+	slow     int      // requests in progress, over all queues
+	fastPath
+}
+
+func newConnection(s *device.Session, socket *net.UnixConn, first *protocol.Message) (*connection, error) {
+	kicks, err := newKicks()
+	if err != nil {
+		return nil, err
+	}
+	c := &connection{session: s, socket: socket, first: first, kicks: kicks, drained: make(chan struct{}), memory: new(virtqueue.Memory)}
+	c.finished.L = &c.mu
+	c.borrower = s.NewBorrower(c.copyLoan)
+	return c, nil
+}
+
+func (c *connection) Run() error {
+	defer close(c.drained)
+	messages := make(chan *protocol.Message)
+	c.working.Go(func() { c.receive(messages) })
+	c.working.Go(func() {
+		for m := range messages {
+			if err := c.control(m); err != nil {
+				c.end(err)
+			}
+		}
+	})
+	c.working.Go(c.serveRings)
+	c.working.Go(func() { c.kicks.Watch(func() { c.working.Go(c.serveRings) }) })
+
+	<-c.session.Context().Done()
+	c.end(net.ErrClosed)
+	c.kicks.end()
+	c.awaitWorkers()
+	return c.cause
+}
+
+// receive has a goroutine of its own, so that a hang-up is noticed while a message waits for a stalled read.
+func (c *connection) receive(messages chan<- *protocol.Message) {
+	defer close(messages)
+	m, err := c.first, error(nil)
+	for ; err == nil; m, err = protocol.Receive(c.socket) {
+		messages <- m
+	}
+	c.end(err)
+}
+
+// end drops the front end. Whatever is unfinished stays in its rings, for the next connection.
+func (c *connection) end(cause error) {
+	c.ending.Do(func() { c.cause = cause })
+	c.session.End()
+}
+
+func (c *connection) ended() bool { return c.session.Context().Err() != nil }
+
+// broken reports whether the connection has ended, or is about to find out that it has.
+func (c *connection) broken() bool {
+	raw, err := c.socket.SyscallConn()
+	if err != nil {
+		return true
+	}
+	socket := []unix.PollFd{{Events: unix.POLLRDHUP}}
+	err = raw.Control(func(fd uintptr) {
+		socket[0].Fd = int32(fd)
+		_, _ = unix.Poll(socket, 0) // it does not wait, so it is not interrupted when there is something to report
+	})
+	if err != nil || socket[0].Revents != 0 {
+		c.end(net.ErrClosed)
+	}
+	return c.ended()
+}
+
+// awaitWorkers frees any that a front end holds up with a full eventfd.
+func (c *connection) awaitWorkers() {
+	ctx, done := context.WithCancel(context.Background())
+	go func() {
+		c.working.Wait()
+		done()
+	}()
+	for retry.Sleep(ctx, unblockPause) {
+		for i := range c.queues {
+			c.queues[i].call.empty()
+		}
+	}
+}
+
+func (c *connection) Close() {
+	c.kicks.close()
+	for i := range c.queues {
+		c.queues[i].kick.close()
+		c.queues[i].call.close()
+	}
+	c.memory.Unmap()
+	c.records.Close()
+}

@@ -1,0 +1,156 @@
+package vhostuser
+
+import (
+	"swarmboot/internal/disk/device"
+	"swarmboot/internal/disk/vhostuser/protocol"
+)
+
+const (
+	// maxSlow bounds the goroutines of one guest. It is eight of QEMU's default queues, all full.
+	maxSlow = 1024
+	// smallRead is cheaper to answer than to hand to another core, and too short to be worth an interrupt of its own.
+	smallRead = 16 << 10
+)
+
+// fastPath is the state of a request that is answered as it is taken.
+type fastPath struct {
+	current  request
+	borrower *device.Borrower // calls copyLoan
+	loanErr  error
+}
+
+// serveRings answers at once the reads whose bytes are at hand. It gives each request that may block a goroutine,
+// except one, for which it steps away.
+func (c *connection) serveRings() {
+	var slow []*request
+	for !c.ended() {
+		slow = c.takeAll(slow[:0])
+		if len(slow) == 0 {
+			if !c.askForKicks() {
+				c.kicks.wait()
+			}
+			continue
+		}
+		for _, r := range slow[1:] {
+			c.working.Go(func() { c.finish(r, c.perform(r)) })
+		}
+		c.kicks.take(0) // only a later one calls for another goroutine
+		if c.askForKicks() {
+			r := slow[0]
+			c.working.Go(func() { c.finish(r, c.perform(r)) })
+			continue
+		}
+		c.kicks.StepAway()
+		done := c.perform(slow[0])
+		relieved := !c.kicks.ComeBack() // before the answer, which brings the next request
+		c.finish(slow[0], done)
+		if relieved {
+			return
+		}
+	}
+}
+
+// locked runs a step that uses the guest's memory, unless the connection has ended. An error ends it.
+func (c *connection) locked(step func() error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.ended() {
+		return
+	}
+	if err := step(); err != nil {
+		c.end(err)
+	}
+}
+
+// anyWaiting reports whether there is a request that can be taken.
+func (c *connection) anyWaiting() (found bool) {
+	c.locked(func() error {
+		for _, q := range c.serving {
+			waiting, err := q.ring.Waiting()
+			if err != nil || waiting > 0 {
+				found = c.slow < maxSlow
+				return err
+			}
+		}
+		return nil
+	})
+	return found
+}
+
+// askForKicks reports whether a request came too early to bring one.
+func (c *connection) askForKicks() bool {
+	c.locked(func() error {
+		for _, q := range c.serving {
+			if err := q.ring.AskForKick(); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+	return c.anyWaiting()
+}
+
+// takeAll goes once through what waits in the rings, and appends the requests that it could not answer.
+func (c *connection) takeAll(slow []*request) []*request {
+	c.locked(func() error {
+		for _, q := range c.serving {
+			waiting, err := q.ring.Waiting()
+			for ; err == nil && waiting > 0 && c.slow < maxSlow; waiting-- {
+				var answered bool
+				if answered, err = c.take(q, waiting == 1); err == nil && !answered {
+					slow = append(slow, &request{c.current.Request, c.current.chain.Clone(), q})
+					q.slow++
+					c.slow++
+				}
+				if err == nil && (waiting == 1 || c.slow == maxSlow || c.current.Length > smallRead) {
+					err = q.interrupt()
+				}
+			}
+			if err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+	return slow
+}
+
+// take makes the queue's next request the current one, and answers it if that needs no wait.
+func (c *connection) take(q *queue, last bool) (answered bool, err error) {
+	r := &c.current
+	r.queue = q
+	if err := q.ring.Take(&r.chain); err != nil {
+		return false, err
+	}
+	status, data, err := c.parse(r)
+	switch {
+	case err != nil:
+		return false, err
+	case r.Op == 0:
+		return true, c.answer(r, status, data)
+	case r.Op != device.Read:
+		return false, nil
+	}
+	if code, _ := c.session.Check(r.Request); code != 0 {
+		return true, c.answer(r, protocol.StatusError)
+	}
+	if c.borrower.TryRead(r.Request) {
+		return true, c.loanErr
+	}
+	if r.Length > smallRead && !last {
+		return false, nil // it may have to be decoded, which other cores can do meanwhile
+	}
+	buffer := c.session.TryReserve(int(r.Length))
+	if buffer == nil {
+		return false, nil
+	}
+	defer buffer.Release()
+	if !c.session.TryRead(buffer.Payload(), r.Offset) {
+		return false, nil
+	}
+	return true, c.answer(r, protocol.StatusOK, buffer.Payload())
+}
+
+func (c *connection) copyLoan(parts [][]byte, _ bool) {
+	c.loanErr = c.answer(&c.current, protocol.StatusOK, parts...)
+}
