@@ -78,13 +78,15 @@ func (f *diskFlags) attach(e *env, line *kong.Context, a nodeapi.Attach, call fu
 // forms returns the ways to name a disk, by the value of --format.
 func forms(disk nodeapi.Disk) map[string]string {
 	export := disk.Export()
-	return map[string]string{"uri": disk.URI, "qemu": export.QEMU(), "libvirt": export.Libvirt(), "blockdev": export.NamedBlockdev()}
+	return map[string]string{
+		"uri": disk.URI, "qemu": export.QEMU(), "libvirt": export.Libvirt(), "blockdev": export.NamedBlockdev(), "vhost-user": disk.VhostUser,
+	}
 }
 
 type attachCommand struct {
 	VM string `name:"vm" required:"" help:"The VM's name, which is also the NBD export's."`
 	diskFlags
-	Format string `enum:"uri,qemu,libvirt,blockdev,json" default:"uri" help:"What to print: ${enum}."`
+	Format string `enum:"uri,qemu,libvirt,blockdev,vhost-user,json" default:"uri" help:"What to print: ${enum}."`
 }
 
 func (c *attachCommand) Run(e *env, line *kong.Context) error {

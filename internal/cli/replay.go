@@ -7,7 +7,6 @@ import (
 	"io"
 	"time"
 
-	"swarmboot/internal/disk/nbd"
 	"swarmboot/internal/lab/guest"
 	"swarmboot/internal/lab/latency"
 	"swarmboot/internal/lab/report"
@@ -17,7 +16,7 @@ import (
 
 type replayCommand struct {
 	Trace      string        `arg:"" help:"CSV, gzipped or not, with the header think_us,op,offset,length."`
-	URI        string        `arg:"" name:"uri" help:"A fresh disk, as attach prints it. The trace's writes overwrite its contents."`
+	URI        string        `arg:"" name:"uri" help:"A fresh disk, as attach prints it: an NBD URI, or the path of a vhost-user socket. The trace's writes overwrite its contents."`
 	Image      string        `required:"" help:"What the disk must hold: a raw file, gen:SIZE[,seed=N][,release=N] or layout:FILE."`
 	Depth      int           `default:"1" help:"Reads in flight."`
 	ThinkScale float64       `default:"1" help:"Multiply think times by this (0.0417 for the recorded boots)."`
@@ -47,7 +46,7 @@ func (c *replayCommand) Run(e *env) error {
 	t.ScaleThink(c.ThinkScale)
 	dialing, cancel := context.WithTimeout(e.ctx, c.Patience)
 	defer cancel()
-	client, err := nbd.Dial(dialing, c.URI) // a wrong address is an error now, not after all patience
+	client, err := guest.Dial(dialing, c.URI) // a wrong address is an error now, not after all patience
 	if err != nil {
 		return err
 	}

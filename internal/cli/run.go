@@ -14,6 +14,7 @@ import (
 
 	"github.com/alecthomas/kong"
 
+	"swarmboot/internal/node/hypervisor"
 	"swarmboot/internal/node/nodeapi"
 	"swarmboot/internal/platform/process"
 	"swarmboot/internal/platform/retry"
@@ -31,7 +32,7 @@ type runCommand struct {
 	VM string `name:"vm" help:"The VM's name (default: a random one)."`
 	diskFlags
 	KeepOnFailure bool     `help:"Keep the disk unless the command exits with 0 of its own accord."`
-	Command       []string `arg:"" help:"What to run, after --. An argument may begin with {drive}, {uri} or {blockdev}."`
+	Command       []string `arg:"" help:"What to run, after --. An argument may begin with {drive}, {uri} or {blockdev}, and {vhost-user} may also follow an equals sign."`
 }
 
 // runResult is the last line of the output under --json.
@@ -78,18 +79,23 @@ func (c *runCommand) Run(e *env, line *kong.Context) error {
 	return err
 }
 
-// command gives the job its disk. Only the start of an argument is replaced, so that a script's ${uri} stays as it is.
+// command gives the job its disk. Only the start of an argument or of an option's value is replaced, so that a script's ${uri} stays as it is.
 func (c *runCommand) command(disk nodeapi.Disk) *exec.Cmd {
 	form := forms(disk)
 	cmd := exec.Command(c.Command[0], c.Command[1:]...)
 	cmd.Stdin, cmd.Stdout, cmd.Stderr = os.Stdin, os.Stdout, os.Stderr
 	cmd.Env = append(os.Environ(), "SWARMBOOT_VM_NAME="+disk.VM, "SWARMBOOT_LIBVIRT="+form["libvirt"])
-	for name, value := range map[string]string{"uri": form["uri"], "drive": form["qemu"], "blockdev": form["blockdev"]} {
-		cmd.Env = append(cmd.Env, "SWARMBOOT_"+strings.ToUpper(name)+"="+value)
+	for name, value := range map[string]string{"uri": form["uri"], "drive": form["qemu"], "blockdev": form["blockdev"], "vhost-user": form["vhost-user"]} {
+		cmd.Env = append(cmd.Env, "SWARMBOOT_"+strings.ToUpper(strings.ReplaceAll(name, "-", "_"))+"="+value)
 		for i, argument := range c.Command {
 			if rest, found := strings.CutPrefix(argument, "{"+name+"}"); found {
 				cmd.Args[i] = value + rest
 			}
+		}
+	}
+	for i, argument := range c.Command { // hypervisors take this path inside a list of options
+		if strings.Contains(argument, "={vhost-user}") {
+			cmd.Args[i] = strings.ReplaceAll(argument, "={vhost-user}", "="+hypervisor.OptionValue(disk.VhostUser))
 		}
 	}
 	return cmd

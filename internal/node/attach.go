@@ -74,7 +74,7 @@ func (n *Node) create(ctx context.Context, ref catalog.Ref, a nodeapi.Attach, ol
 	if record.Size < image.Size {
 		return nil, fmt.Errorf("a disk of %d bytes cannot hold the image %s, which has %d", record.Size, image.Name, image.Size)
 	}
-	listener, err := n.listen(record)
+	listeners, err := n.listen(record)
 	if err != nil {
 		return nil, err
 	}
@@ -83,17 +83,17 @@ func (n *Node) create(ctx context.Context, ref catalog.Ref, a nodeapi.Attach, ol
 			err = n.discard(old)
 		}
 		if err != nil {
-			listener.Close()
+			listeners.Close()
 			return nil, err
 		}
 	}
 	b := n.newBoot(record, image, true) // prefetch runs while the disk syncs
 	if err := n.folders.Create(record); err != nil {
-		listener.Close()
+		listeners.Close()
 		b.close()
 		return nil, fmt.Errorf("making the disk of VM %s: %w", a.VM, err)
 	}
-	v, err := n.serve(n.unserved(record, listener), b)
+	v, err := n.serve(n.unserved(record, listeners), b)
 	if err != nil {
 		return nil, errors.Join(err, n.folders.Remove(a.VM))
 	}

@@ -90,8 +90,8 @@ func TestBadAttachesLeaveNothingBehind(t *testing.T) {
 			t.Errorf("%v is not worth retrying", err)
 		}
 	}
-	for _, folder := range []string{"vms", socketFolder} {
-		if entries := must.Get(os.ReadDir(h.node.path(folder))); len(entries) != 1 {
+	for folder, want := range map[string]int{"vms": 1, socketFolder: 2} {
+		if entries := must.Get(os.ReadDir(h.node.path(folder))); len(entries) != want {
 			t.Errorf("%s holds %v", folder, entries)
 		}
 	}

@@ -65,7 +65,7 @@ func TestAFailedFreshAttachLeavesTheOldDisk(t *testing.T) {
 		wantError(t, err, words)
 	}
 	f.expect(disk, want)
-	if sockets := must.Get(os.ReadDir(h.node.path(socketFolder))); len(sockets) != 1 {
+	if sockets := must.Get(os.ReadDir(h.node.path(socketFolder))); len(sockets) != 2 { // one for each front end
 		t.Errorf("the sockets are %v", sockets)
 	}
 }

@@ -127,7 +127,7 @@ func (n *Node) describe(v *vm) nodeapi.Disk {
 		disk.Refused = v.refused.Error()
 		return disk
 	}
-	disk.Socket = n.socket(r)
+	disk.Socket, disk.VhostUser = n.socket(r), n.vhostUserSocket(r)
 	disk.URI = nbd.URI(r.Name, disk.Socket)
 	disk.Written, disk.OverlayBytes = v.disk.Written(), v.disk.Usage()
 	return disk

@@ -1,15 +1,14 @@
 package node
 
 import (
-	"cmp"
 	"context"
 	"errors"
+	"io"
 	"net"
 	"os"
 	"sync"
 
 	"swarmboot/internal/disk/device"
-	"swarmboot/internal/disk/nbd"
 	"swarmboot/internal/disk/overlay"
 	"swarmboot/internal/node/clients"
 	"swarmboot/internal/node/nodeapi"
@@ -18,50 +17,16 @@ import (
 	"swarmboot/internal/platform/vfs"
 )
 
-const socketFolder = "nbd"
-
 // vm is one disk, served or refused. It does not change once it is in Node.vms.
 type vm struct {
 	record  records.VM // only Name and User are set if the record is unreadable
 	clients *clients.Set
 	refused error // if set, the fields below are nil
 
-	listener net.Listener
-	boot     *boot
-	disk     *overlay.Disk
-	server   *device.Server
-}
-
-// socket is a disk's path, which no other disk ever has: a QEMU that outlived its disk keeps reconnecting, and
-// would write to whatever it found. A kept disk has another, since QEMU spins on a disk that has become read-only.
-func (n *Node) socket(record records.VM) string {
-	if record.Kept {
-		return n.path(socketFolder, record.Socket+".kept")
-	}
-	return n.path(socketFolder, record.Socket+".sock")
-}
-
-func (n *Node) listen(record records.VM) (net.Listener, error) {
-	path := n.socket(record)
-	return n.config.Sockets.Listen(path, func() (net.Listener, error) {
-		return n.listenFor(path, cmp.Or(record.Owner, n.config.Controllers))
-	})
-}
-
-// listenFor opens a socket in the data folder. The owner is nil for the node's user.
-func (n *Node) listenFor(path string, owner *nodeapi.Owner) (listener net.Listener, err error) {
-	if owner != nil {
-		if err := letThrough(n.path(), n.path(socketFolder)); err != nil {
-			return nil, err
-		}
-	}
-	err = n.reserve.Do(func() error {
-		return n.precedence.Do(func() (err error) {
-			listener, err = nodeapi.Listen(path, owner)
-			return err
-		})
-	})
-	return listener, err
+	sockets sockets
+	boot    *boot
+	disk    *overlay.Disk
+	server  io.Closer
 }
 
 // findVMs reads the VMs' records and opens their sockets.
@@ -74,7 +39,8 @@ func (n *Node) findVMs() error {
 	live := map[string]bool{}
 	for _, name := range names {
 		v := n.load(name)
-		n.vms[name], live[n.socket(v.record)] = v, v.refused == nil
+		n.vms[name] = v
+		live[n.socket(v.record)], live[n.vhostUserSocket(v.record)] = v.refused == nil, v.refused == nil
 	}
 	n.countVMs()
 	n.config.Sockets.DropUnclaimed()
@@ -98,24 +64,24 @@ func (n *Node) load(name string) *vm {
 
 // open is load for a record that has been read.
 func (n *Node) open(record records.VM) *vm {
-	listener, err := n.listen(record)
+	listeners, err := n.listen(record)
 	if err != nil {
 		return n.refuse(record, err)
 	}
-	return n.unserved(record, listener)
+	return n.unserved(record, listeners)
 }
 
-func (n *Node) unserved(record records.VM, listener net.Listener) *vm {
+func (n *Node) unserved(record records.VM, listeners sockets) *vm {
 	known := clients.Load(vfs.Retrying(n.vmFiles, n.reserve.Do), n.folders.Clients(record.Name), n.log.With("vm", record.Name))
 	if record.Renewed.IsZero() && !record.Kept { // the first release made it, and noted no clients
 		known.PresumeOne(record.Attached)
 	}
-	return &vm{record: record, listener: listener, clients: known}
+	return &vm{record: record, sockets: listeners, clients: known}
 }
 
 func (n *Node) refuse(record records.VM, cause error) *vm {
 	n.log.Error("refusing a disk", "vm", record.Name, "err", cause)
-	v := n.unserved(record, nil)
+	v := n.unserved(record, sockets{})
 	v.refused = cause
 	return v
 }
@@ -143,21 +109,21 @@ func (n *Node) restore(v *vm) *vm {
 	return served
 }
 
-// serve builds a disk's layers. It closes the listener and the boot if it fails.
+// serve builds a disk's layers. It closes the sockets and the boot if it fails.
 func (n *Node) serve(v *vm, b *boot) (*vm, error) {
-	record, listener := v.record, v.listener
+	record := v.record
 	disk, err := overlay.Open(n.vmFiles, n.folders.Overlay(record.Name), b.base,
 		overlay.Options{Size: record.Size, Limit: record.OverlayLimit, Budget: n.overlays, Room: n.guestRoom, Log: n.log.With("vm", record.Name)})
 	if err != nil {
-		listener.Close()
+		v.sockets.Close()
 		b.close()
 		return nil, err
 	}
-	server := nbd.Serve(listener, device.New(device.Config{
+	server := v.sockets.serve(device.New(device.Config{
 		Name: record.Name, Disk: meteredOverlay{disk, b.reads}, ReadOnly: record.ReadOnly || record.Kept,
 		Admit: v.admit, OnRequest: n.awake.Count, OnRead: b.reads.add, Budget: n.requests, Log: n.log.With("vm", record.Name),
 	}))
-	return &vm{record: record, clients: v.clients, listener: listener, boot: b, disk: disk, server: server}, nil
+	return &vm{record: record, clients: v.clients, boot: b, disk: disk, server: server}, nil
 }
 
 func (v *vm) admit(ctx context.Context, peer net.Conn) (device.Pass, error) {
@@ -181,7 +147,7 @@ func (v *vm) close() error {
 		return nil
 	}
 	if v.server == nil {
-		return v.listener.Close()
+		return v.sockets.Close()
 	}
 	defer v.boot.close()
 	return errors.Join(v.server.Close(), v.disk.Close())

@@ -1,4 +1,4 @@
-// Package guest stands in for a virtual machine: it replays a trace against an NBD export and
+// Package guest stands in for a virtual machine: it replays a trace against a disk and
 // checks every byte that it reads.
 package guest
 
@@ -23,7 +23,7 @@ type Config struct {
 	ID    int // guests with different IDs write different bytes
 	Image synth.Source
 	Depth int // reads in flight; 0 means 1
-	// Attach returns the disk's NBD URI. It is repeated until it succeeds.
+	// Attach returns the disk's address, as Dial takes it. It is repeated until it succeeds.
 	Attach func(context.Context) (string, error)
 	// Patience is how long to try to attach or connect; 0 means as long as the context lasts.
 	Patience time.Duration

@@ -2,27 +2,27 @@ package guest
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"sync"
 	"sync/atomic"
 	"time"
 
-	"swarmboot/internal/disk/nbd"
 	"swarmboot/internal/lab/trace"
 	"swarmboot/internal/platform/retry"
 )
 
 const retryInterval = 50 * time.Millisecond
 
+type connection struct{ Disk }
+
 // line is a guest's connection, made again whenever it breaks.
 type line struct {
 	guest  *Guest
-	client atomic.Pointer[nbd.Client] // nil while disconnected
+	client atomic.Pointer[connection] // nil while disconnected
 
-	mu     sync.Mutex // held while connecting; taken before the guest's
-	uri    string     // "" until attached
-	gaveUp bool
+	mu      sync.Mutex // held while connecting; taken before the guest's
+	address string     // "" until attached
+	gaveUp  bool
 }
 
 // request repeats op over new connections, as QEMU does, until it is answered or the guest gives up.
@@ -37,7 +37,7 @@ func (l *line) request(ctx context.Context, op trace.Op, data []byte) (answered 
 		default:
 			err = client.Flush()
 		}
-		if err == nil || errors.As(err, new(nbd.Errno)) {
+		if err == nil || Refused(err) {
 			return true, err
 		}
 		l.broke(ctx, client, err)
@@ -51,7 +51,7 @@ func (l *line) request(ctx context.Context, op trace.Op, data []byte) (answered 
 	return false, nil
 }
 
-func (l *line) broke(ctx context.Context, client *nbd.Client, err error) {
+func (l *line) broke(ctx context.Context, client *connection, err error) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if !l.client.CompareAndSwap(client, nil) {
@@ -70,7 +70,7 @@ func (l *line) broke(ctx context.Context, client *nbd.Client, err error) {
 }
 
 // connect returns the open connection, or nil once the guest has given up.
-func (l *line) connect(ctx context.Context) *nbd.Client {
+func (l *line) connect(ctx context.Context) *connection {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	for since := time.Now(); l.client.Load() == nil && !l.gaveUp && ctx.Err() == nil; {
@@ -93,14 +93,14 @@ func (l *line) dial(ctx context.Context) error {
 		ctx, cancel = context.WithTimeout(ctx, config.Patience)
 		defer cancel()
 	}
-	if l.uri == "" {
-		uri, err := config.Attach(ctx)
+	if l.address == "" {
+		address, err := config.Attach(ctx)
 		if err != nil {
 			return err
 		}
-		l.uri = uri
+		l.address = address
 	}
-	client, err := nbd.Dial(ctx, l.uri)
+	client, err := Dial(ctx, l.address)
 	if err != nil {
 		return err
 	}
@@ -109,7 +109,7 @@ func (l *line) dial(ctx context.Context) error {
 		l.gaveUp = true
 		return fmt.Errorf("the disk has %d bytes, but the image %d", client.Size(), config.Image.Size())
 	}
-	l.client.Store(client)
+	l.client.Store(&connection{client})
 	return nil
 }
 

@@ -48,15 +48,17 @@ func (Export) Device() Device {
 // QEMU is the value of a -drive option: one argument, not quoted for a shell.
 // The format is stated, so that a guest cannot write a header that QEMU would later believe.
 func (e Export) QEMU() string {
-	escape := strings.NewReplacer(",", ",,").Replace
 	drive := fmt.Sprintf("if=virtio,werror=report,rerror=report,format=raw,discard=unmap,"+
 		"file.driver=nbd,file.server.type=unix,file.server.path=%s,file.export=%s,file.reconnect-delay=%d",
-		escape(e.Socket), escape(e.Name), reconnectSeconds)
+		OptionValue(e.Socket), OptionValue(e.Name), reconnectSeconds)
 	if e.ReadOnly {
 		drive += ",readonly=on"
 	}
 	return drive
 }
+
+// OptionValue keeps text one value in a list of QEMU's options.
+func OptionValue(text string) string { return strings.ReplaceAll(text, ",", ",,") }
 
 // Libvirt is a <disk> element of a domain's XML.
 func (e Export) Libvirt() string {

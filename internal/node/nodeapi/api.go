@@ -104,6 +104,8 @@ type Disk struct {
 	Attached time.Time  `json:"attached"`
 	URI      string     `json:"uri,omitempty"`
 	Socket   string     `json:"socket,omitempty"`
+	// VhostUser is the path of the socket that serves the disk as a vhost-user-blk back end.
+	VhostUser string `json:"vhost_user,omitempty"`
 	// Clients counts the open connections, and the processes that have yet to reconnect after a restart.
 	Clients      int              `json:"clients"`
 	Processes    []clients.Client `json:"processes"`

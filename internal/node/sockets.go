@@ -1,0 +1,80 @@
+package node
+
+import (
+	"cmp"
+	"errors"
+	"io"
+	"net"
+
+	"swarmboot/internal/disk/device"
+	"swarmboot/internal/disk/nbd"
+	"swarmboot/internal/disk/vhostuser"
+	"swarmboot/internal/node/nodeapi"
+	"swarmboot/internal/node/records"
+)
+
+const socketFolder = "nbd"
+
+// socket is a disk's path for NBD, which no other disk ever has: a QEMU that outlived its disk keeps reconnecting, and
+// would write to whatever it found. A kept disk has another, since QEMU spins on a disk that has become read-only.
+func (n *Node) socket(record records.VM) string {
+	if record.Kept {
+		return n.path(socketFolder, record.Socket+".kept")
+	}
+	return n.path(socketFolder, record.Socket+".sock")
+}
+
+// vhostUserSocket is like socket, and as long, so that any data folder that fits one fits both.
+func (n *Node) vhostUserSocket(record records.VM) string {
+	if record.Kept {
+		return n.path(socketFolder, record.Socket+".vkpt")
+	}
+	return n.path(socketFolder, record.Socket+".vblk")
+}
+
+// sockets are a disk's listeners, one for each front end.
+type sockets struct{ nbd, vhostUser net.Listener }
+
+func (n *Node) listen(record records.VM) (s sockets, err error) {
+	open := func(path string) (net.Listener, error) {
+		return n.config.Sockets.Listen(path, func() (net.Listener, error) {
+			return n.listenFor(path, cmp.Or(record.Owner, n.config.Controllers))
+		})
+	}
+	if s.nbd, err = open(n.socket(record)); err != nil {
+		return sockets{}, err
+	}
+	if s.vhostUser, err = open(n.vhostUserSocket(record)); err != nil {
+		s.nbd.Close()
+		return sockets{}, err
+	}
+	return s, nil
+}
+
+// listenFor opens a socket in the data folder. The owner is nil for the node's user.
+func (n *Node) listenFor(path string, owner *nodeapi.Owner) (listener net.Listener, err error) {
+	if owner != nil {
+		if err := letThrough(n.path(), n.path(socketFolder)); err != nil {
+			return nil, err
+		}
+	}
+	err = n.reserve.Do(func() error {
+		return n.precedence.Do(func() (err error) {
+			listener, err = nodeapi.Listen(path, owner)
+			return err
+		})
+	})
+	return listener, err
+}
+
+// Close is for sockets that were never served.
+func (s sockets) Close() error { return errors.Join(s.nbd.Close(), s.vhostUser.Close()) }
+
+// serve hands the sockets over to their front ends.
+func (s sockets) serve(d *device.Device) io.Closer {
+	return servers{nbd.Serve(s.nbd, d), vhostuser.Serve(s.vhostUser, d)}
+}
+
+type servers struct{ nbd, vhostUser *device.Server }
+
+func (s servers) Close() error { return errors.Join(s.nbd.Close(), s.vhostUser.Close()) }
