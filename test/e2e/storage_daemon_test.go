@@ -3,7 +3,6 @@ package e2e
 import (
 	"bytes"
 	"context"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"os"
@@ -14,7 +13,6 @@ import (
 	"swarmboot/internal/lab/probe"
 	"swarmboot/internal/lab/rig"
 	"swarmboot/internal/lab/rigtest"
-	"swarmboot/internal/node/nodeapi"
 	"swarmboot/test/must"
 )
 
@@ -55,34 +53,4 @@ func TestAFileThroughTheStorageDaemonOutlivesRestarts(t *testing.T) {
 	tool(t, "cmp", "-n", fmt.Sprint(len(want)), o.path("want"), o.path("disk"))
 	stop()
 	expect(t, dial(t, o.run("detach vm --keep")), 0, want)
-}
-
-func TestAVhostUserGuestOutlivesRestarts(t *testing.T) {
-	t.Parallel()
-	o := newOperator(t, 1).up()
-	o.publishFillingGuest()
-	stop := o.startStorageDaemon("type=vhost-user-blk,addr.type=unix,addr.path=" + o.path("vhost"))
-	guest := startQEMU(t, "-m", "32M", "-object", "memory-backend-memfd,id=ram,size=32M,share=on", "-machine", "memory-backend=ram",
-		"-chardev", "socket,id=disk,path="+o.path("vhost"), "-device", "vhost-user-blk-pci,chardev=disk", "-device", "isa-debug-exit,iobase=0xf4")
-	const copyBytes = 64 * 512
-	copies := func() int64 { return runJSON[[]nodeapi.Disk](o, "vms")[0].OverlayBytes / (copyBytes + 4096) }
-	progress := func() {
-		before := copies()
-		o.until("the guest writes", func() bool { return copies() > before+3 })
-	}
-	for _, end := range []func(rig.Group) error{rig.Group.Stop, rig.Group.Kill} {
-		progress()
-		must.Pass(t, errors.Join(end(o.Hosts), o.Up(t.Context())))
-	}
-	progress()
-	made := copies()
-	o.mentions(guest.monitor("info status"), "running")
-	guest.kill()
-	stop()
-
-	disk, want := dial(t, o.run("detach vm --keep")), fillingBootSector()
-	for at := int64(copyStep); at <= made*copyStep; at += copyStep {
-		binary.LittleEndian.PutUint64(want[targetField:], uint64(at/512))
-		expect(t, disk, at, want)
-	}
 }

@@ -15,6 +15,7 @@ import (
 
 	"swarmboot/internal/disk/nbd"
 	"swarmboot/internal/image/piece"
+	standin "swarmboot/internal/lab/guest"
 	"swarmboot/internal/lab/synth"
 	"swarmboot/internal/platform/retry"
 	"swarmboot/test/history/check"
@@ -43,13 +44,16 @@ type guest struct {
 
 	vm              string
 	uri, keptURI    string
+	vhostUser       string // the same disk as uri
+	mixed           bool   // its connections take turns at the two front ends
+	dials           uint64
 	kept, committed bool // which disk the requests go to
 	connections     int  // at once
 }
 
 // line is one of a guest's connections.
 type line struct {
-	*nbd.Client
+	standin.Disk
 	dialled time.Duration
 }
 
@@ -73,6 +77,7 @@ func (m *machine) runGuests(ctx context.Context, slot int) {
 		limit := []int64{0, 0, 0, overlayLimit}[random.IntN(4)]
 		if g := m.newGuest(image, vm, label, limit); g != nil {
 			g.readers, g.connections = []int{2, 16}[slot%2], 1+random.IntN(3)
+			g.mixed = limit == 0 // virtio does not tell a full disk from a broken one
 			g.hot = g.random.IntN(g.disk.Sectors - 2*hotSectors)
 			span := between(random, 2*time.Second, 8*time.Second)
 			if random.IntN(8) == 0 { // long enough to outlive its image
@@ -99,12 +104,12 @@ func (g *guest) leave() {
 func (m *machine) newGuest(image *image, vm, label string, limit int64) *guest {
 	f := m.farm
 	began := f.now()
-	uri, ok := m.attach(image, vm, "--overlay-limit", fmt.Sprint(limit))
+	out, ok := m.attach(image, vm, "--overlay-limit", fmt.Sprint(limit))
 	if !ok {
 		return nil
 	}
 	g := m.guestOf(image, vm, label)
-	g.uri, g.disk.Limit, g.disk.Attached = uri, limit, check.Span{Start: began, End: f.now()}
+	g.uri, g.vhostUser, g.disk.Limit, g.disk.Attached = out.URI, out.VhostUser, limit, check.Span{Start: began, End: f.now()}
 	return g
 }
 
@@ -232,7 +237,7 @@ func (g *guest) connect(uri string) (all lines) {
 	defer cancel()
 	for start := f.now(); len(all) < g.connections; {
 		dialled := f.now()
-		if client, err := nbd.Dial(ctx, uri); err == nil {
+		if client, err := standin.Dial(ctx, g.nextAddress(uri)); err == nil {
 			all = append(all, line{client, dialled})
 		} else if !retry.Sleep(ctx, 20*time.Millisecond) {
 			g.disk.Ops = append(g.disk.Ops, check.Op{Kind: check.Connect, Span: check.Span{Start: start, End: f.now()}, Error: err.Error()})
@@ -241,6 +246,14 @@ func (g *guest) connect(uri string) (all lines) {
 		}
 	}
 	return all
+}
+
+func (g *guest) nextAddress(uri string) string {
+	g.dials++
+	if g.mixed && uri == g.uri && (g.id+g.dials)%2 == 0 {
+		return g.vhostUser
+	}
+	return uri
 }
 
 func (g *guest) randomReads(count int) []check.Op {
@@ -310,7 +323,7 @@ func (g *guest) send(client line, number int) {
 	op.End = f.now()
 	switch {
 	case err != nil:
-		op.Error, op.Broken, op.Full = err.Error(), !errors.As(err, new(nbd.Errno)), errors.Is(err, nbd.ENOSPC)
+		op.Error, op.Broken, op.Full = err.Error(), !standin.Refused(err), errors.Is(err, nbd.ENOSPC)
 	case op.Kind == check.Read:
 		op.Got = g.describe(data, op.First)
 	case op.Kind == check.Write && number%8 == 0:

@@ -45,13 +45,14 @@ func (f *farm) newImageOf(n int, size int64) *image {
 
 // result is the part of the commands' JSON that the record keeps.
 type result struct {
-	URI     string          `json:"uri"`
-	Digest  piece.Name      `json:"digest"`
-	Size    int64           `json:"size"`
-	Removed []string        `json:"removed"`
-	Image   json.RawMessage `json:"image"` // attach: its name
-	Unsure  bool            `json:"unsure"`
-	Copies  int             `json:"copies"`
+	URI       string          `json:"uri"`
+	VhostUser string          `json:"vhost_user"`
+	Digest    piece.Name      `json:"digest"`
+	Size      int64           `json:"size"`
+	Removed   []string        `json:"removed"`
+	Image     json.RawMessage `json:"image"` // attach: its name
+	Unsure    bool            `json:"unsure"`
+	Copies    int             `json:"copies"`
 }
 
 // command runs and records one.
@@ -85,9 +86,9 @@ func (f *farm) toOrigins(flag string, args ...string) []string {
 	return append(args, flag, f.rig.Origins.Addrs(), "--key", f.rig.Key)
 }
 
-func (m *machine) attach(image *image, vm string, flags ...string) (uri string, ok bool) {
+func (m *machine) attach(image *image, vm string, flags ...string) (out result, ok bool) {
 	out, exit := m.farm.command(check.Command{Verb: "attach", Name: image.name, Host: m.Name}, nil, append(flags, image.name, "--vm", vm, "--data", m.Data)...)
-	return out.URI, exit == 0
+	return out, exit == 0
 }
 
 // detach also follows a failed attach, which may have made the disk before its node died.
