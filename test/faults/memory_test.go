@@ -17,7 +17,7 @@ import (
 func TestDeepQueuesOnLittleMemory(t *testing.T) {
 	t.Parallel()
 	const size, disks, connections, queue = 256 * mib, 8, 4, 8
-	for budget, mostRSS := range map[int64]int64{128 * mib: 256 * mib, 256 * mib: 282 * mib} { // as docs/memory.md allows
+	for budget, mostRSS := range map[int64]int64{128 * mib: 160 * mib, 256 * mib: 256 * mib} { // as docs/memory.md allows
 		t.Run(fmt.Sprint(budget/mib, "MiB"), func(t *testing.T) {
 			f := newFarm(t, fmt.Sprint("gen:", size), rig.Config{Hosts: 1, NodeFlags: []string{fmt.Sprint("--memory=", budget)}})
 			f.up()

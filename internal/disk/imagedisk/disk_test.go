@@ -24,7 +24,7 @@ func TestReadsAndExtentsMatchAByteArray(t *testing.T) {
 	images := []*image{newImage(t, 1, 1), newImage(t, 2, 3*blockSize), newImage(t, 3, 1<<20+513), newImage(t, 4, 2<<20)}
 	rapid.Check(t, func(r *rapid.T) {
 		m := images[rapid.IntRange(0, len(images)-1).Draw(r, "image")]
-		set := newSet(t, resident.Config{Max: 2 << 20})
+		set := resident.New(resident.Config{Max: 2 << 20})
 		defer set.Close()
 		disks := []*Disk{New(m, set, m.index, nil), New(m, set, m.index, nil)}
 		for range 20 {
@@ -151,7 +151,7 @@ func TestAPieceOfTheWrongLengthIsAnError(t *testing.T) {
 func TestGuestsShareOneDecode(t *testing.T) {
 	t.Parallel()
 	m := newImage(t, 1, 8<<20)
-	set := newSet(t, resident.Config{Max: 32 << 20})
+	set := resident.New(resident.Config{Max: 32 << 20})
 	defer set.Close()
 	var guests sync.WaitGroup
 	for range 3 {
@@ -170,7 +170,7 @@ func TestGuestsShareOneDecode(t *testing.T) {
 func TestReuseAndCloseNeverGiveAWrongRead(t *testing.T) {
 	t.Parallel()
 	m := newImage(t, 1, 16<<20)
-	set := newSet(t, resident.Config{Max: 4 << 20})
+	set := resident.New(resident.Config{Max: 4 << 20})
 	var guests sync.WaitGroup
 	var reads atomic.Int64
 	for seed := range uint64(8) {

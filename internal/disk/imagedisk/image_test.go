@@ -5,9 +5,11 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
+	"runtime"
 	"slices"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 
 	"go.uber.org/goleak"
 
@@ -21,10 +23,18 @@ const blockSize = piece.BlockSize
 
 func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
 
+// inBubble runs a test on a fake clock. A pooled decoder that was made there would panic outside, so it then empties the pools.
+func inBubble(t *testing.T, test func(*testing.T)) {
+	defer runtime.GC()
+	defer runtime.GC()
+	synctest.Test(t, test)
+}
+
 // source is a swarm in a map.
 type source struct {
 	stored map[piece.Name][]byte
 	remote atomic.Bool                             // TryGet misses
+	onDisk func(piece.Name) bool                   // called by Cached; if nil, the cache has nothing
 	before func(context.Context, piece.Name) error // called by Get, if set
 }
 
@@ -50,6 +60,12 @@ func (s *source) TryGet(name piece.Name, buf []byte) ([]byte, bool) {
 		return nil, false
 	}
 	return append(buf[:0], s.stored[name]...), true
+}
+
+func (s *source) Has(piece.Name) bool { return s.onDisk != nil }
+
+func (s *source) Cached(name piece.Name, buf []byte) ([]byte, bool) {
+	return append(buf[:0], s.stored[name]...), s.onDisk(name)
 }
 
 // image is a disk's bytes, and the same as pieces.
@@ -104,15 +120,9 @@ func (m *image) build(t testing.TB) {
 	must.Pass(t, err)
 }
 
-func newSet(t testing.TB, config resident.Config) *resident.Set {
-	set, err := resident.New(config)
-	must.Pass(t, err)
-	return set
-}
-
 // disk has room for 4 MiB of decoded pieces.
 func (m *image) disk(t testing.TB, touched func(index.Entry)) *Disk {
-	set := newSet(t, resident.Config{Max: 4 << 20})
+	set := resident.New(resident.Config{Max: 4 << 20})
 	t.Cleanup(set.Close)
 	return New(m, set, m.index, touched)
 }

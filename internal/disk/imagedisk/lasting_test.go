@@ -2,7 +2,6 @@ package imagedisk
 
 import (
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"swarmboot/internal/image/index"
@@ -13,7 +12,7 @@ import (
 func TestARangeLastsOnlyIfAllItsPiecesDo(t *testing.T) {
 	m := newImage(t, 1, 8<<20)
 	off, end := m.entries[0].End()-1, m.entries[1].Offset+1
-	synctest.Test(t, func(t *testing.T) {
+	inBubble(t, func(t *testing.T) {
 		pause := time.Duration(0)
 		d := m.disk(t, func(e index.Entry) {
 			if e == m.entries[1] {
@@ -36,7 +35,7 @@ func TestARangeLastsOnlyIfAllItsPiecesDo(t *testing.T) {
 			t.Fatal("a range lasts although only its last piece does")
 		}
 		if !lasts() {
-			t.Skip("memory is so dear here that no loan lasts")
+			t.Fatal("a range does not last after a quiet while")
 		}
 	})
 }

@@ -59,13 +59,11 @@ func (s *Set) enqueue(names []piece.Name, urgency piece.Urgency) {
 }
 
 // Arrived takes a piece that was just verified. If it is expected, it is decoded now, while the processor has it at hand.
-// The caller is a link, so it does not wait for a slab that someone else is buying.
 func (s *Set) Arrived(name piece.Name, stored []byte) {
 	s.mu.Lock()
 	urgency, expected := s.expected.Get(name.Key())
-	wouldWait := s.buying && !s.arena.fits(piece.MaxPlain)
 	s.mu.Unlock()
-	if expected && !wouldWait {
+	if expected && !s.config.Starved() {
 		s.decodeAhead(name, stored, urgency)
 	}
 }
@@ -76,11 +74,9 @@ func (s *Set) decodeAhead(name piece.Name, stored []byte, urgency piece.Urgency)
 	loan.Return()
 }
 
-func (s *Set) wakeLoader() { raise(s.wake) }
-
-func raise(signal chan<- struct{}) {
+func (s *Set) wakeLoader() {
 	select {
-	case signal <- struct{}{}:
+	case s.wake <- struct{}{}:
 	default:
 	}
 }
@@ -94,7 +90,11 @@ func (s *Set) load() {
 			return
 		case <-s.wake:
 		}
-		for name, urgency, ok := s.nextToLoad(); ok; name, urgency, ok = s.nextToLoad() {
+		for s.hasQueued() && !s.config.Starved() {
+			name, urgency, ok := s.nextToLoad()
+			if !ok {
+				break
+			}
 			if buf == nil {
 				buf = make([]byte, piece.MaxStored)
 			}
@@ -103,6 +103,12 @@ func (s *Set) load() {
 			}
 		}
 	}
+}
+
+func (s *Set) hasQueued() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return len(s.soon)+len(s.later) > 0
 }
 
 func (s *Set) nextToLoad() (piece.Name, piece.Urgency, bool) {
@@ -121,12 +127,11 @@ func (s *Set) nextToLoad() (piece.Name, piece.Urgency, bool) {
 		name := (*queue)[0]
 		lacked := s.pieces[name.Key()] == nil
 		if lacked && !s.mayDecode(piece.MaxPlain, urgency, now) {
-			if s.arena.unbacked() == nil { // the set is full; otherwise it will grow once a processor is spare
-				s.later = nil
-			}
+			s.later = nil // the set is full
 			break
 		}
-		if *queue = (*queue)[1:]; lacked {
+		*queue = (*queue)[1:]
+		if lacked {
 			return name, urgency, true
 		}
 	}

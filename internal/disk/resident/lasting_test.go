@@ -10,7 +10,7 @@ import (
 )
 
 func TestALoanThatDoesNotLastLeavesAnEarlierOnesPagesAlone(t *testing.T) {
-	withRig(t, 3, 10*perSlab, 0, func(r *rig) {
+	withRig(t, 3, 10*perSlab, func(r *rig) {
 		var pipe [2]int
 		must.Pass(r.t, unix.Pipe(pipe[:]))
 		defer unix.Close(pipe[0])

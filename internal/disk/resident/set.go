@@ -3,6 +3,7 @@
 package resident
 
 import (
+	"cmp"
 	"fmt"
 	"sync"
 	"sync/atomic"
@@ -10,6 +11,7 @@ import (
 
 	"swarmboot/internal/image/piece"
 	"swarmboot/internal/platform/recent"
+	"swarmboot/internal/platform/slab"
 )
 
 // Config describes a Set.
@@ -22,8 +24,10 @@ type Config struct {
 	// Limit, if set, says how much the set may hold now, given what it does hold.
 	// It is asked as the set grows or turns over, and every second.
 	Limit func(held int64) int64
-	// Busy reports whether the machine has no processor to spare. If it is nil, the machine never has.
-	Busy func() bool
+	// Slabs is where the memory comes from. By default the set has a pool of its own.
+	Slabs *slab.Pool
+	// Starved, if set, reports that the host is short of processors. Decoding ahead then only holds up the links.
+	Starved func() bool
 }
 
 // Stats is a snapshot of a set, and counts since New.
@@ -36,37 +40,30 @@ type Stats struct {
 
 // Set is safe for concurrent use.
 type Set struct {
-	config   Config
-	born     time.Time
-	wake     chan struct{} // holds a token while a loader has something to look at
-	slabUsed chan struct{} // likewise for growAhead
-	stop     chan struct{}
-	workers  sync.WaitGroup
-	// populate is the function of that name, except in tests.
-	populate func(bytes []byte) time.Duration
+	config    Config
+	born      time.Time
+	wake      chan struct{} // holds a token while a loader has something to look at
+	stop      chan struct{}
+	workers   sync.WaitGroup
+	unchecked atomic.Int32 // shelves started since the limit was asked for
 
-	mu           sync.Mutex
-	pieces       map[uint64]*entry // by Name.Key
-	arena        arena
-	buying       bool
-	bought       sync.Cond // buying has ended
-	starvedUntil time.Duration
-	lastRead     time.Duration             // by a guest
-	lastCrowded  time.Duration             // when a slab was last reused before it was stale
-	expected     recent.Map[piece.Urgency] // by Name.Key
-	evictions    recent.Map[uint8]         // by Name.Key
-	soon         []piece.Name              // expected, and in the cache
-	later        []piece.Name
-	started      int // slabs, new or reused
-	stats        Stats
-	closed       bool // the limit stays at 0
+	mu          sync.Mutex
+	pieces      map[uint64]*entry // by Name.Key
+	arena       arena
+	lastRead    time.Duration             // by a guest
+	lastCrowded time.Duration             // when a shelf was last reused before it was stale
+	expected    recent.Map[piece.Urgency] // by Name.Key
+	soon        []piece.Name              // expected, and in the cache
+	later       []piece.Name
+	stats       Stats
+	closed      bool // the limit stays at 0
 }
 
-// entry is a piece's place in a slab. Whoever reads or writes plain has the slab pinned.
+// entry is a piece's place on a shelf. Whoever reads or writes plain has the shelf pinned.
 type entry struct {
 	name     piece.Name
 	plain    []byte
-	slab     *slab
+	shelf    *shelf
 	decoding sync.Mutex
 	sound    atomic.Bool // plain is filled
 }
@@ -76,46 +73,45 @@ type Loan struct {
 	Plain []byte
 	// Lasting says that the pages under Plain will be given up rather than reused, so a socket that holds them may outlast the loan.
 	Lasting bool
-	slab    *slab // nil if the set had no room for it
+	shelf   *shelf // nil if the set had no room for it
 }
 
 // Return ends the loan.
 func (l Loan) Return() {
-	if l.slab != nil {
-		l.slab.pins.Add(-1)
+	if l.shelf != nil {
+		l.shelf.pins.Add(-1)
 	}
 }
 
 // New returns an empty set, which has taken no memory yet.
-func New(config Config) (*Set, error) {
-	s := &Set{
-		config: config, born: time.Now(), wake: make(chan struct{}, 1), slabUsed: make(chan struct{}, 1), stop: make(chan struct{}), populate: populate,
-		pieces: map[uint64]*entry{}, expected: recent.Map[piece.Urgency]{Limit: maxExpected}, evictions: recent.Map[uint8]{Limit: maxExpected},
-		lastRead: never, lastCrowded: never,
+func New(config Config) *Set {
+	const longAgo = -1000 * time.Hour
+	if config.Starved == nil {
+		config.Starved = func() bool { return false }
 	}
-	s.bought.L = &s.mu
-	if err := s.arena.open(config.Max); err != nil {
-		return nil, err
+	s := &Set{
+		config: config, born: time.Now(), wake: make(chan struct{}, 1), stop: make(chan struct{}),
+		pieces: map[uint64]*entry{}, expected: recent.Map[piece.Urgency]{Limit: maxExpected},
+		arena:    arena{pool: cmp.Or(config.Slabs, new(slab.Pool)), limit: config.Max},
+		lastRead: longAgo, lastCrowded: longAgo,
 	}
 	for range loaders {
 		s.workers.Go(s.load)
 	}
 	s.workers.Go(s.tend)
-	s.workers.Go(s.growAhead)
-	return s, nil
+	return s
 }
 
 // Close waits for the loans, and frees the memory. After that, nothing that is decoded is kept.
 func (s *Set) Close() {
 	s.mu.Lock()
-	s.closed = true
+	s.closed, s.arena.limit = true, 0
 	s.mu.Unlock()
 	close(s.stop)
 	s.workers.Wait()
-	for s.shrink(0) > 0 {
+	for s.shrink(0); s.Stats().Bytes > 0; s.shrink(0) {
 		time.Sleep(time.Millisecond)
 	}
-	s.arena.close()
 }
 
 // Stats returns a snapshot.
@@ -130,15 +126,12 @@ func (s *Set) Stats() Stats {
 // idleAfter is how long guests must read nothing to count as idle.
 const idleAfter = time.Second
 
-// LimitInUse is the set's limit while guests are reading, and 0 once they are idle.
-func (s *Set) LimitInUse() int64 {
+// InUse reports whether guests have been reading lately.
+func (s *Set) InUse() bool {
 	now := s.now()
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if now-s.lastRead >= idleAfter {
-		return 0
-	}
-	return s.arena.limit
+	return now-s.lastRead < idleAfter
 }
 
 func (s *Set) now() time.Duration { return time.Since(s.born) }
@@ -168,9 +161,9 @@ func (s *Set) Borrow(name piece.Name) (Loan, bool) {
 		s.mu.Unlock()
 		return Loan{}, false
 	}
-	e.slab.pins.Add(1)
-	loan := Loan{Plain: e.plain, Lasting: s.memoryIsCheap() && !s.crowded(now), slab: e.slab}
-	e.slab.givenAway = e.slab.givenAway || loan.Lasting
+	e.shelf.pins.Add(1)
+	loan := Loan{Plain: e.plain, Lasting: !s.crowded(now), shelf: e.shelf}
+	e.shelf.givenAway = e.shelf.givenAway || loan.Lasting
 	s.mu.Unlock()
 	if !e.awaitDecoding() {
 		loan.Return()
@@ -194,14 +187,14 @@ func (s *Set) use(name piece.Name, now time.Duration) *entry {
 	if e == nil || e.name != name {
 		return nil
 	}
-	e.slab.used = now
+	e.shelf.used = now
 	return e
 }
 
 // Decode lends a piece to a guest who could not Borrow it. The stored bytes must hash to name.
 func (s *Set) Decode(name piece.Name, stored []byte) (Loan, error) {
 	loan, err := s.admit(name, stored, piece.Demand)
-	if err == nil && loan.slab == nil {
+	if err == nil && loan.shelf == nil {
 		var ok bool
 		if loan, ok = s.Borrow(name); !ok {
 			loan.Plain, err = piece.Decode(nil, stored)
@@ -219,13 +212,15 @@ func (s *Set) admit(name piece.Name, stored []byte, urgency piece.Urgency) (Loan
 	if err != nil {
 		return Loan{}, err
 	}
-	defer s.noteDecoding(s.now())
+	if s.unchecked.Load() >= shelvesPerCheck {
+		s.HeedLimit()
+	}
 	e := s.place(name, size, urgency)
 	if e == nil {
 		return Loan{}, nil
 	}
 	defer e.decoding.Unlock()
-	loan := Loan{Plain: e.plain, slab: e.slab}
+	loan := Loan{Plain: e.plain, shelf: e.shelf}
 	if err := piece.DecodeInto(e.plain, stored); err != nil {
 		loan.Return()
 		return Loan{}, err
@@ -239,55 +234,19 @@ func (s *Set) place(name piece.Name, size int, urgency piece.Urgency) *entry {
 	now := s.now()
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if !s.mayDecode(size, urgency, now) {
+	if s.pieces[name.Key()] != nil || !s.mayDecode(size, urgency, now) {
 		return nil
 	}
-	for s.pieces[name.Key()] == nil && !s.arena.fits(size) {
-		switch next := s.nextSlab(); {
-		case next == nil:
-			return nil
-		case next == s.arena.unbacked():
-			s.buy()
-		default:
-			if now-next.used <= staleAfter {
-				s.lastCrowded = now
-			}
-			if s.evict(next); next.givenAway {
-				s.renew(next)
-				continue
-			}
-			s.arena.start(next)
-			raise(s.slabUsed)
-			if s.started++; s.started%slabsPerCheck == 0 { // the heap may be growing as fast as the set turns over
-				s.mu.Unlock()
-				s.heedLimit()
-				s.mu.Lock()
-			}
-		}
-	}
-	if s.pieces[name.Key()] != nil {
+	if !s.arena.fits(size) && !s.startShelf(now) {
 		return nil
 	}
 	e := &entry{name: name}
 	e.decoding.Lock()
 	s.arena.add(e, size, now)
 	s.pieces[name.Key()] = e
-	s.earn(name, size)
 	s.stats.Decoded += int64(size)
 	if urgency == piece.Demand {
 		s.stats.Late += int64(size)
 	}
 	return e
-}
-
-// evict forgets the pieces of a slab that is not pinned. It needs s.mu.
-func (s *Set) evict(victim *slab) {
-	for _, e := range victim.entries {
-		key := e.name.Key()
-		delete(s.pieces, key)
-		before, _ := s.evictions.Get(key)
-		s.evictions.Set(key, min(before+1, thrashing))
-	}
-	clear(victim.entries)
-	victim.entries = victim.entries[:0]
 }

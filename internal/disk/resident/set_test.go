@@ -8,30 +8,30 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
-	"unsafe"
 
 	"golang.org/x/sys/unix"
 
 	"swarmboot/internal/image/piece"
+	"swarmboot/internal/platform/slab"
 )
 
 const (
 	pieceSize = 100 << 10
-	perSlab   = slabSize / (pieceSize + piece.Slack)
+	perSlab   = slab.Size / (pieceSize + piece.Slack)
 )
 
 // rig is a set on a fake clock, and some pieces. The cache has them all, or none.
 type rig struct {
 	*Set
-	t      *testing.T
-	refs   []piece.Ref
-	stored map[piece.Name][]byte
-	cached atomic.Bool
-	busy   atomic.Bool
-	limit  atomic.Int64
+	t       *testing.T
+	refs    []piece.Ref
+	stored  map[piece.Name][]byte
+	cached  atomic.Bool
+	starved atomic.Bool
+	limit   atomic.Int64
 }
 
-func withRig(t *testing.T, slabs, pieces int, slabCost time.Duration, test func(r *rig)) {
+func withRig(t *testing.T, slabs, pieces int, test func(r *rig)) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		r := &rig{t: t, stored: map[piece.Name][]byte{}}
@@ -42,19 +42,13 @@ func withRig(t *testing.T, slabs, pieces int, slabCost time.Duration, test func(
 			ref := piece.Ref{Name: piece.Sum(stored)}
 			r.refs, r.stored[ref.Name] = append(r.refs, ref), stored
 		}
-		r.limit.Store(int64(slabs) * slabSize)
-		r.busy.Store(true)
-		var err error
-		r.Set, err = New(Config{
-			Max: r.limit.Load(), Limit: func(int64) int64 { return r.limit.Load() }, Busy: r.busy.Load,
+		r.limit.Store(int64(slabs) * slab.Size)
+		r.Set = New(Config{
+			Max: r.limit.Load(), Limit: func(int64) int64 { return r.limit.Load() }, Starved: r.starved.Load,
 			Has:  func(piece.Name) bool { return r.cached.Load() },
 			Read: func(name piece.Name, _ []byte) ([]byte, bool) { return r.stored[name], r.cached.Load() },
 		})
-		if err != nil {
-			t.Fatal(err)
-		}
 		defer r.Close()
-		r.populate = func([]byte) time.Duration { return slabCost }
 		test(r)
 	})
 }
@@ -95,17 +89,14 @@ func (r *rig) arrive(refs []piece.Ref) {
 	}
 }
 
-// backed asks the kernel how much of the arena is in memory.
-func (r *rig) backed() (size int) {
-	pages := make([]byte, len(r.arena.mapping)/unix.Getpagesize())
-	if err := mincore(r.arena.mapping, pages); err != nil {
-		r.t.Fatal(err)
-	}
-	return (len(pages) - bytes.Count(pages, []byte{0})) * unix.Getpagesize()
+// backed is what the set has of its pool.
+func (r *rig) backed() int64 {
+	taken, ready := r.arena.pool.Bytes()
+	return taken + ready
 }
 
 func TestALoanOutlastsEvictionAndPressure(t *testing.T) {
-	withRig(t, 3, 10*perSlab, 0, func(r *rig) {
+	withRig(t, 3, 10*perSlab, func(r *rig) {
 		loan := r.borrow(r.refs[0])
 		r.read(r.refs[1:])
 		r.check(r.refs[0], loan)
@@ -118,21 +109,21 @@ func TestALoanOutlastsEvictionAndPressure(t *testing.T) {
 }
 
 func TestMemoryIsTakenWhenNeededAndGivenBackUnderPressure(t *testing.T) {
-	withRig(t, 20, 8*perSlab, 0, func(r *rig) {
+	withRig(t, 20, 8*perSlab, func(r *rig) {
 		if r.backed() != 0 {
 			r.t.Fatal("an empty set took memory")
 		}
-		if r.read(r.refs); r.Stats().Bytes != 8*slabSize || r.read(r.refs) != 0 {
+		if r.read(r.refs); r.Stats().Bytes != 8*slab.Size || r.read(r.refs) != 0 {
 			r.t.Fatalf("%+v", r.Stats())
 		}
-		r.limit.Store(2 * slabSize)
-		if time.Sleep(2 * tendEvery); r.backed() > 2*slabSize {
+		r.limit.Store(2 * slab.Size)
+		if time.Sleep(2 * tendEvery); r.backed() > 2*slab.Size {
 			r.t.Fatalf("%d bytes are still in memory", r.backed())
 		}
 		if r.read(r.refs[6*perSlab:]) != 0 {
 			r.t.Fatal("the pieces that were read last did not stay")
 		}
-		r.limit.Store(20 * slabSize)
+		r.limit.Store(20 * slab.Size)
 		time.Sleep(2 * tendEvery)
 		if r.read(r.refs); r.read(r.refs) != 0 {
 			r.t.Fatal("the set did not grow again")
@@ -141,63 +132,33 @@ func TestMemoryIsTakenWhenNeededAndGivenBackUnderPressure(t *testing.T) {
 }
 
 func TestASetThatTurnsOverFastGivesWayAsFast(t *testing.T) {
-	withRig(t, 4, 2*slabsPerCheck*perSlab, 0, func(r *rig) {
+	withRig(t, 4, 2*shelvesPerCheck*perSlab, func(r *rig) {
 		r.read(r.refs[:6*perSlab])
-		r.limit.Store(2 * slabSize)
-		if r.read(r.refs[6*perSlab:]); r.now() >= tendEvery || r.backed() > 2*slabSize {
+		r.limit.Store(2 * slab.Size)
+		if r.read(r.refs[6*perSlab:]); r.now() >= tendEvery || r.backed() > 2*slab.Size {
 			r.t.Fatalf("%d bytes are in memory after %v", r.backed(), r.now())
 		}
 	})
 }
 
-func TestDearMemoryIsReusedUntilAProcessorIsSpare(t *testing.T) {
-	withRig(t, 20, 12*perSlab, firstCredit/2, func(r *rig) {
-		if r.read(r.refs); r.Stats().Bytes > 3*slabSize {
-			r.t.Fatalf("%+v", r.Stats())
-		}
+func TestNoPieceIsDecodedTwiceWhileThereIsRoom(t *testing.T) {
+	withRig(t, 13, 12*perSlab, func(r *rig) {
 		r.cached.Store(true)
 		r.Expect(r.refs, piece.Bulk)
-		if synctest.Wait(); r.Stats().Bytes > 3*slabSize {
-			r.t.Fatalf("%+v", r.Stats())
-		}
-		if time.Sleep(idleAfter + 2*tendEvery); r.Stats().Bytes > 3*slabSize {
-			r.t.Fatalf("on a busy machine: %+v", r.Stats())
-		}
-		r.busy.Store(false)
-		if time.Sleep(3 * tendEvery); r.read(r.refs) != 0 {
-			r.t.Fatalf("%+v", r.Stats())
-		}
-	})
-}
-
-func TestASpareProcessorGrowsTheSetWhileGuestsRead(t *testing.T) {
-	withRig(t, 40, 12*perSlab, firstCredit/2, func(r *rig) {
-		r.busy.Store(false)
-		if r.read(r.refs); r.read(r.refs) != 0 || r.Stats().Bytes > (12+readySlabs)*slabSize {
-			r.t.Fatalf("%+v", r.Stats())
-		}
-	})
-}
-
-func TestDearMemoryIsBoughtForPiecesThatAreDecodedAgainAndAgain(t *testing.T) {
-	withRig(t, 40, 30*perSlab, 8*time.Millisecond, func(r *rig) {
-		for range thrashing {
-			r.read(r.refs)
-		}
-		if r.Stats().Bytes > 30*slabSize*4/5 {
-			r.t.Fatalf("the set grew for pieces that two guests read: %+v", r.Stats())
-		}
+		var guests sync.WaitGroup
 		for range 4 {
-			r.read(r.refs)
+			guests.Go(func() { r.read(r.refs) })
 		}
-		if r.read(r.refs) != 0 {
+		r.arrive(r.refs)
+		guests.Wait()
+		if got := r.Stats().Decoded; got != int64(len(r.refs))*pieceSize {
 			r.t.Fatalf("%+v", r.Stats())
 		}
 	})
 }
 
 func TestExpectedPiecesAreDecodedBeforeTheGuestAsks(t *testing.T) {
-	withRig(t, 8, 90, 0, func(r *rig) {
+	withRig(t, 8, 90, func(r *rig) {
 		arriving, cached, unexpected := r.refs[:30], r.refs[30:60], r.refs[60:]
 		if missing := r.Expect(arriving, piece.Bulk); len(missing) != len(arriving) {
 			r.t.Fatalf("%d pieces are said to be missing", len(missing))
@@ -215,7 +176,7 @@ func TestExpectedPiecesAreDecodedBeforeTheGuestAsks(t *testing.T) {
 }
 
 func TestOnlyWhatIsWantedSoonDisplacesWhatIsInUse(t *testing.T) {
-	withRig(t, 2, 4*perSlab, 0, func(r *rig) {
+	withRig(t, 2, 4*perSlab, func(r *rig) {
 		inUse, next := r.refs[:2*perSlab], r.refs[2*perSlab:]
 		r.read(inUse)
 		r.Expect(next, piece.Bulk)
@@ -235,7 +196,7 @@ func TestOnlyWhatIsWantedSoonDisplacesWhatIsInUse(t *testing.T) {
 }
 
 func TestAMalformedPieceIsNeverLent(t *testing.T) {
-	withRig(t, 2, 0, 0, func(r *rig) {
+	withRig(t, 2, 0, func(r *rig) {
 		stored := piece.LZ4.Encode(nil, make([]byte, pieceSize))
 		stored = stored[:len(stored)/2]
 		name := piece.Sum(stored)
@@ -251,7 +212,7 @@ func TestAMalformedPieceIsNeverLent(t *testing.T) {
 }
 
 func TestNamesThatShareAKeyAreNotConfused(t *testing.T) {
-	withRig(t, 2, 2, 0, func(r *rig) {
+	withRig(t, 2, 2, func(r *rig) {
 		twin := r.refs[0]
 		twin.Name[31]++
 		r.stored[twin.Name] = r.stored[r.refs[1].Name]
@@ -259,16 +220,8 @@ func TestNamesThatShareAKeyAreNotConfused(t *testing.T) {
 	})
 }
 
-func mincore(mapping, pages []byte) error {
-	_, _, errno := unix.Syscall(unix.SYS_MINCORE, uintptr(unsafe.Pointer(&mapping[0])), uintptr(len(mapping)), uintptr(unsafe.Pointer(&pages[0])))
-	if errno != 0 {
-		return errno
-	}
-	return nil
-}
-
 func TestPiecesForLaterDoNotTurnASmallWindowOver(t *testing.T) {
-	withRig(t, 20, 12*perSlab, firstCredit/2, func(r *rig) {
+	withRig(t, 3, 12*perSlab, func(r *rig) {
 		soon, later := r.refs[:6*perSlab], r.refs[6*perSlab:]
 		r.read(soon[:4*perSlab])
 		r.Expect(later, piece.Bulk)
@@ -283,7 +236,7 @@ func TestPiecesForLaterDoNotTurnASmallWindowOver(t *testing.T) {
 }
 
 func TestPagesThatASocketMayHoldAreNeverWrittenAgain(t *testing.T) {
-	withRig(t, 3, 10*perSlab, 0, func(r *rig) {
+	withRig(t, 3, 10*perSlab, func(r *rig) {
 		var pipe [2]int
 		if err := unix.Pipe(pipe[:]); err != nil {
 			r.t.Fatal(err)
@@ -304,51 +257,26 @@ func TestPagesThatASocketMayHoldAreNeverWrittenAgain(t *testing.T) {
 			r.t.Fatalf("the pipe's bytes changed: %v", err)
 		}
 		loan = r.borrow(r.refs[len(r.refs)-1])
-		if loan.Return(); loan.Lasting || r.Stats().Bytes != 3*slabSize {
+		if loan.Return(); loan.Lasting || r.Stats().Bytes != 3*slab.Size {
 			r.t.Fatalf("in a crowded set, lasting is %t; %+v", loan.Lasting, r.Stats())
 		}
 	})
 }
 
-// slowly has each new slab take that long by the clock, and no processor time.
-func (r *rig) slowly(wait time.Duration) {
-	r.populate = func([]byte) time.Duration { time.Sleep(wait); return 0 }
-}
-
-func TestOneSlabIsBoughtAtATimeAndOnlyGuestsWaitForIt(t *testing.T) {
-	withRig(t, 20, perSlab, 0, func(r *rig) {
-		r.slowly(starvedAfter / 10)
-		r.Expect(r.refs, piece.Bulk)
-		var guests sync.WaitGroup
-		for _, ref := range r.refs[1:] {
-			guests.Go(func() { r.borrow(ref).Return() })
-		}
-		time.Sleep(starvedAfter / 20)
-		if r.arrive(r.refs[:1]); r.now() != starvedAfter/20 {
-			r.t.Error("a link waited")
-		}
-		if guests.Wait(); r.Stats().Bytes != slabSize || r.read(r.refs[1:]) != 0 {
-			r.t.Fatalf("%+v", r.Stats())
-		}
-	})
-}
-
 func TestAStarvedHostDecodesOnlyWhatGuestsRead(t *testing.T) {
-	withRig(t, 20, 5*perSlab, 0, func(r *rig) {
-		const wait = 3 * starvedAfter
+	withRig(t, 20, 5*perSlab, func(r *rig) {
 		arriving, cached := r.refs[:4*perSlab], r.refs[4*perSlab:]
-		r.slowly(wait)
+		r.starved.Store(true)
 		r.Expect(arriving, piece.Soon)
-		if r.arrive(arriving); r.now() > wait || r.Stats().Decoded != pieceSize {
-			r.t.Fatalf("the link was held up for %v: %+v", r.now(), r.Stats())
-		}
-		r.slowly(0)
+		r.arrive(arriving)
 		r.cached.Store(true)
 		r.Expect(cached, piece.Soon)
-		if r.read(arriving); r.Stats().Decoded != r.Stats().Late+pieceSize {
+		if late := r.read(arriving); late != len(arriving) || r.Stats().Decoded != r.Stats().Late {
 			r.t.Fatalf("%+v", r.Stats())
 		}
-		if time.Sleep(starvedWeight*wait + tendEvery); r.read(cached) != 0 {
+		r.starved.Store(false)
+		time.Sleep(2 * tendEvery)
+		if r.read(cached) != 0 {
 			r.t.Fatalf("decoding ahead did not resume: %+v", r.Stats())
 		}
 	})

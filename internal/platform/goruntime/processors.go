@@ -3,8 +3,6 @@ package goruntime
 import (
 	"os"
 	"runtime"
-
-	"github.com/prometheus/procfs"
 )
 
 const threadsPerCore = 8
@@ -19,13 +17,4 @@ func Processors() func(disks int) {
 			runtime.GOMAXPROCS(min(threadsPerCore*available, max(4, 2*disks)))
 		}
 	}
-}
-
-// Busy reports whether the machine's other tasks could fill half of the cores that this process has.
-func Busy() bool {
-	var stat procfs.Stat
-	if proc, err := procfs.NewDefaultFS(); err == nil {
-		stat, _ = proc.Stat() // with no /proc, it seems idle
-	}
-	return stat.ProcessesRunning > uint64(1+runtime.NumCPU()/2)
 }

@@ -2,6 +2,7 @@ package goruntime
 
 import (
 	"context"
+	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
 	"time"
@@ -17,6 +18,7 @@ func ReturnMemory(ctx context.Context) {
 	for retry.Sleep(ctx, time.Second) {
 		allocated := metric("/gc/heap/allocs:bytes")
 		if allocated-atRelease > burst && allocated-before < quiet && heldForHeap() > worthwhile {
+			runtime.GC() // a pool lets go at the second collection
 			debug.FreeOSMemory()
 			atRelease = allocated
 		}

@@ -3,12 +3,9 @@ package cache
 import "swarmboot/internal/image/piece"
 
 const (
-	bufferLimit = 32 << 20 // bytes waiting for the disk
+	bufferLimit = 32 << 20 // Config.Buffer's default: a quarter of a second at 1 Gb/s
 	heldCost    = 256      // bookkeeping charged to each piece in memory
 )
-
-// recentLimits bounds Cache.recent. Peers ask for a host's share again and again.
-var recentLimits = [2]int64{4 << 20, 16 << 20}
 
 // held is a piece in memory.
 type held struct {
@@ -16,6 +13,7 @@ type held struct {
 	stored []byte
 	worth  Worth
 	given  bool // stored is the cache's alone: it is copied out under the lock, and recycled once written
+	lot    *lot // where stored is, once it is parked; implies given
 }
 
 // bytes returns bytes that stay valid after c.mu is released, perhaps in buf.
@@ -26,9 +24,12 @@ func (h *held) bytes(buf []byte) []byte {
 	return h.stored
 }
 
-// release ends the use of h.stored.
+// release ends the use of h.stored. It needs c.mu.
 func (h *held) release() {
-	if h.given {
+	switch {
+	case h.lot != nil:
+		h.lot.leave()
+	case h.given:
 		piece.Recycle(h.stored)
 	}
 }
@@ -55,6 +56,12 @@ func (q *fifo) pop() *held {
 type recent struct {
 	pieces map[uint64]*held // by Name.Key
 	queues [2]fifo          // lesser pieces, then this host's share
+	limits [2]int64
+}
+
+// newRecent favours the host's share, for which peers ask again and again.
+func newRecent(buffer int64) recent {
+	return recent{pieces: map[uint64]*held{}, limits: [2]int64{buffer / 8, buffer / 2}}
 }
 
 func (r *recent) add(h *held) {
@@ -62,7 +69,7 @@ func (r *recent) add(h *held) {
 	class := h.worth / Share
 	q := &r.queues[class]
 	q.push(h)
-	for q.bytes > recentLimits[class] {
+	for q.bytes > r.limits[class] {
 		oldest := q.pop()
 		if key := oldest.name.Key(); r.pieces[key] == oldest {
 			delete(r.pieces, key)
@@ -136,7 +143,7 @@ func (c *Cache) abandon(h *held, reason *int64) {
 
 // trimBuffer needs c.mu.
 func (c *Cache) trimBuffer() {
-	for c.backlog() > bufferLimit {
+	for c.backlog() > c.config.Buffer {
 		oldest := c.buffer.pop()
 		c.abandon(oldest, &c.stats.Dropped)
 		oldest.release()

@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"swarmboot/internal/image/piece"
+	"swarmboot/internal/platform/slab"
 	"swarmboot/internal/platform/vfs"
 )
 
@@ -43,6 +44,8 @@ type Config struct {
 	FS    vfs.FS // default vfs.OS
 	Dir   string
 	Limit int64 // bytes on disk
+	// Buffer is how many bytes may wait for a slow disk. Five eighths as many stay in memory once they are written.
+	Buffer int64
 	// MaxPieces bounds the pieces on disk, each of which takes PieceCost of memory. 0 is no bound.
 	MaxPieces int
 	Log       *slog.Logger
@@ -50,6 +53,8 @@ type Config struct {
 	InMemory func(piece.Name) bool
 	// Linger, if set, says how many bytes of new pieces may stay in memory for now, to leave the disk to guests.
 	Linger func() int64
+	// Slabs is where lingering pieces are kept. By default the cache has a pool of its own.
+	Slabs *slab.Pool
 	// Precedence, if set, can take disk space from the cache.
 	Precedence *Precedence
 	// OnDurable reports pieces that are verified, recorded and synced; OnGone, evicted or damaged ones.
@@ -110,13 +115,15 @@ func Open(config Config) (*Cache, error) {
 		return nil, fmt.Errorf("cache: a limit of %d bytes is too small: the least is 1 MiB", config.Limit)
 	}
 	config.MaxPieces = cmp.Or(config.MaxPieces, math.MaxInt)
+	config.Slabs = cmp.Or(config.Slabs, new(slab.Pool))
+	config.Buffer = cmp.Or(config.Buffer, bufferLimit)
 	config.FS = cmp.Or(config.FS, vfs.OS)
 	config.Log = cmp.Or(config.Log, slog.New(slog.DiscardHandler))
 	c := &Cache{
 		config: config, readers: make(chan struct{}, maxReaders),
 		stop: make(chan struct{}), stopped: make(chan struct{}),
 		queued: newSignal(), hurry: newSignal(), written: newSignal(), changed: newSignal(),
-		index: map[uint64]place{}, segments: map[uint32]*segment{}, unwritten: map[uint64]*held{}, recent: recent{pieces: map[uint64]*held{}},
+		index: map[uint64]place{}, segments: map[uint32]*segment{}, unwritten: map[uint64]*held{}, recent: newRecent(config.Buffer),
 		news: map[piece.Name]bool{}, claims: make(chan claim, maxClaims),
 	}
 	if config.Precedence != nil {
@@ -192,7 +199,7 @@ func (c *Cache) Durable(limit int) []piece.Name {
 func (c *Cache) Congested() bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return c.backlog() > bufferLimit/2 || c.overdue > 0
+	return c.backlog() > c.config.Buffer/2 || c.overdue > 0
 }
 
 // Stats returns a snapshot.

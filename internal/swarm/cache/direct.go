@@ -11,9 +11,9 @@ const blockSize = 4096
 func alignUp[N int | int64](n N) N { return (n + blockSize - 1) &^ (blockSize - 1) }
 
 // unlikelyToBeRead reports whether a batch would only push other things out of the page cache:
-// peers do not ask this host for it, and its guests have had it, or have nearly all of it in memory.
+// guests and peers had their time to read it while it lingered, or peers do not ask this host for it and its guests have nearly all of it in memory.
 func (w *writer) unlikelyToBeRead(worth Worth, batch []*held) bool {
-	if worth != Share && w.lingered {
+	if batch[0].lot != nil {
 		return true
 	}
 	if worth != Used || w.config.InMemory == nil {

@@ -1,12 +1,16 @@
 package cache
 
 import (
+	"bytes"
+	"maps"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"swarmboot/internal/image/piece"
+	"swarmboot/internal/platform/slab"
 	"swarmboot/internal/platform/vfs/crashfs"
 	"swarmboot/test/must"
 )
@@ -55,10 +59,50 @@ func TestPiecesThatHaveLingeredBypassThePageCache(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		disk := &directDisk{FS: crashfs.New(1)}
 		r := openRig(t, disk, 1<<30, func(c *Config) { c.InMemory, c.Linger = nil, func() int64 { return 1 << 30 } })
-		all := r.fill(1, 3*bufferLimit/piece.MaxPlain, piece.MaxPlain, Relayed)
-		time.Sleep(longestLinger)
+		all := r.fill(1, 10, piece.MaxPlain, Share)
+		time.Sleep(longestLinger + time.Second)
 		if r.holds(all); disk.opened.Load() == 0 {
 			t.Fatalf("nothing was written directly: %+v", r.Stats())
+		}
+	})
+}
+
+func TestLingeringPiecesLeaveTheHeapAndGiveTheirSlabsBack(t *testing.T) {
+	withLinger(t, func(r *rig, allowed *atomic.Int64) {
+		const count = 500
+		all, read := newPieces(1, count), pieces{}
+		r.give(all)
+		settle()
+		reuseBuffers()
+		if taken, _ := r.config.Slabs.Bytes(); taken < count*givenSize || taken > count*givenSize+2*slab.Size {
+			r.t.Fatalf("%d bytes of slabs hold %d", taken, count*givenSize)
+		}
+		for name := range all {
+			read[name], _ = r.Get(name, nil)
+		}
+		allowed.Store(0)
+		settle()
+		if taken, _ := r.config.Slabs.Bytes(); taken != 0 {
+			r.t.Fatalf("%d bytes of slabs are still taken", taken)
+		}
+		if r.holds(all); !maps.EqualFunc(read, all, bytes.Equal) {
+			r.t.Fatal("bytes changed under their reader")
+		}
+	})
+}
+
+func TestParkedPiecesThatTheDiskRefusesGiveTheirSlabsBack(t *testing.T) {
+	withLinger(t, func(r *rig, allowed *atomic.Int64) {
+		all := r.fill(1, 160, piece.MaxPlain, Used)
+		r.config.FS.(*crashfs.FS).SetHook(func(crashfs.Op) error { return syscall.EIO })
+		allowed.Store(0)
+		newest := r.fill(2, 160, piece.MaxPlain, Used) // pushes older ones out
+		if r.hits(all) == len(all) || r.hits(newest) == 0 {
+			r.t.Fatalf("%+v", r.Stats())
+		}
+		must.Pass(r.t, r.Close())
+		if taken, _ := r.config.Slabs.Bytes(); taken != 0 {
+			r.t.Fatalf("%d bytes of slabs are still taken", taken)
 		}
 	})
 }

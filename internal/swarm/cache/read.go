@@ -39,9 +39,12 @@ func (c *Cache) get(name piece.Name, buf []byte, wait bool) ([]byte, bool) {
 		if !wait {
 			return nil, false
 		}
-		if buf = c.readPatiently(e); buf == nil {
+		stored := c.readPatiently(e)
+		if stored == nil {
 			return nil, false
 		}
+		copy(buf, stored)
+		piece.Recycle(stored)
 	}
 	if !c.check(e, buf) {
 		return nil, false
@@ -128,7 +131,7 @@ func (c *Cache) readPatiently(e found) []byte {
 	result := make(chan []byte, 1)
 	abandoned := false // guarded by c.mu
 	go func() {
-		stored := make([]byte, e.size)
+		stored := piece.NewBuffer(int(e.size))
 		if n, _ := e.in.file.ReadAt(stored, int64(e.offset)); n < len(stored) {
 			stored = nil
 			c.damaged(e.place)

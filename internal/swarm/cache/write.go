@@ -29,7 +29,7 @@ type writer struct {
 	data, table   []byte
 	tags          []seal.Tag // of the pieces in data
 	bufferedSince time.Time  // when the buffer last stopped being empty
-	lingered      bool       // since then, it has held far more than a slow disk would explain
+	lot           *lot       // is being filled; may be nil
 }
 
 func newWriter(c *Cache) *writer {
@@ -45,22 +45,28 @@ func (w *writer) loop() {
 		open = w.next(w.queued) && w.writeUntilEmpty()
 	}
 	w.drain(func() int64 { return 0 })
+	w.closeLot()
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	for len(w.buffer.pieces) > 0 { // the disk refused them
+		w.buffer.pop().release()
+	}
 }
 
 // writeUntilEmpty reports false if the cache closes first.
 func (w *writer) writeUntilEmpty() bool {
-	w.bufferedSince, w.lingered = time.Now(), false
+	w.bufferedSince = time.Now()
 	for {
 		await(w.hurry, writeDelay)
-		w.lingered = w.lingered || w.Stats().Buffered > 2*bufferLimit
 		if !w.drain(w.mayLinger) && await(w.stop, retryDelay) {
 			return false
 		}
 		if w.Stats().Buffered == 0 {
-			if w.lingered {
-				freeBuffers()
-			}
+			w.closeLot()
 			return true
+		}
+		if w.mayLinger() > 0 {
+			w.park()
 		}
 		select {
 		case <-w.stop:

@@ -1,0 +1,112 @@
+package resident
+
+import (
+	"time"
+
+	"swarmboot/internal/image/piece"
+)
+
+// The set grows to its limit, whatever memory costs, and then reuses what was used least recently.
+const (
+	// staleAfter is how long a shelf is safe from pieces that no guest is about to read.
+	staleAfter = time.Minute
+	tendEvery  = time.Second
+	// The limit is asked for again after this many shelves, since the heap may be growing as fast.
+	shelvesPerCheck = 8
+)
+
+// mayDecode reports whether a piece of that urgency is worth decoding now. It needs s.mu.
+func (s *Set) mayDecode(size int, urgency piece.Urgency, now time.Duration) bool {
+	if urgency <= piece.Soon || s.arena.mayGrow() || s.arena.fits(size) && !s.crowded(now) {
+		return true
+	}
+	oldest := s.arena.oldest()
+	return oldest != nil && now-oldest.used > staleAfter
+}
+
+// crowded reports whether pieces in use have lately been pushed out. It needs s.mu.
+func (s *Set) crowded(now time.Duration) bool { return now-s.lastCrowded <= staleAfter }
+
+// startShelf reports false if there is no memory to be had. It needs s.mu.
+func (s *Set) startShelf(now time.Duration) bool {
+	var bytes []byte
+	if !s.arena.mayGrow() {
+		victim := s.arena.oldest()
+		if victim == nil {
+			return false
+		}
+		if now-victim.used <= staleAfter {
+			s.lastCrowded = now
+		}
+		bytes = s.evict(victim)
+	}
+	if bytes == nil {
+		bytes = s.arena.pool.Take()
+	}
+	if bytes == nil {
+		return false
+	}
+	s.arena.start(bytes)
+	s.unchecked.Add(1)
+	return true
+}
+
+// evict forgets a shelf that is not pinned, and returns its slab if that can be used again. It needs s.mu.
+func (s *Set) evict(victim *shelf) []byte {
+	for _, e := range victim.entries {
+		delete(s.pieces, e.name.Key())
+	}
+	return s.arena.remove(victim)
+}
+
+// tend follows the limit, and has the loaders look again at what they left.
+func (s *Set) tend() {
+	ticker := time.NewTicker(tendEvery)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-s.stop:
+			return
+		case <-ticker.C:
+		}
+		if stats := s.Stats(); stats.Bytes > 0 || stats.Limit < s.config.Max {
+			s.HeedLimit()
+		}
+		s.wakeLoader()
+	}
+}
+
+// HeedLimit asks Config.Limit now, and shrinks the set to fit.
+func (s *Set) HeedLimit() {
+	s.unchecked.Store(0)
+	if s.config.Limit != nil {
+		s.shrink(min(s.config.Limit(s.Stats().Bytes), s.config.Max))
+	}
+}
+
+// shrink sets the limit, and gives back what is over it and not pinned.
+func (s *Set) shrink(limit int64) {
+	s.mu.Lock()
+	if !s.closed {
+		s.arena.limit = limit
+	}
+	s.mu.Unlock()
+	for s.dropSurplus() { // guests get the lock between shelves
+	}
+}
+
+func (s *Set) dropSurplus() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.arena.held() <= s.arena.limit {
+		return false
+	}
+	victim := s.arena.oldest()
+	if victim == nil {
+		return false
+	}
+	if bytes := s.evict(victim); bytes != nil {
+		s.arena.pool.Put(bytes)
+	}
+	return true
+}

@@ -1,0 +1,39 @@
+package node
+
+import (
+	"swarmboot/internal/disk/resident"
+	"swarmboot/internal/image/piece"
+	"swarmboot/internal/image/store"
+	"swarmboot/internal/node/memory"
+	"swarmboot/internal/platform/pressure"
+	"swarmboot/internal/platform/vfs"
+	"swarmboot/internal/swarm/cache"
+)
+
+// divideMemory starts the set of decoded pieces, and returns the settings of a cache that shares the budget with it.
+func (n *Node) divideMemory() cache.Config {
+	budget := n.config.Memory
+	n.memory = memory.NewKeeper(budget)
+	n.decoded = resident.New(resident.Config{
+		Max: int64(budget), Limit: n.memory.Decoded, Slabs: &n.memory.Slabs, Starved: pressure.Starved,
+		Has:  func(name piece.Name) bool { return n.swarm.Has(name) },
+		Read: func(name piece.Name, buf []byte) ([]byte, bool) { return n.swarm.Cached(name, buf) },
+	})
+	n.onClose(func() error { n.decoded.Close(); return nil })
+	n.tasks.Go(func() { n.memory.Run(n.ctx, n.decoded) })
+	return cache.Config{
+		FS: vfs.OS, Dir: n.path("cache"), Limit: n.config.CacheLimit, Precedence: &n.precedence, Log: n.log,
+		MaxPieces: int(budget.Index() / cache.PieceCost), Buffer: budget.Buffer(), Slabs: &n.memory.Slabs,
+		InMemory: n.decoded.Keeps, Linger: func() int64 { return n.memory.Unwritten(n.decoded) },
+	}
+}
+
+// heardOfImages takes the origins' list.
+func (n *Node) heardOfImages(all []store.Record) {
+	var largest int64
+	for _, image := range all {
+		largest = max(largest, image.Size)
+	}
+	n.memory.ExpectImage(largest)
+	n.warmer.published(all)
+}

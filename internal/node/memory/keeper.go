@@ -1,0 +1,132 @@
+package memory
+
+import (
+	"context"
+	"math"
+	"runtime/metrics"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/procfs"
+
+	"swarmboot/internal/platform/pressure"
+	"swarmboot/internal/platform/retry"
+	"swarmboot/internal/platform/slab"
+)
+
+const (
+	program = 24 << 20 // the binary's pages, which Go's runtime does not count
+	// leastDecoded is kept even under pressure. Without it, every small read would decode a whole piece.
+	leastDecoded = 16 << 20
+	// mostReady covers a Linux guest's boot, decoded and stored. More would only be held in vain.
+	mostReady = 1536 << 20
+	// slabsPerLook is how many slabs are made ready or taken between two looks at the machine, which take 0.1 ms.
+	slabsPerLook = 8
+)
+
+// Keeper shares out what Go's heap leaves of a budget: to unwritten pieces, then decoded ones, then slabs that are kept ready.
+type Keeper struct {
+	Slabs slab.Pool
+
+	budget    Budget
+	largest   atomic.Int64 // image
+	unwritten atomic.Int64
+	divided   atomic.Int64 // the slabs that were taken at the last division
+	// These are the functions of similar names, except in tests.
+	measure   func() usage
+	contended func() bool
+}
+
+// Decoded is the host's resident.Set.
+type Decoded interface {
+	InUse() bool
+	HeedLimit()
+}
+
+// usage is in bytes.
+type usage struct {
+	runtime            int64 // what Go holds
+	machine, available int64
+}
+
+// NewKeeper returns a keeper that holds nothing yet.
+func NewKeeper(budget Budget) *Keeper {
+	return &Keeper{budget: budget, measure: measure, contended: pressure.Contended}
+}
+
+// ExpectImage says how large the largest image is. No boot needs more than that kept ready.
+func (k *Keeper) ExpectImage(size int64) { k.largest.Store(size) }
+
+// Decoded returns how much decoded pieces may take now, given what they hold.
+func (k *Keeper) Decoded(held int64) int64 {
+	free, _ := k.divide()
+	return max(held+free, leastDecoded)
+}
+
+// Unwritten is how much of new pieces may wait for the cache's disk. The cache asks as they arrive, and decoded pieces make way.
+func (k *Keeper) Unwritten(decoded Decoded) int64 {
+	if taken, _ := k.Slabs.Bytes(); taken > k.divided.Load()+slabsPerLook*slab.Size {
+		decoded.HeedLimit()
+	}
+	if !decoded.InUse() {
+		return 0
+	}
+	return k.unwritten.Load()
+}
+
+// divide returns how much more the slabs in use may take, which may be negative, and whether the machine has memory in plenty.
+// Slabs in use give way when under a sixteenth of the machine's memory is available, and ready ones under a quarter.
+// Plenty is a half: the gap keeps many nodes on one machine from taking and giving up by turns.
+func (k *Keeper) divide() (free int64, plenty bool) {
+	now := k.measure()
+	taken, ready := k.Slabs.Bytes()
+	k.divided.Store(taken)
+	unspent := int64(k.budget) - program - now.runtime - taken
+	free = min(unspent, ready+now.available-now.machine/16)
+	// A small budget is all spent on decoded pieces.
+	k.unwritten.Store(max(0, (taken+free)/3-64<<20))
+	// Some is left for the heap, which grows as a boot begins.
+	wanted := min(unspent-int64(k.budget)/16, mostReady, k.largest.Load())
+	if now.available < now.machine/4 {
+		wanted = 0
+	}
+	k.Slabs.Want(wanted)
+	return free, now.available > now.machine/2
+}
+
+// Run makes slabs ready whenever the host is idle, so that a boot does not pay for their first touch. It returns when ctx ends.
+func (k *Keeper) Run(ctx context.Context, decoded Decoded) {
+	defer k.Slabs.Want(0)
+	defer k.ExpectImage(0)
+	k.divide()
+	for retry.Sleep(ctx, time.Second) {
+		k.prepare(ctx, decoded)
+	}
+}
+
+func (k *Keeper) prepare(ctx context.Context, decoded Decoded) {
+	for made := 0; ctx.Err() == nil; made++ {
+		if made%slabsPerLook == 0 {
+			if _, plenty := k.divide(); !plenty {
+				return
+			}
+		}
+		if !k.Slabs.Lacks() || decoded.InUse() || k.contended() || !k.Slabs.Prepare() {
+			return
+		}
+	}
+}
+
+func measure() usage {
+	samples := []metrics.Sample{{Name: "/memory/classes/total:bytes"}, {Name: "/memory/classes/heap/released:bytes"}}
+	metrics.Read(samples)
+	now := usage{runtime: int64(samples[0].Value.Uint64() - samples[1].Value.Uint64()), available: math.MaxInt64 / 2}
+	var info procfs.Meminfo
+	if proc, err := procfs.NewDefaultFS(); err == nil {
+		info, _ = proc.Meminfo()
+	}
+	if info.MemAvailableBytes != nil && info.MemTotalBytes != nil { // with no /proc, the budget alone holds
+		now.machine, now.available = int64(*info.MemTotalBytes), int64(*info.MemAvailableBytes)
+	}
+	return now
+}
