@@ -54,6 +54,11 @@ func (n *Node) take(v *vm, step life.Step) (*vm, error) {
 		return nil, n.discard(v)
 	case life.Change:
 		record := v.recordAfter(step)
+		if v.record.Unsynced() && !record.Unsynced() { // before the record says that it can be trusted
+			if err := n.reserve.Do(v.disk.MakeDurable); err != nil {
+				return v, fmt.Errorf("syncing the disk of VM %s: %w", record.Name, err)
+			}
+		}
 		if err := n.save(record); err != nil {
 			return v, err
 		}

@@ -14,6 +14,7 @@ import (
 	"swarmboot/internal/node/nodeapi"
 	"swarmboot/internal/node/records"
 	"swarmboot/internal/origin/originapi"
+	"swarmboot/internal/platform/process"
 	"swarmboot/internal/platform/vfs"
 )
 
@@ -64,6 +65,9 @@ func (n *Node) load(name string) *vm {
 
 // open is load for a record that has been read.
 func (n *Node) open(record records.VM) *vm {
+	if record.Lost(process.Boot()) {
+		return n.refuse(record, errors.New("it was never synced, since it was to end with its job, and the host may have lost power"))
+	}
 	listeners, err := n.listen(record)
 	if err != nil {
 		return n.refuse(record, err)
@@ -112,8 +116,10 @@ func (n *Node) restore(v *vm) *vm {
 // serve builds a disk's layers. It closes the sockets and the boot if it fails.
 func (n *Node) serve(v *vm, b *boot) (*vm, error) {
 	record := v.record
-	disk, err := overlay.Open(n.vmFiles, n.folders.Overlay(record.Name), b.base,
-		overlay.Options{Size: record.Size, Limit: record.OverlayLimit, Budget: n.overlays, Room: n.guestRoom, Log: n.log.With("vm", record.Name)})
+	disk, err := overlay.Open(n.vmFiles, n.folders.Overlay(record.Name), b.base, overlay.Options{
+		Size: record.Size, Limit: record.OverlayLimit, Unsynced: record.Unsynced(),
+		Budget: n.overlays, Room: n.guestRoom, Log: n.log.With("vm", record.Name),
+	})
 	if err != nil {
 		v.sockets.Close()
 		b.close()

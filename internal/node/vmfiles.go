@@ -11,8 +11,8 @@ import (
 )
 
 // newVMFiles returns the file system for the VMs' files. It outlasts a moment without descriptors, and takes space from the cache.
-func newVMFiles(precedence *cache.Precedence) vfs.FS {
-	return vfs.Retrying(vfs.OS, func(operation func() error) error {
+func newVMFiles(disk vfs.FS, precedence *cache.Precedence) vfs.FS {
+	return vfs.Retrying(disk, func(operation func() error) error {
 		return vfs.AwaitDescriptor(func() error { return precedence.Do(operation) })
 	})
 }

@@ -75,6 +75,7 @@ func (h Host) make(a nodeapi.Attach, caller nodeapi.Caller) Step {
 	}
 	if a.UntilExit {
 		s.Job = &Job{Process: caller.Process, KeepOnFailure: a.KeepOnFailure}
+		s.Job.Unsynced = !a.KeepOnFailure && caller.Process.Boot != "" // without a boot ID, a power loss would go unnoticed
 	}
 	return Step{Do: Make, Next: s, IfUnused: true}
 }

@@ -29,6 +29,9 @@ type Job struct {
 	Process       process.ID `json:"process"`
 	KeepOnFailure bool       `json:"keep_on_failure"`
 	Found         *State     `json:"found,omitempty"` // the disk before the job resumed it; nil if the job made it
+	// Unsynced marks a disk that cannot outlive the job, and so the host's power. Its writes are synced only if someone keeps it.
+	// See journal/unsynced-disks.md.
+	Unsynced bool `json:"unsynced,omitempty"`
 }
 
 // Step is what must happen to a VM's disk.
@@ -60,6 +63,12 @@ func change(s State) Step {
 	s.Renewed = time.Now()
 	return Step{Do: Change, Next: s}
 }
+
+// Unsynced reports whether the disk's flushes leave out the device.
+func (s State) Unsynced() bool { return s.Job != nil && s.Job.Unsynced }
+
+// Lost reports whether the host, whose kernel has this boot ID or "", may have lost power with writes that were never synced.
+func (s State) Lost(boot string) bool { return s.Unsynced() && s.Job.Process.Boot != boot }
 
 // wasKept reports whether the disk is kept, or only lent to a job.
 func (s State) wasKept() bool {

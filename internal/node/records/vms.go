@@ -37,6 +37,16 @@ type VM struct {
 	life.State
 }
 
+// unsyncedVersion is that of an unsynced disk's record, so that a release that would serve it after a power loss refuses it.
+const unsyncedVersion = 2
+
+func (vm VM) version() int {
+	if vm.Unsynced() {
+		return unsyncedVersion
+	}
+	return version
+}
+
 // WholeSectors rounds a size up.
 func WholeSectors(size int64) int64 {
 	return (size + nodeapi.Sector - 1) / nodeapi.Sector * nodeapi.Sector
@@ -101,7 +111,7 @@ func (s *VMs) Clients(name string) string { return filepath.Join(s.dir, name, "c
 
 // Load reads a VM's record.
 func (s *VMs) Load(name string) (VM, error) {
-	vm, err := statefile.Read[VM](s.disk, filepath.Join(s.dir, name, recordFile), version)
+	vm, err := statefile.Read[VM](s.disk, filepath.Join(s.dir, name, recordFile), version, unsyncedVersion)
 	if err == nil && vm.Name != name {
 		return VM{}, fmt.Errorf("the folder %s holds the record of VM %q", filepath.Join(s.dir, name), vm.Name)
 	}
@@ -127,7 +137,7 @@ func (s *VMs) Create(vm VM) (err error) {
 	}
 	var both errgroup.Group
 	both.Go(func() error { return overlay.Create(s.disk, s.Overlay(arriving+vm.Name)) })
-	both.Go(func() error { return statefile.Write(s.disk, filepath.Join(staging, recordFile), version, vm) })
+	both.Go(func() error { return statefile.Write(s.disk, filepath.Join(staging, recordFile), vm.version(), vm) })
 	if err := both.Wait(); err != nil {
 		return err
 	}
@@ -142,7 +152,7 @@ func (s *VMs) Create(vm VM) (err error) {
 
 // Update durably replaces a VM's record.
 func (s *VMs) Update(vm VM) error {
-	return statefile.Write(s.disk, filepath.Join(s.dir, vm.Name, recordFile), version, vm)
+	return statefile.Write(s.disk, filepath.Join(s.dir, vm.Name, recordFile), vm.version(), vm)
 }
 
 // Remove durably deletes a VM's record and overlay. After an error it can be repeated.

@@ -8,6 +8,7 @@ import (
 	"hash/crc32"
 	"io/fs"
 	"log/slog"
+	"slices"
 
 	"swarmboot/internal/platform/vfs"
 )
@@ -43,8 +44,8 @@ func Write(disk vfs.FS, path string, version int, value any) (err error) {
 	return vfs.ReplaceFile(disk, path, append(data, '\n'), 0o600)
 }
 
-// Read returns a file's value, or the zero value with any error.
-func Read[T any](disk vfs.FS, path string, version int) (T, error) {
+// Read returns a file's value, or the zero value with any error. The file must have one of the versions, the newest last.
+func Read[T any](disk vfs.FS, path string, versions ...int) (T, error) {
 	var value, zero T
 	data, err := vfs.ReadFile(disk, path)
 	if err != nil {
@@ -54,8 +55,8 @@ func Read[T any](disk vfs.FS, path string, version int) (T, error) {
 	if json.Unmarshal(data, &file) != nil || file.sum() != file.CRC32 {
 		return zero, fmt.Errorf("%s is %w: its checksum does not match", path, errDamaged)
 	}
-	if file.Version != version {
-		return zero, fmt.Errorf("%s has format version %d, and this Swarmboot reads version %d", path, file.Version, version)
+	if !slices.Contains(versions, file.Version) {
+		return zero, fmt.Errorf("%s has format version %d, and this Swarmboot reads version %d", path, file.Version, versions[len(versions)-1])
 	}
 	if err := json.Unmarshal(file.Body, &value); err != nil {
 		return zero, fmt.Errorf("%s is %w: %w", path, errDamaged, err)
