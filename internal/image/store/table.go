@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"io/fs"
+	"math/bits"
 	"slices"
 	"sort"
 	"strings"
@@ -39,8 +40,27 @@ type entries []entry
 
 func (es entries) sort() { slices.SortFunc(es, func(a, b entry) int { return a.key.compare(&b.key) }) }
 
+// search returns the first place at which k could stand. Keys are hashes, so their size says nearly where they are,
+// and a few guesses touch a third of the memory that halving does.
 func (es entries) search(k key) int {
-	return sort.Search(len(es), func(i int) bool { return es[i].key.compare(&k) >= 0 })
+	const guesses, margin = 4, 6
+	first, end, at := 0, len(es), len(es)/2
+	if len(es) > 2*margin {
+		place := func(k *key) int {
+			i, _ := bits.Mul64(binary.BigEndian.Uint64(k[:]), uint64(len(es)))
+			return int(i)
+		}
+		for range guesses {
+			at = min(max(at+place(&k)-place(&es[at].key), margin), len(es)-1-margin)
+		}
+		if es[at-margin].key.compare(&k) < 0 {
+			first = at - margin
+		}
+		if es[at+margin].key.compare(&k) >= 0 {
+			end = at + margin
+		}
+	}
+	return first + sort.Search(end-first, func(i int) bool { return es[first+i].key.compare(&k) >= 0 })
 }
 
 func (es entries) find(k key) entries {
