@@ -5,7 +5,7 @@ import (
 	"fmt"
 )
 
-// Codec is a way to encode a piece. Except for ZstdSmall, it is the piece's first stored byte.
+// Codec is a way to encode a piece. Except for Libzstd and ZstdSmall, it is the piece's first stored byte.
 type Codec byte
 
 // The codecs.
@@ -14,6 +14,7 @@ const (
 	Zstd
 	LZ4 // a quarter more bytes, decoded three times as fast
 
+	Libzstd   Codec = 254 // stored as Zstd, and found twice as fast; unless HasLibzstd, it is Zstd
 	ZstdSmall Codec = 255 // stored as Zstd, in 1 to 6% fewer bytes that take two or three times as long to find
 )
 
@@ -23,6 +24,8 @@ func (c Codec) Encode(buf, plain []byte) []byte {
 	switch c {
 	case Zstd:
 		stored = appendZstd(append(stored, byte(Zstd)), plain, quickEncoders)
+	case Libzstd:
+		stored = appendLibzstd(append(stored, byte(Zstd)), plain)
 	case ZstdSmall:
 		stored = appendZstd(append(stored, byte(Zstd)), plain, thoroughEncoders)
 	case LZ4:
