@@ -86,7 +86,7 @@ type releaseFlags struct {
 // remarkAfter is longer than the wait for an origin that --min-origins does without.
 const remarkAfter = 5 * time.Second
 
-var codecs = map[string]piece.Codec{"zstd": piece.Zstd, "zstd-small": piece.ZstdSmall, "lz4": piece.LZ4}
+var codecs = map[string]piece.Codec{"zstd": piece.Libzstd, "zstd-small": piece.ZstdSmall, "lz4": piece.LZ4}
 
 // Validate is called by the parser. A --store that was typed overrides origins from the config file or the environment.
 func (c *releaseFlags) Validate(ctx *kong.Context) error {

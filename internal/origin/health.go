@@ -95,6 +95,7 @@ func (o *Origin) Health() dashboard.Health {
 			h.Problems = append(h.Problems, err.Error())
 		}
 	}
+	o.scrubbed.describe(&h)
 	return h
 }
 

@@ -52,6 +52,8 @@ type site struct {
 	dir   string
 	peers []string
 	gate  gate
+
+	scrubPause time.Duration
 }
 
 // newRig starts origins that are told nothing of each other.
@@ -76,7 +78,7 @@ func (s *site) start() {
 	must.Pass(s.rig.t, err)
 	s.addr = listener.Addr().String()
 	s.Origin, err = Start(Config{Store: s.dir, Listener: gatedListener{listener, &s.gate}, Keys: s.rig.ring,
-		Peers: s.peers, FS: s.disk, Log: quiet})
+		Peers: s.peers, FS: s.disk, Log: quiet, ScrubPause: s.scrubPause})
 	must.Pass(s.rig.t, err)
 }
 

@@ -1,7 +1,9 @@
 package origin
 
 import (
+	"fmt"
 	"net/http"
+	"sync"
 	"time"
 
 	"swarmboot/internal/image/piece"
@@ -11,6 +13,9 @@ import (
 
 // maxLeases bounds the publishes under way.
 const maxLeases = 16
+
+// findShare is how many contents one goroutine looks up: enough to repay its start, and few enough to spread the reading.
+const findShare = 64
 
 // lease keeps gc away for as long as the request lasts: the publisher relies on the pieces that it is told are here.
 func (o *Origin) lease(w http.ResponseWriter, r *http.Request) error {
@@ -32,31 +37,42 @@ func (o *Origin) lease(w http.ResponseWriter, r *http.Request) error {
 }
 
 // findContents spares a publisher from compressing what is here. Any lease's finder will do: an older one only finds less.
-func (o *Origin) findContents(r *http.Request, contents originapi.Contents) (originapi.Finds, error) {
-	if err := o.finding.Acquire(r.Context(), 1); err != nil {
-		return nil, err
-	}
-	defer o.finding.Release(1)
-	finds := make(originapi.Finds, len(contents))
-	for finder := range o.finders.Range {
-		for i, content := range contents {
-			finds[i] = finder.(*store.Finder).Find(content)
+func (o *Origin) findContents(proof store.Proof) handler {
+	return answer(func(r *http.Request, contents originapi.Contents) (originapi.Finds, error) {
+		finds := make(originapi.Finds, len(contents))
+		var shares sync.WaitGroup
+		defer shares.Wait()
+		for finder := range o.finders.Range {
+			for first := 0; first < len(contents); first += findShare {
+				if err := o.finding.Acquire(r.Context(), 1); err != nil {
+					return nil, err
+				}
+				shares.Go(func() {
+					defer o.finding.Release(1)
+					for i := first; i < min(first+findShare, len(contents)); i++ {
+						finds[i] = finder.(*store.Finder).Find(proof, contents[i])
+					}
+				})
+			}
+			break
 		}
-		break
-	}
-	return finds, nil
+		return finds, nil
+	})
 }
 
 // offer says, for each piece, whether the store lacks it.
 func (o *Origin) offer(_ *http.Request, names []piece.Name) ([]bool, error) {
-	lacks := make([]bool, len(names))
+	lacks, has := make([]bool, len(names)), o.store.Snapshot()
 	for i, name := range names {
-		lacks[i] = !o.store.Has(name)
+		lacks[i] = !has(name)
 	}
 	return lacks, nil
 }
 
-func (o *Origin) upload(_ http.ResponseWriter, r *http.Request) error {
-	see := o.watchUpload(r)
-	return originapi.StorePieces(o.store, r.Body, see)
+func (o *Origin) upload(w http.ResponseWriter, r *http.Request) error {
+	tally, err := originapi.StorePieces(o.store, r.Body, o.watchUpload(r))
+	if err == nil {
+		_, _ = fmt.Fprint(w, tally) // fails only if the caller has gone
+	}
+	return err
 }

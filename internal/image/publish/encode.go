@@ -9,6 +9,7 @@ import (
 	"slices"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
 
 	"swarmboot/internal/image/index"
 	"swarmboot/internal/image/piece"
@@ -17,6 +18,9 @@ import (
 
 // segmentBytes is how much of the image one goroutine handles. It has no effect on the result.
 const segmentBytes = 2 << 20
+
+// waitingSegments keeps the cores busy while other segments wait for the destination's answer.
+const waitingSegments = 16
 
 // maxAhead is how many segments may be finished behind a slow one. They hold only their entries.
 const maxAhead = 1024
@@ -43,18 +47,32 @@ type leftover struct {
 }
 
 type buffers struct {
-	window        [piece.MaxPlain + segmentBytes]byte // room for a leftover, then the segment
-	stored, plain [piece.BufferSize]byte
+	window []byte // room for a leftover, then the segment
+	stored []byte
+}
+
+// newBuffers asks for huge pages, which take fewer faults.
+func newBuffers(count int) (all []*buffers) {
+	const windowBytes, eachBytes = piece.MaxPlain + segmentBytes, 3*piece.MaxPlain + segmentBytes
+	memory := make([]byte, count*eachBytes)
+	_ = unix.Madvise(memory, unix.MADV_HUGEPAGE) // only faster
+	for each := range slices.Chunk(memory, eachBytes) {
+		all = append(all, &buffers{each[:windowBytes], each[windowBytes:]})
+	}
+	return all
 }
 
 func (s *segment) data() []byte { return s.window[piece.MaxPlain:][:s.length] }
 
 // encode sends an image's pieces and pages to a destination.
-func encode(ctx context.Context, in *input, codec piece.Codec, to Destination, report func(Progress)) (digest piece.Name, size int64, err error) {
-	inFlight := 2*runtime.GOMAXPROCS(0) + 2
+func encode(ctx context.Context, in *input, maker *pieceMaker, report func(Progress)) (digest piece.Name, size int64, err error) {
+	inFlight := 2*runtime.GOMAXPROCS(0) + waitingSegments
+	if in.size >= 0 {
+		inFlight = min(inFlight, int(in.size/segmentBytes)+1)
+	}
 	segments, free := make(chan *segment, maxAhead), make(chan *buffers, inFlight)
-	for range inFlight {
-		free <- nil // allocated on first use
+	for _, b := range newBuffers(inFlight) {
+		free <- b
 	}
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error {
@@ -66,12 +84,12 @@ func encode(ctx context.Context, in *input, codec piece.Codec, to Destination, r
 			}
 			group.Go(func() error {
 				defer func() { free <- s.buffers }()
-				return s.process(ctx, in, codec, to)
+				return s.process(ctx, in, maker)
 			})
 		})
 	})
 	group.Go(func() (err error) {
-		digest, size, err = assemble(ctx, segments, in.size, in.patch.kept(), to, report)
+		digest, size, err = assemble(ctx, segments, in.size, in.patch.kept(), newPageWriter(maker.to, maker.proof), report)
 		return err
 	})
 	err = group.Wait()
@@ -87,8 +105,6 @@ func (in *input) splitRange(ctx context.Context, offset, end int64, free <-chan 
 		var err error
 		if s.buffers, err = receive(ctx, free); err != nil {
 			return err
-		} else if s.buffers == nil {
-			s.buffers = new(buffers)
 		}
 		if in.stream != nil {
 			s.length, s.last, err = in.readStream(ctx, s.window[piece.MaxPlain:])
@@ -116,7 +132,7 @@ func receive[T any](ctx context.Context, c <-chan T) (value T, err error) {
 	return value, ctx.Err()
 }
 
-func (s *segment) process(ctx context.Context, in *input, codec piece.Codec, to Destination) error {
+func (s *segment) process(ctx context.Context, in *input, maker *pieceMaker) error {
 	if in.stream == nil {
 		if err := in.disk.read(s.data(), s.offset); err != nil {
 			return fmt.Errorf("reading %s: %w", in.name, err)
@@ -128,65 +144,42 @@ func (s *segment) process(ctx context.Context, in *input, codec piece.Codec, to 
 	if err != nil {
 		return err
 	}
+	if in.hash != nil { // here it is in order, and does not hold up the reading
+		in.hash.Write(s.data())
+	}
 	data, offset := s.window[piece.MaxPlain-len(left.data):piece.MaxPlain+s.length], s.offset-int64(len(left.data))
 	marks = append(left.marks, marks...)
 	spans, rest := cut(marks, s.last)
 	s.after <- leftover{bytes.Clone(data[min(rest*piece.BlockSize, len(data)):]), slices.Clone(marks[rest:])}
 	copy(data, left.data)
 
-	plains, contents := make([][]byte, len(spans)), make([]store.Content, len(spans))
+	pieces, contents := make([]cutPiece, len(spans)), make([]store.Content, len(spans))
 	for i, at := range spans {
-		plains[i] = data[at.first*piece.BlockSize : min(at.end*piece.BlockSize, len(data))]
-		contents[i] = store.Describe(plains[i])
+		plain := data[at.first*piece.BlockSize : min(at.end*piece.BlockSize, len(data))]
+		contents[i] = store.Describe(plain)
+		pieces[i] = cutPiece{offset + int64(at.first*piece.BlockSize), plain, contents[i]}
 	}
-	for i, found := range to.Find(contents...) {
-		if err := ctx.Err(); err != nil {
+	for i, found := range maker.to.Find(maker.proof, contents...) {
+		p := pieces[i]
+		ref, added, err := maker.make(ctx, s.stored, p, found)
+		if err = cmp.Or(err, ctx.Err()); err != nil {
 			return err
 		}
-		e := index.Entry{Offset: offset + int64(spans[i].first*piece.BlockSize), Length: uint32(len(plains[i]))}
-		if e.Ref, err = s.store(plains[i], contents[i], found, codec, to); err != nil {
-			return err
+		s.entries = append(s.entries, index.Entry{Offset: p.offset, Length: uint32(len(p.plain)), Ref: ref})
+		s.counts.Data += int64(len(p.plain))
+		s.counts.Added += int64(added)
+		if added == 0 {
+			s.counts.Known += int64(len(p.plain))
 		}
-		s.entries = append(s.entries, e)
 	}
 	close(s.done)
 	return nil
 }
 
-func (s *segment) store(plain []byte, content store.Content, found store.Found, codec piece.Codec, to Destination) (piece.Ref, error) {
-	s.counts.Data += int64(len(plain))
-	if found.Held {
-		s.counts.Known += int64(len(plain))
-		return found.Ref, nil
-	}
-	stored, ref := s.compress(plain, codec, found.Ref)
-	if decoded, err := piece.Decode(s.plain[:], stored); err != nil || !bytes.Equal(decoded, plain) {
-		return ref, fmt.Errorf("a piece near offset %d does not decode to what was encoded; suspect this machine's memory", s.offset)
-	}
-	s.counts.Added += int64(len(stored))
-	return ref, to.Add(ref.Name, stored, content)
-}
-
-// compress first tries to make an earlier piece again, so that one that is damaged, or that only some origins have, keeps its name.
-func (s *segment) compress(plain []byte, codec piece.Codec, earlier piece.Ref) (stored []byte, ref piece.Ref) {
-	codecs := []piece.Codec{codec}
-	if earlier != (piece.Ref{}) {
-		codecs = []piece.Codec{piece.Raw, piece.Zstd, piece.ZstdSmall, piece.LZ4, codec}
-	}
-	for _, codec := range codecs {
-		stored = codec.Encode(s.stored[:], plain)
-		if ref = (piece.Ref{Name: piece.Sum(stored), Size: uint32(len(stored))}); ref == earlier {
-			break
-		}
-	}
-	return stored, ref
-}
-
 // assemble builds the index from the segments, in order. size is negative for a stream.
 func assemble(ctx context.Context, segments <-chan *segment, size int64, kept []index.Part,
-	to Destination, report func(Progress)) (piece.Name, int64, error) {
+	pages *pageWriter, report func(Progress)) (piece.Name, int64, error) {
 	progress := Progress{Total: size}
-	pages := newPageWriter(to)
 	defer func() { _, _ = pages.wait() }() // after a failure too, since the destination is about to be closed
 	builder := index.NewBuilder(pages.add)
 	builder.Reuse(kept)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"hash"
 	"io"
 	"os"
 
@@ -19,7 +20,8 @@ type input struct {
 	size   int64  // -1 for a stream
 	disk   disk
 	stream io.Reader
-	patch  *Patch // if set, it is also the disk
+	hash   hash.Hash // of the stream, if it has a checksum
+	patch  *Patch    // if set, it is also the disk
 	remote bool
 
 	checks []func(size int64) error // to pass once everything has been read

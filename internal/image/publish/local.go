@@ -41,15 +41,23 @@ func (l *local) Image(_ context.Context, name string) (store.Record, error) {
 	return l.store.Image(name)
 }
 
-func (l *local) Find(contents ...store.Content) []store.Found {
+func (l *local) Get(ctx context.Context, ref piece.Ref, need piece.Need) ([]byte, error) {
+	return l.store.Get(ctx, ref, need)
+}
+
+// Find always reads, since no second store is known to hold the pieces.
+func (l *local) Find(_ store.Proof, contents ...store.Content) []store.Found {
 	finds := make([]store.Found, len(contents))
 	for i, content := range contents {
-		finds[i] = l.Finder.Find(content)
+		finds[i] = l.Finder.Find(store.ReadNow, content)
 	}
 	return finds
 }
 
 func (l *local) Add(name piece.Name, stored []byte, content store.Content) error {
+	if !content.IsIn(stored) {
+		return store.ErrMiscoded
+	}
 	return l.writer.AddEncoded(name, stored, content)
 }
 

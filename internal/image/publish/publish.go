@@ -30,7 +30,7 @@ type Config struct {
 	// To opens another destination, once the input has been found readable.
 	To func(ctx context.Context) (Destination, error)
 
-	Codec          piece.Codec // for new pieces; default Zstd
+	Codec          piece.Codec // for new pieces; default Libzstd
 	Parent         string      // the name of the image whose boots this one inherits; by default the most alike
 	SHA256         *piece.Name // of the input file; nil = unchecked
 	Size           int64       // of the disk; 0 = unchecked
@@ -50,13 +50,15 @@ type Progress struct {
 	Added int64 `json:"added"`  // stored bytes handed to the destination
 }
 
-// Destination receives an image. Find and Add are called concurrently, and must not keep their arguments.
+// Destination receives an image. Get, Find and Add are called concurrently, and must not keep their arguments.
 type Destination interface {
 	// Image looks up a name, failing with store.ErrNotFound or store.ErrRemoved.
 	Image(ctx context.Context, name string) (store.Record, error)
+	// Source reads what the destination holds, failing with store.ErrNotFound.
+	piece.Source
 	// Find says, for each of some contents, whether the destination already holds a sound piece with it.
-	Find(contents ...store.Content) []store.Found
-	// Add takes a piece or an index page, perhaps more than once.
+	Find(proof store.Proof, contents ...store.Content) []store.Found
+	// Add takes a piece or an index page, perhaps more than once. Unless it decodes to the content, Add or Finish fails.
 	Add(name piece.Name, stored []byte, content store.Content) error
 	// Finish makes the pieces durable and then binds the name. It chooses the parent if r has none,
 	// and returns the record that stands, which is an earlier one if this publish is a repeat.
@@ -100,10 +102,15 @@ func Run(ctx context.Context, c Config) (store.Record, error) {
 		r.Parent = parent.Digest
 	}
 	// What can be known about the name is checked before the long work, and again before anything is kept.
-	if err := checkFree(ctx, to, c.Name, func(old store.Record) bool { return in.size < 0 || old.Size == in.size }); err != nil {
+	bound, err := boundTo(ctx, to, c.Name)
+	if err != nil {
 		return store.Record{}, err
+	} else if bound != nil && in.size >= 0 && bound.Size != in.size {
+		return store.Record{}, store.Taken(*bound)
 	}
-	if r.Digest, r.Size, err = encode(ctx, in, cmp.Or(c.Codec, piece.Zstd), to, c.Progress); err != nil {
+	maker := newPieceMaker(to, cmp.Or(c.Codec, piece.Libzstd), bound)
+	r.Libzstd = maker.codec == piece.Libzstd && piece.HasLibzstd
+	if r.Digest, r.Size, err = encode(ctx, in, maker, c.Progress); err != nil {
 		return store.Record{}, err
 	}
 	if err := in.checkSize(r.Size, c.Size); err != nil {
@@ -112,8 +119,10 @@ func Run(ctx context.Context, c Config) (store.Record, error) {
 	if err := in.confirm(r.Size); err != nil {
 		return store.Record{}, err
 	}
-	if err := checkFree(ctx, to, c.Name, func(old store.Record) bool { return old.Digest == r.Digest }); err != nil {
+	if bound, err = boundTo(ctx, to, c.Name); err != nil {
 		return store.Record{}, err
+	} else if bound != nil && bound.Digest != r.Digest {
+		return store.Record{}, taken(*bound)
 	}
 	if r.Parent == r.Digest {
 		r.Parent = piece.Name{}
@@ -122,15 +131,11 @@ func Run(ctx context.Context, c Config) (store.Record, error) {
 	return to.Finish(ctx, r)
 }
 
-func checkFree(ctx context.Context, to Destination, name string, same func(old store.Record) bool) error {
-	old, err := to.Image(ctx, name)
-	switch {
-	case errors.Is(err, store.ErrNotFound):
-		return ctx.Err()
-	case err != nil:
-		return err
-	case !same(old):
-		return fmt.Errorf("%s %w (its digest is %s)", name, store.ErrTaken, old.Digest)
+// boundTo returns what a name stands for, or nil if it is free.
+func boundTo(ctx context.Context, to Destination, name string) (*store.Record, error) {
+	bound, err := to.Image(ctx, name)
+	if errors.Is(err, store.ErrNotFound) {
+		return nil, ctx.Err()
 	}
-	return ctx.Err()
+	return &bound, cmp.Or(err, ctx.Err())
 }

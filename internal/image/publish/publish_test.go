@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"errors"
-	"fmt"
 	"io"
 	"math/rand/v2"
 	"os"
@@ -199,7 +198,7 @@ func (s slowStart) Add(name piece.Name, stored []byte, content store.Content) er
 
 func TestASlowSegmentHoldsUpNoOthers(t *testing.T) {
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
-	disk, data := crashfs.New(1), make([]byte, 8*segmentBytes)
+	disk, data := crashfs.New(1), make([]byte, (waitingSegments+6)*segmentBytes)
 	first, last := content(1, piece.BlockSize), content(2, piece.BlockSize)
 	copy(data, first)
 	copy(data[len(data)-len(last):], last)
@@ -253,11 +252,8 @@ func TestDamagedPiecesAreNotReused(t *testing.T) {
 }
 
 func TestPublishingAgainRepairsDamagedPiecesInTheirOwnCodec(t *testing.T) {
-	var data []byte
-	for i := range 1 << 16 {
-		data = fmt.Appendf(data, "%016x", i*i)
-	}
-	for _, codec := range []piece.Codec{piece.Zstd, piece.ZstdSmall, piece.LZ4} {
+	data := numbers(0, 1<<16)
+	for _, codec := range []piece.Codec{piece.Zstd, piece.Libzstd, piece.ZstdSmall, piece.LZ4} {
 		disk := crashfs.New(1)
 		mustRun(t, disk, Config{Name: "a", Stream: bytes.NewReader(data), Codec: codec})
 		damageFirstPiece(t, disk)

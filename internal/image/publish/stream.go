@@ -49,9 +49,8 @@ func (in *input) save(source io.Reader) (*rawFile, error) {
 
 func (in *input) openStream(ctx context.Context, c Config, r io.Reader) error {
 	if c.SHA256 != nil {
-		hash := sha256.New()
-		r = io.TeeReader(r, hash)
-		in.checks = append(in.checks, func(int64) error { return in.checkSum(piece.Name(hash.Sum(nil)), *c.SHA256) })
+		in.hash = sha256.New()
+		in.checks = append(in.checks, func(int64) error { return in.checkSum(piece.Name(in.hash.Sum(nil)), *c.SHA256) })
 	}
 	var tail lastBytes
 	buffered := bufio.NewReaderSize(io.TeeReader(r, &tail), headBytes)

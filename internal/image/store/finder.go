@@ -2,13 +2,16 @@ package store
 
 import (
 	"context"
+	"maps"
 	"runtime"
 	"slices"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"swarmboot/internal/image/piece"
+	"swarmboot/internal/platform/vfs"
 )
 
 // Finder finds stored pieces by their plain bytes. Until it is closed, no process collects the store.
@@ -17,6 +20,36 @@ type Finder struct {
 	table   *table
 	byHint  func() entries // where the rows are
 	release func()
+
+	receipts map[uint32]func() receipt // by pack; each is read when it is first needed
+}
+
+// A hintIndex says where the rows with each hint are. It is kept between publishes, so that each reads only the new packs' rows.
+type hintIndex struct {
+	mu      sync.Mutex
+	packs   map[uint32]bool
+	entries entries
+}
+
+// update returns the entries of a table's packs.
+func (h *hintIndex) update(disk vfs.FS, t *table) entries {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	var added entries
+	packs := make(map[uint32]bool, len(t.packs))
+	for number, p := range t.packs {
+		if packs[number] = h.packs[number]; !packs[number] {
+			rows, _, err := readPackTable(disk, p.path) // what is not found is only compressed again
+			packs[number] = err == nil
+			for _, row := range rows {
+				added = append(added, entry{row.hint, location{number, row.place.offset, row.place.size}})
+			}
+		}
+	}
+	if !maps.Equal(packs, h.packs) {
+		h.packs, h.entries = packs, (&table{packs: t.packs, entries: h.entries}).merge(added)
+	}
+	return h.entries
 }
 
 // NewFinder waits for any collection to end, and deletes what killed writers left behind.
@@ -34,18 +67,17 @@ func (s *Store) NewFinder(ctx context.Context) (*Finder, error) {
 		return nil, err
 	}
 	// Sorting waits for the first Find, so that a publisher's origins do it at the same time.
-	byHint := sync.OnceValue(func() entries {
-		list := make(entries, 0, len(t.entries))
-		for _, p := range t.packs {
-			rows, _, _ := readPackTable(s.fs, p.path) // what is not found is only compressed again
-			for _, row := range rows {
-				list = append(list, entry{row.hint, location{p.number, row.place.offset, row.place.size}})
+	f := &Finder{store: s, table: t, release: release, receipts: make(map[uint32]func() receipt, len(t.packs))}
+	f.byHint = sync.OnceValue(func() entries { return s.hints.update(s.fs, t) })
+	for number, p := range t.packs {
+		f.receipts[number] = sync.OnceValue(func() receipt {
+			if r := s.readReceipt(p.name, p.size); time.Since(r.checked) < trustFor {
+				return r
 			}
-		}
-		list.sort()
-		return list
-	})
-	return &Finder{store: s, table: t, byHint: byHint, release: release}, nil
+			return receipt{}
+		})
+	}
+	return f, nil
 }
 
 // Close lets collection go on.
@@ -57,8 +89,18 @@ type Found struct {
 	Held bool      // the piece is sound, and has it
 }
 
-// Find reads the pieces that may have some content, until one does. It is safe for concurrent use.
-func (f *Finder) Find(c Content) (found Found) {
+// Proof is what shows a piece to be sound.
+type Proof uint8
+
+// The proofs.
+const (
+	ReadNow Proof = iota
+	// CheckedLately also takes a receipt. It can miss rot, so it is only for pieces that a second origin holds too.
+	CheckedLately
+)
+
+// Find tries the pieces that may have some content, until one does. It is safe for concurrent use.
+func (f *Finder) Find(proof Proof, c Content) (found Found) {
 	buf := piece.NewBuffer(piece.BufferSize)
 	defer piece.Recycle(buf)
 	for _, e := range f.byHint().find(c.Hint) {
@@ -72,10 +114,13 @@ func (f *Finder) Find(c Content) (found Found) {
 		if !slices.Contains(f.table.entries.find(keyOf(row.name)), entry{keyOf(row.name), at}) {
 			continue
 		}
-		stored, err := f.store.files.read(f.store.fs, p, at, buf)
 		found.Ref = piece.Ref{Name: row.name, Size: row.size}
+		if found.Held = proof == CheckedLately && f.vouches(at, row, c); found.Held {
+			break
+		}
+		stored, err := f.store.files.read(f.store.fs, p, at, buf)
 		switch {
-		case err == nil && row.seal == sealOf(row.name, stored, c):
+		case err == nil && row.seal == sealOf(row.name, checksumOf(stored), c):
 		case err != nil || piece.Sum(stored) != row.name:
 			f.store.bad.Store(at, nil) // so that the piece is asked for when it is offered
 			continue
@@ -87,6 +132,13 @@ func (f *Finder) Find(c Content) (found Found) {
 		break
 	}
 	return found
+}
+
+// vouches reports whether a piece had some content at its last check, and has given no cause for doubt since.
+func (f *Finder) vouches(at location, row packRow, c Content) bool {
+	checksum, ok := f.receipts[at.pack]().checksum(f.table.packs[at.pack], row.place)
+	_, bad := f.store.bad.Load(at)
+	return ok && !bad && row.seal == sealOf(row.name, checksum, c)
 }
 
 func decodesTo(stored []byte, c Content) bool {

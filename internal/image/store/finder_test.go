@@ -14,7 +14,7 @@ func find(t *testing.T, s *Store, c Content) piece.Ref {
 	finder, err := s.NewFinder(t.Context())
 	must.Pass(t, err)
 	defer finder.Close()
-	if found := finder.Find(c); found.Held {
+	if found := finder.Find(ReadNow, c); found.Held {
 		return found.Ref
 	}
 	return piece.Ref{}

@@ -24,6 +24,8 @@ type Record struct {
 	// Commit marks a VM's disk, which is no release. The catalogue clears it for good when the image is tagged,
 	// so ask the catalogue, or an origin: a store's own file never changes.
 	Commit bool `json:"commit,omitempty"`
+	// Libzstd means that piece.Libzstd encoded the image's new pieces, which a repair must know if the index is lost too.
+	Libzstd bool `json:"libzstd,omitempty"`
 }
 
 // OldestFirst orders images by when they were bound. Clocks only break ties.

@@ -23,6 +23,7 @@ const (
 	removedDir  = "removed"
 	incomingDir = "incoming" // files being written; nothing reads them
 	reserveDir  = "reserve"
+	checkedDir  = "checked" // receipts, named as their packs are
 )
 
 // Errors to test for with errors.Is.
@@ -46,6 +47,7 @@ type Store struct {
 	files      openFiles
 	bad        sync.Map // set of locations whose last read failed
 	writers    sync.Map // set of *Writer
+	hints      hintIndex
 
 	content folderLock // shared: relies on stored pieces staying; exclusive: deletes them
 	staging folderLock // shared: has files in incomingDir; exclusive: clears it
@@ -90,7 +92,7 @@ func (s *Store) prepare() error {
 	if err := s.keepPrivate(); err != nil {
 		return err
 	}
-	for _, folder := range []string{packsDir, imagesDir, removedDir, incomingDir, reserveDir} {
+	for _, folder := range []string{packsDir, imagesDir, removedDir, incomingDir, reserveDir, checkedDir} {
 		if err := s.fs.MkdirAll(s.path(folder), 0o777); err != nil {
 			return err
 		}

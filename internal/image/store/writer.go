@@ -8,6 +8,8 @@ import (
 	"os"
 	"strings"
 	"sync"
+	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -31,17 +33,21 @@ type Writer struct {
 	turns   chan struct{}  // one for each pack being appended to
 	sealing errgroup.Group // full packs being synced
 
+	tally atomic.Uint64
+
 	mu    sync.Mutex
 	added map[key]incoming
-	names []string    // of the packs in incomingDir
+	packs []*openPack // all that are in incomingDir
 	idle  []*openPack // unfinished, and not being appended to
 	err   error       // once set, nothing more is added
 }
 
 type openPack struct {
-	name string
-	file vfs.File
-	rows []packRow
+	name      string
+	file      vfs.File
+	rows      []packRow
+	checksums []byte         // for its receipt
+	syncing   errgroup.Group // at most one Sync, which writing does not wait for
 
 	mu      sync.Mutex // held to change the rest, and by ReadIncoming
 	flushed int64
@@ -53,7 +59,9 @@ func (p *openPack) size() int64 { return p.flushed + int64(len(p.pending)) }
 func (p *openPack) flush() error {
 	_, err := p.file.WriteAt(p.pending, p.flushed)
 	if err == nil && p.size()/syncBytes > p.flushed/syncBytes {
-		err = p.file.Sync()
+		if err = p.syncing.Wait(); err == nil {
+			p.syncing.Go(p.file.Sync)
+		}
 	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
@@ -100,7 +108,9 @@ func (w *Writer) Add(name piece.Name, stored []byte) error {
 
 // AddEncoded is Add for a caller that has itself hashed stored, and seen it decode to this content.
 func (w *Writer) AddEncoded(name piece.Name, stored []byte, content Content) error {
-	seal := sealOf(name, stored, content)
+	w.tally.Add(content.Tally(name))
+	checksum := checksumOf(stored)
+	seal := sealOf(name, checksum, content)
 	w.turns <- struct{}{}
 	defer func() { <-w.turns }()
 	p, err := w.packFor(name)
@@ -108,6 +118,7 @@ func (w *Writer) AddEncoded(name piece.Name, stored []byte, content Content) err
 		return err
 	}
 	p.rows = append(p.rows, packRow{name: name, hint: content.Hint, seal: seal, offset: uint32(p.size()), size: uint32(len(stored))})
+	p.checksums = append(p.checksums, checksum[:]...)
 	at := incoming{p, p.size(), int64(len(stored))}
 	p.append(stored)
 	w.mu.Lock()
@@ -128,6 +139,9 @@ func (w *Writer) AddEncoded(name piece.Name, stored []byte, content Content) err
 	return err
 }
 
+// Tally is the sum of Content.Tally over every call that added a piece.
+func (w *Writer) Tally() uint64 { return w.tally.Load() }
+
 // packFor takes an idle pack, or starts one. It returns none for a piece that was added before.
 func (w *Writer) packFor(name piece.Name) (*openPack, error) {
 	w.mu.Lock()
@@ -147,8 +161,9 @@ func (w *Writer) packFor(name piece.Name) (*openPack, error) {
 		w.err = err
 		return nil, err
 	}
-	w.names = append(w.names, packName)
-	return &openPack{name: packName, file: file}, nil
+	p := &openPack{name: packName, file: file}
+	w.packs = append(w.packs, p)
+	return p, nil
 }
 
 // fail stops the writer, and returns the error that had already stopped it, if any.
@@ -165,7 +180,7 @@ func (w *Writer) fail(err error) (earlier error) {
 func (w *Writer) seal(p *openPack) {
 	w.sealing.Go(func() error {
 		p.append(appendPackTable(nil, p.rows))
-		if err := errors.Join(p.flush(), p.file.Sync(), p.file.Close()); err != nil {
+		if err := errors.Join(p.flush(), p.syncing.Wait(), p.file.Sync(), p.file.Close()); err != nil {
 			_ = w.fail(err)
 		}
 		return nil
@@ -184,13 +199,20 @@ func (w *Writer) Commit() error {
 		return err
 	}
 	s := w.store
-	for ; len(w.names) > 0; w.names = w.names[1:] {
-		if err := s.fs.Rename(s.path(incomingDir, w.names[0]), s.path(packsDir, w.names[0])); err != nil {
+	packs := w.packs
+	for _, p := range packs {
+		if err := s.fs.Rename(s.path(incomingDir, p.name), s.path(packsDir, p.name)); err != nil {
 			return err
 		}
+		w.packs = w.packs[1:]
 	}
 	if err := s.fs.SyncDir(s.path(packsDir)); err != nil {
 		return err
+	}
+	for _, p := range packs {
+		if stamp, err := s.stamp(p.name); err == nil {
+			s.writeReceipt(p.name, stamp, receipt{time.Now(), p.checksums})
+		}
 	}
 	_, err := s.refresh()
 	return err
@@ -200,13 +222,14 @@ func (w *Writer) Commit() error {
 func (w *Writer) Abort() {
 	_ = w.fail(errWriterClosed)
 	for _, p := range w.idle {
+		_ = p.syncing.Wait()
 		p.file.Close()
 	}
 	_ = w.sealing.Wait()
-	for _, name := range w.names {
-		_ = w.store.fs.Remove(w.store.path(incomingDir, name)) // or the next publish or gc will
+	for _, p := range w.packs {
+		_ = w.store.fs.Remove(w.store.path(incomingDir, p.name)) // or the next publish or gc will
 	}
-	w.idle, w.names = nil, nil
+	w.idle, w.packs = nil, nil
 	w.store.writers.Delete(w)
 	w.release()
 }

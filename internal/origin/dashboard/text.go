@@ -26,13 +26,13 @@ func (f Farm) WriteText(w io.Writer) {
 		fmt.Fprintf(table, ", %d drained", c.Drained)
 	}
 	fmt.Fprintf(table, "\nVMs: %d, %d of them booting\n", c.VMs, c.Booting)
-	fmt.Fprintln(table, "\nORIGIN\tHOSTS\tSENT\tDISTINCT\tSTORE\tFREE\tSTATE")
+	fmt.Fprintln(table, "\nORIGIN\tHOSTS\tSENT\tDISTINCT\tSTORE\tUNCHECKED\tFREE\tSTATE")
 	for _, o := range f.Origins {
 		if o.Up {
-			fmt.Fprintf(table, "%s\t%d\t%s\t%s\t%s\t%s\t%s\n", o.Addr, o.HostsUp, Size(o.Bytes), Size(o.DistinctBytes),
-				Size(o.StoreBytes), Size(o.FreeBytes), plain(o.State()))
+			fmt.Fprintf(table, "%s\t%d\t%s\t%s\t%s\t%s\t%s\t%s\n", o.Addr, o.HostsUp, Size(o.Bytes), Size(o.DistinctBytes),
+				Size(o.StoreBytes), Size(o.UncheckedBytes), Size(o.FreeBytes), plain(o.State()))
 		} else {
-			fmt.Fprintf(table, "%s\t-\t-\t-\t-\t-\tno answer\n", o.Addr)
+			fmt.Fprintf(table, "%s\t-\t-\t-\t-\t-\t-\tno answer\n", o.Addr)
 		}
 	}
 	for i, h := range f.Troubled() {

@@ -123,6 +123,9 @@ type Health struct {
 	Images     []string      `json:"images,omitempty"` // that it holds
 	Lacking    int           `json:"lacking"`          // images that it has yet to copy
 	CopyLag    time.Duration `json:"copy_lag_ns"`      // the age of the oldest of those
+
+	UncheckedBytes int64 `json:"unchecked_bytes"` // of the store, that the scrub is due to read
+	MendedPieces   int64 `json:"mended_pieces"`   // that the scrub has repaired since the origin started
 }
 
 // Origin is one origin in a View.

@@ -29,9 +29,10 @@ const (
 	PathForget  = "/forget"  // Forgetting -> Forgotten
 
 	PathLease  = "/lease"  // a reply that stays open, and keeps gc away meanwhile
-	PathFind   = "/find"   // []store.Content -> []piece.Ref, zero for what the origin lacks; needs a lease
+	PathFind   = "/find"   // Contents -> Finds, by store.ReadNow; needs a lease
+	PathRecall = "/recall" // the same, by store.CheckedLately
 	PathOffer  = "/offer"  // []piece.Name -> []bool: whether the origin lacks each
-	PathUpload = "/upload" // pieces, see AppendPiece
+	PathUpload = "/upload" // pieces, see AppendPiece -> their tally, see StorePieces
 )
 
 const (

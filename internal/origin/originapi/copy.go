@@ -78,7 +78,7 @@ func (c *Client) copyBatch(ctx context.Context, origin string, st *store.Store, 
 		return err
 	}
 	defer body.Close()
-	if err := StorePieces(st, body, nil); err != nil {
+	if _, err := StorePieces(st, body, nil); err != nil {
 		return c.unreachable(origin, err)
 	}
 	return nil

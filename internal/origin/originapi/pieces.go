@@ -2,6 +2,7 @@ package originapi
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -47,19 +48,20 @@ func readPiece(r io.Reader, buf *[piece.MaxStored]byte) (name piece.Name, stored
 }
 
 // StorePieces verifies a stream of pieces and stores them durably. What arrived before an error is kept.
-// Unless it is nil, see is shown each piece in turn, before it is verified.
-func StorePieces(st *store.Store, stream io.Reader, see func(piece.Name, []byte)) error {
+// Unless it is nil, see is shown each piece in turn, before it is verified. The tally is store.Writer's.
+func StorePieces(st *store.Store, stream io.Reader, see func(piece.Name, []byte)) (tally uint64, err error) {
 	stream = bufio.NewReaderSize(stream, shareBytes)
-	for {
-		writer, err := st.NewWriter()
-		if err != nil {
-			return err
+	var committing errgroup.Group // one writer, while the next receives
+	for ended := false; !ended && err == nil; {
+		var writer *store.Writer
+		if writer, err = st.NewWriter(); err != nil {
+			break
 		}
-		ended, err := receive(writer, stream, see)
-		if err = errors.Join(err, writer.Commit()); ended || err != nil {
-			return err
-		}
+		ended, err = receive(writer, stream, see)
+		tally, err = tally+writer.Tally(), errors.Join(err, committing.Wait())
+		committing.Go(writer.Commit)
 	}
+	return tally, cmp.Or(err, committing.Wait())
 }
 
 // A share is some pieces for one verifier.

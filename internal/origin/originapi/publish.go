@@ -21,6 +21,7 @@ type Upload struct {
 	*transfer
 	quorum  quorum
 	members int
+	finds   map[store.Proof]*findQueue
 }
 
 // Upload starts an upload to every origin or, if least is not 0, to those that answer if they are that many.
@@ -43,7 +44,13 @@ func (c *Client) UploadFor(ctx context.Context, least int, audience Audience) (*
 	if err != nil {
 		return nil, err
 	}
-	return &Upload{t, q, members}, nil
+	u := &Upload{transfer: t, quorum: q, members: members}
+	reading := newFindQueue(func(contents []store.Content) []store.Found { return t.find(PathFind, contents) })
+	u.finds = map[store.Proof]*findQueue{store.ReadNow: reading, store.CheckedLately: reading}
+	if copies, _ := u.Copies(); copies > 1 { // a scrub can repair what has rotted since its check
+		u.finds[store.CheckedLately] = newFindQueue(func(contents []store.Content) []store.Found { return t.find(PathRecall, contents) })
+	}
+	return u, nil
 }
 
 // Copies says how many origins take the image, and how many the farm has.
@@ -53,6 +60,11 @@ func (u *Upload) Copies() (copies, origins int) {
 		runs[u.quorum.Runs[origin]] = true
 	}
 	return len(runs), u.members
+}
+
+// Find counts a piece as held if every origin has it.
+func (u *Upload) Find(proof store.Proof, contents ...store.Content) []store.Found {
+	return u.finds[proof].find(contents)
 }
 
 // Image looks up a name or a tag.

@@ -3,9 +3,11 @@ package originapi
 import (
 	"cmp"
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
+	"net/http"
 	"sync"
 	"sync/atomic"
 
@@ -29,21 +31,30 @@ type transfer struct {
 	ctx     context.Context // its cause is the first failure
 	fail    context.CancelCauseFunc
 	leases  []io.Closer
-	streams []*io.PipeWriter // one for each origin
-	replies sync.WaitGroup   // to the streams
-	sending sync.WaitGroup   // batches
+	streams []*stream      // one for each origin
+	replies sync.WaitGroup // to the streams
+	sending sync.WaitGroup // batches
 	free    chan *batch
 	sent    atomic.Int64
+	bulk    *http.Transport // for the streams, so that no question waits behind pieces
 
 	mu      sync.Mutex
 	seen    map[[16]byte]bool
 	filling *batch
 }
 
+// A stream carries pieces to one origin. That origin decodes them, so the publisher need only compare tallies.
+type stream struct {
+	*io.PipeWriter
+	tally atomic.Uint64 // of the pieces sent
+	heard uint64        // the origin's tally, once it has replied
+}
+
 type batch struct {
-	names  []piece.Name
-	frames [][]byte // parallels names; each is a part of data
-	data   []byte
+	contents []store.Content // parallels names
+	names    []piece.Name
+	frames   [][]byte // parallels names; each is a part of data
+	data     []byte
 }
 
 // startTransfer starts a transfer, after waiting for any gc to end. Until it is closed, no gc starts.
@@ -54,6 +65,7 @@ func (c *Client) startTransfer(ctx context.Context, origins []string, audience A
 	}
 	u.ctx, u.fail = context.WithCancelCause(ctx)
 	path := audience.uploadPath()
+	u.bulk = c.transport.Clone()
 	// All publishers take the leases in one order, so they cannot wait for each other.
 	for _, origin := range origins {
 		lease, err := c.post(u.ctx, origin, PathLease, nil)
@@ -61,31 +73,52 @@ func (c *Client) startTransfer(ctx context.Context, origins []string, audience A
 			u.Close()
 			return nil, err
 		}
-		body, stream := io.Pipe()
+		body, pipe := io.Pipe()
+		s := &stream{PipeWriter: pipe}
 		context.AfterFunc(u.ctx, func() { body.Close() })
-		u.leases, u.streams = append(u.leases, lease), append(u.streams, stream)
+		u.leases, u.streams = append(u.leases, lease), append(u.streams, s)
 		u.replies.Go(func() {
-			if reply, err := c.post(u.ctx, origin, path, body); err != nil {
+			if reply, err := c.postOver(u.ctx, u.bulk, origin, path, body); err != nil {
 				u.fail(err)
 			} else {
-				reply.Close()
+				defer reply.Close()
+				if err := json.NewDecoder(reply).Decode(&s.heard); err != nil {
+					u.fail(c.unreachable(origin, err))
+				}
 			}
 		})
 	}
 	return u, nil
 }
 
-// Find counts a piece as held if every origin has just read it, and found it to have the content.
-func (u *transfer) Find(contents ...store.Content) []store.Found {
-	agreed := make([]store.Found, len(contents))
-	if len(contents) == 0 {
-		return agreed
+// Get reads a piece from the first origin that has a sound copy.
+func (u *transfer) Get(ctx context.Context, ref piece.Ref, _ piece.Need) ([]byte, error) {
+	for _, origin := range u.origins {
+		body, err := u.client.postJSON(ctx, origin, PathPieces, []piece.Name{ref.Name})
+		if errors.Is(err, ErrRefused) { // a contributor may not read
+			break
+		} else if err != nil {
+			return nil, err
+		}
+		_, stored, err := readPiece(body, new([piece.MaxStored]byte))
+		body.Close()
+		if err == nil && piece.Sum(stored) == ref.Name {
+			return stored, nil
+		} else if err != nil && !errors.Is(err, io.EOF) {
+			return nil, u.client.unreachable(origin, err)
+		}
 	}
+	return nil, fmt.Errorf("piece %s: %w", ref.Name, store.ErrNotFound)
+}
+
+// find counts a piece as held if every origin has it sound, and with the content.
+func (u *transfer) find(path string, contents []store.Content) []store.Found {
+	agreed := make([]store.Found, len(contents))
 	replies := make([]Finds, len(u.origins))
 	var asking errgroup.Group
 	for i, origin := range u.origins {
 		asking.Go(func() (err error) {
-			replies[i], err = callForEach[Finds](u, origin, PathFind, Contents(contents))
+			replies[i], err = callForEach[Finds](u, origin, path, Contents(contents))
 			return err
 		})
 	}
@@ -114,7 +147,7 @@ func callForEach[Answers ~[]A, Questions ~[]Q, A, Q any](u *transfer, origin, pa
 }
 
 // Add queues a piece for the origins that lack it. It blocks while they are behind.
-func (u *transfer) Add(name piece.Name, stored []byte, _ store.Content) error {
+func (u *transfer) Add(name piece.Name, stored []byte, content store.Content) error {
 	u.mu.Lock()
 	defer u.mu.Unlock()
 	if key := [16]byte(name[:]); !u.seen[key] {
@@ -125,7 +158,7 @@ func (u *transfer) Add(name piece.Name, stored []byte, _ store.Content) error {
 		}
 		start := len(b.data)
 		b.data = AppendPiece(b.data, name, stored)
-		b.names, b.frames = append(b.names, name), append(b.frames, b.data[start:])
+		b.names, b.contents, b.frames = append(b.names, name), append(b.contents, content), append(b.frames, b.data[start:])
 		if len(b.data) >= batchBytes || len(b.names) == batchPieces {
 			u.flush()
 		}
@@ -142,12 +175,12 @@ func (u *transfer) flush() {
 			origins.Go(func() { u.send(origin, u.streams[i], b) })
 		}
 		origins.Wait()
-		u.free <- &batch{b.names[:0], b.frames[:0], b.data[:0]}
+		u.free <- &batch{b.contents[:0], b.names[:0], b.frames[:0], b.data[:0]}
 	})
 	u.filling = <-u.free
 }
 
-func (u *transfer) send(origin string, stream io.Writer, b *batch) {
+func (u *transfer) send(origin string, to *stream, b *batch) {
 	lacks, err := callForEach[[]bool](u, origin, PathOffer, b.names)
 	if err != nil {
 		u.fail(err)
@@ -157,12 +190,17 @@ func (u *transfer) send(origin string, stream io.Writer, b *batch) {
 		size := 0
 		for end = first; end < len(lacks) && lacks[end]; end++ {
 			size += len(b.frames[end])
+			to.tally.Add(b.contents[end].Tally(b.names[end]))
+		}
+		if end < len(lacks) && !b.contents[end].IsIn(b.frames[end][pieceHeader:]) { // the origin will not see this one
+			u.fail(store.ErrMiscoded)
+			return
 		}
 		if size == 0 {
 			continue
 		}
 		// A run of frames is one write, which a pipe never interleaves with another.
-		if _, err := stream.Write(b.frames[first][:size]); err != nil {
+		if _, err := to.Write(b.frames[first][:size]); err != nil {
 			return // the stream's reply has the reason
 		}
 		u.sent.Add(int64(size - (end-first)*pieceHeader))
@@ -178,10 +216,15 @@ func (u *transfer) complete() error {
 	u.flush()
 	u.mu.Unlock()
 	u.sending.Wait()
-	for _, stream := range u.streams {
-		stream.Close()
+	for _, s := range u.streams {
+		s.Close()
 	}
 	u.replies.Wait()
+	for _, s := range u.streams {
+		if s.heard != s.tally.Load() {
+			u.fail(store.ErrMiscoded) // unless something else failed first
+		}
+	}
 	return context.Cause(u.ctx)
 }
 
@@ -193,4 +236,5 @@ func (u *transfer) Close() {
 	for _, lease := range u.leases {
 		lease.Close()
 	}
+	u.bulk.CloseIdleConnections()
 }

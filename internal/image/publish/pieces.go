@@ -1,0 +1,132 @@
+package publish
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+
+	"swarmboot/internal/image/index"
+	"swarmboot/internal/image/piece"
+	"swarmboot/internal/image/store"
+)
+
+// A pieceMaker chooses the stored form of each piece of an image, and sees that the destination has it.
+//
+// Equal plain bytes have as many names as there are encoders. So a piece that is damaged, or that only some origins
+// have, must be made again exactly as it was, and a repeated publish must arrive at the pieces that its name stands for.
+type pieceMaker struct {
+	to    Destination
+	codec piece.Codec // for new pieces
+	proof store.Proof
+
+	bound store.Record // what the name already stands for, if index is set
+	index *index.Index
+}
+
+// newPieceMaker takes what the name already stands for, or nil.
+func newPieceMaker(to Destination, codec piece.Codec, bound *store.Record) *pieceMaker {
+	if bound == nil {
+		return &pieceMaker{to: to, codec: codec, proof: store.CheckedLately}
+	}
+	if codec == piece.Libzstd && !bound.Libzstd {
+		codec = piece.Zstd // for the pieces whose names were lost with the index
+	}
+	return &pieceMaker{to: to, codec: codec, proof: store.ReadNow, // it is how users repair an image
+		bound: *bound, index: index.New(&lossyPages{from: to}, bound.Digest, bound.Size)}
+}
+
+// lossyPages asks only once for a page that is lost.
+type lossyPages struct {
+	from piece.Source
+	lost sync.Map // set of names
+}
+
+func (p *lossyPages) Get(ctx context.Context, ref piece.Ref, need piece.Need) ([]byte, error) {
+	if _, lost := p.lost.Load(ref.Name); lost {
+		return nil, store.ErrNotFound
+	}
+	stored, err := p.from.Get(ctx, ref, need)
+	if errors.Is(err, store.ErrNotFound) {
+		p.lost.Store(ref.Name, nil)
+	}
+	return stored, err
+}
+
+// A cutPiece is a piece's plain bytes, in their place.
+type cutPiece struct {
+	offset  int64
+	plain   []byte
+	content store.Content
+}
+
+// make returns a piece's ref, and the bytes that it handed to the destination. found is the destination's word on it.
+func (m *pieceMaker) make(ctx context.Context, buf []byte, p cutPiece, found store.Found) (ref piece.Ref, added int, err error) {
+	wanted, required, err := m.boundRef(ctx, p)
+	if err != nil {
+		return ref, 0, err
+	} else if !required {
+		wanted = found.Ref
+	}
+	if found.Held && found.Ref == wanted {
+		return wanted, 0, nil
+	}
+	if wanted != (piece.Ref{}) {
+		stored, err := m.remake(ctx, buf, p.plain, wanted)
+		switch {
+		case err == nil:
+			return wanted, len(stored), m.to.Add(wanted.Name, stored, p.content)
+		case !errors.Is(err, store.ErrNotFound):
+			return ref, 0, err
+		case required:
+			return ref, 0, taken(m.bound)
+		}
+	}
+	stored := m.codec.Encode(buf, p.plain)
+	ref = piece.Ref{Name: piece.Sum(stored), Size: uint32(len(stored))}
+	return ref, len(stored), m.to.Add(ref.Name, stored, p.content)
+}
+
+// boundRef is the piece that the name's image has in the same place, if there is such an image and its index survives there.
+func (m *pieceMaker) boundRef(ctx context.Context, p cutPiece) (ref piece.Ref, known bool, err error) {
+	if m.index == nil {
+		return ref, false, nil
+	}
+	entries, err := m.index.Lookup(ctx, piece.Need{}, nil, p.offset, 1)
+	switch {
+	case errors.Is(err, store.ErrNotFound):
+		return ref, false, nil
+	case err != nil:
+		return ref, false, err
+	case len(entries) == 0 || entries[0].Offset != p.offset || int(entries[0].Length) != len(p.plain):
+		return ref, false, store.Taken(m.bound)
+	}
+	return entries[0].Ref, true, nil
+}
+
+// remake returns the stored bytes that have a given name and some plain bytes, or fails with store.ErrNotFound.
+func (m *pieceMaker) remake(ctx context.Context, buf, plain []byte, wanted piece.Ref) ([]byte, error) {
+	for _, codec := range slices.Compact([]piece.Codec{piece.Raw, m.codec, piece.Libzstd, piece.Zstd, piece.ZstdSmall, piece.LZ4}) {
+		if stored := codec.Encode(buf, plain); len(stored) == int(wanted.Size) && piece.Sum(stored) == wanted.Name {
+			return stored, nil
+		}
+	}
+	stored, err := m.to.Get(ctx, wanted, piece.Need{}) // another build made it, and some origin may still have it
+	if err != nil {
+		return nil, err
+	}
+	if decoded, err := piece.Decode(buf, stored); err != nil || !bytes.Equal(decoded, plain) {
+		return nil, store.ErrNotFound
+	}
+	return stored, nil
+}
+
+// taken is the error for a publish that did not arrive at the image that its name stands for.
+func taken(bound store.Record) error {
+	if bound.Libzstd && !piece.HasLibzstd {
+		return fmt.Errorf("%w; if these are its bytes and it is damaged, only a Swarmboot built with a C compiler can repair it", store.Taken(bound))
+	}
+	return store.Taken(bound)
+}

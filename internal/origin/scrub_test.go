@@ -1,0 +1,165 @@
+package origin
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"swarmboot/internal/image/index"
+	"swarmboot/internal/image/piece"
+	"swarmboot/internal/image/store"
+	"swarmboot/internal/platform/keys"
+	"swarmboot/internal/platform/vfs"
+	"swarmboot/internal/platform/vfs/crashfs"
+	"swarmboot/test/must"
+)
+
+func rigOnRealDisks(t *testing.T, origins int) *rig {
+	r := newRig(t, origins)
+	for _, s := range r.origins {
+		s.onRealDisk()
+	}
+	return r
+}
+
+func (s *site) packs() []string {
+	packs, err := filepath.Glob(filepath.Join(s.dir, "packs", "*"))
+	must.Pass(s.rig.t, err)
+	return packs
+}
+
+// rot damages the first piece of each pack as a disk does, without touching the file's time.
+func (s *site) rot() {
+	for _, path := range s.packs() {
+		before, err := os.Stat(path)
+		must.Pass(s.rig.t, err)
+		file, err := os.OpenFile(path, os.O_WRONLY, 0)
+		must.Pass(s.rig.t, err)
+		_, err = file.WriteAt([]byte("rot"), 30)
+		must.Pass(s.rig.t, err, file.Close(), os.Chtimes(path, time.Time{}, before.ModTime()))
+	}
+}
+
+// scrubSoon restarts an origin with every pack due.
+func (s *site) scrubSoon() {
+	s.stop()
+	must.Pass(s.rig.t, os.RemoveAll(filepath.Join(s.dir, "checked")))
+	s.scrubPause = 20 * time.Millisecond
+	s.start()
+}
+
+func nextRelease(image []byte) []byte { return slices.Concat(image, randomImage(99, 64<<10)) }
+
+// countingFS counts the bytes that are read from packs.
+type countingFS struct {
+	vfs.FS
+	read *atomic.Int64
+}
+
+type countingFile struct {
+	vfs.File
+	read *atomic.Int64
+}
+
+func (c countingFS) OpenFile(path string, flag int, perm os.FileMode) (vfs.File, error) {
+	file, err := c.FS.OpenFile(path, flag, perm)
+	if err == nil && strings.Contains(path, "/packs/") {
+		file = countingFile{file, c.read}
+	}
+	return file, err
+}
+
+func (c countingFile) ReadAt(p []byte, off int64) (int, error) {
+	c.read.Add(int64(len(p)))
+	return c.File.ReadAt(p, off)
+}
+
+func TestTheNextReleaseDoesNotReadTheLast(t *testing.T) {
+	t.Parallel()
+	r, image := newRig(t, 2), randomImage(1, 8<<20)
+	var read atomic.Int64
+	s := r.origins[0]
+	s.stop()
+	s.disk = countingFS{crashfs.New(1), &read}
+	s.start()
+	r.publish("rc1", image)
+	s.restart()
+	read.Store(0)
+	r.publish("rc2", nextRelease(image))
+	if read.Load() > int64(len(image))/10 || !s.has("rc2") {
+		t.Errorf("the origin read %d bytes", read.Load())
+	}
+}
+
+func TestPublishingAgainRepairsRotOnEveryOrigin(t *testing.T) {
+	t.Parallel()
+	r, image := rigOnRealDisks(t, 2), randomImage(1, 1<<20)
+	r.publish("rc1", image)
+	r.origins[0].rot()
+	r.origins[1].rot()
+	if r.publish("rc1", image); !r.origins[0].has("rc1") || !r.origins[1].has("rc1") {
+		t.Error("the image is still damaged")
+	}
+}
+
+func TestALoneOriginReliesOnNoEarlierCheck(t *testing.T) {
+	t.Parallel()
+	r, image := rigOnRealDisks(t, 1), randomImage(1, 1<<20)
+	r.publish("rc1", image)
+	r.origins[0].rot()
+	if r.publish("rc2", nextRelease(image)); !r.origins[0].has("rc2") {
+		t.Error("the release rests on a damaged piece")
+	}
+}
+
+func TestTheScrubRepairsAReleaseThatRestsOnRot(t *testing.T) {
+	t.Parallel()
+	for harm, do := range map[string]func(*site){
+		"rot":         (*site).rot,
+		"a lost pack": func(s *site) { must.Pass(t, os.Remove(s.packs()[0])) },
+	} {
+		r, image := rigOnRealDisks(t, 2), randomImage(1, 1<<20)
+		r.publish("rc1", image)
+		r.publish("rc2", nextRelease(image))
+		s, other := r.origins[0], r.origins[1]
+		other.stop()
+		do(s)
+		s.scrubSoon()
+		damaged := func() bool {
+			return slices.ContainsFunc(s.Health().Problems, func(p string) bool { return strings.Contains(p, "damaged pieces") })
+		}
+		eventually(t, "the origin reports "+harm, damaged)
+		other.start()
+		eventually(t, "the origin repairs "+harm, func() bool { return !damaged() && s.Health().UncheckedBytes == 0 })
+		if other.stop(); !s.has("rc1") || !s.has("rc2") || s.Health().MendedPieces == 0 {
+			t.Errorf("after %s: %+v", harm, s.Health())
+		}
+	}
+}
+
+// A faulty or hostile publisher says that a piece has some content, which another publisher then looks for.
+func TestAPieceThatLacksItsContentSpoilsNothing(t *testing.T) {
+	t.Parallel()
+	r, wrong := newRig(t, 2), piece.Raw.Encode(nil, randomImage(7, len(tinyImage)))
+	ref := piece.Ref{Name: piece.Sum(wrong), Size: uint32(len(wrong))}
+	for range 2 { // the second time, the origins have the piece and are not sent it
+		u, err := r.client(keys.Publisher).Upload(t.Context(), 0)
+		must.Pass(t, err)
+		pages := index.NewBuilder(func(name piece.Name, stored []byte) error { return u.Add(name, stored, store.Describe(stored[1:])) })
+		must.Pass(t, u.Add(ref.Name, wrong, store.Describe(tinyImage)), pages.Add(index.Entry{Length: uint32(len(tinyImage)), Ref: ref}))
+		digest, err := pages.Finish(int64(len(tinyImage)))
+		must.Pass(t, err)
+		_, err = u.Finish(t.Context(), store.Record{Name: "wrong", Digest: digest, Size: int64(len(tinyImage))})
+		if u.Close(); !errors.Is(err, store.ErrMiscoded) {
+			t.Errorf("got %v", err)
+		}
+	}
+	if got, want := r.publish("rc", tinyImage), newRig(t, 1).publish("rc", tinyImage); got.Digest != want.Digest {
+		t.Error("the next publisher took the wrong piece")
+	}
+}
