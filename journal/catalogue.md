@@ -41,7 +41,7 @@ The cost is that a dead host keeps every image of its time, where before it kept
 **A host is a data folder.** A random ID alone is copied with the folder. Adding the address to it would leave a dead host behind at
 each DHCP change. So the ID is renewed when the machine's ID or the folder's inode numbers change, and when two hosts show it at once.
 A wrong guess there only leaves a silent host. What is left is a copy of a whole disk, machine ID included, that never runs at the
-same time as the original: the two count as one host.
+same time as the original: the two count as one host. *(Overturned: that lost images. See [keeping-images.md](keeping-images.md).)*
 
 **Stores have no ID.** That was the first plan, but stores are copied with `cp -al`, and a replaced disk should need no ceremony. Members
 are addresses, and a random word for each process is enough to spot aliases, oneself and a load balancer.
@@ -175,7 +175,8 @@ the lone changes, and three other bugs got through. Leaving kinds of fault out o
 | Images are ordered by clock | 109 |
 | `gc` lists the removals after its meeting | None; `TestARemovalDuringGCsMeetingWaitsForTheNextGC` catches it |
 
-Seven more were planted when witnesses, lone names and forgetting were added, and run for 4,000 seeds:
+Seven more were planted when witnesses, lone names and forgetting were added, and run for 4,000 seeds.
+[keeping-images.md](keeping-images.md#planted-bugs) has today's results for them:
 
 | Planted bug | First seed reported |
 |---|---|

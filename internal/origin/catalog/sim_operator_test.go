@@ -77,7 +77,10 @@ func (s *sim) publishAs(n *nameHistory, least int) {
 	s.judged["published"]++
 	n.confirmed = min(n.confirmed, s.now)
 	n.published[record.Digest] = cmp.Or(n.published[record.Digest], s.now)
-	if s.means(record, "a publisher"); n.removed < began {
+	s.means(record, "a publisher")
+	// An empty origin with no --peers cannot know of a farm that the command does not name either.
+	wholeFarm := len(q.Runs) == 1 && reached[0].peers == nil && reached[0].unknew[n.name] && !reached[0].disk.removed[n.name]
+	if n.removed < began && !wholeFarm {
 		s.violate("the removed name %s was published", n.name)
 	}
 }
