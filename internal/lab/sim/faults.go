@@ -1,6 +1,8 @@
 package sim
 
 import (
+	"time"
+
 	"swarmboot/internal/swarm/grid"
 )
 
@@ -13,6 +15,22 @@ func (f *Farm) machine(n int) *machine {
 
 // Pause freezes a machine's program. Its kernel still takes what is sent to it.
 func (f *Farm) Pause(n int) { f.machine(n).paused = true }
+
+// Starve leaves a machine's program only short turns on a processor, with random waits of the given mean between them.
+func (f *Farm) Starve(n int, wait, until time.Duration) {
+	const turn = 10 * time.Millisecond
+	m := f.machine(n)
+	if f.now >= until {
+		m.starvation = 0
+		return
+	}
+	m.paused, m.starvation = true, wait*time.Millisecond/turn
+	f.after(time.Duration(f.random.ExpFloat64()*float64(wait)), func() {
+		m.paused = false
+		m.resume()
+		f.after(turn, func() { f.Starve(n, wait, until) })
+	})
+}
 
 // Cut silently holds up what a machine receives, what it sends, or both.
 func (f *Farm) Cut(n int, incoming, outgoing bool) {
@@ -66,6 +84,11 @@ func (f *Farm) Repair(n int) {
 	default:
 		f.origins[n-len(f.hosts)].start()
 	}
+	m.resume()
+}
+
+// resume does what a fault has held up.
+func (m *machine) resume() {
 	for ; len(m.deferred) > 0; m.deferred = m.deferred[1:] {
 		m.deferred[0]()
 	}

@@ -54,6 +54,8 @@ func (h *host) opened(sched.Client)                       {}
 func (h *host) requested(c sched.Client, m *wire.Message) { h.sched.Requested(c, m) }
 func (h *host) closed(c sched.Client)                     { h.sched.ClientGone(c) }
 
+func (h *host) Starvation() time.Duration { return h.starvation }
+
 func (h *host) Now() time.Duration { return h.farm.now }
 
 func (h *host) WakeAt(at time.Duration) {

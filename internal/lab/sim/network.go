@@ -41,7 +41,8 @@ type machine struct {
 	conns    []*conn
 
 	paused, deaf, mute, lying bool
-	deferred                  []func() // what came due while paused
+	starvation                time.Duration // what its program measures
+	deferred                  []func()      // what came due while paused
 }
 
 // run does something in the machine's program, as soon as that is not paused.
@@ -170,10 +171,11 @@ func (c *conn) answer(m wire.Message) time.Duration {
 	})
 }
 
-func (c *conn) Upload(ref piece.Ref, urgency piece.Urgency, guest wire.Guest, _ []byte, ago, _ time.Duration) {
-	if !c.queue.Push(sendqueue.Item{Ref: ref, Urgency: urgency, Guest: guest, Asked: c.server().farm.now - ago}) {
+func (c *conn) Upload(ref piece.Ref, urgency piece.Urgency, guest wire.Guest, _ []byte, ago, forOrigin time.Duration) {
+	if !c.queue.Push(sendqueue.Item{Ref: ref, Urgency: urgency, Guest: guest, Asked: c.server().farm.now - ago, Origin: forOrigin}) {
 		c.Send(&wire.Message{Kind: wire.Refuse, Name: ref.Name})
 	}
+	c.server().checkStalls()
 }
 
 func (c *conn) wake() {
@@ -201,7 +203,7 @@ func (c *conn) write() {
 		c.writing = true
 		m.sent += int64(item.Ref.Size)
 		m.farm.at(c.answer(wire.Message{
-			Kind: wire.Piece, Name: item.Ref.Name, Data: filler[:item.Ref.Size], Time: m.farm.now - item.Asked,
+			Kind: wire.Piece, Name: item.Ref.Name, Data: filler[:item.Ref.Size], Time: m.farm.now - item.Asked, Origin: item.Origin,
 		}), c.write)
 		c.batch += int(item.Ref.Size)
 		if _, more := c.queue.Next(); !more || c.batch >= sendqueue.BatchBytes {
@@ -213,17 +215,16 @@ func (c *conn) write() {
 func (c *conn) endBatch() {
 	if c.batch = 0; c.queue.Sent(c.server().farm.now) {
 		c.Send(&wire.Message{Kind: wire.Mark})
-		c.server().checkStalls()
 	}
 }
 
 func (m *machine) checkStalls() {
-	if !m.checking {
+	if !m.checking && m.queue.NeedsTick() {
 		m.checking = true
 		m.farm.after(sendqueue.TickInterval, func() {
-			if m.checking = false; m.queue.Tick(m.farm.now) {
-				m.checkStalls()
-			}
+			m.checking = false
+			m.queue.Tick(m.farm.now)
+			m.checkStalls()
 		})
 	}
 }

@@ -25,7 +25,8 @@ type Pause struct {
 // Length is how long the pause was.
 func (p Pause) Length() time.Duration { return p.To.Sub(p.From) }
 
-// Pauses notices when the process was stopped, frozen or starved. Requests wait in sockets then, where nothing times them.
+// Pauses notices when the process was stopped or frozen, for reports. Requests wait in sockets then, where nothing times them.
+// A stopped process waits for no processor, so package pressure does not see it.
 type Pauses struct {
 	mu     sync.Mutex
 	beaten time.Time

@@ -132,6 +132,7 @@ func (c *Client) Upload(ref piece.Ref, urgency piece.Urgency, guest wire.Guest, 
 	c.carried = urgency == piece.Demand && data != nil && s.courier.takes(c.exchange)
 	queued := c.queue.Push(sendqueue.Item{Ref: ref, Urgency: urgency, Guest: guest, Data: data, Asked: s.now() - ago, Origin: forOrigin})
 	c.carried = false
+	s.watchStalls()
 	s.mu.Unlock()
 	if !queued {
 		c.Send(&wire.Message{Kind: wire.Refuse, Name: ref.Name})
@@ -196,21 +197,23 @@ func (c *Client) endBatch() bool {
 	if _, more := c.queue.Next(); more {
 		c.out.wake()
 	}
-	wantsReceipt := c.queue.Sent(s.now())
-	if wantsReceipt && !s.checking {
+	return c.queue.Sent(s.now())
+}
+
+// watchStalls needs s.mu.
+func (s *Server) watchStalls() {
+	if !s.checking && s.queue.NeedsTick() {
 		s.checking = true
 		time.AfterFunc(sendqueue.TickInterval, s.checkStalls)
 	}
-	return wantsReceipt
 }
 
 func (s *Server) checkStalls() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.checking = s.queue.Tick(s.now())
-	if s.checking {
-		time.AfterFunc(sendqueue.TickInterval, s.checkStalls)
-	}
+	s.checking = false
+	s.queue.Tick(s.now())
+	s.watchStalls()
 }
 
 // writePiece returns the piece's length, or 0 if there is no copy and it is refused.

@@ -151,11 +151,11 @@ func (s *socket) limitUnsent() {
 	s.control(func(fd int) { _ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, unsentLimit) })
 }
 
-// acknowledged reports that the socket is open, and that TCP is not retransmitting on it.
+// acknowledged reports that the socket is open, and that TCP is not retransmitting on it or has had data in the last second.
 func (s *socket) acknowledged() (ok bool) {
 	s.control(func(fd int) {
 		info, err := unix.GetsockoptTCPInfo(fd, unix.IPPROTO_TCP, unix.TCP_INFO)
-		ok = err == nil && info.Retransmits == 0
+		ok = err == nil && (info.Retransmits == 0 || info.Last_data_recv < 1000)
 	})
 	return ok
 }

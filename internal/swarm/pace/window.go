@@ -47,6 +47,9 @@ func (w *Window) Observe(now, queued time.Duration) {
 // Path remembers the shortest delay seen on one link.
 type Path struct{ shortest time.Duration }
 
+// Shortest is the delay with no queue, or 0 if none has been seen.
+func (p *Path) Shortest() time.Duration { return p.shortest }
+
 // Queued returns how much of a delay was spent in queues.
 func (p *Path) Queued(delay time.Duration) time.Duration {
 	delay = max(delay, 1)

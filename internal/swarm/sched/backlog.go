@@ -10,6 +10,7 @@ import (
 )
 
 const (
+	// maxBacklog, in pieces, is many boots' plans, and takes about 20 MB.
 	maxBacklog = 256 << 10
 	// minCharge is what a piece of small or unknown size counts for in a window.
 	minCharge = 8 << 10
@@ -19,7 +20,7 @@ const (
 	// A guess that has not started after this long is dropped: the guest has read it, or gone elsewhere.
 	// So is one whose turn comes while a read is late.
 	guessLife = 3 * time.Second
-	// Idle prefetch keeps little in flight.
+	// Idle prefetch keeps little in flight, since a guest that comes may have to wait behind it.
 	idleWindow = 256 << 10
 )
 

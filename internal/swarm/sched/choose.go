@@ -3,30 +3,18 @@ package sched
 import (
 	"cmp"
 	"slices"
-	"time"
 
-	"swarmboot/internal/swarm/grid"
 	"swarmboot/internal/swarm/wire"
 )
 
-const (
-	// When nobody is left to ask, a new round starts after a pause that doubles.
-	minRetry, maxRetry = 50 * time.Millisecond, 800 * time.Millisecond
-	// Prefetch gives up after this many rounds.
-	prefetchRounds = 5
-)
+// Prefetch gives up after this many rounds, whose pauses add up to about a second.
+const prefetchRounds = 5
 
 // advance makes sure that a fetch is waiting for a trusted peer, if there is one left to ask,
 // or ends it if nobody wants it. Only f and the last of s.active may change places.
 func (s *Scheduler) advance(f *fetch) {
-	if f.wanted() && f.urgency != queued && f.retryAt == 0 && !s.hopeful(f) && !s.askNext(f) {
-		if len(f.asks) == 0 {
-			f.leaveShare() // the guest's other reads may have better luck
-		}
-		f.retryAt = s.now + min(maxRetry, minRetry<<min(f.rounds, 10))
-		if f.rounds++; f.rounds >= prefetchRounds {
-			f.leaveLane()
-		}
+	if f.wanted() && f.urgency != queued && f.retryAt == 0 && !s.hopeful(f) && s.affords(f) {
+		s.askNext(f)
 	}
 	s.dismissWaiters(f)
 	if !f.wanted() {
@@ -50,13 +38,20 @@ func (s *Scheduler) review(f *fetch) {
 	s.advance(f)
 }
 
-// askNext asks the best peer not yet tried, and reports whether there was one.
-func (s *Scheduler) askNext(f *fetch) bool {
-	p, mode := s.choose(f)
-	if p != nil {
+// askNext asks the best peer not yet tried. If there is none, a new round starts after a pause that doubles.
+func (s *Scheduler) askNext(f *fetch) {
+	if p, mode := s.choose(f); p != nil {
 		s.ask(f, p, mode)
+		return
 	}
-	return p != nil
+	if len(f.asks) == 0 {
+		f.leaveShare() // the guest's other reads may have better luck
+	}
+	f.retryAt = s.now + doubled(TickInterval, f.rounds, 2*readDeadline)
+	f.rounds++
+	if f.rounds >= prefetchRounds {
+		f.leaveLane()
+	}
 }
 
 // choose goes down the list: the row's delegate, a known holder, the rest of the route,
@@ -141,9 +136,8 @@ func (s *Scheduler) spared(addr string) bool {
 // piece, but shunned ones last. If there is none and anyWillDo, it returns one that is merely linked.
 func (s *Scheduler) origin(f *fetch, anyWillDo bool) *peer {
 	var shunned, lastResort *peer
-	origins := s.peers.origins
-	for i := range origins {
-		switch p := origins[(grid.Origin(f.ref.Name.Key(), len(origins))+i)%len(origins)]; {
+	for n := range s.peers.origins {
+		switch p := s.nthOrigin(f, n); {
 		case s.worthAsking(f, p) && !s.shunned(p):
 			return p
 		case s.worthAsking(f, p):

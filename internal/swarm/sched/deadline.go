@@ -4,77 +4,88 @@ import (
 	"slices"
 	"time"
 
+	"swarmboot/internal/image/piece"
 	"swarmboot/internal/swarm/wire"
 )
 
 // A deadline catches what health cannot see: a route on which every peer seems to be at work.
 const (
 	// readDeadline runs from the start of a guest's read, across its index pages and pieces.
+	// Half of it is above the usual wait in a storm, and three of them, for two more tries, are well within 2 s.
 	readDeadline = 400 * time.Millisecond
-	// fetchDeadline is for prefetch, and for what is relayed: the guest's own host keeps its deadline.
+	// fetchDeadline is for what no guest on this host waits for. Prefetch often queues for a second or two.
 	fetchDeadline = 3 * time.Second
-	// Both double each time that they pass, and grow by this many times the origins' queue.
-	// Asking a busy origin for second copies would make all reads late.
-	queueWeight = 4
-	// A queue comes and goes, so earlier pings count too, but as no slower than this.
-	maxPastPing = 50 * time.Millisecond
 )
 
+func deadline(guestWaits bool) time.Duration {
+	if guestWaits {
+		return readDeadline
+	}
+	return fetchDeadline
+}
+
 // startDeadline notes that a guest on this host waits for the fetch, in a read that began at since.
-// However old the read, each of its pieces gets a moment on its route.
 func (s *Scheduler) startDeadline(f *fetch, since time.Duration) {
-	if since = max(since, s.now-readDeadline+minPatience); !f.guestWaits {
+	if !f.guestWaits {
 		f.guestWaits, f.since, f.missed = true, since, 0
 	} else if f.missed == 0 {
 		f.since = min(f.since, since)
 	}
 }
 
-// keepDeadline asks one more peer each time that a deadline passes: for a guest, an origin if it can.
+// guestsAreBehind reports that a read is past its deadline or has nobody left to ask, or that it has used half of that time
+// before even leaving this host.
+func (s *Scheduler) guestsAreBehind() bool {
+	late := func(f *fetch) bool {
+		return f.guestWaits && (f.retryAt != 0 || f.missed > 0 || s.now-f.since >= readDeadline)
+	}
+	backedUp := func(sh *share) bool { return len(sh.queue) > 0 && s.now-sh.queue[0].since >= readDeadline/2 }
+	return slices.ContainsFunc(s.active, late) || slices.ContainsFunc(s.shares, backedUp)
+}
+
+// keepDeadline asks one more peer each time that a deadline passes: for a guest, an origin if there is one left.
 func (s *Scheduler) keepDeadline(f *fetch) {
-	limit, age := fetchDeadline, s.now-f.since
-	if f.guestWaits {
-		limit = readDeadline
-	}
-	if f.urgency == queued || age < limit/2 {
+	if len(f.asks) == 0 {
 		return
 	}
-	for _, p := range s.peers.origins {
-		s.probe(p, f.since) // so that their queues are known in time
-	}
-	if s.behind = s.behind || f.guestWaits && age >= limit; age < limit<<min(f.missed, 6)+queueWeight*s.originQueue() {
+	// However old the read, each of its pieces gets time for a prompt answer.
+	due := max(f.since+doubled(deadline(f.guestWaits), f.missed, stuckAfter), f.asks[0].at+prompt, f.demandedAt+prompt)
+	overdue := s.now - due - 3*s.slack // for the three hops of a route
+	if overdue < -TickInterval {
 		return
 	}
-	f.since = s.now
-	f.missed++
-	if p := s.origin(f, true); p != nil && f.guestWaits {
-		s.ask(f, p, wire.Insist)
-	} else if s.hopeful(f) {
-		s.askNext(f)
+	var p *peer
+	mode := wire.Insist
+	if f.guestWaits && slices.ContainsFunc(s.peers.origins, func(p *peer) bool { return s.worthAsking(f, p) }) {
+		p = s.spareOrigin(f, overdue)
+	} else if overdue >= copyWeight*s.shortestQueue(nil) && s.hopeful(f) && !s.queuedBehindOthers(f) {
+		p, mode = s.choose(f)
+	}
+	if p != nil && s.affords(f) {
+		f.since = s.now
+		f.missed++
+		s.ask(f, p, mode)
 	}
 }
 
-// originQueue is how long guests' pieces now take at the least busy origin. A pong passes the
-// origin's own queue, and is taken to see half of the wait.
-func (s *Scheduler) originQueue() time.Duration {
-	shortest := time.Duration(-1)
-	for _, p := range s.peers.origins {
-		queue := max(0, p.busyUntil-s.now, 2*(max(p.lastPing, min(p.pingTook, maxPastPing), s.lag(p))-p.distance))
-		if p.state == linked && (shortest < 0 || queue < shortest) {
-			shortest = queue
-		}
-	}
-	return max(shortest, 0)
+// queuedBehindOthers reports that the fetch is in no hurry, and that its source is sending other pieces.
+func (s *Scheduler) queuedBehindOthers(f *fetch) bool {
+	return (len(f.readers) == 0 || f.urgency == piece.Idle) &&
+		slices.ContainsFunc(f.asks, func(a ask) bool { return s.now-a.peer.lastPiece < fetchDeadline })
 }
 
 // dismissReaders fails the readers whose patience has run out. It runs only while no origin that
 // may have the piece is linked, and not while this host's own link crawls, so a long queue fails nobody.
 func (s *Scheduler) dismissReaders(f *fetch) {
+	if len(f.readers) == 0 {
+		return
+	}
 	hope := slices.ContainsFunc(s.peers.origins, func(p *peer) bool {
 		return (p.state == linked || s.crawling()) && !slices.Contains(f.lacking, p)
 	})
 	for i := len(f.readers) - 1; i >= 0; i-- {
-		if r := &f.readers[i]; hope {
+		r := &f.readers[i]
+		if hope {
 			r.hopeAt = s.now
 		} else if s.config.Patience > 0 && s.now-r.hopeAt >= s.config.Patience {
 			r.Fail()

@@ -8,8 +8,9 @@ import (
 	"swarmboot/internal/swarm/wire"
 )
 
-// The guests that are waiting share demandWindow bytes in flight equally, and each gets at least
-// minShare. The rest of a guest's demand waits on its own host, where it is in nobody's way.
+// The guests that are waiting share up to demandWindow bytes in flight equally, which fills 10 Gb/s at a round trip of 1.6 ms.
+// Each gets at least minShare, one read of the largest size that is promised. The rest of a guest's demand waits
+// on its own host, where it is in nobody's way and leaves oldest first.
 const demandWindow, minShare = 2 << 20, 256 << 10
 
 // queued is the urgency of a fetch that has not started, because it waits for room in a guest's share or a lane.
@@ -39,7 +40,22 @@ type reader struct {
 type share struct {
 	guest    wire.Guest
 	inFlight int
-	queue    []*fetch
+	queue    []turn // the oldest read first
+}
+
+// turn is a fetch that waits for room in a share, for a read that began at since.
+type turn struct {
+	*fetch
+	since time.Duration
+}
+
+// enqueue keeps a read's place. Otherwise a read would wait at the back once for each level of the index, and again for its pieces.
+func (sh *share) enqueue(t turn) {
+	at := len(sh.queue)
+	for at > 0 && sh.queue[at-1].since > t.since {
+		at--
+	}
+	sh.queue = slices.Insert(sh.queue, at, t)
 }
 
 // Want fetches a piece for a reader, whether or not it is stored. It keeps trying until it
@@ -61,7 +77,7 @@ func (s *Scheduler) Want(ref piece.Ref, need Need, r Reader) {
 	if f.demanded() || len(sh.queue) == 0 && s.hasRoom(sh) {
 		s.demand(f, sh, need.Since)
 	} else {
-		sh.queue = append(sh.queue, f)
+		sh.enqueue(turn{f, need.Since})
 	}
 }
 
@@ -93,7 +109,17 @@ func (s *Scheduler) shareOf(guest wire.Guest) *share {
 }
 
 func (s *Scheduler) hasRoom(sh *share) bool {
-	return sh.inFlight < max(minShare, demandWindow/len(s.shares))
+	return sh.inFlight < max(minShare, s.demandRoom/len(s.shares))
+}
+
+// fitDemandRoom takes how long a guest's piece spent in queues. Links to a full origin do not move equally fast, so the
+// longer their queues, the later the unluckiest read. Like TCP's, the room halves or grows by a step in each round trip.
+func (s *Scheduler) fitDemandRoom(f *fetch, queued time.Duration) {
+	if queued > prompt+s.slack {
+		s.demandRoom = max(s.demandRoom-f.charge()/2, minShare)
+	} else {
+		s.demandRoom = min(s.demandRoom+f.charge()*minShare/s.demandRoom, demandWindow)
+	}
 }
 
 // demand starts a fetch for a guest. Joining one that another guest has started costs no room.
@@ -111,8 +137,8 @@ func (s *Scheduler) demand(f *fetch, sh *share, since time.Duration) {
 // turn to an origin, so the deadline starts now.
 func (s *Scheduler) admit(sh *share) {
 	for len(sh.queue) > 0 && s.hasRoom(sh) {
-		f := sh.queue[0]
-		sh.queue[0], sh.queue = nil, sh.queue[1:]
+		f := sh.queue[0].fetch
+		sh.queue[0], sh.queue = turn{}, sh.queue[1:]
 		if len(f.readers) > 0 {
 			s.demand(f, sh, s.now)
 		}

@@ -53,8 +53,9 @@ func (f *fetch) demanded() bool { return f.urgency == piece.Demand }
 
 // ask is an open request to a peer.
 type ask struct {
-	peer *peer
-	at   time.Duration
+	peer   *peer
+	at     time.Duration
+	second bool // it drew on the budget
 }
 
 // fetchFor returns the piece's fetch, at least as urgent as given. A new one has asked nobody yet.
@@ -78,7 +79,8 @@ func (s *Scheduler) promote(f *fetch, urgency piece.Urgency, guest wire.Guest) {
 	if f.urgency == queued {
 		f.since = s.now
 	}
-	if f.urgency = urgency; f.demanded() {
+	f.urgency = urgency
+	if f.demanded() {
 		f.guest, f.demandedAt = guest, s.now
 	}
 	if f.demanded() && f.retryAt != 0 { // a guest does not sit out a prefetch's pause
@@ -94,7 +96,11 @@ func (s *Scheduler) ask(f *fetch, p *peer, mode wire.Mode) {
 		s.dial(p)
 	}
 	p.lastUsed = s.now
-	f.asks, f.tried = append(f.asks, ask{peer: p, at: s.now}), append(f.tried, p)
+	second := len(f.asks) > 0
+	if second {
+		s.budget.add(-1)
+	}
+	f.asks, f.tried = append(f.asks, ask{p, s.now, second}), append(f.tried, p)
 	s.send(p, wire.Message{
 		Kind: wire.Ask, Name: f.ref.Name, Size: f.ref.Size, Urgency: f.urgency, Guest: f.guest, Mode: mode, Rank: f.rank,
 	})
@@ -104,44 +110,44 @@ func (f *fetch) askOf(p *peer) int {
 	return slices.IndexFunc(f.asks, func(a ask) bool { return a.peer == p })
 }
 
-// dropAsk forgets the request to p, and reports whether there was one.
-func (f *fetch) dropAsk(p *peer) bool {
+// dropAsk forgets the request to p, which has been answered or lost. So it was no waste.
+func (s *Scheduler) dropAsk(f *fetch, p *peer) {
 	i := f.askOf(p)
-	if i >= 0 {
-		f.asks = slices.Delete(f.asks, i, i+1)
+	if f.asks[i].second {
+		s.budget.add(1)
 	}
-	return i >= 0
+	f.asks = slices.Delete(f.asks, i, i+1)
 }
 
 // arrived stores a piece and passes it to all who wait for it.
 func (s *Scheduler) arrived(p *peer, m *wire.Message) {
 	s.count(p, len(m.Data))
-	p.lastWork = s.now
+	p.lastWork, p.lastPiece = s.now, s.now
 	f := s.fetches[m.Name]
 	if f == nil {
+		s.budget.add(-1) // somebody was asked in vain
 		return
 	}
+	s.budget.add(earned)
+	forOrigin, atOrigin := m.Origin, m.Origin
 	if i := f.askOf(p); i >= 0 {
-		s.timed(p, s.now-f.asks[i].at-m.Time)
-		if f.demanded() {
-			p.busyUntil = max(p.busyUntil, s.now+s.now-max(f.asks[i].at, f.demandedAt))
+		if p.origin {
+			forOrigin, atOrigin = math.MaxInt64, s.now-f.asks[i].at // for a reader, all of any wait
 		}
-		f.dropAsk(p)
+		s.timed(f, f.asks[i], m)
+		s.dropAsk(f, p)
 	}
 	s.world.Keep(m.Name, m.Data, s.reason(f), len(f.readers)+len(f.waiters) > 0)
-	forOrigin := m.Origin
-	if p.origin {
-		forOrigin = math.MaxInt64 // all of any wait
-	}
 	for _, r := range f.readers {
 		r.Deliver(m.Data, forOrigin)
 	}
 	for _, w := range f.waiters {
 		s.release(w.client)
-		w.client.Upload(f.ref, w.urgency, w.guest, m.Data, s.now-w.since, min(forOrigin, s.now-w.since))
+		w.client.Upload(f.ref, w.urgency, w.guest, m.Data, s.now-w.since, min(atOrigin, s.now-w.since))
 	}
 	share, lane := f.share, f.lane
-	if s.finish(f); share != nil {
+	s.finish(f)
+	if share != nil {
 		s.admit(share)
 	}
 	if lane != nil {
@@ -149,15 +155,20 @@ func (s *Scheduler) arrived(p *peer, m *wire.Message) {
 	}
 }
 
-// timed takes how long a request and its answer spent between the two hosts.
-func (s *Scheduler) timed(p *peer, transit time.Duration) {
-	if transit < probeAfter {
-		p.lastPrompt, p.silences = s.now, 0
+// timed learns from an answer how long the queues on its way are.
+func (s *Scheduler) timed(f *fetch, a ask, m *wire.Message) {
+	queued := s.answered(a.peer, s.now-a.at-m.Time)
+	s.backlog.window.Observe(s.now, queued)
+	if f.share != nil && len(s.peers.origins) > 0 {
+		s.fitDemandRoom(f, s.now-f.demandedAt-s.nthOrigin(f, 0).path.Shortest())
 	}
-	if s.slowAt = never; transit >= minPatience {
-		s.slowAt = s.now
+	switch {
+	case !f.demanded(): // prefetch is held back on purpose
+	case a.peer.origin:
+		s.noteQueue(a.peer, min(queued+m.Time, s.now-f.demandedAt))
+	case m.Origin > 0 && len(s.peers.origins) > 0:
+		s.noteQueue(s.nthOrigin(f, 0), min(m.Origin, s.now-f.demandedAt))
 	}
-	s.backlog.window.Observe(s.now, p.path.Queued(transit))
 }
 
 func (s *Scheduler) reason(f *fetch) Reason {
@@ -188,9 +199,10 @@ func (s *Scheduler) finish(f *fetch) {
 
 func (s *Scheduler) refused(p *peer, name piece.Name, holder string) {
 	f := s.fetches[name]
-	if f == nil || !f.dropAsk(p) {
+	if f == nil || f.askOf(p) < 0 {
 		return
 	}
+	s.dropAsk(f, p)
 	s.retract(p, name)
 	switch _, listed := s.view.Rack(holder); {
 	case p.origin && holder != "":

@@ -6,42 +6,37 @@ import (
 	"swarmboot/internal/swarm/wire"
 )
 
-// A peer's health is one number, its lag: how long it has kept this host waiting for a sign of
-// work. It is suspect once that exceeds its patience, and trusted again when it answers a ping in time.
+// A peer's health is one number, its lag: how long it has kept this host waiting for a sign of work. It is suspect once
+// that exceeds its patience, and trusted again when it answers a ping in time. Patience rests only on what is true now:
+// how short of processors the two ends are, and how slowly others answer meanwhile. An average would outlast its cause.
 const (
-	// A peer that has owed an answer for probeAfter, and given no prompt one, is pinged.
-	probeAfter = 40 * time.Millisecond
-	// Patience is three times the usual lag, within these bounds. Origins get three times as
-	// long, because going round a busy origin only makes the other one busier.
-	minPatience, maxPatience = 100 * time.Millisecond, 600 * time.Millisecond
-	// Other hosts may get longer, where all are that slow: going round them would slow them further.
-	// One prompt answer, from anyone, ends that.
-	maxHostPatience = 5 * time.Second
-	// A suspect is pinged after its probation, which doubles with each relapse.
-	minProbation, maxProbation = 200 * time.Millisecond, 10 * time.Second
-	shunTime                   = time.Minute
+	// An answer within this time is prompt. It is far above a round trip, and above the pauses of a busy but sound program.
+	prompt = 100 * time.Millisecond
+	// The wait for a millisecond on a processor counts this many times: an answer needs work at both ends, behind other work.
+	starvedWeight = 16
+	// A wait counts as a fault only once it is this many times what others cause.
+	lagWeight = 3
+	// Wrong bytes mean a bad disk or a bad program, which do not mend quickly.
+	shunTime = time.Minute
 )
 
 type health struct {
 	pinged   bool // a ping is unanswered
 	pingedAt time.Duration
-	pingTook time.Duration // a recent peak
-	lastPing time.Duration // how long the latest took
 
-	owesSince  time.Duration // the oldest open request for a guest, as of the last tick; 0 if there was none
+	answeredAt time.Duration // when it last sent a piece or a pong
+	transit    time.Duration // how long that took, less the time for which the peer held the request
 	lastWork   time.Duration // when it last sent a piece, or said that it waits for its own source
-	distance   time.Duration // the quickest ping on this link
+	owesSince  time.Duration // the oldest open request for a guest, as of the last tick; 0 if there was none
+	lateSince  time.Duration // the latest open request that is halfway to its deadline, likewise
 	idleSince  time.Duration // the first ping that it has answered, since owesSince and lastWork, with no work to show
-	busyUntil  time.Duration // each piece for a guest sets this as far ahead as the piece took
-	lastPrompt time.Duration // when it last answered promptly
+	starved    time.Duration // its wait for a processor, as its last pong gave it
 
 	suspect      bool
 	suspectedAt  time.Duration
-	probation    time.Duration
+	relapses     int
 	shunnedUntil time.Duration
 }
-
-func newHealth() health { return health{lastPrompt: never, suspectedAt: never, shunnedUntil: never} }
 
 // trusted reports whether p is worth waiting for. A shunned origin is, since it checks what it sends once it has been told.
 func (s *Scheduler) trusted(p *peer) bool {
@@ -50,93 +45,78 @@ func (s *Scheduler) trusted(p *peer) bool {
 
 func (s *Scheduler) shunned(p *peer) bool { return s.now < p.shunnedUntil }
 
-// waited is the time since then, unless this host itself has since been paused.
-func (s *Scheduler) waited(since time.Duration) time.Duration { return s.now - max(since, s.resumedAt) }
-
-// crawling reports that pieces are arriving, but that no answer is quick. Then silence on one link says little.
-func (s *Scheduler) crawling() bool { return s.now-s.slowAt < deadAfter }
-
 // lag is the age of an unanswered ping, or how long a guest's request has been met with mere pongs.
-func (s *Scheduler) lag(p *peer) (lag time.Duration) {
-	if p.pinged {
-		lag = s.waited(p.pingedAt)
+func (s *Scheduler) lag(p *peer) time.Duration {
+	switch {
+	case p.idles():
+		return s.now - p.idleSince
+	case p.pinged:
+		return s.now - p.pingedAt
+	default:
+		return 0
 	}
-	if p.idles() {
-		lag = max(lag, s.waited(p.idleSince))
-	}
-	return lag
 }
 
 func (p *peer) idles() bool { return p.owesSince != 0 && p.idleSince > max(p.owesSince, p.lastWork) }
 
-func (s *Scheduler) hostPatience() time.Duration {
-	return min(max(3*s.peers.usualPing, minPatience), maxHostPatience)
+// patience is the lag that p is allowed, in a wait that began at since. Its distance, and its word that
+// it is starved, count only up to a limit, since it may have stopped since.
+func (s *Scheduler) patience(p *peer, since time.Duration) time.Duration {
+	others := s.quickestAnswer(p, since)
+	if p.origin { // going round an origin makes the other one busier, and costs a second copy
+		others = prompt + max(others, s.shortestQueue(p))
+	}
+	least := min(max(2*p.path.Shortest(), prompt), 2*prompt)
+	return least + s.slack + min(starvedWeight*p.starved, readDeadline) + lagWeight*others
 }
 
-func (s *Scheduler) usualPatience() time.Duration { return min(s.hostPatience(), maxPatience) }
-
-func (s *Scheduler) patience(p *peer) time.Duration {
-	if !p.origin {
-		return s.hostPatience()
-	}
-	patience := s.usualPatience()
-	if p.pinged && p.lastWork > p.pingedAt {
-		patience *= 2 // the pong is queued behind pieces
-	}
-	// An origin is late only beside the quickest other: when all are slow, moving gains nothing.
-	quickest := maxPatience
-	for _, other := range s.peers.origins {
-		if other != p && other.state == linked {
-			quickest = min(quickest, max(other.pingTook, s.lag(other)))
+// quickestAnswer is the least transit of what others than p have answered since then. If that is long,
+// this host's own link is full. It is 0 if nobody has answered.
+func (s *Scheduler) quickestAnswer(p *peer, since time.Duration) (least time.Duration) {
+	for _, other := range s.peers.all {
+		if other != p && other.answeredAt > since && (least == 0 || other.transit < least) {
+			least = other.transit
 		}
 	}
-	return 3 * max(patience, quickest)
+	return least
 }
 
-// paced stretches an interval as far as patience has grown. Where processors are short, watching must not use them up.
-func (s *Scheduler) paced(interval time.Duration) time.Duration {
-	return interval * (s.usualPatience() / minPatience)
-}
-
-// examine pings the peers that owe answers, and notes which of them keep a guest waiting.
+// examine notes which peers keep a guest waiting, and pings those whose requests are halfway to their deadline.
+// The older those requests are, the fewer pings they cause, or an overloaded farm would do nothing else.
 func (s *Scheduler) examine() {
 	for _, p := range s.peers.all {
-		p.owesSince = 0
+		p.owesSince, p.lateSince = 0, 0
 	}
+	queue := min(s.shortestQueue(nil), readDeadline/2)
 	for _, f := range s.active {
 		for _, a := range f.asks {
 			p, since := a.peer, max(a.at, f.demandedAt)
-			if p.lastUsed = s.now; f.demanded() && (p.owesSince == 0 || since < p.owesSince) {
+			p.lastUsed = s.now
+			if f.demanded() && (p.owesSince == 0 || since < p.owesSince) {
 				p.owesSince = since
 			}
-			if s.now-a.at >= s.paced(probeAfter) {
-				s.probe(p, since)
+			wait := s.now - since - s.slack
+			if !p.origin {
+				wait -= queue // a relay is expected to wait for the origins
+			}
+			if wait >= deadline(f.demanded())/2 {
+				p.lateSince = max(p.lateSince, since)
 			}
 		}
 	}
-}
-
-// probe pings a peer on behalf of a wait that began at since. The older the wait, the fewer pings
-// it causes, or an overloaded farm would do nothing else.
-func (s *Scheduler) probe(p *peer, since time.Duration) {
-	if !p.suspect && s.now-max(p.lastPrompt, p.pingedAt) >= max(s.paced(probeAfter), (s.now-since)/2) {
-		s.ping(p)
+	for _, p := range s.peers.all {
+		if p.lateSince != 0 {
+			s.probe(p, (s.now-p.lateSince)/2)
+		}
 	}
 }
 
-// judge suspects a peer that lags, and pings a suspect whose probation is over.
-func (s *Scheduler) judge(p *peer) {
-	switch lag := s.lag(p); {
-	case p.suspect:
-		if s.now-max(p.suspectedAt, p.pingedAt) >= s.hurried(p.probation) {
-			s.ping(p)
-		}
-	case lag > 0 && lag >= s.patience(p):
-		if s.now-p.suspectedAt > 2*maxProbation {
-			p.probation = 0
-		}
-		p.suspect, p.suspectedAt = true, s.now
-		p.probation = min(max(2*p.probation, minProbation), maxProbation)
+// probe pings a peer, unless it has been pinged within the given time, or within half a deadline.
+// A piece that came in good time is as good as a pong.
+func (s *Scheduler) probe(p *peer, within time.Duration) {
+	within = max(within, readDeadline/2+s.slack)
+	if !p.suspect && s.now-p.pingedAt >= within && (s.now-p.answeredAt >= within || p.transit >= s.patience(p, p.answeredAt-p.transit)) {
+		s.ping(p)
 	}
 }
 
@@ -147,34 +127,53 @@ func (s *Scheduler) ping(p *peer) {
 	}
 }
 
+// judge suspects a peer that lags.
+func (s *Scheduler) judge(p *peer) {
+	lag := s.lag(p)
+	if p.suspect || lag < prompt {
+		return
+	}
+	if p.origin {
+		s.probeOrigins() // its patience depends on theirs
+	}
+	if lag >= s.patience(p, s.now-lag) {
+		p.relapses++
+		if s.now-p.suspectedAt > 2*keepAlive {
+			p.relapses = 0
+		}
+		p.suspect, p.suspectedAt = true, s.now
+	}
+}
+
+// probationEnd is when to ping a suspect.
+func (s *Scheduler) probationEnd(p *peer) time.Duration {
+	return max(p.suspectedAt, p.pingedAt) + s.hurried(doubled(2*prompt, p.relapses, keepAlive))
+}
+
 // answeredPing takes a pong. A relay that is waiting for its own source says so, and is not
 // blamed: it judges that source itself.
-func (s *Scheduler) answeredPing(p *peer, relaying bool) {
+func (s *Scheduler) answeredPing(p *peer, m *wire.Message) {
 	if !p.pinged {
 		return
 	}
-	took, patience := s.waited(p.pingedAt), s.patience(p)
-	p.pinged, p.pingTook = false, max(min(took, maxPatience), p.pingTook*3/4)
-	p.lastPing, p.distance = took, min(p.distance, s.now-p.pingedAt)
-	s.peers.usualPing += (min(s.now-p.pingedAt, patience) - s.peers.usualPing) / 16
-	if s.now-p.lastUsed > linger {
-		p.silences = 0
-	}
-	if took < minPatience {
-		s.slowAt = never
-		s.peers.usualPing = min(s.peers.usualPing, max(2*took, minPatience/3)) // this host is not slow, whatever it was
-	}
-	if relaying {
+	took := s.now - p.pingedAt
+	p.pinged, p.starved = false, m.Time
+	s.noteQueue(p, 2*s.answered(p, took)) // a pong passes the peer's own queue, and sees about half of the wait
+	if m.Size > 0 {
 		p.lastWork = s.now
 	} else if !p.idles() {
 		p.idleSince = p.pingedAt
 	}
-	if took < patience {
-		p.lastPrompt = s.now
-		if p.suspect && p.pingedAt > p.suspectedAt {
-			s.trust(p)
-		}
+	if p.suspect && p.pingedAt > p.suspectedAt && took < s.patience(p, p.pingedAt) {
+		s.trust(p)
 	}
+}
+
+// answered takes how long a request and its answer spent between the two hosts, and returns the part that was spent in queues.
+func (s *Scheduler) answered(p *peer, transit time.Duration) time.Duration {
+	p.answeredAt, p.transit = s.now, max(transit, 1)
+	s.peers.latest = p
+	return p.path.Queued(transit)
 }
 
 // trust gives a peer a fresh start.

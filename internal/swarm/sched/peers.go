@@ -9,24 +9,18 @@ import (
 )
 
 const (
-	// Idle links are pinged together at this interval, to keep their paths warm.
+	// Idle links are pinged together at this interval, to keep their paths warm. It also ends a link
+	// to a host that is no neighbour, if that has gone unused for as long.
 	keepAlive = 10 * time.Second
-	// A link that has been pinged and stays wholly silent this long is dialled afresh if its path fails. The next one
-	// gets twice as long, and so on up to maxSilences times, in case it is this host's link that crawls.
-	deadAfter, maxSilences = 5 * time.Second, 4
-	// A link that is silent for stuckAfter is dialled afresh even if its path works.
-	stuckAfter           = time.Minute
-	minRedial, maxRedial = 50 * time.Millisecond, 2 * time.Second
-	// hurriedDead replaces deadAfter for an origin that keeps a guest waiting: TCP may be backing
-	// off on a path that works again.
-	hurriedDead = time.Second
-	// While hosts pour in, each roster names other neighbours. So they are dialled only when
-	// needed, until the roster has stood this long.
-	rosterSettle = 150 * time.Millisecond
-	// A link to a host that is no neighbour is closed once it has gone unused this long.
-	linger = 5 * time.Second
-	// Past this many such links, idle ones are closed at once, and a holder that would need
-	// another is passed over if an origin is trusted.
+	// A link that has been pinged and stays silent this long is dialled afresh if its path fails,
+	// because TCP backs off for ever longer, also on a path that works again.
+	deadAfter = time.Second
+	// A link that has been silent for this long is dialled afresh even if its path works.
+	stuckAfter = time.Minute
+	// A peer that is down is dialled at least this often, so that it is soon used when it returns.
+	maxRedial = 2 * time.Second
+	// Past this many links to hosts that are no neighbours, idle ones are closed at once, and a holder that
+	// would need another is passed over if an origin is trusted. It is about as many as a host has neighbours.
 	maxStrangers = 32
 )
 
@@ -48,15 +42,14 @@ type peer struct {
 	neighbour bool // in this host's row or column
 	otherRack bool
 
-	state            linkState
-	failures         int           // attempts since the link was last up
-	silences         int           // links given up as dead since one was last quick or idle
-	brokeAt, backOff time.Duration // when broken
-	subscribed       bool
-	lastUsed         time.Duration // when it last had an open request
-	testedAt         time.Duration
-	lastHeard        time.Duration
-	path             pace.Path
+	state                          linkState
+	failures                       int           // attempts since the link was last up
+	brokeAt, backOff               time.Duration // when broken
+	subscribed                     bool
+	lastUsed                       time.Duration // when it last had an open request
+	lastHeard, lastPiece, testedAt time.Duration
+	path                           pace.Path
+	queue                          queue // if it is an origin
 
 	health
 }
@@ -68,7 +61,7 @@ type peerSet struct {
 	byNumber map[uint32]*peer
 	numbered uint32
 
-	usualPing time.Duration // a moving average over all links
+	latest    *peer // to answer
 	keptAlive time.Duration
 	linkAt    time.Duration // when neighbours that nothing has needed yet are dialled
 }
@@ -81,7 +74,8 @@ func (s *Scheduler) peer(addr string) *peer {
 	p := s.peers.byAddr[addr]
 	if p == nil {
 		s.peers.numbered++
-		p = &peer{addr: addr, number: s.peers.numbered, lastUsed: s.now, health: newHealth()}
+		p = &peer{addr: addr, number: s.peers.numbered, lastUsed: s.now, lastPiece: never}
+		p.answeredAt, p.pingedAt, p.suspectedAt, p.shunnedUntil = never, never, never, never
 		s.placePeer(p)
 		s.peers.all = append(s.peers.all, p)
 		s.peers.byAddr[addr], s.peers.byNumber[p.number] = p, p
@@ -119,7 +113,7 @@ func (s *Scheduler) linkNeighbours() {
 		}
 		s.subscribe(p)
 	}
-	s.peers.linkAt = s.now + rosterSettle
+	s.peers.linkAt = s.now + 2*prompt // while hosts pour in, each roster names other neighbours
 }
 
 func (s *Scheduler) placePeer(p *peer) {
@@ -137,10 +131,10 @@ func (s *Scheduler) linkUp(p *peer) {
 	if p.state != dialling {
 		return
 	}
-	p.state, p.failures, p.lastPrompt = linked, 0, s.now
+	p.state, p.failures = linked, 0
 	p.pingedAt = s.now // the handshake was not the peer's delay
 	s.trust(p)
-	if p.distance = maxPatience; p.origin {
+	if p.origin {
 		s.ping(p) // to learn its distance before it is busy
 	}
 	s.subscribe(p)
@@ -153,51 +147,74 @@ func (s *Scheduler) LinkDown(addr string) {
 }
 
 func (s *Scheduler) linkDown(p *peer) {
-	wait := min(maxRedial, minRedial<<min(p.failures, 10))
+	wait := doubled(TickInterval, p.failures, maxRedial)
 	p.state, p.pinged = broken, false
 	p.failures++
 	p.brokeAt, p.backOff = s.now, wait/2+time.Duration(s.config.Random.Int64N(int64(wait/2)))
 	for _, f := range slices.Backward(s.active) {
-		if f.dropAsk(p) {
+		if f.askOf(p) >= 0 {
+			s.dropAsk(f, p)
 			s.advance(f)
 		}
 	}
 }
 
-// hurried shortens a probation, or the wait to redial an origin, while a guest's read has nobody left to ask.
+// hurried shortens a probation, or the wait to redial an origin, while a guest's read is late.
 func (s *Scheduler) hurried(wait time.Duration) time.Duration {
-	if s.stranded {
-		return min(wait, s.usualPatience())
+	if s.behind {
+		return min(wait, prompt+s.slack)
 	}
 	return wait
 }
 
-func (s *Scheduler) redialAt(p *peer) time.Duration {
-	if p.origin {
-		return p.brokeAt + s.hurried(p.backOff)
-	}
-	return p.brokeAt + p.backOff
+// crawling reports that the latest answer was slow, and not long ago. This host's own link may then be too full for a dial.
+func (s *Scheduler) crawling() bool {
+	p := s.peers.latest
+	return p != nil && p.transit >= prompt && s.now-p.answeredAt < keepAlive/2
 }
 
-// deadAt is when to test the path of a link that has been pinged.
-func (s *Scheduler) deadAt(p *peer) time.Duration {
-	limit := deadAfter
-	if p.origin && p.state == linked && p.owesSince != 0 && !s.crawling() {
-		limit = hurriedDead
+// dueAt is when p next needs tending.
+func (s *Scheduler) dueAt(p *peer) time.Duration {
+	switch {
+	case p.state == unlinked && p.neighbour:
+		return s.peers.linkAt
+	case p.state == broken && p.origin:
+		return p.brokeAt + s.hurried(p.backOff)
+	case p.state == broken:
+		return p.brokeAt + p.backOff
+	case p.state != linked: // a dial has its own time limit
+		return -never
+	case p.pinged:
+		return max(p.pingedAt, p.lastHeard, p.testedAt) + deadAfter + lagWeight*s.slack
+	case p.suspect:
+		return s.probationEnd(p)
+	default:
+		return -never
 	}
-	return max(p.pingedAt, p.lastHeard, p.testedAt, s.resumedAt) + limit<<p.silences
+}
+
+// tend does what dueAt has made due.
+func (s *Scheduler) tend(p *peer) {
+	switch {
+	case p.state == broken && !p.neighbour:
+		p.state, p.failures, p.suspect = unlinked, 0, false // it is dialled again when it is next needed
+		s.world.HangUp(p.addr)
+	case p.state == broken || p.state == unlinked:
+		s.dial(p)
+	case p.pinged:
+		s.testPath(p)
+	default:
+		s.ping(p)
+	}
 }
 
 // testPath gives up a silent link, unless its path works. Then the peer is only slow, and
 // handshakes would slow it further. One more ping shows by the next test whether the path still works.
 func (s *Scheduler) testPath(p *peer) {
-	if p.state == linked && s.world.Acknowledged(p.addr) && s.now-max(p.pingedAt, p.lastHeard) < stuckAfter {
+	if (s.world.Acknowledged(p.addr) || s.crawling()) && s.now-max(p.pingedAt, p.lastHeard) < stuckAfter {
 		p.testedAt = s.now
 		s.send(p, wire.Message{Kind: wire.Ping})
 		return
-	}
-	if p.state == linked {
-		p.silences = min(p.silences+1, maxSilences)
 	}
 	s.world.HangUp(p.addr)
 	s.linkDown(p)
@@ -213,66 +230,43 @@ func (s *Scheduler) strangers() (count int) {
 	return count
 }
 
-// watchPeers suspects, pardons, redials and forgets peers.
-func (s *Scheduler) watchPeers() {
+// watchPeers suspects, pardons, redials and forgets peers. It returns when it next has something to do.
+func (s *Scheduler) watchPeers() time.Duration {
+	s.forgetStrangers()
 	warm := s.now-s.peers.keptAlive >= keepAlive
 	if warm {
 		s.peers.keptAlive = s.now
 	}
+	next := s.peers.keptAlive + keepAlive
+	for _, p := range s.peers.all {
+		s.judge(p)
+		if s.now >= s.dueAt(p) {
+			s.tend(p)
+		} else if warm && !p.suspect && s.now-p.lastHeard > keepAlive/2 {
+			s.ping(p)
+		}
+		next = min(next, s.dueAt(p))
+		if p.pinged && !p.suspect {
+			next = min(next, p.pingedAt+prompt)
+		}
+	}
+	return next
+}
+
+// forgetStrangers drops the hosts that are no neighbours, once they are unused.
+func (s *Scheduler) forgetStrangers() {
 	surplus := s.strangers() - maxStrangers
 	s.peers.all = slices.DeleteFunc(s.peers.all, func(p *peer) bool {
 		unused := s.now - p.lastUsed
-		if p.neighbour || s.shunned(p) || unused == 0 || unused < linger && surplus <= 0 {
+		if p.neighbour || s.shunned(p) || unused == 0 || unused < keepAlive && surplus <= 0 {
 			return false
 		}
 		if p.state != unlinked {
 			surplus--
+			s.world.HangUp(p.addr)
 		}
-		s.forget(p)
+		delete(s.peers.byAddr, p.addr)
+		delete(s.peers.byNumber, p.number)
 		return true
 	})
-	for _, p := range s.peers.all {
-		switch {
-		case p.neighbour && (p.state == broken && s.now >= s.redialAt(p) || p.state == unlinked && s.now >= s.peers.linkAt):
-			s.dial(p)
-		case p.state == broken && s.now >= s.redialAt(p):
-			p.state, p.failures, p.suspect = unlinked, 0, false // it is dialled again when it is next needed
-			s.world.HangUp(p.addr)
-		case p.pinged && s.now >= s.deadAt(p):
-			s.testPath(p)
-		default:
-			if s.judge(p); warm && !p.suspect {
-				s.ping(p)
-			}
-		}
-	}
-}
-
-// forget drops a peer that has no open request.
-func (s *Scheduler) forget(p *peer) {
-	if p.state != unlinked {
-		s.world.HangUp(p.addr)
-	}
-	delete(s.peers.byAddr, p.addr)
-	delete(s.peers.byNumber, p.number)
-}
-
-// nextPeerEvent is when watchPeers next has something to do.
-func (s *Scheduler) nextPeerEvent() time.Duration {
-	next := s.peers.keptAlive + keepAlive
-	for _, p := range s.peers.all {
-		switch {
-		case p.state == unlinked && p.neighbour:
-			next = min(next, s.peers.linkAt)
-		case p.state == broken:
-			next = min(next, s.redialAt(p))
-		case p.pinged && p.suspect:
-			next = min(next, s.deadAt(p))
-		case p.pinged:
-			next = min(next, p.pingedAt+s.patience(p))
-		case p.suspect:
-			next = min(next, max(p.suspectedAt, p.pingedAt)+p.probation)
-		}
-	}
-	return next
 }

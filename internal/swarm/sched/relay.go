@@ -8,7 +8,7 @@ import (
 	"swarmboot/internal/swarm/wire"
 )
 
-// maxRelayed bounds the requests that one host may have waiting here.
+// maxRelayed bounds the requests that one host may have waiting here. A host's largest prefetch window is half as many.
 const maxRelayed = 4096
 
 // waiter is another host's request, merged into a fetch.
@@ -36,7 +36,7 @@ func (s *Scheduler) Requested(c Client, m *wire.Message) {
 			s.dropWaiter(f, i)
 		}
 	case wire.Ping:
-		c.Send(&wire.Message{Kind: wire.Pong, Size: uint32(s.relayed[c])})
+		c.Send(&wire.Message{Kind: wire.Pong, Size: uint32(s.relayed[c]), Time: s.world.Starvation()})
 	case wire.Subscribe:
 		s.subscribed(c)
 	default:
@@ -130,7 +130,8 @@ func (s *Scheduler) dropWaiter(f *fetch, i int) {
 }
 
 func (s *Scheduler) release(c Client) {
-	if s.relayed[c]--; s.relayed[c] == 0 {
+	s.relayed[c]--
+	if s.relayed[c] == 0 {
 		delete(s.relayed, c)
 	}
 }

@@ -115,6 +115,7 @@ func (s *stage) do(st step) error {
 		for addr := range strings.SplitSeq(rest[0], ",") {
 			a := s.actor(addr)
 			a.does, a.holder, a.delay, a.takes = rest[1], st.options["holder"], st.duration("delay", "1ms"), st.duration("takes", "0s")
+			a.starved = st.duration("starved", "0s")
 			a.connect()
 		}
 	case "roster":
@@ -129,6 +130,10 @@ func (s *stage) do(st step) error {
 		}
 	case "restart-transcript":
 		s.start, s.lines = s.now, nil
+	case "starved":
+		s.starvation = must.Get(time.ParseDuration(rest[0]))
+	case "budget":
+		s.sched.budget = budget{float64(must.Get(strconv.Atoi(rest[0]))), s.now}
 	case "lossy":
 		s.lossy = true
 	case "disk":

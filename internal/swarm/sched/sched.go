@@ -29,8 +29,10 @@ type World interface {
 	HangUp(addr string)
 	// Send queues a message on a link that is up or being dialled.
 	Send(addr string, m *wire.Message)
-	// Acknowledged reports whether the other end's kernel takes what is sent on a link, whatever its program does.
+	// Acknowledged reports whether a link's path works: bytes are coming in, or the other end's kernel takes what is sent.
 	Acknowledged(addr string) bool
+	// Starvation is how long this host's threads have lately waited for a processor, each time.
+	Starvation() time.Duration
 
 	Has(name piece.Name) bool
 	// Keep stores a verified piece. If it is shared, others hold data too.
@@ -62,8 +64,8 @@ type Config struct {
 	Random   *rand.Rand
 }
 
-// TickInterval is how often a scheduler with work in hand looks at the time.
-const TickInterval = 20 * time.Millisecond
+// TickInterval is how often a scheduler with work in hand looks at the time. It is half of the least patience.
+const TickInterval = 50 * time.Millisecond
 
 // Scheduler is one host's part in the swarm.
 type Scheduler struct {
@@ -74,25 +76,28 @@ type Scheduler struct {
 
 	now       time.Duration // of the event in hand
 	nextTick  time.Duration
-	resumedAt time.Duration // when this host last ran again after a pause
+	overslept bool          // the last tick came late, and judged nobody
+	slack     time.Duration // what starvation adds to every wait, as of the last tick
 	message   wire.Message  // scratch space for sending
 
-	peers       peerSet
-	fetches     map[piece.Name]*fetch
-	active      []*fetch // the values of fetches
-	backlog     backlog
-	shares      []*share       // of the guests that wait
-	firstGuest  wire.Guest     // the label of guest 0, which differs from host to host
-	behind      bool           // at the last tick, a guest's read was past its deadline
-	stranded    bool           // at the last tick, a guest's read had nobody left to ask
+	peers   peerSet
+	budget  budget
+	fetches map[piece.Name]*fetch
+	active  []*fetch // the values of fetches
+	backlog backlog
+	yield   Yield
+
+	shares     []*share      // of the guests that wait
+	demandRoom int           // the bytes that they may have in flight
+	firstGuest wire.Guest    // the label of guest 0, which differs from host to host
+	behind     bool          // guestsAreBehind, as of the last tick
+	lastDemand time.Duration // when this host's guests last missed a piece
+
 	relayed     map[Client]int // how many waiters each client has
 	subscribers []Client
 	holders     recent.Map[[2]uint32] // by piece key: the numbers of two peers that advertised it
 	expected    recent.Map[struct{}]  // the keys of pieces that a plan lists
 	needs       recent.Map[uint8]     // by piece key: how many hosts have needed it
-	lastDemand  time.Duration         // when this host's guests last missed a piece
-	yield       Yield
-	slowAt      time.Duration // when a piece last came slowly, unless a quick answer has come since
 	counts      Counts
 }
 
@@ -116,10 +121,12 @@ func New(config Config, world World) *Scheduler {
 		firstGuest: wire.Guest(xxh3.HashString(config.Self)),
 		relayed:    map[Client]int{},
 
-		holders:  recent.Map[[2]uint32]{Limit: 128 << 10},
-		expected: recent.Map[struct{}]{Limit: 128 << 10},
-		needs:    recent.Map[uint8]{Limit: 32 << 10},
-		slowAt:   never, lastDemand: never,
+		holders:    recent.Map[[2]uint32]{Limit: 128 << 10},
+		expected:   recent.Map[struct{}]{Limit: 128 << 10},
+		needs:      recent.Map[uint8]{Limit: 32 << 10},
+		budget:     budget{left: maxBudget},
+		demandRoom: demandWindow,
+		lastDemand: never,
 	}
 	for _, addr := range slices.Compact(slices.Sorted(slices.Values(config.Origins))) {
 		p := s.peer(addr)
@@ -150,7 +157,7 @@ func (s *Scheduler) Received(addr string, m *wire.Message) {
 	case wire.Hello:
 		s.linkUp(p)
 	case wire.Pong:
-		s.answeredPing(p, m.Size > 0)
+		s.answeredPing(p, m)
 	case wire.Piece:
 		s.arrived(p, m)
 	case wire.Refuse:
@@ -165,37 +172,46 @@ func (s *Scheduler) Received(addr string, m *wire.Message) {
 
 // Tick does what time alone makes due.
 func (s *Scheduler) Tick() {
-	s.readClock()
-	s.examine()
-	s.watchPeers()
-	s.behind = false
-	for _, f := range slices.Backward(s.active) {
-		s.review(f)
-	}
-	s.stranded = slices.ContainsFunc(s.active, func(f *fetch) bool { return f.guestWaits && f.retryAt != 0 })
-	s.admitAll()
-	s.pump()
-	s.nextTick = s.now + s.paced(TickInterval)
-	if len(s.active) == 0 && s.backlog.queued == 0 {
-		s.nextTick = max(s.nextTick, s.nextPeerEvent())
+	s.now = s.world.Now()
+	s.slack = starvedWeight * s.world.Starvation()
+	// After this host was stopped, answers may be waiting in its sockets. They get one tick to come in.
+	s.overslept = !s.overslept && s.now-s.nextTick > s.tickInterval()
+	s.nextTick = s.now + s.tickInterval()
+	if !s.overslept {
+		s.budget.fill(s.now)
+		s.examine()
+		s.behind = s.guestsAreBehind()
+		next := s.watchPeers()
+		for _, f := range slices.Backward(s.active) {
+			s.review(f)
+		}
+		s.admitAll()
+		s.pump()
+		if len(s.active) == 0 && s.backlog.queued == 0 {
+			s.nextTick = max(s.nextTick, next)
+		}
 	}
 	s.world.WakeAt(s.nextTick)
 }
 
+// tickInterval grows with patience: where processors are short, watching must not use them up.
+func (s *Scheduler) tickInterval() time.Duration { return TickInterval + s.slack/2 }
+
 // begin starts on an event that may bring work, and so a need to watch the time.
 func (s *Scheduler) begin() {
-	s.readClock()
-	if s.nextTick == 0 || s.nextTick > s.now+s.paced(TickInterval) {
-		s.nextTick = s.now + s.paced(TickInterval)
+	s.now = s.world.Now()
+	if s.nextTick == 0 || s.nextTick > s.now+s.tickInterval() {
+		s.nextTick = s.now + s.tickInterval()
 		s.world.WakeAt(s.nextTick)
 	}
 }
 
-// readClock also tells from a late tick that this host was paused.
-func (s *Scheduler) readClock() {
-	if s.now = s.world.Now(); s.now-max(s.nextTick, s.resumedAt) > s.paced(probeAfter) {
-		s.resumedAt = s.now
+// doubled is a wait that has doubled so many times, up to a limit.
+func doubled(first time.Duration, times int, limit time.Duration) time.Duration {
+	for ; times > 0 && first < limit; times-- {
+		first *= 2
 	}
+	return min(first, limit)
 }
 
 func (s *Scheduler) send(p *peer, m wire.Message) {

@@ -18,12 +18,13 @@ type stage struct {
 	start       time.Duration // of the transcript's clock
 	due         map[time.Duration][]func()
 
-	actors    map[string]*actor
-	refs      map[string][]piece.Ref // by the name of a piece, or of a set of them
-	names     map[piece.Name]string
-	stored    map[piece.Name]bool
-	congested bool
-	lossy     bool // TCP retransmits on every link
+	actors     map[string]*actor
+	refs       map[string][]piece.Ref // by the name of a piece, or of a set of them
+	names      map[piece.Name]string
+	stored     map[piece.Name]bool
+	congested  bool
+	starvation time.Duration
+	lossy      bool // TCP retransmits on every link
 
 	shown map[string]bool // by the first word of a line
 	lines []line
@@ -36,6 +37,7 @@ type actor struct {
 	does       string
 	delay      time.Duration // of every answer
 	takes      time.Duration // added for a piece
+	starved    time.Duration // what its pongs say
 	holder     string
 	link       int // counts dials and hang-ups; answers on an earlier link are lost
 	owes       []piece.Name
@@ -108,6 +110,7 @@ func (s *stage) WakeAt(at time.Duration)                          { s.wakeAt = a
 func (s *stage) Has(name piece.Name) bool                         { return s.stored[name] }
 func (s *stage) Keep(name piece.Name, _ []byte, _ Reason, _ bool) { s.stored[name] = true }
 func (s *stage) Congested() bool                                  { return s.congested }
+func (s *stage) Starvation() time.Duration                        { return s.starvation }
 func (s *stage) Durable(int) []piece.Name                         { return nil }
 
 func (s *stage) Acknowledged(addr string) bool { return s.actor(addr).does != "silent" && !s.lossy }
@@ -179,7 +182,7 @@ func (s *stage) Send(addr string, m *wire.Message) {
 		if a.does == "relays" {
 			a.answer(a.delay, wire.Message{Kind: wire.Pong, Size: uint32(len(a.owes))})
 		} else if a.does != "silent" && a.does != "paused" && a.does != "down" {
-			a.answer(a.delay, wire.Message{Kind: wire.Pong})
+			a.answer(a.delay, wire.Message{Kind: wire.Pong, Time: a.starved})
 		}
 	default:
 	}
@@ -201,9 +204,12 @@ func (a *actor) asked(name piece.Name, mode wire.Mode) {
 		a.after(a.delay, func() { a.sched.Forged(a.addr, name) })
 	case a.does == "serves" || a.does == "redirects" || a.does == "relays":
 		m := wire.Message{Kind: wire.Piece, Name: name, Time: a.takes}
+		if a.does == "relays" {
+			m.Origin = a.takes
+		}
 		a.owes = append(a.owes, name)
 		a.after(a.delay+a.takes, func() {
-			if a.settle(name) {
+			if a.settle(name) || a.takes == 0 { // then it was on the wire when it was cancelled
 				a.sched.Received(a.addr, &m)
 			}
 		})
@@ -233,7 +239,7 @@ func (a *actor) Send(m *wire.Message) {
 	case wire.Hot:
 		a.note(m.Name, "tell %s what is hot", a.addr)
 	case wire.Pong:
-		a.note(m.Name, "answer %s's ping: relaying %d", a.addr, m.Size)
+		a.note(m.Name, "answer %s's ping: relaying %d, starved %v", a.addr, m.Size, m.Time)
 	default:
 	}
 }

@@ -20,7 +20,7 @@ var ruleSwitch = regexp.MustCompile(`(?m)^(?:# off: (\S+): (.+) => ?(.*)\n)?rule
 
 func TestEachScenarioFailsWithoutItsRule(t *testing.T) {
 	if !*switchOff {
-		t.Skip("takes minutes; run with -switch-off")
+		t.Skip("builds the package once for each rule; run with -switch-off, as CI does")
 	}
 	for _, path := range must.Get(filepath.Glob("testdata/scenarios/*")) {
 		for _, match := range ruleSwitch.FindAllStringSubmatch(string(must.Get(os.ReadFile(path))), -1) {
@@ -49,6 +49,6 @@ func playWith(t *testing.T, file, source, rule string) string {
 			t.Fatal(err)
 		}
 	}
-	out, _ := exec.Command("go", "test", "-vet=off", "-overlay", overlay, "-run", "TestScenarios", ".", "-only", rule).CombinedOutput()
+	out, _ := exec.Command("go", "test", "-vet=off", "-gcflags=-N -l", "-ldflags=-s -w", "-overlay", overlay, "-run", "TestScenarios", ".", "-only", rule).CombinedOutput()
 	return string(out)
 }

@@ -1,6 +1,7 @@
 package sendqueue
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -47,12 +48,13 @@ type Link struct {
 	pinned  int                   // the bytes of Data in waiting
 	closed  bool
 
-	charged int // this link's part of the window
-	batch   int // the part of that which was popped since the last Sent
-	sent    []receipt
-	owing   bool // it is in Queue.owing
-	stalled bool
-	path    pace.Path
+	charged  int // this link's part of the window
+	batch    int // the part of that which was popped since the last Sent
+	sent     []receipt
+	unsentAt time.Duration // the first Tick since the link last took a piece that was ready for it; 0 if there was none
+	owing    bool          // it is in Queue.owing
+	stalled  bool
+	path     pace.Path
 }
 
 type receipt struct {
@@ -191,11 +193,14 @@ func (l *Link) Pop() (item Item, ok bool) {
 	case &l.loaded:
 		item = shift(line)
 		l.parked--
+		l.unsentAt = 0
 	case &l.granted:
 		item = shift(line)
+		l.unsentAt = 0
 	case &l.waiting[piece.Demand]:
 		item = l.next(piece.Demand)
-		if l.round = item.round; l.queue.holdsBack() { // then it takes the place of prefetch
+		l.round = item.round
+		if l.queue.holdsBack() { // then it takes the place of prefetch
 			l.admit(&item)
 		}
 	default:
@@ -225,15 +230,12 @@ func (l *Link) Unpark(item Item) {
 	l.wake()
 }
 
-// Sent ends a batch. If it reports true, the caller must be asked for a receipt, and the queue needs a Tick.
+// Sent ends a batch. If it reports true, the caller must be asked for a receipt.
 func (l *Link) Sent(now time.Duration) (wantsReceipt bool) {
 	if l.batch == 0 {
 		return false
 	}
 	l.sent, l.batch = append(l.sent, receipt{l.batch, now}), 0
-	if !l.owing {
-		l.owing, l.queue.owing = true, append(l.queue.owing, l)
-	}
 	return true
 }
 
@@ -268,10 +270,11 @@ func (l *Link) grant(urgency piece.Urgency, bytes int) {
 
 // admit charges a piece to the window.
 func (l *Link) admit(item *Item) {
-	if item.charge = int(item.Ref.Size); item.charge == 0 {
-		item.charge = typicalSize
-	}
+	item.charge = cmp.Or(int(item.Ref.Size), typicalSize)
 	l.charge(item.charge)
+	if !l.owing {
+		l.owing, l.queue.owing = true, append(l.queue.owing, l)
+	}
 }
 
 // next takes the first waiting piece of an urgency.
@@ -281,8 +284,21 @@ func (l *Link) next(urgency piece.Urgency) Item {
 	return item
 }
 
+// overdue reports that the caller is holding up its part of the window: it owes a receipt, or it reads too little for more to be sent.
 func (l *Link) overdue(now time.Duration) bool {
-	return len(l.sent) > 0 && now-l.sent[0].at > stallTime
+	return len(l.sent) > 0 && now-l.sent[0].at > stallTime || l.unsentAt != 0 && now-l.unsentAt > stallTime
+}
+
+// check reports whether the link still has a part of the window.
+func (l *Link) check(now time.Duration) bool {
+	if len(l.granted)+len(l.loaded) == 0 {
+		l.unsentAt = 0
+	} else if l.unsentAt == 0 {
+		l.unsentAt = now
+	}
+	l.setStalled(l.charged > 0 && l.overdue(now))
+	l.owing = l.charged > 0
+	return l.owing
 }
 
 func (l *Link) charge(bytes int) {

@@ -15,7 +15,7 @@ const (
 	BatchBytes = 128 << 10
 	// TickInterval is how often a paced queue with pieces in flight needs a Tick.
 	TickInterval = 25 * time.Millisecond
-	// stallTime is how long a receipt may take before its link stops counting against the others.
+	// stallTime is how long a link may hold its part of the window up before it stops counting against the others.
 	stallTime = 100 * time.Millisecond
 )
 
@@ -28,7 +28,7 @@ type Queue struct {
 	inFlight int          // bytes granted or sent to links that are not stalled
 	// turns has, for each urgency of prefetch, the links that wait for the window, next first.
 	turns [piece.Urgencies][]*Link
-	owing []*Link // includes every link that owes a receipt
+	owing []*Link // includes every link that has a part of the window
 }
 
 // New returns an empty queue.
@@ -44,15 +44,13 @@ func (q *Queue) paced() bool { return q.window != nil }
 // Open adds a link. wake is called whenever Pop may have something new for it.
 func (q *Queue) Open(wake func()) *Link { return &Link{queue: q, wake: wake} }
 
-// Tick finds the links whose receipts are overdue, and reports whether any are outstanding.
-func (q *Queue) Tick(now time.Duration) (again bool) {
-	q.owing = slices.DeleteFunc(q.owing, func(l *Link) bool {
-		l.setStalled(l.overdue(now))
-		l.owing = len(l.sent) > 0
-		return !l.owing
-	})
+// NeedsTick reports whether any link has a part of the window. A Push can make that so.
+func (q *Queue) NeedsTick() bool { return len(q.owing) > 0 }
+
+// Tick frees the parts of the window that stalled links hold.
+func (q *Queue) Tick(now time.Duration) {
+	q.owing = slices.DeleteFunc(q.owing, func(l *Link) bool { return !l.check(now) })
 	q.grant()
-	return len(q.owing) > 0
 }
 
 // holdsBack reports whether any prefetch waits for the window.
@@ -82,7 +80,8 @@ func shift[T any](queue *[]T) T {
 	var none T
 	all := *queue
 	first := all[0]
-	if all[0] = none; len(all) == 1 {
+	all[0] = none
+	if len(all) == 1 {
 		*queue = all[:0] // so that a queue that is mostly empty needs no new memory
 	} else {
 		*queue = all[1:]

@@ -109,7 +109,8 @@ func TestQueuePinsBoundedMemory(t *testing.T) {
 // A stalled link may recover, fill the window, and stall again; only a Tick can notice that.
 func TestTicksGoOnWhileAStalledLinkOwesReceipts(t *testing.T) {
 	q, _, _ := full(t)
-	if !q.Tick(2 * stallTime) {
+	q.Tick(2 * stallTime)
+	if !q.NeedsTick() {
 		t.Error("Tick asked for no other")
 	}
 }

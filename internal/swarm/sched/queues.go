@@ -1,0 +1,79 @@
+package sched
+
+import (
+	"slices"
+	"time"
+
+	"swarmboot/internal/swarm/grid"
+)
+
+// queueMemory is how long a wait at an origin stands for its queue. A queue comes and goes, so the latest wait alone
+// would mislead. But one that has gone must not hold a read up for long.
+const queueMemory = 2 * readDeadline
+
+// copyWeight is how many times an origin's queue a fetch must be overdue before it asks for a second copy.
+// Waits in one queue differ several times over, and each copy makes all of them longer.
+const copyWeight = 8
+
+// queue has the recent waits at an origin. Pieces say how long they waited there, also those that other hosts relay,
+// so a host mostly knows the queues without asking. Each wait is longer and older than the next.
+type queue []waited
+
+type waited struct{ wait, at time.Duration }
+
+// noteQueue takes a wait at p. A suspect's is a fault, and no queue.
+func (s *Scheduler) noteQueue(p *peer, wait time.Duration) {
+	if p.origin && !p.suspect {
+		p.queue = slices.DeleteFunc(p.queue, func(w waited) bool { return w.wait <= wait || s.now-w.at > queueMemory })
+		p.queue = append(p.queue, waited{wait, s.now})
+	}
+}
+
+// queueAt is how long a guest's piece may now wait at an origin. One that has long been silent is not taken to be busy for that long.
+func (s *Scheduler) queueAt(p *peer) time.Duration {
+	wait := min(s.lag(p), readDeadline)
+	if i := slices.IndexFunc(p.queue, func(w waited) bool { return s.now-w.at <= queueMemory }); i >= 0 {
+		return max(wait, p.queue[i].wait)
+	}
+	return wait
+}
+
+// shortestQueue is that of the least busy origin but one.
+func (s *Scheduler) shortestQueue(but *peer) time.Duration {
+	shortest := time.Duration(-1)
+	for _, p := range s.peers.origins {
+		if p != but && p.state == linked && (shortest < 0 || s.queueAt(p) < shortest) {
+			shortest = s.queueAt(p)
+		}
+	}
+	return max(shortest, 0)
+}
+
+// nthOrigin lists the origins in the order that every host uses for the fetch's piece.
+func (s *Scheduler) nthOrigin(f *fetch, n int) *peer {
+	origins := s.peers.origins
+	return origins[(grid.Origin(f.ref.Name.Key(), len(origins))+n)%len(origins)]
+}
+
+func (s *Scheduler) probeOrigins() {
+	for _, p := range s.peers.origins {
+		s.probe(p, 0)
+	}
+}
+
+// spareOrigin returns an origin that has time for a second copy: it has just answered, and its queue does not explain
+// why the fetch is overdue. It is pinged a tick ahead.
+func (s *Scheduler) spareOrigin(f *fetch, overdue time.Duration) *peer {
+	for n := range s.peers.origins {
+		p := s.nthOrigin(f, n)
+		unexplained := overdue - copyWeight*s.queueAt(p)
+		if !s.worthAsking(f, p) || unexplained < -TickInterval {
+			continue
+		}
+		s.probe(p, 0) // unless it has just answered
+		if unexplained >= 0 && !p.pinged {
+			return p
+		}
+	}
+	return nil
+}
