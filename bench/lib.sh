@@ -37,6 +37,9 @@ seconds() {
 	jq -n "($EPOCHREALTIME - $began) * 1000 | round / 1000"
 }
 
+# nanoseconds PID prints the processor time of a process's threads.
+nanoseconds() { cat /proc/"$1"/task/*/schedstat | awk '{sum += $1} END {printf "%.0f", sum}'; }
+
 origin=127.0.77.1:27400
 
 # start_origin serves $dir/store.

@@ -42,8 +42,6 @@ guest() {
 	while read -r -u "${output[$1]}" line && [[ $line != exit* ]]; do echo "$line"; done
 }
 
-nanoseconds() { cat /proc/"$1"/task/*/schedstat | awk '{sum += $1} END {printf "%.0f", sum}'; }
-
 # measure DISK RW BS DEPTH. A run of no length gives the cost of starting fio, which is taken off.
 measure() {
 	local fio="fio --name=load --filename=/dev/vda --direct=1 --ioengine=libaio --thread --norandommap --minimal --rw=$2 --bs=$3 --iodepth=$4"
