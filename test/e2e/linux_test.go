@@ -54,7 +54,7 @@ func (o operator) startLinux(sockets ...string) *linux {
 // until returns the lines before the next that has a prefix, and the rest of that one.
 func (l *linux) until(prefix string) (before, rest string) {
 	l.t.Helper()
-	must.Pass(l.t, l.console.SetReadDeadline(time.Now().Add(3*time.Minute)))
+	must.Pass(l.t, l.console.SetReadDeadline(time.Now().Add(90*time.Second)))
 	for l.lines.Scan() {
 		if rest, found := strings.CutPrefix(l.lines.Text(), prefix); found {
 			return strings.TrimSpace(before), rest
@@ -85,8 +85,8 @@ func (l *linux) expect(command string, want []byte) {
 
 func TestALinuxGuestLosesNoByteWhenItsNodeIsKilled(t *testing.T) {
 	t.Parallel()
-	const imageMiB, copiers, block = 16, 4, 128 << 10
-	o := newOperator(t, 1).up()
+	const imageMiB, copiers, block = 32, 4, 128 << 10
+	o := operatorOf(t, rig.Config{Hosts: 1, NodeFlags: []string{"--background-rate=1B/s"}}).up()
 	image, unread := o.publish("rc", fmt.Sprintf("gen:%dMiB", imageMiB)), o.publish("other", "gen:16MiB,seed=2")
 	socket := o.run("attach rc --vm vm --size 16GiB --format vhost-user")
 	g := o.startLinux(socket, o.run("attach other --vm ro --read-only --format vhost-user"))
@@ -105,9 +105,17 @@ func TestALinuxGuestLosesNoByteWhenItsNodeIsKilled(t *testing.T) {
 		before := written()
 		o.until("the guest writes", func() bool { return written() > before+2*copiers*block })
 	}
-	for _, end := range []func(rig.Group) error{rig.Group.Kill, rig.Group.Stop, rig.Group.Kill} {
+	progress()
+	// Before each end, the copiers overtake a read that waits for the origins, so the ring alone cannot say what is unfinished.
+	for i, end := range []func(rig.Group) error{rig.Group.Kill, rig.Group.Stop, rig.Group.Kill} {
+		at := (20 + 4*i) * mib
+		must.Pass(t, o.Origins.Pause())
+		g.sh("dd if=/dev/vda of=/tmp/late bs=4k count=1 skip=%d iflag=direct status=none &", at/4096)
+		o.until("the read waits", func() bool { return o.diskOfVM().Activity.WaitingFor > 200*time.Millisecond })
 		progress()
-		must.Pass(t, errors.Join(end(o.Hosts), o.Up(t.Context())))
+		must.Pass(t, errors.Join(end(o.Hosts), o.Origins.Resume(), o.Up(t.Context())))
+		g.sh("wait $!")
+		g.expect("cat /tmp/late", image[at:][:4096])
 	}
 	progress()
 	g.monitor("stop")
