@@ -27,7 +27,7 @@ import (
 )
 
 type publishCommand struct {
-	Image string `arg:"" help:"A raw or qcow2 file or https:// URL, a block device, or - for raw bytes on standard input."`
+	Image string `arg:"" help:"A raw or qcow2 file or https:// URL, perhaps packed as .xz, .gz or .zst; oci://REGISTRY/REPOSITORY:TAG for a container disk; a block device; or - for raw bytes on standard input."`
 	releaseFlags
 
 	Format         publish.Format `env:"SWARMBOOT_IMAGE_FORMAT" config:"table" placeholder:"raw|qcow2" help:"How the file holds its disk. Without it, a file that could be either is refused."`

@@ -37,10 +37,6 @@ func TestAReplyThatEndsCleanlyProvesNothing(t *testing.T) {
 	mustRefuse(t, Config{Path: serve(t, half), SHA256: new(piece.Sum(data))}, "has SHA-256")
 }
 
-type readerFunc func([]byte) (int, error)
-
-func (f readerFunc) Read(p []byte) (int, error) { return f(p) }
-
 func TestAStallIsNoEnd(t *testing.T) {
 	r := &response{stalls: time.Millisecond}
 	r.ctx, r.abort = context.WithCancelCause(t.Context())

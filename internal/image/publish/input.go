@@ -7,6 +7,7 @@ import (
 	"hash"
 	"io"
 	"os"
+	"strings"
 
 	"golang.org/x/sys/unix"
 
@@ -17,15 +18,18 @@ import (
 // input is the image as a guest will see it: a disk, or else a stream.
 type input struct {
 	name   string // for messages
+	origin string // for messages, if the image is inside another file
 	size   int64  // -1 for a stream
 	disk   disk
 	stream io.Reader
 	hash   hash.Hash // of the stream, if it has a checksum
 	patch  *Patch    // if set, it is also the disk
-	remote bool
+	remote bool      // or packed, so that the names of backing files mean nothing here
+	growth growth
 
 	checks []func(size int64) error // to pass once everything has been read
 	files  []io.Closer
+	stop   context.CancelFunc // whatever reads ahead
 }
 
 // A disk can be read anywhere.
@@ -38,6 +42,7 @@ type disk interface {
 
 func openInput(ctx context.Context, c Config) (*input, error) {
 	in := &input{name: c.Path, size: -1}
+	ctx, in.stop = context.WithCancel(ctx)
 	if err := in.open(ctx, c); err != nil {
 		in.close()
 		return nil, err
@@ -53,6 +58,9 @@ func (in *input) open(ctx context.Context, c Config) error {
 	if c.Stream != nil {
 		in.name = "the input"
 		return in.openStream(ctx, c, c.Stream)
+	}
+	if strings.HasPrefix(c.Path, ociScheme) {
+		return in.openRegistry(ctx, c)
 	}
 	if isURL(c.Path) {
 		return in.openURL(ctx, c)
@@ -73,12 +81,22 @@ func (in *input) open(ctx context.Context, c Config) error {
 		return err
 	}
 	if info.Mode()&(os.ModeNamedPipe|os.ModeSocket) != 0 {
-		_, _ = unix.FcntlInt(file.Fd(), unix.F_SETPIPE_SZ, 1<<20) // fewer wake-ups, if allowed
+		widenPipe(file)
 		return in.openStream(ctx, c, file)
 	}
 	raw, err := in.openFile(file)
 	if err != nil {
 		return err
+	}
+	head, err := readHead(raw, min(headBytes, raw.size))
+	if err != nil {
+		return err
+	}
+	p, err := choosePacker(in.name, head, c.Format)
+	if err != nil {
+		return err
+	} else if p != nil && !raw.device {
+		return in.usePacked(ctx, c, p, io.NewSectionReader(file, 0, raw.size))
 	}
 	return in.useFile(ctx, raw, c)
 }
@@ -208,6 +226,7 @@ func (in *input) confirm(size int64) error {
 }
 
 func (in *input) close() {
+	in.stop()
 	for _, file := range in.files {
 		file.Close()
 	}

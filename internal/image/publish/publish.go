@@ -16,7 +16,8 @@ import (
 
 // Config says what to publish, and where.
 type Config struct {
-	// Path is a raw or qcow2 file or URL, a block device, or a pipe of raw bytes. "-" is standard input.
+	// Path is a raw or qcow2 file or URL, perhaps packed; a container disk; a block device; or a pipe of raw bytes.
+	// "-" is standard input.
 	Path string
 	// Stream, if set, supplies raw bytes in place of Path. Unlike a pipe, it must fail if it is cut short.
 	Stream io.Reader

@@ -145,7 +145,7 @@ func (in *input) openQcow2(file *rawFile, c Config, depth int) (disk, int64, err
 	}
 	switch {
 	case in.remote:
-		return nil, 0, fmt.Errorf("%s has the backing file %q, which is never followed from a download", file.Name(), WithoutSecrets(h.backingName))
+		return nil, 0, fmt.Errorf("%s has the backing file %q, which is never followed from a download or a packed file", file.Name(), WithoutSecrets(h.backingName))
 	case !c.FollowBacking:
 		return nil, 0, fmt.Errorf("%s has the backing file %q; give --follow-backing to publish that file's content too",
 			file.Name(), WithoutSecrets(h.backingName))

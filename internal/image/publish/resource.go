@@ -30,18 +30,22 @@ type network struct {
 
 var internet = network{http.DefaultTransport.(*http.Transport), 250 * time.Millisecond, 30 * time.Second}
 
-var errStalled = errors.New("the server has stopped sending")
+var (
+	errStalled = errors.New("the server has stopped sending")
+	errNotTLS  = errors.New("the server does not speak https")
+)
 
 // A resource is a file on a web server. Its errors name no address, since one may hold a secret.
 type resource struct {
 	network
 	address   *url.URL
 	plainHTTP bool // is allowed
+	send      func(*http.Request) (*http.Response, error)
 }
 
 func newResource(address *url.URL, plainHTTP bool) *resource {
 	r := &resource{network: internet, address: address, plainHTTP: plainHTTP}
-	r.transport = r.transport.Clone()
+	r.transport, r.send = r.transport.Clone(), r.RoundTrip
 	r.transport.OnProxyConnectResponse = func(_ context.Context, _ *url.URL, _ *http.Request, reply *http.Response) error {
 		if reply.StatusCode == http.StatusOK {
 			return nil
@@ -128,14 +132,22 @@ func (r *resource) ask(ctx context.Context, address *url.URL, from int64) (*http
 		password, _ := address.User.Password()
 		request.SetBasicAuth(address.User.Username(), password)
 	}
-	reply, err := r.transport.RoundTrip(request)
+	return r.send(request)
+}
+
+// RoundTrip says of each failure whether to try again.
+func (n *network) RoundTrip(request *http.Request) (*http.Response, error) {
+	reply, err := n.transport.RoundTrip(request)
+	if _, plain := errors.AsType[tls.RecordHeaderError](err); plain {
+		return nil, errNotTLS
+	}
 	if refusal, ok := errors.AsType[*proxyError](err); ok {
 		return nil, refusal.error
 	}
 	if _, untrusted := errors.AsType[*tls.CertificateVerificationError](err); untrusted || err == nil {
 		return reply, err
 	}
-	return nil, retry.Later(cmp.Or(context.Cause(ctx), err))
+	return nil, retry.Later(cmp.Or(context.Cause(request.Context()), err))
 }
 
 // locate finds which of the file's bytes the body holds.
@@ -174,7 +186,7 @@ func statusError(who string, reply *http.Response) error {
 			err = &waitError{fmt.Errorf("%w, and asks for a wait of %v", err, pause), pause}
 		}
 		return retry.Later(err)
-	case who == "the server" && (status == http.StatusUnauthorized || status == http.StatusForbidden):
+	case who == "the server" && isRefusal(status):
 		return fmt.Errorf("%w; a signed link may have expired, or lost its quotes", err)
 	}
 	return err

@@ -46,10 +46,6 @@ var foreignFormats = []struct {
 	{0, "Bochs Virtual HD Image", "a Bochs image", convert},
 	{0, "shdw\x00\x00\x00", "an ASIF image", "convert it to raw"},
 	{0, "\x3a\xff\x26\xed", "an Android sparse image", "convert it with simg2img"},
-	{0, "\x1f\x8b\x08", "a gzip file", decompress},
-	{0, "\xfd7zXZ\x00", "an xz file", decompress},
-	{0, "\x28\xb5\x2f\xfd", "a zstd file", decompress},
-	{0, "\x50\x2a\x4d\x18", "a zstd file", decompress}, // as pzstd writes it
 	{0, "\x04\x22\x4d\x18", "an lz4 file", decompress},
 	{4, "1AY&SY", "a bzip2 file", decompress},
 	{0, "\x02\x21\x4c\x18", "an lz4 file", decompress}, // as the kernel's build writes it
@@ -87,7 +83,7 @@ func refuseForeign(name string, head, tail []byte, size int64, declared Format) 
 // The names of files that are not raw disks. Some packers write no magic number. A raw disk may well have another disk
 // format's name, so that counts only if its start is blank, as that of a file which was reserved and never filled.
 var (
-	packedExtensions = strings.Fields(".ova .tar .tgz .zip .7z .rar .gz .xz .zst .bz2 .lz4 .lzma .lzo .lz .br .zz")
+	packedExtensions = strings.Fields(".ova .tar .tgz .zip .7z .rar .gz .xz .zst .zstd .bz2 .lz4 .lzma .lzo .lz .br .zz")
 	diskExtensions   = strings.Fields(".qcow2 .qcow .qed .vmdk .vhd .vhdx .vdi")
 )
 
@@ -107,6 +103,9 @@ func refuseMisnamed(name string, head []byte, advice string) error {
 }
 
 func identify(head, tail []byte, ragged bool) (what, advice string) {
+	if p := packerOf(head); p != nil {
+		return p.what, "it is unpacked if you give its path or URL, and its name ends in .gz, .xz or .zst"
+	}
 	for _, f := range foreignFormats {
 		if has(head, f.at, f.magic) {
 			return f.name, f.advice

@@ -6,46 +6,11 @@ import (
 	"cmp"
 	"context"
 	"crypto/sha256"
-	"errors"
 	"fmt"
 	"io"
-	"os"
 
 	"swarmboot/internal/image/piece"
 )
-
-// useProven takes a file that arrives in order, from a source that fails if it is cut short.
-// A raw image is published as it arrives. A qcow2 image is not in the disk's order, so it is saved first.
-func (in *input) useProven(ctx context.Context, c Config, source io.Reader) error {
-	buffered := bufio.NewReader(source)
-	magic, err := buffered.Peek(len(qcow2Magic))
-	if err != nil && err != io.EOF { //nolint:errorlint // only the bare value means a clean end
-		return fmt.Errorf("reading %s: %w", in.name, err)
-	}
-	if c.Format == Raw || c.Format == "" && !isQcow2(magic) {
-		c.Stream = buffered
-		return in.openStream(ctx, c, buffered)
-	}
-	raw, err := in.save(buffered)
-	if err != nil {
-		return fmt.Errorf("saving %s in %s, which TMPDIR chooses: %w", in.name, os.TempDir(), err)
-	}
-	return in.useFile(ctx, raw, c)
-}
-
-// save copies a source to a file that has no name, so that none is ever left behind.
-func (in *input) save(source io.Reader) (*rawFile, error) {
-	file, err := os.CreateTemp("", "swarmboot-*")
-	if err != nil {
-		return nil, err
-	}
-	in.files = append(in.files, file)
-	if err := os.Remove(file.Name()); err != nil {
-		return nil, err
-	}
-	size, err := io.Copy(file, source)
-	return &rawFile{file: file, name: in.name, size: size}, err
-}
 
 func (in *input) openStream(ctx context.Context, c Config, r io.Reader) error {
 	if c.SHA256 != nil {
@@ -57,8 +22,8 @@ func (in *input) openStream(ctx context.Context, c Config, r io.Reader) error {
 	head, err := interruptibly(ctx, func() ([]byte, error) { return buffered.Peek(headBytes) })
 	head = bytes.Clone(head)
 	switch {
-	case err != nil && !errors.Is(err, io.EOF):
-		return fmt.Errorf("reading %s: %w", in.name, err)
+	case failed(err):
+		return in.readError(err)
 	case len(head) == 0:
 		return fmt.Errorf("%s is empty", in.name)
 	case c.Format == Qcow2 || c.Format == "" && isQcow2(head):
@@ -113,17 +78,15 @@ func (l *lastBytes) Write(p []byte) (int, error) {
 
 // readStream fills p, unless the stream ends first.
 func (in *input) readStream(ctx context.Context, p []byte) (n int, last bool, err error) {
-	n, err = interruptibly(ctx, func() (n int, err error) {
-		// io.ReadFull would hide a reader's own io.ErrUnexpectedEOF, which means truncation.
-		for more := 0; n < len(p) && err == nil; n += more {
-			more, err = in.stream.Read(p[n:])
-		}
-		return n, err
-	})
-	if err != nil && err != io.EOF { //nolint:errorlint // only the bare value means a clean end
-		return 0, false, fmt.Errorf("reading %s: %w", in.name, err)
+	n, err = interruptibly(ctx, func() (int, error) { return fill(in.stream, p) })
+	if failed(err) {
+		return 0, false, in.readError(err)
 	}
 	return n, err != nil, nil
+}
+
+func (in *input) readError(err error) error {
+	return fmt.Errorf("reading %s: %w", cmp.Or(in.origin, in.name), err)
 }
 
 // interruptibly abandons a call that may block for ever, once ctx ends.

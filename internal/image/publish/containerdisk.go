@@ -1,0 +1,129 @@
+package publish
+
+import (
+	"archive/tar"
+	"errors"
+	"fmt"
+	"io"
+	"path"
+	"slices"
+	"strconv"
+	"strings"
+
+	oci "github.com/opencontainers/image-spec/specs-go/v1"
+)
+
+const (
+	diskFolder = "/disk"
+	// A layer deletes a lower one's file by an entry with this prefix, and empties a folder by the opaque marker.
+	whiteoutPrefix = ".wh."
+	opaqueMarker   = ".wh..wh..opq"
+)
+
+// A containerDisk reads the one file under /disk in a container image, as KubeVirt keeps disks.
+// It ends cleanly only when every layer has been read whole, and none has another such file.
+type containerDisk struct {
+	path string
+
+	unread []oci.Descriptor // the layers, from the bottom up. They are read from the top down.
+	open   func(oci.Descriptor) (io.Reader, error)
+	layer  io.Reader // nil between layers
+	files  *tar.Reader
+
+	hidden, hides []string // the paths that the layers above replace or delete, and that this one does
+}
+
+func findContainerDisk(layers []oci.Descriptor, open func(oci.Descriptor) (io.Reader, error)) (*containerDisk, error) {
+	d := &containerDisk{unread: layers, open: open}
+	var err error
+	if d.path, err = d.nextFile(); err == nil && d.path == "" {
+		err = errors.New("it has no file under /disk, so it is not a container disk")
+	}
+	return d, err
+}
+
+func (d *containerDisk) Read(p []byte) (int, error) {
+	if d.layer == nil {
+		return 0, io.EOF
+	}
+	n, err := d.files.Read(p)
+	if err == nil {
+		return n, nil
+	} else if failed(err) {
+		return n, explainTar(err)
+	}
+	other, err := d.nextFile()
+	if err == nil && other != "" {
+		err = fmt.Errorf("it has both %s and %s, and a container disk has only one file there", printable(d.path), printable(other))
+	}
+	return n, err
+}
+
+// nextFile moves on to a file under /disk that a container would see. After the last, its path is empty.
+func (d *containerDisk) nextFile() (string, error) {
+	for d.layer != nil || len(d.unread) > 0 {
+		entry, err := d.nextEntry()
+		if err != nil {
+			return "", err
+		} else if entry == nil {
+			continue
+		}
+		name := path.Join("/", entry.Name)
+		folder, base := path.Dir(name), path.Base(name)
+		switch {
+		case base == opaqueMarker:
+			d.hide(folder)
+		case strings.HasPrefix(base, whiteoutPrefix):
+			d.hide(path.Join(folder, strings.TrimPrefix(base, whiteoutPrefix)))
+		case entry.Typeflag == tar.TypeDir || !within(name, diskFolder):
+		case slices.ContainsFunc(d.hidden, func(hidden string) bool { return within(name, hidden) }):
+		case name == diskFolder || entry.Typeflag != tar.TypeReg && entry.Typeflag != tar.TypeGNUSparse:
+			return "", fmt.Errorf("its %s is not a plain file inside /disk", printable(name))
+		default:
+			d.hide(name)
+			return name, nil
+		}
+	}
+	return "", nil
+}
+
+// nextEntry returns nil at the end of each layer.
+func (d *containerDisk) nextEntry() (entry *tar.Header, err error) {
+	if d.layer == nil {
+		top := len(d.unread) - 1
+		if d.layer, err = d.open(d.unread[top]); err != nil {
+			return nil, err
+		}
+		d.unread, d.files = d.unread[:top], tar.NewReader(d.layer)
+	}
+	entry, err = d.files.Next()
+	if err == nil || failed(err) {
+		return entry, explainTar(err)
+	}
+	if _, err := io.Copy(io.Discard, d.layer); err != nil { // its digest is checked at its very end
+		return nil, err
+	}
+	d.layer, d.hidden, d.hides = nil, append(d.hidden, d.hides...), nil
+	return nil, nil
+}
+
+func (d *containerDisk) hide(name string) {
+	if within(name, diskFolder) || name == "/" {
+		d.hides = append(d.hides, name)
+	}
+}
+
+// within reports whether a path is a folder or lies under it.
+func within(name, folder string) bool {
+	return name == folder || strings.HasPrefix(name, strings.TrimSuffix(folder, "/")+"/")
+}
+
+func explainTar(err error) error {
+	if errors.Is(err, tar.ErrHeader) || err == io.ErrUnexpectedEOF { //nolint:errorlint // a download's failure may wrap it
+		return errors.New("a layer is truncated, damaged, or not a tar archive")
+	}
+	return err
+}
+
+// printable keeps a stranger's text from steering the terminal.
+func printable(text string) string { return strings.Trim(strconv.Quote(text), `"`) }

@@ -1,0 +1,223 @@
+package publish
+
+import (
+	"cmp"
+	"context"
+	_ "crypto/sha512" // the other algorithm that a digest may name
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"net/netip"
+	"net/url"
+	"os"
+	"runtime"
+	"slices"
+	"strings"
+
+	"github.com/opencontainers/go-digest"
+	oci "github.com/opencontainers/image-spec/specs-go/v1"
+	"oras.land/oras-go/v2/registry"
+	"oras.land/oras-go/v2/registry/remote/auth"
+	"oras.land/oras-go/v2/registry/remote/credentials"
+	"oras.land/oras-go/v2/registry/remote/errcode"
+)
+
+const (
+	ociScheme        = "oci://"
+	maxManifestBytes = 4 << 20 // as in registries
+	maxNestedIndexes = 4
+)
+
+var manifestTypes = strings.Join([]string{oci.MediaTypeImageManifest, oci.MediaTypeImageIndex,
+	"application/vnd.docker.distribution.manifest.v2+json", "application/vnd.docker.distribution.manifest.list.v2+json"}, ", ")
+
+// A repository is a part of a container registry. Its files are downloads like any other, made with Docker's credentials.
+type repository struct {
+	*resource // of its root
+	login     *auth.Client
+}
+
+func (in *input) openRegistry(ctx context.Context, c Config) error {
+	ref, err := registry.ParseReference(strings.TrimPrefix(c.Path, ociScheme))
+	if err != nil { // which may quote a password
+		return errors.New("a container disk's address is oci://REGISTRY/REPOSITORY:TAG or oci://REGISTRY/REPOSITORY@sha256:HEX, " +
+			"with the repository in lower case. Credentials come from `docker login`")
+	}
+	in.name, in.remote = ociScheme+ref.String(), true
+	from := newRepository(ref)
+	in.files = append(in.files, from)
+	layers, err := from.layers(ctx, ref.ReferenceOrDefault())
+	if errors.Is(err, errNotTLS) && isLoopback(from.address.Hostname()) { // as Docker does
+		from.address.Scheme, from.plainHTTP = "http", true
+		layers, err = from.layers(ctx, ref.ReferenceOrDefault())
+	}
+	if err != nil {
+		return in.readError(err)
+	}
+	disk, err := findContainerDisk(layers, func(layer oci.Descriptor) (io.Reader, error) {
+		head, blob, err := peek(from.blob(ctx, layer.Digest))
+		if err != nil {
+			return nil, err
+		}
+		return in.unpack(ctx, packerOf(head), blob)
+	})
+	if err != nil {
+		return in.readError(err)
+	}
+	in.origin, in.name = in.name, fmt.Sprintf("%s's %s", in.name, printable(disk.path))
+	return in.useProven(ctx, c, in.growth.bound(disk)) // a sparse file grows without being unpacked
+}
+
+func isLoopback(host string) bool {
+	address, err := netip.ParseAddr(host)
+	return host == "localhost" || err == nil && address.IsLoopback()
+}
+
+func newRepository(ref registry.Reference) *repository {
+	root := newResource(&url.URL{Scheme: "https", Host: ref.Host(), Path: "/v2/" + ref.Repository + "/"}, false)
+	return &repository{root, &auth.Client{Cache: auth.NewCache(), Credential: dockerCredential, Client: &http.Client{
+		Transport: root,
+		CheckRedirect: func(_ *http.Request, via []*http.Request) error {
+			if strings.HasPrefix(via[0].URL.Path, root.address.Path) || len(via) > maxRedirects {
+				return http.ErrUseLastResponse // a download follows its own, so only those of a token service are followed here
+			}
+			return nil
+		},
+	}}}
+}
+
+// dockerCredential is called only if a registry asks.
+func dockerCredential(ctx context.Context, host string) (auth.Credential, error) {
+	if cmp.Or(os.Getenv("DOCKER_CONFIG"), os.Getenv("HOME")) == "" {
+		return auth.EmptyCredential, nil
+	}
+	store, err := credentials.NewStoreFromDocker(credentials.StoreOptions{})
+	if err != nil {
+		return auth.EmptyCredential, fmt.Errorf("reading Docker's credentials: %w", err)
+	}
+	credential, err := credentials.Credential(store)(ctx, host)
+	if err != nil && strings.Contains(err.Error(), "invalid config format") { // the rest of it quotes the password
+		return credential, fmt.Errorf("the entry for %s in %s is damaged; run `docker login` again", host, store.ConfigPath())
+	} else if err != nil {
+		return credential, fmt.Errorf("asking the credential helper that %s names: %w", store.ConfigPath(), err)
+	}
+	return credential, nil
+}
+
+// send adds credentials to a request for the registry itself, and to no other.
+func (r *repository) send(request *http.Request) (*http.Response, error) {
+	if request.URL.Scheme != r.address.Scheme || request.URL.Host != r.address.Host {
+		return r.RoundTrip(request)
+	}
+	refused := func(status int) error {
+		return fmt.Errorf("the registry answered %d %s; check the address, and that `docker login %s` was run as this user",
+			status, http.StatusText(status), r.address.Host)
+	}
+	reply, err := r.login.Do(request)
+	token, tokenRefused := errors.AsType[*errcode.ErrorResponse](err)
+	wrapper, wrapped := errors.AsType[*url.Error](err)
+	switch {
+	case err == nil && isRefusal(reply.StatusCode):
+		reply.Body.Close()
+		return nil, refused(reply.StatusCode)
+	case errors.Is(err, auth.ErrBasicCredentialNotFound):
+		return nil, refused(http.StatusUnauthorized)
+	case tokenRefused && isRefusal(token.StatusCode):
+		return nil, refused(token.StatusCode)
+	case tokenRefused:
+		return nil, statusError("the registry's token service", &http.Response{StatusCode: token.StatusCode})
+	case wrapped && strings.Contains(err.Error(), "Location header"): // which it quotes
+		return nil, errors.New("the registry redirects to an address that is not a valid URL")
+	case wrapped:
+		return nil, wrapper.Err
+	case err != nil && strings.HasPrefix(err.Error(), `GET "`): // the address may be a signed one, from a redirect
+		return nil, cmp.Or(errors.Unwrap(err), errors.New("the registry's token service sent no token"))
+	}
+	return reply, err
+}
+
+func isRefusal(status int) bool {
+	return status == http.StatusUnauthorized || status == http.StatusForbidden
+}
+
+// blob fails at its end unless it has its digest, so it may come from anywhere.
+func (r *repository) blob(ctx context.Context, name digest.Digest) io.Reader {
+	from := &resource{network: r.network, address: r.address.JoinPath("blobs", name.String()), plainHTTP: true, send: r.send}
+	return verified(newDownload(ctx, from, true), name, "a layer")
+}
+
+// A manifest lists an image's layers, or else an image for each platform.
+type manifest struct {
+	Layers    []oci.Descriptor `json:"layers"`
+	Manifests []oci.Descriptor `json:"manifests"`
+}
+
+// layers reads a tag only once, and all else by digest, so that a tag that moves meanwhile cannot mix two images.
+func (r *repository) layers(ctx context.Context, reference string) ([]oci.Descriptor, error) {
+	for range maxNestedIndexes + 1 {
+		m, err := r.manifest(ctx, reference)
+		if err != nil || len(m.Manifests) == 0 {
+			return m.Layers, err
+		}
+		image, err := choosePlatform(m.Manifests)
+		if err != nil {
+			return nil, err
+		}
+		reference = image.String()
+	}
+	return nil, fmt.Errorf("its indexes are nested more than %d deep", maxNestedIndexes)
+}
+
+func (r *repository) manifest(ctx context.Context, reference string) (m manifest, err error) {
+	from := &resource{network: r.network, address: r.address.JoinPath("manifests", reference), plainHTTP: r.plainHTTP}
+	from.send = func(request *http.Request) (*http.Response, error) {
+		// With no range, a second try must repeat the first one's bytes. And JSON that is cut short does not parse.
+		request.Header.Del("Range")
+		request.Header.Set("Accept", manifestTypes)
+		return r.send(request)
+	}
+	var source io.Reader = newDownload(ctx, from, true)
+	if name, err := digest.Parse(reference); err == nil {
+		source = verified(source, name, "its manifest")
+	}
+	text, err := io.ReadAll(io.LimitReader(source, maxManifestBytes))
+	if err != nil {
+		return m, err
+	}
+	if len(text) == maxManifestBytes || json.Unmarshal(text, &m) != nil || len(m.Layers)+len(m.Manifests) == 0 {
+		return m, errors.New("the server's answer is not the manifest of a container image")
+	}
+	for _, part := range slices.Concat(m.Layers, m.Manifests) {
+		if part.Digest.Validate() != nil {
+			return m, fmt.Errorf("its manifest has the invalid digest %.80q", part.Digest)
+		}
+	}
+	return m, nil
+}
+
+// choosePlatform takes the only image, or else the only one for this machine's architecture, as `docker pull` would.
+func choosePlatform(listed []oci.Descriptor) (digest.Digest, error) {
+	var all, native []digest.Digest
+	var choices []string
+	for _, image := range listed {
+		platform := cmp.Or(image.Platform, new(oci.Platform))
+		if platform.Architecture == "unknown" { // a statement about another image
+			continue
+		}
+		all = append(all, image.Digest)
+		choices = append(choices, fmt.Sprintf("@%s for %.40q", image.Digest, platform.OS+"/"+platform.Architecture+platform.Variant))
+		if platform.Architecture == runtime.GOARCH {
+			native = append(native, image.Digest)
+		}
+	}
+	switch {
+	case len(all) == 1:
+		return all[0], nil
+	case len(native) == 1:
+		return native[0], nil
+	}
+	return "", fmt.Errorf("it has %d images, and %d are for %s; choose one by its digest: %s",
+		len(all), len(native), runtime.GOARCH, strings.Join(choices, ", "))
+}

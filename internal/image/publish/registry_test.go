@@ -1,0 +1,289 @@
+package publish
+
+import (
+	"archive/tar"
+	"bytes"
+	"encoding/base64"
+	"encoding/json"
+	"fmt"
+	"io"
+	"log"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"runtime"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/opencontainers/go-digest"
+	oci "github.com/opencontainers/image-spec/specs-go/v1"
+	"oras.land/oras-go/v2"
+	"oras.land/oras-go/v2/registry/remote"
+	"oras.land/oras-go/v2/registry/remote/auth"
+
+	"swarmboot/internal/image/piece"
+	"swarmboot/test/must"
+)
+
+const (
+	user, password = "ci", "secret-password"
+	htpasswd       = user + ":$2b$04$qx1QovsbIjaC5.JARHSzbuKTPAuH0.hLayxzBFoRU.kMrIwL9/QMW"
+)
+
+// A testRegistry is the real docker-registry, on plain HTTP and behind a password.
+type testRegistry struct {
+	t       *testing.T
+	host    string
+	storage string
+	disks   *remote.Repository
+}
+
+func startRegistry(t *testing.T) *testRegistry {
+	need(t, "docker-registry")
+	free := must.Get(net.Listen("tcp", "127.0.0.1:0"))
+	r := &testRegistry{t: t, host: free.Addr().String(), storage: t.TempDir()}
+	free.Close()
+	server := exec.Command("docker-registry", "serve", saveAs(t, "config.yml", fmt.Appendf(nil,
+		"{version: 0.1, http: {addr: %q}, storage: {filesystem: {rootdirectory: %q}}, auth: {htpasswd: {realm: test, path: %q}}}",
+		r.host, r.storage, saveAs(t, "htpasswd", []byte(htpasswd)))))
+	server.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
+	must.Pass(t, server.Start())
+	usual, transport := internet, new(http.Transport)
+	internet.transport, internet.firstPause = transport, 0
+	t.Cleanup(func() { _ = server.Process.Kill(); _ = server.Wait(); internet = usual })
+	for began := time.Now(); ; time.Sleep(10 * time.Millisecond) {
+		if conn, err := net.Dial("tcp", r.host); err == nil {
+			conn.Close()
+			break
+		} else if time.Since(began) > time.Minute {
+			t.Fatal(err)
+		}
+	}
+	r.disks = must.Get(remote.NewRepository(r.host + "/farm/disks"))
+	r.disks.PlainHTTP = true
+	r.disks.Client = &auth.Client{Client: &http.Client{Transport: transport}, Cache: auth.NewCache(),
+		Credential: auth.StaticCredential(r.host, auth.Credential{Username: user, Password: password})}
+	dockerLogin(t, r.host, user+":"+password)
+	return r
+}
+
+func dockerConfig(t *testing.T, config string) {
+	t.Setenv("DOCKER_CONFIG", filepath.Dir(saveAs(t, "config.json", []byte(config))))
+}
+
+func dockerLogin(t *testing.T, host, login string) {
+	dockerConfig(t, fmt.Sprintf(`{"auths": {%q: {"auth": %q}}}`, host, base64.StdEncoding.EncodeToString([]byte(login))))
+}
+
+func (r *testRegistry) address(tag string) string { return "oci://" + r.host + "/farm/disks:" + tag }
+
+func (r *testRegistry) pushBlob(kind string, data []byte) oci.Descriptor {
+	return must.Get(oras.PushBytes(r.t.Context(), r.disks, kind, data))
+}
+
+func (r *testRegistry) pushManifest(tag, kind string, fields map[string]any) oci.Descriptor {
+	fields["schemaVersion"], fields["mediaType"] = 2, kind
+	return must.Get(oras.TagBytes(r.t.Context(), r.disks, kind, must.Get(json.Marshal(fields)), tag))
+}
+
+// push makes an image of layers, from the bottom up.
+func (r *testRegistry) push(tag string, layers ...[]byte) oci.Descriptor {
+	var list []oci.Descriptor
+	for _, layer := range layers {
+		list = append(list, r.pushBlob("application/vnd.docker.image.rootfs.diff.tar.gzip", layer))
+	}
+	return r.pushManifest(tag, "application/vnd.docker.distribution.manifest.v2+json",
+		map[string]any{"layers": list, "config": r.pushBlob("application/vnd.docker.container.image.v1+json", []byte("{}"))})
+}
+
+// front puts an https server before the registry, and returns its host. It passes on what intercept leaves unanswered.
+func (r *testRegistry) front(intercept func(http.ResponseWriter, *http.Request) (answered bool)) string {
+	proxy := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: r.host})
+	proxy.Transport, proxy.ErrorLog = &http.Transport{DisableKeepAlives: true}, log.New(io.Discard, "", 0)
+	server := httptest.NewTLSServer(http.HandlerFunc(func(w http.ResponseWriter, request *http.Request) {
+		if !intercept(w, request) {
+			request.SetBasicAuth(user, password)
+			proxy.ServeHTTP(w, request)
+		}
+	}))
+	r.t.Cleanup(server.Close)
+	internet.transport = server.Client().Transport.(*http.Transport)
+	return server.Listener.Addr().String()
+}
+
+type member struct {
+	name string
+	data []byte
+}
+
+// layer is a tar archive, in which "NAME/" is a folder and "NAME@" a symbolic link.
+func layer(members ...member) []byte {
+	var archive bytes.Buffer
+	w := tar.NewWriter(&archive)
+	for _, m := range members {
+		header := &tar.Header{Name: m.name, Size: int64(len(m.data))}
+		if name, link := strings.CutSuffix(m.name, "@"); link {
+			header = &tar.Header{Name: name, Typeflag: tar.TypeSymlink, Linkname: "/etc/passwd"}
+		}
+		must.Do(w.WriteHeader(header))
+		must.Get(w.Write(m.data))
+	}
+	must.Do(w.Close())
+	return archive.Bytes()
+}
+
+func TestAContainerDiskIsTheOneFileUnderDisk(t *testing.T) {
+	r, data, old := startRegistry(t), content(1, 2<<20), content(2, 1<<20)
+	disk, oldDisk := member{"disk/disk.img", data}, member{"disk/old.img", old}
+	for tag, layers := range map[string][][]byte{
+		"plain":    {layer(member{"disk/", nil}, disk, member{"disks/notes", old})},
+		"gzip":     {pack(t, "gzip -1", layer(member{"./disk/downloaded", asQcow2(t, data, "-c")}))},
+		"zstd":     {pack(t, "zstd", layer(member{"/disk/disk.raw.xz", pack(t, "xz -0", data)}))},
+		"between":  {layer(member{"bin/sh", old}), layer(disk), layer(member{"etc/motd", nil})},
+		"replaced": {layer(member{disk.name, old}), layer(disk)},
+		"deleted":  {layer(oldDisk), layer(member{"disk/.wh.old.img", nil}), layer(disk)},
+		"emptied":  {layer(oldDisk), layer(member{"disk/.wh..wh..opq", nil}, disk)},
+		"remade":   {layer(oldDisk), layer(member{".wh.disk", nil}), layer(disk)},
+	} {
+		t.Run(tag, func(t *testing.T) {
+			image := r.push(tag, layers...)
+			mustDownload(t, Config{Path: r.address(tag)}, data)
+			mustDownload(t, Config{Path: "oci://" + r.host + "/farm/disks@" + image.Digest.String()}, data)
+		})
+	}
+	mustDownload(t, Config{Path: r.address("plain"), SHA256: new(piece.Sum(data)), Format: Raw}, data)
+
+	whole := pack(t, "gzip -1", layer(disk))
+	for want, layers := range map[string][][]byte{
+		"both /disk/disk.img and /disk/old.img":     {layer(disk, oldDisk)},
+		"both /disk/old.img and /disk/disk.img":     {layer(disk), layer(oldDisk)},
+		`both /disk/disk.img and /disk/a/\x1b`:      {layer(member{disk.name, asQcow2(t, data)}, member{"disk/a/\x1b", nil})},
+		"no file under /disk":                       {layer(disk), layer(member{".wh.disk", nil})},
+		"not a plain file":                          {layer(member{"disk/link@", nil})},
+		"not a tar archive":                         {data},
+		"a layer is truncated":                      {layer(disk)[:1<<20]},
+		"a gzip file, which is truncated":           {whole[:len(whole)-1]},
+		"/disk/cut.img is truncated: it has 65536 ": {layer(member{"disk/cut.img", truncatedDisks["GPT"]})},
+	} {
+		r.push("bad", layers...)
+		mustFail(t, Config{Path: r.address("bad")}, want)
+	}
+	mustFail(t, Config{Path: r.address("absent")}, "404")
+
+	r.push("rotten", layer(member{"disk/rotten", old}))
+	hex := digest.FromBytes(layer(member{"disk/rotten", old})).Encoded()
+	must.Pass(t, os.WriteFile(filepath.Join(r.storage, "docker/registry/v2/blobs/sha256", hex[:2], hex, "data"),
+		layer(member{"disk/rotten", content(3, len(old))}), 0o600))
+	mustFail(t, Config{Path: r.address("rotten")}, "a layer has the checksum")
+}
+
+func TestAnIndexGivesThisMachinesImage(t *testing.T) {
+	r, data := startRegistry(t), content(1, 1<<20)
+	ours, other := r.push("ours", layer(member{"disk/a", data})), r.push("other", layer(member{"disk/a", content(2, 4096)}))
+	index := func(images ...oci.Descriptor) Config {
+		r.pushManifest("index", oci.MediaTypeImageIndex, map[string]any{"manifests": images})
+		return Config{Path: r.address("index")}
+	}
+	on := func(architecture string, image oci.Descriptor) oci.Descriptor {
+		image.Platform = &oci.Platform{OS: "linux", Architecture: architecture}
+		return image
+	}
+	mustDownload(t, index(on("s390x", other), on(runtime.GOARCH, ours)), data)
+	mustDownload(t, index(on("unknown", other), ours), data)
+	mustFail(t, index(on("s390x", other), on("riscv64", ours)), "@"+ours.Digest.String()+` for "linux/riscv64"`)
+	mustFail(t, index(on(runtime.GOARCH, other), on(runtime.GOARCH, ours)), "choose one by its digest")
+}
+
+func TestARegistryGetsDockersCredentials(t *testing.T) {
+	r, data := startRegistry(t), content(1, 1<<20)
+	r.push("v1", layer(member{"disk/a", data}))
+	tokens := r.front(func(w http.ResponseWriter, request *http.Request) bool {
+		_, given, _ := request.BasicAuth()
+		switch {
+		case request.URL.Path == "/token" && given == password:
+			_, _ = io.WriteString(w, `{"token": "secret-token"}`)
+		case request.Header.Get("Authorization") == "Bearer secret-token":
+			return false
+		default:
+			w.Header().Set("WWW-Authenticate", fmt.Sprintf(`Bearer realm="https://%s/token?key=secret",service="test"`, request.Host))
+			http.Error(w, `{"errors": [{"code": "DENIED", "message": "`+given+`"}]}`, http.StatusUnauthorized)
+		}
+		return true
+	})
+	helper := saveAs(t, "docker-credential-own", fmt.Appendf(nil, "#!/bin/sh\necho '{\"Username\": %q, \"Secret\": %q}'\n", user, password))
+	must.Pass(t, os.Chmod(helper, 0o700))
+	t.Setenv("PATH", filepath.Dir(helper))
+	for _, host := range []string{r.host, tokens} {
+		c := Config{Path: "oci://" + host + "/farm/disks:v1"}
+		dockerLogin(t, host, user+":"+password)
+		mustDownload(t, c, data)
+		dockerConfig(t, fmt.Sprintf(`{"credHelpers": {%q: "own"}}`, host))
+		mustDownload(t, c, data)
+
+		dockerConfig(t, `{"credsStore": "absent"}`)
+		mustFail(t, c, "docker-credential-absent")
+		dockerConfig(t, "{}")
+		mustFail(t, c, "docker login "+host)
+		dockerLogin(t, host, password)
+		mustFail(t, c, "is damaged")
+		dockerLogin(t, host, user+":another-secret")
+		mustFail(t, c, "401 Unauthorized")
+		mustFail(t, Config{Path: "oci://" + user + ":" + password + "@" + host + "/farm/disks:v1"}, "Credentials come from")
+	}
+}
+
+func TestAContainerDiskSurvivesItsRegistry(t *testing.T) {
+	r, data := startRegistry(t), content(1, 2<<20)
+	blob := layer(member{"disk/a", data})
+	image := r.push("v1", blob)
+	r.push("v2", layer(member{"disk/a", content(2, 4096)}))
+	storage := serve(t, func(w http.ResponseWriter, request *http.Request, n int) {
+		if request.Header.Get("Authorization") != "" {
+			t.Error("the registry's credentials went to its storage")
+		}
+		if n%2 == 1 {
+			w.WriteHeader(http.StatusServiceUnavailable)
+			return
+		}
+		send(w, request, blob, "", 500_000)
+	})
+	redirecting := func(to string) Config {
+		host := r.front(func(w http.ResponseWriter, request *http.Request) bool {
+			switch {
+			case request.Header.Get("Authorization") == "":
+				w.Header().Set("WWW-Authenticate", `Basic realm="test"`)
+				w.WriteHeader(http.StatusUnauthorized)
+			case strings.Contains(request.URL.Path, "/blobs/"):
+				w.Header().Set("Location", to)
+				w.WriteHeader(http.StatusTemporaryRedirect)
+			default:
+				return false
+			}
+			return true
+		})
+		dockerLogin(t, host, user+":"+password)
+		return Config{Path: "oci://" + host + "/farm/disks:v1"}
+	}
+	mustDownload(t, redirecting(storage), data)
+	mustFail(t, redirecting("https://127.0.0.1:x/?"+signature), "not a valid URL")
+	gone := serve(t, func(http.ResponseWriter, *http.Request, int) { panic(http.ErrAbortHandler) })
+	mustFail(t, redirecting(gone), gaveUp)
+
+	swapping := r.front(func(_ http.ResponseWriter, request *http.Request) bool {
+		request.URL.Path = "/v2/farm/disks/manifests/v2"
+		return false
+	})
+	mustFail(t, Config{Path: "oci://" + swapping + "/farm/disks@" + image.Digest.String()}, "its manifest has the checksum")
+	page := r.front(func(w http.ResponseWriter, _ *http.Request) bool {
+		_, _ = io.WriteString(w, "<html>Sign in</html>")
+		return true
+	})
+	mustFail(t, Config{Path: "oci://" + page + "/farm/disks:v1"}, "not the manifest")
+}
