@@ -70,7 +70,7 @@ func (f manualFarm) shell(host *rig.Machine, user *syscall.Credential, script st
 	defer cancel()
 	cmd := probe.Command(ctx, "sh", "-euc", script)
 	cmd.Dir, cmd.SysProcAttr.Credential = f.Dir, user
-	cmd.Env = append(env, "PATH="+f.Dir+":"+os.Getenv("PATH"), "SWARMBOOT_CONFIG="+f.path("etc/swarmboot.toml"), "SWARMBOOT_DATA="+host.Data)
+	cmd.Env = append([]string{"PATH=" + f.Dir + ":" + os.Getenv("PATH"), "SWARMBOOT_CONFIG=" + f.path("etc/swarmboot.toml"), "SWARMBOOT_DATA=" + host.Data}, env...)
 	return probe.Output(cmd)
 }
 
