@@ -16,7 +16,7 @@ const roundTrip = 60 * time.Microsecond
 
 // BenchmarkBoot replays the writes and flushes of recorded boots at their real pace, and reports how long the guest waited for them.
 func BenchmarkBoot(b *testing.B) {
-	boots := must.Get(filepath.Glob("../../../testdata/boots/traces/rc1/*"))
+	boots := must.Get(filepath.Glob("../../../testdata/boots/traces/*/*"))
 	for _, kind := range []string{"durable", "unsynced"} {
 		b.Run(kind, func(b *testing.B) {
 			waited, before := map[byte]time.Duration{}, usage(b)

@@ -130,7 +130,7 @@ func (d *Disk) syncIfShortOfFiles() error {
 	log := d.segments
 	d.mu.RUnlock()
 	if oldest := len(log) - d.policy.budget.openSegments(); oldest > 0 && log[oldest].start > d.durable.Load() {
-		return d.Flush()
+		return d.flush()
 	}
 	return nil
 }

@@ -33,6 +33,14 @@ func (d *Disk) logEnd() int64 {
 // Flush makes every finished write survive a power loss. Concurrent flushes share one sync.
 // After a sync has failed, every flush and write fails until the overlay is opened again.
 func (d *Disk) Flush() error {
+	d.mu.Lock()
+	d.flushes.flushed()
+	d.mu.Unlock()
+	return d.flush()
+}
+
+// flush is Flush for the overlay's own needs, which say nothing of the guest's habits.
+func (d *Disk) flush() error {
 	target := d.logEnd()
 	if d.durable.Load() < target {
 		d.syncing.Lock()

@@ -52,7 +52,7 @@ func (d *Disk) writeMark(durably bool) error {
 
 // flushAndMark is Flush, after which recovery also refuses a log that is any shorter.
 func (d *Disk) flushAndMark() error {
-	if err := d.Flush(); err != nil {
+	if err := d.flush(); err != nil {
 		return err
 	}
 	d.syncing.Lock()

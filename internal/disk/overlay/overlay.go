@@ -87,6 +87,7 @@ type Disk struct {
 	spill    spillFile    // changed under appending too
 	revision uint64       // starts at random, and counts the guest's records
 	tally    tally
+	flushes  flushGuesser
 
 	files openFiles
 }

@@ -18,7 +18,7 @@ func (d *Disk) MakeDurable() error {
 	if err := d.catchUp(); err != nil {
 		return err
 	}
-	return d.Flush()
+	return d.flush()
 }
 
 // catchUp makes up for the syncs that were left out.

@@ -19,7 +19,7 @@ func withoutSyncs(p policy) policy {
 func ranUnsynced(t *testing.T, seed uint64) (*crashfs.FS, *history) {
 	disk, h := crashfs.New(seed), newHistory(blankDisk())
 	forbidSyncs := func(op crashfs.Op) error {
-		if op.Kind == crashfs.Sync || op.Kind == crashfs.SyncDir {
+		if op.Kind == crashfs.Sync || op.Kind == crashfs.SyncDir || op.Kind == crashfs.StartSync {
 			t.Errorf("an unsynced overlay did %v", op)
 		}
 		return nil

@@ -17,7 +17,16 @@ func (d *Disk) WriteAt(p []byte, off int64) error {
 		return err
 	}
 	defer d.appending.Unlock()
-	return d.appendData(p, off)
+	if err := d.appendData(p, off); err != nil {
+		return err
+	}
+	d.mu.Lock()
+	flushFollows := d.flushes.wrote(off, off+length)
+	d.mu.Unlock()
+	if flushFollows {
+		d.segments[len(d.segments)-1].unsynced().StartSync()
+	}
+	return nil
 }
 
 // Zero makes a range read as zeros, whatever the base holds.

@@ -73,6 +73,12 @@ func (f *osFile) Size() (int64, error) {
 
 func (f *osFile) Sync() error { return os.NewSyscallError("fdatasync", f.control(unix.Fdatasync)) }
 
+func (f *osFile) StartSync() {
+	if !f.inMemory {
+		_ = f.control(func(fd int) error { return unix.SyncFileRange(fd, 0, 0, unix.SYNC_FILE_RANGE_WRITE) })
+	}
+}
+
 // control keeps the descriptor open while call uses it.
 func (f *osFile) control(call func(fd int) error) error {
 	raw, err := f.SyscallConn()

@@ -46,3 +46,9 @@ func (f unsyncedFile) Sync() error {
 	}
 	return f.File.Sync()
 }
+
+func (f unsyncedFile) StartSync() {
+	if f.disk.syncing.Load() {
+		f.File.StartSync()
+	}
+}

@@ -39,6 +39,8 @@ type File interface {
 	Size() (int64, error)
 	Truncate(size int64) error
 	Sync() error
+	// StartSync has the device begin on what Sync will need. It promises nothing, and leaves any failure for Sync to report.
+	StartSync()
 }
 
 // ReadFile returns a file's contents.

@@ -165,6 +165,9 @@ func (f *file) Sync() error {
 	return err
 }
 
+// StartSync only tells the hook, since a crash may keep any unsynced write anyway.
+func (f *file) StartSync() { _ = f.do(StartSync, anyAccess, func() error { return nil }) }
+
 func (f *file) Close() error {
 	f.fs.mu.Lock()
 	defer f.fs.mu.Unlock()
