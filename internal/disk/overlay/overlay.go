@@ -77,7 +77,6 @@ type Disk struct {
 	worthPadding atomic.Bool  // the last sync was small, and waited for a device
 
 	appending sync.Mutex // held from choosing a record's position until it is in the map
-	record    []byte     // reused
 	padded    int64      // zeros have been written up to this log position
 
 	mu       sync.RWMutex // never held during I/O

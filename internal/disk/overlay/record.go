@@ -2,6 +2,7 @@ package overlay
 
 import (
 	"encoding/binary"
+	"sync"
 
 	"swarmboot/internal/platform/checksum"
 )
@@ -19,6 +20,11 @@ const (
 	kindData = 1
 	kindZero = 2
 )
+
+// recordBuffer fits any record. All overlays share them, so that a new one touches no new memory, and an idle one holds none.
+type recordBuffer [headerSize + maxRecord/chunkSize*chunkStride]byte
+
+var recordBuffers = sync.Pool{New: func() any { return new(recordBuffer) }}
 
 var le = binary.LittleEndian
 

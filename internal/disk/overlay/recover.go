@@ -144,19 +144,19 @@ func (d *Disk) replay(starts []int64, durable int64) error {
 // nextRecord returns the header of the record at the end of the log, or ErrDamaged. The body of a
 // record known to be durable is left for reads to check.
 func (d *Disk) nextRecord(s *segment, durable int64) (header, error) {
-	d.record = slices.Grow(d.record[:0], headerSize)[:headerSize]
-	if err := d.readLog(s, d.record, d.end, true); err != nil {
+	buf := recordBuffers.Get().(*recordBuffer)
+	defer recordBuffers.Put(buf)
+	if err := d.readLog(s, buf[:headerSize], d.end, true); err != nil {
 		return header{}, err
 	}
-	h, ok := d.salt.parseHeader(d.record, d.end)
+	h, ok := d.salt.parseHeader(buf[:headerSize], d.end)
 	if !ok {
 		return h, ErrDamaged
 	}
 	if d.end < durable {
 		return h, nil
 	}
-	d.record = slices.Grow(d.record, int(h.size())-headerSize)[:h.size()]
-	body := d.record[headerSize:]
+	body := buf[headerSize:h.size()]
 	if err := d.readLog(s, body, d.end+headerSize, true); err != nil {
 		return h, err
 	}
@@ -164,7 +164,7 @@ func (d *Disk) nextRecord(s *segment, durable int64) (header, error) {
 		return h, ErrDamaged
 	}
 	// After a failed sync the record may be in memory only, yet clean. Make it dirty again.
-	_, err := s.unsynced().WriteAt(d.record, d.end-s.start)
+	_, err := s.unsynced().WriteAt(buf[:h.size()], d.end-s.start)
 	return h, err
 }
 

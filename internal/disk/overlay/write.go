@@ -76,8 +76,9 @@ func (d *Disk) appendRecord(h header, data []byte, by author) error {
 		return err
 	}
 	h.durable = d.durable.Load()
-	d.record = d.salt.encode(d.record, d.end, h, data)
-	if _, err := head.unsynced().WriteAt(d.record, d.end-head.start); err != nil {
+	buf := recordBuffers.Get().(*recordBuffer)
+	defer recordBuffers.Put(buf)
+	if _, err := head.unsynced().WriteAt(d.salt.encode(buf[:], d.end, h, data), d.end-head.start); err != nil {
 		return err
 	}
 	d.mu.Lock()
