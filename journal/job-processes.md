@@ -23,7 +23,8 @@ the session once it has started the command, so that does not reach it. Whoever 
 keeper alone is killed, `run` inherits the job and ends it. The keeper's name and arguments say nothing of Swarmboot or the job,
 so a `pkill` that is aimed at either misses it.
 
-The keeper reads `/proc` only if `wait4` says that a child is left, so a tidy job pays for no scan.
+The keeper reads `/proc` only if `wait4` says that a child is left, so a tidy job pays for no scan. It does pay for starting
+this program a second time: `run -- true` takes 36 ms where efbb8a3 took 27 (medians of five runs of 40, on an idle machine).
 
 Without root, the kernel refuses a signal to a process that has become another user, as through `sudo`. The owner of a cgroup may
 still kill all that is in it, so the keeper then moves the process to a new cgroup below its own. That works under `Delegate=yes`
