@@ -54,7 +54,7 @@ that never syncs waits for half as long as a durable one.
 | On top of that, start a whole sync on another goroutine after the first write since a flush | 199, 207, 214; 316, 345, 358 | The flush then sleeps on a lock, and the hand-offs cost what the head start gains |
 | On top of that, start writeback after the first two writes since a flush | 140, 121, 166; 265, 314, 328 | Gains, but a third of its writes are in vain |
 | Recycled segments | Not built | At most 5 to 25%, and a deleted disk's data would stay on the host |
-| `O_DIRECT` | Not built | An acknowledged write must survive the process, so the device would be waited for at every write. On a busy machine that took 1.5 to 2 times as long. With FUA it might save one operation of the two, but no such device was at hand |
+| `O_DIRECT` | Not built | An acknowledged write must survive the process, so the device would be waited for at every write. On a busy machine that took about 1.5 times as long. With FUA it might save one operation of the two, but no such device was at hand |
 
 Writeback that starts in vain is worse than it looks here. Records share pages, so the sync must wait for the early write before it can
 write that page again: three operations in a row in place of two. On a disk that takes 1 ms, one wrong guess costs what ten right ones
