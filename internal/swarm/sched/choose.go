@@ -133,18 +133,21 @@ func (s *Scheduler) spared(addr string) bool {
 }
 
 // origin returns a trusted origin that has not been asked, in the order that every host uses for this
-// piece, but shunned ones last. If there is none and anyWillDo, it returns one that is merely linked.
+// piece, but backed-up and shunned ones last. If there is none and anyWillDo, it returns one that is merely linked.
 func (s *Scheduler) origin(f *fetch, anyWillDo bool) *peer {
-	var shunned, lastResort *peer
+	var backedUp, shunned, lastResort *peer
 	for n := range s.peers.origins {
 		switch p := s.nthOrigin(f, n); {
 		case s.worthAsking(f, p) && !s.shunned(p):
-			return p
+			if !s.backedUp(p) {
+				return p
+			}
+			backedUp = cmp.Or(backedUp, p)
 		case s.worthAsking(f, p):
 			shunned = cmp.Or(shunned, p)
 		case anyWillDo && p.state == linked && f.untried(p):
 			lastResort = cmp.Or(lastResort, p)
 		}
 	}
-	return cmp.Or(shunned, lastResort)
+	return cmp.Or(backedUp, shunned, lastResort)
 }

@@ -64,7 +64,7 @@ func (p *peer) idles() bool { return p.owesSince != 0 && p.idleSince > max(p.owe
 func (s *Scheduler) patience(p *peer, since time.Duration) time.Duration {
 	others := s.quickestAnswer(p, since)
 	if p.origin { // going round an origin makes the other one busier, and costs a second copy
-		others = prompt + max(others, s.shortestQueue(p))
+		others = max(prompt, others, s.shortestQueue(p))
 	}
 	least := min(max(2*p.path.Shortest(), prompt), 2*prompt)
 	return least + s.slack + min(starvedWeight*p.starved, readDeadline) + lagWeight*others

@@ -49,6 +49,12 @@ func (s *Scheduler) shortestQueue(but *peer) time.Duration {
 	return max(shortest, 0)
 }
 
+// backedUp reports that guests' requests pile up on this host's link to an origin. TCP does not share a full link
+// equally, and the least lucky connection would otherwise come to hold every guest's reads.
+func (s *Scheduler) backedUp(p *peer) bool {
+	return p.owesSince != 0 && s.now-p.owesSince > readDeadline/2+s.slack
+}
+
 // nthOrigin lists the origins in the order that every host uses for the fetch's piece.
 func (s *Scheduler) nthOrigin(f *fetch, n int) *peer {
 	origins := s.peers.origins
