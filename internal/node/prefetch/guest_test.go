@@ -66,6 +66,22 @@ func TestAGuestOnItsPlanReadsAheadOnlyInLongStrays(t *testing.T) {
 	})
 }
 
+func TestAGuestThatHasLeftItsPlanReadsAheadOnlyNearItsOtherReads(t *testing.T) {
+	scenario(t, func(f *fixture) {
+		f.plan(count(3999, 4000), count(3999, 4000))
+		g := f.start().Guest()
+		f.read(g, 3999)
+		for i := range lostMemory {
+			f.read(g, 50*i)
+		}
+		f.take(piece.Soon)
+		f.read(g, 3000)
+		f.want(piece.Soon)
+		f.read(g, 3100)
+		f.want(piece.Soon, count(3101, 3105))
+	})
+}
+
 func TestALostGuestReadsAheadAtOnceAndRamps(t *testing.T) {
 	for name, planned := range map[string][]int{"no plan": nil, "stale plan": count(3900, 4000)} {
 		t.Run(name, func(t *testing.T) {

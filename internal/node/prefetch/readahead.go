@@ -14,6 +14,9 @@ const (
 	lostMemory = 32
 	// lostWindow is what follows even the first read of a stream, if the guest is lost.
 	lostWindow = 256 << 10
+	// Files that are read together lie together. So where a plan explains the usual reads, a stream that begins further
+	// than district from every other is a stray even if the guest is lost. journal/steering.md has the trials.
+	district = 32 << 20
 	// strayAllowance is how much more a stream must read before anything follows, if the guest is not lost.
 	// Its reads are then probably private, and all waste crosses the origins' link.
 	strayAllowance = 256 << 10
@@ -27,16 +30,21 @@ type stream struct {
 	extent       // read or prefetched
 	urgent int64 // where the last near extent ended
 	hits   int64 // bytes read there, the first piece aside
+	remote bool  // it began outside every other stream's district
 }
 
 // readAhead finds streams among the reads of one guest that the plan lacks.
 type readAhead struct {
 	streams []stream // latest first
 	offPlan float64  // the share of recent pieces that the plan lacked
+	guided  bool     // the plan has known some piece
 }
 
 func (r *readAhead) note(planned bool) {
-	if r.offPlan -= r.offPlan / lostMemory; !planned {
+	r.offPlan -= r.offPlan / lostMemory
+	if planned {
+		r.guided = true
+	} else {
 		r.offPlan += 1.0 / lostMemory
 	}
 }
@@ -45,7 +53,7 @@ func (r *readAhead) note(planned bool) {
 func (r *readAhead) next(e index.Entry) (near, far extent) {
 	s := r.streamOf(e)
 	window := min(2*max(0, s.hits-strayAllowance), maxWindow)
-	if r.offPlan > lostShare {
+	if r.offPlan > lostShare && (!s.remote || !r.guided) {
 		window = min(lostWindow+s.hits, maxWindow)
 	}
 	reach := min(window, nearWindow)
@@ -56,7 +64,8 @@ func (r *readAhead) next(e index.Entry) (near, far extent) {
 		near = extent{s.urgent, e.End() + reach}
 		s.urgent = near.end
 	}
-	if s.end = max(s.end, s.urgent); s.end < e.End()+window*3/4 {
+	s.end = max(s.end, s.urgent)
+	if s.end < e.End()+window*3/4 {
 		far = extent{s.end, e.End() + window}
 		s.end = far.end
 	}
@@ -66,12 +75,15 @@ func (r *readAhead) next(e index.Entry) (near, far extent) {
 
 // streamOf moves e's stream to the front. A new one pushes out the oldest.
 func (r *readAhead) streamOf(e index.Entry) *stream {
-	s, at := stream{extent: extent{e.Offset, e.End()}}, len(r.streams)
+	s, at := stream{extent: extent{e.Offset, e.End()}, remote: true}, len(r.streams)
 	for i, old := range r.streams {
 		if e.Offset <= old.end+streamSlack && e.End() > old.start-streamSlack {
 			s, at = old, i
 			s.hits += int64(e.Length)
 			break
+		}
+		if e.Offset <= old.end+district && e.End() > old.start-district {
+			s.remote = false
 		}
 	}
 	if at == len(r.streams) && at < maxStreams {
