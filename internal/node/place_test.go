@@ -110,6 +110,41 @@ func TestEveryHostComesToHoldAWholeImageButNotDuringAStorm(t *testing.T) {
 	f.expect(disk, f.image)
 }
 
+func TestANewImageFillsACacheThatIsFullOfWhatGuestsReadOfAnother(t *testing.T) {
+	f := newFarm(t)
+	var hosts []*host
+	for range 8 {
+		hosts = append(hosts, f.newHost(func(c *Config) { c.CacheLimit, c.Memory = 16<<20, 256<<20 }))
+	}
+	h := hosts[0]
+	eventually(t, "the hosts know each other", func() bool { return h.status().Members == len(hosts) })
+	imageOf := func(first, count byte) (image []byte) {
+		for seed := range count {
+			image = append(image, randomImage(first+seed)...)
+		}
+		return image
+	}
+	placed := func() int64 {
+		eventually(t, "placement ends", func() bool { return len(h.status().Placing) == 0 })
+		status := h.status()
+		return status.FromPeers + status.FromOrigins
+	}
+	old, next := imageOf(10, 9), imageOf(30, 5)
+	f.publish("old", "", old)
+	f.expect(h.attach("vm", "old"), old)
+	before := placed()
+	record := f.publish("new", "", next)
+	h.attach("next", "new")
+	if fetched := placed() - before; fetched > int64(len(next))*3/2 {
+		t.Errorf("the host fetched %d bytes for an image of %d", fetched, len(next))
+	}
+	for _, e := range must.Get(index.New(h.node.swarm, record.Digest, record.Size).Lookup(t.Context(), piece.Need{}, nil, 0, record.Size)) {
+		if !h.node.swarm.Has(e.Ref.Name) {
+			t.Fatalf("the host lacks the piece at %d", e.Offset)
+		}
+	}
+}
+
 func TestAHostPlacesAgainAfterLosingItsCache(t *testing.T) {
 	f := newFarm(t)
 	h := f.newHost()

@@ -21,6 +21,7 @@ type pass struct {
 	shareRoom int64 // what is left for indexes and shares
 	fillRoom  int64 // what is left for whole images; negative once one has not fitted
 	counted   map[uint64]struct{}
+	partial   []Release // those that do not fit
 }
 
 func newPass(c *PlacerConfig, share grid.Share) *pass {
@@ -61,8 +62,12 @@ func (p *pass) placeShare(ctx context.Context, r Release) (found survey, err err
 		if inShare {
 			wanted = append(wanted, ref)
 		}
+		holds := p.Swarm.Has
+		if inShare || p.fillRoom >= 0 { // what does not fit must age, so that it is what the cache evicts
+			holds = p.Swarm.Renew
+		}
 		switch {
-		case p.Swarm.Renew(ref.Name):
+		case holds(ref.Name):
 		case inShare:
 			found.lackedShare += size
 		default:
@@ -87,6 +92,9 @@ func (p *pass) placeShare(ctx context.Context, r Release) (found survey, err err
 	if err != nil && !errors.Is(err, ErrNoRoom) {
 		return found, err
 	}
+	if !found.fits {
+		p.partial = append(p.partial, r)
+	}
 	err = p.pour(ctx, func(add func(piece.Ref) error) error { return each(wanted, add) })
 	if err == nil {
 		err = keep(ctx, p.Swarm, wanted, piece.Idle)
@@ -101,33 +109,54 @@ func (p *pass) walk(ctx context.Context, x *index.Index, visit func(piece.Ref) e
 		func(e index.Entry) error { return visit(e.Ref) })
 }
 
-// fetchKnown fetches what earlier boots read beyond the hot set, up to an eighth of the cache, and has it decoded if there is room.
-func (p *pass) fetchKnown(ctx context.Context, r Release) error {
+// known returns the pieces that earlier boots of an image read.
+func (p *pass) known(ctx context.Context, r Release) ([]piece.Ref, error) {
 	ref := p.Plan(ctx, r)
 	if ref == (piece.Ref{}) {
-		return nil
+		return nil, nil
 	}
 	head, err := profile.FetchHead(ctx, idly{p.Swarm}, ref)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	plan, err := head.FetchPlan(ctx, idly{p.Swarm})
 	if err != nil {
-		return err
+		return nil, err
 	}
 	known := make([]piece.Ref, len(plan.Pieces))
 	for i, planned := range plan.Pieces {
 		known[i] = planned.Ref
 	}
-	lacked := p.Decode(known, piece.Bulk)
-	return p.pour(ctx, func(add func(piece.Ref) error) error { return each(within(lacked, p.Swarm.CacheRoom()/8), add) })
+	return known, nil
+}
+
+// fetchKnown fetches what earlier boots read beyond the hot set, up to an eighth of the cache, and has it decoded if there is room.
+func (p *pass) fetchKnown(ctx context.Context, r Release) error {
+	known, err := p.known(ctx, r)
+	if err != nil {
+		return err
+	}
+	lacked := within(p.Decode(known, piece.Bulk), p.Swarm.CacheRoom()/8)
+	return p.pour(ctx, func(add func(piece.Ref) error) error { return each(lacked, add) })
+}
+
+// spareKnown keeps a fill from evicting what boots read of the images that do not fit.
+func (p *pass) spareKnown(ctx context.Context) {
+	for _, r := range p.partial {
+		known, _ := p.known(ctx, r) // without a plan, a later boot fetches them again
+		for _, ref := range known {
+			p.Swarm.Renew(ref.Name)
+		}
+	}
+	p.partial = nil
 }
 
 // fill fetches the rest of an image. A full cache evicts some of it meanwhile, so it goes round again while that helps.
 func (p *pass) fill(ctx context.Context, r Release) error {
+	p.spareKnown(ctx)
 	x := index.New(p.Swarm, r.Digest, r.Size)
 	for try := 0; ; try++ {
-		lacked := false
+		var last piece.Name // of those that the host lacked
 		err := p.pour(ctx, func(add func(piece.Ref) error) error {
 			return p.walk(ctx, x, func(ref piece.Ref) error {
 				if p.Swarm.Has(ref.Name) {
@@ -136,11 +165,14 @@ func (p *pass) fill(ctx context.Context, r Release) error {
 				if try == keepTries {
 					return ErrNotKept
 				}
-				lacked = true
+				last = ref.Name
 				return add(ref)
 			})
 		})
-		if err != nil || !lacked {
+		if err != nil || last == (piece.Name{}) {
+			return err
+		}
+		if err := awaitDisk(ctx, p.Swarm, last); err != nil { // the cache evicts only as it writes
 			return err
 		}
 	}

@@ -175,7 +175,7 @@ func (s *Scheduler) reason(f *fetch) Reason {
 	switch {
 	case s.view.Delegate(f.ref.Name.Key()) == s.view.Position():
 		return Share
-	case f.urgency < piece.Idle && (len(f.readers) > 0 || f.lane != nil):
+	case len(f.readers) > 0 || f.lane != nil:
 		return Wanted
 	default:
 		return Relayed

@@ -48,7 +48,7 @@ type Reason uint8
 
 // The reasons, weakest first.
 const (
-	Relayed Reason = iota // another host asked, or it only fills spare room
+	Relayed Reason = iota // another host asked
 	Wanted                // this host's guests need it, or may
 	Share                 // this host is its delegate
 )
