@@ -1,5 +1,7 @@
 # Fetching a release while it is published
 
+**Overturned in part.** This is now a part of the placer, and the buffer on the origins is gone: see [filling-hosts.md](filling-hosts.md#uploads).
+
 CI waits for the publish and then for the boots. With de13a33, hosts heard of a release only once it had its name. At 400 hosts they sat
 idle for the 28 s of a 30 GB publish, and then fetched its changes while their guests waited.
 

@@ -1,5 +1,7 @@
 # Where a release is placed
 
+**Overturned in part.** Hosts now hold whole images, and the origins say when to wait: see [filling-hosts.md](filling-hosts.md).
+
 At 400 hosts, the reads that only one guest makes pulled 8 GB through the origins, which is 6.7 s of their whole link. No plan can
 foresee those reads, so the only cure is to have the whole image near before the guests start. Background fill was meant to do that.
 But it covered only a piece's root, waited for 5 s of quiet, and ended at `detach`.

@@ -132,3 +132,23 @@ boot times.
 
 The model was a second simulator, and it ranked policies wrongly once processor time mattered: it chose 32 pieces of steering where
 real processes chose 96. `lab simulate` runs the same policy on the real scheduler, so the model was deleted. Commit 3398d05 has it.
+
+## Remote streams
+
+With placement out of the storm, 400 simulated hosts still took 1.11 times the distinct pieces from the origins. A guest in a test suite that the plan
+lacks is lost, and so it read ahead of its private reads too. Files that are read together lie together, so a stream that begins far from all of a guest's others is now
+taken for a stray.
+
+| Policy | 100 hosts, cold: unread MB of 2,808; slowest boot, s | Another job, 20 hosts: slowest boot | Recorded boots, no plan: reads that miss |
+|---|---|---|---|
+| Before | 449; 11.47 | 7.76 | 1,460 |
+| No read-ahead | 27; 10.53 | 8.51 | |
+| Never lost | 142; 10.56 | 7.96 | |
+| Remote beyond 4 MiB | 148; 10.56 | 7.73 | 1,963 |
+| **Remote beyond 32 MiB** | **171; 10.61** | **7.84** | **1,584** |
+| Remote beyond 128 MiB | | | 1,507 |
+
+The first two columns are `lab simulate --image gen:30GB --origin-mbit 1250`. The last replays rc1's ten traces through the policy alone, in pieces of 64 KiB. It shows that
+real boots lose a little, so the rule applies only to a guest that has used its plan. Remembering 128 pieces in place of 32 changed nothing.
+
+At 400 simulated hosts the origins sent 7.41 GB in place of 7.93, which is 1.04 times the distinct pieces. The median boot went from 7.78 to 7.62 s, and the slowest from 9.08 to 9.22.
