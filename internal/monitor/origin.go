@@ -47,9 +47,9 @@ func originMetrics(m *metrics, v dashboard.View) {
 	m.gauge("farm_vms", "VMs on hosts that are up.", v.Counts.VMs)
 	m.gauge("farm_booting_vms", "VMs that are booting.", v.Counts.Booting)
 	for _, image := range v.Images[:min(len(v.Images), dashboard.RecentImages)] {
-		if len(image.Slowest) > 0 {
-			m.gauge("farm_slowest_boot_seconds", "The slowest remembered boot of a recent image.",
-				image.Slowest[0].Boot.Seconds(), label("image", image.Name))
+		if slowest := image.Latest().Slowest; len(slowest) > 0 {
+			m.gauge("farm_slowest_boot_seconds", "The slowest boot in a recent image's latest storm.",
+				slowest[0].Boot.Seconds(), label("image", image.Name))
 		}
 	}
 }

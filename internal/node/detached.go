@@ -5,11 +5,32 @@ import (
 	"sync"
 	"time"
 
+	"swarmboot/internal/node/nodeapi"
 	"swarmboot/internal/origin/originapi"
 )
 
 // detachedLife is how long reports repeat a detached VM's last figures: an origin looks only at the latest report.
 const detachedLife = 10 * time.Second
+
+// endingAs returns a copy of the VM that tells the origins why it went, if it is withdrawn.
+func (v *vm) endingAs(outcome originapi.Outcome) *vm {
+	ending := *v
+	ending.outcome = outcome
+	return &ending
+}
+
+func outcomeOf(d nodeapi.Detach, inUse bool) originapi.Outcome {
+	switch {
+	case d.Outcome == nodeapi.JobPassed:
+		return originapi.JobPassed
+	case d.Outcome != "":
+		return originapi.JobFailed
+	case d.Force && inUse:
+		return originapi.Forced
+	default:
+		return ""
+	}
+}
 
 type detachedVMs struct {
 	mu  sync.Mutex
@@ -17,7 +38,8 @@ type detachedVMs struct {
 	at  []time.Time    // parallels vms
 }
 
-func (d *detachedVMs) add(vm originapi.VM) {
+func (d *detachedVMs) add(vm originapi.VM, outcome originapi.Outcome) {
+	vm.Outcome = outcome
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	d.vms, d.at = append(d.vms, vm), append(d.at, time.Now())

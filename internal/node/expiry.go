@@ -8,6 +8,7 @@ import (
 
 	"swarmboot/internal/node/life"
 	"swarmboot/internal/node/nodeapi"
+	"swarmboot/internal/origin/originapi"
 	"swarmboot/internal/platform/retry"
 )
 
@@ -72,6 +73,7 @@ func (n *Node) followJob(v *vm) (*vm, error) {
 	if v == nil || !v.jobEnded() {
 		return v, nil
 	}
+	v = v.endingAs(originapi.JobVanished)
 	step := v.record.JobEnded(nodeapi.JobFailed)
 	n.log.Info("a job has ended without detaching", "vm", v.record.Name, "kept", step.Do != life.Delete)
 	if step.Do == life.Delete {

@@ -98,8 +98,12 @@ func (n *Node) followList(before, now []store.Record) {
 	}
 	for _, r := range now {
 		known := n.resolver.byDigest(r.Digest)
-		if !lists(before, r) && (known.Warmed || !known.Booted.IsZero() && !r.Commit) {
+		switch {
+		case lists(before, r):
+		case known.Warmed || !known.Booted.IsZero() && !r.Commit:
 			n.placer.Place(releaseOf(r))
+		case known.Image.Digest == r.Digest && !r.Commit:
+			n.placer.Watch(releaseOf(r))
 		}
 	}
 }

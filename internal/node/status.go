@@ -97,9 +97,14 @@ func (n *Node) warmth() map[string]originapi.WarmState {
 			states[name] = originapi.WarmFailed
 		}
 	}
-	for _, name := range slices.Concat(n.placer.Pending(), n.warmer.names(), n.orders.pending()) {
-		states[name] = originapi.WarmPending
+	mark := func(state originapi.WarmState, names []string) {
+		for _, name := range names {
+			states[name] = state
+		}
 	}
+	mark(originapi.WarmPending, n.placer.Pending())
+	mark(originapi.WarmDone, n.placer.Held())
+	mark(originapi.WarmPending, slices.Concat(n.warmer.names(), n.orders.pending()))
 	return states
 }
 

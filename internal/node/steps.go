@@ -85,7 +85,7 @@ func (n *Node) save(record records.VM) error {
 func (n *Node) adopt(v *vm, record records.VM) (*vm, error) {
 	if n.socket(record) == n.socket(v.record) {
 		changed := new(*v)
-		changed.record = record
+		changed.record, changed.outcome = record, ""
 		n.setVM(record.Name, changed)
 		return changed, nil
 	}
@@ -99,7 +99,7 @@ func (n *Node) adopt(v *vm, record records.VM) (*vm, error) {
 // withdraw stops serving a disk.
 func (n *Node) withdraw(v *vm) error {
 	if !v.record.Kept {
-		n.detached.add(v.activity()) // before the VM leaves the reports, so that none lacks it
+		n.detached.add(v.activity(), v.outcome) // before the VM leaves the reports, so that none lacks it
 	}
 	n.setVM(v.record.Name, &vm{record: v.record, clients: v.clients, refused: errDetaching})
 	return v.close()

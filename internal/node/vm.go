@@ -22,7 +22,8 @@ import (
 type vm struct {
 	record  records.VM // only Name and User are set if the record is unreadable
 	clients *clients.Set
-	refused error // if set, the fields below are nil
+	outcome originapi.Outcome // set only on the copy that is about to be withdrawn
+	refused error             // if set, the fields below are nil
 
 	sockets sockets
 	boot    *boot

@@ -35,10 +35,10 @@ func (o *Origin) startWatching(dir string) {
 	disk := &o.condition.disk
 	disk.FS, disk.Dir, disk.Check, disk.Log = o.disk, dir, o.tryStore, o.log
 	o.condition.others.Store(new([]dashboard.Origin))
+	o.rememberHosts(filepath.Join(dir, racksFile))
 	o.tasks.Go(func() { disk.Run(o.ctx) })
 	o.tasks.Go(func() { o.watcher.Run(o.ctx) })
 	o.tasks.Go(func() { o.every(askPeriod, "ask the other origins", o.askOthers) })
-	o.tasks.Go(func() { o.rememberHosts(filepath.Join(dir, racksFile)) })
 }
 
 // tryStore measures the store, lists the images, and reads a piece of the newest.

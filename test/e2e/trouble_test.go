@@ -217,7 +217,7 @@ func TestThePageOutlivesItsOrigin(t *testing.T) {
 	t.Parallel()
 	f := newWatchedFarm(t, 3)
 	origin := f.Origins[0]
-	origin.Flags = []string{"--monitor", strings.Split(origin.Addr, ":")[0] + ":7479"} // the same after a restart
+	f.fixPage()
 	_, err := f.start().Hosts[2].Run(t.Context(), "drain")
 	must.Pass(t, errors.Join(err, f.Hosts[2].Only().Stop())) // so it is never missing
 	page := browsertest.Open(t, "http://"+origin.Flags[1])

@@ -64,7 +64,7 @@ func (f watchedFarm) await(what string, condition func(dashboard.Farm) bool) {
 
 func (f watchedFarm) url(m *rig.Machine) (url string) {
 	f.until("the monitoring port", func() (any, bool) {
-		url = regexp.MustCompile(`http://127\.0\.0\.1:\d+`).FindString(m.Log())
+		url = regexp.MustCompile(`http://127\.[\d.]+:\d+`).FindString(m.Log())
 		return m.Log(), url != ""
 	})
 	return url

@@ -54,6 +54,7 @@ type Placer struct {
 	share     grid.Share
 	sharedAt  time.Time  // when the share last changed
 	placings  []*placing // the latest first
+	retired   []*placing // displaced by later ones, the latest first
 	interrupt func()     // ends the pass under way, or the wait after it
 }
 
@@ -64,6 +65,7 @@ type placing struct {
 	fits    bool // the host is to hold all of it
 	filling bool // and more than the share is still to come
 	waiters []chan<- error
+	sample  []piece.Name // nil until it is taken
 }
 
 func (g *placing) settle(outcome error) {
@@ -107,13 +109,16 @@ func (p *Placer) Place(r Release) {
 
 // moveToFront needs mu.
 func (p *Placer) moveToFront(r Release) (first *placing, known bool) {
-	first = &placing{Release: r}
+	first = &placing{Release: r, sample: p.unretire(r.Digest)}
 	var rest []*placing
 	for _, g := range p.placings {
-		if g.Digest == r.Digest {
+		switch {
+		case g.Digest == r.Digest:
 			first, known = g, true
-		} else if len(rest) < maxPlaced-1 || len(g.waiters) > 0 {
+		case len(rest) < maxPlaced-1 || len(g.waiters) > 0:
 			rest = append(rest, g)
+		default:
+			p.retire(g)
 		}
 	}
 	p.placings = slices.Insert(rest, 0, first)
@@ -143,6 +148,7 @@ func (p *Placer) Await(ctx context.Context, r Release) error {
 func (p *Placer) Drop(digest piece.Name) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
+	p.unretire(digest)
 	if i := slices.IndexFunc(p.placings, func(g *placing) bool { return g.Digest == digest }); i >= 0 {
 		p.placings[i].settle(errDropped)
 		p.placings = slices.Delete(p.placings, i, i+1)
@@ -221,12 +227,14 @@ func (p *Placer) placeAll(ctx context.Context, share grid.Share, placings []*pla
 			found[i] = survey{}
 		}
 		if err == nil || errors.Is(err, ErrNoRoom) || errors.As(err, new(cacheError)) { // the swarm's troubles pass, so those are waited out
+			p.takeSample(ctx, g)
 			p.update(ctx, func() {
 				g.settle(err)
 				g.fits, g.filling = found[i].fits, found[i].lackedRest > 0
 			})
 		}
 	}
+	p.sampleRetired(ctx)
 	pass.counted = nil // it is large, and filling takes minutes
 	for i, g := range placings {
 		if found[i].lackedRest > 0 {

@@ -13,29 +13,30 @@ import (
 // count adds what a report has that the host's last one had not.
 func (w *Watcher) count(h *host, report originapi.Report, at time.Time) {
 	news := sampleOf(report)
-	switch {
-	case h.Reported.IsZero() && report.Started.Before(w.started):
-		news, h.Report.Pause = Sample{}, report.Pause // it happened at some unknown time before the origin started
-	case report.Started.Equal(h.Report.Started):
-		news = news.Plus(-1, sampleOf(h.Report))
-	default: // the node has restarted, and so have its VMs' counts
+	restarted := !report.Started.Equal(h.Report.Started)
+	if restarted { // and so have its VMs' counts
 		for _, vm := range h.vms {
-			vm.restarted(at.Sub(h.Reported))
+			vm.restarted(at.Sub(cmp.Or(h.Reported, h.recalledAt)))
 		}
-		h.paused = time.Time{}
+		h.Paused = time.Time{}
+	}
+	if h.Reported.IsZero() && report.Started.Before(w.started) {
+		news, h.Report.Pause = Sample{}, report.Pause // it happened at some unknown time before the origin started
+	} else if !restarted {
+		news = news.Plus(-1, sampleOf(h.Report))
 	}
 	w.total = w.total.Plus(1, news)
 	if news.Reads.Slow() > 0 {
-		h.slowRead = time.Now()
+		h.SlowRead = time.Now()
 	}
 	if report.Pause.To.After(h.Report.Pause.To) {
-		h.paused = time.Now()
+		h.Paused = time.Now()
 	}
 	if news.Reads.Failed+news.FailedWrites > 0 {
-		h.failed, h.failure = time.Now(), failureIn(report)
+		h.Failed, h.Failure = time.Now(), failureIn(report)
 	}
 	// Pieces belong to no one VM, so the VMs that were busy share the host's bytes.
-	busy := w.updateVMs(h, report)
+	busy := w.updateVMs(h, report, at)
 	for _, vm := range busy {
 		vm.FromPeers += news.FromPeers / int64(len(busy))
 		vm.FromOrigins += news.FromOrigins / int64(len(busy))
@@ -43,8 +44,15 @@ func (w *Watcher) count(h *host, report originapi.Report, at time.Time) {
 }
 
 // updateVMs returns the VMs that were new, booting or reading since the last report.
-func (w *Watcher) updateVMs(h *host, report originapi.Report) (busy []*VM) {
+func (w *Watcher) updateVMs(h *host, report originapi.Report, at time.Time) (busy []*VM) {
 	reported, detached := report.VMs, report.Detached
+	newVM := func(vm originapi.VM) *VM {
+		began := vm.Attached
+		if began.After(at) || began.Before(h.Reported.Add(-stormGap)) { // it came between two reports, so its host's clock is wrong
+			began = at
+		}
+		return &VM{Host: h.Addr, Hostname: report.Hostname, Rack: h.Rack, began: began.UnixNano()}
+	}
 	gone := map[vmKey]*VM{}
 	maps.Copy(gone, h.vms)
 	h.vms = make(map[vmKey]*VM, len(reported))
@@ -52,10 +60,10 @@ func (w *Watcher) updateVMs(h *host, report originapi.Report) (busy []*VM) {
 		if now.Kept {
 			continue
 		}
-		key := vmKey{now.Name, now.Attached.UnixNano()}
+		key := keyOf(now)
 		vm, known := gone[key]
 		if !known {
-			vm = &VM{Host: h.Addr, Hostname: report.Hostname}
+			vm = newVM(now)
 		}
 		if vm.update(now) || !known || now.Booting {
 			busy = append(busy, vm)
@@ -66,11 +74,13 @@ func (w *Watcher) updateVMs(h *host, report originapi.Report) (busy []*VM) {
 	before := h.detached
 	h.detached = make(map[vmKey]*VM, len(detached))
 	for _, last := range detached {
-		key := vmKey{last.Name, last.Attached.UnixNano()}
+		key := keyOf(last)
 		vm := before[key]
 		if vm == nil && h.vms[key] == nil {
-			vm = cmp.Or(gone[key], &VM{Host: h.Addr, Hostname: report.Hostname})
-			if vm.update(last) && !last.Booting {
+			vm = cmp.Or(gone[key], newVM(last))
+			read := vm.update(last)
+			vm.detached()
+			if (read || last.Booting) && !vm.Booting {
 				busy = append(busy, vm)
 			}
 			gone[key] = vm
@@ -78,7 +88,7 @@ func (w *Watcher) updateVMs(h *host, report originapi.Report) (busy []*VM) {
 		h.detached[key] = vm
 	}
 	for _, vm := range gone {
-		if vm.Booting || vm.Reads == 0 {
+		if vm.Booting || vm.Reads == 0 && vm.Boot == 0 {
 			busy = append(busy, vm)
 		}
 	}

@@ -129,7 +129,7 @@ func TestImagesKeepTheirDetachedBootsAndTheirOwnBytes(t *testing.T) {
 		}
 		f.expect("images", got, []string{"new 2 30 1 700 10 late\n", "old 1 5 0 0 40 idle\n"})
 		f.expect("counts", v.Counts, Counts{Up: 1, VMs: 1})
-		f.expect("the named VM", []any{len(v.Named), v.Named[0].State(), v.Named[0].BootTime()}, []any{1, "ended", "≥ 9.0 s"})
+		f.expect("the named VM", []any{len(v.Named), v.Named[0].State(), v.Named[0].BootTime()}, []any{1, "cut short", "≥ 9.0 s"})
 	})
 }
 

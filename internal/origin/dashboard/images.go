@@ -65,38 +65,25 @@ func sumImages(listings []catalog.Listing, vms []*VM, warmth map[string]Warmth) 
 	}
 	images := []Image{}
 	for _, l := range slices.Backward(listings) {
-		image := Image{Name: l.Name, Digest: l.Digest, Size: l.Size, Published: l.Published, Tags: l.Tags, Warm: warmth[l.Name], Slowest: []VM{}}
-		image.sum(byImage[l.Name])
+		image := Image{Name: l.Name, Digest: l.Digest, Size: l.Size, Published: l.Published, Tags: l.Tags, Warm: warmth[l.Name]}
+		vms := byImage[l.Name]
+		for _, vm := range vms {
+			if vm.Attached.After(image.LastAttached) {
+				image.LastAttached = vm.Attached
+			}
+		}
+		image.Tally, image.Storms = tally(vms), storms(vms)
 		images = append(images, image)
 	}
 	return images
 }
 
-func (image *Image) sum(vms []*VM) {
-	for _, vm := range vms {
-		if vm.Attached.After(image.LastAttached) {
-			image.LastAttached = vm.Attached
-		}
-		if vm.Boot > 0 {
-			if image.Boots++; image.Boots <= maxSlowest {
-				image.Slowest = append(image.Slowest, *vm)
-			}
-		}
-		if vm.inProgress() {
-			image.Booting++
-		} else if vm.Boot > 0 && !vm.Booting && !vm.Interrupted {
-			image.Booted++
-		}
-		image.Reads += vm.Reads
-		image.SlowReads += vm.SlowReads
-		image.FailedReads += vm.FailedReads
-		image.FailedWrites += vm.FailedWrites
-		image.FromPeers += vm.FromPeers
-		image.FromOrigins += vm.FromOrigins
+// Latest is the image's latest storm, or all its boots if the origin is too old to tell storms apart.
+func (image Image) Latest() Storm {
+	if len(image.Storms) == 0 {
+		return Storm{Tally: image.Tally}
 	}
-	if image.Guests = len(vms); image.Boots > 0 {
-		image.MedianBoot = vms[image.Boots/2].Boot
-	}
+	return image.Storms[0]
 }
 
 // setOrigins lists the origins, and for each image those that hold it.

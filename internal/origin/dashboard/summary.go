@@ -37,35 +37,36 @@ func (w *Watcher) View(query originapi.WatchQuery) View {
 	})
 	v.Images = sumImages(listings, vms, warmth)
 	v.setOrigins(append([]Origin{v.Origin(w.source.Addr())}, w.source.Others()...))
-	var stranded []VM // listed last, so that a dead rack buries nothing
+	var stranded []VM // listed after the others, so that a dead rack buries nothing
+	var ended []*VM
 	for _, vm := range vms {
 		if vm.inProgress() {
 			if v.Counts.Booting++; len(v.Booting) < maxListed {
 				v.Booting = append(v.Booting, *vm)
 			}
 		}
-		if !vm.Ended && (vm.Failed() || vm.stuck()) {
+		switch {
+		case vm.Ended:
+			ended = append(ended, vm)
+		case vm.Failed() || vm.stuck() || vm.Interrupted:
 			v.Failing = append(v.Failing, *vm)
-		} else if vm.stranded() {
+		case vm.stranded():
 			stranded = append(stranded, *vm)
 		}
 		if vm.Name == query.VM {
 			v.Named = append(v.Named, *vm)
 		}
-		if query.Find != "" && Matches(query.Find, vm.State(), vm.Name, vm.Image, vm.Tag, vm.Host, vm.Hostname) {
-			v.Found = append(v.Found, *vm)
-		}
 	}
 	v.Failing = append(v.Failing, stranded...)
+	for _, vm := range endedInTrouble(ended) {
+		v.Failing = append(v.Failing, *vm)
+	}
+	if query.Find != "" {
+		v.find(query.Find, vms)
+	}
 	slices.SortStableFunc(v.Named, func(a, b VM) int { return b.Attached.Compare(a.Attached) })
 	v.Named = v.Named[:min(len(v.Named), maxListed)]
 	return v
-}
-
-// Matches reports whether some text is a state, or is part of one of the names, in either case.
-func Matches(text, state string, names ...string) bool {
-	text = strings.ToLower(text)
-	return strings.EqualFold(text, state) || slices.ContainsFunc(names, func(name string) bool { return strings.Contains(strings.ToLower(name), text) })
 }
 
 // snapshot returns a view with its hosts, VMs that will not change, and how warm each image is.
@@ -135,18 +136,18 @@ func (h *host) state(suspectedBy, witnesses int) (State, string) {
 		return Missing, fmt.Sprint("not checked in for ", ago(h.Since))
 	case h.Report.Problem != "":
 		return Faulty, h.Report.Problem
-	case time.Since(h.failed) < health.Memory:
-		return Faulty, fmt.Sprintf("%s, %v ago", h.failure, ago(h.failed))
+	case time.Since(h.Failed) < health.Memory:
+		return Faulty, fmt.Sprintf("%s, %v ago", h.Failure, ago(h.Failed))
 	case h.Clash:
 		return Slow, "several hosts have this address: give each its own with --advertise"
 	case waiting > originapi.SlowRead:
 		return Slow, fmt.Sprintf("a read has waited for %s, on %s", Span(waiting), cmp.Or(strings.Join(h.Report.Awaited, " and "), "its disk, or no source can be reached"))
-	case time.Since(h.paused) < health.Memory:
-		return Slow, fmt.Sprintf("its node was paused for %.0f s, %v ago", h.Report.Pause.Length().Seconds(), ago(h.paused))
+	case time.Since(h.Paused) < health.Memory:
+		return Slow, fmt.Sprintf("its node was paused for %.0f s, %v ago", h.Report.Pause.Length().Seconds(), ago(h.Paused))
 	case suspectedBy >= witnesses:
 		return Slow, fmt.Sprintf("suspected by %d of its neighbours", suspectedBy)
-	case time.Since(h.slowRead) < health.Memory:
-		return Slow, fmt.Sprintf("a read took over 2 s, %v ago", ago(h.slowRead))
+	case time.Since(h.SlowRead) < health.Memory:
+		return Slow, fmt.Sprintf("a read took over 2 s, %v ago", ago(h.SlowRead))
 	case h.Drain == grid.Draining:
 		return Draining, ""
 	default:

@@ -39,13 +39,13 @@ func (f Farm) WriteText(w io.Writer) {
 		if i == 0 {
 			fmt.Fprintln(table, "\nHOST\tRACK\tSTATE\tWHY")
 		}
-		fmt.Fprintf(table, "%s\t%s\t%s\t%s\n", plain(h.Addr), plain(h.Rack), h.State, plain(h.Why))
+		fmt.Fprintf(table, "%s\t%s\t%s\t%s\n", hostLabel(h.Name, h.Addr), plain(h.Rack), h.State, plain(h.Why))
 	}
 	for i, vm := range f.Failing {
 		if i == 0 {
-			fmt.Fprintln(table, "\nVM\tHOST\tTROUBLE")
+			fmt.Fprintln(table, "\nVM\tIMAGE\tHOST\tATTACHED\tTROUBLE")
 		}
-		fmt.Fprintf(table, "%s\t%s\t%s\n", plain(vm.Name), plain(vm.Host), plain(vm.Trouble()))
+		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\n", plain(vm.Name), plain(vm.Image), hostLabel(vm.Hostname, vm.Host), Clock(vm.Attached), plain(vm.Trouble()))
 	}
 	for i, image := range f.Images {
 		if i < RecentImages || image.Booting > 0 {
@@ -58,20 +58,39 @@ func (image Image) writeText(w io.Writer, hosts int) {
 	fmt.Fprintf(w, "\nimage %s: %d boots, median %s; %d reads, %d over 2 s, %d failed; %s from peers, %s from origins\n",
 		plain(image.Name), image.Boots, Span(image.MedianBoot), image.Reads, image.SlowReads, image.FailedReads,
 		Size(image.FromPeers), Size(image.FromOrigins))
-	fmt.Fprintf(w, "  %d started, %d booting, %d done; on %s; warm on %s", image.Guests, image.Booting, image.Booted,
-		english.Plural(len(image.Origins), "origin", ""), image.Warm.Of(hosts))
+	fmt.Fprintf(w, "  %s; on %s; warm on %s", image.progress(), english.Plural(len(image.Origins), "origin", ""), image.Warm.Of(hosts))
 	if len(image.Tags) > 0 {
 		fmt.Fprintf(w, "; tagged %s", plain(strings.Join(image.Tags, ", ")))
 	}
 	fmt.Fprintln(w)
-	for i, vm := range image.Slowest {
+	if len(image.Storms) > 1 {
+		fmt.Fprintf(w, "  latest storm, %s\n", image.Storms[0].summary())
+	}
+	for i, vm := range image.Latest().Slowest {
 		if i == 0 {
-			fmt.Fprintln(w, "  SLOWEST\tHOST\tBOOT\tSTATE\tWORST WAIT\tOVER 2 S\tTROUBLE")
+			fmt.Fprintln(w, "  SLOWEST\tHOST\tATTACHED\tBOOT\tSTATE\tWORST WAIT\tOVER 2 S\tTROUBLE")
 		}
-		fmt.Fprintf(w, "  %s\t%s\t%s\t%s\t%s\t%d\t%s\n", plain(vm.Name), plain(vm.Host), vm.BootTime(), vm.State(),
+		fmt.Fprintf(w, "  %s\t%s\t%s\t%s\t%s\t%s\t%d\t%s\n", plain(vm.Name), hostLabel(vm.Hostname, vm.Host), Clock(vm.Attached), vm.BootTime(), vm.State(),
 			Span(vm.WorstWait()), vm.SlowReads, plain(cmp.Or(vm.Trouble(), "-")))
 	}
+	for _, storm := range image.Storms[min(1, len(image.Storms)):] {
+		fmt.Fprintf(w, "  earlier storm, %s; slowest %s, %s\n", storm.summary(), storm.Slowest[0].BootTime(), plain(storm.Slowest[0].Name))
+	}
 }
+
+func (s Storm) summary() string {
+	return fmt.Sprintf("%s: %s; median %s", Clock(s.Began), s.progress(), Span(s.MedianBoot))
+}
+
+func (t Tally) progress() string {
+	text := fmt.Sprintf("%d started, %d booting, %d done", t.Guests, t.Booting, t.Booted)
+	if t.CutShort > 0 {
+		text += fmt.Sprintf(", %d cut short", t.CutShort)
+	}
+	return text
+}
+
+func hostLabel(name, addr string) string { return plain(strings.TrimSpace(name + " " + addr)) }
 
 // State says what is wrong with an origin, or else how far it has got with copying.
 func (o Origin) State() string {
@@ -113,6 +132,15 @@ func Failures(reads, writes int64) string {
 
 // Size spells a number of bytes.
 func Size(bytes int64) string { return humanize.Bytes(uint64(max(bytes, 0))) }
+
+// Clock spells a moment in the local zone, with its day unless that is today.
+func Clock(t time.Time) string {
+	t, now := t.Local(), time.Now()
+	if t.YearDay() == now.YearDay() && t.Year() == now.Year() {
+		return t.Format(time.TimeOnly)
+	}
+	return t.Format("2 Jan 15:04")
+}
 
 // Span spells a duration to two or three figures.
 func Span(d time.Duration) string {

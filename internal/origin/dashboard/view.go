@@ -10,21 +10,23 @@ import (
 
 // View is the farm as one origin sees it. Counts run from that origin's start.
 type View struct {
-	Taken   time.Time         `json:"taken"`
-	Started time.Time         `json:"started"`
-	Served  pieceserver.Stats `json:"served"` // by this origin alone
-	Health  Health            `json:"health"` // of this origin
-	Origins []Origin          `json:"origins"`
-	Counts  Counts            `json:"counts"`
-	Total   Sample            `json:"total"`
-	Hosts   []Host            `json:"hosts"`           // by rack, then address
-	Images  []Image           `json:"images"`          // the newest first
-	Booting []VM              `json:"booting"`         // the longest first, at most maxListed
-	Failing []VM              `json:"failing"`         // those attached that are stuck, have had I/O errors, or lost their host in a boot
-	Found   []VM              `json:"found,omitempty"` // those that the query looked for, the slowest boot first
-	Named   []VM              `json:"named"`           // those that the query named, the last attached first, at most maxListed
-	Disks   Disks             `json:"disks,omitzero"`  // if the query asked for them
-	Samples []Sample          `json:"samples"`         // one each Period, oldest first
+	Taken       time.Time         `json:"taken"`
+	Started     time.Time         `json:"started"`
+	Served      pieceserver.Stats `json:"served"` // by this origin alone
+	Health      Health            `json:"health"` // of this origin
+	Origins     []Origin          `json:"origins"`
+	Counts      Counts            `json:"counts"`
+	Total       Sample            `json:"total"`
+	Hosts       []Host            `json:"hosts"`           // by rack, then address
+	Images      []Image           `json:"images"`          // the newest first
+	Booting     []VM              `json:"booting"`         // the longest first, at most maxListed
+	Failing     []VM              `json:"failing"`         // those that are stuck, have had I/O errors, or lost their node in a boot, even if they have lately ended
+	Found       []VM              `json:"found,omitempty"` // those that the query looked for, the slowest boot first
+	FoundHosts  []Host            `json:"found_hosts,omitempty"`
+	FoundImages []Image           `json:"found_images,omitempty"`
+	Named       []VM              `json:"named"`          // those that the query named, the last attached first, at most maxListed
+	Disks       Disks             `json:"disks,omitzero"` // if the query asked for them
+	Samples     []Sample          `json:"samples"`        // one each Period, oldest first
 }
 
 // Counts sizes the farm. A host is Up, Missing or Drained. One that is Up may be Slow or Faulty.
@@ -81,26 +83,16 @@ type Host struct {
 
 // Image is a published image, with the sums of its remembered VMs.
 type Image struct {
-	Name         string        `json:"name"`
-	Digest       piece.Name    `json:"digest"`
-	Size         int64         `json:"size"`
-	Published    time.Time     `json:"published"`
-	Tags         []string      `json:"tags"`
-	Origins      []string      `json:"origins"` // those that answer and hold it
-	Warm         Warmth        `json:"warm"`
-	LastAttached time.Time     `json:"last_attached,omitzero"`
-	Guests       int           `json:"guests"` // attached, whether or not they read
-	Boots        int           `json:"boots"`  // those in progress included
-	Booting      int           `json:"booting"`
-	Booted       int           `json:"booted"`
-	MedianBoot   time.Duration `json:"median_boot_ns"`
-	Reads        int64         `json:"reads"`
-	SlowReads    int64         `json:"slow_reads"`
-	FailedReads  int64         `json:"failed_reads"`
-	FailedWrites int64         `json:"failed_writes"`
-	FromPeers    int64         `json:"from_peers"`
-	FromOrigins  int64         `json:"from_origins"`
-	Slowest      []VM          `json:"slowest"` // at most maxSlowest
+	Name         string     `json:"name"`
+	Digest       piece.Name `json:"digest"`
+	Size         int64      `json:"size"`
+	Published    time.Time  `json:"published"`
+	Tags         []string   `json:"tags"`
+	Origins      []string   `json:"origins"` // those that answer and hold it
+	Warm         Warmth     `json:"warm"`
+	LastAttached time.Time  `json:"last_attached,omitzero"`
+	Tally
+	Storms []Storm `json:"storms"` // the latest first, at most maxStorms
 }
 
 // Troubled lists the hosts that are faulty, slow or missing, in that order, so that a dead rack buries nothing.

@@ -3,42 +3,66 @@ package dashboard
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
 	"swarmboot/internal/origin/originapi"
 )
 
+const (
+	// troubleLife keeps a VM in trouble after it has ended, for whoever comes to ask why a job failed.
+	troubleLife = time.Hour
+	// maxEndedInTrouble keeps the page and the memos small when a sick host fails job after job.
+	maxEndedInTrouble = 100
+)
+
 // VM is a guest's last report, with the counts from before its node's restarts.
 type VM struct {
 	originapi.VM
-	Host        string `json:"host"`
-	Hostname    string `json:"hostname,omitempty"`
-	HostMissing bool   `json:"host_missing,omitempty"`
-	Ended       bool   `json:"ended,omitempty"`       // detached. If it was Booting, Boot is a lower bound
-	Interrupted bool   `json:"interrupted,omitempty"` // by a restart, and has read nothing since. Boot is a lower bound
+	Host        string    `json:"host"`
+	Hostname    string    `json:"hostname,omitempty"`
+	Rack        string    `json:"rack,omitempty"`
+	HostMissing bool      `json:"host_missing,omitempty"`
+	Ended       bool      `json:"ended,omitempty"` // detached. If it is still Booting, that was cut short, and Boot is a lower bound
+	EndedAt     time.Time `json:"ended_at,omitzero"`
+	Interrupted bool      `json:"interrupted,omitempty"` // by a restart, and has read nothing since. Boot is a lower bound
 	// Its share of what its host received while it was busy.
 	FromPeers   int64 `json:"from_peers"`
 	FromOrigins int64 `json:"from_origins"`
 
-	before *originapi.VM // its figures when its node last stopped
-	outage time.Duration // of that node, if the VM was booting
+	began   int64 // Attached in Unix nanoseconds, as near as the origin's clock allows
+	carried carried
+}
+
+// carried is what a VM's node forgot when it restarted.
+type carried struct {
+	Before *originapi.VM `json:"before,omitempty"`    // the VM's figures when the node last stopped
+	Outage time.Duration `json:"outage_ns,omitempty"` // of the node, if the VM was booting
 }
 
 // restarted notes that the VM's node has begun to count from zero, after some time away.
 func (vm *VM) restarted(away time.Duration) {
 	before := vm.VM
-	if before.Booting = vm.Booting || vm.Interrupted; !vm.Interrupted {
-		vm.outage = 0
+	before.Booting = vm.Booting || vm.Interrupted
+	if !vm.Interrupted {
+		vm.carried.Outage = 0
 	}
-	if vm.before = &before; before.Booting {
-		vm.outage += away
+	if before.Booting {
+		vm.carried.Outage += away
 	}
+	vm.carried.Before, vm.Interrupted = &before, before.Booting
+}
+
+// detached settles a boot by the VM's last figures. A guest that left of its own accord had done all the booting that it wanted.
+func (vm *VM) detached() {
+	vm.Booting = vm.Booting && (vm.Outcome.Abrupt() || vm.Stuck())
+	vm.Interrupted = vm.Interrupted && vm.Outcome != originapi.JobPassed
 }
 
 // update takes a report, and says whether the guest has read since the last.
 func (vm *VM) update(now originapi.VM) (read bool) {
-	if was := vm.before; was != nil {
+	if was := vm.carried.Before; was != nil {
 		if now.Reads == 0 {
 			now.ReadP50, now.ReadP99 = was.ReadP50, was.ReadP99
 		}
@@ -50,7 +74,7 @@ func (vm *VM) update(now originapi.VM) (read bool) {
 		if vm.Interrupted = was.Booting && now.Boot < was.Boot && !now.Copy; vm.Interrupted {
 			now.Boot = was.Boot
 		} else if now.Boot > was.Boot {
-			now.WaitNode += vm.outage
+			now.WaitNode += vm.carried.Outage
 		}
 	}
 	read, vm.VM = now.Reads != vm.Reads, now
@@ -63,6 +87,18 @@ func (vm VM) stuck() bool { return vm.Stuck() && !vm.Ended && !vm.HostMissing }
 
 func (vm VM) stranded() bool { return vm.Booting && vm.HostMissing }
 
+// endedInTrouble returns the latest of the ended VMs that the farm failed, the latest first.
+func endedInTrouble(ended []*VM) (vms []*VM) {
+	since := time.Now().Add(-troubleLife)
+	for _, vm := range ended {
+		if (vm.Failed() || vm.Interrupted || vm.Stuck()) && vm.EndedAt.After(since) {
+			vms = append(vms, vm)
+		}
+	}
+	slices.SortFunc(vms, func(a, b *VM) int { return cmp.Or(b.EndedAt.Compare(a.EndedAt), strings.Compare(a.Name, b.Name)) })
+	return vms[:min(len(vms), maxEndedInTrouble)]
+}
+
 // State says how far the VM's boot has come, unless something is wrong with its disk.
 func (vm VM) State() string {
 	switch {
@@ -74,12 +110,14 @@ func (vm VM) State() string {
 		return "stuck"
 	case vm.inProgress():
 		return "booting"
-	case vm.Ended:
-		return "ended"
-	case vm.Refused:
+	case vm.Refused && !vm.Ended:
 		return "refused"
 	case vm.Interrupted:
 		return "interrupted"
+	case vm.Booting:
+		return "cut short"
+	case vm.Ended:
+		return "ended"
 	case vm.Boot > 0:
 		return "booted"
 	case vm.Copy:
@@ -87,6 +125,10 @@ func (vm VM) State() string {
 	default:
 		return "attached"
 	}
+}
+
+var abruptEnds = map[originapi.Outcome]string{
+	originapi.JobFailed: "its job failed", originapi.JobVanished: "its job was killed", originapi.Forced: "it was detached by force",
 }
 
 // Trouble says what has gone wrong for the guest, if anything.
@@ -98,8 +140,18 @@ func (vm VM) Trouble() string {
 	if vm.stranded() {
 		parts = append(parts, "its host went missing during its boot")
 	}
+	if vm.Interrupted {
+		parts = append(parts, "its node went down during its boot, and the guest has read nothing since")
+	}
 	if vm.stuck() {
 		parts = append(parts, "a read has waited for "+Span(vm.WaitingFor))
+	} else if vm.Ended && vm.Stuck() {
+		parts = append(parts, "it ended while a read had waited for "+Span(vm.WaitingFor))
+	}
+	if vm.Booting || vm.Interrupted {
+		if how, abrupt := abruptEnds[vm.Outcome]; abrupt {
+			parts = append(parts, how)
+		}
 	}
 	if vm.WaitNode > 0 {
 		parts = append(parts, fmt.Sprintf("stalled for %.0f s while its node was paused or down", vm.WaitNode.Seconds()))

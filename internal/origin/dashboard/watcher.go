@@ -4,15 +4,13 @@ package dashboard
 
 import (
 	"context"
-	"maps"
-	"slices"
 	"sync"
 	"time"
 
 	"swarmboot/internal/origin/catalog"
+	"swarmboot/internal/origin/originapi"
 	"swarmboot/internal/origin/pieceserver"
 	"swarmboot/internal/origin/roster"
-	"swarmboot/internal/swarm/grid"
 )
 
 const (
@@ -38,23 +36,22 @@ type Watcher struct {
 	source  Source
 	started time.Time
 
-	mu      sync.Mutex
-	hosts   map[string]*host
-	ended   []*VM    // oldest first
-	total   Sample   // since started
-	sampled Sample   // total, as it was at the end of the last sample
-	samples []Sample // oldest first
+	mu       sync.Mutex
+	hosts    map[string]*host
+	recalled map[string]Memo // of the hosts that are not listed yet
+	ended    []*VM           // oldest first
+	total    Sample          // since started
+	sampled  Sample          // total, as it was at the end of the last sample
+	samples  []Sample        // oldest first
 }
 
 type host struct {
 	roster.Host           // its Report is the last one counted
 	listed      bool      // in the roster at the last look
-	slowRead    time.Time // when it last reported a read over the bound
-	paused      time.Time // when it last reported a pause
-	failed      time.Time // when it last reported a failed read or write
-	failure     string
-	vms         map[vmKey]*VM
-	detached    map[vmKey]*VM // those in its last report, all ended
+	recalledAt  time.Time // what is recalled of it is as of then
+	Incidents
+	vms      map[vmKey]*VM
+	detached map[vmKey]*VM // those in its last report, all ended
 }
 
 // vmKey tells apart VMs that had one name.
@@ -63,9 +60,11 @@ type vmKey struct {
 	attached int64
 }
 
+func keyOf(vm originapi.VM) vmKey { return vmKey{vm.Name, vm.Attached.UnixNano()} }
+
 // New returns a watcher that knows nothing yet.
 func New(source Source) *Watcher {
-	return &Watcher{source: source, started: time.Now(), hosts: map[string]*host{}}
+	return &Watcher{source: source, started: time.Now(), hosts: map[string]*host{}, recalled: map[string]Memo{}}
 }
 
 // Run takes a sample every Period until ctx ends.
@@ -79,26 +78,6 @@ func (w *Watcher) Run(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		}
-	}
-}
-
-// Members lists the hosts by address, without saying which are down.
-func (w *Watcher) Members() []grid.Member {
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	members := make([]grid.Member, 0, len(w.hosts))
-	for _, addr := range slices.Sorted(maps.Keys(w.hosts)) {
-		members = append(members, grid.Member{Addr: addr, Rack: w.hosts[addr].Rack, Drain: w.hosts[addr].Drain})
-	}
-	return members
-}
-
-// Expect lists a host as down, unless it has checked in.
-func (w *Watcher) Expect(member grid.Member) {
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	if member.Down = true; member.Addr != "" && w.hosts[member.Addr] == nil {
-		w.hosts[member.Addr] = &host{Host: roster.Host{Member: member, Since: w.started}}
 	}
 }
 
@@ -129,8 +108,7 @@ func (w *Watcher) look() {
 	for _, now := range w.source.Hosts() {
 		h := w.hosts[now.Addr]
 		if h == nil {
-			h = &host{}
-			w.hosts[now.Addr] = h
+			h = w.add(now.Addr)
 		}
 		h.listed, h.Member, h.Since, h.Clash = true, now.Member, now.Since, now.Clash
 		if now.Reported.After(h.Reported) {
@@ -158,7 +136,7 @@ func (w *Watcher) drop(h *host) {
 
 func (w *Watcher) end(vms map[vmKey]*VM) {
 	for _, vm := range vms {
-		vm.Ended = true
+		vm.Ended, vm.EndedAt = true, time.Now()
 		w.ended = appendBounded(w.ended, vm, maxEnded)
 	}
 }

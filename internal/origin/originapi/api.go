@@ -125,7 +125,7 @@ type Report struct {
 	Busy bool `json:"busy,omitempty"`
 	// Detached has the last figures of the VMs detached lately.
 	Detached []VM `json:"detached,omitempty"`
-	// Images is by name, for those that the host keeps placed or is warming. One that has failed does not fit its cache.
+	// Images is by name, for those that the host has placed and still holds, or is warming. One that has failed does not fit its cache.
 	Images map[string]WarmState `json:"images,omitempty"`
 	// Warmed is by the IDs of the latest orders.
 	Warmed map[string]WarmOutcome `json:"warmed,omitempty"`
@@ -159,7 +159,22 @@ type VM struct {
 	FailedWrites int64         `json:"failed_writes,omitempty"`
 	Failure      string        `json:"failure,omitempty"` // why the last read or write failed
 	Copy         bool          `json:"copy,omitempty"`    // the whole disk was read in order, which is no boot
+	Outcome      Outcome       `json:"outcome,omitempty"` // only in Report.Detached
 }
+
+// Outcome is how a VM came to lose its disk. It is "" after a plain detach, and from hosts that do not say.
+type Outcome string
+
+// The outcomes.
+const (
+	JobPassed   Outcome = "passed"
+	JobFailed   Outcome = "failed"
+	JobVanished Outcome = "vanished" // without detaching
+	Forced      Outcome = "forced"
+)
+
+// Abrupt reports whether the guest is known not to have finished well.
+func (o Outcome) Abrupt() bool { return o != "" && o != JobPassed }
 
 // State says in a few words what the disk is doing.
 func (vm VM) State() string {

@@ -7,7 +7,6 @@ import (
 	"embed"
 	"html/template"
 	"net/http"
-	"slices"
 	"strings"
 	"sync"
 
@@ -27,19 +26,19 @@ var files embed.FS
 var layout = sync.OnceValue(func() *template.Template {
 	return template.Must(template.New("page.html").Funcs(template.FuncMap{
 		"size": dashboard.Size, "span": dashboard.Span, "count": humanize.Comma, "waits": waits, "ago": humanize.Time, "failures": dashboard.Failures,
+		"clock": dashboard.Clock,
 	}).ParseFS(files, "page.html"))
 })
 
 type content struct {
 	dashboard.View
-	Find       string
-	FoundHosts []dashboard.Host
-	FoundAll   int  // VMs and hosts
-	Cut        bool // only the first of those are listed
-	Racks      []rack
-	Latest     *dashboard.Image // the one attached last
-	Traffic    traffic
-	Latency    []bar
+	Find     string
+	FoundAll int  // VMs, hosts and images
+	Cut      bool // only the first of those are listed
+	Racks    []rack
+	Latest   *dashboard.Image // the one searched for, or else the one attached last
+	Traffic  traffic
+	Latency  []bar
 }
 
 type rack struct {
@@ -47,7 +46,7 @@ type rack struct {
 	Hosts []dashboard.Host
 }
 
-// Handler serves the page and its files. ?q=TEXT adds the VMs and hosts that match, and ?all does not shorten those lists.
+// Handler serves the page and its files. ?q=TEXT adds the VMs, hosts and images that match, and ?all does not shorten those lists.
 func Handler(view func(originapi.WatchQuery) dashboard.View) http.Handler {
 	mux := http.NewServeMux()
 	mux.Handle("GET /page.css", http.FileServerFS(files))
@@ -71,24 +70,32 @@ func Handler(view func(originapi.WatchQuery) dashboard.View) http.Handler {
 
 func arrange(v dashboard.View, find string, all bool) content {
 	c := content{View: v, Find: find, Racks: racks(v.Hosts), Traffic: trafficChart(v.Samples), Latency: latencyChart(v.Samples)}
-	for _, h := range v.Hosts {
-		if find != "" && dashboard.Matches(find, string(h.State), h.Addr, h.Name, h.Rack) {
-			c.FoundHosts = append(c.FoundHosts, h)
-		}
-	}
-	if i := slices.IndexFunc(c.Found, func(vm dashboard.VM) bool { return vm.Name == find }); i > 0 {
-		c.Found = slices.Concat(c.Found[i:i+1], c.Found[:i], c.Found[i+1:]) // vm1 comes before vm10
-	}
-	c.FoundAll = len(c.Found) + len(c.FoundHosts)
-	if c.Cut = !all && max(len(c.Found), len(c.FoundHosts)) > firstRows; c.Cut {
-		c.Found, c.FoundHosts = c.Found[:min(len(c.Found), firstRows)], c.FoundHosts[:min(len(c.FoundHosts), firstRows)]
+	c.FoundAll = len(c.Found) + len(c.FoundHosts) + len(c.FoundImages)
+	if c.Cut = !all && max(len(c.Found), len(c.FoundHosts), len(c.FoundImages)) > firstRows; c.Cut {
+		c.Found, c.FoundHosts, c.FoundImages = first(c.Found), first(c.FoundHosts), first(c.FoundImages)
 	}
 	for i, image := range v.Images {
 		if image.Boots > 0 && (c.Latest == nil || image.LastAttached.After(c.Latest.LastAttached)) {
 			c.Latest = &v.Images[i]
 		}
 	}
+	if len(v.FoundImages) == 1 && v.FoundImages[0].Boots > 0 {
+		c.Latest = &v.FoundImages[0]
+	}
 	return c
+}
+
+func first[T any](rows []T) []T { return rows[:min(len(rows), firstRows)] }
+
+// imageTable is some images, with the farm that they are in.
+type imageTable struct {
+	Images         []dashboard.Image
+	Origins, Hosts int
+}
+
+// Table is for the template, which can pass only one value.
+func (c content) Table(images []dashboard.Image) imageTable {
+	return imageTable{images, len(c.Origins), c.Counts.Up}
 }
 
 // racks groups hosts that are sorted by rack.

@@ -21,6 +21,7 @@ const pause = one(document, "#pause", HTMLInputElement);
 const stale = one(document, "#stale", HTMLElement);
 const main = one(document, "main", HTMLElement);
 let timer = 0;
+let typing = false; // the history's current entry is a search that is still being typed
 let request = new AbortController();
 
 /** @param {number} delayMs */
@@ -110,11 +111,25 @@ function keyed(parent) {
   return children;
 }
 
+/**
+ * Makes a query the page's address. Each view is one step for Back, however many keys it took to type.
+ * @param {string} query
+ */
+function visit(query) {
+  if (typing) history.replaceState(null, "", query);
+  else if (query !== (location.search || "?")) history.pushState(null, "", query);
+}
+
+function showAddress() {
+  typing = false;
+  find.value = new URLSearchParams(location.search).get("q") ?? "";
+  return update();
+}
+
 /** @param {string} query */
 async function show(query) {
-  history.replaceState(null, "", query);
-  find.value = new URLSearchParams(query).get("q") ?? "";
-  await update();
+  visit(query);
+  await showAddress();
   document.getElementById("found")?.scrollIntoView({ block: "nearest" });
 }
 
@@ -122,17 +137,20 @@ async function show(query) {
 const searchFor = (text) => `?${new URLSearchParams({ q: text })}`;
 
 find.addEventListener("input", () => {
-  history.replaceState(null, "", searchFor(find.value));
+  visit(searchFor(find.value));
+  typing = true;
   schedule(typingPauseMs);
 });
 find.form?.addEventListener("submit", (event) => {
   event.preventDefault();
   show(searchFor(find.value));
 });
+addEventListener("popstate", showAddress);
 pause.addEventListener("change", () => (pause.checked ? clearTimeout(timer) : update()));
 main.addEventListener("click", (event) => {
   if (!(event.target instanceof HTMLElement)) return;
   const link = event.target.closest("a");
+  typing = false;
   if (event.target.matches(".rack i")) {
     show(searchFor(event.target.title));
   } else if (link && !event.ctrlKey && !event.metaKey && !event.shiftKey) {

@@ -96,12 +96,12 @@ func TestAThousandHostsInABrowser(t *testing.T) {
 	}
 	page.Await(`document.querySelector("#failing tbody").innerText.includes("no space left")`)
 	images := page.Eval(`[...document.querySelectorAll("#images tbody")].map(row => row.innerText.replace(/\s+/g, " ")).join("|")`)
-	for _, want := range []string{"rc-43 1 minute ago origin1:7400 490 of 980 hosts, 490 under way 0 0 0", "|rc-42 nightly 1 hour ago origin1:7400, origin2:7400 980 of 980 hosts 2000 654 1332 "} {
+	for _, want := range []string{"rc-43 1 minute ago origin1:7400 490 of 980 hosts, 490 under way 0 0 0", "|rc-42 nightly 1 hour ago origin1:7400, origin2:7400 980 of 980 hosts 2000 654 1332, 14 cut short "} {
 		if !strings.Contains(images, want) {
 			t.Errorf("%q is not in %q", want, images)
 		}
 	}
-	for _, width := range []int64{390, 800, 1280} {
+	for _, width := range []int64{390, 800, 1030, 1280} {
 		page.Do(chromedp.EmulateViewport(width, 900))
 		if cut := page.Eval(`[...document.querySelectorAll("html, .list, td, .rack")].find(e => e.scrollWidth > e.clientWidth)?.outerHTML`); cut != "undefined" {
 			t.Errorf("at %d px this does not fit: %.300s", width, cut)
@@ -149,7 +149,7 @@ func TestUpdatesKeepTheSelectionAndTheFocus(t *testing.T) {
 	page.Eval(`(document.querySelector('[href="?q=c"]').focus(), getSelection().selectAllChildren(document.querySelector('[href="?q=host-c"]')))`)
 	for _, want := range []string{"d 2.0 s,c 2.0 s,b 2.0 s,a 2.0 s", "b 3.0 s,a 3.0 s,e 3.0 s,c 3.0 s"} {
 		round.Add(1)
-		page.Await(fmt.Sprintf(`[...document.querySelectorAll("#booting tbody tr")].map(r => r.cells[0].innerText + " " + r.cells[2].innerText).join() == %q`, want))
+		page.Await(fmt.Sprintf(`[...document.querySelectorAll("#booting tbody tr")].map(r => r.cells[0].innerText + " " + r.cells[4].innerText).join() == %q`, want))
 		if kept := page.Eval(`getSelection() + " " + document.activeElement.innerText.slice(0, 9)`); kept != "host-c c" {
 			t.Fatalf("the selection and the focus are %q", kept)
 		}
@@ -160,9 +160,10 @@ func TestUsersTextStaysText(t *testing.T) {
 	const text = `"><marquee>`
 	vm := dashboard.VM{VM: originapi.VM{Name: text, Image: text, FailedReads: 1, Failure: text}, Host: text, Hostname: text}
 	vms := []dashboard.VM{vm}
+	tally := dashboard.Tally{Boots: 1, Slowest: vms}
 	view := dashboard.View{Hosts: []dashboard.Host{{Addr: text, Name: text, Rack: text, State: dashboard.Slow, Why: text}}, Booting: vms, Found: vms, Failing: vms,
 		Origins: []dashboard.Origin{{Addr: text, Health: dashboard.Health{Problems: []string{text}}}},
-		Images:  []dashboard.Image{{Name: text, Tags: []string{text}, Origins: []string{text}, Boots: 1, Slowest: vms}}}
+		Images:  []dashboard.Image{{Name: text, Tags: []string{text}, Origins: []string{text}, Tally: tally, Storms: []dashboard.Storm{{Tally: tally}, {Tally: tally}}}}}
 	page := get(t, func(originapi.WatchQuery) dashboard.View { return view }, "/?q=%22%3E%3Cmarquee%3E")
 	if strings.Contains(page, "<marquee") || !strings.Contains(page, "“&#34;&gt;&lt;marquee&gt;”") {
 		t.Error(page)

@@ -1,0 +1,139 @@
+package prefetch
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"slices"
+
+	"swarmboot/internal/image/index"
+	"swarmboot/internal/image/piece"
+)
+
+// This file tells whether a host holds its share of an image that the placer is not keeping up. It looks up a sample, and fetches nothing.
+
+const (
+	// maxRetired, with maxPlaced, makes the 20 images that `farm` lists.
+	maxRetired = 16
+	// A sample comes from so many pages of the index, and has about 50 pieces of a share in a row of 20.
+	samplePages, samplePieces = 64, 1024
+	// maxChecked pieces notice the loss of a sixteenth, which is what the cache evicts at a time, 98 times in 100.
+	maxChecked = 64
+)
+
+var errNotCached = errors.New("not in the cache")
+
+// Held names the images whose shares are still in the cache, though they have been displaced or await another pass.
+func (p *Placer) Held() (names []string) {
+	samples := map[string][]piece.Name{}
+	p.mu.Lock()
+	share := p.share
+	for _, g := range slices.Concat(p.placings, p.retired) {
+		if !g.settled && g.sample != nil && len(g.waiters) == 0 {
+			samples[g.Name] = g.sample
+		}
+	}
+	p.mu.Unlock()
+	for image, sample := range samples {
+		held, checked := true, 0
+		for i := 0; held && i < len(sample) && checked < maxChecked; i++ {
+			if share.Holds(sample[i].Key()) {
+				held, _ = p.Swarm.Kept(sample[i])
+				checked++
+			}
+		}
+		if held {
+			names = append(names, image)
+		}
+	}
+	return names
+}
+
+// Watch has Held consider an image that an earlier run of the node may have placed.
+func (p *Placer) Watch(r Release) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if !slices.ContainsFunc(slices.Concat(p.placings, p.retired), func(g *placing) bool { return g.Digest == r.Digest }) {
+		p.retire(&placing{Release: r})
+		p.interrupt()
+	}
+}
+
+// retire needs mu.
+func (p *Placer) retire(g *placing) {
+	g.settled = false
+	p.retired = slices.Insert(p.retired[:min(len(p.retired), maxRetired-1)], 0, g)
+}
+
+// unretire returns the image's sample, if it has one. It needs mu.
+func (p *Placer) unretire(digest piece.Name) (sample []piece.Name) {
+	if i := slices.IndexFunc(p.retired, func(g *placing) bool { return g.Digest == digest }); i >= 0 {
+		sample = p.retired[i].sample
+		p.retired = slices.Delete(p.retired, i, i+1)
+	}
+	return sample
+}
+
+// sampleRetired covers the images that were displaced before their turn, as most are when the node starts.
+func (p *Placer) sampleRetired(ctx context.Context) {
+	p.mu.Lock()
+	retired := slices.Clone(p.retired)
+	p.mu.Unlock()
+	for _, g := range retired {
+		p.takeSample(ctx, g)
+	}
+}
+
+// takeSample gives an image a sample, unless it has one or its index is not in the cache.
+func (p *Placer) takeSample(ctx context.Context, g *placing) {
+	p.mu.Lock()
+	taken := g.sample != nil
+	p.mu.Unlock()
+	if taken {
+		return
+	}
+	if sample, err := sampleOf(ctx, cached{p.Swarm}, g.Release); err == nil {
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		g.sample = sample
+	}
+}
+
+// sampleOf returns some of an image's pieces, in random order.
+func sampleOf(ctx context.Context, source piece.Source, r Release) ([]piece.Name, error) {
+	var pages, pieces []piece.Ref
+	err := index.New(source, r.Digest, r.Size).Walk(ctx, piece.Idle, func(page piece.Ref, _, _ int64) error {
+		pages = append(pages, page)
+		return nil
+	}, nil)
+	if err != nil {
+		return nil, err
+	}
+	for _, page := range draw(pages, samplePages) {
+		stored, err := source.Get(ctx, page, piece.Need{Urgency: piece.Idle})
+		if err != nil {
+			return nil, err
+		}
+		pieces = append(pieces, index.LeafRefs(stored)...)
+	}
+	sample := []piece.Name{}
+	for _, ref := range draw(pieces, samplePieces) {
+		sample = append(sample, ref.Name)
+	}
+	return sample, nil
+}
+
+func draw(refs []piece.Ref, most int) []piece.Ref {
+	rand.Shuffle(len(refs), func(i, j int) { refs[i], refs[j] = refs[j], refs[i] })
+	return refs[:min(len(refs), most)]
+}
+
+// cached is the swarm without the network.
+type cached struct{ Swarm }
+
+func (s cached) Get(ctx context.Context, ref piece.Ref, need piece.Need) ([]byte, error) {
+	if !s.Has(ref.Name) {
+		return nil, errNotCached
+	}
+	return s.Swarm.Get(ctx, ref, need)
+}

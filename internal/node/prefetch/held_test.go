@@ -1,0 +1,39 @@
+package prefetch
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"swarmboot/internal/image/piece"
+	"swarmboot/test/must"
+)
+
+func TestAnImageCountsAsHeldUntilItsShareLeavesTheCache(t *testing.T) {
+	scenario(t, func(f *fixture) {
+		p, rc := f.placer(third)
+		want := func(when string, held ...string) {
+			f.Helper()
+			if time.Sleep(time.Minute); !slices.Equal(p.Held(), held) {
+				f.Errorf("%s, the host holds %v", when, p.Held())
+			}
+		}
+		must.Pass(f, p.Await(f.Context(), rc))
+		p.Calm.SetStorm(true)
+		for i := range maxPlaced + 1 {
+			p.Place(Release{fmt.Sprint("absent", i), piece.Name{byte(i)}, 1})
+			want("while others boot", "rc")
+		}
+		p.SetShare(everything)
+		want("with a larger share")
+		p.SetShare(third)
+		want("with its old share", "rc")
+		f.mu.Lock()
+		for _, e := range f.entries[len(f.entries)/2:] {
+			delete(f.held, e.Ref.Name)
+		}
+		f.mu.Unlock()
+		want("after an eviction")
+	})
+}

@@ -1,0 +1,120 @@
+package dashboard
+
+import (
+	"encoding/json"
+	"fmt"
+	"testing"
+	"time"
+
+	"swarmboot/internal/origin/originapi"
+	"swarmboot/test/must"
+)
+
+func names(vms []VM) (names []string) {
+	for _, vm := range vms {
+		names = append(names, vm.Name)
+	}
+	return names
+}
+
+func TestStormsAreToldApartWhateverTheHostsClocks(t *testing.T) {
+	watching(t, 3, func(f *fixture) {
+		f.publish("rc")
+		for host := range 3 {
+			f.report(host, originapi.Report{})
+		}
+		for _, storm := range []string{"first", "second"} {
+			for host, skew := range []time.Duration{0, time.Hour, -time.Hour} {
+				vm := originapi.VM{Name: fmt.Sprint(storm, host), Image: "rc", Attached: time.Now().Add(skew), Boot: time.Duration(1+host) * time.Second}
+				f.report(host, originapi.Report{VMs: []originapi.VM{vm}})
+			}
+			time.Sleep(time.Minute)
+		}
+		f.report(0, originapi.Report{VMs: []originapi.VM{{Name: "idle", Image: "rc", Attached: time.Now()}}})
+		var got [][]string
+		for _, storm := range f.view().Images[0].Storms {
+			got = append(got, names(storm.Slowest))
+		}
+		f.expect("storms", got, "[[second2 second1 second0] [first2 first1 first0]]")
+	})
+}
+
+func TestADetachEndsABootUnlessItCutsItShort(t *testing.T) {
+	for _, c := range []struct {
+		last originapi.VM
+		want string
+	}{
+		{originapi.VM{}, "[ended 1.0 s 1 0 0]"}, // also all that the first release says
+		{originapi.VM{Outcome: originapi.JobPassed}, "[ended 1.0 s 1 0 0]"},
+		{originapi.VM{Outcome: originapi.JobFailed}, "[cut short ≥ 1.0 s 0 1 0]"},
+		{originapi.VM{Outcome: originapi.Forced}, "[cut short ≥ 1.0 s 0 1 0]"},
+		{originapi.VM{WaitingFor: time.Minute}, "[cut short ≥ 1.0 s 0 1 1]"},
+		{originapi.VM{Outcome: originapi.JobFailed, FailedWrites: 1}, "[I/O errors ≥ 1.0 s 0 1 1]"},
+	} {
+		watching(t, 1, func(f *fixture) {
+			f.publish("rc")
+			c.last.Name, c.last.Image, c.last.Booting, c.last.Boot = "vm", "rc", true, time.Second
+			f.report(0, originapi.Report{Detached: []originapi.VM{c.last}})
+			v, vm := f.view(), f.named("vm")
+			f.expect(fmt.Sprint(c.last), []any{vm.State(), vm.BootTime(), v.Images[0].Booted, v.Images[0].CutShort, len(v.Failing)}, c.want)
+			time.Sleep(troubleLife)
+			f.expect("in trouble, an hour later", len(f.view().Failing), 0)
+		})
+	}
+}
+
+func TestTheSearchKeepsTheBestFit(t *testing.T) {
+	vms := []*VM{
+		{VM: originapi.VM{Name: "a", Image: "rc1"}, Host: "10.0.0.1:7401", Hostname: "h1.lab"},
+		{VM: originapi.VM{Name: "b", Image: "rc1.1"}, Host: "10.0.0.10:7401", Hostname: "h10.lab"},
+		{VM: originapi.VM{Name: "c", Image: "RC1", Booting: true}},
+	}
+	for text, want := range map[string]string{"rc1": "[a]", "RC1": "[c]", "rc": "[a b c]", "10.0.0.1": "[a]", "H1": "[a]", "lab": "[a b]", "Booting": "[c]", "z": "[]"} {
+		var v View
+		if v.find(text, vms); fmt.Sprint(names(v.Found)) != want {
+			t.Errorf("%q finds %v, not %s", text, names(v.Found), want)
+		}
+	}
+}
+
+// restartOrigin replaces the watcher with one that has only its memos, as they come back from a file.
+func (f *fixture) restartOrigin() {
+	var memos []Memo
+	must.Pass(f.t, json.Unmarshal(must.Get(json.Marshal(f.watcher.Memos())), &memos))
+	f.watcher = New(f)
+	f.watcher.Recall(memos)
+}
+
+func TestTroubleOutlastsTheOrigin(t *testing.T) {
+	watching(t, 1, func(f *fixture) {
+		vm := originapi.VM{Name: "vm", Attached: f.started, Booting: true, Boot: time.Second, Reads: 5}
+		failed := originapi.VM{Name: "failed", Attached: f.started, FailedWrites: 1, Failure: "no space"}
+		f.report(0, originapi.Report{VMs: []originapi.VM{vm}})
+		time.Sleep(9 * time.Second)
+		report := originapi.Report{Started: time.Now(), FailedWrites: 1, VMs: []originapi.VM{{Name: "vm", Attached: f.started}}, Detached: []originapi.VM{failed}}
+		f.report(0, report)
+		for range 2 {
+			f.restartOrigin()
+			v := f.view()
+			f.expect("in trouble", names(v.Failing), "[vm failed]")
+			f.expect("the host", v.Hosts[0].Why, "VM failed had an I/O error (no space), 1s ago")
+		}
+		report.VMs[0].Boot, report.VMs[0].Reads = 12*time.Second, 1
+		f.report(0, report)
+		back := f.named("vm")
+		f.expect("the ended VM", f.named("failed").Trouble(), "1 write failed: no space")
+		f.expect("once the guest is back", []any{back.State(), back.Reads, back.WaitNode}, "[booted 6 10s]")
+	})
+}
+
+func TestTheFirstReleasesMemosAreRead(t *testing.T) {
+	watching(t, 0, func(f *fixture) {
+		var memos []Memo
+		must.Pass(t, json.Unmarshal([]byte(`[{"addr":"a:1","rack":"r1"},{"addr":"b:1","rack":"r2","drain":"drained"},{"addr":"forgotten:1"}]`), &memos))
+		f.watcher = New(f)
+		f.watcher.Recall(memos)
+		f.watcher.Expect("a:1")
+		f.watcher.Expect("b:1")
+		f.expect("hosts", f.view().Hosts, "[{a:1  r1 missing not checked in for 0s 0} {b:1  r2 drained  0}]")
+	})
+}

@@ -1,0 +1,98 @@
+package dashboard
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	"swarmboot/internal/origin/roster"
+	"swarmboot/internal/swarm/grid"
+)
+
+// Memo is what an origin saves of a host, because the host cannot or will not say it again. For a healthy host it seldom changes.
+type Memo struct {
+	grid.Member           // never Down
+	Hostname    string    `json:"hostname,omitempty"`
+	Started     time.Time `json:"started,omitzero"` // its node
+	DownSince   time.Time `json:"down_since,omitzero"`
+	Incidents
+	VMs []MemoVM `json:"vms,omitempty"` // those with trouble to tell of
+}
+
+// Incidents says when a host last reported each kind of passing trouble.
+type Incidents struct {
+	SlowRead time.Time `json:"slow_read,omitzero"`
+	Paused   time.Time `json:"paused,omitzero"`
+	Failed   time.Time `json:"failed,omitzero"` // a read or a write
+	Failure  string    `json:"failure,omitempty"`
+}
+
+// MemoVM is a VM, with what the watcher needs to go on counting it.
+type MemoVM struct {
+	VM
+	Carried carried `json:"carried,omitzero"`
+}
+
+// Memos lists the hosts by address.
+func (w *Watcher) Memos() []Memo {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	troubled := map[string][]MemoVM{}
+	for _, vm := range endedInTrouble(w.ended) {
+		troubled[vm.Host] = append(troubled[vm.Host], MemoVM{VM: *vm})
+	}
+	memos := make([]Memo, 0, len(w.hosts))
+	for _, addr := range slices.Sorted(maps.Keys(w.hosts)) {
+		h := w.hosts[addr]
+		memo := Memo{Member: grid.Member{Addr: addr, Rack: h.Rack, Drain: h.Drain}, Hostname: h.Report.Hostname, Started: h.Report.Started,
+			Incidents: h.Incidents, VMs: troubled[addr]}
+		if h.Down {
+			memo.DownSince = h.Since
+		}
+		for _, vm := range h.vms {
+			if vm.Failed() || vm.Interrupted || vm.carried.Outage > 0 || vm.Booting && h.Down {
+				memo.VMs = append(memo.VMs, MemoVM{*vm, vm.carried})
+			}
+		}
+		slices.SortStableFunc(memo.VMs, func(a, b MemoVM) int { return cmp.Compare(a.Name, b.Name) })
+		memos = append(memos, memo)
+	}
+	return memos
+}
+
+// Recall takes the last run's memos, and must come before Run and View. A host is listed only once it checks in, or is expected.
+func (w *Watcher) Recall(memos []Memo) {
+	for _, memo := range memos {
+		w.recalled[memo.Addr] = memo
+	}
+}
+
+// Expect lists a host as down, unless it has checked in.
+func (w *Watcher) Expect(addr string) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if addr != "" && w.hosts[addr] == nil {
+		w.add(addr)
+	}
+}
+
+// add lists a host as down, with whatever is recalled of it. It needs w.mu.
+func (w *Watcher) add(addr string) *host {
+	memo := w.recalled[addr]
+	delete(w.recalled, addr)
+	since := cmp.Or(memo.DownSince, w.started)
+	h := &host{Host: roster.Host{Member: memo.Member, Since: since}, Incidents: memo.Incidents, vms: map[vmKey]*VM{}, detached: map[vmKey]*VM{}}
+	h.Addr, h.Down, h.Report.Hostname, h.Report.Started = addr, true, memo.Hostname, memo.Started
+	for _, saved := range memo.VMs {
+		vm := new(saved.VM)
+		vm.began, vm.carried = min(vm.Attached.UnixNano(), since.UnixNano()), saved.Carried
+		if vm.Ended {
+			h.detached[keyOf(vm.VM)], w.ended = vm, appendBounded(w.ended, vm, maxEnded)
+		} else {
+			h.vms[keyOf(vm.VM)] = vm
+		}
+	}
+	h.recalledAt, w.hosts[addr] = since, h
+	return h
+}
