@@ -44,3 +44,9 @@ fields for hostnames and troubles, and keeps its version, because either release
 or the file would be rewritten every second of a storm.
 
 Left: if an origin and a node go down together, the boots on that node are forgotten.
+
+## Cost
+
+The new columns and storms first took `BenchmarkPageOfAThousandHosts` from 15.3 to 16.9 ms (medians of 5). Copying the VMs into one
+slice, and drawing the hosts' marks outside the template, together more than paid for that: 11.4 ms (10.8 to 12.6) against 14.0 ms
+(10.8 to 15.0) before any of this, in 7 alternating runs on 2 cores of a busy machine.

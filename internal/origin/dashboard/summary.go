@@ -80,8 +80,9 @@ func (w *Watcher) snapshot(query originapi.WatchQuery) (View, []*VM, map[string]
 	if query.Disks {
 		v.Disks = w.disks(query.Image)
 	}
-	suspectedBy, warmth := map[string]int{}, map[string]Warmth{}
+	suspectedBy, warmth, attached := map[string]int{}, map[string]Warmth{}, 0
 	for _, h := range w.hosts {
+		attached += len(h.vms)
 		if h.Drain == grid.Drained {
 			v.Counts.Drained++
 			continue
@@ -102,14 +103,15 @@ func (w *Watcher) snapshot(query originapi.WatchQuery) (View, []*VM, map[string]
 	}
 	// One witness is too few where there can be two: a host on a bad link suspects everyone.
 	witnesses := min(2, max(1, v.Counts.Up-1))
-	vms := slices.Clone(w.ended)
+	vms, copies := append(make([]*VM, 0, len(w.ended)+attached), w.ended...), make([]VM, 0, attached)
 	for _, h := range w.hosts {
 		out := Host{Addr: h.Addr, Name: h.Report.Hostname, Rack: h.Rack, VMs: len(h.vms)}
 		out.State, out.Why = h.state(suspectedBy[h.Addr], witnesses)
 		for _, vm := range h.vms {
-			vm := *vm
-			vm.HostMissing = h.Down
-			if vms = append(vms, &vm); vm.Booting && out.State == Up {
+			copies = append(copies, *vm)
+			copied := &copies[len(copies)-1]
+			copied.HostMissing, vms = h.Down, append(vms, copied)
+			if vm.Booting && out.State == Up {
 				out.State = Booting
 			}
 		}

@@ -26,7 +26,7 @@ var files embed.FS
 var layout = sync.OnceValue(func() *template.Template {
 	return template.Must(template.New("page.html").Funcs(template.FuncMap{
 		"size": dashboard.Size, "span": dashboard.Span, "count": humanize.Comma, "waits": waits, "ago": humanize.Time, "failures": dashboard.Failures,
-		"clock": dashboard.Clock,
+		"clock": dashboard.Clock, "marks": marks,
 	}).ParseFS(files, "page.html"))
 })
 
@@ -96,6 +96,15 @@ type imageTable struct {
 // Table is for the template, which can pass only one value.
 func (c content) Table(images []dashboard.Image) imageTable {
 	return imageTable{images, len(c.Origins), c.Counts.Up}
+}
+
+// marks draws a rack's hosts. A loop in the template costs several reflective calls for each of 1,000 hosts.
+func marks(hosts []dashboard.Host) template.HTML {
+	var out strings.Builder
+	for _, h := range hosts {
+		out.WriteString(`<i class="` + template.HTMLEscapeString(string(h.State)) + `" title="` + template.HTMLEscapeString(h.Addr) + `"></i>`)
+	}
+	return template.HTML(out.String())
 }
 
 // racks groups hosts that are sorted by rack.
