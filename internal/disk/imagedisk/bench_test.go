@@ -50,9 +50,6 @@ func (h *host) Get(_ context.Context, ref piece.Ref, _ piece.Need) ([]byte, erro
 	return nil, os.ErrNotExist
 }
 
-func (h *host) Cached(name piece.Name, buf []byte) ([]byte, bool) { return h.cache.Get(name, buf) }
-func (h *host) Has(name piece.Name) bool                          { return h.cache.Has(name) }
-
 func newHost(b *testing.B) *host {
 	spec := workload.Spec{Image: *imageFlag, Traces: *tracesFlag, Think: 1, Hosts: 1, Guests: 32, Scale: 1, Private: 0.03, Seed: 1, Depth: 1}
 	if spec.Traces != "" {

@@ -25,10 +25,6 @@ type Pieces interface {
 	piece.Source
 	// TryGet answers only if that needs no network and no device wait. It may use the start of buf.
 	TryGet(name piece.Name, buf []byte) ([]byte, bool)
-	// Cached is TryGet, but it waits for the host's own disk.
-	Cached(name piece.Name, buf []byte) ([]byte, bool)
-	// Has reports whether Cached is likely to answer.
-	Has(name piece.Name) bool
 }
 
 // Disk is one guest's view of an image. It is safe for concurrent use.
@@ -168,9 +164,6 @@ func (d *Disk) ReadAt(ctx context.Context, p []byte, off int64) error {
 		}
 	}
 	clear(p[filled-off:])
-	if missing, err = r.fillFromCache(missing); err != nil {
-		return err
-	}
 	return r.fetchAll(ctx, missing)
 }
 
@@ -205,10 +198,6 @@ func (r read) fetch(ctx context.Context, e index.Entry) error {
 	if err != nil {
 		return fmt.Errorf("fetch the piece at %d: %w", e.Offset, err)
 	}
-	return r.decode(e, stored)
-}
-
-func (r read) decode(e index.Entry, stored []byte) error {
 	loan, err := r.decoded.Decode(e.Ref.Name, stored)
 	if err != nil {
 		return err

@@ -34,7 +34,6 @@ func inBubble(t *testing.T, test func(*testing.T)) {
 type source struct {
 	stored map[piece.Name][]byte
 	remote atomic.Bool                             // TryGet misses
-	onDisk func(piece.Name) bool                   // called by Cached; if nil, the cache has nothing
 	before func(context.Context, piece.Name) error // called by Get, if set
 }
 
@@ -60,12 +59,6 @@ func (s *source) TryGet(name piece.Name, buf []byte) ([]byte, bool) {
 		return nil, false
 	}
 	return append(buf[:0], s.stored[name]...), true
-}
-
-func (s *source) Has(piece.Name) bool { return s.onDisk != nil }
-
-func (s *source) Cached(name piece.Name, buf []byte) ([]byte, bool) {
-	return append(buf[:0], s.stored[name]...), s.onDisk(name)
 }
 
 // image is a disk's bytes, and the same as pieces.
