@@ -98,23 +98,31 @@ func (k *Keeper) divide() (free int64, plenty bool) {
 func (k *Keeper) Run(ctx context.Context, decoded Decoded) {
 	defer k.Slabs.Want(0)
 	defer k.ExpectImage(0)
-	k.divide()
-	for retry.Sleep(ctx, time.Second) {
-		k.prepare(ctx, decoded)
+	for pause := time.Duration(0); retry.Sleep(ctx, pause); {
+		pause = k.prepare(ctx, decoded)
 	}
 }
 
-func (k *Keeper) prepare(ctx context.Context, decoded Decoded) {
+// prepare returns when to try again. Processors come and go faster than memory and guests do.
+func (k *Keeper) prepare(ctx context.Context, decoded Decoded) time.Duration {
+	const forProcessor, forOthers = 200 * time.Millisecond, time.Second
 	for made := 0; ctx.Err() == nil; made++ {
 		if made%slabsPerLook == 0 {
 			if _, plenty := k.divide(); !plenty {
-				return
+				break
 			}
 		}
-		if !k.Slabs.Lacks() || decoded.InUse() || k.contended() || !k.Slabs.Prepare() {
-			return
+		if !k.Slabs.Lacks() || decoded.InUse() {
+			break
+		}
+		if k.contended() {
+			return forProcessor
+		}
+		if !k.Slabs.Prepare() {
+			break
 		}
 	}
+	return forOthers
 }
 
 func measure() usage {
