@@ -37,7 +37,7 @@ old reads the fill evicted only itself, fetched the image twice over, and gave u
 the segment with most garbage goes first. Before a fill, the pass also renews the plans of the images that do not fit.
 
 Segments are evicted whole, so live pieces go with the garbage and are fetched again. Through a cache that the image filled to 73%, twenty releases of 44 MB cost a host about
-120 MB each once it was full, and the origins 44. That was measured before the change of worth. Compacting in the cache would save that traffic, but it is idle and stays in the rack.
+120 MB each once it was full, and the origins 44. Sixteen releases gave 115 MB after the change of worth. Compacting in the cache would save that traffic, but it is idle and stays in the rack.
 
 **A cache on tmpfs** is filled only within an eighth of `--memory`. The first rule was to fill while half of the machine's memory was free. In the judge's `warm` storm with four
 hosts, each then took all 197 MB of the changes during the publish instead of 63 to 81, which made the publish 1.1 to 2.3 s longer to save 30 MB a host in the storm. The machine was busy, but all three
@@ -78,3 +78,17 @@ release, and a host that fell further behind found the pieces nowhere. A buffer 
 
 With four empty hosts and a pipe of 100 MiB/s, the command returned 0.64 s after its input's 21.8 s, and the origins sent each piece once. Where the hosts share the publisher's
 processors there is nothing to overlap: with eight on four busy cores it took 26 s, against 18 to publish and 5 more to warm.
+
+## The judge's `warm` storm
+
+Its hosts keep their data on tmpfs, so they are not filled. They gain what earlier boots read, and their shares of the changes. Four hosts on four cores of a busy machine,
+with origins at 1 Gb/s, in three alternating pairs:
+
+| | Before, 2bed9e4 | After, 34dcea8 |
+|---|---|---|
+| From the origins in the storm, MB | 15, 7, 9 | 1, 1, 1 |
+| From the origins during the publish, MB | 98, 83, 77 | 197, 196, 197 |
+| Publish, s | 8.3, 6.5, 6.1 | 8.2, 7.9, 7.8 |
+| Slowest boot, s | 8.3, 5.1, 5.8 | 6.7, 7.5, 6.0 |
+
+The boots show no gain beyond the noise. The publish is probably slower there, because the shares now arrive during it and four hosts each have a quarter of the changes to fetch on the publisher's cores.
