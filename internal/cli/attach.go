@@ -49,18 +49,21 @@ var errNegativeTTL = errors.New("--ttl is negative")
 
 // attach completes a request from the flags, and sends it through call.
 func (f *diskFlags) attach(e *env, line *kong.Context, a nodeapi.Attach, call func(context.Context, nodeapi.Attach) (nodeapi.Disk, error)) (disk nodeapi.Disk, err error) {
-	if a.Owner, err = lookupOwner(e.ctx, f.SocketOwner); err != nil {
+	a.Owner, err = lookupOwner(e.ctx, f.SocketOwner)
+	if err != nil {
 		return disk, wrongValue{fmt.Errorf("--socket-owner: %w", err)}
 	}
 	if err := nodeapi.CheckSize(int64(f.Size)); err != nil {
 		return disk, wrongValue{fmt.Errorf("--size: %w", err)}
 	}
-	if a.Lifetime, err = f.lifetime(line); err != nil {
+	a.Lifetime, err = f.lifetime(line)
+	if err != nil {
 		return disk, err
 	}
 	a.Image, a.ReadOnly, a.Size, a.OverlayLimit = f.Image, f.ReadOnly, int64(f.Size), int64(f.OverlayLimit)
 	a.Resume, a.Fresh = f.Resume, f.Fresh
-	if disk, err = call(e.ctx, a); err != nil {
+	disk, err = call(e.ctx, a)
+	if err != nil {
 		return disk, err
 	}
 	if disk.Tag != "" {

@@ -20,7 +20,8 @@ type detachCommand struct {
 
 func (c *detachCommand) Run(e *env, line *kong.Context) (err error) {
 	request := nodeapi.Detach{VM: c.VM, Force: c.Force, Keep: c.Keep, Discard: c.Discard}
-	if request.Lifetime, err = c.lifetime(line); err != nil {
+	request.Lifetime, err = c.lifetime(line)
+	if err != nil {
 		return err
 	}
 	if err := request.Check(); err != nil {

@@ -50,7 +50,8 @@ func showOverview(e *env, flags farmFlags, query originapi.ListQuery, show func(
 	if all.Answered == 0 {
 		return silent
 	}
-	if err = show(all); silent != nil {
+	err = show(all)
+	if silent != nil {
 		return fmt.Errorf("the list may be incomplete: %w", silent)
 	}
 	return err

@@ -45,11 +45,13 @@ func (c *keygenCommand) Run(e *env) error {
 	}
 	others := make([]*keys.Ring, len(c.Trust))
 	for i, path := range c.Trust {
-		if others[i], err = keys.Load(path); err != nil {
+		others[i], err = keys.Load(path)
+		if err != nil {
 			return err
 		}
 	}
-	if ring, err = ring.Trusting(others...); err != nil {
+	ring, err = ring.Trusting(others...)
+	if err != nil {
 		return err
 	}
 	if err := ring.Save(c.Out); err != nil {

@@ -52,7 +52,8 @@ func (c *labHostCommand) Run(e *env) error {
 	if err != nil {
 		return err
 	}
-	if c.Bin, err = ownBinary(c.Bin); err != nil {
+	c.Bin, err = ownBinary(c.Bin)
+	if err != nil {
 		return err
 	}
 	if err := os.MkdirAll(filepath.Dir(c.Out), 0o755); err != nil {

@@ -29,7 +29,8 @@ func (c *labReportCommand) Run(e *env) error {
 	}
 	options := report.Options{OriginsLost: c.OriginsLost}
 	if c.Farm != "" {
-		if options.Served, err = servedIn(c.Farm); err != nil {
+		options.Served, err = servedIn(c.Farm)
+		if err != nil {
 			return fmt.Errorf("--farm: %w", err)
 		}
 	}

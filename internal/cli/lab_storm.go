@@ -23,10 +23,12 @@ func (c *labStormCommand) Run(e *env) error {
 	if err != nil {
 		return err
 	}
-	if c.Storm.Bin, err = ownBinary(c.Storm.Bin); err != nil {
+	c.Storm.Bin, err = ownBinary(c.Storm.Bin)
+	if err != nil {
 		return err
 	}
-	if c.Storm.Say = say; c.Out != "" {
+	c.Storm.Say = say
+	if c.Out != "" {
 		c.Storm.Logs = filepath.Join(c.Out, "logs")
 	}
 	ctx, stop := outliveTerminal(e.ctx)

@@ -66,7 +66,8 @@ func (c *nodeCommand) Run(e *env) (err error) {
 	}
 	var controllers *nodeapi.Owner
 	if c.ControlGroup != "" {
-		if controllers, err = lookupOwner(e.ctx, ":"+c.ControlGroup); err != nil {
+		controllers, err = lookupOwner(e.ctx, ":"+c.ControlGroup)
+		if err != nil {
 			return wrongValue{fmt.Errorf("--control-group: %w", err)}
 		}
 	}

@@ -26,7 +26,8 @@ func (c *rmCommand) Run(e *env) error {
 	}
 	return e.print(removed, func(w io.Writer) {
 		for _, image := range removed {
-			if fmt.Fprint(w, "removed ", image.Name); len(image.Hosts) > 0 {
+			fmt.Fprint(w, "removed ", image.Name)
+			if len(image.Hosts) > 0 {
 				fmt.Fprintf(w, "; its data stays for the VMs on %s", english.Plural(len(image.Hosts), "host", ""))
 			}
 			fmt.Fprintln(w)

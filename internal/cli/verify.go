@@ -66,7 +66,8 @@ func (c *verifyCommand) Run(e *env) error {
 	result.Images = len(images)
 	return errors.Join(failures, err, e.print(result, func(w io.Writer) {
 		for _, image := range result.Damaged {
-			if fmt.Fprintf(w, "%s: %s", image.Name, image.Reason); image.Repaired {
+			fmt.Fprintf(w, "%s: %s", image.Name, image.Reason)
+			if image.Repaired {
 				fmt.Fprint(w, "; repaired")
 			}
 			fmt.Fprintln(w)

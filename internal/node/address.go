@@ -95,7 +95,8 @@ func ownAddresses() ([]string, error) {
 			}
 		}
 	}
-	if usable = append(usable, bridged...); len(usable) == 0 {
+	usable = append(usable, bridged...)
+	if len(usable) == 0 {
 		return nil, errors.New("this machine has no address that other hosts could dial: give --listen IP:PORT or --advertise")
 	}
 	return usable, nil

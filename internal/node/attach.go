@@ -40,7 +40,8 @@ func (n *Node) Attach(ctx context.Context, a nodeapi.Attach) (nodeapi.Disk, erro
 			return nodeapi.Disk{}, err
 		}
 		if step.Do == life.Make {
-			if v, err = n.create(ctx, ref, a, v, step); err != nil {
+			v, err = n.create(ctx, ref, a, v, step)
+			if err != nil {
 				return nodeapi.Disk{}, err
 			}
 			return n.describe(v), nil
@@ -48,7 +49,8 @@ func (n *Node) Attach(ctx context.Context, a nodeapi.Attach) (nodeapi.Disk, erro
 		if err := n.awaitTurn(ctx, v, step); err != nil {
 			return nodeapi.Disk{}, err
 		}
-		if v, err = n.take(v, step); err != nil {
+		v, err = n.take(v, step)
+		if err != nil {
 			return nodeapi.Disk{}, err
 		}
 		disk := n.describe(v)
@@ -79,7 +81,8 @@ func (n *Node) create(ctx context.Context, ref catalog.Ref, a nodeapi.Attach, ol
 		return nil, err
 	}
 	if old != nil { // its boot is no profile: the job that made it may have died halfway
-		if err = n.awaitTurn(ctx, old, step); err == nil {
+		err = n.awaitTurn(ctx, old, step)
+		if err == nil {
 			err = n.discard(old)
 		}
 		if err != nil {

@@ -58,7 +58,8 @@ func (n *Node) Changes(ctx context.Context, c nodeapi.Compare) (nodeapi.Changes,
 			}
 		}
 		out = nodeapi.Changes{Disk: n.describe(v), Revision: v.disk.Revision()}
-		if out.Kept, err = n.keptParts(ctx, v); err != nil {
+		out.Kept, err = n.keptParts(ctx, v)
+		if err != nil {
 			return out, retry.Later(err)
 		}
 		out.Data, err = dataBetween(ctx, v.disk, out.Kept)

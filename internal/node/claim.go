@@ -58,7 +58,8 @@ func withVM[T any](ctx context.Context, n *Node, name string, change func(ctx co
 		delete(n.busy, name)
 		close(mine)
 	}()
-	if current, err = n.followJob(current); err != nil {
+	current, err = n.followJob(current)
+	if err != nil {
 		return none, err
 	}
 	return change(ctx, current)

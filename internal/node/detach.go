@@ -27,7 +27,8 @@ func (n *Node) Detach(ctx context.Context, d nodeapi.Detach) (nodeapi.Detached, 
 			}
 			handIn := v.boot.lastHandIn()
 			out.Disk = new(n.describe(v))
-			if v, err = n.take(v.endingAs(outcomeOf(d, out.Disk.Clients > 0)), step); err != nil {
+			v, err = n.take(v.endingAs(outcomeOf(d, out.Disk.Clients > 0)), step)
+			if err != nil {
 				return out, err
 			}
 			out.HandedIn = handIn(ctx)

@@ -41,10 +41,12 @@ func (n *Node) listen(record records.VM) (s sockets, err error) {
 			return n.listenFor(path, cmp.Or(record.Owner, n.config.Controllers))
 		})
 	}
-	if s.nbd, err = open(n.socket(record)); err != nil {
+	s.nbd, err = open(n.socket(record))
+	if err != nil {
 		return sockets{}, err
 	}
-	if s.vhostUser, err = open(n.vhostUserSocket(record)); err != nil {
+	s.vhostUser, err = open(n.vhostUserSocket(record))
+	if err != nil {
 		s.nbd.Close()
 		return sockets{}, err
 	}

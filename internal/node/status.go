@@ -93,7 +93,8 @@ func (n *Node) report() originapi.Report {
 func (n *Node) warmth() map[string]originapi.WarmState {
 	states := map[string]originapi.WarmState{}
 	for name, whole := range n.placer.Settled() {
-		if states[name] = originapi.WarmDone; !whole {
+		states[name] = originapi.WarmDone
+		if !whole {
 			states[name] = originapi.WarmFailed
 		}
 	}

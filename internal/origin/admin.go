@@ -78,7 +78,8 @@ func (o *Origin) bind(ctx context.Context, q catalog.Quorum, record store.Record
 	o.notice(record.Name)
 	if _, err := o.catalog.Image(record.Name); errors.Is(err, store.ErrNotFound) {
 		if _, unknown := o.store.ByDigest(record.Parent); unknown != nil {
-			if record.Parent, err = o.store.Closest(ctx, record, o.isRelease); err != nil {
+			record.Parent, err = o.store.Closest(ctx, record, o.isRelease)
+			if err != nil {
 				return record, err
 			}
 		}
@@ -95,7 +96,8 @@ func (o *Origin) offerImage(r *http.Request, ref catalog.Ref) (none struct{}, _ 
 	record, err := o.catalog.Image(ref.Name)
 	if errors.Is(err, store.ErrNotFound) {
 		return none, retry.Later(err) // it has lost its disk since
-	} else if err = cmp.Or(err, ref.Check(record)); err != nil {
+	}
+	if err := cmp.Or(err, ref.Check(record)); err != nil {
 		return none, err
 	}
 	if o.enter() { // the plan is compiled while the store checks that it has every piece
@@ -183,7 +185,8 @@ func (o *Origin) who(_ *http.Request, who string) (hosts []originapi.KnownHost, 
 }
 
 func (o *Origin) forget(ctx context.Context, q catalog.Quorum, gone originapi.Forgetting) (was originapi.Forgotten, err error) {
-	if was.Host = len(gone.Hosts) > 0; was.Host {
+	was.Host = len(gone.Hosts) > 0
+	if was.Host {
 		err = o.catalog.ForgetHosts(ctx, q, gone.Hosts)
 	} else {
 		was.Origin, err = o.catalog.ForgetOrigin(ctx, gone.Addr)

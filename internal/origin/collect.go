@@ -77,13 +77,15 @@ func (o *Origin) plan(ctx context.Context, q catalog.Quorum, c originapi.Collect
 		plan, spares, err := o.catalog.Collectable(ctx, q, c.Assume)
 		up, expected, firm := o.visits.up(), map[string]bool{}, map[string]bool{}
 		for i, spare := range spares {
-			if spares[i].Up = up[spare.ID]; spares[i].Up && !spare.InUse {
+			spares[i].Up = up[spare.ID]
+			if spares[i].Up && !spare.InUse {
 				expected[spare.Image] = true
 			} else {
 				firm[spare.Image] = true
 			}
 		}
-		if plan.DryRun = c.DryRun; c.DryRun {
+		plan.DryRun = c.DryRun
+		if c.DryRun {
 			for name := range expected {
 				if !firm[name] {
 					plan.Free = append(plan.Free, name)

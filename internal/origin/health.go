@@ -47,7 +47,8 @@ func (o *Origin) tryStore() error {
 	images, err := o.store.Images()
 	if err == nil && len(images) > 0 {
 		newest := slices.MaxFunc(images, store.OldestFirst)
-		if _, err = o.read(newest.Digest); err != nil {
+		_, err = o.read(newest.Digest)
+		if err != nil {
 			if _, gone := o.store.Image(newest.Name); errors.Is(gone, store.ErrRemoved) {
 				return nil
 			}
@@ -70,7 +71,8 @@ func (o *Origin) askOthers() error {
 			if err == nil {
 				views, err = originapi.Watch[dashboard.View](o.ctx, client, originapi.WatchQuery{Brief: true})
 			}
-			if others[i] = views[addr].Origin(addr); err != nil {
+			others[i] = views[addr].Origin(addr)
+			if err != nil {
 				others[i] = dashboard.Origin{Addr: addr, Health: dashboard.Health{Problems: []string{err.Error()}}}
 			}
 		})

@@ -19,7 +19,8 @@ func (o *Origin) rememberHosts(path string) {
 	o.watcher.Recall(saved)
 	save := func() (err error) {
 		if now := o.watcher.Memos(); !reflect.DeepEqual(now, saved) {
-			if err = statefile.Write(o.disk, path, racksVersion, now); err == nil {
+			err = statefile.Write(o.disk, path, racksVersion, now)
+			if err == nil {
 				saved = now
 			}
 		}

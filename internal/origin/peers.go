@@ -87,7 +87,8 @@ func (o *Origin) keepInStep(addr string) {
 			o.pause(changed, maxSyncPause)
 			continue
 		}
-		if failures++; failures == complainAt && o.ctx.Err() == nil {
+		failures++
+		if failures == complainAt && o.ctx.Err() == nil {
 			o.log.Warn("cannot keep in step with an origin; trying again", "err", err)
 		}
 		retry.Sleep(o.ctx, backoff.Next())

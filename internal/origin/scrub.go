@@ -70,7 +70,9 @@ func (s *scrub) round() error {
 		lost, err := s.reader.Scrub(s.ctx, job)
 		if s.ctx.Err() != nil {
 			break
-		} else if errs = errors.Join(errs, err); err == nil {
+		}
+		errs = errors.Join(errs, err)
+		if err == nil {
 			s.scrubbed.unchecked.Add(-job.Bytes)
 		}
 		if lost > 0 {

@@ -174,7 +174,8 @@ func (c *Client) receive() {
 	case code != 0:
 		answered.done <- code
 	default:
-		if _, err = io.ReadFull(c.input, answered.into); err != nil {
+		_, err = io.ReadFull(c.input, answered.into)
+		if err != nil {
 			c.fail(err)
 			err = c.broken // now set for good
 		}

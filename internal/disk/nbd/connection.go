@@ -79,7 +79,8 @@ func (c *connection) read() {
 		r, err := c.nextRequest()
 		if err == nil && r.command != cmdDisconnect {
 			var replaced bool
-			if replaced, err = c.dispatch(r); replaced {
+			replaced, err = c.dispatch(r)
+			if replaced {
 				return
 			}
 			if err == nil {

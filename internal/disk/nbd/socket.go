@@ -36,7 +36,8 @@ func newSocket(peer net.Conn) (*socket, error) {
 	} else {
 		s.ReadWriteCloser = os.NewFile(uintptr(fd), "socket")
 	}
-	if err = errors.Join(unix.SetNonblock(fd, true), unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_SNDBUF, sendBuffer)); err == nil {
+	err = errors.Join(unix.SetNonblock(fd, true), unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_SNDBUF, sendBuffer))
+	if err == nil {
 		s.relay, err = await.NewRelay(fd)
 	}
 	if err != nil {

@@ -38,7 +38,8 @@ func (d *Disk) admit(size int64, zeroing bool) error {
 			return fmt.Errorf("overlay %s, of %d bytes, %w", d.dir, d.Usage(), refusal)
 		}
 		var err error
-		if freed, err = d.compact(8); err != nil {
+		freed, err = d.compact(8)
+		if err != nil {
 			return err
 		}
 	}

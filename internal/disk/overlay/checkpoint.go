@@ -46,7 +46,8 @@ func (c checkpoint) writeTo(w io.Writer, extents extentWalk) (size int64, err er
 	}
 	sum := checksum.Castagnoli
 	err = extents(func(e extent) error {
-		if p = e.appendTo(p); len(p) < streamBuffer {
+		p = e.appendTo(p)
+		if len(p) < streamBuffer {
 			return nil
 		}
 		_, err := io.MultiWriter(w, &sum).Write(p)

@@ -87,7 +87,8 @@ func (d *Disk) compact(parts int64) (freed bool, err error) {
 	for s := range victims {
 		freed = freed || s.start < d.segments[0].start || d.segments.holding(s.start).start != s.start
 	}
-	if d.tally.garbageLeft, d.tally.moved = 0, 0; freed {
+	d.tally.garbageLeft, d.tally.moved = 0, 0
+	if freed {
 		d.wakeIfDue()
 	} else if err == nil {
 		d.tally.garbageLeft = d.garbage()
@@ -196,7 +197,8 @@ func (d *Disk) saveCheckpoint() error {
 	}
 	var size int64
 	if err := vfs.ReplaceFileWith(d.fs, d.path(checkpointName), 0o600, func(w io.Writer) (err error) {
-		if size, err = c.writeTo(w, d.extentsOf(c)); err != nil {
+		size, err = c.writeTo(w, d.extentsOf(c))
+		if err != nil {
 			return err
 		}
 		return d.flushAndMark() // the checkpoint relies on every record that changed the map during the walks

@@ -131,7 +131,8 @@ func (m *extentMap) put(e extent) {
 	first, last := m.pagesToChange(e.off, e.end)
 	if last > first {
 		m.cut(m.pages[last], e.off, e.end)
-		if m.starts[last] = e.end; m.pages[last].count == 0 {
+		m.starts[last] = e.end
+		if m.pages[last].count == 0 {
 			last++
 		}
 		m.discard(first+1, last)
@@ -161,7 +162,8 @@ func (m *extentMap) put(e extent) {
 // The last page must be in memory.
 func (m *extentMap) push(e extent) (started bool) {
 	p := m.pages[len(m.pages)-1]
-	if started = p.count >= m.capacity*7/8; started {
+	started = p.count >= m.capacity*7/8
+	if started {
 		p = m.addPage(len(m.pages), e.off)
 	}
 	m.replace(p, p.count, p.count, e)
@@ -215,7 +217,8 @@ func (m *extentMap) discard(from, to int) {
 	for _, p := range m.pages[from:to] {
 		m.count, m.live = m.count-p.count, m.live-p.live
 		p.extents = nil
-		if p.version++; p.slot > 0 {
+		p.version++
+		if p.slot > 0 {
 			m.freeSlots = append(m.freeSlots, p.slot)
 		}
 	}

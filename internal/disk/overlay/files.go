@@ -42,7 +42,8 @@ func (d *Disk) readLog(s *segment, p []byte, pos int64, wait bool) error {
 	}
 	if wait && errors.Is(err, fs.ErrClosed) {
 		var file vfs.File
-		if file, err = d.openSegment(s, os.O_RDONLY); err == nil {
+		file, err = d.openSegment(s, os.O_RDONLY)
+		if err == nil {
 			err = readFile(file, p, pos-s.start, wait)
 			d.keepOpen(s, file)
 		}

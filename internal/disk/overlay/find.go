@@ -8,7 +8,8 @@ func (d *Disk) find(dst []extent, off, end int64, wait bool) (found []extent, lo
 	for {
 		d.mu.RLock()
 		i := d.extents.pageAt(off)
-		if next = end; i+1 < len(d.extents.starts) {
+		next = end
+		if i+1 < len(d.extents.starts) {
 			next = min(end, d.extents.starts[i+1])
 		}
 		p, log := d.extents.pages[i], d.segments
@@ -38,7 +39,8 @@ func (d *Disk) walk(off, end int64, visit func(extent) error) (err error) {
 		if d.closed.Load() {
 			return fs.ErrClosed
 		}
-		if found, _, off, err = d.find(found[:0], off, end, true); err != nil {
+		found, _, off, err = d.find(found[:0], off, end, true)
+		if err != nil {
 			return err
 		}
 		for _, e := range found {

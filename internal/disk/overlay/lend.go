@@ -14,9 +14,10 @@ func (d *Disk) Lend(off, length int64, use func(parts [][]byte, lasting bool)) b
 	var few [8]extent
 	for at, end := off, off+length; at < end; {
 		own, _, next, err := d.find(few[:0], at, end, false)
-		if at = next; err != nil || len(own) > 0 {
+		if err != nil || len(own) > 0 {
 			return false
 		}
+		at = next
 	}
 	return base.Lend(off, length, use)
 }

@@ -24,7 +24,8 @@ func (s salt) encodeMark(pos int64) []byte {
 
 // openMark returns the marked position, or errNoMark.
 func (d *Disk) openMark(flag int) (pos int64, err error) {
-	if d.mark, err = d.fs.OpenFile(d.path(markName), os.O_RDWR|flag, 0o600); errors.Is(err, fs.ErrNotExist) {
+	d.mark, err = d.fs.OpenFile(d.path(markName), os.O_RDWR|flag, 0o600)
+	if errors.Is(err, fs.ErrNotExist) {
 		return 0, errNoMark
 	} else if err != nil {
 		return 0, err

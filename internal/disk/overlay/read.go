@@ -114,7 +114,8 @@ func (d *Disk) Extents(ctx context.Context, off, length int64, yield func(length
 	}
 	for end := off + length; off < end && more && err == nil; {
 		for len(batch) == 0 && searched < end {
-			if batch, _, searched, err = d.find(nil, searched, end, true); err != nil {
+			batch, _, searched, err = d.find(nil, searched, end, true)
+			if err != nil {
 				return err
 			}
 		}

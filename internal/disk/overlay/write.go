@@ -82,7 +82,8 @@ func (d *Disk) appendRecord(h header, data []byte, by author) error {
 		return err
 	}
 	d.mu.Lock()
-	if d.apply(head, h); by == byGuest {
+	d.apply(head, h)
+	if by == byGuest {
 		d.revision++
 	} else {
 		d.tally.moved += h.size() + replayPerRecord

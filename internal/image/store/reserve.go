@@ -59,7 +59,8 @@ func (s *Store) writeFiller(path string, filler []byte) error {
 		return err
 	}
 	_, err = file.WriteAt(filler, 0)
-	if err = errors.Join(err, file.Close()); err != nil {
+	err = errors.Join(err, file.Close())
+	if err != nil {
 		return errors.Join(err, s.fs.Remove(path))
 	}
 	return nil

@@ -59,7 +59,8 @@ func (c *Scrubber) Due() ([]Scrubbing, error) {
 		present[p.name] = true
 		stamp, _ := s.stamp(p.name) // Scrub meets the same error
 		job := Scrubbing{p.size, p, string(stamp)}
-		if checked[job] = c.tried[job]; time.Since(checked[job]) >= scrubEvery {
+		checked[job] = c.tried[job]
+		if time.Since(checked[job]) >= scrubEvery {
 			checked[job] = s.readReceipt(p.name, 0).checked
 		}
 		if time.Since(checked[job]) >= scrubEvery {

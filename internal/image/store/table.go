@@ -174,7 +174,8 @@ func (s *Store) addPack(t *table, name string) entries {
 
 // merge joins added to those of the table's entries whose packs remain. Newer copies come first.
 func (t *table) merge(added entries) entries {
-	if added.sort(); len(t.entries) == 0 {
+	added.sort()
+	if len(t.entries) == 0 {
 		return added
 	}
 	merged := make(entries, 0, len(t.entries)+len(added))

@@ -49,7 +49,8 @@ func open(ctx context.Context, ref *string) (_ synth.Source, err error) {
 	if synth.Generated(*ref) {
 		return synth.Open(*ref)
 	}
-	if *ref, err = filepath.Abs(*ref); err != nil {
+	*ref, err = filepath.Abs(*ref)
+	if err != nil {
 		return nil, err
 	}
 	if info, err := os.Stat(*ref); err == nil && !info.Mode().IsRegular() {

@@ -64,7 +64,8 @@ func (h Histogram) Summary() Summary {
 	quantile := func(q float64) float64 {
 		left := int64(math.Ceil(q * float64(s.Count)))
 		for bucket, count := range h.Counts {
-			if left -= count; left <= 0 {
+			left -= count
+			if left <= 0 {
 				return min(s.Max, math.Exp2(float64(bucket)/perDoubling)/1e3)
 			}
 		}

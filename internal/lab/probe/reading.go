@@ -59,7 +59,8 @@ func ListenerPID(ctx context.Context, socket string) (pid int, err error) {
 	}
 	controlErr := raw.Control(func(fd uintptr) {
 		var peer *unix.Ucred
-		if peer, err = unix.GetsockoptUcred(int(fd), unix.SOL_SOCKET, unix.SO_PEERCRED); err == nil {
+		peer, err = unix.GetsockoptUcred(int(fd), unix.SOL_SOCKET, unix.SO_PEERCRED)
+		if err == nil {
 			pid = int(peer.Pid)
 		}
 	})

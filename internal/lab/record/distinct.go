@@ -47,7 +47,8 @@ func CountDistinct(ctx context.Context, storeDir, name string, w *workload.Workl
 			if op.Kind != trace.Read {
 				continue
 			}
-			if entries, err = x.Lookup(ctx, piece.Need{Urgency: piece.Demand}, entries[:0], op.Offset, int64(op.Length)); err != nil {
+			entries, err = x.Lookup(ctx, piece.Need{Urgency: piece.Demand}, entries[:0], op.Offset, int64(op.Length))
+			if err != nil {
 				return nil, err
 			}
 			for _, e := range entries {

@@ -165,7 +165,8 @@ func (r *Report) group(faulted bool, hosts int) Group {
 		}
 		reads.Merge(h.Reads)
 		for _, guest := range h.Guests {
-			if g.Missing--; !guest.Finished {
+			g.Missing--
+			if !guest.Finished {
 				g.Unfinished++
 			}
 			if guest.Boot > slowest {

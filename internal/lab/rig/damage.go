@@ -75,7 +75,8 @@ func damage(path string, flip bool, keep int64, random *rand.Rand) error {
 	defer to.Close()
 	buf := make([]byte, 1<<20)
 	for at := int64(0); ; {
-		if at, err = from.Seek(at, unix.SEEK_DATA); err != nil { // no more data
+		at, err = from.Seek(at, unix.SEEK_DATA)
+		if err != nil { // no more data
 			return errors.Join(to.Truncate(keep), os.Rename(to.Name(), path))
 		}
 		hole, err := from.Seek(at, unix.SEEK_HOLE)

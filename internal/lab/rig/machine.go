@@ -134,7 +134,8 @@ func (m *Machine) start() error {
 		_ = cmd.Wait() // ProcessState tells how it ended
 		m.mu.Lock()
 		defer m.mu.Unlock()
-		if m.daemon = nil; !d.stopping {
+		m.daemon = nil
+		if !d.stopping {
 			text := m.Log()
 			m.crashes = append(m.crashes, fmt.Errorf("ended by itself (%v); its log ends:\n%s", cmd.ProcessState, text[max(0, len(text)-2000):]))
 		}

@@ -105,7 +105,8 @@ func (r *Rig) makeFolders() error {
 	if err != nil {
 		return err
 	}
-	if r.Dir, err = os.MkdirTemp(parent, "sb"); err != nil {
+	r.Dir, err = os.MkdirTemp(parent, "sb")
+	if err != nil {
 		return err
 	}
 	r.undo = append(r.undo, func() error { return os.RemoveAll(r.Dir) })
@@ -143,7 +144,8 @@ func (r *Rig) makeNetwork() (address func(machine int) string, err error) {
 	for range 20 {
 		block, port := 1+rand.IntN(250), 20000+rand.IntN(10000)
 		var claim net.Listener
-		if claim, err = net.Listen("tcp", fmt.Sprintf("127.%d.255.1:%d", block, port)); err == nil {
+		claim, err = net.Listen("tcp", fmt.Sprintf("127.%d.255.1:%d", block, port))
+		if err == nil {
 			r.undo = append(r.undo, claim.Close)
 			return func(i int) string { return fmt.Sprintf("127.%d.%d.%d:%d", block, i/250, 1+i%250, port) }, nil
 		}

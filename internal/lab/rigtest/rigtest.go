@@ -26,7 +26,8 @@ type Main struct{ M *testing.M }
 // Run returns the tests' exit code.
 func (m Main) Run() int {
 	var err error
-	if buildDir, err = os.MkdirTemp("", "swarmboot-test"); err != nil {
+	buildDir, err = os.MkdirTemp("", "swarmboot-test")
+	if err != nil {
 		fmt.Fprintln(os.Stderr, err)
 		return 1
 	}

@@ -121,7 +121,8 @@ func (s *storm) measure(ctx context.Context, faults *schedule) error {
 		}
 	}
 	s.result.Records.Hosts = records
-	if s.result.Report, err = report.New(s.result.Records, options); err != nil {
+	s.result.Report, err = report.New(s.result.Records, options)
+	if err != nil {
 		return err
 	}
 	for _, problem := range append([]error{s.rig.All().Crashes()}, problems...) {

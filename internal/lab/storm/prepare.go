@@ -32,9 +32,11 @@ func (s *storm) training() (training *workload.Workload, err error) {
 	case "stale":
 		spec.Job++
 	default:
-		if spec.Image = s.PreviousImage; spec.Image == "" {
+		spec.Image = s.PreviousImage
+		if spec.Image == "" {
 			image, _, _ := synth.SpecOf(s.workload.Image)
-			if image.Release--; image.Release < 1 {
+			image.Release--
+			if image.Release < 1 {
 				return nil, errors.New("--train=previous needs --previous-image, or a generated image with release=2 or later")
 			}
 			spec.Image = image.String()
@@ -44,7 +46,8 @@ func (s *storm) training() (training *workload.Workload, err error) {
 		return nil, fmt.Errorf("--train=%s with --traces needs --previous-traces", s.Train)
 	}
 	spec.Traces = cmp.Or(s.PreviousTraces, spec.Traces)
-	if training, err = workload.New(spec); err != nil {
+	training, err = workload.New(spec)
+	if err != nil {
 		return nil, err
 	}
 	training, _ = training.Training(s.TrainBoots)

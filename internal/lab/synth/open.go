@@ -28,7 +28,8 @@ func SpecOf(ref string) (spec Spec, ok bool, err error) {
 	if !ok {
 		return Spec{}, false, nil
 	}
-	if spec, err = ParseSpec(text); err != nil {
+	spec, err = ParseSpec(text)
+	if err != nil {
 		err = fmt.Errorf("image %.80s: %w", ref, err)
 	}
 	return spec, true, err

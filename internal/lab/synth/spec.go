@@ -117,7 +117,8 @@ type changes struct {
 
 func (c *changes) pick(blocks int64, longest float64) bool {
 	picked := c.random.Float64() < c.share*(1+c.owed/longest)
-	if c.owed += c.share * float64(blocks); picked {
+	c.owed += c.share * float64(blocks)
+	if picked {
 		c.owed -= float64(blocks)
 	}
 	return picked

@@ -25,7 +25,8 @@ func Read(r io.Reader, header string, row func(fields []string) error) error {
 	r = buffered
 	if magic, _ := buffered.Peek(len(gzipMagic)); string(magic) == gzipMagic {
 		var err error
-		if r, err = gzip.NewReader(buffered); err != nil {
+		r, err = gzip.NewReader(buffered)
+		if err != nil {
 			return err
 		}
 	}

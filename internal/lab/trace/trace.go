@@ -125,7 +125,8 @@ func parseOp(fields []string) (Op, error) {
 	default:
 		return op, fmt.Errorf("op is %.20q: want R, W or F", fields[1])
 	}
-	if op.Offset, err = table.Number("offset", fields[2], maxOffset); err != nil {
+	op.Offset, err = table.Number("offset", fields[2], maxOffset)
+	if err != nil {
 		return op, err
 	}
 	length, err := table.Number("length", fields[3], MaxLength)

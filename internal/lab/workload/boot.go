@@ -96,7 +96,8 @@ func (g *generator) writes(random *rand.Rand) (bursts []trace.Trace) {
 				journal %= area - w.blocks
 				w.start, journal = g.blocks-area+journal, journal+w.blocks
 			}
-			if burst = append(burst, w.op(trace.Write)); random.IntN(bootWrites) < bootFlushes {
+			burst = append(burst, w.op(trace.Write))
+			if random.IntN(bootWrites) < bootFlushes {
 				burst = append(burst, trace.Op{Kind: trace.Flush})
 			}
 		}

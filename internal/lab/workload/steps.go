@@ -95,11 +95,13 @@ func takeStep(files *[]synth.File, blocks int64, random *rand.Rand) step {
 		}
 		runs[len(runs)-1] = append(runs[len(runs)-1], r)
 		used := r.blocks
-		if follows = random.Float64() < continueRun; !follows && random.Float64() < skipAfter {
+		follows = random.Float64() < continueRun
+		if !follows && random.Float64() < skipAfter {
 			used += 1 + random.Int64N(maxSkip)
 		}
 		blocks -= r.blocks
-		if file.Start, file.Blocks = file.Start+used, file.Blocks-used; file.Blocks <= 0 {
+		file.Start, file.Blocks = file.Start+used, file.Blocks-used
+		if file.Blocks <= 0 {
 			*files = (*files)[1:]
 		}
 	}

@@ -106,7 +106,8 @@ func On(s Spec, source synth.Source) (*Workload, error) {
 		return nil, err
 	}
 	if !generated {
-		if w.data, err = findData(source); err != nil {
+		w.data, err = findData(source)
+		if err != nil {
 			return nil, err
 		}
 		files = w.data.packed()

@@ -61,7 +61,8 @@ func call[Out any](ctx context.Context, c Client, method, name string, in any) (
 	}
 	var body []byte
 	if in != nil {
-		if body, err = json.Marshal(in); err != nil {
+		body, err = json.Marshal(in)
+		if err != nil {
 			return out, err
 		}
 	}

@@ -61,7 +61,8 @@ func (r *Reserve) writePart() error {
 	filler := make([]byte, reservePart)
 	_, _ = rand.Read(filler) // zeros take no room on a file system that compresses
 	_, err = file.WriteAt(filler, 0)
-	if err = errors.Join(err, file.Close()); err != nil {
+	err = errors.Join(err, file.Close())
+	if err != nil {
 		return errors.Join(err, r.disk.Remove(r.nextPart()))
 	}
 	return nil

@@ -105,7 +105,8 @@ func (r *Replica) Tag(ctx context.Context, q Quorum, t Tagging) (done Tagged, er
 			}
 		}
 		if t.Image.Name != "" {
-			if done.Image, _, err = r.lookUp(t.Image.Name); err == nil {
+			done.Image, _, err = r.lookUp(t.Image.Name)
+			if err == nil {
 				err = t.Image.Check(done.Image)
 			}
 		} else if len(moves) == 0 {

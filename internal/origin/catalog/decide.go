@@ -74,7 +74,8 @@ func (r *Replica) decide(ctx context.Context, q Quorum, change func(meeting) (Fa
 	for _, addr := range r.Others() { // one may have rejoined since the meeting
 		if m.silent[addr] == nil {
 			reply, syncErr := r.Sync(ctx, addr)
-			if err = errors.Join(err, syncErr); syncErr == nil {
+			err = errors.Join(err, syncErr)
+			if syncErr == nil {
 				told[reply.Run] = true
 			}
 		}

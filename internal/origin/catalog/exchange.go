@@ -74,7 +74,8 @@ func (r *Replica) Sync(ctx context.Context, addr string) (_ Exchange, err error)
 			return Exchange{}, err
 		}
 		whole := reply.Run == p.run || p.sent == 0 // a new run may have an old disk, and is told everything
-		if p = (peer{run: reply.Run, got: reply.Change, shuns: reply.Stranger}); whole {
+		p = (peer{run: reply.Run, got: reply.Change, shuns: reply.Stranger})
+		if whole {
 			p.sent, reply.Facts = own.Change, Facts{}
 			r.mu.Lock()
 			r.peers[addr] = p

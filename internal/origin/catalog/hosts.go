@@ -117,7 +117,8 @@ func (r *Replica) Collectable(ctx context.Context, q Quorum, assume []string) (p
 	}
 	for _, record := range removed {
 		claims := r.spares(record)
-		if spares = append(spares, claims...); len(claims) == 0 {
+		spares = append(spares, claims...)
+		if len(claims) == 0 {
 			plan.Free = append(plan.Free, record.Name)
 		}
 	}

@@ -49,7 +49,8 @@ func (r *Replica) CatchUp(ctx context.Context) error {
 	for _, addr := range sortedKeys(m.silent) {
 		err = errors.Join(err, m.silent[addr])
 	}
-	if err = errors.Join(err, m.intact()); err != nil {
+	err = errors.Join(err, m.intact())
+	if err != nil {
 		return err
 	}
 	return r.Shelf.WithRoom(r.SaveHosts)

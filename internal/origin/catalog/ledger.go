@@ -97,7 +97,8 @@ func OpenLedger(config LedgerConfig) *Ledger {
 func (l *Ledger) Pass(version uint64) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if l.said = nil; version > l.version {
+	l.said = nil
+	if version > l.version {
 		l.version, l.page.Start, l.unsaved = version, version, true
 	}
 }
@@ -239,7 +240,8 @@ func (l *Ledger) Take(record store.Record) error {
 func (l *Ledger) Drop(digest piece.Name) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if l.taken[digest]--; l.taken[digest] <= 0 {
+	l.taken[digest]--
+	if l.taken[digest] <= 0 {
 		delete(l.taken, digest)
 	}
 }
@@ -267,7 +269,8 @@ func (l *Ledger) survey() Statement {
 	l.mu.Unlock()
 	uses = append(uses, l.config.VMs()...)
 	slices.SortFunc(uses, compareDigests)
-	if c.Uses = slices.Compact(uses); len(uses) > 0 && uses[0] == (piece.Name{}) {
+	c.Uses = slices.Compact(uses)
+	if len(uses) > 0 && uses[0] == (piece.Name{}) {
 		c.Uses = c.Uses[1:]
 		return c // that disk may stand on anything
 	}

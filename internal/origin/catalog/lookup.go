@@ -137,7 +137,8 @@ func (r *Replica) Resolve(name string, by *Caller) (Answer, error) {
 		return Answer{}, retry.Later(err)
 	}
 	// gc spreads a removal and then reads the horizons. This does the reverse, so one sees the other.
-	if answer, covered, err = r.resolve(name, by); err == nil && !covered {
+	answer, covered, err = r.resolve(name, by)
+	if err == nil && !covered {
 		err = retry.Later(fmt.Errorf("%s or this host's record has just changed", name))
 	}
 	return answer, err

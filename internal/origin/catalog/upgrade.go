@@ -31,7 +31,8 @@ func (r *Replica) readFirstRelease() (Facts, error) {
 		}
 	}
 	for addr, answered := range peers {
-		if f.Members[addr] = 0; !answered {
+		f.Members[addr] = 0
+		if !answered {
 			f.Members[addr] = 1
 		}
 	}

@@ -24,7 +24,8 @@ func (w *Watcher) View(query originapi.WatchQuery) View {
 	v, vms, warmth := w.snapshot(query)
 	listings := w.source.Images()
 	v.Served, v.Health = w.source.Stats(), w.source.Health()
-	if v.Health.shelve(listings); query.Brief {
+	v.Health.shelve(listings)
+	if query.Brief {
 		return View{Counts: v.Counts, Served: v.Served, Health: v.Health}
 	}
 	slices.SortFunc(v.Disks, byHost)
@@ -41,7 +42,8 @@ func (w *Watcher) View(query originapi.WatchQuery) View {
 	var ended []*VM
 	for _, vm := range vms {
 		if vm.inProgress() {
-			if v.Counts.Booting++; len(v.Booting) < maxListed {
+			v.Counts.Booting++
+			if len(v.Booting) < maxListed {
 				v.Booting = append(v.Booting, *vm)
 			}
 		}
@@ -115,9 +117,11 @@ func (w *Watcher) snapshot(query originapi.WatchQuery) (View, []*VM, map[string]
 				out.State = Booting
 			}
 		}
-		if v.Hosts = append(v.Hosts, out); out.State == Slow {
+		v.Hosts = append(v.Hosts, out)
+		switch out.State {
+		case Slow:
 			v.Counts.Slow++
-		} else if out.State == Faulty {
+		case Faulty:
 			v.Counts.Faulty++
 		}
 	}

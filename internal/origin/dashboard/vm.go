@@ -71,7 +71,8 @@ func (vm *VM) update(now originapi.VM) (read bool) {
 		now.WaitPeer, now.WaitOrigin = now.WaitPeer+was.WaitPeer, now.WaitOrigin+was.WaitOrigin
 		now.WaitDisk, now.WaitNode = now.WaitDisk+was.WaitDisk, now.WaitNode+was.WaitNode
 		now.Failure = cmp.Or(now.Failure, was.Failure)
-		if vm.Interrupted = was.Booting && now.Boot < was.Boot && !now.Copy; vm.Interrupted {
+		vm.Interrupted = was.Booting && now.Boot < was.Boot && !now.Copy
+		if vm.Interrupted {
 			now.Boot = was.Boot
 		} else if now.Boot > was.Boot {
 			now.WaitNode += vm.carried.Outage

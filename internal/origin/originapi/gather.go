@@ -55,7 +55,8 @@ func gather[Reply any](ctx context.Context, c *Client, path string, request any,
 			outcomes = append(outcomes, arrived)
 			pending = slices.DeleteFunc(pending, func(origin string) bool { return origin == arrived.origin })
 			if arrived.err == nil {
-				if need--; need == 0 {
+				need--
+				if need == 0 {
 					wait = patience(arrived.reply)
 					enough = time.After(wait.Duration)
 				}

@@ -150,7 +150,8 @@ func (m *merger) mergeImages() {
 	}
 	images := slices.SortedFunc(maps.Values(byName), store.OldestFirst)
 	same := slices.EqualFunc(images, m.images, SameImage)
-	if m.images = images; !same && m.follower.OnImages != nil {
+	m.images = images
+	if !same && m.follower.OnImages != nil {
 		m.follower.OnImages(slices.Clone(images))
 	}
 }

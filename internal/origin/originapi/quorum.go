@@ -57,7 +57,8 @@ func (c *Client) convene(ctx context.Context, least int) (quorum, error) {
 	outcomes, err := gather(ctx, c, PathRun, nil, cmp.Or(least, len(c.origins)), func(string) grace { return grace{Duration: quorumGrace} })
 	runs := map[string]string{}
 	for _, o := range outcomes {
-		if err = errors.Join(err, o.err); o.err == nil {
+		err = errors.Join(err, o.err)
+		if o.err == nil {
 			runs[o.origin] = o.reply
 		}
 	}
@@ -68,7 +69,8 @@ func (c *Client) convene(ctx context.Context, least int) (quorum, error) {
 	}
 	q := quorum{c.only(runs), catalog.Quorum{Runs: map[string]string{}, Min: least}}
 	for _, origin := range c.origins {
-		if q.Runs[origin] = runs[origin]; runs[origin] == "" {
+		q.Runs[origin] = runs[origin]
+		if runs[origin] == "" {
 			c.absent.Store(origin, cmp.Or(err, context.DeadlineExceeded))
 		} else {
 			c.absent.Delete(origin)

@@ -52,7 +52,8 @@ func (c *Client) Resolve(ctx context.Context, ref catalog.Ref) (Image, error) {
 
 // Recall is Resolve from the host's memory, which has names and no tags.
 func (c *Client) Recall(ref catalog.Ref) (image Image, err error) {
-	if image.Record, err = c.ledger.Recall(ref.Name); err != nil {
+	image.Record, err = c.ledger.Recall(ref.Name)
+	if err != nil {
 		return image, err
 	}
 	image.Unsure = true
@@ -92,7 +93,8 @@ func choose(name string, outcomes []outcome[Answer]) (image Image, err error) {
 		return image, fmt.Errorf("cannot look up image %q: %w", name, errors.Join(failures...))
 	}
 	record, sure, err := catalog.Choose(name, answers)
-	if image = (Image{Record: record, Unsure: !sure}); record.Name != name {
+	image = (Image{Record: record, Unsure: !sure})
+	if record.Name != name {
 		image.Tag = name
 	}
 	for _, o := range slices.Backward(outcomes) {

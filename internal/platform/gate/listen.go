@@ -31,7 +31,8 @@ func ListenTLS(inner net.Listener, ring *keys.Ring, config *tls.Config, wrap fun
 		conn := tls.Server(wrap(raw), config)
 		go func() {
 			member := conn.Handshake() == nil // the server's own call gets the same result, and sets the deadline
-			if leave(member); member {
+			leave(member)
+			if member {
 				ring.Watch(conn)
 			}
 		}()

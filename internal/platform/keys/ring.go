@@ -96,7 +96,8 @@ func (r *Ring) reload() error {
 	if bytes.Equal(data, r.data) {
 		return nil
 	}
-	if r.data = data; readErr != nil {
+	r.data = data
+	if readErr != nil {
 		return readErr
 	}
 	k, err := parse(data)
@@ -156,7 +157,8 @@ func (r *Ring) Save(path string) error {
 		return err
 	}
 	_, err = file.Write(append(data, '\n'))
-	if err = errors.Join(err, file.Sync(), file.Close()); err != nil {
+	err = errors.Join(err, file.Sync(), file.Close())
+	if err != nil {
 		return errors.Join(err, os.Remove(path))
 	}
 	return vfs.OS.SyncDir(filepath.Dir(path))

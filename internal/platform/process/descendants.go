@@ -95,7 +95,8 @@ func killByCgroup(pid int) error {
 	if err := os.Mkdir(dir, 0o700); err != nil && !errors.Is(err, os.ErrExist) {
 		return fmt.Errorf("it belongs to another user, and the job's cgroup is not delegated: %w", err)
 	}
-	if err = os.WriteFile(filepath.Join(dir, "cgroup.procs"), []byte(strconv.Itoa(pid)), 0); err == nil {
+	err = os.WriteFile(filepath.Join(dir, "cgroup.procs"), []byte(strconv.Itoa(pid)), 0)
+	if err == nil {
 		err = os.WriteFile(filepath.Join(dir, "cgroup.kill"), []byte("1"), 0)
 	}
 	for deadline := time.Now().Add(killPatience); errors.Is(os.Remove(dir), syscall.EBUSY) && err == nil && time.Now().Before(deadline); {

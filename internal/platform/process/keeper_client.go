@@ -41,7 +41,8 @@ func startKeeper(cmd *exec.Cmd) (*keeperClient, error) {
 		Env: cmd.Env, Dir: cmd.Dir, Stdin: cmd.Stdin, Stdout: cmd.Stdout, Stderr: cmd.Stderr,
 	}
 	// The keeper's end keeps its number. ExtraFiles would displace descriptors that the command is to inherit, such as a tap device.
-	if _, err = unix.FcntlInt(uintptr(ends[1]), unix.F_SETFD, 0); err == nil {
+	_, err = unix.FcntlInt(uintptr(ends[1]), unix.F_SETFD, 0)
+	if err == nil {
 		err = keeper.Start()
 	}
 	_ = unix.Close(ends[1])

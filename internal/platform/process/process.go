@@ -60,7 +60,8 @@ func Peer(conn net.Conn) (_ ID, uid int, _ error) {
 	closed := raw.Control(func(fd uintptr) {
 		peer, err = syscall.GetsockoptUcred(int(fd), syscall.SOL_SOCKET, syscall.SO_PEERCRED)
 	})
-	if err = errors.Join(closed, err); err != nil {
+	err = errors.Join(closed, err)
+	if err != nil {
 		return ID{}, -1, err
 	}
 	return Of(int(peer.Pid)), int(peer.Uid), nil

@@ -33,7 +33,8 @@ func (e envelope) sum() uint32 {
 // Write durably replaces a file's value. Calls for one path must not overlap.
 func Write(disk vfs.FS, path string, version int, value any) (err error) {
 	file := envelope{Version: version}
-	if file.Body, err = json.Marshal(value); err != nil {
+	file.Body, err = json.Marshal(value)
+	if err != nil {
 		return err
 	}
 	file.CRC32 = file.sum()

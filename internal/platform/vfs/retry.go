@@ -54,7 +54,8 @@ func (r retryingFS) ReadDir(path string) (entries []fs.DirEntry, err error) {
 
 func (r retryingFS) SyncDir(path string) (err error) {
 	_ = r.retry(func() error { // err holds the last result
-		if err = r.FS.SyncDir(path); errors.Is(err, ErrSyncNotTried) {
+		err = r.FS.SyncDir(path)
+		if errors.Is(err, ErrSyncNotTried) {
 			return err
 		}
 		return nil

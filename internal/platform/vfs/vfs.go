@@ -76,7 +76,8 @@ func ReplaceFileWith(disk FS, path string, perm fs.FileMode, write func(io.Write
 		return err
 	}
 	err = write(io.NewOffsetWriter(file, 0))
-	if err = errors.Join(err, file.Sync(), file.Close()); err == nil {
+	err = errors.Join(err, file.Sync(), file.Close())
+	if err == nil {
 		err = disk.Rename(partial, path)
 	}
 	if err != nil {

@@ -93,11 +93,13 @@ func (e *exchange) writeNow() {
 // sendBatch sends the rest of the last batch and then one more, and reports whether all of it has left.
 func (e *exchange) sendBatch(wait bool) (done bool, err error) {
 	socket := e.socket()
-	if done, err = socket.flush(wait); !done {
+	done, err = socket.flush(wait)
+	if !done {
 		return false, err
 	}
 	socket.gather()
-	if e.frames, err = e.out.take(e.frames[:0]); err == nil {
+	e.frames, err = e.out.take(e.frames[:0])
+	if err == nil {
 		_, err = e.conn.Write(e.frames)
 	}
 	if err == nil && e.writePieces != nil {

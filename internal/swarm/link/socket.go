@@ -65,7 +65,8 @@ func (s *socket) Read(p []byte) (n int, err error) {
 	}
 	var errno syscall.Errno
 	err = s.raw.Read(func(fd uintptr) bool {
-		if n, errno = transfer(unix.SYS_READ, fd, p); errno == unix.EAGAIN {
+		n, errno = transfer(unix.SYS_READ, fd, p)
+		if errno == unix.EAGAIN {
 			s.onDry()
 		}
 		return errno != unix.EAGAIN
@@ -101,7 +102,8 @@ func (s *socket) send(p []byte, wait bool) (sent int, err error) {
 	var errno syscall.Errno
 	err = s.raw.Write(func(fd uintptr) bool {
 		for n := 0; sent < len(p); sent += n {
-			if n, errno = transfer(unix.SYS_WRITE, fd, p[sent:]); errno != 0 {
+			n, errno = transfer(unix.SYS_WRITE, fd, p[sent:])
+			if errno != 0 {
 				break
 			}
 		}
@@ -129,7 +131,8 @@ func (s *socket) flush(wait bool) (done bool, err error) {
 		return true, nil
 	}
 	n, err := s.send((*s.batch)[s.sent:], wait)
-	if s.sent += n; s.sent < len(*s.batch) {
+	s.sent += n
+	if s.sent < len(*s.batch) {
 		return false, err
 	}
 	batches.Put(s.batch)

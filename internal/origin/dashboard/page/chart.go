@@ -66,7 +66,8 @@ func latencyChart(samples []dashboard.Sample) (bars []bar) {
 	scale := plotHeight / math.Log1p(float64(max(1, slices.Max(sum.ByLatency[:]))))
 	for i, count := range sum.ByLatency {
 		b := bar{Label: "over 2 s", Count: brief(count), X: i * 52, Height: int(scale * math.Log1p(float64(max(0, count))))}
-		if b.Y, b.Slow = plotHeight-b.Height, i == len(originapi.LatencyBounds); !b.Slow {
+		b.Y, b.Slow = plotHeight-b.Height, i == len(originapi.LatencyBounds)
+		if !b.Slow {
 			b.Label = fmt.Sprint("≤", originapi.LatencyBounds[i])
 		}
 		bars = append(bars, b)

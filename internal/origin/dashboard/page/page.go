@@ -71,7 +71,8 @@ func Handler(view func(originapi.WatchQuery) dashboard.View) http.Handler {
 func arrange(v dashboard.View, find string, all bool) content {
 	c := content{View: v, Find: find, Racks: racks(v.Hosts), Traffic: trafficChart(v.Samples), Latency: latencyChart(v.Samples)}
 	c.FoundAll = len(c.Found) + len(c.FoundHosts) + len(c.FoundImages)
-	if c.Cut = !all && max(len(c.Found), len(c.FoundHosts), len(c.FoundImages)) > firstRows; c.Cut {
+	c.Cut = !all && max(len(c.Found), len(c.FoundHosts), len(c.FoundImages)) > firstRows
+	if c.Cut {
 		c.Found, c.FoundHosts, c.FoundImages = first(c.Found), first(c.FoundHosts), first(c.FoundImages)
 	}
 	for i, image := range v.Images {

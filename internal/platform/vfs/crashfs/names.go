@@ -63,7 +63,8 @@ func (f *FS) bind(change ...binding) {
 	f.clock++
 	for i, b := range change {
 		change[i].time, b.dir.modified = f.clock, time.Now()
-		if b.dir.names[b.name] = b.target; b.target == nil {
+		b.dir.names[b.name] = b.target
+		if b.target == nil {
 			delete(b.dir.names, b.name)
 		}
 	}
@@ -140,7 +141,8 @@ func (f *FS) MkdirAll(path string, _ fs.FileMode) error {
 			if dir.names[name] == nil {
 				f.bind(binding{dir: dir, name: name, target: newDir()})
 			}
-			if dir = dir.names[name]; !dir.mode.IsDir() {
+			dir = dir.names[name]
+			if !dir.mode.IsDir() {
 				return syscall.ENOTDIR
 			}
 		}

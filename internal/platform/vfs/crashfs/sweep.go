@@ -37,7 +37,8 @@ func (f *FS) sweep(run func(*FS), counts func(Op) bool, fault func(past int64) e
 			}
 			return fault(past.Load())
 		})
-		if run(disk); past.Load() < 0 {
+		run(disk)
+		if past.Load() < 0 {
 			return runs
 		}
 	}
