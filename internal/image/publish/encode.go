@@ -1,7 +1,6 @@
 package publish
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"fmt"
@@ -25,25 +24,19 @@ const waitingSegments = 16
 // maxAhead is how many segments may be finished behind a slow one. They hold only their entries.
 const maxAhead = 1024
 
-// A segment is read, marked and compressed in parallel with others. Only cutting goes in
-// order: each segment hands the blocks of its unfinished piece to the next.
+// A segment is read, marked, hashed and compressed in parallel with others. Only cutting goes in order.
 type segment struct {
 	offset int64
 	length int
 	last   bool
 	*buffers
 
-	before <-chan leftover
-	after  chan leftover
+	marked chan struct{} // closed once marks is set
+	marks  []mark
 
 	done    chan struct{} // closed once the fields below are set
 	entries []index.Entry
 	counts  Progress
-}
-
-type leftover struct {
-	data  []byte
-	marks []mark
 }
 
 type buffers struct {
@@ -70,26 +63,43 @@ func encode(ctx context.Context, in *input, maker *pieceMaker, report func(Progr
 	if in.size >= 0 {
 		inFlight = min(inFlight, int(in.size/segmentBytes)+1)
 	}
-	segments, free := make(chan *segment, maxAhead), make(chan *buffers, inFlight)
+	toCut, toAssemble, free := make(chan *segment, inFlight), make(chan *segment, maxAhead), make(chan *buffers, inFlight)
 	for _, b := range newBuffers(inFlight) {
 		free <- b
 	}
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error {
-		defer close(segments)
+		defer close(toCut)
 		return in.split(ctx, free, func(s *segment) {
-			select {
-			case segments <- s:
-			case <-ctx.Done():
-			}
-			group.Go(func() error {
-				defer func() { free <- s.buffers }()
-				return s.process(ctx, in, maker)
-			})
+			toCut <- s // it has room for every buffer
+			group.Go(func() error { return s.read(in) })
 		})
 	})
+	// One goroutine cuts, since handing the leftover from segment to segment would wait for a sleeping core each time.
+	group.Go(func() error {
+		defer close(toAssemble)
+		var left leftover
+		for s := range toCut {
+			if _, err := receive(ctx, s.marked); err != nil {
+				return err
+			}
+			if in.hash != nil {
+				in.hash.Write(s.data())
+			}
+			pieces := s.cut(&left)
+			group.Go(func() error {
+				defer func() { free <- s.buffers }()
+				return s.store(ctx, maker, pieces)
+			})
+			select {
+			case toAssemble <- s:
+			case <-ctx.Done():
+			}
+		}
+		return ctx.Err()
+	})
 	group.Go(func() (err error) {
-		digest, size, err = assemble(ctx, segments, in.size, in.patch.kept(), newPageWriter(maker.to, maker.proof), report)
+		digest, size, err = assemble(ctx, toAssemble, in.size, in.patch.kept(), newPageWriter(maker.to, maker.proof), report)
 		return err
 	})
 	err = group.Wait()
@@ -98,10 +108,8 @@ func encode(ctx context.Context, in *input, maker *pieceMaker, report func(Progr
 
 // splitRange starts a range's segments in order, leaving out all but the first of each long hole. A stream's end is negative.
 func (in *input) splitRange(ctx context.Context, offset, end int64, free <-chan *buffers, start func(*segment)) error {
-	before := make(chan leftover, 1)
-	before <- leftover{}
 	for end < 0 || offset < end {
-		s := &segment{offset: offset, before: before, after: make(chan leftover, 1), done: make(chan struct{})}
+		s := &segment{offset: offset, marked: make(chan struct{}), done: make(chan struct{})}
 		var err error
 		if s.buffers, err = receive(ctx, free); err != nil {
 			return err
@@ -116,8 +124,8 @@ func (in *input) splitRange(ctx context.Context, offset, end int64, free <-chan 
 		if err != nil {
 			return err
 		}
-		before = s.after
-		if start(s); s.last {
+		start(s)
+		if s.last {
 			break
 		}
 	}
@@ -132,33 +140,47 @@ func receive[T any](ctx context.Context, c <-chan T) (value T, err error) {
 	return value, ctx.Err()
 }
 
-func (s *segment) process(ctx context.Context, in *input, maker *pieceMaker) error {
+func (s *segment) read(in *input) error {
 	if in.stream == nil {
 		if err := in.disk.read(s.data(), s.offset); err != nil {
 			return fmt.Errorf("reading %s: %w", in.name, err)
 		}
 	}
-	marks := appendMarks(make([]mark, 0, segmentBytes/piece.BlockSize), s.data())
+	s.marks = appendMarks(make([]mark, 0, segmentBytes/piece.BlockSize), s.data())
+	close(s.marked)
+	return nil
+}
 
-	left, err := receive(ctx, s.before)
-	if err != nil {
-		return err
-	}
-	if in.hash != nil { // here it is in order, and does not hold up the reading
-		in.hash.Write(s.data())
-	}
+// A leftover is the blocks of a piece that a segment left unfinished.
+type leftover struct {
+	data  []byte
+	marks []mark
+}
+
+// cut returns the pieces that end in the segment, and replaces the last segment's leftover with its own.
+func (s *segment) cut(left *leftover) []cutPiece {
 	data, offset := s.window[piece.MaxPlain-len(left.data):piece.MaxPlain+s.length], s.offset-int64(len(left.data))
-	marks = append(left.marks, marks...)
-	spans, rest := cut(marks, s.last)
-	s.after <- leftover{bytes.Clone(data[min(rest*piece.BlockSize, len(data)):]), slices.Clone(marks[rest:])}
 	copy(data, left.data)
+	marks := slices.Concat(left.marks, s.marks)
+	spans, rest := cut(marks, s.last)
+	left.data, left.marks = append(left.data[:0], data[min(rest*piece.BlockSize, len(data)):]...), marks[rest:]
 
-	pieces, contents := make([]cutPiece, len(spans)), make([]store.Content, len(spans))
+	pieces := make([]cutPiece, len(spans))
 	for i, at := range spans {
-		plain := data[at.first*piece.BlockSize : min(at.end*piece.BlockSize, len(data))]
-		contents[i] = store.Describe(plain)
-		pieces[i] = cutPiece{offset + int64(at.first*piece.BlockSize), plain, contents[i]}
+		from, to := at.first*piece.BlockSize, min(at.end*piece.BlockSize, len(data))
+		pieces[i] = cutPiece{offset: offset + int64(from), plain: data[from:to]}
 	}
+	return pieces
+}
+
+// store sees that the destination has the segment's pieces.
+func (s *segment) store(ctx context.Context, maker *pieceMaker, pieces []cutPiece) error {
+	contents := make([]store.Content, len(pieces))
+	for i := range pieces {
+		contents[i] = store.Describe(pieces[i].plain)
+		pieces[i].content = contents[i]
+	}
+	s.entries = make([]index.Entry, 0, len(pieces))
 	for i, found := range maker.to.Find(maker.proof, contents...) {
 		p := pieces[i]
 		ref, added, err := maker.make(ctx, s.stored, p, found)
