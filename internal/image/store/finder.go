@@ -3,12 +3,9 @@ package store
 import (
 	"context"
 	"maps"
-	"runtime"
 	"slices"
 	"sync"
 	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	"swarmboot/internal/image/piece"
 	"swarmboot/internal/platform/vfs"
@@ -146,52 +143,4 @@ func decodesTo(stored []byte, c Content) bool {
 	defer piece.Recycle(buf)
 	plain, err := piece.Decode(buf, stored)
 	return err == nil && Describe(plain) == c
-}
-
-// Closest returns the digest of the image that shares most bytes with r, which must be whole,
-// or zero if none shares any. Of equals it takes the newest. A second name for the same bytes
-// gets the first one's parent, so that parents form no loop. It passes over commits, whose successors no host would follow,
-// unless isRelease, which may be nil, says that they have become releases.
-func (s *Store) Closest(ctx context.Context, r Record, isRelease func(Record) bool) (piece.Name, error) {
-	others, err := s.Images()
-	if twin := slices.IndexFunc(others, func(other Record) bool { return other.Digest == r.Digest }); twin >= 0 {
-		return others[twin].Parent, nil
-	}
-	others = slices.DeleteFunc(others, func(other Record) bool { return other.Commit && (isRelease == nil || !isRelease(other)) })
-	if err != nil || len(others) == 0 {
-		return piece.Name{}, err
-	}
-	own := map[uint64]int{} // numbers r's pieces
-	err = s.walk(ctx, r.Digest, r.Size, func(ref piece.Ref, _ bool) {
-		if _, known := own[ref.Name.Key()]; !known {
-			own[ref.Name.Key()] = len(own)
-		}
-	})
-	if err != nil {
-		return piece.Name{}, err
-	}
-	sharedBytes := make([]int64, len(others))
-	var group errgroup.Group
-	group.SetLimit(min(8, runtime.GOMAXPROCS(0)))
-	for i, other := range others {
-		group.Go(func() error {
-			counted := make([]bool, len(own))
-			_ = s.walk(ctx, other.Digest, other.Size, func(ref piece.Ref, _ bool) { // a damaged image only scores less
-				if number, ok := own[ref.Name.Key()]; ok && !counted[number] {
-					counted[number] = true
-					sharedBytes[i] += int64(ref.Size)
-				}
-			})
-			return ctx.Err()
-		})
-	}
-	err = group.Wait()
-	var closest piece.Name
-	most := int64(1)
-	for i, other := range others {
-		if sharedBytes[i] >= most {
-			closest, most = other.Digest, sharedBytes[i]
-		}
-	}
-	return closest, err
 }

@@ -9,6 +9,8 @@ import (
 	"slices"
 	"sync"
 
+	"golang.org/x/sync/errgroup"
+
 	"swarmboot/internal/image/index"
 	"swarmboot/internal/image/piece"
 )
@@ -44,13 +46,42 @@ func (s *Store) Missing(ctx context.Context, r Record) ([]piece.Ref, error) {
 	if err != nil {
 		return nil, err
 	}
-	var missing []piece.Ref
-	listed := map[piece.Name]bool{}
+	// A lookup mostly waits for memory, so batches of them run at once. Each batch keeps what it finds missing.
+	const batchRefs = 4096
+	var looking errgroup.Group
+	looking.SetLimit(runtime.GOMAXPROCS(0))
+	var unreadable, filling []piece.Ref
+	var batches []*[]piece.Ref
+	look := func() {
+		batch := filling
+		batches, filling = append(batches, &batch), nil
+		looking.Go(func() error {
+			batch = append([]piece.Ref(nil), slices.DeleteFunc(batch, func(ref piece.Ref) bool { return s.holds(t, ref.Name) })...)
+			return nil
+		})
+	}
 	err = s.walk(ctx, r.Digest, r.Size, func(ref piece.Ref, readable bool) {
-		if (!readable || !s.holds(t, ref.Name)) && !listed[ref.Name] {
-			missing, listed[ref.Name] = append(missing, ref), true
+		if !readable {
+			unreadable = append(unreadable, ref)
+			return
+		}
+		filling = append(filling, ref)
+		if len(filling) == batchRefs {
+			look()
 		}
 	})
+	look()
+	_ = looking.Wait() // none fails
+
+	var missing []piece.Ref
+	listed := map[piece.Name]bool{}
+	for _, batch := range append(batches, &unreadable) {
+		for _, ref := range *batch {
+			if !listed[ref.Name] {
+				missing, listed[ref.Name] = append(missing, ref), true
+			}
+		}
+	}
 	return missing, err
 }
 

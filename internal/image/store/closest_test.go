@@ -1,0 +1,44 @@
+package store
+
+import (
+	"slices"
+	"testing"
+
+	"swarmboot/internal/image/piece"
+	"swarmboot/internal/platform/vfs/crashfs"
+	"swarmboot/test/must"
+)
+
+// uploadSome stores an image's index, and the pieces that keep chooses.
+func (m testImage) uploadSome(t *testing.T, s *Store, keep func(number int) bool) (left []piece.Name) {
+	s.packBytes = 1 << 30
+	w, err := s.NewWriter()
+	must.Pass(t, err)
+	for i, stored := range m.pieces {
+		if isPiece := len(stored) == len(m.pieces[0]) && stored[1] == '0'; isPiece && !keep(i) {
+			left = append(left, piece.Sum(stored))
+		} else {
+			must.Pass(t, w.Add(piece.Sum(stored), stored))
+		}
+	}
+	must.Pass(t, w.Commit())
+	return left
+}
+
+func TestClosestAndMissingOnLargeImages(t *testing.T) {
+	const count = 5 * maxSample / 4
+	s, next := open(t, crashfs.New(1), "store"), newImage("next", 0, count, 1)
+	near, far := newImage("near", count/2, count, 1), newImage("far", 0, count*2/5, 1)
+	for _, m := range []testImage{near, far} {
+		m.uploadSome(t, s, func(int) bool { return true })
+		must.Pass(t, s.Bind(m.Record))
+	}
+	want := slices.DeleteFunc(next.uploadSome(t, s, func(i int) bool { return i%100 > 0 }), s.Has)
+	if got, err := s.Closest(t.Context(), next.Record, nil); err != nil || got != near.Digest {
+		t.Errorf("the closest is %s: %v", got, err)
+	}
+	missing, err := s.Missing(t.Context(), next.Record)
+	if err != nil || len(want) == 0 || !slices.EqualFunc(missing, want, func(ref piece.Ref, name piece.Name) bool { return ref.Name == name }) {
+		t.Errorf("%d pieces are missing, not %d: %v", len(missing), len(want), err)
+	}
+}
