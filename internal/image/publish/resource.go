@@ -46,6 +46,12 @@ type resource struct {
 func newResource(address *url.URL, plainHTTP bool) *resource {
 	r := &resource{network: internet, address: address, plainHTTP: plainHTTP}
 	r.transport, r.send = r.transport.Clone(), r.RoundTrip
+	// One large download over HTTP/2 takes half as long again, and its window caps a distant server's speed.
+	r.transport.Protocols = new(http.Protocols)
+	r.transport.Protocols.SetHTTP1(true)
+	if r.transport.TLSClientConfig != nil {
+		r.transport.TLSClientConfig.NextProtos = nil
+	}
 	r.transport.OnProxyConnectResponse = func(_ context.Context, _ *url.URL, _ *http.Request, reply *http.Response) error {
 		if reply.StatusCode == http.StatusOK {
 			return nil

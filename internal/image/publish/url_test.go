@@ -3,6 +3,7 @@ package publish
 import (
 	"bytes"
 	"context"
+	"crypto/tls"
 	"fmt"
 	"io"
 	"log"
@@ -29,12 +30,13 @@ type reply func(w http.ResponseWriter, r *http.Request, number int)
 func serve(t *testing.T, answer reply) string {
 	var requests atomic.Int64
 	server := httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if r.Method != http.MethodGet || r.URL.RawQuery != signature {
-			t.Errorf("got %s %s", r.Method, r.URL)
+		if r.Method != http.MethodGet || r.URL.RawQuery != signature || r.ProtoMajor != 1 {
+			t.Errorf("got %s %s %s", r.Method, r.URL, r.Proto)
 		}
 		answer(w, r, int(requests.Add(1)-1))
 	}))
 	server.Config.ErrorLog = log.New(io.Discard, "", 0)
+	server.EnableHTTP2, server.TLS = true, &tls.Config{NextProtos: []string{"h2", "http/1.1"}}
 	server.StartTLS()
 	usual := internet
 	internet.transport, internet.firstPause = server.Client().Transport.(*http.Transport), 0
