@@ -1,6 +1,7 @@
 package history
 
 import (
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"os"
@@ -18,7 +19,7 @@ type patch struct{ file, old, new string }
 // journaling is all that sets the checked binary apart from the released one.
 var journaling = map[string]string{"cmd/swarmboot/powercut.go": "testdata/powercut.go.txt"}
 
-// The planted binary has these additions and patches. Each does nothing unless $PLANT names it.
+// The planted binary has these additions and patches. Each does nothing unless the environment asks for it.
 var (
 	plantFiles = map[string]string{
 		"cmd/swarmboot/powercut.go":       "testdata/powercut.go.txt",
@@ -39,6 +40,16 @@ var (
 		{"internal/origin/catalog/lookup.go", "unmet := r.unmet()", `unmet := r.unmet(); if piece.Plant == "answer-unmet" { unmet = nil }`},
 		{"internal/disk/imagedisk/disk.go", "use(l.parts, lasting)", "piece.PlantedDawdle(); use(l.parts, lasting)"},
 		{"internal/disk/resident/arena.go", "s.pins.Load() == 0", `(s.pins.Load() == 0 || piece.Plant == "ignore-pins")`},
+		{"internal/origin/catalog/ledger.go", "page.Addr != config.Addr", `page.Addr != config.Addr && piece.Plant != "keep-id"`},
+		{"internal/origin/catalog/inventory.go", "if len(r.spares(record)) > 0 {", `if len(r.spares(record)) > 0 && !planted {`},
+		{"internal/origin/catalog/inventory.go", "// Inventory is what", `var planted = os.Getenv("PLANT") == "forget-spared"` + "\n// Inventory is what"},
+		{"internal/origin/catalog/inventory.go", `"maps"`, `"maps"; "os"`},
+		{"internal/cli/commit.go", "originapi.Nobody", `map[bool]originapi.Audience{false: originapi.Nobody, true: originapi.Everyone}[piece.Plant == "show-commit"]`},
+		{"internal/cli/commit.go", "import (", `import ("swarmboot/internal/image/piece"`},
+		// These are faults, and no bugs: a folder has its original's inodes, and a commit gives up just before it binds its name.
+		{"internal/node/identity.go", "syscall.Stat(folder,", "syscall.Stat(piece.PlantedOriginal(folder, n.path()),"},
+		{"internal/image/publish/publish.go", "return to.Finish(ctx, r)", "if err := piece.PlantedGiveUp(); err != nil { return r, err }; return to.Finish(ctx, r)"},
+		{"internal/image/piece/piece.go", "func Sum(", "func unplantedSum("},
 	}
 )
 
@@ -51,7 +62,7 @@ func build(t *testing.T, added map[string]string, patches []patch) string {
 		replace[inCheckout(file)] = source
 	}
 	for i, p := range patches {
-		text, err := os.ReadFile(inCheckout(p.file))
+		text, err := os.ReadFile(cmp.Or(replace[inCheckout(p.file)], inCheckout(p.file)))
 		must.Pass(t, err)
 		if n := strings.Count(string(text), p.old); n != 1 {
 			t.Fatalf("a planted bug no longer applies: %s has %q %d times; update plantPatches", p.file, p.old, n)

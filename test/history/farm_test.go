@@ -6,14 +6,13 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
-	"io/fs"
 	"log/slog"
 	"math/rand/v2"
-	"os"
 	"path/filepath"
 	"slices"
 	"strconv"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -63,7 +62,9 @@ type farm struct {
 	rig            *rig.Rig
 	hosts, origins []*machine
 	desk           *rig.Machine   // where the operator's commands run
-	removals       sync.WaitGroup // of committed images
+	spare          *rig.Machine   // where a clone runs
+	removals       sync.WaitGroup // of committed images and clones
+	lodgers        atomic.Int64   // numbers them
 	born           time.Time
 
 	mu      sync.Mutex
@@ -93,12 +94,12 @@ type machine struct {
 }
 
 func newFarm(t *testing.T, s setup) *farm {
-	config := rig.Config{Bin: s.bin, Hosts: s.hosts + 1, RackSize: 4, Namespaces: s.network, Logs: *logs}
+	config := rig.Config{Bin: s.bin, Hosts: s.hosts + 2, RackSize: 4, Namespaces: s.network, Logs: *logs}
 	if s.network {
 		config.HostMbit, config.OriginMbit = hostMbit, originMbit
 	}
 	r := rigtest.New(t, config)
-	f := &farm{setup: s, t: t, rig: r, desk: r.Hosts[s.hosts], born: time.Now(), names: map[uint64]piece.Name{}}
+	f := &farm{setup: s, t: t, rig: r, desk: r.Hosts[s.hosts], spare: r.Hosts[s.hosts+1], born: time.Now(), names: map[uint64]piece.Name{}}
 	add := func(m *rig.Machine, steady bool) *machine {
 		return &machine{Machine: m, farm: f, steady: steady && s.steady, advertised: make(chan struct{}, 1),
 			disk: powercut.Disk{Dir: m.Data, Seed: f.random("disk " + m.Name).Uint64()}}
@@ -150,7 +151,7 @@ func (m *machine) launch(life check.Life) error {
 		m.Bin, m.Env = f.planted, []string{"PLANT=lie"}
 	case f.falseData && !m.isHost():
 		m.Bin, m.Env = f.planted, []string{"PLANT=lie-in-data"}
-	case f.plant != "" && m.isHost() != (f.plant == "answer-unmet"): // the one bug that is an origin's
+	case f.plant != "" && m.isHost() != (f.plant == "answer-unmet" || f.plant == "forget-spared"): // those bugs are an origin's
 		m.Bin, m.Env = f.planted, []string{"PLANT=" + f.plant}
 	}
 	if !m.steady {
@@ -193,7 +194,7 @@ func (m *machine) end(stop func(rig.Group) error, powerLost bool) error {
 		m.killJobs()
 	}
 	// With an eighth set aside and a sixteenth evicted at a time, a cache that has evicted stays fuller than this.
-	crowded := m.steady && m.isHost() && (m.cacheSize == smallCache || bytesIn(m.pieces()) > m.cacheSize*7/10)
+	crowded := m.steady && m.isHost() && (m.cacheSize == smallCache || powercut.BytesIn(m.pieces()) > m.cacheSize*7/10)
 	f.locked(func() { life.End, life.PowerLost, life.Crowded = f.now(), powerLost, crowded })
 	if m.steady {
 		return nil
@@ -207,12 +208,12 @@ func (m *machine) end(stop func(rig.Group) error, powerLost bool) error {
 	case m.isHost():
 		return m.searchCache(life)
 	default:
-		return m.searchStore(began)
+		return m.searchStore(began, false)
 	}
 }
 
-// noteEviction records the pieces in a segment, as docs/formats/cache.md lays it out, if the cache had no room for another write.
-func (m *machine) noteEviction(disk vfs.FS, path string) {
+// noteEviction records the pieces in a segment, as docs/formats/cache.md lays it out, if the cache or its disk had no room for another write.
+func (m *machine) noteEviction(disk vfs.FS, path string, full bool) {
 	const recordSize, nameAt, largestWrite = 56, 20, 2 << 20
 	if filepath.Dir(path) != m.pieces() {
 		return
@@ -225,7 +226,7 @@ func (m *machine) noteEviction(disk vfs.FS, path string) {
 		}
 	}
 	segment, _ := vfs.ReadFile(disk, path)
-	for at, end := 0, len(segment); room < largestWrite && at+recordSize <= end; at += recordSize {
+	for at, end := 0, len(segment); (full || room < largestWrite) && at+recordSize <= end; at += recordSize {
 		if record := segment[at:]; crc32.Checksum(record[:recordSize-4], castagnoli) == binary.LittleEndian.Uint32(record[recordSize-4:]) {
 			end = min(end, int(binary.LittleEndian.Uint32(record[4:])))
 			m.farm.locked(func() { m.life.Evicted = append(m.life.Evicted, piece.Name(record[nameAt:]).Key()) })
@@ -262,16 +263,6 @@ func (m *machine) searchCache(life *check.Life) error {
 	}
 	life.Searched = len(names)
 	return c.Close()
-}
-
-func bytesIn(dir string) (total int64) {
-	_ = filepath.WalkDir(dir, func(path string, _ fs.DirEntry, _ error) error { // a missing folder is empty
-		if info, err := os.Stat(path); err == nil {
-			total += info.Size()
-		}
-		return nil
-	})
-	return total
 }
 
 func between(random *rand.Rand, least, most time.Duration) time.Duration {

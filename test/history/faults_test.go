@@ -6,9 +6,11 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"os"
+	"runtime"
 	"slices"
 	"time"
 
+	"swarmboot/internal/lab/probe"
 	"swarmboot/internal/lab/rig"
 	"swarmboot/internal/platform/retry"
 	"swarmboot/test/history/check"
@@ -28,12 +30,21 @@ type fault struct {
 	gentle  bool // the process lives through it
 	network bool // it needs namespaces
 	long    bool
+	// inTurn strikes the victims one after another, each a moment after the last has recovered.
+	inTurn bool
+	// burden makes no machine count as failed.
+	burden bool
+	// lodger has a VM stand on a removed image meanwhile: on the victim, if that is a host.
+	lodger bool
+	before func(*farm) error // comes before each strike, and is no part of the fault
 }
 
 var (
 	powerLoss = fault{kind: "power loss", strike: losePower}
 	lying     = fault{kind: "lying", strike: lie}
 	damage    = fault{kind: "damaged disk", strike: tamper(func(m *machine) error { return m.Only().Corrupt() })}
+	cloning   = fault{kind: "clone", strike: clone, lodger: true}
+	replacing = fault{kind: "replaced disk", strike: replace, before: (*farm).awaitReplaceable, count: 2, inTurn: true, lodger: true}
 	either    = []fault{
 		powerLoss, lying,
 		{kind: "kill", strike: restart(rig.Group.Kill)},
@@ -45,7 +56,7 @@ var (
 		{kind: "crawl", strike: onLink(func(g rig.Group) error { return g.Slow(2) }), gentle: true, network: true},
 	}
 	hostFaults = append([]fault{
-		powerLoss,
+		powerLoss, cloning,
 		{kind: "clean restart", strike: restart(rig.Group.Stop)},
 		{kind: "cut outwards", strike: onLink(func(g rig.Group) error { return g.CutTo(g.Others()) }), gentle: true, network: true},
 		{kind: "cut inwards", strike: onLink(func(g rig.Group) error { return g.Others().CutTo(g) }), gentle: true, network: true},
@@ -56,7 +67,17 @@ var (
 		{kind: "pause of all", strike: pause, count: 2, gentle: true},
 		{kind: "lone empty disk", strike: tamperAlone(wipe)},
 		{kind: "lone old disk", strike: rewind(tamperAlone)},
+		{kind: "pause in turn", strike: pause, count: 2, inTurn: true, gentle: true},
+		{kind: "cut in turn", strike: onLink(rig.Group.Cut), count: 2, inTurn: true, gentle: true, network: true},
+		{kind: "kill in turn", strike: restart(rig.Group.Kill), count: 2, inTurn: true},
+		replacing,
 	}, either...)
+	// Burdens have lanes of their own, so they also fall on machines that are failing or recovering.
+	hostBurdens = slices.Repeat([]fault{
+		{kind: check.FullDisk, strike: fill, count: 4, burden: true},
+		{kind: "busy loops", strike: spin, gentle: true, burden: true},
+	}, 3)
+	originBurdens = slices.Repeat([]fault{{kind: check.FullDisk, strike: fill, burden: true}}, 3)
 )
 
 // lasting returns long faults of these kinds, for a harsh run.
@@ -96,6 +117,34 @@ func (f *farm) deal(d fault, machines []*machine, random *rand.Rand) error {
 	if d.long {
 		hold = longFault
 	}
+	strike := func() error {
+		if !d.inTurn {
+			return f.strikeAtOnce(d, victims, hold)
+		}
+		for _, m := range victims {
+			if err := f.strikeAtOnce(d, []*machine{m}, hold); err != nil {
+				return err
+			}
+			time.Sleep(between(random, 50*time.Millisecond, 500*time.Millisecond))
+		}
+		return nil
+	}
+	switch {
+	case !d.lodger:
+		return strike()
+	case victims[0].isHost():
+		return victims[0].lodge(strike)
+	default:
+		return f.hosts[random.IntN(len(f.hosts))].lodge(strike)
+	}
+}
+
+func (f *farm) strikeAtOnce(d fault, victims []*machine, hold time.Duration) error {
+	if d.before != nil {
+		if err := d.before(f); err != nil {
+			return err
+		}
+	}
 	entry, results := check.Fault{Kind: d.kind, Span: check.Span{Start: f.now()}}, make(chan error)
 	for _, m := range victims {
 		entry.Machines = append(entry.Machines, m.Name)
@@ -106,8 +155,31 @@ func (f *farm) deal(d fault, machines []*machine, random *rand.Rand) error {
 		err = errors.Join(err, <-results)
 	}
 	entry.End = f.now()
-	f.locked(func() { f.record.Faults = append(f.record.Faults, entry) })
+	list := &f.record.Faults
+	if d.burden {
+		list = &f.record.Burdens
+	}
+	f.locked(func() { *list = append(*list, entry) })
 	return err
+}
+
+func fill(m *machine, hold func()) error {
+	err := m.disk.Fill()
+	hold()
+	return errors.Join(err, m.disk.Clear())
+}
+
+// spin has a busy loop compete for each processor, and so with every machine.
+func spin(_ *machine, hold func()) error {
+	for range runtime.NumCPU() {
+		loop := probe.Command(context.Background(), "sh", "-c", "while :; do :; done")
+		if err := loop.Start(); err != nil {
+			return err
+		}
+		defer func() { _, _ = loop.Process.Kill(), loop.Wait() }() // it can only have been killed
+	}
+	hold()
+	return nil
 }
 
 func pause(m *machine, hold func()) error {

@@ -55,6 +55,7 @@ type guest struct {
 type line struct {
 	standin.Disk
 	dialled time.Duration
+	virtio  bool
 }
 
 type lines []line
@@ -177,8 +178,11 @@ func (g *guest) keepAndResume() {
 		_ = g.round(client, []check.Op{{Kind: check.Write, First: g.hot, Count: 1}}) && g.readBack(client)
 		client.close()
 	}
-	if g.random.IntN(4) == 0 {
+	switch g.random.IntN(4) {
+	case 0:
 		g.commitAndCompare()
+	case 1:
+		g.commitAndFail()
 	}
 	g.settle("attach", g.disk.Image, "--vm", g.vm, "--resume")
 	g.kept = false
@@ -196,8 +200,8 @@ func (g *guest) commitAndCompare() {
 	defer g.settle("detach", name, "--force")
 	out, exit := f.command(check.Command{Verb: "attach", Name: name, Host: g.host.Name}, nil, name, "--vm", name, "--data", g.host.Data)
 	if exit != 0 {
-		if exit != exitRetry {
-			f.t.Errorf("%s was committed, and could not be attached at %v", name, f.now())
+		if exit != exitRetry && !check.BlamesRoom(out.failure) {
+			f.t.Errorf("%s was committed, and could not be attached at %v: %s", name, f.now(), out.failure)
 		}
 		return
 	}
@@ -236,9 +240,9 @@ func (g *guest) connect(uri string) (all lines) {
 	ctx, cancel := context.WithTimeout(context.Background(), patience())
 	defer cancel()
 	for start := f.now(); len(all) < g.connections; {
-		dialled := f.now()
-		if client, err := standin.Dial(ctx, g.nextAddress(uri)); err == nil {
-			all = append(all, line{client, dialled})
+		dialled, address := f.now(), g.nextAddress(uri)
+		if client, err := standin.Dial(ctx, address); err == nil {
+			all = append(all, line{client, dialled, address != uri})
 		} else if !retry.Sleep(ctx, 20*time.Millisecond) {
 			g.disk.Ops = append(g.disk.Ops, check.Op{Kind: check.Connect, Span: check.Span{Start: start, End: f.now()}, Error: err.Error()})
 			all.close()
@@ -305,7 +309,7 @@ func (g *guest) send(client line, number int) {
 		}
 	}
 	var err error
-	op.Dialled, op.Start = client.dialled, f.now()
+	op.Dialled, op.Virtio, op.Start = client.dialled, client.virtio, f.now()
 	switch op.Kind {
 	case check.Write:
 		write := client.WriteAt

@@ -19,7 +19,6 @@ import (
 
 	"swarmboot/internal/lab/rig"
 	"swarmboot/internal/lab/rigtest"
-	"swarmboot/internal/platform/retry"
 	"swarmboot/test/history/check"
 	"swarmboot/test/must"
 )
@@ -92,22 +91,6 @@ func (f *farm) run(lanes ...func(context.Context) error) check.Verdict {
 	return check.Check(&f.record)
 }
 
-func (f *farm) watchUsage(ctx context.Context) error {
-	f.record.Usage = map[string][]check.Usage{}
-	for retry.Sleep(ctx, time.Second) {
-		for _, m := range slices.Concat(f.hosts, f.origins) {
-			if m.steady {
-				usage, err := m.Usage()
-				if err != nil {
-					return err
-				}
-				f.record.Usage[m.Name] = append(f.record.Usage[m.Name], check.Usage{RSS: usage.RSS, Descriptors: usage.Descriptors})
-			}
-		}
-	}
-	return nil
-}
-
 func TestPromisesHoldUnderFaults(t *testing.T) {
 	s := newSetup(t)
 	s.hosts, s.steady = 10, *soak > 0 || *harsh
@@ -115,9 +98,17 @@ func TestPromisesHoldUnderFaults(t *testing.T) {
 	f := newFarm(t, s)
 	hostFaults := slices.Concat(hostFaults, lasting(hostFaults, "kill", "pause", "cut", "crawl", "cut inwards"))
 	originFaults := slices.Concat(originFaults, lasting(originFaults, "kill", "pause of all", "cut", "lying"))
+	burdened := *soak
+	if *harsh {
+		burdened = max(burdened, 5*longFault)
+	}
 	verdict := f.run(
 		func(ctx context.Context) error { return f.lane(ctx, f.hosts, hostFaults, time.Second, *soak) },
 		func(ctx context.Context) error { return f.lane(ctx, f.origins, originFaults, 3*time.Second, *soak) },
+		func(ctx context.Context) error { return f.lane(ctx, f.hosts, hostBurdens, 12*time.Second, burdened) },
+		func(ctx context.Context) error {
+			return f.lane(ctx, f.origins, originBurdens, 25*time.Second, burdened)
+		},
 	)
 	f.report(verdict)
 	for promise, examples := range verdict.Violations {
@@ -136,6 +127,8 @@ func TestPromisesHoldUnderFaults(t *testing.T) {
 		"publishes confirmed", "publishes refused", "attaches of existing images", "attaches of removed images", "images sought in a store",
 		"disks of running jobs", "disks that ended with their jobs", "kept disks that expired",
 		"attaches by tag", "advertised pieces that met a power loss in a full cache", "reads with a deadline, beside a greedy guest",
+		"writes refused on a full disk", "reads with a deadline, under a burden", "pieces of failed commits",
+		"VMs on removed images that met a gc", "removed images sought in a replaced store",
 	}
 	if *harsh {
 		rules = append(rules, "reads with a deadline, over a minute into a fault")
@@ -160,7 +153,7 @@ func (f *farm) report(verdict check.Verdict) {
 		}
 	}
 	if *logs != "" {
-		timeline, err := json.MarshalIndent(map[string]any{"Start": f.born, "Faults": f.record.Faults, "Commands": f.record.Commands, "Usage": f.record.Usage}, "", " ")
+		timeline, err := json.MarshalIndent(map[string]any{"Start": f.born, "Faults": f.record.Faults, "Burdens": f.record.Burdens, "Commands": f.record.Commands, "Usage": f.record.Usage}, "", " ")
 		must.Pass(t, errors.Join(err, os.WriteFile(filepath.Join(*logs, "timeline.json"), timeline, 0o644)))
 	}
 }

@@ -114,7 +114,7 @@ func (g *guest) visit(ctx context.Context, uri string, use func(lines)) (connect
 	dialled := g.host.farm.now()
 	client, err := nbd.Dial(ctx, uri)
 	if err == nil {
-		use(lines{{client, dialled}})
+		use(lines{{Disk: client, dialled: dialled}})
 		client.Close()
 	}
 	return err == nil

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
+	"os/exec"
 	"slices"
 	"strconv"
 	"strings"
@@ -53,24 +54,26 @@ type result struct {
 	Image     json.RawMessage `json:"image"` // attach: its name
 	Unsure    bool            `json:"unsure"`
 	Copies    int             `json:"copies"`
+	Origins   json.RawMessage `json:"origins"` // gc: what each freed
+	failure   string
 }
 
 // command runs and records one.
 func (f *farm) command(c check.Command, input *image, args ...string) (out result, exit int) {
 	ctx, cancel := context.WithTimeout(context.Background(), 2*patience())
 	defer cancel()
-	cmd := f.desk.Command(ctx, slices.Concat([]string{c.Verb, "--json"}, args)...)
+	args = slices.Concat([]string{c.Verb, "--json"}, args)
+	cmd := f.desk.Command(ctx, args...)
 	if input != nil {
-		cmd.Stdin = io.NewSectionReader(input.source, 0, input.source.Size())
 		if input.deep {
-			cmd.Args[slices.Index(cmd.Args, f.desk.Bin)], cmd.Env = f.planted, append(cmd.Environ(), "PLANT=small-pages")
-			cmd.Path = strings.Replace(cmd.Path, f.desk.Bin, f.planted, 1)
+			cmd = f.plantedCommand(ctx, args, "PLANT=small-pages")
 		}
+		cmd.Stdin = io.NewSectionReader(input.source, 0, input.source.Size())
 	}
 	c.Start = f.now()
 	text, err := probe.Output(cmd)
 	if c.End, c.Exit = f.now(), cmd.ProcessState.ExitCode(); err != nil {
-		c.Error = err.Error()
+		c.Error, out.failure = err.Error(), err.Error()
 	} else if slices.Contains([]string{"publish", "commit", "attach", "gc", "tag"}, c.Verb) {
 		if err := json.Unmarshal([]byte(text), &out); err != nil {
 			f.t.Errorf("%s printed %q: %v", c.Verb, text, err)
@@ -78,8 +81,24 @@ func (f *farm) command(c check.Command, input *image, args ...string) (out resul
 		c.Digest, c.Removed = out.Digest.String(), out.Removed
 		c.Got, c.Unsure, c.Copies = strings.Trim(string(out.Image), `"`), out.Unsure, out.Copies
 	}
+	if c.Verb == "gc" && c.Exit == 0 {
+		var origins map[string]struct{ Images []string }
+		if err := json.Unmarshal(out.Origins, &origins); err != nil {
+			f.t.Errorf("gc printed %q: %v", text, err)
+		}
+		for _, freed := range origins {
+			c.Freed = append(c.Freed, freed.Images...)
+		}
+	}
 	f.locked(func() { f.record.Commands = append(f.record.Commands, c) })
 	return out, c.Exit
+}
+
+func (f *farm) plantedCommand(ctx context.Context, args []string, env ...string) *exec.Cmd {
+	cmd := f.desk.Command(ctx, args...)
+	cmd.Args[slices.Index(cmd.Args, f.desk.Bin)], cmd.Env = f.planted, append(cmd.Environ(), env...)
+	cmd.Path = strings.Replace(cmd.Path, f.desk.Bin, f.planted, 1)
+	return cmd
 }
 
 func (f *farm) toOrigins(flag string, args ...string) []string {
@@ -106,22 +125,29 @@ func (f *farm) publishAs(name string, image *image, flags ...string) (result, in
 		image, f.toOrigins("--to", append(flags, "-", "--name", name, "--size", strconv.FormatInt(image.source.Size(), 10))...)...)
 }
 
-// publish repeats a publish until it is confirmed, and then offers the image to guests.
+// publish offers an image to guests once it is confirmed.
 func (f *farm) publish(ctx context.Context, image *image) error {
+	confirmed, err := f.publishUntilConfirmed(ctx, image)
+	if confirmed {
+		f.locked(func() { f.images = append(f.images, image) })
+	}
+	return err
+}
+
+func (f *farm) publishUntilConfirmed(ctx context.Context, image *image) (confirmed bool, err error) {
 	for {
 		out, exit := f.publishAs(image.name, image)
 		if exit == 0 {
 			if levels := f.learnPieces(out.Digest, out.Size); image.deep && levels < 3 {
-				return fmt.Errorf("the index of %s has only %d levels", image.name, levels)
+				return false, fmt.Errorf("the index of %s has only %d levels", image.name, levels)
 			}
-			f.locked(func() { f.images = append(f.images, image) })
-			return nil
+			return true, nil
 		}
-		if exit != exitRetry {
-			return fmt.Errorf("the publish of %s failed for good at %v", image.name, f.now())
+		if exit != exitRetry && !check.BlamesRoom(out.failure) {
+			return false, fmt.Errorf("the publish of %s failed for good at %v: %s", image.name, f.now(), out.failure)
 		}
 		if !retry.Sleep(ctx, 200*time.Millisecond) {
-			return nil
+			return false, nil
 		}
 	}
 }
@@ -235,7 +261,7 @@ func (f *farm) remove(name string) (exit int) {
 }
 
 func (f *farm) collect() (exit int) {
-	out, exit := f.command(check.Command{Verb: "gc", KeepLast: keepLast}, nil, f.toOrigins("--origins", "--prefix", "rc", "--keep-last", strconv.Itoa(keepLast))...)
+	out, exit := f.command(check.Command{Verb: "gc", KeepLast: keepLast, Prefix: "rc"}, nil, f.toOrigins("--origins", "--prefix", "rc", "--keep-last", strconv.Itoa(keepLast))...)
 	f.noteRemoved(out.Removed...)
 	return exit
 }

@@ -60,14 +60,27 @@ func (f *farm) learnPieces(digest piece.Name, size int64) (levels int) {
 }
 
 // searchStore records the images that a stopped origin holds whole.
-func (m *machine) searchStore(since time.Duration) error {
-	found := check.Store{Origin: m.Name, Whole: map[string]string{}, Span: check.Span{Start: since, End: m.farm.now()}}
+func (m *machine) searchStore(since time.Duration, replaceable bool) error {
+	found := check.Store{Origin: m.Name, Whole: map[string]string{}, Replaceable: replaceable, Span: check.Span{Start: since, End: m.farm.now()}}
 	defer m.farm.locked(func() { m.farm.record.Stores = append(m.farm.record.Stores, found) })
 	return m.readStore(func(s *store.Store) error {
+		whole := func(r store.Record) bool {
+			damaged, err := s.Damaged(context.Background(), r)
+			return err == nil && len(damaged) == 0
+		}
 		records, err := s.Images()
 		for _, r := range records {
-			if damaged, err := s.Damaged(context.Background(), r); err == nil && len(damaged) == 0 {
+			if whole(r) {
 				found.Whole[r.Name] = r.Digest.String()
+			}
+		}
+		if err != nil || !replaceable {
+			return err
+		}
+		records, err = s.Records()
+		for _, r := range records {
+			if found.Whole[r.Name] == "" && whole(r) {
+				found.Spared = append(found.Spared, r.Name)
 			}
 		}
 		return err
@@ -104,7 +117,7 @@ func (m *machine) recoverStore() error {
 		bound, removed := m.listed()
 		return containsAll(removed, wantRemoved) && containsAll(append(bound, removed...), wantBound)
 	})
-	return errors.Join(err, m.end(rig.Group.Stop, false), m.searchStore(began), m.start(check.Life{}))
+	return errors.Join(err, m.end(rig.Group.Stop, false), m.searchStore(began, false), m.start(check.Life{}))
 }
 
 func (m *machine) otherOrigin() *machine { return m.farm.origins[1-slices.Index(m.farm.origins, m)] }

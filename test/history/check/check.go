@@ -3,6 +3,7 @@ package check
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 )
 
@@ -68,8 +69,21 @@ func (s Span) String() string { return fmt.Sprintf("%.3f-%.3f s", s.Start.Second
 func (f Fault) String() string { return fmt.Sprint(f.Kind, " ", f.Machines, " at ", f.Span) }
 
 // faultsIn returns the faults that were active at some point of a span.
-func (c *checker) faultsIn(s Span) (active []Fault) {
-	for _, f := range c.Faults {
+func (c *checker) faultsIn(s Span) []Fault { return during(c.Faults, s) }
+
+// full reports whether any of the machines had a full disk in a span, or had just had one.
+func (c *checker) full(s Span, machines ...string) bool {
+	const noticed = 100 * time.Millisecond // a node measures its room every 50 ms
+	return slices.ContainsFunc(during(c.Burdens, Span{s.Start - noticed, s.End}), func(f Fault) bool {
+		return f.Kind == FullDisk && failed([]Fault{f}, machines...) > 0
+	})
+}
+
+// BlamesRoom reports whether a command's error says that a disk is full.
+func BlamesRoom(text string) bool { return strings.Contains(text, "no space left on device") }
+
+func during(faults []Fault, s Span) (active []Fault) {
+	for _, f := range faults {
 		if f.overlaps(s) {
 			active = append(active, f)
 		}

@@ -127,7 +127,7 @@ func judge(read *Op, got Content, changes []*change) (promise Promise, why, over
 }
 
 // service checks that requests succeed, and reads in time. A failure is excused by the end of the guest's own node,
-// by a minute without origins, or by a limit that the guest has written at least half of. A kept disk must refuse every write.
+// by a minute without origins, by a full disk, or by a limit that the guest has written at least half of. A kept disk must refuse every write.
 func (c *checker) service(d *Disk) {
 	var written int64
 	neighbours := c.greedySpans(d.Host)
@@ -145,6 +145,8 @@ func (c *checker) service(d *Disk) {
 			}
 		case op.Full && (op.Kind == Write || op.Kind == Zero) && d.Limit > 0 && written >= d.Limit/2:
 			c.Judged["writes refused at a limit"]++
+		case (op.Full || op.Virtio && op.Error != "" && !op.Broken) && (op.Kind == Write || op.Kind == Zero) && c.full(op.Span, d.Host):
+			c.Judged["writes refused on a full disk"]++
 		case op.Kind == Read && op.Error != "" && !op.Broken && c.outOfPatience(d.Host, op.Span):
 			c.Judged["reads that failed after a minute without origins"]++
 		case op.Error != "":
@@ -165,15 +167,23 @@ func (c *checker) service(d *Disk) {
 			if slices.ContainsFunc(faults, func(f Fault) bool { return op.Start-f.Start > time.Minute }) {
 				c.Judged["reads with a deadline, over a minute into a fault"]++
 			}
+			if len(during(c.Burdens, op.Span)) > 0 {
+				c.Judged["reads with a deadline, under a burden"]++
+			}
 			if len(faults) > 0 {
 				c.Judged["reads with a deadline, during a fault"]++
 			}
 			if c.Slowest = max(c.Slowest, op.took()); op.took() > readDeadline {
-				c.violate(TimelyReads, "%s on %s: the read at %v was late; faults then or just before: %v",
-					d.VM, d.Host, op.Span, c.faultsIn(Span{op.Start - 5*time.Second, op.End}))
+				c.violate(TimelyReads, "%s on %s: the read at %v was late; faults then or just before: %v; burdens: %v",
+					d.VM, d.Host, op.Span, c.faultsIn(Span{op.Start - 5*time.Second, op.End}), during(c.Burdens, op.Span))
 			}
 		}
 	}
+}
+
+// stood reports whether a disk surely existed throughout a span.
+func (d *Disk) stood(s Span) bool {
+	return d.Attached.End < s.Start && slices.ContainsFunc(d.Ops, func(op Op) bool { return op.Start > s.End && op.Kind != Connect && !op.Broken })
 }
 
 // greedySpans returns when greedy guests were reading on a host.

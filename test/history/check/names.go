@@ -2,6 +2,7 @@ package check
 
 import (
 	"slices"
+	"strings"
 	"time"
 )
 
@@ -28,6 +29,8 @@ func (c *checker) names() {
 	for _, cmd := range c.Commands {
 		n := c.byName[cmd.Name]
 		switch {
+		case BlamesRoom(cmd.Error):
+			c.outOfRoom(cmd)
 		case cmd.Verb == "publish" && cmd.Exit == exitDone:
 			c.Judged["publishes confirmed"]++
 			c.bound(n, cmd.Name, cmd.Digest, "publish", cmd.Span)
@@ -44,6 +47,7 @@ func (c *checker) names() {
 			c.attach(n, cmd)
 		case cmd.Verb == "gc" && cmd.Exit == exitDone:
 			c.spared(cmd)
+			c.freed(cmd)
 		case cmd.Verb == "commit" && cmd.Exit != exitDone && (cmd.Exit != exitRetry || len(c.faultsIn(Span{cmd.Start - hearingTime, cmd.End})) == 0):
 			c.violate(KeptImages, "commit of %s at %v failed: %s; faults: %v", cmd.Name, cmd.Span, cmd.Error, c.faultsIn(cmd.Span))
 		case cmd.Verb == "verify" && cmd.Exit != exitDone:
@@ -52,6 +56,15 @@ func (c *checker) names() {
 	}
 	for _, store := range c.Stores {
 		c.store(store)
+	}
+}
+
+// outOfRoom checks that only a command that adds something blames a disk, and only one that was full.
+func (c *checker) outOfRoom(cmd Command) {
+	c.Judged["commands refused on a full disk"]++
+	adds := slices.Contains([]string{"publish", "commit", "attach", "tag"}, cmd.Verb)
+	if !adds || !c.full(cmd.Span, slices.Concat(c.Origins, []string{cmd.Host})...) {
+		c.violate(KeptImages, "%s at %v failed: %s; burdens: %v", cmd.Verb, cmd.Span, cmd.Error, during(c.Burdens, cmd.Span))
 	}
 }
 
@@ -76,7 +89,8 @@ func (c *checker) histories() map[string]*name {
 		}
 		for text, n := range names {
 			named := cmd.Name == text || slices.Contains(cmd.Removed, text)
-			collectable := cmd.Verb == "gc" && n.doomed > cmd.Start && (named || cmd.Exit != exitDone) && newer(names, n, cmd.End) >= cmd.KeepLast
+			collectable := cmd.Verb == "gc" && n.doomed > cmd.Start && (named || cmd.Exit != exitDone) &&
+				strings.HasPrefix(text, cmd.Prefix) && newer(names, n, cmd) >= cmd.KeepLast
 			if cmd.Verb == "rm" && named || collectable { // a gc that failed may have removed any old image
 				n.doomed = min(n.doomed, cmd.Start)
 			}
@@ -89,10 +103,10 @@ func (c *checker) histories() map[string]*name {
 	return names
 }
 
-// newer counts the images that may have been newer than n at some time.
-func newer(names map[string]*name, n *name, at time.Duration) (count int) {
-	for _, other := range names {
-		if other != n && other.publishes.End > n.publishes.Start && other.publishes.Start < at {
+// newer counts the images that may have been newer than n for a gc.
+func newer(names map[string]*name, n *name, gc Command) (count int) {
+	for text, other := range names {
+		if other != n && strings.HasPrefix(text, gc.Prefix) && other.publishes.End > n.publishes.Start && other.publishes.Start < gc.End {
 			count++
 		}
 	}
@@ -150,7 +164,37 @@ func (c *checker) spared(gc Command) {
 	}
 }
 
+// freed checks that a gc took no data from under a VM. Nothing excuses that.
+func (c *checker) freed(gc Command) {
+	for _, d := range c.Disks {
+		n := c.byName[d.Image]
+		if n == nil || n.doomed > gc.End || !d.stood(gc.Span) {
+			continue
+		}
+		c.Judged["VMs on removed images that met a gc"]++
+		if slices.Contains(gc.Freed, d.Image) {
+			c.violate(KeptImages, "gc at %v freed %s under %s; faults: %v", gc.Span, d.Image, d.VM, c.faultsIn(gc.Span))
+		}
+	}
+}
+
+// replaced checks that an origin which passed `images --check` has every VM's image, even if that was removed.
+func (c *checker) replaced(store Store) {
+	for _, d := range c.Disks {
+		if store.Whole[d.Image] != "" || !d.stood(store.Span) {
+			continue
+		}
+		c.Judged["removed images sought in a replaced store"]++
+		if !slices.Contains(store.Spared, d.Image) {
+			c.violate(KeptImages, "%s passed the check at %v without %s, on which %s stood", store.Origin, store.Span, d.Image, d.VM)
+		}
+	}
+}
+
 func (c *checker) store(store Store) {
+	if store.Replaceable {
+		c.replaced(store)
+	}
 	for text, n := range c.byName {
 		digest, whole := store.Whole[text]
 		if whole {

@@ -13,7 +13,12 @@ func set(keys []uint64) map[uint64]bool {
 // peers checks what hosts advertised and served. Each host's lives are in order.
 func (c *checker) peers() {
 	bound := set(c.Pieces) // a guest's write may spread once it is part of an image that has a name
-	private := set(slices.DeleteFunc(slices.Clone(c.Private), func(key uint64) bool { return bound[key] }))
+	private := set(slices.DeleteFunc(slices.Concat(c.Private, c.Abandoned), func(key uint64) bool { return bound[key] }))
+	for key := range set(c.Abandoned) {
+		if private[key] {
+			c.Judged["pieces of failed commits"]++
+		}
+	}
 	owed := map[string][]uint64{} // by host: advertised, and neither damaged nor evicted since
 	for _, l := range c.Lives {
 		evicted := set(l.Evicted)

@@ -15,10 +15,12 @@ func (s Span) took() time.Duration      { return s.End - s.Start }
 type Record struct {
 	Hosts, Origins []string
 	Faults         []Fault
+	Burdens        []Fault // full disks and busy loops, under which a machine does not count as failed
 	Disks          []*Disk
 	Jobs           []*Job
 	Pieces         []uint64 // the keys of the pieces of images whose publish or commit succeeded, in the order that they became known
 	Private        []uint64 // keys that guests' writes would have, if they were pieces
+	Abandoned      []uint64 // the keys of pieces with guests' writes that a failed commit made
 	Lives          []*Life
 	Commands       []Command
 	Stores         []Store
@@ -31,6 +33,9 @@ type Fault struct {
 	Kind     string
 	Machines []string
 }
+
+// FullDisk is the kind of burden under which a machine may refuse new data.
+const FullDisk = "full disk"
 
 // Disk is one VM's history.
 type Disk struct {
@@ -67,6 +72,7 @@ type Op struct {
 	Committed    bool          // it was a read of an image made from the kept disk
 	Connection   int           // which of the guest's connections took it
 	Full         bool          // the error was ENOSPC
+	Virtio       bool          // it went by vhost-user-blk, whose errors give no cause
 	Error        string        // "" if it was acknowledged
 	Broken       bool          // the error was the connection's end, so the request may have taken effect
 	Dialled      time.Duration // when the guest began to make that connection
@@ -113,7 +119,7 @@ type Answer struct {
 	Private    bool // the bytes hold a guest's write
 }
 
-// Command is one run of publish, commit, tag, attach, detach, rm, gc or verify.
+// Command is one run of swarmboot.
 type Command struct {
 	Span
 	Verb, Name string
@@ -123,7 +129,9 @@ type Command struct {
 	Digest     string   // printed by publish or attach
 	Content    string   // publish: equal for equal bytes
 	KeepLast   int      // gc
+	Prefix     string   // gc
 	Removed    []string // gc
+	Freed      []string // gc: the images whose data some origin dropped
 	Tag        string   // the one that tag points at Name, or that attach is given
 	Copies     int      // tag: the origins that took it
 	Got        string   // attach: the image's name
@@ -141,6 +149,9 @@ type Store struct {
 	Span
 	Origin string
 	Whole  map[string]string // the digests of the images with every piece sound, by name
+	// Replaceable means that `images --check` had just passed. Only then is Spared filled in.
+	Replaceable bool
+	Spared      []string // the removed images with every piece sound
 }
 
 // Usage is one sample of a process.

@@ -19,8 +19,8 @@ import (
 type Disk struct {
 	Dir  string
 	Seed uint64
-	// Removing, if set, is shown the folder as it was just before the process removed a path from it.
-	Removing func(disk vfs.FS, path string)
+	// Removing, if set, is shown the folder as it was just before the process removed a path from it, and told whether the disk was full.
+	Removing func(disk vfs.FS, path string, full bool)
 	model    *crashfs.FS
 }
 
@@ -90,7 +90,7 @@ func (d *Disk) replay() error {
 			return err
 		}
 		if d.Removing != nil && (s.Kind == removedAll || s.Kind == crashfs.Remove) {
-			d.Removing(d.model, s.Path)
+			d.Removing(d.model, s.Path, s.Full)
 		}
 		if err := apply(d.model, files, s); err != nil {
 			return fmt.Errorf("replaying %s %s: %w; is the folder changed other than through vfs.OS?", s.Kind, s.Path, err)

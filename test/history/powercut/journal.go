@@ -34,6 +34,7 @@ type step struct {
 	Perm     fs.FileMode
 	Offset   int64
 	Data     []byte
+	Full     bool // the disk was
 }
 
 // Install has vfs.OS keep a journal, if the environment asks for one. Syncs then reach only the journal.
@@ -43,7 +44,7 @@ func Install() {
 		if err != nil {
 			panic(err)
 		}
-		vfs.OS = &journal{FS: vfs.OS, out: gob.NewEncoder(file)}
+		vfs.OS = &journal{FS: vfs.OS, out: gob.NewEncoder(file), room: room{marker: path + fullSuffix}}
 	}
 }
 
@@ -52,11 +53,13 @@ type journal struct {
 	mu    sync.Mutex // keeps the journal in the order of the operations
 	out   *gob.Encoder
 	files int
+	room  room
 }
 
 func (j *journal) do(s *step, operation func() error) error {
 	j.mu.Lock()
 	defer j.mu.Unlock()
+	s.Full = j.room.look()
 	err := operation()
 	if err == nil {
 		if err := j.out.Encode(s); err != nil {
@@ -91,7 +94,9 @@ func (j *journal) MkdirAll(path string, perm fs.FileMode) error {
 }
 
 func (j *journal) Rename(from, to string) error {
-	return j.do(&step{Kind: crashfs.Rename, Path: from, To: to}, func() error { return j.FS.Rename(from, to) })
+	return j.do(&step{Kind: crashfs.Rename, Path: from, To: to}, func() error {
+		return j.room.freeing(to, func() error { return j.FS.Rename(from, to) })
+	})
 }
 
 func (j *journal) Link(from, to string) error {
@@ -99,11 +104,15 @@ func (j *journal) Link(from, to string) error {
 }
 
 func (j *journal) Remove(path string) error {
-	return j.do(&step{Kind: crashfs.Remove, Path: path}, func() error { return j.FS.Remove(path) })
+	return j.do(&step{Kind: crashfs.Remove, Path: path}, func() error {
+		return j.room.freeing(path, func() error { return j.FS.Remove(path) })
+	})
 }
 
 func (j *journal) RemoveAll(path string) error {
-	return j.do(&step{Kind: removedAll, Path: path}, func() error { return j.FS.RemoveAll(path) })
+	return j.do(&step{Kind: removedAll, Path: path}, func() error {
+		return j.room.freeing(path, func() error { return j.FS.RemoveAll(path) })
+	})
 }
 
 func (j *journal) SyncDir(path string) error {
@@ -111,6 +120,16 @@ func (j *journal) SyncDir(path string) error {
 		_, err := j.Stat(path)
 		return err
 	})
+}
+
+func (j *journal) Space(path string) (free, size int64, err error) {
+	free, size, err = j.FS.Space(path)
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	if j.room.look() {
+		free = j.room.free
+	}
+	return free, size, err
 }
 
 type file struct {
@@ -121,6 +140,9 @@ type file struct {
 
 func (f *file) WriteAt(p []byte, off int64) (n int, err error) {
 	err = f.journal.do(&step{Kind: crashfs.Write, File: f.number, Offset: off, Data: p}, func() (err error) {
+		if err := f.journal.room.grow(f.File, off+int64(len(p))); err != nil {
+			return err
+		}
 		n, err = f.File.WriteAt(p, off)
 		return err
 	})
@@ -128,7 +150,10 @@ func (f *file) WriteAt(p []byte, off int64) (n int, err error) {
 }
 
 func (f *file) Truncate(size int64) error {
-	return f.journal.do(&step{Kind: crashfs.Truncate, File: f.number, Offset: size}, func() error { return f.File.Truncate(size) })
+	return f.journal.do(&step{Kind: crashfs.Truncate, File: f.number, Offset: size}, func() error {
+		f.journal.room.shrink(f.File, size)
+		return f.File.Truncate(size)
+	})
 }
 
 func (f *file) Sync() error {
