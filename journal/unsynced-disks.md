@@ -23,8 +23,19 @@ Such an overlay may be in any state after a power loss, and an older, whole stat
 | Compare the job's boot ID with the kernel's | Chosen. It is already in the record. Any mismatch refuses the disk, and a host that cannot read the ID syncs from the start |
 
 The record has version 2, so that an older release refuses it too. It is itself still written durably: a torn one would be a
-refused disk that nothing clears and that holds up a drain. The boot ID does not cover a data file system that loses its device
-and is mounted again while the host and the job live on. Only the overlay's checksums guard that case.
+refused disk that nothing clears and that holds up a drain.
+
+The boot ID does not cover a data file system that loses its device and is mounted again while the host and the job live on. The
+guest then reconnected to a disk without its flushed writes. So the record also has the file system's *mounting*.
+
+| Option | Verdict |
+|---|---|
+| The mount's ID | Differs in each mount namespace, so every restart under systemd would refuse the disks |
+| The log's length, kept in `/run` | A write for each flush, and nothing to go by in a new container |
+| A lock that the job holds | Only `run` could take it, and not the API's callers |
+| The inode number of `/sys/fs/TYPE/DEVICE` | Chosen. ext4, XFS and F2FS make that folder when they are mounted. On other file systems, but tmpfs, the disk is synced |
+
+Only ext4 was tried.
 
 ## What it gains
 

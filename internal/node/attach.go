@@ -35,7 +35,8 @@ func (n *Node) Attach(ctx context.Context, a nodeapi.Attach) (nodeapi.Disk, erro
 			v = n.mend(v)
 			unsure, unlike = n.compare(ctx, v.record, ref, a)
 		}
-		step, err := life.Host{Draining: n.drain.on.Load(), TTL: n.config.TTL}.Attach(v.facts(), unlike, a, caller)
+		host := life.Host{Draining: n.drain.on.Load(), TTL: n.config.TTL, Mounting: n.vmFiles.Mounting(n.path("vms"))}
+		step, err := host.Attach(v.facts(), unlike, a, caller)
 		if err != nil {
 			return nodeapi.Disk{}, err
 		}

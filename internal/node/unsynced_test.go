@@ -131,6 +131,19 @@ func TestAPowerLossLeavesAJobsDiskWholeOrUnserved(t *testing.T) {
 	}
 }
 
+func TestAJobsDiskIsRefusedOnceItsFileSystemWasLostUnderIt(t *testing.T) {
+	f := newFarm(t)
+	c, j := f.newCrashable(), newJob(t)
+	c.flush(must.Get(c.node.Attach(j.context(), nodeapi.Attach{VM: "vm", Image: "rc", UntilExit: true})), f.image, 1)
+	files := c.files.Kill()
+	for range 10 {
+		c.restartOn(files.Crash(), nil) // the host and the job live on
+		if disk := must.Get(c.Disk(t.Context(), "vm")); disk.URI != "" {
+			t.Fatalf("the disk is served: %+v", disk)
+		}
+	}
+}
+
 func TestADiskThatCannotBeSyncedIsNotKept(t *testing.T) {
 	f := newFarm(t)
 	c, j := f.newCrashable(), newJob(t)

@@ -66,8 +66,8 @@ func (n *Node) load(name string) *vm {
 
 // open is load for a record that has been read.
 func (n *Node) open(record records.VM) *vm {
-	if record.Lost(process.Boot()) {
-		return n.refuse(record, errors.New("it was never synced, since it was to end with its job, and the host may have lost power"))
+	if record.Lost(process.Boot(), n.vmFiles.Mounting(n.path("vms"))) {
+		return n.refuse(record, errors.New("it was never synced, since it was to end with its job, and since then the host has restarted or its file system was mounted anew"))
 	}
 	listeners, err := n.listen(record)
 	if err != nil {

@@ -32,6 +32,8 @@ type Job struct {
 	// Unsynced marks a disk that cannot outlive the job, and so the host's power. Its writes are synced only if someone keeps it.
 	// See journal/unsynced-disks.md.
 	Unsynced bool `json:"unsynced,omitempty"`
+	// Mounting is that of the file system in whose memory an unsynced disk's writes are.
+	Mounting string `json:"mounting,omitempty"`
 }
 
 // Step is what must happen to a VM's disk.
@@ -67,8 +69,11 @@ func change(s State) Step {
 // Unsynced reports whether the disk's flushes leave out the device.
 func (s State) Unsynced() bool { return s.Job != nil && s.Job.Unsynced }
 
-// Lost reports whether the host, whose kernel has this boot ID or "", may have lost power with writes that were never synced.
-func (s State) Lost(boot string) bool { return s.Unsynced() && s.Job.Process.Boot != boot }
+// Lost reports whether writes that were never synced may have gone, with the host's power or with their file system.
+// The kernel's boot ID and the file system's mounting are "" if unknown.
+func (s State) Lost(boot, mounting string) bool {
+	return s.Unsynced() && (s.Job.Process.Boot != boot || s.Job.Mounting != mounting)
+}
 
 // wasKept reports whether the disk is kept, or only lent to a job.
 func (s State) wasKept() bool {

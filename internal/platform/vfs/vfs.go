@@ -27,6 +27,9 @@ type FS interface {
 	SyncDir(path string) error
 	// Space returns the free bytes, and the size, of the file system that holds path.
 	Space(path string) (free, size int64, err error)
+	// Mounting changes if the file system that holds path is mounted anew, which may lose what was not synced.
+	// It is "" if that would go unnoticed, and may repeat after the host restarts.
+	Mounting(path string) string
 }
 
 // File is an open file. Its contents and length are durable only after Sync.

@@ -8,6 +8,7 @@ import (
 	"maps"
 	"math/rand/v2"
 	"slices"
+	"strconv"
 	"sync"
 	"sync/atomic"
 )
@@ -58,6 +59,7 @@ type FS struct {
 	unsynced []nameChange // oldest first
 	clock    uint64       // counts name changes
 	capacity int64        // 0 = no limit
+	crashes  int
 }
 
 // New returns an empty file system. The seed decides what its crashes keep.
@@ -93,6 +95,9 @@ func (f *FS) Space(string) (free, size int64, err error) {
 	return max(0, size-f.root.used(map[*node]bool{})), size, nil
 }
 
+// Mounting implements vfs.FS. Crash changes it, and Kill does not.
+func (f *FS) Mounting(string) string { return strconv.Itoa(f.crashes) }
+
 // Crash returns what a power loss now could leave: all that was synced, and a random share of
 // the other sector writes, truncations and name changes. Each call draws again. f is unchanged,
 // and the result has neither hook nor capacity.
@@ -108,6 +113,7 @@ func (f *FS) Crash() *FS {
 		}
 	}
 	after.unsynced = nil
+	after.crashes++
 	after.root.losePower(keep, map[*node]bool{})
 	return after
 }
@@ -123,7 +129,7 @@ func (f *FS) Kill() *FS {
 func (f *FS) clone() *FS {
 	copies := map[*node]*node{}
 	twin := New(f.random.Uint64())
-	twin.root, twin.clock = f.root.clone(copies), f.clock
+	twin.root, twin.clock, twin.crashes = f.root.clone(copies), f.clock, f.crashes
 	for _, change := range f.unsynced {
 		change = slices.Clone(change)
 		for i, b := range change {
