@@ -82,6 +82,9 @@ func (f *farm) run(lanes ...func(context.Context) error) check.Verdict {
 	if f.removals.Wait(); err == nil && !persist(f.collect) {
 		err = errors.New("gc does not work, although every fault has ended")
 	}
+	if *harsh {
+		err = errors.Join(err, f.watchRest())
+	}
 	for _, m := range slices.Concat(f.hosts, f.origins) { // one at a time, since each takes memory
 		err = errors.Join(err, m.end(rig.Group.Kill, !m.steady))
 	}

@@ -163,11 +163,11 @@ func TestAFailedCommitStaysOffQuietHosts(t *testing.T) {
 			must.Pass(t, f.publish(t.Context(), f.newImage(0)))
 			ctx, stop := context.WithCancel(t.Context())
 			var observers errgroup.Group
-			observers.Go(func() error { return f.hosts[1].observe(ctx, "") })
-			must.Pass(t, f.hosts[1].readWhole())
+			observers.Go(func() error { return f.hosts[0].observe(ctx, "") })
+			must.Pass(t, f.hosts[0].readWhole())
 			for n := range 4 {
 				vm := fmt.Sprint("committer", n)
-				g := f.hosts[0].newGuest(f.newest(), vm, vm, 0)
+				g := f.hosts[1].newGuest(f.newest(), vm, vm, 0)
 				g.visit(ctx, g.uri, func(client lines) { g.round(client, []check.Op{{Kind: check.Write, Count: hotSectors}}) })
 				g.commitAndFail()
 				time.Sleep(time.Second)

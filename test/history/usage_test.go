@@ -3,6 +3,7 @@ package history
 import (
 	"context"
 	"errors"
+	"math"
 	"path/filepath"
 	"slices"
 	"testing"
@@ -33,6 +34,23 @@ func (f *farm) watchUsage(ctx context.Context) error {
 			f.record.Usage[m.Name] = append(f.record.Usage[m.Name], check.Usage{RSS: usage.RSS, Descriptors: countDescriptors(targets, m.Data)})
 		}
 	}
+	return nil
+}
+
+// watchRest notes the least memory that a steady origin has in the first seconds without load.
+func (f *farm) watchRest() error {
+	const seconds = 15 // the last boots' plans are compiled first
+	m, least := f.origins[0], int64(math.MaxInt64)
+	for range seconds {
+		time.Sleep(time.Second)
+		usage, err := m.Usage()
+		if err != nil {
+			return err
+		}
+		least = min(least, usage.RSS)
+	}
+	f.record.Rested = map[string]int64{m.Name: least}
+	f.t.Logf("%s, at rest: %d bytes", m.Name, least)
 	return nil
 }
 

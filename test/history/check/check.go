@@ -106,7 +106,8 @@ func (c *checker) isolated(faults []Fault, host string) bool {
 	return failed(faults, host) > 0 || failed(faults, c.Origins...) == len(c.Origins)
 }
 
-// usage compares the last quarter of each process's samples with the second, by which time it is warm.
+// usage compares the last quarter of each process's samples with the second, by which time it is warm. If a process
+// works in bursts, a median says only how often it did. Then its memory at rest is compared with the second quarter's lulls.
 func (c *checker) usage() {
 	const growth, spareBytes, spareDescriptors = 1.2, 8 << 20, 8
 	for machine, samples := range c.Usage {
@@ -116,6 +117,9 @@ func (c *checker) usage() {
 		}
 		c.Judged["processes watched"]++
 		early, late := Median(samples[quarter:2*quarter]), Median(samples[3*quarter:])
+		if rested, bursty := c.Rested[machine]; bursty {
+			early.RSS, late.RSS = quantile(samples[quarter:2*quarter], 0.25).RSS, rested
+		}
 		if float64(late.RSS) > growth*float64(early.RSS)+spareBytes ||
 			float64(late.Descriptors) > growth*float64(early.Descriptors)+spareDescriptors {
 			c.violate(FlatUsage, "%s grew from %+v to %+v", machine, early, late)
@@ -124,12 +128,15 @@ func (c *checker) usage() {
 }
 
 // Median takes each field's median.
-func Median(samples []Usage) Usage {
+func Median(samples []Usage) Usage { return quantile(samples, 0.5) }
+
+func quantile(samples []Usage, share float64) Usage {
 	rss, descriptors := make([]int64, len(samples)), make([]int, len(samples))
 	for i, s := range samples {
 		rss[i], descriptors[i] = s.RSS, s.Descriptors
 	}
 	slices.Sort(rss)
 	slices.Sort(descriptors)
-	return Usage{rss[len(rss)/2], descriptors[len(rss)/2]}
+	at := int(share * float64(len(samples)))
+	return Usage{rss[at], descriptors[at]}
 }

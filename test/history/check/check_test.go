@@ -80,6 +80,26 @@ func TestRules(t *testing.T) {
 	usage := func(last Usage) Record {
 		return Record{Usage: map[string][]Usage{"h0": {{1, 1}, {100 << 20, 50}, {100 << 20, 50}, last}}}
 	}
+	rested := func(rss int64) Record {
+		r := usage(Usage{500 << 20, 50})
+		r.Rested = map[string]int64{"h0": rss}
+		return r
+	}
+	burdened := func(r Record, kind, victim string) Record {
+		r.Burdens = []Fault{{at(0, 10), kind, []string{victim}}}
+		return r
+	}
+	outOfRoom := func(verb string) Record {
+		return Record{Commands: []Command{{Verb: verb, Exit: 1, Error: "no space left on device"}}}
+	}
+	lodged := func(r Record, lastRead time.Duration) Record {
+		r.Disks = []*Disk{{Image: "a", Attached: at(2, 2), Ops: []Op{read(lastRead, lastRead, image)}}}
+		return r
+	}
+	frees := Command{Verb: "gc", Freed: []string{"a"}, Span: at(5, 6)}
+	replaced := func(spared ...string) Record {
+		return lodged(Record{Stores: []Store{{Span: at(5, 6), Replaceable: true, Spared: spared}}}, 7)
+	}
 
 	for _, c := range []struct {
 		name   string
@@ -166,7 +186,21 @@ func TestRules(t *testing.T) {
 		{"an image published after a failed gc", KeptImages, Record{Commands: []Command{
 			{Verb: "publish", Name: "b"}, {Verb: "gc", KeepLast: 1, Exit: 75, Span: at(0, 1)}, published, next, attach(1, "")}}},
 		{"an image lost from a store", KeptImages, Record{Commands: []Command{published}, Stores: []Store{{Span: at(5, 6)}}}},
+		{"data freed under a VM", KeptImages, lodged(after(removed, frees), 7)},
+		{"data freed after its VM", "", lodged(after(removed, frees), 4)},
+		{"a replaced origin has a removed image", "", replaced("a")},
+		{"a replaced origin lacks one", KeptImages, replaced()},
 
+		{"a write refused on a full host", "", burdened(full(0), FullDisk, "")},
+		{"a write refused beside a full host", KeptWrites, burdened(full(0), FullDisk, "h1")},
+		{"a late read on a full host", TimelyReads, burdened(Record{Disks: late}, FullDisk, "h0")},
+		{"a publish to a full origin", "", burdened(outOfRoom("publish"), FullDisk, "o0")},
+		{"a publish that blames a disk with room", KeptImages, burdened(outOfRoom("publish"), "busy loops", "o0")},
+		{"a gc that a full origin stops", KeptImages, burdened(outOfRoom("gc"), FullDisk, "o0")},
+		{"a failed commit's piece advertised", PrivateWrites, Record{Abandoned: []uint64{9}, Lives: []*Life{{Adverts: []uint64{9}}}}},
+
+		{"bursts that are given back", "", rested(110 << 20)},
+		{"bursts that are kept", FlatUsage, rested(140 << 20)},
 		{"flat usage", "", usage(Usage{110 << 20, 55})},
 		{"growing memory", FlatUsage, usage(Usage{140 << 20, 50})},
 		{"growing descriptors", FlatUsage, usage(Usage{100 << 20, 80})},

@@ -25,6 +25,7 @@ type Record struct {
 	Commands       []Command
 	Stores         []Store
 	Usage          map[string][]Usage // of machines that never restarted, at even intervals
+	Rested         map[string]int64   // the memory, once the load had ended, of those that kept compiling plans for a huge image
 }
 
 // Fault lasts from just before the damage until the machines serve again.
