@@ -127,6 +127,7 @@ func TestPlantedLossesAreCaught(t *testing.T) {
 	if *soak > 0 || *harsh {
 		t.Skip("not part of a soak")
 	}
+	t.Parallel()
 	s := newSetup(t)
 	s.hosts = 2
 	for plant, d := range map[string]fault{"keep-id": cloning, "forget-spared": replacing} {
@@ -152,6 +153,7 @@ func TestAFailedCommitStaysOffQuietHosts(t *testing.T) {
 	if *soak > 0 || *harsh {
 		t.Skip("not part of a soak")
 	}
+	t.Parallel()
 	s := newSetup(t)
 	s.hosts = 2
 	for plant, wrong := range map[string]bool{"none": false, "show-commit": true} {
