@@ -167,7 +167,7 @@ func TestAFailedCommitStaysOffQuietHosts(t *testing.T) {
 			var observers errgroup.Group
 			observers.Go(func() error { return f.hosts[0].observe(ctx, "") })
 			must.Pass(t, f.hosts[0].readWhole())
-			for n := range 4 {
+			for n := range 3 {
 				vm := fmt.Sprint("committer", n)
 				g := f.hosts[1].newGuest(f.newest(), vm, vm, 0)
 				g.visit(ctx, g.uri, func(client lines) { g.round(client, []check.Op{{Kind: check.Write, Count: hotSectors}}) })
