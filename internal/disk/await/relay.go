@@ -35,7 +35,7 @@ func NewRelay(input int) (*Relay, error) {
 	return &Relay{input: input, epoll: epoll, file: os.NewFile(uintptr(epoll), "relay")}, nil
 }
 
-// StepAway is for the reader.
+// StepAway is for the reader. It must not touch the reader's state again, unless ComeBack says that it may.
 func (r *Relay) StepAway() { r.setAway(true) }
 
 // ComeBack tells whether the caller has become the reader.

@@ -11,8 +11,8 @@ import (
 
 const (
 	clientBuffer   = 16<<10 + simpleReplySize // a small read's reply takes one system call
-	maxZero        = 1 << 30                  // in one request
-	goodbyeTimeout = time.Second
+	maxZero        = 1 << 30                  // in one request, whose length has 32 bits
+	goodbyeTimeout = time.Second              // a working server hangs up at once, and a stopped one must not hold Close up
 )
 
 // Client is one connection, safe for concurrent use. An Errno leaves it usable; any other error means that it broke.
@@ -25,19 +25,19 @@ type Client struct {
 	turn  chan struct{} // holds a token while nobody reads
 	input *bufio.Reader // belongs to whoever took the token
 
-	sending sync.Mutex
+	sending sync.Mutex // held while a request is written; guards the next three
 	header  [requestSize]byte
 	parts   [2][]byte
 	unsent  net.Buffers
 
-	mu      sync.Mutex
-	cookie  uint64 // the last one used
+	mu      sync.Mutex // guards the rest; never held with sending, or while the server is waited for
+	cookie  uint64     // the last one used
 	pending map[uint64]*call
 	broken  error // once set, never changes
 }
 
 type call struct {
-	into []byte     // for a read's payload
+	into []byte     // for a read's payload; the caller's, and not written once done has its result
 	done chan error // gets one result, from whoever took the call out of pending
 }
 

@@ -44,7 +44,7 @@ func (c *connection) check(r request) (Errno, string) {
 	return Errno(code), why
 }
 
-// job is a request that has been given memory.
+// job is a request that has been given memory. It owns the buffer until finish.
 type job struct {
 	request
 	buffer *device.Buffer

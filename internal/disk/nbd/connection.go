@@ -12,9 +12,9 @@ import (
 
 const (
 	// The buffers are smaller if the session's Part is.
-	inputBuffer  = 64 << 10
-	outputBuffer = 256 << 10
-	smallRead    = 16 << 10 // cheaper to answer than to hand to another core
+	inputBuffer  = 64 << 10  // brings a small write and its header in one system call
+	outputBuffer = 256 << 10 // 16 small reads, as many as QEMU keeps in flight
+	smallRead    = 16 << 10  // cheaper to answer than to hand to another core
 )
 
 // connection serves one client after the handshake.
@@ -30,9 +30,11 @@ type connection struct {
 	output []byte        // the reader's: replies that leave together before it next waits
 	ended  chan error    // the last reader says why it stopped
 
-	borrower
-	working sync.WaitGroup // requests in progress; only the reader adds to it
-	helpers sync.WaitGroup // goroutines that end with the session
+	borrower                // the reader's
+	working  sync.WaitGroup // requests in progress; only the reader adds to it
+	helpers  sync.WaitGroup // goroutines that end with the session
+	// sending is held for whole replies, and while a client that has stopped reading is waited for.
+	// So it is only tried, and never waited for, during a loan.
 	sending sync.Mutex
 }
 

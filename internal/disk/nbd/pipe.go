@@ -7,8 +7,8 @@ import (
 )
 
 const (
-	pipeSize    = 512 << 10
-	worthPiping = 32 << 10 // a shorter reply is copied faster than it is piped
+	pipeSize    = 512 << 10 // within the 1 MiB that Linux allows a pipe without privilege
+	worthPiping = 32 << 10  // a shorter reply is copied faster than it is piped
 )
 
 // pipe passes pages to a socket by reference, so that only the client copies them.

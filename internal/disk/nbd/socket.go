@@ -17,7 +17,7 @@ import (
 // sendBuffer lets a whole reply leave in one write. The kernel caps it at net.core.wmem_max.
 const sendBuffer = 2 << 20
 
-// socket is a client's connection after the handshake.
+// socket is a client's connection after the handshake. Only the reader reads it, and only the holder of connection.sending writes.
 type socket struct {
 	io.ReadWriteCloser
 	fd    int

@@ -38,7 +38,7 @@ func (d *Disk) admit(size int64, zeroing bool) error {
 			return fmt.Errorf("overlay %s, of %d bytes, %w", d.dir, d.Usage(), refusal)
 		}
 		var err error
-		freed, err = d.compact(8)
+		freed, err = d.compact(8) // the guest would be refused otherwise, so even an eighth is worth freeing
 		if err != nil {
 			return err
 		}

@@ -17,7 +17,7 @@ const (
 
 	checkpointHeaderSize = 32
 	segmentEntrySize     = 16
-	streamBuffer         = 256 << 10
+	streamBuffer         = 256 << 10 // so that a checkpoint of any size takes little memory, and few system calls
 )
 
 // checkpoint says where the replay of the log starts. On disk the map's extents follow it.

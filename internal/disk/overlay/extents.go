@@ -72,7 +72,7 @@ func appendWithin(dst, extents []extent, off, end int64) []extent {
 }
 
 const (
-	pageSlots   = 256
+	pageSlots   = 256 // 8 KiB, since a write to a map that has spilled reads one page and writes another
 	pageSize    = pageSlots * extentSize
 	pageExtents = pageSlots - 2 // a write can add two before the page is split
 )

@@ -26,8 +26,8 @@ func readFile(file vfs.File, p []byte, off int64, wait bool) (err error) {
 // openFiles lists the segments whose files are open. A file may be closed under a read, which
 // then opens it again.
 type openFiles struct {
-	mu       sync.Mutex
-	segments segments // in the order of opening
+	mu       sync.Mutex // guards the rest; no file is opened or closed under it
+	segments segments   // in the order of opening
 	// Segments from this position on stay open: they may hold unsynced records, and a file that
 	// is opened again may not report that writing them out failed.
 	keepFrom int64

@@ -8,7 +8,7 @@ const (
 )
 
 // flushGuesser foresees which writes the guest will flush at once, so that the device can work while the reply and the flush travel.
-// Most are commits to a journal, and begin where such a write has lately ended. See journal/flushes.md.
+// Most are commits to a journal, and begin where such a write has lately ended. See journal/flushes.md. Disk.mu guards it.
 type flushGuesser struct {
 	journals  [2]int64 // where flushed writes ended, the latest first: the file system's, and a database's
 	last      span     // the latest write, until it is flushed

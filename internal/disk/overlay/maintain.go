@@ -4,6 +4,7 @@ import (
 	"time"
 )
 
+// pauseAfterFailure keeps a lasting failure, such as a full disk, from costing pass after pass.
 const pauseAfterFailure = time.Second
 
 // failure is the last pass of maintenance, if it failed.

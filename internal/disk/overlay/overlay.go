@@ -51,7 +51,8 @@ type Options struct {
 }
 
 // Disk is an open overlay, safe for concurrent use. No lock is held while the base is read.
-// Locks are taken in the order of the fields.
+// Locks are taken in the order of the fields. Those of the Budget and the Room, which other overlays share, come last.
+// A read takes only mu and files.mu, so it never waits for a write, a sync or a compaction.
 type Disk struct {
 	fs             vfs.FS
 	dir            string
@@ -70,14 +71,14 @@ type Disk struct {
 	maintaining sync.Mutex // one compaction or checkpoint at a time
 	failure     failure    // of maintenance; changed under maintaining
 
-	syncing      sync.Mutex
+	syncing      sync.Mutex    // held for a sync; guards unsynced and the writing of the mark
 	unsynced     *vfs.Unsynced // is fs, until every sync that it left out has been made up for
 	mark         vfs.File
 	durable      atomic.Int64 // the log is synced up to here; set under syncing
 	worthPadding atomic.Bool  // the last sync was small, and waited for a device
 
 	appending sync.Mutex // held from choosing a record's position until it is in the map
-	padded    int64      // zeros have been written up to this log position
+	padded    int64      // zeros have been written up to this log position; changed under appending
 
 	mu       sync.RWMutex // never held during I/O
 	extents  extentMap    // changed under appending too

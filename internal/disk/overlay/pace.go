@@ -8,8 +8,8 @@ import (
 
 const (
 	firstPace    = 32 * time.Millisecond // the rest for a whole slack of writes, while all headroom is left
-	shortestRest = time.Millisecond
-	longestRest  = 25 * time.Millisecond
+	shortestRest = time.Millisecond      // shorter ones are added up, since a sleep would overrun them
+	longestRest  = 25 * time.Millisecond // for one write, so that a queue of 64 still drains within 2 s
 )
 
 // pacer slows a guest that outruns maintenance. Many short rests then take the place of one wait

@@ -8,7 +8,12 @@ import (
 
 const (
 	replayPerRecord = 2048 // the cost of replaying a record, as the bytes that take as long to check
-	maxPadding      = 1 << 20
+	// maxPadding made a boot's flushes quicker than 256 KiB did, and 4 KB ones hardly slower. See journal/overlay.md.
+	maxPadding = 1 << 20
+	// maxSegmentSize weighs descriptors, of which each segment takes one, against the room that compaction needs to move one.
+	maxSegmentSize = 16 << 20
+	// maxSlack has writes wait once twice as much is to be replayed. With 512 MiB, reopening took over 1 s of a 2 s restart.
+	maxSlack = 128 << 20
 )
 
 // policy holds the sizes that decide when to maintain the log, and when to refuse a write.
@@ -27,7 +32,7 @@ type policy struct {
 }
 
 func newPolicy(limit int64) policy {
-	p := policy{limit: limit, segmentSize: 16 << 20, slack: 128 << 20, pageExtents: pageExtents}
+	p := policy{limit: limit, segmentSize: maxSegmentSize, slack: maxSlack, pageExtents: pageExtents}
 	if limit > 0 {
 		p.segmentSize = min(p.segmentSize, max(limit/64, chunkSize))
 		p.slack = min(p.slack, max(limit/4, chunkSize))

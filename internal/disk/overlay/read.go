@@ -7,7 +7,7 @@ import (
 	"golang.org/x/sync/errgroup"
 )
 
-// baseReadsAtOnce is for one guest read that the overlay cuts into several.
+// baseReadsAtOnce is for one guest read that the overlay cuts into several. They wait for the network together, and take few goroutines.
 const baseReadsAtOnce = 16
 
 // span is the range [off, end) of the guest's disk.

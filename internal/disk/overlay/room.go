@@ -21,8 +21,8 @@ const (
 type Room struct {
 	space func() (free, size int64, err error)
 
-	mu            sync.Mutex
-	free, reserve int64 // free is beyond the reserve, and counts down between measurements
+	mu            sync.Mutex // guards the rest, and is held while space is called
+	free, reserve int64      // free is beyond the reserve, and counts down between measurements
 	measured      time.Time
 }
 

@@ -15,7 +15,7 @@ const segmentName = "%016x.log"
 type segment struct {
 	file       atomic.Pointer[vfs.File] // nil while closed; set under openFiles.mu
 	start      int64
-	end        int64       // where its records end; grows only in the last segment, under both of Disk's locks
+	end        int64       // where its records end; grows only in the last segment, under Disk.appending and Disk.mu
 	dropped    atomic.Bool // compaction has moved its data, and is removing the file
 	unreadable bool        // compaction has logged that it cannot move all of its data; changed under Disk.maintaining
 }

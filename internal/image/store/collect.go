@@ -15,9 +15,9 @@ import (
 )
 
 const (
-	// uploadGrace spares pieces that no image has claimed yet.
+	// uploadGrace spares pieces that no image has claimed yet. It is far longer than an upload and its retries.
 	uploadGrace = 24 * time.Hour
-	// A pack is rewritten once it is more than 1/rewriteShare dead.
+	// A pack is rewritten once it is more than 1/rewriteShare dead. So gc copies at most 15 bytes for each that it frees.
 	rewriteShare = 16
 	// gapPatience is the wait for a moment with no publish. It is short, so that the caller can say what it waits for.
 	gapPatience = 2 * time.Second

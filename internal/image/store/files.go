@@ -16,7 +16,7 @@ type pack struct {
 	name, path string
 	size       int64
 
-	mu      sync.RWMutex // read-locked while file is in use
+	mu      sync.RWMutex // read-locked while file is in use; TryRead does not wait for it
 	file    vfs.File     // nil while closed
 	serving atomic.Bool  // TryRead has used file
 }
@@ -28,8 +28,8 @@ const openFor = 10 * time.Second
 type openFiles struct {
 	limit int
 
-	mu    sync.Mutex
-	queue []*pack // includes every open pack, oldest first
+	mu    sync.Mutex // guards queue
+	queue []*pack    // includes every open pack, oldest first
 }
 
 func (o *openFiles) read(disk vfs.FS, p *pack, at location, buf []byte) ([]byte, error) {

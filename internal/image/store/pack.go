@@ -22,7 +22,7 @@ const (
 	packVersion = '2'
 	rowBytes    = unsealedRowBytes + len(key{})
 	footerBytes = 4 + len(packMagic) + 1
-	maxPackRows = 1 << 20
+	maxPackRows = 1 << 20 // bounds the memory that a damaged count can ask for
 
 	unsealedVersion  = '1'
 	unsealedRowBytes = len(piece.Name{}) + len(key{}) + 4 + 4

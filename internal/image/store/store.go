@@ -21,7 +21,7 @@ const (
 	packsDir    = "packs"
 	imagesDir   = "images"
 	removedDir  = "removed"
-	incomingDir = "incoming" // files being written; nothing reads them
+	incomingDir = "incoming" // files being written; only ReadIncoming reads them
 	reserveDir  = "reserve"
 	checkedDir  = "checked" // receipts, named as their packs are
 )
@@ -35,14 +35,22 @@ var (
 	ErrIncomplete = errors.New("not all in the store")
 )
 
-// Store is safe for concurrent use.
+const (
+	// fullPack keeps a 30 GB image to a few hundred files, and is what gc needs free to rewrite one.
+	fullPack = 128 << 20
+	// maxOpenFiles covers 32 GiB of full packs, so a storm on one image does not push its own out.
+	maxOpenFiles = 256
+)
+
+// Store is safe for concurrent use. Looking a piece up takes no lock, since a table is replaced and never changed.
+// Locks are taken in this order: content, staging, then refreshing or openFiles.mu, and last a pack's.
 type Store struct {
 	fs        vfs.FS
 	dir       string
 	packBytes int64 // a pack is closed once it holds this much
 
 	table      atomic.Pointer[table]
-	refreshing sync.Mutex
+	refreshing sync.Mutex    // held while the next table is read from the disk
 	refreshes  atomic.Uint64 // started
 	files      openFiles
 	bad        sync.Map // set of locations whose last read failed
@@ -55,7 +63,7 @@ type Store struct {
 
 // Open reads the packs' tables. It writes nothing: a folder that does not exist is an empty store.
 func Open(disk vfs.FS, dir string) (*Store, error) {
-	s := &Store{fs: disk, dir: dir, packBytes: 128 << 20, files: openFiles{limit: 256}}
+	s := &Store{fs: disk, dir: dir, packBytes: fullPack, files: openFiles{limit: maxOpenFiles}}
 	if disk == vfs.OS { // no other file system is shared between processes
 		s.content.path, s.staging.path = s.path(packsDir), s.path(incomingDir)
 	}
@@ -113,7 +121,7 @@ func (s *Store) prepare() error {
 func (s *Store) Read(name piece.Name) ([]byte, error) {
 	t := s.table.Load()
 	stored, err := s.readFrom(t, name, nil)
-	// Another process may have added the piece, or moved it.
+	// Another process may have added the piece, or moved it. The tries are bounded, since it may go on changing the store.
 	for tries := 0; err != nil && tries < 8; tries++ {
 		newer, refreshErr := s.refresh()
 		if refreshErr != nil {

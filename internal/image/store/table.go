@@ -43,7 +43,7 @@ func (es entries) sort() { slices.SortFunc(es, func(a, b entry) int { return a.k
 // search returns the first place at which k could stand. Keys are hashes, so their size says nearly where they are,
 // and a few guesses touch a third of the memory that halving does.
 func (es entries) search(k key) int {
-	const guesses, margin = 4, 6
+	const guesses, margin = 4, 6 // each guess leaves about the square root of the last error; a miss only costs the halving
 	first, end, at := 0, len(es), len(es)/2
 	if len(es) > 2*margin {
 		place := func(k *key) int {

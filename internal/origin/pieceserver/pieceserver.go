@@ -42,7 +42,7 @@ type Server struct {
 	stop    context.CancelFunc
 	doubted atomic.Bool // a host has complained
 
-	mu            sync.Mutex
+	mu            sync.Mutex // guards the rest; never held while the store is read
 	origin        *sched.Origin
 	sent          recent.Map[struct{}]
 	distinctBytes int64

@@ -16,6 +16,7 @@ import (
 const dialTime = 1500 * time.Millisecond
 
 // Caller is one attempt at a link to a host or an origin. It is not used again once it ends.
+// It is safe for concurrent use.
 type Caller struct {
 	out      *outbox
 	courier  *Courier
@@ -36,7 +37,7 @@ func (c *Courier) NewCaller(toOrigin bool) *Caller {
 	return caller
 }
 
-// Send queues a message. It never blocks. Prefetch leaves together with whatever the arriving pieces cause.
+// Send queues a copy of a message. It never blocks. Prefetch leaves together with whatever the arriving pieces cause.
 func (c *Caller) Send(m *wire.Message) {
 	if !c.out.put(m) {
 		return

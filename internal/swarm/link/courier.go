@@ -5,8 +5,8 @@ import "sync"
 // Courier lets the goroutine that queues an urgent message write it too, once it has let go of its own locks.
 // Waking the link's writer would cost more than the write. A nil Courier leaves everything to the writers.
 type Courier struct {
-	mu   sync.Mutex
-	open bool
+	mu   sync.Mutex // guards the rest
+	open bool       // a round is under way
 	due  []*exchange
 }
 
@@ -30,7 +30,7 @@ func (c *Courier) Finish(round Round) Round {
 // Round is the links that have something urgent to write.
 type Round []*exchange
 
-// Deliver never waits for a socket or a disk.
+// Deliver never waits for a socket or a disk. It must follow the release of the caller's locks.
 func (r Round) Deliver() {
 	for _, e := range r {
 		e.writeNow()

@@ -8,6 +8,7 @@ import (
 )
 
 // maxHold is how much a reader takes in, without a pause, before it writes what has become due.
+// It bounds an answer's wait: at 1 Gb/s, this much arrives in 2 ms.
 const maxHold = 256 << 10
 
 // exchange is one end of a link. Its reader handles all that has arrived and then writes the
@@ -19,7 +20,7 @@ type exchange struct {
 	// writePieces, if set, adds to a batch after its small messages.
 	writePieces func() error
 
-	writing sync.Mutex // held for a batch
+	writing sync.Mutex // held for a batch, so that its messages are not mixed with another's
 	frames  []byte     // scratch space, for whoever holds writing
 	unread  int        // the reader's: what is left of maxHold, or 0 while it does not hold the outbox
 }

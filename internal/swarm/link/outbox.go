@@ -9,11 +9,12 @@ import (
 )
 
 // maxOutbox bounds the small messages waiting for one link. Past it, the link is closed.
+// That is several times the inventory that a new subscriber is sent at once.
 const maxOutbox = 2 << 20
 
 // outbox holds encoded small messages until they are written, and knows who must write next.
 type outbox struct {
-	mu       sync.Mutex
+	mu       sync.Mutex // guards all but ready
 	bytes    []byte
 	overflow bool
 	held     bool          // the link's reader is at work, and will write when it has done

@@ -36,12 +36,13 @@ type Server struct {
 	born        time.Time
 	bytes, sent atomic.Int64
 
-	mu       sync.Mutex
+	mu       sync.Mutex // guards the rest, and each Client's part of the queue
 	queue    *sendqueue.Queue
 	checking bool // a stall check is scheduled
 }
 
-// Handler takes one link's messages, in order, and then its end.
+// Handler takes one link's messages, in order, and then its end. It is called by the link's reader, under none of this package's locks.
+// The message is reused for the next one.
 type Handler interface {
 	Opened(c *Client)
 	Received(c *Client, m *wire.Message)
@@ -124,7 +125,7 @@ func (c *Client) Send(m *wire.Message) {
 }
 
 // Upload queues a piece that was asked for some time ago. With nil data, it is read when its
-// turn comes, and refused if that fails. It never blocks.
+// turn comes, and refused if that fails. It never blocks. It keeps data, which nobody may change or recycle.
 func (c *Client) Upload(ref piece.Ref, urgency piece.Urgency, guest wire.Guest, data []byte, ago, forOrigin time.Duration) {
 	s := c.server
 	s.mu.Lock()
@@ -146,7 +147,7 @@ func (c *Client) wake() {
 	}
 }
 
-// writeDue writes the next few pieces.
+// writeDue writes the next few pieces. It needs c.writing. The socket copies each, so one buffer serves them all.
 func (c *Client) writeDue() error {
 	buf := piece.NewBuffer(piece.MaxStored)
 	defer piece.Recycle(buf)

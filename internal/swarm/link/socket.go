@@ -11,7 +11,7 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// unsentLimit keeps the kernel's queue short: what is in there cannot be overtaken.
+// unsentLimit keeps the kernel's queue short: what is in there cannot be overtaken. It is 1 ms at 1 Gb/s.
 const unsentLimit = 128 << 10
 
 // socket is what a link's TLS runs on. It can gather writes, because crypto/tls makes one for every 16 KiB.
@@ -23,9 +23,9 @@ type socket struct {
 	raw   syscall.RawConn // nil until adopt, and for a connection that is no real socket
 	onDry func()
 
-	mu    sync.Mutex
-	batch *[]byte // nil unless gathering; set until all of it is sent
-	sent  int     // of the batch
+	mu    sync.Mutex // guards the rest, and is held while a write waits for the kernel
+	batch *[]byte    // nil unless gathering; set until all of it is sent
+	sent  int        // of the batch
 }
 
 var batches = sync.Pool{New: func() any { return new([]byte) }}
