@@ -121,7 +121,8 @@ func (c *releaseFlags) publish(e *env, config publish.Config, audience originapi
 	var upload *originapi.Upload
 	var client *originapi.Client
 	if len(c.To) > 0 {
-		if client, err = c.connect(); err != nil {
+		client, err = c.connect()
+		if err != nil {
 			return err
 		}
 		defer client.Close()

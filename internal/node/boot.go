@@ -77,7 +77,8 @@ func (n *Node) newBoot(record records.VM, image originapi.Image, fresh bool) *bo
 		b.timer.Phase, b.timer.early = records.Reading, int(min(earlyPieces, record.ImageSize>>24))
 	} else {
 		b.timer.Boot = n.folders.LoadBoot(record.Name)
-		if b.timer.before = b.timer.Pieces; b.guest == nil || time.Since(record.Attached.Add(b.timer.Took)) > maxOutage {
+		b.timer.before = b.timer.Pieces
+		if b.guest == nil || time.Since(record.Attached.Add(b.timer.Took)) > maxOutage {
 			b.timer.Phase = records.Over
 		}
 	}

@@ -96,7 +96,8 @@ func (s shared[K, V]) take(key K, create func() V) V {
 
 // drop reports whether that was the last user.
 func (s shared[K, V]) drop(key K) bool {
-	if s[key].users--; s[key].users > 0 {
+	s[key].users--
+	if s[key].users > 0 {
 		return false
 	}
 	delete(s, key)

@@ -63,11 +63,13 @@ func (o *Origin) withPlans(images []store.Record) (ready []store.Record) {
 	for i, image := range images {
 		done, started := before[image.Name]
 		if !started {
-			if done = i < len(images)-plannedAhead; !done && o.enter() {
+			done = i < len(images)-plannedAhead
+			if !done && o.enter() {
 				go o.planAhead(image)
 			}
 		}
-		if o.planned[image.Name] = done; done {
+		o.planned[image.Name] = done
+		if done {
 			ready = append(ready, image)
 		}
 	}

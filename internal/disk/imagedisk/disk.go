@@ -80,7 +80,8 @@ func (d *Disk) lend(off, length int64, mayDecode bool, use func(parts [][]byte, 
 	}
 	l := lendings.Get().(*lending)
 	defer l.end()
-	if l.entries, ok = d.index.TryLookup(l.entries, off, length); !ok {
+	l.entries, ok = d.index.TryLookup(l.entries, off, length)
+	if !ok {
 		return false
 	}
 	at, end, lasting := off, off+length, true
@@ -93,10 +94,12 @@ func (d *Disk) lend(off, length int64, mayDecode bool, use func(parts [][]byte, 
 		if !ok {
 			return false
 		}
-		if l.loans = append(l.loans, loan); len(loan.Plain) != int(e.Length) {
+		l.loans = append(l.loans, loan)
+		if len(loan.Plain) != int(e.Length) {
 			return false // ReadAt says why
 		}
-		if lasting = lasting && loan.Lasting; at < e.Offset {
+		lasting = lasting && loan.Lasting
+		if at < e.Offset {
 			l.parts, at = append(l.parts, zeros[:e.Offset-at]), e.Offset
 		}
 		next := min(e.End(), end)

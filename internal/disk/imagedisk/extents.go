@@ -18,7 +18,8 @@ func (d *Disk) Extents(ctx context.Context, off, length int64, yield func(length
 	// The run from start to at is not yet yielded.
 	start, at, end, zero := off, off, off+length, false
 	extend := func(to int64, isZero bool) bool {
-		if to = min(to, end); to <= at {
+		to = min(to, end)
+		if to <= at {
 			return true
 		}
 		if isZero != zero && at > start {
@@ -34,7 +35,8 @@ func (d *Disk) Extents(ctx context.Context, off, length int64, yield func(length
 	for at < end {
 		stop := at + min(extentStep, end-at)
 		var err error
-		if entries, err = d.index.Lookup(ctx, d.Guest.Reads(), entries[:0], at, stop-at); err != nil {
+		entries, err = d.index.Lookup(ctx, d.Guest.Reads(), entries[:0], at, stop-at)
+		if err != nil {
 			return err
 		}
 		for _, e := range entries {

@@ -196,7 +196,8 @@ func (s *Set) Decode(name piece.Name, stored []byte) (Loan, error) {
 	loan, err := s.admit(name, stored, piece.Demand)
 	if err == nil && loan.shelf == nil {
 		var ok bool
-		if loan, ok = s.Borrow(name); !ok {
+		loan, ok = s.Borrow(name)
+		if !ok {
 			loan.Plain, err = piece.Decode(nil, stored)
 		}
 	}

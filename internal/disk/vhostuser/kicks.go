@@ -32,7 +32,8 @@ func newKicks() (*kicks, error) {
 	k := &kicks{Relay: relay, epoll: epoll, thread: await.ClaimThread()}
 	err = unix.SetNonblock(epoll, !k.thread) // which tells NewFile whether to poll it
 	k.file = os.NewFile(uintptr(epoll), "kicks")
-	if err = cmp.Or(err, k.listenToSelf()); err != nil {
+	err = cmp.Or(err, k.listenToSelf())
+	if err != nil {
 		k.close()
 		return nil, err
 	}

@@ -87,7 +87,8 @@ func (c *connection) setEventFD(m *protocol.Message) error {
 	case m.Kind == protocol.SetVringCall:
 		err = q.call.set(m.FDs[0])
 	default:
-		if err = c.kicks.listen(&q.kick, m.FDs[0]); err == nil && q.ring == nil {
+		err = c.kicks.listen(&q.kick, m.FDs[0])
+		if err == nil && q.ring == nil {
 			err = c.start(q)
 		}
 	}

@@ -97,7 +97,8 @@ func (c *connection) takeAll(slow []*request) []*request {
 			waiting, err := q.ring.Waiting()
 			for ; err == nil && waiting > 0 && c.slow < maxSlow; waiting-- {
 				var answered bool
-				if answered, err = c.take(q, waiting == 1); err == nil && !answered {
+				answered, err = c.take(q, waiting == 1)
+				if err == nil && !answered {
 					slow = append(slow, &request{c.current.Request, c.current.chain.Clone(), q})
 					q.slow++
 					c.slow++

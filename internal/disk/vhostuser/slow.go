@@ -20,7 +20,8 @@ func (c *connection) perform(r *request) (o outcome) {
 	var payload []byte
 	if r.Op == device.Read || r.Op == device.Write {
 		var err error
-		if o.buffer, err = c.session.Reserve(int(r.Length)); err != nil {
+		o.buffer, err = c.session.Reserve(int(r.Length))
+		if err != nil {
 			return o
 		}
 		payload = o.buffer.Payload()

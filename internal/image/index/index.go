@@ -99,7 +99,8 @@ func overlapping(dst []Entry, p *page, base, from, to int64, load loader) ([]Ent
 		if err != nil {
 			return nil, err
 		}
-		if dst, err = overlapping(dst, below, base+r.start, from, to, load); err != nil {
+		dst, err = overlapping(dst, below, base+r.start, from, to, load)
+		if err != nil {
 			return nil, err
 		}
 	}

@@ -50,7 +50,8 @@ func (x *Index) Unchanged(ctx context.Context, changed func(Range) (bool, error)
 			if err != nil {
 				return errors.Join(err, loads.Wait())
 			}
-			if kept[i] = !isChanged && p.level <= 1; !kept[i] && p.level > 0 {
+			kept[i] = !isChanged && p.level <= 1
+			if !kept[i] && p.level > 0 {
 				loads.Go(func() (err error) {
 					below[i], err = child(p, i, load)
 					return err

@@ -39,7 +39,8 @@ func (b Boot) IsCopy(x *index.Index) bool {
 	read, all := 0, 0
 	for at := int64(0); at < x.Size() && all < SweepPieces; at += sweepStep {
 		var loaded bool
-		if entries, loaded = x.TryLookup(entries[:0], at, sweepStep); !loaded {
+		entries, loaded = x.TryLookup(entries[:0], at, sweepStep)
+		if !loaded {
 			return false // so nobody has read there lately
 		}
 		for _, e := range entries {

@@ -39,7 +39,8 @@ func matches(a, b *layout) []int32 {
 		if !ok {
 			at, ok = first[e.Ref.Name]
 		}
-		if matched[i] = -1; ok {
+		matched[i] = -1
+		if ok {
 			matched[i], next = at, at+1
 		}
 	}

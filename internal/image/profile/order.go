@@ -22,15 +22,18 @@ func (t *tally) merged() []int32 {
 	for earliest := int32(0); len(order) < len(t.refs); {
 		best, kept := int32(-1), candidates[:0]
 		for _, c := range candidates {
-			if votes[c] *= voteDecay; placed[c] || votes[c] < voteFloor {
+			votes[c] *= voteDecay
+			if placed[c] || votes[c] < voteFloor {
 				votes[c] = 0
 				continue
 			}
-			if kept = append(kept, c); best < 0 || votes[c] > votes[best] {
+			kept = append(kept, c)
+			if best < 0 || votes[c] > votes[best] {
 				best = c
 			}
 		}
-		if candidates = kept; best < 0 {
+		candidates = kept
+		if best < 0 {
 			for placed[earliest] {
 				earliest++
 			}

@@ -98,7 +98,8 @@ func (h Head) FetchPlan(ctx context.Context, source piece.Source) (*Plan, error)
 	group.SetLimit(32)
 	for i, ref := range h.Pages {
 		group.Go(func() (err error) {
-			if pages[i], err = fetchPlain(ctx, source, ref); len(pages[i]) > planPageBytes {
+			pages[i], err = fetchPlain(ctx, source, ref)
+			if len(pages[i]) > planPageBytes {
 				return ErrBadPlan
 			}
 			return err
@@ -159,7 +160,8 @@ type reader struct {
 
 func (r *reader) number(limit int) int {
 	value, n := binary.Uvarint(r.rest)
-	if r.failed = r.failed || n <= 0 || value > uint64(limit); r.failed {
+	r.failed = r.failed || n <= 0 || value > uint64(limit)
+	if r.failed {
 		return 0
 	}
 	r.rest = r.rest[n:]

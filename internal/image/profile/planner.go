@@ -76,7 +76,8 @@ func newPlanner(st *store.Store, sample func(piece.Name) ([]Boot, error)) *plann
 // Close stops compiling.
 func (p *planner) Close() {
 	p.mu.Lock()
-	if p.stop(); p.refresher != nil {
+	p.stop()
+	if p.refresher != nil {
 		p.refresher.Stop()
 	}
 	p.mu.Unlock()
@@ -149,7 +150,8 @@ func (p *planner) start(rec store.Record) *compiled {
 		return running
 	}
 	c := &compiled{subject: key, began: change{p.clock, time.Now()}, done: make(chan struct{})}
-	if c.err = p.ctx.Err(); c.err != nil {
+	c.err = p.ctx.Err()
+	if c.err != nil {
 		close(c.done)
 		return c
 	}
@@ -158,7 +160,8 @@ func (p *planner) start(rec store.Record) *compiled {
 		c.err = p.compile(c, rec)
 		p.mu.Lock()
 		defer p.mu.Unlock()
-		if delete(p.running, key); c.err == nil {
+		delete(p.running, key)
+		if c.err == nil {
 			p.plans = slices.DeleteFunc(p.plans, func(old *compiled) bool { return old.subject == key && old.head == c.head })
 			p.plans = append([]*compiled{c}, p.plans[:min(len(p.plans), keptPlans-1)]...)
 		}
@@ -182,9 +185,12 @@ func (p *planner) compile(c *compiled, rec store.Record) error {
 		lineage = append(lineage, Generation{index.New(p.store, r.Digest, r.Size), boots})
 		if age == 0 {
 			c.full = len(boots) == sampleSize
-		} else if inherited += len(boots); inherited >= enoughBoots {
-			c.lineage = c.lineage[:age+1]
-			break
+		} else {
+			inherited += len(boots)
+			if inherited >= enoughBoots {
+				c.lineage = c.lineage[:age+1]
+				break
+			}
 		}
 	}
 	plan, err := Compile(p.ctx, lineage)

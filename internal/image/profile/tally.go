@@ -41,7 +41,8 @@ func newTally(l *layout, paths []path) *tally {
 	}
 	// Half of a plan's room is left for index pages.
 	for least := 1 + min(1, len(paths)/manyBoots); ; least++ {
-		if all = slices.DeleteFunc(all, func(s *seen) bool { return s.count < least }); len(all) <= maxPlanPieces/2 {
+		all = slices.DeleteFunc(all, func(s *seen) bool { return s.count < least })
+		if len(all) <= maxPlanPieces/2 {
 			break
 		}
 	}

@@ -56,7 +56,8 @@ func (a *aheadReader) Read(p []byte) (int, error) {
 			a.spent <- a.current.buffer
 		}
 		var err error
-		if a.current, err = receive(a.ctx, a.filled); err != nil {
+		a.current, err = receive(a.ctx, a.filled)
+		if err != nil {
 			a.current = chunk{err: err}
 		}
 	}

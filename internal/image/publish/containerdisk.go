@@ -36,7 +36,8 @@ type containerDisk struct {
 func findContainerDisk(layers []oci.Descriptor, open func(oci.Descriptor) (io.Reader, error)) (*containerDisk, error) {
 	d := &containerDisk{unread: layers, open: open}
 	var err error
-	if d.path, err = d.nextFile(); err == nil && d.path == "" {
+	d.path, err = d.nextFile()
+	if err == nil && d.path == "" {
 		err = errors.New("it has no file under /disk, so it is not a container disk")
 	}
 	return d, err
@@ -91,7 +92,8 @@ func (d *containerDisk) nextFile() (string, error) {
 func (d *containerDisk) nextEntry() (entry *tar.Header, err error) {
 	if d.layer == nil {
 		top := len(d.unread) - 1
-		if d.layer, err = d.open(d.unread[top]); err != nil {
+		d.layer, err = d.open(d.unread[top])
+		if err != nil {
 			return nil, err
 		}
 		d.unread, d.files = d.unread[:top], tar.NewReader(d.layer)

@@ -131,7 +131,8 @@ func (d *download) connect() (err error) {
 			from-- // the refusal of an empty range would bear no tag
 		}
 	}
-	if d.reply, err = d.get(d.ctx, from); err != nil {
+	d.reply, err = d.get(d.ctx, from)
+	if err != nil {
 		return err
 	}
 	got, young := versionOf(d.reply)

@@ -15,7 +15,8 @@ const (
 
 // UnmarshalText accepts the name of a format.
 func (f *Format) UnmarshalText(text []byte) error {
-	if *f = Format(text); *f != Raw && *f != Qcow2 {
+	*f = Format(text)
+	if *f != Raw && *f != Qcow2 {
 		return fmt.Errorf("%.20q is neither raw nor qcow2", text)
 	}
 	return nil

@@ -71,7 +71,8 @@ func (in *input) open(ctx context.Context, c Config) error {
 	} else {
 		var err error
 		// Opening a named pipe waits for its writer.
-		if file, err = interruptibly(ctx, func() (*os.File, error) { return os.Open(c.Path) }); err != nil {
+		file, err = interruptibly(ctx, func() (*os.File, error) { return os.Open(c.Path) })
+		if err != nil {
 			return hideMistypedURL(err)
 		}
 		in.files = append(in.files, file)
@@ -102,7 +103,8 @@ func (in *input) open(ctx context.Context, c Config) error {
 }
 
 func (in *input) useFile(ctx context.Context, raw *rawFile, c Config) (err error) {
-	if in.disk, in.size, err = in.openDisk(raw, c.Format, c, 0); err != nil {
+	in.disk, in.size, err = in.openDisk(raw, c.Format, c, 0)
+	if err != nil {
 		return err
 	}
 	if in.size == 0 || in.size > index.MaxSize {
@@ -174,7 +176,8 @@ func (in *input) openBacking(path string, format Format, c Config, depth int) (d
 func (in *input) openDisk(raw *rawFile, format Format, c Config, depth int) (d disk, size int64, err error) {
 	head, err := readHead(raw, min(headBytes, raw.size))
 	tail := make([]byte, min(tailBytes, raw.size))
-	if err = errors.Join(err, raw.read(tail, raw.size-int64(len(tail)))); err == nil && !isQcow2(head) {
+	err = errors.Join(err, raw.read(tail, raw.size-int64(len(tail))))
+	if err == nil && !isQcow2(head) {
 		err = refuseForeign(raw.Name(), head, tail, raw.size, format)
 	}
 	if err == nil && format == "" {
@@ -186,7 +189,8 @@ func (in *input) openDisk(raw *rawFile, format Format, c Config, depth int) (d d
 	}
 	d, size = raw, raw.size
 	if err == nil && format == Qcow2 {
-		if d, size, err = in.openQcow2(raw, c, depth); err == nil {
+		d, size, err = in.openQcow2(raw, c, depth)
+		if err == nil {
 			head, err = readHead(d, min(headBytes, size))
 		}
 	}

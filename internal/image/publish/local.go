@@ -67,7 +67,8 @@ func (l *local) Finish(ctx context.Context, r store.Record) (store.Record, error
 		r.Parent, err = l.store.Closest(ctx, r, nil)
 	}
 	// Ctrl-C also kills whatever feeds a pipe, which looks like the image's end.
-	if err = errors.Join(err, ctx.Err()); err == nil {
+	err = errors.Join(err, ctx.Err())
+	if err == nil {
 		err = l.store.Bind(r)
 	}
 	if err != nil {

@@ -111,7 +111,8 @@ func Run(ctx context.Context, c Config) (store.Record, error) {
 	}
 	maker := newPieceMaker(to, cmp.Or(c.Codec, piece.Libzstd), bound)
 	r.Libzstd = maker.codec == piece.Libzstd && piece.HasLibzstd
-	if r.Digest, r.Size, err = encode(ctx, in, maker, c.Progress); err != nil {
+	r.Digest, r.Size, err = encode(ctx, in, maker, c.Progress)
+	if err != nil {
 		return store.Record{}, err
 	}
 	if err := in.checkSize(r.Size, c.Size); err != nil {
@@ -120,7 +121,8 @@ func Run(ctx context.Context, c Config) (store.Record, error) {
 	if err := in.confirm(r.Size); err != nil {
 		return store.Record{}, err
 	}
-	if bound, err = boundTo(ctx, to, c.Name); err != nil {
+	bound, err = boundTo(ctx, to, c.Name)
+	if err != nil {
 		return store.Record{}, err
 	} else if bound != nil && bound.Digest != r.Digest {
 		return store.Record{}, taken(*bound)

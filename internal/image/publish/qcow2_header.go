@@ -107,7 +107,8 @@ func readQcow2Header(file *rawFile) (h qcow2Header, err error) {
 func findExtension(list []byte, want uint32) []byte {
 	for len(list) >= 8 {
 		kind, length := binary.BigEndian.Uint32(list), int(binary.BigEndian.Uint32(list[4:]))
-		if list = list[8:]; kind == 0 || length > len(list) {
+		list = list[8:]
+		if kind == 0 || length > len(list) {
 			break
 		} else if kind == want {
 			return list[:length]

@@ -59,7 +59,8 @@ func (p *openPack) size() int64 { return p.flushed + int64(len(p.pending)) }
 func (p *openPack) flush() error {
 	_, err := p.file.WriteAt(p.pending, p.flushed)
 	if err == nil && p.size()/syncBytes > p.flushed/syncBytes {
-		if err = p.syncing.Wait(); err == nil {
+		err = p.syncing.Wait()
+		if err == nil {
 			p.syncing.Go(p.file.Sync)
 		}
 	}
@@ -125,7 +126,8 @@ func (w *Writer) AddEncoded(name piece.Name, stored []byte, content Content) err
 	w.added[keyOf(name)] = at
 	w.mu.Unlock()
 	if len(p.pending) >= flushBytes {
-		if err = p.flush(); err != nil {
+		err = p.flush()
+		if err != nil {
 			_ = w.fail(err)
 		}
 	}
@@ -170,7 +172,8 @@ func (w *Writer) packFor(name piece.Name) (*openPack, error) {
 func (w *Writer) fail(err error) (earlier error) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	if earlier = w.err; earlier == nil {
+	earlier = w.err
+	if earlier == nil {
 		w.err = err
 	}
 	return earlier

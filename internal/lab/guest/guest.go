@@ -126,7 +126,8 @@ func (g *Guest) replay(ctx context.Context, t trace.Trace, pace *pacer) bool {
 		}
 	}
 	for _, op := range t {
-		if alive = alive && pace.think(ctx, op.Think); !alive {
+		alive = alive && pace.think(ctx, op.Think)
+		if !alive {
 			break
 		}
 		pace.idleSince = time.Now()
@@ -194,7 +195,8 @@ func (g *Guest) perform(ctx context.Context, op trace.Op, buf *[]byte) (at time.
 		g.model.flushed()
 	default:
 		var wrong, first int64
-		if wrong, first, err = g.model.check(data, op.Offset); wrong > 0 && g.result.WrongBytes == 0 {
+		wrong, first, err = g.model.check(data, op.Offset)
+		if wrong > 0 && g.result.WrongBytes == 0 {
 			g.result.FirstWrong = fmt.Sprintf("offset %d, in a read of %d bytes at %d", first, op.Length, op.Offset)
 		}
 		if wrong > 0 {

@@ -28,11 +28,13 @@ func (g *Guest) Resume(journal *os.File, t trace.Trace) (trace.Trace, error) {
 	if err != nil {
 		return nil, err
 	}
-	if g.journal = journal; len(events) == 0 {
+	g.journal = journal
+	if len(events) == 0 {
 		_, err := journal.WriteString(journalHeader)
 		return t, err
 	}
-	if t, err = g.recall(append(events, powerLost), t); err != nil {
+	t, err = g.recall(append(events, powerLost), t)
+	if err != nil {
 		return nil, fmt.Errorf("%s: %w", journal.Name(), err)
 	}
 	g.result.Resumed = true
@@ -67,7 +69,8 @@ func (g *Guest) recall(events []byte, t trace.Trace) (trace.Trace, error) {
 			} else if event == succeeded {
 				g.model.flushed()
 			}
-			if t = t[next+1:]; event == failed {
+			t = t[next+1:]
+			if event == failed {
 				g.result.FailedWrites++
 			}
 		}

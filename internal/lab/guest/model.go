@@ -74,7 +74,8 @@ func (m *model) wrote(write *layer, acknowledged bool) {
 		} else {
 			s.undone = append(s.undone, before...)
 		}
-		if s.allowed = whole; at < write.start || write.end < at+sectorSize {
+		s.allowed = whole
+		if at < write.start || write.end < at+sectorSize {
 			s.allowed = nil
 			for _, below := range before {
 				s.allowed = append(s.allowed, &layer{write.key, write.start, write.end, below})

@@ -45,7 +45,8 @@ func (w *watcher) begin(ctx context.Context, start time.Time, interval time.Dura
 			w.last = before
 		}
 		for due := start; ; {
-			if due = due.Add(interval); !retry.SleepUntil(running, due) {
+			due = due.Add(interval)
+			if !retry.SleepUntil(running, due) {
 				break
 			}
 			if w.sample(running, start) == maxSamples {

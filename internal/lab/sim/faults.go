@@ -74,7 +74,8 @@ func (f *Farm) Kill(n int, wipe bool) {
 func (f *Farm) Repair(n int) {
 	m := f.machine(n)
 	m.paused, m.deaf, m.mute, m.lying = false, false, false, false
-	if m.Rate = f.config.Host.Rate; n >= len(f.hosts) {
+	m.Rate = f.config.Host.Rate
+	if n >= len(f.hosts) {
 		m.Rate = f.config.Origin.Rate
 	}
 	switch {
@@ -108,7 +109,8 @@ func (f *Farm) SetRoster(n int, knows func(host int) bool) {
 	}
 	h := f.hosts[n]
 	h.run(func() {
-		if h.grid = grid.New(members); h.sched != nil {
+		h.grid = grid.New(members)
+		if h.sched != nil {
 			h.sched.SetGrid(h.grid)
 		}
 	})

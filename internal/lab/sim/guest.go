@@ -74,7 +74,8 @@ func (g *guest) resume() {
 func (g *guest) think() {
 	f := g.host.farm
 	read, ok := g.Next()
-	if g.read = read; !ok {
+	g.read = read
+	if !ok {
 		g.Finished, g.Took = true, f.now-g.Start
 		f.booting--
 		return
@@ -87,7 +88,8 @@ func (g *guest) think() {
 
 func (g *guest) ask() {
 	h := g.host
-	if g.missing = 1; h.sched == nil {
+	g.missing = 1
+	if h.sched == nil {
 		return
 	}
 	need := sched.Need{Urgency: piece.Demand, Guest: g.id, Since: g.asked}
@@ -117,7 +119,8 @@ func (g *guest) Fail() {}
 
 // Deliver counts off one piece of the read in hand.
 func (g *guest) Deliver([]byte, time.Duration) {
-	if g.missing--; g.missing > 0 {
+	g.missing--
+	if g.missing > 0 {
 		return
 	}
 	h := g.host

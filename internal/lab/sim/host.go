@@ -93,7 +93,8 @@ func (h *host) Durable(int) []piece.Name { return nil }
 
 func (h *host) Keep(name piece.Name, _ []byte, _ sched.Reason, _ bool) {
 	h.held.SetBit(&h.held, numberOf(name), 1)
-	if h.unsynced = append(h.unsynced, name); len(h.unsynced) == 1 {
+	h.unsynced = append(h.unsynced, name)
+	if len(h.unsynced) == 1 {
 		h.farm.after(syncDelay, func() { h.run(h.sync) })
 	}
 }

@@ -192,7 +192,8 @@ var filler [piece.MaxStored]byte
 func (c *conn) write() {
 	m := c.server()
 	m.run(func() {
-		if c.writing = false; c.queue == nil {
+		c.writing = false
+		if c.queue == nil {
 			return
 		}
 		item, ok := c.queue.Pop()
@@ -213,7 +214,8 @@ func (c *conn) write() {
 }
 
 func (c *conn) endBatch() {
-	if c.batch = 0; c.queue.Sent(c.server().farm.now) {
+	c.batch = 0
+	if c.queue.Sent(c.server().farm.now) {
 		c.Send(&wire.Message{Kind: wire.Mark})
 	}
 }

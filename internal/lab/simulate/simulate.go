@@ -145,7 +145,8 @@ func summarize(w workload.Spec, f Farm, end sim.Result, needed *needs) *Result {
 		if !boot.Finished {
 			r.Unfinished, boot.Took = r.Unfinished+1, grace
 		}
-		if boots = append(boots, (f.Attach + boot.Took).Seconds()); !f.fails(i / w.Guests) {
+		boots = append(boots, (f.Attach + boot.Took).Seconds())
+		if !f.fails(i / w.Guests) {
 			r.SlowestRead = max(r.SlowestRead, boot.SlowestRead.Seconds())
 		}
 	}

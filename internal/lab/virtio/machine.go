@@ -42,12 +42,14 @@ func NewMachine(queues, room int) (_ *Machine, err error) {
 	}
 	m := &Machine{File: os.NewFile(uintptr(fd), "guest")}
 	size := queues*queueBytes + room
-	if err = m.File.Truncate(int64(size)); err == nil {
+	err = m.File.Truncate(int64(size))
+	if err == nil {
 		m.Memory, err = unix.Mmap(fd, 0, size, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
 	}
 	for i := 0; i < queues && err == nil; i++ {
 		var q *Queue
-		if q, err = newQueue(m.Memory[i*queueBytes:][:queueBytes]); err == nil {
+		q, err = newQueue(m.Memory[i*queueBytes:][:queueBytes])
+		if err == nil {
 			m.Queues = append(m.Queues, q)
 		}
 	}

@@ -56,7 +56,8 @@ func (g *Guest) Touched(e index.Entry) {
 	}
 	g.record(e)
 	planned := g.followPlan(e)
-	if g.ahead.note(planned); !planned {
+	g.ahead.note(planned)
+	if !planned {
 		near, far := g.ahead.next(e)
 		g.prefetch(g.piecesOf(g.batch[:0], near), piece.Soon)
 		g.guess(g.piecesOf(g.batch[:0], far))
@@ -64,14 +65,16 @@ func (g *Guest) Touched(e index.Entry) {
 }
 
 func (g *Guest) prefetch(batch []piece.Ref, u piece.Urgency) {
-	if g.batch = within(batch, g.image.lead()); len(g.batch) > 0 {
+	g.batch = within(batch, g.image.lead())
+	if len(g.batch) > 0 {
 		g.image.prepare(g.tag, g.batch, u)
 	}
 }
 
 // guess fetches pieces without decoding them, since many will not be read.
 func (g *Guest) guess(batch []piece.Ref) {
-	if g.batch = within(batch, g.image.lead()); len(g.batch) > 0 {
+	g.batch = within(batch, g.image.lead())
+	if len(g.batch) > 0 {
 		g.image.Swarm.Prefetch(g.tag, g.batch, piece.Bulk)
 	}
 }
@@ -115,7 +118,8 @@ func (g *Guest) followPlan(e index.Entry) bool {
 
 // piecesOf appends the pieces of x, unless their index page is not in memory.
 func (g *Guest) piecesOf(batch []piece.Ref, x extent) []piece.Ref {
-	if x.end = min(x.end, g.image.Index.Size()); x.start >= x.end {
+	x.end = min(x.end, g.image.Index.Size())
+	if x.start >= x.end {
 		return batch
 	}
 	g.entries, _ = g.image.Index.TryLookup(g.entries[:0], x.start, x.end-x.start)

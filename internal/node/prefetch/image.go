@@ -157,7 +157,8 @@ func (m *Image) releaseBulk(g *guide, read int64) {
 	if len(batch) > 0 {
 		m.prepare(m.tag, batch, piece.Bulk)
 	}
-	if m.bulkDue.Store(read + m.lead()/8); m.bulkNext == len(g.hot) {
+	m.bulkDue.Store(read + m.lead()/8)
+	if m.bulkNext == len(g.hot) {
 		m.bulkDue.Store(math.MaxInt64)
 	}
 }
@@ -175,7 +176,8 @@ func (m *Image) Warm(ctx context.Context) ([]piece.Ref, error) {
 		return nil, m.planErr
 	}
 	hot, urgency := within(g.hot, m.CacheLimit/2), piece.Bulk
-	if m.Decode(hot, piece.Bulk); m.Idle {
+	m.Decode(hot, piece.Bulk)
+	if m.Idle {
 		urgency = piece.Idle
 	}
 	if err := getAll(ctx, m.Swarm, hot, urgency); err != nil {
@@ -187,7 +189,8 @@ func (m *Image) Warm(ctx context.Context) ([]piece.Ref, error) {
 // within returns the longest prefix of refs that takes at most budget stored bytes.
 func within(refs []piece.Ref, budget int64) []piece.Ref {
 	for i, ref := range refs {
-		if budget -= int64(ref.Size); budget < 0 {
+		budget -= int64(ref.Size)
+		if budget < 0 {
 			return refs[:i]
 		}
 	}

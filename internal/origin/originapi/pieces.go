@@ -41,7 +41,8 @@ func readPiece(r io.Reader, buf *[piece.MaxStored]byte) (name piece.Name, stored
 	if size == 0 || size > piece.MaxStored {
 		return name, nil, fmt.Errorf("%w: a piece cannot have %d bytes", ErrRefused, size)
 	}
-	if _, err = io.ReadFull(r, buf[:size]); errors.Is(err, io.EOF) {
+	_, err = io.ReadFull(r, buf[:size])
+	if errors.Is(err, io.EOF) {
 		err = io.ErrUnexpectedEOF
 	}
 	return name, buf[:size], err
@@ -54,7 +55,8 @@ func StorePieces(st *store.Store, stream io.Reader, see func(piece.Name, []byte)
 	var committing errgroup.Group // one writer, while the next receives
 	for ended := false; !ended && err == nil; {
 		var writer *store.Writer
-		if writer, err = st.NewWriter(); err != nil {
+		writer, err = st.NewWriter()
+		if err != nil {
 			break
 		}
 		ended, err = receive(writer, stream, see)
@@ -109,7 +111,8 @@ func receive(writer *store.Writer, stream io.Reader, see func(piece.Name, []byte
 			defer shares.Put(s)
 			return s.addTo(writer)
 		})
-		if bytes += size; errors.Is(err, io.EOF) {
+		bytes += size
+		if errors.Is(err, io.EOF) {
 			return true, adding.Wait()
 		} else if err != nil {
 			return true, errors.Join(fmt.Errorf("receiving pieces: %w", err), adding.Wait())

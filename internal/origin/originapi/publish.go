@@ -82,7 +82,8 @@ func (u *Upload) Finish(ctx context.Context, r store.Record) (bound store.Record
 	}
 	backoff := retry.Backoff{Pause: 20 * time.Millisecond}
 	for try := 1; ; try++ {
-		if bound, err = u.bind(ctx, r); !retry.Worthwhile(err) || try == bindTries {
+		bound, err = u.bind(ctx, r)
+		if !retry.Worthwhile(err) || try == bindTries {
 			return bound, err
 		}
 		if !retry.Sleep(ctx, rand.N(backoff.Next())) {
@@ -100,7 +101,8 @@ func (u *Upload) Finish(ctx context.Context, r store.Record) (bound store.Record
 func (u *Upload) bind(ctx context.Context, r store.Record) (store.Record, error) {
 	for _, origin := range u.quorum.origins {
 		var err error
-		if r, err = call[store.Record](ctx, u.client, origin, PathBind, Order[store.Record]{u.quorum.Quorum, r}); err != nil {
+		r, err = call[store.Record](ctx, u.client, origin, PathBind, Order[store.Record]{u.quorum.Quorum, r})
+		if err != nil {
 			return store.Record{}, err
 		}
 	}

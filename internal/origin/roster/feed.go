@@ -110,7 +110,8 @@ func (r *Roster) sendBatch() {
 			delete(r.feed.images, image.Name)
 		}
 	}
-	if update.Unlisted = slices.Collect(maps.Keys(r.feed.images)); r.feed.newDoomed {
+	update.Unlisted = slices.Collect(maps.Keys(r.feed.images))
+	if r.feed.newDoomed {
 		update.Doomed = &r.doomed
 	}
 	batch := r.feed.next

@@ -30,7 +30,8 @@ func (r *Roster) Warm(o originapi.WarmOrder) originapi.WarmProgress {
 
 	progress := originapi.WarmProgress{Hosts: map[string]originapi.WarmOutcome{}, Settled: r.settled}
 	for addr, e := range r.hosts {
-		if progress.Hosts[addr] = (originapi.WarmOutcome{State: originapi.WarmAbsent}); !e.Down && e.Drain == "" {
+		progress.Hosts[addr] = (originapi.WarmOutcome{State: originapi.WarmAbsent})
+		if !e.Down && e.Drain == "" {
 			progress.Hosts[addr] = cmp.Or(e.Report.Warmed[o.ID], originapi.WarmOutcome{State: originapi.WarmPending})
 		}
 	}

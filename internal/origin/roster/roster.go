@@ -115,7 +115,8 @@ func (r *Roster) Leave(addr string) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	e := r.hosts[addr]
-	if e.checkIns--; e.checkIns > 0 || r.closed {
+	e.checkIns--
+	if e.checkIns > 0 || r.closed {
 		return
 	}
 	e.Down, e.Since = true, time.Now()

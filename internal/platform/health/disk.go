@@ -71,7 +71,8 @@ func (d *Disk) probe() {
 }
 
 func (d *Disk) try() (free int64, err error) {
-	if free, _, err = d.FS.Space(d.Dir); err != nil {
+	free, _, err = d.FS.Space(d.Dir)
+	if err != nil {
 		return 0, fmt.Errorf("the disk cannot be read: %w", err)
 	}
 	if free < minFree && (d.Spare == nil || free+d.Spare() < minFree) {

@@ -53,7 +53,8 @@ func (p *Pauses) beat() {
 func (p *Pauses) Last() Pause {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if p.beat(); len(p.latest) == 0 {
+	p.beat()
+	if len(p.latest) == 0 {
 		return Pause{}
 	}
 	return p.latest[len(p.latest)-1]

@@ -37,7 +37,8 @@ func (c *Cache) sync(s *segment) bool {
 	c.mu.Unlock()
 	err := s.file.Sync()
 	if err == nil && !listed {
-		if err = c.config.FS.SyncDir(c.config.Dir); err == nil {
+		err = c.config.FS.SyncDir(c.config.Dir)
+		if err == nil {
 			err = c.config.FS.SyncDir(filepath.Dir(filepath.Clean(c.config.Dir)))
 		}
 	}

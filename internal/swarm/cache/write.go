@@ -178,7 +178,8 @@ func (w *writer) write(worth Worth, batch []*held) (int, error) {
 	}
 	if s == nil {
 		var err error
-		if s, err = createSegment(w.config.FS, w.config.Dir); err != nil {
+		s, err = createSegment(w.config.FS, w.config.Dir)
+		if err != nil {
 			return 0, err
 		}
 		w.mu.Lock()

@@ -67,7 +67,8 @@ func (g *Grid) racksOf(members []Member) map[string]rack {
 func (g *Grid) liveRows() (rows []*row) {
 	var pooled []Member
 	for _, r := range g.racks {
-		if rows = append(rows, r.rows...); r.splits == 0 {
+		rows = append(rows, r.rows...)
+		if r.splits == 0 {
 			pooled = append(pooled, r.members...)
 		}
 	}

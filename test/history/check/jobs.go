@@ -59,13 +59,15 @@ func (c *checker) job(j *Job) {
 		wrong := ""
 		switch {
 		case s.End < j.Ending.Start:
-			if c.Judged["disks of running jobs"]++; s.State != Held {
+			c.Judged["disks of running jobs"]++
+			if s.State != Held {
 				wrong = "while its job ran"
 			}
 		case s.State == Kept && !mayKeep:
 			wrong = "although nobody asked for that"
 		case s.State == Gone && mustKeep:
-			if c.Judged["kept disks that expired"]++; s.End < used+j.TTL {
+			c.Judged["kept disks that expired"]++
+			if s.End < used+j.TTL {
 				wrong = "before its time"
 			}
 		case s.State == Gone:

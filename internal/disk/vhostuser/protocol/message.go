@@ -106,7 +106,8 @@ type Message struct {
 func Encode(values ...any) (body []byte) {
 	for _, v := range values {
 		var err error
-		if body, err = binary.Append(body, binary.LittleEndian, v); err != nil {
+		body, err = binary.Append(body, binary.LittleEndian, v)
+		if err != nil {
 			panic(err) // only a type can be at fault
 		}
 	}

@@ -42,7 +42,8 @@ func recordsSize(shape protocol.Inflight) uint64 {
 // NewRecords makes an empty file for the front end to keep, and fills in where the records lie in it.
 func NewRecords(shape *protocol.Inflight) (fd int, err error) {
 	shape.Offset, shape.Size = 0, recordsSize(*shape)
-	if fd, err = unix.MemfdCreate("swarmboot-inflight", unix.MFD_CLOEXEC); err != nil {
+	fd, err = unix.MemfdCreate("swarmboot-inflight", unix.MFD_CLOEXEC)
+	if err != nil {
 		return 0, err
 	}
 	if err := unix.Ftruncate(fd, int64(shape.Size)); err != nil {

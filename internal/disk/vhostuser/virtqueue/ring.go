@@ -61,7 +61,8 @@ func Start(memory *Memory, layout Layout, records *Records) (r *Ring, err error)
 	}
 	r.nextUsed = Load16(&r.used[IndexAt])
 	if records != nil {
-		if r.record, err = records.of(layout); err != nil {
+		r.record, err = records.of(layout)
+		if err != nil {
 			return nil, err
 		}
 		r.again, r.arrivals = r.record.unfinished(r.nextUsed)
