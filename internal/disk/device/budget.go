@@ -14,11 +14,12 @@ const (
 	OwnBytes = 4 << 20
 	// leastPart fits most requests of a boot, and a thousand connections in a quarter of the least default budget.
 	leastPart = 32 << 10
-	// MaxRequests is how many buffers one connection can hold.
+	// MaxRequests is how many buffers one connection can hold. It is above a hypervisor's usual queue, and bounds the goroutines.
 	MaxRequests = 256
 )
 
 // Budget bounds the memory of a host's requests in progress. Each of three kinds gets the same number of bytes.
+// A request takes its connection's allowance before any of the host's, so one that waits for its own connection holds up no other.
 type Budget struct {
 	own         int64               // is divided among the connections
 	oversize    *semaphore.Weighted // for requests that exceed their connection's part: one for each connection

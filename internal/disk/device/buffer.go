@@ -9,7 +9,7 @@ const (
 	// Headroom fits any reply's header, and keeps the payload on a cache line's edge.
 	Headroom = 64
 
-	smallestBuffer = 12 // as a power of two
+	smallestBuffer = 12 // as a power of two: one page
 	largestBuffer  = 25 // MaxPayload
 )
 
@@ -45,7 +45,7 @@ func (b *Buffer) After(header []byte) []byte {
 	return whole
 }
 
-// Release gives the memory back.
+// Release gives the memory back. It is called once, and no slice of the buffer may be used afterwards.
 func (b *Buffer) Release() {
 	c := b.charge
 	b.charge = charge{}

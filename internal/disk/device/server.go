@@ -11,11 +11,11 @@ import (
 )
 
 const (
-	// MaxClients is the most connections that a device has at once.
+	// MaxClients is the most connections that a device has at once. A hypervisor needs a few, and each takes descriptors.
 	MaxClients = 64
 
-	handshakeTimeout = 10 * time.Second
-	acceptPause      = 50 * time.Millisecond
+	handshakeTimeout = 10 * time.Second      // ample for a starved hypervisor; a silent client then gives up its place
+	acceptPause      = 50 * time.Millisecond // after a failed Accept, as when descriptors have run out
 )
 
 // FrontEnd is a protocol in which clients reach a device.

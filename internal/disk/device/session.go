@@ -5,7 +5,7 @@ import (
 	"syscall"
 )
 
-// MaxPayload is the most bytes in one read or write.
+// MaxPayload is the most bytes in one read or write. NBD's clients assume this much.
 const MaxPayload = 32 << 20
 
 // Op is a kind of request.

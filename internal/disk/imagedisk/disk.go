@@ -14,9 +14,9 @@ import (
 )
 
 const (
-	// maxLend bounds what is lent, or decoded on the goroutine of TryReadAt's caller.
+	// maxLend bounds what is lent, or decoded on the goroutine of TryReadAt's caller. It takes about 1 ms to decode.
 	maxLend = 1 << 20
-	// maxFetches bounds the pieces that one read waits for at once.
+	// maxFetches bounds the pieces that one read waits for at once. They come to about a host's window of demand.
 	maxFetches = 64
 )
 
@@ -38,6 +38,7 @@ type Disk struct {
 }
 
 // New returns a disk for one VM. It calls touched, if not nil, for each data piece of each read, before fetching it.
+// Those calls are concurrent, may be repeated for one read, and must not wait for I/O, since loans may be held.
 func New(pieces Pieces, decoded *resident.Set, x *index.Index, touched func(index.Entry)) *Disk {
 	if touched == nil {
 		touched = func(index.Entry) {}

@@ -6,7 +6,7 @@ import (
 	"swarmboot/internal/image/index"
 )
 
-// extentStep bounds the entries that Extents holds at once.
+// extentStep bounds the entries that Extents holds at once, to about a thousand.
 const extentStep = 64 << 20
 
 // Extents yields alternating runs of data and holes that cover the range, until yield returns false.

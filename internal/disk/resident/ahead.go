@@ -7,8 +7,8 @@ import (
 )
 
 const (
-	maxExpected = 64 << 10
-	loaders     = 2 // so that one can decode while the other waits for the disk
+	maxExpected = 64 << 10 // pieces: about six different boots
+	loaders     = 2        // so that one can decode while the other waits for the disk
 )
 
 // Expect says that guests will probably read these pieces, in this order. Each is decoded when it arrives or,

@@ -8,9 +8,10 @@ import (
 
 // The set grows to its limit, whatever memory costs, and then reuses what was used least recently.
 const (
-	// staleAfter is how long a shelf is safe from pieces that no guest is about to read.
+	// staleAfter is how long a shelf is safe from pieces that no guest is about to read. It outlasts a boot.
 	staleAfter = time.Minute
-	tendEvery  = time.Second
+	// tendEvery is how soon a set that nobody uses follows a lower limit.
+	tendEvery = time.Second
 	// The limit is asked for again after this many shelves, since the heap may be growing as fast.
 	shelvesPerCheck = 8
 )

@@ -39,6 +39,9 @@ type Stats struct {
 }
 
 // Set is safe for concurrent use.
+//
+// Every read of a guest takes mu, so nothing is decoded or copied under it, and none of Config's functions is called.
+// A pinned shelf is never evicted. The only wait of a Borrow is for a piece that is being decoded.
 type Set struct {
 	config    Config
 	born      time.Time
@@ -47,7 +50,7 @@ type Set struct {
 	workers   sync.WaitGroup
 	unchecked atomic.Int32 // shelves started since the limit was asked for
 
-	mu          sync.Mutex
+	mu          sync.Mutex        // guards the rest, and the shelves
 	pieces      map[uint64]*entry // by Name.Key
 	arena       arena
 	lastRead    time.Duration             // by a guest
@@ -64,7 +67,7 @@ type entry struct {
 	name     piece.Name
 	plain    []byte
 	shelf    *shelf
-	decoding sync.Mutex
+	decoding sync.Mutex  // held from before the entry can be found until its decoding has ended
 	sound    atomic.Bool // plain is filled
 }
 
@@ -123,7 +126,7 @@ func (s *Set) Stats() Stats {
 	return stats
 }
 
-// idleAfter is how long guests must read nothing to count as idle.
+// idleAfter is how long guests must read nothing to count as idle. It outlasts the pauses within a boot.
 const idleAfter = time.Second
 
 // InUse reports whether guests have been reading lately.

@@ -34,6 +34,7 @@ type connection struct {
 	cause  error
 
 	// mu guards what follows, and every access to the guest's memory. It is never held while the disk is waited for.
+	// A read whose bytes are at hand is done under it, so it comes before all of the disk's locks.
 	mu       sync.Mutex
 	finished sync.Cond // a queue has no slow request left
 	features uint64

@@ -12,7 +12,7 @@ const (
 	smallRead = 16 << 10
 )
 
-// fastPath is the state of a request that is answered as it is taken.
+// fastPath is the state of a request that is answered as it is taken. A slow one gets a copy, since the next reuses it.
 type fastPath struct {
 	current  request
 	borrower *device.Borrower // calls copyLoan

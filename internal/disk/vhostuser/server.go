@@ -23,7 +23,7 @@ func Serve(l net.Listener, d *device.Device) *device.Server {
 
 // frontEnds are the connections to one socket.
 type frontEnds struct {
-	mu  sync.Mutex
+	mu  sync.Mutex // guards all, and is held while a broken connection drains; no connection takes it
 	all []*connection
 }
 

@@ -13,11 +13,12 @@ import (
 
 const (
 	// Index pages up to eagerIndex stored bytes queue behind the hot set. Those up to idleIndex wait for an idle link.
+	// The first adds at most about 1% to a boot's bytes, and the second bounds what a huge image's index can take.
 	eagerIndex = 4 << 20
 	idleIndex  = 32 << 20
 
-	retryAfter = 30 * time.Second
-	openGets   = 64
+	retryAfter = 30 * time.Second // long, since no read depends on this work
+	openGets   = 64               // about 2 MB, which keeps a link busy with few goroutines
 )
 
 // background fetches the index, once the image is in use on this host.

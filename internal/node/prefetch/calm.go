@@ -24,11 +24,11 @@ const (
 type Calm struct {
 	onChange func(sched.Yield, bool)
 
-	mu          sync.Mutex
+	mu          sync.Mutex // guards the next three; taken after telling
 	paidAt      time.Time
 	busy, storm bool
 
-	telling sync.Mutex    // held during onChange, and so never by a guest
+	telling sync.Mutex    // held during onChange, and so never by a guest; guards begins
 	begins  chan struct{} // nil while it is calm; closed when it is again
 }
 

@@ -10,7 +10,7 @@ import (
 	"swarmboot/internal/image/profile"
 )
 
-// busyBatch is how many of a guest's new pieces OnRead hears of at once.
+// busyBatch is how many of a guest's new pieces OnRead hears of at once, which spares most reads a lock of the whole host.
 const busyBatch = 16
 
 // bootTime is how long after its attach a guest that crawls on a starved host is taken to be booting.
@@ -23,6 +23,8 @@ type Guest struct {
 	tag      uint64
 	attached time.Time
 
+	// mu guards the rest. Each of the guest's reads takes it, so nothing waits for I/O under it.
+	// It comes before Image.bulkMu, and both before the locks of the swarm and of whatever Config calls.
 	mu      sync.Mutex
 	closed  bool
 	seen    map[int64]struct{} // offsets of pieces read; emptied when it reaches MaxBootPieces

@@ -19,7 +19,8 @@ import (
 	"swarmboot/internal/platform/retry"
 )
 
-const retryPlanAfter = time.Second
+// A plan is of use only early in a boot, so it gets a few quick tries.
+const planTries, retryPlanAfter = 3, time.Second
 
 // Swarm is what prefetch needs of the swarm.
 type Swarm interface {
@@ -65,11 +66,11 @@ type Image struct {
 
 	guide   atomic.Pointer[guide] // nil until the plan arrives
 	planned chan struct{}         // closed once guide or planErr is set, or at once without a plan
-	planErr error
+	planErr error                 // read only after that
 
 	inUse chan struct{} // holds a token once a guest has attached
 
-	bulkMu   sync.Mutex
+	bulkMu   sync.Mutex   // guards the next two, and keeps the batches in order
 	bulkNext int          // the hot pieces before this one have been queued
 	bulkSize int64        // their stored bytes
 	bulkDue  atomic.Int64 // a guest that has read this many stored bytes releases more
@@ -117,7 +118,7 @@ func (m *Image) loadPlan(ctx context.Context) error {
 	}
 	for attempt := 1; ; attempt++ {
 		err := m.fetchPlan(ctx)
-		if err == nil || attempt == 3 || errors.Is(err, profile.ErrBadPlan) || !retry.Sleep(ctx, retryPlanAfter) {
+		if err == nil || attempt == planTries || errors.Is(err, profile.ErrBadPlan) || !retry.Sleep(ctx, retryPlanAfter) {
 			return err
 		}
 	}

@@ -15,8 +15,9 @@ import (
 
 const (
 	// maxPlaced is how many images a host keeps placed, besides those that someone is waiting for.
+	// Their shares all come out of one quarter of the cache.
 	maxPlaced = 4
-	// rosterSettles is how long a new share must stand before it is fetched.
+	// rosterSettles is how long a new share must stand before it is fetched. While hosts pour in, each roster gives another.
 	rosterSettles = time.Second
 )
 
@@ -50,7 +51,7 @@ type Placer struct {
 	PlacerConfig
 	uploads uploads
 
-	mu        sync.Mutex
+	mu        sync.Mutex // guards the rest, and all of a placing but its Release; never held while the swarm is called
 	share     grid.Share
 	sharedAt  time.Time  // when the share last changed
 	placings  []*placing // the latest first
@@ -60,12 +61,12 @@ type Placer struct {
 
 type placing struct {
 	Release
-	settled bool // its share has been placed, or has failed, since the last change
-	whole   bool // it has not failed
-	fits    bool // the host is to hold all of it
-	filling bool // and more than the share is still to come
-	waiters []chan<- error
-	sample  []piece.Name // nil until it is taken
+	settled bool           // its share has been placed, or has failed, since the last change
+	whole   bool           // it has not failed
+	fits    bool           // the host is to hold all of it
+	filling bool           // and more than the share is still to come
+	waiters []chan<- error // each has room for its one outcome
+	sample  []piece.Name   // nil until it is taken
 }
 
 func (g *placing) settle(outcome error) {

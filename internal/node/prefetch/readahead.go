@@ -4,15 +4,15 @@ import "swarmboot/internal/image/index"
 
 // Sizes are in plain bytes.
 const (
-	maxStreams  = 64
-	streamSlack = 128 << 10 // a read this close to a stream belongs to it
-	maxWindow   = 1 << 20
-	nearWindow  = 512 << 10 // the part of a window that is urgent
+	maxStreams  = 64        // bounds the search that each unplanned piece makes
+	streamSlack = 128 << 10 // a read this close to a stream belongs to it: about two pieces
+	maxWindow   = 1 << 20   // wider ones fetched more in vain, and were slower: see journal/resident-pieces.md
+	nearWindow  = 512 << 10 // the part of a window that is urgent; making all of it urgent was slower
 
-	// A guest is lost while the plan lacks over lostShare of about its last lostMemory pieces.
+	// A guest is lost while the plan lacks over lostShare of about its last lostMemory pieces. Remembering 128 changed nothing.
 	lostShare  = 0.4
 	lostMemory = 32
-	// lostWindow is what follows even the first read of a stream, if the guest is lost.
+	// lostWindow is what follows even the first read of a stream, if the guest is lost. Half as much was no faster.
 	lostWindow = 256 << 10
 	// Files that are read together lie together. So where a plan explains the usual reads, a stream that begins further
 	// than district from every other is a stray even if the guest is lost. journal/steering.md has the trials.

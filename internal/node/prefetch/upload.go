@@ -48,7 +48,7 @@ type upload struct {
 type uploads struct {
 	leaves chan Leaf
 
-	mu     sync.Mutex
+	mu     sync.Mutex // guards latest, and each upload; never held with Placer.mu
 	latest []*upload
 }
 

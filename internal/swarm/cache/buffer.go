@@ -7,7 +7,7 @@ const (
 	heldCost    = 256      // bookkeeping charged to each piece in memory
 )
 
-// held is a piece in memory.
+// held is a piece in memory. Cache.mu guards it, but the writer reads the bytes of those that it has taken without.
 type held struct {
 	name   piece.Name
 	stored []byte

@@ -20,9 +20,9 @@ import (
 )
 
 const (
-	// MinLimit is the smallest Config.Limit.
+	// MinLimit is the smallest Config.Limit. It holds a few of the largest pieces.
 	MinLimit = 1 << 20
-	// How long Open waits for the records, and Close for the last group.
+	// How long Open waits for the records, and Close for the last group. A slow disk must not hold up a node's restart.
 	openPatience  = time.Second
 	closePatience = time.Second
 )
@@ -76,6 +76,9 @@ type Stats struct {
 }
 
 // Cache is safe for concurrent use.
+//
+// Only Get, Recheck, Room and Close may wait for the disk. The writer alone creates, extends and deletes segments, the syncer
+// makes them durable, and the reporter says so. A segment can be closed under a read, which then misses.
 type Cache struct {
 	config  Config
 	readers chan struct{} // a token for each read that waits for the device
@@ -87,7 +90,7 @@ type Cache struct {
 	claims    chan claim   // for disk space, served by the writer
 	discarded atomic.Int64 // segments
 
-	mu sync.Mutex // never held during I/O or a callback
+	mu sync.Mutex // guards the rest; never held during I/O or a callback, so a scheduler may call in under its own lock
 	// The maps' keys are Name.Key. Of two names with one key, only one is kept.
 	index     map[uint64]place // the live entries
 	segments  map[uint32]*segment

@@ -7,7 +7,7 @@ import (
 	"swarmboot/internal/image/piece"
 )
 
-// groupDelay is how long written pieces wait for others to share their sync.
+// groupDelay is how long written pieces wait for others to share their sync. Each sync competes with guests' flushes.
 const groupDelay = 200 * time.Millisecond
 
 func (c *Cache) syncLoop() {

@@ -25,6 +25,7 @@ type entry struct {
 // tick is Cache.clock, coarsely. It wraps around after 256 TiB, so only differences mean anything.
 type tick uint32
 
+// tickSize is about two pieces, so eviction loses nothing by it, and a tick fits 32 bits.
 const tickSize = 64 << 10
 
 func tickOf(clock uint64) tick { return tick(clock / tickSize) }

@@ -9,8 +9,8 @@ import (
 )
 
 const (
-	readPatience = 200 * time.Millisecond
-	maxReaders   = 32 // bounds the threads and buffers that a hung disk can hold
+	readPatience = 200 * time.Millisecond // half of a read's deadline, so that a peer can still bring the piece in time
+	maxReaders   = 32                     // bounds the threads and buffers that a hung disk can hold
 )
 
 // Get returns a piece's checked bytes, in buf or in a shared slice that must not be changed.

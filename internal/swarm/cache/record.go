@@ -11,7 +11,7 @@ import (
 const (
 	recordVersion = 1
 	recordSize    = 56
-	maxRecords    = 16384 // in one segment
+	maxRecords    = 16384 // in one segment: enough for the largest, with pieces of half the usual size
 )
 
 // record says where in its segment a piece should be. It is a hint: only the name proves the bytes.

@@ -8,9 +8,9 @@ import (
 )
 
 const (
-	maxReserve    = 256 << 20 // the cache leaves this much of its disk free, or a sixteenth if that is less
-	claimPatience = 30 * time.Second
-	maxClaims     = 64
+	maxReserve    = 256 << 20        // the cache leaves this much of its disk free, or a sixteenth if that is less
+	claimPatience = 30 * time.Second // long, since the claimant is a guest's write, which would otherwise fail
+	maxClaims     = 64               // that are queued; further ones wait for a place
 )
 
 // Precedence lets data that cannot be fetched again take disk space from a cache.

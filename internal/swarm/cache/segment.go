@@ -17,7 +17,7 @@ import (
 
 const (
 	segmentSuffix  = ".seg"
-	maxSegmentSize = 256 << 20
+	maxSegmentSize = 256 << 20 // each takes a descriptor and is evicted whole; a small cache has a sixteenth of its limit
 )
 
 // segment is one file: a table of records, then the pieces. It is evicted whole.

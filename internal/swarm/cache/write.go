@@ -11,9 +11,9 @@ import (
 )
 
 const (
-	writeBatch = 1 << 20               // bytes that are worth waking the writer for
-	writeDelay = 20 * time.Millisecond // how long fewer bytes wait
-	retryDelay = 500 * time.Millisecond
+	writeBatch = 1 << 20                // bytes that are worth waking the writer for
+	writeDelay = 20 * time.Millisecond  // how long fewer bytes wait: a tenth of their wait for a sync
+	retryDelay = 500 * time.Millisecond // after a refusal, so that a full or failing disk is not tried without pause
 )
 
 // writer is the state of the one goroutine that creates, extends and deletes segments.

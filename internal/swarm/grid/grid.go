@@ -9,6 +9,7 @@ import (
 )
 
 // maxPods is the number of rows up to which every row is a pod of its own.
+// Beyond it, larger pods keep the links few, at the price of one more hop.
 const maxPods = 64
 
 // Grid arranges a roster: hosts in rows, rows in pods. It never changes once made.

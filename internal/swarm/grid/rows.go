@@ -11,8 +11,8 @@ import (
 )
 
 const (
-	minRow = 4  // smaller racks are pooled
-	maxRow = 48 // larger racks are split, unless the farm is huge
+	minRow = 4  // smaller racks are pooled, so that a piece has all of its alternate delegates
+	maxRow = 48 // larger racks are split, unless the farm is huge, since a host has a link to each of its row
 )
 
 // rack is the hosts that have one label, in order of address.

@@ -17,6 +17,7 @@ type Window struct {
 	limited    bool
 }
 
+// A round is long enough to show the effect of the last change, and has enough transfers for one to have met no busy peer.
 const (
 	roundTime    = 10 * time.Millisecond
 	roundSamples = 16

@@ -8,6 +8,7 @@ import (
 )
 
 // inventorySize is how many of its newest pieces a host lists to a new subscriber.
+// That is about three boots' pieces, in 256 KiB.
 const inventorySize = 32 << 10
 
 // subscribe asks a host of this row for its advertisements, once on each link.

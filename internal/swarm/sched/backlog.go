@@ -12,7 +12,7 @@ import (
 const (
 	// maxBacklog, in pieces, is many boots' plans, and takes about 20 MB.
 	maxBacklog = 256 << 10
-	// minCharge is what a piece of small or unknown size counts for in a window.
+	// minCharge is what a piece of small or unknown size counts for in a window. It keeps the requests in flight within maxRelayed.
 	minCharge = 8 << 10
 	// shareWindow is the least that a host keeps in flight of the pieces that it is the delegate
 	// for. That runs well ahead of the row, so the row finds them here and the origins never idle.
@@ -59,6 +59,7 @@ func (s *Scheduler) needless(w *wish) bool {
 }
 
 func newBacklog() backlog {
+	// The target is a guest's wait behind prefetch. In that time, the least window fills 4 Gb/s, and the largest over 60.
 	return backlog{window: pace.Window{Bytes: 2 << 20, Min: 1 << 20, Max: 16 << 20, Target: 2 * time.Millisecond}}
 }
 

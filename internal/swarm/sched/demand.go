@@ -16,9 +16,9 @@ const demandWindow, minShare = 2 << 20, 256 << 10
 // queued is the urgency of a fetch that has not started, because it waits for room in a guest's share or a lane.
 const queued = piece.Urgency(piece.Urgencies)
 
-// Reader is someone on this host who waits for a piece. Its methods never block.
+// Reader is someone on this host who waits for a piece. Its methods never block, and never call the scheduler.
 type Reader interface {
-	// Deliver says how long the piece was held up by an origin, on this host or on its way here.
+	// Deliver says how long the piece was held up by an origin, on this host or on its way here. Others share data.
 	Deliver(data []byte, forOrigin time.Duration)
 	// Fail says that Config.Patience has run out.
 	Fail()

@@ -9,8 +9,10 @@ import (
 
 const (
 	// A piece that no plan lists is hot once this many hosts of a row have had a guest wait for it.
+	// Two is the least that tells a shared piece from a private one.
 	hotHosts = 2
 	// A host follows its row only this long after one of its own guests last missed a piece.
+	// A booting guest misses more often, so only hosts with such guests follow.
 	followTime = time.Second
 	// hotTag marks the prefetch that the row's demand caused.
 	hotTag = piece.Guess

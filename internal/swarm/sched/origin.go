@@ -16,6 +16,7 @@ type Origin struct {
 
 // NewOrigin returns an origin that has sent nothing.
 func NewOrigin() *Origin {
+	// A million pieces cover a 30 GB image.
 	return &Origin{sentTo: recent.Map[uint32]{Limit: 1 << 20}, ids: map[Client]uint32{}, addrs: map[uint32]string{}}
 }
 

@@ -27,7 +27,7 @@ type World interface {
 	Dial(addr string, origin bool)
 	// HangUp ends a link, if there is one; nothing more is heard from it, not even LinkDown.
 	HangUp(addr string)
-	// Send queues a message on a link that is up or being dialled.
+	// Send queues a message on a link that is up or being dialled. It does not keep m.
 	Send(addr string, m *wire.Message)
 	// Acknowledged reports whether a link's path works: bytes are coming in, or the other end's kernel takes what is sent.
 	Acknowledged(addr string) bool
@@ -35,7 +35,7 @@ type World interface {
 	Starvation() time.Duration
 
 	Has(name piece.Name) bool
-	// Keep stores a verified piece. If it is shared, others hold data too.
+	// Keep stores a verified piece. If it is shared, others hold data too, and otherwise data is the world's to reuse.
 	Keep(name piece.Name, data []byte, reason Reason, shared bool)
 	// Congested reports whether the disk is behind, so that prefetch should wait.
 	Congested() bool
@@ -83,7 +83,7 @@ type Scheduler struct {
 	peers   peerSet
 	budget  budget
 	fetches map[piece.Name]*fetch
-	active  []*fetch // the values of fetches
+	active  []*fetch // the values of fetches; finish moves the last into a gap, so a loop that may end one runs backwards
 	backlog backlog
 	yield   Yield
 
@@ -121,6 +121,7 @@ func New(config Config, world World) *Scheduler {
 		firstGuest: wire.Guest(xxh3.HashString(config.Self)),
 		relayed:    map[Client]int{},
 
+		// A boot reads about 10,000 pieces, so these remember a dozen different boots, and three. What they forget costs only time.
 		holders:    recent.Map[[2]uint32]{Limit: 128 << 10},
 		expected:   recent.Map[struct{}]{Limit: 128 << 10},
 		needs:      recent.Map[uint8]{Limit: 32 << 10},
@@ -148,7 +149,7 @@ func (s *Scheduler) SetGrid(g *grid.Grid) {
 }
 
 // Received takes a message from a link that this host dialled.
-// The data of a Piece must have been checked against its name.
+// The data of a Piece must have been checked against its name, and is the scheduler's from then on.
 func (s *Scheduler) Received(addr string, m *wire.Message) {
 	s.begin()
 	p := s.peers.byAddr[addr]

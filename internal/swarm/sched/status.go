@@ -6,7 +6,7 @@ import (
 	"swarmboot/internal/image/piece"
 )
 
-// maxWaits bounds the list of waiting reads in a Status.
+// maxWaits bounds the list of waiting reads in a Status. An operator needs only a sample.
 const maxWaits = 32
 
 // Status is what an operator sees of a scheduler.

@@ -11,13 +11,15 @@ import (
 )
 
 const (
-	// MaxOpen bounds the requests that one link may have queued.
+	// MaxOpen bounds the requests that one link may have queued. It is above what a sound host's windows let it ask for at once.
 	MaxOpen = 8192
 	// MaxParked bounds one link's pieces that wait for the disk or have just come from it. Prefetch may take half.
+	// So one link cannot take all of a server's reads, and its demand always finds a place.
 	MaxParked = 32
 	// maxPinned bounds the bytes that a link's queue keeps in memory. Further pieces are read from the store.
+	// It is twice a host's window of demand, and keeps one that has stopped reading from holding much.
 	maxPinned = 4 << 20
-	// typicalSize stands for a size that the caller did not know.
+	// typicalSize stands for a size that the caller did not know. It is about a boot's average.
 	typicalSize = 32 << 10
 )
 
@@ -26,7 +28,7 @@ type Item struct {
 	Ref     piece.Ref
 	Urgency piece.Urgency
 	Guest   wire.Guest    // who waits for it, if it is demand
-	Data    []byte        // nil if it is to be read when its turn comes
+	Data    []byte        // shared, so only read; nil if it is to be read when its turn comes
 	Asked   time.Duration // when the request arrived
 	Origin  time.Duration // how long it has waited for an origin since
 	Parked  bool          // it has been to the disk, so nil Data means that there is no copy
@@ -48,7 +50,7 @@ type Link struct {
 	pinned  int                   // the bytes of Data in waiting
 	closed  bool
 
-	charged  int // this link's part of the window
+	charged  int // this link's part of the window; it counts in Queue.inFlight unless stalled
 	batch    int // the part of that which was popped since the last Sent
 	sent     []receipt
 	unsentAt time.Duration // the first Tick since the link last took a piece that was ready for it; 0 if there was none

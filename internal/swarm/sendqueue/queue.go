@@ -13,9 +13,10 @@ import (
 const (
 	// BatchBytes is how much a link sends in one turn, with one system call and one receipt.
 	BatchBytes = 128 << 10
-	// TickInterval is how often a paced queue with pieces in flight needs a Tick.
+	// TickInterval is how often a paced queue with pieces in flight needs a Tick. It is a quarter of stallTime.
 	TickInterval = 25 * time.Millisecond
 	// stallTime is how long a link may hold its part of the window up before it stops counting against the others.
+	// It is far above a round trip, and is the least time after which a host suspects a peer.
 	stallTime = 100 * time.Millisecond
 )
 
@@ -36,12 +37,13 @@ func New(paced bool) *Queue {
 	if !paced {
 		return &Queue{}
 	}
+	// The target is a guest's wait behind prefetch. In that time, the least window fills 1 Gb/s, and the largest over 200.
 	return &Queue{window: &pace.Window{Bytes: 1 << 20, Min: 256 << 10, Max: 64 << 20, Target: 2 * time.Millisecond}}
 }
 
 func (q *Queue) paced() bool { return q.window != nil }
 
-// Open adds a link. wake is called whenever Pop may have something new for it.
+// Open adds a link. wake is called whenever Pop may have something new for it, and must not call the queue.
 func (q *Queue) Open(wake func()) *Link { return &Link{queue: q, wake: wake} }
 
 // NeedsTick reports whether any link has a part of the window. A Push can make that so.
