@@ -28,7 +28,8 @@ func (w *writeWatch) begin() {
 
 func (w *writeWatch) end() {
 	now := int64(time.Since(watchEpoch))
-	if still := now - w.progress.Swap(now); still > w.longest.Load() {
+	still := now - w.progress.Swap(now)
+	if still > w.longest.Load() {
 		w.longest.Store(still)
 	}
 	w.open.Add(-1)

@@ -106,7 +106,8 @@ func (s *Set) dropSurplus() bool {
 	if victim == nil {
 		return false
 	}
-	if bytes := s.evict(victim); bytes != nil {
+	bytes := s.evict(victim)
+	if bytes != nil {
 		s.arena.pool.Put(bytes)
 	}
 	return true

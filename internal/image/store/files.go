@@ -49,7 +49,8 @@ func (o *openFiles) read(disk vfs.FS, p *pack, at location, buf []byte) ([]byte,
 	_, err = file.ReadAt(buf, int64(at.offset))
 	p.swap(file)
 	p.closeLater(file)
-	if oldest := o.admit(p); oldest != nil {
+	oldest := o.admit(p)
+	if oldest != nil {
 		oldest.swap(nil)
 	}
 	return buf, err

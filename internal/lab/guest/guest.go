@@ -87,7 +87,8 @@ func (g *Guest) Audit(ctx context.Context) Result {
 		if !g.result.Finished {
 			break
 		}
-		if _, answered := g.perform(ctx, op, &buf); !answered {
+		_, answered := g.perform(ctx, op, &buf)
+		if !answered {
 			g.result.Finished, g.result.LastError = false, "no answer when reading back its writes"
 		}
 	}

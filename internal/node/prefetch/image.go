@@ -104,7 +104,8 @@ func (m *Image) Close() {
 
 // prepare has pieces fetched and decoded.
 func (m *Image) prepare(tag uint64, refs []piece.Ref, u piece.Urgency) {
-	if missing := m.Decode(refs, u); len(missing) > 0 {
+	missing := m.Decode(refs, u)
+	if len(missing) > 0 {
 		m.Swarm.Prefetch(tag, missing, u)
 	}
 }

@@ -103,7 +103,8 @@ func (p *Placer) restart() {
 func (p *Placer) Place(r Release) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if _, known := p.moveToFront(r); !known {
+	_, known := p.moveToFront(r)
+	if !known {
 		p.restart()
 	}
 }

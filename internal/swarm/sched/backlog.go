@@ -155,7 +155,8 @@ func (s *Scheduler) start(l *lane, urgency piece.Urgency, room int) {
 		if needless {
 			continue
 		}
-		if f := s.fetchFor(ref, urgency, 0); f.lane == nil {
+		f := s.fetchFor(ref, urgency, 0)
+		if f.lane == nil {
 			f.lane = l
 			l.inFlight += f.charge()
 			s.advance(f)
