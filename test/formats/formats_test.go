@@ -1,12 +1,11 @@
 // Package formats checks that this version opens what every earlier one stored.
-// Each folder in testdata was written by one version, and is never changed.
+// Each folder in testdata was written by one version, and is never changed. The script write adds one for a release.
 package formats
 
 import (
-	"bytes"
 	"crypto/sha256"
-	"encoding/hex"
 	"errors"
+	"fmt"
 	"log/slog"
 	"net"
 	"os"
@@ -27,29 +26,35 @@ import (
 	"swarmboot/test/must"
 )
 
-// scratch is a folder whose path is short enough for sockets.
-func scratch(t *testing.T) string {
+// copyOf returns a copy of a fixture, in a folder whose path is short enough for sockets.
+func copyOf(t *testing.T, fixture string) string {
 	dir := must.Get(os.MkdirTemp("", "formats"))
 	t.Cleanup(func() { must.Do(os.RemoveAll(dir)) })
+	must.Do(os.CopyFS(dir, os.DirFS(filepath.Join("testdata", fixture))))
 	return dir
 }
 
 // startOrigin runs an origin on a fixture's store.
-func startOrigin(t *testing.T, dir string) (operator *originapi.Client, ring *keys.Ring, stop func()) {
-	ring = must.Get(keys.Load(filepath.Join(dir, "test-only.key")))
+func startOrigin(t *testing.T, dir string) (operator *originapi.Client, stop func()) {
+	ring := must.Get(keys.Load(filepath.Join(dir, "test-only.key")))
 	o := must.Get(origin.Start(origin.Config{Store: filepath.Join(dir, "store"), Listener: must.Get(net.Listen("tcp", "127.0.0.1:0")), Keys: ring, Log: logTo(t)}))
 	operator = must.Get(originapi.NewClient([]string{o.Addr()}, ring, keys.Publisher))
-	return operator, ring, func() {
+	return operator, func() {
 		operator.Close()
 		must.Do(o.Close())
 	}
 }
 
+// startNode runs a node on a fixture's data folder.
+func startNode(t *testing.T, dir string, origins ...string) *node.Node {
+	return must.Get(node.Start(node.Config{Data: filepath.Join(dir, "node"), Listen: "127.0.0.1:0", Origins: origins,
+		Keys: must.Get(keys.Load(filepath.Join(dir, "test-only.key"))), CacheLimit: 64 << 20, Log: logTo(t)}))
+}
+
 // start runs an origin and a node on a fixture's files.
 func start(t *testing.T, dir string) (n *node.Node, operator *originapi.Client, stop func()) {
-	operator, ring, stopOrigin := startOrigin(t, dir)
-	n = must.Get(node.Start(node.Config{Data: filepath.Join(dir, "node"), Listen: "127.0.0.1:0", Origins: operator.Origins(),
-		Keys: ring, CacheLimit: 64 << 20, Log: logTo(t)}))
+	operator, stopOrigin := startOrigin(t, dir)
+	n = startNode(t, dir, operator.Origins()...)
 	return n, operator, func() {
 		must.Do(n.Close())
 		stopOrigin()
@@ -58,24 +63,22 @@ func start(t *testing.T, dir string) (n *node.Node, operator *originapi.Client, 
 
 func logTo(t *testing.T) *slog.Logger { return slog.New(slog.NewTextHandler(t.Output(), nil)) }
 
-func read(t *testing.T, disk nodeapi.Disk) []byte {
+// expect reads a whole disk, and compares it with the sum in a file of the fixture.
+func expect(t *testing.T, disk nodeapi.Disk, dir, file string) {
+	t.Helper()
 	client := must.Get(nbd.Dial(t.Context(), disk.URI))
 	defer client.Close()
 	data := make([]byte, client.Size())
 	must.Do(client.ReadAt(data, 0))
-	return data
-}
-
-func sumLine(data []byte) []byte {
-	sum := sha256.Sum256(data)
-	return []byte(hex.EncodeToString(sum[:]) + "\n")
+	if fmt.Sprintf("%x\n", sha256.Sum256(data)) != string(must.Get(os.ReadFile(filepath.Join(dir, file)))) {
+		t.Errorf("VM %s does not match %s", disk.VM, file)
+	}
 }
 
 func TestEveryEarlierVersionsFilesOpen(t *testing.T) {
 	for _, version := range must.Get(os.ReadDir("testdata")) {
 		t.Run(version.Name(), func(t *testing.T) {
-			dir := scratch(t)
-			must.Do(os.CopyFS(dir, os.DirFS(filepath.Join("testdata", version.Name()))))
+			dir := copyOf(t, version.Name())
 			st := must.Get(store.Open(vfs.OS, filepath.Join(dir, "store")))
 			if damaged := must.Get(st.Verify(t.Context())); len(damaged) > 0 {
 				t.Errorf("the store is damaged: %v", damaged)
@@ -92,11 +95,9 @@ func TestEveryEarlierVersionsFilesOpen(t *testing.T) {
 
 			n, operator, stop := start(t, dir)
 			defer stop()
+			must.Get(n.Drain(t.Context(), nodeapi.Drain{Undo: true}))
 			for vm, file := range map[string]string{"written": "written.sha256", "fresh": "image.sha256"} {
-				disk := must.Get(n.Attach(t.Context(), nodeapi.Attach{VM: vm, Image: "rc", Resume: vm == "written"}))
-				if !bytes.Equal(sumLine(read(t, disk)), must.Get(os.ReadFile(filepath.Join(dir, file)))) {
-					t.Errorf("VM %s does not match %s", vm, file)
-				}
+				expect(t, must.Get(n.Attach(t.Context(), nodeapi.Attach{VM: vm, Image: "rc", Resume: vm == "written"})), dir, file)
 			}
 			if _, err := operator.Resolve(t.Context(), catalog.Ref{Name: "old"}); !errors.Is(err, originapi.ErrRemoved) {
 				t.Errorf("the removed name gave %v", err)
@@ -114,9 +115,8 @@ func TestEveryEarlierVersionsFilesOpen(t *testing.T) {
 // A VM stands on the removed image, and only the origin's files say so.
 func TestEveryEarlierVersionsHostsKeepTheirImages(t *testing.T) {
 	for _, version := range must.Get(os.ReadDir("testdata")) {
-		dir := scratch(t)
-		must.Do(os.CopyFS(dir, os.DirFS(filepath.Join("testdata", version.Name()))))
-		operator, _, stop := startOrigin(t, dir)
+		dir := copyOf(t, version.Name())
+		operator, stop := startOrigin(t, dir)
 		report := must.Get(operator.Collect(t.Context(), originapi.Retention{})).Origins[operator.Origins()[0]]
 		if len(report.Spared) != 1 || len(report.SparedFor) != 1 || !report.SparedFor[0].InUse {
 			t.Errorf("%s: gc did %+v", version.Name(), report)
