@@ -19,6 +19,7 @@ import (
 	"swarmboot/internal/platform/retry"
 	"swarmboot/internal/platform/vfs"
 	"swarmboot/test/must"
+	"swarmboot/test/slow"
 )
 
 // racks starts two racks of four hosts.
@@ -78,6 +79,7 @@ func TestEveryRackComesToHoldAReleaseAndItsSuccessor(t *testing.T) {
 }
 
 func TestEveryHostComesToHoldAWholeImageButNotDuringAStorm(t *testing.T) {
+	slow.Test(t)
 	f := newFarm(t)
 	hosts := f.racks()
 	busy, idle := hosts[0], hosts[7]
@@ -111,6 +113,7 @@ func TestEveryHostComesToHoldAWholeImageButNotDuringAStorm(t *testing.T) {
 }
 
 func TestANewImageFillsACacheThatIsFullOfWhatGuestsReadOfAnother(t *testing.T) {
+	slow.Test(t)
 	f := newFarm(t)
 	var hosts []*host
 	for range 8 {

@@ -9,6 +9,7 @@ import (
 	"swarmboot/internal/origin/originapi"
 	"swarmboot/internal/platform/keys"
 	"swarmboot/test/must"
+	"swarmboot/test/slow"
 )
 
 func TestHostsJoinLeaveAndReturn(t *testing.T) {
@@ -57,6 +58,7 @@ func TestHostIsUpIfAnyOriginSaysSo(t *testing.T) {
 }
 
 func TestSilenceIsNoticedOnBothSides(t *testing.T) {
+	slow.Test(t)
 	t.Parallel()
 	r := newRig(t, 1)
 	h := r.joined(0)

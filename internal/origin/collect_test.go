@@ -16,6 +16,7 @@ import (
 	"swarmboot/internal/platform/keys"
 	"swarmboot/internal/platform/vfs"
 	"swarmboot/test/must"
+	"swarmboot/test/slow"
 )
 
 func (r *rig) collect(retention originapi.Retention) originapi.Collected {
@@ -71,6 +72,7 @@ func TestKeepLast(t *testing.T) {
 
 // The host dies before its first report, and only one origin ever heard of the VM.
 func TestASilentHostKeepsItsImagesUntilForgotten(t *testing.T) {
+	slow.Test(t)
 	t.Parallel()
 	r := newRig(t, 2)
 	ctx := t.Context()
@@ -135,6 +137,7 @@ func TestDamagedHostsStopGCButNotTheOrigin(t *testing.T) {
 }
 
 func TestDamageOnOneOriginStopsGCOnAll(t *testing.T) {
+	slow.Test(t)
 	t.Parallel()
 	for _, file := range []string{"hosts.json", "catalog.json"} {
 		r := newRig(t, 2)

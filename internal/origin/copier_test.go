@@ -12,9 +12,11 @@ import (
 	"swarmboot/internal/platform/vfs"
 	"swarmboot/internal/platform/vfs/crashfs"
 	"swarmboot/test/must"
+	"swarmboot/test/slow"
 )
 
 func TestEmptyOriginCatchesUp(t *testing.T) {
+	slow.Test(t)
 	t.Parallel()
 	r := newRig(t, 2)
 	full, empty := r.origins[0], r.origins[1]
@@ -64,6 +66,7 @@ func TestEmptyOriginCatchesUp(t *testing.T) {
 }
 
 func TestOriginsLearnOfEachOtherFromACommandAndRemember(t *testing.T) {
+	slow.Test(t)
 	t.Parallel()
 	r := newRig(t, 2)
 	r.origins[0].publishLocally("first", randomImage(1, 1<<20))
@@ -107,6 +110,7 @@ func TestOldDiskDoesNotBringARemovedNameBack(t *testing.T) {
 }
 
 func TestRestartedOriginServesAloneAndPublishesOnceItsPeerIsForgotten(t *testing.T) {
+	slow.Test(t)
 	t.Parallel()
 	r := newRig(t, 2)
 	left, lost := r.origins[0], r.origins[1]

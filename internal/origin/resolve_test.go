@@ -16,6 +16,7 @@ import (
 	"swarmboot/internal/platform/keys"
 	"swarmboot/internal/platform/retry"
 	"swarmboot/test/must"
+	"swarmboot/test/slow"
 )
 
 var someBoot = profile.Boot{Offsets: []int64{0}}
@@ -72,6 +73,7 @@ func TestManyResolveAtOnce(t *testing.T) {
 }
 
 func TestSilentOriginHoldsUpNeitherResolveNorHandIn(t *testing.T) {
+	slow.Test(t)
 	t.Parallel()
 	r := newRig(t, 2)
 	record := r.publish("rc", randomImage(1, 1<<20))

@@ -14,6 +14,7 @@ import (
 	"swarmboot/internal/platform/keys"
 	"swarmboot/internal/platform/vfs/crashfs"
 	"swarmboot/test/must"
+	"swarmboot/test/slow"
 )
 
 func TestPublishSendsOnlyWhatIsMissingAndSurvivesPowerLoss(t *testing.T) {
@@ -69,6 +70,7 @@ func TestInterruptedPublishGoesOn(t *testing.T) {
 
 // The second origin's disk dies at each step of a publish in turn.
 func TestPublishSucceedsOnlyIfDurableEverywhere(t *testing.T) {
+	slow.Test(t)
 	t.Parallel()
 	r := newRig(t, 2)
 	for step, done := int64(1), false; !done; step++ {
@@ -92,6 +94,7 @@ func TestPublishSucceedsOnlyIfDurableEverywhere(t *testing.T) {
 }
 
 func TestRacingPublishersLeaveOneImage(t *testing.T) {
+	slow.Test(t)
 	t.Parallel()
 	r := newRig(t, 2)
 	r.publish("introduces-the-origins", tinyImage)

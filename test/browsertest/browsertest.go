@@ -11,6 +11,8 @@ import (
 	"swarmboot/test/poll"
 
 	"github.com/chromedp/chromedp"
+
+	"swarmboot/test/slow"
 )
 
 // Page is an open tab. Its methods end the test if they fail.
@@ -22,6 +24,7 @@ type Page struct {
 // Open starts a browser that lasts as long as the test. Without Chromium the test is skipped, except in CI.
 func Open(t *testing.T, url string) Page {
 	t.Helper()
+	slow.Test(t)
 	program, err := exec.LookPath("chromium")
 	if err != nil && os.Getenv("CI") == "" {
 		t.Skip(err)

@@ -21,6 +21,7 @@ import (
 	"swarmboot/internal/lab/rigtest"
 	"swarmboot/test/history/check"
 	"swarmboot/test/must"
+	"swarmboot/test/slow"
 )
 
 var (
@@ -31,6 +32,7 @@ var (
 )
 
 func newSetup(t *testing.T) setup {
+	slow.Test(t)
 	s := setup{seed: *seed, bin: build(t, journaling, nil), planted: build(t, plantFiles, plantPatches)}
 	if s.seed == 0 {
 		s.seed = 1 + rand.Uint64N(1<<30)

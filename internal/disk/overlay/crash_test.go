@@ -11,6 +11,7 @@ import (
 
 	"swarmboot/internal/platform/vfs/crashfs"
 	"swarmboot/test/must"
+	"swarmboot/test/slow"
 )
 
 // history is what a guest may find on its disk.
@@ -114,6 +115,7 @@ func recovered(t *testing.T, disk *crashfs.FS, p policy) []byte {
 var underLimit = policy{limit: 110 << 10, segmentSize: 4 << 10, recordSize: 4 << 10, slack: 1 << 20, pageExtents: 8, budget: crowded}
 
 func TestCrashAtEveryStep(t *testing.T) {
+	slow.Test(t)
 	t.Parallel()
 	for seed, p := range []policy{tiny, tiny, underLimit} {
 		removals := 0
@@ -138,6 +140,7 @@ func TestCrashAtEveryStep(t *testing.T) {
 }
 
 func TestCrashAtEveryStepOfRecovery(t *testing.T) {
+	slow.Test(t)
 	t.Parallel()
 	for seed := range uint64(20) {
 		disk, h := created(t, seed), newHistory(blankDisk())
@@ -176,6 +179,7 @@ func TestCrashAtEveryStepOfCreate(t *testing.T) {
 // After one failed operation, the overlay either goes on or refuses to flush. Reopening it, with
 // the page cache intact, must not turn a failed sync into a success.
 func TestErrorAtEveryStep(t *testing.T) {
+	slow.Test(t)
 	t.Parallel()
 	created(t, 1).FailEach(syscall.EIO, func(disk *crashfs.FS) {
 		d, err := open(disk, dir, image, diskSize, tiny)

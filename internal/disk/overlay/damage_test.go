@@ -13,6 +13,7 @@ import (
 	"swarmboot/internal/platform/vfs"
 	"swarmboot/internal/platform/vfs/crashfs"
 	"swarmboot/test/must"
+	"swarmboot/test/slow"
 )
 
 func edit(t *testing.T, disk vfs.FS, name string, change func([]byte) []byte) {
@@ -56,6 +57,7 @@ func expectRightOrError(t *testing.T, disk vfs.FS, want []byte) {
 }
 
 func TestDamageNeverGivesWrongBytes(t *testing.T) {
+	slow.Test(t)
 	t.Parallel()
 	disk, h := created(t, 1), newHistory(blankDisk())
 	d := stepwise(opened(t, disk, tiny))

@@ -17,6 +17,7 @@ import (
 	"swarmboot/internal/platform/retry"
 	"swarmboot/internal/platform/vfs/crashfs"
 	"swarmboot/test/must"
+	"swarmboot/test/slow"
 )
 
 // need skips a test outside CI if a program is missing.
@@ -73,6 +74,7 @@ func mustFail(t *testing.T, c Config, want string) {
 var packTools = map[string]string{".gz": "gzip -1", ".xz": "xz -0", ".zst": "zstd"}
 
 func TestAPackedImageIsTheDiskInside(t *testing.T) {
+	slow.Test(t)
 	data := slices.Concat(content(1, 2<<20), make([]byte, 3<<20), content(2, 512), make([]byte, 2<<20))
 	plain, _ := mustRun(t, crashfs.New(1), stream("a", data))
 	insides := map[Format][]byte{Raw: data, Qcow2: asQcow2(t, data, "-o", "preallocation=metadata")}

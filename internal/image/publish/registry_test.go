@@ -30,6 +30,7 @@ import (
 
 	"swarmboot/internal/image/piece"
 	"swarmboot/test/must"
+	"swarmboot/test/slow"
 )
 
 const (
@@ -140,6 +141,7 @@ func layer(members ...member) []byte {
 }
 
 func TestAContainerDiskIsTheOneFileUnderDisk(t *testing.T) {
+	slow.Test(t)
 	r, data, old := startRegistry(t), content(1, 2<<20), content(2, 1<<20)
 	disk, oldDisk := member{"disk/disk.img", data}, member{"disk/old.img", old}
 	for tag, layers := range map[string][][]byte{

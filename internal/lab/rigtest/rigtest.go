@@ -12,6 +12,7 @@ import (
 	"testing"
 
 	"swarmboot/internal/lab/rig"
+	"swarmboot/test/slow"
 )
 
 var (
@@ -35,9 +36,10 @@ func (m Main) Run() int {
 	return m.M.Run()
 }
 
-// Binary builds swarmboot with these build tags, once for all of a package's tests.
+// Binary builds swarmboot with these build tags, once for all of a package's tests. A -short run skips the test.
 func Binary(t testing.TB, tags ...string) string {
 	t.Helper()
+	slow.Test(t)
 	list := strings.Join(tags, ",")
 	build, _ := built.LoadOrStore(list, sync.OnceValues(func() (string, error) {
 		if buildDir == "" {
@@ -59,6 +61,7 @@ func Binary(t testing.TB, tags ...string) string {
 // NeedRoot skips a test that needs network namespaces, or fails it in CI.
 func NeedRoot(t testing.TB) {
 	t.Helper()
+	slow.Test(t)
 	_, ipErr := exec.LookPath("ip")
 	_, nftErr := exec.LookPath("nft")
 	if os.Geteuid() == 0 && ipErr == nil && nftErr == nil {
@@ -75,6 +78,7 @@ func NeedRoot(t testing.TB) {
 // and a failed test shows the end of each log.
 func New(t testing.TB, c rig.Config) *rig.Rig {
 	t.Helper()
+	slow.Test(t)
 	if c.Namespaces || c.Tmpfs {
 		NeedRoot(t)
 	}

@@ -7,6 +7,7 @@ import (
 
 	"swarmboot/internal/image/piece"
 	"swarmboot/internal/lab/sim"
+	"swarmboot/test/slow"
 )
 
 const mebibyte = 16 // as a number of pieces
@@ -50,6 +51,7 @@ func (l *loaded) guest(host, depth int, read func() sim.Read) func(sim.Result) t
 }
 
 func TestGuestsKeepTheirDeadlineBesideScanners(t *testing.T) {
+	slow.Test(t)
 	for name, scanners := range map[string][]int{
 		"six on its host":  {0, 0, 0, 0, 0, 0},
 		"one on each host": {0, 1, 2, 3, 4, 5, 6, 7},
@@ -92,6 +94,7 @@ func TestFarmFallsQuietSoonAfterOverload(t *testing.T) {
 
 // The limit is the origins, 29 neighbours and 32 others.
 func TestLinksStayFew(t *testing.T) {
+	slow.Test(t)
 	for name, c := range map[string]struct{ hosts, batches int }{
 		"with one host in the last rack": {201, 0},
 		"as the hosts join":              {200, 10},

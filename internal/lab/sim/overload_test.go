@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"swarmboot/internal/lab/sim"
+	"swarmboot/test/slow"
 )
 
 // Every host waits a fifth of a second for each turn, and now and then over a second. None has failed.
@@ -29,6 +30,7 @@ func TestAStarvedFarmAddsNothingToItsOwnLoad(t *testing.T) {
 
 // Each guest has 10 MB/s. What an origin's last pause showed must not excuse the other's.
 func TestReadsMeetTheirDeadlineWhileOriginsPauseInTurn(t *testing.T) {
+	slow.Test(t)
 	const hosts, guests, pause = 5, 12, 4 * time.Second
 	for _, gap := range []time.Duration{0, 500 * ms, 3 * time.Second} {
 		t.Run(gap.String(), func(t *testing.T) {

@@ -9,6 +9,7 @@ import (
 
 	"swarmboot/internal/image/piece"
 	"swarmboot/internal/lab/sim"
+	"swarmboot/test/slow"
 )
 
 const (
@@ -154,6 +155,7 @@ func TestFarmOfOneHost(t *testing.T) {
 
 // The limit is below the first hedge, so a circle of waiting hosts cannot hide behind a timeout.
 func TestDisagreeingRostersNeverDeadlock(t *testing.T) {
+	slow.Test(t)
 	forSeeds(t, 100, func(t *testing.T, s *storm) {
 		s.confuse()
 		s.checkOriginLoad(t, s.check(t, 190*ms), 1.2)
@@ -161,6 +163,7 @@ func TestDisagreeingRostersNeverDeadlock(t *testing.T) {
 }
 
 func TestReadsMeetTheirDeadlineWhileATenthFail(t *testing.T) {
+	slow.Test(t)
 	forSeeds(t, 300, func(t *testing.T, s *storm) {
 		for _, n := range s.random.Perm(s.hosts)[:s.hosts/10] {
 			s.fail(n, 20*time.Second)
@@ -176,6 +179,7 @@ func TestReadsMeetTheirDeadlineWhileATenthFail(t *testing.T) {
 }
 
 func TestPausedOrCrawlingHostsCostLittle(t *testing.T) {
+	slow.Test(t)
 	forSeeds(t, 40, func(t *testing.T, s *storm) {
 		for i, n := range s.random.Perm(s.hosts)[:s.hosts/10] {
 			s.faulted[n] = true
@@ -187,6 +191,7 @@ func TestPausedOrCrawlingHostsCostLittle(t *testing.T) {
 }
 
 func TestEveryBootEndsAfterAnyFaults(t *testing.T) {
+	slow.Test(t)
 	forSeeds(t, 100, func(t *testing.T, s *storm) {
 		for n := range s.hosts + 2 {
 			if s.random.IntN(3) > 0 {

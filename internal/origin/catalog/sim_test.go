@@ -16,6 +16,7 @@ import (
 	"swarmboot/internal/image/piece"
 	"swarmboot/internal/image/store"
 	"swarmboot/internal/platform/retry"
+	"swarmboot/test/slow"
 )
 
 var (
@@ -32,6 +33,7 @@ const (
 )
 
 func TestNoImageInUseIsFreedAndNoNameHasTwoMeanings(t *testing.T) {
+	slow.Test(t)
 	const shares = 8
 	var mu sync.Mutex
 	var all sync.WaitGroup

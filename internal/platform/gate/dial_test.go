@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"swarmboot/test/must"
+	"swarmboot/test/slow"
 )
 
 // zone is a resolver with one answer for every name.
@@ -76,6 +77,7 @@ func TestLearnWaitsOnlyForNewNames(t *testing.T) {
 }
 
 func TestDialWaitsForTheLookupAndTriesEveryAddress(t *testing.T) {
+	slow.Test(t)
 	t.Parallel()
 	listener := must.Get(net.Listen("tcp", "127.0.0.1:0"))
 	_, port, _ := net.SplitHostPort(listener.Addr().String())

@@ -17,6 +17,7 @@ import (
 
 	"swarmboot/test/must"
 	"swarmboot/test/poll"
+	"swarmboot/test/slow"
 )
 
 // The test binary plays two more parts: a program that calls Run, and a command that prints the signals that it gets.
@@ -223,6 +224,7 @@ func TestEverythingThatAJobStartedEndsWithIt(t *testing.T) {
 }
 
 func TestWhatAJobLeavesIsAskedToEndAndThenKilled(t *testing.T) {
+	slow.Test(t)
 	t.Parallel()
 	r := startRunner(t, `{ sh -c 'trap "echo asked >&4" TERM; echo $$; while :; do sleep 0.01; done' 2>&- & } 4>&3 | head -1; exit 3`, func(cmd *exec.Cmd) {
 		cmd.ExtraFiles, cmd.SysProcAttr.Setctty = []*os.File{cmd.Stdout.(*os.File)}, false // the job inherits descriptor 3

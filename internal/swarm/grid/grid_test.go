@@ -10,6 +10,8 @@ import (
 	"testing"
 
 	"pgregory.net/rapid"
+
+	"swarmboot/test/slow"
 )
 
 func farm(hosts int, rack func(host int) string) (members []Member) {
@@ -116,6 +118,7 @@ func TestHostsOfAPartRackJoinAnotherRow(t *testing.T) {
 }
 
 func TestChangedGridIsTheGridOfItsRoster(t *testing.T) {
+	slow.Test(t)
 	rapid.Check(t, func(t *rapid.T) {
 		racks := rapid.IntRange(1, 90).Draw(t, "racks")
 		random := rand.New(rand.NewPCG(rapid.Uint64().Draw(t, "seed"), 0))
