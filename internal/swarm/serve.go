@@ -10,7 +10,7 @@ import (
 	"swarmboot/internal/swarm/wire"
 )
 
-// acceptPause is the wait after a failed Accept, as when descriptors have run out.
+// acceptPause is the wait after a failed Accept, as when descriptors have run out. Without it, the loop would spin.
 const acceptPause = 50 * time.Millisecond
 
 func (s *Swarm) accept(listener net.Listener) {

@@ -7,7 +7,7 @@ import (
 )
 
 const (
-	firstPace    = 32 * time.Millisecond // the rest for a whole slack of writes, while all headroom is left
+	firstPace    = 32 * time.Millisecond // the rest for a whole slack of writes, while all headroom is left: too short to notice
 	shortestRest = time.Millisecond      // shorter ones are added up, since a sleep would overrun them
 	longestRest  = 25 * time.Millisecond // for one write, so that a queue of 64 still drains within 2 s
 )

@@ -10,9 +10,9 @@ import (
 
 // The reserve is files of no meaning. It gives a full disk the room to record a removal and to rewrite a pack.
 const (
-	reserveFile  = 1 << 20 // bytes
+	reserveFile  = 1 << 20 // bytes: small, since a file is given up whole
 	reserveFiles = 160     // at most: a full pack, and room to spare
-	reserveShare = 8       // a small store keeps this fraction of its size, or its largest pack's if that is more
+	reserveShare = 8       // a small store may be on a small disk, so it keeps this fraction of its size, or its largest pack's if that is more
 	reserveExtra = 2       // files, for the catalogue and the tombstones
 )
 

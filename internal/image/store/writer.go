@@ -20,7 +20,8 @@ import (
 const (
 	// maxOpenPacks is above one because the kernel lets only one thread at a time write to a file.
 	maxOpenPacks = 4
-	flushBytes   = 1 << 20
+	// flushBytes saves system calls. With maxOpenPacks, it took 30% off a publish's system time. See journal/publish.md.
+	flushBytes = 1 << 20
 	// syncBytes keeps the disk at work while pieces arrive, so that little is left for Commit.
 	syncBytes = 8 << 20
 )

@@ -5,6 +5,7 @@ import (
 	"swarmboot/internal/image/profile"
 )
 
+// These beat a window of 32 by a second, because requests travel in fewer messages. See journal/cpu.md.
 const (
 	steerWindow = 96 // pieces ahead of a guest: about 2.4 MB stored, or 30 ms of its reading
 	steerRefill = 48 // nothing is asked for until a piece this near is wanted, which makes batches

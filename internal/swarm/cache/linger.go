@@ -9,6 +9,7 @@ import (
 
 // A booting guest flushes hundreds of times, and each flush would wait behind the cache's writes and syncs.
 // So new pieces linger in memory while Config.Linger allows it, but never for longer than this.
+// It outlasts a boot, and bounds how long the row goes without hearing of them.
 const longestLinger = 30 * time.Second
 
 // mayLinger returns how many buffered bytes the writer should leave unwritten for now.

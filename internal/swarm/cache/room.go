@@ -8,7 +8,8 @@ import (
 )
 
 const (
-	maxReserve    = 256 << 20        // the cache leaves this much of its disk free, or a sixteenth if that is less
+	// The cache leaves this much of its disk free, or a sixteenth if that is less, so that guests can write while it makes way.
+	maxReserve    = 256 << 20
 	claimPatience = 30 * time.Second // long, since the claimant is a guest's write, which would otherwise fail
 	maxClaims     = 64               // that are queued; further ones wait for a place
 )

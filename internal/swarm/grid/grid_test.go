@@ -64,7 +64,7 @@ func TestEachKeyHasOneRootAndLoadIsEven(t *testing.T) {
 		for key := range uint64(keys) {
 			roots := 0
 			for _, m := range members {
-				if g.View(m.Addr).IsRoot(key, 0) {
+				if g.View(m.Addr).isRoot(key) {
 					roots++
 					load[m.Addr]++
 				}
@@ -102,7 +102,7 @@ func TestRowWithNoLiveHostOwnsNothing(t *testing.T) {
 	}
 	view := New(members).View("h0")
 	for key := range uint64(200) {
-		if view.Delegate(key) == view.Position() && !view.IsRoot(key, 0) {
+		if view.Delegate(key) == view.Position() && !view.isRoot(key) {
 			t.Fatalf("key %d has its root in the dead rack", key)
 		}
 	}
@@ -175,4 +175,10 @@ func TestOriginsShareTheKeysEquallyAndMostDelegatesNeedOnlyOne(t *testing.T) {
 	if min(taken[0], taken[1]) < keys*48/100 || len(links) > hosts*5/4 {
 		t.Errorf("the origins have %v keys, and %d delegates use %d links to them", taken, hosts, len(links))
 	}
+}
+
+// isRoot reports whether this host is the key's first root.
+func (v View) isRoot(key uint64) bool {
+	got, _ := v.Route(nil, key)
+	return got == rank(0, 0, 0)
 }

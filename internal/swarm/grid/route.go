@@ -76,17 +76,6 @@ func (v View) Share() Share { return Share{v.self.host, len(v.Row())} }
 // Holds reports whether a key is in the share.
 func (s Share) Holds(key uint64) bool { return s.Of > 0 && pick(hostPoint(key, 0), s.Of) == s.Position }
 
-// IsRoot reports whether this host is the key's first root (n = 0) or a later one.
-// In a farm of one row, the later roots are that row's later delegates.
-func (v View) IsRoot(key uint64, n int) bool {
-	var buf [hostChoices + rowChoices + podChoices]string
-	got, _ := v.Route(buf[:0], key)
-	if len(v.grid.pods) == 1 {
-		return got == rank(n, 0, 0)
-	}
-	return got == rank(0, 0, n)
-}
-
 func rank(host, row, pod int) Rank {
 	return Rank(1 + (host*(rowChoices+1)+row)*(podChoices+1) + pod)
 }

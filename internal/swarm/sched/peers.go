@@ -16,6 +16,7 @@ const (
 	// because TCP backs off for ever longer, also on a path that works again.
 	deadAfter = time.Second
 	// A link that has been silent for this long is dialled afresh even if its path works.
+	// It is long, since a starved peer is silent for many seconds, and handshakes starve it further.
 	stuckAfter = time.Minute
 	// A peer that is down is dialled at least this often, so that it is soon used when it returns.
 	maxRedial = 2 * time.Second
