@@ -111,7 +111,8 @@ func (in *input) splitRange(ctx context.Context, offset, end int64, free <-chan 
 	for end < 0 || offset < end {
 		s := &segment{offset: offset, marked: make(chan struct{}), done: make(chan struct{})}
 		var err error
-		if s.buffers, err = receive(ctx, free); err != nil {
+		s.buffers, err = receive(ctx, free)
+		if err != nil {
 			return err
 		}
 		if in.stream != nil {
@@ -184,7 +185,8 @@ func (s *segment) store(ctx context.Context, maker *pieceMaker, pieces []cutPiec
 	for i, found := range maker.to.Find(maker.proof, contents...) {
 		p := pieces[i]
 		ref, added, err := maker.make(ctx, s.stored, p, found)
-		if err = cmp.Or(err, ctx.Err()); err != nil {
+		err = cmp.Or(err, ctx.Err())
+		if err != nil {
 			return err
 		}
 		s.entries = append(s.entries, index.Entry{Offset: p.offset, Length: uint32(len(p.plain)), Ref: ref})

@@ -95,7 +95,8 @@ func (r *resource) get(ctx context.Context, from int64) (*response, error) {
 	reply.stall = time.AfterFunc(r.stalls, func() { reply.abort(errStalled) })
 	defer reply.stall.Stop()
 	var err error
-	if reply.Response, err = r.follow(reply.ctx, from); err != nil { //nolint:bodyclose // close does
+	reply.Response, err = r.follow(reply.ctx, from) //nolint:bodyclose // close does
+	if err != nil {
 		reply.abort(nil)
 		return nil, err
 	}
@@ -116,7 +117,8 @@ func (r *resource) follow(ctx context.Context, from int64) (*http.Response, erro
 			return reply, err
 		}
 		reply.Body.Close()
-		if address, err = reply.Location(); err != nil {
+		address, err = reply.Location()
+		if err != nil {
 			return nil, errors.New("the server redirects to an address that is not a valid URL")
 		}
 		if address.User == nil && address.Scheme == r.address.Scheme && strings.EqualFold(address.Host, r.address.Host) {

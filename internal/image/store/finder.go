@@ -35,7 +35,8 @@ func (h *hintIndex) update(disk vfs.FS, t *table) entries {
 	var added entries
 	packs := make(map[uint32]bool, len(t.packs))
 	for number, p := range t.packs {
-		if packs[number] = h.packs[number]; !packs[number] {
+		packs[number] = h.packs[number]
+		if !packs[number] {
 			rows, _, err := readPackTable(disk, p.path) // what is not found is only compressed again
 			packs[number] = err == nil
 			for _, row := range rows {
@@ -112,7 +113,8 @@ func (f *Finder) Find(proof Proof, c Content) (found Found) {
 			continue
 		}
 		found.Ref = piece.Ref{Name: row.name, Size: row.size}
-		if found.Held = proof == CheckedLately && f.vouches(at, row, c); found.Held {
+		found.Held = proof == CheckedLately && f.vouches(at, row, c)
+		if found.Held {
 			break
 		}
 		stored, err := f.store.files.read(f.store.fs, p, at, buf)

@@ -23,7 +23,8 @@ func (s *Store) walk(ctx context.Context, digest piece.Name, size int64, visit f
 		func(ref piece.Ref, _, _ int64) error {
 			var err error
 			page, err = s.Read(ref.Name)
-			if visit(ref, err == nil); err != nil {
+			visit(ref, err == nil)
+			if err != nil {
 				return index.ErrSkipPage
 			}
 			return nil

@@ -31,7 +31,8 @@ func (c *checker) contents(d *Disk) {
 	}
 	for i := range d.Ops {
 		if read := &d.Ops[i]; read.Kind == Read && read.Error == "" {
-			if c.Judged["reads"]++; read.Committed {
+			c.Judged["reads"]++
+			if read.Committed {
 				c.Judged["reads of committed disks"]++
 			} else if read.Kept {
 				c.Judged["reads of kept disks"]++
@@ -109,7 +110,8 @@ func judge(read *Op, got Content, changes []*change) (promise Promise, why, over
 	once := got.Image // the sector did hold this at some time
 	for _, w := range changes {
 		if w.Start < read.End && (w.Kind == Zero && got.Zeros || got.Written && got.Write == w.number) {
-			if once = true; latest == nil || w.End >= latest.Start {
+			once = true
+			if latest == nil || w.End >= latest.Start {
 				return "", "", ""
 			}
 		}
@@ -140,7 +142,8 @@ func (c *checker) service(d *Disk) {
 		case op.Broken && c.nodeEnded(d.Host, Span{op.Dialled, op.End}):
 			c.Judged["requests cut off by a restart"]++
 		case op.Kept && op.Kind == Write && !op.Broken:
-			if c.Judged["writes to kept disks"]++; op.Error == "" {
+			c.Judged["writes to kept disks"]++
+			if op.Error == "" {
 				c.violate(KeptWrites, "%s on %s: the kept disk took the write at %v", d.VM, d.Host, op.Span)
 			}
 		case op.Full && (op.Kind == Write || op.Kind == Zero) && d.Limit > 0 && written >= d.Limit/2:
@@ -173,7 +176,8 @@ func (c *checker) service(d *Disk) {
 			if len(faults) > 0 {
 				c.Judged["reads with a deadline, during a fault"]++
 			}
-			if c.Slowest = max(c.Slowest, op.took()); op.took() > readDeadline {
+			c.Slowest = max(c.Slowest, op.took())
+			if op.took() > readDeadline {
 				c.violate(TimelyReads, "%s on %s: the read at %v was late; faults then or just before: %v; burdens: %v",
 					d.VM, d.Host, op.Span, c.faultsIn(Span{op.Start - 5*time.Second, op.End}), during(c.Burdens, op.Span))
 			}

@@ -78,7 +78,8 @@ func (c *checker) histories() map[string]*name {
 			names[cmd.Name] = &name{publishes: cmd.Span, confirmed: never, doomed: never, removed: never}
 		}
 		if n := names[cmd.Name]; n.confirmed == never {
-			if n.publishes.End = cmd.End; cmd.Exit == exitDone {
+			n.publishes.End = cmd.End
+			if cmd.Exit == exitDone {
 				n.confirmed = cmd.End
 			}
 		}
@@ -132,7 +133,8 @@ func (c *checker) attach(n *name, cmd Command) {
 		c.bound(n, cmd.Name, cmd.Digest, "attach", cmd.Span)
 	}
 	if n.removed < cmd.Start && (!cmd.Unsure || !c.fromMemory(cmd.Host, cmd.Span) || c.inTouch(cmd.Host, Span{n.removed, cmd.Start})) {
-		if c.Judged["attaches of removed images"]++; cmd.Exit == exitDone {
+		c.Judged["attaches of removed images"]++
+		if cmd.Exit == exitDone {
 			c.violate(FixedNames, "attach on %s at %v found the removed name %s; faults: %v", cmd.Host, cmd.Span, cmd.Name, faults)
 		}
 	}
@@ -158,7 +160,8 @@ func (c *checker) spared(gc Command) {
 		if len(d.Ops) == 0 || d.Attached.End > gc.Start || d.Ops[len(d.Ops)-1].End < gc.End || len(c.faultsIn(d.Attached)) > 0 {
 			continue
 		}
-		if c.Judged["VMs that met a gc"]++; slices.Contains(gc.Removed, d.Image) {
+		c.Judged["VMs that met a gc"]++
+		if slices.Contains(gc.Removed, d.Image) {
 			c.violate(KeptImages, "gc at %v removed %s from under %s", gc.Span, d.Image, d.VM)
 		}
 	}
@@ -204,7 +207,8 @@ func (c *checker) store(store Store) {
 			c.violate(FixedNames, "%s had the removed name %s at %v", store.Origin, text, store.Span)
 		}
 		if n.exists(store.Span) {
-			if c.Judged["images sought in a store"]++; !whole {
+			c.Judged["images sought in a store"]++
+			if !whole {
 				c.violate(KeptImages, "%s lacked %s at %v; faults: %v", store.Origin, text, store.Span, c.faultsIn(store.Span))
 			}
 		}

@@ -68,7 +68,8 @@ func (c *checker) survivors(l *Life, owed []uint64) {
 		if len(l.Evicted) > 0 {
 			c.Judged["advertised pieces that met a power loss in a full cache"]++
 		}
-		if c.Judged["advertised pieces that met a power loss"]++; !found[key] {
+		c.Judged["advertised pieces that met a power loss"]++
+		if !found[key] {
 			c.violate(HonestAdverts, "%s (%v) advertised %016x, which its power loss took", l.Host, l.Span, key)
 		}
 	}

@@ -154,7 +154,8 @@ func copyFile(from, to vfs.FS, path string, sync bool) error {
 	if err != nil {
 		return err
 	}
-	if _, err = file.WriteAt(data, 0); sync {
+	_, err = file.WriteAt(data, 0)
+	if sync {
 		err = errors.Join(err, file.Sync())
 	}
 	return errors.Join(err, file.Close())

@@ -28,7 +28,8 @@ type room struct {
 // look reports whether the disk is full, and has the other methods go by that.
 func (r *room) look() bool {
 	_, err := os.Stat(r.marker)
-	if r.full = err == nil; !r.full {
+	r.full = err == nil
+	if !r.full {
 		r.free = 0
 	}
 	return r.full
