@@ -13,8 +13,8 @@ import (
 const (
 	// With a fifth of its time lost, a process is plainly sharing its processors.
 	contendedFrom = 250 * time.Microsecond
-	// Three busy nodes on a core wait 6 ms and keep their deadlines. Thirty wait 25 to 70 ms, and do not.
-	starvedFrom = 10 * time.Millisecond
+	// A node that fills its own cores waits 1 ms. With thirty nodes on a core, each waits 6 to 80 ms.
+	starvedFrom = 4 * time.Millisecond
 	// Waking a free processor takes up to this long, which is no sign of others.
 	wakeUp = 50 * time.Microsecond
 	// A sample costs about 15 µs for each thread, so this keeps the cost near a thousandth of a processor.
