@@ -16,6 +16,7 @@ import (
 	"swarmboot/internal/platform/awake"
 	"swarmboot/internal/platform/goruntime"
 	"swarmboot/internal/platform/keys"
+	"swarmboot/internal/platform/pressure"
 	"swarmboot/internal/platform/systemd"
 	"swarmboot/internal/swarm/cache"
 )
@@ -72,7 +73,7 @@ func (c *nodeCommand) Run(e *env) (err error) {
 		}
 	}
 	budget := cmp.Or(memory.Budget(c.Memory), memory.Default())
-	awake.ShortTurns()
+	go awake.ShortTurns(e.ctx, pressure.Starved, pressure.Changes())
 	goruntime.Collector(budget.Heap())
 	go goruntime.ReturnMemory(e.ctx)
 	stopProfiling, err := goruntime.Profile(c.Pprof, c.CPUProfile)

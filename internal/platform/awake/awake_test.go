@@ -108,7 +108,7 @@ func TestLaterThreadsHaveShortTurnsToo(t *testing.T) {
 	if must.Get(unix.SchedGetAttr(0, 0)).Runtime == 0 {
 		t.Skip("needs Linux 6.12")
 	}
-	ShortTurns()
+	askForTurns(turn)
 	turns := make(chan time.Duration)
 	for range 4 * runtime.GOMAXPROCS(0) {
 		go func() {
@@ -118,6 +118,24 @@ func TestLaterThreadsHaveShortTurnsToo(t *testing.T) {
 		}()
 		if got := <-turns; got != turn {
 			t.Fatalf("a thread's turn is %v, want %v", got, turn)
+		}
+	}
+}
+
+func TestAStarvedProcessHasTheUsualTurns(t *testing.T) {
+	current := func() time.Duration { return time.Duration(must.Get(unix.SchedGetAttr(0, 0)).Runtime) }
+	if current() == 0 {
+		t.Skip("needs Linux 6.12")
+	}
+	var starved atomic.Bool
+	changes := make(chan struct{})
+	go ShortTurns(t.Context(), starved.Load, changes)
+	for _, is := range []bool{false, true, false} {
+		starved.Store(is)
+		changes <- struct{}{}
+		changes <- struct{}{} // so the first has been acted on
+		if got := current(); (got == turn) == is {
+			t.Errorf("starved: %v, and a turn is %v", is, got)
 		}
 	}
 }

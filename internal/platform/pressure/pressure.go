@@ -34,16 +34,21 @@ func Contended() bool { return Wait() >= contendedFrom }
 // Starved reports that the process is slow for lack of processors, so it should do only what somebody waits for.
 func Starved() bool { return Wait() >= starvedFrom }
 
+// Changes signals its one receiver when Starved has changed. That is noticed only while somebody asks for the wait.
+func Changes() <-chan struct{} { return process.changes }
+
 var (
 	started = time.Now()
-	process = gauge{threads: ownThreads}
+	process = gauge{threads: ownThreads, changes: make(chan struct{}, 1)}
 )
 
 type gauge struct {
 	threads func() map[int]procfs.ProcSchedstat
+	changes chan struct{}
 	wait    atomic.Int64
 	due     atomic.Int64 // when to sample next. The caller that sets it to never owns the fields below
 
+	starved   bool
 	sampledAt time.Duration
 	last      map[int]procfs.ProcSchedstat
 }
@@ -53,7 +58,7 @@ func (g *gauge) read(now time.Duration) time.Duration {
 	if int64(now) >= due && g.due.CompareAndSwap(due, math.MaxInt64) {
 		g.sample(now)
 		period := samplePeriod
-		if time.Duration(g.wait.Load()) >= starvedFrom {
+		if g.starved {
 			period = starvedPeriod
 		}
 		g.due.Store(int64(now + period))
@@ -74,6 +79,13 @@ func (g *gauge) sample(now time.Duration) {
 	kept := math.Exp2(-float64(now-g.sampledAt) / float64(halfLife))
 	g.wait.Store(int64(kept*float64(g.wait.Load()) + (1-kept)*max(waited, 0)/ran*float64(time.Millisecond)))
 	g.sampledAt, g.last = now, threads
+	if starved := time.Duration(g.wait.Load()) >= starvedFrom; starved != g.starved {
+		g.starved = starved
+		select {
+		case g.changes <- struct{}{}:
+		default:
+		}
+	}
 }
 
 // ownThreads leaves out what it cannot read, such as a thread that has just ended.

@@ -15,7 +15,7 @@ func TestTheWaitFollowsTheThreadsThatLive(t *testing.T) {
 	var now time.Duration
 	var turns, waited uint64
 	ended := false
-	g := gauge{threads: func() map[int]procfs.ProcSchedstat {
+	g := gauge{changes: make(chan struct{}, 1), threads: func() map[int]procfs.ProcSchedstat {
 		stats := map[int]procfs.ProcSchedstat{1: {RunTimeslices: turns, RunningNanoseconds: turns * 1e6, WaitingNanoseconds: waited}}
 		if !ended {
 			stats[2] = procfs.ProcSchedstat{RunTimeslices: turns, RunningNanoseconds: turns * 1e6, WaitingNanoseconds: waited}
@@ -35,6 +35,9 @@ func TestTheWaitFollowsTheThreadsThatLive(t *testing.T) {
 	}
 	if wait := after(time.Second, 30*time.Millisecond); wait < starvedFrom || wait > 30*time.Millisecond {
 		t.Errorf("after waits of 30 ms the wait is %v", wait)
+	}
+	if len(g.changes) == 0 {
+		t.Error("the change was not signalled")
 	}
 	ended = true
 	if wait := after(5*time.Second, 0); wait >= contendedFrom {
