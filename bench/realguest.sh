@@ -3,12 +3,16 @@
 # Requests a second inside a Linux guest under QEMU's emulation, and the host's processor time for each. The DISKs take turns:
 # file (virtio-blk on a local file), nbd and vhost-user. Needs Debian, jq, fio and qemu-system-x86.
 #   LOADS  each is fio's rw:bs:iodepth (default: randread:4k:1 randread:128k:1)
+#   LINUX  a folder from "test/linuxguest/build FOLDER fio", if one is at hand
 # shellcheck source=bench/lib.sh
 source "$(dirname "$0")/lib.sh"
 
 disks=("$@")
 (($#)) || disks=(file nbd vhost-user)
-test/linuxguest/build "$dir/linux" fio
+if [[ -z ${LINUX:-} ]]; then
+	LINUX=$dir/linux
+	test/linuxguest/build "$LINUX" fio
+fi
 "$BIN" lab image gen:512MiB >"$dir/image"
 "$BIN" publish "$dir/image" --name rc --store "$dir/store" &>/dev/null
 start_origin
@@ -27,7 +31,7 @@ for disk in "${disks[@]}"; do
 	mkfifo "$dir/$disk".{in,out}
 	# With only one possible processor, emulation drops the barriers that a ring in shared memory needs.
 	qemu-system-x86_64 -cpu max -smp 1,maxcpus=2 -m 768 -object memory-backend-memfd,id=ram,size=768M,share=on -machine memory-backend=ram \
-		-nodefaults -display none -serial "pipe:$dir/$disk" -kernel "$dir/linux/vmlinuz" -initrd "$dir/linux/initrd" \
+		-nodefaults -display none -serial "pipe:$dir/$disk" -kernel "$LINUX/vmlinuz" -initrd "$LINUX/initrd" \
 		-append "console=ttyS0 quiet no_timer_check mitigations=off tsc=reliable" "${drive[@]}" &
 	qemu[$disk]=$!
 	disown
