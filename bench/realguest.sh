@@ -4,6 +4,7 @@
 # file (virtio-blk on a local file), nbd and vhost-user. Needs Debian, jq, fio and qemu-system-x86.
 #   LOADS  each is fio's rw:bs:iodepth (default: randread:4k:1 randread:128k:1)
 #   LINUX  a folder from "test/linuxguest/build FOLDER fio", if one is at hand
+SCRATCH=${SCRATCH:-/var/tmp} # on tmpfs, io_uring hands every read to another thread, which would flatter the node
 # shellcheck source=bench/lib.sh
 source "$(dirname "$0")/lib.sh"
 
