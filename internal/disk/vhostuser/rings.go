@@ -1,8 +1,6 @@
 package vhostuser
 
 import (
-	"time"
-
 	"swarmboot/internal/disk/device"
 	"swarmboot/internal/disk/vhostuser/protocol"
 )
@@ -28,7 +26,7 @@ func (c *connection) serveRings() {
 	for !c.ended() {
 		slow = c.takeAll(slow[:0])
 		if len(slow) == 0 {
-			if !c.poll() && !c.askForKicks() {
+			if !c.askForKicks() {
 				c.kicks.wait()
 			}
 			continue
@@ -50,16 +48,6 @@ func (c *connection) serveRings() {
 			return
 		}
 	}
-}
-
-// poll watches the rings for longer than a busy guest takes between two requests.
-func (c *connection) poll() bool {
-	for began := time.Now(); c.kicks.thread && time.Since(began) < 300*time.Microsecond; {
-		if c.anyWaiting() {
-			return true
-		}
-	}
-	return false
 }
 
 // locked runs a step that uses the guest's memory, unless the connection has ended. An error ends it.
