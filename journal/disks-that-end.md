@@ -40,6 +40,8 @@ developer could not open the disk that CI had kept, and the node would always ne
 
 ## The storage daemon's recipe
 
+The node now [serves vhost-user-blk itself](vhost-user.md), so only the recipe for a file remains.
+
 The first recipe used `--daemonize`, and sent the daemon SIGTERM as the script ended. `run` then deleted the disk before the daemon had
 closed it, and the FUSE mount stayed behind. The script now waits for the daemon, which also stays in the job's process group.
 
