@@ -21,7 +21,7 @@ deadline. That costs a second copy, of about 6 µs, to requests that were slow a
 ## Speed in a real guest
 
 `bench/realguest.sh`: Linux 6.1 under QEMU 7.2's emulation, since KVM does not finish a boot on these machines; `fio` with direct I/O over 512 MiB
-that is in memory. The code was that of 2c378c4. A 32-core AMD EPYC VM ran five such farms at once, on four cores each, and nothing else.
+that is in memory. The back end was that of 2c378c4. A 32-core AMD EPYC VM ran five such farms at once, on four cores each, and nothing else.
 Cells are requests a second as the median and range of three runs, and then the processor-µs of QEMU and the node for each request.
 "Awake" is [the default](awake.md). The local file has that advantage too in those columns. The kernel's idle polling is counted in no cell.
 
