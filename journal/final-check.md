@@ -18,7 +18,7 @@ the [history check](history-check.md). Then the README and the operator's pages 
 | An origin could lie for its 3 s while nobody fetched from it | It lies until an image that no host has is published |
 
 The check still leaves out FUA, block status, several connections to a disk, and read-only, kept or limited disks.
-[docs/promises.md](../docs/promises.md#the-history-check) lists what it does not see.
+[docs/promises.md](../test/history/README.md) lists what it does not see.
 
 ## Two earlier changes to tests
 

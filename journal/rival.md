@@ -54,3 +54,20 @@ because of one unknown macro, and that it reports this only with `--enable=style
 Dragonfly 2.1.67 was run once, behind nbdkit's `curl`, `cache` and `cow`, with the profile's ranges prefetched. With 8 hosts at 1 Gb/s in the
 `same` storm, the slowest boot took 31.0 s. Two runs each on that machine gave Swarmboot (commit de13a33) 6.8 and 8.0 s, the libtorrent stand-in
 11.9 and 12.7 s, and a local disk 5.0 and 6.0 s. The run was lightly tuned, and its harness is not in this repository.
+
+## What the rival does
+
+[bench/libtorrent](../bench/libtorrent) stands in for [VMTorrent](comparison.md). Each origin runs a BitTorrent seed, and each
+host runs nbdkit with a plugin that fetches pieces of 256 KiB, checks their SHA-1, and keeps the guests' writes. A small Go
+program starts them under the lab's guests and network. None of it is in the `swarmboot` binary.
+
+- A host connects to both origins and to about 64 hosts at most, over plain TCP with no choking. It talks to nobody else.
+- A piece that a guest waits for has the top priority.
+- From the first attach, a host also fetches the next 128 MiB of a *profile*, rarest piece first. The profile lists what the
+  training boots read, in order of mean first use. For a new release it is carried over by the content of 4 KiB blocks.
+- Outside the profile, a host fetches any 2 MiB region that is read twice or approached in sequence, and whatever a quarter of its
+  peers hold.
+- An origin gives a piece to the first host that asks, and sends the others to their peers for 200 ms.
+
+[settings.go](../bench/libtorrent/settings.go) has the settings, which were tuned with 8 hosts. To try others, add a flag such as
+`--set window_mib=256`. `--logs DIR` keeps the daemons' logs.

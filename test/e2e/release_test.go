@@ -9,7 +9,7 @@ import (
 	"swarmboot/test/must"
 )
 
-// TestTheLifeOfABadRelease follows docs/deploy.md from a release to its removal, with one origin down in the middle.
+// TestTheLifeOfABadRelease follows docs/runbook.md from a release to its removal, with one origin down in the middle.
 func TestTheLifeOfABadRelease(t *testing.T) {
 	t.Parallel()
 	tool(t, "qemu-io", "--version")

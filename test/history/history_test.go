@@ -1,5 +1,5 @@
 // Package history records what guests, peers and an operator see of a farm of real processes under
-// random faults, and has package check judge the record. docs/promises.md describes it.
+// random faults, and has package check judge the record. README.md describes it.
 package history
 
 import (

@@ -71,7 +71,7 @@ func clone(m *machine, hold func()) error {
 	return err
 }
 
-// awaitReplaceable is the first and the last step of replacing an origin in docs/origins.md.
+// awaitReplaceable is the first and the last step of replacing an origin in docs/runbook.md.
 func (f *farm) awaitReplaceable() error {
 	var out result
 	if !(poll.Wait{Limit: patience(), Every: 20 * time.Millisecond}).Holds(func() bool {

@@ -100,7 +100,7 @@ func (m *machine) listed() (bound, removed []string) {
 	return bound, removed
 }
 
-// recoverStore does what docs/origins.md asks after an origin's disk trouble: it runs verify, allows
+// recoverStore does what docs/runbook.md asks after an origin's disk trouble: it runs verify, allows
 // gc again, and lets the origin catch up. Then it looks at what the origin holds.
 func (m *machine) recoverStore() error {
 	f, began := m.farm, m.farm.now()

@@ -2,7 +2,7 @@
 
 Several systems start many machines from one image by fetching only what is read, and by letting hosts serve each other. They
 differ most in how a host decides whom to ask. This page compares the designs, and says what evidence stands behind each
-comparison. [performance.md](performance.md) has the current figures.
+comparison. [performance.md](../docs/performance.md) has the current figures.
 
 | System | A host gets a block from | It fetches ahead by | Evidence on this page |
 |---|---|---|---|
@@ -12,10 +12,10 @@ comparison. [performance.md](performance.md) has the current figures.
 | Dragonfly | Parents that a scheduler picks for each download | Nothing that is specific to a boot | **Measured once**, outside this repository |
 | DADI | Its parent in a tree for each image layer | Replaying a recorded start | **Read**; never run here |
 
-In Swarmboot, every host can work out whom to ask for a [piece](terms.md#images) from the piece's hash and the list of hosts,
+In Swarmboot, every host can work out whom to ask for a [piece](../docs/terms.md) from the piece's hash and the list of hosts,
 without consulting a server. Requests for one piece therefore meet at the same hosts and are merged, even in the first second,
 when nobody holds anything. Different pieces take different routes, so all hosts share the uploading. The price is that every host
-must know the list of hosts, and must relay pieces that its own guests may never read. [architecture.md](architecture.md) has the
+must know the list of hosts, and must relay pieces that its own guests may never read. [architecture.md](../docs/architecture.md) has the
 details.
 
 ## VMTorrent
@@ -29,7 +29,7 @@ Swarmboot host asks a peer that does not have the piece yet, and that peer fetch
 compresses pieces and names them by content, so a host's cache still serves a rebuilt release. A torrent's pieces lie at fixed
 offsets, and a rebuild moves the files across them.
 
-**Measured:** VMTorrent's own code was not run. [A stand-in built on libtorrent](lab.md#what-the-rival-does) was, which adds
+**Measured:** VMTorrent's own code was not run. [A stand-in built on libtorrent](rival.md#what-the-rival-does) was, which adds
 read-ahead, seeds that avoid sending a piece twice, and a profile that carries over to a new release. `bench/storms.sh` runs the
 same storms on it and on Swarmboot. Part of any gap comes from compression, which the stand-in lacks, and not from routing.
 
@@ -47,7 +47,7 @@ Its limit is the tree and not the central service, which handles only bookkeepin
 - If a tenth of the hosts die, nearly half of the rest are below a dead one until the tree is repaired.
 - No block is verified, so a host passes any damage on to all below it.
 
-**Modelled:** in a [queueing model](../journal/routing.md) of 400 hosts, the slowest boot took several times as long with one tree
+**Modelled:** in a [queueing model](routing.md) of 400 hosts, the slowest boot took several times as long with one tree
 as with Swarmboot's routes. The model leaves out processor time, so it ranks the designs but does not predict their times.
 
 ## Dragonfly
@@ -57,7 +57,7 @@ peer fetches from the source. It is far more general than Swarmboot, but it does
 it, each range that a guest misses becomes a download that has to be scheduled while the guest waits.
 
 **Measured once:** with nbdkit presenting the disk, Dragonfly was slower than both Swarmboot and the libtorrent stand-in in
-[one small storm](../journal/rival.md#dragonfly). Give that little weight. It was one lightly tuned run, its harness is not in
+[one small storm](rival.md#dragonfly). Give that little weight. It was one lightly tuned run, its harness is not in
 this repository, and it says nothing about Dragonfly's newer client or about the jobs that Dragonfly is made for.
 
 ## DADI

@@ -1,0 +1,107 @@
+# The journal
+
+Each entry records one design decision: the problem, the options that were tried with their numbers, and what failed. An entry describes the
+time at which it was written, so where it differs from [the manual](../README.md#documentation), the manual is right. Commit de13a33 is the first
+release, and efbb8a3 the second.
+
+To understand the design, read [routing](routing.md), [piece-format](piece-format.md), [steering](steering.md), [resident-pieces](resident-pieces.md) and
+[catalogue](catalogue.md) first.
+
+## Moving pieces
+
+| Entry | Decision | Does it stand? |
+|---|---|---|
+| [routing](routing.md) | A piece's hash picks a delegate in each rack and one root, and every read takes that route. | The routes do. [scheduler](scheduler.md) replaced its rules for slow peers. |
+| [scheduler](scheduler.md) | One lag for each peer and one deadline for each read replace a rule for each fault. | Yes, with the times and budgets of [overload](overload.md). |
+| [overload](overload.md) | Guests get equal shares, and patience follows the measured wait for a processor. | Yes. |
+| [gathering](gathering.md) | Requests to an origin gather while its link has a queue, and packs are not read ahead. | Yes. |
+| [farm-costs](farm-costs.md) | Small rows are pooled to bound a host's links, and an origin does not hash what it sends. | Yes. [overload](overload.md) corrects its guesses about 1,000 nodes. |
+| [roster](roster.md) | Each host holds one open request to each origin, which carries the roster. | Yes. |
+| [connections](connections.md) | One package accepts and dials all connections, and strangers get a fixed share of descriptors. | Yes. |
+| [drain](drain.md) | A draining host counts as down while it has VMs, and then leaves the grid. | Yes. |
+| [comparison](comparison.md) | Why Swarmboot differs from VMTorrent, virtman, Dragonfly and DADI. | Yes. |
+
+## Fetching ahead
+
+| Entry | Decision | Does it stand? |
+|---|---|---|
+| [profiles](profiles.md) | The origins keep a sample of boots, merge them into one order, and translate it for a new release. | Yes. |
+| [steering](steering.md) | A host fetches the hot set, follows each guest along the merged order, and reads ahead where that fails. | Yes, except that [filling-hosts](filling-hosts.md) brought back a background fill. |
+| [placement](placement.md) | Every rack holds one copy of a release, shared among its hosts. | As a first step. [filling-hosts](filling-hosts.md) overturned stopping there. |
+| [early-fetch](early-fetch.md) | Hosts fetch a release while it is being published. | The idea does. [filling-hosts](filling-hosts.md) replaced the mechanism. |
+| [filling-hosts](filling-hosts.md) | One placer fills hosts with whole images, and the origins tell it when to wait. | Yes. |
+| [commits-stay-put](commits-stay-put.md) | Hosts do not fetch a commit unasked, and "warm" means on the disk. | Yes. |
+
+## Serving a guest
+
+| Entry | Decision | Does it stand? |
+|---|---|---|
+| [nbd-server](nbd-server.md) | The goroutine that reads a request serves it, with no hand-off. | Yes. |
+| [vhost-user](vhost-user.md) | Each disk is also served over vhost-user-blk, straight from the guest's memory. | Yes. |
+| [awake](awake.md) | A busy node keeps idle processors out of deep sleep, and does not poll. | Yes. |
+| [cpu](cpu.md) | Where the first release's processor time went, and why zstd stays the default. | The codec does. [resident-pieces](resident-pieces.md) replaced the data path. |
+| [decoded-pieces](decoded-pieces.md) | Keep a few decoded blocks in memory, and the rest in a scratch file. | No. [resident-pieces](resident-pieces.md) replaced it. |
+| [resident-pieces](resident-pieces.md) | Decode each piece once, and reply from that memory. | Yes, but [ready-memory](ready-memory.md) replaced its rationing of memory. |
+| [ready-memory](ready-memory.md) | An idle node touches the memory that the next boot will need. | Yes. |
+| [memory-limit](memory-limit.md) | Requests, buffers and the cache's index all count against `--memory`. | Yes. |
+| [cache](cache.md) | Pieces lie in segments that are evicted whole, and nothing stored is trusted. | Yes. |
+| [linger](linger.md) | New pieces wait in memory while guests boot, and are written afterwards. | Yes. They now wait in [ready memory](ready-memory.md). |
+| [overlay](overlay.md) | A guest's writes go to a log with a checkpoint, and not to qcow2. | Yes. |
+| [overlay-bounds](overlay-bounds.md) | An overlay's map, descriptors and stalls are bounded, and lost data is noticed. | Yes. [full-host](full-host.md) adds a bound on space. |
+| [flushes](flushes.md) | The device starts on a write that looks like a journal's commit, before its flush arrives. | Yes. |
+| [unsynced-disks](unsynced-disks.md) | A disk that cannot outlive its job is not synced. | Yes. |
+| [full-host](full-host.md) | An overlay grows only while it is at most eight times the free space. | Yes. |
+
+## Disks and jobs
+
+| Entry | Decision | Does it stand? |
+|---|---|---|
+| [node](node.md) | systemd holds the sockets over a restart, and a VM's folder appears by a rename. | Yes. [filling-hosts](filling-hosts.md) has today's warming. |
+| [one-disk-one-job](one-disk-one-job.md) | The node knows a disk's users as processes, and the first to write is the writer. | Yes. |
+| [disks-that-end](disks-that-end.md) | The node ends a disk when its job's process has gone, or its time to live is over. | In part. [disk-life](disk-life.md) and [job-processes](job-processes.md) overturned who decides and what is ended. |
+| [disk-life](disk-life.md) | One state machine in the node decides every change in a disk's life. | Yes. |
+| [job-processes](job-processes.md) | A keeper process ends everything that a job started. | Yes. |
+| [commit](commit.md) | The command, and not the node, publishes a disk, and reads only what changed. | Yes. |
+| [contributor-keys](contributor-keys.md) | Jobs get a role that can only add images under a prefix. | Yes. |
+| [ordinary-machines](ordinary-machines.md) | A store's folder is private, exit code 2 means wrong settings, and config numbers are read as written. | Yes. [job-processes](job-processes.md) changed when systemd restarts a daemon. |
+
+## Images and origins
+
+| Entry | Decision | Does it stand? |
+|---|---|---|
+| [piece-format](piece-format.md) | Pieces are cut by content at 4 KiB blocks, compressed with zstd, and indexed by a tree. | Yes. [publish-cost](publish-cost.md) changed the encoder. |
+| [publish](publish.md) | An image is cut in parallel with the same digest on any number of cores, and stored in packs. | Yes. [publish-cost](publish-cost.md) changed how stored pieces are recognised. |
+| [publish-cost](publish-cost.md) | libzstd compresses new pieces, and seals and receipts confirm old ones without decoding them. | Yes. |
+| [reading-images](reading-images.md) | Swarmboot reads qcow2 itself, and refuses input that is ambiguous, in use or unproven. | Yes. |
+| [sources](sources.md) | `publish` unpacks files and pulls container disks, and `xz` is an outside program. | Yes. |
+| [origin-catch-up](origin-catch-up.md) | Origins agree without a leader, through claims, witnesses and holds. | Only the copying of pieces does. [catalogue](catalogue.md) replaced the rest. |
+| [removed-names](removed-names.md) | Hosts hear of removed names, so that they do not attach them from memory. | The aim does. [catalogue](catalogue.md) replaced the mechanism. |
+| [catalogue](catalogue.md) | Names, tags and hosts are facts that merge in any order, and hosts release an image before it is freed. | Yes, but [keeping-images](keeping-images.md) overturned its handling of clones. |
+| [keeping-images](keeping-images.md) | A copy of a host becomes a new host, commits are counted apart, and the catalogue is bounded. | Yes. |
+
+## Watching a farm
+
+| Entry | Decision | Does it stand? |
+|---|---|---|
+| [monitoring](monitoring.md) | Metrics are written without a library, and the origin renders the live page. | Yes. |
+| [honest-figures](honest-figures.md) | Figures count what has not finished, and a boot ends at a lull. | Yes. [live-page](live-page.md) adds that a job's end ends its boot. |
+| [live-page](live-page.md) | An image's boots are shown storm by storm, and trouble outlasts a restart. | Yes. |
+
+## Code, tests and measurements
+
+A measurement holds for the commit that it names. [performance.md](../docs/performance.md) has the current figures.
+
+| Entry | Decision | Does it stand? |
+|---|---|---|
+| [layout](layout.md) | The tree is in layers that the linter enforces. | Yes. |
+| [lab](lab.md) | Stand-in guests check generated blocks without holding the image. | Yes. |
+| [rival](rival.md) | The libtorrent rival lives in this repository, under the lab's guests and network. | Yes. |
+| [simulator](simulator.md) | The simulator runs the real scheduler, with processor costs fitted to real storms. | Yes. It does not predict worst reads. |
+| [faults](faults.md) | Each named fault has a test on real processes that makes sure it is felt. | Yes. |
+| [history-check](history-check.md) | A pure function judges a record of a farm under random faults. | Yes. [history-check-gaps](history-check-gaps.md) extends it. |
+| [history-check-gaps](history-check-gaps.md) | The check gained large images, shaped links, long faults and full caches. | Yes. |
+| [final-check](final-check.md) | What independent checks of each release found. | As a record. [commits-stay-put](commits-stay-put.md) overturned one verdict. |
+| [real-guest](real-guest.md) | What real Linux guests showed that trace replays hide. | As a record. |
+| [one-machine-scale](one-machine-scale.md) | What grows with the farm, up to 1,000 nodes on one machine. | As a record. [farm-costs](farm-costs.md) has the cures. |
+| [separate-machines](separate-machines.md) | Storms of 400 hosts on a real network. | As a record. [overload](overload.md) and [gathering](gathering.md) follow from it. |
+| [command-times](command-times.md) | What the everyday commands take on 400 nodes. | As a record. |
