@@ -15,7 +15,7 @@ To understand the design, read [routing](routing.md), [piece-format](piece-forma
 | [scheduler](scheduler.md) | One lag for each peer and one deadline for each read replace a rule for each fault. | Yes, with the times and budgets of [overload](overload.md). |
 | [overload](overload.md) | Guests get equal shares, and patience follows the measured wait for a processor. | Yes. |
 | [gathering](gathering.md) | Requests to an origin gather while its link has a queue, and packs are not read ahead. | Yes. |
-| [farm-costs](farm-costs.md) | Small rows are pooled to bound a host's links, and an origin does not hash what it sends. | Yes. [overload](overload.md) corrects its guesses about 1,000 nodes. |
+| [farm-costs](farm-costs.md) | Small rows are pooled to bound a host's links, and an origin does not hash what it sends. | Yes, but unused links now close after 10 s. [overload](overload.md) corrects its guesses about 1,000 nodes. |
 | [roster](roster.md) | Each host holds one open request to each origin, which carries the roster. | Yes. |
 | [connections](connections.md) | One package accepts and dials all connections, and strangers get a fixed share of descriptors. | Yes. |
 | [drain](drain.md) | A draining host counts as down while it has VMs, and then leaves the grid. | Yes. |
@@ -26,7 +26,7 @@ To understand the design, read [routing](routing.md), [piece-format](piece-forma
 | Entry | Decision | Does it stand? |
 |---|---|---|
 | [profiles](profiles.md) | The origins keep a sample of boots, merge them into one order, and translate it for a new release. | Yes. |
-| [steering](steering.md) | A host fetches the hot set, follows each guest along the merged order, and reads ahead where that fails. | Yes, except that [filling-hosts](filling-hosts.md) brought back a background fill. |
+| [steering](steering.md) | A host fetches the hot set, follows each guest along the merged order, and reads ahead where that fails. | Yes. [filling-hosts](filling-hosts.md) has today's background fill. |
 | [placement](placement.md) | Every rack holds one copy of a release, shared among its hosts. | As a first step. [filling-hosts](filling-hosts.md) overturned stopping there. |
 | [early-fetch](early-fetch.md) | Hosts fetch a release while it is being published. | The idea does. [filling-hosts](filling-hosts.md) replaced the mechanism. |
 | [filling-hosts](filling-hosts.md) | One placer fills hosts with whole images, and the origins tell it when to wait. | Yes. |
