@@ -20,6 +20,8 @@ Each figure is one run on an idle 32-core VM; the slowest boot in seconds. Commi
 The first guess was that `O_DIRECT` had caused the 36 s. It had not: the disk's speed varies, and the next pair was level. A lower I/O priority was not tried, since
 most NVMe disks have no scheduler that heeds it.
 
+Lingering pieces have since moved out of Go's heap. See [ready-memory.md](ready-memory.md).
+
 ## Why this is safe, and what it costs
 
 The cache can be fetched again, and a piece is advertised only once it is synced, as before. A delegate serves its row from memory without advertising, so the swarm

@@ -19,6 +19,8 @@ A loan never waits for the client: what the socket does not take at once is copi
 
 ## A resident set or a recycled window
 
+**Overturned:** the credit and the buying in the background are gone. See [ready-memory.md](ready-memory.md).
+
 Both are one mechanism with a different limit, so `--memory` gives either. Which wins depends on what a page's first touch costs. It is 0.1 CPU-s a GB where
 the memory is backed, and 2 to 4 in a VM that hands free pages back to its host. Decoding again costs about 1.2.
 

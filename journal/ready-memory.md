@@ -1,0 +1,94 @@
+# Take memory while idle, and decode each piece once
+
+This overturns the credit rules of [resident-pieces.md](resident-pieces.md).
+
+## The problem
+
+A page's first touch costs 0.1 CPU-s a GB where memory is backed ("cheap"), and 2 to 5 in a VM that is new or hands free pages back ("dear"). A cold host touches 1.3 GB:
+0.87 decoded, and 0.39 of stored pieces that [linger](linger.md). efbb8a3 timed each slab and rationed memory by credit, with five constants, and a second mechanism bought slabs on
+spare processors. On dear memory it so decoded 1.8 GB for 0.8, and was no faster than de13a33. Lingering pieces lay in Go's heap, and paid in full, 4 KiB at a time.
+
+## The rule
+
+A farm's hosts are idle before a storm. So **an idle host touches the memory that a boot will need, and the set always grows to its limit.** Nothing measures what memory costs.
+
+`platform/slab` is one pool of huge pages for both kinds of piece. The cache's writer copies lingering pieces into it, off the links' path, which takes 0.03 CPU-s a boot. The links then
+reuse a few buffers, and the heap stays small. That made the cache's own call to the collector needless, so both daemons now use `goruntime.ReturnMemory`.
+
+The judge's `same` with 3 hosts on 3 cores of a busy machine, dear memory, in alternating runs. The slowest boot in seconds; CPU-s a host.
+
+| Design | Idle beforehand | Runs |
+|---|---|---|
+| efbb8a3 | 10 s | 11.3, 9.7, 10.7; 6.6, 6.2, 6.7 |
+| The credit rules, with all other changes up to then (2c378c4) | 10 s | 9.7, 12.3; 5.9, 7.7 |
+| Always grow, with nothing ready (b97f1ab) | None | 11.6, 12.5; 7.8, 8.6 |
+| **Always grow, into ready memory** (b97f1ab) | 10 s | 8.5, 8.3, 7.7, 8.7; 4.9, 4.8, 4.5, 5.2 |
+
+So the whole gain is from touching beforehand. **A storm that starts the moment a node does, on dear memory, is slower than with the credit rules,** by about a tenth. A host
+needs 4 to 8 s of one idle core, so that should be rare. On cheap memory, one pair of 40-host runs gave 11.7 s and 5.4 CPU-s against efbb8a3's 12.1 and 5.8.
+
+### Why not `MADV_FREE`
+
+The prototype marked ready pages as free, so that the kernel could take them. But a page that is written again stays on the list that `MemAvailable` counts, until reclaim looks at it.
+A booted host would then report 1.3 GB as available that is not, to its own pressure rule and to whatever places VMs. That is from how the kernel accounts for them, and was not measured.
+
+Ready slabs are therefore ordinary memory. They are taken only while half of the machine is available, and all dropped below a quarter. With one threshold, 400 nodes would
+each see the whole shortfall, all give way, and all start again. They are also bounded by the largest image, which keeps tests with small images cheap.
+
+IDLE400
+
+## The default budget
+
+On 400 machines of 16 GB, a warm node sat at its whole budget of 1 GiB. The judge's `warm` with one host, two runs each on a busy machine:
+
+| Budget | Decoded over both releases, GB | CPU-s in the second boot | Slowest boot |
+|---|---|---|---|
+| 1 GiB | 1.82, 1.84 | 2.8, 2.8 | 5.2, 5.2 |
+| 2 GiB | 1.32, 1.32: each piece once | 1.5, 1.9 | 4.6, 5.2 |
+
+So the default is now an eighth of the machine. The node still gives way under pressure.
+
+## A read from the cache's disk
+
+Once hosts hold whole images, a guest's private reads come from the disk. `BenchmarkHost/disk` reads at random with an empty page cache. Medians of three, in µs by the clock
+and of processor time. A piece of 64 KiB takes 90 µs to decode and 2 to check, and a read of 128 KiB meets about 2.5 pieces.
+
+| Design | Machine | 16 KiB | 128 KiB | 256 KiB |
+|---|---|---|---|---|
+| **A goroutine for each piece** | 4 idle cores | 216; 213 | 431; 581 | 605; 1,017 |
+| Start all the disk's reads, then take them in turn, with reused buffers (b97f1ab) | 4 idle cores | 233; 213 | 455; 438 | 665; 664 |
+| **A goroutine for each piece** | Two busy loops a core | 1,007; 241 | 1,200; 500 | 1,742; 898 |
+| In turn | Two busy loops a core | 1,746; 232 | 2,699; 567 | 3,020; 710 |
+
+Fewer wake-ups were expected to win beside busy loops, and lost by half. The guest waits for the clock, so that was removed. A boot's 330 such reads take 0.15 s in all.
+`POSIX_FADV_RANDOM` made no difference that showed on a busy machine.
+
+Pieces that lingered are now all written with `O_DIRECT`, a delegate's too. On separate machines, the page cache for relayed private pieces had been 13% of a cold node's time.
+Its gain was not measured by itself.
+
+## The roofline of a cold host
+
+`same` with 40 hosts on 32 cores and cheap memory, from `perf`, in CPU-s a host.
+
+| Work | Amount | CPU-s |
+|---|---|---|
+| zstd | 0.87 GB at 0.62 GB/s | 1.40 |
+| TCP, both ways | 0.39 GB each | 0.72 |
+| AES, both ways | | 0.34 |
+| SHA-256 | 0.39 GB | 0.28 |
+| Serving two guests, which is all that `warm` does; nbdkit takes 2.3 | 26,000 requests | 2.15 |
+| **Floor** | | **4.9** |
+| Measured | | 5.4 |
+
+The guests take another 2.1, so 40 hosts need 8.8 s of 32 cores that are never idle. The cache and the set's look-ups together are under 0.2. Page faults, which were a seventh of a node
+on dear memory, no longer show.
+
+| Tried against that floor | Result | Kept |
+|---|---|---|
+| Decode with libzstd 1.5.7 | 570 to 620 MB/s against 670 to 700 on the judge's image; level on `/usr` | No |
+| Decode into a buffer that is in the processor's cache, and copy | The same speed: decoding does not wait for memory | No |
+| `publish --codec lz4` | 11.4 s and 5.1 CPU-s against 11.7 and 5.4, for 27% more bytes | As before, an option |
+| Decode only when a guest reads | 12.4 s and 5.6 | Only when starved |
+| Decode only what steering asks for | `next`: 9.8 s against 10.3. With 4 hosts on 3 busy cores, 11.0 and 9.4 against 8.2 and 8.7 | No |
+
+TARGETS
