@@ -35,7 +35,8 @@ A booted host would then report 1.3 GB as available that is not, to its own pres
 Ready slabs are therefore ordinary memory. They are taken only while half of the machine is available, and all dropped below a quarter. With one threshold, 400 nodes would
 each see the whole shortfall, all give way, and all start again. They are also bounded by the largest image, which keeps tests with small images cheap.
 
-IDLE400
+400 idle nodes with default flags on a machine of 126 GiB settled at 61 GiB within 10 s, and then used 2% of its 32 cores. Sixteen processes then took 80 GiB as fast as they could.
+No node died, and a few seconds later they held 9.5 GiB together. A node looks only once a second, so that outcome depends on how fast others allocate.
 
 ## The default budget
 
@@ -80,8 +81,7 @@ Its gain was not measured by itself.
 | **Floor** | | **4.9** |
 | Measured | | 5.4 |
 
-The guests take another 2.1, so 40 hosts need 8.8 s of 32 cores that are never idle. The cache and the set's look-ups together are under 0.2. Page faults, which were a seventh of a node
-on dear memory, no longer show.
+The guests take another 2.1, so 40 hosts need 8.8 s of 32 cores that are never idle. The cache and the set's look-ups together are under 0.2. Page faults no longer show.
 
 | Tried against that floor | Result | Kept |
 |---|---|---|
@@ -91,4 +91,25 @@ on dear memory, no longer show.
 | Decode only when a guest reads | 12.4 s and 5.6 | Only when starved |
 | Decode only what steering asks for | `next`: 9.8 s against 10.3. With 4 hosts on 3 busy cores, 11.0 and 9.4 against 8.2 and 8.7 | No |
 
-TARGETS
+## The targets
+
+The judge with `--settle 10s` on 32 cores; the slowest boot in seconds. These are single runs from three sittings, at three commits between b74d3ed's draft and eff1761, and not medians of three.
+A star marks a run in which the VM waited over 50 CPU-s for its own host.
+
+| Storm, cheap memory | Swarmboot | Other | Ratio | Aim |
+|---|---|---|---|---|
+| `same`, 40 hosts | 11.7; 13.1* | libtorrent 18.4; 25.1* | 1.6; 1.9 | 2: missed |
+| `next` | 10.3, 10.8 | libtorrent 21.2 | 2.05, 1.96 | 2: on the line |
+| `private` | 14.0; 17.4* | libtorrent 31.1* | 1.8 between the starred runs | 2: not shown |
+| `warm` | 7.9, 7.3 | libtorrent 21.1 | 2.7, 2.9 | 3: missed |
+| `next`, 8 hosts at 10 Gb/s | 6.29, 6.48 | local 5.88, 6.22 | 1.07, 1.04 | 1.05: on the line |
+
+The first `same` is from before processors were kept awake. The floor above allows a ratio of 2.1 to 2.4, but only with no idle time, and the machine is 85% busy: the hosts first fetch, with no
+core to spare, and then serve one request at a time, with a fifth of the cores idle. The last three rows of the table before this one tried to move or shrink the first phase.
+
+Three times libtorrent's speed in `warm` is 7.0 s, which is less than the 8.0 that a local disk took. That storm decodes almost nothing. Look-ups are a sixth of the node's time there, and the rest is
+socket calls, wake-ups and guests' writes. The designs tried are those of [resident-pieces.md](resident-pieces.md) and [the cores kept awake](awake.md).
+
+**On dear memory, 40 hosts miss by far.** As the first storm on a new VM, `same` took 14.2 and 16.5* s and `next` 14.2, with 7.7 to 8.8 CPU-s a host. That is about 1.5 times libtorrent's
+speed on cheap memory; it was not run on dear. The hosts need 50 GB, and the machine had touched only 33 and 38 when the 10 s ended. At the 5 CPU-s a GB that this VM charged, 50 GB takes 8 s of all
+32 cores, and nodes stop whenever they contend. Trying again after 200 ms instead of 1 s made the difference between those two figures. Hosts with a machine each have no such limit.
