@@ -1,5 +1,7 @@
 # What a publish costs
 
+[libzstd.md](libzstd.md) and [next-release.md](next-release.md) overturn two choices below: the encoder, and reading every old piece.
+
 Publishing 30 GB took as long as the storm that followed it. The aim was half of de13a33's CPU time, publisher and origins together,
 for at most 3% more bytes. A next release meets the aim for time. A first release misses it, at 0.52 to 0.69. The bytes meet it on real files only.
 
