@@ -141,16 +141,12 @@ func (c *Client) Close() {
 
 // post sends one request to one origin. The caller closes the reply.
 func (c *Client) post(ctx context.Context, origin, path string, body io.Reader) (io.ReadCloser, error) {
-	return c.postOver(ctx, c.transport, origin, path, body)
-}
-
-func (c *Client) postOver(ctx context.Context, transport *http.Transport, origin, path string, body io.Reader) (io.ReadCloser, error) {
 	request, err := http.NewRequestWithContext(ctx, http.MethodPost, "https://"+origin+path, body)
 	if err != nil {
 		return nil, err
 	}
 	request.Header.Set(HeaderVersion, Version)
-	response, err := transport.RoundTrip(request)
+	response, err := c.transport.RoundTrip(request)
 	if err != nil {
 		return nil, c.unreachable(origin, err)
 	}

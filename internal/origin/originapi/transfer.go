@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"net/http"
 	"sync"
 	"sync/atomic"
 
@@ -36,7 +35,6 @@ type transfer struct {
 	sending sync.WaitGroup // batches
 	free    chan *batch
 	sent    atomic.Int64
-	bulk    *http.Transport // for the streams, so that no question waits behind pieces
 
 	mu      sync.Mutex
 	seen    map[[16]byte]bool
@@ -65,7 +63,6 @@ func (c *Client) startTransfer(ctx context.Context, origins []string, audience A
 	}
 	u.ctx, u.fail = context.WithCancelCause(ctx)
 	path := audience.uploadPath()
-	u.bulk = c.transport.Clone()
 	// All publishers take the leases in one order, so they cannot wait for each other.
 	for _, origin := range origins {
 		lease, err := c.post(u.ctx, origin, PathLease, nil)
@@ -78,7 +75,7 @@ func (c *Client) startTransfer(ctx context.Context, origins []string, audience A
 		context.AfterFunc(u.ctx, func() { body.Close() })
 		u.leases, u.streams = append(u.leases, lease), append(u.streams, s)
 		u.replies.Go(func() {
-			if reply, err := c.postOver(u.ctx, u.bulk, origin, path, body); err != nil {
+			if reply, err := c.post(u.ctx, origin, path, body); err != nil {
 				u.fail(err)
 			} else {
 				defer reply.Close()
@@ -236,5 +233,4 @@ func (u *transfer) Close() {
 	for _, lease := range u.leases {
 		lease.Close()
 	}
-	u.bulk.CloseIdleConnections()
 }
