@@ -169,7 +169,7 @@ The earlier guess, that failed uploads piled up, was at most part of the cause. 
 and the origin's medians by quarter were 52, 54, 52 and 51 descriptors. The mistake did some good, since those absent hosts exposed the fault in `verify`.
 Random runs no longer have such hosts, so only `e2e.TestVerifyRepairsAnImageThatIsSparedForAHostThatIsDown` guards it.
 
-**The soak's test of a host's descriptors is noisy.** In the run that failed, the count kept returning to between 50 and 60. A disk with an overlay limit
+(Replaced in [third-check.md](third-check.md).) **The soak's test of a host's descriptors is noisy.** In the run that failed, the count kept returning to between 50 and 60. A disk with an overlay limit
 has small segments, and keeps up to 56 open until it is detached, so a quarter's median depends on how many such disks it had. In the final soak, that host's
 medians by quarter were 49, 57, 56 and 55 without its disks' files, and 4, 8, 6 and 18 for those files. The limit was left as it is, so a soak
 can fail this way again, and the final pass does not show otherwise. Closing idle segments, as the store closes packs, should remove the noise.
