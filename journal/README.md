@@ -69,9 +69,11 @@ To understand the design, read [routing](routing.md), [piece-format](piece-forma
 
 | Entry | Decision | Does it stand? |
 |---|---|---|
-| [piece-format](piece-format.md) | Pieces are cut by content at 4 KiB blocks, compressed with zstd, and indexed by a tree. | Yes. [publish-cost](publish-cost.md) changed the encoder. |
+| [piece-format](piece-format.md) | Pieces are cut by content at 4 KiB blocks, compressed with zstd, and indexed by a tree. | Yes. [libzstd](libzstd.md) changed the encoder. |
 | [publish](publish.md) | An image is cut in parallel with the same digest on any number of cores, and stored in packs. | Yes. [publish-cost](publish-cost.md) changed how stored pieces are recognised. |
-| [publish-cost](publish-cost.md) | libzstd compresses new pieces, and seals and receipts confirm old ones without decoding them. | Yes. |
+| [publish-cost](publish-cost.md) | New pieces use a faster level of zstd, and a seal confirms an old piece without decoding it. | The seal does. [libzstd](libzstd.md) replaced the encoder, and [next-release](next-release.md) the reading of every old piece. |
+| [libzstd](libzstd.md) | libzstd compresses new pieces where there is a C compiler, and stored pieces keep their names. | Yes. |
+| [next-release](next-release.md) | Origins scrub their stores, so that a publish can trust receipts and need not read old pieces. | Yes. |
 | [reading-images](reading-images.md) | Swarmboot reads qcow2 itself, and refuses input that is ambiguous, in use or unproven. | Yes. |
 | [sources](sources.md) | `publish` unpacks files and pulls container disks, and `xz` is an outside program. | Yes. |
 | [origin-catch-up](origin-catch-up.md) | Origins agree without a leader, through claims, witnesses and holds. | Only the copying of pieces does. [catalogue](catalogue.md) replaced the rest. |
@@ -100,7 +102,8 @@ A measurement holds for the commit that it names. [performance.md](../docs/perfo
 | [faults](faults.md) | Each named fault has a test on real processes that makes sure it is felt. | Yes. |
 | [history-check](history-check.md) | A pure function judges a record of a farm under random faults. | Yes. [history-check-gaps](history-check-gaps.md) extends it. |
 | [history-check-gaps](history-check-gaps.md) | The check gained large images, shaped links, long faults and full caches. | Yes. |
-| [final-check](final-check.md) | What independent checks of each release found. | As a record. [commits-stay-put](commits-stay-put.md) overturned one verdict. |
+| [final-check](final-check.md) | What independent checks of each release found. | As a record. [commits-stay-put](commits-stay-put.md) overturned one verdict, and [third-check](third-check.md) replaced its count of descriptors. |
+| [third-check](third-check.md) | The history check gained origins that fail in turn, clones, replaced origins, failed commits and full disks. | Yes. |
 | [real-guest](real-guest.md) | What real Linux guests showed that trace replays hide. | As a record. |
 | [one-machine-scale](one-machine-scale.md) | What grows with the farm, up to 1,000 nodes on one machine. | As a record. [farm-costs](farm-costs.md) has the cures. |
 | [separate-machines](separate-machines.md) | Storms of 400 hosts on a real network. | As a record. [overload](overload.md) and [gathering](gathering.md) follow from it. |
