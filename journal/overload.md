@@ -133,3 +133,37 @@ But a starved host does get a prompt pong now and then, presumably from an origi
 needed is a sign of starvation that a slow link cannot give, such as the kernel's count of time that the node's threads waited for a processor.
 
 One 400-host run of ce48e7e with kills took 66 s, against 42 s before it. A fifth of the surviving origin's processor time was stolen in that run, and it was not repeated.
+
+That signal has since been built: see [starvation.md](starvation.md).
+
+## The sizing rule
+
+The manual asked for 2 MB/s a guest, which was only 4 MiB over 2 s. But a read of 256 KiB needs 316 KiB of whole pieces, and the slowest read takes
+1.5 to 4 times the mean. The load here is 16 random reads of 256 KiB in flight for each guest, on 1 GiB that does not compress. The processes were real, on
+four cores of a busy machine, with BBR and queues of 20 ms. Each cell has the reads over 2 s in each run, and then the worst read.
+
+| Each guest has | Farm | efbb8a3 | Now |
+|---|---|---|---|
+| 4.2 MB/s of its host's link | 30 guests on one of 10 hosts; 4,800 reads | 7, 69, 69; 2.7 s | 0, 1, 0; 2.02 s |
+| The same | 6 guests on one of 5 hosts; 1,440 reads | Not run alone | 0, 0, 0; 1.84 s |
+| The same, with three farms on the four cores | The same | 143, 18; 2.55 s | 40, 13, 2; 2.4 s |
+HOST5
+| 4.2 MB/s of the origins' links | 5 hosts with a guest each; 800 and 1,000 reads | 94; 2.9 s | 9; 2.14 s |
+| 6 MB/s of them | 10 hosts with a guest each; 2,000 reads | Not run | 1, 2; 2.1 s |
+| 8 MB/s of them | The same | 0, 0, 3; 2.14 s | 0, 0, 0, 0, 0; 1.95 s |
+
+At 4.2 MB/s the mean read cannot take less than 1.25 s, so that load is at the edge. The rule is 5 MB/s on a host's link, and 8 on the origins'.
+
+| Step | What it gained |
+|---|---|
+| No guesses while a guest's reads back up on its host | The third that the host received in vain was read-ahead. It now receives 375 MB for 377 read, against 480 to 492 |
+| A guest's queue goes by the age of the read | A read no longer queues once for its index page and again for its pieces. Real runs could not show it, since this image has few pages |
+| Less in flight while answers queue for 100 ms | With full origins, late reads went from 50 to 83 of 800, to 17 to 44 of 1,000. A limit of 200 ms gave 38 and 54; 50 ms with half the least share 15 and 20 |
+| A root asks the other origin while its own has kept a request for 200 ms | TCP shares a full link unequally, so one root's connection came to hold everybody's reads for 1.5 s. At 6 MB/s, from 23 late reads to 1 or 2 |
+
+Pacing demand at the origins would make their links fair, but needs a receipt for each batch, and packets are [what an origin pays for](gathering.md). It was not built.
+
+## A host that stops reading
+
+A link counted as stalled only if it owed a receipt. One whose socket was already full of demand sent none of the prefetch that the window let through, so it owed nothing and
+held the window for ever. Now a link is also stalled if it leaves such pieces unsent for 100 ms.

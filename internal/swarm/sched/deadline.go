@@ -73,23 +73,3 @@ func (s *Scheduler) queuedBehindOthers(f *fetch) bool {
 	return (len(f.readers) == 0 || f.urgency == piece.Idle) &&
 		slices.ContainsFunc(f.asks, func(a ask) bool { return s.now-a.peer.lastPiece < fetchDeadline })
 }
-
-// dismissReaders fails the readers whose patience has run out. It runs only while no origin that
-// may have the piece is linked, and not while this host's own link crawls, so a long queue fails nobody.
-func (s *Scheduler) dismissReaders(f *fetch) {
-	if len(f.readers) == 0 {
-		return
-	}
-	hope := slices.ContainsFunc(s.peers.origins, func(p *peer) bool {
-		return (p.state == linked || s.crawling()) && !slices.Contains(f.lacking, p)
-	})
-	for i := len(f.readers) - 1; i >= 0; i-- {
-		r := &f.readers[i]
-		if hope {
-			r.hopeAt = s.now
-		} else if s.config.Patience > 0 && s.now-r.hopeAt >= s.config.Patience {
-			r.Fail()
-			f.dropReader(i)
-		}
-	}
-}

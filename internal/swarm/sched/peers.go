@@ -5,33 +5,15 @@ import (
 	"time"
 
 	"swarmboot/internal/swarm/pace"
-	"swarmboot/internal/swarm/wire"
 )
 
 const (
 	// Idle links are pinged together at this interval, to keep their paths warm. It also ends a link
 	// to a host that is no neighbour, if that has gone unused for as long.
 	keepAlive = 10 * time.Second
-	// A link that has been pinged and stays silent this long is dialled afresh if its path fails,
-	// because TCP backs off for ever longer, also on a path that works again.
-	deadAfter = time.Second
-	// A link that has been silent for this long is dialled afresh even if its path works.
-	// It is long, since a starved peer is silent for many seconds, and handshakes starve it further.
-	stuckAfter = time.Minute
-	// A peer that is down is dialled at least this often, so that it is soon used when it returns.
-	maxRedial = 2 * time.Second
 	// Past this many links to hosts that are no neighbours, idle ones are closed at once, and a holder that
 	// would need another is passed over if an origin is trusted. It is about as many as a host has neighbours.
 	maxStrangers = 32
-)
-
-type linkState uint8
-
-const (
-	unlinked linkState = iota // never dialled, or hung up
-	dialling
-	linked
-	broken // the last attempt failed
 )
 
 // peer is a host or an origin that this host may ask.
@@ -121,104 +103,6 @@ func (s *Scheduler) placePeer(p *peer) {
 	if rack, known := s.view.Rack(p.addr); known {
 		p.otherRack = rack != s.view.Row()[s.view.Position()].Rack
 	}
-}
-
-func (s *Scheduler) dial(p *peer) {
-	p.state, p.subscribed, p.pinged, p.path = dialling, false, false, pace.Path{}
-	s.world.Dial(p.addr, p.origin)
-}
-
-func (s *Scheduler) linkUp(p *peer) {
-	if p.state != dialling {
-		return
-	}
-	p.state, p.failures = linked, 0
-	p.pingedAt = s.now // the handshake was not the peer's delay
-	s.trust(p)
-	if p.origin {
-		s.ping(p) // to learn its distance before it is busy
-	}
-	s.subscribe(p)
-}
-
-// LinkDown says that a link that this host dialled has failed.
-func (s *Scheduler) LinkDown(addr string) {
-	s.begin()
-	s.linkDown(s.peers.byAddr[addr])
-}
-
-func (s *Scheduler) linkDown(p *peer) {
-	wait := doubled(TickInterval, p.failures, maxRedial)
-	p.state, p.pinged = broken, false
-	p.failures++
-	p.brokeAt, p.backOff = s.now, wait/2+time.Duration(s.config.Random.Int64N(int64(wait/2)))
-	for _, f := range slices.Backward(s.active) {
-		if f.askOf(p) >= 0 {
-			s.dropAsk(f, p)
-			s.advance(f)
-		}
-	}
-}
-
-// hurried shortens a probation, or the wait to redial an origin, while a guest's read is late.
-func (s *Scheduler) hurried(wait time.Duration) time.Duration {
-	if s.behind {
-		return min(wait, prompt+s.slack)
-	}
-	return wait
-}
-
-// crawling reports that the latest answer was slow, and not long ago. This host's own link may then be too full for a dial.
-func (s *Scheduler) crawling() bool {
-	p := s.peers.latest
-	return p != nil && p.transit >= prompt && s.now-p.answeredAt < keepAlive/2
-}
-
-// dueAt is when p next needs tending.
-func (s *Scheduler) dueAt(p *peer) time.Duration {
-	switch {
-	case p.state == unlinked && p.neighbour:
-		return s.peers.linkAt
-	case p.state == broken && p.origin:
-		return p.brokeAt + s.hurried(p.backOff)
-	case p.state == broken:
-		return p.brokeAt + p.backOff
-	case p.state != linked: // a dial has its own time limit
-		return -never
-	case p.pinged:
-		return max(p.pingedAt, p.lastHeard, p.testedAt) + deadAfter + lagWeight*s.slack
-	case p.suspect:
-		return s.probationEnd(p)
-	default:
-		return -never
-	}
-}
-
-// tend does what dueAt has made due.
-func (s *Scheduler) tend(p *peer) {
-	switch {
-	case p.state == broken && !p.neighbour:
-		p.state, p.failures, p.suspect = unlinked, 0, false // it is dialled again when it is next needed
-		s.world.HangUp(p.addr)
-	case p.state == broken || p.state == unlinked:
-		s.dial(p)
-	case p.pinged:
-		s.testPath(p)
-	default:
-		s.ping(p)
-	}
-}
-
-// testPath gives up a silent link, unless its path works. Then the peer is only slow, and
-// handshakes would slow it further. One more ping shows by the next test whether the path still works.
-func (s *Scheduler) testPath(p *peer) {
-	if (s.world.Acknowledged(p.addr) || s.crawling()) && s.now-max(p.pingedAt, p.lastHeard) < stuckAfter {
-		p.testedAt = s.now
-		s.send(p, wire.Message{Kind: wire.Ping})
-		return
-	}
-	s.world.HangUp(p.addr)
-	s.linkDown(p)
 }
 
 // strangers counts the links to hosts that are no neighbours.
