@@ -147,7 +147,7 @@ four cores of a busy machine, with BBR and queues of 20 ms. Each cell has the re
 | 4.2 MB/s of its host's link | 30 guests on one of 10 hosts; 4,800 reads | 7, 69, 69; 2.7 s | 0, 1, 0; 2.02 s |
 | The same | 6 guests on one of 5 hosts; 1,440 reads | Not run alone | 0, 0, 0; 1.84 s |
 | The same, with three farms on the four cores | The same | 143, 18; 2.55 s | 40, 13, 2; 2.4 s |
-HOST5
+| 5 MB/s of its host's link | 25 guests on one of 10 hosts; 4,000 reads | Not run | 0, 0, 0; 1.40 s |
 | 4.2 MB/s of the origins' links | 5 hosts with a guest each; 800 and 1,000 reads | 94; 2.9 s | 9; 2.14 s |
 | 6 MB/s of them | 10 hosts with a guest each; 2,000 reads | Not run | 1, 2; 2.1 s |
 | 8 MB/s of them | The same | 0, 0, 3; 2.14 s | 0, 0, 0, 0, 0; 1.95 s |

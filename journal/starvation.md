@@ -58,4 +58,34 @@ The rule on their queues does that. The budget never ran low in a measured storm
 
 ## Starved farms
 
-RESULTS
+**1,003 nodes on seven 8-core machines,** with two more as origins: `gen:30GB`, `--scale 0.02`, 128 MiB caches, and a plan from three full-size boots, so each host
+fetches 45 MB for 28 MB of reads. Traffic ran through tunnels on the same cores, and the machines differed by up to a factor of two. One run each, of 424,000 reads.
+
+| Machines | Build | Slowest, median boot | Reads over 2 s | From origins, GB | A host's suspicions; its second requests |
+|---|---|---|---|---|---|
+| Earlier ones | efbb8a3's scheduler ([overload.md](overload.md#the-cause-on-separate-machines)) | 71, 47 | 6,700 | 2.9 | 97; 958 |
+| First set | Now, but never short turns | 44, 34 | 2,590 | 0.80 | 5; under 1 |
+| Second set | Now (ca29332, with counters) | 49, 32 | 2,759 | 0.75 | 5; under 1 |
+| Second set | de13a33 | 60, 44 | 3,251 | 0.93 | |
+
+The aim for bytes is met. The aim of half of de13a33's late reads is missed, at 0.85. No load is left to remove: a host made under one second request, and
+waited 60 to 140 ms for each millisecond that it ran, so 20 ms of queued work is a late read. Holding bulk prefetch back on a starved host was built but not measured, and is not kept.
+
+Two more runs began by mistake while the nodes were still starting, up to 24 s before a host was ready. One had short turns throughout: 68 s, and 7,035 late reads. In the other,
+with today's build, 145 guests had not finished after 100 s, and the slowest machine took twice as long as any other. The origins sent 0.74 and 0.69 GB. de13a33 was not measured in that state.
+Each host made 130 to 290 dials for its 70 links, nearly all while the farm was joining, which is the next thing to look at.
+
+**200 nodes on 7 cores:** `lab storm --hosts 200 --rack-size 20 --image gen:4GiB --scale 0.04 --tmpfs --node-flag=--cache-size=128MiB`, with the origins on an eighth core.
+The three builds ran side by side on an otherwise idle machine of 32 cores, and changed cores between the three rounds.
+
+| Build | Slowest boot, s | From origins, MB | CPU-s a node |
+|---|---|---|---|
+| de13a33 | 56.7, 38.6, 36.4 | 340, 309, 310 | 1.76, 1.23, 1.17 |
+| efbb8a3 | 87.4, 48.5, 45.0 | 1,045, 303, 319 | 2.75, 1.50, 1.39 |
+| The new scheduler, with short turns | 88.8, 62.1, 55.4 | 256, 270, 270 | 2.26, 1.90, 1.70 |
+
+The bytes were met, and the time was worse than ever. The cause was short turns: with 50 nodes on 2 cores, two crossed pairs took 60 and 54 s with them, and 47 and 38 without.
+A starved node now gives them up.
+
+What is left in this farm is the cost of a request on a crowded core. The scheduler's tick is 1.4% of a node's time, Go's monitor thread 16 to 23%, and its scheduler 14 to 20%.
+In a farm of mixed nodes, `GOMAXPROCS=1`, a timer slack of 2 ms, and both together left a node's processor time within 2% of the rest.
