@@ -8,7 +8,13 @@ import (
 )
 
 // RawLimit bounds a wait that Go's scheduler is not told of. Its signal to yield normally ends one sooner.
-const RawLimit = 50 * time.Millisecond
+// It is 0 while the runtime has fewer Ps than when the threads were claimed, and so none to spare.
+func RawLimit() time.Duration {
+	if int(threads.Load()) > runtime.GOMAXPROCS(0)/2 {
+		return 0
+	}
+	return 50 * time.Millisecond
+}
 
 var threads atomic.Int32
 

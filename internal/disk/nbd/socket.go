@@ -76,7 +76,7 @@ type threadSocket int
 // and keep its monitor awake. A busy guest's next request comes within that time.
 // It waits in poll, because a thread that sleeps in read is also woken whenever the client drains a reply.
 func (s threadSocket) Read(p []byte) (int, error) {
-	input, limit := unix.PollFd{Fd: int32(s), Events: unix.POLLIN}, unix.NsecToTimespec(int64(await.RawLimit))
+	input, limit := unix.PollFd{Fd: int32(s), Events: unix.POLLIN}, unix.NsecToTimespec(int64(await.RawLimit()))
 	ready := count(unix.RawSyscall6(unix.SYS_PPOLL, uintptr(unsafe.Pointer(&input)), 1, uintptr(unsafe.Pointer(&limit)), 0, 0, 0)) > 0
 	for ; ; ready = false {
 		if !ready {

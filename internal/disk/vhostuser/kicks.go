@@ -79,7 +79,7 @@ func (k *kicks) wait() {
 		if raw, err := k.file.SyscallConn(); err == nil {
 			_ = raw.Read(func(uintptr) bool { return k.take(0) }) // it has no deadline, and is open
 		}
-	case !k.take(await.RawLimit.Milliseconds()):
+	case !k.take(await.RawLimit().Milliseconds()):
 		_, _ = unix.EpollWait(k.epoll, make([]unix.EpollEvent, 1), -1)
 	}
 }
