@@ -68,7 +68,7 @@ fetches 45 MB for 28 MB of reads. Traffic ran through tunnels on the same cores,
 | Second set | Now (ca29332, with counters) | 49, 32 | 2,759 | 0.75 | 5; under 1 |
 | Second set | de13a33 | 60, 44 | 3,251 | 0.93 | |
 
-The aim for bytes is met. The aim of half of de13a33's late reads is missed, at 0.85. No load is left to remove: a host made under one second request, and
+The aim for bytes is met. The aim of half of de13a33's late reads is missed, at 0.85. Overload no longer adds load: a host made under one second request, and
 waited 60 to 140 ms for each millisecond that it ran, so 20 ms of queued work is a late read. Holding bulk prefetch back on a starved host was built but not measured, and is not kept.
 
 Two more runs began by mistake while the nodes were still starting, up to 24 s before a host was ready. One had short turns throughout: 68 s, and 7,035 late reads. In the other,
@@ -87,5 +87,13 @@ The three builds ran side by side on an otherwise idle machine of 32 cores, and 
 The bytes were met, and the time was worse than ever. The cause was short turns: with 50 nodes on 2 cores, two crossed pairs took 60 and 54 s with them, and 47 and 38 without.
 A starved node now gives them up.
 
-What is left in this farm is the cost of a request on a crowded core. The scheduler's tick is 1.4% of a node's time, Go's monitor thread 16 to 23%, and its scheduler 14 to 20%.
-In a farm of mixed nodes, `GOMAXPROCS=1`, a timer slack of 2 ms, and both together left a node's processor time within 2% of the rest.
+What was left was the cost of a request on a crowded core. The scheduler's tick was 1.4% of a node's time, Go's monitor thread 16 to 23%, and Go's scheduler 14 to 20%.
+Times on a shared machine varied twofold between runs, so variants were compared as the nodes of one farm: 80 on 3 cores, one run. A first try showed no difference, because its script gave every node the same variant.
+
+| Variant | efbb8a3 | New | Timer slack of 2 ms | One P | Both |
+|---|---|---|---|---|---|
+| CPU-s a node | 1.65 | 1.54 | 1.15 | 0.96 | 0.86 |
+
+So a node keeps to one P from a wait of 20 ms. With 50 nodes on 2 cores, side by side on a busy machine, the slowest boot went from 44 s to 25, and was 26 in the next two runs. A connection that has a thread of its own then
+skips the wait that Go's scheduler is not told of, which would hold the only P. The limit is far above 4 ms, because where a node has no cgroup of its own, fewer threads get a smaller share of a busy machine.
+The timer slack was not kept: changing it for another thread needs a privilege. The 1,003 nodes were measured before this change.
