@@ -97,3 +97,13 @@ Times on a shared machine varied twofold between runs, so variants were compared
 So a node keeps to one P from a wait of 20 ms. With 50 nodes on 2 cores, side by side on a busy machine, the slowest boot went from 44 s to 25, and was 26 in the next two runs. A connection that has a thread of its own then
 skips the wait that Go's scheduler is not told of, which would hold the only P. The limit is far above 4 ms, because where a node has no cgroup of its own, fewer threads get a smaller share of a busy machine.
 The timer slack was not kept: changing it for another thread needs a privilege. The 1,003 nodes were measured before this change.
+
+The 200 nodes again, in the same way, with both changes. The machine's host took about 2% of its time.
+
+| Build | Slowest boot, s | From origins, MB | CPU-s a node | Reads over 2 s |
+|---|---|---|---|---|
+| de13a33 | 62.6, 48.1, 47.8 | 520, 316, 313 | 1.95, 1.51, 1.50 | 52, 38, 5 |
+| efbb8a3 | 86.2, 63.9, 60.8 | 1,086, 347, 319 | 2.73, 1.98, 1.89 | 56, 11, 23 |
+| Now | 50.2, 29.0, 29.2 | 271, 270, 270 | 1.49, 0.84, 0.84 | 184, 8, 7 |
+
+Both aims are met: 0.6 to 0.8 of de13a33's time, and 0.5 to 0.9 of its bytes. The first round's 184 late reads were not looked into.
