@@ -12,10 +12,11 @@ To understand the design, read [routing](routing.md), [piece-format](piece-forma
 | Entry | Decision | Does it stand? |
 |---|---|---|
 | [routing](routing.md) | A piece's hash picks a delegate in each rack and one root, and every read takes that route. | The routes do. [scheduler](scheduler.md) replaced its rules for slow peers. |
-| [scheduler](scheduler.md) | One lag for each peer and one deadline for each read replace a rule for each fault. | Yes, with the times and budgets of [overload](overload.md). |
-| [overload](overload.md) | Guests get equal shares, and patience follows the measured wait for a processor. | Yes. |
+| [scheduler](scheduler.md) | One lag for each peer and one deadline for each read replace a rule for each fault. | Yes, but [starvation](starvation.md) replaced its patience. |
+| [overload](overload.md) | Guests get equal shares at every hop, and a farm is sized by its guests' bandwidth. | Yes. [starvation](starvation.md) overturned its handling of hosts that are short of processors. |
+| [starvation](starvation.md) | A node's patience follows one signal, the kernel's count of its wait for a processor. | Yes. |
 | [gathering](gathering.md) | Requests to an origin gather while its link has a queue, and packs are not read ahead. | Yes. |
-| [farm-costs](farm-costs.md) | Small rows are pooled to bound a host's links, and an origin does not hash what it sends. | Yes, but unused links now close after 10 s. [overload](overload.md) corrects its guesses about 1,000 nodes. |
+| [farm-costs](farm-costs.md) | Small rows are pooled to bound a host's links, and an origin does not hash what it sends. | Yes, but unused links now close after 10 s. [overload](overload.md) and [starvation](starvation.md) correct its guesses about 1,000 nodes. |
 | [roster](roster.md) | Each host holds one open request to each origin, which carries the roster. | Yes. |
 | [connections](connections.md) | One package accepts and dials all connections, and strangers get a fixed share of descriptors. | Yes. |
 | [drain](drain.md) | A draining host counts as down while it has VMs, and then leaves the grid. | Yes. |
