@@ -17,7 +17,7 @@ gives each guest the usual 21 MB of its own. Traffic ran through tunnels on the 
 
 ## The page cache
 
-**The first wrong guess was that packets explained everything.** The first run gave 320 MB/s, and later ones with fewer packets 370 and 530. But the first also read the disk, and that is where the 10 CPU-s came from.
+**The first wrong guess was that packets explained everything.** The first run gave 320 MB/s, and later ones with fewer packets 370 and 430. But the first also read the disk, and that is where the 10 CPU-s came from.
 These VMs drop unused page cache within minutes, so the 400-host storm had met a cold store too. With efbb8a3's links:
 
 | The store is | MB/s sent | MB/s read from disk | CPU-s a GB |
