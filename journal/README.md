@@ -108,4 +108,5 @@ A measurement holds for the commit that it names. [performance.md](../docs/perfo
 | [real-guest](real-guest.md) | What real Linux guests showed that trace replays hide. | As a record. |
 | [one-machine-scale](one-machine-scale.md) | What grows with the farm, up to 1,000 nodes on one machine. | As a record. [farm-costs](farm-costs.md) has the cures. |
 | [separate-machines](separate-machines.md) | Storms of 400 hosts on a real network. | As a record. [overload](overload.md) and [gathering](gathering.md) follow from it. |
+| [a-machine-each](a-machine-each.md) | Storms of 400 hosts on 400 machines, beside efbb8a3. | As a record. What holds the origins back there is open. |
 | [command-times](command-times.md) | What the everyday commands take on 400 nodes. | As a record. |

@@ -46,7 +46,7 @@ The polling designs are in e8a0ccb.
 ## What the limit costs
 
 It is not free, and **the node's CPU time does not show it.** While it is held, every idle core of a VM runs the kernel's idle loop, so the hypervisor sees a busy
-machine. On real processors the node asks for 2 µs and not 0, which allows the lightest sleep state. That case has not been measured, because all the machines were VMs.
+machine. That cost grows with the machine and not with the load: one guest at a time on a 32-core VM kept about 20 cores busy for the hypervisor, against about one before. On real processors the node asks for 2 µs and not 0, which allows the lightest sleep state. That case has not been measured, because all the machines were VMs.
 The limit helps every program on the machine, so a local disk behind NBD would gain as much if it asked for it. A VM whose kernel has no idle driver gains nothing.
 
 **A wrong guess:** that holding it throughout would help a cold storm too, since the network's wake-ups are the same. With 200 nodes on 40 machines and the limit held
@@ -65,4 +65,5 @@ thread may ask for shorter turns, with no privilege. It gets the same share, but
 | **Turns of 100 µs** | **6.6, 6.3** | **295, 265** | **0.9, 0.8** |
 | Turns of 100 µs, and nice -10 | 6.7, 6.3 | 307, 259 | 1.0, 0.9 |
 
+On a [starved farm](starvation.md) short turns cost a third more time, so a starved node gives them up.
 A higher priority added nothing, and needs a privilege. What is left is the guest's own wait for a processor, which the node cannot change.

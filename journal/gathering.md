@@ -35,7 +35,7 @@ With the cache emptied before each run, the disk gave 440 to 490 MB/s whatever w
 | Instead, `cachestat` and then `O_DIRECT` into reused buffers | 413 | 471 | 8.1 | No |
 
 Read-ahead fetched half as much again as was sent, since a read's neighbouring pieces look like a stream. The two uncached designs also remove the first touch of new pages, which was a fifth of the origin's time. But processors
-were not the limit, and both would leave the store cold for the next wave of hosts.
+were not the limit, and both would leave the store cold for the next wave of hosts. Leaving out read-ahead has not been measured apart from `RWF_DONTCACHE`.
 
 ## Packets
 
@@ -67,6 +67,10 @@ another to write it. Now the first writes it, after it has let go of the schedul
 | And writing in place | 7.8 | 11.3 | 2.33 | 453 | 4.2 |
 
 With ten guests on each of 40 nodes, whose threads seldom sleep, writing in place changed nothing (12.4 and 12.4 CPU-s, against 13.0 and 12.1).
+
+## At full size
+
+With [400 hosts on 400 machines](a-machine-each.md), a node used half of efbb8a3's processor time, but an origin sent no faster.
 
 ## Not tried
 
