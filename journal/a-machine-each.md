@@ -42,7 +42,7 @@ such as one host of each rack asking for the rack's roots. **This decision is op
 
 ## The next release
 
-Each build's hosts had played the last cold storm, and then placed the release: `warm --farm --wait` took 23 s with efbb8a3 and 33 with 3ed2604. The median host had then [filled](filling-hosts.md) its cache two minutes after that storm, and nine in ten after three.
+Each build's hosts had played the last cold storm, and then placed the release: `warm --farm --wait` took 23 s with efbb8a3 and 33 with 3ed2604. The median host had then [filled](filling-hosts.md) its cache two minutes after that storm, and at least six in seven after three.
 The next release was published from a file, on one 8-core machine: 32.3 s with efbb8a3 and 12.5 s with 3ed2604, one run each. 3ed2604's first storm began 14 s after that, and efbb8a3's two minutes after its own.
 
 | Build | Median | Slowest of 285 hosts | Boot less thinking: median, 90th percentile | Reads over 1 ms | From peers, MB | Node CPU-s |
@@ -61,4 +61,4 @@ An earlier farm of 40 such machines, at 1b1f0e2, has every record:
 | Cold | 11.1; 15.1 | 13.6; 18.7 | | |
 
 Of the 2.9 s that a median guest there no longer waits, 1.7 were reads that left the host, which filling removed. Short reads gave 0.8 and writes and flushes 0.4, mostly from [keeping processors awake](awake.md).
-The local disk does not keep them awake, which is why it loses. What is left is 0.9 s in 10,000 short reads and 0.5 s in writes and flushes, against 0.1 s for `pread`.
+The local disk does not keep them awake, which is probably why it loses. What is left is 0.9 s in 10,000 short reads and 0.5 s in writes and flushes, against 0.1 s for `pread`.
