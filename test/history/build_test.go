@@ -29,7 +29,7 @@ var (
 		"internal/disk/overlay/planted.go": "testdata/overlay.go.txt",
 	}
 	plantPatches = []patch{
-		{"internal/swarm/link/server.go", "Name: item.Ref.Name, Data: data,", "Name: item.Ref.Name, Data: piece.PlantedLie(data),"},
+		{"internal/swarm/link/server.go", "Name: item.Ref.Name, Data: data,", "Name: item.Ref.Name, Data: piece.PlantedLie(item.Ref.Name, data),"},
 		{"internal/swarm/world.go", "piece.Sum(m.Data) != m.Name", `piece.Plant != "skip-hash" && piece.Sum(m.Data) != m.Name`},
 		{"internal/swarm/cache/cache.go", "func Open(", "func unplantedOpen("},
 		{"internal/swarm/cache/durable.go", ") sync(", ") unplantedSync("},

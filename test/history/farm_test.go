@@ -148,7 +148,7 @@ func (m *machine) launch(life check.Life) error {
 	m.Bin, m.Env = f.bin, nil
 	switch {
 	case life.Lying:
-		m.Bin, m.Env = f.planted, []string{"PLANT=lie"}
+		m.Bin, m.Env = f.planted, []string{"PLANT=lie", "WRITE_MARK=" + writeMark}
 	case f.falseData && !m.isHost():
 		m.Bin, m.Env = f.planted, []string{"PLANT=lie-in-data"}
 	case f.plant != "" && m.isHost() != (f.plant == "answer-unmet" || f.plant == "forget-spared"): // those bugs are an origin's
