@@ -46,8 +46,8 @@ stayed between 3 and 13 MB from the image's upload to the end, while the peaks r
 and committing it. Alone, one compilation for such an image allocated 445 MiB in 0.7 s, and 1,068 MiB in 2.3 s if it inherited from another. A quarter's median says
 only how often that happened. In this run a pause of 75 s also froze the origin at 461 MiB for half of the last quarter's samples.
 
-So a harsh run now compares the origin's memory at rest, after the load, with the second quarter's lower quartile. The allowance is the same, on a lower
-base. It no longer sees bursts that grow; the soak, which has no such image, still compares medians. The bursts themselves remain, and reached 872 MiB.
+So a harsh run now compares the origin's memory at rest, after the load, with the second quarter's lower quartile. At first that replaced the comparison of
+medians, until [a review](#after-the-last-fixes) found it looser. Both now apply. The bursts themselves remain, and reached 872 MiB.
 `readLayout` grows its slice by appending, and `refresh` compiles ahead for commits that nobody attaches. Those are the places to start.
 
 **Descriptors.** The count now leaves out one descriptor for each segment that an overlay still has. A second one, or one of a deleted segment or disk,
@@ -94,4 +94,20 @@ quiet minutes. That shows starvation, but not that it was the only cause. So tho
 themselves: 31 faults in 3 min 44 s, 103,754 reads with a deadline during a fault, and 1.04 s for the slowest. That trial killed the origin, where the run had
 given it an old disk.
 
-**No whole harsh run has passed since efbb8a3,** and only seed 31 was tried. One on cores of its own would settle it.
+## After the last fixes
+
+These ran on the product's code of 859cb02, with cores of their own. A reviewer who had written neither checked the changes to the tests.
+
+| Run | Result | Slowest read with a deadline |
+|---|---|---|
+| `-harsh -seed 31` | No wrong byte, lost write, leak or late read in 45 faults. It passed only under the looser rule for memory | 0.89 s |
+| `-seed 298885421`, twice | **Failed** on promise 3, through a fault of the check | 0.73, 0.51 s |
+| The same, after de56fbf | Passed | 0.46 s |
+
+**A lie passed for a leak.** The lying build flips one bit of a piece that it may serve. If a `commit` had made that piece, the check found a guest's write in wrong bytes. The liar now also changes the
+write's marks, but only in bytes that hash to the name asked for, and the check itself is unchanged. The reviewer's scripted case in `lying_test.go` failed three times of three before and passed three after,
+and two leaks planted in a lying host were each still caught. That is the evidence: a passing random run may have had no such lie.
+
+**The harsh run's rule for memory had become looser.** It compared an idle minimum with a loaded quartile, and so missed whatever is freed when the load stops. The medians are compared again. In the run above the
+origin's were 188, 65, 73 and 93 MB, and it rested at 50. So **`-harsh` still fails on promise 8**, by 93 MB against 86, and will do so at times until compiling a plan takes less memory. The reviewer also found the
+count of descriptors slightly looser, in what the overlay's own test bounds. Only seed 31 has been tried with `-harsh`.

@@ -107,7 +107,7 @@ func (c *checker) isolated(faults []Fault, host string) bool {
 }
 
 // usage compares the last quarter of each process's samples with the second, by which time it is warm. If a process
-// works in bursts, a median says only how often it did. Then its memory at rest is compared with the second quarter's lulls.
+// works in bursts, its memory at rest is also compared with the second quarter's lulls, which tells a leak from more bursts.
 func (c *checker) usage() {
 	const growth, spareBytes, spareDescriptors = 1.2, 8 << 20, 8
 	for machine, samples := range c.Usage {
@@ -117,8 +117,9 @@ func (c *checker) usage() {
 		}
 		c.Judged["processes watched"]++
 		early, late := Median(samples[quarter:2*quarter]), Median(samples[3*quarter:])
-		if rested, bursty := c.Rested[machine]; bursty {
-			early.RSS, late.RSS = quantile(samples[quarter:2*quarter], 0.25).RSS, rested
+		lull := quantile(samples[quarter:2*quarter], 0.25).RSS
+		if rested := c.Rested[machine]; float64(rested) > growth*float64(lull)+spareBytes {
+			c.violate(FlatUsage, "%s rests at %d bytes, and once needed only %d", machine, rested, lull)
 		}
 		if float64(late.RSS) > growth*float64(early.RSS)+spareBytes ||
 			float64(late.Descriptors) > growth*float64(early.Descriptors)+spareDescriptors {

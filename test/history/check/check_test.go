@@ -80,8 +80,8 @@ func TestRules(t *testing.T) {
 	usage := func(last Usage) Record {
 		return Record{Usage: map[string][]Usage{"h0": {{1, 1}, {100 << 20, 50}, {100 << 20, 50}, last}}}
 	}
-	rested := func(rss int64) Record {
-		r := usage(Usage{500 << 20, 50})
+	rested := func(loaded, rss int64) Record {
+		r := usage(Usage{loaded, 50})
 		r.Rested = map[string]int64{"h0": rss}
 		return r
 	}
@@ -199,8 +199,9 @@ func TestRules(t *testing.T) {
 		{"a gc that a full origin stops", KeptImages, burdened(outOfRoom("gc"), FullDisk, "o0")},
 		{"a failed commit's piece advertised", PrivateWrites, Record{Abandoned: []uint64{9}, Lives: []*Life{{Adverts: []uint64{9}}}}},
 
-		{"bursts that are given back", "", rested(110 << 20)},
-		{"bursts that are kept", FlatUsage, rested(140 << 20)},
+		{"bursts that are given back", "", rested(110<<20, 110<<20)},
+		{"bursts that grow", FlatUsage, rested(500<<20, 110<<20)},
+		{"bursts that are kept", FlatUsage, rested(110<<20, 140<<20)},
 		{"flat usage", "", usage(Usage{110 << 20, 55})},
 		{"growing memory", FlatUsage, usage(Usage{140 << 20, 50})},
 		{"growing descriptors", FlatUsage, usage(Usage{100 << 20, 80})},
