@@ -62,3 +62,15 @@ An earlier farm of 40 such machines, at 1b1f0e2, has every record:
 
 Of the 2.9 s that a median guest there no longer waits, 1.7 were reads that left the host, which filling removed. Short reads gave 0.8 and writes and flushes 0.4, mostly from [keeping processors awake](awake.md).
 The local disk does not keep them awake, which is probably why it loses. What is left is 0.9 s in 10,000 short reads and 0.5 s in writes and flushes, against 0.1 s for `pread`.
+
+## Forty machines again, at 859cb02
+
+These had a 10 GB image, and every record.
+
+| Storm | Median | Slowest |
+|---|---|---|
+| Filled hosts | 4.9, 4.9 | 6.3, 6.1 |
+| Beside two busy loops a core | 6.4, 6.5, 6.4 | 8.4, 8.0, 8.7 |
+
+A wholly new image on empty hosts took 76, 91 and 81 s with `publish --warm`, in turn with 77, 78 and 88 s without. By the medians that is 1.03, against an aim of 1.15, and the worst pair gave 1.16.
+The publisher's link carried only about 100 MB/s, which left the hosts plenty of time. A faster one has not been tried.
