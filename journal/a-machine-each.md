@@ -74,3 +74,8 @@ These had a 10 GB image, and every record.
 
 A wholly new image on empty hosts took 76, 91 and 81 s with `publish --warm`, in turn with 77, 78 and 88 s without. By the medians that is 1.03, against an aim of 1.15, and the worst pair gave 1.16.
 The publisher's link carried only about 100 MB/s, which left the hosts plenty of time. A faster one has not been tried.
+
+## The simulator beside it
+
+`lab simulate --image gen:30GB --hosts 400 --origin-mbit 1760 --round-trip 2ms --attach 80ms` gave a median of 15.7 s, a slowest boot of 18.0 and 7.41 GB from the origins. The cold storms above had 17.6 and 18.6,
+27.0 and 29.1, and 7.5. So the bytes are right, the median is 13% low and the slowest boot 36% low, since simulated hosts are all alike. It was told the origins' measured rate, which is what decides this storm and what it cannot predict.
