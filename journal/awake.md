@@ -54,6 +54,10 @@ everywhere, stolen time rose from 0.25 to 0.6 of a core, and the median boot fro
 its own network. An origin gained nothing either. So the limit is held only while there are 500 requests a second, which guests that wait for the network do not reach, and only while
 [no thread of the node waits for a processor](overload.md).
 
+**It barely shows in the judge.** With 8 hosts on one 32-core VM, e0538c7 took 5.6 s in `warm` against efbb8a3's 5.7, and 6.6 in `next` against 7.0, while the hypervisor counted 540 and 487 CPU-s against 271 and 184.
+The limit was not switched off in those runs, so its share of either is not known, nor whether it was held throughout. A machine with that many idle cores may be better off without it. The gain on
+[4-core hosts](a-machine-each.md) is why it is on.
+
 ## Busy processors
 
 Beside two busy loops a core, nothing sleeps, and the median read is quick. But about 500 reads a boot then take 4 ms, which is the rest of a loop's turn. Since Linux 6.12 a

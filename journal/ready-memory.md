@@ -113,3 +113,19 @@ socket calls, wake-ups and guests' writes. The designs tried are those of [resid
 **On dear memory, 40 hosts miss by far.** As the first storm on a new VM, `same` took 14.2 and 16.5* s and `next` 14.2, with 7.7 to 8.8 CPU-s a host. That is about 1.5 times libtorrent's
 speed on cheap memory; it was not run on dear. The hosts need 50 GB, and the machine had touched only 33 and 38 when the 10 s ended. At the 5 CPU-s a GB that this VM charged, 50 GB takes 8 s of all
 32 cores, and nodes stop whenever they contend. Trying again after 200 ms instead of 1 s made the difference between those two figures. Hosts with a machine each have no such limit.
+
+### Medians of three
+
+The judge again, at e0538c7 and on cheap memory. [performance.md](../docs/performance.md) has the times.
+
+| Storm | Lead over libtorrent | efbb8a3's | Aim |
+|---|---|---|---|
+| `same` | 1.8 | 1.6 | 2: missed |
+| `next` | 1.9 | 1.8 | 2: missed |
+| `private` | 2.2 | 2.0 | 2: met |
+| `warm` | 3.0 | 2.7 | 3: on the line |
+| `next`, 8 hosts, over local | 1.03 | 1.09 | 1.05: met |
+| `warm`, 8 hosts, over local | 0.88 | 0.89 | 0.85: missed |
+
+Some things got worse. In `warm` a host uses 2.0 CPU-s against 1.7, and the origins send 190 MB against 95. A node's peak is 1.7 GB against 1.4 in a cold storm, and 2.85 against 1.45 in `warm` with 8 hosts.
+Single runs gave `paused` 10.0 s and `blind` 14.8.
