@@ -72,11 +72,11 @@ func (s *scrub) round() error {
 			break
 		}
 		errs = errors.Join(errs, err)
-		if err == nil {
-			s.scrubbed.unchecked.Add(-job.Bytes)
-		}
 		if lost > 0 {
 			s.mendAll()
+		}
+		if err == nil { // only now, or the store would look sound while its damage is neither mended nor reported
+			s.scrubbed.unchecked.Add(-job.Bytes)
 		}
 	}
 	return errs
