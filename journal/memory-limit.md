@@ -34,7 +34,27 @@ Peak resident MiB while every disk is copied by `nbdcopy`, one run each on three
 | 200 | 512 | 1,370 (reported) | 305 | 483 |
 | 64 | 128 | | 149, before the cache's buffers followed the budget | 133 |
 
-So the least budget is still missed by a few MiB under such a load. The program takes 24, decoded pieces at least 16, and the collector needs room.
+That missed the least budget by a few MiB, and the manual excused it. The excuse hid two more faults.
+
+## Threads, and a heap that is on its way
+
+On 32 cores, the test of 64 busy disks once peaked at 203 MiB on a budget of 192. It had been passing at 171 to 190.
+
+- **Threads were outside the budget.** A node ran two Ps for each disk. Each P keeps spans of every size, stacks, a request's buffer and a zstd decoder to itself,
+  about half a MiB in all. 128 of them held the heap at its limit, where the collector ran 80 times in a few seconds. Three cores had allowed only 24, which hid that.
+- **Decoded pieces made way for where the heap was,** and looked only after every 16 MiB that they took. A burst grew the heap by more than that in between.
+  They now leave room for the heap as it will be at its next collection, and look again after each one.
+
+Peak MiB, and the time to read 768 MiB through 64 disks, on a busy 32-core machine. Cells have each run's figure, or their range.
+
+| Design | Budget of 128 MiB | 192 MiB |
+|---|---|---|
+| As it was | 142 to 180; 3.9 to 5.2 s | 171 to 191; 2.0 to 4.6 s |
+| 16 Ps, by itself | 124, 113; 1.1 s | 188; 0.7 s |
+| Room for the next collection, by itself | 137, 145; 4.4 and 5.2 s | 154, 160; 3.0 and 3.9 s |
+| **Both, with a P for each 8 MiB** | 96 to 100; 0.9 to 1.0 s | 162 to 168; 0.7 to 0.8 s |
+
+200 such disks took 114 MiB of 128, and 471 of 512. A fixed half of the budget for the heap would be simpler, but would cost a 2 GiB node most of a boot's decoded pieces.
 
 ## The index
 

@@ -5,6 +5,7 @@ import (
 	"swarmboot/internal/image/piece"
 	"swarmboot/internal/image/store"
 	"swarmboot/internal/node/memory"
+	"swarmboot/internal/platform/goruntime"
 	"swarmboot/internal/platform/pressure"
 	"swarmboot/internal/platform/vfs"
 	"swarmboot/internal/swarm/cache"
@@ -20,6 +21,7 @@ func (n *Node) divideMemory() cache.Config {
 		Read: func(name piece.Name, buf []byte) ([]byte, bool) { return n.swarm.Cached(name, buf) },
 	})
 	n.onClose(func() error { n.decoded.Close(); return nil })
+	goruntime.FollowCollections(n.ctx, n.decoded.HeedLimit) // each may raise what the heap can reach
 	n.tasks.Go(func() { n.memory.Run(n.ctx, n.decoded) })
 	return cache.Config{
 		FS: vfs.OS, Dir: n.path("cache"), Limit: n.config.CacheLimit, Precedence: &n.precedence, Log: n.log,

@@ -13,8 +13,14 @@ import (
 
 func TestANodeKeepsToItsMemoryUnderManyBusyDisks(t *testing.T) {
 	t.Parallel()
-	const budget, disks, depth, request = 192 * mib, 64, 16, 256 << 10
-	o := operatorOf(t, rig.Config{Hosts: 1, NodeFlags: []string{"--memory=192MiB"}}).up()
+	for _, budget := range []int64{128 * mib, 192 * mib} {
+		t.Run(fmt.Sprint(budget/mib, "MiB"), func(t *testing.T) { readManyDisksWithin(t, budget) })
+	}
+}
+
+func readManyDisksWithin(t *testing.T, budget int64) {
+	const disks, depth, request = 64, 16, 256 << 10
+	o := operatorOf(t, rig.Config{Hosts: 1, NodeFlags: []string{fmt.Sprintf("--memory=%dMiB", budget/mib)}}).up()
 	data := o.publish("rc", "gen:256MiB")
 	var clients []*nbd.Client
 	for i := range disks {

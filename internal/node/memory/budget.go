@@ -37,3 +37,7 @@ func (b Budget) Index() int64 { return int64(b) / 4 }
 
 // Heap is the part that Go's heap aims to stay within.
 func (b Budget) Heap() int64 { return int64(b) / 2 }
+
+// Processors is how many threads may run Go code at once. Each keeps about half a MiB of spans, buffers and a decoder to itself,
+// so they take a sixteenth.
+func (b Budget) Processors() int { return int(b / (8 << 20)) }

@@ -3,12 +3,12 @@ package memory
 import (
 	"context"
 	"math"
-	"runtime/metrics"
 	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/procfs"
 
+	"swarmboot/internal/platform/goruntime"
 	"swarmboot/internal/platform/pressure"
 	"swarmboot/internal/platform/retry"
 	"swarmboot/internal/platform/slab"
@@ -45,7 +45,7 @@ type Decoded interface {
 
 // usage is in bytes.
 type usage struct {
-	runtime            int64 // what Go holds
+	runtime            int64 // what Go holds, or soon may
 	machine, available int64
 }
 
@@ -126,9 +126,7 @@ func (k *Keeper) prepare(ctx context.Context, decoded Decoded) time.Duration {
 }
 
 func measure() usage {
-	samples := []metrics.Sample{{Name: "/memory/classes/total:bytes"}, {Name: "/memory/classes/heap/released:bytes"}}
-	metrics.Read(samples)
-	now := usage{runtime: int64(samples[0].Value.Uint64() - samples[1].Value.Uint64()), available: math.MaxInt64 / 2}
+	now := usage{runtime: goruntime.Footprint(), available: math.MaxInt64 / 2}
 	var info procfs.Meminfo
 	if proc, err := procfs.NewDefaultFS(); err == nil {
 		info, _ = proc.Meminfo()

@@ -2,6 +2,7 @@
 package goruntime
 
 import (
+	"context"
 	"os"
 	"runtime"
 	"runtime/debug"
@@ -17,20 +18,32 @@ const (
 
 // Collector paces garbage collection so that the runtime holds at most budget bytes, unless GOGC or GOMEMLIMIT is set.
 func Collector(budget int64) {
-	if os.Getenv("GOGC") == "" && os.Getenv("GOMEMLIMIT") == "" {
-		adjust(budget)
+	if os.Getenv("GOGC") != "" || os.Getenv("GOMEMLIMIT") != "" {
+		return
+	}
+	FollowCollections(context.Background(), func() {
+		live := metric("/gc/heap/live:bytes")
+		debug.SetGCPercent(int(garbage(live) * 100 / max(live, leastHeap)))
+		// The limit rises with a heap that really is large, where a fixed one would have the collector run without pause.
+		debug.SetMemoryLimit(max(budget, live+live/3+16<<20))
+	})
+}
+
+// garbage is how far a heap may grow before it is collected again.
+func garbage(live int64) int64 { return max(headroom, live/3) }
+
+// FollowCollections calls look now and after each collection, until ctx ends. look must be brief.
+func FollowCollections(ctx context.Context, look func()) {
+	if ctx.Err() == nil {
+		look()
+		runtime.AddCleanup(new(*byte), func(look func()) { FollowCollections(ctx, look) }, look)
 	}
 }
 
-// adjust runs again after each collection.
-func adjust(budget int64) {
-	percent, limit := pace(metric("/gc/heap/live:bytes"), budget)
-	debug.SetGCPercent(percent)
-	debug.SetMemoryLimit(limit)
-	runtime.AddCleanup(new(*byte), adjust, budget)
-}
-
-// pace lets the limit rise with a heap that really is large, where a fixed one would have the collector run without pause.
-func pace(live, budget int64) (percent int, limit int64) {
-	return int(max(headroom*100/max(live, leastHeap), 33)), max(budget, live+live/3+16<<20)
+// Footprint is the memory that the runtime holds, or will hold by its next collection if that is more.
+// A heap can get there within milliseconds, so whoever shares a budget with it must leave this much.
+func Footprint() int64 {
+	live := metric("/gc/heap/live:bytes")
+	held := metric("/memory/classes/total:bytes") - metric("/memory/classes/heap/released:bytes")
+	return held + max(0, live+garbage(live)-heldForHeap())
 }

@@ -2,6 +2,8 @@ package goruntime
 
 import (
 	"runtime"
+	"runtime/debug"
+	"sync/atomic"
 	"testing"
 	"time"
 )
@@ -21,4 +23,22 @@ func TestTheCollectorFollowsTheHeap(t *testing.T) {
 		}
 	}
 	runtime.KeepAlive(large)
+}
+
+func TestTheFootprintHasRoomForTheGarbageToCome(t *testing.T) {
+	debug.FreeOSMemory()
+	held := metric("/memory/classes/total:bytes") - metric("/memory/classes/heap/released:bytes")
+	if got := Footprint(); got < held+headroom/2 {
+		t.Errorf("the footprint is %d, and the runtime already holds %d", got, held)
+	}
+}
+
+func TestEveryCollectionIsFollowed(t *testing.T) {
+	var looks atomic.Int32
+	FollowCollections(t.Context(), func() { looks.Add(1) })
+	for deadline := time.Now().Add(10 * time.Second); looks.Load() < 4; runtime.GC() {
+		if time.Now().After(deadline) {
+			t.Fatalf("there were %d looks", looks.Load())
+		}
+	}
 }

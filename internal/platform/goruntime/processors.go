@@ -18,12 +18,12 @@ const (
 
 // Processors returns a function that fits the runtime's threads to the number of disks that a node serves, and from then on to its wait
 // for a processor, unless GOMAXPROCS is set. Threads that have nothing to do spin, and wake each other. But a disk is served
-// fastest by a thread of its own, which mostly sleeps, so there may be more threads than cores.
-func Processors(wait func() time.Duration) func(disks int) {
+// fastest by a thread of its own, which mostly sleeps, so there may be more threads than cores, though never more than most.
+func Processors(most int, wait func() time.Duration) func(disks int) {
 	if os.Getenv("GOMAXPROCS") != "" {
 		return func(int) {}
 	}
-	f := &fitter{most: threadsPerCore * runtime.GOMAXPROCS(0), wait: wait}
+	f := &fitter{most: min(most, threadsPerCore*runtime.GOMAXPROCS(0)), wait: wait}
 	return func(disks int) {
 		f.mu.Lock()
 		defer f.mu.Unlock()

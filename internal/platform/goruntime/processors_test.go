@@ -13,7 +13,7 @@ func TestACrowdedNodeKeepsToOneThread(t *testing.T) {
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(0))
 	synctest.Test(t, func(t *testing.T) {
 		var wait atomic.Int64
-		setDisks := Processors(func() time.Duration { return time.Duration(wait.Load()) })
+		setDisks := Processors(100, func() time.Duration { return time.Duration(wait.Load()) })
 		setDisks(3)
 		for _, step := range []struct {
 			wait    time.Duration
@@ -24,6 +24,20 @@ func TestACrowdedNodeKeepsToOneThread(t *testing.T) {
 			if got := runtime.GOMAXPROCS(0); got != step.threads {
 				t.Errorf("at a wait of %v there are %d threads, want %d", step.wait, got, step.threads)
 			}
+		}
+		setDisks(0)
+		time.Sleep(2 * fitPeriod)
+	})
+}
+
+func TestManyDisksGetNoMoreThreadsThanAreAllowed(t *testing.T) {
+	t.Setenv("GOMAXPROCS", "")
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(0))
+	synctest.Test(t, func(t *testing.T) {
+		setDisks := Processors(5, func() time.Duration { return 0 })
+		setDisks(64)
+		if got := runtime.GOMAXPROCS(0); got != 5 {
+			t.Errorf("there are %d threads", got)
 		}
 		setDisks(0)
 		time.Sleep(2 * fitPeriod)
