@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"slices"
 	"sort"
 
 	"swarmboot/internal/image/piece"
@@ -54,14 +55,17 @@ func (p *page) marshal() []byte {
 
 var errMalformed = errors.New("not a well-formed index page")
 
-func parsePage(data []byte) (*page, error) {
+func parsePage(data []byte) (*page, error) { return parsePageInto(nil, data) }
+
+// parsePageInto overwrites rows, if they have room for the page's.
+func parsePageInto(rows []row, data []byte) (*page, error) {
 	if len(data) < 3 {
 		return nil, errMalformed
 	}
 	if data[0] != pageVersion {
 		return nil, fmt.Errorf("index page has version %d; this Swarmboot reads version %d", data[0], pageVersion)
 	}
-	p := &page{level: data[1], rows: make([]row, 0, len(data)/minRowBytes)}
+	p := &page{level: data[1], rows: slices.Grow(rows[:0], len(data)/minRowBytes)}
 	data, ok := data[2:], p.level <= maxLevel
 	number := func(limit int64) int64 {
 		value, n := binary.Uvarint(data)

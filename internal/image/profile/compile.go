@@ -33,6 +33,7 @@ func Compile(ctx context.Context, lineage []Generation) (*Plan, error) {
 	if err != nil {
 		return nil, err
 	}
+	read := newSites(image)
 	var paths []path
 	for age, g := range lineage {
 		// Older boots only make up the numbers, so that they cannot outvote newer ones.
@@ -40,28 +41,32 @@ func Compile(ctx context.Context, lineage []Generation) (*Plan, error) {
 		if len(paths) > 0 {
 			room = enoughBoots
 		}
-		if len(paths) >= room || len(g.Boots) == 0 {
+		boots := slices.DeleteFunc(slices.Clone(g.Boots), func(b Boot) bool { return len(b.Offsets) < shortest })
+		if len(paths) >= room || len(boots) == 0 {
 			continue
 		}
-		translate := image.path
+		translate := func(b Boot) Boot { return b }
 		if age > 0 {
-			ancestor, err := readLayout(ctx, g.Index)
+			inheritance, err := readInheritance(ctx, g.Index, image)
 			if err != nil {
 				continue // It may have been collected since.
 			}
-			translate = newInheritance(ancestor, image).path
+			translate = inheritance.translate
 		}
-		for _, boot := range g.Boots {
-			if p := translate(boot); len(p) > 0 && len(boot.Offsets) >= shortest && len(paths) < room {
-				paths = append(paths, p)
+		for len(paths) < room && len(boots) > 0 { // a boot may turn out to name no piece
+			batch := boots[:min(len(boots), room-len(paths))]
+			more, err := read.paths(ctx, batch, translate)
+			if err != nil {
+				return nil, err
 			}
+			paths, boots = append(paths, more...), boots[len(batch):]
 		}
 	}
-	t := newTally(image, paths)
+	t := newTally(read.refs, paths)
 	if len(t.refs) == 0 {
 		return nil, ctx.Err()
 	}
-	return t.plan(image), ctx.Err()
+	return t.plan(read), ctx.Err()
 }
 
 // shortestBoot is the length below which a record is no boot, but a probe or a guest that failed early.
@@ -80,16 +85,16 @@ func shortestBoot(lineage []Generation) (int, bool) {
 	return lengths[len(lengths)*3/4] / 16, true
 }
 
-func (t *tally) plan(l *layout) *Plan {
-	plan := &Plan{Boots: len(t.boots)}
+func (t *tally) plan(read *sites) *Plan {
 	merged := t.merged()
+	hot := t.bulk(merged)
+	pages := t.pagesFor(read, hot)
+	plan := &Plan{Boots: len(t.boots), Pieces: make([]Planned, 0, len(merged)+len(pages)), Hot: make([]int32, 0, len(hot)+len(pages))}
 	listed := make([]int32, len(merged)) // each piece's index in plan.Pieces
 	for i, p := range merged {
 		listed[p] = int32(i)
 		plan.Pieces = append(plan.Pieces, Planned{Ref: t.refs[p], Boots: uint8(t.counts[p])})
 	}
-	hot := t.bulk(merged)
-	pages := t.pagesFor(l, hot)
 	for i, p := range hot {
 		for ; len(pages) > 0 && pages[0].first/pageLead <= i; pages = pages[1:] {
 			plan.Hot = append(plan.Hot, int32(len(plan.Pieces)))
@@ -105,21 +110,31 @@ type neededPage struct {
 	first int // the place in the hot set of the first piece below the page
 }
 
-// pagesFor returns the index pages above the hot pieces, in the order in which they are needed.
-func (t *tally) pagesFor(l *layout, hot []int32) []neededPage {
+// pagesFor returns the index pages above the sites where hot pieces were read, in the order in which they are needed.
+func (t *tally) pagesFor(read *sites, hot []int32) []neededPage {
 	places := slices.Repeat([]int{len(hot)}, len(t.refs))
 	for i, p := range hot {
 		places[p] = i
 	}
+	type hotSite struct {
+		offset int64
+		place  int
+	}
+	hotSites := make([]hotSite, 0, len(hot))
+	for site, p := range t.pieceAt {
+		if p >= 0 && t.hot(p) {
+			hotSites = append(hotSites, hotSite{read.offsets[site], places[p]})
+		}
+	}
+	slices.SortFunc(hotSites, func(a, b hotSite) int { return cmp.Compare(a.offset, b.offset) })
 	var needed []neededPage
-	for _, page := range l.pages {
-		from, _ := l.search(page.start)
-		to, _ := l.search(page.end)
+	for _, page := range read.image.pages {
+		for len(hotSites) > 0 && hotSites[0].offset < page.start {
+			hotSites = hotSites[1:]
+		}
 		first := len(hot)
-		for _, e := range l.entries[from:to] {
-			if p, ok := t.number[e.Ref.Name]; ok {
-				first = min(first, places[p])
-			}
+		for i := 0; i < len(hotSites) && hotSites[i].offset < page.end; i++ {
+			first = min(first, hotSites[i].place)
 		}
 		if first < len(hot) {
 			needed = append(needed, neededPage{page, first})

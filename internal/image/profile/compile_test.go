@@ -67,12 +67,13 @@ func TestIndexPagesComeBeforeTheirPieces(t *testing.T) {
 		places[plan.Pieces[at].Ref.Name] = i
 	}
 	l, unneeded := must.Get(readLayout(t.Context(), g.Index)), 0
+	entries := must.Get(g.Index.Lookup(t.Context(), piece.Need{}, nil, 0, m.Size))
 	for _, p := range l.pages {
 		place, listed := places[p.ref.Name]
 		if !listed {
 			unneeded++
 		}
-		for _, e := range l.entries {
+		for _, e := range entries {
 			if at, hot := places[e.Ref.Name]; hot && e.Offset >= p.start && e.Offset < p.end && (!listed || at < place) {
 				t.Fatalf("the piece at %d comes before its page", e.Offset)
 			}

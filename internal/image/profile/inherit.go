@@ -1,10 +1,11 @@
 package profile
 
 import (
+	"context"
 	"math"
 	"slices"
 
-	"swarmboot/internal/image/piece"
+	"swarmboot/internal/image/index"
 )
 
 const (
@@ -16,38 +17,20 @@ const (
 
 // inheritance turns an ancestor's boots into the boots that its descendant can expect.
 type inheritance struct {
-	ancestor, image *layout
-	// heirs[i] are the descendant's entries that are read in place of the ancestor's entry i.
+	ancestor, image *outline
+	// heirs[i] are the descendant's items that are read in place of the ancestor's item i.
 	heirs []span
+
+	// These are translate's, which reuses them.
+	offsets []int64
+	listed  []bool
 }
 
 type span struct{ from, to int32 }
 
 func (s span) length() int32 { return s.to - s.from }
 
-// matches gives, for each entry of a, an entry of b with the same piece, or -1.
-// Among equal pieces it prefers the one that continues the last match.
-func matches(a, b *layout) []int32 {
-	first := make(map[piece.Name]int32, len(b.entries))
-	for i, e := range slices.Backward(b.entries) {
-		first[e.Ref.Name] = int32(i)
-	}
-	matched := make([]int32, len(a.entries))
-	next := int32(0)
-	for i, e := range a.entries {
-		at, ok := next, int(next) < len(b.entries) && b.entries[next].Ref.Name == e.Ref.Name
-		if !ok {
-			at, ok = first[e.Ref.Name]
-		}
-		matched[i] = -1
-		if ok {
-			matched[i], next = at, at+1
-		}
-	}
-	return matched
-}
-
-// runAfter returns up to limit unmatched entries, starting at from.
+// runAfter returns up to limit unmatched items, starting at from.
 func runAfter(matched []int32, from, limit int32) span {
 	run := span{from, from}
 	for run.length() < limit && int(run.to) < len(matched) && matched[run.to] < 0 {
@@ -56,7 +39,7 @@ func runAfter(matched []int32, from, limit int32) span {
 	return run
 }
 
-// runBefore returns up to limit unmatched entries, ending before to.
+// runBefore returns up to limit unmatched items, ending before to.
 func runBefore(matched []int32, to, limit int32) span {
 	run := span{to, to}
 	for run.length() < limit && run.from > 0 && matched[run.from-1] < 0 {
@@ -65,9 +48,26 @@ func runBefore(matched []int32, to, limit int32) span {
 	return run
 }
 
-func newInheritance(ancestor, image *layout) *inheritance {
+func readInheritance(ctx context.Context, ancestor *index.Index, image *layout) (*inheritance, error) {
+	old, err := readLayout(ctx, ancestor)
+	if err != nil {
+		return nil, err
+	}
+	shared := sharedLeaves(old, image)
+	before, err := readOutline(ctx, old, shared)
+	if err != nil {
+		return nil, err
+	}
+	after, err := readOutline(ctx, image, shared)
+	if err != nil {
+		return nil, err
+	}
+	return newInheritance(before, after), nil
+}
+
+func newInheritance(ancestor, image *outline) *inheritance {
 	forward, backward := matches(ancestor, image), matches(image, ancestor)
-	h := &inheritance{ancestor: ancestor, image: image, heirs: make([]span, len(forward))}
+	h := &inheritance{ancestor: ancestor, image: image, heirs: make([]span, len(forward)), listed: make([]bool, len(backward))}
 	for i := int32(0); int(i) < len(forward); i++ {
 		if at := forward[i]; at >= 0 {
 			h.heirs[i] = span{runBefore(backward, at, GuessedRun).from, runAfter(backward, at+1, GuessedRun).to}
@@ -97,15 +97,25 @@ func (h *inheritance) spread(gone, changed span) {
 	}
 }
 
-func (h *inheritance) path(b Boot) path {
-	var p path
-	listed := make([]bool, len(h.image.entries))
-	for _, at := range h.ancestor.path(b) {
-		for heir := h.heirs[at].from; heir < h.heirs[at].to; heir++ {
-			if !listed[heir] {
-				p, listed[heir] = append(p, heir), true
+// translate returns the boot that the descendant can expect. It lasts until the next call.
+func (h *inheritance) translate(b Boot) Boot {
+	offsets, listed := slices.Grow(h.offsets[:0], len(b.Offsets)), h.listed
+	clear(listed)
+	item := int32(-1)
+	for _, offset := range b.Offsets {
+		var ok bool
+		item, ok = h.ancestor.find(offset, item+1)
+		if !ok {
+			continue
+		}
+		for heir := h.heirs[item].from; heir < h.heirs[item].to && len(offsets) < MaxBootPieces; heir++ {
+			if h.image.whole[heir] {
+				offsets = append(offsets, h.image.offset(heir)+offset-h.ancestor.offset(item))
+			} else if !listed[heir] {
+				offsets, listed[heir] = append(offsets, h.image.offset(heir)), true
 			}
 		}
 	}
-	return p
+	h.offsets = offsets
+	return Boot{offsets}
 }

@@ -1,18 +1,18 @@
 package profile
 
 import (
-	"cmp"
 	"context"
-	"slices"
+	"sort"
 
 	"swarmboot/internal/image/index"
 	"swarmboot/internal/image/piece"
 )
 
-// layout is an image's whole index.
+// layout is an image's index down to the names of its leaves, which is about a five-hundredth of it.
 type layout struct {
-	entries []index.Entry // by offset
-	pages   []page        // by offset, a page before those below it
+	pages  []page // by offset, a page before those below it
+	leaves []page // by offset
+	reader *index.LeafReader
 }
 
 type page struct {
@@ -20,35 +20,30 @@ type page struct {
 	start, end int64 // the part of the image that it covers
 }
 
-// path is a boot as indexes into a layout's entries.
-type path []int32
-
 func readLayout(ctx context.Context, x *index.Index) (*layout, error) {
-	l := &layout{}
+	l := &layout{reader: x.NewLeafReader()}
 	err := x.Walk(ctx, piece.Bulk, func(ref piece.Ref, off, length int64) error {
 		l.pages = append(l.pages, page{ref, off, off + length})
 		return nil
-	}, func(e index.Entry) error {
-		l.entries = append(l.entries, e)
-		return nil
-	})
+	}, nil)
+	for i, p := range l.pages {
+		if i+1 == len(l.pages) || l.pages[i+1].start >= p.end { // nothing is below it
+			l.leaves = append(l.leaves, p)
+		}
+	}
 	return l, err
 }
 
-// search returns the first entry that starts at or after offset, and whether it starts there.
-func (l *layout) search(offset int64) (int, bool) {
-	return slices.BinarySearchFunc(l.entries, offset, func(e index.Entry, offset int64) int {
-		return cmp.Compare(e.Offset, offset)
-	})
+// leafAt reports false if no leaf covers the offset.
+func (l *layout) leafAt(offset int64) (page, bool) {
+	i := sort.Search(len(l.leaves), func(i int) bool { return l.leaves[i].end > offset })
+	if i == len(l.leaves) || l.leaves[i].start > offset {
+		return page{}, false
+	}
+	return l.leaves[i], true
 }
 
-// path leaves out offsets at which no piece starts.
-func (l *layout) path(b Boot) path {
-	p := make(path, 0, len(b.Offsets))
-	for _, offset := range b.Offsets {
-		if at, ok := l.search(offset); ok {
-			p = append(p, int32(at))
-		}
-	}
-	return p
+// entries last until the next call.
+func (l *layout) entries(ctx context.Context, leaf page) ([]index.Entry, error) {
+	return l.reader.Read(ctx, piece.Bulk, leaf.ref, leaf.start)
 }

@@ -52,7 +52,7 @@ type Head struct {
 func (p *Plan) Encode() (piece.Ref, map[piece.Name][]byte) {
 	pieces := map[piece.Name][]byte{}
 	add := func(plain []byte) piece.Ref {
-		stored := piece.Zstd.Encode(nil, plain)
+		stored := piece.Raw.Encode(nil, plain) // nearly all of it is hashes
 		name := piece.Sum(stored)
 		pieces[name] = stored
 		return piece.Ref{Name: name, Size: uint32(len(stored))}
@@ -71,7 +71,9 @@ func (p *Plan) Encode() (piece.Ref, map[piece.Name][]byte) {
 }
 
 func (p *Plan) body() []byte {
-	data := appendNumber(appendNumber(nil, p.Boots), len(p.Pieces))
+	const mostPerPiece = len(piece.Name{}) + 3 + 1 + 3 // its name, size, boots and place in the hot set
+	data := make([]byte, 0, 16+mostPerPiece*len(p.Pieces))
+	data = appendNumber(appendNumber(data, p.Boots), len(p.Pieces))
 	for _, planned := range p.Pieces {
 		data = appendNumber(appendRef(data, planned.Ref), int(planned.Boots))
 	}
