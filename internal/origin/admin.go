@@ -100,7 +100,7 @@ func (o *Origin) offerImage(r *http.Request, ref catalog.Ref) (none struct{}, _ 
 	if err := cmp.Or(err, ref.Check(record)); err != nil {
 		return none, err
 	}
-	if o.enter() { // the plan is compiled while the store checks that it has every piece
+	if !record.Commit && o.enter() { // a release's plan is compiled while the store checks that it has every piece
 		go func() {
 			defer o.tasks.Done()
 			_, _ = o.library.Plan(o.ctx, record) // whoever needs it hears of any failure

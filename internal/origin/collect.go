@@ -9,7 +9,6 @@ import (
 	"strings"
 	"time"
 
-	"swarmboot/internal/image/piece"
 	"swarmboot/internal/image/store"
 	"swarmboot/internal/origin/catalog"
 	"swarmboot/internal/origin/originapi"
@@ -48,7 +47,7 @@ func (o *Origin) collect(ctx context.Context, q catalog.Quorum, c originapi.Coll
 	}
 	_ = o.keepRoom() // the timer logs any failure
 	o.audit(ctx, "collected", "images", len(freed.Images), "freed", freed.Freed)
-	return freed, errors.Join(o.look(), o.dropProfiles(plan.Keep))
+	return freed, errors.Join(o.look(), o.library.Prune(plan.Keep))
 }
 
 // publishers says who keeps gc waiting.
@@ -97,22 +96,4 @@ func (o *Origin) plan(ctx context.Context, q catalog.Quorum, c originapi.Collect
 			return plan, spares, err
 		}
 	}
-}
-
-// dropProfiles drops the boots of images that the store no longer has.
-func (o *Origin) dropProfiles(keep []piece.Name) error {
-	folders, err := o.disk.ReadDir(o.profiles)
-	if err != nil {
-		return err
-	}
-	for _, folder := range folders {
-		var digest piece.Name
-		if digest.UnmarshalText([]byte(folder.Name())) != nil || slices.Contains(keep, digest) {
-			continue
-		}
-		if _, gone := o.store.ByDigest(digest); errors.Is(gone, store.ErrNotFound) {
-			err = errors.Join(err, o.library.Drop(digest))
-		}
-	}
-	return err
 }

@@ -32,7 +32,7 @@ type Library struct {
 	dir  string
 	*planner
 
-	shelvesMu sync.Mutex
+	shelvesMu sync.Mutex // no shelf is locked under it
 	shelves   map[piece.Name]*shelf
 }
 
@@ -45,17 +45,19 @@ type Summary struct {
 // shelf is one image's folder. Its lock is held while the folder is read or written.
 type shelf struct {
 	sync.Mutex
-	dir   string
-	files map[string]Summary // by file name; nil until the folder has been read
+	dir     string
+	files   map[string]Summary // by file name; nil until the folder has been read
+	dropped bool               // the library no longer lists this shelf
 }
 
 // OpenLibrary opens or creates the library in dir. One process at a time may use it.
-func OpenLibrary(disk vfs.FS, dir string, st *store.Store) (*Library, error) {
+// Only releases get their plans compiled unasked.
+func OpenLibrary(disk vfs.FS, dir string, st *store.Store, isRelease func(store.Record) bool) (*Library, error) {
 	if err := makeDir(disk, dir); err != nil {
 		return nil, fmt.Errorf("opening the boot profiles: %w", err)
 	}
 	l := &Library{disk: disk, dir: dir, shelves: map[piece.Name]*shelf{}}
-	l.planner = newPlanner(st, l.sample)
+	l.planner = newPlanner(st, l.sample, isRelease)
 	return l, nil
 }
 
@@ -113,12 +115,55 @@ func (l *Library) Boot(digest piece.Name, bootID string) (Boot, error) {
 	return b, err
 }
 
-// Drop forgets an image's boots.
-func (l *Library) Drop(digest piece.Name) error {
+// Prune forgets the boots and the plans of the images that the store no longer has, except for those to keep.
+func (l *Library) Prune(keep []piece.Name) error {
+	digests, err := l.digests() // before the records, so that an image that arrives meanwhile is not taken for gone
+	if err != nil {
+		return err
+	}
+	records, err := l.store.Records()
+	if err != nil {
+		return err
+	}
+	stored := familyOf(records)
+	for digest := range digests {
+		if _, ok := stored[digest]; !ok && !slices.Contains(keep, digest) {
+			err = errors.Join(err, l.drop(digest))
+		}
+	}
+	return err
+}
+
+// digests returns the images that have a folder or a shelf, which any with a plan has.
+func (l *Library) digests() (map[piece.Name]bool, error) {
+	folders, err := l.disk.ReadDir(l.dir)
+	digests := map[piece.Name]bool{}
+	for _, folder := range folders {
+		var digest piece.Name
+		if digest.UnmarshalText([]byte(folder.Name())) == nil {
+			digests[digest] = true
+		}
+	}
+	l.shelvesMu.Lock()
+	defer l.shelvesMu.Unlock()
+	for digest := range l.shelves {
+		digests[digest] = true
+	}
+	return digests, err
+}
+
+func (l *Library) drop(digest piece.Name) error {
+	l.forget(digest)
 	return l.withShelf(digest, func(s *shelf) error {
-		s.files = nil
-		defer l.noteChange(digest)
-		return errors.Join(l.disk.RemoveAll(s.dir), l.disk.SyncDir(l.dir))
+		err := l.disk.RemoveAll(s.dir) // not synced, since the next Prune finds what a crash brings back
+		if len(s.files) > 0 {
+			l.noteChange(digest)
+		}
+		l.shelvesMu.Lock()
+		defer l.shelvesMu.Unlock()
+		s.dropped = true
+		delete(l.shelves, digest)
+		return err
 	})
 }
 
@@ -135,16 +180,25 @@ func (l *Library) sample(digest piece.Name) (boots []Boot, err error) {
 	return boots, err
 }
 
-func (l *Library) withShelf(digest piece.Name, use func(*shelf) error) error {
-	l.shelvesMu.Lock()
-	s := l.shelves[digest]
-	if s == nil {
-		s = &shelf{dir: filepath.Join(l.dir, digest.String())}
-		l.shelves[digest] = s
+func (l *Library) lockShelf(digest piece.Name) *shelf {
+	for {
+		l.shelvesMu.Lock()
+		s := l.shelves[digest]
+		if s == nil {
+			s = &shelf{dir: filepath.Join(l.dir, digest.String())}
+			l.shelves[digest] = s
+		}
+		l.shelvesMu.Unlock()
+		s.Lock()
+		if !s.dropped {
+			return s
+		}
+		s.Unlock()
 	}
-	l.shelvesMu.Unlock()
+}
 
-	s.Lock()
+func (l *Library) withShelf(digest piece.Name, use func(*shelf) error) error {
+	s := l.lockShelf(digest)
 	defer s.Unlock()
 	err := l.load(s)
 	if err == nil {

@@ -14,14 +14,17 @@ import (
 	"time"
 
 	"swarmboot/internal/image/piece"
+	"swarmboot/internal/image/store"
 	"swarmboot/internal/platform/vfs"
 	"swarmboot/internal/platform/vfs/crashfs"
 	"swarmboot/test/must"
 	"swarmboot/test/poll"
 )
 
+func isRelease(r store.Record) bool { return !r.Commit }
+
 func (f *fixture) library(disk vfs.FS) *Library {
-	l := must.Get(OpenLibrary(disk, "profiles", f.store))
+	l := must.Get(OpenLibrary(disk, "profiles", f.store, isRelease))
 	f.Cleanup(l.Close)
 	return l
 }
@@ -58,7 +61,7 @@ func TestPlansTakeInBootsAndReachDescendants(t *testing.T) {
 	f.want("hot after a pause", f.hot(f.fetch(l, f.plan(l, c))), count(30, 40))
 	f.want("the older plan", f.hot(f.fetch(l, first)), count(10, 20))
 
-	must.Pass(t, l.Drop(a.Digest))
+	must.Pass(t, l.drop(a.Digest))
 	time.Sleep(settle)
 	if ref := f.plan(l, c); ref != (piece.Ref{}) {
 		t.Error("a plan from dropped boots")
@@ -175,7 +178,7 @@ func TestConfirmedBootsSurviveEveryCrashAndError(t *testing.T) {
 	m := f.publish("a", noParent, count(0, 100))
 	run := func(disk *crashfs.FS) {
 		confirmed := map[string]int{}
-		if l, err := OpenLibrary(disk, "profiles", f.store); err == nil {
+		if l, err := OpenLibrary(disk, "profiles", f.store, isRelease); err == nil {
 			l.Close() // No compiling in the background, so that every run does the same operations.
 			for i, id := range []string{"x", "y", "x"} {
 				if l.Add(t.Context(), m.Digest, id, m.boot(count(0, 10+i))) == nil {
@@ -201,23 +204,5 @@ func TestConfirmedBootsSurviveEveryCrashAndError(t *testing.T) {
 	}
 	if crashes, failures := crashfs.New(1).CrashEach(run), crashfs.New(2).FailEach(syscall.EIO, run); min(crashes, failures) < 15 {
 		t.Errorf("only %d crashes and %d failures were tried", crashes, failures)
-	}
-}
-
-// BenchmarkCompile makes a plan from a full sample of boots of 11,000 pieces, inherited across a rebuild.
-func BenchmarkCompile(b *testing.B) {
-	f := newFixture(b)
-	old := f.publish("old", noParent, count(0, 45000))
-	next := f.publish("next", old.Digest, count(20000, 45000), count(50000, 52000), count(0, 18000))
-	boots := make([]Boot, sampleSize)
-	for i := range boots {
-		for _, run := range rand.New(rand.NewPCG(uint64(i), 0)).Perm(110) {
-			for _, at := range count(400*run, 400*run+100) {
-				boots[i].Offsets = append(boots[i].Offsets, int64(at)*piece.BlockSize)
-			}
-		}
-	}
-	for b.Loop() {
-		f.compile(f.booted(next), f.booted(old, boots...)).Encode()
 	}
 }

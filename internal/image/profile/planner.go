@@ -3,6 +3,7 @@ package profile
 import (
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -21,28 +22,28 @@ const (
 	patience = 3 * time.Second
 
 	maxGenerations = 8
-	keptPlans      = 64 // about 0.6 MB each
-	refreshedPlans = 8  // compiled ahead after one pause in hand-ins
-	maxCompiling   = 4  // each holds two whole indexes
+	refreshedPlans = 8 // compiled ahead after one pause in hand-ins
+	maxCompiling   = 4 // each takes a processor, and up to about 40 MB for an image of 30 GB
 )
 
 // planner compiles plans and keeps the recent ones in memory.
 type planner struct {
-	store  *store.Store
-	sample func(digest piece.Name) ([]Boot, error)
+	store     *store.Store
+	sample    func(digest piece.Name) ([]Boot, error)
+	isRelease func(store.Record) bool
 
 	ctx     context.Context // ends at Close
 	stop    context.CancelFunc
 	workers sync.WaitGroup
 	turns   chan struct{} // one for each compilation at work
 
-	mu        sync.RWMutex
-	clock     uint64 // counts changes to samples
-	changes   map[piece.Name]change
-	refreshed uint64 // the clock at the last refresh
-	refresher *time.Timer
-	running   map[subject]*compiled
-	plans     []*compiled // newest first
+	mu          sync.RWMutex
+	clock       uint64                // counts changes to samples
+	changes     map[piece.Name]change // the last to each sample, while a plan may have missed it
+	unrefreshed map[piece.Name]bool   // the samples that have changed since the last refresh
+	refresher   *time.Timer
+	running     map[subject]*compiled
+	plans       kept
 }
 
 // subject is what a plan is for. One digest may have been published with different parents.
@@ -66,9 +67,9 @@ type compiled struct {
 	err     error
 }
 
-func newPlanner(st *store.Store, sample func(piece.Name) ([]Boot, error)) *planner {
-	p := &planner{store: st, sample: sample, changes: map[piece.Name]change{}, running: map[subject]*compiled{},
-		turns: make(chan struct{}, maxCompiling)}
+func newPlanner(st *store.Store, sample func(piece.Name) ([]Boot, error), isRelease func(store.Record) bool) *planner {
+	p := &planner{store: st, sample: sample, isRelease: isRelease, changes: map[piece.Name]change{}, unrefreshed: map[piece.Name]bool{},
+		running: map[subject]*compiled{}, turns: make(chan struct{}, maxCompiling)}
 	p.ctx, p.stop = context.WithCancel(context.Background())
 	return p
 }
@@ -116,11 +117,10 @@ func (p *planner) Plan(ctx context.Context, rec store.Record) (piece.Ref, error)
 func (p *planner) current(rec store.Record, asked uint64) (piece.Ref, *compiled) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	at := slices.IndexFunc(p.plans, func(c *compiled) bool { return c.subject == subject{rec.Digest, rec.Parent} })
-	if at < 0 {
+	c := p.plans.use(subject{rec.Digest, rec.Parent})
+	if c == nil {
 		return piece.Ref{}, p.start(rec)
 	}
-	c := p.plans[at]
 	last := p.lastChange(c.lineage)
 	switch {
 	case min(last.clock, asked) <= c.began.clock:
@@ -162,20 +162,36 @@ func (p *planner) start(rec store.Record) *compiled {
 		defer p.mu.Unlock()
 		delete(p.running, key)
 		if c.err == nil {
-			p.plans = slices.DeleteFunc(p.plans, func(old *compiled) bool { return old.subject == key && old.head == c.head })
-			p.plans = append([]*compiled{c}, p.plans[:min(len(p.plans), keptPlans-1)]...)
+			p.plans.add(c)
 		}
+		p.forgetChanges()
 		close(c.done)
 	})
 	return c
 }
 
+// forgetChanges forgets the changes that no plan, kept or under way, can have missed. The caller holds mu.
+func (p *planner) forgetChanges() {
+	maps.DeleteFunc(p.changes, func(digest piece.Name, last change) bool {
+		for _, c := range p.running {
+			if c.began.clock < last.clock {
+				return false
+			}
+		}
+		return !slices.ContainsFunc(p.plans.latest, func(c *compiled) bool { return c.began.clock < last.clock && slices.Contains(c.lineage, digest) })
+	})
+}
+
 func (p *planner) compile(c *compiled, rec store.Record) error {
 	p.turns <- struct{}{}
 	defer func() { <-p.turns }()
+	var records []store.Record
+	if rec.Parent != (piece.Name{}) {
+		records, _ = p.store.Records() // the image's own boots can do without
+	}
 	var lineage []Generation
 	inherited := 0
-	for age, r := range p.lineage(rec) {
+	for age, r := range familyOf(records).lineage(rec) {
 		boots, err := p.sample(r.Digest)
 		if err != nil {
 			return err
@@ -200,12 +216,25 @@ func (p *planner) compile(c *compiled, rec store.Record) error {
 	return err
 }
 
+// family finds the store's images by digest.
+type family map[piece.Name]store.Record
+
+func familyOf(records []store.Record) family {
+	f := make(family, len(records))
+	for _, r := range records {
+		if old, ok := f[r.Digest]; !ok || store.OldestFirst(r, old) < 0 { // the first to be published names the real parent
+			f[r.Digest] = r
+		}
+	}
+	return f
+}
+
 // lineage is the image and those of its ancestors that the store still has.
-func (p *planner) lineage(rec store.Record) []store.Record {
+func (f family) lineage(rec store.Record) []store.Record {
 	lineage := []store.Record{rec}
-	for len(lineage) < maxGenerations && rec.Parent != (piece.Name{}) {
-		parent, err := p.store.ByDigest(rec.Parent)
-		if err != nil || slices.ContainsFunc(lineage, func(r store.Record) bool { return r.Digest == parent.Digest }) {
+	for len(lineage) < maxGenerations {
+		parent, ok := f[rec.Parent]
+		if !ok || slices.ContainsFunc(lineage, func(r store.Record) bool { return r.Digest == parent.Digest }) {
 			break
 		}
 		rec, lineage = parent, append(lineage, parent)
@@ -217,45 +246,44 @@ func (p *planner) lineage(rec store.Record) []store.Record {
 func (p *planner) Read(name piece.Name) ([]byte, bool) {
 	p.mu.RLock()
 	defer p.mu.RUnlock()
-	for _, c := range p.plans {
-		if stored, ok := c.pieces[name]; ok {
-			return stored, true
-		}
-	}
-	return nil, false
+	stored, ok := p.plans.pieces[name]
+	return stored, ok
+}
+
+// forget drops the plans of an image that is gone.
+func (p *planner) forget(digest piece.Name) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.plans.drop(digest)
 }
 
 func (p *planner) noteChange(digest piece.Name) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.clock++
-	p.changes[digest] = change{p.clock, time.Now()}
+	p.changes[digest], p.unrefreshed[digest] = change{p.clock, time.Now()}, true
 	if p.refresher != nil {
 		p.refresher.Stop()
 	}
 	p.refresher = time.AfterFunc(settle, func() {
 		p.mu.Lock()
 		defer p.mu.Unlock()
-		if since := p.refreshed; p.ctx.Err() == nil {
-			p.refreshed = p.clock
-			p.workers.Go(func() { p.refresh(since) })
+		p.forgetChanges()
+		if changed := p.unrefreshed; p.ctx.Err() == nil {
+			p.unrefreshed = map[piece.Name]bool{}
+			p.workers.Go(func() { p.refresh(changed) })
 		}
 	})
 }
 
-// refresh compiles, before they are asked for, the plans of the newest images that changes since then affect.
-func (p *planner) refresh(since uint64) {
-	images, _ := p.store.Images() // Plan reports any trouble to whoever needs the plan.
-	left := refreshedPlans
-	for _, rec := range slices.Backward(images) {
-		var digests []piece.Name
-		for _, r := range p.lineage(rec) {
-			digests = append(digests, r.Digest)
-		}
-		p.mu.RLock()
-		affected := p.lastChange(digests).clock > since
-		p.mu.RUnlock()
-		if affected {
+// refresh compiles, before they are asked for, the plans of the newest releases that the changed samples affect.
+// Most commits are never booted, so theirs wait for an attach.
+func (p *planner) refresh(changed map[piece.Name]bool) {
+	records, _ := p.store.Records() // Plan reports any trouble to whoever needs the plan.
+	family, left := familyOf(records), refreshedPlans
+	for _, rec := range slices.Backward(records) {
+		affected := slices.ContainsFunc(family.lineage(rec), func(r store.Record) bool { return changed[r.Digest] })
+		if affected && p.isRelease(rec) {
 			_, _ = p.Plan(p.ctx, rec)
 			left--
 		}
