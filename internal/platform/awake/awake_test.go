@@ -108,7 +108,7 @@ func TestLaterThreadsHaveShortTurnsToo(t *testing.T) {
 	if must.Get(unix.SchedGetAttr(0, 0)).Runtime == 0 {
 		t.Skip("needs Linux 6.12")
 	}
-	askForTurns(turn)
+	FitTurns(false)
 	turns := make(chan time.Duration)
 	for range 4 * runtime.GOMAXPROCS(0) {
 		go func() {
@@ -127,13 +127,10 @@ func TestAStarvedProcessHasTheUsualTurns(t *testing.T) {
 	if current() == 0 {
 		t.Skip("needs Linux 6.12")
 	}
-	var starved atomic.Bool
-	changes := make(chan struct{})
-	go ShortTurns(t.Context(), starved.Load, changes)
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
 	for _, is := range []bool{false, true, false} {
-		starved.Store(is)
-		changes <- struct{}{}
-		changes <- struct{}{} // so the first has been acted on
+		FitTurns(is)
 		if got := current(); (got == turn) == is {
 			t.Errorf("starved: %v, and a turn is %v", is, got)
 		}

@@ -12,52 +12,47 @@ const (
 	// A node that waits this long for each millisecond of work has far less than one core, and more threads only wake each other.
 	// It keeps to one until the wait is a quarter of this. journal/starvation.md has the figures.
 	crowdedFrom = 20 * time.Millisecond
-	// A change stops all goroutines, so it must be rare beside a read.
-	fitPeriod = time.Second
 )
 
-// Processors returns a function that fits the runtime's threads to the number of disks that a node serves, and from then on to its wait
-// for a processor, unless GOMAXPROCS is set. Threads that have nothing to do spin, and wake each other. But a disk is served
-// fastest by a thread of its own, which mostly sleeps, so there may be more threads than cores, though never more than most.
-func Processors(most int, wait func() time.Duration) func(disks int) {
-	if os.Getenv("GOMAXPROCS") != "" {
-		return func(int) {}
-	}
-	f := &fitter{most: min(most, threadsPerCore*runtime.GOMAXPROCS(0)), wait: wait}
-	return func(disks int) {
-		f.mu.Lock()
-		defer f.mu.Unlock()
-		f.disks = disks
-		f.fit()
-	}
-}
-
-type fitter struct {
+// Processors fits the runtime's threads to the number of disks that a node serves and to its wait for a processor, unless
+// GOMAXPROCS is set. Threads that have nothing to do spin, and wake each other. But a disk is served fastest by a thread
+// of its own, which mostly sleeps, so there may be more threads than cores. A change stops all goroutines, so it must be rare.
+type Processors struct {
 	most int
-	wait func() time.Duration
 
-	mu       sync.Mutex
-	disks    int
-	crowded  bool
-	watching bool // another fit is scheduled. An idle node has none
+	mu      sync.Mutex
+	disks   int
+	crowded bool
 }
 
-// fit needs f.mu.
-func (f *fitter) fit() {
-	wait := f.wait()
-	f.crowded = wait >= crowdedFrom || f.crowded && wait >= crowdedFrom/4
-	if f.crowded {
+// NewProcessors allows no more threads than most.
+func NewProcessors(most int) *Processors {
+	return &Processors{most: min(most, threadsPerCore*runtime.GOMAXPROCS(0))}
+}
+
+// SetDisks takes the number of disks.
+func (p *Processors) SetDisks(disks int) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.disks = disks
+	p.fit()
+}
+
+// SetWait takes the wait for a processor, for each millisecond of work.
+func (p *Processors) SetWait(wait time.Duration) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.crowded = wait >= crowdedFrom || p.crowded && wait >= crowdedFrom/4
+	p.fit()
+}
+
+// fit needs p.mu.
+func (p *Processors) fit() {
+	switch {
+	case os.Getenv("GOMAXPROCS") != "":
+	case p.crowded:
 		runtime.GOMAXPROCS(1)
-	} else {
-		runtime.GOMAXPROCS(min(f.most, max(4, 2*f.disks)))
-	}
-	if !f.watching && (f.disks > 0 || f.crowded) {
-		f.watching = true
-		time.AfterFunc(fitPeriod, func() {
-			f.mu.Lock()
-			defer f.mu.Unlock()
-			f.watching = false
-			f.fit()
-		})
+	default:
+		runtime.GOMAXPROCS(min(p.most, max(4, 2*p.disks)))
 	}
 }

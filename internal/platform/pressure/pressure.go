@@ -3,6 +3,7 @@
 package pressure
 
 import (
+	"context"
 	"math"
 	"sync/atomic"
 	"time"
@@ -34,12 +35,16 @@ func Contended() bool { return Wait() >= contendedFrom }
 // Starved reports that the process is slow for lack of processors, so it should do only what somebody waits for.
 func Starved() bool { return Wait() >= starvedFrom }
 
-// Changes signals its one receiver when Starved has changed. That is noticed only while somebody asks for the wait.
-func Changes() <-chan struct{} { return process.changes }
+// Watch reports the process's state at once, and again whenever it becomes starved or stops being so. In between, waited hears the wait
+// every second while the process is starved. Otherwise nothing runs, and it takes a call of Wait to notice a change.
+// There is one watcher in a process, and it returns when ctx ends.
+func Watch(ctx context.Context, changed func(starved bool), waited func(time.Duration)) {
+	process.watch(ctx, Wait, changed, waited)
+}
 
 var (
 	started = time.Now()
-	process = gauge{threads: ownThreads, changes: make(chan struct{}, 1)}
+	process = gauge{threads: threadTimes, changes: make(chan struct{}, 1)}
 )
 
 type gauge struct {
@@ -51,6 +56,29 @@ type gauge struct {
 	starved   bool
 	sampledAt time.Duration
 	last      map[int]procfs.ProcSchedstat
+}
+
+func (g *gauge) watch(ctx context.Context, read func() time.Duration, changed func(bool), waited func(time.Duration)) {
+	starved := false
+	changed(starved)
+	for {
+		wait := read()
+		if starved != (wait >= starvedFrom) {
+			starved = !starved
+			changed(starved)
+		}
+		waited(wait)
+		var again <-chan time.Time
+		if starved {
+			again = time.After(starvedPeriod)
+		}
+		select {
+		case <-ctx.Done():
+			return
+		case <-g.changes:
+		case <-again:
+		}
+	}
 }
 
 func (g *gauge) read(now time.Duration) time.Duration {
@@ -88,13 +116,19 @@ func (g *gauge) sample(now time.Duration) {
 	}
 }
 
-// ownThreads leaves out what it cannot read, such as a thread that has just ended.
-func ownThreads() map[int]procfs.ProcSchedstat {
+// Threads lists this process's threads, or none if the kernel does not say.
+func Threads() procfs.Procs {
 	tasks, err := procfs.NewFS("/proc/self/task")
 	if err != nil {
 		return nil
 	}
 	threads, _ := tasks.AllProcs()
+	return threads
+}
+
+// threadTimes leaves out what it cannot read, such as a thread that has just ended.
+func threadTimes() map[int]procfs.ProcSchedstat {
+	threads := Threads()
 	stats := make(map[int]procfs.ProcSchedstat, len(threads))
 	for _, thread := range threads {
 		if stat, err := thread.Schedstat(); err == nil {

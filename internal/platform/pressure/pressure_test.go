@@ -2,9 +2,11 @@ package pressure
 
 import (
 	"runtime"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/prometheus/procfs"
@@ -43,6 +45,33 @@ func TestTheWaitFollowsTheThreadsThatLive(t *testing.T) {
 	if wait := after(5*time.Second, 0); wait >= contendedFrom {
 		t.Errorf("5 s after the last wait, and a thread's end, the wait is %v", wait)
 	}
+}
+
+func TestTheWatcherPollsOnlyWhileTheProcessIsStarved(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		g := gauge{changes: make(chan struct{}, 1)}
+		var wait atomic.Int64
+		var mu sync.Mutex
+		var heard []any
+		note := func(what any) {
+			mu.Lock()
+			defer mu.Unlock()
+			heard = append(heard, what)
+		}
+		read := func() time.Duration { return time.Duration(wait.Load()) }
+		go g.watch(t.Context(), read, func(starved bool) { note(starved) }, func(wait time.Duration) { note(wait) })
+		time.Sleep(time.Minute)
+		wait.Store(int64(starvedFrom))
+		g.changes <- struct{}{}
+		time.Sleep(starvedPeriod * 3 / 2)
+		wait.Store(0)
+		time.Sleep(time.Minute)
+		mu.Lock()
+		defer mu.Unlock()
+		if want := []any{false, time.Duration(0), true, starvedFrom, starvedFrom, false, time.Duration(0)}; !slices.Equal(heard, want) {
+			t.Errorf("it reported %v, want %v", heard, want)
+		}
+	})
 }
 
 func TestThreadsThatShareOneProcessorAreStarved(t *testing.T) {
@@ -87,6 +116,6 @@ func BenchmarkWait(b *testing.B) {
 
 func BenchmarkSample(b *testing.B) {
 	for b.Loop() {
-		b.ReportMetric(float64(len(ownThreads())), "threads")
+		b.ReportMetric(float64(len(threadTimes())), "threads")
 	}
 }
