@@ -68,9 +68,12 @@ func (s *Session) End() { s.cancel() }
 // ReadOnly reports whether this client must be offered a read-only disk.
 func (s *Session) ReadOnly() bool { return s.config.ReadOnly || s.pass.ReadOnly() }
 
+// CountRequest is called once for each request, of whatever kind, as it enters.
+func (s *Session) CountRequest() { s.config.OnRequest() }
+
 // Check returns why r must be refused, or 0. The session's other methods take only requests that have passed.
+// It may block if r changes the disk.
 func (s *Session) Check(r Request) (code syscall.Errno, why string) {
-	s.config.OnRequest()
 	op := &ops[r.Op]
 	switch {
 	case r.Op == Flush:

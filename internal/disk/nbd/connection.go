@@ -110,6 +110,7 @@ func (c *connection) nextRequest() (request, error) {
 func (c *connection) requestWaiting() bool { return c.input.Buffered() >= requestSize }
 
 func (c *connection) dispatch(r request) (replaced bool, err error) {
+	c.session.CountRequest()
 	if code, why := c.check(r); code != 0 {
 		return false, c.refuse(r, code, why)
 	}

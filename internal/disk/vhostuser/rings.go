@@ -123,6 +123,7 @@ func (c *connection) take(q *queue, last bool) (answered bool, err error) {
 	if err := q.ring.Take(&r.chain); err != nil {
 		return false, err
 	}
+	c.session.CountRequest()
 	status, data, err := c.parse(r)
 	switch {
 	case err != nil:
