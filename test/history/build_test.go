@@ -36,6 +36,8 @@ var (
 		{"internal/swarm/cache/recover.go", "c.check(e, stored)", `if piece.Plant != "trust-cache" { c.check(e, stored) }`},
 		{"internal/disk/overlay/write.go", ") WriteAt(", ") unplantedWriteAt("},
 		{"internal/disk/overlay/flush.go", ") Flush(", ") unplantedFlush("},
+		{"internal/disk/overlay/policy.go", "func newPolicy(", "func unplantedNewPolicy("},
+		{"internal/disk/overlay/files.go", ") closeFiles(", ") unplantedCloseFiles("},
 		{"internal/image/index/builder.go", "shape: standardShape", `shape: map[bool]shape{false: standardShape, true: {4, 8, 4}}[piece.Plant == "small-pages"]`},
 		{"internal/origin/catalog/lookup.go", "unmet := r.unmet()", `unmet := r.unmet(); if piece.Plant == "answer-unmet" { unmet = nil }`},
 		{"internal/disk/imagedisk/disk.go", "use(l.parts, lasting)", "piece.PlantedDawdle(); use(l.parts, lasting)"},

@@ -89,6 +89,7 @@ type machine struct {
 	life    *check.Life  // of the running process
 	private []piece.Name // that its guests' writes would have, not yet asked for
 	power   power
+	limited []string // the VMs whose disks are attached with overlayLimit
 	// advertised has a token after each advertisement.
 	advertised chan struct{}
 }

@@ -98,7 +98,10 @@ func (g *guest) leave() {
 	// A guest that could not reconnect has recorded that, and has no way to hang up.
 	g.settle("detach", g.vm, fmt.Sprint("--force=", g.disk.Ops[len(g.disk.Ops)-1].Kind == check.Connect))
 	f := g.host.farm
-	f.locked(func() { f.record.Disks = append(f.record.Disks, &g.disk) })
+	f.locked(func() {
+		f.record.Disks = append(f.record.Disks, &g.disk)
+		g.host.limited = slices.DeleteFunc(g.host.limited, func(vm string) bool { return vm == g.vm })
+	})
 }
 
 // newGuest returns nil if the attach failed. The label is unique in the run, unlike the VM's name.
@@ -108,6 +111,9 @@ func (m *machine) newGuest(image *image, vm, label string, limit int64) *guest {
 	out, ok := m.attach(image, vm, "--overlay-limit", fmt.Sprint(limit))
 	if !ok {
 		return nil
+	}
+	if limit > 0 {
+		f.locked(func() { m.limited = append(m.limited, vm) })
 	}
 	g := m.guestOf(image, vm, label)
 	g.uri, g.vhostUser, g.disk.Limit, g.disk.Attached = out.URI, out.VhostUser, limit, check.Span{Start: began, End: f.now()}
