@@ -125,18 +125,13 @@ func (x *Index) load(ctx context.Context, need piece.Need, parent *page, i int, 
 	if p := s.get(); p != nil {
 		return p, nil
 	}
-	plain, err := piece.Decode(nil, stored)
-	if err != nil {
-		return nil, fmt.Errorf("index page %s: %w", r.ref.Name, err)
+	level := int(parent.level) - 1
+	if parent == &x.top {
+		level = anyLevel
 	}
-	p, err := parsePage(plain)
-	switch {
-	case err != nil:
-		return nil, fmt.Errorf("index page %s: %w", r.ref.Name, err)
-	case p.span != r.length && r.length != AnySize:
-		return nil, fmt.Errorf("index page %s covers %d bytes, not %d", r.ref.Name, p.span, r.length)
-	case parent != &x.top && p.level != parent.level-1:
-		return nil, fmt.Errorf("index page %s is at the wrong level", r.ref.Name)
+	p, err := new(scratch).open(stored, r, level)
+	if err != nil {
+		return nil, err
 	}
 	x.cache.add(s, p, evict)
 	return p, nil

@@ -55,6 +55,32 @@ func (p *page) marshal() []byte {
 
 var errMalformed = errors.New("not a well-formed index page")
 
+// scratch is the memory that opening a page takes.
+type scratch struct {
+	plain []byte
+	rows  []row
+}
+
+const anyLevel = -1
+
+// open parses the page that a row names, and checks that it fits there. It overwrites the last page that it opened.
+func (s *scratch) open(stored []byte, r *row, level int) (p *page, err error) {
+	s.plain, err = piece.Decode(s.plain, stored)
+	if err == nil {
+		p, err = parsePageInto(s.rows, s.plain)
+	}
+	switch {
+	case err != nil:
+		return nil, fmt.Errorf("index page %s: %w", r.ref.Name, err)
+	case p.span != r.length && r.length != AnySize:
+		return nil, fmt.Errorf("index page %s covers %d bytes, not %d", r.ref.Name, p.span, r.length)
+	case int(p.level) != level && level != anyLevel:
+		return nil, fmt.Errorf("index page %s is at the wrong level", r.ref.Name)
+	}
+	s.rows = p.rows
+	return p, nil
+}
+
 func parsePage(data []byte) (*page, error) { return parsePageInto(nil, data) }
 
 // parsePageInto overwrites rows, if they have room for the page's.

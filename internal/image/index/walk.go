@@ -12,10 +12,14 @@ var ErrSkipPage = errors.New("skip this page")
 
 // Walk visits the tree in offset order, each page before it is fetched and before what it
 // covers. Either callback may be nil; with no entry callback, no leaf below the root is
-// fetched. A walk pushes no page out of memory.
+// fetched. A walk keeps no leaf, and pushes no page out of memory.
 func (x *Index) Walk(ctx context.Context, urgency piece.Urgency,
 	onPage func(ref piece.Ref, off, length int64) error, onEntry func(Entry) error) error {
+	leaves := x.NewLeafReader()
 	load := func(parent *page, i int) (*page, error) {
+		if parent.level == 1 {
+			return leaves.page(ctx, urgency, &parent.rows[i])
+		}
 		return x.load(ctx, piece.Need{Urgency: urgency}, parent, i, false)
 	}
 	var walk func(p *page, base int64) error

@@ -45,5 +45,5 @@ func (l *layout) leafAt(offset int64) (page, bool) {
 
 // entries last until the next call.
 func (l *layout) entries(ctx context.Context, leaf page) ([]index.Entry, error) {
-	return l.reader.Read(ctx, piece.Bulk, leaf.ref, leaf.start)
+	return l.reader.Read(ctx, piece.Bulk, leaf.ref, leaf.start, leaf.end-leaf.start)
 }

@@ -22,7 +22,10 @@ func (s *Store) walk(ctx context.Context, digest piece.Name, size int64, visit f
 	return index.New(&page, digest, size).Walk(ctx, piece.Bulk,
 		func(ref piece.Ref, _, _ int64) error {
 			var err error
-			page, err = s.Read(ref.Name)
+			page, err = s.readFrom(s.table.Load(), ref.Name, page) // the index is done with the last one
+			if err != nil {
+				page, err = s.Read(ref.Name) // which looks for new packs
+			}
 			visit(ref, err == nil)
 			if err != nil {
 				return index.ErrSkipPage
