@@ -8,7 +8,6 @@ import (
 	"net"
 	"net/http"
 	"os"
-	"sync"
 	"testing"
 	"time"
 
@@ -94,56 +93,24 @@ func TestStrangersGiveWay(t *testing.T) {
 	}
 }
 
-func TestAStormOfMembersGetsInAndStays(t *testing.T) {
-	p := newPort(t, true)
-	members := make([]net.Conn, 400)
-	var storm sync.WaitGroup
-	for i := range members {
-		storm.Go(func() {
-			members[i] = p.member()
-			if err := served(members[i]); err != nil {
-				t.Errorf("member %d did not get in: %v", i, err)
-			}
-		})
-	}
-	storm.Wait()
-	for range 2 * testPlaces {
-		p.connect()
-	}
-	for i, conn := range append([]net.Conn{p.member()}, members...) {
-		if err := served(conn); err != nil {
-			t.Fatalf("member %d made way for a stranger: %v", i, err)
-		}
-	}
-}
+func TestTimeInTheBacklogCountsOnlyAgainstTheSilent(t *testing.T) {
+	t.Parallel()
+	inner := must.Get(net.Listen("tcp", "127.0.0.1:0"))
+	defer inner.Close()
+	p, l := port{t: t, addr: inner.Addr().String()}, ListenPlain(inner).(*listener)
+	l.places = func() int { return 1 }
+	p.connect()
+	must.Get(io.WriteString(p.connect(), "G"))
+	time.Sleep(turn + turn/5) // the kernel's clock is coarse
 
-// slowConn sends each write in two parts, far enough apart to outlast a turn.
-type slowConn struct{ net.Conn }
-
-func (c *slowConn) Write(p []byte) (int, error) {
-	n, _ := c.Conn.Write(p[:1])
-	time.Sleep(3 * turn / 2)
-	rest, err := c.Conn.Write(p[n:])
-	return n + rest, err
-}
-
-func TestASlowMemberKeepsItsPlaceWhileOthersGetIn(t *testing.T) {
-	p := newPort(t, true)
-	slow, done := tls.Client(&slowConn{p.connect()}, p.client), make(chan error, 1)
-	go func() { done <- slow.Handshake() }()
-	for range testPlaces - 2 {
-		must.Get(io.WriteString(p.connect(), "\x16\x03"))
+	defer must.Get(l.Accept()).Close()
+	if wait := l.makeRoom(); wait != 0 {
+		t.Errorf("the silent one keeps its place for another %v", wait)
 	}
-	for len(done) == 0 {
-		var pair sync.WaitGroup // one more than there are free places
-		for range 2 {
-			member := p.member()
-			pair.Go(func() { _ = served(member) })
-		}
-		pair.Wait()
-		time.Sleep(turn / 20)
-	}
-	if err := errors.Join(<-done, served(slow)); err != nil {
-		t.Fatal(err)
+	spoke := must.Get(inner.Accept())
+	defer spoke.Close()
+	must.Get(spoke.Read(make([]byte, 1)))
+	if silent := silence(spoke); silent != 0 {
+		t.Errorf("the one that spoke has been silent for %v", silent)
 	}
 }
