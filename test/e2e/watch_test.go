@@ -121,7 +121,10 @@ func TestWatchingAStorm(t *testing.T) {
 	f := newWatchedFarm(t, hosts)
 	f.Hosts[3].Rack = markup
 	_, err := f.Publish(t.Context(), "rc", "gen:64MiB")
-	must.Pass(t, err)
+	must.Pass(t, err, f.Origins.Start())
+	for _, origin := range f.Origins { // an origin counts every read only of the hosts that start after it
+		f.answers(origin, "/healthz", http.StatusOK)
+	}
 	must.Pass(t, f.Up(t.Context()))
 	for i, host := range f.Hosts {
 		uri, err := host.Attach(t.Context(), "rc", fmt.Sprint("vm", i))
