@@ -2,7 +2,6 @@ package node
 
 import (
 	"bytes"
-	"cmp"
 	"errors"
 	"log/slog"
 	"math/rand/v2"
@@ -20,6 +19,7 @@ import (
 	"swarmboot/internal/node/nodeapi"
 	"swarmboot/internal/origin"
 	"swarmboot/internal/platform/keys"
+	"swarmboot/test/loopback"
 	"swarmboot/test/must"
 	"swarmboot/test/poll"
 )
@@ -47,7 +47,7 @@ type testFarm struct {
 
 func newFarm(t *testing.T) *testFarm {
 	t.Parallel()
-	f := &testFarm{T: t, keys: must.Get(keys.Generate()), store: t.TempDir(), image: randomImage(1)}
+	f := &testFarm{T: t, keys: must.Get(keys.Generate()), store: t.TempDir(), addr: loopback.Own(), image: randomImage(1)}
 	f.record = f.publish("rc", "", f.image)
 	f.startOrigin()
 	t.Cleanup(f.stopOrigin)
@@ -67,7 +67,7 @@ func (f *testFarm) publish(name, parent string, image []byte) store.Record {
 }
 
 func (f *testFarm) startOrigin() {
-	listener := must.Get(net.Listen("tcp", cmp.Or(f.addr, "127.0.0.1:0")))
+	listener := must.Get(net.Listen("tcp", f.addr))
 	f.origin = must.Get(origin.Start(origin.Config{Store: f.store, Listener: listener, Keys: f.keys, Log: f.log()}))
 	f.addr = f.origin.Addr()
 }
@@ -90,7 +90,7 @@ type host struct {
 func (f *testFarm) newHost(change ...func(*Config)) *host {
 	data := must.Get(os.MkdirTemp("", "node")) // TempDir's paths can be too long for a socket
 	h := &host{Client: nodeapi.Client{Data: data}, farm: f, config: Config{
-		Data: data, Listen: "127.0.0.1:0", Origins: []string{f.addr}, Keys: must.Get(f.keys.Issue(keys.Node)),
+		Data: data, Listen: loopback.Own(), Origins: []string{f.addr}, Keys: must.Get(f.keys.Issue(keys.Node)),
 		CacheLimit: 64 << 20, Quiet: time.Hour, Log: f.log(),
 	}}
 	for _, apply := range change {

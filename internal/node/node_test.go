@@ -94,6 +94,9 @@ func TestSlowNameServersDoNotChooseTheAddress(t *testing.T) {
 func TestTheRosterIsLearnedLateAndRemembered(t *testing.T) {
 	f := newFarm(t)
 	f.stopOrigin()
+	f.addr = "127.0.0.1:0" // the only loopback address with a name
+	f.startOrigin()
+	f.stopOrigin()
 	byName := func(c *Config) { c.Origins = []string{strings.Replace(f.addr, "127.0.0.1", "localhost", 1)} }
 	a, b, c := f.newHost(), f.newHost(byName), f.newHost()
 	if members := a.status().Members; members != 1 {

@@ -26,6 +26,7 @@ import (
 	"swarmboot/internal/platform/vfs"
 	"swarmboot/internal/platform/vfs/crashfs"
 	"swarmboot/internal/swarm/grid"
+	"swarmboot/test/loopback"
 	"swarmboot/test/must"
 	"swarmboot/test/poll"
 )
@@ -62,9 +63,7 @@ func newRig(t testing.TB, origins int) *rig {
 	must.Pass(t, err)
 	r := &rig{t: t, ring: ring}
 	for range origins {
-		// An address of its own keeps other sockets off the port while the origin is down.
-		addr := fmt.Sprintf("127.%d.%d.%d:0", 1+rand.N(250), rand.N(250), 1+rand.N(250))
-		s := &site{rig: r, addr: addr, disk: crashfs.New(1), dir: "/store"}
+		s := &site{rig: r, addr: loopback.Own(), disk: crashfs.New(1), dir: "/store"}
 		s.start()
 		t.Cleanup(s.stop)
 		r.origins = append(r.origins, s)
