@@ -54,7 +54,8 @@ Peak MiB, and the time to read 768 MiB through 64 disks, on a busy 32-core machi
 | Room for the next collection, by itself | 137, 145; 4.4 and 5.2 s | 154, 160; 3.0 and 3.9 s |
 | **Both, with a P for each 8 MiB** | 96 to 100; 0.9 to 1.0 s | 162 to 168; 0.7 to 0.8 s |
 
-200 such disks took 114 MiB of 128, and 471 of 512. A fixed half of the budget for the heap would be simpler, but would cost a 2 GiB node most of a boot's decoded pieces.
+Two tests that fill the budget still came within 12 MB of it, since unwritten pieces can take 16 MiB between two looks. That much is now set aside too.
+Before that, 200 such disks took 114 MiB of 128, and 471 of 512. A fixed half of the budget for the heap would be simpler, but would cost a 2 GiB node most of a boot's decoded pieces.
 
 ## The index
 

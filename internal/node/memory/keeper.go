@@ -22,6 +22,8 @@ const (
 	mostReady = 1536 << 20
 	// slabsPerLook is how many slabs are made ready or taken between two looks at the machine, which take 0.1 ms.
 	slabsPerLook = 8
+	// reserved is never shared out, since unwritten pieces can take that many slabs before decoded ones make way.
+	reserved = program + slabsPerLook*slab.Size
 )
 
 // Keeper shares out what Go's heap leaves of a budget: to unwritten pieces, then decoded ones, then slabs that are kept ready.
@@ -81,7 +83,7 @@ func (k *Keeper) divide() (free int64, plenty bool) {
 	now := k.measure()
 	taken, ready := k.Slabs.Bytes()
 	k.divided.Store(taken)
-	unspent := int64(k.budget) - program - now.runtime - taken
+	unspent := int64(k.budget) - reserved - now.runtime - taken
 	free = min(unspent, ready+now.available-now.machine/16)
 	// A small budget is all spent on decoded pieces.
 	k.unwritten.Store(max(0, (taken+free)/3-64<<20))

@@ -24,9 +24,9 @@ func take(k *Keeper, bytes int64) {
 
 func TestDecodedPiecesGetWhatIsLeft(t *testing.T) {
 	for _, c := range []struct{ held, unwritten, runtime, spare, want int64 }{
-		{0, 0, 100 * mib, 50 * gib, gib - 100*mib - program},
-		{800 * mib, 0, 600 * mib, 50 * gib, gib - 600*mib - program},
-		{800 * mib, 200 * mib, 100 * mib, 50 * gib, gib - 300*mib - program},
+		{0, 0, 100 * mib, 50 * gib, gib - 100*mib - reserved},
+		{800 * mib, 0, 600 * mib, 50 * gib, gib - 600*mib - reserved},
+		{800 * mib, 200 * mib, 100 * mib, 50 * gib, gib - 300*mib - reserved},
 		{800 * mib, 0, 100 * mib, -300 * mib, 500 * mib},
 		{800 * mib, 0, 100 * mib, -2 * gib, leastDecoded},
 	} {
@@ -129,9 +129,9 @@ func TestOnlyAnIdleHostMakesMemoryReadyAndWithinItsBudget(t *testing.T) {
 		m.contended.Store(false)
 		expect("for a small image", 10*mib)
 		k.ExpectImage(30 * gib)
-		expect("for a large image", 96*mib)
+		expect("for a large image", 80*mib)
 		take(k, 60*mib)
-		expect("beside slabs in use", 36*mib)
+		expect("beside slabs in use", 20*mib)
 	})
 }
 
