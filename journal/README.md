@@ -80,7 +80,8 @@ To understand the design, read [routing](routing.md), [piece-format](piece-forma
 | [origin-catch-up](origin-catch-up.md) | Origins agree without a leader, through claims, witnesses and holds. | Only the copying of pieces does. [catalogue](catalogue.md) replaced the rest. |
 | [removed-names](removed-names.md) | Hosts hear of removed names, so that they do not attach them from memory. | The aim does. [catalogue](catalogue.md) replaced the mechanism. |
 | [catalogue](catalogue.md) | Names, tags and hosts are facts that merge in any order, and hosts release an image before it is freed. | Yes, but [keeping-images](keeping-images.md) overturned its handling of clones. |
-| [keeping-images](keeping-images.md) | A copy of a host becomes a new host, commits are counted apart, and the catalogue is bounded. | Yes. |
+| [keeping-images](keeping-images.md) | A copy of a host becomes a new host, commits are counted apart, and the catalogue is bounded. | Yes, but [doubt](doubt.md) closed most of what it left open. |
+| [doubt](doubt.md) | A host is also its machine, and an origin that knows no other listens to the hosts before it decides. | Yes. |
 
 ## Watching a farm
 

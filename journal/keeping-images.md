@@ -27,7 +27,7 @@ An origin refuses the newcomer before merging anything, so the original usually 
 that reach different origins burn the ID. The check for two check-ins at once stays: a live copy continues the trail until the original
 next attaches.
 
-What is left:
+What is left *(overturned: [doubt.md](doubt.md) narrows the first to a clone with its original's MAC address, and closes the second)*:
 
 - A clone at the original's address passes for it, if no origin has heard from the original since the copy. Origins see exactly a restart.
 - So does one whose word reached only an origin that then missed eight restarts of the original.

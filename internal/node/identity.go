@@ -3,7 +3,9 @@ package node
 import (
 	"bytes"
 	"fmt"
+	"io/fs"
 	"os"
+	"strings"
 	"syscall"
 
 	"swarmboot/internal/image/piece"
@@ -28,7 +30,8 @@ func (n *Node) openLedger() *catalog.Ledger {
 		first.Formerly = n.self.Addr
 	}
 	return catalog.OpenLedger(catalog.LedgerConfig{
-		FS: n.vmFiles, Path: n.path("host.json"), Place: n.place(), Addr: n.self.Addr, VMs: n.digests, First: first, Log: n.log,
+		FS: n.vmFiles, Path: n.path("host.json"), Place: n.place(), Addr: n.self.Addr, Machine: n.machine(),
+		VMs: n.digests, First: first, Log: n.log,
 	})
 }
 
@@ -42,6 +45,42 @@ func (n *Node) place() string {
 		place = fmt.Append(place, " ", info.Ino)
 	}
 	return piece.Sum(place).String()[:16]
+}
+
+// machine tells the host from a clone that has its whole disk, and its address too.
+func (n *Node) machine() catalog.Machine {
+	m := catalog.Machine{Cards: networkCards(os.DirFS("/sys/class/net"))}
+	var folder syscall.Stat_t
+	boot, err := os.ReadFile("/proc/sys/kernel/random/boot_id")
+	if err == nil && syscall.Stat(n.path(), &folder) == nil {
+		m.Boot = fmt.Sprintf("%s %d", bytes.TrimSpace(boot), folder.Dev)
+	}
+	return m
+}
+
+// networkCards lists the hardware addresses in sysfs. Those of bridges and bonds come from files that a clone has too,
+// so virtual interfaces count only where there are no others, as in a container.
+func networkCards(net fs.FS) []string {
+	var cards, virtual []string
+	names, _ := fs.Glob(net, "*") // the pattern is well formed
+	for _, name := range names {
+		text, err := fs.ReadFile(net, name+"/bonding_slave/perm_hwaddr") // a card in a bond shows the bond's address
+		if err != nil {
+			text, _ = fs.ReadFile(net, name+"/address") // a tunnel has none
+		}
+		address := string(bytes.TrimSpace(text))
+		if strings.Trim(address, "0:") == "" {
+			continue
+		}
+		virtual = append(virtual, address)
+		if _, err := fs.Stat(net, name+"/device"); err == nil {
+			cards = append(cards, address)
+		}
+	}
+	if len(cards) == 0 {
+		return virtual
+	}
+	return cards
 }
 
 // digests lists what every disk stands on, kept and refused ones too.

@@ -20,6 +20,14 @@ import (
 // turnPatience is how long a command waits for others to be decided.
 const turnPatience = 30 * time.Second
 
+// awaitFarm keeps an origin that knows no other from deciding until the rest of its farm, if it has one, has had time to call.
+func (o *Origin) awaitFarm(ctx context.Context) error {
+	if o.catalog.Solitary() {
+		o.awaitHosts(ctx)
+	}
+	return ctx.Err()
+}
+
 // obey makes a handler of a function that carries out an order. It runs that again while the catalogue is busy.
 func obey[T, Reply any](f func(context.Context, catalog.Quorum, T) (Reply, error)) handler {
 	return answer(func(r *http.Request, order originapi.Order[T]) (reply Reply, err error) {
@@ -75,6 +83,9 @@ func (o *Origin) bind(ctx context.Context, q catalog.Quorum, record store.Record
 		return record, refused("%w", err)
 	}
 	record.Commit = record.Commit || from.Role == keys.Contributor // or it could push the releases out of --keep-last
+	if err := o.awaitFarm(ctx); err != nil {
+		return record, err
+	}
 	o.notice(record.Name)
 	if _, err := o.catalog.Image(record.Name); errors.Is(err, store.ErrNotFound) {
 		if _, unknown := o.store.ByDigest(record.Parent); unknown != nil {
@@ -130,6 +141,9 @@ func (o *Origin) shelve(record store.Record) error {
 }
 
 func (o *Origin) tag(ctx context.Context, q catalog.Quorum, t catalog.Tagging) (catalog.Tagged, error) {
+	if err := o.awaitFarm(ctx); err != nil {
+		return catalog.Tagged{}, err
+	}
 	o.notice(t.Image.Name)
 	t.At = time.Now().UTC()
 	done, err := o.catalog.Tag(ctx, q, t)
@@ -145,6 +159,9 @@ func (o *Origin) remove(ctx context.Context, q catalog.Quorum, names []string) (
 			return nil, refused("%w", err)
 		}
 		o.notice(name)
+	}
+	if err := o.awaitFarm(ctx); err != nil {
+		return nil, err
 	}
 	removed, err := o.catalog.Remove(ctx, q, names)
 	if catalog.Made(err) {

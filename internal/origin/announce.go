@@ -40,7 +40,7 @@ func (o *Origin) announce() {
 		o.catalog.Hear(o.visits.callers()...) // so that their attaches will write nothing
 	}
 	images := append(o.withPlans(newest(live, false)), newest(live, true)...)
-	o.roster.SetImages(images, removed, o.catalog.Removals())
+	o.roster.SetImages(images, removed, o.catalog.Hearsay())
 }
 
 // newest returns the commits to announce, or the releases. They are counted apart, so that no number of commits hides a release.

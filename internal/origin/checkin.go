@@ -61,7 +61,7 @@ func (o *Origin) checkIn(w http.ResponseWriter, r *http.Request) error {
 
 // welcome enters a host in the catalogue, and returns the first line for it.
 func (o *Origin) welcome(v *visit, clash bool) []byte {
-	welcome := originapi.Welcome{Version: o.catalog.Host(v.Caller.ID).Version, Removals: o.catalog.Removals(), Clash: clash}
+	welcome := originapi.Welcome{Version: o.catalog.Host(v.Caller.ID).Version, Hearsay: o.catalog.Hearsay(), Clash: clash}
 	if len(o.catalog.Unmet()) == 0 { // until then it may count itself twice
 		welcome.Origins = o.catalog.Origins()
 	}

@@ -211,7 +211,7 @@ func TestAnOriginThatKnowsNoOtherHeedsAWitness(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	r.Hear(Caller{"witness", Statement{Version: 1, Addr: "h:1", Removals: 1}})
+	r.Hear(Caller{"witness", Statement{Version: 1, Addr: "h:1", Hearsay: Hearsay{Removals: 1}}})
 	if _, err := r.Resolve("rc", &Caller{"new", Statement{Version: 1, Addr: "h:2"}}); !retry.Worthwhile(err) {
 		t.Errorf("a backup from before the origins met answered: %v", err)
 	}

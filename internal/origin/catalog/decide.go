@@ -192,6 +192,11 @@ func Balanced(addr string) error {
 
 // enough checks a meeting against a command's quorum.
 func (r *Replica) enough(q Quorum, m meeting) error {
+	if r.Solitary() {
+		if err := r.Refusal(); err != nil {
+			return err
+		}
+	}
 	var silence error
 	for _, addr := range sortedKeys(m.silent) {
 		silence = errors.Join(silence, m.silent[addr])

@@ -67,9 +67,8 @@ type Statement struct {
 	Uses    []piece.Name `json:"uses,omitempty"` // what its VMs stand on, or are about to
 	// Released are removed names that nothing on the host stands on, or ever will again.
 	Released []string `json:"released,omitempty"`
-	// Removals is the most removed names that it has heard an origin count. A store with fewer is old.
-	Removals int   `json:"removals,omitempty"`
-	Trail    Trail `json:"trail,omitempty"`
+	Hearsay
+	Trail Trail `json:"trail,omitempty"`
 }
 
 // Host is a data folder that has called an origin.
@@ -92,7 +91,7 @@ func (h Host) join(other Host) Host {
 		return h
 	}
 	if h.Forked {
-		h.Addr, h.Removals, h.Released, h.Trail = max(h.Addr, other.Addr), max(h.Removals, other.Removals), nil, nil
+		h.Addr, h.Hearsay, h.Released, h.Trail = max(h.Addr, other.Addr), h.Hearsay.join(other.Hearsay), nil, nil
 	}
 	if h.Forked || h.Version == 0 { // origins kept the first release's holds apart
 		h.Uses = slices.Compact(slices.SortedFunc(slices.Values(slices.Concat(h.Uses, other.Uses)), compareDigests))

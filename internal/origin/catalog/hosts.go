@@ -36,24 +36,6 @@ func (r *Replica) Admit(caller Caller) error {
 	return nil
 }
 
-// Removals is the count for hosts to witness. A farm's only origin has none, since nobody could bring its old disk up to date.
-func (r *Replica) Removals() int {
-	r.mu.RLock()
-	defer r.mu.RUnlock()
-	if len(r.others()) == 0 {
-		return 0
-	}
-	return r.removals
-}
-
-// witnessed is the most removals that any host has heard of. The caller holds mu.
-func (r *Replica) witnessed() (most int) {
-	for _, host := range r.hosts.rows {
-		most = max(most, host.Removals)
-	}
-	return most
-}
-
 // Host returns what is known of a host, if anything.
 func (r *Replica) Host(id string) Host {
 	r.mu.RLock()

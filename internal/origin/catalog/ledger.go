@@ -31,9 +31,10 @@ var IsID = regexp.MustCompile(`^[A-Z2-7]{16}$`).MatchString
 type LedgerConfig struct {
 	FS   vfs.FS
 	Path string
-	// A folder that turns up with another Place or Addr may be a copy, and so is another host.
-	Place string
-	Addr  string
+	// A folder that turns up with another Place, Addr or Machine may be a copy, and so is another host.
+	Place   string
+	Addr    string
+	Machine Machine
 	// VMs lists what the host's disks stand on. A zero digest is a disk whose record cannot be read.
 	VMs func() []piece.Name
 	// First is what the first release left in the folder. It counts if there is no ledger yet.
@@ -43,16 +44,17 @@ type LedgerConfig struct {
 
 // Page is a ledger's file.
 type Page struct {
-	ID    string `json:"id"`
-	Place string `json:"place"`
-	Addr  string `json:"addr,omitempty"`
-	Trail Trail  `json:"trail,omitempty"`
+	ID      string  `json:"id"`
+	Place   string  `json:"place"`
+	Addr    string  `json:"addr,omitempty"`
+	Machine Machine `json:"machine,omitzero"`
+	Trail   Trail   `json:"trail,omitempty"`
 	// Start is where this run's versions begin, above all those of earlier runs.
 	Start    uint64         `json:"start"`
 	Formerly string         `json:"formerly,omitempty"` // the address by which the first release knew the host
 	Known    []store.Record `json:"known,omitempty"`    // what origins have let this ID attach, the latest first
 	Removed  []string       `json:"removed,omitempty"`  // sorted; never attached again, whatever an origin says
-	Removals int            `json:"removals,omitempty"` // see Statement
+	Hearsay
 }
 
 // Ledger is a host's side of the catalogue.
@@ -82,8 +84,11 @@ func OpenLedger(config LedgerConfig) *Ledger {
 	} else if err != nil {
 		config.Log.Warn("starting as a new host", "err", err)
 	}
-	moved := page.Place != config.Place || page.Addr != "" && page.Addr != config.Addr
-	page.Start, page.Trail, page.Addr = page.Start+versionsPerRun, page.Trail.started(), config.Addr
+	moved := page.Place != config.Place || page.Addr != "" && page.Addr != config.Addr || !config.Machine.follows(page.Machine)
+	if len(page.Trail) >= maxTrailRuns { // it can no longer show what it has been through
+		moved, page.Trail = true, nil
+	}
+	page.Start, page.Trail, page.Addr, page.Machine = page.Start+versionsPerRun, page.Trail.started(), config.Addr, config.Machine
 	l := &Ledger{config: config, page: page, unsaved: true, saved: page.Removed, trail: page.Trail, version: page.Start,
 		doomed: map[string][]store.Record{}, taken: map[piece.Name]int{}, changed: make(chan struct{})}
 	if page.ID == "" || moved {
@@ -100,6 +105,15 @@ func (l *Ledger) Pass(version uint64) {
 	l.said = nil
 	if version > l.version {
 		l.version, l.page.Start, l.unsaved = version, version, true
+	}
+}
+
+// Accepted shortens the trail. Call it once every origin has accepted a statement of this run.
+func (l *Ledger) Accepted() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if len(l.page.Trail) > trailRuns {
+		l.page.Trail, l.unsaved = l.page.Trail.shortened(), true
 	}
 }
 
@@ -179,12 +193,12 @@ func (l *Ledger) Refuse(names []string) {
 	}
 }
 
-// Witness takes in an origin's count of removed names.
-func (l *Ledger) Witness(removals int) {
+// Witness takes in what an origin says of the farm.
+func (l *Ledger) Witness(news Hearsay) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if removals > l.page.Removals {
-		l.page.Removals, l.unsaved = removals, true
+	if all := news.join(l.page.Hearsay); all != l.page.Hearsay {
+		l.page.Hearsay, l.unsaved = all, true
 		l.announce()
 	}
 }
@@ -253,7 +267,7 @@ func (l *Ledger) Statement() Caller {
 	now := l.survey()
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if l.said == nil || now.Removals != l.said.Removals || !slices.Equal(now.Trail, l.said.Trail) ||
+	if l.said == nil || now.Hearsay != l.said.Hearsay || !slices.Equal(now.Trail, l.said.Trail) ||
 		!slices.Equal(now.Uses, l.said.Uses) || !slices.Equal(now.Released, l.said.Released) {
 		l.version++
 		now.Version, l.said = l.version, &now
@@ -264,7 +278,7 @@ func (l *Ledger) Statement() Caller {
 func (l *Ledger) survey() Statement {
 	// An image goes from not being removed to being taken, and then to having a VM. Read in that order, none is missed.
 	l.mu.Lock()
-	c := Statement{Addr: l.config.Addr, Removals: l.page.Removals, Trail: l.trail}
+	c := Statement{Addr: l.config.Addr, Hearsay: l.page.Hearsay, Trail: l.trail}
 	saved, uses, doomed := l.saved, slices.Collect(maps.Keys(l.taken)), slices.Concat(slices.Collect(maps.Values(l.doomed))...)
 	l.mu.Unlock()
 	uses = append(uses, l.config.VMs()...)

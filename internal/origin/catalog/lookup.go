@@ -120,75 +120,91 @@ type Answer struct {
 }
 
 // Resolve finds an image that this origin holds. If a host asks, gc spares the image until the host releases it.
-// That takes a write only for a host that is not checked in.
+// That takes a write only for a host that has not been checked in since its node started.
 func (r *Replica) Resolve(name string, by *Caller) (Answer, error) {
-	if by != nil && r.Admit(*by) != nil {
+	if by == nil {
+		answer, _, err := r.resolveFor(name, "")
+		return answer, err
+	}
+	if r.Admit(*by) != nil {
 		return Answer{}, retry.Later(ErrCloned) // its check-in renews the ID
 	}
-	if by != nil && by.Removals > r.Host(by.ID).Removals {
+	if heard := r.Host(by.ID).Hearsay; heard.join(by.Hearsay) != heard {
 		r.apply(Facts{Hosts: map[string]Host{by.ID: {Statement: by.Statement}}})
 	}
-	answer, covered, err := r.resolve(name, by)
-	if err != nil || covered {
+	answer, onDisk, err := r.resolveFor(name, by.ID)
+	if err != nil || onDisk.covers(answer.Record.Seq) && onDisk.knowsRun(by.Statement) {
 		return answer, err
 	}
 	r.apply(Facts{Hosts: map[string]Host{by.ID: {Statement: by.Statement, Horizon: answer.Record.Seq}}})
-	if err := r.Shelf.WithRoom(r.SaveHosts); err != nil {
-		return Answer{}, retry.Later(err)
-	}
+	saveErr := r.Shelf.WithRoom(r.SaveHosts) // a disk that takes no write must not stop the boots of a host that has only restarted
 	// gc spreads a removal and then reads the horizons. This does the reverse, so one sees the other.
-	answer, covered, err = r.resolve(name, by)
-	if err == nil && !covered {
-		err = retry.Later(fmt.Errorf("%s or this host's record has just changed", name))
+	answer, onDisk, err = r.resolveFor(name, by.ID)
+	if err == nil && !onDisk.covers(answer.Record.Seq) {
+		return Answer{}, retry.Later(cmp.Or(saveErr, fmt.Errorf("%s or this host's record has just changed", name)))
 	}
 	return answer, err
 }
 
-func (r *Replica) resolve(name string, by *Caller) (a Answer, covered bool, err error) {
+// resolveFor also returns the host's saved record, unless the host has been forgotten since.
+func (r *Replica) resolveFor(name, id string) (a Answer, onDisk Host, err error) {
 	r.mu.RLock()
 	defer r.mu.RUnlock()
+	a, err = r.answer(name)
+	if r.hosts.rows[id].covers(a.Record.Seq) {
+		onDisk = r.saved.rows[id]
+	}
+	return a, onDisk, err
+}
+
+// answer is this origin's word on a name or a tag. The caller holds mu.
+func (r *Replica) answer(name string) (a Answer, err error) {
 	unmet := r.unmet()
+	doubt, outdated := r.doubt(unmet), r.outdated(unmet)
 	a = Answer{Run: r.Run, Origins: r.origins()}
+	if errors.Is(doubt, errStray) {
+		a.Origins++ // at least
+	}
 	a.Record, a.Moves, err = r.lookUp(name)
-	a.Lone = len(unmet) > 0 || slices.ContainsFunc(r.others(), func(addr string) bool {
+	a.Lone = doubt != nil || slices.ContainsFunc(r.others(), func(addr string) bool {
 		return len(a.Moves) > 0 || r.peers[addr].sent < r.names.changed[name]
 	})
 	switch {
-	case len(unmet) > 0 && (len(a.Moves) > 0 || errors.Is(err, store.ErrNotFound)):
-		return a, false, unmetError(unmet)
+	case doubt != nil && (len(a.Moves) > 0 || errors.Is(err, store.ErrNotFound)):
+		return a, doubt
 	case err != nil:
-		return a, false, err
-	case r.outdated(unmet) != nil:
-		return a, false, r.outdated(unmet)
+		return a, err
+	case outdated != nil:
+		return a, outdated
 	case r.held[a.Record.Name].Digest != a.Record.Digest:
-		return a, false, retry.Later(fmt.Errorf("it has yet to get image %s from another origin, or from a repeat of its publish", a.Record.Name))
+		return a, retry.Later(fmt.Errorf("it has yet to get image %s from another origin, or from a repeat of its publish", a.Record.Name))
 	}
 	a.Moves = a.Moves[max(0, len(a.Moves)-recentMoves):]
-	return a, by == nil || r.saved.rows[by.ID].covers(a.Record.Seq) && !r.hosts.rows[by.ID].Forgotten, nil
+	return a, nil
 }
 
 // Refusal says why this origin turns down tags, or names too, if it does.
 func (r *Replica) Refusal() error {
 	r.mu.RLock()
 	defer r.mu.RUnlock()
-	if awaited := r.unmet(); len(awaited) > 0 {
-		return cmp.Or(r.outdated(awaited), unmetError(awaited))
+	awaited := r.unmet()
+	return cmp.Or(r.outdated(awaited), r.doubt(awaited))
+}
+
+// doubt says why this origin may lack changes that another has. The caller holds mu.
+func (r *Replica) doubt(unmet []string) error {
+	if len(unmet) > 0 {
+		return unmetError(unmet)
 	}
-	return r.outdated(nil)
+	if r.stray() {
+		return errStray
+	}
+	return nil
 }
 
 func unmetError(unmet []string) error {
 	return retry.Later(fmt.Errorf("it refuses tags and changes, since it has not reached origin %s since it started, and its store may be out of date: "+
 		"start that origin or, if this one missed no change, run `swarmboot forget %s`", strings.Join(unmet, " or "), unmet[0]))
-}
-
-// outdated fails if hosts have shown that this disk is old. The caller holds mu.
-func (r *Replica) outdated(unmet []string) error {
-	if (len(unmet) == 0 && len(r.addresses()) > 0) || r.witnessed() <= r.removals {
-		return nil
-	}
-	return retry.Later(fmt.Errorf("its store is out of date: hosts know of %d removed names, and it has %d. It needs another origin, from --peers (%s)",
-		r.witnessed(), r.removals, forgetAdvice))
 }
 
 // Choose makes one of several origins' answers. It is sure if every origin answered, or if the others cannot know better.

@@ -64,6 +64,7 @@ type Replica struct {
 	peers    map[string]peer         // by address: those that have answered since the start
 	failing  map[string]error        // by address: how the latest Sync ended
 	stranger string                  // the run that last called without being known as a member's
+	briefed  bool                    // another origin has sent all that it knows, since the start
 }
 
 // Open reads a replica. It writes nothing, unless a file is damaged.

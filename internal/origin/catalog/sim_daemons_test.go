@@ -20,11 +20,13 @@ func (s *sim) attachOn(h *simHost, name string) {
 	}
 	caller := ledger.Statement()
 	var answers []Answer
+	onRecord := false
 	for _, o := range s.origins {
 		answer, err := ask(&s.world, h.name, o, func(r *Replica) (Answer, error) {
 			answer, err := r.Resolve(name, &caller)
 			if err == nil {
 				s.checkOffer(o, f, answer, began)
+				onRecord = onRecord || f.restarted && !o.away && !o.disk.full && !s.history(answer.Record.Name).doomed
 			} else if strings.Contains(err.Error(), "hosts know of") {
 				s.judged["refused on a witness's word"]++
 			}
@@ -55,6 +57,9 @@ func (s *sim) attachOn(h *simHost, name string) {
 	s.note("%s %s %s as %s", h.name, how, name, record.Name)
 	s.judged[how]++
 	f.vms, f.attached[record.Name] = append(f.vms, record), began
+	if onRecord {
+		f.heard[record.Name] = began
+	}
 	if s.IntN(2) == 0 {
 		_ = ledger.Save()
 	}
@@ -89,8 +94,8 @@ func (s *sim) checkInAt(h *simHost, o *simOrigin) {
 		if ledger == nil || h.Ledger != ledger {
 			return
 		}
-		caller, version, removals := ledger.Statement(), uint64(0), 0
-		f, stated := h.folder, map[string]int{}
+		caller, version, hearsay, hasPeers := ledger.Statement(), uint64(0), Hearsay{}, false
+		f, stated, warns := h.folder, map[string]int{}, h.folder.toldOfPeers
 		if slices.Equal(caller.Trail, ledger.Page().Trail) {
 			stated = maps.Clone(f.attached)
 		}
@@ -99,7 +104,10 @@ func (s *sim) checkInAt(h *simHost, o *simOrigin) {
 			if err := r.Admit(caller); err != nil {
 				return nil, err
 			}
-			version, removals = r.Host(caller.ID).Version, r.Removals()
+			version, hearsay, hasPeers = r.Host(caller.ID).Version, r.Hearsay(), len(r.Unmet()) == 0 && r.Origins() > 1
+			if warns {
+				o.warned = min(o.warned, s.now)
+			}
 			r.Hear(caller)
 			if f.twinned > 0 && !o.away && r.SaveHosts() == nil { // gc does without a forgotten origin
 				maps.DeleteFunc(stated, func(name string, _ int) bool { return s.history(name).doomed })
@@ -120,7 +128,11 @@ func (s *sim) checkInAt(h *simHost, o *simOrigin) {
 			return
 		}
 		ledger.Pass(version)
-		ledger.Witness(removals)
+		ledger.Witness(hearsay)
+		f.toldOfPeers, f.acceptedBy[o.addr] = f.toldOfPeers || hasPeers, true
+		if len(f.acceptedBy) == len(s.origins) {
+			ledger.Accepted()
+		}
 		if ledger.Doom(o.addr, doomed); !diskHangs {
 			_ = ledger.Save()
 		}

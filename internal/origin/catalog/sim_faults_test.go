@@ -100,13 +100,16 @@ func (s *sim) shunned(r *Replica) bool {
 }
 
 // copyDisk copies a host's whole disk, so that the place stays the same. The copy discards its VMs.
-func (s *sim) copyDisk(h *simHost, sameAddress bool) *folder {
-	s.note("%s is copied; for the same address: %v", h.name, sameAddress)
+func (s *sim) copyDisk(h *simHost, sameAddress, sameCard bool) *folder {
+	s.note("%s is copied; for the same address: %v, and card: %v", h.name, sameAddress, sameCard)
 	copied := s.newFolder()
 	copied.files, copied.place = h.folder.files.Crash(), h.folder.place
 	maps.Copy(copied.late, h.folder.late)
-	if sameAddress {
-		h.folder.twinned, copied.twinned = s.now, s.now
+	if sameCard {
+		copied.card = h.folder.card
+	}
+	if sameAddress && sameCard {
+		h.folder.twinned, copied.twinned, h.folder.restarted = s.now, s.now, false
 	}
 	return copied
 }

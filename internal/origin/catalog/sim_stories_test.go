@@ -1,6 +1,11 @@
 package catalog
 
-import "fmt"
+import (
+	"fmt"
+
+	"swarmboot/internal/image/piece"
+	"swarmboot/internal/image/store"
+)
 
 // The stories below are too rare by chance. Other tasks and faults go on during them.
 
@@ -86,21 +91,50 @@ func (s *sim) restore() {
 	clear(s.cuts)
 }
 
+// stray gives an origin an empty disk where no other can reach it, and has a command that names only it reuse a name.
+func (s *sim) stray() {
+	o, n := pick(&s.world, s.origins), s.recentName()
+	if o.peers != nil {
+		return
+	}
+	if s.IntN(2) == 0 {
+		s.removeName(n)
+	}
+	h := pick(&s.world, s.hosts)
+	s.checkInAt(h, o)
+	s.loseDisk(o, emptyDisk(s.Uint64()))
+	s.confine(o)
+	s.checkInAt(h, o)
+	if r := o.Replica; r != nil && o.warned < s.now && len(r.addresses()) == 0 && !r.briefed {
+		s.judged["commands to a stray origin"]++
+		if _, err := r.Bind(always, Quorum{Runs: map[string]string{o.addr: r.Run}}, store.Record{Name: n.name, Digest: piece.Name{2}}); err == nil {
+			s.violate("%s bound %s by itself, though a host had told it of other origins", o.addr, n.name)
+		}
+	}
+	clear(s.cuts)
+}
+
 // clone copies a host's disk. The original attaches an image, and then the copy starts, in its stead or beside it.
 func (s *sim) clone() {
 	h, machine, n := pick(&s.world, s.hosts), pick(&s.world, s.hosts), s.names[len(s.names)-1]
 	s.boot(h)
 	addr := pick(&s.world, []string{h.addr, fmt.Sprint("copy:", s.now)})
-	copied := s.copyDisk(h, addr == h.addr)
+	copied := s.copyDisk(h, addr == h.addr, s.IntN(3) > 0)
 	if s.IntN(2) == 0 {
 		h.crash()
 		s.boot(h)
 	}
 	s.attachOn(h, n.name)
-	s.checkInAt(h, pick(&s.world, s.origins))
+	if s.IntN(2) == 0 {
+		s.checkInAt(h, pick(&s.world, s.origins))
+	}
 	s.note("%s starts the copy at %s", machine.name, addr)
 	machine.crash()
 	machine.folder, machine.spare, machine.addr = copied, machine.folder, addr
+	for range s.IntN(2) * (trailRuns + 2) { // where no origin hears it
+		s.boot(machine)
+		machine.crash()
+	}
 	s.boot(machine)
 	s.checkInAt(machine, pick(&s.world, s.origins))
 	s.removeName(n)

@@ -58,7 +58,7 @@ func TestNoImageInUseIsFreedAndNoNameHasTwoMeanings(t *testing.T) {
 	for _, what := range []string{"published", "refused as taken", "attached", "attached from memory", "attached by tag",
 		"attached through an old disk", "removed", "retired", "freed", "spared for a silent host", "disputes", "lost disks",
 		"refused on a witness's word", "attached a name with a warning", "forgotten origins", "origins taken back",
-		"refused as a copy", "forked IDs", "replaced origins", "replaced under a removed image"} {
+		"refused as a copy", "forked IDs", "replaced origins", "replaced under a removed image", "commands to a stray origin"} {
 		if judged[what] == 0 && *seeds >= 1000 && !t.Failed() {
 			t.Errorf("no seed %s", what)
 		}
@@ -139,7 +139,7 @@ func (s *sim) run() {
 	}{
 		{8, s.publish}, {4, s.remove}, {2, s.retire}, {8, s.collect}, {4, s.tag}, {12, s.attach}, {3, s.detach},
 		{8, s.chores}, {12, s.checkIn}, {8, s.mend}, {3, s.failOrigin}, {3, s.failHost}, {3, s.cut}, {2, s.race}, {3, s.cleanUp}, {2, s.split}, {2, s.restore},
-		{2, s.forgetOrigin}, {3, s.clone}, {2, s.replaceAll},
+		{2, s.forgetOrigin}, {3, s.clone}, {2, s.replaceAll}, {2, s.stray},
 	} {
 		if card.weight > 4 || s.IntN(2) == 0 { // a seed with few kinds of fault gets further with each
 			deck = append(deck, slices.Repeat([]func(){card.action}, 1+s.IntN(2*card.weight))...)
@@ -200,7 +200,7 @@ func (s *sim) checkOffer(o *simOrigin, f *folder, answer Answer, began int) {
 	if s.history(name).removed >= began {
 		return
 	}
-	if !answer.Lone && len(o.addresses()) > 0 {
+	if !answer.Lone && (len(o.addresses()) > 0 || o.warned < began) {
 		s.violate("%s offered the removed name %s", o.addr, name)
 	}
 	for _, h := range s.hosts {

@@ -9,17 +9,21 @@ import (
 // ErrCloned tells a host to take a new ID.
 var ErrCloned = errors.New("a copy of this host's data folder has used its ID, so it takes a new one")
 
-// trailRuns covers the restarts that an origin may miss while it is down or cut off. Each costs 20 bytes in every statement.
-const trailRuns = 8
+const (
+	// trailRuns is how many runs a trail keeps once every origin has accepted it. Each costs 20 bytes in every statement.
+	trailRuns = 8
+	// maxTrailRuns bounds the trail of a host that some origin does not hear. A host that outgrows it takes a new ID.
+	maxTrailRuns = 256
+)
 
 // A Trail is what a data folder has been through. Two copies of a folder leave different trails, however alike their machines are.
 // It has a step for each of the node's latest runs: a random mark in the upper half and, in the lower, how many attaches that run began.
 // It is replaced, never changed in place.
 type Trail []uint64
 
-func (t Trail) started() Trail {
-	return append(slices.Clone(t[max(0, len(t)-trailRuns+1):]), uint64(rand.Uint32())<<32)
-}
+func (t Trail) started() Trail { return append(slices.Clone(t), uint64(rand.Uint32())<<32) }
+
+func (t Trail) shortened() Trail { return t[max(0, len(t)-trailRuns):] }
 
 func (t Trail) took() Trail {
 	t = slices.Clone(t)
@@ -28,6 +32,11 @@ func (t Trail) took() Trail {
 }
 
 func sameRun(a, b uint64) bool { return a>>32 == b>>32 }
+
+// knowsRun reports whether s shows that the run which made another statement took place. A copy from before that run cannot continue s.
+func (s Statement) knowsRun(other Statement) bool {
+	return len(other.Trail) == 0 || slices.ContainsFunc(s.Trail, func(step uint64) bool { return sameRun(step, other.Trail[len(other.Trail)-1]) })
+}
 
 // continues reports whether the folder that made s can have been through an earlier statement, or is still in its run.
 // If not, one of the two is a copy, and neither speaks for the other.
@@ -39,5 +48,6 @@ func (s Statement) continues(earlier Statement) bool {
 	if i := slices.IndexFunc(s.Trail, func(step uint64) bool { return sameRun(step, last) }); i >= 0 {
 		return s.Trail[i] >= last || i == len(s.Trail)-1
 	}
-	return s.Version/versionsPerRun >= earlier.Version/versionsPerRun+uint64(len(s.Trail)) // the trail does not reach back that far
+	// A trail is shortened only once every origin has accepted it, so what it no longer reaches back to has been compared.
+	return s.Version/versionsPerRun >= earlier.Version/versionsPerRun+uint64(len(s.Trail))
 }

@@ -157,6 +157,7 @@ type simOrigin struct {
 	// A forgotten origin is kept stopped for a while, is retired from commands, and is away until it has caught up.
 	kept, retired, away bool
 	unknew              map[string]bool // removed names that went with a disk
+	warned              int             // when a host that knew of other origins first spoke to this run
 }
 
 func (w *world) start(o *simOrigin) {
@@ -179,7 +180,7 @@ func (w *world) start(o *simOrigin) {
 	if err != nil {
 		panic(err)
 	}
-	o.Replica = self
+	o.Replica, o.warned = self, never
 }
 
 func (o *simOrigin) crash() { o.Replica, o.disk = nil, o.disk.afterPowerLoss() }
@@ -203,9 +204,14 @@ type folder struct {
 	damaged bool // the VMs' records cannot be read
 	// late has the names that an origin offered after a lost disk took their removal.
 	late map[string]*simOrigin
-	// A twin is a copy at the same address. Since twinned, a VM is safe only once an origin has saved a statement of it.
+	card string // of the machine that it is in
+	// A twin is a copy with the same address and card. Since twinned, a VM is safe only once an origin has
+	// saved a statement of it, or has answered for it to a run that began after the copy.
 	twinned         int
-	attached, heard map[string]int // by name: when its latest attach began, and the latest that is safe
+	restarted       bool            // since twinned
+	toldOfPeers     bool            // this run has heard from an origin that had met another
+	acceptedBy      map[string]bool // the origins that have welcomed this run
+	attached, heard map[string]int  // by name: when its latest attach began, and the latest that is safe
 }
 
 // promised reports whether gc must keep a VM's image.
@@ -224,7 +230,7 @@ type simHost struct {
 
 func (w *world) newFolder() *folder {
 	w.serial++
-	return &folder{files: crashfs.New(w.Uint64()), place: fmt.Sprint(w.serial), late: map[string]*simOrigin{},
+	return &folder{files: crashfs.New(w.Uint64()), place: fmt.Sprint(w.serial), card: fmt.Sprint(w.serial), late: map[string]*simOrigin{},
 		attached: map[string]int{}, heard: map[string]int{}}
 }
 
@@ -233,8 +239,8 @@ func (w *world) boot(h *simHost) {
 		return
 	}
 	f := h.folder
-	h.got = map[string]piece.Name{}
-	h.Ledger = OpenLedger(LedgerConfig{FS: f.files, Path: "/host.json", Place: f.place, Addr: h.addr, Log: quiet,
+	h.got, f.restarted, f.toldOfPeers, f.acceptedBy = map[string]piece.Name{}, true, false, map[string]bool{}
+	h.Ledger = OpenLedger(LedgerConfig{FS: f.files, Path: "/host.json", Place: f.place, Addr: h.addr, Machine: Machine{Cards: []string{f.card}}, Log: quiet,
 		VMs: func() (digests []piece.Name) {
 			for _, vm := range f.vms {
 				if f.damaged {

@@ -73,11 +73,11 @@ type Hello struct {
 
 // Welcome answers a Hello.
 type Welcome struct {
-	Version  uint64   `json:"version"`            // of the host's last statement that the origin had
-	Removed  []string `json:"removed,omitempty"`  // among Hello.Knows
-	Origins  int      `json:"origins"`            // members, or 0 if it is not sure
-	Removals int      `json:"removals,omitempty"` // see catalog.Statement
-	Clash    bool     `json:"clash,omitempty"`    // another host is checked in with this address
+	Version uint64   `json:"version"`           // of the host's last statement that the origin had
+	Removed []string `json:"removed,omitempty"` // among Hello.Knows
+	Origins int      `json:"origins"`           // members, or 0 if it is not sure
+	Clash   bool     `json:"clash,omitempty"`   // another host is checked in with this address
+	catalog.Hearsay
 }
 
 // Pulse is what a host says during a check-in. Each part is nil if it is unchanged.
@@ -98,8 +98,8 @@ type Update struct {
 	Images   []store.Record `json:"images,omitempty"`
 	Unlisted []string       `json:"unlisted,omitempty"`
 	// Doomed, unless nil, is all the removed images that the origin still holds.
-	Doomed   *[]store.Record `json:"doomed,omitempty"`
-	Removals int             `json:"removals,omitempty"` // see catalog.Statement
+	Doomed *[]store.Record `json:"doomed,omitempty"`
+	catalog.Hearsay
 	// Orders are those given lately. A host may hear of one more than once.
 	Orders []WarmOrder `json:"orders,omitempty"`
 	// Previews are of the images being uploaded. A host that checks in later never hears of them.

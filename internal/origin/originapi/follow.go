@@ -11,6 +11,7 @@ import (
 	"math/rand/v2"
 	"reflect"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"swarmboot/internal/image/store"
@@ -52,6 +53,7 @@ type Follower struct {
 func (c *Client) Follow(ctx context.Context, f Follower) {
 	f.Log = cmp.Or(f.Log, slog.Default())
 	host := &following{Follower: f, client: c, run: cryptorand.Text(), merged: newMerger(f, &c.rivals)}
+	host.unheard.Store(int32(len(c.origins)))
 	var all sync.WaitGroup
 	for _, origin := range c.origins {
 		all.Go(func() { host.follow(ctx, origin) })
@@ -67,6 +69,8 @@ type following struct {
 	run    string
 	merged *merger
 	storms storms
+	// unheard counts the origins that have yet to welcome this run.
+	unheard atomic.Int32
 }
 
 func (f *following) keepLedger(ctx context.Context) {
@@ -89,8 +93,15 @@ func (f *following) keepLedger(ctx context.Context) {
 
 func (f *following) follow(ctx context.Context, origin string) {
 	backoff, complaint := checkInBackoff, ""
+	heard := sync.OnceFunc(func() {
+		left := f.unheard.Add(-1)
+		if left == 0 {
+			f.client.ledger.Accepted()
+		}
+	})
 	for {
 		err := f.checkIn(ctx, origin, func() {
+			heard()
 			if complaint != "" {
 				f.Log.Info("checked in", "origin", origin)
 			}
@@ -155,7 +166,7 @@ func (f *following) checkIn(ctx context.Context, origin string, welcomed func())
 			return f.client.unreachable(origin, err)
 		}
 		f.storms.set(origin, update.Storm, f.OnStorm)
-		ledger.Witness(update.Removals)
+		ledger.Witness(update.Hearsay)
 		if update.Doomed != nil {
 			ledger.Doom(origin, *update.Doomed)
 		}
@@ -181,7 +192,7 @@ func (f *following) checkIn(ctx context.Context, origin string, welcomed func())
 func (f *following) heed(welcome Welcome) {
 	f.client.ledger.Pass(welcome.Version)
 	f.client.ledger.Refuse(welcome.Removed)
-	f.client.ledger.Witness(welcome.Removals)
+	f.client.ledger.Witness(welcome.Hearsay)
 	if welcome.Clash {
 		f.Log.Error("another host has this one's address, so peers cannot reach both: give each its own with --advertise", "addr", f.Self.Addr)
 	}

@@ -122,7 +122,7 @@ func (r *Roster) sendBatch() {
 }
 
 func (r *Roster) encode(update originapi.Update) []byte {
-	update.Settled, update.Removals, update.Storm = r.settled, r.removals, r.storm.on
+	update.Settled, update.Hearsay, update.Storm = r.settled, r.hearsay, r.storm.on
 	// Hosts keep their rosters sorted, so sorted input is appended, not inserted.
 	slices.SortFunc(update.Members, func(a, b grid.Member) int { return strings.Compare(a.Addr, b.Addr) })
 	line, _ := json.Marshal(update) // its strings, numbers and times all came from JSON or from the clock

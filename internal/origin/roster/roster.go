@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"swarmboot/internal/image/store"
+	"swarmboot/internal/origin/catalog"
 	"swarmboot/internal/origin/originapi"
 	"swarmboot/internal/platform/retry"
 	"swarmboot/internal/swarm/grid"
@@ -44,17 +45,17 @@ type entry struct {
 
 // Roster lists the hosts and feeds its changes to them.
 type Roster struct {
-	mu       sync.Mutex
-	hosts    map[string]*entry
-	settled  bool
-	images   []store.Record // the newest
-	doomed   []store.Record
-	removals int
-	orders   []order // the latest asked last
-	storm    storm
-	closed   bool
-	settler  *time.Timer
-	feed     feed
+	mu      sync.Mutex
+	hosts   map[string]*entry
+	settled bool
+	images  []store.Record // the newest
+	doomed  []store.Record
+	hearsay catalog.Hearsay
+	orders  []order // the latest asked last
+	storm   storm
+	closed  bool
+	settler *time.Timer
+	feed    feed
 }
 
 // New returns an empty roster.
@@ -161,11 +162,11 @@ func (r *Roster) SetReport(addr string, report originapi.Report) {
 	}
 }
 
-// SetImages tells the hosts of the newest images, of the removed ones that the store still holds, and how many were ever removed.
-func (r *Roster) SetImages(images, doomed []store.Record, removals int) {
+// SetImages tells the hosts of the newest images, of the removed ones that the store still holds, and what they are to witness.
+func (r *Roster) SetImages(images, doomed []store.Record, hearsay catalog.Hearsay) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if removals == r.removals && slices.EqualFunc(r.images, images, originapi.SameImage) && slices.EqualFunc(r.doomed, doomed, originapi.SameImage) {
+	if hearsay == r.hearsay && slices.EqualFunc(r.images, images, originapi.SameImage) && slices.EqualFunc(r.doomed, doomed, originapi.SameImage) {
 		return
 	}
 	for _, image := range slices.Concat(r.images, images) {
@@ -174,7 +175,7 @@ func (r *Roster) SetImages(images, doomed []store.Record, removals int) {
 		}
 	}
 	r.feed.newDoomed = r.feed.newDoomed || !slices.EqualFunc(r.doomed, doomed, originapi.SameImage)
-	r.images, r.doomed, r.removals = images, append([]store.Record{}, doomed...), removals
+	r.images, r.doomed, r.hearsay = images, append([]store.Record{}, doomed...), hearsay
 	r.schedule()
 }
 

@@ -1,0 +1,51 @@
+package origin
+
+import (
+	"errors"
+	"strings"
+	"testing"
+	"time"
+
+	"swarmboot/internal/image/store"
+	"swarmboot/internal/platform/keys"
+	"swarmboot/internal/platform/retry"
+	"swarmboot/internal/platform/vfs/crashfs"
+	"swarmboot/test/must"
+)
+
+func TestAnEmptyOriginThatAHostHasWarnedRebindsNoName(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 2)
+	emptied, other := r.origins[0], r.origins[1]
+	h := r.joined(1) // before the origins know each other
+	r.publish("rc", tinyImage)
+	eventually(t, "the host hears that there are two", func() bool { return h.ledger.Page().Peered })
+	other.stop()
+	emptied.stop()
+	emptied.disk = crashfs.New(2)
+	emptied.start()
+	eventually(t, "the origin says that it is not ready", func() bool { return emptied.Ready() != nil })
+
+	rebind := func() error {
+		_, _, err := upload(t.Context(), r.client(keys.Publisher, emptied), "rc", randomImage(1, 4096))
+		return err
+	}
+	if err := rebind(); !retry.Worthwhile(err) || !strings.Contains(err.Error(), "--peers") {
+		t.Fatalf("a publish that names only the empty origin ended with %v", err)
+	}
+	other.start()
+	eventually(t, "it catches up", func() bool { return emptied.Ready() == nil && emptied.has("rc") })
+	if _, _, err := upload(t.Context(), r.client(keys.Publisher), "rc", randomImage(1, 4096)); !errors.Is(err, store.ErrTaken) {
+		t.Errorf("the name is not taken: %v", err)
+	}
+}
+
+func TestAnOriginThatKnowsNoOtherBindsOnlyOnceItsFarmHasHadTimeToCall(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 1)
+	record := r.publish("rc", tinyImage)
+	if waited := time.Since(r.origins[0].started); waited < returnTime {
+		t.Errorf("it bound a name %v after its start", waited)
+	}
+	must.Get(r.origins[0].catalog.Image(record.Name))
+}
