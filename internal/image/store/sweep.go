@@ -58,6 +58,7 @@ func (c *collection) replace(ctx context.Context, packs []*pack, live map[uint32
 		return err
 	}
 	defer w.Abort()
+	w.usesReserve = true
 	for _, p := range packs {
 		if err := errors.Join(ctx.Err(), c.copyLive(w, p, live[p.number])); err != nil {
 			return err

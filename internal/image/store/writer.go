@@ -9,6 +9,7 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -33,6 +34,8 @@ type Writer struct {
 	release func()
 	turns   chan struct{}  // one for each pack being appended to
 	sealing errgroup.Group // full packs being synced
+
+	usesReserve bool // it is gc's, which may take the last of the room
 
 	tally atomic.Uint64
 
@@ -157,6 +160,10 @@ func (w *Writer) packFor(name piece.Name) (*openPack, error) {
 		p := w.idle[last]
 		w.idle = w.idle[:last]
 		return p, nil
+	}
+	if !w.usesReserve && w.store.full() { // or uploads would take, file by file, what WithRoom frees for removals
+		w.err = fmt.Errorf("adding pieces to %s: %w", w.store.dir, syscall.ENOSPC)
+		return nil, w.err
 	}
 	packName := newPackName()
 	file, err := w.store.fs.OpenFile(w.store.path(incomingDir, packName), os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o666)

@@ -1,0 +1,13 @@
+package origin
+
+import (
+	"path/filepath"
+	"testing"
+)
+
+func TestANewOriginHasRoomSetAsideBeforeItServes(t *testing.T) {
+	s := newRig(t, 1).origins[0]
+	if files, err := s.disk.ReadDir(filepath.Join(s.dir, "reserve")); len(files) == 0 {
+		t.Errorf("the reserve is empty: %v", err)
+	}
+}
