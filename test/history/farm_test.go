@@ -83,7 +83,8 @@ type machine struct {
 	disk      powercut.Disk
 	steady    bool
 	cacheSize int64
-	files     sync.RWMutex // held while its folder is changed from outside
+	wiped     time.Duration // when an origin's disk was emptied, until it serves
+	files     sync.RWMutex  // held while its folder is changed from outside
 
 	// These are guarded by farm.mu.
 	life    *check.Life  // of the running process
@@ -182,6 +183,7 @@ func (m *machine) start(life check.Life) error {
 			return fmt.Errorf("%s did not answer after its start", m.Name)
 		}
 	}
+	m.noteServing(m.farm.now())
 	return nil
 }
 

@@ -258,6 +258,7 @@ func tamperAlone(change func(*machine) error) strike {
 		f := m.farm
 		absence := fault{kind: "pause", gentle: true, strike: func(other *machine, hold func()) error {
 			err := errors.Join(other.Only().Pause(), m.launch(check.Life{Tainted: true}))
+			m.noteServing(f.now() + 200*time.Millisecond) // nobody waits for its answer, and it starts in about half of that
 			hold()
 			return errors.Join(err, other.Only().Resume())
 		}}
@@ -265,7 +266,22 @@ func tamperAlone(change func(*machine) error) strike {
 	}
 }
 
-func wipe(m *machine) error { return m.Only().Wipe() }
+func wipe(m *machine) error {
+	if !m.isHost() {
+		m.wiped = m.farm.now()
+	}
+	return m.Only().Wipe()
+}
+
+// noteServing ends the time in which a wiped origin cannot be expected to have a reserve.
+func (m *machine) noteServing(at time.Duration) {
+	if m.wiped == 0 {
+		return
+	}
+	f, wipe := m.farm, check.Fault{Kind: "wipe", Span: check.Span{Start: m.wiped, End: at}, Machines: []string{m.Name}}
+	f.locked(func() { f.record.Wipes = append(f.record.Wipes, wipe) })
+	m.wiped = 0
+}
 
 func (m *machine) change(change func(*machine) error) error {
 	m.files.Lock()

@@ -92,6 +92,10 @@ func TestRules(t *testing.T) {
 	outOfRoom := func(verb string) Record {
 		return Record{Commands: []Command{{Verb: verb, Exit: 1, Error: "no space left on device"}}}
 	}
+	wiped := func(r Record, origin string, answered time.Duration) Record {
+		r.Wipes = []Fault{{Span: Span{-time.Second, answered}, Machines: []string{origin}}}
+		return r
+	}
 	lodged := func(r Record, lastRead time.Duration) Record {
 		r.Disks = []*Disk{{Image: "a", Attached: at(2, 2), Ops: []Op{read(lastRead, lastRead, image)}}}
 		return r
@@ -197,6 +201,9 @@ func TestRules(t *testing.T) {
 		{"a publish to a full origin", "", burdened(outOfRoom("publish"), FullDisk, "o0")},
 		{"a publish that blames a disk with room", KeptImages, burdened(outOfRoom("publish"), "busy loops", "o0")},
 		{"a gc that a full origin stops", KeptImages, burdened(outOfRoom("gc"), FullDisk, "o0")},
+		{"an rm that an origin stops, full from its start", "", wiped(burdened(outOfRoom("rm"), FullDisk, "o0"), "o0", time.Millisecond)},
+		{"the same, but it had answered", KeptImages, wiped(burdened(outOfRoom("rm"), FullDisk, "o0"), "o0", -time.Millisecond)},
+		{"the same, but the other is new", KeptImages, wiped(burdened(outOfRoom("rm"), FullDisk, "o0"), "o1", time.Millisecond)},
 		{"a failed commit's piece advertised", PrivateWrites, Record{Abandoned: []uint64{9}, Lives: []*Life{{Adverts: []uint64{9}}}}},
 
 		{"bursts that are given back", "", rested(110<<20, 110<<20)},

@@ -63,9 +63,22 @@ func (c *checker) names() {
 func (c *checker) outOfRoom(cmd Command) {
 	c.Judged["commands refused on a full disk"]++
 	adds := slices.Contains([]string{"publish", "commit", "attach", "tag"}, cmd.Verb)
-	if !adds || !c.full(cmd.Span, slices.Concat(c.Origins, []string{cmd.Host})...) {
-		c.violate(KeptImages, "%s at %v failed: %s; burdens: %v", cmd.Verb, cmd.Span, cmd.Error, during(c.Burdens, cmd.Span))
+	if adds && c.full(cmd.Span, slices.Concat(c.Origins, []string{cmd.Host})...) || c.neverHadRoom(cmd.Span) {
+		return
 	}
+	c.violate(KeptImages, "%s at %v failed: %s; burdens: %v", cmd.Verb, cmd.Span, cmd.Error, during(c.Burdens, cmd.Span))
+}
+
+// neverHadRoom reports whether an origin's disk, in a span, had been full since before the origin served from it.
+// Such an origin has no reserve, and cannot record even a removal.
+func (c *checker) neverHadRoom(s Span) bool {
+	for _, burden := range during(c.Burdens, s) {
+		wipes := during(c.Wipes, Span{burden.Start, min(s.End, burden.End)})
+		if burden.Kind == FullDisk && failed(wipes, burden.Machines...) > 0 {
+			return true
+		}
+	}
+	return false
 }
 
 func (c *checker) histories() map[string]*name {

@@ -16,6 +16,7 @@ type Record struct {
 	Hosts, Origins []string
 	Faults         []Fault
 	Burdens        []Fault // full disks and busy loops, under which a machine does not count as failed
+	Wipes          []Fault // each from an origin's getting an empty disk until it first answers
 	Disks          []*Disk
 	Jobs           []*Job
 	Pieces         []uint64 // the keys of the pieces of images whose publish or commit succeeded, in the order that they became known
