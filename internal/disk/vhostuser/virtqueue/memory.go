@@ -82,8 +82,17 @@ type Vector struct {
 
 type span struct{ address, length uint64 }
 
-func (v *Vector) add(s span) { v.spans, v.Len = append(v.spans, s), v.Len+s.length }
-func (v *Vector) reset()     { v.spans, v.Len = v.spans[:0], 0 }
+// add joins buffers that lie back to back, since one long copy is faster than several short ones.
+func (v *Vector) add(s span) {
+	v.Len += s.length
+	if last := len(v.spans) - 1; last >= 0 && v.spans[last].address+v.spans[last].length == s.address {
+		v.spans[last].length += s.length
+		return
+	}
+	v.spans = append(v.spans, s)
+}
+
+func (v *Vector) reset() { v.spans, v.Len = v.spans[:0], 0 }
 
 // cursor walks through a vector's bytes.
 type cursor struct {
@@ -138,7 +147,7 @@ func (m *Memory) Scatter(v *Vector, skip uint64, parts ...[]byte) (err error) {
 				return err
 			}
 			mapPages(to)
-			p = p[copy(to, p):]
+			p = p[copyOut(to, p):]
 		}
 	}
 	return nil

@@ -1,0 +1,5 @@
+//go:build !amd64
+
+package virtqueue
+
+func copyOut(to, from []byte) int { return copy(to, from) }
