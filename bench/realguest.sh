@@ -47,18 +47,24 @@ guest() {
 	while read -r -u "${output[$1]}" line && [[ $line != exit* ]]; do echo "$line"; done
 }
 
+# interrupts DISK prints how many that guest has had from its disk's queues.
+interrupts() { guest "$1" "grep virtio0-req /proc/interrupts" | awk '{sum += $2} END {print sum}'; }
+
 # measure DISK RW BS DEPTH. A run of no length gives the cost of starting fio, which is taken off.
 measure() {
 	local fio="fio --name=load --filename=/dev/vda --direct=1 --ioengine=libaio --thread --norandommap --minimal --rw=$2 --bs=$3 --iodepth=$4"
-	local q0 q1 q2 n1 n2 result
+	local q0 q1 q2 n1 n2 before result
+	before=$(interrupts "$1")
 	q0=$(nanoseconds "${qemu[$1]}")
 	guest "$1" "$fio --number_ios=1" >/dev/null
 	q1=$(nanoseconds "${qemu[$1]}") n1=$(nanoseconds "$node")
 	result=$(guest "$1" "$fio --time_based --runtime=3")
 	q2=$(nanoseconds "${qemu[$1]}") n2=$(nanoseconds "$node")
-	awk -F';' -v label="$*" -v size="${3%k}" -v qemu=$((q2 - 2 * q1 + q0)) -v node=$((n2 - n1)) '/;fio-/ {
+	awk -F';' -v label="$*" -v size="${3%k}" -v qemu=$((q2 - 2 * q1 + q0)) -v node=$((n2 - n1)) \
+		-v interrupts=$(($(interrupts "$1") - before)) '/;fio-/ {
 		count = ($6 + $47) / size
-		printf "%s: %d a second; %.0f CPU-us each, of which the node %.0f; error %d\n", label, $8 + $49, (qemu + node) / count / 1e3, node / count / 1e3, $5
+		printf "%s: %d a second; %.0f CPU-us each, of which the node %.0f; %.2f interrupts each; error %d\n",
+			label, $8 + $49, (qemu + node) / count / 1e3, node / count / 1e3, interrupts / count, $5
 	}' <<<"$result"
 }
 
