@@ -15,9 +15,13 @@ const (
 // fastPath is the state of a request that is answered as it is taken. A slow one gets a copy, since the next reuses it.
 type fastPath struct {
 	current  request
+	last     bool             // no other request waits behind it
 	borrower *device.Borrower // calls copyLoan
 	loanErr  error
 }
+
+// interruptIsDue reports whether the current request ends a batch of answers.
+func (f *fastPath) interruptIsDue() bool { return f.last || f.current.Length > smallRead }
 
 // serveRings answers at once the reads whose bytes are at hand. It gives each request that may block a goroutine,
 // except one, for which it steps away.
@@ -97,13 +101,14 @@ func (c *connection) takeAll(slow []*request) []*request {
 			waiting, err := q.ring.Waiting()
 			for ; err == nil && waiting > 0 && c.slow < maxSlow; waiting-- {
 				var answered bool
-				answered, err = c.take(q, waiting == 1)
+				c.last = waiting == 1
+				answered, err = c.take(q)
 				if err == nil && !answered {
 					slow = append(slow, &request{c.current.Request, c.current.chain.Clone(), q})
 					q.slow++
 					c.slow++
 				}
-				if err == nil && (waiting == 1 || c.slow == maxSlow || c.current.Length > smallRead) {
+				if err == nil && (c.interruptIsDue() || c.slow == maxSlow) {
 					err = q.interrupt()
 				}
 			}
@@ -117,7 +122,7 @@ func (c *connection) takeAll(slow []*request) []*request {
 }
 
 // take makes the queue's next request the current one, and answers it if that needs no wait.
-func (c *connection) take(q *queue, last bool) (answered bool, err error) {
+func (c *connection) take(q *queue) (answered bool, err error) {
 	r := &c.current
 	r.queue = q
 	if err := q.ring.Take(&r.chain); err != nil {
@@ -139,7 +144,7 @@ func (c *connection) take(q *queue, last bool) (answered bool, err error) {
 	if c.borrower.TryRead(r.Request) {
 		return true, c.loanErr
 	}
-	if r.Length > smallRead && !last {
+	if r.Length > smallRead && !c.last {
 		return false, nil // it may have to be decoded, which other cores can do meanwhile
 	}
 	buffer := c.session.TryReserve(int(r.Length))
@@ -153,6 +158,11 @@ func (c *connection) take(q *queue, last bool) (answered bool, err error) {
 	return true, c.answer(r, protocol.StatusOK, buffer.Payload())
 }
 
+// copyLoan interrupts the guest before the loan ends, so that the disk keeps its books while the guest wakes.
+// A front end that makes the interrupt wait keeps one read's pieces in memory meanwhile, and holds no lock but its own.
 func (c *connection) copyLoan(parts [][]byte, _ bool) {
 	c.loanErr = c.answer(&c.current, protocol.StatusOK, parts...)
+	if c.loanErr == nil && c.interruptIsDue() {
+		c.loanErr = c.current.queue.interrupt()
+	}
 }

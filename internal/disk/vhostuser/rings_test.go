@@ -56,6 +56,32 @@ func TestBlockedRequestsHoldUpNoQueue(t *testing.T) {
 	g.expectStalled()
 }
 
+// dawdler keeps its books, after each loan, until it is told to stop.
+type dawdler struct {
+	*testDisk
+	stop <-chan struct{}
+}
+
+func (d dawdler) Lend(off, length int64, use func([][]byte, bool)) bool {
+	defer func() { <-d.stop }()
+	return d.testDisk.Lend(off, length, use)
+}
+
+func TestTheGuestIsInterruptedBeforeTheDiskKeepsItsBooks(t *testing.T) {
+	g := serve(t, device.Config{Disk: dawdler{newDisk(), t.Context().Done()}}).guest(1)
+	call := must.Get(unix.Eventfd(0, unix.EFD_CLOEXEC|unix.EFD_NONBLOCK))
+	defer unix.Close(call)
+	interrupted := func() bool {
+		_, err := unix.Read(call, make([]byte, 8))
+		return err == nil
+	}
+	g.call(protocol.SetVringCall, uint64(0), call)
+	eventually(t, "the new eventfd gets its first signal", interrupted)
+	g.send(0, protocol.TypeRead, 1)
+	eventually(t, "the guest is interrupted", interrupted)
+	g.expect(0, protocol.StatusOK)
+}
+
 func TestAGuestsRequestsInProgressAreBounded(t *testing.T) {
 	const queues = maxSlow/virtio.QueueSize + 2
 	disk, open := gatedDisk(t)
