@@ -75,6 +75,7 @@ func TestGuestsKeepTheirDeadlineBesideScanners(t *testing.T) {
 }
 
 func TestFarmFallsQuietSoonAfterOverload(t *testing.T) {
+	t.Parallel()
 	const hosts, load = 8, 5 * time.Second
 	l, random := newLoaded(hosts, load), rand.New(rand.NewPCG(1, 1))
 	for host := range hosts {

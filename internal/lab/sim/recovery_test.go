@@ -10,6 +10,7 @@ import (
 
 // A host whose own link has crawled is used to slow answers. It must not stay patient once the link is mended.
 func TestReadsMeetTheirDeadlineAfterTheHostsOwnLinkCrawled(t *testing.T) {
+	t.Parallel()
 	const hosts, crawl = 10, 20 * time.Second
 	for seed := range uint64(4) {
 		r := rand.New(rand.NewPCG(seed, 9))

@@ -140,6 +140,7 @@ func TestHealthyFarmTakesEachPieceOnce(t *testing.T) {
 }
 
 func TestPieceEntersEachRackOnce(t *testing.T) {
+	t.Parallel()
 	const hosts, racks = 100, 10
 	result := newStorm(1, hosts, hosts/racks, false).check(t, 100*ms)
 	entries := float64(result.FromOrigins+result.FromOtherRacks) / float64((common*racks+hosts*private)*pieceSize)
@@ -204,6 +205,7 @@ func TestEveryBootEndsAfterAnyFaults(t *testing.T) {
 }
 
 func TestSwarmServesWhatItHoldsWithoutOrigins(t *testing.T) {
+	t.Parallel()
 	const hosts, later = 40, 10 * time.Second
 	s := newStorm(1, hosts, 10, false)
 	s.At(later, func() { s.Kill(hosts, false); s.Kill(hosts+1, false) })
@@ -216,6 +218,7 @@ func TestSwarmServesWhatItHoldsWithoutOrigins(t *testing.T) {
 }
 
 func TestSeedReplaysExactly(t *testing.T) {
+	t.Parallel()
 	run := func(seed uint64) sim.Result {
 		s := randomStorm(seed)
 		for n := range s.hosts / 2 {
