@@ -54,7 +54,7 @@ func TestADrainedHostFinishesItsGuestsAndIsNotMissed(t *testing.T) {
 	o.run("farm", "3 up", "0 missing, 1 drained")
 	readElsewhere("rc", first)
 
-	o.up()
+	must.Pass(t, o.Up(t.Context()))
 	o.fails("attach rc --vm new", 75, "drained")
 	o.run("drain --undo", "in service")
 	o.run("farm", "4 up", "0 missing\n")

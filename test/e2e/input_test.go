@@ -68,7 +68,8 @@ func TestANodeWithAWrongKeySaysSo(t *testing.T) {
 	o := newOperator(t, 1)
 	o.run("keygen --out stranger.key")
 	o.Hosts[0].Flags = []string{"--key", o.path("stranger.key")}
-	o.up().publish("rc", "gen:16MiB")
+	must.Pass(t, o.Up(t.Context()))
+	o.publish("rc", "gen:16MiB")
 	o.logs(o.Hosts[0], "wrong key")
 	o.fails("attach rc --vm vm", 1, "wrong key")
 }

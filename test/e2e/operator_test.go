@@ -5,9 +5,11 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -16,6 +18,7 @@ import (
 	"swarmboot/internal/lab/rig"
 	"swarmboot/internal/lab/rigtest"
 	"swarmboot/internal/lab/synth"
+	"swarmboot/internal/origin/dashboard"
 	"swarmboot/test/must"
 	"swarmboot/test/poll"
 )
@@ -36,10 +39,19 @@ func operatorOf(t *testing.T, c rig.Config) operator {
 	return operator{Rig: rigtest.New(t, c), t: t}
 }
 
+// up returns once every origin has heard from every host, which a host that serves does not imply.
 func (o operator) up() operator {
 	must.Pass(o.t, o.Up(o.t.Context()))
-	o.until("the origins serve", func() bool { _, err := o.try("images"); return err == nil })
+	o.originsCount(len(o.Hosts))
 	return o
+}
+
+// originsCount waits until each origin has this many hosts up.
+func (o operator) originsCount(hosts int) {
+	o.t.Helper()
+	o.until(fmt.Sprint("each origin has ", hosts, " hosts up"), func() bool {
+		return !slices.ContainsFunc(runJSON[dashboard.Farm](o, "farm").Origins, func(origin dashboard.Origin) bool { return origin.HostsUp != hosts })
+	})
 }
 
 // command splits a line at spaces.

@@ -22,7 +22,9 @@ func TestWarmingTheFarmLeavesBootsNoNeedOfAnOrigin(t *testing.T) {
 	// A host that cannot hold its share fails the command, and one that is down does not.
 	last := o.Hosts[3]
 	last.Flags = []string{"--cache-size=1MiB"}
-	must.Pass(t, last.Only().Restart())
+	must.Pass(t, last.Only().Kill())
+	o.originsCount(3)
+	o.up()
 	o.fails("warm rc --farm --wait", 1, "raise --cache-size")
 	must.Pass(t, last.Only().Stop())
 	o.run("warm rc --farm --wait", "rc is warm on 3 hosts", "down or drained: "+last.Addr)
@@ -30,7 +32,8 @@ func TestWarmingTheFarmLeavesBootsNoNeedOfAnOrigin(t *testing.T) {
 	// Each order is checked afresh, and one origin is enough.
 	last.Flags = nil
 	must.Pass(t, o.Hosts.Wipe())
-	must.Pass(t, o.Up(t.Context()))
+	o.originsCount(0)
+	o.up()
 	must.Pass(t, o.Origins[:1].Kill())
 	if result := runJSON[originapi.Warming](o, "warm rc --farm --wait"); !result.Done || result.Warm != 4 {
 		t.Errorf("got %+v", result)

@@ -32,6 +32,7 @@ type Machine struct {
 
 	mu      sync.Mutex
 	daemon  *daemon // nil unless running
+	logFrom int     // where the latest daemon's log begins
 	crashes []error
 }
 
@@ -123,7 +124,7 @@ func (m *Machine) start() error {
 		return err
 	}
 	defer log.Close()
-	cmd.Stdout, cmd.Stderr = log, log
+	cmd.Stdout, cmd.Stderr, m.logFrom = log, log, len(m.Log())
 	if err := cmd.Start(); err != nil {
 		return err
 	}
@@ -171,6 +172,22 @@ func (m *Machine) end(sig syscall.Signal) error {
 	<-d.exited
 	if !kill.Stop() && sig != syscall.SIGKILL {
 		return fmt.Errorf("had to be killed %v after SIGTERM", grace)
+	}
+	return nil
+}
+
+// awaitServing goes by the log, since the machine may have a network and a key of its own.
+func (m *Machine) awaitServing(ctx context.Context) error {
+	m.mu.Lock()
+	from := m.logFrom
+	m.mu.Unlock()
+	for !strings.Contains(m.Log()[from:], "msg=serving") {
+		if m.PID() == 0 {
+			return errors.Join(errors.New("it is not running"), m.crashed())
+		}
+		if !retry.Sleep(ctx, 10*time.Millisecond) {
+			return ctx.Err()
+		}
 	}
 	return nil
 }

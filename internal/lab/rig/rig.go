@@ -171,9 +171,12 @@ func (r *Rig) Rack(i int) Group {
 	return r.Hosts[min(i*size, len(r.Hosts)):min((i+1)*size, len(r.Hosts))]
 }
 
-// Up starts whatever is not running, and waits until every host knows all the others.
+// Up starts whatever is not running, and waits until the origins serve and every host knows all the others.
 func (r *Rig) Up(ctx context.Context) error {
 	if err := r.All().Start(); err != nil {
+		return err
+	}
+	if err := r.Origins.Each(func(m *Machine) error { return m.awaitServing(ctx) }); err != nil {
 		return err
 	}
 	return r.Hosts.Await(ctx, len(r.Hosts))
