@@ -100,7 +100,7 @@ func (n *Node) followList(before, now []store.Record) {
 		known := n.resolver.byDigest(r.Digest)
 		switch {
 		case lists(before, r):
-		case known.Warmed || !known.Booted.IsZero() && !r.Commit:
+		case known.Placed || known.Warmed || !known.Booted.IsZero() && !r.Commit: // an older release wrote only Warmed
 			n.placer.Place(releaseOf(r))
 		case known.Image.Digest == r.Digest && !r.Commit:
 			n.placer.Watch(releaseOf(r))

@@ -158,6 +158,20 @@ func TestAHostPlacesAgainAfterLosingItsCache(t *testing.T) {
 	eventually(t, "the image is placed", func() bool { return f.holdShares([]*host{h}, f.record) && len(h.status().Placing) == 0 })
 }
 
+func TestARestartedHostPlacesAnImageThatWasWarmedWithNoProfile(t *testing.T) {
+	f := newFarm(t)
+	h := f.newHost()
+	if warmed := must.Get(h.Warm(t.Context(), nodeapi.Warm{Image: "rc", Wait: true})); warmed.Profiled {
+		t.Fatal("the image has a profile")
+	}
+	for range 2 { // placing looks the image up again, which must not lose the note
+		must.Do(h.node.Close())
+		must.Do(os.RemoveAll(h.node.path("cache")))
+		h.start()
+		eventually(t, "the image is placed", func() bool { return f.holdShares([]*host{h}, f.record) && len(h.status().Placing) == 0 })
+	}
+}
+
 func TestHostsTakeOverTheShareOfOneThatIsDrained(t *testing.T) {
 	f := newFarm(t)
 	hosts := []*host{f.newHost(), f.newHost()}

@@ -39,8 +39,9 @@ func pinned(record store.Record) catalog.Ref {
 
 type knownImage struct {
 	Image  originapi.Image `json:"image"`
-	Booted time.Time       `json:"booted,omitzero"` // the first attach
-	Warmed bool            `json:"warmed,omitempty"`
+	Booted time.Time       `json:"booted,omitzero"`  // the first attach
+	Placed bool            `json:"placed,omitempty"` // a warming has had it placed
+	Warmed bool            `json:"warmed,omitempty"` // and it had a hot set to fetch
 }
 
 // resolve asks the origins. A name is bound for good, so while they are away an earlier answer will do.
@@ -104,7 +105,7 @@ func (r *resolver) remember(image originapi.Image) {
 		known := []knownImage{{Image: image}}
 		for _, k := range old {
 			if k.Image.Digest == image.Digest {
-				known[0].Booted, known[0].Warmed = k.Booted, k.Warmed
+				known[0].Booted, known[0].Placed, known[0].Warmed = k.Booted, k.Placed, k.Warmed
 			}
 			if k.Image.Name != image.Name && len(known) < maxKnownImages {
 				known = append(known, k)
@@ -120,6 +121,10 @@ func (r *resolver) booted(digest piece.Name) {
 			k.Booted = time.Now()
 		}
 	})
+}
+
+func (r *resolver) placed(digest piece.Name) {
+	r.note(digest, func(k *knownImage) { k.Placed = true })
 }
 
 func (r *resolver) warmed(digest piece.Name) {

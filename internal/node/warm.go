@@ -135,6 +135,7 @@ func (w *warmer) fetch(ctx context.Context, image originapi.Image, pace pace) ([
 		return nil, retry.Later(fmt.Errorf("warming %s: %w", image.Name, err))
 	}
 	w.node.placer.Place(releaseOf(image.Record))
+	w.node.resolver.placed(image.Digest)
 	if image.Plan.Name != (piece.Name{}) { // with no plan there was nothing to fetch, but there may be later
 		w.node.resolver.warmed(image.Digest)
 		w.node.log.Info("warmed", "image", image.Name, "took", time.Since(start))
