@@ -42,34 +42,35 @@ func (s *scrubState) describe(h *dashboard.Health) {
 type scrub struct {
 	copier
 	reader *store.Scrubber
-	census time.Time // the last
+	census time.Time         // the last
+	due    []store.Scrubbing // for the next round
 }
 
 func (o *Origin) scrubStore(pause time.Duration) {
 	s := &scrub{copier: copier{Origin: o}, reader: o.store.NewScrubber(rate.NewLimiter(scrubRate, scrubRate/8).WaitN)}
-	_, _ = s.due() // the first round logs any failure
+	_ = s.listDue() // the first round logs any failure
 	o.every(pause, "scrub the store", s.round)
 }
 
-func (s *scrub) due() ([]store.Scrubbing, error) {
-	due, err := s.reader.Due()
+// listDue finds the next round's work before the pause, so that the origin's health shows it from the start.
+func (s *scrub) listDue() (err error) {
+	s.due, err = s.reader.Due()
 	var bytes int64
-	for _, job := range due {
+	for _, job := range s.due {
 		bytes += job.Bytes
 	}
 	s.scrubbed.unchecked.Store(bytes)
-	return due, err
+	return err
 }
 
-func (s *scrub) round() error {
-	due, errs := s.due()
+func (s *scrub) round() (errs error) {
 	if s.scrubbed.damaged.Load() > 0 || time.Since(s.census) >= censusPeriod {
 		s.mendAll()
 	}
-	for _, job := range due {
+	for _, job := range s.due {
 		lost, err := s.reader.Scrub(s.ctx, job)
 		if s.ctx.Err() != nil {
-			break
+			return errs
 		}
 		errs = errors.Join(errs, err)
 		if lost > 0 {
@@ -79,7 +80,7 @@ func (s *scrub) round() error {
 			s.scrubbed.unchecked.Add(-job.Bytes)
 		}
 	}
-	return errs
+	return errors.Join(errs, s.listDue())
 }
 
 // mendAll fetches what the images lack.

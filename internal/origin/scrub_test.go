@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -139,6 +140,52 @@ func TestTheScrubRepairsAReleaseThatRestsOnRot(t *testing.T) {
 		if other.stop(); !s.has("rc1") || !s.has("rc2") || s.Health().MendedPieces == 0 {
 			t.Errorf("after %s: %+v", harm, s.Health())
 		}
+	}
+}
+
+// watchedFS calls a function before each file is opened or each folder is listed.
+type watchedFS struct {
+	vfs.FS
+	before func(direct bool)
+}
+
+func (w watchedFS) OpenFile(path string, flag int, perm os.FileMode) (vfs.File, error) {
+	w.before(flag&syscall.O_DIRECT != 0)
+	return w.FS.OpenFile(path, flag, perm)
+}
+
+func (w watchedFS) ReadDir(path string) ([]os.DirEntry, error) {
+	w.before(false)
+	return w.FS.ReadDir(path)
+}
+
+// The search for the damaged images uses the disk, so the test looks at the origin's health from within it.
+func TestADamagedStoreNeverLooksSoundOnceItsScrubHasBegun(t *testing.T) {
+	t.Parallel()
+	s := rigOnRealDisks(t, 1).origins[0]
+	s.publishLocally("rc1", tinyImage)
+	if packs := s.packs(); len(packs) != 1 {
+		t.Fatalf("the damaged pack must be the last that is due, but there are %v", packs)
+	}
+	s.rot()
+	var state *scrubState
+	var scrubbing, seemedSound atomic.Bool
+	started := make(chan struct{})
+	s.disk = watchedFS{s.disk, func(direct bool) {
+		if direct { // only the scrub opens a pack so
+			<-started
+			scrubbing.Store(true)
+		}
+		if scrubbing.Load() && state.unchecked.Load() == 0 && state.damaged.Load() == 0 {
+			seemedSound.Store(true)
+		}
+	}}
+	s.scrubSoon()
+	state = &s.scrubbed
+	close(started)
+	eventually(t, "the scrub ends", func() bool { return scrubbing.Load() && state.unchecked.Load() == 0 && state.damaged.Load() > 0 })
+	if seemedSound.Load() {
+		t.Error("for a moment, the store had nothing unchecked and nothing damaged")
 	}
 }
 
