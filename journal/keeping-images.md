@@ -64,6 +64,10 @@ Dropping old tombstones would let a name be reused, which hosts' memories and ol
 names at 250,000 entries. That many tombstones with the longest names take about 36 MB of the 64 MiB in which a restarted origin gets them.
 A tag's history is cut by move number, not by length, so that cutting and merging commute.
 
+That bound had two holes. Only a new tag was refused, so each tag could still grow by 1,000 moves. Now there are 10,000 spare moves, for a
+last rollback. And a live name takes several times a tombstone's bytes, so a catalogue within the bound could outgrow the message, and a
+restarted origin would never have caught up. A message may now have 256 MiB.
+
 ## The simulation
 
 It now clones hosts (running or stopped, at the same address or another), and replaces each origin in turn as soon as the check allows.

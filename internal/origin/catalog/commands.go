@@ -22,7 +22,7 @@ func (r *Replica) Bind(ctx context.Context, q Quorum, record store.Record) (stor
 		}
 		switch old, err := r.image(record.Name); {
 		case errors.Is(err, store.ErrNotFound):
-			if err := r.checkRoom(); err != nil {
+			if err := r.checkRoom(0); err != nil {
 				return Facts{}, err
 			}
 			record.Seq = r.newest() + 1
@@ -41,20 +41,36 @@ func (r *Replica) Bind(ctx context.Context, q Quorum, record store.Record) (stor
 	return r.Image(record.Name) // telling the others may have shown a dispute
 }
 
-// maxEntries bounds the names, removed or not, and the tags' moves. A name is never reused, so none can be dropped, and a
-// restarted origin is sent them all in one message of at most 64 MiB.
-const maxEntries = 250_000
+const (
+	// maxEntries bounds the names, removed or not, and the tags' moves. A name is never reused, so none can be dropped, and a
+	// restarted origin is sent them all in one message.
+	maxEntries = 250_000
+	// spareMoves are beyond that, so that a full farm can still roll back and delete its tags.
+	spareMoves = 10_000
+)
 
-// checkRoom fails if the catalogue can take no new name or tag. The caller holds mu.
-func (r *Replica) checkRoom() error {
+// checkRoom fails if the catalogue has no room for another entry, which may be one of some spare ones. The caller holds mu.
+func (r *Replica) checkRoom(spare int) error {
 	entries := len(r.names.rows)
 	for _, moves := range r.tags.rows {
 		entries += len(moves)
 	}
-	if entries >= maxEntries {
+	if entries >= maxEntries+spare {
 		return fmt.Errorf("the farm has reached its limit of %d names and tag moves, removed names included: publish to new, empty origins", maxEntries)
 	}
 	return nil
+}
+
+// checkRoomToMove fails if a move of a tag would take the catalogue past its bound. The caller holds mu.
+func (r *Replica) checkRoomToMove(moves Tag) error {
+	switch {
+	case len(moves) == 0:
+		return r.checkRoom(0)
+	case len(moves) < keptMoves:
+		return r.checkRoom(spareMoves)
+	default:
+		return nil // the oldest move makes way
+	}
 }
 
 func tagTaken(name string) error { return fmt.Errorf("%s is a tag, and so %w", name, store.ErrTaken) }
@@ -99,10 +115,8 @@ func (r *Replica) Tag(ctx context.Context, q Quorum, t Tagging) (done Tagged, er
 		if _, isName := r.names.rows[t.Tag]; isName && t.Image.Name != "" {
 			return Facts{}, fmt.Errorf("%s is, or was, an image's name, and cannot be a tag", t.Tag)
 		}
-		if t.Image.Name != "" && len(moves) == 0 {
-			if err := r.checkRoom(); err != nil {
-				return Facts{}, err
-			}
+		if err := r.checkRoomToMove(moves); err != nil {
+			return Facts{}, err
 		}
 		if t.Image.Name != "" {
 			done.Image, _, err = r.lookUp(t.Image.Name)

@@ -115,7 +115,7 @@ func TestATagKeepsOnlyItsLatestMoves(t *testing.T) {
 		}
 	}
 	// An origin that was away brings no move back, and unsettles nothing.
-	if joined := early.join(tag); len(joined) != keptMoves || joined.Image() != fmt.Sprint("rc", keptMoves+9) {
+	if joined := early.join(tag); len(joined) != 1000 || joined.Image() != fmt.Sprint("rc", keptMoves+9) {
 		t.Errorf("%d moves, to %q", len(joined), joined.Image())
 	}
 	forked := tag.moved("a", Move{Image: "one"}).join(tag.moved("b", Move{Image: "other"}))
@@ -143,4 +143,20 @@ func TestAFullCatalogueRefusesOnlyNewNamesAndTags(t *testing.T) {
 		}
 	}
 	o.tag("rc1")
+
+	// Moves of tags that exist have a bound too. Only one with a full history adds nothing.
+	var old Tag
+	for range keptMoves {
+		old = old.moved("a", Move{Image: "rc2"})
+	}
+	clear(tombstones)
+	for i := range 260_000 - (maxEntries + 1) - keptMoves {
+		tombstones[fmt.Sprint("older", i)] = Name{}
+	}
+	o.apply(Facts{Names: tombstones, Tags: map[string]Tag{"old": old}})
+	if _, err := o.Tag(always, Quorum{}, Tagging{Tag: "latest", Image: Ref{Name: "rc2"}}); !strings.Contains(fmt.Sprint(err), "limit of 250000") {
+		t.Errorf("a tag grew past the bound: %v", err)
+	}
+	_, err := o.Tag(always, Quorum{}, Tagging{Tag: "old", Image: Ref{Name: "rc1"}})
+	o.must(err)
 }

@@ -81,7 +81,7 @@ func (r *Replica) LookUp(name string) (store.Record, error) {
 	defer r.mu.RUnlock()
 	record, _, err := r.lookUp(name)
 	if errors.Is(err, store.ErrNotFound) {
-		err = cmp.Or(r.checkRoom(), err)
+		err = cmp.Or(r.checkRoom(0), err)
 	}
 	return record, err
 }

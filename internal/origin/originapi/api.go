@@ -21,8 +21,8 @@ const HeaderVersion = "Swarmboot-Version"
 // Limits of the API.
 const (
 	MaxOrigins = 16
-	MaxMessage = 4 << 20  // bytes of JSON in a request, or in one Pulse
-	MaxReply   = 64 << 20 // bytes of JSON in a reply, an exchange or one Update
+	MaxMessage = 4 << 20   // bytes of JSON in a request, or in one Pulse
+	MaxReply   = 256 << 20 // bytes of JSON in a reply, an exchange or one Update: a full catalogue of the longest names, and its hosts
 )
 
 // The API's paths. All take POST.
