@@ -3,11 +3,15 @@ package originapi
 import (
 	"context"
 	"errors"
+	"io"
+	"syscall"
+	"time"
 
 	"swarmboot/internal/image/piece"
 	"swarmboot/internal/image/profile"
 	"swarmboot/internal/image/store"
 	"swarmboot/internal/origin/catalog"
+	"swarmboot/internal/platform/retry"
 )
 
 // The paths that origins use among themselves.
@@ -26,10 +30,22 @@ type Stock struct {
 	Profiles map[piece.Name]uint64 `json:"profiles,omitempty"`
 }
 
-// Exchange trades changes to the catalogue with the client's only origin.
+// Exchange trades changes to the catalogue with the client's only origin. Facts may arrive twice, so it tries again if the
+// connection turns out to be closed: otherwise a command would fail just after that origin had restarted.
 func (c *Client) Exchange(ctx context.Context, request catalog.Exchange) (catalog.Exchange, error) {
-	replies, err := askEach[catalog.Exchange](ctx, c, PathExchange, request)
-	return replies[c.origins[0]], err
+	const tries = 3 // the transport may hand out a closed connection once more before it notices
+	backoff := retry.Backoff{Pause: 20 * time.Millisecond}
+	for try := 1; ; try++ {
+		replies, err := askEach[catalog.Exchange](ctx, c, PathExchange, request)
+		if !hungUp(err) || try == tries || !retry.Sleep(ctx, backoff.Next()) {
+			return replies[c.origins[0]], err
+		}
+	}
+}
+
+// hungUp reports whether the other side had closed the connection. That is found at once, unlike silence.
+func hungUp(err error) bool {
+	return errors.Is(err, syscall.EPIPE) || errors.Is(err, syscall.ECONNRESET) || errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF)
 }
 
 // Stock returns that of the client's only origin.
