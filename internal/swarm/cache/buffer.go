@@ -137,7 +137,7 @@ func (c *Cache) wanted(h *held) bool { return c.unwritten[h.name.Key()] == h }
 func (c *Cache) abandon(h *held, reason *int64) {
 	if c.wanted(h) {
 		delete(c.unwritten, h.name.Key())
-		c.lost(h.name, reason)
+		*reason++
 	}
 }
 

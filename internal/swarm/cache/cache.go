@@ -57,9 +57,8 @@ type Config struct {
 	Slabs *slab.Pool
 	// Precedence, if set, can take disk space from the cache.
 	Precedence *Precedence
-	// OnDurable reports pieces that are verified, recorded and synced; OnGone, evicted or damaged ones.
-	// One goroutine calls both, holding no lock. Either may be nil.
-	OnDurable, OnGone func([]piece.Name)
+	// OnDurable, if set, hears of pieces that are verified, recorded and synced. One goroutine calls it, holding no lock.
+	OnDurable func([]piece.Name)
 }
 
 // Stats is a snapshot of the cache's contents, and counts since Open.
@@ -97,12 +96,12 @@ type Cache struct {
 	unwritten map[uint64]*held // in buffer, or being written; not in index
 	recent    recent           // in index
 	buffer    fifo
-	lingering int64               // the part of buffer that may be there by choice
-	writing   int64               // bytes that have left the buffer, and are not yet on disk
-	news      map[piece.Name]bool // not yet reported: true for durable, false for gone
-	clock     uint64              // bytes ever written: pieces age only as others arrive
-	overdue   int                 // reads given up on that have not yet returned
-	refusal   error               // of the last write
+	lingering int64                   // the part of buffer that may be there by choice
+	writing   int64                   // bytes that have left the buffer, and are not yet on disk
+	news      map[piece.Name]struct{} // durable, and not yet reported
+	clock     uint64                  // bytes ever written: pieces age only as others arrive
+	overdue   int                     // reads given up on that have not yet returned
+	refusal   error                   // of the last write
 	progress  progress
 	closed    bool
 	stats     Stats
@@ -127,7 +126,7 @@ func Open(config Config) (*Cache, error) {
 		stop: make(chan struct{}), stopped: make(chan struct{}),
 		queued: newSignal(), hurry: newSignal(), written: newSignal(), changed: newSignal(),
 		index: map[uint64]place{}, segments: map[uint32]*segment{}, unwritten: map[uint64]*held{}, recent: newRecent(config.Buffer),
-		news: map[piece.Name]bool{}, claims: make(chan claim, maxClaims),
+		news: map[piece.Name]struct{}{}, claims: make(chan claim, maxClaims),
 	}
 	if config.Precedence != nil {
 		config.Precedence.cache.Store(c)

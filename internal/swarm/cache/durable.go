@@ -1,7 +1,9 @@
 package cache
 
 import (
+	"maps"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"swarmboot/internal/image/piece"
@@ -59,32 +61,20 @@ func (c *Cache) markDurable(s *segment, from, to int) {
 	defer c.mu.Unlock()
 	for slot := from; slot < to; slot++ {
 		if e := c.at(place{s.id, uint32(slot)}); e != nil {
-			e.durable, c.news[e.name] = true, true
+			e.durable, c.news[e.name] = true, struct{}{}
 		}
 	}
 	c.changed.raise()
 }
 
-// reportLoop makes the callbacks. The last one to name a piece tells its present state.
 func (c *Cache) reportLoop() {
 	for c.next(c.changed) {
 		c.mu.Lock()
 		news := c.news
-		c.news = map[piece.Name]bool{}
+		c.news = map[piece.Name]struct{}{}
 		c.mu.Unlock()
-		var durable, gone []piece.Name
-		for name, isDurable := range news {
-			if isDurable {
-				durable = append(durable, name)
-			} else {
-				gone = append(gone, name)
-			}
-		}
-		if len(gone) > 0 && c.config.OnGone != nil {
-			c.config.OnGone(gone)
-		}
-		if len(durable) > 0 && c.config.OnDurable != nil {
-			c.config.OnDurable(durable)
+		if len(news) > 0 && c.config.OnDurable != nil {
+			c.config.OnDurable(slices.Collect(maps.Keys(news)))
 		}
 	}
 }

@@ -75,12 +75,6 @@ func (c *Cache) remove(e *entry, reason *int64) {
 	delete(c.index, key)
 	delete(c.recent.pieces, key)
 	e.live, e.durable = false, false
-	c.lost(e.name, reason)
-}
-
-// lost needs c.mu.
-func (c *Cache) lost(name piece.Name, reason *int64) {
+	delete(c.news, e.name)
 	*reason++
-	c.news[name] = false
-	c.changed.raise()
 }

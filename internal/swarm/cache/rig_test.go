@@ -3,7 +3,6 @@ package cache
 import (
 	"bytes"
 	"encoding/binary"
-	"maps"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -46,18 +45,14 @@ func someAreInMemory(name piece.Name) bool { return name[0]%4 != 0 }
 
 func openRig(t *testing.T, disk vfs.FS, limit int64, changes ...func(*Config)) *rig {
 	r := &rig{t: t, advertised: map[piece.Name]bool{}}
-	report := func(durable bool) func([]piece.Name) {
-		return func(names []piece.Name) {
-			r.reports.Lock()
-			defer r.reports.Unlock()
-			for _, name := range names {
-				if r.advertised[name] = true; !durable {
-					delete(r.advertised, name)
-				}
-			}
+	report := func(names []piece.Name) {
+		r.reports.Lock()
+		defer r.reports.Unlock()
+		for _, name := range names {
+			r.advertised[name] = true
 		}
 	}
-	config := Config{FS: disk, Dir: testDir, Limit: limit, InMemory: someAreInMemory, Precedence: new(Precedence), OnDurable: report(true), OnGone: report(false)}
+	config := Config{FS: disk, Dir: testDir, Limit: limit, InMemory: someAreInMemory, Precedence: new(Precedence), OnDurable: report}
 	for _, change := range changes {
 		change(&config)
 	}
@@ -68,10 +63,12 @@ func openRig(t *testing.T, disk vfs.FS, limit int64, changes ...func(*Config)) *
 	return r
 }
 
+// claims lists the pieces that have been advertised, and that a new subscriber would still be told of.
 func (r *rig) claims() []piece.Name {
+	listed := r.Durable(1 << 20)
 	r.reports.Lock()
 	defer r.reports.Unlock()
-	return slices.Collect(maps.Keys(r.advertised))
+	return slices.DeleteFunc(listed, func(name piece.Name) bool { return !r.advertised[name] })
 }
 
 // fill puts count new pieces at a pace that a healthy disk follows.
