@@ -16,7 +16,7 @@ func (n *Node) divideMemory() cache.Config {
 	budget := n.config.Memory
 	n.memory = memory.NewKeeper(budget)
 	n.decoded = resident.New(resident.Config{
-		Max: int64(budget), Limit: n.memory.Decoded, Slabs: &n.memory.Slabs, Starved: pressure.Starved,
+		Max: int64(budget), Limit: n.memory.Decoded, Slabs: &n.memory.Slabs, Affords: affordsDecoding,
 		Has:  func(name piece.Name) bool { return n.swarm.Has(name) },
 		Read: func(name piece.Name, buf []byte) ([]byte, bool) { return n.swarm.Cached(name, buf) },
 	})
@@ -28,6 +28,16 @@ func (n *Node) divideMemory() cache.Config {
 		MaxPieces: int(budget.Index() / cache.PieceCost), Buffer: budget.Buffer(), Slabs: &n.memory.Slabs,
 		InMemory: n.decoded.Keeps, Linger: func() int64 { return n.memory.Unwritten(n.decoded) },
 	}
+}
+
+// affordsDecoding puts off the hot set while processors are contended. It arrives in a storm's first seconds, when they are scarcest,
+// and steering will ask for each piece just before it is read. On a starved host even that would only hold up the links.
+// journal/warm-storm.md has the figures.
+func affordsDecoding(urgency piece.Urgency) bool {
+	if urgency <= piece.Soon {
+		return !pressure.Starved()
+	}
+	return !pressure.Contended()
 }
 
 // heardOfImages takes the origins' list.

@@ -63,7 +63,7 @@ func (s *Set) Arrived(name piece.Name, stored []byte) {
 	s.mu.Lock()
 	urgency, expected := s.expected.Get(name.Key())
 	s.mu.Unlock()
-	if expected && !s.config.Starved() {
+	if expected && s.config.Affords(urgency) {
 		s.decodeAhead(name, stored, urgency)
 	}
 }
@@ -90,8 +90,8 @@ func (s *Set) load() {
 			return
 		case <-s.wake:
 		}
-		for s.hasQueued() && !s.config.Starved() {
-			name, urgency, ok := s.nextToLoad()
+		for s.hasQueued() && s.config.Affords(piece.Soon) {
+			name, urgency, ok := s.nextToLoad(s.config.Affords(piece.Bulk))
 			if !ok {
 				break
 			}
@@ -111,11 +111,11 @@ func (s *Set) hasQueued() bool {
 	return len(s.soon)+len(s.later) > 0
 }
 
-func (s *Set) nextToLoad() (piece.Name, piece.Urgency, bool) {
+func (s *Set) nextToLoad(bulkToo bool) (piece.Name, piece.Urgency, bool) {
 	now := s.now()
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	for !s.closed {
+	for !s.closed && (bulkToo || len(s.soon) > 0) {
 		queue, urgency := &s.soon, piece.Soon
 		if len(s.soon) == 0 {
 			queue, urgency = &s.later, piece.Bulk

@@ -26,8 +26,8 @@ type Config struct {
 	Limit func(held int64) int64
 	// Slabs is where the memory comes from. By default the set has a pool of its own.
 	Slabs *slab.Pool
-	// Starved, if set, reports that the host is short of processors. Decoding ahead then only holds up the links.
-	Starved func() bool
+	// Affords, if set, reports whether the host has the processor time to decode pieces of that urgency ahead of its guests.
+	Affords func(piece.Urgency) bool
 }
 
 // Stats is a snapshot of a set, and counts since New.
@@ -89,8 +89,8 @@ func (l Loan) Return() {
 // New returns an empty set, which has taken no memory yet.
 func New(config Config) *Set {
 	const longAgo = -1000 * time.Hour
-	if config.Starved == nil {
-		config.Starved = func() bool { return false }
+	if config.Affords == nil {
+		config.Affords = func(piece.Urgency) bool { return true }
 	}
 	s := &Set{
 		config: config, born: time.Now(), wake: make(chan struct{}, 1), stop: make(chan struct{}),

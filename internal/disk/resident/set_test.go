@@ -23,12 +23,12 @@ const (
 // rig is a set on a fake clock, and some pieces. The cache has them all, or none.
 type rig struct {
 	*Set
-	t       *testing.T
-	refs    []piece.Ref
-	stored  map[piece.Name][]byte
-	cached  atomic.Bool
-	starved atomic.Bool
-	limit   atomic.Int64
+	t                  *testing.T
+	refs               []piece.Ref
+	stored             map[piece.Name][]byte
+	cached             atomic.Bool
+	starved, contended atomic.Bool
+	limit              atomic.Int64
 }
 
 func withRig(t *testing.T, slabs, pieces int, test func(r *rig)) {
@@ -44,13 +44,17 @@ func withRig(t *testing.T, slabs, pieces int, test func(r *rig)) {
 		}
 		r.limit.Store(int64(slabs) * slab.Size)
 		r.Set = New(Config{
-			Max: r.limit.Load(), Limit: func(int64) int64 { return r.limit.Load() }, Starved: r.starved.Load,
+			Max: r.limit.Load(), Limit: func(int64) int64 { return r.limit.Load() }, Affords: r.affords,
 			Has:  func(piece.Name) bool { return r.cached.Load() },
 			Read: func(name piece.Name, _ []byte) ([]byte, bool) { return r.stored[name], r.cached.Load() },
 		})
 		defer r.Close()
 		test(r)
 	})
+}
+
+func (r *rig) affords(urgency piece.Urgency) bool {
+	return !r.starved.Load() && (urgency <= piece.Soon || !r.contended.Load())
 }
 
 // borrow does as a guest does.
@@ -259,6 +263,32 @@ func TestPagesThatASocketMayHoldAreNeverWrittenAgain(t *testing.T) {
 		loan = r.borrow(r.refs[len(r.refs)-1])
 		if loan.Return(); loan.Lasting || r.Stats().Bytes != 3*slab.Size {
 			r.t.Fatalf("in a crowded set, lasting is %t; %+v", loan.Lasting, r.Stats())
+		}
+	})
+}
+
+func TestAContendedHostDecodesOnlyWhatGuestsAreAboutToRead(t *testing.T) {
+	withRig(t, 20, 3*perSlab, func(r *rig) {
+		arriving, steered, cached := r.refs[:perSlab], r.refs[perSlab:2*perSlab], r.refs[2*perSlab:]
+		r.contended.Store(true)
+		r.Expect(arriving, piece.Bulk)
+		r.Expect(steered, piece.Soon)
+		r.arrive(r.refs[:2*perSlab])
+		r.cached.Store(true)
+		r.Expect(cached, piece.Bulk)
+		time.Sleep(2 * tendEvery)
+		if stats := r.Stats(); stats.Decoded != perSlab*pieceSize || r.read(steered) != 0 {
+			r.t.Fatalf("want only the steered pieces decoded: %+v", stats)
+		}
+		r.Expect(arriving, piece.Soon)
+		synctest.Wait()
+		if r.read(arriving) != 0 {
+			r.t.Fatalf("steering did not bring the pieces that were put off: %+v", r.Stats())
+		}
+		r.contended.Store(false)
+		time.Sleep(2 * tendEvery)
+		if r.read(cached) != 0 {
+			r.t.Fatalf("decoding ahead did not resume: %+v", r.Stats())
 		}
 	})
 }
