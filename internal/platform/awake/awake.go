@@ -39,9 +39,9 @@ func (k *Keeper) Count() {
 	}
 }
 
-// Run returns when ctx ends, or when hold fails. While contended reports true, it leaves idle processors to sleep,
-// since they may share a core or a quota with busy ones.
-func (k *Keeper) Run(ctx context.Context, hold func() (io.Closer, error), contended func() bool, log *slog.Logger) {
+// Run returns when ctx ends, or when hold fails. While starved reports true, it leaves idle processors to sleep:
+// they are of no use to this process then, and may share a core or a quota with those that are.
+func (k *Keeper) Run(ctx context.Context, hold func() (io.Closer, error), starved func() bool, log *slog.Logger) {
 	for {
 		k.requests.Store(0)
 		since := time.Now()
@@ -50,7 +50,7 @@ func (k *Keeper) Run(ctx context.Context, hold func() (io.Closer, error), conten
 			return
 		case <-k.enough:
 		}
-		if time.Since(since) > period || contended() {
+		if time.Since(since) > period || starved() {
 			continue
 		}
 		held, err := hold()
@@ -60,7 +60,7 @@ func (k *Keeper) Run(ctx context.Context, hold func() (io.Closer, error), conten
 		}
 		for busy := true; busy; {
 			k.requests.Store(0)
-			busy = retry.Sleep(ctx, period) && k.requests.Load() >= busyRequests && !contended()
+			busy = retry.Sleep(ctx, period) && k.requests.Load() >= busyRequests && !starved()
 		}
 		held.Close()
 		select {

@@ -18,9 +18,9 @@ import (
 
 type machine struct {
 	*Keeper
-	held, contended atomic.Bool
-	holds           atomic.Int32
-	refusal         error
+	held, starved atomic.Bool
+	holds         atomic.Int32
+	refusal       error
 }
 
 func (m *machine) Close() error {
@@ -33,7 +33,7 @@ func (m *machine) run(ctx context.Context) {
 		m.holds.Add(1)
 		m.held.Store(m.refusal == nil)
 		return m, m.refusal
-	}, m.contended.Load, slog.New(slog.DiscardHandler))
+	}, m.starved.Load, slog.New(slog.DiscardHandler))
 }
 
 // after makes so many requests a second for a while, and reports whether the processors are then held.
@@ -45,7 +45,7 @@ func (m *machine) after(perSecond int, while time.Duration) bool {
 	return m.held.Load()
 }
 
-func TestProcessorsAreHeldOnlyWhileRequestsComeFastAndNobodyWaitsForOne(t *testing.T) {
+func TestProcessorsAreHeldOnlyWhileRequestsComeFastAndTheNodeIsNotStarved(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		ctx, stop := context.WithCancel(t.Context())
 		m := &machine{Keeper: New()}
@@ -53,7 +53,7 @@ func TestProcessorsAreHeldOnlyWhileRequestsComeFastAndNobodyWaitsForOne(t *testi
 		for _, step := range []struct {
 			what      string
 			perSecond int
-			contended bool
+			starved   bool
 			while     time.Duration
 			held      bool
 			holds     int32
@@ -61,13 +61,13 @@ func TestProcessorsAreHeldOnlyWhileRequestsComeFastAndNobodyWaitsForOne(t *testi
 			{"a trickle", 300, false, time.Minute, false, 0},
 			{"a boot begins", 3000, false, period / 2, true, 1},
 			{"it goes on", 3000, false, 5 * time.Second, true, 1},
-			{"other tasks want the processors", 3000, true, period + time.Millisecond, false, 1},
-			{"they still do", 3000, true, time.Second, false, 1},
-			{"they have ended", 3000, false, period, true, 2},
+			{"the node is starved", 3000, true, period + time.Millisecond, false, 1},
+			{"it still is", 3000, true, time.Second, false, 1},
+			{"it has recovered", 3000, false, period, true, 2},
 			{"the boot has ended", 10, false, 2 * period, false, 2},
 			{"the next begins", 3000, false, period / 2, true, 3},
 		} {
-			m.contended.Store(step.contended)
+			m.starved.Store(step.starved)
 			if held := m.after(step.perSecond, step.while); held != step.held || m.holds.Load() != step.holds {
 				t.Fatalf("%s: held is %v after %d holds, want %v after %d", step.what, held, m.holds.Load(), step.held, step.holds)
 			}
