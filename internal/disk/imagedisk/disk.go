@@ -37,8 +37,8 @@ type Disk struct {
 	touched func(index.Entry)
 }
 
-// New returns a disk for one VM. It calls touched, if not nil, for each data piece of each read, before fetching it.
-// Those calls are concurrent, may be repeated for one read, and must not wait for I/O, since loans may be held.
+// New returns a disk for one VM. It calls touched, if not nil, for each data piece of each read: before fetching it, or
+// after a loan. Those calls are concurrent, may be repeated for one read, and must not wait for I/O, since loans may be held.
 func New(pieces Pieces, decoded *resident.Set, x *index.Index, touched func(index.Entry)) *Disk {
 	if touched == nil {
 		touched = func(index.Entry) {}
@@ -87,9 +87,9 @@ func (d *Disk) lend(off, length int64, mayDecode bool, use func(parts [][]byte, 
 	}
 	at, end, lasting := off, off+length, true
 	for _, e := range l.entries {
-		d.touched(e)
 		loan, ok := d.decoded.Borrow(e.Ref.Name)
 		if !ok && mayDecode {
+			d.touched(e) // what follows it can be made ready meanwhile
 			loan, ok = d.tryDecode(e)
 		}
 		if !ok {
@@ -110,6 +110,9 @@ func (d *Disk) lend(off, length int64, mayDecode bool, use func(parts [][]byte, 
 		l.parts = append(l.parts, zeros[:end-at])
 	}
 	use(l.parts, lasting)
+	for _, e := range l.entries { // the guest has its answer, and need not wait for this
+		d.touched(e)
+	}
 	return true
 }
 

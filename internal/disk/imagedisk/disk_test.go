@@ -109,6 +109,23 @@ func TestMissingPiecesAreAnnouncedThenFetchedTogether(t *testing.T) {
 	must.Pass(t, d.ReadAt(t.Context(), make([]byte, len(m.plain)), 0))
 }
 
+func TestLentPiecesAreAnnouncedAfterTheGuestHasThem(t *testing.T) {
+	t.Parallel()
+	m := newImage(t, 1, 1<<20)
+	var touched []index.Entry
+	d := m.disk(t, func(e index.Entry) { touched = append(touched, e) })
+	must.Pass(t, d.ReadAt(t.Context(), make([]byte, len(m.plain)), 0))
+	touched = nil
+	lent := d.Lend(0, d.Size(), func([][]byte, bool) {
+		if len(touched) > 0 {
+			t.Error("the guest waited for the announcements")
+		}
+	})
+	if !lent || !slices.Equal(touched, m.entries) {
+		t.Errorf("lent is %t, and %d of %d pieces were announced", lent, len(touched), len(m.entries))
+	}
+}
+
 func TestAFailedFetchEndsTheReadAndIsTriedAgain(t *testing.T) {
 	t.Parallel()
 	m := newImage(t, 1, 1<<20)
