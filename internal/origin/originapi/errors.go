@@ -69,8 +69,12 @@ func statusOf(err error) int {
 }
 
 func readError(response *http.Response) error {
+	text, cut := io.ReadAll(io.LimitReader(response.Body, 64<<10))
+	if cut != nil { // as when the origin stops
+		return retry.Later(fmt.Errorf("the reply %q broke off: %w", response.Status, cut))
+	}
 	var body errorBody
-	if json.NewDecoder(io.LimitReader(response.Body, 64<<10)).Decode(&body) != nil || body.Error == "" {
+	if json.Unmarshal(text, &body) != nil || body.Error == "" {
 		return fmt.Errorf("unexpected reply %q", response.Status)
 	}
 	err := remoteError{message: body.Error}
