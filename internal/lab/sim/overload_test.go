@@ -98,3 +98,16 @@ func TestThirtyGuestsOnOneLinkKeepTheirDeadline(t *testing.T) {
 		t.Error("want at most 2 s")
 	}
 }
+
+// Answers take many seconds on this link, so each link's path is tested several times while its ping is out.
+func TestAHostWhoseLinkCrawlsFetchesFewPiecesTwice(t *testing.T) {
+	t.Parallel()
+	const depth, perRead = 16, 8
+	l := newLoaded(10, 20*time.Second)
+	l.Slow(0, crawl)
+	l.guest(0, depth, func() sim.Read { return sim.Read{Pieces: l.fresh(perRead)} })
+	copies := float64(l.Run(5*time.Minute, 0).OriginsSent) / float64(l.pieces-depth*perRead) / pieceSize // each boot's last read is not made
+	if t.Logf("each piece left the origins %.3f times", copies); copies > 1.35 {
+		t.Error("want at most 1.35")
+	}
+}

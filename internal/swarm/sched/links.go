@@ -115,11 +115,12 @@ func (s *Scheduler) tend(p *peer) {
 }
 
 // testPath gives up a silent link, unless its path works. Then the peer is only slow, and
-// handshakes would slow it further. One more ping shows by the next test whether the path still works.
+// handshakes would slow it further. One more message shows by the next test whether the path still works.
+// That cancels nothing, so that it gets no answer: a second pong would pass for the next ping's, and make a full link seem quick.
 func (s *Scheduler) testPath(p *peer) {
 	if (s.world.Acknowledged(p.addr) || s.crawling()) && s.now-max(p.pingedAt, p.lastHeard) < stuckAfter {
 		p.testedAt = s.now
-		s.send(p, wire.Message{Kind: wire.Ping})
+		s.send(p, wire.Message{Kind: wire.Cancel})
 		return
 	}
 	s.world.HangUp(p.addr)

@@ -171,6 +171,10 @@ func (s *stage) Send(addr string, m *wire.Message) {
 	case wire.Promote:
 		s.note(name, "promote at %s (%s)", addr, urgencies[m.Urgency])
 	case wire.Cancel:
+		if name == (piece.Name{}) {
+			s.note(name, "test the path to %s", addr)
+			return
+		}
 		s.note(name, "cancel at %s", addr)
 		a.settle(name)
 	case wire.Complain:
