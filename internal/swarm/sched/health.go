@@ -8,7 +8,7 @@ import (
 
 // A peer's health is one number, its lag: how long it has kept this host waiting for a sign of work. It is suspect once
 // that exceeds its patience, and trusted again when it answers a ping in time. Patience rests only on what is true now:
-// how short of processors the two ends are, and how slowly others answer meanwhile. An average would outlast its cause.
+// how short of processors this host is, and how slowly others answer meanwhile. An average would outlast its cause.
 const (
 	// An answer within this time is prompt. It is far above a round trip, and above the pauses of a busy but sound program.
 	prompt = 100 * time.Millisecond
@@ -30,7 +30,6 @@ type health struct {
 	owesSince  time.Duration // the oldest open request for a guest, as of the last tick; 0 if there was none
 	lateSince  time.Duration // the latest open request that is halfway to its deadline, likewise
 	idleSince  time.Duration // the first ping that it has answered, since owesSince and lastWork, with no work to show
-	starved    time.Duration // its wait for a processor, as its last pong gave it
 
 	suspect      bool
 	suspectedAt  time.Duration
@@ -59,15 +58,13 @@ func (s *Scheduler) lag(p *peer) time.Duration {
 
 func (p *peer) idles() bool { return p.owesSince != 0 && p.idleSince > max(p.owesSince, p.lastWork) }
 
-// patience is the lag that p is allowed, in a wait that began at since. Its distance, and its word that
-// it is starved, count only up to a limit, since it may have stopped since.
+// patience is the lag that p is allowed, in a wait that began at since.
 func (s *Scheduler) patience(p *peer, since time.Duration) time.Duration {
 	others := s.quickestAnswer(p, since)
 	if p.origin { // going round an origin makes the other one busier, and costs a second copy
 		others = max(prompt, others, s.shortestQueue(p))
 	}
-	least := min(max(2*p.path.Shortest(), prompt), 2*prompt)
-	return least + s.slack + min(starvedWeight*p.starved, readDeadline) + lagWeight*others
+	return prompt + s.slack + lagWeight*others
 }
 
 // quickestAnswer is the least transit of what others than p have answered since then. If that is long,
@@ -134,7 +131,9 @@ func (s *Scheduler) judge(p *peer) {
 		return
 	}
 	if p.origin {
-		s.probeOrigins() // its patience depends on theirs
+		for _, origin := range s.peers.origins {
+			s.probe(origin, 0) // its patience depends on theirs
+		}
 	}
 	if lag >= s.patience(p, s.now-lag) {
 		p.relapses++
@@ -145,11 +144,6 @@ func (s *Scheduler) judge(p *peer) {
 	}
 }
 
-// probationEnd is when to ping a suspect.
-func (s *Scheduler) probationEnd(p *peer) time.Duration {
-	return max(p.suspectedAt, p.pingedAt) + s.hurried(doubled(2*prompt, p.relapses, keepAlive))
-}
-
 // answeredPing takes a pong. A relay that is waiting for its own source says so, and is not
 // blamed: it judges that source itself.
 func (s *Scheduler) answeredPing(p *peer, m *wire.Message) {
@@ -157,7 +151,7 @@ func (s *Scheduler) answeredPing(p *peer, m *wire.Message) {
 		return
 	}
 	took := s.now - p.pingedAt
-	p.pinged, p.starved = false, m.Time
+	p.pinged = false
 	s.noteQueue(p, 2*s.answered(p, took)) // a pong passes the peer's own queue, and sees about half of the wait
 	if m.Size > 0 {
 		p.lastWork = s.now

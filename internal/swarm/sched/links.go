@@ -93,9 +93,9 @@ func (s *Scheduler) dueAt(p *peer) time.Duration {
 	case p.pinged:
 		return max(p.pingedAt, p.lastHeard, p.testedAt) + deadAfter + lagWeight*s.slack
 	case p.suspect:
-		return s.probationEnd(p)
+		return max(p.suspectedAt, p.pingedAt) + s.hurried(doubled(2*prompt, p.relapses, keepAlive)) // its probation
 	default:
-		return -never
+		return (p.lastHeard + keepAlive*3/2).Truncate(keepAlive) // all idle links at once, so that an idle host seldom wakes
 	}
 }
 

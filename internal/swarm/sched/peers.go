@@ -8,8 +8,8 @@ import (
 )
 
 const (
-	// Idle links are pinged together at this interval, to keep their paths warm. It also ends a link
-	// to a host that is no neighbour, if that has gone unused for as long.
+	// Idle links are pinged at this interval, to keep their paths warm and to notice a peer that has gone. It also ends
+	// a link to a host that is no neighbour, if that has gone unused for as long.
 	keepAlive = 10 * time.Second
 	// Past this many links to hosts that are no neighbours, idle ones are closed at once, and a holder that
 	// would need another is passed over if an origin is trusted. It is about as many as a host has neighbours.
@@ -44,9 +44,8 @@ type peerSet struct {
 	byNumber map[uint32]*peer
 	numbered uint32
 
-	latest    *peer // to answer
-	keptAlive time.Duration
-	linkAt    time.Duration // when neighbours that nothing has needed yet are dialled
+	latest *peer         // to answer
+	linkAt time.Duration // when neighbours that nothing has needed yet are dialled
 }
 
 func newPeerSet() peerSet {
@@ -118,17 +117,11 @@ func (s *Scheduler) strangers() (count int) {
 // watchPeers suspects, pardons, redials and forgets peers. It returns when it next has something to do.
 func (s *Scheduler) watchPeers() time.Duration {
 	s.forgetStrangers()
-	warm := s.now-s.peers.keptAlive >= keepAlive
-	if warm {
-		s.peers.keptAlive = s.now
-	}
-	next := s.peers.keptAlive + keepAlive
+	next := -never
 	for _, p := range s.peers.all {
 		s.judge(p)
 		if s.now >= s.dueAt(p) {
 			s.tend(p)
-		} else if warm && !p.suspect && s.now-p.lastHeard > keepAlive/2 {
-			s.ping(p)
 		}
 		next = min(next, s.dueAt(p))
 		if p.pinged && !p.suspect {

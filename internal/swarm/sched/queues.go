@@ -61,12 +61,6 @@ func (s *Scheduler) nthOrigin(f *fetch, n int) *peer {
 	return origins[(grid.Origin(f.ref.Name.Key(), len(origins))+n)%len(origins)]
 }
 
-func (s *Scheduler) probeOrigins() {
-	for _, p := range s.peers.origins {
-		s.probe(p, 0)
-	}
-}
-
 // spareOrigin returns an origin that has time for a second copy: it has just answered, and its queue does not explain
 // why the fetch is overdue. It is pinged a tick ahead.
 func (s *Scheduler) spareOrigin(f *fetch, overdue time.Duration) *peer {

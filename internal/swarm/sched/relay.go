@@ -36,7 +36,7 @@ func (s *Scheduler) Requested(c Client, m *wire.Message) {
 			s.dropWaiter(f, i)
 		}
 	case wire.Ping:
-		c.Send(&wire.Message{Kind: wire.Pong, Size: uint32(s.relayed[c]), Time: s.world.Starvation()})
+		c.Send(&wire.Message{Kind: wire.Pong, Size: uint32(s.relayed[c])})
 	case wire.Subscribe:
 		s.subscribed(c)
 	default:

@@ -115,7 +115,6 @@ func (s *stage) do(st step) error {
 		for addr := range strings.SplitSeq(rest[0], ",") {
 			a := s.actor(addr)
 			a.does, a.holder, a.delay, a.takes = rest[1], st.options["holder"], st.duration("delay", "1ms"), st.duration("takes", "0s")
-			a.starved = st.duration("starved", "0s")
 			a.connect()
 		}
 	case "roster":

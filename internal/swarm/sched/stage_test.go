@@ -37,7 +37,6 @@ type actor struct {
 	does       string
 	delay      time.Duration // of every answer
 	takes      time.Duration // added for a piece
-	starved    time.Duration // what its pongs say
 	holder     string
 	link       int // counts dials and hang-ups; answers on an earlier link are lost
 	owes       []piece.Name
@@ -186,7 +185,7 @@ func (s *stage) Send(addr string, m *wire.Message) {
 		if a.does == "relays" {
 			a.answer(a.delay, wire.Message{Kind: wire.Pong, Size: uint32(len(a.owes))})
 		} else if a.does != "silent" && a.does != "paused" && a.does != "down" {
-			a.answer(a.delay, wire.Message{Kind: wire.Pong, Time: a.starved})
+			a.answer(a.delay, wire.Message{Kind: wire.Pong})
 		}
 	default:
 	}
@@ -243,7 +242,7 @@ func (a *actor) Send(m *wire.Message) {
 	case wire.Hot:
 		a.note(m.Name, "tell %s what is hot", a.addr)
 	case wire.Pong:
-		a.note(m.Name, "answer %s's ping: relaying %d, starved %v", a.addr, m.Size, m.Time)
+		a.note(m.Name, "answer %s's ping: relaying %d", a.addr, m.Size)
 	default:
 	}
 }

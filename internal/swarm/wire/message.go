@@ -30,7 +30,7 @@ const (
 
 	Piece  // Name, Data, Time (since the request arrived), Origin
 	Refuse // Name, Addr (a host that may hold it, if any)
-	Pong   // Size: how many of the link's requests wait for the server's own sources; Time: its pressure.Wait
+	Pong   // Size: how many of the link's requests wait for the server's own sources
 	Have   // Keys: verified and synced here
 	Hot    // Name, Size: several hosts of the row have needed it
 	Mark   // ends a batch of pieces, and is answered by Got
