@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"swarmboot/internal/image/piece"
+	"swarmboot/internal/platform/pressure"
 	"swarmboot/internal/swarm/pace"
 )
 
@@ -68,6 +69,9 @@ func newBacklog() backlog {
 func (s *Scheduler) Prefetch(tag uint64, refs []piece.Ref, urgency piece.Urgency) {
 	s.begin()
 	urgency = max(urgency, piece.Soon)
+	if urgency == piece.Bulk && tag&piece.Guess != 0 && s.starved() {
+		return // it would only fill the backlog, behind what is held there
+	}
 	for _, ref := range refs {
 		if f := s.fetches[ref.Name]; f != nil && f.urgency != queued {
 			s.promote(f, urgency, 0)
@@ -128,14 +132,17 @@ func (s *Scheduler) pump() {
 }
 
 // refill starts what the lane has room for. Bulk waits until the lane is half empty,
-// so that requests, and so answers, travel in batches.
+// so that requests, and so answers, travel in batches. A starved host starts none: its guests wait
+// for its processors and not for its link, so each piece that is not read soon only delays them.
 func (s *Scheduler) refill(l *lane) {
 	room := s.backlog.window.Bytes / len(s.backlog.lanes)
 	if l.own {
 		room = max(room, shareWindow)
 	}
 	s.start(l, piece.Soon, 2*room)
-	if len(l.queues[piece.Bulk]) > 0 {
+	if s.starved() {
+		s.start(l, piece.Bulk, 0)
+	} else if len(l.queues[piece.Bulk]) > 0 {
 		s.backlog.window.Limited()
 		if l.inFlight <= room/2 && !s.world.Congested() {
 			s.start(l, piece.Bulk, room)
@@ -146,10 +153,17 @@ func (s *Scheduler) refill(l *lane) {
 	}
 }
 
+// starved is as of the last tick.
+func (s *Scheduler) starved() bool { return s.slack >= starvedWeight*pressure.StarvedFrom }
+
+// start takes wishes from the head of a queue. Needless ones go even if there is no room.
 func (s *Scheduler) start(l *lane, urgency piece.Urgency, room int) {
 	queue := &l.queues[urgency]
-	for len(*queue) > 0 && l.inFlight < room && (urgency < piece.Idle || s.now >= s.backlog.idleAt) {
+	for len(*queue) > 0 && (urgency < piece.Idle || s.now >= s.backlog.idleAt) {
 		ref, needless := (*queue)[0].ref, s.needless(&(*queue)[0])
+		if !needless && l.inFlight >= room {
+			break
+		}
 		*queue = (*queue)[1:]
 		s.backlog.queued--
 		if needless {
