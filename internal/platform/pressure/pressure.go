@@ -14,8 +14,8 @@ import (
 const (
 	// With a fifth of its time lost, a process is plainly sharing its processors.
 	contendedFrom = 250 * time.Microsecond
-	// StarvedFrom is the wait at which Starved begins. A node that fills its own cores waits 1 ms, and one of thirty on a core 6 to 80.
-	StarvedFrom = 4 * time.Millisecond
+	// A node that fills its own cores waits 1 ms. With thirty nodes on a core, each waits 6 to 80 ms.
+	starvedFrom = 4 * time.Millisecond
 	// Waking a free processor takes up to this long, which is no sign of others.
 	wakeUp = 50 * time.Microsecond
 	// A sample costs about 15 µs for each thread, so this keeps the cost near a thousandth of a processor.
@@ -33,7 +33,7 @@ func Wait() time.Duration { return process.read(time.Since(started)) }
 func Contended() bool { return Wait() >= contendedFrom }
 
 // Starved reports that the process is slow for lack of processors, so it should do only what somebody waits for.
-func Starved() bool { return Wait() >= StarvedFrom }
+func Starved() bool { return Wait() >= starvedFrom }
 
 // Watch reports the process's state at once, and again whenever it becomes starved or stops being so. In between, waited hears the wait
 // every second while the process is starved. Otherwise nothing runs, and it takes a call of Wait to notice a change.
@@ -63,7 +63,7 @@ func (g *gauge) watch(ctx context.Context, read func() time.Duration, changed fu
 	changed(starved)
 	for {
 		wait := read()
-		if starved != (wait >= StarvedFrom) {
+		if starved != (wait >= starvedFrom) {
 			starved = !starved
 			changed(starved)
 		}
@@ -107,7 +107,7 @@ func (g *gauge) sample(now time.Duration) {
 	kept := math.Exp2(-float64(now-g.sampledAt) / float64(halfLife))
 	g.wait.Store(int64(kept*float64(g.wait.Load()) + (1-kept)*max(waited, 0)/ran*float64(time.Millisecond)))
 	g.sampledAt, g.last = now, threads
-	if starved := time.Duration(g.wait.Load()) >= StarvedFrom; starved != g.starved {
+	if starved := time.Duration(g.wait.Load()) >= starvedFrom; starved != g.starved {
 		g.starved = starved
 		select {
 		case g.changes <- struct{}{}:

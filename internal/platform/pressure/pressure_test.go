@@ -35,7 +35,7 @@ func TestTheWaitFollowsTheThreadsThatLive(t *testing.T) {
 	if wait := after(time.Second, 20*time.Microsecond); wait >= contendedFrom {
 		t.Errorf("on a free processor the wait is %v", wait)
 	}
-	if wait := after(time.Second, 30*time.Millisecond); wait < StarvedFrom || wait > 30*time.Millisecond {
+	if wait := after(time.Second, 30*time.Millisecond); wait < starvedFrom || wait > 30*time.Millisecond {
 		t.Errorf("after waits of 30 ms the wait is %v", wait)
 	}
 	if len(g.changes) == 0 {
@@ -61,14 +61,14 @@ func TestTheWatcherPollsOnlyWhileTheProcessIsStarved(t *testing.T) {
 		read := func() time.Duration { return time.Duration(wait.Load()) }
 		go g.watch(t.Context(), read, func(starved bool) { note(starved) }, func(wait time.Duration) { note(wait) })
 		time.Sleep(time.Minute)
-		wait.Store(int64(StarvedFrom))
+		wait.Store(int64(starvedFrom))
 		g.changes <- struct{}{}
 		time.Sleep(starvedPeriod * 3 / 2)
 		wait.Store(0)
 		time.Sleep(time.Minute)
 		mu.Lock()
 		defer mu.Unlock()
-		if want := []any{false, time.Duration(0), true, StarvedFrom, StarvedFrom, false, time.Duration(0)}; !slices.Equal(heard, want) {
+		if want := []any{false, time.Duration(0), true, starvedFrom, starvedFrom, false, time.Duration(0)}; !slices.Equal(heard, want) {
 			t.Errorf("it reported %v, want %v", heard, want)
 		}
 	})

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"swarmboot/internal/image/piece"
-	"swarmboot/internal/platform/pressure"
 	"swarmboot/internal/swarm/pace"
 )
 
@@ -132,15 +131,15 @@ func (s *Scheduler) pump() {
 }
 
 // refill starts what the lane has room for. Bulk waits until the lane is half empty,
-// so that requests, and so answers, travel in batches. A starved host starts none: its guests wait
-// for its processors and not for its link, so each piece that is not read soon only delays them.
+// so that requests, and so answers, travel in batches. A starved host's guests wait for its processors, so a piece
+// that is not read soon only delays them. It starts only its own share, which keeps the origins' links at work.
 func (s *Scheduler) refill(l *lane) {
 	room := s.backlog.window.Bytes / len(s.backlog.lanes)
 	if l.own {
 		room = max(room, shareWindow)
 	}
 	s.start(l, piece.Soon, 2*room)
-	if s.starved() {
+	if s.starved() && !l.own {
 		s.start(l, piece.Bulk, 0)
 	} else if len(l.queues[piece.Bulk]) > 0 {
 		s.backlog.window.Limited()
@@ -153,8 +152,8 @@ func (s *Scheduler) refill(l *lane) {
 	}
 }
 
-// starved is as of the last tick.
-func (s *Scheduler) starved() bool { return s.slack >= starvedWeight*pressure.StarvedFrom }
+// starved reports that the wait for a processor alone keeps this host from being prompt.
+func (s *Scheduler) starved() bool { return s.slack >= prompt }
 
 // start takes wishes from the head of a queue. Needless ones go even if there is no room.
 func (s *Scheduler) start(l *lane, urgency piece.Urgency, room int) {
