@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"os/signal"
 	"path/filepath"
 	"strconv"
 	"strings"
@@ -35,6 +36,12 @@ func TestMain(m *testing.M) {
 			if fmt.Println(s); s == syscall.SIGUSR2 {
 				syscall.Exit(0)
 			}
+		}
+	}
+	// Under nohup, or a script's &, jobs would inherit an ignored signal and never end. A caught one is not inherited.
+	for _, s := range []os.Signal{syscall.SIGHUP, syscall.SIGINT} {
+		if signal.Ignored(s) {
+			signal.Notify(make(chan os.Signal, 1), s)
 		}
 	}
 	os.Exit(m.Run())
