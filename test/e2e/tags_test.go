@@ -82,6 +82,8 @@ func TestAReleaseGoesOutWithAnOriginDown(t *testing.T) {
 
 	must.Pass(t, left.Start())
 	o.until("both have rc2", func() bool { out, _ := o.try("images"); return strings.Count(out, "2/2") == 2 })
+	// It can be given the image before its own call gets through, and only that ends its doubt.
+	o.until("it no longer refuses tags", func() bool { return !strings.Contains(o.run("farm --json"), "refuses tags") })
 	if disk := runJSON[nodeapi.Disk](o, "attach latest --vm c"); disk.Image != "rc2" || disk.Tag != "latest" || disk.Unsure {
 		t.Errorf("attached %+v", disk)
 	}
