@@ -7,11 +7,14 @@ import (
 	"math"
 	"math/rand/v2"
 	"net"
+	"strconv"
 	"sync"
 	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
+
+	"golang.org/x/sys/unix"
 
 	"swarmboot/internal/disk/device"
 	"swarmboot/internal/disk/vhostuser/protocol"
@@ -166,6 +169,28 @@ func TestOnlyTheWriterWrites(t *testing.T) {
 	write, zero := c.WriteAt(make([]byte, 512), 0), c.Zero(0, 512)
 	if _, writes, _ := disk.settled(); len(writes) > 0 || !errors.As(write, new(virtio.Status)) || !errors.As(zero, new(virtio.Status)) {
 		t.Errorf("write: %v; zero: %v; the disk got %v", write, zero, writes)
+	}
+}
+
+// BenchmarkBurst is a guest at full speed that sends some reads, with a little work between them, and then sleeps until it has them all.
+func BenchmarkBurst(b *testing.B) {
+	for _, reads := range []int{1, 4, 12, 20, 32} {
+		b.Run(strconv.Itoa(reads), func(b *testing.B) {
+			g, call := newGuest(b, 1), must.Get(unix.Eventfd(0, unix.EFD_CLOEXEC))
+			defer unix.Close(call)
+			g.Refuse = protocol.EventIndex
+			g.connect(serve(b, device.Config{Disk: newDisk()})).call(protocol.SetVringCall, uint64(0), call)
+			for b.Loop() {
+				for n := range reads {
+					for began := time.Now(); time.Since(began) < 3*time.Microsecond; { //nolint:revive // the guest's work
+					}
+					g.offer(0, n, g.chain(n, protocol.TypeRead, 1, 4096))
+				}
+				for woken := false; !woken || g.slot(reads - 1)[statusAt] == unset; woken = true {
+					must.Get(unix.Read(call, make([]byte, 8)))
+				}
+			}
+		})
 	}
 }
 

@@ -8,6 +8,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"swarmboot/internal/disk/await"
+	"swarmboot/internal/platform/pressure"
 )
 
 // kicks is where the goroutine that serves a connection's rings waits for the guest.
@@ -83,6 +84,9 @@ func (k *kicks) wait() {
 		_, _ = unix.EpollWait(k.epoll, make([]unix.EpollEvent, 1), -1)
 	}
 }
+
+// maySpin reports whether there is a processor to spare for watching the rings.
+func (k *kicks) maySpin() bool { return k.thread && await.RawLimit() > 0 && !pressure.Contended() }
 
 // end has wait and Watch return.
 func (k *kicks) end() {

@@ -20,6 +20,7 @@ type queue struct {
 	position   uint16          // where the ring last stopped
 	known      bool            // it has been started on this connection
 	slow       int             // requests in progress
+	batch      batcher
 }
 
 func (c *connection) queue(index uint32) (*queue, error) {

@@ -1,6 +1,8 @@
 package vhostuser
 
 import (
+	"time"
+
 	"swarmboot/internal/disk/device"
 	"swarmboot/internal/disk/vhostuser/protocol"
 )
@@ -21,7 +23,9 @@ type fastPath struct {
 }
 
 // interruptIsDue reports whether the current request ends a batch of answers.
-func (f *fastPath) interruptIsDue() bool { return f.last || f.current.Length > smallRead }
+func (f *fastPath) interruptIsDue() bool {
+	return f.last && !f.current.queue.batch.on || f.current.Length > smallRead
+}
 
 // serveRings answers at once the reads whose bytes are at hand. It gives each request that may block a goroutine,
 // except one, for which it steps away.
@@ -29,6 +33,9 @@ func (c *connection) serveRings() {
 	var slow []*request
 	for !c.ended() {
 		slow = c.takeAll(slow[:0])
+		if c.interruptOrHold() {
+			continue
+		}
 		if len(slow) == 0 {
 			if !c.askForKicks() {
 				c.kicks.wait()
@@ -99,6 +106,9 @@ func (c *connection) takeAll(slow []*request) []*request {
 	c.locked(func() error {
 		for _, q := range c.serving {
 			waiting, err := q.ring.Waiting()
+			if waiting > 1 {
+				q.batch.start(time.Now())
+			}
 			for ; err == nil && waiting > 0 && c.slow < maxSlow; waiting-- {
 				var answered bool
 				c.last = waiting == 1
@@ -108,7 +118,7 @@ func (c *connection) takeAll(slow []*request) []*request {
 					q.slow++
 					c.slow++
 				}
-				if err == nil && (c.interruptIsDue() || c.slow == maxSlow) {
+				if err == nil && c.interruptIsDue() {
 					err = q.interrupt()
 				}
 			}
@@ -119,6 +129,26 @@ func (c *connection) takeAll(slow []*request) []*request {
 		return nil
 	})
 	return slow
+}
+
+// interruptOrHold tells the guest of the answers that takeAll left unannounced, and reports whether it held any back for more.
+// The rings must then be looked at again without a wait, so it holds none if a request is slow or no processor is spare.
+func (c *connection) interruptOrHold() (held bool) {
+	c.locked(func() error {
+		for _, q := range c.serving {
+			switch answers := q.ring.Unannounced(); {
+			case answers == 0:
+			case c.slow == 0 && c.kicks.maySpin() && q.batch.holds(answers, q.ring.Position(), time.Now()):
+				held = true
+			default:
+				if err := q.interrupt(); err != nil {
+					return err
+				}
+			}
+		}
+		return nil
+	})
+	return held
 }
 
 // take makes the queue's next request the current one, and answers it if that needs no wait.

@@ -56,6 +56,19 @@ func TestBlockedRequestsHoldUpNoQueue(t *testing.T) {
 	g.expectStalled()
 }
 
+// watchInterrupts takes over the first queue's, and returns a function that reports whether one has come.
+func (g guest) watchInterrupts() func() bool {
+	call := must.Get(unix.Eventfd(0, unix.EFD_CLOEXEC|unix.EFD_NONBLOCK))
+	g.t.Cleanup(func() { unix.Close(call) })
+	interrupted := func() bool {
+		_, err := unix.Read(call, make([]byte, 8))
+		return err == nil
+	}
+	g.call(protocol.SetVringCall, uint64(0), call)
+	eventually(g.t, "the new eventfd gets its first signal", interrupted)
+	return interrupted
+}
+
 // dawdler keeps its books, after each loan, until it is told to stop.
 type dawdler struct {
 	*testDisk
@@ -69,14 +82,7 @@ func (d dawdler) Lend(off, length int64, use func([][]byte, bool)) bool {
 
 func TestTheGuestIsInterruptedBeforeTheDiskKeepsItsBooks(t *testing.T) {
 	g := serve(t, device.Config{Disk: dawdler{newDisk(), t.Context().Done()}}).guest(1)
-	call := must.Get(unix.Eventfd(0, unix.EFD_CLOEXEC|unix.EFD_NONBLOCK))
-	defer unix.Close(call)
-	interrupted := func() bool {
-		_, err := unix.Read(call, make([]byte, 8))
-		return err == nil
-	}
-	g.call(protocol.SetVringCall, uint64(0), call)
-	eventually(t, "the new eventfd gets its first signal", interrupted)
+	interrupted := g.watchInterrupts()
 	g.send(0, protocol.TypeRead, 1)
 	eventually(t, "the guest is interrupted", interrupted)
 	g.expect(0, protocol.StatusOK)

@@ -140,6 +140,9 @@ func (r *Ring) Finish(c *Chain, written uint32) (err error) {
 	return nil
 }
 
+// Unannounced counts the requests that were finished since the last WantsInterrupt.
+func (r *Ring) Unannounced() int { return int(r.nextUsed - r.announced) }
+
 // WantsInterrupt reports whether the guest must be told of the requests that were finished since the last call.
 func (r *Ring) WantsInterrupt() (wanted bool, err error) {
 	defer endGuard(debug.SetPanicOnFault(true), &err)
