@@ -42,10 +42,33 @@ a faster machine gave efbb8a3 0.55. The differences say more. Asleep, NBD adds 7
 | Writes of 4 KiB at depth 1 | 3,060; 2,878 | 2,522; 3,022 | 3,208; 4,609 |
 | Reads of 4 KiB at depth 16 | 5,917; 5,677 | 5,096; 4,387 | 4,785; 3,956 |
 
-**It loses at depth 16.** The likely cause, which was not checked, is that the node answers each read before the emulated guest has sent the next,
-so each costs an interrupt, where a slower server's answers share one. Holding answers back would cost every guest at depth 1, which is how boots read.
+That back end lost at depth 16, which [shared interrupts](#depth-16) have since mended.
 
 A wrong start: the local file first lay on tmpfs, where it read at about half its speed, and even NBD beat it. io_uring probably hands such reads to another thread.
+
+## Depth 16
+
+Six more runs on an idle VM confirmed the loss: 4,224 (3,681-5,301) reads a second against NBD's 4,515 (4,200-5,052).
+**The first guess was wrong:** that NBD's slower answers share interrupts. Both had 0.98 or 0.99 interrupts for each read, as at depth 1, and vhost-user-blk had
+as many kicks. Why NBD was 7% ahead all the same was not found. But the counts showed a larger prize: the node empties the ring long before the guest's
+next request, so the event index, which was already in use, never suppresses anything.
+
+So `batcher` holds the interrupt, and watches the ring, until eight reads of up to 16 KiB are answered or the guest has sent nothing for 250 µs, which is a *miss*.
+These runs were on three cores of a busy machine, whose speed drifted twofold, so compare within a row. Each alternated with its rival.
+A burst is `BenchmarkBurst`: a guest at full speed sends 12 reads and waits for them all.
+
+| Design | Emulated, depth 16: reads a second | Interrupts a read | What it costs |
+|---|---|---|---|
+| Always hold | 13,025 against 8,413 without (six runs) | 0.13 | Depth 1 falls from 7,700 to 2,300 |
+| Hold once two requests are found together; a miss cancels 16 full batches | 6,101 against 6,379 without (three) | 0.95 | It never stays on: one batch in six is a miss, probably at the guest's timer tick |
+| A miss cancels one | 10,987 against NBD's 6,473 (three) | 0.14 | A burst takes 189 µs against 123 |
+| A miss cancels two, with credit for 8 misses; a quick guest ends it | 10,696 against NBD's 7,425 (five) | 0.13 to 0.47 | A burst takes 109 µs against 108 |
+| **That, with credit for 32** | **19,080 (13,473-26,237) against NBD's 12,685 (10,336-14,980)** (six) | 0.13 to 0.18 | |
+
+The node's processor time for a read rises from about 15 µs to 36, but the sum with QEMU's falls to 94, against 142 with NBD. It holds nothing while a request is slow or processors are short.
+Two requests are never found together at depth 1. A guest that turns from depth 16 to depth 1 loses 8 ms once, and one with a few requests in flight under 1% of its time.
+**The case that can lose** is a guest with cheap interrupts that sends 16 or more small reads, 20 to 250 µs apart, and then waits: it loses up to 250 µs each time.
+None of this could be measured under KVM, where a guest should be quick enough to switch it off.
 
 ## A warm boot
 
@@ -58,7 +81,7 @@ A wrong start: the local file first lay on tmpfs, where it read at about half it
 | **vhost-user-blk** | 1.51 (1.32-1.56) | 1.30 (1.22-1.39) | 0.71 |
 | That, polling for 300 µs | 1.64 (1.44-2.12) | 1.47 (1.39-1.50) | 1.85 |
 
-**The aim of 1.25 is missed,** by 0.16 s. Five more runs, on three cores of a busy machine, gave NBD 1.28 (1.20-1.41) and vhost-user-blk 1.25 (1.18-1.35).
+That missed the aim of 1.25 by 0.16 s, which [a later round](#between-the-kick-and-the-answer) made up. Five more runs, on three cores of a busy machine, gave NBD 1.28 (1.20-1.41) and vhost-user-blk 1.25 (1.18-1.35).
 Their floor, a boot whose every request is a read of one sector, was 1.14 (1.10-1.19): that much is 13,000 round trips of wake-ups and the stand-in's own
 lateness. The rest is moving 700 MB, which the stand-in copies a second time, as a real guest does not. In a profile of the node, 28% was
 being switched to, 16% copying, 9% telling prefetch of each read, 8% writes and 7% signalling the guest. Walking the rings was about 3%.
@@ -68,6 +91,48 @@ being switched to, 16% copying, 9% telling prefetch of each read, 8% writes and 
   spare, and that it loses with ten hosts on 8 cores (5.8 s against 5.1). It was removed.
 - **Guest and node on one core** gave the prototype 3.9 s with no other help. The node cannot know a guest's core, so it was not built.
 - Non-temporal copies gained the prototype nothing.
+
+## Between the kick and the answer
+
+Timestamps on both sides divided one stand-in's 10,825 reads, on a busy machine. Two steps were the node's to shorten.
+
+| Step | Median, µs | A boot, ms |
+|---|---|---|
+| From the kick until the node runs | 5.0 | 119 |
+| Taking the request | 0.9 | 15 |
+| Finding the pieces, and telling prefetch | 5.7 | 116 |
+| The copy | 8.0 | 107 |
+| From the interrupt until the guest runs | 5.2 | 85 |
+| The stand-in's own work | 2.8 | 42 |
+
+- **The copy.** On AMD's processors Go copies with vector stores, which fetch each line before they overwrite it. For 64 KiB from cold memory to a buffer that another core
+  has just read, that took 11.7 µs a page at a time, and 11.4 in one run. `REP MOVSB` took 6.3 and **4.8**, so buffers that adjoin are now joined. Non-temporal stores took 4.4, but cost the
+  reader 1 to 3 more. Prefetching the source in software lost (13.7). Where both cores seemed to share a cache, the gain was a third.
+- **The interrupt leaves from inside the loan,** and the disk tells prefetch afterwards, while the guest wakes.
+
+| One binary with switches; five alternating runs on three cores of a busy machine | Over its thinking | Node's CPU-s a guest |
+|---|---|---|
+| As it was | 1.293 (1.27-1.36) | 0.71 |
+| The copy alone | 1.275 (1.26-1.35) | 0.67 |
+| The early interrupt alone | 1.275 (1.24-1.42) | 0.71 |
+| **Both** | 1.265 (1.16-1.35) | 0.66 |
+| Both, and watching the ring for 30 µs after each answer | 1.254 (1.15-1.31) | 0.87 |
+| For 100 µs | 1.243 (1.22-1.30) | 1.08 |
+
+Watching gained less than the noise for a third to two thirds more processor time, so it stays out.
+
+| `taskset -c 4-7 bench/frontends.sh`; six alternating runs on an idle 32-core VM | 3eb0f9a | With both (782c4a9, and 7974618) |
+|---|---|---|
+| NBD | 1.33 (1.31-1.38) | 1.30 (1.27-1.33) |
+| **vhost-user-blk** | 1.24 (1.21-1.43) | **1.20 (1.17-1.27)** |
+| A boot of one-sector reads, in each node's second round | 1.09 (1.09-1.10) | 1.09 (1.07-1.09) |
+
+**The aim is met** by the median, and in five runs of six. Only 0.04 of the way from 1.30 is the node's doing: 3eb0f9a itself did better on this VM, which ran one host and not two.
+
+- In each node's first round, the boot of one-sector reads took 1.21 to 1.30, and the node 1.5 to 3 CPU-s a guest against 0.24. Some work in the background slows guests then, and
+  into the next round, which had the worst runs of both builds. It was not identified.
+- Writes take about 0.05. Their hand-off is not the cause (4 µs): a write to the overlay takes 15 µs by the median but 1 ms at the 99th percentile, and its profile is mostly new pages for the log.
+- The profile's 28% for being switched to is probably the profiler's own. Two C programs wake each other in 6 µs, with or without a timeout, short turns or `epoll`.
 
 ## Fresh pages
 
