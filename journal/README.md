@@ -39,11 +39,12 @@ To understand the design, read [routing](routing.md), [piece-format](piece-forma
 |---|---|---|
 | [nbd-server](nbd-server.md) | The goroutine that reads a request serves it, with no hand-off. | Yes. |
 | [vhost-user](vhost-user.md) | Each disk is also served over vhost-user-blk, straight from the guest's memory. | Yes. |
-| [awake](awake.md) | A busy node keeps idle processors out of deep sleep, and does not poll. | Yes. |
+| [awake](awake.md) | A busy node keeps idle processors out of deep sleep, and does not poll. | Yes, and [warm-storm](warm-storm.md) extends it to busy machines. |
 | [cpu](cpu.md) | Where the first release's processor time went, and why zstd stays the default. | The codec does. [resident-pieces](resident-pieces.md) replaced the data path. |
 | [decoded-pieces](decoded-pieces.md) | Keep a few decoded blocks in memory, and the rest in a scratch file. | No. [resident-pieces](resident-pieces.md) replaced it. |
 | [resident-pieces](resident-pieces.md) | Decode each piece once, and reply from that memory. | Yes, but [ready-memory](ready-memory.md) replaced its rationing of memory. |
 | [ready-memory](ready-memory.md) | An idle node touches the memory that the next boot will need. | Yes. |
+| [warm-storm](warm-storm.md) | While processors are contended, decode each piece just before it is read. | Yes. |
 | [memory-limit](memory-limit.md) | Requests, buffers and the cache's index all count against `--memory`. | Yes. |
 | [cache](cache.md) | Pieces lie in segments that are evicted whole, and nothing stored is trusted. | Yes. |
 | [linger](linger.md) | New pieces wait in memory while guests boot, and are written afterwards. | Yes. They now wait in [ready memory](ready-memory.md). |

@@ -1,5 +1,7 @@
 # Wake-ups cost more than requests
 
+**Overturned in part:** the limit is now dropped only on a starved node, and its cost has been isolated. See [warm-storm.md](warm-storm.md).
+
 A node keeps idle processors out of deep sleep while its guests are busy, and asks the kernel for short turns. It does not poll its sockets.
 
 ## The problem

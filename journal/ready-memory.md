@@ -1,6 +1,7 @@
 # Take memory while idle, and decode each piece once
 
-This overturns the credit rules of [resident-pieces.md](resident-pieces.md).
+This overturns the credit rules of [resident-pieces.md](resident-pieces.md). [warm-storm.md](warm-storm.md) continues with the targets, and overturns
+the last trial of decoding late.
 
 ## The problem
 
