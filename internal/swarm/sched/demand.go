@@ -9,9 +9,12 @@ import (
 )
 
 // The guests that are waiting share up to demandWindow bytes in flight equally, which fills 10 Gb/s at a round trip of 1.6 ms.
-// Each gets at least minShare, one read of the largest size that is promised. The rest of a guest's demand waits
+// As a rule each gets at least minShare, one read of the largest size that is promised. The rest of a guest's demand waits
 // on its own host, where it is in nobody's way and leaves oldest first.
 const demandWindow, minShare = 2 << 20, 256 << 10
+
+// peerQueueSpan is about as many pieces as thirty guests have in flight. With a short memory, each quick piece would let a burst in.
+const peerQueueSpan = 256
 
 // queued is the urgency of a fetch that has not started, because it waits for room in a guest's share or a lane.
 const queued = piece.Urgency(piece.Urgencies)
@@ -128,8 +131,14 @@ func (s *Scheduler) shareOf(guest wire.Guest) *share {
 	return sh
 }
 
+// hasRoom lets many guests exceed demandWindow together while they wait for distant or slow origins, but not while they wait
+// for the links from other hosts. More in flight then only lets the unluckiest link hold some reads far longer than others.
 func (s *Scheduler) hasRoom(sh *share) bool {
-	return sh.inFlight < max(minShare, s.demandRoom/len(s.shares))
+	least := minShare
+	if s.peerQueue > prompt/4+s.slack {
+		least = min(least, demandWindow/len(s.shares))
+	}
+	return sh.inFlight < max(least, s.demandRoom/len(s.shares))
 }
 
 // fitDemandRoom takes how long a guest's piece spent in queues. Links to a full origin do not move equally fast, so the

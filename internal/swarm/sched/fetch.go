@@ -158,6 +158,9 @@ func (s *Scheduler) arrived(p *peer, m *wire.Message) {
 // timed learns from an answer how long the queues on its way are.
 func (s *Scheduler) timed(f *fetch, a ask, m *wire.Message) {
 	queued := s.answered(a.peer, s.now-a.at-m.Time)
+	if f.share != nil && !a.peer.origin {
+		s.peerQueue += (queued + m.Time - m.Origin - s.peerQueue) / peerQueueSpan
+	}
 	s.backlog.window.Observe(s.now, queued)
 	if f.share != nil && len(s.peers.origins) > 0 {
 		s.fitDemandRoom(f, s.now-f.demandedAt-s.nthOrigin(f, 0).path.Shortest())

@@ -89,6 +89,7 @@ type Scheduler struct {
 
 	shares     []*share      // of the guests that wait
 	demandRoom int           // the bytes that they may have in flight
+	peerQueue  time.Duration // what their latest pieces spent in queues among hosts, on average
 	firstGuest wire.Guest    // the label of guest 0, which differs from host to host
 	behind     bool          // guestsAreBehind, as of the last tick
 	lastDemand time.Duration // when this host's guests last missed a piece
