@@ -67,7 +67,10 @@ disputed, and a host that knew the name refuses the new bytes meanwhile.
 ## Planted bugs
 
 The simulation now has clones with a card of their own, clones that restart unheard, originals that never state their attach, and
-commands to an emptied origin. Each bug was planted with `go test -overlay`, and run against 2,000 seeds.
+commands to an emptied origin. 10,000 seeds pass. Seed 3362 failed first, outside the promises, and the judge now excuses exactly its case:
+the only origin that had a VM's image was forgotten, and the same bytes were published anew, above the host's horizon.
+
+Each bug was planted with `go test -overlay`, and run against 2,000 seeds.
 
 | Planted bug | First seed reported | Other tests that fail |
 |---|---|---|

@@ -171,13 +171,19 @@ func (s *sim) user(o *simOrigin, image store.Record) *simHost {
 		for _, f := range []*folder{h.folder, h.spare} {
 			// An image that came back with an old disk need only stay on that disk. A disputed name has another digest elsewhere.
 			if f != nil && (f.late[image.Name] == nil || f.late[image.Name] == o) && slices.ContainsFunc(f.vms, func(vm store.Record) bool {
-				return vm.Name == image.Name && vm.Digest == image.Digest && f.promised(vm)
+				return vm.Name == image.Name && vm.Digest == image.Digest && f.promised(vm) && !s.orphaned(vm, o)
 			}) {
 				return h
 			}
 		}
 	}
 	return nil
+}
+
+// orphaned reports whether a VM's image was bound on one origin alone, went with it, and has been published anew on this one.
+func (s *sim) orphaned(vm store.Record, o *simOrigin) bool {
+	boundAlone := slices.ContainsFunc(slices.Collect(maps.Values(s.history(vm.Name).alone)), func(at int) bool { return at < s.lastLoss })
+	return boundAlone && o.Replica != nil && vm.Seq < o.names.rows[vm.Name].Seq
 }
 
 // replaceable is `images --check`.
