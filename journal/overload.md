@@ -161,6 +161,20 @@ At 4.2 MB/s the mean read cannot take less than 1.25 s, so that load is at the e
 | Less in flight while answers queue for 100 ms | With full origins, late reads went from 50 to 83 of 800, to 17 to 44 of 1,000. A limit of 200 ms gave 38 and 54; 50 ms with half the least share 15 and 20 |
 | A root asks the other origin while its own has kept a request for 200 ms | TCP shares a full link unequally, so one root's connection came to hold everybody's reads for 1.5 s. At 6 MB/s, from 23 late reads to 1 or 2 |
 
+The first row still had a late read in most runs. Thirty guests with the least share of 256 KiB have 7.7 MB in flight, which mostly waits at the peers, and longest for the unluckiest link.
+These ran on six cores of a busy machine, with 4,800 reads. The median read was 1.0 to 1.1 s throughout.
+
+| Design | Worst read, s | Reads over 2 s |
+|---|---|---|
+| efbb8a3 | 2.55, 2.32, 2.40 | 52, 52, 59 |
+| 3eb0f9a | 2.19, 1.91, 2.10 | 11, 0, 2 |
+| A least share of 128 KiB; of 64 | 1.74, 1.72; 1.61, 1.54, 1.50 | 0 |
+| They share 2 MiB while the latest piece queued on its way for 25, 10 or 4 ms | 1.85 to 2.24 in seven runs | 0 to 5 |
+| They share it while the last 256 pieces queued among hosts for 25 ms on average (chosen) | 1.63, 1.68, 1.59 | 0 |
+
+A smaller least share is simplest, but by arithmetic 128 KiB leave a guest under 5 MB/s once an origin takes 26 ms to answer. The chosen rule changes nothing for up to eight guests.
+The manual still asks for 5 MB/s, which leaves some slack.
+
 Pacing demand at the origins would make their links fair, but needs a receipt for each batch, and packets are [what an origin pays for](gathering.md). It was not built.
 
 ## A host that stops reading
