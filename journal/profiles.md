@@ -19,7 +19,8 @@ A boot holds offsets, not names: about 2 bytes a piece instead of 32. The origin
 
 A compilation from 32 inherited boots takes 0.2 s (`BenchmarkCompile`), and each new plan is half a megabyte more for the origins to
 send. Yet a farm that trains with three boots starts its storm under a second later. So a plan takes in boots after a pause of
-100 ms, unasked and for descendants too, until it rests on a full sample; from then on it changes at most once a minute.
+100 ms, unasked and for descendants too, until it rests on a full sample; from then on it changes at most once a minute. Since
+[plan-costs.md](plan-costs.md), only releases are compiled unasked.
 
 ## One order from many
 

@@ -48,10 +48,10 @@ only how often that happened. In this run a pause of 75 s also froze the origin 
 
 So a harsh run now compares the origin's memory at rest, after the load, with the second quarter's lower quartile. At first that replaced the comparison of
 medians, until [a review](#after-the-last-fixes) found it looser. Both now apply. The bursts themselves remain, and reached 872 MiB.
-`readLayout` grows its slice by appending, and `refresh` compiles ahead for commits that nobody attaches. Those are the places to start.
+`readLayout` grows its slice by appending, and `refresh` compiles ahead for commits that nobody attaches. Those are the places to start. ([Since fixed](plan-costs.md).)
 
 **Descriptors.** The count now leaves out one descriptor for each segment that an overlay still has. A second one, or one of a deleted segment or disk,
-counts. The allowance is the same, on a lower base. Left unseen is only how many of its own segments a live disk keeps open, which `overlay`'s tests bound.
+counts. The allowance is the same, on a lower base. Left unseen is only how many of its own segments a live disk keeps open, which `overlay`'s tests bound. ([Since tightened](#descriptors-again).)
 
 ## Tests that had been changed
 
