@@ -109,5 +109,39 @@ write's marks, but only in bytes that hash to the name asked for, and the check 
 and two leaks planted in a lying host were each still caught. That is the evidence: a passing random run may have had no such lie.
 
 **The harsh run's rule for memory had become looser.** It compared an idle minimum with a loaded quartile, and so missed whatever is freed when the load stops. The medians are compared again. In the run above the
-origin's were 188, 65, 73 and 93 MB, and it rested at 50. So **`-harsh` still fails on promise 8**, by 93 MB against 86, and will do so at times until compiling a plan takes less memory. The reviewer also found the
-count of descriptors slightly looser, in what the overlay's own test bounds. Only seed 31 has been tried with `-harsh`.
+origin's were 188, 65, 73 and 93 MB, and it rested at 50. So **`-harsh` still failed on promise 8**, by 93 MB against 86, until the changes below. The reviewer also found the
+count of descriptors slightly looser, in what the overlay's own test bounds.
+
+## The origin's memory, and a new disk that fills
+
+[plan-costs.md](plan-costs.md) has the cause of the growth, and the fix. The rule for memory is unchanged. These runs had 4 cores of a machine whose load was 25 to 85, and their files in memory.
+One added file made the steady origin record its memory every second.
+
+| `-harsh` | Code | Result | Origin's medians by quarter, MB | Its peak | Slowest read with a deadline |
+|---|---|---|---|---|---|
+| `-seed 31` | 3eb0f9a | **Failed** on promises 8, 6 and 4 | 236, 63, 94, 93 | 1,568 | 2.35 s |
+| `-seed 31` | de60659 | **Failed** on promise 6 | 73, 51, 60, 61 | 84 | 1.09 s |
+| `-seed 31` | 93ae3ba | Passed | 63, 50, 61, 57 | 86 | 1.12 s |
+RUN3
+
+The second quarter is the lightest, since one origin is dead for 75 s of it and nothing can be published or committed. The limit for the last is then about 69 MB.
+
+**One late read.** In the first run, builds and end-to-end tests shared the 4 cores, and those tests were running when the read was late. One origin had an old disk and one host crawled, as in
+[the five late reads](#five-late-reads). Starvation is the likely cause, but the logs do not prove it. The runs that had their cores to themselves met the same faults with no late read.
+
+**`rm` and `gc` failed on a full disk.** Both times an origin had just been given an empty disk.
+
+- In the second run the disk filled 0.35 s after the origin began to serve, and its reserve waited for a timer of 1 s. That was the product's fault. The reserve is now made before it serves
+  (`TestANewOriginHasRoomSetAsideBeforeItServes`). Reading that code showed another way to lose it: uploads and copies could take each megabyte that it gave up. They are now refused
+  with under 2 MiB free (`TestUploadsCannotDrainTheReserve`).
+- In the first run the disk was full 0.07 s before the origin served. No origin can record a removal then, and `rm` rightly exited 75. The check now excuses a disk that was full before a wiped origin's
+  first answer. A flat second after the wipe was tried first, and would have excused the second run's real fault too.
+
+## Descriptors again
+
+Leaving out every existing segment missed a host that keeps more of them open with each VM. The false alarms had come only from disks with an overlay limit, which a sound node fills with up to 64
+small segments. So now only those are left out: once each, up to 64 a disk, and only while the test's own guest has the disk attached. All else counts, as in the first rule, with the same allowance.
+
+`TestPlantedLeaksOfDescriptorsAreCaught` samples a host under eight VMs in turn:
+
+RULES
