@@ -122,12 +122,12 @@ One added file made the steady origin record its memory every second.
 | `-seed 31` | 3eb0f9a | **Failed** on promises 8, 6 and 4 | 236, 63, 94, 93 | 1,568 | 2.35 s |
 | `-seed 31` | de60659 | **Failed** on promise 6 | 73, 51, 60, 61 | 84 | 1.09 s |
 | `-seed 31` | 93ae3ba | Passed | 63, 50, 61, 57 | 86 | 1.12 s |
-RUN3
+| `-seed 32` | 7974618 | Passed | 55, 60, 55, 55 | 93 | 1.21 s |
 
-The second quarter is the lightest, since one origin is dead for 75 s of it and nothing can be published or committed. The limit for the last is then about 69 MB.
+With seed 31 the second quarter is the lightest, since one origin is dead for much of it and nothing can be published or committed. The limit for the last is then about 69 MB.
 
 **One late read.** In the first run, builds and end-to-end tests shared the 4 cores, and those tests were running when the read was late. One origin had an old disk and one host crawled, as in
-[the five late reads](#five-late-reads). Starvation is the likely cause, but the logs do not prove it. The runs that had their cores to themselves met the same faults with no late read.
+[the five late reads](#five-late-reads). Starvation is the likely cause, but the logs do not prove it. The two later runs of that seed met the same pair of faults with no late read.
 
 **`rm` and `gc` failed on a full disk.** Both times an origin had just been given an empty disk.
 
@@ -144,4 +144,10 @@ small segments. So now only those are left out: once each, up to 64 a disk, and 
 
 `TestPlantedLeaksOfDescriptorsAreCaught` samples a host under eight VMs in turn:
 
-RULES
+| The host | Counting all | Leaving out every segment | Now |
+|---|---|---|---|
+| Is sound, and the last two disks have limits | **False alarm**, 24 to 73 | Passes | Passes |
+| Leaks six descriptors with each disk | Caught | Caught | Caught |
+| Gives each disk twice the last one's segments | Caught | **Missed** | Caught |
+
+An origin's count is whole, and still has noise: its medians by quarter ranged from 46 to 69 in the runs above. None of them failed, but an unlucky order of quarters could.
