@@ -107,6 +107,7 @@ A measurement holds for the commit that it names. [performance.md](../docs/perfo
 | [history-check](history-check.md) | A pure function judges a record of a farm under random faults. | Yes. [history-check-gaps](history-check-gaps.md) extends it. |
 | [history-check-gaps](history-check-gaps.md) | The check gained large images, shaped links, long faults and full caches. | Yes. |
 | [final-check](final-check.md) | What independent checks of each release found. | As a record. [commits-stay-put](commits-stay-put.md) overturned one verdict, and [third-check](third-check.md) replaced its count of descriptors. |
+| [unsteady-tests](unsteady-tests.md) | Planted delays find the tests that wait for the wrong event. | Yes. |
 | [third-check](third-check.md) | The history check gained origins that fail in turn, clones, replaced origins, failed commits and full disks. | Yes. |
 | [real-guest](real-guest.md) | What real Linux guests showed that trace replays hide. | As a record. |
 | [one-machine-scale](one-machine-scale.md) | What grows with the farm, up to 1,000 nodes on one machine. | As a record. [farm-costs](farm-costs.md) has the cures. |

@@ -50,7 +50,10 @@ func decode[T any](t *testing.T, text string) (value T) {
 
 func TestStorms(t *testing.T) {
 	for flags, expected := range map[string]func(storm.Result) bool{
-		"--train previous --warm":              func(r storm.Result) bool { return r.Train == "previous" && r.FromOrigins < r.Distinct },
+		// Without --placed, the first release's placement may fall into the storm and count as its traffic.
+		"--train previous --warm --placed": func(r storm.Result) bool {
+			return r.Train == "previous" && r.FromOrigins < r.Distinct && r.Warming > 0
+		},
 		"--train previous --warm --at-publish": func(r storm.Result) bool { return r.Publish > 0 && r.Warming == 0 },
 		"--train none --cold-join": func(r storm.Result) bool {
 			return r.FromOrigins > r.Distinct/2 && r.Distinct > 0 && r.SendsPerPiece >= 1
