@@ -47,6 +47,11 @@ func appendMarks(marks []mark, data []byte) []mark {
 // A span is a piece's blocks. It neither starts nor ends with zeros.
 type span struct{ first, end int }
 
+// bytes places the span in data of some size, whose last block may be short.
+func (s span) bytes(size int) (from, to int) {
+	return s.first * piece.BlockSize, min(s.end*piece.BlockSize, size)
+}
+
 // cut divides blocks into pieces and holes. Unless they are the image's last, the blocks from
 // rest on, fewer than maxBlocks, must be cut again together with those that follow.
 func cut(marks []mark, last bool) (pieces []span, rest int) {

@@ -149,12 +149,14 @@ func (in *input) openFile(file *os.File) (*rawFile, error) {
 	in.checks = append(in.checks, func(int64) error {
 		after, err := file.Stat()
 		if err == nil && (after.Size() != before.Size() || !after.ModTime().Equal(before.ModTime())) {
-			return fmt.Errorf("%s changed while it was being published", file.Name())
+			return changed(file.Name())
 		}
 		return err
 	})
 	return &rawFile{file: file, name: file.Name(), size: size, device: !before.Mode().IsRegular()}, nil
 }
+
+func changed(name string) error { return fmt.Errorf("%s changed while it was being published", name) }
 
 func (in *input) openBacking(path string, format Format, c Config, depth int) (disk, int64, error) {
 	if format != "" && format != Raw && format != Qcow2 {

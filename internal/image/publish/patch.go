@@ -53,12 +53,12 @@ func (p *Patch) kept() []index.Part {
 }
 
 // split starts the segments of all that must be read, in order.
-func (in *input) split(ctx context.Context, free <-chan *buffers, start func(*segment)) error {
+func (in *input) split(ctx context.Context, room *room, start func(*segment)) error {
 	if in.patch == nil {
-		return in.splitRange(ctx, 0, in.size, free, start)
+		return in.splitRange(ctx, 0, in.size, room, start)
 	}
 	for _, r := range in.patch.Data {
-		if err := in.splitRange(ctx, r.Offset, r.End(), free, start); err != nil {
+		if err := in.splitRange(ctx, r.Offset, r.End(), room, start); err != nil {
 			return err
 		}
 	}

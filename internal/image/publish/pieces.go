@@ -55,15 +55,8 @@ func (p *lossyPages) Get(ctx context.Context, ref piece.Ref, need piece.Need) ([
 	return stored, err
 }
 
-// A cutPiece is a piece's plain bytes, in their place.
-type cutPiece struct {
-	offset  int64
-	plain   []byte
-	content store.Content
-}
-
 // make returns a piece's ref, and the bytes that it handed to the destination. found is the destination's word on it.
-func (m *pieceMaker) make(ctx context.Context, buf []byte, p cutPiece, found store.Found) (ref piece.Ref, added int, err error) {
+func (m *pieceMaker) make(ctx context.Context, space *scratch, p cutPiece, found store.Found) (ref piece.Ref, added int, err error) {
 	wanted, required, err := m.boundRef(ctx, p)
 	if err != nil {
 		return ref, 0, err
@@ -73,8 +66,12 @@ func (m *pieceMaker) make(ctx context.Context, buf []byte, p cutPiece, found sto
 	if found.Held && found.Ref == wanted {
 		return wanted, 0, nil
 	}
+	plain, err := p.plain(space)
+	if err != nil {
+		return ref, 0, err
+	}
 	if wanted != (piece.Ref{}) {
-		stored, err := m.remake(ctx, buf, p.plain, wanted)
+		stored, err := m.remake(ctx, space.stored[:], plain, wanted)
 		switch {
 		case err == nil:
 			return wanted, len(stored), m.to.Add(wanted.Name, stored, p.content)
@@ -84,7 +81,7 @@ func (m *pieceMaker) make(ctx context.Context, buf []byte, p cutPiece, found sto
 			return ref, 0, taken(m.bound)
 		}
 	}
-	stored := m.codec.Encode(buf, p.plain)
+	stored := m.codec.Encode(space.stored[:], plain)
 	ref = piece.Ref{Name: piece.Sum(stored), Size: uint32(len(stored))}
 	return ref, len(stored), m.to.Add(ref.Name, stored, p.content)
 }
@@ -100,7 +97,7 @@ func (m *pieceMaker) boundRef(ctx context.Context, p cutPiece) (ref piece.Ref, k
 		return ref, false, nil
 	case err != nil:
 		return ref, false, err
-	case len(entries) == 0 || entries[0].Offset != p.offset || int(entries[0].Length) != len(p.plain):
+	case len(entries) == 0 || entries[0].Offset != p.offset || int(entries[0].Length) != p.length:
 		return ref, false, store.Taken(m.bound)
 	}
 	return entries[0].Ref, true, nil

@@ -1,0 +1,99 @@
+package publish
+
+import (
+	"cmp"
+	"context"
+	"runtime"
+	"slices"
+	"sync/atomic"
+
+	"golang.org/x/sys/unix"
+
+	"swarmboot/internal/image/piece"
+)
+
+const (
+	// segmentBytes is the length of a held segment, and the step by which others grow. Lengths have no effect on the result.
+	segmentBytes = 2 << 20
+	// skimBytes makes the few pieces that are guessed wrongly, at a segment's start, 2% of it.
+	skimBytes = 16 << 20
+
+	// waitingSegments keeps the cores busy while other held segments wait for the destination's answer.
+	waitingSegments = 16
+	// maxSkimmed covers a quarter of a second's reading, since answers queue behind pieces on a busy link.
+	// It is little enough for the page cache to keep what must be read again.
+	maxSkimmed = 64
+	// leastCores keeps some reads and writes under way on a small machine.
+	leastCores = 4
+)
+
+// A room bounds the segments under way, and chooses how each is read. See journal/next-release.md.
+//
+// A held segment keeps its bytes until the destination has its pieces. A skimmed one keeps only hashes, and reads again
+// the pieces that are wanted. That pays while most are not, and if the input is a raw file, where a read costs only a copy.
+// Skimming comes first, since it goes on while the destination prepares its first answer.
+type room struct {
+	windows chan []byte // for held segments
+	skimmed chan struct{}
+	cores   chan struct{} // for skimming and compressing, whose memory stays in cache only if they take no turns
+
+	rereadable bool
+	balance    atomic.Int64 // bytes that the destination had, less those that it lacked
+}
+
+func newRoom(in *input) *room {
+	const windowBytes = piece.MaxPlain + segmentBytes
+	cores := runtime.GOMAXPROCS(0)
+	held := 2*cores + waitingSegments
+	if in.size >= 0 {
+		held = min(held, int(in.size/segmentBytes)+1)
+	}
+	r := &room{windows: make(chan []byte, held), skimmed: make(chan struct{}, maxSkimmed), cores: make(chan struct{}, max(cores, leastCores))}
+	_, r.rereadable = in.disk.(*rawFile)
+	memory := make([]byte, held*windowBytes)
+	_ = unix.Madvise(memory, unix.MADV_HUGEPAGE) // only faster
+	for window := range slices.Chunk(memory, windowBytes) {
+		r.windows <- window
+	}
+	return r
+}
+
+// segments is how many fit.
+func (r *room) segments() int { return cap(r.windows) + cap(r.skimmed) }
+
+// enter waits for room, gives the segment a window if it is to be held, and returns the most that it may cover.
+func (r *room) enter(ctx context.Context, s *segment) (most int, err error) {
+	if !r.rereadable || r.balance.Load() < 0 {
+		s.window, err = receive(ctx, r.windows)
+		return segmentBytes, err
+	}
+	if err := cmp.Or(take(ctx, r.skimmed), take(ctx, r.cores)); err != nil {
+		return 0, err
+	}
+	// Segments shrink towards the end, so that the cores finish together.
+	return int(min(skimBytes, 1+(s.in.size-s.offset)/int64(4*cap(r.cores)))), nil
+}
+
+func take(ctx context.Context, places chan<- struct{}) error {
+	select {
+	case places <- struct{}{}:
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+func (r *room) leaveReading(s *segment) {
+	if s.window == nil {
+		<-r.cores
+	}
+}
+
+func (r *room) leave(s *segment) {
+	r.balance.Add(2*s.counts.Known - s.counts.Data)
+	if s.window == nil {
+		<-r.skimmed
+	} else {
+		r.windows <- s.window
+	}
+}

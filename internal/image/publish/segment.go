@@ -1,0 +1,200 @@
+package publish
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+
+	"swarmboot/internal/image/index"
+	"swarmboot/internal/image/piece"
+	"swarmboot/internal/image/store"
+)
+
+// A segment is read, marked, hashed and compressed in parallel with others. Only cutting goes in order.
+type segment struct {
+	in     *input
+	offset int64
+	length int
+	last   bool
+	window []byte // room for a leftover, then the segment; nil if it is skimmed
+
+	marked  chan struct{} // closed once the next two are set
+	marks   []mark
+	guesses map[index.Range]store.Content // the pieces that there would be, if one began with the segment
+
+	done    chan struct{} // closed once the fields below are set
+	entries []index.Entry
+	counts  Progress
+}
+
+// skimStep repays a system call, and is still in the core's own cache when it is hashed.
+const skimStep = 128 << 10
+
+// scratch is one goroutine's working memory. A pool gives each core back what is in its cache.
+type scratch struct {
+	plain  [piece.MaxPlain + skimStep]byte
+	stored [2 * piece.MaxPlain]byte
+}
+
+var scratches = sync.Pool{New: func() any { return new(scratch) }}
+
+func (s *segment) data() []byte { return s.window[piece.MaxPlain:][:s.length] }
+
+func (in *input) read(p []byte, off int64) error {
+	if err := in.disk.read(p, off); err != nil {
+		return fmt.Errorf("reading %s: %w", in.name, err)
+	}
+	return nil
+}
+
+func (s *segment) read() (err error) {
+	s.marks = make([]mark, 0, s.length/piece.BlockSize+1)
+	switch {
+	case s.window == nil:
+		err = s.skim()
+	case s.in.stream == nil:
+		err = s.in.read(s.data(), s.offset)
+	}
+	if err != nil {
+		return err
+	}
+	if s.window != nil {
+		s.marks = appendMarks(s.marks, s.data())
+	}
+	close(s.marked)
+	return nil
+}
+
+// skim marks and hashes the segment a step at a time. The true cuts depend on the segments before it, so it guesses:
+// cutting that starts anywhere falls in with them after a few pieces.
+func (s *segment) skim() error {
+	space := scratches.Get().(*scratch)
+	defer scratches.Put(space)
+	s.guesses = make(map[index.Range]store.Content, s.length/(minBlocks*piece.BlockSize))
+	uncut := space.plain[:0]
+	for done := 0; done < s.length; {
+		start, step := done-len(uncut), min(skimStep, s.length-done)
+		fresh := space.plain[len(uncut):][:step]
+		if err := s.in.read(fresh, s.offset+int64(done)); err != nil {
+			return err
+		}
+		s.marks, uncut, done = appendMarks(s.marks, fresh), uncut[:len(uncut)+step], done+step
+		spans, rest := cut(s.marks[start/piece.BlockSize:], s.last && done == s.length)
+		for _, at := range spans {
+			from, to := at.bytes(len(uncut))
+			s.guesses[index.Range{Offset: s.offset + int64(start+from), Length: int64(to - from)}] = store.Describe(uncut[from:to])
+		}
+		uncut = append(uncut[:0], uncut[min(rest*piece.BlockSize, len(uncut)):]...)
+	}
+	return nil
+}
+
+// A leftover is the blocks of a piece that a segment left unfinished.
+type leftover struct {
+	marks []mark
+	data  []byte // empty if the segment was skimmed
+}
+
+// A cutPiece is a piece of the input, in its place.
+type cutPiece struct {
+	in      *input
+	offset  int64
+	length  int
+	held    []byte // nil if it must be read again
+	content store.Content
+}
+
+// cut returns the pieces that end in the segment, and replaces the last segment's leftover with its own.
+func (s *segment) cut(left *leftover) []cutPiece {
+	before := len(left.marks) * piece.BlockSize
+	marks := slices.Concat(left.marks, s.marks)
+	spans, rest := cut(marks, s.last)
+	firstHeld := before - len(left.data)
+	var data []byte // parallels marks
+	if s.window != nil {
+		data = s.window[piece.MaxPlain-before : piece.MaxPlain+s.length]
+		copy(data, left.data)
+	}
+	left.data, left.marks = append(left.data[:0], data[min(rest*piece.BlockSize, len(data)):]...), marks[rest:]
+
+	pieces := make([]cutPiece, len(spans))
+	for i, at := range spans {
+		from, to := at.bytes(before + s.length)
+		pieces[i] = cutPiece{in: s.in, offset: s.offset + int64(from-before), length: to - from}
+		if data != nil && from >= firstHeld {
+			pieces[i].held = data[from:to]
+		}
+	}
+	return pieces
+}
+
+// load returns the piece's bytes as they are now.
+func (p cutPiece) load(space *scratch) ([]byte, error) {
+	if p.held != nil {
+		return p.held, nil
+	}
+	return space.plain[:p.length], p.in.read(space.plain[:p.length], p.offset)
+}
+
+// plain returns the bytes that have the piece's content. A store that took others for it would spoil later images.
+func (p cutPiece) plain(space *scratch) ([]byte, error) {
+	plain, err := p.load(space)
+	if err == nil && p.held == nil && store.Describe(plain) != p.content {
+		return nil, changed(p.in.name)
+	}
+	return plain, err
+}
+
+// describe returns the pieces' contents, hashing those that were not guessed.
+func (s *segment) describe(pieces []cutPiece) ([]store.Content, error) {
+	space := scratches.Get().(*scratch)
+	defer scratches.Put(space)
+	contents := make([]store.Content, len(pieces))
+	for i, p := range pieces {
+		content, guessed := s.guesses[index.Range{Offset: p.offset, Length: int64(p.length)}]
+		if !guessed {
+			plain, err := p.load(space)
+			if err != nil {
+				return nil, err
+			}
+			content = store.Describe(plain)
+		}
+		contents[i] = content
+	}
+	s.guesses = nil
+	return contents, nil
+}
+
+// store sees that the destination has the segment's pieces.
+func (s *segment) store(ctx context.Context, maker *pieceMaker, cores chan struct{}, pieces []cutPiece) error {
+	contents, err := s.describe(pieces)
+	if err != nil {
+		return err
+	}
+	finds := maker.to.Find(maker.proof, contents...)
+	if err := take(ctx, cores); err != nil {
+		return err
+	}
+	defer func() { <-cores }()
+	space := scratches.Get().(*scratch)
+	defer scratches.Put(space)
+	s.entries = make([]index.Entry, 0, len(pieces))
+	for i, p := range pieces {
+		p.content = contents[i]
+		ref, added, err := maker.make(ctx, space, p, finds[i])
+		err = cmp.Or(err, ctx.Err())
+		if err != nil {
+			return err
+		}
+		s.entries = append(s.entries, index.Entry{Offset: p.offset, Length: uint32(p.length), Ref: ref})
+		s.counts.Data += int64(p.length)
+		s.counts.Added += int64(added)
+		if added == 0 {
+			s.counts.Known += int64(p.length)
+		}
+	}
+	close(s.done)
+	return nil
+}
