@@ -2,8 +2,8 @@ package store
 
 import (
 	"context"
-	"crypto/rand"
 	"errors"
+	"math/rand/v2"
 	"os"
 	"syscall"
 )
@@ -40,9 +40,9 @@ func (s *Store) Reserve(ctx context.Context) error {
 		return err
 	}
 	defer release()
-	filler := make([]byte, reserveFile)
+	filler, noise := make([]byte, reserveFile), rand.NewChaCha8([32]byte([]byte(randomName()+randomName())))
 	for ; lacking > 0 && err == nil && !s.full(); lacking-- {
-		rand.Read(filler) // a file system may compress anything else
+		_, _ = noise.Read(filler) // a file system may compress anything else
 		err = s.writeFiller(s.path(reserveDir, randomName()), filler)
 	}
 	return err
