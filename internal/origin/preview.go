@@ -10,27 +10,34 @@ import (
 )
 
 // watchUpload returns what must see each piece of an upload, or nil if hosts may not hear of it. It may hold a guest's writes.
-func (o *Origin) watchUpload(r *http.Request) func(piece.Name, []byte) {
-	showing := originapi.ShowingOf(r)
-	mayShow := callerOf(r.Context()).Role != keys.Contributor && CheckLabel(string(showing.Audience)+showing.Upload) == nil
-	if showing.Audience == originapi.Nobody || !mayShow {
+func (o *Origin) watchUpload(showing originapi.Showing) func(piece.Name, []byte) {
+	if showing.Audience == originapi.Nobody {
 		return nil
 	}
-	wasStored := o.store.Snapshot()
+	lacked := o.store.Snapshot()
 	return func(name piece.Name, stored []byte) {
 		if refs := index.LeafRefs(stored); refs != nil {
-			o.roster.Preview(previewOf(showing, piece.Ref{Name: name, Size: uint32(len(stored))}, refs, wasStored))
+			o.roster.Preview(previewOf(showing, piece.Ref{Name: name, Size: uint32(len(stored))}, lacked(refs)))
 		}
 	}
 }
 
-func previewOf(showing originapi.Showing, page piece.Ref, refs []piece.Ref, wasStored func(piece.Name) bool) originapi.Preview {
+// showingOf gives an upload the audience that it asks for, if its caller may have one.
+func showingOf(r *http.Request) originapi.Showing {
+	showing := originapi.ShowingOf(r)
+	if callerOf(r.Context()).Role == keys.Contributor || CheckLabel(string(showing.Audience)+showing.Upload) != nil {
+		return originapi.Showing{}
+	}
+	return showing
+}
+
+func previewOf(showing originapi.Showing, page piece.Ref, lacked []bool) originapi.Preview {
 	preview := originapi.Preview{Showing: showing, Page: page, AllNew: true}
-	for i, ref := range refs {
-		if wasStored(ref.Name) {
-			preview.AllNew = false
-		} else {
+	for i, isNew := range lacked {
+		if isNew {
 			preview.SetNew(i)
+		} else {
+			preview.AllNew = false
 		}
 	}
 	return preview

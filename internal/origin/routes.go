@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"net/http"
 	"slices"
 	"time"
@@ -37,7 +38,8 @@ func (o *Origin) routes() http.Handler {
 	route(originapi.PathFind, o.findContents(store.ReadNow), adders...)
 	route(originapi.PathRecall, o.findContents(store.CheckedLately), adders...)
 	route(originapi.PathOffer, answer(o.offer), adders...)
-	route(originapi.PathUpload, o.upload, adders...)
+	route(originapi.PathUpload, o.upload, keys.Publisher, keys.Contributor, keys.Origin)
+	route(originapi.PathRelay, o.relay, adders...)
 	route(originapi.PathRun, answer(o.giveRun), adders...)
 	route(originapi.PathLookUp, answer(o.lookUp), adders...)
 	route(originapi.PathWho, answer(o.who), keys.Publisher)
@@ -114,17 +116,23 @@ func answer[Request, Reply any](f func(*http.Request, Request) (Reply, error)) h
 }
 
 func decode[Request any](w http.ResponseWriter, r *http.Request) (request Request, err error) {
+	err = readRequest(w, r, func(body io.Reader) error { return json.NewDecoder(body).Decode(&request) })
+	return request, err
+}
+
+// readRequest bounds a request's size, and the wait for it.
+func readRequest(w http.ResponseWriter, r *http.Request, parse func(io.Reader) error) error {
 	if err := http.NewResponseController(w).SetReadDeadline(time.Now().Add(stallTimeout)); err != nil {
-		return request, err
+		return err
 	}
 	limit := int64(originapi.MaxMessage)
 	if r.URL.Path == originapi.PathExchange {
 		limit = originapi.MaxReply
 	}
-	if err := json.NewDecoder(http.MaxBytesReader(w, r.Body, limit)).Decode(&request); err != nil {
-		return request, refused("unreadable request: %w", err)
+	if err := parse(http.MaxBytesReader(w, r.Body, limit)); err != nil {
+		return refused("unreadable request: %w", err)
 	}
-	return request, nil
+	return nil
 }
 
 // refused blames the request.

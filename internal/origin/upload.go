@@ -1,21 +1,26 @@
 package origin
 
 import (
+	"context"
 	"fmt"
+	"io"
 	"net/http"
 	"sync"
 	"time"
 
+	"github.com/go-json-experiment/json"
+
 	"swarmboot/internal/image/piece"
 	"swarmboot/internal/image/store"
 	"swarmboot/internal/origin/originapi"
+	"swarmboot/internal/platform/keys"
 )
 
 // maxLeases bounds the publishes under way.
 const maxLeases = 16
 
 // findShare is how many contents one goroutine looks up: enough to repay its start, and few enough to spread the reading.
-const findShare = 64
+const findShare = 256
 
 // lease keeps gc away for as long as the request lasts: the publisher relies on the pieces that it is told are here.
 func (o *Origin) lease(w http.ResponseWriter, r *http.Request) error {
@@ -36,41 +41,80 @@ func (o *Origin) lease(w http.ResponseWriter, r *http.Request) error {
 	return nil
 }
 
-// findContents spares a publisher from compressing what is here. Any lease's finder will do: an older one only finds less.
+// findContents spares a publisher from compressing what is here. Its lists are too long for encoding/json to be quick.
 func (o *Origin) findContents(proof store.Proof) handler {
-	return answer(func(r *http.Request, contents originapi.Contents) (originapi.Finds, error) {
-		finds := make(originapi.Finds, len(contents))
-		var shares sync.WaitGroup
-		defer shares.Wait()
-		for finder := range o.finders.Range {
-			for first := 0; first < len(contents); first += findShare {
-				if err := o.finding.Acquire(r.Context(), 1); err != nil {
-					return nil, err
-				}
-				shares.Go(func() {
-					defer o.finding.Release(1)
-					for i := first; i < min(first+findShare, len(contents)); i++ {
-						finds[i] = finder.(*store.Finder).Find(proof, contents[i])
-					}
-				})
-			}
-			break
+	return func(w http.ResponseWriter, r *http.Request) error {
+		var contents originapi.Contents
+		if err := readRequest(w, r, func(body io.Reader) error { return json.UnmarshalRead(body, &contents) }); err != nil {
+			return err
 		}
-		return finds, nil
-	})
+		finds, err := o.find(r.Context(), proof, contents)
+		if err == nil {
+			_ = json.MarshalWrite(w, finds) // fails only if the caller has gone
+		}
+		return err
+	}
+}
+
+// find uses any lease's finder: an older one only finds less.
+func (o *Origin) find(ctx context.Context, proof store.Proof, contents originapi.Contents) (originapi.Finds, error) {
+	finds := make(originapi.Finds, len(contents))
+	var shares sync.WaitGroup
+	defer shares.Wait()
+	for finder := range o.finders.Range {
+		for first := 0; first < len(contents); first += findShare {
+			if err := o.finding.Acquire(ctx, 1); err != nil {
+				return nil, err
+			}
+			shares.Go(func() {
+				defer o.finding.Release(1)
+				share := contents[first:min(first+findShare, len(contents))]
+				copy(finds[first:], finder.(*store.Finder).Find(proof, share...))
+			})
+		}
+		break
+	}
+	return finds, nil
 }
 
 // offer says, for each piece, whether the store lacks it.
 func (o *Origin) offer(_ *http.Request, names []piece.Name) ([]bool, error) {
-	lacks, has := make([]bool, len(names)), o.store.Snapshot()
+	refs := make([]piece.Ref, len(names))
 	for i, name := range names {
-		lacks[i] = !has(name)
+		refs[i].Name = name
 	}
-	return lacks, nil
+	return o.store.Snapshot()(refs), nil
 }
 
-func (o *Origin) upload(w http.ResponseWriter, r *http.Request) error {
-	tally, err := originapi.StorePieces(o.store, r.Body, o.watchUpload(r))
+func (o *Origin) upload(w http.ResponseWriter, r *http.Request) error { return o.receive(w, r, nil) }
+
+// relay is upload, for every origin. The others are the catalogue's: a caller cannot send an origin to an address.
+func (o *Origin) relay(w http.ResponseWriter, r *http.Request) error {
+	var peers []*originapi.Client
+	runs := map[string]bool{o.catalog.Run: true} // an origin may have two addresses
+	for _, addr := range o.catalog.Others() {
+		met, err := o.catalog.Sync(r.Context(), addr)
+		if err != nil {
+			return err
+		} else if runs[met.Run] {
+			continue
+		}
+		// On the usual connection, a peer's slow disk would hold up the catalogue.
+		peer, err := originapi.NewClient([]string{addr}, o.peers.ring, keys.Origin)
+		if err != nil {
+			return err
+		}
+		defer peer.Close()
+		peers, runs[met.Run] = append(peers, peer), true
+	}
+	return o.receive(w, r, peers)
+}
+
+func (o *Origin) receive(w http.ResponseWriter, r *http.Request, peers []*originapi.Client) error {
+	showing := showingOf(r)
+	tally, err := originapi.RelayPieces(r.Context(), peers, showing, r.Body, func(pieces io.Reader) (uint64, error) {
+		return originapi.StorePieces(o.store, pieces, o.watchUpload(showing))
+	})
 	if err == nil {
 		_, _ = fmt.Fprint(w, tally) // fails only if the caller has gone
 	}

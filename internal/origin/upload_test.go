@@ -24,7 +24,7 @@ func TestPublishSendsOnlyWhatIsMissingAndSurvivesPowerLoss(t *testing.T) {
 	image := randomImage(1, 20<<20)
 	first, sent, err := upload(t.Context(), client, "rc1", image)
 	must.Pass(t, err)
-	if sent < 2*int64(len(image)) {
+	if sent < int64(len(image)) || sent > int64(len(image))*101/100 { // each piece leaves the publisher once
 		t.Fatalf("sent %d bytes of %d to two origins", sent, len(image))
 	}
 	changed := slices.Clone(image)
@@ -52,7 +52,7 @@ func TestInterruptedPublishGoesOn(t *testing.T) {
 	client := r.client(keys.Publisher)
 	image := randomImage(1, 16<<20)
 	r.origins[1].gate.budget.Store(12 << 20)
-	_, _, err := upload(t.Context(), client, "rc", image)
+	_, _, err := uploadTo(t.Context(), client, 2, "rc", image)
 	wantRetry(t, err)
 	for _, s := range r.origins {
 		_, err := s.store.Image("rc")
@@ -62,7 +62,7 @@ func TestInterruptedPublishGoesOn(t *testing.T) {
 		report, err := r.origins[1].store.Collect(t.Context(), store.Plan{DryRun: true})
 		return err == nil && report.Kept > 0
 	})
-	_, sent, err := upload(t.Context(), client, "rc", image)
+	_, sent, err := uploadTo(t.Context(), client, 2, "rc", image)
 	if err != nil || sent >= 2*int64(len(image)) || !r.origins[0].has("rc") || !r.origins[1].has("rc") {
 		t.Fatalf("sent %d bytes, error %v", sent, err)
 	}

@@ -47,11 +47,7 @@ func (l *local) Get(ctx context.Context, ref piece.Ref, need piece.Need) ([]byte
 
 // Find always reads, since no second store is known to hold the pieces.
 func (l *local) Find(_ store.Proof, contents ...store.Content) []store.Found {
-	finds := make([]store.Found, len(contents))
-	for i, content := range contents {
-		finds[i] = l.Finder.Find(store.ReadNow, content)
-	}
-	return finds
+	return l.Finder.Find(store.ReadNow, contents...)
 }
 
 func (l *local) Add(name piece.Name, stored []byte, content store.Content) error {

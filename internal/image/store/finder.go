@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"slices"
@@ -97,40 +98,80 @@ const (
 	CheckedLately
 )
 
-// Find tries the pieces that may have some content, until one does. It is safe for concurrent use.
-func (f *Finder) Find(proof Proof, c Content) (found Found) {
+// A nominee is a row whose hint matches.
+type nominee struct {
+	asked int      // which content
+	place location // of the row
+	row   packRow  // zero if it is unreadable
+}
+
+// Find tries the pieces that may have each content, until one does. It is safe for concurrent use, and quickest for hundreds at once.
+func (f *Finder) Find(proof Proof, contents ...Content) []Found {
 	buf := piece.NewBuffer(piece.BufferSize)
 	defer piece.Recycle(buf)
-	for _, e := range f.byHint().find(c.Hint) {
-		p := f.table.packs[e.pack]
-		data, err := f.store.files.read(f.store.fs, p, e.location, buf)
-		if err != nil {
-			continue
-		}
-		row := parseRow(data, place{e.offset, e.size})
-		at := location{e.pack, row.offset, row.size}
-		if !slices.Contains(f.table.entries.find(keyOf(row.name)), entry{keyOf(row.name), at}) {
-			continue
-		}
-		found.Ref = piece.Ref{Name: row.name, Size: row.size}
-		found.Held = proof == CheckedLately && f.vouches(at, row, c)
-		if found.Held {
-			break
-		}
-		stored, err := f.store.files.read(f.store.fs, p, at, buf)
-		switch {
-		case err == nil && row.seal == sealOf(row.name, checksumOf(stored), c):
-		case err != nil || piece.Sum(stored) != row.name:
-			f.store.bad.Store(at, nil) // so that the piece is asked for when it is offered
-			continue
-		case !decodesTo(stored, c):
-			continue
-		}
-		f.store.bad.Delete(at) // or it would be neither sent again nor counted as held
-		found.Held = true
-		break
+	finds, untried := make([]Found, len(contents)), make([]entries, len(contents))
+	for i, rows := range f.byHint().findEach(len(contents), func(i int) key { return contents[i].Hint }) {
+		untried[i] = rows
 	}
-	return found
+	for round := make([]nominee, 0, len(contents)); ; round = round[:0] {
+		for i, rows := range untried {
+			if len(rows) > 0 && !finds[i].Held {
+				round, untried[i] = append(round, nominee{asked: i, place: rows[0].location}), rows[1:]
+			}
+		}
+		if len(round) == 0 {
+			return finds
+		}
+		f.readRows(round, buf)
+		for i, copies := range f.table.entries.findEach(len(round), func(i int) key { return keyOf(round[i].row.name) }) {
+			n := &round[i]
+			at, c := location{n.place.pack, n.row.offset, n.row.size}, contents[n.asked]
+			if slices.Contains(copies, entry{keyOf(n.row.name), at}) {
+				finds[n.asked] = Found{
+					Ref:  piece.Ref{Name: n.row.name, Size: n.row.size},
+					Held: proof == CheckedLately && f.vouches(at, n.row, c) || f.check(at, n.row, c, buf),
+				}
+			}
+		}
+	}
+}
+
+// readRows sorts the nominees by place, and reads neighbouring rows together. An image's rows are mostly near each other.
+func (f *Finder) readRows(nominees []nominee, buf []byte) {
+	const readBytes = 16 << 10 // as quick as two reads of one row
+	slices.SortFunc(nominees, func(a, b nominee) int {
+		return cmp.Or(cmp.Compare(a.place.pack, b.place.pack), cmp.Compare(a.place.offset, b.place.offset))
+	})
+	for len(nominees) > 0 {
+		all, count := nominees[0].place, 0
+		for _, n := range nominees {
+			if n.place.pack != all.pack || n.place.offset-all.offset > readBytes {
+				break
+			}
+			all.size, count = n.place.offset-all.offset+n.place.size, count+1
+		}
+		data, err := f.store.files.read(f.store.fs, f.table.packs[all.pack], all, buf)
+		for i := 0; i < count && err == nil; i++ {
+			n := &nominees[i]
+			n.row = parseRow(data[n.place.offset-all.offset:], place{n.place.offset, n.place.size})
+		}
+		nominees = nominees[count:]
+	}
+}
+
+// check reads a piece, and reports whether it is sound and has some content.
+func (f *Finder) check(at location, row packRow, c Content, buf []byte) bool {
+	stored, err := f.store.files.read(f.store.fs, f.table.packs[at.pack], at, buf)
+	switch {
+	case err == nil && row.seal == sealOf(row.name, checksumOf(stored), c):
+	case err != nil || piece.Sum(stored) != row.name:
+		f.store.bad.Store(at, nil) // so that the piece is asked for when it is offered
+		return false
+	case !decodesTo(stored, c):
+		return false
+	}
+	f.store.bad.Delete(at) // or it would be neither sent again nor counted as held
+	return true
 }
 
 // vouches reports whether a piece had some content at its last check, and has given no cause for doubt since.

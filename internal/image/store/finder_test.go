@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"slices"
 	"testing"
 
 	"swarmboot/internal/image/piece"
@@ -14,7 +15,7 @@ func find(t *testing.T, s *Store, c Content) piece.Ref {
 	finder, err := s.NewFinder(t.Context())
 	must.Pass(t, err)
 	defer finder.Close()
-	if found := finder.Find(ReadNow, c); found.Held {
+	if found := finder.Find(ReadNow, c)[0]; found.Held {
 		return found.Ref
 	}
 	return piece.Ref{}
@@ -64,5 +65,34 @@ func TestASealedPieceIsNotDecodedAgain(t *testing.T) {
 	must.Pass(t, w.AddEncoded(piece.Sum(undecodable), undecodable, content), w.Commit())
 	if ref := find(t, s, content); ref.Name != piece.Sum(undecodable) {
 		t.Errorf("found %v", ref)
+	}
+}
+
+func TestManyContentsAreFoundAtOnceAndPastADamagedCopy(t *testing.T) {
+	s, a := open(t, crashfs.New(1), "store"), newImage("a", 0, 700, 1)
+	s.packBytes = 300_000 // whose rows take more than one read
+	must.Pass(t, a.publish(s))
+	w, err := s.NewWriter()
+	must.Pass(t, err)
+	must.Pass(t, w.Add(piece.Sum(a.pieces[7]), a.pieces[7]), w.Commit())
+	flip(t, s, a.pieces[7])
+	flip(t, s, a.pieces[8])
+	var contents []Content
+	var want []Found
+	for i := range 800 {
+		n := i * 37 % 750 // out of order, some twice, and some unknown
+		if n >= 700 {
+			contents, want = append(contents, Describe([]byte{byte(n)})), append(want, Found{})
+			continue
+		}
+		stored := a.pieces[n]
+		contents = append(contents, Describe(stored[1:]))
+		want = append(want, Found{piece.Ref{Name: piece.Sum(stored), Size: uint32(len(stored))}, n != 8})
+	}
+	finder, err := s.NewFinder(t.Context())
+	must.Pass(t, err)
+	defer finder.Close()
+	if !slices.Equal(finder.Find(ReadNow, contents...), want) {
+		t.Error("the answers differ")
 	}
 }

@@ -90,9 +90,7 @@ func (c *Scrubber) Scrub(ctx context.Context, job Scrubbing) (lost int, err erro
 	for _, e := range t.entries {
 		if e.pack == p.number && !sound[e] {
 			s.bad.Store(e.location, nil)
-			var name piece.Name
-			copy(name[:], e.key[:])
-			if !s.holds(t, name) {
+			if !s.anySound(t.entries.find(e.key)) {
 				lost++
 			}
 		}

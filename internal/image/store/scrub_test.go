@@ -36,7 +36,7 @@ func recalled(t *testing.T, s *Store, c Content) bool {
 	finder, err := s.NewFinder(t.Context())
 	must.Pass(t, err)
 	defer finder.Close()
-	return finder.Find(CheckedLately, c).Held
+	return finder.Find(CheckedLately, c)[0].Held
 }
 
 func scrubAll(t *testing.T, s *Store) (packs, lost int) {

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io/fs"
 	"path/filepath"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -142,21 +143,27 @@ func (s *Store) Get(_ context.Context, ref piece.Ref, _ piece.Need) ([]byte, err
 }
 
 // Has reports whether the store lists a piece in a place not known to be damaged.
-func (s *Store) Has(name piece.Name) bool { return s.holds(s.recent(), name) }
+func (s *Store) Has(name piece.Name) bool { return s.anySound(s.recent().entries.find(keyOf(name))) }
 
-// Snapshot returns Has as it stands now, which is quicker for many pieces.
-func (s *Store) Snapshot() func(piece.Name) bool {
+// Snapshot returns a function that says which pieces the store lacks, as it stands now. For many, it is quicker than Has.
+func (s *Store) Snapshot() (lacks func([]piece.Ref) []bool) {
 	t := s.recent()
-	return func(name piece.Name) bool { return s.holds(t, name) }
+	return func(refs []piece.Ref) []bool { return s.lacks(t, refs) }
 }
 
-func (s *Store) holds(t *table, name piece.Name) bool {
-	for _, e := range t.entries.find(keyOf(name)) {
-		if _, bad := s.bad.Load(e.location); !bad {
-			return true
-		}
+func (s *Store) lacks(t *table, refs []piece.Ref) []bool {
+	lacks := make([]bool, len(refs))
+	for i, copies := range t.entries.findEach(len(refs), func(i int) key { return keyOf(refs[i].Name) }) {
+		lacks[i] = !s.anySound(copies)
 	}
-	return false
+	return lacks
+}
+
+func (s *Store) anySound(copies entries) bool {
+	return slices.ContainsFunc(copies, func(e entry) bool {
+		_, bad := s.bad.Load(e.location)
+		return !bad
+	})
 }
 
 // readFrom returns the first good copy of a piece, reusing buf if it is large enough.

@@ -195,7 +195,7 @@ func TestAPieceThatIsFoundSoundIsHeldAgain(t *testing.T) {
 	finder, err := s.NewFinder(t.Context())
 	must.Pass(t, decodeErr, err)
 	defer finder.Close()
-	if found := finder.Find(ReadNow, Describe(plain)); !found.Held || !s.Has(name) {
+	if found := finder.Find(ReadNow, Describe(plain))[0]; !found.Held || !s.Has(name) {
 		t.Errorf("found: %v; held: %v", found, s.Has(name))
 	}
 }

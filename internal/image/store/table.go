@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"io/fs"
+	"iter"
 	"math/bits"
 	"slices"
 	"sort"
@@ -38,38 +39,100 @@ type entry struct {
 // entries are sorted by key. A piece stored twice has two.
 type entries []entry
 
-func (es entries) sort() { slices.SortFunc(es, func(a, b entry) int { return a.key.compare(&b.key) }) }
-
-// search returns the first place at which k could stand. Keys are hashes, so their size says nearly where they are,
-// and a few guesses touch a third of the memory that halving does.
-func (es entries) search(k key) int {
-	const guesses, margin = 4, 6 // each guess leaves about the square root of the last error; a miss only costs the halving
-	first, end, at := 0, len(es), len(es)/2
-	if len(es) > 2*margin {
-		place := func(k *key) int {
-			i, _ := bits.Mul64(binary.BigEndian.Uint64(k[:]), uint64(len(es)))
-			return int(i)
-		}
-		for range guesses {
-			at = min(max(at+place(&k)-place(&es[at].key), margin), len(es)-1-margin)
-		}
-		if es[at-margin].key.compare(&k) < 0 {
-			first = at - margin
-		}
-		if es[at+margin].key.compare(&k) >= 0 {
-			end = at + margin
-		}
-	}
-	return first + sort.Search(end-first, func(i int) bool { return es[first+i].key.compare(&k) >= 0 })
+// place is where a key would stand among some that are evenly spread. Keys are hashes, so that is nearly where it does.
+func (k *key) place(among int) int {
+	i, _ := bits.Mul64(binary.BigEndian.Uint64(k[:]), uint64(among))
+	return int(i)
 }
 
-func (es entries) find(k key) entries {
-	first := es.search(k)
+// sorted deals the entries into piles by their places, which leaves little to compare.
+func (es entries) sorted() entries {
+	const perPile = 4
+	piles := len(es)/perPile + 1
+	next := make([]int, piles+1) // where each pile's next entry goes
+	for i := range es {
+		next[es[i].key.place(piles)+1]++
+	}
+	for pile := range piles {
+		next[pile+1] += next[pile]
+	}
+	dealt := make(entries, len(es))
+	for i := range es {
+		pile := es[i].key.place(piles)
+		dealt[next[pile]] = es[i]
+		next[pile]++
+	}
+	first := 0
+	for _, end := range next[:piles] {
+		slices.SortFunc(dealt[first:end], func(a, b entry) int { return a.key.compare(&b.key) })
+		first = end
+	}
+	return dealt
+}
+
+// A few guesses touch a third of the memory that halving does. Each leaves about the square root of the last one's error.
+const guesses, margin = 4, 6
+
+// guess improves on a place for k, in entries that are not empty.
+func (es entries) guess(k *key, at int) int {
+	return min(max(at+k.place(len(es))-es[at].key.place(len(es)), 0), len(es)-1)
+}
+
+// settle returns the first place at which k could stand. A guess that is off by more than the margin only costs the halving.
+func (es entries) settle(k *key, guess int) int {
+	first, end := 0, len(es)
+	if at := guess - margin; at >= 0 && es[at].key.compare(k) < 0 {
+		first = at
+	}
+	if at := guess + margin; at < end && es[at].key.compare(k) >= 0 {
+		end = at
+	}
+	return first + sort.Search(end-first, func(i int) bool { return es[first+i].key.compare(k) >= 0 })
+}
+
+// search returns the first place at which k could stand.
+func (es entries) search(k key) int {
+	at := len(es) / 2
+	for range min(guesses, len(es)) {
+		at = es.guess(&k, at)
+	}
+	return es.settle(&k, at)
+}
+
+// from returns the entries with a key, which start at first.
+func (es entries) from(first int, k key) entries {
 	end := first
 	for end < len(es) && es[end].key == k {
 		end++
 	}
 	return es[first:end]
+}
+
+func (es entries) find(k key) entries { return es.from(es.search(k), k) }
+
+// findEach is find for count keys. It guesses for many in step, so that their waits for memory overlap.
+func (es entries) findEach(count int, keyAt func(int) key) iter.Seq2[int, entries] {
+	return func(yield func(int, entries) bool) {
+		const together = 64 // their entries fit in the first cache
+		var keys [together]key
+		var at [together]int
+		for first := 0; first < count; first += together {
+			n := min(together, count-first)
+			for i := range n {
+				keys[i], at[i] = keyAt(first+i), len(es)/2
+			}
+			for range min(guesses+1, len(es)) { // the extra one fetches what settle reads
+				for i := range n {
+					at[i] = es.guess(&keys[i], at[i])
+				}
+			}
+			for i := range n {
+				if !yield(first+i, es.from(es.settle(&keys[i], at[i]), keys[i])) {
+					return
+				}
+			}
+		}
+	}
 }
 
 // A table is an immutable view of the packs folder.
@@ -174,7 +237,7 @@ func (s *Store) addPack(t *table, name string) entries {
 
 // merge joins added to those of the table's entries whose packs remain. Newer copies come first.
 func (t *table) merge(added entries) entries {
-	added.sort()
+	added = added.sorted()
 	if len(t.entries) == 0 {
 		return added
 	}

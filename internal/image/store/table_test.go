@@ -16,7 +16,21 @@ func TestSearchIsRightHoweverKeysAreSpread(t *testing.T) {
 		for _, k := range rapid.SliceOfN(keys, rapid.IntRange(0, 200).Draw(t, "least"), 300).Draw(t, "keys") {
 			es = append(es, entry{key: k})
 		}
-		es.sort()
+		want := slices.SortedStableFunc(slices.Values(es), func(a, b entry) int { return a.key.compare(&b.key) })
+		es = es.sorted()
+		if !slices.Equal(es, want) {
+			t.Fatalf("sorted to %v", es)
+		}
+		many, answered := rapid.SliceOfN(keys, rapid.IntRange(0, 150).Draw(t, "fewest"), 150).Draw(t, "many"), 0
+		for i, found := range es.findEach(len(many), func(i int) key { return many[i] }) {
+			if i != answered || !slices.Equal(found, slices.DeleteFunc(slices.Clone(es), func(e entry) bool { return e.key != many[i] })) {
+				t.Fatalf("key %d: found %v", i, found)
+			}
+			answered++
+		}
+		if answered != len(many) {
+			t.Fatalf("answered for %d keys", answered)
+		}
 		k := keys.Draw(t, "wanted")
 		if want, _ := slices.BinarySearchFunc(es, k, func(e entry, k key) int { return e.key.compare(&k) }); es.search(k) != want {
 			t.Fatalf("got %d, want %d", es.search(k), want)

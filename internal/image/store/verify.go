@@ -57,10 +57,14 @@ func (s *Store) Missing(ctx context.Context, r Record) ([]piece.Ref, error) {
 	var unreadable, filling []piece.Ref
 	var batches []*[]piece.Ref
 	look := func() {
-		batch := filling
-		batches, filling = append(batches, &batch), nil
+		batch, lacking := filling, new([]piece.Ref)
+		batches, filling = append(batches, lacking), make([]piece.Ref, 0, batchRefs)
 		looking.Go(func() error {
-			batch = append([]piece.Ref(nil), slices.DeleteFunc(batch, func(ref piece.Ref) bool { return s.holds(t, ref.Name) })...)
+			for i, lacks := range s.lacks(t, batch) {
+				if lacks {
+					*lacking = append(*lacking, batch[i])
+				}
+			}
 			return nil
 		})
 	}

@@ -33,6 +33,7 @@ const (
 	PathRecall = "/recall" // the same, by store.CheckedLately
 	PathOffer  = "/offer"  // []piece.Name -> []bool: whether the origin lacks each
 	PathUpload = "/upload" // pieces, see AppendPiece -> their tally, see StorePieces
+	PathRelay  = "/relay"  // the same, for this origin and every other
 )
 
 const (

@@ -100,7 +100,7 @@ func (s *share) addTo(writer *store.Writer) error {
 // receive adds up to commitBytes of pieces, and reports whether the stream has ended.
 func receive(writer *store.Writer, stream io.Reader, see func(piece.Name, []byte)) (ended bool, err error) {
 	adding, failed := errgroup.WithContext(context.Background())
-	adding.SetLimit(max(2, runtime.GOMAXPROCS(0)/2)) // the other cores are for guests
+	adding.SetLimit(max(2, runtime.GOMAXPROCS(0)/2)) // one stream leaves cores for guests
 	for bytes := 0; bytes < commitBytes && failed.Err() == nil; {
 		s := shares.Get().(*share)
 		size, err := s.fill(stream)

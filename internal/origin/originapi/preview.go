@@ -1,7 +1,6 @@
 package originapi
 
 import (
-	"crypto/rand"
 	"net/http"
 	"net/url"
 
@@ -24,12 +23,12 @@ type Showing struct {
 	Upload   string   `json:"upload,omitempty"`
 }
 
-// uploadPath is where a new upload for this audience goes.
-func (a Audience) uploadPath() string {
-	return PathUpload + "?" + url.Values{"for": {string(a)}, "id": {rand.Text()}}.Encode()
+// path is where an upload with this showing goes.
+func (s Showing) path(base string) string {
+	return base + "?" + url.Values{"for": {string(s.Audience)}, "id": {s.Upload}}.Encode()
 }
 
-// ShowingOf reads a request to PathUpload.
+// ShowingOf reads a request to PathUpload or PathRelay.
 func ShowingOf(r *http.Request) Showing {
 	query := r.URL.Query()
 	return Showing{Audience(query.Get("for")), query.Get("id")}

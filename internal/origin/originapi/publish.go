@@ -40,7 +40,8 @@ func (c *Client) UploadFor(ctx context.Context, least int, audience Audience) (*
 	if err != nil {
 		return nil, err
 	}
-	t, err := q.startTransfer(ctx, q.origins, audience)
+	// A command that needs every origin also needs them to reach each other, so relaying adds no way to fail.
+	t, err := q.startTransfer(ctx, audience, least == 0 && members > 1 && members == len(q.origins) && members == q.copies())
 	if err != nil {
 		return nil, err
 	}
@@ -54,12 +55,15 @@ func (c *Client) UploadFor(ctx context.Context, least int, audience Audience) (*
 }
 
 // Copies says how many origins take the image, and how many the farm has.
-func (u *Upload) Copies() (copies, origins int) {
+func (u *Upload) Copies() (copies, origins int) { return u.quorum.copies(), u.members }
+
+// copies counts an origin once, even if it was named by two addresses.
+func (q quorum) copies() int {
 	runs := map[string]bool{}
-	for _, origin := range u.quorum.origins {
-		runs[u.quorum.Runs[origin]] = true
+	for _, origin := range q.origins {
+		runs[q.Runs[origin]] = true
 	}
-	return len(runs), u.members
+	return len(runs)
 }
 
 // Find counts a piece as held if every origin has it.

@@ -1,15 +1,18 @@
 package originapi
 
 import (
+	"bytes"
 	"cmp"
 	"context"
-	"encoding/json"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"sync"
 	"sync/atomic"
 
+	"github.com/go-json-experiment/json"
 	"golang.org/x/sync/errgroup"
 
 	"swarmboot/internal/image/piece"
@@ -30,8 +33,8 @@ type transfer struct {
 	ctx     context.Context // its cause is the first failure
 	fail    context.CancelCauseFunc
 	leases  []io.Closer
-	streams []*stream      // one for each origin
-	replies sync.WaitGroup // to the streams
+	streams []*stream      // one for each origin, and then the relays
+	relays  chan *stream   // those not being written to; nil if the origins pass nothing on
 	sending sync.WaitGroup // batches
 	free    chan *batch
 	sent    atomic.Int64
@@ -39,13 +42,6 @@ type transfer struct {
 	mu      sync.Mutex
 	seen    map[[16]byte]bool
 	filling *batch
-}
-
-// A stream carries pieces to one origin. That origin decodes them, so the publisher need only compare tallies.
-type stream struct {
-	*io.PipeWriter
-	tally atomic.Uint64 // of the pieces sent
-	heard uint64        // the origin's tally, once it has replied
 }
 
 type batch struct {
@@ -56,34 +52,30 @@ type batch struct {
 }
 
 // startTransfer starts a transfer, after waiting for any gc to end. Until it is closed, no gc starts.
-func (c *Client) startTransfer(ctx context.Context, origins []string, audience Audience) (*transfer, error) {
-	u := &transfer{client: c, origins: origins, seen: map[[16]byte]bool{}, filling: &batch{}, free: make(chan *batch, offers+1)}
+// With relay, a piece that all origins lack goes to one, which passes it on. See journal/next-release.md.
+func (c *Client) startTransfer(ctx context.Context, audience Audience, relay bool) (*transfer, error) {
+	u := &transfer{client: c, origins: c.origins, seen: map[[16]byte]bool{}, filling: &batch{}, free: make(chan *batch, offers+1)}
 	for range offers {
 		u.free <- &batch{}
 	}
 	u.ctx, u.fail = context.WithCancelCause(ctx)
-	path := audience.uploadPath()
+	showing := Showing{audience, rand.Text()}
 	// All publishers take the leases in one order, so they cannot wait for each other.
-	for _, origin := range origins {
+	for _, origin := range u.origins {
 		lease, err := c.post(u.ctx, origin, PathLease, nil)
 		if err != nil {
 			u.Close()
 			return nil, err
 		}
-		body, pipe := io.Pipe()
-		s := &stream{PipeWriter: pipe}
-		context.AfterFunc(u.ctx, func() { body.Close() })
-		u.leases, u.streams = append(u.leases, lease), append(u.streams, s)
-		u.replies.Go(func() {
-			if reply, err := c.post(u.ctx, origin, path, body); err != nil {
-				u.fail(err)
-			} else {
-				defer reply.Close()
-				if err := json.NewDecoder(reply).Decode(&s.heard); err != nil {
-					u.fail(c.unreachable(origin, err))
-				}
-			}
-		})
+		u.leases, u.streams = append(u.leases, lease), append(u.streams, c.openStream(u.ctx, origin, showing.path(PathUpload), u.fail))
+	}
+	if relay {
+		u.relays = make(chan *stream, len(u.origins))
+		for _, origin := range u.origins {
+			s := c.openStream(u.ctx, origin, showing.path(PathRelay), u.fail)
+			u.streams = append(u.streams, s)
+			u.relays <- s
+		}
 	}
 	return u, nil
 }
@@ -111,15 +103,8 @@ func (u *transfer) Get(ctx context.Context, ref piece.Ref, _ piece.Need) ([]byte
 // find counts a piece as held if every origin has it sound, and with the content.
 func (u *transfer) find(path string, contents []store.Content) []store.Found {
 	agreed := make([]store.Found, len(contents))
-	replies := make([]Finds, len(u.origins))
-	var asking errgroup.Group
-	for i, origin := range u.origins {
-		asking.Go(func() (err error) {
-			replies[i], err = callForEach[Finds](u, origin, path, Contents(contents))
-			return err
-		})
-	}
-	if err := asking.Wait(); err != nil {
+	replies, err := callAll[Finds](u, path, Contents(contents))
+	if err != nil {
 		u.fail(err) // which the next Add reports
 		return agreed
 	}
@@ -134,13 +119,37 @@ func (u *transfer) find(path string, contents []store.Content) []store.Found {
 	return agreed
 }
 
-// callForEach asks an origin about some pieces, and expects one answer for each.
-func callForEach[Answers ~[]A, Questions ~[]Q, A, Q any](u *transfer, origin, path string, questions Questions) (Answers, error) {
-	answers, err := call[Answers](u.ctx, u.client, origin, path, questions)
-	if err == nil && len(answers) != len(questions) {
-		err = fmt.Errorf("origin %s answered for %d pieces of %d", origin, len(answers), len(questions))
+// callAll asks every origin about some pieces, and expects an answer for each.
+// The lists are long, and encoding/json would take a twentieth of a next release's time over them.
+func callAll[Answers ~[]A, Questions ~[]Q, A, Q any](u *transfer, path string, questions Questions) ([]Answers, error) {
+	request, err := json.Marshal(questions)
+	if err != nil {
+		return nil, err
 	}
-	return answers, err
+	replies := make([]Answers, len(u.origins))
+	var asking errgroup.Group
+	for i, origin := range u.origins {
+		asking.Go(func() error {
+			err := u.ask(origin, path, request, &replies[i])
+			if err == nil && len(replies[i]) != len(questions) {
+				return fmt.Errorf("origin %s answered for %d pieces of %d", origin, len(replies[i]), len(questions))
+			}
+			return err
+		})
+	}
+	return replies, asking.Wait()
+}
+
+func (u *transfer) ask(origin, path string, request []byte, answers any) error {
+	reply, err := u.client.post(u.ctx, origin, path, bytes.NewReader(request))
+	if err != nil {
+		return err
+	}
+	defer reply.Close()
+	if err := json.UnmarshalRead(io.LimitReader(reply, MaxReply), answers); err != nil {
+		return u.client.unreachable(origin, err)
+	}
+	return nil
 }
 
 // Add queues a piece for the origins that lack it. It blocks while they are behind.
@@ -167,31 +176,48 @@ func (u *transfer) Add(name piece.Name, stored []byte, content store.Content) er
 func (u *transfer) flush() {
 	b := u.filling
 	u.sending.Go(func() {
-		var origins sync.WaitGroup
-		for i, origin := range u.origins {
-			origins.Go(func() { u.send(origin, u.streams[i], b) })
+		if err := u.send(b); err != nil {
+			u.fail(err)
 		}
-		origins.Wait()
 		u.free <- &batch{b.contents[:0], b.names[:0], b.frames[:0], b.data[:0]}
 	})
 	u.filling = <-u.free
 }
 
-func (u *transfer) send(origin string, to *stream, b *batch) {
-	lacks, err := callForEach[[]bool](u, origin, PathOffer, b.names)
+// send offers a batch to every origin, and sends what they lack.
+func (u *transfer) send(b *batch) error {
+	lacks, err := callAll[[]bool](u, PathOffer, b.names)
 	if err != nil {
-		u.fail(err)
-		return
+		return err
 	}
-	for first, end := 0, 0; first < len(lacks); first = end + 1 {
+	allLack := make([]bool, len(b.names))
+	for i := range allLack {
+		allLack[i] = !slices.ContainsFunc(lacks, func(lacks []bool) bool { return !lacks[i] })
+		if !allLack[i] && !b.contents[i].IsIn(b.frames[i][pieceHeader:]) { // some origin will not see this one
+			return store.ErrMiscoded
+		}
+	}
+	relayed := func(i int) bool { return u.relays != nil && allLack[i] }
+	var writing sync.WaitGroup
+	defer writing.Wait()
+	for o := range u.origins {
+		writing.Go(func() { u.write(u.streams[o], b, func(i int) bool { return lacks[o][i] && !relayed(i) }) })
+	}
+	if u.relays != nil {
+		s := <-u.relays // whichever is free, so that a faster link takes more
+		u.write(s, b, relayed)
+		u.relays <- s
+	}
+	return nil
+}
+
+// write sends the chosen pieces of a batch.
+func (u *transfer) write(to *stream, b *batch, chosen func(int) bool) {
+	for first, end := 0, 0; first < len(b.names); first = end + 1 {
 		size := 0
-		for end = first; end < len(lacks) && lacks[end]; end++ {
+		for end = first; end < len(b.names) && chosen(end); end++ {
 			size += len(b.frames[end])
 			to.tally.Add(b.contents[end].Tally(b.names[end]))
-		}
-		if end < len(lacks) && !b.contents[end].IsIn(b.frames[end][pieceHeader:]) { // the origin will not see this one
-			u.fail(store.ErrMiscoded)
-			return
 		}
 		if size == 0 {
 			continue
@@ -204,7 +230,7 @@ func (u *transfer) send(origin string, to *stream, b *batch) {
 	}
 }
 
-// Sent is the stored bytes that have gone to the origins, all counted together.
+// Sent is the stored bytes that have left for the origins, all counted together.
 func (u *transfer) Sent() int64 { return u.sent.Load() }
 
 // complete returns once the origins hold every piece durably.
@@ -216,10 +242,9 @@ func (u *transfer) complete() error {
 	for _, s := range u.streams {
 		s.Close()
 	}
-	u.replies.Wait()
 	for _, s := range u.streams {
-		if s.heard != s.tally.Load() {
-			u.fail(store.ErrMiscoded) // unless something else failed first
+		if err := s.wait(); err != nil {
+			u.fail(err) // unless something else failed first
 		}
 	}
 	return context.Cause(u.ctx)
@@ -229,7 +254,9 @@ func (u *transfer) complete() error {
 func (u *transfer) Close() {
 	u.fail(errors.New("the upload is closed"))
 	u.sending.Wait()
-	u.replies.Wait()
+	for _, s := range u.streams {
+		<-s.ended
+	}
 	for _, lease := range u.leases {
 		lease.Close()
 	}

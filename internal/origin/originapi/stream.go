@@ -1,0 +1,89 @@
+package originapi
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"io"
+	"sync/atomic"
+
+	"github.com/go-json-experiment/json"
+
+	"swarmboot/internal/image/store"
+)
+
+// A stream carries pieces to one origin. That origin decodes them, so the sender need only compare tallies.
+// A write fails only if the request has, and then wait has the reason.
+type stream struct {
+	*io.PipeWriter
+	tally atomic.Uint64 // of the pieces sent
+
+	ended chan struct{} // closed once the rest is set
+	heard uint64        // the origin's tally
+	err   error
+}
+
+// openStream starts a request that lasts until the stream is closed or ctx ends. If it fails, it calls fail.
+func (c *Client) openStream(ctx context.Context, origin, path string, fail func(error)) *stream {
+	body, pipe := io.Pipe()
+	s := &stream{PipeWriter: pipe, ended: make(chan struct{})}
+	context.AfterFunc(ctx, func() { body.Close() })
+	go func() {
+		defer close(s.ended)
+		s.heard, s.err = c.postPieces(ctx, origin, path, body)
+		if s.err != nil {
+			fail(s.err)
+		}
+	}()
+	return s
+}
+
+func (c *Client) postPieces(ctx context.Context, origin, path string, body io.Reader) (tally uint64, _ error) {
+	reply, err := c.post(ctx, origin, path, body)
+	if err != nil {
+		return 0, err
+	}
+	defer reply.Close()
+	if err := json.UnmarshalRead(reply, &tally); err != nil {
+		return 0, c.unreachable(origin, err)
+	}
+	return tally, nil
+}
+
+// wait returns nil once the origin holds, durably, the very contents that were sent.
+func (s *stream) wait() error {
+	<-s.ended
+	if s.err == nil && s.heard != s.tally.Load() {
+		return store.ErrMiscoded
+	}
+	return s.err
+}
+
+// RelayPieces passes a stream of pieces on to each peer's only origin, while keep stores it here.
+// It succeeds only if all hold the pieces durably, and each has checked them for itself.
+func RelayPieces(ctx context.Context, peers []*Client, showing Showing, pieces io.Reader,
+	keep func(io.Reader) (tally uint64, err error)) (uint64, error) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	streams := make([]*stream, len(peers))
+	for i, peer := range peers {
+		streams[i] = peer.openStream(ctx, peer.origins[0], showing.path(PathUpload), cancel)
+		pieces = io.TeeReader(pieces, streams[i])
+	}
+	tally, err := keep(pieces)
+	if err != nil && !errors.Is(err, io.ErrClosedPipe) { // which is a peer's failure
+		cancel(err)
+	}
+	for _, s := range streams {
+		s.tally.Store(tally)
+		if err == nil {
+			s.Close()
+		}
+	}
+	for _, s := range streams { // one that fails ends the others
+		if err := s.wait(); err != nil {
+			cancel(err)
+		}
+	}
+	return tally, cmp.Or(context.Cause(ctx), err)
+}
