@@ -32,5 +32,5 @@ func (p *pack) tryRead(buf []byte, offset int64) bool {
 	if !p.serving.Load() && !p.serving.Swap(true) {
 		vfs.NoReadAhead(p.file)
 	}
-	return p.file.TryReadAt(buf, offset)
+	return vfs.TryReadCached(p.file, buf, offset)
 }
