@@ -11,7 +11,7 @@ import (
 const (
 	// Prefetch is paced to queue for 2 ms, so twice that is a queue that demand has made.
 	gatherFrom = 4 * time.Millisecond
-	// A root of a 400-host storm has about two more requests in this time. It is a tenth of a read's deadline.
+	// It is a tenth of a read's deadline. Twice as long, and for the queue's whole length, gained nothing.
 	longestGather = 40 * time.Millisecond
 	// A timing this old says nothing of the queue, and a request this old has been dropped.
 	timingLasts = 500 * time.Millisecond
