@@ -16,6 +16,7 @@ To understand the design, read [routing](routing.md), [piece-format](piece-forma
 | [overload](overload.md) | Guests get equal shares at every hop, and a farm is sized by its guests' bandwidth. | Yes. [starvation](starvation.md) overturned its handling of hosts that are short of processors. |
 | [starvation](starvation.md) | A node's patience follows one signal, the kernel's count of its wait for a processor. | Yes. |
 | [gathering](gathering.md) | Requests to an origin gather while its link has a queue, and packs are not read ahead. | Yes. |
+| [inlets](inlets.md) | In a large farm only 40 hosts ask the origins, and an origin reads cached pieces unannounced. The floors of a cold storm. | Yes. Not measured at 400 hosts. |
 | [farm-costs](farm-costs.md) | Small rows are pooled to bound a host's links, and an origin does not hash what it sends. | Yes, but unused links now close after 10 s. [overload](overload.md) and [starvation](starvation.md) correct its guesses about 1,000 nodes. |
 | [roster](roster.md) | Each host holds one open request to each origin, which carries the roster. | Yes. |
 | [connections](connections.md) | One package accepts and dials all connections, and strangers get a fixed share of descriptors. | Yes. |
@@ -112,5 +113,5 @@ A measurement holds for the commit that it names. [performance.md](../docs/perfo
 | [real-guest](real-guest.md) | What real Linux guests showed that trace replays hide. | As a record. |
 | [one-machine-scale](one-machine-scale.md) | What grows with the farm, up to 1,000 nodes on one machine. | As a record. [farm-costs](farm-costs.md) has the cures. |
 | [separate-machines](separate-machines.md) | Storms of 400 hosts on a real network. | As a record. [overload](overload.md) and [gathering](gathering.md) follow from it. |
-| [a-machine-each](a-machine-each.md) | Storms of 400 hosts on 400 machines, beside efbb8a3. | As a record. What holds the origins back there is open. |
+| [a-machine-each](a-machine-each.md) | Storms of 400 hosts on 400 machines, beside efbb8a3. | As a record. [inlets](inlets.md) follows from it. |
 | [command-times](command-times.md) | What the everyday commands take on 400 nodes. | As a record. |
