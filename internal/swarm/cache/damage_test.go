@@ -81,7 +81,7 @@ func TestDamageWhileDownIsNeverAdvertisedAndHeals(t *testing.T) {
 				hasty.hits(all) // beside the re-verification
 				r = openRig(t, disk, 4<<20)
 				settle()
-				claimed := r.claims()
+				claimed := r.everClaimed()
 				r.holds(all.only(claimed))
 				if n := r.hits(all); n != len(claimed) || (name == "flipped" || name == "cut") && n < 30 {
 					t.Fatalf("%d pieces can be read, and %d are advertised", n, len(claimed))

@@ -29,8 +29,8 @@ func TestLingeringPiecesAreReadableButNotAdvertised(t *testing.T) {
 	withLinger(t, func(r *rig, allowed *atomic.Int64) {
 		all := r.fill(1, 160, piece.MaxPlain, Used)
 		settle()
-		if r.holds(all); r.Stats().Bytes != 0 || len(r.claims()) != 0 || r.Congested() {
-			r.t.Fatalf("%d advertised; %+v", len(r.claims()), r.Stats())
+		if r.holds(all); r.Stats().Bytes != 0 || len(r.everClaimed()) != 0 || r.Congested() {
+			r.t.Fatalf("%d advertised; %+v", len(r.everClaimed()), r.Stats())
 		}
 		allowed.Store(0)
 		r.fill(2, 10, piece.MaxPlain, Used)

@@ -3,6 +3,7 @@ package cache
 import (
 	"bytes"
 	"encoding/binary"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -69,6 +70,13 @@ func (r *rig) claims() []piece.Name {
 	r.reports.Lock()
 	defer r.reports.Unlock()
 	return slices.DeleteFunc(listed, func(name piece.Name) bool { return !r.advertised[name] })
+}
+
+// everClaimed lists all that has been advertised. Nothing takes an advertisement back.
+func (r *rig) everClaimed() []piece.Name {
+	r.reports.Lock()
+	defer r.reports.Unlock()
+	return slices.Collect(maps.Keys(r.advertised))
 }
 
 // fill puts count new pieces at a pace that a healthy disk follows.

@@ -48,8 +48,8 @@ func TestASickDiskCostsBoundedMemoryAndRecovers(t *testing.T) {
 				r.fill(1, 160, piece.MaxPlain, Used)
 				recent := r.fill(2, 10, 1000, Used)
 				r.holds(recent)
-				if stats := r.Stats(); stats.Pieces > 10+bufferLimit/piece.MaxPlain || !r.Congested() || len(r.claims()) != 0 {
-					t.Fatalf("%d advertised; %+v", len(r.claims()), stats)
+				if stats := r.Stats(); stats.Pieces > 10+bufferLimit/piece.MaxPlain || !r.Congested() || len(r.everClaimed()) != 0 {
+					t.Fatalf("%d advertised; %+v", len(r.everClaimed()), stats)
 				}
 				cure()
 				if settle(); r.Congested() || len(r.claims()) != int(r.Stats().Pieces) {
