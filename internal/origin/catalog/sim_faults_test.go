@@ -43,7 +43,7 @@ func (s *sim) loseDisk(o *simOrigin, replacement *simDisk) {
 func (s *sim) swapDisk(o *simOrigin, replacement *simDisk) {
 	s.note("%s loses its disk, and has %v", o.addr, sortedKeys(replacement.records))
 	maps.Copy(o.unknew, o.disk.removed)
-	o.Replica, o.disk, o.behind, s.lastLoss = nil, replacement, true, s.now
+	o.Replica, o.disk, o.behind, o.lost, s.lastLoss = nil, replacement, true, s.now, s.now
 	s.start(o)
 }
 
@@ -67,7 +67,8 @@ func (s *sim) forgetOrigin() {
 	}
 	s.note("%s is stopped, to be forgotten", gone.addr)
 	gone.crash()
-	gone.behind, gone.away, gone.retired, gone.kept, s.lastLoss = true, true, true, true, s.now
+	gone.behind, gone.away, gone.retired, gone.kept = true, true, true, true
+	gone.lost, s.lastLoss = s.now, s.now
 	for _, o := range s.named() {
 		known, err := ask(&s.world, desk, o, func(r *Replica) (bool, error) { return r.ForgetOrigin(always, gone.addr) })
 		if s.note("%s forgets it: %v", o.addr, err); known && err == nil {

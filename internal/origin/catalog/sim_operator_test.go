@@ -182,8 +182,11 @@ func (s *sim) user(o *simOrigin, image store.Record) *simHost {
 
 // orphaned reports whether a VM's image was bound on one origin alone, went with it, and has been published anew on this one.
 func (s *sim) orphaned(vm store.Record, o *simOrigin) bool {
-	boundAlone := slices.ContainsFunc(slices.Collect(maps.Values(s.history(vm.Name).alone)), func(at int) bool { return at < s.lastLoss })
-	return boundAlone && o.Replica != nil && vm.Seq < o.names.rows[vm.Name].Seq
+	binderWasLost := slices.ContainsFunc(s.origins, func(binder *simOrigin) bool {
+		at, bound := s.history(vm.Name).alone[binder.addr]
+		return bound && at < binder.lost
+	})
+	return binderWasLost && o.Replica != nil && vm.Seq < o.names.rows[vm.Name].Seq
 }
 
 // replaceable is `images --check`.

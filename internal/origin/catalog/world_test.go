@@ -158,6 +158,7 @@ type simOrigin struct {
 	kept, retired, away bool
 	unknew              map[string]bool // removed names that went with a disk
 	warned              int             // when a host that knew of other origins first spoke to this run
+	lost                int             // when it last lost its disk, or was stopped to be forgotten
 }
 
 func (w *world) start(o *simOrigin) {
