@@ -134,6 +134,8 @@ With seed 31 the second quarter is the lightest, since one origin is dead for mu
 - In the second run the disk filled 0.35 s after the origin began to serve, and its reserve waited for a timer of 1 s. That was the product's fault. The reserve is now made before it serves
   (`TestANewOriginHasRoomSetAsideBeforeItServes`). Reading that code showed another way to lose it: uploads and copies could take each megabyte that it gave up. They are now refused
   with under 2 MiB free (`TestUploadsCannotDrainTheReserve`).
+- A later ordinary run (seed 818076466) filled the disk 20 ms before a `gc` ended. `gc` gave up the whole reserve as it began, so whatever filled the disk took that too. It now gives it up
+  only once a rewrite finds no room (`TestCollectFinishesOnADiskThatFillsMeanwhile`).
 - In the first run the disk was full 0.07 s before the origin served. No origin can record a removal then, and `rm` rightly exited 75. The check now excuses a disk that was full before a wiped origin's
   first answer. A flat second after the wipe was tried first, and would have excused the second run's real fault too.
 

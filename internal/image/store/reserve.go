@@ -69,10 +69,14 @@ func (s *Store) writeFiller(path string, filler []byte) error {
 // WithRoom repeats a small write that finds the disk full, giving up a little of the reserve each time.
 func (s *Store) WithRoom(write func() error) error {
 	for {
-		if err := write(); !errors.Is(err, syscall.ENOSPC) && !errors.Is(err, syscall.EDQUOT) || !s.spend(1) {
+		if err := write(); !noRoom(err) || !s.spend(1) {
 			return err
 		}
 	}
+}
+
+func noRoom(err error) bool {
+	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)
 }
 
 // spend deletes up to count files of the reserve, and reports whether there were any.

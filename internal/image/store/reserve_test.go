@@ -2,6 +2,8 @@ package store
 
 import (
 	"errors"
+	"io/fs"
+	"strings"
 	"syscall"
 	"testing"
 
@@ -24,4 +26,30 @@ func TestUploadsCannotDrainTheReserve(t *testing.T) {
 			}
 		}
 	}
+}
+
+// fillingDisk is filled by another program as a pack is begun.
+type fillingDisk struct {
+	*crashfs.FS
+	armed bool
+}
+
+func (d *fillingDisk) OpenFile(path string, flag int, perm fs.FileMode) (vfs.File, error) {
+	if d.armed && strings.Contains(path, incomingDir) {
+		d.armed = false
+		d.SetCapacity(d.Used())
+	}
+	return d.FS.OpenFile(path, flag, perm)
+}
+
+func TestCollectFinishesOnADiskThatFillsMeanwhile(t *testing.T) {
+	disk := &fillingDisk{FS: crashfs.New(1)}
+	s := open(t, disk, "store")
+	old, next := newImage("old", 0, 400, 1), newImage("next", 0, 400, 2)
+	must.Pass(t, errors.Join(old.publish(s), next.publish(s), s.Reserve(t.Context()), s.Remove("old")))
+	disk.armed = true
+	if report := collect(t, s); report.Rewritten == 0 || disk.armed {
+		t.Fatalf("nothing was rewritten: %+v", report)
+	}
+	next.mustBeWhole(t, s)
 }

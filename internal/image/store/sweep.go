@@ -16,9 +16,6 @@ func (c *collection) sweep(ctx context.Context, doomed []*pack, live map[uint32]
 	if err := errors.Join(c.fs.SyncDir(c.path(removedDir)), c.fs.SyncDir(c.path(packsDir))); err != nil {
 		return err
 	}
-	if c.report.Rewritten > 0 {
-		c.spend(reserveFiles)
-	}
 	// Each batch makes about one new pack, or less on a disk that is nearly full.
 	for len(doomed) > 0 {
 		free, _, err := c.fs.Space(c.dir)
@@ -36,7 +33,11 @@ func (c *collection) sweep(ctx context.Context, doomed []*pack, live map[uint32]
 			}
 			bytes += more
 		}
-		if err := c.replace(ctx, doomed[:count], live); err != nil {
+		err = c.replace(ctx, doomed[:count], live)
+		if noRoom(err) && c.spend(reserveFiles) { // only now, or whatever fills the disk could take it first
+			continue
+		}
+		if err != nil {
 			return err
 		}
 		doomed = doomed[count:]
