@@ -77,7 +77,8 @@ To understand the design, read [routing](routing.md), [piece-format](piece-forma
 | [publish](publish.md) | An image is cut in parallel with the same digest on any number of cores, and stored in packs. | Yes. [publish-cost](publish-cost.md) changed how stored pieces are recognised. |
 | [publish-cost](publish-cost.md) | New pieces use a faster level of zstd, and a seal confirms an old piece without decoding it. | The seal does. [libzstd](libzstd.md) replaced the encoder, and [next-release](next-release.md) the reading of every old piece. |
 | [libzstd](libzstd.md) | libzstd compresses new pieces where there is a C compiler, and stored pieces keep their names. | Yes. |
-| [next-release](next-release.md) | Origins scrub their stores, so that a publish can trust receipts and need not read old pieces. | Yes. |
+| [next-release](next-release.md) | Origins scrub their stores, so that a publish can trust receipts and need not read old pieces. | Yes. [skimming](skimming.md) has newer figures. |
+| [skimming](skimming.md) | A next release is hashed in the core's cache and holds no bytes, and origins pass new pieces on to each other. | Yes. |
 | [reading-images](reading-images.md) | Swarmboot reads qcow2 itself, and refuses input that is ambiguous, in use or unproven. | Yes. |
 | [sources](sources.md) | `publish` unpacks files and pulls container disks, and `xz` is an outside program. | Yes. |
 | [origin-catch-up](origin-catch-up.md) | Origins agree without a leader, through claims, witnesses and holds. | Only the copying of pieces does. [catalogue](catalogue.md) replaced the rest. |

@@ -1,6 +1,7 @@
 # A release in the time that it takes to read it
 
 The farm waits for the publish, and it had become the largest part of the wait. [libzstd.md](libzstd.md) covers the encoder.
+[skimming.md](skimming.md) overturns the two misses and the computed floor below, and has the current figures.
 
 ## The roofline
 

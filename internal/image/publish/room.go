@@ -27,7 +27,7 @@ const (
 	leastCores = 4
 )
 
-// A room bounds the segments under way, and chooses how each is read. See journal/next-release.md.
+// A room bounds the segments under way, and chooses how each is read. See journal/skimming.md.
 //
 // A held segment keeps its bytes until the destination has its pieces. A skimmed one keeps only hashes, and reads again
 // the pieces that are wanted. That pays while most are not, and if the input is a raw file, where a read costs only a copy.

@@ -52,7 +52,7 @@ type batch struct {
 }
 
 // startTransfer starts a transfer, after waiting for any gc to end. Until it is closed, no gc starts.
-// With relay, a piece that all origins lack goes to one, which passes it on. See journal/next-release.md.
+// With relay, a piece that all origins lack goes to one, which passes it on. See journal/skimming.md.
 func (c *Client) startTransfer(ctx context.Context, audience Audience, relay bool) (*transfer, error) {
 	u := &transfer{client: c, origins: c.origins, seen: map[[16]byte]bool{}, filling: &batch{}, free: make(chan *batch, offers+1)}
 	for range offers {
