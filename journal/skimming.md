@@ -86,6 +86,11 @@ Where the link is no limit, the relay costs about 2% more processor time in all.
 
 A chain through one origin would be a little simpler, but would run at the speed of one link, where this uses both. It was not built.
 
+**`publish --warm` still keeps up.** At b43e2f2, a wholly new image of 4 GiB took 19.7, 18.6 and 20.8 s with it, in turn with 20.2, 20.0 and 18.7 s without.
+By the medians that is 0.99, against an aim of 1.15, and the worst pair gave 1.11. The 40 hosts had a 4-core machine each, in racks of 20, and the two origins and the publisher had 8 cores each.
+The file was in memory, and stores and caches were empty each time. The publisher sent 1.8 GB at about 90 MB/s, where plain TCP, passed on in the same way, carried 100 before the runs and 102 after.
+So these tunnels still set the pace, and a faster link has not been tried.
+
 ## What did not pay
 
 | Design | Result |

@@ -72,6 +72,23 @@ Three alternating runs of 3eb0f9a and of main at 7974618, which also compiles pl
 
 libtorrent was not run again, so those leads are the earlier ones, scaled by the gain. Half of the gain in `warm` is a shorter attach.
 
+## On separate machines
+
+**With a machine for each host, the changes gain nothing and lose nothing that these runs can show.** 40 hosts had 4 cores each, two guests with 3% private reads, `gen:4GiB` and default flags.
+Tunnels joined them to two 8-core origins, and machines differed in speed. The builds took turns on the same data folders. Each turn restarted the daemons, booted the last release
+untimed, published a new one, and booted that 5 to 7 s later. The caches were filled, so no host fetched anything in those storms. The cold storms came first, on empty caches, with a plan from three boots.
+
+| Storm | Build | Median boot | Slowest | Boot less thinking: median; 90th percentile | Node CPU-s |
+|---|---|---|---|---|---|
+| The next release | b43e2f2 | 4.86, 4.77, 4.79 | 5.64, 6.06, 5.67 | 1.56, 1.47, 1.49; 2.13, 1.98, 2.10 | 2.33, 2.24, 2.30 |
+| | 3eb0f9a | 4.80, 4.83 | 5.72, 5.42 | 1.50, 1.53; 1.98, 1.96 | 2.15, 2.17 |
+| Cold | b43e2f2 | 9.24 | 10.98 | 5.94; 6.70 | 6.87 |
+| | 3eb0f9a | 9.03 | 11.86 | 5.73; 6.79 | 6.94 |
+
+3eb0f9a's third run was stopped by the machines' time limit, and is left out. No byte was wrong, and no read took over 0.34 s. Host by host, the new build took 0.05 s more and 0.01 s less in the two whole pairs, with a standard error
+of 0.05, and 0.08 s more when cold, with one of 0.08. Its nodes did take about 6% more processor time in the next release, which was not explained.
+The median host was only a fifth busy there, and under half busy when cold, so the rules for contended processors probably did little. A busy farm of separate machines is still untried.
+
 ## The floors
 
 **`same`.** Twice libtorrent's speed is 8.4 s. A throwaway build answered reads from a mapping of the image, in huge pages. Each row is one run with 40 hosts.
