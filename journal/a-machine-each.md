@@ -38,7 +38,7 @@ Bytes are what each host had counted when its own guests finished. An origin's f
 **The storm is now one flat stretch:** both origins send about 220 MB/s for 17 s, and then stop. The gain came from sending less, and from hosts that keep up, not from a faster origin.
 [Gathering](gathering.md) cut an origin's incoming segments by a quarter, and with 200 nodes on 40 machines it had raised the rate by a tenth. Here it did not. Each link carries 45 pieces a second, so it gathers about two.
 That the tunnel's cost for each packet and peer is the limit is likely, but was not shown. A run that gathered four times as long was spoiled, since its origins started late. The next design to try is fewer links to an origin,
-such as one host of each rack asking for the rack's roots. [Inlets](inlets.md) are that design, and have the floors. They were measured with 100 hosts, not 400.
+such as one host of each rack asking for the rack's roots. [Inlets](inlets.md) are that design, and have the floors. They were measured with 100 hosts, not 400, and were not kept.
 
 ## The next release
 

@@ -70,7 +70,7 @@ With ten guests on each of 40 nodes, whose threads seldom sleep, writing in plac
 
 ## At full size
 
-With [400 hosts on 400 machines](a-machine-each.md), a node used half of efbb8a3's processor time, but an origin sent no faster. [Inlets](inlets.md) give it fewer links, on which more gathers.
+With [400 hosts on 400 machines](a-machine-each.md), a node used half of efbb8a3's processor time, but an origin sent no faster. [Inlets](inlets.md) gave it fewer links, on which more gathers, but were not kept.
 
 ## Not tried
 

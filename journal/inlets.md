@@ -1,6 +1,6 @@
 # Inlets, and the floors of a cold storm
 
-In a farm of over 200 hosts, only 40 ask the origins. With 100 hosts on one origin, that took a tenth off the median boot, and the origin sent 0.87 of what plain TCP streams did.
+With de07e2f, only 40 hosts of a farm of over 200 ask the origins. **It was [taken out again](#why-they-are-out).** With 100 hosts on one origin, that took a tenth off the median boot, and the origin sent 0.87 of what plain TCP streams did.
 The aims for boot time and for an origin's processor time are still missed. **Nothing here was measured with 400 machines.**
 
 ## The problem
@@ -50,6 +50,18 @@ all later runs but one, and 61 once. That leaves the medians whole. With 20 link
 Forty were chosen, since no real origin has yet filled its link in a storm. On a farm whose origins do, 80 or none would be better. Simulated farms of up to 40 hosts, forced to have five inlets, passed the fault tests but for one read of 524 ms
 among paused hosts, where that test allows 500. `test/faults` passed with two inlets forced. In 16 simulated storms of 220 hosts, with a tenth of them and an origin failing,
 the worst reads were 0.47 to 1.06 s with inlets, and 0.47 to 1.07 without.
+
+## Why they are out
+
+| Evidence | Inlets |
+|---|---|
+| 100 machines behind tunnels | A tenth faster by the median, with ranges that overlap |
+| 400 simulated hosts whose origins fill 10 Gb/s, which is the farm that the product is for | 6% slower |
+| [220 real nodes on saturated cores](fourth-check.md#inlets), in turn | 109, 28, 268 and 60 reads over 2 s, against 0, 9, 3 and 18 |
+| 400 machines, the only size at which they would be on | Not measured |
+
+A tenth of the hosts carry the whole farm's misses, so the slowest of them sets the tail. That cost is measured, and the gain at full size is a guess. So main is without them, and an origin's rate
+at 100 hosts is the 456 MB/s above, or 0.75 of plain streams. de07e2f applies cleanly. The trial to make is a cold storm on 400 machines with and without it, with the probe below on the same machines.
 
 ## The floors
 

@@ -14,7 +14,7 @@ const (
 )
 
 // Rank orders the hosts for one key. A route names only hosts of a lower rank, so requests
-// cannot wait for each other in a circle. The inlet has rank 0, and the root 1.
+// cannot wait for each other in a circle. The root has rank 1; 0 is never used.
 type Rank uint8
 
 // Route returns this host's rank for a key, and appends the live hosts that it may ask, best
@@ -33,45 +33,28 @@ func (v View) Route(addrs []string, key uint64) (Rank, []string) {
 	}
 
 	// This host is a delegate, so it may ask along its column.
+	inColumn := func(r *row) Member { return r.members[pick(hostPoint(key, hostChoice), len(r.members))] }
 	rows, rowChoice := v.self.pod.rows, 0
 	for ; rowChoice < rowChoices; rowChoice++ {
 		delegate := pick(rowPoint(key, rowChoice), len(rows))
 		if delegate == v.self.row {
 			break
 		}
-		addrs = appendLive(addrs, rows[delegate].delegate(key, hostChoice))
+		addrs = appendLive(addrs, inColumn(rows[delegate]))
 	}
 	if rowChoice == rowChoices {
 		return rank(hostChoice, rowChoices, 0), addrs
 	}
 
-	var inlet *pod // only first choices are in its column
-	if hostChoice+rowChoice == 0 {
-		inlet = v.grid.inletPod(key)
-	}
-	if inlet == v.self.pod {
-		return 0, addrs
-	}
 	podChoice := 0
 	for _, p := range v.grid.rootPods(key) {
 		if p == v.self.pod {
 			break
 		}
-		addrs = appendLive(addrs, p.delegate(key, rowChoice, hostChoice))
+		addrs = appendLive(addrs, inColumn(p.rows[pick(rowPoint(key, rowChoice), len(p.rows))]))
 		podChoice++
 	}
-	if inlet != nil {
-		addrs = appendLive(addrs, inlet.delegate(key, 0, 0))
-	}
 	return rank(hostChoice, rowChoice, podChoice), addrs
-}
-
-func (r *row) delegate(key uint64, choice int) Member {
-	return r.members[pick(hostPoint(key, choice), len(r.members))]
-}
-
-func (p *pod) delegate(key uint64, rowChoice, hostChoice int) Member {
-	return p.rows[pick(rowPoint(key, rowChoice), len(p.rows))].delegate(key, hostChoice)
 }
 
 // Delegate returns the index in Row of the key's first delegate.

@@ -71,9 +71,6 @@ func (s *Scheduler) choose(f *fetch) (*peer, wire.Mode) {
 			return p, wire.Held
 		}
 	}
-	if p := s.shortcut(f); p != nil {
-		return p, wire.Routed
-	}
 	if p := s.firstWorthAsking(f, f.route); p != nil {
 		return p, wire.Routed
 	}
@@ -86,15 +83,6 @@ func (s *Scheduler) choose(f *fetch) (*peer, wire.Mode) {
 		return s.search(f), wire.Held
 	}
 	return nil, 0
-}
-
-// shortcut returns the inlet if a guest waits for a piece that no plan lists. Few rows will want it, so its root would only relay it.
-func (s *Scheduler) shortcut(f *fetch) *peer {
-	inlet := s.view.Inlet(f.ref.Name.Key())
-	if !f.demanded() || !slices.Contains(f.route, inlet) || s.isExpected(f.ref.Name) {
-		return nil
-	}
-	return s.firstWorthAsking(f, []string{inlet})
 }
 
 func (s *Scheduler) worthAsking(f *fetch, p *peer) bool {

@@ -46,12 +46,6 @@ func roster(addrs ...string) *grid.Grid {
 	var members []grid.Member
 	for _, addr := range addrs {
 		addr, down := strings.CutSuffix(addr, ":down")
-		if rack, size, whole := strings.Cut(addr, "*"); whole {
-			for i := range must.Get(strconv.Atoi(size)) {
-				members = append(members, grid.Member{Addr: fmt.Sprint(rack, i+1), Rack: rack, Down: down})
-			}
-			continue
-		}
 		members = append(members, grid.Member{Addr: addr, Rack: addr[:1], Down: down})
 	}
 	return grid.New(members)
