@@ -138,7 +138,7 @@ These farms have a plan of the right size: `lab storm --image gen:1GiB --scale 0
 Holding back had a fault that the simulator found: the backlog kept pieces that had long arrived, and guesses could pile up behind them until it was full. Both are now dropped.
 The rule as kept begins at 6 ms, where starvation alone makes an answer late, so that a host that only fills its own cores stays well clear of it.
 
-The code as kept (b358a7f) then ran on seven other machines, with origins of 8 cores, in this order. Each run of it was slower than the one before, most of all on one machine, and the cause is not known.
+The rule as kept (b358a7f, which also had [inlets](inlets.md)) then ran on seven other machines, with origins of 8 cores, in this order. Each run of it was slower than the one before, most of all on one machine, and the cause is not known.
 
 | Build | Slowest, median boot | Reads over 2 s | Over de13a33's | From origins, GB |
 |---|---|---|---|---|

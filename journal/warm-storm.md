@@ -126,3 +126,28 @@ so none was added. Whoever pays for a large VM's idle cores has the flag.
 They had been 190 MB in the storm, against efbb8a3's 95. The release adds 181 MB, and hosts now fetch their share of all of it, where efbb8a3 fetched what guests would read.
 How much of that comes before the guests start varies: one run with 40 hosts had 46 MB left, and runs with 8 had 16 to 36. A host received 17 to 27 MB in the storm, which is about 0.1 CPU-s.
 In the run with 40 hosts, the two logs that were read showed no placing or filling that ended during the storm. What made it 190 in those runs was not isolated.
+
+## The targets, on both kinds of memory
+
+The judge with `--settle 10s`, default flags and three alternating rounds, at cb7c11e. [performance.md](../docs/performance.md#the-standard-storms) has the times. The dear rows ran on an idle VM
+that hands free pages back to its host, with a build that differs only in comments. Touching 4 GiB before each round took 4.5, 3.2 and 3.7 s a GiB.
+
+| Row | Aim | Touched memory | Dear memory | efbb8a3, touched |
+|---|---|---|---|---|
+| `same`, lead over libtorrent | 2 | 1.94: missed | 1.82: missed | 1.57 |
+| `next` | 2 | 2.18: met | 1.90: missed | 1.80 |
+| `private` | 2 | 2.29: met | 1.77: missed | 2.08 |
+| `warm` | 3 | 3.09: met | 2.97: missed | 2.72 |
+| `next`, 8 hosts, over local | 1.05 | 1.02: met | 0.87: met | 1.09 |
+| `warm`, 8 hosts, over local | 0.85 | 0.89: missed | 0.66: met | 0.89 |
+
+**`same` on touched memory.** A local disk took 8.16 s in these rounds, and twice libtorrent's speed is 9.89. The hosts have 1.7 s, or 1.4 CPU-s each, to receive, check and decode 0.39 GB, and
+TCP, AES, SHA-256 and zstd alone take 2.7. Only idle cores make up the difference, and 0.3 s of it remains. With no core ever idle, the [roofline](ready-memory.md#the-roofline-of-a-cold-host) is 8.8 s,
+so **no measured floor rules this aim out.**
+
+**`warm` with 8 hosts** is no faster than efbb8a3's on that VM, although the wait with the publish is (6.4 s against 7.0). Its nodes use 2.2 CPU-s against 1.5, and the origins still send 34 to 55 MB during the storm against 5,
+so the quicker publish probably leaves more of the release's fetching to the boot. On the other VM the same build took 4.3 s beside a local disk that was no faster, so wake-ups differ between the two more than any design here does.
+
+**Dear memory** costs a cold host 1.9 CPU-s in `same` (7.1 against 5.2) and 3.8 in `private` (10.1 against 6.3), where libtorrent pays 3.8 and 2.9, though those compare two VMs. 40 hosts peak at 67 GB. At the measured 3.7 s a GiB that is 230 CPU-s,
+or 7 s of all 32 cores, and their caches and overlays in tmpfs come on top and cannot be touched beforehand. Ten idle seconds pay for only part of it. The designs tried are rationing memory by credit, always growing, and touching while idle
+([ready-memory.md](ready-memory.md)). With 8 hosts the idle time covers it, and both rows are met.
