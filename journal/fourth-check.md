@@ -27,15 +27,17 @@ spared the image again. `verify` there then failed, since nobody had the pieces,
 A script repeated the failure of `verify`: cut a host from one origin, remove and free an image, and give that origin its earlier store without the packs. Without the cut it passes, and it
 passes once the cut has healed. Three earlier forms of the script did not fail; in at least two, the first origin had copied the image back.
 
-Promise 6 covers neither a removed image with no VM nor `verify`'s exit code, so no promised data was lost. But the alarm was false, so the product was changed and the rule was not.
+Promise 6 covers neither a removed image with no VM nor `verify`'s exit code, so no promised data was lost. But the alarm is false, and **it is not fixed**. The check's rule stays, so it can fail this way again.
 
 | Cure | Verdict |
 |---|---|
 | Hosts list every release for good | A statement would grow with every name that was ever removed |
 | An origin also tells hosts of what the other origins hold | The host must be up and reach it, and an origin that is back with an old disk spares the image until then |
-| **`gc` marks the name as freed before it deletes anything** | One bit of a fact that only grows. Another origin learns it with the next exchange, and still spares the image for a host that uses it |
+| `gc` marks the name as freed before it deletes anything, and origins then spare it only for hosts that say they use it | Built (03c432b), and taken out again |
 
-With that, the script's `verify` passes during the cut (`TestAnImageThatOneOriginFreedIsNotSparedByAnother`).
+With the mark, the script's `verify` passed during the cut, and so did 2,000 simulated seeds. A second reader then found a way to lose data, which was not reproduced. An origin that is back from a backup hands out the freed name,
+and the host is cut off before it states its use. Its horizon spares the image today, and the mark would override that. A false alarm is the lesser fault. A mark that lists the hosts and horizons that it
+covers might do both jobs. Two harsh runs with the mark were stopped half-way, once it was given up.
 
 The cut was meant to be whole. Healing an origin's link also ends a host's cut from that origin, so overlapping cuts are weaker than the record says.
 

@@ -39,9 +39,6 @@ func (o *Origin) collect(ctx context.Context, q catalog.Quorum, c originapi.Coll
 		return freed, err
 	}
 	freed.SparedFor = spares
-	if !c.DryRun {
-		_ = o.catalog.MarkFreed(plan) // a disk that takes no write must still be freed, and unmarked is the safe side
-	}
 	freed.Report, err = o.store.Collect(ctx, plan)
 	if errors.Is(err, store.ErrPublishing) {
 		return freed, fmt.Errorf("%w: %s", err, o.publishers())

@@ -36,7 +36,7 @@ func checkJoin[T fact[T]](t *testing.T, draw func(*rand.Rand) T) {
 func TestFactsJoinInAnyOrder(t *testing.T) {
 	checkJoin(t, func(r *rand.Rand) Name {
 		if r.IntN(8) == 0 {
-			return Name{Seq: r.Uint64N(3), Freed: r.IntN(2) == 0}
+			return Name{Seq: r.Uint64N(3)}
 		}
 		return bound(store.Record{Digest: piece.Name{byte(r.IntN(3))}, Seq: r.Uint64N(3), Published: time.Unix(r.Int64N(2), 0).UTC(),
 			Commit: r.IntN(2) == 0})

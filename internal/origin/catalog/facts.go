@@ -27,17 +27,14 @@ type Name struct {
 	Seq uint64 `json:"seq,omitempty"` // the lowest of any record that it has had
 	// Records has one record, or one for each digest if the name is disputed, or none once it is removed.
 	Records []store.Record `json:"records,omitempty"`
-	// Freed means that the name is removed, and that a gc found that every host had released it.
-	// It is a fact of its own because hosts release only what an origin that they reach still holds.
-	Freed bool `json:"freed,omitempty"`
 }
 
-func bound(record store.Record) Name { return Name{Seq: record.Seq, Records: []store.Record{record}} }
+func bound(record store.Record) Name { return Name{record.Seq, []store.Record{record}} }
 
 func (n Name) removed() bool { return len(n.Records) == 0 }
 
 func (n Name) join(other Name) Name {
-	joined := Name{Seq: min(n.Seq, other.Seq), Freed: n.Freed || other.Freed}
+	joined := Name{Seq: min(n.Seq, other.Seq)}
 	if !n.removed() && !other.removed() {
 		joined.Records = slices.SortedFunc(slices.Values(slices.Concat(n.Records, other.Records)), func(a, b store.Record) int {
 			return cmp.Or(compareDigests(a.Digest, b.Digest), store.OldestFirst(a, b), compareDigests(a.Parent, b.Parent))

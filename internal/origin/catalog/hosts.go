@@ -64,7 +64,7 @@ type Spare struct {
 // spares lists the hosts for which a removed image must stay: all that can have attached it and have not released it.
 func (r *Replica) spares(record store.Record) (spares []Spare) {
 	for id, host := range r.hosts.rows {
-		if inUse := slices.Contains(host.Uses, record.Digest); inUse || host.mayHaveAttached(record.Name, r.names.rows[record.Name]) {
+		if inUse := slices.Contains(host.Uses, record.Digest); inUse || host.mayHaveAttached(record.Name, r.names.rows[record.Name].Seq) {
 			spares = append(spares, Spare{Image: record.Name, Host: host.Addr, ID: id, InUse: inUse})
 		}
 	}
@@ -72,9 +72,9 @@ func (r *Replica) spares(record store.Record) (spares []Spare) {
 }
 
 // mayHaveAttached reports whether a host could have attached an image, and has not released it.
-func (h Host) mayHaveAttached(name string, fact Name) bool {
+func (h Host) mayHaveAttached(name string, seq uint64) bool {
 	_, released := slices.BinarySearch(h.Released, name)
-	return h.covers(fact.Seq) && !released && !fact.Freed
+	return h.covers(seq) && !released
 }
 
 // Collectable says what this origin may free, and for whom it spares the other removed images.
@@ -106,17 +106,6 @@ func (r *Replica) Collectable(ctx context.Context, q Quorum, assume []string) (p
 	}
 	plan.Keep = slices.Collect(maps.Keys(r.users()))
 	return plan, spares, nil
-}
-
-// MarkFreed records that a plan's images are about to be freed, so that no origin spares what is left of them for a silent host.
-func (r *Replica) MarkFreed(plan store.Plan) error {
-	names := map[string]Name{}
-	r.mu.RLock()
-	for _, name := range plan.Free {
-		names[name] = Name{Seq: r.names.rows[name].Seq, Freed: true}
-	}
-	r.mu.RUnlock()
-	return r.commit(Facts{Names: names})
 }
 
 // users returns, for each digest in use, its hosts' addresses. The caller holds mu.

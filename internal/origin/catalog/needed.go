@@ -30,8 +30,9 @@ func Needed(disk vfs.FS, dir string, records []store.Record) (digests []piece.Na
 		digests = append(digests, host.Uses...)
 	}
 	for _, record := range records {
+		seq := main.Names[record.Name].Seq
 		for _, host := range hosts {
-			if host.mayHaveAttached(record.Name, main.Names[record.Name]) {
+			if host.mayHaveAttached(record.Name, seq) {
 				digests = append(digests, record.Digest)
 				break
 			}

@@ -146,7 +146,6 @@ func (s *sim) collectOn(o *simOrigin, q Quorum) {
 		if slices.ContainsFunc(spares, func(spare Spare) bool { return !spare.InUse }) {
 			s.judged["spared for a silent host"]++
 		}
-		_ = r.MarkFreed(plan) // as in an origin
 		for _, name := range plan.Free {
 			if record, held := o.disk.records[name]; held && !slices.Contains(plan.Keep, record.Digest) {
 				s.free(o, name)

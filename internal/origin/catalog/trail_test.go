@@ -156,27 +156,3 @@ func TestOnlyTheSameMachineReleasesForAHost(t *testing.T) {
 		})
 	}
 }
-
-func TestAnImageThatOneOriginFreedIsNotSparedByAnother(t *testing.T) {
-	a, b, host := newOnly(t), newOnly(t), ledgerOn(crashfs.New(1), "h:1")
-	a.publish("rc", false)
-	record := must.Get(a.Resolve("rc", new(host.Statement()))).Record
-	b.must(b.shelve(b.Replica, record))
-	must.Get(a.Remove(always, Quorum{}, []string{"rc"}))
-	a.releases(host)
-	plan, _, err := a.Collectable(always, Quorum{}, nil)
-	must.Pass(t, err, a.MarkFreed(plan))
-	delete(a.disk.records, "rc")
-	must.Pass(t, a.Look())
-	a.releases(host) // it no longer names the image, and cannot reach b
-
-	must.Get(b.Serve(a.since(0)))
-	must.Pass(t, b.SaveHosts())
-	b.restart()
-	b.expectFree(1)
-	if needed, err := Needed(b.disk.files, "/", []store.Record{record}); err != nil || len(needed) > 0 {
-		t.Errorf("verify would need %v (%v)", needed, err)
-	}
-	b.Hear(Caller{"returned", Statement{Version: 1, Addr: "h:2", Uses: []piece.Name{record.Digest}}})
-	b.expectFree(0)
-}
