@@ -32,9 +32,7 @@ func (f *farm) watchEviction(ctx context.Context) {
 // TestPiecesAreEvictedUnderReplies has deep queues read far more than a host can keep decoded. Its threads dawdle
 // between borrowing a piece and sending it, as on a busy machine, so that eviction does reach pieces that are on loan.
 func TestPiecesAreEvictedUnderReplies(t *testing.T) {
-	if *soak > 0 || *harsh {
-		t.Skip("not part of a soak")
-	}
+	skipInSoak(t)
 	const imageBytes, turnover, guests, depth = 160 << 20, 1 << 30, 6, 32
 	s := newSetup(t)
 	s.hosts = 1

@@ -31,6 +31,13 @@ var (
 	logs  = flag.String("logs", "", "keep the daemons' logs in this folder")
 )
 
+func skipInSoak(t *testing.T) {
+	t.Helper()
+	if *soak > 0 || *harsh {
+		t.Skip("not part of a soak")
+	}
+}
+
 func newSetup(t *testing.T) setup {
 	slow.Test(t)
 	s := setup{seed: *seed, bin: build(t, journaling, nil), planted: build(t, plantFiles, plantPatches)}
@@ -165,9 +172,7 @@ func (f *farm) report(verdict check.Verdict) {
 
 // TestPlantedBugsAreCaught runs the same load and the same check on hosts that have one bug each.
 func TestPlantedBugsAreCaught(t *testing.T) {
-	if *soak > 0 || *harsh {
-		t.Skip("not part of a soak")
-	}
+	skipInSoak(t)
 	s := newSetup(t)
 	s.hosts = 3
 	everyHost, everyCache, everyOrigin := powerLoss, damage, lying

@@ -124,9 +124,7 @@ func (g *guest) commitAndFail() {
 
 // TestPlantedLossesAreCaught has each fault that once lost an image meet the bug that lost it.
 func TestPlantedLossesAreCaught(t *testing.T) {
-	if *soak > 0 || *harsh {
-		t.Skip("not part of a soak")
-	}
+	skipInSoak(t)
 	t.Parallel()
 	s := newSetup(t)
 	s.hosts = 2
@@ -150,9 +148,7 @@ func TestPlantedLossesAreCaught(t *testing.T) {
 
 // TestAFailedCommitStaysOffQuietHosts needs a farm of its own, since hosts with busy guests fetch no upload early.
 func TestAFailedCommitStaysOffQuietHosts(t *testing.T) {
-	if *soak > 0 || *harsh {
-		t.Skip("not part of a soak")
-	}
+	skipInSoak(t)
 	t.Parallel()
 	s := newSetup(t)
 	s.hosts = 2

@@ -16,9 +16,7 @@ import (
 
 // TestALiarIsBlamedOnlyForLeaks has a lying host serve every piece of a committed disk, while a guest writes.
 func TestALiarIsBlamedOnlyForLeaks(t *testing.T) {
-	if *soak > 0 || *harsh {
-		t.Skip("not part of a soak")
-	}
+	skipInSoak(t)
 	t.Parallel()
 	s := newSetup(t)
 	s.hosts = 2

@@ -11,9 +11,7 @@ import (
 // TestAnOldOriginCatchesUpBeforeItAnswers moves a tag, and has an origin come back from before that move while the
 // other is paused. Random faults reach this case in only some runs.
 func TestAnOldOriginCatchesUpBeforeItAnswers(t *testing.T) {
-	if *soak > 0 || *harsh {
-		t.Skip("not part of a soak")
-	}
+	skipInSoak(t)
 	s := newSetup(t)
 	s.hosts = 3
 	for plant, wrong := range map[string]bool{"none": false, "answer-unmet": true} {

@@ -102,9 +102,7 @@ func TestOnlyALimitedDisksOwnSegmentsGoUncounted(t *testing.T) {
 // TestPlantedLeaksOfDescriptorsAreCaught samples a host while each of eight VMs in turn has its disk.
 // The last two are the unluckiest for a sound host, or else like the others.
 func TestPlantedLeaksOfDescriptorsAreCaught(t *testing.T) {
-	if *soak > 0 || *harsh {
-		t.Skip("not part of a soak")
-	}
+	skipInSoak(t)
 	t.Parallel()
 	s := newSetup(t)
 	s.hosts = 1
