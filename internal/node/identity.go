@@ -11,6 +11,7 @@ import (
 	"swarmboot/internal/image/piece"
 	"swarmboot/internal/node/records"
 	"swarmboot/internal/origin/catalog"
+	"swarmboot/internal/platform/process"
 	"swarmboot/internal/platform/vfs"
 )
 
@@ -51,9 +52,9 @@ func (n *Node) place() string {
 func (n *Node) machine() catalog.Machine {
 	m := catalog.Machine{Cards: networkCards(os.DirFS("/sys/class/net"))}
 	var folder syscall.Stat_t
-	boot, err := os.ReadFile("/proc/sys/kernel/random/boot_id")
-	if err == nil && syscall.Stat(n.path(), &folder) == nil {
-		m.Boot = fmt.Sprintf("%s %d", bytes.TrimSpace(boot), folder.Dev)
+	boot := process.Boot()
+	if boot != "" && syscall.Stat(n.path(), &folder) == nil {
+		m.Boot = fmt.Sprintf("%s %d", boot, folder.Dev)
 	}
 	return m
 }

@@ -5,7 +5,8 @@ import (
 	"errors"
 	"math/rand/v2"
 	"os"
-	"syscall"
+
+	"swarmboot/internal/platform/vfs"
 )
 
 // The reserve is files of no meaning. It gives a full disk the room to record a removal and to rewrite a pack.
@@ -69,14 +70,10 @@ func (s *Store) writeFiller(path string, filler []byte) error {
 // WithRoom repeats a small write that finds the disk full, giving up a little of the reserve each time.
 func (s *Store) WithRoom(write func() error) error {
 	for {
-		if err := write(); !noRoom(err) || !s.spend(1) {
+		if err := write(); !vfs.NoRoom(err) || !s.spend(1) {
 			return err
 		}
 	}
-}
-
-func noRoom(err error) bool {
-	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)
 }
 
 // spend deletes up to count files of the reserve, and reports whether there were any.

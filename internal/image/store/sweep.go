@@ -6,6 +6,7 @@ import (
 	"io/fs"
 
 	"swarmboot/internal/image/piece"
+	"swarmboot/internal/platform/vfs"
 )
 
 func (c *collection) sweep(ctx context.Context, doomed []*pack, live map[uint32][]location) error {
@@ -34,7 +35,7 @@ func (c *collection) sweep(ctx context.Context, doomed []*pack, live map[uint32]
 			bytes += more
 		}
 		err = c.replace(ctx, doomed[:count], live)
-		if noRoom(err) && c.spend(reserveFiles) { // only now, or whatever fills the disk could take it first
+		if vfs.NoRoom(err) && c.spend(reserveFiles) { // only now, or whatever fills the disk could take it first
 			continue
 		}
 		if err != nil {

@@ -7,7 +7,6 @@ import (
 	"path/filepath"
 	"strconv"
 	"sync"
-	"syscall"
 
 	"swarmboot/internal/platform/vfs"
 )
@@ -72,8 +71,7 @@ func (r *Reserve) writePart() error {
 func (r *Reserve) Do(operation func() error) error {
 	for {
 		err := operation()
-		full := errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)
-		if !full || !r.release() {
+		if !vfs.NoRoom(err) || !r.release() {
 			return err
 		}
 	}

@@ -5,6 +5,8 @@ import (
 	"sync/atomic"
 	"syscall"
 	"time"
+
+	"swarmboot/internal/platform/vfs"
 )
 
 const (
@@ -21,7 +23,7 @@ type Precedence struct{ cache atomic.Pointer[Cache] }
 // Do runs an operation, and repeats it for as long as it finds the disk full and the cache can give way.
 func (p *Precedence) Do(operation func() error) error {
 	err := operation()
-	for before := int64(-1); errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT); err = operation() {
+	for before := int64(-1); vfs.NoRoom(err); err = operation() {
 		c := p.cache.Load()
 		if c == nil {
 			break
