@@ -23,14 +23,6 @@ const (
 	fileVersion = 1
 )
 
-// Shelf is the store beside a replica.
-type Shelf interface {
-	Records() ([]store.Record, error)
-	Removed() ([]string, error)
-	Remove(names ...string) error
-	WithRoom(write func() error) error
-}
-
 // Config describes a replica.
 type Config struct {
 	Run   string   // new for each process, so that an origin is known under any address
@@ -108,23 +100,6 @@ func (r *Replica) damage() string {
 	return ""
 }
 
-// Look takes in what the store holds now. Calls must not overlap.
-func (r *Replica) Look() error {
-	records, err := r.Shelf.Records()
-	if err != nil {
-		return err
-	}
-	held, names := map[string]store.Record{}, map[string]Name{}
-	for _, record := range records {
-		held[record.Name], names[record.Name] = record, bound(record)
-	}
-	r.apply(Facts{Names: names})
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	r.held = held
-	return nil
-}
-
 // Changed returns a channel that is closed at the next change.
 func (r *Replica) Changed() <-chan struct{} {
 	r.mu.RLock()
@@ -147,35 +122,6 @@ func (r *Replica) apply(f Facts) {
 		close(r.changed)
 		r.changes, r.changed = next, make(chan struct{})
 	}
-}
-
-// commit merges facts. Names, tags and members are on disk before anyone sees them; hosts wait for SaveHosts.
-func (r *Replica) commit(f Facts) error {
-	r.apply(Facts{Hosts: f.Hosts})
-	if len(f.Names)+len(f.Tags)+len(f.Members) == 0 {
-		return nil
-	}
-	r.savingMain.Lock()
-	defer r.savingMain.Unlock()
-	r.mu.RLock()
-	news := Facts{Names: r.names.news(f.Names), Tags: r.tags.news(f.Tags), Members: r.members.news(f.Members)}
-	if len(news.Names)+len(news.Tags)+len(news.Members) == 0 {
-		r.mu.RUnlock()
-		return nil
-	}
-	all := Facts{Names: r.names.with(news.Names), Tags: r.tags.with(news.Tags), Members: r.members.with(news.Members)}
-	r.mu.RUnlock()
-	removed := slices.DeleteFunc(sortedKeys(news.Names), func(name string) bool { return !news.Names[name].removed() })
-	if len(removed) > 0 { // for the programs that use the store without an origin
-		if err := r.Shelf.WithRoom(func() error { return r.Shelf.Remove(removed...) }); err != nil {
-			return fmt.Errorf("recording a removal: %w", err)
-		}
-	}
-	if err := r.Shelf.WithRoom(func() error { return r.write(mainFile, all) }); err != nil {
-		return fmt.Errorf("saving the catalogue: %w", err)
-	}
-	r.apply(news)
-	return nil
 }
 
 // SaveHosts writes the hosts, if they have changed. Callers that overlap share a write.
