@@ -14,7 +14,7 @@ const (
 	pageOverhead = 96 // bytes of memory that a page takes even while it is spilled
 	leastPages   = 2  // in memory: a write changes up to two
 	leastFiles   = 2  // segments kept open
-	otherFiles   = 3  // the mark, the spill file, and a checkpoint being written
+	otherFiles   = 4  // the mark, the receipt, the spill file, and a checkpoint being written
 )
 
 // Budget bounds the memory and the descriptors of all the overlays that share it.

@@ -63,10 +63,11 @@ func (c checkpoint) writeTo(w io.Writer, extents extentWalk) (size int64, err er
 
 var errBadCheckpoint = fmt.Errorf("%w: its checkpoint is not sound", ErrDamaged)
 
-// readCheckpoint checks a checkpoint of that size, and passes its extents to add.
+// readCheckpoint checks a checkpoint of that size, and passes its extents to add, which must be forgotten if it fails.
+// The checksum comes last, since damage may have given the file a length that takes hours to read.
 func readCheckpoint(file io.ReaderAt, size int64, add func(extent)) (checkpoint, error) {
-	if err := checkCheckpointSum(file, size); err != nil {
-		return checkpoint{}, err
+	if size < checkpointSize(0, 0) {
+		return checkpoint{}, errBadCheckpoint
 	}
 	r := bufio.NewReaderSize(io.NewSectionReader(file, 0, size-sumSize), int(min(size, streamBuffer)))
 	p := make([]byte, checkpointHeaderSize)
@@ -78,6 +79,9 @@ func readCheckpoint(file io.ReaderAt, size int64, add func(extent)) (checkpoint,
 		return c, errBadCheckpoint
 	}
 	if c.version < optionalMark || c.version > formatVersion {
+		if err := checkCheckpointSum(file, size); err != nil {
+			return c, err
+		}
 		return c, fmt.Errorf("its format is version %d, and this program reads versions up to %d", c.version, formatVersion)
 	}
 	count, rest := le.Uint64(p[24:]), uint64(size-checkpointSize(0, 0))
@@ -87,7 +91,10 @@ func readCheckpoint(file io.ReaderAt, size int64, add func(extent)) (checkpoint,
 	if err := c.readSegments(r, count); err != nil {
 		return c, err
 	}
-	return c, c.readExtents(r, (rest-count*segmentEntrySize)/extentSize, add)
+	if err := c.readExtents(r, (rest-count*segmentEntrySize)/extentSize, add); err != nil {
+		return c, err
+	}
+	return c, checkCheckpointSum(file, size)
 }
 
 func checkCheckpointSum(file io.ReaderAt, size int64) error {

@@ -201,7 +201,7 @@ func (d *Disk) saveCheckpoint() error {
 		if err != nil {
 			return err
 		}
-		return d.flushAndMark() // the checkpoint relies on every record that changed the map during the walks
+		return d.flush() // the checkpoint relies on every record that changed the map during the walks
 	}); err != nil {
 		return err
 	}

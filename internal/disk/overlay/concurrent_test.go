@@ -77,7 +77,7 @@ func TestFlushesShareSyncsAndBlockNoWrite(t *testing.T) {
 	disk := created(t, 1)
 	d := opened(t, disk, newPolicy(0))
 	defer d.Close()
-	must.Pass(t, d.WriteAt([]byte{1}, 0), d.Flush()) // a segment's first flush syncs the mark too
+	must.Pass(t, d.WriteAt([]byte{1}, 0), d.Flush())
 	reached, resume, syncs := pauseAt(disk, crashfs.Sync)
 	must.Pass(t, d.Flush(), d.WriteAt([]byte{1}, 0))
 	var flushes errgroup.Group
@@ -89,7 +89,7 @@ func TestFlushesShareSyncsAndBlockNoWrite(t *testing.T) {
 	}
 	close(resume)
 	must.Pass(t, flushes.Wait(), d.Flush())
-	if syncs.Load() != 2 {
+	if syncs.Load() != 4 { // two of the log, each followed by one of the mark
 		t.Fatalf("%d syncs", syncs.Load())
 	}
 	expectSectorsFrom(t, recovered(t, disk.Crash(), tiny), contents(t, d))

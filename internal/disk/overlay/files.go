@@ -48,10 +48,7 @@ func (d *Disk) readLog(s *segment, p []byte, pos int64, wait bool) error {
 			d.keepOpen(s, file)
 		}
 	}
-	if errors.Is(err, io.EOF) {
-		return s.cutShort()
-	}
-	return err
+	return s.damagedIfShort(err)
 }
 
 func (d *Disk) openSegment(s *segment, flag int) (vfs.File, error) {
@@ -60,6 +57,13 @@ func (d *Disk) openSegment(s *segment, flag int) (vfs.File, error) {
 }
 
 func (s *segment) cutShort() error { return fmt.Errorf("%w: %s is cut short", ErrDamaged, s.name()) }
+
+func (s *segment) damagedIfShort(err error) error {
+	if errors.Is(err, io.EOF) {
+		return s.cutShort()
+	}
+	return err
+}
 
 func (s *segment) damagedIfMissing(err error) error {
 	if errors.Is(err, fs.ErrNotExist) {
@@ -141,7 +145,7 @@ func (d *Disk) closeFiles() error {
 	d.files.closed = true
 	d.files.mu.Unlock()
 	err := d.closeSegments(func(*segment) bool { return true })
-	for _, file := range []vfs.File{d.mark, d.spill.file} {
+	for _, file := range []vfs.File{d.mark, d.receipts.file, d.spill.file} {
 		if file != nil {
 			err = errors.Join(err, file.Close())
 		}

@@ -30,7 +30,7 @@ func (d *Disk) logEnd() int64 {
 	return d.end
 }
 
-// Flush makes every finished write survive a power loss. Concurrent flushes share one sync.
+// Flush makes every finished write survive a power loss, and any later loss of it be noticed. Concurrent flushes share one sync.
 // After a sync has failed, every flush and write fails until the overlay is opened again.
 func (d *Disk) Flush() error {
 	d.mu.Lock()
@@ -42,18 +42,25 @@ func (d *Disk) Flush() error {
 // flush is Flush for the overlay's own needs, which say nothing of the guest's habits.
 func (d *Disk) flush() error {
 	target := d.logEnd()
-	if d.durable.Load() < target {
+	if d.marked.Load() < target {
 		d.syncing.Lock()
 		defer d.syncing.Unlock()
 	}
-	if err := d.usable(); err != nil || d.durable.Load() >= target {
+	if err := d.usable(); err != nil || d.marked.Load() >= target {
 		return err
 	}
 	return d.syncLog()
 }
 
-// syncLog makes the whole log durable. The caller holds d.syncing.
+// syncLog makes the whole log durable, and then the mark, which must never be ahead of it. The caller holds d.syncing.
 func (d *Disk) syncLog() error {
+	if err := d.syncRecords(); err != nil {
+		return err
+	}
+	return d.syncMark()
+}
+
+func (d *Disk) syncRecords() error {
 	d.mu.RLock()
 	log, end := d.segments, d.end
 	d.mu.RUnlock()
@@ -72,7 +79,6 @@ func (d *Disk) syncLog() error {
 	}
 	d.worthPadding.Store(d.unsynced == nil && end-durable < d.policy.padding/2 && time.Since(began) >= d.policy.slowSync)
 	d.durable.Store(end)
-	_ = d.writeMark(grown) // the log is safe without
 	if grown {
 		d.syncedBefore(head.start)
 	}

@@ -48,6 +48,9 @@ type Options struct {
 	// It is off because such an overlay must never be opened after a power loss, which only the caller can know of.
 	// Turn it on for a disk that cannot outlive its job. See journal/flushes.md.
 	Unsynced bool
+
+	// InUse says that a client from before this Open may come back, and counts on every write that was acknowledged to it.
+	InUse bool
 }
 
 // Disk is an open overlay, safe for concurrent use. No lock is held while the base is read.
@@ -60,6 +63,7 @@ type Disk struct {
 	size, baseSize int64
 	salt           salt
 	policy         policy
+	inherited      int64 // the start of the last segment that Open found, or -1
 
 	wake, stop chan struct{}
 	background sync.WaitGroup
@@ -75,10 +79,12 @@ type Disk struct {
 	unsynced     *vfs.Unsynced // is fs, until every sync that it left out has been made up for
 	mark         vfs.File
 	durable      atomic.Int64 // the log is synced up to here; set under syncing
+	marked       atomic.Int64 // the mark is known to say so, durably, up to here; set under syncing
 	worthPadding atomic.Bool  // the last sync was small, and waited for a device
 
 	appending sync.Mutex // held from choosing a record's position until it is in the map
 	padded    int64      // zeros have been written up to this log position; changed under appending
+	receipts  receipts
 
 	mu       sync.RWMutex // never held during I/O
 	extents  extentMap    // changed under appending too
@@ -137,14 +143,14 @@ func random() uint64 {
 // Open recovers the overlay in dir, which must not be open elsewhere. It never reads base.
 func Open(disk vfs.FS, dir string, base Base, o Options) (*Disk, error) {
 	p := newPolicy(o.Limit)
-	p.budget, p.room, p.log, p.unsynced = o.Budget, o.Room, o.Log, o.Unsynced
+	p.budget, p.room, p.log, p.unsynced, p.inUse = o.Budget, o.Room, o.Log, o.Unsynced, o.InUse
 	return open(disk, dir, base, o.Size, p)
 }
 
 func open(disk vfs.FS, dir string, base Base, size int64, p policy) (*Disk, error) {
 	d := &Disk{
 		fs: disk, dir: dir, base: base, size: cmp.Or(size, base.Size()), baseSize: base.Size(), policy: p,
-		wake: make(chan struct{}, 1), stop: make(chan struct{}), revision: random(),
+		wake: make(chan struct{}, 1), stop: make(chan struct{}), revision: random(), inherited: -1,
 	}
 	if d.size < d.baseSize || d.size > maxPosition {
 		return nil, fmt.Errorf("disk size %d is not between the image's size, %d, and 2^62", d.size, d.baseSize)
@@ -198,8 +204,8 @@ func (d *Disk) Close() error {
 	d.appending.Lock()
 	defer d.appending.Unlock()
 	err := d.syncLog()
-	if err == nil && d.end > 0 {
-		_ = d.writeMark(true) // the log is safe without
+	if err == nil && d.unsynced == nil {
+		d.dropReceipts("")
 	}
 	return errors.Join(err, d.release())
 }

@@ -22,6 +22,7 @@ type policy struct {
 	room        *Room
 	log         *slog.Logger // nil until open gives it one
 	unsynced    bool
+	inUse       bool
 	limit       int64         // bytes on disk; 0 = none
 	segmentSize int64         // a segment this long takes no more records
 	recordSize  int64         // the most data in one record; a multiple of chunkSize

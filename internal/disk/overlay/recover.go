@@ -4,8 +4,10 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"slices"
+	"syscall"
 
 	"swarmboot/internal/platform/vfs"
 )
@@ -25,13 +27,19 @@ func (d *Disk) recover() error {
 	if version == optionalMark {
 		flag = os.O_CREATE
 	}
-	marked, markErr := d.openMark(flag)
+	marked, exact, markErr := d.openMark(flag)
 	if markErr != nil && (version != optionalMark || !errors.Is(markErr, errNoMark)) {
 		return markErr
 	}
 	durable := max(d.end, marked)
-	if err := d.replay(starts, durable); err != nil {
+	// Only an exact mark shows that what cannot be read was never flushed.
+	unflushed := func(err error) bool { return exact && d.end >= durable && errors.Is(err, syscall.EIO) }
+	stop, err := d.replay(starts, durable)
+	if err != nil {
 		return err
+	}
+	if stop != nil && !errors.Is(stop, ErrDamaged) && !unflushed(stop) {
+		return stop
 	}
 	if markErr != nil && d.end == 0 {
 		return markErr // either all writes are lost or there were none, so refusing loses nothing
@@ -41,13 +49,20 @@ func (d *Disk) recover() error {
 	}
 	for _, start := range starts {
 		proven, err := d.provenDurable(start, starts)
-		if err != nil {
+		if err != nil && !unflushed(err) {
 			return err
 		}
 		marked = max(marked, proven)
 	}
 	if d.end < marked {
 		return fmt.Errorf("%w: its log was flushed up to byte %d, but is sound only up to %d", ErrDamaged, marked, d.end)
+	}
+	acknowledged, err := d.findReceipts()
+	if err != nil {
+		return err
+	}
+	if d.end < acknowledged {
+		return errLostUnflushed(acknowledged, d.end, stop)
 	}
 	if err := d.settle(starts, durable); err != nil {
 		return err
@@ -106,15 +121,15 @@ func (d *Disk) checkSegments() error {
 	return nil
 }
 
-// replay applies records until one is not sound. A segment named for the position reached
+// replay applies records until one is not sound or cannot be read, and says which in stop. A segment named for the position reached
 // continues the log.
-func (d *Disk) replay(starts []int64, durable int64) error {
+func (d *Disk) replay(starts []int64, durable int64) (stop, err error) {
 	for {
 		n := len(d.segments)
 		if _, named := slices.BinarySearch(starts, d.end); named && (n == 0 || d.segments[n-1].start != d.end) {
 			d.segments = append(d.segments, &segment{start: d.end, end: d.end})
 		} else if n == 0 {
-			return nil
+			return nil, nil
 		}
 		head := d.segments[len(d.segments)-1]
 		if head.file.Load() == nil {
@@ -123,19 +138,17 @@ func (d *Disk) replay(starts []int64, durable int64) error {
 			}
 			file, err := d.openSegment(head, os.O_RDWR)
 			if err != nil {
-				return err
+				return nil, err
 			}
 			d.keepOpen(head, file)
 		}
 		h, err := d.nextRecord(head, durable)
-		if errors.Is(err, ErrDamaged) {
-			return nil
-		} else if err != nil {
-			return err
+		if err != nil {
+			return err, nil
 		}
 		_ = d.spillExcess() // on a full disk the map stays in memory
 		if err := d.loadPages(h); err != nil {
-			return err
+			return nil, err
 		}
 		d.apply(head, h)
 	}
@@ -146,26 +159,7 @@ func (d *Disk) replay(starts []int64, durable int64) error {
 func (d *Disk) nextRecord(s *segment, durable int64) (header, error) {
 	buf := recordBuffers.Get().(*recordBuffer)
 	defer recordBuffers.Put(buf)
-	if err := d.readLog(s, buf[:headerSize], d.end, true); err != nil {
-		return header{}, err
-	}
-	h, ok := d.salt.parseHeader(buf[:headerSize], d.end)
-	if !ok {
-		return h, ErrDamaged
-	}
-	if d.end < durable {
-		return h, nil
-	}
-	body := buf[headerSize:h.size()]
-	if err := d.readLog(s, body, d.end+headerSize, true); err != nil {
-		return h, err
-	}
-	if sum, ok := d.salt.checkChunks(body, d.end+headerSize); !ok || sum != h.bodySum {
-		return h, ErrDamaged
-	}
-	// After a failed sync the record may be in memory only, yet clean. Make it dirty again.
-	_, err := s.unsynced().WriteAt(buf[:h.size()], d.end-s.start)
-	return h, err
+	return d.readRecord(buf, s, s.unsynced(), d.end, d.end >= durable)
 }
 
 // provenDurable searches a segment, past the end of the replay, for headers that say how far the
@@ -179,24 +173,32 @@ func (d *Disk) provenDurable(start int64, starts []int64) (durable int64, err er
 		return 0, err
 	}
 	defer file.Close()
-	size, err := file.Size()
-	pos := max(start, d.end)
-	if err != nil || start+size <= pos {
-		return 0, err
-	}
-	rest := make([]byte, start+size-pos)
-	if _, err := file.ReadAt(rest, pos-start); err != nil {
-		return 0, err
-	}
-	for {
-		i := bytes.Index(rest, []byte(recordMagic))
-		if i < 0 {
-			return durable, nil
+	buf := recordBuffers.Get().(*recordBuffer)
+	defer recordBuffers.Put(buf)
+	// No record starts further in, whatever length damage has given the file. The steps overlap by a header.
+	for pos := max(start, d.end); pos < start+maxSegmentSize; pos += int64(len(buf) - headerSize) {
+		n, err := file.ReadAt(buf[:], pos-start)
+		durable = max(durable, d.salt.latestDurable(buf[:n], pos))
+		if errors.Is(err, io.EOF) {
+			break
+		} else if err != nil {
+			return durable, err
 		}
-		if h, ok := d.salt.parseHeader(rest[i:], pos+int64(i)); ok {
+	}
+	return durable, nil
+}
+
+// latestDurable returns the most that any header in p, which was found at pos, says had been synced.
+func (s salt) latestDurable(p []byte, pos int64) (durable int64) {
+	for {
+		i := bytes.Index(p, []byte(recordMagic))
+		if i < 0 {
+			return durable
+		}
+		if h, ok := s.parseHeader(p[i:], pos+int64(i)); ok {
 			durable = max(durable, h.durable)
 		}
-		rest, pos = rest[i+1:], pos+int64(i)+1
+		p, pos = p[i+1:], pos+int64(i)+1
 	}
 }
 
@@ -205,16 +207,27 @@ func (d *Disk) provenDurable(start int64, starts []int64) (durable int64, err er
 func (d *Disk) settle(starts []int64, durable int64) error {
 	if n := len(d.segments); n > 0 {
 		head := d.segments[n-1]
+		d.inherited = head.start
 		if err := head.unsynced().Truncate(d.end - head.start); err != nil {
 			return err
 		}
 	}
+	for _, s := range slices.Backward(d.segments) {
+		if err := d.resyncRecords(s, s.unsynced(), max(s.start, durable)); err != nil {
+			return err
+		}
+		if s.start <= durable {
+			break
+		}
+	}
 	// This also makes the checkpoint's name durable before the files that it replaces go.
-	if err := errors.Join(syncSince(d.segments, durable), d.fs.SyncDir(d.dir)); err != nil {
+	if err := d.fs.SyncDir(d.dir); err != nil {
 		return err
 	}
 	d.durable.Store(d.end)
-	_ = d.writeMark(d.end > 0) // the log is safe without
+	if d.end > 0 {
+		_ = d.resyncMark() // the disk can be read without, and the first flush tries again
+	}
 	if n := len(d.segments); n > 0 {
 		d.syncedBefore(d.segments[n-1].start)
 	}

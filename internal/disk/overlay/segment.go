@@ -33,6 +33,26 @@ func (list segments) holding(pos int64) *segment {
 	return list[sort.Search(len(list), func(i int) bool { return list[i].start > pos })-1]
 }
 
+// readRecord reads and checks the header at pos in s, whose file it is given, and the body too if it is to be whole.
+func (d *Disk) readRecord(buf *recordBuffer, s *segment, file vfs.File, pos int64, whole bool) (header, error) {
+	if _, err := file.ReadAt(buf[:headerSize], pos-s.start); err != nil {
+		return header{}, s.damagedIfShort(err)
+	}
+	h, sound := d.salt.parseHeader(buf[:headerSize], pos)
+	if sound && whole {
+		body := buf[headerSize:h.size()]
+		if _, err := file.ReadAt(body, pos+headerSize-s.start); err != nil {
+			return h, s.damagedIfShort(err)
+		}
+		sum, ok := d.salt.checkChunks(body, pos+headerSize)
+		sound = ok && sum == h.bodySum
+	}
+	if !sound {
+		return h, fmt.Errorf("%w: the record at byte %d of %s is not sound", ErrDamaged, pos-s.start, s.name())
+	}
+	return h, nil
+}
+
 var chunkBuffers = sync.Pool{New: func() any { return new([]byte) }}
 
 // readExtent fills p with e's data, after checking every chunk that it touches.

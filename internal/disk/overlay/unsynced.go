@@ -1,7 +1,6 @@
 package overlay
 
 import (
-	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -21,7 +20,7 @@ func (d *Disk) MakeDurable() error {
 	return d.flush()
 }
 
-// catchUp makes up for the syncs that were left out.
+// catchUp makes up for the syncs that were left out. Nothing has watched the kernel write these files, so it checks and rewrites them all.
 func (d *Disk) catchUp() error {
 	d.maintaining.Lock()
 	defer d.maintaining.Unlock()
@@ -31,17 +30,8 @@ func (d *Disk) catchUp() error {
 		return err
 	}
 	d.unsynced.StartSyncing()
-	d.mu.RLock()
-	log := d.segments
-	d.mu.RUnlock()
-	names := []string{checkpointName, markName}
-	for _, s := range log {
-		names = append(names, s.name())
-	}
-	for _, name := range names {
-		if err := d.syncByName(name); err != nil {
-			return d.failedSync(err)
-		}
+	if err := d.resyncFiles(); err != nil {
+		return d.failedSync(err)
 	}
 	for _, dir := range []string{d.dir, filepath.Dir(filepath.Clean(d.dir))} {
 		if err := d.fs.SyncDir(dir); err != nil {
@@ -52,10 +42,24 @@ func (d *Disk) catchUp() error {
 	return nil
 }
 
-func (d *Disk) syncByName(name string) error {
-	file, err := d.fs.OpenFile(d.path(name), os.O_RDONLY, 0)
+func (d *Disk) resyncFiles() error {
+	if err := d.withFile(checkpointName, resyncCheckpoint); err != nil {
+		return err
+	}
+	c, _ := d.snapshot()
+	for _, s := range c.segments {
+		if err := d.withFile(s.name(), func(file vfs.File) error { return d.resyncRecords(s, file, s.start) }); err != nil {
+			return err
+		}
+	}
+	return d.resyncMark()
+}
+
+func (d *Disk) withFile(name string, use func(vfs.File) error) error {
+	file, err := d.fs.OpenFile(d.path(name), os.O_RDWR, 0)
 	if err != nil {
 		return fmt.Errorf("%w: %w", vfs.ErrSyncNotTried, err)
 	}
-	return errors.Join(file.Sync(), file.Close())
+	defer file.Close()
+	return use(file)
 }

@@ -81,6 +81,11 @@ func (d *Disk) appendRecord(h header, data []byte, by author) error {
 	if _, err := head.unsynced().WriteAt(d.salt.encode(buf[:], d.end, h, data), d.end-head.start); err != nil {
 		return err
 	}
+	if by == byGuest {
+		if err := d.acknowledge(h.size()); err != nil {
+			return err
+		}
+	}
 	d.mu.Lock()
 	d.apply(head, h)
 	if by == byGuest {

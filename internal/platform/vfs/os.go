@@ -6,6 +6,8 @@ import (
 	"os"
 
 	"golang.org/x/sys/unix"
+
+	"swarmboot/internal/platform/process"
 )
 
 // OS is the machine's file system.
@@ -20,6 +22,8 @@ func (osFS) Rename(from, to string) error                 { return os.Rename(fro
 func (osFS) Link(from, to string) error                   { return os.Link(from, to) }
 func (osFS) Remove(path string) error                     { return os.Remove(path) }
 func (osFS) RemoveAll(path string) error                  { return os.RemoveAll(path) }
+
+func (osFS) Boot() string { return process.Boot() }
 
 func (osFS) SyncDir(path string) error {
 	dir, err := os.Open(path)

@@ -2,6 +2,7 @@ package powercut
 
 import (
 	"bufio"
+	"crypto/rand"
 	"encoding/gob"
 	"errors"
 	"fmt"
@@ -47,6 +48,9 @@ func (d *Disk) Ended(powerLost bool) error {
 	}
 	if powerLost {
 		d.model = d.model.Crash()
+		if err := os.WriteFile(d.Journal()+bootSuffix, []byte(rand.Text()), 0o600); err != nil {
+			return err
+		}
 	}
 	// Even a plain kill needs this, as it may fall between an operation and its entry.
 	if err := d.empty(d.Dir); err != nil {

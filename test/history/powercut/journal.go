@@ -17,6 +17,9 @@ import (
 // Variable is the environment variable that names a process's journal.
 const Variable = "POWERCUT_JOURNAL"
 
+// bootSuffix, after a journal's path, names a file that each power loss changes.
+const bootSuffix = ".boot"
+
 // syncTime is how long a sync takes. It covers what was written before its middle.
 const syncTime = 10 * time.Millisecond
 
@@ -44,17 +47,21 @@ func Install() {
 		if err != nil {
 			panic(err)
 		}
-		vfs.OS = &journal{FS: vfs.OS, out: gob.NewEncoder(file), room: room{marker: path + fullSuffix}}
+		boot, _ := os.ReadFile(path + bootSuffix) // absent until the first power loss
+		vfs.OS = &journal{FS: vfs.OS, boot: string(boot), out: gob.NewEncoder(file), room: room{marker: path + fullSuffix}}
 	}
 }
 
 type journal struct {
 	vfs.FS
+	boot  string
 	mu    sync.Mutex // keeps the journal in the order of the operations
 	out   *gob.Encoder
 	files int
 	room  room
 }
+
+func (j *journal) Boot() string { return j.FS.Boot() + j.boot }
 
 func (j *journal) do(s *step, operation func() error) error {
 	j.mu.Lock()

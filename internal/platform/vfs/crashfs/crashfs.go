@@ -60,6 +60,7 @@ type FS struct {
 	clock    uint64       // counts name changes
 	capacity int64        // 0 = no limit
 	crashes  int
+	remounts int
 }
 
 // New returns an empty file system. The seed decides what its crashes keep.
@@ -80,7 +81,7 @@ func (f *FS) SetCapacity(bytes int64) {
 	f.capacity = bytes
 }
 
-// Used returns the total length of all files that have a name.
+// Used returns the total length of all files that have a name. One that was never written to is a hole, and has none.
 func (f *FS) Used() int64 {
 	f.mu.Lock()
 	defer f.mu.Unlock()
@@ -95,8 +96,11 @@ func (f *FS) Space(string) (free, size int64, err error) {
 	return max(0, size-f.root.used(map[*node]bool{})), size, nil
 }
 
-// Mounting implements vfs.FS. Crash changes it, and Kill does not.
-func (f *FS) Mounting(string) string { return strconv.Itoa(f.crashes) }
+// Mounting implements vfs.FS. Crash and Remount change it, and Kill does not.
+func (f *FS) Mounting(string) string { return strconv.Itoa(f.crashes + f.remounts) }
+
+// Boot implements vfs.FS. Only Crash changes it.
+func (f *FS) Boot() string { return strconv.Itoa(f.crashes) }
 
 // Crash returns what a power loss now could leave: all that was synced, and a random share of
 // the other sector writes, truncations and name changes. Each call draws again. f is unchanged,
@@ -129,7 +133,7 @@ func (f *FS) Kill() *FS {
 func (f *FS) clone() *FS {
 	copies := map[*node]*node{}
 	twin := New(f.random.Uint64())
-	twin.root, twin.clock, twin.crashes = f.root.clone(copies), f.clock, f.crashes
+	twin.root, twin.clock, twin.crashes, twin.remounts = f.root.clone(copies), f.clock, f.crashes, f.remounts
 	for _, change := range f.unsynced {
 		change = slices.Clone(change)
 		for i, b := range change {
@@ -145,7 +149,7 @@ func (n *node) clone(copies map[*node]*node) *node {
 		return copies[n]
 	}
 	twin := &node{
-		mode: n.mode, modified: n.modified,
+		mode: n.mode, modified: n.modified, written: n.written, failed: slices.Clone(n.failed), unreported: n.unreported,
 		data: slices.Clone(n.data), synced: slices.Clone(n.synced), dirty: slices.Clone(n.dirty),
 		names: maps.Clone(n.names), syncedNames: maps.Clone(n.syncedNames),
 	}
@@ -162,7 +166,7 @@ func (n *node) clone(copies map[*node]*node) *node {
 func (n *node) losePower(keep func() bool, seen map[*node]bool) {
 	seen[n] = true
 	n.persist(keep)
-	n.data = slices.Clone(n.synced)
+	n.data, n.failed, n.unreported = slices.Clone(n.synced), nil, false
 	clear(n.names)
 	for _, name := range slices.Sorted(maps.Keys(n.syncedNames)) {
 		child := n.syncedNames[name].target
@@ -180,7 +184,10 @@ func (n *node) used(seen map[*node]bool) int64 {
 		return 0
 	}
 	seen[n] = true
-	total := int64(len(n.data))
+	var total int64
+	if n.written {
+		total = int64(len(n.data))
+	}
 	for _, child := range n.names {
 		total += child.used(seen)
 	}

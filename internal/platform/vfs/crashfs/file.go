@@ -20,6 +20,9 @@ type node struct {
 
 	data, synced []byte
 	dirty        []dataChange // since the last Sync, oldest first
+	written      bool
+	failed       []int // the offsets of sectors that are clean, but that the device never took
+	unreported   bool  // the next Sync fails for that
 
 	names       map[string]*node
 	syncedNames map[string]binding
@@ -49,6 +52,7 @@ func (n *node) write(p []byte, off int) {
 	}
 	n.data, n.modified = resize(n.data, max(len(n.data), off+len(p))), time.Now()
 	copy(n.data[off:], p)
+	n.written = true
 	for at := off - off%SectorSize; at < off+len(p); at += SectorSize {
 		n.dirty = append(n.dirty, dataChange{at, slices.Clone(n.data[at:min(at+SectorSize, len(n.data))])})
 	}
@@ -155,12 +159,16 @@ func (f *file) Truncate(size int64) error {
 func (f *file) Sync() error {
 	err := f.do(Sync, anyAccess, func() error {
 		f.node.persist(func() bool { return true })
+		if f.node.unreported {
+			return syscall.EIO
+		}
 		return nil
 	})
 	if err != nil && !errors.Is(err, ErrPowerLost) && !errors.Is(err, fs.ErrClosed) {
 		f.fs.mu.Lock()
 		defer f.fs.mu.Unlock()
-		f.node.dirty = slices.DeleteFunc(f.node.dirty, func(c dataChange) bool { return c.sector != nil })
+		f.node.failWriteBack()
+		f.node.unreported = false
 	}
 	return err
 }

@@ -1,0 +1,85 @@
+package overlay
+
+import (
+	"fmt"
+	"os"
+	"strings"
+
+	"swarmboot/internal/platform/vfs"
+)
+
+// A receipt is an empty, sparse file that says how far the guest's writes have been acknowledged: as far as the position in
+// its name, plus its length. It lets recovery tell a torn tail from records that the device failed to take, which no power loss
+// has excused. Names and lengths are kept in the file system's journal, whereas a file's contents would be lost with those records.
+const receiptName = "acknowledged v1 %016x %s" // ends in "boot=ID,mounting=ID"
+
+// receipts are an overlay's. Disk.appending guards them.
+type receipts struct {
+	file  vfs.File // nil until the guest writes
+	start int64    // of file
+	stamp string   // for new ones
+	names []string // of all that are in the folder; that of file is the last
+}
+
+// findReceipts returns the position that the log must reach. A receipt from another boot says nothing.
+// Nor does one from another mounting of the file system, which is like a power loss, unless the guest has outlived that.
+func (d *Disk) findReceipts() (acknowledged int64, err error) {
+	boot := d.fs.Boot()
+	thisBoot := "boot=" + boot + ","
+	d.receipts.stamp = thisBoot + "mounting=" + d.fs.Mounting(d.dir)
+	entries, err := d.fs.ReadDir(d.dir)
+	for _, entry := range entries {
+		var start int64
+		var stamp string
+		if _, err := fmt.Sscanf(entry.Name(), receiptName, &start, &stamp); err != nil {
+			continue
+		}
+		d.receipts.names = append(d.receipts.names, entry.Name())
+		if boot != "" && (stamp == d.receipts.stamp || d.policy.inUse && strings.HasPrefix(stamp, thisBoot)) {
+			info, err := entry.Info()
+			if err != nil {
+				return 0, err
+			}
+			acknowledged = max(acknowledged, start+info.Size())
+		}
+	}
+	return acknowledged, err
+}
+
+// errLostUnflushed takes why the replay stopped, if it had begun.
+func errLostUnflushed(acknowledged, sound int64, stop error) error {
+	cause := ErrDamaged
+	if stop != nil {
+		cause = stop
+	}
+	return fmt.Errorf("%w; so writes that the guest had not flushed are missing, from byte %d of the log to %d. "+
+		"To give them up, stop the guest, delete the files `acknowledged*` in that folder, and run `attach --resume`", cause, sound, acknowledged)
+}
+
+// acknowledge notes that the record at the end of the log, which is of that size, may be acknowledged. The caller holds d.appending.
+func (d *Disk) acknowledge(size int64) error {
+	r := &d.receipts
+	if r.file == nil || d.end-r.start > d.policy.segmentSize { // so it never looks huge to a tool that copies it
+		name := fmt.Sprintf(receiptName, d.end, r.stamp)
+		file, err := d.fs.OpenFile(d.path(name), os.O_WRONLY|os.O_CREATE, 0o600)
+		if err != nil {
+			return err
+		}
+		d.dropReceipts(name)
+		r.file, r.start, r.names = file, d.end, []string{name}
+	}
+	return r.file.Truncate(d.end + size - r.start)
+}
+
+// dropReceipts removes all but one. Any that is left behind says no more than the truth.
+func (d *Disk) dropReceipts(except string) {
+	if d.receipts.file != nil {
+		_ = d.receipts.file.Close()
+	}
+	for _, name := range d.receipts.names {
+		if name != except {
+			_ = d.fs.Remove(d.path(name))
+		}
+	}
+	d.receipts.file, d.receipts.names = nil, nil
+}

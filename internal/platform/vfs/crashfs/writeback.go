@@ -1,0 +1,58 @@
+package crashfs
+
+import (
+	"slices"
+)
+
+// FailWriteBack is the kernel trying to write out every file by itself, while the device fails. As on Linux, the dirty sectors
+// become clean, names and lengths are unharmed, and the next Sync of each such file fails, even in another process.
+func (f *FS) FailWriteBack() { f.eachFile((*node).failWriteBack) }
+
+// Evict drops clean sectors from memory, so those that the device failed to take read as they did before, or as zeros.
+func (f *FS) Evict() { f.eachFile((*node).evict) }
+
+// Remount unmounts the file system cleanly and mounts it again. No file may be open.
+func (f *FS) Remount() {
+	f.eachFile(func(n *node) {
+		n.persist(func() bool { return true })
+		n.evict()
+		n.unreported = false
+	})
+	f.remounts++
+}
+
+func (f *FS) eachFile(visit func(*node)) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.root.eachFile(visit)
+}
+
+func (n *node) eachFile(visit func(*node)) {
+	if !n.mode.IsDir() {
+		visit(n)
+	}
+	for _, child := range n.names {
+		child.eachFile(visit)
+	}
+}
+
+func (n *node) failWriteBack() {
+	n.dirty = slices.DeleteFunc(n.dirty, func(c dataChange) bool {
+		if c.sector != nil {
+			n.failed, n.unreported = append(n.failed, c.off), true
+		}
+		return c.sector != nil
+	})
+}
+
+func (n *node) evict() {
+	for _, off := range n.failed {
+		rewritten := slices.ContainsFunc(n.dirty, func(c dataChange) bool { return c.off == off && c.sector != nil })
+		if !rewritten && off < len(n.data) {
+			sector := n.data[off:min(off+SectorSize, len(n.data))]
+			clear(sector)
+			copy(sector, n.synced[min(off, len(n.synced)):])
+		}
+	}
+	n.failed = nil
+}
