@@ -76,8 +76,28 @@ func (o *Origin) meet(ctx context.Context, q catalog.Quorum, _ struct{}) (int, e
 	return o.catalog.Origins(), err
 }
 
+// A binding is the catalogue's Bind or Begin.
+type binding = func(context.Context, catalog.Quorum, store.Record) (store.Record, error)
+
+func (o *Origin) binder(bind binding) binding {
+	return func(ctx context.Context, q catalog.Quorum, record store.Record) (store.Record, error) {
+		return o.bind(ctx, q, record, bind)
+	}
+}
+
+// claim takes in what `publish --store` has made of a word, and keeps it waiting until release.
+// A disk that cannot be locked cannot be published into either.
+func (o *Origin) claim(ctx context.Context, word string) (release func()) {
+	release, err := o.store.ShareNames(ctx)
+	if err != nil {
+		release = func() {}
+	}
+	o.notice(word)
+	return release
+}
+
 // bind gives an uploaded image its name. Every origin has the name before any offers the image.
-func (o *Origin) bind(ctx context.Context, q catalog.Quorum, record store.Record) (_ store.Record, err error) {
+func (o *Origin) bind(ctx context.Context, q catalog.Quorum, record store.Record, bind binding) (_ store.Record, err error) {
 	from := callerOf(ctx)
 	if err := cmp.Or(record.Check(), from.MayAdd(record.Name)); err != nil {
 		return record, refused("%w", err)
@@ -96,7 +116,28 @@ func (o *Origin) bind(ctx context.Context, q catalog.Quorum, record store.Record
 		}
 	}
 	record.Published = time.Now().UTC()
-	return o.catalog.Bind(ctx, q, record)
+	defer o.claim(ctx, record.Name)()
+	return bind(ctx, q, record)
+}
+
+// finishCommit lets hosts attach a commit, and moves its tag in the same change. Once that is made the commit has
+// succeeded, however many origins have heard of it.
+func (o *Origin) finishCommit(ctx context.Context, q catalog.Quorum, t catalog.Tagging) (done catalog.Tagged, err error) {
+	from := callerOf(ctx)
+	if err := from.MayAdd(t.Image.Name); err != nil {
+		return done, refused("%w", err)
+	} else if t.Tag != "" && from.Role == keys.Contributor {
+		return done, refused("a contributor's key may not move a tag")
+	}
+	if t.Tag == "" {
+		done, err = o.catalog.Finish(ctx, q, t.Image)
+	} else {
+		done, err = o.tag(ctx, q, t)
+	}
+	if catalog.Made(err) {
+		return done, nil
+	}
+	return done, err
 }
 
 // offerImage ends a publish, once the name is bound.
@@ -145,6 +186,7 @@ func (o *Origin) tag(ctx context.Context, q catalog.Quorum, t catalog.Tagging) (
 		return catalog.Tagged{}, err
 	}
 	o.notice(t.Image.Name)
+	defer o.claim(ctx, t.Tag)()
 	t.At = time.Now().UTC()
 	done, err := o.catalog.Tag(ctx, q, t)
 	if catalog.Made(err) && !done.Stayed {

@@ -35,6 +35,7 @@ func (o *Origin) announce() {
 	o.announcing.Lock()
 	defer o.announcing.Unlock()
 	live, removed := o.catalog.Held()
+	live = slices.DeleteFunc(live, o.catalog.Unfinished)
 	if len(live) > 0 && live[len(live)-1].Seq > o.horizon {
 		o.horizon = live[len(live)-1].Seq
 		o.catalog.Hear(o.visits.callers()...) // so that their attaches will write nothing

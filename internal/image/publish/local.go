@@ -14,10 +14,31 @@ type local struct {
 	*store.Finder
 	store  *store.Store
 	writer *store.Writer
+	names  Catalogue
 }
 
-// ToStore opens the store in a folder as a destination.
+// Catalogue is what a store's origin has saved of the farm's names. Each call reads it anew.
+type Catalogue interface {
+	// LookUp finds a name or a tag, or fails with store.ErrNotFound.
+	LookUp(name string) (store.Record, error)
+	// Propose says why a record's name is not free, or returns the record to write, and whether that is the catalogue's own.
+	Propose(store.Record) (_ store.Record, agreed bool, _ error)
+}
+
+// noCatalogue is that of a store by itself.
+type noCatalogue struct{}
+
+func (noCatalogue) LookUp(string) (store.Record, error) { return store.Record{}, store.ErrNotFound }
+
+func (noCatalogue) Propose(r store.Record) (store.Record, bool, error) { return r, false, nil }
+
+// ToStore opens a store that belongs to no farm as a destination.
 func ToStore(ctx context.Context, disk vfs.FS, dir string) (Destination, error) {
+	return ToFarmStore(ctx, disk, dir, noCatalogue{})
+}
+
+// ToFarmStore opens the store in a folder as a destination, which binds only the names that its catalogue allows.
+func ToFarmStore(ctx context.Context, disk vfs.FS, dir string, names Catalogue) (Destination, error) {
 	if dir == "" {
 		return nil, errors.New("no store was given")
 	}
@@ -34,11 +55,17 @@ func ToStore(ctx context.Context, disk vfs.FS, dir string) (Destination, error) 
 		finder.Close()
 		return nil, err
 	}
-	return &local{Finder: finder, store: s, writer: writer}, nil
+	return &local{Finder: finder, store: s, writer: writer, names: names}, nil
 }
 
+// Image asks the store's files only about what the catalogue has yet to take in.
 func (l *local) Image(_ context.Context, name string) (store.Record, error) {
-	return l.store.Image(name)
+	own, ownErr := l.store.Image(name)
+	record, err := l.names.LookUp(name)
+	if errors.Is(err, store.ErrNotFound) || errors.Is(ownErr, store.ErrRemoved) {
+		return own, ownErr
+	}
+	return record, err
 }
 
 func (l *local) Get(ctx context.Context, ref piece.Ref, need piece.Need) ([]byte, error) {
@@ -64,11 +91,27 @@ func (l *local) Finish(ctx context.Context, r store.Record) (store.Record, error
 	}
 	// Ctrl-C also kills whatever feeds a pipe, which looks like the image's end.
 	err = errors.Join(err, ctx.Err())
-	if err == nil {
-		err = l.store.Bind(r)
-	}
 	if err != nil {
 		return store.Record{}, err
+	}
+	return l.bind(ctx, r)
+}
+
+// bind writes a record that the store's catalogue allows. The origin takes it in from there.
+func (l *local) bind(ctx context.Context, r store.Record) (store.Record, error) {
+	release, err := l.store.LockNames(ctx)
+	if err != nil {
+		return r, err
+	}
+	defer release()
+	r, agreed, err := l.names.Propose(r)
+	if err != nil {
+		return r, err
+	} else if agreed {
+		return r, l.store.Restore(r)
+	}
+	if err := l.store.Bind(r); err != nil {
+		return r, err
 	}
 	return l.store.Image(r.Name)
 }

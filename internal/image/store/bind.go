@@ -9,18 +9,28 @@ import (
 	"swarmboot/internal/platform/vfs"
 )
 
-// Bind durably gives an image its name, as the store's newest. It fails with ErrIncomplete, ErrTaken,
+// Bind durably gives an image its name, as the store's newest and with at least r's Seq. It fails with ErrIncomplete, ErrTaken,
 // ErrRemoved or, if the name's record is unreadable, ErrDamaged. Binding the same digest again changes nothing.
 func (s *Store) Bind(r Record) error {
 	others, err := s.Records()
 	if err != nil {
 		return err
 	}
-	r.Seq = 1
+	r.Seq = max(r.Seq, 1)
 	for _, other := range others {
 		r.Seq = max(r.Seq, other.Seq+1)
 	}
 	return s.bind(r, s.Image, false)
+}
+
+// LockNames is held by a program that checks the catalogue and then calls Bind.
+func (s *Store) LockNames(ctx context.Context) (release func(), err error) {
+	return s.lock(ctx, &s.naming, exclusive)
+}
+
+// ShareNames keeps such programs waiting while the origin decides what a word means.
+func (s *Store) ShareNames(ctx context.Context) (release func(), err error) {
+	return s.lock(ctx, &s.naming, shared)
 }
 
 // Restore is Bind for a record that the origins have agreed on. It replaces a damaged one, and it takes

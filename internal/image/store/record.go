@@ -21,6 +21,9 @@ type Record struct {
 	Published time.Time  `json:"published"`
 	// Seq is higher than that of every image known when this one was bound. The first release left it 0.
 	Seq uint64 `json:"seq,omitempty"`
+	// Unranked means that Seq was chosen by `publish --store`, whose store may not have known the farm's images.
+	// The catalogue numbers such an image again before its next change.
+	Unranked bool `json:"unranked,omitempty"`
 	// Commit marks a VM's disk, which is no release. The catalogue clears it for good when the image is tagged,
 	// so ask the catalogue, or an origin: a store's own file never changes.
 	Commit bool `json:"commit,omitempty"`
@@ -28,8 +31,13 @@ type Record struct {
 	Libzstd bool `json:"libzstd,omitempty"`
 }
 
-// OldestFirst orders images by when they were bound. Clocks only break ties.
+// OldestFirst orders images by when they were bound, the unranked last. Clocks only break ties.
 func OldestFirst(a, b Record) int {
+	if a.Unranked && !b.Unranked {
+		return 1
+	} else if b.Unranked && !a.Unranked {
+		return -1
+	}
 	return cmp.Or(cmp.Compare(a.Seq, b.Seq), a.Published.Compare(b.Published), cmp.Compare(a.Name, b.Name))
 }
 

@@ -59,6 +59,7 @@ type Store struct {
 	hints      hintIndex
 
 	content folderLock // shared: relies on stored pieces staying; exclusive: deletes them
+	naming  folderLock // see LockNames
 	staging folderLock // shared: has files in incomingDir; exclusive: clears it
 }
 
@@ -66,7 +67,7 @@ type Store struct {
 func Open(disk vfs.FS, dir string) (*Store, error) {
 	s := &Store{fs: disk, dir: dir, packBytes: fullPack, files: openFiles{limit: maxOpenFiles}}
 	if disk == vfs.OS { // no other file system is shared between processes
-		s.content.path, s.staging.path = s.path(packsDir), s.path(incomingDir)
+		s.content.path, s.naming.path, s.staging.path = s.path(packsDir), s.path(imagesDir), s.path(incomingDir)
 	}
 	s.table.Store(&table{})
 	if _, err := s.refresh(); err != nil {

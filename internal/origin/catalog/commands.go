@@ -1,11 +1,11 @@
 package catalog
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"slices"
-	"strings"
 	"time"
 
 	"swarmboot/internal/image/store"
@@ -13,32 +13,76 @@ import (
 
 // Bind gives a name its meaning, and returns the record that stands: an earlier one, if this is a repeat.
 func (r *Replica) Bind(ctx context.Context, q Quorum, record store.Record) (store.Record, error) {
+	return r.bind(ctx, q, record, false)
+}
+
+// Begin is Bind for a commit, which no host may attach before Finish or a publish's Tag.
+func (r *Replica) Begin(ctx context.Context, q Quorum, record store.Record) (store.Record, error) {
+	return r.bind(ctx, q, record, true)
+}
+
+func (r *Replica) bind(ctx context.Context, q Quorum, record store.Record, unfinished bool) (store.Record, error) {
 	if err := store.CheckName(record.Name); err != nil {
 		return record, err
 	}
-	_, err := r.decide(ctx, q, func(meeting) (Facts, error) {
-		if len(r.tags.rows[record.Name]) > 0 {
-			return Facts{}, tagTaken(record.Name)
+	record.Unranked = false
+	_, err := r.decide(ctx, q, func(m meeting) (_ Facts, err error) {
+		if _, known := r.names.rows[record.Name]; !known {
+			err = r.checkUnrecorded(record.Name)
 		}
-		switch old, err := r.image(record.Name); {
-		case errors.Is(err, store.ErrNotFound):
-			if err := r.checkRoom(0); err != nil {
-				return Facts{}, err
-			}
-			record.Seq = r.newest() + 1
-		case err != nil:
-			return Facts{}, err
-		case old.Digest != record.Digest:
-			return Facts{}, store.Taken(old)
-		default:
-			record = old
+		if unfinished {
+			err = cmp.Or(err, m.current("commit disks"))
 		}
-		return Facts{Names: map[string]Name{record.Name: bound(record)}}, nil
+		if err == nil {
+			record, err = r.admit(record)
+		}
+		name := bound(record)
+		name.Unfinished = unfinished
+		return Facts{Names: map[string]Name{record.Name: name}}, err
 	})
 	if err != nil {
 		return record, err
 	}
 	return r.Image(record.Name) // telling the others may have shown a dispute
+}
+
+// admit numbers a record, or returns the one that it repeats, or says why its name is not free. The caller holds mu.
+func (r *Replica) admit(record store.Record) (store.Record, error) {
+	if len(r.tags.rows[record.Name]) > 0 {
+		return record, tagTaken(record.Name)
+	}
+	switch old, err := r.image(record.Name); {
+	case errors.Is(err, store.ErrNotFound):
+		record.Seq = r.newest() + 1
+		return record, r.checkRoom(0)
+	case err != nil:
+		return record, err
+	case old.Digest != record.Digest:
+		return record, store.Taken(old)
+	default:
+		return old, r.checkNotice(old.Name)
+	}
+}
+
+// Finish lets hosts attach a commit. It returns what Tag would, with no tag.
+func (r *Replica) Finish(ctx context.Context, q Quorum, ref Ref) (done Tagged, err error) {
+	done.Copies, err = r.decide(ctx, q, func(meeting) (_ Facts, err error) {
+		done.Origins = r.origins()
+		done.Image, err = r.image(ref.Name)
+		return Facts{Names: map[string]Name{ref.Name: bound(done.Image)}}, cmp.Or(err, ref.Check(done.Image), r.checkNotice(ref.Name))
+	})
+	return done, err
+}
+
+// Unfinished reports whether an image is a commit that has yet to succeed.
+func (r *Replica) Unfinished(record store.Record) bool {
+	r.mu.RLock()
+	defer r.mu.RUnlock()
+	return r.names.rows[record.Name].Unfinished
+}
+
+func errUnfinished(name string) error {
+	return fmt.Errorf("image %s: %w, since its commit has not succeeded", name, store.ErrNotFound)
 }
 
 const (
@@ -75,15 +119,9 @@ func (r *Replica) checkRoomToMove(moves Tag) error {
 
 func tagTaken(name string) error { return fmt.Errorf("%s is a tag, and so %w", name, store.ErrTaken) }
 
-// newest is the highest Seq in use. The caller holds mu.
-func (r *Replica) newest() (seq uint64) {
-	for _, name := range r.names.rows {
-		seq = max(seq, name.Seq)
-	}
-	for _, host := range r.hosts.rows {
-		seq = max(seq, host.Horizon)
-	}
-	return seq
+// NotATag is the error for using an image's name as a tag.
+func NotATag(word string) error {
+	return fmt.Errorf("%s is, or was, an image's name, and cannot be a tag", word)
 }
 
 // Tagging points a tag at an image or at another tag's image. With no image, it deletes the tag.
@@ -91,7 +129,7 @@ type Tagging struct {
 	Tag   string    `json:"tag"`
 	Image Ref       `json:"image,omitzero"`
 	At    time.Time `json:"-"`
-	// Publish marks the end of a publish, perhaps a repeated one. It leaves alone a tag that has moved since the image was bound.
+	// Publish marks the end of a publish, perhaps a repeated one. It finishes a commit, and leaves alone a tag that has moved since the image was bound.
 	Publish bool `json:"publish,omitempty"`
 }
 
@@ -113,120 +151,69 @@ func (r *Replica) Tag(ctx context.Context, q Quorum, t Tagging) (done Tagged, er
 	done.Copies, err = r.decide(ctx, q, func(meeting) (_ Facts, err error) {
 		moves := r.tags.rows[t.Tag]
 		if _, isName := r.names.rows[t.Tag]; isName && t.Image.Name != "" {
-			return Facts{}, fmt.Errorf("%s is, or was, an image's name, and cannot be a tag", t.Tag)
+			return Facts{}, NotATag(t.Tag)
 		}
 		if err := r.checkRoomToMove(moves); err != nil {
 			return Facts{}, err
 		}
 		if t.Image.Name != "" {
-			done.Image, _, err = r.lookUp(t.Image.Name)
-			if err == nil {
-				err = t.Image.Check(done.Image)
-			}
+			done.Image, err = r.target(t)
 		} else if len(moves) == 0 {
 			err = fmt.Errorf("tag %s: %w", t.Tag, store.ErrNotFound)
 		}
 		done.Tag, done.Was, done.Origins = t.Tag, moves.Image(), r.origins()
-		move := Move{Image: done.Image.Name, At: t.At}
+		move, image, facts := Move{Image: done.Image.Name, At: t.At}, bound(done.Image), Facts{Names: map[string]Name{}}
+		if move.Image != "" {
+			facts.Names[move.Image] = image // finished, if it was not
+		}
 		if !t.Publish {
 			move.Newest = r.newest()
 		} else if r.movedSince(moves, done.Image) {
 			done.Stayed = done.Was != done.Image.Name
-			return Facts{}, err
+			return facts, err
 		}
 		// Even a move to where the tag is counts, since a silent origin may have moved it elsewhere.
-		facts := Facts{Tags: map[string]Tag{t.Tag: moves.moved(r.Run, move)}}
+		facts.Tags = map[string]Tag{t.Tag: moves.moved(r.Run, move)}
 		if done.Image.Commit {
-			done.Image.Commit = false
-			facts.Names = map[string]Name{done.Image.Name: bound(done.Image)}
+			done.Image.Commit, image.Promoted = false, true
+			facts.Names[move.Image] = image
 		}
 		return facts, err
 	})
 	return done, err
 }
 
-// movedSince reports whether a tag has moved since an image was bound. The caller holds mu.
-func (r *Replica) movedSince(moves Tag, image store.Record) bool {
-	return slices.ContainsFunc(moves, func(m Move) bool { return max(m.Newest, r.names.rows[m.Image].Seq) >= image.Seq })
+// target returns the image that a tag is to get, if hosts could attach it. The caller holds mu.
+func (r *Replica) target(t Tagging) (store.Record, error) {
+	image, _, err := r.lookUp(t.Image.Name)
+	switch err := cmp.Or(err, t.Image.Check(image), r.checkNotice(image.Name)); {
+	case err != nil:
+		return image, err
+	case r.names.rows[image.Name].Unfinished && !t.Publish:
+		return image, errUnfinished(image.Name)
+	case r.held[image.Name].Digest != image.Digest:
+		return image, fmt.Errorf("image %s is %w: wait for its copy, or repeat its publish", image.Name, store.ErrIncomplete)
+	}
+	return image, nil
 }
 
-// Remove retires names for good, all or none, and returns the images that they named.
-func (r *Replica) Remove(ctx context.Context, q Quorum, names []string) (removed []Listing, err error) {
-	_, err = r.decide(ctx, Quorum{Runs: q.Runs}, func(meeting) (Facts, error) {
-		removed = slices.DeleteFunc(r.listings(), func(l Listing) bool { return !slices.Contains(names, l.Name) })
-		for _, name := range names {
-			if _, known := r.names.rows[name]; known {
-				continue
-			} else if len(r.tags.rows[name]) > 0 {
-				return Facts{}, fmt.Errorf("%s is a tag: `swarmboot untag %s` deletes it", name, name)
-			}
-			return Facts{}, fmt.Errorf("image %.200s: %w", name, store.ErrNotFound)
-		}
-		for _, l := range removed {
-			if len(l.Tags) > 0 {
-				return Facts{}, fmt.Errorf("image %s has the tag %s: move or delete the tag first", l.Name, strings.Join(l.Tags, " and "))
-			}
-		}
-		return r.removal(names), nil
-	})
-	return removed, err
-}
-
-func (r *Replica) removal(names []string) Facts {
+// promotions makes releases of the commits that some tags have had. Older origins record only the tag. The caller holds mu.
+func (r *Replica) promotions(tags map[string]Tag) Facts {
 	f := Facts{Names: map[string]Name{}}
-	for _, name := range names {
-		f.Names[name] = Name{Seq: r.names.rows[name].Seq}
+	for _, moves := range tags {
+		for _, move := range moves {
+			if name := r.names.rows[move.Image]; slices.ContainsFunc(name.Records, func(r store.Record) bool { return r.Commit }) {
+				name.Promoted = true
+				f.Names[move.Image] = name
+			}
+		}
 	}
 	return f
 }
 
-// Retention says which images are old.
-type Retention struct {
-	KeepLast int    `json:"keep_last"`        // how many of the newest releases stay, and how many of the newest commits
-	Prefix   string `json:"prefix,omitempty"` // only names that start with this count
-	DryRun   bool   `json:"dry_run,omitempty"`
-}
-
-// Retired sorts the old images.
-type Retired struct {
-	Removed []string `json:"removed"`
-	InUse   []string `json:"in_use"` // a VM stands on each
-	Tagged  []string `json:"tagged"`
-}
-
-// Retire removes the old images that have no VM and no tag.
-func (r *Replica) Retire(ctx context.Context, q Quorum, rule Retention) (Retired, error) {
-	old := Retired{Removed: []string{}, InUse: []string{}, Tagged: []string{}}
-	if rule.KeepLast < 1 {
-		return old, errors.New("at least one image must be kept")
-	}
-	_, err := r.decide(ctx, Quorum{Runs: q.Runs}, func(m meeting) (Facts, error) {
-		// A name whose publish broke off, or that is disputed, must not push a good image out.
-		listings := slices.DeleteFunc(r.listings(), func(l Listing) bool {
-			return !strings.HasPrefix(l.Name, rule.Prefix) || !l.Held || len(r.names.rows[l.Name].Records) > 1
-		})
-		left := map[bool]int{} // by Commit: each kind is counted apart, so that debug disks push no release out
-		for _, l := range listings {
-			left[l.Commit]++
-		}
-		for _, l := range listings {
-			left[l.Commit]--
-			switch {
-			case left[l.Commit] < rule.KeepLast:
-			case len(l.Hosts) > 0:
-				old.InUse = append(old.InUse, l.Name)
-			case len(l.Tags) > 0:
-				old.Tagged = append(old.Tagged, l.Name)
-			default:
-				old.Removed = append(old.Removed, l.Name)
-			}
-		}
-		if rule.DryRun {
-			return Facts{}, m.intact()
-		}
-		return r.removal(old.Removed), m.intact()
-	})
-	return old, err
+// movedSince reports whether a tag has moved since an image was bound. The caller holds mu.
+func (r *Replica) movedSince(moves Tag, image store.Record) bool {
+	return slices.ContainsFunc(moves, func(m Move) bool { return max(m.Newest, r.names.rows[m.Image].rank()) >= image.Seq })
 }
 
 func (m meeting) intact() error {

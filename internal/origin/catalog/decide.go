@@ -16,7 +16,7 @@ import (
 // ErrBusy means that another command is being decided. It is worth trying again at once.
 var ErrBusy = errors.New("another command is changing the catalogue")
 
-var errUntold = errors.New("not every origin has the change yet")
+var errUntold = errors.New("the change is made, and will reach the other origins, but not all have it yet")
 
 // Made reports whether a command that ended with err has changed the catalogue, if only on this origin so far.
 func Made(err error) bool { return err == nil || errors.Is(err, errUntold) }
@@ -40,6 +40,15 @@ type meeting struct {
 	runs   map[string]string // of those that answered, by address
 	silent map[string]error
 	damage string
+	older  string // the address of one that lacks some of these rules
+}
+
+// current fails if a member would not keep to the rules of a command.
+func (m meeting) current(what string) error {
+	if m.older != "" {
+		return retry.Later(fmt.Errorf("upgrade origin %s first: its release cannot safely %s beside this one", m.older, what))
+	}
+	return nil
 }
 
 func (m meeting) has(run string) bool {
@@ -58,11 +67,20 @@ func (r *Replica) decide(ctx context.Context, q Quorum, change func(meeting) (Fa
 	if err != nil {
 		return 0, err
 	}
+	r.settle(m)
 	r.mu.RLock()
 	facts, err := change(m)
+	notices, tags := r.notices(facts), r.tags.last
 	r.mu.RUnlock()
+	if err != nil {
+		return 0, err
+	}
+	err = r.giveNotice(ctx, m, notices, tags)
 	if err == nil {
 		err = r.commit(facts)
+	}
+	if err != nil && !errors.Is(err, ErrUnsynced) {
+		r.adopt(withdrawal(notices.Names))
 	}
 	if err == nil && len(facts.Hosts) > 0 {
 		err = r.Shelf.WithRoom(r.SaveHosts)
@@ -81,9 +99,19 @@ func (r *Replica) decide(ctx context.Context, q Quorum, change func(meeting) (Fa
 		}
 	}
 	if err != nil && (q.Min == 0 || len(told) < q.Min) {
-		return 0, retry.Later(fmt.Errorf("%w: %w", errUntold, err))
+		return len(told), retry.Later(fmt.Errorf("%w: %w", errUntold, err))
 	}
 	return len(told), nil
+}
+
+// settle draws the conclusions that have waited for a meeting.
+func (r *Replica) settle(m meeting) {
+	r.mu.RLock()
+	conclusions := []Facts{r.ranking(), r.lapsed(m), r.promotions(r.tags.rows)}
+	r.mu.RUnlock()
+	for _, facts := range conclusions {
+		r.adopt(facts)
+	}
 }
 
 // Check fails if a command would find too few origins.
@@ -106,7 +134,13 @@ func (r *Replica) meet(ctx context.Context, q Quorum, deciding bool) (meeting, e
 			}
 		}
 		for _, addr := range addresses {
-			switch reply, err := r.summon(ctx, q, addr); {
+			reply, err := r.summon(ctx, q, addr)
+			if err == nil && reply.Rules < rules {
+				m.older = addr
+			}
+			switch {
+			case q.Min > 0 && errors.As(err, new(saveError)): // it would decide without what the other has
+				return m, err
 			case err != nil:
 				m.silent[addr] = err
 			case deciding && reply.Deciding && reply.Run != r.Run:
@@ -139,7 +173,7 @@ func (r *Replica) summon(ctx context.Context, q Quorum, addr string) (Exchange, 
 // enrol makes members of the origins that a command reached, unless Peers says who they are.
 func (r *Replica) enrol(ctx context.Context, q Quorum, m meeting) (grew bool, err error) {
 	named := slices.DeleteFunc(sortedKeys(q.Runs), func(addr string) bool { return q.Runs[addr] == "" })
-	stranger := slices.IndexFunc(named, func(addr string) bool { return !m.has(q.Runs[addr]) })
+	stranger := slices.IndexFunc(named, func(addr string) bool { return !m.has(q.Runs[addr]) && !errors.Is(m.silent[addr], ErrUnfit) })
 	if stranger < 0 || len(m.silent) > 0 && q.Min == 0 {
 		return false, nil
 	}

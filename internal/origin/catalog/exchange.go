@@ -2,8 +2,15 @@ package catalog
 
 import (
 	"context"
+	"errors"
+	"maps"
 	"slices"
+
+	"swarmboot/internal/platform/retry"
 )
+
+// rules counts the changes to what an origin must keep to. Those that say 0 know no notices and no unfinished commits.
+const rules = 1
 
 // Exchange carries changes from one origin to another, and back.
 type Exchange struct {
@@ -17,12 +24,14 @@ type Exchange struct {
 	Stranger bool   `json:"stranger,omitempty"` // the caller may be a forgotten origin, which commands do not wait for
 	Deciding bool   `json:"deciding,omitempty"`
 	Damage   string `json:"damage,omitempty"`
+	Rules    int    `json:"rules,omitempty"`
 }
 
 // peer is where the exchanges with an address stand.
 type peer struct {
 	run       string
 	got, sent uint64 // the last change of each side that the other has
+	former    string // the run that it has replaced
 	shuns     bool   // it last took this origin for a stranger
 }
 
@@ -35,9 +44,13 @@ func (r *Replica) since(change uint64) Exchange {
 
 // Serve takes in another origin's changes, and returns those that it lacks.
 func (r *Replica) Serve(request Exchange) (Exchange, error) {
+	if r.replaced(request.From) {
+		return Exchange{}, retry.Later(errors.New("another process has answered at the caller's address since"))
+	}
 	if err := r.commit(request.Facts); err != nil {
 		return Exchange{}, err
 	}
+	_ = r.saveReleases() // the caller may be about to free what they cover
 	if request.Run != r.Run {
 		request.Change = 0
 	}
@@ -52,8 +65,25 @@ func (r *Replica) Serve(request Exchange) (Exchange, error) {
 	r.mu.Unlock()
 	deciding := r.deciding.Load() // read first: a decision that has ended by then is among the facts
 	reply := r.since(request.Change)
-	reply.Stranger, reply.Deciding, reply.Damage = stranger, deciding, r.damage()
+	reply.Stranger, reply.Deciding, reply.Damage, reply.Rules = stranger, deciding, r.damage(), rules
 	return reply, nil
+}
+
+// replaced reports whether a run has given way to another. Its disk may have gone with it, so a late message
+// could contradict what has been decided since.
+func (r *Replica) replaced(run string) bool {
+	r.mu.RLock()
+	defer r.mu.RUnlock()
+	peers := slices.Collect(maps.Values(r.peers))
+	return run != "" && run != r.Run && slices.ContainsFunc(peers, func(p peer) bool { return p.former == run }) &&
+		!slices.ContainsFunc(peers, func(p peer) bool { return p.run == run })
+}
+
+// peerAt returns where the exchanges with an address stand.
+func (r *Replica) peerAt(addr string) peer {
+	r.mu.RLock()
+	defer r.mu.RUnlock()
+	return r.peers[addr]
 }
 
 // Sync returns once the origin at an address has all that this one had, and this one all that it has.
@@ -68,9 +98,12 @@ func (r *Replica) Sync(ctx context.Context, addr string) (_ Exchange, err error)
 		r.failing[addr] = err
 	}()
 	for range 3 {
-		own := r.since(p.sent)
+		own, before := r.since(p.sent), r.peerAt(addr).run
 		reply, err := r.Call(ctx, addr, Exchange{Facts: own.Facts, Run: p.run, Change: p.got, From: r.Run})
-		if err == nil {
+		if now := r.peerAt(addr); err == nil && now.run != before && now.run != reply.Run { // a late word from a run that is replaced
+			p = now
+			continue
+		} else if err == nil {
 			err = r.commit(reply.Facts)
 		}
 		if err != nil {
@@ -81,6 +114,11 @@ func (r *Replica) Sync(ctx context.Context, addr string) (_ Exchange, err error)
 		if whole {
 			p.sent, reply.Facts = own.Change, Facts{}
 			r.mu.Lock()
+			if last := r.peers[addr]; last.run == p.run {
+				p.former = last.former
+			} else if p.run != r.Run {
+				p.former = last.run
+			}
 			r.peers[addr] = p
 			r.mu.Unlock()
 			if member.forgotten() { // hosts may use it, so commands must wait for it again

@@ -27,29 +27,57 @@ type Name struct {
 	Seq uint64 `json:"seq,omitempty"` // the lowest of any record that it has had
 	// Records has one record, or one for each digest if the name is disputed, or none once it is removed.
 	Records []store.Record `json:"records,omitempty"`
+	// Notice is odd while an origin may be removing the name.
+	Notice uint64 `json:"notice,omitempty"`
+	// Unfinished marks a commit that has yet to succeed. No host may attach it.
+	Unfinished bool `json:"unfinished,omitempty"`
+	// Promoted marks a commit that a tag has made a release.
+	Promoted bool `json:"promoted,omitempty"`
 }
 
-func bound(record store.Record) Name { return Name{record.Seq, []store.Record{record}} }
+func bound(record store.Record) Name { return Name{Seq: record.Seq, Records: []store.Record{record}} }
+
+// with returns the fact that the name has a record.
+func (n Name) with(record store.Record) Name {
+	n.Records = []store.Record{record}
+	return n
+}
 
 func (n Name) removed() bool { return len(n.Records) == 0 }
+func (n Name) noticed() bool { return n.Notice%2 == 1 }
+
+// rank is the name's place in the order of publishing.
+func (n Name) rank() uint64 {
+	seq := n.Seq
+	for _, record := range n.Records {
+		seq = max(seq, record.Seq)
+	}
+	return seq
+}
+
+// record returns the name's record with a digest, if it has one.
+func (n Name) record(digest piece.Name) (store.Record, bool) {
+	if i := slices.IndexFunc(n.Records, func(r store.Record) bool { return r.Digest == digest }); i >= 0 {
+		return n.Records[i], true
+	}
+	return store.Record{}, false
+}
 
 func (n Name) join(other Name) Name {
 	joined := Name{Seq: min(n.Seq, other.Seq)}
-	if !n.removed() && !other.removed() {
-		joined.Records = slices.SortedFunc(slices.Values(slices.Concat(n.Records, other.Records)), func(a, b store.Record) int {
-			return cmp.Or(compareDigests(a.Digest, b.Digest), store.OldestFirst(a, b), compareDigests(a.Parent, b.Parent))
-		})
-		joined.Records = slices.CompactFunc(joined.Records, func(a, b store.Record) bool { return a.Digest == b.Digest })
+	if n.removed() || other.removed() {
+		return joined
 	}
-	for i, record := range joined.Records {
-		joined.Records[i].Commit = !n.isRelease(record.Digest) && !other.isRelease(record.Digest)
+	joined.Notice, joined.Unfinished, joined.Promoted = max(n.Notice, other.Notice), n.Unfinished && other.Unfinished, n.Promoted || other.Promoted
+	all := slices.Concat(n.Records, other.Records)
+	joined.Records = slices.SortedFunc(slices.Values(all), func(a, b store.Record) int {
+		return cmp.Or(compareDigests(a.Digest, b.Digest), store.OldestFirst(a, b), compareDigests(a.Parent, b.Parent))
+	})
+	joined.Records = slices.CompactFunc(joined.Records, func(a, b store.Record) bool { return a.Digest == b.Digest })
+	for i, record := range joined.Records { // an origin that knows no commits passes one on as a release
+		joined.Records[i].Commit = !joined.Promoted && slices.ContainsFunc(all, func(r store.Record) bool { return r.Digest == record.Digest && r.Commit })
 	}
 	return joined
-}
-
-// isRelease reports whether the name stands for an image that was published, or committed and then tagged.
-func (n Name) isRelease(digest piece.Name) bool {
-	return slices.ContainsFunc(n.Records, func(r store.Record) bool { return r.Digest == digest && !r.Commit })
 }
 
 func compareDigests(a, b piece.Name) int { return bytes.Compare(a[:], b[:]) }

@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"context"
+	"errors"
 	"maps"
 	"slices"
 
@@ -15,7 +16,7 @@ func (r *Replica) Hear(callers ...Caller) {
 	var horizon uint64
 	r.mu.RLock()
 	for _, record := range r.held {
-		horizon = max(horizon, record.Seq)
+		horizon = max(horizon, r.names.rows[record.Name].rank())
 	}
 	r.mu.RUnlock()
 	hosts := map[string]Host{}
@@ -64,7 +65,7 @@ type Spare struct {
 // spares lists the hosts for which a removed image must stay: all that can have attached it and have not released it.
 func (r *Replica) spares(record store.Record) (spares []Spare) {
 	for id, host := range r.hosts.rows {
-		if inUse := slices.Contains(host.Uses, record.Digest); inUse || host.mayHaveAttached(record.Name, r.names.rows[record.Name].Seq) {
+		if inUse := slices.Contains(host.Uses, record.Digest); inUse || r.released.mayNeed(id, host, record.Name, r.names.rows[record.Name].Seq) {
 			spares = append(spares, Spare{Image: record.Name, Host: host.Addr, ID: id, InUse: inUse})
 		}
 	}
@@ -90,6 +91,15 @@ func (r *Replica) Collectable(ctx context.Context, q Quorum, assume []string) (p
 	if err != nil {
 		return plan, nil, err
 	}
+	r.forgetReleases()
+	plan, spares = r.plan(removed, assume)
+	if len(plan.Free) > 0 {
+		err = r.prepareToFree(ctx)
+	}
+	return plan, spares, errors.Join(err, r.Bury())
+}
+
+func (r *Replica) plan(removed []store.Record, assume []string) (plan store.Plan, spares []Spare) {
 	r.mu.RLock()
 	defer r.mu.RUnlock()
 	for _, name := range assume {
@@ -105,7 +115,7 @@ func (r *Replica) Collectable(ctx context.Context, q Quorum, assume []string) (p
 		}
 	}
 	plan.Keep = slices.Collect(maps.Keys(r.users()))
-	return plan, spares, nil
+	return plan, spares
 }
 
 // users returns, for each digest in use, its hosts' addresses. The caller holds mu.

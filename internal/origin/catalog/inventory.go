@@ -93,6 +93,7 @@ func Survey(inventories map[string]Inventory, named int) Overview {
 			}
 			l := &all.Images[places[key]]
 			l.Held, l.Removed, l.Hosts, l.Tags = false, l.Removed || image.Removed, union(l.Hosts, image.Hosts), union(l.Tags, image.Tags)
+			l.Unfinished = l.Unfinished && image.Unfinished
 			if image.Held {
 				l.Origins = append(l.Origins, origin)
 			}

@@ -1,7 +1,6 @@
 package catalog
 
 import (
-	"maps"
 	"slices"
 
 	"swarmboot/internal/image/store"
@@ -13,6 +12,8 @@ type Listing struct {
 	Held  bool     `json:"held,omitempty"` // by the origin that lists it
 	Hosts []string `json:"hosts"`          // those with a VM on it, running or kept
 	Tags  []string `json:"tags"`
+	// Unfinished marks a commit that has not succeeded, and that no host can attach.
+	Unfinished bool `json:"unfinished,omitempty"`
 	// Removed is set only in an Inventory's Removed, and in an Overview.
 	Removed bool `json:"removed,omitempty"`
 }
@@ -34,7 +35,7 @@ func (r *Replica) listings() []Listing {
 	for _, name := range r.names.rows {
 		for _, record := range name.Records {
 			l := Listing{Record: record, Held: r.held[record.Name].Digest == record.Digest, Hosts: append([]string{}, users[record.Digest]...),
-				Tags: slices.Compact(append([]string{}, tags[record.Name]...))}
+				Tags: slices.Compact(append([]string{}, tags[record.Name]...)), Unfinished: name.Unfinished}
 			slices.Sort(l.Hosts)
 			listings = append(listings, l)
 		}
@@ -47,15 +48,29 @@ func (r *Replica) listings() []Listing {
 func (r *Replica) Held() (live, removed []store.Record) {
 	r.mu.RLock()
 	defer r.mu.RUnlock()
-	for _, record := range slices.SortedFunc(maps.Values(r.held), store.OldestFirst) {
-		if name := r.names.rows[record.Name]; name.removed() {
-			removed = append(removed, record)
+	for _, record := range r.held {
+		if current, isLive := r.names.rows[record.Name].record(record.Digest); isLive {
+			live = append(live, current)
 		} else {
-			record.Commit = !name.isRelease(record.Digest)
-			live = append(live, record)
+			removed = append(removed, record)
 		}
 	}
+	slices.SortFunc(live, store.OldestFirst)
+	slices.SortFunc(removed, store.OldestFirst)
 	return live, removed
+}
+
+// Unheld lists the images that have a name, and no record in this origin's store.
+func (r *Replica) Unheld() (records []store.Record) {
+	r.mu.RLock()
+	defer r.mu.RUnlock()
+	for key, name := range r.names.rows {
+		if _, held := r.held[key]; !held && len(name.Records) == 1 {
+			records = append(records, name.Records[0])
+		}
+	}
+	slices.SortFunc(records, store.OldestFirst)
+	return records
 }
 
 // Holds reports whether this origin has the data of an image, removed or not.

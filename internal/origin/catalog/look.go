@@ -1,9 +1,16 @@
 package catalog
 
-import "swarmboot/internal/image/store"
+import (
+	"errors"
+	"fmt"
 
-// Shelf is the store beside a replica.
+	"swarmboot/internal/image/store"
+)
+
+// Shelf is the store beside a replica. Its records say what is held, and propose names that the catalogue lacks.
+// Its tombstones follow the catalogue.
 type Shelf interface {
+	Image(name string) (store.Record, error)
 	Records() ([]store.Record, error)
 	Removed() ([]string, error)
 	Remove(names ...string) error
@@ -16,13 +23,30 @@ func (r *Replica) Look() error {
 	if err != nil {
 		return err
 	}
-	held, names := map[string]store.Record{}, map[string]Name{}
+	held, proposed := map[string]store.Record{}, map[string]Name{}
+	r.mu.RLock()
 	for _, record := range records {
-		held[record.Name], names[record.Name] = record, bound(record)
+		held[record.Name] = record
+		name, known := r.names.rows[record.Name]
+		if _, has := name.record(record.Digest); !known || !has && !name.removed() {
+			proposed[record.Name] = bound(record)
+		}
 	}
-	r.apply(Facts{Names: names})
+	r.mu.RUnlock()
+	if len(proposed) > 0 {
+		r.adopt(Facts{Names: proposed})
+		_ = r.Mend() // a disk that takes no write still serves
+	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.held = held
+	return nil
+}
+
+// checkUnrecorded fails if a name that the catalogue lacks may have been bound by a record that cannot be read.
+func (r *Replica) checkUnrecorded(name string) error {
+	if _, err := r.Shelf.Image(name); errors.Is(err, store.ErrDamaged) {
+		return fmt.Errorf("what %s stands for is unknown, so remove the name, or restore its record: %w", name, err)
+	}
 	return nil
 }

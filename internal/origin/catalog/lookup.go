@@ -166,6 +166,9 @@ func (r *Replica) answer(name string) (a Answer, err error) {
 		a.Origins++ // at least
 	}
 	a.Record, a.Moves, err = r.lookUp(name)
+	if r.names.rows[a.Record.Name].Unfinished {
+		err = errUnfinished(a.Record.Name)
+	}
 	a.Lone = doubt != nil || slices.ContainsFunc(r.others(), func(addr string) bool {
 		return len(a.Moves) > 0 || r.peers[addr].sent < r.names.changed[name]
 	})

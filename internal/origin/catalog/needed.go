@@ -24,15 +24,16 @@ func Needed(disk vfs.FS, dir string, records []store.Record) (digests []piece.Na
 		}
 		return slices.SortedFunc(maps.Keys(holds), compareDigests), err
 	}
-	// Without this file every name seems old, so that every host may have attached it.
+	// Without these files every name seems old and unreleased, so that every host may have attached it.
 	main, _ := statefile.Read[Facts](disk, filepath.Join(dir, mainFile), fileVersion)
+	released, _ := statefile.Read[releases](disk, filepath.Join(dir, releasesFile), fileVersion)
 	for _, host := range hosts {
 		digests = append(digests, host.Uses...)
 	}
 	for _, record := range records {
 		seq := main.Names[record.Name].Seq
-		for _, host := range hosts {
-			if host.mayHaveAttached(record.Name, seq) {
+		for id, host := range hosts {
+			if released.mayNeed(id, host, record.Name, seq) {
 				digests = append(digests, record.Digest)
 				break
 			}

@@ -41,13 +41,18 @@ type Replica struct {
 	deciding atomic.Bool // see decide
 
 	// Each is held through a write of its file, and taken before mu.
-	savingMain, savingHosts sync.Mutex
+	savingMain, savingHosts, savingReleases sync.Mutex
+
+	unsaved         bool     // under savingMain: the main file differs from the catalogue
+	unburied        []string // under savingMain: removed names that may have no tombstone
+	releasesUnsaved atomic.Bool
 
 	mu       sync.RWMutex
 	names    table[Name]
 	tags     table[Tag]
 	members  table[Member]
 	hosts    table[Host]
+	released releases
 	removals int // how many of the names are removed
 	changes  uint64
 	changed  chan struct{}           // closed at the next change
@@ -59,7 +64,7 @@ type Replica struct {
 	briefed  bool                    // another origin has sent all that it knows, since the start
 }
 
-// Open reads a replica. It writes nothing, unless a file is damaged.
+// Open reads a replica. It starts on a disk that takes no write, unless a file is damaged.
 func Open(config Config) (*Replica, error) {
 	r := &Replica{Config: config, changed: make(chan struct{}), peers: map[string]peer{}, failing: map[string]error{}}
 	main, mainErr := read[Facts](r, mainFile)
@@ -69,25 +74,23 @@ func Open(config Config) (*Replica, error) {
 	if err := errors.Join(mainErr, hostsErr, firstErr, removedErr); err != nil {
 		return nil, err
 	}
-	tombstones := map[string]Name{}
-	for _, name := range removed {
-		tombstones[name] = Name{Seq: main.Names[name].Seq}
+	r.released, _ = statefile.Read[releases](r.FS, filepath.Join(r.Dir, releasesFile), fileVersion) // without them gc only spares more
+	if r.released == nil {
+		r.released = releases{}
 	}
-	for _, facts := range []Facts{main, {Hosts: hosts}, first, {Names: tombstones}} {
+	for _, facts := range []Facts{main, {Hosts: hosts}, first} {
 		r.apply(facts)
 	}
+	r.takeTombstones(removed)
+	r.adopt(r.promotions(r.tags.rows))
 	r.saved = table[Host]{rows: hosts, last: r.hosts.last}
-	return r, r.Look()
+	err := r.Look()
+	_ = r.Mend() // the origin tries again
+	return r, err
 }
 
 func read[T any](r *Replica, file string) (T, error) {
 	return statefile.ReadOrSetAside[T](r.FS, filepath.Join(r.Dir, file), fileVersion, r.Log)
-}
-
-func (r *Replica) write(file string, value any) error {
-	path := filepath.Join(r.Dir, file)
-	_ = r.FS.Remove(path + ".partial") // one that `cp -al` caught is another store's file
-	return statefile.Write(r.FS, path, fileVersion, value)
 }
 
 // damage says why the replica may have lost hosts or members, until the operator accepts the loss.
@@ -121,6 +124,7 @@ func (r *Replica) apply(f Facts) {
 		r.members.merge(f.Members, next), r.hosts.merge(f.Hosts, next)}, true) {
 		close(r.changed)
 		r.changes, r.changed = next, make(chan struct{})
+		r.noteReleases(f.Hosts)
 	}
 }
 

@@ -131,6 +131,14 @@ func (d *simDisk) afterPowerLoss() *simDisk {
 func (d *simDisk) Records() ([]store.Record, error) {
 	return slices.Collect(maps.Values(d.records)), nil
 }
+
+func (d *simDisk) Image(name string) (store.Record, error) {
+	if record, held := d.records[name]; held {
+		return record, nil
+	}
+	return store.Record{}, store.ErrNotFound
+}
+
 func (d *simDisk) Removed() ([]string, error) { return sortedKeys(d.removed), nil }
 
 func (d *simDisk) Remove(names ...string) error {

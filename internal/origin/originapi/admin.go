@@ -21,6 +21,8 @@ const (
 	PathWho     = "/who"     // a host's address or ID -> []KnownHost
 	PathMeet    = "/meet"    // nothing: fails if a change would
 	PathBind    = "/bind"    // store.Record -> the store.Record as bound
+	PathBegin   = "/begin"   // the same for a commit, which no host can attach yet
+	PathFinish  = "/finish"  // a commit's catalog.Tagging, perhaps with no tag -> catalog.Tagged
 	PathShelve  = "/shelve"  // a bound image's catalog.Ref, not in an Order: the origin records that it holds the image
 	PathTag     = "/tag"     // catalog.Tagging -> catalog.Tagged
 	PathRemove  = "/remove"  // []string of names -> []catalog.Listing

@@ -32,6 +32,9 @@ var statuses = []struct {
 	{http.StatusUnprocessableEntity, ErrDisputed},
 	{http.StatusPreconditionFailed, ErrCloned},
 	{http.StatusLocked, ErrBusy},
+	{http.StatusInsufficientStorage, catalog.ErrUnfit},
+	{http.StatusExpectationFailed, catalog.ErrUnsynced},
+	{http.StatusFailedDependency, store.ErrIncomplete},
 	{http.StatusNotFound, ErrNotFound},
 	{http.StatusBadRequest, ErrRefused},
 }

@@ -2,26 +2,21 @@ package originapi
 
 import (
 	"context"
-	"errors"
-	"maps"
-	"math/rand/v2"
-	"time"
 
 	"swarmboot/internal/image/store"
 	"swarmboot/internal/origin/catalog"
-	"swarmboot/internal/platform/retry"
 )
-
-// bindTries covers a moment in which the origins cannot reach each other.
-const bindTries = 8
 
 // Upload sends an image to the origins while it is being cut into pieces. It is a publish.Destination.
 // After any failure a new Upload goes on from the pieces that each origin has kept.
 type Upload struct {
 	*transfer
-	quorum  quorum
+	farm    *Client
 	members int
 	finds   map[store.Proof]*findQueue
+
+	tag      string          // see PlanTag
+	finished *catalog.Tagged // a commit's last step
 }
 
 // Upload starts an upload to every origin or, if least is not 0, to those that answer if they are that many.
@@ -45,7 +40,7 @@ func (c *Client) UploadFor(ctx context.Context, least int, audience Audience) (*
 	if err != nil {
 		return nil, err
 	}
-	u := &Upload{transfer: t, quorum: q, members: members}
+	u := &Upload{transfer: t, farm: c, members: members}
 	reading := newFindQueue(func(contents []store.Content) []store.Found { return t.find(PathFind, contents) })
 	u.finds = map[store.Proof]*findQueue{store.ReadNow: reading, store.CheckedLately: reading}
 	if copies, _ := u.Copies(); copies > 1 { // a scrub can repair what has rotted since its check
@@ -55,7 +50,7 @@ func (c *Client) UploadFor(ctx context.Context, least int, audience Audience) (*
 }
 
 // Copies says how many origins take the image, and how many the farm has.
-func (u *Upload) Copies() (copies, origins int) { return u.quorum.copies(), u.members }
+func (u *Upload) Copies() (copies, origins int) { return u.remaining().copies(), u.members }
 
 // copies counts an origin once, even if it was named by two addresses.
 func (q quorum) copies() int {
@@ -75,41 +70,5 @@ func (u *Upload) Find(proof store.Proof, contents ...store.Content) []store.Foun
 func (u *Upload) Image(ctx context.Context, name string) (store.Record, error) {
 	ctx, cancel := briefly(ctx)
 	defer cancel()
-	return call[store.Record](ctx, u.client, u.quorum.origins[0], PathLookUp, name)
-}
-
-// Finish returns once each origin of the upload holds the image durably, under its name. No origin binds the
-// name until all have the pieces. The origins set the time and the order, and the parent if r has none.
-func (u *Upload) Finish(ctx context.Context, r store.Record) (bound store.Record, err error) {
-	if err := u.complete(); err != nil {
-		return bound, err
-	}
-	backoff := retry.Backoff{Pause: 20 * time.Millisecond}
-	for try := 1; ; try++ {
-		bound, err = u.bind(ctx, r)
-		if !retry.Worthwhile(err) || try == bindTries {
-			return bound, err
-		}
-		if !retry.Sleep(ctx, rand.N(backoff.Next())) {
-			return bound, ctx.Err()
-		}
-		runs, silent := askEach[string](ctx, u.client, PathRun, nil) // one may have restarted
-		if silent != nil {
-			return bound, errors.Join(err, silent)
-		}
-		maps.Copy(u.quorum.Runs, runs)
-	}
-}
-
-// bind goes to one origin at a time, since the origins decide one change at a time. Then all check and record the image at once.
-func (u *Upload) bind(ctx context.Context, r store.Record) (store.Record, error) {
-	for _, origin := range u.quorum.origins {
-		var err error
-		r, err = call[store.Record](ctx, u.client, origin, PathBind, Order[store.Record]{u.quorum.Quorum, r})
-		if err != nil {
-			return store.Record{}, err
-		}
-	}
-	_, err := each[struct{}](ctx, u.client, PathShelve, catalog.Ref{Name: r.Name, Digest: r.Digest.String()})
-	return r, err
+	return call[store.Record](ctx, u.client, u.remaining().origins[0], PathLookUp, name)
 }

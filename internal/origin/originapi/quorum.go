@@ -5,10 +5,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"sync"
 
+	"swarmboot/internal/image/store"
 	"swarmboot/internal/origin/catalog"
+	"swarmboot/internal/platform/retry"
 )
 
 // Order is a request that changes the farm.
@@ -95,7 +98,40 @@ func (c *Client) only(origins map[string]string) *Client {
 	return &Client{origins: some, ring: c.ring, transport: c.transport, life: c.life}
 }
 
-// order has one origin make a change, which it passes on to the others before it answers.
-func order[Reply, T any](ctx context.Context, q quorum, path string, what T) (Reply, error) {
-	return call[Reply](ctx, q.Client, q.origins[0], path, Order[T]{q.Quorum, what})
+// without returns the quorum of a command that treats some origins as silent.
+func (q quorum) without(origins map[string]bool) quorum {
+	runs := maps.Clone(q.Runs)
+	for origin := range origins {
+		runs[origin] = ""
+	}
+	q.Client, q.Runs = q.only(runs), runs
+	return q
+}
+
+var errUnanswered = errors.New("the change may have been made, and the same command finishes it")
+
+// change has one origin make a change, which it passes on to the others before it answers.
+func change[Reply, T any](ctx context.Context, q quorum, origin, path string, what T) (Reply, error) {
+	reply, err := call[Reply](ctx, q.Client, origin, path, Order[T]{q.Quorum, what})
+	if path != PathMeet && err != nil && (!errors.As(err, new(remoteError)) || errors.Is(err, catalog.ErrUnsynced)) {
+		err = fmt.Errorf("%w; %w", err, errUnanswered)
+	}
+	return reply, err
+}
+
+// order is change on the first origin that is able to: one that has the image and, if the command can do without the rest, a disk that works.
+func order[Reply, T any](ctx context.Context, q quorum, path string, what T) (reply Reply, err error) {
+	for _, origin := range q.origins {
+		reply, err = change[Reply](ctx, q, origin, path, what)
+		rest := q.without(map[string]bool{origin: true})
+		switch {
+		case errors.Is(err, store.ErrIncomplete):
+			err = retry.Later(err)
+		case errors.Is(err, catalog.ErrUnfit) && q.Min > 0 && rest.copies() >= q.Min:
+			q = rest
+		default:
+			return reply, err
+		}
+	}
+	return reply, err
 }

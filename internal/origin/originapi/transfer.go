@@ -28,6 +28,7 @@ const (
 
 // A transfer sends some origins the pieces that they lack, while an image is being cut.
 type transfer struct {
+	dropouts
 	client  *Client
 	origins []string
 	ctx     context.Context // its cause is the first failure
@@ -53,8 +54,10 @@ type batch struct {
 
 // startTransfer starts a transfer, after waiting for any gc to end. Until it is closed, no gc starts.
 // With relay, a piece that all origins lack goes to one, which passes it on. See journal/skimming.md.
-func (c *Client) startTransfer(ctx context.Context, audience Audience, relay bool) (*transfer, error) {
-	u := &transfer{client: c, origins: c.origins, seen: map[[16]byte]bool{}, filling: &batch{}, free: make(chan *batch, offers+1)}
+func (q quorum) startTransfer(ctx context.Context, audience Audience, relay bool) (*transfer, error) {
+	c := q.Client
+	u := &transfer{dropouts: dropouts{quorum: q, dropped: map[string]bool{}, ends: map[string]context.CancelFunc{}},
+		client: c, origins: c.origins, seen: map[[16]byte]bool{}, filling: &batch{}, free: make(chan *batch, offers+1)}
 	for range offers {
 		u.free <- &batch{}
 	}
@@ -62,12 +65,14 @@ func (c *Client) startTransfer(ctx context.Context, audience Audience, relay boo
 	showing := Showing{audience, rand.Text()}
 	// All publishers take the leases in one order, so they cannot wait for each other.
 	for _, origin := range u.origins {
-		lease, err := c.post(u.ctx, origin, PathLease, nil)
-		if err != nil {
+		ctx := u.dealWith(u.ctx, origin)
+		if lease, err := c.post(ctx, origin, PathLease, nil); err == nil {
+			u.leases = append(u.leases, lease)
+		} else if !u.drop(origin, err) {
 			u.Close()
 			return nil, err
 		}
-		u.leases, u.streams = append(u.leases, lease), append(u.streams, c.openStream(u.ctx, origin, showing.path(PathUpload), u.fail))
+		u.streams = append(u.streams, c.openStream(ctx, origin, showing.path(PathUpload), func(err error) { u.lose(origin, err) }))
 	}
 	if relay {
 		u.relays = make(chan *stream, len(u.origins))
@@ -80,9 +85,16 @@ func (c *Client) startTransfer(ctx context.Context, audience Audience, relay boo
 	return u, nil
 }
 
+// lose fails the transfer, unless it can do without an origin that has failed.
+func (u *transfer) lose(origin string, why error) {
+	if u.ctx.Err() != nil || !u.drop(origin, why) {
+		u.fail(why)
+	}
+}
+
 // Get reads a piece from the first origin that has a sound copy.
 func (u *transfer) Get(ctx context.Context, ref piece.Ref, _ piece.Need) ([]byte, error) {
-	for _, origin := range u.origins {
+	for _, origin := range u.remaining().origins {
 		body, err := u.client.postJSON(ctx, origin, PathPieces, []piece.Name{ref.Name})
 		if errors.Is(err, ErrRefused) { // a contributor may not read
 			break
@@ -108,8 +120,10 @@ func (u *transfer) find(path string, contents []store.Content) []store.Found {
 		u.fail(err) // which the next Add reports
 		return agreed
 	}
-	copy(agreed, replies[0])
-	for _, finds := range replies[1:] {
+	for n, finds := range slices.DeleteFunc(replies, func(finds Finds) bool { return finds == nil }) {
+		if n == 0 {
+			copy(agreed, finds)
+		}
 		for i, found := range finds {
 			if found != agreed[i] {
 				agreed[i] = store.Found{Ref: cmp.Or(agreed[i].Ref, found.Ref)}
@@ -119,7 +133,7 @@ func (u *transfer) find(path string, contents []store.Content) []store.Found {
 	return agreed
 }
 
-// callAll asks every origin about some pieces, and expects an answer for each.
+// callAll asks every origin about some pieces, and expects an answer for each. One that is dropped has none.
 // The lists are long, and encoding/json would take a twentieth of a next release's time over them.
 func callAll[Answers ~[]A, Questions ~[]Q, A, Q any](u *transfer, path string, questions Questions) ([]Answers, error) {
 	request, err := json.Marshal(questions)
@@ -128,11 +142,18 @@ func callAll[Answers ~[]A, Questions ~[]Q, A, Q any](u *transfer, path string, q
 	}
 	replies := make([]Answers, len(u.origins))
 	var asking errgroup.Group
+	remaining := u.remaining()
 	for i, origin := range u.origins {
+		if remaining.Runs[origin] == "" {
+			continue
+		}
 		asking.Go(func() error {
 			err := u.ask(origin, path, request, &replies[i])
 			if err == nil && len(replies[i]) != len(questions) {
 				return fmt.Errorf("origin %s answered for %d pieces of %d", origin, len(replies[i]), len(questions))
+			}
+			if err != nil && u.ctx.Err() == nil && u.drop(origin, err) {
+				replies[i], err = nil, nil
 			}
 			return err
 		})
@@ -192,7 +213,7 @@ func (u *transfer) send(b *batch) error {
 	}
 	allLack := make([]bool, len(b.names))
 	for i := range allLack {
-		allLack[i] = !slices.ContainsFunc(lacks, func(lacks []bool) bool { return !lacks[i] })
+		allLack[i] = !slices.ContainsFunc(lacks, func(lacks []bool) bool { return lacks != nil && !lacks[i] })
 		if !allLack[i] && !b.contents[i].IsIn(b.frames[i][pieceHeader:]) { // some origin will not see this one
 			return store.ErrMiscoded
 		}
@@ -201,7 +222,9 @@ func (u *transfer) send(b *batch) error {
 	var writing sync.WaitGroup
 	defer writing.Wait()
 	for o := range u.origins {
-		writing.Go(func() { u.write(u.streams[o], b, func(i int) bool { return lacks[o][i] && !relayed(i) }) })
+		writing.Go(func() {
+			u.write(u.streams[o], b, func(i int) bool { return lacks[o] != nil && lacks[o][i] && !relayed(i) })
+		})
 	}
 	if u.relays != nil {
 		s := <-u.relays // whichever is free, so that a faster link takes more
@@ -242,9 +265,9 @@ func (u *transfer) complete() error {
 	for _, s := range u.streams {
 		s.Close()
 	}
-	for _, s := range u.streams {
+	for i, s := range u.streams {
 		if err := s.wait(); err != nil {
-			u.fail(err) // unless something else failed first
+			u.lose(u.origins[i%len(u.origins)], err) // unless something else failed first
 		}
 	}
 	return context.Cause(u.ctx)

@@ -31,7 +31,12 @@ func (e envelope) sum() uint32 {
 }
 
 // Write durably replaces a file's value. Calls for one path must not overlap.
-func Write(disk vfs.FS, path string, version int, value any) (err error) {
+func Write(disk vfs.FS, path string, version int, value any) error {
+	return WriteWithMode(disk, path, version, value, 0o600)
+}
+
+// WriteWithMode is Write for a file that is not only its owner's.
+func WriteWithMode(disk vfs.FS, path string, version int, value any, mode fs.FileMode) (err error) {
 	file := envelope{Version: version}
 	file.Body, err = json.Marshal(value)
 	if err != nil {
@@ -42,7 +47,7 @@ func Write(disk vfs.FS, path string, version int, value any) (err error) {
 	if err != nil {
 		return err
 	}
-	return vfs.ReplaceFile(disk, path, append(data, '\n'), 0o600)
+	return vfs.ReplaceFile(disk, path, append(data, '\n'), mode)
 }
 
 // Read returns a file's value, or the zero value with any error. The file must have one of the versions, the newest last.

@@ -1,0 +1,78 @@
+package catalog
+
+import (
+	"slices"
+
+	"swarmboot/internal/image/store"
+)
+
+// newest is the highest Seq in use. The caller holds mu.
+func (r *Replica) newest() uint64 {
+	seq := r.lastRanked()
+	for _, name := range r.names.rows {
+		seq = max(seq, name.rank())
+	}
+	for _, host := range r.hosts.rows {
+		seq = max(seq, host.Horizon)
+	}
+	return seq
+}
+
+// lastRanked is the highest Seq that the origins have given out, as far as it still counts. The caller holds mu.
+func (r *Replica) lastRanked() (seq uint64) {
+	for _, name := range r.names.rows {
+		if !slices.ContainsFunc(name.Records, isUnranked) {
+			seq = max(seq, name.rank())
+		}
+	}
+	for _, moves := range r.tags.rows {
+		for _, move := range moves {
+			seq = max(seq, move.Newest)
+		}
+	}
+	return seq
+}
+
+func isUnranked(record store.Record) bool { return record.Unranked }
+
+// ranking puts the images that were published straight into a store after all others. Such a store may have known
+// of none, so only an origin that has met the rest can number them. The caller holds mu.
+func (r *Replica) ranking() Facts {
+	var unranked []store.Record
+	for _, name := range r.names.rows {
+		for _, record := range name.Records {
+			if record.Unranked {
+				unranked = append(unranked, record)
+			}
+		}
+	}
+	slices.SortFunc(unranked, store.OldestFirst)
+	f, last := Facts{Names: map[string]Name{}}, r.lastRanked()
+	for _, record := range unranked {
+		last = max(last+1, record.Seq)
+		record.Seq, record.Unranked = last, false
+		name, begun := f.Names[record.Name]
+		if !begun {
+			name = r.names.rows[record.Name]
+		}
+		f.Names[record.Name] = name.join(name.with(record))
+	}
+	return f
+}
+
+// newerThan returns a function that counts those of some images that are surely newer than a given one.
+// An image was bound at some point between its name's Seq and its record's. The caller holds mu.
+func (r *Replica) newerThan(images []store.Record) func(store.Record) int {
+	earliest := slices.Clone(images)
+	for i, image := range earliest {
+		earliest[i].Seq, earliest[i].Unranked = r.names.rows[image.Name].Seq, false
+	}
+	slices.SortFunc(earliest, store.OldestFirst)
+	return func(image store.Record) int {
+		i, itself := slices.BinarySearchFunc(earliest, image, store.OldestFirst)
+		if itself {
+			i++
+		}
+		return len(earliest) - i
+	}
+}

@@ -1,0 +1,167 @@
+package catalog
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"swarmboot/internal/image/store"
+	"swarmboot/internal/platform/retry"
+)
+
+// Remove retires names for good, all or none, and returns the images that they named.
+func (r *Replica) Remove(ctx context.Context, q Quorum, names []string) (removed []Listing, err error) {
+	_, err = r.decide(ctx, Quorum{Runs: q.Runs}, func(meeting) (Facts, error) {
+		removed = slices.DeleteFunc(r.listings(), func(l Listing) bool { return !slices.Contains(names, l.Name) })
+		for _, name := range names {
+			if _, known := r.names.rows[name]; known || r.checkUnrecorded(name) != nil {
+				continue
+			} else if len(r.tags.rows[name]) > 0 {
+				return Facts{}, fmt.Errorf("%s is a tag: `swarmboot untag %s` deletes it", name, name)
+			}
+			return Facts{}, fmt.Errorf("image %.200s: %w", name, store.ErrNotFound)
+		}
+		for _, l := range removed {
+			if len(l.Tags) > 0 {
+				return Facts{}, fmt.Errorf("image %s has the tag %s: move or delete the tag first", l.Name, strings.Join(l.Tags, " and "))
+			}
+		}
+		return r.removal(names), nil
+	})
+	return removed, err
+}
+
+func (r *Replica) removal(names []string) Facts {
+	f := Facts{Names: map[string]Name{}}
+	for _, name := range names {
+		f.Names[name] = Name{Seq: r.names.rows[name].Seq}
+	}
+	return f
+}
+
+// Retention says which images are old.
+type Retention struct {
+	KeepLast int    `json:"keep_last"`        // how many of the newest releases stay, and how many of the newest commits
+	Prefix   string `json:"prefix,omitempty"` // only names that start with this count
+	DryRun   bool   `json:"dry_run,omitempty"`
+}
+
+// Retired sorts the old images.
+type Retired struct {
+	Removed []string `json:"removed"`
+	InUse   []string `json:"in_use"` // a VM stands on each
+	Tagged  []string `json:"tagged"`
+}
+
+// Retire removes the old images that have no VM and no tag.
+func (r *Replica) Retire(ctx context.Context, q Quorum, rule Retention) (Retired, error) {
+	old := Retired{Removed: []string{}, InUse: []string{}, Tagged: []string{}}
+	if rule.KeepLast < 1 {
+		return old, errors.New("at least one image must be kept")
+	}
+	_, err := r.decide(ctx, Quorum{Runs: q.Runs}, func(m meeting) (Facts, error) {
+		for _, l := range r.old(rule) {
+			switch {
+			case len(l.Hosts) > 0:
+				old.InUse = append(old.InUse, l.Name)
+			case len(l.Tags) > 0:
+				old.Tagged = append(old.Tagged, l.Name)
+			default:
+				old.Removed = append(old.Removed, l.Name)
+			}
+		}
+		if rule.DryRun {
+			return Facts{}, m.intact()
+		}
+		return r.removal(old.Removed), m.intact()
+	})
+	return old, err
+}
+
+// old lists the images that enough newer ones have replaced. The caller holds mu.
+func (r *Replica) old(rule Retention) []Listing {
+	listings := slices.DeleteFunc(r.listings(), func(l Listing) bool {
+		return !strings.HasPrefix(l.Name, rule.Prefix) || len(r.names.rows[l.Name].Records) > 1
+	})
+	var releases, commits []store.Record // counted apart, so that debug disks push no release out
+	for _, l := range listings {
+		switch {
+		case !l.Held || l.Unfinished: // a publish that broke off must not push a good image out
+		case l.Commit:
+			commits = append(commits, l.Record)
+		default:
+			releases = append(releases, l.Record)
+		}
+	}
+	newer := map[bool]func(store.Record) int{false: r.newerThan(releases), true: r.newerThan(commits)}
+	return slices.DeleteFunc(listings, func(l Listing) bool { return newer[l.Commit](l.Record) < rule.KeepLast })
+}
+
+// notices returns what must be on every origin's disk before some facts remove names. The caller holds mu.
+func (r *Replica) notices(f Facts) Facts {
+	notices := Facts{Names: map[string]Name{}}
+	for key, name := range f.Names {
+		if row := r.names.rows[key]; name.removed() && !row.removed() && !row.noticed() && len(r.others()) > 0 {
+			row.Notice++
+			notices.Names[key] = row
+		}
+	}
+	return notices
+}
+
+// giveNotice tells every origin of a removal before it is made, so that none acts on the names while this one is away.
+// tags is the tags' last change when the removal was decided.
+func (r *Replica) giveNotice(ctx context.Context, m meeting, notices Facts, tags uint64) error {
+	if notices.size() == 0 {
+		return nil
+	}
+	if err := errors.Join(m.current("remove images"), ctx.Err()); err != nil {
+		return err
+	}
+	if err := r.commit(notices); err != nil {
+		return err
+	}
+	for _, addr := range r.Others() {
+		if reply, err := r.Sync(ctx, addr); err != nil {
+			return retry.Later(fmt.Errorf("nothing was removed, since it needs every origin: %w", err))
+		} else if reply.Deciding && reply.Run != r.Run { // alone, and perhaps before the notice came
+			return retry.Later(ErrBusy)
+		}
+	}
+	r.mu.RLock()
+	defer r.mu.RUnlock()
+	if r.tags.last != tags {
+		return retry.Later(ErrBusy)
+	}
+	return nil
+}
+
+// withdrawal ends the notices among some names.
+func withdrawal(names map[string]Name) Facts {
+	f := Facts{Names: map[string]Name{}}
+	for key, name := range names {
+		if name.noticed() {
+			name.Notice++
+			f.Names[key] = name
+		}
+	}
+	return f
+}
+
+// lapsed ends all notices if every origin that there is, or was, has just shown that no removal came of them. The caller holds mu.
+func (r *Replica) lapsed(m meeting) Facts {
+	if len(m.silent) > 0 || slices.ContainsFunc(sortedKeys(r.members.rows), func(addr string) bool { return r.members.rows[addr].forgotten() }) {
+		return Facts{}
+	}
+	return withdrawal(r.names.rows)
+}
+
+// checkNotice fails if an origin that is away may have removed a name. The caller holds mu.
+func (r *Replica) checkNotice(name string) error {
+	if !r.names.rows[name].noticed() {
+		return nil
+	}
+	return retry.Later(fmt.Errorf("a removal of %s broke off, and an origin that is away may have made it: start that origin, or use another image", name))
+}

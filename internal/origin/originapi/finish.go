@@ -1,0 +1,160 @@
+package originapi
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"time"
+
+	"swarmboot/internal/image/store"
+	"swarmboot/internal/origin/catalog"
+	"swarmboot/internal/platform/retry"
+)
+
+const (
+	// stepTries covers a moment in which the origins cannot reach each other.
+	stepTries = 8
+	// lastStepPatience bounds the step of a commit that is no longer given up on request.
+	lastStepPatience = time.Minute
+)
+
+// PlanTag says which tag the image is to get, and refuses before the long work a word that is an image's name.
+func (u *Upload) PlanTag(ctx context.Context, tag string) error {
+	if err := store.CheckName(tag); err != nil {
+		return fmt.Errorf("--tag: %w", err)
+	}
+	u.tag = tag
+	if image, err := u.Image(ctx, tag); err == nil && image.Name == tag { // the tag's move meets any other failure
+		return catalog.NotATag(tag)
+	}
+	return nil
+}
+
+// MoveTag points the planned tag at the finished image. A commit's has already moved.
+func (u *Upload) MoveTag(ctx context.Context, image store.Record) (catalog.Tagged, error) {
+	if u.finished != nil {
+		return *u.finished, nil
+	}
+	return u.farm.Tag(ctx, u.tagging(image), u.quorum.Min)
+}
+
+func (u *Upload) tagging(image store.Record) catalog.Tagging {
+	return catalog.Tagging{Tag: u.tag, Image: refOf(image), Publish: true}
+}
+
+func refOf(image store.Record) catalog.Ref {
+	return catalog.Ref{Name: image.Name, Digest: image.Digest.String()}
+}
+
+// Finish returns once each origin of the upload holds the image durably, under its name. No origin binds the
+// name until all have the pieces. The origins set the time and the order, and the parent if r has none.
+//
+// Once a release has its name, the origins complete it whatever happens here. A commit holds a guest's writes,
+// so nobody can attach it before a last step, which also moves its tag, and Finish succeeds if that step is made.
+func (u *Upload) Finish(ctx context.Context, r store.Record) (bound store.Record, err error) {
+	if err := u.complete(); err != nil {
+		return bound, err
+	}
+	path, named := PathBind, false
+	if r.Commit {
+		path = PathBegin
+	}
+	err = u.persist(ctx, func() (err error) {
+		bound, err = u.bind(ctx, path, r, &named)
+		return err
+	})
+	switch {
+	case err != nil && r.Commit:
+		return bound, fmt.Errorf("%w; this commit has let nobody attach %s", err, r.Name)
+	case err != nil && named:
+		return bound, fmt.Errorf("%w; %s has its name, and the origins complete it when they can: the same command confirms it", err, r.Name)
+	case r.Commit:
+		return u.finishCommit(ctx, bound)
+	}
+	return bound, err
+}
+
+// persist repeats a step while the origins are in passing trouble.
+func (u *Upload) persist(ctx context.Context, step func() error) error {
+	backoff := retry.Backoff{Pause: 20 * time.Millisecond}
+	for try := 1; ; try++ {
+		err := step()
+		if !retry.Worthwhile(err) || try == stepTries {
+			return err
+		}
+		if !retry.Sleep(ctx, rand.N(backoff.Next())) {
+			return errors.Join(err, ctx.Err())
+		}
+		q := u.remaining()
+		runs, silent := askEach[string](ctx, q.Client, PathRun, nil) // one may have restarted
+		maps.Copy(u.quorum.Runs, runs)
+		for _, origin := range q.origins {
+			if runs[origin] == "" && !u.drop(origin, silent) {
+				return errors.Join(err, silent)
+			}
+		}
+	}
+}
+
+// bind goes to one origin at a time, since the origins decide one change at a time. Then all check and record the image at once.
+func (u *Upload) bind(ctx context.Context, path string, r store.Record, named *bool) (store.Record, error) {
+	for _, origin := range u.remaining().origins {
+		bound, err := change[store.Record](ctx, u.remaining(), origin, path, r)
+		if err == nil {
+			r, *named = bound, true
+		} else if !errors.Is(err, catalog.ErrUnfit) || !u.drop(origin, err) {
+			return store.Record{}, err
+		}
+	}
+	_, err := withEach(u.remaining().Client, func(origin string) (none struct{}, err error) {
+		if _, err := call[struct{}](ctx, u.client, origin, PathShelve, refOf(r)); err != nil && !u.drop(origin, err) {
+			return none, err
+		}
+		return none, nil
+	})
+	return r, err
+}
+
+// finishCommit takes the step after which others can read the guest's writes. If its answer is lost, it asks whether they can.
+func (u *Upload) finishCommit(ctx context.Context, image store.Record) (store.Record, error) {
+	if err := ctx.Err(); err != nil {
+		return image, err
+	}
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), lastStepPatience)
+	defer cancel()
+	var done catalog.Tagged
+	unsure := false
+	err := u.persist(ctx, func() (err error) {
+		done, err = order[catalog.Tagged](ctx, u.remaining(), PathFinish, u.tagging(image))
+		unsure = unsure || errors.Is(err, errUnanswered)
+		return err
+	})
+	if err != nil && !unsure {
+		return image, fmt.Errorf("%w; this commit has let nobody attach %s", err, image.Name)
+	} else if err != nil {
+		done.Copies = u.offering(ctx, image)
+		if done.Copies == 0 {
+			return image, retry.Later(fmt.Errorf("%w; others may be able to attach %s: the same command finishes the commit, and `swarmboot rm` withdraws it", err, image.Name))
+		}
+		done.Tag, done.Image, done.Origins = u.tag, image, u.members
+	}
+	u.finished = &done
+	return done.Image, nil
+}
+
+// offering counts the origins from which a host would get an image, by its tag if it is to have one.
+func (u *Upload) offering(ctx context.Context, image store.Record) (origins int) {
+	query := Query{Name: image.Name}
+	if u.tag != "" {
+		query.Name = u.tag
+	}
+	answers, _ := askEach[Answer](ctx, u.client, PathResolve, query) // one that fails offers nothing
+	for _, answer := range answers {
+		if answer.Record.Name == image.Name {
+			origins++
+		}
+	}
+	return origins
+}
