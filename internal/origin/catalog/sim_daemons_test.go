@@ -147,6 +147,7 @@ func (s *sim) choresOf(o *simOrigin) {
 	if r == nil {
 		return
 	}
+	_ = r.Mend()
 	for _, addr := range r.Sought() {
 		had := r.since(0).Names
 		reply, err := r.Sync(always, addr)

@@ -171,7 +171,7 @@ func (s *sim) mend() {
 		clear(s.cuts)
 	}
 	o := pick(&s.world, s.origins)
-	o.disk.full = false
+	o.disk.mend()
 	s.start(o)
 	s.boot(pick(&s.world, s.hosts))
 }

@@ -41,6 +41,9 @@ func (s *sim) publish() {
 }
 
 func (s *sim) publishAs(n *nameHistory, least int) {
+	if n.reserved {
+		return
+	}
 	began := s.now
 	record := store.Record{Name: n.name, Digest: piece.Name{1, byte(len(s.names) + s.IntN(2))}}
 	n.began = min(n.began, began)
@@ -75,6 +78,9 @@ func (s *sim) publishAs(n *nameHistory, least int) {
 		}
 	}
 	s.judged["published"]++
+	if least == 0 && len(reached) == len(s.origins) {
+		n.everywhere = s.now
+	}
 	n.confirmed = min(n.confirmed, s.now)
 	n.published[record.Digest] = cmp.Or(n.published[record.Digest], s.now)
 	s.means(record, "a publisher")
@@ -92,6 +98,7 @@ func (s *sim) removeName(n *nameHistory) {
 	if q, reached, ok := s.convene(0); ok {
 		_, err := ask(&s.world, desk, pick(&s.world, reached), func(r *Replica) ([]Listing, error) {
 			removed, err := r.Remove(always, q, []string{n.name})
+			n.mayBeRemoved = n.mayBeRemoved || mayHaveChanged(err)
 			if err == nil && s.shunned(r) {
 				s.violate("an origin that the others have forgotten removed %s", n.name)
 			}
@@ -109,7 +116,13 @@ func (s *sim) retire() {
 	if !ok {
 		return
 	}
-	old, err := ask(&s.world, desk, pick(&s.world, reached), func(r *Replica) (Retired, error) { return r.Retire(always, q, Retention{KeepLast: 1}) })
+	old, err := ask(&s.world, desk, pick(&s.world, reached), func(r *Replica) (Retired, error) {
+		old, err := r.Retire(always, q, Retention{KeepLast: 1})
+		for _, name := range old.Removed {
+			s.history(name).mayBeRemoved = s.history(name).mayBeRemoved || mayHaveChanged(err)
+		}
+		return old, err
+	})
 	if s.note("keep the last: %v, %v", old.Removed, err); err != nil {
 		return
 	}
@@ -147,6 +160,9 @@ func (s *sim) collectOn(o *simOrigin, q Quorum) {
 			s.judged["spared for a silent host"]++
 		}
 		for _, name := range plan.Free {
+			if !o.disk.removed[name] {
+				s.violate("the store of %s takes %s for a live image, and its gc fails", o.addr, name)
+			}
 			if record, held := o.disk.records[name]; held && !slices.Contains(plan.Keep, record.Digest) {
 				s.free(o, name)
 			}
@@ -240,8 +256,10 @@ func (s *sim) replace(o *simOrigin) bool {
 
 func (s *sim) tag() { s.moveTag(s.least()) }
 
-func (s *sim) moveTag(least int) {
-	move := &tagHistory{image: s.recentName().name, start: s.now, end: never}
+func (s *sim) moveTag(least int) { s.tagImage(s.recentName(), least) }
+
+func (s *sim) tagImage(n *nameHistory, least int) {
+	move := &tagHistory{image: n.name, start: s.now, end: never}
 	q, reached, ok := s.convene(least)
 	if !ok {
 		return

@@ -58,7 +58,8 @@ func TestNoImageInUseIsFreedAndNoNameHasTwoMeanings(t *testing.T) {
 	for _, what := range []string{"published", "refused as taken", "attached", "attached from memory", "attached by tag",
 		"attached through an old disk", "removed", "retired", "freed", "spared for a silent host", "disputes", "lost disks",
 		"refused on a witness's word", "attached a name with a warning", "forgotten origins", "origins taken back",
-		"refused as a copy", "forked IDs", "replaced origins", "replaced under a removed image", "commands to a stray origin"} {
+		"refused as a copy", "forked IDs", "replaced origins", "replaced under a removed image", "commands to a stray origin",
+		"published into a store", "refused by a store's catalogue", "failed writes", "torn backups", "failed commits"} {
 		if judged[what] == 0 && *seeds >= 1000 && !t.Failed() {
 			t.Errorf("no seed %s", what)
 		}
@@ -92,6 +93,10 @@ type nameHistory struct {
 	removed          int                // a removal had succeeded
 	published        map[piece.Name]int // when each digest's publish first succeeded
 	doomed, freed    bool               // a gc has considered it; has freed it
+	everywhere       int                // a publish that needed every origin had succeeded
+	mayBeRemoved     bool               // some removal was not refused
+	reserved         bool               // for one publisher
+	private          bool               // a commit that has yet to take its last step
 	alone            map[string]int     // when each origin was first asked to bind it by itself
 }
 
@@ -140,6 +145,7 @@ func (s *sim) run() {
 		{8, s.publish}, {4, s.remove}, {2, s.retire}, {8, s.collect}, {4, s.tag}, {12, s.attach}, {3, s.detach},
 		{8, s.chores}, {12, s.checkIn}, {8, s.mend}, {3, s.failOrigin}, {3, s.failHost}, {3, s.cut}, {2, s.race}, {3, s.cleanUp}, {2, s.split}, {2, s.restore},
 		{2, s.forgetOrigin}, {3, s.clone}, {2, s.replaceAll}, {2, s.stray},
+		{2, s.seedDisk}, {2, s.misuseStore}, {2, s.failWrites}, {3, s.breakRemoval}, {2, s.restoreTorn}, {2, s.commitDisk},
 	} {
 		if card.weight > 4 || s.IntN(2) == 0 { // a seed with few kinds of fault gets further with each
 			deck = append(deck, slices.Repeat([]func(){card.action}, 1+s.IntN(2*card.weight))...)
@@ -156,7 +162,7 @@ func (s *sim) run() {
 }
 
 func (s *sim) newName() {
-	s.names = append(s.names, &nameHistory{name: fmt.Sprint("rc", len(s.names)), began: never, confirmed: never, removed: never, alone: map[string]int{},
+	s.names = append(s.names, &nameHistory{name: fmt.Sprint("rc", len(s.names)), began: never, confirmed: never, removed: never, everywhere: never, alone: map[string]int{},
 		published: map[piece.Name]int{}})
 }
 
@@ -191,6 +197,9 @@ func (s *sim) checkTag(image string, began int, sure bool) {
 // checkOffer excuses a removed name only from an origin that says that it is alone, and that no host has shown to be behind.
 func (s *sim) checkOffer(o *simOrigin, f *folder, answer Answer, began int) {
 	name := answer.Record.Name
+	if n := s.history(name); n.private && s.lastLoss < n.began {
+		s.violate("%s offered %s, whose commit has not succeeded", o.addr, name)
+	}
 	if o.unknew[name] || o.away {
 		f.late[name] = o
 	}
@@ -233,7 +242,7 @@ func (s *sim) recover() {
 		s.boot(h)
 	}
 	for _, o := range s.origins {
-		o.disk.full = false
+		o.disk.mend()
 		s.start(o)
 	}
 	for range 3 { // a forgotten origin calls, is called back, and hears so
@@ -271,6 +280,7 @@ func (s *sim) recover() {
 	}
 	for _, o := range s.origins {
 		_ = o.Check(always, q)
+		s.checkRemovals(o.Replica)
 		if first := s.origins[0].since(0); !reflect.DeepEqual(o.since(0).Facts, first.Facts) {
 			s.violate("the replicas differ:\n%+v\n%+v", o.since(0).Facts, first.Facts)
 		}

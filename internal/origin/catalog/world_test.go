@@ -128,6 +128,11 @@ func (d *simDisk) afterPowerLoss() *simDisk {
 	return &simDisk{d.files.Crash(), maps.Clone(d.records), maps.Clone(d.removed), d.full}
 }
 
+func (d *simDisk) mend() {
+	d.full = false
+	d.files.SetHook(func(crashfs.Op) error { return nil })
+}
+
 func (d *simDisk) Records() ([]store.Record, error) {
 	return slices.Collect(maps.Values(d.records)), nil
 }
