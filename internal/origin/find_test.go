@@ -24,7 +24,7 @@ func TestContentIsFoundOnlyIfEveryOriginHasThoseVeryBytes(t *testing.T) {
 	u, err := r.client(keys.Publisher).Upload(t.Context(), 0)
 	must.Pass(t, err)
 	defer u.Close()
-	finds := u.Find(store.CheckedLately, store.Describe(tinyImage), store.Describe(other), store.Content{Hint: store.Describe(tinyImage).Hint})
+	finds := u.Find(store.Describe(tinyImage), store.Describe(other), store.Content{Hint: store.Describe(tinyImage).Hint})
 	if !finds[0].Held || !r.origins[1].store.Has(finds[0].Ref.Name) || finds[1].Held || finds[1].Ref.Name != piece.Sum(theirs) || finds[2].Held {
 		t.Errorf("found %v", finds)
 	}

@@ -11,7 +11,6 @@ import (
 	"slices"
 	"time"
 
-	"swarmboot/internal/image/store"
 	"swarmboot/internal/origin/originapi"
 	"swarmboot/internal/platform/keys"
 	"swarmboot/internal/platform/retry"
@@ -35,8 +34,8 @@ func (o *Origin) routes() http.Handler {
 	route(originapi.PathBoots, answer(o.listBoots), keys.Origin)
 	route(originapi.PathBoot, answer(o.giveBoot), keys.Origin)
 	route(originapi.PathLease, o.lease, adders...)
-	route(originapi.PathFind, o.findContents(store.ReadNow), adders...)
-	route(originapi.PathRecall, o.findContents(store.CheckedLately), adders...)
+	route(originapi.PathFind, o.findContents, adders...)
+	route(originapi.PathRecall, o.findContents, adders...)
 	route(originapi.PathOffer, answer(o.offer), adders...)
 	route(originapi.PathUpload, o.upload, keys.Publisher, keys.Contributor, keys.Origin)
 	route(originapi.PathRelay, o.relay, adders...)

@@ -16,7 +16,6 @@ import (
 	"swarmboot/internal/image/store"
 	"swarmboot/internal/platform/keys"
 	"swarmboot/internal/platform/vfs"
-	"swarmboot/internal/platform/vfs/crashfs"
 	"swarmboot/test/must"
 )
 
@@ -56,47 +55,6 @@ func (s *site) scrubSoon() {
 
 func nextRelease(image []byte) []byte { return slices.Concat(image, randomImage(99, 64<<10)) }
 
-// countingFS counts the bytes that are read from packs.
-type countingFS struct {
-	vfs.FS
-	read *atomic.Int64
-}
-
-type countingFile struct {
-	vfs.File
-	read *atomic.Int64
-}
-
-func (c countingFS) OpenFile(path string, flag int, perm os.FileMode) (vfs.File, error) {
-	file, err := c.FS.OpenFile(path, flag, perm)
-	if err == nil && strings.Contains(path, "/packs/") {
-		file = countingFile{file, c.read}
-	}
-	return file, err
-}
-
-func (c countingFile) ReadAt(p []byte, off int64) (int, error) {
-	c.read.Add(int64(len(p)))
-	return c.File.ReadAt(p, off)
-}
-
-func TestTheNextReleaseDoesNotReadTheLast(t *testing.T) {
-	t.Parallel()
-	r, image := newRig(t, 2), randomImage(1, 8<<20)
-	var read atomic.Int64
-	s := r.origins[0]
-	s.stop()
-	s.disk = countingFS{crashfs.New(1), &read}
-	s.start()
-	r.publish("rc1", image)
-	s.restart()
-	read.Store(0)
-	r.publish("rc2", nextRelease(image))
-	if read.Load() > int64(len(image))/10 || !s.has("rc2") {
-		t.Errorf("the origin read %d bytes", read.Load())
-	}
-}
-
 func TestPublishingAgainRepairsRotOnEveryOrigin(t *testing.T) {
 	t.Parallel()
 	r, image := rigOnRealDisks(t, 2), randomImage(1, 1<<20)
@@ -108,13 +66,50 @@ func TestPublishingAgainRepairsRotOnEveryOrigin(t *testing.T) {
 	}
 }
 
-func TestALoneOriginReliesOnNoEarlierCheck(t *testing.T) {
+func TestAReleaseRestsOnNoEarlierCheck(t *testing.T) {
 	t.Parallel()
-	r, image := rigOnRealDisks(t, 1), randomImage(1, 1<<20)
-	r.publish("rc1", image)
-	r.origins[0].rot()
-	if r.publish("rc2", nextRelease(image)); !r.origins[0].has("rc2") {
-		t.Error("the release rests on a damaged piece")
+	for _, origins := range []int{1, 2} {
+		r, image := rigOnRealDisks(t, origins), randomImage(1, 1<<20)
+		r.publish("rc1", image)
+		for _, s := range r.origins {
+			s.rot()
+		}
+		r.publish("rc2", nextRelease(image))
+		if slices.ContainsFunc(r.origins, func(s *site) bool { return !s.has("rc2") }) {
+			t.Errorf("with %d origins, the release rests on a damaged piece", origins)
+		}
+	}
+}
+
+func TestPublishingRepairsACutPack(t *testing.T) {
+	t.Parallel()
+	for _, name := range []string{"rc1", "rc2"} {
+		r, image := rigOnRealDisks(t, 1), randomImage(1, 1<<20)
+		r.publish("rc1", image)
+		s := r.origins[0]
+		for _, path := range s.packs() {
+			must.Pass(t, os.Truncate(path, must.Get(os.Stat(path)).Size()/2))
+		}
+		r.publish(name, image)
+		if s.restart(); !s.has(name) {
+			t.Errorf("%s rests on the cut pack", name)
+		}
+	}
+}
+
+func TestPublishingRepairsBesideOlderPublishes(t *testing.T) {
+	t.Parallel()
+	r := rigOnRealDisks(t, 1)
+	for range maxLeases - 2 {
+		defer must.Get(r.client(keys.Publisher).Upload(t.Context(), 0)).Close()
+	}
+	for seed, name := range []string{"rc1", "rc2", "rc3"} { // any lease's finder may answer
+		image := randomImage(byte(seed), 1<<20)
+		r.publish(name, image)
+		r.origins[0].rot()
+		if r.publish(name, image); !r.origins[0].has(name) {
+			t.Errorf("%s is still damaged", name)
+		}
 	}
 }
 

@@ -14,6 +14,7 @@ import (
 	"swarmboot/internal/image/store"
 	"swarmboot/internal/origin/originapi"
 	"swarmboot/internal/platform/keys"
+	"swarmboot/internal/platform/retry"
 )
 
 // maxLeases bounds the publishes under way.
@@ -42,22 +43,20 @@ func (o *Origin) lease(w http.ResponseWriter, r *http.Request) error {
 }
 
 // findContents spares a publisher from compressing what is here. Its lists are too long for encoding/json to be quick.
-func (o *Origin) findContents(proof store.Proof) handler {
-	return func(w http.ResponseWriter, r *http.Request) error {
-		var contents originapi.Contents
-		if err := readRequest(w, r, func(body io.Reader) error { return json.UnmarshalRead(body, &contents) }); err != nil {
-			return err
-		}
-		finds, err := o.find(r.Context(), proof, contents)
-		if err == nil {
-			_ = json.MarshalWrite(w, finds) // fails only if the caller has gone
-		}
+func (o *Origin) findContents(w http.ResponseWriter, r *http.Request) error {
+	var contents originapi.Contents
+	if err := readRequest(w, r, func(body io.Reader) error { return json.UnmarshalRead(body, &contents) }); err != nil {
 		return err
 	}
+	finds, err := o.find(r.Context(), contents)
+	if err == nil {
+		_ = json.MarshalWrite(w, finds) // fails only if the caller has gone
+	}
+	return err
 }
 
-// find uses any lease's finder: an older one only finds less.
-func (o *Origin) find(ctx context.Context, proof store.Proof, contents originapi.Contents) (originapi.Finds, error) {
+// find uses any lease's finder: an older one only finds less, and what it misses is read when it is offered.
+func (o *Origin) find(ctx context.Context, contents originapi.Contents) (originapi.Finds, error) {
 	finds := make(originapi.Finds, len(contents))
 	var shares sync.WaitGroup
 	defer shares.Wait()
@@ -69,7 +68,7 @@ func (o *Origin) find(ctx context.Context, proof store.Proof, contents originapi
 			shares.Go(func() {
 				defer o.finding.Release(1)
 				share := contents[first:min(first+findShare, len(contents))]
-				copy(finds[first:], finder.(*store.Finder).Find(proof, share...))
+				copy(finds[first:], finder.(*store.Finder).Find(share...))
 			})
 		}
 		break
@@ -77,13 +76,14 @@ func (o *Origin) find(ctx context.Context, proof store.Proof, contents originapi
 	return finds, nil
 }
 
-// offer says, for each piece, whether the store lacks it.
-func (o *Origin) offer(_ *http.Request, names []piece.Name) ([]bool, error) {
+// offer says, for each piece, whether the store lacks it. It reads those that it has, while the publisher still has good bytes.
+func (o *Origin) offer(r *http.Request, names []piece.Name) ([]bool, error) {
 	refs := make([]piece.Ref, len(names))
 	for i, name := range names {
 		refs[i].Name = name
 	}
-	return o.store.Snapshot()(refs), nil
+	lacks, err := o.store.Lacks(r.Context(), refs)
+	return lacks, retry.Later(err)
 }
 
 func (o *Origin) upload(w http.ResponseWriter, r *http.Request) error { return o.receive(w, r, nil) }

@@ -72,11 +72,6 @@ func (l *local) Get(ctx context.Context, ref piece.Ref, need piece.Need) ([]byte
 	return l.store.Get(ctx, ref, need)
 }
 
-// Find always reads, since no second store is known to hold the pieces.
-func (l *local) Find(_ store.Proof, contents ...store.Content) []store.Found {
-	return l.Finder.Find(store.ReadNow, contents...)
-}
-
 func (l *local) Add(name piece.Name, stored []byte, content store.Content) error {
 	if !content.IsIn(stored) {
 		return store.ErrMiscoded

@@ -15,13 +15,12 @@ const maxPagesInFlight = 64
 // A pageWriter stores an index's pages in the background, since each takes a round trip.
 type pageWriter struct {
 	to      Destination
-	proof   store.Proof
 	storing errgroup.Group
 	added   atomic.Int64
 }
 
-func newPageWriter(to Destination, proof store.Proof) *pageWriter {
-	w := &pageWriter{to: to, proof: proof}
+func newPageWriter(to Destination) *pageWriter {
+	w := &pageWriter{to: to}
 	w.storing.SetLimit(maxPagesInFlight)
 	return w
 }
@@ -33,7 +32,7 @@ func (w *pageWriter) add(name piece.Name, stored []byte) error {
 			return err
 		}
 		content := store.Describe(plain)
-		if found := w.to.Find(w.proof, content)[0]; found.Held && found.Ref.Name == name {
+		if found := w.to.Find(content)[0]; found.Held && found.Ref.Name == name {
 			return nil
 		}
 		w.added.Add(int64(len(stored)))

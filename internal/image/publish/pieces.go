@@ -20,7 +20,6 @@ import (
 type pieceMaker struct {
 	to    Destination
 	codec piece.Codec // for new pieces
-	proof store.Proof
 
 	bound store.Record // what the name already stands for, if index is set
 	index *index.Index
@@ -29,13 +28,12 @@ type pieceMaker struct {
 // newPieceMaker takes what the name already stands for, or nil.
 func newPieceMaker(to Destination, codec piece.Codec, bound *store.Record) *pieceMaker {
 	if bound == nil {
-		return &pieceMaker{to: to, codec: codec, proof: store.CheckedLately}
+		return &pieceMaker{to: to, codec: codec}
 	}
 	if codec == piece.Libzstd && !bound.Libzstd {
 		codec = piece.Zstd // for the pieces whose names were lost with the index
 	}
-	return &pieceMaker{to: to, codec: codec, proof: store.ReadNow, // it is how users repair an image
-		bound: *bound, index: index.New(&lossyPages{from: to}, bound.Digest, bound.Size)}
+	return &pieceMaker{to: to, codec: codec, bound: *bound, index: index.New(&lossyPages{from: to}, bound.Digest, bound.Size)}
 }
 
 // lossyPages asks only once for a page that is lost.

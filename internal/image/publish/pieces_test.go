@@ -56,8 +56,8 @@ func TestPublishingAgainFollowsTheIndexThroughMixedEncoders(t *testing.T) {
 // halfHeld is a destination of which only a part has its pieces.
 type halfHeld struct{ Destination }
 
-func (h halfHeld) Find(proof store.Proof, contents ...store.Content) []store.Found {
-	finds := h.Destination.Find(proof, contents...)
+func (h halfHeld) Find(contents ...store.Content) []store.Found {
+	finds := h.Destination.Find(contents...)
 	for i := range finds {
 		finds[i].Held = false
 	}

@@ -58,7 +58,7 @@ type Destination interface {
 	// Source reads what the destination holds, failing with store.ErrNotFound.
 	piece.Source
 	// Find says, for each of some contents, whether the destination already holds a sound piece with it.
-	Find(proof store.Proof, contents ...store.Content) []store.Found
+	Find(contents ...store.Content) []store.Found
 	// Add takes a piece or an index page, perhaps more than once. Unless it decodes to the content, Add or Finish fails.
 	Add(name piece.Name, stored []byte, content store.Content) error
 	// Finish makes the pieces durable and then binds the name. It chooses the parent if r has none,

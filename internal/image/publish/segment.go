@@ -173,7 +173,7 @@ func (s *segment) store(ctx context.Context, maker *pieceMaker, cores chan struc
 	if err != nil {
 		return err
 	}
-	finds := maker.to.Find(maker.proof, contents...)
+	finds := maker.to.Find(contents...)
 	if err := take(ctx, cores); err != nil {
 		return err
 	}

@@ -98,9 +98,9 @@ type beforeFind struct {
 	act func()
 }
 
-func (b beforeFind) Find(proof store.Proof, contents ...store.Content) []store.Found {
+func (b beforeFind) Find(contents ...store.Content) []store.Found {
 	b.act()
-	return b.Destination.Find(proof, contents...)
+	return b.Destination.Find(contents...)
 }
 
 func TestAFileThatChangesAfterItsHashingIsRefusedEvenIfItsTimeStays(t *testing.T) {

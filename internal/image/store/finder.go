@@ -6,7 +6,6 @@ import (
 	"maps"
 	"slices"
 	"sync"
-	"time"
 
 	"swarmboot/internal/image/piece"
 	"swarmboot/internal/platform/vfs"
@@ -14,12 +13,11 @@ import (
 
 // Finder finds stored pieces by their plain bytes. Until it is closed, no process collects the store.
 type Finder struct {
-	store   *Store
-	table   *table
-	byHint  func() entries // where the rows are
-	release func()
-
-	receipts map[uint32]func() receipt // by pack; each is read when it is first needed
+	store      *Store
+	table      *table
+	inspection *inspection
+	byHint     func() entries // where the rows are
+	release    func()
 }
 
 // A hintIndex says where the rows with each hint are. It is kept between publishes, so that each reads only the new packs' rows.
@@ -66,16 +64,8 @@ func (s *Store) NewFinder(ctx context.Context) (*Finder, error) {
 		return nil, err
 	}
 	// Sorting waits for the first Find, so that a publisher's origins do it at the same time.
-	f := &Finder{store: s, table: t, release: release, receipts: make(map[uint32]func() receipt, len(t.packs))}
+	f := &Finder{store: s, table: t, inspection: s.inspect(t), release: release}
 	f.byHint = sync.OnceValue(func() entries { return s.hints.update(s.fs, t) })
-	for number, p := range t.packs {
-		f.receipts[number] = sync.OnceValue(func() receipt {
-			if r := s.readReceipt(p.name, p.size); time.Since(r.checked) < trustFor {
-				return r
-			}
-			return receipt{}
-		})
-	}
 	return f, nil
 }
 
@@ -88,16 +78,6 @@ type Found struct {
 	Held bool      // the piece is sound, and has it
 }
 
-// Proof is what shows a piece to be sound.
-type Proof uint8
-
-// The proofs.
-const (
-	ReadNow Proof = iota
-	// CheckedLately also takes a receipt. It can miss rot, so it is only for pieces that a second origin holds too.
-	CheckedLately
-)
-
 // A nominee is a row whose hint matches.
 type nominee struct {
 	asked int      // which content
@@ -105,8 +85,9 @@ type nominee struct {
 	row   packRow  // zero if it is unreadable
 }
 
-// Find tries the pieces that may have each content, until one does. It is safe for concurrent use, and quickest for hundreds at once.
-func (f *Finder) Find(proof Proof, contents ...Content) []Found {
+// Find reads from the device the pieces that may have each content, until one does.
+// It is safe for concurrent use, and quickest for hundreds at once.
+func (f *Finder) Find(contents ...Content) []Found {
 	buf := piece.NewBuffer(piece.BufferSize)
 	defer piece.Recycle(buf)
 	finds, untried := make([]Found, len(contents)), make([]entries, len(contents))
@@ -123,16 +104,7 @@ func (f *Finder) Find(proof Proof, contents ...Content) []Found {
 			return finds
 		}
 		f.readRows(round, buf)
-		for i, copies := range f.table.entries.findEach(len(round), func(i int) key { return keyOf(round[i].row.name) }) {
-			n := &round[i]
-			at, c := location{n.place.pack, n.row.offset, n.row.size}, contents[n.asked]
-			if slices.Contains(copies, entry{keyOf(n.row.name), at}) {
-				finds[n.asked] = Found{
-					Ref:  piece.Ref{Name: n.row.name, Size: n.row.size},
-					Held: proof == CheckedLately && f.vouches(at, n.row, c) || f.check(at, n.row, c, buf),
-				}
-			}
-		}
+		f.check(round, contents, finds)
 	}
 }
 
@@ -159,26 +131,28 @@ func (f *Finder) readRows(nominees []nominee, buf []byte) {
 	}
 }
 
-// check reads a piece, and reports whether it is sound and has some content.
-func (f *Finder) check(at location, row packRow, c Content, buf []byte) bool {
-	stored, err := f.store.files.read(f.store.fs, f.table.packs[at.pack], at, buf)
-	switch {
-	case err == nil && row.seal == sealOf(row.name, checksumOf(stored), c):
-	case err != nil || piece.Sum(stored) != row.name:
-		f.store.bad.Store(at, nil) // so that the piece is asked for when it is offered
-		return false
-	case !decodesTo(stored, c):
-		return false
+// check reads the nominees' pieces, and notes in finds which are sound and have their content.
+func (f *Finder) check(round []nominee, contents []Content, finds []Found) {
+	var listed []*nominee
+	var copies entries
+	for i, known := range f.table.entries.findEach(len(round), func(i int) key { return keyOf(round[i].row.name) }) {
+		n := &round[i]
+		if e := (entry{keyOf(n.row.name), location{n.place.pack, n.row.offset, n.row.size}}); slices.Contains(known, e) {
+			listed, copies = append(listed, n), append(copies, e)
+			finds[n.asked].Ref = piece.Ref{Name: n.row.name, Size: n.row.size}
+		}
 	}
-	f.store.bad.Delete(at) // or it would be neither sent again nor counted as held
-	return true
-}
-
-// vouches reports whether a piece had some content at its last check, and has given no cause for doubt since.
-func (f *Finder) vouches(at location, row packRow, c Content) bool {
-	checksum, ok := f.receipts[at.pack]().checksum(f.table.packs[at.pack], row.place)
-	_, bad := f.store.bad.Load(at)
-	return ok && !bad && row.seal == sealOf(row.name, checksum, c)
+	// After an error the rest are not held, so they are sent again.
+	_, _ = f.inspection.checkWith(context.Background(), copies, func(i int, stored []byte) (sound bool) {
+		row, c, found := listed[i].row, contents[listed[i].asked], &finds[listed[i].asked]
+		if row.seal == sealOf(row.name, checksumOf(stored), c) {
+			found.Held = true
+			return true
+		}
+		name := piece.Sum(stored)
+		found.Held = name == row.name && decodesTo(stored, c)
+		return keyOf(name) == copies[i].key
+	})
 }
 
 func decodesTo(stored []byte, c Content) bool {

@@ -15,7 +15,7 @@ func find(t *testing.T, s *Store, c Content) piece.Ref {
 	finder, err := s.NewFinder(t.Context())
 	must.Pass(t, err)
 	defer finder.Close()
-	if found := finder.Find(ReadNow, c)[0]; found.Held {
+	if found := finder.Find(c)[0]; found.Held {
 		return found.Ref
 	}
 	return piece.Ref{}
@@ -92,7 +92,7 @@ func TestManyContentsAreFoundAtOnceAndPastADamagedCopy(t *testing.T) {
 	finder, err := s.NewFinder(t.Context())
 	must.Pass(t, err)
 	defer finder.Close()
-	if !slices.Equal(finder.Find(ReadNow, contents...), want) {
+	if !slices.Equal(finder.Find(contents...), want) {
 		t.Error("the answers differ")
 	}
 }

@@ -76,6 +76,10 @@ func readPackTable(disk vfs.FS, path string) ([]packRow, int64, error) {
 		return nil, 0, err
 	}
 	defer file.Close()
+	return readTable(file, path)
+}
+
+func readTable(file vfs.File, path string) ([]packRow, int64, error) {
 	size, err := file.Size()
 	if err != nil {
 		return nil, 0, err

@@ -2,24 +2,12 @@ package store
 
 import (
 	"context"
-	"errors"
-	"fmt"
-	"io/fs"
-	"os"
 	"slices"
-	"syscall"
 	"time"
-
-	"swarmboot/internal/image/piece"
-	"swarmboot/internal/platform/vfs"
 )
 
-const (
-	// scrubEvery is under half of trustFor, so that a scrub which falls behind slows no publish at first.
-	scrubEvery = 3 * 24 * time.Hour
-	// Go aligns a buffer of scrubWindow bytes as O_DIRECT needs.
-	scrubWindow, directAlignment = 1 << 20, 4096
-)
+// scrubEvery is how often a pack is read through.
+const scrubEvery = 3 * 24 * time.Hour
 
 // A Scrubber reads a store's packs in turn, so that rot is found while another origin still has a sound copy.
 // It is for one goroutine.
@@ -61,7 +49,7 @@ func (c *Scrubber) Due() ([]Scrubbing, error) {
 		job := Scrubbing{p.size, p, string(stamp)}
 		checked[job] = c.tried[job]
 		if time.Since(checked[job]) >= scrubEvery {
-			checked[job] = s.readReceipt(p.name, 0).checked
+			checked[job] = s.readReceipt(p).checked
 		}
 		if time.Since(checked[job]) >= scrubEvery {
 			due = append(due, job)
@@ -80,68 +68,38 @@ func (c *Scrubber) Due() ([]Scrubbing, error) {
 // Scrub checks a pack's pieces and rows. It returns how many pieces it leaves with no good copy, which Missing then lists.
 func (c *Scrubber) Scrub(ctx context.Context, job Scrubbing) (lost int, err error) {
 	s, p := c.store, job.pack
-	sound, checksums, err := c.read(ctx, p)
-	if errors.Is(err, fs.ErrNotExist) { // it was collected
+	t := s.recent()
+	if t.packs[p.number] == nil { // it was collected
 		return 0, nil
-	} else if err != nil && !errors.Is(err, ErrDamaged) && !errors.Is(err, syscall.EIO) {
-		return 0, fmt.Errorf("%s: %w", p.path, err)
 	}
-	t := s.table.Load()
+	var own entries
 	for _, e := range t.entries {
-		if e.pack == p.number && !sound[e] {
-			s.bad.Store(e.location, nil)
-			if !s.anySound(t.entries.find(e.key)) {
-				lost++
-			}
+		if e.pack == p.number {
+			own = append(own, e)
 		}
 	}
+	paced := s.inspect(t)
+	paced.before = c.pace
+	sound, err := paced.check(ctx, own)
+	if err != nil {
+		return 0, err
+	}
+	var doubted []key
+	for i, e := range own {
+		if !sound[i] {
+			doubted = append(doubted, e.key)
+		}
+	}
+	lacks, err := s.inspect(s.recent()).lacks(ctx, doubted) // another copy counts only once it is read
+	if err != nil {
+		return 0, err
+	}
+	lost = len(slices.DeleteFunc(lacks, func(lacks bool) bool { return !lacks }))
 	checked := time.Now()
 	c.tried[job] = checked
-	if lost > 0 { // a restart would forget the damage, so it must find the pack due
+	if lost > 0 { // it is due again after a restart, which may follow a change of cable
 		checked = checked.Add(-scrubEvery)
 	}
-	s.writeReceipt(p.name, []byte(job.stamp), receipt{checked, checksums})
+	s.writeReceipt(p, []byte(job.stamp), checked)
 	return lost, nil
-}
-
-// read returns the entries that a pack's rows and pieces bear out.
-func (c *Scrubber) read(ctx context.Context, p *pack) (sound map[entry]bool, checksums []byte, err error) {
-	rows, _, err := readPackTable(c.store.fs, p.path)
-	if err != nil {
-		return nil, nil, err
-	}
-	file, err := openDirect(c.store.fs, p.path)
-	if err != nil {
-		return nil, nil, err
-	}
-	defer file.Close()
-	sound = make(map[entry]bool, len(rows))
-	buf, start, filled := make([]byte, scrubWindow), int64(0), int64(0)
-	for _, row := range rows {
-		from, to := int64(row.offset), int64(row.offset)+int64(row.size)
-		if from < start || to > start+filled {
-			if err := c.pace(ctx, len(buf)); err != nil {
-				return nil, nil, err
-			}
-			start = from / directAlignment * directAlignment
-			n, _ := file.ReadAt(buf, start) // what cannot be read is as good as damaged
-			filled = int64(n)
-		}
-		var sum key
-		if to <= start+filled && piece.Sum(buf[from-start:to-start]) == row.name {
-			sum = checksumOf(buf[from-start : to-start])
-			sound[entry{keyOf(row.name), location{p.number, row.offset, row.size}}] = true
-		}
-		checksums = append(checksums, sum[:]...)
-	}
-	return sound, checksums, nil
-}
-
-// openDirect goes round the page cache, which would hide rot, and would lose what the hosts are asking for.
-func openDirect(disk vfs.FS, path string) (vfs.File, error) {
-	file, err := disk.OpenFile(path, os.O_RDONLY|syscall.O_DIRECT, 0)
-	if errors.Is(err, syscall.EINVAL) { // the file system cannot
-		return disk.OpenFile(path, os.O_RDONLY, 0)
-	}
-	return file, err
 }

@@ -23,20 +23,10 @@ func rot(t *testing.T, s *Store, stored []byte) {
 }
 
 // age makes every receipt older.
-func age(t *testing.T, s *Store, by time.Duration) {
-	for _, name := range mustList(t, s, packsDir) {
-		r := s.readReceipt(name, 1<<20)
-		stamp, err := s.stamp(name)
-		must.Pass(t, err)
-		s.writeReceipt(name, stamp, receipt{r.checked.Add(-by), r.checksums})
+func age(s *Store, by time.Duration) {
+	for _, p := range s.recent().packs {
+		s.writeReceipt(p, must.Get(s.stamp(p.name)), s.readReceipt(p).checked.Add(-by))
 	}
-}
-
-func recalled(t *testing.T, s *Store, c Content) bool {
-	finder, err := s.NewFinder(t.Context())
-	must.Pass(t, err)
-	defer finder.Close()
-	return finder.Find(CheckedLately, c)[0].Held
 }
 
 func scrubAll(t *testing.T, s *Store) (packs, lost int) {
@@ -55,46 +45,24 @@ func scrubAll(t *testing.T, s *Store) (packs, lost int) {
 	return len(due), lost
 }
 
-func TestAReceiptSparesReadingUntilThereIsDoubt(t *testing.T) {
-	for doubt, raise := range map[string]func(*Store, []byte){
-		"none":           func(*Store, []byte) {},
-		"it is old":      func(s *Store, _ []byte) { age(t, s, trustFor) },
-		"it is ahead":    func(s *Store, _ []byte) { age(t, s, -time.Hour) },
-		"it is lost":     func(s *Store, _ []byte) { must.Pass(t, s.fs.RemoveAll(s.path(checkedDir))) },
-		"a read failed":  func(s *Store, stored []byte) { _, _ = s.Read(piece.Sum(stored)) },
-		"a scrub failed": func(s *Store, _ []byte) { age(t, s, scrubEvery); scrubAll(t, s); s.bad.Clear() },
-		"the pack was written": func(s *Store, _ []byte) {
-			for _, name := range mustList(t, s, packsDir) {
-				must.Pass(t, os.Chtimes(s.path(packsDir, name), time.Time{}, time.Now().Add(time.Second)))
-			}
+func TestAPackIsDueUnlessItsReceiptIsBeyondDoubt(t *testing.T) {
+	for doubt, raise := range map[string]func(*Store){
+		"none":        func(*Store) {},
+		"it is old":   func(s *Store) { age(s, scrubEvery) },
+		"it is ahead": func(s *Store) { age(s, -time.Hour) },
+		"it is lost":  func(s *Store) { must.Pass(t, s.fs.RemoveAll(s.path(checkedDir))) },
+		"it is cut": func(s *Store) {
+			must.Pass(t, os.Truncate(s.path(checkedDir, mustList(t, s, checkedDir)[0]), int64(receiptHeaderBytes-1)))
+		},
+		"the pack was written": func(s *Store) {
+			must.Pass(t, os.Chtimes(s.path(packsDir, mustList(t, s, packsDir)[0]), time.Time{}, time.Now().Add(time.Second)))
 		},
 	} {
-		dir, a := t.TempDir(), newImage("a", 0, 9, 1)
-		must.Pass(t, a.publish(open(t, vfs.OS, dir)))
-		s := open(t, vfs.OS, dir)
-		rot(t, s, a.pieces[5])
-		raise(s, a.pieces[5])
-		for i, stored := range a.pieces {
-			if want := i != 5 || doubt == "none"; recalled(t, s, Describe(stored[1:])) != want {
-				t.Errorf("with the doubt %q, piece %d should be held: %v", doubt, i, want)
-			}
-		}
-	}
-}
-
-func TestAReceiptVouchesOnlyForTheContentThatWasSeen(t *testing.T) {
-	s, a := open(t, crashfs.New(1), "store"), newImage("a", 0, 3, 1)
-	must.Pass(t, a.publish(s))
-	if recalled(t, s, Content{Hint: Describe(a.pieces[1][1:]).Hint, Hash: Describe(a.pieces[2][1:]).Hash}) {
-		t.Error("a hint alone found a piece")
-	}
-	path := s.path(checkedDir, mustList(t, s, checkedDir)[0])
-	whole, err := vfs.ReadFile(s.fs, path)
-	must.Pass(t, err)
-	for length := range whole {
-		must.Pass(t, vfs.ReplaceFile(s.fs, path, whole[:length], 0o666))
-		if !recalled(t, s, Describe(a.pieces[1][1:])) {
-			t.Errorf("a receipt of %d bytes hid a sound piece", length)
+		s := open(t, vfs.OS, t.TempDir())
+		must.Pass(t, newImage("a", 0, 2, 1).publish(s))
+		raise(s)
+		if packs, _ := scrubAll(t, s); (packs == 0) != (doubt == "none") {
+			t.Errorf("with the doubt %q, %d packs were due", doubt, packs)
 		}
 	}
 }
@@ -107,7 +75,7 @@ func TestAScrubReadsWhatIsDueAndRemembersDamage(t *testing.T) {
 		t.Errorf("%d new packs were read again", packs)
 	}
 	rot(t, s, a.pieces[5])
-	age(t, s, scrubEvery)
+	age(s, scrubEvery)
 	for _, want := range []int{len(mustList(t, s, packsDir)), 1} { // after a restart, only the damaged pack is due
 		s = open(t, vfs.OS, dir)
 		packs, lost := scrubAll(t, s)

@@ -54,8 +54,10 @@ type Store struct {
 	refreshing sync.Mutex    // held while the next table is read from the disk
 	refreshes  atomic.Uint64 // started
 	files      openFiles
-	bad        sync.Map // set of locations whose last read failed
-	writers    sync.Map // set of *Writer
+	bad        sync.Map // locations that have failed a read and passed no inspection since, and whether a receipt lists each
+	losses     atomic.Uint64
+	receipting sync.Mutex // held while a receipt is written
+	writers    sync.Map   // set of *Writer
 	hints      hintIndex
 
 	content folderLock // shared: relies on stored pieces staying; exclusive: deletes them
@@ -169,14 +171,19 @@ func (s *Store) anySound(copies entries) bool {
 
 // readFrom returns the first good copy of a piece, reusing buf if it is large enough.
 func (s *Store) readFrom(t *table, name piece.Name, buf []byte) ([]byte, error) {
-	var damage error
+	var damage, trouble error
 	for _, e := range t.entries.find(keyOf(name)) {
-		stored, err := s.readCopy(t, e.location, name, buf)
-		if err == nil {
+		switch stored, err := s.readCopy(t, e.location, name, buf); {
+		case err == nil:
 			return stored, nil
-		} else if errors.Is(err, ErrDamaged) {
+		case errors.Is(err, ErrDamaged):
 			damage = err
+		case !errors.Is(err, ErrNotFound):
+			trouble = err
 		}
+	}
+	if trouble != nil {
+		return nil, fmt.Errorf("piece %s: %w", name, trouble)
 	}
 	if damage != nil {
 		return nil, fmt.Errorf("piece %s: a good copy was %w: %w", name, ErrNotFound, damage)
@@ -189,18 +196,20 @@ func (s *Store) readCopy(t *table, at location, name piece.Name, buf []byte) ([]
 	stored, err := s.files.read(s.fs, p, at, buf)
 	if err == nil {
 		if sum := piece.Sum(stored); keyOf(sum) != keyOf(name) {
-			err = errors.New("wrong hash")
+			err = errWrongHash
 		} else if sum != name { // the copy is sound, and the name only begins like its own
 			return nil, ErrNotFound
 		}
 	}
 	if err != nil {
-		s.bad.Store(at, nil)
 		p.swap(nil) // in case the file is put back from a backup
+		if !isDamage(err) {
+			return nil, err
+		}
+		s.suspect(at)
 		return nil, fmt.Errorf("%s is %w at %d: %w", p.path, ErrDamaged, at.offset, err)
-	}
-	if _, wasBad := s.bad.Load(at); wasBad {
-		s.bad.Delete(at)
 	}
 	return stored, nil
 }
+
+var errWrongHash = errors.New("wrong hash")

@@ -190,12 +190,12 @@ func TestAPieceThatIsFoundSoundIsHeldAgain(t *testing.T) {
 	s, a := open(t, crashfs.New(1), "store"), newImage("a", 0, 10, 1)
 	must.Pass(t, a.publish(s))
 	name := piece.Sum(a.pieces[0])
-	s.bad.Store(s.recent().entries.find(keyOf(name))[0].location, nil) // as after a passing read error
+	s.suspect(s.recent().entries.find(keyOf(name))[0].location) // as after a passing read error
 	plain, decodeErr := piece.Decode(nil, a.pieces[0])
 	finder, err := s.NewFinder(t.Context())
 	must.Pass(t, decodeErr, err)
 	defer finder.Close()
-	if found := finder.Find(ReadNow, Describe(plain))[0]; !found.Held || !s.Has(name) {
+	if found := finder.Find(Describe(plain))[0]; !found.Held || !s.Has(name) {
 		t.Errorf("found: %v; held: %v", found, s.Has(name))
 	}
 }

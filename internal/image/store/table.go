@@ -12,6 +12,8 @@ import (
 	"strings"
 	"time"
 
+	"github.com/zeebo/xxh3"
+
 	"swarmboot/internal/image/piece"
 )
 
@@ -97,6 +99,12 @@ func (es entries) search(k key) int {
 		at = es.guess(&k, at)
 	}
 	return es.settle(&k, at)
+}
+
+// index returns the place of a key's first entry, if it has any.
+func (es entries) index(k key) (i int, present bool) {
+	i = es.search(k)
+	return i, i < len(es) && es[i].key == k
 }
 
 // from returns the entries with a key, which start at first.
@@ -205,6 +213,7 @@ func (s *Store) refresh() (*table, error) {
 		p.swap(nil)
 	}
 	if len(gone) > 0 {
+		s.losses.Add(1)
 		s.bad.Range(func(at, _ any) bool {
 			if t.packs[at.(location).pack] == nil {
 				s.bad.Delete(at)
@@ -228,11 +237,28 @@ func (s *Store) addPack(t *table, name string) entries {
 	t.lastNumber++
 	p.number, p.size = t.lastNumber, size
 	t.packs[p.number] = p
-	added := make(entries, len(rows))
-	for i, row := range rows {
-		added[i] = entry{keyOf(row.name), location{p.number, row.offset, row.size}}
+	added := p.entries(rows)
+	p.sum = added.sum()
+	for _, at := range s.readReceipt(p).damaged {
+		s.judged(at, false)
 	}
 	return added
+}
+
+func (p *pack) entries(rows []packRow) entries {
+	es := make(entries, len(rows))
+	for i, row := range rows {
+		es[i] = entry{keyOf(row.name), location{p.number, row.offset, row.size}}
+	}
+	return es
+}
+
+// sum stands for some entries, in any order.
+func (es entries) sum() (sum uint64) {
+	for i := range es {
+		sum += xxh3.HashSeed(es[i].key[:], uint64(es[i].offset)<<32|uint64(es[i].size))
+	}
+	return sum
 }
 
 // merge joins added to those of the table's entries whose packs remain. Newer copies come first.

@@ -1,13 +1,13 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"maps"
 	"runtime"
 	"slices"
-	"sync"
 
 	"golang.org/x/sync/errgroup"
 
@@ -43,32 +43,52 @@ type lastPage []byte
 
 func (p *lastPage) Get(context.Context, piece.Ref, piece.Need) ([]byte, error) { return *p, nil }
 
-// Missing lists an image's pages and pieces that are absent or known to be damaged, as far as
-// the pages present tell. If there are none, the image is whole. It reads only the pages.
+// Missing lists an image's pages and pieces that are absent or damaged, as far as the pages present tell.
+// It reads only the pages, and the copies whose last read failed.
 func (s *Store) Missing(ctx context.Context, r Record) ([]piece.Ref, error) {
 	t, err := s.refresh()
 	if err != nil {
 		return nil, err
 	}
-	// A lookup mostly waits for memory, so batches of them run at once. Each batch keeps what it finds missing.
+	return s.lacking(ctx, r, func(refs []piece.Ref) ([]piece.Ref, error) {
+		return s.confirmLacking(ctx, chosen(refs, s.lacks(t, refs)))
+	})
+}
+
+// confirmLacking returns those of some pieces that have no sound copy now. A failed read may have been a passing one.
+func (s *Store) confirmLacking(ctx context.Context, refs []piece.Ref) ([]piece.Ref, error) {
+	if len(refs) == 0 {
+		return nil, nil
+	}
+	lacks, err := s.Lacks(ctx, refs)
+	return chosen(refs, lacks), err
+}
+
+func chosen(refs []piece.Ref, flags []bool) (some []piece.Ref) {
+	for i, flag := range flags {
+		if flag {
+			some = append(some, refs[i])
+		}
+	}
+	return some
+}
+
+// lacking lists an image's unreadable pages, and the pages and pieces that sift keeps. It sifts several batches at once.
+func (s *Store) lacking(ctx context.Context, r Record, sift func([]piece.Ref) ([]piece.Ref, error)) ([]piece.Ref, error) {
 	const batchRefs = 4096
 	var looking errgroup.Group
-	looking.SetLimit(runtime.GOMAXPROCS(0))
+	looking.SetLimit(max(4, runtime.GOMAXPROCS(0)/2)) // leaves cores for guests
 	var unreadable, filling []piece.Ref
 	var batches []*[]piece.Ref
 	look := func() {
-		batch, lacking := filling, new([]piece.Ref)
-		batches, filling = append(batches, lacking), make([]piece.Ref, 0, batchRefs)
-		looking.Go(func() error {
-			for i, lacks := range s.lacks(t, batch) {
-				if lacks {
-					*lacking = append(*lacking, batch[i])
-				}
-			}
-			return nil
+		batch := new(filling)
+		batches, filling = append(batches, batch), nil
+		looking.Go(func() (err error) {
+			*batch, err = sift(*batch)
+			return err
 		})
 	}
-	err = s.walk(ctx, r.Digest, r.Size, func(ref piece.Ref, readable bool) {
+	err := s.walk(ctx, r.Digest, r.Size, func(ref piece.Ref, readable bool) {
 		if !readable {
 			unreadable = append(unreadable, ref)
 			return
@@ -79,7 +99,7 @@ func (s *Store) Missing(ctx context.Context, r Record) ([]piece.Ref, error) {
 		}
 	})
 	look()
-	_ = looking.Wait() // none fails
+	err = cmp.Or(looking.Wait(), err)
 
 	var missing []piece.Ref
 	listed := map[piece.Name]bool{}
@@ -91,41 +111,6 @@ func (s *Store) Missing(ctx context.Context, r Record) ([]piece.Ref, error) {
 		}
 	}
 	return missing, err
-}
-
-// Damaged is Missing after reading and checking every piece of the image.
-func (s *Store) Damaged(ctx context.Context, r Record) ([]piece.Ref, error) {
-	return s.damaged(ctx, r, map[key]struct{}{})
-}
-
-// damaged skips the pieces in checked, and adds to it.
-func (s *Store) damaged(ctx context.Context, r Record, checked map[key]struct{}) ([]piece.Ref, error) {
-	t, err := s.refresh()
-	if err != nil {
-		return nil, err
-	}
-	names := make(chan piece.Name, 256)
-	var readers sync.WaitGroup
-	for range max(4, runtime.GOMAXPROCS(0)) {
-		readers.Go(func() {
-			buf := make([]byte, piece.MaxStored)
-			for name := range names {
-				_, _ = s.readFrom(t, name, buf) // marks bad copies, which Missing then ignores
-			}
-		})
-	}
-	err = s.walk(ctx, r.Digest, r.Size, func(ref piece.Ref, _ bool) {
-		if _, done := checked[keyOf(ref.Name)]; !done {
-			checked[keyOf(ref.Name)] = struct{}{}
-			names <- ref.Name
-		}
-	})
-	close(names)
-	readers.Wait()
-	if err != nil {
-		return nil, err
-	}
-	return s.Missing(ctx, r)
 }
 
 // Damage is what is wrong with one image.
@@ -150,7 +135,10 @@ func (s *Store) Verify(ctx context.Context, held ...piece.Name) ([]Damage, error
 	for _, name := range slices.Sorted(maps.Keys(c.unreadable)) {
 		found = append(found, Damage{Name: name, Reason: c.unreadable[name].Error()})
 	}
-	checked := map[key]struct{}{}
+	proof, err := s.NewProof()
+	if err != nil {
+		return nil, err
+	}
 	images := slices.Clone(c.live)
 	for _, digest := range held {
 		is := func(r Record) bool { return r.Digest == digest }
@@ -161,7 +149,7 @@ func (s *Store) Verify(ctx context.Context, held ...piece.Name) ([]Damage, error
 		}
 	}
 	for _, r := range images {
-		pieces, err := s.damaged(ctx, r, checked)
+		pieces, err := proof.Damaged(ctx, r)
 		if ctx.Err() != nil {
 			return nil, ctx.Err()
 		}

@@ -47,11 +47,10 @@ type Writer struct {
 }
 
 type openPack struct {
-	name      string
-	file      vfs.File
-	rows      []packRow
-	checksums []byte         // for its receipt
-	syncing   errgroup.Group // at most one Sync, which writing does not wait for
+	name    string
+	file    vfs.File
+	rows    []packRow
+	syncing errgroup.Group // at most one Sync, which writing does not wait for
 
 	mu      sync.Mutex // held to change the rest, and by ReadIncoming
 	flushed int64
@@ -114,8 +113,7 @@ func (w *Writer) Add(name piece.Name, stored []byte) error {
 // AddEncoded is Add for a caller that has itself hashed stored, and seen it decode to this content.
 func (w *Writer) AddEncoded(name piece.Name, stored []byte, content Content) error {
 	w.tally.Add(content.Tally(name))
-	checksum := checksumOf(stored)
-	seal := sealOf(name, checksum, content)
+	seal := sealOf(name, checksumOf(stored), content)
 	w.turns <- struct{}{}
 	defer func() { <-w.turns }()
 	p, err := w.packFor(name)
@@ -123,7 +121,6 @@ func (w *Writer) AddEncoded(name piece.Name, stored []byte, content Content) err
 		return err
 	}
 	p.rows = append(p.rows, packRow{name: name, hint: content.Hint, seal: seal, offset: uint32(p.size()), size: uint32(len(stored))})
-	p.checksums = append(p.checksums, checksum[:]...)
 	at := incoming{p, p.size(), int64(len(stored))}
 	p.append(stored)
 	w.mu.Lock()
@@ -222,7 +219,7 @@ func (w *Writer) Commit() error {
 	}
 	for _, p := range packs {
 		if stamp, err := s.stamp(p.name); err == nil {
-			s.writeReceipt(p.name, stamp, receipt{time.Now(), p.checksums})
+			s.writeReceipt(&pack{name: p.name}, stamp, time.Now())
 		}
 	}
 	_, err := s.refresh()

@@ -31,8 +31,8 @@ const (
 	PathForget  = "/forget"  // Forgetting -> Forgotten
 
 	PathLease  = "/lease"  // a reply that stays open, and keeps gc away meanwhile
-	PathFind   = "/find"   // Contents -> Finds, by store.ReadNow; needs a lease
-	PathRecall = "/recall" // the same, by store.CheckedLately
+	PathFind   = "/find"   // Contents -> Finds; needs a lease
+	PathRecall = "/recall" // the same, as earlier publishers ask
 	PathOffer  = "/offer"  // []piece.Name -> []bool: whether the origin lacks each
 	PathUpload = "/upload" // pieces, see AppendPiece -> their tally, see StorePieces
 	PathRelay  = "/relay"  // the same, for this origin and every other

@@ -13,7 +13,7 @@ type Upload struct {
 	*transfer
 	farm    *Client
 	members int
-	finds   map[store.Proof]*findQueue
+	finds   *findQueue
 
 	tag      string          // see PlanTag
 	finished *catalog.Tagged // a commit's last step
@@ -40,13 +40,7 @@ func (c *Client) UploadFor(ctx context.Context, least int, audience Audience) (*
 	if err != nil {
 		return nil, err
 	}
-	u := &Upload{transfer: t, farm: c, members: members}
-	reading := newFindQueue(func(contents []store.Content) []store.Found { return t.find(PathFind, contents) })
-	u.finds = map[store.Proof]*findQueue{store.ReadNow: reading, store.CheckedLately: reading}
-	if copies, _ := u.Copies(); copies > 1 { // a scrub can repair what has rotted since its check
-		u.finds[store.CheckedLately] = newFindQueue(func(contents []store.Content) []store.Found { return t.find(PathRecall, contents) })
-	}
-	return u, nil
+	return &Upload{transfer: t, farm: c, members: members, finds: newFindQueue(t.find)}, nil
 }
 
 // Copies says how many origins take the image, and how many the farm has.
@@ -62,8 +56,8 @@ func (q quorum) copies() int {
 }
 
 // Find counts a piece as held if every origin has it.
-func (u *Upload) Find(proof store.Proof, contents ...store.Content) []store.Found {
-	return u.finds[proof].find(contents)
+func (u *Upload) Find(contents ...store.Content) []store.Found {
+	return u.finds.find(contents)
 }
 
 // Image looks up a name or a tag.
