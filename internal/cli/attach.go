@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"os"
 	"time"
 
 	"github.com/alecthomas/kong"
@@ -67,7 +66,7 @@ func (f *diskFlags) attach(e *env, line *kong.Context, a nodeapi.Attach, call fu
 		return disk, err
 	}
 	if disk.Tag != "" {
-		fmt.Fprintf(os.Stderr, "%s stands on %s@%.12s, from the tag %s\n", disk.VM, disk.Image, disk.Digest, disk.Tag)
+		e.remark("%s stands on %s@%.12s, from the tag %s", disk.VM, disk.Image, disk.Digest, disk.Tag)
 	}
 	if disk.Unsure {
 		e.log.Warn("an origin did not answer, and may know of a later move, a removal or other bytes; NAME@DIGEST pins the bytes", "image", f.Image)

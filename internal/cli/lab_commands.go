@@ -32,8 +32,7 @@ func ownBinary(given string) (string, error) {
 
 func say(format string, args ...any) { fmt.Fprintf(os.Stderr, format+"\n", args...) }
 
-// outliveTerminal lets a farm be cleaned up after its terminal, or the pipe that it prints to, has closed.
+// outliveTerminal lets a farm be cleaned up after its terminal has closed.
 func outliveTerminal(ctx context.Context) (context.Context, context.CancelFunc) {
-	signal.Notify(make(chan os.Signal, 1), syscall.SIGPIPE)
 	return signal.NotifyContext(ctx, syscall.SIGHUP)
 }

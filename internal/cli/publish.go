@@ -6,11 +6,9 @@ import (
 	"fmt"
 	"io"
 	"os"
-	"slices"
 	"strings"
 	"time"
 
-	"github.com/alecthomas/kong"
 	"github.com/dustin/go-humanize"
 	"github.com/vbauerster/mpb/v8"
 	"github.com/vbauerster/mpb/v8/decor"
@@ -73,9 +71,9 @@ func hideLinks(err error, args []string) error {
 // releaseFlags say what a new image is called, and where it goes.
 type releaseFlags struct {
 	Name  string `required:"" help:"The name that guests attach by. It can never stand for other bytes."`
-	Store string `placeholder:"DIR" help:"Publish into this store's folder."`
+	Store string `xor:"where" placeholder:"DIR" help:"Publish into this store's folder."`
 
-	To  []string `placeholder:"HOST:PORT" help:"Publish to these origins instead. It succeeds only if all hold the image."`
+	To  []string `xor:"where" placeholder:"HOST:PORT" help:"Publish to these origins instead. It succeeds only if all hold the image."`
 	Key string   `default:"/etc/swarmboot/swarm.key" placeholder:"FILE" help:"With --to: a publisher key or the farm key (default: ${default})."`
 	Tag string   `help:"With --to: then point this tag at the image."`
 	quorumFlag
@@ -88,16 +86,10 @@ const remarkAfter = 5 * time.Second
 
 var codecs = map[string]piece.Codec{"zstd": piece.Libzstd, "zstd-small": piece.ZstdSmall, "lz4": piece.LZ4}
 
-// Validate is called by the parser. A --store that was typed overrides origins from the config file or the environment.
-func (c *releaseFlags) Validate(ctx *kong.Context) error {
-	typed := func(flag string) bool {
-		return slices.ContainsFunc(ctx.Path, func(p *kong.Path) bool { return p.Flag != nil && p.Flag.Name == flag && !p.Resolved })
-	}
-	if typed("store") {
-		if typed("to") {
-			return errors.New("give --store or --to, not both")
-		}
-		c.To = nil
+// Validate is called by the parser, once the stronger source has chosen between --store and --to.
+func (c *releaseFlags) Validate() error {
+	if c.Store != "" && len(c.To) > 0 {
+		return errors.New("give --store or --to, not both; in the config file, put the one that is meant under [publish] or [commit]")
 	}
 	if c.Store == "" && len(c.To) == 0 {
 		return errors.New("say where to, with --store or --to")
@@ -184,7 +176,7 @@ func (c *releaseFlags) publish(e *env, config publish.Config, audience originapi
 		Tag     string             `json:"tag,omitempty"`
 		Warming *originapi.Warming `json:"warming,omitempty"`
 	}{record, progress, sent, held, origins, c.Tag, warming}, func(w io.Writer) {
-		fmt.Fprintf(os.Stderr, "%s: a disk of %s with %s of %s; %s\n", record.Name, size(record.Size), size(progress.Data), data, cost)
+		e.remark("%s: a disk of %s with %s of %s; %s", record.Name, size(record.Size), size(progress.Data), data, cost)
 		fmt.Fprintln(w, record.Digest)
 	})
 	if err != nil || warming == nil {

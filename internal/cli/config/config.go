@@ -119,6 +119,8 @@ func asText(value any) (any, error) {
 	}
 }
 
+func isChosen(value any) bool { return value != nil && value != "false" && value != "" }
+
 // Validate implements kong.Resolver. Load has done the work.
 func (f *File) Validate(*kong.Application) error { return nil }
 
@@ -131,7 +133,7 @@ func (f *File) Resolve(ctx *kong.Context, _ *kong.Path, flag *kong.Flag) (any, e
 		value := f.values[command][flag.Name]
 		// The tag is for a flag whose name means something else to another command.
 		if value == nil || command.Parent == nil && flag.Tag.Get("config") == "table" {
-			if slices.ContainsFunc(opposites(ctx, flag), func(other *kong.Flag) bool { return f.values[command][other.Name] == "true" }) {
+			if slices.ContainsFunc(opposites(ctx, flag), func(other *kong.Flag) bool { return isChosen(f.values[command][other.Name]) }) {
 				return nil, nil // a table's choice beats the opposite one at the top
 			}
 			continue

@@ -1,0 +1,80 @@
+package cli
+
+import (
+	"bufio"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"os"
+	"os/signal"
+	"syscall"
+	"time"
+
+	"swarmboot/internal/platform/logqueue"
+	"swarmboot/internal/platform/retry"
+)
+
+// flushPatience is how long a command that has ended waits for its log's reader.
+const flushPatience = 2 * time.Second
+
+// stderr is the one way to standard error. Nothing that its reader does can stop a command.
+type stderr struct {
+	log   *slog.Logger
+	queue *logqueue.Queue
+	json  bool
+}
+
+func (line *commandLine) openStderr() *stderr {
+	// Go would end the process at a write to a closed pipe. A job does not inherit a caught signal, as it would an ignored one.
+	signal.Notify(make(chan os.Signal, 1), syscall.SIGPIPE)
+	s := &stderr{json: line.LogFormat == "json"}
+	s.queue = logqueue.New(os.Stderr, func(lines int) { s.log.Error("the log's reader was stalled or gone, and lines were dropped", "lines", lines) })
+	options := &slog.HandlerOptions{Level: line.LogLevel}
+	s.log = slog.New(slog.NewTextHandler(s.queue, options))
+	if s.json {
+		s.log = slog.New(slog.NewJSONHandler(s.queue, options))
+	}
+	slog.SetDefault(s.log)
+	return s
+}
+
+// fail gives the error with which a command ends.
+func (s *stderr) fail(err error) {
+	if s.json {
+		s.log.Error("failed", "err", err, "retry", retry.Worthwhile(err))
+	} else {
+		fmt.Fprintln(s.queue, "swarmboot:", err)
+	}
+}
+
+// remark tells a person something beside the result: as a plain sentence, unless the log is JSON.
+func (e *env) remark(format string, args ...any) {
+	text := fmt.Sprintf(format, args...)
+	if e.stderr.json {
+		e.log.Info(text)
+	} else if e.log.Enabled(e.ctx, slog.LevelInfo) {
+		fmt.Fprintln(e.stderr.queue, text)
+	}
+}
+
+// print writes a command's result: as JSON under --json, otherwise through text. A result that is lost is a failure.
+func (e *env) print(result any, text func(w io.Writer)) error {
+	out := bufio.NewWriter(os.Stdout) // it keeps the first error
+	var err error
+	if e.json {
+		err = json.NewEncoder(out).Encode(result)
+	} else {
+		text(out)
+	}
+	if err == nil {
+		err = out.Flush()
+	}
+	if errors.Is(err, syscall.EPIPE) { // as for any program in front of `head`
+		return exitStatus(128 + syscall.SIGPIPE)
+	} else if err != nil {
+		return fmt.Errorf("the command has had its effect, but its result could not be printed: %w", err)
+	}
+	return nil
+}
