@@ -61,7 +61,11 @@ func (c *publishCommand) Run(e *env) error {
 // hideLinks takes the secrets out of any link that the parser's error quotes.
 func hideLinks(err error, args []string) error {
 	for _, arg := range args {
-		if _, link, found := strings.Cut(arg, "://"); found && err != nil && strings.Contains(err.Error(), link) {
+		link := arg
+		if _, rest, found := strings.Cut(arg, "://"); found {
+			link = rest
+		}
+		if err != nil && publish.MayBeLink(arg) && strings.Contains(err.Error(), link) {
 			err = errors.New(strings.ReplaceAll(err.Error(), link, publish.WithoutSecrets(link)))
 		}
 	}

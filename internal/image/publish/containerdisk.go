@@ -30,11 +30,12 @@ type containerDisk struct {
 	layer  io.Reader // nil between layers
 	files  *tar.Reader
 
-	hidden, hides []string // the paths that the layers above replace or delete, and that this one does
+	hidden, hides []string       // the paths that the layers above replace or delete, and that this one does
+	folders       map[string]int // the highest layer, counted from the bottom, that has a folder at each path under /disk
 }
 
 func findContainerDisk(layers []oci.Descriptor, open func(oci.Descriptor) (io.Reader, error)) (*containerDisk, error) {
-	d := &containerDisk{unread: layers, open: open}
+	d := &containerDisk{unread: layers, open: open, folders: map[string]int{}}
 	var err error
 	d.path, err = d.nextFile()
 	if err == nil && d.path == "" {
@@ -71,6 +72,11 @@ func (d *containerDisk) nextFile() (string, error) {
 		}
 		name := path.Join("/", entry.Name)
 		folder, base := path.Dir(name), path.Base(name)
+		if entry.Typeflag == tar.TypeDir {
+			d.noteFolder(name)
+		} else {
+			d.noteFolder(folder)
+		}
 		switch {
 		case base == opaqueMarker:
 			d.hide(folder)
@@ -78,6 +84,8 @@ func (d *containerDisk) nextFile() (string, error) {
 			d.hide(path.Join(folder, strings.TrimPrefix(base, whiteoutPrefix)))
 		case entry.Typeflag == tar.TypeDir || !within(name, diskFolder):
 		case slices.ContainsFunc(d.hidden, func(hidden string) bool { return within(name, hidden) }):
+		case d.folders[name] > len(d.unread): // a folder replaces a lower file, which had itself replaced whatever is lower still
+			d.hide(name)
 		case name == diskFolder || entry.Typeflag != tar.TypeReg && entry.Typeflag != tar.TypeGNUSparse:
 			return "", fmt.Errorf("its %s is not a plain file inside /disk", printable(name))
 		default:
@@ -107,6 +115,13 @@ func (d *containerDisk) nextEntry() (entry *tar.Header, err error) {
 	}
 	d.layer, d.hidden, d.hides = nil, append(d.hidden, d.hides...), nil
 	return nil, nil
+}
+
+// noteFolder takes in the folders around it too, for which a layer need have no entry.
+func (d *containerDisk) noteFolder(name string) {
+	for ; within(name, diskFolder); name = path.Dir(name) {
+		d.folders[name] = max(d.folders[name], len(d.unread))
+	}
 }
 
 func (d *containerDisk) hide(name string) {

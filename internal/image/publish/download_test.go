@@ -60,34 +60,43 @@ func TestAFileOverwrittenUnderOneConnectionIsRefused(t *testing.T) {
 		"a date": func(o bool) (string, time.Time) {
 			return "", now.Add(map[bool]time.Duration{false: -time.Hour, true: -time.Minute}[o])
 		},
-		"an ETag from this second": func(bool) (string, time.Time) { return `"1"`, now },
+		"an ETag from this second":     func(bool) (string, time.Time) { return `"1"`, now },
+		"a date that is put back":      func(bool) (string, time.Time) { return `"1"`, now.Add(-time.Hour) },
+		"a weak ETag and a fixed date": func(o bool) (string, time.Time) { return fmt.Sprintf(`W/"%v"`, o), now.Add(-time.Hour) },
 	} {
 		t.Run(name, func(t *testing.T) {
-			first := 0
-			if _, date := stamp(false); date.Equal(now) {
-				first = 1 // after the wait
-			}
 			mustRefuse(t, Config{Path: serve(t, func(w http.ResponseWriter, r *http.Request, n int) {
-				tag, date := stamp(n > first)
+				tag, date := stamp(n > 0)
 				w.Header().Set("ETag", tag)
 				w.Header().Set("Date", now.UTC().Format(http.TimeFormat))
-				http.ServeContent(w, r, "", date, bytes.NewReader(map[bool][]byte{false: torn, true: newer}[n > first]))
+				http.ServeContent(w, r, "", date, bytes.NewReader(map[bool][]byte{false: torn, true: newer}[n > 0]))
 			})}, "changed on the server")
 		})
 	}
 }
 
-func TestATagSparesASecondReading(t *testing.T) {
-	data := content(1, 1<<20)
-	for tag, date := range map[string]time.Time{`"1"`: {}, "": time.Now().Add(-time.Hour)} {
-		mustDownload(t, Config{Path: serve(t, func(w http.ResponseWriter, r *http.Request, n int) {
-			if n > 1 || n == 1 && r.Header.Get("Range") != fmt.Sprintf("bytes=%d-", len(data)-1) {
-				t.Errorf("request %d asks for %q", n, r.Header.Get("Range"))
-			}
-			w.Header().Set("ETag", tag)
-			http.ServeContent(w, r, "", date, bytes.NewReader(data))
-		})}, data)
+func TestAResumedDownloadNeverJoinsTwoFiles(t *testing.T) {
+	older, newer := content(1, 1<<20), content(2, 1<<20)
+	for name, isNewer := range map[string]func(request int) bool{
+		"replaced":   func(n int) bool { return n > 0 },
+		"one mirror": func(n int) bool { return n == 1 },
+	} {
+		t.Run(name, func(t *testing.T) {
+			mustRefuse(t, Config{Path: serve(t, func(w http.ResponseWriter, r *http.Request, n int) {
+				send(w, r, map[bool][]byte{false: older, true: newer}[isNewer(n)], `"size-and-date"`, (n+1)*600_000)
+			})}, "changed on the server")
+		})
 	}
+}
+
+func TestAChecksumSparesASecondReading(t *testing.T) {
+	data := content(1, 1<<20)
+	mustDownload(t, Config{SHA256: new(piece.Sum(data)), Path: serve(t, func(w http.ResponseWriter, r *http.Request, n int) {
+		if n > 0 {
+			t.Errorf("request %d asks for %q", n, r.Header.Get("Range"))
+		}
+		send(w, r, data, "", len(data))
+	})}, data)
 }
 
 func TestAnEncodedReplyIsRefused(t *testing.T) {
@@ -208,6 +217,7 @@ func TestNoMessageHoldsALinksSecrets(t *testing.T) {
 	})
 	withPassword := strings.Replace(address, "//", "//me:secret@", 1)
 	for _, path := range []string{withPassword, `"` + withPassword + `"`, " " + address, address + "\r",
+		"me:secret@example.com/disk.raw", "me:secret/secret@example.com/disk.raw",
 		strings.TrimPrefix(address, "https://"), strings.Replace(address, "//", "/", 1), "http" + strings.Replace(address, "?", "%3F", 1)[5:]} {
 		_, _, err := run(t.Context(), crashfs.New(1), Config{Name: "a", Path: path})
 		if err == nil || strings.Contains(err.Error(), "secret") || retry.Worthwhile(err) {

@@ -97,7 +97,7 @@ func (in *input) open(ctx context.Context, c Config) error {
 	if err != nil {
 		return err
 	} else if p != nil && !raw.device {
-		return in.usePacked(ctx, c, p, io.NewSectionReader(file, 0, raw.size))
+		return in.usePacked(ctx, c, p, io.NewSectionReader(file, raw.start, raw.size))
 	}
 	return in.useFile(ctx, raw, c)
 }
@@ -127,36 +127,28 @@ func (in *input) useFile(ctx context.Context, raw *rawFile, c Config) (err error
 	return nil
 }
 
-// openFile accepts a file or a block device, which must not change while it is published.
+// openFile accepts a file or a block device, from its position on. It must not change while it is published.
 func (in *input) openFile(file *os.File) (*rawFile, error) {
-	before, err := file.Stat()
+	info, err := file.Stat()
 	if err != nil {
 		return nil, err
 	}
-	if kind := before.Mode().Type(); kind != 0 && kind != os.ModeDevice {
+	if kind := info.Mode().Type(); kind != 0 && kind != os.ModeDevice {
 		return nil, fmt.Errorf("%s is not a file, a block device or a pipe", file.Name())
 	}
-	if err := in.excludeWriters(file, before); err != nil {
+	if err := in.guard(file, ""); err != nil {
 		return nil, err
 	}
-	size, err := file.Seek(0, io.SeekEnd)
+	start, err := file.Seek(0, io.SeekCurrent) // standard input may have been read in part
 	if err != nil {
 		return nil, err
 	}
-	if size == 0 {
-		return nil, fmt.Errorf("%s is empty", file.Name())
+	end, err := file.Seek(0, io.SeekEnd)
+	if err != nil {
+		return nil, err
 	}
-	in.checks = append(in.checks, func(int64) error {
-		after, err := file.Stat()
-		if err == nil && (after.Size() != before.Size() || !after.ModTime().Equal(before.ModTime())) {
-			return changed(file.Name())
-		}
-		return err
-	})
-	return &rawFile{file: file, name: file.Name(), size: size, device: !before.Mode().IsRegular()}, nil
+	return &rawFile{file: file, name: file.Name(), start: start, size: max(0, end-start), device: !info.Mode().IsRegular()}, nil
 }
-
-func changed(name string) error { return fmt.Errorf("%s changed while it was being published", name) }
 
 func (in *input) openBacking(path string, format Format, c Config, depth int) (disk, int64, error) {
 	if format != "" && format != Raw && format != Qcow2 {
@@ -176,6 +168,9 @@ func (in *input) openBacking(path string, format Format, c Config, depth int) (d
 
 // openDisk reads a file in its declared format, or else in its evident one. depth counts the qcow2 files above it.
 func (in *input) openDisk(raw *rawFile, format Format, c Config, depth int) (d disk, size int64, err error) {
+	if raw.size == 0 {
+		return nil, 0, fmt.Errorf("%s is empty", raw.Name())
+	}
 	head, err := readHead(raw, min(headBytes, raw.size))
 	tail := make([]byte, min(tailBytes, raw.size))
 	err = errors.Join(err, raw.read(tail, raw.size-int64(len(tail))))

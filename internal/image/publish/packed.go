@@ -26,7 +26,16 @@ type packer struct {
 var packers = []*packer{
 	{"a gzip file", []string{"\x1f\x8b\x08"}, func(_ context.Context, r io.Reader) (io.ReadCloser, error) { return gzip.NewReader(r) }},
 	{"an xz file", []string{"\xfd7zXZ\x00"}, startXZ},
-	{"a zstd file", []string{"\x28\xb5\x2f\xfd", "\x50\x2a\x4d\x18"}, openZstd}, // the second as pzstd writes it
+	{"a zstd file", zstdMagics(), openZstd},
+}
+
+// zstdMagics are those of a frame of data, and of the 16 kinds of skippable frame that may come before it.
+func zstdMagics() []string {
+	magics := []string{"\x28\xb5\x2f\xfd"}
+	for kind := range byte(16) {
+		magics = append(magics, string([]byte{0x50 + kind, 0x2a, 0x4d, 0x18}))
+	}
+	return magics
 }
 
 var packerExtensions = strings.Fields(".gz .xz .zst .zstd")

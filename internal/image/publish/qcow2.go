@@ -115,7 +115,7 @@ func (q *qcow2Disk) locate(entry []byte, off int64) (extent, bool) {
 	} else if stored {
 		e.kind, e.at = inFile, at+inside
 	}
-	return e, at%q.cluster == 0
+	return e, at%q.cluster == 0 && (q.hasZeroFlag || !zero)
 }
 
 func (q *qcow2Disk) damaged(off int64) error {

@@ -34,6 +34,7 @@ type qcow2Header struct {
 	entryBytes    int64 // in an L2 table
 	l1Offset      int64
 	zstd          bool
+	hasZeroFlag   bool // in its L2 entries, which version 2 has not
 
 	refcountOffset, refcountBytes int64 // of the table
 	refcountBits                  int64
@@ -73,7 +74,7 @@ func readQcow2Header(file *rawFile) (h qcow2Header, err error) {
 	if nameOffset < uint64(len(head)) && nameOffset > 0 && nameBytes < 1024 {
 		h.backingName = string(head[nameOffset:min(nameOffset+nameBytes, uint64(len(head)))])
 	}
-	h.zstd = features&compressionFeature != 0
+	h.zstd, h.hasZeroFlag = features&compressionFeature != 0, version == 3
 	switch {
 	case version != 2 && version != 3:
 		return h, fmt.Errorf("it is qcow version %d; %s", version, convert)
@@ -86,6 +87,8 @@ func readQcow2Header(file *rawFile) (h qcow2Header, err error) {
 	case features >= firstUnknownFeature || h.zstd && head[104] != 1:
 		return h, errors.New("it uses a feature of qcow2 that is unknown here; " + convert)
 	case clusterBits < 9 || clusterBits > 21 || size > index.MaxSize || l1Entries > maxL1Entries || refcountOrder > 6:
+		return h, errDamagedHeader
+	case version == 3 && headerBytes < 104, features&subclusterFeature != 0 && 1<<clusterBits < subclusters*sectorSize:
 		return h, errDamagedHeader
 	case max(l1Offset, l1Offset+8*l1Entries, refcountOffset, headerBytes) > uint64(file.size):
 		return h, errors.New("it is truncated")

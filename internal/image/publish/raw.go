@@ -17,6 +17,7 @@ import (
 type rawFile struct {
 	file   *os.File
 	name   string
+	start  int64 // of the image, in the file
 	size   int64
 	device bool
 }
@@ -24,7 +25,7 @@ type rawFile struct {
 func (r *rawFile) Name() string { return r.name }
 
 func (r *rawFile) read(p []byte, off int64) error {
-	_, err := r.file.ReadAt(p, off)
+	_, err := r.file.ReadAt(p, r.start+off)
 	if errors.Is(err, io.EOF) {
 		return fmt.Errorf("%s is truncated: it ends before offset %d", r.Name(), off+int64(len(p)))
 	}
@@ -32,14 +33,14 @@ func (r *rawFile) read(p []byte, off int64) error {
 }
 
 func (r *rawFile) nextData(off int64) int64 {
-	next, err := r.file.Seek(off, unix.SEEK_DATA)
+	next, err := r.file.Seek(r.start+off, unix.SEEK_DATA)
 	switch {
 	case errors.Is(err, unix.ENXIO):
 		return r.size
 	case err != nil: // block devices have no holes to ask about
 		return off
 	}
-	return next
+	return next - r.start
 }
 
 func (r *rawFile) hash(ctx context.Context, sum *piece.Name) error {

@@ -33,6 +33,8 @@ const (
 var manifestTypes = strings.Join([]string{oci.MediaTypeImageManifest, oci.MediaTypeImageIndex,
 	"application/vnd.docker.distribution.manifest.v2+json", "application/vnd.docker.distribution.manifest.list.v2+json"}, ", ")
 
+var configTypes = []string{oci.MediaTypeImageConfig, "application/vnd.docker.container.image.v1+json"}
+
 // A repository is a part of a container registry. Its files are downloads like any other, made with Docker's credentials.
 type repository struct {
 	*resource // of its root
@@ -150,18 +152,26 @@ func (r *repository) blob(ctx context.Context, name digest.Digest) io.Reader {
 
 // A manifest lists an image's layers, or else an image for each platform.
 type manifest struct {
+	Config    oci.Descriptor   `json:"config"`
 	Layers    []oci.Descriptor `json:"layers"`
 	Manifests []oci.Descriptor `json:"manifests"`
+
+	digest digest.Digest
 }
 
 // layers reads a tag only once, and all else by digest, so that a tag that moves meanwhile cannot mix two images.
+// Only an address with a digest may give another architecture's image.
 func (r *repository) layers(ctx context.Context, reference string) ([]oci.Descriptor, error) {
+	pinned := digest.Digest(reference).Validate() == nil
 	for range maxNestedIndexes + 1 {
 		m, err := r.manifest(ctx, reference)
+		if err == nil && len(m.Manifests) == 0 && !pinned {
+			err = r.requireNative(ctx, m)
+		}
 		if err != nil || len(m.Manifests) == 0 {
 			return m.Layers, err
 		}
-		image, err := choosePlatform(m.Manifests)
+		image, err := choosePlatform(m.Manifests, pinned)
 		if err != nil {
 			return nil, err
 		}
@@ -186,6 +196,7 @@ func (r *repository) manifest(ctx context.Context, reference string) (m manifest
 	if err != nil {
 		return m, err
 	}
+	m.digest = digest.FromBytes(text)
 	if len(text) == maxManifestBytes || json.Unmarshal(text, &m) != nil || len(m.Layers)+len(m.Manifests) == 0 {
 		return m, errors.New("the server's answer is not the manifest of a container image")
 	}
@@ -197,23 +208,50 @@ func (r *repository) manifest(ctx context.Context, reference string) (m manifest
 	return m, nil
 }
 
-// choosePlatform takes the only image, or else the only one for this machine's architecture, as `docker pull` would.
-func choosePlatform(listed []oci.Descriptor) (digest.Digest, error) {
+// requireNative fails if an image's configuration names another architecture. An artifact's names none.
+func (r *repository) requireNative(ctx context.Context, m manifest) error {
+	if !slices.Contains(configTypes, m.Config.MediaType) {
+		return nil
+	} else if m.Config.Digest.Validate() != nil {
+		return fmt.Errorf("its manifest has the invalid digest %.80q", m.Config.Digest)
+	}
+	text, err := io.ReadAll(io.LimitReader(r.blob(ctx, m.Config.Digest), maxManifestBytes))
+	if err != nil {
+		return err
+	}
+	var platform oci.Platform
+	if json.Unmarshal(text, &platform) != nil {
+		return errors.New("its configuration is not that of a container image")
+	} else if isForeign(platform) {
+		return fmt.Errorf("its image is for %.40q, and this machine is %s; to publish it all the same, name it by its digest, @%s",
+			platform.Architecture, runtime.GOARCH, m.digest)
+	}
+	return nil
+}
+
+func isForeign(platform oci.Platform) bool {
+	return !slices.Contains([]string{"", "unknown", runtime.GOARCH}, platform.Architecture)
+}
+
+// choosePlatform takes the only image for this machine's architecture, as `docker pull` would.
+// It takes a lone image too, if that names no architecture or the index was asked for by its digest.
+func choosePlatform(listed []oci.Descriptor, pinned bool) (digest.Digest, error) {
 	var all, native []digest.Digest
+	var foreign bool
 	var choices []string
 	for _, image := range listed {
 		platform := cmp.Or(image.Platform, new(oci.Platform))
 		if platform.Architecture == "unknown" { // a statement about another image
 			continue
 		}
-		all = append(all, image.Digest)
+		all, foreign = append(all, image.Digest), foreign || isForeign(*platform)
 		choices = append(choices, fmt.Sprintf("@%s for %.40q", image.Digest, platform.OS+"/"+platform.Architecture+platform.Variant))
 		if platform.Architecture == runtime.GOARCH {
 			native = append(native, image.Digest)
 		}
 	}
 	switch {
-	case len(all) == 1:
+	case len(all) == 1 && (pinned || !foreign):
 		return all[0], nil
 	case len(native) == 1:
 		return native[0], nil

@@ -262,7 +262,7 @@ func TestAContainerDiskSurvivesItsRegistry(t *testing.T) {
 			case request.Header.Get("Authorization") == "":
 				w.Header().Set("WWW-Authenticate", `Basic realm="test"`)
 				w.WriteHeader(http.StatusUnauthorized)
-			case strings.Contains(request.URL.Path, "/blobs/"):
+			case strings.HasSuffix(request.URL.Path, "/blobs/"+digest.FromBytes(blob).String()):
 				w.Header().Set("Location", to)
 				w.WriteHeader(http.StatusTemporaryRedirect)
 			default:

@@ -92,7 +92,7 @@ func TestADownloadSurvivesItsServer(t *testing.T) {
 				send(w, r, file, `"1"`, (n+1)<<20)
 			},
 			"short ranges": func(w http.ResponseWriter, r *http.Request, n int) {
-				if n > 0 {
+				if r.Header.Get("Range") != "" {
 					r.Header.Set("Range", fmt.Sprint(r.Header.Get("Range"), (n+1)<<20))
 				}
 				send(w, r, file, `"1"`, 1<<20+1)

@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"syscall"
 
 	"golang.org/x/sys/unix"
 )
@@ -17,13 +18,98 @@ const (
 	qemuRead, qemuWrite, qemuResize = 0, 1, 3
 )
 
+// guard fails if a file may be in the middle of a change, and has the input fail in the end if it has changed.
+// If the file is read through a loop device, through names that.
+func (in *input) guard(file *os.File, through string) error {
+	info, err := file.Stat()
+	if err != nil {
+		return err
+	}
+	if err := in.excludeWriters(file, info, through); err != nil {
+		return err
+	}
+	if err := exposeMappedWrites(file, through); err != nil {
+		return err
+	}
+	before, err := stampOf(file)
+	if err != nil {
+		return err
+	}
+	in.checks = append(in.checks, func(int64) error {
+		after, err := stampOf(file)
+		if err == nil && after != before {
+			return changed(file.Name())
+		}
+		return err
+	})
+	if info.Mode().Type() == os.ModeDevice {
+		return in.guardLoopBacking(file.Name(), info)
+	}
+	return nil
+}
+
+func changed(name string) error { return fmt.Errorf("%s changed while it was being published", name) }
+
+// A stamp moves with every write. A writer can put the time of modification back, but not the time of change.
+type stamp struct {
+	size              int64
+	modified, changed unix.Timespec
+}
+
+func stampOf(file *os.File) (stamp, error) {
+	var stat unix.Stat_t
+	err := unix.Fstat(int(file.Fd()), &stat)
+	return stamp{stat.Size, stat.Mtim, stat.Ctim}, err
+}
+
+// exposeMappedWrites makes the next store through a shared mapping move the file's stamp. Only one to a clean page does.
+func exposeMappedWrites(file *os.File, through string) error {
+	// The kernel grants a read lease only while nobody has the file open for writing. Keeping it would make writers wait.
+	_, refusal := unix.FcntlInt(file.Fd(), unix.F_SETLEASE, unix.F_RDLCK)
+	if refusal == nil {
+		_, err := unix.FcntlInt(file.Fd(), unix.F_SETLEASE, unix.F_UNLCK)
+		return err
+	}
+	var fileSystem unix.Statfs_t
+	neverClean := unix.Fstatfs(int(file.Fd()), &fileSystem) == nil && fileSystem.Type == unix.TMPFS_MAGIC
+	if neverClean && through == "" && errors.Is(refusal, unix.EAGAIN) {
+		return fmt.Errorf("%s is open for writing, and on tmpfs a change could go unnoticed; close it first", file.Name())
+	}
+	if err := file.Sync(); err != nil && !errors.Is(err, unix.EINVAL) && !errors.Is(err, unix.EROFS) { // those of read-only file systems
+		return err
+	}
+	return nil
+}
+
+// guardLoopBacking guards the file behind a loop device or one of its partitions, which changes without the device's knowing.
+func (in *input) guardLoopBacking(name string, info fs.FileInfo) error {
+	number := info.Sys().(*syscall.Stat_t).Rdev
+	device, err := filepath.EvalSymlinks(fmt.Sprintf("/sys/dev/block/%d:%d", unix.Major(number), unix.Minor(number)))
+	if err != nil {
+		return fmt.Errorf("looking for a file behind %s: %w", name, err)
+	}
+	if attribute(device, "partition") != "" {
+		device = filepath.Dir(device)
+	}
+	path := attribute(device, "loop/backing_file")
+	if path == "" || strings.HasSuffix(path, " (deleted)") {
+		return nil
+	}
+	backing, err := os.OpenFile(path, os.O_RDONLY|unix.O_NONBLOCK, 0)
+	if err != nil {
+		return fmt.Errorf("the file behind %s must be watched for changes: %w", name, err)
+	}
+	in.files = append(in.files, backing)
+	return in.guard(backing, filepath.Base(device))
+}
+
 // excludeWriters fails if QEMU or a file system may still hold some of the image's writes in memory.
 // Until the input is closed, QEMU cannot open the image for writing, and a device cannot be mounted.
-func (in *input) excludeWriters(file *os.File, info fs.FileInfo) error {
+func (in *input) excludeWriters(file *os.File, info fs.FileInfo, through string) error {
 	if qemuIsWriting(file) {
 		return fmt.Errorf("%s is open for writing in QEMU or one of its tools; wait until that process has exited", file.Name())
 	}
-	if device := writableLoopDevice(info); device != "" {
+	if device := writableLoopDevice(info, through); device != "" {
 		return fmt.Errorf("%s can be written through /dev/%s; unmount that, and detach it with `losetup -d`", file.Name(), device)
 	}
 	if info.Mode().Type() != os.ModeDevice {
@@ -52,16 +138,19 @@ func qemuIsWriting(file *os.File) bool {
 	return false
 }
 
-func writableLoopDevice(info fs.FileInfo) string {
+func writableLoopDevice(info fs.FileInfo, except string) string {
 	devices, _ := filepath.Glob("/sys/block/loop*")
 	for _, device := range devices {
-		attribute := func(name string) string {
-			text, _ := os.ReadFile(filepath.Join(device, name)) // a free device has no backing file
-			return strings.TrimSuffix(string(text), "\n")
-		}
-		if backing, err := os.Stat(attribute("loop/backing_file")); err == nil && os.SameFile(backing, info) && attribute("ro") == "0" {
+		backing, err := os.Stat(attribute(device, "loop/backing_file"))
+		if err == nil && os.SameFile(backing, info) && attribute(device, "ro") == "0" && filepath.Base(device) != except {
 			return filepath.Base(device)
 		}
 	}
 	return ""
+}
+
+// attribute reads a file in a device's folder under /sys. It is empty if the device has none of that name.
+func attribute(device, name string) string {
+	text, _ := os.ReadFile(filepath.Join(device, name))
+	return strings.TrimSuffix(string(text), "\n")
 }

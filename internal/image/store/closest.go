@@ -42,10 +42,11 @@ func (s *Store) sample(ctx context.Context, r Record) (*sample, error) {
 // unless isRelease, which may be nil, says that they have become releases.
 func (s *Store) Closest(ctx context.Context, r Record, isRelease func(Record) bool) (piece.Name, error) {
 	others, err := s.Images()
+	others = slices.DeleteFunc(others, func(other Record) bool { return other.Commit && (isRelease == nil || !isRelease(other)) })
 	if twin := slices.IndexFunc(others, func(other Record) bool { return other.Digest == r.Digest }); twin >= 0 {
 		return others[twin].Parent, nil
 	}
-	others = slices.DeleteFunc(others, func(other Record) bool { return other.Commit && (isRelease == nil || !isRelease(other)) })
+	others = slices.DeleteFunc(others, func(other Record) bool { return other.Parent == r.Digest }) // a commit's children
 	if err != nil || len(others) == 0 {
 		return piece.Name{}, err
 	}

@@ -42,3 +42,13 @@ func TestClosestAndMissingOnLargeImages(t *testing.T) {
 		t.Errorf("%d pieces are missing, not %d: %v", len(missing), len(want), err)
 	}
 }
+
+func TestAReleaseWithACommitsBytesGetsAReleaseAsItsParent(t *testing.T) {
+	s := open(t, crashfs.New(1), "store")
+	base, first, second := newImage("base", 0, 20, 1), newImage("first", 0, 21, 1), newImage("second", 0, 22, 1)
+	first.Commit, first.Parent, second.Commit, second.Parent = true, base.Digest, true, first.Digest
+	must.Pass(t, base.publish(s), first.publish(s), second.publish(s))
+	if got, err := s.Closest(t.Context(), newImage("release", 0, 22, 1).Record, nil); err != nil || got != base.Digest {
+		t.Errorf("got %v, %v; want %v", got, err, base.Digest)
+	}
+}
