@@ -2,10 +2,12 @@ package node
 
 import (
 	"fmt"
+	"time"
 
 	"golang.org/x/sys/unix"
 
 	"swarmboot/internal/disk/overlay"
+	"swarmboot/internal/platform/retry"
 	"swarmboot/internal/platform/vfs"
 	"swarmboot/internal/swarm/cache"
 )
@@ -30,13 +32,22 @@ func (n *Node) spaceForGuests() (free, size int64, err error) {
 	return free + n.cacheBesideVMs(), size, err
 }
 
-// cacheBesideVMs returns the bytes that the cache takes of the VMs' file system.
+// cacheBesideVMs returns the bytes that the cache takes of the VMs' file system. Guests' writes wait for it, so it asks no disk.
 func (n *Node) cacheBesideVMs() int64 {
-	var vms, cached unix.Stat_t
-	if unix.Stat(n.path("vms"), &vms) != nil || unix.Stat(n.path("cache"), &cached) != nil || vms.Dev != cached.Dev {
+	if n.cacheApart.Load() {
 		return 0
 	}
 	return n.precedence.Spare()
+}
+
+// followCacheDisk keeps cacheApart current until the node stops. It may hang with the cache's disk, so nobody waits for it.
+func (n *Node) followCacheDisk() {
+	for running := true; running; running = retry.Sleep(n.ctx, time.Second) {
+		var vms, cached unix.Stat_t
+		if unix.Stat(n.path("vms"), &vms) == nil && unix.Stat(n.path("cache"), &cached) == nil {
+			n.cacheApart.Store(vms.Dev != cached.Dev)
+		}
+	}
 }
 
 // leastGuestRoom is too little for any guest to boot in.

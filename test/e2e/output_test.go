@@ -37,8 +37,8 @@ func TestALogsReaderMayStallOrEnd(t *testing.T) {
 			ofOrigin, ofNode := o.logToPipe(o.Origins[0]), o.logToPipe(o.Hosts[0])
 			must.Pass(t, o.All().Start())
 			o.until("the origin answers", func() bool { _, err := o.try("images"); return err == nil })
-			o.publish("rc1", "gen:1MiB,seed=1")
-			o.publish("rc2", "gen:1MiB,seed=2")
+			o.publish("rc1", "gen:16MiB,seed=1")
+			o.publish("rc2", "gen:16MiB,seed=2")
 			if fate == "ends" {
 				must.Pass(t, ofOrigin.Close(), ofNode.Close())
 			}
@@ -64,7 +64,7 @@ func TestALogsReaderMayStallOrEnd(t *testing.T) {
 
 func TestAJobKeepsTheUsualAnswerToAClosedPipe(t *testing.T) {
 	o := newOperator(t, 1).up()
-	o.publish("rc1", "gen:1MiB,seed=1")
+	o.publish("rc1", "gen:16MiB,seed=1")
 	o.write("job", []byte("kill -PIPE $$"))
 	if code := exitCodeOf(o.command(t.Context(), "run rc1 -- sh job").Run()); code != 128+int(syscall.SIGPIPE) {
 		t.Errorf("it exited with %d", code)
@@ -73,7 +73,7 @@ func TestAJobKeepsTheUsualAnswerToAClosedPipe(t *testing.T) {
 
 func TestAResultThatIsLostFailsItsCommand(t *testing.T) {
 	o := newOperator(t, 1).up()
-	o.publish("rc1", "gen:1MiB,seed=1")
+	o.publish("rc1", "gen:16MiB,seed=1")
 	full := must.Get(os.OpenFile("/dev/full", os.O_WRONLY, 0))
 	defer full.Close()
 	for _, line := range []string{"attach rc1 --vm a", "detach a --keep", "images", "version"} {
@@ -88,7 +88,7 @@ func TestAResultThatIsLostFailsItsCommand(t *testing.T) {
 
 func TestAJSONLogHasOnlyJSON(t *testing.T) {
 	o := operatorOf(t, rig.Config{Hosts: 1, NodeFlags: []string{"--log-format=json"}}).up()
-	o.image("rc1", "gen:1MiB,seed=1")
+	o.image("rc1", "gen:16MiB,seed=1")
 	var log bytes.Buffer
 	for _, line := range []string{"publish rc1 --name rc1 --tag latest", "run latest -- true"} {
 		cmd := o.command(t.Context(), "--log-format json "+line)

@@ -149,6 +149,7 @@ func (c *Cache) run(loaded chan<- struct{}) {
 	close(loaded)
 	workers.Go(func() { c.reverify(recovered) })
 	workers.Go(c.syncLoop)
+	workers.Go(c.deletedLoop)
 	w.loop()
 	workers.Wait()
 	c.syncGroup()

@@ -146,9 +146,15 @@ func TestTheFolderMayBeDeleted(t *testing.T) {
 		r = openRig(t, disk, 4<<20)
 		r.heals(all)
 		must.Pass(t, disk.RemoveAll(testDir))
+		settle()
+		if stats := r.Stats(); stats.Bytes != 0 || len(r.claims()) != 0 || r.hits(all) != 0 {
+			t.Fatalf("it still holds deleted files: %+v", stats)
+		}
+		r.heals(all)
 		later := r.fill(2, 100, 8000, Used)
 		settle()
-		r.forgetMemory()
+		must.Pass(t, r.Close())
+		r = openRig(t, disk, 4<<20)
 		r.holds(all)
 		r.holds(later)
 	})

@@ -44,10 +44,13 @@ func (c *Cache) sync(s *segment) bool {
 			err = c.config.FS.SyncDir(filepath.Dir(filepath.Clean(c.config.Dir)))
 		}
 	}
+	if err == nil {
+		err = c.checkNamed(s)
+	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	s.listed = listed || err == nil
-	if err != nil && len(s.entries) > 0 { // else it was evicted meanwhile
+	if err != nil && !s.broken && len(s.entries) > 0 { // else it was deleted or evicted meanwhile
 		s.broken = true
 		c.stats.WriteErrors++
 		c.queued.raise() // the writer discards it

@@ -3,7 +3,6 @@ package cache
 import (
 	"errors"
 	"fmt"
-	"path/filepath"
 	"time"
 
 	"swarmboot/internal/image/piece"
@@ -42,12 +41,11 @@ func (c *Cache) Renew(name piece.Name) bool {
 }
 
 // Room is the most that the cache can hold now: its limit, or less if its disk or its index has less to give.
+// It first forgets deleted files, since whoever asks is about to count what the cache holds.
 func (c *Cache) Room() int64 {
+	c.forgetDeleted()
 	limit := c.listable()
-	free, size, err := c.config.FS.Space(c.config.Dir)
-	if err != nil { // the folder is made by the first write
-		free, size, err = c.config.FS.Space(filepath.Dir(c.config.Dir))
-	}
+	free, size, err := c.space()
 	if err != nil {
 		return limit
 	}

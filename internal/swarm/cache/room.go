@@ -2,6 +2,7 @@ package cache
 
 import (
 	"errors"
+	"path/filepath"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -87,8 +88,17 @@ func (w *writer) serveClaims() {
 // leavesReserve reports whether that many more bytes would leave the reserve free.
 // So a cache on a disk of its own loses nothing when another disk is full.
 func (w *writer) leavesReserve(bytes int64) bool {
-	free, size, err := w.config.FS.Space(w.config.Dir)
+	free, size, err := w.space()
 	return err != nil || free-bytes >= reserveOf(size)
+}
+
+// space measures the cache's disk, also while its folder is missing: the next write makes that.
+func (c *Cache) space() (free, size int64, err error) {
+	free, size, err = c.config.FS.Space(c.config.Dir)
+	if err != nil {
+		return c.config.FS.Space(filepath.Dir(filepath.Clean(c.config.Dir)))
+	}
+	return free, size, nil
 }
 
 func reserveOf(diskSize int64) int64 { return min(diskSize/16, maxReserve) }

@@ -32,7 +32,7 @@ type segment struct {
 	entries []entry // in the table's order, removed ones included
 	synced  int     // entries[:synced] need no sync
 	listed  bool    // the file's name is durable
-	broken  bool    // a sync failed, so nothing in the file can be called durable
+	broken  bool    // a sync failed or the name is gone, so nothing in the file can be called durable
 }
 
 // newestFirst needs c.mu.
@@ -100,14 +100,19 @@ func (w *writer) evict() bool {
 	return victim != nil
 }
 
+// unlist needs c.mu.
+func (c *Cache) unlist(s *segment) {
+	for i := range s.entries {
+		if e := &s.entries[i]; e.live {
+			c.remove(e, &c.stats.Evicted)
+		}
+	}
+}
+
 // discard forgets a segment's pieces and deletes it.
 func (w *writer) discard(s *segment) {
 	w.mu.Lock()
-	for i := range s.entries {
-		if e := &s.entries[i]; e.live {
-			w.remove(e, &w.stats.Evicted)
-		}
-	}
+	w.unlist(s)
 	delete(w.segments, s.id)
 	s.entries, s.synced = nil, 0
 	w.mu.Unlock()
