@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"bytes"
+	"crypto/rand"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -10,6 +11,7 @@ import (
 	"time"
 
 	"swarmboot/internal/lab/rigtest"
+	"swarmboot/internal/swarm/cache"
 	"swarmboot/test/must"
 )
 
@@ -20,9 +22,14 @@ func TestADeletedCacheGivesItsRoomToGuests(t *testing.T) {
 	data := o.Hosts[0].Data
 	must.Pass(t, os.MkdirAll(data, 0o700), syscall.Mount("none", data, "tmpfs", 0, "size=64m"))
 	t.Cleanup(func() { must.Pass(t, syscall.Unmount(data, syscall.MNT_DETACH)) })
-	o.up().publish("rc", "gen:128MiB")
-	o.run("warm rc --farm --wait")
-	guest := dial(t, o.run("attach rc --vm guest"))
+	image := make([]byte, 32*mib)
+	must.Get(rand.Read(image))
+	o.write("rc.raw", image)
+	o.up().run("publish rc.raw --name rc --format raw")
+	guest := dial(t, o.run("attach rc --vm guest --size 64MiB"))
+	expect(t, guest, 0, image[:16*mib])
+	expect(t, guest, 16*mib, image[16*mib:])
+	o.until("the cache is written", func() bool { return runJSON[struct{ Cache cache.Stats }](o, "status").Cache.Bytes >= 32*mib })
 	must.Pass(t, os.RemoveAll(filepath.Join(data, "cache")))
 	for at := int64(0); at < 50*mib; at += mib {
 		must.Pass(t, guest.WriteAt(bytes.Repeat([]byte{1}, mib), at))
