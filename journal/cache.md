@@ -64,3 +64,4 @@ since peers ask for those most.
   brought the file back, and the restart evicted another to get under the limit. Deletions are now synced.
 - Listing durable pieces sorted the whole cache, under the scheduler's lock, for every new link. It now walks
   the segments backwards.
+- A deleted folder's open segments went on taking pieces, which were advertised ([N80](bugs/N80-deleted-cache-still-advertised.md)).

@@ -73,3 +73,10 @@ fails at the last request, unless there is a checksum.
 `http.Client` quoted a redirect that it could not parse, signature included, and dropped the password on an absolute redirect. A
 loop over `RoundTrip` is shorter than the three corrections. A `Content-Encoding` is refused and not decoded, because the length,
 the ranges and perhaps the user's checksum would all describe the encoded bytes.
+
+## Headers turned out to prove nothing
+
+The trust in ETags and dates above was overturned: without `--sha256`, a file is now always read twice
+([N52](bugs/N52-resumed-download-joins-two-images.md)). Local files are watched by their time of change, through mappings and behind
+loop devices ([N54](bugs/N54-rewritten-file-with-same-date.md), [N55](bugs/N55-mapped-writer-unnoticed.md),
+[N56](bugs/N56-loop-device-changes-unnoticed.md)).

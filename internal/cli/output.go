@@ -30,7 +30,9 @@ func (line *commandLine) openStderr() *stderr {
 	// Go would end the process at a write to a closed pipe. A job does not inherit a caught signal, as it would an ignored one.
 	signal.Notify(make(chan os.Signal, 1), syscall.SIGPIPE)
 	s := &stderr{json: line.LogFormat == "json"}
-	s.queue = logqueue.New(os.Stderr, func(lines int) { s.log.Error("the log's reader was stalled or gone, and lines were dropped", "lines", lines) })
+	s.queue = logqueue.New(os.Stderr, func(lines int) {
+		s.log.Error("the log's reader was stalled or gone, and lines were dropped", "lines", lines)
+	})
 	options := &slog.HandlerOptions{Level: line.LogLevel}
 	s.log = slog.New(slog.NewTextHandler(s.queue, options))
 	if s.json {

@@ -59,7 +59,10 @@ func TestAHungCacheFolderHoldsUpNoWrite(t *testing.T) {
 	must.Pass(t, os.MkdirAll(folder, 0o700))
 	fuse := exec.Command("nbdfuse", "-P", o.path("mounted"), folder, "--socket-activation", "qemu-nbd", "-f", "raw", o.path("backing"))
 	must.Pass(t, fuse.Start())
-	t.Cleanup(func() { must.Pass(t, fuse.Process.Kill(), syscall.Unmount(folder, syscall.MNT_DETACH)); _ = fuse.Wait() })
+	t.Cleanup(func() {
+		must.Pass(t, fuse.Process.Kill(), syscall.Unmount(folder, syscall.MNT_DETACH))
+		_ = fuse.Wait()
+	})
 	o.until("the folder is mounted", func() bool { _, err := os.Stat(o.path("mounted")); return err == nil })
 	o.up().publish("rc", "gen:16MiB")
 	guest := dial(t, o.run("attach rc --vm guest"))
