@@ -4,49 +4,80 @@ import (
 	"cmp"
 	"fmt"
 	"io"
+	"os"
 	"strings"
 	"text/tabwriter"
 	"time"
 
 	"github.com/dustin/go-humanize"
+	"golang.org/x/term"
 
 	"swarmboot/internal/origin/originapi"
 )
 
 type imagesCommand struct {
-	Check bool      `config:"table" help:"Exit 0 only if any one origin, or its disk, can safely be replaced."`
+	Check bool      `config:"table" help:"Have every origin read all of its images, and exit 0 only if any one origin, or its disk, can safely be replaced."`
 	Farm  farmFlags `embed:""`
 }
 
+// checkRemarkPeriod is how often a long check logs its progress.
+const checkRemarkPeriod = 10 * time.Second
+
 func (c *imagesCommand) Run(e *env) error {
-	return showOverview(e, c.Farm, originapi.ListQuery{CatchUp: c.Check}, func(all originapi.Overview) error {
-		err := e.print(all.Images, func(w io.Writer) {
-			table := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
-			fmt.Fprintln(table, "NAME\tDIGEST\tSIZE\tPUBLISHED\tORIGINS\tHOSTS\tTAGS")
-			for _, l := range all.Images {
-				if l.Removed {
-					l.Tags = []string{"(removed)"}
-				}
-				fmt.Fprintf(table, "%s\t%.12s\t%s\t%s\t%d/%d\t%d\t%s\n", l.Name, l.Digest, humanize.Bytes(uint64(l.Size)),
-					l.Published.Local().Format(time.DateTime), len(l.Origins), all.Origins, len(l.Hosts), cmp.Or(strings.Join(l.Tags, ","), "-"))
-			}
-			table.Flush()
-		})
-		if unsafe := all.Replaceable(); err == nil && c.Check && unsafe != nil {
-			return fmt.Errorf("replace no origin: %w", unsafe)
-		}
+	if c.Check {
+		return c.check(e)
+	}
+	return showOverview(e, c.Farm, func(all originapi.Overview) error { return printImages(e, all) })
+}
+
+func (c *imagesCommand) check(e *env) error {
+	client, err := c.Farm.connect("")
+	if err != nil {
 		return err
+	}
+	defer client.Close()
+	show, finish := progressBar("reading the stores")
+	remarked := time.Now()
+	all, unsafe := client.Check(e.ctx, func(read, total int64) {
+		show(read, total)
+		if time.Since(remarked) >= checkRemarkPeriod && !term.IsTerminal(int(os.Stderr.Fd())) {
+			remarked = time.Now()
+			e.log.Info("reading the stores", "read", humanize.Bytes(uint64(read)), "of", humanize.Bytes(uint64(total)))
+		}
+	})
+	finish()
+	if all.Answered > 0 {
+		err = printImages(e, all)
+	}
+	if unsafe != nil {
+		return fmt.Errorf("replace no origin: %w", unsafe)
+	}
+	return err
+}
+
+func printImages(e *env, all originapi.Overview) error {
+	return e.print(all.Images, func(w io.Writer) {
+		table := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
+		fmt.Fprintln(table, "NAME\tDIGEST\tSIZE\tPUBLISHED\tORIGINS\tHOSTS\tTAGS")
+		for _, l := range all.Images {
+			if l.Removed {
+				l.Tags = []string{"(removed)"}
+			}
+			fmt.Fprintf(table, "%s\t%.12s\t%s\t%s\t%d/%d\t%d\t%s\n", l.Name, l.Digest, humanize.Bytes(uint64(l.Size)),
+				l.Published.Local().Format(time.DateTime), len(l.Origins), all.Origins, len(l.Hosts), cmp.Or(strings.Join(l.Tags, ","), "-"))
+		}
+		table.Flush()
 	})
 }
 
 // showOverview shows what the origins that answer know, and fails if any does not.
-func showOverview(e *env, flags farmFlags, query originapi.ListQuery, show func(originapi.Overview) error) error {
+func showOverview(e *env, flags farmFlags, show func(originapi.Overview) error) error {
 	client, err := flags.connect("")
 	if err != nil {
 		return err
 	}
 	defer client.Close()
-	all, silent := client.Survey(e.ctx, query)
+	all, silent := client.List(e.ctx)
 	if all.Answered == 0 {
 		return silent
 	}

@@ -102,7 +102,7 @@ type tagsCommand struct {
 }
 
 func (c *tagsCommand) Run(e *env) error {
-	return showOverview(e, c.Farm, originapi.ListQuery{}, func(all originapi.Overview) error {
+	return showOverview(e, c.Farm, func(all originapi.Overview) error {
 		maps.DeleteFunc(all.Tags, func(tag string, _ catalog.Tag) bool { return c.Tag != "" && tag != c.Tag })
 		if c.Tag != "" && len(all.Tags) == 0 {
 			return fmt.Errorf("tag %s: %w", c.Tag, originapi.ErrNotFound)

@@ -47,16 +47,6 @@ func obey[T, Reply any](f func(context.Context, catalog.Quorum, T) (Reply, error
 
 func (o *Origin) giveRun(*http.Request, struct{}) (string, error) { return o.catalog.Run, nil }
 
-func (o *Origin) list(r *http.Request, query originapi.ListQuery) (catalog.Inventory, error) {
-	err := o.look()
-	if err == nil && query.CatchUp {
-		err = o.catalog.CatchUp(r.Context())
-	}
-	inventory := o.catalog.Inventory()
-	inventory.CaughtUp = query.CatchUp
-	return inventory, err
-}
-
 func (o *Origin) lookUp(_ *http.Request, name string) (store.Record, error) {
 	o.notice(name)
 	return o.catalog.LookUp(name)
@@ -176,6 +166,7 @@ func (o *Origin) shelve(record store.Record) error {
 	if err := o.store.WithRoom(func() error { return o.store.Restore(record) }); err != nil {
 		return err
 	}
+	o.census.sawWhole(record.Digest)
 	err := o.look()
 	_ = o.catalog.SaveHosts() // or else the first attach will
 	return err

@@ -1,6 +1,7 @@
 package origin
 
 import (
+	"context"
 	"errors"
 	"maps"
 	"slices"
@@ -18,7 +19,7 @@ const (
 	copyPause = 10 * time.Second
 )
 
-// copier brings over what peers have and this origin lacks. One goroutine runs it, so nothing is copied twice.
+// copier brings over what peers have and this origin lacks. One goroutine runs it.
 type copier struct {
 	*Origin
 	// Each round keeps only the entries that it still needs.
@@ -83,12 +84,21 @@ func (c *copier) countSpared(stock []store.Record) {
 }
 
 // others yields the other origins, with their addresses.
-func (c *copier) others(yield func(string, *originapi.Client) bool) {
-	for _, addr := range c.catalog.Others() {
-		if client, err := c.peers.client(addr); err == nil && !yield(addr, client) {
+func (o *Origin) others(yield func(string, *originapi.Client) bool) {
+	for _, addr := range o.catalog.Others() {
+		if client, err := o.peers.client(addr); err == nil && !yield(addr, client) {
 			return
 		}
 	}
+}
+
+// fetch brings what the store lacks of an image from a peer.
+func (o *Origin) fetch(ctx context.Context, peer *originapi.Client, image store.Record) error {
+	if err := o.fetching.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer o.fetching.Release(1)
+	return peer.CopyImage(ctx, o.store, image)
 }
 
 // try runs a job unless it has succeeded, or has just failed.
@@ -105,7 +115,7 @@ func (c *copier) try(j job, run func() error) {
 }
 
 func (c *copier) copyImage(peer *originapi.Client, image store.Record) error {
-	err := peer.CopyImage(c.ctx, c.store, image)
+	err := c.fetch(c.ctx, peer, image)
 	if err == nil {
 		err = c.shelve(image)
 	}
@@ -132,8 +142,12 @@ func (c *copier) repair(first piece.Name) {
 	for range len(c.damaged) {
 		set[<-c.damaged] = true
 	}
+	var refs []piece.Ref
+	for name := range set {
+		refs = append(refs, piece.Ref{Name: name})
+	}
+	_, err := c.store.Lacks(c.ctx, refs) // after a passing error, the store has them again
 	names := slices.Collect(maps.Keys(set))
-	var err error
 	for _, peer := range c.others {
 		err = errors.Join(err, peer.CopyPieces(c.ctx, c.store, names))
 	}

@@ -86,7 +86,7 @@ func (o *Origin) askOthers() error {
 func (o *Origin) Others() []dashboard.Origin { return *o.condition.others.Load() }
 
 // Images lists the images that are not removed, oldest first.
-func (o *Origin) Images() []catalog.Listing { return o.catalog.Listings() }
+func (o *Origin) Images() []catalog.Listing { return o.census.correct(o.catalog.Listings()) }
 
 // Health describes this origin's disk, and who is turned away.
 func (o *Origin) Health() dashboard.Health {

@@ -28,6 +28,8 @@ func (o *Origin) routes() http.Handler {
 	route(originapi.PathResolve, answer(o.resolve), everyone...)
 	route(originapi.PathHandIn, answer(o.handIn), keys.Node, keys.Origin, keys.Publisher)
 	route(originapi.PathList, answer(o.list), everyone...)
+	route(originapi.PathProveStore, o.proveStore, everyone...)
+	route(originapi.PathProveImage, answer(o.proveImage), adders...)
 	route(originapi.PathExchange, answer(o.exchange), keys.Origin)
 	route(originapi.PathStock, answer(o.giveStock), keys.Origin)
 	route(originapi.PathPieces, o.givePieces, keys.Origin, keys.Publisher)

@@ -81,6 +81,9 @@ func (l *local) Add(name piece.Name, stored []byte, content store.Content) error
 
 func (l *local) Finish(ctx context.Context, r store.Record) (store.Record, error) {
 	err := l.writer.Commit()
+	if err == nil && r.Commit {
+		_, err = l.store.Damaged(ctx, r) // what it keeps of its parent was never read, and binding refuses what is found damaged
+	}
 	if err == nil && r.Parent == (piece.Name{}) {
 		r.Parent, err = l.store.Closest(ctx, r, nil)
 	}

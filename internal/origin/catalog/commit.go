@@ -130,7 +130,12 @@ func (r *Replica) takeTombstones(tombstones []string) {
 		removals[name] = Name{Seq: r.names.rows[name].Seq}
 	}
 	r.adopt(Facts{Names: r.names.news(removals)})
-	r.unburied = slices.DeleteFunc(slices.Collect(maps.Keys(r.names.rows)), func(name string) bool {
+	r.unburied = r.withoutTombstone(tombstones)
+}
+
+// withoutTombstone lists the removed names that are not among some, which are sorted. The caller holds mu.
+func (r *Replica) withoutTombstone(tombstones []string) []string {
+	return slices.DeleteFunc(slices.Collect(maps.Keys(r.names.rows)), func(name string) bool {
 		return !r.names.rows[name].removed() || listed(tombstones, name)
 	})
 }

@@ -14,6 +14,7 @@ import (
 
 // Inventory is what one origin lists.
 type Inventory struct {
+	Run     string         `json:"run,omitempty"`
 	Images  []Listing      `json:"images"`
 	Tags    map[string]Tag `json:"tags"`
 	Origins int            `json:"origins"` // members
@@ -28,7 +29,7 @@ type Inventory struct {
 func (r *Replica) Inventory() Inventory {
 	r.mu.RLock()
 	defer r.mu.RUnlock()
-	inventory, users := Inventory{Images: r.listings(), Tags: maps.Clone(r.tags.rows), Origins: r.origins()}, r.users()
+	inventory, users := Inventory{Run: r.Run, Images: r.listings(), Tags: maps.Clone(r.tags.rows), Origins: r.origins()}, r.users()
 	for _, name := range sortedKeys(r.held) {
 		record := r.held[name]
 		if !r.names.rows[name].removed() {
@@ -53,7 +54,21 @@ func (r *Replica) CatchUp(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return r.Shelf.WithRoom(r.SaveHosts)
+	return r.rewrite()
+}
+
+// rewrite puts all that the replica knows on its disk, which may have been emptied or swapped under it.
+func (r *Replica) rewrite() error {
+	tombstones, err := r.Shelf.Removed()
+	if err != nil {
+		return err
+	}
+	r.savingMain.Lock()
+	r.mu.RLock()
+	r.unsaved, r.unburied = true, r.withoutTombstone(tombstones)
+	r.mu.RUnlock()
+	r.savingMain.Unlock()
+	return r.Shelf.WithRoom(func() error { return errors.Join(r.Mend(), r.saveHosts(true)) })
 }
 
 // Stocked is an image as the whole farm sees it.
@@ -71,12 +86,24 @@ type Overview struct {
 	Answered int
 
 	inventories map[string]Inventory
+	answers     map[string]Inventory // also by an origin's other addresses
+	spared      map[string]bool
 }
 
 // Survey merges the inventories, by address, of those of the named origins that answered.
-func Survey(inventories map[string]Inventory, named int) Overview {
-	all := Overview{Images: []Stocked{}, Tags: map[string]Tag{}, Origins: named, Answered: len(inventories), inventories: inventories}
-	places, spared := map[[2]string]int{}, map[string]bool{}
+// An origin that has several addresses counts once.
+func Survey(answers map[string]Inventory, named int) Overview {
+	inventories, runs := map[string]Inventory{}, map[string]bool{}
+	for _, origin := range sortedKeys(answers) {
+		if run := answers[origin].Run; run != "" && runs[run] {
+			named--
+		} else {
+			inventories[origin], runs[run] = answers[origin], true
+		}
+	}
+	all := Overview{Images: []Stocked{}, Tags: map[string]Tag{}, Origins: named, Answered: len(inventories), inventories: inventories,
+		spared: map[string]bool{}, answers: answers}
+	places, spared := map[[2]string]int{}, all.spared
 	for _, origin := range sortedKeys(inventories) {
 		inventory := inventories[origin]
 		all.Origins = max(all.Origins, inventory.Origins)
@@ -104,18 +131,26 @@ func Survey(inventories map[string]Inventory, named int) Overview {
 	return all
 }
 
+// Run is that of the origin at an address.
+func (all Overview) Run(origin string) string { return all.answers[origin].Run }
+
+// Keeps reports whether gc would keep an image's data.
+func (all Overview) Keeps(name string) bool {
+	return all.spared[name] || slices.ContainsFunc(all.Images, func(l Stocked) bool { return l.Name == name })
+}
+
 // union keeps what one list repeats, such as an address that two hosts share.
 func union(a, b []string) []string {
 	return append(a, slices.DeleteFunc(slices.Clone(b), func(item string) bool { return slices.Contains(a, item) })...)
 }
 
-// Replaceable fails unless any one origin's disk could be lost with no harm: each has caught up, and holds all that gc would keep.
+// Replaceable fails unless any one origin's disk could be lost with no harm: each has caught up, and lists all that gc would keep.
 func (all Overview) Replaceable() error {
 	if all.Origins < 2 {
 		return errors.New("the farm has only one origin")
 	}
 	if all.Answered < all.Origins {
-		return retry.Later(fmt.Errorf("only %d of the farm's %d origins answered", all.Answered, all.Origins))
+		return retry.Later(fmt.Errorf("only %d of the farm's %d origins answered, or are among those named", all.Answered, all.Origins))
 	}
 	var reasons []error
 	for _, origin := range sortedKeys(all.inventories) {

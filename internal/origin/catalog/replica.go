@@ -130,11 +130,13 @@ func (r *Replica) apply(f Facts) {
 
 // SaveHosts writes the hosts, if they have changed. Callers that overlap share a write.
 // It leaves the store's reserve to those who cannot do without the write.
-func (r *Replica) SaveHosts() error {
+func (r *Replica) SaveHosts() error { return r.saveHosts(false) }
+
+func (r *Replica) saveHosts(always bool) error {
 	r.savingHosts.Lock()
 	defer r.savingHosts.Unlock()
 	r.mu.RLock()
-	if r.saved.last == r.hosts.last {
+	if r.saved.last == r.hosts.last && !always {
 		r.mu.RUnlock()
 		return nil
 	}

@@ -60,6 +60,9 @@ func (u *Upload) Finish(ctx context.Context, r store.Record) (bound store.Record
 	path, named := PathBind, false
 	if r.Commit {
 		path = PathBegin
+		if err := u.callEach(ctx, PathProveImage, r); err != nil {
+			return bound, err
+		}
 	}
 	err = u.persist(ctx, func() (err error) {
 		bound, err = u.bind(ctx, path, r, &named)
@@ -108,13 +111,18 @@ func (u *Upload) bind(ctx context.Context, path string, r store.Record, named *b
 			return store.Record{}, err
 		}
 	}
+	return r, u.callEach(ctx, PathShelve, refOf(r))
+}
+
+// callEach calls the upload's origins at once, and does without one that fails if it may.
+func (u *Upload) callEach(ctx context.Context, path string, request any) error {
 	_, err := withEach(u.remaining().Client, func(origin string) (none struct{}, err error) {
-		if _, err := call[struct{}](ctx, u.client, origin, PathShelve, refOf(r)); err != nil && !u.drop(origin, err) {
+		if _, err := call[struct{}](ctx, u.client, origin, path, request); err != nil && !u.drop(origin, err) {
 			return none, err
 		}
 		return none, nil
 	})
-	return r, err
+	return err
 }
 
 // finishCommit takes the step after which others can read the guest's writes. If its answer is lost, it asks whether they can.

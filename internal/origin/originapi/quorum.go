@@ -79,6 +79,9 @@ func (c *Client) convene(ctx context.Context, least int) (quorum, error) {
 			c.absent.Delete(origin)
 		}
 	}
+	if q.copies() < least {
+		return q, cmp.Or(err, fmt.Errorf("%d origins are needed, and the addresses lead to only %d", least, q.copies()))
+	}
 	// A load balancer would take a second connection elsewhere.
 	second := q.only(runs)
 	second.transport = c.transport.Clone()

@@ -1,0 +1,205 @@
+package origin
+
+import (
+	"context"
+	"maps"
+	"net/http"
+	"slices"
+	"sync"
+	"time"
+
+	"swarmboot/internal/image/index"
+	"swarmboot/internal/image/piece"
+	"swarmboot/internal/image/store"
+	"swarmboot/internal/origin/catalog"
+	"swarmboot/internal/origin/originapi"
+	"swarmboot/internal/platform/retry"
+)
+
+const (
+	// censusPeriod is how often every image is walked, although the store has shown no loss.
+	censusPeriod = 24 * time.Hour
+	// countPatience is how long a list waits for the first count, which takes a moment unless the store is large.
+	countPatience = 3 * time.Second
+)
+
+// A census knows which images the store has whole, and fetches what the others lack. A record alone proves nothing:
+// a backup can have it without the pieces.
+type census struct {
+	longestPause time.Duration // before a failed repair is tried again
+	begun        chan struct{} // closed once the images that were there at the start are counted
+	taking       sync.Mutex
+
+	mu     sync.Mutex
+	counts map[piece.Name]count // by digest
+}
+
+// A count is the last walk of an image.
+type count struct {
+	lacking []piece.Ref
+	failed  bool
+	// What the store said just before.
+	losses uint64
+	bytes  int64
+	due    time.Time
+	pause  time.Duration // before due, unless it is whole
+}
+
+func (c count) whole() bool { return len(c.lacking) == 0 && !c.failed }
+
+// A duty is an image that this origin must have whole.
+type duty struct {
+	store.Record
+	recorded bool // otherwise only a VM tells of it, and no origin may have it
+}
+
+// duties lists the images that gc would keep, except the live ones that the copier has yet to bring.
+func (o *Origin) duties() (duties []duty) {
+	inventory, known := o.catalog.Inventory(), map[piece.Name]bool{}
+	for _, image := range slices.Concat(inventory.Removed, inventory.Images) {
+		if image.Held && (!image.Removed || slices.Contains(inventory.Spared, image.Name)) {
+			duties = append(duties, duty{image.Record, true})
+		}
+		known[image.Digest] = true
+	}
+	slices.Reverse(duties) // the newest is likeliest to be booted
+	for _, host := range o.catalog.Hosts() {
+		for _, digest := range host.Uses {
+			if !known[digest] {
+				known[digest] = true
+				duties = append(duties, duty{Record: store.Record{Name: digest.String()[:catalog.ShortDigest], Digest: digest, Size: index.AnySize}})
+			}
+		}
+	}
+	return duties
+}
+
+func (o *Origin) keepCensus() {
+	for o.takeCensus(); retry.Sleep(o.ctx, min(lookPeriod, o.census.longestPause)); {
+		o.takeCensus()
+	}
+}
+
+// takeCensus counts the images that are due, and then mends them.
+func (o *Origin) takeCensus() {
+	c := &o.census
+	c.taking.Lock()
+	defer c.taking.Unlock()
+	var incomplete []duty
+	losses, bytes := o.store.Losses(), o.store.Size()
+	for _, image := range o.duties() {
+		last := c.last(image.Digest)
+		due := last.losses != losses || time.Now().After(last.due) || !last.whole() && last.bytes != bytes
+		if due && o.ctx.Err() == nil && !o.count(image.Record).whole() {
+			incomplete = append(incomplete, image)
+		}
+	}
+	if !c.hasBegun() {
+		close(c.begun)
+	}
+	for _, image := range incomplete {
+		o.mend(o.ctx, image, len(c.last(image.Digest).lacking))
+	}
+	if len(incomplete) > 0 || o.scrubbed.damaged.Load() > 0 {
+		o.reportDamage()
+	}
+}
+
+func (c *census) last(digest piece.Name) count {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.counts[digest]
+}
+
+func (c *census) hasBegun() bool {
+	select {
+	case <-c.begun:
+		return true
+	default:
+		return false
+	}
+}
+
+// count walks an image.
+func (o *Origin) count(image store.Record) count {
+	c := &o.census
+	now := count{losses: o.store.Losses(), bytes: o.store.Size(), due: time.Now().Add(censusPeriod)}
+	lacking, err := o.store.Missing(o.ctx, image) // a store that cannot be listed is reported by its health check
+	now.lacking, now.failed = lacking, err != nil
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if !now.whole() {
+		now.pause = min(max(lookPeriod, 2*c.counts[image.Digest].pause), c.longestPause)
+		now.due = time.Now().Add(now.pause)
+	}
+	c.counts[image.Digest] = now
+	return now
+}
+
+// mend asks the other origins for the pieces that an image lacks.
+func (o *Origin) mend(ctx context.Context, image duty, pieces int) {
+	for _, peer := range o.others {
+		// gc frees nothing while an image is damaged, so a full disk must still take the repair.
+		if o.store.WithRoom(func() error { return o.fetch(ctx, peer, image.Record) }) == nil {
+			if image.recorded {
+				o.scrubbed.mended.Add(int64(pieces))
+				o.log.Warn("repaired damage from another origin; check this disk", "image", image.Name, "pieces", pieces)
+			}
+			o.count(image.Record)
+			return
+		}
+	}
+}
+
+// reportDamage counts the pieces that no origin has supplied, and forgets the images that gc has freed.
+func (o *Origin) reportDamage() {
+	c, damaged, kept := &o.census, map[piece.Name]bool{}, map[piece.Name]bool{}
+	for _, image := range o.duties() {
+		kept[image.Digest] = true
+		for _, ref := range c.last(image.Digest).lacking {
+			if image.recorded {
+				damaged[ref.Name] = true
+			}
+		}
+	}
+	o.scrubbed.damaged.Store(int64(len(damaged)))
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	maps.DeleteFunc(c.counts, func(digest piece.Name, _ count) bool { return !kept[digest] })
+}
+
+// sawWhole takes the word of a check that has just passed.
+func (c *census) sawWhole(digest piece.Name) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if last, counted := c.counts[digest]; !counted || !last.whole() {
+		c.counts[digest] = count{}
+	}
+}
+
+// correct leaves Held only on the images that are whole. One that has come since the start was checked as it was recorded.
+func (c *census) correct(images []catalog.Listing) []catalog.Listing {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for i, image := range images {
+		last, counted := c.counts[image.Digest]
+		images[i].Held = image.Held && last.whole() && (counted || c.hasBegun())
+	}
+	return images
+}
+
+func (o *Origin) list(r *http.Request, query originapi.ListQuery) (catalog.Inventory, error) {
+	err := o.look()
+	if err == nil && query.CatchUp {
+		err = o.catalog.CatchUp(r.Context())
+	}
+	select {
+	case <-o.census.begun:
+	case <-time.After(time.Until(o.started.Add(countPatience))):
+	}
+	inventory := o.catalog.Inventory()
+	o.census.correct(inventory.Images)
+	o.census.correct(inventory.Removed)
+	inventory.CaughtUp = query.CatchUp
+	return inventory, err
+}

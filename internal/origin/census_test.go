@@ -1,0 +1,141 @@
+package origin
+
+import (
+	"context"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"swarmboot/internal/image/store"
+	"swarmboot/internal/origin/catalog"
+	"swarmboot/internal/origin/originapi"
+	"swarmboot/internal/platform/keys"
+	"swarmboot/test/must"
+)
+
+func (r *rig) check() error {
+	_, err := r.client(keys.Publisher).Check(r.t.Context(), func(int64, int64) {})
+	return err
+}
+
+func (r *rig) awaitCheck() {
+	eventually(r.t, "the check passes", func() bool { return r.check() == nil })
+}
+
+// empty deletes what matches a pattern in an origin's folder.
+func (s *site) empty(pattern string) {
+	for _, path := range must.Get(filepath.Glob(filepath.Join(s.dir, pattern))) {
+		must.Pass(s.rig.t, os.RemoveAll(path))
+	}
+}
+
+func TestATornBackupIsNotCountedAsHeld(t *testing.T) {
+	t.Parallel()
+	r := rigOnRealDisks(t, 2)
+	r.publish("rc", randomImage(1, 1<<20))
+	torn, other := r.origins[0], r.origins[1]
+	other.stop()
+	torn.stop()
+	torn.empty("packs/*")
+	torn.start()
+	if all := must.Get(r.client(keys.Publisher, torn).List(t.Context())); len(all.Images) != 1 || len(all.Images[0].Origins) > 0 {
+		t.Errorf("it lists %+v", all.Images)
+	}
+	other.start()
+	if r.awaitCheck(); !torn.has("rc") {
+		t.Error("the check passed before the repair")
+	}
+}
+
+func TestTheCheckReadsEveryOrigin(t *testing.T) {
+	t.Parallel()
+	r := rigOnRealDisks(t, 2)
+	r.publish("rc", randomImage(1, 1<<20))
+	r.awaitCheck()
+	r.origins[0].rot()
+	var read int64
+	_, err := r.client(keys.Node).Check(t.Context(), func(bytes, _ int64) { read = bytes })
+	if must.Pass(t, err); !r.origins[0].has("rc") || read < 2<<20 {
+		t.Errorf("it passed a rotten store, after %d bytes", read)
+	}
+	r.origins[0].rot()
+	r.origins[1].rot()
+	r.origins[0].empty("packs/*")
+	wantRetry(t, r.check())
+}
+
+func TestOneOriginUnderTwoAddressesCountsOnce(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 2)
+	r.publish("rc", tinyImage)
+	r.awaitCheck()
+	addr := r.origins[0].addr
+	host, port, _ := strings.Cut(addr, ":")
+	twice := must.Get(originapi.NewClient([]string{addr, host + ":0" + port}, r.ring, keys.Publisher))
+	defer twice.Close()
+	if all, err := twice.Check(t.Context(), func(int64, int64) {}); err == nil || len(all.Images[0].Origins) != 1 {
+		t.Errorf("the check gave %v, and %+v", err, all.Images)
+	}
+	if _, _, err := uploadTo(t.Context(), twice, 2, "next", tinyImage); err == nil {
+		t.Error("one copy passed for two")
+	}
+}
+
+func TestTheCheckPutsTheCatalogueOnADiskThatWasEmptied(t *testing.T) {
+	t.Parallel()
+	r := rigOnRealDisks(t, 2)
+	operator, emptied := r.client(keys.Publisher), r.origins[0]
+	r.publish("old", tinyImage)
+	r.publish("rc", randomImage(1, 4096))
+	must.Get(operator.Tag(t.Context(), catalog.Tagging{Tag: "latest", Image: catalog.Ref{Name: "rc"}}, 0))
+	must.Get(operator.Remove(t.Context(), []string{"old"}))
+	emptied.empty("catalog.json")
+	emptied.empty("removed/*")
+	r.awaitCheck()
+	if image, err := (catalog.Saved{FS: emptied.disk, Dir: emptied.dir}).LookUp("latest"); err != nil || image.Name != "rc" {
+		t.Errorf("the disk has %+v: %v", image, err)
+	}
+	_, err := emptied.store.Image("old")
+	wantError(t, err, store.ErrRemoved)
+}
+
+func TestAnImageInUseIsCopiedAlthoughItHasNoRecord(t *testing.T) {
+	t.Parallel()
+	r := rigOnRealDisks(t, 2)
+	record, h := r.publish("rc", randomImage(1, 1<<20)), r.joined(0)
+	must.Pass(t, h.attach(t.Context(), "rc"))
+	for _, s := range r.origins {
+		s.heard("rc")
+	}
+	must.Get(r.client(keys.Publisher).Remove(t.Context(), []string{"rc"}))
+	for _, s := range r.origins {
+		s.stop()
+		s.empty("images/*")
+	}
+	r.origins[0].empty("packs/*")
+	r.origins[0].start()
+	r.origins[1].start()
+	if r.awaitCheck(); !r.origins[0].hasData(record) {
+		t.Error("the check passed with one copy")
+	}
+}
+
+func TestACommitRestsOnNoUnreadPiece(t *testing.T) {
+	t.Parallel()
+	r := rigOnRealDisks(t, 2)
+	parent := r.publish("rc", randomImage(1, 1<<20))
+	commit := func(ctx context.Context, name string) error {
+		u := must.Get(r.client(keys.Publisher).Upload(ctx, 0))
+		defer u.Close()
+		_, err := u.Finish(ctx, store.Record{Name: name, Digest: parent.Digest, Size: parent.Size, Commit: true})
+		return err
+	}
+	r.origins[1].rot()
+	if must.Pass(t, commit(t.Context(), "first")); !r.origins[1].has("first") {
+		t.Error("the commit rests on a damaged piece")
+	}
+	r.origins[0].rot()
+	r.origins[1].rot()
+	wantRetry(t, commit(t.Context(), "second"))
+}

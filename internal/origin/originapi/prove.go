@@ -1,0 +1,109 @@
+package originapi
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+
+	"swarmboot/internal/platform/retry"
+)
+
+// The paths by which an origin reads from its device, and repairs what it can from the others.
+const (
+	PathProveStore = "/prove-store" // -> a Proven now and then, until one is Done
+	PathProveImage = "/prove-image" // store.Record -> nothing, if the image is whole
+)
+
+// Proven is how far an origin has read all that gc would keep.
+type Proven struct {
+	Read  int64 `json:"read"`
+	Total int64 `json:"total"` // the store's bytes, of which some need no reading
+	Done  bool  `json:"done,omitempty"`
+
+	Run     string   `json:"run,omitempty"`
+	Failure string   `json:"failure,omitempty"`
+	Damaged []string `json:"damaged,omitempty"` // names
+	// Unrecorded has the short digests of the images that VMs stand on, that have no record, and that are not whole.
+	Unrecorded []string `json:"unrecorded,omitempty"`
+}
+
+// Check lists the farm's images, and fails unless any one origin's disk could be lost with no harm.
+// Each origin reads all of its images for that. progress counts bytes, and is called by one goroutine at a time.
+func (c *Client) Check(ctx context.Context, progress func(read, total int64)) (Overview, error) {
+	if all, err := c.replaceable(ctx); err != nil { // before the long work
+		return all, err
+	}
+	var mu sync.Mutex
+	var sum Proven
+	proofs, proofErr := withEach(c, func(origin string) (Proven, error) {
+		var last Proven
+		return c.proveStore(ctx, origin, func(now Proven) {
+			mu.Lock()
+			defer mu.Unlock()
+			sum.Read, sum.Total, last = sum.Read+now.Read-last.Read, sum.Total+now.Total-last.Total, now
+			progress(sum.Read, sum.Total)
+		})
+	})
+	all, err := c.replaceable(ctx) // the farm has gone on meanwhile
+	if proofErr != nil {
+		return all, proofErr
+	}
+	var reasons []error
+	for _, origin := range c.origins {
+		switch proof := proofs[origin]; {
+		case proof.Failure != "":
+			reasons = append(reasons, fmt.Errorf("origin %s cannot read %s", origin, proof.Failure))
+		case err == nil && proof.Run != all.Run(origin):
+			reasons = append(reasons, fmt.Errorf("origin %s has restarted during the check", origin))
+		default:
+			if lacks := shortfall(proof, proofs, all); len(lacks) > 0 {
+				reasons = append(reasons, fmt.Errorf("origin %s has no sound copy of %s", origin, strings.Join(lacks, ", ")))
+			}
+		}
+	}
+	if len(reasons) > 0 {
+		return all, retry.Later(errors.Join(reasons...))
+	}
+	return all, err
+}
+
+func (c *Client) replaceable(ctx context.Context) (Overview, error) {
+	all, silent := c.Survey(ctx, ListQuery{CatchUp: true})
+	if silent != nil {
+		return all, silent
+	}
+	return all, all.Replaceable()
+}
+
+// shortfall lists what an origin lacks. It leaves out the images that gc may have freed meanwhile,
+// and those without a record that no origin has: replacing one cannot lose them.
+func shortfall(proof Proven, proofs map[string]Proven, all Overview) []string {
+	lacks := slices.DeleteFunc(proof.Damaged, func(name string) bool { return !all.Keeps(name) })
+	for _, digest := range proof.Unrecorded {
+		for _, other := range proofs {
+			if !slices.Contains(other.Unrecorded, digest) {
+				lacks = append(lacks, "the image "+digest+", which is in use")
+				break
+			}
+		}
+	}
+	return lacks
+}
+
+func (c *Client) proveStore(ctx context.Context, origin string, progress func(Proven)) (state Proven, err error) {
+	body, err := c.post(ctx, origin, PathProveStore, nil)
+	if err != nil {
+		return state, err
+	}
+	defer body.Close()
+	for states := json.NewDecoder(body); !state.Done; progress(state) {
+		if err := states.Decode(&state); err != nil {
+			return state, c.unreachable(origin, err)
+		}
+	}
+	return state, nil
+}
