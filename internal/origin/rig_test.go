@@ -119,12 +119,16 @@ func (s *site) hasData(record store.Record) bool {
 
 // publishLocally writes straight into the store, as another process would.
 func (s *site) publishLocally(name string, image []byte) store.Record {
-	record, err := publish.Run(s.rig.t.Context(), publish.Config{Stream: bytes.NewReader(image), Name: name,
+	record, err := s.tryLocally(name, image)
+	must.Pass(s.rig.t, err)
+	return record
+}
+
+func (s *site) tryLocally(name string, image []byte) (store.Record, error) {
+	return publish.Run(s.rig.t.Context(), publish.Config{Stream: bytes.NewReader(image), Name: name,
 		To: func(ctx context.Context) (publish.Destination, error) {
 			return publish.ToFarmStore(ctx, s.disk, s.dir, catalog.Saved{FS: s.disk, Dir: s.dir})
 		}})
-	must.Pass(s.rig.t, err)
-	return record
 }
 
 // client talks to some origins, or to all if none is given.

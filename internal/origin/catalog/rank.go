@@ -48,6 +48,12 @@ func (r *Replica) ranking() Facts {
 	}
 	slices.SortFunc(unranked, store.OldestFirst)
 	f, last := Facts{Names: map[string]Name{}}, r.lastRanked()
+	for i, record := range unranked {
+		// A number that was used twice shows that stores were apart, so none of these is surely newer than another.
+		if record.Seq <= last || i > 0 && record.Seq == unranked[i-1].Seq {
+			last = max(last, unranked[len(unranked)-1].Seq)
+		}
+	}
 	for _, record := range unranked {
 		last = max(last+1, record.Seq)
 		record.Seq, record.Unranked = last, false

@@ -1,0 +1,273 @@
+package origin
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"syscall"
+	"testing"
+
+	"swarmboot/internal/image/publish"
+	"swarmboot/internal/image/store"
+	"swarmboot/internal/origin/catalog"
+	"swarmboot/internal/origin/originapi"
+	"swarmboot/internal/platform/keys"
+	"swarmboot/internal/platform/vfs"
+	"swarmboot/internal/platform/vfs/crashfs"
+	"swarmboot/test/must"
+)
+
+// numbered is a small image that differs for each number.
+func numbered(n int) []byte { return randomImage(byte(n), 4096) }
+
+// failOn makes the operations that fails picks return EIO, until the origin restarts or mend is called.
+func (s *site) failOn(fails func(crashfs.Op) bool) (mend func()) {
+	disk := s.disk.(*crashfs.FS)
+	disk.SetHook(func(op crashfs.Op) error {
+		if fails(op) {
+			return syscall.EIO
+		}
+		return nil
+	})
+	return func() { disk.SetHook(func(crashfs.Op) error { return nil }) }
+}
+
+func writesCatalogue(op crashfs.Op) bool {
+	return op.Kind == crashfs.Create && strings.Contains(op.Path, "catalog.json")
+}
+
+func writesRecord(op crashfs.Op) bool { return op.Kind == crashfs.Link }
+
+func (r *rig) tagLatest(image string, least int) error {
+	_, err := r.client(keys.Publisher).Tag(r.t.Context(), catalog.Tagging{Tag: "latest", Image: catalog.Ref{Name: image}}, least)
+	return err
+}
+
+func (r *rig) remove(name string) error {
+	_, err := r.client(keys.Publisher).Remove(r.t.Context(), []string{name})
+	return err
+}
+
+func (r *rig) keepNewest() []string {
+	r.t.Helper()
+	collected, err := r.client(keys.Publisher).Collect(r.t.Context(), originapi.Retention{KeepLast: 1})
+	must.Pass(r.t, err)
+	return collected.Removed
+}
+
+// gives returns the name of the image that a word stands for.
+func (r *rig) gives(word string) (string, error) {
+	image, err := r.client(keys.Publisher).Resolve(r.t.Context(), catalog.Ref{Name: word})
+	return image.Name, err
+}
+
+func (r *rig) awaitCopies(names ...string) {
+	eventually(r.t, "every origin holds the images", func() bool {
+		return !slices.ContainsFunc(r.origins, func(s *site) bool {
+			return slices.ContainsFunc(names, func(name string) bool { return !s.catalog.Holds(name) })
+		})
+	})
+}
+
+// asCommit makes a publish end as a commit does.
+type asCommit struct{ *originapi.Upload }
+
+func (c asCommit) Finish(ctx context.Context, r store.Record) (store.Record, error) {
+	r.Commit = true
+	return c.Upload.Finish(ctx, r)
+}
+
+func (r *rig) commit(name string, image []byte) error {
+	_, err := publish.Run(r.t.Context(), publish.Config{Stream: bytes.NewReader(image), Name: name,
+		To: func(ctx context.Context) (publish.Destination, error) {
+			u, err := r.client(keys.Publisher).Upload(ctx, 0)
+			return asCommit{u}, err
+		}})
+	return err
+}
+
+func TestAReleaseIntoAnEmptyStoreIsTheNewest(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 2)
+	for i, name := range []string{"rc1", "rc2", "rc3"} {
+		r.publish(name, numbered(i))
+	}
+	emptied := r.origins[1]
+	emptied.stop()
+	emptied.disk = crashfs.New(1)
+	emptied.publishLocally("rc4", numbered(4))
+	emptied.start()
+	r.awaitCopies("rc1", "rc2", "rc3", "rc4")
+	if removed := r.keepNewest(); !slices.Equal(removed, []string{"rc1", "rc2"}) { // nothing shows that rc4 came after rc3
+		t.Errorf("--keep-last 1 removed %v", removed)
+	}
+	r.publish("rc5", numbered(5))
+	if removed := r.keepNewest(); !slices.Equal(removed, []string{"rc3", "rc4"}) {
+		t.Errorf("after the next release it removed %v", removed)
+	}
+}
+
+func TestPublishingIntoAStoreObeysItsCatalogue(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 1)
+	s, first := r.origins[0], r.publish("rc1", numbered(1))
+	must.Pass(t, r.tagLatest("rc1", 0))
+	s.stop()
+	must.Pass(t, s.disk.Remove("/store/images/rc1.json")) // as on an origin that has yet to copy it
+	for _, word := range []string{"rc1", "latest"} {
+		if _, err := s.tryLocally(word, numbered(2)); !errors.Is(err, store.ErrTaken) {
+			t.Errorf("other bytes as %s: %v", word, err)
+		}
+	}
+	if again, err := s.tryLocally("rc1", numbered(1)); err != nil || again != first {
+		t.Errorf("the same bytes again gave %+v, want %+v (%v)", again, first, err)
+	}
+}
+
+func TestAStoreDoesNotReuseAFreedImagesNumber(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 1)
+	r.publish("rc1", numbered(1))
+	freed := r.publish("rc2", numbered(2))
+	must.Pass(t, r.remove("rc2"))
+	r.keepNewest()
+	if next := r.origins[0].publishLocally("rc3", numbered(3)); next.Seq <= freed.Seq {
+		t.Errorf("rc3 has the number %d, and rc2 had %d", next.Seq, freed.Seq)
+	}
+}
+
+func TestANameOutlastsItsRecord(t *testing.T) {
+	t.Parallel()
+	for _, served := range []bool{true, false} {
+		r := newRig(t, 1)
+		s := r.origins[0]
+		if !served {
+			s.stop()
+		}
+		s.publishLocally("rc", numbered(1))
+		if served {
+			must.Get(r.gives("rc"))
+		}
+		s.stop()
+		must.Pass(t, vfs.ReplaceFile(s.disk, "/store/images/rc.json", []byte("rot"), 0o666))
+		s.start()
+		if _, _, err := upload(t.Context(), r.client(keys.Publisher), "rc", numbered(2)); err == nil {
+			t.Errorf("the name took other bytes (served before: %v)", served)
+		}
+		must.Pass(t, r.remove("rc"))
+	}
+}
+
+func TestAnRmThatFailsHasNoEffectLater(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 1)
+	s := r.origins[0]
+	r.publish("rc", numbered(1))
+	mend := s.failOn(writesCatalogue)
+	if err := r.remove("rc"); err == nil {
+		t.Fatal("rm succeeded with no write")
+	}
+	mend()
+	must.Pass(t, r.tagLatest("rc", 0))
+	s.restart()
+	must.Get(r.gives("latest"))
+}
+
+func TestAnImageIsNotTaggedWhileAnOriginThatIsAwayMayHaveRemovedIt(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 2)
+	decider, other := r.origins[0], r.origins[1]
+	r.publish("rc", numbered(1))
+	var removed atomic.Bool // from then on the other takes no change
+	decider.failOn(func(op crashfs.Op) bool {
+		if op.Kind == crashfs.Create && strings.Contains(op.Path, "removed/rc") {
+			removed.Store(true)
+		}
+		return false
+	})
+	mend := other.failOn(func(op crashfs.Op) bool { return removed.Load() && op.Kind == crashfs.Create })
+	if err := r.remove("rc"); err == nil {
+		t.Fatal("rm succeeded on one origin")
+	}
+	decider.stop()
+	mend()
+	if err := r.tagLatest("rc", 1); err == nil {
+		t.Error("the image got a tag, and goes when the first origin returns")
+	}
+}
+
+func TestGCWorksOnABackupWhoseTombstonesAreOlderThanItsCatalogue(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 1)
+	s := r.origins[0]
+	r.publish("rc1", numbered(1))
+	r.publish("rc2", numbered(2))
+	record := must.Get(vfs.ReadFile(s.disk, "/store/images/rc1.json"))
+	r.keepNewest()
+	s.stop()
+	must.Pass(t, errors.Join(s.disk.Remove("/store/removed/rc1"), vfs.ReplaceFile(s.disk, "/store/images/rc1.json", record, 0o666)))
+	s.start()
+	if r.keepNewest(); s.catalog.Holds("rc1") {
+		t.Error("the removed image stays")
+	}
+}
+
+func TestOriginsFinishAPublishThatBrokeOffAfterItsName(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 2)
+	mendFirst, mendSecond := r.origins[0].failOn(writesRecord), r.origins[1].failOn(writesRecord)
+	if _, _, err := upload(t.Context(), r.client(keys.Publisher), "rc", numbered(1)); err == nil {
+		t.Fatal("the publish succeeded with no record")
+	}
+	if err := r.tagLatest("rc", 0); err == nil {
+		t.Error("an image that no origin offers got a tag")
+	}
+	mendSecond()
+	eventually(t, "one origin has finished it", func() bool { return r.origins[1].catalog.Holds("rc") })
+	must.Pass(t, r.tagLatest("rc", 0))
+	mendFirst()
+}
+
+func TestNobodyAttachesACommitThatFailed(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 2)
+	r.publish("rc", numbered(1))
+	mend := r.origins[1].failOn(writesRecord)
+	if err := r.commit("debug", numbered(2)); err == nil {
+		t.Fatal("the commit succeeded on one origin")
+	}
+	mend()
+	r.awaitCopies("debug")
+	r.origins[0].restart()
+	r.publish("rc2", numbered(3))
+	if _, err := r.gives("debug"); !errors.Is(err, store.ErrNotFound) {
+		t.Errorf("looking it up: %v", err)
+	}
+	if err := r.tagLatest("debug", 0); err == nil {
+		t.Error("it got a tag")
+	}
+	must.Pass(t, r.commit("debug", numbered(2)))
+	must.Get(r.gives("debug"))
+}
+
+func TestOneOriginIsEnoughBesideOneWhoseDiskFails(t *testing.T) {
+	t.Parallel()
+	for sick := range 2 {
+		for _, fails := range []func(crashfs.Op) bool{crashfs.Op.Changes, writesCatalogue, writesRecord,
+			func(op crashfs.Op) bool { return op.Kind == crashfs.Write && strings.Contains(op.Path, ".pack") }} {
+			r := newRig(t, 2)
+			r.publish("good", numbered(1))
+			mend := r.origins[sick].failOn(fails)
+			must.Pass(t, r.tagLatest("good", 1))
+			_, _, err := uploadTo(t.Context(), r.client(keys.Publisher), 1, "next", randomImage(2, 8<<20))
+			must.Pass(t, errors.Join(err, r.tagLatest("next", 1)))
+			if got := must.Get(r.gives("latest")); got != "next" {
+				t.Errorf("the tag gives %s", got)
+			}
+			mend()
+		}
+	}
+}
