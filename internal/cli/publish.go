@@ -22,6 +22,7 @@ import (
 	"swarmboot/internal/origin/originapi"
 	"swarmboot/internal/platform/keys"
 	"swarmboot/internal/platform/retry"
+	"swarmboot/internal/platform/vfs"
 )
 
 type publishCommand struct {
@@ -113,7 +114,10 @@ func (c *releaseFlags) publish(e *env, config publish.Config, audience originapi
 	if err != nil {
 		return err
 	}
-	config.Name, config.Store, config.Codec = c.Name, c.Store, codecs[c.Codec]
+	config.Name, config.Codec = c.Name, codecs[c.Codec]
+	config.To = func(ctx context.Context) (publish.Destination, error) {
+		return publish.ToFarmStore(ctx, vfs.OS, c.Store, catalog.Saved{FS: vfs.OS, Dir: c.Store})
+	}
 	var upload *originapi.Upload
 	var client *originapi.Client
 	if len(c.To) > 0 {
@@ -126,6 +130,12 @@ func (c *releaseFlags) publish(e *env, config publish.Config, audience originapi
 			remark := time.AfterFunc(remarkAfter, func() { e.log.Warn("waiting for the origins, which may be busy with a gc or with other publishes") })
 			defer remark.Stop()
 			upload, err = client.UploadFor(ctx, least, audience)
+			if err == nil && c.Tag != "" {
+				if err := upload.PlanTag(ctx, c.Tag); err != nil {
+					upload.Close()
+					return nil, err
+				}
+			}
 			return upload, err
 		}
 	}
@@ -134,7 +144,7 @@ func (c *releaseFlags) publish(e *env, config publish.Config, audience originapi
 	config.Progress = func(p publish.Progress) { progress = p; show(p.Done, p.Total) }
 	record, err := publish.Run(e.ctx, config)
 	finish()
-	if err != nil && e.ctx.Err() != nil {
+	if err != nil && e.ctx.Err() != nil && !errors.Is(err, originapi.ErrMayBeShared) {
 		return retry.Later(fmt.Errorf("interrupted; the same command finishes publishing %s", c.Name))
 	} else if err != nil {
 		return err
@@ -162,7 +172,7 @@ func (c *releaseFlags) publish(e *env, config publish.Config, audience originapi
 		cost += "\n" + describeWarming(result)
 	}
 	if c.Tag != "" {
-		moved, err := client.Tag(e.ctx, catalog.Tagging{Tag: c.Tag, Image: catalog.Ref{Name: record.Name}, Publish: true}, least)
+		moved, err := upload.MoveTag(e.ctx, record)
 		if err != nil {
 			return fmt.Errorf("%s is published, but tagging it failed: %w", record.Name, err)
 		}
@@ -183,10 +193,10 @@ func (c *releaseFlags) publish(e *env, config publish.Config, audience originapi
 		e.remark("%s: a disk of %s with %s of %s; %s", record.Name, size(record.Size), size(progress.Data), data, cost)
 		fmt.Fprintln(w, record.Digest)
 	})
-	if err != nil || warming == nil {
-		return err
+	if err == nil && warming != nil {
+		err = judgeWarming(*warming)
 	}
-	if err := judgeWarming(*warming); err != nil {
+	if err != nil {
 		return fmt.Errorf("%s is published, but %w", record.Name, err)
 	}
 	return nil

@@ -5,9 +5,11 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"slices"
 
 	"github.com/dustin/go-humanize/english"
 
+	"swarmboot/internal/image/piece"
 	"swarmboot/internal/image/store"
 	"swarmboot/internal/origin/catalog"
 	"swarmboot/internal/platform/vfs"
@@ -38,18 +40,7 @@ func (c *verifyCommand) Run(e *env) error {
 		return err
 	}
 	defer st.Close()
-	records, err := st.Records()
-	if err != nil {
-		return err
-	}
-	held, err := catalog.Needed(vfs.OS, c.Store, records)
-	if err != nil {
-		e.log.Warn("checking every removed image, since any may be in use", "err", err)
-		for _, record := range records {
-			held = append(held, record.Digest)
-		}
-	}
-	found, err := st.Verify(e.ctx, held...)
+	found, err := findDamage(e, st, c.Store)
 	if err != nil {
 		return err
 	}
@@ -74,6 +65,39 @@ func (c *verifyCommand) Run(e *env) error {
 		}
 		fmt.Fprintf(w, "checked %s: %d damaged\n", english.Plural(result.Images, "image", ""), len(found))
 	}))
+}
+
+// findDamage reads all that a store must keep. A gc may free an image meanwhile, so it asks again before it reports a removed one.
+func findDamage(e *env, st *store.Store, dir string) ([]store.Damage, error) {
+	needed, err := neededDigests(e, st, dir)
+	if err != nil {
+		return nil, err
+	}
+	found, err := st.Verify(e.ctx, needed...)
+	if err != nil || len(found) == 0 {
+		return nil, err
+	}
+	needed, err = neededDigests(e, st, dir)
+	return slices.DeleteFunc(found, func(damage store.Damage) bool {
+		_, gone := st.Image(damage.Name)
+		return (damage.Removed || errors.Is(gone, store.ErrRemoved)) && damage.Record.Name != "" && !slices.Contains(needed, damage.Record.Digest)
+	}), err
+}
+
+// neededDigests lists the images that a VM may stand on.
+func neededDigests(e *env, st *store.Store, dir string) ([]piece.Name, error) {
+	records, err := st.Records()
+	if err != nil {
+		return nil, err
+	}
+	needed, err := catalog.Needed(vfs.OS, dir, records)
+	if err != nil {
+		e.log.Warn("checking every removed image, since any may be in use", "err", err)
+		for _, record := range records {
+			needed = append(needed, record.Digest)
+		}
+	}
+	return needed, nil
 }
 
 func (c *verifyCommand) repair(e *env, st *store.Store, damage store.Damage) error {

@@ -20,6 +20,9 @@ const (
 	lastStepPatience = time.Minute
 )
 
+// ErrMayBeShared means that no origin would say whether a commit's last step was made.
+var ErrMayBeShared = errors.New("others may be able to attach the image")
+
 // PlanTag says which tag the image is to get, and refuses before the long work a word that is an image's name.
 func (u *Upload) PlanTag(ctx context.Context, tag string) error {
 	if err := store.CheckName(tag); err != nil {
@@ -144,7 +147,7 @@ func (u *Upload) finishCommit(ctx context.Context, image store.Record) (store.Re
 	} else if err != nil {
 		done.Copies = u.offering(ctx, image)
 		if done.Copies == 0 {
-			return image, retry.Later(fmt.Errorf("%w; others may be able to attach %s: the same command finishes the commit, and `swarmboot rm` withdraws it", err, image.Name))
+			return image, retry.Later(fmt.Errorf("%w; %w: `swarmboot rm %s` withdraws it", err, ErrMayBeShared, image.Name))
 		}
 		done.Tag, done.Image, done.Origins = u.tag, image, u.members
 	}
