@@ -50,3 +50,6 @@ safe because keys say who is who. With a lookup of 12 s, `images`, `publish`, `g
 
 Dialling each address from a goroutine of its own broke the history check, whose observer dials from a thread that is in
 another network namespace. A lone address is now dialled on the caller's thread.
+
+A port now has at most 256 places, and reads 8 KiB from a stranger, which bounds their memory too
+([N65](bugs/N65-memory-keyless-handshakes.md)).

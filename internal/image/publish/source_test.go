@@ -142,3 +142,10 @@ func TestAFolderReplacesALowerLayersFile(t *testing.T) {
 	r.push("twice", layer(member{"disk/a/older", nil}), old, layer(member{"disk/a/", nil}, member{"disk/new", data}))
 	mustDownload(t, Config{Path: r.address("twice")}, data)
 }
+
+func TestAPackedImgThatIsDeclaredQcow2IsUnpacked(t *testing.T) {
+	data := content(1, 1<<20)
+	path := saveAs(t, "disk.img", pack(t, "gzip -1", asQcow2(t, data)))
+	mustFail(t, Config{Path: path}, "is named as a disk")
+	mustDownload(t, Config{Path: path, Format: Qcow2}, data)
+}

@@ -17,7 +17,8 @@ import (
 const (
 	// A port's strangers, the connections that have proved no key, get this share of the process's descriptors.
 	strangersShare = 8
-	maxStrangers   = 2048
+	// Each can take 100 KiB in the middle of its handshake, which must fit beside the smallest memory budget's other uses.
+	maxStrangers = 256
 	// turn is how long a stranger keeps its place while a newer connection needs one.
 	turn = 500 * time.Millisecond
 	// While handshakes are succeeding, a slow one probably waits only for a processor, so its turn stretches up to this.
@@ -27,12 +28,13 @@ const (
 // ListenTLS is tls.NewListener for a configuration from ring.Server. A connection is a stranger until
 // its handshake ends, and is closed once ring no longer trusts it. TLS runs on what wrap makes of the socket.
 func ListenTLS(inner net.Listener, ring *keys.Ring, config *tls.Config, wrap func(net.Conn) net.Conn) net.Listener {
-	return newListener(inner, func(raw net.Conn, leave func(member bool)) net.Conn {
+	return newListener(inner, func(raw *rationed, leave func(member bool)) net.Conn {
 		conn := tls.Server(wrap(raw), config)
 		go func() {
 			member := conn.Handshake() == nil // the server's own call gets the same result, and sets the deadline
 			leave(member)
 			if member {
+				raw.settle()
 				ring.Watch(conn)
 			}
 		}()
@@ -42,7 +44,7 @@ func ListenTLS(inner net.Listener, ring *keys.Ring, config *tls.Config, wrap fun
 
 // ListenPlain is for a port that asks for no key. A connection is a stranger until it is closed.
 func ListenPlain(inner net.Listener) net.Listener {
-	return newListener(inner, func(raw net.Conn, leave func(bool)) net.Conn { return plainConn{raw, leave} })
+	return newListener(inner, func(raw *rationed, leave func(bool)) net.Conn { return plainConn{raw.Conn, leave} })
 }
 
 type plainConn struct {
@@ -59,7 +61,7 @@ func (c plainConn) Close() error {
 // wait in the kernel's backlog, where they cost no descriptor. One goroutine at a time may accept.
 type listener struct {
 	net.Listener
-	greet  func(raw net.Conn, leave func(member bool)) net.Conn
+	greet  func(raw *rationed, leave func(member bool)) net.Conn
 	places func() int
 	left   chan struct{} // holds a token once a stranger has left
 
@@ -73,7 +75,7 @@ type stranger struct {
 	accepted time.Time
 }
 
-func newListener(inner net.Listener, greet func(net.Conn, func(bool)) net.Conn) *listener {
+func newListener(inner net.Listener, greet func(*rationed, func(bool)) net.Conn) *listener {
 	return &listener{Listener: inner, greet: greet, places: places, left: make(chan struct{}, 1)}
 }
 
@@ -85,10 +87,11 @@ func places() int {
 }
 
 func (l *listener) Accept() (net.Conn, error) {
-	conn, err := l.Listener.Accept()
+	raw, err := l.Listener.Accept()
 	if err != nil {
 		return nil, err
 	}
+	conn := ration(raw)
 	for wait := l.makeRoom(); wait > 0; wait = l.makeRoom() {
 		select {
 		case <-l.left:
