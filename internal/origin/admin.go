@@ -34,7 +34,6 @@ func obey[T, Reply any](f func(context.Context, catalog.Quorum, T) (Reply, error
 		if len(order.Quorum.Runs) > originapi.MaxOrigins {
 			return reply, refused("a farm has at most %d origins", originapi.MaxOrigins)
 		}
-		order.Quorum.Closed = callerOf(r.Context()).Role == keys.Contributor
 		began, backoff := time.Now(), retry.Backoff{Pause: 4 * time.Millisecond, Max: 200 * time.Millisecond}
 		for {
 			reply, err = f(r.Context(), order.Quorum, order.What)

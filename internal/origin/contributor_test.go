@@ -1,7 +1,6 @@
 package origin
 
 import (
-	"strings"
 	"testing"
 
 	"swarmboot/internal/origin/catalog"
@@ -17,9 +16,6 @@ func TestAContributorOnlyAddsImagesUnderItsPrefix(t *testing.T) {
 	ring := must.Get(r.ring.IssueTo(keys.Holder{Role: keys.Contributor, Prefix: "failed-"}))
 	job := must.Get(originapi.NewClient([]string{r.origins[0].addr, r.origins[1].addr}, ring, keys.Contributor))
 	defer job.Close()
-	if _, _, err := upload(ctx, job, "failed-0", tinyImage); err == nil || !strings.Contains(err.Error(), "not one of the farm's") {
-		t.Errorf("it made members of the origins that it named: %v", err)
-	}
 	release := r.publish("rc", randomImage(1, 4096))
 	record, _, err := upload(ctx, job, "failed-1", tinyImage)
 	if err != nil || !record.Commit || !r.origins[0].has("failed-1") || !r.origins[1].has("failed-1") {

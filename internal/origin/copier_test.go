@@ -132,7 +132,10 @@ func TestRestartedOriginServesAloneAndPublishesOnceItsPeerIsForgotten(t *testing
 	if was, err := operator.Forget(ctx, lost.addr, false); err != nil || !was.Origin {
 		t.Fatal(was, err)
 	}
-	left.restart()
+	left.restart() // its disk could be a backup from before the other's return
+	_, _, err = upload(ctx, r.client(keys.Publisher, left), "next", tinyImage)
+	wantRetry(t, err)
+	must.Get(r.client(keys.Publisher, left).Forget(ctx, lost.addr, false))
 	eventually(t, "the host, which still lists the lost origin, is back", func() bool { return len(left.Hosts()) == 1 })
 	_, _, err = upload(ctx, r.client(keys.Publisher, left), "next", tinyImage)
 	must.Pass(t, err)

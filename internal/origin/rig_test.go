@@ -57,16 +57,24 @@ type site struct {
 	scrubPause time.Duration
 }
 
-// newRig starts origins that are told nothing of each other.
+// newRig starts origins. If there are several, each has them all as its peers.
 func newRig(t testing.TB, origins int) *rig {
 	ring, err := keys.Generate()
 	must.Pass(t, err)
 	r := &rig{t: t, ring: ring}
+	var addresses []string
 	for range origins {
-		s := &site{rig: r, addr: loopback.Own(), disk: crashfs.New(1), dir: "/store"}
+		spare := must.Get(net.Listen("tcp", loopback.Own()))
+		must.Do(spare.Close())
+		s := &site{rig: r, addr: spare.Addr().String(), disk: crashfs.New(1), dir: "/store"}
+		r.origins, addresses = append(r.origins, s), append(addresses, s.addr)
+	}
+	for _, s := range r.origins {
+		if origins > 1 {
+			s.peers = addresses
+		}
 		s.start()
 		t.Cleanup(s.stop)
-		r.origins = append(r.origins, s)
 	}
 	slices.SortFunc(r.origins, func(a, b *site) int { return bytes.Compare([]byte(a.addr), []byte(b.addr)) })
 	return r

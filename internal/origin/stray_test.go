@@ -17,12 +17,12 @@ func TestAnEmptyOriginThatAHostHasWarnedRebindsNoName(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, 2)
 	emptied, other := r.origins[0], r.origins[1]
-	h := r.joined(1) // before the origins know each other
+	h := r.joined(1)
 	r.publish("rc", tinyImage)
 	eventually(t, "the host hears that there are two", func() bool { return h.ledger.Page().Peered })
 	other.stop()
 	emptied.stop()
-	emptied.disk = crashfs.New(2)
+	emptied.disk, emptied.peers = crashfs.New(2), nil
 	emptied.start()
 	eventually(t, "the origin says that it is not ready", func() bool { return emptied.Ready() != nil })
 
@@ -34,7 +34,11 @@ func TestAnEmptyOriginThatAHostHasWarnedRebindsNoName(t *testing.T) {
 		t.Fatalf("a publish that names only the empty origin ended with %v", err)
 	}
 	other.start()
-	eventually(t, "it catches up", func() bool { return emptied.Ready() == nil && emptied.has("rc") })
+	eventually(t, "it catches up", func() bool { return emptied.Ready() == nil })
+	wantPeersNamed(t, rebind())
+	emptied.peers = other.peers
+	emptied.restart()
+	eventually(t, "it copies the image", func() bool { return emptied.has("rc") })
 	if _, _, err := upload(t.Context(), r.client(keys.Publisher), "rc", randomImage(1, 4096)); !errors.Is(err, store.ErrTaken) {
 		t.Errorf("the name is not taken: %v", err)
 	}

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"swarmboot/internal/lab/rig"
@@ -147,17 +148,17 @@ func TestOneOrigin(t *testing.T) {
 	for name, peers := range map[string]bool{"returns old": true, "returns old, knowing no other": false} {
 		t.Run(name, func(t *testing.T) {
 			f := stormFarm(t, rig.Config{})
-			if peers {
-				f.Origins[0].Flags = []string{"--peers", f.Origins.Addrs()}
-			}
 			origin, restore := f.Origins[:1], f.snapshot(f.Origins[0].Data)
 			f.release("rc2", stormImage+",release=2")
 			f.up()
+			env := origin[0].Env
+			if !peers {
+				origin[0].Env = append(slices.Clone(env), "SWARMBOOT_PEERS=")
+			}
 			f.storm(nil, func() error { return errors.Join(origin.Kill(), restore(), origin.Start()) }, nil)
-			if !peers { // then only a command introduces them
-				f.until("gc reaches both", func() bool {
-					return origin[0].Command(t.Context(), "gc", "--origins", f.Origins.Addrs(), "--key", f.Key).Run() == nil
-				})
+			if !peers {
+				origin[0].Env = env
+				f.must(origin.Kill(), origin.Start())
 			}
 			f.until("it catches up", exists(origin[0].Data, "images", "rc2.json"))
 			f.must(f.Origins[1:].Kill(), f.Hosts.Wipe(), f.Hosts[:1].Start())

@@ -63,6 +63,9 @@ func (m *Machine) command(ctx context.Context, argv []string) *exec.Cmd {
 			cmd.Env = append(cmd.Env, setting)
 		}
 	}
+	if m.Rack == "" && m.Addr != "" && len(m.rig.Origins) > 1 { // a variable, so that Flags and Env can override it
+		cmd.Env = append(cmd.Env, "SWARMBOOT_PEERS="+m.rig.Origins.Addrs())
+	}
 	cmd.Env = append(cmd.Env, m.Env...)
 	return cmd
 }

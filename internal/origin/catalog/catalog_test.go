@@ -110,6 +110,7 @@ func TestTheFirstReleasesHoldsLastUntilTheirHostsReturn(t *testing.T) {
 		}
 		var openErr error
 		r, openErr = Open(Config{Run: "run", Peers: []string{"gone:1"}, FS: disk.files, Dir: "/", Shelf: disk, Log: quiet})
+		r.vouch(map[string]Member{"gone:1": 1})
 		plan, _, gcErr := r.Collectable(always, Quorum{}, nil)
 		if err := errors.Join(err, openErr, gcErr); err != nil || !slices.Equal(plan.Free, free) {
 			t.Fatalf("gc would free %v, want %v (%v)", plan.Free, free, err)
@@ -141,7 +142,7 @@ func TestARemovalDuringGCsMeetingWaitsForTheNextGC(t *testing.T) {
 		}
 		return r
 	}
-	a, b = open("a", "b:1"), open("b")
+	a, b = open("a", "b:1"), open("b", "a:1")
 	if plan, _, err := a.Collectable(always, Quorum{Runs: map[string]string{"b:1": "b"}}, nil); err != nil || len(plan.Free) > 0 {
 		t.Errorf("gc would free %v (%v)", plan.Free, err)
 	}
@@ -198,8 +199,9 @@ func TestAChangeReachesAnOriginThatRejoinsDuringTheDecision(t *testing.T) {
 		return must.Get(Open(Config{Run: run, Peers: peers, FS: disk.files, Dir: "/", Shelf: slowShelf{disk, meanwhile}, Log: quiet,
 			Call: func(_ context.Context, _ string, request Exchange) (Exchange, error) { return b.Serve(request) }}))
 	}
-	a, b = open("a", func() { a.apply(Facts{Members: map[string]Member{"b:1": 2}}) }, "b:1"), open("b", func() {})
+	a, b = open("a", func() { a.apply(Facts{Members: map[string]Member{"b:1": 2}}) }, "b:1"), open("b", func() {}, "a:1")
 	a.apply(Facts{Members: map[string]Member{"b:1": 1}})
+	a.vouch(map[string]Member{"b:1": 1})
 	must.Get(a.Remove(always, Quorum{}, []string{"rc"}))
 	if answer, err := b.Resolve("rc", nil); !errors.Is(err, store.ErrRemoved) {
 		t.Errorf("after rm, a member answered %+v (%v)", answer, err)

@@ -238,19 +238,3 @@ func (r *Replica) ForgetHosts(ctx context.Context, q Quorum, ids []string) error
 }
 
 func (h Host) forget() Host { return Host{Statement: Statement{Version: h.Version}, Forgotten: true} }
-
-// ForgetOrigin stops waiting for a member that does not answer, and reports whether the address was a member's.
-func (r *Replica) ForgetOrigin(ctx context.Context, addr string) (bool, error) {
-	r.mu.RLock()
-	known, member := slices.Contains(r.addresses(), addr), r.members.rows[addr]
-	r.mu.RUnlock()
-	if !known || member.forgotten() {
-		return known, nil
-	}
-	if _, err := r.Sync(ctx, addr); err == nil {
-		return true, fmt.Errorf("origin %s is running; stop it first", addr)
-	} else if ctx.Err() != nil {
-		return true, ctx.Err()
-	}
-	return true, r.commit(Facts{Members: map[string]Member{addr: member + 1}})
-}

@@ -1,12 +1,11 @@
 package catalog
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"maps"
-	"net"
-	"net/netip"
 	"slices"
 	"time"
 
@@ -31,8 +30,6 @@ const (
 type Quorum struct {
 	Runs map[string]string `json:"runs"`          // by address; empty for one that did not answer
 	Min  int               `json:"min,omitempty"` // 0 = every member
-	// Closed means that the command's key may not make members of the origins that it names.
-	Closed bool `json:"-"`
 }
 
 // A meeting is one Sync with each member.
@@ -127,11 +124,7 @@ func (r *Replica) meet(ctx context.Context, q Quorum, deciding bool) (meeting, e
 		// An exchange may bring more members.
 		addresses := slices.DeleteFunc(r.Others(), func(addr string) bool { return m.runs[addr] != "" || m.silent[addr] != nil })
 		if len(addresses) == 0 {
-			if grew, err := r.enrol(ctx, q, m); err != nil {
-				return m, err
-			} else if !grew {
-				return m, r.enough(q, m)
-			}
+			return m, cmp.Or(r.checkPeers(q), r.checkNamed(q, m), r.enough(q, m))
 		}
 		for _, addr := range addresses {
 			reply, err := r.summon(ctx, q, addr)
@@ -143,6 +136,8 @@ func (r *Replica) meet(ctx context.Context, q Quorum, deciding bool) (meeting, e
 				return m, err
 			case err != nil:
 				m.silent[addr] = err
+			case reply.Peerless && reply.Run != r.Run && len(r.Peers) > 0:
+				return m, needsPeers("origin " + addr)
 			case deciding && reply.Deciding && reply.Run != r.Run:
 				return m, retry.Later(ErrBusy)
 			case reply.Damage != "":
@@ -168,55 +163,6 @@ func (r *Replica) summon(ctx context.Context, q Quorum, addr string) (Exchange, 
 		defer cancel()
 	}
 	return r.Sync(ctx, addr)
-}
-
-// enrol makes members of the origins that a command reached, unless Peers says who they are.
-func (r *Replica) enrol(ctx context.Context, q Quorum, m meeting) (grew bool, err error) {
-	named := slices.DeleteFunc(sortedKeys(q.Runs), func(addr string) bool { return q.Runs[addr] == "" })
-	stranger := slices.IndexFunc(named, func(addr string) bool { return !m.has(q.Runs[addr]) && !errors.Is(m.silent[addr], ErrUnfit) })
-	if stranger < 0 || len(m.silent) > 0 && q.Min == 0 {
-		return false, nil
-	}
-	switch addr := named[stranger]; {
-	case m.runs[addr] != "" || m.silent[addr] != nil:
-		return false, errors.Join(m.silent[addr], retry.Later(fmt.Errorf("origin %s has just restarted, or cannot be reached from here", addr)))
-	case len(r.Peers) > 0 && !slices.Contains(r.Peers, addr) && len(m.silent) == 0:
-		return false, fmt.Errorf("origin %s is not among its --peers", addr)
-	case len(r.Peers) > 0:
-		return false, retry.Later(fmt.Errorf("origin %s has yet to rejoin the farm", addr))
-	case q.Closed:
-		return false, fmt.Errorf("origin %s is not one of the farm's: set --peers, or first run a command with a publisher's key", addr)
-	case slices.ContainsFunc(named, isLoopback) && slices.ContainsFunc(named, func(addr string) bool { return !isLoopback(addr) }):
-		return false, errors.New("origins learn of each other from this command, so name each by an address that the others can reach, not a loopback one")
-	}
-	members := map[string]Member{}
-	for _, addr := range named {
-		if run := q.Runs[addr]; run != r.Run && m.has(run) {
-			continue // a member under another address
-		}
-		if _, err := r.Sync(ctx, addr); err != nil {
-			return false, retry.Later(fmt.Errorf("the origins must be able to reach each other: %w", err))
-		}
-		r.mu.RLock()
-		members[addr] = r.members.rows[addr] + r.members.rows[addr]%2
-		r.mu.RUnlock()
-		if q.Runs[addr] != r.Run {
-			grew = true
-		}
-	}
-	if err := r.commit(Facts{Members: members}); err != nil {
-		return false, err
-	}
-	if addr := named[stranger]; !slices.Contains(r.Others(), addr) {
-		return false, Balanced(addr)
-	}
-	return grew, nil
-}
-
-func isLoopback(addr string) bool {
-	host, _, _ := net.SplitHostPort(addr)
-	ip, _ := netip.ParseAddr(host)
-	return host == "localhost" || ip.IsLoopback()
 }
 
 // Balanced is the error for an address that leads now to one origin and now to another.
@@ -254,7 +200,7 @@ func (r *Replica) enough(q Quorum, m meeting) error {
 	defer r.mu.RUnlock()
 	unmet := r.unmet()
 	if len(r.others()) == 0 { // this disk may be empty, and the command knows better
-		unmet = slices.DeleteFunc(sortedKeys(q.Runs), func(addr string) bool { return q.Runs[addr] != "" || r.members.rows[addr].forgotten() })
+		unmet = slices.DeleteFunc(sortedKeys(q.Runs), func(addr string) bool { return q.Runs[addr] != "" || r.retired(addr) })
 	}
 	if len(unmet) > 0 {
 		return unmetError(unmet)

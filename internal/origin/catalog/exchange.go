@@ -20,10 +20,13 @@ type Exchange struct {
 	Run    string `json:"run"`
 	Change uint64 `json:"change"`
 	From   string `json:"from,omitempty"` // in a request: the caller's run
+	// Gone has the origins that were forgotten while the sender, or one that told it, was running.
+	Gone map[string]Member `json:"gone,omitempty"`
 	// A reply also says:
 	Stranger bool   `json:"stranger,omitempty"` // the caller may be a forgotten origin, which commands do not wait for
 	Deciding bool   `json:"deciding,omitempty"`
 	Damage   string `json:"damage,omitempty"`
+	Peerless bool   `json:"peerless,omitempty"` // it has no Peers
 	Rules    int    `json:"rules,omitempty"`
 }
 
@@ -38,7 +41,7 @@ type peer struct {
 func (r *Replica) since(change uint64) Exchange {
 	r.mu.RLock()
 	defer r.mu.RUnlock()
-	return Exchange{Run: r.Run, Change: r.changes,
+	return Exchange{Run: r.Run, Change: r.changes, Gone: r.gone,
 		Facts: Facts{r.names.since(change), r.tags.since(change), r.members.since(change), r.hosts.since(change)}}
 }
 
@@ -50,6 +53,7 @@ func (r *Replica) Serve(request Exchange) (Exchange, error) {
 	if err := r.commit(request.Facts); err != nil {
 		return Exchange{}, err
 	}
+	r.vouch(request.Gone)
 	_ = r.saveReleases() // the caller may be about to free what they cover
 	if request.Run != r.Run {
 		request.Change = 0
@@ -66,6 +70,7 @@ func (r *Replica) Serve(request Exchange) (Exchange, error) {
 	deciding := r.deciding.Load() // read first: a decision that has ended by then is among the facts
 	reply := r.since(request.Change)
 	reply.Stranger, reply.Deciding, reply.Damage, reply.Rules = stranger, deciding, r.damage(), rules
+	reply.Peerless = len(r.Peers) == 0
 	return reply, nil
 }
 
@@ -99,7 +104,7 @@ func (r *Replica) Sync(ctx context.Context, addr string) (_ Exchange, err error)
 	}()
 	for range 3 {
 		own, before := r.since(p.sent), r.peerAt(addr).run
-		reply, err := r.Call(ctx, addr, Exchange{Facts: own.Facts, Run: p.run, Change: p.got, From: r.Run})
+		reply, err := r.Call(ctx, addr, Exchange{Facts: own.Facts, Run: p.run, Change: p.got, From: r.Run, Gone: own.Gone})
 		if now := r.peerAt(addr); err == nil && now.run != before && now.run != reply.Run { // a late word from a run that is replaced
 			p = now
 			continue
@@ -109,6 +114,7 @@ func (r *Replica) Sync(ctx context.Context, addr string) (_ Exchange, err error)
 		if err != nil {
 			return Exchange{}, err
 		}
+		r.vouch(reply.Gone)
 		whole := reply.Run == p.run || p.sent == 0 // a new run may have an old disk, and is told everything
 		p = (peer{run: reply.Run, got: reply.Change, shuns: reply.Stranger})
 		if whole {
@@ -128,71 +134,4 @@ func (r *Replica) Sync(ctx context.Context, addr string) (_ Exchange, err error)
 		}
 	}
 	return Exchange{}, Balanced(addr)
-}
-
-// isStranger reports whether a run may be that of a forgotten origin. The caller holds mu.
-func (r *Replica) isStranger(run string) bool {
-	return run != "" && run != r.Run && slices.ContainsFunc(r.addresses(), func(addr string) bool { return r.members.rows[addr].forgotten() }) &&
-		!slices.ContainsFunc(r.others(), func(addr string) bool { return r.peers[addr].run == run })
-}
-
-// addresses lists every origin's, forgotten or not. The caller holds mu.
-func (r *Replica) addresses() []string {
-	if len(r.Peers) > 0 {
-		return slices.Compact(slices.Sorted(slices.Values(r.Peers)))
-	}
-	return sortedKeys(r.members.rows)
-}
-
-// others lists the members that are not known to be this origin. The caller holds mu.
-func (r *Replica) others() []string {
-	return slices.DeleteFunc(r.addresses(), func(addr string) bool {
-		return r.members.rows[addr].forgotten() || r.peers[addr].run == r.Run
-	})
-}
-
-// Others lists the addresses to keep in step with. One may turn out to be this origin's own.
-func (r *Replica) Others() []string {
-	r.mu.RLock()
-	defer r.mu.RUnlock()
-	return r.others()
-}
-
-// Sought is Others and, once a stranger has called, the forgotten addresses: one that answers is a member again.
-func (r *Replica) Sought() []string {
-	r.mu.RLock()
-	defer r.mu.RUnlock()
-	if r.isStranger(r.stranger) {
-		return r.addresses()
-	}
-	return r.others()
-}
-
-// Unmet lists the members that have not answered since the start, or that do not count this origin. Until they have, this disk may be old.
-func (r *Replica) Unmet() []string {
-	r.mu.RLock()
-	defer r.mu.RUnlock()
-	return r.unmet()
-}
-
-func (r *Replica) unmet() []string {
-	return slices.DeleteFunc(r.others(), func(addr string) bool { return r.peers[addr].run != "" && !r.peers[addr].shuns })
-}
-
-// Origins counts the members, this one included.
-func (r *Replica) Origins() int {
-	r.mu.RLock()
-	defer r.mu.RUnlock()
-	return r.origins()
-}
-
-func (r *Replica) origins() int {
-	runs := map[string]bool{r.Run: true}
-	for _, addr := range r.others() {
-		if run := r.peers[addr].run; run != "" {
-			addr = run
-		}
-		runs[addr] = true
-	}
-	return len(runs)
 }

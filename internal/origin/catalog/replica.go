@@ -60,6 +60,7 @@ type Replica struct {
 	saved    table[Host]             // as on disk
 	peers    map[string]peer         // by address: those that have answered since the start
 	failing  map[string]error        // by address: how the latest Sync ended
+	gone     map[string]Member       // see retired; replaced, never changed in place
 	stranger string                  // the run that last called without being known as a member's
 	briefed  bool                    // another origin has sent all that it knows, since the start
 }

@@ -84,10 +84,7 @@ func (s *sim) publishAs(n *nameHistory, least int) {
 	n.confirmed = min(n.confirmed, s.now)
 	n.published[record.Digest] = cmp.Or(n.published[record.Digest], s.now)
 	s.means(record, "a publisher")
-	// An empty origin with no --peers cannot know of a farm that neither the command nor a host tells it of.
-	wholeFarm := len(q.Runs) == 1 && reached[0].peers == nil && reached[0].unknew[n.name] && !reached[0].disk.removed[n.name] &&
-		reached[0].warned >= began
-	if n.removed < began && !wholeFarm {
+	if n.removed < began {
 		s.violate("the removed name %s was published", n.name)
 	}
 }

@@ -1,11 +1,6 @@
 package catalog
 
-import (
-	"fmt"
-
-	"swarmboot/internal/image/piece"
-	"swarmboot/internal/image/store"
-)
+import "fmt"
 
 // The stories below are too rare by chance. Other tasks and faults go on during them.
 
@@ -76,7 +71,7 @@ func (s *sim) restore() {
 		return
 	}
 	backup := o.disk.afterPowerLoss()
-	if o.peers == nil && s.IntN(2) == 0 { // it is from before the origins met
+	if s.IntN(8) == 0 {
 		_ = backup.files.Remove("/" + mainFile)
 	}
 	n := s.recentName()
@@ -88,29 +83,6 @@ func (s *sim) restore() {
 	s.attachOn(pick(&s.world, s.hosts), n.name)
 	s.attachOn(pick(&s.world, s.hosts), theTag)
 	s.publishAs(n, s.least())
-	clear(s.cuts)
-}
-
-// stray gives an origin an empty disk where no other can reach it, and has a command that names only it reuse a name.
-func (s *sim) stray() {
-	o, n := pick(&s.world, s.origins), s.recentName()
-	if o.peers != nil {
-		return
-	}
-	if s.IntN(2) == 0 {
-		s.removeName(n)
-	}
-	h := pick(&s.world, s.hosts)
-	s.checkInAt(h, o)
-	s.loseDisk(o, emptyDisk(s.Uint64()))
-	s.confine(o)
-	s.checkInAt(h, o)
-	if r := o.Replica; r != nil && o.warned < s.now && len(r.addresses()) == 0 && !r.briefed {
-		s.judged["commands to a stray origin"]++
-		if _, err := r.Bind(always, Quorum{Runs: map[string]string{o.addr: r.Run}}, store.Record{Name: n.name, Digest: piece.Name{2}}); err == nil {
-			s.violate("%s bound %s by itself, though a host had told it of other origins", o.addr, n.name)
-		}
-	}
 	clear(s.cuts)
 }
 

@@ -112,7 +112,7 @@ func newSim(seed uint64) *sim {
 	for _, addr := range addresses {
 		o := &simOrigin{addr: addr, peers: addresses, disk: emptyDisk(seed), unknew: map[string]bool{}}
 		if seed%5 == 0 {
-			o.peers = nil // they learn of each other from commands
+			o.peers = nil // until the operator heeds a refusal
 		}
 		s.origins = append(s.origins, o)
 		s.start(o)
@@ -143,7 +143,7 @@ func (s *sim) run() {
 		action func()
 	}{
 		{8, s.publish}, {4, s.remove}, {2, s.retire}, {8, s.collect}, {4, s.tag}, {12, s.attach}, {3, s.detach},
-		{8, s.chores}, {12, s.checkIn}, {8, s.mend}, {3, s.failOrigin}, {3, s.failHost}, {3, s.cut}, {2, s.race}, {3, s.cleanUp}, {2, s.split}, {2, s.restore},
+		{8, s.chores}, {12, s.checkIn}, {8, s.mend}, {5, s.givePeers}, {3, s.failOrigin}, {3, s.failHost}, {3, s.cut}, {2, s.race}, {3, s.cleanUp}, {2, s.split}, {2, s.restore},
 		{2, s.forgetOrigin}, {3, s.clone}, {2, s.replaceAll}, {2, s.stray},
 		{2, s.seedDisk}, {2, s.misuseStore}, {2, s.failWrites}, {3, s.breakRemoval}, {2, s.restoreTorn}, {2, s.commitDisk},
 	} {
@@ -237,6 +237,9 @@ func (s *sim) checkName(record store.Record, began int, sure bool) {
 func (s *sim) recover() {
 	s.note("all is mended")
 	clear(s.cuts)
+	for _, o := range s.origins {
+		s.givePeersTo(o)
+	}
 	for _, h := range s.hosts {
 		h.folder.vms, h.spare = nil, nil
 		s.boot(h)

@@ -48,7 +48,7 @@ func (r *Replica) Solitary() bool {
 func (r *Replica) solitary() bool { return len(r.addresses()) == 0 && !r.briefed }
 
 var errStray = retry.Later(errors.New("it refuses tags and changes, since its hosts know of other origins and its store lists none, so the store is new or out of date: " +
-	"start another origin, or restart this one with --peers, which is its own address if it is now the only origin"))
+	"restart it with every origin's address in --peers, or with its own if it is the only one left"))
 
 // stray reports whether hosts have shown that a solitary origin is one of several. The caller holds mu.
 func (r *Replica) stray() bool { return r.solitary() && r.witnessed().Peered }

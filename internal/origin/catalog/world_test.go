@@ -3,7 +3,6 @@ package catalog
 import (
 	"context"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"iter"
 	"log/slog"
@@ -20,7 +19,7 @@ import (
 
 var (
 	quiet       = slog.New(slog.DiscardHandler)
-	errNoAnswer = errors.New("no answer")
+	errNoAnswer = ErrSilent
 )
 
 // world runs real replicas and ledgers. Each task is a coroutine that gives way wherever a message

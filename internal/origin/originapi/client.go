@@ -169,8 +169,13 @@ func (c *Client) unreachable(origin string, err error) error {
 	if errors.Is(err, keys.ErrWrongKey) {
 		return err
 	}
-	return retry.Later(err)
+	return retry.Later(silence{err})
 }
+
+// silence is catalog.ErrSilent, in other words.
+type silence struct{ error }
+
+func (s silence) Unwrap() []error { return []error{s.error, catalog.ErrSilent} }
 
 func (c *Client) postJSON(ctx context.Context, origin, path string, request any) (io.ReadCloser, error) {
 	body, err := json.Marshal(request)
