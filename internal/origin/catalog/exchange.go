@@ -59,7 +59,7 @@ func (r *Replica) Serve(request Exchange) (Exchange, error) {
 		request.Change = 0
 	}
 	r.mu.Lock()
-	if request.From != r.Run && (request.Run == "" || request.Run == r.Run) { // an earlier run would be sent only what it lacked
+	if request.From != "" && request.From != r.Run && (request.Run == "" || request.Run == r.Run) { // an earlier run would be sent only what it lacked
 		r.briefed = true
 	}
 	stranger := r.isStranger(request.From)

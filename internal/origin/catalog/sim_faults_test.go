@@ -96,7 +96,7 @@ func (s *sim) forgetOrigin() {
 func (s *sim) shunned(r *Replica) bool {
 	i := slices.IndexFunc(s.origins, func(o *simOrigin) bool { return o.Replica == r })
 	return i >= 0 && !slices.ContainsFunc(s.origins, func(other *simOrigin) bool {
-		return other.Replica != r && (other.Replica == nil || !other.members.rows[s.origins[i].addr].forgotten())
+		return other.Replica != r && (other.Replica == nil || !other.Replica.retired(s.origins[i].addr))
 	})
 }
 
