@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"syscall"
 
 	"swarmboot/internal/platform/vfs"
 )
@@ -19,16 +18,21 @@ func (n *Node) lockData() error {
 	if err := makeFolder(n.path(socketFolder)); err != nil {
 		return err
 	}
-	lock, err := os.OpenFile(n.path("lock"), os.O_RDWR|os.O_CREATE, 0o600)
-	if err != nil {
+	if err := n.lock(n.path(), os.O_RDONLY); err != nil {
 		return err
 	}
-	n.onClose(lock.Close)
-	err = syscall.Flock(int(lock.Fd()), syscall.LOCK_EX|syscall.LOCK_NB)
-	if errors.Is(err, syscall.EWOULDBLOCK) {
+	return n.lock(n.path("lock"), os.O_RDWR|os.O_CREATE) // all that earlier releases lock
+}
+
+func (n *Node) lock(path string, flag int) error {
+	release, err := vfs.TryLock(path, flag, vfs.Exclusive)
+	if errors.Is(err, vfs.ErrLocked) {
 		return fmt.Errorf("another node is already running on the data folder %s", n.config.Data)
+	} else if err != nil {
+		return err
 	}
-	return os.NewSyscallError("flock", err)
+	n.onClose(func() error { release(); return nil })
+	return nil
 }
 
 // makeFolder durably makes a folder and its parents. Anyone may pass through them, as a socket's owner must.

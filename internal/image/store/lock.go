@@ -8,9 +8,8 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/sys/unix"
-
 	"swarmboot/internal/platform/retry"
+	"swarmboot/internal/platform/vfs"
 )
 
 // A folderLock is a reader-writer lock among goroutines and processes. It locks a folder
@@ -22,14 +21,14 @@ type folderLock struct {
 }
 
 const (
-	shared    = unix.LOCK_SH
-	exclusive = unix.LOCK_EX
+	shared    = vfs.Shared
+	exclusive = vfs.Exclusive
 )
 
-var errBusy = errors.New("in use")
+var errBusy = vfs.ErrLocked
 
 // try takes the lock or returns errBusy.
-func (l *folderLock) try(mode int) (release func(), err error) {
+func (l *folderLock) try(mode vfs.LockMode) (release func(), err error) {
 	if l.path == "" {
 		switch {
 		case mode == shared && l.local.TryRLock():
@@ -39,26 +38,11 @@ func (l *folderLock) try(mode int) (release func(), err error) {
 		}
 		return nil, errBusy
 	}
-	folder, err := os.Open(l.path)
-	if err != nil {
-		return nil, err
-	}
-	if err := unix.Flock(int(folder.Fd()), mode|unix.LOCK_NB); err != nil {
-		folder.Close()
-		if errors.Is(err, unix.EWOULDBLOCK) {
-			return nil, errBusy
-		}
-		return nil, fmt.Errorf("lock %s: %w", l.path, err)
-	}
-	return func() {
-		// Closing is not enough while a child process that is being started shares the descriptor.
-		_ = unix.Flock(int(folder.Fd()), unix.LOCK_UN)
-		folder.Close()
-	}, nil
+	return vfs.TryLock(l.path, os.O_RDONLY, mode)
 }
 
 // lock makes the store's folders and waits for one of its locks.
-func (s *Store) lock(ctx context.Context, l *folderLock, mode int) (release func(), err error) {
+func (s *Store) lock(ctx context.Context, l *folderLock, mode vfs.LockMode) (release func(), err error) {
 	if err := s.prepare(); err != nil {
 		return nil, err
 	}
