@@ -14,7 +14,7 @@ Job A's disk was kept, job B resumed it, and A's exit deleted it, because the ID
 | `run` stops sending `force` | A's own leftovers would then keep its disk alive, and an idle B has no client to protect it |
 | The node acts only if the caller is the disk's job | Right for the new `run`, and used for `outcome`. It does nothing for an API program's late `detach` with `id` and `force`, or for an old `run` that is in flight during an upgrade |
 | A second token beside `id` | The same gap: the programs that need it do not send it |
-| `id` names the tenancy | Chosen. It changes when a kept disk is resumed, or a job takes an attached one |
+| `id` names the tenancy | Chosen. It changes with [every attach](bugs/N9-late-detach-deletes-retry.md) |
 
 The socket had the same fault, which nobody had reported: A's QEMU, cut off by `detach --keep --force`, keeps reconnecting, and
 found B's disk at the old path. Changing the socket at every resume would break a libvirt definition that is reused after a plain
@@ -43,6 +43,9 @@ So the node presumes a client. Ending that at the first connection would let a `
 process older than the upgrade connects, when any process writes, or when the host has restarted. The price is a `--force` for a
 disk whose guest ended without reconnecting. The same rule now covers a client outside the node's PID namespace, and notes that
 cannot be read.
+
+The same holds for deletion: [an unreadable record](bugs/N3-detach-deletes-disk-without-record.md) and [a job that may never have
+started](bugs/N5-cancelled-resume-deletes-disk.md) are no leave to delete.
 
 ## A full disk
 

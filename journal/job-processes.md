@@ -18,9 +18,9 @@ each reproduced with QEMU 7.2:
 | A cgroup for each job | Exact, but only where one is delegated, and still needs somebody to write `cgroup.kill` |
 | A keeper process that adopts the job's orphans | Chosen. It needs no privilege, and learns of SIGKILL when its socket to `run` closes |
 
-[An earlier entry](disks-that-end.md) turned down a watchdog, since CI kills a whole process group. The keeper leaves the group and
-the session once it has started the command, so that does not reach it. Whoever kills a whole cgroup kills the job too. If the
-keeper alone is killed, `run` inherits the job and ends it. The keeper's name and arguments say nothing of Swarmboot or the job,
+[An earlier entry](disks-that-end.md) turned down a watchdog, since CI kills a whole process group. So a second helper, the guard,
+stands between `run` and the keeper, in a session of its own ([N102](bugs/N102-killed-tree-leaves-guest.md)). Whoever kills a whole
+cgroup kills the job too. If both helpers are killed, `run` inherits the job and ends it. The keeper's name and arguments say nothing of Swarmboot or the job,
 so a `pkill` that is aimed at either misses it.
 
 The keeper reads `/proc` only if `wait4` says that a child is left, so a tidy job pays for no scan. It does pay for starting
@@ -39,13 +39,13 @@ and `systemd-run --user`. Anywhere else an unprivileged process has no means at 
 | Guess from the terminal | What efbb8a3 did. It says nothing about `kill -TERM -PGID`, which is how CI cancels |
 | Give the command its own group, and pass everything on | Then `run` must also hand over the terminal, as a shell does. A script that calls `run` in a loop no longer sees Ctrl-C, a pager after a pipe loses the keyboard, and SIGSTOP to the group misses the guest |
 | A witness in the group that reports its signals | Its report may come late on a busy host, and then the command gets a second copy |
-| A witness that has the signals blocked | Chosen. The kernel notes them in `/proc/PID/status` as they are sent, whether or not the witness ever runs |
+| A witness that has the signals blocked | Chosen at first, as `/bin/cat`. A pending signal has no age, and the witness was `run`'s child, so it [lost signals](bugs/N100-signal-to-children-swallows-cancel.md) |
+| The keeper stays in the group, and is its own witness | Chosen. It sends no report: it looks at its own signals when `run`'s order comes, after making the kernel deliver any that are pending |
 
-The witness is `/bin/cat` on a pipe, because Go's runtime unblocks these signals in its own programs. Pending signals cannot be
-cleared from outside, so each group signal costs a new witness. `run` waits 50 ms before it looks, since `timeout` and systemd
-signal the processes one by one. A command that has left the group gets every signal from the keeper.
+`run` waits 50 ms before it sends its order, since `timeout` and systemd signal the processes one by one. A command that has left
+the group gets every signal from the keeper.
 
-The witness also closes a race: on Ctrl-C, QEMU can exit with 0 before `run`'s own handler has run.
+The keeper also closes a race: on Ctrl-C, QEMU can exit with 0 before `run`'s own handler has run.
 
 ## Restarting a crashed daemon
 

@@ -48,7 +48,7 @@ func (c *runCommand) Run(e *env, line *kong.Context) error {
 	if _, err := exec.LookPath(c.Command[0]); err != nil {
 		return wrongValue{err}
 	}
-	request := nodeapi.Attach{VM: cmp.Or(c.VM, "run-"+strings.ToLower(rand.Text()[:8])), UntilExit: true, KeepOnFailure: c.KeepOnFailure}
+	request := nodeapi.Attach{VM: cmp.Or(c.VM, "run-"+strings.ToLower(rand.Text()[:8])), UntilExit: true, KeepOnFailure: c.KeepOnFailure, Pending: c.Resume}
 	disk, err := c.attach(e, line, request, func(ctx context.Context, a nodeapi.Attach) (nodeapi.Disk, error) {
 		return overRestart(ctx, e, c.node().Attach, a)
 	})
@@ -57,7 +57,13 @@ func (c *runCommand) Run(e *env, line *kong.Context) error {
 	}
 	trouble := newTroubleLog(e, disk.VM)
 	stopWatching := trouble.watch(c.node(), disk.ID)
-	code, err := process.Run(e.ctx, c.command(disk))
+	running, stopReporting := context.WithCancel(context.Background())
+	code, err := process.Run(e.ctx, c.command(disk), func() {
+		if request.Pending {
+			go c.reportStart(running, disk.VM)
+		}
+	})
+	stopReporting()
 	stopWatching()
 	if err != nil {
 		c.report(e, disk, nodeapi.JobNotStarted)
@@ -99,6 +105,14 @@ func (c *runCommand) command(disk nodeapi.Disk) *exec.Cmd {
 		}
 	}
 	return cmd
+}
+
+// reportStart tries until the node has heard. Until then the node would leave the disk as it was, if this process vanished.
+func (c *runCommand) reportStart(ctx context.Context, vm string) {
+	for again := true; again; {
+		_, err := c.node().Start(ctx, nodeapi.Start{VM: vm})
+		again = err != nil && !errors.Is(err, nodeapi.NoDisk) && retry.Sleep(ctx, lookEvery)
+	}
 }
 
 // report tells the node how the job ended. It only logs a failure: the node ends the tenancy anyway, once it sees that this process has gone.

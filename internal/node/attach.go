@@ -32,7 +32,6 @@ func (n *Node) Attach(ctx context.Context, a nodeapi.Attach) (nodeapi.Disk, erro
 		var unlike error
 		var unsure bool
 		if v != nil && !a.Fresh {
-			v = n.mend(v)
 			unsure, unlike = n.compare(ctx, v.record, ref, a)
 		}
 		host := life.Host{Draining: n.drain.on.Load(), TTL: n.config.TTL, Mounting: n.vmFiles.Mounting(n.path("vms"))}
@@ -50,6 +49,9 @@ func (n *Node) Attach(ctx context.Context, a nodeapi.Attach) (nodeapi.Disk, erro
 		if err := n.awaitTurn(ctx, v, step); err != nil {
 			return nodeapi.Disk{}, err
 		}
+		if err := v.sockets.renew(); err != nil {
+			return nodeapi.Disk{}, err
+		}
 		v, err = n.take(v, step)
 		if err != nil {
 			return nodeapi.Disk{}, err
@@ -57,6 +59,20 @@ func (n *Node) Attach(ctx context.Context, a nodeapi.Attach) (nodeapi.Disk, erro
 		disk := n.describe(v)
 		disk.Unsure = unsure
 		return disk, v.usable()
+	})
+}
+
+// Start takes a job's word that it has begun, after which its end may delete the disk that it resumed.
+func (n *Node) Start(ctx context.Context, s nodeapi.Start) (nodeapi.Disk, error) {
+	return withVM(ctx, n, s.VM, func(ctx context.Context, v *vm) (nodeapi.Disk, error) {
+		step, err := life.Start(v.facts(), nodeapi.CallerOf(ctx))
+		if err == nil {
+			v, err = n.take(v, step)
+		}
+		if err != nil {
+			return nodeapi.Disk{}, err
+		}
+		return n.describe(v), nil
 	})
 }
 
@@ -105,17 +121,6 @@ func (n *Node) create(ctx context.Context, ref catalog.Ref, a nodeapi.Attach, ol
 	n.resolver.booted(image.Digest)
 	n.log.Info("attached", "vm", a.VM, "image", image.Name, "took", time.Since(record.Attached))
 	return v, nil
-}
-
-// mend tries again to serve a refused disk, whose files may have been restored.
-func (n *Node) mend(v *vm) *vm {
-	if v.refused == nil {
-		return v
-	}
-	v.clients.Close()
-	v = n.restore(n.load(v.record.Name))
-	n.setVM(v.record.Name, v)
-	return v
 }
 
 // compare says how a VM's disk differs from the one that a repeated attach asks for. It asks the origins only about a tag,

@@ -145,7 +145,7 @@ func TestADamagedVMIsRefusedAlone(t *testing.T) {
 	}
 	must.Do(os.Rename(overlay+"-away", overlay))
 	f.expect(h.resume(noOverlay.VM), mislaid)
-	must.Get(h.Detach(t.Context(), nodeapi.Detach{VM: noRecord.VM}))
+	must.Get(h.Detach(t.Context(), nodeapi.Detach{VM: noRecord.VM, Discard: true}))
 	f.expect(h.attach(noRecord.VM, "rc"), f.image)
 }
 

@@ -28,7 +28,7 @@ func (n *Node) begin(ctx context.Context) (_ context.Context, end func(), _ erro
 }
 
 // withVM runs change alone among the commands for one VM; those for other VMs run beside it.
-// current is nil if there is no such VM. If it has a job, that was alive a moment ago.
+// current is nil if there is no such VM. If it has a job, that was alive a moment ago, and if it is refused, it has just been tried again.
 func withVM[T any](ctx context.Context, n *Node, name string, change func(ctx context.Context, current *vm) (T, error)) (none T, err error) {
 	if err := records.CheckName(name); err != nil {
 		return none, nodeapi.BadRequest.Errorf("%w", err)
@@ -58,11 +58,18 @@ func withVM[T any](ctx context.Context, n *Node, name string, change func(ctx co
 		delete(n.busy, name)
 		close(mine)
 	}()
-	current, err = n.followJob(current)
+	current, err = n.followJob(n.mend(current))
 	if err != nil {
 		return none, err
 	}
 	return change(ctx, current)
+}
+
+// vmNamed returns a VM's latest state, or nil.
+func (n *Node) vmNamed(name string) *vm {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return n.vms[name]
 }
 
 // setVM publishes a VM's new state; nil forgets it.

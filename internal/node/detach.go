@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 
 	"swarmboot/internal/node/life"
@@ -13,7 +14,7 @@ func (n *Node) Detach(ctx context.Context, d nodeapi.Detach) (nodeapi.Detached, 
 		return nodeapi.Detached{}, err
 	}
 	return withVM(ctx, n, d.VM, func(ctx context.Context, v *vm) (nodeapi.Detached, error) {
-		if v != nil && !v.record.Concerns(d) {
+		if !v.facts().Concerns(d) {
 			v = nil
 		}
 		out := nodeapi.Detached{VM: d.VM, Existed: v != nil}
@@ -38,7 +39,7 @@ func (n *Node) Detach(ctx context.Context, d nodeapi.Detach) (nodeapi.Detached, 
 			out.Kept = new(n.describe(v))
 		}
 		if d.Keep {
-			return out, v.usable()
+			return out, cmp.Or(v.usable(), v.sockets.renew())
 		}
 		return out, nil
 	})

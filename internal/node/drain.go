@@ -71,11 +71,11 @@ func (n *Node) switchDrain(on bool) error {
 	return nil
 }
 
-// guests names the VMs whose disks are not kept.
+// guests names the VMs whose disks are not kept. One whose record cannot be read counts only while a process may be waiting for it.
 func (n *Node) guests() []string {
 	names := []string{}
 	for _, v := range n.allVMs() {
-		if !v.record.Kept {
+		if !v.record.Kept && (!v.unread || len(v.clients.List()) > 0) {
 			names = append(names, v.record.Name)
 		}
 	}

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"swarmboot/internal/node/life"
-	"swarmboot/internal/node/nodeapi"
 	"swarmboot/internal/origin/originapi"
 	"swarmboot/internal/platform/retry"
 )
@@ -15,6 +14,7 @@ import (
 const (
 	sweepEvery        = time.Second
 	pauseAfterFailure = 30 * time.Second // a sick disk would otherwise fill the log
+	restPerTry        = 10               // times as long as it took, since opening a large overlay is work for a disk that is already sick
 )
 
 func (v *vm) jobEnded() bool { return v.record.Job != nil && !v.record.Job.Process.Alive() }
@@ -33,34 +33,41 @@ func (v *vm) expired() bool {
 	return !at.IsZero() && time.Now().After(at)
 }
 
-// sweep ends the disks whose time has come, for as long as the node runs. A slow or failing one holds up no other.
+// sweep looks after the disks for as long as the node runs. A slow or failing one holds up no other.
 func (n *Node) sweep() {
-	var underWay sync.Map // by tenancy
+	var underWay sync.Map // by VM and tenancy
 	for running := true; running; running = retry.Sleep(n.ctx, sweepEvery) {
 		n.reserve.Refill()
 		for _, v := range n.allVMs() {
-			if !v.jobEnded() && !v.expired() {
+			if !v.jobEnded() && !v.expired() && !v.mayRecover() && !v.sockets.lost() {
 				continue
 			}
-			if _, begun := underWay.LoadOrStore(v.record.ID, nil); begun {
+			key := [2]string{v.record.Name, v.record.ID}
+			if _, begun := underWay.LoadOrStore(key, nil); begun {
 				continue
 			}
 			n.tasks.Go(func() {
-				defer underWay.Delete(v.record.ID)
+				defer underWay.Delete(key)
+				began := time.Now()
 				if err := n.catchUp(v.record.Name); err != nil && n.ctx.Err() == nil {
-					n.log.Error("cannot clear a disk away", "err", err)
+					n.log.Error("cannot look after a disk", "vm", v.record.Name, "err", err)
 					retry.Sleep(n.ctx, pauseAfterFailure)
+				} else if v.mayRecover() {
+					retry.Sleep(n.ctx, min(restPerTry*time.Since(began), pauseAfterFailure))
 				}
 			})
 		}
 	}
 }
 
-// catchUp does to a disk what the end of its job, and then the time, imply.
+// catchUp does to a disk what the end of its job, and then the time, imply. One that stays gets back any socket that it has lost.
 func (n *Node) catchUp(name string) error {
 	_, err := withVM(n.ctx, n, name, func(_ context.Context, v *vm) (*vm, error) {
-		if v == nil || !v.expired() || !v.clients.CloseIfUnused(time.Now().Add(-v.record.TTL)) {
-			return v, nil
+		if v == nil {
+			return nil, nil
+		}
+		if !v.expired() || !v.clients.CloseIfUnused(time.Now().Add(-v.record.TTL)) {
+			return v, v.sockets.renew()
 		}
 		n.log.Info("a disk has expired", "vm", name, "ttl", v.record.TTL)
 		return nil, n.discard(v)
@@ -68,13 +75,13 @@ func (n *Node) catchUp(name string) error {
 	return err
 }
 
-// followJob counts a job that has vanished as failed, and returns what is left of its disk.
+// followJob ends the tenancy of a job that has vanished, and returns what is left of its disk.
 func (n *Node) followJob(v *vm) (*vm, error) {
 	if v == nil || !v.jobEnded() {
 		return v, nil
 	}
 	v = v.endingAs(originapi.JobVanished)
-	step := v.record.JobEnded(nodeapi.JobFailed)
+	step := v.record.JobVanished()
 	n.log.Info("a job has ended without detaching", "vm", v.record.Name, "kept", step.Do != life.Delete)
 	if step.Do == life.Delete {
 		return nil, n.discard(v)

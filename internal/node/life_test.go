@@ -130,13 +130,17 @@ func (r *trial) command(actor int) move {
 	named := func(request any) string {
 		return fmt.Sprintf("%d: %T%s", actor, request, must.Get(json.Marshal(request)))
 	}
-	kind := r.random.IntN(16)
+	kind := r.random.IntN(17)
 	if kind == 0 {
 		return r.kill(actor)
 	}
+	if kind == 16 {
+		s := nodeapi.Start{VM: "vm"}
+		return move{named(s), func() error { _, err := r.node.Start(ctx, s); return err }, func(m model) (model, nodeapi.Code) { return m.start(actor) }}
+	}
 	if kind < 8 {
 		a := nodeapi.Attach{VM: "vm", Image: "rc", Resume: kind < 5, Fresh: kind == 5, UntilExit: !r.oneIn(3), Lifetime: r.lifetime()}
-		a.KeepOnFailure = a.UntilExit && r.oneIn(2)
+		a.KeepOnFailure, a.Pending = a.UntilExit && r.oneIn(2), a.UntilExit && a.Resume && r.oneIn(2)
 		return move{named(a), func() error {
 			disk, err := r.node.Attach(ctx, a)
 			if err == nil {
@@ -167,7 +171,7 @@ func (r *trial) kill(actor int) move {
 		r.jobs[actor].end()
 		r.hire(actor)
 		return nil
-	}, func(m model) (model, nodeapi.Code) { return m.jobEnds(actor, nodeapi.JobFailed), "" }}
+	}, func(m model) (model, nodeapi.Code) { return m.jobVanishes(actor), "" }}
 }
 
 // event is a move of the host or the guest.
@@ -176,7 +180,7 @@ func (r *trial) event(actor int) move {
 		return move{name, func() error { do(); return nil }, func(m model) (model, nodeapi.Code) { change(&m); return m, "" }}
 	}
 	disk, seen := r.look()
-	switch kind := r.random.IntN(10); {
+	switch kind := r.random.IntN(12); {
 	case kind == 0:
 		on := r.oneIn(4)
 		return event(fmt.Sprint("drain ", on), func() { must.Do(r.node.switchDrain(on)) }, func(m *model) { m.draining = on })
@@ -186,6 +190,10 @@ func (r *trial) event(actor int) move {
 			func(m *model) { *m, _ = kill.model(*m) })
 	case kind == 2 || seen.phase == absent:
 		return event("restart", r.restart, func(*model) {})
+	case kind == 10:
+		return event("restart with the record mislaid", r.mislayRecord, func(*model) {})
+	case kind == 11:
+		return event("sockets deleted", func() { must.Do(errors.Join(os.Remove(disk.Socket), os.Remove(disk.VhostUser))) }, func(*model) {})
 	case seen.client:
 		return event("hang up", func() {
 			r.dropClient()
@@ -202,6 +210,20 @@ func (r *trial) event(actor int) move {
 			r.visit(disk, func(c *nbd.Client) error { return c.WriteAt([]byte{content}, 0) })
 		}, func(m *model) { m.disk.content = content })
 	}
+}
+
+// mislayRecord has the node start without the disk's record, and meet every request that must then leave the disk alone.
+func (r *trial) mislayRecord() {
+	record := r.node.path("vms", "vm", "vm.json")
+	must.Do(errors.Join(r.node.Close(), os.Rename(record, record+"-away")))
+	r.start()
+	for _, d := range []nodeapi.Detach{{}, {Force: true}, {Keep: true}, {Outcome: nodeapi.JobPassed}, {ID: "none", Discard: true}} {
+		d.VM = "vm"
+		if _, err := r.node.Detach(r.jobs[0].context(), d); !errors.Is(err, nodeapi.Damaged) {
+			r.farm.Errorf("without a record, %+v gave %v", d, err)
+		}
+	}
+	must.Do(os.Rename(record+"-away", record))
 }
 
 func (r *trial) dropClient() {
@@ -235,6 +257,7 @@ func (r *trial) look() (disk nodeapi.Disk, seen view) {
 	disk = r.node.describe(vms[0])
 	seen = view{phase: attached, ttl: time.Duration(disk.TTLSeconds * 1e9), client: disk.Clients > 0}
 	seen.job = slices.IndexFunc(r.jobs[:], func(j job) bool { return j.PID == disk.Job })
+	must.Get(os.Stat(disk.Socket))
 	if disk.Kept {
 		seen.phase = kept
 	} else if disk.Job != 0 {

@@ -22,6 +22,7 @@ type modelDisk struct {
 	user          int
 	job           int // an actor, in the phase running
 	keepOnFailure bool
+	pending       bool // the job has yet to say that it has started
 	ttl           time.Duration
 	ttlChosen     bool
 	ttlSet        bool
@@ -60,6 +61,8 @@ func (m model) attach(actor int, a nodeapi.Attach, hostTTL time.Duration) (model
 		return m, nodeapi.Draining
 	case d.phase == running && d.job != actor:
 		return m, nodeapi.InUse
+	case !fresh && d.phase == running && a.KeepOnFailure && !d.keepOnFailure:
+		return m, nodeapi.Conflict
 	case !fresh && !a.Resume && d.phase == kept:
 		return m, nodeapi.Kept
 	case !fresh && !a.Resume && d.content != 0:
@@ -73,12 +76,13 @@ func (m model) attach(actor int, a nodeapi.Attach, hostTTL time.Duration) (model
 		d = modelDisk{user: users[actor]}
 	}
 	if fresh || takesOver {
-		m.found, m.tenancies = d, m.tenancies+1
-		d.phase, d.tenancy = attached, m.tenancies
+		m.found, d.phase = d, attached
 		if a.UntilExit {
-			d.phase, d.job, d.keepOnFailure = running, actor, a.KeepOnFailure
+			d.phase, d.job, d.keepOnFailure, d.pending = running, actor, a.KeepOnFailure, a.Pending
 		}
 	}
+	m.tenancies++
+	d.tenancy = m.tenancies
 	d.setTTL(a.Lifetime)
 	if fresh && !d.ttlSet && hostTTL != 0 {
 		d.ttl, d.ttlSet = hostTTL, true
@@ -121,6 +125,21 @@ func (m model) detach(actor int, r nodeapi.Detach) (model, nodeapi.Code) {
 	default:
 		return m.leave(!r.Discard && d.phase == running && m.found.phase == kept), ""
 	}
+}
+
+func (m model) start(actor int) (model, nodeapi.Code) {
+	if m.disk.phase != running || m.disk.job != actor {
+		return m, nodeapi.NoDisk
+	}
+	m.disk.pending = false
+	return m, ""
+}
+
+func (m model) jobVanishes(actor int) model {
+	if m.disk.pending {
+		return m.jobEnds(actor, nodeapi.JobNotStarted)
+	}
+	return m.jobEnds(actor, nodeapi.JobFailed)
 }
 
 func (m model) jobEnds(actor int, outcome nodeapi.Outcome) model {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"net"
+	"os"
 
 	"swarmboot/internal/disk/device"
 	"swarmboot/internal/disk/nbd"
@@ -32,13 +33,15 @@ func (n *Node) vhostUserSocket(record records.VM) string {
 	return n.path(socketFolder, record.Socket+".vblk")
 }
 
-// sockets are a disk's listeners, one for each front end.
-type sockets struct{ nbd, vhostUser net.Listener }
+// sockets are a disk's listeners, one for each front end. A refused disk has neither.
+type sockets struct{ nbd, vhostUser *renewableListener }
 
 func (n *Node) listen(record records.VM) (s sockets, err error) {
-	open := func(path string) (net.Listener, error) {
-		return n.config.Sockets.Listen(path, func() (net.Listener, error) {
-			return n.listenFor(path, cmp.Or(record.Owner, n.config.Controllers))
+	open := func(path string) (*renewableListener, error) {
+		return listenRenewably(path, func() (net.Listener, error) {
+			return n.config.Sockets.Listen(path, func() (net.Listener, error) {
+				return n.listenFor(path, cmp.Or(record.Owner, n.config.Controllers))
+			})
 		})
 	}
 	s.nbd, err = open(n.socket(record))
@@ -55,6 +58,9 @@ func (n *Node) listen(record records.VM) (s sockets, err error) {
 
 // listenFor opens a socket in the data folder. The owner is nil for the node's user.
 func (n *Node) listenFor(path string, owner *nodeapi.Owner) (listener net.Listener, err error) {
+	if err := os.Mkdir(n.path(socketFolder), 0o711); err != nil && !errors.Is(err, os.ErrExist) { // a cleaner may take it with the sockets
+		return nil, err
+	}
 	if owner != nil {
 		if err := letThrough(n.path(), n.path(socketFolder)); err != nil {
 			return nil, err
@@ -67,6 +73,17 @@ func (n *Node) listenFor(path string, owner *nodeapi.Owner) (listener net.Listen
 		})
 	})
 	return listener, err
+}
+
+// lost reports whether someone has deleted a socket's file.
+func (s sockets) lost() bool { return s.nbd != nil && (s.nbd.lost() || s.vhostUser.lost()) }
+
+// renew listens again where a socket is lost.
+func (s sockets) renew() error {
+	if s.nbd == nil {
+		return nil
+	}
+	return errors.Join(s.nbd.renew(), s.vhostUser.renew())
 }
 
 // Close is for sockets that were never served.

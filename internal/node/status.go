@@ -53,9 +53,7 @@ func (n *Node) Disks(context.Context) ([]nodeapi.Disk, error) {
 
 // Disk describes one VM's disk, or returns nil.
 func (n *Node) Disk(_ context.Context, name string) (*nodeapi.Disk, error) {
-	n.mu.Lock()
-	v := n.vms[name]
-	n.mu.Unlock()
+	v := n.vmNamed(name)
 	if v == nil {
 		return nil, nil
 	}

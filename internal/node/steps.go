@@ -22,7 +22,7 @@ func (v *vm) facts() *life.Disk {
 		return nil
 	}
 	return &life.Disk{
-		State: v.record.State, VM: v.record.Name, User: v.record.User, Refused: v.usable(),
+		State: v.record.State, VM: v.record.Name, User: v.record.User, Refused: v.usable(), Unread: v.unread,
 		Written: v.refused == nil && v.disk.Written(), InUse: len(v.clients.List()) > 0,
 	}
 }
@@ -101,7 +101,7 @@ func (n *Node) withdraw(v *vm) error {
 	if !v.record.Kept {
 		n.detached.add(v.activity(), v.outcome) // before the VM leaves the reports, so that none lacks it
 	}
-	n.setVM(v.record.Name, &vm{record: v.record, clients: v.clients, refused: errDetaching})
+	n.setVM(v.record.Name, &vm{record: v.record, unread: v.unread, clients: v.clients, refused: errDetaching})
 	return v.close()
 }
 
@@ -109,7 +109,9 @@ func (n *Node) discard(v *vm) error {
 	name := v.record.Name
 	_ = n.withdraw(v) // a failed flush loses only what is about to be deleted
 	if err := n.reserve.Do(func() error { return n.folders.Remove(name) }); err != nil {
-		n.setVM(name, n.refuse(v.record, err))
+		left := n.refuse(v.record, err)
+		left.unread = v.unread
+		n.setVM(name, left)
 		return fmt.Errorf("deleting the disk of VM %s: %w", name, err)
 	}
 	n.setVM(name, nil)

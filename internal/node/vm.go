@@ -20,7 +20,8 @@ import (
 
 // vm is one disk, served or refused. It does not change once it is in Node.vms.
 type vm struct {
-	record  records.VM // only Name and User are set if the record is unreadable
+	record  records.VM
+	unread  bool // the record cannot be read, and only its Name and User are set
 	clients *clients.Set
 	outcome originapi.Outcome // set only on the copy that is about to be withdrawn
 	refused error             // if set, the fields below are nil
@@ -59,7 +60,9 @@ func (n *Node) findVMs() error {
 func (n *Node) load(name string) *vm {
 	record, err := n.folders.Load(name)
 	if err != nil {
-		return n.refuse(records.VM{Name: name, User: new(os.Geteuid())}, err) // it may be anybody's, so it is left to an operator
+		v := n.refuse(records.VM{Name: name, User: new(os.Geteuid())}, err) // it may be anybody's, so it is left to an operator
+		v.unread = true
+		return v
 	}
 	return n.open(record)
 }
@@ -85,7 +88,9 @@ func (n *Node) unserved(record records.VM, listeners sockets) *vm {
 }
 
 func (n *Node) refuse(record records.VM, cause error) *vm {
-	n.log.Error("refusing a disk", "vm", record.Name, "err", cause)
+	if known := n.vmNamed(record.Name); known == nil || known.refused == nil || known.refused.Error() != cause.Error() {
+		n.log.Error("refusing a disk", "vm", record.Name, "err", cause)
+	}
 	v := n.unserved(record, sockets{})
 	v.refused = cause
 	return v
@@ -130,7 +135,7 @@ func (n *Node) serve(v *vm, b *boot) (*vm, error) {
 		Name: record.Name, Disk: meteredOverlay{disk, b.reads}, ReadOnly: record.ReadOnly || record.Kept,
 		Admit: v.admit, OnRequest: n.awake.Count, OnRead: b.reads.add, Budget: n.requests, Log: n.log.With("vm", record.Name),
 	}))
-	return &vm{record: record, clients: v.clients, boot: b, disk: disk, server: server}, nil
+	return &vm{record: record, clients: v.clients, sockets: v.sockets, boot: b, disk: disk, server: server}, nil
 }
 
 func (v *vm) admit(ctx context.Context, peer net.Conn) (device.Pass, error) {

@@ -48,11 +48,13 @@ func (f folder) list() (markers []marker, _ error) {
 	return markers, err
 }
 
-// changed is when a client last came or went, or the zero time.
+// changed is when a client last came or went, or the zero time if none ever did. In doubt, it is now.
 func (f folder) changed() time.Time {
 	info, err := f.disk.Stat(f.dir)
-	if err != nil {
+	if errors.Is(err, fs.ErrNotExist) {
 		return time.Time{}
+	} else if err != nil {
+		return time.Now()
 	}
 	return info.ModTime()
 }

@@ -16,6 +16,7 @@ type Disk struct {
 	Written bool
 	InUse   bool
 	Refused error // why it is not served
+	Unread  bool  // its record cannot be read, so State says nothing
 }
 
 // Host is what the rules need to know of the node.
@@ -47,6 +48,8 @@ func (h Host) Attach(d *Disk, unlike error, a nodeapi.Attach, caller nodeapi.Cal
 		return Step{}, d.Refused
 	case unlike != nil:
 		return Step{}, unlike
+	case a.KeepOnFailure && d.Job != nil && !d.Job.KeepOnFailure:
+		return Step{}, nodeapi.Conflict.Errorf("the job holds the disk of VM %s without keep_on_failure: `fresh` replaces the disk, and `keep` keeps it", d.VM)
 	}
 	const waysOut = "--resume goes on with it, and --fresh replaces it with a clean one"
 	newTenant := d.Kept || a.UntilExit && d.Job == nil
@@ -62,9 +65,7 @@ func (h Host) Attach(d *Disk, unlike error, a nodeapi.Attach, caller nodeapi.Cal
 		return Step{}, nodeapi.Conflict.Errorf("VM %s already has a disk: %s", d.VM, waysOut)
 	}
 	next := d.withTTL(a.Lifetime)
-	if next == d.State && next.TTL == 0 {
-		return Step{}, nil
-	}
+	next.ID = NewName() // a retry looks like a repeat
 	return change(next), nil
 }
 
@@ -88,15 +89,33 @@ func (d *Disk) resume(a nodeapi.Attach, caller nodeapi.Caller) Step {
 	next := d.withTTL(a.Lifetime)
 	next.ID, next.Kept = NewName(), false
 	if a.UntilExit {
-		next.Job = &Job{Process: caller.Process, KeepOnFailure: a.KeepOnFailure, Found: new(d.State)}
+		next.Job = &Job{Process: caller.Process, KeepOnFailure: a.KeepOnFailure, Found: new(d.State), Pending: a.Pending}
 	}
 	step := change(next)
 	step.IfUnused = true
 	return step
 }
 
-// Concerns reports whether a request is meant for this tenancy of the disk.
-func (s State) Concerns(r nodeapi.Detach) bool { return r.ID == "" || r.ID == s.ID }
+// Start decides a job's word that it has begun. d is nil if the VM has no disk.
+func Start(d *Disk, caller nodeapi.Caller) (Step, error) {
+	switch {
+	case d != nil && d.Unread:
+		return Step{}, d.Refused
+	case d == nil || d.Job == nil || d.heldAgainst(caller):
+		return Step{}, nodeapi.NoDisk.Errorf("the caller does not hold that VM's disk")
+	case !d.Job.Pending:
+		return Step{}, nil
+	}
+	next := d.State
+	next.Job = new(*d.Job)
+	next.Job.Pending = false
+	return change(next), nil
+}
+
+// Concerns reports whether a request may be meant for this tenancy of the disk.
+func (d *Disk) Concerns(r nodeapi.Detach) bool {
+	return d != nil && (d.Unread || r.ID == "" || r.ID == d.ID)
+}
 
 // Detach decides a request to end a tenancy. d is nil if the VM has no disk that it concerns.
 func Detach(d *Disk, r nodeapi.Detach, caller nodeapi.Caller) (step Step, err error) {
@@ -108,6 +127,8 @@ func Detach(d *Disk, r nodeapi.Detach, caller nodeapi.Caller) (step Step, err er
 		return Step{}, nodeapi.NoDisk.Errorf("there is no VM %s to keep", r.VM)
 	case d == nil:
 		return Step{}, nil
+	case d.Unread && (!r.Discard || r.ID != ""): // it may be kept, or another tenant's
+		return Step{}, d.Refused
 	case r.Outcome != "" && d.Job != nil && d.Job.Process == caller.Process:
 		return d.JobEnded(r.Outcome), nil
 	case r.Outcome != "": // the job has already lost the disk
@@ -141,6 +162,14 @@ func (s State) JobEnded(outcome nodeapi.Outcome) Step {
 	default:
 		return s.end()
 	}
+}
+
+// JobVanished decides what becomes of the disk of a job that has gone without a word.
+func (s State) JobVanished() Step {
+	if s.Job.Pending {
+		return s.JobEnded(nodeapi.JobNotStarted)
+	}
+	return s.JobEnded(nodeapi.JobFailed)
 }
 
 func (d *Disk) mayBeUsedBy(caller nodeapi.Caller) error {

@@ -1,5 +1,6 @@
 // Package life decides who holds a disk, and what ends it. Every request and event is turned into a Step here,
-// and the node only carries that out. docs/hosts.md has the same rules as a table.
+// and the node only carries that out. A disk is deleted only on evidence that its life is over, never for want of any.
+// docs/hosts.md has the same rules as a table.
 package life
 
 import (
@@ -12,7 +13,7 @@ import (
 
 // State is the part of a disk's record that changes. A disk is kept, or has a job, or else is attached.
 type State struct {
-	// ID names the tenancy, so that a late clean-up finds neither a new disk nor one that somebody has resumed.
+	// ID names the tenancy, which each attach begins, so that a late clean-up never finds a retry's disk.
 	ID string `json:"id"`
 	// Socket names the disk's sockets. QEMU reconnects for ever, so whoever loses a disk must also lose its socket.
 	Socket string `json:"socket"`
@@ -29,6 +30,8 @@ type Job struct {
 	Process       process.ID `json:"process"`
 	KeepOnFailure bool       `json:"keep_on_failure"`
 	Found         *State     `json:"found,omitempty"` // the disk before the job resumed it; nil if the job made it
+	// Pending is set until the job says that it has begun to use the disk that it found.
+	Pending bool `json:"pending,omitempty"`
 	// Unsynced marks a disk that cannot outlive the job, and so the host's power. Its writes are synced only if someone keeps it.
 	// See journal/unsynced-disks.md.
 	Unsynced bool `json:"unsynced,omitempty"`

@@ -24,6 +24,7 @@ type Node interface {
 	Disks(context.Context) ([]Disk, error)
 	Disk(ctx context.Context, vm string) (*Disk, error)
 	Attach(context.Context, Attach) (Disk, error)
+	Start(context.Context, Start) (Disk, error)
 	Detach(context.Context, Detach) (Detached, error)
 	Drain(context.Context, Drain) (Drained, error)
 	Warm(context.Context, Warm) (Warmed, error)
@@ -86,6 +87,13 @@ type Attach struct {
 	// UntilExit makes the calling process the disk's job, with which it ends.
 	UntilExit     bool `json:"until_exit,omitempty"`
 	KeepOnFailure bool `json:"keep_on_failure,omitempty"` // the job's exit without a detach keeps the disk
+	// Pending has the job's exit leave a resumed disk as it was, until the job has called Start.
+	Pending bool `json:"pending,omitempty"`
+}
+
+// Start says that the caller's job has begun to use the disk that it resumed.
+type Start struct {
+	VM string `json:"vm"`
 }
 
 // Disk describes one VM's disk.

@@ -36,6 +36,8 @@ func (a Attach) Check() error {
 		err = errors.New("the overlay limit is negative")
 	case a.KeepOnFailure && !a.UntilExit:
 		err = errors.New("keep_on_failure needs until_exit")
+	case a.Pending && (!a.UntilExit || !a.Resume):
+		err = errors.New("pending needs until_exit and resume")
 	}
 	return badRequest(err)
 }

@@ -36,12 +36,27 @@ func (c Client) Disk(ctx context.Context, vm string) (*Disk, error) {
 
 // Attach implements Node.
 func (c Client) Attach(ctx context.Context, a Attach) (Disk, error) {
+	a.Lifetime = a.unmistakable()
 	return call[Disk](ctx, c, http.MethodPost, "attach", a)
+}
+
+// Start implements Node.
+func (c Client) Start(ctx context.Context, s Start) (Disk, error) {
+	return call[Disk](ctx, c, http.MethodPost, "start", s)
 }
 
 // Detach implements Node.
 func (c Client) Detach(ctx context.Context, d Detach) (Detached, error) {
+	d.Lifetime = d.unmistakable()
 	return call[Detached](ctx, c, http.MethodPost, "detach", d)
+}
+
+// unmistakable adds to "never" a default that changes nothing. A node that would read the 0 as "unchanged" refuses that field.
+func (l Lifetime) unmistakable() Lifetime {
+	if l.TTLSeconds != nil && *l.TTLSeconds == 0 {
+		l.DefaultTTLSeconds = l.TTLSeconds
+	}
+	return l
 }
 
 // Drain implements Node.
@@ -95,6 +110,9 @@ func call[Out any](ctx context.Context, c Client, method, name string, in any) (
 		f.Error.Code, f.Error.Message = Failed, strings.TrimSpace(string(text))
 	}
 	err = f.Error.Code.Errorf("%s", f.Error.Message)
+	if strings.HasPrefix(f.Error.Message, notUnderstood) && strings.Contains(f.Error.Message, "unknown") {
+		return out, retry.Later(fmt.Errorf("the node is older than this command, and needs a restart to finish its upgrade: %w", err))
+	}
 	if response.StatusCode == http.StatusServiceUnavailable {
 		err = retry.Later(err)
 	}

@@ -16,6 +16,9 @@ import (
 
 const maxRequest = 64 << 10
 
+// notUnderstood is how every release begins its refusal of a request with a field that it does not know.
+const notUnderstood = "the node does not understand the request"
+
 // NewServer serves a node's calls, as docs/api.md describes them.
 func NewServer(n Node, log *slog.Logger) *http.Server {
 	return &http.Server{
@@ -42,6 +45,7 @@ func handler(n Node) http.Handler {
 		disk, err := n.Attach(ctx, a)
 		return disk.WithForms(), err
 	}))
+	mux.Handle("POST /v1/start", command(n.Start))
 	mux.Handle("POST /v1/detach", command(n.Detach))
 	mux.Handle("POST /v1/drain", command(n.Drain))
 	mux.Handle("POST /v1/warm", command(func(ctx context.Context, w Warm) (Warmed, error) {
@@ -74,7 +78,7 @@ func command[In, Out any](call func(context.Context, In) (Out, error)) http.Hand
 			err = errors.New("it is null, not an object")
 		}
 		if err != nil {
-			reply(w, nil, BadRequest.Errorf("the node does not understand the request: %w", err))
+			reply(w, nil, BadRequest.Errorf("%s: %w", notUnderstood, err))
 			return
 		}
 		out, err := call(r.Context(), *in)

@@ -76,7 +76,7 @@ func killDescendants(since uint64, remain func() bool) {
 				err = killByCgroup(id.PID)
 			}
 			if late {
-				fmt.Fprintln(os.Stderr, "swarmboot:", errors.Join(fmt.Errorf("process %d of the job could not be ended", id.PID), err))
+				complain(errors.Join(fmt.Errorf("process %d of the job could not be ended", id.PID), err))
 			}
 		}
 		if late {

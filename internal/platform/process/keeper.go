@@ -2,99 +2,81 @@ package process
 
 import (
 	"encoding/gob"
+	"errors"
 	"fmt"
+	"io"
 	"os"
 	"os/signal"
-	"strconv"
 	"syscall"
 	"time"
 
 	"golang.org/x/sys/unix"
 )
 
-// A keeper is this program under another name. It stands between Run and the command, adopts the job's
-// orphans, and ends them all when the command has ended or Run's process has gone. It exits with the
-// command's code. If the command does not start, it writes the reason on its line to Run.
-const keeperName = "job-keeper"
+const (
+	// graceTime is for what a command leaves behind to flush its disk and unmount. CI systems wait 10 s or more before they kill a job.
+	graceTime = 5 * time.Second
+	// orderDelay is how long after a signal to the group Run's order for it may come. A later one gives the command a second copy.
+	orderDelay = time.Second
+)
 
-// graceTime is for what a command leaves behind to flush its disk and unmount. CI systems wait 10 s or more before they kill a job.
-const graceTime = 5 * time.Second
-
-type startOrder struct {
-	Path string
-	Args []string
-}
-
-type signalOrder struct {
-	Signal   syscall.Signal
-	GroupGot bool
-}
-
-// Any program that can call Run can be its keeper, which then skips the rest of the program's start-up.
-func init() {
-	if len(os.Args) != 2 || os.Args[0] != keeperName {
-		return
-	}
-	if fd, err := strconv.Atoi(os.Args[1]); err == nil {
-		unix.CloseOnExec(fd)
-		syscall.Exit(keep(os.NewFile(uintptr(fd), "run")))
-	}
-}
-
+// keeper is the command's parent. It passes on Run's signals, and ends the job's other processes when the command has ended.
+//
+// The kernel does not tell Run whether a signal was sent to its whole process group, and so to the command too. The keeper is
+// in that group, so it has the signal exactly if it was. In doubt it passes one on: a second copy does less harm than none.
 type keeper struct {
 	command    int // its PID, until it has been reaped
-	group      int // Run's process group
 	code       int
-	orders     chan signalOrder // closed once Run's process has gone
+	orders     chan signalSet // closed once Run's process has gone
 	childEnded chan os.Signal
+	signals    chan os.Signal
+	got        map[syscall.Signal]time.Time // since the command started, and not yet matched with an order
 }
 
 // keep must run on the main thread, whose end makes the kernel kill the command.
-func keep(line *os.File) (code int) {
-	k := &keeper{group: unix.Getpgrp(), orders: make(chan signalOrder), childEnded: make(chan os.Signal, 1)}
+func keep(line, gate *os.File) {
+	k := &keeper{orders: make(chan signalSet), childEnded: make(chan os.Signal, 1), signals: catch(), got: map[syscall.Signal]time.Time{}}
 	signal.Notify(k.childEnded, syscall.SIGCHLD)
-	orders := gob.NewDecoder(line)
-	if err := k.start(orders); err != nil {
-		fmt.Fprint(line, err)
-		return 1
+	unix.CloseOnExec(int(line.Fd()))
+	orders, reports := gob.NewDecoder(line), gob.NewEncoder(line) // a report fails only if Run has gone, which the orders show
+	if err := k.start(orders, gate); err != nil {
+		_ = reports.Encode(report{Failure: err.Error()})
+		return
 	}
+	_ = reports.Encode(report{})
 	go func() {
 		defer close(k.orders)
 		for {
-			var order signalOrder
+			var order signalSet
 			if orders.Decode(&order) != nil {
 				return
 			}
 			k.orders <- order
 		}
 	}()
-	if k.serve(nil, func() bool { return k.reap() && k.command != 0 }) && k.reap() {
+	present := k.serve(nil, func() bool { return k.reap() && k.command != 0 })
+	// On Ctrl-C, QEMU can exit with 0 before Run's own handler has run.
+	_ = reports.Encode(report{Code: k.code, Signals: k.claim(setOf(stopping...))})
+	if present && k.reap() {
 		signalAll(descendants(0), syscall.SIGTERM, syscall.SIGCONT)
 		k.serve(time.After(graceTime), k.reap)
 	}
 	killDescendants(0, k.reap)
-	return k.code
 }
 
 // start leaves the command in Run's process group, where the terminal and the caller expect it.
-// Until then a signal to the group ends the keeper. Afterwards nothing that is aimed at the job does.
-func (k *keeper) start(orders *gob.Decoder) (err error) {
+func (k *keeper) start(orders *gob.Decoder, gate *os.File) (err error) {
 	var order startOrder
-	if err := orders.Decode(&order); err != nil {
+	_, err = io.Copy(io.Discard, gate)
+	if err := errors.Join(err, gate.Close(), orders.Decode(&order), adoptOrphans()); err != nil {
 		return err
 	}
-	if err := adoptOrphans(); err != nil {
-		return err
+	if s := collect(k.signals).firstStop(); s != 0 {
+		return fmt.Errorf("the job got %s before its command started", unix.SignalName(s))
 	}
-	k.command, err = syscall.ForkExec(order.Path, order.Args, &syscall.ProcAttr{
-		Env: os.Environ(), Files: []uintptr{0, 1, 2}, Sys: &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL},
-	})
-	if err != nil {
-		return &os.PathError{Op: "fork/exec", Path: order.Path, Err: err}
-	}
-	_, _ = unix.Setsid() // only a group's leader would be refused
-	catch(make(chan os.Signal, 1))
-	return nil
+	k.command, err = spawn(order.Path, order.Args, &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL})
+	collect(k.signals) // the command may have been too late for these
+	return err
 }
 
 // serve passes on signals while busy holds, until the deadline. It reports whether Run's process is still there.
@@ -104,29 +86,51 @@ func (k *keeper) serve(deadline <-chan time.Time, busy func() bool) bool {
 		case <-k.childEnded:
 		case <-deadline:
 			return true
+		case s := <-k.signals:
+			k.got[s.(syscall.Signal)] = time.Now()
 		case order, ok := <-k.orders:
 			if !ok {
 				return false
 			}
-			k.pass(order)
+			groupGot := k.claim(order)
+			for _, s := range passedOn {
+				if order.has(s) {
+					k.pass(s, groupGot.has(s))
+				}
+			}
 		}
 	}
 	return true
 }
 
-func (k *keeper) pass(order signalOrder) {
+// claim returns those of the signals that the keeper has just had, and forgets them.
+func (k *keeper) claim(signals signalSet) (had signalSet) {
+	latest := collect(k.signals)
+	for _, s := range passedOn {
+		if latest.has(s) {
+			k.got[s] = time.Now()
+		}
+		if signals.has(s) && time.Since(k.got[s]) < orderDelay {
+			had |= setOf(s)
+			delete(k.got, s)
+		}
+	}
+	return had
+}
+
+func (k *keeper) pass(s syscall.Signal, groupGot bool) {
 	if k.command == 0 {
 		return
 	}
-	if group, _ := unix.Getpgid(k.command); order.GroupGot && group == k.group {
+	if group, _ := unix.Getpgid(k.command); groupGot && group == unix.Getpgrp() {
 		return
 	}
-	err := unix.Kill(k.command, order.Signal)
-	if err == unix.EPERM && setOf(stopping...).has(order.Signal) { //nolint:errorlint // a bare errno
+	err := unix.Kill(k.command, s)
+	if err == unix.EPERM && setOf(stopping...).has(s) { //nolint:errorlint // a bare errno
 		err = killByCgroup(k.command)
 	}
 	if err != nil {
-		fmt.Fprintf(os.Stderr, "swarmboot: cannot pass %s on to process %d: %v\n", unix.SignalName(order.Signal), k.command, err)
+		complain(fmt.Errorf("cannot pass %s on to process %d: %w", unix.SignalName(s), k.command, err))
 	}
 }
 

@@ -1,8 +1,10 @@
 package process
 
 import (
+	"cmp"
 	"encoding/gob"
 	"errors"
+	"fmt"
 	"io"
 	"os"
 	"os/exec"
@@ -10,6 +12,8 @@ import (
 	"syscall"
 
 	"golang.org/x/sys/unix"
+
+	"swarmboot/internal/platform/retry"
 )
 
 // keeperClient is Run's side of a keeper.
@@ -19,16 +23,17 @@ type keeperClient struct {
 }
 
 type ending struct {
-	code int
-	err  error
+	code    int
+	signals signalSet
+	err     error
 }
 
 // startKeeper starts a keeper with cmd's files, folder and environment, and has it start the command.
-func startKeeper(cmd *exec.Cmd) (*keeperClient, error) {
+func startKeeper(cmd *exec.Cmd, started func()) (*keeperClient, error) {
 	if cmd.Err != nil {
 		return nil, cmd.Err
 	}
-	if err := adoptOrphans(); err != nil { // in case the keeper is killed
+	if err := adoptOrphans(); err != nil { // in case the helpers are killed
 		return nil, err
 	}
 	ends, err := unix.Socketpair(unix.AF_UNIX, unix.SOCK_STREAM|unix.SOCK_CLOEXEC, 0)
@@ -36,47 +41,53 @@ func startKeeper(cmd *exec.Cmd) (*keeperClient, error) {
 		return nil, os.NewSyscallError("socketpair", err)
 	}
 	line := os.NewFile(uintptr(ends[0]), "keeper")
-	keeper := &exec.Cmd{
-		Path: "/proc/self/exe", Args: []string{keeperName, strconv.Itoa(ends[1])},
+	guard := &exec.Cmd{
+		Path: thisProgram, Args: []string{guardName, strconv.Itoa(ends[1])},
 		Env: cmd.Env, Dir: cmd.Dir, Stdin: cmd.Stdin, Stdout: cmd.Stdout, Stderr: cmd.Stderr,
 	}
-	// The keeper's end keeps its number. ExtraFiles would displace descriptors that the command is to inherit, such as a tap device.
+	// The helpers' end keeps its number. ExtraFiles would displace descriptors that the command is to inherit, such as a tap device.
 	_, err = unix.FcntlInt(uintptr(ends[1]), unix.F_SETFD, 0)
 	if err == nil {
-		err = keeper.Start()
+		err = guard.Start()
 	}
 	_ = unix.Close(ends[1])
 	if err != nil {
-		return nil, errors.Join(err, line.Close())
+		return nil, retry.Later(errors.Join(err, line.Close()))
 	}
 	k := &keeperClient{orders: gob.NewEncoder(line), ended: make(chan ending, 1)}
 	_ = k.orders.Encode(startOrder{cmd.Path, cmd.Args}) // if the keeper has died, await finds out
-	go func() { k.ended <- await(keeper, line) }()
+	go func() { k.ended <- await(guard, line, started) }()
 	return k, nil
 }
 
-func await(keeper *exec.Cmd, line *os.File) ending {
+// await returns once both helpers have gone.
+func await(guard *exec.Cmd, line *os.File, started func()) ending {
 	defer line.Close()
-	id := Of(keeper.Process.Pid)
-	failure, _ := io.ReadAll(line) // a reset is as good as an end
-	if err := keeper.Wait(); keeper.ProcessState == nil {
-		return ending{err: err}
+	id := Of(guard.Process.Pid)
+	reports := gob.NewDecoder(line)
+	start, end := report{}, report{}
+	startErr := reports.Decode(&start)
+	if startErr == nil && start.Failure == "" {
+		started()
 	}
-	if len(failure) > 0 {
-		return ending{err: errors.New(string(failure))}
-	}
-	status := keeper.ProcessState.Sys().(syscall.WaitStatus)
-	if status.Signaled() {
+	endErr := reports.Decode(&end)
+	_, _ = io.Copy(io.Discard, line) // a reset is as good as an end
+	guardErr := guard.Wait()
+	if guardErr != nil { // both may have been killed
 		killDescendants(id.Start, func() bool { return len(descendants(id.Start)) > 0 })
 	}
-	return ending{code: exitCode(status)}
+	switch {
+	case startErr != nil:
+		return ending{err: retry.Later(fmt.Errorf("the job's keeper ended before it started the command: %w", cmp.Or(guardErr, startErr)))}
+	case start.Failure != "":
+		return ending{err: errors.New(start.Failure)}
+	case endErr != nil: // the keeper's end has killed the command
+		return ending{code: 128 + int(syscall.SIGKILL)}
+	}
+	return ending{code: end.Code, signals: end.Signals}
 }
 
-// pass hands on signals, of which the whole process group got some.
-func (k *keeperClient) pass(signals, groupGot signalSet) {
-	for _, s := range passedOn {
-		if signals.has(s) {
-			_ = k.orders.Encode(signalOrder{s, groupGot.has(s)}) // the job may just have ended
-		}
-	}
+// pass hands on signals that Run has got.
+func (k *keeperClient) pass(signals signalSet) {
+	_ = k.orders.Encode(signals) // the job may just have ended
 }

@@ -21,16 +21,23 @@ import (
 	"swarmboot/test/slow"
 )
 
+// notStarted is the runner's exit code if Run fails.
+const notStarted = 99
+
 // The test binary plays two more parts: a program that calls Run, and a command that prints the signals that it gets.
 func TestMain(m *testing.M) {
 	switch os.Args[len(os.Args)-1] {
 	case "as-runner":
 		cmd := exec.Command("sh", "-c", os.Getenv("JOB"))
 		cmd.Stdout, cmd.Stderr = os.Stdout, os.Stderr
-		syscall.Exit(must.Get(Run(context.Background(), cmd)))
+		catch() // as swarmboot does, for all its life
+		code, err := Run(context.Background(), cmd, func() { _ = os.WriteFile("/dev/tty", []byte("started"), 0) })
+		if err != nil {
+			code = notStarted
+		}
+		syscall.Exit(code)
 	case "as-listener":
-		signals := make(chan os.Signal, 16)
-		catch(signals)
+		signals := catch()
 		fmt.Println("ready")
 		for s := range signals {
 			if fmt.Println(s); s == syscall.SIGUSR2 {
@@ -97,10 +104,10 @@ func (r *runner) process() ID {
 	return id
 }
 
-// keeper waits until the keeper, whose PID the job prints, has left the runner's group.
+// keeper waits until the keeper, whose PID the job prints, has noted the start of the command.
 func (r *runner) keeper() ID {
 	id := r.process()
-	patience.Until(r.t, "the keeper has its own session", func() bool { return must.Get(unix.Getsid(id.PID)) == id.PID })
+	must.Get(r.keyboard.Read([]byte{0}))
 	return id
 }
 
@@ -188,11 +195,18 @@ func inDelegatedCgroup(t *testing.T) func(*exec.Cmd) {
 
 func TestEverythingThatAJobStartedEndsWithIt(t *testing.T) {
 	endings := map[string]func(r *runner, keeper, command ID){
-		"the command ends":     func(_ *runner, _, command ID) { _ = command.signal(syscall.SIGKILL) },
-		"TERM":                 func(r *runner, _, _ ID) { toRunner(r, syscall.SIGTERM) },
-		"KILL":                 func(r *runner, _, _ ID) { toRunner(r, syscall.SIGKILL) },
-		"KILL to the group":    func(r *runner, _, _ ID) { toGroup(r, syscall.SIGKILL) },
-		"the keeper is killed": func(_ *runner, keeper, _ ID) { _ = keeper.signal(syscall.SIGKILL) },
+		"the command ends":  func(_ *runner, _, command ID) { _ = command.signal(syscall.SIGKILL) },
+		"TERM":              func(r *runner, _, _ ID) { toRunner(r, syscall.SIGTERM) },
+		"KILL":              func(r *runner, _, _ ID) { toRunner(r, syscall.SIGKILL) },
+		"KILL to the group": func(r *runner, _, _ ID) { toGroup(r, syscall.SIGKILL) },
+		"KILL to the children and the runner": func(r *runner, _, _ ID) {
+			toRunner(r, syscall.SIGSTOP) // so that it cannot act in between
+			toChildren(r, syscall.SIGKILL)
+			toRunner(r, syscall.SIGKILL)
+		},
+		"KILL while the group is stopped": func(r *runner, _, _ ID) { toGroup(r, syscall.SIGSTOP); toRunner(r, syscall.SIGKILL) },
+		"both helpers are killed":         func(r *runner, keeper, _ ID) { toChildren(r, syscall.SIGKILL); _ = keeper.signal(syscall.SIGKILL) },
+		"the keeper is killed":            func(_ *runner, keeper, _ ID) { _ = keeper.signal(syscall.SIGKILL) },
 	}
 	const otherUser = "setpriv --reuid 65533 "
 	for _, user := range []string{"as we are", "root to another user", "without root", "without root to another user"} {
@@ -246,7 +260,7 @@ func TestWhatAJobLeavesIsAskedToEndAndThenKilled(t *testing.T) {
 func TestACommandThatCannotStartIsAnError(t *testing.T) {
 	notAProgram := filepath.Join(t.TempDir(), "text")
 	must.Pass(t, os.WriteFile(notAProgram, []byte("text"), 0o700))
-	if _, err := Run(t.Context(), exec.Command(notAProgram)); err == nil || !strings.Contains(err.Error(), "exec format error") {
+	if _, err := Run(t.Context(), exec.Command(notAProgram), func() { t.Error("it started") }); err == nil || !strings.Contains(err.Error(), "exec format error") {
 		t.Errorf("got %v", err)
 	}
 }

@@ -1,0 +1,166 @@
+package node
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"swarmboot/internal/disk/nbd"
+	"swarmboot/internal/node/nodeapi"
+	"swarmboot/internal/platform/vfs/crashfs"
+	"swarmboot/test/must"
+)
+
+func TestADiskWithoutARecordNeedsADiscardAndHoldsUpNoDrain(t *testing.T) {
+	f := newFarm(t)
+	h := f.newHost()
+	want := f.scribble(h.attach("vm", "rc"))
+	must.Get(h.Detach(t.Context(), nodeapi.Detach{VM: "vm", Keep: true}))
+	path := h.node.path("vms", "vm", "vm.json")
+	record := must.Get(os.ReadFile(path))
+	must.Do(os.Truncate(path, 0))
+	h.restart()
+	if _, err := h.Detach(t.Context(), nodeapi.Detach{VM: "vm"}); !errors.Is(err, nodeapi.Damaged) {
+		t.Fatalf("a plain detach gave %v", err)
+	}
+	if left := must.Get(h.Drain(t.Context(), nodeapi.Drain{})).VMs; len(left) > 0 {
+		t.Errorf("a drain waits for %v", left)
+	}
+	must.Do(os.WriteFile(path, record, 0o600))
+	f.expect(*must.Get(h.Detach(t.Context(), nodeapi.Detach{VM: "vm"})).Kept, want)
+}
+
+func TestADiskIsServedAgainOnceReadErrorsEnd(t *testing.T) {
+	f := newFarm(t)
+	c := f.newCrashable()
+	disk := c.attach("vm", "rc")
+	want := c.flush(disk, f.image, 1)
+	for _, failing := range []string{"vm.json", "/overlay/"} {
+		files := c.files.Kill()
+		files.SetHook(func(op crashfs.Op) error {
+			if op.Kind == crashfs.Read && strings.Contains(op.Path, failing) {
+				return syscall.EIO
+			}
+			return nil
+		})
+		c.restartOn(files, nil)
+		served := func() bool { return must.Get(c.Disk(t.Context(), "vm")).URI != "" }
+		if served() {
+			t.Fatalf("the disk is served although %s cannot be read", failing)
+		}
+		files.SetHook(nil)
+		eventually(t, "the disk is served, with no command", served)
+		f.expect(disk, want)
+	}
+}
+
+func TestALastUseThatCannotBeReadIsNotLongAgo(t *testing.T) {
+	f := newFarm(t)
+	c := f.newCrashable()
+	must.Get(c.Attach(t.Context(), nodeapi.Attach{VM: "vm", Image: "rc", Lifetime: ttl(3600)}))
+	files := c.files.Kill()
+	files.SetHook(func(op crashfs.Op) error {
+		if op.Kind == crashfs.Stat && strings.HasSuffix(op.Path, "/clients") {
+			return syscall.EIO
+		}
+		return nil
+	})
+	restarted := time.Now()
+	c.restartOn(files, nil)
+	if expires := must.Get(c.Disk(t.Context(), "vm")).Expires; expires.Before(restarted.Add(time.Hour)) {
+		t.Errorf("the disk expires at %v, although it may have been used until %v", expires, restarted)
+	}
+}
+
+func TestOnlyAJobThatStartedEndsTheDiskThatItResumed(t *testing.T) {
+	f := newFarm(t)
+	h := f.newHost()
+	disk := h.attach("vm", "rc")
+	want := f.scribble(disk)
+	for _, started := range []bool{false, true} {
+		j := newJob(t)
+		must.Get(h.node.Attach(j.context(), nodeapi.Attach{VM: "vm", Image: "rc", Resume: true, UntilExit: true, Pending: true}))
+		if started {
+			must.Get(h.node.Start(j.context(), nodeapi.Start{VM: "vm"}))
+		}
+		h.restart()
+		j.end()
+		if must.Do(h.node.catchUp("vm")); h.has("vm") == started {
+			t.Fatalf("the job started: %v, and its disk is left: %[1]v", started)
+		}
+		if !started {
+			f.expect(disk, want)
+		}
+	}
+}
+
+func TestDeletedSocketsComeBackAndTheirClientsGoOn(t *testing.T) {
+	f := newFarm(t)
+	h := f.newHost()
+	disk := h.attach("vm", "rc")
+	want := f.scribble(disk)
+	guest := must.Get(nbd.Dial(t.Context(), disk.URI))
+	defer guest.Close()
+	must.Do(os.Remove(disk.Socket))
+	if _, err := os.Stat(h.resume("vm").Socket); err != nil {
+		t.Fatal(err)
+	}
+	f.expect(disk, want)
+	moved := filepath.Dir(disk.Socket) + "-away"
+	must.Do(os.Rename(filepath.Dir(disk.Socket), moved))
+	eventually(t, "both sockets are back, with no command", func() bool { _, err := os.Stat(disk.VhostUser); return err == nil })
+	f.expect(disk, want)
+	must.Pass(t, guest.ReadAt(make([]byte, 512), 0))
+}
+
+func TestAJobCannotAskLateToKeepItsDiskOnFailure(t *testing.T) {
+	f := newFarm(t)
+	h := f.newHost()
+	a := nodeapi.Attach{VM: "vm", Image: "rc", UntilExit: true}
+	must.Get(h.Attach(t.Context(), a))
+	a.KeepOnFailure = true
+	if _, err := h.Attach(t.Context(), a); !errors.Is(err, nodeapi.Conflict) {
+		t.Errorf("got %v", err)
+	}
+}
+
+func TestALateCleanUpSparesEveryKindOfRetry(t *testing.T) {
+	f := newFarm(t)
+	h := f.newHost()
+	for _, retry := range []nodeapi.Attach{{VM: "plain"}, {VM: "resumed", Resume: true}, {VM: "held", Resume: true, UntilExit: true}} {
+		retry.Image = "rc"
+		first := must.Get(h.Attach(t.Context(), nodeapi.Attach{VM: retry.VM, Image: "rc", UntilExit: retry.UntilExit}))
+		second := must.Get(h.Attach(t.Context(), retry))
+		want := f.scribble(second)
+		if must.Get(h.Detach(t.Context(), nodeapi.Detach{VM: retry.VM, ID: first.ID})).Existed {
+			t.Fatalf("the first try's clean-up took the disk of %+v", retry)
+		}
+		f.expect(second, want)
+	}
+}
+
+func TestANodeKeepsItsFolderWithoutItsLockFile(t *testing.T) {
+	f := newFarm(t)
+	h := f.newHost()
+	second := h.config
+	second.Listen = "127.0.0.1:0"
+	refused := func() {
+		t.Helper()
+		n, err := Start(second)
+		if wantError(t, err, "another node"); err == nil {
+			must.Do(n.Close())
+		}
+	}
+	must.Do(os.Remove(h.node.path("lock")))
+	refused()
+
+	must.Do(h.node.Close())
+	earlier := must.Get(os.Create(h.node.path("lock"))) // as an earlier release holds the folder
+	defer earlier.Close()
+	must.Do(syscall.Flock(int(earlier.Fd()), syscall.LOCK_EX))
+	refused()
+}

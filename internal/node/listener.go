@@ -1,0 +1,88 @@
+package node
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"net"
+	"os"
+	"sync"
+)
+
+// renewableListener is a Unix listener that can be given a new file if someone deletes its own. Its connections go on.
+type renewableListener struct {
+	path string
+	open func() (net.Listener, error)
+
+	mu      sync.Mutex
+	changed sync.Cond
+	current net.Listener // nil while renew fails, and after Close
+	closed  bool
+}
+
+func listenRenewably(path string, open func() (net.Listener, error)) (*renewableListener, error) {
+	first, err := open()
+	if err != nil {
+		return nil, err
+	}
+	l := &renewableListener{path: path, open: open, current: first}
+	l.changed.L = &l.mu
+	return l, nil
+}
+
+func (l *renewableListener) lost() bool {
+	_, err := os.Lstat(l.path)
+	return errors.Is(err, fs.ErrNotExist)
+}
+
+func (l *renewableListener) renew() (err error) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.closed || !l.lost() {
+		return nil
+	}
+	_ = l.drop() // first, since it would delete its successor's file
+	l.current, err = l.open()
+	if err != nil {
+		return fmt.Errorf("replacing a socket that was deleted: %w", err)
+	}
+	l.changed.Broadcast()
+	return nil
+}
+
+// drop needs l.mu.
+func (l *renewableListener) drop() error {
+	old := l.current
+	if old == nil {
+		return nil
+	}
+	l.current = nil
+	return old.Close()
+}
+
+func (l *renewableListener) Accept() (net.Conn, error) {
+	for {
+		l.mu.Lock()
+		for l.current == nil && !l.closed {
+			l.changed.Wait()
+		}
+		current := l.current
+		l.mu.Unlock()
+		if current == nil {
+			return nil, net.ErrClosed
+		}
+		if conn, err := current.Accept(); !errors.Is(err, net.ErrClosed) {
+			return conn, err
+		}
+	}
+}
+
+func (l *renewableListener) Close() error {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.closed = true
+	l.changed.Broadcast()
+	return l.drop()
+}
+
+func (l *renewableListener) Addr() net.Addr { return &net.UnixAddr{Net: "unix", Name: l.path} }

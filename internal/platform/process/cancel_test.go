@@ -1,0 +1,90 @@
+package process
+
+import (
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"swarmboot/test/must"
+)
+
+func childrenOf(pid int) (pids []int) {
+	for _, list := range must.Get(filepath.Glob(fmt.Sprintf("/proc/%d/task/*/children", pid))) {
+		text, _ := os.ReadFile(list) // the thread may have ended
+		for field := range strings.FieldsSeq(string(text)) {
+			pids = append(pids, must.Get(strconv.Atoi(field)))
+		}
+	}
+	return pids
+}
+
+// toChildren is `pkill -P`.
+func toChildren(r *runner, s syscall.Signal) {
+	for _, pid := range childrenOf(r.Process.Pid) {
+		must.Pass(r.t, syscall.Kill(pid, s))
+	}
+}
+
+func TestASignalToTheRunnersChildrenNeitherHidesNorMakesACancel(t *testing.T) {
+	t.Parallel()
+	for s, want := range map[syscall.Signal]int{syscall.SIGTERM: 7, syscall.SIGUSR1: 0} {
+		r := startRunner(t, `trap "exit 7" TERM; trap "exit 0" USR1; echo $PPID; for _ in $(seq 1000); do sleep 0.01; done; exit 9`)
+		r.keeper()
+		toChildren(r, syscall.SIGTERM)
+		toRunner(r, s)
+		if got := r.exitCode(); got != want {
+			t.Errorf("after %v the job ended with %d, not %d", s, got, want)
+		}
+	}
+}
+
+func TestASignalThatOnlyTheKeeperGotIsForgotten(t *testing.T) {
+	k := keeper{got: map[syscall.Signal]time.Time{syscall.SIGTERM: time.Now().Add(-orderDelay), syscall.SIGINT: time.Now().Add(time.Hour)}}
+	for _, want := range []signalSet{setOf(syscall.SIGINT), 0} {
+		if got := k.claim(setOf(stopping...)); got != want {
+			t.Errorf("the keeper claims the signals %b, not %b", got, want)
+		}
+	}
+}
+
+// cancelAtStart sends TERM to a job's group at many moments of its start, and passes on each exit code.
+func cancelAtStart(t *testing.T, check func(code int), adjust ...func(*exec.Cmd)) {
+	for try := range 40 {
+		r := startRunner(t, `exec sleep 10`, adjust...)
+		for len(childrenOf(r.Process.Pid)) == 0 && Of(r.Process.Pid).Alive() {
+			continue
+		}
+		time.Sleep(time.Duration(try*try) * 10 * time.Microsecond)
+		toGroup(r, syscall.SIGTERM)
+		began := time.Now()
+		if check(r.exitCode()); time.Since(began) > 9*time.Second {
+			t.Fatal("the job ran to its end")
+		}
+	}
+}
+
+func TestACancelAtTheStartIsNeverLost(t *testing.T) {
+	t.Parallel()
+	cancelAtStart(t, func(code int) {
+		if code != 143 && code != notStarted {
+			t.Errorf("the job ended with %d", code)
+		}
+	})
+}
+
+func TestACancelNeverMakesACommandCountAsStarted(t *testing.T) {
+	t.Parallel()
+	folder := t.TempDir()
+	must.Pass(t, os.WriteFile(filepath.Join(folder, "sh"), []byte("#!/no/such/interpreter\n"), 0o700))
+	cancelAtStart(t, func(code int) {
+		if code != notStarted {
+			t.Errorf("a command that cannot start ended with %d", code)
+		}
+	}, func(cmd *exec.Cmd) { cmd.Env = append(cmd.Env, "PATH="+folder) })
+}

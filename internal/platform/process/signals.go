@@ -1,0 +1,64 @@
+package process
+
+import (
+	"os"
+	"os/signal"
+	"runtime"
+	"slices"
+	"syscall"
+
+	"golang.org/x/sys/unix"
+)
+
+var (
+	stopping = []syscall.Signal{syscall.SIGTERM, syscall.SIGINT, syscall.SIGHUP, syscall.SIGQUIT}
+	passedOn = append(slices.Clip(stopping), syscall.SIGUSR1, syscall.SIGUSR2)
+)
+
+// signalSet has the kernel's layout: bit n-1 stands for signal n.
+type signalSet uint64
+
+func setOf(signals ...syscall.Signal) (set signalSet) {
+	for _, s := range signals {
+		set |= 1 << (s - 1)
+	}
+	return set
+}
+
+func (set signalSet) has(s syscall.Signal) bool { return set&setOf(s) != 0 }
+
+// firstStop returns a signal of the set that tells a job to stop, or 0.
+func (set signalSet) firstStop() syscall.Signal {
+	if i := slices.IndexFunc(stopping, set.has); i >= 0 {
+		return stopping[i]
+	}
+	return 0
+}
+
+// catch leaves alone a signal that is ignored, as under nohup, so that the command inherits that.
+func catch() chan os.Signal {
+	signals := make(chan os.Signal, 4*len(passedOn))
+	for _, s := range passedOn {
+		if !signal.Ignored(s) {
+			signal.Notify(signals, s)
+		}
+	}
+	return signals
+}
+
+// collect empties the channel, once the signals that have been sent to this process have reached it.
+func collect(signals <-chan os.Signal) (set signalSet) {
+	// A thread that unblocks a signal takes it at once, where the one that the kernel chose may be waiting for a processor.
+	var blocked, before unix.Sigset_t
+	blocked.Val[0] = uint64(setOf(passedOn...))
+	runtime.LockOSThread()
+	if unix.PthreadSigmask(unix.SIG_BLOCK, &blocked, &before) == nil {
+		_ = unix.PthreadSigmask(unix.SIG_SETMASK, &before, nil) // the same call has just worked
+	}
+	runtime.UnlockOSThread()
+	signal.Stop(catch()) // waits for those that are between the handler and the channels
+	for range len(signals) {
+		set |= setOf((<-signals).(syscall.Signal))
+	}
+	return set
+}

@@ -1,0 +1,37 @@
+# N100: TERM to `run`'s children hid a later TERM to `run`
+
+## Who found it
+
+A model tester, working on the jobs part.
+
+## How it showed
+
+After `pkill -P $pid; kill $pid`, the command had no signal and ran on. TERM to the children alone turned a later exit code of 0
+into 143.
+
+## Cause
+
+A `cat` with blocked signals was the witness of what the group had got. It was `run`'s child, and a pending signal has no age, so
+any TERM that it had ever got proved that the command had one too.
+
+## Fix
+
+The witness is gone. The keeper stays in the group and is its own witness, and a guard in its own session stands between it and
+`run`, so the keeper is not `run`'s child. It holds a signal back only if it has had the same one itself, after the command
+started and within the last second. Every doubt ends in a second copy.
+
+What is left is a sender who picks out the keeper and `run` within a second, and leaves out the command.
+
+## Test
+
+`TestASignalToTheRunnersChildrenNeitherHidesNorMakesACancel` and `TestASignalThatOnlyTheKeeperGotIsForgotten`.
+
+## Cost
+
+A job starts this program once more, and `cat` no longer. A signal to the group in the instant after the command's start may reach
+it twice.
+
+## Tried or weighed, and dropped
+
+Expiring the witness's signals does not help when the two `kill` calls follow each other. With no witness, the command needs a
+group of its own, which [breaks terminals](../job-processes.md#each-signal-once).
