@@ -29,7 +29,9 @@ type linux struct {
 }
 
 // startLinux boots what test/linuxguest/build has made, with a disk on each vhost-user socket, as docs/hypervisors.md says.
-func (o operator) startLinux(sockets ...string) *linux {
+func (o operator) startLinux(sockets ...string) *linux { return o.startLinuxWith("", sockets...) }
+
+func (o operator) startLinuxWith(deviceOptions string, sockets ...string) *linux {
 	files := filepath.Join(must.Get(os.UserCacheDir()), "swarmboot-linuxguest")
 	if _, err := os.Stat(files + "/vmlinuz"); err != nil && (os.Getenv("CI") == "" || runtime.GOARCH != "amd64") {
 		o.t.Skip("needs test/linuxguest/build to have run")
@@ -40,7 +42,7 @@ func (o operator) startLinux(sockets ...string) *linux {
 		"-append", "console=ttyS0 quiet panic=-1 no_timer_check memhp_default_state=online_movable",
 	}
 	for i, socket := range sockets {
-		args = append(args, "-chardev", fmt.Sprintf("socket,id=disk%d,path=%s,reconnect=1", i, socket), "-device", fmt.Sprint("vhost-user-blk-pci,chardev=disk", i))
+		args = append(args, "-chardev", fmt.Sprintf("socket,id=disk%d,path=%s,reconnect=1", i, socket), "-device", fmt.Sprint("vhost-user-blk-pci,chardev=disk", i, deviceOptions))
 	}
 	listener := must.Get(net.Listen("unix", o.path("console")))
 	defer listener.Close()

@@ -49,10 +49,11 @@ func newAllowance() allowance {
 }
 
 // Reserve waits until there is memory for a request with size bytes of payload. Only a request that is too large for the
-// connection's Part ever waits for other connections. It returns io.EOF if the client has gone or the server is closing.
+// connection's Part ever waits for other connections. It returns io.EOF if the client has gone or the server is closing,
+// and the Context has then ended.
 func (s *Session) Reserve(size int) (*Buffer, error) {
 	if s.requests.Acquire(s.serving, 1) != nil {
-		return nil, io.EOF
+		return nil, s.giveUp()
 	}
 	if b := s.takeAtOnce(size); b != nil {
 		return b, nil
@@ -60,9 +61,15 @@ func (s *Session) Reserve(size int) (*Buffer, error) {
 	c := charge{{s.requests, 1}}
 	if err := s.await(&c, size); err != nil {
 		c.refund()
-		return nil, io.EOF
+		return nil, s.giveUp()
 	}
 	return newBuffer(size, c), nil
+}
+
+// giveUp ends the session's context, which by itself ends a moment after the server's: long enough to send the guest an error.
+func (s *Session) giveUp() error {
+	s.End()
+	return io.EOF
 }
 
 // TryReserve is Reserve for a caller that must not wait. It returns nil if there is no memory now.

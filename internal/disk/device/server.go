@@ -14,14 +14,13 @@ const (
 	// MaxClients is the most connections that a device has at once. A hypervisor needs a few, and each takes descriptors.
 	MaxClients = 64
 
-	handshakeTimeout = 10 * time.Second      // ample for a starved hypervisor; a silent client then gives up its place
-	acceptPause      = 50 * time.Millisecond // after a failed Accept, as when descriptors have run out
+	acceptPause = 50 * time.Millisecond // after a failed Accept, and whenever descriptors have run out
 )
 
 // FrontEnd is a protocol in which clients reach a device.
 type FrontEnd struct {
 	Name string
-	// Open does the handshake, under a deadline that is already set on peer. The server closes peer when the session ends.
+	// Open does the handshake. The server closes peer when the session ends.
 	Open func(s *Session, peer net.Conn) (Connection, error)
 }
 
@@ -105,9 +104,6 @@ func (s *Server) serve(peer net.Conn) {
 }
 
 func (s *Server) open(session *Session, peer net.Conn) (Connection, error) {
-	if err := peer.SetDeadline(time.Now().Add(handshakeTimeout)); err != nil {
-		return nil, err
-	}
 	pass, err := s.device.config.Admit(s.ctx, peer)
 	if err != nil {
 		return nil, err

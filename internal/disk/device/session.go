@@ -3,9 +3,12 @@ package device
 import (
 	"context"
 	"syscall"
+
+	"swarmboot/internal/platform/retry"
+	"swarmboot/internal/platform/vfs"
 )
 
-// MaxPayload is the most bytes in one read or write. NBD's clients assume this much.
+// MaxPayload is the most bytes that Reserve and Do take for one read or write. NBD's clients assume this much.
 const MaxPayload = 32 << 20
 
 // Op is a kind of request.
@@ -65,6 +68,21 @@ func (s *Session) Context() context.Context { return s.ctx }
 // End ends the Context, and so frees the reads that wait.
 func (s *Session) End() { s.cancel() }
 
+// AwaitDescriptors runs a step, and repeats it for as long as it lacks file descriptors and the session lasts.
+// A guest can wait, whereas one failed request makes its file system read-only.
+func (s *Session) AwaitDescriptors(step func() error) error {
+	for {
+		err := step()
+		if !vfs.OutOfDescriptors(err) {
+			return err
+		}
+		s.warn("a client waits for a free file descriptor", "err", err)
+		if !retry.Sleep(s.ctx, acceptPause) {
+			return err
+		}
+	}
+}
+
 // ReadOnly reports whether this client must be offered a read-only disk.
 func (s *Session) ReadOnly() bool { return s.config.ReadOnly || s.pass.ReadOnly() }
 
@@ -82,8 +100,6 @@ func (s *Session) Check(r Request) (code syscall.Errno, why string) {
 		return syscall.EPERM, "the disk is read-only"
 	case r.Length == 0:
 		return syscall.EINVAL, "the range is empty"
-	case r.Length > MaxPayload && (r.Op == Read || r.Op == Write):
-		return syscall.EINVAL, "a read or write may have 32 MiB at most"
 	case r.Offset > s.size || r.Length > s.size-r.Offset:
 		return op.pastEnd, "the range goes past the end of the disk"
 	case op.modifies:
@@ -110,7 +126,7 @@ func (s *Session) Do(r Request, payload []byte) error {
 	if r.Op == Read {
 		return s.noteFailure(r, s.read(payload, int64(r.Offset)))
 	}
-	return s.noteFailure(r, s.modify(r, payload))
+	return s.noteFailure(r, s.AwaitDescriptors(func() error { return s.modify(r, payload) }))
 }
 
 // Runs does an Extents request as Disk.Extents does, and may block.
@@ -120,7 +136,7 @@ func (s *Session) Runs(r Request, yield func(length int64, zero bool) bool) erro
 
 func (s *Session) read(p []byte, off int64) error {
 	began := s.now()
-	err := s.config.Disk.ReadAt(s.ctx, p, off)
+	err := s.AwaitDescriptors(func() error { return s.config.Disk.ReadAt(s.ctx, p, off) })
 	if err == nil || s.ctx.Err() == nil {
 		s.config.OnRead(len(p), s.now()-began, err)
 	}

@@ -37,6 +37,8 @@ func (c *connection) check(r request) (Errno, string) {
 		return EINVAL, "unknown command"
 	case r.flags&^(commands[r.command].flags|flagFUA) != 0:
 		return EINVAL, "the command does not take these flags"
+	case r.length > maxPayload && (r.command == cmdRead || r.command == cmdWrite):
+		return EINVAL, "a read or write may have 32 MiB at most"
 	case r.command == cmdBlockStatus && !c.allocation:
 		return EINVAL, "block status needs the " + allocationContext + " context"
 	}
@@ -94,7 +96,7 @@ func (c *connection) blockStatus(j job) ([]byte, error) {
 		limit = extentSize
 	}
 	extents, left := j.buffer.Payload()[:0], int64(j.length)
-	err := c.session.Runs(j.forDevice(), func(length int64, zero bool) bool {
+	err := c.inWholeSectors(j.forDevice(), func(length int64, zero bool) bool {
 		var state uint32
 		if zero {
 			state = stateHoleAndZero

@@ -3,9 +3,13 @@ package nbd
 
 import (
 	"net"
+	"time"
 
 	"swarmboot/internal/disk/device"
 )
+
+// handshakeTimeout is ample for a starved hypervisor. A silent client then gives up its place.
+const handshakeTimeout = 10 * time.Second
 
 // Serve starts serving d on l, which must yield real sockets, and takes l over. Clients ask for d by its name or by the empty one.
 // An error of the disk that matches ENOSPC, EDQUOT or EFBIG reaches them as ENOSPC, and any other as EIO.
@@ -15,13 +19,19 @@ func Serve(l net.Listener, d *device.Device) *device.Server {
 
 // open negotiates with peer, and closes it in favour of the returned connection's socket.
 func open(s *device.Session, peer net.Conn) (device.Connection, error) {
+	if err := peer.SetDeadline(time.Now().Add(handshakeTimeout)); err != nil {
+		return nil, err
+	}
 	agreed, err := negotiate(peer, export{s.Name(), s.Size(), s.ReadOnly()})
 	if err != nil {
 		return nil, err
 	}
 	defer peer.Close()
-	socket, err := newSocket(peer)
-	if err != nil {
+	var socket *socket
+	if err := s.AwaitDescriptors(func() (err error) {
+		socket, err = newSocket(peer)
+		return err
+	}); err != nil {
 		return nil, err
 	}
 	return newConnection(s, socket, agreed), nil

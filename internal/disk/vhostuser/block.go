@@ -13,8 +13,8 @@ import (
 const (
 	// maxSegments lets a request, with its header and status, fit QEMU's default queue of 128 entries.
 	maxSegments = 126
-	// maxSegment keeps a request of that many segments within what a device takes.
-	maxSegment = device.MaxPayload / 128
+	// maxSegment is the least that FreeBSD's driver accepts. SeaBIOS does not boot with 32 MiB.
+	maxSegment = 1 << 20
 	// maxZeroSectors is 1 GiB. A range of any length costs the same, and drivers count its bytes in 32 bits.
 	maxZeroSectors = 1 << 21
 )
@@ -44,6 +44,7 @@ type request struct {
 	device.Request
 	chain virtqueue.Chain
 	queue *queue
+	done  uint64 // bytes of a long read or write, before the part in progress
 }
 
 // parse fills in r from its chain. If r gets no Op, status and data are its whole answer. An error means that it can get none.
@@ -104,18 +105,21 @@ func inBytes(sectors uint64) uint64 {
 
 // answer copies data to the guest, and finishes r. It needs the lock, and an interrupt must follow.
 func (c *connection) answer(r *request, status byte, data ...[]byte) error {
-	written := 1
+	written := uint64(1)
+	if len(data) > 0 {
+		written += r.done
+	}
 	for _, part := range data {
-		written += len(part)
+		written += uint64(len(part))
 	}
 	room := &r.chain.Writable
-	if err := c.memory.Scatter(room, 0, data...); err != nil {
+	if err := c.memory.Scatter(room, r.done, data...); err != nil {
 		return err
 	}
 	if err := c.memory.Scatter(room, room.Len-1, []byte{status}); err != nil {
 		return err
 	}
-	return r.queue.ring.Finish(&r.chain, uint32(written))
+	return r.queue.ring.Finish(&r.chain, uint32(min(written, math.MaxUint32)))
 }
 
 // interrupt tells the guest of the queue's answers, if it wants to know. It needs the lock.

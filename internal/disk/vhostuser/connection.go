@@ -47,8 +47,11 @@ type connection struct {
 }
 
 func newConnection(s *device.Session, socket *net.UnixConn, first *protocol.Message) (*connection, error) {
-	kicks, err := newKicks()
-	if err != nil {
+	var kicks *kicks
+	if err := s.AwaitDescriptors(func() (err error) {
+		kicks, err = newKicks()
+		return err
+	}); err != nil {
 		return nil, err
 	}
 	c := &connection{session: s, socket: socket, first: first, kicks: kicks, drained: make(chan struct{}), memory: new(virtqueue.Memory)}
@@ -82,10 +85,18 @@ func (c *connection) Run() error {
 func (c *connection) receive(messages chan<- *protocol.Message) {
 	defer close(messages)
 	m, err := c.first, error(nil)
-	for ; err == nil; m, err = protocol.Receive(c.socket) {
+	for ; err == nil; m, err = nextMessage(c.session, c.socket) {
 		messages <- m
 	}
 	c.end(err)
+}
+
+func nextMessage(s *device.Session, socket *net.UnixConn) (m *protocol.Message, err error) {
+	err = s.AwaitDescriptors(func() (err error) {
+		m, err = protocol.Receive(socket)
+		return err
+	})
+	return m, err
 }
 
 // end drops the front end. Whatever is unfinished stays in its rings, for the next connection.

@@ -113,11 +113,13 @@ func (c *connection) shareRecords(m, reply *protocol.Message) error {
 		return fmt.Errorf("a disk may have %d queues of %d entries at most", maxQueues, virtqueue.MaxSize)
 	}
 	if m.Kind == protocol.GetInflightFD {
-		fd, err := virtqueue.NewRecords(&shape)
-		if err == nil {
-			reply.Body, reply.FDs = protocol.Encode(shape), []int{fd}
-		}
-		return err
+		return c.session.AwaitDescriptors(func() error {
+			fd, err := virtqueue.NewRecords(&shape)
+			if err == nil {
+				reply.Body, reply.FDs = protocol.Encode(shape), []int{fd}
+			}
+			return err
+		})
 	}
 	if len(m.FDs) != 1 {
 		return errNeedsOneFD

@@ -86,9 +86,9 @@ func (c *connection) setEventFD(m *protocol.Message) error {
 	case len(m.FDs) != 1:
 		return errNeedsOneFD
 	case m.Kind == protocol.SetVringCall:
-		err = q.call.set(m.FDs[0])
+		err = c.session.AwaitDescriptors(func() error { return q.call.set(m.FDs[0]) })
 	default:
-		err = c.kicks.listen(&q.kick, m.FDs[0])
+		err = c.session.AwaitDescriptors(func() error { return c.kicks.listen(&q.kick, m.FDs[0]) })
 		if err == nil && q.ring == nil {
 			err = c.start(q)
 		}

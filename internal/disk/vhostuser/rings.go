@@ -114,7 +114,7 @@ func (c *connection) takeAll(slow []*request) []*request {
 				c.last = waiting == 1
 				answered, err = c.take(q)
 				if err == nil && !answered {
-					slow = append(slow, &request{c.current.Request, c.current.chain.Clone(), q})
+					slow = append(slow, &request{Request: c.current.Request, chain: c.current.chain.Clone(), queue: q})
 					q.slow++
 					c.slow++
 				}
@@ -165,7 +165,7 @@ func (c *connection) take(q *queue) (answered bool, err error) {
 		return false, err
 	case r.Op == 0:
 		return true, c.answer(r, status, data)
-	case r.Op != device.Read:
+	case r.Op != device.Read || r.Length > device.MaxPayload:
 		return false, nil
 	}
 	if code, _ := c.session.Check(r.Request); code != 0 {

@@ -7,10 +7,8 @@ import (
 	"net"
 	"slices"
 	"sync"
-	"time"
 
 	"swarmboot/internal/disk/device"
-	"swarmboot/internal/disk/vhostuser/protocol"
 )
 
 // maxFrontEnds bounds the descriptors and addresses that one disk's clients can take. A disk normally has one.
@@ -27,17 +25,17 @@ type frontEnds struct {
 	all []*connection
 }
 
-// open takes the first message for the handshake.
+// open takes the first message for the handshake. That has no deadline: the QEMU of a paused guest reconnects, but says
+// nothing until the guest goes on, and it hangs for good if it finds itself disconnected then.
 func (f *frontEnds) open(s *device.Session, peer net.Conn) (device.Connection, error) {
 	socket, ok := peer.(*net.UnixConn)
 	if !ok {
 		return nil, fmt.Errorf("%T is not a Unix socket", peer)
 	}
-	first, err := protocol.Receive(socket)
+	first, err := nextMessage(s, socket)
 	if err != nil {
 		return nil, err
 	}
-	_ = socket.SetDeadline(time.Time{}) // the next read meets any error
 	c, err := newConnection(s, socket, first)
 	if err != nil {
 		first.CloseFDs()

@@ -8,30 +8,44 @@ import (
 // outcome is what came of a request that may block.
 type outcome struct {
 	ok     bool
-	buffer *device.Buffer // may be nil
+	buffer *device.Buffer // of its last part; may be nil
 }
 
-// perform may block, and so does not hold the lock. The disk sees only a private copy of the request's bytes, in one piece:
-// a guest that changes its buffers cannot spoil a checksum, and a read in many segments has one deadline.
-func (c *connection) perform(r *request) (o outcome) {
+// perform may block, and so does not hold the lock. A driver may send a read or write of any length, so it takes a long one in parts.
+func (c *connection) perform(r *request) outcome {
 	if code, _ := c.session.Check(r.Request); code != 0 {
-		return o
+		return outcome{}
 	}
-	var payload []byte
-	if r.Op == device.Read || r.Op == device.Write {
-		var err error
-		o.buffer, err = c.session.Reserve(int(r.Length))
-		if err != nil {
+	if r.Op != device.Read && r.Op != device.Write {
+		return outcome{ok: !c.ended() && c.session.Do(r.Request, nil) == nil}
+	}
+	for {
+		o := c.performPart(r)
+		if !o.ok || r.Length-r.done <= device.MaxPayload {
 			return o
 		}
-		payload = o.buffer.Payload()
+		if r.Op == device.Read {
+			c.locked(func() error { return c.memory.Scatter(&r.chain.Writable, r.done, o.buffer.Payload()) })
+		}
+		o.buffer.Release()
+		r.done += device.MaxPayload
+	}
+}
+
+// performPart shows the disk only a private copy of the bytes, in one piece:
+// a guest that changes its buffers cannot spoil a checksum, and a read in many segments has one deadline.
+func (c *connection) performPart(r *request) outcome {
+	part := r.Request
+	part.Offset, part.Length = r.Offset+r.done, min(r.Length-r.done, device.MaxPayload)
+	buffer, err := c.session.Reserve(int(part.Length))
+	if err != nil {
+		return outcome{}
 	}
 	if r.Op == device.Write {
-		c.locked(func() error { return c.memory.Gather(payload, &r.chain.Readable, protocol.HeaderSize) })
+		c.locked(func() error { return c.memory.Gather(buffer.Payload(), &r.chain.Readable, protocol.HeaderSize+r.done) })
 	}
 	// The payload may be incomplete if the connection has ended.
-	o.ok = !c.ended() && c.session.Do(r.Request, payload) == nil
-	return o
+	return outcome{!c.ended() && c.session.Do(part, buffer.Payload()) == nil, buffer}
 }
 
 // finish answers a slow request, unless the connection has ended.

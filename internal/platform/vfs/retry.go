@@ -12,11 +12,16 @@ const (
 	descriptorPoll     = 10 * time.Millisecond
 )
 
+// OutOfDescriptors reports whether an operation failed only because no file descriptor was free.
+func OutOfDescriptors(err error) bool {
+	return errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE)
+}
+
 // AwaitDescriptor runs an operation, and repeats it for up to 10 s while no file descriptor is free.
 func AwaitDescriptor(operation func() error) error {
 	for waited := time.Duration(0); ; waited += descriptorPoll {
 		err := operation()
-		if waited >= descriptorPatience || !errors.Is(err, syscall.EMFILE) && !errors.Is(err, syscall.ENFILE) {
+		if waited >= descriptorPatience || !OutOfDescriptors(err) {
 			return err
 		}
 		time.Sleep(descriptorPoll)

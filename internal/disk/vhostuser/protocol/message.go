@@ -3,6 +3,7 @@
 package protocol
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -143,6 +144,7 @@ func (m *Message) Send(conn *net.UnixConn) error {
 }
 
 // Receive reads one message. The caller must close its descriptors.
+// If the process may not open that many, it fails with EMFILE and leaves the message for another call.
 func Receive(conn *net.UnixConn) (*Message, error) {
 	m := new(Message)
 	if err := m.receive(conn); err != nil {
@@ -152,12 +154,19 @@ func Receive(conn *net.UnixConn) (*Message, error) {
 	return m, nil
 }
 
-func (m *Message) receive(conn *net.UnixConn) error {
-	var h header
-	m.Body = make([]byte, binary.Size(h))
-	rights := make([]byte, unix.CmsgSpace(4*MaxRegions))
-	n, rightsSize, flags, _, err := conn.ReadMsgUnix(m.Body, rights)
+// peekFDs waits for a message, and takes copies of its descriptors. A read would lose those that did not fit.
+func (m *Message) peekFDs(conn *net.UnixConn) error {
+	raw, err := conn.SyscallConn()
 	if err != nil {
+		return err
+	}
+	var rightsSize, flags int
+	rights := make([]byte, unix.CmsgSpace(4*MaxRegions))
+	ended := raw.Read(func(fd uintptr) bool {
+		_, rightsSize, flags, _, err = unix.Recvmsg(int(fd), make([]byte, 1), rights, unix.MSG_PEEK|unix.MSG_CMSG_CLOEXEC)
+		return !errors.Is(err, unix.EAGAIN)
+	})
+	if err := cmp.Or(ended, err); err != nil {
 		return err
 	}
 	controls, _ := unix.ParseSocketControlMessage(rights[:rightsSize]) // the kernel wrote them
@@ -165,10 +174,22 @@ func (m *Message) receive(conn *net.UnixConn) error {
 		fds, _ := unix.ParseUnixRights(&controls[i])
 		m.FDs = append(m.FDs, fds...)
 	}
-	if flags&unix.MSG_CTRUNC != 0 {
-		return fmt.Errorf("a message brought over %d file descriptors, or this process may open no more", MaxRegions)
+	switch {
+	case flags&unix.MSG_CTRUNC == 0:
+		return nil
+	case len(m.FDs) < MaxRegions:
+		return fmt.Errorf("cannot take a message's file descriptors: %w", unix.EMFILE)
 	}
-	if _, err := io.ReadFull(conn, m.Body[n:]); err != nil {
+	return fmt.Errorf("a message brought over %d file descriptors", MaxRegions)
+}
+
+func (m *Message) receive(conn *net.UnixConn) error {
+	if err := m.peekFDs(conn); err != nil {
+		return err
+	}
+	var h header
+	m.Body = make([]byte, binary.Size(h))
+	if _, err := io.ReadFull(conn, m.Body); err != nil {
 		return err
 	}
 	_ = m.Decode(&h) // the size is right
@@ -176,6 +197,6 @@ func (m *Message) receive(conn *net.UnixConn) error {
 		return fmt.Errorf("a message with flags %#x and %d bytes is not vhost-user", h.Flags, h.Size)
 	}
 	m.Kind, m.Flags, m.Body = h.Kind, h.Flags&^versionMask, make([]byte, h.Size)
-	_, err = io.ReadFull(conn, m.Body)
+	_, err := io.ReadFull(conn, m.Body)
 	return err
 }
