@@ -9,6 +9,7 @@ import (
 	"io/fs"
 	"log/slog"
 	"slices"
+	"syscall"
 
 	"swarmboot/internal/platform/vfs"
 )
@@ -54,7 +55,9 @@ func WriteWithMode(disk vfs.FS, path string, version int, value any, mode fs.Fil
 func Read[T any](disk vfs.FS, path string, versions ...int) (T, error) {
 	var value, zero T
 	data, err := vfs.ReadFile(disk, path)
-	if err != nil {
+	if errors.Is(err, syscall.EFBIG) {
+		return zero, fmt.Errorf("%s is %w: %w", path, errDamaged, syscall.EFBIG)
+	} else if err != nil {
 		return zero, err
 	}
 	var file envelope

@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"syscall"
 )
 
 // ErrSyncNotTried marks a failure of SyncDir that came before the sync. It has lost nothing, so the call can be repeated.
@@ -48,7 +49,10 @@ type File interface {
 	StartSync()
 }
 
-// ReadFile returns a file's contents.
+// maxWholeFile is many times the largest file that is read whole, which is a catalogue.
+const maxWholeFile = 1 << 30
+
+// ReadFile returns a file's contents. It fails with EFBIG for a length that only damage can explain, and that would exhaust the memory.
 func ReadFile(disk FS, path string) ([]byte, error) {
 	file, err := disk.OpenFile(path, os.O_RDONLY, 0)
 	if err != nil {
@@ -58,6 +62,9 @@ func ReadFile(disk FS, path string) ([]byte, error) {
 	size, err := file.Size()
 	if err != nil {
 		return nil, err
+	}
+	if size > maxWholeFile {
+		return nil, &fs.PathError{Op: "read", Path: path, Err: syscall.EFBIG}
 	}
 	data := make([]byte, size)
 	_, err = io.ReadFull(io.NewSectionReader(file, 0, size), data)
