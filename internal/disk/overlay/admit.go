@@ -1,6 +1,7 @@
 package overlay
 
 import (
+	"errors"
 	"fmt"
 	"syscall"
 )
@@ -10,8 +11,32 @@ var (
 	errHostFull = fmt.Errorf("has taken its share of the host's disk, whose last free space is for smaller overlays and the node: %w", syscall.ENOSPC)
 )
 
+// purpose says how far a record may go into the reserves. Whatever one purpose has used up, the next still has room.
+type purpose int64
+
+const (
+	writing purpose = iota
+	zeroing
+	freeing // zeroing that gives back far more than its record takes
+)
+
+// purposeOfZeroing looks at only as much of the map as it needs.
+func (d *Disk) purposeOfZeroing(off, length int64) purpose {
+	var gain int64
+	err := d.walk(off, off+length, func(e extent) error {
+		if gain += e.cost() + extentSize; gain >= chunkSize {
+			return errFound
+		}
+		return nil
+	})
+	if errors.Is(err, errFound) {
+		return freeing
+	}
+	return zeroing
+}
+
 // admit waits until size bytes may be appended. If it succeeds, the caller holds d.appending.
-func (d *Disk) admit(size int64, zeroing bool) error {
+func (d *Disk) admit(size int64, p purpose) error {
 	d.mu.RLock()
 	headroom := d.headroom()
 	d.mu.RUnlock()
@@ -23,14 +48,14 @@ func (d *Disk) admit(size int64, zeroing bool) error {
 	if err := d.syncIfShortOfFiles(); err != nil {
 		return err
 	}
-	if d.tryAdmit(size, zeroing) == nil {
+	if d.tryAdmit(size, p) == nil {
 		return nil
 	}
 
 	d.maintaining.Lock()
 	defer d.maintaining.Unlock()
 	for freed := true; ; {
-		refusal := d.tryAdmit(size, zeroing)
+		refusal := d.tryAdmit(size, p)
 		if refusal == nil {
 			return nil
 		}
@@ -38,7 +63,7 @@ func (d *Disk) admit(size int64, zeroing bool) error {
 			return fmt.Errorf("overlay %s, of %d bytes, %w", d.dir, d.Usage(), refusal)
 		}
 		var err error
-		freed, err = d.compact(8) // the guest would be refused otherwise, so even an eighth is worth freeing
+		freed, err = d.makeRoom()
 		if err != nil {
 			return err
 		}
@@ -46,16 +71,24 @@ func (d *Disk) admit(size int64, zeroing bool) error {
 }
 
 // tryAdmit takes d.appending, or says why size bytes do not fit.
-func (d *Disk) tryAdmit(size int64, zeroing bool) (refusal error) {
+func (d *Disk) tryAdmit(size int64, p purpose) (refusal error) {
 	d.appending.Lock()
 	switch {
-	case !d.check(func() bool { return d.fits(size, zeroing) }):
+	case !d.check(func() bool { return d.fits(size, p) }):
 		refusal = errAtLimit
-	case !d.policy.room.take(d.Usage(), size, zeroing):
+	case !d.policy.room.take(d.claim(), size, p == freeing):
 		refusal = errHostFull
 	default:
 		return nil
 	}
 	d.appending.Unlock()
 	return refusal
+}
+
+// claim is the usage by which the Room judges this overlay. It makes the Room keep the next checkpoint's size free as well.
+func (d *Disk) claim() int64 {
+	d.mu.RLock()
+	next := d.nextCheckpoint()
+	d.mu.RUnlock()
+	return d.Usage() + timesFree*next
 }

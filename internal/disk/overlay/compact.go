@@ -39,20 +39,55 @@ func (d *Disk) extentsOf(c checkpoint) extentWalk {
 	}
 }
 
-// liveIn returns the cost of the extents in each of c's segments.
-func (d *Disk) liveIn(c checkpoint) (map[*segment]int64, error) {
-	live := make(map[*segment]int64, len(c.segments))
+// liveData is what a segment still holds.
+type liveData struct {
+	cost  int64 // of its extents
+	joins int64 // extents that rewriting it would join to the one before
+}
+
+// joinGain is what one extent less saves: a header, and entries in two checkpoints and a spilled page that may be half empty.
+const joinGain = headerSize + 4*extentSize
+
+// liveIn returns what is live in each of c's segments.
+func (d *Disk) liveIn(c checkpoint) (map[*segment]liveData, error) {
+	live := make(map[*segment]liveData, len(c.segments))
+	var run span
+	var runIn *segment
 	return live, d.extentsOf(c)(func(e extent) error {
-		if !e.zero() {
-			live[c.segments.holding(e.body)] += e.cost()
+		if e.zero() {
+			return nil
 		}
+		s := c.segments.holding(e.body)
+		data := live[s]
+		data.cost += e.cost()
+		if s == runIn && d.continues(run, e) {
+			data.joins++
+		} else {
+			run.off = e.off
+		}
+		live[s], run.end, runIn = data, e.end, s
 		return nil
 	})
+}
+
+// continues reports whether e can share a record with a run of neighbours.
+func (d *Disk) continues(run span, e extent) bool {
+	return e.off == run.end && e.end-run.off <= d.policy.recordSize
 }
 
 // compact empties the segments of which at least one part in `parts` is garbage, emptiest first,
 // as far as there is room. It reports whether it removed any.
 func (d *Disk) compact(parts int64) (freed bool, err error) {
+	return d.compactWhere(func(size int64, live liveData) bool { return live.cost <= size-size/parts })
+}
+
+// makeRoom is compact for a guest that would be refused otherwise. Even an eighth of garbage is then worth freeing,
+// and so is a twentieth that joining would save, as it does after writes of less than 4 KiB.
+func (d *Disk) makeRoom() (freed bool, err error) {
+	return d.compactWhere(func(size int64, live liveData) bool { return live.cost <= size-size/8 || live.joins*joinGain > size/20 })
+}
+
+func (d *Disk) compactWhere(worthwhile func(size int64, live liveData) bool) (freed bool, err error) {
 	d.appending.Lock()
 	_, err = d.head() // a full head becomes a candidate
 	d.appending.Unlock()
@@ -65,16 +100,16 @@ func (d *Disk) compact(parts int64) (freed bool, err error) {
 		return false, err
 	}
 	candidates := slices.Clone(c.segments[:len(c.segments)-1])
-	slices.SortStableFunc(candidates, func(a, b *segment) int { return cmp.Compare(live[a], live[b]) })
+	slices.SortStableFunc(candidates, func(a, b *segment) int { return cmp.Compare(live[a].cost, live[b].cost) })
 	onHost := d.policy.room.Free() / 2 // the neighbours go on writing
 	d.mu.RLock()
 	room := min(onHost, max(0, d.room()), max(segmentsPerPass*d.policy.segmentSize, 2*d.tally.checkpoint))
 	d.mu.RUnlock()
 	victims := map[*segment]bool{}
 	for _, s := range candidates {
-		if size := s.end - s.start; live[s] <= min(room, size-size/parts) {
+		if live[s].cost <= room && worthwhile(s.end-s.start, live[s]) {
 			victims[s] = true
-			room -= live[s]
+			room -= live[s].cost
 		}
 	}
 	if len(victims) > 0 {
@@ -131,7 +166,7 @@ func (d *Disk) rewrite(c checkpoint, chosen func(extent) bool) error {
 		if e.zero() || !chosen(e) {
 			return nil
 		}
-		if len(run) > 0 && (e.off != run[len(run)-1].end || e.end-run[0].off > d.policy.recordSize) {
+		if len(run) > 0 && !d.continues(span{run[0].off, run[len(run)-1].end}, e) {
 			err = finishRun()
 		}
 		run = append(run, e)
@@ -191,7 +226,7 @@ func (d *Disk) saveCheckpoint() error {
 			}
 		}
 		c.segments = slices.DeleteFunc(c.segments, func(s *segment) bool {
-			unused[s.start] = live[s] == 0 && s != head
+			unused[s.start] = live[s].cost == 0 && s != head
 			return unused[s.start]
 		})
 	}

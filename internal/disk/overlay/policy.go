@@ -92,13 +92,9 @@ func (d *Disk) room() int64 {
 
 func (d *Disk) nextCheckpoint() int64 { return checkpointSize(len(d.segments)+2, d.extents.count+4) }
 
-// fits reports whether a guest may append size bytes. It must leave compaction room to move a
-// segment; zeroing, which is how a guest frees space, may go a little further.
-func (d *Disk) fits(size int64, zeroing bool) bool {
-	reserve, pages := 4*d.policy.segmentSize, len(d.extents.pages)
-	if zeroing {
-		reserve, pages = 3*d.policy.segmentSize, pages*7/8
-	}
+// fits reports whether a guest may append size bytes. It must leave compaction room to move a segment, which takes up to two.
+func (d *Disk) fits(size int64, p purpose) bool {
+	reserve, pages := (4-int64(p))*d.policy.segmentSize, len(d.extents.pages)*(8-int(p))/8
 	return size+reserve <= d.room() && d.policy.budget.allowsMorePages(pages)
 }
 

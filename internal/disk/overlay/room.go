@@ -51,15 +51,15 @@ func (r *Room) measure() {
 }
 
 // take reports whether an overlay of that usage may grow by size bytes, and counts them.
-// Zeroing, which is how a guest frees space, may use half of the reserve.
-func (r *Room) take(usage, size int64, zeroing bool) bool {
+// A record that frees space may use half of the reserve.
+func (r *Room) take(usage, size int64, frees bool) bool {
 	if r == nil {
 		return true
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	allowed := func() bool {
-		if zeroing {
+		if frees {
 			return r.free-size >= -r.reserve/2
 		}
 		return r.free-size >= (usage+size)/timesFree

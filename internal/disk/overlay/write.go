@@ -13,7 +13,7 @@ func (d *Disk) WriteAt(p []byte, off int64) error {
 		return err
 	}
 	records := length/d.policy.recordSize + 2
-	if err := d.admit(bodySize(length)+records*(headerSize+sumSize), false); err != nil {
+	if err := d.admit(bodySize(length)+records*(headerSize+sumSize), writing); err != nil {
 		return err
 	}
 	defer d.appending.Unlock()
@@ -34,7 +34,7 @@ func (d *Disk) Zero(off, length int64) error {
 	if err := d.checkRange(off, length); err != nil || length == 0 {
 		return err
 	}
-	if err := d.admit(headerSize, true); err != nil {
+	if err := d.admit(headerSize, d.purposeOfZeroing(off, length)); err != nil {
 		return err
 	}
 	defer d.appending.Unlock()
@@ -108,7 +108,7 @@ func (d *Disk) pad(head *segment) {
 	if d.end < d.padded || n <= 0 || !d.worthPadding.Load() || d.end-d.durable.Load() > d.policy.padding {
 		return
 	}
-	if !d.policy.room.take(d.Usage(), n, false) {
+	if !d.policy.room.take(d.claim(), n, false) {
 		return
 	}
 	_, _ = head.unsynced().WriteAt(zeros[:n], d.end-head.start) // the log is as good without
