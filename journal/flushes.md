@@ -6,6 +6,9 @@ durable disk now waits 8 to 23% less, which is far from half. A disk of `run` wa
 Times are from an idle virtual machine of 32 cores (AMD EPYC) with a virtio disk that has a write cache and no FUA. *Plain* is its
 ext4 without a journal. *Journalled* is ext4 on a loop device with direct I/O on top of that. Rivals ran alternately.
 
+Since these figures were taken, each flush also [syncs the mark](bugs/X2-damaged-tail-unnoticed.md), and each write
+[lengthens a receipt](bugs/N1-restart-hides-failed-sync.md).
+
 ## The work
 
 A recorded boot makes about 1,450 writes and 610 flushes, one at a time. Some 540 flushes have something new, and two thirds of those

@@ -28,7 +28,8 @@ second copy of the tree, and a third encoded. A checkpoint now walks the live ma
 Replay from its start puts that back, so the log and the mark are synced before the rename.
 
 Joining neighbouring ranges went too. It existed to keep the map small. From reading the code, it would have rewritten all
-34 GB of a guest that wrote 262,144 blocks of 128 KiB in order, in one pass that writes end up waiting for.
+34 GB of a guest that wrote 262,144 blocks of 128 KiB in order, in one pass that writes end up waiting for. It [came back](bugs/N115-small-writes-cannot-fill-limit.md)
+for one case: small writes, when the guest would be refused otherwise.
 
 ## Stalls
 
@@ -56,7 +57,7 @@ descriptor opened later. A guest that never flushes is flushed when those fill i
 
 Syncing a folder needs a descriptor, and failing to get one counted as a failed sync, which is rightly never forgotten. The two
 are now told apart. That alone would still hand the guest one EIO, after which its file system goes read-only, so the node
-also waits up to 10 s for a descriptor.
+also waits for a descriptor: at first for 10 s, and [since](bugs/N84-no-descriptors-fails-write.md) for as long as the guest does.
 
 ## Noticing loss
 
@@ -64,7 +65,7 @@ The mark was optional, because nothing synced it. An overlay with no checkpoint 
 looked new. Format 2 creates the mark durably and requires it, and syncs it whenever a flush reaches a new segment.
 
 - Syncing the mark on every flush would also notice damage to the last records after a power loss, but doubles the cost of
-  a boot's 600 flushes.
+  a boot's 600 flushes. That was [later paid](bugs/X2-damaged-tail-unnoticed.md).
 - Putting the mark inside the checkpoint would let a lost mark alone be harmless, but means overwriting part of the one file
   that is otherwise replaced atomically.
 
