@@ -24,7 +24,8 @@ const (
 func (d *Disk) purposeOfZeroing(off, length int64) purpose {
 	var gain int64
 	err := d.walk(off, off+length, func(e extent) error {
-		if gain += e.cost() + extentSize; gain >= chunkSize {
+		gain += e.cost() + extentSize
+		if gain >= chunkSize {
 			return errFound
 		}
 		return nil
