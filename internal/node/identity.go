@@ -31,12 +31,12 @@ func (n *Node) openLedger() *catalog.Ledger {
 		first.Formerly = n.self.Addr
 	}
 	return catalog.OpenLedger(catalog.LedgerConfig{
-		FS: n.vmFiles, Path: n.path("host.json"), Place: n.place(), Addr: n.self.Addr, Machine: n.machine(),
+		FS: n.vmFiles, Path: n.path("host.json"), MarkPath: n.path("vms", ".mark"), Place: n.place(), Addr: n.self.Addr, Machine: n.machine(),
 		VMs: n.digests, First: first, Log: n.log,
 	})
 }
 
-// place tells the data folder from a copy of it, and from itself with another disk mounted for the VMs.
+// place tells the data folder from a copy of it. The roots of two volumes may have one inode number, so the ledger also marks vms.
 func (n *Node) place() string {
 	machine, _ := os.ReadFile("/etc/machine-id") // a container may have none
 	place := bytes.TrimSpace(machine)

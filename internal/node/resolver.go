@@ -47,6 +47,9 @@ type knownImage struct {
 // resolve asks the origins. A name is bound for good, so while they are away an earlier answer will do.
 // The origins spare the image from gc until the caller passes it to the client's Release.
 func (r *resolver) resolve(ctx context.Context, ref catalog.Ref) (originapi.Image, error) {
+	if err := r.ledger.ReadyToAttach(); err != nil {
+		return originapi.Image{}, retry.Later(err)
+	}
 	_, err := r.ledger.Recall(ref.Name)
 	if errors.Is(err, originapi.ErrRemoved) {
 		return originapi.Image{}, err

@@ -21,11 +21,13 @@ type Hint[T any] struct {
 	path string
 	log  *slog.Logger
 
-	saving sync.Mutex // held through a write; taken before mu
+	saving  sync.Mutex // held through a write; taken before mu
+	failing bool       // under saving: the last write failed
 
 	mu      sync.Mutex
 	value   T           // replaced, never changed in place
 	pending *time.Timer // nil unless value is newer than the file
+	closed  bool
 }
 
 // OpenHint loads the last saved value, or starts with the zero value.
@@ -49,12 +51,31 @@ func (h *Hint[T]) Update(change func(old T) T) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	h.value = change(h.value)
-	if h.pending == nil {
+	h.schedule()
+}
+
+// schedule sees to a save. The caller holds mu.
+func (h *Hint[T]) schedule() {
+	if h.pending == nil && !h.closed {
 		h.pending = time.AfterFunc(saveDelay, h.Flush)
 	}
 }
 
-// Flush saves any change now.
+// Close saves any change, for the last time.
+func (h *Hint[T]) Close() {
+	h.Flush()
+	h.saving.Lock()
+	defer h.saving.Unlock()
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.closed = true
+	if h.pending != nil {
+		h.pending.Stop()
+		h.pending = nil
+	}
+}
+
+// Flush saves any change now, and tries again later if that fails.
 func (h *Hint[T]) Flush() {
 	h.saving.Lock()
 	defer h.saving.Unlock()
@@ -66,7 +87,14 @@ func (h *Hint[T]) Flush() {
 		return
 	}
 	pending.Stop()
-	if err := statefile.Write(h.disk, h.path, version, value); err != nil {
-		h.log.Warn("could not save", "file", h.path, "err", err)
+	err := statefile.Write(h.disk, h.path, version, value)
+	if err != nil && !h.failing {
+		h.log.Warn("could not save; trying again", "file", h.path, "err", err)
+	}
+	h.failing = err != nil
+	if h.failing {
+		h.mu.Lock()
+		defer h.mu.Unlock()
+		h.schedule()
 	}
 }

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io/fs"
 	"log/slog"
-	"maps"
 	"regexp"
 	"slices"
 	"sync"
@@ -31,6 +30,8 @@ var IsID = regexp.MustCompile(`^[A-Z2-7]{16}$`).MatchString
 type LedgerConfig struct {
 	FS   vfs.FS
 	Path string
+	// MarkPath is a file beside the VMs' disks, which shows whether they are on the same volume as before.
+	MarkPath string
 	// A folder that turns up with another Place, Addr or Machine may be a copy, and so is another host.
 	Place   string
 	Addr    string
@@ -46,6 +47,7 @@ type LedgerConfig struct {
 type Page struct {
 	ID      string  `json:"id"`
 	Place   string  `json:"place"`
+	Mark    string  `json:"mark,omitempty"`
 	Addr    string  `json:"addr,omitempty"`
 	Machine Machine `json:"machine,omitzero"`
 	Trail   Trail   `json:"trail,omitempty"`
@@ -64,10 +66,12 @@ type Ledger struct {
 	saving, stating sync.Mutex
 
 	mu      sync.Mutex
-	page    Page // its slices are replaced, never changed in place
+	page    Page // its slices are replaced, never changed in place; it has no ID until the file has been read
 	unsaved bool
+	savedID string                    // page.ID as on disk
+	begun   bool                      // this run is on disk
 	saved   []string                  // page.Removed as on disk
-	trail   Trail                     // page.Trail, without what a crash would lose of this run's step
+	trail   Trail                     // page.Trail as on disk, since the next run must continue whatever origins hear
 	doomed  map[string][]store.Record // by origin: the removed images that it still holds
 	taken   map[piece.Name]int        // images on their way to a VM
 	version uint64
@@ -78,24 +82,77 @@ type Ledger struct {
 // OpenLedger reads a ledger. One that is absent, damaged or copied makes a new host, and gc goes on
 // sparing whatever the old one could have attached.
 func OpenLedger(config LedgerConfig) *Ledger {
+	l := &Ledger{config: config, doomed: map[string][]store.Record{}, taken: map[piece.Name]int{}, changed: make(chan struct{})}
+	_ = l.Save() // a failing disk must not stop the host's VMs, and the next Save tries again
+	return l
+}
+
+// load begins a run. A file that cannot be read may well be sound, so that makes no new host. The caller holds saving.
+func (l *Ledger) load() error {
+	config := l.config
 	page, err := statefile.Read[Page](config.FS, config.Path, fileVersion)
 	if errors.Is(err, fs.ErrNotExist) {
 		page = config.First
-	} else if err != nil {
+	} else if errors.Is(err, statefile.ErrDamaged) {
 		config.Log.Warn("starting as a new host", "err", err)
+	} else if err != nil {
+		return err
 	}
-	moved := page.Place != config.Place || page.Addr != "" && page.Addr != config.Addr || !config.Machine.follows(page.Machine)
+	mark, err := readMark(config.FS, config.MarkPath)
+	if err != nil {
+		return err
+	}
+	moved := page.Place != config.Place || page.Addr != "" && page.Addr != config.Addr || !config.Machine.follows(page.Machine) ||
+		page.Mark != "" && page.Mark != mark
 	if len(page.Trail) >= maxTrailRuns { // it can no longer show what it has been through
 		moved, page.Trail = true, nil
 	}
-	page.Start, page.Trail, page.Addr, page.Machine = page.Start+versionsPerRun, page.Trail.started(), config.Addr, config.Machine
-	l := &Ledger{config: config, page: page, unsaved: true, saved: page.Removed, trail: page.Trail, version: page.Start,
-		doomed: map[string][]store.Record{}, taken: map[piece.Name]int{}, changed: make(chan struct{})}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	// Until it is saved, this run speaks as the end of the last, which the next one outranks and continues.
+	l.savedID, l.saved, l.trail, l.version = page.ID, page.Removed, page.Trail, page.Start+versionsPerRun/2
+	page.Start, page.Trail, page.Addr, page.Machine, page.Mark = page.Start+versionsPerRun, page.Trail.started(), config.Addr, config.Machine, mark
+	l.page, l.unsaved = page, true
 	if page.ID == "" || moved {
-		l.Renew(page.ID)
+		l.renew()
 	}
-	_ = l.Save() // a full disk must not stop the host's VMs, and the next Save says so
-	return l
+	return nil
+}
+
+// readMark returns the random text in a file, which it makes if there is none. A volume with no room for it has the mark "".
+func readMark(disk vfs.FS, path string) (string, error) {
+	if path == "" {
+		return "", nil
+	}
+	mark, err := statefile.Read[string](disk, path, fileVersion)
+	if !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, statefile.ErrDamaged) {
+		return mark, err
+	}
+	mark = rand.Text()
+	if statefile.Write(disk, path, fileVersion, mark) != nil {
+		mark = ""
+	}
+	return mark, nil
+}
+
+// ReadyToSpeak fails until the host's ID is on its disk. Origins would wait for ever for one that a restart had lost.
+func (l *Ledger) ReadyToSpeak() error { return l.await(func() bool { return true }) }
+
+// ReadyToAttach also needs this run on the disk, so that a copy from before it cannot speak for the attach.
+func (l *Ledger) ReadyToAttach() error { return l.await(func() bool { return l.begun }) }
+
+// await saves the ledger, unless its ID is saved and a condition holds. That runs under mu.
+func (l *Ledger) await(condition func() bool) error {
+	l.mu.Lock()
+	ready := l.savedID != "" && l.savedID == l.page.ID && condition()
+	l.mu.Unlock()
+	if ready {
+		return nil
+	}
+	if err := l.Save(); err != nil {
+		return fmt.Errorf("the host cannot read or save its identity: %w", err)
+	}
+	return nil
 }
 
 // Pass makes the next statement outrank the last, and a version that an origin has. That undoes a mistaken forget.
@@ -104,7 +161,7 @@ func (l *Ledger) Pass(version uint64) {
 	defer l.mu.Unlock()
 	l.said = nil
 	if version > l.version {
-		l.version, l.page.Start, l.unsaved = version, version, true
+		l.version, l.page.Start, l.unsaved = version, max(l.page.Start, version), true
 	}
 }
 
@@ -121,9 +178,13 @@ func (l *Ledger) Accepted() {
 func (l *Ledger) Renew(shared string) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if l.page.ID != shared {
-		return
-	} else if shared != "" {
+	if l.page.ID == shared {
+		l.renew()
+	}
+}
+
+func (l *Ledger) renew() {
+	if l.page.ID != "" {
 		l.page.Formerly, l.page.Known = "", nil
 	}
 	l.page.ID, l.page.Place, l.unsaved = rand.Text()[:16], l.config.Place, true
@@ -140,6 +201,11 @@ func (l *Ledger) Page() Page {
 func (l *Ledger) Save() error {
 	l.saving.Lock()
 	defer l.saving.Unlock()
+	if l.Page().ID == "" {
+		if err := l.load(); err != nil {
+			return err
+		}
+	}
 	l.mu.Lock()
 	page, unsaved := l.page, l.unsaved
 	l.unsaved = false
@@ -151,11 +217,15 @@ func (l *Ledger) Save() error {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.unsaved = l.unsaved || err != nil
-	if err == nil && (len(l.saved) != len(page.Removed) || !slices.Equal(l.trail, page.Trail)) {
+	if err != nil {
+		return err
+	}
+	l.savedID, l.begun, l.version = page.ID, true, max(l.version, page.Start)
+	if !slices.Equal(l.saved, page.Removed) || !slices.Equal(l.trail, page.Trail) {
 		l.saved, l.trail = page.Removed, page.Trail
 		l.announce()
 	}
-	return err
+	return nil
 }
 
 // Changed returns a channel that is closed when a statement or a Save is due.
@@ -207,7 +277,11 @@ func (l *Ledger) Witness(news Hearsay) {
 func (l *Ledger) Unknow(name string) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.page.Known, l.unsaved = slices.DeleteFunc(slices.Clone(l.page.Known), func(r store.Record) bool { return r.Name == name }), true
+	l.page.Known, l.unsaved = without(l.page.Known, name), true
+}
+
+func without(records []store.Record, name string) []store.Record {
+	return slices.DeleteFunc(slices.Clone(records), func(r store.Record) bool { return r.Name == name })
 }
 
 func listed(sorted []string, name string) bool {
@@ -236,14 +310,13 @@ func (l *Ledger) recall(name string) (store.Record, error) {
 func (l *Ledger) Take(record store.Record) error {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	switch known, err := l.recall(record.Name); {
-	case errors.Is(err, store.ErrNotFound):
-		l.page.Known, l.unsaved = append([]store.Record{record}, l.page.Known[:min(len(l.page.Known), maxKnown-1)]...), true
-	case err != nil:
-		return err
-	case known.Digest != record.Digest:
+	if known, err := l.recall(record.Name); err == nil && known.Digest != record.Digest {
 		return Disputed(record.Name, known.Digest, record.Digest)
+	} else if errors.Is(err, store.ErrRemoved) {
+		return err
 	}
+	others := without(l.page.Known, record.Name)
+	l.page.Known = append([]store.Record{record}, others[:min(len(others), maxKnown-1)]...)
 	l.page.Trail, l.unsaved = l.page.Trail.took(), true // a copy made before now must not speak for this use
 	l.taken[record.Digest]++
 	l.announce()
@@ -258,40 +331,4 @@ func (l *Ledger) Drop(digest piece.Name) {
 	if l.taken[digest] <= 0 {
 		delete(l.taken, digest)
 	}
-}
-
-// Statement says what the host uses, and which removed images it has done with.
-func (l *Ledger) Statement() Caller {
-	l.stating.Lock()
-	defer l.stating.Unlock()
-	now := l.survey()
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	if l.said == nil || now.Hearsay != l.said.Hearsay || !slices.Equal(now.Trail, l.said.Trail) ||
-		!slices.Equal(now.Uses, l.said.Uses) || !slices.Equal(now.Released, l.said.Released) {
-		l.version++
-		now.Version, l.said = l.version, &now
-	}
-	return Caller{l.page.ID, *l.said}
-}
-
-func (l *Ledger) survey() Statement {
-	// An image goes from not being removed to being taken, and then to having a VM. Read in that order, none is missed.
-	l.mu.Lock()
-	c := Statement{Addr: l.config.Addr, Hearsay: l.page.Hearsay, Trail: l.trail}
-	saved, uses, doomed := l.saved, slices.Collect(maps.Keys(l.taken)), slices.Concat(slices.Collect(maps.Values(l.doomed))...)
-	l.mu.Unlock()
-	uses = append(uses, l.config.VMs()...)
-	slices.SortFunc(uses, compareDigests)
-	c.Uses = slices.Compact(uses)
-	if len(uses) > 0 && uses[0] == (piece.Name{}) {
-		c.Uses = c.Uses[1:]
-		return c // that disk may stand on anything
-	}
-	inUse := map[string]bool{}
-	for _, record := range doomed {
-		inUse[record.Name] = inUse[record.Name] || slices.Contains(c.Uses, record.Digest)
-	}
-	c.Released = slices.DeleteFunc(sortedKeys(inUse), func(name string) bool { return inUse[name] || !listed(saved, name) })
-	return c
 }

@@ -127,6 +127,9 @@ func (f *following) follow(ctx context.Context, origin string) {
 // checkIn runs one check-in until it breaks.
 func (f *following) checkIn(ctx context.Context, origin string, welcomed func()) error {
 	ledger := f.client.ledger
+	if err := ledger.ReadyToSpeak(); err != nil {
+		return err
+	}
 	hello := Hello{Self: f.Self, Run: f.run, Caller: ledger.Statement(), Formerly: ledger.Page().Formerly}
 	if f.Report != nil {
 		hello.Self.Drain = f.Report().Drain

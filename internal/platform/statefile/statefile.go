@@ -17,7 +17,8 @@ import (
 // damagedSuffix ends the name under which ReadOrSetAside keeps a damaged file.
 const damagedSuffix = ".damaged"
 
-var errDamaged = errors.New("damaged")
+// ErrDamaged means that a file was read, and is not as it was written.
+var ErrDamaged = errors.New("damaged")
 
 // envelope is the form of every such file; see docs/formats/vm.md.
 type envelope struct {
@@ -62,13 +63,13 @@ func Read[T any](disk vfs.FS, path string, versions ...int) (T, error) {
 	}
 	var file envelope
 	if json.Unmarshal(data, &file) != nil || file.sum() != file.CRC32 {
-		return zero, fmt.Errorf("%s is %w: its checksum does not match", path, errDamaged)
+		return zero, fmt.Errorf("%s is %w: its checksum does not match", path, ErrDamaged)
 	}
 	if !slices.Contains(versions, file.Version) {
 		return zero, fmt.Errorf("%s has format version %d, and this Swarmboot reads version %d", path, file.Version, versions[len(versions)-1])
 	}
 	if err := json.Unmarshal(file.Body, &value); err != nil {
-		return zero, fmt.Errorf("%s is %w: %w", path, errDamaged, err)
+		return zero, fmt.Errorf("%s is %w: %w", path, ErrDamaged, err)
 	}
 	return value, nil
 }
@@ -79,7 +80,7 @@ func ReadOrSetAside[T any](disk vfs.FS, path string, version int, log *slog.Logg
 	switch {
 	case errors.Is(err, fs.ErrNotExist):
 		return value, nil
-	case errors.Is(err, errDamaged):
+	case errors.Is(err, ErrDamaged):
 		log.Warn("setting a damaged file aside", "file", path)
 		return value, disk.Rename(path, path+damagedSuffix)
 	}
