@@ -90,7 +90,7 @@ func TestBadAttachesLeaveNothingBehind(t *testing.T) {
 			t.Errorf("%v is not worth retrying", err)
 		}
 	}
-	for folder, want := range map[string]int{"vms": 1, socketFolder: 2} {
+	for folder, want := range map[string]int{"vms": 2, socketFolder: 2} { // vms also has its mark
 		if entries := must.Get(os.ReadDir(h.node.path(folder))); len(entries) != want {
 			t.Errorf("%s holds %v", folder, entries)
 		}

@@ -31,8 +31,8 @@ func TestDetachSparesAConnectedDiskAndCanBeRepeated(t *testing.T) {
 	if client.ReadAt(make([]byte, 1), 0) == nil {
 		t.Error("the client still reads")
 	}
-	for _, folder := range []string{"vms", socketFolder} {
-		if entries := must.Get(os.ReadDir(h.node.path(folder))); len(entries) != 0 {
+	for folder, want := range map[string]int{"vms": 1, socketFolder: 0} { // vms has its mark
+		if entries := must.Get(os.ReadDir(h.node.path(folder))); len(entries) != want {
 			t.Errorf("%s holds %v", folder, entries)
 		}
 	}

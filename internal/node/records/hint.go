@@ -61,6 +61,15 @@ func (h *Hint[T]) schedule() {
 	}
 }
 
+// Hurry saves any change at once, in the background.
+func (h *Hint[T]) Hurry() {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if h.pending != nil {
+		h.pending.Reset(0)
+	}
+}
+
 // Close saves any change, for the last time.
 func (h *Hint[T]) Close() {
 	h.Flush()

@@ -91,11 +91,12 @@ func OpenLedger(config LedgerConfig) *Ledger {
 func (l *Ledger) load() error {
 	config := l.config
 	page, err := statefile.Read[Page](config.FS, config.Path, fileVersion)
-	if errors.Is(err, fs.ErrNotExist) {
+	switch {
+	case errors.Is(err, fs.ErrNotExist):
 		page = config.First
-	} else if errors.Is(err, statefile.ErrDamaged) {
+	case errors.Is(err, statefile.ErrDamaged):
 		config.Log.Warn("starting as a new host", "err", err)
-	} else if err != nil {
+	case err != nil:
 		return err
 	}
 	mark, err := readMark(config.FS, config.MarkPath)
