@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"os"
 	"slices"
 
 	"github.com/dustin/go-humanize/english"
@@ -32,8 +31,8 @@ type damagedImage struct {
 }
 
 func (c *verifyCommand) Run(e *env) error {
-	if _, err := os.Stat(c.Store); err != nil {
-		return fmt.Errorf("no store: %w", err)
+	if err := store.CheckExists(vfs.OS, c.Store); err != nil {
+		return err
 	}
 	st, err := store.Open(vfs.OS, c.Store)
 	if err != nil {
@@ -44,8 +43,16 @@ func (c *verifyCommand) Run(e *env) error {
 	if err != nil {
 		return err
 	}
+	named, failures := catalog.Saved{FS: vfs.OS, Dir: c.Store}.Check()
+	if failures != nil {
+		failures = fmt.Errorf("the store's catalogue needs another origin's, or a backup: %w", failures)
+	}
+	for _, record := range named {
+		if _, err := st.Image(record.Name); errors.Is(err, store.ErrNotFound) {
+			found = append(found, store.Damage{Name: record.Name, Record: record, Reason: "the catalogue lists it, and the store has no record of it"})
+		}
+	}
 	result := verifyResult{Damaged: []damagedImage{}}
-	var failures error
 	for _, damage := range found {
 		err := c.repair(e, st, damage)
 		if err != nil {
@@ -101,6 +108,11 @@ func neededDigests(e *env, st *store.Store, dir string) ([]piece.Name, error) {
 }
 
 func (c *verifyCommand) repair(e *env, st *store.Store, damage store.Damage) error {
+	if damage.Record.Name != "" && !damage.Removed && len(damage.Pieces) == 0 { // it may lack only its record
+		if lacking, err := st.Damaged(e.ctx, damage.Record); err == nil && len(lacking) == 0 {
+			return st.Restore(damage.Record)
+		}
+	}
 	client, err := c.Farm.connect("")
 	if err != nil {
 		return errors.New(err.Error()) // the exit code tells of the damage, not of the flags

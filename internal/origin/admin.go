@@ -162,7 +162,7 @@ func (o *Origin) shelve(record store.Record) error {
 	var reserving sync.WaitGroup
 	defer reserving.Wait()
 	reserving.Go(func() { _ = o.keepRoom() }) // the timer logs any failure
-	if err := o.store.WithRoom(func() error { return o.store.Restore(record) }); err != nil {
+	if err := o.store.WithSpareRoom(func() error { return o.store.Restore(record) }); err != nil {
 		return err
 	}
 	o.census.sawWhole(record.Digest)

@@ -1,6 +1,7 @@
 package origin
 
 import (
+	"bytes"
 	"context"
 	"os"
 	"path/filepath"
@@ -27,6 +28,20 @@ func (r *rig) awaitCheck() {
 func (s *site) empty(pattern string) {
 	for _, path := range must.Get(filepath.Glob(filepath.Join(s.dir, pattern))) {
 		must.Pass(s.rig.t, os.RemoveAll(path))
+	}
+}
+
+// spoil damages every copy of the piece with which an image of random bytes ends.
+func (r *rig) spoil(image []byte) {
+	end := image[len(image)-64:]
+	for _, s := range r.origins {
+		for _, path := range s.packs() {
+			file := must.Get(os.OpenFile(path, os.O_WRONLY, 0))
+			if at := bytes.Index(must.Get(os.ReadFile(path)), end); at >= 0 {
+				must.Get(file.WriteAt([]byte{^end[0]}, int64(at)))
+			}
+			must.Pass(r.t, file.Close())
+		}
 	}
 }
 
@@ -59,9 +74,7 @@ func TestTheCheckReadsEveryOrigin(t *testing.T) {
 	if must.Pass(t, err); !r.origins[0].has("rc") || read < 2<<20 {
 		t.Errorf("it passed a rotten store, after %d bytes", read)
 	}
-	r.origins[0].rot()
-	r.origins[1].rot()
-	r.origins[0].empty("packs/*")
+	r.spoil(randomImage(1, 1<<20))
 	wantRetry(t, r.check())
 }
 
@@ -124,7 +137,8 @@ func TestAnImageInUseIsCopiedAlthoughItHasNoRecord(t *testing.T) {
 func TestACommitRestsOnNoUnreadPiece(t *testing.T) {
 	t.Parallel()
 	r := rigOnRealDisks(t, 2)
-	parent := r.publish("rc", randomImage(1, 1<<20))
+	image := randomImage(1, 1<<20)
+	parent := r.publish("rc", image)
 	commit := func(ctx context.Context, name string) error {
 		u := must.Get(r.client(keys.Publisher).Upload(ctx, 0))
 		defer u.Close()
@@ -135,7 +149,6 @@ func TestACommitRestsOnNoUnreadPiece(t *testing.T) {
 	if must.Pass(t, commit(t.Context(), "first")); !r.origins[1].has("first") {
 		t.Error("the commit rests on a damaged piece")
 	}
-	r.origins[0].rot()
-	r.origins[1].rot()
+	r.spoil(image)
 	wantRetry(t, commit(t.Context(), "second"))
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -57,7 +58,7 @@ func (o *Origin) publishers() string {
 		who = append(who, description.(string))
 	}
 	slices.Sort(who)
-	return cmp.Or(strings.Join(who, ", "), "one with --store, on the origin's machine")
+	return cmp.Or(strings.Join(who, ", "), "one with --store on the origin's machine, or a copy from another origin")
 }
 
 // keepRoom tops up the store's reserve.
@@ -73,7 +74,11 @@ func (o *Origin) plan(ctx context.Context, q catalog.Quorum, c originapi.Collect
 		c.Assume = nil
 	}
 	for began := time.Now(); ; retry.Sleep(ctx, releasePatience/100) {
+		unreadable, listErr := o.store.UnreadableRemoved() // before the meeting, which makes the hosts' claims final
 		plan, spares, err := o.catalog.Collectable(ctx, q, c.Assume)
+		err = errors.Join(err, listErr)
+		plan.Free = append(plan.Free, o.catalog.Unclaimed(slices.Collect(maps.Keys(unreadable)))...)
+		plan.Named = o.catalog.Unrecorded()
 		up, expected, firm := o.visits.up(), map[string]bool{}, map[string]bool{}
 		for i, spare := range spares {
 			spares[i].Up = up[spare.ID]

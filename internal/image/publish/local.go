@@ -15,6 +15,8 @@ type local struct {
 	store  *store.Store
 	writer *store.Writer
 	names  Catalogue
+
+	interrupted func() error
 }
 
 // Catalogue is what a store's origin has saved of the farm's names. Each call reads it anew.
@@ -55,7 +57,7 @@ func ToFarmStore(ctx context.Context, disk vfs.FS, dir string, names Catalogue) 
 		finder.Close()
 		return nil, err
 	}
-	return &local{Finder: finder, store: s, writer: writer, names: names}, nil
+	return &local{Finder: finder, store: s, writer: writer, names: names, interrupted: ctx.Err}, nil
 }
 
 // Image asks the store's files only about what the catalogue has yet to take in.
@@ -92,6 +94,7 @@ func (l *local) Finish(ctx context.Context, r store.Record) (store.Record, error
 	if err != nil {
 		return store.Record{}, err
 	}
+	_ = l.store.Reserve(ctx) // the disk may be full before an origin first starts on it
 	return l.bind(ctx, r)
 }
 
@@ -115,6 +118,9 @@ func (l *local) bind(ctx context.Context, r store.Record) (store.Record, error) 
 }
 
 func (l *local) Close() {
+	if l.interrupted() != nil {
+		_ = l.writer.Commit() // for the repeat, which otherwise starts again
+	}
 	l.writer.Abort()
 	l.Finder.Close()
 	l.store.Close()

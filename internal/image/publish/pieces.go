@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"slices"
 	"sync"
 
@@ -22,24 +23,37 @@ type pieceMaker struct {
 	codec piece.Codec // for new pieces
 
 	bound store.Record // what the name already stands for, if index is set
+	pages *lossyPages
 	index *index.Index
 }
+
+// codecNames are for store.Record's Codec.
+var codecNames = map[piece.Codec]string{piece.LZ4: "lz4", piece.ZstdSmall: "zstd-small"}
 
 // newPieceMaker takes what the name already stands for, or nil.
 func newPieceMaker(to Destination, codec piece.Codec, bound *store.Record) *pieceMaker {
 	if bound == nil {
 		return &pieceMaker{to: to, codec: codec}
 	}
-	if codec == piece.Libzstd && !bound.Libzstd {
-		codec = piece.Zstd // for the pieces whose names were lost with the index
+	// The pieces whose names were lost with the index must be encoded as they were.
+	if bound.Libzstd {
+		codec = piece.Libzstd
+	} else if codec == piece.Libzstd {
+		codec = piece.Zstd
 	}
-	return &pieceMaker{to: to, codec: codec, bound: *bound, index: index.New(&lossyPages{from: to}, bound.Digest, bound.Size)}
+	for known, name := range codecNames {
+		if name == bound.Codec {
+			codec = known
+		}
+	}
+	pages := &lossyPages{from: to}
+	return &pieceMaker{to: to, codec: codec, bound: *bound, pages: pages, index: index.New(pages, bound.Digest, bound.Size)}
 }
 
 // lossyPages asks only once for a page that is lost.
 type lossyPages struct {
 	from piece.Source
-	lost sync.Map // set of names
+	lost sync.Map // by name, whether the page is only withheld from this publisher
 }
 
 func (p *lossyPages) Get(ctx context.Context, ref piece.Ref, need piece.Need) ([]byte, error) {
@@ -48,7 +62,7 @@ func (p *lossyPages) Get(ctx context.Context, ref piece.Ref, need piece.Need) ([
 	}
 	stored, err := p.from.Get(ctx, ref, need)
 	if errors.Is(err, store.ErrNotFound) {
-		p.lost.Store(ref.Name, nil)
+		p.lost.Store(ref.Name, errors.Is(err, fs.ErrPermission))
 	}
 	return stored, err
 }
@@ -116,6 +130,28 @@ func (m *pieceMaker) remake(ctx context.Context, buf, plain []byte, wanted piece
 		return nil, store.ErrNotFound
 	}
 	return stored, nil
+}
+
+// mismatch is the error for a publish that arrived at another digest. Without the index, that does not show other bytes.
+func (m *pieceMaker) mismatch(bound store.Record) error {
+	if m.pages != nil {
+		for _, withheld := range m.pages.lost.Range {
+			if withheld == false {
+				return unsureError{bound}
+			}
+		}
+	}
+	return taken(bound)
+}
+
+type unsureError struct{ bound store.Record }
+
+func (e unsureError) Unwrap() error { return store.ErrTaken }
+
+func (e unsureError) Error() string {
+	return fmt.Sprintf("%s has the digest %s, and this input gives another. Its index, which says how each piece was compressed, is not there to be read: "+
+		"either this is another file, or the image had pieces of another --codec or of a Swarmboot built with a C compiler. "+
+		"Repair it with `swarmboot verify`, or publish under a new name", e.bound.Name, e.bound.Digest)
 }
 
 // taken is the error for a publish that did not arrive at the image that its name stands for.

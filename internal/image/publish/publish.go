@@ -64,7 +64,7 @@ type Destination interface {
 	// Finish makes the pieces durable and then binds the name. It chooses the parent if r has none,
 	// and returns the record that stands, which is an earlier one if this publish is a repeat.
 	Finish(ctx context.Context, r store.Record) (store.Record, error)
-	// Close discards whatever was not finished.
+	// Close gives no name to what was not finished.
 	Close()
 }
 
@@ -89,19 +89,6 @@ func Run(ctx context.Context, c Config) (store.Record, error) {
 	}
 	defer to.Close()
 
-	r := store.Record{Name: c.Name}
-	if c.Patch != nil {
-		if err := c.Patch.checkParent(ctx, to); err != nil {
-			return store.Record{}, err
-		}
-		r.Parent, r.Commit = c.Patch.Digest, true
-	} else if c.Parent != "" {
-		parent, err := to.Image(ctx, c.Parent)
-		if err != nil {
-			return store.Record{}, fmt.Errorf("parent: %w", err)
-		}
-		r.Parent = parent.Digest
-	}
 	// What can be known about the name is checked before the long work, and again before anything is kept.
 	bound, err := boundTo(ctx, to, c.Name)
 	if err != nil {
@@ -109,8 +96,21 @@ func Run(ctx context.Context, c Config) (store.Record, error) {
 	} else if bound != nil && in.size >= 0 && bound.Size != in.size {
 		return store.Record{}, store.Taken(*bound)
 	}
+	r := store.Record{Name: c.Name}
+	if c.Patch != nil {
+		if err := c.Patch.checkParent(ctx, to); err != nil {
+			return store.Record{}, err
+		}
+		r.Parent, r.Commit = c.Patch.Digest, true
+	} else if c.Parent != "" && bound == nil { // a repeat keeps the parent that it has, which may be gone
+		parent, err := to.Image(ctx, c.Parent)
+		if err != nil {
+			return store.Record{}, fmt.Errorf("parent: %w", err)
+		}
+		r.Parent = parent.Digest
+	}
 	maker := newPieceMaker(to, cmp.Or(c.Codec, piece.Libzstd), bound)
-	r.Libzstd = maker.codec == piece.Libzstd && piece.HasLibzstd
+	r.Libzstd, r.Codec = maker.codec == piece.Libzstd && piece.HasLibzstd, codecNames[maker.codec]
 	r.Digest, r.Size, err = encode(ctx, in, maker, c.Progress)
 	if err != nil {
 		return store.Record{}, err
@@ -125,7 +125,7 @@ func Run(ctx context.Context, c Config) (store.Record, error) {
 	if err != nil {
 		return store.Record{}, err
 	} else if bound != nil && bound.Digest != r.Digest {
-		return store.Record{}, taken(*bound)
+		return store.Record{}, maker.mismatch(*bound)
 	}
 	if r.Parent == r.Digest {
 		r.Parent = piece.Name{}

@@ -284,12 +284,16 @@ func TestFailuresLeaveNothingHalfMade(t *testing.T) {
 		{Config{Name: "a", Stream: bytes.NewReader(data), SHA256: &piece.Name{1}}, "has SHA-256 " + piece.Sum(data).String()},
 		{Config{Name: "a", Stream: broken(io.ErrUnexpectedEOF)}, "unexpected EOF"},
 		{Config{Name: "a", Path: path, Progress: func(Progress) { _ = os.Truncate(path, 4<<20) }}, "changed while"},
-		{Config{Name: "a", Stream: io.MultiReader(bytes.NewReader(data), stalled), Progress: func(Progress) { interrupt() }}, "canceled"},
 	} {
 		_, _, err := run(ctx, disk, c.Config)
 		if mustSay(t, err, c.want); disk.Used() != used {
 			t.Fatalf("%q left %d bytes", c.want, disk.Used()-used)
 		}
+	}
+	_, _, err := run(ctx, disk, Config{Name: "a", Stream: io.MultiReader(bytes.NewReader(data), stalled), Progress: func(Progress) { interrupt() }})
+	mustSay(t, err, "canceled")
+	if records, staged := must.Get(disk.ReadDir("store/images")), must.Get(disk.ReadDir("store/incoming")); len(records) != 1 || len(staged) > 0 {
+		t.Fatalf("an interruption, which keeps only whole packs, left %v and %v", records, staged)
 	}
 	mustRun(t, disk, Config{Name: "a", Path: writeSparse(t, data), SHA256: new(piece.Sum(data))})
 	mustRun(t, disk, Config{Name: "a", Stream: bytes.NewReader(data), SHA256: new(piece.Sum(data))})

@@ -21,7 +21,7 @@ func Claim(disk vfs.FS, dir string) (release func(), err error) {
 	if disk != vfs.OS { // no other file system is shared between processes
 		return func() {}, nil
 	}
-	if err := (&Store{fs: disk, dir: dir}).keepPrivate(); err != nil {
+	if err := (&Store{fs: inheriting{disk}, dir: dir}).keepPrivate(); err != nil {
 		return nil, err
 	}
 	release, err = (&folderLock{path: dir}).try(exclusive)
@@ -34,7 +34,7 @@ func Claim(disk vfs.FS, dir string) (release func(), err error) {
 // keepPrivate makes the store's folder and shuts other users out of it. The files keep their modes,
 // so that an origin can read what root publishes.
 func (s *Store) keepPrivate() error {
-	if s.fs != vfs.OS {
+	if _, isReal := s.fs.(inheriting); !isReal {
 		return nil
 	}
 	_, absent := os.Stat(s.dir)
@@ -53,7 +53,9 @@ func (s *Store) keepPrivate() error {
 	}
 	// The folder, perhaps /srv or /tmp, has other uses.
 	for _, folder := range ownFolders {
-		if err := os.MkdirAll(s.path(folder), 0o700); err != nil {
+		if err := s.fs.MkdirAll(s.path(folder), 0o700); vfs.NoRoom(err) {
+			continue // a full store still serves
+		} else if err != nil {
 			return err
 		}
 		closeToOthers(s.path(folder))
@@ -62,7 +64,7 @@ func (s *Store) keepPrivate() error {
 }
 
 func foreign(name string) bool {
-	return !slices.Contains(ownFolders, name) && name != "lost+found" && !strings.Contains(name, ".json")
+	return !slices.Contains(ownFolders, name) && name != "lost+found" && name != "probe" && !strings.Contains(name, ".json")
 }
 
 // closeToOthers spares a group that may write, since that is how a publisher shares a store.

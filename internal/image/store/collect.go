@@ -4,13 +4,11 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"maps"
 	"slices"
 	"strings"
 	"time"
 
-	"swarmboot/internal/image/index"
 	"swarmboot/internal/image/piece"
 )
 
@@ -40,6 +38,7 @@ type Report struct {
 type Plan struct {
 	Free   []string     // removed images; a dry run takes these names as removed
 	Keep   []piece.Name // digests in use, with or without a record
+	Named  []Record     // the catalogue's images whose records are not in the store
 	DryRun bool
 }
 
@@ -48,7 +47,7 @@ type collection struct {
 	*Store
 	table  *table
 	fates  []fate // parallels table.entries; set on a piece's first entry
-	whole  bool   // every needed piece is in the table
+	whole  bool   // every needed piece is in the table, and none is known to be damaged
 	report Report
 }
 
@@ -61,7 +60,8 @@ const (
 )
 
 // Collect frees the space of a plan's images, and of uploads abandoned for a day. It needs a moment with
-// no publish, and holds up new ones only from then on. It deletes nothing if damage hides what an image needs.
+// no publish, and holds up new ones only from then on. It deletes nothing while a live image is damaged, or while
+// anything that may tell what an image needs cannot be read.
 func (s *Store) Collect(ctx context.Context, plan Plan) (Report, error) {
 	mode := exclusive
 	if plan.DryRun {
@@ -95,63 +95,36 @@ func (s *Store) Collect(ctx context.Context, plan Plan) (Report, error) {
 	return c.report, c.sweep(ctx, doomed, live)
 }
 
-// mark sets the fates.
-func (c *collection) mark(ctx context.Context, plan Plan) error {
-	images, err := c.readRecords()
-	if err != nil {
-		return err
-	}
-	const advice = "nothing was deleted, because what it needs is unknown; repair or remove it first"
-	for name, err := range images.unreadable {
-		return fmt.Errorf("image %s: %s: %w", name, advice, err)
-	}
-	keep := slices.Clone(plan.Keep)
-	for i, r := range slices.Concat(images.removed, images.live) {
-		switch free := slices.Contains(plan.Free, r.Name); {
-		case i >= len(images.removed) && (!free || !plan.DryRun):
-			if err := c.markImage(ctx, r.Digest, needed, true); err != nil {
-				return fmt.Errorf("image %s: %s: %w", r.Name, advice, err)
-			}
-		case !free || slices.Contains(plan.Keep, r.Digest):
-			c.report.Spared = append(c.report.Spared, r.Name)
-			keep = append(keep, r.Digest)
-		default:
-			c.report.Images = append(c.report.Images, r.Name)
-			_ = c.markImage(ctx, r.Digest, retired, false) // what damage hides goes after uploadGrace
+// uploads finds the packs that may be an unfinished upload's: they are young, and no image has most of their bytes.
+// The unclaimed pieces of any other are what an earlier collection left of a removed image.
+func (c *collection) uploads() map[uint32]bool {
+	claimed, first := map[uint32]int64{}, 0
+	for i, e := range c.table.entries {
+		if e.key != c.table.entries[first].key {
+			first = i
+		}
+		if c.fates[first] != unclaimed {
+			claimed[e.pack] += int64(e.size)
 		}
 	}
-	for _, digest := range keep {
-		if err := c.markImage(ctx, digest, needed, false); err != nil {
-			return fmt.Errorf("image %s, which is in use: %s: %w", digest, advice, err)
-		}
+	uploads := map[uint32]bool{}
+	for number, p := range c.table.packs {
+		uploads[number] = time.Since(packTime(p.name)) < uploadGrace && claimed[number] <= p.size/2
 	}
-	return ctx.Err()
+	return uploads
 }
 
-// markImage fails on a page that is damaged or, if the image is bound, absent.
-func (c *collection) markImage(ctx context.Context, digest piece.Name, f fate, bound bool) error {
-	var damage error
-	err := c.walk(ctx, digest, index.AnySize, func(ref piece.Ref, readable bool) {
-		k := keyOf(ref.Name)
-		i := c.table.entries.search(k)
-		present := i < len(c.fates) && c.table.entries[i].key == k
-		if present {
-			c.fates[i] = max(c.fates[i], f)
-		} else if f == needed {
-			c.whole = false
+// chooseCopies returns the copies to keep, by pack.
+func (c *collection) chooseCopies(ctx context.Context) (map[uint32]entries, error) {
+	live := map[uint32]entries{}
+	uploads := c.uploads()
+	young := func(e entry) bool { return uploads[e.pack] }
+	keep := func(copies entries) {
+		for _, e := range copies {
+			live[e.pack] = append(live[e.pack], e)
 		}
-		if !readable && (present || bound || len(c.table.unreadable) > 0) {
-			damage = fmt.Errorf("index page %s is missing or %w", ref.Name, ErrDamaged)
-		}
-	})
-	return errors.Join(err, damage)
-}
-
-// chooseCopies returns the locations to keep, by pack.
-func (c *collection) chooseCopies(ctx context.Context) (map[uint32][]location, error) {
-	live := map[uint32][]location{}
-	young := func(e entry) bool { return time.Since(packTime(c.table.packs[e.pack].name)) < uploadGrace }
-	buf := make([]byte, piece.MaxStored)
+	}
+	var doubled []entries
 	for i := 0; i < len(c.fates) && ctx.Err() == nil; {
 		first := i
 		for i < len(c.fates) && c.table.entries[i].key == c.table.entries[first].key {
@@ -161,28 +134,30 @@ func (c *collection) chooseCopies(ctx context.Context) (map[uint32][]location, e
 		if f := c.fates[first]; f == retired || f == unclaimed && !slices.ContainsFunc(copies, young) {
 			continue
 		}
-		if len(copies) > 1 { // one good copy is enough; if none is, all stay
+		if len(copies) > 1 {
 			// The newest is preferred, so that a pack whose rewriting was cut short is all dead.
-			copies = slices.SortedFunc(slices.Values(copies), func(a, b entry) int {
+			doubled = append(doubled, slices.SortedFunc(slices.Values(copies), func(a, b entry) int {
 				return strings.Compare(c.table.packs[b.pack].name, c.table.packs[a.pack].name)
-			})
-			good := slices.IndexFunc(copies, func(e entry) bool {
-				stored, err := c.files.read(c.fs, c.table.packs[e.pack], e.location, buf)
-				return err == nil && keyOf(piece.Sum(stored)) == e.key
-			})
-			if good >= 0 {
-				copies = copies[good : good+1]
-			}
+			}))
+		} else {
+			keep(copies)
 		}
-		for _, e := range copies {
-			live[e.pack] = append(live[e.pack], e.location)
+	}
+	good, err := c.inspect(c.table).firstSound(ctx, doubled)
+	if err != nil {
+		return nil, err
+	}
+	for i, copies := range doubled {
+		if good[i] >= 0 { // one good copy is enough; if none is, all stay
+			copies = copies[good[i]:][:1]
 		}
+		keep(copies)
 	}
 	return live, ctx.Err()
 }
 
 // choosePacks returns the packs to delete, those with least to copy first, so that each makes room for the next.
-func (c *collection) choosePacks(live map[uint32][]location) []*pack {
+func (c *collection) choosePacks(live map[uint32]entries) []*pack {
 	var dead, partly []*pack
 	toCopy := map[*pack]int64{}
 	for _, number := range slices.Sorted(maps.Keys(c.table.packs)) {
@@ -191,6 +166,8 @@ func (c *collection) choosePacks(live map[uint32][]location) []*pack {
 			liveBytes += int64(at.size) + int64(rowBytes)
 		}
 		switch {
+		case !ownPack.MatchString(p.name):
+			liveBytes = p.size
 		case len(live[number]) == 0:
 			dead, liveBytes = append(dead, p), 0
 		case p.size-liveBytes > p.size/rewriteShare:
@@ -203,7 +180,7 @@ func (c *collection) choosePacks(live map[uint32][]location) []*pack {
 	}
 	for name, err := range c.table.unreadable {
 		// A file that is no pack any more stays until nothing can be salvaged from it.
-		if info, statErr := c.fs.Stat(c.path(packsDir, name)); statErr == nil && c.whole && errors.Is(err, ErrDamaged) {
+		if info, statErr := c.fs.Stat(c.path(packsDir, name)); statErr == nil && c.whole && ownPack.MatchString(name) && errors.Is(err, ErrDamaged) {
 			dead = append(dead, &pack{path: c.path(packsDir, name)})
 			c.report.Freed += info.Size()
 		}

@@ -15,7 +15,8 @@ type pack struct {
 	number     uint32
 	name, path string
 	size       int64
-	sum        uint64 // of its entries
+	modified   time.Time // under Store.refreshing: the file's, just before its table was read
+	sum        uint64    // of its entries
 
 	mu      sync.RWMutex // read-locked while file is in use; TryRead does not wait for it
 	file    vfs.File     // nil while closed

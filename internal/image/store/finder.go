@@ -49,9 +49,14 @@ func (h *hintIndex) update(disk vfs.FS, t *table) entries {
 	return h.entries
 }
 
+// Pin waits for any collection to end, and keeps the next away until release.
+func (s *Store) Pin(ctx context.Context) (release func(), err error) {
+	return s.lock(ctx, &s.content, shared)
+}
+
 // NewFinder waits for any collection to end, and deletes what killed writers left behind.
 func (s *Store) NewFinder(ctx context.Context) (*Finder, error) {
-	release, err := s.lock(ctx, &s.content, shared)
+	release, err := s.Pin(ctx)
 	if err != nil {
 		return nil, err
 	}

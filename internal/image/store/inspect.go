@@ -41,27 +41,40 @@ func (s *Store) inspect(t *table) *inspection {
 
 // lacks says which pieces have no sound copy.
 func (in *inspection) lacks(ctx context.Context, keys []key) ([]bool, error) {
-	lacks, untried := make([]bool, len(keys)), make([]entries, len(keys))
+	pieces := make([]entries, len(keys))
 	for i, copies := range in.table.entries.findEach(len(keys), func(i int) key { return keys[i] }) {
-		lacks[i], untried[i] = true, copies
+		pieces[i] = copies
 	}
-	for {
+	first, err := in.firstSound(ctx, pieces)
+	lacks := make([]bool, len(first))
+	for i := range first {
+		lacks[i] = first[i] < 0
+	}
+	return lacks, err
+}
+
+// firstSound tries each piece's copies in order, and returns the place of the one that is sound, or -1.
+func (in *inspection) firstSound(ctx context.Context, pieces []entries) ([]int, error) {
+	first := slices.Repeat([]int{-1}, len(pieces))
+	for try := 0; ; try++ {
 		var round entries
 		var asked []int
-		for i, copies := range untried {
-			if lacks[i] && len(copies) > 0 {
-				round, asked, untried[i] = append(round, copies[0]), append(asked, i), copies[1:]
+		for i, copies := range pieces {
+			if first[i] < 0 && try < len(copies) {
+				round, asked = append(round, copies[try]), append(asked, i)
 			}
 		}
 		if len(round) == 0 {
-			return lacks, nil
+			return first, nil
 		}
 		sound, err := in.check(ctx, round)
 		if err != nil {
 			return nil, err
 		}
 		for i, is := range sound {
-			lacks[asked[i]] = !is
+			if is {
+				first[asked[i]] = try
+			}
 		}
 	}
 }

@@ -29,6 +29,8 @@ type Record struct {
 	Commit bool `json:"commit,omitempty"`
 	// Libzstd means that piece.Libzstd encoded the image's new pieces, which a repair must know if the index is lost too.
 	Libzstd bool `json:"libzstd,omitempty"`
+	// Codec is the same for an encoder that is not the default: "lz4" or "zstd-small".
+	Codec string `json:"codec,omitempty"`
 }
 
 // OldestFirst orders images by when they were bound, the unranked last. Clocks only break ties.

@@ -5,6 +5,9 @@ import (
 	"errors"
 	"math/rand/v2"
 	"os"
+	"syscall"
+
+	"golang.org/x/sync/errgroup"
 
 	"swarmboot/internal/platform/vfs"
 )
@@ -15,6 +18,7 @@ const (
 	reserveFiles = 160     // at most: a full pack, and room to spare
 	reserveShare = 8       // a small store may be on a small disk, so it keeps this fraction of its size, or its largest pack's if that is more
 	reserveExtra = 2       // files, for the catalogue and the tombstones
+	reserveLoose = 4       // files beyond those, for writes that free nothing
 )
 
 // Size is the bytes that the packs take.
@@ -25,14 +29,36 @@ func (s *Store) Size() (bytes int64) {
 	return bytes
 }
 
-// Reserve sets room aside, as far as the disk has it. Calls must not overlap.
-func (s *Store) Reserve(ctx context.Context) error {
+// gcFiles is how much of the reserve is kept for rm and gc.
+func (s *Store) gcFiles() int {
 	bytes := s.Size() / reserveShare
 	for _, p := range s.recent().packs {
 		bytes = max(bytes, p.size) // nearly all of it may have to be copied
 	}
-	files, err := s.list(reserveDir)
-	lacking := min(reserveFiles, reserveExtra+int(bytes/reserveFile)) - len(files)
+	return min(reserveFiles, reserveExtra+int(bytes/reserveFile))
+}
+
+// fillers lists the reserve's files. A hollow one frees less than its share: a power loss has cut it, or `cp -al` has linked it.
+func (s *Store) fillers() (solid, hollow []string, err error) {
+	names, err := s.listOwn(reserveDir, ownReserve)
+	for _, name := range names {
+		info, err := s.fs.Stat(s.path(reserveDir, name))
+		if err != nil || info.IsDir() || info.Size() > reserveFile || info.Size()%directAlignment != 0 {
+			continue // not the store's own
+		}
+		if stat, isReal := info.Sys().(*syscall.Stat_t); info.Size() < reserveFile || isReal && stat.Nlink > 1 {
+			hollow = append(hollow, name)
+		} else {
+			solid = append(solid, name)
+		}
+	}
+	return solid, hollow, err
+}
+
+// Reserve sets room aside, as far as the disk has it. Calls must not overlap.
+func (s *Store) Reserve(ctx context.Context) error {
+	solid, hollow, err := s.fillers()
+	lacking := s.gcFiles() + reserveLoose - len(solid)
 	if err != nil || lacking <= 0 || s.full() {
 		return err
 	}
@@ -41,12 +67,15 @@ func (s *Store) Reserve(ctx context.Context) error {
 		return err
 	}
 	defer release()
+	s.giveUp(reserveDir, hollow)
 	filler, noise := make([]byte, reserveFile), rand.NewChaCha8([32]byte([]byte(randomName()+randomName())))
+	var syncing errgroup.Group
+	syncing.SetLimit(16)
 	for ; lacking > 0 && err == nil && !s.full(); lacking-- {
 		_, _ = noise.Read(filler) // a file system may compress anything else
-		err = s.writeFiller(s.path(reserveDir, randomName()), filler)
+		err = s.writeFiller(s.path(reserveDir, randomName()), filler, &syncing)
 	}
-	return err
+	return errors.Join(err, syncing.Wait(), s.fs.SyncDir(s.path(reserveDir)))
 }
 
 func (s *Store) full() bool {
@@ -54,34 +83,59 @@ func (s *Store) full() bool {
 	return err == nil && free < 2*reserveFile
 }
 
-func (s *Store) writeFiller(path string, filler []byte) error {
+func (s *Store) writeFiller(path string, filler []byte, syncing *errgroup.Group) error {
 	file, err := s.fs.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o666)
 	if err != nil {
 		return err
 	}
-	_, err = file.WriteAt(filler, 0)
-	err = errors.Join(err, file.Close())
-	if err != nil {
-		return errors.Join(err, s.fs.Remove(path))
-	}
-	return nil
+	_, writeErr := file.WriteAt(filler, 0)
+	syncing.Go(func() error {
+		if err := errors.Join(file.Sync(), file.Close()); err != nil || writeErr != nil {
+			return errors.Join(err, s.fs.Remove(path))
+		}
+		return nil
+	})
+	return writeErr
 }
 
 // WithRoom repeats a small write that finds the disk full, giving up a little of the reserve each time.
 func (s *Store) WithRoom(write func() error) error {
+	err := s.withRoom(write, func() int { return 0 })
+	if vfs.NoRoom(err) && s.giveUpReceipts() {
+		return write()
+	}
+	return err
+}
+
+// giveUpReceipts is the last resort of a disk that has never had room for a reserve. It costs only a scrub.
+func (s *Store) giveUpReceipts() bool {
+	names, _ := s.listOwn(checkedDir, ownPack) // what cannot be listed cannot be spent
+	return s.giveUp(checkedDir, names)
+}
+
+// WithSpareRoom is WithRoom for a write that rm and gc can do without. It leaves them their part of the reserve.
+func (s *Store) WithSpareRoom(write func() error) error { return s.withRoom(write, s.gcFiles) }
+
+func (s *Store) withRoom(write func() error, leave func() int) error {
 	for {
-		if err := write(); !vfs.NoRoom(err) || !s.spend(1) {
+		if err := write(); !vfs.NoRoom(err) || !s.spend(1, leave()) {
 			return err
 		}
 	}
 }
 
-// spend deletes up to count files of the reserve, and reports whether there were any.
-func (s *Store) spend(count int) (spent bool) {
-	files, _ := s.list(reserveDir) // what cannot be listed cannot be spent
-	for _, name := range files[:min(count, len(files))] {
-		spent = s.fs.Remove(s.path(reserveDir, name)) == nil || spent
+// spend deletes up to count files of the reserve, leaving some, and reports whether it deleted any.
+func (s *Store) spend(count, leave int) bool {
+	solid, hollow, _ := s.fillers() // what cannot be listed cannot be spent
+	return s.giveUp(reserveDir, append(hollow, solid[:max(0, min(count, len(solid)-leave))]...))
+}
+
+func (s *Store) giveUp(folder string, names []string) (spent bool) {
+	for _, name := range names {
+		spent = s.fs.Remove(s.path(folder, name)) == nil || spent
 	}
-	_ = s.fs.SyncDir(s.path(reserveDir)) // some file systems reuse the room only then
+	if spent {
+		_ = s.fs.SyncDir(s.path(folder)) // some file systems reuse the room only then
+	}
 	return spent
 }

@@ -33,7 +33,7 @@ func (s *Store) NewScrubber(pace func(ctx context.Context, bytes int) error) *Sc
 // It also deletes the receipts of packs that are gone.
 func (c *Scrubber) Due() ([]Scrubbing, error) {
 	s := c.store
-	receipts, err := s.list(checkedDir) // before the packs, since a pack precedes its receipt
+	receipts, err := s.listOwn(checkedDir, ownPack) // before the packs, since a pack precedes its receipt
 	if err != nil {
 		return nil, err
 	}

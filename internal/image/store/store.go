@@ -69,6 +69,7 @@ type Store struct {
 func Open(disk vfs.FS, dir string) (*Store, error) {
 	s := &Store{fs: disk, dir: dir, packBytes: fullPack, files: openFiles{limit: maxOpenFiles}}
 	if disk == vfs.OS { // no other file system is shared between processes
+		s.fs = inheriting{disk}
 		s.content.path, s.naming.path, s.staging.path = s.path(packsDir), s.path(imagesDir), s.path(incomingDir)
 	}
 	s.table.Store(&table{})
@@ -76,6 +77,15 @@ func Open(disk vfs.FS, dir string) (*Store, error) {
 		return nil, err
 	}
 	return s, nil
+}
+
+// CheckExists fails unless a folder holds a store, if only an empty one.
+func CheckExists(disk vfs.FS, dir string) error {
+	_, err := disk.Stat(filepath.Join(dir, packsDir))
+	if _, other := disk.Stat(filepath.Join(dir, removedDir)); err != nil && other != nil { // one may be lost
+		return fmt.Errorf("no store in %s: %w", dir, err)
+	}
+	return nil
 }
 
 // Close releases the open files.
@@ -104,11 +114,12 @@ func (s *Store) prepare() error {
 	if err := s.keepPrivate(); err != nil {
 		return err
 	}
-	for _, folder := range []string{packsDir, imagesDir, removedDir, incomingDir, reserveDir, checkedDir} {
+	for _, folder := range []string{packsDir, imagesDir, removedDir, incomingDir, reserveDir} {
 		if err := s.fs.MkdirAll(s.path(folder), 0o777); err != nil {
 			return err
 		}
 	}
+	_ = s.fs.MkdirAll(s.path(checkedDir), 0o777) // an upgraded store may have no room for it, and needs no receipts
 	for dir := filepath.Clean(s.dir); ; dir = filepath.Dir(dir) {
 		// A folder that we may not read, or that cannot be synced, is not one that we made.
 		if err := s.fs.SyncDir(dir); err != nil && !errors.Is(err, fs.ErrPermission) && !errors.Is(err, syscall.EINVAL) {

@@ -1,15 +1,18 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"io/fs"
+	"slices"
 
 	"swarmboot/internal/image/piece"
 	"swarmboot/internal/platform/vfs"
 )
 
-func (c *collection) sweep(ctx context.Context, doomed []*pack, live map[uint32][]location) error {
+func (c *collection) sweep(ctx context.Context, doomed []*pack, live map[uint32]entries) error {
 	if err := c.clearIncoming(); err != nil {
 		return err
 	}
@@ -35,7 +38,7 @@ func (c *collection) sweep(ctx context.Context, doomed []*pack, live map[uint32]
 			bytes += more
 		}
 		err = c.replace(ctx, doomed[:count], live)
-		if vfs.NoRoom(err) && c.spend(reserveFiles) { // only now, or whatever fills the disk could take it first
+		if vfs.NoRoom(err) && c.spend(reserveFiles+reserveLoose, 0) { // only now, or whatever fills the disk could take it first
 			continue
 		}
 		if err != nil {
@@ -54,7 +57,7 @@ func (c *collection) sweep(ctx context.Context, doomed []*pack, live map[uint32]
 }
 
 // replace durably copies some packs' live pieces, and then deletes the packs.
-func (c *collection) replace(ctx context.Context, packs []*pack, live map[uint32][]location) error {
+func (c *collection) replace(ctx context.Context, packs []*pack, live map[uint32]entries) error {
 	w, err := c.NewWriter()
 	if err != nil {
 		return err
@@ -78,33 +81,24 @@ func (c *collection) replace(ctx context.Context, packs []*pack, live map[uint32
 	return nil
 }
 
-func (c *collection) copyLive(w *Writer, p *pack, live []location) error {
-	if len(live) == 0 {
-		return nil
-	}
-	rows, _, err := readPackTable(c.fs, p.path)
-	if err != nil {
-		return err
-	}
-	wanted := make(map[location]bool, len(live))
-	for _, at := range live {
-		wanted[at] = true
-	}
+// copyLive goes by the table in memory, as every reader does. It fails if a piece that an image needs reads wrong.
+func (c *collection) copyLive(w *Writer, p *pack, live entries) error {
+	slices.SortFunc(live, func(a, b entry) int { return cmp.Compare(a.offset, b.offset) })
 	buf := make([]byte, piece.MaxStored)
-	for _, row := range rows {
-		at := location{p.number, row.offset, row.size}
-		if !wanted[at] {
+	for _, e := range live {
+		stored, err := c.files.read(c.fs, p, e.location, buf)
+		if err != nil && !isDamage(err) {
+			return err
+		}
+		if name := piece.Sum(stored); err == nil && keyOf(name) == e.key {
+			if err := w.Add(name, stored); err != nil {
+				return err
+			}
 			continue
 		}
-		stored, err := c.files.read(c.fs, p, at, buf)
-		if err != nil {
-			return err
-		}
-		if piece.Sum(stored) != row.name {
-			continue // damaged: Verify lists it as missing from now on
-		}
-		if err := w.Add(row.name, stored); err != nil {
-			return err
+		c.suspect(e.location)
+		if c.fates[c.table.entries.search(e.key)] == needed {
+			return fmt.Errorf("gc has stopped, because a piece in use is %w in %s: repair it with `swarmboot verify`", ErrDamaged, p.path)
 		}
 	}
 	return nil

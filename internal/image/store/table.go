@@ -10,6 +10,7 @@ import (
 	"slices"
 	"sort"
 	"strings"
+	"syscall"
 	"time"
 
 	"github.com/zeebo/xxh3"
@@ -154,13 +155,14 @@ type table struct {
 	refresh  uint64    // which refresh made it
 	taken    time.Time // when that began
 	modified time.Time // the folder's time, just before
+	compared time.Time // when the packs were last compared with their files
 }
 
 // recent returns the table, refreshed if the folder seems to have changed. A folder's time
 // is too coarse to show every change, so the table also expires.
 func (s *Store) recent() *table {
 	t := s.table.Load()
-	if time.Since(t.taken) > time.Second || !s.packsModified().Equal(t.modified) {
+	if time.Since(t.taken) > time.Second || !s.modified(s.path(packsDir)).Equal(t.modified) {
 		if newer, err := s.refresh(); err == nil {
 			return newer
 		}
@@ -168,10 +170,14 @@ func (s *Store) recent() *table {
 	return t
 }
 
-func (s *Store) packsModified() time.Time {
-	info, err := s.fs.Stat(s.path(packsDir))
+// modified is when a file last changed, even if the change kept its time of modification, as a restore does.
+func (s *Store) modified(path string) time.Time {
+	info, err := s.fs.Stat(path)
 	if err != nil {
 		return time.Time{}
+	}
+	if stat, isReal := info.Sys().(*syscall.Stat_t); isReal {
+		return time.Unix(stat.Ctim.Unix())
 	}
 	return info.ModTime()
 }
@@ -186,7 +192,7 @@ func (s *Store) refresh() (*table, error) {
 		return old, nil
 	}
 	t := &table{version: old.version, packs: map[uint32]*pack{}, lastNumber: old.lastNumber, entries: old.entries,
-		unreadable: map[string]error{}, refresh: s.refreshes.Add(1), taken: time.Now(), modified: s.packsModified()}
+		unreadable: map[string]error{}, refresh: s.refreshes.Add(1), taken: time.Now(), modified: s.modified(s.path(packsDir))}
 	names, err := s.list(packsDir)
 	if err != nil {
 		return nil, err
@@ -195,9 +201,14 @@ func (s *Store) refresh() (*table, error) {
 	for _, p := range old.packs {
 		gone[p.name] = p
 	}
+	compare := time.Since(old.compared) > comparePeriod
+	t.compared = old.compared
+	if compare {
+		t.compared = t.taken
+	}
 	var added []entries
 	for _, name := range names {
-		if p := gone[name]; p != nil {
+		if p := gone[name]; p != nil && (!compare || !s.replaced(p)) {
 			t.packs[p.number] = p
 			delete(gone, name)
 		} else if strings.HasSuffix(name, packSuffix) {
@@ -224,8 +235,27 @@ func (s *Store) refresh() (*table, error) {
 	return t, nil
 }
 
+// comparePeriod is how soon a pack that is put back from a backup is noticed.
+const comparePeriod = time.Second
+
+// replaced reports whether a pack's file has changed, and has another table. While it has none, the old one still finds what is left.
+// The caller holds refreshing.
+func (s *Store) replaced(p *pack) bool {
+	modified := s.modified(p.path)
+	if modified.Equal(p.modified) {
+		return false
+	}
+	rows, _, err := readPackTable(s.fs, p.path)
+	if err == nil || errors.Is(err, ErrDamaged) {
+		p.modified = modified
+		p.swap(nil)
+	}
+	return err == nil && p.entries(rows).sum() != p.sum
+}
+
 func (s *Store) addPack(t *table, name string) entries {
 	p := &pack{name: name, path: s.path(packsDir, name)}
+	p.modified = s.modified(p.path)
 	rows, size, err := readPackTable(s.fs, p.path)
 	if errors.Is(err, fs.ErrNotExist) {
 		t.version++ // it was just rewritten, so a reader should look again

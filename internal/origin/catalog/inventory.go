@@ -68,7 +68,7 @@ func (r *Replica) rewrite() error {
 	r.unsaved, r.unburied = true, r.withoutTombstone(tombstones)
 	r.mu.RUnlock()
 	r.savingMain.Unlock()
-	return r.Shelf.WithRoom(func() error { return errors.Join(r.Mend(), r.saveHosts(true)) })
+	return r.Shelf.WithSpareRoom(func() error { return errors.Join(r.Mend(), r.saveHosts(true)) })
 }
 
 // Stocked is an image as the whole farm sees it.

@@ -15,6 +15,7 @@ type Shelf interface {
 	Removed() ([]string, error)
 	Remove(names ...string) error
 	WithRoom(write func() error) error
+	WithSpareRoom(write func() error) error
 }
 
 // Look takes in what the store holds now. Calls must not overlap.

@@ -137,7 +137,12 @@ func (r *Replica) Resolve(name string, by *Caller) (Answer, error) {
 		return answer, err
 	}
 	r.apply(Facts{Hosts: map[string]Host{by.ID: {Statement: by.Statement, Horizon: answer.Record.Seq}}})
-	saveErr := r.Shelf.WithRoom(r.SaveHosts) // a disk that takes no write must not stop the boots of a host that has only restarted
+	var saveErr error
+	if onDisk.covers(answer.Record.Seq) { // a disk that takes no write must not stop the boots of a host that has only restarted
+		saveErr = r.SaveHosts()
+	} else {
+		saveErr = r.Shelf.WithSpareRoom(r.SaveHosts)
+	}
 	// gc spreads a removal and then reads the horizons. This does the reverse, so one sees the other.
 	answer, onDisk, err = r.resolveFor(name, by.ID)
 	if err == nil && !onDisk.covers(answer.Record.Seq) {

@@ -152,6 +152,8 @@ func (d *simDisk) Remove(names ...string) error {
 	return nil
 }
 
+func (d *simDisk) WithSpareRoom(write func() error) error { return d.WithRoom(write) }
+
 func (d *simDisk) WithRoom(write func() error) error {
 	if d.full {
 		return syscall.ENOSPC

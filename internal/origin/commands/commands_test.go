@@ -123,8 +123,15 @@ func TestOperatorsDay(t *testing.T) {
 	must.Pass(o, o.Origins[:1].Corrupt())
 	must.Pass(o, os.WriteFile(filepath.Join(o.Origins[0].Data, "hosts.json"), []byte("damaged"), 0o644))
 	o.expect(75, "cannot repair", "verify", "--store", o.Origins[0].Data, "--origins", o.Origins[0].Addr)
-	o.expect(0, "repaired", "verify", "--store", o.Origins[0].Data)
+	o.expect(1, "repaired", "verify", "--store", o.Origins[0].Data)
+	o.expect(1, "hosts.json is damaged", "verify", "--store", o.Origins[0].Data)
+	must.Pass(o, o.Origins.Start()) // it sets the catalogue's damaged files aside
+	o.await("the origin has started", func(l []originapi.Listing) bool { return len(l) == 1 && len(l[0].Origins) == 2 })
+	must.Pass(o, o.Origins[:1].Stop())
 	o.expect(0, "1 image: 0 damaged", "verify", "--store", o.Origins[0].Data)
+	o.expect(1, "no store", "verify", "--store", filepath.Dir(o.Origins[0].Data))
+	must.Pass(o, os.Remove(filepath.Join(o.Origins[0].Data, "images", "rc2.json")))
+	o.expect(0, "no record of it; repaired", "verify", "--store", o.Origins[0].Data)
 	must.Pass(o, o.Origins.Start())
 	o.await("the repaired origin serves", func(l []originapi.Listing) bool { return len(l) == 1 && len(l[0].Origins) == 2 })
 }

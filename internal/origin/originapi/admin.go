@@ -94,14 +94,25 @@ func (c *Client) Collect(ctx context.Context, r Retention) (Collected, error) {
 func (c *Client) CollectAloud(ctx context.Context, r Retention, waiting func(why error)) (Collected, error) {
 	result := Collected{Retired: catalog.Retired{Removed: []string{}, InUse: []string{}, Tagged: []string{}}}
 	q, err := c.convene(ctx, 0)
+	if err == nil && r.KeepLast > 0 { // a name is removed for good, so no origin may be about to refuse
+		_, err = c.collectEach(ctx, Order[Collection]{q.Quorum, Collection{DryRun: true}}, waiting)
+	}
 	if err == nil && r.KeepLast > 0 {
 		result.Retired, err = order[catalog.Retired](ctx, q, PathRetire, r)
 	}
 	if err != nil {
 		return result, err
 	}
-	request, began := Order[Collection]{q.Quorum, Collection{r.DryRun, result.Removed}}, time.Now()
-	result.Origins, err = withEach(c, func(origin string) (Freed, error) {
+	result.Origins, err = c.collectEach(ctx, Order[Collection]{q.Quorum, Collection{r.DryRun, result.Removed}}, waiting)
+	if err != nil && !r.DryRun && len(result.Removed) > 0 {
+		err = fmt.Errorf("removed %s, but could not free the space: %w", strings.Join(result.Removed, ", "), err)
+	}
+	return result, err
+}
+
+func (c *Client) collectEach(ctx context.Context, request Order[Collection], waiting func(why error)) (map[string]Freed, error) {
+	began := time.Now()
+	return withEach(c, func(origin string) (Freed, error) {
 		for first := true; ; first = false {
 			freed, err := call[Freed](ctx, c, origin, PathCollect, request) // it waits a while before it says that it is busy
 			switch {
@@ -114,7 +125,6 @@ func (c *Client) CollectAloud(ctx context.Context, r Retention, waiting func(why
 			}
 		}
 	})
-	return result, err
 }
 
 // KnownHost is a data folder that an origin knows.

@@ -71,6 +71,11 @@ func (c *Client) CopyPieces(ctx context.Context, st *store.Store, names []piece.
 }
 
 func (c *Client) copyBatch(ctx context.Context, origin string, st *store.Store, names []piece.Name) error {
+	release, err := st.Pin(ctx) // or the copy could take the room that gc has made for itself
+	if err != nil {
+		return err
+	}
+	defer release()
 	ctx, cancel := context.WithTimeout(ctx, transferTimeout)
 	defer cancel()
 	body, err := c.postJSON(ctx, origin, PathPieces, names)

@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -97,7 +98,7 @@ func (u *transfer) Get(ctx context.Context, ref piece.Ref, _ piece.Need) ([]byte
 	for _, origin := range u.remaining().origins {
 		body, err := u.client.postJSON(ctx, origin, PathPieces, []piece.Name{ref.Name})
 		if errors.Is(err, ErrRefused) { // a contributor may not read
-			break
+			return nil, errors.Join(store.ErrNotFound, fs.ErrPermission)
 		} else if err != nil {
 			return nil, err
 		}

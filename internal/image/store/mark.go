@@ -1,0 +1,125 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"swarmboot/internal/image/index"
+	"swarmboot/internal/image/piece"
+)
+
+// refusal is the error of a collection that has not begun.
+func refusal(what, advice string, cause error) error {
+	return fmt.Errorf("nothing was deleted, because of %s; %s: %w", what, advice, cause)
+}
+
+const repairFirst = "repair it with `swarmboot verify`, or remove it"
+
+// mark sets the fates.
+func (c *collection) mark(ctx context.Context, plan Plan) error {
+	images, err := c.readRecords()
+	if err == nil {
+		err = c.checkReadable(images, plan)
+	}
+	if err != nil {
+		return err
+	}
+	keep := slices.Clone(plan.Keep)
+	for i, r := range slices.Concat(images.removed, images.live) {
+		switch free := slices.Contains(plan.Free, r.Name); {
+		case i >= len(images.removed) && (!free || !plan.DryRun):
+			if err := c.markLive(ctx, r); err != nil {
+				return refusal("image "+r.Name, repairFirst, err)
+			}
+		case !free || slices.Contains(plan.Keep, r.Digest):
+			c.report.Spared = append(c.report.Spared, r.Name)
+			keep = append(keep, r.Digest)
+		default:
+			c.report.Images = append(c.report.Images, r.Name)
+			_ = c.markImage(ctx, r.Digest, retired) // what damage hides goes after uploadGrace
+		}
+	}
+	for _, r := range plan.Named {
+		if err := c.markImage(ctx, r.Digest, needed); err != nil {
+			return refusal("image "+r.Name, repairFirst, err)
+		}
+	}
+	for _, digest := range keep {
+		if err := c.markImage(ctx, digest, needed); err != nil {
+			return refusal(fmt.Sprintf("image %s, which is in use", digest), "repair it with `swarmboot verify`", err)
+		}
+	}
+	return ctx.Err()
+}
+
+// checkReadable fails on a record or a pack that cannot be read, unless it is known to be of no use.
+func (c *collection) checkReadable(images recordFiles, plan Plan) error {
+	for name, err := range images.unreadable {
+		return refusal("image "+name, repairFirst, err)
+	}
+	for name, err := range c.table.unreadable {
+		if ownPack.MatchString(name) && !errors.Is(err, ErrDamaged) {
+			return refusal("a pack that cannot be read", "make it readable, or move it away and run `swarmboot verify`", err)
+		}
+	}
+	removed, err := c.UnreadableRemoved()
+	for name, err := range removed {
+		if !slices.Contains(plan.Free, name) {
+			return refusal("the removed image "+name+", on which a VM may stand", "restore its record or, if no host has a VM on it, delete that file", err)
+		}
+		c.report.Images = append(c.report.Images, name)
+	}
+	return err
+}
+
+// UnreadableRemoved says what is wrong with each record of a removed image that cannot be read.
+func (s *Store) UnreadableRemoved() (map[string]error, error) {
+	files, err := s.list(imagesDir)
+	unreadable := map[string]error{}
+	for _, file := range files {
+		name, isRecord := strings.CutSuffix(file, recordSuffix)
+		if _, err := s.Image(name); isRecord && errors.Is(err, ErrRemoved) {
+			if _, err := s.readRecord(name); err != nil && !errors.Is(err, ErrNotFound) {
+				unreadable[name] = err
+			}
+		}
+	}
+	return unreadable, err
+}
+
+// markLive fails unless an image is whole, as far as is known: an older one may be all that can still boot.
+func (c *collection) markLive(ctx context.Context, r Record) error {
+	before := c.whole
+	c.whole = true
+	defer func() { c.whole = before }()
+	if err := c.markImage(ctx, r.Digest, needed); err != nil || c.whole {
+		return err
+	}
+	missing, err := c.Missing(ctx, r)
+	if err == nil && len(missing) > 0 {
+		err = fmt.Errorf("%d pieces are missing or %w", len(missing), ErrDamaged)
+	}
+	return err
+}
+
+// markImage fails on a page that is damaged, or that may be in an unreadable pack. An image that is being copied lacks some.
+func (c *collection) markImage(ctx context.Context, digest piece.Name, f fate) error {
+	var damage error
+	err := c.walk(ctx, digest, index.AnySize, func(ref piece.Ref, readable bool) {
+		k := keyOf(ref.Name)
+		i, present := c.table.entries.index(k)
+		if present {
+			c.fates[i] = max(c.fates[i], f)
+		}
+		if f == needed && !c.anySound(c.table.entries.from(i, k)) {
+			c.whole = false
+		}
+		if !readable && (present || len(c.table.unreadable) > 0) {
+			damage = fmt.Errorf("index page %s is missing or %w", ref.Name, ErrDamaged)
+		}
+	})
+	return errors.Join(err, damage)
+}

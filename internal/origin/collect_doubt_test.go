@@ -1,0 +1,62 @@
+package origin
+
+import (
+	"context"
+	"os"
+	"path/filepath"
+	"syscall"
+	"testing"
+	"time"
+
+	"swarmboot/internal/image/piece"
+	"swarmboot/internal/image/store"
+	"swarmboot/internal/origin/originapi"
+	"swarmboot/internal/platform/keys"
+	"swarmboot/internal/platform/vfs"
+	"swarmboot/test/must"
+)
+
+func TestNoNameGoesWhileTheNewestImageIsDamaged(t *testing.T) {
+	t.Parallel()
+	r := rigOnRealDisks(t, 1)
+	s := r.origins[0]
+	r.publish("rc1", randomImage(1, 64<<10))
+	old := len(s.packs())
+	r.publish("rc2", randomImage(2, 64<<10))
+	for _, path := range s.packs()[old:] {
+		must.Pass(t, os.Remove(path))
+	}
+	if _, err := r.client(keys.Publisher).Collect(t.Context(), originapi.Retention{KeepLast: 1}); err == nil || !s.has("rc1") {
+		t.Errorf("gc gave %v, and rc1 is there: %v", err, s.has("rc1"))
+	}
+}
+
+func TestGCKeepsALiveNameThatHasNoRecord(t *testing.T) {
+	t.Parallel()
+	r, image := rigOnRealDisks(t, 1), randomImage(1, 1<<20)
+	s := r.origins[0]
+	r.publish("rc1", image)
+	next := r.publish("rc2", nextRelease(image))
+	must.Get(r.client(keys.Publisher).Remove(t.Context(), []string{"rc1"}))
+	s.awaitHosts(t.Context()) // so that gc comes before the record is written again
+	must.Pass(t, os.Remove(filepath.Join(s.dir, "images", "rc2.json")))
+	if r.collect(originapi.Retention{}); !s.hasData(next) {
+		t.Error("gc freed it")
+	}
+}
+
+func TestACopyWaitsForGC(t *testing.T) {
+	t.Parallel()
+	r, dir := newRig(t, 1), t.TempDir()
+	record, st := r.publish("rc", tinyImage), must.Get(store.Open(vfs.OS, dir))
+	defer st.Close()
+	must.Get(st.Pin(t.Context()))() // makes the folders
+	packs := must.Get(os.Open(filepath.Join(dir, "packs")))
+	defer packs.Close()
+	must.Pass(t, syscall.Flock(int(packs.Fd()), syscall.LOCK_EX)) // as gc does
+	ctx, cancel := context.WithTimeout(t.Context(), 300*time.Millisecond)
+	defer cancel()
+	if err := r.client(keys.Origin).CopyPieces(ctx, st, []piece.Name{record.Digest}); err == nil || st.Has(record.Digest) {
+		t.Errorf("it wrote during the gc: %v", err)
+	}
+}
