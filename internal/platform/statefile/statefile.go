@@ -57,7 +57,7 @@ func Read[T any](disk vfs.FS, path string, versions ...int) (T, error) {
 	var value, zero T
 	data, err := vfs.ReadFile(disk, path)
 	if errors.Is(err, syscall.EFBIG) {
-		return zero, fmt.Errorf("%s is %w: %w", path, errDamaged, syscall.EFBIG)
+		return zero, fmt.Errorf("%s is %w: %w", path, ErrDamaged, syscall.EFBIG)
 	} else if err != nil {
 		return zero, err
 	}
