@@ -90,6 +90,15 @@ func (v View) Row() []Member { return v.self.pod.rows[v.self.row].members }
 // Position is this host's index in Row.
 func (v View) Position() int { return v.self.host }
 
+// Members returns the whole roster, in order of address. The slice is shared.
+func (v View) Members() []Member { return v.grid.members }
+
+// Number is this host's index in Members.
+func (v View) Number() int {
+	i, _ := find(v.grid.members, v.Row()[v.self.host].Addr)
+	return i
+}
+
 // Rack returns a host's rack label, and whether the roster lists the host.
 func (v View) Rack(addr string) (string, bool) {
 	i, found := find(v.grid.members, addr)

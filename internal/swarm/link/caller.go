@@ -3,17 +3,14 @@ package link
 import (
 	"context"
 	"crypto/tls"
+	"net"
 	"sync/atomic"
-	"time"
 
 	"swarmboot/internal/image/piece"
 	"swarmboot/internal/platform/gate"
 	"swarmboot/internal/platform/keys"
 	"swarmboot/internal/swarm/wire"
 )
-
-// dialTime ends a dial before the kernel waits more than a second between its tries. The scheduler decides when to try again.
-const dialTime = 1500 * time.Millisecond
 
 // Caller is one attempt at a link to a host or an origin. It is not used again once it ends.
 // It is safe for concurrent use.
@@ -59,12 +56,15 @@ func (c *Caller) Acknowledged() bool {
 // breaks, ctx ends or ring stops trusting it.
 // The message is reused for the next one; its slices are not.
 func (c *Caller) Run(ctx context.Context, self, addr string, ring *keys.Ring, config *tls.Config, receive func(*wire.Message)) error {
-	dialling, cancel := context.WithTimeout(ctx, dialTime)
-	raw, err := gate.Dial(dialling, addr)
-	cancel()
+	raw, err := gate.Dial(ctx, addr)
 	if err != nil {
 		return err
 	}
+	return c.RunOn(ctx, self, raw, ring, config, receive)
+}
+
+// RunOn is Run on a connection that has been made, which it closes.
+func (c *Caller) RunOn(ctx context.Context, self string, raw net.Conn, ring *keys.Ring, config *tls.Config, receive func(*wire.Message)) error {
 	defer raw.Close()
 	socket := &socket{Conn: raw}
 	c.socket.Store(socket)

@@ -19,8 +19,8 @@ import (
 // Protocol is the ALPN name of a link.
 const Protocol = "swarmboot"
 
-// handshakeTime bounds the greeting, so that a silent end cannot hold a link. It allows for several retransmissions.
-const handshakeTime = 5 * time.Second
+// handshakeTime bounds the greeting, so that a silent end cannot hold a link. It allows for two round trips on a link with 5 s of queue.
+const handshakeTime = 12 * time.Second
 
 // Listen returns a TLS listener whose connections can become links. config is from ring.Server.
 func Listen(l net.Listener, ring *keys.Ring, config *tls.Config) net.Listener {

@@ -40,22 +40,23 @@ func (s *Scheduler) review(f *fetch) {
 
 // askNext asks the best peer not yet tried. If there is none, a new round starts after a pause that doubles.
 func (s *Scheduler) askNext(f *fetch) {
-	if p, mode := s.choose(f); p != nil {
+	p, mode := s.choose(f)
+	if len(f.asks) == 0 && (p == nil || f.sweep.asked > 0) {
+		f.leaveShare() // the guest's other reads may have better luck
+	}
+	if p != nil {
 		s.ask(f, p, mode)
 		return
 	}
-	if len(f.asks) == 0 {
-		f.leaveShare() // the guest's other reads may have better luck
-	}
 	f.retryAt = s.now + doubled(TickInterval, f.rounds, 2*readDeadline)
-	f.rounds++
+	f.rounds, f.sweep.asked = f.rounds+1, 0
 	if f.rounds >= prefetchRounds {
 		f.leaveLane()
 	}
 }
 
 // choose goes down the list: the row's delegate, a known holder, the rest of the route,
-// the origins, and last a search of the other rows, which moves up if no origin can be reached.
+// the origins, a search of the other rows, which moves up if no origin can be reached, and last a sweep of all hosts.
 func (s *Scheduler) choose(f *fetch) (*peer, wire.Mode) {
 	key := f.ref.Name.Key()
 	if delegate := s.view.Row()[s.view.Delegate(key)].Addr; len(f.route) > 0 && f.route[0] == delegate {
@@ -79,10 +80,13 @@ func (s *Scheduler) choose(f *fetch) (*peer, wire.Mode) {
 	} else if p != nil {
 		return p, wire.Routed
 	}
-	if len(f.readers) > 0 {
-		return s.search(f), wire.Held
+	if len(f.readers) == 0 {
+		return nil, 0
 	}
-	return nil, 0
+	if p := s.search(f); p != nil {
+		return p, wire.Held
+	}
+	return s.nextInSweep(f), wire.Held
 }
 
 func (s *Scheduler) worthAsking(f *fetch, p *peer) bool {

@@ -115,6 +115,15 @@ func (s *Scheduler) dismissReaders(f *fetch) {
 	}
 }
 
+// extendPatience leaves out a time in which this host did not run, and so tried nothing.
+func (s *Scheduler) extendPatience(by time.Duration) {
+	for _, f := range s.active {
+		for i := range f.readers {
+			f.readers[i].hopeAt = min(f.readers[i].hopeAt+by, s.now)
+		}
+	}
+}
+
 func (f *fetch) dropReader(i int) {
 	f.readers = slices.Delete(f.readers, i, i+1)
 	f.guestWaits = f.guestWaits && len(f.readers) > 0

@@ -39,6 +39,7 @@ type fetch struct {
 	guestWaits bool          // on this host
 	retryAt    time.Duration // 0 unless this round has run out of peers
 	rounds     int
+	sweep      sweep
 
 	// The usual fetch needs no memory but its own.
 	room struct {
@@ -165,12 +166,8 @@ func (s *Scheduler) timed(f *fetch, a ask, m *wire.Message) {
 	if f.share != nil && len(s.peers.origins) > 0 {
 		s.fitDemandRoom(f, s.now-f.demandedAt-s.nthOrigin(f, 0).path.Shortest())
 	}
-	switch {
-	case !f.demanded(): // prefetch is held back on purpose
-	case a.peer.origin:
+	if f.demanded() { // prefetch is held back on purpose
 		s.noteQueue(a.peer, min(queued+m.Time, s.now-f.demandedAt))
-	case m.Origin > 0 && len(s.peers.origins) > 0:
-		s.noteQueue(s.nthOrigin(f, 0), min(m.Origin, s.now-f.demandedAt))
 	}
 }
 

@@ -15,8 +15,8 @@ const queueMemory = 2 * readDeadline
 // Waits in one queue differ several times over, and each copy makes all of them longer.
 const copyWeight = 8
 
-// queue has the recent waits at an origin. Pieces say how long they waited there, also those that other hosts relay,
-// so a host mostly knows the queues without asking. Each wait is longer and older than the next.
+// queue has this host's own recent waits at an origin. Each wait is longer and older than the next.
+// A relay's word does not count: one with a slow link would put off the very request that goes round it.
 type queue []waited
 
 type waited struct{ wait, at time.Duration }

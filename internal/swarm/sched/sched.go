@@ -177,7 +177,11 @@ func (s *Scheduler) Tick() {
 	s.now = s.world.Now()
 	s.slack = starvedWeight * s.world.Starvation()
 	// After this host was stopped, answers may be waiting in its sockets. They get one tick to come in.
-	s.overslept = !s.overslept && s.now-s.nextTick > s.tickInterval()
+	late := s.now-s.nextTick > s.tickInterval()
+	s.overslept = late && !s.overslept
+	if late {
+		s.extendPatience(s.now - s.nextTick)
+	}
 	s.nextTick = s.now + s.tickInterval()
 	if !s.overslept {
 		s.budget.fill(s.now)

@@ -161,6 +161,12 @@ func (s *stage) Send(addr string, m *wire.Message) {
 	a, name := s.actor(addr), m.Name
 	switch m.Kind {
 	case wire.Ask:
+		if s.sched.fetches[name].sweep.asked > 0 && !s.shown["sweep"] { // it finds nothing
+			if a.does != "silent" && a.does != "paused" && a.does != "down" {
+				a.answer(time.Millisecond, wire.Message{Kind: wire.Refuse, Name: name})
+			}
+			return
+		}
 		how := strings.TrimSuffix(urgencies[m.Urgency]+", "+modes[m.Mode], ", routed")
 		if s.shown["guests"] {
 			how += fmt.Sprint(", guest ", s.guest(m.Guest))

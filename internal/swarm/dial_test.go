@@ -1,0 +1,17 @@
+package swarm_test
+
+import (
+	"testing"
+	"time"
+
+	"swarmboot/internal/swarm"
+	"swarmboot/test/slow"
+)
+
+func TestAnOriginIsReachedOverALinkWithALongQueue(t *testing.T) {
+	slow.Test(t)
+	swarm.DelayDials(t, 2500*time.Millisecond)
+	f := newFarm(t)
+	f.origin(f.honest)
+	f.readAll(f.hosts(1, 20*time.Second))
+}
