@@ -56,3 +56,7 @@ case; they stay for the first.
 | Scripted peers | That wait had no bound: a named holder that only answered pings cost a read 1.35 s, and stalled prefetch for good | It lasts 600 ms, and only while an origin is busy: 0.71 s, and 1.02 to 1.14 copies under overload. At 750 ms the read took over 1 s |
 | History check, seed 865907087 | With one origin down, a read took 2.014 s on a host whose own link had stopped crawling 0.4 s before | That host suspects everyone, so a read with no trusted peer now pings all suspects at once. The cause is inferred; TCP's own back-off may be another, and is not addressed |
 | 400 processes | A mass start dialled the neighbours of every partial roster: up to 245 links | Neighbours are dialled on first use until the roster has stood for 150 ms |
+
+## Without an origin
+
+The search of the column is now followed by a sweep of the whole roster ([N79](bugs/N79-held-pieces-not-found.md)).

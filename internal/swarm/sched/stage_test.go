@@ -161,7 +161,7 @@ func (s *stage) Send(addr string, m *wire.Message) {
 	a, name := s.actor(addr), m.Name
 	switch m.Kind {
 	case wire.Ask:
-		if s.sched.fetches[name].sweep.asked > 0 && !s.shown["sweep"] { // it finds nothing
+		if f := s.sched.fetches[name]; f != nil && f.sweep.asked > 0 && !s.shown["sweep"] { // it finds nothing
 			if a.does != "silent" && a.does != "paused" && a.does != "down" {
 				a.answer(time.Millisecond, wire.Message{Kind: wire.Refuse, Name: name})
 			}
