@@ -1,0 +1,32 @@
+# N50: an image whose index was lost could not be repaired from its own file
+
+## Who found it
+
+A model tester, working on the origins part.
+
+## How it showed
+
+With its packs gone, publishing the same file again was refused as "other bytes": if `--codec lz4` was left out, or if the image
+shared pieces with a parent of another codec.
+
+## Cause
+
+A piece's name depends on its encoder, and only the lost index told which that was.
+
+## Fix
+
+The record names the codec, and a repeat uses it. **An image with pieces of several codecs still cannot be made again once its index
+is lost on every origin.** The refusal then gives that cause, and the file can be published under a new name.
+
+## Test
+
+`TestARepairUsesTheCodecThatTheImageHad` and `TestALostIndexIsNotTakenForOtherBytes`.
+
+## Cost
+
+A field in the record.
+
+## Tried or weighed, and dropped
+
+Only the root's hash is left to test a guess against, so the choices for each piece cannot be searched one by one. Recording them
+all would be a second index, in a record that every host is sent.

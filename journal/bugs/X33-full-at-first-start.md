@@ -1,0 +1,31 @@
+# X33: `rm` and `gc` failed on a store that was full when its origin first started
+
+## Who found it
+
+The history check, which then excused it.
+
+## How it showed
+
+Both failed for lack of space, so no command could free any.
+
+## Cause
+
+Only a running origin made the reserve, and a removal must be written before anything may go.
+
+## Fix
+
+`publish --store` makes the reserve too, and a backup brings its own. With no reserve left, a removal takes the room of the
+receipts, which is enough for a small catalogue and so for deleting whole packs. **A full disk with neither a reserve nor enough
+receipts still cannot record a removal.**
+
+## Test
+
+`TestAStoreHasItsReserveBeforeItHasAnOrigin` and `TestAStoreWithoutAReserveStillRecordsARemoval`.
+
+## Cost
+
+The first `publish --store` writes up to 164 MiB more.
+
+## Tried or weighed, and dropped
+
+Deleting packs before the removal is durable could leave a live name without its data after a crash.

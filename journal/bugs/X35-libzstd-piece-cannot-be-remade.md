@@ -1,0 +1,34 @@
+# X35: a build without libzstd cannot make one of libzstd's pieces again
+
+## Who found it
+
+It is a cost that [libzstd](../libzstd.md) records.
+
+## How it showed
+
+With no sound copy on any origin, publishing the file again with such a build is refused, with a message that names the build that
+can repair it.
+
+## Cause
+
+A piece's name is the hash of its stored bytes, and the digest covers the names. The Go encoder gives other bytes for the same
+content.
+
+## Fix
+
+None. Keeping the digest takes the very bytes that libzstd gave, so libzstd itself, or a second preimage of SHA-256. Nothing is lost
+or answered wrongly: a build with a C compiler repairs the image, and any build publishes the file under a new name.
+
+The entry's other half, a way back from an upgrade, is not promised. A backup from before the upgrade is that way.
+
+## Test
+
+None fails, since the refusal is right.
+
+## Cost
+
+Nothing.
+
+## Tried or weighed, and dropped
+
+Naming pieces by their plain bytes would make every host decode what it only passes on, and change every digest.
