@@ -208,6 +208,15 @@ func TestWritesThatFreeNothingLeaveRoomForGC(t *testing.T) {
 	}
 }
 
+func TestAnEarlierReleasesReserveStillAdmitsANewHost(t *testing.T) {
+	disk := crashfs.New(1)
+	s := open(t, disk, "store")
+	must.Pass(t, s.Reserve(t.Context()))
+	s.spend(reserveLoose, 0)
+	disk.SetCapacity(disk.Used())
+	must.Pass(t, s.WithSpareRoom(func() error { return vfs.ReplaceFile(disk, s.path("hosts"), make([]byte, 100), 0o644) }))
+}
+
 func TestAStoreWithoutAReserveStillRecordsARemoval(t *testing.T) {
 	disk := crashfs.New(1)
 	s, _ := halfRemoved(t, disk, "store")

@@ -59,6 +59,9 @@ func (s *Store) fillers() (solid, hollow []string, err error) {
 func (s *Store) Reserve(ctx context.Context) error {
 	solid, hollow, err := s.fillers()
 	lacking := s.gcFiles() + reserveLoose - len(solid)
+	if lacking <= 0 {
+		s.loosened.Store(0)
+	}
 	if err != nil || lacking <= 0 || s.full() {
 		return err
 	}
@@ -100,11 +103,11 @@ func (s *Store) writeFiller(path string, filler []byte, syncing *errgroup.Group)
 
 // WithRoom repeats a small write that finds the disk full, giving up a little of the reserve each time.
 func (s *Store) WithRoom(write func() error) error {
-	err := s.withRoom(write, func() int { return 0 })
-	if vfs.NoRoom(err) && s.giveUpReceipts() {
-		return write()
+	for {
+		if err := write(); !vfs.NoRoom(err) || !s.spend(1, 0) && !s.giveUpReceipts() {
+			return err
+		}
 	}
-	return err
 }
 
 // giveUpReceipts is the last resort of a disk that has never had room for a reserve. It costs only a scrub.
@@ -113,12 +116,11 @@ func (s *Store) giveUpReceipts() bool {
 	return s.giveUp(checkedDir, names)
 }
 
-// WithSpareRoom is WithRoom for a write that rm and gc can do without. It leaves them their part of the reserve.
-func (s *Store) WithSpareRoom(write func() error) error { return s.withRoom(write, s.gcFiles) }
-
-func (s *Store) withRoom(write func() error, leave func() int) error {
+// WithSpareRoom is WithRoom for a write that rm and gc can do without. All such writes share reserveLoose files
+// until the reserve is whole again, and never get the last.
+func (s *Store) WithSpareRoom(write func() error) error {
 	for {
-		if err := write(); !vfs.NoRoom(err) || !s.spend(1, leave()) {
+		if err := write(); !vfs.NoRoom(err) || s.loosened.Add(1) > reserveLoose || !s.spend(1, 1) {
 			return err
 		}
 	}

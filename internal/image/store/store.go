@@ -56,8 +56,9 @@ type Store struct {
 	files      openFiles
 	bad        sync.Map // locations that have failed a read and passed no inspection since, and whether a receipt lists each
 	losses     atomic.Uint64
-	receipting sync.Mutex // held while a receipt is written
-	writers    sync.Map   // set of *Writer
+	loosened   atomic.Int64 // see WithSpareRoom
+	receipting sync.Mutex   // held while a receipt is written
+	writers    sync.Map     // set of *Writer
 	hints      hintIndex
 
 	content folderLock // shared: relies on stored pieces staying; exclusive: deletes them
