@@ -59,18 +59,19 @@ func (c *gcCommand) Run(e *env) error {
 		for _, name := range result.Tagged {
 			fmt.Fprintf(w, "spared %s: it has a tag\n", name)
 		}
+		explainSpares(w, result.Unheard, "the old image")
 		var spares []catalog.Spare
 		for _, origin := range slices.Sorted(maps.Keys(result.Origins)) {
 			report := result.Origins[origin]
 			fmt.Fprintf(w, "%s: %s %s, keeping %s\n", origin, freed, humanize.Bytes(uint64(report.Freed)), humanize.Bytes(uint64(report.Kept)))
 			spares = append(spares, report.SparedFor...)
 		}
-		explainSpares(w, spares)
+		explainSpares(w, spares, "the data of the removed image")
 	})
 }
 
-// explainSpares says, for each removed image that stays, which hosts it stays for.
-func explainSpares(w io.Writer, spares []catalog.Spare) {
+// explainSpares says, for each image that stays, which hosts it stays for.
+func explainSpares(w io.Writer, spares []catalog.Spare, what string) {
 	const mostNamed = 5
 	up := map[string]bool{}
 	for _, s := range spares {
@@ -87,7 +88,7 @@ func explainSpares(w io.Writer, spares []catalog.Spare) {
 		} else if !s.InUse {
 			why = "stays for hosts that are down, until they return or you run `swarmboot forget` on them:"
 		}
-		line := fmt.Sprintf("the data of the removed image %s %s", s.Image, why)
+		line := fmt.Sprintf("%s %s %s", what, s.Image, why)
 		hosts[line] = append(hosts[line], host)
 	}
 	for _, line := range slices.Sorted(maps.Keys(hosts)) {

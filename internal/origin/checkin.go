@@ -32,7 +32,7 @@ func (o *Origin) checkIn(w http.ResponseWriter, r *http.Request) error {
 	}
 	ctx, cancel := context.WithCancel(r.Context())
 	defer cancel()
-	v := &visit{Hello: hello, end: cancel}
+	v := &visit{Hello: hello, end: cancel, roll: roll{due: make(chan uint64, 1)}}
 	v.from, _, _ = net.SplitHostPort(r.RemoteAddr)
 	clash, err := o.visits.begin(v)
 	if err != nil {
@@ -50,10 +50,20 @@ func (o *Origin) checkIn(w http.ResponseWriter, r *http.Request) error {
 	var reader sync.WaitGroup
 	reader.Go(func() {
 		defer cancel()
-		o.takePulses(hello, messages)
+		o.takePulses(v, messages)
 	})
+	var sending sync.Mutex
+	sendLine := func(line []byte) error {
+		sending.Lock()
+		defer sending.Unlock()
+		return send(w, line)
+	}
+	if hello.AnswersRoll {
+		reader.Go(func() { v.roll.passOn(ctx, sendLine) })
+	}
 	// However the feed ends, the host is Down until it checks in again.
-	_ = o.roster.Listen(ctx, func(line []byte) error { return send(w, line) })
+	_ = o.roster.Listen(ctx, sendLine)
+	cancel()
 	r.Body.Close()
 	reader.Wait()
 	return nil
@@ -106,21 +116,24 @@ func CheckLabel(label string) error {
 	return nil
 }
 
-func (o *Origin) takePulses(hello originapi.Hello, messages originapi.Messages) {
+func (o *Origin) takePulses(v *visit, messages originapi.Messages) {
 	for {
 		var pulse originapi.Pulse
 		if messages.Next(&pulse) != nil {
 			return
 		}
 		if pulse.Statement != nil {
-			caller := catalog.Caller{ID: hello.Caller.ID, Statement: *pulse.Statement}
+			caller := catalog.Caller{ID: v.Caller.ID, Statement: *pulse.Statement}
 			if o.catalog.Admit(caller) != nil {
 				return // its next check-in hears why
 			}
 			o.catalog.Hear(caller)
 		}
 		if pulse.Report != nil {
-			o.roster.SetReport(hello.Self.Addr, *pulse.Report)
+			o.roster.SetReport(v.Self.Addr, *pulse.Report)
+		}
+		if pulse.Roll != 0 {
+			v.roll.answered.Store(pulse.Roll)
 		}
 	}
 }

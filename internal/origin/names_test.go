@@ -18,6 +18,7 @@ import (
 	"swarmboot/internal/platform/vfs"
 	"swarmboot/internal/platform/vfs/crashfs"
 	"swarmboot/test/must"
+	"swarmboot/test/slow"
 )
 
 // numbered is a small image that differs for each number.
@@ -269,5 +270,25 @@ func TestOneOriginIsEnoughBesideOneWhoseDiskFails(t *testing.T) {
 			}
 			mend()
 		}
+	}
+}
+
+func TestKeepLastSparesWhatACutOffHostMayHaveAttached(t *testing.T) {
+	slow.Test(t)
+	t.Parallel()
+	r := newRig(t, 2)
+	r.publish("rc1", numbered(1))
+	r.publish("rc2", numbered(2))
+	r.joined(0, r.origins[1]) // one origin's word for a host is enough
+	disk := crashfs.New(1)
+	h := r.hostOn(disk, 1)
+	h.await(t, 2, 0)
+	h.leave()
+	if removed := r.keepNewest(); len(removed) > 0 {
+		t.Fatalf("--keep-last removed %v with no word from a host", removed)
+	}
+	r.hostOn(disk, 1).await(t, 2, 0)
+	if removed := r.keepNewest(); !slices.Equal(removed, []string{"rc1"}) {
+		t.Errorf("once all hosts answer, it removed %v", removed)
 	}
 }

@@ -31,6 +31,7 @@ func (o *Origin) routes() http.Handler {
 	route(originapi.PathProveStore, o.proveStore, everyone...)
 	route(originapi.PathProveImage, answer(o.proveImage), adders...)
 	route(originapi.PathExchange, answer(o.exchange), keys.Origin)
+	route(originapi.PathRoll, answer(o.giveRoll), keys.Origin)
 	route(originapi.PathStock, answer(o.giveStock), keys.Origin)
 	route(originapi.PathPieces, o.givePieces, keys.Origin, keys.Publisher)
 	route(originapi.PathBoots, answer(o.listBoots), keys.Origin)

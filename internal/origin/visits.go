@@ -12,6 +12,7 @@ type visit struct {
 	originapi.Hello
 	from string // the IP address that it came from
 	end  func()
+	roll roll
 }
 
 // visits knows the hosts that are checked in, by their IDs. The roster knows them by their addresses.
@@ -19,6 +20,9 @@ type visits struct {
 	mu     sync.Mutex
 	open   map[*visit]bool
 	cloned map[string]bool // IDs that two hosts have shown
+
+	calling sync.Mutex // held through a roll call, and taken before mu
+	calls   uint64
 }
 
 // begin adds a visit, and reports whether another host has its address. A restarted host's last visit

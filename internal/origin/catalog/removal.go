@@ -46,6 +46,8 @@ type Retention struct {
 	KeepLast int    `json:"keep_last"`        // how many of the newest releases stay, and how many of the newest commits
 	Prefix   string `json:"prefix,omitempty"` // only names that start with this count
 	DryRun   bool   `json:"dry_run,omitempty"`
+	// Heard has the IDs of the hosts that have just said what they use. Any other may have attached an image unheard.
+	Heard []string `json:"-"`
 }
 
 // Retired sorts the old images.
@@ -53,21 +55,26 @@ type Retired struct {
 	Removed []string `json:"removed"`
 	InUse   []string `json:"in_use"` // a VM stands on each
 	Tagged  []string `json:"tagged"`
+	Unheard []Spare  `json:"unheard,omitempty"` // each may have a VM on a host that has not answered
 }
 
-// Retire removes the old images that have no VM and no tag.
+// Retire removes the old images that have no tag, and are known to have no VM.
 func (r *Replica) Retire(ctx context.Context, q Quorum, rule Retention) (Retired, error) {
 	old := Retired{Removed: []string{}, InUse: []string{}, Tagged: []string{}}
 	if rule.KeepLast < 1 {
 		return old, errors.New("at least one image must be kept")
 	}
+	heard := slices.Sorted(slices.Values(rule.Heard))
 	_, err := r.decide(ctx, Quorum{Runs: q.Runs}, func(m meeting) (Facts, error) {
 		for _, l := range r.old(rule) {
+			unheard := slices.DeleteFunc(r.spares(l.Record), func(s Spare) bool { return listed(heard, s.ID) })
 			switch {
 			case len(l.Hosts) > 0:
 				old.InUse = append(old.InUse, l.Name)
 			case len(l.Tags) > 0:
 				old.Tagged = append(old.Tagged, l.Name)
+			case len(unheard) > 0:
+				old.Unheard = append(old.Unheard, unheard...)
 			default:
 				old.Removed = append(old.Removed, l.Name)
 			}

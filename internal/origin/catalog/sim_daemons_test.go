@@ -56,7 +56,7 @@ func (s *sim) attachOn(h *simHost, name string) {
 	}
 	s.note("%s %s %s as %s", h.name, how, name, record.Name)
 	s.judged[how]++
-	f.vms, f.attached[record.Name] = append(f.vms, record), began
+	f.vms, f.attached[record.Name], f.made[record.Name] = append(f.vms, record), began, s.now
 	if onRecord {
 		f.heard[record.Name] = began
 	}

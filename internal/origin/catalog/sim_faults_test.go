@@ -129,7 +129,7 @@ func (s *sim) failHost() {
 		}
 		h.folder, h.spare = h.spare, h.folder
 	case "has its VMs' records damaged or restored":
-		h.folder.damaged = !h.folder.damaged
+		h.folder.damaged, h.folder.everDamaged = !h.folder.damaged, true
 	case "has its ledger damaged":
 		_ = h.folder.files.Remove("/host.json")
 	case "gets a copy of a folder":

@@ -3,6 +3,7 @@ package catalog
 import (
 	"errors"
 	"maps"
+	"slices"
 	"strings"
 	"syscall"
 
@@ -156,6 +157,35 @@ func (s *sim) commitDisk() {
 	_, err := ask(&s.world, desk, reached[0], func(r *Replica) (Tagged, error) { return r.Finish(always, q, Ref{Name: n.name}) })
 	if s.note("the commit of %s ends: %v", n.name, err); err == nil {
 		n.confirmed = s.now
+	}
+}
+
+// callRoll has each host tell an origin what it uses, and returns the IDs of those that did.
+func (s *sim) callRoll() (heard []string) {
+	for _, h := range s.hosts {
+		if h.Ledger == nil {
+			continue
+		}
+		caller := h.Statement()
+		if _, err := ask(&s.world, h.name, pick(&s.world, s.origins), func(r *Replica) (struct{}, error) {
+			err := r.Admit(caller)
+			r.Hear(caller)
+			return struct{}{}, errors.Join(err, r.SaveHosts())
+		}); err == nil {
+			heard = append(heard, caller.ID)
+		}
+	}
+	return heard
+}
+
+// checkUnused demands that --keep-last has removed no image that had a VM when it began.
+func (s *sim) checkUnused(name string, began int) {
+	for _, h := range s.hosts {
+		f := h.folder
+		if s.lastLoss == 0 && f.twinned == 0 && f.made[name] != 0 && f.made[name] < began && !f.everDamaged &&
+			slices.ContainsFunc(f.vms, func(vm store.Record) bool { return vm.Name == name }) {
+			s.violate("--keep-last removed %s, which has a VM on %s", name, h.name)
+		}
 	}
 }
 

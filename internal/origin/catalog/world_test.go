@@ -213,10 +213,12 @@ func (o *simOrigin) shelve(r *Replica, record store.Record) error {
 
 // A folder is a host's data folder, mounted or not.
 type folder struct {
-	files   *crashfs.FS
-	place   string
-	vms     []store.Record
-	damaged bool // the VMs' records cannot be read
+	files       *crashfs.FS
+	place       string
+	vms         []store.Record
+	damaged     bool // the VMs' records cannot be read
+	everDamaged bool
+	made        map[string]int // by name: when its latest VM was made
 	// late has the names that an origin offered after a lost disk took their removal.
 	late map[string]*simOrigin
 	card string // of the machine that it is in
@@ -246,7 +248,7 @@ type simHost struct {
 func (w *world) newFolder() *folder {
 	w.serial++
 	return &folder{files: crashfs.New(w.Uint64()), place: fmt.Sprint(w.serial), card: fmt.Sprint(w.serial), late: map[string]*simOrigin{},
-		attached: map[string]int{}, heard: map[string]int{}}
+		attached: map[string]int{}, made: map[string]int{}, heard: map[string]int{}}
 }
 
 func (w *world) boot(h *simHost) {

@@ -69,6 +69,8 @@ type Hello struct {
 	// Formerly and Knows are from its ledger: catalog.Page's Formerly, and the names of its Known.
 	Formerly string   `json:"formerly,omitempty"`
 	Knows    []string `json:"knows,omitempty"`
+	// AnswersRoll means that the host understands Update.Roll.
+	AnswersRoll bool `json:"answers_roll,omitempty"`
 }
 
 // Welcome answers a Hello.
@@ -84,10 +86,15 @@ type Welcome struct {
 type Pulse struct {
 	Report    *Report            `json:"report,omitempty"`
 	Statement *catalog.Statement `json:"statement,omitempty"`
+	// Roll answers a roll call: the origin has a statement from after it.
+	Roll uint64 `json:"roll,omitempty"`
 }
 
 // Update is a change to an origin's view of the farm. A check-in's first holds the whole view.
 type Update struct {
+	// Roll numbers a roll call. An update with one has nothing else.
+	Roll uint64 `json:"roll,omitempty"`
+
 	Members []grid.Member `json:"members,omitempty"` // new or changed
 	Gone    []string      `json:"gone,omitempty"`
 	// Settled means that the origin has run long enough for every live host to have checked in.

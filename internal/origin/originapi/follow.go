@@ -130,7 +130,7 @@ func (f *following) checkIn(ctx context.Context, origin string, welcomed func())
 	if err := ledger.ReadyToSpeak(); err != nil {
 		return err
 	}
-	hello := Hello{Self: f.Self, Run: f.run, Caller: ledger.Statement(), Formerly: ledger.Page().Formerly}
+	hello := Hello{Self: f.Self, Run: f.run, Caller: ledger.Statement(), Formerly: ledger.Page().Formerly, AnswersRoll: true}
 	if f.Report != nil {
 		hello.Self.Drain = f.Report().Drain
 	}
@@ -159,14 +159,22 @@ func (f *following) checkIn(ctx context.Context, origin string, welcomed func())
 	}
 	f.heed(welcome)
 	welcomed()
+	rolls := make(chan uint64, 1)
 	sender.Go(func() {
 		defer pulses.Close()
-		f.sendPulses(ctx, json.NewEncoder(pulses), hello.Caller.ID, f.client.reportDue(origin))
+		f.sendPulses(ctx, json.NewEncoder(pulses), hello.Caller.ID, f.client.reportDue(origin), rolls)
 	})
 	for {
 		var update Update
 		if err := messages.Next(&update); err != nil {
 			return f.client.unreachable(origin, err)
+		}
+		if update.Roll != 0 {
+			select {
+			case rolls <- update.Roll:
+			default: // one that is still unanswered leaves this one so too
+			}
+			continue
 		}
 		f.storms.set(origin, update.Storm, f.OnStorm)
 		ledger.Witness(update.Hearsay)
@@ -207,15 +215,16 @@ func (f *following) heed(welcome Welcome) {
 
 // sendPulses sends a statement as soon as it changes, and a report once a period or when it is due.
 // It ends if the host takes a new ID.
-func (f *following) sendPulses(ctx context.Context, to *json.Encoder, id string, reportDue <-chan struct{}) {
+func (f *following) sendPulses(ctx context.Context, to *json.Encoder, id string, reportDue <-chan struct{}, rolls <-chan uint64) {
 	tick := time.NewTicker(reportPeriod)
 	defer tick.Stop()
-	var said uint64
+	var said, roll uint64
 	var reported Report
 	var sent time.Time
 	for due := true; ; {
 		changed, now := f.client.ledger.Changed(), f.client.ledger.Statement()
-		var pulse Pulse
+		pulse := Pulse{Roll: roll}
+		roll = 0
 		if now.Version != said {
 			said, pulse.Statement = now.Version, &now.Statement
 		}
@@ -233,6 +242,8 @@ func (f *following) sendPulses(ctx context.Context, to *json.Encoder, id string,
 		case <-reportDue:
 			due = true
 		case <-changed:
+			due = false
+		case roll = <-rolls:
 			due = false
 		case <-ctx.Done():
 			return

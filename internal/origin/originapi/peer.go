@@ -17,6 +17,7 @@ import (
 // The paths that origins use among themselves.
 const (
 	PathExchange = "/exchange" // catalog.Exchange -> catalog.Exchange
+	PathRoll     = "/roll"     // -> []string: the IDs of the hosts that have answered a roll call
 	PathStock    = "/stock"    // -> Stock
 	PathPieces   = "/pieces"   // []piece.Name -> those that the origin has, see AppendPiece
 	PathBoots    = "/boots"    // a digest -> []profile.Summary
@@ -41,6 +42,12 @@ func (c *Client) Exchange(ctx context.Context, request catalog.Exchange) (catalo
 			return replies[c.origins[0]], err
 		}
 	}
+}
+
+// CallRoll has the client's only origin ask its hosts what they use, and returns the IDs of those that said.
+func (c *Client) CallRoll(ctx context.Context) ([]string, error) {
+	replies, err := askEach[[]string](ctx, c, PathRoll, nil)
+	return replies[c.origins[0]], err
 }
 
 // hungUp reports whether the other side had closed the connection. That is found at once, unlike silence.
