@@ -292,3 +292,23 @@ func TestKeepLastSparesWhatACutOffHostMayHaveAttached(t *testing.T) {
 		t.Errorf("once all hosts answer, it removed %v", removed)
 	}
 }
+
+func TestAnOriginThatMayHaveLostItsTagsRemovesNothing(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 1)
+	s := r.origins[0]
+	r.publish("rc", numbered(1))
+	must.Pass(t, r.tagLatest("rc", 0))
+	s.stop()
+	must.Pass(t, vfs.ReplaceFile(s.disk, "/store/catalog.json", []byte("rot"), 0o666))
+	s.start()
+	_, lookUp := r.gives("latest")
+	_, _, reuse := upload(t.Context(), r.client(keys.Publisher), "latest", numbered(2))
+	for _, err := range []error{lookUp, reuse, r.remove("rc")} {
+		if err == nil || !strings.Contains(err.Error(), "damaged") {
+			t.Errorf("got %v, want word of the damage", err)
+		}
+	}
+	must.Pass(t, r.tagLatest("rc", 0))
+	must.Get(r.gives("latest"))
+}

@@ -1,7 +1,9 @@
 package origin
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"net/http"
 	"time"
 
@@ -28,6 +30,9 @@ func (o *Origin) resolve(r *http.Request, q originapi.Query) (originapi.Answer, 
 	}
 	o.notice(q.Name)
 	answer, err := o.catalog.Resolve(q.Name, q.By)
+	if errors.Is(err, store.ErrNotFound) {
+		err = cmp.Or(o.catalog.CheckWhole(), err)
+	}
 	if err != nil {
 		return originapi.Answer{}, err
 	}

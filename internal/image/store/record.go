@@ -21,8 +21,8 @@ type Record struct {
 	Published time.Time  `json:"published"`
 	// Seq is higher than that of every image known when this one was bound. The first release left it 0.
 	Seq uint64 `json:"seq,omitempty"`
-	// Unranked means that Seq was chosen by `publish --store`, whose store may not have known the farm's images.
-	// The catalogue numbers such an image again before its next change.
+	// Unranked means that Seq was chosen without word from every origin, by `publish --store` or under --min-origins.
+	// The catalogue numbers such an image again once all have met.
 	Unranked bool `json:"unranked,omitempty"`
 	// Commit marks a VM's disk, which is no release. The catalogue clears it for good when the image is tagged,
 	// so ask the catalogue, or an origin: a store's own file never changes.

@@ -25,11 +25,11 @@ func (r *Replica) bind(ctx context.Context, q Quorum, record store.Record, unfin
 	if err := store.CheckName(record.Name); err != nil {
 		return record, err
 	}
-	record.Unranked = false
 	_, err := r.decide(ctx, q, func(m meeting) (_ Facts, err error) {
 		if _, known := r.names.rows[record.Name]; !known {
-			err = r.checkUnrecorded(record.Name)
+			err = cmp.Or(r.checkTagsKnown(m), r.checkUnrecorded(record.Name))
 		}
+		record.Unranked = len(m.silent) > 0
 		if unfinished {
 			err = cmp.Or(err, m.current("commit disks"))
 		}
@@ -211,9 +211,10 @@ func (r *Replica) promotions(tags map[string]Tag) Facts {
 	return f
 }
 
-// movedSince reports whether a tag has moved since an image was bound. The caller holds mu.
+// movedSince reports whether a tag may have moved since an image was bound. The caller holds mu.
 func (r *Replica) movedSince(moves Tag, image store.Record) bool {
-	return slices.ContainsFunc(moves, func(m Move) bool { return max(m.Newest, r.names.rows[m.Image].rank()) >= image.Seq })
+	since := r.names.rows[image.Name].Seq
+	return slices.ContainsFunc(moves, func(m Move) bool { return max(m.Newest, r.names.rows[m.Image].rank()) >= since })
 }
 
 func (m meeting) intact() error {

@@ -37,6 +37,7 @@ type meeting struct {
 	runs   map[string]string // of those that answered, by address
 	silent map[string]error
 	damage string
+	sound  bool   // another origin has no damage
 	older  string // the address of one that lacks some of these rules
 }
 
@@ -104,7 +105,7 @@ func (r *Replica) decide(ctx context.Context, q Quorum, change func(meeting) (Fa
 // settle draws the conclusions that have waited for a meeting.
 func (r *Replica) settle(m meeting) {
 	r.mu.RLock()
-	conclusions := []Facts{r.ranking(), r.lapsed(m), r.promotions(r.tags.rows)}
+	conclusions := []Facts{r.ranking(m), r.lapsed(m), r.promotions(r.tags.rows)}
 	r.mu.RUnlock()
 	for _, facts := range conclusions {
 		r.adopt(facts)
@@ -143,7 +144,7 @@ func (r *Replica) meet(ctx context.Context, q Quorum, deciding bool) (meeting, e
 			case reply.Damage != "":
 				m.runs[addr], m.damage = reply.Run, fmt.Sprintf("on origin %s, %s", addr, reply.Damage)
 			default:
-				m.runs[addr] = reply.Run
+				m.runs[addr], m.sound = reply.Run, m.sound || reply.Run != r.Run
 			}
 		}
 	}

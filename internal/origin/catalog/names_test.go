@@ -3,6 +3,7 @@ package catalog
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"testing"
 
@@ -153,5 +154,22 @@ func TestAReleaseSpeaksForNoOtherHost(t *testing.T) {
 	b.apply(Facts{Hosts: map[string]Host{"late": {Statement: Statement{Version: 1, Addr: "h:2"}, Horizon: record.Seq}}}) // through a backup
 	if plan, _, err := b.Collectable(always, p.all(), nil); err != nil || len(plan.Free) > 0 {
 		t.Errorf("gc frees %v (%v)", plan.Free, err)
+	}
+}
+
+func TestImagesNumberedByOriginsThatWereApartPushNoneOfEachOtherOut(t *testing.T) {
+	p := newPair(t)
+	p.alter = func(string, Exchange) bool { return false }
+	var records []store.Record
+	for i, addr := range []string{"a:1", "a:1", "b:1"} {
+		alone := Quorum{Runs: map[string]string{"a:1": "", "b:1": "", addr: p.up[addr].Run}, Min: 1}
+		records = append(records, must.Get(p.up[addr].Bind(always, alone, store.Record{Name: fmt.Sprint("rc", i), Digest: piece.Name{byte(i)}})))
+	}
+	p.alter = nil
+	for _, record := range records {
+		p.publish(record)
+	}
+	if old := must.Get(p.up["a:1"].Retire(always, p.all(), Retention{KeepLast: 1})); slices.Contains(old.Removed, "rc2") {
+		t.Errorf("--keep-last removed %v", old.Removed)
 	}
 }

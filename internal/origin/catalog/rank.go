@@ -7,23 +7,12 @@ import (
 )
 
 // newest is the highest Seq in use. The caller holds mu.
-func (r *Replica) newest() uint64 {
-	seq := r.lastRanked()
+func (r *Replica) newest() (seq uint64) {
 	for _, name := range r.names.rows {
 		seq = max(seq, name.rank())
 	}
 	for _, host := range r.hosts.rows {
 		seq = max(seq, host.Horizon)
-	}
-	return seq
-}
-
-// lastRanked is the highest Seq that the origins have given out, as far as it still counts. The caller holds mu.
-func (r *Replica) lastRanked() (seq uint64) {
-	for _, name := range r.names.rows {
-		if !slices.ContainsFunc(name.Records, isUnranked) {
-			seq = max(seq, name.rank())
-		}
 	}
 	for _, moves := range r.tags.rows {
 		for _, move := range moves {
@@ -33,21 +22,27 @@ func (r *Replica) lastRanked() (seq uint64) {
 	return seq
 }
 
-func isUnranked(record store.Record) bool { return record.Unranked }
-
-// ranking puts the images that were published straight into a store after all others. Such a store may have known
-// of none, so only an origin that has met the rest can number them. The caller holds mu.
-func (r *Replica) ranking() Facts {
+// ranking puts the images that were numbered without word from every origin after all others, once all have met. The caller holds mu.
+func (r *Replica) ranking(m meeting) Facts {
+	if len(m.silent) > 0 {
+		return Facts{}
+	}
 	var unranked []store.Record
+	var last uint64
 	for _, name := range r.names.rows {
+		if name.removed() {
+			last = max(last, name.Seq)
+		}
 		for _, record := range name.Records {
 			if record.Unranked {
 				unranked = append(unranked, record)
+			} else {
+				last = max(last, record.Seq)
 			}
 		}
 	}
 	slices.SortFunc(unranked, store.OldestFirst)
-	f, last := Facts{Names: map[string]Name{}}, r.lastRanked()
+	f := Facts{Names: map[string]Name{}}
 	for i, record := range unranked {
 		// A number that was used twice shows that stores were apart, so none of these is surely newer than another.
 		if record.Seq <= last || i > 0 && record.Seq == unranked[i-1].Seq {

@@ -13,7 +13,7 @@ import (
 
 // Remove retires names for good, all or none, and returns the images that they named.
 func (r *Replica) Remove(ctx context.Context, q Quorum, names []string) (removed []Listing, err error) {
-	_, err = r.decide(ctx, Quorum{Runs: q.Runs}, func(meeting) (Facts, error) {
+	_, err = r.decide(ctx, Quorum{Runs: q.Runs}, func(m meeting) (Facts, error) {
 		removed = slices.DeleteFunc(r.listings(), func(l Listing) bool { return !slices.Contains(names, l.Name) })
 		for _, name := range names {
 			if _, known := r.names.rows[name]; known || r.checkUnrecorded(name) != nil {
@@ -28,7 +28,7 @@ func (r *Replica) Remove(ctx context.Context, q Quorum, names []string) (removed
 				return Facts{}, fmt.Errorf("image %s has the tag %s: move or delete the tag first", l.Name, strings.Join(l.Tags, " and "))
 			}
 		}
-		return r.removal(names), nil
+		return r.removal(names), r.checkTagsKnown(m)
 	})
 	return removed, err
 }

@@ -113,7 +113,8 @@ func (s *sim) retire() {
 	if !ok {
 		return
 	}
-	began, heard := s.now, s.callRoll()
+	began := s.now
+	heard := s.callRoll()
 	old, err := ask(&s.world, desk, pick(&s.world, reached), func(r *Replica) (Retired, error) {
 		old, err := r.Retire(always, q, Retention{KeepLast: 1, Heard: heard})
 		for _, name := range old.Removed {
@@ -130,7 +131,7 @@ func (s *sim) retire() {
 		n.removed = min(n.removed, s.now)
 		s.checkUnused(name, began)
 		newer := func(other *nameHistory) bool { return other != n && other.began < s.now && other.confirmed > n.began }
-		if !s.lone && !slices.ContainsFunc(s.names, newer) {
+		if !slices.ContainsFunc(s.names, newer) {
 			s.violate("--keep-last removed the newest image, %s", name)
 		}
 	}
