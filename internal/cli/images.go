@@ -62,6 +62,8 @@ func printImages(e *env, all originapi.Overview) error {
 		for _, l := range all.Images {
 			if l.Removed {
 				l.Tags = []string{"(removed)"}
+			} else if l.Unfinished {
+				l.Tags = []string{"(unfinished)"}
 			}
 			fmt.Fprintf(table, "%s\t%.12s\t%s\t%s\t%d/%d\t%d\t%s\n", l.Name, l.Digest, humanize.Bytes(uint64(l.Size)),
 				l.Published.Local().Format(time.DateTime), len(l.Origins), all.Origins, len(l.Hosts), cmp.Or(strings.Join(l.Tags, ","), "-"))

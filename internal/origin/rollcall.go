@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"swarmboot/internal/origin/catalog"
 	"swarmboot/internal/origin/originapi"
 	"swarmboot/internal/platform/retry"
 )
@@ -69,6 +70,13 @@ func (all *visits) callRoll(ctx context.Context) []string {
 func (o *Origin) giveRoll(r *http.Request, _ struct{}) ([]string, error) {
 	o.awaitHosts(r.Context())
 	return o.visits.callRoll(r.Context()), nil
+}
+
+// retireUnused is retire, on the hosts' latest word.
+func (o *Origin) retireUnused(ctx context.Context, q catalog.Quorum, rule catalog.Retention) (catalog.Retired, error) {
+	o.awaitHosts(ctx)
+	rule.Heard = o.callFarmRoll(ctx)
+	return o.retire(ctx, q, rule)
 }
 
 // callFarmRoll is callRoll on every origin. The next meeting brings what the hosts told the others.

@@ -52,7 +52,7 @@ func (o *Origin) routes() http.Handler {
 	route(originapi.PathShelve, answer(o.offerImage), adders...)
 	route(originapi.PathTag, obey(o.tag), keys.Publisher)
 	route(originapi.PathRemove, obey(o.remove), keys.Publisher)
-	route(originapi.PathRetire, obey(o.retire), keys.Publisher)
+	route(originapi.PathRetire, obey(o.retireUnused), keys.Publisher)
 	route(originapi.PathCollect, obey(o.collect), keys.Publisher)
 	route(originapi.PathForget, obey(o.forget), keys.Publisher)
 	route(originapi.PathWarm, answer(o.warm), keys.Publisher)

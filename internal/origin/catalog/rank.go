@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"slices"
+	"sort"
 
 	"swarmboot/internal/image/store"
 )
@@ -70,10 +71,9 @@ func (r *Replica) newerThan(images []store.Record) func(store.Record) int {
 	}
 	slices.SortFunc(earliest, store.OldestFirst)
 	return func(image store.Record) int {
-		i, itself := slices.BinarySearchFunc(earliest, image, store.OldestFirst)
-		if itself {
-			i++
-		}
+		i := sort.Search(len(earliest), func(i int) bool { // only the first release's images, which have no Seq, go by the clock
+			return earliest[i].Seq > image.Seq || image.Seq == 0 && store.OldestFirst(earliest[i], image) > 0
+		})
 		return len(earliest) - i
 	}
 }
