@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"maps"
 	"slices"
 
 	"swarmboot/internal/image/store"
@@ -81,11 +82,22 @@ func (r *Replica) Holds(name string) bool {
 	return held
 }
 
-// Lacks reports whether this origin should copy an image that another holds: it is live, or spared.
+// Stock is Held without the removed images that gc would free here, which are not worth copying.
+func (r *Replica) Stock() (live, spared []store.Record) {
+	live, removed := r.Held()
+	r.mu.RLock()
+	defer r.mu.RUnlock()
+	return live, slices.DeleteFunc(removed, func(record store.Record) bool { return len(r.spares(record)) == 0 })
+}
+
+// Lacks reports whether this origin should copy an image of another's Stock: it is live, or a host may need it.
+// Remembered releases do not count, since the other may lack them, and what any origin spares must be on all.
 func (r *Replica) Lacks(record store.Record) bool {
 	r.mu.RLock()
 	defer r.mu.RUnlock()
 	name, known := r.names.rows[record.Name]
 	_, held := r.held[record.Name]
-	return known && !held && (!name.removed() || len(r.spares(record)) > 0)
+	return known && !held && (!name.removed() || slices.ContainsFunc(slices.Collect(maps.Values(r.hosts.rows)), func(host Host) bool {
+		return slices.Contains(host.Uses, record.Digest) || host.mayHaveAttached(record.Name, name.Seq)
+	}))
 }

@@ -173,3 +173,17 @@ func TestImagesNumberedByOriginsThatWereApartPushNoneOfEachOtherOut(t *testing.T
 		t.Errorf("--keep-last removed %v", old.Removed)
 	}
 }
+
+func TestWhatABackupSparesIsCopiedToAnOriginThatKnowsBetter(t *testing.T) {
+	p, record := freedOnOne(t)
+	if _, spared := p.up["b:1"].Stock(); len(spared) > 0 {
+		t.Errorf("an origin that knows of the release offers %v", spared)
+	}
+	p.disks["b:1"] = emptyDisk(3)
+	p.disks["b:1"].records["rc"] = record
+	p.start("b:1", "b2")
+	p.meet()
+	if _, spared := p.up["b:1"].Stock(); len(spared) != 1 || !p.up["a:1"].Lacks(record) {
+		t.Errorf("the backup spares %v, and the other origin would not copy that", spared)
+	}
+}

@@ -164,7 +164,7 @@ func (s *sim) choresOf(o *simOrigin) {
 		}
 		o.behind, o.away, o.retired = false, false, false
 	}
-	stock, _ := ask(&s.world, o.addr, from, func(r *Replica) ([]store.Record, error) { return slices.Concat(r.Held()), nil })
+	stock, _ := ask(&s.world, o.addr, from, func(r *Replica) ([]store.Record, error) { return slices.Concat(r.Stock()), nil })
 	for _, record := range stock {
 		if r.Lacks(record) {
 			_ = o.shelve(r, record)
