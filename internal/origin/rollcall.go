@@ -58,7 +58,8 @@ func (all *visits) callRoll(ctx context.Context) []string {
 	ctx, cancel := context.WithTimeout(ctx, rollPatience)
 	defer cancel()
 	silent := func(v *visit) bool { return v.AnswersRoll && v.roll.answered.Load() < all.calls }
-	for slices.ContainsFunc(called, silent) && retry.Sleep(ctx, 5*time.Millisecond) {
+	for slices.ContainsFunc(called, silent) && ctx.Err() == nil {
+		retry.Sleep(ctx, 5*time.Millisecond)
 	}
 	var heard []string
 	for _, v := range slices.DeleteFunc(called, silent) {
