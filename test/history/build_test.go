@@ -50,8 +50,8 @@ var (
 		{"internal/cli/commit.go", "import (", `import ("swarmboot/internal/image/piece"`},
 		// These are faults, and no bugs: a folder has its original's inodes, and a commit gives up just before it binds its name.
 		{"internal/node/identity.go", "syscall.Stat(folder,", "syscall.Stat(piece.PlantedOriginal(folder, n.path()),"},
-		{"internal/origin/originapi/publish.go", "u.complete(); err != nil", "errors.Join(u.complete(), piece.PlantedGiveUp()); err != nil"},
-		{"internal/origin/originapi/publish.go", "import (", `import ("swarmboot/internal/image/piece"`},
+		{"internal/origin/originapi/finish.go", "u.complete(); err != nil", "errors.Join(u.complete(), piece.PlantedGiveUp()); err != nil"},
+		{"internal/origin/originapi/finish.go", "import (", `import ("swarmboot/internal/image/piece"`},
 		{"internal/image/piece/piece.go", "func Sum(", "func unplantedSum("},
 	}
 )
