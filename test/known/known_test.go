@@ -88,6 +88,20 @@ func TestEachKnownBugStillShows(t *testing.T) {
 	}
 }
 
+// The scripts in fixed need a sick device that only they know how to make.
+func TestEachFixedBugStaysFixed(t *testing.T) {
+	rigtest.NeedRoot(t)
+	for _, script := range must.Get(filepath.Glob("fixed/*.sh")) {
+		t.Run(idOf(filepath.Base(script)), func(t *testing.T) {
+			if code, out := run(t, script, rigtest.Binary(t)); code == 1 {
+				t.Error(out)
+			} else if code != 0 {
+				t.Skipf("it could not be set up here (exit code %d):\n%s", code, out)
+			}
+		})
+	}
+}
+
 // run gives a script a network and mounts of its own, since scripts use fixed ports.
 func run(t *testing.T, script, binary string) (code int, output string) {
 	ctx, cancel := context.WithTimeout(t.Context(), scriptTime)

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"sync"
 	"sync/atomic"
+
+	"golang.org/x/sync/semaphore"
 )
 
 const (
@@ -15,13 +17,17 @@ const (
 	leastPages   = 2  // in memory: a write changes up to two
 	leastFiles   = 2  // segments kept open
 	otherFiles   = 4  // the mark, the receipt, the spill file, and a checkpoint being written
+
+	// These many reads may be at the device at once, for one overlay and for all. The rest wait in turn, and hold no thread.
+	readersOfOne, readersOfAll = 16, 128
 )
 
-// Budget bounds the memory and the descriptors of all the overlays that share it.
+// Budget bounds the memory, the descriptors and the reading threads of all the overlays that share it.
 // Each gets an equal part, so that no guest can take its neighbours'.
 type Budget struct {
 	memory, files int64
 	parts, pages  atomic.Int64 // of all open overlays
+	readers       *semaphore.Weighted
 
 	mu    sync.Mutex // guards disks
 	disks map[*Disk]bool
@@ -29,7 +35,10 @@ type Budget struct {
 
 // NewBudget allows that many bytes for maps, and that many open files. Zero stands for a default.
 func NewBudget(memory, files int64) *Budget {
-	return &Budget{memory: cmp.Or(memory, DefaultMemory), files: cmp.Or(files, defaultFiles), disks: map[*Disk]bool{}}
+	return &Budget{
+		memory: cmp.Or(memory, DefaultMemory), files: cmp.Or(files, defaultFiles), disks: map[*Disk]bool{},
+		readers: semaphore.NewWeighted(readersOfAll),
+	}
 }
 
 func (b *Budget) join(d *Disk) {

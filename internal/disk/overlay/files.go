@@ -1,6 +1,7 @@
 package overlay
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -9,12 +10,23 @@ import (
 	"slices"
 	"sync"
 
+	"golang.org/x/sync/semaphore"
+
 	"swarmboot/internal/platform/vfs"
 )
 
 var errWouldWait = errors.New("the data is not in memory")
 
-func readFile(file vfs.File, p []byte, off int64, wait bool) (err error) {
+// readFile takes a turn at the device, since each read that waits for it holds a thread.
+func (d *Disk) readFile(file vfs.File, p []byte, off int64, wait bool) (err error) {
+	for _, turns := range [...]*semaphore.Weighted{d.readers, d.policy.budget.readers} {
+		if wait {
+			_ = turns.Acquire(context.Background(), 1) // fails only when its context ends
+		} else if !turns.TryAcquire(1) {
+			return errWouldWait
+		}
+		defer turns.Release(1)
+	}
 	if wait {
 		_, err = file.ReadAt(p, off)
 	} else if !file.TryReadAt(p, off) {
@@ -38,13 +50,13 @@ type openFiles struct {
 func (d *Disk) readLog(s *segment, p []byte, pos int64, wait bool) error {
 	err := fs.ErrClosed
 	if file := s.file.Load(); file != nil {
-		err = readFile(*file, p, pos-s.start, wait)
+		err = d.readFile(*file, p, pos-s.start, wait)
 	}
 	if wait && errors.Is(err, fs.ErrClosed) {
 		var file vfs.File
 		file, err = d.openSegment(s, os.O_RDONLY)
 		if err == nil {
-			err = readFile(file, p, pos-s.start, wait)
+			err = d.readFile(file, p, pos-s.start, wait)
 			d.keepOpen(s, file)
 		}
 	}

@@ -22,6 +22,8 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"golang.org/x/sync/semaphore"
+
 	"swarmboot/internal/platform/vfs"
 )
 
@@ -95,7 +97,8 @@ type Disk struct {
 	tally    tally
 	flushes  flushGuesser
 
-	files openFiles
+	files   openFiles
+	readers *semaphore.Weighted
 }
 
 // Create durably makes an empty overlay in dir, whose parent must exist durably. It can be
@@ -150,7 +153,7 @@ func Open(disk vfs.FS, dir string, base Base, o Options) (*Disk, error) {
 func open(disk vfs.FS, dir string, base Base, size int64, p policy) (*Disk, error) {
 	d := &Disk{
 		fs: disk, dir: dir, base: base, size: cmp.Or(size, base.Size()), baseSize: base.Size(), policy: p,
-		wake: make(chan struct{}, 1), stop: make(chan struct{}), revision: random(), inherited: -1,
+		wake: make(chan struct{}, 1), stop: make(chan struct{}), revision: random(), inherited: -1, readers: semaphore.NewWeighted(readersOfOne),
 	}
 	if d.size < d.baseSize || d.size > maxPosition {
 		return nil, fmt.Errorf("disk size %d is not between the image's size, %d, and 2^62", d.size, d.baseSize)

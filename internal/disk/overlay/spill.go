@@ -28,7 +28,7 @@ func (d *Disk) readSpilled(p page, wait bool) ([]extent, error) {
 	buf := spillBuffers.Get().(*[pageSize]byte)
 	defer spillBuffers.Put(buf)
 	stored := buf[:p.count*extentSize]
-	if err := readFile(d.spill.file, stored, d.slotOffset(p.slot), wait); err != nil {
+	if err := d.readFile(d.spill.file, stored, d.slotOffset(p.slot), wait); err != nil {
 		return nil, err
 	}
 	if checksum.Castagnoli.Sum(stored) != p.sum {

@@ -7,9 +7,16 @@ import (
 	"swarmboot/internal/platform/vfs"
 )
 
+// maxTrying bounds the threads that a hung disk can hold. Even a read that is not to wait may start read-ahead, which does.
+const maxTrying = 128
+
 // TryRead returns a piece's bytes in buf, if that needs no wait for the disk. It does not check
 // them: whoever does, and finds them wrong, must call Read, which keeps that copy from being used again.
 func (s *Store) TryRead(name piece.Name, buf []byte) ([]byte, bool) {
+	defer s.trying.Add(-1)
+	if s.trying.Add(1) > maxTrying {
+		return nil, false
+	}
 	t := s.table.Load()
 	for _, e := range t.entries.find(keyOf(name)) {
 		buf = slices.Grow(buf[:0], int(e.size))[:e.size]
@@ -32,5 +39,5 @@ func (p *pack) tryRead(buf []byte, offset int64) bool {
 	if !p.serving.Load() && !p.serving.Swap(true) {
 		vfs.NoReadAhead(p.file)
 	}
-	return vfs.TryReadCached(p.file, buf, offset)
+	return p.file.TryReadAt(buf, offset)
 }

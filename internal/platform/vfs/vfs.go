@@ -40,7 +40,8 @@ type File interface {
 	io.ReaderAt
 	io.WriterAt
 	io.Closer
-	// TryReadAt fills p if that needs no wait for the device, and reports whether it did.
+	// TryReadAt fills p if its bytes are in memory, and reports whether it did. On a hung device it can hang all the same,
+	// since the kernel may start to read ahead.
 	TryReadAt(p []byte, off int64) bool
 	Size() (int64, error)
 	Truncate(size int64) error

@@ -53,6 +53,8 @@ type Config struct {
 	InMemory func(piece.Name) bool
 	// Linger, if set, says how many bytes of new pieces may stay in memory for now, to leave the disk to guests.
 	Linger func() int64
+	// Starvation, if set, is how long this process's threads have lately waited for a processor, each time.
+	Starvation func() time.Duration
 	// Slabs is where lingering pieces are kept. By default the cache has a pool of its own.
 	Slabs *slab.Pool
 	// Precedence, if set, can take disk space from the cache.
@@ -76,7 +78,7 @@ type Stats struct {
 
 // Cache is safe for concurrent use.
 //
-// Only Get, Recheck, Room and Close may wait for the disk. The writer alone creates, extends and deletes segments, the syncer
+// Only Get, TryGet, Recheck, Room and Close may wait for the disk. The writer alone creates, extends and deletes segments, the syncer
 // makes them durable, and the reporter says so. A segment can be closed under a read, which then misses.
 type Cache struct {
 	config  Config
@@ -121,6 +123,9 @@ func Open(config Config) (*Cache, error) {
 	config.Buffer = cmp.Or(config.Buffer, bufferLimit)
 	config.FS = cmp.Or(config.FS, vfs.OS)
 	config.Log = cmp.Or(config.Log, slog.New(slog.DiscardHandler))
+	if config.Starvation == nil {
+		config.Starvation = func() time.Duration { return 0 }
+	}
 	c := &Cache{
 		config: config, readers: make(chan struct{}, maxReaders),
 		stop: make(chan struct{}), stopped: make(chan struct{}),

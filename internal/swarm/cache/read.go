@@ -1,7 +1,6 @@
 package cache
 
 import (
-	"slices"
 	"time"
 
 	"swarmboot/internal/image/piece"
@@ -11,13 +10,15 @@ import (
 const (
 	readPatience = 200 * time.Millisecond // half of a read's deadline, so that a peer can still bring the piece in time
 	maxReaders   = 32                     // bounds the threads and buffers that a hung disk can hold
+	// A wait for a processor is no fault of the disk. It counts as often as it does in the scheduler's patience.
+	starvedWeight = 16
 )
 
 // Get returns a piece's checked bytes, in buf or in a shared slice that must not be changed.
 // Damage is a miss, and so is a disk that takes 200 ms.
 func (c *Cache) Get(name piece.Name, buf []byte) ([]byte, bool) { return c.get(name, buf, true) }
 
-// TryGet is Get, but misses rather than wait for the device.
+// TryGet is Get, but misses if the piece is not in the kernel's memory.
 func (c *Cache) TryGet(name piece.Name, buf []byte) ([]byte, bool) { return c.get(name, buf, false) }
 
 func (c *Cache) get(name piece.Name, buf []byte, wait bool) ([]byte, bool) {
@@ -34,18 +35,12 @@ func (c *Cache) get(name piece.Name, buf []byte, wait bool) ([]byte, bool) {
 	if !ok {
 		return nil, false
 	}
-	buf = slices.Grow(buf[:0], int(e.size))[:e.size]
-	if !e.in.file.TryReadAt(buf, int64(e.offset)) {
-		if !wait {
-			return nil, false
-		}
-		stored := c.readPatiently(e)
-		if stored == nil {
-			return nil, false
-		}
-		copy(buf, stored)
-		piece.Recycle(stored)
+	stored := c.readPatiently(e, wait)
+	if stored == nil {
+		return nil, false
 	}
+	buf = append(buf[:0], stored...)
+	piece.Recycle(stored)
 	if !c.check(e, buf) {
 		return nil, false
 	}
@@ -79,7 +74,7 @@ func (c *Cache) Recheck(name piece.Name) {
 			c.remove(e, &c.stats.Damaged)
 		}
 	} else if written {
-		if stored := c.readPatiently(e); stored != nil {
+		if stored := c.readPatiently(e, true); stored != nil {
 			e.sealed = false
 			c.check(e, stored)
 		}
@@ -113,16 +108,32 @@ func (c *Cache) damaged(p place) {
 	}
 }
 
+func (c *Cache) read(e found, wait bool) []byte {
+	stored := piece.NewBuffer(int(e.size))
+	if e.in.file.TryReadAt(stored, int64(e.offset)) {
+		return stored
+	}
+	if wait {
+		if n, _ := e.in.file.ReadAt(stored, int64(e.offset)); n == len(stored) {
+			return stored
+		}
+		c.damaged(e.place)
+	}
+	piece.Recycle(stored)
+	return nil
+}
+
 // readPatiently returns e's unchecked bytes, or nil if the disk fails or is too slow.
-// The read has a buffer of its own, because it may finish long after the caller has left.
-func (c *Cache) readPatiently(e found) []byte {
+// The read has a goroutine and a buffer of its own, because it may finish long after the caller has left.
+// That holds also if it is not to wait: the kernel may start to read ahead, and sleep on the device's queue.
+func (c *Cache) readPatiently(e found, wait bool) []byte {
 	c.mu.Lock()
 	stalled := c.overdue > 0
 	c.mu.Unlock()
-	if stalled {
+	if stalled || !wait && len(c.readers) == maxReaders {
 		return nil
 	}
-	deadline := time.After(readPatience)
+	deadline := time.After(readPatience + starvedWeight*c.config.Starvation())
 	select {
 	case c.readers <- struct{}{}:
 	case <-deadline:
@@ -131,11 +142,7 @@ func (c *Cache) readPatiently(e found) []byte {
 	result := make(chan []byte, 1)
 	abandoned := false // guarded by c.mu
 	go func() {
-		stored := piece.NewBuffer(int(e.size))
-		if n, _ := e.in.file.ReadAt(stored, int64(e.offset)); n < len(stored) {
-			stored = nil
-			c.damaged(e.place)
-		}
+		stored := c.read(e, wait)
 		<-c.readers
 		c.mu.Lock()
 		defer c.mu.Unlock()
