@@ -16,7 +16,7 @@ To understand the design, read [routing](routing.md), [piece-format](piece-forma
 | [overload](overload.md) | Guests get equal shares at every hop, and a farm is sized by its guests' bandwidth. | Yes. [starvation](starvation.md) overturned its handling of hosts that are short of processors. |
 | [starvation](starvation.md) | A node's patience follows one signal, the kernel's count of its wait for a processor. | Yes. |
 | [gathering](gathering.md) | Requests to an origin gather while its link has a queue, and packs are not read ahead. | Yes. |
-| [inlets](inlets.md) | Letting only 40 hosts ask the origins, reading cached pieces unannounced, and the floors of a cold storm. | Inlets were taken out again. The rest stands. |
+| [inlets](inlets.md) | Letting only 40 hosts ask the origins, reading cached pieces unannounced, and the floors of a cold storm. | Inlets and the unannounced reads were taken out again. The floors stand. |
 | [farm-costs](farm-costs.md) | Small rows are pooled to bound a host's links, and an origin does not hash what it sends. | Yes, but unused links now close after 10 s. [overload](overload.md) and [starvation](starvation.md) correct its guesses about 1,000 nodes. |
 | [roster](roster.md) | Each host holds one open request to each origin, which carries the roster. | Yes. |
 | [connections](connections.md) | One package accepts and dials all connections, and strangers get a fixed share of descriptors. | Yes. |

@@ -113,3 +113,7 @@ In the standard storm `private`, on an idle 32-core VM, in turn:
 | The TLS probe on loopback, at the same rate on 20 links, not gathering | 5.1 | 0.70 | |
 
 The aim of 0.5 is missed. At 60 MB/s the cost is in waking threads, so even the probe misses it. One thread nearly meets it, and saves a tenth of a core, but the origin above needed 1.7 cores, and a publish needs more. It was not kept.
+
+## The unannounced reads are gone
+
+They could stop a whole origin with no race at all ([X21](bugs/X21-hung-disk-stops-origin.md)).
