@@ -29,6 +29,9 @@ func (c *drainCommand) Run(e *env) error {
 	if err != nil {
 		return err
 	}
+	if result.Unsaved != "" {
+		e.log.Warn("the drain is not saved yet, so repeat it if the node restarts", "err", result.Unsaved)
+	}
 	if !result.Heard {
 		e.log.Warn("not every origin knows yet; the node tells them as soon as it can")
 	}

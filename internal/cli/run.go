@@ -9,7 +9,9 @@ import (
 	"io"
 	"os"
 	"os/exec"
+	"os/signal"
 	"strings"
+	"syscall"
 	"time"
 
 	"github.com/alecthomas/kong"
@@ -20,8 +22,8 @@ import (
 	"swarmboot/internal/platform/retry"
 )
 
-// restartTime is how long run waits for a node that is not there, before its command and after it.
-const restartTime = 15 * time.Second
+// lastWordTime is how long a signal leaves run to tell the node how its job ended.
+const lastWordTime = time.Second
 
 // exitStatus ends swarmboot with another program's exit code, and no word of its own.
 type exitStatus int
@@ -31,8 +33,18 @@ func (s exitStatus) Error() string { return fmt.Sprint("exit status ", int(s)) }
 type runCommand struct {
 	VM string `name:"vm" help:"The VM's name (default: a random one)."`
 	diskFlags
-	KeepOnFailure bool     `help:"Keep the disk unless the command exits with 0 of its own accord."`
-	Command       []string `arg:"" help:"What to run, after --. An argument may begin with {drive}, {uri} or {blockdev}, and {vhost-user} may also follow an equals sign."`
+	KeepOnFailure bool       `help:"Keep the disk unless the command exits with 0 of its own accord."`
+	Command       []verbatim `arg:"" help:"What to run, after --. An argument may begin with {drive}, {uri} or {blockdev}, and {vhost-user} may also follow an equals sign."`
+}
+
+// verbatim is an argument with its bytes as they were given. kong would replace those that are not UTF-8.
+type verbatim string
+
+// Decode implements kong.MapperValue.
+func (v *verbatim) Decode(ctx *kong.DecodeContext) error {
+	token, err := ctx.Scan.PopValue("argument")
+	*v = verbatim(token.String())
+	return err
 }
 
 // runResult is the last line of the output under --json.
@@ -45,12 +57,12 @@ type runResult struct {
 }
 
 func (c *runCommand) Run(e *env, line *kong.Context) error {
-	if _, err := exec.LookPath(c.Command[0]); err != nil {
+	if _, err := exec.LookPath(string(c.Command[0])); err != nil {
 		return wrongValue{err}
 	}
 	request := nodeapi.Attach{VM: cmp.Or(c.VM, "run-"+strings.ToLower(rand.Text()[:8])), UntilExit: true, KeepOnFailure: c.KeepOnFailure, Pending: c.Resume}
 	disk, err := c.attach(e, line, request, func(ctx context.Context, a nodeapi.Attach) (nodeapi.Disk, error) {
-		return overRestart(ctx, e, c.node().Attach, a)
+		return overRestart(ctx, e, func() (nodeapi.Disk, error) { return c.node().Attach(ctx, a) })
 	})
 	if err != nil {
 		return err
@@ -66,14 +78,14 @@ func (c *runCommand) Run(e *env, line *kong.Context) error {
 	stopReporting()
 	stopWatching()
 	if err != nil {
-		c.report(e, disk, nodeapi.JobNotStarted)
+		c.report(e, disk, nodeapi.JobNotStarted, trouble)
 		return err
 	}
 	outcome := nodeapi.JobPassed
 	if code != 0 {
 		outcome = nodeapi.JobFailed
 	}
-	ended := c.report(e, disk, outcome)
+	ended := c.report(e, disk, outcome, trouble)
 	trouble.see(ended.Disk)
 	if e.json {
 		fmt.Println() // the command's last line may be unfinished
@@ -88,18 +100,22 @@ func (c *runCommand) Run(e *env, line *kong.Context) error {
 // command gives the job its disk. Only the start of an argument or of an option's value is replaced, so that a script's ${uri} stays as it is.
 func (c *runCommand) command(disk nodeapi.Disk) *exec.Cmd {
 	form := forms(disk)
-	cmd := exec.Command(c.Command[0], c.Command[1:]...)
+	var given []string
+	for _, argument := range c.Command {
+		given = append(given, string(argument))
+	}
+	cmd := exec.Command(given[0], given[1:]...)
 	cmd.Stdin, cmd.Stdout, cmd.Stderr = os.Stdin, os.Stdout, os.Stderr
 	cmd.Env = append(os.Environ(), "SWARMBOOT_VM_NAME="+disk.VM, "SWARMBOOT_LIBVIRT="+form["libvirt"])
 	for name, value := range map[string]string{"uri": form["uri"], "drive": form["qemu"], "blockdev": form["blockdev"], "vhost-user": form["vhost-user"]} {
 		cmd.Env = append(cmd.Env, "SWARMBOOT_"+strings.ToUpper(strings.ReplaceAll(name, "-", "_"))+"="+value)
-		for i, argument := range c.Command {
+		for i, argument := range given {
 			if rest, found := strings.CutPrefix(argument, "{"+name+"}"); found {
 				cmd.Args[i] = value + rest
 			}
 		}
 	}
-	for i, argument := range c.Command { // hypervisors take this path inside a list of options
+	for i, argument := range given { // hypervisors take this path inside a list of options
 		if strings.Contains(argument, "={vhost-user}") {
 			cmd.Args[i] = strings.ReplaceAll(argument, "={vhost-user}", "="+hypervisor.OptionValue(disk.VhostUser))
 		}
@@ -116,24 +132,41 @@ func (c *runCommand) reportStart(ctx context.Context, vm string) {
 }
 
 // report tells the node how the job ended. It only logs a failure: the node ends the tenancy anyway, once it sees that this process has gone.
-func (c *runCommand) report(e *env, disk nodeapi.Disk, outcome nodeapi.Outcome) nodeapi.Detached {
-	result, err := overRestart(context.WithoutCancel(e.ctx), e, c.node().Detach, nodeapi.Detach{VM: disk.VM, ID: disk.ID, Outcome: outcome})
-	if err != nil {
+func (c *runCommand) report(e *env, disk nodeapi.Disk, outcome nodeapi.Outcome, trouble *troubleLog) nodeapi.Detached {
+	signalled, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM) // anew: one may have ended the job
+	defer stop()
+	ctx, cancel := context.WithCancel(context.Background())
+	defer cancel()
+	context.AfterFunc(signalled, func() { time.AfterFunc(lastWordTime, cancel) })
+	tries := 0
+	result, err := overRestart(ctx, e, func() (nodeapi.Detached, error) {
+		tries++
+		return c.node().Detach(ctx, nodeapi.Detach{VM: disk.VM, ID: disk.ID, Outcome: outcome})
+	})
+	if err != nil && outcome == nodeapi.JobPassed {
+		err = errors.Join(err, c.node().NotePassed(disk.ID))
+	}
+	switch {
+	case err != nil:
 		e.log.Warn("leaving the disk to the node", "vm", disk.VM, "err", err)
-	} else if result.Kept != nil {
+	case result.Kept != nil:
 		e.log.Info("the disk is kept until detach --discard", "vm", disk.VM, "uri", result.Kept.URI)
+		trouble.follow(result.Kept, disk.ID)
+	case !result.Existed && tries == 1: // an earlier try may have ended it
+		trouble.follow(nil, disk.ID)
 	}
 	return result
 }
 
 // overRestart repeats a call while the node is down.
-func overRestart[In, Out any](ctx context.Context, e *env, call func(context.Context, In) (Out, error), in In) (Out, error) {
-	out, err := call(ctx, in)
-	if errors.Is(err, nodeapi.NodeDown) {
-		e.log.Info("waiting for the node", "at_most", restartTime, "err", err)
+func overRestart[Out any](ctx context.Context, e *env, call func() (Out, error)) (Out, error) {
+	down := func(err error) bool { return errors.Is(err, nodeapi.NodeDown) && !errors.Is(err, nodeapi.ErrGaveUp) }
+	out, err := call()
+	if down(err) {
+		e.log.Info("waiting for the node", "at_most", nodeapi.Patience, "err", err)
 	}
-	for deadline := time.Now().Add(restartTime); errors.Is(err, nodeapi.NodeDown) && time.Now().Before(deadline) && retry.Sleep(ctx, 50*time.Millisecond); {
-		out, err = call(ctx, in)
+	for deadline := time.Now().Add(nodeapi.Patience); down(err) && time.Now().Before(deadline) && retry.Sleep(ctx, redialEvery); {
+		out, err = call()
 	}
 	return out, err
 }

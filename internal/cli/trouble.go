@@ -1,11 +1,16 @@
 package cli
 
 import (
+	"cmp"
 	"context"
+	"io"
 	"slices"
+	"sync"
 	"time"
 
+	"swarmboot/internal/node/clients"
 	"swarmboot/internal/node/nodeapi"
+	"swarmboot/internal/origin/originapi"
 	"swarmboot/internal/platform/retry"
 )
 
@@ -13,6 +18,9 @@ const (
 	lookEvery = time.Second
 	// missedLooks in a row mean that the node has been away for over 2 s, which a quick restart is not.
 	missedLooks = 3
+	redialEvery = 50 * time.Millisecond
+	// firstReconnect is when QEMU tries again after a break. If it is refused then, its next try comes after 3 s.
+	firstReconnect = time.Second
 )
 
 // troubleLog tells a job's user when the host lets the guest down, once for each kind of trouble.
@@ -21,6 +29,7 @@ type troubleLog struct {
 	vm   string
 	told []nodeapi.Trouble
 	disk *nodeapi.Disk // as last seen
+	kept bool          // the job has given it up
 }
 
 func newTroubleLog(e *env, vm string) *troubleLog {
@@ -44,12 +53,29 @@ func (l *troubleLog) see(disk *nodeapi.Disk) {
 	}
 }
 
+// follow takes the node's word on the VM, whose disk may have been kept, replaced or deleted.
+func (l *troubleLog) follow(disk *nodeapi.Disk, id string) {
+	switch {
+	case disk != nil && disk.ID == id && disk.Kept:
+		l.kept = true
+		if i := slices.IndexFunc(disk.Trouble, func(t nodeapi.Trouble) bool { return t.Kind == nodeapi.Lost }); i >= 0 {
+			l.tell(disk.Trouble[i])
+		}
+	case l.kept:
+	case disk != nil && (disk.ID == id || disk.ID == ""): // one whose record cannot be read has none
+		l.see(disk)
+	default:
+		l.tell(nodeapi.Trouble{Kind: nodeapi.Lost, Message: "the job's disk has been deleted or replaced"})
+	}
+}
+
 // watch follows a job's disk until stop is called. Nothing else may use the log until then.
 func (l *troubleLog) watch(node nodeapi.Client, id string) (stop func()) {
 	ctx, cancel := context.WithCancel(context.Background()) // a job may go on after a signal
-	done := make(chan struct{})
-	go func() {
-		defer close(done)
+	var both sync.WaitGroup
+	stalls := make(chan string, 1)
+	both.Go(func() { watchRestarts(ctx, node, l.vm, stalls) })
+	both.Go(func() {
 		for missed, next := 0, time.Now().Add(lookEvery); retry.Sleep(ctx, time.Until(next)); {
 			next = time.Now().Add(lookEvery)
 			look, end := context.WithDeadline(ctx, next)
@@ -57,16 +83,61 @@ func (l *troubleLog) watch(node nodeapi.Client, id string) (stop func()) {
 			end()
 			if err == nil {
 				missed = 0
+				l.follow(disk, id)
 			} else if ctx.Err() == nil {
 				missed++
 			}
 			if missed == missedLooks {
 				l.tell(nodeapi.Trouble{Kind: nodeapi.Stall, Message: "the node has not answered for over 2 s"})
 			}
-			if disk != nil && disk.ID == id && !disk.Kept {
-				l.see(disk)
-			}
+			l.tellStall(stalls)
 		}
-	}()
-	return func() { cancel(); <-done }
+	})
+	return func() { cancel(); both.Wait(); l.tellStall(stalls) }
+}
+
+func (l *troubleLog) tellStall(stalls <-chan string) {
+	select {
+	case message := <-stalls:
+		l.tell(nodeapi.Trouble{Kind: nodeapi.Stall, Message: message})
+	default:
+	}
+}
+
+// watchRestarts describes the first restart of the node that keeps a guest from its disk for over 2 s.
+func watchRestarts(ctx context.Context, node nodeapi.Client, vm string, stalls chan<- string) {
+	for ctx.Err() == nil {
+		away := time.Since(awaitRestart(ctx, node))
+		if away <= firstReconnect || !retry.Sleep(ctx, originapi.SlowRead-away) {
+			continue
+		}
+		disk, _ := node.Disk(ctx, vm) // a failure counts among the missed looks
+		if disk != nil && disk.Clients > 0 && (away > originapi.SlowRead || slices.ContainsFunc(disk.Processes, cutOff)) {
+			stalls <- "the node restarted, and the guest was without its disk for over 2 s"
+			return
+		}
+	}
+}
+
+func cutOff(c clients.Client) bool { return c.Connections == 0 }
+
+// awaitRestart returns once the node has gone and come back, and says when it went. An idle connection shows that at once.
+func awaitRestart(ctx context.Context, node nodeapi.Client) (broke time.Time) {
+	for ctx.Err() == nil {
+		conn, err := node.Dial(ctx)
+		switch {
+		case err != nil:
+			broke = cmp.Or(broke, time.Now())
+		case !broke.IsZero():
+			conn.Close()
+			return broke
+		default:
+			stop := context.AfterFunc(ctx, func() { conn.Close() })
+			_, _ = io.Copy(io.Discard, conn) // a node that runs on also hangs up in time
+			stop()
+			conn.Close()
+		}
+		retry.Sleep(ctx, redialEvery)
+	}
+	return broke
 }

@@ -11,6 +11,7 @@ import (
 	"swarmboot/internal/node/nodeapi"
 	"swarmboot/internal/node/records"
 	"swarmboot/internal/origin/catalog"
+	"swarmboot/internal/platform/retry"
 )
 
 const maxVMs = 1024
@@ -56,6 +57,9 @@ func (n *Node) Attach(ctx context.Context, a nodeapi.Attach) (nodeapi.Disk, erro
 		if err != nil {
 			return nodeapi.Disk{}, err
 		}
+		if a.Resume && v.refused == nil && len(v.clients.List()) == 0 {
+			v.boot.reads.forgetTrouble()
+		}
 		disk := n.describe(v)
 		disk.Unsure = unsure
 		return disk, v.usable()
@@ -78,9 +82,11 @@ func (n *Node) Start(ctx context.Context, s nodeapi.Start) (nodeapi.Disk, error)
 
 // create makes a new disk. The old one, if any, goes only once the request has proved sound.
 func (n *Node) create(ctx context.Context, ref catalog.Ref, a nodeapi.Attach, old *vm, step life.Step) (*vm, error) {
-	if old == nil && len(n.allVMs()) >= maxVMs {
-		return nil, fmt.Errorf("this host already has %d disks: look for leaked ones with `swarmboot vms`", maxVMs)
+	unhold, err := n.holdPlace(a.VM)
+	if err != nil {
+		return nil, err
 	}
+	defer unhold()
 	record := records.VM{Name: a.VM, State: step.Next, ReadOnly: a.ReadOnly, OverlayLimit: a.OverlayLimit, Owner: a.Owner, Attached: step.Next.Renewed}
 	record.User = new(nodeapi.CallerOf(ctx).UID)
 	image, err := n.resolver.resolve(ctx, ref)
@@ -121,6 +127,27 @@ func (n *Node) create(ctx context.Context, ref catalog.Ref, a nodeapi.Attach, ol
 	n.resolver.booted(image.Digest)
 	n.log.Info("attached", "vm", a.VM, "image", image.Name, "took", time.Since(record.Attached))
 	return v, nil
+}
+
+// holdPlace counts a VM among the host's, while it may have no disk.
+func (n *Node) holdPlace(name string) (release func(), _ error) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	taken := len(n.vms)
+	for other := range n.arriving {
+		if n.vms[other] == nil {
+			taken++
+		}
+	}
+	if n.vms[name] == nil && taken >= maxVMs {
+		return nil, retry.Later(fmt.Errorf("this host already has %d disks: look for leaked ones with `swarmboot vms`", maxVMs))
+	}
+	n.arriving[name] = true
+	return func() {
+		n.mu.Lock()
+		defer n.mu.Unlock()
+		delete(n.arriving, name)
+	}, nil
 }
 
 // compare says how a VM's disk differs from the one that a repeated attach asks for. It asks the origins only about a tag,

@@ -32,6 +32,11 @@ func (n *Node) Detach(ctx context.Context, d nodeapi.Detach) (nodeapi.Detached, 
 			if err != nil {
 				return out, err
 			}
+			if v != nil && d.Force && out.Disk.Job != 0 && out.Disk.Clients > 0 {
+				v = new(*v)
+				v.taken = true
+				n.setVM(d.VM, v)
+			}
 			out.HandedIn = handIn(ctx)
 			n.log.Info("detached", "vm", d.VM, "kept", v != nil, "profile_handed_in", out.HandedIn)
 		}

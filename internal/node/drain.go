@@ -21,9 +21,10 @@ const echoTime = 3 * time.Second
 type drainSwitch struct {
 	changing sync.Mutex
 	on       atomic.Bool
+	unsaved  atomic.Bool // the last write of the file failed
 }
 
-// Drain stops or allows new disks, durably, and gives the origins a moment to hear of it.
+// Drain stops or allows new disks, durably if the host's disk works, and gives the origins a moment to hear of it.
 func (n *Node) Drain(ctx context.Context, d nodeapi.Drain) (out nodeapi.Drained, err error) {
 	if !nodeapi.CallerOf(ctx).Operator() {
 		return out, nodeapi.Forbidden.Errorf("only root and the node's user may drain the host, or put it back")
@@ -34,7 +35,10 @@ func (n *Node) Drain(ctx context.Context, d nodeapi.Drain) (out nodeapi.Drained,
 	}
 	defer end()
 	if err := n.switchDrain(!d.Undo); err != nil {
-		return out, err
+		if d.Undo {
+			return out, err
+		}
+		out.Unsaved = err.Error()
 	}
 	n.mu.Lock()
 	commands := slices.Collect(maps.Values(n.busy))
@@ -56,19 +60,37 @@ func (n *Node) Drain(ctx context.Context, d nodeapi.Drain) (out nodeapi.Drained,
 	}
 }
 
+// switchDrain drains the host even if that cannot be saved, since a failed disk is the best reason to.
 func (n *Node) switchDrain(on bool) error {
 	n.drain.changing.Lock()
 	defer n.drain.changing.Unlock()
-	if n.drain.on.Load() == on {
+	if n.drain.on.Load() == on && !n.drain.unsaved.Load() {
 		return nil
 	}
-	if err := n.reserve.Do(func() error { return records.SetDrained(n.vmFiles, n.path(), on) }); err != nil {
-		return err
+	err := n.writeDrain(on)
+	if (err == nil || on) && n.drain.on.Swap(on) != on {
+		n.followShare()
+		n.log.Info("the host's drain has changed", "drained", on)
 	}
-	n.drain.on.Store(on)
-	n.followShare()
-	n.log.Info("the host's drain has changed", "drained", on)
-	return nil
+	return err
+}
+
+// saveDrain tries again to save a drain.
+func (n *Node) saveDrain() {
+	if !n.drain.unsaved.Load() || !n.drain.changing.TryLock() {
+		return
+	}
+	n.tasks.Go(func() { // the disk may hang
+		defer n.drain.changing.Unlock()
+		_ = n.writeDrain(n.drain.on.Load()) // the next sweep tries again
+	})
+}
+
+// writeDrain needs n.drain.changing.
+func (n *Node) writeDrain(on bool) error {
+	err := n.reserve.Do(func() error { return records.SetDrained(n.vmFiles, n.path(), on) })
+	n.drain.unsaved.Store(err != nil)
+	return err
 }
 
 // guests names the VMs whose disks are not kept. One whose record cannot be read counts only while a process may be waiting for it.

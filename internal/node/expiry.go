@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"swarmboot/internal/node/life"
+	"swarmboot/internal/node/nodeapi"
 	"swarmboot/internal/origin/originapi"
 	"swarmboot/internal/platform/retry"
 )
@@ -38,6 +39,8 @@ func (n *Node) sweep() {
 	var underWay sync.Map // by VM and tenancy
 	for running := true; running; running = retry.Sleep(n.ctx, sweepEvery) {
 		n.reserve.Refill()
+		n.vmReserve.Refill()
+		n.saveDrain()
 		for _, v := range n.allVMs() {
 			if !v.jobEnded() && !v.expired() && !v.mayRecover() && !v.sockets.lost() {
 				continue
@@ -80,8 +83,11 @@ func (n *Node) followJob(v *vm) (*vm, error) {
 	if v == nil || !v.jobEnded() {
 		return v, nil
 	}
-	v = v.endingAs(originapi.JobVanished)
-	step := v.record.JobVanished()
+	outcome, step := originapi.JobVanished, v.record.JobVanished()
+	if n.notedPassed(v) {
+		outcome, step = originapi.JobPassed, v.record.JobEnded(nodeapi.JobPassed)
+	}
+	v = v.endingAs(outcome)
 	n.log.Info("a job has ended without detaching", "vm", v.record.Name, "kept", step.Do != life.Delete)
 	if step.Do == life.Delete {
 		return nil, n.discard(v)

@@ -6,6 +6,9 @@ import (
 	"os"
 	"path/filepath"
 
+	"golang.org/x/sys/unix"
+
+	"swarmboot/internal/node/records"
 	"swarmboot/internal/platform/vfs"
 )
 
@@ -33,6 +36,16 @@ func (n *Node) lock(path string, flag int) error {
 	}
 	n.onClose(func() error { release(); return nil })
 	return nil
+}
+
+// openReserves holds room back on each file system that has records.
+func (n *Node) openReserves() {
+	n.reserve = records.OpenReserve(vfs.OS, n.path("reserve"))
+	n.vmReserve = n.reserve
+	var data, vms unix.Stat_t
+	if unix.Stat(n.path(), &data) == nil && unix.Stat(n.path("vms"), &vms) == nil && data.Dev != vms.Dev {
+		n.vmReserve = records.OpenReserve(vfs.OS, n.path("vms", ".reserve"))
+	}
 }
 
 // makeFolder durably makes a folder and its parents. Anyone may pass through them, as a socket's owner must.

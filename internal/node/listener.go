@@ -2,7 +2,6 @@ package node
 
 import (
 	"errors"
-	"fmt"
 	"io/fs"
 	"net"
 	"os"
@@ -20,14 +19,11 @@ type renewableListener struct {
 	closed  bool
 }
 
+// listenRenewably returns a listener even with an error, and renew may yet make it work.
 func listenRenewably(path string, open func() (net.Listener, error)) (*renewableListener, error) {
-	first, err := open()
-	if err != nil {
-		return nil, err
-	}
-	l := &renewableListener{path: path, open: open, current: first}
+	l := &renewableListener{path: path, open: open}
 	l.changed.L = &l.mu
-	return l, nil
+	return l, l.renew()
 }
 
 func (l *renewableListener) lost() bool {
@@ -38,16 +34,13 @@ func (l *renewableListener) lost() bool {
 func (l *renewableListener) renew() (err error) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if l.closed || !l.lost() {
+	if l.closed || l.current != nil && !l.lost() {
 		return nil
 	}
 	_ = l.drop() // first, since it would delete its successor's file
 	l.current, err = l.open()
-	if err != nil {
-		return fmt.Errorf("replacing a socket that was deleted: %w", err)
-	}
 	l.changed.Broadcast()
-	return nil
+	return err
 }
 
 // drop needs l.mu.

@@ -2,15 +2,27 @@ package node
 
 import (
 	"errors"
+	"net"
 	"net/http"
+	"os"
 
 	"swarmboot/internal/node/nodeapi"
+	"swarmboot/internal/platform/retry"
+	"swarmboot/internal/platform/vfs"
 )
 
 // serveControl takes commands, and does those that time and the end of a job imply.
 func (n *Node) serveControl() error {
-	listener, err := n.listenFor(nodeapi.Socket(n.config.Data), n.config.Controllers)
-	if err != nil {
+	n.openPassed()
+	listener, err := listenRenewably(nodeapi.Socket(n.config.Data), n.listenForCommands)
+	if vfs.NoRoom(err) { // the guests whose sockets systemd has kept need none
+		n.log.Error("no command can reach the node until its disk has room", "err", err)
+		n.tasks.Go(func() {
+			for retry.Sleep(n.ctx, sweepEvery) && listener.renew() != nil {
+				continue
+			}
+		})
+	} else if err != nil {
 		return err
 	}
 	server, done := nodeapi.NewServer(n, n.log), make(chan struct{})
@@ -23,8 +35,22 @@ func (n *Node) serveControl() error {
 	n.onClose(func() error {
 		err := server.Close()
 		<-done
+		_ = os.Remove(nodeapi.Socket(n.config.Data)) // a leftover is replaced by the next run
 		return err
 	})
 	n.tasks.Go(n.sweep)
 	return nil
+}
+
+// listenForCommands gives the socket its name last, since a caller who found it before its group was let in would give up.
+func (n *Node) listenForCommands() (net.Listener, error) {
+	staging := n.path("control.new")
+	listener, err := n.listenFor(staging, n.config.Controllers)
+	if err != nil {
+		return nil, err
+	}
+	if err := n.reserve.Do(func() error { return os.Rename(staging, nodeapi.Socket(n.config.Data)) }); err != nil {
+		return nil, errors.Join(err, listener.Close())
+	}
+	return listener, nil
 }

@@ -44,7 +44,7 @@ func (w *writeWatch) longestStall() time.Duration {
 	return longest
 }
 
-// trouble lists what the host has done wrong by a guest since it began to serve the disk.
+// trouble lists what the host has done wrong by a guest since it began to serve the disk, or the disk was resumed.
 func (n *Node) trouble(v *vm, a originapi.VM) []nodeapi.Trouble {
 	all := []nodeapi.Trouble{}
 	add := func(kind nodeapi.TroubleKind, format string, args ...any) {
@@ -56,14 +56,18 @@ func (n *Node) trouble(v *vm, a originapi.VM) []nodeapi.Trouble {
 		}
 		return all
 	}
-	if a.FailedWrites > 0 {
-		add(nodeapi.FailedWrites, "%d of the guest's writes failed: %s", a.FailedWrites, a.Failure)
+	if v.taken {
+		add(nodeapi.Lost, "the disk was taken from the job's guest, and kept")
 	}
-	if a.FailedReads > 0 {
-		add(nodeapi.FailedReads, "%d of the guest's reads failed: %s", a.FailedReads, a.Failure)
+	tenant := v.boot.reads.ofTenant()
+	if tenant.failedWrites > 0 {
+		add(nodeapi.FailedWrites, "%d of the guest's writes failed: %s", tenant.failedWrites, a.Failure)
 	}
-	read, write := max(a.ReadMax, a.WaitingFor), v.boot.reads.writes.longestStall()
-	switch paused := n.pauses.Between(v.boot.since, time.Now()); {
+	if tenant.failedReads > 0 {
+		add(nodeapi.FailedReads, "%d of the guest's reads failed: %s", tenant.failedReads, a.Failure)
+	}
+	read, write := max(tenant.longestRead, a.WaitingFor), v.boot.reads.writes.longestStall()
+	switch paused := n.pauses.Between(later(v.boot.since, tenant.since), time.Now()); {
 	case paused > 0: // which also lengthens whatever was under way
 		add(nodeapi.Stall, "the node did not run for %.1f s", paused.Seconds())
 	case read > originapi.SlowRead:

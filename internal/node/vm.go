@@ -22,6 +22,7 @@ import (
 type vm struct {
 	record  records.VM
 	unread  bool // the record cannot be read, and only its Name and User are set
+	taken   bool // it was kept by force, while a job's guest used it
 	clients *clients.Set
 	outcome originapi.Outcome // set only on the copy that is about to be withdrawn
 	refused error             // if set, the fields below are nil
@@ -80,7 +81,7 @@ func (n *Node) open(record records.VM) *vm {
 }
 
 func (n *Node) unserved(record records.VM, listeners sockets) *vm {
-	known := clients.Load(vfs.Retrying(n.vmFiles, n.reserve.Do), n.folders.Clients(record.Name), n.log.With("vm", record.Name))
+	known := clients.Load(vfs.Retrying(n.vmFiles, n.vmReserve.Do), n.folders.Clients(record.Name), n.log.With("vm", record.Name))
 	if record.Renewed.IsZero() && !record.Kept { // the first release made it, and noted no clients
 		known.PresumeOne(record.Attached)
 	}
@@ -147,6 +148,7 @@ func (v *vm) admit(ctx context.Context, peer net.Conn) (device.Pass, error) {
 		return nil, err
 	}
 	if pass := v.clients.Admit(ctx, caller.Process); pass != nil {
+		pass.Follow(peer)
 		return pass, nil
 	}
 	return nil, net.ErrClosed

@@ -12,7 +12,6 @@ import (
 	"log/slog"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"swarmboot/internal/platform/process"
@@ -34,8 +33,6 @@ const (
 	Barred Role = "barred" // it was open when another became the writer
 )
 
-var errOtherWriter = errors.New("another process has written to this disk")
-
 // Client describes a process that uses the disk.
 type Client struct {
 	PID  int  `json:"pid"`
@@ -46,9 +43,8 @@ type Client struct {
 
 type client struct {
 	marker
-	connections int
-	cutOff      bool        // by an earlier run of the node, and it has not hung up since
-	writes      atomic.Bool // role is Writer, which it then stays
+	passes []*Pass // one for each connection
+	cutOff bool    // by an earlier run of the node, and it has not hung up since
 }
 
 // Set is the clients of one disk.
@@ -70,9 +66,7 @@ func Load(disk vfs.FS, dir string, log *slog.Logger) *Set {
 		markers = append(markers, unnamed())
 	}
 	for _, m := range markers {
-		c := &client{marker: m, cutOff: true}
-		c.writes.Store(m.role == Writer)
-		s.clients = append(s.clients, c)
+		s.clients = append(s.clients, &client{marker: m, cutOff: true})
 	}
 	return s
 }
@@ -123,7 +117,7 @@ func (s *Set) List() []Client {
 	s.prune()
 	list := make([]Client, len(s.clients))
 	for i, c := range s.clients {
-		list[i] = Client{c.id.PID, c.role, c.connections}
+		list[i] = Client{c.id.PID, c.role, len(c.passes)}
 	}
 	return list
 }
@@ -155,13 +149,24 @@ func await(ctx context.Context, done func() bool) bool {
 	return true
 }
 
-// Admit counts a connection of a process, and returns nil after Close. A newcomer first gives the writer a moment to go.
+// Admit counts a connection of a process, and returns nil after Close. A newcomer first gives the writer a moment to go,
+// and one that has hung up as long as its last requests take.
 func (s *Set) Admit(ctx context.Context, id process.ID) *Pass {
 	var pass *Pass
-	if !await(ctx, func() bool { pass = s.admit(id, false); return pass != nil }) {
-		pass = s.admit(id, true)
+	for !await(ctx, func() bool { pass = s.admit(id, false); return pass != nil }) {
+		if ctx.Err() != nil || !s.writerIsLeaving() {
+			return s.admit(id, true)
+		}
 	}
 	return pass
+}
+
+func (s *Set) writerIsLeaving() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return !s.closed && slices.ContainsFunc(s.clients, func(c *client) bool {
+		return c.role == Writer && len(c.passes) > 0 && !slices.ContainsFunc(c.passes, (*Pass).connected)
+	})
 }
 
 func (s *Set) admit(id process.ID, asReader bool) *Pass {
@@ -185,8 +190,9 @@ func (s *Set) admit(id process.ID, asReader bool) *Pass {
 		i, s.clients = len(s.clients), append(s.clients, c)
 	}
 	c := s.clients[i]
-	c.connections++
-	return &Pass{set: s, client: c, readOnly: c.role == Reader}
+	pass := &Pass{set: s, client: c, readOnly: c.role == Reader}
+	c.passes = append(c.passes, pass)
+	return pass
 }
 
 // stopPresuming forgets the client that was only presumed, if it has been accounted for, and prunes. It needs s.mu.
@@ -201,57 +207,31 @@ func (s *Set) stopPresuming(accountedFor func(presumed process.ID) bool) {
 
 // prune drops the processes that no longer use the disk. It needs s.mu.
 func (s *Set) prune() {
+	var gone []marker
 	s.clients = slices.DeleteFunc(s.clients, func(c *client) bool {
-		if s.closed || c.connections > 0 || c.cutOff && c.mayLive() {
+		if s.closed || len(c.passes) > 0 || c.cutOff && c.mayLive() {
 			return false
 		}
-		s.folder.remove(c.marker)
-		s.lastUse = time.Now()
+		gone, s.lastUse = append(gone, c.marker), time.Now()
 		return true
 	})
-}
-
-// Pass is one connection's. It implements device.Pass.
-type Pass struct {
-	set      *Set
-	client   *client
-	readOnly bool
-}
-
-// ReadOnly reports whether the process must be offered a read-only disk.
-func (p *Pass) ReadOnly() bool { return p.readOnly }
-
-// MayWrite makes the process the writer, or says why not.
-func (p *Pass) MayWrite() error {
-	if p.client.writes.Load() {
-		return nil
-	}
-	s := p.set
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if p.client.role == Open {
-		s.stopPresuming(func(process.ID) bool { return true }) // the disk has a new guest
-		for _, other := range s.clients {                      // these first: a crash in between must not leave one open beside a writer
-			if other != p.client && other.role == Open {
-				s.folder.change(&other.marker, Barred)
-			}
+	for _, m := range gone {
+		if !s.marked(m) {
+			s.folder.remove(m)
 		}
-		s.folder.change(&p.client.marker, Writer)
-		p.client.writes.Store(true)
 	}
-	if p.client.role != Writer {
-		return errOtherWriter
-	}
-	return nil
 }
 
-// Leave ends the connection. One that was never served is only an attempt, after which the process may try again.
-func (p *Pass) Leave(served bool) {
-	p.set.mu.Lock()
-	defer p.set.mu.Unlock()
-	p.client.connections--
-	for _, c := range p.set.clients { // a sick disk may have left two markers of one process
-		c.cutOff = c.cutOff && (!served || c.id.PID != p.client.id.PID || c.presumed())
+// marked reports whether a client has a marker. Those that cannot be named share theirs. It needs s.mu.
+func (s *Set) marked(m marker) bool {
+	return slices.ContainsFunc(s.clients, func(c *client) bool { return c.marker == m })
+}
+
+// setRole needs s.mu.
+func (s *Set) setRole(c *client, role Role) {
+	old := c.marker
+	c.role = role
+	if s.marked(old) || !s.folder.rename(old, c.marker) {
+		s.folder.add(c.marker)
 	}
-	p.set.prune()
 }

@@ -30,7 +30,7 @@ func (m marker) mayLive() bool {
 // is reports whether a connection of a process is this client's. One that cannot be named takes the place of one that was cut off.
 func (c *client) is(id process.ID) bool {
 	if id.PID == 0 {
-		return c.id.PID == 0 && !c.presumed() && c.connections == 0
+		return c.id.PID == 0 && !c.presumed() && len(c.passes) == 0
 	}
 	return c.id.PID == id.PID && c.id.Alive()
 }

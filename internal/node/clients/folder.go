@@ -68,11 +68,8 @@ func (f folder) add(m marker) {
 	f.note(err)
 }
 
-func (f folder) change(m *marker, role Role) {
-	old := f.path(*m)
-	m.role = role
-	f.note(f.disk.Rename(old, f.path(*m)))
-}
+// rename reports whether it worked. It takes no room, unlike add.
+func (f folder) rename(from, to marker) bool { return f.disk.Rename(f.path(from), f.path(to)) == nil }
 
 func (f folder) remove(m marker) { f.note(f.disk.Remove(f.path(m))) }
 

@@ -11,6 +11,9 @@ import (
 // reconnectSeconds is how long a guest waits for its node to come back before its requests fail.
 const reconnectSeconds = 600
 
+// openSeconds is how long QEMU waits for the node at its start. Its tries come after 1, 3, 7 and 15 s.
+const openSeconds = 20
+
 // Export is an NBD export on a Unix socket.
 type Export struct {
 	Name, Socket string
@@ -24,7 +27,7 @@ type Blockdev map[string]any
 func (e Export) Blockdev() Blockdev {
 	return Blockdev{
 		"driver": "nbd", "export": e.Name, "server": map[string]string{"type": "unix", "path": e.Socket},
-		"reconnect-delay": reconnectSeconds, "read-only": e.ReadOnly, "discard": "unmap",
+		"open-timeout": openSeconds, "reconnect-delay": reconnectSeconds, "read-only": e.ReadOnly, "discard": "unmap",
 	}
 }
 
@@ -49,8 +52,8 @@ func (Export) Device() Device {
 // The format is stated, so that a guest cannot write a header that QEMU would later believe.
 func (e Export) QEMU() string {
 	drive := fmt.Sprintf("if=virtio,werror=report,rerror=report,format=raw,discard=unmap,"+
-		"file.driver=nbd,file.server.type=unix,file.server.path=%s,file.export=%s,file.reconnect-delay=%d",
-		OptionValue(e.Socket), OptionValue(e.Name), reconnectSeconds)
+		"file.driver=nbd,file.server.type=unix,file.server.path=%s,file.export=%s,file.open-timeout=%d,file.reconnect-delay=%d",
+		OptionValue(e.Socket), OptionValue(e.Name), openSeconds, reconnectSeconds)
 	if e.ReadOnly {
 		drive += ",readonly=on"
 	}

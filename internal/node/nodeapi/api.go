@@ -144,6 +144,7 @@ const (
 	FailedReads  TroubleKind = "failed_reads"
 	Stall        TroubleKind = "stall"
 	Refused      TroubleKind = "refused"
+	Lost         TroubleKind = "lost"
 )
 
 // Detach ends a VM's use of its disk.
@@ -186,6 +187,8 @@ type Drained struct {
 	State grid.Drain `json:"state"`
 	VMs   []string   `json:"vms"`   // whose disks are not kept
 	Heard bool       `json:"heard"` // the origins that answer know the state, and at least one does
+	// Unsaved says why the drain would not last over a restart of the node, which goes on trying to save it.
+	Unsaved string `json:"unsaved,omitempty"`
 }
 
 // Warm asks for what an image's boots read to be fetched now.

@@ -24,5 +24,5 @@ type Changes struct {
 
 // Changes implements Node.
 func (c Client) Changes(ctx context.Context, compare Compare) (Changes, error) {
-	return call[Changes](ctx, c, http.MethodPost, "changes", compare)
+	return longCall[Changes](ctx, c, http.MethodPost, "changes", compare)
 }

@@ -12,12 +12,16 @@ import (
 	"net/http"
 	"net/url"
 	"strings"
+	"time"
 
 	"swarmboot/internal/platform/retry"
 )
 
 // Client is the Node that runs on the data folder Data.
-type Client struct{ Data string }
+type Client struct {
+	Data     string
+	patience time.Duration // 0 = Patience
+}
 
 // Status implements Node.
 func (c Client) Status(ctx context.Context) (Status, error) {
@@ -66,12 +70,17 @@ func (c Client) Drain(ctx context.Context, d Drain) (Drained, error) {
 
 // Warm implements Node.
 func (c Client) Warm(ctx context.Context, w Warm) (Warmed, error) {
-	return call[Warmed](ctx, c, http.MethodPost, "warm", w)
+	return longCall[Warmed](ctx, c, http.MethodPost, "warm", w)
 }
 
-func call[Out any](ctx context.Context, c Client, method, name string, in any) (out Out, err error) {
-	socket := Socket(c.Data)
-	if err := CheckSocketPath(socket); err != nil {
+// Dial opens a connection to the node.
+func (c Client) Dial(ctx context.Context) (net.Conn, error) {
+	return new(net.Dialer).DialContext(ctx, "unix", Socket(c.Data))
+}
+
+// exchange is one request and its reply, for as long as they take.
+func exchange[Out any](ctx context.Context, c Client, method, name string, in any) (out Out, err error) {
+	if err := CheckSocketPath(Socket(c.Data)); err != nil {
 		return out, err
 	}
 	var body []byte
@@ -85,11 +94,12 @@ func call[Out any](ctx context.Context, c Client, method, name string, in any) (
 	if err != nil {
 		return out, err
 	}
+	if in != nil { // a stopped node must not find a command in its socket, and carry it out long after we have given up
+		request.Header.Set("Expect", "100-continue")
+	}
 	transport := &http.Transport{
-		DisableKeepAlives: true,
-		DialContext: func(ctx context.Context, _, _ string) (net.Conn, error) {
-			return new(net.Dialer).DialContext(ctx, "unix", socket)
-		},
+		DisableKeepAlives: true, ExpectContinueTimeout: longestCall,
+		DialContext: func(ctx context.Context, _, _ string) (net.Conn, error) { return c.Dial(ctx) },
 	}
 	response, err := transport.RoundTrip(request)
 	if errors.Is(err, fs.ErrPermission) {

@@ -4,6 +4,8 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"slices"
+	"syscall"
 
 	"swarmboot/internal/origin/originapi"
 	"swarmboot/internal/platform/retry"
@@ -51,12 +53,15 @@ type failure struct {
 	} `json:"error"`
 }
 
+// hostFailures are no fault of the request, which may work later or on another host.
+var hostFailures = []error{syscall.EIO, syscall.EROFS, syscall.EUCLEAN, syscall.EBADMSG, syscall.ENOSPC, syscall.EDQUOT, syscall.EMFILE, syscall.ENFILE, syscall.ENOMEM}
+
 func describeFailure(err error) (f failure) {
 	f.Error.Message, f.Error.Retry = err.Error(), retry.Worthwhile(err)
 	switch {
 	case errors.As(err, &f.Error.Code):
-	case f.Error.Retry:
-		f.Error.Code = Unavailable
+	case f.Error.Retry, slices.ContainsFunc(hostFailures, func(errno error) bool { return errors.Is(err, errno) }):
+		f.Error.Code, f.Error.Retry = Unavailable, true
 	case errors.Is(err, originapi.ErrNotFound), errors.Is(err, originapi.ErrRemoved):
 		f.Error.Code = NoImage
 	default:

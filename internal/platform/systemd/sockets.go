@@ -4,6 +4,7 @@ package systemd
 
 import (
 	"crypto/sha256"
+	"encoding/hex"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -33,13 +34,39 @@ func Inherit(log *slog.Logger) *Sockets {
 		return nil
 	}
 	s := &Sockets{manager: manager, log: log, inherited: map[string]*net.UnixListener{}}
-	listeners, _ := activation.Listeners() // leaves out what is not a listener, and never fails
-	for _, listener := range listeners {
-		if unix, ok := listener.(*net.UnixListener); ok {
+	named, _ := activation.ListenersWithNames() // leaves out what is not a listener, and never fails
+	s.inherit(named)
+	return s
+}
+
+func (s *Sockets) inherit(named map[string][]net.Listener) {
+	for name, listeners := range named {
+		for _, listener := range listeners {
+			unix, ok := listener.(*net.UnixListener)
+			if !ok {
+				continue
+			}
 			s.inherited[unix.Addr().String()] = unix
+			if name != storedName(unix) { // an earlier release stored it
+				s.notify("FDSTOREREMOVE=1", name, nil)
+				_ = s.store(unix) // it has just been opened
+			}
 		}
 	}
-	return s
+}
+
+// storedName is short, since systemd joins all the names in one variable, which the kernel limits to 128 KiB.
+func storedName(listener *net.UnixListener) string {
+	sum := sha256.Sum256([]byte(listener.Addr().String()))
+	return hex.EncodeToString(sum[:8])
+}
+
+func (s *Sockets) store(listener *net.UnixListener) error {
+	raw, err := listener.SyscallConn()
+	if err != nil {
+		return err
+	}
+	return raw.Control(func(fd uintptr) { s.notify("FDSTORE=1", storedName(listener), syscall.UnixRights(int(fd))) })
 }
 
 // Listen returns the inherited socket at path, or else the Unix listener that open makes there.
@@ -63,11 +90,7 @@ func (s *Sockets) Listen(path string, open func() (net.Listener, error)) (net.Li
 	}
 	listener = opened.(*net.UnixListener)
 	listener.SetUnlinkOnClose(false)
-	raw, err := listener.SyscallConn()
-	if err == nil {
-		err = raw.Control(func(fd uintptr) { s.notify("FDSTORE=1", path, syscall.UnixRights(int(fd))) })
-	}
-	if err != nil {
+	if err := s.store(listener); err != nil {
 		return nil, errors.Join(err, listener.Close())
 	}
 	return s.held(listener), nil
@@ -103,7 +126,7 @@ func (l heldListener) Close() error { return l.close() }
 func (s *Sockets) held(listener *net.UnixListener) net.Listener {
 	return heldListener{listener, sync.OnceValue(func() error {
 		if path := listener.Addr().String(); !s.stopping.Load() {
-			s.notify("FDSTOREREMOVE=1", path, nil)
+			s.notify("FDSTOREREMOVE=1", storedName(listener), nil)
 			_ = os.Remove(path) // a leftover is replaced by the next listener
 		}
 		return listener.Close()
@@ -111,13 +134,13 @@ func (s *Sockets) held(listener *net.UnixListener) net.Listener {
 }
 
 // notify only logs a failure, which costs time at the next restart and nothing else.
-func (s *Sockets) notify(state, path string, rights []byte) {
+func (s *Sockets) notify(state, name string, rights []byte) {
 	fd, err := syscall.Socket(syscall.AF_UNIX, syscall.SOCK_DGRAM|syscall.SOCK_CLOEXEC, 0)
 	if err == nil {
-		message := fmt.Appendf(nil, "%s\nFDNAME=%x", state, sha256.Sum256([]byte(path)))
+		message := fmt.Appendf(nil, "%s\nFDNAME=%s", state, name)
 		err = errors.Join(syscall.Sendmsg(fd, message, rights, &syscall.SockaddrUnix{Name: s.manager}, 0), syscall.Close(fd))
 	}
 	if err != nil {
-		s.log.Warn("could not tell systemd of a socket", "socket", path, "err", err)
+		s.log.Warn("could not tell systemd of a socket", "name", name, "err", err)
 	}
 }

@@ -1,0 +1,88 @@
+package clients
+
+import (
+	"errors"
+	"net"
+	"slices"
+	"sync/atomic"
+	"syscall"
+
+	"golang.org/x/sys/unix"
+
+	"swarmboot/internal/platform/process"
+)
+
+var errOtherWriter = errors.New("another process has written to this disk")
+
+// Pass is one connection's. It implements device.Pass.
+type Pass struct {
+	set      *Set
+	client   *client
+	readOnly bool
+	wrote    atomic.Bool
+	conn     syscall.Conn // nil if unknown; guarded by set.mu
+}
+
+// Follow lets the set see that the peer has hung up, while its last requests are still under way.
+func (p *Pass) Follow(conn net.Conn) {
+	p.set.mu.Lock()
+	defer p.set.mu.Unlock()
+	p.conn, _ = conn.(syscall.Conn)
+}
+
+// connected is true in doubt.
+func (p *Pass) connected() bool {
+	if p.conn == nil {
+		return true
+	}
+	state := []unix.PollFd{{Events: unix.POLLRDHUP}}
+	raw, err := p.conn.SyscallConn()
+	if err == nil {
+		err = raw.Control(func(fd uintptr) {
+			state[0].Fd = int32(fd)
+			_, _ = unix.Poll(state, 0) // a failure reports no event
+		})
+	}
+	return err == nil && state[0].Revents == 0
+}
+
+// ReadOnly reports whether the process must be offered a read-only disk.
+func (p *Pass) ReadOnly() bool { return p.readOnly }
+
+// MayWrite makes the process the writer, or says why not.
+func (p *Pass) MayWrite() error {
+	if p.wrote.Load() {
+		return nil
+	}
+	s := p.set
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if p.client.role == Open {
+		s.stopPresuming(func(process.ID) bool { return true }) // the disk has a new guest
+		for _, other := range s.clients {                      // these first: a crash in between must not leave one open beside a writer
+			if other != p.client && other.role == Open {
+				s.setRole(other, Barred)
+			}
+		}
+		s.setRole(p.client, Writer)
+	}
+	if p.client.role != Writer {
+		return errOtherWriter
+	}
+	p.wrote.Store(true)
+	return nil
+}
+
+// Leave ends the connection. One that was never served is only an attempt, after which the process may try again.
+func (p *Pass) Leave(served bool) {
+	p.set.mu.Lock()
+	defer p.set.mu.Unlock()
+	p.client.passes = slices.DeleteFunc(p.client.passes, func(other *Pass) bool { return other == p })
+	if p.client.id.PID == 0 { // it may have been a visitor, in the place of a guest that is idle
+		served = served && p.wrote.Load()
+	}
+	for _, c := range p.set.clients { // a sick disk may have left two markers of one process
+		c.cutOff = c.cutOff && (!served || c.id.PID != p.client.id.PID || c.presumed())
+	}
+	p.set.prune()
+}

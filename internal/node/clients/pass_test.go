@@ -1,0 +1,53 @@
+package clients
+
+import (
+	"net"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"swarmboot/internal/platform/process"
+	"swarmboot/internal/platform/vfs/crashfs"
+	"swarmboot/test/must"
+)
+
+func TestAVisitorNeverMakesTheNodeForgetAGuestThatItCannotName(t *testing.T) {
+	for _, role := range []Role{Open, Writer} {
+		disk, unseen := crashfs.New(1), process.Of(0)
+		s := load(disk)
+		guest := admitNow(s, unseen)
+		admitNow(s, unseen).Leave(true)
+		if role == Writer {
+			must.Pass(t, guest.MayWrite())
+		}
+		for range 2 {
+			s = load(disk)
+			wantClients(t, s, Client{0, role, 0})
+			admitNow(s, unseen).Leave(true)
+		}
+	}
+}
+
+func TestANewGuestWaitsForTheLastRequestsOfAWriterThatHasHungUp(t *testing.T) {
+	t.Chdir(t.TempDir()) // keeps the socket's path short
+	listener := must.Get(net.Listen("unix", "s"))
+	defer listener.Close()
+	peer := must.Get(net.Dial("unix", listener.Addr().String()))
+	conn := must.Get(listener.Accept())
+	defer conn.Close()
+	first, _ := spawn(t)
+	second, _ := spawn(t)
+	synctest.Test(t, func(t *testing.T) {
+		s := load(crashfs.New(1))
+		writer := admitNow(s, first)
+		writer.Follow(conn)
+		must.Pass(t, writer.MayWrite())
+		beside := s.Admit(t.Context(), second)
+		beside.Leave(true)
+		must.Pass(t, peer.Close())
+		time.AfterFunc(time.Minute, func() { writer.Leave(true) })
+		if after := s.Admit(t.Context(), second); !beside.ReadOnly() || after.ReadOnly() {
+			t.Errorf("it is a reader beside the writer: %v, and after it: %v", beside.ReadOnly(), after.ReadOnly())
+		}
+	})
+}

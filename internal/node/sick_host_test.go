@@ -1,0 +1,131 @@
+package node
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"swarmboot/internal/node/nodeapi"
+	"swarmboot/internal/node/records"
+	"swarmboot/internal/platform/retry"
+	"swarmboot/internal/platform/vfs/crashfs"
+	"swarmboot/test/must"
+)
+
+func TestAHostWithAFailedDiskSendsJobsAwayAndCanBeDrained(t *testing.T) {
+	f := newFarm(t)
+	c := f.newCrashable()
+	c.files.SetHook(func(crashfs.Op) error { return syscall.EIO })
+	a := nodeapi.Attach{VM: "vm", Image: "rc"}
+	if _, err := c.Attach(t.Context(), a); !retry.Worthwhile(err) {
+		t.Errorf("an attach gave %v", err)
+	}
+	if drained, err := c.Drain(t.Context(), nodeapi.Drain{}); err != nil || drained.Unsaved == "" {
+		t.Fatalf("the drain gave %+v, %v", drained, err)
+	}
+	c.files.SetHook(nil)
+	if _, err := c.Attach(t.Context(), a); !errors.Is(err, nodeapi.Draining) {
+		t.Errorf("an attach gave %v", err)
+	}
+	eventually(t, "the drain is saved", func() bool { return records.Drained(c.files, c.Data) })
+}
+
+func TestTheLastPlaceOnAHostGoesToOneVM(t *testing.T) {
+	n := &Node{vms: map[string]*vm{}, arriving: map[string]bool{}}
+	for i := range maxVMs - 1 {
+		n.vms[fmt.Sprint(i)] = &vm{}
+	}
+	release := must.Get(n.holdPlace("first"))
+	must.Get(n.holdPlace("0")) // a replacement has its place
+	if _, err := n.holdPlace("second"); !retry.Worthwhile(err) {
+		t.Errorf("got %v", err)
+	}
+	release()
+	must.Get(n.holdPlace("second"))
+}
+
+func TestTheControlSocketHasItsGroupBeforeItHasItsName(t *testing.T) {
+	f := newFarm(t)
+	h := f.newHost(func(c *Config) { c.Controllers = &nodeapi.Owner{UID: -1, GID: os.Getgid()} })
+	must.Do(h.node.Close())
+	watch := must.Get(unix.InotifyInit1(unix.IN_NONBLOCK | unix.IN_CLOEXEC))
+	defer unix.Close(watch)
+	must.Get(unix.InotifyAddWatch(watch, h.Data, unix.IN_ATTRIB))
+	h.start()
+	events := make([]byte, 1<<16)
+	if changed := string(events[:must.Get(unix.Read(watch, events))]); strings.Contains(changed, "control.sock") {
+		t.Error("the socket's rights changed after callers could find it")
+	}
+	if mode := must.Get(os.Stat(nodeapi.Socket(h.Data))).Mode().Perm(); mode != 0o660 {
+		t.Errorf("the socket has mode %o", mode)
+	}
+}
+
+func TestAJobThatPassesWhileItsNodeIsAwayHasPassed(t *testing.T) {
+	f := newFarm(t)
+	h := f.newHost()
+	j := newJob(t)
+	attach := func(vm string) string {
+		return must.Get(h.node.Attach(j.context(), nodeapi.Attach{VM: vm, Image: "rc", UntilExit: true, KeepOnFailure: true})).ID
+	}
+	passed, forged, _ := attach("passed"), attach("forged"), attach("silent")
+	must.Do(errors.Join(h.node.Close(), h.NotePassed(passed), h.NotePassed(forged)))
+	if note := nodeapi.PassedFolder(h.Data) + "/" + forged; os.Chown(note, users[1], -1) != nil { // by another member, which takes root
+		must.Do(os.Remove(note))
+	}
+	j.end()
+	h.start()
+	must.Do(errors.Join(h.node.catchUp("passed"), h.node.catchUp("forged"), h.node.catchUp("silent")))
+	if h.has("passed") || !h.has("forged") || !h.has("silent") {
+		t.Errorf("the disks left are %+v", h.status().VMs)
+	}
+	h.restart()
+	if _, err := os.Stat(nodeapi.PassedFolder(h.Data) + "/" + passed); err == nil {
+		t.Error("the note stays for ever")
+	}
+}
+
+func TestAResumedDiskStartsWithoutTrouble(t *testing.T) {
+	f := newFarm(t)
+	h := f.newHost()
+	disk := must.Get(h.Attach(t.Context(), nodeapi.Attach{VM: "vm", Image: "rc", OverlayLimit: 1 << 20}))
+	for range 2 {
+		h.node.vmNamed("vm").boot.reads.add(0, time.Minute, syscall.EIO)
+		if f.write(disk, f.image, 0) == nil || len(h.status().VMs[0].Trouble) != 3 {
+			t.Fatalf("the trouble is %v", h.status().VMs[0].Trouble)
+		}
+		eventually(t, "the guest has gone", func() bool { return h.status().VMs[0].Clients == 0 })
+		if trouble := h.resume("vm").Trouble; len(trouble) > 0 {
+			t.Errorf("the next job inherits %v", trouble)
+		}
+	}
+}
+
+func TestANodeWithNoRoomForASocketStartsAndRecovers(t *testing.T) {
+	f := newFarm(t)
+	h := f.newHost()
+	if err := syscall.Mount("none", h.Data, "tmpfs", 0, "nr_inodes=200"); err != nil {
+		t.Skip("needs root:", err)
+	}
+	t.Cleanup(func() { must.Do(errors.Join(h.node.Close(), syscall.Unmount(h.Data, syscall.MNT_DETACH))) })
+	h.restart()
+	disk := h.attach("vm", "rc")
+	must.Do(h.node.Close())
+	must.Do(errors.Join(os.RemoveAll(h.node.path("reserve")), os.Mkdir(h.node.path("filler"), 0o700))) // as earlier releases leave it
+	for i := 0; os.WriteFile(h.node.path("filler", fmt.Sprint(i)), nil, 0o600) == nil; i++ {
+		continue
+	}
+	h.start()
+	must.Do(os.RemoveAll(h.node.path("filler")))
+	eventually(t, "the node takes commands, and serves the disk", func() bool {
+		now, _ := h.Disk(t.Context(), "vm")
+		return now != nil && now.URI != ""
+	})
+	f.expect(disk, f.image)
+}

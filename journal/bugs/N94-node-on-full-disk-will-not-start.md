@@ -1,0 +1,34 @@
+# N94: a node without a reserve did not start on a full disk
+
+## Who found it
+
+A model tester, working on the operator part.
+
+## How it showed
+
+A guest had filled an XFS disk under efbb8a3, which held no room back. After the upgrade the node exited, as it could not make
+`control.sock`.
+
+## Cause
+
+No room for the control socket was fatal.
+
+## Fix
+
+The node starts without it, and tries again every second. It serves the disks whose sockets systemd has kept, and [the
+others](N4-passing-read-error-deletes-disk.md) as soon as there is room.
+
+Without systemd this is only half a fix: the old node deleted its sockets, and nothing can make them on a disk with no room. Such
+a host needs room before its upgrade, as the changelog says.
+
+## Test
+
+`TestANodeWithNoRoomForASocketStartsAndRecovers`.
+
+## Cost
+
+None.
+
+## Tried or weighed, and dropped
+
+A socket's path is in its guest's settings, so it cannot move to another file system.
