@@ -3,6 +3,8 @@
 The farm waits for the publish, and it had become the largest part of the wait. [libzstd.md](libzstd.md) covers the encoder.
 [skimming.md](skimming.md) overturns the two misses and the computed floor below, and has the current figures.
 
+A publish no longer trusts receipts, and reads from the device all that it reuses: see [X3](bugs/X3-publish-trusts-rotten-piece.md).
+
 ## The roofline
 
 One core hashes 3 GB/s with BLAKE3, 18 with XXH3 and 1.55 with SHA-256. It encodes 0.2 GB/s of generated data, and decodes 0.87.

@@ -24,3 +24,8 @@ That write spends nothing. Those that record a new host or an image, or repair o
 ## Cost
 
 4 MiB more. Once another program has taken those, a new host cannot attach from that origin until room is made.
+
+## Tried or weighed, and dropped
+
+A floor at the size that `gc` needs left nothing for a new host on a store that was upgraded while full, which N93's case showed. So
+those writes have a budget, which a restart renews.

@@ -66,7 +66,7 @@ func TestOriginsAreReplaceableOnlyOnceARemovedImageInUseIsOnBoth(t *testing.T) {
 	}
 	must.Pass(t, errors.Join(o.Origins.Stop(), o.Origins[1:].Wipe(), os.Remove(pack[0]), o.Origins.Start()))
 	o.until("the live image is copied", func() bool { out, _ := o.try("images"); return strings.Contains(out, "2/2") })
-	o.run("images", "1/2", "(removed)")
+	o.run("images", "0/2", "(removed)") // the first origin has only its record
 	o.fails("images --check", 75, o.Origins[1].Addr+" lacks old")
 	o.until("farm shows it", func() bool { return strings.Contains(o.run("farm"), "copying 1 image") })
 

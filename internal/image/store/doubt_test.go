@@ -7,6 +7,8 @@ import (
 	"os/exec"
 	"path/filepath"
 	"slices"
+	"strconv"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -161,6 +163,16 @@ func TestNewFilesFollowTheStoreAndNotThePublisher(t *testing.T) {
 		if info := must.Get(os.Stat(path)); info.Mode()&0o044 != 0o044 || int(info.Sys().(*syscall.Stat_t).Uid) != owner {
 			t.Errorf("%s has the mode %v, or another owner", path, info.Mode())
 		}
+	}
+}
+
+func TestTheUnitLeavesTheStoreToItsGroup(t *testing.T) {
+	unit, dir := must.Get(os.ReadFile("../../../packaging/swarmboot-origin.service")), t.TempDir()
+	_, setting, _ := strings.Cut(string(unit), "StateDirectoryMode=")
+	must.Pass(t, os.Chmod(dir, os.FileMode(must.Get(strconv.ParseUint(setting[:4], 8, 32))))) // as systemd does at each start
+	must.Pass(t, newImage("a", 0, 2, 1).publish(open(t, vfs.OS, dir)))
+	if top, packs := must.Get(os.Stat(dir)).Mode(), must.Get(os.Stat(dir+"/packs")).Mode(); top.Perm() != 0o770 || packs&0o070 != 0o070 {
+		t.Errorf("the store has the mode %v, and its packs %v", top, packs)
 	}
 }
 
