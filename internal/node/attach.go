@@ -11,6 +11,7 @@ import (
 	"swarmboot/internal/node/nodeapi"
 	"swarmboot/internal/node/records"
 	"swarmboot/internal/origin/catalog"
+	"swarmboot/internal/origin/originapi"
 	"swarmboot/internal/platform/retry"
 )
 
@@ -150,8 +151,8 @@ func (n *Node) holdPlace(name string) (release func(), _ error) {
 	}, nil
 }
 
-// compare says how a VM's disk differs from the one that a repeated attach asks for. It asks the origins only about a tag,
-// so that the tag's old image is not passed off as its present one.
+// compare says how a VM's disk differs from the one that a repeated attach asks for. It asks the origins, so that neither
+// a tag's old image nor one from before a rebuild of the farm is passed off as the present one.
 func (n *Node) compare(ctx context.Context, r records.VM, ref catalog.Ref, a nodeapi.Attach) (unsure bool, unlike error) {
 	if ref.Name != r.Image && ref.Name != r.Tag || !ref.Allows(r.Digest) {
 		return false, nodeapi.Conflict.Errorf("VM %s stands on %s@%s, not on %s: --fresh replaces its disk", r.Name, r.Image, r.Digest, a.Image)
@@ -159,17 +160,27 @@ func (n *Node) compare(ctx context.Context, r records.VM, ref catalog.Ref, a nod
 	if setting := conflict(r, a); setting != "" {
 		return false, nodeapi.Conflict.Errorf("VM %s is already attached with another %s: --fresh replaces its disk", r.Name, setting)
 	}
-	if ref.Name != r.Tag || a.Resume {
+	byName := ref.Name != r.Tag
+	if a.Resume || byName && ref.Digest != "" {
 		return r.Unsure, nil
 	}
 	now, err := n.resolver.resolve(ctx, ref)
-	if err != nil {
+	switch {
+	case byName && errors.Is(err, originapi.ErrRemoved): // a disk outlives its image's name
+		return r.Unsure, nil
+	case byName && retry.Worthwhile(err) && ctx.Err() == nil:
+		return true, nil
+	case err != nil:
 		return false, err
 	}
 	n.origins.Release(now)
 	if now.Name != r.Image {
 		return false, nodeapi.Conflict.Errorf("VM %s stands on %s, and %s has moved to %s: --fresh replaces its disk, and --resume goes on with it",
 			r.Name, r.Image, ref.Name, now.Name)
+	}
+	if now.Digest != r.Digest {
+		return false, nodeapi.Conflict.Errorf("VM %s stands on %s@%s, and the origins have other bytes under that name, as after a rebuild: --fresh replaces its disk",
+			r.Name, r.Image, r.Digest)
 	}
 	return now.Unsure, nil
 }

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"os"
@@ -32,8 +33,10 @@ func (n *Node) Status(ctx context.Context) (nodeapi.Status, error) {
 	var diskProblem, err error
 	status.FreeBytes, diskProblem = n.dataDisk.State()
 	status.FailedWrites, status.Problems = n.reads.failedWrites.Load(), []string{}
-	if diskProblem != nil {
-		status.Problems = append(status.Problems, diskProblem.Error())
+	for _, problem := range []error{diskProblem, n.config.Keys.Problem()} {
+		if problem != nil {
+			status.Problems = append(status.Problems, problem.Error())
+		}
 	}
 	if why := n.origins.Absence(); why != nil {
 		status.Problems = append(status.Problems, "no origin can be reached: "+strings.ReplaceAll(why.Error(), "\n", "; "))
@@ -69,7 +72,8 @@ func (n *Node) report() originapi.Report {
 		Started: n.started, FromPeers: stats.FromPeers, FromOrigins: stats.FromOrigins, Sent: stats.Sent,
 		Reads: n.reads.load(), Suspects: stats.Suspects, FailedWrites: n.reads.failedWrites.Load(), Pause: n.pauses.Last(),
 	}
-	if _, problem := n.dataDisk.State(); problem != nil {
+	_, problem := n.dataDisk.State()
+	if problem = cmp.Or(problem, n.config.Keys.Problem()); problem != nil {
 		report.Problem = problem.Error()
 	}
 	longest := originapi.SlowRead

@@ -57,10 +57,11 @@ func TestAnIdleOriginDoesNoWorkForRemovedNames(t *testing.T) {
 		}
 		return nil
 	})
-	before, err := second.catalog.Serve(catalog.Exchange{})
+	farm := catalog.Facts{Farm: catalog.Farm{ID: second.catalog.Farm(), Founded: true}}
+	before, err := second.catalog.Serve(catalog.Exchange{Facts: farm})
 	must.Pass(t, err)
 	time.Sleep(2*maxSyncPause + lookPeriod)
-	since, err := second.catalog.Serve(catalog.Exchange{Run: before.Run, Change: before.Change})
+	since, err := second.catalog.Serve(catalog.Exchange{Facts: farm, Run: before.Run, Change: before.Change})
 	if err != nil || len(since.Names) > 0 || touches.Load() > 0 {
 		t.Errorf("it would send %d names again, and went to the tombstones %d times (%v)", len(since.Names), touches.Load(), err)
 	}

@@ -200,6 +200,6 @@ func (o *Origin) list(r *http.Request, query originapi.ListQuery) (catalog.Inven
 	inventory := o.catalog.Inventory()
 	o.census.correct(inventory.Images)
 	o.census.correct(inventory.Removed)
-	inventory.CaughtUp = query.CatchUp
+	inventory.CaughtUp, inventory.Unaware = query.CatchUp, o.visits.namingFewerThan(inventory.Origins)
 	return inventory, err
 }

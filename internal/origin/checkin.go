@@ -26,6 +26,9 @@ func (o *Origin) checkIn(w http.ResponseWriter, r *http.Request) error {
 	if err := errors.Join(checkHost(hello.Self.Addr, hello.Self.Rack, hello.Run), checkCaller(hello.Caller)); err != nil {
 		return err
 	}
+	if err := o.catalog.Greet(hello.Caller, hello.Origins); err != nil {
+		return err
+	}
 	if err := o.catalog.Admit(hello.Caller); err != nil {
 		o.log.Warn("a host's data folder is a copy, so it takes a new ID", "addr", hello.Self.Addr, "id", hello.Caller.ID)
 		return err

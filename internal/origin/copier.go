@@ -59,6 +59,9 @@ func (c *copier) round() {
 	c.nextDone = map[job]attempt{}
 	for addr, peer := range c.others {
 		stock, _ := peer.Stock(c.ctx) // keepInStep reports an origin that does not answer
+		if c.catalog.Farm().Excludes(stock.Farm) {
+			continue
+		}
 		c.countSpared(stock.Images)
 		for _, image := range stock.Images {
 			if c.catalog.Lacks(image) {

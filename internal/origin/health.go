@@ -92,7 +92,8 @@ func (o *Origin) Images() []catalog.Listing { return o.census.correct(o.catalog.
 func (o *Origin) Health() dashboard.Health {
 	free, problem := o.condition.disk.State()
 	h := dashboard.Health{FreeBytes: free, StoreBytes: o.condition.storeBytes.Load(), Lacking: int(o.condition.lackingSpared.Load())}
-	for _, err := range []error{problem, o.condition.unreadable.Err(), o.condition.wrongKey.Err(), o.catalog.Refusal()} {
+	for _, err := range []error{problem, o.condition.unreadable.Err(), o.condition.wrongKey.Err(), o.catalog.Refusal(),
+		o.catalog.Foreigner(), o.peers.ring.Problem()} {
 		if err != nil {
 			h.Problems = append(h.Problems, err.Error())
 		}

@@ -80,17 +80,23 @@ func (o *Origin) audit(ctx context.Context, change string, details ...any) {
 	o.log.Info(change, append(details, "key", from.String(), "from", from.addr)...)
 }
 
+// ownVerdicts are the paths that an origin serves even if its store may be another farm's: they say so themselves.
+var ownVerdicts = []string{originapi.PathExchange, originapi.PathResolve, originapi.PathWatch}
+
 // guard admits callers of this version in one of the roles.
 func (o *Origin) guard(h handler, roles []keys.Role) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
 		var err error
 		from := caller{keys.Peer(*r.TLS), r.RemoteAddr}
+		estranged := o.catalog.Estranged()
 		switch version, role := r.Header.Get(originapi.HeaderVersion), from.Role; {
 		case version != originapi.Version:
 			err = refused("it speaks version %s of the control protocol, and this program version %.20s: upgrade the older one",
 				originapi.Version, cmp.Or(version, "none"))
 		case !slices.Contains(roles, role):
 			err = refused("a caller in the %s role may not use %s", role, r.URL.Path)
+		case estranged != nil && !slices.Contains(ownVerdicts, r.URL.Path):
+			err = estranged
 		case !o.enter():
 			err = retry.Later(errors.New("the origin is stopping"))
 		default:

@@ -41,7 +41,7 @@ func (o *Origin) givePieces(w http.ResponseWriter, r *http.Request) error {
 
 func (o *Origin) giveStock(*http.Request, struct{}) (originapi.Stock, error) {
 	live, removed := o.catalog.Stock()
-	stock := originapi.Stock{Images: append(removed, live...), Profiles: map[piece.Name]uint64{}}
+	stock := originapi.Stock{Farm: o.catalog.Farm(), Images: append(removed, live...), Profiles: map[piece.Name]uint64{}}
 	slices.Reverse(stock.Images) // the newest is likeliest to be booted
 	for _, image := range live {
 		if boots, _ := o.library.List(image.Digest); len(boots) > 0 { // unreadable ones cannot be copied anyway

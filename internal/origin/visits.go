@@ -82,3 +82,15 @@ func (all *visits) clashes() map[string]bool {
 	}
 	return shared
 }
+
+// namingFewerThan lists the addresses of the hosts whose --origins has fewer than some number.
+func (all *visits) namingFewerThan(origins int) (addresses []string) {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	for v := range all.open {
+		if v.Origins > 0 && v.Origins < origins {
+			addresses = append(addresses, v.Self.Addr)
+		}
+	}
+	return addresses
+}

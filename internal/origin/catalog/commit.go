@@ -57,17 +57,23 @@ func (r *Replica) commit(f Facts) error {
 }
 
 // size counts the rows that belong in the main file.
-func (f Facts) size() int { return len(f.Names) + len(f.Tags) + len(f.Members) }
+func (f Facts) size() int {
+	return len(f.Names) + len(f.Tags) + len(f.Members) + len(f.Farm.ID.marks())
+}
 
 // news returns the rows of the main file that some facts would change, as they would be. The caller holds mu.
 func (r *Replica) news(f Facts) Facts {
-	return Facts{Names: r.names.news(f.Names), Tags: r.tags.news(f.Tags), Members: r.members.news(f.Members)}
+	news := Facts{Names: r.names.news(f.Names), Tags: r.tags.news(f.Tags), Members: r.members.news(f.Members)}
+	if farm := r.farm.join(f.Farm); farm != r.farm {
+		news.Farm = farm
+	}
+	return news
 }
 
 // saveMain writes the catalogue, with some news. The caller holds savingMain.
 func (r *Replica) saveMain(news Facts) error {
 	r.mu.RLock()
-	all := Facts{Names: r.names.with(news.Names), Tags: r.tags.with(news.Tags), Members: r.members.with(news.Members)}
+	all := Facts{Farm: r.farm.join(news.Farm), Names: r.names.with(news.Names), Tags: r.tags.with(news.Tags), Members: r.members.with(news.Members)}
 	r.mu.RUnlock()
 	err := r.write(mainFile, all)
 	r.unsaved = r.unsaved && err != nil

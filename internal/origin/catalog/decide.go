@@ -65,6 +65,7 @@ func (r *Replica) decide(ctx context.Context, q Quorum, change func(meeting) (Fa
 	if err != nil {
 		return 0, err
 	}
+	r.found()
 	r.settle(m)
 	r.mu.RLock()
 	facts, err := change(m)

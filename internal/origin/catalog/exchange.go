@@ -42,7 +42,7 @@ func (r *Replica) since(change uint64) Exchange {
 	r.mu.RLock()
 	defer r.mu.RUnlock()
 	return Exchange{Run: r.Run, Change: r.changes, Gone: r.gone,
-		Facts: Facts{r.names.since(change), r.tags.since(change), r.members.since(change), r.hosts.since(change)}}
+		Facts: Facts{r.farm, r.names.since(change), r.tags.since(change), r.members.since(change), r.hosts.since(change)}}
 }
 
 // Serve takes in another origin's changes, and returns those that it lacks.
@@ -50,7 +50,7 @@ func (r *Replica) Serve(request Exchange) (Exchange, error) {
 	if r.replaced(request.From) {
 		return Exchange{}, retry.Later(errors.New("another process has answered at the caller's address since"))
 	}
-	if err := r.commit(request.Facts); err != nil {
+	if err := r.takeIn(request.Facts); err != nil {
 		return Exchange{}, err
 	}
 	r.vouch(request.Gone)
@@ -72,6 +72,15 @@ func (r *Replica) Serve(request Exchange) (Exchange, error) {
 	reply.Stranger, reply.Deciding, reply.Damage, reply.Rules = stranger, deciding, r.damage(), rules
 	reply.Peerless = len(r.Peers) == 0
 	return reply, nil
+}
+
+// takeIn commits another origin's facts, unless they are of another farm.
+func (r *Replica) takeIn(f Facts) error {
+	if err := r.enter(f.Farm); err != nil {
+		return err
+	}
+	f.Farm = Farm{}
+	return r.commit(f)
 }
 
 // replaced reports whether a run has given way to another. Its disk may have gone with it, so a late message
@@ -101,6 +110,7 @@ func (r *Replica) Sync(ctx context.Context, addr string) (_ Exchange, err error)
 		r.mu.Lock()
 		defer r.mu.Unlock()
 		r.failing[addr] = err
+		r.noteFarm(addr, err)
 	}()
 	for range 3 {
 		own, before := r.since(p.sent), r.peerAt(addr).run
@@ -109,7 +119,7 @@ func (r *Replica) Sync(ctx context.Context, addr string) (_ Exchange, err error)
 			p = now
 			continue
 		} else if err == nil {
-			err = r.commit(reply.Facts)
+			err = r.takeIn(reply.Facts)
 		}
 		if err != nil {
 			return Exchange{}, err
@@ -130,6 +140,7 @@ func (r *Replica) Sync(ctx context.Context, addr string) (_ Exchange, err error)
 			if member.forgotten() { // hosts may use it, so commands must wait for it again
 				err = r.commit(Facts{Members: map[string]Member{addr: member + 1}})
 			}
+			r.foundOnImages()
 			return reply, err
 		}
 	}

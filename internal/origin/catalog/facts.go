@@ -16,6 +16,7 @@ import (
 
 // Facts is a catalogue, or some rows of one.
 type Facts struct {
+	Farm    Farm              `json:"farm,omitzero"`
 	Names   map[string]Name   `json:"names,omitempty"`
 	Tags    map[string]Tag    `json:"tags,omitempty"`
 	Members map[string]Member `json:"members,omitempty"` // by address
@@ -110,7 +111,7 @@ type Host struct {
 }
 
 func (h Host) join(other Host) Host {
-	if other.Version > h.Version || other.Version == h.Version && other.Forgotten {
+	if other.Version > h.Version || other.Version == h.Version && (other.Forgotten || !h.Forgotten && len(other.Released) > len(h.Released)) { // see heardAs
 		h, other = other, h
 	}
 	h.Horizon = max(h.Horizon, other.Horizon)

@@ -22,7 +22,7 @@ func (r *Replica) Hear(callers ...Caller) {
 	hosts := map[string]Host{}
 	for _, caller := range callers {
 		if r.Admit(caller) == nil {
-			hosts[caller.ID] = Host{Statement: caller.Statement, Horizon: horizon}
+			hosts[caller.ID] = Host{Statement: r.heardAs(caller.Statement), Horizon: horizon}
 		}
 	}
 	r.apply(Facts{Hosts: hosts})
@@ -90,6 +90,9 @@ func (r *Replica) Collectable(ctx context.Context, q Quorum, assume []string) (p
 	}
 	if err != nil {
 		return plan, nil, err
+	}
+	if len(removed) > 0 { // hosts release nothing for a catalogue that has lost its farm
+		r.found()
 	}
 	r.forgetReleases()
 	plan, spares = r.plan(removed, assume)

@@ -21,6 +21,8 @@ type Inventory struct {
 	// Removed are the removed images whose data it holds, and Spared names those that gc would not free.
 	Removed []Listing `json:"removed,omitempty"`
 	Spared  []string  `json:"spared,omitempty"`
+	// Unaware lists the hosts that are up, and name fewer origins than the farm has.
+	Unaware []string `json:"unaware,omitempty"`
 	// CaughtUp means that CatchUp has just succeeded.
 	CaughtUp bool `json:"caught_up,omitempty"`
 }
@@ -153,7 +155,9 @@ func (all Overview) Replaceable() error {
 		return retry.Later(fmt.Errorf("only %d of the farm's %d origins answered, or are among those named", all.Answered, all.Origins))
 	}
 	var reasons []error
+	var unaware []string
 	for _, origin := range sortedKeys(all.inventories) {
+		unaware = union(unaware, all.inventories[origin].Unaware)
 		var lacks []string
 		for _, image := range all.Images {
 			if !slices.Contains(image.Origins, origin) {
@@ -165,6 +169,10 @@ func (all Overview) Replaceable() error {
 		} else if len(lacks) > 0 {
 			reasons = append(reasons, fmt.Errorf("origin %s lacks %s", origin, strings.Join(lacks, ", ")))
 		}
+	}
+	if len(unaware) > 0 {
+		reasons = append(reasons, fmt.Errorf("%d of the hosts, such as %s, would not call every origin: restart their nodes with all in --origins",
+			len(unaware), slices.Min(unaware)))
 	}
 	return retry.Later(errors.Join(reasons...))
 }

@@ -12,6 +12,7 @@ import (
 
 	"swarmboot/internal/image/piece"
 	"swarmboot/internal/image/store"
+	"swarmboot/internal/platform/retry"
 	"swarmboot/internal/platform/statefile"
 	"swarmboot/internal/platform/vfs"
 )
@@ -55,6 +56,7 @@ type Page struct {
 	Start    uint64         `json:"start"`
 	Formerly string         `json:"formerly,omitempty"` // the address by which the first release knew the host
 	Known    []store.Record `json:"known,omitempty"`    // what origins have let this ID attach, the latest first
+	Earlier  []store.Record `json:"earlier,omitempty"`  // what was Known in other farms
 	Removed  []string       `json:"removed,omitempty"`  // sorted; never attached again, whatever an origin says
 	Hearsay
 }
@@ -98,6 +100,9 @@ func (l *Ledger) load() error {
 		config.Log.Warn("starting as a new host", "err", err)
 	case err != nil:
 		return err
+	}
+	if page.Farm == "" && len(page.Removed)+page.Removals > 0 { // only an earlier release tells of removals and of no farm
+		page.Farm = originalFarm
 	}
 	mark, err := readMark(config.FS, config.MarkPath)
 	if err != nil {
@@ -264,10 +269,18 @@ func (l *Ledger) Refuse(names []string) {
 	}
 }
 
-// Witness takes in what an origin says of the farm.
-func (l *Ledger) Witness(news Hearsay) {
+// Witness takes in what an origin says of the farm. If that is another, the host must check in again.
+func (l *Ledger) Witness(news Hearsay) error {
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	if l.page.Farm.Excludes(news.Farm) {
+		return retry.Later(fmt.Errorf("the origin has turned out to be %w", ErrOtherFarm))
+	}
+	l.witness(news)
+	return nil
+}
+
+func (l *Ledger) witness(news Hearsay) {
 	if all := news.join(l.page.Hearsay); all != l.page.Hearsay {
 		l.page.Hearsay, l.unsaved = all, true
 		l.announce()
@@ -315,6 +328,10 @@ func (l *Ledger) Take(record store.Record) error {
 		return Disputed(record.Name, known.Digest, record.Digest)
 	} else if errors.Is(err, store.ErrRemoved) {
 		return err
+	}
+	if slices.ContainsFunc(l.page.Earlier, func(r store.Record) bool { return r.Name == record.Name && r.Digest != record.Digest }) {
+		return fmt.Errorf("this host knows %s as other bytes, %w. If the farm was rebuilt on purpose, stop the node and delete its host.json",
+			record.Name, ErrOtherFarm)
 	}
 	others := without(l.page.Known, record.Name)
 	l.page.Known = append([]store.Record{record}, others[:min(len(others), maxKnown-1)]...)

@@ -122,6 +122,9 @@ type Answer struct {
 // Resolve finds an image that this origin holds. If a host asks, gc spares the image until the host releases it.
 // That takes a write only for a host that has not been checked in since its node started.
 func (r *Replica) Resolve(name string, by *Caller) (Answer, error) {
+	if err := r.Estranged(); err != nil {
+		return Answer{}, retry.Later(err)
+	}
 	if by == nil {
 		answer, _, err := r.resolveFor(name, "")
 		return answer, err
@@ -129,14 +132,18 @@ func (r *Replica) Resolve(name string, by *Caller) (Answer, error) {
 	if r.Admit(*by) != nil {
 		return Answer{}, retry.Later(ErrCloned) // its check-in renews the ID
 	}
+	if err := r.checkFarm(*by); err != nil {
+		return Answer{}, retry.Later(err) // its check-in may move it
+	}
+	statement := r.heardAs(by.Statement)
 	if heard := r.Host(by.ID).Hearsay; heard.join(by.Hearsay) != heard {
-		r.apply(Facts{Hosts: map[string]Host{by.ID: {Statement: by.Statement}}})
+		r.apply(Facts{Hosts: map[string]Host{by.ID: {Statement: statement}}})
 	}
 	answer, onDisk, err := r.resolveFor(name, by.ID)
 	if err != nil || onDisk.covers(answer.Record.Seq) && onDisk.knowsRun(by.Statement) {
 		return answer, err
 	}
-	r.apply(Facts{Hosts: map[string]Host{by.ID: {Statement: by.Statement, Horizon: answer.Record.Seq}}})
+	r.apply(Facts{Hosts: map[string]Host{by.ID: {Statement: statement, Horizon: answer.Record.Seq}}})
 	var saveErr error
 	if onDisk.covers(answer.Record.Seq) { // a disk that takes no write must not stop the boots of a host that has only restarted
 		saveErr = r.SaveHosts()

@@ -64,7 +64,7 @@ func TestACommitStaysOneWhenAnOlderOriginPassesItOn(t *testing.T) {
 	o.publish("debug", true)
 	stripped := must.Get(o.Image("debug"))
 	stripped.Commit = false
-	must.Get(o.Serve(Exchange{Facts: Facts{Names: map[string]Name{"debug": bound(stripped)}}}))
+	must.Get(o.Serve(Exchange{Facts: Facts{Farm: o.farm, Names: map[string]Name{"debug": bound(stripped)}}}))
 	if !must.Get(o.Image("debug")).Commit {
 		t.Error("it became a release with no tag")
 	}
@@ -73,7 +73,7 @@ func TestACommitStaysOneWhenAnOlderOriginPassesItOn(t *testing.T) {
 func TestAnOlderOriginsTagStillMakesARelease(t *testing.T) {
 	o := newOnly(t)
 	o.publish("fixed", true)
-	must.Get(o.Serve(Exchange{Facts: Facts{Tags: map[string]Tag{theTag: Tag{}.moved("old", Move{Image: "fixed"})}}}))
+	must.Get(o.Serve(Exchange{Facts: Facts{Farm: o.farm, Tags: map[string]Tag{theTag: Tag{}.moved("old", Move{Image: "fixed"})}}}))
 	if o.restart(); must.Get(o.Image("fixed")).Commit {
 		t.Error("a tagged commit is no release")
 	}

@@ -42,12 +42,15 @@ type Replica struct {
 
 	// Each is held through a write of its file, and taken before mu.
 	savingMain, savingHosts, savingReleases sync.Mutex
+	// entering is held from judging a farm to joining it, and taken before those.
+	entering sync.Mutex
 
 	unsaved         bool     // under savingMain: the main file differs from the catalogue
 	unburied        []string // under savingMain: removed names that may have no tombstone
 	releasesUnsaved atomic.Bool
 
 	mu       sync.RWMutex
+	farm     Farm
 	names    table[Name]
 	tags     table[Tag]
 	members  table[Member]
@@ -61,13 +64,14 @@ type Replica struct {
 	peers    map[string]peer         // by address: those that have answered since the start
 	failing  map[string]error        // by address: how the latest Sync ended
 	gone     map[string]Member       // see retired; replaced, never changed in place
+	foreign  map[string]error        // by address: why a member is of another farm
 	stranger string                  // the run that last called without being known as a member's
 	briefed  bool                    // another origin has sent all that it knows, since the start
 }
 
 // Open reads a replica. It starts on a disk that takes no write, unless a file is damaged.
 func Open(config Config) (*Replica, error) {
-	r := &Replica{Config: config, changed: make(chan struct{}), peers: map[string]peer{}, failing: map[string]error{}}
+	r := &Replica{Config: config, changed: make(chan struct{}), peers: map[string]peer{}, failing: map[string]error{}, foreign: map[string]error{}}
 	main, mainErr := read[Facts](r, mainFile)
 	hosts, hostsErr := read[map[string]Host](r, hostsFile)
 	first, firstErr := r.readFirstRelease()
@@ -79,6 +83,7 @@ func Open(config Config) (*Replica, error) {
 	if r.released == nil {
 		r.released = releases{}
 	}
+	main.Farm = r.firstFarm(main, first)
 	for _, facts := range []Facts{main, {Hosts: hosts}, first} {
 		r.apply(facts)
 	}
@@ -120,8 +125,9 @@ func (r *Replica) apply(f Facts) {
 			r.removals++
 		}
 	}
-	next := r.changes + 1
-	if slices.Contains([]bool{r.names.merge(f.Names, next), r.tags.merge(f.Tags, next),
+	next, farm := r.changes+1, r.farm
+	r.farm = farm.join(f.Farm)
+	if slices.Contains([]bool{r.farm != farm, r.names.merge(f.Names, next), r.tags.merge(f.Tags, next),
 		r.members.merge(f.Members, next), r.hosts.merge(f.Hosts, next)}, true) {
 		close(r.changed)
 		r.changes, r.changed = next, make(chan struct{})

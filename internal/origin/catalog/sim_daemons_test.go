@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"cmp"
 	"errors"
 	"maps"
 	"slices"
@@ -101,7 +102,7 @@ func (s *sim) checkInAt(h *simHost, o *simOrigin) {
 		}
 		doomed, err := ask(&s.world, h.name, o, func(r *Replica) ([]store.Record, error) {
 			s.note("%s tells %s that it has released %v", h.name, o.addr, caller.Released)
-			if err := r.Admit(caller); err != nil {
+			if err := cmp.Or(r.Greet(caller, len(s.origins)), r.Admit(caller)); err != nil {
 				return nil, err
 			}
 			version, hearsay, hasPeers = r.Host(caller.ID).Version, r.Hearsay(), len(r.Unmet()) == 0 && r.Origins() > 1
@@ -128,7 +129,7 @@ func (s *sim) checkInAt(h *simHost, o *simOrigin) {
 			return
 		}
 		ledger.Pass(version)
-		ledger.Witness(hearsay)
+		ledger.Welcome(hearsay)
 		f.toldOfPeers, f.acceptedBy[o.addr] = f.toldOfPeers || hasPeers, true
 		if len(f.acceptedBy) == len(s.origins) {
 			ledger.Accepted()

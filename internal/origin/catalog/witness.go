@@ -10,18 +10,20 @@ import (
 // Hearsay is what origins tell the hosts of the farm, and hosts repeat to every origin. It only grows,
 // so it shows an origin that its disk is old or empty, even if no other origin can reach it.
 type Hearsay struct {
-	Removals int  `json:"removals,omitempty"` // how many names have been removed
-	Peered   bool `json:"peered,omitempty"`   // the farm has had several origins
+	Farm     FarmID `json:"farm,omitempty"`     // of which the rest is true
+	Removals int    `json:"removals,omitempty"` // how many names have been removed
+	Peered   bool   `json:"peered,omitempty"`   // the farm has had several origins
 }
 
 func (h Hearsay) join(other Hearsay) Hearsay {
-	return Hearsay{max(h.Removals, other.Removals), h.Peered || other.Peered}
+	return Hearsay{h.Farm.join(other.Farm), max(h.Removals, other.Removals), h.Peered || other.Peered}
 }
 
-// Hearsay is what this origin has for hosts to witness. A farm's only origin has none, since nobody could bring its old disk up to date.
+// Hearsay is what this origin has for hosts to witness. A farm's only origin tells of no removals, since nobody could bring its old disk up to date.
 func (r *Replica) Hearsay() (h Hearsay) {
 	r.mu.RLock()
 	defer r.mu.RUnlock()
+	h.Farm = r.farm.known()
 	for _, addr := range r.others() {
 		h.Removals = r.removals
 		h.Peered = h.Peered || r.peers[addr].run != "" // until it has answered, it may be this origin
@@ -29,10 +31,13 @@ func (r *Replica) Hearsay() (h Hearsay) {
 	return h
 }
 
-// witnessed is all that the hosts have heard. The caller holds mu.
+// witnessed is all that the hosts have heard, except of other farms. The caller holds mu.
 func (r *Replica) witnessed() (all Hearsay) {
 	for _, host := range r.hosts.rows {
-		all = all.join(host.Hearsay)
+		if heard := host.Hearsay; !r.farm.known().Excludes(heard.Farm) {
+			heard.Farm = ""
+			all = all.join(heard)
+		}
 	}
 	return all
 }

@@ -41,11 +41,11 @@ func TestABackupThatListsNoOtherOriginIsNotSure(t *testing.T) {
 		t.Errorf("a host would attach the name with no warning (%v)", err)
 	}
 
-	must.Get(o.Serve(Exchange{From: "other", Run: "an earlier run"}))
+	must.Get(o.Serve(Exchange{Facts: Facts{Farm: o.farm}, From: "other", Run: "an earlier run"}))
 	if o.Refusal() == nil {
 		t.Error("it took the latest changes for the whole catalogue")
 	}
-	must.Get(o.Serve(Exchange{From: "other", Run: o.Replica.Run}))
+	must.Get(o.Serve(Exchange{Facts: Facts{Farm: o.farm}, From: "other", Run: o.Replica.Run}))
 	o.must(o.Refusal())
 }
 

@@ -63,9 +63,10 @@ type Boot struct {
 
 // Hello opens a check-in. The host is up for as long as the check-in stays open.
 type Hello struct {
-	Self   grid.Member    `json:"self"`
-	Run    string         `json:"run"` // new for each process
-	Caller catalog.Caller `json:"caller"`
+	Self    grid.Member    `json:"self"`
+	Run     string         `json:"run"` // new for each process
+	Caller  catalog.Caller `json:"caller"`
+	Origins int            `json:"origins,omitempty"` // how many it names; an earlier release does not say
 	// Formerly and Knows are from its ledger: catalog.Page's Formerly, and the names of its Known.
 	Formerly string   `json:"formerly,omitempty"`
 	Knows    []string `json:"knows,omitempty"`

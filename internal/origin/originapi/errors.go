@@ -31,6 +31,7 @@ var statuses = []struct {
 	{http.StatusConflict, ErrTaken},
 	{http.StatusUnprocessableEntity, ErrDisputed},
 	{http.StatusPreconditionFailed, ErrCloned},
+	{http.StatusMisdirectedRequest, catalog.ErrOtherFarm},
 	{http.StatusLocked, ErrBusy},
 	{http.StatusInsufficientStorage, catalog.ErrUnfit},
 	{http.StatusExpectationFailed, catalog.ErrUnsynced},

@@ -130,7 +130,8 @@ func (f *following) checkIn(ctx context.Context, origin string, welcomed func())
 	if err := ledger.ReadyToSpeak(); err != nil {
 		return err
 	}
-	hello := Hello{Self: f.Self, Run: f.run, Caller: ledger.Statement(), Formerly: ledger.Page().Formerly, AnswersRoll: true}
+	hello := Hello{Self: f.Self, Run: f.run, Caller: ledger.Statement(), Origins: len(f.client.origins),
+		Formerly: ledger.Page().Formerly, AnswersRoll: true}
 	if f.Report != nil {
 		hello.Self.Drain = f.Report().Drain
 	}
@@ -177,7 +178,9 @@ func (f *following) checkIn(ctx context.Context, origin string, welcomed func())
 			continue
 		}
 		f.storms.set(origin, update.Storm, f.OnStorm)
-		ledger.Witness(update.Hearsay)
+		if err := ledger.Witness(update.Hearsay); err != nil {
+			return err
+		}
 		if update.Doomed != nil {
 			ledger.Doom(origin, *update.Doomed)
 		}
@@ -201,9 +204,9 @@ func (f *following) checkIn(ctx context.Context, origin string, welcomed func())
 }
 
 func (f *following) heed(welcome Welcome) {
+	f.client.ledger.Welcome(welcome.Hearsay)
 	f.client.ledger.Pass(welcome.Version)
 	f.client.ledger.Refuse(welcome.Removed)
-	f.client.ledger.Witness(welcome.Hearsay)
 	if welcome.Clash {
 		f.Log.Error("another host has this one's address, so peers cannot reach both: give each its own with --advertise", "addr", f.Self.Addr)
 	}

@@ -26,6 +26,7 @@ const (
 
 // Stock is what can be copied from an origin.
 type Stock struct {
+	Farm   catalog.FarmID `json:"farm,omitempty"`
 	Images []store.Record `json:"images"` // removed ones too; the most wanted first
 	// Profiles has, for each digest with boots, a number that changes when they do.
 	Profiles map[piece.Name]uint64 `json:"profiles,omitempty"`

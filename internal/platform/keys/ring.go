@@ -28,11 +28,12 @@ const (
 type Ring struct {
 	path string // empty if the ring lives in memory only
 
-	mu      sync.Mutex
-	key     *key
-	data    []byte // the file as last read, usable or not
-	checked time.Time
-	inUse   map[Role]bool // a changed file must still allow these
+	mu       sync.Mutex
+	key      *key
+	data     []byte // the file as last read, usable or not
+	checked  time.Time
+	unusable error         // why the file is not the key in use
+	inUse    map[Role]bool // a changed file must still allow these
 
 	watching watchList
 }
@@ -84,22 +85,36 @@ func (r *Ring) current() *key {
 	defer r.mu.Unlock()
 	if r.path != "" && time.Since(r.checked) >= reloadPeriod {
 		r.checked = time.Now()
-		if err := r.reload(); err != nil {
-			slog.Warn("keeping the old key, since the new one is unusable", "file", r.path, "err", err)
-		}
+		r.follow()
 	}
 	return r.key
 }
 
-func (r *Ring) reload() error {
-	data, readErr := readFile(r.path)
+// follow takes in any change to the file.
+func (r *Ring) follow() {
+	data, err := readFile(r.path)
 	if bytes.Equal(data, r.data) {
-		return nil
+		return
 	}
-	r.data = data
-	if readErr != nil {
-		return readErr
+	r.data, r.unusable = data, nil
+	if err == nil {
+		err = r.use(data)
 	}
+	if err != nil {
+		slog.Warn("keeping the old key, since the new one is unusable", "file", r.path, "err", err)
+		r.unusable = fmt.Errorf("its key file is unusable, so it keeps its old key, and would not start again: %w", err)
+	}
+}
+
+// Problem says why the key in use is not the one in the file, if so.
+func (r *Ring) Problem() error {
+	r.current()
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.unusable
+}
+
+func (r *Ring) use(data []byte) error {
 	k, err := parse(data)
 	if err != nil {
 		return err
