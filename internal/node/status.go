@@ -72,8 +72,8 @@ func (n *Node) report() originapi.Report {
 		Started: n.started, FromPeers: stats.FromPeers, FromOrigins: stats.FromOrigins, Sent: stats.Sent,
 		Reads: n.reads.load(), Suspects: stats.Suspects, FailedWrites: n.reads.failedWrites.Load(), Pause: n.pauses.Last(),
 	}
-	_, problem := n.dataDisk.State()
-	if problem = cmp.Or(problem, n.config.Keys.Problem()); problem != nil {
+	_, diskProblem := n.dataDisk.State()
+	if problem := cmp.Or(diskProblem, n.config.Keys.Problem()); problem != nil {
 		report.Problem = problem.Error()
 	}
 	longest := originapi.SlowRead
