@@ -58,7 +58,7 @@ func TestNoImageInUseIsFreedAndNoNameHasTwoMeanings(t *testing.T) {
 	for _, what := range []string{"published", "refused as taken", "attached", "attached from memory", "attached by tag",
 		"attached through an old disk", "removed", "retired", "freed", "spared for a silent host", "disputes", "lost disks",
 		"refused on a witness's word", "attached a name with a warning", "forgotten origins", "origins taken back",
-		"refused as a copy", "forked IDs", "replaced origins", "replaced under a removed image", "commands to a stray origin",
+		"refused as a copy", "forked IDs", "replaced origins", "replaced under a removed image", "commands to a stray origin", "met another farm",
 		"published into a store", "refused by a store's catalogue", "failed writes", "torn backups", "failed commits"} {
 		if judged[what] == 0 && *seeds >= 1000 && !t.Failed() {
 			t.Errorf("no seed %s", what)
@@ -81,6 +81,7 @@ type sim struct {
 	violation string
 	judged    map[string]int
 
+	relic    *simDisk // a backup from before a rebuild, if there was one
 	names    []*nameHistory
 	moves    []*tagHistory
 	lastLoss int // of a disk, or of a forgotten origin
@@ -121,6 +122,9 @@ func newSim(seed uint64) *sim {
 		s.hosts = append(s.hosts, &simHost{name: fmt.Sprint("host", i), addr: fmt.Sprint("h:", s.IntN(2)), folder: s.newFolder()})
 		s.boot(s.hosts[i])
 	}
+	if seed%4 == 1 {
+		s.relic = s.inherit()
+	}
 	s.newName()
 	return s
 }
@@ -144,7 +148,7 @@ func (s *sim) run() {
 	}{
 		{8, s.publish}, {4, s.remove}, {2, s.retire}, {8, s.collect}, {4, s.tag}, {12, s.attach}, {3, s.detach},
 		{8, s.chores}, {12, s.checkIn}, {8, s.mend}, {5, s.givePeers}, {3, s.failOrigin}, {3, s.failHost}, {3, s.cut}, {2, s.race}, {3, s.cleanUp}, {2, s.split}, {2, s.restore},
-		{2, s.forgetOrigin}, {3, s.clone}, {2, s.replaceAll}, {2, s.stray},
+		{2, s.forgetOrigin}, {3, s.clone}, {2, s.replaceAll}, {2, s.stray}, {3, s.haunt},
 		{2, s.seedDisk}, {2, s.misuseStore}, {2, s.failWrites}, {3, s.breakRemoval}, {2, s.restoreTorn}, {2, s.commitDisk},
 	} {
 		if card.weight > 4 || s.IntN(2) == 0 { // a seed with few kinds of fault gets further with each
@@ -213,7 +217,10 @@ func (s *sim) checkOffer(o *simOrigin, f *folder, answer Answer, began int) {
 		s.violate("%s offered the removed name %s", o.addr, name)
 	}
 	for _, h := range s.hosts {
-		if h.Ledger != nil && o.Host(h.Page().ID).Removals > len(o.disk.removed) {
+		if h.Ledger == nil {
+			continue
+		}
+		if told := o.Host(h.Page().ID); !told.Farm.Excludes(o.Farm()) && told.Removals > len(o.disk.removed) {
 			s.violate("%s offered the removed name %s, though %s had told it of more removals", o.addr, name, h.name)
 		}
 	}
@@ -284,6 +291,7 @@ func (s *sim) recover() {
 	for _, o := range s.origins {
 		_ = o.Check(always, q)
 		s.checkRemovals(o.Replica)
+		s.checkRefusals(o.Replica)
 		if first := s.origins[0].since(0); !reflect.DeepEqual(o.since(0).Facts, first.Facts) {
 			s.violate("the replicas differ:\n%+v\n%+v", o.since(0).Facts, first.Facts)
 		}

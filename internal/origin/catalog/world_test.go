@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -167,7 +168,8 @@ type simOrigin struct {
 	peers    []string
 	disk     *simDisk
 	backup   *simDisk
-	behind   bool // it lost a disk, and has yet to meet the others
+	ghost    *simOrigin // of another farm, which answers other origins at this address
+	behind   bool       // it lost a disk, and has yet to meet the others
 	// A forgotten origin is kept stopped for a while, is retired from commands, and is away until it has caught up.
 	kept, retired, away bool
 	unknew              map[string]bool // removed names that went with a disk
@@ -186,7 +188,7 @@ func (w *world) start(o *simOrigin) {
 			return Exchange{}, errNoAnswer
 		}
 		to := w.origins[slices.IndexFunc(w.origins, func(o *simOrigin) bool { return o.addr == addr })]
-		return ask(w, o.addr, to, func(r *Replica) (Exchange, error) {
+		return ask(w, o.addr, cmp.Or(to.ghost, to), func(r *Replica) (Exchange, error) {
 			reply, err := r.Serve(overTheWire(request))
 			return overTheWire(reply), err
 		})
