@@ -92,6 +92,11 @@ type attachCommand struct {
 }
 
 func (c *attachCommand) Run(e *env, line *kong.Context) error {
+	if c.Format == "vhost-user" {
+		if err := c.node().CheckAge(e.ctx); err != nil {
+			return err
+		}
+	}
 	disk, err := c.attach(e, line, nodeapi.Attach{VM: c.VM}, c.node().Attach)
 	if err != nil {
 		return err

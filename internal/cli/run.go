@@ -62,7 +62,12 @@ func (c *runCommand) Run(e *env, line *kong.Context) error {
 	}
 	request := nodeapi.Attach{VM: cmp.Or(c.VM, "run-"+strings.ToLower(rand.Text()[:8])), UntilExit: true, KeepOnFailure: c.KeepOnFailure, Pending: c.Resume}
 	disk, err := c.attach(e, line, request, func(ctx context.Context, a nodeapi.Attach) (nodeapi.Disk, error) {
-		return overRestart(ctx, e, func() (nodeapi.Disk, error) { return c.node().Attach(ctx, a) })
+		return overRestart(ctx, e, func() (nodeapi.Disk, error) {
+			if err := c.node().CheckAge(ctx); err != nil {
+				return nodeapi.Disk{}, err
+			}
+			return c.node().Attach(ctx, a)
+		})
 	})
 	if err != nil {
 		return err

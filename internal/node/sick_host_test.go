@@ -129,3 +129,22 @@ func TestANodeWithNoRoomForASocketStartsAndRecovers(t *testing.T) {
 	})
 	f.expect(disk, f.image)
 }
+
+func TestADiskThatIsBeingDeletedIsNotCalledRefused(t *testing.T) {
+	f := newFarm(t)
+	c := f.newCrashable()
+	c.attach("vm", "rc")
+	var during []bool
+	c.files.SetHook(func(op crashfs.Op) error {
+		if op.Kind == crashfs.Rename && strings.Contains(op.Path, "/vms/") && !strings.Contains(op.Path, "/vms/vm/") {
+			disk := must.Get(c.node.Disk(t.Context(), "vm"))
+			during = append(during, disk.Refused != "" || disk.Activity.Refused)
+		}
+		return nil
+	})
+	must.Get(c.node.Detach(t.Context(), nodeapi.Detach{VM: "vm"}))
+	c.files.SetHook(nil)
+	if fmt.Sprint(during) != "[false]" {
+		t.Errorf("on its way out, the disk was refused: %v", during)
+	}
+}

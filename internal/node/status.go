@@ -131,19 +131,21 @@ func (n *Node) describe(v *vm) nodeapi.Disk {
 	for _, client := range disk.Processes {
 		disk.Clients += max(client.Connections, 1)
 	}
-	if v.refused != nil {
+	if v.refused != nil && !v.detaching() {
 		disk.Refused = v.refused.Error()
 		return disk
 	}
 	disk.Socket, disk.VhostUser = n.socket(r), n.vhostUserSocket(r)
 	disk.URI = nbd.URI(r.Name, disk.Socket)
-	disk.Written, disk.OverlayBytes = v.disk.Written(), v.disk.Usage()
+	if v.disk != nil {
+		disk.Written, disk.OverlayBytes = v.disk.Written(), v.disk.Usage()
+	}
 	return disk
 }
 
 func (v *vm) activity() originapi.VM {
 	r := v.record
-	out := originapi.VM{Name: r.Name, Image: r.Image, Digest: r.Digest, Attached: r.Attached, Kept: r.Kept, Tag: r.Tag, Refused: v.refused != nil}
+	out := originapi.VM{Name: r.Name, Image: r.Image, Digest: r.Digest, Attached: r.Attached, Kept: r.Kept, Tag: r.Tag, Refused: v.refused != nil && !v.detaching()}
 	if v.boot != nil {
 		v.boot.fill(&out)
 	}

@@ -16,6 +16,9 @@ import (
 
 var errDetaching = errors.New("it is being detached")
 
+// detaching reports whether a disk is out of service only for the step that ends or moves it, which is no fault to report.
+func (v *vm) detaching() bool { return errors.Is(v.refused, errDetaching) }
+
 // facts describes a disk, or its absence, to the rules.
 func (v *vm) facts() *life.Disk {
 	if v == nil {

@@ -1,7 +1,6 @@
 package node
 
 import (
-	"errors"
 	"fmt"
 	"sync/atomic"
 	"time"
@@ -51,7 +50,7 @@ func (n *Node) trouble(v *vm, a originapi.VM) []nodeapi.Trouble {
 		all = append(all, nodeapi.Trouble{Kind: kind, Message: fmt.Sprintf(format, args...)})
 	}
 	if v.refused != nil {
-		if !errors.Is(v.refused, errDetaching) {
+		if !v.detaching() {
 			add(nodeapi.Refused, "the disk is not served: %v", v.refused)
 		}
 		return all

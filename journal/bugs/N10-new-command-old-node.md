@@ -29,4 +29,5 @@ exits 75.
 
 ## Tried or weighed, and dropped
 
-Asking for the version first is a second call, to what may be another node.
+Asking for the version first leaves a gap, in which another node may take over. That is enough only where nothing can be lost, as in
+[N253](N253-vhost-form-empty-on-old-node.md).

@@ -17,6 +17,9 @@ import (
 	"swarmboot/internal/platform/retry"
 )
 
+// noVM is a name that no VM can have.
+const noVM = "-"
+
 // Client is the Node that runs on the data folder Data.
 type Client struct {
 	Data     string
@@ -73,6 +76,19 @@ func (c Client) Warm(ctx context.Context, w Warm) (Warmed, error) {
 	return longCall[Warmed](ctx, c, http.MethodPost, "warm", w)
 }
 
+// CheckAge refuses a node that neither hears of a job's outcome nor serves vhost-user-blk. Those came with the call for one disk.
+func (c Client) CheckAge(ctx context.Context) error {
+	_, err := c.Disk(ctx, noVM)
+	if errors.Is(err, UnknownCall) {
+		return olderNode(err)
+	}
+	return err
+}
+
+func olderNode(refusal error) error {
+	return retry.Later(fmt.Errorf("the node is older than this command, and needs a restart to finish its upgrade: %w", refusal))
+}
+
 // Dial opens a connection to the node.
 func (c Client) Dial(ctx context.Context) (net.Conn, error) {
 	return new(net.Dialer).DialContext(ctx, "unix", Socket(c.Data))
@@ -121,7 +137,7 @@ func exchange[Out any](ctx context.Context, c Client, method, name string, in an
 	}
 	err = f.Error.Code.Errorf("%s", f.Error.Message)
 	if strings.HasPrefix(f.Error.Message, notUnderstood) && strings.Contains(f.Error.Message, "unknown") {
-		return out, retry.Later(fmt.Errorf("the node is older than this command, and needs a restart to finish its upgrade: %w", err))
+		return out, olderNode(err)
 	}
 	if response.StatusCode == http.StatusServiceUnavailable {
 		err = retry.Later(err)

@@ -48,7 +48,7 @@ func (c Client) answersWithin(ctx context.Context, limit, pause time.Duration) b
 	ctx, cancel := context.WithTimeout(ctx, limit)
 	defer cancel()
 	for again := true; again; again = retry.Sleep(ctx, pause) {
-		if _, err := exchange[*Disk](ctx, c, http.MethodGet, "disks/-", nil); !errors.Is(err, NodeDown) { // no VM has that name
+		if _, err := exchange[*Disk](ctx, c, http.MethodGet, "disks/"+noVM, nil); !errors.Is(err, NodeDown) {
 			return true
 		}
 	}
