@@ -124,6 +124,7 @@ func (o *Origin) finishCommit(ctx context.Context, q catalog.Quorum, t catalog.T
 		done, err = o.tag(ctx, q, t)
 	}
 	if catalog.Made(err) {
+		_ = o.markFinished() // the timer logs any failure
 		return done, nil
 	}
 	return done, err
@@ -159,6 +160,7 @@ func (o *Origin) offerImage(r *http.Request, ref catalog.Ref) (none struct{}, _ 
 // shelve records that the store holds an image whole, and offers it to the hosts.
 // It returns only once gc has the room to free it again, for the disk may fill at any moment.
 func (o *Origin) shelve(record store.Record) error {
+	record.Unfinished = o.catalog.Unfinished(record)
 	var reserving sync.WaitGroup
 	defer reserving.Wait()
 	reserving.Go(func() { _ = o.keepRoom() }) // the timer logs any failure

@@ -10,11 +10,24 @@ import (
 // finishPause is the wait before an image that was not whole is looked at again.
 const finishPause = 5 * time.Second
 
+// markFinished brings the records of commits in line with the catalogue, so that losing that hides none that succeeded.
+func (o *Origin) markFinished() (failures error) {
+	names := o.catalog.NewlyFinished()
+	if len(names) == 0 {
+		return nil
+	}
+	for _, name := range names {
+		failures = errors.Join(failures, o.store.MarkFinished(o.ctx, name))
+	}
+	return errors.Join(failures, o.look())
+}
+
 // finishPublishes records the images that have a name and all their pieces, but whose publisher has not said so.
 // A name is bound only once the pieces are durable, so whatever cuts a publish off after that, it completes.
 func (o *Origin) finishPublishes() {
 	due := map[string]time.Time{}
 	o.every(lookPeriod, "finish a publish", func() (failures error) {
+		failures = o.markFinished()
 		before := due
 		due = map[string]time.Time{}
 		for _, record := range o.catalog.Unheld() {

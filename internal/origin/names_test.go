@@ -312,3 +312,26 @@ func TestAnOriginThatMayHaveLostItsTagsRemovesNothing(t *testing.T) {
 	must.Pass(t, r.tagLatest("rc", 0))
 	must.Get(r.gives("latest"))
 }
+
+func TestALostCatalogueNeitherSharesNorHidesACommit(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 2)
+	must.Pass(t, r.commit("kept", numbered(1)))
+	mend := r.origins[1].failOn(writesRecord)
+	if err := r.commit("failed", numbered(2)); err == nil {
+		t.Fatal("the commit succeeded on one origin")
+	}
+	mend()
+	for _, s := range r.origins {
+		s.stop()
+		must.Pass(t, s.disk.Remove("/store/catalog.json"))
+	}
+	for _, s := range r.origins {
+		s.start()
+	}
+	r.publish("rc", numbered(3))
+	must.Get(r.gives("kept"))
+	if _, err := r.gives("failed"); !errors.Is(err, store.ErrNotFound) {
+		t.Errorf("looking up the failed commit: %v", err)
+	}
+}

@@ -25,8 +25,10 @@ type Record struct {
 	// The catalogue numbers such an image again once all have met.
 	Unranked bool `json:"unranked,omitempty"`
 	// Commit marks a VM's disk, which is no release. The catalogue clears it for good when the image is tagged,
-	// so ask the catalogue, or an origin: a store's own file never changes.
+	// so ask the catalogue, or an origin: a store's own file keeps it.
 	Commit bool `json:"commit,omitempty"`
+	// Unfinished marks a commit that has not succeeded, and that no host can attach. In a store's file, it outlasts a lost catalogue.
+	Unfinished bool `json:"unfinished,omitempty"`
 	// Libzstd means that piece.Libzstd encoded the image's new pieces, which a repair must know if the index is lost too.
 	Libzstd bool `json:"libzstd,omitempty"`
 	// Codec is the same for an encoder that is not the default: "lz4" or "zstd-small".

@@ -36,9 +36,8 @@ func (r *Replica) bind(ctx context.Context, q Quorum, record store.Record, unfin
 		if err == nil {
 			record, err = r.admit(record)
 		}
-		name := bound(record)
-		name.Unfinished = unfinished
-		return Facts{Names: map[string]Name{record.Name: name}}, err
+		record.Unfinished = unfinished
+		return Facts{Names: map[string]Name{record.Name: proposal(record)}}, err
 	})
 	if err != nil {
 		return record, err

@@ -13,8 +13,6 @@ type Listing struct {
 	Held  bool     `json:"held,omitempty"` // by the origin that lists it
 	Hosts []string `json:"hosts"`          // those with a VM on it, running or kept
 	Tags  []string `json:"tags"`
-	// Unfinished marks a commit that has not succeeded, and that no host can attach.
-	Unfinished bool `json:"unfinished,omitempty"`
 	// Removed is set only in an Inventory's Removed, and in an Overview.
 	Removed bool `json:"removed,omitempty"`
 }
@@ -35,8 +33,9 @@ func (r *Replica) listings() []Listing {
 	}
 	for _, name := range r.names.rows {
 		for _, record := range name.Records {
+			record.Unfinished = name.Unfinished
 			l := Listing{Record: record, Held: r.held[record.Name].Digest == record.Digest, Hosts: append([]string{}, users[record.Digest]...),
-				Tags: slices.Compact(append([]string{}, tags[record.Name]...)), Unfinished: name.Unfinished}
+				Tags: slices.Compact(append([]string{}, tags[record.Name]...))}
 			slices.Sort(l.Hosts)
 			listings = append(listings, l)
 		}
@@ -67,11 +66,25 @@ func (r *Replica) Unheld() (records []store.Record) {
 	defer r.mu.RUnlock()
 	for key, name := range r.names.rows {
 		if _, held := r.held[key]; !held && len(name.Records) == 1 {
-			records = append(records, name.Records[0])
+			record := name.Records[0]
+			record.Unfinished = name.Unfinished
+			records = append(records, record)
 		}
 	}
 	slices.SortFunc(records, store.OldestFirst)
 	return records
+}
+
+// NewlyFinished lists the commits that have succeeded, though their records here say otherwise.
+func (r *Replica) NewlyFinished() (names []string) {
+	r.mu.RLock()
+	defer r.mu.RUnlock()
+	for key, record := range r.held {
+		if name := r.names.rows[key]; record.Unfinished && !name.Unfinished && !name.removed() {
+			names = append(names, key)
+		}
+	}
+	return names
 }
 
 // Holds reports whether this origin has the data of an image, removed or not.

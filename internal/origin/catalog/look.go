@@ -30,7 +30,7 @@ func (r *Replica) Look() error {
 		held[record.Name] = record
 		name, known := r.names.rows[record.Name]
 		if _, has := name.record(record.Digest); !known || !has && !name.removed() {
-			proposed[record.Name] = bound(record)
+			proposed[record.Name] = proposal(record)
 		}
 	}
 	r.mu.RUnlock()
@@ -42,6 +42,15 @@ func (r *Replica) Look() error {
 	defer r.mu.Unlock()
 	r.held = held
 	return nil
+}
+
+// proposal is the name that a store's record stands for.
+func proposal(record store.Record) Name {
+	unfinished := record.Unfinished
+	record.Unfinished = false // the catalogue has that in the name alone
+	name := bound(record)
+	name.Unfinished = unfinished
+	return name
 }
 
 // checkUnrecorded fails if a name that the catalogue lacks may have been bound by a record that cannot be read.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 
@@ -111,7 +112,7 @@ func (r *Replica) notices(f Facts) Facts {
 	notices := Facts{Names: map[string]Name{}}
 	for key, name := range f.Names {
 		if row := r.names.rows[key]; name.removed() && !row.removed() && !row.noticed() && len(r.others()) > 0 {
-			row.Notice++
+			row.Notice = max(row.Notice, r.membership()<<32) + 1
 			notices.Names[key] = row
 		}
 	}
@@ -157,12 +158,24 @@ func withdrawal(names map[string]Name) Facts {
 	return f
 }
 
-// lapsed ends all notices if every origin that there is, or was, has just shown that no removal came of them. The caller holds mu.
+// membership rises whenever an origin is forgotten or taken back. It is the upper half of a notice. The caller holds mu.
+func (r *Replica) membership() (sum uint64) {
+	for _, member := range r.members.rows {
+		sum += uint64(member)
+	}
+	return sum
+}
+
+// lapsed ends the notices of which no removal came, as every origin that can have made one has just shown. The caller holds mu.
 func (r *Replica) lapsed(m meeting) Facts {
-	if len(m.silent) > 0 || slices.ContainsFunc(sortedKeys(r.members.rows), func(addr string) bool { return r.members.rows[addr].forgotten() }) {
+	if len(m.silent) > 0 {
 		return Facts{}
 	}
-	return withdrawal(r.names.rows)
+	f := withdrawal(r.names.rows)
+	if slices.ContainsFunc(slices.Collect(maps.Values(r.members.rows)), Member.forgotten) {
+		maps.DeleteFunc(f.Names, func(_ string, name Name) bool { return name.Notice>>32 != r.membership() })
+	}
+	return f
 }
 
 // checkNotice fails if an origin that is away may have removed a name. The caller holds mu.
@@ -170,5 +183,5 @@ func (r *Replica) checkNotice(name string) error {
 	if !r.names.rows[name].noticed() {
 		return nil
 	}
-	return retry.Later(fmt.Errorf("a removal of %s broke off, and an origin that is away may have made it: start that origin, or use another image", name))
+	return retry.Later(fmt.Errorf("a removal of %s broke off, and an origin that is away, or has been forgotten since, may have made it: start that origin, or use another image", name))
 }

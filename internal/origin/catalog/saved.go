@@ -45,7 +45,10 @@ func (s Saved) Propose(record store.Record) (_ store.Record, agreed bool, err er
 	if err != nil {
 		return record, false, err
 	}
-	_, agreed = r.names.rows[record.Name]
+	name, agreed := r.names.rows[record.Name]
+	if name.Unfinished {
+		return record, true, fmt.Errorf("%s is an unfinished commit, which only the origins can finish: use --to", record.Name)
+	}
 	record.Unranked = true
 	record, err = r.admit(record)
 	return record, agreed, err

@@ -201,7 +201,7 @@ func (s *sim) checkTag(image string, began int, sure bool) {
 // checkOffer excuses a removed name only from an origin that says that it is alone, and that no host has shown to be behind.
 func (s *sim) checkOffer(o *simOrigin, f *folder, answer Answer, began int) {
 	name := answer.Record.Name
-	if n := s.history(name); n.private && s.lastLoss < n.began {
+	if n := s.history(name); n.private {
 		s.violate("%s offered %s, whose commit has not succeeded", o.addr, name)
 	}
 	if o.unknew[name] || o.away {

@@ -208,6 +208,7 @@ func (o *simOrigin) shelve(r *Replica, record store.Record) error {
 	if o.Replica != r || o.disk.full || held && old.Digest != record.Digest {
 		return errNoAnswer
 	} else if !held {
+		record.Unfinished = r.Unfinished(record)
 		o.disk.records[record.Name] = record
 	}
 	return r.Look()

@@ -1,0 +1,25 @@
+package catalog
+
+import (
+	"testing"
+
+	"swarmboot/internal/image/piece"
+	"swarmboot/internal/image/store"
+	"swarmboot/test/must"
+)
+
+func TestANoticeLapsesUnlessAnOriginHasBeenForgottenSince(t *testing.T) {
+	for _, since := range []bool{false, true} {
+		p := newPair(t)
+		a := p.up["a:1"]
+		p.publish(store.Record{Name: "rc", Digest: piece.Name{1}})
+		must.Pass(t, a.commit(Facts{Members: map[string]Member{"retired:1": 1}}))
+		must.Pass(t, a.commit(a.notices(a.removal([]string{"rc"})))) // and the rm gets no further
+		if since {
+			must.Pass(t, a.commit(Facts{Members: map[string]Member{"decider:1": 1}}))
+		}
+		if _, err := a.Tag(always, p.all(), Tagging{Tag: theTag, Image: Ref{Name: "rc"}}); (err != nil) != since {
+			t.Errorf("forgotten since: %v, and the tag's move: %v", since, err)
+		}
+	}
+}
