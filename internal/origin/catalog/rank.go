@@ -44,11 +44,9 @@ func (r *Replica) ranking(m meeting) Facts {
 	}
 	slices.SortFunc(unranked, store.OldestFirst)
 	f := Facts{Names: map[string]Name{}}
+	apart := false // a number that was used twice shows that stores were apart, and then only what came before them all is surely older
 	for i, record := range unranked {
-		// A number that was used twice shows that stores were apart, so none of these is surely newer than another.
-		if record.Seq <= last || i > 0 && record.Seq == unranked[i-1].Seq {
-			last = max(last, unranked[len(unranked)-1].Seq)
-		}
+		apart = apart || record.Seq <= last || i > 0 && record.Seq == unranked[i-1].Seq
 	}
 	for _, record := range unranked {
 		last = max(last+1, record.Seq)
@@ -56,6 +54,9 @@ func (r *Replica) ranking(m meeting) Facts {
 		name, begun := f.Names[record.Name]
 		if !begun {
 			name = r.names.rows[record.Name]
+		}
+		if apart {
+			name.Seq = min(name.Seq, unranked[0].Seq)
 		}
 		f.Names[record.Name] = name.join(name.with(record))
 	}
