@@ -55,12 +55,14 @@ func TestASignalThatOnlyTheKeeperGotIsForgotten(t *testing.T) {
 
 // cancelAtStart sends TERM to a job's group at many moments of its start, and passes on each exit code.
 func cancelAtStart(t *testing.T, check func(code int), adjust ...func(*exec.Cmd)) {
-	for try := range 40 {
+	for try := range 100 {
 		r := startRunner(t, `exec sleep 10`, adjust...)
 		for len(childrenOf(r.Process.Pid)) == 0 && Of(r.Process.Pid).Alive() {
 			continue
 		}
-		time.Sleep(time.Duration(try*try) * 10 * time.Microsecond)
+		for until := time.Now().Add(time.Duration(try*try*try) * 20 * time.Nanosecond); time.Now().Before(until); { // a sleep is too coarse
+			continue
+		}
 		toGroup(r, syscall.SIGTERM)
 		began := time.Now()
 		if check(r.exitCode()); time.Since(began) > 9*time.Second {
