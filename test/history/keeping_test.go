@@ -51,8 +51,8 @@ func (m *machine) lodge(fault func() error) error {
 // clone stops a host, and runs gc while a copy of its disk, less the VMs, is up at another address.
 func clone(m *machine, hold func()) error {
 	f, spare := m.farm, m.farm.spare
-	err := errors.Join(m.end(rig.Group.Kill, false), os.RemoveAll(spare.Data), os.Mkdir(spare.Data, 0o700))
-	for _, name := range []string{"host.json", "images.json"} {
+	err := errors.Join(m.end(rig.Group.Kill, false), os.RemoveAll(spare.Data), os.MkdirAll(filepath.Join(spare.Data, "vms"), 0o700))
+	for _, name := range []string{"host.json", "images.json", "vms/.mark"} {
 		if record, missing := vfs.ReadFile(vfs.OS, filepath.Join(m.Data, name)); missing == nil {
 			err = errors.Join(err, os.WriteFile(filepath.Join(spare.Data, name), record, 0o600))
 		}
