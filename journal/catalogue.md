@@ -1,5 +1,7 @@
 # One catalogue
 
+[One authority for names](one-authority.md) later changed how names are ordered, removed and saved.
+
 ## The problem
 
 At de13a33, `gc` could free the image under a VM in five ways, each reproduced with real processes: two hosts with one address, a
@@ -190,4 +192,4 @@ Seven more were planted when witnesses, lone names and forgetting were added, an
 
 It found one real limit. An origin decides a name, and loses its disk while its message is still on the way. Its replacement binds other
 bytes, and then the message lands. No host saw the first meaning, but the name is disputed. That needs two racing publishers, a lost disk
-and a message that outlives a publish, and ends in a refusal, so it was left.
+and a message that outlives a publish, and ends in a refusal, so it was left. *(See [X13](bugs/X13-late-message-disputes-name.md).)*

@@ -61,8 +61,8 @@ disputed, and a host that knew the name refuses the new bytes meanwhile.
 |---|---|
 | One origin must keep the image and the hosts; the only origin with a name loses its disk | No copy is left. Hosts that remember the name refuse other bytes |
 | `forget` | It is the operator's word that the data may go |
-| `--keep-last` removes a name that a cut-off host attached | The origins cannot know, and the data stays |
-| `publish --store` on an origin that is cut off | It works with no origin running, so it can ask nobody. That origin marks the name as lone, but the other cannot know |
+| `--keep-last` removes a name that a cut-off host attached | The origins cannot know, and the data stays. *(Overturned: see [X6](bugs/X6-keep-last-removes-cut-off-hosts-image.md).)* |
+| `publish --store` on an origin that is cut off | It works with no origin running, so it can ask nobody. That origin marks the name as lone, but the other cannot know. *(Narrowed: see [X9](bugs/X9-empty-store-reuses-name.md).)* |
 
 ## Planted bugs
 

@@ -27,7 +27,7 @@ spared the image again. `verify` there then failed, since nobody had the pieces,
 A script repeated the failure of `verify`: cut a host from one origin, remove and free an image, and give that origin its earlier store without the packs. Without the cut it passes, and it
 passes once the cut has healed. Three earlier forms of the script did not fail; in at least two, the first origin had copied the image back.
 
-Promise 6 covers neither a removed image with no VM nor `verify`'s exit code, so no promised data was lost. But the alarm is false, and **it is not fixed**. The check's rule stays, so it can fail this way again.
+Promise 6 covers neither a removed image with no VM nor `verify`'s exit code, so no promised data was lost. But the alarm is false, and **it is not fixed**. The check's rule stays, so it can fail this way again. *(Since fixed: see [X11](bugs/X11-killed-gc-spares-freed-image.md).)*
 
 | Cure | Verdict |
 |---|---|

@@ -1,0 +1,29 @@
+# X9: publish --store can reuse a name in an empty or old store
+
+**This is open**, though narrower.
+
+## Who found it
+
+A model, in an earlier round. See [doubt.md](../doubt.md).
+
+## How it shows
+
+An origin's disk is replaced. Before its origin has caught up, `publish --store` gives one of the farm's names to other bytes, and
+exits 0. The other origin goes on giving the first image with no warning. The new one warns, until they meet. Then the name is
+disputed and refused, and must be removed.
+
+## What was fixed
+
+A store that has heard of the name refuses it, whether its origin runs, is stopped or is cut off: see
+[N27](N27-store-publish-rebinds-name.md). If neither side had the name before, both warn.
+
+## Why the rest cannot be
+
+`publish IMAGE --name NAME --store DIR` on an empty folder is how a farm begins, and must succeed. It has no key and no address. A
+replaced disk gives it the same folder and the same arguments, so it succeeds there too. The other origin gets no message, so it
+answers as before. An old backup likewise looks like a store whose origin has merely stopped.
+
+## Tried or weighed, and dropped
+
+Letting the farm's name win when they meet would save the confirmed image. But whoever published the second would then get the first
+one's bytes for good, with no word. A refusal is the lesser harm.
