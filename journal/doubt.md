@@ -37,6 +37,9 @@ What is left is a copy with the same disk, address and MAC address. It is still 
 
 ## An empty origin with no `--peers`
 
+The first option below has since been taken: see [X8](bugs/X8-origin-without-peers-rebinds-name.md). The rest still guards an origin that
+loses its `--peers` with its disk.
+
 It took a `publish` that named only it, and bound a name that the farm had used. The other origin calls within a second, and so does every
 host, so there were two gaps: the first second, and the time for which the other origin is down.
 

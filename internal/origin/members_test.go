@@ -3,14 +3,17 @@ package origin
 import (
 	"net"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
 	"swarmboot/internal/origin/catalog"
+	"swarmboot/internal/origin/originapi"
 	"swarmboot/internal/platform/keys"
 	"swarmboot/internal/platform/retry"
 	"swarmboot/internal/platform/statefile"
 	"swarmboot/internal/platform/vfs/crashfs"
+	"swarmboot/test/loopback"
 	"swarmboot/test/must"
 )
 
@@ -116,4 +119,61 @@ func TestAnOriginThatAnswersWithAnotherKeyIsNotForgotten(t *testing.T) {
 	if _, err := r.client(keys.Publisher, r.origins[0]).Forget(t.Context(), other.addr, false); err == nil {
 		t.Error("a running origin was forgotten")
 	}
+}
+
+// The origin that stays was down during the attach, and last heard of the host before the image was published.
+func TestAnImageThatAHostGotFromALostOriginIsSpared(t *testing.T) {
+	t.Parallel()
+	for _, replaced := range []bool{false, true} {
+		r, ctx, disk := newRig(t, 2), t.Context(), crashfs.New(1)
+		left, lost := r.origins[0], r.origins[1]
+		r.publish("first", randomImage(1, 4096))
+		h := r.hostOn(disk, 0)
+		must.Pass(t, h.attach(ctx, "first"))
+		left.heard("first")
+		h.leave()
+		eventually(t, "the host is down", func() bool { return len(left.visits.up())+len(lost.visits.up()) == 0 })
+		r.publish("rc", tinyImage)
+		must.Do(left.catalog.SaveHosts())
+		left.stop()
+		h = r.hostOn(disk, 0)
+		must.Pass(t, h.attach(ctx, "rc"))
+		h.leave()
+		lost.stop()
+		left.start()
+
+		operator := r.client(keys.Publisher, left)
+		if replaced {
+			lost.disk = crashfs.New(2)
+			lost.start()
+			eventually(t, "it copies the image", func() bool { return lost.has("rc") })
+			operator = r.client(keys.Publisher)
+		} else {
+			must.Get(operator.Forget(ctx, lost.addr, false))
+		}
+		must.Get(operator.Remove(ctx, []string{"rc"}))
+		if freed := must.Get(operator.Collect(ctx, originapi.Retention{})).Origins[left.addr]; len(freed.SparedFor) == 0 {
+			t.Errorf("with the origin replaced (%v), gc did %+v", replaced, freed)
+		}
+	}
+}
+
+func TestTagsAreAttachedWhileAnOriginIsAdded(t *testing.T) {
+	t.Parallel()
+	r, ctx := newRig(t, 2), t.Context()
+	r.publish("rc", tinyImage)
+	must.Get(r.client(keys.Publisher).Tag(ctx, catalog.Tagging{Tag: "latest", Image: catalog.Ref{Name: "rc"}}, 0))
+	h := r.joined(0)
+	added := &site{rig: r, addr: loopback.Own(), disk: crashfs.New(1), dir: "/store", peers: r.origins[0].peers}
+	added.start()
+	t.Cleanup(added.stop)
+	for _, s := range r.origins {
+		s.peers = append(slices.Clone(s.peers), added.addr)
+		s.restart()
+		eventually(t, "the restarted origin is ready", func() bool { return s.Ready() == nil })
+		must.Pass(t, h.attach(ctx, "latest"))
+	}
+	r.origins = append(r.origins, added)
+	r.publish("next", randomImage(1, 4096))
+	eventually(t, "the new origin has every image", func() bool { return added.has("rc") && added.has("next") })
 }

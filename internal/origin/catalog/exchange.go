@@ -76,11 +76,18 @@ func (r *Replica) Serve(request Exchange) (Exchange, error) {
 
 // takeIn commits another origin's facts, unless they are of another farm.
 func (r *Replica) takeIn(f Facts) error {
+	r.mu.RLock()
+	newcomer := f.Farm.Founded && !r.farm.ID.shares(f.Farm.ID) // its empty disk may replace one that was lost
+	r.mu.RUnlock()
 	if err := r.enter(f.Farm); err != nil {
 		return err
 	}
 	f.Farm = Farm{}
-	return r.commit(f)
+	err := r.commit(f)
+	if newcomer {
+		r.widenHorizons()
+	}
+	return err
 }
 
 // replaced reports whether a run has given way to another. Its disk may have gone with it, so a late message

@@ -28,6 +28,19 @@ func (r *Replica) Hear(callers ...Caller) {
 	r.apply(Facts{Hosts: hosts})
 }
 
+// widenHorizons takes it that every host may have attached every image so far, since an origin is lost with what it had seen.
+func (r *Replica) widenHorizons() {
+	r.mu.RLock()
+	newest := r.newest()
+	r.mu.RUnlock()
+	hosts := r.Hosts()
+	for id, host := range hosts {
+		host.Horizon = newest
+		hosts[id] = host
+	}
+	r.apply(Facts{Hosts: hosts})
+}
+
 // Admit returns ErrCloned if another folder has spoken under the caller's ID. That one keeps the ID.
 // If the two speak to origins that are apart, Host.join finds it out later, and neither keeps it.
 func (r *Replica) Admit(caller Caller) error {

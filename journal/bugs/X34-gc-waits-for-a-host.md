@@ -1,0 +1,31 @@
+# X34: `gc` waits for a host that will not return (open)
+
+## Who found it
+
+Known before this round.
+
+## How it showed
+
+A host dies, or comes back with another address or MAC address. `gc` spares every image of its time until `forget`. A farm also refuses
+new names after 250,000.
+
+## Cause
+
+The origins cannot tell a dead host from one that is switched off, nor a readdressed one from a copy whose original is off.
+
+## Why it stays open
+
+Freeing in one of these histories frees in the other, where it takes the image from under a kept disk. Waiting costs only room, and
+`gc` names the host.
+
+A removed name must be refused for good, so it must be remembered, and some bound is needed. A rebuild is the way on, and is now [safe
+against the old farm's backups and hosts](N39-old-farms-backup-removes-images.md).
+
+## Test
+
+The script `x34-readdressed-host-holds-images.sh` shows it.
+
+## Tried
+
+- A time limit frees the images of a host that is away for longer.
+- Keeping the ID while the kernel's boot ID is the same fails for a clone of a running VM, which has that too.

@@ -1,0 +1,28 @@
+# X5: a name that only one origin had is lost with its disk (open)
+
+## Who found it
+
+Known before this round.
+
+## How it showed
+
+`publish --min-origins 1` succeeds while the other origin is down. The first then loses its disk, and the name can be bound to other
+bytes.
+
+## Cause
+
+The command asked for one copy, and that copy is gone.
+
+## Why it stays open
+
+The origins' disks are then exactly as if the command had never run, and in that history the name must be free. Hosts that have used
+the name refuse the new bytes.
+
+## Test
+
+The script `x5-only-copy-of-name-is-lost.sh` shows it.
+
+## Tried
+
+Hosts could serve as a second copy of names, but there may be none up, and a node's key could then block a name. Without
+`--min-origins` every origin has the name before the command returns.
