@@ -139,8 +139,7 @@ func (o *Origin) count(image store.Record) count {
 // mend asks the other origins for the pieces that an image lacks.
 func (o *Origin) mend(ctx context.Context, image duty, pieces int) {
 	for _, peer := range o.others {
-		// gc frees nothing while an image is damaged, so a full disk must still take a small repair.
-		if o.store.WithSpareRoom(func() error { return o.fetch(ctx, peer, image.Record) }) == nil {
+		if o.fetch(ctx, peer, image.Record) == nil {
 			if image.recorded {
 				o.scrubbed.mended.Add(int64(pieces))
 				o.log.Warn("repaired damage from another origin; check this disk", "image", image.Name, "pieces", pieces)

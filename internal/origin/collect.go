@@ -88,7 +88,7 @@ func (o *Origin) plan(ctx context.Context, q catalog.Quorum, c originapi.Collect
 				firm[spare.Image] = true
 			}
 		}
-		plan.DryRun = c.DryRun
+		plan.DryRun, plan.Strict = c.DryRun, c.Strict
 		if c.DryRun {
 			for name := range expected {
 				if !firm[name] {

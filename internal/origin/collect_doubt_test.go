@@ -21,11 +21,9 @@ func TestNoNameGoesWhileTheNewestImageIsDamaged(t *testing.T) {
 	r := rigOnRealDisks(t, 1)
 	s := r.origins[0]
 	r.publish("rc1", randomImage(1, 64<<10))
-	old := len(s.packs())
-	r.publish("rc2", randomImage(2, 64<<10))
-	for _, path := range s.packs()[old:] {
-		must.Pass(t, os.Remove(path))
-	}
+	newest := r.publish("rc2", randomImage(2, 64<<10))
+	r.spoil(randomImage(2, 64<<10))
+	must.Get(s.store.Damaged(t.Context(), newest)) // as a scrub would
 	if _, err := r.client(keys.Publisher).Collect(t.Context(), originapi.Retention{KeepLast: 1}); err == nil || !s.has("rc1") {
 		t.Errorf("gc gave %v, and rc1 is there: %v", err, s.has("rc1"))
 	}
@@ -42,6 +40,15 @@ func TestGCKeepsALiveNameThatHasNoRecord(t *testing.T) {
 	must.Pass(t, os.Remove(filepath.Join(s.dir, "images", "rc2.json")))
 	if r.collect(originapi.Retention{}); !s.hasData(next) {
 		t.Error("gc freed it")
+	}
+}
+
+func TestAStoresGroupCanReadItsCatalogue(t *testing.T) {
+	t.Parallel()
+	r := rigOnRealDisks(t, 1)
+	r.publish("rc", tinyImage)
+	if mode := must.Get(os.Stat(filepath.Join(r.origins[0].dir, "catalog.json"))).Mode(); mode&0o004 == 0 {
+		t.Errorf("with the mode %v, only the origin's own group can", mode)
 	}
 }
 

@@ -14,8 +14,7 @@ Any write could spend the reserve to its last file, even one that the attach did
 
 ## Fix
 
-That write spends nothing. Those that record a new host or an image, or repair one, may spend only 4 MiB that are kept beyond what
-`gc` needs.
+That write spends nothing. Those that record a new host or an image may spend only 4 MiB that are kept beyond what `gc` needs.
 
 ## Test
 

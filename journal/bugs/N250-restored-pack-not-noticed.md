@@ -15,8 +15,8 @@ A pack was known by its name alone.
 
 ## Fix
 
-Once a second, the store compares each pack's time of change, and reads a table that differs. `gc` also refuses while a live image
-lacks a piece ([N33](N33-gc-removes-names-despite-damage.md)).
+Once a second, the store compares each pack's time of change, and reads a table that differs. While a live image lacks a piece, `gc`
+also spares a pack that its rows do not cover ([N257](N257-full-and-damaged-store-is-stuck.md)).
 
 ## Test
 

@@ -14,8 +14,9 @@ The names went first, and only the collection afterwards looked for damage.
 
 ## Fix
 
-Every origin tries the collection before a name goes. A collection refuses while a live image lacks a piece or has one that is known
-to be damaged, and while a record or a pack cannot be read. If it fails after the names have gone, the message lists them.
+Every origin tries the collection before a name goes. That trial fails while a live image lacks a piece or has one that is known to
+be damaged, and while a record, an index page or a pack cannot be read. If it fails after the names have gone, the message lists
+them.
 
 Every deletion under `internal/image` and `internal/origin` was checked against that rule, which gave
 [N34](N34-gc-drops-readable-piece.md), [N35](N35-unreadable-record-not-spared.md) and [N37](N37-store-deletes-users-files.md).
@@ -27,8 +28,8 @@ Profiles are deleted only inside a folder that is named for a digest.
 
 ## Cost
 
-`--keep-last` walks the indexes twice. One damaged live image stops `gc` until it is repaired or removed; on a full disk a small
-repair may use the reserve.
+`--keep-last` walks the indexes twice. One damaged live image stops it until that is repaired or removed. A plain `gc` goes on: see
+[N257](N257-full-and-damaged-store-is-stuck.md).
 
 ## Tried or weighed, and dropped
 

@@ -40,6 +40,8 @@ type Plan struct {
 	Keep   []piece.Name // digests in use, with or without a record
 	Named  []Record     // the catalogue's images whose records are not in the store
 	DryRun bool
+	// Strict also refuses while a live image lacks a sound piece. Its elders may be all that can boot, so no name may go.
+	Strict bool
 }
 
 // A collection is one run of Collect.
@@ -60,8 +62,8 @@ const (
 )
 
 // Collect frees the space of a plan's images, and of uploads abandoned for a day. It needs a moment with
-// no publish, and holds up new ones only from then on. It deletes nothing while a live image is damaged, or while
-// anything that may tell what an image needs cannot be read.
+// no publish, and holds up new ones only from then on. It deletes nothing while anything that may tell what an image needs
+// cannot be read, and no pack that may hold a piece which an image lacks.
 func (s *Store) Collect(ctx context.Context, plan Plan) (Report, error) {
 	mode := exclusive
 	if plan.DryRun {
@@ -88,22 +90,36 @@ func (s *Store) Collect(ctx context.Context, plan Plan) (Report, error) {
 	if err != nil {
 		return Report{}, err
 	}
-	doomed := c.choosePacks(live)
+	doubted, err := c.doubtedPacks(ctx, live)
+	if err != nil {
+		return Report{}, err
+	}
+	doomed := c.choosePacks(live, doubted)
 	if plan.DryRun {
 		return c.report, nil
 	}
 	return c.report, c.sweep(ctx, doomed, live)
 }
 
-// uploads finds the packs that may be an unfinished upload's: they are young, and no image has most of their bytes.
-// The unclaimed pieces of any other are what an earlier collection left of a removed image.
-func (c *collection) uploads() map[uint32]bool {
-	claimed, first := map[uint32]int64{}, 0
+// fated yields every copy, with its piece's fate.
+func (c *collection) fated(yield func(entry, fate) bool) {
+	first := 0
 	for i, e := range c.table.entries {
 		if e.key != c.table.entries[first].key {
 			first = i
 		}
-		if c.fates[first] != unclaimed {
+		if !yield(e, c.fates[first]) {
+			return
+		}
+	}
+}
+
+// uploads finds the packs that may be an unfinished upload's: they are young, and no image has most of their bytes.
+// The unclaimed pieces of any other are what an earlier collection left of a removed image.
+func (c *collection) uploads() map[uint32]bool {
+	claimed := map[uint32]int64{}
+	for e, f := range c.fated {
+		if f != unclaimed {
 			claimed[e.pack] += int64(e.size)
 		}
 	}
@@ -157,7 +173,7 @@ func (c *collection) chooseCopies(ctx context.Context) (map[uint32]entries, erro
 }
 
 // choosePacks returns the packs to delete, those with least to copy first, so that each makes room for the next.
-func (c *collection) choosePacks(live map[uint32]entries) []*pack {
+func (c *collection) choosePacks(live map[uint32]entries, doubted map[uint32]bool) []*pack {
 	var dead, partly []*pack
 	toCopy := map[*pack]int64{}
 	for _, number := range slices.Sorted(maps.Keys(c.table.packs)) {
@@ -166,7 +182,7 @@ func (c *collection) choosePacks(live map[uint32]entries) []*pack {
 			liveBytes += int64(at.size) + int64(rowBytes)
 		}
 		switch {
-		case !ownPack.MatchString(p.name):
+		case doubted[number] || !ownPack.MatchString(p.name):
 			liveBytes = p.size
 		case len(live[number]) == 0:
 			dead, liveBytes = append(dead, p), 0

@@ -53,13 +53,35 @@ func TestCollectKeepsAPackWhoseNeededPieceReadsWrong(t *testing.T) {
 	if _, err := s.Collect(t.Context(), freeRemoved(s)); !errors.Is(err, ErrDamaged) {
 		t.Errorf("got %v", err)
 	}
-	wantRefusal(t, s, freeRemoved(s))
+	wantRefusal(t, s, Plan{Free: []string{"a"}, Strict: true})
 	at := s.recent().entries.find(keyOf(piece.Sum(b.pieces[0])))[0]
 	file := must.Get(s.fs.OpenFile(s.recent().packs[at.pack].path, os.O_WRONLY, 0))
 	must.Get(file.WriteAt(b.pieces[0], int64(at.offset))) // the fault was a passing one
 	must.Pass(t, file.Close())
 	collect(t, s)
 	b.mustBeWhole(t, s)
+}
+
+func TestADamagedPieceKeepsOnlyItsOwnPack(t *testing.T) {
+	for harm, spoil := range map[string]func(pack []byte, row packRow){
+		"rot":          func(pack []byte, row packRow) { pack[row.offset+5] ^= 1 },
+		"a wrong name": func(pack []byte, row packRow) { pack[row.place.offset] ^= 1 },
+		"a blank row":  func(pack []byte, row packRow) { clear(pack[row.place.offset:][:row.place.size]) },
+	} {
+		s, b := halfRemoved(t, crashfs.New(1), "store")
+		path, before := s.path(packsDir, mustList(t, s, packsDir)[0]), packBytes(t, s)
+		rows, _, err := readPackTable(s.fs, path)
+		backup := must.Get(vfs.ReadFile(s.fs, path))
+		damaged := slices.Clone(backup)
+		spoil(damaged, rows[0])
+		must.Pass(t, err, vfs.ReplaceFile(s.fs, path, damaged, 0o666))
+		s = open(t, s.fs, "store")
+		must.Get(s.Damaged(t.Context(), b.Record))
+		collect(t, s)
+		if _, err := s.fs.Stat(path); err != nil || packBytes(t, s) > before*3/4 {
+			t.Errorf("with %s, %d of %d bytes are left, and the pack: %v", harm, packBytes(t, s), before, err)
+		}
+	}
 }
 
 func TestCollectKeepsTheCopyThatIsSoundOnTheDevice(t *testing.T) {
@@ -109,7 +131,7 @@ func TestAPackThatIsPutBackIsReadAgain(t *testing.T) {
 	clear(damaged[len(damaged)-footerBytes-3*rowBytes:][:rowBytes])
 	must.Pass(t, os.WriteFile(path, damaged, 0o644))
 	s = open(t, vfs.OS, s.dir)
-	wantRefusal(t, s, Plan{})
+	wantRefusal(t, s, Plan{Strict: true})
 	poll.Wait{Limit: 20 * time.Second, Every: 50 * time.Millisecond}.Until(t, "the piece is back", func() bool {
 		must.Pass(t, vfs.ReplaceFile(vfs.OS, path, backup, 0o644))
 		return len(must.Get(s.Missing(t.Context(), a.Record))) == 0

@@ -16,6 +16,7 @@ type pack struct {
 	name, path string
 	size       int64
 	modified   time.Time // under Store.refreshing: the file's, just before its table was read
+	hasGaps    bool      // its rows do not cover all of its bytes
 	sum        uint64    // of its entries
 
 	mu      sync.RWMutex // read-locked while file is in use; TryRead does not wait for it

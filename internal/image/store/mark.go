@@ -31,7 +31,7 @@ func (c *collection) mark(ctx context.Context, plan Plan) error {
 	for i, r := range slices.Concat(images.removed, images.live) {
 		switch free := slices.Contains(plan.Free, r.Name); {
 		case i >= len(images.removed) && (!free || !plan.DryRun):
-			if err := c.markLive(ctx, r); err != nil {
+			if err := c.markLive(ctx, r, plan.Strict); err != nil {
 				return refusal("image "+r.Name, repairFirst, err)
 			}
 		case !free || slices.Contains(plan.Keep, r.Digest):
@@ -39,16 +39,16 @@ func (c *collection) mark(ctx context.Context, plan Plan) error {
 			keep = append(keep, r.Digest)
 		default:
 			c.report.Images = append(c.report.Images, r.Name)
-			_ = c.markImage(ctx, r.Digest, retired) // what damage hides goes after uploadGrace
+			_ = c.markImage(ctx, r.Digest, retired, false) // what damage hides goes after uploadGrace
 		}
 	}
 	for _, r := range plan.Named {
-		if err := c.markImage(ctx, r.Digest, needed); err != nil {
+		if err := c.markImage(ctx, r.Digest, needed, false); err != nil {
 			return refusal("image "+r.Name, repairFirst, err)
 		}
 	}
 	for _, digest := range keep {
-		if err := c.markImage(ctx, digest, needed); err != nil {
+		if err := c.markImage(ctx, digest, needed, false); err != nil {
 			return refusal(fmt.Sprintf("image %s, which is in use", digest), "repair it with `swarmboot verify`", err)
 		}
 	}
@@ -90,12 +90,9 @@ func (s *Store) UnreadableRemoved() (map[string]error, error) {
 	return unreadable, err
 }
 
-// markLive fails unless an image is whole, as far as is known: an older one may be all that can still boot.
-func (c *collection) markLive(ctx context.Context, r Record) error {
-	before := c.whole
-	c.whole = true
-	defer func() { c.whole = before }()
-	if err := c.markImage(ctx, r.Digest, needed); err != nil || c.whole {
+// markLive fails unless an image has its whole index and, if strict, all of its pieces, as far as is known.
+func (c *collection) markLive(ctx context.Context, r Record, strict bool) error {
+	if err := c.markImage(ctx, r.Digest, needed, true); err != nil || c.whole || !strict {
 		return err
 	}
 	missing, err := c.Missing(ctx, r)
@@ -105,8 +102,31 @@ func (c *collection) markLive(ctx context.Context, r Record) error {
 	return err
 }
 
-// markImage fails on a page that is damaged, or that may be in an unreadable pack. An image that is being copied lacks some.
-func (c *collection) markImage(ctx context.Context, digest piece.Name, f fate) error {
+// doubtedPacks finds those that may hold a needed piece which has no sound copy: damaged, under a damaged row, or under none.
+func (c *collection) doubtedPacks(ctx context.Context, live map[uint32]entries) (map[uint32]bool, error) {
+	doubted := map[uint32]bool{}
+	if c.whole {
+		return doubted, nil
+	}
+	for number, p := range c.table.packs {
+		doubted[number] = p.hasGaps
+	}
+	var unsure entries
+	for e, f := range c.fated {
+		if _, bad := c.bad.Load(e.location); f == unclaimed || bad && slices.Contains(live[e.pack], e) {
+			unsure = append(unsure, e)
+		}
+	}
+	sound, err := c.inspect(c.table).check(ctx, unsure)
+	for i, is := range sound {
+		doubted[unsure[i].pack] = doubted[unsure[i].pack] || !is
+	}
+	return doubted, err
+}
+
+// markImage fails on a page that is damaged, that may be in an unreadable pack or, if the image is bound, that is absent.
+// One that is being copied lacks some.
+func (c *collection) markImage(ctx context.Context, digest piece.Name, f fate, bound bool) error {
 	var damage error
 	err := c.walk(ctx, digest, index.AnySize, func(ref piece.Ref, readable bool) {
 		k := keyOf(ref.Name)
@@ -117,7 +137,7 @@ func (c *collection) markImage(ctx context.Context, digest piece.Name, f fate) e
 		if f == needed && !c.anySound(c.table.entries.from(i, k)) {
 			c.whole = false
 		}
-		if !readable && (present || len(c.table.unreadable) > 0) {
+		if !readable && (present || bound || len(c.table.unreadable) > 0) {
 			damage = fmt.Errorf("index page %s is missing or %w", ref.Name, ErrDamaged)
 		}
 	})

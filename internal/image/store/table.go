@@ -268,7 +268,11 @@ func (s *Store) addPack(t *table, name string) entries {
 	p.number, p.size = t.lastNumber, size
 	t.packs[p.number] = p
 	added := p.entries(rows)
-	p.sum = added.sum()
+	uncovered := size - int64(footerBytes)
+	for _, row := range rows {
+		uncovered -= int64(row.size) + int64(row.place.size)
+	}
+	p.sum, p.hasGaps = added.sum(), uncovered != 0
 	for _, at := range s.readReceipt(p).damaged {
 		s.judged(at, false)
 	}

@@ -3,6 +3,7 @@ package catalog
 import (
 	"errors"
 	"fmt"
+	"io/fs"
 	"maps"
 	"path/filepath"
 	"slices"
@@ -150,5 +151,9 @@ func (r *Replica) withoutTombstone(tombstones []string) []string {
 func (r *Replica) write(file string, value any) error {
 	path := filepath.Join(r.Dir, file)
 	_ = r.FS.Remove(path + ".partial") // one that `cp -al` caught is another store's file
-	return statefile.WriteWithMode(r.FS, path, fileVersion, value, 0o640)
+	mode := fs.FileMode(0o640)
+	if folder, err := r.FS.Stat(r.Dir); err == nil && folder.Mode()&0o007 == 0 { // it keeps others out, and its group may not be this process's
+		mode = 0o644
+	}
+	return statefile.WriteWithMode(r.FS, path, fileVersion, value, mode)
 }

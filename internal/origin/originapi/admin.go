@@ -68,6 +68,7 @@ func (c *Client) Remove(ctx context.Context, names []string) ([]catalog.Listing,
 type Collection struct {
 	DryRun bool     `json:"dry_run,omitempty"`
 	Assume []string `json:"assume,omitempty"` // names that a dry run takes as removed
+	Strict bool     `json:"strict,omitempty"` // see store.Plan
 }
 
 // Freed is one origin's collection.
@@ -95,7 +96,7 @@ func (c *Client) CollectAloud(ctx context.Context, r Retention, waiting func(why
 	result := Collected{Retired: catalog.Retired{Removed: []string{}, InUse: []string{}, Tagged: []string{}}}
 	q, err := c.convene(ctx, 0)
 	if err == nil && r.KeepLast > 0 { // a name is removed for good, so no origin may be about to refuse
-		_, err = c.collectEach(ctx, Order[Collection]{q.Quorum, Collection{DryRun: true}}, waiting)
+		_, err = c.collectEach(ctx, Order[Collection]{q.Quorum, Collection{DryRun: true, Strict: true}}, waiting)
 	}
 	if err == nil && r.KeepLast > 0 {
 		result.Retired, err = order[catalog.Retired](ctx, q, PathRetire, r)
@@ -103,7 +104,7 @@ func (c *Client) CollectAloud(ctx context.Context, r Retention, waiting func(why
 	if err != nil {
 		return result, err
 	}
-	result.Origins, err = c.collectEach(ctx, Order[Collection]{q.Quorum, Collection{r.DryRun, result.Removed}}, waiting)
+	result.Origins, err = c.collectEach(ctx, Order[Collection]{q.Quorum, Collection{DryRun: r.DryRun, Assume: result.Removed}}, waiting)
 	if err != nil && !r.DryRun && len(result.Removed) > 0 {
 		err = fmt.Errorf("removed %s, but could not free the space: %w", strings.Join(result.Removed, ", "), err)
 	}
