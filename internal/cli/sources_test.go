@@ -47,3 +47,13 @@ func TestNumbersAreDecimal(t *testing.T) {
 		t.Error("0x10 was accepted")
 	}
 }
+
+func TestTheLabTakesNoListOfOriginsForItsCount(t *testing.T) {
+	t.Setenv("SWARMBOOT_CONFIG", configFile(t, "origins = ['a:1', 'b:1']"))
+	t.Setenv("SWARMBOOT_ORIGINS", "a:1,b:1")
+	for _, command := range []string{"lab storm", "lab simulate"} {
+		if _, _, err := parse(strings.Fields(command)); err != nil {
+			t.Error(command, err)
+		}
+	}
+}

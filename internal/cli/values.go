@@ -1,14 +1,11 @@
 package cli
 
 import (
-	"errors"
 	"fmt"
-	"io/fs"
 	"net"
 	"reflect"
 	"slices"
 	"strings"
-	"syscall"
 
 	"github.com/alecthomas/kong"
 
@@ -19,7 +16,6 @@ import (
 	"swarmboot/internal/node/records"
 	"swarmboot/internal/origin"
 	"swarmboot/internal/origin/originapi"
-	"swarmboot/internal/platform/keys"
 )
 
 // checks holds a test for the text of each flag or argument, by its name. A name means the same to every command.
@@ -89,23 +85,4 @@ func checkMonitor(addr string) error {
 		return nil
 	}
 	return checkListen(addr)
-}
-
-// wrongValue marks the error of a flag that could be judged only once the command ran.
-type wrongValue struct{ error }
-
-func (w wrongValue) Unwrap() error { return w.error }
-
-func isWrongValue(err error) bool {
-	return errors.As(err, new(wrongValue)) || errors.Is(err, keys.ErrNoKey) || errors.Is(err, syscall.ENAMETOOLONG)
-}
-
-// cannotStart blames a daemon's flags for the failures that no restart would mend. A port that is taken,
-// or an address that the machine does not have yet, is not among them.
-func cannotStart(err error) error {
-	causes := []error{keys.ErrWrongRole, fs.ErrPermission, syscall.ENOTDIR}
-	if slices.ContainsFunc(causes, func(cause error) bool { return errors.Is(err, cause) }) {
-		return wrongValue{err}
-	}
-	return err
 }

@@ -47,6 +47,9 @@ func (n *Node) Changes(ctx context.Context, c nodeapi.Compare) (nodeapi.Changes,
 		}
 		if c.Revision != "" {
 			v.boot.commit.end()
+			if damage := v.boot.reads.damage.Load(); damage != nil {
+				return out, nodeapi.Damaged.Errorf("the disk of VM %s cannot be read whole: %w", c.VM, *damage)
+			}
 			if c.Revision != v.disk.Revision() {
 				return out, retry.Later(nodeapi.InUse.Errorf("the disk of VM %s was changed or reopened while it was being read", c.VM))
 			}
@@ -57,6 +60,7 @@ func (n *Node) Changes(ctx context.Context, c nodeapi.Compare) (nodeapi.Changes,
 				return out, retry.Later(nodeapi.InUse.Errorf("the disk of VM %s is in use: %w; shut the VM down first", c.VM, err))
 			}
 		}
+		v.boot.reads.damage.Store(nil) // the guest may have written over it since
 		out = nodeapi.Changes{Disk: n.describe(v), Revision: v.disk.Revision()}
 		out.Kept, err = n.keptParts(ctx, v)
 		if err != nil {

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"os"
 	"slices"
 	"time"
 
@@ -139,7 +140,10 @@ func readRequest(w http.ResponseWriter, r *http.Request, parse func(io.Reader) e
 	if r.URL.Path == originapi.PathExchange {
 		limit = originapi.MaxReply
 	}
-	if err := parse(http.MaxBytesReader(w, r.Body, limit)); err != nil {
+	err := parse(http.MaxBytesReader(w, r.Body, limit))
+	if errors.Is(err, os.ErrDeadlineExceeded) { // as when an upload that waits for the disk fills the connection's window
+		return retry.Later(fmt.Errorf("the request did not arrive in time: %w", err))
+	} else if err != nil {
 		return refused("unreadable request: %w", err)
 	}
 	return nil

@@ -17,9 +17,9 @@ func TestAJobsKeyCommitsAndIsNamedInTheLog(t *testing.T) {
 	o.run("publish rc.raw --name rc --tag latest --key ci.key")
 	o.run("attach latest --vm vm")
 	o.run("commit vm --name failed-1 --key jobs.key")
-	o.fails("commit vm --name rc2 --key jobs.key", 1, "names start with failed-")
+	o.fails("commit vm --name rc2 --key jobs.key", 2, "names start with failed-")
 	for _, line := range []string{"commit vm --name failed-2 --tag latest", "tag failed-1 latest", "rm failed-1", "gc"} {
-		o.fails(line+" --key jobs.key", 1, "the publisher role is needed")
+		o.fails(line+" --key jobs.key", 2, "the publisher role is needed")
 	}
 	o.run("images --key jobs.key", "failed-1")
 	o.run("rm failed-1 --key ci.key")

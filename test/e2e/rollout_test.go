@@ -81,7 +81,7 @@ func TestANodeKeyCanOnlyBeANode(t *testing.T) {
 	data := o.up().publish("rc", "gen:16MiB")
 	expect(t, dial(t, o.run("attach rc --vm vm")), 0, data)
 	for _, line := range []string{"publish rc.raw --name mine", "rm rc", "gc", "forget " + o.Hosts[1].Addr} {
-		o.fails(line+" --key node.key", 1, "node")
+		o.fails(line+" --key node.key", 2, "node")
 	}
 	o.fails("origin --store mine --listen 127.0.0.1:0 --key node.key", 2, "node")
 	o.fails("keygen --from node.key --role origin --out origin.key", 1, "only a farm's key")

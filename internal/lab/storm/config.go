@@ -22,7 +22,7 @@ type Config struct {
 	ColdJoin       bool   `xor:"hosts" help:"Start the nodes at the same moment as their guests."`
 	Local          bool   `xor:"hosts" help:"The yardstick: no farm, and every guest boots from the image itself."`
 
-	Origins    int     `default:"2" help:"Origins in the farm."`
+	Origins    int     `default:"2" env:"SWARMBOOT_LAB_ORIGINS" config:"table" help:"Origins in the farm."`
 	RackSize   int     `default:"20" help:"Hosts in a rack."`
 	HostMbit   float64 `placeholder:"MBIT" help:"Each host's link rate. Rates and network faults need root."`
 	OriginMbit float64 `placeholder:"MBIT" help:"The origins' link rates together."`

@@ -4,7 +4,9 @@ package commit
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"io/fs"
 
 	"swarmboot/internal/disk/nbd"
 	"swarmboot/internal/image/index"
@@ -24,16 +26,27 @@ func Open(ctx context.Context, node nodeapi.Node, vm string) (patch *publish.Pat
 		return nil, nil, fmt.Errorf("the disk of VM %s has %d bytes, and an image has at most %d TiB", vm, disk.Size, index.MaxSize>>40)
 	}
 	client, err := nbd.Dial(ctx, disk.URI)
-	if err != nil {
+	if errors.Is(err, fs.ErrPermission) {
+		return nil, nil, fmt.Errorf("opening the disk of VM %s: %w", vm, err)
+	} else if err != nil {
 		return nil, nil, retry.Later(fmt.Errorf("opening the disk of VM %s: %w", vm, err))
 	}
 	unlink := context.AfterFunc(ctx, func() { client.Close() }) // ends the reads
+	confirm := func() error {
+		_, err := node.Changes(ctx, nodeapi.Compare{VM: vm, Revision: changes.Revision})
+		return err
+	}
+	read := func(p []byte, off int64) error {
+		err := client.ReadAt(p, off)
+		if errors.As(err, new(nbd.Errno)) { // only the node can tell damage from an origin that is away
+			if cause := confirm(); errors.Is(cause, nodeapi.Damaged) {
+				return cause
+			}
+		}
+		return retry.Later(err)
+	}
 	return &publish.Patch{
 		Name: "the disk of VM " + vm, Size: disk.Size, Image: disk.Image, Digest: disk.Digest, Kept: changes.Kept, Data: changes.Data,
-		Read: func(p []byte, off int64) error { return retry.Later(client.ReadAt(p, off)) },
-		Confirm: func() error {
-			_, err := node.Changes(ctx, nodeapi.Compare{VM: vm, Revision: changes.Revision})
-			return err
-		},
+		Read: read, Confirm: confirm,
 	}, func() { unlink(); client.Close() }, nil
 }

@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"path"
 	"time"
 
 	strict "github.com/go-json-experiment/json"
@@ -55,10 +56,18 @@ func handler(n Node) http.Handler {
 		return n.Warm(ctx, w)
 	}))
 	mux.Handle("POST /v1/changes", command(n.Changes))
-	mux.HandleFunc("/", func(w http.ResponseWriter, r *http.Request) {
-		reply(w, nil, UnknownCall.Errorf("the node has no call %.20s %.80q: is it an older version?", r.Method, r.URL.Path))
+	mux.HandleFunc("/", unknownCall)
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Path != path.Clean("/"+r.URL.Path) { // the mux would redirect, in HTML
+			unknownCall(w, r)
+		} else {
+			mux.ServeHTTP(w, r)
+		}
 	})
-	return mux
+}
+
+func unknownCall(w http.ResponseWriter, r *http.Request) {
+	reply(w, nil, UnknownCall.Errorf("the node has no call %.20s %.80q: is it an older version?", r.Method, r.URL.Path))
 }
 
 func query[Out any](call func(context.Context) (Out, error)) http.HandlerFunc {

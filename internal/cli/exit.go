@@ -1,0 +1,49 @@
+package cli
+
+import (
+	"errors"
+	"io/fs"
+	"slices"
+	"syscall"
+
+	"swarmboot/internal/node/nodeapi"
+	"swarmboot/internal/platform/keys"
+	"swarmboot/internal/platform/retry"
+)
+
+// Exit codes.
+const (
+	exitFailed = 1
+	exitUsage  = 2
+	exitRetry  = 75 // EX_TEMPFAIL
+)
+
+// exitCode is the one place that turns a kind of error into an exit code.
+func exitCode(err error) int {
+	switch {
+	case retry.Worthwhile(err):
+		return exitRetry
+	case errors.As(err, new(wrongValue)), isAny(err, keys.ErrNoKey, keys.ErrWrongRole, nodeapi.BadRequest, syscall.ENAMETOOLONG):
+		return exitUsage
+	default:
+		return exitFailed
+	}
+}
+
+func isAny(err error, kinds ...error) bool {
+	return slices.ContainsFunc(kinds, func(kind error) bool { return errors.Is(err, kind) })
+}
+
+// wrongValue marks the error of a flag that could be judged only once the command ran.
+type wrongValue struct{ error }
+
+func (w wrongValue) Unwrap() error { return w.error }
+
+// cannotStart blames a daemon's flags for the failures that no restart would mend. A port that is taken,
+// or an address that the machine does not have yet, is not among them.
+func cannotStart(err error) error {
+	if isAny(err, fs.ErrPermission, syscall.ENOTDIR) {
+		return wrongValue{err}
+	}
+	return err
+}
