@@ -33,3 +33,7 @@ seeds:
 
 It found two faults in the new ranking, both ties that a clock broke. Model testers found four more in these changes with real
 processes: N251, N254, N255 and N256.
+
+Seed 11818 failed in a run of 12,000, at 622e944, and was left. A name was bound on both sides of a partition, and the first side's
+origin was forgotten, which promise 7 excuses. A host that had attached the first image then took a new ID as a copy, which empties
+its list of known names, and so accepted the second. The judge demands more than the promise there.
