@@ -105,7 +105,7 @@ func TestEveryEarlierVersionsFilesOpen(t *testing.T) {
 			if image := must.Get(operator.Resolve(t.Context(), catalog.Ref{Name: "rc"})); image.Plan == (piece.Ref{}) {
 				t.Error("the stored boot gave no plan")
 			}
-			if version.Name() != "1" && must.Get(operator.Resolve(t.Context(), catalog.Ref{Name: "latest"})).Name != "rc" {
+			if version.Name() != "1" && version.Name() != firstRelease && must.Get(operator.Resolve(t.Context(), catalog.Ref{Name: "latest"})).Name != "rc" {
 				t.Error("the tag has moved")
 			}
 		})

@@ -14,10 +14,13 @@ import (
 	"swarmboot/test/poll"
 )
 
-// eachRelease runs a test on each fixture that the script write made. The two before those have no cache, job or commit.
+// firstRelease had no tags, jobs, commits or drain, so its fixture was made without those steps of the script write.
+const firstRelease = "de13a33"
+
+// eachRelease runs a test on each fixture that the whole script made. The others have no job or commit.
 func eachRelease(t *testing.T, test func(t *testing.T, dir string)) {
 	for _, version := range must.Get(os.ReadDir("testdata")) {
-		if name := version.Name(); name != "1" && name != "2" {
+		if name := version.Name(); name != "1" && name != "2" && name != firstRelease {
 			t.Run(name, func(t *testing.T) { test(t, copyOf(t, name)) })
 		}
 	}
