@@ -81,7 +81,11 @@ func (n *Node) open(record records.VM) *vm {
 }
 
 func (n *Node) unserved(record records.VM, listeners sockets) *vm {
-	known := clients.Load(vfs.Retrying(n.vmFiles, n.vmReserve.Do), n.folders.Clients(record.Name), n.log.With("vm", record.Name))
+	files := vfs.Retrying(n.vmFiles, n.vmReserve.Do)
+	if record.Unsynced() {
+		files = vfs.WithoutSyncs(files)
+	}
+	known := clients.Load(files, n.folders.Clients(record.Name), n.log.With("vm", record.Name))
 	if record.Renewed.IsZero() && !record.Kept { // the first release made it, and noted no clients
 		known.PresumeOne(record.Attached)
 	}

@@ -20,8 +20,7 @@ Before a write is acknowledged, it lengthens a sparse file, the *receipt*, whose
 mounting. Recovery refuses a log that ends before a receipt of this boot, and the refusal says how to go on with the flushed data.
 So a disk is refused only on proof of a loss: one whose pages are still in memory is written again and served.
 
-A new mounting is treated as a power loss, unless a client from before still lives. One gap is left. If the file system itself
-crashes and is mounted again under a living guest, the receipt may have gone back with the log.
+A file system that is mounted anew is [N290](N290-crashed-file-system-loses-writes.md).
 
 On ext4 the lost pages give EIO and not zeros, which refused the disk even once nobody counted on them. An unreadable record now
 ends the replay if it is past an exact mark ([X2](X2-damaged-tail-unnoticed.md)) and past the receipts.
@@ -43,5 +42,3 @@ needs an operator, or a restart of the host.
 - Saving the log's end when a sync fails misses a node that is killed first, and writes to the device just when it fails.
 - A position in a file's contents is a page like the log's, and is lost with them. Names and lengths go through the file system's
   journal, whose failure stops the file system.
-- A file in `/run` would outlast a crashed file system, but not a new container.
-- Refusing every disk that was open across a new mounting would close the gap, but would refuse sound disks.

@@ -77,7 +77,7 @@ func (d *Disk) tryAdmit(size int64, p purpose) (refusal error) {
 	switch {
 	case !d.check(func() bool { return d.fits(size, p) }):
 		refusal = errAtLimit
-	case !d.policy.room.take(d.claim(), size, p == freeing):
+	case p != freeing && !d.policy.room.take(d.claim(), size): // freeing may use the host's reserve
 		refusal = errHostFull
 	default:
 		return nil

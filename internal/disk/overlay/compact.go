@@ -101,15 +101,16 @@ func (d *Disk) compactWhere(worthwhile func(size int64, live liveData) bool) (fr
 	}
 	candidates := slices.Clone(c.segments[:len(c.segments)-1])
 	slices.SortStableFunc(candidates, func(a, b *segment) int { return cmp.Compare(live[a].cost, live[b].cost) })
-	onHost := d.policy.room.Free() / 2 // the neighbours go on writing
-	d.mu.RLock()
-	room := min(onHost, max(0, d.room()), max(segmentsPerPass*d.policy.segmentSize, 2*d.tally.checkpoint))
-	d.mu.RUnlock()
+	room, roomWanted := d.roomToCompact(), int64(0)
 	victims := map[*segment]bool{}
 	for _, s := range candidates {
-		if live[s].cost <= room && worthwhile(s.end-s.start, live[s]) {
+		switch cost := live[s].cost; {
+		case !worthwhile(s.end-s.start, live[s]):
+		case cost <= room:
 			victims[s] = true
-			room -= live[s].cost
+			room -= cost
+		case roomWanted == 0:
+			roomWanted = cost
 		}
 	}
 	if len(victims) > 0 {
@@ -122,13 +123,25 @@ func (d *Disk) compactWhere(worthwhile func(size int64, live liveData) bool) (fr
 	for s := range victims {
 		freed = freed || s.start < d.segments[0].start || d.segments.holding(s.start).start != s.start
 	}
-	d.tally.garbageLeft, d.tally.moved = 0, 0
+	d.tally.garbageLeft, d.tally.roomWanted, d.tally.moved = 0, 0, 0
 	if freed {
 		d.wakeIfDue()
 	} else if err == nil {
 		d.tally.garbageLeft = d.garbage()
+		if len(victims) == 0 && roomWanted > 0 {
+			d.tally.roomWanted = roomWanted
+			d.wakeUp() // to watch for that room
+		}
 	}
 	return freed, err
+}
+
+// roomToCompact is how much one pass may move.
+func (d *Disk) roomToCompact() int64 {
+	onHost := d.policy.room.Free() / 2 // the neighbours go on writing
+	d.mu.RLock()
+	defer d.mu.RUnlock()
+	return min(onHost, max(0, d.room()), max(segmentsPerPass*d.policy.segmentSize, 2*d.tally.checkpoint))
 }
 
 // rewrite copies the chosen extents of c to the end of the log, a record for each run of

@@ -2,8 +2,11 @@ package overlay
 
 import (
 	"errors"
+	"sync/atomic"
 	"syscall"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"swarmboot/test/must"
 )
@@ -72,4 +75,45 @@ func TestTrimsThatFreeNothingTakeNoMoreOfTheHostThanWrites(t *testing.T) {
 		t.Errorf("an overlay of %d bytes has left %d free", d.Usage(), free)
 	}
 	must.Pass(t, d.Zero(0, off), d.WriteAt(noise(1, 4096), 0))
+}
+
+func TestGarbageThatAFullHostKeptGoesOnceThereIsRoom(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		var free atomic.Int64
+		free.Store(1 << 30)
+		p := tiny
+		p.budget = nil // a shared one would wake it from outside the bubble
+		p.room = NewRoom(func() (int64, int64, error) { return free.Load(), 1 << 30, nil })
+		d := opened(t, created(t, 1), p)
+		defer d.Close()
+		must.Pass(t, d.WriteAt(noise(1, diskSize), 0))
+		synctest.Wait()
+		free.Store(15 << 20) // within the reserve
+		for off := int64(0); off < diskSize; off += 8192 {
+			must.Pass(t, d.Zero(off, 8000))
+		}
+		time.Sleep(time.Minute)
+		before := d.Usage()
+		free.Store(1 << 30)
+		time.Sleep(time.Minute)
+		if before < diskSize || d.Usage() > diskSize/2 {
+			t.Errorf("%d bytes on the full host, and %d after", before, d.Usage())
+		}
+	})
+}
+
+func TestAGuestCanFreeSpaceWhenOthersHaveTakenTheReserve(t *testing.T) {
+	var free atomic.Int64
+	free.Store(1 << 30)
+	room := NewRoom(func() (int64, int64, error) { return free.Load(), 1 << 30, nil })
+	d, err := Open(created(t, 1), dir, image, Options{Room: room})
+	must.Pass(t, err)
+	defer d.Close()
+	must.Pass(t, d.WriteAt(noise(1, 8192), 0))
+	free.Store(4096)
+	if room.Free() > 0 {
+		t.Fatal("the host is not full")
+	}
+	must.Pass(t, d.Zero(0, 8192))
 }

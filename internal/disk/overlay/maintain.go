@@ -16,11 +16,17 @@ type failure struct {
 func (f failure) recent() bool { return f.err != nil && time.Since(f.at) < pauseAfterFailure }
 
 func (d *Disk) maintainInBackground() {
+	var lookAgain <-chan time.Time // nothing announces that the host has room again
 	for {
 		select {
 		case <-d.stop:
 			return
 		case <-d.wake:
+		case <-lookAgain:
+		}
+		lookAgain = nil
+		if d.lacksRoom() {
+			lookAgain = time.After(pauseAfterFailure)
 		}
 		d.fitBudget()
 		if d.maintainIf(d.due) != nil {
@@ -66,4 +72,18 @@ func (d *Disk) maintain() error {
 		}
 	}
 	return d.saveCheckpoint()
+}
+
+// lacksRoom reports whether compaction still lacks the room that it last did. If not, the garbage that it left counts again.
+func (d *Disk) lacksRoom() bool {
+	if d.check(func() bool { return d.tally.roomWanted == 0 }) {
+		return false
+	}
+	room := d.roomToCompact()
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if room >= d.tally.roomWanted {
+		d.tally.garbageLeft, d.tally.roomWanted = 0, 0
+	}
+	return d.tally.roomWanted > 0
 }

@@ -51,6 +51,7 @@ type tally struct {
 	log, checkpoint int64 // bytes on disk
 	replay          int64 // the cost of replaying what follows the checkpoint
 	garbageLeft     int64 // by the last compaction, which could do no better
+	roomWanted      int64 // by that compaction, to move one segment; 0 unless that is what stopped it
 	moved           int64 // by the compaction under way, as the cost of replaying it
 }
 

@@ -1,6 +1,7 @@
 package overlay
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"strings"
@@ -21,8 +22,11 @@ type receipts struct {
 	names []string // of all that are in the folder; that of file is the last
 }
 
-// findReceipts returns the position that the log must reach. A receipt from another boot says nothing.
-// Nor does one from another mounting of the file system, which is like a power loss, unless the guest has outlived that.
+var errOutlived = errors.New("its file system was mounted anew before it had been closed, so writes that the guest had not flushed may be missing. " +
+	"Stop the guest, and run `attach --resume`")
+
+// findReceipts returns the position that the log must reach. A receipt from another boot says nothing. One from another
+// mounting may have gone back with the log, as in a power loss, so it says only that a guest who has outlived that cannot go on.
 func (d *Disk) findReceipts() (acknowledged int64, err error) {
 	boot := d.fs.Boot()
 	thisBoot := "boot=" + boot + ","
@@ -35,7 +39,11 @@ func (d *Disk) findReceipts() (acknowledged int64, err error) {
 			continue
 		}
 		d.receipts.names = append(d.receipts.names, entry.Name())
-		if boot != "" && (stamp == d.receipts.stamp || d.policy.inUse && strings.HasPrefix(stamp, thisBoot)) {
+		switch {
+		case boot == "" || !strings.HasPrefix(stamp, thisBoot):
+		case stamp != d.receipts.stamp && d.policy.inUse:
+			return 0, errOutlived
+		case stamp == d.receipts.stamp:
 			info, err := entry.Info()
 			if err != nil {
 				return 0, err
@@ -65,13 +73,18 @@ func (d *Disk) acknowledge(size int64) error {
 		if err != nil {
 			return err
 		}
+		if r.file == nil { // a crashed file system must still show that the overlay was written to
+			if err := d.fs.SyncDir(d.dir); err != nil {
+				return errors.Join(d.failedSync(err), file.Close())
+			}
+		}
 		d.dropReceipts(name)
 		r.file, r.start, r.names = file, d.end, []string{name}
 	}
 	return r.file.Truncate(d.end + size - r.start)
 }
 
-// dropReceipts removes all but one. Any that is left behind says no more than the truth.
+// dropReceipts removes all but one. Any that is left behind claims no more than the truth.
 func (d *Disk) dropReceipts(except string) {
 	if d.receipts.file != nil {
 		_ = d.receipts.file.Close()

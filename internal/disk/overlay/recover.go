@@ -19,6 +19,10 @@ func (d *Disk) recover() error {
 	if err != nil {
 		return err
 	}
+	acknowledged, err := d.findReceipts()
+	if err != nil {
+		return err
+	}
 	version, err := d.loadCheckpoint()
 	if err != nil {
 		return err
@@ -56,10 +60,6 @@ func (d *Disk) recover() error {
 	}
 	if d.end < marked {
 		return fmt.Errorf("%w: its log was flushed up to byte %d, but is sound only up to %d", ErrDamaged, marked, d.end)
-	}
-	acknowledged, err := d.findReceipts()
-	if err != nil {
-		return err
 	}
 	if d.end < acknowledged {
 		return errLostUnflushed(acknowledged, d.end, stop)
@@ -219,6 +219,9 @@ func (d *Disk) settle(starts []int64, durable int64) error {
 		if s.start <= durable {
 			break
 		}
+	}
+	if d.unsynced == nil {
+		d.dropReceipts("")
 	}
 	// This also makes the checkpoint's name durable before the files that it replaces go.
 	if err := d.fs.SyncDir(d.dir); err != nil {

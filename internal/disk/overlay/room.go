@@ -21,9 +21,9 @@ const (
 type Room struct {
 	space func() (free, size int64, err error)
 
-	mu            sync.Mutex // guards the rest, and is held while space is called
-	free, reserve int64      // free is beyond the reserve, and counts down between measurements
-	measured      time.Time
+	mu       sync.Mutex // guards the rest, and is held while space is called
+	free     int64      // beyond the reserve, and counts down between measurements
+	measured time.Time
 }
 
 // NewRoom takes a call that measures the file system. Free bytes include those that others would give up.
@@ -46,24 +46,17 @@ func (r *Room) measure() {
 	if err != nil || size == 0 { // the write will find out
 		free, size = math.MaxInt64, 0
 	}
-	r.reserve = min(size/64, maxReserve)
-	r.free, r.measured = free-r.reserve, time.Now()
+	r.free, r.measured = free-min(size/64, maxReserve), time.Now()
 }
 
 // take reports whether an overlay of that usage may grow by size bytes, and counts them.
-// A record that frees space may use half of the reserve.
-func (r *Room) take(usage, size int64, frees bool) bool {
+func (r *Room) take(usage, size int64) bool {
 	if r == nil {
 		return true
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	allowed := func() bool {
-		if frees {
-			return r.free-size >= -r.reserve/2
-		}
-		return r.free-size >= (usage+size)/timesFree
-	}
+	allowed := func() bool { return r.free-size >= (usage+size)/timesFree }
 	if time.Since(r.measured) > measureEvery || !allowed() {
 		r.measure()
 	}

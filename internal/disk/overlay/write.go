@@ -108,7 +108,7 @@ func (d *Disk) pad(head *segment) {
 	if d.end < d.padded || n <= 0 || !d.worthPadding.Load() || d.end-d.durable.Load() > d.policy.padding {
 		return
 	}
-	if !d.policy.room.take(d.claim(), n, false) {
+	if !d.policy.room.take(d.claim(), n) {
 		return
 	}
 	_, _ = head.unsynced().WriteAt(zeros[:n], d.end-head.start) // the log is as good without

@@ -21,7 +21,7 @@ type marker struct {
 
 const markerName = "v1 %d %d %s %s"
 
-// folder keeps markers for the node's next run. Nothing is synced, since no process outlives a power loss.
+// folder keeps markers for the node's next run. No process outlives a power loss, so only a writer is synced.
 // A failure is only logged: a guest must be able to read while the host's disk is full or sick.
 type folder struct {
 	disk vfs.FS
@@ -70,6 +70,11 @@ func (f folder) add(m marker) {
 
 // rename reports whether it worked. It takes no room, unlike add.
 func (f folder) rename(from, to marker) bool { return f.disk.Rename(f.path(from), f.path(to)) == nil }
+
+// sync is for a writer, which may outlive a crash of the file system, and must then not get a disk without its writes.
+func (f folder) sync() {
+	f.note(errors.Join(f.disk.SyncDir(f.dir), f.disk.SyncDir(filepath.Dir(f.dir))))
+}
 
 func (f folder) remove(m marker) { f.note(f.disk.Remove(f.path(m))) }
 

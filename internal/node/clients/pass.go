@@ -65,6 +65,7 @@ func (p *Pass) MayWrite() error {
 			}
 		}
 		s.setRole(p.client, Writer)
+		s.folder.sync()
 	}
 	if p.client.role != Writer {
 		return errOtherWriter

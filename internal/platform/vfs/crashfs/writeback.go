@@ -21,6 +21,14 @@ func (f *FS) Remount() {
 	f.remounts++
 }
 
+// CrashAlone is Crash for a file system that loses its device, and is mounted again, while the host lives on.
+func (f *FS) CrashAlone() *FS {
+	after := f.Crash()
+	after.crashes--
+	after.remounts++
+	return after
+}
+
 func (f *FS) eachFile(visit func(*node)) {
 	f.mu.Lock()
 	defer f.mu.Unlock()

@@ -1,0 +1,29 @@
+package node
+
+import (
+	"testing"
+
+	"swarmboot/internal/disk/nbd"
+	"swarmboot/internal/node/nodeapi"
+	"swarmboot/test/must"
+)
+
+func TestAGuestThatOutlivesItsFileSystemDoesNotGetTheDiskBack(t *testing.T) {
+	f := newFarm(t)
+	c := f.newCrashable()
+	disk := must.Get(c.node.Attach(t.Context(), nodeapi.Attach{VM: "vm", Image: "rc"}))
+	guest := must.Get(nbd.Dial(t.Context(), disk.URI))
+	defer guest.Close()
+	must.Pass(t, guest.WriteAt(make([]byte, 1<<16), 0))
+	files := c.files.Kill()
+	for range 10 {
+		c.restartOn(files.CrashAlone(), nil)
+		if disk := must.Get(c.Disk(t.Context(), "vm")); disk.URI != "" {
+			t.Fatalf("the disk is served: %+v", disk)
+		}
+	}
+	c.restartOn(files.Crash(), nil)
+	if disk := must.Get(c.Disk(t.Context(), "vm")); disk.URI == "" {
+		t.Fatalf("after a power loss, the disk is refused: %+v", disk)
+	}
+}
