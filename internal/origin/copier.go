@@ -104,7 +104,7 @@ func (o *Origin) fetch(ctx context.Context, peer *originapi.Client, image store.
 	return peer.CopyImage(ctx, o.store, image)
 }
 
-// try runs a job unless it has succeeded, or has just failed.
+// try runs a job unless it has just failed, or has succeeded for this version.
 func (c *copier) try(j job, run func() error) {
 	last, tried := c.done[j]
 	if !tried || last.err != nil && time.Since(last.at) >= copyPause {
@@ -114,7 +114,9 @@ func (c *copier) try(j job, run func() error) {
 		}
 		last = attempt{time.Now(), err}
 	}
-	c.nextDone[j] = last
+	if last.err != nil || j.version != 0 { // an image that is lacking again has been freed since
+		c.nextDone[j] = last
+	}
 }
 
 func (c *copier) copyImage(peer *originapi.Client, image store.Record) error {

@@ -17,10 +17,13 @@ The two remembered different releases, and the one that lacked the image decided
 
 The holder decides: it offers a removed image only if it spares it, and remembered releases do not stop the copy.
 
+The tester then had a `gc` free the copy within its second, and the copier, which remembered its success, never made another. It
+now remembers only failures to copy an image.
+
 ## Test
 
-`TestWhatABackupSparesIsCopiedToAnOriginThatKnowsBetter`.
+`TestWhatABackupSparesIsCopiedToAnOriginThatKnowsBetter` and `TestAnImageThatGCFreesJustAfterItsCopyIsCopiedAgain`.
 
 ## Cost
 
-None.
+While the two disagree, each `gc` frees that image on one origin, which then copies it again.
