@@ -58,6 +58,7 @@ func TestAFarmThatWasFormedWithoutPeersStillBoots(t *testing.T) {
 		facts := must.Get(statefile.Read[catalog.Facts](s.disk, path, 1))
 		old := catalog.Facts{Names: facts.Names, Tags: facts.Tags, Members: map[string]catalog.Member{s.peers[0]: 0, s.peers[1]: 0}}
 		must.Do(statefile.Write(s.disk, path, 1, old))
+		asThirdRelease(s.disk)
 		s.peers = nil
 		s.start()
 	}

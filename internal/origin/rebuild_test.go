@@ -37,6 +37,7 @@ func asThirdRelease(disk vfs.FS) vfs.FS {
 	facts := must.Get(statefile.Read[map[string]any](disk, path, 1))
 	delete(facts, "farm")
 	must.Do(statefile.Write(disk, path, 1, facts))
+	must.Do(disk.Remove("/store/farm.json"))
 	return disk
 }
 
@@ -164,4 +165,21 @@ func TestTheCheckFailsWhileAHostLacksAnOrigin(t *testing.T) {
 	h.leave()
 	r.joined(0)
 	eventually(t, "the check passes", func() bool { return check() == nil })
+}
+
+func TestAFarmOutlastsDamageToEveryCatalogue(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 2)
+	r.publish("rc", tinyImage)
+	farm := r.origins[0].catalog.Farm()
+	for _, s := range r.origins {
+		s.stop()
+		must.Do(vfs.ReplaceFile(s.disk, "/store/catalog.json", []byte("damaged"), 0o600))
+	}
+	for _, s := range r.origins {
+		s.start()
+		if now := s.catalog.Farm(); now != farm {
+			t.Errorf("the farm %q has become %q, and would refuse its own backups", farm, now)
+		}
+	}
 }

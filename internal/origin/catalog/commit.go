@@ -48,6 +48,7 @@ func (r *Replica) commit(f Facts) error {
 		return saveError{fmt.Errorf("saving the catalogue: %w; %w", err, outcome)}
 	}
 	r.apply(news)
+	r.copyFarm()
 	for name, row := range news.Names {
 		if row.removed() {
 			r.unburied = append(r.unburied, name)
@@ -102,6 +103,7 @@ func (r *Replica) adopt(f Facts) {
 func (r *Replica) Mend() error {
 	r.savingMain.Lock()
 	defer r.savingMain.Unlock()
+	r.copyFarm()
 	if r.unsaved {
 		if err := r.saveMain(Facts{}); err != nil {
 			return fmt.Errorf("saving the catalogue: %w", err)

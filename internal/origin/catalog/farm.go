@@ -62,11 +62,26 @@ func (f Farm) known() FarmID {
 	return f.ID
 }
 
+// farmFile repeats a founded farm, for when the main file is damaged, or an earlier release has rewritten it.
+const farmFile = "farm.json"
+
+// copyFarm brings that file up to date. The caller holds savingMain.
+func (r *Replica) copyFarm() {
+	r.mu.RLock()
+	farm := r.farm
+	r.mu.RUnlock()
+	if farm.Founded && farm != r.copiedFarm && r.write(farmFile, farm) == nil { // Mend tries again
+		r.copiedFarm = farm
+	}
+}
+
 // firstFarm is the farm of a replica that starts with some facts.
 func (r *Replica) firstFarm(main, first Facts) Farm {
 	switch {
 	case main.Farm.ID != "":
 		return main.Farm
+	case r.copiedFarm.Founded:
+		return r.copiedFarm
 	case main.size()+first.size()+len(first.Hosts) > 0:
 		return Farm{originalFarm, true}
 	default:

@@ -43,7 +43,8 @@ type Replica struct {
 	// Each is held through a write of its file, and taken before mu.
 	savingMain, savingHosts, savingReleases sync.Mutex
 	// entering is held from judging a farm to joining it, and taken before those.
-	entering sync.Mutex
+	entering   sync.Mutex
+	copiedFarm Farm // under savingMain: as in its own file
 
 	unsaved         bool     // under savingMain: the main file differs from the catalogue
 	unburied        []string // under savingMain: removed names that may have no tombstone
@@ -83,6 +84,7 @@ func Open(config Config) (*Replica, error) {
 	if r.released == nil {
 		r.released = releases{}
 	}
+	r.copiedFarm, _ = statefile.Read[Farm](r.FS, filepath.Join(r.Dir, farmFile), fileVersion) // it is only a spare
 	main.Farm = r.firstFarm(main, first)
 	for _, facts := range []Facts{main, {Hosts: hosts}, first} {
 		r.apply(facts)
