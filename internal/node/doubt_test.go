@@ -11,6 +11,7 @@ import (
 
 	"swarmboot/internal/disk/nbd"
 	"swarmboot/internal/node/nodeapi"
+	"swarmboot/internal/platform/retry"
 	"swarmboot/internal/platform/vfs/crashfs"
 	"swarmboot/test/must"
 )
@@ -51,6 +52,9 @@ func TestADiskIsServedAgainOnceReadErrorsEnd(t *testing.T) {
 		served := func() bool { return must.Get(c.Disk(t.Context(), "vm")).URI != "" }
 		if served() {
 			t.Fatalf("the disk is served although %s cannot be read", failing)
+		}
+		if _, err := c.Attach(t.Context(), nodeapi.Attach{VM: "vm", Image: "rc", Resume: true}); !retry.Worthwhile(err) || strings.Contains(err.Error(), "discard") {
+			t.Errorf("meanwhile an attach gave %v", err)
 		}
 		files.SetHook(nil)
 		eventually(t, "the disk is served, with no command", served)
@@ -131,13 +135,13 @@ func TestAJobCannotAskLateToKeepItsDiskOnFailure(t *testing.T) {
 func TestALateCleanUpSparesEveryKindOfRetry(t *testing.T) {
 	f := newFarm(t)
 	h := f.newHost()
-	for _, retry := range []nodeapi.Attach{{VM: "plain"}, {VM: "resumed", Resume: true}, {VM: "held", Resume: true, UntilExit: true}} {
-		retry.Image = "rc"
-		first := must.Get(h.Attach(t.Context(), nodeapi.Attach{VM: retry.VM, Image: "rc", UntilExit: retry.UntilExit}))
-		second := must.Get(h.Attach(t.Context(), retry))
+	for _, again := range []nodeapi.Attach{{VM: "plain"}, {VM: "resumed", Resume: true}, {VM: "held", Resume: true, UntilExit: true}} {
+		again.Image = "rc"
+		first := must.Get(h.Attach(t.Context(), nodeapi.Attach{VM: again.VM, Image: "rc", UntilExit: again.UntilExit}))
+		second := must.Get(h.Attach(t.Context(), again))
 		want := f.scribble(second)
-		if must.Get(h.Detach(t.Context(), nodeapi.Detach{VM: retry.VM, ID: first.ID})).Existed {
-			t.Fatalf("the first try's clean-up took the disk of %+v", retry)
+		if must.Get(h.Detach(t.Context(), nodeapi.Detach{VM: again.VM, ID: first.ID})).Existed {
+			t.Fatalf("the first try's clean-up took the disk of %+v", again)
 		}
 		f.expect(second, want)
 	}

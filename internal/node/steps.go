@@ -10,6 +10,7 @@ import (
 	"swarmboot/internal/node/life"
 	"swarmboot/internal/node/nodeapi"
 	"swarmboot/internal/node/records"
+	"swarmboot/internal/platform/retry"
 )
 
 // This file carries out the steps that package life decides on. All of it needs the VM's claim.
@@ -33,6 +34,9 @@ func (v *vm) facts() *life.Disk {
 func (v *vm) usable() error {
 	if v.refused == nil {
 		return nil
+	}
+	if v.mayRecover() {
+		return retry.Later(fmt.Errorf("the disk of VM %s is refused until an error of the host has passed: %w", v.record.Name, v.refused))
 	}
 	return nodeapi.Damaged.Errorf("the disk of VM %s is refused, and `detach --discard` deletes it: %w", v.record.Name, v.refused)
 }

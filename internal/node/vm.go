@@ -152,7 +152,6 @@ func (v *vm) admit(ctx context.Context, peer net.Conn) (device.Pass, error) {
 		return nil, err
 	}
 	if pass := v.clients.Admit(ctx, caller.Process); pass != nil {
-		pass.Follow(peer)
 		return pass, nil
 	}
 	return nil, net.ErrClosed

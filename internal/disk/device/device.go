@@ -43,15 +43,18 @@ type Pass interface {
 	ReadOnly() bool
 	// MayWrite is asked before each change to the disk. An error refuses the change with EPERM.
 	MayWrite() error
+	// Follow is called after the handshake, with a test for whether the client has gone. That may be used until Leave.
+	Follow(hungUp func() bool)
 	// Leave is called once no request is in progress. served says whether the handshake was completed.
 	Leave(served bool)
 }
 
 type freePass struct{}
 
-func (freePass) ReadOnly() bool  { return false }
-func (freePass) MayWrite() error { return nil }
-func (freePass) Leave(bool)      {}
+func (freePass) ReadOnly() bool     { return false }
+func (freePass) MayWrite() error    { return nil }
+func (freePass) Follow(func() bool) {}
+func (freePass) Leave(bool)         {}
 
 // Config describes a device. Only Disk is needed.
 type Config struct {

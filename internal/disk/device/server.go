@@ -8,6 +8,8 @@ import (
 	"sync"
 	"syscall"
 	"time"
+
+	"golang.org/x/sys/unix"
 )
 
 const (
@@ -28,6 +30,8 @@ type FrontEnd struct {
 type Connection interface {
 	// Run returns once the client has gone or the session has ended, and no request is in progress.
 	Run() error
+	// HungUp reports whether the client has gone, even while Run is busy with its requests. It may be called until Close.
+	HungUp() bool
 	// Close follows Run, and the end of the session.
 	Close()
 }
@@ -114,7 +118,15 @@ func (s *Server) open(session *Session, peer net.Conn) (Connection, error) {
 		pass.Leave(false)
 		return nil, err
 	}
+	pass.Follow(c.HungUp)
 	return c, nil
+}
+
+// HungUp reports whether a socket's peer has closed its end.
+func HungUp(fd int) bool {
+	state := []unix.PollFd{{Fd: int32(fd), Events: unix.POLLRDHUP}}
+	_, _ = unix.Poll(state, 0) // a failure reports no event
+	return state[0].Revents != 0
 }
 
 // IsDeparture tells whether err only says that the client has gone, as a killed VM's does at any moment.

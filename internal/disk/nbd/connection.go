@@ -208,3 +208,6 @@ func (c *connection) write(replies []byte) {
 		c.socket.hangUp() // nothing may follow half a reply
 	}
 }
+
+// HungUp implements device.Connection.
+func (c *connection) HungUp() bool { return device.HungUp(c.socket.fd) }

@@ -27,6 +27,7 @@ type readersPass chan bool
 
 func (readersPass) ReadOnly() bool      { return true }
 func (readersPass) MayWrite() error     { return errors.New("taken") }
+func (readersPass) Follow(func() bool)  {}
 func (p readersPass) Leave(served bool) { p <- served }
 
 func TestAPassLimitsItsConnection(t *testing.T) {

@@ -158,9 +158,10 @@ func TestADriverThatCannotFlushGetsDurableWrites(t *testing.T) {
 
 type barredPass struct{}
 
-func (barredPass) ReadOnly() bool  { return false }
-func (barredPass) MayWrite() error { return errors.New("taken") }
-func (barredPass) Leave(bool)      {}
+func (barredPass) ReadOnly() bool     { return false }
+func (barredPass) MayWrite() error    { return errors.New("taken") }
+func (barredPass) Follow(func() bool) {}
+func (barredPass) Leave(bool)         {}
 
 func TestOnlyTheWriterWrites(t *testing.T) {
 	disk := newDisk()

@@ -147,3 +147,12 @@ func (c *connection) Close() {
 	c.memory.Unmap()
 	c.records.Close()
 }
+
+// HungUp implements device.Connection. The socket is closed as soon as the session ends.
+func (c *connection) HungUp() (gone bool) {
+	raw, err := c.socket.SyscallConn()
+	if err == nil {
+		err = raw.Control(func(fd uintptr) { gone = device.HungUp(int(fd)) })
+	}
+	return gone || err != nil
+}

@@ -2,12 +2,8 @@ package clients
 
 import (
 	"errors"
-	"net"
 	"slices"
 	"sync/atomic"
-	"syscall"
-
-	"golang.org/x/sys/unix"
 
 	"swarmboot/internal/platform/process"
 )
@@ -20,31 +16,18 @@ type Pass struct {
 	client   *client
 	readOnly bool
 	wrote    atomic.Bool
-	conn     syscall.Conn // nil if unknown; guarded by set.mu
+	hungUp   func() bool // nil during the handshake; guarded by set.mu
 }
 
 // Follow lets the set see that the peer has hung up, while its last requests are still under way.
-func (p *Pass) Follow(conn net.Conn) {
+func (p *Pass) Follow(hungUp func() bool) {
 	p.set.mu.Lock()
 	defer p.set.mu.Unlock()
-	p.conn, _ = conn.(syscall.Conn)
+	p.hungUp = hungUp
 }
 
-// connected is true in doubt.
-func (p *Pass) connected() bool {
-	if p.conn == nil {
-		return true
-	}
-	state := []unix.PollFd{{Events: unix.POLLRDHUP}}
-	raw, err := p.conn.SyscallConn()
-	if err == nil {
-		err = raw.Control(func(fd uintptr) {
-			state[0].Fd = int32(fd)
-			_, _ = unix.Poll(state, 0) // a failure reports no event
-		})
-	}
-	return err == nil && state[0].Revents == 0
-}
+// connected needs set.mu.
+func (p *Pass) connected() bool { return p.hungUp == nil || !p.hungUp() }
 
 // ReadOnly reports whether the process must be offered a read-only disk.
 func (p *Pass) ReadOnly() bool { return p.readOnly }

@@ -1,7 +1,6 @@
 package clients
 
 import (
-	"net"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -29,22 +28,17 @@ func TestAVisitorNeverMakesTheNodeForgetAGuestThatItCannotName(t *testing.T) {
 }
 
 func TestANewGuestWaitsForTheLastRequestsOfAWriterThatHasHungUp(t *testing.T) {
-	t.Chdir(t.TempDir()) // keeps the socket's path short
-	listener := must.Get(net.Listen("unix", "s"))
-	defer listener.Close()
-	peer := must.Get(net.Dial("unix", listener.Addr().String()))
-	conn := must.Get(listener.Accept())
-	defer conn.Close()
 	first, _ := spawn(t)
 	second, _ := spawn(t)
 	synctest.Test(t, func(t *testing.T) {
 		s := load(crashfs.New(1))
 		writer := admitNow(s, first)
-		writer.Follow(conn)
+		hungUp := false
+		writer.Follow(func() bool { return hungUp })
 		must.Pass(t, writer.MayWrite())
 		beside := s.Admit(t.Context(), second)
 		beside.Leave(true)
-		must.Pass(t, peer.Close())
+		hungUp = true
 		time.AfterFunc(time.Minute, func() { writer.Leave(true) })
 		if after := s.Admit(t.Context(), second); !beside.ReadOnly() || after.ReadOnly() {
 			t.Errorf("it is a reader beside the writer: %v, and after it: %v", beside.ReadOnly(), after.ReadOnly())
