@@ -73,16 +73,17 @@ type following struct {
 	unheard atomic.Int32
 }
 
+// keepLedger saves the ledger as it changes, and once more after ctx has ended.
 func (f *following) keepLedger(ctx context.Context) {
 	tick := time.NewTicker(savePeriod)
 	defer tick.Stop()
-	for failing, changed := false, f.client.ledger.Changed(); ctx.Err() == nil; {
+	for failing, ended, changed := false, false, f.client.ledger.Changed(); !ended; {
 		select {
 		case <-tick.C:
 		case <-changed:
 		case <-ctx.Done():
 		}
-		changed = f.client.ledger.Changed()
+		ended, changed = ctx.Err() != nil, f.client.ledger.Changed()
 		err := f.client.ledger.Save()
 		if err != nil && !failing {
 			f.Log.Warn("gc spares this host's images until it can save its ledger", "err", err)
