@@ -155,7 +155,8 @@ func (b *boot) watch(ctx context.Context, saved records.Boot, quiet time.Duratio
 				return
 			}
 		case now.Phase != records.Reading && time.Now().After(retryAt):
-			if order := b.guest.Boot(); b.handIn(ctx, order) {
+			// A profile cannot be taken back, so what may be a copy that has stalled waits for the detach.
+			if order := b.guest.Boot(); order.StartsLikeCopy(b.index) || b.handIn(ctx, order) {
 				handed = len(order.Offsets)
 			} else {
 				retryAt = time.Now().Add(backoff.Next())

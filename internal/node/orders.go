@@ -8,6 +8,7 @@ import (
 	"swarmboot/internal/image/piece"
 	"swarmboot/internal/node/prefetch"
 	"swarmboot/internal/origin/originapi"
+	"swarmboot/internal/swarm/grid"
 )
 
 // orders are the latest that `warm --farm` has given this host.
@@ -21,6 +22,8 @@ type order struct {
 	image   string
 	cancel  context.CancelFunc
 	outcome originapi.WarmOutcome
+	digest  piece.Name
+	placed  grid.Share // the share for which it is done
 }
 
 // obey starts on an order, unless it has been given before: every origin passes it on.
@@ -35,7 +38,9 @@ func (n *Node) obey(given originapi.WarmOrder) {
 		n.orders.list = n.orders.list[1:]
 	}
 	ctx, cancel := context.WithCancel(n.ctx)
-	o := &order{given.ID, given.Image.Name, cancel, originapi.WarmOutcome{State: originapi.WarmPending}}
+	o := &order{id: given.ID, image: given.Image.Name, cancel: cancel, outcome: originapi.WarmOutcome{State: originapi.WarmPending}}
+	_ = o.digest.UnmarshalText([]byte(given.Image.Digest)) // if it is malformed, so does the order fail
+	o.placed, _, _ = n.placer.Share(o.digest)
 	n.orders.list = append(n.orders.list, o)
 	n.tasks.Go(func() {
 		defer cancel()
@@ -66,12 +71,22 @@ func (n *Node) carryOut(ctx context.Context, order originapi.WarmOrder) originap
 	return originapi.WarmOutcome{State: originapi.WarmDone}
 }
 
-func (all *orders) outcomes() map[string]originapi.WarmOutcome {
+// outcomes takes back an order's success for as long as a new share of its image is not in place.
+func (all *orders) outcomes(placer *prefetch.Placer) map[string]originapi.WarmOutcome {
 	all.mu.Lock()
 	defer all.mu.Unlock()
 	outcomes := map[string]originapi.WarmOutcome{}
 	for _, o := range all.list {
-		outcomes[o.id] = o.outcome
+		switch share, pending, failed := placer.Share(o.digest); {
+		case o.outcome.State != originapi.WarmDone || share == o.placed:
+			outcomes[o.id] = o.outcome
+		case pending:
+			outcomes[o.id] = originapi.WarmOutcome{State: originapi.WarmPending}
+		case failed:
+			outcomes[o.id] = originapi.WarmOutcome{State: originapi.WarmFailed, Error: "its share has changed, and the new one could not be placed"}
+		default:
+			outcomes[o.id], o.placed = o.outcome, share
+		}
 	}
 	return outcomes
 }

@@ -85,24 +85,35 @@ func releaseOf(r store.Record) prefetch.Release {
 	return prefetch.Release{Name: r.Name, Digest: r.Digest, Size: r.Size}
 }
 
-// followList stops placing the images that have left the origins' list, and resumes those that this host
-// had warmed, or had booted as releases, before it restarted. Both lists have the oldest first.
-func (n *Node) followList(before, now []store.Record) {
-	lists := func(list []store.Record, r store.Record) bool {
-		return slices.ContainsFunc(list, func(other store.Record) bool { return other.Digest == r.Digest })
+func lists(list []store.Record, digest piece.Name) bool {
+	return slices.ContainsFunc(list, func(r store.Record) bool { return r.Digest == digest })
+}
+
+// dropUnlisted takes the first list after a start, at which every VM had its image placed, removed or not.
+// If the list is only old, a later one brings the image back.
+func (n *Node) dropUnlisted(list []store.Record) {
+	for _, digest := range n.placer.Digests() {
+		if !lists(list, digest) {
+			n.placer.Drop(digest)
+		}
 	}
+}
+
+// followList stops placing the images that have left the origins' list, and resumes those that this host
+// had warmed, or had booted as releases, before it restarted.
+func (n *Node) followList(before, now []store.Record) {
 	for _, r := range before {
-		if !lists(now, r) {
+		if !lists(now, r.Digest) {
 			n.placer.Drop(r.Digest)
 		}
 	}
-	for _, r := range now {
-		known := n.resolver.byDigest(r.Digest)
-		switch {
-		case lists(before, r):
+	added := slices.DeleteFunc(slices.Clone(now), func(r store.Record) bool { return n.resolver.age(r.Digest) < 0 || lists(before, r.Digest) })
+	slices.SortStableFunc(added, func(a, b store.Record) int { return n.resolver.age(b.Digest) - n.resolver.age(a.Digest) })
+	for _, r := range added { // the one used last goes in front of the others
+		switch known := n.resolver.byDigest(r.Digest); {
 		case known.Placed || known.Warmed || !known.Booted.IsZero() && !r.Commit: // an older release wrote only Warmed
 			n.placer.Place(releaseOf(r))
-		case known.Image.Digest == r.Digest && !r.Commit:
+		case !r.Commit:
 			n.placer.Watch(releaseOf(r))
 		}
 	}

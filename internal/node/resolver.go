@@ -47,6 +47,15 @@ type knownImage struct {
 // resolve asks the origins. A name is bound for good, so while they are away an earlier answer will do.
 // The origins spare the image from gc until the caller passes it to the client's Release.
 func (r *resolver) resolve(ctx context.Context, ref catalog.Ref) (originapi.Image, error) {
+	return r.ask(ctx, ref, true)
+}
+
+// resolveAfresh is resolve for a caller that needs the latest plan, which only an origin has.
+func (r *resolver) resolveAfresh(ctx context.Context, ref catalog.Ref) (originapi.Image, error) {
+	return r.ask(ctx, ref, false)
+}
+
+func (r *resolver) ask(ctx context.Context, ref catalog.Ref, mayRecall bool) (originapi.Image, error) {
 	if err := r.ledger.ReadyToAttach(); err != nil {
 		return originapi.Image{}, retry.Later(err)
 	}
@@ -55,14 +64,15 @@ func (r *resolver) resolve(ctx context.Context, ref catalog.Ref) (originapi.Imag
 		return originapi.Image{}, err
 	}
 	isKnown, patience := err == nil, r.patience
-	if isKnown {
+	mayRecall = mayRecall && isKnown
+	if mayRecall {
 		patience = refreshTime
 	}
 	asking, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	image, err := r.origins.Resolve(asking, ref)
 	backoff := retry.Backoff{Pause: 50 * time.Millisecond}
-	for !isKnown && retry.Worthwhile(err) && retry.Sleep(asking, backoff.Next()) {
+	for !mayRecall && retry.Worthwhile(err) && retry.Sleep(asking, backoff.Next()) {
 		image, err = r.origins.Resolve(asking, ref)
 	}
 	switch {
@@ -79,7 +89,7 @@ func (r *resolver) resolve(ctx context.Context, ref catalog.Ref) (originapi.Imag
 		return originapi.Image{}, err
 	case !retry.Worthwhile(err):
 		return originapi.Image{}, err
-	case !isKnown:
+	case !mayRecall:
 		return originapi.Image{}, retry.Later(fmt.Errorf("no origin answered for %s within %v: %w", ref.Name, patience, err))
 	}
 	r.log.Warn("no origin answered: using what is known of the image", "image", ref.Name, "err", err)
@@ -99,6 +109,16 @@ func (r *resolver) find(match func(knownImage) bool) (knownImage, bool) {
 func (r *resolver) byDigest(digest piece.Name) knownImage {
 	known, _ := r.find(func(k knownImage) bool { return k.Image.Digest == digest })
 	return known
+}
+
+func (r *resolver) knows(name string) bool {
+	_, err := r.ledger.Recall(name)
+	return err == nil
+}
+
+// age counts the images that were resolved since this one. It is -1 for one that is not known.
+func (r *resolver) age(digest piece.Name) int {
+	return slices.IndexFunc(r.known.Get(), func(k knownImage) bool { return k.Image.Digest == digest })
 }
 
 func (r *resolver) plan(digest piece.Name) piece.Ref { return r.byDigest(digest).Image.Plan }

@@ -86,7 +86,7 @@ func (n *Node) report() originapi.Report {
 		report.VMs = append(report.VMs, v.activity())
 	}
 	report.Busy = n.guestsBusy.Load()
-	report.Images, report.Warmed = n.warmth(), n.orders.outcomes()
+	report.Images, report.Warmed = n.warmth(), n.orders.outcomes(n.placer)
 	report.Detached = n.detached.list() // read last: a VM enters it before it leaves the others
 	return report
 }

@@ -28,6 +28,7 @@ const (
 type warmer struct {
 	node   *Node
 	listed []store.Record // the origins' last list; only published uses it
+	heard  bool           // there has been one
 
 	mu      sync.Mutex
 	running map[catalog.Ref]bool // in the background
@@ -46,7 +47,10 @@ func (n *Node) Warm(ctx context.Context, w nodeapi.Warm) (out nodeapi.Warmed, er
 		return out, err
 	}
 	defer end()
-	image, err := n.resolver.resolve(ctx, ref)
+	image, err := n.resolver.resolveAfresh(ctx, ref)
+	if retry.Worthwhile(err) && n.resolver.knows(ref.Name) { // other hosts may hold what the last plan lists
+		image, err = n.resolver.resolve(ctx, ref)
+	}
 	if err != nil {
 		return out, err
 	}
@@ -64,8 +68,11 @@ func (n *Node) Warm(ctx context.Context, w nodeapi.Warm) (out nodeapi.Warmed, er
 
 // published warms the newest releases whose parents this host has booted. A commit is fetched only by hosts that ask for it.
 func (w *warmer) published(all []store.Record) {
+	if !w.heard {
+		w.node.dropUnlisted(all)
+	}
 	w.node.followList(w.listed, all)
-	w.listed = all
+	w.listed, w.heard = all, true
 	if w.node.drain.on.Load() {
 		return
 	}
@@ -110,7 +117,7 @@ func (w *warmer) start(ref catalog.Ref, pace pace) error {
 func (w *warmer) persist(ctx context.Context, ref catalog.Ref, pace pace) (_ store.Record, hot []piece.Ref, _ error) {
 	backoff := retry.Backoff{Pause: warmRetry}
 	for {
-		image, err := w.node.resolver.resolve(ctx, ref)
+		image, err := w.node.resolver.resolveAfresh(ctx, ref)
 		if err == nil {
 			hot, err = w.fetch(ctx, image, pace)
 			w.node.origins.Release(image)

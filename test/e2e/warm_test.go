@@ -1,8 +1,10 @@
 package e2e
 
 import (
+	"strings"
 	"testing"
 
+	"swarmboot/internal/lab/rig"
 	"swarmboot/internal/origin/originapi"
 	"swarmboot/internal/platform/keys"
 	"swarmboot/test/must"
@@ -16,7 +18,7 @@ func TestWarmingTheFarmLeavesBootsNoNeedOfAnOrigin(t *testing.T) {
 	o.fails("warm typo --farm", 1, "not found")
 	o.fails("warm rc@0 --farm", 2, "not a digest")
 	o.run("keygen --from " + o.Key + " --role " + string(keys.Node) + " --out node.key")
-	o.fails("warm rc --farm --key node.key", 1, "publisher")
+	o.fails("warm rc --farm --key node.key", 2, "publisher")
 	o.run("warm latest --farm", "warming rc on 4 hosts")
 
 	// A host that cannot hold its share fails the command, and one that is down does not.
@@ -40,4 +42,21 @@ func TestWarmingTheFarmLeavesBootsNoNeedOfAnOrigin(t *testing.T) {
 	}
 	must.Pass(t, o.Origins.Kill())
 	expect(t, dial(t, o.run("attach rc --vm a")), 0, image)
+}
+
+func TestWarmingWaitsForAHostThatLeavesForAMoment(t *testing.T) {
+	t.Parallel()
+	o := operatorOf(t, rig.Config{Hosts: 2, Origins: 1}).up()
+	o.publish("rc", smallImage+"1")
+	o.run("warm rc --farm --wait") // until then, the origin has only just started
+	leaver := o.Hosts[1]
+	must.Pass(t, leaver.Only().Pause())
+	warming := o.command(t.Context(), "warm rc --farm --wait")
+	var out strings.Builder
+	warming.Stdout = &out
+	must.Pass(t, warming.Start())
+	o.originsCount(1)
+	settle()
+	must.Pass(t, leaver.Only().Resume(), warming.Wait())
+	o.mentions(out.String(), "rc is warm on 2 hosts")
 }

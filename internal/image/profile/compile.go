@@ -11,6 +11,8 @@ import (
 const (
 	// enoughBoots of its own make an image's plan independent of its ancestors.
 	enoughBoots = 3
+	// A record of fewer pieces, about 4 MB, never outweighs a real boot, however many of them there are.
+	probePieces = 64
 	// pageLead: an index page goes this many times earlier than the first hot piece below it,
 	// since a guest may reach that piece long before the hot set does.
 	pageLead = 16
@@ -82,7 +84,7 @@ func shortestBoot(lineage []Generation) (int, bool) {
 		return 0, false
 	}
 	slices.Sort(lengths)
-	return lengths[len(lengths)*3/4] / 16, true
+	return max(lengths[len(lengths)*3/4]/16, min(lengths[len(lengths)-1]/16, probePieces)), true
 }
 
 func (t *tally) plan(read *sites) *Plan {

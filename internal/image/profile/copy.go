@@ -18,7 +18,14 @@ const (
 
 // IsCopy reports whether the reads are those of a copy or a scan of the whole disk: mostly in ascending order,
 // and nine tenths of the image's pieces, or of its first SweepPieces. It fetches nothing.
-func (b Boot) IsCopy(x *index.Index) bool {
+func (b Boot) IsCopy(x *index.Index) bool { return b.sweeps(x, x.Size()) }
+
+// StartsLikeCopy is IsCopy for as much of the disk as the reads have reached.
+func (b Boot) StartsLikeCopy(x *index.Index) bool {
+	return len(b.Offsets) >= minSweep && b.sweeps(x, slices.Max(b.Offsets[len(b.Offsets)-sweepSlack:]))
+}
+
+func (b Boot) sweeps(x *index.Index, end int64) bool {
 	if len(b.Offsets) < minSweep {
 		return false
 	}
@@ -37,9 +44,9 @@ func (b Boot) IsCopy(x *index.Index) bool {
 	}
 	var entries []index.Entry
 	read, all := 0, 0
-	for at := int64(0); at < x.Size() && all < SweepPieces; at += sweepStep {
+	for at := int64(0); at < end && all < SweepPieces; at += sweepStep {
 		var loaded bool
-		entries, loaded = x.TryLookup(entries[:0], at, sweepStep)
+		entries, loaded = x.TryLookup(entries[:0], at, min(sweepStep, end-at))
 		if !loaded {
 			return false // so nobody has read there lately
 		}

@@ -20,7 +20,7 @@ import (
 )
 
 const (
-	// sampleSize is how many boots are kept for each image: those of the latest days, and within a day those
+	// sampleSize is how many boots are kept for each image: probes last, then those of the latest days, and within a day those
 	// whose IDs hash lowest, so that origins keep the same ones in whatever order they arrive.
 	sampleSize = 32
 	maxBootID  = 255
@@ -80,7 +80,7 @@ func (l *Library) Add(ctx context.Context, digest piece.Name, bootID string, b B
 	}
 	return l.withShelf(digest, func(s *shelf) error {
 		name := fileName(bootID)
-		if ctx.Err() != nil || !s.admits(bootID) {
+		if ctx.Err() != nil || !s.admits(Summary{ID: bootID, Pieces: len(b.Offsets)}) {
 			return ctx.Err()
 		}
 		if len(s.files) == 0 {
@@ -128,10 +128,34 @@ func (l *Library) Prune(keep []piece.Name) error {
 	stored := familyOf(records)
 	for digest := range digests {
 		if _, ok := stored[digest]; !ok && !slices.Contains(keep, digest) {
-			err = errors.Join(err, l.drop(digest))
+			err = errors.Join(err, l.bequeath(digest, records), l.drop(digest))
 		}
 	}
 	return err
+}
+
+// bequeath gives an image's boots to those of its commits that have too few. A commit has its base's offsets, so they need no translation.
+func (l *Library) bequeath(base piece.Name, records []store.Record) error {
+	for _, heir := range records {
+		if !heir.Commit || heir.Parent != base {
+			continue
+		}
+		own, err := l.List(heir.Digest)
+		left, listErr := l.List(base)
+		if err != nil || listErr != nil {
+			return errors.Join(err, listErr)
+		}
+		own = slices.DeleteFunc(own, func(boot Summary) bool { return boot.Pieces < probePieces })
+		for _, kept := range left[:min(len(left), max(0, enoughBoots-len(own)))] {
+			boot, err := l.Boot(base, kept.ID)
+			if err == nil { // else it is damaged
+				if err := l.Add(context.Background(), heir.Digest, kept.ID, boot); err != nil {
+					return err
+				}
+			}
+		}
+	}
+	return nil
 }
 
 // digests returns the images that have a folder or a shelf, which any with a plan has.
@@ -243,19 +267,20 @@ func (l *Library) trim(s *shelf) {
 
 // names lists the files, the one with the best claim to a place first.
 func (s *shelf) names() []string {
-	return slices.SortedFunc(maps.Keys(s.files), func(a, b string) int { return compareClaims(s.files[a].ID, s.files[b].ID) })
+	return slices.SortedFunc(maps.Keys(s.files), func(a, b string) int { return compareClaims(s.files[a], s.files[b]) })
 }
 
-func (s *shelf) admits(bootID string) bool {
-	return len(s.files) < sampleSize || compareClaims(bootID, s.files[s.names()[sampleSize-1]].ID) <= 0
+func (s *shelf) admits(boot Summary) bool {
+	return len(s.files) < sampleSize || compareClaims(boot, s.files[s.names()[sampleSize-1]]) <= 0
 }
 
 // NewBootID names a boot that starts now. The day in it lets later boots displace it.
 func NewBootID(now time.Time) string { return now.UTC().Format(time.DateOnly) + "/" + rand.Text() }
 
-func compareClaims(a, b string) int {
+func compareClaims(a, b Summary) int {
+	weight := func(boot Summary) int { return min(boot.Pieces/probePieces, 1) }
 	day := func(id string) string { return id[:strings.IndexByte(id, '/')+1] }
-	return cmp.Or(cmp.Compare(day(b), day(a)), cmp.Compare(fileName(a), fileName(b)))
+	return cmp.Or(cmp.Compare(weight(b), weight(a)), cmp.Compare(day(b.ID), day(a.ID)), cmp.Compare(fileName(a.ID), fileName(b.ID)))
 }
 
 func (l *Library) readFile(path string) (string, Boot, error) {

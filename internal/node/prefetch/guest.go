@@ -42,9 +42,11 @@ type Guest struct {
 func (m *Image) Guest() *Guest {
 	now := time.Now()
 	g := &Guest{image: m, tag: tags.Add(1) | piece.Guess, attached: now, seen: map[int64]struct{}{}, lastNew: now}
-	select {
-	case m.inUse <- struct{}{}:
-	default:
+	for _, signal := range []chan struct{}{m.inUse, m.attached} {
+		select {
+		case signal <- struct{}{}:
+		default:
+		}
 	}
 	return g
 }

@@ -68,7 +68,7 @@ type Image struct {
 	planned chan struct{}         // closed once guide or planErr is set, or at once without a plan
 	planErr error                 // read only after that
 
-	inUse chan struct{} // holds a token once a guest has attached
+	inUse, attached chan struct{} // each holds a token once a guest has attached
 
 	bulkMu   sync.Mutex   // guards the next two, and keeps the batches in order
 	bulkNext int          // the hot pieces before this one have been queued
@@ -83,12 +83,15 @@ func New(c Config) *Image {
 		c.Decode = func(refs []piece.Ref, _ piece.Urgency) []piece.Ref { return refs }
 	}
 	ctx, stop := context.WithCancel(context.Background())
-	m := &Image{Config: c, tag: tags.Add(1), stop: stop, planned: make(chan struct{}), inUse: make(chan struct{}, 1)}
+	m := &Image{Config: c, tag: tags.Add(1), stop: stop, planned: make(chan struct{}), inUse: make(chan struct{}, 1), attached: make(chan struct{}, 1)}
 	m.workers.Go(func() {
 		m.planErr = m.loadPlan(ctx)
 		close(m.planned)
 		if m.planErr != nil && ctx.Err() == nil {
 			m.Log.Warn("prefetching without a plan", "image", m.Index.Digest(), "err", m.planErr)
+		}
+		if m.planErr != nil && !errors.Is(m.planErr, profile.ErrBadPlan) {
+			m.workers.Go(func() { m.seekPlanForLaterGuests(ctx) })
 		}
 		m.background(ctx)
 	})
@@ -125,6 +128,17 @@ func (m *Image) loadPlan(ctx context.Context) error {
 	}
 }
 
+func (m *Image) seekPlanForLaterGuests(ctx context.Context) {
+	for m.guide.Load() == nil {
+		select {
+		case <-m.attached:
+			_ = m.fetchPlan(ctx) // the next guest tries again
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
 func (m *Image) fetchPlan(ctx context.Context) error {
 	m.Swarm.Expect([]piece.Ref{m.Plan})
 	head, err := profile.FetchHead(ctx, m.Swarm, m.Plan)
@@ -143,8 +157,7 @@ func (m *Image) fetchPlan(ctx context.Context) error {
 	}
 	g := newGuide(plan)
 	m.Swarm.Expect(g.order)
-	m.guide.Store(g)
-	if !m.Idle {
+	if m.guide.CompareAndSwap(nil, g) && !m.Idle {
 		m.releaseBulk(g, 0)
 	}
 	return nil
@@ -173,9 +186,14 @@ func (m *Image) Warm(ctx context.Context) ([]piece.Ref, error) {
 	case <-ctx.Done():
 		return nil, ctx.Err()
 	}
+	if m.planErr != nil && m.guide.Load() == nil { // it may have been sought in an outage that is over
+		if err := m.fetchPlan(ctx); err != nil {
+			return nil, err
+		}
+	}
 	g := m.guide.Load()
 	if g == nil {
-		return nil, m.planErr
+		return nil, nil
 	}
 	hot, urgency := within(g.hot, m.CacheLimit/2), piece.Bulk
 	m.Decode(hot, piece.Bulk)

@@ -158,6 +158,26 @@ func (p *Placer) Drop(digest piece.Name) {
 	}
 }
 
+// Digests lists the images that are placed, or being placed.
+func (p *Placer) Digests() (digests []piece.Name) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for _, g := range p.placings {
+		digests = append(digests, g.Digest)
+	}
+	return digests
+}
+
+// Share returns the host's share, and whether it has yet to be fetched for an image, or could not be.
+func (p *Placer) Share(digest piece.Name) (share grid.Share, pending, failed bool) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if i := slices.IndexFunc(p.placings, func(g *placing) bool { return g.Digest == digest }); i >= 0 {
+		pending, failed = !p.placings[i].settled, p.placings[i].settled && !p.placings[i].whole
+	}
+	return p.share, pending, failed
+}
+
 // Pending names the images whose shares are still being placed.
 func (p *Placer) Pending() []string { return p.names(func(g *placing) bool { return !g.settled }) }
 

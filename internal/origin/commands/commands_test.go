@@ -87,7 +87,7 @@ func TestOperatorsDay(t *testing.T) {
 
 	first, firstData := o.image(1)
 	second, _ := o.image(2)
-	o.expect(1, "publisher role is needed", "publish", first, "--name", "rc1", "--key", node)
+	o.expect(2, "publisher role is needed", "publish", first, "--name", "rc1", "--key", node)
 	o.expect(0, "", "publish", first, "--name", "rc1", "--key", ci)
 	must.Pass(o, o.Origins[1:].Kill())
 	o.expect(75, o.Origins[1].Addr, "publish", second, "--name", "rc2")

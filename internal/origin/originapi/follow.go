@@ -37,7 +37,7 @@ type Follower struct {
 	Report func() Report
 	// OnRoster receives each new roster, sorted by address, with Self always up. It may keep the slice.
 	OnRoster func([]grid.Member)
-	// OnImages receives the newest images, oldest first, whenever they change.
+	// OnImages receives the newest images, oldest first, when an origin first speaks and whenever they change.
 	OnImages func([]store.Record)
 	// OnOrder receives each WarmOrder, perhaps more than once and concurrently.
 	OnOrder func(WarmOrder)

@@ -27,7 +27,7 @@ type merger struct {
 	views  map[string]*view // by origin
 	roster []grid.Member    // sorted by address
 	told   bool             // OnRoster has been called
-	images []store.Record
+	images []store.Record // nil until an origin has spoken
 }
 
 func newMerger(f Follower, rivals *sync.Map) *merger {
@@ -66,7 +66,7 @@ func (m *merger) apply(origin string, u Update) {
 	for _, image := range u.Images {
 		v.images[image.Name] = image
 	}
-	if len(u.Images)+len(u.Unlisted) > 0 {
+	if len(u.Images)+len(u.Unlisted) > 0 || m.images == nil {
 		m.mergeImages()
 	}
 }
@@ -149,8 +149,8 @@ func (m *merger) mergeImages() {
 		}
 	}
 	images := slices.SortedFunc(maps.Values(byName), store.OldestFirst)
-	same := slices.EqualFunc(images, m.images, SameImage)
-	m.images = images
+	same := m.images != nil && slices.EqualFunc(images, m.images, SameImage)
+	m.images = append([]store.Record{}, images...)
 	if !same && m.follower.OnImages != nil {
 		m.follower.OnImages(slices.Clone(images))
 	}

@@ -20,6 +20,9 @@ const (
 	// MaxWarmOrders is how many orders an origin or a host remembers.
 	MaxWarmOrders = 16
 	warmPoll      = 100 * time.Millisecond
+	// leaverGrace follows a host's leaving during a wait. In that time it returns, if it was the origin that stalled,
+	// or the others report that their shares have grown.
+	leaverGrace = 10 * time.Second
 )
 
 // WarmOrder asks every host to fetch an image's hot set and its own share of the rest.
@@ -66,13 +69,19 @@ type Warming struct {
 // the progress so far, it waits until the order is done.
 func (c *Client) Warm(ctx context.Context, image store.Record, wait func(Warming) bool) (Warming, error) {
 	order := WarmOrder{rand.Text(), catalog.Ref{Name: image.Name, Digest: image.Digest.String()}}
-	for {
+	var absent []string
+	var lastLeft time.Time
+	for first := true; ; first = false {
 		// The origins keep orders only in memory, so each call repeats it.
 		outcomes, err := gather(ctx, c, PathWarm, order, 1, func(WarmProgress) grace { return grace{Duration: loneGrace} })
 		if err != nil {
 			return Warming{}, err
 		}
 		warming, err := sumUp(order, outcomes)
+		if !first && slices.ContainsFunc(warming.Absent, func(addr string) bool { _, was := slices.BinarySearch(absent, addr); return !was }) {
+			lastLeft = time.Now()
+		}
+		absent, warming.Done = warming.Absent, warming.Done && time.Since(lastLeft) > leaverGrace
 		if err != nil || warming.Done || !wait(warming) {
 			return warming, err
 		}

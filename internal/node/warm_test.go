@@ -1,0 +1,89 @@
+package node
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"swarmboot/internal/node/nodeapi"
+	"swarmboot/internal/origin/originapi"
+	"swarmboot/test/must"
+)
+
+func (h *host) outcomeOf(order string) originapi.WarmState {
+	return h.node.report().Warmed[order].State
+}
+
+func TestAnOrderWaitsForThePlanThatTheOriginHas(t *testing.T) {
+	f := newFarm(t)
+	h := f.newHost()
+	must.Get(h.Warm(t.Context(), nodeapi.Warm{Image: "rc", Wait: true})) // it remembers that there is no plan
+	eventually(t, "the image is placed", func() bool { return len(h.status().Placing) == 0 })
+	f.stopOrigin()
+	h.node.obey(originapi.WarmOrder{ID: "order", Image: pinned(f.record)})
+	time.Sleep(3 * time.Second)
+	if state := h.outcomeOf("order"); state != originapi.WarmPending {
+		t.Errorf("with no word from an origin, the order's state is %d", state)
+	}
+	f.startOrigin()
+	eventually(t, "the order is done", func() bool { return h.outcomeOf("order") == originapi.WarmDone })
+}
+
+func TestAnOrderIsPendingAgainWhenTheShareGrows(t *testing.T) {
+	f := newFarm(t)
+	h, leaver := f.newHost(), f.newHost()
+	eventually(t, "the hosts know each other", func() bool { return h.status().Members == 2 })
+	h.node.obey(originapi.WarmOrder{ID: "order", Image: pinned(f.record)})
+	eventually(t, "the order is done", func() bool { return h.outcomeOf("order") == originapi.WarmDone })
+	must.Get(leaver.Drain(t.Context(), nodeapi.Drain{}))
+	eventually(t, "the order is pending", func() bool { return h.outcomeOf("order") == originapi.WarmPending })
+	eventually(t, "the order is done again", func() bool { return h.outcomeOf("order") == originapi.WarmDone })
+	if !f.holdShares([]*host{h}, f.record) {
+		t.Error("the host lacks its new share")
+	}
+}
+
+func TestARestartedHostPlacesTheImagesThatItUsedLast(t *testing.T) {
+	f := newFarm(t)
+	h := f.newHost()
+	h.bootBriefly("rc")
+	for n := range byte(4) {
+		name := fmt.Sprint("later", n)
+		f.publish(name, "", randomImage(2+n))
+		eventually(t, name+" is known", func() bool { _, err := h.Attach(t.Context(), nodeapi.Attach{VM: name, Image: name}); return err == nil })
+		must.Get(h.Detach(t.Context(), nodeapi.Detach{VM: name}))
+	}
+	eventually(t, "all is placed", func() bool { return len(h.status().Placing) == 0 })
+	h.bootBriefly("rc")
+	h.restart()
+	eventually(t, "the image of the rollback is placed", func() bool { return h.node.placer.Settled()["rc"] })
+}
+
+func TestARestartedHostDoesNotPlaceARemovedImage(t *testing.T) {
+	f := newFarm(t)
+	h := f.newHost()
+	disk := h.attach("vm", "rc")
+	must.Get(f.operator().Remove(t.Context(), []string{"rc"}))
+	h.restart()
+	f.expect(disk, f.image)
+	eventually(t, "the image is dropped", func() bool {
+		_, placed := h.node.placer.Settled()["rc"]
+		return !placed && !slices.Contains(h.node.placer.Pending(), "rc")
+	})
+}
+
+func TestACopyThatStallsHandsInNoProfile(t *testing.T) {
+	f := newFarm(t)
+	f.largeImage()
+	h := f.newHost(briefQuiet)
+	disk := h.attach("copy", "large")
+	f.readMiBs(disk, 0, 48)
+	h.awaitVM("the lull is noticed", func(vm originapi.VM) bool { return !vm.Booting && vm.Reads > 0 })
+	time.Sleep(time.Second)
+	f.readMiBs(disk, 48, 64)
+	must.Get(h.Detach(t.Context(), nodeapi.Detach{VM: "copy"}))
+	if must.Get(h.Warm(t.Context(), nodeapi.Warm{Image: "large"})).Profiled {
+		t.Error("the image has a profile")
+	}
+}
