@@ -11,8 +11,8 @@ import (
 	"swarmboot/test/must"
 )
 
-func (h *host) outcomeOf(order string) originapi.WarmState {
-	return h.node.report().Warmed[order].State
+func (h *host) outcome() originapi.WarmState {
+	return h.node.report().Warmed["order"].State
 }
 
 func TestAnOrderWaitsForThePlanThatTheOriginHas(t *testing.T) {
@@ -23,11 +23,11 @@ func TestAnOrderWaitsForThePlanThatTheOriginHas(t *testing.T) {
 	f.stopOrigin()
 	h.node.obey(originapi.WarmOrder{ID: "order", Image: pinned(f.record)})
 	time.Sleep(3 * time.Second)
-	if state := h.outcomeOf("order"); state != originapi.WarmPending {
+	if state := h.outcome(); state != originapi.WarmPending {
 		t.Errorf("with no word from an origin, the order's state is %d", state)
 	}
 	f.startOrigin()
-	eventually(t, "the order is done", func() bool { return h.outcomeOf("order") == originapi.WarmDone })
+	eventually(t, "the order is done", func() bool { return h.outcome() == originapi.WarmDone })
 }
 
 func TestAnOrderIsPendingAgainWhenTheShareGrows(t *testing.T) {
@@ -35,10 +35,10 @@ func TestAnOrderIsPendingAgainWhenTheShareGrows(t *testing.T) {
 	h, leaver := f.newHost(), f.newHost()
 	eventually(t, "the hosts know each other", func() bool { return h.status().Members == 2 })
 	h.node.obey(originapi.WarmOrder{ID: "order", Image: pinned(f.record)})
-	eventually(t, "the order is done", func() bool { return h.outcomeOf("order") == originapi.WarmDone })
+	eventually(t, "the order is done", func() bool { return h.outcome() == originapi.WarmDone })
 	must.Get(leaver.Drain(t.Context(), nodeapi.Drain{}))
-	eventually(t, "the order is pending", func() bool { return h.outcomeOf("order") == originapi.WarmPending })
-	eventually(t, "the order is done again", func() bool { return h.outcomeOf("order") == originapi.WarmDone })
+	eventually(t, "the order is pending", func() bool { return h.outcome() == originapi.WarmPending })
+	eventually(t, "the order is done again", func() bool { return h.outcome() == originapi.WarmDone })
 	if !f.holdShares([]*host{h}, f.record) {
 		t.Error("the host lacks its new share")
 	}
@@ -47,7 +47,8 @@ func TestAnOrderIsPendingAgainWhenTheShareGrows(t *testing.T) {
 func TestARestartedHostPlacesTheImagesThatItUsedLast(t *testing.T) {
 	f := newFarm(t)
 	h := f.newHost()
-	h.bootBriefly("rc")
+	f.publish("old", "", f.image[:1<<20])
+	eventually(t, "old is known", func() bool { _, err := h.Warm(t.Context(), nodeapi.Warm{Image: "old"}); return err == nil })
 	for n := range byte(4) {
 		name := fmt.Sprint("later", n)
 		f.publish(name, "", randomImage(2+n))
@@ -55,9 +56,9 @@ func TestARestartedHostPlacesTheImagesThatItUsedLast(t *testing.T) {
 		must.Get(h.Detach(t.Context(), nodeapi.Detach{VM: name}))
 	}
 	eventually(t, "all is placed", func() bool { return len(h.status().Placing) == 0 })
-	h.bootBriefly("rc")
+	h.bootBriefly("old")
 	h.restart()
-	eventually(t, "the image of the rollback is placed", func() bool { return h.node.placer.Settled()["rc"] })
+	eventually(t, "the image of the rollback is placed", func() bool { return h.node.placer.Settled()["old"] })
 }
 
 func TestARestartedHostDoesNotPlaceARemovedImage(t *testing.T) {

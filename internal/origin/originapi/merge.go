@@ -27,7 +27,7 @@ type merger struct {
 	views  map[string]*view // by origin
 	roster []grid.Member    // sorted by address
 	told   bool             // OnRoster has been called
-	images []store.Record // nil until an origin has spoken
+	images []store.Record   // nil until an origin has spoken
 }
 
 func newMerger(f Follower, rivals *sync.Map) *merger {
