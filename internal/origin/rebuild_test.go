@@ -96,7 +96,7 @@ func TestAHostThatRunsThroughARebuildJoinsTheNewFarm(t *testing.T) {
 		r.publish("used", randomImage(1, 4096))
 		r.publish("rc", randomImage(2, 4096))
 		eventually(t, "it attaches the name that the old farm removed", func() bool { return h.attach(ctx, "rc") == nil })
-		if err := h.attach(ctx, "used"); !errors.Is(err, catalog.ErrOtherFarm) {
+		if err := h.attach(ctx, "used"); !errors.Is(err, catalog.ErrDisputed) {
 			t.Errorf("a name that it had used for other bytes gave %v", err)
 		}
 		for _, s := range r.origins {

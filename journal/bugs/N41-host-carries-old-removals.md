@@ -35,3 +35,8 @@ A host that still names a retired origin does not follow a rebuild until its `--
 
 Dropping the used names too would need no step on any host, but an origin that had lost its disk could then give a name other bytes
 unnoticed.
+
+## The same mistake elsewhere
+
+The simulation's seed 11818 showed that a running host which took a new ID forgot its names too, and so got both images of a name that
+was bound on two sides of a partition. It keeps them in the same list (`TestAHostThatTakesANewIDKeepsItsNamesToTheirBytes`).

@@ -204,9 +204,8 @@ func (l *Ledger) Welcome(news Hearsay) {
 	defer l.mu.Unlock()
 	if l.page.Farm.Excludes(news.Farm) {
 		l.config.Log.Warn("the origins are of another farm, which this host now joins", "was", l.page.Farm, "is", news.Farm)
-		earlier := slices.Concat(l.page.Known, l.page.Earlier)
-		l.page.Earlier, l.page.Known, l.page.Removed, l.page.Hearsay = earlier[:min(len(earlier), maxKnown)], nil, nil, Hearsay{}
-		l.saved = nil
+		l.shelveKnown()
+		l.page.Removed, l.saved, l.page.Hearsay = nil, nil, Hearsay{}
 		clear(l.doomed)
 	}
 	l.witness(news)

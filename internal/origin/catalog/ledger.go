@@ -56,7 +56,7 @@ type Page struct {
 	Start    uint64         `json:"start"`
 	Formerly string         `json:"formerly,omitempty"` // the address by which the first release knew the host
 	Known    []store.Record `json:"known,omitempty"`    // what origins have let this ID attach, the latest first
-	Earlier  []store.Record `json:"earlier,omitempty"`  // what was Known in other farms
+	Earlier  []store.Record `json:"earlier,omitempty"`  // what was Known in other farms, or under a shared ID
 	Removed  []string       `json:"removed,omitempty"`  // sorted; never attached again, whatever an origin says
 	Hearsay
 }
@@ -185,8 +185,15 @@ func (l *Ledger) Renew(shared string) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if l.page.ID == shared {
+		l.shelveKnown()
 		l.renew()
 	}
+}
+
+// shelveKnown ends attaches from memory, which origins no longer cover, and keeps the names to their bytes. The caller holds mu.
+func (l *Ledger) shelveKnown() {
+	earlier := slices.Concat(l.page.Known, l.page.Earlier)
+	l.page.Earlier, l.page.Known = earlier[:min(len(earlier), maxKnown)], nil
 }
 
 func (l *Ledger) renew() {
@@ -330,8 +337,8 @@ func (l *Ledger) Take(record store.Record) error {
 		return err
 	}
 	if slices.ContainsFunc(l.page.Earlier, func(r store.Record) bool { return r.Name == record.Name && r.Digest != record.Digest }) {
-		return fmt.Errorf("this host knows %s as other bytes, %w. If the farm was rebuilt on purpose, stop the node and delete its host.json",
-			record.Name, ErrOtherFarm)
+		return fmt.Errorf("%w about image %s with this host, which has used it for other bytes. If the farm was rebuilt on purpose, "+
+			"stop the node and delete its host.json", ErrDisputed, record.Name)
 	}
 	others := without(l.page.Known, record.Name)
 	l.page.Known = append([]store.Record{record}, others[:min(len(others), maxKnown-1)]...)

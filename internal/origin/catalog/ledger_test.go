@@ -76,3 +76,15 @@ func TestTheLedgerKeepsTheImagesUsedLast(t *testing.T) {
 		t.Errorf("it knows %d images (%v)", len(l.Page().Known), err)
 	}
 }
+
+func TestAHostThatTakesANewIDKeepsItsNamesToTheirBytes(t *testing.T) {
+	l := ledgerOn(crashfs.New(1), "h:1")
+	must.Do(l.Take(store.Record{Name: "rc", Digest: piece.Name{1}}))
+	l.Renew(l.Page().ID)
+	if _, err := l.Recall("rc"); err == nil {
+		t.Error("it would attach an image that no origin spares for this ID")
+	}
+	if l.Take(store.Record{Name: "rc", Digest: piece.Name{2}}) == nil {
+		t.Error("it took other bytes under the name")
+	}
+}
