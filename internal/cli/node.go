@@ -29,7 +29,7 @@ type nodeCommand struct {
 	Key            string        `default:"/etc/swarmboot/swarm.key" placeholder:"FILE" help:"A node key or the farm key (default: ${default})."`
 	Rack           string        `help:"This host's rack. A piece enters each rack once."`
 	CacheSize      config.Size   `default:"20GiB" help:"The most that the cache keeps on disk."`
-	Memory         config.Size   `help:"The most memory that the node uses (default: an eighth of the machine's, from 256MiB to 4GiB, and at most half of its cgroup's)."`
+	Memory         config.Size   `help:"The most memory that the node uses, apart from the kernel's buffers and guests' own (default: an eighth of the machine's, from 256MiB to 4GiB, and at most half of its cgroup's)."`
 	BackgroundRate config.Rate   `placeholder:"RATE" help:"The most that placing and warming on publish fetch, such as 10MB/s (default: no cap)."`
 	ReadPatience   time.Duration `default:"60s" help:"How long a read waits, while no origin that has its piece can be reached, before it fails."`
 	TTL            time.Duration `name:"ttl" placeholder:"DURATION" help:"The --ttl of a new disk whose job gives none (default: it never expires)."`

@@ -26,7 +26,7 @@ import (
 )
 
 type publishCommand struct {
-	Image string `arg:"" help:"A raw or qcow2 file or https:// URL, perhaps packed as .xz, .gz or .zst; oci://REGISTRY/REPOSITORY:TAG for a container disk; a block device; or - for raw bytes on standard input."`
+	Image string `arg:"" help:"A raw or qcow2 file or URL (https, or http with --sha256), perhaps packed as .xz, .gz or .zst; oci://REGISTRY/REPOSITORY:TAG for a container disk; a block device; or - for raw bytes on standard input."`
 	releaseFlags
 
 	Format         publish.Format `env:"SWARMBOOT_IMAGE_FORMAT" config:"table" placeholder:"raw|qcow2" help:"How the file holds its disk. Without it, a file that could be either is refused."`
@@ -79,8 +79,8 @@ type releaseFlags struct {
 	Store string `xor:"where" placeholder:"DIR" help:"Publish into this store's folder."`
 
 	To  []string `xor:"where" placeholder:"HOST:PORT" help:"Publish to these origins instead. It succeeds only if all hold the image."`
-	Key string   `default:"/etc/swarmboot/swarm.key" placeholder:"FILE" help:"With --to: a publisher key or the farm key (default: ${default})."`
-	Tag string   `help:"With --to: then point this tag at the image."`
+	Key string   `default:"/etc/swarmboot/swarm.key" placeholder:"FILE" help:"With --to: a publisher's, a contributor's or the farm's key (default: ${default})."`
+	Tag string   `help:"With --to: then point this tag at the image, unless it has been moved since an earlier try."`
 	quorumFlag
 
 	Codec string `enum:"zstd,zstd-small,lz4" default:"zstd" help:"How new pieces are compressed: ${enum}. zstd-small sends the fewest bytes, and lz4 costs hosts the least CPU."`
