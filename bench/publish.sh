@@ -39,7 +39,7 @@ measure() {
 for _ in $(runs); do
 	pids=()
 	for i in 0 1; do
-		"$BIN" origin --store "$dir/store$i" --listen "${origins[i]}" --key "$dir/key" --monitor off --log-level error &
+		"$BIN" origin --store "$dir/store$i" --listen "${origins[i]}" --peers "${to[1]}" --key "$dir/key" --monitor off --log-level error &
 		pids+=($!)
 	done
 	mkdir -p "$dir/store0/packs"
