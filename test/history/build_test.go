@@ -44,6 +44,7 @@ var (
 		{"internal/disk/resident/arena.go", "s.pins.Load() == 0", `(s.pins.Load() == 0 || piece.Plant == "ignore-pins")`},
 		{"internal/origin/catalog/ledger.go", "page.Addr != config.Addr", `page.Addr != config.Addr && piece.Plant != "keep-id"`},
 		{"internal/origin/catalog/inventory.go", "if len(r.spares(record)) > 0 {", `if len(r.spares(record)) > 0 && !planted {`},
+		{"internal/origin/catalog/listing.go", "len(r.spares(record)) == 0", "len(r.spares(record)) == 0 || planted"},
 		{"internal/origin/catalog/inventory.go", "// Inventory is what", `var planted = os.Getenv("PLANT") == "forget-spared"` + "\n// Inventory is what"},
 		{"internal/origin/catalog/inventory.go", `"maps"`, `"maps"; "os"`},
 		{"internal/cli/commit.go", "originapi.Nobody", `map[bool]originapi.Audience{false: originapi.Nobody, true: originapi.Everyone}[piece.Plant == "show-commit"]`},
