@@ -157,7 +157,7 @@ func (b *boot) watch(ctx context.Context, saved records.Boot, quiet time.Duratio
 		case now.Phase != records.Reading && time.Now().After(retryAt):
 			// A profile cannot be taken back, so what may be a copy that has stalled waits for the detach.
 			if order := b.guest.Boot(); order.StartsLikeCopy(b.index) || b.handIn(ctx, order) {
-				handed = len(order.Offsets)
+				handed = max(len(order.Offsets), owed)
 			} else {
 				retryAt = time.Now().Add(backoff.Next())
 			}
@@ -185,6 +185,9 @@ func (b *boot) lastHandIn() func(context.Context) bool {
 }
 
 func (b *boot) handIn(ctx context.Context, order profile.Boot) bool {
+	if len(order.Offsets) == 0 { // forgotten for want of memory
+		return true
+	}
 	attempt, cancel := context.WithTimeout(ctx, handInTime)
 	defer cancel()
 	err := b.origins.HandIn(attempt, b.record.Digest, b.id, order)

@@ -7,6 +7,7 @@ import (
 	"swarmboot/internal/disk/resident"
 	"swarmboot/internal/image/index"
 	"swarmboot/internal/image/piece"
+	"swarmboot/internal/node/memory"
 	"swarmboot/internal/node/prefetch"
 	"swarmboot/internal/origin/originapi"
 	"swarmboot/internal/platform/pressure"
@@ -18,6 +19,8 @@ type images struct {
 	swarm      *swarm.Swarm
 	decoded    *resident.Set
 	calm       *prefetch.Calm
+	pages      *index.Cache
+	trails     *prefetch.Trails
 	cacheLimit int64
 	log        *slog.Logger
 
@@ -40,8 +43,9 @@ const (
 	eager
 )
 
-func newImages(swarm *swarm.Swarm, decoded *resident.Set, calm *prefetch.Calm, cacheLimit int64, log *slog.Logger) *images {
+func newImages(swarm *swarm.Swarm, decoded *resident.Set, calm *prefetch.Calm, budget memory.Budget, cacheLimit int64, log *slog.Logger) *images {
 	return &images{swarm: swarm, decoded: decoded, calm: calm, cacheLimit: cacheLimit, log: log,
+		pages: index.NewCache(budget.Pages()), trails: prefetch.NewTrails(budget.Trails()),
 		indexes: shared[piece.Name, *index.Index]{}, prefetchers: shared[prefetcherKey, *prefetch.Image]{}}
 }
 
@@ -57,22 +61,25 @@ func (s *images) use(image originapi.Image, pace pace) imageUse {
 	defer s.mu.Unlock()
 	var use imageUse
 	key, prefetched := prefetcherKey{image.Digest, image.Plan.Name, pace}, pace != never
-	use.index = s.indexes.take(image.Digest, func() *index.Index { return index.New(s.swarm, image.Digest, image.Size) })
+	use.index = s.indexes.take(image.Digest, func() *index.Index { return s.pages.Index(s.swarm, image.Digest, image.Size) })
 	if prefetched {
 		use.prefetch = s.prefetchers.take(key, func() *prefetch.Image {
 			return prefetch.New(prefetch.Config{
 				Swarm: s.swarm, Decode: s.decoded.Expect, Index: use.index, Plan: image.Plan, Idle: pace == idle, Log: s.log,
-				CacheLimit: s.cacheLimit, OnRead: s.calm.Read, Starved: pressure.Starved,
+				CacheLimit: s.cacheLimit, OnRead: s.calm.Read, Starved: pressure.Starved, Trails: s.trails,
 			})
 		})
 	}
 	use.release = func() {
 		s.mu.Lock()
-		s.indexes.drop(image.Digest)
+		unused := s.indexes.drop(image.Digest)
 		last := prefetched && s.prefetchers.drop(key)
 		s.mu.Unlock()
 		if last {
 			use.prefetch.Close()
+		}
+		if unused {
+			use.index.Forget()
 		}
 	}
 	return use

@@ -17,7 +17,7 @@ import (
 func TestDeepQueuesOnLittleMemory(t *testing.T) {
 	t.Parallel()
 	const size, disks, connections, queue = 256 * mib, 8, 4, 8
-	for budget, mostRSS := range map[int64]int64{128 * mib: 160 * mib, 256 * mib: 256 * mib} { // as docs/memory.md allows
+	for _, budget := range []int64{128 * mib, 256 * mib} {
 		t.Run(fmt.Sprint(budget/mib, "MiB"), func(t *testing.T) {
 			f := newFarm(t, fmt.Sprint("gen:", size), rig.Config{Hosts: 1, NodeFlags: []string{fmt.Sprint("--memory=", budget)}})
 			f.up()
@@ -43,8 +43,8 @@ func TestDeepQueuesOnLittleMemory(t *testing.T) {
 			usage, err := host.Usage()
 			f.must(err)
 			decoded := f.status(host).Decoded
-			if t.Logf("%d MiB at the peak; decoded: %+v", usage.PeakRSS/mib, decoded); usage.PeakRSS > mostRSS || decoded.Decoded < decoded.Bytes+64*mib {
-				t.Errorf("want at most %d MiB, and 64 MiB or more evicted", mostRSS/mib)
+			if t.Logf("%d MiB at the peak; decoded: %+v", usage.PeakRSS/mib, decoded); usage.PeakRSS > budget || decoded.Decoded < decoded.Bytes+64*mib {
+				t.Errorf("want at most %d MiB, and 64 MiB or more evicted", budget/mib)
 			}
 		})
 	}

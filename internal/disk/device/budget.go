@@ -3,14 +3,15 @@ package device
 import (
 	"context"
 	"io"
+	"math/bits"
 	"sync/atomic"
 
 	"golang.org/x/sync/semaphore"
 )
 
 const (
-	// OwnBytes of requests in progress are a disk's whatever others do: 16 reads of 256 KiB. Its connections have equal parts,
-	// and smaller ones if the host has more connections than its Budget allows for.
+	// OwnBytes of requests in progress are a disk's whatever others do: 16 reads of 256 KiB. They are fewer if the host has
+	// more disks in use than its Budget allows for. A disk's connections have equal parts of them.
 	OwnBytes = 4 << 20
 	// leastPart fits most requests of a boot, and a thousand connections in a quarter of the least default budget.
 	leastPart = 32 << 10
@@ -19,16 +20,16 @@ const (
 )
 
 // Budget bounds the memory of a host's requests in progress. Each of three kinds gets the same number of bytes.
-// A request takes its connection's allowance before any of the host's, so one that waits for its own connection holds up no other.
+// A request takes its connection's allowance and its disk's before any of the host's, so one that waits for either holds up no other disk.
 type Budget struct {
-	own         int64               // is divided among the connections
-	oversize    *semaphore.Weighted // for requests that exceed their connection's part: one for each connection
-	shared      *semaphore.Weighted // for whoever comes first
-	half        int64               // of shared
-	connections atomic.Int64
+	own      int64               // is divided among the disks
+	oversize *semaphore.Weighted // for requests that exceed their connection's part; each disk may take its share, or one request
+	shared   *semaphore.Weighted // for whoever comes first
+	half     int64               // of shared
+	disks    atomic.Int64        // that have a connection
 }
 
-// NewBudget returns a budget that admits any two requests, however small it is.
+// NewBudget returns a budget that admits a request of OwnBytes, however small it is.
 func NewBudget(bytes int64) *Budget {
 	own := max(bytes, OwnBytes)
 	return &Budget{own: own, oversize: semaphore.NewWeighted(own), shared: semaphore.NewWeighted(bytes), half: bytes / 2}
@@ -37,8 +38,33 @@ func NewBudget(bytes int64) *Budget {
 // Part is how much of requests this connection can have in progress whatever others do, for now.
 // A front end keeps its own buffers within the same size.
 func (s *Session) Part() int {
-	budget := s.config.Budget
-	return int(max(min(OwnBytes/int64(max(s.Clients(), 1)), budget.own/max(budget.connections.Load(), 1)), leastPart))
+	return int(max(s.share()/int64(max(s.Clients(), 1)), leastPart))
+}
+
+// share is the disk's part of the host's budget. Other disks' connections do not change it, however many they are.
+func (d *Device) share() int64 {
+	budget := d.config.Budget
+	return max(min(OwnBytes, budget.own/max(budget.disks.Load(), 1)), leastPart)
+}
+
+// Longest is the most that Reserve takes. A front end serves a longer request in parts.
+func (d *Device) Longest() int {
+	room := min(max(d.config.Budget.half, OwnBytes), MaxPayload)
+	return 1 << (bits.Len64(uint64(room)) - 1) // as buffers' sizes are
+}
+
+// join counts a new connection.
+func (d *Device) join() {
+	if d.clients.Add(1) == 1 {
+		d.config.Budget.disks.Add(1)
+	}
+}
+
+// leave undoes join.
+func (d *Device) leave() {
+	if d.clients.Add(-1) == 0 {
+		d.config.Budget.disks.Add(-1)
+	}
 }
 
 // allowance is what one connection's requests may hold.
@@ -88,23 +114,26 @@ func (s *Session) await(c *charge, size int) error {
 	budget := s.config.Budget
 	bytes, own, fits := s.weigh(size)
 	if bytes > OwnBytes {
-		return c[1].acquire(s.ctx, budget.shared, min(bytes, budget.half))
+		return c[1].acquire(s.ctx, budget.shared, bytes)
 	}
 	if err := c[1].acquire(s.serving, s.own, own); err != nil || fits {
 		return err
 	}
-	return c[2].acquire(s.serving, budget.oversize, bytes)
+	if err := c[2].acquire(s.serving, s.oversize, min(bytes*OwnBytes/s.share(), OwnBytes)); err != nil {
+		return err
+	}
+	return c[3].acquire(s.serving, budget.oversize, bytes)
 }
 
 // takeAtOnce needs one of s.requests, which it charges to the buffer.
 func (s *Session) takeAtOnce(size int) *Buffer {
 	budget := s.config.Budget
 	bytes, own, fits := s.weigh(size)
-	switch shared := min(bytes, budget.half); {
+	switch {
 	case fits && s.own.TryAcquire(own):
 		return newBuffer(size, charge{{s.requests, 1}, {s.own, own}})
-	case budget.shared.TryAcquire(shared):
-		return newBuffer(size, charge{{s.requests, 1}, {budget.shared, shared}})
+	case budget.shared.TryAcquire(bytes):
+		return newBuffer(size, charge{{s.requests, 1}, {budget.shared, bytes}})
 	}
 	return nil
 }
@@ -116,7 +145,7 @@ func (s *Session) weigh(size int) (bytes, own int64, fits bool) {
 }
 
 // charge is what a buffer has taken.
-type charge [3]taken
+type charge [4]taken
 
 type taken struct {
 	from   *semaphore.Weighted // nil if nothing

@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 )
 
@@ -76,7 +77,8 @@ type Config struct {
 type Device struct {
 	config   Config
 	created  time.Time
-	clients  atomic.Int32 // on all its sockets
+	clients  atomic.Int32        // on all its sockets
+	oversize *semaphore.Weighted // its share of Budget.oversize, scaled to OwnBytes
 	warnings rate.Sometimes
 }
 
@@ -93,7 +95,8 @@ func New(c Config) *Device {
 	if c.OnRead == nil {
 		c.OnRead = func(int, time.Duration, error) {}
 	}
-	return &Device{config: c, created: time.Now(), warnings: rate.Sometimes{First: 10, Interval: time.Second}}
+	return &Device{config: c, created: time.Now(), oversize: semaphore.NewWeighted(OwnBytes),
+		warnings: rate.Sometimes{First: 10, Interval: time.Second}}
 }
 
 // Name is what clients may call the disk.

@@ -80,15 +80,13 @@ func (s *Server) accept() {
 			d.warn("refused a client: too many connections", "protocol", s.frontEnd.Name, "limit", MaxClients)
 			peer.Close()
 		default:
-			d.clients.Add(1)
+			d.join()
 			s.running.Go(func() { s.serve(peer) })
 		}
 	}
 }
 
 func (s *Server) serve(peer net.Conn) {
-	s.device.config.Budget.connections.Add(1)
-	defer s.device.config.Budget.connections.Add(-1)
 	session := s.device.newSession(s.ctx)
 	context.AfterFunc(session.ctx, func() { peer.Close() })
 	c, err := s.open(session, peer)
@@ -99,7 +97,7 @@ func (s *Server) serve(peer net.Conn) {
 	if err != nil && !IsDeparture(err) && s.ctx.Err() == nil {
 		s.device.warn("dropped a client", "protocol", s.frontEnd.Name, "err", err)
 	}
-	s.device.clients.Add(-1) // first: a client that said goodbye and sees the end is not counted
+	s.device.leave() // first: a client that said goodbye and sees the end is not counted
 	session.End()
 	peer.Close()
 	if c != nil {

@@ -8,7 +8,7 @@ import (
 	"swarmboot/internal/platform/vfs"
 )
 
-// MaxPayload is the most bytes that Reserve and Do take for one read or write. NBD's clients assume this much.
+// MaxPayload is the most bytes that Do takes for one read or write. NBD's clients assume this much.
 const MaxPayload = 32 << 20
 
 // Op is a kind of request.

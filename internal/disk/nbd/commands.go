@@ -58,6 +58,9 @@ func (c *connection) admit(r request) (job, error) {
 	switch r.command {
 	case cmdRead, cmdWrite:
 		size = int(r.length)
+		if c.isLong(r) {
+			size = longPart
+		}
 	case cmdBlockStatus:
 		size = maxExtents * extentSize
 	}
@@ -67,6 +70,9 @@ func (c *connection) admit(r request) (job, error) {
 
 // execute does a checked request, and returns the reply, which lies in the job's buffer. It may block.
 func (c *connection) execute(j job) []byte {
+	if c.isLong(j.request) {
+		return c.readInParts(j)
+	}
 	var header [device.Headroom]byte
 	var reply []byte
 	var err error
@@ -80,10 +86,15 @@ func (c *connection) execute(j job) []byte {
 		err = c.session.Do(j.forDevice(), j.buffer.Payload())
 		reply = appendSimpleReply(j.buffer.Payload()[:0], j.cookie, 0)
 	}
-	switch {
-	case err == nil:
-		return reply
-	case c.session.Context().Err() != nil:
+	if err != nil {
+		return c.failure(j, err)
+	}
+	return reply
+}
+
+// failure returns the reply to a job that failed, which is none once the session has ended.
+func (c *connection) failure(j job, err error) []byte {
+	if c.session.Context().Err() != nil {
 		return nil
 	}
 	return c.appendError(j.buffer.Payload()[:0], j.request, errnoOf(err), fmt.Sprintf("%.500v", err))

@@ -123,6 +123,11 @@ func (c *connection) dispatch(r request) (replaced bool, err error) {
 		return false, err
 	}
 	if r.command == cmdWrite {
+		if c.isLong(r) {
+			reply, err := c.writeInParts(j)
+			c.finish(j, reply)
+			return false, err
+		}
 		if _, err := io.ReadFull(c.input, j.buffer.Payload()); err != nil {
 			c.finish(j, nil)
 			return false, err

@@ -165,7 +165,7 @@ func (c *connection) take(q *queue) (answered bool, err error) {
 		return false, err
 	case r.Op == 0:
 		return true, c.answer(r, status, data)
-	case r.Op != device.Read || r.Length > device.MaxPayload:
+	case r.Op != device.Read || r.Length > uint64(c.session.Longest()):
 		return false, nil
 	}
 	if code, _ := c.session.Check(r.Request); code != 0 {

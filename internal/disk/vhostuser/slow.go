@@ -21,14 +21,14 @@ func (c *connection) perform(r *request) outcome {
 	}
 	for {
 		o := c.performPart(r)
-		if !o.ok || r.Length-r.done <= device.MaxPayload {
+		if !o.ok || r.Length-r.done <= uint64(c.session.Longest()) {
 			return o
 		}
 		if r.Op == device.Read {
 			c.locked(func() error { return c.memory.Scatter(&r.chain.Writable, r.done, o.buffer.Payload()) })
 		}
 		o.buffer.Release()
-		r.done += device.MaxPayload
+		r.done += uint64(c.session.Longest())
 	}
 }
 
@@ -36,7 +36,7 @@ func (c *connection) perform(r *request) outcome {
 // a guest that changes its buffers cannot spoil a checksum, and a read in many segments has one deadline.
 func (c *connection) performPart(r *request) outcome {
 	part := r.Request
-	part.Offset, part.Length = r.Offset+r.done, min(r.Length-r.done, device.MaxPayload)
+	part.Offset, part.Length = r.Offset+r.done, min(r.Length-r.done, uint64(c.session.Longest()))
 	buffer, err := c.session.Reserve(int(part.Length))
 	if err != nil {
 		return outcome{}

@@ -1,12 +1,16 @@
 package index
 
 import (
+	"slices"
 	"sync"
 	"sync/atomic"
 )
 
-// cachedRows bounds an index's parsed pages to about 16 MB, which covers 16 GB of data.
-const cachedRows = 256 << 10
+const (
+	rowCost = 64 // bytes of memory
+	// ownCache is for an index that shares no Cache. It covers 16 GB of data.
+	ownCache = 16 << 20
+)
 
 // A slot holds a parsed page while it is cached.
 type slot struct {
@@ -23,17 +27,38 @@ func (s *slot) get() *page {
 	return p
 }
 
-// pageCache bounds the filled slots, evicting by second chance.
-type pageCache struct {
+// Cache bounds the parsed pages of any number of indexes, evicting by second chance.
+type Cache struct {
 	limit int
 
 	mu    sync.Mutex
-	queue []*slot // exactly the filled slots
-	rows  int     // in their pages
+	queue []filled // exactly the filled slots
+	rows  int      // in their pages
+}
+
+type filled struct {
+	*slot
+	owner *Index
+}
+
+// NewCache returns a cache that keeps about so many bytes.
+func NewCache(bytes int64) *Cache { return &Cache{limit: int(bytes / rowCost)} }
+
+// Forget leaves the room that x's pages take to other indexes. x still works.
+func (x *Index) Forget() {
+	c := x.cache
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.queue = slices.DeleteFunc(c.queue, func(f filled) bool {
+		if f.owner == x {
+			c.rows -= len(f.page.Swap(nil).rows)
+		}
+		return f.owner == x
+	})
 }
 
 // add fills an empty slot. Without evict, it does so only if there is room.
-func (c *pageCache) add(s *slot, p *page, evict bool) {
+func (c *Cache) add(s filled, p *page, evict bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for chances := len(c.queue); c.rows+len(p.rows) > c.limit && len(c.queue) > 0; chances-- {

@@ -31,13 +31,18 @@ func (e Entry) End() int64 { return e.Offset + int64(e.Length) }
 type Index struct {
 	source piece.Source
 	top    page // an imagined page above the root, whose only row is the root
-	cache  pageCache
+	cache  *Cache
 }
 
 // New does no I/O. Lookups fail unless the root page states the same size.
 func New(source piece.Source, digest piece.Name, size int64) *Index {
+	return NewCache(ownCache).Index(source, digest, size)
+}
+
+// Index is New for an index that keeps its pages in c.
+func (c *Cache) Index(source piece.Source, digest piece.Name, size int64) *Index {
 	root := row{length: size, ref: piece.Ref{Name: digest}}
-	return &Index{source: source, cache: pageCache{limit: cachedRows},
+	return &Index{source: source, cache: c,
 		top: page{level: maxLevel + 1, rows: []row{root}, slots: make([]slot, 1)}}
 }
 
@@ -133,6 +138,6 @@ func (x *Index) load(ctx context.Context, need piece.Need, parent *page, i int, 
 	if err != nil {
 		return nil, err
 	}
-	x.cache.add(s, p, evict)
+	x.cache.add(filled{s, x}, p, evict)
 	return p, nil
 }

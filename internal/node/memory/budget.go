@@ -35,6 +35,12 @@ func (b Budget) Buffer() int64 { return min(int64(b)/16, 32<<20) }
 // Index is the part for the list of what the cache holds. At the least default, that lists an image of 30 GB.
 func (b Budget) Index() int64 { return int64(b) / 4 }
 
+// Pages is the part for the parsed index pages of all images in use.
+func (b Budget) Pages() int64 { return int64(b) / 16 }
+
+// Trails is the part for the lists of what guests have read.
+func (b Budget) Trails() int64 { return int64(b) / 16 }
+
 // Heap is the part that Go's heap aims to stay within.
 func (b Budget) Heap() int64 { return int64(b) / 2 }
 

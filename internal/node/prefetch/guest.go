@@ -30,6 +30,8 @@ type Guest struct {
 	seen    map[int64]struct{} // offsets of pieces read; emptied when it reaches MaxBootPieces
 	offsets []int64            // the first MaxBootPieces of them, in order
 	refs    []piece.Ref        // the pieces at offsets
+	pieces  int                // how many offsets there would be, had none been forgotten
+	paid    int                // how many pieces Trails has been asked to pay for
 	read    int64              // stored bytes of the pieces read
 	lastNew time.Time
 	steer   steering // its guide is nil until the plan arrives
@@ -53,10 +55,17 @@ func (m *Image) Guest() *Guest {
 
 // Touched reports that the guest is about to read a piece. It does no I/O, and may be called concurrently.
 func (g *Guest) Touched(e index.Entry) {
+	if g.touch(e) {
+		g.image.Trails.extend(g)
+	}
+}
+
+// touch reports whether the guest's trail has outgrown what is paid for.
+func (g *Guest) touch(e index.Entry) (outgrown bool) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	if _, again := g.seen[e.Offset]; again || g.closed {
-		return
+		return false
 	}
 	g.record(e)
 	planned := g.followPlan(e)
@@ -65,6 +74,20 @@ func (g *Guest) Touched(e index.Entry) {
 		near, far := g.ahead.next(e)
 		g.prefetch(g.piecesOf(g.batch[:0], near), piece.Soon)
 		g.guess(g.piecesOf(g.batch[:0], far))
+	}
+	if len(g.seen) <= g.paid {
+		return false
+	}
+	g.paid += trailStep
+	return true
+}
+
+// forget gives up the guest's trail. The rest of a boot is no profile, so its order is not recorded again.
+func (g *Guest) forget() {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if !g.closed {
+		g.seen, g.offsets, g.refs, g.paid = map[int64]struct{}{}, nil, nil, 0
 	}
 }
 
@@ -88,8 +111,11 @@ func (g *Guest) record(e index.Entry) {
 		clear(g.seen)
 	}
 	g.seen[e.Offset] = struct{}{}
-	if len(g.offsets) < profile.MaxBootPieces {
-		g.offsets, g.refs = append(g.offsets, e.Offset), append(g.refs, e.Ref)
+	if g.pieces < profile.MaxBootPieces {
+		if len(g.offsets) == g.pieces {
+			g.offsets, g.refs = append(g.offsets, e.Offset), append(g.refs, e.Ref)
+		}
+		g.pieces++
 	}
 	g.read += int64(e.Ref.Size)
 	g.lastNew = time.Now()
@@ -133,18 +159,18 @@ func (g *Guest) piecesOf(batch []piece.Ref, x extent) []piece.Ref {
 	return batch
 }
 
-// Boot returns the guest's first reads so far.
+// Boot returns the guest's first reads so far, or none if Trails has had them forgotten.
 func (g *Guest) Boot() profile.Boot {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	return profile.Boot{Offsets: slices.Clone(g.offsets)}
 }
 
-// Pieces is the length of Boot.
+// Pieces counts the guest's first reads, forgotten or not.
 func (g *Guest) Pieces() int {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	return len(g.offsets)
+	return g.pieces
 }
 
 // LastNewPiece is when the guest last read a piece for the first time, or else when it attached.
@@ -156,6 +182,7 @@ func (g *Guest) LastNewPiece() time.Time {
 
 // Close drops what is queued for this guest, and has what it read made ready for the next. Boot still works afterwards.
 func (g *Guest) Close() {
+	defer g.image.Trails.release(g)
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	g.image.Decode(g.refs, piece.Bulk)

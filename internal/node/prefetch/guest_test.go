@@ -132,16 +132,19 @@ func TestABootIsTheOrderOfFirstReads(t *testing.T) {
 
 func TestReadingAWholeLargeImageTakesBoundedMemory(t *testing.T) {
 	scenario(t, func(f *fixture) {
-		g := f.start().Guest()
+		g, before := f.start().Guest(), liveHeap()
 		var readers sync.WaitGroup
 		for r := range 4 {
 			readers.Go(func() {
-				for i := range profile.MaxBootPieces / 2 {
+				for i := range profile.MaxBootPieces {
 					g.Touched(index.Entry{Offset: 1<<40 + int64(4*i+r)<<22, Length: plainSize})
 				}
 			})
 		}
 		readers.Wait()
+		if grown, most := liveHeap()-before, int64(profile.MaxBootPieces/trailStep*stepCost); grown > most {
+			f.Errorf("the guest takes %d bytes, and pays for %d", grown, most)
+		}
 		if _, err := g.Boot().MarshalBinary(); err != nil || len(g.seen) > profile.MaxBootPieces || len(g.ahead.streams) > maxStreams {
 			f.Errorf("%d pieces, %d streams: %v", len(g.seen), len(g.ahead.streams), err)
 		}

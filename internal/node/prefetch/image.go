@@ -51,7 +51,9 @@ type Config struct {
 	// OnRead, if set, hears that a guest has read so many new pieces, and whether it is booting on a host that Starved says is so.
 	OnRead  func(pieces int, bootIsStarved bool)
 	Starved func() bool
-	Log     *slog.Logger
+	// Trails is shared with the host's other images. If nil, only each guest's own limit holds.
+	Trails *Trails
+	Log    *slog.Logger
 }
 
 // tags are unique in the process, because images and guests share one swarm.
@@ -79,6 +81,7 @@ type Image struct {
 // New starts prefetching an image.
 func New(c Config) *Image {
 	c.Log = cmp.Or(c.Log, slog.Default())
+	c.Trails = cmp.Or(c.Trails, NewTrails(math.MaxInt64))
 	if c.Decode == nil {
 		c.Decode = func(refs []piece.Ref, _ piece.Urgency) []piece.Ref { return refs }
 	}

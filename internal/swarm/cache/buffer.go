@@ -1,6 +1,10 @@
 package cache
 
-import "swarmboot/internal/image/piece"
+import (
+	"bytes"
+
+	"swarmboot/internal/image/piece"
+)
 
 const (
 	bufferLimit = 32 << 20 // Config.Buffer's default: a quarter of a second at 1 Gb/s
@@ -11,6 +15,7 @@ const (
 type held struct {
 	name   piece.Name
 	stored []byte
+	cost   int64 // what its fifo was charged
 	worth  Worth
 	given  bool // stored is the cache's alone: it is copied out under the lock, and recycled once written
 	lot    *lot // where stored is, once it is parked; implies given
@@ -42,13 +47,16 @@ type fifo struct {
 
 func (q *fifo) push(h *held) {
 	q.pieces = append(q.pieces, h)
-	q.bytes += int64(len(h.stored)) + heldCost
+	if h.cost == 0 {
+		h.cost = int64(cap(h.stored)) + heldCost
+	}
+	q.bytes += h.cost
 }
 
 func (q *fifo) pop() *held {
 	h := q.pieces[0]
 	q.pieces[0], q.pieces = nil, q.pieces[1:]
-	q.bytes -= int64(len(h.stored)) + heldCost
+	q.bytes -= h.cost
 	return h
 }
 
@@ -88,6 +96,13 @@ func (c *Cache) Give(name piece.Name, stored []byte, worth Worth) { c.put(name, 
 func (c *Cache) put(name piece.Name, stored []byte, worth Worth, given bool) {
 	if len(stored) == 0 || len(stored) > piece.MaxStored {
 		return
+	}
+	if cap(stored) > 2*len(stored) { // a small piece in a link's buffer would crowd out many others
+		roomy := stored
+		stored = bytes.Clone(roomy)
+		if given {
+			piece.Recycle(roomy)
+		}
 	}
 	worth, key := min(worth, Share), name.Key()
 	c.mu.Lock()
