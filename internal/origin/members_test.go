@@ -52,8 +52,10 @@ func TestAFarmThatWasFormedWithoutPeersStillBoots(t *testing.T) {
 	r, ctx := newRig(t, 2), t.Context()
 	r.publish("rc", tinyImage)
 	must.Get(r.client(keys.Publisher).Tag(ctx, catalog.Tagging{Tag: "latest", Image: catalog.Ref{Name: "rc"}}, 0))
-	for _, s := range r.origins {
+	for _, s := range r.origins { // all first, or one would meet the other's new identity
 		s.stop()
+	}
+	for _, s := range r.origins {
 		path := filepath.Join(s.dir, "catalog.json")
 		facts := must.Get(statefile.Read[catalog.Facts](s.disk, path, 1))
 		old := catalog.Facts{Names: facts.Names, Tags: facts.Tags, Members: map[string]catalog.Member{s.peers[0]: 0, s.peers[1]: 0}}

@@ -130,8 +130,10 @@ func TestAnAnnouncedImageHasItsInheritedPlanReady(t *testing.T) {
 func TestDisagreementIsAnErrorThatRemovalSettles(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, 2)
+	r.origins[1].stop() // or it would hear of the name, and its store refuse it
 	r.origins[0].publishLocally("rc", randomImage(1, 1<<20))
 	r.origins[1].publishLocally("rc", randomImage(2, 1<<20))
+	r.origins[1].start()
 	h := r.joined(0)
 	eventually(t, "both answer in time", func() bool {
 		_, err := h.Resolve(t.Context(), catalog.Ref{Name: "rc"})

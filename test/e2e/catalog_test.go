@@ -325,5 +325,5 @@ func TestTheShortDigestPinsAnImage(t *testing.T) {
 	short := strings.Fields(strings.Split(o.run("images"), "\n")[1])[1]
 	o.run("attach old@" + short + " --vm pinned")
 	o.fails("attach old@000000000000 --vm other", 1, "has digest "+short)
-	o.fails("attach old@"+short[:6]+" --vm other", 1, "first 12")
+	o.fails("attach old@"+short[:6]+" --vm other", 2, "first 12")
 }

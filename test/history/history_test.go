@@ -7,6 +7,7 @@ import (
 	"encoding/json"
 	"errors"
 	"flag"
+	"fmt"
 	"maps"
 	"math/rand/v2"
 	"os"
@@ -89,7 +90,8 @@ func (f *farm) run(lanes ...func(context.Context) error) check.Verdict {
 	stop()
 	err = errors.Join(err, load.Wait())
 	if f.removals.Wait(); err == nil && !persist(f.collect) {
-		err = errors.New("gc does not work, although every fault has ended")
+		last := slices.DeleteFunc(slices.Clone(f.record.Commands), func(c check.Command) bool { return c.Verb != "gc" })
+		err = fmt.Errorf("gc does not work, although every fault has ended: %s", last[len(last)-1].Error)
 	}
 	if *harsh {
 		err = errors.Join(err, f.watchRest())

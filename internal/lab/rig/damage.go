@@ -34,7 +34,9 @@ func corrupt(dir string, seed uint64) error {
 	sizes, largest := map[string]int64{}, ""
 	var paths []string
 	err := filepath.WalkDir(dir, func(path string, entry fs.DirEntry, err error) error {
-		if err != nil || !entry.Type().IsRegular() {
+		if err == nil && entry.Name() == "reserve" { // its files may be the largest, and mean nothing
+			return fs.SkipDir
+		} else if err != nil || !entry.Type().IsRegular() {
 			return err
 		}
 		info, err := entry.Info()

@@ -62,7 +62,7 @@ func TestCorruptingOneOriginSparesTheOther(t *testing.T) {
 	_, err := r.Publish(t.Context(), "rc", "gen:16MiB")
 	must.Pass(t, err)
 	contents := func(m *rig.Machine) (all []byte) {
-		paths, _ := filepath.Glob(filepath.Join(m.Data, "*", "*"))
+		paths, _ := filepath.Glob(filepath.Join(m.Data, "[^r]*", "*")) // each has a reserve of its own
 		for _, path := range paths {
 			data, _ := os.ReadFile(path)
 			all = append(all, data...)

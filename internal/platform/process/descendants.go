@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strconv"
+	"strings"
 	"syscall"
 	"time"
 
@@ -18,6 +19,7 @@ const (
 	// killPatience is for a process to give back a large guest's memory. One that waits for a dead device never ends.
 	killPatience = 10 * time.Second
 	killPoll     = 5 * time.Millisecond
+	endingCgroup = "swarmboot-ending-"
 )
 
 // adoptOrphans keeps every process that we start, however indirectly, among our descendants.
@@ -91,7 +93,7 @@ func killByCgroup(pid int) error {
 	if err != nil {
 		return err
 	}
-	dir := filepath.Join(own, "swarmboot-ending-"+strconv.Itoa(pid))
+	dir := filepath.Join(own, endingCgroup+strconv.Itoa(pid))
 	if err := os.Mkdir(dir, 0o700); err != nil && !errors.Is(err, os.ErrExist) {
 		return fmt.Errorf("it belongs to another user, and the job's cgroup is not delegated: %w", err)
 	}
@@ -99,10 +101,33 @@ func killByCgroup(pid int) error {
 	if err == nil {
 		err = os.WriteFile(filepath.Join(dir, "cgroup.kill"), []byte("1"), 0)
 	}
-	for deadline := time.Now().Add(killPatience); errors.Is(os.Remove(dir), syscall.EBUSY) && err == nil && time.Now().Before(deadline); {
+	if err != nil {
+		_ = os.Remove(dir) // the caller tries again
+		return err
+	}
+	removeCgroup(dir)
+	return nil
+}
+
+// removeEndingCgroups clears up after a keeper that was killed in the middle of killByCgroup.
+func removeEndingCgroups() {
+	own, err := ownCgroup()
+	if err != nil {
+		return
+	}
+	entries, _ := os.ReadDir(own)
+	for _, entry := range entries {
+		if strings.HasPrefix(entry.Name(), endingCgroup) {
+			removeCgroup(filepath.Join(own, entry.Name()))
+		}
+	}
+}
+
+// removeCgroup waits for the processes in it to finish dying.
+func removeCgroup(dir string) {
+	for deadline := time.Now().Add(killPatience); errors.Is(os.Remove(dir), syscall.EBUSY) && time.Now().Before(deadline); {
 		time.Sleep(killPoll)
 	}
-	return err
 }
 
 // ownCgroup returns our folder in the hierarchy of version 2.

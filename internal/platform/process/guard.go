@@ -34,6 +34,7 @@ func guard(line *os.File) (code int) {
 	code = <-done
 	if code != 0 {
 		killDescendants(0, func() bool { return len(descendants(0)) > 0 })
+		removeEndingCgroups()
 	}
 	return code
 }
