@@ -3,6 +3,7 @@ package memory
 import (
 	"context"
 	"math"
+	"os"
 	"sync/atomic"
 	"time"
 
@@ -48,12 +49,14 @@ type Decoded interface {
 // usage is in bytes.
 type usage struct {
 	runtime            int64 // what Go holds, or soon may
-	machine, available int64
+	machine, available int64 // or those of a cgroup that is fuller
 }
 
 // NewKeeper returns a keeper that holds nothing yet.
 func NewKeeper(budget Budget) *Keeper {
-	return &Keeper{budget: budget, measure: measure, contended: pressure.Contended}
+	mounts, _ := procfs.GetMounts() // with no /proc, no limit is known
+	groups := limitedGroups(os.DirFS("/"), mounts)
+	return &Keeper{budget: budget, measure: func() usage { return measure(groups) }, contended: pressure.Contended}
 }
 
 // ExpectImage says how large the largest image is. No boot needs more than that kept ready.
@@ -127,7 +130,7 @@ func (k *Keeper) prepare(ctx context.Context, decoded Decoded) time.Duration {
 	return forOthers
 }
 
-func measure() usage {
+func measure(groups []limitedGroup) usage {
 	now := usage{runtime: goruntime.Footprint(), available: math.MaxInt64 / 2}
 	var info procfs.Meminfo
 	if proc, err := procfs.NewDefaultFS(); err == nil {
@@ -135,6 +138,9 @@ func measure() usage {
 	}
 	if info.MemAvailableBytes != nil && info.MemTotalBytes != nil { // with no /proc, the budget alone holds
 		now.machine, now.available = int64(*info.MemTotalBytes), int64(*info.MemAvailableBytes)
+	}
+	for _, group := range groups {
+		now = group.tighten(now)
 	}
 	return now
 }

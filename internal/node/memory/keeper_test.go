@@ -36,7 +36,7 @@ func TestDecodedPiecesGetWhatIsLeft(t *testing.T) {
 			t.Errorf("%+v: got %d", c, got)
 		}
 	}
-	if now := measure(); now.runtime <= 0 || now.available > now.machine {
+	if now := measure(nil); now.runtime <= 0 || now.available > now.machine {
 		t.Errorf("%+v", now)
 	}
 }
