@@ -127,9 +127,12 @@ func TestFastSourcesAndAHungDiskLeaveMemoryBounded(t *testing.T) {
 	t.Parallel()
 	f := newFarm(t, "gen:768MiB", rig.Config{Hosts: 1, NodeFlags: []string{"--memory=256MB"}})
 	host := f.Hosts[0]
-	disk := f.freezableCache(host)
+	hang := f.hangableCache(host)
 	f.up()
-	f.must(disk.freeze())
+	f.boot(f.Hosts, scan(64*mib)) // gives the disk something to read
+	f.must(f.Hosts.Stop(), f.Hosts.Start())
+	f.await(f.Hosts, 1)
+	hang()
 	f.boot(f.Hosts, scan(768*mib))
 	usage, err := host.Usage()
 	f.must(err)
