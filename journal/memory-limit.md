@@ -26,6 +26,11 @@ A disk's own 4 MiB was there so that a stalled disk could not hold up the others
 Now it takes many stalled connections to hold up a large request, and none can hold up one of 32 KiB. Only the last design was built. NBD's buffers and loans
 keep to the same part, so a crowded host copies a large reply that it would otherwise have lent.
 
+That first divided the budget by connections, so one disk with many took its neighbours' parts. It is now divided by disks, and a disk holds at
+most its share, or one request, of the pool ([N72](bugs/N72-connections-shrink-neighbours-share.md)). Requests too long for the budget go in parts
+([N106](bugs/N106-large-requests-exceed-memory.md)). Index pages and guests' read orders got parts of their own (N103, N104). The parts are still
+fixed fractions: one account for all of them was not built. Decoded pieces take what the measured heap leaves.
+
 Peak resident MiB while every disk is copied by `nbdcopy`, one run each on three cores.
 
 | Disks | Budget | efbb8a3 | Now, 200 MB image | Now, 1 GiB image |
