@@ -41,7 +41,19 @@ func (o *Origin) announce() {
 		o.catalog.Hear(o.visits.callers()...) // so that their attaches will write nothing
 	}
 	images := append(o.withPlans(newest(live, false)), newest(live, true)...)
-	o.roster.SetImages(images, removed, o.catalog.Hearsay())
+	o.roster.SetImages(images, append(removed, o.unreadable...), o.catalog.Hearsay())
+}
+
+// announceUnreadable has the hosts release removed names whose digests are lost. A host then says so even if it has a VM
+// on the image, but that statement lists the VM's digest, which gc keeps with or without a record.
+func (o *Origin) announceUnreadable(names []string) {
+	o.announcing.Lock()
+	o.unreadable = nil
+	for _, name := range names {
+		o.unreadable = append(o.unreadable, store.Record{Name: name})
+	}
+	o.announcing.Unlock()
+	o.announce()
 }
 
 // newest returns the commits to announce, or the releases. They are counted apart, so that no number of commits hides a release.

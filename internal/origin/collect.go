@@ -75,9 +75,15 @@ func (o *Origin) plan(ctx context.Context, q catalog.Quorum, c originapi.Collect
 	}
 	for began := time.Now(); ; retry.Sleep(ctx, releasePatience/100) {
 		unreadable, listErr := o.store.UnreadableRemoved() // before the meeting, which makes the hosts' claims final
+		lost := slices.Sorted(maps.Keys(unreadable))
+		o.announceUnreadable(lost)
 		plan, spares, err := o.catalog.Collectable(ctx, q, c.Assume)
 		err = errors.Join(err, listErr)
-		plan.Free = append(plan.Free, o.catalog.Unclaimed(slices.Collect(maps.Keys(unreadable)))...)
+		released := o.catalog.Unclaimed(slices.Clone(lost))
+		if len(released) < len(lost) && err == nil && time.Since(began) < releasePatience && ctx.Err() == nil {
+			continue
+		}
+		plan.Free = append(plan.Free, released...)
 		plan.Named = o.catalog.Unrecorded()
 		up, expected, firm := o.visits.up(), map[string]bool{}, map[string]bool{}
 		for i, spare := range spares {

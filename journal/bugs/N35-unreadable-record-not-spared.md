@@ -22,5 +22,11 @@ A removed image's unreadable record was skipped without a word.
 
 ## Cost
 
-Hosts release only what an origin lists, so with no sound record on any origin the operator may have to delete the file. The message
-says so.
+`gc` is refused for as long as such a record is unreadable and a host that may use it is down.
+
+## What went wrong with the first fix
+
+Hosts release only what an origin lists, and an origin did not list a record that it could not read. So once the other origin had
+freed the image, every `gc` failed until someone deleted the file. The history check found that, with seed 426781912. `gc` now lists
+the bare name. A host releases it even under a VM, but the same statement names the VM's digest, which `gc` keeps.
+`TestADamagedRecordOfARemovedImageStopsNoGCAndKeepsItsVMsData` failed before that.

@@ -68,7 +68,7 @@ func (c *collection) checkReadable(images recordFiles, plan Plan) error {
 	removed, err := c.UnreadableRemoved()
 	for name, err := range removed {
 		if !slices.Contains(plan.Free, name) {
-			return refusal("the removed image "+name+", on which a VM may stand", "restore its record or, if no host has a VM on it, delete that file", err)
+			return refusal("the removed image "+name+", on which a VM may stand", "start or forget the hosts that are down, or restore its record", err)
 		}
 		c.report.Images = append(c.report.Images, name)
 	}
