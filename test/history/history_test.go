@@ -93,7 +93,7 @@ func (f *farm) run(lanes ...func(context.Context) error) check.Verdict {
 		last := slices.DeleteFunc(slices.Clone(f.record.Commands), func(c check.Command) bool { return c.Verb != "gc" })
 		err = fmt.Errorf("gc does not work, although every fault has ended: %s", last[len(last)-1].Error)
 	}
-	if *harsh {
+	if f.steady {
 		err = errors.Join(err, f.watchRest())
 	}
 	for _, m := range slices.Concat(f.hosts, f.origins) { // one at a time, since each takes memory

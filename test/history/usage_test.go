@@ -7,6 +7,7 @@ import (
 	"math"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -34,32 +35,39 @@ func (f *farm) watchUsage(ctx context.Context) error {
 	return nil
 }
 
-func (m *machine) sample() (check.Usage, error) {
+func (m *machine) descriptors() (targets []string, err error) {
 	process, err := procfs.NewProc(m.PID())
 	if err != nil {
-		return check.Usage{}, err
+		return nil, err
 	}
+	return process.FileDescriptorTargets()
+}
+
+func (m *machine) sample() (check.Usage, error) {
 	var limited []string
 	m.farm.locked(func() { limited = slices.Clone(m.limited) })
 	usage, usageErr := m.Usage()
-	targets, err := process.FileDescriptorTargets()
+	targets, err := m.descriptors()
 	return check.Usage{RSS: usage.RSS, Descriptors: countDescriptors(targets, m.Data, limited)}, errors.Join(err, usageErr)
 }
 
-// watchRest notes the least memory that a steady origin has in the first seconds without load.
+// watchRest notes the least memory and descriptors that a steady origin has in the first seconds without load.
 func (f *farm) watchRest() error {
-	const seconds = 15 // the last boots' plans are compiled first
-	m, least := f.origins[0], int64(math.MaxInt64)
+	const seconds = 25 // the last boots' plans are compiled first, and a pack stays open for some time after its last read
+	m, least, fewest := f.origins[0], int64(math.MaxInt64), math.MaxInt
 	for range seconds {
 		time.Sleep(time.Second)
 		usage, err := m.Usage()
-		if err != nil {
+		targets, listErr := m.descriptors()
+		if err := errors.Join(err, listErr); err != nil {
 			return err
 		}
-		least = min(least, usage.RSS)
+		least, fewest = min(least, usage.RSS), min(fewest, len(targets))
 	}
-	f.record.Rested = map[string]int64{m.Name: least}
-	f.t.Logf("%s, at rest: %d bytes", m.Name, least)
+	if f.record.RestedFiles = map[string]int{m.Name: fewest}; *harsh {
+		f.record.Rested = map[string]int64{m.Name: least}
+	}
+	f.t.Logf("%s, at rest: %d bytes and %d descriptors", m.Name, least, fewest)
 	return nil
 }
 
@@ -67,9 +75,16 @@ func (f *farm) watchRest() error {
 const limitedSegments = 64
 
 // countDescriptors counts all but the segments of the limited disks that the test has attached, once each and up to limitedSegments a disk.
-// A sound node has that many open, or none, by the luck of which guests are running.
+// A sound node has that many open, or none, by the luck of which guests are running. It also leaves out one descriptor for each
+// pack that exists, since those follow the last seconds' reads. They count at rest.
 func countDescriptors(targets []string, data string, limited []string) int {
-	count := len(targets)
+	packs := map[string]bool{}
+	for _, target := range targets {
+		if filepath.Dir(target) == filepath.Join(data, "packs") && !strings.HasSuffix(target, " (deleted)") {
+			packs[target] = true
+		}
+	}
+	count := len(targets) - len(packs)
 	for _, vm := range limited {
 		segments := map[string]bool{}
 		for _, target := range targets {
@@ -82,15 +97,15 @@ func countDescriptors(targets []string, data string, limited []string) int {
 	return count
 }
 
-func TestOnlyALimitedDisksOwnSegmentsGoUncounted(t *testing.T) {
+func TestOnlyPacksAndALimitedDisksOwnSegmentsGoUncounted(t *testing.T) {
 	var targets []string
 	for n := range limitedSegments {
 		targets = append(targets, fmt.Sprintf("/d/vms/full/overlay/%d.log", n))
 	}
-	targets = append(targets, "/d/vms/a/overlay/1.log")
+	targets = append(targets, "/d/vms/a/overlay/1.log", "/d/packs/1")
 	for i, counted := range []string{
 		"/d/vms/a/overlay/1.log", "/d/vms/a/overlay/2.log (deleted)", "/d/vms/a/overlay/mark", "/d/vms/full/overlay/64.log",
-		"/d/vms/unlimited/overlay/1.log", "/d/vms/.gone-a/overlay/1.log", "/d/cache/1.log", "socket:[1]",
+		"/d/vms/unlimited/overlay/1.log", "/d/vms/.gone-a/overlay/1.log", "/d/cache/1.log", "socket:[1]", "/d/packs/1", "/d/packs/2 (deleted)",
 	} {
 		targets = append(targets, counted)
 		if count := countDescriptors(targets, "/d", []string{"a", "full"}); count != i+1 {

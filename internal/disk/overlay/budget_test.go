@@ -174,7 +174,7 @@ func TestAGuestWaitsOutAMomentWithoutDescriptors(t *testing.T) {
 		d := opened(t, vfs.Retrying(disk, vfs.AwaitDescriptor), newPolicy(0))
 		for _, step := range []func() error{func() error { return d.WriteAt([]byte{1}, 0) }, d.Flush} {
 			disk.limit.Store(0)
-			time.AfterFunc(5*time.Second, func() { disk.limit.Store(100) })
+			time.AfterFunc(9900*time.Millisecond, func() { disk.limit.Store(100) }) // just within the 10 s
 			must.Pass(t, step())
 		}
 		must.Pass(t, d.Close())

@@ -121,6 +121,9 @@ func (c *checker) usage() {
 		if rested := c.Rested[machine]; float64(rested) > growth*float64(lull)+spareBytes {
 			c.violate(FlatUsage, "%s rests at %d bytes, and once needed only %d", machine, rested, lull)
 		}
+		if rested := c.RestedFiles[machine]; float64(rested) > growth*float64(early.Descriptors)+spareDescriptors {
+			c.violate(FlatUsage, "%s rests with %d descriptors, and needed only %d beside its packs under load", machine, rested, early.Descriptors)
+		}
 		if float64(late.RSS) > growth*float64(early.RSS)+spareBytes ||
 			float64(late.Descriptors) > growth*float64(early.Descriptors)+spareDescriptors {
 			c.violate(FlatUsage, "%s grew from %+v to %+v", machine, early, late)

@@ -85,6 +85,11 @@ func TestRules(t *testing.T) {
 		r.Rested = map[string]int64{"h0": rss}
 		return r
 	}
+	restedFiles := func(count int) Record {
+		r := usage(Usage{100 << 20, 50})
+		r.RestedFiles = map[string]int{"h0": count}
+		return r
+	}
 	burdened := func(r Record, kind, victim string) Record {
 		r.Burdens = []Fault{{at(0, 10), kind, []string{victim}}}
 		return r
@@ -209,6 +214,8 @@ func TestRules(t *testing.T) {
 		{"bursts that are given back", "", rested(110<<20, 110<<20)},
 		{"bursts that grow", FlatUsage, rested(500<<20, 110<<20)},
 		{"bursts that are kept", FlatUsage, rested(110<<20, 140<<20)},
+		{"packs that are closed at rest", "", restedFiles(50)},
+		{"packs that stay open", FlatUsage, restedFiles(80)},
 		{"flat usage", "", usage(Usage{110 << 20, 55})},
 		{"growing memory", FlatUsage, usage(Usage{140 << 20, 50})},
 		{"growing descriptors", FlatUsage, usage(Usage{100 << 20, 80})},

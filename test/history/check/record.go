@@ -27,6 +27,7 @@ type Record struct {
 	Stores         []Store
 	Usage          map[string][]Usage // of machines that never restarted, at even intervals
 	Rested         map[string]int64   // the memory, once the load had ended, of those that kept compiling plans for a huge image
+	RestedFiles    map[string]int     // all the descriptors, once the load had ended, of those whose Usage leaves out open packs
 }
 
 // Fault lasts from just before the damage until the machines serve again.
