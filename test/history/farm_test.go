@@ -1,6 +1,7 @@
 package history
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -48,6 +49,7 @@ func patience() time.Duration {
 type setup struct {
 	seed         uint64
 	hosts        int
+	rack         int // hosts in each; 0 is 4
 	bin, planted string
 	plant        string // the planted bug, if any
 	falseData    bool   // the origins lie about the images' data, from start to end
@@ -96,7 +98,7 @@ type machine struct {
 }
 
 func newFarm(t *testing.T, s setup) *farm {
-	config := rig.Config{Bin: s.bin, Hosts: s.hosts + 2, RackSize: 4, Namespaces: s.network, Logs: *logs}
+	config := rig.Config{Bin: s.bin, Hosts: s.hosts + 2, RackSize: cmp.Or(s.rack, 4), Namespaces: s.network, Logs: *logs}
 	if s.network {
 		config.HostMbit, config.OriginMbit = hostMbit, originMbit
 	}

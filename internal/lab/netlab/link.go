@@ -20,6 +20,11 @@ func (n *Network) Shape(machine int, mbit float64) error {
 		feed(n.onRouter("tc", "-batch", "-"), "qdisc replace dev "+port(machine)+" root "+qdisc))
 }
 
+// Choke limits only what a machine receives, with a queue so short that its pings stay prompt. Shape undoes it.
+func (n *Network) Choke(machine int, mbit float64) error {
+	return feed(n.onRouter("tc", "-batch", "-"), fmt.Sprintf("qdisc replace dev %s root tbf rate %.0fbit burst 16k latency 20ms", port(machine), mbit*1e6))
+}
+
 // Drop silently loses every packet from one of these machines to one of those.
 func (n *Network) Drop(from, to []int) error {
 	n.mu.Lock()

@@ -102,6 +102,13 @@ func (g Group) Slow(mbit float64) error {
 	})
 }
 
+// Choke is Slow for only what the machines receive, with a short queue.
+func (g Group) Choke(mbit float64) error {
+	return g.onNetwork(func(r *Rig) error {
+		return g.Each(func(m *Machine) error { return r.network.Choke(m.number, mbit) })
+	})
+}
+
 // Heal ends every cut from or to these machines, and gives their links their normal rates.
 func (g Group) Heal() error {
 	return g.onNetwork(func(r *Rig) error {

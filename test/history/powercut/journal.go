@@ -49,6 +49,7 @@ func Install() {
 		}
 		boot, _ := os.ReadFile(path + bootSuffix) // absent until the first power loss
 		vfs.OS = &journal{FS: vfs.OS, boot: string(boot), out: gob.NewEncoder(file), room: room{marker: path + fullSuffix}}
+		vfs.OS = sickly{vfs.OS, path}
 	}
 }
 
