@@ -1,0 +1,33 @@
+# X39: a soak could fail on an origin's descriptors with no leak
+
+## Who found it
+
+A model, in [the fourth check](../fourth-check.md). Another, which wrote none of the changes below, judged them.
+
+## Cause
+
+An origin keeps a pack open for 10 s after a read, so 12 to 23 of its descriptors follow the last seconds' load. The rule allowed the
+median to grow by 16.
+
+## Fix
+
+The test was wrong. Under load it leaves out one descriptor for each pack that exists. A second one, or one of a deleted pack, counts.
+Every soak then ends with 25 s of rest, in which all descriptors count, and must come within the same bound of the early median without
+packs. So packs that are never closed fail it.
+
+## Test
+
+`TestOnlyPacksAndALimitedDisksOwnSegmentsGoUncounted`, and "packs that stay open" in `TestRules`.
+
+## Cost
+
+25 s for each soak. Packs that pile up only under load, and close at rest, go unseen; the store bounds them at 256.
+
+## The earlier changes
+
+| Change | Verdict |
+|---|---|
+| 588104b judged memory only at rest | Looser. ece740c restored the medians and kept the new rule too |
+| 5408fcd left out all overlays' segments | Looser. 565061b leaves out only 64 for each attached disk with a limit, and two planted leaks fail it. That is enough |
+| de56fbf has a liar spoil the marks in a committed piece | The test was wrong: it took its own lie for a leak. `TestALiarIsBlamedOnlyForLeaks` shows that real leaks still fail |
+| The check could fail by [X11](X11-killed-gc-spares-freed-image.md) | The system was wrong. The rule was never changed |

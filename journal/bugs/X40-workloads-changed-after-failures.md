@@ -1,0 +1,21 @@
+# X40: tests' workloads were changed after failures
+
+## Who found it
+
+Known from the git history. A model that made none of the changes judged them.
+
+## Verdict
+
+| Change | What was wrong | Why |
+|---|---|---|
+| `TestStorms` gained `--placed` (8ac00a9) | The test | It counted the earlier release's placement as the storm's traffic. It also gained an assertion |
+| `TestWatchingAStorm` starts origins first (346fd0a) | **The system** | An origin takes all of an older host's first report for the past, so reads since its own start go uncounted. This is part of X14 |
+| `TestWarming` lost a rate cap (98a28b2) | The test | It wanted a host to warm at 1 KB/s, and `--background-rate` is meant to cap warming. The assertions are the same |
+| `starved-farm` got slow origins (c8bb830) | The system | Patience no longer grew where only hosts were slow. 0e217b0 replaced that mechanism and the scenario, and `TestAStarvedFarmAddsNothingToItsOwnLoad` tests the outcome |
+| The gate's tests use a fake clock (b078f73) | The test | A turn of 0.5 s is the design, and a starved test client overran it. The new tests cover more |
+
+## What is open
+
+The uncounted reads. `TestWatchingAStorm` met them only by a race, so its old order is not restored. The script
+`x40-origin-misses-an-older-hosts-reads.sh` shows them every time. A report has only totals since the node's start, so a cure needs the
+node to say what it had counted when it lost the origin.
