@@ -80,7 +80,7 @@ With a fifth of that think time the cores were saturated, which promise 4 excuse
 **565061b's count of descriptors is as strict** as both earlier ones. It counts all that the last one did, and more. What the first one counted beyond that is at most 64 files for each limited disk while it is attached, which cannot grow.
 
 **An origin's count can still fail with no leak.** Its medians by quarter ran from 41 to 69 in the harsh runs, and a second quarter of 41 would allow only 57. They are 12 to 23 packs, each open for 10 s, and 23 to 31 sockets, and both follow
-the load. At rest the origin had 16 to 20 descriptors, and it never showed one of a deleted file. No run here failed so. Comparing counts at rest, before and after the load, would be steadier.
+the load. At rest the origin had 16 to 20 descriptors, and it never showed one of a deleted file. No run here failed so. Comparing counts at rest, before and after the load, would be steadier. *(Since changed: see [X39](bugs/X39-descriptor-count-follows-load.md).)*
 
 **93ae3ba's excuse has good cause.** A disk that is full before an origin first serves from it has no room for a reserve, or for a removal. It is wider than it needs to be, since it excuses any command that blames any disk
 while that lasts. It needs a wipe and a full disk to meet within a fraction of a second, so it hides little.

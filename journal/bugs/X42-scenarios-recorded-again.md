@@ -26,7 +26,7 @@ It found none of N1 to N146. `TestPromisesHoldThroughMishaps` stages the kinds o
 | Failed write-back | Fails promise 5 (N1) |
 | Torn backup | Fails promise 6 (N15) |
 | Release into a new store | Fails promise 6 (N26) |
-| Slow host and dead origin | Fails promise 4 in about one run of three (N71) |
+| Slow host and dead origin | Fails promise 4 in 2 runs of 7 (N71) |
 | Failing cache; hanging or failing store | Passes |
 | Restarts under deep queues | Passes, although that release has N13 |
 
