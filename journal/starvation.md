@@ -189,7 +189,7 @@ Two things bought nothing in any farm, and are gone: a peer's word that it is st
 One rule did harm. A silent link's path was tested with a second ping, whose pong then passed for the next ping's, so a full link seemed quick. It is now tested with a message that gets no answer.
 A host at 2 Mb/s took each piece from the origins 1.38 times, and now 1.16, and its worst read went from 53 to 28 s.
 
-## A relay no longer tells of queues
+## One relay no longer tells of queues
 
-The waits that relayed pieces carry were dropped from the estimate of an origin's queue, since a slow relay inflates them
-([N71](bugs/N71-slow-host-delays-others.md)).
+The waits that relayed pieces carry count only as far as most relays agree, since a slow one inflates them
+([N71](bugs/N71-slow-host-delays-others.md), [N213](bugs/N213-full-origins-send-second-copies.md)).

@@ -26,7 +26,7 @@ off no deadline.
 
 ## Test
 
-The scenario `relays-tell-nothing-of-queues`. It has the script of `relays-tell-of-queues`, which recorded the fault as a rule, so
+The scenario `one-relay-tells-nothing-of-queues`. It has the script that recorded the fault as a rule, so
 it fails on 352526e. `relays-wait-for-origins` now learns of the queues from the origins themselves, and has the same outcome.
 
 ## Cost
@@ -39,3 +39,9 @@ each piece 1.000 times, and the worst read while origins pause in turn went from
 Leaving out only the word of the peer that a fetch waits for is too little, since a healthy delegate passes on a slow root's
 figure. A median of the reports fails when the slow host is the only one that has to ask. A simulated test did not fail on the old
 code, because the simulator slows both directions of a link, and such a host is soon suspected.
+
+## What went wrong with the first fix
+
+It believed no relay at all, and so full origins sent each piece three times ([N213](N213-full-origins-send-second-copies.md)). A host
+now believes what most of its relays say, if they are more than may have failed. The case then gives a worst read of 0.87 s. So does
+one with three slow hosts of 30 in three racks, where 352526e had 31 late reads.

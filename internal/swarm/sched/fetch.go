@@ -169,6 +169,9 @@ func (s *Scheduler) timed(f *fetch, a ask, m *wire.Message) {
 	if f.demanded() { // prefetch is held back on purpose
 		s.noteQueue(a.peer, min(queued+m.Time, s.now-f.demandedAt))
 	}
+	if f.demanded() && !a.peer.origin && m.Origin > 0 && len(s.peers.origins) > 0 {
+		s.nthOrigin(f, 0).heard.add(a.peer.number, min(m.Origin, s.now-f.demandedAt), s.now)
+	}
 }
 
 func (s *Scheduler) reason(f *fetch) Reason {

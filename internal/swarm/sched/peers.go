@@ -32,7 +32,8 @@ type peer struct {
 	lastUsed                       time.Duration // when it last had an open request
 	lastHeard, lastPiece, testedAt time.Duration
 	path                           pace.Path
-	queue                          queue // if it is an origin
+	queue                          queue   // if it is an origin
+	heard                          hearsay // likewise
 
 	health
 }

@@ -16,7 +16,6 @@ const queueMemory = 2 * readDeadline
 const copyWeight = 8
 
 // queue has this host's own recent waits at an origin. Each wait is longer and older than the next.
-// A relay's word does not count: one with a slow link would put off the very request that goes round it.
 type queue []waited
 
 type waited struct{ wait, at time.Duration }
@@ -31,7 +30,7 @@ func (s *Scheduler) noteQueue(p *peer, wait time.Duration) {
 
 // queueAt is how long a guest's piece may now wait at an origin. One that has long been silent is not taken to be busy for that long.
 func (s *Scheduler) queueAt(p *peer) time.Duration {
-	wait := min(s.lag(p), readDeadline)
+	wait := max(min(s.lag(p), readDeadline), p.heard.queue(max(1, len(s.view.Row())/10), s.now))
 	if i := slices.IndexFunc(p.queue, func(w waited) bool { return s.now-w.at <= queueMemory }); i >= 0 {
 		return max(wait, p.queue[i].wait)
 	}
