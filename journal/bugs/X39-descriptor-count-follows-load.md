@@ -23,6 +23,12 @@ packs. So packs that are never closed fail it.
 
 25 s for each soak. Packs that pile up only under load, and close at rest, go unseen; the store bounds them at 256.
 
+## Runs
+
+In two soaks of under 4 minutes on 3 shared cores, the origin's medians were 35 to 40, and it rested with 36. The shorter one (seed 1071113812)
+**failed the rule for memory**, which is unchanged: a host with a budget of 256 MiB went from 137 to 212 MB. In the other, that host was
+level at 209 to 213 MB from its second quarter, so it was probably still filling its budget. No longer soak has been run since.
+
 ## The earlier changes
 
 | Change | Verdict |
