@@ -62,6 +62,11 @@ func (c *verifyCommand) Run(e *env) error {
 	}
 	images, err := st.Images()
 	result.Images = len(images)
+	for _, damage := range found { // removed, or with no sound record
+		if !slices.ContainsFunc(images, func(r store.Record) bool { return r.Name == damage.Name }) {
+			result.Images++
+		}
+	}
 	return errors.Join(failures, err, e.print(result, func(w io.Writer) {
 		for _, image := range result.Damaged {
 			fmt.Fprintf(w, "%s: %s", image.Name, image.Reason)
