@@ -40,8 +40,8 @@ Left: a loss of a few percent of a share can go unnoticed.
 ## Trouble
 
 An ended VM stays in trouble for an hour, since `run` detaches at once and people come to look later. `racks.json` gains optional
-fields for hostnames and troubles, and keeps its version, because either release can read the other's. Healthy VMs are not saved,
-or the file would be rewritten every second of a storm.
+fields for hostnames and troubles, and keeps its version, because either release can read the other's. Healthy VMs' figures are not saved,
+or the file would be rewritten for as long as any guest reads. Their names and images are ([N130](bugs/N130-down-hosts-disks-forgotten.md)).
 
 Left: if an origin and a node go down together, the boots on that node are forgotten.
 

@@ -16,7 +16,7 @@ groups:
         for: 2m
         labels: {severity: critical}
         annotations:
-          summary: Origin {{ $labels.instance }} refuses tags, or has trouble with its disk or a caller's key. `swarmboot farm` says which.
+          summary: Origin {{ $labels.instance }} refuses tags, cannot reach or agree with another, or has trouble with its disk or a caller's key. `swarmboot farm` says which.
       - alert: SwarmbootOriginDiskLow
         expr: swarmboot_origin_disk_free_bytes < clamp_min(swarmboot_origin_store_bytes / 10, 30e9)
         for: 10m

@@ -65,8 +65,12 @@ func printImages(e *env, all originapi.Overview) error {
 			} else if l.Unfinished {
 				l.Tags = []string{"(unfinished)"}
 			}
-			fmt.Fprintf(table, "%s\t%.12s\t%s\t%s\t%d/%d\t%d\t%s\n", l.Name, l.Digest, humanize.Bytes(uint64(l.Size)),
-				l.Published.Local().Format(time.DateTime), len(l.Origins), all.Origins, len(l.Hosts), cmp.Or(strings.Join(l.Tags, ","), "-"))
+			holders := fmt.Sprint(len(l.Origins))
+			if len(l.Unsure) > 0 {
+				holders += fmt.Sprint("-", len(l.Origins)+len(l.Unsure))
+			}
+			fmt.Fprintf(table, "%s\t%.12s\t%s\t%s\t%s/%d\t%d\t%s\n", l.Name, l.Digest, humanize.Bytes(uint64(l.Size)),
+				l.Published.Local().Format(time.DateTime), holders, all.Origins, len(l.Hosts), cmp.Or(strings.Join(l.Tags, ","), "-"))
 		}
 		table.Flush()
 	})

@@ -91,7 +91,7 @@ func TestBadAttachesLeaveNothingBehind(t *testing.T) {
 		}
 	}
 	for folder, want := range map[string]int{"vms": 2, socketFolder: 2} { // vms also has its mark
-		if entries := must.Get(os.ReadDir(h.node.path(folder))); len(entries) != want {
+		if entries := h.node.entries(folder); len(entries) != want {
 			t.Errorf("%s holds %v", folder, entries)
 		}
 	}

@@ -33,15 +33,17 @@ type boot struct {
 	// id is "" unless the node has seen the disk from its start. Half a boot is no profile.
 	id string
 
-	index  *index.Index
-	base   *meteredBase
-	reads  *readStats
-	guest  *prefetch.Guest // nil for a kept disk
-	since  time.Time       // when the node began to serve the disk
-	commit commitReads
+	index   *index.Index
+	base    *meteredBase
+	reads   *readStats
+	guest   *prefetch.Guest // nil for a kept disk
+	since   time.Time       // when the node began to serve the disk
+	commit  commitReads
+	rereads rereads
 
 	mu    sync.Mutex
 	timer bootTimer
+	stall time.Duration // the longest for which the node was paused or down
 
 	stopWatching func() // returns once watch has
 	release      func()
@@ -66,21 +68,18 @@ func (n *Node) newBoot(record records.VM, image originapi.Image, fresh bool) *bo
 		b.guest = use.prefetch.Guest()
 		touched = func(e index.Entry) {
 			if !b.commit.reading() {
+				b.rereads.touched(e.Offset) // first, so that the piece never counts as new
 				b.guest.Touched(e)
 			}
 		}
 	}
 	b.base = &meteredBase{Disk: imagedisk.New(waitedFor{n.swarm, n.calm}, n.decoded, use.index, touched)}
-	b.timer = bootTimer{attached: record.Attached, quiet: cmp.Or(n.config.Quiet, defaultQuiet)}
+	b.timer = bootTimer{attached: record.Since(), quiet: cmp.Or(n.config.Quiet, defaultQuiet)}
 	if fresh {
 		b.id = profile.NewBootID(time.Now())
-		b.timer.Phase, b.timer.early = records.Reading, int(min(earlyPieces, record.ImageSize>>24))
+		b.timer.begin(record.ImageSize)
 	} else {
-		b.timer.Boot = n.folders.LoadBoot(record.Name)
-		b.timer.before = b.timer.Pieces
-		if b.guest == nil || time.Since(record.Attached.Add(b.timer.Took)) > maxOutage {
-			b.timer.Phase = records.Over
-		}
+		b.goOn(n.folders.LoadBoot(record.Name))
 	}
 	if start := b.timer; start.Phase != records.Over {
 		ctx, cancel := context.WithCancel(n.ctx)
@@ -107,7 +106,9 @@ func (b *boot) progress() progress {
 		return progress{}
 	}
 	waited := b.base.lastWait()
-	return progress{b.guest.Pieces(), later(b.guest.LastNewPiece(), waited), !waited.IsZero(), later(b.since, b.pauses.Last().To)}
+	pieces := b.guest.Pieces()
+	pieces = max(0, pieces-int(b.rereads.count.Load()))
+	return progress{pieces, later(b.guest.LastNewPiece(), waited), !waited.IsZero(), later(b.since, b.pauses.Last().To)}
 }
 
 func later(a, b time.Time) time.Time {
@@ -143,7 +144,7 @@ func (b *boot) watch(ctx context.Context, saved records.Boot, quiet time.Duratio
 				b.log.Info("booted", "vm", b.record.Name, "image", b.record.Image, "took", now.Took)
 			}
 			saved = now
-			_ = b.folders.SaveBoot(b.record.Name, now) // only a figure depends on it
+			b.save(now)
 		}
 		owed := now.Pieces
 		if now.Phase == records.Over {
@@ -169,10 +170,19 @@ func (b *boot) watch(ctx context.Context, saved records.Boot, quiet time.Duratio
 func (b *boot) fill(out *originapi.VM) {
 	b.reads.fill(out)
 	b.base.fill(out)
+	if out.Reads > 0 {
+		b.noteStall(b.pauses.LongestSince(b.since))
+	}
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	out.Boot, out.Booting = b.timer.read(b.progress())
-	out.Copy, out.WaitNode = b.timer.Copy, b.pauses.Between(b.since, b.record.Attached.Add(out.Boot))
+	out.Copy, out.WaitNode = b.timer.Copy, b.stall
+}
+
+func (b *boot) noteStall(length time.Duration) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.stall = max(b.stall, length)
 }
 
 // lastHandIn notes the boot as it is now, and returns a call that hands it in, even after close.

@@ -36,6 +36,11 @@ type bootTimer struct {
 	before   int // pieces read before the node restarted
 }
 
+// begin is for a guest that has read nothing yet.
+func (t *bootTimer) begin(imageSize int64) {
+	t.Phase, t.early = records.Reading, int(min(earlyPieces, imageSize>>24))
+}
+
 func (t *bootTimer) advance(now time.Time, p progress) {
 	pieces, long := t.before+p.pieces, longQuiets*t.quiet
 	still := func(since time.Time) time.Duration { return min(now.Sub(since), now.Sub(p.heard)) }

@@ -1,7 +1,6 @@
 package node
 
 import (
-	"os"
 	"testing"
 	"time"
 
@@ -32,7 +31,7 @@ func TestDetachSparesAConnectedDiskAndCanBeRepeated(t *testing.T) {
 		t.Error("the client still reads")
 	}
 	for folder, want := range map[string]int{"vms": 1, socketFolder: 0} { // vms has its mark
-		if entries := must.Get(os.ReadDir(h.node.path(folder))); len(entries) != want {
+		if entries := h.node.entries(folder); len(entries) != want {
 			t.Errorf("%s holds %v", folder, entries)
 		}
 	}

@@ -9,9 +9,6 @@ import (
 	"swarmboot/internal/origin/originapi"
 )
 
-// detachedLife is how long reports repeat a detached VM's last figures: an origin looks only at the latest report.
-const detachedLife = 10 * time.Second
-
 // endingAs returns a copy of the VM that tells the origins why it went, if it is withdrawn.
 func (v *vm) endingAs(outcome originapi.Outcome) *vm {
 	ending := *v
@@ -32,29 +29,21 @@ func outcomeOf(d nodeapi.Detach, inUse bool) originapi.Outcome {
 	}
 }
 
+// detachedVMs has the last figures of the latest VMs to go. Each origin is sent those that it has not heard.
 type detachedVMs struct {
 	mu  sync.Mutex
-	vms []originapi.VM // oldest first
-	at  []time.Time    // parallels vms
+	vms []originapi.VM // oldest first. Reports share it, so no entry ever changes
 }
 
 func (d *detachedVMs) add(vm originapi.VM, outcome originapi.Outcome) {
-	vm.Outcome = outcome
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	d.vms, d.at = append(d.vms, vm), append(d.at, time.Now())
-	d.trim()
+	vm.Outcome, vm.Withdrawn = outcome, time.Now()
+	d.vms = append(d.vms[max(0, len(d.vms)+1-maxVMs):], vm)
 }
 
 func (d *detachedVMs) list() []originapi.VM {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	d.trim()
-	return slices.Clone(d.vms)
-}
-
-func (d *detachedVMs) trim() {
-	for len(d.vms) > maxVMs || len(d.vms) > 0 && time.Since(d.at[0]) > detachedLife {
-		d.vms, d.at = d.vms[1:], d.at[1:]
-	}
+	return slices.Clip(d.vms)
 }

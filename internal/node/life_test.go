@@ -248,7 +248,7 @@ func (r *trial) look() (disk nodeapi.Disk, seen view) {
 	must.Do(r.node.catchUp("vm"))
 	vms := r.node.allVMs()
 	if len(vms) == 0 {
-		if left := must.Get(os.ReadDir(r.node.path("vms"))); len(left) != 1 || left[0].Name() != ".mark" {
+		if left := r.node.entries("vms"); len(left) != 1 || left[0] != ".mark" {
 			r.farm.Fatalf("a deleted disk left %v", left)
 		}
 		return disk, view{job: -1}

@@ -145,7 +145,8 @@ func (n *Node) describe(v *vm) nodeapi.Disk {
 
 func (v *vm) activity() originapi.VM {
 	r := v.record
-	out := originapi.VM{Name: r.Name, Image: r.Image, Digest: r.Digest, Attached: r.Attached, Kept: r.Kept, Tag: r.Tag, Refused: v.refused != nil && !v.detaching()}
+	out := originapi.VM{Name: r.Name, Image: r.Image, Digest: r.Digest, Attached: r.Attached, Resumed: r.Resumed, Kept: r.Kept, Tag: r.Tag,
+		Refused: v.refused != nil && !v.detaching()}
 	if v.boot != nil {
 		v.boot.fill(&out)
 	}

@@ -7,6 +7,7 @@ import (
 	"net"
 	"os"
 	"sync"
+	"time"
 
 	"swarmboot/internal/disk/device"
 	"swarmboot/internal/disk/overlay"
@@ -14,6 +15,7 @@ import (
 	"swarmboot/internal/node/nodeapi"
 	"swarmboot/internal/node/records"
 	"swarmboot/internal/origin/originapi"
+	"swarmboot/internal/platform/health"
 	"swarmboot/internal/platform/process"
 	"swarmboot/internal/platform/vfs"
 )
@@ -101,11 +103,19 @@ func (n *Node) refuse(record records.VM, cause error) *vm {
 	return v
 }
 
-// restoreVMs serves what findVMs found.
-func (n *Node) restoreVMs() {
+// restoreVMs serves what findVMs found, and notes how long each guest has done without its node.
+func (n *Node) restoreVMs(heartbeat health.Heartbeat) {
+	lastRan, known := heartbeat.Last()
 	var all sync.WaitGroup
 	for _, v := range n.allVMs() {
-		all.Go(func() { n.setVM(v.record.Name, n.restore(v)) })
+		all.Go(func() {
+			hadGuest := len(v.clients.List()) > 0
+			v := n.restore(v)
+			if known && hadGuest && v.boot != nil {
+				v.boot.noteStall(time.Since(later(lastRan, v.record.Since())))
+			}
+			n.setVM(v.record.Name, v)
+		})
 	}
 	all.Wait()
 }

@@ -245,9 +245,8 @@ func (o *Origin) forget(ctx context.Context, q catalog.Quorum, gone originapi.Fo
 	if catalog.Made(err) && (was.Host || was.Origin) {
 		o.audit(ctx, "forgot", "addr", gone.Addr)
 	}
-	if err == nil && !o.roster.Up(gone.Addr) {
-		was.Host = o.roster.Forget(gone.Addr) || was.Host
-		was.Host = o.watcher.Forget(gone.Addr) || was.Host
+	if err == nil {
+		was.Host = o.unlist(gone.Addr) || was.Host
 	}
 	return was, err
 }

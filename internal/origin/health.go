@@ -27,6 +27,7 @@ type condition struct {
 	lackingSpared atomic.Int64 // removed images that gc spares, and that it has yet to copy
 	wrongKey      health.Lately
 	unreadable    health.Lately // a piece
+	outOfStep     sync.Map      // by address: the error with which exchanges keep failing
 	others        atomic.Pointer[[]dashboard.Origin]
 }
 
@@ -98,8 +99,20 @@ func (o *Origin) Health() dashboard.Health {
 			h.Problems = append(h.Problems, err.Error())
 		}
 	}
+	h.Problems = append(h.Problems, o.unreached()...)
 	o.scrubbed.describe(&h)
 	return h
+}
+
+// unreached describes the origins that this one has met, and then lost. The catalogue's Refusal tells of those never met.
+func (o *Origin) unreached() (problems []string) {
+	unmet := o.catalog.Unmet()
+	for _, addr := range o.catalog.Others() {
+		if err, failing := o.condition.outOfStep.Load(addr); failing && !slices.Contains(unmet, addr) {
+			problems = append(problems, fmt.Sprintf("changes that need every origin fail, since it cannot keep in step with %s: %v", addr, err))
+		}
+	}
+	return problems
 }
 
 // View describes the farm as this origin sees it.

@@ -27,13 +27,58 @@ func (o *Origin) rememberHosts(path string) {
 		return err
 	}
 	o.tasks.Go(func() {
+		muster := muster{known: o.hostAddresses(), expected: map[string]bool{}}
 		if !retry.Sleep(o.ctx, returnTime) {
 			return
 		}
-		for _, host := range o.catalog.Hosts() {
-			o.watcher.Expect(host.Addr)
-		}
-		o.every(dashboard.Period, "save the hosts' labels and troubles", save)
+		o.followHosts(&muster)
+		o.every(dashboard.Period, "save the hosts' labels and troubles", func() error {
+			o.followHosts(&muster)
+			return save()
+		})
 		_ = save() // only what operators see depends on it
 	})
+}
+
+// muster is how far the watcher has followed the catalogue's hosts.
+type muster struct {
+	known    map[string]string // addresses by ID, at the last look
+	expected map[string]bool   // by address. Each is expected once, so that a missing host can lapse
+}
+
+func (o *Origin) hostAddresses() map[string]string {
+	addrs := map[string]string{}
+	for id, host := range o.catalog.Hosts() {
+		addrs[id] = host.Addr
+	}
+	return addrs
+}
+
+// followHosts lists the hosts that the catalogue has gained, from whichever origin, and drops those that it has forgotten.
+// A new one has until the next look to check in here too.
+func (o *Origin) followHosts(m *muster) {
+	now, inUse := o.hostAddresses(), map[string]bool{}
+	for id, addr := range now {
+		inUse[addr] = true
+		if m.known[id] == addr && !m.expected[addr] {
+			m.expected[addr] = true
+			o.watcher.Expect(addr)
+		}
+	}
+	for id, addr := range m.known {
+		if _, stays := now[id]; !stays && !inUse[addr] {
+			delete(m.expected, addr)
+			o.unlist(addr)
+		}
+	}
+	m.known = now
+}
+
+// unlist stops showing a host, unless it is up, and reports whether it was shown.
+func (o *Origin) unlist(addr string) bool {
+	if o.roster.Up(addr) {
+		return false
+	}
+	inRoster := o.roster.Forget(addr)
+	return o.watcher.Forget(addr) || inRoster
 }

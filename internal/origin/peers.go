@@ -19,6 +19,9 @@ const (
 	maxSyncPause = time.Second
 )
 
+// stepPatience is how long exchanges with an origin may fail before that is a problem. It outlasts a restart.
+const stepPatience = 5 * time.Second
+
 // peers has a client for each address at which an origin has been sought.
 type peers struct {
 	ring    *keys.Ring
@@ -73,7 +76,7 @@ func (o *Origin) followCatalog() {
 func (o *Origin) keepInStep(addr string) {
 	const complainAt = 5 // failures in a row: origins often start together
 	fresh := retry.Backoff{Pause: 2 * minSyncPause, Max: maxSyncPause}
-	for failures, backoff := 0, fresh; o.ctx.Err() == nil; {
+	for failures, backoff, inStep := 0, fresh, time.Now(); o.ctx.Err() == nil; {
 		changed := o.catalog.Changed()
 		var err error
 		if slices.Contains(o.catalog.Sought(), addr) {
@@ -83,11 +86,15 @@ func (o *Origin) keepInStep(addr string) {
 			if failures >= complainAt {
 				o.log.Info("in step again", "peer", addr)
 			}
-			failures, backoff = 0, fresh
+			failures, backoff, inStep = 0, fresh, time.Now()
+			o.condition.outOfStep.Delete(addr)
 			o.pause(changed, maxSyncPause)
 			continue
 		}
 		failures++
+		if time.Since(inStep) > stepPatience {
+			o.condition.outOfStep.Store(addr, err)
+		}
 		if failures == complainAt && o.ctx.Err() == nil {
 			o.log.Warn("cannot keep in step with an origin; trying again", "err", err)
 		}

@@ -93,7 +93,7 @@ func TestListingKeepingAndDetaching(t *testing.T) {
 	for _, vm := range []string{"failed --discard", "failed --discard", "leaked", "never"} {
 		o.run("detach " + vm)
 	}
-	if left, err := os.ReadDir(o.path("h/0/vms")); err != nil || len(left) != 1 || left[0].Name() != ".mark" {
+	if left, err := os.ReadDir(o.path("h/0/vms")); err != nil || len(left) != 2 || left[0].Name() != ".mark" || left[1].Name() != ".probe" {
 		t.Errorf("left behind: %v, %v", left, err)
 	}
 }

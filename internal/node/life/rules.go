@@ -88,6 +88,9 @@ func (h Host) make(a nodeapi.Attach, caller nodeapi.Caller) Step {
 func (d *Disk) resume(a nodeapi.Attach, caller nodeapi.Caller) Step {
 	next := d.withTTL(a.Lifetime)
 	next.ID, next.Kept = NewName(), false
+	if d.Kept {
+		next.Resumed = time.Now()
+	}
 	if a.UntilExit {
 		next.Job = &Job{Process: caller.Process, KeepOnFailure: a.KeepOnFailure, Found: new(d.State), Pending: a.Pending}
 	}

@@ -20,6 +20,9 @@ type State struct {
 	Kept   bool   `json:"kept"`
 	Job    *Job   `json:"job,omitempty"`
 
+	// Resumed is when the disk last ceased to be kept. Its guest boots anew from then.
+	Resumed time.Time `json:"resumed,omitzero"`
+
 	TTL     time.Duration `json:"ttl_ns,omitempty"` // counted from Renewed or the last use, whichever is later; 0 = for ever
 	TTLFrom Source        `json:"ttl_from,omitempty"`
 	Renewed time.Time     `json:"renewed,omitzero"` // when the state last changed; the first release left it zero

@@ -27,16 +27,23 @@ type Boot struct {
 	Copy   bool          `json:"copy,omitempty"`
 }
 
+// SavedBoot is a boot, and what it takes to go on with it.
+type SavedBoot struct {
+	Boot
+	Resumed time.Time `json:"resumed,omitzero"` // as in the record of the guest that it belongs to
+	Read    []int64   `json:"read,omitempty"`   // the offsets of the pieces read, in ascending order, until it is over
+}
+
 // LoadBoot returns what SaveBoot saved, or else a boot that has had no lull.
-func (s *VMs) LoadBoot(name string) Boot {
-	boot, err := statefile.Read[Boot](s.disk, filepath.Join(s.dir, name, bootFile), version)
+func (s *VMs) LoadBoot(name string) SavedBoot {
+	boot, err := statefile.Read[SavedBoot](s.disk, filepath.Join(s.dir, name, bootFile), version)
 	if err != nil {
-		return Boot{Phase: Reading}
+		return SavedBoot{Boot: Boot{Phase: Reading}}
 	}
 	return boot
 }
 
 // SaveBoot may overlap with any call but the VM's Remove.
-func (s *VMs) SaveBoot(name string, boot Boot) error {
+func (s *VMs) SaveBoot(name string, boot SavedBoot) error {
 	return statefile.Write(s.disk, filepath.Join(s.dir, name, bootFile), version, boot)
 }

@@ -37,6 +37,9 @@ type VM struct {
 	life.State
 }
 
+// Since is when the disk's latest guest got it.
+func (vm VM) Since() time.Time { return cmp.Or(vm.Resumed, vm.Attached) }
+
 // unsyncedVersion is that of an unsynced disk's record, so that a release that would serve it after a power loss refuses it.
 const unsyncedVersion = 2
 

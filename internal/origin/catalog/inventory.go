@@ -27,6 +27,9 @@ type Inventory struct {
 	CaughtUp bool `json:"caught_up,omitempty"`
 }
 
+// listsRemoved reports whether an image's absence from Removed means that the origin lacks it. The second release sends no such list.
+func (i Inventory) listsRemoved() bool { return i.Run != "" || i.CaughtUp || len(i.Removed) > 0 }
+
 // Inventory lists what this origin knows and holds.
 func (r *Replica) Inventory() Inventory {
 	r.mu.RLock()
@@ -77,6 +80,8 @@ func (r *Replica) rewrite() error {
 type Stocked struct {
 	Listing
 	Origins []string `json:"origins"` // those that hold it
+	// Unsure has the origins that may hold a removed image, and are too old to say.
+	Unsure []string `json:"unsure,omitempty"`
 }
 
 // Overview is the farm's images, oldest first, and its tags.
@@ -118,7 +123,7 @@ func Survey(answers map[string]Inventory, named int) Overview {
 		for _, image := range slices.Concat(inventory.Images, inventory.Removed) {
 			key := [2]string{image.Name, image.Digest.String()}
 			if _, listed := places[key]; !listed {
-				places[key], all.Images = len(all.Images), append(all.Images, Stocked{image, []string{}})
+				places[key], all.Images = len(all.Images), append(all.Images, Stocked{Listing: image, Origins: []string{}})
 			}
 			l := &all.Images[places[key]]
 			l.Held, l.Removed, l.Hosts, l.Tags = false, l.Removed || image.Removed, union(l.Hosts, image.Hosts), union(l.Tags, image.Tags)
@@ -129,6 +134,13 @@ func Survey(answers map[string]Inventory, named int) Overview {
 		}
 	}
 	all.Images = slices.DeleteFunc(all.Images, func(l Stocked) bool { return l.Removed && (!spared[l.Name] || len(l.Origins) == all.Answered) })
+	for i, image := range all.Images {
+		for _, origin := range sortedKeys(inventories) {
+			if image.Removed && !inventories[origin].listsRemoved() && !slices.Contains(image.Origins, origin) {
+				all.Images[i].Unsure = append(all.Images[i].Unsure, origin)
+			}
+		}
+	}
 	slices.SortFunc(all.Images, func(a, b Stocked) int { return store.OldestFirst(a.Record, b.Record) })
 	return all
 }

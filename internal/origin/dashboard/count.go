@@ -16,7 +16,7 @@ func (w *Watcher) count(h *host, report originapi.Report, at time.Time) {
 	restarted := !report.Started.Equal(h.Report.Started)
 	if restarted { // and so have its VMs' counts
 		for _, vm := range h.vms {
-			vm.restarted(at.Sub(cmp.Or(h.Reported, h.recalledAt)))
+			vm.restarted()
 		}
 		h.Paused = time.Time{}
 	}
@@ -47,7 +47,7 @@ func (w *Watcher) count(h *host, report originapi.Report, at time.Time) {
 func (w *Watcher) updateVMs(h *host, report originapi.Report, at time.Time) (busy []*VM) {
 	reported, detached := report.VMs, report.Detached
 	newVM := func(vm originapi.VM) *VM {
-		began := vm.Attached
+		began := vm.Since()
 		if began.After(at) || began.Before(h.Reported.Add(-stormGap)) { // it came between two reports, so its host's clock is wrong
 			began = at
 		}
@@ -104,8 +104,8 @@ func sampleOf(report originapi.Report) Sample {
 func failureIn(report originapi.Report) string {
 	failure, newest := "a guest's read or write failed", time.Time{}
 	for _, vm := range slices.Concat(report.VMs, report.Detached) {
-		if vm.Failed() && !vm.Attached.Before(newest) {
-			failure, newest = fmt.Sprintf("VM %s had an I/O error (%s)", vm.Name, vm.Failure), vm.Attached
+		if vm.Failed() && !vm.Since().Before(newest) {
+			failure, newest = fmt.Sprintf("VM %s had an I/O error (%s)", vm.Name, vm.Failure), vm.Since()
 		}
 	}
 	return failure

@@ -237,14 +237,14 @@ func TestAVMIsOneAcrossItsNodesRestarts(t *testing.T) {
 		}
 		restart(originapi.VM{Booting: true, Boot: 2 * time.Second, Reads: 100, ReadMax: time.Second})
 		time.Sleep(9 * time.Second)
-		vm := restart(originapi.VM{})
+		vm := restart(originapi.VM{WaitNode: 10 * time.Second})
 		f.expect("before the guest is back", []any{vm.State(), vm.BootTime(), vm.Reads}, []any{"interrupted", "≥ 2.0 s", 100})
 		time.Sleep(4 * time.Second)
-		vm = restart(originapi.VM{Boot: 21 * time.Second, Reads: 50})
-		f.expect("after its boot", []any{vm.State(), vm.BootTime(), vm.Reads, vm.ReadMax, vm.WaitNode}, []any{"booted", "21.0 s", 150, "1s", "15s"})
+		vm = restart(originapi.VM{Boot: 21 * time.Second, Reads: 50, WaitNode: 5 * time.Second})
+		f.expect("after its boot", []any{vm.State(), vm.BootTime(), vm.Reads, vm.ReadMax, vm.WaitNode}, []any{"booted", "21.0 s", 150, "1s", "10s"})
 		time.Sleep(time.Minute)
 		vm = restart(originapi.VM{Boot: 21 * time.Second})
-		f.expect("after a later restart", []any{vm.State(), vm.BootTime(), vm.Reads, vm.WaitNode}, []any{"booted", "21.0 s", 150, "15s"})
+		f.expect("after a later restart", []any{vm.State(), vm.BootTime(), vm.Reads, vm.WaitNode}, []any{"booted", "21.0 s", 150, "10s"})
 	})
 }
 

@@ -91,7 +91,8 @@ func TestTroubleOutlastsTheOrigin(t *testing.T) {
 		failed := originapi.VM{Name: "failed", Attached: f.started, FailedWrites: 1, Failure: "no space"}
 		f.report(0, originapi.Report{VMs: []originapi.VM{vm}})
 		time.Sleep(9 * time.Second)
-		report := originapi.Report{Started: time.Now(), FailedWrites: 1, VMs: []originapi.VM{{Name: "vm", Attached: f.started}}, Detached: []originapi.VM{failed}}
+		report := originapi.Report{Started: time.Now(), FailedWrites: 1, VMs: []originapi.VM{{Name: "vm", Attached: f.started, WaitNode: 10 * time.Second}},
+			Detached: []originapi.VM{failed}}
 		f.report(0, report)
 		for range 2 {
 			f.restartOrigin()

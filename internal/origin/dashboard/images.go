@@ -7,6 +7,7 @@ import (
 
 	"github.com/dustin/go-humanize/english"
 
+	"swarmboot/internal/image/piece"
 	"swarmboot/internal/origin/catalog"
 	"swarmboot/internal/origin/originapi"
 )
@@ -46,12 +47,25 @@ func (w Warmth) Of(hosts int) string {
 	return text
 }
 
-// shelve says which of the images an origin holds.
+// shelve says which of the images an origin holds. Of a disputed name it never gets the other meaning.
 func (h *Health) shelve(listings []catalog.Listing) {
+	meanings := map[string][]piece.Name{}
 	for _, image := range listings {
+		meanings[image.Name] = append(meanings[image.Name], image.Digest)
+	}
+	h.Disputed = map[string]piece.Name{}
+	for _, image := range listings {
+		digests := meanings[image.Name]
+		disputed := len(digests) > 1
+		if disputed && image.Digest == digests[0] {
+			h.Problems = append(h.Problems, catalog.Disputed(image.Name, digests[0], digests[1]).Error())
+		}
 		if image.Held {
 			h.Images = append(h.Images, image.Name)
-		} else {
+		}
+		if image.Held && disputed {
+			h.Disputed[image.Name] = image.Digest
+		} else if !image.Held && !disputed {
 			h.Lacking, h.CopyLag = h.Lacking+1, max(h.CopyLag, time.Since(image.Published))
 		}
 	}
@@ -59,17 +73,23 @@ func (h *Health) shelve(listings []catalog.Listing) {
 
 // sumImages takes listings with the oldest first, and VMs with the slowest boot first.
 func sumImages(listings []catalog.Listing, vms []*VM, warmth map[string]Warmth) []Image {
-	byImage := map[string][]*VM{} // a name is bound to one digest for good
+	type meaning struct {
+		name   string
+		digest piece.Name
+	}
+	byImage := map[meaning][]*VM{}
 	for _, vm := range vms {
-		byImage[vm.Image] = append(byImage[vm.Image], vm)
+		if image := (meaning{vm.Image, vm.Digest}); !vm.recalled {
+			byImage[image] = append(byImage[image], vm)
+		}
 	}
 	images := []Image{}
 	for _, l := range slices.Backward(listings) {
 		image := Image{Name: l.Name, Digest: l.Digest, Size: l.Size, Published: l.Published, Tags: l.Tags, Warm: warmth[l.Name]}
-		vms := byImage[l.Name]
+		vms := byImage[meaning{l.Name, l.Digest}]
 		for _, vm := range vms {
-			if vm.Attached.After(image.LastAttached) {
-				image.LastAttached = vm.Attached
+			if vm.Since().After(image.LastAttached) {
+				image.LastAttached = vm.Since()
 			}
 		}
 		image.Tally, image.Storms = tally(vms), storms(vms)
@@ -88,14 +108,19 @@ func (image Image) Latest() Storm {
 
 // setOrigins lists the origins, and for each image those that hold it.
 func (v *View) setOrigins(origins []Origin) {
-	holders := map[string][]string{}
+	holders := map[string][]Origin{}
 	for _, origin := range origins {
 		for _, name := range origin.Images {
-			holders[name] = append(holders[name], origin.Addr)
+			holders[name] = append(holders[name], origin)
 		}
 	}
 	v.Origins, v.Images = origins, slices.Clone(v.Images)
 	for i, image := range v.Images {
-		v.Images[i].Origins = append([]string{}, holders[image.Name]...)
+		v.Images[i].Origins = []string{}
+		for _, origin := range holders[image.Name] {
+			if held, disputed := origin.Disputed[image.Name]; !disputed || held == image.Digest {
+				v.Images[i].Origins = append(v.Images[i].Origins, origin.Addr)
+			}
+		}
 	}
 }

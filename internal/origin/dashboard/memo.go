@@ -6,18 +6,20 @@ import (
 	"slices"
 	"time"
 
+	"swarmboot/internal/origin/originapi"
 	"swarmboot/internal/origin/roster"
 	"swarmboot/internal/swarm/grid"
 )
 
-// Memo is what an origin saves of a host, because the host cannot or will not say it again. For a healthy host it seldom changes.
+// Memo is what an origin saves of a host, because the host cannot or will not say it again. For a healthy host it changes only with its disks.
 type Memo struct {
 	grid.Member           // never Down
 	Hostname    string    `json:"hostname,omitempty"`
 	Started     time.Time `json:"started,omitzero"` // its node
 	DownSince   time.Time `json:"down_since,omitzero"`
 	Incidents
-	VMs []MemoVM `json:"vms,omitempty"` // those with trouble to tell of
+	VMs   []MemoVM       `json:"vms,omitempty"`   // those with trouble to tell of
+	Disks []originapi.VM `json:"disks,omitempty"` // all, with no figures while the host is up
 }
 
 // Incidents says when a host last reported each kind of passing trouble.
@@ -50,8 +52,15 @@ func (w *Watcher) Memos() []Memo {
 		if h.Down {
 			memo.DownSince = h.Since
 		}
+		for _, disk := range h.Report.VMs {
+			if !h.Down {
+				disk = originapi.VM{Name: disk.Name, Image: disk.Image, Tag: disk.Tag, Digest: disk.Digest,
+					Attached: disk.Attached, Resumed: disk.Resumed, Kept: disk.Kept, Refused: disk.Refused}
+			}
+			memo.Disks = append(memo.Disks, disk)
+		}
 		for _, vm := range h.vms {
-			if vm.Failed() || vm.Interrupted || vm.carried.Outage > 0 || vm.Booting && h.Down {
+			if vm.Failed() || vm.Interrupted || vm.WaitNode > originapi.SlowRead || vm.Booting && h.Down {
 				memo.VMs = append(memo.VMs, MemoVM{*vm, vm.carried})
 			}
 		}
@@ -79,20 +88,23 @@ func (w *Watcher) Expect(addr string) {
 
 // add lists a host as down, with whatever is recalled of it. It needs w.mu.
 func (w *Watcher) add(addr string) *host {
-	memo := w.recalled[addr]
+	memo, recalled := w.recalled[addr]
 	delete(w.recalled, addr)
 	since := cmp.Or(memo.DownSince, w.started)
+	if !recalled {
+		since = time.Now()
+	}
 	h := &host{Host: roster.Host{Member: memo.Member, Since: since}, Incidents: memo.Incidents, vms: map[vmKey]*VM{}, detached: map[vmKey]*VM{}}
-	h.Addr, h.Down, h.Report.Hostname, h.Report.Started = addr, true, memo.Hostname, memo.Started
+	h.Addr, h.Down, h.Report.Hostname, h.Report.Started, h.Report.VMs = addr, true, memo.Hostname, memo.Started, memo.Disks
 	for _, saved := range memo.VMs {
 		vm := new(saved.VM)
-		vm.began, vm.carried = min(vm.Attached.UnixNano(), since.UnixNano()), saved.Carried
+		vm.began, vm.carried, vm.recalled = min(vm.Since().UnixNano(), since.UnixNano()), saved.Carried, true
 		if vm.Ended {
 			h.detached[keyOf(vm.VM)], w.ended = vm, appendBounded(w.ended, vm, maxEnded)
 		} else {
 			h.vms[keyOf(vm.VM)] = vm
 		}
 	}
-	h.recalledAt, w.hosts[addr] = since, h
+	w.hosts[addr] = h
 	return h
 }

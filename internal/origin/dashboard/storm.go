@@ -50,7 +50,7 @@ func tally(vms []*VM) Tally {
 			t.Booting++
 		case vm.Booting || vm.Interrupted:
 			t.CutShort++
-		case vm.Boot > 0 || vm.Ended && !vm.Outcome.Abrupt():
+		case vm.Boot > 0:
 			t.Booted++
 		}
 		t.Reads += vm.Reads

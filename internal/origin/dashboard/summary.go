@@ -50,7 +50,7 @@ func (w *Watcher) View(query originapi.WatchQuery) View {
 		switch {
 		case vm.Ended:
 			ended = append(ended, vm)
-		case vm.Failed() || vm.stuck() || vm.Interrupted:
+		case vm.Failed() || vm.stuck() || vm.Interrupted || vm.refused():
 			v.Failing = append(v.Failing, *vm)
 		case vm.stranded():
 			stranded = append(stranded, *vm)
@@ -66,7 +66,7 @@ func (w *Watcher) View(query originapi.WatchQuery) View {
 	if query.Find != "" {
 		v.find(query.Find, vms)
 	}
-	slices.SortStableFunc(v.Named, func(a, b VM) int { return b.Attached.Compare(a.Attached) })
+	slices.SortStableFunc(v.Named, func(a, b VM) int { return b.Since().Compare(a.Since()) })
 	v.Named = v.Named[:min(len(v.Named), maxListed)]
 	return v
 }

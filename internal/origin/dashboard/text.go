@@ -45,7 +45,7 @@ func (f Farm) WriteText(w io.Writer) {
 		if i == 0 {
 			fmt.Fprintln(table, "\nVM\tIMAGE\tHOST\tATTACHED\tTROUBLE")
 		}
-		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\n", plain(vm.Name), plain(vm.Image), hostLabel(vm.Hostname, vm.Host), Clock(vm.Attached), plain(vm.Trouble()))
+		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\n", plain(vm.Name), plain(vm.Image), hostLabel(vm.Hostname, vm.Host), Clock(vm.Since()), plain(vm.Trouble()))
 	}
 	for i, image := range f.Images {
 		if i < RecentImages || image.Booting > 0 {
@@ -70,7 +70,7 @@ func (image Image) writeText(w io.Writer, hosts int) {
 		if i == 0 {
 			fmt.Fprintln(w, "  SLOWEST\tHOST\tATTACHED\tBOOT\tSTATE\tWORST WAIT\tOVER 2 S\tTROUBLE")
 		}
-		fmt.Fprintf(w, "  %s\t%s\t%s\t%s\t%s\t%s\t%d\t%s\n", plain(vm.Name), hostLabel(vm.Hostname, vm.Host), Clock(vm.Attached), vm.BootTime(), vm.State(),
+		fmt.Fprintf(w, "  %s\t%s\t%s\t%s\t%s\t%s\t%d\t%s\n", plain(vm.Name), hostLabel(vm.Hostname, vm.Host), Clock(vm.Since()), vm.BootTime(), vm.State(),
 			Span(vm.WorstWait()), vm.SlowReads, plain(cmp.Or(vm.Trouble(), "-")))
 	}
 	for _, storm := range image.Storms[min(1, len(image.Storms)):] {
@@ -108,7 +108,7 @@ func (o Origin) State() string {
 
 // WriteText says where a VM's waiting went.
 func (vm VM) WriteText(w io.Writer) {
-	fmt.Fprintf(w, "VM %s on %s, image %s, attached %s\n", plain(vm.Name), plain(vm.Host), plain(vm.Image), vm.Attached.Local().Format(time.DateTime))
+	fmt.Fprintf(w, "VM %s on %s, image %s, attached %s\n", plain(vm.Name), plain(vm.Host), plain(vm.Image), vm.Since().Local().Format(time.DateTime))
 	fmt.Fprintf(w, "  boot    %s, %s\n", vm.BootTime(), vm.State())
 	fmt.Fprintf(w, "  reads   %d: median %s, p99 %s, worst %s; %d over 2 s, %d failed\n",
 		vm.Reads, Span(vm.ReadP50), Span(vm.ReadP99), Span(vm.ReadMax), vm.SlowReads, vm.FailedReads)

@@ -20,7 +20,7 @@ type View struct {
 	Hosts       []Host            `json:"hosts"`           // by rack, then address
 	Images      []Image           `json:"images"`          // the newest first
 	Booting     []VM              `json:"booting"`         // the longest first, at most maxListed
-	Failing     []VM              `json:"failing"`         // those that are stuck, have had I/O errors, or lost their node in a boot, even if they have lately ended
+	Failing     []VM              `json:"failing"`         // those that are stuck or refused, have had I/O errors, or lost their node in a boot, even if they have lately ended
 	Found       []VM              `json:"found,omitempty"` // those that the query looked for, the slowest boot first
 	FoundHosts  []Host            `json:"found_hosts,omitempty"`
 	FoundImages []Image           `json:"found_images,omitempty"`
@@ -109,12 +109,13 @@ func (v View) Troubled() (hosts []Host) {
 
 // Health is what an origin says of itself.
 type Health struct {
-	Problems   []string      `json:"problems,omitempty"`
-	FreeBytes  int64         `json:"free_bytes"`
-	StoreBytes int64         `json:"store_bytes"`
-	Images     []string      `json:"images,omitempty"` // that it holds
-	Lacking    int           `json:"lacking"`          // images that it has yet to copy
-	CopyLag    time.Duration `json:"copy_lag_ns"`      // the age of the oldest of those
+	Problems   []string              `json:"problems,omitempty"`
+	FreeBytes  int64                 `json:"free_bytes"`
+	StoreBytes int64                 `json:"store_bytes"`
+	Images     []string              `json:"images,omitempty"`   // that it holds
+	Disputed   map[string]piece.Name `json:"disputed,omitempty"` // which it holds, of those whose names have several meanings
+	Lacking    int                   `json:"lacking"`            // images that it has yet to copy
+	CopyLag    time.Duration         `json:"copy_lag_ns"`        // the age of the oldest of those
 
 	UncheckedBytes int64 `json:"unchecked_bytes"` // of the store, that the scrub is due to read
 	MendedPieces   int64 `json:"mended_pieces"`   // that the scrub has repaired since the origin started

@@ -31,32 +31,28 @@ type VM struct {
 	FromPeers   int64 `json:"from_peers"`
 	FromOrigins int64 `json:"from_origins"`
 
-	began   int64 // Attached in Unix nanoseconds, as near as the origin's clock allows
-	carried carried
+	began    int64 // Since in Unix nanoseconds, as near as the origin's clock allows
+	carried  carried
+	recalled bool // known only from a memo, so the rest of its storm is forgotten
+	orphaned bool // it ended only in that its host was dropped
 }
 
 // carried is what a VM's node forgot when it restarted.
 type carried struct {
-	Before *originapi.VM `json:"before,omitempty"`    // the VM's figures when the node last stopped
-	Outage time.Duration `json:"outage_ns,omitempty"` // of the node, if the VM was booting
+	Before *originapi.VM `json:"before,omitempty"` // the VM's figures when the node last stopped
 }
 
-// restarted notes that the VM's node has begun to count from zero, after some time away.
-func (vm *VM) restarted(away time.Duration) {
+// restarted notes that the VM's node has begun to count from zero.
+func (vm *VM) restarted() {
 	before := vm.VM
 	before.Booting = vm.Booting || vm.Interrupted
-	if !vm.Interrupted {
-		vm.carried.Outage = 0
-	}
-	if before.Booting {
-		vm.carried.Outage += away
-	}
 	vm.carried.Before, vm.Interrupted = &before, before.Booting
 }
 
 // detached settles a boot by the VM's last figures. A guest that left of its own accord had done all the booting that it wanted.
 func (vm *VM) detached() {
-	vm.Booting = vm.Booting && (vm.Outcome.Abrupt() || vm.Stuck())
+	unread := vm.Reads == 0 && vm.Boot == 0 // a boot begins with the attach
+	vm.Booting = (vm.Booting || unread) && (vm.Outcome.Abrupt() || vm.Stuck())
 	vm.Interrupted = vm.Interrupted && vm.Outcome != originapi.JobPassed
 }
 
@@ -69,22 +65,22 @@ func (vm *VM) update(now originapi.VM) (read bool) {
 		now.Reads, now.SlowReads, now.ReadMax = now.Reads+was.Reads, now.SlowReads+was.SlowReads, max(now.ReadMax, was.ReadMax)
 		now.FailedReads, now.FailedWrites = now.FailedReads+was.FailedReads, now.FailedWrites+was.FailedWrites
 		now.WaitPeer, now.WaitOrigin = now.WaitPeer+was.WaitPeer, now.WaitOrigin+was.WaitOrigin
-		now.WaitDisk, now.WaitNode = now.WaitDisk+was.WaitDisk, now.WaitNode+was.WaitNode
+		now.WaitDisk, now.WaitNode = now.WaitDisk+was.WaitDisk, max(now.WaitNode, was.WaitNode)
 		now.Failure = cmp.Or(now.Failure, was.Failure)
 		vm.Interrupted = was.Booting && now.Boot < was.Boot && !now.Copy
 		if vm.Interrupted {
 			now.Boot = was.Boot
-		} else if now.Boot > was.Boot {
-			now.WaitNode += vm.carried.Outage
 		}
 	}
-	read, vm.VM = now.Reads != vm.Reads, now
+	read, vm.VM, vm.recalled = now.Reads != vm.Reads, now, false
 	return read
 }
 
 func (vm VM) inProgress() bool { return vm.Booting && !vm.Ended && !vm.HostMissing }
 
 func (vm VM) stuck() bool { return vm.Stuck() && !vm.Ended && !vm.HostMissing }
+
+func (vm VM) refused() bool { return vm.Refused && !vm.Ended }
 
 func (vm VM) stranded() bool { return vm.Booting && vm.HostMissing }
 
@@ -111,7 +107,7 @@ func (vm VM) State() string {
 		return "stuck"
 	case vm.inProgress():
 		return "booting"
-	case vm.Refused && !vm.Ended:
+	case vm.refused():
 		return "refused"
 	case vm.Interrupted:
 		return "interrupted"
@@ -138,6 +134,9 @@ func (vm VM) Trouble() string {
 	if vm.Failed() {
 		parts = append(parts, Failures(vm.FailedReads, vm.FailedWrites)+" failed: "+vm.Failure)
 	}
+	if vm.refused() {
+		parts = append(parts, "its node refuses its disk, and `swarmboot vms` there says why")
+	}
 	if vm.stranded() {
 		parts = append(parts, "its host went missing during its boot")
 	}
@@ -154,7 +153,7 @@ func (vm VM) Trouble() string {
 			parts = append(parts, how)
 		}
 	}
-	if vm.WaitNode > 0 {
+	if vm.WaitNode > originapi.SlowRead {
 		parts = append(parts, fmt.Sprintf("stalled for %.0f s while its node was paused or down", vm.WaitNode.Seconds()))
 	}
 	return strings.Join(parts, "; ")

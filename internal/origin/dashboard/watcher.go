@@ -46,21 +46,20 @@ type Watcher struct {
 }
 
 type host struct {
-	roster.Host           // its Report is the last one counted
-	listed      bool      // in the roster at the last look
-	recalledAt  time.Time // what is recalled of it is as of then
+	roster.Host      // its Report is the last one counted
+	listed      bool // in the roster at the last look
 	Incidents
 	vms      map[vmKey]*VM
 	detached map[vmKey]*VM // those in its last report, all ended
 }
 
-// vmKey tells apart VMs that had one name.
+// vmKey tells apart VMs that had one name, and the guests that had one disk.
 type vmKey struct {
-	name     string
-	attached int64
+	name  string
+	since int64
 }
 
-func keyOf(vm originapi.VM) vmKey { return vmKey{vm.Name, vm.Attached.UnixNano()} }
+func keyOf(vm originapi.VM) vmKey { return vmKey{vm.Name, vm.Since().UnixNano()} }
 
 // New returns a watcher that knows nothing yet.
 func New(source Source) *Watcher {
@@ -127,9 +126,13 @@ func (w *Watcher) look() {
 			w.drop(h)
 		}
 	}
+	w.followMoves()
 }
 
 func (w *Watcher) drop(h *host) {
+	for _, vm := range h.vms {
+		vm.orphaned = true
+	}
 	w.end(h.vms)
 	delete(w.hosts, h.Addr)
 }

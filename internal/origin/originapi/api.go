@@ -131,7 +131,7 @@ type Report struct {
 	Awaited      []string     `json:"awaited,omitempty"` // those asked for the piece that a slow read has longest waited for
 	// Busy means that its guests are booting, or waiting for pieces.
 	Busy bool `json:"busy,omitempty"`
-	// Detached has the last figures of the VMs detached lately.
+	// Detached has the last figures of detached VMs, the oldest first. Follow leaves out those that an origin has heard.
 	Detached []VM `json:"detached,omitempty"`
 	// Images is by name, for those that the host has placed and still holds, or is warming. One that has failed does not fit its cache.
 	Images map[string]WarmState `json:"images,omitempty"`
@@ -147,6 +147,7 @@ type VM struct {
 	Digest      piece.Name    `json:"digest"`
 	Refused     bool          `json:"refused,omitempty"`
 	Attached    time.Time     `json:"attached"`
+	Resumed     time.Time     `json:"resumed,omitzero"` // when it last ceased to be kept
 	Kept        bool          `json:"kept,omitempty"`
 	Booting     bool          `json:"booting,omitempty"`
 	Boot        time.Duration `json:"boot_ns"`
@@ -159,7 +160,7 @@ type VM struct {
 	WaitPeer    time.Duration `json:"wait_peer_ns"`
 	WaitOrigin  time.Duration `json:"wait_origin_ns"`
 	WaitDisk    time.Duration `json:"wait_disk_ns"`
-	// WaitNode is how long, during the boot, its node was paused or down. No read's time includes that.
+	// WaitNode is the longest for which its node was paused or down. No read's time includes that.
 	WaitNode time.Duration `json:"wait_node_ns,omitempty"`
 	// Waiting counts the reads in progress, and WaitingFor is the age of the oldest.
 	Waiting      int           `json:"waiting,omitempty"`
@@ -168,6 +169,15 @@ type VM struct {
 	Failure      string        `json:"failure,omitempty"` // why the last read or write failed
 	Copy         bool          `json:"copy,omitempty"`    // the whole disk was read in order, which is no boot
 	Outcome      Outcome       `json:"outcome,omitempty"` // only in Report.Detached
+	Withdrawn    time.Time     `json:"-"`                 // likewise, and only on its host
+}
+
+// Since is when the disk's latest guest got it.
+func (vm VM) Since() time.Time {
+	if vm.Resumed.IsZero() {
+		return vm.Attached
+	}
+	return vm.Resumed
 }
 
 // Outcome is how a VM came to lose its disk. It is "" after a plain detach, and from hosts that do not say.

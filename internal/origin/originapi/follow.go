@@ -93,7 +93,7 @@ func (f *following) keepLedger(ctx context.Context) {
 }
 
 func (f *following) follow(ctx context.Context, origin string) {
-	backoff, complaint := checkInBackoff, ""
+	backoff, complaint, told := checkInBackoff, "", new(receipts)
 	heard := sync.OnceFunc(func() {
 		left := f.unheard.Add(-1)
 		if left == 0 {
@@ -101,7 +101,7 @@ func (f *following) follow(ctx context.Context, origin string) {
 		}
 	})
 	for {
-		err := f.checkIn(ctx, origin, func() {
+		err := f.checkIn(ctx, origin, told, func() {
 			heard()
 			if complaint != "" {
 				f.Log.Info("checked in", "origin", origin)
@@ -126,7 +126,7 @@ func (f *following) follow(ctx context.Context, origin string) {
 }
 
 // checkIn runs one check-in until it breaks.
-func (f *following) checkIn(ctx context.Context, origin string, welcomed func()) error {
+func (f *following) checkIn(ctx context.Context, origin string, told *receipts, welcomed func()) error {
 	ledger := f.client.ledger
 	if err := ledger.ReadyToSpeak(); err != nil {
 		return err
@@ -164,7 +164,7 @@ func (f *following) checkIn(ctx context.Context, origin string, welcomed func())
 	rolls := make(chan uint64, 1)
 	sender.Go(func() {
 		defer pulses.Close()
-		f.sendPulses(ctx, json.NewEncoder(pulses), hello.Caller.ID, f.client.reportDue(origin), rolls)
+		f.sendPulses(ctx, json.NewEncoder(pulses), hello.Caller.ID, told, f.client.reportDue(origin), rolls)
 	})
 	for {
 		var update Update
@@ -219,9 +219,10 @@ func (f *following) heed(welcome Welcome) {
 
 // sendPulses sends a statement as soon as it changes, and a report once a period or when it is due.
 // It ends if the host takes a new ID.
-func (f *following) sendPulses(ctx context.Context, to *json.Encoder, id string, reportDue <-chan struct{}, rolls <-chan uint64) {
+func (f *following) sendPulses(ctx context.Context, to *json.Encoder, id string, told *receipts, reportDue <-chan struct{}, rolls <-chan uint64) {
 	tick := time.NewTicker(reportPeriod)
 	defer tick.Stop()
+	told.checkedIn()
 	var said, roll uint64
 	var reported Report
 	var sent time.Time
@@ -233,7 +234,7 @@ func (f *following) sendPulses(ctx context.Context, to *json.Encoder, id string,
 			said, pulse.Statement = now.Version, &now.Statement
 		}
 		if due && f.Report != nil {
-			if report := f.Report(); !reflect.DeepEqual(report, reported) || time.Since(sent) > repeatPeriod {
+			if report := told.unheard(f.Report()); !reflect.DeepEqual(report, reported) || time.Since(sent) > repeatPeriod {
 				reported, sent, pulse.Report = report, time.Now(), &report
 			}
 		}
@@ -243,6 +244,7 @@ func (f *following) sendPulses(ctx context.Context, to *json.Encoder, id string,
 		select {
 		case <-tick.C:
 			due = true
+			told.tick()
 		case <-reportDue:
 			due = true
 		case <-changed:

@@ -20,12 +20,16 @@ const (
 	// probePatience is how long a probe may take before the disk counts as hung.
 	probePatience = 10 * time.Second
 	minFree       = 4 << 20
+	// minInodes is about what one disk or one publish takes.
+	minInodes = 16
 )
 
 // Disk keeps trying a daemon's folder, so that asking about it never waits for the device.
 type Disk struct {
 	FS  vfs.FS
 	Dir string
+	// Also lists further probe files, in folders that may be mounted apart.
+	Also []string
 	// Spare, if set, returns the bytes that the daemon would free if it needed them.
 	Spare func() int64
 	// Check, if set, is a further trial.
@@ -78,8 +82,13 @@ func (d *Disk) try() (free int64, err error) {
 	if free < minFree && (d.Spare == nil || free+d.Spare() < minFree) {
 		return free, fmt.Errorf("the disk of %s is full", d.Dir)
 	}
-	if err := d.write(); err != nil {
-		return free, fmt.Errorf("the disk cannot be written: %w", err)
+	for _, path := range append([]string{filepath.Join(d.Dir, probeFile)}, d.Also...) {
+		if dir := filepath.Dir(path); d.FS.FreeInodes(dir) < minInodes {
+			return free, fmt.Errorf("the disk of %s is full: it has no inodes left", dir)
+		}
+		if err := d.write(path); err != nil {
+			return free, fmt.Errorf("the disk cannot be written: %w", err)
+		}
 	}
 	if d.Check != nil {
 		err = d.Check()
@@ -87,12 +96,12 @@ func (d *Disk) try() (free int64, err error) {
 	return free, err
 }
 
-// write does not sync, which would hold up guests' own syncs. The file stays, so that a backup never sees it vanish.
-func (d *Disk) write() error {
-	file, err := d.FS.OpenFile(filepath.Join(d.Dir, probeFile), os.O_WRONLY|os.O_CREATE, 0o600)
+// write syncs, since a cached page says nothing of the device. The file stays, so that a backup never sees it vanish.
+func (d *Disk) write(path string) error {
+	file, err := d.FS.OpenFile(path, os.O_WRONLY|os.O_CREATE, 0o600)
 	if err != nil {
 		return err
 	}
 	_, err = file.WriteAt([]byte{'\n'}, 0)
-	return errors.Join(err, file.Close())
+	return errors.Join(err, file.Sync(), file.Close())
 }

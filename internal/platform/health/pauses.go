@@ -3,6 +3,7 @@ package health
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"time"
 
@@ -10,13 +11,13 @@ import (
 )
 
 const (
-	beatPeriod = time.Second
-	// longestGap is the most between two beats of a process that was never stopped for 2 s.
-	longestGap = 3 * time.Second
+	beatPeriod = 200 * time.Millisecond
+	// longestGap between two beats is no pause. Any stop that makes a read late is longer.
+	longestGap = 2 * time.Second
 	maxPauses  = 64
 )
 
-// Pause is a time in which the process did not run, to within a second.
+// Pause is a time in which the process did not run, to within a beat.
 type Pause struct {
 	From time.Time `json:"from"`
 	To   time.Time `json:"to"`
@@ -62,13 +63,25 @@ func (p *Pauses) Last() Pause {
 
 // Between sums the pauses whose middles lie between two times.
 func (p *Pauses) Between(from, to time.Time) (sum time.Duration) {
+	for _, length := range p.lengths(from, to) {
+		sum += length
+	}
+	return sum
+}
+
+// LongestSince returns the longest of the pauses whose middles lie after a time, or 0.
+func (p *Pauses) LongestSince(from time.Time) time.Duration {
+	return slices.Max(append(p.lengths(from, time.Now()), 0))
+}
+
+func (p *Pauses) lengths(from, to time.Time) (lengths []time.Duration) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.beat()
 	for _, pause := range p.latest {
 		if middle := pause.From.Add(pause.Length() / 2); middle.After(from) && middle.Before(to) {
-			sum += pause.Length()
+			lengths = append(lengths, pause.Length())
 		}
 	}
-	return sum
+	return lengths
 }

@@ -3,6 +3,7 @@ package vfs
 import (
 	"fmt"
 	"io/fs"
+	"math"
 	"os"
 
 	"golang.org/x/sys/unix"
@@ -38,6 +39,14 @@ func (osFS) Space(path string) (free, size int64, err error) {
 	var info unix.Statfs_t
 	err = os.NewSyscallError("statfs", unix.Statfs(path, &info))
 	return int64(info.Bavail) * info.Frsize, int64(info.Blocks) * info.Frsize, err
+}
+
+func (osFS) FreeInodes(path string) int64 {
+	var info unix.Statfs_t
+	if unix.Statfs(path, &info) != nil || info.Files == 0 {
+		return math.MaxInt64
+	}
+	return int64(min(info.Ffree, math.MaxInt64))
 }
 
 func (osFS) OpenFile(path string, flag int, perm fs.FileMode) (File, error) {

@@ -28,6 +28,8 @@ type FS interface {
 	SyncDir(path string) error
 	// Space returns the free bytes, and the size, of the file system that holds path.
 	Space(path string) (free, size int64, err error)
+	// FreeInodes returns how many more files fit on the file system that holds path, or math.MaxInt64 if it does not say.
+	FreeInodes(path string) int64
 	// Mounting changes if the file system that holds path is mounted anew, which may lose what was not synced.
 	// It is "" if that would go unnoticed, and may repeat after the host restarts.
 	Mounting(path string) string

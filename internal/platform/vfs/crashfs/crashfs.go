@@ -6,6 +6,7 @@ import (
 	"cmp"
 	"errors"
 	"maps"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"strconv"
@@ -95,6 +96,9 @@ func (f *FS) Space(string) (free, size int64, err error) {
 	size = cmp.Or(f.capacity, 1<<50)
 	return max(0, size-f.root.used(map[*node]bool{})), size, nil
 }
+
+// FreeInodes implements vfs.FS.
+func (f *FS) FreeInodes(string) int64 { return math.MaxInt64 }
 
 // Mounting implements vfs.FS. Crash and Remount change it, and Kill does not.
 func (f *FS) Mounting(string) string { return strconv.Itoa(f.crashes + f.remounts) }

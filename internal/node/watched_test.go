@@ -1,0 +1,116 @@
+package node
+
+import (
+	"os"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"swarmboot/internal/disk/nbd"
+	"swarmboot/internal/node/nodeapi"
+	"swarmboot/internal/platform/vfs/crashfs"
+	"swarmboot/test/must"
+)
+
+func TestAHostWhoseVMsFolderIsReadOnlyHasAProblem(t *testing.T) {
+	files := crashfs.New(1)
+	h := newFarm(t).newHost(func(c *Config) {
+		c.Files = files
+		must.Do(files.MkdirAll(c.Data, 0o700))
+	})
+	files.SetHook(func(op crashfs.Op) error {
+		if strings.Contains(op.Path, "/vms/") {
+			return syscall.EROFS
+		}
+		return nil
+	})
+	defer files.SetHook(nil)
+	eventually(t, "the report has the problem", func() bool { return strings.Contains(h.node.report().Problem, "read-only") })
+}
+
+func TestANodeKnowsHowLongEachGuestWasWithoutIt(t *testing.T) {
+	const away = time.Second
+	f := newFarm(t)
+	h := f.newHost()
+	h.attach("no-guest", "rc")
+	guest := must.Get(nbd.Dial(t.Context(), h.attach("guest", "rc").URI))
+	defer guest.Close()
+	must.Do(guest.ReadAt(make([]byte, 512), 0))
+	stopped := time.Now()
+	must.Do(h.node.Close())
+	time.Sleep(away)
+	h.start()
+	vms := h.node.report().VMs
+	if stall := vms[0].WaitNode; stall < away || stall > time.Since(stopped) || vms[1].WaitNode != 0 {
+		t.Errorf("the guest's stall is %v, and the other disk's %v", stall, vms[1].WaitNode)
+	}
+}
+
+func TestAGuestsWorstStallIsItsLongestEvenAfterItsBoot(t *testing.T) {
+	t.Parallel()
+	n := &Node{} // its pauses are the times in which nobody asks for them
+	b := &boot{pauses: &n.pauses, since: time.Now(), reads: newReadStats(&n.reads), base: &meteredBase{}}
+	b.reads.add(0, 0, nil)
+	v := &vm{boot: b}
+	v.activity()
+	const pause = 2100 * time.Millisecond
+	var longest time.Duration
+	for range 2 {
+		began := time.Now()
+		n.pauses.Last()
+		time.Sleep(pause)
+		n.pauses.Last()
+		longest = max(longest, time.Since(began))
+	}
+	if stall := v.activity().WaitNode; stall < pause-time.Second/2 || stall > longest {
+		t.Errorf("two pauses of %v count as %v", longest, stall)
+	}
+}
+
+func TestAResumedDiskBootsAnew(t *testing.T) {
+	f := newFarm(t)
+	f.largeImage()
+	h := f.newHost(briefQuiet)
+	f.readMiBs(h.attach("vm", "large"), 0, 4)
+	h.awaitVM("the first boot ends", booted)
+	must.Get(h.Detach(t.Context(), nodeapi.Detach{VM: "vm", Keep: true}))
+	resumed := time.Now()
+	f.readMiBs(must.Get(h.Attach(t.Context(), nodeapi.Attach{VM: "vm", Image: "large", Resume: true})), 0, 8)
+	took := time.Since(resumed)
+	second := h.awaitVM("the second boot ends", booted)
+	if second.Boot > took || second.Resumed.Before(resumed) {
+		t.Errorf("a boot of at most %v is reported as %+v", took, second)
+	}
+}
+
+func TestPiecesThatAreReadAgainAfterARestartAreNotNew(t *testing.T) {
+	f := newFarm(t)
+	f.largeImage()
+	h := f.newHost(briefQuiet)
+	disk := h.attach("vm", "large")
+	f.readMiBs(disk, 0, 8)
+	eventually(t, "the boot is saved", func() bool { return h.node.folders.LoadBoot("vm").Took > 0 })
+	first := h.node.folders.LoadBoot("vm").Took
+	h.restart()
+	f.readMiBs(disk, 0, 8)
+	h.node.vmNamed("vm").boot.advance(false)
+	if again := h.status().VMs[0].Activity; again.Booting || again.Boot != first {
+		t.Errorf("a boot of %v has become %+v", first, again)
+	}
+	f.readMiBs(disk, 20, 28)
+	h.node.vmNamed("vm").boot.advance(false)
+	if more := h.status().VMs[0].Activity; more.Boot <= first {
+		t.Errorf("new pieces leave the boot at %v", more.Boot)
+	}
+}
+
+// entries lists a folder of the node, without the disk's probe, which is made in the background.
+func (n *Node) entries(folder string) (names []string) {
+	for _, entry := range must.Get(os.ReadDir(n.path(folder))) {
+		if entry.Name() != ".probe" {
+			names = append(names, entry.Name())
+		}
+	}
+	return names
+}

@@ -1,0 +1,46 @@
+package origin
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"swarmboot/internal/origin/originapi"
+	"swarmboot/internal/platform/keys"
+	"swarmboot/test/must"
+)
+
+func (s *site) awaitMissing(hosts int) {
+	s.rig.t.Helper()
+	eventually(s.rig.t, fmt.Sprint(hosts, " missing hosts"), func() bool { return s.View(originapi.WatchQuery{}).Counts.Missing == hosts })
+}
+
+func TestEveryOriginMissesAHostUntilItIsForgottenByItsID(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 2)
+	r.publish("rc", tinyImage)
+	for number := range 2 { // the second comes long after the origins' first look
+		h := r.joined(number, r.origins[0])
+		must.Pass(t, h.attach(t.Context(), "rc"))
+		h.leave()
+		r.origins[0].awaitMissing(number + 1)
+		r.origins[1].awaitMissing(number + 1)
+	}
+	for id := range r.origins[0].catalog.Hosts() {
+		must.Get(r.client(keys.Publisher).Forget(t.Context(), id, true))
+	}
+	r.origins[0].awaitMissing(0)
+	r.origins[1].awaitMissing(0)
+}
+
+func TestAnOriginThatHasLostAnotherHasAProblemButIsReady(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 2)
+	r.publish("rc", tinyImage)
+	lone, lost := r.origins[0], r.origins[1]
+	lost.stop()
+	eventually(t, "the problem shows", func() bool { return strings.Contains(fmt.Sprint(lone.Health().Problems), "in step with "+lost.addr) })
+	must.Pass(t, lone.Ready())
+	lost.start()
+	eventually(t, "the problem goes", func() bool { return len(lone.Health().Problems) == 0 })
+}

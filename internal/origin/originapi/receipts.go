@@ -1,0 +1,37 @@
+package originapi
+
+import (
+	"slices"
+	"time"
+)
+
+// repeats is for how many periods a check-in must last after a report for that to count as heard. An origin looks only at the
+// latest report, and a check-in that has gone silent ends sooner than this.
+const repeats = 10
+
+// receipts knows which detached VMs one origin has heard of. It counts periods, since no time passes for a paused host's check-in.
+type receipts struct {
+	heard   time.Time   // of all that were withdrawn before it
+	periods []time.Time // when the check-in's latest ones began
+}
+
+// checkedIn begins a check-in, which vouches for nothing that was sent on the last.
+func (r *receipts) checkedIn() { r.periods = nil }
+
+// tick begins a period, in which a report is sent.
+func (r *receipts) tick() {
+	r.periods = append(r.periods, time.Now())
+	if len(r.periods) > repeats {
+		r.heard, r.periods = r.periods[0], r.periods[1:]
+	}
+}
+
+// unheard leaves out of a report what the origin need not hear again.
+func (r *receipts) unheard(report Report) Report {
+	if first := slices.IndexFunc(report.Detached, func(vm VM) bool { return !vm.Withdrawn.Before(r.heard) }); first >= 0 {
+		report.Detached = report.Detached[first:]
+	} else {
+		report.Detached = nil
+	}
+	return report
+}
