@@ -18,5 +18,5 @@ func TestVerifyCountsEveryImageThatItReports(t *testing.T) {
 		o.expect(0, "", "publish", path, "--format", "raw", "--name", name, "--store", store)
 	}
 	must.Pass(t, os.WriteFile(filepath.Join(store, "images", "damaged.json"), []byte("damaged"), 0o644))
-	o.expect(1, "checked 2 images: 1 damaged", "verify", "--store", store)
+	o.expect(75, "checked 2 images: 1 damaged", "verify", "--store", store) // no origin answers to repair it
 }
