@@ -12,6 +12,8 @@ import (
 // Machine is what a host or an origin runs on.
 type Machine struct {
 	Rate float64 // bytes a second, each way
+	// Distance is added to the round trip of each of its links.
+	Distance time.Duration
 	// The processor is one queue. A zero cost leaves it out.
 	CPUPerMessage    time.Duration
 	CPUPerMBSent     time.Duration
@@ -69,7 +71,7 @@ func (p *pipe) send(bytes int, arrive func()) time.Duration {
 	f, from, to := p.from.farm, p.from, p.to
 	ready := from.cpu.use(f.now, from.CPUPerMessage+perMB(from.CPUPerMBSent, bytes))
 	left := from.up.use(ready, from.wireTime(bytes))
-	f.at(left+f.config.RoundTrip/2, func() {
+	f.at(left+(f.config.RoundTrip+from.Distance+to.Distance)/2, func() {
 		f.at(to.down.use(f.now, to.wireTime(bytes)), func() {
 			f.at(to.cpu.use(f.now, to.CPUPerMessage+perMB(to.CPUPerMBReceived, bytes)), func() {
 				if len(p.held) == 0 && p.open() {

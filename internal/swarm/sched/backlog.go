@@ -48,7 +48,7 @@ type wish struct {
 }
 
 func (s *Scheduler) expired(w *wish) bool {
-	return w.tag&piece.Guess != 0 && (s.behind || s.now-w.at > guessLife)
+	return w.tag&piece.Guess != 0 && (s.behind || s.linkReserved() || s.now-w.at > guessLife)
 }
 
 func (s *Scheduler) needless(w *wish) bool {
@@ -159,7 +159,7 @@ func (s *Scheduler) starved() bool { return s.slack >= prompt }
 func (s *Scheduler) start(l *lane, urgency piece.Urgency, room int) {
 	queue := &l.queues[urgency]
 	for len(*queue) > 0 && (urgency < piece.Idle || s.now >= s.backlog.idleAt) {
-		ref, needless := (*queue)[0].ref, s.needless(&(*queue)[0])
+		ref, tag, needless := (*queue)[0].ref, (*queue)[0].tag, s.needless(&(*queue)[0])
 		if !needless && l.inFlight >= room {
 			break
 		}
@@ -170,7 +170,7 @@ func (s *Scheduler) start(l *lane, urgency piece.Urgency, room int) {
 		}
 		f := s.fetchFor(ref, urgency, 0)
 		if f.lane == nil {
-			f.lane = l
+			f.lane, f.guessed = l, tag&piece.Guess != 0
 			l.inFlight += f.charge()
 			s.advance(f)
 		}

@@ -39,8 +39,12 @@ func (s *Scheduler) guestsAreBehind() bool {
 	late := func(f *fetch) bool {
 		return f.guestWaits && (f.retryAt != 0 || f.missed > 0 || s.now-f.since >= readDeadline)
 	}
-	backedUp := func(sh *share) bool { return len(sh.queue) > 0 && s.now-sh.queue[0].since >= readDeadline/2 }
-	return slices.ContainsFunc(s.active, late) || slices.ContainsFunc(s.shares, backedUp)
+	return slices.ContainsFunc(s.active, late) || s.queuedFor(readDeadline/2)
+}
+
+// queuedFor reports that a read of at least that age still waits for room on this host.
+func (s *Scheduler) queuedFor(age time.Duration) bool {
+	return slices.ContainsFunc(s.shares, func(sh *share) bool { return len(sh.queue) > 0 && s.now-sh.queue[0].since >= age })
 }
 
 // keepDeadline asks one more peer each time that a deadline passes: for a guest, an origin if there is one left.

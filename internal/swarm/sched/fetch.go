@@ -23,6 +23,7 @@ type fetch struct {
 	readers []reader // on this host
 	waiters []waiter // on other hosts
 	lane    *lane    // set if prefetch started it
+	guessed bool     // and did so on a guess
 	share   *share   // set if it takes up a guest's room
 
 	rank    grid.Rank // fixed, and below that of every routed waiter

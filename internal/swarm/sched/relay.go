@@ -69,7 +69,7 @@ func (s *Scheduler) serve(c Client, m *wire.Message) {
 	if _, i := s.waiterOf(c, m.Name); i >= 0 {
 		return
 	}
-	if !s.mayWait(m) || s.relayed[c] >= maxRelayed {
+	if !s.mayWait(m) || s.relayed[c] >= maxRelayed || s.fetches[m.Name] == nil && s.declinesRelaying() {
 		refuse(c, m.Name, s.advertiser(m.Name))
 		return
 	}

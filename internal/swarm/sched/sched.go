@@ -92,6 +92,7 @@ type Scheduler struct {
 	peerQueue  time.Duration // what their latest pieces spent in queues among hosts, on average
 	firstGuest wire.Guest    // the label of guest 0, which differs from host to host
 	behind     bool          // guestsAreBehind, as of the last tick
+	ownLink    ownLink
 	lastDemand time.Duration // when this host's guests last missed a piece
 
 	relayed     map[Client]int // how many waiters each client has
@@ -187,6 +188,7 @@ func (s *Scheduler) Tick() {
 		s.budget.fill(s.now)
 		s.examine()
 		s.behind = s.guestsAreBehind()
+		s.watchOwnLink()
 		next := s.watchPeers()
 		for _, f := range slices.Backward(s.active) {
 			s.review(f)

@@ -1,0 +1,42 @@
+package sim_test
+
+import (
+	"testing"
+	"time"
+
+	"swarmboot/internal/lab/sim"
+)
+
+// smallRacks is a farm in racks of four, in which most pieces pass through two relays.
+func smallRacks(hosts int, host, origin sim.Machine) *loaded {
+	l := &loaded{Farm: sim.New(sim.Config{Seed: 1, Hosts: hosts, RackSize: 4, Origins: 2, Host: host, Origin: origin, RoundTrip: ms})}
+	l.At(6*time.Second, func() { l.over = true })
+	return l
+}
+
+// keepsDeadline puts the largest promised load on each of the hosts, each with pieces of its own.
+func (l *loaded) keepsDeadline(t *testing.T, hosts ...int) {
+	t.Helper()
+	var slowest []func(sim.Result) time.Duration
+	for _, host := range hosts {
+		slowest = append(slowest, l.guest(host, 16, func() sim.Read { return sim.Read{Pieces: l.fresh(10)} }))
+	}
+	result, worst := l.Run(time.Minute, 0), time.Duration(0)
+	for _, of := range slowest {
+		worst = max(worst, of(result))
+	}
+	if t.Log("the slowest read took", worst); worst == 0 || worst > 2*time.Second {
+		t.Error("want at most 2 s")
+	}
+}
+
+// Each guest has 5 MB/s of its host's link. Relaying would take over half of that.
+func TestRelayingLeavesGuestsTheirLink(t *testing.T) {
+	t.Parallel()
+	smallRacks(8, sim.Machine{Rate: 5e6}, sim.Machine{Rate: gigabit}).keepsDeadline(t, 0, 1, 2, 3, 4, 5, 6, 7)
+}
+
+func TestReadsMeetTheirDeadlineFarFromTheOrigins(t *testing.T) {
+	t.Parallel()
+	smallRacks(8, sim.Machine{Rate: gigabit}, sim.Machine{Rate: gigabit, Distance: 300 * ms}).keepsDeadline(t, 0, 1, 2, 3, 4, 5, 6, 7)
+}
