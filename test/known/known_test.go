@@ -88,7 +88,7 @@ func TestEachKnownBugStillShows(t *testing.T) {
 	}
 }
 
-// The scripts in fixed need a sick device that only they know how to make.
+// The scripts in fixed need a sick device, or an earlier release, that only they know how to make.
 func TestEachFixedBugStaysFixed(t *testing.T) {
 	rigtest.NeedRoot(t)
 	for _, script := range must.Get(filepath.Glob("fixed/*.sh")) {

@@ -128,6 +128,7 @@ func (in *input) useFile(ctx context.Context, raw *rawFile, c Config) (err error
 }
 
 // openFile accepts a file or a block device, from its position on. It must not change while it is published.
+// That position never moves: a caller who tries again, with the same standard input, means the same bytes.
 func (in *input) openFile(file *os.File) (*rawFile, error) {
 	info, err := file.Stat()
 	if err != nil {
@@ -143,11 +144,18 @@ func (in *input) openFile(file *os.File) (*rawFile, error) {
 	if err != nil {
 		return nil, err
 	}
-	end, err := file.Seek(0, io.SeekEnd)
-	if err != nil {
-		return nil, err
+	raw, end := &rawFile{file: file, name: file.Name(), start: start, device: !info.Mode().IsRegular()}, info.Size()
+	if raw.device {
+		size, err := unix.IoctlGetInt(int(file.Fd()), unix.BLKGETSIZE64)
+		if err != nil {
+			return nil, fmt.Errorf("measuring %s: %w", file.Name(), err)
+		}
+		end = int64(size)
+	} else if own, err := os.Open(fmt.Sprint("/proc/self/fd/", file.Fd())); err == nil {
+		raw.holes, in.files = own, append(in.files, own)
 	}
-	return &rawFile{file: file, name: file.Name(), start: start, size: max(0, end-start), device: !info.Mode().IsRegular()}, nil
+	raw.size = max(0, end-start)
+	return raw, nil
 }
 
 func (in *input) openBacking(path string, format Format, c Config, depth int) (disk, int64, error) {

@@ -92,7 +92,7 @@ func (in *input) save(source io.Reader) (*rawFile, error) {
 	if err := os.Remove(file.Name()); err != nil {
 		return nil, in.scratchError(err)
 	}
-	raw, buffer := &rawFile{file: file, name: in.name}, make([]byte, chunkBytes)
+	raw, buffer := &rawFile{file: file, holes: file, name: in.name}, make([]byte, chunkBytes)
 	for ended := false; !ended; {
 		n, err := fill(source, buffer)
 		if failed(err) {

@@ -16,6 +16,7 @@ import (
 // rawFile is a file or block device taken byte for byte.
 type rawFile struct {
 	file   *os.File
+	holes  *os.File // the same file with a position of its own, which asking for holes moves; nil if nothing can be asked
 	name   string
 	start  int64 // of the image, in the file
 	size   int64
@@ -33,11 +34,11 @@ func (r *rawFile) read(p []byte, off int64) error {
 }
 
 func (r *rawFile) nextData(off int64) int64 {
-	next, err := r.file.Seek(r.start+off, unix.SEEK_DATA)
+	next, err := r.holes.Seek(r.start+off, unix.SEEK_DATA)
 	switch {
 	case errors.Is(err, unix.ENXIO):
 		return r.size
-	case err != nil: // block devices have no holes to ask about
+	case err != nil: // also if holes is nil
 		return off
 	}
 	return next - r.start

@@ -149,3 +149,17 @@ func TestAPackedImgThatIsDeclaredQcow2IsUnpacked(t *testing.T) {
 	mustFail(t, Config{Path: path}, "is named as a disk")
 	mustDownload(t, Config{Path: path, Format: Qcow2}, data)
 }
+
+// A script that tries again, even after a kill, gives the same descriptor to the next try.
+func TestPublishingNeverMovesStandardInput(t *testing.T) {
+	data := slices.Concat(content(1, 1<<20), make([]byte, 64<<20), content(2, 4096))
+	defer func(usual *os.File) { os.Stdin = usual }(os.Stdin)
+	os.Stdin = must.Get(os.Open(writeSparse(t, data)))
+	defer os.Stdin.Close()
+	for range 2 {
+		mustDownload(t, Config{Path: "-"}, data)
+		if at := must.Get(os.Stdin.Seek(0, io.SeekCurrent)); at != 0 {
+			t.Fatalf("standard input is now at byte %d", at)
+		}
+	}
+}

@@ -65,13 +65,16 @@ func stampOf(file *os.File) (stamp, error) {
 // exposeMappedWrites makes the next store through a shared mapping move the file's stamp. Only one to a clean page does.
 func exposeMappedWrites(file *os.File, through string) error {
 	// The kernel grants a read lease only while nobody has the file open for writing. Keeping it would make writers wait.
+	// On overlayfs it proves nothing, since a mapping holds only the file underneath.
+	var fileSystem unix.Statfs_t
+	_ = unix.Fstatfs(int(file.Fd()), &fileSystem)
 	_, refusal := unix.FcntlInt(file.Fd(), unix.F_SETLEASE, unix.F_RDLCK)
 	if refusal == nil {
-		_, err := unix.FcntlInt(file.Fd(), unix.F_SETLEASE, unix.F_UNLCK)
-		return err
+		if _, err := unix.FcntlInt(file.Fd(), unix.F_SETLEASE, unix.F_UNLCK); err != nil || fileSystem.Type != unix.OVERLAYFS_SUPER_MAGIC {
+			return err
+		}
 	}
-	var fileSystem unix.Statfs_t
-	neverClean := unix.Fstatfs(int(file.Fd()), &fileSystem) == nil && fileSystem.Type == unix.TMPFS_MAGIC
+	neverClean := fileSystem.Type == unix.TMPFS_MAGIC
 	if neverClean && through == "" && errors.Is(refusal, unix.EAGAIN) {
 		return fmt.Errorf("%s is open for writing, and on tmpfs a change could go unnoticed; close it first", file.Name())
 	}

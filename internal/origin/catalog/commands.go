@@ -31,7 +31,7 @@ func (r *Replica) bind(ctx context.Context, q Quorum, record store.Record, unfin
 		}
 		record.Unranked = len(m.silent) > 0
 		if unfinished {
-			err = cmp.Or(err, m.current("commit disks"))
+			err = cmp.Or(err, m.current("commit disks"), r.checkSilent(m, "commit disks"))
 		}
 		if err == nil {
 			record, err = r.admit(record)

@@ -49,6 +49,17 @@ func (m meeting) current(what string) error {
 	return nil
 }
 
+// checkSilent fails if an origin that did not answer may come back with an earlier release. Only the original farm can have one.
+// The caller holds mu.
+func (r *Replica) checkSilent(m meeting, what string) error {
+	for _, addr := range sortedKeys(m.silent) {
+		if r.farm.ID.shares(originalFarm) && r.peers[addr].rules < rules {
+			return retry.Later(fmt.Errorf("origin %s must answer first: it may have yet to be upgraded, and could then not safely %s", addr, what))
+		}
+	}
+	return nil
+}
+
 func (m meeting) has(run string) bool {
 	return slices.Contains(slices.Collect(maps.Values(m.runs)), run)
 }

@@ -36,6 +36,7 @@ type peer struct {
 	got, sent uint64 // the last change of each side that the other has
 	former    string // the run that it has replaced
 	shuns     bool   // it last took this origin for a stranger
+	rules     int    // that it keeps to
 }
 
 func (r *Replica) since(change uint64) Exchange {
@@ -133,7 +134,7 @@ func (r *Replica) Sync(ctx context.Context, addr string) (_ Exchange, err error)
 		}
 		r.vouch(reply.Gone)
 		whole := reply.Run == p.run || p.sent == 0 // a new run may have an old disk, and is told everything
-		p = (peer{run: reply.Run, got: reply.Change, shuns: reply.Stranger})
+		p = (peer{run: reply.Run, got: reply.Change, shuns: reply.Stranger, rules: reply.Rules})
 		if whole {
 			p.sent, reply.Facts = own.Change, Facts{}
 			r.mu.Lock()

@@ -158,6 +158,7 @@ func (c *Cache) run(loaded chan<- struct{}) {
 	w.loop()
 	workers.Wait()
 	c.syncGroup()
+	w.discardBroken() // the next run could not tell
 	for _, s := range c.snapshot() {
 		_ = s.file.Close()
 	}

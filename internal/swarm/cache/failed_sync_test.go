@@ -1,6 +1,7 @@
 package cache
 
 import (
+	"strings"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -37,6 +38,29 @@ func TestASegmentIsNeverDurableAfterAFailedSync(t *testing.T) {
 		settle() // the writer now waits for the disk
 		if first, second := r.sync(s), r.sync(s); first || second {
 			t.Fatalf("the failed sync counts: %t; the next one: %t", first, second)
+		}
+	})
+}
+
+// The next run would find the pieces in the kernel's clean pages, and no error left to report.
+func TestASegmentWhoseLastSyncFailsIsNotInherited(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		disk := crashfs.New(1)
+		r := openRig(t, disk, 4<<20)
+		disk.SetHook(func(op crashfs.Op) error {
+			if op.Kind == crashfs.Sync && strings.HasSuffix(op.Path, segmentSuffix) {
+				return syscall.EIO
+			}
+			return nil
+		})
+		r.fill(1, 1, 1000, Used)
+		_ = r.Close()
+		disk.SetHook(nil)
+		r = openRig(t, disk, 4<<20)
+		settle()
+		if names := r.Durable(10); len(names) > 0 {
+			t.Fatalf("%d pieces whose sync failed are advertised", len(names))
 		}
 	})
 }

@@ -76,8 +76,7 @@ func (w *writer) writeUntilEmpty() bool {
 	}
 }
 
-// drain writes out the buffer, but for what may linger, and reports false if the disk refused.
-func (w *writer) drain(mayLinger func() int64) bool {
+func (w *writer) discardBroken() {
 	for _, s := range w.snapshot() {
 		w.mu.Lock()
 		broken := s.broken
@@ -86,6 +85,11 @@ func (w *writer) drain(mayLinger func() int64) bool {
 			w.discard(s)
 		}
 	}
+}
+
+// drain writes out the buffer, but for what may linger, and reports false if the disk refused.
+func (w *writer) drain(mayLinger func() int64) bool {
+	w.discardBroken()
 	for more := true; more; {
 		w.serveClaims()
 		var batches [worths][]*held
