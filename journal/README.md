@@ -2,7 +2,9 @@
 
 Each entry records one design decision: the problem, the options that were tried with their numbers, and what failed. An entry describes the
 time at which it was written, so where it differs from [the manual](../README.md#documentation), the manual is right. Commit de13a33 is the first
-release, and efbb8a3 the second.
+release, efbb8a3 the second, and 352526e the third.
+
+[bugs/](bugs) has a file for each bug that was known or found after the third release, named by its ID. The testers who found them are models.
 
 To understand the design, read [routing](routing.md), [piece-format](piece-format.md), [steering](steering.md), [resident-pieces](resident-pieces.md) and
 [catalogue](catalogue.md) first.
@@ -77,7 +79,7 @@ To understand the design, read [routing](routing.md), [piece-format](piece-forma
 | [publish](publish.md) | An image is cut in parallel with the same digest on any number of cores, and stored in packs. | Yes. [publish-cost](publish-cost.md) changed how stored pieces are recognised. |
 | [publish-cost](publish-cost.md) | New pieces use a faster level of zstd, and a seal confirms an old piece without decoding it. | The seal does. [libzstd](libzstd.md) replaced the encoder, and [next-release](next-release.md) the reading of every old piece. |
 | [libzstd](libzstd.md) | libzstd compresses new pieces where there is a C compiler, and stored pieces keep their names. | Yes. |
-| [next-release](next-release.md) | Origins scrub their stores, so that a publish can trust receipts and need not read old pieces. | Yes. [skimming](skimming.md) has newer figures. |
+| [next-release](next-release.md) | Origins scrub their stores, so that a publish can trust receipts and need not read old pieces. | The scrub does. A publish [reads what it reuses](bugs/X3-publish-trusts-rotten-piece.md) again. |
 | [skimming](skimming.md) | A next release is hashed in the core's cache and holds no bytes, and origins pass new pieces on to each other. | Yes. |
 | [reading-images](reading-images.md) | Swarmboot reads qcow2 itself, and refuses input that is ambiguous, in use or unproven. | Yes. |
 | [sources](sources.md) | `publish` unpacks files and pulls container disks, and `xz` is an outside program. | Yes. |
@@ -86,6 +88,7 @@ To understand the design, read [routing](routing.md), [piece-format](piece-forma
 | [catalogue](catalogue.md) | Names, tags and hosts are facts that merge in any order, and hosts release an image before it is freed. | Yes, but [keeping-images](keeping-images.md) overturned its handling of clones. |
 | [keeping-images](keeping-images.md) | A copy of a host becomes a new host, commits are counted apart, and the catalogue is bounded. | Yes, but [doubt](doubt.md) closed most of what it left open. |
 | [doubt](doubt.md) | A host is also its machine, and an origin that knows no other listens to the hosts before it decides. | Yes. |
+| [one-authority](one-authority.md) | The catalogue alone says what a name means, and the store follows it. | Yes. |
 
 ## Watching a farm
 
@@ -111,9 +114,10 @@ A measurement holds for the commit that it names. [performance.md](../docs/perfo
 | [final-check](final-check.md) | What independent checks of each release found. | As a record. [commits-stay-put](commits-stay-put.md) overturned one verdict, and [third-check](third-check.md) replaced its count of descriptors. |
 | [unsteady-tests](unsteady-tests.md) | Planted delays find the tests that wait for the wrong event. | Yes. |
 | [third-check](third-check.md) | The history check gained origins that fail in turn, clones, replaced origins, failed commits and full disks. | Yes. |
-| [fourth-check](fourth-check.md) | The promises held on 9c4537e, with clones at one address, relayed publishes and inlets too. | As a record. A false alarm from `verify` is not fixed. |
+| [fourth-check](fourth-check.md) | The promises held on 9c4537e, with clones at one address, relayed publishes and inlets too. | As a record. |
 | [real-guest](real-guest.md) | What real Linux guests showed that trace replays hide. | As a record. |
 | [one-machine-scale](one-machine-scale.md) | What grows with the farm, up to 1,000 nodes on one machine. | As a record. [farm-costs](farm-costs.md) has the cures. |
 | [separate-machines](separate-machines.md) | Storms of 400 hosts on a real network. | As a record. [overload](overload.md) and [gathering](gathering.md) follow from it. |
 | [a-machine-each](a-machine-each.md) | Storms of 400 hosts on 400 machines, beside efbb8a3. | As a record. [inlets](inlets.md) follows from it. |
 | [command-times](command-times.md) | What the everyday commands take on 400 nodes. | As a record. |
+| [manual-disagreements](manual-disagreements.md) | How 18 places where the manual contradicted itself were settled. | As a record. |

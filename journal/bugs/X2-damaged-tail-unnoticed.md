@@ -26,6 +26,9 @@ says that it is exact. Earlier releases ignore that, so the format's version sta
 A flush that has something new makes two syncs in a row in place of one, and a boot has about 550 of those. Concurrent flushes
 still share them. The disks of a plain `run` make none.
 
+352526e against 51d26d6, in turns, with `bench/flushes.sh`: a boot waited 430, 348 and 422 ms for its writes and flushes, and now 595,
+509 and 512. Under `run` it was 211, 181 and 196, and is 216, 202 and 223.
+
 ## What was tried or weighed
 
 The two syncs cannot overlap: a mark that reached the device first would refuse a sound disk after a power loss. A record at the

@@ -35,6 +35,14 @@ Each origin reads from its device all that a release shares with earlier ones, a
 quicker than the slowest origin's disk: 15 GB stored takes 15 s at 1 GB/s, and 100 s on a spinning disk. Receipts of version 1 are
 ignored, so an upgraded origin scrubs its store once.
 
+352526e against 51d26d6, in turns, with `taskset -c 0-7 bench/publish.sh 8GB`, in seconds:
+
+| Stores | First release | Next release |
+|---|---|---|
+| Two origins on one disk | 16.0, 14.5, 14.1 became 15.4, 14.7, 18.0 | 1.55, 1.70, 1.61 became 5.30, 4.92, 6.55 |
+| One store on that disk | 9.0, 9.9, 9.5 became 9.5, 9.1, 13.4 | 1.20, 1.39, 1.32 became 2.17, 2.28, 2.41 |
+| Two origins in memory | 13.5, 15.5, 13.9 became 14.2, 14.9, 18.7 | 1.47, 1.58, 1.45 became 2.04, 1.72, 2.23 |
+
 ## Tried or weighed, and dropped
 
 Shorter-lived receipts only narrow the window. Reading on one origin leaves the other counted for a copy that it may not have.
