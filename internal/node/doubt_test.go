@@ -12,6 +12,7 @@ import (
 	"swarmboot/internal/disk/nbd"
 	"swarmboot/internal/node/nodeapi"
 	"swarmboot/internal/platform/retry"
+	"swarmboot/internal/platform/vfs"
 	"swarmboot/internal/platform/vfs/crashfs"
 	"swarmboot/test/must"
 )
@@ -167,4 +168,15 @@ func TestANodeKeepsItsFolderWithoutItsLockFile(t *testing.T) {
 	defer earlier.Close()
 	must.Do(syscall.Flock(int(earlier.Fd()), syscall.LOCK_EX))
 	refused()
+}
+
+func TestANodeMayShareItsFolderWithAStore(t *testing.T) {
+	h := newFarm(t).newHost()
+	release, err := vfs.TryLock(h.node.path(), os.O_RDONLY, vfs.Exclusive) // as a store does
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer release()
+	must.Do(h.node.Close())
+	must.Do(must.Get(Start(h.config)).Close())
 }

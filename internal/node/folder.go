@@ -21,14 +21,13 @@ func (n *Node) lockData() error {
 	if err := makeFolder(n.path(socketFolder)); err != nil {
 		return err
 	}
-	if err := n.lock(n.path(), os.O_RDONLY); err != nil {
+	if err := n.holdLock(vfs.TryClaim(n.path())); err != nil { // a store in the same folder takes TryLock
 		return err
 	}
-	return n.lock(n.path("lock"), os.O_RDWR|os.O_CREATE) // all that earlier releases lock
+	return n.holdLock(vfs.TryLock(n.path("lock"), os.O_RDWR|os.O_CREATE, vfs.Exclusive)) // all that earlier releases lock
 }
 
-func (n *Node) lock(path string, flag int) error {
-	release, err := vfs.TryLock(path, flag, vfs.Exclusive)
+func (n *Node) holdLock(release func(), err error) error {
 	if errors.Is(err, vfs.ErrLocked) {
 		return fmt.Errorf("another node is already running on the data folder %s", n.config.Data)
 	} else if err != nil {

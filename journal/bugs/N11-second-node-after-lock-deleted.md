@@ -23,4 +23,4 @@ locked, and both now use `vfs.TryLock`.
 
 ## Cost
 
-A node and an origin cannot have the very same folder.
+Nothing, since [N331](N331-node-refuses-folder-shared-with-store.md) gave the node another kind of lock.

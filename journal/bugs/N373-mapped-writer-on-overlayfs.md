@@ -2,7 +2,7 @@
 
 ## Who found it
 
-A model tester, who was given the fixes for lost data to break.
+A model tester, who was given the fixes for lost data to break. Another, given those of `publish`, found it too and called it N345.
 
 ## How it showed
 

@@ -40,3 +40,27 @@ func TryLock(path string, flag int, mode LockMode) (release func(), err error) {
 		file.Close()
 	}, nil
 }
+
+// TryClaim keeps other claimants out of a folder, and has no bearing on TryLock. A folder takes only read locks,
+// so each claimant takes one and then looks for another's. Of two that come at once, both may be refused.
+func TryClaim(folder string) (release func(), err error) {
+	file, err := os.Open(folder)
+	if err != nil {
+		return nil, err
+	}
+	release = func() {
+		_ = unix.FcntlFlock(file.Fd(), unix.F_OFD_SETLK, &unix.Flock_t{Type: unix.F_UNLCK}) // as in TryLock
+		file.Close()
+	}
+	rival := unix.Flock_t{Type: unix.F_WRLCK}
+	err = errors.Join(unix.FcntlFlock(file.Fd(), unix.F_OFD_SETLK, &unix.Flock_t{Type: unix.F_RDLCK}),
+		unix.FcntlFlock(file.Fd(), unix.F_OFD_GETLK, &rival))
+	if err == nil && rival.Type != unix.F_UNLCK {
+		err = ErrLocked
+	}
+	if err != nil {
+		release()
+		return nil, fmt.Errorf("lock %s: %w", folder, err)
+	}
+	return release, nil
+}
