@@ -1,13 +1,39 @@
 package origin
 
 import (
+	"slices"
+	"strings"
 	"testing"
 
 	"swarmboot/internal/origin/catalog"
 	"swarmboot/internal/origin/originapi"
 	"swarmboot/internal/platform/keys"
+	"swarmboot/internal/platform/vfs/crashfs"
 	"swarmboot/test/must"
 )
+
+func TestAContributorMakesNoMemberOfAnOriginThatItNames(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 2)
+	for _, s := range r.origins { // two farms with one key
+		s.stop()
+	}
+	for _, s := range r.origins {
+		s.disk, s.peers = crashfs.New(1), []string{s.addr}
+		s.start()
+	}
+	ring := must.Get(r.ring.IssueTo(keys.Holder{Role: keys.Contributor, Prefix: "failed-"}))
+	job := must.Get(originapi.NewClient([]string{r.origins[0].addr, r.origins[1].addr}, ring, keys.Contributor))
+	defer job.Close()
+	if _, _, err := upload(t.Context(), job, "failed-0", tinyImage); err == nil || !strings.Contains(err.Error(), "not among its --peers") {
+		t.Errorf("the upload ended with %v", err)
+	}
+	for i, s := range r.origins {
+		if slices.Contains(s.catalog.Others(), r.origins[1-i].addr) {
+			t.Errorf("origin %d has the other as a member", i)
+		}
+	}
+}
 
 // The client here leaves every check to the origins.
 func TestAContributorOnlyAddsImagesUnderItsPrefix(t *testing.T) {

@@ -16,10 +16,15 @@ var (
 	secrets = regexp.MustCompile(`(?is)(\?|%3F|[&;#]).*|[^/]*:[^/]*@`)
 	// login matches the start of an address that lacks its scheme, up to the end of a password that may hold anything.
 	login = regexp.MustCompile(`(?s)^[^/]*:[^/].*@`)
+	// strayLogin matches the same after a scheme that is not at the start, or that is mistyped.
+	strayLogin = regexp.MustCompile(`(?s):/.*@`)
 )
 
 // WithoutSecrets is an address as a message may show it.
 func WithoutSecrets(address string) string {
+	if !isURL(address) {
+		address = strayLogin.ReplaceAllString(address, "://")
+	}
 	return secrets.ReplaceAllString(login.ReplaceAllString(address, ""), "")
 }
 

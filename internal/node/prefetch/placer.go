@@ -168,14 +168,15 @@ func (p *Placer) Digests() (digests []piece.Name) {
 	return digests
 }
 
-// Share returns the host's share, and whether it has yet to be fetched for an image, or could not be.
+// Share returns the host's share, and whether it has yet to be fetched for an image, or could not be, or will not be.
 func (p *Placer) Share(digest piece.Name) (share grid.Share, pending, failed bool) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if i := slices.IndexFunc(p.placings, func(g *placing) bool { return g.Digest == digest }); i >= 0 {
-		pending, failed = !p.placings[i].settled, p.placings[i].settled && !p.placings[i].whole
+	i := slices.IndexFunc(p.placings, func(g *placing) bool { return g.Digest == digest })
+	if i < 0 {
+		return p.share, false, true
 	}
-	return p.share, pending, failed
+	return p.share, !p.placings[i].settled, p.placings[i].settled && !p.placings[i].whole
 }
 
 // Pending names the images whose shares are still being placed.

@@ -256,3 +256,13 @@ func TestThePlacerDoesNotEvenReadAnIndexDuringAStorm(t *testing.T) {
 		f.wantHeld(everything)
 	})
 }
+
+func TestAShareOfAnImageThatWasLetGoIsNotSaidToBePlaced(t *testing.T) {
+	p := NewPlacer(PlacerConfig{})
+	for i := range maxPlaced + 1 {
+		p.Place(Release{Digest: piece.Name{byte(i)}})
+	}
+	if _, pending, failed := p.Share(piece.Name{0}); !pending && !failed {
+		t.Error("its share counts as placed, although nothing will fetch it")
+	}
+}
