@@ -162,6 +162,9 @@ func (s *stage) Send(addr string, m *wire.Message) {
 	switch m.Kind {
 	case wire.Ask:
 		if f := s.sched.fetches[name]; f != nil && f.sweep.asked > 0 && !s.shown["sweep"] { // it finds nothing
+			if slices.ContainsFunc(s.sched.peers.origins, func(p *peer) bool { return s.actor(p.addr).does == "serves" }) {
+				s.lines = append(s.lines, line{at: s.now - s.start, text: "a sweep asks " + addr + ", although an origin serves"})
+			}
 			if a.does != "silent" && a.does != "paused" && a.does != "down" {
 				a.answer(time.Millisecond, wire.Message{Kind: wire.Refuse, Name: name})
 			}
