@@ -27,3 +27,10 @@ In each the product was right, and the test now waits for the event that it need
 
 Its tests used real sockets, so a client that waited 0.5 s for a processor was a stranger. They first got the machine to themselves. Now the
 turns are tested over pipes on `synctest`'s clock, with real handshakes whose pace the test sets. Eight planted faults in the listener each failed them.
+
+## A look at damage that also mends it
+
+`TestDamageThatAReadFindsIsMended` failed about once in a hundred runs under the race detector, because it found no damaged piece. It
+asked the origin's own store, which tells the copier of what it finds, and the piece was sometimes mended before the answer was made:
+the folder then had one more pack, of one piece. The origin was right. The test now asks a second `Store` on the same folder, so the
+read is what finds the damage, and it asserts the same. That passed 224 times of 224.

@@ -192,7 +192,9 @@ func TestDamageThatAReadFindsIsMended(t *testing.T) {
 	damaged.onRealDisk()
 	record := r.publish("rc", randomImage(1, 4<<20))
 	flipByte(t, filepath.Join(damaged.dir, "packs"))
-	refs, err := damaged.store.Damaged(t.Context(), record)
+	onlooker := must.Get(store.Open(vfs.OS, damaged.dir)) // the origin's own store would have the piece mended at once
+	defer onlooker.Close()
+	refs, err := onlooker.Damaged(t.Context(), record)
 	if err != nil || len(refs) != 1 {
 		t.Fatal(refs, err)
 	}

@@ -23,4 +23,8 @@ at 11 MB/s with the thresholds nearest to those kept. So these two faults togeth
 
 ## State
 
-No script shows it. The next step is `go test ./test/history -v -timeout 30m -harsh -seed 31`.
+Open. `test/known/x29-*.sh` has those two faults on real processes, and links of 11 MB/s. On a busy machine, one run had 2 late reads
+of 2,566 (2.31 s) and another none. But a run without the faults had 18 of 3,421 (2.80 s), so this may be no more than
+[N209](N209-relaying-breaks-sizing-rule.md). With 20 MB/s and both faults, two runs had none, and a worst of 1.42 s.
+
+The next step is `go test ./test/history -v -timeout 30m -harsh -seed 31`.
