@@ -17,7 +17,7 @@ wrong. In the rest it was right, and the text that was too short or too broad wa
 | `--memory` was "the most", and the README left out the least default | Both say what `docs/memory.md` does |
 | `forget` was said to need every origin | Except the one that is forgotten |
 | Every disk of `attach --format` was said to reconnect | The runbook and changelog name the forms that do |
-| Promise 6 did not except a node key, and let `gc --keep-last` remove a name in use | The second was fixed ([X6](bugs/X6-keep-last-removes-cut-off-hosts-image.md)). The first is an open bug, and no exception ([X15](bugs/X15-node-key-speaks-for-any-host.md)) |
+| Promise 6 did not except a node key, and let `gc --keep-last` remove a name in use | The second was fixed ([X6](bugs/X6-keep-last-removes-cut-off-hosts-image.md)). So was the first ([X15](bugs/X15-node-key-speaks-for-any-host.md)) |
 | Exit code 75 and trouble were said to be the farm's fault always | The runbook excepts a test's own 75, and its own `--overlay-limit` |
 | The libvirt example needs 9.2, and only 9.0 was run | The page says that it was checked only as text |
 | A C compiler was said only to make `publish` faster | The README says that it changes digests |

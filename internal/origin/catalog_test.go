@@ -110,3 +110,21 @@ func TestAForgottenHostThatReturnsLosesWhatWasFreed(t *testing.T) {
 	eventually(t, "it will not attach the image from memory", func() bool { _, err := h.ledger.Recall("rc"); return errors.Is(err, originapi.ErrRemoved) })
 	eventually(t, "it is a host again", func() bool { return len(r.origins[0].catalog.Hosts()) == 1 })
 }
+
+func TestAnUpgradedHostLeavesNoIDBehind(t *testing.T) {
+	t.Parallel()
+	r, disk := newRig(t, 2), crashfs.New(1)
+	record := r.publish("rc", tinyImage)
+	const former = "AAAAAAAAAAAAAAAA"
+	must.Pass(t, statefile.Write(disk, "/host.json", 1, catalog.Page{ID: former}))
+	r.origins[1].catalog.Hear(catalog.Caller{ID: former, Statement: catalog.Statement{Version: 1, Addr: "host0000.invalid:1"}})
+	h := r.hostOn(disk, 0, r.origins[0])
+	eventually(t, "both origins know it by its new ID alone", func() bool {
+		a, b, id := r.origins[0].catalog.Hosts(), r.origins[1].catalog.Hosts(), h.ledger.Page().ID
+		return id != former && len(a) == 1 && len(b) == 1 && b[id].Addr == h.addr
+	})
+	must.Get(r.client(keys.Publisher).Remove(t.Context(), []string{"rc"}))
+	eventually(t, "it releases the image", func() bool { return len(r.origins[0].catalog.Host(h.ledger.Page().ID).Released) == 1 })
+	r.collect(originapi.Retention{})
+	r.wantData(record, false)
+}

@@ -30,7 +30,7 @@ func (o *Origin) checkIn(w http.ResponseWriter, r *http.Request) error {
 		return err
 	}
 	if err := o.catalog.Admit(hello.Caller); err != nil {
-		o.log.Warn("a host's data folder is a copy, so it takes a new ID", "addr", hello.Self.Addr, "id", hello.Caller.ID)
+		o.log.Warn("a host's data folder is a copy, or lacks its secret, so it takes a new ID", "addr", hello.Self.Addr, "id", hello.Caller.ID)
 		return err
 	}
 	ctx, cancel := context.WithCancel(r.Context())
@@ -92,6 +92,9 @@ func (o *Origin) welcome(v *visit, clash bool) []byte {
 	return append(line, '\n')
 }
 
+// inherit retires the former IDs of the upgraded hosts that are checked in.
+func (o *Origin) inherit(ctx context.Context) { o.catalog.Inherit(ctx, o.visits.heirs()...) }
+
 func checkCaller(c catalog.Caller) error {
 	if c.ID == "" {
 		return refused("the host has no ID")
@@ -126,7 +129,8 @@ func (o *Origin) takePulses(v *visit, messages originapi.Messages) {
 			return
 		}
 		if pulse.Statement != nil {
-			caller := catalog.Caller{ID: v.Caller.ID, Statement: *pulse.Statement}
+			caller := v.Caller
+			caller.Statement = *pulse.Statement
 			if o.catalog.Admit(caller) != nil {
 				return // its next check-in hears why
 			}

@@ -31,6 +31,7 @@ func (o *Origin) awaitHosts(ctx context.Context) {
 // collect frees the removed images that every host has released.
 func (o *Origin) collect(ctx context.Context, q catalog.Quorum, c originapi.Collection) (freed originapi.Freed, err error) {
 	o.awaitHosts(ctx)
+	o.inherit(ctx)
 	// The first meeting brings any removal that this origin has missed.
 	if err := errors.Join(o.catalog.Check(ctx, q), o.look()); err != nil {
 		return freed, err

@@ -76,6 +76,7 @@ func (o *Origin) giveRoll(r *http.Request, _ struct{}) ([]string, error) {
 // retireUnused is retire, on the hosts' latest word.
 func (o *Origin) retireUnused(ctx context.Context, q catalog.Quorum, rule catalog.Retention) (catalog.Retired, error) {
 	o.awaitHosts(ctx)
+	o.inherit(ctx)
 	rule.Heard = o.callFarmRoll(ctx)
 	return o.retire(ctx, q, rule)
 }

@@ -63,6 +63,17 @@ func (all *visits) callers() (callers []catalog.Caller) {
 	return callers
 }
 
+func (all *visits) heirs() (heirs []catalog.Heir) {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	for v := range all.open {
+		if v.Former.ID != "" {
+			heirs = append(heirs, catalog.Heir{ID: v.Caller.ID, Former: v.Former})
+		}
+	}
+	return heirs
+}
+
 func (all *visits) up() map[string]bool {
 	ids := map[string]bool{}
 	for _, caller := range all.callers() {

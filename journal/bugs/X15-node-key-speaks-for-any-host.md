@@ -1,28 +1,42 @@
-# X15: a node key can let `gc` free an image that another host uses
+# X15: a node key could let `gc` free an image that another host uses
 
 ## Who found it
 
 It was known before this round, from [roster.md](../roster.md) and the manual.
 
-## How it shows
+## How it showed
 
-`gc` prints the ID of a host that holds an image back. Whoever has a node key can send a statement under that ID, with a high
-version, which releases the image. The next `gc` frees it under that host's disk. No fault causes this: it takes someone who holds
-a key and means harm.
+`gc` prints the ID of a host that holds an image back. Whoever had a node key could send a statement under that ID, with a high
+version, which released the image. The next `gc` freed it under that host's disk. A check-in could also name any ID as its `formerly`,
+which made the origin forget that host.
 
 ## Cause
 
-All hosts share one certificate, and nothing else proves an ID.
+All hosts share one certificate, and nothing else proved an ID.
 
-## State
+## Fix
 
-Open. It contradicts promise 6, and a fix is still to be tried. `test/known/x15-node-key-releases-for-another-host.sh` shows it.
+An ID is the hash of a secret in `host.json`, and its length says so. An origin checks the secret wherever it admits a statement. It
+remembers nothing for this, so an empty, old or cut-off origin judges as well as any. `formerly` can name only an address.
 
-## The fix to try
+An upgraded host takes such an ID, and names its old one in each check-in. After a meeting of all origins, one passes the old horizon
+on and forgets the old ID. It first compares the old ID's trail with the one that the host had at its upgrade, so a copy cannot
+retire its original.
 
-A host keeps a secret in `host.json`, and its row keeps the secret's hash from the first statement that has one. A later statement
-without that secret is refused like a clone's. Two hashes for one ID, from origins that were apart, fork the row, which then
-releases nothing. It has to go through the catalogue's simulation, and hosts of earlier releases stay unprotected until they are
-upgraded.
+## Test
 
-A certificate for each host would also allow revoking one alone. That is a feature, and changes how every farm is set up.
+`TestOnlyAHostsSecretSpeaksForIt`, the three tests of an upgrade beside it, and `TestAnUpgradedHostLeavesNoIDBehind`. The catalogue's
+simulation now has forged statements, and hosts that are upgraded in mid-run.
+
+## Cost
+
+One SHA-256 for each statement. IDs have 24 characters, and an earlier release's `forget` takes such a host only by address. An
+upgraded host is new to the origins, so its first lookup needs one whose disk takes a write. It has two IDs until it is checked in
+while every origin is up. A host of an earlier release can still be spoken for, and so can any host to an origin of an earlier release.
+
+## Tried
+
+- Keeping the ID, and the secret's hash in its row. An origin that has not heard of the host would believe the first caller, and one
+  of an earlier release drops the hash from the rows that it passes on.
+- Forgetting the old ID at the check-in. Another origin may have a higher horizon for it, or a statement from a copy.
+- A certificate for each host would also allow revoking one alone. That is a feature, and changes how every farm is set up.

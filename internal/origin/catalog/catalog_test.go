@@ -118,8 +118,8 @@ func TestTheFirstReleasesHoldsLastUntilTheirHostsReturn(t *testing.T) {
 	}
 	expect()
 	both := []string{"held", "remembered"}
-	r.Hear(Caller{"stranger", Statement{Version: 1, Addr: "b:1", Released: both}})
-	r.Hear(Caller{"A", Statement{Version: 1, Addr: "a:1", Uses: []piece.Name{{1}}, Released: both[1:]}})
+	r.Hear(Caller{ID: "stranger", Statement: Statement{Version: 1, Addr: "b:1", Released: both}})
+	r.Hear(Caller{ID: "A", Statement: Statement{Version: 1, Addr: "a:1", Uses: []piece.Name{{1}}, Released: both[1:]}})
 	r.Succeed("a:1")
 	expect()
 	r.Succeed("b:1")
@@ -134,7 +134,7 @@ func TestARemovalDuringGCsMeetingWaitsForTheNextGC(t *testing.T) {
 		r, err := Open(Config{Run: run, Peers: peers, FS: disk.files, Dir: "/", Shelf: disk, Log: quiet,
 			Call: func(_ context.Context, _ string, request Exchange) (Exchange, error) {
 				reply, err := b.Serve(request)
-				_, attachErr := b.Resolve("rc", &Caller{"host", Statement{Version: 1, Addr: "h:1"}})
+				_, attachErr := b.Resolve("rc", &Caller{ID: "host", Statement: Statement{Version: 1, Addr: "h:1"}})
 				return reply, errors.Join(err, attachErr, a.commit(a.removal([]string{"rc"})))
 			}})
 		if err != nil {
@@ -215,8 +215,8 @@ func TestAnOriginThatKnowsNoOtherHeedsAWitness(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	r.Hear(Caller{"witness", Statement{Version: 1, Addr: "h:1", Hearsay: Hearsay{Removals: 1}}})
-	if _, err := r.Resolve("rc", &Caller{"new", Statement{Version: 1, Addr: "h:2"}}); !retry.Worthwhile(err) {
+	r.Hear(Caller{ID: "witness", Statement: Statement{Version: 1, Addr: "h:1", Hearsay: Hearsay{Removals: 1}}})
+	if _, err := r.Resolve("rc", &Caller{ID: "new", Statement: Statement{Version: 1, Addr: "h:2"}}); !retry.Worthwhile(err) {
 		t.Errorf("a backup from before the origins met answered: %v", err)
 	}
 }

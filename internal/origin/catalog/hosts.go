@@ -41,10 +41,10 @@ func (r *Replica) widenHorizons() {
 	r.apply(Facts{Hosts: hosts})
 }
 
-// Admit returns ErrCloned if another folder has spoken under the caller's ID. That one keeps the ID.
+// Admit returns ErrCloned if the caller lacks its ID's secret, or if another folder has spoken under the ID. That one keeps it.
 // If the two speak to origins that are apart, Host.join finds it out later, and neither keeps it.
 func (r *Replica) Admit(caller Caller) error {
-	if !r.Host(caller.ID).admits(caller.Statement) {
+	if !caller.proven() || !r.Host(caller.ID).admits(caller.Statement) {
 		return ErrCloned
 	}
 	return nil

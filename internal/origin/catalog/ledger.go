@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io/fs"
 	"log/slog"
-	"regexp"
 	"slices"
 	"sync"
 
@@ -23,9 +22,6 @@ const (
 	// versionsPerRun spares the ledger a write for each statement.
 	versionsPerRun = 1 << 32
 )
-
-// IsID reports whether a text has the form of a host's ID.
-var IsID = regexp.MustCompile(`^[A-Z2-7]{16}$`).MatchString
 
 // LedgerConfig describes a host's ledger.
 type LedgerConfig struct {
@@ -47,6 +43,8 @@ type LedgerConfig struct {
 // Page is a ledger's file.
 type Page struct {
 	ID      string  `json:"id"`
+	Secret  string  `json:"secret,omitempty"`
+	Former  Former  `json:"former,omitzero"`
 	Place   string  `json:"place"`
 	Mark    string  `json:"mark,omitempty"`
 	Addr    string  `json:"addr,omitempty"`
@@ -119,8 +117,11 @@ func (l *Ledger) load() error {
 	l.savedID, l.saved, l.trail, l.version = page.ID, page.Removed, page.Trail, page.Start+versionsPerRun/2
 	page.Start, page.Trail, page.Addr, page.Machine, page.Mark = page.Start+versionsPerRun, page.Trail.started(), config.Addr, config.Machine, mark
 	l.page, l.unsaved = page, true
-	if page.ID == "" || moved {
+	switch {
+	case page.ID == "" || moved || !(Caller{ID: page.ID, Secret: page.Secret}).proven(): // an earlier release drops the secret
 		l.renew()
+	case !sealed(page.ID):
+		l.takeID(Former{page.ID, page.Start, page.Trail})
 	}
 	return nil
 }
@@ -150,7 +151,7 @@ func (l *Ledger) ReadyToAttach() error { return l.await(func() bool { return l.b
 // await saves the ledger, unless its ID is saved and a condition holds. That runs under mu.
 func (l *Ledger) await(condition func() bool) error {
 	l.mu.Lock()
-	ready := l.savedID != "" && l.savedID == l.page.ID && condition()
+	ready := l.savedID != "" && l.savedID == l.speaker().ID && condition()
 	l.mu.Unlock()
 	if ready {
 		return nil
@@ -159,6 +160,14 @@ func (l *Ledger) await(condition func() bool) error {
 		return fmt.Errorf("the host cannot read or save its identity: %w", err)
 	}
 	return nil
+}
+
+// speaker names the host. One whose disk has yet to take its upgrade still has its former ID. The caller holds mu.
+func (l *Ledger) speaker() Caller {
+	if l.savedID != "" && l.savedID == l.page.Former.ID {
+		return Caller{ID: l.savedID}
+	}
+	return Caller{ID: l.page.ID, Secret: l.page.Secret}
 }
 
 // Pass makes the next statement outrank the last, and a version that an origin has. That undoes a mistaken forget.
@@ -184,7 +193,7 @@ func (l *Ledger) Accepted() {
 func (l *Ledger) Renew(shared string) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if l.page.ID == shared {
+	if l.speaker().ID == shared {
 		l.shelveKnown()
 		l.renew()
 	}
@@ -200,7 +209,12 @@ func (l *Ledger) renew() {
 	if l.page.ID != "" {
 		l.page.Formerly, l.page.Known = "", nil
 	}
-	l.page.ID, l.page.Place, l.unsaved = rand.Text()[:16], l.config.Place, true
+	l.takeID(Former{})
+}
+
+func (l *Ledger) takeID(former Former) {
+	secret := rand.Text()
+	l.page.ID, l.page.Secret, l.page.Former, l.page.Place, l.unsaved = idOf(secret), secret, former, l.config.Place, true
 }
 
 // Page returns the ledger as it stands. Do not change its slices.

@@ -103,12 +103,6 @@ func (r *Replica) lookUp(name string) (record store.Record, moves Tag, err error
 	return record, moves, err
 }
 
-// Caller is a host as it speaks to an origin.
-type Caller struct {
-	ID string `json:"id"`
-	Statement
-}
-
 // Answer is one origin's word on a name or a tag.
 type Answer struct {
 	Record  store.Record `json:"record"`

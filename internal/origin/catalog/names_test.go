@@ -115,16 +115,16 @@ func freedOnOne(t *testing.T) (p *pair, record store.Record) {
 	p = newPair(t)
 	a := p.up["a:1"]
 	record = p.publish(store.Record{Name: "rc", Digest: piece.Name{1}})
-	a.Hear(Caller{"host", Statement{Version: 1, Addr: "h:1", Uses: []piece.Name{record.Digest}}})
+	a.Hear(Caller{ID: "host", Statement: Statement{Version: 1, Addr: "h:1", Uses: []piece.Name{record.Digest}}})
 	must.Pass(t, a.SaveHosts())
 	must.Get(a.Remove(always, p.all(), []string{"rc"}))
-	a.Hear(Caller{"host", Statement{Version: 2, Addr: "h:1", Released: []string{"rc"}}})
+	a.Hear(Caller{ID: "host", Statement: Statement{Version: 2, Addr: "h:1", Released: []string{"rc"}}})
 	if plan, _, err := a.Collectable(always, p.all(), nil); err != nil || len(plan.Free) != 1 {
 		t.Fatalf("gc frees %v (%v)", plan.Free, err)
 	}
 	delete(p.disks["a:1"].records, "rc")
 	must.Pass(t, a.Look())
-	a.Hear(Caller{"host", Statement{Version: 3, Addr: "h:1"}})
+	a.Hear(Caller{ID: "host", Statement: Statement{Version: 3, Addr: "h:1"}})
 	return p, record
 }
 

@@ -96,6 +96,7 @@ func (s *sim) checkInAt(h *simHost, o *simOrigin) {
 			return
 		}
 		caller, version, hearsay, hasPeers := ledger.Statement(), uint64(0), Hearsay{}, false
+		heir := heirOf(ledger)
 		f, stated, warns := h.folder, map[string]int{}, h.folder.toldOfPeers
 		if slices.Equal(caller.Trail, ledger.Page().Trail) {
 			stated = maps.Clone(f.attached)
@@ -113,6 +114,14 @@ func (s *sim) checkInAt(h *simHost, o *simOrigin) {
 			if f.twinned > 0 && !o.away && r.SaveHosts() == nil { // gc does without a forgotten origin
 				maps.DeleteFunc(stated, func(name string, _ int) bool { return s.history(name).doomed })
 				maps.Copy(f.heard, stated)
+			}
+			if len(r.bequests([]Heir{heir})) > 0 {
+				s.spawn(func() {
+					r.Inherit(always, heir)
+					if r.Host(heir.Former.ID).Forgotten {
+						s.judged["inherited IDs"]++
+					}
+				})
 			}
 			_, doomed := r.Held()
 			return doomed, nil

@@ -104,7 +104,7 @@ func (s *sim) shunned(r *Replica) bool {
 func (s *sim) copyDisk(h *simHost, sameAddress, sameCard bool) *folder {
 	s.note("%s is copied; for the same address: %v, and card: %v", h.name, sameAddress, sameCard)
 	copied := s.newFolder()
-	copied.files, copied.place = h.folder.files.Crash(), h.folder.place
+	copied.files, copied.place, copied.oldRuns = h.folder.files.Crash(), h.folder.place, h.folder.oldRuns
 	maps.Copy(copied.late, h.folder.late)
 	if sameCard {
 		copied.card = h.folder.card
@@ -174,4 +174,18 @@ func (s *sim) mend() {
 	o.disk.mend()
 	s.start(o)
 	s.boot(pick(&s.world, s.hosts))
+}
+
+// impersonate has the holder of a node key release every name for a host.
+func (s *sim) impersonate() {
+	h := pick(&s.world, s.hosts)
+	if h.Ledger == nil || !sealed(h.Page().ID) {
+		return
+	}
+	id := h.Page().ID
+	_, _ = ask(&s.world, desk, pick(&s.world, s.origins), func(r *Replica) (struct{}, error) {
+		s.judged["forged statements"]++
+		forge(r, id, sortedKeys(r.since(0).Names)...)
+		return struct{}{}, nil
+	})
 }

@@ -59,7 +59,8 @@ func TestNoImageInUseIsFreedAndNoNameHasTwoMeanings(t *testing.T) {
 		"attached through an old disk", "removed", "retired", "freed", "spared for a silent host", "disputes", "lost disks",
 		"refused on a witness's word", "attached a name with a warning", "forgotten origins", "origins taken back",
 		"refused as a copy", "forked IDs", "replaced origins", "replaced under a removed image", "commands to a stray origin", "met another farm",
-		"published into a store", "refused by a store's catalogue", "failed writes", "torn backups", "failed commits"} {
+		"published into a store", "refused by a store's catalogue", "failed writes", "torn backups", "failed commits",
+		"forged statements", "inherited IDs"} {
 		if judged[what] == 0 && *seeds >= 1000 && !t.Failed() {
 			t.Errorf("no seed %s", what)
 		}
@@ -120,6 +121,7 @@ func newSim(seed uint64) *sim {
 	}
 	for i := range 3 {
 		s.hosts = append(s.hosts, &simHost{name: fmt.Sprint("host", i), addr: fmt.Sprint("h:", s.IntN(2)), folder: s.newFolder()})
+		s.hosts[i].folder.oldRuns = int(seed/3+uint64(i)) % 3
 		s.boot(s.hosts[i])
 	}
 	if seed%4 == 1 {
@@ -149,7 +151,7 @@ func (s *sim) run() {
 		{8, s.publish}, {4, s.remove}, {2, s.retire}, {8, s.collect}, {4, s.tag}, {12, s.attach}, {3, s.detach},
 		{8, s.chores}, {12, s.checkIn}, {8, s.mend}, {5, s.givePeers}, {3, s.failOrigin}, {3, s.failHost}, {3, s.cut}, {2, s.race}, {3, s.cleanUp}, {2, s.split}, {2, s.restore},
 		{2, s.forgetOrigin}, {3, s.clone}, {2, s.replaceAll}, {2, s.stray}, {3, s.haunt},
-		{2, s.seedDisk}, {2, s.misuseStore}, {2, s.failWrites}, {3, s.breakRemoval}, {2, s.restoreTorn}, {2, s.commitDisk},
+		{2, s.seedDisk}, {2, s.misuseStore}, {2, s.failWrites}, {3, s.breakRemoval}, {2, s.restoreTorn}, {2, s.commitDisk}, {2, s.impersonate},
 	} {
 		if card.weight > 4 || s.IntN(2) == 0 { // a seed with few kinds of fault gets further with each
 			deck = append(deck, slices.Repeat([]func(){card.action}, 1+s.IntN(2*card.weight))...)

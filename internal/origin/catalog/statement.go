@@ -19,7 +19,9 @@ func (l *Ledger) Statement() Caller {
 		l.version++
 		now.Version, l.said = l.version, &now
 	}
-	return Caller{l.page.ID, *l.said}
+	caller := l.speaker()
+	caller.Statement = *l.said
+	return caller
 }
 
 func (l *Ledger) survey() Statement {

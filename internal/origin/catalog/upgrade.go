@@ -44,7 +44,7 @@ func (r *Replica) Succeed(addr string) {
 	r.mu.RLock()
 	old, known := r.hosts.rows[addr]
 	r.mu.RUnlock()
-	if known {
+	if known && !IsID(addr) {
 		r.apply(Facts{Hosts: map[string]Host{addr: old.forget()}})
 	}
 }

@@ -14,7 +14,7 @@ func TestAnOriginThatKnowsNoOtherDecidesNothingAgainstAWitness(t *testing.T) {
 	for _, hearsay := range []Hearsay{{Peered: true}, {Removals: 1}} { // the second is all that an older host says
 		o := newOnly(t)
 		o.publish("rc", false)
-		o.Hear(Caller{"witness", Statement{Version: 1, Addr: "h:1", Hearsay: hearsay}})
+		o.Hear(Caller{ID: "witness", Statement: Statement{Version: 1, Addr: "h:1", Hearsay: hearsay}})
 		_, bindErr := o.Bind(always, Quorum{}, store.Record{Name: "new", Digest: piece.Name{1}})
 		_, tagErr := o.Tag(always, Quorum{Min: 1}, Tagging{Tag: "latest", Image: Ref{Name: "rc"}})
 		_, removeErr := o.Remove(always, Quorum{}, []string{"rc"})
@@ -31,7 +31,7 @@ func TestABackupThatListsNoOtherOriginIsNotSure(t *testing.T) {
 	o := newOnly(t)
 	o.publish("rc", false)
 	o.tag("rc")
-	witness := &Caller{"witness", Statement{Version: 1, Addr: "h:1", Hearsay: Hearsay{Peered: true}}}
+	witness := &Caller{ID: "witness", Statement: Statement{Version: 1, Addr: "h:1", Hearsay: Hearsay{Peered: true}}}
 	for _, name := range []string{"latest", "newer"} {
 		if answer, err := o.Resolve(name, witness); !errors.Is(err, errStray) {
 			t.Errorf("for %s it answered %+v (%v)", name, answer, err)
@@ -57,6 +57,6 @@ func TestAnOriginThatIsItsOwnOnlyPeerIsAFarm(t *testing.T) {
 	if o.Hearsay().Peered {
 		t.Error("it told hosts of another origin")
 	}
-	o.Hear(Caller{"witness", Statement{Version: 1, Addr: "h:1", Hearsay: Hearsay{Removals: 1, Peered: true}}})
+	o.Hear(Caller{ID: "witness", Statement: Statement{Version: 1, Addr: "h:1", Hearsay: Hearsay{Removals: 1, Peered: true}}})
 	must.Get(o.Bind(always, Quorum{Runs: map[string]string{"a:1": o.Run}}, store.Record{Name: "rc", Digest: piece.Name{1}}))
 }

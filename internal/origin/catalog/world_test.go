@@ -224,7 +224,9 @@ type folder struct {
 	made        map[string]int // by name: when its latest VM was made
 	// late has the names that an origin offered after a lost disk took their removal.
 	late map[string]*simOrigin
-	card string // of the machine that it is in
+	// oldRuns is how many more times it is started by a release whose IDs have no secret.
+	oldRuns int
+	card    string // of the machine that it is in
 	// A twin is a copy with the same address and card. Since twinned, a VM is safe only once an origin has
 	// saved a statement of it, or has answered for it to a run that began after the copy.
 	twinned         int
@@ -270,6 +272,10 @@ func (w *world) boot(h *simHost) {
 			}
 			return digests
 		}})
+	if f.oldRuns > 0 {
+		f.oldRuns--
+		unseal(h.Ledger)
+	}
 }
 
 func (h *simHost) crash() { h.Ledger, h.folder.files = nil, h.folder.files.Crash() }

@@ -67,9 +67,10 @@ type Hello struct {
 	Run     string         `json:"run"` // new for each process
 	Caller  catalog.Caller `json:"caller"`
 	Origins int            `json:"origins,omitempty"` // how many it names; an earlier release does not say
-	// Formerly and Knows are from its ledger: catalog.Page's Formerly, and the names of its Known.
-	Formerly string   `json:"formerly,omitempty"`
-	Knows    []string `json:"knows,omitempty"`
+	// Former, Formerly and Knows are from its ledger: catalog.Page's fields of those names, and the names of its Known.
+	Former   catalog.Former `json:"former,omitzero"`
+	Formerly string         `json:"formerly,omitempty"`
+	Knows    []string       `json:"knows,omitempty"`
 	// AnswersRoll means that the host understands Update.Roll.
 	AnswersRoll bool `json:"answers_roll,omitempty"`
 }

@@ -132,7 +132,7 @@ func (f *following) checkIn(ctx context.Context, origin string, told *receipts, 
 		return err
 	}
 	hello := Hello{Self: f.Self, Run: f.run, Caller: ledger.Statement(), Origins: len(f.client.origins),
-		Formerly: ledger.Page().Formerly, AnswersRoll: true}
+		Former: ledger.Page().Former, Formerly: ledger.Page().Formerly, AnswersRoll: true}
 	if f.Report != nil {
 		hello.Self.Drain = f.Report().Drain
 	}

@@ -1,0 +1,110 @@
+package catalog
+
+import (
+	"errors"
+	"math"
+	"syscall"
+	"testing"
+
+	"swarmboot/internal/image/piece"
+	"swarmboot/internal/platform/vfs/crashfs"
+	"swarmboot/test/must"
+)
+
+// unseal makes a ledger that has just been opened run as an earlier release's would.
+func unseal(l *Ledger) *Ledger {
+	id := l.page.Former.ID
+	if id == "" {
+		id = l.page.ID[:16]
+	}
+	l.page.ID, l.page.Secret, l.page.Former, l.unsaved = id, "", Former{}, true
+	_ = l.Save()
+	return l
+}
+
+func heirOf(l *Ledger) Heir { return Heir{l.Statement().ID, l.Page().Former} }
+
+// forge tries every way in which the holder of a node key can speak for an ID.
+func forge(r *Replica, id string, released ...string) {
+	own := ledgerOn(crashfs.New(1), "forger:1").Statement()
+	for _, secret := range []string{"", id, own.Secret} {
+		caller := Caller{id, secret, Statement{Version: math.MaxInt64, Addr: "h:1", Released: released, Hearsay: Hearsay{Removals: 1}}}
+		_, _ = r.Resolve("rc0", &caller)
+		r.Hear(caller)
+	}
+	r.Succeed(id)
+	for other := range r.Hosts() {
+		r.Inherit(always, Heir{other, Former{ID: id}})
+	}
+}
+
+func TestOnlyAHostsSecretSpeaksForIt(t *testing.T) {
+	o := newOnly(t)
+	o.publish("rc", false)
+	l, idle := ledgerOn(crashfs.New(1), "h:1", must.Get(o.Image("rc")).Digest), ledgerOn(crashfs.New(2), "h:2")
+	forge(o.Replica, l.Page().ID, "rc") // before the origin has heard of it
+	o.must(o.Admit(l.Statement()))
+	o.Hear(l.Statement())
+	must.Get(o.Remove(always, Quorum{}, []string{"rc"}))
+	o.releases(idle)
+	forge(o.Replica, l.Page().ID, "rc")
+	o.expectFree(0)
+}
+
+func TestAnUpgradedHostTakesItsClaimsToItsNewID(t *testing.T) {
+	o, disk := newOnly(t), crashfs.New(1)
+	o.publish("rc", false)
+	old := unseal(ledgerOn(disk, "h:1"))
+	record := must.Get(o.Resolve("rc", new(old.Statement()))).Record
+	o.must(errors.Join(old.Take(record), old.Save()))
+
+	l := ledgerOn(disk, "h:1")
+	must.Get(l.Recall("rc"))
+	o.apply(Facts{Hosts: map[string]Host{l.Page().ID: {Statement: l.Statement().Statement}}}) // as from an origin that lacks the image
+	o.Inherit(always, heirOf(l))
+	if hosts := o.Hosts(); len(hosts) != 1 || !sealed(l.Page().ID) {
+		t.Fatalf("the host %s became %v", l.Page().ID, hosts)
+	}
+	must.Get(o.Remove(always, Quorum{}, []string{"rc"}))
+	o.Hear(Caller{ID: old.Page().ID, Statement: Statement{Version: math.MaxInt64, Addr: "h:1", Released: []string{"rc"}}})
+	o.expectFree(0)
+	o.releases(l)
+	o.expectFree(1)
+}
+
+func TestAnUpgradedCopyInheritsNothingFromItsOriginal(t *testing.T) {
+	o, disk := newOnly(t), crashfs.New(1)
+	o.publish("rc", false)
+	unseal(ledgerOn(disk, "h:1"))
+	copied := disk.Crash()
+	o.Hear(unseal(ledgerOn(disk, "h:1", must.Get(o.Image("rc")).Digest)).Statement())
+	must.Get(o.Remove(always, Quorum{}, []string{"rc"}))
+	for range 2 * trailRuns {
+		twin := ledgerOn(copied, "h:1")
+		twin.Accepted()
+		o.releases(twin)
+		o.Inherit(always, heirOf(twin))
+		o.expectFree(0)
+	}
+}
+
+func TestAHostThatIsUpgradedOnAFullDiskSpeaksUnderItsFormerID(t *testing.T) {
+	o, disk := newOnly(t), crashfs.New(1)
+	former := unseal(ledgerOn(disk, "h:1")).Statement()
+	o.Hear(former)
+	failing(disk, crashfs.Write, syscall.ENOSPC)
+	l := ledgerOn(disk, "h:1", piece.Name{1})
+	o.must(l.ReadyToSpeak())
+	o.Hear(l.Statement())
+	o.Inherit(always, heirOf(l))
+	if hosts := o.Hosts(); len(hosts) != 1 || len(hosts[former.ID].Uses) != 1 {
+		t.Fatalf("the origin has %v", hosts)
+	}
+	failing(disk, crashfs.Write, nil)
+	o.must(l.Save())
+	o.Hear(l.Statement())
+	o.Inherit(always, heirOf(l))
+	if hosts := o.Hosts(); len(hosts) != 1 || len(hosts[l.Page().ID].Uses) != 1 {
+		t.Errorf("once it has room, the origin has %v", hosts)
+	}
+}
