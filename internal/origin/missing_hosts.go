@@ -3,6 +3,7 @@ package origin
 import (
 	"reflect"
 
+	"swarmboot/internal/origin/catalog"
 	"swarmboot/internal/origin/dashboard"
 	"swarmboot/internal/platform/retry"
 	"swarmboot/internal/platform/statefile"
@@ -49,7 +50,9 @@ type muster struct {
 func (o *Origin) hostAddresses() map[string]string {
 	addrs := map[string]string{}
 	for id, host := range o.catalog.Hosts() {
-		addrs[id] = host.Addr
+		if !catalog.IsUnknownHosts(host.Addr) {
+			addrs[id] = host.Addr
+		}
 	}
 	return addrs
 }

@@ -13,24 +13,41 @@ and `gc` freed the image.
 
 The other origin had an older horizon for the host, or had never heard of it.
 
-## Fix, and what stays open
+## Fix
 
-The first case is fixed. When an origin is forgotten, or joins on an empty disk, every known host's horizon rises to the newest image,
-so `gc` waits for each.
+When an origin is forgotten, or comes back with an empty or old disk, every known host's horizon rises to the newest image.
 
-The second stays. No machine that is up has any trace of that host, so this is the same as a farm without it, in which `gc` must free
-the image. The same holds for an origin that is restored from a backup, which looks like a restart, and for the same bytes published
-anew under a lost name. `forget` of a host is the operator's word that its disks are gone.
+No trace is left of a host that only the lost origin knew, but the other origin can tell that there may have been one. It records how
+many names each member has, so it notices a run that starts with fewer. It also knows whether that member could have run unobserved:
+whether 5 s ever passed with no exchange and no refused connection, or it has itself restarted since they last met. If so, a loss or a
+`forget` adds a row that stands for the unknown hosts. `gc` spares every image up to then for it, until the operator forgets it. Boots
+never wait.
+
+## What stays open
+
+- A backup that lacks no name. The disk and the messages are those of an origin that was merely off, and then `gc` must free the image.
+  `x4-restored-origin-alone-knew-host.sh` shows it.
+- A host that first called, attached and went off within those 5 s, or while a firewall made a running origin's port look closed.
+- An origin that is emptied before the other has met it with this release.
+- The same bytes published anew under a lost name.
 
 ## Test
 
-`TestAnImageThatAHostGotFromALostOriginIsSpared` for the first case. The script `x4-forgotten-origin-alone-knew-host.sh` shows the
-second.
+`TestAHostThatOnlyALostOriginKnewKeepsItsImage`, `TestOnlyAnOriginThatCouldHaveRunUnobservedLeavesUnknownHosts`,
+`TestOriginsThatOnlyRestartOrAreAddedHoldNothingBack` and `TestAnImageThatAHostGotFromALostOriginIsSpared`.
 
 ## Cost
 
-After an origin is added, replaced or forgotten, a host that is down holds back every image up to then, and not only those of its time.
+After an origin's machine dies and is replaced or forgotten, `gc` frees no earlier image until one more `forget`. After any origin is
+added, replaced or forgotten, a host that is down holds back every image up to then. Each origin writes one small file after a new
+name, off the publish's path.
 
 ## Tried
 
-Refusing a host until every origin has heard of it would close the second case, but no new host could boot while an origin is down.
+| Option | Verdict |
+|---|---|
+| Refuse a host until every origin has heard of it | Exact, but no new host could boot while an origin is down |
+| Pass a new host on before its first attach returns | A host calls every origin itself, and origins pass it on within 30 ms. It does nothing while the other is away, which is the case that loses data |
+| Doubt after every restart that the other origin did not watch | It covers every backup, but each power cut would need a `forget`, and operators would learn to run it blindly |
+| A random mark on each disk, in place of the count of names | It notices an empty disk, and no backup |
+| Recognise a copied store by its inode numbers | A restored snapshot keeps them, and moving a sound store changes them |

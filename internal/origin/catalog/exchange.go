@@ -5,6 +5,7 @@ import (
 	"errors"
 	"maps"
 	"slices"
+	"syscall"
 
 	"swarmboot/internal/platform/retry"
 )
@@ -28,6 +29,9 @@ type Exchange struct {
 	Damage   string `json:"damage,omitempty"`
 	Peerless bool   `json:"peerless,omitempty"` // it has no Peers
 	Rules    int    `json:"rules,omitempty"`
+	// Count is how many names it has, removed ones too, and Opened how many it started with.
+	Count  int `json:"count,omitempty"`
+	Opened int `json:"opened,omitempty"`
 }
 
 // peer is where the exchanges with an address stand.
@@ -42,7 +46,7 @@ type peer struct {
 func (r *Replica) since(change uint64) Exchange {
 	r.mu.RLock()
 	defer r.mu.RUnlock()
-	return Exchange{Run: r.Run, Change: r.changes, Gone: r.gone,
+	return Exchange{Run: r.Run, Change: r.changes, Gone: r.gone, Count: len(r.names.rows), Opened: r.opened,
 		Facts: Facts{r.farm, r.names.since(change), r.tags.since(change), r.members.since(change), r.hosts.since(change)}}
 }
 
@@ -119,6 +123,9 @@ func (r *Replica) Sync(ctx context.Context, addr string) (_ Exchange, err error)
 		defer r.mu.Unlock()
 		r.failing[addr] = err
 		r.noteFarm(addr, err)
+		if errors.Is(err, syscall.ECONNREFUSED) {
+			r.noteClosed(addr)
+		}
 	}()
 	for range 3 {
 		own, before := r.since(p.sent), r.peerAt(addr).run
@@ -133,6 +140,7 @@ func (r *Replica) Sync(ctx context.Context, addr string) (_ Exchange, err error)
 			return Exchange{}, err
 		}
 		r.vouch(reply.Gone)
+		r.noteReply(addr, reply)
 		whole := reply.Run == p.run || p.sent == 0 // a new run may have an old disk, and is told everything
 		p = (peer{run: reply.Run, got: reply.Change, shuns: reply.Stranger, rules: reply.Rules})
 		if whole {

@@ -15,8 +15,10 @@ const sealedLength = 24
 // idOf is the ID that a secret proves. Every host has the same key, so that proves none.
 func idOf(secret string) string {
 	sum := sha256.Sum256([]byte(secret))
-	return base32.StdEncoding.EncodeToString(sum[:])[:sealedLength]
+	return idFrom(sum[:])
 }
+
+func idFrom(hash []byte) string { return base32.StdEncoding.EncodeToString(hash)[:sealedLength] }
 
 // sealed reports whether an ID needs a secret. Its form says so, and thus even an origin that has never heard of the host knows.
 func sealed(id string) bool { return len(id) == sealedLength && IsID(id) }

@@ -47,7 +47,7 @@ func (r *Replica) ForgetOrigin(ctx context.Context, addr string) (bool, error) {
 	case !errors.Is(err, ErrSilent):
 		return true, fmt.Errorf("origin %s may be running; stop it first, or take it out of --peers: %w", addr, err)
 	}
-	r.widenHorizons()
+	r.allowForLoss(addr)
 	_ = r.Shelf.WithRoom(r.SaveHosts) // if the disk takes no write, the commit says so
 	if err := r.commit(Facts{Members: map[string]Member{addr: member}}); err != nil {
 		return true, err

@@ -10,6 +10,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"swarmboot/internal/image/store"
 	"swarmboot/internal/platform/statefile"
@@ -33,15 +34,17 @@ type Config struct {
 	// Call has the origin at an address answer a request, with its replica's Serve.
 	Call func(ctx context.Context, addr string, request Exchange) (Exchange, error)
 	Log  *slog.Logger
+	Now  func() time.Time // time.Now if nil
 }
 
 // Replica is one origin's catalogue.
 type Replica struct {
 	Config
 	deciding atomic.Bool // see decide
+	opened   int         // how many names it started with
 
 	// Each is held through a write of its file, and taken before mu.
-	savingMain, savingHosts, savingReleases sync.Mutex
+	savingContacts, savingMain, savingHosts, savingReleases sync.Mutex
 	// entering is held from judging a farm to joining it, and taken before those.
 	entering   sync.Mutex
 	copiedFarm Farm // under savingMain: as in its own file
@@ -68,11 +71,17 @@ type Replica struct {
 	foreign  map[string]error        // by address: why a member is of another farm
 	stranger string                  // the run that last called without being known as a member's
 	briefed  bool                    // another origin has sent all that it knows, since the start
+
+	contacts        map[string]contact // by address
+	contactsUnsaved bool
 }
 
 // Open reads a replica. It starts on a disk that takes no write, unless a file is damaged.
 func Open(config Config) (*Replica, error) {
 	r := &Replica{Config: config, changed: make(chan struct{}), peers: map[string]peer{}, failing: map[string]error{}, foreign: map[string]error{}}
+	if r.Now == nil {
+		r.Now = time.Now
+	}
 	main, mainErr := read[Facts](r, mainFile)
 	hosts, hostsErr := read[map[string]Host](r, hostsFile)
 	first, firstErr := r.readFirstRelease()
@@ -84,6 +93,10 @@ func Open(config Config) (*Replica, error) {
 	if r.released == nil {
 		r.released = releases{}
 	}
+	r.contacts, _ = statefile.Read[map[string]contact](r.FS, filepath.Join(r.Dir, contactsFile), fileVersion) // the next exchanges make it again
+	if r.contacts == nil {
+		r.contacts = map[string]contact{}
+	}
 	r.copiedFarm, _ = statefile.Read[Farm](r.FS, filepath.Join(r.Dir, farmFile), fileVersion) // it is only a spare
 	main.Farm = r.firstFarm(main, first)
 	for _, facts := range []Facts{main, {Hosts: hosts}, first} {
@@ -93,6 +106,7 @@ func Open(config Config) (*Replica, error) {
 	r.adopt(r.promotions(r.tags.rows))
 	r.saved = table[Host]{rows: hosts, last: r.hosts.last}
 	err := r.Look()
+	r.opened = len(r.names.rows)
 	_ = r.Mend() // the origin tries again
 	return r, err
 }

@@ -145,6 +145,11 @@ func (s *sim) collect() {
 
 func (s *sim) collectOn(o *simOrigin, q Quorum) {
 	_, _ = ask(&s.world, desk, o, func(r *Replica) (struct{}, error) {
+		for id, host := range r.Hosts() { // every fault here leaves another origin the lost one's hosts, and the operator knows
+			if IsUnknownHosts(host.Addr) {
+				r.apply(Facts{Hosts: map[string]Host{id: host.forget()}})
+			}
+		}
 		_, removed := r.Held()
 		for _, record := range removed {
 			s.history(record.Name).doomed = true

@@ -193,7 +193,8 @@ func (w *world) start(o *simOrigin) {
 			return overTheWire(reply), err
 		})
 	}
-	self, err := Open(Config{Run: fmt.Sprint("run", w.serial), Peers: o.peers, FS: o.disk.files, Dir: "/", Shelf: o.disk, Call: call, Log: quiet})
+	self, err := Open(Config{Run: fmt.Sprint("run", w.serial), Peers: o.peers, FS: o.disk.files, Dir: "/", Shelf: o.disk, Call: call, Log: quiet,
+		Now: func() time.Time { return time.UnixMilli(int64(w.now) * 20) }})
 	if err != nil {
 		panic(err)
 	}

@@ -1,0 +1,97 @@
+package catalog
+
+import (
+	"crypto/sha512"
+	"fmt"
+	"maps"
+	"strings"
+	"time"
+)
+
+const (
+	contactsFile = "contacts.json"
+	// longestGap is how long a member may go unobserved, and still count as having served no host that this origin missed.
+	longestGap = 5 * time.Second
+	// unknownHosts starts the Addr of a row that stands for whichever hosts only a lost disk knew.
+	unknownHosts = "any host known only to origin "
+)
+
+// contact is what a member last showed of its disk.
+type contact struct {
+	Run   string `json:"run"`
+	Names int    `json:"names"` // a disk never drops one, so a later run that starts with fewer has an empty or old disk
+	// watched ends an unbroken time, in this run, for which the member was in step or its port was closed.
+	watched time.Time
+}
+
+// IsUnknownHosts reports whether a row's Addr stands for hosts that no origin knows.
+func IsUnknownHosts(addr string) bool { return strings.HasPrefix(addr, unknownHosts) }
+
+func (r *Replica) contactAt(addr string) contact {
+	r.mu.RLock()
+	defer r.mu.RUnlock()
+	return r.contacts[addr]
+}
+
+func (c contact) watchedUntil(now time.Time) bool {
+	return !c.watched.IsZero() && now.Sub(c.watched) <= longestGap
+}
+
+// noteReply follows an exchange whose facts have been taken in.
+func (r *Replica) noteReply(addr string, reply Exchange) {
+	if reply.Run == r.Run {
+		return
+	}
+	if last := r.contactAt(addr); last.Run != reply.Run && reply.Opened < last.Names {
+		r.allowForLoss(addr)
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	last := r.contacts[addr]
+	r.contactsUnsaved = r.contactsUnsaved || last.Run != reply.Run || last.Names != reply.Count
+	r.contacts[addr] = contact{reply.Run, reply.Count, r.Now()}
+}
+
+// noteClosed follows a refused connection: nothing serves hosts at that address. The caller holds mu for writing.
+func (r *Replica) noteClosed(addr string) {
+	if last, now := r.contacts[addr], r.Now(); last.watchedUntil(now) {
+		last.watched = now
+		r.contacts[addr] = last
+	}
+}
+
+// allowForLoss makes gc spare what the lost disk of a member may have promised. If that member could have run unobserved,
+// it may have served hosts of which no trace is left. A row then stands for them, until the operator forgets it.
+func (r *Replica) allowForLoss(addr string) {
+	r.widenHorizons()
+	r.mu.RLock()
+	last, member, newest := r.contacts[addr], r.members.rows[addr], r.newest()
+	r.mu.RUnlock()
+	if last.watchedUntil(r.Now()) || member.forgotten() {
+		return
+	}
+	// Origins that notice the same loss make one row. The hash is not idOf's, so no secret speaks for it.
+	sum := sha512.Sum512(fmt.Append(nil, addr, " ", last.Run, " ", member))
+	id := idFrom(sum[:])
+	r.apply(Facts{Hosts: map[string]Host{id: {Statement: Statement{Version: 1, Addr: unknownHosts + addr}, Horizon: newest}}})
+	r.Log.Warn("a lost origin may have known hosts that no other does, so gc spares every image so far: "+
+		"once every host with a VM has been up, run `swarmboot forget` on this ID", "origin", addr, "id", id)
+}
+
+// SaveContacts is SaveHosts, and then writes what the members have shown. In that order, a crash makes a loss be noticed again.
+func (r *Replica) SaveContacts() error {
+	r.savingContacts.Lock()
+	defer r.savingContacts.Unlock()
+	r.mu.Lock()
+	contacts, unsaved := maps.Clone(r.contacts), r.contactsUnsaved
+	r.contactsUnsaved = false
+	r.mu.Unlock()
+	err := r.SaveHosts()
+	if err == nil && unsaved {
+		err = r.write(contactsFile, contacts)
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.contactsUnsaved = r.contactsUnsaved || unsaved && err != nil
+	return err
+}

@@ -1,0 +1,45 @@
+package catalog
+
+import (
+	"context"
+	"errors"
+	"syscall"
+	"testing"
+	"time"
+
+	"swarmboot/test/must"
+)
+
+func TestOnlyAnOriginThatCouldHaveRunUnobservedLeavesUnknownHosts(t *testing.T) {
+	closed := errors.Join(ErrSilent, syscall.ECONNREFUSED)
+	for name, c := range map[string]struct {
+		failure error
+		every   time.Duration
+		unknown int
+	}{
+		"its port was closed throughout": {closed, time.Second, 0},
+		"it was silent":                  {ErrSilent, time.Second, 1},
+		"this origin was paused":         {closed, time.Minute, 1},
+	} {
+		var failure error
+		other, disk, now := newOnly(t), emptyDisk(1), time.Unix(1, 0)
+		r := must.Get(Open(Config{Run: "left", Peers: []string{"lost:1"}, FS: disk.files, Dir: "/", Shelf: disk, Log: quiet,
+			Now: func() time.Time { return now },
+			Call: func(_ context.Context, _ string, request Exchange) (Exchange, error) {
+				if failure != nil {
+					return Exchange{}, failure
+				}
+				return other.Serve(request)
+			}}))
+		must.Get(r.Sync(always, "lost:1"))
+		for range 10 {
+			now, failure = now.Add(c.every), c.failure
+			_, _ = r.Sync(always, "lost:1")
+		}
+		failure = closed
+		must.Get(r.ForgetOrigin(always, "lost:1"))
+		if hosts := r.Hosts(); len(hosts) != c.unknown {
+			t.Errorf("%s, and gc would wait for %v", name, hosts)
+		}
+	}
+}
