@@ -71,6 +71,29 @@ func TestAHostThatOnlyALostOriginKnewKeepsItsImage(t *testing.T) {
 	}
 }
 
+func TestAKnownHostKeepsItsImageThroughABackupThatLooksLikeARestart(t *testing.T) {
+	t.Parallel()
+	r, left, lost, _ := beforeALoss(t)
+	disk := crashfs.New(1)
+	h := r.hostOn(disk, 0)
+	must.Pass(t, h.attach(t.Context(), "first"))
+	h.leave()
+	eventually(t, "the host is down", func() bool { return len(left.visits.up())+len(lost.visits.up()) == 0 })
+	record := r.publish("last", randomImage(2, 4096))
+	must.Do(left.catalog.SaveContacts())
+	left.stop()
+	backup := lost.backup()
+	h = r.hostOn(disk, 0)
+	must.Pass(t, h.attach(t.Context(), "last"))
+	h.leave()
+	lost.stop()
+	left.start()
+	replaceDisk(r, left, lost, backup)
+	must.Get(r.client(keys.Publisher).Remove(t.Context(), []string{"last"}))
+	r.collect(originapi.Retention{})
+	r.wantData(record, true)
+}
+
 func TestOriginsThatOnlyRestartOrAreAddedHoldNothingBack(t *testing.T) {
 	t.Parallel()
 	r, left, other, _ := beforeALoss(t)

@@ -15,7 +15,8 @@ The other origin had an older horizon for the host, or had never heard of it.
 
 ## Fix
 
-When an origin is forgotten, or comes back with an empty or old disk, every known host's horizon rises to the newest image.
+When an origin is forgotten, or comes back with an empty or old disk, every known host's horizon rises to the newest image. So it
+does after a restart that the other origin did not watch, which may have been onto a backup.
 
 No trace is left of a host that only the lost origin knew, but the other origin can tell that there may have been one. It records how
 many names each member has, so it notices a run that starts with fewer. It also knows whether that member could have run unobserved:
@@ -25,7 +26,7 @@ never wait.
 
 ## What stays open
 
-- A backup that lacks no name. The disk and the messages are those of an origin that was merely off, and then `gc` must free the image.
+- A new host, and a backup that lacks no name. The disk and the messages are those of an origin that was merely off, and then `gc` must free the image.
   `x4-restored-origin-alone-knew-host.sh` shows it.
 - A host that first called, attached and went off within those 5 s, or while a firewall made a running origin's port look closed.
 - An origin that is emptied before the other has met it with this release.
@@ -34,12 +35,14 @@ never wait.
 ## Test
 
 `TestAHostThatOnlyALostOriginKnewKeepsItsImage`, `TestOnlyAnOriginThatCouldHaveRunUnobservedLeavesUnknownHosts`,
+`TestAKnownHostKeepsItsImageThroughABackupThatLooksLikeARestart`,
 `TestOriginsThatOnlyRestartOrAreAddedHoldNothingBack` and `TestAnImageThatAHostGotFromALostOriginIsSpared`.
 
 ## Cost
 
 After an origin's machine dies and is replaced or forgotten, `gc` frees no earlier image until one more `forget`. After any origin is
-added, replaced or forgotten, a host that is down holds back every image up to then. Each origin writes one small file after a new
+added, replaced, forgotten or restarted unobserved, a host that is down holds back every image up to then.
+Each origin writes one small file after a new
 name, off the publish's path.
 
 ## Tried
@@ -48,6 +51,6 @@ name, off the publish's path.
 |---|---|
 | Refuse a host until every origin has heard of it | Exact, but no new host could boot while an origin is down |
 | Pass a new host on before its first attach returns | A host calls every origin itself, and origins pass it on within 30 ms. It does nothing while the other is away, which is the case that loses data |
-| Doubt after every restart that the other origin did not watch | It covers every backup, but each power cut would need a `forget`, and operators would learn to run it blindly |
+| Wait for unknown hosts after every restart that the other origin did not watch | It covers every backup, but each power cut would need a `forget`, and operators would learn to run it blindly |
 | A random mark on each disk, in place of the count of names | It notices an empty disk, and no backup |
 | Recognise a copied store by its inode numbers | A restored snapshot keeps them, and moving a sound store changes them |

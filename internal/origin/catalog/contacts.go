@@ -42,8 +42,12 @@ func (r *Replica) noteReply(addr string, reply Exchange) {
 	if reply.Run == r.Run {
 		return
 	}
-	if last := r.contactAt(addr); last.Run != reply.Run && reply.Opened < last.Names {
+	switch last := r.contactAt(addr); {
+	case last.Run == reply.Run || last.Run == "":
+	case reply.Opened < last.Names:
 		r.allowForLoss(addr)
+	case !last.watchedUntil(r.Now()): // a backup that has every name looks like a restart
+		r.widenHorizons()
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
