@@ -83,11 +83,12 @@ func explainSpares(w io.Writer, spares []catalog.Spare, what string) {
 		if !up[s.ID] && s.ID != s.Host {
 			host += " (" + s.ID + ")"
 		}
-		if catalog.IsUnknownHosts(s.Host) {
+		switch {
+		case catalog.IsUnknownHosts(s.Host):
 			why = "stays until every host with a VM has been up, and you then run `swarmboot forget` on the ID of"
-		} else if !s.InUse && up[s.ID] {
+		case !s.InUse && up[s.ID]:
 			why = "stays for hosts that cannot vouch for their disks (see `swarmboot vms` and the log there):"
-		} else if !s.InUse {
+		case !s.InUse:
 			why = "stays for hosts that are down, until they return or you run `swarmboot forget` on them:"
 		}
 		line := fmt.Sprintf("%s %s %s", what, s.Image, why)
