@@ -1,4 +1,4 @@
-# X26: a node did not watch a cgroup that it shared (partly fixed)
+# X26: a node did not watch a cgroup that it shared
 
 ## Who found it
 
@@ -14,14 +14,15 @@ The keeper read only `/proc/meminfo`.
 
 ## Fix
 
-It also reads each v2 cgroup above it that had a limit at its start, and heeds whichever has the smallest fraction available. Page cache counts as available.
+It also reads each cgroup above it, v1 or v2, that had a limit at its start, and heeds whichever has the smallest fraction available. Page cache counts as available.
 
-Still open: v1 cgroups are not watched, and an idle node looks once a second, so a program that allocates faster can meet the limit first.
+An idle node looks once a second, so a program that allocates faster can still meet the limit first.
 
 ## Test
 
-`TestTheNodeMakesWayInACgroupThatItsVMsFill`, on made-up cgroup files. It was not tried in a real cgroup. `x26-v1-cgroup-is-not-watched.sh` shows the first open part.
+`TestTheNodeMakesWayInACgroupThatItsVMsFill`, on made-up files of both versions. It was not tried in a real cgroup that fills up.
 
 ## Cost
 
 Two more small reads at each look, for each limited cgroup. A node in a cgroup that is over half full takes no more memory beforehand.
+v1 does not say how much of the kernel's memory can be reclaimed, so all of it counts as used.
