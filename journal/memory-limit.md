@@ -21,9 +21,10 @@ A disk's own 4 MiB was there so that a stalled disk could not hold up the others
 | One semaphore for all | One client that stops reading holds all of it for ever. |
 | Divide the budget, but always admit one request a connection | 200 disks with requests of 2 MiB take 400 MB. |
 | That, and a large request waits for the shared part | Opportunists fill the shared part, so one stalled client blocks every large request. |
-| **Divide the budget; a request that exceeds its part takes a turn in a pool where each connection holds at most one** | Chosen. |
+| That, but it takes a turn in a pool where each connection holds at most one | Two stalled clients block every large request on a small budget ([X25](bugs/X25-stalled-clients-hold-up-large-requests.md)). |
+| **Divide the budget; a request that exceeds its part takes from the pools if it can at once, and otherwise goes in parts** | Chosen. |
 
-Now it takes many stalled connections to hold up a large request, and none can hold up one of 32 KiB. Only the last design was built. NBD's buffers and loans
+So no connection can hold up another's request. Only the last two designs were built. NBD's buffers and loans
 keep to the same part, so a crowded host copies a large reply that it would otherwise have lent.
 
 That first divided the budget by connections, so one disk with many took its neighbours' parts. It is now divided by disks, and a disk holds at

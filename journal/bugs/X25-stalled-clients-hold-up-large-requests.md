@@ -1,4 +1,4 @@
-# X25: stalled clients hold up others' large requests (open)
+# X25: stalled clients hold up others' large requests
 
 ## Who found it
 
@@ -6,22 +6,28 @@ The project's own documents admitted it.
 
 ## How it showed
 
-Under `--memory 128M`, two disks whose clients take no replies to reads of 4 MiB hold up a third disk's read of that size for as long as they stall.
+Under `--memory 128M`, two disks whose clients took no replies to reads of 4 MiB held up a third disk's read of that size for as long as they stalled.
 
 ## Cause
 
-A request over its connection's part waits for a pool of the host's, which unread replies hold. One over 4 MiB that is not served in parts waits for the shared pool, which one client can fill.
+A request over its connection's part waited for a pool of the host's, which unread replies held.
 
 ## Fix
 
-Narrowed by [N72](N72-connections-shrink-neighbours-share.md): up to 4 MiB, it takes several stalled disks, and no longer one disk's connections. A request within its connection's part never waits for another disk. Serving all others in parts would end the wait, but would make a crowded host fetch each read in many steps; that was not built.
-
-Writes that fail after a failed sync are a separate matter, and were not changed here.
+No request waits for those pools. One that cannot take from them at once gets a buffer within its connection's part, of at most 1 MiB,
+and is served in parts, as the longest already were ([N106](N106-large-requests-exceed-memory.md)). NBD's parts now end at the edges of sectors,
+so that a power loss cannot tear one between two parts of an unaligned write.
 
 ## Test
 
-`x25-stalled-clients-hold-up-large-reads.sh` shows what is left.
+`TestStalledDisksHoldUpNoRequestOfAnother`, on both front ends, and `TestRequestsLongerThanTheBudgetAreServedInParts` for the sectors.
+Both fail without the fix.
 
 ## Cost
 
-None.
+None for a request within its connection's part, or while the pools have room. Otherwise its parts are fetched one after another, and
+each counts as a read in the figures. Without structured replies it is read twice. A write in parts holds up its connection's later requests.
+
+## What was tried or weighed
+
+Dropping a client that takes no replies would cost a paused guest its disk.

@@ -1,7 +1,6 @@
 package device
 
 import (
-	"context"
 	"io"
 	"math/bits"
 	"sync/atomic"
@@ -15,12 +14,14 @@ const (
 	OwnBytes = 4 << 20
 	// leastPart fits most requests of a boot, and a thousand connections in a quarter of the least default budget.
 	leastPart = 32 << 10
+	// longestPart leaves most of a disk's OwnBytes to its other requests, while one is served in parts.
+	longestPart = 1 << 20
 	// MaxRequests is how many buffers one connection can hold. It is above a hypervisor's usual queue, and bounds the goroutines.
 	MaxRequests = 256
 )
 
 // Budget bounds the memory of a host's requests in progress. Each of three kinds gets the same number of bytes.
-// A request takes its connection's allowance and its disk's before any of the host's, so one that waits for either holds up no other disk.
+// No request waits for the two that disks share, since a client that takes no replies holds its buffers for as long as it likes.
 type Budget struct {
 	own      int64               // is divided among the disks
 	oversize *semaphore.Weighted // for requests that exceed their connection's part; each disk may take its share, or one request
@@ -47,11 +48,13 @@ func (d *Device) share() int64 {
 	return max(min(OwnBytes, budget.own/max(budget.disks.Load(), 1)), leastPart)
 }
 
-// Longest is the most that Reserve takes. A front end serves a longer request in parts.
+// Longest is the most that Reserve gives.
 func (d *Device) Longest() int {
-	room := min(max(d.config.Budget.half, OwnBytes), MaxPayload)
-	return 1 << (bits.Len64(uint64(room)) - 1) // as buffers' sizes are
+	return powerOfTwoWithin(min(max(d.config.Budget.half, OwnBytes), MaxPayload))
 }
+
+// powerOfTwoWithin is the size of the largest buffer that fits in room.
+func powerOfTwoWithin(room int64) int { return 1 << (bits.Len64(uint64(room)) - 1) }
 
 // join counts a new connection.
 func (d *Device) join() {
@@ -74,22 +77,26 @@ func newAllowance() allowance {
 	return allowance{semaphore.NewWeighted(OwnBytes), semaphore.NewWeighted(MaxRequests)}
 }
 
-// Reserve waits until there is memory for a request with size bytes of payload. Only a request that is too large for the
-// connection's Part ever waits for other connections. It returns io.EOF if the client has gone or the server is closing,
-// and the Context has then ended.
+// Reserve returns memory for a request with size bytes of payload, and waits only for the connection's own requests.
+// If size is over the Part and the host cannot spare that much now, the buffer is shorter, and a front end serves the request in parts.
+// It returns io.EOF if the client has gone or the server is closing, and the Context has then ended.
 func (s *Session) Reserve(size int) (*Buffer, error) {
 	if s.requests.Acquire(s.serving, 1) != nil {
 		return nil, s.giveUp()
 	}
-	if b := s.takeAtOnce(size); b != nil {
+	part := s.Part()
+	if b := s.takeAtOnce(size, part); b != nil {
 		return b, nil
 	}
-	c := charge{{s.requests, 1}}
-	if err := s.await(&c, size); err != nil {
-		c.refund()
+	if bufferBytes(size) > int64(part) {
+		size = min(powerOfTwoWithin(int64(part)), longestPart)
+	}
+	own := scaled(bufferBytes(size), int64(part))
+	if s.own.Acquire(s.serving, own) != nil {
+		s.requests.Release(1)
 		return nil, s.giveUp()
 	}
-	return newBuffer(size, c), nil
+	return newBuffer(size, charge{{s.requests, 1}, {s.own, own}}), nil
 }
 
 // giveUp ends the session's context, which by itself ends a moment after the server's: long enough to send the guest an error.
@@ -98,53 +105,37 @@ func (s *Session) giveUp() error {
 	return io.EOF
 }
 
-// TryReserve is Reserve for a caller that must not wait. It returns nil if there is no memory now.
+// TryReserve is Reserve for a caller that must not wait. It returns nil if there is no memory for the whole payload now.
 func (s *Session) TryReserve(size int) *Buffer {
 	if !s.requests.TryAcquire(1) {
 		return nil
 	}
-	b := s.takeAtOnce(size)
+	b := s.takeAtOnce(size, s.Part())
 	if b == nil {
 		s.requests.Release(1)
 	}
 	return b
 }
 
-func (s *Session) await(c *charge, size int) error {
-	budget := s.config.Budget
-	bytes, own, fits := s.weigh(size)
-	if bytes > OwnBytes {
-		return c[1].acquire(s.ctx, budget.shared, bytes)
-	}
-	if err := c[1].acquire(s.serving, s.own, own); err != nil || fits {
-		return err
-	}
-	if err := c[2].acquire(s.serving, s.oversize, min(bytes*OwnBytes/s.share(), OwnBytes)); err != nil {
-		return err
-	}
-	return c[3].acquire(s.serving, budget.oversize, bytes)
-}
-
 // takeAtOnce needs one of s.requests, which it charges to the buffer.
-func (s *Session) takeAtOnce(size int) *Buffer {
-	budget := s.config.Budget
-	bytes, own, fits := s.weigh(size)
-	switch {
-	case fits && s.own.TryAcquire(own):
-		return newBuffer(size, charge{{s.requests, 1}, {s.own, own}})
-	case budget.shared.TryAcquire(bytes):
-		return newBuffer(size, charge{{s.requests, 1}, {budget.shared, bytes}})
+func (s *Session) takeAtOnce(size, part int) *Buffer {
+	if size > s.Longest() {
+		return nil
+	}
+	budget, bytes := s.config.Budget, bufferBytes(size)
+	own, fits := taken{s.own, scaled(bytes, int64(part))}, bytes <= int64(part)
+	c := charge{{s.requests, 1}}
+	if fits && c.tryAdd(own) || c.tryAdd(taken{budget.shared, bytes}) ||
+		!fits && bytes <= OwnBytes && c.tryAdd(own, taken{s.oversize, scaled(bytes, s.share())}, taken{budget.oversize, bytes}) {
+		return newBuffer(size, c)
 	}
 	return nil
 }
 
-// weigh returns the memory that a payload takes, what that counts for in the allowance, and whether it is within the Part.
-func (s *Session) weigh(size int) (bytes, own int64, fits bool) {
-	bytes, part := int64(1)<<bufferClass(size), int64(s.Part())
-	return bytes, min(bytes*OwnBytes/part, OwnBytes), bytes <= part
-}
+// scaled is what bytes count for in an allowance of OwnBytes that stands for whole. More than that takes it all.
+func scaled(bytes, whole int64) int64 { return min(bytes*OwnBytes/whole, OwnBytes) }
 
-// charge is what a buffer has taken.
+// charge is what a buffer has taken. The first is its place among the requests.
 type charge [4]taken
 
 type taken struct {
@@ -152,12 +143,18 @@ type taken struct {
 	weight int64
 }
 
-func (t *taken) acquire(ctx context.Context, from *semaphore.Weighted, weight int64) error {
-	if err := from.Acquire(ctx, weight); err != nil {
-		return err
+// tryAdd takes all that is wanted, or none of it.
+func (c *charge) tryAdd(wanted ...taken) bool {
+	var got charge
+	for i, t := range wanted {
+		if !t.from.TryAcquire(t.weight) {
+			got.refund()
+			return false
+		}
+		got[i] = t
 	}
-	*t = taken{from, weight}
-	return nil
+	copy(c[1:], wanted)
+	return true
 }
 
 func (c *charge) refund() {

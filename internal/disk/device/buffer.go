@@ -25,6 +25,9 @@ var bufferPools [largestBuffer + 1]sync.Pool
 
 func bufferClass(size int) int { return max(smallestBuffer, bits.Len(uint(max(size, 1)-1))) }
 
+// bufferBytes is the memory that a payload takes.
+func bufferBytes(size int) int64 { return 1 << bufferClass(size) }
+
 func newBuffer(size int, c charge) *Buffer {
 	class := bufferClass(size)
 	b, _ := bufferPools[class].Get().(*Buffer)

@@ -2,65 +2,76 @@ package nbd
 
 import (
 	"bytes"
+	"context"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"swarmboot/internal/disk/device"
 )
 
+// holdingDisk never finishes a read, and counts the bytes of their buffers.
+type holdingDisk struct {
+	*memoryDisk
+	held atomic.Int64
+}
+
+func newHoldingDisk(size int) *holdingDisk {
+	disk, _, _ := stallingDisk(size)
+	return &holdingDisk{memoryDisk: disk}
+}
+
+func (d *holdingDisk) ReadAt(ctx context.Context, p []byte, off int64) error {
+	d.held.Add(int64(len(p)))
+	return d.memoryDisk.ReadAt(ctx, p, off)
+}
+
+// ask sends count reads on each wire, after which exactly want bytes must be held.
+func (d *holdingDisk) ask(t *testing.T, size uint32, count int, want int64, wires ...wire) {
+	t.Helper()
+	for _, w := range wires {
+		w.put(bytes.Repeat(request{command: cmdRead, length: size}.append(nil), count))
+	}
+	eventually(t, "the reads reach the disk", func() bool { return d.held.Load() >= want })
+	if time.Sleep(10 * time.Millisecond); d.held.Load() != want { // room for a mistake
+		t.Fatalf("requests in progress hold %d bytes, want %d", d.held.Load(), want)
+	}
+}
+
+// connectDisks returns one connection to each of so many new disks.
+func (d *holdingDisk) connectDisks(t *testing.T, budget *device.Budget, disks int) (wires []wire) {
+	for range disks {
+		wires = append(wires, serve(t, device.Config{Disk: d, Budget: budget}).transmit(t, false))
+	}
+	return wires
+}
+
 func TestDisksShareABudgetButEachKeepsItsOrdinaryReads(t *testing.T) {
 	const large, ordinary = 8 << 20, 256 << 10
-	budget := device.NewBudget(10 * large)
-	disk, stalled, _ := stallingDisk(large)
-	send := func(size uint32, count int, wantStalled int32) {
-		t.Helper()
-		serve(t, device.Config{Disk: disk, Budget: budget}).transmit(t, false).put(bytes.Repeat(request{command: cmdRead, length: size}.append(nil), count))
-		eventually(t, "the reads reach the disk", func() bool { return stalled.Load() >= wantStalled })
-		if time.Sleep(10 * time.Millisecond); stalled.Load() != wantStalled { // room for a mistake
-			t.Fatalf("%d requests are in progress, want %d", stalled.Load(), wantStalled)
-		}
-	}
-	send(large, 7, 7)
-	send(large, 7, 10)
-	send(ordinary, 20, 10+16)
+	disk := newHoldingDisk(large)
+	wires := disk.connectDisks(t, device.NewBudget(10*large), 3)
+	disk.ask(t, large, 7, 7*large, wires[0])
+	disk.ask(t, large, 9, 10*large+device.OwnBytes, wires[1])
+	disk.ask(t, ordinary, 20, 10*large+2*device.OwnBytes, wires[2])
 }
 
 func TestADisksConnectionsShareItsAllowance(t *testing.T) {
 	const ordinary, connections = 256 << 10, 4
-	disk, stalled, _ := stallingDisk(ordinary)
+	disk := newHoldingDisk(ordinary)
 	f := serve(t, device.Config{Disk: disk, Budget: device.NewBudget(2 * ordinary)})
 	var wires []wire
 	for range connections {
 		wires = append(wires, f.transmit(t, false))
 	}
-	for _, w := range wires {
-		w.put(bytes.Repeat(request{command: cmdRead, length: ordinary}.append(nil), 20))
-	}
-	const want = device.OwnBytes/ordinary + 2
-	eventually(t, "the reads reach the disk", func() bool { return stalled.Load() >= want })
-	if time.Sleep(10 * time.Millisecond); stalled.Load() != want { // room for a mistake
-		t.Fatalf("%d requests are in progress, want %d", stalled.Load(), want)
-	}
+	disk.ask(t, ordinary, 20, device.OwnBytes+2*ordinary, wires...)
 }
 
 func TestManyDisksStayWithinTheBudget(t *testing.T) {
 	const ordinary, small, disks, each = 256 << 10, 4 << 10, 64, device.OwnBytes
-	budget := device.NewBudget(each)
-	disk, stalled, _ := stallingDisk(ordinary)
-	var wires []wire
-	for range disks {
-		wires = append(wires, serve(t, device.Config{Disk: disk, Budget: budget}).transmit(t, false))
-	}
-	stall := func(wires []wire, size uint32, count int, want int32) {
-		t.Helper()
-		for _, w := range wires {
-			w.put(bytes.Repeat(request{command: cmdRead, length: size}.append(nil), count))
-		}
-		eventually(t, "the reads reach the disk", func() bool { return stalled.Load() >= want })
-		if time.Sleep(10 * time.Millisecond); stalled.Load() != want { // room for a mistake
-			t.Fatalf("%d requests are in progress, want %d", stalled.Load(), want)
-		}
-	}
-	stall(wires[1:], ordinary, 20, 2*each/ordinary) // the shared and the oversize bytes
-	stall(wires[:1], small, 20, 2*each/ordinary+each/disks/small)
+	disk := newHoldingDisk(ordinary)
+	wires := disk.connectDisks(t, device.NewBudget(each), disks)
+	// The shared and the oversize bytes, and the share of each disk that got none of the latter.
+	const crowded = 2*each + (disks-1-each/ordinary)*(each/disks)
+	disk.ask(t, ordinary, 20, crowded, wires[1:]...)
+	disk.ask(t, small, 20, crowded+each/disks, wires[0])
 }

@@ -52,15 +52,12 @@ type job struct {
 	buffer *device.Buffer
 }
 
-// admit waits until there is memory for r.
+// admit waits until there is memory for r, or for one part of it at a time.
 func (c *connection) admit(r request) (job, error) {
 	size := 0
 	switch r.command {
 	case cmdRead, cmdWrite:
 		size = int(r.length)
-		if c.isLong(r) {
-			size = longPart
-		}
 	case cmdBlockStatus:
 		size = maxExtents * extentSize
 	}
@@ -70,7 +67,7 @@ func (c *connection) admit(r request) (job, error) {
 
 // execute does a checked request, and returns the reply, which lies in the job's buffer. It may block.
 func (c *connection) execute(j job) []byte {
-	if c.isLong(j.request) {
+	if j.isLong() {
 		return c.readInParts(j)
 	}
 	var header [device.Headroom]byte
@@ -102,7 +99,7 @@ func (c *connection) failure(j job, err error) []byte {
 
 // blockStatus joins the disk's neighbouring runs of one kind.
 func (c *connection) blockStatus(j job) ([]byte, error) {
-	limit := maxExtents * extentSize
+	limit := len(j.buffer.Payload())
 	if j.flags&flagReqOne != 0 {
 		limit = extentSize
 	}

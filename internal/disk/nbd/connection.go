@@ -123,7 +123,7 @@ func (c *connection) dispatch(r request) (replaced bool, err error) {
 		return false, err
 	}
 	if r.command == cmdWrite {
-		if c.isLong(r) {
+		if j.isLong() {
 			reply, err := c.writeInParts(j)
 			c.finish(j, reply)
 			return false, err

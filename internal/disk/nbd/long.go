@@ -7,19 +7,20 @@ import (
 	"swarmboot/internal/disk/device"
 )
 
-// longPart is the buffer through which a request passes that is too long for the host's budget.
-const longPart = 1 << 20
-
-func (c *connection) isLong(r request) bool {
-	return (r.command == cmdRead || r.command == cmdWrite) && int(r.length) > c.session.Longest()
+// isLong reports whether the job's payload must pass through its buffer in parts.
+func (j job) isLong() bool {
+	return (j.command == cmdRead || j.command == cmdWrite) && int(j.length) > len(j.buffer.Payload())
 }
 
 // parts yields a long job's parts in order, each with its room in the buffer. Only the last one has the flags.
+// No two share a sector, which a power loss could otherwise tear.
 func (j job) parts() iter.Seq2[request, []byte] {
 	return func(yield func(request, []byte) bool) {
-		for done := uint32(0); done < j.length; done += longPart {
+		for done := uint32(0); done < j.length; {
 			part := j.request
-			part.offset, part.length = j.offset+uint64(done), min(j.length-done, longPart)
+			part.offset += uint64(done)
+			part.length = min(j.length-done, uint32(len(j.buffer.Payload()))-uint32(part.offset%sectorSize))
+			done += part.length
 			if !j.endsWith(part) {
 				part.flags = 0
 			}

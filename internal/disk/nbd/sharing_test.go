@@ -32,7 +32,8 @@ func TestADisksManyConnectionsTakeNothingFromItsNeighbour(t *testing.T) {
 // measuredDisk notes the largest buffer that it is shown.
 type measuredDisk struct {
 	*memoryDisk
-	largest atomic.Int64
+	largest     atomic.Int64
+	splitSector atomic.Bool // a write began inside a sector, and not where the client's did
 }
 
 func (d *measuredDisk) note(p []byte) { d.largest.Store(max(d.largest.Load(), int64(len(p)))) }
@@ -44,6 +45,9 @@ func (d *measuredDisk) ReadAt(ctx context.Context, p []byte, off int64) error {
 
 func (d *measuredDisk) WriteAt(p []byte, off int64) error {
 	d.note(p)
+	if off != longOffset && off%sectorSize != 0 {
+		d.splitSector.Store(true)
+	}
 	return d.memoryDisk.WriteAt(p, off)
 }
 
@@ -57,6 +61,9 @@ func TestRequestsLongerThanTheBudgetAreServedInParts(t *testing.T) {
 	simple.put(append(request{flagFUA, cmdWrite, 1, longOffset, longLength}.append(nil), want...))
 	if simple.expect(1, 0); !bytes.Equal(disk.snapshot()[longOffset:], want) || disk.flushes.Load() != 1 {
 		t.Fatalf("the write left wrong bytes, or made %d flushes", disk.flushes.Load())
+	}
+	if disk.splitSector.Load() {
+		t.Error("two parts share a sector, which a power loss could tear")
 	}
 	simple.put(request{0, cmdRead, 2, longOffset, longLength}.append(nil))
 	if simple.expect(2, 0); !bytes.Equal(simple.take(longLength), want) {
@@ -85,7 +92,7 @@ func TestRequestsLongerThanTheBudgetAreServedInParts(t *testing.T) {
 func TestAFailedPartFailsItsRequestAndNotTheConnection(t *testing.T) {
 	disk := newMemoryDisk(longOffset + longLength)
 	disk.before = func(_ context.Context, _ int, off int64) error {
-		if off == longOffset+3*longPart {
+		if off == 3<<20 {
 			return errors.New("no origin answers")
 		}
 		return nil

@@ -21,26 +21,26 @@ func (c *connection) perform(r *request) outcome {
 	}
 	for {
 		o := c.performPart(r)
-		if !o.ok || r.Length-r.done <= uint64(c.session.Longest()) {
+		if !o.ok || r.Length-r.done == uint64(len(o.buffer.Payload())) {
 			return o
 		}
 		if r.Op == device.Read {
 			c.locked(func() error { return c.memory.Scatter(&r.chain.Writable, r.done, o.buffer.Payload()) })
 		}
+		r.done += uint64(len(o.buffer.Payload()))
 		o.buffer.Release()
-		r.done += uint64(c.session.Longest())
 	}
 }
 
 // performPart shows the disk only a private copy of the bytes, in one piece:
 // a guest that changes its buffers cannot spoil a checksum, and a read in many segments has one deadline.
 func (c *connection) performPart(r *request) outcome {
-	part := r.Request
-	part.Offset, part.Length = r.Offset+r.done, min(r.Length-r.done, uint64(c.session.Longest()))
-	buffer, err := c.session.Reserve(int(part.Length))
+	buffer, err := c.session.Reserve(int(min(r.Length-r.done, uint64(c.session.Longest()))))
 	if err != nil {
 		return outcome{}
 	}
+	part := r.Request
+	part.Offset, part.Length = r.Offset+r.done, uint64(len(buffer.Payload()))
 	if r.Op == device.Write {
 		c.locked(func() error { return c.memory.Gather(buffer.Payload(), &r.chain.Readable, protocol.HeaderSize+r.done) })
 	}
