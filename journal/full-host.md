@@ -23,6 +23,10 @@ each disk would have needed no lock, but 200 idle disks could then overdraw the 
 Compaction may take half of the free space, and [a trim that frees space](bugs/N232-full-host-refuses-freeing-trim.md) the reserve, since both are how space comes back. A host with
 under 4 MiB left for guests reports that it is full, although the reserve is still free.
 
+When another program takes even that, the node's own reserve of 1 MiB makes room for an overlay's
+[small files](bugs/N303-trim-fails-on-full-xfs-after-restart.md). With copy-on-write, writing the same bytes again takes room too, so
+a full host [reads them from the device instead](bugs/N301-full-btrfs-refuses-sound-disk.md).
+
 ## An unreadable sector
 
 Compaction skipped data with a wrong checksum, but gave up at the first EIO, without a word. The emptiest segment is moved first, so

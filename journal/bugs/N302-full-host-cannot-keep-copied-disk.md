@@ -11,9 +11,17 @@ room. 352526e keeps the disk.
 
 ## Cause
 
-N2's fix writes the whole log again, and blocks that are shared with a copy need new room for that.
+N2's fix wrote the whole log again, and blocks that are shared with a copy need new room for that.
 
-## State
+## Fix
 
-Open, with no fix tried. N2's fix stays, since that bug confirmed writes that were lost. `test/known/n302-*.sh` shows it. See
-[N301](N301-full-btrfs-refuses-sound-disk.md) for a fix to try.
+That of [N301](N301-full-btrfs-refuses-sound-disk.md): where room is short, a segment or checkpoint that the device holds is only
+checked and synced.
+
+## Test
+
+`TestAFullHostOpensAndKeepsWhatItsDeviceHolds` and `test/known/fixed/n302-*.sh`. Both fail without the fix.
+
+## Cost
+
+On a nearly full host, keeping a job's disk reads its log twice from the device, in place of writing it once.

@@ -12,6 +12,23 @@ A guest that had outlived a restart on a full XFS got ENOSPC for a trim of 100 M
 
 The first change after each `Open` creates a receipt, which N1's fix added, and XFS makes no file when it is nearly full.
 
-## State
+The same stopped a trim that began a new segment, and the checkpoint without which a trim frees nothing.
 
-Open, with no fix tried. `test/known/n303-*.sh` shows it. Keeping the last receipt over a restart would do.
+## Fix
+
+These draw on the node's reserve: the receipt, the mark, a new segment's name, the cutting of a torn tail, and a checkpoint of up
+to 256 KiB that frees more than it takes. A guest's records never do, so no guest can use the reserve up.
+
+## Test
+
+`TestAGuestCanTrimWhereNoFileCanBeMade` and `test/known/fixed/n303-*.sh`. Both fail without the fix, and both check that the room
+comes back.
+
+## Cost
+
+None until the disk is full. A program that takes whatever is freed can then get the reserve through a guest's trims too. An overlay
+of over about 8,000 separate ranges still needs room for its checkpoint before a trim gives any back.
+
+## What was tried or weighed
+
+Keeping the last receipt over a restart would not help a disk that was closed, or that an earlier release wrote.

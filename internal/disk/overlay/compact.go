@@ -13,6 +13,9 @@ import (
 // segmentsPerPass bounds what one pass adds to the log before it frees anything, unless the map is large.
 const segmentsPerPass = 16
 
+// maxEssentialCheckpoint leaves most of a node's reserve to the records of its VMs.
+const maxEssentialCheckpoint = 256 << 10
+
 // Everything in this file needs d.maintaining.
 
 // snapshot returns the log as it is now, and the cost of replaying it. The segments are copies.
@@ -230,7 +233,7 @@ func (d *Disk) saveCheckpoint() error {
 	if err != nil {
 		return err
 	}
-	unused := map[int64]bool{}
+	unused, freed := map[int64]bool{}, int64(0)
 	if n := len(c.segments); n > 0 {
 		head := c.segments[n-1]
 		if head.start == head.end { // no flush has had reason to sync its name
@@ -240,11 +243,18 @@ func (d *Disk) saveCheckpoint() error {
 		}
 		c.segments = slices.DeleteFunc(c.segments, func(s *segment) bool {
 			unused[s.start] = live[s].cost == 0 && s != head
+			if unused[s.start] {
+				freed += s.end - s.start
+			}
 			return unused[s.start]
 		})
 	}
+	files := d.fs
+	if d.check(func() bool { return d.nextCheckpoint() <= min(freed, maxEssentialCheckpoint) }) {
+		files = d.essential // nothing else gives a full host its room back
+	}
 	var size int64
-	if err := vfs.ReplaceFileWith(d.fs, d.path(checkpointName), 0o600, func(w io.Writer) (err error) {
+	if err := vfs.ReplaceFileWith(files, d.path(checkpointName), 0o600, func(w io.Writer) (err error) {
 		size, err = c.writeTo(w, d.extentsOf(c))
 		if err != nil {
 			return err

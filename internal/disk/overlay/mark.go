@@ -26,7 +26,7 @@ func (s salt) encodeMark(pos int64) []byte {
 
 // openMark returns the marked position, or errNoMark. If it is exact, no flush has covered anything past it.
 func (d *Disk) openMark(flag int) (pos int64, exact bool, err error) {
-	d.mark, err = d.fs.OpenFile(d.path(markName), os.O_RDWR|flag, 0o600)
+	d.mark, err = d.essential.OpenFile(d.path(markName), os.O_RDWR|flag, 0o600)
 	if errors.Is(err, fs.ErrNotExist) {
 		return 0, false, errNoMark
 	} else if err != nil {

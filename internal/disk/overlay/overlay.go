@@ -46,6 +46,10 @@ type Options struct {
 	Room   *Room        // shared by the host's overlays; nil = all of the file system
 	Log    *slog.Logger // for failures that no request reports; nil = none
 
+	// Reserve runs an operation, and may free a little room and repeat it if the disk is full. It gets only small ones, without
+	// which a full host could not open, flush, trim or free a segment, and never a guest's records. nil = none
+	Reserve func(operation func() error) error
+
 	// Unsynced leaves out every sync until MakeDurable, so a flush waits for no device and a short job's writes never reach one.
 	// It is off because such an overlay must never be opened after a power loss, which only the caller can know of.
 	// Turn it on for a disk that cannot outlive its job. See journal/flushes.md.
@@ -60,6 +64,7 @@ type Options struct {
 // A read takes only mu and files.mu, so it never waits for a write, a sync or a compaction.
 type Disk struct {
 	fs             vfs.FS
+	essential      vfs.FS // fs, drawing on Options.Reserve
 	dir            string
 	base           Base
 	size, baseSize int64
@@ -146,7 +151,7 @@ func random() uint64 {
 // Open recovers the overlay in dir, which must not be open elsewhere. It never reads base.
 func Open(disk vfs.FS, dir string, base Base, o Options) (*Disk, error) {
 	p := newPolicy(o.Limit)
-	p.budget, p.room, p.log, p.unsynced, p.inUse = o.Budget, o.Room, o.Log, o.Unsynced, o.InUse
+	p.budget, p.room, p.reserve, p.log, p.unsynced, p.inUse = o.Budget, o.Room, o.Reserve, o.Log, o.Unsynced, o.InUse
 	return open(disk, dir, base, o.Size, p)
 }
 
@@ -164,11 +169,15 @@ func open(disk vfs.FS, dir string, base Base, size int64, p policy) (*Disk, erro
 	if p.budget == nil {
 		d.policy.budget = NewBudget(0, 0)
 	}
+	if p.reserve == nil {
+		d.policy.reserve = func(operation func() error) error { return operation() }
+	}
 	d.policy.log = cmp.Or(p.log, slog.New(slog.DiscardHandler))
 	if p.unsynced {
 		d.unsynced = vfs.WithoutSyncs(disk)
 		d.fs = d.unsynced
 	}
+	d.essential = vfs.Retrying(d.fs, d.policy.reserve)
 	d.extents = newExtentMap(p.pageExtents, &d.policy.budget.pages)
 	d.policy.budget.join(d)
 	if err := d.recover(); err != nil {

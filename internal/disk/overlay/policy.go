@@ -20,7 +20,8 @@ const (
 type policy struct {
 	budget      *Budget // nil until open gives it one
 	room        *Room
-	log         *slog.Logger // nil until open gives it one
+	reserve     func(func() error) error // nil until open gives it one
+	log         *slog.Logger             // nil until open gives it one
 	unsynced    bool
 	inUse       bool
 	limit       int64         // bytes on disk; 0 = none

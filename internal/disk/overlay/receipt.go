@@ -69,7 +69,7 @@ func (d *Disk) acknowledge(size int64) error {
 	r := &d.receipts
 	if r.file == nil || d.end-r.start > d.policy.segmentSize { // so it never looks huge to a tool that copies it
 		name := fmt.Sprintf(receiptName, d.end, r.stamp)
-		file, err := d.fs.OpenFile(d.path(name), os.O_WRONLY|os.O_CREATE, 0o600)
+		file, err := d.essential.OpenFile(d.path(name), os.O_WRONLY|os.O_CREATE, 0o600)
 		if err != nil {
 			return err
 		}

@@ -43,7 +43,7 @@ func (d *Disk) catchUp() error {
 }
 
 func (d *Disk) resyncFiles() error {
-	if err := d.withFile(checkpointName, resyncCheckpoint); err != nil {
+	if err := d.withFile(checkpointName, d.resyncCheckpoint); err != nil {
 		return err
 	}
 	c, _ := d.snapshot()

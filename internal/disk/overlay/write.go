@@ -3,6 +3,8 @@ package overlay
 import (
 	"os"
 	"slices"
+
+	"swarmboot/internal/platform/vfs"
 )
 
 // WriteAt writes p, at any alignment, without reading the base. Once it returns, the write
@@ -134,8 +136,11 @@ func (d *Disk) head() (*segment, error) {
 		return d.segments[n-1], nil
 	}
 	s := &segment{start: d.end, end: d.end}
-	file, err := d.openSegment(s, os.O_RDWR|os.O_CREATE)
-	if err != nil {
+	var file vfs.File
+	if err := d.policy.reserve(func() (err error) { // for its name, and not for its records
+		file, err = d.openSegment(s, os.O_RDWR|os.O_CREATE)
+		return err
+	}); err != nil {
 		return nil, err
 	}
 	d.keepOpen(s, file)

@@ -92,3 +92,7 @@ func (f *retryingFile) WriteAt(p []byte, off int64) (n int, err error) {
 	})
 	return n, err
 }
+
+func (f *retryingFile) Truncate(size int64) error {
+	return f.retry(func() error { return f.File.Truncate(size) })
+}

@@ -50,6 +50,9 @@ type File interface {
 	Sync() error
 	// StartSync has the device begin on what Sync will need. It promises nothing, and leaves any failure for Sync to report.
 	StartSync()
+	// Stored reports whether the device has taken these bytes, so that Sync needs no new write to make them durable.
+	// It reads them from the device, and is false in doubt.
+	Stored(off, length int64) bool
 }
 
 // maxWholeFile is many times the largest file that is read whole, which is a catalogue.

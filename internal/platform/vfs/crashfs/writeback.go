@@ -29,6 +29,17 @@ func (f *FS) CrashAlone() *FS {
 	return after
 }
 
+// Stored writes the file out, as a direct read does.
+func (f *file) Stored(off, length int64) (stored bool) {
+	_ = f.do(Read, anyAccess, func() error { // a failure leaves it in doubt
+		n, end := f.node, int(off+length)
+		n.persist(func() bool { return true })
+		stored = end <= min(len(n.data), len(n.synced)) && slices.Equal(n.data[off:end], n.synced[off:end])
+		return nil
+	})
+	return stored
+}
+
 func (f *FS) eachFile(visit func(*node)) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
