@@ -203,7 +203,7 @@ func TestDeparturesAreQuietAndLeakNothing(t *testing.T) {
 			{request{command: cmdRead, length: 512}.append(nil), 1},
 			{bytes.Repeat(request{command: cmdRead, length: 512}.append(nil), 1000), device.MaxRequests},
 			{bytes.Repeat(request{command: cmdRead, length: 8 << 20}.append(nil), 20), 2*maxPayload/(8<<20) + device.OwnBytes/(1<<20)}, // whole, and in parts
-			{bytes.Repeat(request{command: cmdRead, offset: 1, length: 1 << 20}.append(nil), 100), 0}, // replies unread
+			{bytes.Repeat(request{command: cmdRead, offset: 1, length: 1 << 20}.append(nil), 100), 0},                                  // replies unread
 			{request{command: cmdWrite, offset: 1, length: 4096}.withPayload()[:100], 0},
 			{request{}.append(nil)[:5], 0},
 		} {
