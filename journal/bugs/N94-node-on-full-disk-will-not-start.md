@@ -32,3 +32,10 @@ None.
 ## Tried or weighed, and dropped
 
 A socket's path is in its guest's settings, so it cannot move to another file system.
+
+The rest was measured on a full XFS with blocks of 4 KiB. A socket takes no block, but XFS makes no inode unless it could also
+make a new group of them: `bind` first worked with 196 KiB free. Removing another file first does not help, and a symbolic link to a socket
+elsewhere fails in the same way. Hard links and renames do work, but the old node leaves no socket or symbolic link to give a name.
+
+The node has nothing to give up either. In the script's case 60 KiB are free, the cache is empty, and all else is guests' records or
+files of one block that it needs. Mounting something over the sockets' folder would take a privilege that the node does not have.
