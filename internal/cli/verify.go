@@ -43,13 +43,18 @@ func (c *verifyCommand) Run(e *env) error {
 	if err != nil {
 		return err
 	}
-	named, failures := catalog.Saved{FS: vfs.OS, Dir: c.Store}.Check()
+	named, doubtful, failures := catalog.Saved{FS: vfs.OS, Dir: c.Store}.Check()
 	if failures != nil {
 		failures = fmt.Errorf("the store's catalogue needs another origin's, or a backup: %w", failures)
 	}
 	for _, record := range named {
 		if _, err := st.Image(record.Name); errors.Is(err, store.ErrNotFound) {
 			found = append(found, store.Damage{Name: record.Name, Record: record, Reason: "the catalogue lists it, and the store has no record of it"})
+		}
+	}
+	for _, name := range doubtful {
+		if _, err := st.Image(name); errors.Is(err, store.ErrNotFound) {
+			failures = errors.Join(failures, fmt.Errorf("the commit %s seems to have failed, since no store is known to have had its record: repeat it, or remove it", name))
 		}
 	}
 	result := verifyResult{Damaged: []damagedImage{}}

@@ -91,7 +91,9 @@ func (o *Origin) bind(ctx context.Context, q catalog.Quorum, record store.Record
 	if err := cmp.Or(record.Check(), from.MayAdd(record.Name)); err != nil {
 		return record, refused("%w", err)
 	}
-	record.Commit = record.Commit || from.Role == keys.Contributor // or it could push the releases out of --keep-last
+	if !record.Commit && from.Role == keys.Contributor { // or it could push the releases out of --keep-last
+		record.Commit, bind = true, o.catalog.Contribute
+	}
 	if err := o.awaitFarm(ctx); err != nil {
 		return record, err
 	}

@@ -60,3 +60,17 @@ func TestAContributorOnlyAddsImagesUnderItsPrefix(t *testing.T) {
 		t.Errorf("the farm has %+v", all)
 	}
 }
+
+func TestOriginsFinishAContributorsPublishThatBrokeOff(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 1)
+	ring := must.Get(r.ring.IssueTo(keys.Holder{Role: keys.Contributor, Prefix: "job-"}))
+	job := must.Get(originapi.NewClient([]string{r.origins[0].addr}, ring, keys.Contributor))
+	defer job.Close()
+	mend := r.origins[0].failOn(writesRecord)
+	if _, _, err := upload(t.Context(), job, "job-1", tinyImage); err == nil {
+		t.Fatal("the publish succeeded with no record")
+	}
+	mend()
+	eventually(t, "the origin has finished it", func() bool { return r.origins[0].catalog.Holds("job-1") })
+}

@@ -30,10 +30,8 @@ func (o *Origin) finishPublishes() {
 		failures = o.markFinished()
 		before := due
 		due = map[string]time.Time{}
-		for _, record := range o.catalog.Unheld() {
-			if record.Commit && !record.Unfinished { // either another origin holds it, or it failed under a release that marked none
-				continue
-			}
+		unheld, _ := o.catalog.Unheld()
+		for _, record := range unheld {
 			at, seen := before[record.Name] // its publisher gets one round
 			if seen && time.Now().After(at) && o.ctx.Err() == nil {
 				if err := o.shelve(record); err == nil {

@@ -19,6 +19,8 @@ third release sets none.
 It leaves alone a commit without that mark. If such a commit succeeded, another origin holds it, and the copier brings it. This
 also covers the third release's `commit` against an upgraded origin.
 
+[N440](N440-verify-shares-failed-commit.md) moved the rule to the catalogue, where `verify` obeys it too.
+
 ## Test
 
 `test/known/fixed/n371-*.sh`, which builds 352526e. It fails without the fix. It must win a race to cut the commit off, and is

@@ -40,7 +40,7 @@ func TestFactsJoinInAnyOrder(t *testing.T) {
 		}
 		name := bound(store.Record{Digest: piece.Name{byte(r.IntN(3))}, Seq: r.Uint64N(3), Published: time.Unix(r.Int64N(2), 0).UTC(),
 			Commit: r.IntN(2) == 0, Unranked: r.IntN(2) == 0})
-		name.Notice, name.Unfinished, name.Promoted = r.Uint64N(3), r.IntN(2) == 0, r.IntN(4) == 0
+		name.Notice, name.Unfinished, name.Promoted, name.Shareable = r.Uint64N(3), r.IntN(2) == 0, r.IntN(4) == 0, r.IntN(2) == 0
 		return name
 	})
 	checkJoin(t, func(r *rand.Rand) Host {

@@ -13,15 +13,20 @@ import (
 
 // Bind gives a name its meaning, and returns the record that stands: an earlier one, if this is a repeat.
 func (r *Replica) Bind(ctx context.Context, q Quorum, record store.Record) (store.Record, error) {
-	return r.bind(ctx, q, record, false)
+	return r.bind(ctx, q, record, Name{})
+}
+
+// Contribute is Bind for a contributor's file, which counts as a commit but holds no guest's private writes.
+func (r *Replica) Contribute(ctx context.Context, q Quorum, record store.Record) (store.Record, error) {
+	return r.bind(ctx, q, record, Name{Shareable: true})
 }
 
 // Begin is Bind for a commit, which no host may attach before Finish or a publish's Tag.
 func (r *Replica) Begin(ctx context.Context, q Quorum, record store.Record) (store.Record, error) {
-	return r.bind(ctx, q, record, true)
+	return r.bind(ctx, q, record, Name{Unfinished: true})
 }
 
-func (r *Replica) bind(ctx context.Context, q Quorum, record store.Record, unfinished bool) (store.Record, error) {
+func (r *Replica) bind(ctx context.Context, q Quorum, record store.Record, marks Name) (store.Record, error) {
 	if err := store.CheckName(record.Name); err != nil {
 		return record, err
 	}
@@ -30,14 +35,16 @@ func (r *Replica) bind(ctx context.Context, q Quorum, record store.Record, unfin
 			err = cmp.Or(r.checkTagsKnown(m), r.checkUnrecorded(record.Name))
 		}
 		record.Unranked = len(m.silent) > 0
-		if unfinished {
+		if marks.Unfinished {
 			err = cmp.Or(err, m.current("commit disks"), r.checkSilent(m, "commit disks"))
 		}
 		if err == nil {
 			record, err = r.admit(record)
 		}
-		record.Unfinished = unfinished
-		return Facts{Names: map[string]Name{record.Name: proposal(record)}}, err
+		record.Unfinished = marks.Unfinished
+		name := proposal(record)
+		name.Shareable = marks.Shareable
+		return Facts{Names: map[string]Name{record.Name: name}}, err
 	})
 	if err != nil {
 		return record, err

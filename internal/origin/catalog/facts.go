@@ -34,6 +34,9 @@ type Name struct {
 	Unfinished bool `json:"unfinished,omitempty"`
 	// Promoted marks a commit that a tag has made a release.
 	Promoted bool `json:"promoted,omitempty"`
+	// Shareable marks a commit that may be given a record: some store has had one, or it is a contributor's file and no guest's disk.
+	// The third release's commits fail by getting no record, and are never Unfinished.
+	Shareable bool `json:"shareable,omitempty"`
 }
 
 func bound(record store.Record) Name { return Name{Seq: record.Seq, Records: []store.Record{record}} }
@@ -70,6 +73,7 @@ func (n Name) join(other Name) Name {
 		return joined
 	}
 	joined.Notice, joined.Unfinished, joined.Promoted = max(n.Notice, other.Notice), n.Unfinished && other.Unfinished, n.Promoted || other.Promoted
+	joined.Shareable = n.Shareable || other.Shareable
 	all := slices.Concat(n.Records, other.Records)
 	joined.Records = slices.SortedFunc(slices.Values(all), func(a, b store.Record) int {
 		return cmp.Or(compareDigests(a.Digest, b.Digest), store.OldestFirst(a, b), compareDigests(a.Parent, b.Parent))

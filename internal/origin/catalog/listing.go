@@ -60,19 +60,26 @@ func (r *Replica) Held() (live, removed []store.Record) {
 	return live, removed
 }
 
-// Unheld lists the images that have a name, and no record in this origin's store.
-func (r *Replica) Unheld() (records []store.Record) {
+// Unheld lists the images that have a name, and no record in this origin's store. Those in records may be given one.
+// The others are commits that may have failed, so a record would show a guest's private writes.
+func (r *Replica) Unheld() (records []store.Record, doubtful []string) {
 	r.mu.RLock()
 	defer r.mu.RUnlock()
 	for key, name := range r.names.rows {
-		if _, held := r.held[key]; !held && len(name.Records) == 1 {
-			record := name.Records[0]
-			record.Unfinished = name.Unfinished
+		if _, held := r.held[key]; held || len(name.Records) != 1 {
+			continue
+		}
+		record := name.Records[0]
+		record.Unfinished = name.Unfinished
+		if record.Commit && !name.Unfinished && !name.Shareable {
+			doubtful = append(doubtful, key)
+		} else {
 			records = append(records, record)
 		}
 	}
 	slices.SortFunc(records, store.OldestFirst)
-	return records
+	slices.Sort(doubtful)
+	return records, doubtful
 }
 
 // NewlyFinished lists the commits that have succeeded, though their records here say otherwise.

@@ -30,7 +30,12 @@ func (r *Replica) Look() error {
 		held[record.Name] = record
 		name, known := r.names.rows[record.Name]
 		if _, has := name.record(record.Digest); !known || !has && !name.removed() {
-			proposed[record.Name] = proposal(record)
+			name = proposal(record)
+			name.Shareable = record.Commit
+			proposed[record.Name] = name
+		} else if has && record.Commit && !name.Shareable {
+			name.Shareable = true
+			proposed[record.Name] = name
 		}
 	}
 	r.mu.RUnlock()

@@ -21,17 +21,18 @@ func (r *Replica) Unrecorded() (records []store.Record) {
 	return records
 }
 
-// Check reads the files that only an origin or a backup can replace, and lists the live images whose names have one meaning.
-func (s Saved) Check() ([]store.Record, error) {
+// Check reads the files that only an origin or a backup can replace, and lists the live images as Unheld would in an empty store.
+func (s Saved) Check() (records []store.Record, doubtful []string, _ error) {
 	_, hostsErr := statefile.Read[map[string]Host](s.FS, filepath.Join(s.Dir, hostsFile), fileVersion)
 	if errors.Is(hostsErr, fs.ErrNotExist) {
 		hostsErr = nil
 	}
 	r, err := s.read()
 	if err != nil {
-		return nil, errors.Join(err, hostsErr)
+		return nil, nil, errors.Join(err, hostsErr)
 	}
-	return r.Unheld(), hostsErr // it holds none
+	records, doubtful = r.Unheld()
+	return records, doubtful, hostsErr
 }
 
 // Unclaimed returns those of some removed names that no host can have attached, or that all have released.
