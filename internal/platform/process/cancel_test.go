@@ -5,6 +5,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"syscall"
@@ -41,6 +42,39 @@ func TestASignalToTheRunnersChildrenNeitherHidesNorMakesACancel(t *testing.T) {
 		if got := r.exitCode(); got != want {
 			t.Errorf("after %v the job ended with %d, not %d", s, got, want)
 		}
+	}
+}
+
+// toDescendants signals those of a process and its descendants that run a program, as `kill $(pidof PROGRAM)` does.
+func toDescendants(t *testing.T, pid int, program string, s syscall.Signal) {
+	children := childrenOf(pid)
+	if exe, _ := os.Readlink(fmt.Sprintf("/proc/%d/exe", pid)); exe == must.Get(filepath.EvalSymlinks(program)) {
+		must.Pass(t, syscall.Kill(pid, s))
+	}
+	for _, child := range children {
+		toDescendants(t, child, program, s)
+	}
+}
+
+func TestASignalToEveryProcessOfAProgramReachesTheCommand(t *testing.T) {
+	for name, toCat := range map[string]syscall.Signal{"at once": 0, "after TERM to cat": syscall.SIGTERM, "after KILL to cat": syscall.SIGKILL} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			r := startRunner(t, `trap "exit 7" TERM; echo $PPID; for _ in $(seq 2000); do sleep 0.01; done; exit 9`)
+			r.keeper()
+			if toCat != 0 {
+				before := childrenOf(r.Process.Pid)
+				toDescendants(t, r.Process.Pid, "/bin/cat", toCat)
+				patience.Until(t, "the witness is replaced", func() bool {
+					return slices.ContainsFunc(before, func(pid int) bool { return syscall.Kill(pid, 0) != nil })
+				})
+				time.Sleep(orderDelay)
+			}
+			toDescendants(t, r.Process.Pid, must.Get(os.Executable()), syscall.SIGTERM)
+			if got := r.exitCode(); got != 7 {
+				t.Errorf("the job ended with %d", got)
+			}
+		})
 	}
 }
 

@@ -40,10 +40,15 @@ func inherited(argument int) *os.File {
 	return os.NewFile(uintptr(fd), os.Args[0])
 }
 
-// startOrder is the first message from Run. Each later one is a signalSet.
+// startOrder is the first message from Run. Each later one is a signalOrder.
 type startOrder struct {
 	Path string
 	Args []string
+}
+
+type signalOrder struct {
+	Signals       signalSet // that Run has got
+	WitnessMissed signalSet // those of them that cannot have gone to the whole group
 }
 
 // report is a message to Run. The first says that the command has started, or why not, and the second how it ended.

@@ -23,19 +23,20 @@ const (
 // keeper is the command's parent. It passes on Run's signals, and ends the job's other processes when the command has ended.
 //
 // The kernel does not tell Run whether a signal was sent to its whole process group, and so to the command too. The keeper is
-// in that group, so it has the signal exactly if it was. In doubt it passes one on: a second copy does less harm than none.
+// in that group, so it holds back a signal that both it and the witness have had. In doubt it passes one on: a second copy does
+// less harm than none.
 type keeper struct {
 	command    int // its PID, until it has been reaped
 	code       int
-	orders     chan signalSet // closed once Run's process has gone
+	orders     chan signalOrder // closed once Run's process has gone
 	childEnded chan os.Signal
 	signals    chan os.Signal
-	got        map[syscall.Signal]time.Time // since the command started, and not yet matched with an order
+	got        lateSignals // since the command started
 }
 
 // keep must run on the main thread, whose end makes the kernel kill the command.
 func keep(line, gate *os.File) {
-	k := &keeper{orders: make(chan signalSet), childEnded: make(chan os.Signal, 1), signals: catch(), got: map[syscall.Signal]time.Time{}}
+	k := &keeper{orders: make(chan signalOrder), childEnded: make(chan os.Signal, 1), signals: catch(), got: lateSignals{}}
 	signal.Notify(k.childEnded, syscall.SIGCHLD)
 	unix.CloseOnExec(int(line.Fd()))
 	orders, reports := gob.NewDecoder(line), gob.NewEncoder(line) // a report fails only if Run has gone, which the orders show
@@ -47,7 +48,7 @@ func keep(line, gate *os.File) {
 	go func() {
 		defer close(k.orders)
 		for {
-			var order signalSet
+			var order signalOrder
 			if orders.Decode(&order) != nil {
 				return
 			}
@@ -92,9 +93,9 @@ func (k *keeper) serve(deadline <-chan time.Time, busy func() bool) bool {
 			if !ok {
 				return false
 			}
-			groupGot := k.claim(order)
+			groupGot := k.claim(order.Signals) &^ order.WitnessMissed
 			for _, s := range passedOn {
-				if order.has(s) {
+				if order.Signals.has(s) {
 					k.pass(s, groupGot.has(s))
 				}
 			}
@@ -104,18 +105,9 @@ func (k *keeper) serve(deadline <-chan time.Time, busy func() bool) bool {
 }
 
 // claim returns those of the signals that the keeper has just had, and forgets them.
-func (k *keeper) claim(signals signalSet) (had signalSet) {
-	latest := collect(k.signals)
-	for _, s := range passedOn {
-		if latest.has(s) {
-			k.got[s] = time.Now()
-		}
-		if signals.has(s) && time.Since(k.got[s]) < orderDelay {
-			had |= setOf(s)
-			delete(k.got, s)
-		}
-	}
-	return had
+func (k *keeper) claim(signals signalSet) signalSet {
+	k.got.note(collect(k.signals))
+	return k.got.take(signals)
 }
 
 func (k *keeper) pass(s syscall.Signal, groupGot bool) {

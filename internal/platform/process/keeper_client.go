@@ -88,6 +88,6 @@ func await(guard *exec.Cmd, line *os.File, started func()) ending {
 }
 
 // pass hands on signals that Run has got.
-func (k *keeperClient) pass(signals signalSet) {
-	_ = k.orders.Encode(signals) // the job may just have ended
+func (k *keeperClient) pass(order signalOrder) {
+	_ = k.orders.Encode(order) // the job may just have ended
 }

@@ -21,6 +21,8 @@ const signalSpread = 50 * time.Millisecond
 func Run(ctx context.Context, cmd *exec.Cmd, started func()) (code int, err error) {
 	signals := catch()
 	defer signal.Stop(signals)
+	witness, look := newWitness(), time.Tick(orderDelay)
+	defer witness.dismiss()
 	if ctx.Err() != nil {
 		return 0, context.Cause(ctx)
 	}
@@ -35,7 +37,9 @@ func Run(ctx context.Context, cmd *exec.Cmd, started func()) (code int, err erro
 			time.Sleep(signalSpread)
 			batch := setOf(first.(syscall.Signal)) | collect(signals)
 			received |= batch
-			job.pass(batch)
+			job.pass(signalOrder{batch, witness.missed(batch)})
+		case <-look:
+			witness.look()
 		case end := <-job.ended:
 			return failIfStopped(end.code, received|collect(signals)|end.signals), end.err
 		}

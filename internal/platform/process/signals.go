@@ -6,6 +6,7 @@ import (
 	"runtime"
 	"slices"
 	"syscall"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -35,6 +36,28 @@ func (set signalSet) firstStop() syscall.Signal {
 	return 0
 }
 
+// lateSignals has the time of each signal that has not yet been matched with one of Run's.
+type lateSignals map[syscall.Signal]time.Time
+
+func (late lateSignals) note(signals signalSet) {
+	for _, s := range passedOn {
+		if signals.has(s) {
+			late[s] = time.Now()
+		}
+	}
+}
+
+// take returns those of the signals that have just come, and forgets them.
+func (late lateSignals) take(signals signalSet) (had signalSet) {
+	for s, at := range late {
+		if signals.has(s) && time.Since(at) < orderDelay {
+			had |= setOf(s)
+			delete(late, s)
+		}
+	}
+	return had
+}
+
 // catch leaves alone a signal that is ignored, as under nohup, so that the command inherits that.
 func catch() chan os.Signal {
 	signals := make(chan os.Signal, 4*len(passedOn))
@@ -49,16 +72,23 @@ func catch() chan os.Signal {
 // collect empties the channel, once the signals that have been sent to this process have reached it.
 func collect(signals <-chan os.Signal) (set signalSet) {
 	// A thread that unblocks a signal takes it at once, where the one that the kernel chose may be waiting for a processor.
-	var blocked, before unix.Sigset_t
-	blocked.Val[0] = uint64(setOf(passedOn...))
-	runtime.LockOSThread()
-	if unix.PthreadSigmask(unix.SIG_BLOCK, &blocked, &before) == nil {
-		_ = unix.PthreadSigmask(unix.SIG_SETMASK, &before, nil) // the same call has just worked
-	}
-	runtime.UnlockOSThread()
+	whileBlocked(func() {})
 	signal.Stop(catch()) // waits for those that are between the handler and the channels
 	for range len(signals) {
 		set |= setOf((<-signals).(syscall.Signal))
 	}
 	return set
+}
+
+// whileBlocked calls do on a thread that has our signals blocked meanwhile.
+func whileBlocked(do func()) {
+	var blocked, before unix.Sigset_t
+	blocked.Val[0] = uint64(setOf(passedOn...))
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	err := unix.PthreadSigmask(unix.SIG_BLOCK, &blocked, &before)
+	do()
+	if err == nil {
+		_ = unix.PthreadSigmask(unix.SIG_SETMASK, &before, nil) // the same call has just worked
+	}
 }
