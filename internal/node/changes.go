@@ -38,6 +38,9 @@ func (c *commitReads) reading() bool {
 
 // Changes compares a disk with its image, in time that follows the guest's writes. Nobody may be able to write to it.
 func (n *Node) Changes(ctx context.Context, c nodeapi.Compare) (nodeapi.Changes, error) {
+	if v := n.vmNamed(c.VM); c.Revision == "" && v != nil && v.writable() {
+		_ = v.clients.AwaitNone(ctx) // before the claim, since the client may be another commit, which needs that to finish
+	}
 	return withVM(ctx, n, c.VM, func(ctx context.Context, v *vm) (out nodeapi.Changes, err error) {
 		if v == nil {
 			return out, nodeapi.NoDisk.Errorf("there is no VM %s", c.VM)
@@ -55,8 +58,8 @@ func (n *Node) Changes(ctx context.Context, c nodeapi.Compare) (nodeapi.Changes,
 			}
 			return nodeapi.Changes{Disk: n.describe(v), Revision: c.Revision}, nil
 		}
-		if !v.record.Kept && !v.record.ReadOnly {
-			if err := v.clients.AwaitNone(ctx); err != nil {
+		if v.writable() {
+			if err := v.clients.CheckNone(); err != nil {
 				return out, retry.Later(nodeapi.InUse.Errorf("the disk of VM %s is in use: %w; shut the VM down first", c.VM, err))
 			}
 		}
@@ -71,6 +74,8 @@ func (n *Node) Changes(ctx context.Context, c nodeapi.Compare) (nodeapi.Changes,
 		return out, err
 	})
 }
+
+func (v *vm) writable() bool { return !v.record.Kept && !v.record.ReadOnly }
 
 func (n *Node) keptParts(ctx context.Context, v *vm) ([]index.Part, error) {
 	var image originapi.Image

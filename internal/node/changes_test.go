@@ -2,12 +2,16 @@ package node
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"swarmboot/internal/disk/nbd"
 	"swarmboot/internal/image/publish"
@@ -132,4 +136,52 @@ func TestACommitRefusesADiskThatMayChange(t *testing.T) {
 		}
 	}
 	f.publish("next", "", f.image) // the name is still free
+}
+
+func TestRivalCommitsDoNotHoldUpTheOneThatHasTheDisk(t *testing.T) {
+	const rivals = 30 // each waits for a second
+	f := newFarm(t)
+	h := f.newHost()
+	f.scribble(h.attach("vm", "rc"))
+	patch, release, err := commit.Open(t.Context(), h, "vm")
+	must.Pass(t, err)
+	defer release()
+	var all sync.WaitGroup
+	var refused atomic.Int32
+	for range rivals {
+		all.Go(func() {
+			if _, err := h.Changes(t.Context(), nodeapi.Compare{VM: "vm"}); errors.Is(err, nodeapi.InUse) {
+				refused.Add(1)
+			}
+		})
+	}
+	defer all.Wait()
+	eventually(t, "a rival is refused", func() bool { return refused.Load() > 0 })
+	began := time.Now()
+	must.Pass(t, patch.Confirm())
+	all.Wait()
+	if took := time.Since(began); took > rivals*time.Second/2 || refused.Load() != rivals {
+		t.Errorf("%d rivals were refused, and they had the VM for %v", refused.Load(), took)
+	}
+}
+
+func TestCommandsForOneVMTakeTurnsInTheirOrder(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n := &Node{ctx: t.Context(), busy: map[string][]chan struct{}{}}
+		var order []int
+		for i := range 6 {
+			ctx, cancel := context.WithTimeout(t.Context(), map[bool]time.Duration{true: time.Second, false: time.Hour}[i == 2])
+			defer cancel()
+			go withVM(ctx, n, "vm", func(context.Context, *vm) (int, error) { //nolint:errcheck // the order shows it
+				order = append(order, i)
+				time.Sleep(time.Minute)
+				return 0, nil
+			})
+			synctest.Wait()
+		}
+		n.tasks.Wait()
+		if !slices.Equal(order, []int{0, 1, 3, 4, 5}) || len(n.busy) > 0 {
+			t.Errorf("they ran as %v, and left %v", order, n.busy)
+		}
+	})
 }

@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"slices"
 
 	"swarmboot/internal/node/nodeapi"
 	"swarmboot/internal/node/records"
@@ -27,7 +28,7 @@ func (n *Node) begin(ctx context.Context) (_ context.Context, end func(), _ erro
 	}, nil
 }
 
-// withVM runs change alone among the commands for one VM; those for other VMs run beside it.
+// withVM runs change alone among the commands for one VM, in the order of their coming; those for other VMs run beside it.
 // current is nil if there is no such VM. If it has a job, that was alive a moment ago, and if it is refused, it has just been tried again.
 func withVM[T any](ctx context.Context, n *Node, name string, change func(ctx context.Context, current *vm) (T, error)) (none T, err error) {
 	if err := records.CheckName(name); err != nil {
@@ -39,26 +40,26 @@ func withVM[T any](ctx context.Context, n *Node, name string, change func(ctx co
 	}
 	defer end()
 	n.mu.Lock()
-	for n.busy[name] != nil {
-		other := n.busy[name]
-		n.mu.Unlock()
+	mine, earlier := make(chan struct{}), slices.Clone(n.busy[name])
+	n.busy[name] = append(n.busy[name], mine)
+	n.mu.Unlock()
+	defer func() {
+		n.mu.Lock()
+		defer n.mu.Unlock()
+		n.busy[name] = slices.DeleteFunc(n.busy[name], func(claim chan struct{}) bool { return claim == mine })
+		if len(n.busy[name]) == 0 {
+			delete(n.busy, name)
+		}
+		close(mine)
+	}()
+	for _, other := range earlier {
 		select {
 		case <-other:
 		case <-ctx.Done():
 			return none, context.Cause(ctx)
 		}
-		n.mu.Lock()
 	}
-	mine, current := make(chan struct{}), n.vms[name]
-	n.busy[name] = mine
-	n.mu.Unlock()
-	defer func() {
-		n.mu.Lock()
-		defer n.mu.Unlock()
-		delete(n.busy, name)
-		close(mine)
-	}()
-	current, err = n.followJob(n.mend(current))
+	current, err := n.followJob(n.mend(n.vmNamed(name)))
 	if err != nil {
 		return none, err
 	}

@@ -41,7 +41,7 @@ func (n *Node) Drain(ctx context.Context, d nodeapi.Drain) (out nodeapi.Drained,
 		out.Unsaved = err.Error()
 	}
 	n.mu.Lock()
-	commands := slices.Collect(maps.Values(n.busy))
+	commands := slices.Concat(slices.Collect(maps.Values(n.busy))...)
 	n.mu.Unlock()
 	for _, done := range commands { // an attach that came just before may yet make a disk
 		select {

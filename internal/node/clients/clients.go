@@ -123,9 +123,15 @@ func (s *Set) List() []Client {
 }
 
 // AwaitNone gives the clients a moment to go, and describes one that stays.
-func (s *Set) AwaitNone(ctx context.Context) error {
-	var left []Client
-	if await(ctx, func() bool { left = s.List(); return len(left) == 0 }) {
+func (s *Set) AwaitNone(ctx context.Context) (err error) {
+	await(ctx, func() bool { err = s.CheckNone(); return err == nil })
+	return err
+}
+
+// CheckNone describes a client, if there is one.
+func (s *Set) CheckNone() error {
+	left := s.List()
+	if len(left) == 0 {
 		return nil
 	}
 	switch c := left[0]; {
