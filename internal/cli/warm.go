@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -23,7 +24,7 @@ import (
 type warmCommand struct {
 	Image string `arg:"" help:"NAME, NAME@DIGEST, or a tag."`
 	dataFlag
-	Wait      bool      `help:"Return only when this host holds it, or with --farm when they all do."`
+	Wait      bool      `help:"Return only when this host holds it, or with --farm when they all do. It exits 75 if no host gets further for 10 minutes."`
 	WholeFarm bool      `name:"farm" help:"Warm every host, and have every rack hold the whole image."`
 	Farm      farmFlags `embed:""`
 }
@@ -94,6 +95,9 @@ func describeWarming(result originapi.Warming) string {
 func judgeWarming(result originapi.Warming) error {
 	if failed := slices.Sorted(maps.Keys(result.Failed)); len(failed) > 0 {
 		return fmt.Errorf("warming failed on %s; %s says: %s", someOf(failed), failed[0], result.Failed[failed[0]])
+	} else if result.GaveUp {
+		return retry.Later(fmt.Errorf("warming got no further for %.0f minutes; it was waiting for %s",
+			originapi.WarmPatience.Minutes(), cmp.Or(someOf(result.Pending), "hosts that keep coming and going")))
 	} else if result.Done && result.Warm == 0 {
 		return retry.Later(errors.New("no host is up"))
 	}

@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"sync"
 
@@ -23,7 +24,8 @@ type order struct {
 	cancel  context.CancelFunc
 	outcome originapi.WarmOutcome
 	digest  piece.Name
-	placed  grid.Share // the share for which it is done
+	placed  grid.Share     // the share for which it is done
+	hot     prefetch.Watch // set once it is done
 }
 
 // obey starts on an order, unless it has been given before: every origin passes it on.
@@ -35,6 +37,9 @@ func (n *Node) obey(given originapi.WarmOrder) {
 	}
 	if len(n.orders.list) == originapi.MaxWarmOrders {
 		n.orders.list[0].cancel()
+		if hot := n.orders.list[0].hot; hot != nil {
+			hot.Close()
+		}
 		n.orders.list = n.orders.list[1:]
 	}
 	ctx, cancel := context.WithCancel(n.ctx)
@@ -44,19 +49,25 @@ func (n *Node) obey(given originapi.WarmOrder) {
 	n.orders.list = append(n.orders.list, o)
 	n.tasks.Go(func() {
 		defer cancel()
-		outcome := n.carryOut(ctx, given)
+		hot, err := n.carryOut(ctx, given)
 		n.orders.mu.Lock()
 		defer n.orders.mu.Unlock()
-		if ctx.Err() == nil { // a host that is stopping has not failed
-			o.outcome = outcome
-			n.origins.ReportNow()
+		switch {
+		case ctx.Err() != nil: // a host that is stopping has not failed
+			return
+		case err != nil:
+			o.outcome = originapi.WarmOutcome{State: originapi.WarmFailed, Error: err.Error()}
+		default:
+			o.outcome, o.hot = originapi.WarmOutcome{State: originapi.WarmDone}, n.swarm.WatchCache(hot)
 		}
+		n.origins.ReportNow()
 	})
 }
 
-func (n *Node) carryOut(ctx context.Context, order originapi.WarmOrder) originapi.WarmOutcome {
+// carryOut returns the hot set.
+func (n *Node) carryOut(ctx context.Context, order originapi.WarmOrder) ([]piece.Ref, error) {
 	if n.drain.on.Load() {
-		return originapi.WarmOutcome{State: originapi.WarmFailed, Error: "the host was drained when the order came"}
+		return nil, errors.New("the host was drained when the order came")
 	}
 	image, hot, err := n.warmer.persist(ctx, order.Image, eager)
 	if err == nil {
@@ -65,23 +76,24 @@ func (n *Node) carryOut(ctx context.Context, order originapi.WarmOrder) originap
 	if err == nil { // last, since the share outranks the hot set in a full cache
 		err = prefetch.Keep(ctx, n.swarm, hot, piece.Bulk)
 	}
-	if err != nil {
-		return originapi.WarmOutcome{State: originapi.WarmFailed, Error: err.Error()}
-	}
-	return originapi.WarmOutcome{State: originapi.WarmDone}
+	return hot, err
 }
 
-// outcomes takes back an order's success for as long as a new share of its image is not in place.
+// outcomes takes back an order's success for as long as a new share of its image is not in place, or the cache lacks part of what it fetched.
 func (all *orders) outcomes(placer *prefetch.Placer) map[string]originapi.WarmOutcome {
 	all.mu.Lock()
 	defer all.mu.Unlock()
 	outcomes := map[string]originapi.WarmOutcome{}
 	for _, o := range all.list {
 		switch share, pending, failed := placer.Share(o.digest); {
-		case o.outcome.State != originapi.WarmDone || share == o.placed:
+		case o.outcome.State == originapi.WarmFailed:
 			outcomes[o.id] = o.outcome
-		case pending:
-			outcomes[o.id] = originapi.WarmOutcome{State: originapi.WarmPending}
+		case o.outcome.State == originapi.WarmPending || pending && share != o.placed:
+			outcomes[o.id] = originapi.WarmOutcome{State: originapi.WarmPending, Progress: placer.Progress()}
+		case placer.Lost(o.digest) || !o.hot.Whole():
+			outcomes[o.id] = originapi.WarmOutcome{State: originapi.WarmFailed, Error: originapi.WarmLost}
+		case share == o.placed:
+			outcomes[o.id] = o.outcome
 		case failed:
 			outcomes[o.id] = originapi.WarmOutcome{State: originapi.WarmFailed, Error: "its share has changed, and the new one could not be placed"}
 		default:

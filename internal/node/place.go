@@ -26,7 +26,7 @@ func (n *Node) startPlacer() {
 	})
 	n.placer = prefetch.NewPlacer(prefetch.PlacerConfig{
 		Swarm: n.swarm, CacheLimit: n.config.CacheLimit, Calm: n.calm, Plan: n.latestPlan, FillLimit: n.fillLimit(), Log: n.log,
-		Decode: n.decoded.Expect, WasRead: n.decoded.Holds,
+		Decode: n.decoded.Expect, WasRead: n.decoded.Holds, WatchCache: func(refs []piece.Ref) prefetch.Watch { return n.swarm.WatchCache(refs) },
 	})
 	n.followShare()
 	n.tasks.Go(func() { n.placer.Run(n.ctx) })

@@ -1,8 +1,11 @@
 package node
 
 import (
+	"context"
 	"fmt"
+	"os"
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
@@ -41,6 +44,31 @@ func TestAnOrderIsPendingAgainWhenTheShareGrows(t *testing.T) {
 	eventually(t, "the order is done again", func() bool { return h.outcome() == originapi.WarmDone })
 	if !f.holdShares([]*host{h}, f.record) {
 		t.Error("the host lacks its new share")
+	}
+}
+
+func TestAHostWhoseCacheIsDeletedDuringTheWaitIsWarmedAgain(t *testing.T) {
+	f := newFarm(t)
+	h, slow := f.newHost(), f.newHost()
+	eventually(t, "the hosts know each other", func() bool { return h.status().Members == 2 && slow.status().Members == 2 })
+	slow.node.orders.mu.Lock() // it neither obeys nor reports
+	goOn := sync.OnceFunc(slow.node.orders.mu.Unlock)
+	defer goOn()
+	deleted := false
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	result, err := f.operator().Warm(ctx, f.record, func(so originapi.Warming) bool {
+		if so.Warm == 1 && !deleted {
+			must.Do(os.RemoveAll(h.node.path("cache")))
+			deleted = true
+		}
+		if len(so.Failed) > 0 {
+			goOn()
+		}
+		return true
+	})
+	if err != nil || !deleted || result.Warm != 2 || !f.holdShares([]*host{h}, f.record) {
+		t.Errorf("the host may lack its share after %+v and %v", result, err)
 	}
 }
 

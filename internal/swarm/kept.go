@@ -1,6 +1,9 @@
 package swarm
 
-import "swarmboot/internal/image/piece"
+import (
+	"swarmboot/internal/image/piece"
+	"swarmboot/internal/swarm/cache"
+)
 
 // Kept reports whether the cache lists a piece, and whether that would outlast a power loss.
 func (s *Swarm) Kept(name piece.Name) (listed, durable bool) { return s.cache.Kept(name) }
@@ -13,3 +16,6 @@ func (s *Swarm) CacheFault() error { return s.cache.Fault() }
 
 // Renew is Has, and has the cache keep the piece as if it had just been read.
 func (s *Swarm) Renew(name piece.Name) bool { return s.cache.Renew(name) }
+
+// WatchCache follows whether some pieces are on the disk.
+func (s *Swarm) WatchCache(refs []piece.Ref) *cache.Watch { return s.cache.Watch(refs) }

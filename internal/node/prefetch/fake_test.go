@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"runtime"
+	"slices"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -99,6 +100,17 @@ func (s *fakeSwarm) CacheFault() error {
 	defer s.mu.Unlock()
 	return s.fault
 }
+
+type fakeWatch struct {
+	*fakeSwarm
+	refs []piece.Ref
+}
+
+func (w fakeWatch) Whole() bool {
+	return !slices.ContainsFunc(w.refs, func(ref piece.Ref) bool { return !w.Has(ref.Name) })
+}
+
+func (fakeWatch) Close() {}
 
 // inBubble runs test on a fake clock. Pooled zstd coders hold channels, which must not cross
 // the bubble's edge; two collections empty a sync.Pool.

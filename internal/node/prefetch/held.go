@@ -8,9 +8,11 @@ import (
 
 	"swarmboot/internal/image/index"
 	"swarmboot/internal/image/piece"
+	"swarmboot/internal/swarm/grid"
 )
 
-// This file tells whether a host holds its share of an image that the placer is not keeping up. It looks up a sample, and fetches nothing.
+// This file tells whether a host still holds its share of an image, and fetches nothing. A watch on the share is exact.
+// Making one takes a walk of the index, which waits while guests are busy, so after a restart or a change of the share a sample stands in.
 
 const (
 	// maxRetired, with maxPlaced, makes the 20 images that `farm` lists.
@@ -23,30 +25,61 @@ const (
 
 var errNotCached = errors.New("not in the cache")
 
+// Watch follows whether a set of pieces is on the disk, until it is closed.
+type Watch interface {
+	Whole() bool
+	Close()
+}
+
+// stock is what is known of an image's pieces in the cache.
+type stock struct {
+	sample  []piece.Name // nil until it is taken
+	watch   Watch        // on the index and a share; may be nil
+	watched grid.Share
+}
+
+func (s stock) watches(share grid.Share) bool { return s.watch != nil && s.watched == share }
+
+func (s stock) lost(share grid.Share) bool { return s.watches(share) && !s.watch.Whole() }
+
+func (s stock) close() {
+	if s.watch != nil {
+		s.watch.Close()
+	}
+}
+
 // Held names the images whose shares are still in the cache, though they have been displaced or await another pass.
 func (p *Placer) Held() (names []string) {
 	samples := map[string][]piece.Name{}
 	p.mu.Lock()
 	share := p.share
 	for _, g := range slices.Concat(p.placings, p.retired) {
-		if !g.settled && g.sample != nil && len(g.waiters) == 0 {
+		switch {
+		case g.settled || len(g.waiters) > 0 || g.lost(share):
+		case g.watches(share):
+			names = append(names, g.Name)
+		default:
 			samples[g.Name] = g.sample
 		}
 	}
 	p.mu.Unlock()
 	for image, sample := range samples {
-		held, checked := true, 0
-		for i := 0; held && i < len(sample) && checked < maxChecked; i++ {
-			if share.Holds(sample[i].Key()) {
-				held, _ = p.Swarm.Kept(sample[i])
-				checked++
-			}
-		}
-		if held {
+		if p.seemsHeld(sample, share) {
 			names = append(names, image)
 		}
 	}
 	return names
+}
+
+func (p *Placer) seemsHeld(sample []piece.Name, share grid.Share) bool {
+	held, checked := sample != nil, 0
+	for i := 0; held && i < len(sample) && checked < maxChecked; i++ {
+		if share.Holds(sample[i].Key()) {
+			held, _ = p.Swarm.Kept(sample[i])
+			checked++
+		}
+	}
+	return held
 }
 
 // Watch has Held consider an image that an earlier run of the node may have placed.
@@ -62,26 +95,61 @@ func (p *Placer) Watch(r Release) {
 // retire needs mu.
 func (p *Placer) retire(g *placing) {
 	g.settled = false
+	if len(p.retired) == maxRetired {
+		p.retired[maxRetired-1].close()
+	}
 	p.retired = slices.Insert(p.retired[:min(len(p.retired), maxRetired-1)], 0, g)
 }
 
-// unretire returns the image's sample, if it has one. It needs mu.
-func (p *Placer) unretire(digest piece.Name) (sample []piece.Name) {
+// unretire returns the image's stock, if it has one. It needs mu.
+func (p *Placer) unretire(digest piece.Name) (known stock) {
 	if i := slices.IndexFunc(p.retired, func(g *placing) bool { return g.Digest == digest }); i >= 0 {
-		sample = p.retired[i].sample
+		known = p.retired[i].stock
 		p.retired = slices.Delete(p.retired, i, i+1)
 	}
-	return sample
+	return known
 }
 
-// sampleRetired covers the images that were displaced before their turn, as most are when the node starts.
-func (p *Placer) sampleRetired(ctx context.Context) {
+// takeStockOfRetired covers the images that were displaced before their turn, as most are when the node starts.
+func (p *Placer) takeStockOfRetired(ctx context.Context, share grid.Share) {
 	p.mu.Lock()
 	retired := slices.Clone(p.retired)
 	p.mu.Unlock()
 	for _, g := range retired {
 		p.takeSample(ctx, g)
+		p.mu.Lock()
+		known := g.stock
+		p.mu.Unlock()
+		if known.watches(share) || !p.seemsHeld(known.sample, share) {
+			continue
+		}
+		var refs []piece.Ref
+		err := index.New(cached{p.Swarm}, g.Digest, g.Size).Walk(ctx, piece.Idle, func(page piece.Ref, _, _ int64) error {
+			refs = append(refs, page)
+			return p.Calm.Wait(ctx)
+		}, func(e index.Entry) error {
+			if share.Holds(e.Ref.Name.Key()) {
+				refs = append(refs, e.Ref)
+			}
+			return nil
+		})
+		if err == nil || errors.Is(err, errNotCached) { // the page that is missing is among them
+			p.watchShare(g, share, refs)
+		}
 	}
+}
+
+// watchShare replaces an image's watch, unless the image has been dropped meanwhile.
+func (p *Placer) watchShare(g *placing, share grid.Share, refs []piece.Ref) {
+	watch := p.WatchCache(refs)
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if !slices.Contains(p.placings, g) && !slices.Contains(p.retired, g) {
+		watch.Close()
+		return
+	}
+	g.close()
+	g.watch, g.watched = watch, share
 }
 
 // takeSample gives an image a sample, unless it has one or its index is not in the cache.

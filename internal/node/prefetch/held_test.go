@@ -37,3 +37,23 @@ func TestAnImageCountsAsHeldUntilItsShareLeavesTheCache(t *testing.T) {
 		want("after an eviction")
 	})
 }
+
+func TestTheLossOfOnePieceOfAShareIsNoticed(t *testing.T) {
+	scenario(t, func(f *fixture) {
+		p, rc := f.placer(everything)
+		must.Pass(f, p.Await(f.Context(), rc))
+		restarted := NewPlacer(p.PlacerConfig)
+		restarted.SetShare(everything)
+		restarted.Watch(rc)
+		go restarted.Run(f.Context())
+		time.Sleep(time.Minute)
+		for _, held := range []bool{true, false, true} {
+			f.mu.Lock()
+			f.held[f.entries[7].Ref.Name] = held
+			f.mu.Unlock()
+			if p.Settled()["rc"] != held || p.Lost(rc.Digest) == held || slices.Contains(restarted.Held(), "rc") != held {
+				f.Errorf("the piece is held: %v, but the placer has %v, and after a restart %v", held, p.Settled(), restarted.Held())
+			}
+		}
+	})
+}

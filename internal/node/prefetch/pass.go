@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"sync/atomic"
 
 	"swarmboot/internal/image/index"
 	"swarmboot/internal/image/piece"
@@ -22,12 +23,13 @@ type pass struct {
 	fillRoom  int64 // what is left for whole images; negative once one has not fitted
 	counted   map[uint64]struct{}
 	partial   []Release // those that do not fit
+	batches   *atomic.Int64
 }
 
-func newPass(c *PlacerConfig, share grid.Share) *pass {
+func newPass(c *PlacerConfig, share grid.Share, batches *atomic.Int64) *pass {
 	room := c.Swarm.CacheRoom()
 	return &pass{
-		PlacerConfig: c, share: share, counted: map[uint64]struct{}{},
+		PlacerConfig: c, share: share, counted: map[uint64]struct{}{}, batches: batches,
 		// The cache evicts up to a sixteenth at a time, and its files have tables, so it never holds all that there is room for.
 		shareRoom: min(c.CacheLimit/4, room*7/8),
 		// The last quarter is for the next release's changes, and for what guests read of other images.
@@ -42,9 +44,8 @@ type survey struct {
 	fits        bool // the whole image, beside the later ones
 }
 
-// placeShare returns when an image's index and the host's share are on the disk.
-func (p *pass) placeShare(ctx context.Context, r Release) (found survey, err error) {
-	var wanted []piece.Ref
+// placeShare returns an image's index and the host's share, once they are on the disk.
+func (p *pass) placeShare(ctx context.Context, r Release) (found survey, wanted []piece.Ref, err error) {
 	var noRoom error
 	count := func(ref piece.Ref, inShare bool) {
 		_, again := p.counted[ref.Name.Key()]
@@ -90,7 +91,7 @@ func (p *pass) placeShare(ctx context.Context, r Release) (found survey, err err
 		found.fits = p.fillRoom >= 0
 	}
 	if err != nil && !errors.Is(err, ErrNoRoom) {
-		return found, err
+		return found, nil, err
 	}
 	if !found.fits {
 		p.partial = append(p.partial, r)
@@ -99,7 +100,7 @@ func (p *pass) placeShare(ctx context.Context, r Release) (found survey, err err
 	if err == nil {
 		err = keep(ctx, p.Swarm, wanted, piece.Idle)
 	}
-	return found, cmp.Or(err, noRoom)
+	return found, wanted, cmp.Or(err, noRoom)
 }
 
 // walk visits an image's pieces. Reading the index takes a processor, so it too waits while guests are busy.
@@ -211,6 +212,9 @@ func (p *pass) pour(ctx context.Context, list func(add func(piece.Ref) error) er
 			}
 		}
 		err := getAll(ctx, p.Swarm, queued, piece.Idle)
+		if err == nil && len(queued) > 0 {
+			p.batches.Add(1)
+		}
 		queued, next = next, queued[:0]
 		return err
 	}

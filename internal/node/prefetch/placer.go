@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"swarmboot/internal/image/piece"
@@ -40,6 +41,8 @@ type PlacerConfig struct {
 	// Decode is as in Config, and WasRead reports whether the host's guests have lately read a piece.
 	Decode  func(refs []piece.Ref, u piece.Urgency) []piece.Ref
 	WasRead func(piece.Name) bool
+	// WatchCache follows whether some pieces are on the disk.
+	WatchCache func([]piece.Ref) Watch
 	// FillLimit bounds the images that the host holds whole, besides the cache's own room.
 	FillLimit int64
 	Log       *slog.Logger
@@ -50,8 +53,9 @@ type PlacerConfig struct {
 type Placer struct {
 	PlacerConfig
 	uploads uploads
+	batches atomic.Int64 // of pieces, fetched
 
-	mu        sync.Mutex // guards the rest, and all of a placing but its Release; never held while the swarm is called
+	mu        sync.Mutex // guards the rest, and all of a placing but its Release; never held while the swarm is called, but for a Watch
 	share     grid.Share
 	sharedAt  time.Time  // when the share last changed
 	placings  []*placing // the latest first
@@ -66,7 +70,7 @@ type placing struct {
 	fits    bool           // the host is to hold all of it
 	filling bool           // and more than the share is still to come
 	waiters []chan<- error // each has room for its one outcome
-	sample  []piece.Name   // nil until it is taken
+	stock
 }
 
 func (g *placing) settle(outcome error) {
@@ -111,7 +115,7 @@ func (p *Placer) Place(r Release) {
 
 // moveToFront needs mu.
 func (p *Placer) moveToFront(r Release) (first *placing, known bool) {
-	first = &placing{Release: r, sample: p.unretire(r.Digest)}
+	first = &placing{Release: r, stock: p.unretire(r.Digest)}
 	var rest []*placing
 	for _, g := range p.placings {
 		switch {
@@ -150,9 +154,10 @@ func (p *Placer) Await(ctx context.Context, r Release) error {
 func (p *Placer) Drop(digest piece.Name) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.unretire(digest)
+	p.unretire(digest).close()
 	if i := slices.IndexFunc(p.placings, func(g *placing) bool { return g.Digest == digest }); i >= 0 {
 		p.placings[i].settle(errDropped)
+		p.placings[i].close()
 		p.placings = slices.Delete(p.placings, i, i+1)
 		p.restart()
 	}
@@ -179,6 +184,16 @@ func (p *Placer) Share(digest piece.Name) (share grid.Share, pending, failed boo
 	return p.share, !p.placings[i].settled, p.placings[i].settled && !p.placings[i].whole
 }
 
+// Lost reports whether part of an image's share has left the cache since it was last placed.
+func (p *Placer) Lost(digest piece.Name) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return slices.ContainsFunc(slices.Concat(p.placings, p.retired), func(g *placing) bool { return g.Digest == digest && g.lost(p.share) })
+}
+
+// Progress grows for as long as the placer gets the pieces that it lacks.
+func (p *Placer) Progress() int64 { return p.batches.Load() }
+
 // Pending names the images whose shares are still being placed.
 func (p *Placer) Pending() []string { return p.names(func(g *placing) bool { return !g.settled }) }
 
@@ -199,13 +214,13 @@ func (p *Placer) names(match func(*placing) bool) []string {
 	return names
 }
 
-// Settled says, of each image that is not pending, whether the host holds all of its share.
+// Settled says, of each image that is not pending, whether all of its share could be placed. It leaves out those that have lost some since.
 func (p *Placer) Settled() map[string]bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	whole := map[string]bool{}
 	for _, g := range p.placings {
-		if g.settled {
+		if g.settled && !(g.whole && g.lost(p.share)) {
 			whole[g.Name] = g.whole
 		}
 	}
@@ -235,16 +250,20 @@ func (p *Placer) Run(ctx context.Context) {
 
 // placeAll reports whether it has nothing to try again.
 func (p *Placer) placeAll(ctx context.Context, share grid.Share, placings []*placing) (finished bool) {
-	pass, found := newPass(&p.PlacerConfig, share), make([]survey, len(placings))
+	pass, found := newPass(&p.PlacerConfig, share, &p.batches), make([]survey, len(placings))
 	finished = true
 	for i, g := range placings {
 		start := time.Now()
+		var placed []piece.Ref
 		err := watchingCache(ctx, p.Swarm, func(ctx context.Context) (err error) {
-			found[i], err = pass.placeShare(ctx, g.Release)
+			found[i], placed, err = pass.placeShare(ctx, g.Release)
 			return err
 		})
 		if !p.judge(ctx, "placed", g, found[i].lackedShare, start, err) {
 			finished, found[i] = false, survey{}
+		}
+		if err == nil {
+			p.watchShare(g, share, placed)
 		}
 		if share.Of == 0 || errors.Is(err, ErrNotKept) { // a drained host will boot nothing more
 			found[i] = survey{}
@@ -257,7 +276,7 @@ func (p *Placer) placeAll(ctx context.Context, share grid.Share, placings []*pla
 			})
 		}
 	}
-	p.sampleRetired(ctx)
+	p.takeStockOfRetired(ctx, share)
 	pass.counted = nil // it is large, and filling takes minutes
 	for i, g := range placings {
 		if found[i].lackedRest > 0 {

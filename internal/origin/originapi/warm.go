@@ -1,6 +1,7 @@
 package originapi
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -23,6 +24,12 @@ const (
 	// leaverGrace follows a host's leaving during a wait. In that time it returns, if it was the origin that stalled,
 	// or the others report that their shares have grown.
 	leaverGrace = 10 * time.Second
+	// WarmPatience is how long a wait lasts while no host gets any further.
+	WarmPatience = 10 * time.Minute
+	// warmRounds is how many orders a wait gives to hosts whose caches keep losing the image.
+	warmRounds = 3
+	// WarmLost is the Error of a host that had carried an order out. It is a text, since older origins pass on no other field.
+	WarmLost = "its cache has lost part of the image since it was warmed"
 )
 
 // WarmOrder asks every host to fetch an image's hot set and its own share of the rest.
@@ -46,6 +53,8 @@ const (
 type WarmOutcome struct {
 	State WarmState `json:"state"`
 	Error string    `json:"error,omitempty"`
+	// Progress grows while a host that is pending gets further. An older release does not say.
+	Progress int64 `json:"progress,omitempty"`
 }
 
 // WarmProgress is what one origin has heard of an order.
@@ -58,31 +67,50 @@ type WarmProgress struct {
 type Warming struct {
 	Image   string            `json:"image"`
 	Digest  string            `json:"digest"`
-	Done    bool              `json:"done"` // no host is left to wait for
+	Done    bool              `json:"done"`              // no host is left to wait for
+	GaveUp  bool              `json:"gave_up,omitempty"` // no host got any further for WarmPatience
 	Warm    int               `json:"warm"`
 	Pending []string          `json:"pending"`
 	Absent  []string          `json:"absent"`
 	Failed  map[string]string `json:"failed"`
+
+	hosts map[string]WarmOutcome
 }
 
 // Warm gives every host an order, by way of the origins that answer. Then, for as long as wait is content with
-// the progress so far, it waits until the order is done.
+// the progress so far, it waits until the order is done or has come to a standstill.
 func (c *Client) Warm(ctx context.Context, image store.Record, wait func(Warming) bool) (Warming, error) {
-	order := WarmOrder{rand.Text(), catalog.Ref{Name: image.Name, Digest: image.Digest.String()}}
-	var absent []string
-	var lastLeft time.Time
-	for first := true; ; first = false {
-		// The origins keep orders only in memory, so each call repeats it.
+	return warm(ctx, catalog.Ref{Name: image.Name, Digest: image.Digest.String()}, wait, func(order WarmOrder) (Warming, error) {
 		outcomes, err := gather(ctx, c, PathWarm, order, 1, func(WarmProgress) grace { return grace{Duration: loneGrace} })
 		if err != nil {
 			return Warming{}, err
 		}
-		warming, err := sumUp(order, outcomes)
+		return sumUp(order, outcomes)
+	})
+}
+
+// warm gives a new order if a host has lost what it fetched. No host can do that by itself, since none knows whether anybody still waits.
+func warm(ctx context.Context, image catalog.Ref, wait func(Warming) bool, give func(WarmOrder) (Warming, error)) (Warming, error) {
+	for round := 1; ; round++ {
+		warming, err := awaitOrder(ctx, WarmOrder{rand.Text(), image}, wait, give)
+		if err != nil || !warming.Done || round == warmRounds || !slices.Contains(slices.Collect(maps.Values(warming.Failed)), WarmLost) {
+			return warming, err
+		}
+	}
+}
+
+func awaitOrder(ctx context.Context, order WarmOrder, wait func(Warming) bool, give func(WarmOrder) (Warming, error)) (Warming, error) {
+	var absent []string
+	var lastLeft time.Time
+	seen := headway{began: time.Now(), last: time.Now(), best: map[string]int64{}}
+	for first := true; ; first = false {
+		warming, err := give(order) // the origins keep orders only in memory, so each call repeats it
 		if !first && slices.ContainsFunc(warming.Absent, func(addr string) bool { _, was := slices.BinarySearch(absent, addr); return !was }) {
 			lastLeft = time.Now()
 		}
 		absent, warming.Done = warming.Absent, warming.Done && time.Since(lastLeft) > leaverGrace
-		if err != nil || warming.Done || !wait(warming) {
+		warming.GaveUp = !warming.Done && seen.stalled(warming.hosts)
+		if err != nil || warming.Done || warming.GaveUp || !wait(warming) {
 			return warming, err
 		}
 		if !retry.Sleep(ctx, warmPoll) {
@@ -91,9 +119,30 @@ func (c *Client) Warm(ctx context.Context, image store.Record, wait func(Warming
 	}
 }
 
+// headway notices a wait that would never end. A host that keeps restarting makes none, and nor do hosts that keep arriving.
+type headway struct {
+	began, last time.Time
+	best        map[string]int64 // the greatest Progress of each host that came within WarmPatience
+}
+
+func (h *headway) stalled(hosts map[string]WarmOutcome) bool {
+	for addr, host := range hosts {
+		best, known := h.best[addr]
+		if !known && time.Since(h.began) > WarmPatience {
+			continue
+		}
+		if host.Progress > best {
+			h.last = time.Now()
+		}
+		h.best[addr] = max(best, host.Progress)
+	}
+	return time.Since(h.last) > WarmPatience
+}
+
 func sumUp(order WarmOrder, outcomes []outcome[WarmProgress]) (Warming, error) {
 	sum := Warming{Image: order.Image.Name, Digest: order.Image.Digest, Pending: []string{}, Absent: []string{}, Failed: map[string]string{}}
 	hosts := map[string]WarmOutcome{}
+	sum.hosts = hosts
 	var failures []error
 	for _, o := range outcomes {
 		if isVerdict(o.err) {
@@ -103,7 +152,7 @@ func sumUp(order WarmOrder, outcomes []outcome[WarmProgress]) (Warming, error) {
 		}
 		sum.Done = sum.Done || o.reply.Settled // until then, an origin that has just started may not list every host
 		for addr, host := range o.reply.Hosts {
-			if host.State >= hosts[addr].State {
+			if known := hosts[addr]; cmp.Or(cmp.Compare(host.State, known.State), cmp.Compare(host.Progress, known.Progress)) >= 0 {
 				hosts[addr] = host
 			}
 		}

@@ -1,8 +1,14 @@
 package originapi
 
 import (
+	"context"
 	"errors"
+	"fmt"
 	"testing"
+	"testing/synctest"
+	"time"
+
+	"swarmboot/internal/origin/catalog"
 )
 
 func TestWarmingIsDoneWhenNoOriginKnowsOfAHostToWaitFor(t *testing.T) {
@@ -28,5 +34,40 @@ func TestWarmingIsDoneWhenNoOriginKnowsOfAHostToWaitFor(t *testing.T) {
 		if got, err := sumUp(WarmOrder{}, c.outcomes); got.Done != c.done || (err != nil) != c.fails {
 			t.Errorf("%s: got %+v and %v", name, got, err)
 		}
+	}
+}
+
+func TestAWaitForWarmingEndsOnceNoHostGetsFurther(t *testing.T) {
+	type hosts = map[string]WarmOutcome
+	pending := func(progress int64) WarmOutcome { return WarmOutcome{State: WarmPending, Progress: progress} }
+	for name, c := range map[string]struct {
+		at      func(second int64) hosts
+		minutes int
+		done    bool
+	}{
+		"held up":    {at: func(int64) hosts { return hosts{"a": pending(0)} }, minutes: 10},
+		"stalls":     {at: func(s int64) hosts { return hosts{"a": pending(min(s, 300))} }, minutes: 15},
+		"restarts":   {at: func(s int64) hosts { return hosts{"a": pending(s % 5)} }, minutes: 10},
+		"flaps":      {at: func(s int64) hosts { return hosts{"a": {State: []WarmState{WarmPending, WarmAbsent}[s%2]}} }, minutes: 10},
+		"newcomers":  {at: func(s int64) hosts { return hosts{fmt.Sprint(s): pending(1)} }, minutes: 20},
+		"keeps none": {at: func(int64) hosts { return hosts{"a": {State: WarmFailed, Error: WarmLost}} }, done: true},
+		"slow": {minutes: 60, done: true, at: func(s int64) hosts {
+			if s < 3600 {
+				return hosts{"a": pending(s / 500)}
+			}
+			return hosts{"a": {State: WarmDone}}
+		}},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			ctx, cancel := context.WithTimeout(t.Context(), 2*time.Hour)
+			defer cancel()
+			began := time.Now()
+			got, err := warm(ctx, catalog.Ref{}, func(Warming) bool { return true }, func(order WarmOrder) (Warming, error) {
+				return sumUp(order, []outcome[WarmProgress]{{reply: WarmProgress{Hosts: c.at(int64(time.Since(began).Seconds())), Settled: true}}})
+			})
+			if took := time.Since(began); err != nil || got.Done != c.done || got.GaveUp == c.done || int(took.Minutes()) != c.minutes {
+				t.Errorf("%s: after %v, got %+v and %v", name, took, got, err)
+			}
+		})
 	}
 }

@@ -105,6 +105,7 @@ type Cache struct {
 	overdue   int                     // reads given up on that have not yet returned
 	refusal   error                   // of the last write
 	progress  progress
+	watches   map[*Watch]struct{}
 	closed    bool
 	stats     Stats
 }
@@ -131,7 +132,7 @@ func Open(config Config) (*Cache, error) {
 		stop: make(chan struct{}), stopped: make(chan struct{}),
 		queued: newSignal(), hurry: newSignal(), written: newSignal(), changed: newSignal(),
 		index: map[uint64]place{}, segments: map[uint32]*segment{}, unwritten: map[uint64]*held{}, recent: newRecent(config.Buffer),
-		news: map[piece.Name]struct{}{}, claims: make(chan claim, maxClaims),
+		news: map[piece.Name]struct{}{}, claims: make(chan claim, maxClaims), watches: map[*Watch]struct{}{},
 	}
 	if config.Precedence != nil {
 		config.Precedence.cache.Store(c)

@@ -63,15 +63,19 @@ func (c *Cache) enter(s *segment, e entry) {
 	if old, ok := c.index[e.name.Key()]; ok {
 		replaced := c.at(old)
 		replaced.live, replaced.durable = false, false
+		c.left(e.name.Key(), old)
 	}
 	e.live = true
-	c.index[e.name.Key()] = place{s.id, uint32(len(s.entries))}
+	at := place{s.id, uint32(len(s.entries))}
+	c.index[e.name.Key()] = at
+	c.entered(e.name.Key(), at)
 	s.entries = append(s.entries, e)
 }
 
 // remove forgets a live entry and any copy of its piece in memory, and counts that in reason. It needs c.mu.
 func (c *Cache) remove(e *entry, reason *int64) {
 	key := e.name.Key()
+	c.left(key, c.index[key])
 	delete(c.index, key)
 	delete(c.recent.pieces, key)
 	e.live, e.durable = false, false

@@ -1,0 +1,96 @@
+package cache
+
+import (
+	"math/big"
+
+	"swarmboot/internal/image/piece"
+)
+
+// maxMissing bounds a watch's memory. Only a refetch of the whole set brings back more than that, and it makes a new watch.
+const maxMissing = 1024
+
+// Watch knows exactly whether a set of pieces is on the disk. It takes up to a bit for each piece of the cache.
+type Watch struct {
+	cache *Cache
+	// Guarded by Cache.mu.
+	slots   map[uint32]*big.Int // by segment, a bit for each live entry of the set
+	missing map[uint64]struct{} // the keys of the others
+}
+
+// Watch follows some pieces until the watch is closed.
+func (c *Cache) Watch(refs []piece.Ref) *Watch {
+	w := &Watch{cache: c, slots: map[uint32]*big.Int{}, missing: map[uint64]struct{}{}}
+	c.mu.Lock()
+	c.watches[w] = struct{}{}
+	c.mu.Unlock()
+	for _, ref := range refs { // reads need the lock in between
+		c.mu.Lock()
+		if e, at := c.onDisk(ref.Name); e != nil {
+			w.hold(at)
+		} else {
+			w.miss(ref.Name.Key())
+		}
+		c.mu.Unlock()
+	}
+	return w
+}
+
+// Whole reports whether all of the pieces are on the disk. It is false for good once too many were missing.
+func (w *Watch) Whole() bool {
+	w.cache.mu.Lock()
+	defer w.cache.mu.Unlock()
+	return w.slots != nil && len(w.missing) == 0
+}
+
+// Close frees the watch.
+func (w *Watch) Close() {
+	w.cache.mu.Lock()
+	defer w.cache.mu.Unlock()
+	w.end()
+}
+
+func (w *Watch) end() {
+	w.slots, w.missing = nil, nil
+	delete(w.cache.watches, w)
+}
+
+func (w *Watch) hold(at place) {
+	if w.slots == nil {
+		return
+	}
+	if w.slots[at.segment] == nil {
+		w.slots[at.segment] = new(big.Int)
+	}
+	bits := w.slots[at.segment]
+	bits.SetBit(bits, int(at.slot), 1)
+}
+
+func (w *Watch) miss(key uint64) {
+	if w.slots == nil || len(w.missing) == maxMissing {
+		w.end()
+		return
+	}
+	w.missing[key] = struct{}{}
+}
+
+// left tells the watches that an entry is no longer live. It needs c.mu.
+func (c *Cache) left(key uint64, at place) {
+	for w := range c.watches {
+		if bits := w.slots[at.segment]; bits != nil && bits.Bit(int(at.slot)) == 1 {
+			if bits.SetBit(bits, int(at.slot), 0).Sign() == 0 {
+				delete(w.slots, at.segment)
+			}
+			w.miss(key)
+		}
+	}
+}
+
+// entered tells the watches of a new entry. It needs c.mu.
+func (c *Cache) entered(key uint64, at place) {
+	for w := range c.watches {
+		if _, missed := w.missing[key]; missed {
+			delete(w.missing, key)
+			w.hold(at)
+		}
+	}
+}

@@ -1,0 +1,58 @@
+package cache
+
+import (
+	"testing"
+	"testing/synctest"
+
+	"swarmboot/internal/image/piece"
+	"swarmboot/internal/platform/vfs/crashfs"
+	"swarmboot/test/must"
+)
+
+func (r *rig) watch(all pieces) *Watch {
+	var refs []piece.Ref
+	for name := range all {
+		refs = append(refs, piece.Ref{Name: name})
+	}
+	settle()
+	return r.Watch(refs)
+}
+
+func TestAWatchFollowsItsOwnPieces(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		disk := crashfs.New(1)
+		r := openRig(t, disk, 4<<20)
+		share, relayed := r.watch(r.fill(1, 20, 8000, Share)), r.watch(r.fill(2, 20, 8000, Relayed))
+		want := func(when string, ofShare, ofRelayed bool) {
+			t.Helper()
+			settle()
+			if share.Whole() != ofShare || relayed.Whole() != ofRelayed {
+				t.Fatalf("%s, the sets are whole: %v and %v", when, share.Whole(), relayed.Whole())
+			}
+		}
+		want("at first", true, true)
+		r.fill(3, 600, 8000, Used)
+		want("after an eviction", true, false)
+		for range 2 {
+			must.Pass(t, disk.RemoveAll(testDir))
+			want("after a deletion", false, false)
+			r.fill(1, 19, 8000, Share)
+			want("with one piece missing", false, false)
+			r.fill(1, 20, 8000, Share)
+			want("with all back", true, false)
+		}
+	})
+}
+
+func TestAWatchThatHasLostManyPiecesFreesItsMemory(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		disk := crashfs.New(1)
+		r := openRig(t, disk, 64<<20)
+		w := r.watch(r.fill(1, 2*maxMissing, 100, Share))
+		must.Pass(t, disk.RemoveAll(testDir))
+		settle()
+		if w.Whole() || len(r.watches) > 0 || w.missing != nil {
+			t.Errorf("it is whole: %v, and misses %d pieces", w.Whole(), len(w.missing))
+		}
+	})
+}
