@@ -40,7 +40,8 @@ and `systemd-run --user`. Anywhere else an unprivileged process has no means at 
 | Give the command its own group, and pass everything on | Then `run` must also hand over the terminal, as a shell does. A script that calls `run` in a loop no longer sees Ctrl-C, a pager after a pipe loses the keyboard, and SIGSTOP to the group misses the guest |
 | A witness in the group that reports its signals | Its report may come late on a busy host, and then the command gets a second copy |
 | A witness that has the signals blocked | Chosen at first, as `/bin/cat`. A pending signal has no age, and the witness was `run`'s child, so it [lost signals](bugs/N100-signal-to-children-swallows-cancel.md) |
-| The keeper stays in the group, and is its own witness | Chosen. It sends no report: it looks at its own signals when `run`'s order comes, after making the kernel deliver any that are pending |
+| The keeper stays in the group, and is its own witness | It sends no report: it looks at its own signals when `run`'s order comes, after making the kernel deliver any that are pending. But [whoever picks `run` by its program picks the keeper too](bugs/N330-term-by-program-never-reaches-job.md) |
+| Both of the last two must have had the signal | Chosen. No usual way to pick processes gets both and leaves out the command |
 
 `run` waits 50 ms before it sends its order, since `timeout` and systemd signal the processes one by one. A command that has left
 the group gets every signal from the keeper.

@@ -35,7 +35,7 @@ each report looks up 64 of them that lie in its present share. The same check st
 whenever another is booted. The first version missed images that were warmed with no profile, after a restart: the node does not
 place those again. It now samples every release that it has resolved.
 
-Left: a loss of a few percent of a share can go unnoticed.
+A sample misses a loss of a few percent, so it now stands in only until the cache [follows the share exactly](bugs/N346-cache-deleted-during-warm.md).
 
 ## Trouble
 
@@ -43,7 +43,7 @@ An ended VM stays in trouble for an hour, since `run` detaches at once and peopl
 fields for hostnames and troubles, and keeps its version, because either release can read the other's. Healthy VMs' figures are not saved,
 or the file would be rewritten for as long as any guest reads. Their names and images are ([N130](bugs/N130-down-hosts-disks-forgotten.md)).
 
-Left: if an origin and a node go down together, the boots on that node are forgotten.
+So are boots, in case an origin and a node go down together.
 
 ## Cost
 

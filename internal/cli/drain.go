@@ -52,7 +52,9 @@ func (c *drainCommand) await(e *env) (nodeapi.Drained, error) {
 		case err != nil:
 			return nodeapi.Drained{}, err
 		case status.Drain == grid.Drained:
-			return c.node().Drain(e.ctx, nodeapi.Drain{})
+			if result, err := c.node().Drain(e.ctx, nodeapi.Drain{}); err != nil || result.State != grid.Draining { // an attach may be under way
+				return result, err
+			}
 		default:
 			return nodeapi.Drained{}, errors.New("the host was put back into service meanwhile")
 		}

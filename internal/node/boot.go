@@ -51,7 +51,7 @@ type boot struct {
 
 func (n *Node) newBoot(record records.VM, image originapi.Image, fresh bool) *boot {
 	b := &boot{record: record, origins: n.origins, folders: n.folders, pauses: &n.pauses, log: n.log,
-		reads: newReadStats(&n.reads), since: time.Now(), stopWatching: func() {}}
+		reads: newReadStats(&n.reads, &n.pauses), since: time.Now(), stopWatching: func() {}}
 	pace := eager
 	if record.Kept {
 		pace = never
@@ -183,6 +183,22 @@ func (b *boot) noteStall(length time.Duration) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	b.stall = max(b.stall, length)
+}
+
+// noteAbsence charges the guest with the time since its node went, and returns a call for when a client connects.
+// QEMU doubles the pause between its tries, from a second. So a guest that comes back within twice the absence may have been waiting
+// all along, and a later one was idle.
+func (b *boot) noteAbsence(went time.Time) (connected func()) {
+	if went.IsZero() {
+		return func() {}
+	}
+	away := time.Since(went)
+	b.noteStall(away)
+	return sync.OnceFunc(func() {
+		if alone := time.Since(went); alone < 2*(away+time.Second) {
+			b.noteStall(alone)
+		}
+	})
 }
 
 // lastHandIn notes the boot as it is now, and returns a call that hands it in, even after close.

@@ -52,18 +52,26 @@ func withVM[T any](ctx context.Context, n *Node, name string, change func(ctx co
 		}
 		close(mine)
 	}()
-	for _, other := range earlier {
-		select {
-		case <-other:
-		case <-ctx.Done():
-			return none, context.Cause(ctx)
-		}
+	if !awaitClaims(ctx, earlier) {
+		return none, context.Cause(ctx)
 	}
 	current, err := n.followJob(n.mend(n.vmNamed(name)))
 	if err != nil {
 		return none, err
 	}
 	return change(ctx, current)
+}
+
+// awaitClaims reports whether some claims were all released before ctx ended.
+func awaitClaims(ctx context.Context, claims []chan struct{}) bool {
+	for _, released := range claims {
+		select {
+		case <-released:
+		case <-ctx.Done():
+			return false
+		}
+	}
+	return true
 }
 
 // vmNamed returns a VM's latest state, or nil.

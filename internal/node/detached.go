@@ -1,12 +1,16 @@
 package node
 
 import (
+	"cmp"
+	"log/slog"
+	"maps"
 	"slices"
-	"sync"
 	"time"
 
 	"swarmboot/internal/node/nodeapi"
+	"swarmboot/internal/node/records"
 	"swarmboot/internal/origin/originapi"
+	"swarmboot/internal/platform/vfs"
 )
 
 // endingAs returns a copy of the VM that tells the origins why it went, if it is withdrawn.
@@ -29,21 +33,51 @@ func outcomeOf(d nodeapi.Detach, inUse bool) originapi.Outcome {
 	}
 }
 
-// detachedVMs has the last figures of the latest VMs to go. Each origin is sent those that it has not heard.
+// detachedVMs has the last figures of the latest VMs to go, until every origin has heard them.
 type detachedVMs struct {
-	mu  sync.Mutex
-	vms []originapi.VM // oldest first. Reports share it, so no entry ever changes
+	origins []string
+	saved   *records.Hint[unheardVMs]
+}
+
+type unheardVMs struct {
+	VMs   []originapi.VM       `json:"vms"`   // oldest first
+	Heard map[string]time.Time `json:"heard"` // by origin: it has heard of all that were withdrawn before
+}
+
+func openDetached(path string, origins []string, log *slog.Logger) *detachedVMs {
+	return &detachedVMs{origins, records.OpenHint[unheardVMs](vfs.OS, path, log)}
 }
 
 func (d *detachedVMs) add(vm originapi.VM, outcome originapi.Outcome) {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	vm.Outcome, vm.Withdrawn = outcome, time.Now()
-	d.vms = append(d.vms[max(0, len(d.vms)+1-maxVMs):], vm)
+	d.saved.Update(func(u unheardVMs) unheardVMs {
+		vm.Outcome, vm.Withdrawn = outcome, time.Now()
+		u.VMs = append(slices.Clip(u.VMs[max(0, len(u.VMs)+1-maxVMs):]), vm)
+		return u
+	})
 }
 
-func (d *detachedVMs) list() []originapi.VM {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	return slices.Clip(d.vms)
+func (d *detachedVMs) list() []originapi.VM { return d.saved.Get().VMs }
+
+// HeardBy implements originapi.Receipts.
+func (d *detachedVMs) HeardBy(origin string) time.Time {
+	if heard := d.saved.Get().Heard[origin]; !heard.After(time.Now()) { // the clock may have been set back
+		return heard
+	}
+	return time.Time{}
+}
+
+// NoteHeard implements originapi.Receipts.
+func (d *detachedVMs) NoteHeard(origin string, before time.Time) {
+	was := d.HeardBy(origin)
+	if !slices.ContainsFunc(d.list(), func(vm originapi.VM) bool { return !vm.Withdrawn.Before(was) && vm.Withdrawn.Before(before) }) {
+		return // an idle node writes nothing
+	}
+	d.saved.Update(func(u unheardVMs) unheardVMs {
+		heard := map[string]time.Time{origin: before}
+		for _, other := range d.origins {
+			heard[other] = cmp.Or(heard[other], u.Heard[other])
+		}
+		byAll := slices.MinFunc(slices.Collect(maps.Values(heard)), time.Time.Compare)
+		return unheardVMs{slices.DeleteFunc(slices.Clone(u.VMs), func(vm originapi.VM) bool { return vm.Withdrawn.Before(byAll) }), heard}
+	})
 }

@@ -1,16 +1,22 @@
 package node
 
 import (
+	"log/slog"
+	"path/filepath"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"swarmboot/internal/node/nodeapi"
 	"swarmboot/internal/origin/originapi"
+	"swarmboot/test/must"
+	"swarmboot/test/slow"
 )
 
 func TestLastFiguresOutlastALongCutAndAreBounded(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		var detached detachedVMs
+		detached := openDetached(filepath.Join(t.TempDir(), "detached.json"), nil, slog.Default())
+		defer detached.saved.Close()
 		for range maxVMs + 1 {
 			detached.add(originapi.VM{}, originapi.JobPassed)
 		}
@@ -19,4 +25,21 @@ func TestLastFiguresOutlastALongCutAndAreBounded(t *testing.T) {
 			t.Errorf("%d are kept", kept)
 		}
 	})
+}
+
+func TestLastFiguresOutlastARestartUntilTheyAreHeard(t *testing.T) {
+	slow.Test(t)
+	f := newFarm(t)
+	h := f.newHost()
+	disk := h.attach("vm", "rc")
+	f.expect(disk, f.image[:512])
+	f.stopOrigin()
+	must.Get(h.Detach(t.Context(), nodeapi.Detach{VM: "vm"}))
+	h.restart()
+	f.startOrigin()
+	eventually(t, "the origin hears of the VM's end", func() bool {
+		named := f.view(originapi.WatchQuery{VM: "vm"}).Named
+		return len(named) == 1 && named[0].Ended && named[0].Reads == 1
+	})
+	eventually(t, "the node forgets it", func() bool { return len(h.node.report().Detached) == 0 })
 }

@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"errors"
 	"maps"
 	"slices"
 	"sync"
@@ -14,14 +15,30 @@ import (
 	"swarmboot/internal/swarm/grid"
 )
 
-// echoTime is how long a drain waits for the origins to hear of it. Reports leave once a second.
-const echoTime = 3 * time.Second
+const (
+	// echoTime is how long a drain waits for the origins to hear of it. Reports leave once a second.
+	echoTime = 3 * time.Second
+	// drainPatience is how long a drain waits for the host's disk, and for commands that may be stuck on it.
+	drainPatience = 5 * time.Second
+	drainPoll     = 20 * time.Millisecond
+)
 
-// drainSwitch says whether the operator has drained the host.
+var errDrainUnwritten = errors.New("the host's disk does not answer")
+
+// drainSwitch says whether the operator has drained the host. It goes on before it is saved, and off only afterwards.
 type drainSwitch struct {
-	changing sync.Mutex
-	on       atomic.Bool
-	unsaved  atomic.Bool // the last write of the file failed
+	writing sync.Mutex // held through a write, which may hang
+	on      atomic.Bool
+
+	mu      sync.Mutex // guards the rest, and changes of on
+	drains  int        // commands so far
+	unsaved error      // why the file may not say that it is on
+}
+
+func (d *drainSwitch) whyUnsaved() error {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return d.unsaved
 }
 
 // Drain stops or allows new disks, durably if the host's disk works, and gives the origins a moment to hear of it.
@@ -34,63 +51,122 @@ func (n *Node) Drain(ctx context.Context, d nodeapi.Drain) (out nodeapi.Drained,
 		return out, err
 	}
 	defer end()
-	if err := n.switchDrain(!d.Undo); err != nil {
-		if d.Undo {
+	patient, cancel := context.WithTimeout(ctx, drainPatience)
+	defer cancel()
+	var unfinished []string
+	if d.Undo {
+		if err := n.undoDrain(); err != nil {
 			return out, err
 		}
-		out.Unsaved = err.Error()
+	} else {
+		if err := n.beginDrain(patient); err != nil {
+			out.Unsaved = err.Error()
+		}
+		unfinished = n.awaitCommands(patient) // an attach that came just before may yet make a disk
 	}
-	n.mu.Lock()
-	commands := slices.Concat(slices.Collect(maps.Values(n.busy))...)
-	n.mu.Unlock()
-	for _, done := range commands { // an attach that came just before may yet make a disk
-		select {
-		case <-done:
-		case <-ctx.Done():
+	for deadline := time.Now().Add(echoTime); ; {
+		guests := n.guests()
+		out.VMs = append([]string{}, slices.Compact(slices.Sorted(slices.Values(slices.Concat(guests, unfinished))))...)
+		out.State = n.drainState(out.VMs)
+		out.Heard = n.origins.Heard(n.drainState(guests))
+		if out.Heard || time.Now().After(deadline) || !retry.Sleep(ctx, drainPoll) {
 			return out, context.Cause(ctx)
 		}
 	}
-	for deadline := time.Now().Add(echoTime); ; {
-		out.VMs = n.guests()
-		out.State = n.drainState(out.VMs)
-		out.Heard = n.origins.Heard(out.State)
-		if out.Heard || time.Now().After(deadline) || !retry.Sleep(ctx, 20*time.Millisecond) {
-			return out, nil
+}
+
+// awaitCommands waits for the commands under way, and names the VMs of those that outlast ctx.
+func (n *Node) awaitCommands(ctx context.Context) (unfinished []string) {
+	earlier := map[string][]chan struct{}{}
+	n.mu.Lock()
+	for name, claims := range n.busy {
+		earlier[name] = slices.Clone(claims)
+	}
+	n.mu.Unlock()
+	awaitClaims(ctx, slices.Concat(slices.Collect(maps.Values(earlier))...))
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	for name, claims := range n.busy {
+		if slices.Contains(earlier[name], claims[0]) {
+			unfinished = append(unfinished, name)
+		}
+	}
+	return unfinished
+}
+
+// beginDrain drains the host at once, since a failed disk is the best reason to. It says why that is not saved when ctx ends.
+func (n *Node) beginDrain(ctx context.Context) error {
+	n.drain.mu.Lock()
+	n.drain.drains++
+	if n.setDrain(true) || n.drain.unsaved != nil {
+		n.drain.unsaved = errDrainUnwritten
+	}
+	n.drain.mu.Unlock()
+	for {
+		n.saveDrain()
+		retry.Sleep(ctx, drainPoll)
+		if why := n.drain.whyUnsaved(); !errors.Is(why, errDrainUnwritten) || ctx.Err() != nil {
+			return why
 		}
 	}
 }
 
-// switchDrain drains the host even if that cannot be saved, since a failed disk is the best reason to.
-func (n *Node) switchDrain(on bool) error {
-	n.drain.changing.Lock()
-	defer n.drain.changing.Unlock()
-	if n.drain.on.Load() == on && !n.drain.unsaved.Load() {
+func (n *Node) undoDrain() error {
+	n.drain.writing.Lock()
+	defer n.drain.writing.Unlock()
+	n.drain.mu.Lock()
+	drains, on := n.drain.drains, n.drain.on.Load()
+	if on {
+		n.drain.unsaved = errDrainUnwritten
+	}
+	n.drain.mu.Unlock()
+	if !on {
 		return nil
 	}
-	err := n.writeDrain(on)
-	if (err == nil || on) && n.drain.on.Swap(on) != on {
+	if err := n.writeDrain(false); err != nil {
+		return err
+	}
+	n.drain.mu.Lock()
+	defer n.drain.mu.Unlock()
+	if n.drain.drains != drains {
+		return errors.New("the host was drained again meanwhile")
+	}
+	n.drain.unsaved = nil
+	n.setDrain(false)
+	return nil
+}
+
+// setDrain needs n.drain.mu.
+func (n *Node) setDrain(on bool) (changed bool) {
+	changed = n.drain.on.Swap(on) != on
+	if changed {
 		n.followShare()
 		n.log.Info("the host's drain has changed", "drained", on)
 	}
-	return err
+	return changed
 }
 
-// saveDrain tries again to save a drain.
+// saveDrain begins to save a drain that is unsaved, unless a write is under way. Each sweep calls it.
 func (n *Node) saveDrain() {
-	if !n.drain.unsaved.Load() || !n.drain.changing.TryLock() {
+	if !n.drain.writing.TryLock() {
 		return
 	}
-	n.tasks.Go(func() { // the disk may hang
-		defer n.drain.changing.Unlock()
-		_ = n.writeDrain(n.drain.on.Load()) // the next sweep tries again
+	if n.drain.whyUnsaved() == nil {
+		n.drain.writing.Unlock()
+		return
+	}
+	n.tasks.Go(func() {
+		defer n.drain.writing.Unlock()
+		err := n.writeDrain(true)
+		n.drain.mu.Lock()
+		defer n.drain.mu.Unlock()
+		n.drain.unsaved = err
 	})
 }
 
-// writeDrain needs n.drain.changing.
+// writeDrain needs n.drain.writing.
 func (n *Node) writeDrain(on bool) error {
-	err := n.reserve.Do(func() error { return records.SetDrained(n.vmFiles, n.path(), on) })
-	n.drain.unsaved.Store(err != nil)
-	return err
+	return n.reserve.Do(func() error { return records.SetDrained(n.vmFiles, n.path(), on) })
 }
 
 // guests names the VMs whose disks are not kept. One whose record cannot be read counts only while a process may be waiting for it.

@@ -174,6 +174,13 @@ func (r *trial) kill(actor int) move {
 	}, func(m model) (model, nodeapi.Code) { return m.jobVanishes(actor), "" }}
 }
 
+func (r *trial) switchDrain(on bool) error {
+	if on {
+		return r.node.beginDrain(context.Background())
+	}
+	return r.node.undoDrain()
+}
+
 // event is a move of the host or the guest.
 func (r *trial) event(actor int) move {
 	event := func(name string, do func(), change func(*model)) move {
@@ -183,7 +190,7 @@ func (r *trial) event(actor int) move {
 	switch kind := r.random.IntN(12); {
 	case kind == 0:
 		on := r.oneIn(4)
-		return event(fmt.Sprint("drain ", on), func() { must.Do(r.node.switchDrain(on)) }, func(m *model) { m.draining = on })
+		return event(fmt.Sprint("drain ", on), func() { must.Do(r.switchDrain(on)) }, func(m *model) { m.draining = on })
 	case kind == 1:
 		kill := r.kill(actor)
 		return event(kill.name+" while the node is down", func() { must.Do(errors.Join(r.node.Close(), kill.real())); r.start() },

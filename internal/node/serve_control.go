@@ -17,14 +17,14 @@ func (n *Node) serveControl() error {
 	listener, err := listenRenewably(nodeapi.Socket(n.config.Data), n.listenForCommands)
 	if vfs.NoRoom(err) { // the guests whose sockets systemd has kept need none
 		n.log.Error("no command can reach the node until its disk has room", "err", err)
-		n.tasks.Go(func() {
-			for retry.Sleep(n.ctx, sweepEvery) && listener.renew() != nil {
-				continue
-			}
-		})
 	} else if err != nil {
 		return err
 	}
+	n.tasks.Go(func() {
+		for retry.Sleep(n.ctx, sweepEvery) {
+			_ = listener.renew() // it is tried again
+		}
+	})
 	server, done := nodeapi.NewServer(n, n.log), make(chan struct{})
 	go func() {
 		defer close(done)

@@ -1,10 +1,12 @@
 package node
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"os"
 	"strings"
+	"sync"
 	"syscall"
 	"testing"
 	"time"
@@ -13,6 +15,7 @@ import (
 
 	"swarmboot/internal/node/nodeapi"
 	"swarmboot/internal/node/records"
+	"swarmboot/internal/platform/keys"
 	"swarmboot/internal/platform/retry"
 	"swarmboot/internal/platform/vfs/crashfs"
 	"swarmboot/test/must"
@@ -34,6 +37,49 @@ func TestAHostWithAFailedDiskSendsJobsAwayAndCanBeDrained(t *testing.T) {
 		t.Errorf("an attach gave %v", err)
 	}
 	eventually(t, "the drain is saved", func() bool { return records.Drained(c.files, c.Data) })
+}
+
+func TestAHostWhoseDiskHangsCanBeDrained(t *testing.T) {
+	f := newFarm(t)
+	c := f.newCrashable()
+	hung, mended, attached := make(chan struct{}), make(chan struct{}), make(chan error, 1)
+	hang, mend := sync.OnceFunc(func() { close(hung) }), sync.OnceFunc(func() { close(mended) })
+	defer mend()
+	c.files.SetHook(func(op crashfs.Op) error {
+		if strings.Contains(op.Path, "early") {
+			hang()
+		}
+		if strings.Contains(op.Path, "early") || strings.Contains(op.Path, "drain") {
+			<-mended
+		}
+		return nil
+	})
+	go func() { _, err := c.Attach(t.Context(), nodeapi.Attach{VM: "early", Image: "rc"}); attached <- err }()
+	<-hung
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	if drained, err := c.Drain(ctx, nodeapi.Drain{}); err != nil || drained.Unsaved == "" || fmt.Sprint(drained.State, drained.VMs) != "draining[early]" {
+		t.Fatalf("the drain gave %+v, %v", drained, err)
+	}
+	if _, err := c.Attach(ctx, nodeapi.Attach{VM: "late", Image: "rc"}); !errors.Is(err, nodeapi.Draining) {
+		t.Errorf("an attach gave %v", err)
+	}
+	mend()
+	must.Pass(t, <-attached)
+	eventually(t, "the drain is saved", func() bool { return records.Drained(c.files, c.Data) })
+}
+
+func TestAHostWithTheWrongKeySendsJobsAway(t *testing.T) {
+	h := newFarm(t).newHost(func(c *Config) { c.Keys = must.Get(must.Get(keys.Generate()).Issue(keys.Node)) })
+	if _, err := h.Attach(t.Context(), nodeapi.Attach{VM: "vm", Image: "rc"}); !retry.Worthwhile(err) || !strings.Contains(err.Error(), "key") {
+		t.Errorf("an attach gave %v", err)
+	}
+}
+
+func TestADeletedControlSocketComesBack(t *testing.T) {
+	h := newFarm(t).newHost()
+	must.Do(os.Remove(nodeapi.Socket(h.Data)))
+	eventually(t, "the node takes commands", func() bool { _, err := h.Status(t.Context()); return err == nil })
 }
 
 func TestTheLastPlaceOnAHostGoesToOneVM(t *testing.T) {

@@ -27,6 +27,7 @@ type vm struct {
 	taken   bool // it was kept by force, while a job's guest used it
 	clients *clients.Set
 	outcome originapi.Outcome // set only on the copy that is about to be withdrawn
+	cutOff  time.Time         // when its guest lost the node; set only on the copy that is about to be served
 	refused error             // if set, the fields below are nil
 
 	sockets sockets
@@ -109,12 +110,11 @@ func (n *Node) restoreVMs(heartbeat health.Heartbeat) {
 	var all sync.WaitGroup
 	for _, v := range n.allVMs() {
 		all.Go(func() {
-			hadGuest := len(v.clients.List()) > 0
-			v := n.restore(v)
-			if known && hadGuest && v.boot != nil {
-				v.boot.noteStall(time.Since(later(lastRan, v.record.Since())))
+			found := *v
+			if known && len(v.clients.List()) > 0 {
+				found.cutOff = later(lastRan, v.record.Since())
 			}
-			n.setVM(v.record.Name, v)
+			n.setVM(v.record.Name, n.restore(&found))
 		})
 	}
 	all.Wait()
@@ -146,9 +146,14 @@ func (n *Node) serve(v *vm, b *boot) (*vm, error) {
 		b.close()
 		return nil, err
 	}
+	connected := b.noteAbsence(v.cutOff)
+	admit := func(ctx context.Context, peer net.Conn) (device.Pass, error) {
+		connected()
+		return v.admit(ctx, peer)
+	}
 	server := v.sockets.serve(device.New(device.Config{
 		Name: record.Name, Disk: meteredOverlay{disk, b.reads}, ReadOnly: record.ReadOnly || record.Kept,
-		Admit: v.admit, OnRequest: n.awake.Count, OnRead: b.reads.add, Budget: n.requests, Log: n.log.With("vm", record.Name),
+		Admit: admit, OnRequest: n.awake.Count, OnRead: b.reads.add, Budget: n.requests, Log: n.log.With("vm", record.Name),
 	}))
 	return &vm{record: record, clients: v.clients, sockets: v.sockets, boot: b, disk: disk, server: server}, nil
 }

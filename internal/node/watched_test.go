@@ -1,14 +1,18 @@
 package node
 
 import (
+	"fmt"
 	"os"
 	"strings"
 	"syscall"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"swarmboot/internal/disk/nbd"
 	"swarmboot/internal/node/nodeapi"
+	"swarmboot/internal/origin/dashboard"
+	"swarmboot/internal/origin/originapi"
 	"swarmboot/internal/platform/vfs/crashfs"
 	"swarmboot/test/must"
 )
@@ -47,10 +51,65 @@ func TestANodeKnowsHowLongEachGuestWasWithoutIt(t *testing.T) {
 	}
 }
 
+func TestAStallLastsUntilTheGuestIsBackUnlessThatWasIdle(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		for back, want := range map[time.Duration]time.Duration{3 * time.Second: 7 * time.Second, time.Minute: 4 * time.Second} {
+			b := &boot{}
+			connected := b.noteAbsence(time.Now().Add(-4 * time.Second))
+			for range 2 { // the second is another connection
+				time.Sleep(back)
+				connected()
+			}
+			if b.stall != want {
+				t.Errorf("a guest that came %v after the node stalled for %v", back, b.stall)
+			}
+		}
+	})
+}
+
+func TestAReadThatWaitedForAPausedNodeIsSlow(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n := &Node{} // its pauses are the times in which nobody asks for them
+		waiting, inProgress, idle := newReadStats(&n.reads, &n.pauses), newReadStats(&n.reads, &n.pauses), newReadStats(&n.reads, &n.pauses)
+		n.pauses.Last()
+		time.Sleep(4 * time.Second)
+		waiting.add(0, time.Millisecond, nil)
+		waiting.add(0, time.Millisecond, nil)
+		inProgress.add(0, 4*time.Second, nil)
+		time.Sleep(time.Second)
+		idle.add(0, time.Millisecond, nil)
+		if got := fmt.Sprint(waiting.slow, inProgress.slow, idle.slow, n.reads.load().Slow(), inProgress.longest); got != "1 1 0 2 4s" {
+			t.Errorf("the slow reads are %s", got)
+		}
+	})
+}
+
+func TestAReadOfAGuestsOwnWritesIsWatchedWhileItHangs(t *testing.T) {
+	f := newFarm(t)
+	c := f.newCrashable()
+	disk := c.attach("vm", "rc")
+	must.Do(f.write(disk, f.image[:1<<20], 0))
+	mended := make(chan struct{})
+	defer close(mended)
+	c.files.SetHook(func(op crashfs.Op) error {
+		if op.Kind == crashfs.Read && strings.Contains(op.Path, "/overlay/") {
+			<-mended
+		}
+		return nil
+	})
+	guest := must.Get(nbd.Dial(t.Context(), disk.URI))
+	defer guest.Close()
+	go guest.ReadAt(make([]byte, 1<<20), 0) //nolint:errcheck // it hangs
+	eventually(t, "the VM is stuck and in trouble", func() bool {
+		now := must.Get(c.Disk(t.Context(), "vm"))
+		return now.Activity.Stuck() && len(now.Trouble) == 1
+	})
+}
+
 func TestAGuestsWorstStallIsItsLongestEvenAfterItsBoot(t *testing.T) {
 	t.Parallel()
 	n := &Node{} // its pauses are the times in which nobody asks for them
-	b := &boot{pauses: &n.pauses, since: time.Now(), reads: newReadStats(&n.reads), base: &meteredBase{}}
+	b := &boot{pauses: &n.pauses, since: time.Now(), reads: newReadStats(&n.reads, &n.pauses), base: &meteredBase{}}
 	b.reads.add(0, 0, nil)
 	v := &vm{boot: b}
 	v.activity()
@@ -66,6 +125,34 @@ func TestAGuestsWorstStallIsItsLongestEvenAfterItsBoot(t *testing.T) {
 	if stall := v.activity().WaitNode; stall < pause-time.Second/2 || stall > longest {
 		t.Errorf("two pauses of %v count as %v", longest, stall)
 	}
+}
+
+func (f *testFarm) view(query originapi.WatchQuery) dashboard.View {
+	views, _ := originapi.Watch[dashboard.View](f.Context(), f.operator(), query) // the caller tries again
+	return views[f.addr]
+}
+
+func TestAnOriginCountsTheReadsThatAnOlderHostHadNotReported(t *testing.T) {
+	f := newFarm(t)
+	h := f.newHost()
+	disk := h.attach("vm", "rc")
+	counted := func(want int64) func() bool {
+		return func() bool {
+			v, reads := f.view(originapi.WatchQuery{}), int64(0)
+			for _, count := range v.Total.Reads.ByLatency {
+				reads += count
+			}
+			return v.Counts.VMs == 1 && reads == want
+		}
+	}
+	f.expect(disk, f.image[:512])
+	eventually(t, "the first read is counted", counted(1))
+	f.stopOrigin()
+	eventually(t, "the host has lost the origin", func() bool { return len(h.status().Origins) == 0 })
+	f.expect(disk, f.image[:512])
+	f.expect(disk, f.image[:512])
+	f.startOrigin()
+	eventually(t, "just the later reads are counted", counted(2))
 }
 
 func TestAResumedDiskBootsAnew(t *testing.T) {

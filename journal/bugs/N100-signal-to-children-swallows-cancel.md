@@ -16,11 +16,11 @@ any TERM that it had ever got proved that the command had one too.
 
 ## Fix
 
-The witness is gone. The keeper stays in the group and is its own witness, and a guard in its own session stands between it and
+The `cat` no longer decides [alone](N330-term-by-program-never-reaches-job.md). The keeper stays in the group and is its own witness, and a guard in its own session stands between it and
 `run`, so the keeper is not `run`'s child. It holds a signal back only if it has had the same one itself, after the command
 started and within the last second. Every doubt ends in a second copy.
 
-What is left is a sender who picks out the keeper and `run` within a second, and leaves out the command.
+What is left is a sender who picks out the keeper, the `cat` and `run` within a second, and leaves out the command.
 
 ## Test
 
@@ -28,7 +28,7 @@ What is left is a sender who picks out the keeper and `run` within a second, and
 
 ## Cost
 
-A job starts this program once more, and `cat` no longer. A signal to the group in the instant after the command's start may reach
+A job starts this program once more. A signal to the group in the instant after the command's start may reach
 it twice.
 
 ## Tried or weighed, and dropped

@@ -14,13 +14,13 @@ Only VMs in trouble were saved.
 
 ## Fix
 
-`racks.json` has every host's disks, without figures while the host is up. An origin that has lost its own disk knows of none until
-the host returns.
+`racks.json` has every host's disks, with only their boot times while the host is up. An origin that has lost its own disk knows of none
+until the host returns, so `vms --all` takes that host's disks from the other origins.
 
 ## Test
 
-`TestADownHostsDisksOutlastTheOrigin`.
+`TestADownHostsDisksOutlastTheOrigin` and `TestAnOriginWithoutMemosHidesNoDownHostsDisks`.
 
 ## Cost
 
-The file has about 400 bytes for each disk, and is rewritten in each second in which one comes or goes.
+The file has about 400 bytes for each disk, and is rewritten in each second in which one comes, goes or boots.

@@ -14,7 +14,7 @@ A signal to the witness, a `cat`, counted as one to the job.
 
 ## Fix
 
-There is [no such witness](N100-signal-to-children-swallows-cancel.md).
+The `cat`'s word [no longer counts alone](N100-signal-to-children-swallows-cancel.md), and never toward the exit code.
 
 ## Test
 

@@ -11,9 +11,18 @@ for it. 352526e does the same.
 
 ## Cause
 
-From reading only: `Node.Changes` waits for the disk's clients to go while it has the VM's turn, which the first commit needs in
-order to confirm.
+`Node.Changes` waited a second for the disk's clients to go while it had the VM's claim, which the first commit needs in order to
+confirm. A released claim went to whichever waiter woke first, so rivals could pass it among themselves.
 
-## State
+## Fix
 
-Open, with no fix tried. `test/known/n311-*.sh` shows it sometimes.
+A commit waits for clients before it claims the VM. Claims are served in the order of their coming, so a repeated `detach` or
+`attach --fresh`, which still waits with the claim, costs the commit one turn.
+
+## Test
+
+`TestRivalCommitsDoNotHoldUpTheOneThatHasTheDisk` and `TestCommandsForOneVMTakeTurnsInTheirOrder`.
+
+## Cost
+
+None.

@@ -14,13 +14,25 @@ signal, and `run` went on. 352526e passed it on.
 The keeper takes its own copy of a signal for proof that the whole process group had it. It is the same program as `run`, so such
 a sender picks both. The witness used to be a `cat`, which N100 and N223 removed.
 
-## State
+## Fix
 
-Open. `test/known/n330-*.sh` shows it. The fixes of N100 and N223 stay, since those bugs lost cancels and failed passed jobs in
-plainer use.
+Only a process of another program can tell such a sender from one that signals the whole group or cgroup. So `run` again keeps a
+`cat` in the group, with the signals blocked, and the keeper holds a signal back only if both have just had it. The `cat` alone
+decides nothing, so N100, N101 and N223 stay fixed. `run` looks at it each second, which gives its signals an age.
+
+On a host with no `/bin/cat`, the keeper's word decides, as before.
+
+## Test
+
+`TestASignalToEveryProcessOfAProgramReachesTheCommand`.
+
+## Cost
+
+One idle process for each job, and two reads of `/proc` a second. For a second after a KILL to that process, a signal to the group
+reaches the command twice.
 
 ## What was weighed
 
 The guard is outside the group, so its having the signal too would show that the sender went by process. But systemd's stop does
 that as well, and includes the command, which would then always get two. Running the keeper from a copy in memory would cost each
-job the program's size. Neither was built.
+job the program's size. A keeper whose main thread has ended has no program in `/proc`, but shows as a zombie. None was built.

@@ -17,16 +17,18 @@ origin keeps boots' figures in memory. `verify` counted only sound records of li
 
 ## Fix
 
-`verify` counts every image that it reports. A pause or an absence is in the worst wait ([N132](N132-early-crash-hides-stall.md)),
-and a host's disks outlast an origin ([N130](N130-down-hosts-disks-forgotten.md)).
+| Gap | Fix | Test |
+|---|---|---|
+| A paused node's reads | A disk's first read, if the node finds it within 0.2 s of waking, is charged with the pause | `TestAReadThatWaitedForAPausedNodeIsSlow` |
+| An older host's reads | [X40](X40-workloads-changed-after-failures.md) | `TestAnOriginCountsTheReadsThatAnOlderHostHadNotReported` |
+| A small loss of a share | The cache [follows each share exactly](N346-cache-deleted-during-warm.md). The sample stands in only until the host is calm after a restart or a new share | `TestTheLossOfOnePieceOfAShareIsNoticed` |
+| Forgotten boots | `racks.json` has the VMs that are booting, and each disk's boot time | `TestBootsOutlastANodeAndAnOriginThatGoDownTogether` |
+| `verify` | It counts every image that it reports | `TestVerifyCountsEveryImageThatItReports` |
 
-The first four are otherwise **open**, and no fix was tried. They make figures too low, and lose no data. `test/known` has a script
-for each of the first two.
-
-## Test
-
-`TestVerifyCountsEveryImageThatItReports`.
+The first is an estimate, and no exact figure exists: neither a Unix stream socket nor a virtqueue says when a request came. A read
+that came late in the pause is charged with all of it, and those that queued behind the first are not charged.
 
 ## Cost
 
-None.
+One more reading of the clock for each read. `racks.json` is rewritten each second while any guest boots. After a restart or a new
+share, a host walks the cached index of up to 16 displaced images once, while its guests are quiet.

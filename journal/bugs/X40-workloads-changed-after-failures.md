@@ -14,8 +14,12 @@ Known from the git history. A model that made none of the changes judged them.
 | `starved-farm` got slow origins (c8bb830) | The system | Patience no longer grew where only hosts were slow. 0e217b0 replaced that mechanism and the scenario, and `TestAStarvedFarmAddsNothingToItsOwnLoad` tests the outcome |
 | The gate's tests use a fake clock (b078f73) | The test | A turn of 0.5 s is the design, and a starved test client overran it. The new tests cover more |
 
-## What is open
+## The uncounted reads
 
-The uncounted reads. `TestWatchingAStorm` met them only by a race, so its old order is not restored. The script
-`x40-origin-misses-an-older-hosts-reads.sh` shows them every time. A report has only totals since the node's start, so a cure needs the
-node to say what it had counted when it lost the origin.
+A report has only totals since the node's start, so a new origin took all of an older host's first report for the past. Each report
+now also has the totals that the host had last sent to that origin before the present check-in, and the origin counts from there.
+`TestAnOriginCountsTheReadsThatAnOlderHostHadNotReported` shows it. `TestWatchingAStorm` met the bug only by a race, so its old order
+is not restored.
+
+It costs about 130 bytes a report. An origin's counts now include what hosts did while it was down, all in one sample. A host of
+352526e is counted as before.

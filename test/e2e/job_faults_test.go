@@ -101,6 +101,23 @@ func TestAJobHearsOfARestartThatOutlastsItsGuestsFirstTry(t *testing.T) {
 	o.until("run tells of the stall", func() bool { return strings.Contains(string(must.Get(os.ReadFile(log.Name()))), "kind=stall") })
 }
 
+func TestAJobThatFailsWhileItsNodeIsAwayHearsOfThat(t *testing.T) {
+	t.Parallel()
+	o := newOperator(t, 1).up()
+	o.publish("rc", "gen:16MiB")
+	log := must.Get(os.Create(o.path("job.log")))
+	defer log.Close()
+	logged := func(text string) bool { return strings.Contains(string(must.Get(os.ReadFile(log.Name()))), text) }
+	j := o.startJobLoggingTo(log, "")
+	must.Pass(t, o.Hosts.Kill())
+	fmt.Fprintln(j.input, 3)
+	o.until("run waits", func() bool { return logged("waiting for the node") })
+	o.up()
+	if j.endsWith(3); !logged("kind=stall") {
+		t.Error("run told of no trouble")
+	}
+}
+
 func TestQEMUWaitsAtItsStartForARestartingNode(t *testing.T) {
 	tool(t, "qemu-system-x86_64", "--version")
 	t.Parallel()

@@ -8,6 +8,7 @@ import (
 	"syscall"
 
 	"swarmboot/internal/origin/originapi"
+	"swarmboot/internal/platform/keys"
 	"swarmboot/internal/platform/retry"
 )
 
@@ -54,7 +55,10 @@ type failure struct {
 }
 
 // hostFailures are no fault of the request, which may work later or on another host.
-var hostFailures = []error{syscall.EIO, syscall.EROFS, syscall.EUCLEAN, syscall.EBADMSG, syscall.ENOSPC, syscall.EDQUOT, syscall.EMFILE, syscall.ENFILE, syscall.ENOMEM}
+var hostFailures = []error{
+	syscall.EIO, syscall.EROFS, syscall.EUCLEAN, syscall.EBADMSG, syscall.ENOSPC, syscall.EDQUOT, syscall.EMFILE, syscall.ENFILE, syscall.ENOMEM,
+	keys.ErrWrongKey, // the node's, since callers use none
+}
 
 func describeFailure(err error) (f failure) {
 	f.Error.Message, f.Error.Retry = err.Error(), retry.Worthwhile(err)

@@ -15,14 +15,23 @@ func (w *Watcher) count(h *host, report originapi.Report, at time.Time) {
 	news := sampleOf(report)
 	restarted := !report.Started.Equal(h.Report.Started)
 	if restarted { // and so have its VMs' counts
-		for _, vm := range h.vms {
-			vm.restarted()
+		for key, vm := range h.vms {
+			if !slices.ContainsFunc(report.Detached, func(last originapi.VM) bool { return wentEarlier(last, report) && keyOf(last) == key }) {
+				vm.restarted()
+			}
 		}
 		h.Paused = time.Time{}
 	}
-	if h.Reported.IsZero() && report.Started.Before(w.started) {
-		news, h.Report.Pause = Sample{}, report.Pause // it happened at some unknown time before the origin started
-	} else if !restarted {
+	first, older := h.Reported.IsZero(), report.Started.Before(w.started)
+	if first && older {
+		h.Report.Pause = report.Pause // it may be long past
+	}
+	switch {
+	case first && report.Told != nil:
+		news = news.Plus(-1, Sample(*report.Told))
+	case first && older:
+		news = Sample{} // it happened at some unknown time
+	case !restarted:
 		news = news.Plus(-1, sampleOf(h.Report))
 	}
 	w.total = w.total.Plus(1, news)
@@ -76,6 +85,9 @@ func (w *Watcher) updateVMs(h *host, report originapi.Report, at time.Time) (bus
 	for _, last := range detached {
 		key := keyOf(last)
 		vm := before[key]
+		if vm == nil && wentEarlier(last, report) { // its host may not have saved that we had heard
+			vm = w.endedOn(h, key)
+		}
 		if vm == nil && h.vms[key] == nil {
 			vm = cmp.Or(gone[key], newVM(last))
 			read := vm.update(last)
@@ -96,9 +108,19 @@ func (w *Watcher) updateVMs(h *host, report originapi.Report, at time.Time) (bus
 	return busy
 }
 
-func sampleOf(report originapi.Report) Sample {
-	return Sample{FromPeers: report.FromPeers, FromOrigins: report.FromOrigins, Reads: report.Reads, FailedWrites: report.FailedWrites}
+// wentEarlier reports whether a detached VM's figures are from an earlier run of its node.
+func wentEarlier(last originapi.VM, report originapi.Report) bool {
+	return !last.Withdrawn.IsZero() && last.Withdrawn.Before(report.Started)
 }
+
+func (w *Watcher) endedOn(h *host, key vmKey) *VM {
+	if i := slices.IndexFunc(w.ended, func(vm *VM) bool { return vm.Host == h.Addr && keyOf(vm.VM) == key }); i >= 0 {
+		return w.ended[i]
+	}
+	return nil
+}
+
+func sampleOf(report originapi.Report) Sample { return Sample(report.Totals()) }
 
 // failureIn names the newest VM whose reads or writes have failed.
 func failureIn(report originapi.Report) string {

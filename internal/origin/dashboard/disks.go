@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"io"
+	"slices"
 	"text/tabwriter"
 
 	"swarmboot/internal/origin/originapi"
@@ -31,6 +32,22 @@ func (w *Watcher) disks(image string) Disks {
 		}
 	}
 	return disks
+}
+
+// addUnheardDisks takes another origin's word for the hosts from which this one has no report, as after it has lost its disk.
+func (v *View) addUnheardDisks(others Disks) {
+	unheard := map[string]bool{}
+	for _, h := range v.Hosts {
+		unheard[h.Addr] = h.Name == ""
+	}
+	known := map[vmKey]bool{} // a disk may have moved to another address
+	for _, d := range v.Disks {
+		unheard[d.Host], known[keyOf(d.VM)] = false, true
+	}
+	others = slices.DeleteFunc(slices.Clone(others), func(d Disk) bool { return !unheard[d.Host] || known[keyOf(d.VM)] })
+	if len(others) > 0 {
+		v.Disks = slices.SortedFunc(slices.Values(slices.Concat(v.Disks, others)), byHost)
+	}
 }
 
 func byHost(a, b Disk) int {

@@ -3,6 +3,7 @@ package dashboard
 import (
 	"encoding/json"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -106,6 +107,45 @@ func TestTroubleOutlastsTheOrigin(t *testing.T) {
 		f.expect("the ended VM", f.named("failed").Trouble(), "1 write failed: no space")
 		f.expect("once the guest is back", []any{back.State(), back.Reads, back.WaitNode}, "[booted 6 10s]")
 	})
+}
+
+func TestBootsOutlastANodeAndAnOriginThatGoDownTogether(t *testing.T) {
+	watching(t, 1, func(f *fixture) {
+		booting := originapi.VM{Name: "booting", Attached: f.started, Booting: true, Boot: time.Second, Reads: 5}
+		booted := originapi.VM{Name: "booted", Attached: f.started, Boot: 2 * time.Second}
+		f.report(0, originapi.Report{VMs: []originapi.VM{booted, booting}})
+		f.restartOrigin()
+		f.watcher.Expect(addr(0))
+		disks := f.watcher.disks("")
+		f.expect("while the host is down", []string{disks[0].State(), disks[1].State()}, "[booted in 2s booting]")
+		f.report(0, originapi.Report{Started: time.Now(), VMs: []originapi.VM{booted, {Name: "booting", Attached: f.started}}})
+		back := f.named("booting")
+		f.expect("once it is back", []any{back.State(), back.BootTime(), back.Reads}, "[interrupted ≥ 1.0 s 5]")
+	})
+}
+
+func TestLastFiguresFromBeforeANodesRestartCountOnce(t *testing.T) {
+	watching(t, 1, func(f *fixture) {
+		f.publish("rc")
+		heard := originapi.VM{Name: "heard", Image: "rc", Attached: f.started, Boot: time.Second, Reads: 100, Withdrawn: time.Now()}
+		late := originapi.VM{Name: "late", Image: "rc", Attached: f.started, Booting: true, Boot: time.Second, Reads: 5}
+		f.report(0, originapi.Report{VMs: []originapi.VM{late}, Detached: []originapi.VM{heard}})
+		f.report(0, originapi.Report{VMs: []originapi.VM{late}})
+		late.Reads, late.Outcome, late.Withdrawn = 7, originapi.JobPassed, time.Now()
+		f.report(0, originapi.Report{Started: time.Now().Add(time.Second), Detached: []originapi.VM{heard, late}})
+		image := f.view().Images[0]
+		f.expect("guests, boots and reads", []any{image.Guests, image.Booted, image.Reads}, "[2 2 107]")
+	})
+}
+
+func TestAnOriginWithoutMemosHidesNoDownHostsDisks(t *testing.T) {
+	disk := func(name, host string) Disk { return Disk{VM: originapi.VM{Name: name}, Host: host} }
+	empty := View{Hosts: []Host{{Addr: "down"}, {Addr: "emptied", Name: "h2"}, {Addr: "up", Name: "h3"}}, Disks: Disks{disk("moved", "up")}}
+	other := View{Started: time.Now(), Disks: Disks{disk("kept", "down"), disk("moved", "down"), disk("stale", "emptied"), disk("old", "forgotten")}}
+	got := Merge([]string{"a", "b", "c"}, map[string]View{"a": empty, "b": other, "c": other}).Disks
+	if !slices.Equal(got, Disks{disk("moved", "up"), disk("kept", "down")}) {
+		t.Errorf("the disks are %+v", got)
+	}
 }
 
 func TestTheFirstReleasesMemosAreRead(t *testing.T) {

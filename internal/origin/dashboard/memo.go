@@ -11,15 +11,15 @@ import (
 	"swarmboot/internal/swarm/grid"
 )
 
-// Memo is what an origin saves of a host, because the host cannot or will not say it again. For a healthy host it changes only with its disks.
+// Memo is what an origin saves of a host, because the host cannot or will not say it again. For a healthy host it changes only with its disks and their boots.
 type Memo struct {
 	grid.Member           // never Down
 	Hostname    string    `json:"hostname,omitempty"`
 	Started     time.Time `json:"started,omitzero"` // its node
 	DownSince   time.Time `json:"down_since,omitzero"`
 	Incidents
-	VMs   []MemoVM       `json:"vms,omitempty"`   // those with trouble to tell of
-	Disks []originapi.VM `json:"disks,omitempty"` // all, with no figures while the host is up
+	VMs   []MemoVM       `json:"vms,omitempty"`   // those that are booting, or have trouble to tell of
+	Disks []originapi.VM `json:"disks,omitempty"` // all, with only their boots' figures while the host is up
 }
 
 // Incidents says when a host last reported each kind of passing trouble.
@@ -55,12 +55,12 @@ func (w *Watcher) Memos() []Memo {
 		for _, disk := range h.Report.VMs {
 			if !h.Down {
 				disk = originapi.VM{Name: disk.Name, Image: disk.Image, Tag: disk.Tag, Digest: disk.Digest,
-					Attached: disk.Attached, Resumed: disk.Resumed, Kept: disk.Kept, Refused: disk.Refused}
+					Attached: disk.Attached, Resumed: disk.Resumed, Kept: disk.Kept, Refused: disk.Refused, Booting: disk.Booting, Boot: disk.Boot}
 			}
 			memo.Disks = append(memo.Disks, disk)
 		}
 		for _, vm := range h.vms {
-			if vm.Failed() || vm.Interrupted || vm.WaitNode > originapi.SlowRead || vm.Booting && h.Down {
+			if vm.Failed() || vm.Interrupted || vm.WaitNode > originapi.SlowRead || vm.Booting {
 				memo.VMs = append(memo.VMs, MemoVM{*vm, vm.carried})
 			}
 		}

@@ -44,12 +44,7 @@ type Counts struct {
 }
 
 // Sample is what hosts reported over some time.
-type Sample struct {
-	FromPeers    int64           `json:"from_peers"`
-	FromOrigins  int64           `json:"from_origins"`
-	Reads        originapi.Reads `json:"reads"`
-	FailedWrites int64           `json:"failed_writes"`
-}
+type Sample originapi.Totals
 
 // Plus adds other, times sign.
 func (s Sample) Plus(sign int64, other Sample) Sample {
@@ -153,6 +148,9 @@ func Merge(addrs []string, views map[string]View) (f Farm) {
 		if f.SeenFrom == "" || v.Counts.Up > f.Counts.Up || v.Counts.Up == f.Counts.Up && v.Started.Before(f.Started) {
 			f.View, f.SeenFrom = v, addr
 		}
+	}
+	for _, addr := range addrs {
+		f.addUnheardDisks(views[addr].Disks)
 	}
 	f.setOrigins(origins)
 	return f

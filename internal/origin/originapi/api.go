@@ -138,7 +138,20 @@ type Report struct {
 	Images map[string]WarmState `json:"images,omitempty"`
 	// Warmed is by the IDs of the latest orders.
 	Warmed map[string]WarmOutcome `json:"warmed,omitempty"`
+	// Told is what the host had last sent to this origin before the present check-in. An older release does not say.
+	Told *Totals `json:"told,omitempty"`
 }
+
+// Totals are counts of what a host has received and served.
+type Totals struct {
+	FromPeers    int64 `json:"from_peers"`
+	FromOrigins  int64 `json:"from_origins"`
+	Reads        Reads `json:"reads"`
+	FailedWrites int64 `json:"failed_writes"`
+}
+
+// Totals returns the counts since the node's start.
+func (r Report) Totals() Totals { return Totals{r.FromPeers, r.FromOrigins, r.Reads, r.FailedWrites} }
 
 // VM is one guest's disk in a Report.
 type VM struct {
@@ -161,16 +174,16 @@ type VM struct {
 	WaitPeer    time.Duration `json:"wait_peer_ns"`
 	WaitOrigin  time.Duration `json:"wait_origin_ns"`
 	WaitDisk    time.Duration `json:"wait_disk_ns"`
-	// WaitNode is the longest for which its node was paused or down. No read's time includes that.
+	// WaitNode is the longest for which its node was paused or down.
 	WaitNode time.Duration `json:"wait_node_ns,omitempty"`
 	// Waiting counts the reads in progress, and WaitingFor is the age of the oldest.
 	Waiting      int           `json:"waiting,omitempty"`
 	WaitingFor   time.Duration `json:"waiting_ns,omitempty"`
 	FailedWrites int64         `json:"failed_writes,omitempty"`
-	Failure      string        `json:"failure,omitempty"` // why the last read or write failed
-	Copy         bool          `json:"copy,omitempty"`    // the whole disk was read in order, which is no boot
-	Outcome      Outcome       `json:"outcome,omitempty"` // only in Report.Detached
-	Withdrawn    time.Time     `json:"-"`                 // likewise, and only on its host
+	Failure      string        `json:"failure,omitempty"`  // why the last read or write failed
+	Copy         bool          `json:"copy,omitempty"`     // the whole disk was read in order, which is no boot
+	Outcome      Outcome       `json:"outcome,omitempty"`  // only in Report.Detached
+	Withdrawn    time.Time     `json:"withdrawn,omitzero"` // likewise
 }
 
 // Since is when the disk's latest guest got it.

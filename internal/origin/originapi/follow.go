@@ -35,6 +35,8 @@ type Follower struct {
 	Known []grid.Member
 	// Report is called about once a second for each origin, perhaps concurrently.
 	Report func() Report
+	// Receipts may be nil.
+	Receipts Receipts
 	// OnRoster receives each new roster, sorted by address, with Self always up. It may keep the slice.
 	OnRoster func([]grid.Member)
 	// OnImages receives the newest images, oldest first, when an origin first speaks and whenever they change.
@@ -94,6 +96,9 @@ func (f *following) keepLedger(ctx context.Context) {
 
 func (f *following) follow(ctx context.Context, origin string) {
 	backoff, complaint, told := checkInBackoff, "", new(receipts)
+	if f.Receipts != nil {
+		told.heard, told.onHeard = f.Receipts.HeardBy(origin), func(before time.Time) { f.Receipts.NoteHeard(origin, before) }
+	}
 	heard := sync.OnceFunc(func() {
 		left := f.unheard.Add(-1)
 		if left == 0 {
@@ -240,6 +245,9 @@ func (f *following) sendPulses(ctx context.Context, to *json.Encoder, id string,
 		}
 		if now.ID != id || pulse != (Pulse{}) && to.Encode(pulse) != nil {
 			return
+		}
+		if pulse.Report != nil {
+			told.sent = pulse.Report.Totals()
 		}
 		select {
 		case <-tick.C:

@@ -9,25 +9,38 @@ import (
 // latest report, and a check-in that has gone silent ends sooner than this.
 const repeats = 10
 
-// receipts knows which detached VMs one origin has heard of. It counts periods, since no time passes for a paused host's check-in.
+// Receipts keeps, over a host's restarts, the time before which each origin has heard of all its detached VMs.
+type Receipts interface {
+	HeardBy(origin string) time.Time
+	NoteHeard(origin string, before time.Time)
+}
+
+// receipts knows which counts and detached VMs one origin has heard of. It counts periods, since no time passes for a paused host's check-in.
 type receipts struct {
-	heard   time.Time   // of all that were withdrawn before it
-	periods []time.Time // when the check-in's latest ones began
+	heard   time.Time       // of all that were withdrawn before it
+	onHeard func(time.Time) // may be nil
+	periods []time.Time     // when the check-in's latest ones began
+	sent    Totals          // in the latest report
+	before  Totals          // sent, when the check-in began
 }
 
 // checkedIn begins a check-in, which vouches for nothing that was sent on the last.
-func (r *receipts) checkedIn() { r.periods = nil }
+func (r *receipts) checkedIn() { r.periods, r.before = nil, r.sent }
 
 // tick begins a period, in which a report is sent.
 func (r *receipts) tick() {
 	r.periods = append(r.periods, time.Now())
 	if len(r.periods) > repeats {
 		r.heard, r.periods = r.periods[0], r.periods[1:]
+		if r.onHeard != nil {
+			r.onHeard(r.heard)
+		}
 	}
 }
 
-// unheard leaves out of a report what the origin need not hear again.
+// unheard leaves out of a report what the origin need not hear again, and says where its counts are new.
 func (r *receipts) unheard(report Report) Report {
+	report.Told = new(r.before)
 	if first := slices.IndexFunc(report.Detached, func(vm VM) bool { return !vm.Withdrawn.Before(r.heard) }); first >= 0 {
 		report.Detached = report.Detached[first:]
 	} else {
