@@ -65,18 +65,21 @@ func TestOnlyTheJobThatStartedEndsTheDiskThatItResumed(t *testing.T) {
 	o.until("the disk goes", func() bool { return o.disks() == "" })
 }
 
-func TestASignalEndsTheWaitForTheNodeAndThePassStillCounts(t *testing.T) {
-	t.Parallel()
+// startLoggedJob starts a farm of one host, and a job whose log can be searched.
+func startLoggedJob(t *testing.T, flags string) (_ operator, _ *job, logged func(text string) bool) {
 	o := newOperator(t, 1).up()
 	o.publish("rc", "gen:16MiB")
 	log := must.Get(os.Create(o.path("job.log")))
-	defer log.Close()
-	j := o.startJobLoggingTo(log, "--keep-on-failure")
+	t.Cleanup(func() { log.Close() })
+	return o, o.startJobLoggingTo(log, flags), func(text string) bool { return strings.Contains(string(must.Get(os.ReadFile(log.Name()))), text) }
+}
+
+func TestASignalEndsTheWaitForTheNodeAndThePassStillCounts(t *testing.T) {
+	t.Parallel()
+	o, j, logged := startLoggedJob(t, "--keep-on-failure")
 	must.Pass(t, o.Hosts.Kill())
 	fmt.Fprintln(j.input, 0)
-	o.until("run waits", func() bool {
-		return strings.Contains(string(must.Get(os.ReadFile(log.Name()))), "waiting for the node")
-	})
+	o.until("run waits", func() bool { return logged("waiting for the node") })
 	began := time.Now()
 	must.Pass(t, j.Process.Signal(syscall.SIGTERM))
 	if j.endsWith(0); time.Since(began) > nodeapi.Patience*2/3 {
@@ -89,26 +92,17 @@ func TestASignalEndsTheWaitForTheNodeAndThePassStillCounts(t *testing.T) {
 func TestAJobHearsOfARestartThatOutlastsItsGuestsFirstTry(t *testing.T) {
 	slow.Test(t)
 	t.Parallel()
-	o := newOperator(t, 1).up()
-	o.publish("rc", "gen:16MiB")
-	log := must.Get(os.Create(o.path("job.log")))
-	defer log.Close()
-	j := o.startJobLoggingTo(log, "")
+	o, j, logged := startLoggedJob(t, "")
 	dial(t, j.uri)
 	must.Pass(t, o.Hosts.Kill())
 	time.Sleep(1200 * time.Millisecond) // the fault's length
 	o.up()
-	o.until("run tells of the stall", func() bool { return strings.Contains(string(must.Get(os.ReadFile(log.Name()))), "kind=stall") })
+	o.until("run tells of the stall", func() bool { return logged("kind=stall") })
 }
 
 func TestAJobThatFailsWhileItsNodeIsAwayHearsOfThat(t *testing.T) {
 	t.Parallel()
-	o := newOperator(t, 1).up()
-	o.publish("rc", "gen:16MiB")
-	log := must.Get(os.Create(o.path("job.log")))
-	defer log.Close()
-	logged := func(text string) bool { return strings.Contains(string(must.Get(os.ReadFile(log.Name()))), text) }
-	j := o.startJobLoggingTo(log, "")
+	o, j, logged := startLoggedJob(t, "")
 	must.Pass(t, o.Hosts.Kill())
 	fmt.Fprintln(j.input, 3)
 	o.until("run waits", func() bool { return logged("waiting for the node") })

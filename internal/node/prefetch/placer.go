@@ -220,7 +220,7 @@ func (p *Placer) Settled() map[string]bool {
 	defer p.mu.Unlock()
 	whole := map[string]bool{}
 	for _, g := range p.placings {
-		if g.settled && !(g.whole && g.lost(p.share)) {
+		if g.settled && (!g.whole || !g.lost(p.share)) {
 			whole[g.Name] = g.whole
 		}
 	}
