@@ -71,7 +71,7 @@ func TestANodeWithAWrongKeySaysSo(t *testing.T) {
 	must.Pass(t, o.Up(t.Context()))
 	o.publish("rc", "gen:16MiB")
 	o.logs(o.Hosts[0], "wrong key")
-	o.fails("attach rc --vm vm", 1, "wrong key")
+	o.fails("attach rc --vm vm", 75, "wrong key")
 }
 
 func TestWithTheOriginsDownCommandsAreWorthRetrying(t *testing.T) {
