@@ -43,6 +43,7 @@ type connection struct {
 	queues   [maxQueues]queue
 	serving  []*queue // those that are started and enabled
 	slow     int      // requests in progress, over all queues
+	crowded  bool     // a request has been left in its ring, for lack of a place among those
 	fastPath
 }
 

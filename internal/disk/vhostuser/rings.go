@@ -1,6 +1,7 @@
 package vhostuser
 
 import (
+	"slices"
 	"time"
 
 	"swarmboot/internal/disk/device"
@@ -10,6 +11,8 @@ import (
 const (
 	// maxSlow bounds the goroutines of one guest. It is eight of QEMU's default queues, all full.
 	maxSlow = 1024
+	// Short of that, it gets one for each slowWeight of its part of the host's memory, as over NBD, and leastSlow at any rate.
+	slowWeight, leastSlow = 4 << 10, 16
 	// smallRead is cheaper to answer than to hand to another core, and too short to be worth an interrupt of its own.
 	smallRead = 16 << 10
 )
@@ -73,13 +76,19 @@ func (c *connection) locked(step func() error) {
 	}
 }
 
+// hasPlace reports whether another slow request may start. If not, the rest stay in the guest's memory until one has finished. It needs the lock.
+func (c *connection) hasPlace() bool {
+	c.crowded = c.slow >= leastSlow && c.slow >= min(c.session.Part()/slowWeight, maxSlow)
+	return !c.crowded
+}
+
 // anyWaiting reports whether there is a request that can be taken.
 func (c *connection) anyWaiting() (found bool) {
 	c.locked(func() error {
 		for _, q := range c.serving {
 			waiting, err := q.ring.Waiting()
 			if err != nil || waiting > 0 {
-				found = c.slow < maxSlow
+				found = c.hasPlace()
 				return err
 			}
 		}
@@ -104,12 +113,13 @@ func (c *connection) askForKicks() bool {
 // takeAll goes once through what waits in the rings, and appends the requests that it could not answer.
 func (c *connection) takeAll(slow []*request) []*request {
 	c.locked(func() error {
-		for _, q := range c.serving {
+		served := 0 // the queues up to the last that got a place
+		for i, q := range c.serving {
 			waiting, err := q.ring.Waiting()
 			if waiting > 1 {
 				q.batch.start(time.Now())
 			}
-			for ; err == nil && waiting > 0 && c.slow < maxSlow; waiting-- {
+			for ; err == nil && waiting > 0 && c.hasPlace(); waiting-- {
 				var answered bool
 				c.last = waiting == 1
 				answered, err = c.take(q)
@@ -117,6 +127,7 @@ func (c *connection) takeAll(slow []*request) []*request {
 					slow = append(slow, &request{Request: c.current.Request, chain: c.current.chain.Clone(), queue: q})
 					q.slow++
 					c.slow++
+					served = i + 1
 				}
 				if err == nil && c.interruptIsDue() {
 					err = q.interrupt()
@@ -125,6 +136,9 @@ func (c *connection) takeAll(slow []*request) []*request {
 			if err != nil {
 				return err
 			}
+		}
+		if c.crowded { // they go last, so that a busy queue starves no other
+			c.serving = slices.Concat(c.serving[served:], c.serving[:served])
 		}
 		return nil
 	})

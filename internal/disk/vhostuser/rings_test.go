@@ -108,6 +108,32 @@ func TestAGuestsRequestsInProgressAreBounded(t *testing.T) {
 	}
 }
 
+func TestACrowdedHostTakesFewRequestsFromEachQueueInTurn(t *testing.T) {
+	const disks, places = 32, device.OwnBytes / 32 / (4 << 10)
+	budget := device.NewBudget(device.OwnBytes)
+	disk, _ := gatedDisk(t)
+	for range disks - 1 {
+		serve(t, device.Config{Disk: disk, Budget: budget}).guest(1)
+	}
+	g := serve(t, device.Config{Disk: disk, Budget: budget}).guest(2)
+	g.send(0, protocol.TypeFlush, 0)
+	for range virtio.QueueSize - 1 {
+		g.Queues[0].Offer(0)
+	}
+	eventually(t, "the flushes reach the disk", func() bool { return disk.held.Load() >= places })
+	if g.expectSilence(); disk.held.Load() != places {
+		t.Fatalf("%d requests are in progress, want %d", disk.held.Load(), places)
+	}
+	g.offer(1, 1, g.chain(1, protocol.TypeRead, 3, 512))
+	for finished := range int32(2) {
+		disk.gate <- struct{}{}
+		eventually(t, "another flush takes its place", func() bool { return disk.held.Load() > places+finished })
+	}
+	if n, status := g.next(1); n != 1 || status != protocol.StatusOK {
+		t.Errorf("request %d was answered with %d", n, status)
+	}
+}
+
 func TestARestartRepeatsExactlyTheUnfinishedRequests(t *testing.T) {
 	disk := newDisk()
 	b := serve(t, device.Config{Disk: disk})

@@ -69,7 +69,8 @@ func (c *connection) finish(r *request, o outcome) {
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.slow == maxSlow {
+	if c.crowded {
+		c.crowded = false
 		c.kicks.poke()
 	}
 	c.slow--
