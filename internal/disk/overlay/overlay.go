@@ -71,6 +71,7 @@ type Disk struct {
 	salt           salt
 	policy         policy
 	inherited      int64 // the start of the last segment that Open found, or -1
+	writeThrough   bool  // every change is flushed, since no receipt could show that its file system had lost one
 
 	wake, stop chan struct{}
 	background sync.WaitGroup
@@ -178,6 +179,10 @@ func open(disk vfs.FS, dir string, base Base, size int64, p policy) (*Disk, erro
 		d.fs = d.unsynced
 	}
 	d.essential = vfs.Retrying(d.fs, d.policy.reserve)
+	if disk.HidesMounting(dir) {
+		d.writeThrough = true
+		d.policy.log.Warn("syncing each write, which is slow, since a crash of the file system would go unnoticed; let the node see /sys")
+	}
 	d.extents = newExtentMap(p.pageExtents, &d.policy.budget.pages)
 	d.policy.budget.join(d)
 	if err := d.recover(); err != nil {

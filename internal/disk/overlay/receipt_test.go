@@ -4,6 +4,7 @@ import (
 	"errors"
 	"testing"
 
+	"swarmboot/internal/platform/vfs"
 	"swarmboot/test/must"
 )
 
@@ -30,4 +31,22 @@ func TestAClosedOverlayOutlastsARemountWithItsGuest(t *testing.T) {
 	must.Pass(t, h.run(d, 1, 40), d.Close())
 	disk.Remount()
 	expectSectorsFrom(t, recovered(t, disk, inUse(tiny)), h.latest())
+}
+
+// blindFS cannot tell one mounting from the next.
+type blindFS struct{ vfs.FS }
+
+func (blindFS) Mounting(string) string    { return "" }
+func (blindFS) HidesMounting(string) bool { return true }
+
+func TestACrashThatWouldGoUnnoticedLosesNoAcknowledgedWrite(t *testing.T) {
+	disk, h := created(t, 1), newHistory(blankDisk())
+	d := stepwise(opened(t, blindFS{disk}, tiny))
+	defer d.Close()
+	for seed := range uint64(40) {
+		must.Pass(t, h.run(d, seed, 1))
+		after := opened(t, blindFS{disk.CrashAlone()}, inUse(tiny))
+		expectContents(t, after, h.latest())
+		must.Pass(t, after.Close())
+	}
 }

@@ -9,7 +9,19 @@ import (
 
 // WriteAt writes p, at any alignment, without reading the base. Once it returns, the write
 // survives the death of the process. If it fails, each sector is old or new.
-func (d *Disk) WriteAt(p []byte, off int64) error {
+func (d *Disk) WriteAt(p []byte, off int64) error { return d.finishChange(d.write(p, off)) }
+
+// Zero makes a range read as zeros, whatever the base holds.
+func (d *Disk) Zero(off, length int64) error { return d.finishChange(d.zero(off, length)) }
+
+func (d *Disk) finishChange(err error) error {
+	if err == nil && d.writeThrough {
+		return d.flush()
+	}
+	return err
+}
+
+func (d *Disk) write(p []byte, off int64) error {
 	length := int64(len(p))
 	if err := d.checkRange(off, length); err != nil || length == 0 {
 		return err
@@ -31,8 +43,7 @@ func (d *Disk) WriteAt(p []byte, off int64) error {
 	return nil
 }
 
-// Zero makes a range read as zeros, whatever the base holds.
-func (d *Disk) Zero(off, length int64) error {
+func (d *Disk) zero(off, length int64) error {
 	if err := d.checkRange(off, length); err != nil || length == 0 {
 		return err
 	}

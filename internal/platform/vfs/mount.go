@@ -4,12 +4,16 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 
 	"golang.org/x/sys/unix"
 )
 
-// Mounting goes by the folder that ext4, XFS and F2FS have in /sys/fs while they are mounted: sysfs does not reuse
-// an inode's number. A mount's own ID would not do, since systemd gives each run of a service a mount namespace.
+// listedInSysfs names the kinds of file system that have a folder in /sys/fs while they are mounted.
+var listedInSysfs = map[uint32]string{unix.EXT4_SUPER_MAGIC: "ext4", unix.XFS_SUPER_MAGIC: "xfs", unix.F2FS_SUPER_MAGIC: "f2fs"}
+
+// Mounting goes by that folder: sysfs does not reuse an inode's number.
+// A mount's own ID would not do, since systemd gives each run of a service a mount namespace.
 func (osFS) Mounting(path string) string {
 	var system unix.Statfs_t
 	var file, entry unix.Stat_t
@@ -19,13 +23,38 @@ func (osFS) Mounting(path string) string {
 	if system.Type == unix.TMPFS_MAGIC { // it loses all or nothing
 		return "tmpfs"
 	}
-	device, err := os.Readlink(fmt.Sprintf("/sys/dev/block/%d:%d", unix.Major(file.Dev), unix.Minor(file.Dev)))
-	if err != nil {
+	kind, listed := listedInSysfs[uint32(system.Type)]
+	if !listed {
 		return ""
 	}
-	for _, kind := range []string{"ext4", "xfs", "f2fs"} {
-		if unix.Stat(filepath.Join("/sys/fs", kind, filepath.Base(device)), &entry) == nil {
-			return fmt.Sprint(kind, "-", entry.Ino)
+	device := deviceName(unix.Major(file.Dev), unix.Minor(file.Dev))
+	if device == "" || unix.Stat(filepath.Join("/sys/fs", kind, device), &entry) != nil {
+		return ""
+	}
+	return fmt.Sprint(kind, "-", entry.Ino)
+}
+
+func (f osFS) HidesMounting(path string) bool {
+	var system unix.Statfs_t
+	return unix.Statfs(path, &system) == nil && listedInSysfs[uint32(system.Type)] != "" && f.Mounting(path) == ""
+}
+
+// deviceName asks in two places, since a container may mask either. It is "" if neither says.
+func deviceName(major, minor uint32) string {
+	if link, err := os.Readlink(fmt.Sprintf("/sys/dev/block/%d:%d", major, minor)); err == nil {
+		return filepath.Base(link)
+	}
+	var partitions []byte
+	_ = AwaitDescriptor(func() (err error) {
+		partitions, err = os.ReadFile("/proc/partitions")
+		return err
+	})
+	for line := range strings.Lines(string(partitions)) {
+		var listed struct{ major, minor uint32 }
+		var blocks int64
+		var name string
+		if _, err := fmt.Sscan(line, &listed.major, &listed.minor, &blocks, &name); err == nil && listed.major == major && listed.minor == minor {
+			return name
 		}
 	}
 	return ""

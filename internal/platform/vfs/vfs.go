@@ -33,6 +33,8 @@ type FS interface {
 	// Mounting changes if the file system that holds path is mounted anew, which may lose what was not synced.
 	// It is "" if that would go unnoticed, and may repeat after the host restarts.
 	Mounting(path string) string
+	// HidesMounting reports whether Mounting is "" only because this process cannot see what would tell, as without /sys.
+	HidesMounting(path string) bool
 	// Boot changes when the host restarts, as it does after a power loss. It is "" if it cannot be found out.
 	Boot() string
 }

@@ -103,6 +103,9 @@ func (f *FS) FreeInodes(string) int64 { return math.MaxInt64 }
 // Mounting implements vfs.FS. Crash and Remount change it, and Kill does not.
 func (f *FS) Mounting(string) string { return strconv.Itoa(f.crashes + f.remounts) }
 
+// HidesMounting implements vfs.FS.
+func (f *FS) HidesMounting(string) bool { return false }
+
 // Boot implements vfs.FS. Only Crash changes it.
 func (f *FS) Boot() string { return strconv.Itoa(f.crashes) }
 
