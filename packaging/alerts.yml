@@ -72,7 +72,7 @@ groups:
         annotations:
           summary: Host {{ $labels.instance }} should get no new VM. `swarmboot status` there says why.
       - alert: SwarmbootNodeDiskLow
-        expr: swarmboot_node_disk_free_bytes + swarmboot_node_cache_bytes < 5e9 # the cache gives up its space
+        expr: (swarmboot_node_guest_free_bytes or swarmboot_node_disk_free_bytes + swarmboot_node_cache_bytes) < 5e9 # an older node has only the latter
         for: 5m
         labels: {severity: warning}
         annotations:

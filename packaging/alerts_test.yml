@@ -55,7 +55,8 @@ tests:
       - {series: 'swarmboot_farm_hosts{job="farm",instance="o1",state="slow"}', values: 1x40}
       - {series: 'swarmboot_node_problems{job="hosts",instance="h1"}', values: 1x40}
       - {series: 'swarmboot_node_disk_free_bytes{job="hosts",instance="h1"}', values: 1e9x40}
-      - {series: 'swarmboot_node_cache_bytes{job="hosts",instance="h1"}', values: 1e9x40}
+      - {series: 'swarmboot_node_cache_bytes{job="hosts",instance="h1"}', values: 2e10x40}
+      - {series: 'swarmboot_node_guest_free_bytes{job="hosts",instance="h1"}', values: 2e9x40}
       - {series: 'swarmboot_node_disks{job="hosts",instance="h1",state="refused"}', values: 1x40}
     promql_expr_test:
       - eval_time: 40m

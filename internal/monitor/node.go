@@ -36,6 +36,7 @@ func nodeMetrics(m *metrics, s nodeapi.Status) {
 	m.traffic("node", s.FromPeers, s.FromOrigins, s.Reads, s.FailedWrites)
 	m.gauge("node_problems", "Reasons, other than a drain, for which the node is not ready.", len(s.Problems))
 	m.gauge("node_disk_free_bytes", "Free space on the data folder's disk.", s.FreeBytes)
+	m.gauge("node_guest_free_bytes", "Space left for guests' writes, with what the cache would give up.", s.GuestBytes)
 	m.counter("node_cross_rack_bytes_total", "Bytes received from peers in other racks.", s.FromOtherRacks)
 	m.counter("node_sent_bytes_total", "Bytes of pieces sent to peers.", s.Sent)
 	m.gauge("node_origins", "Origins that the node is checked in with.", len(s.Origins))

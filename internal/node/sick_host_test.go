@@ -176,6 +176,17 @@ func TestANodeWithNoRoomForASocketStartsAndRecovers(t *testing.T) {
 	f.expect(disk, f.image)
 }
 
+func TestTheSpaceForGuestsIsThatOfTheirOwnVolume(t *testing.T) {
+	h := newFarm(t).newHost()
+	must.Do(h.node.Close())
+	if err := syscall.Mount("none", h.node.path("vms"), "tmpfs", 0, "size=100m"); err != nil {
+		t.Skip("needs root:", err)
+	}
+	t.Cleanup(func() { must.Do(errors.Join(h.node.Close(), syscall.Unmount(h.node.path("vms"), syscall.MNT_DETACH))) })
+	h.start()
+	eventually(t, "the volume is measured", func() bool { left := h.status().GuestBytes; return left > 0 && left <= 100<<20 })
+}
+
 func TestADiskThatIsBeingDeletedIsNotCalledRefused(t *testing.T) {
 	f := newFarm(t)
 	c := f.newCrashable()

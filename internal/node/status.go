@@ -21,7 +21,7 @@ func (n *Node) Status(ctx context.Context) (nodeapi.Status, error) {
 		Version: n.config.Version, Addr: n.self.Addr, Rack: n.self.Rack, Started: n.started, Drain: n.drainState(n.guests()),
 		FromPeers: stats.FromPeers, FromOrigins: stats.FromOrigins, FromOtherRacks: stats.FromOtherRacks, Sent: stats.Sent,
 		Links: stats.Links, Cache: stats.Cache, Decoded: n.decoded.Stats(), Warming: n.warmer.names(), Origins: n.origins.CheckedIn(), Reads: n.reads.load(),
-		Placing: n.placer.Unfinished(),
+		Placing: n.placer.Unfinished(), GuestBytes: n.guestBytes.Load(),
 		// JSON shows these as lists even when they are empty.
 		Suspects: append([]string{}, stats.Suspects...), Waiting: append([]sched.Wait{}, stats.Waiting...),
 	}

@@ -2,45 +2,38 @@ package node
 
 import (
 	"fmt"
-	"sync/atomic"
+	"sync"
 	"time"
 
 	"swarmboot/internal/node/nodeapi"
 	"swarmboot/internal/origin/originapi"
 )
 
-// writeWatch notices when a guest's writes and flushes stand still, even if they never end.
+// writeWatch notices when one of a guest's writes or flushes takes long, even if it never ends.
 type writeWatch struct {
-	open     atomic.Int64
-	progress atomic.Int64 // when one last began on an idle disk, or ended, as a time since watchEpoch
-	longest  atomic.Int64 // of the stalls that have ended
+	mu      sync.Mutex
+	open    underWay
+	longest time.Duration // of those that have ended
 }
 
-var watchEpoch = time.Now()
-
-func (w *writeWatch) begin() {
-	if w.open.Load() == 0 {
-		w.progress.Store(int64(time.Since(watchEpoch)))
-	}
-	w.open.Add(1)
+func (w *writeWatch) end(start time.Time) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.open.end(start)
+	w.longest = max(w.longest, time.Since(start))
 }
 
-func (w *writeWatch) end() {
-	now := int64(time.Since(watchEpoch))
-	still := now - w.progress.Swap(now)
-	if still > w.longest.Load() {
-		w.longest.Store(still)
-	}
-	w.open.Add(-1)
+func (w *writeWatch) forget() {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.longest = 0
 }
 
 // longestStall includes one that is going on.
 func (w *writeWatch) longestStall() time.Duration {
-	longest := time.Duration(w.longest.Load())
-	if now := time.Since(watchEpoch); w.open.Load() > 0 {
-		longest = max(longest, now-time.Duration(w.progress.Load()))
-	}
-	return longest
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return max(w.longest, w.open.age())
 }
 
 // trouble lists what the host has done wrong by a guest since it began to serve the disk, or the disk was resumed.

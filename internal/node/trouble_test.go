@@ -3,6 +3,8 @@ package node
 import (
 	"fmt"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"swarmboot/internal/disk/nbd"
 	"swarmboot/internal/node/nodeapi"
@@ -33,4 +35,19 @@ func TestAStallIsReportedWhileItLastsAndAfterwards(t *testing.T) {
 	if got := fmt.Sprint(stalled(reading), stalled(writing), stalled(sound)); got != "true true false" {
 		t.Errorf("afterwards, the stalls are %s", got)
 	}
+}
+
+func TestAHungFlushIsAStallWhileOtherWritesEnd(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		stats := newReadStats(new(readTotals), nil)
+		go stats.write(func() error { time.Sleep(4 * time.Second); return nil }) //nolint:errcheck // it is nil
+		for second := range 6 {
+			synctest.Wait()
+			must.Do(stats.write(func() error { return nil }))
+			if got := stats.writes.longestStall(); got != time.Duration(min(second, 4))*time.Second {
+				t.Errorf("after %d s, the stall is %v", second, got)
+			}
+			time.Sleep(time.Second)
+		}
+	})
 }

@@ -54,7 +54,9 @@ func (n *Node) followCacheDisk() {
 const leastGuestRoom = 4 << 20
 
 func (n *Node) checkGuestRoom() error {
-	if n.guestRoom.Free() < leastGuestRoom {
+	free := n.guestRoom.Free()
+	n.guestBytes.Store(free)
+	if free < leastGuestRoom {
 		return fmt.Errorf("the disk of %s is full", n.config.Data)
 	}
 	return nil

@@ -19,7 +19,7 @@ until the host returns, so `vms --all` takes that host's disks from the other or
 
 ## Test
 
-`TestADownHostsDisksOutlastTheOrigin` and `TestAnOriginWithoutMemosHidesNoDownHostsDisks`.
+`TestADownHostsDisksOutlastTheOrigin` and `TestADownHostsDisksComeFromTheOriginThatHeardOfItLast`.
 
 ## Cost
 

@@ -119,7 +119,21 @@ func asText(value any) (any, error) {
 	}
 }
 
-func isChosen(value any) bool { return value != nil && value != "false" && value != "" }
+// trial parses a value as the flag would, and reports whether it sets anything.
+func trial(flag *kong.Flag, value any) (chosen bool, err error) {
+	scratch := reflect.New(flag.Target.Type()).Elem()
+	err = flag.Parse(kong.Scan().PushTyped(value, kong.FlagValueToken), scratch)
+	return !scratch.IsZero(), err
+}
+
+func (f *File) chooses(command *kong.Node, flag *kong.Flag) bool {
+	value := f.values[command][flag.Name]
+	if value == nil {
+		return false
+	}
+	chosen, _ := trial(flag, value) // Resolve reports that, if the value counts
+	return chosen
+}
 
 // Validate implements kong.Resolver. Load has done the work.
 func (f *File) Validate(*kong.Application) error { return nil }
@@ -133,14 +147,12 @@ func (f *File) Resolve(ctx *kong.Context, _ *kong.Path, flag *kong.Flag) (any, e
 		value := f.values[command][flag.Name]
 		// The tag is for a flag whose name means something else to another command.
 		if value == nil || command.Parent == nil && flag.Tag.Get("config") == "table" {
-			if slices.ContainsFunc(opposites(ctx, flag), func(other *kong.Flag) bool { return isChosen(f.values[command][other.Name]) }) {
+			if slices.ContainsFunc(opposites(ctx, flag), func(other *kong.Flag) bool { return f.chooses(command, other) }) {
 				return nil, nil // a table's choice beats the opposite one at the top
 			}
 			continue
 		}
-		// A trial run, so that the error can name the file.
-		scratch := reflect.New(flag.Target.Type()).Elem()
-		if err := flag.Parse(kong.Scan().PushTyped(value, kong.FlagValueToken), scratch); err != nil {
+		if _, err := trial(flag, value); err != nil { // here the error can name the file
 			return nil, fmt.Errorf("in %s: %s", f.path, strings.TrimPrefix(err.Error(), flag.ShortSummary()+": "))
 		}
 		return value, nil

@@ -55,8 +55,9 @@ type Status struct {
 	Placing        []string        `json:"placing"`
 	VMs            []Disk          `json:"vms"`
 	FailedWrites   int64           `json:"failed_writes"`
-	FreeBytes      int64           `json:"free_bytes"` // on the data folder's disk
-	Problems       []string        `json:"problems"`   // why the host should get no new VM
+	FreeBytes      int64           `json:"free_bytes"`  // on the data folder's disk
+	GuestBytes     int64           `json:"guest_bytes"` // left for guests' writes, with what the cache would give up
+	Problems       []string        `json:"problems"`    // why the host should get no new VM
 }
 
 // Owner is who may open a disk's socket. An ID of -1 is left as it is.

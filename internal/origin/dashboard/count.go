@@ -34,6 +34,9 @@ func (w *Watcher) count(h *host, report originapi.Report, at time.Time) {
 	case !restarted:
 		news = news.Plus(-1, sampleOf(h.Report))
 	}
+	if first || !slices.EqualFunc(h.Report.VMs, report.VMs, sameDisk) {
+		h.disksAsOf = at
+	}
 	w.total = w.total.Plus(1, news)
 	if news.Reads.Slow() > 0 {
 		h.SlowRead = time.Now()

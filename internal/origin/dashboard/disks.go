@@ -4,8 +4,10 @@ import (
 	"cmp"
 	"fmt"
 	"io"
+	"maps"
 	"slices"
 	"text/tabwriter"
+	"time"
 
 	"swarmboot/internal/origin/originapi"
 )
@@ -34,20 +36,46 @@ func (w *Watcher) disks(image string) Disks {
 	return disks
 }
 
-// addUnheardDisks takes another origin's word for the hosts from which this one has no report, as after it has lost its disk.
-func (v *View) addUnheardDisks(others Disks) {
-	unheard := map[string]bool{}
-	for _, h := range v.Hosts {
-		unheard[h.Addr] = h.Name == ""
+// DiskList says how fresh an origin's list of one host's disks is.
+type DiskList struct {
+	AsOf     time.Time `json:"as_of,omitzero"` // the origin's first report with these disks; zero if it has had none
+	HostDown bool      `json:"host_down,omitempty"`
+}
+
+// diskLists needs w.mu.
+func (w *Watcher) diskLists() map[string]DiskList {
+	lists := map[string]DiskList{}
+	for addr, h := range w.hosts {
+		lists[addr] = DiskList{h.disksAsOf, h.Down}
 	}
+	return lists
+}
+
+func sameDisk(a, b originapi.VM) bool { return keyOf(a) == keyOf(b) && a.Kept == b.Kept }
+
+// takeFresherDisks takes another origin's word for the down hosts of which it has heard more lately.
+func (v *View) takeFresherDisks(other View) {
+	fresher := map[string]bool{}
+	v.DiskLists = maps.Clone(v.DiskLists)
+	for addr, own := range v.DiskLists {
+		if theirs := other.DiskLists[addr]; own.HostDown && theirs.AsOf.After(own.AsOf) {
+			fresher[addr], v.DiskLists[addr] = true, DiskList{theirs.AsOf, true}
+		}
+	}
+	if len(fresher) == 0 {
+		return
+	}
+	v.Disks = slices.DeleteFunc(slices.Clone(v.Disks), func(d Disk) bool { return fresher[d.Host] })
 	known := map[vmKey]bool{} // a disk may have moved to another address
 	for _, d := range v.Disks {
-		unheard[d.Host], known[keyOf(d.VM)] = false, true
+		known[keyOf(d.VM)] = !d.Attached.IsZero()
 	}
-	others = slices.DeleteFunc(slices.Clone(others), func(d Disk) bool { return !unheard[d.Host] || known[keyOf(d.VM)] })
-	if len(others) > 0 {
-		v.Disks = slices.SortedFunc(slices.Values(slices.Concat(v.Disks, others)), byHost)
+	for _, d := range other.Disks {
+		if fresher[d.Host] && !known[keyOf(d.VM)] {
+			v.Disks = append(v.Disks, d)
+		}
 	}
+	slices.SortFunc(v.Disks, byHost)
 }
 
 func byHost(a, b Disk) int {

@@ -3,11 +3,11 @@ package dashboard
 import (
 	"encoding/json"
 	"fmt"
-	"slices"
 	"testing"
 	"time"
 
 	"swarmboot/internal/origin/originapi"
+	"swarmboot/internal/origin/roster"
 	"swarmboot/test/must"
 )
 
@@ -138,14 +138,26 @@ func TestLastFiguresFromBeforeANodesRestartCountOnce(t *testing.T) {
 	})
 }
 
-func TestAnOriginWithoutMemosHidesNoDownHostsDisks(t *testing.T) {
-	disk := func(name, host string) Disk { return Disk{VM: originapi.VM{Name: name}, Host: host} }
-	empty := View{Hosts: []Host{{Addr: "down"}, {Addr: "emptied", Name: "h2"}, {Addr: "up", Name: "h3"}}, Disks: Disks{disk("moved", "up")}}
-	other := View{Started: time.Now(), Disks: Disks{disk("kept", "down"), disk("moved", "down"), disk("stale", "emptied"), disk("old", "forgotten")}}
-	got := Merge([]string{"a", "b", "c"}, map[string]View{"a": empty, "b": other, "c": other}).Disks
-	if !slices.Equal(got, Disks{disk("moved", "up"), disk("kept", "down")}) {
-		t.Errorf("the disks are %+v", got)
-	}
+func TestADownHostsDisksComeFromTheOriginThatHeardOfItLast(t *testing.T) {
+	watching(t, 1, func(f *fixture) {
+		restartedView := func() View { // with the host down
+			down := &fixture{Roster: roster.New(), t: t, watcher: f.watcher}
+			defer down.Close()
+			down.restartOrigin()
+			down.watcher.Expect(addr(0))
+			return down.watcher.View(originapi.WatchQuery{Disks: true})
+		}
+		empty := restartedView()
+		f.report(0, originapi.Report{VMs: []originapi.VM{{Name: "gone", Attached: f.started}}})
+		stale := restartedView()
+		f.report(0, originapi.Report{VMs: []originapi.VM{{Name: "new", Attached: f.started}}})
+		fresh := restartedView()
+		for _, views := range []map[string]View{{"a": empty, "b": fresh, "c": stale}, {"a": stale, "b": fresh}, {"a": fresh, "b": fresh}} {
+			if got := Merge([]string{"a", "b", "c"}, views).Disks; len(got) != 1 || got[0].Name != "new" || !got[0].HostDown {
+				t.Errorf("the disks are %+v", got)
+			}
+		}
+	})
 }
 
 func TestTheFirstReleasesMemosAreRead(t *testing.T) {

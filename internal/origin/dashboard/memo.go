@@ -17,6 +17,7 @@ type Memo struct {
 	Hostname    string    `json:"hostname,omitempty"`
 	Started     time.Time `json:"started,omitzero"` // its node
 	DownSince   time.Time `json:"down_since,omitzero"`
+	DisksAsOf   time.Time `json:"disks_as_of,omitzero"`
 	Incidents
 	VMs   []MemoVM       `json:"vms,omitempty"`   // those that are booting, or have trouble to tell of
 	Disks []originapi.VM `json:"disks,omitempty"` // all, with only their boots' figures while the host is up
@@ -48,7 +49,7 @@ func (w *Watcher) Memos() []Memo {
 	for _, addr := range slices.Sorted(maps.Keys(w.hosts)) {
 		h := w.hosts[addr]
 		memo := Memo{Member: grid.Member{Addr: addr, Rack: h.Rack, Drain: h.Drain}, Hostname: h.Report.Hostname, Started: h.Report.Started,
-			Incidents: h.Incidents, VMs: troubled[addr]}
+			Incidents: h.Incidents, VMs: troubled[addr], DisksAsOf: h.disksAsOf}
 		if h.Down {
 			memo.DownSince = h.Since
 		}
@@ -96,6 +97,7 @@ func (w *Watcher) add(addr string) *host {
 	}
 	h := &host{Host: roster.Host{Member: memo.Member, Since: since}, Incidents: memo.Incidents, vms: map[vmKey]*VM{}, detached: map[vmKey]*VM{}}
 	h.Addr, h.Down, h.Report.Hostname, h.Report.Started, h.Report.VMs = addr, true, memo.Hostname, memo.Started, memo.Disks
+	h.disksAsOf = memo.DisksAsOf
 	for _, saved := range memo.VMs {
 		vm := new(saved.VM)
 		vm.began, vm.carried, vm.recalled = min(vm.Since().UnixNano(), since.UnixNano()), saved.Carried, true

@@ -80,7 +80,7 @@ func (w *Watcher) snapshot(query originapi.WatchQuery) (View, []*VM, map[string]
 	v := View{Taken: time.Now(), Started: w.started, Total: w.total, Samples: append([]Sample{}, w.samples...),
 		Hosts: make([]Host, 0, len(w.hosts)), Booting: []VM{}, Failing: []VM{}, Named: []VM{}}
 	if query.Disks {
-		v.Disks = w.disks(query.Image)
+		v.Disks, v.DiskLists = w.disks(query.Image), w.diskLists()
 	}
 	suspectedBy, warmth, attached := map[string]int{}, map[string]Warmth{}, 0
 	for _, h := range w.hosts {

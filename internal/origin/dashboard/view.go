@@ -10,23 +10,24 @@ import (
 
 // View is the farm as one origin sees it. Counts run from that origin's start.
 type View struct {
-	Taken       time.Time         `json:"taken"`
-	Started     time.Time         `json:"started"`
-	Served      pieceserver.Stats `json:"served"` // by this origin alone
-	Health      Health            `json:"health"` // of this origin
-	Origins     []Origin          `json:"origins"`
-	Counts      Counts            `json:"counts"`
-	Total       Sample            `json:"total"`
-	Hosts       []Host            `json:"hosts"`           // by rack, then address
-	Images      []Image           `json:"images"`          // the newest first
-	Booting     []VM              `json:"booting"`         // the longest first, at most maxListed
-	Failing     []VM              `json:"failing"`         // those that are stuck or refused, have had I/O errors, or lost their node in a boot, even if they have lately ended
-	Found       []VM              `json:"found,omitempty"` // those that the query looked for, the slowest boot first
-	FoundHosts  []Host            `json:"found_hosts,omitempty"`
-	FoundImages []Image           `json:"found_images,omitempty"`
-	Named       []VM              `json:"named"`          // those that the query named, the last attached first, at most maxListed
-	Disks       Disks             `json:"disks,omitzero"` // if the query asked for them
-	Samples     []Sample          `json:"samples"`        // one each Period, oldest first
+	Taken       time.Time           `json:"taken"`
+	Started     time.Time           `json:"started"`
+	Served      pieceserver.Stats   `json:"served"` // by this origin alone
+	Health      Health              `json:"health"` // of this origin
+	Origins     []Origin            `json:"origins"`
+	Counts      Counts              `json:"counts"`
+	Total       Sample              `json:"total"`
+	Hosts       []Host              `json:"hosts"`           // by rack, then address
+	Images      []Image             `json:"images"`          // the newest first
+	Booting     []VM                `json:"booting"`         // the longest first, at most maxListed
+	Failing     []VM                `json:"failing"`         // those that are stuck or refused, have had I/O errors, or lost their node in a boot, even if they have lately ended
+	Found       []VM                `json:"found,omitempty"` // those that the query looked for, the slowest boot first
+	FoundHosts  []Host              `json:"found_hosts,omitempty"`
+	FoundImages []Image             `json:"found_images,omitempty"`
+	Named       []VM                `json:"named"`                // those that the query named, the last attached first, at most maxListed
+	Disks       Disks               `json:"disks,omitzero"`       // if the query asked for them
+	DiskLists   map[string]DiskList `json:"disk_lists,omitempty"` // likewise, by host
+	Samples     []Sample            `json:"samples"`              // one each Period, oldest first
 }
 
 // Counts sizes the farm. A host is Up, Missing or Drained. One that is Up may be Slow or Faulty.
@@ -150,7 +151,7 @@ func Merge(addrs []string, views map[string]View) (f Farm) {
 		}
 	}
 	for _, addr := range addrs {
-		f.addUnheardDisks(views[addr].Disks)
+		f.takeFresherDisks(views[addr])
 	}
 	f.setOrigins(origins)
 	return f

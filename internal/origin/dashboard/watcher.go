@@ -49,8 +49,9 @@ type host struct {
 	roster.Host      // its Report is the last one counted
 	listed      bool // in the roster at the last look
 	Incidents
-	vms      map[vmKey]*VM
-	detached map[vmKey]*VM // those in its last report, all ended
+	disksAsOf time.Time // the first report with its present disks
+	vms       map[vmKey]*VM
+	detached  map[vmKey]*VM // those in its last report, all ended
 }
 
 // vmKey tells apart VMs that had one name, and the guests that had one disk.
