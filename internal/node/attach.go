@@ -114,7 +114,7 @@ func (n *Node) create(ctx context.Context, ref catalog.Ref, a nodeapi.Attach, ol
 			return nil, err
 		}
 	}
-	b := n.newBoot(record, image, true) // prefetch runs while the disk syncs
+	b := n.newBoot(record, image, justMade) // prefetch runs while the disk syncs
 	if err := n.folders.Create(record); err != nil {
 		listeners.Close()
 		b.close()

@@ -31,7 +31,8 @@ type boot struct {
 	pauses  *health.Pauses
 	log     *slog.Logger
 	// id is "" unless the node has seen the disk from its start. Half a boot is no profile.
-	id string
+	id   string
+	past diskPast
 
 	index   *index.Index
 	base    *meteredBase
@@ -49,8 +50,18 @@ type boot struct {
 	release      func()
 }
 
-func (n *Node) newBoot(record records.VM, image originapi.Image, fresh bool) *boot {
-	b := &boot{record: record, origins: n.origins, folders: n.folders, pauses: &n.pauses, log: n.log,
+// diskPast is what a disk has been through when the node begins to serve it.
+type diskPast int
+
+const (
+	justMade  diskPast = iota
+	neverUsed          // since it was made or resumed
+	used
+)
+
+func (n *Node) newBoot(record records.VM, image originapi.Image, past diskPast) *boot {
+	fresh := past == justMade
+	b := &boot{record: record, origins: n.origins, folders: n.folders, past: past, pauses: &n.pauses, log: n.log,
 		reads: newReadStats(&n.reads, &n.pauses), since: time.Now(), stopWatching: func() {}}
 	pace := eager
 	if record.Kept {
@@ -124,7 +135,7 @@ func (b *boot) advance(detaching bool) records.Boot {
 	defer b.mu.Unlock()
 	was, p := b.timer.Boot, b.progress()
 	b.timer.advance(time.Now(), p)
-	if b.id == "" && !p.begun() && time.Since(p.heard) >= longQuiets*b.timer.quiet {
+	if b.past == used && !p.begun() && time.Since(p.heard) >= longQuiets*b.timer.quiet {
 		b.timer.Phase = records.Over // the guest had nothing left to read
 	}
 	due := detaching || b.timer.Phase != was.Phase || p.pieces >= profile.SweepPieces

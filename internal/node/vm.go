@@ -127,7 +127,11 @@ func (n *Node) restore(v *vm) *vm {
 	}
 	image := originapi.Image{Plan: n.resolver.plan(v.record.Digest)}
 	image.Digest, image.Size = v.record.Digest, v.record.ImageSize
-	served, err := n.serve(v, n.newBoot(v.record, image, false))
+	past := used
+	if since, unused := v.clients.UnusedSince(); unused && since.IsZero() {
+		past = neverUsed
+	}
+	served, err := n.serve(v, n.newBoot(v.record, image, past))
 	if err != nil {
 		return n.refuse(v.record, err)
 	}

@@ -171,6 +171,18 @@ func TestAResumedDiskBootsAnew(t *testing.T) {
 	}
 }
 
+func TestAGuestThatStartsLongAfterARestartBoots(t *testing.T) {
+	const quiet = 20 * time.Millisecond
+	f := newFarm(t)
+	h := f.newHost(func(c *Config) { c.Quiet = quiet })
+	disk := h.attach("vm", "rc")
+	h.restart()
+	time.Sleep(longQuiets * quiet)
+	h.node.vmNamed("vm").boot.advance(false)
+	f.expect(disk, f.image[:4096])
+	h.awaitVM("the boot is timed", booted)
+}
+
 func TestPiecesThatAreReadAgainAfterARestartAreNotNew(t *testing.T) {
 	f := newFarm(t)
 	f.largeImage()

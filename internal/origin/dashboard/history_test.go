@@ -124,6 +124,17 @@ func TestBootsOutlastANodeAndAnOriginThatGoDownTogether(t *testing.T) {
 	})
 }
 
+func TestAGuestThatReadsAgainIsNotInterrupted(t *testing.T) {
+	watching(t, 1, func(f *fixture) {
+		f.report(0, originapi.Report{VMs: []originapi.VM{{Name: "vm", Booting: true, Boot: time.Second, Reads: 5}}})
+		for _, reads := range []int64{1, 0} { // its node has given the boot up, and restarts once more
+			f.report(0, originapi.Report{Started: time.Now(), VMs: []originapi.VM{{Name: "vm", Reads: reads}}})
+			vm := f.named("vm")
+			f.expect("the VM", []string{vm.State(), vm.BootTime(), vm.Trouble()}, "[booted 1.0 s ]")
+		}
+	})
+}
+
 func TestLastFiguresFromBeforeANodesRestartCountOnce(t *testing.T) {
 	watching(t, 1, func(f *fixture) {
 		f.publish("rc")

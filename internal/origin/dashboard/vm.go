@@ -67,8 +67,9 @@ func (vm *VM) update(now originapi.VM) (read bool) {
 		now.WaitPeer, now.WaitOrigin = now.WaitPeer+was.WaitPeer, now.WaitOrigin+was.WaitOrigin
 		now.WaitDisk, now.WaitNode = now.WaitDisk+was.WaitDisk, max(now.WaitNode, was.WaitNode)
 		now.Failure = cmp.Or(now.Failure, was.Failure)
-		vm.Interrupted = was.Booting && now.Boot < was.Boot && !now.Copy
-		if vm.Interrupted {
+		forgotten := now.Boot < was.Boot && !now.Copy
+		vm.Interrupted = was.Booting && forgotten && now.Reads == was.Reads
+		if forgotten {
 			now.Boot = was.Boot
 		}
 	}

@@ -16,7 +16,7 @@ func guard(line *os.File) (code int) {
 	catch()
 	keeper, err := startGuarded(line)
 	if err != nil {
-		_ = gob.NewEncoder(line).Encode(report{Failure: err.Error()}) // Run may have gone
+		_ = gob.NewEncoder(line).Encode(failureReport(err)) // Run may have gone
 		return 1
 	}
 	done := make(chan int, 2)

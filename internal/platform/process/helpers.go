@@ -1,8 +1,10 @@
 package process
 
 import (
+	"errors"
 	"fmt"
 	"os"
+	"slices"
 	"strconv"
 	"syscall"
 	"time"
@@ -54,8 +56,14 @@ type signalOrder struct {
 // report is a message to Run. The first says that the command has started, or why not, and the second how it ended.
 type report struct {
 	Failure string
+	Passing bool // the failure is the host's, for now
 	Code    int
 	Signals signalSet // that the keeper has just had, and Run has not asked about
+}
+
+func failureReport(err error) report {
+	short := func(errno syscall.Errno) bool { return errors.Is(err, errno) }
+	return report{Failure: err.Error(), Passing: slices.ContainsFunc([]syscall.Errno{syscall.EAGAIN, syscall.ENOMEM, syscall.EMFILE, syscall.ENFILE}, short)}
 }
 
 // complain writes to stderr, whose reader may have gone or stalled. Neither may keep a helper from its work.

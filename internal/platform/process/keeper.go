@@ -41,7 +41,7 @@ func keep(line, gate *os.File) {
 	unix.CloseOnExec(int(line.Fd()))
 	orders, reports := gob.NewDecoder(line), gob.NewEncoder(line) // a report fails only if Run has gone, which the orders show
 	if err := k.start(orders, gate); err != nil {
-		_ = reports.Encode(report{Failure: err.Error()})
+		_ = reports.Encode(failureReport(err))
 		return
 	}
 	_ = reports.Encode(report{})

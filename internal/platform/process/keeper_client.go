@@ -79,6 +79,8 @@ func await(guard *exec.Cmd, line *os.File, started func()) ending {
 	switch {
 	case startErr != nil:
 		return ending{err: retry.Later(fmt.Errorf("the job's keeper ended before it started the command: %w", cmp.Or(guardErr, startErr)))}
+	case start.Passing:
+		return ending{err: retry.Later(errors.New(start.Failure))}
 	case start.Failure != "":
 		return ending{err: errors.New(start.Failure)}
 	case endErr != nil: // the keeper's end has killed the command

@@ -3,6 +3,7 @@ package process
 import (
 	"bufio"
 	"context"
+	"encoding/gob"
 	"fmt"
 	"os"
 	"os/exec"
@@ -16,6 +17,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"swarmboot/internal/platform/retry"
 	"swarmboot/test/must"
 	"swarmboot/test/poll"
 	"swarmboot/test/slow"
@@ -260,7 +262,18 @@ func TestWhatAJobLeavesIsAskedToEndAndThenKilled(t *testing.T) {
 func TestACommandThatCannotStartIsAnError(t *testing.T) {
 	notAProgram := filepath.Join(t.TempDir(), "text")
 	must.Pass(t, os.WriteFile(notAProgram, []byte("text"), 0o700))
-	if _, err := Run(t.Context(), exec.Command(notAProgram), func() { t.Error("it started") }); err == nil || !strings.Contains(err.Error(), "exec format error") {
+	if _, err := Run(t.Context(), exec.Command(notAProgram), func() { t.Error("it started") }); err == nil || !strings.Contains(err.Error(), "exec format error") || retry.Worthwhile(err) {
 		t.Errorf("got %v", err)
+	}
+}
+
+func TestAHostThatIsOutOfProcessesIsWorthRetrying(t *testing.T) {
+	line, helpers, err := os.Pipe()
+	must.Pass(t, err)
+	must.Pass(t, gob.NewEncoder(helpers).Encode(failureReport(&os.PathError{Op: "fork/exec", Path: "qemu", Err: syscall.EAGAIN})), helpers.Close())
+	guard := exec.Command("true")
+	must.Pass(t, guard.Start())
+	if end := await(guard, line, func() { t.Error("it started") }); !retry.Worthwhile(end.err) {
+		t.Errorf("got %v", end.err)
 	}
 }
