@@ -13,6 +13,7 @@ import (
 	"swarmboot/internal/origin/catalog"
 	"swarmboot/internal/platform/process"
 	"swarmboot/internal/platform/vfs"
+	"swarmboot/internal/swarm/grid"
 )
 
 // firstRemembered is how many images the first release reported that it would attach from memory.
@@ -32,7 +33,8 @@ func (n *Node) openLedger() *catalog.Ledger {
 	}
 	return catalog.OpenLedger(catalog.LedgerConfig{
 		FS: n.vmFiles, Path: n.path("host.json"), MarkPath: n.path("vms", ".mark"), Place: n.place(), Addr: n.self.Addr, Machine: n.machine(),
-		VMs: n.digests, First: first, Log: n.log,
+		VMs: n.digests, Drained: func() bool { return n.drain.on.Load() && n.drainState(n.guests()) == grid.Drained },
+		First: first, Log: n.log,
 	})
 }
 

@@ -65,7 +65,7 @@ func (o *Origin) followHosts(m *muster) {
 		inUse[addr] = true
 		if m.known[id] == addr && !m.expected[addr] {
 			m.expected[addr] = true
-			o.watcher.Expect(addr)
+			o.watcher.Expect(addr, o.catalog.Host(id).Drained)
 		}
 	}
 	for id, addr := range m.known {

@@ -7,6 +7,7 @@ import (
 
 	"swarmboot/internal/origin/originapi"
 	"swarmboot/internal/platform/keys"
+	"swarmboot/internal/platform/vfs/crashfs"
 	"swarmboot/test/must"
 )
 
@@ -31,6 +32,23 @@ func TestEveryOriginMissesAHostUntilItIsForgottenByItsID(t *testing.T) {
 	}
 	r.origins[0].awaitMissing(0)
 	r.origins[1].awaitMissing(0)
+}
+
+func TestAnOriginThatNeverMetADrainedHostDoesNotMissIt(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 2)
+	h := r.joined(0, r.origins[0])
+	h.drained.Store(true)
+	eventually(t, "the origin hears of the drain", func() bool { return r.origins[0].catalog.Host(h.ledger.Page().ID).Drained })
+	h.leave()
+	replaced := r.origins[1]
+	replaced.stop()
+	replaced.disk = crashfs.New(2)
+	replaced.start()
+	eventually(t, "it lists the host", func() bool { return len(replaced.View(originapi.WatchQuery{}).Hosts) == 1 })
+	if counts := replaced.View(originapi.WatchQuery{}).Counts; counts.Drained != 1 || counts.Missing != 0 {
+		t.Errorf("it counts %+v", counts)
+	}
 }
 
 func TestAnOriginThatHasLostAnotherHasAProblemButIsReady(t *testing.T) {

@@ -191,9 +191,10 @@ func randomImage(seed byte, size int) []byte {
 // host is a node as far as the origins can tell.
 type host struct {
 	*originapi.Client
-	addr   string
-	ledger *catalog.Ledger
-	leave  func()
+	addr    string
+	ledger  *catalog.Ledger
+	leave   func()
+	drained atomic.Bool
 
 	mu     sync.Mutex
 	roster []grid.Member
@@ -207,7 +208,7 @@ func (r *rig) host(number int, sites ...*site) *host {
 
 func (r *rig) hostOn(disk vfs.FS, number int, sites ...*site) *host {
 	h := &host{Client: r.client(keys.Node, sites...), addr: fmt.Sprintf("host%04d.invalid:1", number)}
-	h.ledger = catalog.OpenLedger(catalog.LedgerConfig{FS: disk, Path: "/host.json", Addr: h.addr, Log: quiet,
+	h.ledger = catalog.OpenLedger(catalog.LedgerConfig{FS: disk, Path: "/host.json", Addr: h.addr, Log: quiet, Drained: h.drained.Load,
 		VMs: func() (digests []piece.Name) {
 			h.with(func() {
 				for _, vm := range h.vms {

@@ -12,6 +12,7 @@ import (
 	"slices"
 	"time"
 
+	"swarmboot/internal/origin/catalog"
 	"swarmboot/internal/origin/originapi"
 	"swarmboot/internal/platform/keys"
 	"swarmboot/internal/platform/retry"
@@ -24,7 +25,9 @@ func (o *Origin) routes() http.Handler {
 	everyone := []keys.Role{keys.Node, keys.Origin, keys.Publisher, keys.Contributor}
 	adders := []keys.Role{keys.Publisher, keys.Contributor}
 	mux := http.NewServeMux()
-	route := func(path string, h handler, roles ...keys.Role) { mux.Handle("POST "+path, o.guard(h, roles)) }
+	route := func(path string, h handler, roles ...keys.Role) {
+		mux.Handle("POST "+path, o.guard(o.unlessHung(h), roles))
+	}
 	route(originapi.PathCheckIn, o.checkIn, keys.Node)
 	route(originapi.PathResolve, answer(o.resolve), everyone...)
 	route(originapi.PathHandIn, answer(o.handIn), keys.Node, keys.Origin, keys.Publisher)
@@ -44,6 +47,7 @@ func (o *Origin) routes() http.Handler {
 	route(originapi.PathUpload, o.upload, keys.Publisher, keys.Contributor, keys.Origin)
 	route(originapi.PathRelay, o.relay, adders...)
 	route(originapi.PathRun, answer(o.giveRun), adders...)
+	route(originapi.PathRules, answer(func(*http.Request, struct{}) (int, error) { return catalog.Rules, nil }), keys.Publisher)
 	route(originapi.PathLookUp, answer(o.lookUp), adders...)
 	route(originapi.PathWho, answer(o.who), keys.Publisher)
 	route(originapi.PathMeet, obey(o.meet), adders...)

@@ -44,16 +44,21 @@ type meeting struct {
 // current fails if a member would not keep to the rules of a command.
 func (m meeting) current(what string) error {
 	if m.older != "" {
-		return retry.Later(fmt.Errorf("upgrade origin %s first: its release cannot safely %s beside this one", m.older, what))
+		return Outdated(m.older, what)
 	}
 	return nil
+}
+
+// Outdated is the refusal of a command beside an origin that lacks some of the Rules.
+func Outdated(addr, what string) error {
+	return retry.Later(fmt.Errorf("upgrade origin %s first: its release cannot safely %s beside this one", addr, what))
 }
 
 // checkSilent fails if an origin that did not answer may come back with an earlier release. Only the original farm can have one.
 // The caller holds mu.
 func (r *Replica) checkSilent(m meeting, what string) error {
 	for _, addr := range sortedKeys(m.silent) {
-		if r.farm.ID.shares(originalFarm) && r.peers[addr].rules < rules {
+		if r.farm.ID.shares(originalFarm) && r.peers[addr].rules < Rules {
 			return retry.Later(fmt.Errorf("origin %s must answer first: it may have yet to be upgraded, and could then not safely %s", addr, what))
 		}
 	}
@@ -141,7 +146,7 @@ func (r *Replica) meet(ctx context.Context, q Quorum, deciding bool) (meeting, e
 		}
 		for _, addr := range addresses {
 			reply, err := r.summon(ctx, q, addr)
-			if err == nil && reply.Rules < rules {
+			if err == nil && reply.Rules < Rules {
 				m.older = addr
 			}
 			switch {

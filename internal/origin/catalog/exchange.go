@@ -10,8 +10,8 @@ import (
 	"swarmboot/internal/platform/retry"
 )
 
-// rules counts the changes to what an origin must keep to. Those that say 0 know no notices and no unfinished commits.
-const rules = 1
+// Rules counts the changes to what an origin must keep to. Those that say 0 know no notices and no unfinished commits.
+const Rules = 1
 
 // Exchange carries changes from one origin to another, and back.
 type Exchange struct {
@@ -74,7 +74,7 @@ func (r *Replica) Serve(request Exchange) (Exchange, error) {
 	r.mu.Unlock()
 	deciding := r.deciding.Load() // read first: a decision that has ended by then is among the facts
 	reply := r.since(request.Change)
-	reply.Stranger, reply.Deciding, reply.Damage, reply.Rules = stranger, deciding, r.damage(), rules
+	reply.Stranger, reply.Deciding, reply.Damage, reply.Rules = stranger, deciding, r.damage(), Rules
 	reply.Peerless = len(r.Peers) == 0
 	return reply, nil
 }

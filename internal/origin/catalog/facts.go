@@ -100,6 +100,7 @@ type Statement struct {
 	Uses    []piece.Name `json:"uses,omitempty"` // what its VMs stand on, or are about to
 	// Released are removed names that nothing on the host stands on, or ever will again.
 	Released []string `json:"released,omitempty"`
+	Drained  bool     `json:"drained,omitempty"` // so that an origin which has never met the host does not miss it
 	Hearsay
 	Trail Trail `json:"trail,omitempty"`
 }

@@ -35,6 +35,8 @@ type LedgerConfig struct {
 	Machine Machine
 	// VMs lists what the host's disks stand on. A zero digest is a disk whose record cannot be read.
 	VMs func() []piece.Name
+	// Drained, if set, reports whether the host is out of service.
+	Drained func() bool
 	// First is what the first release left in the folder. It counts if there is no ledger yet.
 	First Page
 	Log   *slog.Logger

@@ -14,7 +14,7 @@ func (l *Ledger) Statement() Caller {
 	now := l.survey()
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if l.said == nil || now.Hearsay != l.said.Hearsay || !slices.Equal(now.Trail, l.said.Trail) ||
+	if l.said == nil || now.Hearsay != l.said.Hearsay || now.Drained != l.said.Drained || !slices.Equal(now.Trail, l.said.Trail) ||
 		!slices.Equal(now.Uses, l.said.Uses) || !slices.Equal(now.Released, l.said.Released) {
 		l.version++
 		now.Version, l.said = l.version, &now
@@ -30,6 +30,7 @@ func (l *Ledger) survey() Statement {
 	c := Statement{Addr: l.config.Addr, Hearsay: l.page.Hearsay, Trail: l.trail}
 	saved, uses, doomed := l.saved, slices.Collect(maps.Keys(l.taken)), slices.Concat(slices.Collect(maps.Values(l.doomed))...)
 	l.mu.Unlock()
+	c.Drained = l.config.Drained != nil && l.config.Drained()
 	uses = append(uses, l.config.VMs()...)
 	slices.SortFunc(uses, compareDigests)
 	c.Uses = slices.Compact(uses)

@@ -83,7 +83,7 @@ func TestADownHostsDisksOutlastTheOrigin(t *testing.T) {
 		f.Forget(addr(0)) // a restarted origin's roster is empty
 		for range 2 {
 			f.restartOrigin()
-			f.watcher.Expect(addr(0))
+			f.watcher.Expect(addr(0), false)
 			f.expect("disks", f.disks(), "[kept host0:7401 true live host0:7401 true]")
 		}
 	})

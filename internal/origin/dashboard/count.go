@@ -20,7 +20,6 @@ func (w *Watcher) count(h *host, report originapi.Report, at time.Time) {
 				vm.restarted()
 			}
 		}
-		h.Paused = time.Time{}
 	}
 	first, older := h.Reported.IsZero(), report.Started.Before(w.started)
 	if first && older {
@@ -42,7 +41,7 @@ func (w *Watcher) count(h *host, report originapi.Report, at time.Time) {
 		h.SlowRead = time.Now()
 	}
 	if report.Pause.To.After(h.Report.Pause.To) {
-		h.Paused = time.Now()
+		h.Paused, h.PausedFor = time.Now(), report.Pause.Length()
 	}
 	if news.Reads.Failed+news.FailedWrites > 0 {
 		h.Failed, h.Failure = time.Now(), failureIn(report)

@@ -248,6 +248,17 @@ func TestAVMIsOneAcrossItsNodesRestarts(t *testing.T) {
 	})
 }
 
+func TestAPauseStaysVisibleThroughTheNodesRestart(t *testing.T) {
+	watching(t, 1, func(f *fixture) {
+		f.report(0, originapi.Report{Pause: health.Pause{From: time.Unix(0, 0), To: time.Unix(4, 0)}})
+		f.report(0, originapi.Report{Started: time.Now()})
+		f.expectStates(Slow)
+		f.expect("it gives the length", strings.Contains(f.view().Hosts[0].Why, "paused for 4 s"), true)
+		time.Sleep(health.Memory)
+		f.expectStates(Up)
+	})
+}
+
 func TestTroubleMarksAVMAndItsHost(t *testing.T) {
 	for _, c := range []struct {
 		report       originapi.Report

@@ -177,8 +177,8 @@ func TestTheFirstReleasesMemosAreRead(t *testing.T) {
 		must.Pass(t, json.Unmarshal([]byte(`[{"addr":"a:1","rack":"r1"},{"addr":"b:1","rack":"r2","drain":"drained"},{"addr":"forgotten:1"}]`), &memos))
 		f.watcher = New(f)
 		f.watcher.Recall(memos)
-		f.watcher.Expect("a:1")
-		f.watcher.Expect("b:1")
+		f.watcher.Expect("a:1", false)
+		f.watcher.Expect("b:1", false)
 		f.expect("hosts", f.view().Hosts, "[{a:1  r1 missing not checked in for 0s 0} {b:1  r2 drained  0}]")
 	})
 }

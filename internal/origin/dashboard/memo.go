@@ -25,10 +25,11 @@ type Memo struct {
 
 // Incidents says when a host last reported each kind of passing trouble.
 type Incidents struct {
-	SlowRead time.Time `json:"slow_read,omitzero"`
-	Paused   time.Time `json:"paused,omitzero"`
-	Failed   time.Time `json:"failed,omitzero"` // a read or a write
-	Failure  string    `json:"failure,omitempty"`
+	SlowRead  time.Time     `json:"slow_read,omitzero"`
+	Paused    time.Time     `json:"paused,omitzero"`
+	PausedFor time.Duration `json:"paused_for,omitempty"`
+	Failed    time.Time     `json:"failed,omitzero"` // a read or a write
+	Failure   string        `json:"failure,omitempty"`
 }
 
 // MemoVM is a VM, with what the watcher needs to go on counting it.
@@ -79,11 +80,14 @@ func (w *Watcher) Recall(memos []Memo) {
 }
 
 // Expect lists a host as down, unless it has checked in.
-func (w *Watcher) Expect(addr string) {
+func (w *Watcher) Expect(addr string, drained bool) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if addr != "" && w.hosts[addr] == nil {
-		w.add(addr)
+		h := w.add(addr)
+		if drained {
+			h.Drain = grid.Drained
+		}
 	}
 }
 

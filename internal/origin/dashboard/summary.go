@@ -149,7 +149,7 @@ func (h *host) state(suspectedBy, witnesses int) (State, string) {
 	case waiting > originapi.SlowRead:
 		return Slow, fmt.Sprintf("a read has waited for %s, on %s", Span(waiting), cmp.Or(strings.Join(h.Report.Awaited, " and "), "its disk, or no source can be reached"))
 	case time.Since(h.Paused) < health.Memory:
-		return Slow, fmt.Sprintf("its node was paused for %.0f s, %v ago", h.Report.Pause.Length().Seconds(), ago(h.Paused))
+		return Slow, fmt.Sprintf("its node was paused for %.0f s, %v ago", h.PausedFor.Seconds(), ago(h.Paused))
 	case suspectedBy >= witnesses:
 		return Slow, fmt.Sprintf("suspected by %d of its neighbours", suspectedBy)
 	case time.Since(h.SlowRead) < health.Memory:

@@ -16,6 +16,7 @@ import (
 // The paths that operators' commands use. Those that take an Order name its content.
 const (
 	PathRun     = "/run"     // -> a word that is new for each process
+	PathRules   = "/rules"   // -> catalog.Rules
 	PathList    = "/list"    // ListQuery -> catalog.Inventory
 	PathLookUp  = "/lookup"  // a name or a tag -> store.Record
 	PathWho     = "/who"     // a host's address or ID -> []KnownHost
@@ -58,6 +59,9 @@ func (c *Client) Tag(ctx context.Context, t catalog.Tagging, least int) (catalog
 // It removes nothing unless all origins answer and each name is, or was, an image's.
 func (c *Client) Remove(ctx context.Context, names []string) ([]catalog.Listing, error) {
 	q, err := c.convene(ctx, 0)
+	if err == nil {
+		err = q.checkRules(ctx)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -95,6 +99,9 @@ func (c *Client) Collect(ctx context.Context, r Retention) (Collected, error) {
 func (c *Client) CollectAloud(ctx context.Context, r Retention, waiting func(why error)) (Collected, error) {
 	result := Collected{Retired: catalog.Retired{Removed: []string{}, InUse: []string{}, Tagged: []string{}}}
 	q, err := c.convene(ctx, 0)
+	if err == nil && r.KeepLast > 0 && !r.DryRun {
+		err = q.checkRules(ctx)
+	}
 	if err == nil && r.KeepLast > 0 { // a name is removed for good, so no origin may be about to refuse
 		_, err = c.collectEach(ctx, Order[Collection]{q.Quorum, Collection{DryRun: true, Strict: true}}, waiting)
 	}

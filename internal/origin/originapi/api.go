@@ -18,6 +18,9 @@ const Version = "2"
 // HeaderVersion is in every request.
 const HeaderVersion = "Swarmboot-Version"
 
+// Optional is in the query of each request of a command that can do without the origin. One whose disk hangs then fails it.
+const Optional = "optional"
+
 // Limits of the API.
 const (
 	MaxOrigins = 16

@@ -39,6 +39,7 @@ type Client struct {
 	origins   []string // sorted, so that all hosts prefer the same one
 	ring      *keys.Ring
 	transport *http.Transport
+	optional  bool // see Optional
 
 	ledger *catalog.Ledger // nil unless the client is a host's
 	absent sync.Map        // the error of each origin whose last check-in failed, or that a command did without
@@ -146,6 +147,9 @@ func (c *Client) post(ctx context.Context, origin, path string, body io.Reader) 
 		return nil, err
 	}
 	request.Header.Set(HeaderVersion, Version)
+	if c.optional {
+		request.URL.RawQuery = strings.TrimPrefix(request.URL.RawQuery+"&"+Optional, "&")
+	}
 	response, err := c.transport.RoundTrip(request)
 	if err != nil {
 		return nil, c.unreachable(origin, err)

@@ -57,7 +57,11 @@ type quorum struct {
 
 // convene finds the origins that answer, and fails if they are fewer than least. With 0 it needs all.
 func (c *Client) convene(ctx context.Context, least int) (quorum, error) {
-	outcomes, err := gather(ctx, c, PathRun, nil, cmp.Or(least, len(c.origins)), func(string) grace { return grace{Duration: quorumGrace} })
+	path := PathRun
+	if least > 0 {
+		path += "?" + Optional
+	}
+	outcomes, err := gather(ctx, c, path, nil, cmp.Or(least, len(c.origins)), func(string) grace { return grace{Duration: quorumGrace} })
 	runs := map[string]string{}
 	for _, o := range outcomes {
 		err = errors.Join(err, o.err)
@@ -71,6 +75,7 @@ func (c *Client) convene(ctx context.Context, least int) (quorum, error) {
 		return quorum{}, fmt.Errorf("%d origins are needed, and only %d are named", least, len(runs))
 	}
 	q := quorum{c.only(runs), catalog.Quorum{Runs: map[string]string{}, Min: least}}
+	q.optional = least > 0
 	for _, origin := range c.origins {
 		q.Runs[origin] = runs[origin]
 		if runs[origin] == "" {
@@ -98,7 +103,7 @@ func (c *Client) convene(ctx context.Context, least int) (quorum, error) {
 // only returns a view of a client that has some of its origins. It needs no Close.
 func (c *Client) only(origins map[string]string) *Client {
 	some := slices.DeleteFunc(c.Origins(), func(origin string) bool { return origins[origin] == "" })
-	return &Client{origins: some, ring: c.ring, transport: c.transport, life: c.life}
+	return &Client{origins: some, ring: c.ring, transport: c.transport, optional: c.optional, life: c.life}
 }
 
 // without returns the quorum of a command that treats some origins as silent.
@@ -109,6 +114,20 @@ func (q quorum) without(origins map[string]bool) quorum {
 	}
 	q.Client, q.Runs = q.only(runs), runs
 	return q
+}
+
+// checkRules fails if an origin would remove images by an earlier release's rules. Such a one does not ask the others for theirs.
+func (q quorum) checkRules(ctx context.Context) error {
+	kept, err := askEach[int](ctx, q.Client, PathRules, nil)
+	if err != nil && !errors.Is(err, ErrRefused) {
+		return err
+	}
+	for _, origin := range q.origins {
+		if kept[origin] < catalog.Rules {
+			return catalog.Outdated(origin, "remove images")
+		}
+	}
+	return nil
 }
 
 var errUnanswered = errors.New("the change may have been made, and the same command finishes it")

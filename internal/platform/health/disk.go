@@ -1,6 +1,7 @@
 package health
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -53,10 +54,21 @@ func (d *Disk) Run(ctx context.Context) {
 func (d *Disk) State() (free int64, problem error) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
+	return d.free, cmp.Or(d.hung(), d.problem)
+}
+
+// Hung fails while a probe is overdue.
+func (d *Disk) Hung() error {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return d.hung()
+}
+
+func (d *Disk) hung() error {
 	if !d.began.IsZero() && time.Since(d.began) > probePatience {
-		return d.free, fmt.Errorf("the disk of %s does not answer", d.Dir)
+		return fmt.Errorf("the disk of %s does not answer", d.Dir)
 	}
-	return d.free, d.problem
+	return nil
 }
 
 func (d *Disk) probe() {
