@@ -4,6 +4,9 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
 	"slices"
 
 	"github.com/dustin/go-humanize/english"
@@ -34,6 +37,7 @@ func (c *verifyCommand) Run(e *env) error {
 	if err := store.CheckExists(vfs.OS, c.Store); err != nil {
 		return err
 	}
+	uncacheRecords(c.Store)
 	st, err := store.Open(vfs.OS, c.Store)
 	if err != nil {
 		return err
@@ -45,7 +49,7 @@ func (c *verifyCommand) Run(e *env) error {
 	}
 	named, doubtful, failures := catalog.Saved{FS: vfs.OS, Dir: c.Store}.Check()
 	if failures != nil {
-		failures = fmt.Errorf("the store's catalogue needs another origin's, or a backup: %w", failures)
+		failures = fmt.Errorf("the store's catalogue needs `swarmboot images --check` while its origin still runs, or another origin's, or a backup: %w", failures)
 	}
 	for _, record := range named {
 		if _, err := st.Image(record.Name); errors.Is(err, store.ErrNotFound) {
@@ -82,6 +86,16 @@ func (c *verifyCommand) Run(e *env) error {
 		}
 		fmt.Fprintf(w, "checked %s: %d damaged\n", english.Plural(result.Images, "image", ""), len(found))
 	}))
+}
+
+// uncacheRecords makes the catalogue's files and the images' records be read as the next boot would read them.
+func uncacheRecords(dir string) {
+	for _, pattern := range []string{"*.json", "images/*.json"} {
+		files, _ := fs.Glob(os.DirFS(dir), pattern) // the pattern is well formed
+		for _, file := range files {
+			vfs.Uncache(filepath.Join(dir, file))
+		}
+	}
 }
 
 // findDamage reads all that a store must keep. A gc may free an image meanwhile, so it asks again before it reports a removed one.

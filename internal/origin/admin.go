@@ -65,6 +65,15 @@ func (o *Origin) meet(ctx context.Context, q catalog.Quorum, _ struct{}) (int, e
 	return o.catalog.Origins(), err
 }
 
+// freeing marks the orders that lead to room on a full disk.
+func freeing[T, Reply any](o *Origin, f func(context.Context, catalog.Quorum, T) (Reply, error)) handler {
+	h := obey(f)
+	return func(w http.ResponseWriter, r *http.Request) error {
+		defer o.catalog.Freeing()()
+		return h(w, r)
+	}
+}
+
 // A binding is the catalogue's Bind or Begin.
 type binding = func(context.Context, catalog.Quorum, store.Record) (store.Record, error)
 
@@ -178,6 +187,9 @@ func (o *Origin) shelve(record store.Record) error {
 func (o *Origin) tag(ctx context.Context, q catalog.Quorum, t catalog.Tagging) (catalog.Tagged, error) {
 	if err := o.awaitFarm(ctx); err != nil {
 		return catalog.Tagged{}, err
+	}
+	if t.Image.Name == "" { // a tag keeps its image from rm
+		defer o.catalog.Freeing()()
 	}
 	o.notice(t.Image.Name)
 	defer o.claim(ctx, t.Tag)()

@@ -199,6 +199,9 @@ func (o *Origin) list(r *http.Request, query originapi.ListQuery) (catalog.Inven
 	inventory := o.catalog.Inventory()
 	o.census.correct(inventory.Images)
 	o.census.correct(inventory.Removed)
-	inventory.CaughtUp, inventory.Unaware = query.CatchUp, o.visits.namingFewerThan(inventory.Origins)
+	if query.CatchUp {
+		inventory.CaughtUp = true
+		inventory.Visitors, inventory.Unaware = o.visits.addresses(o.catalog.Others())
+	}
 	return inventory, err
 }

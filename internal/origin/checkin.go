@@ -26,7 +26,7 @@ func (o *Origin) checkIn(w http.ResponseWriter, r *http.Request) error {
 	if err := errors.Join(checkHost(hello.Self.Addr, hello.Self.Rack, hello.Run), checkCaller(hello.Caller)); err != nil {
 		return err
 	}
-	if err := o.catalog.Greet(hello.Caller, hello.Origins); err != nil {
+	if err := o.catalog.Greet(hello.Caller, len(hello.Origins)); err != nil {
 		return err
 	}
 	if err := o.catalog.Admit(hello.Caller); err != nil {

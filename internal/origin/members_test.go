@@ -180,3 +180,14 @@ func TestTagsAreAttachedWhileAnOriginIsAdded(t *testing.T) {
 	r.publish("next", randomImage(1, 4096))
 	eventually(t, "the new origin has every image", func() bool { return added.has("rc") && added.has("next") })
 }
+
+func TestAHostThatNamesARetiredOriginInPlaceOfAMemberFailsTheCheck(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 2)
+	r.publish("rc", tinyImage)
+	r.joined(0, r.origins[0], &site{addr: "127.0.0.1:1"})
+	all := must.Get(r.client(keys.Publisher).Survey(t.Context(), originapi.ListQuery{CatchUp: true}))
+	if err := all.Replaceable(); err == nil || !strings.Contains(err.Error(), "would not call every origin") {
+		t.Errorf("the check gave %v", err)
+	}
+}

@@ -1,6 +1,7 @@
 package origin
 
 import (
+	"slices"
 	"sync"
 
 	"swarmboot/internal/origin/catalog"
@@ -94,14 +95,16 @@ func (all *visits) clashes() map[string]bool {
 	return shared
 }
 
-// namingFewerThan lists the addresses of the hosts whose --origins has fewer than some number.
-func (all *visits) namingFewerThan(origins int) (addresses []string) {
+// addresses lists the hosts' addresses, sorted, and apart those whose --origins lacks one of some members.
+func (all *visits) addresses(members []string) (visitors, unaware []string) {
 	all.mu.Lock()
 	defer all.mu.Unlock()
 	for v := range all.open {
-		if v.Origins > 0 && v.Origins < origins {
-			addresses = append(addresses, v.Self.Addr)
+		visitors = append(visitors, v.Self.Addr)
+		if len(v.Origins) > 0 && slices.ContainsFunc(members, func(addr string) bool { return !slices.Contains(v.Origins, addr) }) {
+			unaware = append(unaware, v.Self.Addr)
 		}
 	}
-	return addresses
+	slices.Sort(visitors)
+	return visitors, unaware
 }

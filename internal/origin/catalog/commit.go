@@ -9,6 +9,7 @@ import (
 	"slices"
 
 	"swarmboot/internal/platform/statefile"
+	"swarmboot/internal/platform/vfs"
 )
 
 // ErrUnfit means that an origin's disk takes no change, and has not taken this one. Another origin's may.
@@ -21,6 +22,13 @@ var ErrUnsynced = errors.New("the change may still take effect if the origin res
 type saveError struct{ error }
 
 func (e saveError) Unwrap() error { return e.error }
+
+// Freeing lets changes spend the whole of the stores' reserves until done, here and on the origins that this one calls.
+// A command that makes room needs that also for the changes which a full disk has missed.
+func (r *Replica) Freeing() (done func()) {
+	r.freeing.Add(1)
+	return func() { r.freeing.Add(-1) }
+}
 
 // commit merges facts. Names, tags and members are on disk before anyone sees them; hosts wait for SaveHosts.
 // The one write of the catalogue's file is the whole change.
@@ -37,9 +45,13 @@ func (r *Replica) commit(f Facts) error {
 	if news.size() == 0 {
 		return nil
 	}
-	if err := r.Shelf.WithRoom(func() error { return r.saveMain(news) }); err != nil {
+	withRoom, renames := r.Shelf.WithSpareRoom, r.mainRenames
+	if r.freeing.Load() > 0 {
+		withRoom = r.Shelf.WithRoom
+	}
+	if err := withRoom(func() error { return r.saveMain(news) }); err != nil {
 		outcome := ErrUnfit
-		if r.fileHas(news) {
+		if r.mainRenames > renames && r.fileHas(news) {
 			r.unsaved = true
 			if r.saveMain(Facts{}) != nil {
 				outcome = ErrUnsynced
@@ -77,9 +89,20 @@ func (r *Replica) saveMain(news Facts) error {
 	r.mu.RLock()
 	all := Facts{Farm: r.farm.join(news.Farm), Names: r.names.with(news.Names), Tags: r.tags.with(news.Tags), Members: r.members.with(news.Members)}
 	r.mu.RUnlock()
-	err := r.write(mainFile, all)
+	err := r.writeOn(renameCounter{r.FS, &r.mainRenames}, mainFile, all)
 	r.unsaved = r.unsaved && err != nil
 	return err
+}
+
+// renameCounter tells a write that failed early from one that may have replaced the file, even if the disk can no longer be read.
+type renameCounter struct {
+	vfs.FS
+	tried *int
+}
+
+func (c renameCounter) Rename(from, to string) error {
+	*c.tried++
+	return c.FS.Rename(from, to)
 }
 
 // fileHas reports whether a write that failed may have replaced the file all the same.
@@ -150,12 +173,14 @@ func (r *Replica) withoutTombstone(tombstones []string) []string {
 }
 
 // write replaces one of the replica's files. A group that may publish into the store must be able to read them.
-func (r *Replica) write(file string, value any) error {
+func (r *Replica) write(file string, value any) error { return r.writeOn(r.FS, file, value) }
+
+func (r *Replica) writeOn(disk vfs.FS, file string, value any) error {
 	path := filepath.Join(r.Dir, file)
 	_ = r.FS.Remove(path + ".partial") // one that `cp -al` caught is another store's file
 	mode := fs.FileMode(0o640)
 	if folder, err := r.FS.Stat(r.Dir); err == nil && folder.Mode()&0o007 == 0 { // it keeps others out, and its group may not be this process's
 		mode = 0o644
 	}
-	return statefile.WriteWithMode(r.FS, path, fileVersion, value, mode)
+	return statefile.WriteWithMode(disk, path, fileVersion, value, mode)
 }

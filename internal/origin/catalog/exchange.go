@@ -22,13 +22,14 @@ type Exchange struct {
 	Change uint64 `json:"change"`
 	From   string `json:"from,omitempty"` // in a request: the caller's run
 	// Gone has the origins that were forgotten while the sender, or one that told it, was running.
-	Gone map[string]Member `json:"gone,omitempty"`
+	Gone    map[string]Member `json:"gone,omitempty"`
+	Rules   int               `json:"rules,omitempty"`
+	Freeing bool              `json:"freeing,omitempty"` // in a request: see Replica.Freeing
 	// A reply also says:
 	Stranger bool   `json:"stranger,omitempty"` // the caller may be a forgotten origin, which commands do not wait for
 	Deciding bool   `json:"deciding,omitempty"`
 	Damage   string `json:"damage,omitempty"`
 	Peerless bool   `json:"peerless,omitempty"` // it has no Peers
-	Rules    int    `json:"rules,omitempty"`
 	// Count is how many names it has, removed ones too, and Opened how many it started with.
 	Count  int `json:"count,omitempty"`
 	Opened int `json:"opened,omitempty"`
@@ -50,10 +51,20 @@ func (r *Replica) since(change uint64) Exchange {
 		Facts: Facts{r.farm, r.names.since(change), r.tags.since(change), r.members.since(change), r.hosts.since(change)}}
 }
 
+// withhold leaves out the unfinished commits for an origin with older rules, which would offer them. It reports whether there were any.
+func (f Facts) withhold(rules int) bool {
+	before := len(f.Names)
+	maps.DeleteFunc(f.Names, func(_ string, name Name) bool { return name.Unfinished && rules < Rules })
+	return len(f.Names) < before
+}
+
 // Serve takes in another origin's changes, and returns those that it lacks.
 func (r *Replica) Serve(request Exchange) (Exchange, error) {
 	if r.replaced(request.From) {
 		return Exchange{}, retry.Later(errors.New("another process has answered at the caller's address since"))
+	}
+	if request.Freeing || request.Rules < Rules { // an earlier release does not say
+		defer r.Freeing()()
 	}
 	if err := r.takeIn(request.Facts); err != nil {
 		return Exchange{}, err
@@ -75,6 +86,7 @@ func (r *Replica) Serve(request Exchange) (Exchange, error) {
 	deciding := r.deciding.Load() // read first: a decision that has ended by then is among the facts
 	reply := r.since(request.Change)
 	reply.Stranger, reply.Deciding, reply.Damage, reply.Rules = stranger, deciding, r.damage(), Rules
+	reply.withhold(request.Rules)
 	reply.Peerless = len(r.Peers) == 0
 	return reply, nil
 }
@@ -129,7 +141,9 @@ func (r *Replica) Sync(ctx context.Context, addr string) (_ Exchange, err error)
 	}()
 	for range 3 {
 		own, before := r.since(p.sent), r.peerAt(addr).run
-		reply, err := r.Call(ctx, addr, Exchange{Facts: own.Facts, Run: p.run, Change: p.got, From: r.Run, Gone: own.Gone})
+		withheld := own.withhold(p.rules)
+		reply, err := r.Call(ctx, addr, Exchange{Facts: own.Facts, Run: p.run, Change: p.got, From: r.Run, Gone: own.Gone,
+			Rules: Rules, Freeing: r.freeing.Load() > 0})
 		if now := r.peerAt(addr); err == nil && now.run != before && now.run != reply.Run { // a late word from a run that is replaced
 			p = now
 			continue
@@ -142,6 +156,7 @@ func (r *Replica) Sync(ctx context.Context, addr string) (_ Exchange, err error)
 		r.vouch(reply.Gone)
 		r.noteReply(addr, reply)
 		whole := reply.Run == p.run || p.sent == 0 // a new run may have an old disk, and is told everything
+		whole = whole && (!withheld || reply.Rules < Rules)
 		p = (peer{run: reply.Run, got: reply.Change, shuns: reply.Stranger, rules: reply.Rules})
 		if whole {
 			p.sent, reply.Facts = own.Change, Facts{}

@@ -21,8 +21,10 @@ type Inventory struct {
 	// Removed are the removed images whose data it holds, and Spared names those that gc would not free.
 	Removed []Listing `json:"removed,omitempty"`
 	Spared  []string  `json:"spared,omitempty"`
-	// Unaware lists the hosts that are up, and name fewer origins than the farm has.
-	Unaware []string `json:"unaware,omitempty"`
+	// Visitors lists the hosts that are checked in, and Unaware those of them whose --origins lacks a member's address.
+	// Such a host may know that member by another.
+	Visitors []string `json:"visitors,omitempty"`
+	Unaware  []string `json:"unaware,omitempty"`
 	// CaughtUp means that CatchUp has just succeeded.
 	CaughtUp bool `json:"caught_up,omitempty"`
 }
@@ -158,6 +160,16 @@ func union(a, b []string) []string {
 	return append(a, slices.DeleteFunc(slices.Clone(b), func(item string) bool { return slices.Contains(a, item) })...)
 }
 
+// visitsAll reports whether a host is checked in with every origin.
+func (all Overview) visitsAll(host string) bool {
+	for _, inventory := range all.inventories {
+		if !listed(inventory.Visitors, host) {
+			return false
+		}
+	}
+	return true
+}
+
 // Replaceable fails unless any one origin's disk could be lost with no harm: each has caught up, and lists all that gc would keep.
 func (all Overview) Replaceable() error {
 	if all.Origins < 2 {
@@ -169,7 +181,7 @@ func (all Overview) Replaceable() error {
 	var reasons []error
 	var unaware []string
 	for _, origin := range sortedKeys(all.inventories) {
-		unaware = union(unaware, all.inventories[origin].Unaware)
+		unaware = union(unaware, slices.DeleteFunc(slices.Clone(all.inventories[origin].Unaware), all.visitsAll))
 		var lacks []string
 		for _, image := range all.Images {
 			if !slices.Contains(image.Origins, origin) {

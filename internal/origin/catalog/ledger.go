@@ -56,7 +56,7 @@ type Page struct {
 	Start    uint64         `json:"start"`
 	Formerly string         `json:"formerly,omitempty"` // the address by which the first release knew the host
 	Known    []store.Record `json:"known,omitempty"`    // what origins have let this ID attach, the latest first
-	Earlier  []store.Record `json:"earlier,omitempty"`  // what was Known in other farms, or under a shared ID
+	Earlier  []store.Record `json:"earlier,omitempty"`  // what was Known in other farms or under a shared ID, or until no origin had it
 	Removed  []string       `json:"removed,omitempty"`  // sorted; never attached again, whatever an origin says
 	Hearsay
 }
@@ -203,8 +203,13 @@ func (l *Ledger) Renew(shared string) {
 
 // shelveKnown ends attaches from memory, which origins no longer cover, and keeps the names to their bytes. The caller holds mu.
 func (l *Ledger) shelveKnown() {
-	earlier := slices.Concat(l.page.Known, l.page.Earlier)
-	l.page.Earlier, l.page.Known = earlier[:min(len(earlier), maxKnown)], nil
+	l.shelve(l.page.Known...)
+	l.page.Known = nil
+}
+
+func (l *Ledger) shelve(records ...store.Record) {
+	earlier := slices.Concat(records, l.page.Earlier)
+	l.page.Earlier = earlier[:min(len(earlier), maxKnown)]
 }
 
 func (l *Ledger) renew() {
@@ -310,11 +315,14 @@ func (l *Ledger) witness(news Hearsay) {
 	}
 }
 
-// Unknow drops a name that no origin has, or the next outage would bring it back.
+// Unknow drops a name that no origin has, or the next outage would bring it back. The name keeps its bytes on this host.
 func (l *Ledger) Unknow(name string) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.page.Known, l.unsaved = without(l.page.Known, name), true
+	if record, err := l.recall(name); err == nil {
+		l.shelve(record)
+		l.page.Known, l.unsaved = without(l.page.Known, name), true
+	}
 }
 
 func without(records []store.Record, name string) []store.Record {

@@ -88,3 +88,16 @@ func TestAHostThatTakesANewIDKeepsItsNamesToTheirBytes(t *testing.T) {
 		t.Error("it took other bytes under the name")
 	}
 }
+
+func TestANameThatNoOriginHasKeepsItsBytesOnAHostThatUsedIt(t *testing.T) {
+	l, used := ledgerOn(crashfs.New(1), "h:1"), store.Record{Name: "rc", Digest: piece.Name{1}}
+	must.Do(l.Take(used))
+	l.Unknow("rc")
+	if _, err := l.Recall("rc"); err == nil {
+		t.Error("it would attach the name from memory")
+	}
+	if l.Take(store.Record{Name: "rc", Digest: piece.Name{2}}) == nil {
+		t.Error("it took other bytes under the name")
+	}
+	must.Pass(t, l.Take(used))
+}

@@ -40,8 +40,9 @@ type Config struct {
 // Replica is one origin's catalogue.
 type Replica struct {
 	Config
-	deciding atomic.Bool // see decide
-	opened   int         // how many names it started with
+	deciding atomic.Bool  // see decide
+	freeing  atomic.Int32 // see Freeing
+	opened   int          // how many names it started with
 
 	// Each is held through a write of its file, and taken before mu.
 	savingContacts, savingMain, savingHosts, savingReleases sync.Mutex
@@ -50,6 +51,7 @@ type Replica struct {
 	copiedFarm Farm // under savingMain: as in its own file
 
 	unsaved         bool     // under savingMain: the main file differs from the catalogue
+	mainRenames     int      // under savingMain: see renameCounter
 	unburied        []string // under savingMain: removed names that may have no tombstone
 	releasesUnsaved atomic.Bool
 

@@ -69,7 +69,7 @@ type Hello struct {
 	Self    grid.Member    `json:"self"`
 	Run     string         `json:"run"` // new for each process
 	Caller  catalog.Caller `json:"caller"`
-	Origins int            `json:"origins,omitempty"` // how many it names; an earlier release does not say
+	Origins []string       `json:"calls,omitempty"` // those that it names; an earlier release does not say
 	// Former, Formerly and Knows are from its ledger: catalog.Page's fields of those names, and the names of its Known.
 	Former   catalog.Former `json:"former,omitzero"`
 	Formerly string         `json:"formerly,omitempty"`

@@ -136,7 +136,7 @@ func (f *following) checkIn(ctx context.Context, origin string, told *receipts, 
 	if err := ledger.ReadyToSpeak(); err != nil {
 		return err
 	}
-	hello := Hello{Self: f.Self, Run: f.run, Caller: ledger.Statement(), Origins: len(f.client.origins),
+	hello := Hello{Self: f.Self, Run: f.run, Caller: ledger.Statement(), Origins: f.client.origins,
 		Former: ledger.Page().Former, Formerly: ledger.Page().Formerly, AnswersRoll: true}
 	if f.Report != nil {
 		hello.Self.Drain = f.Report().Drain

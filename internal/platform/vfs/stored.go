@@ -40,3 +40,11 @@ func (f *osFile) Stored(off, length int64) bool {
 	_, err = io.CopyBuffer(after, io.NewSectionReader(f, start, end-start), inMemory)
 	return err == nil && after.Sum32() == before.Sum32()
 }
+
+// Uncache has the next read of a synced file come from the device, as far as the kernel allows.
+func Uncache(path string) {
+	if file, err := os.OpenFile(path, os.O_RDONLY|unix.O_NONBLOCK, 0); err == nil {
+		_ = unix.Fadvise(int(file.Fd()), 0, 0, unix.FADV_DONTNEED)
+		file.Close()
+	}
+}
