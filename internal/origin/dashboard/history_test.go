@@ -115,7 +115,7 @@ func TestBootsOutlastANodeAndAnOriginThatGoDownTogether(t *testing.T) {
 		booted := originapi.VM{Name: "booted", Attached: f.started, Boot: 2 * time.Second}
 		f.report(0, originapi.Report{VMs: []originapi.VM{booted, booting}})
 		f.restartOrigin()
-		f.watcher.Expect(addr(0))
+		f.watcher.Expect(addr(0), false)
 		disks := f.watcher.disks("")
 		f.expect("while the host is down", []string{disks[0].State(), disks[1].State()}, "[booted in 2s booting]")
 		f.report(0, originapi.Report{Started: time.Now(), VMs: []originapi.VM{booted, {Name: "booting", Attached: f.started}}})
@@ -155,7 +155,7 @@ func TestADownHostsDisksComeFromTheOriginThatHeardOfItLast(t *testing.T) {
 			down := &fixture{Roster: roster.New(), t: t, watcher: f.watcher}
 			defer down.Close()
 			down.restartOrigin()
-			down.watcher.Expect(addr(0))
+			down.watcher.Expect(addr(0), false)
 			return down.watcher.View(originapi.WatchQuery{Disks: true})
 		}
 		empty := restartedView()
