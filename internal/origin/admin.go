@@ -106,6 +106,9 @@ func (o *Origin) bind(ctx context.Context, q catalog.Quorum, record store.Record
 	if err := o.awaitFarm(ctx); err != nil {
 		return record, err
 	}
+	if unpin, err := o.store.Pin(ctx); err == nil { // the publisher's lease ends if it dies, and the name may still be bound
+		defer unpin()
+	}
 	o.notice(record.Name)
 	if _, err := o.catalog.Image(record.Name); errors.Is(err, store.ErrNotFound) {
 		if _, unknown := o.store.ByDigest(record.Parent); unknown != nil {

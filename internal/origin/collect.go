@@ -85,7 +85,7 @@ func (o *Origin) plan(ctx context.Context, q catalog.Quorum, c originapi.Collect
 			continue
 		}
 		plan.Free = append(plan.Free, released...)
-		plan.Named = o.catalog.Unrecorded()
+		plan.Named = o.catalog.Unrecorded
 		up, expected, firm := o.visits.up(), map[string]bool{}, map[string]bool{}
 		for i, spare := range spares {
 			spares[i].Up = up[spare.ID]

@@ -8,8 +8,11 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"swarmboot/internal/image/piece"
 	"swarmboot/internal/image/store"
+	"swarmboot/internal/origin/catalog"
 	"swarmboot/internal/origin/originapi"
 	"swarmboot/internal/platform/keys"
 	"swarmboot/internal/platform/vfs"
@@ -65,5 +68,27 @@ func TestACopyWaitsForGC(t *testing.T) {
 	defer cancel()
 	if err := r.client(keys.Origin).CopyPieces(ctx, st, []piece.Name{record.Digest}); err == nil || st.Has(record.Digest) {
 		t.Errorf("it wrote during the gc: %v", err)
+	}
+}
+
+func TestGCKeepsANameThatWasBoundWhileItWaited(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 1)
+	s, record := r.origins[0], r.publish("old", randomImage(1, 1<<20))
+	must.Pass(t, r.remove("old"))
+	s.awaitHosts(t.Context())
+	defer s.failOn(writesRecord)()
+	endPublish := must.Get(s.store.Pin(t.Context()))
+	var collecting errgroup.Group
+	collecting.Go(func() error {
+		_, err := r.client(keys.Publisher).Collect(t.Context(), originapi.Retention{})
+		return err
+	})
+	time.Sleep(500 * time.Millisecond) // for gc to make its plan; if it is later, the test only proves less
+	record.Name = "new"
+	_, err := s.catalog.Bind(t.Context(), catalog.Quorum{Min: 1}, record)
+	endPublish()
+	if must.Pass(t, err, collecting.Wait()); !s.hasData(record) {
+		t.Error("gc freed it")
 	}
 }

@@ -219,6 +219,7 @@ func TestNoMessageHoldsALinksSecrets(t *testing.T) {
 	for _, path := range []string{withPassword, `"` + withPassword + `"`, " " + address, address + "\r",
 		" https://me:secret/x@example.com/disk.raw", "'https://secret@example.com/disk.raw'",
 		"me:secret@example.com/disk.raw", "me:secret/secret@example.com/disk.raw",
+		"https//me:secret@example.com/disk.raw", "https;//secret@example.com/disk.raw", "https/me:secret@example.com/disk.raw",
 		strings.TrimPrefix(address, "https://"), strings.Replace(address, "//", "/", 1), "http" + strings.Replace(address, "?", "%3F", 1)[5:]} {
 		_, _, err := run(t.Context(), crashfs.New(1), Config{Name: "a", Path: path})
 		if err == nil || strings.Contains(err.Error(), "secret") || retry.Worthwhile(err) {

@@ -17,7 +17,7 @@ var (
 	// login matches the start of an address that lacks its scheme, up to the end of a password that may hold anything.
 	login = regexp.MustCompile(`(?s)^[^/]*:[^/].*@`)
 	// strayLogin matches the same after a scheme that is not at the start, or that is mistyped.
-	strayLogin = regexp.MustCompile(`(?s):/.*@`)
+	strayLogin = regexp.MustCompile(`(?s)(:/|//).*@`)
 )
 
 // WithoutSecrets is an address as a message may show it.
@@ -30,7 +30,7 @@ func WithoutSecrets(address string) string {
 
 // MayBeLink reports whether text looks like an address, perhaps a mistyped one.
 func MayBeLink(text string) bool {
-	return strings.Contains(text, ":/") || strings.Contains(text, "?") || login.MatchString(text)
+	return strings.Contains(text, ":/") || strings.Contains(text, "?") || strings.Contains(text, "@") && WithoutSecrets(text) != text
 }
 
 func (in *input) openURL(ctx context.Context, c Config) error {

@@ -38,8 +38,10 @@ type Report struct {
 type Plan struct {
 	Free   []string     // removed images; a dry run takes these names as removed
 	Keep   []piece.Name // digests in use, with or without a record
-	Named  []Record     // the catalogue's images whose records are not in the store
 	DryRun bool
+	// Named lists the catalogue's images whose records are not in the store. It is called once no publish is under way, since one
+	// that Collect has waited for may have left such a name. It may be nil.
+	Named func() []Record
 	// Strict also refuses while a live image lacks a sound piece. Its elders may be all that can boot, so no name may go.
 	Strict bool
 }

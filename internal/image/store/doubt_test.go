@@ -109,7 +109,7 @@ func TestCollectRefusesWhileARemovedImagesRecordIsUnreadable(t *testing.T) {
 func TestCollectKeepsALiveImageWhoseRecordIsLost(t *testing.T) {
 	s, b := halfRemoved(t, crashfs.New(1), "store")
 	must.Pass(t, s.fs.Remove(s.recordPath("b")))
-	must.Get(s.Collect(t.Context(), Plan{Free: []string{"a"}, Named: []Record{b.Record}}))
+	must.Get(s.Collect(t.Context(), Plan{Free: []string{"a"}, Named: func() []Record { return []Record{b.Record} }}))
 	b.mustBeReadable(t, s)
 }
 

@@ -42,7 +42,11 @@ func (c *collection) mark(ctx context.Context, plan Plan) error {
 			_ = c.markImage(ctx, r.Digest, retired, false) // what damage hides goes after uploadGrace
 		}
 	}
-	for _, r := range plan.Named {
+	var named []Record
+	if plan.Named != nil {
+		named = plan.Named()
+	}
+	for _, r := range named {
 		if err := c.markImage(ctx, r.Digest, needed, false); err != nil {
 			return refusal("image "+r.Name, repairFirst, err)
 		}

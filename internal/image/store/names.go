@@ -7,6 +7,7 @@ import (
 	"os"
 	"slices"
 	"strings"
+	"sync"
 
 	"swarmboot/internal/image/piece"
 	"swarmboot/internal/platform/vfs"
@@ -130,6 +131,7 @@ func (s *Store) Remove(names ...string) error {
 	if err := s.prepare(); err != nil {
 		return err
 	}
+	others := sync.OnceValues(s.Removed)
 	for _, name := range names {
 		if err := CheckName(name); err != nil {
 			return err
@@ -137,6 +139,10 @@ func (s *Store) Remove(names ...string) error {
 		file, err := s.fs.OpenFile(s.path(removedDir, name), os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o666)
 		if err == nil {
 			err = file.Close()
+		} else if vfs.NoRoom(err) { // the reserve has few inodes to give, and a link takes none
+			if others, _ := others(); len(others) > 0 {
+				err = s.fs.Link(s.path(removedDir, others[0]), s.path(removedDir, name))
+			}
 		}
 		if err != nil && !errors.Is(err, fs.ErrExist) {
 			return err
