@@ -148,8 +148,8 @@ func (c *runCommand) report(e *env, disk nodeapi.Disk, outcome nodeapi.Outcome, 
 		tries++
 		return c.node().Detach(ctx, nodeapi.Detach{VM: disk.VM, ID: disk.ID, Outcome: outcome})
 	})
-	if outcome == nodeapi.JobFailed && (tries > 1 || errors.Is(err, nodeapi.NodeDown)) { // a client that does not reconnect fails at once
-		trouble.tell(nodeapi.Trouble{Kind: nodeapi.Stall, Message: "the node was away when the job failed"})
+	if outcome == nodeapi.JobFailed {
+		trouble.jobFailed(tries > 1 || errors.Is(err, nodeapi.NodeDown))
 	}
 	if err != nil && outcome == nodeapi.JobPassed {
 		err = errors.Join(err, c.node().NotePassed(disk.ID))

@@ -6,6 +6,7 @@ import (
 	"io"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"swarmboot/internal/node/clients"
@@ -30,6 +31,11 @@ type troubleLog struct {
 	told []nodeapi.Trouble
 	disk *nodeapi.Disk // as last seen
 	kept bool          // the job has given it up
+
+	nodeWent atomic.Bool // since the last look began
+	// unheard holds from the node's going until the guest is seen to be back.
+	unheard bool
+	guests  []clients.Client // before the node went
 }
 
 func newTroubleLog(e *env, vm string) *troubleLog {
@@ -74,16 +80,18 @@ func (l *troubleLog) watch(node nodeapi.Client, id string) (stop func()) {
 	ctx, cancel := context.WithCancel(context.Background()) // a job may go on after a signal
 	var both sync.WaitGroup
 	stalls := make(chan string, 1)
-	both.Go(func() { watchRestarts(ctx, node, l.vm, stalls) })
+	both.Go(func() { watchRestarts(ctx, node, l.vm, &l.nodeWent, stalls) })
 	both.Go(func() {
 		for missed, next := 0, time.Now().Add(lookEvery); retry.Sleep(ctx, time.Until(next)); {
 			next = time.Now().Add(lookEvery)
+			l.noteBreak()
 			look, end := context.WithDeadline(ctx, next)
 			disk, err := node.Disk(look, l.vm)
 			end()
 			if err == nil {
 				missed = 0
 				l.follow(disk, id)
+				l.noteReturn()
 			} else if ctx.Err() == nil {
 				missed++
 			}
@@ -93,7 +101,34 @@ func (l *troubleLog) watch(node nodeapi.Client, id string) (stop func()) {
 			l.tellStall(stalls)
 		}
 	})
-	return func() { cancel(); both.Wait(); l.tellStall(stalls) }
+	return func() { cancel(); both.Wait(); l.noteBreak(); l.tellStall(stalls) }
+}
+
+func (l *troubleLog) noteBreak() {
+	if !l.nodeWent.Swap(false) || l.unheard {
+		return
+	}
+	l.unheard, l.guests = true, nil
+	if l.disk != nil {
+		l.guests = l.disk.Processes
+	}
+}
+
+// noteReturn looks for a client from before the break, or for any if none was known.
+func (l *troubleLog) noteReturn() {
+	isBack := func(c clients.Client) bool {
+		return !cutOff(c) && (len(l.guests) == 0 || slices.ContainsFunc(l.guests, func(was clients.Client) bool { return was.PID == c.PID }))
+	}
+	if l.disk != nil && slices.ContainsFunc(l.disk.Processes, isBack) {
+		l.unheard = false
+	}
+}
+
+// jobFailed blames the node, if that went and the guest never came back: a client that does not reconnect fails at once.
+func (l *troubleLog) jobFailed(nodeIsAway bool) {
+	if nodeIsAway || l.unheard {
+		l.tell(nodeapi.Trouble{Kind: nodeapi.Stall, Message: "the node went down, and the job failed before its guest was back"})
+	}
 }
 
 func (l *troubleLog) tellStall(stalls <-chan string) {
@@ -105,9 +140,9 @@ func (l *troubleLog) tellStall(stalls <-chan string) {
 }
 
 // watchRestarts describes the first restart of the node that keeps a guest from its disk for over 2 s.
-func watchRestarts(ctx context.Context, node nodeapi.Client, vm string, stalls chan<- string) {
+func watchRestarts(ctx context.Context, node nodeapi.Client, vm string, went *atomic.Bool, stalls chan<- string) {
 	for ctx.Err() == nil {
-		away := time.Since(awaitRestart(ctx, node))
+		away := time.Since(awaitRestart(ctx, node, went))
 		if away <= firstReconnect || !retry.Sleep(ctx, originapi.SlowRead-away) {
 			continue
 		}
@@ -122,11 +157,14 @@ func watchRestarts(ctx context.Context, node nodeapi.Client, vm string, stalls c
 func cutOff(c clients.Client) bool { return c.Connections == 0 }
 
 // awaitRestart returns once the node has gone and come back, and says when it went. An idle connection shows that at once.
-func awaitRestart(ctx context.Context, node nodeapi.Client) (broke time.Time) {
+func awaitRestart(ctx context.Context, node nodeapi.Client, went *atomic.Bool) (broke time.Time) {
 	for ctx.Err() == nil {
 		conn, err := node.Dial(ctx)
 		switch {
 		case err != nil:
+			if broke.IsZero() && ctx.Err() == nil {
+				went.Store(true)
+			}
 			broke = cmp.Or(broke, time.Now())
 		case !broke.IsZero():
 			conn.Close()

@@ -112,6 +112,19 @@ func TestAJobThatFailsWhileItsNodeIsAwayHearsOfThat(t *testing.T) {
 	}
 }
 
+func TestAJobThatFailsAfterItsClientWasCutOffHearsOfThat(t *testing.T) {
+	t.Parallel()
+	o, j, logged := startLoggedJob(t, "")
+	client := dial(t, j.uri)
+	must.Pass(t, o.Hosts.Kill())
+	client.Close()
+	time.Sleep(500 * time.Millisecond) // the fault's length
+	o.up()
+	if j.exit(3); !logged("kind=stall") {
+		t.Error("run told of no trouble")
+	}
+}
+
 func TestQEMUWaitsAtItsStartForARestartingNode(t *testing.T) {
 	tool(t, "qemu-system-x86_64", "--version")
 	t.Parallel()
