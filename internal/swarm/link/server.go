@@ -38,7 +38,9 @@ type Server struct {
 
 	mu       sync.Mutex // guards the rest, and each Client's part of the queue
 	queue    *sendqueue.Queue
-	checking bool // a stall check is scheduled
+	uplink   *uplink // nil unless paced
+	checking bool    // a stall check is scheduled
+	polling  bool    // so is a poll of the uplink
 }
 
 // Handler takes one link's messages, in order, and then its end. It is called by the link's reader, under none of this package's locks.
@@ -49,9 +51,13 @@ type Handler interface {
 	Closed(c *Client)
 }
 
-// NewServer returns a server with no links. See sendqueue.Queue for paced.
+// NewServer returns a server with no links. See sendqueue.Queue and uplink for paced.
 func NewServer(paced bool, store Store, courier *Courier, log *slog.Logger) *Server {
-	return &Server{store: store, courier: courier, log: log, diskReads: semaphore.NewWeighted(maxDiskReads), born: time.Now(), queue: sendqueue.New(paced)}
+	s := &Server{store: store, courier: courier, log: log, diskReads: semaphore.NewWeighted(maxDiskReads), born: time.Now(), queue: sendqueue.New(paced)}
+	if paced {
+		s.uplink = &uplink{}
+	}
+	return s
 }
 
 // Sent returns the bytes and the number of the pieces sent so far.
@@ -67,6 +73,7 @@ type Client struct {
 	addr     string
 	queue    *sendqueue.Link // guarded by server.mu
 	carried  bool            // the courier will write, so nobody is woken; guarded by server.mu
+	sender   sender          // guarded by server.mu
 	rechecks atomic.Int32    // complaints that wait for the disk
 }
 
@@ -82,11 +89,17 @@ func (s *Server) Serve(ctx context.Context, conn *tls.Conn, handler Handler) {
 	if err == nil {
 		c := &Client{server: s, ctx: ctx, addr: addr, exchange: newExchange(conn, newOutbox())}
 		c.writePieces = c.writeDue
-		s.locked(func() { c.queue = s.queue.Open(c.wake) })
+		s.locked(func() {
+			c.queue = s.queue.Open(c.wake)
+			c.sender = sender{queue: c.queue, backlog: raw.backlog, wake: c.out.wake}
+		})
 		handler.Opened(c)
 		err = c.run(func(m *wire.Message) { c.receive(m, handler) })
 		handler.Closed(c)
-		s.locked(c.queue.Close)
+		s.locked(func() {
+			c.queue.Close()
+			c.sender.endBatch()
+		})
 	}
 	if errors.Is(err, wire.ErrMalformed) || errors.As(err, new(*VersionError)) {
 		s.log.Warn("closed a link", "from", conn.RemoteAddr(), "err", err)
@@ -182,9 +195,15 @@ func (c *Client) writeDue() error {
 }
 
 func (c *Client) pop(onlyDemand bool) (sendqueue.Item, bool) {
-	c.server.mu.Lock()
-	defer c.server.mu.Unlock()
-	if urgency, ok := c.queue.Next(); !ok || onlyDemand && urgency != piece.Demand {
+	s := c.server
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	item, ok := c.queue.Next()
+	if !ok || onlyDemand && item.Urgency != piece.Demand {
+		return sendqueue.Item{}, false
+	}
+	if s.uplink != nil && !s.uplink.admits(&c.sender, item.Size(), s.now()) {
+		s.watchUplink()
 		return sendqueue.Item{}, false
 	}
 	return c.queue.Pop()
@@ -195,7 +214,8 @@ func (c *Client) endBatch() bool {
 	s := c.server
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if _, more := c.queue.Next(); more {
+	c.sender.endBatch()
+	if _, more := c.queue.Next(); more && !c.sender.held {
 		c.out.wake()
 	}
 	return c.queue.Sent(s.now())
@@ -215,6 +235,22 @@ func (s *Server) checkStalls() {
 	s.checking = false
 	s.queue.Tick(s.now())
 	s.watchStalls()
+}
+
+// watchUplink needs s.mu.
+func (s *Server) watchUplink() {
+	if !s.polling && len(s.uplink.held) > 0 {
+		s.polling = true
+		time.AfterFunc(uplinkPoll, s.pollUplink)
+	}
+}
+
+func (s *Server) pollUplink() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.polling = false
+	s.uplink.poll()
+	s.watchUplink()
 }
 
 // writePiece returns the piece's length, or 0 if there is no copy and it is refused.

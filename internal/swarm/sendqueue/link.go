@@ -37,6 +37,9 @@ type Item struct {
 	charge int    // what it takes of the window
 }
 
+// Size is the piece's stored length, or a guess at it.
+func (i Item) Size() int { return cmp.Or(int(i.Ref.Size), typicalSize) }
+
 // Link is one caller's part of the queue.
 type Link struct {
 	queue   *Queue
@@ -159,12 +162,12 @@ func take(items *[]Item, name piece.Name) (Item, bool) {
 	return Item{}, false
 }
 
-// Next returns the urgency of the piece that Pop would return.
-func (l *Link) Next() (piece.Urgency, bool) {
+// Next returns the piece that Pop would return.
+func (l *Link) Next() (Item, bool) {
 	if line := l.nextLine(); line != nil {
-		return (*line)[0].Urgency, true
+		return (*line)[0], true
 	}
-	return 0, false
+	return Item{}, false
 }
 
 // nextLine returns the list whose first piece is due, if there is one.
@@ -272,7 +275,7 @@ func (l *Link) grant(urgency piece.Urgency, bytes int) {
 
 // admit charges a piece to the window.
 func (l *Link) admit(item *Item) {
-	item.charge = cmp.Or(int(item.Ref.Size), typicalSize)
+	item.charge = item.Size()
 	l.charge(item.charge)
 	if !l.owing {
 		l.owing, l.queue.owing = true, append(l.queue.owing, l)

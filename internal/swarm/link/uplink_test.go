@@ -1,0 +1,97 @@
+package link
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"swarmboot/internal/image/piece"
+	"swarmboot/internal/swarm/sendqueue"
+)
+
+const testPiece = 64 << 10
+
+// card is a network card in front of an uplink, which sends so many bytes between two polls.
+type card struct {
+	uplink
+	now     time.Duration
+	perPoll int
+	waiting []*int // a sender's count of bytes at the card, once for each KiB of them
+	woken   []func()
+	sent    []time.Duration // when each piece that was sent had been asked for
+	longest int             // the most bytes that waited
+}
+
+// link adds a caller that has asked for a piece at each of the times. What a stuck one is sent never leaves its socket.
+func (c *card) link(urgency piece.Urgency, stuck bool, asked ...time.Duration) {
+	var atCard, inSocket int
+	s := &sender{queue: sendqueue.New(false).Open(func() {}), backlog: func() (int, int) { return atCard, inSocket }}
+	for _, at := range asked {
+		s.queue.Push(sendqueue.Item{Ref: piece.Ref{Size: testPiece}, Urgency: urgency, Asked: at})
+	}
+	write := func() {
+		for _, more := s.queue.Next(); more && c.admits(s, testPiece, c.now); _, more = s.queue.Next() {
+			item, _ := s.queue.Pop()
+			c.sent = append(c.sent, item.Asked)
+			s.endBatch()
+			if stuck {
+				inSocket += testPiece
+			} else {
+				atCard, c.waiting = atCard+testPiece, append(c.waiting, slices.Repeat([]*int{&atCard}, testPiece>>10)...)
+			}
+		}
+		c.longest = max(c.longest, len(c.waiting)<<10)
+	}
+	s.wake = func() { c.woken = append(c.woken, write) }
+	write()
+}
+
+// drain runs until no sender is held.
+func (c *card) drain() {
+	for len(c.held) > 0 {
+		c.now += uplinkPoll
+		for range min(c.perPoll>>10, len(c.waiting)) {
+			*c.waiting[0] -= 1 << 10
+			c.waiting = c.waiting[1:]
+		}
+		c.poll()
+		for _, write := range c.woken {
+			write()
+		}
+		c.woken = nil
+	}
+}
+
+func TestAFullUplinkServesTheOldestDemandFirstAndQueuesLittle(t *testing.T) {
+	c := &card{perPoll: 4 << 10}
+	c.link(piece.Demand, false, 1, 5, 6, 7)
+	c.link(piece.Bulk, false, 0)
+	c.link(piece.Demand, false, 4, 8)
+	c.link(piece.Demand, false, 2, 3)
+	c.drain()
+	if want := []time.Duration{1, 2, 3, 4, 5, 6, 7, 8, 0}; !slices.Equal(c.sent, want) || c.longest > 2*testPiece {
+		t.Errorf("pieces left in the order %d, and up to %d bytes waited; want %d, and two pieces", c.sent, c.longest, want)
+	}
+}
+
+func TestCallersThatTakeNothingHoldNobodyBack(t *testing.T) {
+	c := &card{}
+	for range 40 {
+		c.link(piece.Demand, true, 1, 2, 3, 4)
+	}
+	c.link(piece.Demand, false, 5)
+	if len(c.sent) != 161 {
+		t.Errorf("%d pieces were sent at once, want all 161", len(c.sent))
+	}
+}
+
+// The card needs 50 ms for these 64 MiB.
+func TestAQuickUplinkIsSoonKeptBusy(t *testing.T) {
+	c := &card{perPoll: 1280 << 10}
+	for range 16 {
+		c.link(piece.Demand, false, make([]time.Duration, 64)...)
+	}
+	if c.drain(); len(c.sent) != 1024 || c.now > 60*time.Millisecond {
+		t.Errorf("%d pieces were sent in %v, want 1024 in 60 ms", len(c.sent), c.now)
+	}
+}
