@@ -18,6 +18,7 @@ type loaded struct {
 	pieces uint32
 	boots  int
 	over   bool
+	ahead  int // how many pieces keepsDeadline guesses for each read
 }
 
 func newLoaded(hosts int, until time.Duration) *loaded {

@@ -19,7 +19,7 @@ func (l *loaded) keepsDeadline(t *testing.T, hosts ...int) {
 	t.Helper()
 	var slowest []func(sim.Result) time.Duration
 	for _, host := range hosts {
-		slowest = append(slowest, l.guest(host, 16, func() sim.Read { return sim.Read{Pieces: l.fresh(10)} }))
+		slowest = append(slowest, l.guest(host, 16, func() sim.Read { return sim.Read{Pieces: l.fresh(10), Ahead: l.fresh(l.ahead)} }))
 	}
 	result, worst := l.Run(time.Minute, 0), time.Duration(0)
 	for _, of := range slowest {
@@ -39,4 +39,22 @@ func TestRelayingLeavesGuestsTheirLink(t *testing.T) {
 func TestReadsMeetTheirDeadlineFarFromTheOrigins(t *testing.T) {
 	t.Parallel()
 	smallRacks(8, sim.Machine{Rate: gigabit}, sim.Machine{Rate: gigabit, Distance: 300 * ms}).keepsDeadline(t, 0, 1, 2, 3, 4, 5, 6, 7)
+}
+
+// The host without a guest is sent all that the others turn away, and each guest's read-ahead guesses half as much again.
+func TestGuestsKeepTheirLinksBesideAnIdleHostAndAFault(t *testing.T) {
+	const hosts = 10
+	for name, fail := range map[string]func(*loaded){
+		"nothing fails":    func(*loaded) {},
+		"an origin pauses": func(l *loaded) { l.Pause(hosts) },
+		"a host crawls":    func(l *loaded) { l.Slow(0, crawl) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			l := smallRacks(hosts, sim.Machine{Rate: 5e6}, sim.Machine{Rate: gigabit})
+			l.ahead = 5
+			l.At(start+50*ms, func() { fail(l) })
+			l.keepsDeadline(t, 1, 2, 3, 4, 5, 6, 7, 8, 9)
+		})
+	}
 }

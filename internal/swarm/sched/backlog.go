@@ -38,6 +38,7 @@ type lane struct {
 	own      bool // this host is the delegate
 	queues   [piece.Urgencies][]wish
 	inFlight int
+	guesses  int // the part of inFlight that is guessed
 }
 
 type wish struct {
@@ -160,7 +161,8 @@ func (s *Scheduler) start(l *lane, urgency piece.Urgency, room int) {
 	queue := &l.queues[urgency]
 	for len(*queue) > 0 && (urgency < piece.Idle || s.now >= s.backlog.idleAt) {
 		ref, tag, needless := (*queue)[0].ref, (*queue)[0].tag, s.needless(&(*queue)[0])
-		if !needless && l.inFlight >= room {
+		guess := tag&piece.Guess != 0
+		if !needless && (l.inFlight >= room || guess && l.guesses >= s.intakeLimit()/len(s.backlog.lanes)) {
 			break
 		}
 		*queue = (*queue)[1:]
@@ -170,8 +172,8 @@ func (s *Scheduler) start(l *lane, urgency piece.Urgency, room int) {
 		}
 		f := s.fetchFor(ref, urgency, 0)
 		if f.lane == nil {
-			f.lane, f.guessed = l, tag&piece.Guess != 0
-			l.inFlight += f.charge()
+			f.lane, f.guessed = l, guess
+			f.chargeLane(f.charge())
 			s.advance(f)
 		}
 		if urgency == piece.Idle && s.config.IdleRate > 0 {
@@ -185,10 +187,17 @@ func (s *Scheduler) start(l *lane, urgency piece.Urgency, room int) {
 
 func (f *fetch) charge() int { return max(int(f.ref.Size), minCharge) }
 
+func (f *fetch) chargeLane(bytes int) {
+	f.lane.inFlight += bytes
+	if f.guessed {
+		f.lane.guesses += bytes
+	}
+}
+
 // leaveLane gives back the fetch's room.
 func (f *fetch) leaveLane() {
 	if f.lane != nil {
-		f.lane.inFlight -= f.charge()
+		f.chargeLane(-f.charge())
 		f.lane = nil
 	}
 }

@@ -32,6 +32,7 @@ func (s *Scheduler) hopeful(f *fetch) bool {
 func (s *Scheduler) review(f *fetch) {
 	s.dismissReaders(f)
 	s.withdrawGuess(f)
+	s.passStraggler(f)
 	if f.retryAt != 0 && s.now >= f.retryAt {
 		f.retryAt, f.tried = 0, f.tried[:0]
 	}

@@ -44,6 +44,8 @@ type share struct {
 	guest    wire.Guest
 	inFlight int
 	queue    []turn // the oldest read first
+
+	lastAsked, lastTook time.Duration // of the latest piece to arrive
 }
 
 // turn is a fetch that waits for room in a share, for a read that began at since.
@@ -135,7 +137,7 @@ func (s *Scheduler) shareOf(guest wire.Guest) *share {
 			return sh
 		}
 	}
-	sh := &share{guest: guest}
+	sh := &share{guest: guest, lastAsked: never}
 	s.shares = append(s.shares, sh)
 	return sh
 }
@@ -147,29 +149,41 @@ func (s *Scheduler) hasRoom(sh *share) bool {
 	if s.peerQueue > prompt/4+s.slack {
 		least = min(least, demandWindow/len(s.shares))
 	}
-	return sh.inFlight < s.distanceFactor()*max(least, s.demandRoom/len(s.shares))
+	return sh.inFlight < s.distanceFactor()*max(least, min(s.demandRoom, s.intakeLimit())/len(s.shares))
 }
 
 // distanceFactor widens the room for each 200 ms to the nearest origin, until it holds all the reads that a guest is promised.
-// It rests on the quickest answer of any origin, which neither a queue nor one slow origin can raise.
 func (s *Scheduler) distanceFactor() int {
 	const most = 4
-	var nearest time.Duration
+	return min(1+int(max(s.originDistance()-s.slack, 0)/(2*prompt)), most)
+}
+
+// originDistance is the quickest answer of any origin, which neither a queue nor one slow origin can raise.
+func (s *Scheduler) originDistance() (nearest time.Duration) {
 	for _, p := range s.peers.origins {
 		if trip := p.path.Shortest(); trip != 0 && (nearest == 0 || trip < nearest) {
 			nearest = trip
 		}
 	}
-	return min(1+int(max(nearest-s.slack, 0)/(2*prompt)), most)
+	return nearest
 }
 
 // fitDemandRoom takes how long a guest's piece spent in queues. Links to a full origin do not move equally fast, so the
 // longer their queues, the later the unluckiest read. Like TCP's, the room halves or grows by a step in each round trip.
 func (s *Scheduler) fitDemandRoom(f *fetch, queued time.Duration) {
 	if queued > prompt+s.slack {
-		s.demandRoom = max(s.demandRoom-f.charge()/2, minShare)
+		s.demandRoom = max(min(s.demandRoom, s.intakeLimit())-f.charge()/2, minShare)
 	} else {
 		s.demandRoom = min(s.demandRoom+f.charge()*minShare/s.demandRoom, demandWindow)
+	}
+}
+
+// passStraggler gives back the room of a fetch that has been overtaken, and whose wait no queue explains. Otherwise one slow source
+// would come to hold all of a guest's room, and stop its other pieces too.
+func (s *Scheduler) passStraggler(f *fetch) {
+	sh := f.share
+	if sh != nil && f.demandedAt <= sh.lastAsked && s.now-f.demandedAt > prompt+3*s.slack+2*max(sh.lastTook, s.shortestQueue(nil)) {
+		f.leaveShare()
 	}
 }
 

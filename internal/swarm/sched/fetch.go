@@ -124,6 +124,7 @@ func (s *Scheduler) dropAsk(f *fetch, p *peer) {
 // arrived stores a piece and passes it to all who wait for it.
 func (s *Scheduler) arrived(p *peer, m *wire.Message) {
 	s.count(p, len(m.Data))
+	s.noteIntake(len(m.Data))
 	p.lastWork, p.lastPiece = s.now, s.now
 	f := s.fetches[m.Name]
 	if f == nil {
@@ -150,6 +151,7 @@ func (s *Scheduler) arrived(p *peer, m *wire.Message) {
 	share, lane := f.share, f.lane
 	s.finish(f)
 	if share != nil {
+		share.lastAsked, share.lastTook = f.demandedAt, s.now-f.demandedAt
 		s.admit(share)
 	}
 	if lane != nil {

@@ -11,12 +11,21 @@ const reserveTime = time.Second
 // ownLink is what a host makes of its link. Where guests read different pieces, relaying and guessing would take most of it.
 type ownLink struct {
 	short         bool          // it is full and guests are behind, as of the last tick
+	overrun       bool          // it is full and other hosts' guests wait for it, likewise
 	reservedUntil time.Duration // for this host's guests
 }
 
 // watchOwnLink reserves a full link once a read has used a whole deadline before leaving this host. Half of one renews that.
 func (s *Scheduler) watchOwnLink() {
-	s.ownLink.short = s.behind && s.linkIsFull()
+	relaysLate := slices.ContainsFunc(s.active, func(f *fetch) bool {
+		return f.demanded() && len(f.waiters) > 0 && s.now-f.demandedAt >= prompt+s.slack
+	})
+	full := false
+	if s.behind || relaysLate {
+		full = s.linkIsFull()
+		s.seekWitnesses()
+	}
+	s.ownLink.short, s.ownLink.overrun = full && s.behind, full && relaysLate
 	wait := readDeadline
 	if s.linkReserved() {
 		wait /= 2
@@ -28,26 +37,53 @@ func (s *Scheduler) watchOwnLink() {
 
 func (s *Scheduler) linkReserved() bool { return s.now < s.ownLink.reservedUntil }
 
-// linkIsFull reports that most peers' latest answers queued on their way. One slow peer cannot make that so, nor can distance.
-func (s *Scheduler) linkIsFull() bool {
-	slow, quick := 0, 0
-	for _, p := range s.peers.all {
+// ownQueue is the part of a wait that is put down to this host's link. On a full one, rooms swing about a queue of prompt.
+func (s *Scheduler) ownQueue() time.Duration {
+	if s.linkReserved() {
+		return prompt
+	}
+	return 0
+}
+
+// answers counts the peers whose latest answers are fresh, by whether those queued on their way.
+func (s *Scheduler) answers(peers []*peer) (slow, quick int) {
+	for _, p := range peers {
 		switch {
-		case p.answeredAt == 0 || s.now-p.answeredAt > queueMemory:
+		case s.now-p.answeredAt > queueMemory:
 		case p.transit-p.path.Shortest() > prompt/10+s.slack:
 			slow++
 		default:
 			quick++
 		}
 	}
-	return slow > max(quick, 1)
+	return slow, quick
 }
 
-// declinesRelaying reports that the link is reserved, and that the origins can do without this host. While one of them is
-// in doubt it relays, or every host that it turned away would have to find that out for itself.
+// linkIsFull reports that most peers' latest answers queued on their way. One slow peer cannot make that so, nor can distance,
+// nor the origins alone, whose own links may be the full ones.
+func (s *Scheduler) linkIsFull() bool {
+	slow, quick := s.answers(s.peers.all)
+	slowOrigins, _ := s.answers(s.peers.origins)
+	return slow > max(quick, slowOrigins, 1)
+}
+
+// seekWitnesses pings two neighbours while an origin's answers queue. A root, or a host that all relays turn away, hears from nobody else.
+func (s *Scheduler) seekWitnesses() {
+	if slow, _ := s.answers(s.peers.origins); slow == 0 {
+		return
+	}
+	wanted := 2
+	for _, p := range s.peers.all {
+		if wanted > 0 && !p.origin && p.state == linked && s.trusted(p) {
+			s.probe(p, 0)
+			wanted--
+		}
+	}
+}
+
+// declinesRelaying reports that the link has no room for more, and that the origins can do without this host.
 func (s *Scheduler) declinesRelaying() bool {
-	doubted := func(p *peer) bool { return p.suspect || p.suspectedAt != 0 && s.now-p.suspectedAt < 2*keepAlive }
-	return s.linkReserved() && slices.ContainsFunc(s.peers.origins, s.trusted) && !slices.ContainsFunc(s.peers.origins, doubted)
+	return (s.linkReserved() || s.ownLink.overrun) && slices.ContainsFunc(s.peers.origins, s.trusted)
 }
 
 // withdrawGuess gives up a guess that is on its way while guests are short of the link. The fetch ends unless someone waits for it.

@@ -65,7 +65,23 @@ func (s *Scheduler) linkDown(p *peer) {
 	}
 }
 
-// hurried shortens a probation, or the wait to redial an origin, while a guest's read is late.
+// probation is how long a suspect is left alone. One that keeps relapsing, as a crawling machine does, holds reads up each time
+// that it is trusted. So a late read shortens this only if the origins cannot serve it.
+func (s *Scheduler) probation(p *peer) time.Duration {
+	wait := doubled(2*prompt, p.relapses, keepAlive)
+	if s.originsServe {
+		return wait
+	}
+	return s.hurried(wait)
+}
+
+// originsCanServe reports that an origin is prompt, and that no read has run out of peers or found an origin without its piece.
+func (s *Scheduler) originsCanServe() bool {
+	return slices.ContainsFunc(s.peers.origins, func(p *peer) bool { return s.trusted(p) && s.lag(p) < prompt }) &&
+		!slices.ContainsFunc(s.active, func(f *fetch) bool { return f.guestWaits && (f.retryAt != 0 || len(f.lacking) > 0) })
+}
+
+// hurried shortens a wait while a guest's read is late.
 func (s *Scheduler) hurried(wait time.Duration) time.Duration {
 	if s.behind {
 		return min(wait, prompt+s.slack)
@@ -93,7 +109,7 @@ func (s *Scheduler) dueAt(p *peer) time.Duration {
 	case p.pinged:
 		return max(p.pingedAt, p.lastHeard, p.testedAt) + deadAfter + lagWeight*s.slack
 	case p.suspect:
-		return max(p.suspectedAt, p.pingedAt) + s.hurried(doubled(2*prompt, p.relapses, keepAlive)) // its probation
+		return max(p.suspectedAt, p.pingedAt) + s.probation(p)
 	default:
 		return (p.lastHeard + keepAlive*3/2).Truncate(keepAlive) // all idle links at once, so that an idle host seldom wakes
 	}

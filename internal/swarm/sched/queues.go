@@ -65,7 +65,7 @@ func (s *Scheduler) nthOrigin(f *fetch, n int) *peer {
 func (s *Scheduler) spareOrigin(f *fetch, overdue time.Duration) *peer {
 	for n := range s.peers.origins {
 		p := s.nthOrigin(f, n)
-		unexplained := overdue - copyWeight*s.queueAt(p)
+		unexplained := overdue - copyWeight*max(s.queueAt(p)-s.ownQueue(), 0)
 		if !s.worthAsking(f, p) || unexplained < -TickInterval {
 			continue
 		}

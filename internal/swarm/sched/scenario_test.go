@@ -60,7 +60,7 @@ func newStage() *stage {
 	s.sched = New(Config{Self: self, Origins: []string{"o1", "o2"}, Random: rand.New(rand.NewPCG(1, 1))}, s)
 	s.sched.SetGrid(roster(strings.Fields("a0 a1 a2 a3 b1 b2 b3 b4 c1 c2 c3 c4")...))
 	s.run(time.Second, false)
-	s.start = s.now
+	s.start, s.sched.intake.most = s.now, 1<<30
 	for word := range strings.FieldsSeq("ask promote cancel complain deliver fail send refuse tell answer status") {
 		s.shown[word] = true
 	}
@@ -133,6 +133,8 @@ func (s *stage) do(st step) error {
 		s.starvation = must.Get(time.ParseDuration(rest[0]))
 	case "budget":
 		s.sched.budget = budget{float64(must.Get(strconv.Atoi(rest[0]))), s.now}
+	case "untried-link":
+		s.sched.intake = intake{}
 	case "lossy":
 		s.lossy = true
 	case "disk":

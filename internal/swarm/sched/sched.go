@@ -87,13 +87,15 @@ type Scheduler struct {
 	backlog backlog
 	yield   Yield
 
-	shares     []*share      // of the guests that wait
-	demandRoom int           // the bytes that they may have in flight
-	peerQueue  time.Duration // what their latest pieces spent in queues among hosts, on average
-	firstGuest wire.Guest    // the label of guest 0, which differs from host to host
-	behind     bool          // guestsAreBehind, as of the last tick
-	ownLink    ownLink
-	lastDemand time.Duration // when this host's guests last missed a piece
+	shares       []*share      // of the guests that wait
+	demandRoom   int           // the bytes that they may have in flight
+	peerQueue    time.Duration // what their latest pieces spent in queues among hosts, on average
+	firstGuest   wire.Guest    // the label of guest 0, which differs from host to host
+	behind       bool          // guestsAreBehind, as of the last tick
+	originsServe bool          // originsCanServe, likewise
+	ownLink      ownLink
+	intake       intake
+	lastDemand   time.Duration // when this host's guests last missed a piece
 
 	relayed     map[Client]int // how many waiters each client has
 	subscribers []Client
@@ -188,6 +190,7 @@ func (s *Scheduler) Tick() {
 		s.budget.fill(s.now)
 		s.examine()
 		s.behind = s.guestsAreBehind()
+		s.originsServe = s.originsCanServe()
 		s.watchOwnLink()
 		next := s.watchPeers()
 		for _, f := range slices.Backward(s.active) {

@@ -208,6 +208,9 @@ func (s *stage) guest(label wire.Guest) string {
 	return fmt.Sprint(label)
 }
 
+// filler stands for every piece's bytes.
+var filler [piece.MaxStored]byte
+
 func (a *actor) asked(name piece.Name, mode wire.Mode) {
 	switch {
 	case a.does == "refuses" || a.does == "redirects" && mode != wire.Insist:
@@ -215,7 +218,7 @@ func (a *actor) asked(name piece.Name, mode wire.Mode) {
 	case a.does == "lies":
 		a.after(a.delay, func() { a.sched.Forged(a.addr, name) })
 	case a.does == "serves" || a.does == "redirects" || a.does == "relays":
-		m := wire.Message{Kind: wire.Piece, Name: name, Time: a.takes}
+		m := wire.Message{Kind: wire.Piece, Name: name, Time: a.takes, Data: filler[:a.refs[a.names[name]][0].Size]}
 		if a.does == "relays" {
 			m.Origin = a.takes
 		}
