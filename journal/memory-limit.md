@@ -24,7 +24,7 @@ A disk's own 4 MiB was there so that a stalled disk could not hold up the others
 | That, but it takes a turn in a pool where each connection holds at most one | Two stalled clients block every large request on a small budget ([X25](bugs/X25-stalled-clients-hold-up-large-requests.md)). |
 | **Divide the budget; a request that exceeds its part takes from the pools if it can at once, and otherwise goes in parts** | Chosen. |
 
-So no connection can hold up another's request. Only the last two designs were built. NBD's buffers and loans
+So no connection can hold up another's request, and [reads that wait for memory are fetched meanwhile](bugs/N424-crowded-host-reads-one-at-a-time.md). Only the last two designs were built. NBD's buffers and loans
 keep to the same part, so a crowded host copies a large reply that it would otherwise have lent.
 
 That first divided the budget by connections, so one disk with many took its neighbours' parts. It is now divided by disks, and a disk holds at

@@ -25,8 +25,9 @@ Both fail without the fix.
 
 ## Cost
 
-None for a request within its connection's part, or while the pools have room. Otherwise its parts are fetched one after another, and
-each counts as a read in the figures. Without structured replies it is read twice. A write in parts holds up its connection's later requests.
+None for a request within its connection's part, or while the pools have room. Otherwise its parts are read one after another
+(but see [N424](N424-crowded-host-reads-one-at-a-time.md)), and each counts as a read in the figures. 200 busy disks under `--memory 128MiB`,
+without structured replies, took 15 to 25% longer in one run each. Without structured replies it is read twice. A write in parts holds up its connection's later requests.
 
 ## What was tried or weighed
 

@@ -20,12 +20,13 @@ const (
 	MaxRequests = 256
 )
 
-// Budget bounds the memory of a host's requests in progress. Each of three kinds gets the same number of bytes.
+// Budget bounds the memory of a host's requests in progress. Each of three kinds gets the same number of bytes, and as many may be fetched ahead.
 // No request waits for the two that disks share, since a client that takes no replies holds its buffers for as long as it likes.
 type Budget struct {
 	own      int64               // is divided among the disks
 	oversize *semaphore.Weighted // for requests that exceed their connection's part; each disk may take its share, or one request
 	shared   *semaphore.Weighted // for whoever comes first
+	ahead    *semaphore.Weighted // bytes that are being fetched for reads that have no memory yet
 	half     int64               // of shared
 	disks    atomic.Int64        // that have a connection
 }
@@ -33,7 +34,8 @@ type Budget struct {
 // NewBudget returns a budget that admits a request of OwnBytes, however small it is.
 func NewBudget(bytes int64) *Budget {
 	own := max(bytes, OwnBytes)
-	return &Budget{own: own, oversize: semaphore.NewWeighted(own), shared: semaphore.NewWeighted(bytes), half: bytes / 2}
+	return &Budget{own: own, oversize: semaphore.NewWeighted(own), shared: semaphore.NewWeighted(bytes), half: bytes / 2,
+		ahead: semaphore.NewWeighted(own)}
 }
 
 // Part is how much of requests this connection can have in progress whatever others do, for now.
@@ -135,7 +137,7 @@ func (s *Session) takeAtOnce(size, part int) *Buffer {
 // scaled is what bytes count for in an allowance of OwnBytes that stands for whole. More than that takes it all.
 func scaled(bytes, whole int64) int64 { return min(bytes*OwnBytes/whole, OwnBytes) }
 
-// charge is what a buffer has taken. The first is its place among the requests.
+// charge is what a buffer or a fetch has taken. The first is a buffer's place among the requests.
 type charge [4]taken
 
 type taken struct {

@@ -79,6 +79,7 @@ type Device struct {
 	created  time.Time
 	clients  atomic.Int32        // on all its sockets
 	oversize *semaphore.Weighted // its share of Budget.oversize, scaled to OwnBytes
+	ahead    *semaphore.Weighted // its OwnBytes of Budget.ahead
 	warnings rate.Sometimes
 }
 
@@ -95,7 +96,7 @@ func New(c Config) *Device {
 	if c.OnRead == nil {
 		c.OnRead = func(int, time.Duration, error) {}
 	}
-	return &Device{config: c, created: time.Now(), oversize: semaphore.NewWeighted(OwnBytes),
+	return &Device{config: c, created: time.Now(), oversize: semaphore.NewWeighted(OwnBytes), ahead: semaphore.NewWeighted(OwnBytes),
 		warnings: rate.Sometimes{First: 10, Interval: time.Second}}
 }
 

@@ -2,6 +2,7 @@ package device
 
 import (
 	"context"
+	"sync"
 	"syscall"
 
 	"swarmboot/internal/platform/retry"
@@ -53,6 +54,7 @@ type Session struct {
 	serving context.Context // ends when the server closes
 	ctx     context.Context
 	cancel  context.CancelFunc
+	fetches sync.WaitGroup // they end with ctx
 }
 
 func (d *Device) newSession(serving context.Context) *Session {

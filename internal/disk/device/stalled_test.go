@@ -63,40 +63,97 @@ func connect(t *testing.T, prefix string, config device.Config) guest.Disk {
 	return disk
 }
 
+// distantDisk has nothing to read until all of a guest's ordinary reads have been asked for, by a fetch or by a read.
+type distantDisk struct {
+	coldDisk
+	asked   sync.Map
+	missing atomic.Int32
+	arrived chan struct{}
+}
+
+const ordinary = device.OwnBytes / device.OrdinaryReads
+
+func (d *distantDisk) Fetch(ctx context.Context, off, _ int64) {
+	if _, again := d.asked.LoadOrStore(off/ordinary, nil); !again && d.missing.Add(-1) == 0 {
+		close(d.arrived)
+	}
+	select {
+	case <-d.arrived:
+	case <-ctx.Done():
+	}
+}
+
+func (d *distantDisk) ReadAt(ctx context.Context, p []byte, off int64) error {
+	d.Fetch(ctx, off, int64(len(p)))
+	return errors.Join(ctx.Err(), d.coldDisk.ReadAt(ctx, p, off))
+}
+
+func TestACrowdedHostFetchesAGuestsReadsTogether(t *testing.T) {
+	onCrowdedHost(t, func(t *testing.T, connect func(device.Disk) guest.Disk, await func(...func() error)) {
+		distant := &distantDisk{coldDisk: coldDisk{bytes: make([]byte, coldSize)}, arrived: make(chan struct{})}
+		distant.missing.Store(device.OrdinaryReads)
+		_, _ = rand.Read(distant.bytes)
+		disk, got := connect(distant), make([]byte, device.OwnBytes)
+		var reads []func() error
+		for at := 0; at < len(got); at += ordinary {
+			reads = append(reads, func() error { return disk.ReadAt(got[at:at+ordinary], int64(at)) })
+		}
+		await(reads...)
+		if !bytes.HasPrefix(distant.bytes, got) {
+			t.Error("wrong bytes were read")
+		}
+	})
+}
+
 func TestStalledDisksHoldUpNoRequestOfAnother(t *testing.T) {
-	const each, neighbours, offset = device.OwnBytes, 40, 1536
-	const overNBD = "nbd+unix:///?socket="
+	onCrowdedHost(t, func(t *testing.T, connect func(device.Disk) guest.Disk, await func(...func() error)) {
+		const offset, length = 1536, device.OwnBytes - 512
+		stored := &coldDisk{bytes: make([]byte, coldSize)}
+		disk, want, got := connect(stored), make([]byte, length), make([]byte, length)
+		_, _ = rand.Read(want)
+		await(func() error { return errors.Join(disk.WriteAt(want, offset), disk.ReadAt(got, offset)) })
+		stored.mu.Lock()
+		defer stored.mu.Unlock()
+		if !bytes.Equal(got, want) || !bytes.HasPrefix(stored.bytes[offset:], want) {
+			t.Error("wrong bytes were written or read")
+		}
+	})
+}
+
+// onCrowdedHost runs a test on each front end, beside many disks of which two have stalled with all that disks share.
+// await makes its calls at once, and fails the test unless all succeed.
+func onCrowdedHost(t *testing.T, test func(t *testing.T, connect func(device.Disk) guest.Disk, await func(...func() error))) {
+	const each, neighbours, overNBD = device.OwnBytes, 40, "nbd+unix:///?socket="
 	for name, prefix := range map[string]string{"NBD": overNBD, "vhost-user": ""} {
 		t.Run(name, func(t *testing.T) {
 			var guests sync.WaitGroup
 			t.Cleanup(guests.Wait)
 			budget, held := device.NewBudget(each), new(atomic.Int64)
-			var stalls []func()
+			var disks []guest.Disk
 			for range neighbours {
-				disk := connect(t, overNBD, device.Config{Disk: &coldDisk{held: held}, Budget: budget})
-				stalls = append(stalls, func() { _ = disk.ReadAt(make([]byte, each), 0) }) // it fails at the test's end
+				disks = append(disks, connect(t, overNBD, device.Config{Disk: &coldDisk{held: held}, Budget: budget}))
 			}
-			for _, stall := range stalls[:2] {
-				guests.Go(stall)
+			for _, disk := range disks[:2] {
+				guests.Go(func() { _ = disk.ReadAt(make([]byte, each), 0) }) // it fails at the test's end
 			}
 			poll.Wait{Limit: patience, Every: time.Millisecond}.Until(t, "all that disks share is taken", func() bool { return held.Load() >= 2*each })
 
-			stored := &coldDisk{bytes: make([]byte, coldSize)}
-			disk := connect(t, prefix, device.Config{Disk: stored, Budget: budget})
-			want, got, done := make([]byte, each-512), make([]byte, each-512), make(chan error, 1)
-			_, _ = rand.Read(want)
-			guests.Go(func() { done <- errors.Join(disk.WriteAt(want, offset), disk.ReadAt(got, offset)) })
-			select {
-			case err := <-done:
-				must.Pass(t, err)
-			case <-time.After(patience):
-				t.Fatal("the requests wait for other disks")
-			}
-			stored.mu.Lock()
-			defer stored.mu.Unlock()
-			if !bytes.Equal(got, want) || !bytes.HasPrefix(stored.bytes[offset:], want) {
-				t.Error("wrong bytes were written or read")
-			}
+			test(t, func(disk device.Disk) guest.Disk {
+				return connect(t, prefix, device.Config{Disk: disk, Budget: budget})
+			}, func(calls ...func() error) {
+				done := make(chan error, len(calls))
+				for _, call := range calls {
+					guests.Go(func() { done <- call() })
+				}
+				for range calls {
+					select {
+					case err := <-done:
+						must.Pass(t, err)
+					case <-time.After(patience):
+						t.Fatal("the requests do not finish")
+					}
+				}
+			})
 		})
 	}
 }

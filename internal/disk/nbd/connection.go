@@ -29,9 +29,11 @@ type connection struct {
 	input  *bufio.Reader // the reader's
 	output []byte        // the reader's: replies that leave together before it next waits
 	ended  chan error    // the last reader says why it stopped
+	// parked reads wait for memory while their bytes are fetched, and the reader goes on to the next. Each counts as working.
+	parked chan request
 
 	borrower                // the reader's
-	working  sync.WaitGroup // requests in progress; only the reader adds to it
+	working  sync.WaitGroup // requests in progress; only the reader raises it from zero
 	helpers  sync.WaitGroup // goroutines that end with the session
 	// sending is held for whole replies, and while a client that has stopped reading is waited for.
 	// So it is only tried, and never waited for, during a loan.
@@ -42,7 +44,7 @@ func newConnection(s *device.Session, socket *socket, agreed terms) *connection 
 	c := &connection{
 		terms: agreed, session: s, socket: socket,
 		input: bufio.NewReaderSize(socket, min(inputBuffer, s.Part()/4)+requestSize),
-		ended: make(chan error, 1),
+		ended: make(chan error, 1), parked: make(chan request, device.OrdinaryReads),
 	}
 	c.lent = s.NewBorrower(c.replyWith)
 	return c
@@ -51,6 +53,7 @@ func newConnection(s *device.Session, socket *socket, agreed terms) *connection 
 func (c *connection) Run() error {
 	go c.read()
 	c.helpers.Go(c.watch)
+	c.helpers.Go(c.startParked)
 	c.helpers.Go(func() {
 		<-c.session.Context().Done()
 		c.socket.hangUp()
@@ -60,6 +63,7 @@ func (c *connection) Run() error {
 		c.session.End()
 	}
 	c.working.Wait()
+	close(c.parked)
 	return err
 }
 
@@ -118,8 +122,8 @@ func (c *connection) dispatch(r request) (replaced bool, err error) {
 		return false, nil
 	}
 	c.flush()
-	j, err := c.admit(r)
-	if err != nil {
+	j, parked, err := c.admitOrPark(r)
+	if parked || err != nil {
 		return false, err
 	}
 	if r.command == cmdWrite {
@@ -144,6 +148,31 @@ func (c *connection) dispatch(r request) (replaced bool, err error) {
 	replaced = !c.socket.relay.ComeBack() // before the reply, which brings the next request
 	c.finish(j, reply)
 	return replaced, nil
+}
+
+// admitOrPark is the reader's admit.
+func (c *connection) admitOrPark(r request) (j job, parked bool, err error) {
+	if r.command == cmdRead {
+		switch buffer, fetching := c.session.TryReserveRead(r.forDevice()); {
+		case buffer != nil:
+			return job{r, buffer}, false, nil
+		case fetching:
+			c.working.Add(1)
+			c.parked <- r
+			return job{}, true, nil
+		}
+	}
+	j, err = c.admit(r)
+	return j, false, err
+}
+
+func (c *connection) startParked() {
+	for r := range c.parked {
+		if j, err := c.admit(r); err == nil { // otherwise the session has ended
+			c.start(j)
+		}
+		c.working.Done()
+	}
 }
 
 func (c *connection) refuse(r request, code Errno, why string) error {
