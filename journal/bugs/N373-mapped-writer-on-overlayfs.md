@@ -24,4 +24,4 @@ On overlayfs it always syncs, so that the next store through a mapping moves the
 
 ## Cost
 
-On overlayfs, a publish first waits for the file's dirty pages. An overlay on tmpfs has no such protection, and was not tried.
+On overlayfs, a publish first waits for the file's dirty pages. [N453](N453-mapped-writer-on-volatile-overlay.md) covers overlays on which that does nothing.

@@ -30,6 +30,8 @@ type input struct {
 	checks []func(size int64) error // to pass once everything has been read
 	files  []io.Closer
 	stop   context.CancelFunc // whatever reads ahead
+	// stopped is the error of the context that stop ends.
+	stopped func() error
 }
 
 // A disk can be read anywhere.
@@ -43,6 +45,7 @@ type disk interface {
 func openInput(ctx context.Context, c Config) (*input, error) {
 	in := &input{name: c.Path, size: -1}
 	ctx, in.stop = context.WithCancel(ctx)
+	in.stopped = ctx.Err
 	if err := in.open(ctx, c); err != nil {
 		in.close()
 		return nil, err
@@ -151,7 +154,7 @@ func (in *input) openFile(file *os.File) (*rawFile, error) {
 			return nil, fmt.Errorf("measuring %s: %w", file.Name(), err)
 		}
 		end = int64(size)
-	} else if own, err := os.Open(fmt.Sprint("/proc/self/fd/", file.Fd())); err == nil {
+	} else if own, err := reopen(file); err == nil {
 		raw.holes, in.files = own, append(in.files, own)
 	}
 	raw.size = max(0, end-start)

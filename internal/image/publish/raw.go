@@ -23,6 +23,9 @@ type rawFile struct {
 	device bool
 }
 
+// reopen opens a file again, with a position of its own.
+func reopen(file *os.File) (*os.File, error) { return os.Open(fmt.Sprint("/proc/self/fd/", file.Fd())) }
+
 func (r *rawFile) Name() string { return r.name }
 
 func (r *rawFile) read(p []byte, off int64) error {

@@ -31,12 +31,12 @@ func (in *input) guard(file *os.File, through string) error {
 	if err := exposeMappedWrites(file, through); err != nil {
 		return err
 	}
-	before, err := stampOf(file)
+	before, err := in.stampOf(file)
 	if err != nil {
 		return err
 	}
 	in.checks = append(in.checks, func(int64) error {
-		after, err := stampOf(file)
+		after, err := in.stampOf(file)
 		if err == nil && after != before {
 			return changed(file.Name())
 		}
@@ -49,40 +49,6 @@ func (in *input) guard(file *os.File, through string) error {
 }
 
 func changed(name string) error { return fmt.Errorf("%s changed while it was being published", name) }
-
-// A stamp moves with every write. A writer can put the time of modification back, but not the time of change.
-type stamp struct {
-	size              int64
-	modified, changed unix.Timespec
-}
-
-func stampOf(file *os.File) (stamp, error) {
-	var stat unix.Stat_t
-	err := unix.Fstat(int(file.Fd()), &stat)
-	return stamp{stat.Size, stat.Mtim, stat.Ctim}, err
-}
-
-// exposeMappedWrites makes the next store through a shared mapping move the file's stamp. Only one to a clean page does.
-func exposeMappedWrites(file *os.File, through string) error {
-	// The kernel grants a read lease only while nobody has the file open for writing. Keeping it would make writers wait.
-	// On overlayfs it proves nothing, since a mapping holds only the file underneath.
-	var fileSystem unix.Statfs_t
-	_ = unix.Fstatfs(int(file.Fd()), &fileSystem)
-	_, refusal := unix.FcntlInt(file.Fd(), unix.F_SETLEASE, unix.F_RDLCK)
-	if refusal == nil {
-		if _, err := unix.FcntlInt(file.Fd(), unix.F_SETLEASE, unix.F_UNLCK); err != nil || fileSystem.Type != unix.OVERLAYFS_SUPER_MAGIC {
-			return err
-		}
-	}
-	neverClean := fileSystem.Type == unix.TMPFS_MAGIC
-	if neverClean && through == "" && errors.Is(refusal, unix.EAGAIN) {
-		return fmt.Errorf("%s is open for writing, and on tmpfs a change could go unnoticed; close it first", file.Name())
-	}
-	if err := file.Sync(); err != nil && !errors.Is(err, unix.EINVAL) && !errors.Is(err, unix.EROFS) { // those of read-only file systems
-		return err
-	}
-	return nil
-}
 
 // guardLoopBacking guards the file behind a loop device or one of its partitions, which changes without the device's knowing.
 func (in *input) guardLoopBacking(name string, info fs.FileInfo) error {

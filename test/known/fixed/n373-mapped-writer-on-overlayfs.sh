@@ -4,6 +4,7 @@
 # skips the sync if it gets a read lease. That is on overlayfs's inode, and the mapping holds only the upper file. Needs root, python3 and qemu-img.
 PORT=27730
 # Usage: $0 PATH_TO_SWARMBOOT. Exits 1 on the bug, 0 when the product is right, 2 if the set-up failed. CONTROL=1 leaves the trigger out.
+# OVERLAY has more options for the overlay, and UPPER those of the file system under it.
 set -u
 SB=$(realpath "${1:?path of swarmboot}"); SRC=$PWD; W=$(mktemp -d "${TMPDIR:-/var/tmp}/sbr.XXXXXX"); cd "$W" || exit 2; PIDS=(); CONTROL=${CONTROL:-0}
 undo() { :; }
@@ -19,9 +20,9 @@ node() { "$SB" node --listen 127.0.0.1:$((PORT + 1)) --origins $O --data n --no-
   await 10 "$SB" status --data n || broken "the node did not start"; }
 node
 # A file system of its own, so that no other program's work cleans the file's pages.
-truncate -s 320M fs.img; mkdir fs merged; mkfs.ext4 -q fs.img && mount -o loop fs.img fs || broken "no file system"
+truncate -s 320M fs.img; mkdir fs merged; mkfs.ext4 -q fs.img && mount ${UPPER:--o loop} fs.img fs || broken "no file system"
 undo() { umount "$W/merged" "$W/fs"; }
-mkdir fs/{lower,upper,work}; mount -t overlay o -o "lowerdir=$W/fs/lower,upperdir=$W/fs/upper,workdir=$W/fs/work" merged || broken "no overlayfs"
+mkdir fs/{lower,upper,work}; mount -t overlay o -o "${OVERLAY:-}lowerdir=$W/fs/lower,upperdir=$W/fs/upper,workdir=$W/fs/work" merged || broken "no overlayfs"
 { printf old; head -c $((256 * 1024 * 1024 - 6)) /dev/urandom; printf old; } >merged/disk.raw; sync -f fs
 # An earlier release: new pieces are read twice, which notices some changes by luck, and known ones only once.
 "$SB" publish merged/disk.raw --format raw --name rc0 --to $O >/dev/null 2>err || broken "$(cat err)"
