@@ -143,6 +143,9 @@ func (c *runCommand) report(e *env, disk nodeapi.Disk, outcome nodeapi.Outcome, 
 	ctx, cancel := context.WithCancel(context.Background())
 	defer cancel()
 	context.AfterFunc(signalled, func() { time.AfterFunc(lastWordTime, cancel) })
+	if outcome == nodeapi.JobFailed { // the detach may fail with the host's disk, and then says nothing of the job's
+		_ = trouble.look(ctx, c.node(), disk.ID) // the detach notices a node that is away
+	}
 	tries := 0
 	result, err := overRestart(ctx, e, func() (nodeapi.Detached, error) {
 		tries++

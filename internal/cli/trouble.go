@@ -84,14 +84,8 @@ func (l *troubleLog) watch(node nodeapi.Client, id string) (stop func()) {
 	both.Go(func() {
 		for missed, next := 0, time.Now().Add(lookEvery); retry.Sleep(ctx, time.Until(next)); {
 			next = time.Now().Add(lookEvery)
-			l.noteBreak()
-			look, end := context.WithDeadline(ctx, next)
-			disk, err := node.Disk(look, l.vm)
-			end()
-			if err == nil {
+			if l.look(ctx, node, id) == nil {
 				missed = 0
-				l.follow(disk, id)
-				l.noteReturn()
 			} else if ctx.Err() == nil {
 				missed++
 			}
@@ -102,6 +96,18 @@ func (l *troubleLog) watch(node nodeapi.Client, id string) (stop func()) {
 		}
 	})
 	return func() { cancel(); both.Wait(); l.noteBreak(); l.tellStall(stalls) }
+}
+
+func (l *troubleLog) look(ctx context.Context, node nodeapi.Client, id string) error {
+	l.noteBreak()
+	ctx, cancel := context.WithTimeout(ctx, lookEvery)
+	defer cancel()
+	disk, err := node.Disk(ctx, l.vm)
+	if err == nil {
+		l.follow(disk, id)
+		l.noteReturn()
+	}
+	return err
 }
 
 func (l *troubleLog) noteBreak() {

@@ -1,10 +1,15 @@
 package cli
 
 import (
+	"context"
+	"log/slog"
+	"os"
+	"syscall"
 	"testing"
 
 	"swarmboot/internal/node/clients"
 	"swarmboot/internal/node/nodeapi"
+	"swarmboot/test/must"
 )
 
 func TestOnlyTheClientThatWasCutOffCanComeBack(t *testing.T) {
@@ -27,5 +32,31 @@ func TestOnlyTheClientThatWasCutOffCanComeBack(t *testing.T) {
 		if l.noteReturn(); l.unheard == c.back {
 			t.Errorf("%s: the guest counts as back: %v", name, !l.unheard)
 		}
+	}
+}
+
+// sickNode is a node whose device has failed under a guest.
+type sickNode struct{ nodeapi.Node }
+
+func (sickNode) Disk(context.Context, string) (*nodeapi.Disk, error) {
+	return &nodeapi.Disk{ID: "id", Trouble: []nodeapi.Trouble{{Kind: nodeapi.FailedWrites}}}, nil
+}
+
+func (sickNode) Detach(context.Context, nodeapi.Detach) (nodeapi.Detached, error) {
+	return nodeapi.Detached{}, syscall.EIO
+}
+
+func TestAFailedJobHearsOfItsTroubleEvenIfItsDetachFails(t *testing.T) {
+	var c runCommand
+	c.Data = must.Get(os.MkdirTemp("", "node")) // TempDir's paths can be too long for a socket
+	defer os.RemoveAll(c.Data)
+	e := &env{log: slog.New(slog.DiscardHandler)}
+	server := nodeapi.NewServer(sickNode{}, e.log)
+	defer server.Close()
+	go server.Serve(must.Get(nodeapi.Listen(nodeapi.Socket(c.Data), nil))) //nolint:errcheck // it is closed
+	trouble := newTroubleLog(e, "vm")
+	c.report(e, nodeapi.Disk{VM: "vm", ID: "id"}, nodeapi.JobFailed, trouble)
+	if len(trouble.told) != 1 || trouble.told[0].Kind != nodeapi.FailedWrites {
+		t.Errorf("the job heard of %v", trouble.told)
 	}
 }

@@ -33,7 +33,7 @@ type Disk struct {
 	Also []string
 	// Spare, if set, returns the bytes that the daemon would free if it needed them.
 	Spare func() int64
-	// Check, if set, is a further trial.
+	// Check, if set, is a further trial, which every probe makes.
 	Check func() error
 	Log   *slog.Logger
 
@@ -87,6 +87,10 @@ func (d *Disk) probe() {
 }
 
 func (d *Disk) try() (free int64, err error) {
+	var checked error
+	if d.Check != nil {
+		checked = d.Check()
+	}
 	free, _, err = d.FS.Space(d.Dir)
 	if err != nil {
 		return 0, fmt.Errorf("the disk cannot be read: %w", err)
@@ -102,10 +106,7 @@ func (d *Disk) try() (free int64, err error) {
 			return free, fmt.Errorf("the disk cannot be written: %w", err)
 		}
 	}
-	if d.Check != nil {
-		err = d.Check()
-	}
-	return free, err
+	return free, checked
 }
 
 // write syncs, since a cached page says nothing of the device. The file stays, so that a backup never sees it vanish.
