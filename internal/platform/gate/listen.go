@@ -6,7 +6,6 @@ import (
 	"crypto/tls"
 	"net"
 	"sync"
-	"syscall"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -28,7 +27,7 @@ const (
 // ListenTLS is tls.NewListener for a configuration from ring.Server. A connection is a stranger until
 // its handshake ends, and is closed once ring no longer trusts it. TLS runs on what wrap makes of the socket.
 func ListenTLS(inner net.Listener, ring *keys.Ring, config *tls.Config, wrap func(net.Conn) net.Conn) net.Listener {
-	return newListener(inner, func(raw *rationed, leave func(member bool)) net.Conn {
+	return newListener(sparing{inner}, func(raw *rationed, leave func(member bool)) net.Conn {
 		conn := tls.Server(wrap(raw), config)
 		go func() {
 			member := conn.Handshake() == nil // the server's own call gets the same result, and sets the deadline
@@ -79,12 +78,7 @@ func newListener(inner net.Listener, greet func(*rationed, func(bool)) net.Conn)
 	return &listener{Listener: inner, greet: greet, places: places, left: make(chan struct{}, 1)}
 }
 
-// places follows the descriptor limit, which can be changed while a daemon runs.
-func places() int {
-	var descriptors unix.Rlimit
-	_ = unix.Getrlimit(unix.RLIMIT_NOFILE, &descriptors) // fails only for an unknown resource
-	return int(min(max(descriptors.Cur/strangersShare, 1), maxStrangers))
-}
+func places() int { return int(min(max(descriptorLimit()/strangersShare, 1), maxStrangers)) }
 
 func (l *listener) Accept() (net.Conn, error) {
 	raw, err := l.Listener.Accept()
@@ -138,14 +132,10 @@ func (l *listener) leave(entry *list.Element, member bool) {
 // silence is how long a connection that has sent nothing has been open, the backlog included.
 // That lets a backlog full of idle connections drain at once.
 func silence(conn net.Conn) (open time.Duration) {
-	if socket, ok := conn.(syscall.Conn); ok {
-		if raw, err := socket.SyscallConn(); err == nil {
-			_ = raw.Control(func(fd uintptr) { // fails only if the connection is closed
-				if info, err := unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil && info.Bytes_received == 0 {
-					open = time.Duration(info.Last_data_recv) * time.Millisecond
-				}
-			})
+	withDescriptor(conn, func(fd uintptr) {
+		if info, err := unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil && info.Bytes_received == 0 {
+			open = time.Duration(info.Last_data_recv) * time.Millisecond
 		}
-	}
+	})
 	return open
 }
