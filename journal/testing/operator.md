@@ -27,7 +27,9 @@ image, tag or disk was lost, and no guest read a wrong byte.
 
 ## What held
 
-- 14 random runs under kills, power cuts, partitions, full disks, rot, key rotation and replaced origins.
+- 22 random runs on two or three origins, with 704 faults: 185 power cuts, 146 kills and restarts, 63 replaced origins, 60 partitions,
+  57 damaged stores, 48 full disks, 44 pauses and frozen disks, 30 key rotations, and 71 backups of a busy store. They made 2,117
+  publishes, 2,557 commits, 1,964 runs of `gc` and 13,491 attaches, and compared 4,292 whole disks.
 - 80 power cuts of a lone origin on ext4 and XFS, each straight after `publish --store`, `publish`, `tag`, `rm` or `gc`.
 - Four key rotations under 8,481 checked reads, of which the slowest took 0.2 s. The old key was refused each time.
 - Four upgrades with running jobs and kept disks, two of them with a power cut of the host. Two upgrades of full origins.
