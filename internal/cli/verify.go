@@ -58,7 +58,7 @@ func (c *verifyCommand) Run(e *env) error {
 	}
 	for _, name := range doubtful {
 		if _, err := st.Image(name); errors.Is(err, store.ErrNotFound) {
-			failures = errors.Join(failures, fmt.Errorf("the commit %s seems to have failed, since no store is known to have had its record: repeat it, or remove it", name))
+			failures = errors.Join(failures, catalog.FailedCommit(name))
 		}
 	}
 	result := verifyResult{Damaged: []damagedImage{}}

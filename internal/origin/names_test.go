@@ -335,3 +335,14 @@ func TestALostCatalogueNeitherSharesNorHidesACommit(t *testing.T) {
 		t.Errorf("looking up the failed commit: %v", err)
 	}
 }
+
+func TestACommitThatFailedUnmarkedIsNotRepeated(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 1)
+	s, record := r.origins[0], r.publish("rc", numbered(1))
+	record.Name, record.Commit = "debug", true
+	must.Get(s.catalog.Bind(t.Context(), catalog.Quorum{Min: 1}, record)) // as the third release did
+	if _, err := s.catalog.Begin(t.Context(), catalog.Quorum{Min: 1}, record); err == nil {
+		t.Error("the repeat has begun, and hosts could attach it before it succeeds")
+	}
+}

@@ -17,7 +17,10 @@ makes records from the catalogue.
 ## Fix
 
 The rule is now in `Unheld`, which both use. A commit's name is marked `shareable` once any store has had its record. One with neither
-that mark nor `unfinished` gets no record from either. `verify` exits 1, and says to repeat the commit or remove it.
+that mark nor `unfinished` gets no record from either. `verify` exits 1, and says to remove it.
+
+The tester also saw, by reading, that a repeat of such a commit could not be marked `unfinished`, and would show before it had
+succeeded. It is refused, so the disk needs another name. `TestACommitThatFailedUnmarkedIsNotRepeated` covers that.
 
 ## Test
 

@@ -37,6 +37,9 @@ func (r *Replica) bind(ctx context.Context, q Quorum, record store.Record, marks
 		record.Unranked = len(m.silent) > 0
 		if marks.Unfinished {
 			err = cmp.Or(err, m.current("commit disks"), r.checkSilent(m, "commit disks"))
+			if err == nil && r.names.rows[record.Name].doubtful() { // it can never be marked, so its first record would show it
+				err = FailedCommit(record.Name)
+			}
 		}
 		if err == nil {
 			record, err = r.admit(record)
@@ -85,6 +88,11 @@ func (r *Replica) Unfinished(record store.Record) bool {
 	r.mu.RLock()
 	defer r.mu.RUnlock()
 	return r.names.rows[record.Name].Unfinished
+}
+
+// FailedCommit is the error for a name that Unheld calls doubtful.
+func FailedCommit(name string) error {
+	return fmt.Errorf("the commit %s seems to have failed, since no store is known to have had its record: remove it, and commit under another name", name)
 }
 
 func errUnfinished(name string) error {

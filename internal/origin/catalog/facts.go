@@ -50,6 +50,11 @@ func (n Name) with(record store.Record) Name {
 func (n Name) removed() bool { return len(n.Records) == 0 }
 func (n Name) noticed() bool { return n.Notice%2 == 1 }
 
+// doubtful reports whether a name may be that of a commit which failed under the third release.
+func (n Name) doubtful() bool {
+	return len(n.Records) == 1 && n.Records[0].Commit && !n.Unfinished && !n.Shareable
+}
+
 // rank is the name's place in the order of publishing.
 func (n Name) rank() uint64 {
 	seq := n.Seq

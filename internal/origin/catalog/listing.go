@@ -71,7 +71,7 @@ func (r *Replica) Unheld() (records []store.Record, doubtful []string) {
 		}
 		record := name.Records[0]
 		record.Unfinished = name.Unfinished
-		if record.Commit && !name.Unfinished && !name.Shareable {
+		if name.doubtful() {
 			doubtful = append(doubtful, key)
 		} else {
 			records = append(records, record)
