@@ -92,6 +92,7 @@ type Disk struct {
 
 	appending sync.Mutex // held from choosing a record's position until it is in the map
 	padded    int64      // zeros have been written up to this log position; changed under appending
+	torn      bool       // some of a failed record may follow the log; changed under appending
 	receipts  receipts
 
 	mu       sync.RWMutex // never held during I/O

@@ -208,7 +208,7 @@ func (d *Disk) settle(starts []int64, durable int64) error {
 	if n := len(d.segments); n > 0 {
 		head := d.segments[n-1]
 		d.inherited = head.start
-		if err := d.policy.reserve(func() error { return head.unsynced().Truncate(d.end - head.start) }); err != nil {
+		if err := d.cutTail(head); err != nil {
 			return err
 		}
 	}

@@ -75,12 +75,17 @@ const (
 	byCompaction author = false
 )
 
-// appendRecord adds a record to the log and the map. What a failed attempt leaves in the file is
-// overwritten by the next. The caller holds d.appending.
+// appendRecord adds a record to the log and the map. One that was written whole stays, even if it cannot be acknowledged.
+// The caller holds d.appending.
 func (d *Disk) appendRecord(h header, data []byte, by author) error {
 	head, err := d.head()
 	if err != nil {
 		return err
+	}
+	if d.torn {
+		if err := d.cutTail(head); err != nil {
+			return err
+		}
 	}
 	if err := d.spillExcess(); err != nil {
 		return err
@@ -92,12 +97,11 @@ func (d *Disk) appendRecord(h header, data []byte, by author) error {
 	buf := recordBuffers.Get().(*recordBuffer)
 	defer recordBuffers.Put(buf)
 	if _, err := head.unsynced().WriteAt(d.salt.encode(buf[:], d.end, h, data), d.end-head.start); err != nil {
+		_ = d.cutTail(head) // the next record tries again
 		return err
 	}
 	if by == byGuest {
-		if err := d.acknowledge(h.size()); err != nil {
-			return err
-		}
+		err = d.acknowledge(h.size())
 	}
 	d.mu.Lock()
 	d.apply(head, h)
@@ -109,7 +113,15 @@ func (d *Disk) appendRecord(h header, data []byte, by author) error {
 	d.wakeIfDue()
 	d.mu.Unlock()
 	d.pad(head)
-	return nil
+	return err
+}
+
+// cutTail removes what follows the last record. A chunk's checksum depends only on its position, so what is left of a failed record
+// would pass for the next one, if the device then failed to take that. The caller holds d.appending.
+func (d *Disk) cutTail(head *segment) error {
+	err := d.policy.reserve(func() error { return head.unsynced().Truncate(d.end - head.start) })
+	d.torn, d.padded = err != nil, d.end
+	return err
 }
 
 var zeros [maxPadding]byte

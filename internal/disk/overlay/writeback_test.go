@@ -1,9 +1,11 @@
 package overlay
 
 import (
+	"bytes"
 	"errors"
 	"io/fs"
 	"math/rand/v2"
+	"os"
 	"path/filepath"
 	"strings"
 	"syscall"
@@ -227,4 +229,45 @@ func TestAnUnreadableTailIsCutOnlyIfNobodyCountsOnIt(t *testing.T) {
 	d := opened(t, badTail{disk, end}, tiny)
 	defer d.Close()
 	expectContents(t, d, flushed)
+}
+
+func TestAFailedWriteNeverPassesForTheNext(t *testing.T) {
+	const length, next = 3 * chunkSize, 4 * chunkSize
+	failOnce := func(disk *crashfs.FS, kind crashfs.Kind) {
+		disk.SetHook(func(op crashfs.Op) error {
+			if op.Kind != kind {
+				return nil
+			}
+			disk.SetHook(nil)
+			return syscall.EIO
+		})
+	}
+	for fault, cause := range map[string]func(*crashfs.FS){
+		"a short write":  func(disk *crashfs.FS) { disk.SetCapacity(disk.Used() + 2*chunkSize) },
+		"and no cut":     func(disk *crashfs.FS) { disk.SetCapacity(disk.Used() + 2*chunkSize); failOnce(disk, crashfs.Truncate) },
+		"a lost receipt": func(disk *crashfs.FS) { failOnce(disk, crashfs.Truncate) },
+	} {
+		disk := created(t, 1)
+		d := opened(t, disk, newPolicy(0))
+		if cause(disk); d.WriteAt(noise(1, length), 0) == nil {
+			t.Fatalf("%s: the write succeeded", fault)
+		}
+		disk.SetCapacity(0)
+		log := must.Get(disk.OpenFile(filepath.Join(dir, firstSegment), os.O_RDWR, 0))
+		disk.SetHook(func(op crashfs.Op) error { // the device takes all that comes before the next write
+			if op.Kind == crashfs.Write {
+				return log.Sync()
+			}
+			return nil
+		})
+		want, got := noise(2, length), make([]byte, chunkSize)
+		must.Pass(t, d.WriteAt(want, next), log.Close())
+		disk.SetHook(nil)
+		disk.FailWriteBack()
+		disk.Evict()
+		if d.ReadAt(t.Context(), got, next) == nil && !bytes.HasPrefix(want, got) {
+			t.Errorf("%s: a read gave wrong bytes", fault)
+		}
+		_ = d.Close() // it reports the device's failure
+	}
 }
