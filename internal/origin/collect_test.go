@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"syscall"
 	"testing"
 
 	"swarmboot/internal/image/piece"
@@ -15,6 +16,7 @@ import (
 	"swarmboot/internal/origin/originapi"
 	"swarmboot/internal/platform/keys"
 	"swarmboot/internal/platform/vfs"
+	"swarmboot/internal/platform/vfs/crashfs"
 	"swarmboot/test/must"
 	"swarmboot/test/slow"
 )
@@ -215,5 +217,21 @@ func TestCollectBesidePublishesAndAttaches(t *testing.T) {
 	r.collect(originapi.Retention{})
 	for _, record := range attached {
 		r.wantData(record, true)
+	}
+}
+
+func TestKeepLastCountsReleasesThatOnlyAnotherOriginHolds(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 2)
+	r.publish("old", tinyImage)
+	r.origins[0].disk.(*crashfs.FS).SetHook(func(op crashfs.Op) error {
+		if op.Changes() && strings.Contains(op.Path, "/incoming/") { // so that it cannot copy the image
+			return syscall.ENOSPC
+		}
+		return nil
+	})
+	r.origins[1].publishLocally("new", randomImage(1, 4096))
+	if old := r.collect(originapi.Retention{KeepLast: 1}); !slices.Equal(old.Removed, []string{"old"}) || r.origins[0].has("new") {
+		t.Errorf("gc removed %v", old.Removed)
 	}
 }

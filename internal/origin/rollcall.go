@@ -73,10 +73,16 @@ func (o *Origin) giveRoll(r *http.Request, _ struct{}) ([]string, error) {
 	return o.visits.callRoll(r.Context()), nil
 }
 
-// retireUnused is retire, on the hosts' latest word.
+// retireUnused is retire, on the latest word of the hosts and the other origins.
 func (o *Origin) retireUnused(ctx context.Context, q catalog.Quorum, rule catalog.Retention) (catalog.Retired, error) {
 	o.awaitHosts(ctx)
 	o.inherit(ctx)
+	for _, addr := range o.catalog.Others() { // this origin may be too full to hold the newest
+		if client, err := o.peers.client(addr); err == nil {
+			stock, _ := client.Stock(ctx) // the meeting reports an origin that fails
+			rule.Elsewhere = append(rule.Elsewhere, stock.Images...)
+		}
+	}
 	rule.Heard = o.callFarmRoll(ctx)
 	return o.retire(ctx, q, rule)
 }

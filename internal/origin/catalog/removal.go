@@ -49,6 +49,8 @@ type Retention struct {
 	DryRun   bool   `json:"dry_run,omitempty"`
 	// Heard has the IDs of the hosts that have just said what they use. Any other may have attached an image unheard.
 	Heard []string `json:"-"`
+	// Elsewhere has the images that other origins hold.
+	Elsewhere []store.Record `json:"-"`
 }
 
 // Retired sorts the old images.
@@ -93,10 +95,14 @@ func (r *Replica) old(rule Retention) []Listing {
 	listings := slices.DeleteFunc(r.listings(), func(l Listing) bool {
 		return !strings.HasPrefix(l.Name, rule.Prefix) || len(r.names.rows[l.Name].Records) > 1
 	})
+	elsewhere := map[Ref]bool{}
+	for _, record := range rule.Elsewhere {
+		elsewhere[Ref{record.Name, record.Digest.String()}] = true
+	}
 	var releases, commits []store.Record // counted apart, so that debug disks push no release out
 	for _, l := range listings {
 		switch {
-		case !l.Held || l.Unfinished: // a publish that broke off must not push a good image out
+		case !l.Held && !elsewhere[Ref{l.Name, l.Digest.String()}] || l.Unfinished: // a publish that broke off must not push a good image out
 		case l.Commit:
 			commits = append(commits, l.Record)
 		default:
