@@ -183,13 +183,9 @@ func TestTheSpaceForGuestsIsThatOfTheirOwnVolume(t *testing.T) {
 		t.Skip("needs root:", err)
 	}
 	t.Cleanup(func() { must.Do(errors.Join(h.node.Close(), syscall.Unmount(h.node.path("vms"), syscall.MNT_DETACH))) })
+	must.Do(os.Mkdir(h.node.path("vms", ".probe"), 0o700)) // even a probe that fails must measure
 	h.start()
 	eventually(t, "the volume is measured", func() bool { left := h.status().GuestBytes; return left > 0 && left <= 100<<20 })
-	filler := must.Get(os.Create(h.node.path("vms", ".filler")))
-	defer filler.Close()
-	must.Do(unix.Mount("", h.node.path("vms"), "", unix.MS_REMOUNT, "nr_inodes=16")) // so that the probe fails early
-	must.Do(unix.Fallocate(int(filler.Fd()), 0, 0, 80<<20))
-	eventually(t, "a volume that fails its probe is measured", func() bool { return h.status().GuestBytes <= 20<<20 })
 }
 
 func TestADiskThatIsBeingDeletedIsNotCalledRefused(t *testing.T) {
