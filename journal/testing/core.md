@@ -11,7 +11,7 @@ programs, and passed with its trigger left out. 352526e has all of them too. Tri
 | N401 | 4 | With one origin still copying and one host at 2 Mb/s, some reads take 2 to 2.5 s | That origin's refusal uses up the deadline, so the sound one is asked at 1.2 s | Fails: 2.19 s |
 | N402 | 4 | With one origin's disk hung and most pieces in its page cache, a few reads take 2 to 3.1 s | It is never suspect, and the deadline asks it again first | 1.78 s in one run |
 | N404 | 4 | Reads fail with EIO beside a linked origin that has no descriptor free for 70 s | Packs in use are closed after 10 s, and EMFILE is sent as "I lack the piece" | Not run |
-| N405 | 4 | N400 in a rack of four, with one origin at 2 Mb/s as well, gives 4.2 to 4.5 s | In part, `hearsay` allows for a tenth of the row to fail, not of the farm | Found there, in 3 of 4 runs |
+| N405 | 4 | N400 in a rack of four, with one origin at 2 Mb/s as well, gives 3 to 4.5 s | Suspected: `hearsay` allows for a tenth of the row to fail, not of the farm | Found there, in 5 of 9 runs |
 
 N401, N402 and N405 show only sometimes. N403 was withdrawn: late reads beside other hosts' greedy guests showed only while several test
 farms shared six cores. Run alone, four of four runs passed, with a worst read of 1.0 s.
