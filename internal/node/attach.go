@@ -118,7 +118,7 @@ func (n *Node) create(ctx context.Context, ref catalog.Ref, a nodeapi.Attach, ol
 	if err := n.folders.Create(record); err != nil {
 		listeners.Close()
 		b.close()
-		return nil, fmt.Errorf("making the disk of VM %s: %w", a.VM, err)
+		return nil, retry.Later(fmt.Errorf("making the disk of VM %s: %w", a.VM, err))
 	}
 	v, err := n.serve(n.unserved(record, listeners), b)
 	if err != nil {

@@ -37,6 +37,7 @@ func (n *Node) Detach(ctx context.Context, d nodeapi.Detach) (nodeapi.Detached, 
 				v.taken = true
 				n.setVM(d.VM, v)
 			}
+			n.detached.save()
 			out.HandedIn = handIn(ctx)
 			n.log.Info("detached", "vm", d.VM, "kept", v != nil, "profile_handed_in", out.HandedIn)
 		}

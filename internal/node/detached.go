@@ -13,6 +13,8 @@ import (
 	"swarmboot/internal/platform/vfs"
 )
 
+const savePatience = time.Second
+
 // endingAs returns a copy of the VM that tells the origins why it went, if it is withdrawn.
 func (v *vm) endingAs(outcome originapi.Outcome) *vm {
 	ending := *v
@@ -54,6 +56,19 @@ func (d *detachedVMs) add(vm originapi.VM, outcome originapi.Outcome) {
 		u.VMs = append(slices.Clip(u.VMs[max(0, len(u.VMs)+1-maxVMs):]), vm)
 		return u
 	})
+}
+
+// save lets the figures outlast a kill of the node, unless the disk takes longer than a figure is worth.
+func (d *detachedVMs) save() {
+	saved := make(chan struct{})
+	go func() {
+		defer close(saved)
+		d.saved.Flush()
+	}()
+	select {
+	case <-saved:
+	case <-time.After(savePatience):
+	}
 }
 
 func (d *detachedVMs) list() []originapi.VM { return d.saved.Get().VMs }

@@ -43,3 +43,14 @@ func TestLastFiguresOutlastARestartUntilTheyAreHeard(t *testing.T) {
 	})
 	eventually(t, "the node forgets it", func() bool { return len(h.node.report().Detached) == 0 })
 }
+
+func TestLastFiguresAreSavedWhenADetachReturns(t *testing.T) {
+	h := newFarm(t).newHost()
+	h.attach("vm", "rc")
+	began := time.Now()
+	must.Get(h.Detach(t.Context(), nodeapi.Detach{VM: "vm"}))
+	waitedInVain := time.Since(began) >= savePatience
+	if saved := openDetached(h.node.path("detached.json"), nil, h.node.log).list(); len(saved) != 1 && !waitedInVain {
+		t.Errorf("the file has %v", saved)
+	}
+}

@@ -188,6 +188,26 @@ func TestTheSpaceForGuestsIsThatOfTheirOwnVolume(t *testing.T) {
 	eventually(t, "the volume is measured", func() bool { left := h.status().GuestBytes; return left > 0 && left <= 100<<20 })
 }
 
+func TestAHostWhoseVMsFolderIsImmutableSendsJobsAway(t *testing.T) {
+	const immutable = 0x10 // FS_IMMUTABLE_FL
+	h := newFarm(t).newHost()
+	eventually(t, "the probe has its file", func() bool { _, err := os.Stat(h.node.path("vms", ".probe")); return err == nil })
+	folder := must.Get(os.Open(h.node.path("vms")))
+	defer folder.Close()
+	flags, err := unix.IoctlGetUint32(int(folder.Fd()), unix.FS_IOC_GETFLAGS)
+	set := func(flags uint32) error {
+		return unix.IoctlSetPointerInt(int(folder.Fd()), unix.FS_IOC_SETFLAGS, int(flags))
+	}
+	if err != nil || set(flags|immutable) != nil {
+		t.Skip("needs root, and a file system with attributes")
+	}
+	defer func() { must.Do(set(flags)) }()
+	if _, err := h.Attach(t.Context(), nodeapi.Attach{VM: "vm", Image: "rc"}); !retry.Worthwhile(err) {
+		t.Errorf("an attach gave %v", err)
+	}
+	eventually(t, "the host has a problem", func() bool { return strings.Contains(h.node.report().Problem, "no disk can be made") })
+}
+
 func TestADiskThatIsBeingDeletedIsNotCalledRefused(t *testing.T) {
 	f := newFarm(t)
 	c := f.newCrashable()

@@ -1,7 +1,9 @@
 package node
 
 import (
+	"errors"
 	"fmt"
+	"io/fs"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -58,6 +60,10 @@ func (n *Node) checkGuestRoom() error {
 	n.guestBytes.Store(free)
 	if free < leastGuestRoom {
 		return fmt.Errorf("the disk of %s is full", n.config.Data)
+	}
+	// The probe's own file can be written in a folder that takes no new one.
+	if err := unix.Access(n.path("vms"), unix.W_OK); errors.Is(err, fs.ErrPermission) {
+		return fmt.Errorf("no disk can be made in %s: %w", n.path("vms"), err)
 	}
 	return nil
 }

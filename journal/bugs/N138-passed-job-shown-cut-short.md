@@ -15,8 +15,7 @@ A node dropped a VM's last figures after 10 s, heard or not.
 ## Fix
 
 The node keeps the last 1,024. It sends each to an origin until one check-in has carried it for 10 periods, which is longer than a
-silent one lasts. They are in `detached.json` until every origin has them, so they outlast a restart. A node that is killed
-within 2 s of the detach has not saved them yet.
+silent one lasts. They are in `detached.json` until every origin has them, so they outlast a restart.
 
 ## Test
 
@@ -25,7 +24,7 @@ within 2 s of the detach has not saved them yet.
 
 ## Cost
 
-Under 1 MB on a node, and larger reports for 10 s after a long cut. The file is written in the background at most every 2 s, and
+Under 1 MB on a node, and larger reports for 10 s after a long cut. The file is written [at each detach](N478-killed-node-loses-last-figures.md), and
 reaches 0.5 MB while an origin is away. An origin of 352526e may count the reads of such a VM twice.
 
 ## Tried

@@ -106,6 +106,10 @@ func TestTroubleOutlastsTheOrigin(t *testing.T) {
 		back := f.named("vm")
 		f.expect("the ended VM", f.named("failed").Trouble(), "1 write failed: no space")
 		f.expect("once the guest is back", []any{back.State(), back.Reads, back.WaitNode}, "[booted 6 10s]")
+		f.restartOrigin()
+		report.Started, report.VMs = time.Now(), []originapi.VM{{Name: "vm", Attached: f.started, Boot: 12 * time.Second}}
+		f.report(0, report)
+		f.expect("the stall that only the memo has", f.named("vm").WaitNode, "10s")
 	})
 }
 
