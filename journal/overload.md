@@ -152,7 +152,8 @@ four cores of a busy machine, with BBR and queues of 20 ms. Each cell has the re
 | 6 MB/s of them | 10 hosts with a guest each; 2,000 reads | Not run | 1, 2; 2.1 s |
 | 8 MB/s of them | The same | 0, 0, 3; 2.14 s | 0, 0, 0, 0, 0; 1.95 s |
 
-At 4.2 MB/s the mean read cannot take less than 1.25 s, so that load is at the edge. The rule is 5 MB/s on a host's link, and 8 on the origins'.
+At 4.2 MB/s the mean read cannot take less than 1.25 s, so that load is at the edge. The rule is 5 MB/s on a host's link, and 8 on a link beyond the origins.
+On their own links, [4.2 MB/s are now enough](bugs/X28-origins-links-need-slack.md).
 
 | Step | What it gained |
 |---|---|
@@ -175,7 +176,7 @@ These ran on six cores of a busy machine, with 4,800 reads. The median read was 
 A smaller least share is simplest, but by arithmetic 128 KiB leave a guest under 5 MB/s once an origin takes 26 ms to answer. The chosen rule changes nothing for up to eight guests.
 The manual still asks for 5 MB/s, which leaves some slack.
 
-Pacing demand at the origins would make their links fair, but needs a receipt for each batch, and packets are [what an origin pays for](gathering.md). It was not built.
+Origins now [share their own links by age](bugs/X28-origins-links-need-slack.md). That takes no receipts, since packets are [what an origin pays for](gathering.md).
 
 ## A host that stops reading
 

@@ -12,28 +12,39 @@ reads took over 2 s, and the worst 3.85 s.
 ## Cause
 
 A host also received what it relayed, which was over half of its link. The rule was measured with all guests on one host.
-And before any read was late, read-ahead had asked for 12 MB through each host, its own and others', which nothing took back.
+Traces of real late reads showed three more causes:
+
+- Before its first answer, a host had asked for 10 MB of guesses. What is in the senders' kernels cannot be withdrawn.
+- A host that had once suspected an origin relayed for 20 s, and was sent all that the others turned away. Its reads took 5.7 s.
+- In the simulator, so was a host with no guest, or one that heard only from an origin and so never took its link to be full.
 
 ## Fix
 
-`sched/full_link.go`. A host takes its link to be full when most peers' latest answers queued on their way, which one slow peer cannot
-bring about. If its guests are behind as well, it cancels the guesses in flight. Once a read has waited 400 ms on the host, it also
-refuses to begin relaying, and starts no guess, until a second after the shortage.
+`sched/intake.go` bounds a host's room and its guesses by what its link has been seen to carry.
+
+In `sched/full_link.go`, a host takes its link to be full when most peers' latest answers queued on their way, and pings two neighbours
+if origins' answers do. It then cancels guesses if its guests are behind. It refuses to begin relaying while what it relays is
+100 ms old, and from when a read has waited 400 ms on the host until a second after the shortage. One trusted origin is enough for that.
 
 ## State
 
-Narrowed, and open. At 7.5 MB/s none of 2,491 reads was late, and the worst took 1.74 s. At the rule's own 5 MB/s, 42 of 1,655 were
-late, up to 2.81 s, all begun in the load's first half second. A host also still relays for 20 s after it has suspected an origin.
-`test/known/n209-*.sh` shows the first of these.
+Narrowed, and open. `test/known/n209-*.sh` has links of the rule's own 5 MB/s, and about 1,700 reads.
+
+| Case | At 2217f6d | Now |
+|---|---|---|
+| Nothing fails | 213 late, 6.41 s | 0, 1, 0, 0 late; 1.87 to 2.01 s |
+| An origin pauses, one run | 552 late, 3.35 s | 0 late, 1.93 s |
+
+The mean read cannot take less than 1.1 s there. What is left are connections between hosts that stand still for half a second on links that drop packets.
 
 ## Tests
 
-`TestRelayingLeavesGuestsTheirLink` in the simulator, and the scenarios in `full-link`.
+`TestRelayingLeavesGuestsTheirLink` and `TestGuestsKeepTheirLinksBesideAnIdleHostAndAFault` in the simulator, and the scenarios in `full-link`.
 
 ## Cost
 
-While a host's link is full, a piece may enter its rack more than once, and each refusal costs the asker a round trip.
-In the simulator each piece still left the origins once.
+While a host's link is full, a piece may enter its rack more than once, and each refusal costs the asker a round trip. A node's first
+burst takes three more round trips. Storms of 12 hosts took as long as before.
 
 ## What was tried
 
@@ -41,5 +52,5 @@ In the simulator each piece still left the origins once.
 |---|---|
 | The average queue among hosts as the sign of a full link | One crawling host raises it, and so does distance: with 50 ms between hosts the worst simulated read went from 1.1 to 2.2 s |
 | No memory of the shortage | Relief ended the refusals, and the worst simulated read at 5 MB/s was 2.4 s |
-| Refusing after 100 or 200 ms, or while an origin is suspect | With a crawling or paused origin and host, simulated reads took up to 4.6 s |
+| Refusing while an origin is suspect, without the pings of neighbours | With a paused origin, simulated reads took up to 6.2 s |
 | Refusing alone, with guesses left in flight | 28 late reads at 7.5 MB/s, and 159 at 5 |

@@ -10,15 +10,26 @@ One host has 100 Mb/s, and both origins are up. On 352526e the other hosts' read
 
 ## Cause
 
-Most of it was [N71](N71-slow-host-delays-others.md). What is left has not been traced.
+Most of it was [N71](N71-slow-host-delays-others.md). In a trace of what was left, the slow host's pieces took up to 0.6 s each.
+They came to hold a guest's room, so its other pieces waited too.
+
+## Fix
+
+`passStraggler`: a piece that has been overtaken, and whose wait no queue explains, gives back its room.
 
 ## State
 
-Narrowed, and open. In ten runs on a shared machine since that fix, the worst read took 1.64 to 2.63 s, and 0 to 38 of about 9,000
-were late. `test/known/n210-*.sh` shows it sometimes.
+Narrowed, and not confirmed as fixed. Four runs of `test/known/n210-*.sh` gave no late read, and a worst of 1.23 to 1.68 s. But three
+runs without the rule gave none either, at 1.74 to 1.90 s. Earlier, ten runs on a busier machine had up to 38 late reads of 9,000, and 2.63 s.
 
-Two runs since the fix of N209 had no late read, and a worst of 1.88 s.
+## Tests
 
-## Test
+The scenarios `stragglers-make-room` and `slow-pieces-keep-their-room`.
 
-The scenario `relays-tell-nothing-of-queues` covers N71's part. A simulated copy of this case passed on 352526e too, so it was not kept.
+## Cost
+
+A guest may have more in flight at a slow source than its room.
+
+## What was tried
+
+Without the condition that the piece was overtaken, rooms no longer shrank, and a simulated host with a crawling link fetched each piece 1.7 times.

@@ -11,15 +11,22 @@ After the first fix of [N71](N71-slow-host-delays-others.md) that also happened 
 
 ## Cause
 
-After 400 ms every waiting host may insist on a copy of its own. It judges the origin by its own link, which is idle, and whose
-ping passes the others' queues.
+The origin wrote to all its connections at once, its link dropped packets, and connections stood still for seconds. Hosts took that for a
+fault, and asked the other origin or insisted. A host's first burst of guesses made it worse.
 
-## State
+## Fix
 
-Narrowed, and open. `hearsay` believes the wait that most relays tell of, if they are more than may have failed. At 20 Mb/s that
-gave 1.13, 2.16, 1.21 and 1.08 copies, against 2.9 to 3.0 before and 1.00 on 352526e. So part of the regression is left; it was
-kept because N71 made reads late under a fault that the promise lists, while these origins are far below the sizing rule.
-`test/known/n213-*.sh` shows it at 8 Mb/s. The scenario `relays-tell-of-queues` fails without the rule.
+The origin keeps little waiting for its network card, as in [X28](X28-origins-links-need-slack.md), and hosts begin with less, as in
+[N209](N209-relaying-breaks-sizing-rule.md). Pieces now leave 1.08 to 1.12 times at 8 Mb/s, in three runs, and 1.00 times at 20 Mb/s, in two.
+The hosts' part alone gave 1.91 at 8 Mb/s. A bottleneck beyond the origin's card was not measured.
+
+## Tests
+
+`test/known/fixed/n213-*.sh`, and `link/uplink_test.go`.
+
+## Cost
+
+See X28.
 
 ## What was tried
 
@@ -27,6 +34,3 @@ Copies at 20 Mb/s, in two or three runs each. The longest wait that any relay te
 has had no piece of its own from that origin: 2.2 to 2.5. The same with no limit: 1.6. The middle of three or more relays'
 averages: 1.3 to 1.9, and 1.3 if pieces that a relay had cached are left out. Letting an average fall by a quarter and not a half
 gave 1.07, but a sound delegate would then pass on a slow root's wait for too long.
-
-Not tried: the origin refuses a second copy of a piece that it is still sending, or states its queue in its pongs. Its backlog is
-mostly in the kernel's buffers, so that needs receipts for demand.

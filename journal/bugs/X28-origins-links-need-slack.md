@@ -1,33 +1,50 @@
-# X28: a guest needs 8 MB/s of the origins' links (open)
+# X28: a guest needed 8 MB/s of the origins' links
 
 ## Who found it
 
 Known before this round.
 
-## How it shows
+## How it showed
 
-Five hosts have a guest each, with 16 reads of 256 KiB in flight, and 4.2 MB/s each of the origins' links. The median read takes 1.14 s.
-`test/known/x28-*.sh` shows it.
-
-| Build | Late, of about 1,060 | Worst, s |
-|---|---|---|
-| Before the fix of [N209](N209-relaying-breaks-sizing-rule.md) | 32 | 2.39 |
-| After it, twice | 6, 16 | 2.21, 2.35 |
+Five hosts have a guest each, with 16 reads of 256 KiB in flight, and 4.2 MB/s each of the origins' links. Of about 1,060 reads,
+6 to 32 were late, up to 2.39 s.
 
 ## Cause
 
-Slow reads come throughout the run, on one or two hosts at a time. That fits TCP's unequal sharing of a full link. In the simulator,
-which has no TCP, ten such hosts have a worst read of 1.77 s.
+The origin's link dropped packets, and one connection stood still for up to 0.75 s while the others went on.
 
-## What was tried
+## Fix
 
-One run each. Neither was kept, since neither holds the deadline or differs from the spread above.
+`link/uplink.go`. The origin asks the kernel how much waits for its network card, keeps that to 8 ms, and gives turns to the most
+urgent and oldest request. It needs no receipts, and no change on the wire.
 
-| Design | Late | Worst, s |
-|---|---|---|
-| A host whose reads have waited 1.2 s does not shrink its room, and so gains on the others | 12 | 2.34 |
-| Rooms shrink at a queue of 25 ms and not 100, so that all hosts have the least | 4 | 2.07 |
+| Farm, at 4.2 MB/s a guest | Runs | Late | Worst, s |
+|---|---|---|---|
+| Five hosts | 3 | 0 | 1.62 to 1.70 |
+| Ten hosts | 2 | 0 | 1.67, 1.83 |
+| Five hosts, of which two run 352526e | 1 | 0 | 1.78 |
+| Five hosts, with the narrow link beyond the origin's card | 1 | 1 | 2.05 |
 
 ## State
 
-Open, and the sizing rule stands. Pacing demand at the origins, which needs a receipt for each batch, is still not built.
+Fixed for an origin's own link. Open for a narrower link beyond it, which the origin cannot see, so the rule there is still 8 MB/s.
+`test/known/x28-*.sh` shows that.
+
+## Tests
+
+`link/uplink_test.go`, and `test/known/fixed/n213-*.sh` on real sockets.
+
+## Cost
+
+While its card is full, an origin wakes every millisecond and makes a system call for each busy link. A burst from an idle origin may
+wait a few milliseconds while the limit doubles. Storms of 12 hosts with origins of 300 Mb/s took 3.7 and 4.0 s, against 3.5 and 3.9.
+Hundreds of hosts on real cards were not measured.
+
+## What was tried or weighed
+
+| Design | Result |
+|---|---|
+| A host whose reads have waited 1.2 s does not shrink its room | 12 late, 2.34 s |
+| Rooms shrink at a queue of 25 ms and not 100 | 4 late, 2.07 s |
+| The limit follows what left the card between polls | 5 to 20 late: bytes that TCP still held counted as gone, and the limit grew |
+| A window on receipts | Not built. A receipt is also late when its host is starved, distant or cut off, which would hold everybody back |

@@ -10,21 +10,35 @@ Six reads took 2.05 to 2.39 s, each with one origin down, old or recovering, and
 
 ## Cause
 
-Not proved. [N71](N71-slow-host-delays-others.md) has the same shape, and is fixed. Its case gives no late read of 1,024, and a worst of 0.67 s.
+The harsh run was not repeated. `test/known/x29-*.sh` has its two faults on real processes, and traces of its late reads showed this:
 
-## What was measured
+- Any late read cut a suspect's probation to 100 ms. So the crawling machines were trusted again every second or two, and each time took pieces.
+- Those pieces held the guest's room, as in [N210](N210-one-slower-link-delays-its-rack.md).
+- The queue on the host's own full link counted as the sound origin's, and put off the second request by eight times as much.
 
-The harsh run was not repeated. Seed 31 without `-harsh` passes on five cores both before and after, with a slowest read of 652 ms on
-352526e and 629 ms since, so it does not tell them apart.
+## Fix
 
-In the simulator, ten hosts each had a guest with 16 reads in flight, while one host and one origin crawled. The worst read took 1.2 to
-1.8 s with host links of 18 or 25 MB/s, and 2.0 to 2.1 s with 11 MB/s. That was before the fix of N209, whose trial builds gave up to 2.2 s
-at 11 MB/s with the thresholds nearest to those kept. So these two faults together can still make a read late on a nearly full link.
+A probation is cut short only if the origins cannot serve. A host whose link is reserved puts 100 ms of each wait down to that link.
 
 ## State
 
-Open. `test/known/x29-*.sh` has those two faults on real processes, and links of 11 MB/s. On a busy machine, one run had 2 late reads
-of 2,566 (2.31 s) and another none. But a run without the faults had 18 of 3,421 (2.80 s), so this may be no more than
-[N209](N209-relaying-breaks-sizing-rule.md). With 20 MB/s and both faults, two runs had none, and a worst of 1.42 s.
+Narrowed, and open. With host links of 11 MB/s, two runs had no late read of 3,780, and a worst of 1.54 and 1.90 s. Just before this
+fix it was 9 late and 2.32 s. At the rule's own 5 MB/s, which the script now has, 29 of 1,790 reads were late, up to 2.43 s.
+A piece can meet the crawling host and then the crawling origin, and each takes about 0.7 s to suspect.
 
-The next step is `go test ./test/history -v -timeout 30m -harsh -seed 31`.
+The harsh run is `go test ./test/history -v -timeout 30m -harsh -seed 31`.
+
+## Tests
+
+The scenarios `late-read-does-not-pardon` and `own-queue-is-no-excuse`.
+
+## Cost
+
+A host that has relapsed often may be passed over for up to 10 s after it has recovered.
+
+## What was tried
+
+| Design | Result at 5 MB/s |
+|---|---|
+| A relapsed origin's lag is the age of its oldest request | 42 and 9 late, against 14 and 32 |
+| 200 ms are put down to the host's link | No gain that two runs could show, and a simulated read took 2.01 s with no fault |

@@ -2,9 +2,8 @@
 # Runs alone.
 # Shows only sometimes.
 # B5, R3, R9. Nothing fails, and both origins are up with no limit on their links. One host of six has no guest and a link of 100 Mb/s, as after a bad
-# negotiation. Guests on the other hosts, whose links have no limit, wait up to 4 s for reads. Cause: the slow host relays a sixth of the
-# rack's pieces, and reports its own link's queue as time spent waiting for the origin (`arrived`, internal/swarm/sched/fetch.go). `timed` books that
-# as the origin's queue, so spareOrigin (queues.go) waits eight times as long before it asks one. N71 is the same with 2 Mb/s and an origin down.
+# negotiation. Guests on the other hosts, whose links have no limit, have waited over 2 s for reads on a busy machine.
+# Cause: the slow host relays a sixth of the rack's pieces, and each of those takes up to 0.6 s.
 # Usage: $0 PATH_TO_SWARMBOOT. Exits 0 when the product is right, 1 on the bug, and 2 if the set-up failed. CONTROL=1 leaves the trigger out.
 exec unshare -n -m python3 - "${1:?path of swarmboot}" "$(dirname "$0")/farm.py" <<'PY'
 import sys; exec(open(sys.argv[2]).read())

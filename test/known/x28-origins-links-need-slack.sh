@@ -1,8 +1,8 @@
 #!/bin/bash
-# B5, R3. Five hosts have one guest each, with 16 reads of 256 KiB in flight. The origins' links give each 4.2 MB/s, twice what the bytes need
-# for 2 s. The median read takes 1.15 s, but a few take over 2: TCP shares a full link unequally, and an origin does not pace demand.
-# Shows only sometimes.
 # Runs alone.
+# Shows only sometimes.
+# B5, R3. Five hosts have one guest each, with 16 reads of 256 KiB in flight. A link beyond each origin's own network card gives each guest
+# 4.2 MB/s, twice what the bytes need for 2 s. A read now and then takes over 2: TCP shares that link unequally, and the origin cannot see it.
 # Usage: $0 PATH_TO_SWARMBOOT. Exits 0 when the product is right, 1 on the bug, and 2 if the set-up failed. CONTROL=1 leaves the trigger out.
 exec unshare -n -m python3 - "${1:?path of swarmboot}" "$(dirname "$0")/farm.py" <<'PY'
 import sys; exec(open(sys.argv[2]).read())
@@ -14,8 +14,10 @@ until(lambda: sb("images", "--check", check=False).returncode == 0); image("rc1"
 hosts = range(10, 10 + H); ns = {i: machine(i) for i in hosts} | dict(enumerate(ons))
 for i in hosts: daemon(f"n{i}", "node", "--listen", ip(i) + ":23131", "--data", f"n{i}", "--rack", f"r{i % 2}", "--memory", "256MiB", "--cache-size", "256MiB", "--no-keep-awake", prefix=ns[i])
 until(lambda: all(status(f"n{i}").get("members") == H for i in hosts))
-def limit(i, rate): tbf = f"root tbf rate {rate} burst 64k latency 20ms"; sh(f"tc qdisc replace dev p{i} {tbf}; {' '.join(ns[i])} tc qdisc replace dev eth0 {tbf}")
-for i in () if CONTROL else (0, 1): limit(i, os.environ.get("RATE", "84mbit"))
+for i in 0, 1: sh(f"ip link add f{i} type ifb; ip link set f{i} up; tc qdisc add dev f{i} root tbf rate {os.environ.get('RATE','84mbit')} burst 64k latency 20ms")
+for h in () if CONTROL else hosts:
+    sh(f"tc qdisc add dev p{h} clsact")
+    for i in 0, 1: sh(f"tc filter add dev p{h} egress protocol ip u32 match ip src {ip(i)}/32 action mirred egress redirect dev f{i}")
 disks = [Disk("rc1", "vm", f"n{i}") for i in hosts]
 took, end, nap = [], time.time() + 15, 0
 def guest(seed, d):  # keeps 16 reads of 256 KiB in flight

@@ -1,8 +1,8 @@
 #!/bin/bash
 # Runs alone.
 # Shows only sometimes.
-# B5, R3. Ten hosts have links of 11 MB/s, and nine have a guest with 16 reads of 256 KiB in flight. The tenth host and one of the two origins
-# crawl, at 2 Mb/s. Reads on the healthy hosts take just over 2 s. This may be no more than N209. The control has links of 20 MB/s.
+# B5, R3. Ten hosts have links of 5 MB/s, and nine have a guest with 16 reads of 256 KiB in flight. The tenth host and one of the two origins
+# crawl, at 2 Mb/s. Some reads on the healthy hosts take up to 3 s: a piece meets both faults in turn. The control has links of 20 MB/s.
 # Usage: $0 PATH_TO_SWARMBOOT. Exits 0 when the product is right, 1 on the bug, and 2 if the set-up failed. CONTROL=1 leaves the trigger out.
 exec unshare -n -m python3 - "${1:?path of swarmboot}" "$(dirname "$0")/farm.py" <<'PY'
 import sys; exec(open(sys.argv[2]).read())
@@ -15,7 +15,7 @@ hosts = range(10, 10 + H); ns |= {i: machine(i) for i in hosts}
 for i in hosts: daemon(f"n{i}", "node", "--listen", ip(i) + ":23131", "--data", f"n{i}", "--rack", f"r{i % 2}", "--memory", "256MiB", "--cache-size", "256MiB", "--no-keep-awake", prefix=ns[i])
 until(lambda: all(status(f"n{i}").get("members") == H for i in hosts))
 def limit(i, rate): tbf = f"root tbf rate {rate} burst 64k latency 20ms"; sh(f"tc qdisc replace dev p{i} {tbf}; {' '.join(ns[i])} tc qdisc replace dev eth0 {tbf}")
-for i in hosts: limit(i, "160mbit" if CONTROL else "88mbit")
+for i in hosts: limit(i, "160mbit" if CONTROL else "40mbit")
 disks = [Disk("rc1", "vm", f"n{i}") for i in hosts[1:]]
 for i in 0, hosts[0]: limit(i, "2mbit")
 took, end, nap = [], time.time() + 15, 0

@@ -1,13 +1,8 @@
 #!/bin/bash
-# Runs alone.
-# Shows only sometimes.
-# R7, R8, B9 (a piece leaves the origins about once; a farm that is short of bandwidth adds nothing to its own load). 24 guests on 24 hosts miss the
-# same 16 MiB at once. Nothing fails, but each of the two origins has only 8 Mb/s. They send every piece about three times.
-# With fast links they send each once. Cause, from the code: after 400 ms every waiting host may insist on a copy of its own
-# (keepDeadline, internal/swarm/sched/deadline.go). spareOrigin (queues.go) judges the origin by this host's own idle link, whose pong passes the
-# others' queues. And dropAsk (fetch.go) refunds each second request that wins, so the budget does not bound the copies.
+# R7, R8, B9 (a piece leaves the origins about once). 24 guests on 24 hosts miss the same 16 MiB at once, and each of the two origins has
+# only 8 Mb/s. If an origin lets its link drop packets, connections stand still, and hosts ask for second copies (internal/swarm/link/uplink.go).
 # Usage: $0 PATH_TO_SWARMBOOT. Exits 0 when the product is right, 1 on the bug, and 2 if the set-up failed. CONTROL=1 leaves the trigger out.
-exec unshare -n -m python3 - "${1:?path of swarmboot}" "$(dirname "$0")/farm.py" <<'PY'
+exec unshare -n -m python3 - "${1:?path of swarmboot}" "$(dirname "$0")/../farm.py" <<'PY'
 import sys; exec(open(sys.argv[2]).read())
 MB, H, READS, RATE = 16, 24, 64, os.environ.get("RATE", "8mbit")
 O = os.environ["SWARMBOOT_ORIGINS"] = ",".join(ip(i) + ":23130" for i in (0, 1)); ns = [machine(i) for i in range(H + 2)]; hosts = range(2, H + 2)
