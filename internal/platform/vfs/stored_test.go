@@ -10,7 +10,7 @@ import (
 	"swarmboot/test/must"
 )
 
-func TestStoredTakesAnyRangeThatTheDeviceHolds(t *testing.T) {
+func TestADirectReadMatchesAnyRangeThatTheDeviceHolds(t *testing.T) {
 	path, data := filepath.Join(t.TempDir(), "file"), make([]byte, 2*storedWindow+1001)
 	_, _ = rand.Read(data)
 	must.Pass(t, os.WriteFile(path, data, 0o600))
@@ -18,17 +18,17 @@ func TestStoredTakesAnyRangeThatTheDeviceHolds(t *testing.T) {
 	if err != nil {
 		t.Skip("the file system has no direct reads:", err)
 	}
-	file, size := must.Get(OS.OpenFile(path, os.O_RDWR, 0)), int64(len(data))
+	file, size := must.Get(OS.OpenFile(path, os.O_RDWR, 0)).(*osFile), int64(len(data))
 	defer func() { must.Pass(t, direct.Close(), file.Close()) }()
-	if !file.Stored(0, size) || !file.Stored(storedWindow+7, 13) {
+	if !file.matchesDirectRead(0, size) || !file.matchesDirectRead(storedWindow+7, 13) {
 		t.Error("bytes that were written are not stored")
 	}
-	if file.Stored(7, size) {
+	if file.matchesDirectRead(7, size) {
 		t.Error("bytes past the end are stored")
 	}
 	data[storedWindow]++ // direct reads now differ from the open file's
 	must.Pass(t, os.Remove(path), os.WriteFile(path, data, 0o600))
-	if file.Stored(0, size) {
+	if file.matchesDirectRead(0, size) {
 		t.Error("bytes that a direct read does not give are stored")
 	}
 }

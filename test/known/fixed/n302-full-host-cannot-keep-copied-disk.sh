@@ -4,8 +4,8 @@
 # The cause was that keeping wrote the whole log again, which needs as much new room as the log has shared.
 # Usage: $0 PATH_TO_SWARMBOOT. Exits 0 when the product is right. CONTROL=1 makes a copy that shares nothing. Needs qemu-io and XFS.
 PORT=28320
-# shellcheck source=test/known/fixed/fullhost.bash
-. "$(dirname "$0")/fullhost.bash"
+# shellcheck source=test/known/fullhost.bash
+. "$(dirname "$0")/../fullhost.bash"
 mkdir fs; truncate -s 700M device; mkfs.xfs -q device >/dev/null && mount -o loop device fs || exit 2
 node
 "$SB" run a --vm v --size 1G --data fs/n -- sh -c 'env >env.new; mv env.new env; exec sleep 50' >run.log 2>&1 & PIDS+=($!)

@@ -4,8 +4,8 @@
 # The cause was that the receipt, and the checkpoint that frees the room, are new files, and XFS makes none when it is nearly full.
 # Usage: $0 PATH_TO_SWARMBOOT. Exits 0 when the product is right. CONTROL=1 does not restart the node. Needs qemu-io and XFS.
 PORT=28330
-# shellcheck source=test/known/fixed/fullhost.bash
-. "$(dirname "$0")/fullhost.bash"
+# shellcheck source=test/known/fullhost.bash
+. "$(dirname "$0")/../fullhost.bash"
 mkdir fs; truncate -s 700M device; mkfs.xfs -q device >/dev/null && mount -o loop device fs || exit 2
 node
 SOCKET=$("$SB" attach a --vm v --size 1G --data fs/n) || exit 2; SOCKET=${SOCKET#*socket=}

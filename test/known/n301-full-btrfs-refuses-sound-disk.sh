@@ -1,10 +1,10 @@
 #!/bin/bash
 # W2, W7, L7: the node is killed while its btrfs is full, and a guest has written but not flushed. The restarted node refuses the sound disk
-# until somebody else makes room: the guest cannot reconnect, and `detach --keep` fails. XFS does the same after a `cp -a` of the folder.
-# The cause was that opening wrote all unflushed records again, which with copy-on-write needs new room.
+# until somebody else makes room: the guest cannot reconnect, and `detach --keep` fails.
+# Cause: opening writes all unflushed records again, which with copy-on-write needs new room.
 # Usage: $0 PATH_TO_SWARMBOOT. Exits 0 when the product is right. CONTROL=1 does not fill the file system. Needs qemu-io and btrfs.
 PORT=28310
-# shellcheck source=test/known/fixed/fullhost.bash
+# shellcheck source=test/known/fullhost.bash
 . "$(dirname "$0")/fullhost.bash"
 mkdir fs; truncate -s 700M device; mkfs.btrfs -q device >/dev/null && mount -o loop device fs || exit 2
 node
