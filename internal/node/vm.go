@@ -143,7 +143,7 @@ func (n *Node) serve(v *vm, b *boot) (*vm, error) {
 	record := v.record
 	disk, err := overlay.Open(n.vmFiles, n.folders.Overlay(record.Name), b.base, overlay.Options{
 		Size: record.Size, Limit: record.OverlayLimit, Unsynced: record.Unsynced(), InUse: len(v.clients.List()) > 0,
-		Budget: n.overlays, Room: n.guestRoom, Reserve: n.vmReserve.Do, Log: n.log.With("vm", record.Name),
+		Budget: n.overlays, Room: n.guestRoom, Reserve: n.vmReserve.DoForGuest, Log: n.log.With("vm", record.Name),
 	})
 	if err != nil {
 		v.sockets.Close()

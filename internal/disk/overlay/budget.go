@@ -28,6 +28,7 @@ type Budget struct {
 	memory, files int64
 	parts, pages  atomic.Int64 // of all open overlays
 	readers       *semaphore.Weighted
+	buffers       chan struct{} // has one for each that is borrowed
 
 	mu    sync.Mutex // guards disks
 	disks map[*Disk]bool
@@ -37,7 +38,7 @@ type Budget struct {
 func NewBudget(memory, files int64) *Budget {
 	return &Budget{
 		memory: cmp.Or(memory, DefaultMemory), files: cmp.Or(files, defaultFiles), disks: map[*Disk]bool{},
-		readers: semaphore.NewWeighted(readersOfAll),
+		buffers: make(chan struct{}, recoveryBuffers), readers: semaphore.NewWeighted(readersOfAll),
 	}
 }
 
@@ -74,4 +75,18 @@ func (b *Budget) openSegments() int { return int(max(leastFiles, b.partOf(b.file
 func (b *Budget) allowsMorePages(pages int) bool {
 	most := b.memory / 2 / pageOverhead
 	return b.pages.Load() < most || int64(pages) < b.partOf(most)
+}
+
+// recoveryBuffers bounds the memory of a restart, which opens all overlays at once. None is held for a sync.
+const recoveryBuffers = 8
+
+// borrowBuffer waits for a buffer in which to check or rewrite records.
+func (b *Budget) borrowBuffer() *recordBuffer {
+	b.buffers <- struct{}{}
+	return recordBuffers.Get().(*recordBuffer)
+}
+
+func (b *Budget) returnBuffer(buf *recordBuffer) {
+	recordBuffers.Put(buf)
+	<-b.buffers
 }

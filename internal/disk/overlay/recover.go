@@ -157,8 +157,8 @@ func (d *Disk) replay(starts []int64, durable int64) (stop, err error) {
 // nextRecord returns the header of the record at the end of the log, or ErrDamaged. The body of a
 // record known to be durable is left for reads to check.
 func (d *Disk) nextRecord(s *segment, durable int64) (header, error) {
-	buf := recordBuffers.Get().(*recordBuffer)
-	defer recordBuffers.Put(buf)
+	buf := d.policy.budget.borrowBuffer()
+	defer d.policy.budget.returnBuffer(buf)
 	return d.readRecord(buf, s, s.unsynced(), d.end, d.end >= durable)
 }
 
@@ -173,8 +173,8 @@ func (d *Disk) provenDurable(start int64, starts []int64) (durable int64, err er
 		return 0, err
 	}
 	defer file.Close()
-	buf := recordBuffers.Get().(*recordBuffer)
-	defer recordBuffers.Put(buf)
+	buf := d.policy.budget.borrowBuffer()
+	defer d.policy.budget.returnBuffer(buf)
 	// No record starts further in, whatever length damage has given the file. The steps overlap by a header.
 	for pos := max(start, d.end); pos < start+maxSegmentSize; pos += int64(len(buf) - headerSize) {
 		n, err := file.ReadAt(buf[:], pos-start)

@@ -43,9 +43,9 @@ func (nowhere) WriteAt(p []byte, _ int64) (int, error) { return len(p), nil }
 
 // resyncRecords makes a segment's records durable, from the one at pos on. It fails unless they are all sound.
 func (d *Disk) resyncRecords(s *segment, file vfs.File, pos int64) error {
-	buf := recordBuffers.Get().(*recordBuffer)
-	defer recordBuffers.Put(buf)
 	copyChecked := func(to io.WriterAt) error {
+		buf := d.policy.budget.borrowBuffer()
+		defer d.policy.budget.returnBuffer(buf)
 		for at := pos; at < s.end; {
 			h, err := d.readRecord(buf, s, file, at, true)
 			if err != nil {

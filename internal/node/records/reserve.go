@@ -68,19 +68,24 @@ func (r *Reserve) writePart() error {
 }
 
 // Do runs an operation, and repeats it while the disk is full and some of the reserve is left.
-func (r *Reserve) Do(operation func() error) error {
+func (r *Reserve) Do(operation func() error) error { return r.do(operation, 0) }
+
+// DoForGuest is Do for an overlay's own files. They keep what they take, so they leave half for the node's records.
+func (r *Reserve) DoForGuest(operation func() error) error { return r.do(operation, reserveParts/2) }
+
+func (r *Reserve) do(operation func() error, leave int) error {
 	for {
 		err := operation()
-		if !vfs.NoRoom(err) || !r.release() {
+		if !vfs.NoRoom(err) || !r.release(leave) {
 			return err
 		}
 	}
 }
 
-func (r *Reserve) release() bool {
+func (r *Reserve) release(leave int) bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if r.parts == 0 {
+	if r.parts <= leave {
 		return false
 	}
 	r.parts--
