@@ -60,7 +60,7 @@ func (s *Scheduler) keepDeadline(f *fetch) {
 	}
 	var p *peer
 	mode := wire.Insist
-	if f.guestWaits && slices.ContainsFunc(s.peers.origins, func(p *peer) bool { return s.worthAsking(f, p) }) {
+	if f.guestWaits && s.originLeft(f) {
 		p = s.spareOrigin(f, overdue)
 	} else if overdue >= copyWeight*s.shortestQueue(nil) && s.hopeful(f) && !s.queuedBehindOthers(f) {
 		p, mode = s.choose(f)
@@ -70,6 +70,18 @@ func (s *Scheduler) keepDeadline(f *fetch) {
 		f.missed++
 		s.ask(f, p, mode)
 	}
+}
+
+// returnDeadline makes a guest's deadline due again if it was spent on an origin that lacks the piece, and another is left to ask.
+func (s *Scheduler) returnDeadline(f *fetch, refused ask) {
+	if f.guestWaits && f.missed > 0 && refused.at == f.since && s.originLeft(f) {
+		f.missed--
+		f.since -= doubled(readDeadline, f.missed, stuckAfter) + 3*s.slack + copyWeight*s.queueAt(refused.peer)
+	}
+}
+
+func (s *Scheduler) originLeft(f *fetch) bool {
+	return slices.ContainsFunc(s.peers.origins, func(p *peer) bool { return s.worthAsking(f, p) })
 }
 
 // queuedBehindOthers reports that the fetch is in no hurry, and that its source is sending other pieces.

@@ -208,6 +208,7 @@ func (s *Scheduler) refused(p *peer, name piece.Name, holder string) {
 	if f == nil || f.askOf(p) < 0 {
 		return
 	}
+	asked := f.asks[f.askOf(p)]
 	s.dropAsk(f, p)
 	s.retract(p, name)
 	switch _, listed := s.view.Rack(holder); {
@@ -216,6 +217,7 @@ func (s *Scheduler) refused(p *peer, name piece.Name, holder string) {
 		f.tried = slices.DeleteFunc(f.tried, func(other *peer) bool { return other == p })
 	case p.origin && !slices.Contains(f.lacking, p):
 		f.lacking = append(f.lacking, p)
+		s.returnDeadline(f, asked)
 	case listed:
 		f.lead = holder
 	}
