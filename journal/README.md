@@ -5,6 +5,7 @@ time at which it was written, so where it differs from [the manual](../README.md
 release, efbb8a3 the second, and 352526e the third.
 
 [bugs/](bugs) has a file for each bug that was known or found after the third release, named by its ID. The testers who found them are models.
+[testing/](testing) has their reports and untried leads, and [what the fixes cost together](testing/costs-and-gaps.md).
 
 To understand the design, read [routing](routing.md), [piece-format](piece-format.md), [steering](steering.md), [resident-pieces](resident-pieces.md) and
 [catalogue](catalogue.md) first.

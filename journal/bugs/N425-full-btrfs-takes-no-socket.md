@@ -27,4 +27,4 @@ The host waits for room.
 
 ## Tried or weighed, and dropped
 
-Giving the reserve's files large extended attributes, which count as metadata, was begun and not tested.
+Giving the reserve's files large extended attributes, which count as metadata, passed the script three times, but before N428 was fixed, and was not kept.
