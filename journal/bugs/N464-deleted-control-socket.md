@@ -4,6 +4,8 @@
 
 A model tester, working on the jobs part. 352526e has it too.
 
+Another model tester, working on the disks part, found it too and called it N422.
+
 ## How it showed
 
 Every command exited 75, while the health checks passed.
