@@ -20,11 +20,14 @@ Only a process of another program can tell such a sender from one that signals t
 `cat` in the group, with the signals blocked, and the keeper holds a signal back only if both have just had it. The `cat` alone
 decides nothing, so N100, N101 and N223 stay fixed. `run` looks at it each second, which gives its signals an age.
 
-On a host with no `/bin/cat`, the keeper's word decides, as before.
+On a host with no `/bin/cat`, such as NixOS or a bare container, `run` writes a program of about 130 bytes to a memfd, and runs that. It only
+sleeps. `cat` comes first, since security tools may object to a program with no file. The keeper's word decides alone only while the
+host lets neither start.
 
 ## Test
 
-`TestASignalToEveryProcessOfAProgramReachesTheCommand`.
+`TestASignalToEveryProcessOfAProgramReachesTheCommand` and `TestAHostWithoutCatPassesEachSignalOnOnce`. The four instructions for arm64
+were checked with a disassembler, and have not been run.
 
 ## Cost
 
@@ -36,3 +39,5 @@ reaches the command twice.
 The guard is outside the group, so its having the signal too would show that the sender went by process. But systemd's stop does
 that as well, and includes the command, which would then always get two. Running the keeper from a copy in memory would cost each
 job the program's size. A keeper whose main thread has ended has no program in `/proc`, but shows as a zombie. None was built.
+
+Looking for `cat` on the `PATH` would not help a container that has only Swarmboot and a hypervisor.

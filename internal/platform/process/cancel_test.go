@@ -78,6 +78,20 @@ func TestASignalToEveryProcessOfAProgramReachesTheCommand(t *testing.T) {
 	}
 }
 
+func TestAHostWithoutCatPassesEachSignalOnOnce(t *testing.T) {
+	t.Parallel()
+	r := startRunner(t, `echo $PPID; exec "$SELF" as-listener`, func(cmd *exec.Cmd) { cmd.Env = append(cmd.Env, "CAT=/no/such/cat") })
+	keeper := r.keeper()
+	r.expect("ready")
+	toGroup(r, syscall.SIGTERM)
+	r.expect(syscall.SIGTERM)
+	must.Pass(t, keeper.signal(syscall.SIGUSR1)) // as a sender does that picks processes by their program
+	toRunner(r, syscall.SIGUSR1)
+	r.expect(syscall.SIGUSR1)
+	toRunner(r, syscall.SIGUSR2)
+	r.expect(syscall.SIGUSR2)
+}
+
 func TestASignalThatOnlyTheKeeperGotIsForgotten(t *testing.T) {
 	k := keeper{got: map[syscall.Signal]time.Time{syscall.SIGTERM: time.Now().Add(-orderDelay), syscall.SIGINT: time.Now().Add(time.Hour)}}
 	for _, want := range []signalSet{setOf(syscall.SIGINT), 0} {

@@ -2,6 +2,7 @@ package process
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"encoding/gob"
 	"fmt"
@@ -32,6 +33,7 @@ func TestMain(m *testing.M) {
 	case "as-runner":
 		cmd := exec.Command("sh", "-c", os.Getenv("JOB"))
 		cmd.Stdout, cmd.Stderr = os.Stdout, os.Stderr
+		catPath = cmp.Or(os.Getenv("CAT"), catPath)
 		catch() // as swarmboot does, for all its life
 		code, err := Run(context.Background(), cmd, func() { _ = os.WriteFile("/dev/tty", []byte("started"), 0) })
 		if err != nil {

@@ -5,7 +5,6 @@ import (
 	"os"
 	"os/exec"
 	"strings"
-	"syscall"
 )
 
 // witness is an idle process in our group that is not this program, so a sender that picks processes by their program misses it
@@ -16,18 +15,6 @@ type witness struct {
 }
 
 func newWitness() *witness { return &witness{idler: startIdler(), got: lateSignals{}} }
-
-func startIdler() *exec.Cmd {
-	idler := &exec.Cmd{Path: "/bin/cat", Args: []string{"cat"}, Dir: "/", Env: []string{}, SysProcAttr: &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}}
-	_, err := idler.StdinPipe()
-	if err == nil {
-		whileBlocked(func() { err = idler.Start() }) // a child inherits its thread's mask
-	}
-	if err != nil {
-		return nil
-	}
-	return idler
-}
 
 // missed returns those of the signals that the witness has not just had. Without an idler, the keeper's word has to do.
 func (w *witness) missed(signals signalSet) signalSet {
