@@ -24,6 +24,8 @@ type order struct {
 	cancel  context.CancelFunc
 	outcome originapi.WarmOutcome
 	digest  piece.Name
+	asked   int            // the greatest check that it has heard of
+	checked int            // and that it has made
 	placed  grid.Share     // the share for which it is done
 	hot     prefetch.Watch // set once it is done
 }
@@ -32,7 +34,11 @@ type order struct {
 func (n *Node) obey(given originapi.WarmOrder) {
 	n.orders.mu.Lock()
 	defer n.orders.mu.Unlock()
-	if slices.ContainsFunc(n.orders.list, func(o *order) bool { return o.id == given.ID }) {
+	if i := slices.IndexFunc(n.orders.list, func(o *order) bool { return o.id == given.ID }); i >= 0 {
+		if o := n.orders.list[i]; given.Check > o.asked {
+			o.asked = given.Check
+			n.tasks.Go(func() { n.checkAgain(o, given.Check) })
+		}
 		return
 	}
 	if len(n.orders.list) == originapi.MaxWarmOrders {
@@ -44,6 +50,7 @@ func (n *Node) obey(given originapi.WarmOrder) {
 	}
 	ctx, cancel := context.WithCancel(n.ctx)
 	o := &order{id: given.ID, image: given.Image.Name, cancel: cancel, outcome: originapi.WarmOutcome{State: originapi.WarmPending}}
+	o.asked, o.checked = given.Check, given.Check
 	_ = o.digest.UnmarshalText([]byte(given.Image.Digest)) // if it is malformed, so does the order fail
 	o.placed, _, _ = n.placer.Share(o.digest)
 	n.orders.list = append(n.orders.list, o)
@@ -64,6 +71,15 @@ func (n *Node) obey(given originapi.WarmOrder) {
 	})
 }
 
+// checkAgain reports an order's outcome as it is now. By itself, the cache takes a second to notice a deleted file.
+func (n *Node) checkAgain(o *order, check int) {
+	n.swarm.CacheRoom() // forgets deleted files
+	n.orders.mu.Lock()
+	defer n.orders.mu.Unlock()
+	o.checked = max(o.checked, check)
+	n.origins.ReportNow()
+}
+
 // carryOut returns the hot set.
 func (n *Node) carryOut(ctx context.Context, order originapi.WarmOrder) ([]piece.Ref, error) {
 	if n.drain.on.Load() {
@@ -79,28 +95,33 @@ func (n *Node) carryOut(ctx context.Context, order originapi.WarmOrder) ([]piece
 	return hot, err
 }
 
-// outcomes takes back an order's success for as long as a new share of its image is not in place, or the cache lacks part of what it fetched.
 func (all *orders) outcomes(placer *prefetch.Placer) map[string]originapi.WarmOutcome {
 	all.mu.Lock()
 	defer all.mu.Unlock()
 	outcomes := map[string]originapi.WarmOutcome{}
 	for _, o := range all.list {
-		switch share, pending, failed := placer.Share(o.digest); {
-		case o.outcome.State == originapi.WarmFailed:
-			outcomes[o.id] = o.outcome
-		case o.outcome.State == originapi.WarmPending || pending && share != o.placed:
-			outcomes[o.id] = originapi.WarmOutcome{State: originapi.WarmPending, Progress: placer.Progress()}
-		case placer.Lost(o.digest) || !o.hot.Whole():
-			outcomes[o.id] = originapi.WarmOutcome{State: originapi.WarmFailed, Error: originapi.WarmLost}
-		case share == o.placed:
-			outcomes[o.id] = o.outcome
-		case failed:
-			outcomes[o.id] = originapi.WarmOutcome{State: originapi.WarmFailed, Error: "its share has changed, and the new one could not be placed"}
-		default:
-			outcomes[o.id], o.placed = o.outcome, share
-		}
+		outcome := o.current(placer)
+		outcome.Checked = o.checked
+		outcomes[o.id] = outcome
 	}
 	return outcomes
+}
+
+// current takes back an order's success for as long as a new share of its image is not in place, or the cache lacks part of what it fetched.
+func (o *order) current(placer *prefetch.Placer) originapi.WarmOutcome {
+	switch share, pending, failed := placer.Share(o.digest); {
+	case o.outcome.State == originapi.WarmFailed:
+		return o.outcome
+	case o.outcome.State == originapi.WarmPending || pending && share != o.placed:
+		return originapi.WarmOutcome{State: originapi.WarmPending, Progress: placer.Progress()}
+	case placer.Lost(o.digest) || !o.hot.Whole():
+		return originapi.WarmOutcome{State: originapi.WarmFailed, Error: originapi.WarmLost}
+	case share != o.placed && failed:
+		return originapi.WarmOutcome{State: originapi.WarmFailed, Error: "its share has changed, and the new one could not be placed"}
+	default:
+		o.placed = share
+		return o.outcome
+	}
 }
 
 // pending names the images of the orders in progress.

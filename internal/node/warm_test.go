@@ -116,3 +116,29 @@ func TestACopyThatStallsHandsInNoProfile(t *testing.T) {
 		t.Error("the image has a profile")
 	}
 }
+
+func TestACacheThatIsDeletedAsTheWaitEndsIsNoticed(t *testing.T) {
+	f := newFarm(t)
+	h, slow := f.newHost(), f.newHost()
+	eventually(t, "the hosts know each other", func() bool { return h.status().Members == 2 && slow.status().Members == 2 })
+	operator := f.operator()
+	must.Get(operator.Warm(t.Context(), f.record, func(originapi.Warming) bool { return true })) // so that the next order is done at once
+	slow.node.orders.mu.Lock()
+	goOn := sync.OnceFunc(slow.node.orders.mu.Unlock)
+	defer goOn()
+	deleted := false
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	result, err := operator.Warm(ctx, f.record, func(so originapi.Warming) bool {
+		if so.Warm == 1 && !deleted {
+			must.Do(os.RemoveAll(h.node.path("cache")))
+			deleted = true
+			goOn()
+		}
+		return true
+	})
+	h.node.swarm.CacheRoom() // it looks for deleted files
+	if err != nil || !deleted || result.Warm != 2 || !f.holdShares([]*host{h}, f.record) {
+		t.Errorf("the host may lack its share after %+v and %v", result, err)
+	}
+}

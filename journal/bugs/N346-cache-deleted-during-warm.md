@@ -18,18 +18,28 @@ The cache follows a set of pieces exactly (`cache.Watch`), whatever removes them
 share and the order's hot set, and takes its success back while a piece is missing. The waiting command then gives a new order, and
 exits 1 if the third is lost too.
 
-The cache notices a deletion within a second and the host reports within another, so a command that ends in those 2 s misses it.
+A report is of an earlier moment, by up to 2 s, or 7 s from a host that has gone silent. So once the last host is done, the command
+repeats the order with a greater `check`. Each host then looks for deleted files, and reports with that number. The command waits for
+those reports, and prefers them to what another origin heard earlier. Every host that it counts thus held the image after the last
+one had finished. Older hosts and origins carry no number, and their reports count as they are.
 
 ## Test
 
-`TestAHostWhoseCacheIsDeletedDuringTheWaitIsWarmedAgain` and `TestAWatchFollowsItsOwnPieces`.
+`TestAHostWhoseCacheIsDeletedDuringTheWaitIsWarmedAgain`, `TestACacheThatIsDeletedAsTheWaitEndsIsNoticed`,
+`TestAWaitForWarmingEndsOnlyOnTheHostsLatestWord` and `TestAWatchFollowsItsOwnPieces`.
 
 ## Cost
 
 Up to a bit for each cached piece in each watch, of which there are at most 36. An eviction looks each piece up in every watch,
 under the cache's lock. An older command exits 1 instead of ordering again.
 
+The check adds a round trip through the origins, of 0.1 to 0.2 s. A host that has just gone silent holds the command up until it
+counts as down, and for the usual 10 s after that.
+
 ## What was weighed
 
 A host that refetched by itself would do so for days, since it does not know whether anybody still waits, and two images could
 evict each other for ever.
+
+A whole second order needs no new field, but every host would wait for quiet guests and walk its indexes again. Waiting 2 s more
+would prove nothing about a host that is paused.

@@ -35,8 +35,6 @@ simulation, whose operator now forgets the row for unknown hosts.
 | N427 | A gap on file systems with blocks over 4 KiB. |
 | N453 | On a volatile overlay, a mapped write that is undone before the publish ends. |
 | N420, N424 | Crowded hosts peak at up to 138 MiB under a budget of 128. 200 busy disks there take 30 to 50% longer. |
-| N346 | A cache that is deleted in the last 2 s of the wait. |
-| N330 | A host without `/bin/cat`. |
 | X14 | The reads that waited for a paused node are an estimate. |
 
 For N425, a reserve of 8 MB in extended attributes passed its script three times, but before N428's fix. It was not kept.
@@ -51,4 +49,3 @@ clients' requests on the last build. The last such check was of 2217f6d, in [the
 - Four of eight backups of `vms/` that were taken under a running guest were refused on restore.
 - `tag` may accept an image whose record is there and whose pieces are not.
 - One host that does not answer ARP might count toward an origin's card queue in `uplink.go`.
-- The records in `detached.json` may grow with past VMs.

@@ -36,9 +36,11 @@ const (
 type WarmOrder struct {
 	ID    string      `json:"id"`
 	Image catalog.Ref `json:"image"`
+	// Check starts at 1. A repeat with a greater one has each host look at its cache again, and report at once.
+	Check int `json:"check,omitempty"`
 }
 
-// WarmState is how far a host has got with an order. Where origins differ, the greater stands.
+// WarmState is how far a host has got with an order. Where origins differ about one check, the greater stands.
 type WarmState uint8
 
 // A host that is down or drained is absent.
@@ -55,6 +57,13 @@ type WarmOutcome struct {
 	Error string    `json:"error,omitempty"`
 	// Progress grows while a host that is pending gets further. An older release does not say.
 	Progress int64 `json:"progress,omitempty"`
+	// Checked is the latest WarmOrder.Check that the outcome follows. It is 0 from an older host, or by way of an older origin.
+	Checked int `json:"checked,omitempty"`
+}
+
+// compare ranks what two origins have heard from one host.
+func (o WarmOutcome) compare(other WarmOutcome) int {
+	return cmp.Or(cmp.Compare(o.Checked, other.Checked), cmp.Compare(o.State, other.State), cmp.Compare(o.Progress, other.Progress))
 }
 
 // WarmProgress is what one origin has heard of an order.
@@ -74,7 +83,8 @@ type Warming struct {
 	Absent  []string          `json:"absent"`
 	Failed  map[string]string `json:"failed"`
 
-	hosts map[string]WarmOutcome
+	hosts     map[string]WarmOutcome
+	unchecked int // of the pending hosts, those that are done but have yet to answer the latest check
 }
 
 // Warm gives every host an order, by way of the origins that answer. Then, for as long as wait is content with
@@ -92,16 +102,18 @@ func (c *Client) Warm(ctx context.Context, image store.Record, wait func(Warming
 // warm gives a new order if a host has lost what it fetched. No host can do that by itself, since none knows whether anybody still waits.
 func warm(ctx context.Context, image catalog.Ref, wait func(Warming) bool, give func(WarmOrder) (Warming, error)) (Warming, error) {
 	for round := 1; ; round++ {
-		warming, err := awaitOrder(ctx, WarmOrder{rand.Text(), image}, wait, give)
+		warming, err := awaitOrder(ctx, WarmOrder{ID: rand.Text(), Image: image, Check: 1}, wait, give)
 		if err != nil || !warming.Done || round == warmRounds || !slices.Contains(slices.Collect(maps.Values(warming.Failed)), WarmLost) {
 			return warming, err
 		}
 	}
 }
 
+// awaitOrder asks the hosts again once the last is done, since each report is of an earlier moment.
 func awaitOrder(ctx context.Context, order WarmOrder, wait func(Warming) bool, give func(WarmOrder) (Warming, error)) (Warming, error) {
 	var absent []string
 	var lastLeft time.Time
+	checking := false
 	seen := headway{began: time.Now(), last: time.Now(), best: map[string]int64{}}
 	for first := true; ; first = false {
 		warming, err := give(order) // the origins keep orders only in memory, so each call repeats it
@@ -109,6 +121,11 @@ func awaitOrder(ctx context.Context, order WarmOrder, wait func(Warming) bool, g
 			lastLeft = time.Now()
 		}
 		absent, warming.Done = warming.Absent, warming.Done && time.Since(lastLeft) > leaverGrace
+		if warming.Done && !checking {
+			checking, order.Check = true, order.Check+1
+			continue
+		}
+		checking, warming.Done = warming.Done, warming.Done && warming.unchecked == 0
 		warming.GaveUp = !warming.Done && seen.stalled(warming.hosts)
 		if err != nil || warming.Done || warming.GaveUp || !wait(warming) {
 			return warming, err
@@ -152,7 +169,7 @@ func sumUp(order WarmOrder, outcomes []outcome[WarmProgress]) (Warming, error) {
 		}
 		sum.Done = sum.Done || o.reply.Settled // until then, an origin that has just started may not list every host
 		for addr, host := range o.reply.Hosts {
-			if known := hosts[addr]; cmp.Or(cmp.Compare(host.State, known.State), cmp.Compare(host.Progress, known.Progress)) >= 0 {
+			if known := hosts[addr]; host.compare(known) >= 0 {
 				hosts[addr] = host
 			}
 		}
@@ -167,7 +184,11 @@ func sumUp(order WarmOrder, outcomes []outcome[WarmProgress]) (Warming, error) {
 		case WarmFailed:
 			sum.Failed[addr] = host.Error
 		case WarmDone:
-			sum.Warm++
+			if host.Checked == 0 || host.Checked >= order.Check {
+				sum.Warm++
+			} else {
+				sum.Pending, sum.unchecked = append(sum.Pending, addr), sum.unchecked+1
+			}
 		default:
 			sum.Pending, sum.Done = append(sum.Pending, addr), false
 		}

@@ -71,3 +71,36 @@ func TestAWaitForWarmingEndsOnceNoHostGetsFurther(t *testing.T) {
 		})
 	}
 }
+
+func TestAWaitForWarmingEndsOnlyOnTheHostsLatestWord(t *testing.T) {
+	stale := WarmOutcome{State: WarmDone, Checked: 1}
+	for name, c := range map[string]struct {
+		heard                func(check int, since time.Duration) []WarmOutcome // by each origin
+		warm, failed, absent int
+	}{
+		"an older host": {warm: 1, heard: func(int, time.Duration) []WarmOutcome { return []WarmOutcome{{State: WarmDone}} }},
+		"it is cut off from one origin, and has lost the image": {failed: 1, heard: func(check int, _ time.Duration) []WarmOutcome {
+			return []WarmOutcome{stale, {State: WarmFailed, Error: WarmLost, Checked: check}}
+		}},
+		"it has died without a word": {absent: 1, heard: func(_ int, since time.Duration) []WarmOutcome {
+			if since < 7*time.Second {
+				return []WarmOutcome{stale}
+			}
+			return []WarmOutcome{{State: WarmAbsent}}
+		}},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			began := time.Now()
+			got, err := warm(t.Context(), catalog.Ref{}, func(Warming) bool { return true }, func(order WarmOrder) (Warming, error) {
+				var outcomes []outcome[WarmProgress]
+				for _, host := range c.heard(order.Check, time.Since(began)) {
+					outcomes = append(outcomes, outcome[WarmProgress]{reply: WarmProgress{Hosts: map[string]WarmOutcome{"a": host}, Settled: true}})
+				}
+				return sumUp(order, outcomes)
+			})
+			if err != nil || !got.Done || got.Warm != c.warm || len(got.Failed) != c.failed || len(got.Absent) != c.absent {
+				t.Errorf("%s: got %+v and %v", name, got, err)
+			}
+		})
+	}
+}

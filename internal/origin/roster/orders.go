@@ -20,12 +20,11 @@ type order struct {
 func (r *Roster) Warm(o originapi.WarmOrder) originapi.WarmProgress {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if i := slices.IndexFunc(r.orders, func(known order) bool { return known.WarmOrder == o }); i >= 0 {
-		r.orders = slices.Delete(r.orders, i, i+1)
-	} else {
+	if !slices.ContainsFunc(r.orders, func(known order) bool { return known.WarmOrder == o }) {
 		r.feed.orders = append(r.feed.orders, o)
 		r.schedule()
 	}
+	r.orders = slices.DeleteFunc(r.orders, func(known order) bool { return known.ID == o.ID })
 	r.orders = append(r.orders[max(0, len(r.orders)+1-originapi.MaxWarmOrders):], order{o, time.Now()})
 
 	progress := originapi.WarmProgress{Hosts: map[string]originapi.WarmOutcome{}, Settled: r.settled}

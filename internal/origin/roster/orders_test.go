@@ -66,3 +66,18 @@ func TestProgressCountsOnlyThisOrderAndHostsInService(t *testing.T) {
 		t.Errorf("got %v", got)
 	}
 }
+
+func TestAnOrdersChecksReachTheHostsAndDisplaceNoOtherOrder(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := New()
+		early := listen(t, r)
+		r.Warm(originapi.WarmOrder{ID: "other"})
+		for check := range originapi.MaxWarmOrders {
+			r.Warm(originapi.WarmOrder{ID: "checked", Check: check + 1})
+		}
+		heard, kept := ordersIn(early(time.Second)), ordersIn(listen(t, r)(time.Second))
+		if want := []originapi.WarmOrder{{ID: "other"}, {ID: "checked", Check: originapi.MaxWarmOrders}}; !reflect.DeepEqual(kept, want) || heard[len(heard)-1] != want[1] {
+			t.Errorf("one host heard %v, and a later one %v", heard, kept)
+		}
+	})
+}
