@@ -18,16 +18,20 @@ A failed record stayed in the file, and the next went to the same position. A ch
 A record whose write fails is cut off at once, and nothing is appended until that has worked. A record that was written whole stays in
 the log and the map even if its receipt fails, so its position is never used again.
 
-The cut is not synced. That leaves a gap only on a file system with blocks of over 4 KiB, where a whole chunk fits in the block that the cut keeps.
+The cut is also synced before the next record, even for an unsynced disk: where blocks are over 4 KiB, a whole chunk fits in the block
+that the cut keeps. The same goes for a torn record that opening finds.
 
 ## Test
 
-`TestAFailedWriteNeverPassesForTheNext`, whose three cases fail without the fix.
+`TestAFailedWriteNeverPassesForTheNext`, whose three cases fail without the cut, and
+`TestATornRecordThatTheDeviceTookNeverPassesForTheNext`, whose three fail without the sync.
 
 ## Cost
 
-One `ftruncate` after a failed write.
+One sync of the last segment before the write that follows a failed one, or a restart that found anything after the log. If it fails,
+writes fail until the disk is opened again, as after any failed sync.
 
 ## What was tried or weighed
 
 Tying each chunk's checksum to its record would change the format, and the map would have to hold what it is tied to.
+Starting a new segment needs no sync, but takes an inode from a host that is probably full.

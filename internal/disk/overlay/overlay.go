@@ -64,6 +64,7 @@ type Options struct {
 // A read takes only mu and files.mu, so it never waits for a write, a sync or a compaction.
 type Disk struct {
 	fs             vfs.FS
+	device         vfs.FS // fs, but its syncs are always real
 	essential      vfs.FS // fs, drawing on Options.Reserve
 	dir            string
 	base           Base
@@ -92,7 +93,7 @@ type Disk struct {
 
 	appending sync.Mutex // held from choosing a record's position until it is in the map
 	padded    int64      // zeros have been written up to this log position; changed under appending
-	torn      bool       // some of a failed record may follow the log; changed under appending
+	torn      bool       // the device may hold some of a failed record after the log; changed under appending
 	receipts  receipts
 
 	mu       sync.RWMutex // never held during I/O
@@ -159,7 +160,7 @@ func Open(disk vfs.FS, dir string, base Base, o Options) (*Disk, error) {
 
 func open(disk vfs.FS, dir string, base Base, size int64, p policy) (*Disk, error) {
 	d := &Disk{
-		fs: disk, dir: dir, base: base, size: cmp.Or(size, base.Size()), baseSize: base.Size(), policy: p,
+		fs: disk, device: disk, dir: dir, base: base, size: cmp.Or(size, base.Size()), baseSize: base.Size(), policy: p,
 		wake: make(chan struct{}, 1), stop: make(chan struct{}), revision: random(), inherited: -1, readers: semaphore.NewWeighted(readersOfOne),
 	}
 	if d.size < d.baseSize || d.size > maxPosition {

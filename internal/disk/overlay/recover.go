@@ -207,7 +207,11 @@ func (s salt) latestDurable(p []byte, pos int64) (durable int64) {
 func (d *Disk) settle(starts []int64, durable int64) error {
 	if n := len(d.segments); n > 0 {
 		head := d.segments[n-1]
-		d.inherited = head.start
+		size, err := head.unsynced().Size()
+		if err != nil {
+			return err
+		}
+		d.inherited, d.torn = head.start, size > d.end-head.start
 		if err := d.cutTail(head); err != nil {
 			return err
 		}

@@ -83,7 +83,7 @@ func (d *Disk) appendRecord(h header, data []byte, by author) error {
 		return err
 	}
 	if d.torn {
-		if err := d.cutTail(head); err != nil {
+		if err := d.eraseTail(head); err != nil {
 			return err
 		}
 	}
@@ -97,7 +97,8 @@ func (d *Disk) appendRecord(h header, data []byte, by author) error {
 	buf := recordBuffers.Get().(*recordBuffer)
 	defer recordBuffers.Put(buf)
 	if _, err := head.unsynced().WriteAt(d.salt.encode(buf[:], d.end, h, data), d.end-head.start); err != nil {
-		_ = d.cutTail(head) // the next record tries again
+		d.torn = true
+		_ = d.cutTail(head) // for its room; the next record erases it
 		return err
 	}
 	if by == byGuest {
@@ -113,14 +114,6 @@ func (d *Disk) appendRecord(h header, data []byte, by author) error {
 	d.wakeIfDue()
 	d.mu.Unlock()
 	d.pad(head)
-	return err
-}
-
-// cutTail removes what follows the last record. A chunk's checksum depends only on its position, so what is left of a failed record
-// would pass for the next one, if the device then failed to take that. The caller holds d.appending.
-func (d *Disk) cutTail(head *segment) error {
-	err := d.policy.reserve(func() error { return head.unsynced().Truncate(d.end - head.start) })
-	d.torn, d.padded = err != nil, d.end
 	return err
 }
 

@@ -231,6 +231,44 @@ func TestAnUnreadableTailIsCutOnlyIfNobodyCountsOnIt(t *testing.T) {
 	expectContents(t, d, flushed)
 }
 
+// A cut that keeps a large block leaves the device with what lay in it, as crashfs does until the next sync.
+func TestATornRecordThatTheDeviceTookNeverPassesForTheNext(t *testing.T) {
+	const length, next = 3 * chunkSize, 4 * chunkSize
+	for _, c := range []struct{ unsynced, killed bool }{{false, false}, {true, false}, {true, true}} {
+		disk, p := created(t, 1), newPolicy(0)
+		p.unsynced = c.unsynced
+		d := opened(t, disk, p)
+		log := must.Get(disk.OpenFile(filepath.Join(dir, firstSegment), os.O_RDWR|os.O_CREATE, 0o600))
+		disk.SetCapacity(disk.Used() + 2*chunkSize)
+		disk.SetHook(func(op crashfs.Op) error {
+			if op.Kind != crashfs.Truncate {
+				return nil
+			}
+			if must.Do(log.Sync()); c.killed {
+				return syscall.EIO
+			}
+			return nil
+		})
+		if d.WriteAt(noise(1, length), 0) == nil {
+			t.Fatalf("%+v: the write succeeded", c)
+		}
+		disk.SetHook(nil)
+		disk.SetCapacity(0)
+		if c.killed {
+			must.Pass(t, d.Close())
+			d = opened(t, disk, p)
+		}
+		want, got := noise(2, length), make([]byte, chunkSize)
+		must.Pass(t, d.WriteAt(want, next), log.Close())
+		disk.FailWriteBack()
+		disk.Evict()
+		if d.ReadAt(t.Context(), got, next) == nil && !bytes.HasPrefix(want, got) {
+			t.Errorf("%+v: a read gave wrong bytes", c)
+		}
+		_ = d.Close() // it may report the device's failure
+	}
+}
+
 func TestAFailedWriteNeverPassesForTheNext(t *testing.T) {
 	const length, next = 3 * chunkSize, 4 * chunkSize
 	failOnce := func(disk *crashfs.FS, kind crashfs.Kind) {

@@ -1,0 +1,31 @@
+package overlay
+
+import "os"
+
+// The caller of each of these holds d.appending.
+
+// cutTail removes what follows the last record.
+func (d *Disk) cutTail(head *segment) error {
+	d.padded = d.end
+	return d.policy.reserve(func() error { return head.unsynced().Truncate(d.end - head.start) })
+}
+
+// eraseTail removes a torn record from the device too, even for an unsynced overlay. A chunk's checksum depends only on its position,
+// so one that is left in the block that a cut keeps would pass for the next record's, if the device then failed to take that.
+func (d *Disk) eraseTail(head *segment) error {
+	// A failure is reported once to each descriptor, so a sync of this one hides none from a flush.
+	file, err := d.device.OpenFile(d.path(head.name()), os.O_RDWR, 0)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	_, _ = file.WriteAt(zeros[:1], d.end-head.start) // the kernel takes that block for clean if it has failed to write an earlier cut
+	if err := d.cutTail(head); err != nil {
+		return err
+	}
+	if err := file.Sync(); err != nil {
+		return d.failedSync(err)
+	}
+	d.torn = false
+	return nil
+}
