@@ -1,4 +1,4 @@
-# N301: a full btrfs makes a restarted node refuse a sound disk (open)
+# N301: a full btrfs makes a restarted node refuse a sound disk
 
 ## Who found it
 
@@ -15,16 +15,18 @@ until somebody made room. Nothing was lost. 352526e does the same.
 
 ## Fix
 
-Fixed only on XFS, where a copy of `vms` caused it ([N302](N302-full-host-cannot-keep-copied-disk.md)). On btrfs, no read says whether
-the device has some bytes and also leaves them in memory if it has not.
+Where room is short, records that the device already holds are only checked. On XFS a direct read shows that
+([N302](N302-full-host-cannot-keep-copied-disk.md)). On btrfs `File.Stored` clones the file into one with no name, and compares the two.
+The clone has the file's blocks on the device and none of its pages, so it shows what the device took, and nothing is dropped from memory.
 
 ## Test
 
-`test/known/n301-*.sh` shows it.
+`test/known/fixed/n301-*.sh`, which fails without the fix. `n428-*.sh` shows that bytes which the device refused are neither lost nor
+taken for stored.
 
 ## Cost
 
-The disk waits for room.
+A nearly full btrfs reads the unflushed records from the device at a restart. Records that the device did refuse still wait for room.
 
 ## Tried or weighed, and dropped
 

@@ -1,4 +1,4 @@
-# N425: a node that restarts on a btrfs with no room for metadata takes no command (open)
+# N425: a node that restarts on a btrfs with no room for metadata takes no command
 
 ## Who found it
 
@@ -11,20 +11,21 @@ until there was room. Nothing was lost. 352526e does the same.
 
 ## Cause
 
-The reserve is data blocks, and btrfs keeps names and inodes in chunks of their own.
+The reserve was data blocks, and btrfs keeps names and inodes in chunks of their own.
 
 ## Fix
 
-None. Such a host also has [N301](N301-full-btrfs-refuses-sound-disk.md).
+On btrfs each part of the reserve also carries 500 kB of extended attributes, which lie in those chunks. An older reserve gets them
+when the node starts.
 
 ## Test
 
-`test/known/n425-*.sh` shows it.
+`test/known/fixed/n425-*.sh`, which fails without the fix.
 
 ## Cost
 
-The host waits for room.
+8 MB of metadata on btrfs, or twice that where it is duplicated. None on other file systems.
 
 ## Tried or weighed, and dropped
 
-Giving the reserve's files large extended attributes, which count as metadata, passed the script three times, but before N428 was fixed, and was not kept.
+2 MB was enough for the sockets, but not for the rename of a VM's record. Small files hold metadata too, but thousands would be needed.

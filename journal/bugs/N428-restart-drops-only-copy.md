@@ -16,8 +16,7 @@ them, and there a direct read can come from those very pages.
 
 ## Fix
 
-`Stored` drops nothing, and believes only XFS, whose direct reads always go to the device. Elsewhere the records are written again, as
-before.
+`Stored` drops nothing, and believes a direct read only on XFS, where it always goes to the device.
 
 ## Test
 
@@ -25,7 +24,7 @@ before.
 
 ## Cost
 
-N301 is open again. That bug loses nothing, and this one did.
+None, since N301 has another fix.
 
 ## Tried or weighed, and dropped
 

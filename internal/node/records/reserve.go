@@ -8,6 +8,8 @@ import (
 	"strconv"
 	"sync"
 
+	"golang.org/x/sys/unix"
+
 	"swarmboot/internal/platform/vfs"
 )
 
@@ -33,6 +35,7 @@ func OpenReserve(disk vfs.FS, dir string) *Reserve {
 		if info, err := disk.Stat(r.nextPart()); err != nil || info.Size() < reservePart {
 			break
 		}
+		holdMetadata(r.nextPart())
 	}
 	return r
 }
@@ -64,7 +67,20 @@ func (r *Reserve) writePart() error {
 	if err != nil {
 		return errors.Join(err, r.disk.Remove(r.nextPart()))
 	}
+	holdMetadata(r.nextPart())
 	return nil
+}
+
+// holdMetadata has a part hold room for names and inodes too. btrfs keeps that apart from data's, along with extended attributes.
+func holdMetadata(path string) {
+	const attributes, attributeSize = 128, 3900 // fits the smallest tree node
+	var system unix.Statfs_t
+	if unix.Statfs(path, &system) != nil || uint32(system.Type) != unix.BTRFS_SUPER_MAGIC {
+		return
+	}
+	for i := range attributes {
+		_ = unix.Setxattr(path, "user.reserve"+strconv.Itoa(i), make([]byte, attributeSize), unix.XATTR_CREATE) // it is there already, or there is no room
+	}
 }
 
 // Do runs an operation, and repeats it while the disk is full and some of the reserve is left.

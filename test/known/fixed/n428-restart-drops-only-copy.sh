@@ -18,9 +18,11 @@ data = b"".join(os.urandom(1024) * 4 for _ in range(16)); assert d.write(0, data
 n.send_signal(signal.SIGSTOP); sh("mount -o remount,size=$(du -k pool/dev | cut -f1)k pool"); n.send_signal(signal.SIGCONT)
 assert flush(); n.kill(); n.wait(); d.s.close(); sh("mount -o remount,size=1100M pool")
 if not CONTROL: sh("fallocate -l $(($(df -B1 --output=avail fs | tail -1) - 8000000)) fs/filler")
-n = start(); sh("rm -f fs/filler; btrfs -q filesystem sync fs"); n.kill(); n.wait(); start()
+n = start(); sh("rm -f fs/filler; btrfs -q filesystem sync fs"); n.kill(); n.wait(); n = start()
 r = sb("attach", "a", "--vm", "v", "--resume", "--json", "--data", "fs/n", check=False)
 if r.returncode: finish(1, "WRONG: with room again, " + r.stderr)
 d.s = socket.socket(socket.AF_UNIX); d.s.connect(json.loads(r.stdout)["socket"]); take(d.s, 18); d.s.sendall(struct.pack(">I8sII", 3, b"IHAVEOPT", 1, 0)); take(d.s, 10)
-finish(0, "right") if d.read(0, len(data)) == (0, data) else finish(1, "WRONG: the writes are gone")
+if d.read(0, len(data)) != (0, data): finish(1, "WRONG: the writes are gone")
+assert flush() == 0; sh("for f in $(find fs/n/vms -name '*.log'); do dd if=$f iflag=nocache count=0 status=none; done")
+finish(0, "right") if d.read(0, len(data)) == (0, data) else finish(1, "WRONG: the writes were only in memory")
 PY

@@ -1,11 +1,11 @@
 #!/bin/bash
 # W2, W7, L7: the node is killed while its btrfs is full, and a guest has written but not flushed. The restarted node refuses the sound disk
 # until somebody else makes room: the guest cannot reconnect, and `detach --keep` fails.
-# Cause: opening writes all unflushed records again, which with copy-on-write needs new room.
+# The cause was that opening wrote all unflushed records again, which with copy-on-write needs new room.
 # Usage: $0 PATH_TO_SWARMBOOT. Exits 0 when the product is right. CONTROL=1 does not fill the file system. Needs qemu-io and btrfs.
 PORT=28310
 # shellcheck source=test/known/fullhost.bash
-. "$(dirname "$0")/fullhost.bash"
+. "$(dirname "$0")/../fullhost.bash"
 mkdir fs; truncate -s 700M device; mkfs.btrfs -q device >/dev/null && mount -o loop device fs || exit 2
 node
 URI=$("$SB" attach a --vm v --size 1G --data fs/n) || exit 2

@@ -1,10 +1,9 @@
 #!/bin/bash
-# Shows only sometimes.
 # W7 (a full host can still keep, detach and drain), L7. N301 again. Another program fills the data folder's btrfs, last with small files, and the node is restarted.
 # It spends its whole reserve, cannot make its sockets, may refuse a sound disk, and takes no command until somebody makes room.
-# Cause: the reserve (internal/node/records/reserve.go) is data blocks, and a socket or record on btrfs needs room for metadata, which has chunks of its own.
+# The cause was that the reserve was only data blocks, and a socket or record on btrfs needs room for metadata, which has chunks of its own.
 # Usage: $0 PATH_TO_SWARMBOOT. Exits 0 when the product is right, 1 on the bug, and 2 if the set-up failed. CONTROL=1 leaves the room.
-exec unshare -n -m python3 - "${1:?path of swarmboot}" "$(dirname "$0")/farm.py" <<'PY'
+exec unshare -n -m python3 - "${1:?path of swarmboot}" "$(dirname "$0")/../farm.py" <<'PY'
 import sys; exec(open(sys.argv[2]).read())
 O = os.environ["SWARMBOOT_ORIGINS"] = "127.0.0.1:23190"
 origin(); until(lambda: sb("images", check=False).returncode == 0); image("a", 8)
