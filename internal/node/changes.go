@@ -37,11 +37,11 @@ func (c *commitReads) reading() bool {
 }
 
 // Changes compares a disk with its image, in time that follows the guest's writes. Nobody may be able to write to it.
-func (n *Node) Changes(ctx context.Context, c nodeapi.Compare) (nodeapi.Changes, error) {
+func (n *Node) Changes(caller context.Context, c nodeapi.Compare) (nodeapi.Changes, error) {
 	if v := n.vmNamed(c.VM); c.Revision == "" && v != nil && v.writable() {
-		_ = v.clients.AwaitNone(ctx) // before the claim, since the client may be another commit, which needs that to finish
+		_ = v.clients.AwaitNone(caller) // before the claim, since the client may be another commit, which needs that to finish
 	}
-	return withVM(ctx, n, c.VM, func(ctx context.Context, v *vm) (out nodeapi.Changes, err error) {
+	return withVM(caller, n, c.VM, func(ctx context.Context, v *vm) (out nodeapi.Changes, err error) {
 		if v == nil {
 			return out, nodeapi.NoDisk.Errorf("there is no VM %s", c.VM)
 		}
@@ -54,7 +54,7 @@ func (n *Node) Changes(ctx context.Context, c nodeapi.Compare) (nodeapi.Changes,
 				return out, nodeapi.Damaged.Errorf("the disk of VM %s cannot be read whole: %w", c.VM, *damage)
 			}
 			if c.Revision != v.disk.Revision() {
-				return out, retry.Later(nodeapi.InUse.Errorf("the disk of VM %s was changed or reopened while it was being read", c.VM))
+				return out, errChangedMeanwhile(c.VM)
 			}
 			return nodeapi.Changes{Disk: n.describe(v), Revision: c.Revision}, nil
 		}
@@ -64,53 +64,77 @@ func (n *Node) Changes(ctx context.Context, c nodeapi.Compare) (nodeapi.Changes,
 			}
 		}
 		v.boot.reads.damage.Store(nil) // the guest may have written over it since
-		out = nodeapi.Changes{Disk: n.describe(v), Revision: v.disk.Revision()}
-		out.Kept, err = n.keptParts(ctx, v)
-		if err != nil {
-			return out, retry.Later(err)
-		}
-		out.Data, err = dataBetween(ctx, v.disk, out.Kept)
-		v.boot.commit.extend()
-		return out, err
+		found := comparison{ctx: caller, images: n.images, vm: c.VM, disk: v.disk, revision: v.disk.Revision(), reads: &v.boot.commit}
+		found.image.Digest, found.image.Size = v.record.Digest, v.record.ImageSize
+		return nodeapi.Changes{Disk: n.describe(v), Revision: found.revision, Kept: found.kept, Data: found.data}, nil
 	})
 }
 
 func (v *vm) writable() bool { return !v.record.Kept && !v.record.ReadOnly }
 
-func (n *Node) keptParts(ctx context.Context, v *vm) ([]index.Part, error) {
-	var image originapi.Image
-	image.Digest, image.Size = v.record.Digest, v.record.ImageSize
-	use := n.images.use(image, never)
-	defer use.release()
-	return use.index.Unchanged(ctx, func(r index.Range) (bool, error) {
-		if r.End()%piece.BlockSize != 0 && r.End() < v.disk.Size() {
-			return true, nil // only an image's last piece may end inside a block, and this disk is longer
-		}
-		return v.disk.Changed(r.Offset, r.Length)
-	})
+func errChangedMeanwhile(vm string) error {
+	return retry.Later(nodeapi.InUse.Errorf("the disk of VM %s was changed or reopened while it was being read", vm))
 }
 
-// dataBetween returns the blocks outside the kept parts that may not be zeros.
-func dataBetween(ctx context.Context, disk *overlay.Disk, kept []index.Part) (data []index.Range, err error) {
+// comparison finds a disk's changes at its reader's pace. So it holds no claim on the VM, and fails if the disk is written meanwhile.
+type comparison struct {
+	ctx          context.Context
+	images       *images
+	image        originapi.Image
+	vm, revision string
+	disk         *overlay.Disk
+	reads        *commitReads
+}
+
+func (c comparison) kept(visit func(index.Part) error) error {
+	use := c.images.use(c.image, never)
+	defer use.release()
+	return retry.Later(use.index.Unchanged(c.ctx, func(r index.Range) (bool, error) {
+		if r.End()%piece.BlockSize != 0 && r.End() < c.disk.Size() {
+			return true, nil // only an image's last piece may end inside a block, and this disk is longer
+		}
+		return c.disk.Changed(r.Offset, r.Length)
+	}, visit))
+}
+
+// data visits the blocks outside the kept parts that may not be zeros.
+func (c comparison) data(visit func(index.Range) error) error {
+	defer c.reads.extend()
 	var at int64
-	add := func(length int64, zero bool) bool {
-		from, to := at/piece.BlockSize*piece.BlockSize, min((at+length+piece.BlockSize-1)/piece.BlockSize*piece.BlockSize, disk.Size())
-		switch last := len(data) - 1; {
+	if err := c.kept(func(part index.Part) error {
+		from := at
+		at = part.End()
+		return c.dataWithin(from, part.Offset, visit)
+	}); err != nil {
+		return err
+	}
+	err := c.dataWithin(at, c.disk.Size(), visit)
+	if c.disk.Revision() != c.revision {
+		return errChangedMeanwhile(c.vm)
+	}
+	return retry.Later(err)
+}
+
+func (c comparison) dataWithin(at, end int64, visit func(index.Range) error) error {
+	var run index.Range // not yet visited
+	var failed error
+	err := c.disk.Extents(c.ctx, at, end-at, func(length int64, zero bool) bool {
+		from, to := at/piece.BlockSize*piece.BlockSize, min((at+length+piece.BlockSize-1)/piece.BlockSize*piece.BlockSize, c.disk.Size())
+		switch {
 		case zero:
-		case last >= 0 && from <= data[last].End():
-			data[last].Length = to - data[last].Offset
+		case run.Length > 0 && from <= run.End():
+			run.Length = to - run.Offset
 		default:
-			data = append(data, index.Range{Offset: from, Length: to - from})
+			if run.Length > 0 {
+				failed = visit(run)
+			}
+			run = index.Range{Offset: from, Length: to - from}
 		}
 		at += length
-		return true
+		return failed == nil
+	})
+	if failed != nil || err != nil || run.Length == 0 {
+		return cmp.Or(failed, err)
 	}
-	for _, part := range kept {
-		if err := disk.Extents(ctx, at, part.Offset-at, add); err != nil {
-			return nil, err
-		}
-		at = part.End()
-	}
-	err = disk.Extents(ctx, at, disk.Size()-at, add)
-	return data, err
+	return visit(run)
 }

@@ -185,3 +185,16 @@ func TestCommandsForOneVMTakeTurnsInTheirOrder(t *testing.T) {
 		}
 	})
 }
+
+func TestChangesHoldUpNoGuestAndFailIfItWrites(t *testing.T) {
+	f := newFarm(t)
+	h := f.newHost()
+	disk := h.attach("vm", "rc")
+	must.Do(f.write(disk, bytes.Repeat([]byte{1}, 4096), 0))
+	changes := must.Get(h.node.Changes(f.Context(), nodeapi.Compare{VM: "vm"}))
+	must.Get(changes.Kept.Collect())
+	must.Do(f.write(disk, bytes.Repeat([]byte{2}, 4096), 1<<20))
+	if _, err := changes.Data.Collect(); !errors.Is(err, nodeapi.InUse) || !retry.Worthwhile(err) {
+		t.Errorf("lists of two revisions were given as one: %v", err)
+	}
+}

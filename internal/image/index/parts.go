@@ -29,8 +29,8 @@ type Part struct {
 // pagesAtOnce is how many pages Unchanged waits for together.
 const pagesAtOnce = 32
 
-// Unchanged returns, in order, the largest parts for which changed is false. It fetches only the leaves that have changed.
-func (x *Index) Unchanged(ctx context.Context, changed func(Range) (bool, error)) (parts []Part, err error) {
+// Unchanged visits, in order, the largest parts for which changed is false. It fetches only the leaves that have changed.
+func (x *Index) Unchanged(ctx context.Context, changed func(Range) (bool, error), visit func(Part) error) error {
 	ctx, fail := context.WithCancelCause(ctx)
 	defer fail(nil)
 	load := func(parent *page, i int) (*page, error) {
@@ -63,7 +63,9 @@ func (x *Index) Unchanged(ctx context.Context, changed func(Range) (bool, error)
 		}
 		for i, r := range p.rows {
 			if kept[i] {
-				parts = append(parts, Part{Range{base + r.start, r.length}, r.ref, p.level == 1})
+				if err := visit(Part{Range{base + r.start, r.length}, r.ref, p.level == 1}); err != nil {
+					return err
+				}
 			} else if below[i] != nil {
 				if err := search(below[i], base+r.start); err != nil {
 					return err
@@ -72,8 +74,7 @@ func (x *Index) Unchanged(ctx context.Context, changed func(Range) (bool, error)
 		}
 		return nil
 	}
-	err = search(&x.top, 0)
-	return parts, err
+	return search(&x.top, 0)
 }
 
 // Reuse has the builder put parts of an earlier image, which must be in order, between the entries that it is given.

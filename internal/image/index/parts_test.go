@@ -13,9 +13,10 @@ import (
 
 // rebuild makes an index from the parts of x outside a range, and from entries.
 func rebuild(t fataler, x *Index, m *memory, s shape, changed Range, entries []Entry) *Index {
-	parts, err := x.Unchanged(context.Background(), func(r Range) (bool, error) {
+	var parts []Part
+	err := x.Unchanged(context.Background(), func(r Range) (bool, error) {
 		return r.Offset < changed.End() && changed.Offset < r.End(), nil
-	})
+	}, func(p Part) error { parts = append(parts, p); return nil })
 	b := NewBuilder(func(name piece.Name, stored []byte) error { m.pages[name] = stored; return nil })
 	b.shape = s
 	b.Reuse(parts)

@@ -25,6 +25,14 @@ func Open(ctx context.Context, node nodeapi.Node, vm string) (patch *publish.Pat
 	if disk.Size > index.MaxSize {
 		return nil, nil, fmt.Errorf("the disk of VM %s has %d bytes, and an image has at most %d TiB", vm, disk.Size, index.MaxSize>>40)
 	}
+	kept, err := changes.Kept.Collect()
+	if err != nil {
+		return nil, nil, err
+	}
+	data, err := changes.Data.Collect()
+	if err != nil {
+		return nil, nil, err
+	}
 	client, err := nbd.Dial(ctx, disk.URI)
 	if errors.Is(err, fs.ErrPermission) {
 		return nil, nil, fmt.Errorf("opening the disk of VM %s: %w", vm, err)
@@ -46,7 +54,7 @@ func Open(ctx context.Context, node nodeapi.Node, vm string) (patch *publish.Pat
 		return retry.Later(err)
 	}
 	return &publish.Patch{
-		Name: "the disk of VM " + vm, Size: disk.Size, Image: disk.Image, Digest: disk.Digest, Kept: changes.Kept, Data: changes.Data,
+		Name: "the disk of VM " + vm, Size: disk.Size, Image: disk.Image, Digest: disk.Digest, Kept: kept, Data: data,
 		Read: read, Confirm: confirm,
 	}, func() { unlink(); client.Close() }, nil
 }

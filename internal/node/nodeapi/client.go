@@ -125,22 +125,29 @@ func exchange[Out any](ctx context.Context, c Client, method, name string, in an
 	}
 	defer response.Body.Close()
 	if response.StatusCode == http.StatusOK {
-		if err := json.NewDecoder(response.Body).Decode(&out); err != nil {
+		err := json.NewDecoder(response.Body).Decode(&out)
+		if text := response.Trailer.Get(failureTrailer); text != "" {
+			return out, parseFailure([]byte(text), response.StatusCode)
+		} else if err != nil {
 			return out, retry.Later(NodeDown.Errorf("the node's reply broke off: %w", err))
 		}
 		return out, nil
 	}
 	text, _ := io.ReadAll(io.LimitReader(response.Body, maxRequest))
+	return out, parseFailure(text, response.StatusCode)
+}
+
+func parseFailure(text []byte, status int) error {
 	var f failure
 	if json.Unmarshal(text, &f) != nil { // not from this version's node
 		f.Error.Code, f.Error.Message = Failed, strings.TrimSpace(string(text))
 	}
-	err = f.Error.Code.Errorf("%s", f.Error.Message)
+	err := f.Error.Code.Errorf("%s", f.Error.Message)
 	if strings.HasPrefix(f.Error.Message, notUnderstood) && strings.Contains(f.Error.Message, "unknown") {
-		return out, olderNode(err)
+		return olderNode(err)
 	}
-	if response.StatusCode == http.StatusServiceUnavailable {
+	if status == http.StatusServiceUnavailable || f.Error.Retry {
 		err = retry.Later(err)
 	}
-	return out, err
+	return err
 }

@@ -101,6 +101,9 @@ func reply(w http.ResponseWriter, out any, err error) {
 		f := describeFailure(err)
 		w.WriteHeader(f.status())
 		out = f
+	} else if long, ok := out.(streamer); ok {
+		replyInStream(w, long)
+		return
 	}
 	_ = json.NewEncoder(w).Encode(out) // fails only if the caller has gone
 }

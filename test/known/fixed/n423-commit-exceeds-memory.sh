@@ -1,9 +1,8 @@
 #!/bin/bash
-# Shows only sometimes.
-# M2 (`--memory` is a limit). A guest writes to a million separate places, which a node with --memory 128MiB takes in 90 MiB. A `commit` of that disk takes it to 170.
-# Cause: Node.Changes (internal/node/changes.go) gathers every changed range in one slice, and the API encodes it as one JSON value, all outside the budget.
+# M2 (`--memory` is a limit). A guest writes to a million separate places, which a node with --memory 128MiB takes in 90 MiB. A `commit` of that disk took it to 170.
+# The cause was that Node.Changes gathered every changed range in one slice, and the API encoded it as one JSON value, all outside the budget.
 # Usage: $0 PATH_TO_SWARMBOOT. Exits 0 when the product is right, 1 on the bug, and 2 if the set-up failed. CONTROL=1 leaves out the commit. Needs qemu-img.
-exec unshare -n -m python3 - "${1:?path of swarmboot}" "$(dirname "$0")/farm.py" <<'PY'
+exec unshare -n -m python3 - "${1:?path of swarmboot}" "$(dirname "$0")/../farm.py" <<'PY'
 import sys; exec(open(sys.argv[2]).read())
 O = os.environ["SWARMBOOT_ORIGINS"] = "127.0.0.1:23190"
 origin(); until(lambda: sb("images", check=False).returncode == 0); image("a", 16); n = node(0); until(lambda: status("n0"))
