@@ -1,4 +1,4 @@
-# N541: on a crowded host, busy neighbours still make a guest's reads late (open)
+# N541: on a crowded host, busy neighbours still make a guest's reads late
 
 ## Who found it
 
@@ -12,18 +12,24 @@ with 4 GiB.
 
 ## Cause
 
-What a host may fetch ahead goes to whoever comes first, and two disks can hold it all. Any other guest then reads in parts, with a
+What a host may fetch ahead went to whoever came first, and two disks could hold it all. Any other guest then read in parts, with a
 round trip for each.
 
 ## Fix
 
-None was tried. Part of this is the price of [X25](X25-stalled-clients-hold-up-large-requests.md)'s fix, which stays: that bug held up
-reads for as long as a client stalled.
+The disks that are fetching ahead have equal shares, and each connection can always run one fetch. The rest of its fetches wait in a
+queue of its own, with no goroutine. The script's reads now take 1.5 s, as with 4 GiB. With more busy guests, both are late alike,
+which is [N542](N542-many-guests-far-from-origin.md).
 
 ## Test
 
-`test/known/n541-*.sh` shows it.
+`TestANeighboursFetchesLeaveAGuestItsShare`, on both front ends, fails without the fix.
 
 ## Cost
 
-Reads are late, and none is wrong or fails.
+Only on a crowded host. A fetch that has begun is not taken back, so more run at once than before. With a cache too small for what 200
+busy disks fetch ahead (32 MiB), pieces are fetched twice, and their reads took 81 s in place of 48.
+
+## Tried or weighed, and dropped
+
+One queue for the host would still let fetches that hang hold up every other guest's.

@@ -26,16 +26,18 @@ type Budget struct {
 	own      int64               // is divided among the disks
 	oversize *semaphore.Weighted // for requests that exceed their connection's part; each disk may take its share, or one request
 	shared   *semaphore.Weighted // for whoever comes first
-	ahead    *semaphore.Weighted // bytes that are being fetched for reads that have no memory yet
 	half     int64               // of shared
 	disks    atomic.Int64        // that have a connection
+
+	fetches       int64 // at once, for reads that have no memory yet; they are divided among fetchingDisks
+	fetchingDisks atomic.Int64
 }
 
 // NewBudget returns a budget that admits a request of OwnBytes, however small it is.
 func NewBudget(bytes int64) *Budget {
 	own := max(bytes, OwnBytes)
 	return &Budget{own: own, oversize: semaphore.NewWeighted(own), shared: semaphore.NewWeighted(bytes), half: bytes / 2,
-		ahead: semaphore.NewWeighted(own)}
+		fetches: own / ordinaryRead}
 }
 
 // Part is how much of requests this connection can have in progress whatever others do, for now.
@@ -137,7 +139,7 @@ func (s *Session) takeAtOnce(size, part int) *Buffer {
 // scaled is what bytes count for in an allowance of OwnBytes that stands for whole. More than that takes it all.
 func scaled(bytes, whole int64) int64 { return min(bytes*OwnBytes/whole, OwnBytes) }
 
-// charge is what a buffer or a fetch has taken. The first is a buffer's place among the requests.
+// charge is what a buffer has taken. The first is its place among the requests.
 type charge [4]taken
 
 type taken struct {

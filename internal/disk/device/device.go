@@ -79,7 +79,8 @@ type Device struct {
 	created  time.Time
 	clients  atomic.Int32        // on all its sockets
 	oversize *semaphore.Weighted // its share of Budget.oversize, scaled to OwnBytes
-	ahead    *semaphore.Weighted // its OwnBytes of Budget.ahead
+	ahead    *semaphore.Weighted // the OwnBytes that its fetches may cover, running or not
+	fetching atomic.Int64        // how many are running
 	warnings rate.Sometimes
 }
 

@@ -100,7 +100,7 @@ func (s *Server) serve(peer net.Conn) {
 	s.device.leave() // first: a client that said goodbye and sees the end is not counted
 	session.End()
 	peer.Close()
-	session.fetches.Wait()
+	session.fetches.done.Wait()
 	if c != nil {
 		c.Close()
 	}

@@ -2,7 +2,6 @@ package device
 
 import (
 	"context"
-	"sync"
 	"syscall"
 
 	"swarmboot/internal/platform/retry"
@@ -54,7 +53,7 @@ type Session struct {
 	serving context.Context // ends when the server closes
 	ctx     context.Context
 	cancel  context.CancelFunc
-	fetches sync.WaitGroup // they end with ctx
+	fetches fetchQueue
 }
 
 func (d *Device) newSession(serving context.Context) *Session {

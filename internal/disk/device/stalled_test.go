@@ -63,7 +63,7 @@ func connect(t *testing.T, prefix string, config device.Config) guest.Disk {
 	return disk
 }
 
-// distantDisk has nothing to read until all of a guest's ordinary reads have been asked for, by a fetch or by a read.
+// distantDisk has nothing to read until enough of a guest's ordinary reads have been asked for, by a fetch or by a read.
 type distantDisk struct {
 	coldDisk
 	asked   sync.Map
@@ -90,18 +90,53 @@ func (d *distantDisk) ReadAt(ctx context.Context, p []byte, off int64) error {
 
 func TestACrowdedHostFetchesAGuestsReadsTogether(t *testing.T) {
 	onCrowdedHost(t, func(t *testing.T, connect func(device.Disk) guest.Disk, await func(...func() error)) {
-		distant := &distantDisk{coldDisk: coldDisk{bytes: make([]byte, coldSize)}, arrived: make(chan struct{})}
-		distant.missing.Store(device.OrdinaryReads)
-		_, _ = rand.Read(distant.bytes)
-		disk, got := connect(distant), make([]byte, device.OwnBytes)
-		var reads []func() error
-		for at := 0; at < len(got); at += ordinary {
-			reads = append(reads, func() error { return disk.ReadAt(got[at:at+ordinary], int64(at)) })
+		readTogether(t, connect, await, device.OrdinaryReads)
+	})
+}
+
+// readTogether makes a guest's ordinary reads of a disk that gives nothing until that many have been asked for.
+func readTogether(t *testing.T, connect func(device.Disk) guest.Disk, await func(...func() error), together int32) {
+	distant := &distantDisk{coldDisk: coldDisk{bytes: make([]byte, coldSize)}, arrived: make(chan struct{})}
+	distant.missing.Store(together)
+	_, _ = rand.Read(distant.bytes)
+	disk, got := connect(distant), make([]byte, device.OwnBytes)
+	var reads []func() error
+	for at := 0; at < len(got); at += ordinary {
+		reads = append(reads, func() error { return disk.ReadAt(got[at:at+ordinary], int64(at)) })
+	}
+	await(reads...)
+	if !bytes.HasPrefix(distant.bytes, got) {
+		t.Error("wrong bytes were read")
+	}
+}
+
+// lostDisk never gets what it fetches.
+type lostDisk struct {
+	coldDisk
+	fetching *atomic.Int32
+}
+
+func (d *lostDisk) Fetch(ctx context.Context, _, _ int64) {
+	d.fetching.Add(1)
+	<-ctx.Done()
+}
+
+func (d *lostDisk) ReadAt(ctx context.Context, _ []byte, _ int64) error {
+	<-ctx.Done()
+	return ctx.Err()
+}
+
+func TestANeighboursFetchesLeaveAGuestItsShare(t *testing.T) {
+	var lost sync.WaitGroup
+	t.Cleanup(lost.Wait)
+	onCrowdedHost(t, func(t *testing.T, connect func(device.Disk) guest.Disk, await func(...func() error)) {
+		fetching := new(atomic.Int32)
+		neighbour := connect(&lostDisk{fetching: fetching})
+		for i := range int64(device.OrdinaryReads) {
+			lost.Go(func() { _ = neighbour.ReadAt(make([]byte, ordinary), i*ordinary) }) // it fails at the test's end
 		}
-		await(reads...)
-		if !bytes.HasPrefix(distant.bytes, got) {
-			t.Error("wrong bytes were read")
-		}
+		poll.Wait{Limit: patience, Every: time.Millisecond}.Until(t, "the neighbour has all fetches", func() bool { return fetching.Load() == device.OrdinaryReads })
+		readTogether(t, connect, await, device.OrdinaryReads/2)
 	})
 }
 
