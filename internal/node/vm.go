@@ -74,6 +74,9 @@ func (n *Node) load(name string) *vm {
 // open is load for a record that has been read.
 func (n *Node) open(record records.VM) *vm {
 	if record.Lost(process.Boot(), n.vmFiles.Mounting(n.path("vms"))) {
+		if n.vmFiles.HidesMounting(n.path("vms")) && record.Job.Process.Boot == process.Boot() {
+			return n.refuse(record, vfs.ErrMountingHidden)
+		}
 		return n.refuse(record, errors.New("it was never synced, since it was to end with its job, and since then the host has restarted or its file system was mounted anew"))
 	}
 	listeners, err := n.listen(record)
@@ -84,7 +87,7 @@ func (n *Node) open(record records.VM) *vm {
 }
 
 func (n *Node) unserved(record records.VM, listeners sockets) *vm {
-	files := vfs.Retrying(n.vmFiles, n.vmReserve.Do)
+	files := vfs.Retrying(n.vmFiles, n.vmReserve.DoForGuest)
 	if record.Unsynced() {
 		files = vfs.WithoutSyncs(files)
 	}

@@ -41,6 +41,8 @@ func (d *Disk) findReceipts() (acknowledged int64, err error) {
 		d.receipts.names = append(d.receipts.names, entry.Name())
 		switch {
 		case boot == "" || !strings.HasPrefix(stamp, thisBoot):
+		case stamp != d.receipts.stamp && d.policy.inUse && d.writeThrough:
+			return 0, vfs.ErrMountingHidden
 		case stamp != d.receipts.stamp && d.policy.inUse:
 			return 0, errOutlived
 		case stamp == d.receipts.stamp:

@@ -50,3 +50,29 @@ func TestACrashThatWouldGoUnnoticedLosesNoAcknowledgedWrite(t *testing.T) {
 		must.Pass(t, after.Close())
 	}
 }
+
+func TestAWriteThatAwaitsItsFlushIsNotClaimed(t *testing.T) {
+	disk := created(t, 1)
+	d := stepwise(opened(t, blindFS{disk}, tiny))
+	defer d.Close()
+	must.Pass(t, d.WriteAt(noise(1, chunkSize), 0))
+	want := contents(t, d)
+	must.Pass(t, d.write(noise(2, chunkSize), 0))
+	disk.FailWriteBack()
+	disk.Evict()
+	expectContents(t, openedForGuest(t, blindFS{disk.Kill()}), want)
+}
+
+func TestANodeThatComesToSeeItsMountingServesItsGuests(t *testing.T) {
+	disk := created(t, 1)
+	d := stepwise(opened(t, blindFS{disk}, tiny))
+	defer d.Close()
+	must.Pass(t, d.WriteAt(noise(1, chunkSize), 0))
+	expectContents(t, openedForGuest(t, disk.Kill()), contents(t, d))
+}
+
+func openedForGuest(t *testing.T, disk vfs.FS) *Disk {
+	d := opened(t, disk, inUse(tiny))
+	t.Cleanup(func() { must.Pass(t, d.Close()) })
+	return d
+}

@@ -101,7 +101,7 @@ func (d *Disk) appendRecord(h header, data []byte, by author) error {
 		_ = d.cutTail(head) // for its room; the next record erases it
 		return err
 	}
-	if by == byGuest {
+	if by == byGuest && !d.writeThrough { // the mark then covers it, and a receipt would claim it too soon
 		err = d.acknowledge(h.size())
 	}
 	d.mu.Lock()

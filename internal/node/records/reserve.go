@@ -86,7 +86,7 @@ func holdMetadata(path string) {
 // Do runs an operation, and repeats it while the disk is full and some of the reserve is left.
 func (r *Reserve) Do(operation func() error) error { return r.do(operation, 0) }
 
-// DoForGuest is Do for an overlay's own files. They keep what they take, so they leave half for the node's records.
+// DoForGuest is Do for the files that a guest's use of its disk makes. They keep what they take, so they leave half for the node's records.
 func (r *Reserve) DoForGuest(operation func() error) error { return r.do(operation, reserveParts/2) }
 
 func (r *Reserve) do(operation func() error, leave int) error {

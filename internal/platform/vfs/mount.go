@@ -1,6 +1,7 @@
 package vfs
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -8,6 +9,9 @@ import (
 
 	"golang.org/x/sys/unix"
 )
+
+// ErrMountingHidden is for unsynced writes that were made while Mounting could tell, and are found while HidesMounting.
+var ErrMountingHidden = errors.New("this node cannot see /sys, so it cannot tell whether writes that were never synced are still there; let it see /sys, and restart it")
 
 // listedInSysfs names the kinds of file system that have a folder in /sys/fs while they are mounted.
 var listedInSysfs = map[uint32]string{unix.EXT4_SUPER_MAGIC: "ext4", unix.XFS_SUPER_MAGIC: "xfs", unix.F2FS_SUPER_MAGIC: "f2fs"}

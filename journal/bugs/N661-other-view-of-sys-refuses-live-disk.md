@@ -1,0 +1,34 @@
+# N661: a restart with another view of `/sys` refuses a live disk (half open)
+
+## Who found it
+
+A model tester, who was given the fixes of disks to break.
+
+## How it showed
+
+A node that could not see `/sys` was killed, came back able to, and refused a live guest's disk as mounted anew. A node that came back
+with `/sys` hidden refused a running job's disk, as 352526e does.
+
+## Cause
+
+An unknown mounting counts as another one.
+
+## Fix
+
+The first went with [N662](N662-hidden-sys-crash-refuses-whole-disk.md): such a node makes no receipts.
+
+The second is open. The disk has unsynced writes, and the node cannot know that they are still there. The refusal now gives that reason,
+and the disk is served again once the node sees `/sys`. The same goes for a guest's unflushed writes after the node was killed.
+
+## Test
+
+`TestANodeThatComesToSeeItsMountingServesItsGuests` fails without the fix. `test/known/n661-*.sh` shows the rest.
+
+## Cost
+
+None.
+
+## Tried or weighed, and dropped
+
+Taking an unknown mounting for the same one brings back [N421](N421-masked-sys-loses-writes.md), which lost writes unnoticed. A mount's
+ID differs in each namespace. Syncing every job's disk when the node stops would lengthen each upgrade, and not help after a kill.
