@@ -17,13 +17,17 @@ type stamp struct {
 	modified, changed unix.Timespec
 	// content is set on overlayfs. A mapping may be invisible there, and its pages stay dirty if the overlay is volatile or on tmpfs.
 	content xxh3.Uint128
+	// sectors is set for a block device, whose times are only those of one node.
+	sectors string
 }
 
 func (in *input) stampOf(file *os.File) (stamp, error) {
 	var stat unix.Stat_t
 	err := unix.Fstat(int(file.Fd()), &stat)
 	s := stamp{size: stat.Size, modified: stat.Mtim, changed: stat.Ctim}
-	if err == nil && fileSystemOf(file) == unix.OVERLAYFS_SUPER_MAGIC {
+	if err == nil && stat.Mode&unix.S_IFMT == unix.S_IFBLK {
+		s.sectors, err = sectorsChanged(file, stat.Rdev)
+	} else if err == nil && fileSystemOf(file) == unix.OVERLAYFS_SUPER_MAGIC {
 		s.content, err = in.fingerprint(&rawFile{file: file, name: file.Name(), size: stat.Size})
 	}
 	return s, err
@@ -57,20 +61,20 @@ func fileSystemOf(file *os.File) int64 {
 }
 
 // exposeMappedWrites makes the next store through a shared mapping move the file's stamp. Only one to a clean page does.
-func exposeMappedWrites(file *os.File, through string) error {
-	// The kernel grants a read lease only while nobody has the file open for writing. Keeping it would make writers wait.
-	// On overlayfs it proves nothing, since a mapping holds only the file underneath.
+// refusal is askForLease's. On overlayfs a lease proves nothing, since a mapping holds only the file underneath.
+func exposeMappedWrites(file *os.File, through string, refusal error) error {
 	fileSystem := fileSystemOf(file)
-	_, refusal := unix.FcntlInt(file.Fd(), unix.F_SETLEASE, unix.F_RDLCK)
-	if refusal == nil {
-		if _, err := unix.FcntlInt(file.Fd(), unix.F_SETLEASE, unix.F_UNLCK); err != nil || fileSystem != unix.OVERLAYFS_SUPER_MAGIC {
-			return err
-		}
+	if refusal == nil && fileSystem != unix.OVERLAYFS_SUPER_MAGIC {
+		return nil
 	}
 	neverClean := fileSystem == unix.TMPFS_MAGIC
 	if neverClean && through == "" && errors.Is(refusal, unix.EAGAIN) {
 		return fmt.Errorf("%s is open for writing, and on tmpfs a change could go unnoticed; close it first", file.Name())
 	}
+	return flush(file)
+}
+
+func flush(file *os.File) error {
 	if err := file.Sync(); err != nil && !errors.Is(err, unix.EINVAL) && !errors.Is(err, unix.EROFS) { // those of read-only file systems
 		return err
 	}

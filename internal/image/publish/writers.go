@@ -5,9 +5,6 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
-	"path/filepath"
-	"strings"
-	"syscall"
 
 	"golang.org/x/sys/unix"
 )
@@ -25,10 +22,14 @@ func (in *input) guard(file *os.File, through string) error {
 	if err != nil {
 		return err
 	}
-	if err := in.excludeWriters(file, info, through); err != nil {
+	refusal := askForLease(file)
+	if err := in.excludeWriters(file, info); err != nil {
 		return err
 	}
-	if err := exposeMappedWrites(file, through); err != nil {
+	if err := refuseLoopWriters(file, info, through, refusal); err != nil {
+		return err
+	}
+	if err := exposeMappedWrites(file, through, refusal); err != nil {
 		return err
 	}
 	before, err := in.stampOf(file)
@@ -50,36 +51,20 @@ func (in *input) guard(file *os.File, through string) error {
 
 func changed(name string) error { return fmt.Errorf("%s changed while it was being published", name) }
 
-// guardLoopBacking guards the file behind a loop device or one of its partitions, which changes without the device's knowing.
-func (in *input) guardLoopBacking(name string, info fs.FileInfo) error {
-	number := info.Sys().(*syscall.Stat_t).Rdev
-	device, err := filepath.EvalSymlinks(fmt.Sprintf("/sys/dev/block/%d:%d", unix.Major(number), unix.Minor(number)))
-	if err != nil {
-		return fmt.Errorf("looking for a file behind %s: %w", name, err)
+// askForLease returns nil if nobody has a file open for writing, EAGAIN if somebody has, and another error if the kernel will not say.
+func askForLease(file *os.File) error {
+	_, err := unix.FcntlInt(file.Fd(), unix.F_SETLEASE, unix.F_RDLCK)
+	if err == nil {
+		_, err = unix.FcntlInt(file.Fd(), unix.F_SETLEASE, unix.F_UNLCK) // keeping it would make writers wait
 	}
-	if attribute(device, "partition") != "" {
-		device = filepath.Dir(device)
-	}
-	path := attribute(device, "loop/backing_file")
-	if path == "" || strings.HasSuffix(path, " (deleted)") {
-		return nil
-	}
-	backing, err := os.OpenFile(path, os.O_RDONLY|unix.O_NONBLOCK, 0)
-	if err != nil {
-		return fmt.Errorf("the file behind %s must be watched for changes: %w", name, err)
-	}
-	in.files = append(in.files, backing)
-	return in.guard(backing, filepath.Base(device))
+	return err
 }
 
 // excludeWriters fails if QEMU or a file system may still hold some of the image's writes in memory.
 // Until the input is closed, QEMU cannot open the image for writing, and a device cannot be mounted.
-func (in *input) excludeWriters(file *os.File, info fs.FileInfo, through string) error {
+func (in *input) excludeWriters(file *os.File, info fs.FileInfo) error {
 	if qemuIsWriting(file) {
 		return fmt.Errorf("%s is open for writing in QEMU or one of its tools; wait until that process has exited", file.Name())
-	}
-	if device := writableLoopDevice(info, through); device != "" {
-		return fmt.Errorf("%s can be written through /dev/%s; unmount that, and detach it with `losetup -d`", file.Name(), device)
 	}
 	if info.Mode().Type() != os.ModeDevice {
 		return nil
@@ -105,21 +90,4 @@ func qemuIsWriting(file *os.File) bool {
 		}
 	}
 	return false
-}
-
-func writableLoopDevice(info fs.FileInfo, except string) string {
-	devices, _ := filepath.Glob("/sys/block/loop*")
-	for _, device := range devices {
-		backing, err := os.Stat(attribute(device, "loop/backing_file"))
-		if err == nil && os.SameFile(backing, info) && attribute(device, "ro") == "0" && filepath.Base(device) != except {
-			return filepath.Base(device)
-		}
-	}
-	return ""
-}
-
-// attribute reads a file in a device's folder under /sys. It is empty if the device has none of that name.
-func attribute(device, name string) string {
-	text, _ := os.ReadFile(filepath.Join(device, name))
-	return strings.TrimSuffix(string(text), "\n")
 }
