@@ -195,6 +195,7 @@ func (o *Origin) tag(ctx context.Context, q catalog.Quorum, t catalog.Tagging) (
 		defer o.catalog.Freeing()()
 	}
 	o.notice(t.Image.Name)
+	o.awaitFirstCount()
 	defer o.claim(ctx, t.Tag)()
 	t.At = time.Now().UTC()
 	done, err := o.catalog.Tag(ctx, q, t)

@@ -19,7 +19,7 @@ import (
 const (
 	// censusPeriod is how often every image is walked, although the store has shown no loss.
 	censusPeriod = 24 * time.Hour
-	// countPatience is how long a list waits for the first count, which takes a moment unless the store is large.
+	// countPatience is how long a list or a tag waits for the first count, which takes a moment unless the store is large.
 	countPatience = 3 * time.Second
 )
 
@@ -176,15 +176,27 @@ func (c *census) sawWhole(digest piece.Name) {
 	}
 }
 
-// correct leaves Held only on the images that are whole. One that has come since the start was checked as it was recorded.
-func (c *census) correct(images []catalog.Listing) []catalog.Listing {
+// whole judges a recorded image. One that has come since the start was checked as it was recorded.
+func (c *census) whole(digest piece.Name) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	last, counted := c.counts[digest]
+	return last.whole() && (counted || c.hasBegun())
+}
+
+// correct leaves Held only on the images that are whole.
+func (c *census) correct(images []catalog.Listing) []catalog.Listing {
 	for i, image := range images {
-		last, counted := c.counts[image.Digest]
-		images[i].Held = image.Held && last.whole() && (counted || c.hasBegun())
+		images[i].Held = image.Held && c.whole(image.Digest)
 	}
 	return images
+}
+
+func (o *Origin) awaitFirstCount() {
+	select {
+	case <-o.census.begun:
+	case <-time.After(time.Until(o.started.Add(countPatience))):
+	}
 }
 
 func (o *Origin) list(r *http.Request, query originapi.ListQuery) (catalog.Inventory, error) {
@@ -192,10 +204,7 @@ func (o *Origin) list(r *http.Request, query originapi.ListQuery) (catalog.Inven
 	if err == nil && query.CatchUp {
 		err = o.catalog.CatchUp(r.Context())
 	}
-	select {
-	case <-o.census.begun:
-	case <-time.After(time.Until(o.started.Add(countPatience))):
-	}
+	o.awaitFirstCount()
 	inventory := o.catalog.Inventory()
 	o.census.correct(inventory.Images)
 	o.census.correct(inventory.Removed)

@@ -3,6 +3,7 @@ package origin
 import (
 	"bytes"
 	"context"
+	"errors"
 	"os"
 	"path/filepath"
 	"strings"
@@ -151,4 +152,20 @@ func TestACommitRestsOnNoUnreadPiece(t *testing.T) {
 	}
 	r.spoil(image)
 	wantRetry(t, commit(t.Context(), "second"))
+}
+
+func TestATagGoesOnlyToAnImageThatSomeOriginHasWhole(t *testing.T) {
+	t.Parallel()
+	r := rigOnRealDisks(t, 1)
+	image, torn := randomImage(1, 1<<20), r.origins[0]
+	r.publish("rc", image)
+	torn.stop()
+	torn.empty("packs/*")
+	torn.start()
+	rollback := catalog.Tagging{Tag: "latest", Image: catalog.Ref{Name: "rc"}}
+	if _, err := r.client(keys.Publisher).Tag(t.Context(), rollback, 0); !errors.Is(err, store.ErrIncomplete) {
+		t.Errorf("tagging an image with no pieces gave %v", err)
+	}
+	r.publish("rc", image)
+	must.Get(r.client(keys.Publisher).Tag(t.Context(), rollback, 0))
 }

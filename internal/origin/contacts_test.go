@@ -2,6 +2,7 @@ package origin
 
 import (
 	"slices"
+	"strings"
 	"testing"
 
 	"swarmboot/internal/origin/catalog"
@@ -29,6 +30,21 @@ var losses = map[string]loss{
 	"forget": func(r *rig, left, lost *site, _ vfs.FS) []*site {
 		must.Get(r.client(keys.Publisher, left).Forget(r.t.Context(), lost.addr, false))
 		return []*site{left}
+	},
+	"a new list of peers": func(_ *rig, left, _ *site, _ vfs.FS) []*site {
+		left.peers = []string{left.addr}
+		left.restart()
+		return []*site{left}
+	},
+	"a backup that catches up out of reach": func(r *rig, left, lost *site, backup vfs.FS) []*site {
+		addr := lost.addr
+		lost.addr = loopback.Own()
+		replaceDisk(r, left, lost, backup)
+		lost.stop()
+		left.restart()
+		lost.addr = addr
+		lost.start()
+		return r.origins
 	},
 }
 
@@ -92,6 +108,52 @@ func TestAKnownHostKeepsItsImageThroughABackupThatLooksLikeARestart(t *testing.T
 	must.Get(r.client(keys.Publisher).Remove(t.Context(), []string{"last"}))
 	r.collect(originapi.Retention{})
 	r.wantData(record, true)
+}
+
+func TestAKnownHostKeepsItsImageThroughABackupOfTheOnlyOrigin(t *testing.T) {
+	t.Parallel()
+	r, disk := newRig(t, 1), crashfs.New(1)
+	only := r.origins[0]
+	r.publish("first", randomImage(1, 4096))
+	h := r.hostOn(disk, 0)
+	must.Pass(t, h.attach(t.Context(), "first"))
+	h.leave()
+	eventually(t, "the host is down", func() bool { return len(only.visits.up()) == 0 })
+	record := r.publish("last", randomImage(2, 4096))
+	backup := only.backup()
+	h = r.hostOn(disk, 0)
+	must.Pass(t, h.attach(t.Context(), "last"))
+	h.leave()
+	only.stop()
+	only.disk = backup
+	only.start()
+	must.Get(r.client(keys.Publisher).Remove(t.Context(), []string{"last"}))
+	r.collect(originapi.Retention{})
+	r.wantData(record, true)
+}
+
+func TestAnOriginThatHasHadAPeerTakesNoChangeWithoutPeers(t *testing.T) {
+	t.Parallel()
+	r, left, lost, _ := beforeALoss(t)
+	lost.stop()
+	left.peers = nil
+	left.restart()
+	if _, err := r.client(keys.Publisher, left).Remove(t.Context(), []string{"rc"}); err == nil || !strings.Contains(err.Error(), "--peers") {
+		t.Errorf("rm gave %v", err)
+	}
+}
+
+func TestARetiredOriginLeavesThePeersWithNothingHeldBack(t *testing.T) {
+	t.Parallel()
+	r, left, retired, _ := beforeALoss(t)
+	retired.stop()
+	must.Get(r.client(keys.Publisher, left).Forget(t.Context(), retired.addr, false))
+	before := left.catalog.Hosts()
+	left.peers = []string{left.addr}
+	left.restart()
+	if hosts := left.catalog.Hosts(); len(hosts) != len(before) {
+		t.Errorf("gc would wait for %v", hosts)
+	}
 }
 
 func TestOriginsThatOnlyRestartOrAreAddedHoldNothingBack(t *testing.T) {

@@ -28,6 +28,8 @@ never wait.
 
 - A new host, and a backup that lacks no name. The disk and the messages are those of an origin that was merely off, and then `gc` must free the image.
   `x4-restored-origin-alone-knew-host.sh` shows it.
+- A new host, and any backup of a farm's only origin. Nothing outside that disk remembers how many names it had. Known hosts are covered
+  since [N625](N625-only-origin-trusts-its-backup.md).
 - A host that first called, attached and went off within those 5 s, or while a firewall made a running origin's port look closed.
 - An origin that is emptied before the other has met it with this release.
 - The same bytes published anew under a lost name.

@@ -205,7 +205,7 @@ func (r *Replica) target(t Tagging) (store.Record, error) {
 		return image, err
 	case r.names.rows[image.Name].Unfinished && !t.Publish:
 		return image, errUnfinished(image.Name)
-	case r.held[image.Name].Digest != image.Digest:
+	case r.held[image.Name].Digest != image.Digest || r.Whole != nil && !r.Whole(image.Digest):
 		return image, fmt.Errorf("image %s is %w: wait for its copy, or repeat its publish", image.Name, store.ErrIncomplete)
 	}
 	return image, nil

@@ -4,6 +4,7 @@ import (
 	"crypto/sha512"
 	"fmt"
 	"maps"
+	"slices"
 	"strings"
 	"time"
 )
@@ -20,6 +21,8 @@ const (
 type contact struct {
 	Run   string `json:"run"`
 	Names int    `json:"names"` // a disk never drops one, so a later run that starts with fewer has an empty or old disk
+	// Suspect is a run that started with fewer names, and has called from no known address. It may be the member's, on another disk.
+	Suspect string `json:"suspect,omitempty"`
 	// watched ends an unbroken time, in this run, for which the member was in step or its port was closed.
 	watched time.Time
 }
@@ -44,16 +47,67 @@ func (r *Replica) noteReply(addr string, reply Exchange) {
 	}
 	switch last := r.contactAt(addr); {
 	case last.Run == reply.Run || last.Run == "":
-	case reply.Opened < last.Names:
+	case reply.Opened < last.Names || last.Suspect != "" && last.Suspect != reply.Run:
 		r.allowForLoss(addr)
 	case !last.watchedUntil(r.Now()): // a backup that has every name looks like a restart
 		r.widenHorizons()
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	for other, c := range r.contacts {
+		if c.Suspect == reply.Run {
+			c.Suspect = ""
+			r.setContact(other, c)
+		}
+	}
+	r.setContact(addr, contact{Run: reply.Run, Names: reply.Count, watched: r.Now()})
+}
+
+// setContact is called with mu held for writing.
+func (r *Replica) setContact(addr string, c contact) {
 	last := r.contacts[addr]
-	r.contactsUnsaved = r.contactsUnsaved || last.Run != reply.Run || last.Names != reply.Count
-	r.contacts[addr] = contact{reply.Run, reply.Count, r.Now()}
+	last.watched = c.watched
+	r.contacts[addr], r.contactsUnsaved = c, r.contactsUnsaved || last != c
+}
+
+// noteCaller precedes a reply. A run that has caught up from it may restart before it is ever called, and would then hide its loss.
+func (r *Replica) noteCaller(request Exchange) {
+	r.mu.Lock()
+	known, news := request.From == "" || request.From == r.Run, false
+	for _, c := range r.contacts {
+		known = known || c.Run == request.From
+	}
+	for addr, c := range r.contacts {
+		if !known && c.Suspect == "" && request.Opened < c.Names {
+			c.Suspect, news = request.From, true
+			r.setContact(addr, c)
+		}
+	}
+	r.mu.Unlock()
+	if news {
+		_ = r.SaveContacts() // the origin tries again
+	}
+}
+
+// reviewContacts runs before the replica is shared. A member that has left Peers without being forgotten counts as lost.
+// With no member left, nobody would notice that this disk is a backup.
+func (r *Replica) reviewContacts() {
+	alone := true
+	for _, addr := range sortedKeys(r.contacts) {
+		forgotten := r.members.rows[addr].forgotten()
+		if len(r.Peers) == 0 || slices.Contains(r.Peers, addr) {
+			alone = alone && forgotten
+			continue
+		}
+		if !forgotten {
+			r.allowForLoss(addr)
+		}
+		delete(r.contacts, addr)
+		r.contactsUnsaved = true
+	}
+	if alone {
+		r.widenHorizons()
+	}
 }
 
 // noteClosed follows a refused connection: nothing serves hosts at that address. The caller holds mu for writing.

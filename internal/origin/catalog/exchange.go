@@ -25,14 +25,13 @@ type Exchange struct {
 	Gone    map[string]Member `json:"gone,omitempty"`
 	Rules   int               `json:"rules,omitempty"`
 	Freeing bool              `json:"freeing,omitempty"` // in a request: see Replica.Freeing
+	Opened  int               `json:"opened,omitempty"`  // how many names the sender started with, removed ones too
 	// A reply also says:
 	Stranger bool   `json:"stranger,omitempty"` // the caller may be a forgotten origin, which commands do not wait for
 	Deciding bool   `json:"deciding,omitempty"`
 	Damage   string `json:"damage,omitempty"`
 	Peerless bool   `json:"peerless,omitempty"` // it has no Peers
-	// Count is how many names it has, removed ones too, and Opened how many it started with.
-	Count  int `json:"count,omitempty"`
-	Opened int `json:"opened,omitempty"`
+	Count    int    `json:"count,omitempty"`    // how many names it has
 }
 
 // peer is where the exchanges with an address stand.
@@ -70,6 +69,7 @@ func (r *Replica) Serve(request Exchange) (Exchange, error) {
 		return Exchange{}, err
 	}
 	r.vouch(request.Gone)
+	r.noteCaller(request)
 	_ = r.saveReleases() // the caller may be about to free what they cover
 	if request.Run != r.Run {
 		request.Change = 0
@@ -143,7 +143,7 @@ func (r *Replica) Sync(ctx context.Context, addr string) (_ Exchange, err error)
 		own, before := r.since(p.sent), r.peerAt(addr).run
 		withheld := own.withhold(p.rules)
 		reply, err := r.Call(ctx, addr, Exchange{Facts: own.Facts, Run: p.run, Change: p.got, From: r.Run, Gone: own.Gone,
-			Rules: Rules, Freeing: r.freeing.Load() > 0})
+			Opened: own.Opened, Rules: Rules, Freeing: r.freeing.Load() > 0})
 		if now := r.peerAt(addr); err == nil && now.run != before && now.run != reply.Run { // a late word from a run that is replaced
 			p = now
 			continue

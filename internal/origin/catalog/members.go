@@ -75,7 +75,7 @@ func (r *Replica) checkPeers(q Quorum) error {
 	}
 	named := slices.ContainsFunc(sortedKeys(q.Runs), func(addr string) bool { return q.Runs[addr] != r.Run })
 	listed := slices.ContainsFunc(r.addresses(), func(addr string) bool { return r.peers[addr].run != r.Run })
-	if named || listed || r.briefed {
+	if named || listed || r.briefed || len(r.contacts) > 0 {
 		return needsPeers("this one")
 	}
 	return nil

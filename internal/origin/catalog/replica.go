@@ -12,6 +12,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"swarmboot/internal/image/piece"
 	"swarmboot/internal/image/store"
 	"swarmboot/internal/platform/statefile"
 	"swarmboot/internal/platform/vfs"
@@ -31,6 +32,7 @@ type Config struct {
 	FS    vfs.FS
 	Dir   string
 	Shelf Shelf
+	Whole func(digest piece.Name) bool // whether a recorded image has all its pieces; every one does if nil
 	// Call has the origin at an address answer a request, with its replica's Serve.
 	Call func(ctx context.Context, addr string, request Exchange) (Exchange, error)
 	Log  *slog.Logger
@@ -109,6 +111,7 @@ func Open(config Config) (*Replica, error) {
 	r.saved = table[Host]{rows: hosts, last: r.hosts.last}
 	err := r.Look()
 	r.opened = len(r.names.rows)
+	r.reviewContacts()
 	_ = r.Mend() // the origin tries again
 	return r, err
 }
