@@ -55,11 +55,14 @@ type Set struct {
 	clients []*client
 	closed  bool
 	lastUse time.Time
+	noted   chan struct{} // closed once the folder has every change so far
+	notedAt time.Time     // when the last of them was made
 }
 
 // Load finds the clients that an earlier run of the node left in dir, whose parent must exist.
 func Load(disk vfs.FS, dir string, log *slog.Logger) *Set {
-	s := &Set{folder: folder{disk, dir, log}}
+	s := &Set{folder: folder{disk, dir, log}, noted: make(chan struct{})}
+	close(s.noted)
 	s.lastUse = s.folder.changed()
 	markers, err := s.folder.list()
 	if err != nil {
@@ -75,24 +78,24 @@ func Load(disk vfs.FS, dir string, log *slog.Logger) *Set {
 // unless the host has restarted since, or a later node has taken notes.
 func (s *Set) PresumeOne(since time.Time) {
 	s.mu.Lock()
-	defer s.mu.Unlock()
+	defer s.unlockAndAwaitNotes()
 	if s.lastUse.IsZero() && len(s.clients) == 0 && !hostRestartedSince(since) {
 		s.clients = append(s.clients, &client{marker: unnamed(), cutOff: true})
-		s.folder.add(s.clients[0].marker)
+		s.note(s.folder.add, s.clients[0].marker)
 	}
 }
 
 // Close must come before the node drops the connections, so that their processes are remembered.
 func (s *Set) Close() {
 	s.mu.Lock()
-	defer s.mu.Unlock()
+	defer s.unlockAndAwaitNotes()
 	s.closed = true
 }
 
 // UnusedSince says when the last client went, or the zero time if there never was one.
 func (s *Set) UnusedSince() (since time.Time, unused bool) {
 	s.mu.Lock()
-	defer s.mu.Unlock()
+	defer s.unlockPromptly()
 	s.prune()
 	return s.lastUse, len(s.clients) == 0
 }
@@ -100,7 +103,7 @@ func (s *Set) UnusedSince() (since time.Time, unused bool) {
 // CloseIfUnused closes the set if it has had no client since a time, and admits none in between.
 func (s *Set) CloseIfUnused(since time.Time) bool {
 	s.mu.Lock()
-	defer s.mu.Unlock()
+	defer s.unlockAndAwaitNotes()
 	s.prune()
 	unused := len(s.clients) == 0 && !s.lastUse.After(since)
 	s.closed = s.closed || unused
@@ -113,7 +116,7 @@ func (s *Set) Forget() { s.folder.clear() }
 // List returns the clients in the order of their arrival.
 func (s *Set) List() []Client {
 	s.mu.Lock()
-	defer s.mu.Unlock()
+	defer s.unlockPromptly()
 	s.prune()
 	list := make([]Client, len(s.clients))
 	for i, c := range s.clients {
@@ -177,7 +180,7 @@ func (s *Set) writerIsLeaving() bool {
 
 func (s *Set) admit(id process.ID, asReader bool) *Pass {
 	s.mu.Lock()
-	defer s.mu.Unlock()
+	defer s.unlockAndAwaitNotes()
 	if s.closed {
 		return nil
 	}
@@ -192,7 +195,7 @@ func (s *Set) admit(id process.ID, asReader bool) *Pass {
 			c.role = Reader
 			s.folder.log.Warn("a process gets the disk read-only, because another is writing to it", "pid", id.PID)
 		}
-		s.folder.add(c.marker)
+		s.note(s.folder.add, c.marker)
 		i, s.clients = len(s.clients), append(s.clients, c)
 	}
 	c := s.clients[i]
@@ -223,7 +226,7 @@ func (s *Set) prune() {
 	})
 	for _, m := range gone {
 		if !s.marked(m) {
-			s.folder.remove(m)
+			s.note(s.folder.remove, m)
 		}
 	}
 }
@@ -237,7 +240,10 @@ func (s *Set) marked(m marker) bool {
 func (s *Set) setRole(c *client, role Role) {
 	old := c.marker
 	c.role = role
-	if s.marked(old) || !s.folder.rename(old, c.marker) {
-		s.folder.add(c.marker)
-	}
+	shared := s.marked(old)
+	s.note(func(m marker) {
+		if shared || !s.folder.rename(old, m) {
+			s.folder.add(m)
+		}
+	}, c.marker)
 }

@@ -123,3 +123,38 @@ func TestClientsOutliveTheNodeUntilTheyEndOrHangUp(t *testing.T) {
 		})
 	}
 }
+
+func TestClientsCanBeListedWhileTheDiskHangs(t *testing.T) {
+	disk := crashfs.New(1)
+	cutOff, end := spawn(t)
+	leaver, _ := spawn(t)
+	writer, _ := spawn(t)
+	admitNow(load(disk), cutOff)
+	s := load(disk)
+	leaving, writing := admitNow(s, leaver), admitNow(s, writer)
+	mended, allowed, listed := make(chan struct{}), make(chan error, 1), make(chan struct{})
+	disk.SetHook(func(crashfs.Op) error { <-mended; return nil })
+	end()
+	go leaving.Leave(true)
+	go func() { allowed <- writing.MayWrite() }()
+	go func() {
+		defer close(listed)
+		for !slices.Equal(s.List(), []Client{{writer.PID, Writer, 1}}) {
+			s.UnusedSince()
+		}
+	}()
+	select {
+	case <-listed:
+	case <-time.After(20 * time.Second):
+		t.Error("the list waits for the disk")
+	}
+	if len(allowed) > 0 {
+		t.Error("a process may write before it is noted as the writer")
+	}
+	close(mended)
+	if err := <-allowed; err != nil {
+		t.Error(err)
+	}
+	s.Close()
+	wantClients(t, load(disk), Client{writer.PID, Writer, 0})
+}

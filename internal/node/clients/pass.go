@@ -37,9 +37,18 @@ func (p *Pass) MayWrite() error {
 	if p.wrote.Load() {
 		return nil
 	}
+	if p.claim() != Writer {
+		return errOtherWriter
+	}
+	p.wrote.Store(true)
+	return nil
+}
+
+// claim returns the process's role, once the folder has it.
+func (p *Pass) claim() Role {
 	s := p.set
 	s.mu.Lock()
-	defer s.mu.Unlock()
+	defer s.unlockAndAwaitNotes()
 	if p.client.role == Open {
 		s.stopPresuming(func(process.ID) bool { return true }) // the disk has a new guest
 		for _, other := range s.clients {                      // these first: a crash in between must not leave one open beside a writer
@@ -48,19 +57,15 @@ func (p *Pass) MayWrite() error {
 			}
 		}
 		s.setRole(p.client, Writer)
-		s.folder.sync()
+		s.note(func(marker) { s.folder.sync() }, p.client.marker)
 	}
-	if p.client.role != Writer {
-		return errOtherWriter
-	}
-	p.wrote.Store(true)
-	return nil
+	return p.client.role
 }
 
 // Leave ends the connection. One that was never served is only an attempt, after which the process may try again.
 func (p *Pass) Leave(served bool) {
 	p.set.mu.Lock()
-	defer p.set.mu.Unlock()
+	defer p.set.unlockAndAwaitNotes()
 	p.client.passes = slices.DeleteFunc(p.client.passes, func(other *Pass) bool { return other == p })
 	if p.client.id.PID == 0 { // it may have been a visitor, in the place of a guest that is idle
 		served = served && p.wrote.Load()
