@@ -3,6 +3,9 @@ package node
 import (
 	"log/slog"
 	"path/filepath"
+	"regexp"
+	"strings"
+	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -52,5 +55,25 @@ func TestLastFiguresAreSavedWhenADetachReturns(t *testing.T) {
 	waitedInVain := time.Since(began) >= savePatience
 	if saved := openDetached(h.node.path("detached.json"), nil, h.node.log).list(); len(saved) != 1 && !waitedInVain {
 		t.Errorf("the file has %v", saved)
+	}
+}
+
+func TestAnOriginThatReturnsLearnsWhenAGuestsWriteFailed(t *testing.T) {
+	f := newFarm(t)
+	h := f.newHost()
+	h.attach("vm", "rc")
+	f.stopOrigin()
+	_ = h.node.vmNamed("vm").boot.reads.write(func() error { return syscall.EIO })
+	time.Sleep(3 * time.Second)
+	f.startOrigin()
+	var why string
+	eventually(t, "the host is faulty", func() bool {
+		for _, host := range f.view(originapi.WatchQuery{}).Hosts {
+			why = host.Why
+		}
+		return strings.Contains(why, "I/O error")
+	})
+	if regexp.MustCompile(`, [012]s ago`).MatchString(why) {
+		t.Errorf("the origin says: %s", why)
 	}
 }

@@ -72,6 +72,7 @@ func (n *Node) report() originapi.Report {
 		Started: n.started, FromPeers: stats.FromPeers, FromOrigins: stats.FromOrigins, Sent: stats.Sent,
 		Reads: n.reads.load(), Suspects: stats.Suspects, FailedWrites: n.reads.failedWrites.Load(), Pause: n.pauses.Last(),
 	}
+	report.SlowRead, report.Failed = n.reads.lastSlow.load(), n.reads.lastFailed.load()
 	_, diskProblem := n.dataDisk.State()
 	if problem := cmp.Or(diskProblem, n.config.Keys.Problem()); problem != nil {
 		report.Problem = problem.Error()

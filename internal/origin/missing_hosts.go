@@ -60,16 +60,21 @@ func (o *Origin) hostAddresses() map[string]string {
 // followHosts lists the hosts that the catalogue has gained, from whichever origin, and drops those that it has forgotten.
 // A new one has until the next look to check in here too.
 func (o *Origin) followHosts(m *muster) {
-	now, inUse := o.hostAddresses(), map[string]bool{}
+	now, drained := o.hostAddresses(), map[string]bool{}
 	for id, addr := range now {
-		inUse[addr] = true
+		soFar, shared := drained[addr] // a host that is installed anew leaves its old ID behind
+		drained[addr] = (soFar || !shared) && o.catalog.Host(id).Drained
+	}
+	for id, addr := range now {
 		if m.known[id] == addr && !m.expected[addr] {
 			m.expected[addr] = true
-			o.watcher.Expect(addr, o.catalog.Host(id).Drained)
+			o.watcher.Expect(addr, drained[addr])
 		}
 	}
+	o.watcher.FollowDrains(drained)
 	for id, addr := range m.known {
-		if _, stays := now[id]; !stays && !inUse[addr] {
+		_, inUse := drained[addr]
+		if _, stays := now[id]; !stays && !inUse {
 			delete(m.expected, addr)
 			o.unlist(addr)
 		}

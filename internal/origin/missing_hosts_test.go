@@ -51,6 +51,21 @@ func TestAnOriginThatNeverMetADrainedHostDoesNotMissIt(t *testing.T) {
 	}
 }
 
+func TestAnOriginThatMissedTheEndOfADrainMissesTheHost(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 2)
+	away, stayed := r.origins[0], r.origins[1]
+	h := r.joined(0, stayed)
+	h.drained.Store(true)
+	eventually(t, "the origin lists the host as drained", func() bool { return away.View(originapi.WatchQuery{}).Counts.Drained == 1 })
+	away.stop()
+	h.drained.Store(false)
+	eventually(t, "the other hears of the undo", func() bool { return !stayed.catalog.Host(h.ledger.Page().ID).Drained })
+	h.leave()
+	away.start()
+	away.awaitMissing(1)
+}
+
 func TestAnOriginThatHasLostAnotherHasAProblemButIsReady(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, 2)

@@ -38,13 +38,13 @@ func (w *Watcher) count(h *host, report originapi.Report, at time.Time) {
 	}
 	w.total = w.total.Plus(1, news)
 	if news.Reads.Slow() > 0 {
-		h.SlowRead = time.Now()
+		h.SlowRead = at.Add(-report.Age(report.SlowRead))
 	}
 	if report.Pause.To.After(h.Report.Pause.To) {
-		h.Paused, h.PausedFor = time.Now(), report.Pause.Length()
+		h.Paused, h.PausedFor = at.Add(-report.Age(report.Pause.To)), report.Pause.Length()
 	}
 	if news.Reads.Failed+news.FailedWrites > 0 {
-		h.Failed, h.Failure = time.Now(), failureIn(report)
+		h.Failed, h.Failure = at.Add(-report.Age(report.Failed)), failureIn(report)
 	}
 	// Pieces belong to no one VM, so the VMs that were busy share the host's bytes.
 	busy := w.updateVMs(h, report, at)
@@ -94,6 +94,7 @@ func (w *Watcher) updateVMs(h *host, report originapi.Report, at time.Time) (bus
 			vm = cmp.Or(gone[key], newVM(last))
 			read := vm.update(last)
 			vm.detached()
+			vm.EndedAt = at.Add(-report.Age(last.Withdrawn))
 			if (read || last.Booting) && !vm.Booting {
 				busy = append(busy, vm)
 			}

@@ -259,6 +259,25 @@ func TestAPauseStaysVisibleThroughTheNodesRestart(t *testing.T) {
 	})
 }
 
+func TestTroubleThatAnOriginHearsOfLateKeepsItsAge(t *testing.T) {
+	watching(t, 3, func(f *fixture) {
+		dated := time.Now().Add(24 * time.Hour) // its clock is wrong
+		then, long := dated.Add(-health.Memory+10*time.Second), dated.Add(-troubleLife)
+		var slow originapi.Reads
+		slow.ByLatency[len(slow.ByLatency)-1] = 1
+		f.report(0, originapi.Report{Dated: dated, FailedWrites: 1, Failed: then, Detached: []originapi.VM{
+			{Name: "old", FailedWrites: 1, Withdrawn: long}, {Name: "new", FailedWrites: 1, Withdrawn: then}}})
+		f.report(1, originapi.Report{Dated: dated, Reads: slow, SlowRead: then})
+		f.report(2, originapi.Report{Dated: dated, Pause: health.Pause{From: long, To: then}})
+		f.expectStates(Faulty, Slow, Slow)
+		time.Sleep(10 * time.Second)
+		f.expectStates(Up, Up, Up)
+		if failing := f.view().Failing; len(failing) != 1 || failing[0].Name != "new" {
+			t.Errorf("the VMs in trouble are %+v", failing)
+		}
+	})
+}
+
 func TestTroubleMarksAVMAndItsHost(t *testing.T) {
 	for _, c := range []struct {
 		report       originapi.Report

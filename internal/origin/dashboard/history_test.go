@@ -8,6 +8,7 @@ import (
 
 	"swarmboot/internal/origin/originapi"
 	"swarmboot/internal/origin/roster"
+	"swarmboot/internal/swarm/grid"
 	"swarmboot/test/must"
 )
 
@@ -184,5 +185,25 @@ func TestTheFirstReleasesMemosAreRead(t *testing.T) {
 		f.watcher.Expect("a:1", false)
 		f.watcher.Expect("b:1", false)
 		f.expect("hosts", f.view().Hosts, "[{a:1  r1 missing not checked in for 0s 0} {b:1  r2 drained  0}]")
+	})
+}
+
+func TestAHostThatIsDownFollowsTheChangesOfItsStatement(t *testing.T) {
+	watching(t, 2, func(f *fixture) {
+		state := func(drained bool) {
+			f.watcher.FollowDrains(map[string]bool{addr(0): drained, addr(1): false}) // the second is of an earlier release
+			time.Sleep(2 * Period)
+		}
+		f.report(0, originapi.Report{Drain: grid.Drained})
+		f.report(1, originapi.Report{Drain: grid.Drained})
+		state(true)
+		state(false) // it is cut off from this origin, which has yet to notice
+		f.Leave(addr(0))
+		f.Leave(addr(1))
+		time.Sleep(Period)
+		state(false)
+		f.expectStates(Missing, Drained)
+		state(true)
+		f.expectStates(Drained, Drained)
 	})
 }

@@ -18,12 +18,13 @@ type Memo struct {
 	Started     time.Time `json:"started,omitzero"` // its node
 	DownSince   time.Time `json:"down_since,omitzero"`
 	DisksAsOf   time.Time `json:"disks_as_of,omitzero"`
+	StatedDrain bool      `json:"stated_drain,omitempty"` // the last that FollowDrains took
 	Incidents
 	VMs   []MemoVM       `json:"vms,omitempty"`   // those that are booting, or have trouble to tell of
 	Disks []originapi.VM `json:"disks,omitempty"` // all, with only their boots' figures while the host is up
 }
 
-// Incidents says when a host last reported each kind of passing trouble.
+// Incidents says when a host last had each kind of passing trouble.
 type Incidents struct {
 	SlowRead  time.Time     `json:"slow_read,omitzero"`
 	Paused    time.Time     `json:"paused,omitzero"`
@@ -50,7 +51,7 @@ func (w *Watcher) Memos() []Memo {
 	for _, addr := range slices.Sorted(maps.Keys(w.hosts)) {
 		h := w.hosts[addr]
 		memo := Memo{Member: grid.Member{Addr: addr, Rack: h.Rack, Drain: h.Drain}, Hostname: h.Report.Hostname, Started: h.Report.Started,
-			Incidents: h.Incidents, VMs: troubled[addr], DisksAsOf: h.disksAsOf}
+			Incidents: h.Incidents, VMs: troubled[addr], DisksAsOf: h.disksAsOf, StatedDrain: h.statedDrain}
 		if h.Down {
 			memo.DownSince = h.Since
 		}
@@ -91,6 +92,29 @@ func (w *Watcher) Expect(addr string, drained bool) {
 	}
 }
 
+// FollowDrains takes what the hosts' statements say, by address, whichever origin they told. Only a change counts, since
+// a host of an earlier release never says that it is drained.
+func (w *Watcher) FollowDrains(stated map[string]bool) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	for addr, drained := range stated {
+		h := w.hosts[addr]
+		if h == nil || h.statedDrain == drained {
+			continue
+		}
+		if drained != (h.Drain == grid.Drained) {
+			if !h.Down { // it will say so itself, or turn out to be down
+				continue
+			}
+			h.Drain = ""
+			if drained {
+				h.Drain = grid.Drained
+			}
+		}
+		h.statedDrain = drained
+	}
+}
+
 // add lists a host as down, with whatever is recalled of it. It needs w.mu.
 func (w *Watcher) add(addr string) *host {
 	memo, recalled := w.recalled[addr]
@@ -101,7 +125,7 @@ func (w *Watcher) add(addr string) *host {
 	}
 	h := &host{Host: roster.Host{Member: memo.Member, Since: since}, Incidents: memo.Incidents, vms: map[vmKey]*VM{}, detached: map[vmKey]*VM{}}
 	h.Addr, h.Down, h.Report.Hostname, h.Report.Started, h.Report.VMs = addr, true, memo.Hostname, memo.Started, memo.Disks
-	h.disksAsOf = memo.DisksAsOf
+	h.disksAsOf, h.statedDrain = memo.DisksAsOf, memo.StatedDrain
 	for _, saved := range memo.VMs {
 		vm := new(saved.VM)
 		vm.began, vm.carried, vm.recalled = min(vm.Since().UnixNano(), since.UnixNano()), saved.Carried, true

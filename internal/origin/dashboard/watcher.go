@@ -3,6 +3,7 @@
 package dashboard
 
 import (
+	"cmp"
 	"context"
 	"sync"
 	"time"
@@ -48,6 +49,7 @@ type Watcher struct {
 type host struct {
 	roster.Host      // its Report is the last one counted
 	listed      bool // in the roster at the last look
+	statedDrain bool // see FollowDrains
 	Incidents
 	disksAsOf time.Time // the first report with its present disks
 	vms       map[vmKey]*VM
@@ -110,6 +112,9 @@ func (w *Watcher) look() {
 		if h == nil {
 			h = w.add(now.Addr)
 		}
+		if now.Down && now.Since.Equal(h.Since) { // another origin may have heard from it since
+			now.Drain = h.Drain
+		}
 		h.listed, h.Member, h.Since, h.Clash = true, now.Member, now.Since, now.Clash
 		if now.Reported.After(h.Reported) {
 			w.count(h, now.Report, now.Reported)
@@ -140,7 +145,7 @@ func (w *Watcher) drop(h *host) {
 
 func (w *Watcher) end(vms map[vmKey]*VM) {
 	for _, vm := range vms {
-		vm.Ended, vm.EndedAt = true, time.Now()
+		vm.Ended, vm.EndedAt = true, cmp.Or(vm.EndedAt, time.Now())
 		w.ended = appendBounded(w.ended, vm, maxEnded)
 	}
 }

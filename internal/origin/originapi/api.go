@@ -141,8 +141,21 @@ type Report struct {
 	Images map[string]WarmState `json:"images,omitempty"`
 	// Warmed is by the IDs of the latest orders.
 	Warmed map[string]WarmOutcome `json:"warmed,omitempty"`
+	// SlowRead and Failed are the times of the latest slow read, and failed read or write. They and all its other times are on the
+	// host's clock, and so is Dated, which Follow sets. An older release gives none of the three.
+	SlowRead time.Time `json:"slow_read,omitzero"`
+	Failed   time.Time `json:"failed,omitzero"`
+	Dated    time.Time `json:"dated,omitzero"`
 	// Told is what the host had last sent to this origin before the present check-in. An older release does not say.
 	Told *Totals `json:"told,omitempty"`
+}
+
+// Age is how long before the report one of its times was, or 0 if the host does not say.
+func (r Report) Age(of time.Time) time.Duration {
+	if r.Dated.IsZero() || of.IsZero() {
+		return 0
+	}
+	return max(0, r.Dated.Sub(of))
 }
 
 // Totals are counts of what a host has received and served.

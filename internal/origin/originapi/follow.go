@@ -241,6 +241,7 @@ func (f *following) sendPulses(ctx context.Context, to *json.Encoder, id string,
 		if due && f.Report != nil {
 			if report := told.unheard(f.Report()); !reflect.DeepEqual(report, reported) || time.Since(sent) > repeatPeriod {
 				reported, sent, pulse.Report = report, time.Now(), &report
+				report.Dated = sent // which is no change
 			}
 		}
 		if now.ID != id || pulse != (Pulse{}) && to.Encode(pulse) != nil {
