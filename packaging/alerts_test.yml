@@ -25,6 +25,9 @@ tests:
       - {series: 'swarmboot_node_disk_free_bytes{job="hosts",instance="h1"}', values: 1e9x60}
       - {series: 'swarmboot_node_cache_bytes{job="hosts",instance="h1"}', values: 2e10x60}
       - {series: 'swarmboot_node_disks{job="hosts",instance="h1",state="kept"}', values: 1x60}
+      - {series: 'swarmboot_node_disk_free_bytes{job="hosts",instance="h2"}', values: 1e9x60}
+      - {series: 'swarmboot_node_cache_bytes{job="hosts",instance="h2"}', values: 1e9x60}
+      - {series: 'swarmboot_node_guest_free_bytes{job="hosts",instance="h2"}', values: 6e9x60}
     promql_expr_test:
       - {eval_time: 1h, expr: 'count_over_time(ALERTS{alertstate="firing"}[2h])', exp_samples: []}
 
@@ -57,6 +60,8 @@ tests:
       - {series: 'swarmboot_node_disk_free_bytes{job="hosts",instance="h1"}', values: 1e9x40}
       - {series: 'swarmboot_node_cache_bytes{job="hosts",instance="h1"}', values: 2e10x40}
       - {series: 'swarmboot_node_guest_free_bytes{job="hosts",instance="h1"}', values: 2e9x40}
+      - {series: 'swarmboot_node_disk_free_bytes{job="hosts",instance="older"}', values: 1e9x40}
+      - {series: 'swarmboot_node_cache_bytes{job="hosts",instance="older"}', values: 1e9x40}
       - {series: 'swarmboot_node_disks{job="hosts",instance="h1",state="refused"}', values: 1x40}
     promql_expr_test:
       - eval_time: 40m
@@ -74,6 +79,7 @@ tests:
           - {labels: '{alertname="SwarmbootHostsSlow"}', value: 1}
           - {labels: '{alertname="SwarmbootNodeProblem",instance="h1"}', value: 1}
           - {labels: '{alertname="SwarmbootNodeDiskLow",instance="h1"}', value: 1}
+          - {labels: '{alertname="SwarmbootNodeDiskLow",instance="older"}', value: 1}
           - {labels: '{alertname="SwarmbootDiskRefused",instance="h1"}', value: 1}
     alert_rule_test:
       - eval_time: 40m
