@@ -101,8 +101,10 @@ func (n *Node) create(ctx context.Context, ref catalog.Ref, a nodeapi.Attach, ol
 		return nil, fmt.Errorf("a disk of %d bytes cannot hold the image %s, which has %d", record.Size, image.Name, image.Size)
 	}
 	listeners, err := n.listen(record)
-	if err != nil {
+	if errors.Is(err, nodeapi.ErrHandOver) {
 		return nil, err
+	} else if err != nil {
+		return nil, retry.Later(fmt.Errorf("making the sockets of VM %s: %w", a.VM, err))
 	}
 	if old != nil { // its boot is no profile: the job that made it may have died halfway
 		err = n.awaitTurn(ctx, old, step)

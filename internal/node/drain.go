@@ -23,7 +23,10 @@ const (
 	drainPoll     = 20 * time.Millisecond
 )
 
-var errDrainUnwritten = errors.New("the host's disk does not answer")
+var (
+	errDrainUnwritten = errors.New("the host's disk does not answer")
+	errDrainedAgain   = errors.New("the host was drained again meanwhile")
+)
 
 // drainSwitch says whether the operator has drained the host. It goes on before it is saved, and off only afterwards.
 type drainSwitch struct {
@@ -55,7 +58,7 @@ func (n *Node) Drain(ctx context.Context, d nodeapi.Drain) (out nodeapi.Drained,
 	defer cancel()
 	var unfinished []string
 	if d.Undo {
-		if err := n.undoDrain(); err != nil {
+		if err := n.undoDrain(ctx); err != nil {
 			return out, err
 		}
 	} else {
@@ -111,11 +114,23 @@ func (n *Node) beginDrain(ctx context.Context) error {
 	}
 }
 
-func (n *Node) undoDrain() error {
-	n.drain.writing.Lock()
+// undoDrain gives way to any drain that comes while it waits for the disk.
+func (n *Node) undoDrain(ctx context.Context) error {
+	n.drain.mu.Lock()
+	drains := n.drain.drains
+	n.drain.mu.Unlock()
+	for !n.drain.writing.TryLock() {
+		if !retry.Sleep(ctx, drainPoll) {
+			return context.Cause(ctx)
+		}
+	}
 	defer n.drain.writing.Unlock()
 	n.drain.mu.Lock()
-	drains, on := n.drain.drains, n.drain.on.Load()
+	if n.drain.drains != drains { // the file must not say otherwise, even for a moment
+		n.drain.mu.Unlock()
+		return errDrainedAgain
+	}
+	on := n.drain.on.Load()
 	if on {
 		n.drain.unsaved = errDrainUnwritten
 	}
@@ -129,7 +144,7 @@ func (n *Node) undoDrain() error {
 	n.drain.mu.Lock()
 	defer n.drain.mu.Unlock()
 	if n.drain.drains != drains {
-		return errors.New("the host was drained again meanwhile")
+		return errDrainedAgain
 	}
 	n.drain.unsaved = nil
 	n.setDrain(false)

@@ -178,7 +178,7 @@ func (r *trial) switchDrain(on bool) error {
 	if on {
 		return r.node.beginDrain(context.Background())
 	}
-	return r.node.undoDrain()
+	return r.node.undoDrain(context.Background())
 }
 
 // event is a move of the host or the guest.

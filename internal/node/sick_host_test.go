@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"runtime"
 	"strings"
 	"sync"
 	"syscall"
@@ -66,6 +67,31 @@ func TestAHostWhoseDiskHangsCanBeDrained(t *testing.T) {
 	}
 	mend()
 	must.Pass(t, <-attached)
+	eventually(t, "the drain is saved", func() bool { return records.Drained(c.files, c.Data) })
+}
+
+func TestAnUndoThatWaitsForTheDiskNeverCancelsALaterDrain(t *testing.T) {
+	c := newFarm(t).newCrashable()
+	mended, undone := make(chan struct{}), make(chan error, 1)
+	mend := sync.OnceFunc(func() { close(mended) })
+	defer mend()
+	c.files.SetHook(func(op crashfs.Op) error {
+		if strings.Contains(op.Path, "drain") {
+			<-mended
+		}
+		return nil
+	})
+	must.Get(c.Drain(t.Context(), nodeapi.Drain{}))
+	go func() { _, err := c.Drain(t.Context(), nodeapi.Drain{Undo: true}); undone <- err }()
+	eventually(t, "the undo waits", func() bool {
+		stacks := make([]byte, 1<<22)
+		return strings.Contains(string(stacks[:runtime.Stack(stacks, true)]), ".undoDrain(")
+	})
+	must.Get(c.Drain(t.Context(), nodeapi.Drain{}))
+	mend()
+	if err := <-undone; err == nil || c.status().Drain == "" {
+		t.Errorf("the undo gave %v, and the host is %q", err, c.status().Drain)
+	}
 	eventually(t, "the drain is saved", func() bool { return records.Drained(c.files, c.Data) })
 }
 
@@ -189,10 +215,18 @@ func TestTheSpaceForGuestsIsThatOfTheirOwnVolume(t *testing.T) {
 }
 
 func TestAHostWhoseVMsFolderIsImmutableSendsJobsAway(t *testing.T) {
+	sendsJobsAwayIfImmutable(t, "vms")
+}
+
+func TestAHostWhoseSocketFolderIsImmutableSendsJobsAway(t *testing.T) {
+	sendsJobsAwayIfImmutable(t, socketFolder)
+}
+
+func sendsJobsAwayIfImmutable(t *testing.T, name string) {
 	const immutable = 0x10 // FS_IMMUTABLE_FL
 	h := newFarm(t).newHost()
 	eventually(t, "the probe has its file", func() bool { _, err := os.Stat(h.node.path("vms", ".probe")); return err == nil })
-	folder := must.Get(os.Open(h.node.path("vms")))
+	folder := must.Get(os.Open(h.node.path(name)))
 	defer folder.Close()
 	flags, err := unix.IoctlGetUint32(int(folder.Fd()), unix.FS_IOC_GETFLAGS)
 	set := func(flags uint32) error {

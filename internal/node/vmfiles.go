@@ -62,8 +62,10 @@ func (n *Node) checkGuestRoom() error {
 		return fmt.Errorf("the disk of %s is full", n.config.Data)
 	}
 	// The probe's own file can be written in a folder that takes no new one.
-	if err := unix.Access(n.path("vms"), unix.W_OK); errors.Is(err, fs.ErrPermission) {
-		return fmt.Errorf("no disk can be made in %s: %w", n.path("vms"), err)
+	for _, folder := range []string{n.path("vms"), n.path(socketFolder)} {
+		if err := unix.Access(folder, unix.W_OK); errors.Is(err, fs.ErrPermission) || errors.Is(err, unix.EROFS) {
+			return fmt.Errorf("no disk can be made in %s: %w", folder, err)
+		}
 	}
 	return nil
 }

@@ -12,6 +12,9 @@ import (
 
 const maxSocketPath = len(syscall.RawSockaddrUnix{}.Path) - 1
 
+// ErrHandOver means that a socket could be made, but not for the owner that was asked for.
+var ErrHandOver = errors.New("giving the socket to its owner (the node needs CAP_CHOWN)")
+
 // CheckSocketPath refuses a path that a Unix socket's address cannot hold.
 func CheckSocketPath(path string) error {
 	if len(path) > maxSocketPath {
@@ -42,7 +45,7 @@ func Listen(path string, owner *Owner) (net.Listener, error) {
 	}
 	if err := handOver(path, *owner); err != nil {
 		listener.Close()
-		return nil, fmt.Errorf("giving the socket to its owner (the node needs CAP_CHOWN): %w", err)
+		return nil, fmt.Errorf("%w: %w", ErrHandOver, err)
 	}
 	return listener, nil
 }
