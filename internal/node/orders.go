@@ -37,6 +37,7 @@ func (n *Node) obey(given originapi.WarmOrder) {
 	if i := slices.IndexFunc(n.orders.list, func(o *order) bool { return o.id == given.ID }); i >= 0 {
 		if o := n.orders.list[i]; given.Check > o.asked {
 			o.asked = given.Check
+			n.coverAbsentees()
 			n.tasks.Go(func() { n.checkAgain(o, given.Check) })
 		}
 		return
@@ -52,6 +53,7 @@ func (n *Node) obey(given originapi.WarmOrder) {
 	o := &order{id: given.ID, image: given.Image.Name, cancel: cancel, outcome: originapi.WarmOutcome{State: originapi.WarmPending}}
 	o.asked, o.checked = given.Check, given.Check
 	_ = o.digest.UnmarshalText([]byte(given.Image.Digest)) // if it is malformed, so does the order fail
+	n.coverAbsentees()
 	o.placed, _, _ = n.placer.Share(o.digest)
 	n.orders.list = append(n.orders.list, o)
 	n.tasks.Go(func() {
@@ -83,7 +85,7 @@ func (n *Node) checkAgain(o *order, check int) {
 // carryOut returns the hot set.
 func (n *Node) carryOut(ctx context.Context, order originapi.WarmOrder) ([]piece.Ref, error) {
 	if n.drain.on.Load() {
-		return nil, errors.New("the host was drained when the order came")
+		return nil, errors.New(originapi.WarmDrained)
 	}
 	image, hot, err := n.warmer.persist(ctx, order.Image, eager)
 	if err == nil {

@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"slices"
+	"sync"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -74,11 +75,41 @@ func (s waitedFor) Get(ctx context.Context, ref piece.Ref, need piece.Need) ([]b
 
 // followShare tells the placer this host's share. A drained host has none, since nobody asks it.
 func (n *Node) followShare() {
+	n.absentees.mu.Lock()
+	defer n.absentees.mu.Unlock()
 	var share grid.Share
 	if !n.drain.on.Load() {
-		share = n.swarm.Share()
+		share = n.swarm.Share(n.absentees.covered...)
 	}
 	n.placer.SetShare(share)
+}
+
+// absentees are the hosts that are down or out of service. Their rows place their shares only on an order to warm:
+// otherwise an origin's stall, which makes every host seem down, would have each fetch the whole image.
+type absentees struct {
+	mu      sync.Mutex
+	now     []string // sorted
+	covered []string // those that have been away ever since an order
+}
+
+func (a *absentees) follow(roster []grid.Member) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.now = nil
+	for _, m := range roster {
+		if m.Down || m.Drain != "" {
+			a.now = append(a.now, m.Addr)
+		}
+	}
+	slices.Sort(a.now)
+	a.covered = slices.DeleteFunc(a.covered, func(addr string) bool { _, away := slices.BinarySearch(a.now, addr); return !away })
+}
+
+func (n *Node) coverAbsentees() {
+	n.absentees.mu.Lock()
+	n.absentees.covered = slices.Clone(n.absentees.now)
+	n.absentees.mu.Unlock()
+	n.followShare()
 }
 
 func releaseOf(r store.Record) prefetch.Release {

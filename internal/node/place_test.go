@@ -18,6 +18,7 @@ import (
 	"swarmboot/internal/platform/keys"
 	"swarmboot/internal/platform/retry"
 	"swarmboot/internal/platform/vfs"
+	"swarmboot/internal/swarm/grid"
 	"swarmboot/test/must"
 	"swarmboot/test/slow"
 )
@@ -46,6 +47,38 @@ func (f *testFarm) holdShares(hosts []*host, image store.Record) bool {
 		}
 	}
 	return true
+}
+
+func TestWarmingPlacesTheShareOfAHostThatIsAway(t *testing.T) {
+	f := newFarm(t)
+	stays, dead, draining := f.newHost(), f.newHost(), f.newHost()
+	eventually(t, "the hosts know each other", func() bool { return stays.status().Members == 3 })
+	f.publish("other", "", randomImage(2))
+	eventually(t, "other is known", func() bool {
+		_, err := draining.Attach(t.Context(), nodeapi.Attach{VM: "vm", Image: "other"})
+		return err == nil
+	})
+	must.Get(draining.Drain(t.Context(), nodeapi.Drain{}))
+	must.Do(dead.node.Close())
+	eventually(t, "one is down", func() bool { return stays.status().Members == 2 })
+	share := func() grid.Share { share, _, _ := stays.node.placer.Share(f.record.Digest); return share }
+	own := share()
+	if result := must.Get(f.operator().Warm(t.Context(), f.record, func(originapi.Warming) bool { return true })); result.Warm != 1 {
+		t.Fatalf("got %+v", result)
+	}
+	for key := range uint64(1000) {
+		if !share().Holds(key) {
+			t.Fatalf("nobody places the key %d", key)
+		}
+	}
+	dead.start()
+	must.Get(draining.Drain(t.Context(), nodeapi.Drain{Undo: true}))
+	eventually(t, "they have their shares back", func() bool { return share() == own })
+	must.Do(dead.node.Close())
+	eventually(t, "one is down again", func() bool { return stays.status().Members == 2 })
+	if share() != own {
+		t.Error("the share has grown without an order")
+	}
 }
 
 func (h *host) bootBriefly(image string) {

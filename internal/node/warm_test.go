@@ -142,3 +142,25 @@ func TestACacheThatIsDeletedAsTheWaitEndsIsNoticed(t *testing.T) {
 		t.Errorf("the host may lack its share after %+v and %v", result, err)
 	}
 }
+
+func TestAHostThatIsPutBackDuringTheWaitIsWarmed(t *testing.T) {
+	f := newFarm(t)
+	back, slow := f.newHost(), f.newHost()
+	eventually(t, "the hosts know each other", func() bool { return back.status().Members == 2 && slow.status().Members == 2 })
+	must.Get(back.Drain(t.Context(), nodeapi.Drain{}))
+	slow.node.orders.mu.Lock()
+	goOn := sync.OnceFunc(slow.node.orders.mu.Unlock)
+	defer goOn()
+	undo := sync.OnceFunc(func() {
+		eventually(t, "the drained host has heard the order", func() bool { return len(back.node.report().Warmed) > 0 && len(back.node.orders.pending()) == 0 })
+		must.Get(back.Drain(t.Context(), nodeapi.Drain{Undo: true}))
+		eventually(t, "the origin has heard", func() bool { return back.node.origins.Heard("") })
+		goOn()
+	})
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	result, err := f.operator().Warm(ctx, f.record, func(originapi.Warming) bool { undo(); return true })
+	if err != nil || result.Warm != 2 || !f.holdShares([]*host{back, slow}, f.record) {
+		t.Errorf("got %+v and %v", result, err)
+	}
+}

@@ -26,10 +26,12 @@ const (
 	leaverGrace = 10 * time.Second
 	// WarmPatience is how long a wait lasts while no host gets any further.
 	WarmPatience = 10 * time.Minute
-	// warmRounds is how many orders a wait gives to hosts whose caches keep losing the image.
+	// warmRounds is how many orders a wait gives to hosts that keep needing another.
 	warmRounds = 3
 	// WarmLost is the Error of a host that had carried an order out. It is a text, since older origins pass on no other field.
 	WarmLost = "its cache has lost part of the image since it was warmed"
+	// WarmDrained is likewise that of a host that has been put back into service since.
+	WarmDrained = "the host was drained when the order came"
 )
 
 // WarmOrder asks every host to fetch an image's hot set and its own share of the rest.
@@ -99,11 +101,13 @@ func (c *Client) Warm(ctx context.Context, image store.Record, wait func(Warming
 	})
 }
 
-// warm gives a new order if a host has lost what it fetched. No host can do that by itself, since none knows whether anybody still waits.
+// warm gives a new order if a host has lost what it fetched, or is back in service. No host can do that by itself, since none knows
+// whether anybody still waits.
 func warm(ctx context.Context, image catalog.Ref, wait func(Warming) bool, give func(WarmOrder) (Warming, error)) (Warming, error) {
+	needsAnother := func(failure string) bool { return failure == WarmLost || failure == WarmDrained }
 	for round := 1; ; round++ {
 		warming, err := awaitOrder(ctx, WarmOrder{ID: rand.Text(), Image: image, Check: 1}, wait, give)
-		if err != nil || !warming.Done || round == warmRounds || !slices.Contains(slices.Collect(maps.Values(warming.Failed)), WarmLost) {
+		if err != nil || !warming.Done || round == warmRounds || !slices.ContainsFunc(slices.Collect(maps.Values(warming.Failed)), needsAnother) {
 			return warming, err
 		}
 	}

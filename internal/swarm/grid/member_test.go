@@ -17,3 +17,15 @@ func TestDrainedHostsAreLeftOutOfEveryGridButTheirOwn(t *testing.T) {
 		}
 	}
 }
+
+func TestTheSharesOfThoseThatAreUpCoverEveryKeyOnceAndFollowTheRoutes(t *testing.T) {
+	roster := []Member{{Addr: "a", Down: true}, {Addr: "b", Drain: Draining}, {Addr: "c"}, {Addr: "d", Down: true}, {Addr: "e"}}
+	view := func(self string) View { return New(SeenBy(self, roster)).View(self) }
+	c, e := view("c").Share("a", "b", "d", "e"), view("e").Share("a", "b", "d")
+	for key := range uint64(10_000) {
+		_, route := view("e").Route(nil, key)
+		if c.Holds(key) == e.Holds(key) || len(route) > 0 && !c.Holds(key) {
+			t.Fatalf("the key %d has the route %v, and is held: %v, %v", key, route, c.Holds(key), e.Holds(key))
+		}
+	}
+}

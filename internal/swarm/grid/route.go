@@ -67,14 +67,34 @@ const originStretches = 4
 // so that most roots ask only one of them, in batches that are not split.
 func Origin(key uint64, n int) int { return pick(hostPoint(key, 0), originStretches*n) % n }
 
-// Share is the part of the key line for which a host is its row's first delegate. The zero Share is empty.
-type Share struct{ Position, Of int }
+// Share is the part of the key line for which a host is its row's first delegate, or the first that is not away.
+// The zero Share is empty.
+type Share struct {
+	Position, Of int
+	away         string // a byte for each position, which is 1 if its host is away; or ""
+}
 
-// Share returns this host's share.
-func (v View) Share() Share { return Share{v.self.host, len(v.Row())} }
+// Share returns this host's share. It includes its part of the shares of those hosts, among the given ones, that are down.
+func (v View) Share(standingInFor ...string) Share {
+	share, away := Share{Position: v.self.host, Of: len(v.Row())}, make([]byte, len(v.Row()))
+	for i, m := range v.Row() {
+		if m.Down && i != v.self.host && slices.Contains(standingInFor, m.Addr) {
+			away[i] = 1
+			share.away = string(away)
+		}
+	}
+	return share
+}
 
-// Holds reports whether a key is in the share.
-func (s Share) Holds(key uint64) bool { return s.Of > 0 && pick(hostPoint(key, 0), s.Of) == s.Position }
+// Holds reports whether a key is in the share. It goes on beyond the delegates of a route, so that every key is in one share.
+func (s Share) Holds(key uint64) bool {
+	for choice := 0; s.Of > 0; choice++ {
+		if delegate := pick(hostPoint(key, choice), s.Of); s.away == "" || s.away[delegate] == 0 {
+			return delegate == s.Position
+		}
+	}
+	return false
+}
 
 func rank(host, row, pod int) Rank {
 	return Rank(1 + (host*(rowChoices+1)+row)*(podChoices+1) + pod)
