@@ -8,8 +8,10 @@ import (
 )
 
 // smallRacks is a farm in racks of four, in which most pieces pass through two relays.
-func smallRacks(hosts int, host, origin sim.Machine) *loaded {
-	l := &loaded{Farm: sim.New(sim.Config{Seed: 1, Hosts: hosts, RackSize: 4, Origins: 2, Host: host, Origin: origin, RoundTrip: ms})}
+func smallRacks(hosts int, host, origin sim.Machine) *loaded { return inRacks(hosts, 4, host, origin) }
+
+func inRacks(hosts, rack int, host, origin sim.Machine) *loaded {
+	l := &loaded{Farm: sim.New(sim.Config{Seed: 1, Hosts: hosts, RackSize: rack, Origins: 2, Host: host, Origin: origin, RoundTrip: ms})}
 	l.At(6*time.Second, func() { l.over = true })
 	return l
 }
@@ -57,4 +59,34 @@ func TestGuestsKeepTheirLinksBesideAnIdleHostAndAFault(t *testing.T) {
 			l.keepsDeadline(t, 1, 2, 3, 4, 5, 6, 7, 8, 9)
 		})
 	}
+}
+
+func TestManyGuestsOfOneHostMeetTheirDeadlineFarFromTheOrigins(t *testing.T) {
+	for _, distance := range []time.Duration{120 * ms, 300 * ms} {
+		t.Run(distance.String(), func(t *testing.T) {
+			t.Parallel()
+			smallRacks(4, sim.Machine{Rate: gigabit}, sim.Machine{Rate: gigabit, Distance: distance}).keepsDeadline(t, make([]int, 11)...)
+		})
+	}
+}
+
+// Any two machines are 100 ms apart.
+func TestReadsMeetTheirDeadlineInAScatteredFarm(t *testing.T) {
+	t.Parallel()
+	apart := sim.Machine{Rate: gigabit, Distance: 50 * ms}
+	smallRacks(8, apart, apart).keepsDeadline(t, 0, 1, 2, 3, 4, 5, 6, 7)
+}
+
+// All other hosts of the guests' rack crawl, which is under a tenth of the farm, and so does an origin.
+func TestReadsMeetTheirDeadlineInACrawlingRack(t *testing.T) {
+	t.Parallel()
+	const hosts, rack = 100, 10
+	l := inRacks(hosts, rack, sim.Machine{Rate: 20e6}, sim.Machine{Rate: gigabit})
+	l.At(start+50*ms, func() {
+		for n := range rack - 1 {
+			l.Slow(n, crawl)
+		}
+		l.Slow(hosts, crawl)
+	})
+	l.keepsDeadline(t, rack-1, rack-1, rack-1)
 }

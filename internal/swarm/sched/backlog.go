@@ -162,7 +162,7 @@ func (s *Scheduler) start(l *lane, urgency piece.Urgency, room int) {
 	for len(*queue) > 0 && (urgency < piece.Idle || s.now >= s.backlog.idleAt) {
 		ref, tag, needless := (*queue)[0].ref, (*queue)[0].tag, s.needless(&(*queue)[0])
 		guess := tag&piece.Guess != 0
-		if !needless && (l.inFlight >= room || guess && l.guesses >= s.intakeLimit()/len(s.backlog.lanes)) {
+		if !needless && (l.inFlight >= room || guess && l.guesses >= s.guessRoom()/len(s.backlog.lanes)) {
 			break
 		}
 		*queue = (*queue)[1:]

@@ -48,19 +48,24 @@ func (s *Scheduler) queuedFor(age time.Duration) bool {
 }
 
 // keepDeadline asks one more peer each time that a deadline passes: for a guest, an origin if there is one left.
+// Once there is none, each deadline is twice as long as the last.
 func (s *Scheduler) keepDeadline(f *fetch) {
 	if len(f.asks) == 0 {
 		return
 	}
+	toOrigin, wait := f.guestWaits && s.originLeft(f), readDeadline
+	if !toOrigin {
+		wait = doubled(deadline(f.guestWaits), f.missed, stuckAfter)
+	}
 	// However old the read, each of its pieces gets time for a prompt answer.
-	due := max(f.since+doubled(deadline(f.guestWaits), f.missed, stuckAfter), f.asks[0].at+prompt, f.demandedAt+prompt)
+	due := max(f.since+wait, max(f.askedAt, f.demandedAt)+prompt+s.routeDistance())
 	overdue := s.now - due - 3*s.slack // for the three hops of a route
 	if overdue < -TickInterval {
 		return
 	}
 	var p *peer
 	mode := wire.Insist
-	if f.guestWaits && s.originLeft(f) {
+	if toOrigin {
 		p = s.spareOrigin(f, overdue)
 	} else if overdue >= copyWeight*s.shortestQueue(nil) && s.hopeful(f) && !s.queuedBehindOthers(f) {
 		p, mode = s.choose(f)
@@ -76,7 +81,7 @@ func (s *Scheduler) keepDeadline(f *fetch) {
 func (s *Scheduler) returnDeadline(f *fetch, refused ask) {
 	if f.guestWaits && f.missed > 0 && refused.at == f.since && s.originLeft(f) {
 		f.missed--
-		f.since -= doubled(readDeadline, f.missed, stuckAfter) + 3*s.slack + copyWeight*s.queueAt(refused.peer)
+		f.since -= readDeadline + 3*s.slack + copyWeight*s.queueAt(refused.peer)
 	}
 }
 

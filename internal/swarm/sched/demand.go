@@ -149,23 +149,7 @@ func (s *Scheduler) hasRoom(sh *share) bool {
 	if s.peerQueue > prompt/4+s.slack {
 		least = min(least, demandWindow/len(s.shares))
 	}
-	return sh.inFlight < s.distanceFactor()*max(least, min(s.demandRoom, s.intakeLimit())/len(s.shares))
-}
-
-// distanceFactor widens the room for each 200 ms to the nearest origin, until it holds all the reads that a guest is promised.
-func (s *Scheduler) distanceFactor() int {
-	const most = 4
-	return min(1+int(max(s.originDistance()-s.slack, 0)/(2*prompt)), most)
-}
-
-// originDistance is the quickest answer of any origin, which neither a queue nor one slow origin can raise.
-func (s *Scheduler) originDistance() (nearest time.Duration) {
-	for _, p := range s.peers.origins {
-		if trip := p.path.Shortest(); trip != 0 && (nearest == 0 || trip < nearest) {
-			nearest = trip
-		}
-	}
-	return nearest
+	return sh.inFlight < max(least, s.lineRoom(), min(s.demandRoom, s.intakeLimit())/len(s.shares))
 }
 
 // fitDemandRoom takes how long a guest's piece spent in queues. Links to a full origin do not move equally fast, so the

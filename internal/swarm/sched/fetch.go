@@ -35,6 +35,7 @@ type fetch struct {
 	insist  bool    // an origin has already pointed elsewhere
 
 	started    time.Duration
+	askedAt    time.Duration // when this round's first request left
 	since      time.Duration // when the deadline began to run
 	missed     int           // deadlines so far
 	guestWaits bool          // on this host
@@ -98,6 +99,9 @@ func (s *Scheduler) ask(f *fetch, p *peer, mode wire.Mode) {
 		s.dial(p)
 	}
 	p.lastUsed = s.now
+	if len(f.tried) == 0 {
+		f.askedAt = s.now
+	}
 	second := len(f.asks) > 0
 	if second {
 		s.budget.add(-1)
@@ -151,7 +155,6 @@ func (s *Scheduler) arrived(p *peer, m *wire.Message) {
 	share, lane := f.share, f.lane
 	s.finish(f)
 	if share != nil {
-		share.lastAsked, share.lastTook = f.demandedAt, s.now-f.demandedAt
 		s.admit(share)
 	}
 	if lane != nil {
@@ -166,14 +169,17 @@ func (s *Scheduler) timed(f *fetch, a ask, m *wire.Message) {
 		s.peerQueue += (queued + m.Time - m.Origin - s.peerQueue) / peerQueueSpan
 	}
 	s.backlog.window.Observe(s.now, queued)
-	if f.share != nil && len(s.peers.origins) > 0 {
-		s.fitDemandRoom(f, s.now-f.demandedAt-s.nthOrigin(f, 0).path.Shortest())
+	if sh := f.share; sh != nil && len(s.peers.origins) > 0 {
+		sh.lastAsked = max(f.demandedAt, a.at) // the wait for a source that failed was no queue
+		sh.lastTook = s.now - sh.lastAsked
+		s.fitDemandRoom(f, sh.lastTook-s.nthOrigin(f, 0).path.Shortest())
 	}
 	if f.demanded() { // prefetch is held back on purpose
 		s.noteQueue(a.peer, min(queued+m.Time, s.now-f.demandedAt))
+		s.judgeRace(f, a)
 	}
 	if f.demanded() && !a.peer.origin && m.Origin > 0 && len(s.peers.origins) > 0 {
-		s.nthOrigin(f, 0).heard.add(a.peer.number, min(m.Origin, s.now-f.demandedAt), s.now)
+		s.nthOrigin(f, 0).heard.add(a.peer.number, min(m.Origin-s.distanceTo(s.nthOrigin(f, 0)), s.now-f.demandedAt), s.now)
 	}
 }
 

@@ -8,10 +8,15 @@ import (
 // reserveTime is how long the link stays reserved after the guests were last short of it. Relief must not end its own cause at once.
 const reserveTime = time.Second
 
+// shortageMemory is how long guests that stay behind count as short of a link that was last seen full. Their room keeps its queue
+// short, so it often seems free. A host that then relayed would be sent all that the others turn away.
+const shortageMemory = 5 * time.Second
+
 // ownLink is what a host makes of its link. Where guests read different pieces, relaying and guessing would take most of it.
 type ownLink struct {
 	short         bool          // it is full and guests are behind, as of the last tick
 	overrun       bool          // it is full and other hosts' guests wait for it, likewise
+	shortAt       time.Duration // when it last was short
 	reservedUntil time.Duration // for this host's guests
 }
 
@@ -26,23 +31,23 @@ func (s *Scheduler) watchOwnLink() {
 		s.seekWitnesses()
 	}
 	s.ownLink.short, s.ownLink.overrun = full && s.behind, full && relaysLate
-	wait := readDeadline
-	if s.linkReserved() {
-		wait /= 2
+	if s.ownLink.short {
+		s.ownLink.shortAt = s.now
 	}
-	if s.ownLink.short && s.queuedFor(wait+s.slack) {
+	short, wait := s.ownLink.short, readDeadline
+	if s.linkReserved() {
+		short, wait = s.now-s.ownLink.shortAt < shortageMemory, readDeadline/2
+	}
+	if short && s.queuedFor(wait+s.slack) {
 		s.ownLink.reservedUntil = s.now + reserveTime
 	}
 }
 
 func (s *Scheduler) linkReserved() bool { return s.now < s.ownLink.reservedUntil }
 
-// ownQueue is the part of a wait that is put down to this host's link. On a full one, rooms swing about a queue of prompt.
-func (s *Scheduler) ownQueue() time.Duration {
-	if s.linkReserved() {
-		return prompt
-	}
-	return 0
+// linkWasFull reports that the waits which this host remembers may have been on its own link.
+func (s *Scheduler) linkWasFull() bool {
+	return s.linkReserved() || s.now-s.ownLink.shortAt < queueMemory
 }
 
 // answers counts the peers whose latest answers are fresh, by whether those queued on their way.

@@ -16,6 +16,10 @@ const (
 	starvedWeight = 16
 	// A wait counts as a fault only once it is this many times what others cause.
 	lagWeight = 3
+	// A peer is suspect once it has lost this many more races than it has sent pieces. One whose source is slow loses only some.
+	maxLost = 4
+	// No ping shows whether such a peer has mended, so its probation starts where this many relapses put it: past most of a read's 2 s.
+	lostRelapses = 3
 	// Wrong bytes mean a bad disk or a bad program, which do not mend quickly.
 	shunTime = time.Minute
 )
@@ -30,6 +34,7 @@ type health struct {
 	owesSince  time.Duration // the oldest open request for a guest, as of the last tick; 0 if there was none
 	lateSince  time.Duration // the latest open request that is halfway to its deadline, likewise
 	idleSince  time.Duration // the first ping that it has answered, since owesSince and lastWork, with no work to show
+	lost       int           // races, less the pieces that it has sent since
 
 	suspect      bool
 	suspectedAt  time.Duration
@@ -64,7 +69,7 @@ func (s *Scheduler) patience(p *peer, since time.Duration) time.Duration {
 	if p.origin { // going round an origin makes the other one busier, and costs a second copy
 		others = max(prompt, others, s.shortestQueue(p))
 	}
-	return prompt + s.slack + lagWeight*others
+	return prompt + s.slack + s.distanceTo(p) + lagWeight*others
 }
 
 // quickestAnswer is the least transit of what others than p have answered since then. If that is long,
@@ -136,12 +141,34 @@ func (s *Scheduler) judge(p *peer) {
 		}
 	}
 	if lag >= s.patience(p, s.now-lag) {
-		p.relapses++
-		if s.now-p.suspectedAt > 2*keepAlive {
-			p.relapses = 0
-		}
-		p.suspect, p.suspectedAt = true, s.now
+		s.suspect(p)
 	}
+}
+
+// judgeRace takes the request that brought a guest's piece. It catches the peers that answer pings and say that they are at work,
+// but keep most pieces far longer than a second source does: a relay whose link crawls, or an origin whose disk hangs.
+func (s *Scheduler) judgeRace(f *fetch, won ask) {
+	won.peer.lost = max(won.peer.lost-1, 0)
+	for _, lost := range f.asks {
+		if p := lost.peer; s.now-max(lost.at, f.demandedAt) > prompt+s.slack+lagWeight*(s.now-won.at) {
+			p.lost = min(p.lost+1, maxLost)
+			if p.lost == maxLost {
+				s.suspect(p)
+				p.relapses = max(p.relapses, lostRelapses)
+			}
+		}
+	}
+}
+
+func (s *Scheduler) suspect(p *peer) {
+	if p.suspect {
+		return
+	}
+	p.relapses++
+	if s.now-p.suspectedAt > 2*keepAlive {
+		p.relapses = 0
+	}
+	p.suspect, p.suspectedAt = true, s.now
 }
 
 // answeredPing takes a pong. A relay that is waiting for its own source says so, and is not

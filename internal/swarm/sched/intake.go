@@ -14,7 +14,7 @@ type intake struct {
 }
 
 // intakeSpan holds two round trips, so that the limit can double in each.
-func (s *Scheduler) intakeSpan() time.Duration { return prompt/2 + 2*s.originDistance() + s.slack }
+func (s *Scheduler) intakeSpan() time.Duration { return prompt/2 + 2*s.distances.origin + s.slack }
 
 func (s *Scheduler) noteIntake(bytes int) {
 	in := &s.intake
@@ -28,5 +28,14 @@ func (s *Scheduler) noteIntake(bytes int) {
 	in.most = max(in.most, in.bytes)
 }
 
-// intakeLimit bounds the room that guests share, and the guesses in flight.
+// guessRoom is what the guests' own pieces leave of intakeLimit.
+func (s *Scheduler) guessRoom() int {
+	room := s.intakeLimit()
+	for _, sh := range s.shares {
+		room -= sh.inFlight
+	}
+	return room
+}
+
+// intakeLimit bounds what guests and guesses have in flight.
 func (s *Scheduler) intakeLimit() int { return s.intake.most + int(leastRate*s.intakeSpan().Seconds()) }

@@ -40,7 +40,7 @@ func (s *Scheduler) linkUp(p *peer) {
 	p.state, p.failures = linked, 0
 	p.pingedAt = s.now // the handshake was not the peer's delay
 	s.trust(p)
-	if p.origin {
+	if p.neighbour {
 		s.ping(p) // to learn its distance before it is busy
 	}
 	s.subscribe(p)

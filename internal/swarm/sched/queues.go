@@ -30,7 +30,7 @@ func (s *Scheduler) noteQueue(p *peer, wait time.Duration) {
 
 // queueAt is how long a guest's piece may now wait at an origin. One that has long been silent is not taken to be busy for that long.
 func (s *Scheduler) queueAt(p *peer) time.Duration {
-	wait := max(min(s.lag(p), readDeadline), p.heard.queue(max(1, len(s.view.Row())/10), s.now))
+	wait := max(min(s.lag(p), readDeadline), p.heard.queue(max(1, len(s.view.Members())/10), s.now))
 	if i := slices.IndexFunc(p.queue, func(w waited) bool { return s.now-w.at <= queueMemory }); i >= 0 {
 		return max(wait, p.queue[i].wait)
 	}
@@ -51,7 +51,8 @@ func (s *Scheduler) shortestQueue(but *peer) time.Duration {
 // backedUp reports that guests' requests pile up on this host's link to an origin. TCP does not share a full link
 // equally, and the least lucky connection would otherwise come to hold every guest's reads.
 func (s *Scheduler) backedUp(p *peer) bool {
-	return p.owesSince != 0 && s.now-p.owesSince > readDeadline/2+s.slack
+	limit := readDeadline/2 + s.slack + s.distanceTo(p)
+	return p.owesSince != 0 && s.now-p.owesSince > limit || s.queueAt(p) > limit+2*s.shortestQueue(p)
 }
 
 // nthOrigin lists the origins in the order that every host uses for the fetch's piece.
@@ -63,10 +64,17 @@ func (s *Scheduler) nthOrigin(f *fetch, n int) *peer {
 // spareOrigin returns an origin that has time for a second copy: it has just answered, and its queue does not explain
 // why the fetch is overdue. It is pinged a tick ahead.
 func (s *Scheduler) spareOrigin(f *fetch, overdue time.Duration) *peer {
-	for n := range s.peers.origins {
-		p := s.nthOrigin(f, n)
-		unexplained := overdue - copyWeight*max(s.queueAt(p)-s.ownQueue(), 0)
-		if !s.worthAsking(f, p) || unexplained < -TickInterval {
+	for _, p := range s.spareOrder(f) {
+		if !s.worthAsking(f, p) {
+			continue
+		}
+		queue := s.queueAt(p)
+		if s.linkWasFull() { // earlier waits were this host's own link's, whose queue swings about prompt
+			s.probe(p, 0)
+			queue = max(min(queue, p.transit)-prompt, 0)
+		}
+		unexplained := overdue - copyWeight*queue
+		if unexplained < -TickInterval {
 			continue
 		}
 		s.probe(p, 0) // unless it has just answered
@@ -75,4 +83,15 @@ func (s *Scheduler) spareOrigin(f *fetch, overdue time.Duration) *peer {
 		}
 	}
 	return nil
+}
+
+// spareOrder lists first the origins that have lost the fewest races. Among equals the piece's own comes last, since the route may
+// be waiting for it.
+func (s *Scheduler) spareOrder(f *fetch) []*peer {
+	order := make([]*peer, len(s.peers.origins))
+	for n := range order {
+		order[n] = s.nthOrigin(f, n+1)
+	}
+	slices.SortStableFunc(order, func(a, b *peer) int { return a.lost - b.lost })
+	return order
 }

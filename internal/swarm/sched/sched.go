@@ -93,6 +93,7 @@ type Scheduler struct {
 	firstGuest   wire.Guest    // the label of guest 0, which differs from host to host
 	behind       bool          // guestsAreBehind, as of the last tick
 	originsServe bool          // originsCanServe, likewise
+	distances    distances     // likewise
 	ownLink      ownLink
 	intake       intake
 	lastDemand   time.Duration // when this host's guests last missed a piece
@@ -132,6 +133,7 @@ func New(config Config, world World) *Scheduler {
 		budget:     budget{left: maxBudget},
 		demandRoom: demandWindow,
 		lastDemand: never,
+		ownLink:    ownLink{shortAt: never},
 	}
 	for _, addr := range slices.Compact(slices.Sorted(slices.Values(config.Origins))) {
 		p := s.peer(addr)
@@ -188,6 +190,7 @@ func (s *Scheduler) Tick() {
 	s.nextTick = s.now + s.tickInterval()
 	if !s.overslept {
 		s.budget.fill(s.now)
+		s.measureDistances()
 		s.examine()
 		s.behind = s.guestsAreBehind()
 		s.originsServe = s.originsCanServe()
