@@ -52,8 +52,8 @@ comparison decides, and two racing publishes end with the tag on the newer image
 ## Waiting and room
 
 `gc` queued for all of an origin's leases, and every later publish queued behind it. The store's lock already keeps the two apart, and never
-makes a publish wait for a waiting `gc`, so the queueing was removed. The price is that publishes which always overlap starve `gc`, which then
-says so. Taking the lease from a stalled publish was rejected: it could bind a name and then find its pieces gone.
+makes a publish wait for a waiting `gc`, so the queueing was removed. An upload's lease keeps [only the pieces that it asked about](bugs/X24-stalled-publish-starves-gc.md),
+so uploads do not starve `gc`. Taking the lease from a stalled publish was rejected: it could bind a name and then find its pieces gone.
 
 The failures with ENOSPC had two causes. The timer was the reported one. The other was the size: an eighth of a small store cannot hold the
 copy of a pack that is seven eighths live. `TestGCHasRoomTheMomentAPublishEnds` fails with either.
@@ -107,7 +107,7 @@ Each was planted with `go test -overlay`, and run against 2,000 seeds and the na
 | A commit is not marked | Not simulated | `TestTheLifeOfABadRelease` |
 | `--keep-last` counts both kinds together | Not simulated | `TestCommitsAreNoReleasesUntilTagged` |
 | A repeated publish moves the tag | Not simulated | `TestARepeatedPublishLeavesARollbackAlone`, `TestAPublishMovesOnlyATagThatHasNotMovedSinceItsImageWasBound` |
-| A waiting `gc` holds up publishes | Not simulated | `TestAStalledPublishHoldsUpOnlyGC` |
+| A waiting `gc` holds up publishes | Not simulated | `TestAStalledPublishHoldsUpNothing` |
 | The reserve waits for its timer; is only an eighth | Not simulated | `TestGCHasRoomTheMomentAPublishEnds` |
 | An origin that refuses tags is ready | Not simulated | `TestAnOriginThatRefusesTagsSaysSoAndNamesTheWayOut` |
 

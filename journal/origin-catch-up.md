@@ -49,7 +49,7 @@ repaired it, and found the origin still down. The file is now set aside, and onl
 
 The first plan for `publish --to` was to publish into a scratch store and send what the origin listed as missing. That
 needs the compressed image's size in scratch space, and sends nothing until compression ends. Pieces are now offered
-in batches as they are cut. A publisher holds a lease that keeps `gc` away, because it relies on pieces that may belong
+in batches as they are cut. A publisher holds a lease that keeps `gc` from its pieces, because it relies on pieces that may belong
 only to a removed image.
 
 Single runs on a shared 32-core machine under heavy load, with stores in memory and a 4 GiB image of 3.3 GB of data:

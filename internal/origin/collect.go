@@ -1,13 +1,11 @@
 package origin
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"maps"
 	"slices"
-	"strings"
 	"time"
 
 	"swarmboot/internal/image/store"
@@ -50,16 +48,6 @@ func (o *Origin) collect(ctx context.Context, q catalog.Quorum, c originapi.Coll
 	_ = o.keepRoom() // the timer logs any failure
 	o.audit(ctx, "collected", "images", len(freed.Images), "freed", freed.Freed)
 	return freed, errors.Join(o.look(), o.library.Prune(plan.Keep))
-}
-
-// publishers says who keeps gc waiting.
-func (o *Origin) publishers() string {
-	var who []string
-	for _, description := range o.finders.Range {
-		who = append(who, description.(string))
-	}
-	slices.Sort(who)
-	return cmp.Or(strings.Join(who, ", "), "one with --store on the origin's machine, or a copy from another origin")
 }
 
 // keepRoom tops up the store's reserve.

@@ -62,6 +62,9 @@ func (o *Origin) proveImage(r *http.Request, record store.Record) (none struct{}
 	if err := record.Check(); err != nil {
 		return none, refused("%w", err)
 	}
+	if lease, _ := o.leaseOf(r); lease != nil { // a restart ends it, and then only the VM keeps the parent
+		lease.Keep(record.Digest)
+	}
 	proof, err := o.store.NewProof()
 	if err != nil {
 		return none, err

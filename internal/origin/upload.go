@@ -6,7 +6,6 @@ import (
 	"io"
 	"net/http"
 	"sync"
-	"time"
 
 	"github.com/go-json-experiment/json"
 
@@ -17,30 +16,8 @@ import (
 	"swarmboot/internal/platform/retry"
 )
 
-// maxLeases bounds the publishes under way.
-const maxLeases = 16
-
 // findShare is how many contents one goroutine looks up: enough to repay its start, and few enough to spread the reading.
 const findShare = 256
-
-// lease keeps gc away for as long as the request lasts: the publisher relies on the pieces that it is told are here.
-func (o *Origin) lease(w http.ResponseWriter, r *http.Request) error {
-	if err := o.leases.Acquire(r.Context(), 1); err != nil {
-		return err
-	}
-	defer o.leases.Release(1)
-	finder, err := o.store.NewFinder(r.Context())
-	if err != nil {
-		return err
-	}
-	defer finder.Close()
-	o.finders.Store(finder, "one from "+r.RemoteAddr+" since "+time.Now().UTC().Format(time.RFC3339))
-	defer o.finders.Delete(finder)
-	if send(w, nil) == nil {
-		<-r.Context().Done()
-	}
-	return nil
-}
 
 // findContents spares a publisher from compressing what is here. Its lists are too long for encoding/json to be quick.
 func (o *Origin) findContents(w http.ResponseWriter, r *http.Request) error {
@@ -48,30 +25,29 @@ func (o *Origin) findContents(w http.ResponseWriter, r *http.Request) error {
 	if err := readRequest(w, r, func(body io.Reader) error { return json.UnmarshalRead(body, &contents) }); err != nil {
 		return err
 	}
-	finds, err := o.find(r.Context(), contents)
+	lease, err := o.leaseOf(r)
+	if err != nil {
+		return err
+	}
+	finds, err := o.find(r.Context(), lease, contents)
 	if err == nil {
 		_ = json.MarshalWrite(w, finds) // fails only if the caller has gone
 	}
 	return err
 }
 
-// find uses any lease's finder: an older one only finds less, and what it misses is read when it is offered.
-func (o *Origin) find(ctx context.Context, contents originapi.Contents) (originapi.Finds, error) {
+func (o *Origin) find(ctx context.Context, lease *store.Lease, contents originapi.Contents) (originapi.Finds, error) {
 	finds := make(originapi.Finds, len(contents))
 	var shares sync.WaitGroup
 	defer shares.Wait()
-	for finder := range o.finders.Range {
-		for first := 0; first < len(contents); first += findShare {
-			if err := o.finding.Acquire(ctx, 1); err != nil {
-				return nil, err
-			}
-			shares.Go(func() {
-				defer o.finding.Release(1)
-				share := contents[first:min(first+findShare, len(contents))]
-				copy(finds[first:], finder.(*store.Finder).Find(share...))
-			})
+	for first := 0; first < len(contents) && lease != nil; first += findShare {
+		if err := o.finding.Acquire(ctx, 1); err != nil {
+			return nil, err
 		}
-		break
+		shares.Go(func() {
+			defer o.finding.Release(1)
+			copy(finds[first:], lease.Find(contents[first:min(first+findShare, len(contents))]...))
+		})
 	}
 	return finds, nil
 }
@@ -82,7 +58,15 @@ func (o *Origin) offer(r *http.Request, names []piece.Name) ([]bool, error) {
 	for i, name := range names {
 		refs[i].Name = name
 	}
-	lacks, err := o.store.Lacks(r.Context(), refs)
+	lease, err := o.leaseOf(r)
+	if err != nil {
+		return nil, err
+	}
+	sift := o.store.Lacks
+	if lease != nil {
+		sift = lease.Lacks
+	}
+	lacks, err := sift(r.Context(), refs)
 	return lacks, retry.Later(err)
 }
 

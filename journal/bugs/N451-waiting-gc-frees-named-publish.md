@@ -20,7 +20,7 @@ origin was still writing the name.
 
 ## Test
 
-`TestGCKeepsANameThatWasBoundWhileItWaited` fails without the first half. The second is a race of milliseconds, and has no test in CI.
+`TestGCKeepsANameThatWasBoundWhileItWaited` fails without the first half, and `TestGCKeepsAnImageWhoseNameIsBeingBound` without the second.
 The tester's script lost the pieces with only the first half. With both, the origins finished all of its 32 killed publishes.
 
 ## Cost

@@ -100,25 +100,20 @@ func TestARepeatedPublishLeavesARollbackAlone(t *testing.T) {
 	}
 }
 
-func TestAStalledPublishHoldsUpOnlyGC(t *testing.T) {
+func TestAStalledPublishHoldsUpNothing(t *testing.T) {
 	t.Parallel()
 	o := newOperator(t, 1).up()
+	o.publish("old", smallImage+"2")
+	o.run("rm old")
 	stalled := o.command(t.Context(), "publish - --size 8MiB --name stalled")
 	input := must.Get(stalled.StdinPipe())
 	must.Pass(t, stalled.Start())
 	must.Get(io.CopyN(input, rand.Reader, 7*mib)) // more than it reads before it calls the origins
 
-	gc := o.command(t.Context(), "gc")
-	said := must.Get(os.Create(o.path("gc.log")))
-	defer said.Close()
-	gc.Stderr = said
-	must.Pass(t, gc.Start())
-	o.until("gc says what it waits for", func() bool {
-		return strings.Contains(string(must.Get(os.ReadFile(said.Name()))), "publishes under way: one from 127.")
-	})
+	o.run("gc --json", `"images":["old"]`)
 	o.publish("hotfix", smallImage+"1")
 	must.Get(io.CopyN(input, rand.Reader, mib))
-	must.Pass(t, errors.Join(input.Close(), stalled.Wait(), gc.Wait()))
+	must.Pass(t, errors.Join(input.Close(), stalled.Wait()))
 }
 
 // Nearly all of the first image's packs must be copied before any can go.

@@ -1,6 +1,6 @@
 #!/bin/bash
-# One publish stalls, because its input does. `gc` of another, removed image then waits for as long as the publish lives, and exits 75 after 10 minutes.
-# Cause: a publish holds the store's lease until it ends, and gc needs a moment with no lease.
+# What is left of X24: one `publish --store` stalls, because its input does. `gc` of another, removed image then waits for as long as the publish lives, and exits 75 after 10 minutes.
+# Cause: the origin cannot see which pieces another process relies on, so that holds the store's lock until it ends.
 # Usage: $0 PATH_TO_SWARMBOOT. Exits 0 when the product is right, 1 on the bug, and 2 if the set-up failed. CONTROL=1 stalls no publish.
 PORT=28050
 set -u
@@ -15,7 +15,7 @@ for _ in $(seq 50); do "$SB" images >/dev/null 2>&1 && break; sleep .1; done
 head -c 4M /dev/urandom | "$SB" publish - --format raw --size 4M --name old --to $O >/dev/null 2>&1 || exit 2
 "$SB" rm old >/dev/null || exit 2
 if [ "${CONTROL:-}" != 1 ]; then
-  mkfifo input; "$SB" publish - --format raw --size 64M --name new --to $O <input >/dev/null 2>&1 & PIDS+=($!)
+  mkfifo input; "$SB" publish - --format raw --size 64M --name new --store s <input >/dev/null 2>&1 & PIDS+=($!)
   { head -c 32M /dev/urandom; exec sleep 60; } >input & PIDS+=($!)
   sleep 3
 fi

@@ -17,7 +17,7 @@ const (
 	uploadGrace = 24 * time.Hour
 	// A pack is rewritten once it is more than 1/rewriteShare dead. So gc copies at most 15 bytes for each that it frees.
 	rewriteShare = 16
-	// gapPatience is the wait for a moment with no publish. It is short, so that the caller can say what it waits for.
+	// gapPatience is the wait for a moment with no Pin. It is short, so that the caller can say what it waits for.
 	gapPatience = 2 * time.Second
 )
 
@@ -39,7 +39,7 @@ type Plan struct {
 	Free   []string     // removed images; a dry run takes these names as removed
 	Keep   []piece.Name // digests in use, with or without a record
 	DryRun bool
-	// Named lists the catalogue's images whose records are not in the store. It is called once no publish is under way, since one
+	// Named lists the catalogue's images whose records are not in the store. It is called once no name is being bound, since a publish
 	// that Collect has waited for may have left such a name. It may be nil.
 	Named func() []Record
 	// Strict also refuses while a live image lacks a sound piece. Its elders may be all that can boot, so no name may go.
@@ -51,6 +51,7 @@ type collection struct {
 	*Store
 	table  *table
 	fates  []fate // parallels table.entries; set on a piece's first entry
+	leased []bool // the same, for the pieces that a publish relies on
 	whole  bool   // every needed piece is in the table, and none is known to be damaged
 	report Report
 }
@@ -63,8 +64,8 @@ const (
 	needed
 )
 
-// Collect frees the space of a plan's images, and of uploads abandoned for a day. It needs a moment with
-// no publish, and holds up new ones only from then on. It deletes nothing while anything that may tell what an image needs
+// Collect frees the space of a plan's images, and of uploads abandoned for a day. It needs a moment with no Pin or Finder,
+// and holds up publishes only from then on. It spares what leases rely on. It deletes nothing while anything that may tell what an image needs
 // cannot be read, and no pack that may hold a piece which an image lacks.
 func (s *Store) Collect(ctx context.Context, plan Plan) (Report, error) {
 	mode := exclusive
@@ -80,11 +81,15 @@ func (s *Store) Collect(ctx context.Context, plan Plan) (Report, error) {
 		return Report{}, err
 	}
 	defer release()
+	if !plan.DryRun {
+		defer s.pauseLeases()()
+	}
 	t, err := s.refresh()
 	if err != nil {
 		return Report{}, err
 	}
-	c := &collection{Store: s, table: t, fates: make([]fate, len(t.entries)), whole: true}
+	c := &collection{Store: s, table: t, fates: make([]fate, len(t.entries)), leased: make([]bool, len(t.entries)), whole: true}
+	c.markLeased(ctx) // first, since a publish ends its lease only after its image has a name
 	if err := c.mark(ctx, plan); err != nil {
 		return Report{}, err
 	}
@@ -149,7 +154,7 @@ func (c *collection) chooseCopies(ctx context.Context) (map[uint32]entries, erro
 			i++
 		}
 		copies := c.table.entries[first:i]
-		if f := c.fates[first]; f == retired || f == unclaimed && !slices.ContainsFunc(copies, young) {
+		if f := c.fates[first]; !c.leased[first] && (f == retired || f == unclaimed && !slices.ContainsFunc(copies, young)) {
 			continue
 		}
 		if len(copies) > 1 {

@@ -68,10 +68,14 @@ func (s *Store) NewFinder(ctx context.Context) (*Finder, error) {
 		release()
 		return nil, err
 	}
-	// Sorting waits for the first Find, so that a publisher's origins do it at the same time.
-	f := &Finder{store: s, table: t, inspection: s.inspect(t), release: release}
-	f.byHint = sync.OnceValue(func() entries { return s.hints.update(s.fs, t) })
+	f := s.finderOf(t)
+	f.release = release
 	return f, nil
+}
+
+// finderOf leaves the sorting to the first Find, so that a publisher's origins do it at the same time.
+func (s *Store) finderOf(t *table) *Finder {
+	return &Finder{store: s, table: t, inspection: s.inspect(t), byHint: sync.OnceValue(func() entries { return s.hints.update(s.fs, t) })}
 }
 
 // Close lets collection go on.

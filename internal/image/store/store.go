@@ -44,7 +44,7 @@ const (
 )
 
 // Store is safe for concurrent use. Looking a piece up takes no lock, since a table is replaced and never changed.
-// Locks are taken in this order: content, staging, then refreshing or openFiles.mu, and last a pack's.
+// Locks are taken in this order: content, collecting, staging, then refreshing or openFiles.mu, and last a pack's.
 type Store struct {
 	fs        vfs.FS
 	dir       string
@@ -61,6 +61,10 @@ type Store struct {
 	receipting sync.Mutex   // held while a receipt is written
 	writers    sync.Map     // set of *Writer
 	hints      hintIndex
+
+	leases     sync.Map     // set of *Lease
+	collecting sync.RWMutex // shared: a lease is answering; exclusive: pieces are being deleted
+	squeezed   atomic.Bool  // a collection has given up the reserve, and needs that room
 
 	content folderLock // shared: relies on stored pieces staying; exclusive: deletes them
 	naming  folderLock // see LockNames

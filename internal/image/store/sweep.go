@@ -20,6 +20,7 @@ func (c *collection) sweep(ctx context.Context, doomed []*pack, live map[uint32]
 	if err := errors.Join(c.fs.SyncDir(c.path(removedDir)), c.fs.SyncDir(c.path(packsDir))); err != nil {
 		return err
 	}
+	defer c.squeezed.Store(false)
 	// Each batch makes about one new pack, or less on a disk that is nearly full.
 	for len(doomed) > 0 {
 		free, _, err := c.fs.Space(c.dir)
@@ -38,8 +39,11 @@ func (c *collection) sweep(ctx context.Context, doomed []*pack, live map[uint32]
 			bytes += more
 		}
 		err = c.replace(ctx, doomed[:count], live)
-		if vfs.NoRoom(err) && c.spend(reserveFiles+reserveLoose, 0) { // only now, or whatever fills the disk could take it first
-			continue
+		if vfs.NoRoom(err) {
+			c.squeezed.Store(true)
+			if c.spend(reserveFiles+reserveLoose, 0) { // only now, or whatever fills the disk could take it first
+				continue
+			}
 		}
 		if err != nil {
 			return err

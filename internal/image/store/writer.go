@@ -153,14 +153,15 @@ func (w *Writer) packFor(name piece.Name) (*openPack, error) {
 		return nil, w.err
 	}
 	w.added[keyOf(name)] = incoming{}
+	// An upload must take neither gc's room nor, file by file, what WithRoom frees for removals.
+	if !w.usesReserve && (w.store.squeezed.Load() || len(w.idle) == 0 && w.store.full()) {
+		w.err = fmt.Errorf("adding pieces to %s: %w", w.store.dir, syscall.ENOSPC)
+		return nil, w.err
+	}
 	if last := len(w.idle) - 1; last >= 0 {
 		p := w.idle[last]
 		w.idle = w.idle[:last]
 		return p, nil
-	}
-	if !w.usesReserve && w.store.full() { // or uploads would take, file by file, what WithRoom frees for removals
-		w.err = fmt.Errorf("adding pieces to %s: %w", w.store.dir, syscall.ENOSPC)
-		return nil, w.err
 	}
 	packName := newPackName()
 	file, err := w.store.fs.OpenFile(w.store.path(incomingDir, packName), os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o666)

@@ -31,7 +31,7 @@ const (
 	PathCollect = "/collect" // Collection -> Freed
 	PathForget  = "/forget"  // Forgetting -> Forgotten
 
-	PathLease  = "/lease"  // a reply that stays open, and keeps gc away meanwhile
+	PathLease  = "/lease"  // a reply that stays open, and meanwhile keeps gc from the pieces of the requests that name it
 	PathFind   = "/find"   // Contents -> Finds; needs a lease
 	PathRecall = "/recall" // the same, as earlier publishers ask
 	PathOffer  = "/offer"  // []piece.Name -> []bool: whether the origin lacks each

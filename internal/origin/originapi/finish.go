@@ -120,7 +120,7 @@ func (u *Upload) bind(ctx context.Context, path string, r store.Record, named *b
 // callEach calls the upload's origins at once, and does without one that fails if it may.
 func (u *Upload) callEach(ctx context.Context, path string, request any) error {
 	_, err := withEach(u.remaining().Client, func(origin string) (none struct{}, err error) {
-		if _, err := call[struct{}](ctx, u.client, origin, path, request); err != nil && !u.drop(origin, err) {
+		if _, err := call[struct{}](ctx, u.client, origin, u.leased(origin, path), request); err != nil && !u.drop(origin, err) {
 			return none, err
 		}
 		return none, nil

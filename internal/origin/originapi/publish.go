@@ -20,7 +20,7 @@ type Upload struct {
 }
 
 // Upload starts an upload to every origin or, if least is not 0, to those that answer if they are that many.
-// It waits for any gc to end. Until it is closed, no gc starts.
+// It waits for any gc to end. Until it is closed, gc spares its pieces.
 func (c *Client) Upload(ctx context.Context, least int) (*Upload, error) {
 	return c.UploadFor(ctx, least, Nobody)
 }

@@ -9,6 +9,8 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"net/http"
+	"net/url"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -35,6 +37,7 @@ type transfer struct {
 	ctx     context.Context // its cause is the first failure
 	fail    context.CancelCauseFunc
 	leases  []io.Closer
+	id      string         // begins the leases' IDs
 	streams []*stream      // one for each origin, and then the relays
 	relays  chan *stream   // those not being written to; nil if the origins pass nothing on
 	sending sync.WaitGroup // batches
@@ -53,7 +56,7 @@ type batch struct {
 	data     []byte
 }
 
-// startTransfer starts a transfer, after waiting for any gc to end. Until it is closed, no gc starts.
+// startTransfer starts a transfer, after waiting for any gc to end. Until it is closed, gc spares its pieces.
 // With relay, a piece that all origins lack goes to one, which passes it on. See journal/skimming.md.
 func (q quorum) startTransfer(ctx context.Context, audience Audience, relay bool) (*transfer, error) {
 	c := q.Client
@@ -63,11 +66,12 @@ func (q quorum) startTransfer(ctx context.Context, audience Audience, relay bool
 		u.free <- &batch{}
 	}
 	u.ctx, u.fail = context.WithCancelCause(ctx)
+	u.id = rand.Text()
 	showing := Showing{audience, rand.Text()}
 	// All publishers take the leases in one order, so they cannot wait for each other.
 	for _, origin := range u.origins {
 		ctx := u.dealWith(u.ctx, origin)
-		if lease, err := c.post(ctx, origin, PathLease, nil); err == nil {
+		if lease, err := c.post(ctx, origin, u.leased(origin, PathLease), nil); err == nil {
 			u.leases = append(u.leases, lease)
 		} else if !u.drop(origin, err) {
 			u.Close()
@@ -85,6 +89,16 @@ func (q quorum) startTransfer(ctx context.Context, audience Audience, relay bool
 	}
 	return u, nil
 }
+
+// leased makes a path name the transfer's lease. An origin with two addresses gives two.
+func (u *transfer) leased(origin, path string) string {
+	return path + "?" + url.Values{leaseParameter: {u.id + "@" + origin}}.Encode()
+}
+
+const leaseParameter = "lease"
+
+// LeaseOf returns the ID of the lease that a request belongs to. Earlier releases give none.
+func LeaseOf(r *http.Request) string { return r.URL.Query().Get(leaseParameter) }
 
 // lose fails the transfer, unless it can do without an origin that has failed.
 func (u *transfer) lose(origin string, why error) {
@@ -163,7 +177,7 @@ func callAll[Answers ~[]A, Questions ~[]Q, A, Q any](u *transfer, path string, q
 }
 
 func (u *transfer) ask(origin, path string, request []byte, answers any) error {
-	reply, err := u.client.post(u.ctx, origin, path, bytes.NewReader(request))
+	reply, err := u.client.post(u.ctx, origin, u.leased(origin, path), bytes.NewReader(request))
 	if err != nil {
 		return err
 	}

@@ -1,0 +1,109 @@
+package store
+
+import (
+	"context"
+	"sync"
+
+	"swarmboot/internal/image/index"
+	"swarmboot/internal/image/piece"
+)
+
+// A Lease lets a publish rely on stored pieces while this Store is collected. It is safe for concurrent use.
+//
+// A collection spares all that an open lease has been asked about, and a lease answers nothing during one.
+// Another process cannot see a lease, so a publisher with a Store of its own needs a Finder.
+type Lease struct {
+	store  *Store
+	finder *Finder // guarded by store.collecting
+
+	mu     sync.Mutex
+	pieces map[key]struct{}
+	images []piece.Name
+}
+
+// NewLease waits for any collection to end, and deletes what killed writers left behind.
+func (s *Store) NewLease(ctx context.Context) (*Lease, error) {
+	finder, err := s.NewFinder(ctx)
+	if err != nil {
+		return nil, err
+	}
+	defer finder.Close()
+	l := &Lease{store: s, finder: finder, pieces: map[key]struct{}{}}
+	s.leases.Store(l, nil)
+	return l, nil
+}
+
+// Close leaves the pieces to the next collection.
+func (l *Lease) Close() { l.store.leases.Delete(l) }
+
+// Find is a Finder's. The pieces that are held stay.
+func (l *Lease) Find(contents ...Content) []Found {
+	l.store.collecting.RLock()
+	defer l.store.collecting.RUnlock()
+	finds := l.finder.Find(contents...)
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for _, found := range finds {
+		if found.Held {
+			l.pieces[keyOf(found.Ref.Name)] = struct{}{}
+		}
+	}
+	return finds
+}
+
+// Lacks is a Store's. The pieces stay, also those that are added later.
+func (l *Lease) Lacks(ctx context.Context, refs []piece.Ref) ([]bool, error) {
+	l.store.collecting.RLock()
+	defer l.store.collecting.RUnlock()
+	l.mu.Lock()
+	for _, ref := range refs {
+		l.pieces[keyOf(ref.Name)] = struct{}{}
+	}
+	l.mu.Unlock()
+	return l.store.Lacks(ctx, refs)
+}
+
+// Keep makes all that the store has of an image stay.
+func (l *Lease) Keep(digest piece.Name) {
+	l.store.collecting.RLock()
+	defer l.store.collecting.RUnlock()
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.images = append(l.images, digest)
+}
+
+// pauseLeases keeps them from answering until resume, which shows them where the pieces have moved.
+func (s *Store) pauseLeases() (resume func()) {
+	s.collecting.Lock()
+	return func() {
+		defer s.collecting.Unlock()
+		t, err := s.refresh()
+		if err != nil {
+			return // an old table only finds less
+		}
+		for l := range s.leases.Range {
+			l.(*Lease).finder = s.finderOf(t)
+		}
+	}
+}
+
+// markLeased notes the pieces that publishes rely on.
+func (c *collection) markLeased(ctx context.Context) {
+	mark := func(k key) {
+		if i, present := c.table.entries.index(k); present {
+			c.leased[i] = true
+		}
+	}
+	for open := range c.leases.Range {
+		l := open.(*Lease)
+		l.mu.Lock()
+		for k := range l.pieces {
+			mark(k)
+		}
+		images := l.images
+		l.mu.Unlock()
+		for _, digest := range images { // one whose index is damaged cannot be bound
+			_ = c.walk(ctx, digest, index.AnySize, func(ref piece.Ref, _ bool) { mark(keyOf(ref.Name)) })
+		}
+	}
+}

@@ -1,0 +1,100 @@
+package store
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"swarmboot/internal/image/piece"
+	"swarmboot/internal/platform/vfs/crashfs"
+	"swarmboot/test/must"
+)
+
+func contentOf(stored []byte) Content { return Describe(must.Get(piece.Decode(nil, stored))) }
+
+// Each way in which a publish comes to rely on an image's pieces. It returns those that it may leave out.
+var reliances = map[string]func(*testing.T, *Lease, testImage) [][]byte{
+	"find": func(_ *testing.T, l *Lease, m testImage) (held [][]byte) {
+		for _, stored := range m.pieces {
+			if l.Find(contentOf(stored))[0].Held {
+				held = append(held, stored)
+			}
+		}
+		return held
+	},
+	"offer": func(t *testing.T, l *Lease, m testImage) (held [][]byte) {
+		for _, stored := range m.pieces {
+			if !must.Get(l.Lacks(t.Context(), []piece.Ref{{Name: piece.Sum(stored)}}))[0] {
+				held = append(held, stored)
+			}
+		}
+		return held
+	},
+	"keep": func(t *testing.T, l *Lease, m testImage) [][]byte {
+		l.Keep(m.Digest)
+		if len(must.Get(l.store.Missing(t.Context(), m.Record))) > 0 {
+			return nil
+		}
+		return m.pieces
+	},
+}
+
+func TestCollectFreesAllButWhatALeaseReliesOn(t *testing.T) {
+	for name, rely := range reliances {
+		t.Run(name, func(t *testing.T) {
+			s := open(t, crashfs.New(1), "store")
+			old, next := newImage("old", 0, 40, 1), newImage("next", 0, 40, 2)
+			must.Pass(t, old.publish(s), next.publish(s), s.Remove("old"), s.Remove("next"))
+			lease := must.Get(s.NewLease(t.Context()))
+			rely(t, lease, next)
+			collect(t, s)
+			if _, err := s.Read(piece.Sum(old.pieces[1])); !errors.Is(err, ErrNotFound) {
+				t.Errorf("a piece that nobody needs gives %v", err)
+			}
+			next.mustBeReadable(t, s)
+			if held := rely(t, lease, next); len(held) != len(next.pieces) {
+				t.Errorf("the lease sees %d of %d pieces in their new packs", len(held), len(next.pieces))
+			}
+		})
+	}
+}
+
+func TestWhatALeaseIsToldDuringACollectionStays(t *testing.T) {
+	for name, rely := range reliances {
+		t.Run(name, func(t *testing.T) {
+			s, old := open(t, crashfs.New(1), "store"), newImage("old", 0, 40, 1)
+			must.Pass(t, old.publish(s), s.Remove("old"))
+			lease, plan := must.Get(s.NewLease(t.Context())), freeRemoved(s)
+			var asking errgroup.Group
+			answered := make(chan struct{})
+			plan.Named = func() []Record { // the leases have been read, and nothing is deleted yet
+				asking.Go(func() error {
+					defer close(answered)
+					old.pieces = rely(t, lease, old)
+					return nil
+				})
+				select {
+				case <-answered:
+				case <-time.After(100 * time.Millisecond):
+				}
+				return nil
+			}
+			_, err := s.Collect(t.Context(), plan)
+			must.Pass(t, err, asking.Wait())
+			old.mustBeReadable(t, s)
+		})
+	}
+}
+
+func TestAClosedLeaseKeepsNothing(t *testing.T) {
+	s, old := open(t, crashfs.New(1), "store"), newImage("old", 0, 40, 1)
+	must.Pass(t, old.publish(s), s.Remove("old"))
+	lease := must.Get(s.NewLease(t.Context()))
+	lease.Keep(old.Digest)
+	lease.Close()
+	if collect(t, s); packBytes(t, s) > 0 {
+		t.Errorf("%d bytes remain", packBytes(t, s))
+	}
+}

@@ -1,0 +1,88 @@
+package origin
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"swarmboot/internal/image/publish"
+	"swarmboot/internal/image/store"
+	"swarmboot/internal/origin/catalog"
+	"swarmboot/internal/origin/originapi"
+	"swarmboot/internal/platform/keys"
+	"swarmboot/test/must"
+)
+
+// stalling is an upload that stalls once it has asked about every piece.
+type stalling struct {
+	*originapi.Upload
+	meanwhile func()
+}
+
+func (s stalling) Finish(ctx context.Context, r store.Record) (store.Record, error) {
+	s.meanwhile()
+	return s.Upload.Finish(ctx, r)
+}
+
+func TestGCBesideAPublishFreesOnlyWhatThatDoesNotReuse(t *testing.T) {
+	t.Parallel()
+	r, reused := newRig(t, 2), randomImage(1, 1<<20)
+	r.publish("reused", reused)
+	other := r.publish("other", randomImage(2, 1<<20))
+	must.Pass(t, r.remove("reused"), r.remove("other"))
+	gc := func() { must.Get(r.client(keys.Publisher).Collect(t.Context(), originapi.Retention{})) }
+	must.Get(publish.Run(t.Context(), publish.Config{Stream: bytes.NewReader(append(reused, randomImage(3, 4<<20)...)), Name: "new",
+		To: func(ctx context.Context) (publish.Destination, error) {
+			u, err := r.client(keys.Publisher).Upload(ctx, 0)
+			return stalling{u, gc}, err
+		}}))
+	for _, s := range r.origins {
+		if !s.has("new") || s.hasData(other) {
+			t.Errorf("%s has the new image: %v, and the removed one: %v", s.addr, s.has("new"), s.hasData(other))
+		}
+	}
+}
+
+func TestAPublisherOfAnEarlierReleaseKeepsGCAway(t *testing.T) {
+	t.Parallel()
+	s := newRig(t, 1).origins[0]
+	var leasing sync.WaitGroup
+	defer leasing.Wait()
+	ctx, end := context.WithCancel(t.Context())
+	defer end()
+	request := httptest.NewRequestWithContext(ctx, http.MethodPost, originapi.PathLease, nil)
+	leasing.Go(func() { _ = s.lease(patientWriter{httptest.NewRecorder()}, request) })
+	eventually(t, "gc would name it", func() bool { return strings.Contains(s.publishers(), request.RemoteAddr) })
+	if _, err := s.store.Collect(t.Context(), store.Plan{}); !errors.Is(err, store.ErrPublishing) {
+		t.Errorf("gc gave %v", err)
+	}
+}
+
+type patientWriter struct{ *httptest.ResponseRecorder }
+
+func (patientWriter) SetWriteDeadline(time.Time) error { return nil }
+
+// The publisher has been killed, so it has no lease.
+func TestGCKeepsAnImageWhoseNameIsBeingBound(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 1)
+	s, record := r.origins[0], r.publish("old", randomImage(1, 1<<20))
+	must.Pass(t, r.remove("old"))
+	record.Name = "new"
+	ctx := context.WithValue(t.Context(), callerKey{}, caller{Holder: keys.Holder{Role: keys.Publisher}})
+	must.Get(s.bind(ctx, catalog.Quorum{Min: 1}, record, func(ctx context.Context, q catalog.Quorum, record store.Record) (store.Record, error) {
+		if _, err := s.store.Collect(ctx, store.Plan{Free: []string{"old"}, Named: s.catalog.Unrecorded}); !errors.Is(err, store.ErrPublishing) {
+			t.Errorf("gc gave %v", err)
+		}
+		return s.catalog.Bind(ctx, q, record)
+	}))
+	if !s.hasData(record) {
+		t.Error("gc freed it")
+	}
+}
