@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"time"
 
+	"swarmboot/internal/node/clients"
 	"swarmboot/internal/node/life"
 	"swarmboot/internal/node/nodeapi"
 	"swarmboot/internal/node/records"
@@ -117,7 +118,7 @@ func (n *Node) create(ctx context.Context, ref catalog.Ref, a nodeapi.Attach, ol
 		}
 	}
 	b := n.newBoot(record, image, justMade) // prefetch runs while the disk syncs
-	if err := n.folders.Create(record); err != nil {
+	if err := n.createFolder(record); err != nil {
 		listeners.Close()
 		b.close()
 		return nil, retry.Later(fmt.Errorf("making the disk of VM %s: %w", a.VM, err))
@@ -130,6 +131,16 @@ func (n *Node) create(ctx context.Context, ref catalog.Ref, a nodeapi.Attach, ol
 	n.resolver.booted(image.Digest)
 	n.log.Info("attached", "vm", a.VM, "image", image.Name, "took", time.Since(record.Attached))
 	return v, nil
+}
+
+func (n *Node) createFolder(record records.VM) error {
+	if err := n.folders.Create(record); err != nil {
+		return err
+	}
+	if err := clients.Prepare(n.vmFiles, n.folders.Clients(record.Name)); err != nil {
+		return errors.Join(err, n.folders.Remove(record.Name))
+	}
+	return nil
 }
 
 // holdPlace counts a VM among the host's, while it may have no disk.

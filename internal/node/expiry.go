@@ -42,7 +42,7 @@ func (n *Node) sweep() {
 		n.vmReserve.Refill()
 		n.saveDrain()
 		for _, v := range n.allVMs() {
-			if !v.jobEnded() && !v.expired() && !v.mayRecover() && !v.sockets.lost() {
+			if !v.jobEnded() && !v.expired() && !v.mayRecover() && !v.sockets.lost() && (v.refused != nil || !v.clients.Unnoted()) {
 				continue
 			}
 			key := [2]string{v.record.Name, v.record.ID}
@@ -63,13 +63,14 @@ func (n *Node) sweep() {
 	}
 }
 
-// catchUp does to a disk what the end of its job, and then the time, imply. One that stays gets back any socket that it has lost.
+// catchUp does to a disk what the end of its job, and then the time, imply. One that stays gets any socket or client's marker that it lacks.
 func (n *Node) catchUp(name string) error {
 	_, err := withVM(n.ctx, n, name, func(_ context.Context, v *vm) (*vm, error) {
 		if v == nil {
 			return nil, nil
 		}
 		if !v.expired() || !v.clients.CloseIfUnused(time.Now().Add(-v.record.TTL)) {
+			v.clients.NoteAgain()
 			return v, v.sockets.renew()
 		}
 		n.log.Info("a disk has expired", "vm", name, "ttl", v.record.TTL)

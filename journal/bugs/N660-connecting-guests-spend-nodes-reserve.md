@@ -23,4 +23,4 @@ They leave half of the reserve to the node, as overlays do. All other uses of th
 
 ## Cost
 
-On a host with no inodes, fewer new clients are remembered over a restart of the node.
+None for a disk's first client, which since [N666](N666-lost-marker-expires-live-disk.md) needs no new inode.

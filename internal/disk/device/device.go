@@ -42,7 +42,8 @@ type Lender interface {
 type Pass interface {
 	// ReadOnly has the disk offered as read-only.
 	ReadOnly() bool
-	// MayWrite is asked before each change to the disk. An error refuses the change with EPERM.
+	// MayWrite is asked before each change to the disk. An error refuses the change with EPERM, unless it holds an
+	// errno: it is then a failure of the host, as if the disk had failed.
 	MayWrite() error
 	// Follow is called after the handshake, with a test for whether the client has gone. That may be used until Leave.
 	Follow(hungUp func() bool)

@@ -2,6 +2,7 @@ package device
 
 import (
 	"context"
+	"errors"
 	"syscall"
 
 	"swarmboot/internal/platform/retry"
@@ -104,7 +105,7 @@ func (s *Session) Check(r Request) (code syscall.Errno, why string) {
 	case r.Offset > s.size || r.Length > s.size-r.Offset:
 		return op.pastEnd, "the range goes past the end of the disk"
 	case op.modifies:
-		if err := s.pass.MayWrite(); err != nil {
+		if err := s.pass.MayWrite(); err != nil && !errors.As(err, new(syscall.Errno)) { // modify meets any other
 			s.warn("refused a write", "err", err)
 			return syscall.EPERM, err.Error()
 		}
@@ -145,6 +146,11 @@ func (s *Session) read(p []byte, off int64) error {
 }
 
 func (s *Session) modify(r Request, payload []byte) (err error) {
+	if ops[r.Op].modifies {
+		if err := s.pass.MayWrite(); err != nil {
+			return err
+		}
+	}
 	disk := s.config.Disk
 	switch r.Op {
 	case Write:

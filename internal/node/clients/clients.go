@@ -61,7 +61,7 @@ type Set struct {
 
 // Load finds the clients that an earlier run of the node left in dir, whose parent must exist.
 func Load(disk vfs.FS, dir string, log *slog.Logger) *Set {
-	s := &Set{folder: folder{disk, dir, log}, noted: make(chan struct{})}
+	s := &Set{folder: folder{disk: disk, dir: dir, log: log, owed: map[marker]bool{}}, noted: make(chan struct{})}
 	close(s.noted)
 	s.lastUse = s.folder.changed()
 	markers, err := s.folder.list()
@@ -87,9 +87,20 @@ func (s *Set) PresumeOne(since time.Time) {
 
 // Close must come before the node drops the connections, so that their processes are remembered.
 func (s *Set) Close() {
+	defer s.NoteAgain()
 	s.mu.Lock()
 	defer s.unlockAndAwaitNotes()
 	s.closed = true
+}
+
+// Unnoted reports whether the node's next run would not know of some client. It never waits.
+func (s *Set) Unnoted() bool { return s.folder.behind.Load() }
+
+// NoteAgain tries to end that.
+func (s *Set) NoteAgain() {
+	if s.Unnoted() {
+		_ = s.folder.catchUp() // the first failure was logged
+	}
 }
 
 // UnusedSince says when the last client went, or the zero time if there never was one.

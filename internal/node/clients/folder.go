@@ -5,8 +5,12 @@ import (
 	"fmt"
 	"io/fs"
 	"log/slog"
+	"maps"
 	"os"
 	"path/filepath"
+	"slices"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"swarmboot/internal/platform/process"
@@ -19,21 +23,31 @@ type marker struct {
 	role Role
 }
 
-const markerName = "v1 %d %d %s %s"
+const (
+	markerName = "v1 %d %d %s %s"
+	// The spare is a file that becomes a marker by a new name, and is left by one that goes. So a disk in use has a marker even on a full host.
+	spareName = "spare"
+	// The first spare waits in a folder with this after its name, since the time of the real one says when the disk was last used.
+	spareSuffix = ".unused"
+)
 
 // folder keeps markers for the node's next run. No process outlives a power loss, so only a writer is synced.
-// A failure is only logged: a guest must be able to read while the host's disk is full or sick.
+// A marker that cannot be made is owed: a guest must be able to read while the host's disk is full or sick.
 type folder struct {
 	disk vfs.FS
 	dir  string
 	log  *slog.Logger
+
+	mu     sync.Mutex // held for each change; guards owed
+	owed   map[marker]bool
+	behind atomic.Bool // some marker is owed
 }
 
-func (f folder) path(m marker) string {
+func (f *folder) path(m marker) string {
 	return filepath.Join(f.dir, fmt.Sprintf(markerName, m.id.PID, m.id.Start, m.role, m.id.Boot))
 }
 
-func (f folder) list() (markers []marker, _ error) {
+func (f *folder) list() (markers []marker, _ error) {
 	entries, err := f.disk.ReadDir(f.dir)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, nil
@@ -49,7 +63,7 @@ func (f folder) list() (markers []marker, _ error) {
 }
 
 // changed is when a client last came or went, or the zero time if none ever did. In doubt, it is now.
-func (f folder) changed() time.Time {
+func (f *folder) changed() time.Time {
 	info, err := f.disk.Stat(f.dir)
 	if errors.Is(err, fs.ErrNotExist) {
 		return time.Time{}
@@ -59,28 +73,97 @@ func (f folder) changed() time.Time {
 	return info.ModTime()
 }
 
-func (f folder) add(m marker) {
-	f.note(f.disk.MkdirAll(f.dir, 0o700))
-	file, err := f.disk.OpenFile(f.path(m), os.O_WRONLY|os.O_CREATE, 0o600)
-	if err == nil {
-		err = file.Close()
+// Prepare makes what lets a disk's first client be noted with no new inode. It can be repeated.
+func Prepare(disk vfs.FS, dir string) error {
+	if entries, _ := disk.ReadDir(dir); len(entries) > 0 { // each is the spare, or will be
+		return nil
 	}
-	f.note(err)
+	return create(disk, filepath.Join(dir+spareSuffix, spareName))
+}
+
+func create(disk vfs.FS, path string) error {
+	if err := disk.MkdirAll(filepath.Dir(path), 0o700); err != nil {
+		return err
+	}
+	file, err := disk.OpenFile(path, os.O_WRONLY|os.O_CREATE, 0o600)
+	if err != nil {
+		return err
+	}
+	return file.Close()
+}
+
+func (f *folder) spare() string { return filepath.Join(f.dir, spareName) }
+
+func (f *folder) add(m marker) {
+	f.mu.Lock()
+	defer f.unlock()
+	f.note(f.make(m))
+}
+
+// make needs f.mu.
+func (f *folder) make(m marker) (err error) {
+	if _, err := f.disk.Stat(f.dir); errors.Is(err, fs.ErrNotExist) {
+		_ = f.disk.Rename(f.dir+spareSuffix, f.dir) // create does without
+	}
+	if f.disk.Rename(f.spare(), f.path(m)) != nil && f.disk.Rename(filepath.Join(f.dir+spareSuffix, spareName), f.path(m)) != nil {
+		err = create(f.disk, f.path(m))
+	}
+	delete(f.owed, m)
+	if err != nil {
+		f.owed[m] = true
+	}
+	return err
+}
+
+func (f *folder) unlock() {
+	f.behind.Store(len(f.owed) > 0)
+	f.mu.Unlock()
+}
+
+// catchUp tries again to make the markers that are owed, and says why the writer's is still missing.
+func (f *folder) catchUp() (err error) {
+	f.mu.Lock()
+	defer f.unlock()
+	for _, m := range slices.Collect(maps.Keys(f.owed)) {
+		if failed := f.make(m); m.role == Writer && failed != nil {
+			err = fmt.Errorf("noting the disk's writer: %w", failed)
+		} else if m.role == Writer {
+			f.sync()
+		}
+	}
+	return err
 }
 
 // rename reports whether it worked. It takes no room, unlike add.
-func (f folder) rename(from, to marker) bool { return f.disk.Rename(f.path(from), f.path(to)) == nil }
+func (f *folder) rename(from, to marker) bool {
+	f.mu.Lock()
+	defer f.unlock()
+	delete(f.owed, from)
+	return f.disk.Rename(f.path(from), f.path(to)) == nil
+}
 
 // sync is for a writer, which may outlive a crash of the file system, and must then not get a disk without its writes.
-func (f folder) sync() {
+func (f *folder) sync() {
 	f.note(errors.Join(f.disk.SyncDir(f.dir), f.disk.SyncDir(filepath.Dir(f.dir))))
 }
 
-func (f folder) remove(m marker) { f.note(f.disk.Remove(f.path(m))) }
+func (f *folder) remove(m marker) {
+	f.mu.Lock()
+	defer f.unlock()
+	delete(f.owed, m)
+	if f.disk.Rename(f.path(m), f.spare()) != nil {
+		f.note(f.disk.Remove(f.path(m)))
+	}
+}
 
-func (f folder) clear() { f.note(f.disk.RemoveAll(f.dir)) }
+func (f *folder) clear() {
+	f.mu.Lock()
+	defer f.unlock()
+	clear(f.owed)
+	f.note(f.disk.RemoveAll(f.dir))
+}
 
-func (f folder) note(err error) {
+func (f *folder) note(err error) {
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		f.log.Warn("cannot keep track of the disk's clients over a restart", "err", err)
 	}

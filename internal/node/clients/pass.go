@@ -40,6 +40,9 @@ func (p *Pass) MayWrite() error {
 	if p.claim() != Writer {
 		return errOtherWriter
 	}
+	if err := p.set.folder.catchUp(); err != nil { // the next run would give its writes to another, or delete them
+		return err
+	}
 	p.wrote.Store(true)
 	return nil
 }
