@@ -249,7 +249,7 @@ func (s *Server) pollUplink() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.polling = false
-	s.uplink.poll()
+	s.uplink.poll(s.now())
 	s.watchUplink()
 }
 

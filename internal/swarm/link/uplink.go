@@ -16,6 +16,9 @@ const (
 	uplinkQueue = 8 * time.Millisecond
 	// In bytes, that is at least about one piece, and at most what fills 100 Gb/s.
 	leastUplinkQueue, mostUplinkQueue = 32 << 10, 100 << 20
+	// Bytes that have not moved for this long are in no card's queue: the kernel keeps them while it asks in vain for their host's address.
+	// A few pieces take less on a card of 8 Mb/s.
+	stuckAfter = 500 * time.Millisecond
 	// rateMemory is how long what was sent counts toward the link's rate.
 	rateMemory = 128 * time.Millisecond
 )
@@ -43,6 +46,22 @@ type sender struct {
 	listed, held bool // in uplink.senders, and in uplink.held
 	credit       int  // bytes that it may send ahead of those that are held
 	batch        int  // bytes that it has not yet given to the kernel
+
+	atCard, inSocket int           // as last measured
+	movedAt          time.Duration // when either last fell, or the socket was empty
+}
+
+// measure returns the bytes that wait for the card, unless they are stuck.
+func (s *sender) measure(now time.Duration) int {
+	atCard, inSocket := s.backlog()
+	if atCard < s.atCard || inSocket < s.inSocket || s.inSocket == 0 {
+		s.movedAt = now
+	}
+	s.atCard, s.inSocket = atCard, inSocket
+	if now-s.movedAt > stuckAfter {
+		return 0
+	}
+	return atCard
 }
 
 func (s *sender) endBatch() { s.credit, s.batch = 0, 0 }
@@ -56,7 +75,7 @@ func (u *uplink) limit() int {
 func (u *uplink) admits(s *sender, size int, now time.Duration) bool {
 	u.recent, u.fadeAt = u.recent*math.Exp(float64(u.fadeAt-now)/float64(rateMemory)), now
 	if len(u.held) == 0 && u.queued >= u.limit() {
-		u.measure()
+		u.measure(now)
 	}
 	switch {
 	case s.credit > 0:
@@ -78,12 +97,11 @@ func (u *uplink) admits(s *sender, size int, now time.Duration) bool {
 }
 
 // measure counts the batches that are being made only if the card is busy. An idle one holds nothing back.
-func (u *uplink) measure() {
+func (u *uplink) measure(now time.Duration) {
 	atCard, batches := 0, 0
 	u.senders = slices.DeleteFunc(u.senders, func(s *sender) bool {
-		own, inSocket := s.backlog()
-		atCard, batches = atCard+own, batches+s.batch
-		s.listed = own+inSocket+s.batch > 0
+		atCard, batches = atCard+s.measure(now), batches+s.batch
+		s.listed = s.atCard+s.inSocket+s.batch > 0
 		return !s.listed
 	})
 	u.queued = atCard
@@ -93,8 +111,8 @@ func (u *uplink) measure() {
 }
 
 // poll gives turns until the limit is reached. If the card ran dry meanwhile, the limit was too low, and doubles.
-func (u *uplink) poll() {
-	u.measure()
+func (u *uplink) poll(now time.Duration) {
+	u.measure(now)
 	if u.queued == 0 {
 		u.recent = float64(2 * u.limit() * int(rateMemory/uplinkQueue))
 	}

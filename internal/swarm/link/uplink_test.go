@@ -54,7 +54,7 @@ func (c *card) drain() {
 			*c.waiting[0] -= 1 << 10
 			c.waiting = c.waiting[1:]
 		}
-		c.poll()
+		c.poll(c.now)
 		for _, write := range c.woken {
 			write()
 		}
@@ -93,5 +93,22 @@ func TestAQuickUplinkIsSoonKeptBusy(t *testing.T) {
 	}
 	if c.drain(); len(c.sent) != 1024 || c.now > 60*time.Millisecond {
 		t.Errorf("%d pieces were sent in %v, want 1024 in 60 ms", len(c.sent), c.now)
+	}
+}
+
+// The kernel charges a socket for what waits for its host's address just as for what waits for the card, and gives up after 3 s.
+func TestAHostThatCannotBeResolvedHoldsNobodyBackForLong(t *testing.T) {
+	c := &card{perPoll: 1 << 20}
+	gone := &sender{backlog: func() (int, int) {
+		if c.now < 3*time.Second {
+			return testPiece, testPiece
+		}
+		return 0, testPiece
+	}}
+	c.admits(gone, testPiece, c.now)
+	gone.endBatch()
+	c.link(piece.Demand, false, 1, 2, 3, 4)
+	if c.drain(); len(c.sent) != 4 || c.now > 600*time.Millisecond {
+		t.Errorf("%d pieces were sent in %v, want 4 in 600 ms", len(c.sent), c.now)
 	}
 }
