@@ -26,6 +26,8 @@ const (
 	leaverGrace = 10 * time.Second
 	// WarmPatience is how long a wait lasts while no host gets any further.
 	WarmPatience = 10 * time.Minute
+	// shortestRun tells a node that has restarted from one that keeps doing so.
+	shortestRun = time.Minute
 	// warmRounds is how many orders a wait gives to hosts that keep needing another.
 	warmRounds = 3
 	// WarmLost is the Error of a host that had carried an order out. It is a text, since older origins pass on no other field.
@@ -118,7 +120,7 @@ func awaitOrder(ctx context.Context, order WarmOrder, wait func(Warming) bool, g
 	var absent []string
 	var lastLeft time.Time
 	checking := false
-	seen := headway{began: time.Now(), last: time.Now(), best: map[string]int64{}}
+	seen := headway{began: time.Now(), last: time.Now(), hosts: map[string]hostHeadway{}}
 	for first := true; ; first = false {
 		warming, err := give(order) // the origins keep orders only in memory, so each call repeats it
 		if !first && slices.ContainsFunc(warming.Absent, func(addr string) bool { _, was := slices.BinarySearch(absent, addr); return !was }) {
@@ -143,19 +145,31 @@ func awaitOrder(ctx context.Context, order WarmOrder, wait func(Warming) bool, g
 // headway notices a wait that would never end. A host that keeps restarting makes none, and nor do hosts that keep arriving.
 type headway struct {
 	began, last time.Time
-	best        map[string]int64 // the greatest Progress of each host that came within WarmPatience
+	hosts       map[string]hostHeadway // those that came within WarmPatience
+}
+
+type hostHeadway struct {
+	latest, best int64 // of Progress
+	restarted    time.Time
 }
 
 func (h *headway) stalled(hosts map[string]WarmOutcome) bool {
 	for addr, host := range hosts {
-		best, known := h.best[addr]
+		seen, known := h.hosts[addr]
 		if !known && time.Since(h.began) > WarmPatience {
 			continue
 		}
-		if host.Progress > best {
+		if host.Progress > 0 && host.Progress < seen.latest { // its node counts anew
+			if time.Since(seen.restarted) > shortestRun {
+				seen.best = 0
+			}
+			seen.restarted = time.Now()
+		}
+		if host.Progress > seen.best {
 			h.last = time.Now()
 		}
-		h.best[addr] = max(best, host.Progress)
+		seen.latest, seen.best = cmp.Or(host.Progress, seen.latest), max(seen.best, host.Progress)
+		h.hosts[addr] = seen
 	}
 	return time.Since(h.last) > WarmPatience
 }

@@ -51,6 +51,12 @@ func TestAWaitForWarmingEndsOnceNoHostGetsFurther(t *testing.T) {
 		"flaps":      {at: func(s int64) hosts { return hosts{"a": {State: []WarmState{WarmPending, WarmAbsent}[s%2]}} }, minutes: 10},
 		"newcomers":  {at: func(s int64) hosts { return hosts{fmt.Sprint(s): pending(1)} }, minutes: 20},
 		"keeps none": {at: func(int64) hosts { return hosts{"a": {State: WarmFailed, Error: WarmLost}} }, done: true},
+		"slow after a restart": {minutes: 30, done: true, at: func(s int64) hosts {
+			if s < 1800 {
+				return hosts{"a": pending(map[bool]int64{true: 1000 + s, false: s/60 - 1}[s < 60])}
+			}
+			return hosts{"a": {State: WarmDone}}
+		}},
 		"slow": {minutes: 60, done: true, at: func(s int64) hosts {
 			if s < 3600 {
 				return hosts{"a": pending(s / 500)}
