@@ -43,6 +43,7 @@ always pass SHA-256 first. So XXH3 won.
 Segments go whole, so nothing is ever copied. Each worth has its own stream of segments, which keeps relayed
 pieces from diluting the rest. Strict order by worth would keep a dead image's share for ever, so value fades
 with the bytes written since a piece's last use. The weights (1, 8, 64) are a judgement and were not tuned.
+A warming [overrules them for a while](bugs/N648-warm-fails-on-full-cache.md).
 Copying a segment's hot survivors forward was not built; a test showed one hot piece leaving with twelve cold ones.
 
 ## What it costs

@@ -92,7 +92,7 @@ func (n *Node) carryOut(ctx context.Context, order originapi.WarmOrder) ([]piece
 		err = n.placer.Await(ctx, releaseOf(image))
 	}
 	if err == nil { // last, since the share outranks the hot set in a full cache
-		err = prefetch.Keep(ctx, n.swarm, hot, piece.Bulk)
+		err = n.keepHot(ctx, image.Digest, hot)
 	}
 	return hot, err
 }

@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
+	"math/rand/v2"
 	"os"
 	"slices"
 	"testing"
@@ -177,6 +179,31 @@ func TestANewImageFillsACacheThatIsFullOfWhatGuestsReadOfAnother(t *testing.T) {
 	for _, e := range must.Get(index.New(h.node.swarm, record.Digest, record.Size).Lookup(t.Context(), piece.Need{}, nil, 0, record.Size)) {
 		if !h.node.swarm.Has(e.Ref.Name) {
 			t.Fatalf("the host lacks the piece at %d", e.Offset)
+		}
+	}
+}
+
+func TestAHotSetStaysInACacheThatIsFullOfOldShares(t *testing.T) {
+	slow.Test(t)
+	f := newFarm(t)
+	var hosts []*host
+	for range 4 {
+		hosts = append(hosts, f.newHost(func(c *Config) { c.CacheLimit, c.Memory = 16<<20, 256<<20 }))
+	}
+	n := hosts[0].node
+	eventually(t, "the hosts know each other", func() bool { return hosts[0].status().Members == len(hosts) })
+	for release := range byte(6) {
+		image := make([]byte, 12*mib)
+		must.Get(rand.NewChaCha8([32]byte{9, release}).Read(image))
+		record := f.publish(fmt.Sprint("release", release), "", image)
+		must.Pass(t, n.placer.Await(t.Context(), releaseOf(record)))
+		var hot []piece.Ref
+		for _, e := range must.Get(index.New(n.swarm, record.Digest, record.Size).Lookup(t.Context(), piece.Need{}, nil, 0, 7*mib)) {
+			hot = append(hot, e.Ref)
+		}
+		must.Pass(t, n.keepHot(t.Context(), record.Digest, hot))
+		if n.placer.Lost(record.Digest) {
+			t.Fatalf("the hot set of release %d has pushed out its share", release)
 		}
 	}
 }

@@ -22,6 +22,9 @@ const (
 	// maxExpected bounds what a host that was away catches up on: older candidates have been superseded.
 	maxExpected = 2
 	warmRetry   = 10 * time.Second
+	// longestSparing ends the favour to a hot set while busy guests keep its image from being fetched whole.
+	longestSparing = 10 * time.Minute
+	sparingPoll    = 100 * time.Millisecond
 )
 
 // warmer fetches images' hot sets ahead of any guest, and then has the images placed.
@@ -61,9 +64,24 @@ func (n *Node) Warm(ctx context.Context, w nodeapi.Warm) (out nodeapi.Warmed, er
 		if err != nil {
 			return out, err
 		}
-		return out, prefetch.Keep(ctx, n.swarm, hot, piece.Bulk)
+		return out, n.keepHot(ctx, image.Digest, hot)
 	}
 	return out, n.warmer.start(pinned(image.Record), eager)
+}
+
+// keepHot returns when an image's hot set is on the disk. A full cache values it less than the shares of images long past,
+// so the cache spares it, with the image's own share, until the host has fetched the rest of the image too.
+func (n *Node) keepHot(ctx context.Context, digest piece.Name, hot []piece.Ref) error {
+	releaseShare, releaseHot := n.placer.Spare(digest), n.swarm.SpareInCache(hot)
+	err := prefetch.Keep(ctx, n.swarm, hot, piece.Bulk)
+	n.tasks.Go(func() {
+		defer releaseShare()
+		defer releaseHot()
+		for began := time.Now(); err == nil && n.placer.Filling(digest) && time.Since(began) < longestSparing && retry.Sleep(n.ctx, sparingPoll); {
+			continue
+		}
+	})
+	return err
 }
 
 // published warms the newest releases whose parents this host has booted. A commit is fetched only by hosts that ask for it.

@@ -19,3 +19,6 @@ func (s *Swarm) Renew(name piece.Name) bool { return s.cache.Renew(name) }
 
 // WatchCache follows whether some pieces are on the disk.
 func (s *Swarm) WatchCache(refs []piece.Ref) *cache.Watch { return s.cache.Watch(refs) }
+
+// SpareInCache has some pieces evicted last, until it is released.
+func (s *Swarm) SpareInCache(refs []piece.Ref) (release func()) { return s.cache.Spare(refs) }

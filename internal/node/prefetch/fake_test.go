@@ -106,6 +106,8 @@ type fakeWatch struct {
 	refs []piece.Ref
 }
 
+func (fakeWatch) Spare(bool) {}
+
 func (w fakeWatch) Whole() bool {
 	return !slices.ContainsFunc(w.refs, func(ref piece.Ref) bool { return !w.Has(ref.Name) })
 }

@@ -28,6 +28,8 @@ var errNotCached = errors.New("not in the cache")
 // Watch follows whether a set of pieces is on the disk, until it is closed.
 type Watch interface {
 	Whole() bool
+	// Spare has the pieces evicted last.
+	Spare(on bool)
 	Close()
 }
 
@@ -46,6 +48,19 @@ func (s stock) close() {
 	if s.watch != nil {
 		s.watch.Close()
 	}
+}
+
+// Spare has an image's share evicted last, until it is released or placed again.
+func (p *Placer) Spare(digest piece.Name) (release func()) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	i := slices.IndexFunc(p.placings, func(g *placing) bool { return g.Digest == digest && g.watch != nil })
+	if i < 0 {
+		return func() {}
+	}
+	watch := p.placings[i].watch
+	watch.Spare(true)
+	return func() { watch.Spare(false) }
 }
 
 // Held names the images whose shares are still in the cache, though they have been displaced or await another pass.

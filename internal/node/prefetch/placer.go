@@ -197,6 +197,11 @@ func (p *Placer) Progress() int64 { return p.batches.Load() }
 // Pending names the images whose shares are still being placed.
 func (p *Placer) Pending() []string { return p.names(func(g *placing) bool { return !g.settled }) }
 
+// Filling reports whether an image's share is placed, and more of it is being fetched.
+func (p *Placer) Filling(digest piece.Name) bool {
+	return len(p.names(func(g *placing) bool { return g.Digest == digest && g.settled && g.filling })) > 0
+}
+
 // Unfinished names the images of which anything is still to be fetched.
 func (p *Placer) Unfinished() []string {
 	return p.names(func(g *placing) bool { return !g.settled || g.filling })

@@ -82,16 +82,16 @@ func (c *Cache) value(s *segment) float64 {
 	return value / max(bytes, 1)
 }
 
-// evict discards the least valuable segment, and reports whether there was one.
+// evict discards the least valuable of the least spared segments, and reports whether there was one.
 func (w *writer) evict() bool {
 	var victim *segment
-	var least float64
+	var leastSpared, least float64
 	for _, s := range w.snapshot() {
 		w.mu.Lock()
-		value := w.value(s)
+		spared, value := w.sparedPart(s), w.value(s)
 		w.mu.Unlock()
-		if victim == nil || value < least {
-			victim, least = s, value
+		if victim == nil || cmp.Or(cmp.Compare(spared, leastSpared), cmp.Compare(value, least)) < 0 {
+			victim, leastSpared, least = s, spared, value
 		}
 	}
 	if victim != nil {

@@ -2,6 +2,7 @@ package cache
 
 import (
 	"math/big"
+	"math/bits"
 
 	"swarmboot/internal/image/piece"
 )
@@ -11,15 +12,26 @@ const maxMissing = 1024
 
 // Watch knows exactly whether a set of pieces is on the disk. It takes up to a bit for each piece of the cache.
 type Watch struct {
-	cache *Cache
+	cache   *Cache
+	mayMiss int
 	// Guarded by Cache.mu.
 	slots   map[uint32]*big.Int // by segment, a bit for each live entry of the set
 	missing map[uint64]struct{} // the keys of the others
+	spared  bool
 }
 
 // Watch follows some pieces until the watch is closed.
-func (c *Cache) Watch(refs []piece.Ref) *Watch {
-	w := &Watch{cache: c, slots: map[uint32]*big.Int{}, missing: map[uint64]struct{}{}}
+func (c *Cache) Watch(refs []piece.Ref) *Watch { return c.watch(refs, maxMissing) }
+
+// Spare is Watch.Spare for pieces that may be yet to come.
+func (c *Cache) Spare(refs []piece.Ref) (release func()) {
+	w := c.watch(refs, len(refs))
+	w.Spare(true)
+	return w.Close
+}
+
+func (c *Cache) watch(refs []piece.Ref, mayMiss int) *Watch {
+	w := &Watch{cache: c, mayMiss: mayMiss, slots: map[uint32]*big.Int{}, missing: map[uint64]struct{}{}}
 	c.mu.Lock()
 	c.watches[w] = struct{}{}
 	c.mu.Unlock()
@@ -42,6 +54,26 @@ func (w *Watch) Whole() bool {
 	return w.slots != nil && len(w.missing) == 0
 }
 
+// Spare has the segments with any of the pieces evicted after all others.
+func (w *Watch) Spare(on bool) {
+	w.cache.mu.Lock()
+	defer w.cache.mu.Unlock()
+	w.spared = on
+}
+
+// sparedPart is how much of a segment is to be spared. It needs c.mu.
+func (c *Cache) sparedPart(s *segment) float64 {
+	spared := 0
+	for w := range c.watches {
+		if set := w.slots[s.id]; w.spared && set != nil {
+			for _, word := range set.Bits() {
+				spared += bits.OnesCount(uint(word))
+			}
+		}
+	}
+	return float64(spared) / float64(max(len(s.entries), 1))
+}
+
 // Close frees the watch.
 func (w *Watch) Close() {
 	w.cache.mu.Lock()
@@ -61,12 +93,12 @@ func (w *Watch) hold(at place) {
 	if w.slots[at.segment] == nil {
 		w.slots[at.segment] = new(big.Int)
 	}
-	bits := w.slots[at.segment]
-	bits.SetBit(bits, int(at.slot), 1)
+	set := w.slots[at.segment]
+	set.SetBit(set, int(at.slot), 1)
 }
 
 func (w *Watch) miss(key uint64) {
-	if w.slots == nil || len(w.missing) == maxMissing {
+	if _, known := w.missing[key]; w.slots == nil || len(w.missing) == w.mayMiss && !known {
 		w.end()
 		return
 	}
@@ -76,8 +108,8 @@ func (w *Watch) miss(key uint64) {
 // left tells the watches that an entry is no longer live. It needs c.mu.
 func (c *Cache) left(key uint64, at place) {
 	for w := range c.watches {
-		if bits := w.slots[at.segment]; bits != nil && bits.Bit(int(at.slot)) == 1 {
-			if bits.SetBit(bits, int(at.slot), 0).Sign() == 0 {
+		if set := w.slots[at.segment]; set != nil && set.Bit(int(at.slot)) == 1 {
+			if set.SetBit(set, int(at.slot), 0).Sign() == 0 {
 				delete(w.slots, at.segment)
 			}
 			w.miss(key)

@@ -56,3 +56,24 @@ func TestAWatchThatHasLostManyPiecesFreesItsMemory(t *testing.T) {
 		}
 	})
 }
+
+func TestSparedPiecesOutlastThoseOfMoreWorthUntilTheyAreReleased(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const count = maxMissing + 100
+		var refs []piece.Ref
+		for name := range openRig(t, crashfs.New(1), 4<<20).fill(1, count, 1000, Used) {
+			refs = append(refs, piece.Ref{Name: name})
+		}
+		r := openRig(t, crashfs.New(2), 4<<20)
+		r.fill(2, 600, 8000, Share)
+		release := r.Spare(refs)
+		hot := r.watch(r.fill(1, count, 1000, Used))
+		if r.fill(3, 100, 8000, Used); !hot.Whole() {
+			t.Error("spared pieces were evicted")
+		}
+		release()
+		if r.fill(4, 100, 8000, Used); hot.Whole() {
+			t.Error("they are spared for good")
+		}
+	})
+}
