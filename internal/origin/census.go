@@ -200,7 +200,7 @@ func (o *Origin) awaitFirstCount() {
 }
 
 func (o *Origin) list(r *http.Request, query originapi.ListQuery) (catalog.Inventory, error) {
-	err := o.look()
+	err := retry.Later(o.look()) // an origin whose disk has failed is as good as down
 	if err == nil && query.CatchUp {
 		err = o.catalog.CatchUp(r.Context())
 	}

@@ -16,16 +16,18 @@ times. There a sync does nothing.
 
 ## Fix
 
-On overlayfs a file's stamp includes a hash of its data, taken before and after the publish.
+On overlayfs and tmpfs, `publish` first hashes each block of the file. Every later read must match, and so must a last reading of the
+whole. So a change is refused or left out, even if it is undone before the end.
 
 ## Test
 
-`test/known/fixed/n453-*.sh` has both kinds of overlay. Each fails without the fix.
+`test/known/fixed/n453-*.sh` has both kinds of overlay. `TestAMappedWriteThatMovesNoTimeIsNoticed` has the undone write, on tmpfs. Each
+fails without the fix.
 
 ## Cost
 
-On overlayfs, two more readings of the file's data. On those two kinds, a change through a mapping that is undone again before the end
-still leaves no trace.
+On those file systems, two more readings of the file's data, and up to 1 MB of memory for each GB. The file behind a loop device is
+compared only before and after, since the kernel does the reading.
 
 ## Tried or weighed, and dropped
 

@@ -19,8 +19,7 @@ Linux moves a file's times only at the first store to a clean page, and the page
 writing, and a later writer must fault its pages in. Otherwise the file is synced, which makes every page clean. tmpfs never
 cleans a page, so there a file that is open for writing is refused.
 
-On tmpfs two gaps are left: a user who may not take a lease on the file, and a writer that maps it during the publish and reads
-each page before it writes it.
+A writer that the lease does not show there is caught by [N453's hashes](N453-mapped-writer-on-volatile-overlay.md).
 
 ## Test
 

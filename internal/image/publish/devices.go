@@ -31,7 +31,8 @@ func (in *input) guardLoopBacking(name string, info fs.FileInfo) error {
 		return fmt.Errorf("the file behind %s must be watched for changes: %w", name, err)
 	}
 	in.files = append(in.files, backing)
-	return in.guard(backing, filepath.Base(device))
+	_, err = in.guard(backing, filepath.Base(device))
+	return err
 }
 
 // refuseLoopWriters fails if a loop device other than through can write to a file. refusal is askForLease's.

@@ -100,7 +100,7 @@ func (in *input) open(ctx context.Context, c Config) error {
 	if err != nil {
 		return err
 	} else if p != nil && !raw.device {
-		return in.usePacked(ctx, c, p, io.NewSectionReader(file, raw.start, raw.size))
+		return in.usePacked(ctx, c, p, io.NewSectionReader(raw.file, raw.start, raw.size))
 	}
 	return in.useFile(ctx, raw, c)
 }
@@ -140,14 +140,15 @@ func (in *input) openFile(file *os.File) (*rawFile, error) {
 	if kind := info.Mode().Type(); kind != 0 && kind != os.ModeDevice {
 		return nil, fmt.Errorf("%s is not a file, a block device or a pipe", file.Name())
 	}
-	if err := in.guard(file, ""); err != nil {
+	reader, err := in.guard(file, "")
+	if err != nil {
 		return nil, err
 	}
 	start, err := file.Seek(0, io.SeekCurrent) // standard input may have been read in part
 	if err != nil {
 		return nil, err
 	}
-	raw, end := &rawFile{file: file, name: file.Name(), start: start, device: !info.Mode().IsRegular()}, info.Size()
+	raw, end := &rawFile{file: reader, name: file.Name(), start: start, device: !info.Mode().IsRegular()}, info.Size()
 	if raw.device {
 		size, err := unix.IoctlGetInt(int(file.Fd()), unix.BLKGETSIZE64)
 		if err != nil {

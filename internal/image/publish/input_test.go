@@ -90,6 +90,11 @@ func TestBadInputIsNamed(t *testing.T) {
 
 func TestAFailedDownloadTakesNoName(t *testing.T) {
 	for text, want := range map[string]string{
+		longPage("\ufeff<!DOCTYPE html>"):                                         "a web page",
+		longPage("<html\n lang=en>"):                                              "a web page",
+		longPage("<meta charset=utf-8>"):                                          "a web page",
+		longPage("Warning: no session\n<HTML>"):                                   "a web page",
+		longPage("\xff\xfe<\x00p\x00>\x00"):                                       "a web page",
 		"<html><body>404 Not Found</body></html>\n":                               "a web page",
 		fmt.Sprintf("%-4096s", "\n<!DOCTYPE html>"):                               "a web page",
 		`<?xml version="1.0"?><Error><Code>AccessDenied</Code></Error>`:           "AccessDenied",
@@ -255,3 +260,5 @@ func FuzzInput(f *testing.F) {
 		}
 	})
 }
+
+func longPage(start string) string { return start + strings.Repeat("<p>Please sign in.</p>\n", 4000) }

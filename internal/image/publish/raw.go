@@ -15,7 +15,7 @@ import (
 
 // rawFile is a file or block device taken byte for byte.
 type rawFile struct {
-	file   *os.File
+	file   io.ReaderAt
 	holes  *os.File // the same file with a position of its own, which asking for holes moves; nil if nothing can be asked
 	name   string
 	start  int64 // of the image, in the file

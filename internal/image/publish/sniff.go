@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net/http"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 )
@@ -102,6 +103,14 @@ func refuseMisnamed(name string, head []byte, advice string) error {
 	return nil
 }
 
+// markup matches text that starts with a tag or has one of a page's own. http.DetectContentType knows only a few starts.
+var markup = regexp.MustCompile(`(?i)^\s*<[a-z!?]|<(!doctype html|html|head|body)[\s>]`)
+
+// isMarkup takes text in UTF-8 or UTF-16, with or without a byte order mark.
+func isMarkup(text []byte) bool {
+	return markup.Match(bytes.TrimLeft(bytes.ReplaceAll(text, []byte{0}, nil), "\ufeff\ufffd"))
+}
+
 func identify(head, tail []byte, ragged bool) (what, advice string) {
 	if p := packerOf(head); p != nil {
 		return p.what, "it is unpacked if you give its path or URL, and its name ends in .gz, .xz or .zst"
@@ -119,7 +128,7 @@ func identify(head, tail []byte, ragged bool) (what, advice string) {
 		return "a fixed-size VHD image", "convert it with `qemu-img convert -f vpc -O raw`"
 	case has(tail, 0, "koly\x00\x00\x00\x04"):
 		return "a DMG image", "convert it with `qemu-img convert -f dmg -O raw`"
-	case strings.HasPrefix(kind, "text/html"), strings.HasPrefix(kind, "text/xml"):
+	case strings.HasPrefix(kind, "text/html"), strings.HasPrefix(kind, "text/xml"), strings.HasPrefix(kind, "text/") && isMarkup(head):
 		return fmt.Sprintf("a web page that starts %.60q", head), downloadAgain
 	case strings.HasPrefix(kind, "text/") && short && !filled && (ragged || json.Valid(head)):
 		return fmt.Sprintf("text that starts %.60q", head), downloadAgain

@@ -1,13 +1,12 @@
 package publish
 
 import (
-	"bytes"
-	"encoding/binary"
 	"errors"
 	"fmt"
+	"io"
+	"maps"
 	"os"
 
-	"github.com/zeebo/xxh3"
 	"golang.org/x/sys/unix"
 )
 
@@ -15,43 +14,45 @@ import (
 type stamp struct {
 	size              int64
 	modified, changed unix.Timespec
-	// content is set on overlayfs. A mapping may be invisible there, and its pages stay dirty if the overlay is volatile or on tmpfs.
-	content xxh3.Uint128
 	// sectors is set for a block device, whose times are only those of one node.
 	sectors string
 }
 
-func (in *input) stampOf(file *os.File) (stamp, error) {
+func stampOf(file *os.File) (stamp, error) {
 	var stat unix.Stat_t
 	err := unix.Fstat(int(file.Fd()), &stat)
 	s := stamp{size: stat.Size, modified: stat.Mtim, changed: stat.Ctim}
 	if err == nil && stat.Mode&unix.S_IFMT == unix.S_IFBLK {
 		s.sectors, err = sectorsChanged(file, stat.Rdev)
-	} else if err == nil && fileSystemOf(file) == unix.OVERLAYFS_SUPER_MAGIC {
-		s.content, err = in.fingerprint(&rawFile{file: file, name: file.Name(), size: stat.Size})
 	}
 	return s, err
 }
 
-// fingerprint hashes the chunks of a file that are not all zeros, with their places.
-func (in *input) fingerprint(raw *rawFile) (xxh3.Uint128, error) {
-	if own, err := reopen(raw.file); err == nil {
-		defer own.Close()
-		raw.holes = own
+// watch has the input fail in the end if a file has changed. It returns what to read the file through.
+func (in *input) watch(file *os.File, regular bool) (io.ReaderAt, error) {
+	before, err := stampOf(file)
+	if err != nil {
+		return nil, err
 	}
-	hash, buffer := xxh3.New(), make([]byte, chunkBytes)
-	for at := raw.nextData(0); at < raw.size; at = raw.nextData(at + chunkBytes) {
-		at -= at % chunkBytes
-		chunk := buffer[:min(chunkBytes, raw.size-at)]
-		if err := errors.Join(in.stopped(), raw.read(chunk, at)); err != nil {
-			return xxh3.Uint128{}, err
-		}
-		if bytes.Count(chunk, []byte{0}) < len(chunk) { // reading may turn reserved space from a hole into data
-			_, _ = hash.Write(binary.AppendVarint(nil, at))
-			_, _ = hash.Write(chunk)
-		}
+	// A store through a mapping moves no time if its page is never cleaned: on tmpfs, and on an overlay that is volatile or on tmpfs.
+	var content sums
+	fileSystem, reader := fileSystemOf(file), io.ReaderAt(file)
+	if regular && (fileSystem == unix.OVERLAYFS_SUPER_MAGIC || fileSystem == unix.TMPFS_MAGIC) {
+		content, err = in.sumsOf(file, before.size)
+		reader = summedFile{file, before.size, content}
 	}
-	return hash.Sum128(), nil
+	in.checks = append(in.checks, func(int64) error {
+		after, err := stampOf(file)
+		var now sums
+		if err == nil && after == before && content != nil {
+			now, err = in.sumsOf(file, before.size)
+		}
+		if err == nil && (after != before || !maps.Equal(now, content)) {
+			return changed(file.Name())
+		}
+		return err
+	})
+	return reader, err
 }
 
 func fileSystemOf(file *os.File) int64 {

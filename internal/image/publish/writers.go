@@ -3,6 +3,7 @@ package publish
 import (
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"os"
 
@@ -16,37 +17,27 @@ const (
 )
 
 // guard fails if a file may be in the middle of a change, and has the input fail in the end if it has changed.
-// If the file is read through a loop device, through names that.
-func (in *input) guard(file *os.File, through string) error {
+// It returns what to read the file through. If that is a loop device instead, through names it.
+func (in *input) guard(file *os.File, through string) (io.ReaderAt, error) {
 	info, err := file.Stat()
 	if err != nil {
-		return err
+		return nil, err
 	}
 	refusal := askForLease(file)
 	if err := in.excludeWriters(file, info); err != nil {
-		return err
+		return nil, err
 	}
 	if err := refuseLoopWriters(file, info, through, refusal); err != nil {
-		return err
+		return nil, err
 	}
 	if err := exposeMappedWrites(file, through, refusal); err != nil {
-		return err
+		return nil, err
 	}
-	before, err := in.stampOf(file)
-	if err != nil {
-		return err
+	reader, err := in.watch(file, info.Mode().IsRegular())
+	if err == nil && info.Mode().Type() == os.ModeDevice {
+		err = in.guardLoopBacking(file.Name(), info)
 	}
-	in.checks = append(in.checks, func(int64) error {
-		after, err := in.stampOf(file)
-		if err == nil && after != before {
-			return changed(file.Name())
-		}
-		return err
-	})
-	if info.Mode().Type() == os.ModeDevice {
-		return in.guardLoopBacking(file.Name(), info)
-	}
-	return nil
+	return reader, err
 }
 
 func changed(name string) error { return fmt.Errorf("%s changed while it was being published", name) }

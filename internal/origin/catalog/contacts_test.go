@@ -3,6 +3,8 @@ package catalog
 import (
 	"context"
 	"errors"
+	"maps"
+	"slices"
 	"syscall"
 	"testing"
 	"time"
@@ -40,6 +42,26 @@ func TestOnlyAnOriginThatCouldHaveRunUnobservedLeavesUnknownHosts(t *testing.T) 
 		must.Get(r.ForgetOrigin(always, "lost:1"))
 		if hosts := r.Hosts(); len(hosts) != c.unknown {
 			t.Errorf("%s, and gc would wait for %v", name, hosts)
+		}
+	}
+}
+
+func TestUnknownHostsReleaseOnlyWhatTheLostOriginKnewToBeRemoved(t *testing.T) {
+	for told, want := range map[bool][]string{true: {"old"}, false: nil} {
+		other, disk, now := newOnly(t), emptyDisk(1), time.Unix(1, 0)
+		r := must.Get(Open(Config{Run: "left", Peers: []string{"lost:1"}, FS: disk.files, Dir: "/", Shelf: disk, Log: quiet,
+			Now:  func() time.Time { return now },
+			Call: func(_ context.Context, _ string, request Exchange) (Exchange, error) { return other.Serve(request) }}))
+		must.Get(r.Sync(always, "lost:1"))
+		must.Pass(t, r.commit(r.removal([]string{"old"})))
+		if told {
+			must.Get(r.Sync(always, "lost:1"))
+		}
+		now = now.Add(time.Minute)
+		r.allowForLoss("lost:1")
+		rows := slices.Collect(maps.Values(r.Hosts()))
+		if len(rows) != 1 || !slices.Equal(rows[0].Released, want) {
+			t.Errorf("told of the removal: %v; the hosts are %+v", told, rows)
 		}
 	}
 }

@@ -1,0 +1,75 @@
+package publish
+
+import (
+	"bytes"
+	"errors"
+	"io"
+	"os"
+	"sync"
+
+	"github.com/zeebo/xxh3"
+)
+
+// sumBytes is a qcow2 image's usual cluster, so few reads need more than they ask for.
+const sumBytes = 64 << 10
+
+// sums has, by offset, a hash of each block of a file that is not all zeros. Reading may turn reserved space from a hole into data.
+type sums map[int64]uint64
+
+func sumOf(block []byte) uint64 {
+	if bytes.Count(block, []byte{0}) == len(block) {
+		return 0
+	}
+	return xxh3.Hash(block)
+}
+
+// sumsOf reads a whole file.
+func (in *input) sumsOf(file *os.File, size int64) (sums, error) {
+	raw := &rawFile{file: file, name: file.Name(), size: size}
+	if own, err := reopen(file); err == nil {
+		defer own.Close()
+		raw.holes = own
+	}
+	all, buffer := sums{}, make([]byte, sumBytes)
+	for at := raw.nextData(0); at < size; at = raw.nextData(at + sumBytes) {
+		at -= at % sumBytes
+		block := buffer[:min(sumBytes, size-at)]
+		if err := errors.Join(in.stopped(), raw.read(block, at)); err != nil {
+			return nil, err
+		}
+		if sum := sumOf(block); sum != 0 {
+			all[at] = sum
+		}
+	}
+	return all, nil
+}
+
+// A summedFile fails a read that does not find what the file had at first. So a change cannot get in by being undone.
+type summedFile struct {
+	*os.File
+	size int64
+	sums sums
+}
+
+var sumBuffers = sync.Pool{New: func() any { return new([sumBytes]byte) }}
+
+func (f summedFile) ReadAt(p []byte, off int64) (done int, _ error) {
+	buffer := sumBuffers.Get().(*[sumBytes]byte)
+	defer sumBuffers.Put(buffer)
+	for done < len(p) {
+		from := off + int64(done)
+		if from >= f.size {
+			return done, io.EOF
+		}
+		at := from - from%sumBytes
+		block := buffer[:min(sumBytes, f.size-at)]
+		if _, err := f.File.ReadAt(block, at); err != nil {
+			return done, err
+		}
+		if sumOf(block) != f.sums[at] {
+			return done, changed(f.Name())
+		}
+		done += copy(p[done:], block[from-at:])
+	}
+	return done, nil
+}

@@ -1,0 +1,16 @@
+#!/bin/bash
+# O8 (N251 again, through X4's fix): a backup that was taken during a gc has the record of a freed image, and not its packs. After the runbook's
+# "Replace an origin" with it, step 3's `images --check` never passes, `verify` exits 1, and `farm` says to publish the removed image again,
+# although every host is up and has released it. It ends only with the `forget` of an ID that none of the three mentions.
+# Cause: the row for unknown hosts spares every removed image up to its horizon, even those that were freed before the lost origin's last exchange.
+# CONTROL=1 restores the backup while the other origin watches, so that no such row is made.
+# Usage: $0 PATH_TO_SWARMBOOT. Exits 1 on the bug, 0 when the product is right, 2 if the set-up failed.
+PORT=26570
+. "$(dirname "$0")/../farm.bash"
+farm $A $B; origin A; origin B; node 1; pub rc1; pub rc2; pub rc3; sleep 1
+cp -a sB backup; "$SB" gc --keep-last 2 || broken gc; rm -r backup/packs; cp -a sB/packs backup/ # images/ before the gc, and packs/ after it
+pub rc4; sleep 1
+if [ $CONTROL = 1 ]; then stop B; else kill -STOP "${PID[B]}"; sleep 8; SIG=KILL stop B; fi # the machine is dead for a while
+rm -r sB; mv backup sB; origin B
+await 25 "$SB" images --check && right "the check passes"
+wrong "$("$SB" images --check 2>&1 >/dev/null)"
