@@ -9,8 +9,8 @@ Each showed on real processes, and passed without its trigger. N640 to N646 no l
 | ID | What went wrong | Seen | In 352526e |
 |---|---|---|---|
 | N640 | `warm --farm --wait` exited 0 while nobody held the share of a dead or draining host | 4 times | Yes |
-| N641 | On a hung disk, an interrupted `drain --undo` cancelled a later drain | Once | Its `drain` hangs |
-| N642 | An origin that returned called a host `faulty` for an error long past | Once | No |
+| N641 | On a hung disk, an interrupted `drain --undo` cancelled a later drain | Twice | Its `drain` hangs |
+| N642 | An origin that returned called a host `faulty` for an error long past | Twice | No |
 | N643 | `drain --undo` during a warming made that exit 1 | Twice | Yes |
 | N644 | With `nbd/` immutable, jobs exited 1 and the host had no problem | Twice | Yes |
 | N645 | `status`, `/metrics` and `/healthz` failed once a guest hung up on a hung disk | Twice | Yes |
