@@ -49,18 +49,36 @@ func TestGCBesideAPublishFreesOnlyWhatThatDoesNotReuse(t *testing.T) {
 	}
 }
 
+// holdLease keeps a lease open until the test ends. The request names it, if the query does.
+func (s *site) holdLease(t *testing.T, query string) *http.Request {
+	var leasing sync.WaitGroup
+	t.Cleanup(leasing.Wait)
+	request := httptest.NewRequestWithContext(t.Context(), http.MethodPost, originapi.PathLease+query, nil)
+	leasing.Go(func() { _ = s.lease(patientWriter{httptest.NewRecorder()}, request) })
+	eventually(t, "the lease is open", func() bool {
+		lease, _ := s.leaseOf(request)
+		return lease != nil
+	})
+	return request
+}
+
 func TestAPublisherOfAnEarlierReleaseKeepsGCAway(t *testing.T) {
 	t.Parallel()
 	s := newRig(t, 1).origins[0]
-	var leasing sync.WaitGroup
-	defer leasing.Wait()
-	ctx, end := context.WithCancel(t.Context())
-	defer end()
-	request := httptest.NewRequestWithContext(ctx, http.MethodPost, originapi.PathLease, nil)
-	leasing.Go(func() { _ = s.lease(patientWriter{httptest.NewRecorder()}, request) })
-	eventually(t, "gc would name it", func() bool { return strings.Contains(s.publishers(), request.RemoteAddr) })
-	if _, err := s.store.Collect(t.Context(), store.Plan{}); !errors.Is(err, store.ErrPublishing) {
-		t.Errorf("gc gave %v", err)
+	request := s.holdLease(t, "")
+	if _, err := s.store.Collect(t.Context(), store.Plan{}); !errors.Is(err, store.ErrPublishing) || !strings.Contains(s.publishers(), request.RemoteAddr) {
+		t.Errorf("gc gave %v, and would name %s", err, s.publishers())
+	}
+}
+
+func TestGCKeepsWhatAProvedCommitHasOfItsParent(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 1)
+	s, record := r.origins[0], r.publish("parent", randomImage(1, 1<<20))
+	must.Pass(t, r.remove("parent"))
+	must.Get(s.proveImage(s.holdLease(t, "?lease=a"), record))
+	if must.Get(s.store.Collect(t.Context(), store.Plan{Free: []string{"parent"}})); !s.hasData(record) {
+		t.Error("gc freed it")
 	}
 }
 

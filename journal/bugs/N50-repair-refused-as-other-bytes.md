@@ -15,8 +15,8 @@ A piece's name depends on its encoder, and only the lost index told which that w
 
 ## Fix
 
-The record names the codec, and a repeat uses it. **An image with pieces of several codecs still cannot be made again once its index
-is lost on every origin.** The refusal then gives that cause, and the file can be published under a new name.
+The record names the codec, and a repeat uses it. **An image with pieces of several codecs still cannot be made again from its own file
+alone, once its index is lost on every origin.** Publishing the images that it shares pieces with first repairs it, and the refusal says so.
 
 ## Test
 
@@ -29,4 +29,6 @@ A field in the record.
 ## Tried or weighed, and dropped
 
 Only the root's hash is left to test a guess against, so the choices for each piece cannot be searched one by one. Recording them
-all would be a second index, in a record that every host is sent.
+all would be a second index, in a record that every host is sent. Trying each codec for the whole image fails for any mixture.
+Reusing only pieces of the same codec would prevent mixtures, but a pack does not say which of the three zstd encoders made a piece,
+and the images that 352526e stored would stay as they are.

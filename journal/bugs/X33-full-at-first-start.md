@@ -29,3 +29,10 @@ The first `publish --store` writes up to 164 MiB more.
 ## Tried or weighed, and dropped
 
 Deleting packs before the removal is durable could leave a live name without its data after a crash.
+
+Making the empty tombstone the removal, when the catalogue finds no room, was built. It passed the script, which has one origin and one
+name, and was not kept:
+
+- Several origins must first write a notice into their catalogues, so it helps no farm of two.
+- Several names would no longer go all or none, and a failed `rm` could strike later, as in [N30](N30-failed-rm-strikes-at-restart.md).
+- The farm's identity could not be saved either, and hosts take removals with no farm for an earlier release's.

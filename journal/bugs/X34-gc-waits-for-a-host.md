@@ -23,7 +23,8 @@ against the old farm's backups and hosts](N39-old-farms-backup-removes-images.md
 
 ## Test
 
-The script `x34-readdressed-host-holds-images.sh` shows it.
+The script `x34-readdressed-host-holds-images.sh` shows it. The origins see the same statements there as in the case "at another address" of
+`TestACopyOfAWholeDiskDoesNotSpeakForTheOriginal`, where freeing loses a kept disk. So no rule passes both.
 
 ## Tried
 

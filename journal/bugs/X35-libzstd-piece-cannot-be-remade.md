@@ -31,4 +31,7 @@ Nothing.
 
 ## Tried or weighed, and dropped
 
+The machine's own `zstd` program was tried as the encoder, since the hash would check its result. Version 1.5.4 gave the bytes of the
+bundled 1.5.7 for 13 of 274 pieces, so it repairs nothing unless the versions match.
+
 Naming pieces by their plain bytes would make every host decode what it only passes on, and change every digest.

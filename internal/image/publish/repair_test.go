@@ -47,6 +47,7 @@ func TestALostIndexIsNotTakenForOtherBytes(t *testing.T) {
 	if err := publishText(t, Config{Store: dir, Name: "rc2"}, text); !errors.As(err, new(unsureError)) {
 		t.Errorf("got %v", err)
 	}
+	must.Pass(t, publishText(t, Config{Store: dir, Name: "rc1"}, text[:256<<10]), publishText(t, Config{Store: dir, Name: "rc2"}, text))
 }
 
 func TestARepeatNeedsNoParent(t *testing.T) {

@@ -2,6 +2,9 @@ package store
 
 import (
 	"errors"
+	"strings"
+	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -97,4 +100,27 @@ func TestAClosedLeaseKeepsNothing(t *testing.T) {
 	if collect(t, s); packBytes(t, s) > 0 {
 		t.Errorf("%d bytes remain", packBytes(t, s))
 	}
+}
+
+func TestAnUploadCannotTakeTheReserveThatACollectionHasSpent(t *testing.T) {
+	disk := crashfs.New(1)
+	s, old, next := open(t, disk, "store"), newImage("old", 0, 40, 1), newImage("next", 0, 40, 2)
+	must.Pass(t, old.publish(s), next.publish(s), s.Remove("old"), s.Reserve(t.Context()))
+	upload, stored := must.Get(s.NewWriter()), newImage("new", 50, 52, 1).pieces
+	defer upload.Abort()
+	must.Pass(t, upload.Add(piece.Sum(stored[0]), stored[0]))
+	var spent atomic.Bool
+	var adding error
+	disk.SetHook(func(op crashfs.Op) error {
+		if op.Kind == crashfs.Remove && strings.Contains(op.Path, reserveDir) && !spent.Swap(true) {
+			adding = upload.Add(piece.Sum(stored[1]), stored[1])
+		} else if op.Kind == crashfs.Create && !spent.Load() {
+			return syscall.ENOSPC
+		}
+		return nil
+	})
+	if collect(t, s); !errors.Is(adding, syscall.ENOSPC) {
+		t.Errorf("the upload got %v", adding)
+	}
+	must.Pass(t, newImage("later", 60, 62, 1).publish(s))
 }
