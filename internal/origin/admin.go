@@ -77,10 +77,16 @@ func freeing[T, Reply any](o *Origin, f func(context.Context, catalog.Quorum, T)
 // A binding is the catalogue's Bind or Begin.
 type binding = func(context.Context, catalog.Quorum, store.Record) (store.Record, error)
 
-func (o *Origin) binder(bind binding) binding {
-	return func(ctx context.Context, q catalog.Quorum, record store.Record) (store.Record, error) {
-		return o.bind(ctx, q, record, bind)
+// bindRelease takes a commit's record only as a repeat, since hosts may attach what it binds before the command has succeeded.
+func (o *Origin) bindRelease(ctx context.Context, q catalog.Quorum, record store.Record) (store.Record, error) {
+	if _, err := o.catalog.Image(record.Name); record.Commit && errors.Is(err, store.ErrNotFound) {
+		return record, retry.Later(errors.New("upgrade this host first: its release can share a commit that fails"))
 	}
+	return o.bind(ctx, q, record, o.catalog.Bind)
+}
+
+func (o *Origin) beginCommit(ctx context.Context, q catalog.Quorum, record store.Record) (store.Record, error) {
+	return o.bind(ctx, q, record, o.catalog.Begin)
 }
 
 // claim takes in what `publish --store` has made of a word, and keeps it waiting until release.
@@ -199,7 +205,7 @@ func (o *Origin) tag(ctx context.Context, q catalog.Quorum, t catalog.Tagging) (
 	defer o.claim(ctx, t.Tag)()
 	t.At = time.Now().UTC()
 	done, err := o.catalog.Tag(ctx, q, t)
-	if catalog.Made(err) && !done.Stayed {
+	if catalog.Made(err) && !done.Stayed && done.Standing == nil {
 		o.audit(ctx, "tagged", "tag", t.Tag, "image", done.Image.Name, "was", done.Was)
 	}
 	return done, err

@@ -36,6 +36,12 @@ var losses = map[string]loss{
 		left.restart()
 		return []*site{left}
 	},
+	"a backup, with the other's contacts rotten": func(r *rig, left, lost *site, backup vfs.FS) []*site {
+		left.stop()
+		must.Do(vfs.ReplaceFile(left.disk, left.dir+"/contacts.json", []byte("rot"), 0o600))
+		left.start()
+		return replaceDisk(r, left, lost, backup)
+	},
 	"a backup that catches up out of reach": func(r *rig, left, lost *site, backup vfs.FS) []*site {
 		addr := lost.addr
 		lost.addr = loopback.Own()

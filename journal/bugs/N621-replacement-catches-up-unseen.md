@@ -33,3 +33,7 @@ One small write when such a run first calls. An added origin that is never reach
 
 Making the row as soon as such a run calls would cost a `forget` whenever an added origin called before the survivor had reached the
 others. A history of runs on each disk is exact, but a full disk that cannot save it would look lost.
+
+The first version judged a suspect as soon as its member answered with a new run. `TestOriginsThatOnlyRestartOrAreAddedHoldNothingBack`
+then failed now and then, when an added origin called before it had been called. So the verdict waits until every member has answered,
+and `TestAnAddedOriginThatCallsFirstIsNotTakenForAnothersEmptyDisk` fixes that order.

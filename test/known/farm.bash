@@ -20,3 +20,7 @@ pub() { [ -e "$1.raw" ] || head -c "${SIZE:-4M}" /dev/urandom >"$1.raw"
   await 10 "${BIN:-$SB}" publish "$1.raw" --format raw --name "$1" "${@:2}" || broken "publish $1"; }
 same() { timeout 30 qemu-img compare -q -f raw -F raw "$1" "$2"; }
 : >sb.toml; "$SB" keygen --out k >/dev/null 2>&1 || broken keygen
+third_release() { # sets OLD to its program
+  OLD=${SWARMBOOT_OLD:-$W/old}
+  [ -x "$OLD" ] || { mkdir src; git -C "$SRC" archive 352526e | tar x -C src && (cd src && go build -trimpath -o "$OLD" ./cmd/swarmboot); } || broken "building 352526e"
+}

@@ -145,6 +145,9 @@ type Tagging struct {
 	At    time.Time `json:"-"`
 	// Publish marks the end of a publish, perhaps a repeated one. It finishes a commit, and leaves alone a tag that has moved since the image was bound.
 	Publish bool `json:"publish,omitempty"`
+	// Replacing, unless nil, has the IDs of the moves that must still stand. An order that the network has held up
+	// until after its command's end then undoes no later one.
+	Replacing []string `json:"replacing,omitzero"`
 }
 
 // Tagged is what a Tagging did.
@@ -155,7 +158,11 @@ type Tagged struct {
 	Stayed  bool         `json:"stayed,omitempty"` // at Was: see Tagging.Publish
 	Copies  int          `json:"copies"`
 	Origins int          `json:"origins"`
+	// Standing, unless nil, says that nothing was done, since Tagging.Replacing must be this.
+	Standing []string `json:"standing,omitzero"`
 }
+
+var errOvertaken = errors.New("other moves stand")
 
 // Tag moves a tag. A commit that gets a tag is a release from then on.
 func (r *Replica) Tag(ctx context.Context, q Quorum, t Tagging) (done Tagged, err error) {
@@ -174,6 +181,10 @@ func (r *Replica) Tag(ctx context.Context, q Quorum, t Tagging) (done Tagged, er
 			done.Image, err = r.target(t)
 		} else if len(moves) == 0 {
 			err = fmt.Errorf("tag %s: %w", t.Tag, store.ErrNotFound)
+		}
+		if standing := moves.standingIDs(); err == nil && t.Replacing != nil && !slices.Equal(t.Replacing, standing) {
+			done.Standing = standing
+			return Facts{}, errOvertaken
 		}
 		done.Tag, done.Was, done.Origins = t.Tag, moves.Image(), r.origins()
 		move, image, facts := Move{Image: done.Image.Name, At: t.At}, bound(done.Image), Facts{Names: map[string]Name{}}
@@ -194,6 +205,9 @@ func (r *Replica) Tag(ctx context.Context, q Quorum, t Tagging) (done Tagged, er
 		}
 		return facts, err
 	})
+	if errors.Is(err, errOvertaken) {
+		return done, nil
+	}
 	return done, err
 }
 

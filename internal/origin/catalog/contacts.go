@@ -2,11 +2,16 @@ package catalog
 
 import (
 	"crypto/sha512"
+	"errors"
 	"fmt"
+	"io/fs"
 	"maps"
+	"path/filepath"
 	"slices"
 	"strings"
 	"time"
+
+	"swarmboot/internal/platform/statefile"
 )
 
 const (
@@ -32,37 +37,64 @@ type contact struct {
 // IsUnknownHosts reports whether a row's Addr stands for hosts that no origin knows.
 func IsUnknownHosts(addr string) bool { return strings.HasPrefix(addr, unknownHosts) }
 
-func (r *Replica) contactAt(addr string) contact {
-	r.mu.RLock()
-	defer r.mu.RUnlock()
-	return r.contacts[addr]
-}
-
 func (c contact) watchedUntil(now time.Time) bool {
 	return !c.watched.IsZero() && now.Sub(c.watched) <= longestGap
 }
 
 // noteReply follows an exchange whose facts have been taken in. The member has at least the first so many of this origin's removals.
 func (r *Replica) noteReply(addr string, reply Exchange, removals int) {
-	if reply.Run == r.Run {
-		return
-	}
-	switch last := r.contactAt(addr); {
-	case last.Run == reply.Run || last.Run == "":
-	case reply.Opened < last.Names || last.Suspect != "" && last.Suspect != reply.Run:
-		r.allowForLoss(addr)
-	case !last.watchedUntil(r.Now()): // a backup that has every name looks like a restart
-		r.widenHorizons()
-	}
 	r.mu.Lock()
-	defer r.mu.Unlock()
 	for other, c := range r.contacts {
 		if c.Suspect == reply.Run {
 			c.Suspect = ""
 			r.setContact(other, c)
 		}
 	}
+	last := r.contacts[addr]
+	if reply.Run == r.Run {
+		r.dropContact(addr)
+	}
+	r.mu.Unlock()
+	switch {
+	case reply.Run == r.Run:
+		return
+	case last.Run == reply.Run || last.Run == "":
+	case reply.Opened < last.Names:
+		r.allowForLoss(addr)
+	case last.Suspect != "": // see judgeSuspects
+		r.widenHorizons()
+		return
+	case !last.watchedUntil(r.Now()): // a backup that has every name looks like a restart
+		r.widenHorizons()
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
 	r.setContact(addr, contact{Run: reply.Run, Names: reply.Count, Removals: removals, watched: r.Now()})
+}
+
+// judgeSuspects waits until every member has answered. A suspect that none was, while its member has changed runs, was that member's.
+func (r *Replica) judgeSuspects() {
+	r.mu.RLock()
+	lost := map[string]contact{}
+	for addr, c := range r.contacts {
+		if run := r.peers[addr].run; c.Suspect != "" && run != "" && run != c.Run && len(r.unmet()) == 0 {
+			lost[addr] = contact{Run: run, Names: c.Names}
+		}
+	}
+	r.mu.RUnlock()
+	for _, addr := range sortedKeys(lost) {
+		r.allowForLoss(addr)
+		r.mu.Lock()
+		r.setContact(addr, lost[addr])
+		r.mu.Unlock()
+	}
+}
+
+// dropContact is called with mu held for writing.
+func (r *Replica) dropContact(addr string) {
+	_, had := r.contacts[addr]
+	r.contactsUnsaved = r.contactsUnsaved || had
+	delete(r.contacts, addr)
 }
 
 // setContact is called with mu held for writing.
@@ -91,9 +123,11 @@ func (r *Replica) noteCaller(request Exchange) {
 	}
 }
 
-// reviewContacts runs before the replica is shared. A member that has left Peers without being forgotten counts as lost.
+// readContacts runs before the replica is shared. A member that has left Peers without being forgotten counts as lost.
 // With no member left, nobody would notice that this disk is a backup.
-func (r *Replica) reviewContacts() {
+func (r *Replica) readContacts() {
+	saved, err := statefile.Read[map[string]contact](r.FS, filepath.Join(r.Dir, contactsFile), fileVersion)
+	maps.Copy(r.contacts, saved)
 	alone := true
 	for _, addr := range sortedKeys(r.contacts) {
 		forgotten := r.members.rows[addr].forgotten()
@@ -104,11 +138,15 @@ func (r *Replica) reviewContacts() {
 		if !forgotten {
 			r.allowForLoss(addr)
 		}
-		delete(r.contacts, addr)
-		r.contactsUnsaved = true
+		r.dropContact(addr)
 	}
 	if alone {
 		r.widenHorizons()
+	}
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		for _, addr := range r.Peers { // each may have had every name
+			r.setContact(addr, contact{Run: "unknown", Names: r.opened})
+		}
 	}
 }
 

@@ -65,3 +65,24 @@ func TestUnknownHostsReleaseOnlyWhatTheLostOriginKnewToBeRemoved(t *testing.T) {
 		}
 	}
 }
+
+func TestAnAddedOriginThatCallsFirstIsNotTakenForAnothersEmptyDisk(t *testing.T) {
+	disk := emptyDisk(1)
+	open := func(run string, peers ...string) *Replica {
+		return must.Get(Open(Config{Run: run, Peers: peers, FS: disk.files, Dir: "/", Shelf: disk, Log: quiet,
+			Call: func(_ context.Context, addr string, _ Exchange) (Exchange, error) {
+				return Exchange{Run: addr + run, Rules: Rules, Count: 5, Opened: 5}, nil
+			}}))
+	}
+	r := open("first", "old:1")
+	must.Get(r.Sync(always, "old:1"))
+	must.Do(r.SaveContacts())
+	r = open("second", "old:1", "added:1") // the old one has restarted too
+	must.Get(r.Serve(Exchange{From: "added:1second", Rules: Rules}))
+	for _, addr := range []string{"old:1", "added:1", "old:1"} {
+		must.Get(r.Sync(always, addr))
+	}
+	if hosts := r.Hosts(); len(hosts) > 0 {
+		t.Errorf("gc would wait for %v", hosts)
+	}
+}

@@ -178,6 +178,7 @@ func (r *Replica) Sync(ctx context.Context, addr string) (_ Exchange, err error)
 			}
 			r.peers[addr] = p
 			r.mu.Unlock()
+			r.judgeSuspects()
 			if member.forgotten() { // hosts may use it, so commands must wait for it again
 				err = r.commit(Facts{Members: map[string]Member{addr: member + 1}})
 			}

@@ -82,7 +82,8 @@ type Replica struct {
 
 // Open reads a replica. It starts on a disk that takes no write, unless a file is damaged.
 func Open(config Config) (*Replica, error) {
-	r := &Replica{Config: config, changed: make(chan struct{}), peers: map[string]peer{}, failing: map[string]error{}, foreign: map[string]error{}}
+	r := &Replica{Config: config, changed: make(chan struct{}), peers: map[string]peer{}, failing: map[string]error{}, foreign: map[string]error{},
+		contacts: map[string]contact{}}
 	if r.Now == nil {
 		r.Now = time.Now
 	}
@@ -97,10 +98,6 @@ func Open(config Config) (*Replica, error) {
 	if r.released == nil {
 		r.released = releases{}
 	}
-	r.contacts, _ = statefile.Read[map[string]contact](r.FS, filepath.Join(r.Dir, contactsFile), fileVersion) // the next exchanges make it again
-	if r.contacts == nil {
-		r.contacts = map[string]contact{}
-	}
 	r.copiedFarm, _ = statefile.Read[Farm](r.FS, filepath.Join(r.Dir, farmFile), fileVersion) // it is only a spare
 	main.Farm = r.firstFarm(main, first)
 	for _, facts := range []Facts{main, {Hosts: hosts}, first} {
@@ -111,7 +108,7 @@ func Open(config Config) (*Replica, error) {
 	r.saved = table[Host]{rows: hosts, last: r.hosts.last}
 	err := r.Look()
 	r.opened = len(r.names.rows)
-	r.reviewContacts()
+	r.readContacts()
 	_ = r.Mend() // the origin tries again
 	return r, err
 }

@@ -46,10 +46,17 @@ func (t Tag) number() int {
 // moved numbers a move, and adds it.
 func (t Tag) moved(run string, move Move) Tag {
 	move.Number, move.ID = t.number()+1, fmt.Sprintf("%.10s-%d", run, t.number()+1)
-	for _, old := range t.standing() {
-		move.After = append(move.After, old.ID)
-	}
+	move.After = append(move.After, t.standingIDs()...)
 	return t.join(Tag{move})
+}
+
+// standingIDs is never nil.
+func (t Tag) standingIDs() []string {
+	ids := []string{}
+	for _, move := range t.standing() {
+		ids = append(ids, move.ID)
+	}
+	return ids
 }
 
 // standing returns the moves that none has replaced: several if origins moved the tag while apart.

@@ -52,7 +52,15 @@ func (c *Client) Tag(ctx context.Context, t catalog.Tagging, least int) (catalog
 	if err != nil {
 		return catalog.Tagged{}, err
 	}
-	return order[catalog.Tagged](ctx, q, PathTag, t)
+	return firstAble(q, func(q quorum, origin string) (catalog.Tagged, error) {
+		for t.Replacing = []string{}; ; {
+			done, err := change[catalog.Tagged](ctx, q, origin, PathTag, t)
+			if err != nil || done.Standing == nil {
+				return done, err
+			}
+			t.Replacing = done.Standing
+		}
+	})
 }
 
 // Remove retires names for good on every origin, and returns the images that they named.

@@ -107,6 +107,7 @@ func (u *Upload) persist(ctx context.Context, step func() error) error {
 // bind goes to one origin at a time, since the origins decide one change at a time. Then all check and record the image at once.
 func (u *Upload) bind(ctx context.Context, path string, r store.Record, named *bool) (store.Record, error) {
 	for _, origin := range u.remaining().origins {
+		r.Commit = path == PathBegin // each origin itself counts a contributor's file as one
 		bound, err := change[store.Record](ctx, u.remaining(), origin, path, r)
 		if err == nil {
 			r, *named = bound, true

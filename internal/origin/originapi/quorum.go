@@ -141,10 +141,15 @@ func change[Reply, T any](ctx context.Context, q quorum, origin, path string, wh
 	return reply, err
 }
 
-// order is change on the first origin that is able to: one that has the image and, if the command can do without the rest, a disk that works.
-func order[Reply, T any](ctx context.Context, q quorum, path string, what T) (reply Reply, err error) {
+// order is change on the first origin that is able to.
+func order[Reply, T any](ctx context.Context, q quorum, path string, what T) (Reply, error) {
+	return firstAble(q, func(q quorum, origin string) (Reply, error) { return change[Reply](ctx, q, origin, path, what) })
+}
+
+// firstAble tries the origins in turn, until one has the image and, if the command can do without the rest, a disk that works.
+func firstAble[Reply any](q quorum, try func(q quorum, origin string) (Reply, error)) (reply Reply, err error) {
 	for _, origin := range q.origins {
-		reply, err = change[Reply](ctx, q, origin, path, what)
+		reply, err = try(q, origin)
 		rest := q.without(map[string]bool{origin: true})
 		switch {
 		case errors.Is(err, store.ErrIncomplete):

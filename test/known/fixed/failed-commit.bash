@@ -1,7 +1,6 @@
 # shellcheck shell=bash
 # For the scripts about commits that failed beside the third release, which this builds.
-OLD=${SWARMBOOT_OLD:-$W/old}
-[ -x "$OLD" ] || { mkdir src; git -C "$SRC" archive 352526e | tar x -C src && (cd src && go build -trimpath -o "$OLD" ./cmd/swarmboot); } || broken "building 352526e"
+third_release
 # cut_off kills commits as soon as A's catalogue has their name, until one is left that nobody can attach. It sets name.
 cut_off() {
   uri=$("${BIN:-$SB}" attach rc1 --vm v --data n1) && qemu-io -f raw -c 'write -P 7 0 64k' "$uri" >/dev/null || broken write

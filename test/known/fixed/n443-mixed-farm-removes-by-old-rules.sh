@@ -6,8 +6,7 @@
 # Usage: $0 PATH_TO_SWARMBOOT. Exits 1 on the bug, 0 when the product is right, 2 if the set-up failed.
 PORT=27710
 . "$(dirname "$0")/../farm.bash"
-OLD=${SWARMBOOT_OLD:-$W/old}
-[ -x "$OLD" ] || { mkdir src; git -C "$SRC" archive 352526e | tar x -C src && (cd src && go build -trimpath -o "$OLD" ./cmd/swarmboot); } || broken "building 352526e"
+third_release
 farm $A $B; BIN=$OLD; origin A; origin B; node 1; pub rc1; pub rc2; pub rc3; sleep 1; stop 1
 first=B; [ "$CONTROL" = 1 ] && first=A
 BIN=$SB; stop $first; origin $first; sleep 2

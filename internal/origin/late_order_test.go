@@ -1,0 +1,99 @@
+package origin
+
+import (
+	"context"
+	"io"
+	"net"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"swarmboot/internal/origin/catalog"
+	"swarmboot/internal/platform/keys"
+	"swarmboot/test/loopback"
+	"swarmboot/test/must"
+)
+
+// A lateLine carries a command's bytes to an origin, and holds back all from one write on. The origin never sees the command go.
+type lateLine struct {
+	addr            string
+	left            atomic.Int32 // writes
+	stalled, resume chan struct{}
+}
+
+func newLateLine(t *testing.T, to string, writes int32) *lateLine {
+	listener := must.Get(net.Listen("tcp", loopback.Own()))
+	l := &lateLine{addr: listener.Addr().String(), stalled: make(chan struct{}), resume: make(chan struct{})}
+	l.left.Store(writes)
+	var carriers sync.WaitGroup
+	t.Cleanup(func() { listener.Close(); carriers.Wait() })
+	carriers.Go(func() {
+		for {
+			command, err := listener.Accept()
+			if err != nil {
+				return
+			}
+			origin := must.Get(net.Dial("tcp", to))
+			context.AfterFunc(t.Context(), func() { command.Close(); origin.Close() })
+			carriers.Go(func() { _, _ = io.Copy(command, origin) })
+			carriers.Go(func() { l.carry(t.Context(), origin, command) })
+		}
+	})
+	return l
+}
+
+func (l *lateLine) carry(ctx context.Context, to, from net.Conn) {
+	for buffer := make([]byte, 64<<10); ; {
+		n, err := from.Read(buffer)
+		if err != nil {
+			return
+		}
+		left := l.left.Add(-1)
+		if left == -1 {
+			close(l.stalled)
+		}
+		if left >= 0 {
+			_, _ = to.Write(buffer[:n])
+			continue
+		}
+		select {
+		case <-l.resume:
+			_, _ = to.Write(buffer[:n])
+		case <-ctx.Done():
+		}
+		return
+	}
+}
+
+func TestACancelledTagThatArrivesLateUndoesNoLaterOne(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 1)
+	r.publish("good", randomImage(1, 4096))
+	r.publish("bad", randomImage(2, 4096))
+	move := func(ctx context.Context, via *site, image string) (catalog.Tagged, error) {
+		return r.client(keys.Publisher, via).Tag(ctx, catalog.Tagging{Tag: "latest", Image: catalog.Ref{Name: image}}, 0)
+	}
+	only := r.origins[0]
+	must.Get(move(t.Context(), only, "good"))
+	for writes, through := int32(0), false; !through; writes++ { // each of the command's writes in turn is the late one
+		line, ended := newLateLine(t, only.addr, writes), make(chan error)
+		ctx, cancel := context.WithCancel(t.Context())
+		go func() { _, err := move(ctx, &site{addr: line.addr}, "bad"); ended <- err }()
+		select {
+		case <-line.stalled:
+			cancel()
+			t.Log(<-ended)
+		case err := <-ended:
+			must.Pass(t, err)
+			through = true
+		}
+		cancel()
+		must.Get(move(t.Context(), only, "good"))
+		close(line.resume)
+		time.Sleep(100 * time.Millisecond)
+		if image := must.Get(only.catalog.LookUp("latest")); image.Name != "good" {
+			t.Fatalf("with write %d late, the tag is on %s", writes, image.Name)
+		}
+	}
+}

@@ -1,0 +1,31 @@
+# N627: a damaged contacts.json hides a lost origin
+
+## Who found it
+
+A model that tested the origins' fixes, at 9d9d585.
+
+## How it showed
+
+One byte of an origin's `contacts.json` rotted. Later the other origin alone knew a host, lost its disk and was replaced. `gc` freed
+the image of that host's kept disk.
+
+## Cause
+
+An unreadable file was taken for an origin that had met no other, so the empty disk looked like a first meeting.
+
+## Fix
+
+An origin that cannot read the file takes each peer to have had every name that it has itself, and raises the known hosts' horizons.
+The next exchanges write the file again. A file that is absent still means no meeting, as after an upgrade.
+
+## Test
+
+`TestAHostThatOnlyALostOriginKnewKeepsItsImage/a_backup,_with_the_other's_contacts_rotten`.
+
+## Cost
+
+After such damage, a peer that has merely been behind can cost one needless `forget`.
+
+## Tried or weighed, and dropped
+
+`verify` does not read the file. Since damage to it is now safe and mends itself, there is nothing for an operator to do about it.
