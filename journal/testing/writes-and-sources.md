@@ -13,9 +13,10 @@ Each find repeated, and passed with its trigger left out.
 | N667 | A block device is read through stale pages while any process holds it open. A second release gets the first one's bytes. | Fails | Fails |
 | N660 | With no inodes, ten guests that merely connect take the node's whole reserve, and `detach --keep` fails. | Fails | Passes |
 | N668 | With no inodes, 60 guests that retry their writes take each part of the reserve as the node frees it. | Passes | Fails |
-| N662 | With `/sys` hidden, a crash of ext4 gets disks refused as damaged for a write that was never acknowledged. | Passes | Not run |
+| N662 | With `/sys` hidden, a crash of ext4 gets disks refused as damaged for a write that was never acknowledged. | Passes | Passes |
 | N665 | A web page of over 68 KiB is bound as a disk if it starts with a byte order mark, `<meta`, or `<html` and a newline. | Fails | Fails |
 | N661 | A restart with another view of `/sys` refuses a live guest's disk, or a job's. | The job's | The job's |
+| N669 | A node that restarts in a PID namespace of its own, which the manual advises against, deletes the disks of running jobs. | Fails | Fails |
 
 ## What held
 
@@ -41,7 +42,6 @@ On ext4 with `data=journal`, a failed sync killed the file system. The node then
 
 ## Leads
 
-- A node that moves into a PID namespace of its own may take running jobs for ended, and delete their disks.
 - A direct write that is under way when `publish` starts moves no time. Four tries on a fast device tore nothing.
 - A device that goes while `/proc/partitions` is read could hide another's line, and so change the mounting for a moment.
 - A clean close does not sync the removal of receipts, so a crash of the file system just after it may get a whole disk refused.
