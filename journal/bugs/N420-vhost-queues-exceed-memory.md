@@ -1,4 +1,4 @@
-# N420: full vhost-user queues took the node over its memory
+# N420: full vhost-user queues took the node over its memory (partly open)
 
 ## Who found it
 
@@ -17,10 +17,19 @@ A connection started up to 1,024 goroutines before any asked the budget for memo
 A connection starts one for each 4 KiB of its part of the budget, as NBD does in effect, and at least 16. The rest stay in the
 guest's rings. Since that bound is now met in plain use, the queues take turns at it.
 
+With 200 disks that each kept 16 cold reads of 256 KiB in flight, hundreds of goroutines also held a piece's stored bytes while they
+waited for a processor. A host that is short of memory now reads and decodes cached pieces a few at a time, and fetching ahead skips
+them. That took the peak from about 175 MiB to 135. 352526e takes 152.
+
+Still open: each connected disk has about 150 KiB of goroutines, buffers and figures that no part of the budget pays for. Neither half
+of that change helped alone. Charging the disks to the buffers that they share would save 8 MiB at most, so it was not built.
+
 ## Test
 
-`TestACrowdedHostTakesFewRequestsFromEachQueueInTurn`, which fails without either half.
+`TestACrowdedHostTakesFewRequestsFromEachQueueInTurn`, which fails without either half, and
+`TestAHostThatIsShortOfMemoryHoldsFewStoredPiecesAtOnce`. `test/known/n420-*.sh` shows what is left.
 
 ## Cost
 
 None for a disk with its whole share of 4 MiB. On a crowded host, a guest's reads can wait behind fewer of its own slow requests than before.
+While decoded pieces do not fit, a read may wait up to 250 ms for its turn at a cached one.

@@ -21,7 +21,7 @@ func (d *Disk) Fetch(ctx context.Context, off, length int64) {
 	for _, e := range entries {
 		if loan, ok := d.decoded.Borrow(e.Ref.Name); ok {
 			loan.Return()
-		} else if ctx.Err() == nil {
+		} else if ctx.Err() == nil && !d.decoded.InCache(e.Ref.Name) {
 			fetches.Go(func() error {
 				_, err := d.pieces.Get(ctx, e.Ref, need)
 				return err
