@@ -83,12 +83,14 @@ func (n *Node) open(record records.VM) *vm {
 	if err != nil {
 		return n.refuse(record, err)
 	}
-	_ = clients.Prepare(n.vmFiles, n.folders.Clients(record.Name)) // a full host serves it without
+	_ = clients.Prepare(n.guestFiles(), n.folders.Clients(record.Name)) // a full host serves it without
 	return n.unserved(record, listeners)
 }
 
+func (n *Node) guestFiles() vfs.FS { return n.vmReserve.ForGuests(n.vmFiles) }
+
 func (n *Node) unserved(record records.VM, listeners sockets) *vm {
-	files := vfs.Retrying(n.vmFiles, n.vmReserve.DoForGuest)
+	files := vfs.Retrying(n.guestFiles(), n.vmReserve.DoForGuest)
 	if record.Unsynced() {
 		files = vfs.WithoutSyncs(files)
 	}
@@ -145,7 +147,7 @@ func (n *Node) restore(v *vm) *vm {
 // serve builds a disk's layers. It closes the sockets and the boot if it fails.
 func (n *Node) serve(v *vm, b *boot) (*vm, error) {
 	record := v.record
-	disk, err := overlay.Open(n.vmFiles, n.folders.Overlay(record.Name), b.base, overlay.Options{
+	disk, err := overlay.Open(n.guestFiles(), n.folders.Overlay(record.Name), b.base, overlay.Options{
 		Size: record.Size, Limit: record.OverlayLimit, Unsynced: record.Unsynced(), InUse: len(v.clients.List()) > 0,
 		Budget: n.overlays, Room: n.guestRoom, Reserve: n.vmReserve.DoForGuest, Log: n.log.With("vm", record.Name),
 	})

@@ -17,6 +17,7 @@ import (
 const (
 	reserveParts = 16
 	reservePart  = 64 << 10
+	nodesParts   = reserveParts / 2 // no guest gets these
 )
 
 // Reserve is room that the node holds back, so that a disk can still be kept or deleted, and the host drained, when all else is full.
@@ -24,8 +25,9 @@ type Reserve struct {
 	disk vfs.FS
 	dir  string
 
-	mu    sync.Mutex
-	parts int // the files 0 to parts-1 are there
+	mu       sync.Mutex
+	parts    int // the files 0 to parts-1 are there
+	spending int // how many of the node's own operations have found the disk full, and are not over
 }
 
 // OpenReserve finds what an earlier run held in dir.
@@ -43,12 +45,31 @@ func OpenReserve(disk vfs.FS, dir string) *Reserve {
 func (r *Reserve) nextPart() string { return filepath.Join(r.dir, strconv.Itoa(r.parts)) }
 
 // Refill takes back as much of the reserve as there is room for.
-func (r *Reserve) Refill() {
+func (r *Reserve) Refill() { _ = r.refillTo(reserveParts) }
+
+var (
+	errSpending = errors.New("the node may be about to use what it has freed")
+	errNoFile   = errors.New("no file can be made")
+)
+
+func (r *Reserve) refillTo(parts int) error {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	for r.parts < reserveParts && r.writePart() == nil {
-		r.parts++
+	if r.spending > 0 {
+		return errSpending
 	}
+	for ; r.parts < parts; r.parts++ {
+		if err := r.writePart(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (r *Reserve) countSpending(change int) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.spending += change
 }
 
 // writePart does not sync: a write is given its room at once, and the contents do not matter.
@@ -58,7 +79,7 @@ func (r *Reserve) writePart() error {
 	}
 	file, err := r.disk.OpenFile(r.nextPart(), os.O_WRONLY|os.O_CREATE, 0o600)
 	if err != nil {
-		return err
+		return errors.Join(errNoFile, err)
 	}
 	filler := make([]byte, reservePart)
 	_, _ = rand.Read(filler) // zeros take no room on a file system that compresses
@@ -84,18 +105,25 @@ func holdMetadata(path string) {
 }
 
 // Do runs an operation, and repeats it while the disk is full and some of the reserve is left.
-func (r *Reserve) Do(operation func() error) error { return r.do(operation, 0) }
+func (r *Reserve) Do(operation func() error) error {
+	err := operation()
+	if vfs.NoRoom(err) {
+		r.countSpending(1)
+		defer r.countSpending(-1)
+	}
+	return r.repeat(operation, err, 0)
+}
 
 // DoForGuest is Do for the files that a guest's use of its disk makes. They keep what they take, so they leave half for the node's records.
-func (r *Reserve) DoForGuest(operation func() error) error { return r.do(operation, reserveParts/2) }
+func (r *Reserve) DoForGuest(operation func() error) error {
+	return r.repeat(operation, operation(), nodesParts)
+}
 
-func (r *Reserve) do(operation func() error, leave int) error {
-	for {
-		err := operation()
-		if !vfs.NoRoom(err) || !r.release(leave) {
-			return err
-		}
+func (r *Reserve) repeat(operation func() error, err error, leave int) error {
+	for vfs.NoRoom(err) && r.release(leave) {
+		err = operation()
 	}
+	return err
 }
 
 func (r *Reserve) release(leave int) bool {

@@ -1,0 +1,53 @@
+package records
+
+import (
+	"errors"
+	"io/fs"
+	"os"
+	"syscall"
+	"time"
+
+	"swarmboot/internal/platform/vfs"
+)
+
+// guestPatience bounds how long a guest's new file waits for the node to use what it has freed.
+const guestPatience = time.Second
+
+// ForGuests returns a view of disk whose new files take neither what the node has freed for itself, nor what its half of the reserve lacks.
+func (r *Reserve) ForGuests(disk vfs.FS) vfs.FS { return guestFiles{disk, r} }
+
+type guestFiles struct {
+	vfs.FS
+	reserve *Reserve
+}
+
+func (g guestFiles) OpenFile(path string, flag int, perm fs.FileMode) (vfs.File, error) {
+	if flag&os.O_CREATE != 0 {
+		if err := g.giveWay(path); err != nil {
+			return nil, err
+		}
+	}
+	return g.FS.OpenFile(path, flag, perm)
+}
+
+func (g guestFiles) MkdirAll(path string, perm fs.FileMode) error {
+	if err := g.giveWay(path); err != nil {
+		return err
+	}
+	return g.FS.MkdirAll(path, perm)
+}
+
+// giveWay fails for a path that is not there if the reserve could make no file either, since trying might take an inode freed just now.
+func (g guestFiles) giveWay(path string) error {
+	err := g.reserve.refillTo(nodesParts)
+	for began := time.Now(); errors.Is(err, errSpending) && time.Since(began) < guestPatience; err = g.reserve.refillTo(nodesParts) {
+		time.Sleep(time.Millisecond)
+	}
+	if !errors.Is(err, errNoFile) || !vfs.NoRoom(err) {
+		return nil
+	}
+	if _, err := g.Stat(path); err == nil {
+		return nil
+	}
+	return &fs.PathError{Op: "create", Path: path, Err: syscall.ENOSPC}
+}
