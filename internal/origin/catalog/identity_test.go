@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"context"
 	"errors"
 	"math"
 	"syscall"
@@ -70,6 +71,28 @@ func TestAnUpgradedHostTakesItsClaimsToItsNewID(t *testing.T) {
 	o.expectFree(0)
 	o.releases(l)
 	o.expectFree(1)
+}
+
+func TestAFormerIDStaysWhileAnOriginIsSilent(t *testing.T) {
+	o, other, disk := newOnly(t), newOnly(t), crashfs.New(1)
+	o.Peers, o.Call = []string{"other:1"}, func(_ context.Context, _ string, request Exchange) (Exchange, error) {
+		if other == nil {
+			return Exchange{}, ErrSilent
+		}
+		return other.Serve(request)
+	}
+	must.Get(o.Sync(always, "other:1"))
+	o.Hear(unseal(ledgerOn(disk, "h:1")).Statement())
+	l, away := ledgerOn(disk, "h:1"), other
+	o.Hear(l.Statement())
+	other = nil
+	if o.Inherit(always, heirOf(l)); len(o.Hosts()) != 2 {
+		t.Fatalf("without the other origin's horizons, the hosts became %v", o.Hosts())
+	}
+	other = away
+	if o.Inherit(always, heirOf(l)); len(o.Hosts()) != 1 {
+		t.Errorf("once it answers, the hosts are %v", o.Hosts())
+	}
 }
 
 func TestAnUpgradedCopyInheritsNothingFromItsOriginal(t *testing.T) {
