@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"io"
+	"os"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -33,6 +34,9 @@ type troubleLog struct {
 	kept bool          // the job has given it up
 
 	nodeWent atomic.Bool // since the last look began
+	// Each run of the node makes its control socket anew, which shows a restart that no dial has met.
+	socket     string
+	socketMade time.Time
 	// unheard holds from the node's going until the guest is seen to be back.
 	unheard bool
 	guests  []clients.Client // before the node went
@@ -78,6 +82,8 @@ func (l *troubleLog) follow(disk *nodeapi.Disk, id string) {
 // watch follows a job's disk until stop is called. Nothing else may use the log until then.
 func (l *troubleLog) watch(node nodeapi.Client, id string) (stop func()) {
 	ctx, cancel := context.WithCancel(context.Background()) // a job may go on after a signal
+	l.socket = nodeapi.Socket(node.Data)
+	l.socketIsNew()
 	var both sync.WaitGroup
 	stalls := make(chan string, 1)
 	both.Go(func() { watchRestarts(ctx, node, l.vm, &l.nodeWent, stalls) })
@@ -110,8 +116,19 @@ func (l *troubleLog) look(ctx context.Context, node nodeapi.Client, id string) e
 	return err
 }
 
+// socketIsNew reports whether the control socket has been replaced since the last call.
+func (l *troubleLog) socketIsNew() bool {
+	info, err := os.Stat(l.socket)
+	if err != nil { // so does a dial fail
+		return false
+	}
+	was := l.socketMade
+	l.socketMade = info.ModTime()
+	return !l.socketMade.Equal(was)
+}
+
 func (l *troubleLog) noteBreak() {
-	if !l.nodeWent.Swap(false) || l.unheard {
+	if went, renewed := l.nodeWent.Swap(false), l.socketIsNew(); !went && !renewed || l.unheard {
 		return
 	}
 	l.unheard, l.guests = true, nil
@@ -132,7 +149,7 @@ func (l *troubleLog) noteReturn() {
 
 // jobFailed blames the node, if that went and the guest never came back: a client that does not reconnect fails at once.
 func (l *troubleLog) jobFailed(nodeIsAway bool) {
-	if nodeIsAway || l.unheard {
+	if l.noteBreak(); nodeIsAway || l.unheard {
 		l.tell(nodeapi.Trouble{Kind: nodeapi.Stall, Message: "the node went down, and the job failed before its guest was back"})
 	}
 }

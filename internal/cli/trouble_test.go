@@ -2,10 +2,12 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"os"
 	"syscall"
 	"testing"
+	"time"
 
 	"swarmboot/internal/node/clients"
 	"swarmboot/internal/node/nodeapi"
@@ -58,5 +60,27 @@ func TestAFailedJobHearsOfItsTroubleEvenIfItsDetachFails(t *testing.T) {
 	c.report(e, nodeapi.Disk{VM: "vm", ID: "id"}, nodeapi.JobFailed, trouble)
 	if len(trouble.told) != 1 || trouble.told[0].Kind != nodeapi.FailedWrites {
 		t.Errorf("the job heard of %v", trouble.told)
+	}
+}
+
+func TestARestartTooQuickForAFailedDialIsNoticed(t *testing.T) {
+	node := nodeapi.Client{Data: must.Get(os.MkdirTemp("", "node"))}
+	defer os.RemoveAll(node.Data)
+	start := func(at time.Time) { // no dial finds the node away
+		listener := must.Get(nodeapi.Listen(node.Data+"/new", nil))
+		t.Cleanup(func() { listener.Close() })
+		must.Do(errors.Join(os.Chtimes(node.Data+"/new", at, at), os.Rename(node.Data+"/new", nodeapi.Socket(node.Data))))
+	}
+	start(time.Now().Add(-time.Hour))
+	for restarts := range 2 {
+		trouble := newTroubleLog(&env{log: slog.New(slog.DiscardHandler)}, "vm")
+		stop := trouble.watch(node, "id")
+		if restarts > 0 {
+			start(time.Now())
+		}
+		stop()
+		if trouble.jobFailed(false); len(trouble.told) != restarts {
+			t.Errorf("after %d restarts, the job heard of %v", restarts, trouble.told)
+		}
 	}
 }
