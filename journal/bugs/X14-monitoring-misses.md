@@ -26,7 +26,11 @@ origin keeps boots' figures in memory. `verify` counted only sound records of li
 | `verify` | It counts every image that it reports | `TestVerifyCountsEveryImageThatItReports` |
 
 The first is an estimate, and no exact figure exists: neither a Unix stream socket nor a virtqueue says when a request came. A read
-that came late in the pause is charged with all of it, and those that queued behind the first are not charged.
+that came late in the pause is charged with all of it, and those that queued behind the first are not charged. That part is open,
+and `test/known/x14-paused-nodes-reads-are-estimated.sh` shows both errors. The host is rightly `slow` either way.
+
+Charging every read that the node finds on waking would mend the second error and multiply the first. Only a second process on the
+path of every request could time them, and it would stop with the node when a cgroup or a machine is frozen.
 
 ## Cost
 

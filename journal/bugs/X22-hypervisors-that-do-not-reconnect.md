@@ -19,6 +19,18 @@ The hypervisor does not dial again, and only it can. The node had two parts in w
 The node's parts are fixed, and the hypervisors' are not. The manual has a table of what each does at a restart. KVM, Cloud
 Hypervisor and Firecracker have still not been run.
 
+Both hangs of a paused guest under QEMU 7.2 were tried against `qemu-storage-daemon` too, once each, with a boot sector that reads for ever:
+
+| The guest | The node | `qemu-storage-daemon` |
+|---|---|---|
+| Runs through two restarts | Goes on | Goes on |
+| Is continued while the server is down | Hangs | Hangs, with the same messages from QEMU |
+| Is paused over one restart, and runs through the next | Hangs at the second | Hangs at the first |
+
+In the last case, QEMU's trace shows that it never notices either restart. After `cont` it sends the rings without a new handshake, which
+the node accepts. At the next restart its socket reconnects, and it sends nothing, so the node has neither the guest's memory nor a
+way to ask for it.
+
 ## Test
 
 Those of N13 and N99.

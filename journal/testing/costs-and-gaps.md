@@ -35,7 +35,6 @@ simulation, whose operator now forgets the row for unknown hosts.
 | N427 | A gap on file systems with blocks over 4 KiB. |
 | N453 | On a volatile overlay, a mapped write that is undone before the publish ends. |
 | N420, N424 | Crowded hosts peak at up to 138 MiB under a budget of 128. 200 busy disks there take 30 to 50% longer. |
-| X14 | The reads that waited for a paused node are an estimate. |
 
 For N425, a reserve of 8 MB in extended attributes passed its script three times, but before N428's fix. It was not kept.
 
