@@ -149,7 +149,8 @@ func (l *troubleLog) noteReturn() {
 
 // jobFailed blames the node, if that went and the guest never came back: a client that does not reconnect fails at once.
 func (l *troubleLog) jobFailed(nodeIsAway bool) {
-	if l.noteBreak(); nodeIsAway || l.unheard {
+	l.noteBreak()
+	if nodeIsAway || l.unheard {
 		l.tell(nodeapi.Trouble{Kind: nodeapi.Stall, Message: "the node went down, and the job failed before its guest was back"})
 	}
 }

@@ -147,15 +147,20 @@ func TestEveryHostComesToHoldAWholeImageButNotDuringAStorm(t *testing.T) {
 	f.expect(disk, f.image)
 }
 
+// smallCaches starts a row of hosts with caches of 16 MiB, and returns the first.
+func (f *testFarm) smallCaches(count int) *host {
+	var hosts []*host
+	for range count {
+		hosts = append(hosts, f.newHost(func(c *Config) { c.CacheLimit, c.Memory = 16<<20, 256<<20 }))
+	}
+	eventually(f.T, "the hosts know each other", func() bool { return hosts[0].status().Members == count })
+	return hosts[0]
+}
+
 func TestANewImageFillsACacheThatIsFullOfWhatGuestsReadOfAnother(t *testing.T) {
 	slow.Test(t)
 	f := newFarm(t)
-	var hosts []*host
-	for range 8 {
-		hosts = append(hosts, f.newHost(func(c *Config) { c.CacheLimit, c.Memory = 16<<20, 256<<20 }))
-	}
-	h := hosts[0]
-	eventually(t, "the hosts know each other", func() bool { return h.status().Members == len(hosts) })
+	h := f.smallCaches(8)
 	imageOf := func(first, count byte) (image []byte) {
 		for seed := range count {
 			image = append(image, randomImage(first+seed)...)
@@ -186,12 +191,7 @@ func TestANewImageFillsACacheThatIsFullOfWhatGuestsReadOfAnother(t *testing.T) {
 func TestAHotSetStaysInACacheThatIsFullOfOldShares(t *testing.T) {
 	slow.Test(t)
 	f := newFarm(t)
-	var hosts []*host
-	for range 4 {
-		hosts = append(hosts, f.newHost(func(c *Config) { c.CacheLimit, c.Memory = 16<<20, 256<<20 }))
-	}
-	n := hosts[0].node
-	eventually(t, "the hosts know each other", func() bool { return hosts[0].status().Members == len(hosts) })
+	n := f.smallCaches(4).node
 	for release := range byte(6) {
 		image := make([]byte, 12*mib)
 		must.Get(rand.NewChaCha8([32]byte{9, release}).Read(image))
