@@ -32,6 +32,7 @@ type Server struct {
 	courier   *Courier
 	log       *slog.Logger
 	diskReads *semaphore.Weighted
+	cards     cards
 
 	born        time.Time
 	bytes, sent atomic.Int64
@@ -89,9 +90,13 @@ func (s *Server) Serve(ctx context.Context, conn *tls.Conn, handler Handler) {
 	if err == nil {
 		c := &Client{server: s, ctx: ctx, addr: addr, exchange: newExchange(conn, newOutbox())}
 		c.writePieces = c.writeDue
+		var card *networkCard
+		if s.uplink != nil {
+			card = s.cards.of(raw.LocalAddr())
+		}
 		s.locked(func() {
 			c.queue = s.queue.Open(c.wake)
-			c.sender = sender{queue: c.queue, backlog: raw.backlog, wake: c.out.wake}
+			c.sender = sender{queue: c.queue, backlog: raw.backlog, wake: c.out.wake, card: card}
 		})
 		handler.Opened(c)
 		err = c.run(func(m *wire.Message) { c.receive(m, handler) })

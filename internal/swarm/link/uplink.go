@@ -35,6 +35,9 @@ type uplink struct {
 
 	recent float64 // the bytes let through, fading over rateMemory
 	fadeAt time.Duration
+
+	rivals rivals
+	shared bool // with other programs, so TCP shares the link out
 }
 
 // sender is one link's part in the uplink.
@@ -42,6 +45,7 @@ type sender struct {
 	queue   *sendqueue.Link
 	backlog func() (atCard, inSocket int)
 	wake    func()
+	card    *networkCard // nil if it is not known
 
 	listed, held bool // in uplink.senders, and in uplink.held
 	credit       int  // bytes that it may send ahead of those that are held
@@ -68,6 +72,9 @@ func (s *sender) endBatch() { s.credit, s.batch = 0, 0 }
 
 // limit is how many bytes may be queued.
 func (u *uplink) limit() int {
+	if u.shared {
+		return mostUplinkQueue
+	}
 	return min(max(int(u.recent*float64(uplinkQueue)/float64(rateMemory)), leastUplinkQueue), mostUplinkQueue)
 }
 
@@ -93,6 +100,7 @@ func (u *uplink) admits(s *sender, size int, now time.Duration) bool {
 	}
 	s.batch += size
 	u.recent += float64(size)
+	u.shared = u.rivals.shared(s.card, size, now)
 	return true
 }
 
@@ -113,7 +121,7 @@ func (u *uplink) measure(now time.Duration) {
 // poll gives turns until the limit is reached. If the card ran dry meanwhile, the limit was too low, and doubles.
 func (u *uplink) poll(now time.Duration) {
 	u.measure(now)
-	if u.queued == 0 {
+	if u.queued == 0 && !u.shared {
 		u.recent = float64(2 * u.limit() * int(rateMemory/uplinkQueue))
 	}
 	if u.queued >= u.limit() {

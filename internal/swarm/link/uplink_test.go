@@ -16,6 +16,7 @@ type card struct {
 	uplink
 	now     time.Duration
 	perPoll int
+	counter *networkCard
 	waiting []*int // a sender's count of bytes at the card, once for each KiB of them
 	woken   []func()
 	sent    []time.Duration // when each piece that was sent had been asked for
@@ -25,7 +26,7 @@ type card struct {
 // link adds a caller that has asked for a piece at each of the times. What a stuck one is sent never leaves its socket.
 func (c *card) link(urgency piece.Urgency, stuck bool, asked ...time.Duration) {
 	var atCard, inSocket int
-	s := &sender{queue: sendqueue.New(false).Open(func() {}), backlog: func() (int, int) { return atCard, inSocket }}
+	s := &sender{queue: sendqueue.New(false).Open(func() {}), backlog: func() (int, int) { return atCard, inSocket }, card: c.counter}
 	for _, at := range asked {
 		s.queue.Push(sendqueue.Item{Ref: piece.Ref{Size: testPiece}, Urgency: urgency, Asked: at})
 	}
@@ -110,5 +111,18 @@ func TestAHostThatCannotBeResolvedHoldsNobodyBackForLong(t *testing.T) {
 	c.link(piece.Demand, false, 1, 2, 3, 4)
 	if c.drain(); len(c.sent) != 4 || c.now > 600*time.Millisecond {
 		t.Errorf("%d pieces were sent in %v, want 4 in 600 ms", len(c.sent), c.now)
+	}
+}
+
+func TestAnUplinkHoldsNothingBackWhileOthersSendOnItsCard(t *testing.T) {
+	const perPoll, pieces = 4 << 10, 200
+	for others, wantHeld := range map[int64]bool{0: true, perPoll: false} {
+		c := &card{perPoll: perPoll}
+		c.counter = &networkCard{sent: func() int64 { return (perPoll + others) * int64(c.now/uplinkPoll) }}
+		c.link(piece.Demand, false, make([]time.Duration, pieces)...)
+		c.drain()
+		if held := c.longest <= 3*testPiece; held != wantHeld || len(c.sent) != pieces {
+			t.Errorf("beside %d bytes a poll from others, %d pieces were sent, and up to %d bytes waited", others, len(c.sent), c.longest)
+		}
 	}
 }
