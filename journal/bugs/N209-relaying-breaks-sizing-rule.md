@@ -25,6 +25,7 @@ Traces of real late reads showed three more causes:
 In `sched/full_link.go`, a host takes its link to be full when most peers' latest answers queued on their way, and pings two neighbours
 if origins' answers do. It then cancels guesses if its guests are behind. It refuses to begin relaying while what it relays is
 100 ms old, and from when a read has waited 400 ms on the host until a second after the shortage. One trusted origin is enough for that.
+The link stays reserved for up to 5 s while the guests stay behind, and guesses get only what they leave of the intake.
 
 ## State
 
@@ -32,10 +33,11 @@ Narrowed, and open. `test/known/n209-*.sh` has links of the rule's own 5 MB/s, a
 
 | Case | At 2217f6d | Now |
 |---|---|---|
-| Nothing fails | 213 late, 6.41 s | 0, 1, 0, 0 late; 1.87 to 2.01 s |
+| Nothing fails | 213 late, 6.41 s | 0, 0, 1, 2, 3 late beside another farm; 1.74 to 2.18 s |
 | An origin pauses, one run | 552 late, 3.35 s | 0 late, 1.93 s |
 
-The mean read cannot take less than 1.1 s there. What is left are connections between hosts that stand still for half a second on links that drop packets.
+The mean read cannot take less than 1.1 s there. What is left are connections that stand still for half a second on links that drop packets,
+and a load's first half second. A host relays up to 2 MB before it sees that a link with a queue of only 30 ms is full.
 
 ## Tests
 

@@ -1,4 +1,4 @@
-# N405: a crawling rack and origin make reads late (open)
+# N405: a crawling rack and origin make reads late
 
 ## Who found it
 
@@ -11,9 +11,27 @@ reads on the rack's healthy host took 3 to 4.5 s. On 352526e they took 6.5 s.
 
 ## Cause
 
-Not traced. `hearsay` allows for a tenth of the row failing, and the promise for a tenth of the farm. So the crawling relays' waits
-may pass for the origins' queues.
+A crawling relay answers pings and says that it waits for its source, so it was never suspected. In a trace, the three sent 9 pieces and
+an origin 989, mostly at the deadline. Those waits counted as queues, and shrank the guest's room to its least. And `hearsay` allowed for
+a tenth of the row failing, where the promise allows for a tenth of the farm.
 
-## State
+## Fix
 
-Open. The tester's trial build without `hearsay` had 2.2 to 2.5 s in three runs. Nothing else was tried.
+`judgeRace` suspects a peer that second requests have outrun four times more than it has sent pieces, for at least 1.6 s. A room goes
+by the wait of the request that brought the piece. `hearsay` allows for a tenth of the farm. The tester's script then had no late read
+in five runs, and a worst of 1.46 to 1.74 s. Just before, three runs of four had late reads, of up to 5.45 s.
+
+## Tests
+
+`TestReadsMeetTheirDeadlineInACrawlingRack` in the simulator (2.7 s without the fix), and the scenarios `outrun-relay`, `outrun-relay-rests`,
+`relay-loses-only-some`, `failure-is-no-queue` and `failed-relays-tell-nothing-of-queues`.
+
+## Cost
+
+A sound relay whose source has failed may be passed over too, and its pieces may then enter the rack twice. In a farm of hundreds,
+a host has too few witnesses for `hearsay`, and goes by its own waits. With full origins, 400 simulated hosts still took each piece 1.000 times.
+That was not measured on real links.
+
+## What was tried
+
+With the usual first probation of 200 ms the relays were trusted again at once, and the worst read took 1.9 to 2.0 s.

@@ -1,4 +1,4 @@
-# N542: many busy guests on one host have late reads 120 ms from the origin (open)
+# N542: many busy guests on one host have late reads 120 ms from the origin
 
 ## Who found it
 
@@ -11,16 +11,16 @@ with six guests.
 
 ## Cause
 
-Not traced. It is probably [X30](X30-distant-origins.md)'s: what a host keeps in flight does not grow with its guests.
+The guests of a host shared 2 MiB in flight, or had 256 KiB each. At 120 ms that is 2 MB/s a guest.
 
 ## Fix
 
-None was tried.
+[X30](X30-distant-origins.md)'s `lineRoom`. The tester's script then took 0.39 to 0.62 s.
 
 ## Test
 
-`test/known/n542-*.sh` shows it.
+`TestManyGuestsOfOneHostMeetTheirDeadlineFarFromTheOrigins` in the simulator: 0.72 s at 120 ms, and 2.24 without the fix.
 
 ## Cost
 
-Reads are late, and none is wrong or fails.
+Each guest may have 1.2 MB in flight at that distance.

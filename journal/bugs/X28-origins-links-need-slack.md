@@ -28,7 +28,7 @@ urgent and oldest request. It needs no receipts, and no change on the wire.
 ## State
 
 Fixed for an origin's own link. Open for a narrower link beyond it, which the origin cannot see, so the rule there is still 8 MB/s.
-`test/known/x28-*.sh` shows that.
+`test/known/x28-*.sh` shows that, with 1 to 9 late reads at 4.2 MB/s. At 8 MB/s, which 352526e asked for, it had none of 2,048, and a worst of 1.33 s.
 
 ## Tests
 
@@ -47,4 +47,5 @@ Hundreds of hosts on real cards were not measured.
 | A host whose reads have waited 1.2 s does not shrink its room | 12 late, 2.34 s |
 | Rooms shrink at a queue of 25 ms and not 100 | 4 late, 2.07 s |
 | The limit follows what left the card between polls | 5 to 20 late: bytes that TCP still held counted as gone, and the limit grew |
+| TCP resends after 50 ms (`TCP_RTO_MIN_US`), with the narrow link beyond the card | 9 to 17 late |
 | A window on receipts | Not built. A receipt is also late when its host is starved, distant or cut off, which would hold everybody back |

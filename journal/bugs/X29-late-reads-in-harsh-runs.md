@@ -18,19 +18,23 @@ The harsh run was not repeated. `test/known/x29-*.sh` has its two faults on real
 
 ## Fix
 
-A probation is cut short only if the origins cannot serve. A host whose link is reserved puts 100 ms of each wait down to that link.
+A probation is cut short only if the origins cannot serve. Peers that lose races are suspect for longer, as in
+[N405](N405-crawling-rack-and-origin.md), and an origin whose pieces have just been far slower than the other's is asked last. A host
+whose link was just full goes by an origin's latest answer, less 100 ms. A refusal no longer starts a late read's 100 ms again.
 
 ## State
 
-Narrowed, and open. With host links of 11 MB/s, two runs had no late read of 3,780, and a worst of 1.54 and 1.90 s. Just before this
-fix it was 9 late and 2.32 s. At the rule's own 5 MB/s, which the script now has, 29 of 1,790 reads were late, up to 2.43 s.
-A piece can meet the crawling host and then the crawling origin, and each takes about 0.7 s to suspect.
+Narrowed, and open. With host links of 11 MB/s, two runs had no late read of 3,780. At the rule's own 5 MB/s, which the script has,
+eleven runs beside other farms on the same cores had 0 to 32 late reads of about 1,880, with a median of 1 and a worst of 2.84 s.
+Before, two runs had 27 and 29. A read there waits 1.15 s for the guest's other reads, so one stall of TCP, or a crawling peer in the
+first second of [N209](N209-relaying-breaks-sizing-rule.md), makes it late.
 
 The harsh run is `go test ./test/history -v -timeout 30m -harsh -seed 31`.
 
 ## Tests
 
-The scenarios `late-read-does-not-pardon` and `own-queue-is-no-excuse`.
+The scenarios `late-read-does-not-pardon`, `own-queue-is-no-excuse`, `own-queue-has-drained`, `origin-was-just-backed-up` and
+`refusals-do-not-put-off-the-deadline`.
 
 ## Cost
 
@@ -38,7 +42,10 @@ A host that has relapsed often may be passed over for up to 10 s after it has re
 
 ## What was tried
 
-| Design | Result at 5 MB/s |
+| Design | Late reads at 5 MB/s |
 |---|---|
-| A relapsed origin's lag is the age of its oldest request | 42 and 9 late, against 14 and 32 |
+| A relapsed origin's lag is the age of its oldest request | 42 and 9, against 14 and 32 |
 | 200 ms are put down to the host's link | No gain that two runs could show, and a simulated read took 2.01 s with no fault |
+| Rooms on a reserved link shrink at a queue of 60 ms | 4, 10 and 2, against 0, 0 and 3 |
+| A lost race counts as a wait at that origin | 2, 3 and 1 |
+| That, and TCP resends after 50 ms (`TCP_RTO_MIN_US`) | 2, 4 and 0 |

@@ -15,20 +15,34 @@ One host, whose guest keeps 16 reads of 256 KiB in flight, reaches its origin th
 
 ## Cause
 
-A host kept at most 2 MiB in flight, and such a guest asks for 5 MB. So each read took three round trips, and more for its index pages.
+A host kept at most 2 MiB in flight, and such a guest asks for 5 MB. Distance also counted as a queue, which shrank that room, and as
+lag, so that an origin 400 ms away was always suspect.
 
 ## Fix
 
-`distanceFactor` adds as much room again for each 200 ms to the nearest origin, up to four times. Nearer farms are not affected.
-The scenario `distance-widens-the-room` fails without it. It costs up to 8 MiB in flight on a distant host.
+`sched/distance.go` measures each hop of a route by the nearest peer there. Each guest gets room for two trips along the route at 5 MB/s,
+and patience and the deadline allow for the distance. The worst simulated reads, with eight hosts or with eleven guests on one:
+
+| Case | Before, s | Now, s |
+|---|---|---|
+| Origins 600 ms away | 5.4 | 1.4 |
+| Origins 300 ms away, eleven guests | 3.1 | 1.1 |
+| Origins 600 ms away, eleven guests | 5.5 | 1.6 |
+| All machines 100 ms apart | 4.3 | 0.8 |
+| All machines 200 ms apart | 4.3 | 1.1 |
 
 ## State
 
-Narrowed, and open. `test/known/x30-*.sh` shows it at a round trip of 1 s. These are also left:
+Open from about 650 ms, where no scheduler can help. A first read needs two index pages and then its pieces, and each is named by the one
+before. `test/known/x30-*.sh` takes 1.87 s at a round trip of 600 ms and 3.05 s at 1 s, which is those three trips.
 
-| Case | Measured |
-|---|---|
-| The load begins before a distant link is up | Simulated: 0.75 s at 300 ms, but 3.6 s at 400 ms, where it was 7.3. The step was not traced |
-| The hosts are 100 ms from each other too | Simulated: 4.3 s. A relay's round trips count as a queue, which shrinks the room |
-| An origin names a holder that is mute | With scripted peers, a late read waits 0.8, 0.9 and 1.1 s with origins 150, 200 and 300 ms away. Two such holders in a row pass 2 s at 300 ms |
-| TCP's back-off just after a host's own link was slow | Not measured |
+A fault adds a ping's trip and the second request's to the 400 ms deadline, so a distant farm has little to spare for one.
+TCP's back-off just after a host's own link was slow was not measured.
+
+## Tests
+
+The scenarios in `distance`, and `TestReadsMeetTheirDeadlineInAScatteredFarm` in the simulator.
+
+## Cost
+
+Up to 8 MiB in flight for each distant guest, and one ping when a link to a neighbour comes up.

@@ -22,4 +22,4 @@ Something must outlive the node to hold its sockets, and systemd does that.
 
 ## State
 
-Open.
+Open. The promise has excluded both cases since before 352526e, and no order of 33 MB on that link can keep 2 s.

@@ -1,6 +1,6 @@
 #!/bin/bash
 # B5, R3. Nothing fails and no link has a limit, but the origin is 1 s away. A guest keeps 16 reads of 256 KiB in flight, which is 5 MB of pieces.
-# A read waits for several round trips: for its index pages, and for room on its host (internal/swarm/sched/demand.go).
+# A read waits for several round trips: two for its index pages, and one for its pieces.
 # Runs alone.
 # Usage: $0 PATH_TO_SWARMBOOT. Exits 0 when the product is right, 1 on the bug, and 2 if the set-up failed. CONTROL=1 leaves the trigger out.
 exec unshare -n -m python3 - "${1:?path of swarmboot}" "$(dirname "$0")/reads.py" <<'PY'
