@@ -131,3 +131,19 @@ func TestAHostThatIsUpgradedOnAFullDiskSpeaksUnderItsFormerID(t *testing.T) {
 		t.Errorf("once it has room, the origin has %v", hosts)
 	}
 }
+
+// The silent origin may have let the former ID attach a later image.
+func TestNoHostInheritsWhileAnOriginIsSilent(t *testing.T) {
+	p, heir := newPair(t), Heir{idOf("secret"), Former{ID: "AAAAAAAAAAAAAAAA", Version: 1}}
+	a, host := p.up["a:1"], Host{Statement: Statement{Version: 1, Addr: "h:1"}}
+	a.apply(Facts{Hosts: map[string]Host{heir.ID: host, heir.Former.ID: host}})
+	host.Horizon = 7
+	p.up["b:1"].apply(Facts{Hosts: map[string]Host{heir.Former.ID: host}})
+	for _, answers := range []bool{false, true} {
+		p.alter = func(string, Exchange) bool { return answers }
+		a.Inherit(always, heir)
+		if former, now := a.Host(heir.Former.ID), a.Host(heir.ID); former.Forgotten != answers || (now.Horizon == host.Horizon) != answers {
+			t.Errorf("the other origin answers: %v; the former ID has %+v, and its heir %+v", answers, former, now)
+		}
+	}
+}
