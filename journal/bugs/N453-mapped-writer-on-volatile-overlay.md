@@ -27,8 +27,7 @@ fails without the fix.
 ## Cost
 
 On those file systems, two more readings of the file's data, and up to 1 MB of memory for each GB. On 2 cores, publishing
-1 GiB from tmpfs took 1.9 and 2.0 s, against 1.6 and 1.3. The file behind a loop device is
-compared only before and after, since the kernel does the reading.
+1 GiB from tmpfs took 1.9 and 2.0 s, against 1.6 and 1.3.
 
 ## Tried or weighed, and dropped
 

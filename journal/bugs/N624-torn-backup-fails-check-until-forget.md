@@ -23,7 +23,7 @@ An origin notes how many of its removals each other origin has. If the lost one 
 ## Cost
 
 A field in `contacts.json`, and the freed names in the row. If the lost origin had missed a removal, the row releases nothing, and the
-check still needs the `forget`.
+check still needs the `forget`: `test/known/n624-*.sh` shows that.
 
 ## Tried or weighed, and dropped
 

@@ -15,16 +15,17 @@ Locks and times belong to one node, and not to the device.
 
 ## Fix
 
-A device's stamp includes the kernel's counts of sectors written and discarded, read after a sync.
+A block device gets [N453's hashes](N453-mapped-writer-on-volatile-overlay.md), each time with its cached pages dropped.
 
 ## Test
 
-`test/known/fixed/n664-*.sh`. Both of its cases fail without the fix.
+`test/known/fixed/n664-*.sh`, and `TestAPartitionThatIsWrittenThroughItsDiskIsRefused`. They fail without the fix.
 
 ## Cost
 
-One more sync of the device. The counts miss a device whose `queue/iostats` is off, and a partition that is written through the whole disk.
+Two more readings of the device.
 
 ## Tried or weighed, and dropped
 
-The whole disk's counts would refuse a partition whenever its neighbour is in use.
+The kernel's counts of sectors written cost nothing, and were the first fix. They miss a device whose `queue/iostats` is off, and a
+partition that is written through the whole disk.

@@ -15,7 +15,8 @@ import (
 
 // guardLoopBacking guards the file behind a loop device or one of its partitions, which changes without the device's knowing.
 func (in *input) guardLoopBacking(name string, info fs.FileInfo) error {
-	device, err := filepath.EvalSymlinks(deviceFolder(info.Sys().(*syscall.Stat_t).Rdev))
+	number := info.Sys().(*syscall.Stat_t).Rdev
+	device, err := filepath.EvalSymlinks(fmt.Sprintf("/sys/dev/block/%d:%d", unix.Major(number), unix.Minor(number)))
 	if err != nil {
 		return fmt.Errorf("looking for a file behind %s: %w", name, err)
 	}
@@ -73,21 +74,22 @@ func spans(device string, length int64) bool {
 	return length >= sectorBytes && length/sectorBytes == number("size")
 }
 
-// sectorsChanged counts what has been written to a block device and discarded from it, through any node or partition.
-func sectorsChanged(file *os.File, number uint64) (string, error) {
-	if err := flush(file); err != nil { // a write counts only once it has left the page cache
-		return "", err
-	}
-	const written, discarded = 6, 13
-	counts := strings.Fields(attribute(deviceFolder(number), "stat"))
-	if len(counts) <= discarded {
-		return "", fmt.Errorf("%s must be watched for changes, and %s/stat does not count them", file.Name(), deviceFolder(number))
-	}
-	return counts[written] + " " + counts[discarded], nil
+// forgetCached makes the next reads of a block device come from it. Its cached pages know nothing of writes to a partition,
+// to the whole disk of a partition, or to the file behind a loop device.
+func forgetCached(device *os.File) error {
+	return errors.Join(flush(device), unix.Fadvise(int(device.Fd()), 0, 0, unix.FADV_DONTNEED))
 }
 
-func deviceFolder(number uint64) string {
-	return fmt.Sprintf("/sys/dev/block/%d:%d", unix.Major(number), unix.Minor(number))
+// sizeOf measures a file or a block device.
+func sizeOf(file *os.File, info fs.FileInfo) (int64, error) {
+	if info.Mode().IsRegular() {
+		return info.Size(), nil
+	}
+	size, err := unix.IoctlGetInt(int(file.Fd()), unix.BLKGETSIZE64)
+	if err != nil {
+		return 0, fmt.Errorf("measuring %s: %w", file.Name(), err)
+	}
+	return int64(size), nil
 }
 
 // attribute reads a file in a device's folder under /sys. It is empty if the device has none of that name.

@@ -148,15 +148,15 @@ func (in *input) openFile(file *os.File) (*rawFile, error) {
 	if err != nil {
 		return nil, err
 	}
-	raw, end := &rawFile{file: reader, name: file.Name(), start: start, device: !info.Mode().IsRegular()}, info.Size()
-	if raw.device {
-		size, err := unix.IoctlGetInt(int(file.Fd()), unix.BLKGETSIZE64)
-		if err != nil {
-			return nil, fmt.Errorf("measuring %s: %w", file.Name(), err)
+	end, err := sizeOf(file, info)
+	if err != nil {
+		return nil, err
+	}
+	raw := &rawFile{file: reader, name: file.Name(), start: start, device: !info.Mode().IsRegular()}
+	if !raw.device {
+		if own, err := reopen(file); err == nil {
+			raw.holes, in.files = own, append(in.files, own)
 		}
-		end = int64(size)
-	} else if own, err := reopen(file); err == nil {
-		raw.holes, in.files = own, append(in.files, own)
 	}
 	raw.size = max(0, end-start)
 	return raw, nil

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"maps"
 	"os"
 
@@ -14,45 +15,41 @@ import (
 type stamp struct {
 	size              int64
 	modified, changed unix.Timespec
-	// sectors is set for a block device, whose times are only those of one node.
-	sectors string
 }
 
 func stampOf(file *os.File) (stamp, error) {
 	var stat unix.Stat_t
 	err := unix.Fstat(int(file.Fd()), &stat)
-	s := stamp{size: stat.Size, modified: stat.Mtim, changed: stat.Ctim}
-	if err == nil && stat.Mode&unix.S_IFMT == unix.S_IFBLK {
-		s.sectors, err = sectorsChanged(file, stat.Rdev)
-	}
-	return s, err
+	return stamp{size: stat.Size, modified: stat.Mtim, changed: stat.Ctim}, err
 }
 
 // watch has the input fail in the end if a file has changed. It returns what to read the file through.
-func (in *input) watch(file *os.File, regular bool) (io.ReaderAt, error) {
+func (in *input) watch(file *os.File, info fs.FileInfo) (io.ReaderAt, error) {
 	before, err := stampOf(file)
 	if err != nil {
 		return nil, err
 	}
-	// A store through a mapping moves no time if its page is never cleaned: on tmpfs, and on an overlay that is volatile or on tmpfs.
-	var content sums
-	fileSystem, reader := fileSystemOf(file), io.ReaderAt(file)
-	if regular && (fileSystem == unix.OVERLAYFS_SUPER_MAGIC || fileSystem == unix.TMPFS_MAGIC) {
-		content, err = in.sumsOf(file, before.size)
-		reader = summedFile{file, before.size, content}
-	}
 	in.checks = append(in.checks, func(int64) error {
 		after, err := stampOf(file)
-		var now sums
-		if err == nil && after == before && content != nil {
-			now, err = in.sumsOf(file, before.size)
-		}
-		if err == nil && (after != before || !maps.Equal(now, content)) {
+		if err == nil && after != before {
 			return changed(file.Name())
 		}
 		return err
 	})
-	return reader, err
+	// A device's times are only those of one node. And a store through a mapping moves no time if its page is never cleaned:
+	// on tmpfs, and on an overlay that is volatile or on tmpfs.
+	if fileSystem := fileSystemOf(file); info.Mode().IsRegular() && fileSystem != unix.OVERLAYFS_SUPER_MAGIC && fileSystem != unix.TMPFS_MAGIC {
+		return file, nil
+	}
+	first, err := in.sum(file, info)
+	in.checks = append(in.checks, func(int64) error {
+		last, err := in.sum(file, info)
+		if err == nil && (last.size != first.size || !maps.Equal(last.sums, first.sums)) {
+			return changed(file.Name())
+		}
+		return err
+	})
+	return first, err
 }
 
 func fileSystemOf(file *os.File) int64 {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"io"
+	"io/fs"
 	"os"
 	"sync"
 
@@ -23,25 +24,26 @@ func sumOf(block []byte) uint64 {
 	return xxh3.Hash(block)
 }
 
-// sumsOf reads a whole file.
-func (in *input) sumsOf(file *os.File, size int64) (sums, error) {
+// sum reads a whole file or block device.
+func (in *input) sum(file *os.File, info fs.FileInfo) (summedFile, error) {
+	size, err := sizeOf(file, info)
 	raw := &rawFile{file: file, name: file.Name(), size: size}
-	if own, err := reopen(file); err == nil {
+	if !info.Mode().IsRegular() {
+		err = errors.Join(err, forgetCached(file))
+	} else if own, err := reopen(file); err == nil {
 		defer own.Close()
 		raw.holes = own
 	}
 	all, buffer := sums{}, make([]byte, sumBytes)
-	for at := raw.nextData(0); at < size; at = raw.nextData(at + sumBytes) {
+	for at := raw.nextData(0); at < size && err == nil; at = raw.nextData(at + sumBytes) {
 		at -= at % sumBytes
 		block := buffer[:min(sumBytes, size-at)]
-		if err := errors.Join(in.stopped(), raw.read(block, at)); err != nil {
-			return nil, err
-		}
+		err = errors.Join(in.stopped(), raw.read(block, at))
 		if sum := sumOf(block); sum != 0 {
 			all[at] = sum
 		}
 	}
-	return all, nil
+	return summedFile{file, size, all}, err
 }
 
 // A summedFile fails a read that does not find what the file had at first. So a change cannot get in by being undone.

@@ -6,6 +6,8 @@ import (
 	"crypto/sha256"
 	"io"
 	"os"
+	"os/exec"
+	"path/filepath"
 	"strings"
 	"testing"
 
@@ -45,4 +47,21 @@ func TestAMappedWriteThatMovesNoTimeIsNoticed(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestAPartitionThatIsWrittenThroughItsDiskIsRefused(t *testing.T) {
+	out, err := exec.Command("losetup", "--find", "--show", "--partscan", writeSparse(t, content(1, 2<<20))).Output()
+	if err != nil {
+		t.Skip("needs root and loop devices: ", err)
+	}
+	disk := must.Get(os.OpenFile(strings.TrimSpace(string(out)), os.O_RDWR|os.O_SYNC, 0))
+	defer disk.Close()
+	backing := attribute("/sys/block/"+filepath.Base(disk.Name()), "loop/backing_file")
+	must.Pass(t, os.Remove(backing), exec.Command("losetup", "--detach", disk.Name()).Run()) // as a real disk, which goes at the close
+	must.Pass(t, exec.Command("addpart", disk.Name(), "1", "2048", "2048").Run())
+	partition := disk.Name() + "p1"
+	if _, err := os.Stat(partition); err != nil {
+		t.Skip("needs a /dev that the kernel fills: ", err)
+	}
+	mustFail(t, whileReading(partition, func() { must.Get(disk.WriteAt(content(2, 4096), 1<<20)) }), "changed while")
 }

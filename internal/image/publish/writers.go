@@ -33,11 +33,12 @@ func (in *input) guard(file *os.File, through string) (io.ReaderAt, error) {
 	if err := exposeMappedWrites(file, through, refusal); err != nil {
 		return nil, err
 	}
-	reader, err := in.watch(file, info.Mode().IsRegular())
-	if err == nil && info.Mode().Type() == os.ModeDevice {
-		err = in.guardLoopBacking(file.Name(), info)
+	if info.Mode().Type() == os.ModeDevice {
+		if err := in.guardLoopBacking(file.Name(), info); err != nil {
+			return nil, err
+		}
 	}
-	return reader, err
+	return in.watch(file, info)
 }
 
 func changed(name string) error { return fmt.Errorf("%s changed while it was being published", name) }
