@@ -17,10 +17,9 @@ They came to hold a guest's room, so its other pieces waited too.
 
 `passStraggler`: a piece that has been overtaken, and whose wait no queue explains, gives back its room.
 
-## State
-
-Narrowed, and not confirmed as fixed. Four runs of `test/known/n210-*.sh` gave no late read, and a worst of 1.23 to 1.68 s. But three
-runs without the rule gave none either, at 1.74 to 1.90 s. Earlier, ten runs on a busier machine had up to 38 late reads of 9,000, and 2.63 s.
+The fix of [N405](N405-crawling-rack-and-origin.md) also passes over a relay that origins keep outrunning. With both, four runs of
+the tester's script had no late read of 47,700, and a worst of 1.30 to 1.60 s, while a farm of 100 hosts shared their eight cores.
+Before either, ten runs on a busy machine had up to 38 late reads of 9,000, and 2.63 s. On a quiet one the script passed without them too.
 
 ## Tests
 

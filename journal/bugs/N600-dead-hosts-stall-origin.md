@@ -15,7 +15,7 @@ TCP's retransmissions to them waited for ARP. The kernel charges those to the so
 
 ## Fix
 
-A socket whose bytes have not moved for 500 ms does not count. With 100 ms, the tester's script had no late read of 585, and a worst of 0.42 s.
+A socket whose bytes have not moved for 500 ms does not count. The tester's script then had no late read of 575, and a worst of 0.47 s.
 
 ## Test
 

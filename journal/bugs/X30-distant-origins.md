@@ -34,7 +34,7 @@ and patience and the deadline allow for the distance. The worst simulated reads,
 ## State
 
 Open from about 650 ms, where no scheduler can help. A first read needs two index pages and then its pieces, and each is named by the one
-before. `test/known/x30-*.sh` takes 1.87 s at a round trip of 600 ms and 3.05 s at 1 s, which is those three trips.
+before. `test/known/x30-*.sh` takes 1.87 s at a round trip of 600 ms and 3.01 s at 1 s, which is those three trips.
 
 A fault adds a ping's trip and the second request's to the 400 ms deadline, so a distant farm has little to spare for one.
 TCP's back-off just after a host's own link was slow was not measured.
