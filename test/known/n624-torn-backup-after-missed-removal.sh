@@ -5,9 +5,9 @@
 # Usage: $0 PATH_TO_SWARMBOOT. Exits 1 on the bug, 0 when the product is right, 2 if the set-up failed.
 PORT=26570
 . "$(dirname "$0")/farm.bash"
-farm $A $B; origin A; origin B; pub rc1; pub rc2; sleep 2; cp -a sB backup; cp sA/contacts.json older || broken contacts
+farm $A $B; origin A; origin B; pub rc1; pub rc2; sleep 1; cp -a sB backup; pub rc3; sleep 3; cp sA/contacts.json older || broken contacts
 "$SB" rm rc1 && "$SB" gc || broken gc
-rm -r backup/packs; cp -a sB/packs backup/; pub rc3; sleep 2; stop A B
+rm -r backup/packs; cp -a sB/packs backup/; sleep 2; stop A B
 [ "$CONTROL" = 1 ] || cp older sA/contacts.json
 rm -r sB; mv backup sB; origin A; origin B
 await 15 "$SB" images --check && right "the check passes"
