@@ -75,6 +75,7 @@ func TestAnUpgradedHostTakesItsClaimsToItsNewID(t *testing.T) {
 
 func TestAFormerIDStaysWhileAnOriginIsSilent(t *testing.T) {
 	o, other, disk := newOnly(t), newOnly(t), crashfs.New(1)
+	other.Replica.Run, other.Peers = "other", []string{"other:1"}
 	o.Peers, o.Call = []string{"other:1"}, func(_ context.Context, _ string, request Exchange) (Exchange, error) {
 		if other == nil {
 			return Exchange{}, ErrSilent
