@@ -28,6 +28,8 @@ tests:
       - {series: 'swarmboot_node_disk_free_bytes{job="hosts",instance="h2"}', values: 1e9x60}
       - {series: 'swarmboot_node_cache_bytes{job="hosts",instance="h2"}', values: 1e9x60}
       - {series: 'swarmboot_node_guest_free_bytes{job="hosts",instance="h2"}', values: 6e9x60}
+      - {series: 'swarmboot_node_disk_free_bytes{job="hosts",instance="older"}', values: 2e10x60}
+      - {series: 'swarmboot_node_cache_bytes{job="hosts",instance="older"}', values: 1e9x60}
     promql_expr_test:
       - {eval_time: 1h, expr: 'count_over_time(ALERTS{alertstate="firing"}[2h])', exp_samples: []}
 

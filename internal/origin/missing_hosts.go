@@ -1,7 +1,9 @@
 package origin
 
 import (
+	"maps"
 	"reflect"
+	"slices"
 
 	"swarmboot/internal/origin/catalog"
 	"swarmboot/internal/origin/dashboard"
@@ -60,21 +62,22 @@ func (o *Origin) hostAddresses() map[string]string {
 // followHosts lists the hosts that the catalogue has gained, from whichever origin, and drops those that it has forgotten.
 // A new one has until the next look to check in here too.
 func (o *Origin) followHosts(m *muster) {
-	now, drained := o.hostAddresses(), map[string]bool{}
+	now, drained := o.hostAddresses(), map[string]map[string]bool{}
 	for id, addr := range now {
-		soFar, shared := drained[addr] // a host that is installed anew leaves its old ID behind
-		drained[addr] = (soFar || !shared) && o.catalog.Host(id).Drained
+		if drained[addr] == nil {
+			drained[addr] = map[string]bool{}
+		}
+		drained[addr][id] = o.catalog.Host(id).Drained
 	}
 	for id, addr := range now {
 		if m.known[id] == addr && !m.expected[addr] {
 			m.expected[addr] = true
-			o.watcher.Expect(addr, drained[addr])
+			o.watcher.Expect(addr, !slices.Contains(slices.Collect(maps.Values(drained[addr])), false)) // any of its IDs may be the latest
 		}
 	}
 	o.watcher.FollowDrains(drained)
 	for id, addr := range m.known {
-		_, inUse := drained[addr]
-		if _, stays := now[id]; !stays && !inUse {
+		if _, stays := now[id]; !stays && drained[addr] == nil {
 			delete(m.expected, addr)
 			o.unlist(addr)
 		}

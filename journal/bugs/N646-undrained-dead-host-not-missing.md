@@ -17,7 +17,7 @@ drain.
 ## Fix
 
 For a host that is down, an origin follows each change in the statement, from whichever origin it comes. It follows only changes, since
-an older host never states a drain. Where several IDs have one address, all must be drained.
+an older host never states a drain. It does so [for each ID](N722-reinstalled-host-keeps-stale-drain.md).
 
 ## Test
 

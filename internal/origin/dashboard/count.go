@@ -38,19 +38,30 @@ func (w *Watcher) count(h *host, report originapi.Report, at time.Time) {
 	}
 	w.total = w.total.Plus(1, news)
 	if news.Reads.Slow() > 0 {
-		h.SlowRead = at.Add(-report.Age(report.SlowRead))
+		h.SlowRead = at
 	}
 	if report.Pause.To.After(h.Report.Pause.To) {
-		h.Paused, h.PausedFor = at.Add(-report.Age(report.Pause.To)), report.Pause.Length()
+		h.Paused, h.PausedFor = at, report.Pause.Length()
 	}
 	if news.Reads.Failed+news.FailedWrites > 0 {
-		h.Failed, h.Failure = at.Add(-report.Age(report.Failed)), failureIn(report)
+		h.Failed, h.Failure = at, failureIn(report)
 	}
+	backdate(&h.SlowRead, at, report.Age(report.SlowRead))
+	backdate(&h.Paused, at, report.Age(report.Pause.To))
+	backdate(&h.Failed, at, report.Age(report.Failed))
 	// Pieces belong to no one VM, so the VMs that were busy share the host's bytes.
 	busy := w.updateVMs(h, report, at)
 	for _, vm := range busy {
 		vm.FromPeers += news.FromPeers / int64(len(busy))
 		vm.FromOrigins += news.FromOrigins / int64(len(busy))
+	}
+}
+
+// backdate moves an event back to the age that a report gives it. Every report does so, since an earlier one may have lain in the
+// socket of a paused origin.
+func backdate(event *time.Time, at time.Time, age time.Duration) {
+	if was := at.Add(-age); event.Sub(was) > Period {
+		*event = was
 	}
 }
 
@@ -94,11 +105,14 @@ func (w *Watcher) updateVMs(h *host, report originapi.Report, at time.Time) (bus
 			vm = cmp.Or(gone[key], newVM(last))
 			read := vm.update(last)
 			vm.detached()
-			vm.EndedAt = at.Add(-report.Age(last.Withdrawn))
+			vm.EndedAt = at
 			if (read || last.Booting) && !vm.Booting {
 				busy = append(busy, vm)
 			}
 			gone[key] = vm
+		}
+		if vm != nil {
+			backdate(&vm.EndedAt, at, report.Age(last.Withdrawn))
 		}
 		h.detached[key] = vm
 	}

@@ -278,6 +278,20 @@ func TestTroubleThatAnOriginHearsOfLateKeepsItsAge(t *testing.T) {
 	})
 }
 
+func TestAReportThatLayInASocketIsCorrectedByTheNext(t *testing.T) {
+	watching(t, 1, func(f *fixture) {
+		then := time.Now().Add(-troubleLife)
+		report := originapi.Report{Dated: then, FailedWrites: 1, Failed: then, SlowRead: then, Pause: health.Pause{To: then},
+			Detached: []originapi.VM{{Name: "old", FailedWrites: 1, Withdrawn: then}}}
+		report.Reads.ByLatency[len(report.Reads.ByLatency)-1] = 1
+		f.report(0, report)
+		report.Dated = time.Now()
+		f.report(0, report)
+		f.expectStates(Up)
+		f.expect("VMs in trouble", len(f.view().Failing), 0)
+	})
+}
+
 func TestTroubleMarksAVMAndItsHost(t *testing.T) {
 	for _, c := range []struct {
 		report       originapi.Report

@@ -191,7 +191,10 @@ func TestTheFirstReleasesMemosAreRead(t *testing.T) {
 func TestAHostThatIsDownFollowsTheChangesOfItsStatement(t *testing.T) {
 	watching(t, 2, func(f *fixture) {
 		state := func(drained bool) {
-			f.watcher.FollowDrains(map[string]bool{addr(0): drained, addr(1): false}) // the second is of an earlier release
+			f.watcher.FollowDrains(map[string]map[string]bool{
+				addr(0): {"now": drained, "before it was installed anew": false, "before that": true},
+				addr(1): {"of an earlier release": false},
+			})
 			time.Sleep(2 * Period)
 		}
 		f.report(0, originapi.Report{Drain: grid.Drained})

@@ -13,12 +13,12 @@ import (
 
 // Memo is what an origin saves of a host, because the host cannot or will not say it again. For a healthy host it changes only with its disks and their boots.
 type Memo struct {
-	grid.Member           // never Down
-	Hostname    string    `json:"hostname,omitempty"`
-	Started     time.Time `json:"started,omitzero"` // its node
-	DownSince   time.Time `json:"down_since,omitzero"`
-	DisksAsOf   time.Time `json:"disks_as_of,omitzero"`
-	StatedDrain bool      `json:"stated_drain,omitempty"` // the last that FollowDrains took
+	grid.Member                  // never Down
+	Hostname     string          `json:"hostname,omitempty"`
+	Started      time.Time       `json:"started,omitzero"` // its node
+	DownSince    time.Time       `json:"down_since,omitzero"`
+	DisksAsOf    time.Time       `json:"disks_as_of,omitzero"`
+	StatedDrains map[string]bool `json:"stated_drains,omitempty"` // the last that FollowDrains took
 	Incidents
 	VMs   []MemoVM       `json:"vms,omitempty"`   // those that are booting, or have trouble to tell of
 	Disks []originapi.VM `json:"disks,omitempty"` // all, with only their boots' figures while the host is up
@@ -51,7 +51,7 @@ func (w *Watcher) Memos() []Memo {
 	for _, addr := range slices.Sorted(maps.Keys(w.hosts)) {
 		h := w.hosts[addr]
 		memo := Memo{Member: grid.Member{Addr: addr, Rack: h.Rack, Drain: h.Drain}, Hostname: h.Report.Hostname, Started: h.Report.Started,
-			Incidents: h.Incidents, VMs: troubled[addr], DisksAsOf: h.disksAsOf, StatedDrain: h.statedDrain}
+			Incidents: h.Incidents, VMs: troubled[addr], DisksAsOf: h.disksAsOf, StatedDrains: h.statedDrains}
 		if h.Down {
 			memo.DownSince = h.Since
 		}
@@ -92,27 +92,32 @@ func (w *Watcher) Expect(addr string, drained bool) {
 	}
 }
 
-// FollowDrains takes what the hosts' statements say, by address, whichever origin they told. Only a change counts, since
-// a host of an earlier release never says that it is drained.
-func (w *Watcher) FollowDrains(stated map[string]bool) {
+// FollowDrains takes what the hosts' statements say, by address and ID, whichever origin they told. Only a change counts: a host
+// that is installed anew leaves its old ID behind, and one of an earlier release never says that it is drained.
+func (w *Watcher) FollowDrains(stated map[string]map[string]bool) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	for addr, drained := range stated {
-		h := w.hosts[addr]
-		if h == nil || h.statedDrain == drained {
-			continue
+	for addr, byID := range stated {
+		if h := w.hosts[addr]; h != nil && !maps.Equal(h.statedDrains, byID) {
+			h.followDrains(byID)
 		}
-		if drained != (h.Drain == grid.Drained) {
-			if !h.Down { // it will say so itself, or turn out to be down
-				continue
-			}
-			h.Drain = ""
-			if drained {
-				h.Drain = grid.Drained
-			}
-		}
-		h.statedDrain = drained
 	}
+}
+
+func (h *host) followDrains(stated map[string]bool) {
+	taken := maps.Clone(stated)
+	for _, id := range slices.Sorted(maps.Keys(stated)) {
+		switch was, known := h.statedDrains[id]; {
+		case h.statedDrains == nil, known && was == stated[id], stated[id] == (h.Drain == grid.Drained):
+		case h.Down && stated[id]:
+			h.Drain = grid.Drained
+		case h.Down:
+			h.Drain = ""
+		case known: // it will say so itself, or turn out to be down
+			taken[id] = was
+		}
+	}
+	h.statedDrains = taken
 }
 
 // add lists a host as down, with whatever is recalled of it. It needs w.mu.
@@ -125,7 +130,7 @@ func (w *Watcher) add(addr string) *host {
 	}
 	h := &host{Host: roster.Host{Member: memo.Member, Since: since}, Incidents: memo.Incidents, vms: map[vmKey]*VM{}, detached: map[vmKey]*VM{}}
 	h.Addr, h.Down, h.Report.Hostname, h.Report.Started, h.Report.VMs = addr, true, memo.Hostname, memo.Started, memo.Disks
-	h.disksAsOf, h.statedDrain = memo.DisksAsOf, memo.StatedDrain
+	h.disksAsOf, h.statedDrains = memo.DisksAsOf, memo.StatedDrains
 	for _, saved := range memo.VMs {
 		vm := new(saved.VM)
 		vm.began, vm.carried, vm.recalled = min(vm.Since().UnixNano(), since.UnixNano()), saved.Carried, true

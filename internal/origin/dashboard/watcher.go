@@ -47,9 +47,9 @@ type Watcher struct {
 }
 
 type host struct {
-	roster.Host      // its Report is the last one counted
-	listed      bool // in the roster at the last look
-	statedDrain bool // see FollowDrains
+	roster.Host                  // its Report is the last one counted
+	listed       bool            // in the roster at the last look
+	statedDrains map[string]bool // see FollowDrains; replaced, never changed
 	Incidents
 	disksAsOf time.Time // the first report with its present disks
 	vms       map[vmKey]*VM
