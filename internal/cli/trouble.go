@@ -1,8 +1,10 @@
 package cli
 
 import (
+	"bytes"
 	"cmp"
 	"context"
+	"fmt"
 	"io"
 	"os"
 	"slices"
@@ -140,11 +142,17 @@ func (l *troubleLog) noteBreak() {
 // noteReturn looks for a client from before the break, or for any if none was known.
 func (l *troubleLog) noteReturn() {
 	isBack := func(c clients.Client) bool {
-		return !cutOff(c) && (len(l.guests) == 0 || slices.ContainsFunc(l.guests, func(was clients.Client) bool { return was.PID == c.PID }))
+		return !cutOff(c) && !wasGiven(c, l.disk.URI) && (len(l.guests) == 0 || slices.ContainsFunc(l.guests, func(was clients.Client) bool { return was.PID == c.PID }))
 	}
 	if l.disk != nil && slices.ContainsFunc(l.disk.Processes, isBack) {
 		l.unheard = false
 	}
+}
+
+// wasGiven reports whether a client has a disk's plain URI among its arguments. With that, QEMU fails requests until it has reconnected.
+func wasGiven(c clients.Client, uri string) bool {
+	arguments, _ := os.ReadFile(fmt.Sprintf("/proc/%d/cmdline", c.PID)) // it may be hidden
+	return uri != "" && bytes.Contains(arguments, []byte(uri))
 }
 
 // jobFailed blames the node, if that went and the guest never came back: a client that does not reconnect fails at once.

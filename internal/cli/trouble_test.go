@@ -5,12 +5,15 @@ import (
 	"errors"
 	"log/slog"
 	"os"
+	"os/exec"
 	"syscall"
 	"testing"
 	"time"
 
 	"swarmboot/internal/node/clients"
 	"swarmboot/internal/node/nodeapi"
+	"swarmboot/internal/origin/originapi"
+	"swarmboot/internal/platform/retry"
 	"swarmboot/test/must"
 )
 
@@ -81,6 +84,30 @@ func TestARestartTooQuickForAFailedDialIsNoticed(t *testing.T) {
 		stop()
 		if trouble.jobFailed(false); len(trouble.told) != restarts {
 			t.Errorf("after %d restarts, the job heard of %v", restarts, trouble.told)
+		}
+	}
+}
+
+func TestAClientOnThePlainURIHasNotWaitedForItsNode(t *testing.T) {
+	const uri = "nbd+unix:///vm?socket=/run/disk"
+	for argument, waits := range map[string]bool{"file=" + uri: false, "file.driver=nbd,file.server.path=/run/disk": true} {
+		client := exec.CommandContext(t.Context(), "sh", "-c", "echo; read line", argument)
+		must.Get(client.StdinPipe())
+		started := must.Get(client.StdoutPipe())
+		must.Do(client.Start())
+		t.Cleanup(func() { _ = client.Wait() })
+		must.Get(started.Read([]byte{0}))
+		l := &troubleLog{unheard: true, disk: &nodeapi.Disk{URI: uri, Processes: []clients.Client{{PID: client.Process.Pid, Connections: 1}}}}
+		if l.noteReturn(); l.unheard == waits {
+			t.Errorf("with %s, it counts as back: %v", argument, !l.unheard)
+		}
+	}
+}
+
+func TestAWarmingThatFailsOnlyForAbsentHostsIsWorthRepeating(t *testing.T) {
+	for other, want := range map[string]bool{originapi.WarmCrowded: true, "its disk has failed": false} {
+		if err := judgeWarming(originapi.Warming{Failed: map[string]string{"a": originapi.WarmCrowded, "b": other}}); err == nil || retry.Worthwhile(err) != want {
+			t.Errorf("beside %q, got %v", other, err)
 		}
 	}
 }

@@ -94,7 +94,13 @@ func describeWarming(result originapi.Warming) string {
 
 func judgeWarming(result originapi.Warming) error {
 	if failed := slices.Sorted(maps.Keys(result.Failed)); len(failed) > 0 {
-		return fmt.Errorf("warming failed on %s; %s says: %s", someOf(failed), failed[0], result.Failed[failed[0]])
+		lasting := slices.IndexFunc(failed, func(host string) bool { return result.Failed[host] != originapi.WarmCrowded })
+		quoted := failed[max(lasting, 0)]
+		err := fmt.Errorf("warming failed on %s; %s says: %s", someOf(failed), quoted, result.Failed[quoted])
+		if lasting < 0 {
+			return retry.Later(err)
+		}
+		return err
 	} else if result.GaveUp {
 		return retry.Later(fmt.Errorf("warming got no further for %.0f minutes; it was waiting for %s",
 			originapi.WarmPatience.Minutes(), cmp.Or(someOf(result.Pending), "hosts that keep coming and going")))

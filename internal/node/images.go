@@ -11,12 +11,11 @@ import (
 	"swarmboot/internal/node/prefetch"
 	"swarmboot/internal/origin/originapi"
 	"swarmboot/internal/platform/pressure"
-	"swarmboot/internal/swarm"
 )
 
 // images shares an index among the users of an image, and a prefetcher among those who also have the same plan.
 type images struct {
-	swarm      *swarm.Swarm
+	swarm      tallied
 	decoded    *resident.Set
 	calm       *prefetch.Calm
 	pages      *index.Cache
@@ -43,7 +42,7 @@ const (
 	eager
 )
 
-func newImages(swarm *swarm.Swarm, decoded *resident.Set, calm *prefetch.Calm, budget memory.Budget, cacheLimit int64, log *slog.Logger) *images {
+func newImages(swarm tallied, decoded *resident.Set, calm *prefetch.Calm, budget memory.Budget, cacheLimit int64, log *slog.Logger) *images {
 	return &images{swarm: swarm, decoded: decoded, calm: calm, cacheLimit: cacheLimit, log: log,
 		pages: index.NewCache(budget.Pages()), trails: prefetch.NewTrails(budget.Trails()),
 		indexes: shared[piece.Name, *index.Index]{}, prefetchers: shared[prefetcherKey, *prefetch.Image]{}}
@@ -61,7 +60,7 @@ func (s *images) use(image originapi.Image, pace pace) imageUse {
 	defer s.mu.Unlock()
 	var use imageUse
 	key, prefetched := prefetcherKey{image.Digest, image.Plan.Name, pace}, pace != never
-	use.index = s.indexes.take(image.Digest, func() *index.Index { return s.pages.Index(s.swarm, image.Digest, image.Size) })
+	use.index = s.indexes.take(image.Digest, func() *index.Index { return s.pages.Index(s.swarm.Swarm, image.Digest, image.Size) })
 	if prefetched {
 		use.prefetch = s.prefetchers.take(key, func() *prefetch.Image {
 			return prefetch.New(prefetch.Config{

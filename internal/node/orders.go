@@ -26,7 +26,8 @@ type order struct {
 	digest  piece.Name
 	asked   int            // the greatest check that it has heard of
 	checked int            // and that it has made
-	placed  grid.Share     // the share for which it is done
+	placed  grid.Share     // the share for which it is done, or had no room
+	noRoom  bool           // it failed because a share did not fit, which holds only for that share
 	hot     prefetch.Watch // set once it is done
 }
 
@@ -66,6 +67,7 @@ func (n *Node) obey(given originapi.WarmOrder) {
 			return
 		case err != nil:
 			o.outcome = originapi.WarmOutcome{State: originapi.WarmFailed, Error: err.Error()}
+			o.noRoom = errors.Is(err, prefetch.ErrNoRoom)
 		default:
 			o.outcome, o.hot = originapi.WarmOutcome{State: originapi.WarmDone}, n.swarm.WatchCache(hot)
 		}
@@ -97,12 +99,12 @@ func (n *Node) carryOut(ctx context.Context, order originapi.WarmOrder) ([]piece
 	return hot, err
 }
 
-func (all *orders) outcomes(placer *prefetch.Placer) map[string]originapi.WarmOutcome {
+func (all *orders) outcomes(placer *prefetch.Placer, progress int64) map[string]originapi.WarmOutcome {
 	all.mu.Lock()
 	defer all.mu.Unlock()
 	outcomes := map[string]originapi.WarmOutcome{}
 	for _, o := range all.list {
-		outcome := o.current(placer)
+		outcome := o.current(placer, progress)
 		outcome.Checked = o.checked
 		outcomes[o.id] = outcome
 	}
@@ -110,16 +112,29 @@ func (all *orders) outcomes(placer *prefetch.Placer) map[string]originapi.WarmOu
 }
 
 // current takes back an order's success for as long as a new share of its image is not in place, or the cache lacks part of what it fetched.
-func (o *order) current(placer *prefetch.Placer) originapi.WarmOutcome {
-	switch share, pending, failed := placer.Share(o.digest); {
-	case o.outcome.State == originapi.WarmFailed:
+func (o *order) current(placer *prefetch.Placer, progress int64) originapi.WarmOutcome {
+	failure := func(why string) originapi.WarmOutcome {
+		return originapi.WarmOutcome{State: originapi.WarmFailed, Error: why}
+	}
+	share, pending, failed := placer.Share(o.digest)
+	if o.noRoom && failed {
+		o.placed = share
+	}
+	switch {
+	case o.outcome.State == originapi.WarmFailed && !o.noRoom:
 		return o.outcome
 	case o.outcome.State == originapi.WarmPending || pending && share != o.placed:
-		return originapi.WarmOutcome{State: originapi.WarmPending, Progress: placer.Progress()}
+		return originapi.WarmOutcome{State: originapi.WarmPending, Progress: progress}
+	case o.noRoom && !pending && !failed:
+		return failure(originapi.WarmOutdated)
+	case share.StandsIn() && (o.noRoom || share != o.placed && failed):
+		return failure(originapi.WarmCrowded)
+	case o.noRoom:
+		return o.outcome
 	case placer.Lost(o.digest) || !o.hot.Whole():
-		return originapi.WarmOutcome{State: originapi.WarmFailed, Error: originapi.WarmLost}
+		return failure(originapi.WarmLost)
 	case share != o.placed && failed:
-		return originapi.WarmOutcome{State: originapi.WarmFailed, Error: "its share has changed, and the new one could not be placed"}
+		return failure("its share has changed, and the new one could not be placed")
 	default:
 		o.placed = share
 		return o.outcome

@@ -81,6 +81,7 @@ func (n *Node) followShare() {
 	if !n.drain.on.Load() {
 		share = n.swarm.Share(n.absentees.covered...)
 	}
+	n.swarm.SetPlaced(share)
 	n.placer.SetShare(share)
 }
 

@@ -147,20 +147,19 @@ func TestEveryHostComesToHoldAWholeImageButNotDuringAStorm(t *testing.T) {
 	f.expect(disk, f.image)
 }
 
-// smallCaches starts a row of hosts with caches of 16 MiB, and returns the first.
-func (f *testFarm) smallCaches(count int) *host {
-	var hosts []*host
+// smallCaches starts a row of hosts with caches of 16 MiB.
+func (f *testFarm) smallCaches(count int) (hosts []*host) {
 	for range count {
 		hosts = append(hosts, f.newHost(func(c *Config) { c.CacheLimit, c.Memory = 16<<20, 256<<20 }))
 	}
 	eventually(f.T, "the hosts know each other", func() bool { return hosts[0].status().Members == count })
-	return hosts[0]
+	return hosts
 }
 
 func TestANewImageFillsACacheThatIsFullOfWhatGuestsReadOfAnother(t *testing.T) {
 	slow.Test(t)
 	f := newFarm(t)
-	h := f.smallCaches(8)
+	h := f.smallCaches(8)[0]
 	imageOf := func(first, count byte) (image []byte) {
 		for seed := range count {
 			image = append(image, randomImage(first+seed)...)
@@ -191,7 +190,7 @@ func TestANewImageFillsACacheThatIsFullOfWhatGuestsReadOfAnother(t *testing.T) {
 func TestAHotSetStaysInACacheThatIsFullOfOldShares(t *testing.T) {
 	slow.Test(t)
 	f := newFarm(t)
-	n := f.smallCaches(4).node
+	n := f.smallCaches(4)[0].node
 	for release := range byte(6) {
 		image := make([]byte, 12*mib)
 		must.Get(rand.NewChaCha8([32]byte{9, release}).Read(image))
@@ -205,6 +204,23 @@ func TestAHotSetStaysInACacheThatIsFullOfOldShares(t *testing.T) {
 		if n.placer.Lost(record.Digest) {
 			t.Fatalf("the hot set of release %d has pushed out its share", release)
 		}
+	}
+}
+
+func TestWhatAHostHoldsInAnothersPlaceOutlastsOldShares(t *testing.T) {
+	slow.Test(t)
+	f := newFarm(t)
+	hosts := f.smallCaches(4)
+	n := hosts[0].node
+	for release := range byte(10) {
+		image := make([]byte, 10*mib)
+		must.Get(rand.NewChaCha8([32]byte{8, release}).Read(image))
+		if release == 7 {
+			must.Do(hosts[1].node.Close())
+			eventually(t, "one is down", func() bool { return hosts[0].status().Members == 3 })
+			n.coverAbsentees()
+		}
+		must.Pass(t, n.placer.Await(t.Context(), releaseOf(f.publish(fmt.Sprint("release", release), "", image))))
 	}
 }
 

@@ -10,6 +10,7 @@ import (
 
 	"swarmboot/internal/disk/nbd"
 	"swarmboot/internal/node/nodeapi"
+	"swarmboot/internal/node/prefetch"
 	"swarmboot/internal/origin/originapi"
 	"swarmboot/internal/swarm/sched"
 )
@@ -87,7 +88,7 @@ func (n *Node) report() originapi.Report {
 		report.VMs = append(report.VMs, v.activity())
 	}
 	report.Busy = n.guestsBusy.Load()
-	report.Images, report.Warmed = n.warmth(), n.orders.outcomes(n.placer)
+	report.Images, report.Warmed = n.warmth(), n.orders.outcomes(n.placer, n.placer.Progress()+n.hotFetched.Load()/prefetch.Batch)
 	report.Detached = n.detached.list() // read last: a VM enters it before it leaves the others
 	return report
 }

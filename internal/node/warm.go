@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"swarmboot/internal/image/piece"
@@ -15,6 +16,7 @@ import (
 	"swarmboot/internal/origin/catalog"
 	"swarmboot/internal/origin/originapi"
 	"swarmboot/internal/platform/retry"
+	"swarmboot/internal/swarm"
 )
 
 const (
@@ -69,11 +71,25 @@ func (n *Node) Warm(ctx context.Context, w nodeapi.Warm) (out nodeapi.Warmed, er
 	return out, n.warmer.start(pinned(image.Record), eager)
 }
 
+// tallied is the swarm as prefetch sees it. Only a warming waits for pieces in bulk, and those are its progress.
+type tallied struct {
+	*swarm.Swarm
+	fetched *atomic.Int64
+}
+
+func (s tallied) Get(ctx context.Context, ref piece.Ref, need piece.Need) ([]byte, error) {
+	stored, err := s.Swarm.Get(ctx, ref, need)
+	if err == nil && need.Urgency == piece.Bulk {
+		s.fetched.Add(1)
+	}
+	return stored, err
+}
+
 // keepHot returns when an image's hot set is on the disk. A full cache values it less than the shares of images long past,
 // so the cache spares it, with the image's own share, until the host has fetched the rest of the image too.
 func (n *Node) keepHot(ctx context.Context, digest piece.Name, hot []piece.Ref) error {
 	releaseShare, releaseHot := n.placer.Spare(digest), n.swarm.SpareInCache(hot)
-	err := prefetch.Keep(ctx, n.swarm, hot, piece.Bulk)
+	err := prefetch.Keep(ctx, n.images.swarm, hot, piece.Bulk)
 	n.tasks.Go(func() {
 		defer releaseShare()
 		defer releaseHot()

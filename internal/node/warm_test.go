@@ -10,6 +10,8 @@ import (
 	"time"
 
 	"swarmboot/internal/node/nodeapi"
+	"swarmboot/internal/node/prefetch"
+	"swarmboot/internal/origin/catalog"
 	"swarmboot/internal/origin/originapi"
 	"swarmboot/test/must"
 )
@@ -162,5 +164,46 @@ func TestAHostThatIsPutBackDuringTheWaitIsWarmed(t *testing.T) {
 	result, err := f.operator().Warm(ctx, f.record, func(originapi.Warming) bool { undo(); return true })
 	if err != nil || result.Warm != 2 || !f.holdShares([]*host{back, slow}, f.record) {
 		t.Errorf("got %+v and %v", result, err)
+	}
+}
+
+func TestAnOrderThatFailedForAnAbsentHostsShareIsGivenAgainWhenThatReturns(t *testing.T) {
+	f := newFarm(t)
+	hosts := f.smallCaches(2)
+	h, away := hosts[0], hosts[1]
+	record := f.publish("big", "", slices.Concat(randomImage(2), randomImage(3), randomImage(4)))
+	must.Do(away.node.Close())
+	eventually(t, "one is down", func() bool { return h.status().Members == 1 })
+	h.node.obey(originapi.WarmOrder{ID: "order", Image: pinned(record)})
+	says := func(why string) func() bool {
+		return func() bool { return h.node.report().Warmed["order"].Error == why }
+	}
+	eventually(t, "it blames the absence", says(originapi.WarmCrowded))
+	away.start()
+	eventually(t, "it asks for another order", says(originapi.WarmOutdated))
+}
+
+func TestFetchingAHotSetCountsAsProgress(t *testing.T) {
+	f := newFarm(t)
+	f.largeImage()
+	booter := f.newHost()
+	for range 2 {
+		f.readMiBs(booter.attach("vm", "large"), 8, 48)
+		must.Get(booter.Detach(t.Context(), nodeapi.Detach{VM: "vm"}))
+	}
+	must.Do(booter.node.Close())
+	h := f.newHost(func(c *Config) { c.CacheLimit = 1 << 30 })
+	image := must.Get(h.node.resolver.resolveAfresh(t.Context(), catalog.Ref{Name: "large"}))
+	defer h.node.origins.Release(image)
+	use := h.node.images.use(image, eager)
+	defer use.release()
+	if hot := must.Get(use.prefetch.Warm(t.Context())); h.node.hotFetched.Load() == 0 {
+		t.Errorf("%d pieces are no progress", len(hot))
+	}
+	h.node.hotFetched.Add(prefetch.Batch) // some pieces came before anybody waited for them
+	f.stopOrigin()
+	h.node.obey(originapi.WarmOrder{ID: "order", Image: pinned(image.Record)})
+	if got := h.node.report().Warmed["order"]; got.Progress == 0 {
+		t.Errorf("the host reports %+v", got)
 	}
 }

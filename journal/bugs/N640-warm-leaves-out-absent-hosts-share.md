@@ -26,7 +26,7 @@ so every key has a holder.
 
 ## Cost
 
-The rack fetches the absent hosts' shares of its four placed images. A warming now exits 1 if the larger shares do not fit a quarter of
+The rack fetches the absent hosts' shares of its four placed images. A warming now exits 75 if the larger shares do not fit a quarter of
 the caches. Older hosts stand in for nobody.
 
 ## What was weighed

@@ -195,8 +195,9 @@ func each(refs []piece.Ref, visit func(piece.Ref) error) error {
 	return nil
 }
 
-// pourBatch is about 15 MB, so every host of a row has several requests in each.
-const pourBatch = 512
+// Batch is how many pieces are queued at once, and make one step of progress. It is about 15 MB,
+// so every host of a row has several requests in each.
+const Batch = 512
 
 // pour fetches the pieces that list adds, as idle work. It queues one batch while it waits for the one before,
 // so that links never run dry, and few pieces need a goroutine to wait for them.
@@ -222,7 +223,7 @@ func (p *pass) pour(ctx context.Context, list func(add func(piece.Ref) error) er
 		if !p.Swarm.Has(ref.Name) {
 			next = append(next, ref)
 		}
-		if len(next) < pourBatch {
+		if len(next) < Batch {
 			return nil
 		}
 		return advance()

@@ -34,6 +34,10 @@ const (
 	WarmLost = "its cache has lost part of the image since it was warmed"
 	// WarmDrained is likewise that of a host that has been put back into service since.
 	WarmDrained = "the host was drained when the order came"
+	// WarmOutdated is that of a host whose share has been placed since it failed, as when it has shrunk.
+	WarmOutdated = "its share could not be placed at first"
+	// WarmCrowded is that of a host that may succeed once others are back.
+	WarmCrowded = "it cannot hold the shares of the hosts that are down or draining beside its own: start those, or raise --cache-size"
 )
 
 // WarmOrder asks every host to fetch an image's hot set and its own share of the rest.
@@ -103,10 +107,12 @@ func (c *Client) Warm(ctx context.Context, image store.Record, wait func(Warming
 	})
 }
 
-// warm gives a new order if a host has lost what it fetched, or is back in service. No host can do that by itself, since none knows
-// whether anybody still waits.
+// warm gives a new order if a host has lost what it fetched, is back in service, or has outlived its failure. No host can do that by itself,
+// since none knows whether anybody still waits.
 func warm(ctx context.Context, image catalog.Ref, wait func(Warming) bool, give func(WarmOrder) (Warming, error)) (Warming, error) {
-	needsAnother := func(failure string) bool { return failure == WarmLost || failure == WarmDrained }
+	needsAnother := func(failure string) bool {
+		return slices.Contains([]string{WarmLost, WarmDrained, WarmOutdated}, failure)
+	}
 	for round := 1; ; round++ {
 		warming, err := awaitOrder(ctx, WarmOrder{ID: rand.Text(), Image: image, Check: 1}, wait, give)
 		if err != nil || !warming.Done || round == warmRounds || !slices.ContainsFunc(slices.Collect(maps.Values(warming.Failed)), needsAnother) {

@@ -17,7 +17,7 @@ type Watch struct {
 	// Guarded by Cache.mu.
 	slots   map[uint32]*big.Int // by segment, a bit for each live entry of the set
 	missing map[uint64]struct{} // the keys of the others
-	spared  bool
+	sparers int
 }
 
 // Watch follows some pieces until the watch is closed.
@@ -54,18 +54,22 @@ func (w *Watch) Whole() bool {
 	return w.slots != nil && len(w.missing) == 0
 }
 
-// Spare has the segments with any of the pieces evicted after all others.
+// Spare has the segments with any of the pieces evicted after all others, until each call that turned it on is undone.
 func (w *Watch) Spare(on bool) {
 	w.cache.mu.Lock()
 	defer w.cache.mu.Unlock()
-	w.spared = on
+	if on {
+		w.sparers++
+	} else {
+		w.sparers--
+	}
 }
 
 // sparedPart is how much of a segment is to be spared. It needs c.mu.
 func (c *Cache) sparedPart(s *segment) float64 {
 	spared := 0
 	for w := range c.watches {
-		if set := w.slots[s.id]; w.spared && set != nil {
+		if set := w.slots[s.id]; w.sparers > 0 && set != nil {
 			for _, word := range set.Bits() {
 				spared += bits.OnesCount(uint(word))
 			}

@@ -86,6 +86,9 @@ func (v View) Share(standingInFor ...string) Share {
 	return share
 }
 
+// StandsIn reports whether the share includes parts of others'.
+func (s Share) StandsIn() bool { return s.away != "" }
+
 // Holds reports whether a key is in the share. It goes on beyond the delegates of a route, so that every key is in one share.
 func (s Share) Holds(key uint64) bool {
 	for choice := 0; s.Of > 0; choice++ {
