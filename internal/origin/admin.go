@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"net/http"
 	"slices"
@@ -117,6 +118,9 @@ func (o *Origin) bind(ctx context.Context, q catalog.Quorum, record store.Record
 	}
 	o.notice(record.Name)
 	if _, err := o.catalog.Image(record.Name); errors.Is(err, store.ErrNotFound) {
+		if err := o.checkUploaded(ctx, q, record); err != nil {
+			return record, err
+		}
 		if _, unknown := o.store.ByDigest(record.Parent); unknown != nil {
 			record.Parent, err = o.store.Closest(ctx, record, o.isRelease)
 			if err != nil {
@@ -127,6 +131,18 @@ func (o *Origin) bind(ctx context.Context, q catalog.Quorum, record store.Record
 	record.Published = time.Now().UTC()
 	defer o.claim(ctx, record.Name)()
 	return bind(ctx, q, record)
+}
+
+// checkUploaded fails unless the store has an image whole. A publisher that has stalled may have lost its lease, and then pieces.
+func (o *Origin) checkUploaded(ctx context.Context, q catalog.Quorum, record store.Record) error {
+	missing, err := o.store.Missing(ctx, record)
+	if err == nil && len(missing) > 0 {
+		err = fmt.Errorf("%d pieces of %s have gone since they were offered, so publish it again", len(missing), record.Name)
+	}
+	if err != nil && q.Min > 0 { // another origin may have them
+		return fmt.Errorf("%w; %w", err, catalog.ErrUnfit)
+	}
+	return retry.Later(err)
 }
 
 // finishCommit lets hosts attach a commit, and moves its tag in the same change. Once that is made the commit has

@@ -16,6 +16,7 @@ import (
 	"swarmboot/internal/origin/catalog"
 	"swarmboot/internal/origin/originapi"
 	"swarmboot/internal/platform/keys"
+	"swarmboot/internal/platform/retry"
 	"swarmboot/test/must"
 )
 
@@ -46,6 +47,21 @@ func TestGCBesideAPublishFreesOnlyWhatThatDoesNotReuse(t *testing.T) {
 		if !s.has("new") || s.hasData(other) {
 			t.Errorf("%s has the new image: %v, and the removed one: %v", s.addr, s.has("new"), s.hasData(other))
 		}
+	}
+}
+
+func TestNoNameIsBoundToPiecesThatGCHasFreed(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 1)
+	s, record := r.origins[0], r.publish("old", randomImage(1, 1<<20))
+	u := must.Get(r.client(keys.Publisher).Upload(t.Context(), 0)) // its lease keeps nothing, as if it had been lost
+	defer u.Close()
+	must.Pass(t, r.remove("old"))
+	must.Get(r.client(keys.Publisher).Collect(t.Context(), originapi.Retention{}))
+	record.Name = "new"
+	_, err := u.Finish(t.Context(), record)
+	if _, unbound := s.catalog.Image("new"); !retry.Worthwhile(err) || !errors.Is(unbound, store.ErrNotFound) {
+		t.Errorf("the publish gave %v, and its name %v", err, unbound)
 	}
 }
 

@@ -24,7 +24,7 @@ The next exchanges write the file again. A file that is absent still means no me
 
 ## Cost
 
-After such damage, a peer that has merely been behind can cost one needless `forget`.
+After such damage, `gc` [needs one `forget`](N701-rotten-contacts-hide-dropped-origin.md).
 
 ## Tried or weighed, and dropped
 

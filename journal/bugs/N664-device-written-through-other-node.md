@@ -15,7 +15,7 @@ Locks and times belong to one node, and not to the device.
 
 ## Fix
 
-A block device gets [N453's hashes](N453-mapped-writer-on-volatile-overlay.md), each time with its cached pages dropped.
+A block device gets [N453's hashes](N453-mapped-writer-on-volatile-overlay.md), read past its cached pages.
 
 ## Test
 

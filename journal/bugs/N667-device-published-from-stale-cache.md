@@ -15,7 +15,7 @@ The device's cached pages know nothing of writes to a partition, and the kernel 
 
 ## Fix
 
-`publish` drops them before its first reading and before its last.
+`publish` [reads past them](N704-partitions-unsynced-writes-left-out.md).
 
 ## Test
 

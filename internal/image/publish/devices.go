@@ -13,10 +13,15 @@ import (
 	"golang.org/x/sys/unix"
 )
 
+// deviceFolder finds a block device under /sys.
+func deviceFolder(info fs.FileInfo) (string, error) {
+	number := info.Sys().(*syscall.Stat_t).Rdev
+	return filepath.EvalSymlinks(fmt.Sprintf("/sys/dev/block/%d:%d", unix.Major(number), unix.Minor(number)))
+}
+
 // guardLoopBacking guards the file behind a loop device or one of its partitions, which changes without the device's knowing.
 func (in *input) guardLoopBacking(name string, info fs.FileInfo) error {
-	number := info.Sys().(*syscall.Stat_t).Rdev
-	device, err := filepath.EvalSymlinks(fmt.Sprintf("/sys/dev/block/%d:%d", unix.Major(number), unix.Minor(number)))
+	device, err := deviceFolder(info)
 	if err != nil {
 		return fmt.Errorf("looking for a file behind %s: %w", name, err)
 	}
@@ -48,8 +53,8 @@ func refuseLoopWriters(file *os.File, info fs.FileInfo, through string, refusal 
 		if err == nil && os.SameFile(backing, info) {
 			return fmt.Errorf("%s can be written through /dev/%s; unmount that, and detach it with `losetup -d`", file.Name(), name)
 		}
-		// In a container the path may lead nowhere, and /sys has no inode's number. So a file that may have a writer is judged by its looks.
-		if err == nil || refusal == nil || !info.Mode().IsRegular() || strings.HasSuffix(path, " (deleted)") {
+		// In a container, or once one link is deleted, the path leads nowhere. /sys has no inode's number, so a file is then judged by its looks.
+		if err == nil || refusal == nil || !info.Mode().IsRegular() {
 			continue
 		}
 		if spans(device, info.Size()) || errors.Is(refusal, unix.EAGAIN) && filepath.Base(path) == info.Name() {
@@ -74,10 +79,52 @@ func spans(device string, length int64) bool {
 	return length >= sectorBytes && length/sectorBytes == number("size")
 }
 
-// forgetCached makes the next reads of a block device come from it. Its cached pages know nothing of writes to a partition,
+// flushOverlapping writes out what is cached for a block device, and for its partitions or its whole disk. Each has a cache of its own.
+func flushOverlapping(file *os.File, info fs.FileInfo) error {
+	device, err := deviceFolder(info)
+	if err != nil {
+		return err
+	}
+	others, _ := filepath.Glob(filepath.Join(device, "*", "partition"))
+	if attribute(device, "partition") != "" {
+		others = []string{device}
+	}
+	for _, inside := range others {
+		if !flushNode(filepath.Dir(inside)) {
+			unix.Sync() // this needs no node, but waits for every other disk too
+			break
+		}
+	}
+	return flush(file)
+}
+
+// flushNode reports whether it has synced the device with a folder under /sys.
+func flushNode(device string) bool {
+	node, err := os.OpenFile(filepath.Join("/dev", filepath.Base(device)), os.O_RDONLY|unix.O_NONBLOCK, 0)
+	if err != nil {
+		return false
+	}
+	defer node.Close()
+	info, err := node.Stat()
+	if err != nil {
+		return false
+	}
+	actual, _ := deviceFolder(info) // a container's node of that name may be another device
+	return actual == device && flush(node) == nil
+}
+
+// uncached returns a way to read whole blocks from a device itself. Its cached pages know nothing of writes to a partition,
 // to the whole disk of a partition, or to the file behind a loop device.
-func forgetCached(device *os.File) error {
-	return errors.Join(flush(device), unix.Fadvise(int(device.Fd()), 0, 0, unix.FADV_DONTNEED))
+func (in *input) uncached(device *os.File, info fs.FileInfo) (*os.File, error) {
+	if err := flushOverlapping(device, info); err != nil {
+		return nil, err
+	}
+	direct, err := reopen(device, unix.O_DIRECT)
+	if err != nil { // as when another user has opened standard input; this drops the pages that nobody has mapped
+		return device, unix.Fadvise(int(device.Fd()), 0, 0, unix.FADV_DONTNEED)
+	}
+	in.files = append(in.files, direct)
+	return direct, nil
 }
 
 // sizeOf measures a file or a block device.

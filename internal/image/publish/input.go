@@ -154,7 +154,7 @@ func (in *input) openFile(file *os.File) (*rawFile, error) {
 	}
 	raw := &rawFile{file: reader, name: file.Name(), start: start, device: !info.Mode().IsRegular()}
 	if !raw.device {
-		if own, err := reopen(file); err == nil {
+		if own, err := reopen(file, 0); err == nil {
 			raw.holes, in.files = own, append(in.files, own)
 		}
 	}

@@ -24,7 +24,9 @@ type rawFile struct {
 }
 
 // reopen opens a file again, with a position of its own.
-func reopen(file *os.File) (*os.File, error) { return os.Open(fmt.Sprint("/proc/self/fd/", file.Fd())) }
+func reopen(file *os.File, flags int) (*os.File, error) {
+	return os.OpenFile(fmt.Sprint("/proc/self/fd/", file.Fd()), os.O_RDONLY|flags, 0)
+}
 
 func (r *rawFile) Name() string { return r.name }
 

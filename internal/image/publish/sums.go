@@ -6,6 +6,7 @@ import (
 	"io"
 	"io/fs"
 	"os"
+	"slices"
 	"sync"
 
 	"github.com/zeebo/xxh3"
@@ -27,32 +28,40 @@ func sumOf(block []byte) uint64 {
 // sum reads a whole file or block device.
 func (in *input) sum(file *os.File, info fs.FileInfo) (summedFile, error) {
 	size, err := sizeOf(file, info)
+	if err != nil {
+		return summedFile{}, err
+	}
 	raw := &rawFile{file: file, name: file.Name(), size: size}
 	if !info.Mode().IsRegular() {
-		err = errors.Join(err, forgetCached(file))
-	} else if own, err := reopen(file); err == nil {
+		raw.file, err = in.uncached(file, info)
+	} else if own, err := reopen(file, 0); err == nil {
 		defer own.Close()
 		raw.holes = own
 	}
-	all, buffer := sums{}, make([]byte, sumBytes)
-	for at := raw.nextData(0); at < size && err == nil; at = raw.nextData(at + sumBytes) {
+	all, buffer := sums{}, make([]byte, chunkBytes)
+	for at := raw.nextData(0); at < size && err == nil; at = raw.nextData(at) {
 		at -= at % sumBytes
-		block := buffer[:min(sumBytes, size-at)]
-		err = errors.Join(in.stopped(), raw.read(block, at))
-		if sum := sumOf(block); sum != 0 {
-			all[at] = sum
+		chunk := buffer[:min(chunkBytes, size-at)]
+		err = errors.Join(in.stopped(), raw.read(chunk, at))
+		for block := range slices.Chunk(chunk, sumBytes) {
+			if sum := sumOf(block); sum != 0 {
+				all[at] = sum
+			}
+			at += int64(len(block))
 		}
 	}
-	return summedFile{file, size, all}, err
+	return summedFile{raw.file, file.Name(), size, all}, err
 }
 
 // A summedFile fails a read that does not find what the file had at first. So a change cannot get in by being undone.
 type summedFile struct {
-	*os.File
+	file io.ReaderAt
+	name string
 	size int64
 	sums sums
 }
 
+// Go aligns a buffer of this size as O_DIRECT needs.
 var sumBuffers = sync.Pool{New: func() any { return new([sumBytes]byte) }}
 
 func (f summedFile) ReadAt(p []byte, off int64) (done int, _ error) {
@@ -65,11 +74,11 @@ func (f summedFile) ReadAt(p []byte, off int64) (done int, _ error) {
 		}
 		at := from - from%sumBytes
 		block := buffer[:min(sumBytes, f.size-at)]
-		if _, err := f.File.ReadAt(block, at); err != nil {
+		if _, err := f.file.ReadAt(block, at); err != nil {
 			return done, err
 		}
 		if sumOf(block) != f.sums[at] {
-			return done, changed(f.Name())
+			return done, changed(f.name)
 		}
 		done += copy(p[done:], block[from-at:])
 	}

@@ -34,6 +34,9 @@ func (in *input) guard(file *os.File, through string) (io.ReaderAt, error) {
 		return nil, err
 	}
 	if info.Mode().Type() == os.ModeDevice {
+		if err := flushOverlapping(file, info); err != nil { // first, since it changes the file behind a loop device
+			return nil, err
+		}
 		if err := in.guardLoopBacking(file.Name(), info); err != nil {
 			return nil, err
 		}

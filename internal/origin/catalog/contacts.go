@@ -20,6 +20,8 @@ const (
 	longestGap = 5 * time.Second
 	// unknownHosts starts the Addr of a row that stands for whichever hosts only a lost disk knew.
 	unknownHosts = "any host known only to origin "
+	// unread stands for the address of any origin in a damaged file, and starts the Run of a contact that is guessed instead.
+	unread = "named in a damaged " + contactsFile
 )
 
 // contact is what a member last showed of its disk.
@@ -144,8 +146,12 @@ func (r *Replica) readContacts() {
 		r.widenHorizons()
 	}
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		guess := contact{Run: unread + r.Run, Names: r.opened}
+		r.setContact(unread, guess) // one may have left Peers since
+		r.allowForLoss(unread)
+		r.dropContact(unread)
 		for _, addr := range r.Peers { // each may have had every name
-			r.setContact(addr, contact{Run: "unknown", Names: r.opened})
+			r.setContact(addr, guess)
 		}
 	}
 }
@@ -169,12 +175,28 @@ func (r *Replica) allowForLoss(addr string) {
 	if last.watchedUntil(r.Now()) || member.forgotten() {
 		return
 	}
+	if strings.HasPrefix(last.Run, unread) { // the damage has its row already
+		addr, member = unread, 0
+	}
 	// Origins that notice the same loss make one row. The hash is not idOf's, so no secret speaks for it.
 	sum := sha512.Sum512(fmt.Append(nil, addr, " ", last.Run, " ", member))
 	id := idFrom(sum[:])
 	r.apply(Facts{Hosts: map[string]Host{id: {Statement: Statement{Version: 1, Addr: unknownHosts + addr, Released: freed}, Horizon: newest}}})
 	r.Log.Warn("a lost origin may have known hosts that no other does, so gc spares every image so far: "+
 		"once every host with a VM has been up, run `swarmboot forget` on this ID", "origin", addr, "id", id)
+}
+
+// allowForForgotten precedes the commit of another origin's facts. The one that forgot a member may have lacked images
+// that this one has, and that the member has given to hosts.
+func (r *Replica) allowForForgotten(f Facts) {
+	r.mu.RLock()
+	news := r.members.news(f.Members)
+	r.mu.RUnlock()
+	if slices.ContainsFunc(slices.Collect(maps.Values(news)), Member.forgotten) {
+		r.apply(Facts{Hosts: f.Hosts})
+		r.widenHorizons()
+		_ = r.Shelf.WithRoom(r.SaveHosts) // if the disk takes no write, the commit says so
+	}
 }
 
 // freedBefore lists the removed images that are gone from here, if a member had every removal when it was last in step.

@@ -100,6 +100,7 @@ func (r *Replica) takeIn(f Facts) error {
 		return err
 	}
 	f.Farm = Farm{}
+	r.allowForForgotten(f)
 	err := r.commit(f)
 	if newcomer {
 		r.widenHorizons()
