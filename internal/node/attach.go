@@ -13,6 +13,7 @@ import (
 	"swarmboot/internal/node/records"
 	"swarmboot/internal/origin/catalog"
 	"swarmboot/internal/origin/originapi"
+	"swarmboot/internal/platform/process"
 	"swarmboot/internal/platform/retry"
 )
 
@@ -37,7 +38,7 @@ func (n *Node) Attach(ctx context.Context, a nodeapi.Attach) (nodeapi.Disk, erro
 		if v != nil && !a.Fresh {
 			unsure, unlike = n.compare(ctx, v.record, ref, a)
 		}
-		host := life.Host{Draining: n.drain.on.Load(), TTL: n.config.TTL, Mounting: n.vmFiles.Mounting(n.path("vms"))}
+		host := life.Host{Draining: n.drain.on.Load(), TTL: n.config.TTL, Mounting: n.vmFiles.Mounting(n.path("vms")), SeesHost: !process.Confined()}
 		step, err := host.Attach(v.facts(), unlike, a, caller)
 		if err != nil {
 			return nodeapi.Disk{}, err

@@ -18,7 +18,7 @@ const (
 	restPerTry        = 10               // times as long as it took, since opening a large overlay is work for a disk that is already sick
 )
 
-func (v *vm) jobEnded() bool { return v.record.Job != nil && !v.record.Job.Process.Alive() }
+func (v *vm) jobEnded() bool { return v.record.Job != nil && v.record.Job.Ended() }
 
 // expiry is when the disk goes unless somebody uses it first, or the zero time.
 func (v *vm) expiry() time.Time {

@@ -83,7 +83,6 @@ func (n *Node) open(record records.VM) *vm {
 	if err != nil {
 		return n.refuse(record, err)
 	}
-	_ = clients.Prepare(n.guestFiles(), n.folders.Clients(record.Name)) // a full host serves it without
 	return n.unserved(record, listeners)
 }
 

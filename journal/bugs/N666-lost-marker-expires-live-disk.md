@@ -15,7 +15,7 @@ A client's marker that could not be made was only logged, and nothing tried agai
 
 ## Fix
 
-- `attach`, or a start that finds none, makes a spare file, which becomes the first client's marker by a rename. That takes no inode.
+- `attach` makes a spare file, which becomes the first client's marker by a rename. That takes no inode.
 - A marker that cannot be made is tried again every second, and when the node stops.
 - A process cannot write until its marker is there. It gets the host's error, as it would from the overlay's receipt.
 

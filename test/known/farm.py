@@ -1,6 +1,6 @@
 # The start of the scripts that are written in Python: a folder, daemons, hosts with links of their own, and an NBD client.
 import atexit, json, os, random, shutil, signal, socket, struct, subprocess as sp, sys, tempfile, threading, time
-SB, CONTROL = os.path.realpath(sys.argv[1]), os.environ.get("CONTROL") == "1"
+SRC, SB, CONTROL = os.getcwd(), os.path.realpath(sys.argv[1]), os.environ.get("CONTROL") == "1"
 W = tempfile.mkdtemp(prefix="sbr.", dir=os.environ.get("TMPDIR", "/var/tmp")); os.chdir(W); procs, mounts = [], []
 @atexit.register
 def cleanup():
@@ -16,6 +16,9 @@ sys.excepthook = broken; threading.excepthook = lambda a: broken(*a[:3])
 for s in signal.SIGTERM, signal.SIGINT: signal.signal(s, lambda *_: finish(2, "interrupted"))
 os.environ.update(SWARMBOOT_KEY=W + "/k", SWARMBOOT_MONITOR="off")
 def sh(line): sp.run(line, shell=True, check=True)
+def third_release():  # returns its program
+    if "SWARMBOOT_OLD" not in os.environ: sh(f"mkdir src; git -C '{SRC}' archive 352526e | tar x -C src && cd src && go build -trimpath -o ../old ./cmd/swarmboot")
+    return os.environ.get("SWARMBOOT_OLD", W + "/old")
 def sb(*a, check=True):
     r = sp.run([SB, *map(str, a)], capture_output=True, text=True, timeout=90)
     if check and r.returncode: raise RuntimeError(f"{a}: {r.stderr}")

@@ -24,6 +24,7 @@ type Host struct {
 	Draining bool
 	TTL      time.Duration // for a new disk whose request has none; 0 = none
 	Mounting string        // of the VMs' file system, or "" if unknown
+	SeesHost bool          // the node is in the host's own PID namespace
 }
 
 var errDraining = retry.Later(nodeapi.Draining.Errorf("this host is drained and takes no new VM: use another, or `drain --undo`"))
@@ -55,7 +56,7 @@ func (h Host) Attach(d *Disk, unlike error, a nodeapi.Attach, caller nodeapi.Cal
 	newTenant := d.Kept || a.UntilExit && d.Job == nil
 	switch {
 	case a.Resume && newTenant:
-		return d.resume(a, caller), nil
+		return h.resume(d, a, caller), nil
 	case a.Resume:
 	case d.Kept:
 		return Step{}, nodeapi.Kept.Errorf("the disk of VM %s was kept for inspection: %s", d.VM, waysOut)
@@ -76,7 +77,7 @@ func (h Host) make(a nodeapi.Attach, caller nodeapi.Caller) Step {
 		s.TTL, s.TTLFrom = h.TTL, Default
 	}
 	if a.UntilExit {
-		s.Job = &Job{Process: caller.Process, KeepOnFailure: a.KeepOnFailure}
+		s.Job = &Job{Process: caller.Process, KeepOnFailure: a.KeepOnFailure, HostPID: h.SeesHost}
 		if !a.KeepOnFailure && caller.Process.Boot != "" && h.Mounting != "" { // without those, a loss would go unnoticed
 			s.Job.Unsynced, s.Job.Mounting = true, h.Mounting
 		}
@@ -85,14 +86,14 @@ func (h Host) make(a nodeapi.Attach, caller nodeapi.Caller) Step {
 }
 
 // resume begins a new tenancy, unless someone is copying the disk or booting from it.
-func (d *Disk) resume(a nodeapi.Attach, caller nodeapi.Caller) Step {
+func (h Host) resume(d *Disk, a nodeapi.Attach, caller nodeapi.Caller) Step {
 	next := d.withTTL(a.Lifetime)
 	next.ID, next.Kept = NewName(), false
 	if d.Kept {
 		next.Resumed = time.Now()
 	}
 	if a.UntilExit {
-		next.Job = &Job{Process: caller.Process, KeepOnFailure: a.KeepOnFailure, Found: new(d.State), Pending: a.Pending}
+		next.Job = &Job{Process: caller.Process, KeepOnFailure: a.KeepOnFailure, Found: new(d.State), Pending: a.Pending, HostPID: h.SeesHost}
 	}
 	step := change(next)
 	step.IfUnused = true

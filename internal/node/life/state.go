@@ -40,6 +40,14 @@ type Job struct {
 	Unsynced bool `json:"unsynced,omitempty"`
 	// Mounting is that of the file system in whose memory an unsynced disk's writes are.
 	Mounting string `json:"mounting,omitempty"`
+	// HostPID says that the PID is of the host's own namespace, which lasts as long as the boot.
+	HostPID bool `json:"host_pid,omitempty"`
+}
+
+// Ended reports whether the job is known to be over. A node that has moved into a container cannot see the host's processes.
+func (j *Job) Ended() bool {
+	hidden := j.HostPID && process.Confined() && j.Process.Boot == process.Boot()
+	return !hidden && !j.Process.Alive()
 }
 
 // Step is what must happen to a VM's disk.

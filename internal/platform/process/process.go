@@ -7,6 +7,7 @@ import (
 	"net"
 	"os"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"syscall"
 
@@ -39,6 +40,12 @@ func Boot() string {
 	}
 	return id
 }
+
+// Confined reports whether this process is in another PID namespace than the host's own, whose inode the kernel fixes.
+var Confined = sync.OnceValue(func() bool {
+	namespace, _ := os.Readlink("/proc/self/ns/pid")
+	return namespace != "pid:[4026531836]"
+})
 
 // Of identifies the process that has a PID now.
 func Of(pid int) ID {
