@@ -63,27 +63,35 @@ func TestTheKnownIssuesAreThoseWithAScript(t *testing.T) {
 
 func TestEachKnownBugStillShows(t *testing.T) {
 	rigtest.NeedRoot(t)
-	binary, places := rigtest.Binary(t), make(chan struct{}, max(2, runtime.NumCPU()/4))
-	for _, script := range scripts() {
+	binary := rigtest.Binary(t)
+	eachScript(t, scripts(), max(2, runtime.NumCPU()/4), func(t *testing.T, script, text string) {
+		for range tries {
+			switch code, out := run(t, script, binary); {
+			case code == 1:
+				t.Logf("it fails, as expected:\n%s", out)
+				return
+			case code != 0:
+				t.Skipf("it could not be set up here (exit code %d):\n%s", code, out)
+			case strings.Contains(text, sometimes):
+				t.Skipf("it did not show this time, and may be gone:\n%s", out)
+			}
+		}
+		t.Errorf("%s is gone: give it a test of its own and a file in journal/bugs, and remove %s and its known issue", idOf(script), script)
+	})
+}
+
+// eachScript makes a test of each script, and runs so many together.
+func eachScript(t *testing.T, scripts []string, together int, test func(t *testing.T, script, text string)) {
+	places := make(chan struct{}, together)
+	for _, script := range scripts {
 		text := string(must.Get(os.ReadFile(script)))
-		t.Run(idOf(script), func(t *testing.T) {
+		t.Run(idOf(filepath.Base(script)), func(t *testing.T) {
 			if !strings.Contains(text, alone) {
 				t.Parallel()
 			}
 			places <- struct{}{}
 			defer func() { <-places }()
-			for range tries {
-				switch code, out := run(t, script, binary); {
-				case code == 1:
-					t.Logf("it fails, as expected:\n%s", out)
-					return
-				case code != 0:
-					t.Skipf("it could not be set up here (exit code %d):\n%s", code, out)
-				case strings.Contains(text, sometimes):
-					t.Skipf("it did not show this time, and may be gone:\n%s", out)
-				}
-			}
-			t.Errorf("%s is gone: give it a test of its own and a file in journal/bugs, and remove %s and its known issue", idOf(script), script)
+			test(t, script, text)
 		})
 	}
 }
@@ -91,15 +99,14 @@ func TestEachKnownBugStillShows(t *testing.T) {
 // The scripts in fixed need a sick device, or an earlier release, that only they know how to make.
 func TestEachFixedBugStaysFixed(t *testing.T) {
 	rigtest.NeedRoot(t)
-	for _, script := range must.Get(filepath.Glob("fixed/*.sh")) {
-		t.Run(idOf(filepath.Base(script)), func(t *testing.T) {
-			if code, out := run(t, script, rigtest.Binary(t)); code == 1 {
-				t.Error(out)
-			} else if code != 0 {
-				t.Skipf("it could not be set up here (exit code %d):\n%s", code, out)
-			}
-		})
-	}
+	binary := rigtest.Binary(t)
+	eachScript(t, must.Get(filepath.Glob("fixed/*.sh")), max(1, runtime.NumCPU()/8), func(t *testing.T, script, _ string) {
+		if code, out := run(t, script, binary); code == 1 {
+			t.Error(out)
+		} else if code != 0 {
+			t.Skipf("it could not be set up here (exit code %d):\n%s", code, out)
+		}
+	})
 }
 
 // run gives a script a network and mounts of its own, since scripts use fixed ports.

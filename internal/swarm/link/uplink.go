@@ -128,8 +128,7 @@ func (u *uplink) poll(now time.Duration) {
 		return
 	}
 	slices.SortFunc(u.held, func(a, b *sender) int {
-		x, _ := a.queue.Next()
-		y, _ := b.queue.Next()
+		x, y := a.queue.Foremost(), b.queue.Foremost()
 		return cmp.Or(cmp.Compare(x.Urgency, y.Urgency), cmp.Compare(x.Asked, y.Asked))
 	})
 	u.held = slices.DeleteFunc(u.held, func(s *sender) bool {

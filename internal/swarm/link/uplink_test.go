@@ -126,3 +126,37 @@ func TestAnUplinkHoldsNothingBackWhileOthersSendOnItsCard(t *testing.T) {
 		}
 	}
 }
+
+func TestPrefetchFromTheDiskDoesNotPutALinksDemandLast(t *testing.T) {
+	c := &card{perPoll: 4 << 10}
+	c.link(piece.Demand, false, slices.Repeat([]time.Duration{time.Second}, 50)...)
+	cold := &sender{queue: sendqueue.New(false).Open(func() {}), backlog: func() (int, int) { return 0, 0 }}
+	ahead := sendqueue.Item{Ref: piece.Ref{Size: testPiece}, Urgency: piece.Demand + 1}
+	cold.queue.Park(ahead)
+	cold.queue.Unpark(ahead)
+	cold.queue.Push(sendqueue.Item{Ref: piece.Ref{Size: testPiece}, Urgency: piece.Demand})
+	before := -1
+	cold.wake = func() { before = len(c.sent) }
+	c.admits(cold, testPiece, c.now)
+	if c.drain(); before < 0 || before > 3 {
+		t.Errorf("the oldest demand waited for %d later pieces", before)
+	}
+}
+
+type coldStore struct{ Store }
+
+func (coldStore) Get(piece.Name, []byte) ([]byte, bool) { return nil, false }
+
+func TestAPieceThatGoesToTheDiskIsNotCountedAsSent(t *testing.T) {
+	s := NewServer(true, coldStore{}, nil, nil)
+	c := &Client{server: s, ctx: t.Context(), queue: s.queue.Open(func() {})}
+	c.sender = sender{queue: c.queue}
+	c.queue.Push(sendqueue.Item{Ref: piece.Ref{Size: testPiece}, Urgency: piece.Demand})
+	item, _ := c.pop(false)
+	c.load(item)
+	s.locked(func() {
+		if own := s.uplink.rivals.own; own != 0 {
+			t.Errorf("%d bytes of other programs' traffic would pass for the origin's", own)
+		}
+	})
+}

@@ -1,6 +1,9 @@
 package sched
 
-import "time"
+import (
+	"cmp"
+	"time"
+)
 
 // nearest is the quickest answer of any of the peers that count, which neither a queue nor a few slow peers can raise.
 func nearest(peers []*peer, counts func(*peer) bool) (least time.Duration) {
@@ -19,7 +22,7 @@ func (s *Scheduler) measureDistances() {
 	s.distances = distances{
 		row:    nearest(s.peers.all, func(p *peer) bool { return p.inRow }),
 		column: nearest(s.peers.all, func(p *peer) bool { return !p.inRow && !p.origin }),
-		origin: nearest(s.peers.origins, func(*peer) bool { return true }),
+		origin: cmp.Or(nearest(s.peers.origins, s.trusted), nearest(s.peers.origins, func(*peer) bool { return true })),
 	}
 }
 
