@@ -1,4 +1,5 @@
 #!/bin/bash
+# Runs alone.
 # R7, R8, B9 (a piece leaves the origins about once). 24 guests on 24 hosts miss the same 16 MiB at once, and each of the two origins has
 # only 8 Mb/s. If an origin lets its link drop packets, connections stand still, and hosts ask for second copies (internal/swarm/link/uplink.go).
 # Usage: $0 PATH_TO_SWARMBOOT. Exits 0 when the product is right, 1 on the bug, and 2 if the set-up failed. CONTROL=1 leaves the trigger out.

@@ -1,4 +1,5 @@
 #!/bin/bash
+# Runs alone.
 # W2, W7, L7: the node is killed while its btrfs is full, and a guest has written but not flushed. The restarted node refuses the sound disk
 # until somebody else makes room: the guest cannot reconnect, and `detach --keep` fails.
 # The cause was that opening wrote all unflushed records again, which with copy-on-write needs new room.

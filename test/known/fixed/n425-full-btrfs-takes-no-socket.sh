@@ -1,4 +1,5 @@
 #!/bin/bash
+# Runs alone.
 # W7 (a full host can still keep, detach and drain), L7. N301 again. Another program fills the data folder's btrfs, last with small files, and the node is restarted.
 # It spends its whole reserve, cannot make its sockets, may refuse a sound disk, and takes no command until somebody makes room.
 # The cause was that the reserve was only data blocks, and a socket or record on btrfs needs room for metadata, which has chunks of its own.

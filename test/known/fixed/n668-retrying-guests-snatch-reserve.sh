@@ -1,4 +1,5 @@
 #!/bin/bash
+# Runs alone.
 # W7 (a full host can still keep, expire, detach and drain). N540 again, with 60 guests that go on trying to write, 50 times a second.
 # The node's half of the reserve is there when `detach --keep` begins. It is soon gone, and the keep fails with "no space left on device", or the drain is not saved.
 # The cause was that a guest's new file took each inode that the node had freed, before the node tried again.

@@ -1,4 +1,5 @@
 #!/bin/bash
+# Runs alone.
 # An origin's disk hangs, and a host asks for pieces that are all in the page cache. One of those pages carries the kernel's mark for
 # read-ahead, so reading it waits for the device. The origin must go on answering its health checks.
 # Usage: $0 PATH_TO_SWARMBOOT. Needs root, a loop device, nbdkit, nbdfuse, fio, qemu-io, curl and Linux 6.5. CONTROL=1 hangs the disk with no marked page.
