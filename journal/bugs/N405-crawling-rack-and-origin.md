@@ -18,20 +18,21 @@ a tenth of the row failing, where the promise allows for a tenth of the farm.
 ## Fix
 
 `judgeRace` suspects a peer that second requests have outrun four times more than it has sent pieces, for at least 1.6 s. A room goes
-by the wait of the request that brought the piece. `hearsay` allows for a tenth of the farm. The tester's script then had no late read
+by the wait of the request that brought the piece. The tester's script then had no late read
 in five runs, and a worst of 1.46 to 1.74 s. Just before, three runs of four had late reads, of up to 5.45 s.
 
 ## Tests
 
 `TestReadsMeetTheirDeadlineInACrawlingRack` in the simulator (2.7 s without the fix), and the scenarios `outrun-relay`, `outrun-relay-rests`,
-`relay-loses-only-some`, `failure-is-no-queue` and `failed-relays-tell-nothing-of-queues`.
+`relay-loses-only-some` and `failure-is-no-queue`.
 
 ## Cost
 
-A sound relay whose source has failed may be passed over too, and its pieces may then enter the rack twice. In a farm of hundreds,
-a host has too few witnesses for `hearsay`, and goes by its own waits. With full origins, 400 simulated hosts still took each piece 1.000 times.
-That was not measured on real links.
+A sound relay whose source has failed may be passed over too, and its pieces may then enter the rack twice.
 
 ## What was tried
 
 With the usual first probation of 200 ms the relays were trusted again at once, and the worst read took 1.9 to 2.0 s.
+
+Having `hearsay` allow for a tenth of the farm was part of this fix, and of those five runs. It caused
+[N763](N763-large-farm-ignores-relays.md) and was undone.

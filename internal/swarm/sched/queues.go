@@ -30,7 +30,7 @@ func (s *Scheduler) noteQueue(p *peer, wait time.Duration) {
 
 // queueAt is how long a guest's piece may now wait at an origin. One that has long been silent is not taken to be busy for that long.
 func (s *Scheduler) queueAt(p *peer) time.Duration {
-	wait := max(min(s.lag(p), readDeadline), p.heard.queue(max(1, len(s.view.Members())/10), s.now))
+	wait := max(min(s.lag(p), readDeadline), p.heard.queue(max(1, len(s.view.Row())/10), s.now))
 	if i := slices.IndexFunc(p.queue, func(w waited) bool { return s.now-w.at <= queueMemory }); i >= 0 {
 		return max(wait, p.queue[i].wait)
 	}
