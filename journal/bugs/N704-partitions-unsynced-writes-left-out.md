@@ -14,8 +14,9 @@ A model tester, who was given the latest fixes to origins and publishing to brea
 
 ## Fix
 
-`publish` syncs the device's partitions, or its whole disk, and reads with `O_DIRECT`. Without their nodes it syncs the machine. If it
-may not open the device itself, as for standard input from another user, it can only drop the unmapped pages.
+`publish` syncs the device's partitions, or its whole disk, and reads with `O_DIRECT`. Without their nodes it syncs the machine. If the
+device takes no direct reads, it can only drop the unmapped pages. A user who may not open the device, and gives it as standard input, is
+refused before that, as a run as `nobody` showed.
 
 ## Test
 

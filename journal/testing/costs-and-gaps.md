@@ -13,38 +13,51 @@ is listed, as the slowest boot in seconds. No run had a wrong byte, or a failed 
 | `private` | f751f11 | 13.37, 12.38, 12.74 | 12.95, 12.84, 12.81 |
 | `warm` | f751f11 | 6.84, 6.76, 6.75 | 6.62, 6.33, 6.61 |
 | Its publish | f751f11 | 3.76, 3.76, 3.66 | 3.91, 3.94, 4.17 |
+| `same` | ed199b5 | 14.92, 10.19, 10.17 | 12.46, 10.55, 9.91 |
+| `same` | 8f0f8e5 | 14.17, 9.74, 9.43 | 9.51, 9.23, 9.04 |
+| `private` | 8f0f8e5 | 13.86, 12.75, 12.23 | 13.29, 12.77, 12.37 |
+| `warm` | 8f0f8e5 | 7.08, 6.66, 6.46 | 6.90, 6.43, 6.43 |
+| Its publish | 8f0f8e5 | 4.19, 3.70, 3.94 | 4.13, 3.96, 3.89 |
 
-In `same`, the origins used 3.0, 3.0 and 2.7 CPU-s at 3e63f9d, against 2.5, 2.5 and 2.4. `bench/publish.sh` and `bench/flushes.sh` were
-last run at 51d26d6, so N453's readings on overlayfs and the later changes to writes are not timed.
+The first run on a fresh VM is always 352526e's, and is the slowest. In `same`, the origins used 3.0, 3.0 and 2.7 CPU-s at 3e63f9d, against
+2.5, 2.5 and 2.4. None of these storms fills the origins' links for long, so none showed [N763](../bugs/N763-large-farm-ignores-relays.md).
+
+## Publishing
+
+`bench/publish.sh 8GB` on 8 cores of such a VM, at 5c401ef, in seconds. [The manual](../../docs/performance.md#publishing) has the runs to two origins.
+
+| Into one store | 352526e | 5c401ef |
+|---|---|---|
+| A first release, in memory | 10.5, 9.3, 9.1 | 12.2, 12.5, 12.7 |
+| The next, in memory | 1.5, 1.4, 1.3 | 4.5, 4.1, 4.6 |
+| A first release, on disk | 10.2, 9.1, 8.7 | 11.0, 10.0, 11.0 |
+| The next, on disk | 1.3, 1.2, 1.2 | 2.3, 2.1, 2.6 |
+
+The direct reads of a block device (N664, N667 and N704) are not timed.
 
 ## Fixes that no second tester has attacked
 
-- Origins: X15, X4, N404 and N440 to N454.
-- Hosts: N330, N311, N346, X14, X24, X40, N478 and N499. Their finder ran the scripts of N460 to N477 again, and no more.
-- The swarm: `link/uplink.go`, `sched/intake.go` and N401. The core's tester had about ten minutes with the first two.
-- Disks: N426, N428 and N540, which a second model only read.
+- Origins and publishing: N700 to N704. N622, N623, N626, N628 and N665 were only read.
+- Hosts: N720 to N725, and N680. N641, N643, N644 and N647 were only read, as were N462, N463, N465, N467, N468, N471 to N474, N476 and N477.
+- Disks: N669 and N740. N420, N541, N660 to N662 and N668 were only read.
+- The swarm: N760 to N763, whose finder tried the same patches.
 
-Changed tests that still need a second reader: `TestANodeWithAWrongKeySaysSo` (75 for 1), `packaging/alerts_test.yml`, the reversed
-scenario `full-link-relays-for-a-doubted-origin` and the scenarios' stage, `TestTroubleOutlastsTheOrigin`, and the catalogue's
-simulation, whose operator now forgets the row for unknown hosts.
+## Gaps in the tests
 
-## What fixes have left, with no script yet
+- Nothing checks the 2 s of N541's case, or N763's count of copies with 100 hosts, on real processes. Each has a test of its mechanism.
+- The history check's rule for descriptors misses packs that pile up only under load.
+- No scenario fails if `declinesRelaying` drops its guard for a trusted origin.
+- N680 was not staged under systemd, and N330's program for arm64 has never run.
 
-| Bug | What is left |
-|---|---|
-| N427 | A gap on file systems with blocks over 4 KiB. |
-| N453 | On a volatile overlay, a mapped write that is undone before the publish ends. |
-| N420, N424 | Crowded hosts peak at up to 138 MiB under a budget of 128. 200 busy disks there take 30 to 50% longer. |
+## Checks
 
-For N425, a reserve of 8 MB in extended attributes passed its script three times, but before N428's fix. It was not kept.
-
-## Checks that are still owed
-
-The history check with `-harsh -seed 31`, a soak of ten minutes, the whole suite on two cores, and an independent check of a record of
-clients' requests on the last build. The last such check was of 2217f6d, in [the core's report](core.md).
+The whole suite passed on two cores at aae0b0c. [The last check](last-check.md) has the independent record of clients' requests.
 
 ## Other leads
 
-- Four of eight backups of `vms/` that were taken under a running guest were refused on restore.
-- `tag` may accept an image whose record is there and whose pieces are not.
-- One host that does not answer ARP might count toward an origin's card queue in `uplink.go`.
+Each tester's report ends with its own. These are the likeliest to lose data or give a wrong answer:
+
+- A contact holds only one suspect, and a retired origin that keeps calling may fake a loss.
+- `--ttl` may delete a disk during a commit's comparison.
+- N427's mark of a torn tail is not kept over a restart that finds the tail already cut.
+- A direct write that is already under way when `publish` starts on a device.
