@@ -1,4 +1,4 @@
-# N760: reads are late while the nearer origin is paused
+# N760: reads are late while the nearer origin is paused (narrowed, open)
 
 ## Who found it
 
@@ -18,7 +18,8 @@ The room for a distant route, from N542's fix, went by the nearest origin even w
 It goes by the nearest origin that is trusted, or by the nearest of all if none is. The tester's script then had no late read in one
 run, and the worst took 1.85 s.
 
-Still open: a near origin that crawls at 2 Mb/s answers its pings and stays trusted. Then 2 of 1,024 reads were late, at 2.17 s.
+That only narrows it. The tester ran its script four more times, and two had late reads: 179 of 1,001, of up to 3.14 s, and 2 of 1,024.
+That rest was not traced. Also open: a near origin that crawls at 2 Mb/s answers its pings and stays trusted. Then 2 of 1,024 reads were late, at 2.17 s.
 `test/known/n760-*.sh` shows it. Going by the farthest origin would cover that, but would also give every host of such a farm four times
 the room on its own link. It was weighed and not built.
 

@@ -18,6 +18,7 @@ is listed, as the slowest boot in seconds. No run had a wrong byte, or a failed 
 | `private` | 8f0f8e5 | 13.86, 12.75, 12.23 | 13.29, 12.77, 12.37 |
 | `warm` | 8f0f8e5 | 7.08, 6.66, 6.46 | 6.90, 6.43, 6.43 |
 | Its publish | 8f0f8e5 | 4.19, 3.70, 3.94 | 4.13, 3.96, 3.89 |
+| `same` | 3c985b9 | 13.58, 9.31, 9.61 | 11.07, 9.98, 10.32 |
 
 The first run on a fresh VM is always 352526e's, and is the slowest. In `same`, the origins used 3.0, 3.0 and 2.7 CPU-s at 3e63f9d, against
 2.5, 2.5 and 2.4. None of these storms fills the origins' links for long, so none showed [N763](../bugs/N763-large-farm-ignores-relays.md).
@@ -40,18 +41,20 @@ The direct reads of a block device (N664, N667 and N704) are not timed.
 - Origins and publishing: N700 to N704. N622, N623, N626, N628 and N665 were only read.
 - Hosts: N720 to N725, and N680. N641, N643, N644 and N647 were only read, as were N462, N463, N465, N467, N468, N471 to N474, N476 and N477.
 - Disks: N669 and N740. N420, N541, N660 to N662 and N668 were only read.
-- The swarm: N760 to N763, whose finder tried the same patches.
+- The swarm: N760 to N763. Their finder ran their scripts again, and no more.
 
 ## Gaps in the tests
 
 - Nothing checks the 2 s of N541's case, or N763's count of copies with 100 hosts, on real processes. Each has a test of its mechanism.
 - The history check's rule for descriptors misses packs that pile up only under load.
+- No test checks the message of a `gc` that waits for a publish.
 - No scenario fails if `declinesRelaying` drops its guard for a trusted origin.
 - N680 was not staged under systemd, and N330's program for arm64 has never run.
 
 ## Checks
 
-The whole suite passed on two cores at aae0b0c. [The last check](last-check.md) has the independent record of clients' requests.
+The whole suite passed on two cores at aae0b0c. The history check passed with `-harsh -seed 31` at 921163a, on eight cores: 45 faults and 1,717 VMs in 11.5
+minutes, with flat memory, and a slowest promised read of 908 ms. No run with `-soak` has been made since a short one failed on memory. [The last check](last-check.md) has the independent record of clients' requests.
 
 ## Other leads
 
