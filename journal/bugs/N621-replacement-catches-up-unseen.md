@@ -37,3 +37,7 @@ others. A history of runs on each disk is exact, but a full disk that cannot sav
 The first version judged a suspect as soon as its member answered with a new run. `TestOriginsThatOnlyRestartOrAreAddedHoldNothingBack`
 then failed now and then, when an added origin called before it had been called. So the verdict waits until every member has answered,
 and `TestAnAddedOriginThatCallsFirstIsNotTakenForAnothersEmptyDisk` fixes that order.
+
+That test failed once more, in CI. The added origin also called a member whose `--peers` did not have it yet, so it was never matched
+there. The verdict now waits for a command, and a suspect that calls again after the member's new run has answered is cleared.
+`TestAnOriginThatIsNotYetAmongThePeersIsNotTakenForAnothersEmptyDisk` shows it. This last change came after the independent check.

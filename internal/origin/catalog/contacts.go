@@ -75,6 +75,7 @@ func (r *Replica) noteReply(addr string, reply Exchange, removals int) {
 }
 
 // judgeSuspects waits until every member has answered. A suspect that none was, while its member has changed runs, was that member's.
+// Only a command needs the verdict, and until then a suspect can clear itself by calling again.
 func (r *Replica) judgeSuspects() {
 	r.mu.RLock()
 	lost := map[string]contact{}
@@ -114,7 +115,10 @@ func (r *Replica) noteCaller(request Exchange) {
 		known = known || c.Run == request.From
 	}
 	for addr, c := range r.contacts {
-		if !known && c.Suspect == "" && request.Opened < c.Names {
+		if run := r.peers[addr].run; c.Suspect == request.From && run != "" && run != c.Run { // it runs beside the member's new run
+			c.Suspect = ""
+			r.setContact(addr, c)
+		} else if !known && c.Suspect == "" && request.Opened < c.Names && (run == "" || run == c.Run) {
 			c.Suspect, news = request.From, true
 			r.setContact(addr, c)
 		}

@@ -86,3 +86,19 @@ func TestAnAddedOriginThatCallsFirstIsNotTakenForAnothersEmptyDisk(t *testing.T)
 		t.Errorf("gc would wait for %v", hosts)
 	}
 }
+
+func TestAnOriginThatIsNotYetAmongThePeersIsNotTakenForAnothersEmptyDisk(t *testing.T) {
+	disk, run := emptyDisk(1), "first"
+	r := must.Get(Open(Config{Run: "left", Peers: []string{"old:1"}, FS: disk.files, Dir: "/", Shelf: disk, Log: quiet,
+		Now: func() time.Time { return time.Unix(int64(len(run))*60, 0) }, // nobody watches the restart
+		Call: func(context.Context, string, Exchange) (Exchange, error) {
+			return Exchange{Run: run, Rules: Rules, Count: 5, Opened: 5}, nil
+		}}))
+	for _, run = range []string{"first", "second"} {
+		must.Get(r.Sync(always, "old:1"))
+		must.Get(r.Serve(Exchange{From: "added", Rules: Rules}))
+	}
+	if _ = r.Check(always, Quorum{}); len(r.Hosts()) > 0 {
+		t.Errorf("gc would wait for %v", r.Hosts())
+	}
+}

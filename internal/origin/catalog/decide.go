@@ -142,6 +142,7 @@ func (r *Replica) meet(ctx context.Context, q Quorum, deciding bool) (meeting, e
 		// An exchange may bring more members.
 		addresses := slices.DeleteFunc(r.Others(), func(addr string) bool { return m.runs[addr] != "" || m.silent[addr] != nil })
 		if len(addresses) == 0 {
+			r.judgeSuspects()
 			return m, cmp.Or(r.checkPeers(q), r.checkNamed(q, m), r.enough(q, m))
 		}
 		for _, addr := range addresses {

@@ -70,6 +70,9 @@ func (r *Replica) Serve(request Exchange) (Exchange, error) {
 	}
 	r.vouch(request.Gone)
 	r.noteCaller(request)
+	if request.Freeing {
+		r.judgeSuspects()
+	}
 	_ = r.saveReleases() // the caller may be about to free what they cover
 	if request.Run != r.Run {
 		request.Change = 0
@@ -179,7 +182,6 @@ func (r *Replica) Sync(ctx context.Context, addr string) (_ Exchange, err error)
 			}
 			r.peers[addr] = p
 			r.mu.Unlock()
-			r.judgeSuspects()
 			if member.forgotten() { // hosts may use it, so commands must wait for it again
 				err = r.commit(Facts{Members: map[string]Member{addr: member + 1}})
 			}
