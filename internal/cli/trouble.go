@@ -1,13 +1,16 @@
 package cli
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"fmt"
 	"io"
 	"os"
+	"path/filepath"
+	"regexp"
 	"slices"
+	"strconv"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -142,24 +145,35 @@ func (l *troubleLog) noteBreak() {
 // noteReturn looks for a client from before the break, or for any if none was known.
 func (l *troubleLog) noteReturn() {
 	isBack := func(c clients.Client) bool {
-		return !cutOff(c) && !wasGiven(c, l.disk.URI) && (len(l.guests) == 0 || slices.ContainsFunc(l.guests, func(was clients.Client) bool { return was.PID == c.PID }))
+		return !cutOff(c) && waitsForNode(c, l.disk) && (len(l.guests) == 0 || slices.ContainsFunc(l.guests, func(was clients.Client) bool { return was.PID == c.PID }))
 	}
 	if l.disk != nil && slices.ContainsFunc(l.disk.Processes, isBack) {
 		l.unheard = false
 	}
 }
 
-// wasGiven reports whether a client has a disk's plain URI among its arguments. With that, QEMU fails requests until it has reconnected.
-func wasGiven(c clients.Client, uri string) bool {
-	arguments, _ := os.ReadFile(fmt.Sprintf("/proc/%d/cmdline", c.PID)) // it may be hidden
-	return uri != "" && bytes.Contains(arguments, []byte(uri))
+var reconnectDelay = regexp.MustCompile(`reconnect-delay\W+(\d+)`)
+
+// waitsForNode reports whether a client's arguments show that its requests outlast a restart that is too brief to be a stall.
+// Nothing else does: one that fails them until it has reconnected looks the same to the node.
+func waitsForNode(c clients.Client, disk *nodeapi.Disk) bool {
+	line, _ := os.ReadFile(fmt.Sprintf("/proc/%d/cmdline", c.PID)) // it may be hidden
+	return slices.ContainsFunc(strings.Split(string(line), "\x00"), func(argument string) bool {
+		// A socket's own name is unique, and no form has to escape it.
+		names := func(socket string) bool { return socket != "" && strings.Contains(argument, filepath.Base(socket)) }
+		if delay := reconnectDelay.FindStringSubmatch(argument); delay != nil && names(disk.Socket) {
+			seconds, _ := strconv.ParseFloat(delay[1], 64) // it is all digits
+			return seconds > originapi.SlowRead.Seconds()
+		}
+		return names(disk.VhostUser)
+	})
 }
 
-// jobFailed blames the node, if that went and the guest never came back: a client that does not reconnect fails at once.
+// jobFailed blames the node, if that went and no guest is known to have waited for it: any other client fails at once.
 func (l *troubleLog) jobFailed(nodeIsAway bool) {
 	l.noteBreak()
 	if nodeIsAway || l.unheard {
-		l.tell(nodeapi.Trouble{Kind: nodeapi.Stall, Message: "the node went down, and the job failed before its guest was back"})
+		l.tell(nodeapi.Trouble{Kind: nodeapi.Stall, Message: "the node went down, and the job failed with no sign that its guest had waited for it"})
 	}
 }
 

@@ -11,24 +11,38 @@ import (
 	"time"
 
 	"swarmboot/internal/node/clients"
+	"swarmboot/internal/node/hypervisor"
 	"swarmboot/internal/node/nodeapi"
 	"swarmboot/internal/origin/originapi"
 	"swarmboot/internal/platform/retry"
 	"swarmboot/test/must"
 )
 
+// startClient returns the PID of a process that has an argument.
+func startClient(t *testing.T, argument string) int {
+	client := exec.CommandContext(t.Context(), "sh", "-c", "echo; read line", "sh", argument)
+	must.Get(client.StdinPipe())
+	started := must.Get(client.StdoutPipe())
+	must.Do(client.Start())
+	t.Cleanup(func() { _ = client.Wait() })
+	must.Get(started.Read([]byte{0}))
+	return client.Process.Pid
+}
+
 func TestOnlyTheClientThatWasCutOffCanComeBack(t *testing.T) {
+	const socket = "disk.vblk"
+	first, second := startClient(t, socket), startClient(t, socket)
 	with := func(pid, connections int) *nodeapi.Disk {
-		return &nodeapi.Disk{Processes: []clients.Client{{PID: pid, Connections: connections}}}
+		return &nodeapi.Disk{VhostUser: socket, Processes: []clients.Client{{PID: pid, Connections: connections}}}
 	}
 	for name, c := range map[string]struct {
 		before, after *nodeapi.Disk
 		back          bool
 	}{
-		"it reconnects":      {with(1, 1), with(1, 1), true},
-		"it is still away":   {with(1, 1), with(1, 0), false},
-		"another comes":      {with(1, 1), with(2, 1), false},
-		"it had not started": {nil, with(2, 1), true},
+		"it reconnects":      {with(first, 1), with(first, 1), true},
+		"it is still away":   {with(first, 1), with(first, 0), false},
+		"another comes":      {with(first, 1), with(second, 1), false},
+		"it had not started": {nil, with(second, 1), true},
 	} {
 		l := &troubleLog{disk: c.before}
 		l.nodeWent.Store(true)
@@ -88,16 +102,16 @@ func TestARestartTooQuickForAFailedDialIsNoticed(t *testing.T) {
 	}
 }
 
-func TestAClientOnThePlainURIHasNotWaitedForItsNode(t *testing.T) {
-	const uri = "nbd+unix:///vm?socket=/run/disk"
-	for argument, waits := range map[string]bool{"file=" + uri: false, "file.driver=nbd,file.server.path=/run/disk": true} {
-		client := exec.CommandContext(t.Context(), "sh", "-c", "echo; read line", argument)
-		must.Get(client.StdinPipe())
-		started := must.Get(client.StdoutPipe())
-		must.Do(client.Start())
-		t.Cleanup(func() { _ = client.Wait() })
-		must.Get(started.Read([]byte{0}))
-		l := &troubleLog{unheard: true, disk: &nodeapi.Disk{URI: uri, Processes: []clients.Client{{PID: client.Process.Pid, Connections: 1}}}}
+func TestAClientHasWaitedForItsNodeOnlyIfItsArgumentsSaySo(t *testing.T) {
+	export := hypervisor.Export{Name: "vm", Socket: "/run/a,b/disk.sock"}
+	const uri, vhostUser = "nbd+unix:///vm?socket=/run/a,b/disk.sock", "/run/a,b/disk.vblk"
+	for argument, waits := range map[string]bool{
+		export.QEMU(): true, export.NamedBlockdev(): true, "socket,path=" + hypervisor.OptionValue(vhostUser): true,
+		"file=" + uri: false, "-readconfig": false, "driver=nbd,server.path=disk.sock": false,
+		"server.path=disk.sock,reconnect-delay=0": false, "server.path=other.sock,reconnect-delay=600": false,
+	} {
+		client := clients.Client{PID: startClient(t, argument), Connections: 1}
+		l := &troubleLog{unheard: true, disk: &nodeapi.Disk{URI: uri, Socket: export.Socket, VhostUser: vhostUser, Processes: []clients.Client{client}}}
 		if l.noteReturn(); l.unheard == waits {
 			t.Errorf("with %s, it counts as back: %v", argument, !l.unheard)
 		}

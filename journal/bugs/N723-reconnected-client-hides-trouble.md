@@ -15,17 +15,19 @@ A model tester, who was given the fixes to the commands on a host to break. 3525
 
 ## Fix
 
-A client that has the plain URI on its command line never counts as back.
+A client has waited only on evidence: an argument with the disk's vhost-user socket, or with its NBD socket and a `reconnect-delay` that
+outlasts any restart that is no stall. Any other job that fails after a restart is told of that restart.
 
 ## Test
 
-`TestAClientOnThePlainURIHasNotWaitedForItsNode`.
+`TestAClientHasWaitedForItsNodeOnlyIfItsArgumentsSaySo`.
 
 ## Cost
 
-Such a job is retried if it fails of its own accord at any time after a restart. A client that is given the URI in another way, or that
-`run` cannot see, still counts as back.
+A job that fails of its own accord after a restart is retried if its client did wait, but was set up through QMP or a file, reconnects
+by code of its own, or is hidden from `run`.
 
-## What was weighed
+## Tried or weighed, and dropped
 
-Blaming every restart would retry the failed tests of all guests that had waited it out.
+Looking for the plain URI among the arguments missed every other way to give it, and NBD under an older libvirt. Blaming every restart
+would retry the failed tests of all guests that had waited it out.
