@@ -39,8 +39,9 @@ def take(s, n):
         b += more
     return bytes(b)
 class Disk:  # a minimal NBD client
-    def __init__(d, image, vm, data):
-        d.s = socket.socket(socket.AF_UNIX); d.s.connect(json.loads(sb("attach", image, "--vm", vm, "--data", data, "--json").stdout)["socket"])
+    def __init__(d, image, vm, data): d.connect(json.loads(sb("attach", image, "--vm", vm, "--data", data, "--json").stdout)["socket"])
+    def connect(d, path):
+        d.s = socket.socket(socket.AF_UNIX); d.s.connect(path)
         take(d.s, 18); d.s.sendall(struct.pack(">I8sII", 3, b"IHAVEOPT", 1, 0)); take(d.s, 10)
     def ask(d, cmd, at, n, data=b""): d.s.sendall(struct.pack(">IHHQQI", 0x25609513, 0, cmd, at, at, n) + data)
     def reply(d, n=0):

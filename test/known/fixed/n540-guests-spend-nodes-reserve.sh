@@ -4,20 +4,10 @@
 # The cause: since N303's fix, head (internal/disk/overlay/write.go) and acknowledge (receipt.go) make a guest's segments and receipts from the node's reserve
 # of 16 files (internal/node/records/reserve.go). They keep those inodes, and nothing leaves a part for the node's own records.
 # Usage: $0 PATH_TO_SWARMBOOT. Exits 0 when the product is right, 1 on the bug, and 2 if the set-up failed. CONTROL=1 leaves out the guests' writes.
-exec unshare -n -m python3 - "${1:?path of swarmboot}" "$(dirname "$0")/../farm.py" <<'PY'
-import sys; exec(open(sys.argv[2]).read())
-O = os.environ["SWARMBOOT_ORIGINS"] = "127.0.0.1:23190"
-origin(); until(lambda: sb("images", check=False).returncode == 0); image("a", 8)
-sh("truncate -s 1G dev; mkfs.ext4 -q -N 1024 dev; mkdir fs; mount -o loop dev fs; mkdir fs/other"); mounts.append(W + "/fs")
-daemon("n", "node", "--listen", "127.0.0.1:23200", "--data", "fs/n", "--memory", "128MiB", "--no-keep-awake"); until(lambda: status("fs/n"))
-failed = Disk("a", "failed", "fs/n"); assert failed.write(0, b"1" * 4096) == 0; failed.s.close()
-guests = [Disk("a", f"v{i}", "fs/n") for i in range(10)]; time.sleep(1)
-try:
-    for i in range(9999): open(f"fs/other/{i}", "w").close()
-except OSError: pass
+exec unshare -n -m python3 - "${1:?path of swarmboot}" "$(dirname "$0")/../farm.py" "$(realpath "$(dirname "$0")/inodes.py")" <<'PY'
+import sys; exec(open(sys.argv[2]).read()); exec(open(sys.argv[3]).read())
+small_host(1024); leave_failed_disk()
+guests = [connect(attach(f"v{i}")) for i in range(10)]; time.sleep(1); use_up_inodes()
 errors = [] if CONTROL else [d.write(0, b"2" * 4096) for d in guests]
-time.sleep(2); reserve = sp.getoutput("find fs/n -path '*reserve*' -type f | wc -l")
-results = [sb(*a, "--data", "fs/n", check=False) for a in (("detach", "failed", "--keep"), ("drain",))]
-text = f"writes gave {errors}, {reserve} files of the reserve are left, and keep and drain gave {[(r.returncode, r.stderr.strip()[-200:]) for r in results]}"
-finish(1, "WRONG: " + text) if any(r.returncode for r in results) else finish(0, text)
+keep_and_drain(f"writes gave {errors}, ")
 PY

@@ -3,21 +3,11 @@
 # All write and flush, on a healthy host, for longer than their --ttl. The node is stopped with TERM and started. It deletes some of the disks at once, under their connected guests.
 # The cause was that a client's marker that could not be made was never made later, so the restarted node took the disk for unused.
 # Usage: $0 PATH_TO_SWARMBOOT. Exits 0 when the product is right, 1 on the bug, and 2 if the set-up failed. CONTROL=1 leaves the inodes free.
-exec unshare -n -m python3 - "${1:?path of swarmboot}" "$(dirname "$0")/../farm.py" <<'PY'
-import sys; exec(open(sys.argv[2]).read())
-O = os.environ["SWARMBOOT_ORIGINS"] = "127.0.0.1:23190"
-origin(); until(lambda: sb("images", check=False).returncode == 0); image("a", 8)
-sh("truncate -s 1G dev; mkfs.ext4 -q -N 1024 dev; mkdir fs; mount -o loop dev fs; mkdir fs/other"); mounts.append(W + "/fs")
-def start():
-    p = daemon("n", "node", "--listen", "127.0.0.1:23200", "--data", "fs/n", "--memory", "128MiB", "--no-keep-awake"); until(lambda: status("fs/n")); return p
-n = start(); vms = [f"v{i}" for i in range(12)]
-sockets = [json.loads(sb("attach", "a", "--vm", vm, "--ttl", "8s", "--data", "fs/n", "--json").stdout)["socket"] for vm in vms]
-def connect(path):
-    d = object.__new__(Disk); d.s = socket.socket(socket.AF_UNIX); d.s.connect(path)
-    take(d.s, 18); d.s.sendall(struct.pack(">I8sII", 3, b"IHAVEOPT", 1, 0)); take(d.s, 10); return d
-try:
-    for i in range(0 if CONTROL else 9999): open(f"fs/other/{i}", "w").close()
-except OSError: pass
+exec unshare -n -m python3 - "${1:?path of swarmboot}" "$(dirname "$0")/../farm.py" "$(realpath "$(dirname "$0")/inodes.py")" <<'PY'
+import sys; exec(open(sys.argv[2]).read()); exec(open(sys.argv[3]).read())
+n = small_host(1024); vms = [f"v{i}" for i in range(12)]
+sockets = [attach(vm, "--ttl", "8s") for vm in vms]
+if not CONTROL: use_up_inodes()
 guests = [connect(path) for path in sockets]
 for d in guests: d.write(0, b"0" * 4096)  # it may fail
 sh("rm -r fs/other")
