@@ -3,12 +3,16 @@ package node
 import (
 	"context"
 	"errors"
+	"os"
 	"slices"
+	"strings"
+	"syscall"
 	"testing"
 	"time"
 
 	"swarmboot/internal/disk/nbd"
 	"swarmboot/internal/node/nodeapi"
+	"swarmboot/internal/platform/vfs/crashfs"
 	"swarmboot/test/must"
 )
 
@@ -51,7 +55,11 @@ func TestADisksTimeRunsFromItsLastUseOverRestarts(t *testing.T) {
 	disk := must.Get(h.Attach(t.Context(), nodeapi.Attach{VM: "vm", Image: "rc", Lifetime: ttl(3600)}))
 	time.Sleep(200 * time.Millisecond)
 	f.expect(disk, f.image)
-	used := h.status().VMs[0].Expires
+	eventually(t, "the folder has the guest's leaving", func() bool {
+		_, err := os.Stat(h.node.path("vms", "vm", "clients", "spare"))
+		return err == nil
+	})
+	used := time.Now().Add(time.Hour) // the folder's time is a moment after the node's own
 	time.Sleep(200 * time.Millisecond)
 	restarted := time.Now()
 	h.restart()
@@ -89,4 +97,56 @@ func TestALongCommandHoldsUpOnlyItsOwnDisksEnd(t *testing.T) {
 		return v, nil
 	}))
 	eventually(t, "the held disk expires", func() bool { return !h.has("held") })
+}
+
+func TestUseOfADiskWhoseFolderTakesNoChangeOutlastsTheNode(t *testing.T) {
+	f := newFarm(t)
+	for _, leaves := range []bool{false, true} {
+		c := f.newCrashable()
+		c.config.Refuge = t.TempDir()
+		c.restart()
+		disk := must.Get(c.Attach(t.Context(), nodeapi.Attach{VM: "vm", Image: "rc", Lifetime: ttl(3600)}))
+		c.files.SetHook(func(op crashfs.Op) error {
+			if op.Changes() && strings.Contains(op.Path, "/vms/vm/") {
+				return syscall.EROFS
+			}
+			return nil
+		})
+		connected := time.Now()
+		guest := must.Get(nbd.Dial(t.Context(), disk.URI))
+		defer guest.Close()
+		if leaves {
+			guest.Close()
+			eventually(t, "the guest has left", func() bool { return c.status().VMs[0].Clients == 0 })
+		}
+		c.restartOn(c.files.Kill(), nil)
+		if expires := c.status().VMs[0].Expires; leaves && expires.Before(connected.Add(time.Hour)) || !leaves && !expires.IsZero() {
+			t.Errorf("a guest connected at %v and left (%v), and the disk expires at %v", connected, leaves, expires)
+		}
+		eventually(t, "the disk's own folder has the note", func() bool { return len(must.Get(os.ReadDir(c.config.Refuge))) == 0 })
+	}
+}
+
+func TestADisksTimeStartsAgainIfItsHostWentDownUnderTheNode(t *testing.T) {
+	f := newFarm(t)
+	h := f.newHost()
+	disk := must.Get(h.Attach(t.Context(), nodeapi.Attach{VM: "vm", Image: "rc", Lifetime: ttl(3600)}))
+	expiresAfter := func(rebooted, stopped bool) time.Time {
+		must.Do(h.node.Close())
+		if rebooted {
+			must.Do(os.Chtimes(h.node.path("heartbeat"), time.Time{}, time.Unix(1e9, 0)))
+		}
+		if !stopped {
+			must.Do(os.RemoveAll(h.node.path(stoppedFile)))
+		}
+		h.start()
+		return h.status().VMs[0].Expires
+	}
+	if kill, reboot := expiresAfter(false, false), expiresAfter(true, true); !kill.Equal(disk.Expires) || !reboot.Equal(disk.Expires) {
+		t.Errorf("it was to expire at %v, after a kill at %v, and after an orderly reboot at %v", disk.Expires, kill, reboot)
+	}
+	time.Sleep(50 * time.Millisecond) // files' times are coarse
+	if crash, later := expiresAfter(true, false), expiresAfter(false, true); !crash.After(disk.Expires) || !later.After(disk.Expires) {
+		t.Errorf("it was to expire at %v, after a crash at %v, and after the next restart at %v", disk.Expires, crash, later)
+	}
 }

@@ -121,6 +121,7 @@ func (n *Node) discard(v *vm) error {
 		n.setVM(name, left)
 		return fmt.Errorf("deleting the disk of VM %s: %w", name, err)
 	}
+	v.clients.Forget()
 	n.setVM(name, nil)
 	return nil
 }

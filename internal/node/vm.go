@@ -2,10 +2,13 @@ package node
 
 import (
 	"context"
+	"crypto/sha256"
 	"errors"
+	"fmt"
 	"io"
 	"net"
 	"os"
+	"path/filepath"
 	"sync"
 	"time"
 
@@ -93,11 +96,20 @@ func (n *Node) unserved(record records.VM, listeners sockets) *vm {
 	if record.Unsynced() {
 		files = vfs.WithoutSyncs(files)
 	}
-	known := clients.Load(files, n.folders.Clients(record.Name), n.log.With("vm", record.Name))
+	known := clients.Load(files, n.folders.Clients(record.Name), n.refuge(record), n.log.With("vm", record.Name))
 	if record.Renewed.IsZero() && !record.Kept { // the first release made it, and noted no clients
 		known.PresumeOne(record.Attached)
 	}
 	return &vm{record: record, sockets: listeners, clients: known}
+}
+
+// refuge goes by the disk's socket, since whoever loses that is no longer its client.
+func (n *Node) refuge(record records.VM) string {
+	if n.config.Refuge == "" {
+		return ""
+	}
+	sum := sha256.Sum256([]byte(n.socket(record)))
+	return filepath.Join(n.config.Refuge, fmt.Sprintf("swarmboot-%x", sum[:16]))
 }
 
 func (n *Node) refuse(record records.VM, cause error) *vm {
@@ -112,6 +124,7 @@ func (n *Node) refuse(record records.VM, cause error) *vm {
 // restoreVMs serves what findVMs found, and notes how long each guest has done without its node.
 func (n *Node) restoreVMs(heartbeat health.Heartbeat) {
 	lastRan, known := heartbeat.Last()
+	mayHaveLostUses := !n.takeStopNote() && known && process.HostRestartedSince(lastRan)
 	var all sync.WaitGroup
 	for _, v := range n.allVMs() {
 		all.Go(func() {
@@ -119,7 +132,11 @@ func (n *Node) restoreVMs(heartbeat health.Heartbeat) {
 			if known && len(v.clients.List()) > 0 {
 				found.cutOff = later(lastRan, v.record.Since())
 			}
-			n.setVM(v.record.Name, n.restore(&found))
+			restored := n.restore(&found)
+			if mayHaveLostUses && v.record.TTL != 0 {
+				restored.clients.PresumeUse()
+			}
+			n.setVM(v.record.Name, restored)
 		})
 	}
 	all.Wait()

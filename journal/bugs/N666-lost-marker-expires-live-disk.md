@@ -7,7 +7,8 @@ A model tester, who was given the fixes of disks to break.
 ## How it showed
 
 Guests connected while the host had no inodes, which then came back. They wrote and flushed for longer than their `--ttl`. The node was
-restarted, and at once deleted their disks as unused. 352526e does the same.
+restarted, and at once deleted their disks as unused. So it did to a guest that only read, while the disk's folder took no change
+at all. 352526e does the same.
 
 ## Cause
 
@@ -18,19 +19,25 @@ A client's marker that could not be made was only logged, and nothing tried agai
 - `attach` makes a spare file, which becomes the first client's marker by a rename. That takes no inode.
 - A marker that cannot be made is tried again every second, and when the node stops.
 - A process cannot write until its marker is there. It gets the host's error, as it would from the overlay's receipt.
-
-Still open: a guest that has only read is forgotten if the disk's folder takes no change at all, from the time that it connects until the
-node ends. Nothing can be noted there then. `test/known/n666-*.sh` shows it.
+- Meanwhile the marker lies in `/dev/shm`, which outlasts the node for exactly as long as a process can. So does a note that some
+  client came and went.
+- If the host restarts, those are gone with their processes, and so is the time of the last use. Each disk's time to live then starts
+  again, unless the node had stopped with nothing owed.
 
 ## Test
 
-`test/known/fixed/n666-*.sh`, `TestADiskInUseHasAMarkerOnAHostWithNoInodes` and `TestAMarkerThatCouldNotBeMadeIsMadeLater`.
+`test/known/fixed/n666-*.sh`, `TestADiskInUseHasAMarkerOnAHostWithNoInodes`, `TestAMarkerThatCouldNotBeMadeIsMadeLater`,
+`TestUseOfADiskWhoseFolderTakesNoChangeOutlastsTheNode` and `TestADisksTimeStartsAgainIfItsHostWentDownUnderTheNode`.
 
 ## Cost
 
 Two inodes are taken at `attach` in place of the first connection, which makes two renames. An earlier release ignores both names.
 
+After a power loss, an unused disk stays for up to one more `--ttl`, and one that was never used counts as used in the figures of boots. A
+node in a container needs the host's `/dev/shm`, as it needs its PID namespace.
+
 ## Tried or weighed, and dropped
 
-Refusing a guest that cannot be noted would keep it from reading on a sick host. Noting it in the disk's record would draw on the node's half of
+Refusing a guest that cannot be noted would keep it from reading on a sick host, which is how a kept disk is rescued. Starting the time
+again after every kill would still lose the disk of a guest that stays idle. Noting it in the disk's record would draw on the node's half of
 the reserve, which is [N660](N660-connecting-guests-spend-nodes-reserve.md).

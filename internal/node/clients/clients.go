@@ -60,11 +60,12 @@ type Set struct {
 }
 
 // Load finds the clients that an earlier run of the node left in dir, whose parent must exist.
-func Load(disk vfs.FS, dir string, log *slog.Logger) *Set {
-	s := &Set{folder: folder{disk: disk, dir: dir, log: log, owed: map[marker]bool{}}, noted: make(chan struct{})}
+// Those that dir cannot take are noted in the folder refugeDir of the real file system, unless that is "".
+func Load(disk vfs.FS, dir, refugeDir string, log *slog.Logger) *Set {
+	s := &Set{folder: folder{disk: disk, dir: dir, log: log, owed: map[marker]bool{}, refuge: refuge{dir: refugeDir}}, noted: make(chan struct{})}
 	close(s.noted)
 	s.lastUse = s.folder.changed()
-	markers, err := s.folder.list()
+	markers, err := s.folder.load()
 	if err != nil {
 		markers = append(markers, unnamed())
 	}
@@ -79,10 +80,18 @@ func Load(disk vfs.FS, dir string, log *slog.Logger) *Set {
 func (s *Set) PresumeOne(since time.Time) {
 	s.mu.Lock()
 	defer s.unlockAndAwaitNotes()
-	if s.lastUse.IsZero() && len(s.clients) == 0 && !hostRestartedSince(since) {
+	if s.lastUse.IsZero() && len(s.clients) == 0 && !process.HostRestartedSince(since) {
 		s.clients = append(s.clients, &client{marker: unnamed(), cutOff: true})
 		s.note(s.folder.add, s.clients[0].marker)
 	}
+}
+
+// PresumeUse is for a disk whose last clients may have gone with the host, unnoted.
+func (s *Set) PresumeUse() {
+	s.mu.Lock()
+	defer s.unlockAndAwaitNotes()
+	s.lastUse = time.Now()
+	s.note(s.folder.add, pastUse)
 }
 
 // Close must come before the node drops the connections, so that their processes are remembered.
@@ -93,7 +102,7 @@ func (s *Set) Close() {
 	s.closed = true
 }
 
-// Unnoted reports whether the node's next run would not know of some client. It never waits.
+// Unnoted reports whether the disk's folder lacks some client's use. It never waits.
 func (s *Set) Unnoted() bool { return s.folder.behind.Load() }
 
 // NoteAgain tries to end that.
@@ -251,10 +260,9 @@ func (s *Set) marked(m marker) bool {
 func (s *Set) setRole(c *client, role Role) {
 	old := c.marker
 	c.role = role
-	shared := s.marked(old)
-	s.note(func(m marker) {
-		if shared || !s.folder.rename(old, m) {
-			s.folder.add(m)
-		}
-	}, c.marker)
+	if s.marked(old) {
+		s.note(s.folder.add, c.marker)
+	} else {
+		s.note(func(m marker) { s.folder.replace(old, m) }, c.marker)
+	}
 }

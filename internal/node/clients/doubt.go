@@ -2,9 +2,6 @@ package clients
 
 import (
 	"os"
-	"time"
-
-	"golang.org/x/sys/unix"
 
 	"swarmboot/internal/platform/process"
 )
@@ -33,10 +30,4 @@ func (c *client) is(id process.ID) bool {
 		return c.id.PID == 0 && !c.presumed() && len(c.passes) == 0
 	}
 	return c.id.PID == id.PID && c.id.Alive()
-}
-
-func hostRestartedSince(t time.Time) bool {
-	var uptime unix.Timespec
-	err := unix.ClockGettime(unix.CLOCK_BOOTTIME, &uptime)
-	return err == nil && time.Duration(uptime.Nano()) < time.Since(t)
 }

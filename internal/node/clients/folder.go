@@ -31,6 +31,13 @@ const (
 	spareSuffix = ".unused"
 )
 
+// pastUse stands for clients that came and went unnoted. No process has its PID, and it is removed as soon as it has set the folder's time.
+var pastUse = marker{process.ID{PID: -1}, Open}
+
+func (m marker) name() string {
+	return fmt.Sprintf(markerName, m.id.PID, m.id.Start, m.role, m.id.Boot)
+}
+
 // folder keeps markers for the node's next run. No process outlives a power loss, so only a writer is synced.
 // A marker that cannot be made is owed: a guest must be able to read while the host's disk is full or sick.
 type folder struct {
@@ -38,21 +45,34 @@ type folder struct {
 	dir  string
 	log  *slog.Logger
 
-	mu     sync.Mutex // held for each change; guards owed
+	mu     sync.Mutex // held for each change; guards owed and refuge
 	owed   map[marker]bool
+	refuge refuge
 	behind atomic.Bool // some marker is owed
 }
 
-func (f *folder) path(m marker) string {
-	return filepath.Join(f.dir, fmt.Sprintf(markerName, m.id.PID, m.id.Start, m.role, m.id.Boot))
+func (f *folder) path(m marker) string { return filepath.Join(f.dir, m.name()) }
+
+// load returns the markers of an earlier run, and owes those that it owed.
+func (f *folder) load() ([]marker, error) {
+	f.mu.Lock()
+	defer f.unlock()
+	markers, err := listMarkers(f.disk, f.dir)
+	f.note(err)
+	f.note(f.refuge.load())
+	for m := range f.refuge.held {
+		if !slices.Contains(markers, m) {
+			markers, f.owed[m] = append(markers, m), true
+		}
+	}
+	return markers, err
 }
 
-func (f *folder) list() (markers []marker, _ error) {
-	entries, err := f.disk.ReadDir(f.dir)
+func listMarkers(disk vfs.FS, dir string) (markers []marker, _ error) {
+	entries, err := disk.ReadDir(dir)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, nil
 	}
-	f.note(err)
 	for _, entry := range entries {
 		var m marker
 		if fields, _ := fmt.Sscanf(entry.Name(), markerName, &m.id.PID, &m.id.Start, &m.role, &m.id.Boot); fields >= 3 {
@@ -98,6 +118,7 @@ func (f *folder) add(m marker) {
 	f.mu.Lock()
 	defer f.unlock()
 	f.note(f.make(m))
+	f.note(f.refuge.hold(f.owed))
 }
 
 // make needs f.mu.
@@ -111,11 +132,14 @@ func (f *folder) make(m marker) (err error) {
 	delete(f.owed, m)
 	if err != nil {
 		f.owed[m] = true
+	} else if m == pastUse {
+		f.unmake(m)
 	}
 	return err
 }
 
 func (f *folder) unlock() {
+	_ = f.refuge.hold(f.owed) // add logs a failure, and each change tries again
 	f.behind.Store(len(f.owed) > 0)
 	f.mu.Unlock()
 }
@@ -134,12 +158,14 @@ func (f *folder) catchUp() (err error) {
 	return err
 }
 
-// rename reports whether it worked. It takes no room, unlike add.
-func (f *folder) rename(from, to marker) bool {
+// replace renames a marker if it can, which takes no room.
+func (f *folder) replace(from, to marker) {
 	f.mu.Lock()
 	defer f.unlock()
 	delete(f.owed, from)
-	return f.disk.Rename(f.path(from), f.path(to)) == nil
+	if f.disk.Rename(f.path(from), f.path(to)) != nil {
+		f.note(f.make(to))
+	}
 }
 
 // sync is for a writer, which may outlive a crash of the file system, and must then not get a disk without its writes.
@@ -150,7 +176,16 @@ func (f *folder) sync() {
 func (f *folder) remove(m marker) {
 	f.mu.Lock()
 	defer f.unlock()
+	owed := f.owed[m]
 	delete(f.owed, m)
+	f.unmake(m)
+	if owed {
+		_ = f.make(pastUse) // the marker's failure was logged
+	}
+}
+
+// unmake needs f.mu.
+func (f *folder) unmake(m marker) {
 	if f.disk.Rename(f.path(m), f.spare()) != nil {
 		f.note(f.disk.Remove(f.path(m)))
 	}

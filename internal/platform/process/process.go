@@ -10,8 +10,10 @@ import (
 	"sync"
 	"sync/atomic"
 	"syscall"
+	"time"
 
 	"github.com/prometheus/procfs"
+	"golang.org/x/sys/unix"
 )
 
 // ID tells a process from every other that the host has run or will run.
@@ -41,6 +43,13 @@ func Boot() string {
 	return id
 }
 
+// HostRestartedSince reports whether the kernel is younger than a time.
+func HostRestartedSince(t time.Time) bool {
+	var uptime unix.Timespec
+	err := unix.ClockGettime(unix.CLOCK_BOOTTIME, &uptime)
+	return err == nil && time.Duration(uptime.Nano()) < time.Since(t)
+}
+
 // Confined reports whether this process is in another PID namespace than the host's own, whose inode the kernel fixes.
 var Confined = sync.OnceValue(func() bool {
 	namespace, _ := os.Readlink("/proc/self/ns/pid")
@@ -55,11 +64,11 @@ func Of(pid int) ID {
 
 // Peer identifies the process that dialled a Unix socket, and the user that it then was.
 func Peer(conn net.Conn) (_ ID, uid int, _ error) {
-	unix, ok := conn.(*net.UnixConn)
+	socket, ok := conn.(*net.UnixConn)
 	if !ok {
 		return ID{}, -1, fmt.Errorf("%T is not a Unix socket", conn)
 	}
-	raw, err := unix.SyscallConn()
+	raw, err := socket.SyscallConn()
 	if err != nil {
 		return ID{}, -1, err
 	}
