@@ -35,6 +35,9 @@ func (o *Origin) collect(ctx context.Context, q catalog.Quorum, c originapi.Coll
 		return freed, err
 	}
 	plan, spares, err := o.plan(ctx, q, c)
+	if err == nil && !c.DryRun {
+		err = o.catalog.PrepareToFree(ctx, plan.Free)
+	}
 	if err != nil {
 		return freed, err
 	}

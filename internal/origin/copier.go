@@ -24,6 +24,8 @@ type copier struct {
 	*Origin
 	// Each round keeps only the entries that it still needs.
 	done, nextDone map[job]attempt
+	// proof begins with the round's first copy, so that it reads a piece once, and none that the round has written.
+	proof *store.Proof
 }
 
 // A job is one thing to copy from one peer.
@@ -72,7 +74,7 @@ func (c *copier) round() {
 			}
 		}
 	}
-	c.done = c.nextDone
+	c.done, c.proof = c.nextDone, nil
 }
 
 // countSpared counts the removed images in a peer's stock that this origin lacks. The catalogue has no record of those.
@@ -120,7 +122,7 @@ func (c *copier) try(j job, run func() error) {
 }
 
 func (c *copier) copyImage(peer *originapi.Client, image store.Record) error {
-	err := c.fetch(c.ctx, peer, image)
+	err := c.fetchSound(peer, image)
 	if err == nil {
 		err = c.shelve(image)
 	}
@@ -128,6 +130,24 @@ func (c *copier) copyImage(peer *originapi.Client, image store.Record) error {
 		c.log.Info("copied", "image", image.Name, "peer", peer.Origins()[0])
 	}
 	return err
+}
+
+// fetchSound also reads the pieces that the store had already. One that no recorded image uses has been through no check.
+func (c *copier) fetchSound(peer *originapi.Client, image store.Record) (err error) {
+	if c.proof == nil {
+		c.proof, err = c.store.NewProof()
+	}
+	if err != nil {
+		return err
+	}
+	if err := c.fetch(c.ctx, peer, image); err != nil {
+		return err
+	}
+	damaged, err := c.proof.DamagedOld(c.ctx, image)
+	if err != nil || len(damaged) == 0 {
+		return err
+	}
+	return c.fetch(c.ctx, peer, image)
 }
 
 func (c *copier) copyBoots(peer *originapi.Client, digest piece.Name) error {

@@ -185,6 +185,27 @@ func TestRepair(t *testing.T) {
 	}
 }
 
+func TestACopyReadsThePiecesThatItReuses(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 2)
+	damaged := r.origins[0]
+	damaged.onRealDisk()
+	record, h := r.publish("rc", randomImage(1, 4<<20)), r.joined(0)
+	must.Pass(t, h.attach(t.Context(), "rc"))
+	r.origins[1].heard("rc")
+	must.Get(r.client(keys.Publisher).Remove(t.Context(), []string{"rc"}))
+	damaged.stop()
+	flipByte(t, filepath.Join(damaged.dir, "packs"))
+	flipByte(t, filepath.Join(damaged.dir, "images")) // so verify does not know of the image
+	damaged.start()
+	eventually(t, "the image is copied", func() bool { return damaged.catalog.Holds("rc") })
+	onlooker := must.Get(store.Open(vfs.OS, damaged.dir))
+	defer onlooker.Close()
+	if refs, err := onlooker.Damaged(t.Context(), record); err != nil || len(refs) > 0 {
+		t.Errorf("the copy lacks %v (%v)", refs, err)
+	}
+}
+
 func TestDamageThatAReadFindsIsMended(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, 2)

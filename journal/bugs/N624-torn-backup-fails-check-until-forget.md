@@ -14,17 +14,19 @@ The backup had a freed image's record and not its packs. Once it was restored, `
 
 ## Fix
 
-An origin notes how many of its removals each other origin has. If the lost one had them all, the row releases those that are freed here.
+The row does not claim a name that is marked as freed. [N931](N931-freed-image-is-needed-again.md) has the mark.
 
 ## Test
 
-`test/known/fixed/n624-*.sh` fails without the fix. `TestUnknownHostsReleaseOnlyWhatTheLostOriginKnewToBeRemoved` covers the limit.
+Both `test/known/fixed/n624-*.sh` fail without the fix. `TestUnknownHostsClaimEveryRemovedImageThatNoGCHasFreed` covers the limit.
 
 ## Cost
 
-A field in `contacts.json`, and the freed names in the row. If the lost origin had missed a removal, the row releases nothing, and the
-check still needs the `forget`: `test/known/n624-*.sh` shows that.
+That of N931. An image that 352526e freed has no mark, so a torn backup from before the upgrade still needs the `forget`.
 
 ## Tried or weighed, and dropped
 
 Passing the check for any removed image that no origin has whole would hide damage under a VM on an unknown host.
+
+The first fix counted how many removals each other origin had, and had the row release the freed names if the lost one had them all.
+One missed removal, or a damaged `contacts.json`, undid it.

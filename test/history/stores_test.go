@@ -12,6 +12,7 @@ import (
 	"swarmboot/internal/image/piece"
 	"swarmboot/internal/image/store"
 	"swarmboot/internal/lab/rig"
+	"swarmboot/internal/origin/catalog"
 	"swarmboot/internal/platform/vfs"
 	"swarmboot/test/history/check"
 	"swarmboot/test/poll"
@@ -100,6 +101,19 @@ func (m *machine) listed() (bound, removed []string) {
 	return bound, removed
 }
 
+// spared returns the digests of the images that an origin has records of, and those of them that a VM may stand on.
+func (m *machine) spared() (recorded, needed []piece.Name) {
+	_ = m.readStore(func(s *store.Store) error {
+		records, _ := s.Records()
+		for _, r := range records {
+			recorded = append(recorded, r.Digest)
+		}
+		needed, _ = catalog.Needed(vfs.OS, m.Data, records)
+		return nil
+	})
+	return recorded, slices.DeleteFunc(needed, func(digest piece.Name) bool { return !slices.Contains(recorded, digest) })
+}
+
 // recoverStore does what docs/runbook.md asks after an origin's disk trouble: it runs verify, allows
 // gc again, and lets the origin catch up. Then it looks at what the origin holds.
 func (m *machine) recoverStore() error {
@@ -115,13 +129,15 @@ func (m *machine) recoverStore() error {
 	wantBound, wantRemoved := m.otherOrigin().listed()
 	poll.Wait{Limit: patience(), Every: 100 * time.Millisecond}.Holds(func() bool {
 		bound, removed := m.listed()
-		return containsAll(removed, wantRemoved) && containsAll(append(bound, removed...), wantBound)
+		recorded, _ := m.spared()
+		_, wantSpared := m.otherOrigin().spared() // or the next fault, on the other origin, could take the only copy
+		return containsAll(removed, wantRemoved) && containsAll(append(bound, removed...), wantBound) && containsAll(recorded, wantSpared)
 	})
 	return errors.Join(err, m.end(rig.Group.Stop, false), m.searchStore(began, false), m.start(check.Life{}))
 }
 
 func (m *machine) otherOrigin() *machine { return m.farm.origins[1-slices.Index(m.farm.origins, m)] }
 
-func containsAll(have, want []string) bool {
-	return !slices.ContainsFunc(want, func(name string) bool { return !slices.Contains(have, name) })
+func containsAll[T comparable](have, want []T) bool {
+	return !slices.ContainsFunc(want, func(name T) bool { return !slices.Contains(have, name) })
 }

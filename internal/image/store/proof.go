@@ -33,11 +33,20 @@ func (p *Proof) Bytes() int64 { return p.bytes.Load() }
 
 // Damaged lists an image's pages and pieces that have no sound copy, as far as the pages present tell.
 func (p *Proof) Damaged(ctx context.Context, r Record) ([]piece.Ref, error) {
+	return p.damaged(ctx, r, true)
+}
+
+// DamagedOld is Damaged for only the pieces that the store had when the Proof began.
+func (p *Proof) DamagedOld(ctx context.Context, r Record) ([]piece.Ref, error) {
+	return p.damaged(ctx, r, false)
+}
+
+func (p *Proof) damaged(ctx context.Context, r Record, newToo bool) ([]piece.Ref, error) {
 	s := p.inspection.Store
 	return s.lacking(ctx, r, func(refs []piece.Ref) ([]piece.Ref, error) {
 		var unread []piece.Ref
 		for _, ref := range refs {
-			if sound := p.flag(ref); sound == nil || !sound.Load() {
+			if sound := p.flag(ref); sound == nil && newToo || sound != nil && !sound.Load() {
 				unread = append(unread, ref)
 			}
 		}

@@ -30,8 +30,6 @@ type contact struct {
 	Names int    `json:"names"` // a disk never drops one, so a later run that starts with fewer has an empty or old disk
 	// Suspect is a run that started with fewer names, and has called from no known address. It may be the member's, on another disk.
 	Suspect string `json:"suspect,omitempty"`
-	// Removals counts the removed names that it is known to have. It lets no new host attach those.
-	Removals int `json:"removals,omitempty"`
 	// watched ends an unbroken time, in this run, for which the member was in step or its port was closed.
 	watched time.Time
 }
@@ -43,8 +41,8 @@ func (c contact) watchedUntil(now time.Time) bool {
 	return !c.watched.IsZero() && now.Sub(c.watched) <= longestGap
 }
 
-// noteReply follows an exchange whose facts have been taken in. The member has at least the first so many of this origin's removals.
-func (r *Replica) noteReply(addr string, reply Exchange, removals int) {
+// noteReply follows an exchange whose facts have been taken in.
+func (r *Replica) noteReply(addr string, reply Exchange) {
 	r.mu.Lock()
 	for other, c := range r.contacts {
 		if c.Suspect == reply.Run {
@@ -71,7 +69,7 @@ func (r *Replica) noteReply(addr string, reply Exchange, removals int) {
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.setContact(addr, contact{Run: reply.Run, Names: reply.Count, Removals: removals, watched: r.Now()})
+	r.setContact(addr, contact{Run: reply.Run, Names: reply.Count, watched: r.Now()})
 }
 
 // judgeSuspects waits until every member has answered. A suspect that none was, while its member has changed runs, was that member's.
@@ -174,7 +172,6 @@ func (r *Replica) allowForLoss(addr string) {
 	r.widenHorizons()
 	r.mu.RLock()
 	last, member, newest := r.contacts[addr], r.members.rows[addr], r.newest()
-	freed := r.freedBefore(last)
 	r.mu.RUnlock()
 	if last.watchedUntil(r.Now()) || member.forgotten() {
 		return
@@ -185,7 +182,7 @@ func (r *Replica) allowForLoss(addr string) {
 	// Origins that notice the same loss make one row. The hash is not idOf's, so no secret speaks for it.
 	sum := sha512.Sum512(fmt.Append(nil, addr, " ", last.Run, " ", member))
 	id := idFrom(sum[:])
-	r.apply(Facts{Hosts: map[string]Host{id: {Statement: Statement{Version: 1, Addr: unknownHosts + addr, Released: freed}, Horizon: newest}}})
+	r.apply(Facts{Hosts: map[string]Host{id: {Statement: Statement{Version: 1, Addr: unknownHosts + addr}, Horizon: newest}}})
 	r.Log.Warn("a lost origin may have known hosts that no other does, so gc spares every image so far: "+
 		"once every host with a VM has been up, run `swarmboot forget` on this ID", "origin", addr, "id", id)
 }
@@ -201,18 +198,6 @@ func (r *Replica) allowForForgotten(f Facts) {
 		r.widenHorizons()
 		_ = r.Shelf.WithRoom(r.SaveHosts) // if the disk takes no write, the commit says so
 	}
-}
-
-// freedBefore lists the removed images that are gone from here, if a member had every removal when it was last in step.
-// No host that only it knew can have attached those, though its backup may have their records. The caller holds mu.
-func (r *Replica) freedBefore(last contact) []string {
-	if last.Removals != r.removals {
-		return nil
-	}
-	return slices.DeleteFunc(sortedKeys(r.names.rows), func(name string) bool {
-		_, held := r.held[name]
-		return held || !r.names.rows[name].removed()
-	})
 }
 
 // SaveContacts is SaveHosts, and then writes what the members have shown. In that order, a crash makes a loss be noticed again.

@@ -3,7 +3,6 @@ package catalog
 import (
 	"context"
 	"errors"
-	"maps"
 	"slices"
 	"syscall"
 	"testing"
@@ -46,22 +45,22 @@ func TestOnlyAnOriginThatCouldHaveRunUnobservedLeavesUnknownHosts(t *testing.T) 
 	}
 }
 
-func TestUnknownHostsReleaseOnlyWhatTheLostOriginKnewToBeRemoved(t *testing.T) {
-	for told, want := range map[bool][]string{true: {"old"}, false: nil} {
+func TestUnknownHostsClaimEveryRemovedImageThatNoGCHasFreed(t *testing.T) {
+	for freed, want := range map[bool][]string{true: {"old"}, false: {}} {
 		other, disk, now := newOnly(t), emptyDisk(1), time.Unix(1, 0)
 		r := must.Get(Open(Config{Run: "left", Peers: []string{"lost:1"}, FS: disk.files, Dir: "/", Shelf: disk, Log: quiet,
 			Now:  func() time.Time { return now },
 			Call: func(_ context.Context, _ string, request Exchange) (Exchange, error) { return other.Serve(request) }}))
 		must.Get(r.Sync(always, "lost:1"))
 		must.Pass(t, r.commit(r.removal([]string{"old"})))
-		if told {
-			must.Get(r.Sync(always, "lost:1"))
+		must.Get(r.Sync(always, "lost:1"))
+		if freed {
+			must.Pass(t, r.PrepareToFree(always, []string{"old"}))
 		}
 		now = now.Add(time.Minute)
 		r.allowForLoss("lost:1")
-		rows := slices.Collect(maps.Values(r.Hosts()))
-		if len(rows) != 1 || !slices.Equal(rows[0].Released, want) {
-			t.Errorf("told of the removal: %v; the hosts are %+v", told, rows)
+		if got := r.Unclaimed([]string{"old"}); len(r.Hosts()) != 1 || !slices.Equal(got, want) {
+			t.Errorf("freed: %v; %v are unclaimed, and the hosts are %+v", freed, got, r.Hosts())
 		}
 	}
 }

@@ -121,12 +121,6 @@ func (r *Replica) replaced(run string) bool {
 		!slices.ContainsFunc(peers, func(p peer) bool { return p.run == run })
 }
 
-func (r *Replica) countRemovals() int {
-	r.mu.RLock()
-	defer r.mu.RUnlock()
-	return r.removals
-}
-
 // peerAt returns where the exchanges with an address stand.
 func (r *Replica) peerAt(addr string) peer {
 	r.mu.RLock()
@@ -150,7 +144,6 @@ func (r *Replica) Sync(ctx context.Context, addr string) (_ Exchange, err error)
 		}
 	}()
 	for range 3 {
-		removals := r.countRemovals() // first, so that all of them are among the facts
 		own, before := r.since(p.sent), r.peerAt(addr).run
 		withheld := own.withhold(p.rules)
 		reply, err := r.Call(ctx, addr, Exchange{Facts: own.Facts, Run: p.run, Change: p.got, From: r.Run, Gone: own.Gone,
@@ -166,10 +159,7 @@ func (r *Replica) Sync(ctx context.Context, addr string) (_ Exchange, err error)
 		}
 		r.vouch(reply.Gone)
 		whole := reply.Run == p.run || p.sent == 0 // a new run may have an old disk, and is told everything
-		if !whole {
-			removals = 0
-		}
-		r.noteReply(addr, reply, removals)
+		r.noteReply(addr, reply)
 		whole = whole && (!withheld || reply.Rules < Rules)
 		p = (peer{run: reply.Run, got: reply.Change, shuns: reply.Stranger, rules: reply.Rules})
 		if whole {

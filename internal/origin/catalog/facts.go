@@ -37,6 +37,9 @@ type Name struct {
 	// Shareable marks a commit that may be given a record: some store has had one, or it is a contributor's file and no guest's disk.
 	// The third release's commits fail by getting no record, and are never Unfinished.
 	Shareable bool `json:"shareable,omitempty"`
+	// Freed marks a removed name on which a gc found no claim, so its data may be gone from any store. It does not speak for a
+	// known host, to which an origin on a backup may have given the image since.
+	Freed bool `json:"freed,omitempty"`
 }
 
 func bound(record store.Record) Name { return Name{Seq: record.Seq, Records: []store.Record{record}} }
@@ -73,7 +76,7 @@ func (n Name) record(digest piece.Name) (store.Record, bool) {
 }
 
 func (n Name) join(other Name) Name {
-	joined := Name{Seq: min(n.Seq, other.Seq)}
+	joined := Name{Seq: min(n.Seq, other.Seq), Freed: n.Freed || other.Freed}
 	if n.removed() || other.removed() {
 		return joined
 	}

@@ -2,7 +2,6 @@ package catalog
 
 import (
 	"context"
-	"errors"
 	"maps"
 	"slices"
 
@@ -78,7 +77,7 @@ type Spare struct {
 // spares lists the hosts for which a removed image must stay: all that can have attached it and have not released it.
 func (r *Replica) spares(record store.Record) (spares []Spare) {
 	for id, host := range r.hosts.rows {
-		if inUse := slices.Contains(host.Uses, record.Digest); inUse || r.released.mayNeed(id, host, record.Name, r.names.rows[record.Name].Seq) {
+		if inUse := slices.Contains(host.Uses, record.Digest); inUse || r.released.mayNeed(id, host, record.Name, r.names.rows[record.Name]) {
 			spares = append(spares, Spare{Image: record.Name, Host: host.Addr, ID: id, InUse: inUse})
 		}
 	}
@@ -86,9 +85,9 @@ func (r *Replica) spares(record store.Record) (spares []Spare) {
 }
 
 // mayHaveAttached reports whether a host could have attached an image, and has not released it.
-func (h Host) mayHaveAttached(name string, seq uint64) bool {
-	_, released := slices.BinarySearch(h.Released, name)
-	return h.covers(seq) && !released
+// Every origin had told of its hosts when an image was freed, so no unknown one has that.
+func (h Host) mayHaveAttached(name string, row Name) bool {
+	return h.covers(row.Seq) && !listed(h.Released, name) && (!row.Freed || !IsUnknownHosts(h.Addr))
 }
 
 // Collectable says what this origin may free, and for whom it spares the other removed images.
@@ -109,10 +108,7 @@ func (r *Replica) Collectable(ctx context.Context, q Quorum, assume []string) (p
 	}
 	r.forgetReleases()
 	plan, spares = r.plan(removed, assume)
-	if len(plan.Free) > 0 {
-		err = r.prepareToFree(ctx)
-	}
-	return plan, spares, errors.Join(err, r.Bury())
+	return plan, spares, r.Bury()
 }
 
 func (r *Replica) plan(removed []store.Record, assume []string) (plan store.Plan, spares []Spare) {

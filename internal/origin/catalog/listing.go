@@ -118,6 +118,6 @@ func (r *Replica) Lacks(record store.Record) bool {
 	name, known := r.names.rows[record.Name]
 	_, held := r.held[record.Name]
 	return known && !held && (!name.removed() || slices.ContainsFunc(slices.Collect(maps.Values(r.hosts.rows)), func(host Host) bool {
-		return slices.Contains(host.Uses, record.Digest) || host.mayHaveAttached(record.Name, name.Seq)
+		return slices.Contains(host.Uses, record.Digest) || host.mayHaveAttached(record.Name, name)
 	}))
 }

@@ -9,6 +9,7 @@ import (
 
 	"swarmboot/internal/image/piece"
 	"swarmboot/internal/image/store"
+	"swarmboot/internal/platform/vfs"
 	"swarmboot/test/must"
 )
 
@@ -122,6 +123,7 @@ func freedOnOne(t *testing.T) (p *pair, record store.Record) {
 	if plan, _, err := a.Collectable(always, p.all(), nil); err != nil || len(plan.Free) != 1 {
 		t.Fatalf("gc frees %v (%v)", plan.Free, err)
 	}
+	must.Pass(t, a.PrepareToFree(always, []string{"rc"}))
 	delete(p.disks["a:1"].records, "rc")
 	must.Pass(t, a.Look())
 	a.Hear(Caller{ID: "host", Statement: Statement{Version: 3, Addr: "h:1"}})
@@ -145,6 +147,25 @@ func TestAnOriginKilledDuringGCStillKnowsWhatWasReleased(t *testing.T) {
 	needed := must.Get(Needed(p.disks["b:1"].files, "/", []store.Record{record}))
 	if plan, spares, err := b.Collectable(always, p.all(), nil); err != nil || len(plan.Free) != 1 || len(needed) > 0 {
 		t.Errorf("gc spares %v, and verify needs %v (%v)", spares, needed, err)
+	}
+}
+
+func TestAnOriginWithDamagedFilesDoesNotNeedWhatAnotherHasFreed(t *testing.T) {
+	p, record := freedOnOne(t)
+	files := p.disks["b:1"].files
+	for _, name := range []string{contactsFile, releasesFile} {
+		must.Pass(t, vfs.ReplaceFile(files, "/"+name, []byte("damaged"), 0o600))
+	}
+	p.start("b:1", "b2")
+	p.meet()
+	b := p.up["b:1"]
+	must.Pass(t, b.SaveHosts())
+	if needed := must.Get(Needed(files, "/", []store.Record{record})); len(needed) > 0 {
+		t.Errorf("verify would look for %v", needed)
+	}
+	_, spares, err := b.Collectable(always, p.all(), nil)
+	if err != nil || len(b.Hosts()) != 2 || len(spares) != 1 || spares[0].ID != "host" {
+		t.Errorf("gc spares it for %+v of %+v (%v); want only for the host whose release is lost", spares, b.Hosts(), err)
 	}
 }
 

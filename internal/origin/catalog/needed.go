@@ -13,8 +13,8 @@ import (
 	"swarmboot/internal/platform/vfs"
 )
 
-// Needed lists the images that a VM may stand on, and that gc therefore spares, as saved in a
-// store's folder. records are the store's. Its origin may be running.
+// Needed lists the images that a VM may stand on, and that gc therefore spares, as saved in a store's folder. One that a gc
+// has freed counts only for a known VM, since no other store need have it. records are the store's. Its origin may be running.
 func Needed(disk vfs.FS, dir string, records []store.Record) (digests []piece.Name, err error) {
 	hosts, err := statefile.Read[map[string]Host](disk, filepath.Join(dir, hostsFile), fileVersion)
 	if errors.Is(err, fs.ErrNotExist) {
@@ -31,9 +31,9 @@ func Needed(disk vfs.FS, dir string, records []store.Record) (digests []piece.Na
 		digests = append(digests, host.Uses...)
 	}
 	for _, record := range records {
-		seq := main.Names[record.Name].Seq
+		row := main.Names[record.Name]
 		for id, host := range hosts {
-			if released.mayNeed(id, host, record.Name, seq) {
+			if !row.Freed && released.mayNeed(id, host, record.Name, row) {
 				digests = append(digests, record.Digest)
 				break
 			}

@@ -16,8 +16,8 @@ const releasesFile = "released.json"
 type releases map[string][]string
 
 // mayNeed reports whether a host could have attached an image, and has never released it.
-func (all releases) mayNeed(id string, host Host, name string, seq uint64) bool {
-	return host.mayHaveAttached(name, seq) && (host.Forked || !listed(all[name], id))
+func (all releases) mayNeed(id string, host Host, name string, row Name) bool {
+	return host.mayHaveAttached(name, row) && (host.Forked || !listed(all[name], id))
 }
 
 // noteReleases remembers what some hosts now say. The caller holds mu for writing.
@@ -62,14 +62,26 @@ func (r *Replica) saveReleases() error {
 	return nil
 }
 
-// prepareToFree puts what a collection rests on onto the disks. Once this origin has freed an image, hosts may stop
-// saying that they have released it, and verify would take an older list of hosts for a use.
-func (r *Replica) prepareToFree(ctx context.Context) error {
+// PrepareToFree tells every origin that some names of a Collectable plan are about to go, and puts what that rests on onto the disks.
+// Afterwards hosts may stop saying that they have released them.
+func (r *Replica) PrepareToFree(ctx context.Context, names []string) error {
+	if len(names) == 0 {
+		return nil
+	}
+	freed := Facts{Names: map[string]Name{}}
+	r.mu.RLock()
+	for _, name := range names {
+		if row, known := r.names.rows[name]; known && row.removed() {
+			freed.Names[name] = Name{Seq: row.Seq, Freed: true}
+		}
+	}
+	r.mu.RUnlock()
+	_ = r.commit(freed) // a full disk must still be freed
 	for _, addr := range r.Others() {
 		if _, err := r.Sync(ctx, addr); err != nil {
 			return err
 		}
 	}
-	_ = r.Shelf.WithRoom(func() error { return errors.Join(r.SaveHosts(), r.saveReleases()) }) // a full disk must still be freed
+	_ = r.Shelf.WithRoom(func() error { return errors.Join(r.SaveHosts(), r.saveReleases()) })
 	return nil
 }

@@ -155,6 +155,9 @@ func (s *sim) collectOn(o *simOrigin, q Quorum) {
 			s.history(record.Name).doomed = true
 		}
 		plan, spares, err := r.Collectable(always, q, nil)
+		if err == nil {
+			err = r.PrepareToFree(always, plan.Free)
+		}
 		if err != nil {
 			return struct{}{}, err
 		}

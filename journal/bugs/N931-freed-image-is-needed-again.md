@@ -1,0 +1,40 @@
+# N931: an image that one origin had freed was needed again by the other
+
+## Who found it
+
+A model, while tracing [N930](N930-copy-trusts-unread-pieces.md). It was found in the code, and shown by a test of the catalogue.
+
+## How it shows
+
+A `gc` frees an image on one origin and not on the other, as when a host's release arrives between the two. The second origin's
+store is then damaged, `contacts.json` included. `verify` says that it cannot repair the image, and `images --check` and `gc` can fail over it.
+
+## Cause
+
+Nothing remembered that an image had been freed. The damaged file makes a row for unknown hosts ([N701](N701-rotten-contacts-hide-dropped-origin.md)),
+which claimed it. So did any host that was down, once `released.json` was lost.
+
+## Fix
+
+`gc` marks a name as `freed` on every origin before it deletes anything. A row for unknown hosts does not claim such a name, and `verify` looks
+for it only if a host is known to use it. That replaces the count of each origin's removals in `contacts.json`, and closes the rest of N624.
+
+A mark was [tried before](../fourth-check.md) and taken out, because it overrode the horizons of known hosts. This one does not:
+`gc` still spares the image for a host to which an origin on a backup may have given it.
+
+## Test
+
+`TestAnOriginWithDamagedFilesDoesNotNeedWhatAnotherHasFreed` fails without it. `TestAReleaseSpeaksForNoOtherHost` and the catalogue's
+simulation run with the mark.
+
+## Cost
+
+One more write of `catalog.json` on each origin in a `gc` that frees something, and 13 bytes in it for each freed name.
+
+An image that every host has released, and that no `gc` has met yet, has no mark and is not copied to a new disk. If the other origin's store and
+its `contacts.json` are then damaged too, `verify` fails for that image until the row is forgotten. That keeps no VM from its data.
+
+## Tried or weighed, and dropped
+
+Marking names as soon as all hosts release them: an origin would then change the catalogue by itself, also beside one whose disk is full.
+Having `verify` pass for any removed image with no known VM would hide a loss under a host that is down.
