@@ -181,9 +181,9 @@ func open(disk vfs.FS, dir string, base Base, size int64, p policy) (*Disk, erro
 		d.fs = d.unsynced
 	}
 	d.essential = vfs.Retrying(d.fs, d.policy.reserve)
-	if disk.HidesMounting(dir) {
+	if disk.HidesMounting(dir) || disk.Boot() == "" {
 		d.writeThrough = true
-		d.policy.log.Warn("syncing each write, which is slow, since a crash of the file system would go unnoticed; let the node see /sys")
+		d.policy.log.Warn("syncing each write, which is slow, since a crash of the file system would go unnoticed; let the node see /sys and /proc/sys")
 	}
 	d.extents = newExtentMap(p.pageExtents, &d.policy.budget.pages)
 	d.policy.budget.join(d)

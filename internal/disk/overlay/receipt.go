@@ -28,9 +28,9 @@ var errOutlived = errors.New("its file system was mounted anew before it had bee
 // findReceipts returns the position that the log must reach. A receipt from another boot says nothing. One from another
 // mounting may have gone back with the log, as in a power loss, so it says only that a guest who has outlived that cannot go on.
 func (d *Disk) findReceipts() (acknowledged int64, err error) {
-	boot := d.fs.Boot()
-	thisBoot := "boot=" + boot + ","
-	d.receipts.stamp = thisBoot + "mounting=" + d.fs.Mounting(d.dir)
+	const unknown = "boot="
+	thisBoot, thisMounting := unknown+d.fs.Boot(), "mounting="+d.fs.Mounting(d.dir)
+	d.receipts.stamp = thisBoot + "," + thisMounting
 	entries, err := d.fs.ReadDir(d.dir)
 	for _, entry := range entries {
 		var start int64
@@ -39,13 +39,18 @@ func (d *Disk) findReceipts() (acknowledged int64, err error) {
 			continue
 		}
 		d.receipts.names = append(d.receipts.names, entry.Name())
+		boot, mounting, _ := strings.Cut(stamp, ",")
+		sameBoot := boot == thisBoot
+		if boot == unknown || thisBoot == unknown {
+			sameBoot = d.policy.inUse // no guest outlives a boot
+		}
 		switch {
-		case boot == "" || !strings.HasPrefix(stamp, thisBoot):
-		case stamp != d.receipts.stamp && d.policy.inUse && d.writeThrough:
+		case !sameBoot:
+		case mounting != thisMounting && d.policy.inUse && d.fs.HidesMounting(d.dir):
 			return 0, vfs.ErrMountingHidden
-		case stamp != d.receipts.stamp && d.policy.inUse:
+		case mounting != thisMounting && d.policy.inUse:
 			return 0, errOutlived
-		case stamp == d.receipts.stamp:
+		case mounting == thisMounting:
 			info, err := entry.Info()
 			if err != nil {
 				return 0, err

@@ -39,16 +39,38 @@ type blindFS struct{ vfs.FS }
 func (blindFS) Mounting(string) string    { return "" }
 func (blindFS) HidesMounting(string) bool { return true }
 
+// bootlessFS cannot tell one boot from the next.
+type bootlessFS struct{ vfs.FS }
+
+func (bootlessFS) Boot() string { return "" }
+
 func TestACrashThatWouldGoUnnoticedLosesNoAcknowledgedWrite(t *testing.T) {
-	disk, h := created(t, 1), newHistory(blankDisk())
-	d := stepwise(opened(t, blindFS{disk}, tiny))
-	defer d.Close()
-	for seed := range uint64(40) {
-		must.Pass(t, h.run(d, seed, 1))
-		after := opened(t, blindFS{disk.CrashAlone()}, inUse(tiny))
-		expectContents(t, after, h.latest())
-		must.Pass(t, after.Close())
+	for hidden, view := range map[string]func(vfs.FS) vfs.FS{
+		"mounting": func(disk vfs.FS) vfs.FS { return blindFS{disk} },
+		"boot":     func(disk vfs.FS) vfs.FS { return bootlessFS{disk} },
+	} {
+		t.Run(hidden, func(t *testing.T) {
+			disk, h := created(t, 1), newHistory(blankDisk())
+			d := stepwise(opened(t, view(disk), tiny))
+			defer d.Close()
+			for seed := range uint64(40) {
+				must.Pass(t, h.run(d, seed, 1))
+				after := opened(t, view(disk.CrashAlone()), inUse(tiny))
+				expectContents(t, after, h.latest())
+				must.Pass(t, after.Close())
+			}
+		})
 	}
+}
+
+func TestALiveGuestShowsThatAReceiptIsOfThisBoot(t *testing.T) {
+	disk, flushed := lostUnflushed(t)
+	if _, err := open(bootlessFS{disk}, dir, image, diskSize, inUse(tiny)); !errors.Is(err, ErrDamaged) {
+		t.Fatalf("with the guest alive: %v", err)
+	}
+	d := opened(t, bootlessFS{disk.Crash()}, tiny)
+	defer d.Close()
+	expectSectorsFrom(t, contents(t, d), flushed)
 }
 
 func TestAWriteThatAwaitsItsFlushIsNotClaimed(t *testing.T) {
