@@ -2,7 +2,6 @@ package node
 
 import (
 	"bytes"
-	"errors"
 	"log/slog"
 	"math/rand/v2"
 	"net"
@@ -97,8 +96,13 @@ func (f *testFarm) newHost(change ...func(*Config)) *host {
 		apply(&h.config)
 	}
 	h.start()
-	f.Cleanup(func() { must.Do(errors.Join(h.node.Close(), os.RemoveAll(data))) })
+	f.Cleanup(func() { must.Do(h.node.Close()); h.remove(data) })
 	return h
+}
+
+// remove deletes a folder in which the cache may be making a file. Even a closed one does, if its disk was slow.
+func (h *host) remove(folder string) {
+	eventually(h.farm.T, folder+" is deleted", func() bool { return os.RemoveAll(folder) == nil })
 }
 
 func (h *host) start() {

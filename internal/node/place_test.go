@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
-	"os"
 	"slices"
 	"testing"
 	"time"
@@ -229,7 +228,7 @@ func TestAHostPlacesAgainAfterLosingItsCache(t *testing.T) {
 	h := f.newHost()
 	h.bootBriefly("rc")
 	must.Do(h.node.Close())
-	must.Do(os.RemoveAll(h.node.path("cache")))
+	h.remove(h.node.path("cache"))
 	h.start()
 	eventually(t, "the image is placed", func() bool { return f.holdShares([]*host{h}, f.record) && len(h.status().Placing) == 0 })
 }
@@ -242,7 +241,7 @@ func TestARestartedHostPlacesAnImageThatWasWarmedWithNoProfile(t *testing.T) {
 	}
 	for range 2 { // placing looks the image up again, which must not lose the note
 		must.Do(h.node.Close())
-		must.Do(os.RemoveAll(h.node.path("cache")))
+		h.remove(h.node.path("cache"))
 		h.start()
 		eventually(t, "the image is placed", func() bool { return f.holdShares([]*host{h}, f.record) && len(h.status().Placing) == 0 })
 	}

@@ -3,7 +3,6 @@ package node
 import (
 	"context"
 	"fmt"
-	"os"
 	"slices"
 	"sync"
 	"testing"
@@ -60,8 +59,8 @@ func TestAHostWhoseCacheIsDeletedDuringTheWaitIsWarmedAgain(t *testing.T) {
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
 	result, err := f.operator().Warm(ctx, f.record, func(so originapi.Warming) bool {
-		if so.Warm == 1 && !deleted {
-			must.Do(os.RemoveAll(h.node.path("cache")))
+		if so.Warm == 1 && !deleted && len(h.status().Placing) == 0 { // a host that is still filling would mend the loss by itself
+			h.remove(h.node.path("cache"))
 			deleted = true
 		}
 		if len(so.Failed) > 0 {
@@ -133,7 +132,7 @@ func TestACacheThatIsDeletedAsTheWaitEndsIsNoticed(t *testing.T) {
 	defer cancel()
 	result, err := operator.Warm(ctx, f.record, func(so originapi.Warming) bool {
 		if so.Warm == 1 && !deleted {
-			must.Do(os.RemoveAll(h.node.path("cache")))
+			h.remove(h.node.path("cache"))
 			deleted = true
 			goOn()
 		}
