@@ -80,7 +80,8 @@ func TestEachKnownBugStillShows(t *testing.T) {
 	})
 }
 
-// eachScript makes a test of each script, and runs so many together.
+// eachScript makes a test of each script. Those that run alone come first, while no test is parallel yet.
+// Of the others it runs so many together, beside those of other tests.
 func eachScript(t *testing.T, scripts []string, together int, test func(t *testing.T, script, text string)) {
 	places := make(chan struct{}, together)
 	for _, script := range scripts {
@@ -94,6 +95,7 @@ func eachScript(t *testing.T, scripts []string, together int, test func(t *testi
 			test(t, script, text)
 		})
 	}
+	t.Parallel() // the subtests that have paused go on only once this test returns
 }
 
 // The scripts in fixed need a sick device, or an earlier release, that only they know how to make.
