@@ -127,6 +127,8 @@ func (o *order) current(placer *prefetch.Placer, progress int64) originapi.WarmO
 		return originapi.WarmOutcome{State: originapi.WarmPending, Progress: progress}
 	case o.noRoom && !pending && !failed:
 		return failure(originapi.WarmOutdated)
+	case !o.noRoom && share != o.placed && !slices.Contains(placer.Digests(), o.digest): // later images have taken its place
+		return failure(originapi.WarmLost)
 	case share.StandsIn() && (o.noRoom || share != o.placed && failed):
 		return failure(originapi.WarmCrowded)
 	case o.noRoom:

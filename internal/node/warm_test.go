@@ -48,6 +48,20 @@ func TestAnOrderIsPendingAgainWhenTheShareGrows(t *testing.T) {
 	}
 }
 
+func TestAnImageThatIsNoLongerPlacedNeedsAnotherOrderWhenTheShareGrows(t *testing.T) {
+	f := newFarm(t)
+	h, leaver := f.newHost(), f.newHost()
+	eventually(t, "the hosts know each other", func() bool { return h.status().Members == 2 })
+	h.node.obey(originapi.WarmOrder{ID: "order", Image: pinned(f.record)})
+	eventually(t, "the order is done", func() bool { return h.outcome() == originapi.WarmDone })
+	h.node.placer.Drop(f.record.Digest)
+	must.Get(leaver.Drain(t.Context(), nodeapi.Drain{}))
+	eventually(t, "the order has failed", func() bool { return h.outcome() == originapi.WarmFailed })
+	if why := h.node.report().Warmed["order"].Error; why != originapi.WarmLost {
+		t.Errorf("no command would give another order after %q", why)
+	}
+}
+
 func TestAHostWhoseCacheIsDeletedDuringTheWaitIsWarmedAgain(t *testing.T) {
 	f := newFarm(t)
 	h, slow := f.newHost(), f.newHost()

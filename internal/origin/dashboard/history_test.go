@@ -3,6 +3,7 @@ package dashboard
 import (
 	"encoding/json"
 	"fmt"
+	"reflect"
 	"testing"
 	"time"
 
@@ -209,4 +210,31 @@ func TestAHostThatIsDownFollowsTheChangesOfItsStatement(t *testing.T) {
 		state(true)
 		f.expectStates(Drained, Drained)
 	})
+}
+
+func TestADeadHostWhoseIDsBothChangeIsMissed(t *testing.T) {
+	watching(t, 2, func(f *fixture) {
+		f.report(0, originapi.Report{})
+		f.report(1, originapi.Report{})
+		f.watcher.FollowDrains(map[string]map[string]bool{addr(0): {"a": false}, addr(1): {"b": false}})
+		f.Leave(addr(0))
+		f.Leave(addr(1))
+		time.Sleep(2 * Period)
+		f.watcher.FollowDrains(map[string]map[string]bool{addr(0): {"a": true, "b": false}, addr(1): {"b": true, "a": false}})
+		time.Sleep(2 * Period)
+		f.expectStates(Missing, Missing)
+	})
+}
+
+func TestAFailedJobThatOnlyAnotherOriginHeardOfIsShown(t *testing.T) {
+	failed := VM{VM: originapi.VM{Name: "job", Attached: time.Unix(2, 0), FailedWrites: 1}, Ended: true}
+	earlier := VM{VM: originapi.VM{Name: "job", Attached: time.Unix(1, 0)}, Ended: true}
+	cutOff := VM{VM: originapi.VM{Name: "fine", Attached: time.Unix(3, 0)}, HostMissing: true}
+	farm := Merge([]string{"longest", "other"}, map[string]View{
+		"longest": {Started: time.Unix(1, 0), Named: []VM{earlier}},
+		"other":   {Started: time.Unix(2, 0), Named: []VM{failed, earlier}, Failing: []VM{cutOff, failed}},
+	})
+	if !reflect.DeepEqual(farm.Failing, []VM{failed}) || !reflect.DeepEqual(farm.Named, []VM{failed, earlier}) {
+		t.Errorf("failing: %+v; named: %+v", farm.Failing, farm.Named)
+	}
 }

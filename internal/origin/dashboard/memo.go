@@ -106,15 +106,17 @@ func (w *Watcher) FollowDrains(stated map[string]map[string]bool) {
 
 func (h *host) followDrains(stated map[string]bool) {
 	taken := maps.Clone(stated)
-	for _, id := range slices.Sorted(maps.Keys(stated)) {
-		switch was, known := h.statedDrains[id]; {
-		case h.statedDrains == nil, known && was == stated[id], stated[id] == (h.Drain == grid.Drained):
-		case h.Down && stated[id]:
-			h.Drain = grid.Drained
-		case h.Down:
-			h.Drain = ""
-		case known: // it will say so itself, or turn out to be down
-			taken[id] = was
+	for _, drained := range []bool{true, false} { // if its IDs differ, it counts as in service, and so is missed
+		for id := range stated {
+			switch was, known := h.statedDrains[id]; {
+			case stated[id] != drained, h.statedDrains == nil, known && was == drained, drained == (h.Drain == grid.Drained):
+			case h.Down && drained:
+				h.Drain = grid.Drained
+			case h.Down:
+				h.Drain = ""
+			case known: // it will say so itself, or turn out to be down
+				taken[id] = was
+			}
 		}
 	}
 	h.statedDrains = taken

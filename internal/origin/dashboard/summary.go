@@ -66,8 +66,7 @@ func (w *Watcher) View(query originapi.WatchQuery) View {
 	if query.Find != "" {
 		v.find(query.Find, vms)
 	}
-	slices.SortStableFunc(v.Named, func(a, b VM) int { return b.Since().Compare(a.Since()) })
-	v.Named = v.Named[:min(len(v.Named), maxListed)]
+	v.Named = latestFirst(v.Named)
 	return v
 }
 

@@ -1,6 +1,7 @@
 package dashboard
 
 import (
+	"slices"
 	"time"
 
 	"swarmboot/internal/image/piece"
@@ -152,7 +153,28 @@ func Merge(addrs []string, views map[string]View) (f Farm) {
 	}
 	for _, addr := range addrs {
 		f.takeFresherDisks(views[addr])
+		f.Failing = withUnheard(f.Failing, views[addr].Failing, func(vm VM) bool { return vm.Failed() })
+		f.Named = withUnheard(f.Named, views[addr].Named, func(VM) bool { return true })
 	}
+	f.Named = latestFirst(f.Named)
 	f.setOrigins(origins)
 	return f
+}
+
+// withUnheard adds those of another origin's VMs that are wanted, and that their hosts will not report again.
+func withUnheard(own, others []VM, wanted func(VM) bool) []VM {
+	all := slices.Clone(own)
+	for _, vm := range others {
+		listed := slices.ContainsFunc(own, func(known VM) bool { return keyOf(known.VM) == keyOf(vm.VM) })
+		if !listed && (vm.Ended || vm.HostMissing) && wanted(vm) {
+			all = append(all, vm)
+		}
+	}
+	return all
+}
+
+// latestFirst orders VMs by their attaches, and keeps at most maxListed.
+func latestFirst(vms []VM) []VM {
+	slices.SortStableFunc(vms, func(a, b VM) int { return b.Since().Compare(a.Since()) })
+	return vms[:min(len(vms), maxListed)]
 }

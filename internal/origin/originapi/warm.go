@@ -18,7 +18,7 @@ import (
 const PathWarm = "/warm"
 
 const (
-	// MaxWarmOrders is how many orders an origin or a host remembers.
+	// MaxWarmOrders is how many orders a host remembers.
 	MaxWarmOrders = 16
 	warmPoll      = 100 * time.Millisecond
 	// leaverGrace follows a host's leaving during a wait. In that time it returns, if it was the origin that stalled,

@@ -9,6 +9,7 @@ import (
 
 	"swarmboot/internal/origin/originapi"
 	"swarmboot/internal/swarm/grid"
+	"swarmboot/test/must"
 )
 
 func ordersIn(updates []originapi.Update) (orders []originapi.WarmOrder) {
@@ -42,6 +43,27 @@ func TestAnOrderReachesEachHostOnceUntilItExpires(t *testing.T) {
 		}
 		time.Sleep(time.Second)
 		expect(listen(t, r), originapi.MaxWarmOrders)
+	})
+}
+
+func TestAnOrderThatAHostHasForgottenIsPassedOnAgain(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r, waited := New(), originapi.WarmOrder{ID: "waited for"}
+		after, report := listen(t, r), originapi.Report{Warmed: map[string]originapi.WarmOutcome{}}
+		must.Pass(t, r.Join(grid.Member{Addr: "host:1"}))
+		after(time.Second)
+		for i := range originapi.MaxWarmOrders {
+			r.Warm(waited)
+			r.Warm(originapi.WarmOrder{ID: fmt.Sprint(i)})
+			report.Warmed[fmt.Sprint(i)] = originapi.WarmOutcome{State: originapi.WarmPending}
+		}
+		r.SetReport("host:1", report)
+		after(remindPause + time.Second)
+		r.Warm(waited)
+		r.Warm(waited)
+		if got := ordersIn(after(time.Second)); !reflect.DeepEqual(got, []originapi.WarmOrder{waited}) {
+			t.Errorf("the host heard %v", got)
+		}
 	})
 }
 
