@@ -1,6 +1,8 @@
 package cli
 
 import (
+	"fmt"
+
 	"swarmboot/internal/image/publish"
 	"swarmboot/internal/node/commit"
 	"swarmboot/internal/origin/originapi"
@@ -13,6 +15,9 @@ type commitCommand struct {
 }
 
 func (c *commitCommand) Run(e *env) error {
+	if err := reserveOutput(); err != nil {
+		return fmt.Errorf("nothing is committed, since the result could not be printed: %w", err)
+	}
 	patch, release, err := commit.Open(e.ctx, c.node(), c.VM)
 	if err != nil {
 		return err

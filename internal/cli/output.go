@@ -12,8 +12,11 @@ import (
 	"syscall"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"swarmboot/internal/platform/logqueue"
 	"swarmboot/internal/platform/retry"
+	"swarmboot/internal/platform/vfs"
 )
 
 // flushPatience is how long a command that has ended waits for its log's reader.
@@ -59,6 +62,23 @@ func (e *env) remark(format string, args ...any) {
 	} else if e.log.Enabled(e.ctx, slog.LevelInfo) {
 		fmt.Fprintln(e.stderr.queue, text)
 	}
+}
+
+// reserveOutput fails if standard output is known to have no room for a short result. It writes nothing.
+func reserveOutput() error {
+	const room = 4096
+	switch info, err := os.Stdout.Stat(); {
+	case err != nil:
+		return err
+	case info.Mode()&os.ModeCharDevice != 0:
+		_, err = os.Stdout.Write(nil)
+		return err
+	case info.Mode().IsRegular():
+		if err := unix.Fallocate(unix.Stdout, unix.FALLOC_FL_KEEP_SIZE, info.Size(), room); vfs.NoRoom(err) {
+			return err
+		}
+	}
+	return nil
 }
 
 // print writes a command's result: as JSON under --json, otherwise through text. A result that is lost is a failure.

@@ -193,6 +193,10 @@ func (c *releaseFlags) publish(e *env, config publish.Config, audience originapi
 		e.remark("%s: a disk of %s with %s of %s; %s", record.Name, size(record.Size), size(progress.Data), data, cost)
 		fmt.Fprintln(w, record.Digest)
 	})
+	if err != nil && config.Patch != nil { // a failure would say that the guest's writes are still private
+		e.log.Error("the commit has succeeded, but its result could not be printed", "digest", record.Digest, "err", err)
+		return nil
+	}
 	if err == nil && warming != nil {
 		err = judgeWarming(*warming)
 	}

@@ -145,8 +145,8 @@ func (o *Origin) checkUploaded(ctx context.Context, q catalog.Quorum, record sto
 	return retry.Later(err)
 }
 
-// finishCommit lets hosts attach a commit, and moves its tag in the same change. Once that is made the commit has
-// succeeded, however many origins have heard of it.
+// finishCommit lets hosts attach a commit, and moves its tag in the same change. Once that is made, the reply
+// says how many origins have heard of it, and is no error.
 func (o *Origin) finishCommit(ctx context.Context, q catalog.Quorum, t catalog.Tagging) (done catalog.Tagged, err error) {
 	from := callerOf(ctx)
 	if err := from.MayAdd(t.Image.Name); err != nil {

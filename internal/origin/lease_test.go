@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"strings"
@@ -84,6 +85,29 @@ func TestAPublisherOfAnEarlierReleaseKeepsGCAway(t *testing.T) {
 	request := s.holdLease(t, "")
 	if _, err := s.store.Collect(t.Context(), store.Plan{}); !errors.Is(err, store.ErrPublishing) || !strings.Contains(s.publishers(), request.RemoteAddr) {
 		t.Errorf("gc gave %v, and would name %s", err, s.publishers())
+	}
+}
+
+func TestGCSaysWhichPublishItWaitsFor(t *testing.T) {
+	t.Parallel()
+	for _, intoStore := range []bool{false, true} {
+		t.Run(fmt.Sprint("into the store: ", intoStore), func(t *testing.T) {
+			t.Parallel()
+			r, want := newRig(t, 1), "one with --store on the origin's machine"
+			s := r.origins[0]
+			if intoStore {
+				defer must.Get(s.store.Pin(t.Context()))()
+			} else {
+				want = "one from " + s.holdLease(t, "").RemoteAddr + " since "
+			}
+			ctx, giveUp := context.WithCancelCause(t.Context())
+			defer giveUp(nil)
+			_, err := r.client(keys.Publisher).CollectAloud(ctx, originapi.Retention{}, giveUp)
+			want = "origin " + s.addr + ": gc has to wait for the publishes under way: " + want
+			if said := fmt.Sprint(context.Cause(ctx)); err == nil || !strings.HasPrefix(said, want) {
+				t.Errorf("gc said %q, and gave %v", said, err)
+			}
+		})
 	}
 }
 

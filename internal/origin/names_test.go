@@ -82,7 +82,11 @@ func (c asCommit) Finish(ctx context.Context, r store.Record) (store.Record, err
 }
 
 func (r *rig) commit(name string, image []byte) error {
-	_, err := publish.Run(r.t.Context(), publish.Config{Stream: bytes.NewReader(image), Name: name,
+	return r.commitUntil(r.t.Context(), name, image)
+}
+
+func (r *rig) commitUntil(ctx context.Context, name string, image []byte) error {
+	_, err := publish.Run(ctx, publish.Config{Stream: bytes.NewReader(image), Name: name,
 		To: func(ctx context.Context) (publish.Destination, error) {
 			u, err := r.client(keys.Publisher).Upload(ctx, 0)
 			return asCommit{u}, err

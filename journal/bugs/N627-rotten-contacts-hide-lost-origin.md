@@ -20,7 +20,8 @@ The next exchanges write the file again. A file that is absent still means no me
 
 ## Test
 
-`TestAHostThatOnlyALostOriginKnewKeepsItsImage/a_backup,_with_the_other's_contacts_rotten`.
+`TestAHostThatOnlyALostOriginKnewKeepsItsImage/a_backup,_with_the_other's_contacts_rotten` fails without the fix, in 10 runs of 10.
+[N701](N701-rotten-contacts-hide-dropped-origin.md)'s row alone passes it, so `TestDamagedContactsAlsoCoverAnImageFromAfterTheDamage` covers the guess about each peer.
 
 ## Cost
 

@@ -14,13 +14,10 @@ Each origin offered the image as soon as it had its own record.
 
 ## Fix
 
-A commit is bound as `unfinished`, which no origin offers, announces or tags. Once all hold it, one more change finishes it. From
-then on the command succeeds, even if an origin has yet to hear of that change. If the answer is lost, it repeats the step, and then
-asks whether hosts could attach the image. A signal does not interrupt that step.
+A commit is bound as `unfinished`, which no origin offers, announces or tags. Once all hold it, one more change finishes it. The
+command repeats that step until the origins [have confirmed it](N800-confirmed-commit-on-one-origin.md). A signal does not interrupt a try.
 
-What is left cannot be closed: no message can make a change and its sender's exit code one event. A command that loses every origin
-at the last step exits 75 and says that others may be able to attach the image. One that cannot print its result, or that is killed
-then, has succeeded all the same. `commit --store` has one step, its record's link, and can fail in the sync after it.
+[N880](N880-commit-cut-off-at-last-step.md) is about a command that is cut off at that step.
 
 ## Test
 

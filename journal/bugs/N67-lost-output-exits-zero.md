@@ -15,7 +15,8 @@ With standard output on a full disk, `attach`, `detach --keep`, `commit` and `pu
 ## Fix
 
 All output passes through one buffered writer, whose error fails the command with exit code 1, and says that it has had its
-effect. A closed pipe still gives 141 and no message.
+effect. A closed pipe still gives 141 and no message. `commit` [checks its output first](N880-commit-cut-off-at-last-step.md)
+instead, since it must not fail once it has shared the disk.
 
 ## Test
 

@@ -26,7 +26,7 @@ minutes. The hosts go on, so a repeat continues.
 
 ## Test
 
-`TestAStalledPublishHoldsUpNothing`, the tests in both `lease_test.go`, and `TestAWaitForWarmingEndsOnceNoHostGetsFurther`.
+`TestAStalledPublishHoldsUpNothing`, `TestGCSaysWhichPublishItWaitsFor`, the other tests in both `lease_test.go`, and `TestAWaitForWarmingEndsOnceNoHostGetsFurther`.
 `x24-stalled-publish-starves-gc.sh` shows what is open.
 
 ## Cost

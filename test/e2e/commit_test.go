@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"bytes"
+	"os"
 	"testing"
 
 	"swarmboot/internal/node/nodeapi"
@@ -37,5 +38,25 @@ func TestACommittedDiskBootsOnAnotherHost(t *testing.T) {
 	o.run("gc")
 	for _, name := range []string{"provisioned", "after-removal"} {
 		expect(t, dial(t, o.run("attach "+name+" --data h/1 --vm "+name)), 0, want)
+	}
+}
+
+func TestACommitThatCannotPrintSharesOnlyIfItSucceeds(t *testing.T) {
+	t.Parallel()
+	o := newOperator(t, 1).up()
+	o.publish("base", "gen:16MiB")
+	o.run("attach base --vm builder")
+	full := must.Get(os.OpenFile("/dev/full", os.O_WRONLY, 0))
+	defer full.Close()
+	reader, closed, err := os.Pipe()
+	must.Pass(t, err, reader.Close())
+	defer closed.Close()
+	for name, out := range map[string]*os.File{"full": full, "closed": closed} {
+		cmd := o.command(t.Context(), "commit builder --name "+name)
+		cmd.Stdout = out
+		code := exitCodeOf(cmd.Run())
+		if _, err := o.try("attach " + name + " --vm " + name); (code == 0) != (err == nil) || (code == 0) != (out == closed) {
+			t.Errorf("with its output %s, commit exited with %d, and attach gave %v", name, code, err)
+		}
 	}
 }

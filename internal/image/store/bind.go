@@ -37,7 +37,7 @@ func (s *Store) ShareNames(ctx context.Context) (release func(), err error) {
 // a removed one, for the VMs that stand on it.
 func (s *Store) Restore(r Record) error { return s.bind(r, s.readRecord, true) }
 
-func (s *Store) bind(r Record, lookUp func(name string) (Record, error), replaceDamaged bool) error {
+func (s *Store) bind(r Record, lookUp func(name string) (Record, error), agreed bool) error {
 	if err := r.Check(); err != nil {
 		return err
 	}
@@ -59,7 +59,7 @@ func (s *Store) bind(r Record, lookUp func(name string) (Record, error), replace
 	switch err := boundTo(); {
 	case errors.Is(err, ErrNotFound):
 		install = s.fs.Link // of several processes, only one succeeds
-	case errors.Is(err, ErrDamaged) && replaceDamaged:
+	case errors.Is(err, ErrDamaged) && agreed:
 		install = s.fs.Rename
 	case err != nil:
 		return err
@@ -73,15 +73,30 @@ func (s *Store) bind(r Record, lookUp func(name string) (Record, error), replace
 	if err := s.fs.SyncDir(s.path(packsDir)); err != nil {
 		return err
 	}
+	written := false
 	if install != nil {
-		if err := s.writeRecord(r, install); err != nil && !errors.Is(err, fs.ErrExist) {
+		err := s.writeRecord(r, install)
+		if err != nil && !errors.Is(err, fs.ErrExist) {
 			return err
 		}
+		written = err == nil
 	}
-	if err := s.fs.SyncDir(s.path(imagesDir)); err != nil {
+	err = s.fs.SyncDir(s.path(imagesDir))
+	if err != nil && written && r.Commit && !agreed {
+		return fmt.Errorf("%w; %w", err, s.withdraw(r.Name))
+	} else if err != nil {
 		return err
 	}
 	return boundTo()
+}
+
+// withdraw deletes the record of a commit that has failed, since it would share a guest's writes. It says what is left.
+func (s *Store) withdraw(name string) error {
+	if err := s.fs.Remove(s.recordPath(name)); err != nil {
+		return fmt.Errorf("others may be able to attach %s, until `swarmboot rm` withdraws it: %w", name, err)
+	}
+	_ = s.fs.SyncDir(s.path(imagesDir)) // it has just failed
+	return fmt.Errorf("%s is withdrawn, unless a running origin has just taken it in, which `swarmboot images` shows", name)
 }
 
 // Taken is the error for giving other bytes a record's name.

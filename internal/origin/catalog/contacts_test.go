@@ -3,11 +3,14 @@ package catalog
 import (
 	"context"
 	"errors"
+	"maps"
 	"slices"
 	"syscall"
 	"testing"
 	"time"
 
+	"swarmboot/internal/image/store"
+	"swarmboot/internal/platform/vfs"
 	"swarmboot/test/must"
 )
 
@@ -99,5 +102,25 @@ func TestAnOriginThatIsNotYetAmongThePeersIsNotTakenForAnothersEmptyDisk(t *test
 	}
 	if _ = r.Check(always, Quorum{}); len(r.Hosts()) > 0 {
 		t.Errorf("gc would wait for %v", r.Hosts())
+	}
+}
+
+func TestDamagedContactsAlsoCoverAnImageFromAfterTheDamage(t *testing.T) {
+	disk := emptyDisk(1)
+	open := func() *Replica {
+		return must.Get(Open(Config{Run: "left", Peers: []string{"lost:1"}, FS: disk.files, Dir: "/", Shelf: disk, Log: quiet,
+			Call: func(context.Context, string, Exchange) (Exchange, error) {
+				return Exchange{Run: "emptied", Rules: Rules}, nil
+			}}))
+	}
+	image := func(name string, seq uint64) Facts {
+		return Facts{Names: map[string]Name{name: bound(store.Record{Name: name, Seq: seq})}}
+	}
+	must.Pass(t, open().commit(image("before", 1)), vfs.ReplaceFile(disk.files, "/"+contactsFile, []byte("rot"), 0o600))
+	r := open()
+	must.Get(r.Serve(Exchange{Facts: image("after", 2), Rules: Rules})) // from a third origin
+	must.Get(r.Sync(always, "lost:1"))
+	if rows := slices.Collect(maps.Values(r.Hosts())); len(rows) != 1 || !rows[0].covers(2) {
+		t.Errorf("gc would wait for %+v", rows)
 	}
 }

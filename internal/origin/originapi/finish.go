@@ -1,9 +1,11 @@
 package originapi
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"maps"
 	"math/rand/v2"
 	"time"
@@ -16,12 +18,15 @@ import (
 const (
 	// stepTries covers a moment in which the origins cannot reach each other.
 	stepTries = 8
-	// lastStepPatience bounds the step of a commit that is no longer given up on request.
+	// lastStepPatience bounds a try at a commit's last step, and the time in which another begins. It outlasts an origin's restart.
 	lastStepPatience = time.Minute
+	confirmPause     = 250 * time.Millisecond
 )
 
-// ErrMayBeShared means that no origin would say whether a commit's last step was made.
+// ErrMayBeShared means that a commit's last step may have been made, and too few origins have confirmed it.
 var ErrMayBeShared = errors.New("others may be able to attach the image")
+
+var errUnconfirmed = retry.Later(errors.New("not every origin has heard of the commit's last step, and the same command finishes it"))
 
 // PlanTag says which tag the image is to get, and refuses before the long work a word that is an image's name.
 func (u *Upload) PlanTag(ctx context.Context, tag string) error {
@@ -55,7 +60,7 @@ func refOf(image store.Record) catalog.Ref {
 // name until all have the pieces. The origins set the time and the order, and the parent if r has none.
 //
 // Once a release has its name, the origins complete it whatever happens here. A commit holds a guest's writes,
-// so nobody can attach it before a last step, which also moves its tag, and Finish succeeds if that step is made.
+// so nobody can attach it before a last step, which also moves its tag, and Finish succeeds once the origins have that step.
 func (u *Upload) Finish(ctx context.Context, r store.Record) (bound store.Record, err error) {
 	if err := u.complete(); err != nil {
 		return bound, err
@@ -129,31 +134,58 @@ func (u *Upload) callEach(ctx context.Context, path string, request any) error {
 	return err
 }
 
-// finishCommit takes the step after which others can read the guest's writes. If its answer is lost, it asks whether they can.
+// finishCommit takes the step after which others can read the guest's writes. A step that may have been made cannot be taken back,
+// so it is repeated until enough origins have it. A signal ends only the wait between two tries.
 func (u *Upload) finishCommit(ctx context.Context, image store.Record) (store.Record, error) {
 	if err := ctx.Err(); err != nil {
 		return image, err
 	}
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), lastStepPatience)
-	defer cancel()
-	var done catalog.Tagged
-	unsure := false
-	err := u.persist(ctx, func() (err error) {
-		done, err = order[catalog.Tagged](ctx, u.remaining(), PathFinish, u.tagging(image))
-		unsure = unsure || errors.Is(err, errUnanswered)
-		return err
-	})
-	if err != nil && !unsure {
+	began, step := time.Now(), lastStep{Upload: u, image: image}
+	err := step.try(context.WithoutCancel(ctx))
+	if step.pending(err) {
+		slog.Warn("waiting for the origins to confirm the commit's last step", "err", err)
+	}
+	for step.pending(err) && time.Since(began) < lastStepPatience && retry.Sleep(ctx, confirmPause) {
+		err = step.try(context.WithoutCancel(ctx))
+	}
+	if err != nil && !step.maybeMade {
 		return image, fmt.Errorf("%w; this commit has let nobody attach %s", err, image.Name)
 	} else if err != nil {
-		done.Copies = u.offering(ctx, image)
-		if done.Copies == 0 {
-			return image, retry.Later(fmt.Errorf("%w; %w: `swarmboot rm %s` withdraws it", err, ErrMayBeShared, image.Name))
-		}
-		done.Tag, done.Image, done.Origins = u.tag, image, u.members
+		return image, retry.Later(fmt.Errorf("%w; %w: `swarmboot rm %s` withdraws it", err, ErrMayBeShared, image.Name))
 	}
-	u.finished = &done
-	return done.Image, nil
+	return u.finished.Image, nil
+}
+
+// lastStep is what is known of a commit's.
+type lastStep struct {
+	*Upload
+	image     store.Record
+	maybeMade bool
+}
+
+// try succeeds once enough origins have the step. If an answer was lost, it also asks whether hosts can attach the image.
+func (s *lastStep) try(ctx context.Context) error {
+	limited, cancel := context.WithTimeout(ctx, lastStepPatience)
+	defer cancel()
+	var done catalog.Tagged
+	err := s.persist(limited, func() (err error) {
+		done, err = order[catalog.Tagged](limited, s.remaining(), PathFinish, s.tagging(s.image))
+		s.maybeMade = s.maybeMade || err == nil || errors.Is(err, errUnanswered)
+		return err
+	})
+	if err != nil && s.maybeMade {
+		done = catalog.Tagged{Tag: s.tag, Image: s.image, Origins: s.members, Copies: s.offering(ctx, s.image)}
+	}
+	if done.Copies < cmp.Or(s.quorum.Min, min(s.members, s.remaining().copies())) {
+		return cmp.Or(err, errUnconfirmed)
+	}
+	s.finished = &done
+	return nil
+}
+
+// pending reports whether the step may have been made, and another try may confirm it.
+func (s *lastStep) pending(err error) bool {
+	return s.maybeMade && (retry.Worthwhile(err) || errors.Is(err, catalog.ErrUnfit) || errors.Is(err, catalog.ErrUnsynced))
 }
 
 // offering counts the origins from which a host would get an image, by its tag if it is to have one.
