@@ -112,6 +112,14 @@ func TestEveryRackComesToHoldAReleaseAndItsSuccessor(t *testing.T) {
 	f.expect(disk, next)
 }
 
+// impatient ends when somebody waits for it. A short timeout would also end for a caller that is only slow.
+type impatient struct {
+	context.Context
+	cancel context.CancelFunc
+}
+
+func (c impatient) Done() <-chan struct{} { c.cancel(); return c.Context.Done() }
+
 func TestEveryHostComesToHoldAWholeImageButNotDuringAStorm(t *testing.T) {
 	slow.Test(t)
 	f := newFarm(t)
@@ -125,9 +133,9 @@ func TestEveryHostComesToHoldAWholeImageButNotDuringAStorm(t *testing.T) {
 		}
 	}()
 	eventually(t, "the other rack hears of the storm", func() bool {
-		brief, cancel := context.WithTimeout(t.Context(), 10*time.Millisecond)
+		ctx, cancel := context.WithCancel(t.Context())
 		defer cancel()
-		return idle.node.calm.Wait(brief) != nil
+		return idle.node.calm.Wait(impatient{ctx, cancel}) != nil
 	})
 	idle.node.placer.Place(releaseOf(f.record))
 	idle.node.swarm.Prefetch(0, []piece.Ref{{Name: f.record.Digest}}, piece.Idle)
