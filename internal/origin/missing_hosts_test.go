@@ -66,6 +66,21 @@ func TestAnOriginThatMissedTheEndOfADrainMissesTheHost(t *testing.T) {
 	away.awaitMissing(1)
 }
 
+func TestAnOriginFollowsTheDrainsOfAHostThatWasInstalledAnew(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 2)
+	near, far := r.origins[0], r.origins[1]
+	old := r.joined(0, near)
+	far.awaitMissing(1)
+	old.leave()
+	h := r.joined(0, near)
+	eventually(t, "the other origin knows both IDs", func() bool { return len(far.catalog.Hosts()) == 2 })
+	h.drained.Store(true)
+	eventually(t, "it lists the host as drained", func() bool { return far.View(originapi.WatchQuery{}).Counts.Drained == 1 })
+	h.drained.Store(false)
+	far.awaitMissing(1)
+}
+
 func TestAnOriginThatHasLostAnotherHasAProblemButIsReady(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, 2)

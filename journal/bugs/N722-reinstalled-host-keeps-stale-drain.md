@@ -18,7 +18,8 @@ An origin follows the changes of each ID. One that it has not seen before counts
 
 ## Test
 
-`TestAHostThatIsDownFollowsTheChangesOfItsStatement`.
+`TestAnOriginFollowsTheDrainsOfAHostThatWasInstalledAnew` and `TestAHostThatIsDownFollowsTheChangesOfItsStatement`. Only the first
+fails if the origin merges the IDs before the watcher sees them, as it used to.
 
 ## Cost
 
