@@ -95,6 +95,8 @@ type Disk struct {
 	padded    int64      // zeros have been written up to this log position; changed under appending
 	torn      bool       // the device may hold some of a failed record after the log; changed under appending
 	receipts  receipts
+	// unreceipted is the end of the last record for which there was no room for a receipt, so that it must be flushed instead.
+	unreceipted atomic.Int64
 
 	mu       sync.RWMutex // never held during I/O
 	extents  extentMap    // changed under appending too

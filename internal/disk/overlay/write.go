@@ -15,10 +15,15 @@ func (d *Disk) WriteAt(p []byte, off int64) error { return d.finishChange(d.writ
 func (d *Disk) Zero(off, length int64) error { return d.finishChange(d.zero(off, length)) }
 
 func (d *Disk) finishChange(err error) error {
-	if err == nil && d.writeThrough {
+	switch unreceipted := d.unreceipted.Load() > d.marked.Load(); {
+	case err != nil:
+		return err
+	case unreceipted && d.policy.unsynced: // a mark that is not synced could be lost with the records
+		return d.MakeDurable()
+	case unreceipted || d.writeThrough:
 		return d.flush()
 	}
-	return err
+	return nil
 }
 
 func (d *Disk) write(p []byte, off int64) error {
@@ -103,6 +108,10 @@ func (d *Disk) appendRecord(h header, data []byte, by author) error {
 	}
 	if by == byGuest && !d.writeThrough { // the mark then covers it, and a receipt would claim it too soon
 		err = d.acknowledge(h.size())
+		if vfs.NoRoom(err) {
+			d.unreceipted.Store(d.end + h.size())
+			err = nil
+		}
 	}
 	d.mu.Lock()
 	d.apply(head, h)
