@@ -56,16 +56,20 @@ func (n *Node) Attach(ctx context.Context, a nodeapi.Attach) (nodeapi.Disk, erro
 		if err := v.sockets.renew(); err != nil {
 			return nodeapi.Disk{}, err
 		}
+		found := v.record
 		v, err = n.take(v, step)
-		if err != nil {
+		if err := cmp.Or(err, v.usable()); err != nil {
+			if found.Kept { // nobody was given it, and the caller's clean-up must spare it
+				n.fallBack(v, found)
+			}
 			return nodeapi.Disk{}, err
 		}
-		if a.Resume && v.refused == nil && len(v.clients.List()) == 0 {
+		if a.Resume && len(v.clients.List()) == 0 {
 			v.boot.reads.forgetTrouble()
 		}
 		disk := n.describe(v)
 		disk.Unsure = unsure
-		return disk, v.usable()
+		return disk, nil
 	})
 }
 

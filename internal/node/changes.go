@@ -9,6 +9,7 @@ import (
 	"swarmboot/internal/disk/overlay"
 	"swarmboot/internal/image/index"
 	"swarmboot/internal/image/piece"
+	"swarmboot/internal/node/clients"
 	"swarmboot/internal/node/nodeapi"
 	"swarmboot/internal/origin/originapi"
 	"swarmboot/internal/platform/retry"
@@ -64,7 +65,8 @@ func (n *Node) Changes(caller context.Context, c nodeapi.Compare) (nodeapi.Chang
 			}
 		}
 		v.boot.reads.damage.Store(nil) // the guest may have written over it since
-		found := comparison{ctx: caller, images: n.images, vm: c.VM, disk: v.disk, revision: v.disk.Revision(), reads: &v.boot.commit}
+		v.clients.NoteUse()
+		found := comparison{ctx: caller, clients: v.clients, images: n.images, vm: c.VM, disk: v.disk, revision: v.disk.Revision(), reads: &v.boot.commit}
 		found.image.Digest, found.image.Size = v.record.Digest, v.record.ImageSize
 		return nodeapi.Changes{Disk: n.describe(v), Revision: found.revision, Kept: found.kept, Data: found.data}, nil
 	})
@@ -83,10 +85,12 @@ type comparison struct {
 	image        originapi.Image
 	vm, revision string
 	disk         *overlay.Disk
+	clients      *clients.Set
 	reads        *commitReads
 }
 
 func (c comparison) kept(visit func(index.Part) error) error {
+	defer c.clients.Visit()()
 	use := c.images.use(c.image, never)
 	defer use.release()
 	return retry.Later(use.index.Unchanged(c.ctx, func(r index.Range) (bool, error) {
@@ -100,6 +104,7 @@ func (c comparison) kept(visit func(index.Part) error) error {
 // data visits the blocks outside the kept parts that may not be zeros.
 func (c comparison) data(visit func(index.Range) error) error {
 	defer c.reads.extend()
+	defer c.clients.Visit()()
 	var at int64
 	if err := c.kept(func(part index.Part) error {
 		from := at

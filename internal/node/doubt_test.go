@@ -11,6 +11,7 @@ import (
 
 	"swarmboot/internal/disk/nbd"
 	"swarmboot/internal/node/nodeapi"
+	"swarmboot/internal/platform/process"
 	"swarmboot/internal/platform/retry"
 	"swarmboot/internal/platform/vfs"
 	"swarmboot/internal/platform/vfs/crashfs"
@@ -179,4 +180,34 @@ func TestANodeMayShareItsFolderWithAStore(t *testing.T) {
 	defer release()
 	must.Do(h.node.Close())
 	must.Do(must.Get(Start(h.config)).Close())
+}
+
+func TestAResumeThatFailsLeavesTheDiskKept(t *testing.T) {
+	f := newFarm(t)
+	h := f.newHost()
+	disk := h.attach("vm", "rc")
+	want := f.scribble(disk)
+	must.Get(h.Detach(t.Context(), nodeapi.Detach{VM: "vm", Keep: true}))
+	must.Do(os.MkdirAll(disk.Socket+"/in the way", 0o700))
+	if _, err := h.Attach(t.Context(), nodeapi.Attach{VM: "vm", Image: "rc", Resume: true}); err == nil {
+		t.Fatal("the disk was resumed without a socket")
+	}
+	h.restart()
+	kept := must.Get(h.Detach(t.Context(), nodeapi.Detach{VM: "vm"})).Kept
+	if kept == nil {
+		t.Fatal("a plain detach deleted the disk")
+	}
+	f.expect(*kept, want)
+}
+
+func TestAJobThatTheNodeCanNoLongerSeeEndsItsDiskByItsID(t *testing.T) {
+	f := newFarm(t)
+	h := f.newHost()
+	disk := must.Get(h.node.Attach(newJob(t).context(), nodeapi.Attach{VM: "vm", Image: "rc", UntilExit: true, KeepOnFailure: true}))
+	unseen := job{ID: process.Of(0)}.context()
+	for _, id := range []string{"", disk.ID} {
+		if kept := must.Get(h.node.Detach(unseen, nodeapi.Detach{VM: "vm", ID: id, Outcome: nodeapi.JobFailed})).Kept; (kept != nil) != (id != "") {
+			t.Errorf("with the ID %q, what is kept is %v", id, kept)
+		}
+	}
 }

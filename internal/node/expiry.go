@@ -2,7 +2,6 @@ package node
 
 import (
 	"context"
-	"errors"
 	"sync"
 	"time"
 
@@ -94,11 +93,5 @@ func (n *Node) followJob(v *vm) (*vm, error) {
 		return nil, n.discard(v)
 	}
 	// The old record leads to the same step after a restart, so no failure here may stand in the way of the disk's deletion.
-	record := v.recordAfter(step)
-	saveErr := n.save(record)
-	v, closeErr := n.adopt(v, record)
-	if err := errors.Join(saveErr, closeErr); err != nil {
-		n.log.Error("a disk is kept, but not durably", "vm", record.Name, "err", err)
-	}
-	return v, nil
+	return n.fallBack(v, v.recordAfter(step)), nil
 }

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"swarmboot/internal/disk/nbd"
+	"swarmboot/internal/image/index"
 	"swarmboot/internal/node/nodeapi"
 	"swarmboot/internal/platform/vfs/crashfs"
 	"swarmboot/test/must"
@@ -149,4 +150,20 @@ func TestADisksTimeStartsAgainIfItsHostWentDownUnderTheNode(t *testing.T) {
 	if crash, later := expiresAfter(true, false), expiresAfter(false, true); !crash.After(disk.Expires) || !later.After(disk.Expires) {
 		t.Errorf("it was to expire at %v, after a crash at %v, and after the next restart at %v", disk.Expires, crash, later)
 	}
+}
+
+func TestADiskDoesNotExpireUnderAComparison(t *testing.T) {
+	f := newFarm(t)
+	h := f.newHost()
+	f.scribble(h.attach("vm", "rc"))
+	eventually(t, "the guest has left", func() bool { return h.status().VMs[0].Clients == 0 })
+	changes := must.Get(h.node.Changes(t.Context(), nodeapi.Compare{VM: "vm"}))
+	must.Pass(t, changes.Data(func(index.Range) error {
+		must.Get(h.Attach(t.Context(), nodeapi.Attach{VM: "vm", Image: "rc", Resume: true, Lifetime: ttl(1e-9)}))
+		if must.Do(h.node.catchUp("vm")); !h.has("vm") {
+			t.Fatal("the disk has expired")
+		}
+		return nil
+	}))
+	eventually(t, "it expires afterwards", func() bool { return !h.has("vm") })
 }

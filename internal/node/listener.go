@@ -43,6 +43,15 @@ func (l *renewableListener) renew() (err error) {
 	return err
 }
 
+// leaveFile has Close leave the socket's file.
+func (l *renewableListener) leaveFile() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if own, ok := l.current.(*net.UnixListener); ok { // systemd's stay anyway
+		own.SetUnlinkOnClose(false)
+	}
+}
+
 // drop needs l.mu.
 func (l *renewableListener) drop() error {
 	old := l.current

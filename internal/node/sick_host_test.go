@@ -260,3 +260,17 @@ func TestADiskThatIsBeingDeletedIsNotCalledRefused(t *testing.T) {
 		t.Errorf("on its way out, the disk was refused: %v", during)
 	}
 }
+
+func TestAStoppedNodeGivesUpNoInodeOfADisksSockets(t *testing.T) {
+	f := newFarm(t)
+	h := f.newHost()
+	disk := h.attach("vm", "rc")
+	must.Do(h.node.Close())
+	for _, socket := range []string{disk.Socket, disk.VhostUser} {
+		if _, err := os.Lstat(socket); err != nil {
+			t.Error(err)
+		}
+	}
+	h.start()
+	f.expect(disk, f.image)
+}

@@ -86,6 +86,14 @@ func (s sockets) renew() error {
 	return errors.Join(s.nbd.renew(), s.vhostUser.renew())
 }
 
+// leaveFiles keeps the sockets' inodes for the next run, since another program may take any that is free meanwhile.
+func (s sockets) leaveFiles() {
+	if s.nbd != nil {
+		s.nbd.leaveFile()
+		s.vhostUser.leaveFile()
+	}
+}
+
 // Close is for sockets that were never served.
 func (s sockets) Close() error { return errors.Join(s.nbd.Close(), s.vhostUser.Close()) }
 

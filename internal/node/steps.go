@@ -103,6 +103,16 @@ func (n *Node) adopt(v *vm, record records.VM) (*vm, error) {
 	return v, closeErr
 }
 
+// fallBack adopts a record that spares a disk, even if it cannot be saved.
+func (n *Node) fallBack(v *vm, record records.VM) *vm {
+	saveErr := n.save(record)
+	v, closeErr := n.adopt(v, record)
+	if err := errors.Join(saveErr, closeErr); err != nil {
+		n.log.Error("a disk is kept, but not durably", "vm", record.Name, "err", err)
+	}
+	return v
+}
+
 // withdraw stops serving a disk.
 func (n *Node) withdraw(v *vm) error {
 	if !v.record.Kept {

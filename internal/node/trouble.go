@@ -9,12 +9,14 @@ import (
 	"swarmboot/internal/origin/originapi"
 )
 
-// writeWatch notices when one of a guest's writes or flushes takes long, even if it never ends.
+// writeWatch notices when a guest waits long for the host's disk, even if it never ends.
 type writeWatch struct {
 	mu      sync.Mutex
 	open    underWay
 	longest time.Duration // of those that have ended
 }
+
+func (w *writeWatch) begin() time.Time { return w.open.begin(&w.mu) }
 
 func (w *writeWatch) end(start time.Time) {
 	w.mu.Lock()
@@ -65,7 +67,7 @@ func (n *Node) trouble(v *vm, a originapi.VM) []nodeapi.Trouble {
 	case read > originapi.SlowRead:
 		add(nodeapi.Stall, "a read waited for %.1f s or more", read.Seconds())
 	case write > originapi.SlowRead:
-		add(nodeapi.Stall, "a write or flush waited for the host's disk for %.1f s or more", write.Seconds())
+		add(nodeapi.Stall, "a write, flush or new connection waited for the host's disk for %.1f s or more", write.Seconds())
 	}
 	return all
 }

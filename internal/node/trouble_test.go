@@ -1,13 +1,20 @@
 package node
 
 import (
+	"context"
 	"fmt"
+	"slices"
+	"strings"
+	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"swarmboot/internal/disk/nbd"
+	"swarmboot/internal/disk/overlay"
 	"swarmboot/internal/node/nodeapi"
+	"swarmboot/internal/platform/health"
+	"swarmboot/internal/platform/vfs/crashfs"
 	"swarmboot/test/must"
 )
 
@@ -34,6 +41,64 @@ func TestAStallIsReportedWhileItLastsAndAfterwards(t *testing.T) {
 	must.Do(f.write(sound, make([]byte, 4096), 0)) // after a rest, which is no stall
 	if got := fmt.Sprint(stalled(reading), stalled(writing), stalled(sound)); got != "true true false" {
 		t.Errorf("afterwards, the stalls are %s", got)
+	}
+}
+
+func TestAGuestThatTheDisksFolderHoldsUpOrFailsIsInTrouble(t *testing.T) {
+	f := newFarm(t)
+	c := f.newCrashable()
+	connecting, writing, failing := c.attach("connecting", "rc"), c.attach("writing", "rc"), c.attach("failing", "rc")
+	writer := must.Get(nbd.Dial(t.Context(), writing.URI))
+	defer writer.Close()
+	mended, mend := context.WithCancel(t.Context())
+	defer mend()
+	c.files.SetHook(func(op crashfs.Op) error {
+		switch {
+		case !op.Changes() || !strings.Contains(op.Path, "/clients"):
+		case strings.Contains(op.Path, "/failing/"):
+			return syscall.EIO
+		default:
+			<-mended.Done()
+		}
+		return nil
+	})
+	ended := make(chan error, 2)
+	go func() { ended <- f.write(connecting, []byte{1}, 0) }()
+	go func() { ended <- writer.WriteAt([]byte{1}, 0) }()
+	if f.write(failing, []byte{1}, 0) == nil {
+		t.Error("a writer that is not noted wrote")
+	}
+	eventually(t, "all are in trouble", func() bool {
+		return c.inTrouble(connecting, nodeapi.Stall) && c.inTrouble(writing, nodeapi.Stall) && c.inTrouble(failing, nodeapi.FailedWrites)
+	})
+	if failed := must.Get(c.Disk(t.Context(), "failing")).Activity.FailedWrites; failed != 1 {
+		t.Errorf("one failed write counts as %d", failed)
+	}
+	mend()
+	must.Pass(t, <-ended, <-ended)
+}
+
+func (h *host) inTrouble(disk nodeapi.Disk, kind nodeapi.TroubleKind) bool {
+	return slices.ContainsFunc(must.Get(h.Disk(h.farm.Context(), disk.VM)).Trouble, func(t nodeapi.Trouble) bool { return t.Kind == kind })
+}
+
+// indexlessImage cannot say where its data lie.
+type indexlessImage struct{ overlay.Base }
+
+func (indexlessImage) Size() int64 { return 4096 }
+
+func (indexlessImage) Extents(context.Context, int64, int64, func(int64, bool) bool) error {
+	return syscall.EIO
+}
+
+func TestAFailedBlockStatusIsAFailedRead(t *testing.T) {
+	files, stats := crashfs.New(1), newReadStats(new(readTotals), new(health.Pauses))
+	must.Do(overlay.Create(files, "/overlay"))
+	disk := must.Get(overlay.Open(files, "/overlay", indexlessImage{}, overlay.Options{}))
+	defer disk.Close()
+	err := meteredOverlay{disk, stats}.Extents(t.Context(), 0, 4096, func(int64, bool) bool { return true })
+	if failed := stats.ofTenant().failedReads; err == nil || failed != 1 {
+		t.Errorf("it gave %v, and %d reads have failed", err, failed)
 	}
 }
 

@@ -134,7 +134,7 @@ func (n *Node) restoreVMs(heartbeat health.Heartbeat) {
 			}
 			restored := n.restore(&found)
 			if mayHaveLostUses && v.record.TTL != 0 {
-				restored.clients.PresumeUse()
+				restored.clients.NoteUse()
 			}
 			n.setVM(v.record.Name, restored)
 		})
@@ -175,7 +175,7 @@ func (n *Node) serve(v *vm, b *boot) (*vm, error) {
 	connected := b.noteAbsence(v.cutOff)
 	admit := func(ctx context.Context, peer net.Conn) (device.Pass, error) {
 		connected()
-		return v.admit(ctx, peer)
+		return v.admit(ctx, peer, b.reads)
 	}
 	server := v.sockets.serve(device.New(device.Config{
 		Name: record.Name, Disk: meteredOverlay{disk, b.reads}, ReadOnly: record.ReadOnly || record.Kept,
@@ -184,7 +184,7 @@ func (n *Node) serve(v *vm, b *boot) (*vm, error) {
 	return &vm{record: record, clients: v.clients, sockets: v.sockets, boot: b, disk: disk, server: server}, nil
 }
 
-func (v *vm) admit(ctx context.Context, peer net.Conn) (device.Pass, error) {
+func (v *vm) admit(ctx context.Context, peer net.Conn, stats *readStats) (device.Pass, error) {
 	caller, err := nodeapi.Peer(peer)
 	if err == nil && v.record.Owner == nil { // the socket is open to all who may control the node
 		err = caller.May(v.record.Name, v.record.User)
@@ -192,8 +192,9 @@ func (v *vm) admit(ctx context.Context, peer net.Conn) (device.Pass, error) {
 	if err != nil {
 		return nil, err
 	}
+	defer stats.writes.end(stats.writes.begin())
 	if pass := v.clients.Admit(ctx, caller.Process); pass != nil {
-		return pass, nil
+		return meteredPass{pass, stats}, nil
 	}
 	return nil, net.ErrClosed
 }
@@ -221,6 +222,7 @@ func (n *Node) closeVMs() error {
 			if v.disk != nil {
 				_ = v.disk.Flush() // most of the wait is then over before the guest pauses; close reports a failure
 			}
+			v.sockets.leaveFiles()
 			errs[i] = v.close()
 		})
 	}

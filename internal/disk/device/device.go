@@ -42,8 +42,9 @@ type Lender interface {
 type Pass interface {
 	// ReadOnly has the disk offered as read-only.
 	ReadOnly() bool
-	// MayWrite is asked before each change to the disk. An error refuses the change with EPERM, unless it holds an
-	// errno: it is then a failure of the host, as if the disk had failed.
+	// Claim is asked as each change to the disk is checked. An error refuses the change with EPERM.
+	Claim() error
+	// MayWrite is asked just before the change. An error is a failure of the host, as if the disk had failed.
 	MayWrite() error
 	// Follow is called after the handshake, with a test for whether the client has gone. That may be used until Leave.
 	Follow(hungUp func() bool)
@@ -54,6 +55,7 @@ type Pass interface {
 type freePass struct{}
 
 func (freePass) ReadOnly() bool     { return false }
+func (freePass) Claim() error       { return nil }
 func (freePass) MayWrite() error    { return nil }
 func (freePass) Follow(func() bool) {}
 func (freePass) Leave(bool)         {}

@@ -2,7 +2,6 @@ package device
 
 import (
 	"context"
-	"errors"
 	"syscall"
 
 	"swarmboot/internal/platform/retry"
@@ -105,7 +104,7 @@ func (s *Session) Check(r Request) (code syscall.Errno, why string) {
 	case r.Offset > s.size || r.Length > s.size-r.Offset:
 		return op.pastEnd, "the range goes past the end of the disk"
 	case op.modifies:
-		if err := s.pass.MayWrite(); err != nil && !errors.As(err, new(syscall.Errno)) { // modify meets any other
+		if err := s.pass.Claim(); err != nil {
 			s.warn("refused a write", "err", err)
 			return syscall.EPERM, err.Error()
 		}

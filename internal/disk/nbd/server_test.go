@@ -26,7 +26,8 @@ func TestEveryLackOfSpaceIsENOSPC(t *testing.T) {
 type readersPass chan bool
 
 func (readersPass) ReadOnly() bool      { return true }
-func (readersPass) MayWrite() error     { return errors.New("taken") }
+func (readersPass) MayWrite() error     { return nil }
+func (readersPass) Claim() error        { return errors.New("taken") }
 func (readersPass) Follow(func() bool)  {}
 func (p readersPass) Leave(served bool) { p <- served }
 

@@ -159,7 +159,8 @@ func TestADriverThatCannotFlushGetsDurableWrites(t *testing.T) {
 type barredPass struct{}
 
 func (barredPass) ReadOnly() bool     { return false }
-func (barredPass) MayWrite() error    { return errors.New("taken") }
+func (barredPass) MayWrite() error    { return nil }
+func (barredPass) Claim() error       { return errors.New("taken") }
 func (barredPass) Follow(func() bool) {}
 func (barredPass) Leave(bool)         {}
 

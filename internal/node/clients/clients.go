@@ -53,6 +53,7 @@ type Set struct {
 
 	mu      sync.Mutex
 	clients []*client
+	visits  int
 	closed  bool
 	lastUse time.Time
 	noted   chan struct{} // closed once the folder has every change so far
@@ -70,7 +71,11 @@ func Load(disk vfs.FS, dir, refugeDir string, log *slog.Logger) *Set {
 		markers = append(markers, unnamed())
 	}
 	for _, m := range markers {
-		s.clients = append(s.clients, &client{marker: m, cutOff: true})
+		known := m.fromHere()
+		if known != m {
+			s.folder.replace(m, known)
+		}
+		s.clients = append(s.clients, &client{marker: known, cutOff: true})
 	}
 	return s
 }
@@ -86,12 +91,22 @@ func (s *Set) PresumeOne(since time.Time) {
 	}
 }
 
-// PresumeUse is for a disk whose last clients may have gone with the host, unnoted.
-func (s *Set) PresumeUse() {
+// NoteUse counts the disk as used until now, though by no client.
+func (s *Set) NoteUse() { s.countVisits(0) }
+
+// Visit counts the disk as used until end is called. It keeps no client out, and holds up no command.
+func (s *Set) Visit() (end func()) {
+	s.countVisits(1)
+	return func() { s.countVisits(-1) }
+}
+
+func (s *Set) countVisits(change int) {
 	s.mu.Lock()
-	defer s.unlockAndAwaitNotes()
-	s.lastUse = time.Now()
-	s.note(s.folder.add, pastUse)
+	defer s.unlockPromptly()
+	s.visits, s.lastUse = s.visits+change, time.Now()
+	if !s.closed {
+		s.note(s.folder.add, pastUse)
+	}
 }
 
 // Close must come before the node drops the connections, so that their processes are remembered.
@@ -117,7 +132,7 @@ func (s *Set) UnusedSince() (since time.Time, unused bool) {
 	s.mu.Lock()
 	defer s.unlockPromptly()
 	s.prune()
-	return s.lastUse, len(s.clients) == 0
+	return s.lastUse, len(s.clients)+s.visits == 0
 }
 
 // CloseIfUnused closes the set if it has had no client since a time, and admits none in between.
@@ -125,7 +140,7 @@ func (s *Set) CloseIfUnused(since time.Time) bool {
 	s.mu.Lock()
 	defer s.unlockAndAwaitNotes()
 	s.prune()
-	unused := len(s.clients) == 0 && !s.lastUse.After(since)
+	unused := len(s.clients)+s.visits == 0 && !s.lastUse.After(since)
 	s.closed = s.closed || unused
 	return unused
 }
@@ -207,7 +222,7 @@ func (s *Set) admit(id process.ID, asReader bool) *Pass {
 	s.stopPresuming(func(presumed process.ID) bool { return id.Start != 0 && id.Start <= presumed.Start })
 	i := slices.IndexFunc(s.clients, func(c *client) bool { return c.is(id) })
 	if i < 0 {
-		c := &client{marker: marker{id, Open}}
+		c := &client{marker: markerOf(id)}
 		if slices.ContainsFunc(s.clients, func(c *client) bool { return c.role == Writer }) {
 			if !asReader {
 				return nil

@@ -12,7 +12,25 @@ import (
 // unnamed presumes a client from before this process started.
 func unnamed() marker {
 	self := process.Of(os.Getpid())
-	return marker{process.ID{Boot: self.Boot, Start: max(self.Start, 1)}, Open}
+	return marker{id: process.ID{Boot: self.Boot, Start: max(self.Start, 1)}, role: Open}
+}
+
+var confined = process.Confined // except in tests
+
+// markerOf is for a newcomer. Nothing may follow an empty boot ID in a marker's name.
+func markerOf(id process.ID) marker {
+	return marker{id: id, role: Open, host: id.PID > 0 && id.Boot != "" && !confined()}
+}
+
+// fromHere is what an earlier run's marker means to this one, which may have moved into a container or out of one.
+func (m marker) fromHere() marker {
+	switch {
+	case m.host && confined():
+		return marker{id: process.ID{Boot: m.id.Boot}, role: m.role}
+	case m.id.PID == 0 && !m.presumed() && !confined() && m.mayLive(): // it will have a name when it comes back
+		return unnamed()
+	}
+	return m
 }
 
 func (m marker) presumed() bool { return m.id.PID == 0 && m.id.Start != 0 }

@@ -7,6 +7,7 @@ import (
 
 	"swarmboot/internal/platform/process"
 	"swarmboot/internal/platform/vfs/crashfs"
+	"swarmboot/test/must"
 )
 
 func TestAPresumedClientOutlastsAVisitorButNotANewGuest(t *testing.T) {
@@ -28,7 +29,45 @@ func TestAPresumedClientOutlastsAVisitorButNotANewGuest(t *testing.T) {
 	wantClients(t, load(disk))
 }
 
+// confine moves the node into a container, or out of one.
+func confine(t *testing.T, inside bool) {
+	confined = func() bool { return inside }
+	t.Cleanup(func() { confined = process.Confined })
+}
+
+func TestANodeThatEntersAContainerKeepsItsWriter(t *testing.T) {
+	confine(t, false)
+	disk := crashfs.New(1)
+	guest, hide := spawn(t)
+	must.Pass(t, admitNow(load(disk), guest).MayWrite())
+	confine(t, true)
+	hide()
+	wantClients(t, load(disk), Client{0, Writer, 0})
+	back := admitNow(load(disk), process.Of(0))
+	must.Pass(t, back.MayWrite())
+	back.Leave(true)
+	wantClients(t, load(disk))
+}
+
+func TestANodeThatLeavesAContainerLetsItsGuestOrALaterOneWrite(t *testing.T) {
+	for _, later := range []uint64{0, 1} {
+		confine(t, true)
+		disk := crashfs.New(1)
+		must.Pass(t, admitNow(load(disk), process.Of(0)).MayWrite())
+		confine(t, false)
+		s := load(disk)
+		wantClients(t, s, Client{0, Open, 0})
+		guest, _ := spawn(t)
+		guest.Start = unnamed().id.Start + later
+		pass := admitNow(s, guest)
+		must.Pass(t, pass.MayWrite())
+		pass.Leave(true)
+		wantClients(t, load(disk))
+	}
+}
+
 func TestAClientOutsideTheNamespaceOutlastsARestart(t *testing.T) {
+	confine(t, true)
 	disk, unseen := crashfs.New(1), process.Of(0)
 	if err := admitNow(load(disk), unseen).MayWrite(); err != nil {
 		t.Fatal(err)

@@ -32,13 +32,21 @@ func (p *Pass) connected() bool { return p.hungUp == nil || !p.hungUp() }
 // ReadOnly reports whether the process must be offered a read-only disk.
 func (p *Pass) ReadOnly() bool { return p.readOnly }
 
-// MayWrite makes the process the writer, or says why not.
-func (p *Pass) MayWrite() error {
-	if p.wrote.Load() {
-		return nil
-	}
-	if p.claim() != Writer {
+// Wrote reports whether MayWrite has succeeded. Neither it nor Claim can wait or fail after that.
+func (p *Pass) Wrote() bool { return p.wrote.Load() }
+
+// Claim makes the process the writer, or says why not.
+func (p *Pass) Claim() error {
+	if !p.Wrote() && p.claim() != Writer {
 		return errOtherWriter
+	}
+	return nil
+}
+
+// MayWrite is Claim, but also fails while the disk's folder lacks the writer.
+func (p *Pass) MayWrite() error {
+	if err := p.Claim(); err != nil || p.Wrote() {
+		return err
 	}
 	if err := p.set.folder.catchUp(); err != nil { // the next run would give its writes to another, or delete them
 		return err

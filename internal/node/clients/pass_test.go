@@ -11,6 +11,7 @@ import (
 )
 
 func TestAVisitorNeverMakesTheNodeForgetAGuestThatItCannotName(t *testing.T) {
+	confine(t, true)
 	for _, role := range []Role{Open, Writer} {
 		disk, unseen := crashfs.New(1), process.Of(0)
 		s := load(disk)

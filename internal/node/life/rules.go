@@ -133,7 +133,7 @@ func Detach(d *Disk, r nodeapi.Detach, caller nodeapi.Caller) (step Step, err er
 		return Step{}, nil
 	case d.Unread && (!r.Discard || r.ID != ""): // it may be kept, or another tenant's
 		return Step{}, d.Refused
-	case r.Outcome != "" && d.Job != nil && d.Job.Process == caller.Process:
+	case r.Outcome != "" && d.isJobs(r, caller):
 		return d.JobEnded(r.Outcome), nil
 	case r.Outcome != "": // the job has already lost the disk
 		return Step{}, nil
@@ -181,6 +181,11 @@ func (d *Disk) mayBeUsedBy(caller nodeapi.Caller) error {
 		return nil
 	}
 	return caller.May(d.VM, d.User)
+}
+
+// isJobs reports whether a request is the holding job's. A node that has moved into a container can tell only by the tenancy's ID.
+func (d *Disk) isJobs(r nodeapi.Detach, caller nodeapi.Caller) bool {
+	return d.Job != nil && (d.Job.Process == caller.Process || caller.Process.PID == 0 && r.ID == d.ID)
 }
 
 func (d *Disk) heldAgainst(caller nodeapi.Caller) bool {
