@@ -1,6 +1,6 @@
 # Testing the commands on a host, second pass
 
-A model wrote this, and none of the code. It tested e6407e2.
+A model wrote this, and none of the code. It tested e6407e2, and then the first fixes at 804524b.
 
 ## Finds
 
@@ -23,6 +23,8 @@ Each showed at least twice on real processes, and passed without its trigger. No
 | N828 | `farm` and `farm --vm` miss a failed job that only the other origin knows of, as `vms --all` did in N472 | Yes |
 | N829 | N722 remains, half the time, if a host is both drained and installed anew while an origin is down | No |
 
+At 804524b, N830, N832 and N833 still show, N827 was not run again, and the other ten scripts pass. So do 40 warmings at once.
+
 ## What held
 
 - 3,798 commands under 148 kills, pauses and drains, with six upgrades from 352526e. 285 disks were written, kept, resumed,
@@ -30,6 +32,7 @@ Each showed at least twice on real processes, and passed without its trigger. No
 - 81 commits beside resumes, writes and `--fresh` each gave one whole state of the disk. Nine others exited 75.
 - 49 rounds of up to eight warmings at once, through full caches and under faults. After 46, every command had exited 0 and 128 reads
   worked with no origin. Two of the rest had a restart, which fits N830. See the leads for the third.
+- Two warmings over 3 Mb/s took 16 minutes and exited 0, one of them across two restarts (N720, N647).
 - 14 mixes of drains and undos on a frozen disk ended drained, also after a restart (N641). Warmings passed beside an undo (N643).
 - With `nbd/` immutable, `run`, `run --resume` and `attach --resume` exited 75, and `/readyz` failed (N644). Five commands exited 75
   on a node with the wrong key (N465).
@@ -42,6 +45,8 @@ Each showed at least twice on real processes, and passed without its trigger. No
 
 ## Leads
 
+- In 1,580 more commands at 804524b, one guest never found its socket. Its `--ttl` of 6 s probably ran out during a restart.
+- A node that dies after `attach --resume` has saved its record may still leave the disk unkept, as in N822.
 - One warming of three images exited 1 with "its cache has lost part of the image", beside a drain and its undo. It did not repeat.
 - On busy processors, one read that was sent as its node was paused did not count as slow. Eleven others did.
 - With `vms/` immutable, `attach --fresh` of an existing disk and `detach --discard` exit 1, and not 75.
