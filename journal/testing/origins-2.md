@@ -11,6 +11,7 @@ Each was repeated, and has a control that passes. "Old" says whether 352526e has
 | N800 | Loses a confirmed commit, after two faults | No | B dies in a commit's last step. It exits 0, "on 2 of 2 origins". A loses its disk, and the name is "not found" for good. | `finishCommit` succeeds with the change on one origin. |
 | N803 | Loses data, after three faults | Yes; 0c65b7f has not | A retired or half-added origin keeps calling, and N621 is back: `gc` frees a kept disk's image. | A contact holds one suspect, and the wrong one clears it. |
 | N802 | Loses data, after three faults | Yes | A forgotten origin returns while the other is off, serves a new host, and loses its disk. `gc` frees that host's image. | `allowForLoss` passes over a forgotten member. |
+| N814 | Loses data, after three faults | Not run; new in a8fc774 | The survivor cannot call a replacement. A `gc` that fails marks a name `freed`, and a later one frees it under a kept disk. | The mark is made before the loss is judged. |
 | N812 | Loses data, after four faults | Yes; 0c65b7f has not | After N621's faults the survivor loses its disk before any command, and `gc` frees the image. | The verdict on a suspect waits for a command. |
 | N813 | Loses data, after three faults | Yes | With `contacts.json` missing, the other origin's loss goes unnoticed. | Only a damaged file makes a row. |
 | N808 | Stops publishes for a day | Yes | An origin fills up while it copies an image. `rm` and `gc` free none of the copy. | With no record, the pieces count as an upload. |
@@ -34,7 +35,7 @@ Each was repeated, and has a control that passes. "Old" says whether 352526e has
 
 ## What held
 
-- Random days of an operator: 9 runs and 1,361 steps, with 84 replacements, 68 outages, 30 additions, 20 retirements, 123 `gc` and 19 upgrades of a daemon from 352526e. Nothing was lost.
+- Random days of an operator: 12 runs and 1,812 steps, with 118 replacements, 90 outages, 41 additions, 29 retirements, 162 `gc` and 23 upgrades of a daemon from 352526e. Nothing was lost.
 - Commands under kills, pauses, cuts and emptied disks: 4 runs with 97 faults, 550 publishes and commits, 222 tags, 86 `rm`, 99 `gc` and 397 attaches. No answer was wrong.
 - The rollback script, `publish` and `commit` with `--min-origins 1`, beside 11 faults on either origin: all 22 worked. Among the faults were a deleted, full or unmounted store, and damaged records, packs and catalogues.
 - 48 publishes of loop devices gave the right bytes: odd sizes, both sector sizes, standard input and qcow2.
@@ -42,6 +43,11 @@ Each was repeated, and has a control that passes. "Old" says whether 352526e has
 - Four restarts of both origins beside a retired one that kept calling made no false loss.
 
 Both load scripts are earlier testers', and the first was changed to follow this release's rules.
+
+## The fixes
+
+- At afc2f53, the script of N800 and the two forms of N801 that cannot print pass. Two more runs under 46 faults gave no wrong answer.
+- With the change "Notice a lost or restored store by its list of starts", N802, N803 and N812 to N814 pass, once each. So did 82 random steps, and 50 rounds of restarts made no false loss. N807 and N809 to N811 still show there.
 
 ## Leads
 
