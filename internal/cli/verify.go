@@ -65,7 +65,7 @@ func (c *verifyCommand) Run(e *env) error {
 	for _, damage := range found {
 		err := c.repair(e, st, damage)
 		if err != nil {
-			failures = errors.Join(failures, fmt.Errorf("cannot repair %s: %w", damage.Name, err))
+			failures = errors.Join(failures, fmt.Errorf("cannot repair %s: %w", describeDamaged(damage), err))
 		}
 		result.Damaged = append(result.Damaged, damagedImage{damage.Name, damage.Reason, err == nil})
 	}
@@ -86,6 +86,13 @@ func (c *verifyCommand) Run(e *env) error {
 		}
 		fmt.Fprintf(w, "checked %s: %d damaged\n", english.Plural(result.Images, "image", ""), len(found))
 	}))
+}
+
+func describeDamaged(damage store.Damage) string {
+	if damage.Removed {
+		return damage.Name + ", which is removed, and is kept only for the hosts that `swarmboot gc --dry-run` names"
+	}
+	return damage.Name
 }
 
 // uncacheRecords makes the catalogue's files and the images' records be read as the next boot would read them.

@@ -31,8 +31,15 @@ simulation run with the mark.
 
 One more write of `catalog.json` on each origin in a `gc` that frees something, and 13 bytes in it for each freed name.
 
-An image that every host has released, and that no `gc` has met yet, has no mark and is not copied to a new disk. If the other origin's store and
-its `contacts.json` are then damaged too, `verify` fails for that image until the row is forgotten. That keeps no VM from its data.
+## What it does not cover
+
+An image that every known host has released, and that no `gc` has met yet, has no mark and is not copied to a new disk. If the other
+origin's store is then damaged unobserved, a row for unknown hosts claims it, and `verify` fails until the row is forgotten. The history
+check met that with `-seed 284273861`. The answer is true: a VM on an unknown host could stand on it. The message now says that the image is removed.
+
+The check's operator had never given that `forget`, which the manual has asked for since [X4](X4-lost-origin-knew-a-host.md). So the rows stayed,
+`gc` freed no image from before them, and a new disk had dozens to copy. It now forgets them, before `verify` too. No rule of the
+check has changed, and more images meet a `gc` that may free them.
 
 ## Tried or weighed, and dropped
 

@@ -189,6 +189,7 @@ func (f *farm) keepHouse(ctx context.Context) {
 		f.locked(func() { images, removed = slices.Clone(f.images), slices.Clone(f.removed) })
 		switch other := f.newImage(1 << 19); {
 		case n%5 == 0:
+			f.origins[n%len(f.origins)].forgetUnknownHosts()
 			f.collect()
 		case n%10 == 1 && len(images) > keepLast:
 			name := images[random.IntN(len(images)-1)].name // whatever stands on it

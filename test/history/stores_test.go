@@ -3,6 +3,7 @@ package history
 import (
 	"context"
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
@@ -13,6 +14,7 @@ import (
 	"swarmboot/internal/image/store"
 	"swarmboot/internal/lab/rig"
 	"swarmboot/internal/origin/catalog"
+	"swarmboot/internal/platform/statefile"
 	"swarmboot/internal/platform/vfs"
 	"swarmboot/test/history/check"
 	"swarmboot/test/poll"
@@ -114,11 +116,47 @@ func (m *machine) spared() (recorded, needed []piece.Name) {
 	return recorded, slices.DeleteFunc(needed, func(digest piece.Name) bool { return !slices.Contains(recorded, digest) })
 }
 
+// unknownHosts lists the rows in an origin's store that stand for hosts which only a lost disk may have known.
+func (m *machine) unknownHosts() (ids []string) {
+	hosts, _ := statefile.Read[map[string]catalog.Host](vfs.OS, filepath.Join(m.Data, "hosts.json"), 1)
+	for id, host := range hosts {
+		if catalog.IsUnknownHosts(host.Addr) && !host.Forgotten {
+			ids = append(ids, id)
+		}
+	}
+	return ids
+}
+
+// forgetUnknownHosts gives the operator's word of docs/origins.md. No host here is unknown to both origins,
+// and such a row would hide a gc that frees too much.
+func (m *machine) forgetUnknownHosts() (hadNone bool) {
+	ids := m.unknownHosts()
+	for _, id := range ids {
+		m.farm.command(check.Command{Verb: "forget"}, nil, m.farm.toOrigins("--origins", id)...)
+	}
+	return len(ids) == 0
+}
+
+// stopWithoutUnknownHosts kills an origin once its store has no such row, for which verify would seek images that no host needs.
+func (m *machine) stopWithoutUnknownHosts() error {
+	for {
+		if !(poll.Wait{Limit: patience(), Every: 100 * time.Millisecond}).Holds(m.forgetUnknownHosts) {
+			return errors.Join(fmt.Errorf("%v could not be forgotten", m.unknownHosts()), m.end(rig.Group.Kill, false))
+		}
+		if err := m.end(rig.Group.Kill, false); err != nil || len(m.unknownHosts()) == 0 {
+			return err
+		}
+		if err := m.start(check.Life{Tainted: true}); err != nil {
+			return err
+		}
+	}
+}
+
 // recoverStore does what docs/runbook.md asks after an origin's disk trouble: it runs verify, allows
 // gc again, and lets the origin catch up. Then it looks at what the origin holds.
 func (m *machine) recoverStore() error {
 	f, began := m.farm, m.farm.now()
-	err := errors.Join(m.end(rig.Group.Kill, false), m.change(func(m *machine) error {
+	err := errors.Join(m.stopWithoutUnknownHosts(), m.change(func(m *machine) error {
 		f.command(check.Command{Verb: "verify"}, nil, f.toOrigins("--origins", "--store", m.Data)...)
 		setAside, err := filepath.Glob(filepath.Join(m.Data, "*.json.damaged"))
 		for _, path := range setAside {
