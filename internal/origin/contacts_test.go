@@ -1,6 +1,8 @@
 package origin
 
 import (
+	"os/exec"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -42,16 +44,33 @@ var losses = map[string]loss{
 		left.start()
 		return replaceDisk(r, left, lost, backup)
 	},
-	"a backup that catches up out of reach": func(r *rig, left, lost *site, backup vfs.FS) []*site {
-		addr := lost.addr
-		lost.addr = loopback.Own()
-		replaceDisk(r, left, lost, backup)
-		lost.stop()
-		left.restart()
-		lost.addr = addr
-		lost.start()
-		return r.origins
+	"a backup, with the other's contacts gone": func(r *rig, left, lost *site, backup vfs.FS) []*site {
+		left.stop()
+		must.Pass(r.t, left.disk.Remove(left.dir+"/contacts.json"))
+		left.start()
+		return replaceDisk(r, left, lost, backup)
 	},
+	"a backup that catches up out of reach": catchUpOutOfReach,
+	"an empty disk that catches up behind a stranger": func(r *rig, left, lost *site, _ vfs.FS) []*site {
+		stranger := catalog.Exchange{From: "retired", Rules: catalog.Rules, Facts: catalog.Facts{Farm: catalog.Farm{ID: left.catalog.Farm(), Founded: true}}}
+		must.Get(left.catalog.Serve(stranger))
+		defer func() {
+			must.Get(left.catalog.Sync(r.t.Context(), lost.addr))
+			must.Get(left.catalog.Serve(stranger))
+		}()
+		return catchUpOutOfReach(r, left, lost, crashfs.New(2))
+	},
+}
+
+func catchUpOutOfReach(r *rig, left, lost *site, disk vfs.FS) []*site {
+	addr := lost.addr
+	lost.addr = loopback.Own()
+	replaceDisk(r, left, lost, disk)
+	lost.stop()
+	left.restart()
+	lost.addr = addr
+	lost.start()
+	return r.origins
 }
 
 // beforeALoss returns a farm of two that has the image rc, and a backup of the second origin from before that.
@@ -72,23 +91,93 @@ func TestAHostThatOnlyALostOriginKnewKeepsItsImage(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			r, left, lost, backup := beforeALoss(t)
-			left.stop()
-			h := r.host(0)
-			must.Pass(t, h.attach(t.Context(), "rc"))
-			h.leave()
-			lost.stop()
+			r.serveAlone(lost)
 			left.start()
+			r.wantOperatorsWord(lose(r, left, lost, backup)...)
+		})
+	}
+}
 
-			operator := r.client(keys.Publisher, lose(r, left, lost, backup)...)
-			must.Get(operator.Remove(t.Context(), []string{"rc"}))
-			freed := must.Get(operator.Collect(t.Context(), originapi.Retention{})).Origins[left.addr]
-			if len(freed.Images) > 0 || len(freed.SparedFor) != 1 || !catalog.IsID(freed.SparedFor[0].ID) {
-				t.Fatalf("gc did %+v", freed)
+// serveAlone lets a new host attach rc through one origin while any other is off. Then everything is off.
+func (r *rig) serveAlone(only *site) {
+	for _, s := range r.origins {
+		if s != only {
+			s.stop()
+		}
+	}
+	h := r.host(0)
+	must.Pass(r.t, h.attach(r.t.Context(), "rc"))
+	h.leave()
+	only.stop()
+}
+
+// wantOperatorsWord removes rc, which gc must spare until one ID is forgotten.
+func (r *rig) wantOperatorsWord(origins ...*site) {
+	r.t.Helper()
+	ctx, operator := r.t.Context(), r.client(keys.Publisher, origins...)
+	must.Get(operator.Remove(ctx, []string{"rc"}))
+	freed := must.Get(operator.Collect(ctx, originapi.Retention{})).Origins[origins[0].addr]
+	if len(freed.Images) > 0 || len(freed.SparedFor) != 1 || !catalog.IsID(freed.SparedFor[0].ID) {
+		r.t.Fatalf("gc did %+v", freed)
+	}
+	must.Get(operator.Forget(ctx, freed.SparedFor[0].ID, false))
+	if freed = must.Get(operator.Collect(ctx, originapi.Retention{})).Origins[origins[0].addr]; len(freed.Images) != 1 {
+		r.t.Errorf("on the operator's word, gc did %+v", freed)
+	}
+}
+
+func TestAForgottenOriginThatReturnsUnseenCanBeLostAgain(t *testing.T) {
+	t.Parallel()
+	r, left, lost, _ := beforeALoss(t)
+	lost.stop()
+	left.restart()
+	operator := r.client(keys.Publisher, left)
+	must.Get(operator.Forget(t.Context(), lost.addr, false))
+	for id := range left.catalog.Hosts() {
+		must.Get(operator.Forget(t.Context(), id, false))
+	}
+	left.stop()
+	lost.start()
+	r.serveAlone(lost)
+	left.start()
+	r.wantOperatorsWord(replaceDisk(r, left, lost, crashfs.New(2))...)
+}
+
+func TestARestoredStoreWithEveryNameIsNoRestart(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		origins         int
+		backUp, restore string
+	}{
+		"hard links":                  {2, "cp -al store backup", "rm -r store && mv backup store"},
+		"the only origin's, in place": {1, "cp -a store backup", "cp -a backup/. store"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			r := rigOnRealDisks(t, c.origins)
+			lost := r.origins[c.origins-1]
+			shell := func(line string) {
+				cmd := exec.Command("sh", "-c", line)
+				cmd.Dir = filepath.Dir(lost.dir)
+				must.Pass(t, cmd.Run())
 			}
-			must.Get(operator.Forget(t.Context(), freed.SparedFor[0].ID, false))
-			if freed = must.Get(operator.Collect(t.Context(), originapi.Retention{})).Origins[left.addr]; len(freed.Images) != 1 {
-				t.Errorf("on the operator's word, gc did %+v", freed)
+			r.publish("rc", tinyImage)
+			lost.restart()
+			must.Pass(t, r.origins[0].catalog.CatchUp(t.Context()))
+			if hosts := r.origins[0].catalog.Hosts(); len(hosts) > 0 {
+				t.Fatalf("after a restart, gc would wait for %v", hosts)
 			}
+			for _, s := range r.origins {
+				s.stop()
+			}
+			shell(c.backUp)
+			lost.start()
+			r.serveAlone(lost)
+			shell(c.restore)
+			for _, s := range r.origins {
+				s.start()
+			}
+			r.wantOperatorsWord(r.origins...)
 		})
 	}
 }

@@ -16,9 +16,7 @@ started with all of them.
 
 ## Fix
 
-A request now carries that count too. When an unknown run calls with fewer names than a member had, the survivor saves it as that
-member's suspect before it replies. The suspicion ends when that run answers at some address, or the member's old run answers. If a
-third run answers for the member, that is a loss.
+Each store lists its origin's starts, with the names that each found. The survivor judges all those since the last that it saw.
 
 ## Test
 
@@ -26,18 +24,11 @@ third run answers for the member, that is a loss.
 
 ## Cost
 
-One small write when such a run first calls. An added origin that is never reached, while a member also restarts, can cost one needless
-`forget`.
+One small write at each start. Over 32 unobserved restarts cost one needless `forget`.
 
 ## Tried or weighed, and dropped
 
-Making the row as soon as such a run calls would cost a `forget` whenever an added origin called before the survivor had reached the
-others. A history of runs on each disk is exact, but a full disk that cannot save it would look lost.
-
-The first version judged a suspect as soon as its member answered with a new run. `TestOriginsThatOnlyRestartOrAreAddedHoldNothingBack`
-then failed now and then, when an added origin called before it had been called. So the verdict waits until every member has answered,
-and `TestAnAddedOriginThatCallsFirstIsNotTakenForAnothersEmptyDisk` fixes that order.
-
-That test failed once more, in CI. The added origin also called a member whose `--peers` did not have it yet, so it was never matched
-there. The verdict now waits for a command, and a suspect that calls again after the member's new run has answered is cleared.
-`TestAnOriginThatIsNotYetAmongThePeersIsNotTakenForAnothersEmptyDisk` shows it. This last change came after the independent check.
+The first fix had the survivor save any unknown caller with too few names as a member's *suspect*. Added and retired origins call like
+that too, and each rule that cleared them or put off the verdict hid a loss ([N803](N803-second-caller-hides-replacement.md),
+[N812](N812-deferred-verdict-is-lost.md)) or cost a needless `forget`. The list had been rejected since a full disk cannot save a start.
+So the survivor goes by the last start that was saved.

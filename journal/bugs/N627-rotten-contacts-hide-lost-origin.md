@@ -16,7 +16,7 @@ An unreadable file was taken for an origin that had met no other, so the empty d
 ## Fix
 
 An origin that cannot read the file takes each peer to have had every name that it has itself, and raises the known hosts' horizons.
-The next exchanges write the file again. A file that is absent still means no meeting, as after an upgrade.
+So does one whose file [is gone](N813-missing-contacts-hide-lost-origin.md). The next exchanges write it again.
 
 ## Test
 

@@ -18,18 +18,22 @@ The other origin had an older horizon for the host, or had never heard of it.
 When an origin is forgotten, or comes back with an empty or old disk, every known host's horizon rises to the newest image. So it
 does after a restart that the other origin did not watch, which may have been onto a backup.
 
-No trace is left of a host that only the lost origin knew, but the other origin can tell that there may have been one. It records how
-many names each member has, so it notices a run that starts with fewer. It also knows whether that member could have run unobserved:
+No trace is left of a host that only the lost origin knew, but the other origin can tell that there may have been one. Each store
+lists its origin's starts, and the other records the latest, and how many names it has. So it notices a store that lacks that start, or
+has started with fewer names. The list names its own file's inode and time of birth, and counts for nothing in a copy, so a restored
+store shows too, even that of a farm's only origin. The other origin also knows whether that member could have run unobserved:
 whether 5 s ever passed with no exchange and no refused connection, or it has itself restarted since they last met. If so, a loss or a
 `forget` adds a row that stands for the unknown hosts. `gc` spares every image up to then for it, until the operator forgets it. Boots
 never wait.
 
 ## What stays open
 
-- A new host, and a backup that lacks no name. The disk and the messages are those of an origin that was merely off, and then `gc` must free the image.
-  `x4-restored-origin-alone-knew-host.sh` shows it.
-- A new host, and any backup of a farm's only origin. Nothing outside that disk remembers how many names it had. Known hosts are covered
-  since [N625](N625-only-origin-trusts-its-backup.md).
+- A new host, and a volume's snapshot from the last run that another origin saw, with every name, or any snapshot of a farm's only
+  origin. Take two histories: the origin was off since the snapshot, or it served a new host and was rolled back. Every byte on the
+  origins' disks and every message is the same in both. `gc` must free the image in the first, so it does in the second.
+  `x4-restored-origin-alone-knew-host.sh` shows it. Hard links that are put back into the same folder count as a snapshot, and so does a
+  backup of the third release. Known hosts are covered since [N625](N625-only-origin-trusts-its-backup.md).
+- A forgotten origin that serves a new host unobserved, and then leaves `--peers`. That looks like the runbook's retiring of it.
 - A host that first called, attached and went off within those 5 s, or while a firewall made a running origin's port look closed.
 - An origin that is emptied before the other has met it with this release.
 - The same bytes published anew under a lost name.
@@ -37,15 +41,16 @@ never wait.
 ## Test
 
 `TestAHostThatOnlyALostOriginKnewKeepsItsImage`, `TestOnlyAnOriginThatCouldHaveRunUnobservedLeavesUnknownHosts`,
-`TestAKnownHostKeepsItsImageThroughABackupThatLooksLikeARestart`,
+`TestAKnownHostKeepsItsImageThroughABackupThatLooksLikeARestart`, `TestARestoredStoreWithEveryNameIsNoRestart`,
+`TestARestoreOfOnlyTheChangedFilesIsNoticed`,
 `TestOriginsThatOnlyRestartOrAreAddedHoldNothingBack` and `TestAnImageThatAHostGotFromALostOriginIsSpared`.
 
 ## Cost
 
 After an origin's machine dies and is replaced or forgotten, `gc` frees no earlier image until one more `forget`. After any origin is
 added, replaced, forgotten or restarted unobserved, a host that is down holds back every image up to then.
-Each origin writes one small file after a new
-name, off the publish's path.
+Moving a store to another disk costs that `forget` too, unless another origin watches.
+Each origin writes one small file at its start, after a new host and after a new name, off the paths of reads and publishes.
 
 ## Tried
 
@@ -55,4 +60,4 @@ name, off the publish's path.
 | Pass a new host on before its first attach returns | A host calls every origin itself, and origins pass it on within 30 ms. It does nothing while the other is away, which is the case that loses data |
 | Wait for unknown hosts after every restart that the other origin did not watch | It covers every backup, but each power cut would need a `forget`, and operators would learn to run it blindly |
 | A random mark on each disk, in place of the count of names | It notices an empty disk, and no backup |
-| Recognise a copied store by its inode numbers | A restored snapshot keeps them, and moving a sound store changes them |
+| Recognise a copied store by its folder's inode number alone | A restore into the same folder keeps it, and a new folder often gets the deleted one's |

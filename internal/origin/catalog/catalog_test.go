@@ -143,6 +143,7 @@ func TestARemovalDuringGCsMeetingWaitsForTheNextGC(t *testing.T) {
 		return r
 	}
 	a, b = open("a", "b:1"), open("b", "a:1")
+	b.noteReply("a:1", Exchange{Run: "a"})
 	if plan, _, err := a.Collectable(always, Quorum{Runs: map[string]string{"b:1": "b"}}, nil); err != nil || len(plan.Free) > 0 {
 		t.Errorf("gc would free %v (%v)", plan.Free, err)
 	}

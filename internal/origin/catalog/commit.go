@@ -178,9 +178,12 @@ func (r *Replica) write(file string, value any) error { return r.writeOn(r.FS, f
 func (r *Replica) writeOn(disk vfs.FS, file string, value any) error {
 	path := filepath.Join(r.Dir, file)
 	_ = r.FS.Remove(path + ".partial") // one that `cp -al` caught is another store's file
-	mode := fs.FileMode(0o640)
+	return statefile.WriteWithMode(disk, path, fileVersion, value, r.fileMode())
+}
+
+func (r *Replica) fileMode() fs.FileMode {
 	if folder, err := r.FS.Stat(r.Dir); err == nil && folder.Mode()&0o007 == 0 { // it keeps others out, and its group may not be this process's
-		mode = 0o644
+		return 0o644
 	}
-	return statefile.WriteWithMode(disk, path, fileVersion, value, mode)
+	return 0o640
 }

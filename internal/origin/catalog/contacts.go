@@ -22,14 +22,16 @@ const (
 	unknownHosts = "any host known only to origin "
 	// unread stands for the address of any origin in a damaged file, and starts the Run of a contact that is guessed instead.
 	unread = "named in a damaged " + contactsFile
+	// uncopied stands for the address of a farm's only origin.
+	uncopied = "before its store was restored or copied"
 )
 
 // contact is what a member last showed of its disk.
 type contact struct {
 	Run   string `json:"run"`
-	Names int    `json:"names"` // a disk never drops one, so a later run that starts with fewer has an empty or old disk
-	// Suspect is a run that started with fewer names, and has called from no known address. It may be the member's, on another disk.
-	Suspect string `json:"suspect,omitempty"`
+	Names int    `json:"names"`
+	// Start is the latest run that its disk has recorded. An earlier release records none, and a full disk may take none.
+	Start string `json:"start,omitempty"`
 	// watched ends an unbroken time, in this run, for which the member was in step or its port was closed.
 	watched time.Time
 }
@@ -44,12 +46,6 @@ func (c contact) watchedUntil(now time.Time) bool {
 // noteReply follows an exchange whose facts have been taken in.
 func (r *Replica) noteReply(addr string, reply Exchange) {
 	r.mu.Lock()
-	for other, c := range r.contacts {
-		if c.Suspect == reply.Run {
-			c.Suspect = ""
-			r.setContact(other, c)
-		}
-	}
 	last := r.contacts[addr]
 	if reply.Run == r.Run {
 		r.dropContact(addr)
@@ -59,36 +55,21 @@ func (r *Replica) noteReply(addr string, reply Exchange) {
 	case reply.Run == r.Run:
 		return
 	case last.Run == reply.Run || last.Run == "":
-	case reply.Opened < last.Names:
+	case !last.keptDisk(reply):
 		r.allowForLoss(addr)
-	case last.Suspect != "": // see judgeSuspects
-		r.widenHorizons()
-		return
-	case !last.watchedUntil(r.Now()): // a backup that has every name looks like a restart
+	case !last.watchedUntil(r.Now()): // a snapshot that has every name looks like a restart
 		r.widenHorizons()
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.setContact(addr, contact{Run: reply.Run, Names: reply.Count, watched: r.Now()})
+	r.setContact(addr, contact{Run: reply.Run, Names: reply.Count, Start: latest(reply.Starts), watched: r.Now()})
 }
 
-// judgeSuspects waits until every member has answered. A suspect that none was, while its member has changed runs, was that member's.
-// Only a command needs the verdict, and until then a suspect can clear itself by calling again.
-func (r *Replica) judgeSuspects() {
+// hasJudged reports whether noteReply has seen a run, and so has allowed for any loss before it.
+func (r *Replica) hasJudged(run string) bool {
 	r.mu.RLock()
-	lost := map[string]contact{}
-	for addr, c := range r.contacts {
-		if run := r.peers[addr].run; c.Suspect != "" && run != "" && run != c.Run && len(r.unmet()) == 0 {
-			lost[addr] = contact{Run: run, Names: c.Names}
-		}
-	}
-	r.mu.RUnlock()
-	for _, addr := range sortedKeys(lost) {
-		r.allowForLoss(addr)
-		r.mu.Lock()
-		r.setContact(addr, lost[addr])
-		r.mu.Unlock()
-	}
+	defer r.mu.RUnlock()
+	return run == r.Run || slices.ContainsFunc(slices.Collect(maps.Values(r.contacts)), func(c contact) bool { return c.Run == run })
 }
 
 // dropContact is called with mu held for writing.
@@ -105,33 +86,13 @@ func (r *Replica) setContact(addr string, c contact) {
 	r.contacts[addr], r.contactsUnsaved = c, r.contactsUnsaved || last != c
 }
 
-// noteCaller precedes a reply. A run that has caught up from it may restart before it is ever called, and would then hide its loss.
-func (r *Replica) noteCaller(request Exchange) {
-	r.mu.Lock()
-	known, news := request.From == "" || request.From == r.Run, false
-	for _, c := range r.contacts {
-		known = known || c.Run == request.From
-	}
-	for addr, c := range r.contacts {
-		if run := r.peers[addr].run; c.Suspect == request.From && run != "" && run != c.Run { // it runs beside the member's new run
-			c.Suspect = ""
-			r.setContact(addr, c)
-		} else if !known && c.Suspect == "" && request.Opened < c.Names && (run == "" || run == c.Run) {
-			c.Suspect, news = request.From, true
-			r.setContact(addr, c)
-		}
-	}
-	r.mu.Unlock()
-	if news {
-		_ = r.SaveContacts() // the origin tries again
-	}
-}
-
 // readContacts runs before the replica is shared. A member that has left Peers without being forgotten counts as lost.
-// With no member left, nobody would notice that this disk is a backup.
+// With no member left, nobody else would notice that this store is a backup.
 func (r *Replica) readContacts() {
+	started, copied := r.readStarts()
 	saved, err := statefile.Read[map[string]contact](r.FS, filepath.Join(r.Dir, contactsFile), fileVersion)
 	maps.Copy(r.contacts, saved)
+	r.contactsUnsaved = err != nil
 	alone := true
 	for _, addr := range sortedKeys(r.contacts) {
 		forgotten := r.members.rows[addr].forgotten()
@@ -144,10 +105,12 @@ func (r *Replica) readContacts() {
 		}
 		r.dropContact(addr)
 	}
-	if alone {
+	if alone && copied {
+		r.allowForLoss(uncopied)
+	} else if alone {
 		r.widenHorizons()
 	}
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+	if err != nil && (started || !errors.Is(err, fs.ErrNotExist)) { // the first start writes the file
 		guess := contact{Run: unread + r.Run, Names: r.opened}
 		r.setContact(unread, guess) // one may have left Peers since
 		r.allowForLoss(unread)
@@ -171,18 +134,22 @@ func (r *Replica) noteClosed(addr string) {
 func (r *Replica) allowForLoss(addr string) {
 	r.widenHorizons()
 	r.mu.RLock()
-	last, member, newest := r.contacts[addr], r.members.rows[addr], r.newest()
+	last, newest := r.contacts[addr], r.newest()
 	r.mu.RUnlock()
-	if last.watchedUntil(r.Now()) || member.forgotten() {
+	if last.watchedUntil(r.Now()) {
 		return
 	}
 	if strings.HasPrefix(last.Run, unread) { // the damage has its row already
-		addr, member = unread, 0
+		addr = unread
 	}
 	// Origins that notice the same loss make one row. The hash is not idOf's, so no secret speaks for it.
-	sum := sha512.Sum512(fmt.Append(nil, addr, " ", last.Run, " ", member))
+	sum := sha512.Sum512(fmt.Append(nil, addr, " ", last.Run))
 	id := idFrom(sum[:])
-	r.apply(Facts{Hosts: map[string]Host{id: {Statement: Statement{Version: 1, Addr: unknownHosts + addr}, Horizon: newest}}})
+	row := r.Host(id)
+	if row.Forgotten || row.Version == 0 { // the member may have run again since the operator's word
+		row.Version++
+	}
+	r.apply(Facts{Hosts: map[string]Host{id: {Statement: Statement{Version: row.Version, Addr: unknownHosts + addr}, Horizon: newest}}})
 	r.Log.Warn("a lost origin may have known hosts that no other does, so gc spares every image so far: "+
 		"once every host with a VM has been up, run `swarmboot forget` on this ID", "origin", addr, "id", id)
 }
@@ -200,7 +167,7 @@ func (r *Replica) allowForForgotten(f Facts) {
 	}
 }
 
-// SaveContacts is SaveHosts, and then writes what the members have shown. In that order, a crash makes a loss be noticed again.
+// SaveContacts is SaveHosts, and then writes what the members have shown, and this run. In that order, a crash makes a loss be noticed again.
 func (r *Replica) SaveContacts() error {
 	r.savingContacts.Lock()
 	defer r.savingContacts.Unlock()
@@ -211,6 +178,9 @@ func (r *Replica) SaveContacts() error {
 	err := r.SaveHosts()
 	if err == nil && unsaved {
 		err = r.write(contactsFile, contacts)
+	}
+	if err == nil {
+		_ = r.saveStarts() // the next call tries again, and meanwhile the names alone show a loss
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()

@@ -1,7 +1,9 @@
 package catalog
 
 import (
+	"bytes"
 	"context"
+	"crypto/rand"
 	"errors"
 	"maps"
 	"slices"
@@ -123,4 +125,32 @@ func TestDamagedContactsAlsoCoverAnImageFromAfterTheDamage(t *testing.T) {
 	if rows := slices.Collect(maps.Values(r.Hosts())); len(rows) != 1 || !rows[0].covers(2) {
 		t.Errorf("gc would wait for %+v", rows)
 	}
+}
+
+func TestARestoreOfOnlyTheChangedFilesIsNoticed(t *testing.T) {
+	disk, path := emptyDisk(1), "/"+startsFile
+	r := must.Get(Open(Config{Run: "only", FS: disk.files, Dir: "/", Shelf: disk, Log: quiet,
+		Place: func(string) string { return rand.Text() }}))
+	backup := must.Get(vfs.ReadFile(disk.files, path))
+	r.apply(Facts{Hosts: map[string]Host{"new": {Statement: Statement{Version: 1, Addr: "host:1"}}}})
+	must.Pass(t, r.SaveContacts())
+	if bytes.Equal(backup, must.Get(vfs.ReadFile(disk.files, path))) {
+		t.Errorf("a backup that lacks a host has the same %s, so rsync would leave that in its place", startsFile)
+	}
+}
+
+func TestAnOriginFreesNothingUntilTheOthersHaveReachedIt(t *testing.T) {
+	up := map[string]*Replica{}
+	for addr, peer := range map[string]string{"a:1": "b:1", "b:1": "a:1"} {
+		disk := emptyDisk(1)
+		up[addr] = must.Get(Open(Config{Run: addr, Peers: []string{peer}, FS: disk.files, Dir: "/", Shelf: disk, Log: quiet,
+			Call: func(_ context.Context, to string, request Exchange) (Exchange, error) { return up[to].Serve(request) }}))
+	}
+	q := Quorum{Runs: map[string]string{"a:1": "a:1", "b:1": "b:1"}}
+	if _, _, err := up["a:1"].Collectable(always, q, nil); !errors.Is(err, ErrBusy) {
+		t.Errorf("while the other could not know of a lost disk, it gave %v", err)
+	}
+	must.Get(up["b:1"].Sync(always, "a:1"))
+	_, _, err := up["a:1"].Collectable(always, q, nil)
+	must.Pass(t, err)
 }

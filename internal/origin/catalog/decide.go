@@ -39,6 +39,7 @@ type meeting struct {
 	damage string
 	sound  bool   // another origin has no damage
 	older  string // the address of one that lacks some of these rules
+	unsure string // the address of one that has yet to judge this run
 }
 
 // current fails if a member would not keep to the rules of a command.
@@ -48,6 +49,19 @@ func (m meeting) current(what string) error {
 	}
 	return nil
 }
+
+// judged fails if a member may yet find that this origin has lost its disk, and with it some hosts.
+func (m meeting) judged() error {
+	if m.unsure != "" {
+		return retry.Later(awaited{fmt.Errorf("origin %s has yet to reach this one", m.unsure)})
+	}
+	return nil
+}
+
+// awaited is a reason to try again at once, as for ErrBusy.
+type awaited struct{ error }
+
+func (awaited) Is(target error) bool { return target == ErrBusy }
 
 // Outdated is the refusal of a command beside an origin that lacks some of the Rules.
 func Outdated(addr, what string) error {
@@ -142,13 +156,15 @@ func (r *Replica) meet(ctx context.Context, q Quorum, deciding bool) (meeting, e
 		// An exchange may bring more members.
 		addresses := slices.DeleteFunc(r.Others(), func(addr string) bool { return m.runs[addr] != "" || m.silent[addr] != nil })
 		if len(addresses) == 0 {
-			r.judgeSuspects()
 			return m, cmp.Or(r.checkPeers(q), r.checkNamed(q, m), r.enough(q, m))
 		}
 		for _, addr := range addresses {
 			reply, err := r.summon(ctx, q, addr)
 			if err == nil && reply.Rules < Rules {
 				m.older = addr
+			}
+			if reply.Unjudged {
+				m.unsure = addr
 			}
 			switch {
 			case q.Min > 0 && errors.As(err, new(saveError)): // it would decide without what the other has

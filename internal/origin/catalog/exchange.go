@@ -25,13 +25,15 @@ type Exchange struct {
 	Gone    map[string]Member `json:"gone,omitempty"`
 	Rules   int               `json:"rules,omitempty"`
 	Freeing bool              `json:"freeing,omitempty"` // in a request: see Replica.Freeing
-	Opened  int               `json:"opened,omitempty"`  // how many names the sender started with, removed ones too
 	// A reply also says:
-	Stranger bool   `json:"stranger,omitempty"` // the caller may be a forgotten origin, which commands do not wait for
-	Deciding bool   `json:"deciding,omitempty"`
-	Damage   string `json:"damage,omitempty"`
-	Peerless bool   `json:"peerless,omitempty"` // it has no Peers
-	Count    int    `json:"count,omitempty"`    // how many names it has
+	Stranger bool    `json:"stranger,omitempty"` // the caller may be a forgotten origin, which commands do not wait for
+	Unjudged bool    `json:"unjudged,omitempty"` // it has yet to call the caller, and to see whether that has lost its disk
+	Deciding bool    `json:"deciding,omitempty"`
+	Damage   string  `json:"damage,omitempty"`
+	Peerless bool    `json:"peerless,omitempty"` // it has no Peers
+	Count    int     `json:"count,omitempty"`    // how many names it has, removed ones too
+	Opened   int     `json:"opened,omitempty"`   // how many it started with
+	Starts   []Start `json:"starts,omitempty"`   // as on its disk
 }
 
 // peer is where the exchanges with an address stand.
@@ -46,7 +48,7 @@ type peer struct {
 func (r *Replica) since(change uint64) Exchange {
 	r.mu.RLock()
 	defer r.mu.RUnlock()
-	return Exchange{Run: r.Run, Change: r.changes, Gone: r.gone, Count: len(r.names.rows), Opened: r.opened,
+	return Exchange{Run: r.Run, Change: r.changes, Gone: r.gone, Count: len(r.names.rows), Opened: r.opened, Starts: r.starts,
 		Facts: Facts{r.farm, r.names.since(change), r.tags.since(change), r.members.since(change), r.hosts.since(change)}}
 }
 
@@ -69,10 +71,6 @@ func (r *Replica) Serve(request Exchange) (Exchange, error) {
 		return Exchange{}, err
 	}
 	r.vouch(request.Gone)
-	r.noteCaller(request)
-	if request.Freeing {
-		r.judgeSuspects()
-	}
 	_ = r.saveReleases() // the caller may be about to free what they cover
 	if request.Run != r.Run {
 		request.Change = 0
@@ -86,11 +84,11 @@ func (r *Replica) Serve(request Exchange) (Exchange, error) {
 		r.stranger = request.From
 	}
 	r.mu.Unlock()
-	deciding := r.deciding.Load() // read first: a decision that has ended by then is among the facts
+	deciding, judged := r.deciding.Load(), r.hasJudged(request.From) // read first: what came of each by then is among the facts
 	reply := r.since(request.Change)
 	reply.Stranger, reply.Deciding, reply.Damage, reply.Rules = stranger, deciding, r.damage(), Rules
 	reply.withhold(request.Rules)
-	reply.Peerless = len(r.Peers) == 0
+	reply.Peerless, reply.Unjudged = len(r.Peers) == 0, !judged
 	return reply, nil
 }
 
@@ -147,7 +145,7 @@ func (r *Replica) Sync(ctx context.Context, addr string) (_ Exchange, err error)
 		own, before := r.since(p.sent), r.peerAt(addr).run
 		withheld := own.withhold(p.rules)
 		reply, err := r.Call(ctx, addr, Exchange{Facts: own.Facts, Run: p.run, Change: p.got, From: r.Run, Gone: own.Gone,
-			Opened: own.Opened, Rules: Rules, Freeing: r.freeing.Load() > 0})
+			Rules: Rules, Freeing: r.freeing.Load() > 0})
 		if now := r.peerAt(addr); err == nil && now.run != before && now.run != reply.Run { // a late word from a run that is replaced
 			p = now
 			continue

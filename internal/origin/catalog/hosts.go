@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"slices"
@@ -98,7 +99,7 @@ func (r *Replica) Collectable(ctx context.Context, q Quorum, assume []string) (p
 	_, removed := r.Held()
 	m, err := r.meet(ctx, Quorum{Runs: q.Runs}, false)
 	if err == nil {
-		err = m.intact()
+		err = cmp.Or(m.intact(), m.judged())
 	}
 	if err != nil {
 		return plan, nil, err

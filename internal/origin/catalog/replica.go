@@ -33,6 +33,7 @@ type Config struct {
 	Dir   string
 	Shelf Shelf
 	Whole func(digest piece.Name) bool // whether a recorded image has all its pieces; every one does if nil
+	Place func(path string) string     // differs for a copy of a file or a folder; none is noticed if nil
 	// Call has the origin at an address answer a request, with its replica's Serve.
 	Call func(ctx context.Context, addr string, request Exchange) (Exchange, error)
 	Log  *slog.Logger
@@ -78,6 +79,8 @@ type Replica struct {
 
 	contacts        map[string]contact // by address
 	contactsUnsaved bool
+	starts          []Start // as on disk; replaced, never changed in place
+	hostsAtSave     int     // under savingContacts: see saveStarts
 }
 
 // Open reads a replica. It starts on a disk that takes no write, unless a file is damaged.
@@ -109,7 +112,7 @@ func Open(config Config) (*Replica, error) {
 	err := r.Look()
 	r.opened = len(r.names.rows)
 	r.readContacts()
-	_ = r.Mend() // the origin tries again
+	_ = errors.Join(r.Mend(), r.SaveContacts()) // the origin tries again
 	return r, err
 }
 
