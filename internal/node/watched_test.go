@@ -11,6 +11,7 @@ import (
 
 	"swarmboot/internal/disk/nbd"
 	"swarmboot/internal/node/nodeapi"
+	"swarmboot/internal/node/records"
 	"swarmboot/internal/origin/dashboard"
 	"swarmboot/internal/origin/originapi"
 	"swarmboot/internal/platform/vfs/crashfs"
@@ -189,7 +190,10 @@ func TestPiecesThatAreReadAgainAfterARestartAreNotNew(t *testing.T) {
 	h := f.newHost(briefQuiet)
 	disk := h.attach("vm", "large")
 	f.readMiBs(disk, 0, 8)
-	eventually(t, "the boot is saved", func() bool { return h.node.folders.LoadBoot("vm").Took > 0 })
+	eventually(t, "the boot is saved", func() bool { // slow reads may have made an earlier lull
+		now := h.node.vmNamed("vm").boot.advance(false)
+		return now.Took > 0 && now.Phase != records.Reading && h.node.folders.LoadBoot("vm").Boot == now
+	})
 	first := h.node.folders.LoadBoot("vm").Took
 	h.restart()
 	f.readMiBs(disk, 0, 8)
