@@ -84,6 +84,7 @@ type Device struct {
 	oversize *semaphore.Weighted // its share of Budget.oversize, scaled to OwnBytes
 	ahead    *semaphore.Weighted // the OwnBytes that its fetches may cover, running or not
 	fetching atomic.Int64        // how many are running
+	writers  writers
 	warnings rate.Sometimes
 }
 
@@ -101,7 +102,7 @@ func New(c Config) *Device {
 		c.OnRead = func(int, time.Duration, error) {}
 	}
 	return &Device{config: c, created: time.Now(), oversize: semaphore.NewWeighted(OwnBytes), ahead: semaphore.NewWeighted(OwnBytes),
-		warnings: rate.Sometimes{First: 10, Interval: time.Second}}
+		writers: writers{all: map[*Session]*writer{}}, warnings: rate.Sometimes{First: 10, Interval: time.Second}}
 }
 
 // Name is what clients may call the disk.

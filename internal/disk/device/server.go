@@ -22,7 +22,7 @@ const (
 // FrontEnd is a protocol in which clients reach a device.
 type FrontEnd struct {
 	Name string
-	// Open does the handshake. The server closes peer when the session ends.
+	// Open does the handshake, and leaves peer open. The server closes it when the session ends.
 	Open func(s *Session, peer net.Conn) (Connection, error)
 }
 
@@ -92,6 +92,7 @@ func (s *Server) serve(peer net.Conn) {
 	c, err := s.open(session, peer)
 	if err == nil {
 		err = c.Run()
+		s.device.writers.drop(session)
 		session.pass.Leave(true)
 	}
 	if err != nil && !IsDeparture(err) && s.ctx.Err() == nil {
@@ -112,11 +113,14 @@ func (s *Server) open(session *Session, peer net.Conn) (Connection, error) {
 		return nil, err
 	}
 	session.pass = pass
+	s.device.writers.follow(session, func() bool { return PeerHungUp(peer) }) // a client can send requests before Open returns
 	c, err := s.frontEnd.Open(session, peer)
 	if err != nil {
+		s.device.writers.drop(session)
 		pass.Leave(false)
 		return nil, err
 	}
+	s.device.writers.follow(session, c.HungUp)
 	pass.Follow(c.HungUp)
 	return c, nil
 }
@@ -126,6 +130,19 @@ func HungUp(fd int) bool {
 	state := []unix.PollFd{{Fd: int32(fd), Events: unix.POLLRDHUP}}
 	_, _ = unix.Poll(state, 0) // a failure reports no event
 	return state[0].Revents != 0
+}
+
+// PeerHungUp is HungUp for a connection, which must be a socket. One that this process has closed counts too.
+func PeerHungUp(peer net.Conn) (gone bool) {
+	socket, ok := peer.(syscall.Conn)
+	if !ok {
+		return false
+	}
+	raw, err := socket.SyscallConn()
+	if err == nil {
+		err = raw.Control(func(fd uintptr) { gone = HungUp(int(fd)) })
+	}
+	return gone || err != nil
 }
 
 // IsDeparture tells whether err only says that the client has gone, as a killed VM's does at any moment.

@@ -146,6 +146,9 @@ func (s *Session) read(p []byte, off int64) error {
 
 func (s *Session) modify(r Request, payload []byte) (err error) {
 	if ops[r.Op].modifies {
+		if err := s.awaitDeparted(); err != nil {
+			return err
+		}
 		if err := s.pass.MayWrite(); err != nil {
 			return err
 		}

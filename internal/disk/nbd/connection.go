@@ -24,6 +24,7 @@ const (
 type connection struct {
 	terms
 	session *device.Session
+	peer    io.Closer // was used for the handshake
 	socket  *socket
 
 	input  *bufio.Reader // the reader's
@@ -40,9 +41,9 @@ type connection struct {
 	sending sync.Mutex
 }
 
-func newConnection(s *device.Session, socket *socket, agreed terms) *connection {
+func newConnection(s *device.Session, peer io.Closer, socket *socket, agreed terms) *connection {
 	c := &connection{
-		terms: agreed, session: s, socket: socket,
+		terms: agreed, session: s, peer: peer, socket: socket,
 		input: bufio.NewReaderSize(socket, min(inputBuffer, s.Part()/4)+requestSize),
 		ended: make(chan error, 1), parked: make(chan request, device.OrdinaryReads),
 	}
@@ -51,6 +52,7 @@ func newConnection(s *device.Session, socket *socket, agreed terms) *connection 
 }
 
 func (c *connection) Run() error {
+	_ = c.peer.Close() // in favour of the socket
 	go c.read()
 	c.helpers.Go(c.watch)
 	c.helpers.Go(c.startParked)

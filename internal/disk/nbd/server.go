@@ -17,7 +17,7 @@ func Serve(l net.Listener, d *device.Device) *device.Server {
 	return d.Serve(l, device.FrontEnd{Name: "nbd", Open: open})
 }
 
-// open negotiates with peer, and closes it in favour of the returned connection's socket.
+// open negotiates with peer, and returns a connection that has a socket of its own.
 func open(s *device.Session, peer net.Conn) (device.Connection, error) {
 	if err := peer.SetDeadline(time.Now().Add(handshakeTimeout)); err != nil {
 		return nil, err
@@ -26,7 +26,6 @@ func open(s *device.Session, peer net.Conn) (device.Connection, error) {
 	if err != nil {
 		return nil, err
 	}
-	defer peer.Close()
 	var socket *socket
 	if err := s.AwaitDescriptors(func() (err error) {
 		socket, err = newSocket(peer)
@@ -34,5 +33,5 @@ func open(s *device.Session, peer net.Conn) (device.Connection, error) {
 	}); err != nil {
 		return nil, err
 	}
-	return newConnection(s, socket, agreed), nil
+	return newConnection(s, peer, socket, agreed), nil
 }

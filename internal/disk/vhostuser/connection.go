@@ -6,8 +6,6 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/sys/unix"
-
 	"swarmboot/internal/disk/device"
 	"swarmboot/internal/disk/vhostuser/protocol"
 	"swarmboot/internal/disk/vhostuser/virtqueue"
@@ -110,16 +108,7 @@ func (c *connection) ended() bool { return c.session.Context().Err() != nil }
 
 // broken reports whether the connection has ended, or is about to find out that it has.
 func (c *connection) broken() bool {
-	raw, err := c.socket.SyscallConn()
-	if err != nil {
-		return true
-	}
-	socket := []unix.PollFd{{Events: unix.POLLRDHUP}}
-	err = raw.Control(func(fd uintptr) {
-		socket[0].Fd = int32(fd)
-		_, _ = unix.Poll(socket, 0) // it does not wait, so it is not interrupted when there is something to report
-	})
-	if err != nil || socket[0].Revents != 0 {
+	if c.HungUp() {
 		c.end(net.ErrClosed)
 	}
 	return c.ended()
@@ -150,10 +139,4 @@ func (c *connection) Close() {
 }
 
 // HungUp implements device.Connection. The socket is closed as soon as the session ends.
-func (c *connection) HungUp() (gone bool) {
-	raw, err := c.socket.SyscallConn()
-	if err == nil {
-		err = raw.Control(func(fd uintptr) { gone = device.HungUp(int(fd)) })
-	}
-	return gone || err != nil
-}
+func (c *connection) HungUp() bool { return device.PeerHungUp(c.socket) }

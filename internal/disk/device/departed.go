@@ -1,0 +1,65 @@
+package device
+
+import "sync"
+
+// writers are the sessions of a device that may still change its disk.
+type writers struct {
+	mu  sync.RWMutex
+	all map[*Session]*writer
+}
+
+type writer struct {
+	hungUp  func() bool   // is valid only under writers.mu
+	drained chan struct{} // closed once it has no request left
+}
+
+// follow notes a session, or gives it a new test for whether its client has gone.
+func (w *writers) follow(s *Session, hungUp func() bool) {
+	if s.ReadOnly() {
+		return
+	}
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.all[s] == nil {
+		w.all[s] = &writer{drained: make(chan struct{})}
+	}
+	w.all[s].hungUp = hungUp
+}
+
+// drop is for a session that has no request left.
+func (w *writers) drop(s *Session) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if dropped := w.all[s]; dropped != nil {
+		close(dropped.drained)
+		delete(w.all, s)
+	}
+}
+
+// departed returns the others whose clients have gone, unless that of s has too. It asks about s last, so no two wait for each other.
+func (w *writers) departed(s *Session) (gone []*writer) {
+	w.mu.RLock()
+	defer w.mu.RUnlock()
+	for other, writer := range w.all {
+		if other != s && writer.hungUp() {
+			gone = append(gone, writer)
+		}
+	}
+	if own := w.all[s]; len(gone) == 0 || own == nil || own.hungUp() {
+		return nil
+	}
+	return gone
+}
+
+// awaitDeparted comes before each change. A client that gives up on a connection repeats its unanswered changes on another,
+// and the first attempt at one must not land after later ones have been acknowledged.
+func (s *Session) awaitDeparted() error {
+	for _, other := range s.writers.departed(s) {
+		select {
+		case <-other.drained:
+		case <-s.ctx.Done(): // if its own client has gone too, nobody hears of the order
+			return s.serving.Err()
+		}
+	}
+	return nil
+}

@@ -1,0 +1,34 @@
+# N849: a closed connection's writes undid later ones
+
+## Who found it
+
+A model tester, working on the disks part.
+
+## How it showed
+
+The node stalled. A client closed its NBD connection with writes unanswered, connected again, repeated them, and then wrote and flushed
+new bytes. The old connection's write landed afterwards. 352526e does the same. QEMU never hangs up by itself.
+
+## Cause
+
+A connection's input is served to its end after a hang-up, as NBD asks. Only another process waited for that. On vhost-user-blk a new
+front end already waited for broken ones, but not for an NBD connection, and one that was already connected waited for none.
+
+## Fix
+
+Each write, trim or zeroing first waits until the disk's other connections that have hung up have no request left
+(`internal/disk/device/departed.go`). That holds across both protocols. Connections that were offered a read-only disk do not count.
+
+## Test
+
+`TestAWriteLandsAfterThoseOfAConnectionThatHasHungUp`, whose five cases fail without the wait.
+
+## Cost
+
+One `poll` for each write and each other writable connection to the disk, so none for a guest with one connection. A process that shuts
+down only its sending side, and then takes no replies, holds up the disk's writes until it takes them or closes the socket.
+
+## What was tried or weighed
+
+Waiting only when a client connects misses one that retries on a connection that it already has. Dropping a closed connection's input
+breaks a client that says goodbye without waiting, and does not stop a write that has begun.
