@@ -24,7 +24,7 @@ that the cut keeps. The same goes for a torn record that opening finds.
 ## Test
 
 `TestAFailedWriteNeverPassesForTheNext`, whose three cases fail without the cut, and
-`TestATornRecordThatTheDeviceTookNeverPassesForTheNext`, whose three fail without the sync.
+`TestATornRecordThatTheDeviceTookNeverPassesForTheNext`, whose cases all fail without the sync.
 
 ## Cost
 

@@ -4,10 +4,14 @@ import "os"
 
 // The caller of each of these holds d.appending.
 
-// cutTail removes what follows the last record.
+// cutTail removes what follows the last record. Of a torn one it leaves a byte, which tells the next Open that it is yet to be erased.
 func (d *Disk) cutTail(head *segment) error {
 	d.padded = d.end
-	return d.policy.reserve(func() error { return head.unsynced().Truncate(d.end - head.start) })
+	length := d.end - head.start
+	if d.torn {
+		length++
+	}
+	return d.policy.reserve(func() error { return head.unsynced().Truncate(length) })
 }
 
 // eraseTail removes a torn record from the device too, even for an unsynced overlay. A chunk's checksum depends only on its position,

@@ -234,7 +234,10 @@ func TestAnUnreadableTailIsCutOnlyIfNobodyCountsOnIt(t *testing.T) {
 // A cut that keeps a large block leaves the device with what lay in it, as crashfs does until the next sync.
 func TestATornRecordThatTheDeviceTookNeverPassesForTheNext(t *testing.T) {
 	const length, next = 3 * chunkSize, 4 * chunkSize
-	for _, c := range []struct{ unsynced, killed bool }{{false, false}, {true, false}, {true, true}} {
+	for _, c := range []struct {
+		unsynced, killed bool
+		restarts         int
+	}{{false, false, 0}, {true, false, 0}, {true, true, 1}, {true, false, 1}, {true, true, 2}} {
 		disk, p := created(t, 1), newPolicy(0)
 		p.unsynced = c.unsynced
 		d := opened(t, disk, p)
@@ -254,7 +257,7 @@ func TestATornRecordThatTheDeviceTookNeverPassesForTheNext(t *testing.T) {
 		}
 		disk.SetHook(nil)
 		disk.SetCapacity(0)
-		if c.killed {
+		for range c.restarts {
 			must.Pass(t, d.Close())
 			d = opened(t, disk, p)
 		}
