@@ -157,8 +157,12 @@ func (d *Disk) head() (*segment, error) {
 	if err := d.usable(); err != nil {
 		return nil, err
 	}
-	if n := len(d.segments); n > 0 && d.end-d.segments[n-1].start < d.policy.segmentSize {
-		return d.segments[n-1], nil
+	if n := len(d.segments); n > 0 {
+		last := d.segments[n-1]
+		if d.end-last.start < d.policy.segmentSize {
+			return last, nil
+		}
+		last.unsynced().FreePreallocated()
 	}
 	s := &segment{start: d.end, end: d.end}
 	var file vfs.File

@@ -55,13 +55,14 @@ func (osFS) OpenFile(path string, flag int, perm fs.FileMode) (File, error) {
 		return nil, err
 	}
 	var info unix.Statfs_t
-	inMemory := unix.Fstatfs(int(file.Fd()), &info) == nil && info.Type == unix.TMPFS_MAGIC
-	return &osFile{File: file, inMemory: inMemory}, nil
+	_ = unix.Fstatfs(int(file.Fd()), &info) // a failure leaves the type 0
+	return &osFile{File: file, inMemory: info.Type == unix.TMPFS_MAGIC, preallocates: info.Type == unix.XFS_SUPER_MAGIC}, nil
 }
 
 type osFile struct {
 	*os.File
-	inMemory bool // tmpfs has no device to wait for, and refuses RWF_NOWAIT
+	inMemory     bool // tmpfs has no device to wait for, and refuses RWF_NOWAIT
+	preallocates bool
 }
 
 func (f *osFile) TryReadAt(p []byte, off int64) bool {
@@ -90,6 +91,20 @@ func (f *osFile) StartSync() {
 	if !f.inMemory {
 		_ = f.control(func(fd int) error { return unix.SyncFileRange(fd, 0, 0, unix.SYNC_FILE_RANGE_WRITE) })
 	}
+}
+
+func (f *osFile) FreePreallocated() {
+	if !f.preallocates {
+		return
+	}
+	_ = f.control(func(fd int) error { // the file is as good without
+		var info unix.Stat_t
+		if err := unix.Fstat(fd, &info); err != nil {
+			return err
+		}
+		const step, most = 64 << 10, 8 << 30 // XFS's largest block, since a part of one would be written out, and its largest preallocation
+		return unix.Fallocate(fd, unix.FALLOC_FL_PUNCH_HOLE|unix.FALLOC_FL_KEEP_SIZE, (info.Size+step-1)&^(step-1), most)
+	})
 }
 
 // control keeps the descriptor open while call uses it.

@@ -52,6 +52,9 @@ type File interface {
 	Sync() error
 	// StartSync has the device begin on what Sync will need. It promises nothing, and leaves any failure for Sync to report.
 	StartSync()
+	// FreePreallocated gives back the room that the file system has set aside past the file's end, as XFS does with up to as much
+	// again as a growing file has. It writes no data out, unlike Truncate there, and must not run beside a write that extends the file.
+	FreePreallocated()
 	// Stored reports whether the device has taken these bytes, so that Sync needs no new write to make them durable.
 	// It reads them from the device, and is false in doubt.
 	Stored(off, length int64) bool

@@ -206,6 +206,7 @@ func (w *writer) write(worth Worth, batch []*held) (int, error) {
 		}
 		return 0, err
 	}
+	s.file.FreePreallocated()
 	w.commit(s, batch[:n], start, end)
 	return n, nil
 }

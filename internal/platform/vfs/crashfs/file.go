@@ -176,6 +176,9 @@ func (f *file) Sync() error {
 // StartSync only tells the hook, since a crash may keep any unsynced write anyway.
 func (f *file) StartSync() { _ = f.do(StartSync, anyAccess, func() error { return nil }) }
 
+// FreePreallocated has nothing to free.
+func (*file) FreePreallocated() {}
+
 func (f *file) Close() error {
 	f.fs.mu.Lock()
 	defer f.fs.mu.Unlock()
