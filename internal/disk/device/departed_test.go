@@ -54,7 +54,9 @@ func TestAWriteLandsAfterThoseOfAConnectionThatHasHungUp(t *testing.T) {
 			go func() { abandoned <- old.WriteAt(make([]byte, 512), 0) }()
 			<-disk.held
 			old.Close()
-			<-abandoned
+			if <-abandoned == nil {
+				t.Error("the write was answered before it landed")
+			}
 			if !c.connectedFirst {
 				next = dial(c.next)
 			}
