@@ -1,0 +1,48 @@
+# Tests that fail by chance
+
+I am a model. For 55 minutes I ran the tests of e6407e2, and then of 804524b, with `CI=true` on 6 to 10 cores. Up to 14 test programs
+shared them, and some were held to 2 cores. No failure was the product's. `TestPromisesHoldUnderFaults` was left out.
+
+## Fixed, all in internal/node
+
+| Test | Failed | Cause | Change | Since |
+|---|---|---|---|---|
+| Any, in `newHost`'s clean-up (`TestACopyThatStallsHandsInNoProfile`) | Once, under `-race` | `Cache.Close` gives up on a slow disk after a second, and its writer made a file during `RemoveAll`. The panic ended the package. | `host.remove` repeats until the folder is gone. The four other deletions of a cache use it too. | 56 of 56 |
+| `TestAHostWhoseCacheIsDeletedDuringTheWaitIsWarmedAgain` | 1 of 13 runs of the package | A host that is still filling fetches the lost pieces again before it reports. The test waited for a report of the loss. | It deletes the cache once filling has ended. | 56 of 56 |
+| `TestEveryHostComesToHoldAWholeImageButNotDuringAStorm` | 1 of 13 | It took `Calm.Wait`'s error for news of the storm, but a caller that is 10 ms late gets one too. | Its context ends only when `Wait` blocks. | 158 of 158 |
+| `TestPiecesThatAreReadAgainAfterARestartAreNotNew` | 1 of 13 | Reads took over the test's quiet second, so the saved boot may have been that of an earlier lull. | It waits until the saved boot is the current one. | 158 of 158 |
+| `TestADisksTimeRunsFromItsLastUseOverRestarts` | 1 of 13 | The folder's time is a moment later than the node's own. | Already changed in fe1b590. | |
+
+No assertion or limit changed. The first cause is in the log. With a pause planted in filling, the second test failed 2 of 12 runs before
+the change and 0 of 12 after it. The third and fourth causes come from reading the logs and the code, and were not reproduced.
+
+## Eased, or not fixed
+
+- The whole of `internal/origin` under `-race` failed 4 of 4 runs on shared cores, with 3 to 10 tests each time. It takes over 5 GB,
+  and calls between its origins timed out. `TestAReleaseIntoAnEmptyStoreIsTheNewest` removed nothing each time, probably because an origin
+  went unobserved for 5 s, after which gc spares every image. At least two runs had 32 tests at once, as CI did.
+  With `-parallel 8` it passed its one run, in 249 s on 10 cores beside `internal/node`. `.ci/run` now passes that. One run is weak evidence,
+  and the tests still depend on real time.
+- `TestAHostSavesItsFirstPeersAtOnce` failed 1 of 13 runs, when four nodes in a row each took over 2 s to start.
+- `fixed/n428` could not be set up in 3 of 9 runs. In each, the flush that it wants to fail succeeded. That is a skip, so CI passes without its check.
+
+## What else ran, with no failure
+
+| What | Runs |
+|---|---|
+| Tests in `internal/` that were changed since 9d9d585 | About 4,300 passes, some under `-race` |
+| Each other package of `internal/` | 2 to 6, and 1 or 2 under `-race`; `lab/sim` once, and not under `-race` |
+| Property tests with random seeds | 256 more passes |
+| `test/e2e`, `test/formats`, and the rest of `test/history` | 2 each |
+| `test/faults`, `bench/libtorrent` | 2 and 1 |
+| Scripts in `test/known/fixed` | 312, and at least 3 of each |
+| Scripts of open bugs | 90 that showed their bug; of those that run alone or show only sometimes, only X31, once |
+
+So few runs of the farms' tests would miss most failures that come once in ten.
+
+## CI's time
+
+Lint, packaging and the scheduler's switch-off test run beside the tests of `internal/`, at the lowest priority. The scripts of open and fixed bugs
+that need not run alone overlap. `internal/lab` and `lab/rig` now get a quiet machine under `-race` too, which costs 27 s.
+The race pass has the other passes' timeout of 30 minutes. From the last log's times, the gain should be about 100 s; it was not measured.
+Running the plain tests beside the race pass would gain 70 s more, and was undone because of `internal/origin`.
