@@ -38,8 +38,9 @@ origin's store is then damaged unobserved, a row for unknown hosts claims it, an
 check met that with `-seed 284273861`. The answer is true: a VM on an unknown host could stand on it. The message now says that the image is removed.
 
 The check's operator had never given that `forget`, which the manual has asked for since [X4](X4-lost-origin-knew-a-host.md). So the rows stayed,
-`gc` freed no image from before them, and a new disk had dozens to copy. It now forgets them, before `verify` too. No rule of the
-check has changed, and more images meet a `gc` that may free them.
+`gc` freed no image from before them, and a new disk had dozens to copy. It now forgets them, so more images meet a `gc` that may free them.
+A `verify` may fail only beside such a row, and only over removed images that have no VM and that no `gc` has freed. It must then pass once the row is forgotten.
+A first form forgot the rows before `verify`, and [a second reader](../testing/origins-fixes-2.md) found that less strict.
 
 ## Tried or weighed, and dropped
 

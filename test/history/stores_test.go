@@ -137,17 +137,25 @@ func (m *machine) forgetUnknownHosts() (hadNone bool) {
 	return len(ids) == 0
 }
 
-// stopWithoutUnknownHosts kills an origin once its store has no such row, for which verify would seek images that no host needs.
-func (m *machine) stopWithoutUnknownHosts() error {
-	for {
+// verify kills an origin and repairs its store. If that fails beside a row for unknown hosts, it forgets those and tries again.
+func (m *machine) verify() error {
+	for f := m.farm; ; {
+		again := false
+		err := errors.Join(m.end(rig.Group.Kill, false), m.change(func(m *machine) error {
+			verify := check.Command{Verb: "verify", UnknownHosts: len(m.unknownHosts()) > 0}
+			_, exit := f.command(verify, nil, f.toOrigins("--origins", "--store", m.Data)...)
+			again = exit != 0 && verify.UnknownHosts
+			setAside, err := filepath.Glob(filepath.Join(m.Data, "*.json.damaged"))
+			for _, path := range setAside {
+				err = errors.Join(err, os.Remove(path))
+			}
+			return err
+		}), m.start(check.Life{}))
+		if err != nil || !again {
+			return err
+		}
 		if !(poll.Wait{Limit: patience(), Every: 100 * time.Millisecond}).Holds(m.forgetUnknownHosts) {
-			return errors.Join(fmt.Errorf("%v could not be forgotten", m.unknownHosts()), m.end(rig.Group.Kill, false))
-		}
-		if err := m.end(rig.Group.Kill, false); err != nil || len(m.unknownHosts()) == 0 {
-			return err
-		}
-		if err := m.start(check.Life{Tainted: true}); err != nil {
-			return err
+			return fmt.Errorf("%v could not be forgotten", m.unknownHosts())
 		}
 	}
 }
@@ -155,15 +163,8 @@ func (m *machine) stopWithoutUnknownHosts() error {
 // recoverStore does what docs/runbook.md asks after an origin's disk trouble: it runs verify, allows
 // gc again, and lets the origin catch up. Then it looks at what the origin holds.
 func (m *machine) recoverStore() error {
-	f, began := m.farm, m.farm.now()
-	err := errors.Join(m.stopWithoutUnknownHosts(), m.change(func(m *machine) error {
-		f.command(check.Command{Verb: "verify"}, nil, f.toOrigins("--origins", "--store", m.Data)...)
-		setAside, err := filepath.Glob(filepath.Join(m.Data, "*.json.damaged"))
-		for _, path := range setAside {
-			err = errors.Join(err, os.Remove(path))
-		}
-		return err
-	}), m.start(check.Life{}))
+	began := m.farm.now()
+	err := m.verify()
 	wantBound, wantRemoved := m.otherOrigin().listed()
 	poll.Wait{Limit: patience(), Every: 100 * time.Millisecond}.Holds(func() bool {
 		bound, removed := m.listed()

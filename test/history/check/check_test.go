@@ -106,6 +106,10 @@ func TestRules(t *testing.T) {
 		return r
 	}
 	frees := Command{Verb: "gc", Freed: []string{"a"}, Span: at(5, 6)}
+	const cannotRepair = "swarmboot: cannot repair a, which is removed, and is kept: no origin supplied the pieces\norigin o1: refused\n"
+	verify := func(unknownHosts bool, failure string) Command {
+		return Command{Verb: "verify", Span: at(7, 8), Exit: 75, UnknownHosts: unknownHosts, Error: failure}
+	}
 	replaced := func(spared ...string) Record {
 		return lodged(Record{Stores: []Store{{Span: at(5, 6), Replaceable: true, Spared: spared}}}, 7)
 	}
@@ -195,6 +199,11 @@ func TestRules(t *testing.T) {
 		{"an image published after a failed gc", KeptImages, Record{Commands: []Command{
 			{Verb: "publish", Name: "b"}, {Verb: "gc", KeepLast: 1, Exit: 75, Span: at(0, 1)}, published, next, attach(1, "")}}},
 		{"an image lost from a store", KeptImages, Record{Commands: []Command{published}, Stores: []Store{{Span: at(5, 6)}}}},
+		{"a verify that seeks a removed image for unknown hosts", "", after(removed, verify(true, cannotRepair))},
+		{"the same with no such hosts", KeptImages, after(removed, verify(false, cannotRepair))},
+		{"the same for a freed image", KeptImages, after(removed, frees, verify(true, cannotRepair))},
+		{"the same under a VM", KeptImages, lodged(after(removed, verify(true, cannotRepair)), 9)},
+		{"the same and a live image", KeptImages, after(removed, verify(true, cannotRepair+"cannot repair b: no origin"))},
 		{"data freed under a VM", KeptImages, lodged(after(removed, frees), 7)},
 		{"data freed after its VM", "", lodged(after(removed, frees), 4)},
 		{"a replaced origin has a removed image", "", replaced("a")},

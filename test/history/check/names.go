@@ -1,6 +1,7 @@
 package check
 
 import (
+	"regexp"
 	"slices"
 	"strings"
 	"time"
@@ -50,13 +51,34 @@ func (c *checker) names() {
 			c.freed(cmd)
 		case cmd.Verb == "commit" && cmd.Exit != exitDone && (cmd.Exit != exitRetry || len(c.faultsIn(Span{cmd.Start - hearingTime, cmd.End})) == 0):
 			c.violate(KeptImages, "commit of %s at %v failed: %s; faults: %v", cmd.Name, cmd.Span, cmd.Error, c.faultsIn(cmd.Span))
-		case cmd.Verb == "verify" && cmd.Exit != exitDone:
+		case cmd.Verb == "verify" && cmd.Exit != exitDone && !c.seeksForUnknownHosts(cmd):
 			c.violate(KeptImages, "%s at %v failed: %s", cmd.Verb, cmd.Span, cmd.Error)
 		}
 	}
 	for _, store := range c.Stores {
 		c.store(store)
 	}
+}
+
+var unrepairedRemoved = regexp.MustCompile(`^(?:swarmboot: )?cannot repair (\S+), which is removed`)
+
+// seeksForUnknownHosts reports whether a verify failed only over removed images that no VM stood on, and that no gc had freed.
+// Nothing copies those to a new disk, and yet a host that only a lost disk knew could stand on one.
+func (c *checker) seeksForUnknownHosts(verify Command) bool {
+	sought := 0
+	for line := range strings.Lines(verify.Error) {
+		if strings.HasPrefix(line, "origin ") { // why one supplied nothing
+			continue
+		}
+		image := unrepairedRemoved.FindStringSubmatch(line)
+		if image == nil ||
+			slices.ContainsFunc(c.Disks, func(d *Disk) bool { return d.Image == image[1] && d.stood(verify.Span) }) ||
+			slices.ContainsFunc(c.Commands, func(gc Command) bool { return gc.End < verify.Start && slices.Contains(gc.Freed, image[1]) }) {
+			return false
+		}
+		sought++
+	}
+	return verify.UnknownHosts && sought > 0
 }
 
 // outOfRoom checks that only a command that adds something blames a disk, and only one that was full.

@@ -139,6 +139,8 @@ type Command struct {
 	Copies     int      // tag: the origins that took it
 	Got        string   // attach: the image's name
 	Unsure     bool     // attach: it warned that an origin may know better
+	// UnknownHosts means that verify's store had a row for hosts that only a lost disk knew. If it fails, it is repeated without.
+	UnknownHosts bool
 }
 
 // The exit codes that the docs give.
