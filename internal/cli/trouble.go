@@ -69,7 +69,7 @@ func (l *troubleLog) see(disk *nodeapi.Disk) {
 }
 
 // follow takes the node's word on the VM, whose disk may have been kept, replaced or deleted.
-func (l *troubleLog) follow(disk *nodeapi.Disk, id string) {
+func (l *troubleLog) follow(ctx context.Context, node nodeapi.Client, disk *nodeapi.Disk, id string) {
 	switch {
 	case disk != nil && disk.ID == id && disk.Kept:
 		l.kept = true
@@ -79,8 +79,11 @@ func (l *troubleLog) follow(disk *nodeapi.Disk, id string) {
 	case l.kept:
 	case disk != nil && (disk.ID == id || disk.ID == ""): // one whose record cannot be read has none
 		l.see(disk)
-	default:
-		l.tell(nodeapi.Trouble{Kind: nodeapi.Lost, Message: "the job's disk has been deleted or replaced"})
+	default: // it may have been kept since the last look, too
+		l.kept, _ = node.GivenUp(ctx, id) // an older node cannot say
+		if !l.kept && ctx.Err() == nil {
+			l.tell(nodeapi.Trouble{Kind: nodeapi.Lost, Message: "the job's disk has been deleted or replaced"})
+		}
 	}
 }
 
@@ -115,7 +118,7 @@ func (l *troubleLog) look(ctx context.Context, node nodeapi.Client, id string) e
 	defer cancel()
 	disk, err := node.Disk(ctx, l.vm)
 	if err == nil {
-		l.follow(disk, id)
+		l.follow(ctx, node, disk, id)
 		l.noteReturn()
 	}
 	return err

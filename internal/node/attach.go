@@ -39,7 +39,7 @@ func (n *Node) Attach(ctx context.Context, a nodeapi.Attach) (nodeapi.Disk, erro
 			unsure, unlike = n.compare(ctx, v.record, ref, a)
 		}
 		host := life.Host{Draining: n.drain.on.Load(), TTL: n.config.TTL, Mounting: n.vmFiles.Mounting(n.path("vms")), SeesHost: !process.Confined()}
-		step, err := host.Attach(v.facts(), unlike, a, caller)
+		step, err := host.Attach(n.facts(v), unlike, a, caller)
 		if err != nil {
 			return nodeapi.Disk{}, err
 		}
@@ -48,7 +48,7 @@ func (n *Node) Attach(ctx context.Context, a nodeapi.Attach) (nodeapi.Disk, erro
 			if err != nil {
 				return nodeapi.Disk{}, err
 			}
-			return n.describe(v), nil
+			return n.describe(n.renewed(v)), nil
 		}
 		if err := n.awaitTurn(ctx, v, step); err != nil {
 			return nodeapi.Disk{}, err
@@ -67,7 +67,7 @@ func (n *Node) Attach(ctx context.Context, a nodeapi.Attach) (nodeapi.Disk, erro
 		if a.Resume && len(v.clients.List()) == 0 {
 			v.boot.reads.forgetTrouble()
 		}
-		disk := n.describe(v)
+		disk := n.describe(n.renewed(v))
 		disk.Unsure = unsure
 		return disk, nil
 	})
@@ -76,7 +76,7 @@ func (n *Node) Attach(ctx context.Context, a nodeapi.Attach) (nodeapi.Disk, erro
 // Start takes a job's word that it has begun, after which its end may delete the disk that it resumed.
 func (n *Node) Start(ctx context.Context, s nodeapi.Start) (nodeapi.Disk, error) {
 	return withVM(ctx, n, s.VM, func(ctx context.Context, v *vm) (nodeapi.Disk, error) {
-		step, err := life.Start(v.facts(), nodeapi.CallerOf(ctx))
+		step, err := life.Start(n.facts(v), nodeapi.CallerOf(ctx))
 		if err == nil {
 			v, err = n.take(v, step)
 		}
@@ -122,6 +122,7 @@ func (n *Node) create(ctx context.Context, ref catalog.Ref, a nodeapi.Attach, ol
 			return nil, err
 		}
 	}
+	record.Renewed = time.Now()             // the origins may have taken long
 	b := n.newBoot(record, image, justMade) // prefetch runs while the disk syncs
 	if err := n.createFolder(record); err != nil {
 		listeners.Close()

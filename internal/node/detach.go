@@ -3,6 +3,8 @@ package node
 import (
 	"cmp"
 	"context"
+	"slices"
+	"sync"
 
 	"swarmboot/internal/node/life"
 	"swarmboot/internal/node/nodeapi"
@@ -14,11 +16,11 @@ func (n *Node) Detach(ctx context.Context, d nodeapi.Detach) (nodeapi.Detached, 
 		return nodeapi.Detached{}, err
 	}
 	return withVM(ctx, n, d.VM, func(ctx context.Context, v *vm) (nodeapi.Detached, error) {
-		if !v.facts().Concerns(d) {
+		if !n.facts(v).Concerns(d) {
 			v = nil
 		}
 		out := nodeapi.Detached{VM: d.VM, Existed: v != nil}
-		step, err := life.Detach(v.facts(), d, nodeapi.CallerOf(ctx))
+		step, err := life.Detach(n.facts(v), d, nodeapi.CallerOf(ctx))
 		if err != nil {
 			return out, err
 		}
@@ -32,13 +34,20 @@ func (n *Node) Detach(ctx context.Context, d nodeapi.Detach) (nodeapi.Detached, 
 			if err != nil {
 				return out, err
 			}
-			if v != nil && d.Force && out.Disk.Job != 0 && out.Disk.Clients > 0 {
+			switch {
+			case v == nil || out.Disk.Job == 0 || d.Outcome != "":
+			case d.Force && out.Disk.Clients > 0:
 				v = new(*v)
 				v.taken = true
 				n.setVM(d.VM, v)
+			default:
+				n.givenUp.add(out.Disk.ID)
 			}
 			n.detached.save()
 			out.HandedIn = handIn(ctx)
+			if v != nil {
+				v = n.renewed(v)
+			}
 			n.log.Info("detached", "vm", d.VM, "kept", v != nil, "profile_handed_in", out.HandedIn)
 		}
 		if v != nil && v.record.Kept {
@@ -49,4 +58,25 @@ func (n *Node) Detach(ctx context.Context, d nodeapi.Detach) (nodeapi.Detached, 
 		}
 		return out, nil
 	})
+}
+
+// GivenUp reports whether a job's disk was kept while the job ran, with no guest cut off. The disk may have gone since.
+func (n *Node) GivenUp(_ context.Context, id string) (bool, error) { return n.givenUp.has(id), nil }
+
+// tenancies are the IDs of the latest of some kind.
+type tenancies struct {
+	mu  sync.Mutex
+	ids []string
+}
+
+func (t *tenancies) add(id string) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.ids = append(t.ids[max(0, len(t.ids)+1-maxVMs):], id)
+}
+
+func (t *tenancies) has(id string) bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return slices.Contains(t.ids, id)
 }

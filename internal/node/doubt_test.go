@@ -211,3 +211,25 @@ func TestAJobThatTheNodeCanNoLongerSeeEndsItsDiskByItsID(t *testing.T) {
 		}
 	}
 }
+
+func TestANodeThatDiesDuringAResumeLeavesTheDiskSafeFromACleanUp(t *testing.T) {
+	f := newFarm(t)
+	c := f.newCrashable()
+	want := c.flush(c.attach("vm", "rc"), f.image, 1)
+	f.expect(*must.Get(c.Detach(t.Context(), nodeapi.Detach{VM: "vm", Keep: true})).Kept, want)
+	eventually(t, "the reader has left", func() bool { return c.status().VMs[0].Clients == 0 })
+	time.Sleep(100 * time.Millisecond) // files' times are coarse
+	c.files.SetHook(func(op crashfs.Op) error {
+		if op.Changes() && strings.Contains(op.Path, "/clients") { // as if it died just after saving the record
+			return syscall.EIO
+		}
+		return nil
+	})
+	must.Get(c.Attach(t.Context(), nodeapi.Attach{VM: "vm", Image: "rc", Resume: true}))
+	c.restartOn(c.files.Kill(), nil)
+	kept := must.Get(c.Detach(t.Context(), nodeapi.Detach{VM: "vm"})).Kept
+	if kept == nil {
+		t.Fatal("a plain detach deleted the disk")
+	}
+	f.expect(*kept, want)
+}

@@ -28,6 +28,14 @@ func (v *vm) expiry() time.Time {
 	return v.record.Expiry(since)
 }
 
+// renewed starts a disk's time to live again at the end of a step, since saving its record may have taken all of that. It needs the VM's claim.
+func (n *Node) renewed(v *vm) *vm {
+	v = new(*v)
+	v.record.Renewed = time.Now()
+	n.setVM(v.record.Name, v)
+	return v
+}
+
 func (v *vm) expired() bool {
 	at := v.expiry()
 	return !at.IsZero() && time.Now().After(at)
@@ -93,5 +101,5 @@ func (n *Node) followJob(v *vm) (*vm, error) {
 		return nil, n.discard(v)
 	}
 	// The old record leads to the same step after a restart, so no failure here may stand in the way of the disk's deletion.
-	return n.fallBack(v, v.recordAfter(step)), nil
+	return n.renewed(n.fallBack(v, v.recordAfter(step))), nil
 }

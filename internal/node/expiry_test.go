@@ -6,6 +6,7 @@ import (
 	"os"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -143,7 +144,7 @@ func TestADisksTimeStartsAgainIfItsHostWentDownUnderTheNode(t *testing.T) {
 		h.start()
 		return h.status().VMs[0].Expires
 	}
-	if kill, reboot := expiresAfter(false, false), expiresAfter(true, true); !kill.Equal(disk.Expires) || !reboot.Equal(disk.Expires) {
+	if kill, reboot := expiresAfter(false, false), expiresAfter(true, true); kill.After(disk.Expires) || !reboot.Equal(kill) {
 		t.Errorf("it was to expire at %v, after a kill at %v, and after an orderly reboot at %v", disk.Expires, kill, reboot)
 	}
 	time.Sleep(50 * time.Millisecond) // files' times are coarse
@@ -166,4 +167,25 @@ func TestADiskDoesNotExpireUnderAComparison(t *testing.T) {
 		return nil
 	}))
 	eventually(t, "it expires afterwards", func() bool { return !h.has("vm") })
+}
+
+func TestASlowCommandDoesNotUseUpADisksTime(t *testing.T) {
+	f := newFarm(t)
+	c := f.newCrashable()
+	var saved atomic.Pointer[time.Time]
+	c.files.SetHook(func(op crashfs.Op) error {
+		if op.Changes() && strings.Contains(op.Path, "vm.json") {
+			saved.Store(new(time.Now()))
+		}
+		return nil
+	})
+	check := func(disk nodeapi.Disk) {
+		t.Helper()
+		if disk.Expires.Before(saved.Load().Add(time.Hour)) {
+			t.Errorf("its record was saved at %v, and it expires at %v", saved.Load(), disk.Expires)
+		}
+	}
+	check(must.Get(c.Attach(t.Context(), nodeapi.Attach{VM: "vm", Image: "rc", Lifetime: ttl(3600)})))
+	check(*must.Get(c.Detach(t.Context(), nodeapi.Detach{VM: "vm", Keep: true})).Kept)
+	check(must.Get(c.Attach(t.Context(), nodeapi.Attach{VM: "vm", Image: "rc", Resume: true})))
 }

@@ -12,6 +12,7 @@ type model struct {
 	disk      modelDisk
 	found     modelDisk // before the job resumed it
 	draining  bool
+	restarted bool // with the disk attached, and nobody has asked for it since
 	tenancies int
 	knows     [actors]int // the tenancy that each actor was last given
 }
@@ -28,6 +29,7 @@ type modelDisk struct {
 	ttlSet        bool
 	content       byte // of the last write, or 0
 	client        bool
+	untouched     bool // by any client since it ceased to be kept
 }
 
 type phase string
@@ -76,12 +78,13 @@ func (m model) attach(actor int, a nodeapi.Attach, hostTTL time.Duration) (model
 		d = modelDisk{user: users[actor]}
 	}
 	if fresh || takesOver {
-		m.found, d.phase = d, attached
+		m.found, d.phase, d.untouched = d, attached, d.untouched || d.phase == kept
 		if a.UntilExit {
 			d.phase, d.job, d.keepOnFailure, d.pending = running, actor, a.KeepOnFailure, a.Pending
 		}
 	}
 	m.tenancies++
+	m.restarted = false
 	d.tenancy = m.tenancies
 	d.setTTL(a.Lifetime)
 	if fresh && !d.ttlSet && hostTTL != 0 {
@@ -123,9 +126,11 @@ func (m model) detach(actor int, r nodeapi.Detach) (model, nodeapi.Code) {
 		m.disk.setTTL(r.Lifetime)
 		return m.leave(true), ""
 	default:
-		return m.leave(!r.Discard && d.phase == running && m.found.phase == kept), ""
+		return m.leave(!r.Discard && (d.phase == running && m.found.phase == kept || d.phase == attached && d.untouched && m.restarted)), ""
 	}
 }
+
+func (m *model) restart() { m.restarted = m.disk.phase == attached }
 
 func (m model) start(actor int) (model, nodeapi.Code) {
 	if m.disk.phase != running || m.disk.job != actor {
@@ -148,6 +153,7 @@ func (m model) jobEnds(actor int, outcome nodeapi.Outcome) model {
 		return m
 	case outcome == nodeapi.JobNotStarted && m.found.phase != absent:
 		m.disk = m.found
+		m.disk.untouched = d.untouched
 		m.disk.content, m.disk.client = d.content, d.client && m.found.phase == attached
 		return m
 	default:

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 	"sync"
+	"time"
 
 	"swarmboot/internal/image/piece"
 	"swarmboot/internal/node/prefetch"
@@ -57,9 +58,10 @@ func (n *Node) obey(given originapi.WarmOrder) {
 	n.coverAbsentees()
 	o.placed, _, _ = n.placer.Share(o.digest)
 	n.orders.list = append(n.orders.list, o)
+	came := time.Now() // a node that starts gets many at once, and the latest must have the first call on its cache
 	n.tasks.Go(func() {
 		defer cancel()
-		hot, err := n.carryOut(ctx, given)
+		hot, err := n.carryOut(ctx, given, came)
 		n.orders.mu.Lock()
 		defer n.orders.mu.Unlock()
 		switch {
@@ -85,13 +87,13 @@ func (n *Node) checkAgain(o *order, check int) {
 }
 
 // carryOut returns the hot set.
-func (n *Node) carryOut(ctx context.Context, order originapi.WarmOrder) ([]piece.Ref, error) {
+func (n *Node) carryOut(ctx context.Context, order originapi.WarmOrder, came time.Time) ([]piece.Ref, error) {
 	if n.drain.on.Load() {
 		return nil, errors.New(originapi.WarmDrained)
 	}
-	image, hot, err := n.warmer.persist(ctx, order.Image, eager)
+	image, hot, err := n.warmer.persist(ctx, order.Image, eager, came)
 	if err == nil {
-		err = n.placer.Await(ctx, releaseOf(image))
+		err = n.placer.AwaitOrdered(ctx, releaseOf(image), came)
 	}
 	if err == nil { // last, since the share outranks the hot set in a full cache
 		err = n.keepHot(ctx, image.Digest, hot)

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"swarmboot/internal/node/clients"
 	"swarmboot/internal/node/life"
@@ -21,14 +22,21 @@ var errDetaching = errors.New("it is being detached")
 func (v *vm) detaching() bool { return errors.Is(v.refused, errDetaching) }
 
 // facts describes a disk, or its absence, to the rules.
-func (v *vm) facts() *life.Disk {
+func (n *Node) facts(v *vm) *life.Disk {
 	if v == nil {
 		return nil
 	}
 	return &life.Disk{
 		State: v.record.State, VM: v.record.Name, User: v.record.User, Refused: v.usable(), Unread: v.unread,
-		Written: v.refused == nil && v.disk.Written(), InUse: len(v.clients.List()) > 0,
+		Written: v.refused == nil && v.disk.Written(), InUse: len(v.clients.List()) > 0, Unclaimed: n.unclaimed(v),
 	}
+}
+
+func (n *Node) unclaimed(v *vm) bool {
+	const fileTimeLag = 20 * time.Millisecond // behind the clock, at most
+	lastUse, unused := v.clients.UnusedSince()
+	r := v.record
+	return !r.Resumed.IsZero() && r.Job == nil && r.Renewed.Before(n.started) && unused && lastUse.Before(r.Resumed.Add(-fileTimeLag))
 }
 
 func (v *vm) usable() error {

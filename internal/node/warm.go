@@ -62,7 +62,7 @@ func (n *Node) Warm(ctx context.Context, w nodeapi.Warm) (out nodeapi.Warmed, er
 	defer n.origins.Release(image)
 	out = nodeapi.Warmed{Image: image.Name, Digest: image.Digest, Profiled: image.Plan.Name != piece.Name{}, Done: w.Wait}
 	if w.Wait {
-		hot, err := n.warmer.fetch(ctx, image, eager)
+		hot, err := n.warmer.fetch(ctx, image, eager, time.Time{})
 		if err != nil {
 			return out, err
 		}
@@ -140,7 +140,7 @@ func (w *warmer) start(ref catalog.Ref, pace pace) error {
 	w.running[ref] = true
 	go func() {
 		defer end()
-		_, _, _ = w.persist(ctx, ref, pace) // it logs its failures
+		_, _, _ = w.persist(ctx, ref, pace, time.Time{}) // it logs its failures
 		w.mu.Lock()
 		defer w.mu.Unlock()
 		delete(w.running, ref)
@@ -148,12 +148,12 @@ func (w *warmer) start(ref catalog.Ref, pace pace) error {
 	return nil
 }
 
-func (w *warmer) persist(ctx context.Context, ref catalog.Ref, pace pace) (_ store.Record, hot []piece.Ref, _ error) {
+func (w *warmer) persist(ctx context.Context, ref catalog.Ref, pace pace, ordered time.Time) (_ store.Record, hot []piece.Ref, _ error) {
 	backoff := retry.Backoff{Pause: warmRetry}
 	for {
 		image, err := w.node.resolver.resolveAfresh(ctx, ref)
 		if err == nil {
-			hot, err = w.fetch(ctx, image, pace)
+			hot, err = w.fetch(ctx, image, pace, ordered)
 			w.node.origins.Release(image)
 		}
 		if err == nil || ctx.Err() != nil {
@@ -166,8 +166,8 @@ func (w *warmer) persist(ctx context.Context, ref catalog.Ref, pace pace) (_ sto
 	}
 }
 
-// fetch returns the hot pieces, which may not have reached the disk yet.
-func (w *warmer) fetch(ctx context.Context, image originapi.Image, pace pace) ([]piece.Ref, error) {
+// fetch returns the hot pieces, which may not have reached the disk yet. ordered is when its order came, or zero.
+func (w *warmer) fetch(ctx context.Context, image originapi.Image, pace pace, ordered time.Time) ([]piece.Ref, error) {
 	start := time.Now()
 	use := w.node.images.use(image, pace)
 	defer use.release()
@@ -175,7 +175,7 @@ func (w *warmer) fetch(ctx context.Context, image originapi.Image, pace pace) ([
 	if err != nil {
 		return nil, retry.Later(fmt.Errorf("warming %s: %w", image.Name, err))
 	}
-	w.node.placer.Place(releaseOf(image.Record))
+	w.node.placer.PlaceOrdered(releaseOf(image.Record), ordered)
 	w.node.resolver.placed(image.Digest)
 	if image.Plan.Name != (piece.Name{}) { // with no plan there was nothing to fetch, but there may be later
 		w.node.resolver.warmed(image.Digest)

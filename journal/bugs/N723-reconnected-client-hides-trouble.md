@@ -29,5 +29,6 @@ by code of its own, or is hidden from `run`.
 
 ## Tried or weighed, and dropped
 
-Looking for the plain URI among the arguments missed every other way to give it, and NBD under an older libvirt. Blaming every restart
+Looking for the plain URI among the arguments missed every other way to give it, which a tester showed as N831, and NBD under an older
+libvirt. Blaming every restart
 would retry the failed tests of all guests that had waited it out.

@@ -23,7 +23,7 @@ A resume that fails at any step restores the kept disk's record.
 
 ## Cost
 
-None. If the node dies during a resume, or can save the new record and then not the old, the disk may still be attached.
+None. A node that dies meanwhile is [N890](N890-node-dies-during-resume.md).
 
 ## Tried or weighed, and dropped
 

@@ -52,6 +52,22 @@ func TestAJobHearsThatItsDiskWasTaken(t *testing.T) {
 	}
 }
 
+func TestAJobThatKeptItsDiskHasNotLostItOnceItIsDiscarded(t *testing.T) {
+	t.Parallel()
+	o := newOperator(t, 1).up()
+	o.publish("rc", "gen:16MiB")
+	node := nodeapi.Client{Data: o.Hosts[0].Data}
+	for _, runsOn := range []time.Duration{0, 1500 * time.Millisecond} { // the latter takes in one of run's looks
+		j := o.startJob("--vm vm --json")
+		must.Get(node.Detach(t.Context(), nodeapi.Detach{VM: "vm", Keep: true}))
+		must.Get(node.Detach(t.Context(), nodeapi.Detach{VM: "vm", Discard: true}))
+		time.Sleep(runsOn)
+		if line := j.lastLine(); strings.Contains(line, `"kind":"lost"`) {
+			t.Errorf("the job ran on for %v, and ended with %s", runsOn, line)
+		}
+	}
+}
+
 func TestOnlyTheJobThatStartedEndsTheDiskThatItResumed(t *testing.T) {
 	t.Parallel()
 	o := newOperator(t, 1).up()

@@ -15,8 +15,10 @@ type Disk struct {
 	User    *int
 	Written bool
 	InUse   bool
-	Refused error // why it is not served
-	Unread  bool  // its record cannot be read, so State says nothing
+	// Unclaimed says that an earlier run of the node resumed it, and may have died before its answer. Nobody has used it or asked for it since.
+	Unclaimed bool
+	Refused   error // why it is not served
+	Unread    bool  // its record cannot be read, so State says nothing
 }
 
 // Host is what the rules need to know of the node.
@@ -149,6 +151,8 @@ func Detach(d *Disk, r nodeapi.Detach, caller nodeapi.Caller) (step Step, err er
 		step.Do = Delete
 	case d.Kept:
 		return Step{}, nil
+	case d.Unclaimed: // the caller may be cleaning up after a resume that failed
+		step = d.keep(false)
 	default:
 		step = d.end()
 	}

@@ -26,6 +26,7 @@ type Node interface {
 	Attach(context.Context, Attach) (Disk, error)
 	Start(context.Context, Start) (Disk, error)
 	Detach(context.Context, Detach) (Detached, error)
+	GivenUp(ctx context.Context, id string) (bool, error)
 	Drain(context.Context, Drain) (Drained, error)
 	Warm(context.Context, Warm) (Warmed, error)
 	Changes(context.Context, Compare) (Changes, error)

@@ -58,6 +58,11 @@ func (c Client) Detach(ctx context.Context, d Detach) (Detached, error) {
 	return call[Detached](ctx, c, http.MethodPost, "detach", d)
 }
 
+// GivenUp implements Node.
+func (c Client) GivenUp(ctx context.Context, id string) (bool, error) {
+	return call[bool](ctx, c, http.MethodGet, "given-up/"+url.PathEscape(id), nil)
+}
+
 // unmistakable adds to "never" a default that changes nothing. A node that would read the 0 as "unchanged" refuses that field.
 func (l Lifetime) unmistakable() Lifetime {
 	if l.TTLSeconds != nil && *l.TTLSeconds == 0 {

@@ -42,6 +42,10 @@ func handler(n Node) http.Handler {
 		disk, err := n.Disk(r.Context(), r.PathValue("vm"))
 		reply(w, disk, err)
 	})
+	mux.HandleFunc("GET /v1/given-up/{id}", func(w http.ResponseWriter, r *http.Request) {
+		givenUp, err := n.GivenUp(r.Context(), r.PathValue("id"))
+		reply(w, givenUp, err)
+	})
 	mux.Handle("POST /v1/attach", command(func(ctx context.Context, a Attach) (Attached, error) {
 		disk, err := n.Attach(ctx, a)
 		return disk.WithForms(), err

@@ -65,6 +65,7 @@ type Placer struct {
 
 type placing struct {
 	Release
+	ordered time.Time      // when the latest order for it came, if any has
 	settled bool           // its share has been placed, or has failed, since the last change
 	whole   bool           // it has not failed
 	fits    bool           // the host is to hold all of it
@@ -104,38 +105,53 @@ func (p *Placer) restart() {
 }
 
 // Place has an image placed, ahead of earlier ones.
-func (p *Placer) Place(r Release) {
+func (p *Placer) Place(r Release) { p.PlaceOrdered(r, time.Time{}) }
+
+// PlaceOrdered is Place for an order that came at a time, unless that is zero. Its image must not take the room of a later order's.
+func (p *Placer) PlaceOrdered(r Release, came time.Time) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	_, known := p.moveToFront(r)
+	_, known := p.moveUp(r, came)
 	if !known {
 		p.restart()
 	}
 }
 
-// moveToFront needs mu.
-func (p *Placer) moveToFront(r Release) (first *placing, known bool) {
-	first = &placing{Release: r, stock: p.unretire(r.Digest)}
+// moveUp puts an image first, or just behind those that were ordered later. It needs mu.
+func (p *Placer) moveUp(r Release, came time.Time) (moved *placing, known bool) {
+	moved = &placing{Release: r, stock: p.unretire(r.Digest)}
 	var rest []*placing
+	at := 0
 	for _, g := range p.placings {
 		switch {
 		case g.Digest == r.Digest:
-			first, known = g, true
+			moved, known = g, true
 		case len(rest) < maxPlaced-1 || len(g.waiters) > 0:
 			rest = append(rest, g)
+			if !known && !came.IsZero() && g.ordered.After(came) {
+				at = len(rest)
+			}
 		default:
 			p.retire(g)
 		}
 	}
-	p.placings = slices.Insert(rest, 0, first)
-	return first, known
+	if came.After(moved.ordered) {
+		moved.ordered = came
+	}
+	p.placings = slices.Insert(rest, at, moved)
+	return moved, known
 }
 
 // Await places an image, checking it afresh if it was placed before, and returns when the host holds its share.
 func (p *Placer) Await(ctx context.Context, r Release) error {
+	return p.AwaitOrdered(ctx, r, time.Time{})
+}
+
+// AwaitOrdered is to Await as PlaceOrdered is to Place.
+func (p *Placer) AwaitOrdered(ctx context.Context, r Release, came time.Time) error {
 	done := make(chan error, 1)
 	p.mu.Lock()
-	g, _ := p.moveToFront(r)
+	g, _ := p.moveUp(r, came)
 	g.waiters = append(g.waiters, done)
 	p.restart()
 	p.mu.Unlock()

@@ -124,6 +124,23 @@ func TestPlacingTakesAtMostAQuarterOfTheCache(t *testing.T) {
 	})
 }
 
+func TestAnEarlierOrderThatComesLateStaysBehind(t *testing.T) {
+	scenario(t, func(f *fixture) {
+		p, rc := f.placer(third)
+		p.Calm.SetStorm(true)
+		p.PlaceOrdered(rc, time.Now())
+		for i := range 2 * maxPlaced {
+			earlier, asked := Release{fmt.Sprint("absent", i), piece.Name{byte(i)}, 1}, time.Now().Add(-time.Second)
+			p.PlaceOrdered(earlier, asked)
+			go p.AwaitOrdered(f.Context(), earlier, asked) //nolint:errcheck // it waits until the test ends
+			synctest.Wait()
+		}
+		if pending := p.Pending(); pending[0] != rc.Name || len(pending) != 1+2*maxPlaced {
+			f.Errorf("pending: %v", pending)
+		}
+	})
+}
+
 func TestAwaitChecksAfreshAndOutlastsLaterImages(t *testing.T) {
 	scenario(t, func(f *fixture) {
 		p, rc := f.placer(third)
