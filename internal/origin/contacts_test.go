@@ -1,7 +1,9 @@
 package origin
 
 import (
-	"os/exec"
+	"errors"
+	"io/fs"
+	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -143,24 +145,31 @@ func TestAForgottenOriginThatReturnsUnseenCanBeLostAgain(t *testing.T) {
 	r.wantOperatorsWord(replaceDisk(r, left, lost, crashfs.New(2))...)
 }
 
+// copyTree starts no process, which would for a moment hold the ports that other tests have closed.
+func copyTree(from, to string, copyFile func(from, to string) error) error {
+	return fs.WalkDir(os.DirFS(from), ".", func(path string, entry fs.DirEntry, err error) error {
+		if err != nil || entry.IsDir() {
+			return errors.Join(err, os.MkdirAll(filepath.Join(to, path), 0o700))
+		}
+		return copyFile(filepath.Join(from, path), filepath.Join(to, path))
+	})
+}
+
 func TestARestoredStoreWithEveryNameIsNoRestart(t *testing.T) {
 	t.Parallel()
+	overwrite := func(from, to string) error { return os.WriteFile(to, must.Get(os.ReadFile(from)), 0o600) }
 	for name, c := range map[string]struct {
-		origins         int
-		backUp, restore string
+		origins int
+		copy    func(from, to string) error
+		restore func(backup, store string) error
 	}{
-		"hard links":                  {2, "cp -al store backup", "rm -r store && mv backup store"},
-		"the only origin's, in place": {1, "cp -a store backup", "cp -a backup/. store"},
+		"hard links":                  {2, os.Link, func(backup, store string) error { return errors.Join(os.RemoveAll(store), os.Rename(backup, store)) }},
+		"the only origin's, in place": {1, overwrite, func(backup, store string) error { return copyTree(backup, store, overwrite) }},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			r := rigOnRealDisks(t, c.origins)
+			r, backup := rigOnRealDisks(t, c.origins), filepath.Join(t.TempDir(), "backup")
 			lost := r.origins[c.origins-1]
-			shell := func(line string) {
-				cmd := exec.Command("sh", "-c", line)
-				cmd.Dir = filepath.Dir(lost.dir)
-				must.Pass(t, cmd.Run())
-			}
 			r.publish("rc", tinyImage)
 			lost.restart()
 			must.Pass(t, r.origins[0].catalog.CatchUp(t.Context()))
@@ -170,10 +179,10 @@ func TestARestoredStoreWithEveryNameIsNoRestart(t *testing.T) {
 			for _, s := range r.origins {
 				s.stop()
 			}
-			shell(c.backUp)
+			must.Pass(t, copyTree(lost.dir, backup, c.copy))
 			lost.start()
 			r.serveAlone(lost)
-			shell(c.restore)
+			must.Pass(t, c.restore(backup, lost.dir))
 			for _, s := range r.origins {
 				s.start()
 			}
