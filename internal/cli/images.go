@@ -13,6 +13,7 @@ import (
 	"golang.org/x/term"
 
 	"swarmboot/internal/origin/originapi"
+	"swarmboot/internal/platform/retry"
 )
 
 type imagesCommand struct {
@@ -88,8 +89,8 @@ func showOverview(e *env, flags farmFlags, show func(originapi.Overview) error) 
 		return silent
 	}
 	err = show(all)
-	if silent != nil {
-		return fmt.Errorf("the list may be incomplete: %w", silent)
+	if silent != nil { // beside an origin that answers, one that refuses is as good as down
+		return retry.Later(fmt.Errorf("the list may be incomplete: %w", silent))
 	}
 	return err
 }

@@ -75,11 +75,12 @@ func hideLinks(err error, args []string) error {
 
 // releaseFlags say what a new image is called, and where it goes.
 type releaseFlags struct {
-	Name  string `required:"" help:"The name that guests attach by. It can never stand for other bytes."`
-	Store string `xor:"where" placeholder:"DIR" help:"Publish into this store's folder."`
+	Name    string   `required:"" help:"The name that guests attach by. It can never stand for other bytes."`
+	Store   string   `xor:"where" placeholder:"DIR" help:"Publish into this store's folder."`
+	Origins []string `placeholder:"HOST:PORT" help:"With --store: refuse a name that these origins have for other bytes, if they answer."`
 
 	To  []string `xor:"where" placeholder:"HOST:PORT" help:"Publish to these origins instead. It succeeds only if all hold the image."`
-	Key string   `default:"/etc/swarmboot/swarm.key" placeholder:"FILE" help:"With --to: a publisher's, a contributor's or the farm's key (default: ${default})."`
+	Key string   `default:"/etc/swarmboot/swarm.key" placeholder:"FILE" help:"With --to, a publisher's, a contributor's or the farm's key; with --store, any (default: ${default})."`
 	Tag string   `help:"With --to: then point this tag at the image, unless it has been moved since an earlier try."`
 	quorumFlag
 
@@ -116,7 +117,7 @@ func (c *releaseFlags) publish(e *env, config publish.Config, audience originapi
 	}
 	config.Name, config.Codec = c.Name, codecs[c.Codec]
 	config.To = func(ctx context.Context) (publish.Destination, error) {
-		return publish.ToFarmStore(ctx, vfs.OS, c.Store, catalog.Saved{FS: vfs.OS, Dir: c.Store})
+		return publish.ToFarmStore(ctx, vfs.OS, c.Store, c.knownNames(ctx))
 	}
 	var upload *originapi.Upload
 	var client *originapi.Client
@@ -204,6 +205,17 @@ func (c *releaseFlags) publish(e *env, config publish.Config, audience originapi
 		return fmt.Errorf("%s is published, but %w", record.Name, err)
 	}
 	return nil
+}
+
+// knownNames is what the store and any origins know. A new farm's first store has no origin to ask, and perhaps no key.
+func (c *releaseFlags) knownNames(ctx context.Context) publish.Catalogue {
+	saved := catalog.Saved{FS: vfs.OS, Dir: c.Store}
+	client, err := farmFlags{c.Origins, c.Key}.connect("")
+	if err != nil {
+		return saved
+	}
+	defer client.Close()
+	return client.AskBeside(ctx, saved, c.Name)
 }
 
 // connect refuses at once what the origins would refuse a contributor's key only after the upload.

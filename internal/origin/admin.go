@@ -22,9 +22,15 @@ import (
 const turnPatience = 30 * time.Second
 
 // awaitFarm keeps an origin that knows no other from deciding until the rest of its farm, if it has one, has had time to call.
+// One that is told that it is alone founds no farm that would turn away the hosts of the one that it may belong to.
 func (o *Origin) awaitFarm(ctx context.Context) error {
-	if o.catalog.Solitary() {
+	founding := o.catalog.Farm() == "" && o.catalog.Origins() == 1
+	if founding || o.catalog.Solitary() {
 		o.awaitHosts(ctx)
+	}
+	if host := o.visits.ofSeveralOrigins(); founding && host != "" && !o.catalog.Solitary() && o.catalog.Origins() == 1 {
+		return retry.Later(fmt.Errorf("its store is new and --peers names no other origin, but host %s is of a farm with several: "+
+			"give it every origin's address or, for a new farm, restart the nodes with only this one in --origins", host))
 	}
 	return ctx.Err()
 }
@@ -246,7 +252,7 @@ func (o *Origin) remove(ctx context.Context, q catalog.Quorum, names []string) (
 
 func (o *Origin) retire(ctx context.Context, q catalog.Quorum, rule catalog.Retention) (catalog.Retired, error) {
 	o.awaitHosts(ctx)
-	if err := o.look(); err != nil {
+	if err := errors.Join(o.awaitFarm(ctx), o.look()); err != nil {
 		return catalog.Retired{}, err
 	}
 	old, err := o.catalog.Retire(ctx, q, rule)

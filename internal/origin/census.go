@@ -97,11 +97,31 @@ func (o *Origin) takeCensus() {
 	if !c.hasBegun() {
 		close(c.begun)
 	}
-	for _, image := range incomplete {
-		o.mend(o.ctx, image, len(c.last(image.Digest).lacking))
+	if len(incomplete) > 0 {
+		o.mendAll(incomplete)
 	}
 	if len(incomplete) > 0 || o.scrubbed.damaged.Load() > 0 {
 		o.reportDamage()
+	}
+}
+
+// mendAll can take long, so meanwhile it counts any whole image that may have lost pieces. The next census mends those.
+func (o *Origin) mendAll(images []duty) {
+	var counting sync.WaitGroup
+	defer counting.Wait()
+	mending, done := context.WithCancel(o.ctx)
+	defer done()
+	counting.Go(func() {
+		for retry.Sleep(mending, lookPeriod) {
+			for _, image := range o.duties() {
+				if last := o.census.last(image.Digest); last.whole() && last.losses != o.store.Losses() && mending.Err() == nil {
+					o.count(image.Record)
+				}
+			}
+		}
+	})
+	for _, image := range images {
+		o.mend(o.ctx, image, len(o.census.last(image.Digest).lacking))
 	}
 }
 

@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"swarmboot/internal/image/store"
 	"swarmboot/internal/origin/catalog"
@@ -168,4 +169,20 @@ func TestATagGoesOnlyToAnImageThatSomeOriginHasWhole(t *testing.T) {
 	}
 	r.publish("rc", image)
 	must.Get(r.client(keys.Publisher).Tag(t.Context(), rollback, 0))
+}
+
+func TestALossIsCountedWhileAnotherImageIsMended(t *testing.T) {
+	t.Parallel()
+	r := rigOnRealDisks(t, 2)
+	s, slow := r.origins[0], r.publish("slow", randomImage(1, 1<<20))
+	ofSlow, lost := s.packs(), r.publish("lost", randomImage(2, 1<<20))
+	must.Pass(t, s.fetching.Acquire(t.Context(), 1)) // no mending ends
+	defer s.fetching.Release(1)
+	for _, pack := range ofSlow {
+		must.Pass(t, os.Remove(pack))
+	}
+	eventually(t, "the first loss is counted", func() bool { return !s.census.whole(slow.Digest) })
+	time.Sleep(100 * time.Millisecond) // for that census to end its counting; if it is later, the test only proves less
+	s.empty("packs/*")
+	eventually(t, "the second loss is counted", func() bool { return !s.census.whole(lost.Digest) })
 }

@@ -2,6 +2,7 @@ package origin
 
 import (
 	"context"
+	"fmt"
 	"io"
 	"net"
 	"sync"
@@ -66,20 +67,12 @@ func (l *lateLine) carry(ctx context.Context, to, from net.Conn) {
 	}
 }
 
-func TestACancelledTagThatArrivesLateUndoesNoLaterOne(t *testing.T) {
-	t.Parallel()
-	r := newRig(t, 1)
-	r.publish("good", randomImage(1, 4096))
-	r.publish("bad", randomImage(2, 4096))
-	move := func(ctx context.Context, via *site, image string) (catalog.Tagged, error) {
-		return r.client(keys.Publisher, via).Tag(ctx, catalog.Tagging{Tag: "latest", Image: catalog.Ref{Name: image}}, 0)
-	}
-	only := r.origins[0]
-	must.Get(move(t.Context(), only, "good"))
-	for writes, through := int32(0), false; !through; writes++ { // each of the command's writes in turn is the late one
-		line, ended := newLateLine(t, only.addr, writes), make(chan error)
+// withEachWriteLate runs a command once for each of its writes, and cancels it when that one is held back. That arrives between meanwhile and after.
+func withEachWriteLate(t *testing.T, to *site, command func(ctx context.Context, via *site) error, meanwhile func(), after func(write int32)) {
+	for writes, through := int32(0), false; !through; writes++ {
+		line, ended := newLateLine(t, to.addr, writes), make(chan error)
 		ctx, cancel := context.WithCancel(t.Context())
-		go func() { _, err := move(ctx, &site{addr: line.addr}, "bad"); ended <- err }()
+		go func() { ended <- command(ctx, &site{addr: line.addr}) }()
 		select {
 		case <-line.stalled:
 			cancel()
@@ -89,11 +82,45 @@ func TestACancelledTagThatArrivesLateUndoesNoLaterOne(t *testing.T) {
 			through = true
 		}
 		cancel()
-		must.Get(move(t.Context(), only, "good"))
+		meanwhile()
 		close(line.resume)
 		time.Sleep(100 * time.Millisecond)
-		if image := must.Get(only.catalog.LookUp("latest")); image.Name != "good" {
-			t.Fatalf("with write %d late, the tag is on %s", writes, image.Name)
-		}
+		after(writes)
 	}
+}
+
+func TestACancelledTagThatArrivesLateUndoesNoLaterOne(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 1)
+	r.publish("good", randomImage(1, 4096))
+	r.publish("bad", randomImage(2, 4096))
+	only, tagGood := r.origins[0], func() { must.Pass(t, r.tagLatest("good", 0)) }
+	tagGood()
+	withEachWriteLate(t, only, func(ctx context.Context, via *site) error {
+		_, err := r.client(keys.Publisher, via).Tag(ctx, catalog.Tagging{Tag: "latest", Image: catalog.Ref{Name: "bad"}}, 0)
+		return err
+	}, tagGood, func(write int32) {
+		if image := must.Get(only.catalog.LookUp("latest")); image.Name != "good" {
+			t.Fatalf("with write %d late, the tag is on %s", write, image.Name)
+		}
+	})
+}
+
+func TestACancelledRemovalThatArrivesLateSparesWhatWasTaggedSince(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 1)
+	r.publish("next", tinyImage)
+	only, name, tagged := r.origins[0], r.publish("rc", tinyImage).Name, false
+	withEachWriteLate(t, only, func(ctx context.Context, via *site) error {
+		_, err := r.client(keys.Publisher, via).Remove(ctx, []string{name})
+		return err
+	}, func() {
+		tagged = r.tagLatest(name, 0) == nil
+		must.Pass(t, r.tagLatest("next", 0))
+	}, func(write int32) {
+		if _, err := only.catalog.Image(name); tagged && err != nil {
+			t.Fatalf("with write %d late, %v", write, err)
+		}
+		name = r.publish(fmt.Sprint("rc", write), tinyImage).Name
+	})
 }

@@ -15,6 +15,7 @@ import (
 	"swarmboot/internal/origin/catalog"
 	"swarmboot/internal/origin/originapi"
 	"swarmboot/internal/platform/keys"
+	"swarmboot/internal/platform/retry"
 	"swarmboot/internal/platform/vfs"
 	"swarmboot/internal/platform/vfs/crashfs"
 	"swarmboot/test/must"
@@ -349,4 +350,27 @@ func TestACommitThatFailedUnmarkedIsNotRepeated(t *testing.T) {
 	if _, err := s.catalog.Begin(t.Context(), catalog.Quorum{Min: 1}, record); err == nil {
 		t.Error("the repeat has begun, and hosts could attach it before it succeeds")
 	}
+}
+
+func TestAPublishIntoAnEmptyStoreAsksTheOrigins(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 2)
+	r.publish("rc", numbered(1))
+	r.publish("removed", numbered(2))
+	must.Pass(t, r.tagLatest("rc", 0), r.remove("removed"))
+	r.origins[1].stop()
+	into := func(name string, image []byte) error {
+		saved := catalog.Saved{FS: crashfs.New(1), Dir: "/store"}
+		_, err := publish.Run(t.Context(), publish.Config{Stream: bytes.NewReader(image), Name: name,
+			To: func(ctx context.Context) (publish.Destination, error) {
+				return publish.ToFarmStore(ctx, saved.FS, saved.Dir, r.client(keys.Origin).AskBeside(ctx, saved, name))
+			}})
+		return err
+	}
+	for name, image := range map[string][]byte{"rc": numbered(3), "removed": numbered(2), "latest": numbered(1)} {
+		if err := into(name, image); err == nil || retry.Worthwhile(err) {
+			t.Errorf("publishing %s gave %v", name, err)
+		}
+	}
+	must.Pass(t, into("rc", numbered(1)), into("new", numbered(3)))
 }

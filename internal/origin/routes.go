@@ -48,6 +48,7 @@ func (o *Origin) routes() http.Handler {
 	route(originapi.PathRelay, o.relay, adders...)
 	route(originapi.PathRun, answer(o.giveRun), adders...)
 	route(originapi.PathRules, answer(func(*http.Request, struct{}) (int, error) { return catalog.Rules, nil }), adders...)
+	route(originapi.PathChanges, answer(func(*http.Request, struct{}) (uint64, error) { return o.catalog.Changes(), nil }), keys.Publisher)
 	route(originapi.PathLookUp, answer(o.lookUp), adders...)
 	route(originapi.PathWho, answer(o.who), keys.Publisher)
 	route(originapi.PathMeet, obey(o.meet), adders...)

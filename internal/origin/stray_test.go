@@ -53,3 +53,25 @@ func TestAnOriginThatKnowsNoOtherBindsOnlyOnceItsFarmHasHadTimeToCall(t *testing
 	}
 	must.Get(r.origins[0].catalog.Image(record.Name))
 }
+
+func TestAnEmptyOriginThatIsToldItIsAloneHeedsAHostOfSeveral(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 2)
+	emptied, h := r.origins[0], r.joined(1)
+	r.publish("rc", tinyImage)
+	eventually(t, "the host hears of the farm", func() bool { page := h.ledger.Page(); return page.Peered && page.Farm != "" })
+	r.origins[1].stop()
+	emptied.stop()
+	emptied.disk, emptied.peers = crashfs.New(2), []string{emptied.addr}
+	emptied.start()
+	rebind := func(hosts int) error {
+		eventually(t, "the origin counts its hosts", func() bool { return len(emptied.visits.up()) == hosts })
+		_, _, err := upload(t.Context(), r.client(keys.Publisher, emptied), "rc", randomImage(1, 4096))
+		return err
+	}
+	if err := rebind(1); !retry.Worthwhile(err) || !strings.Contains(err.Error(), h.addr) {
+		t.Fatalf("the publish ended with %v", err)
+	}
+	h.leave()
+	must.Pass(t, rebind(0))
+}

@@ -75,6 +75,18 @@ func (all *visits) heirs() (heirs []catalog.Heir) {
 	return heirs
 }
 
+// ofSeveralOrigins returns the address of a host that has been in a farm of several origins and still names several, or "".
+func (all *visits) ofSeveralOrigins() string {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	for v := range all.open {
+		if v.Caller.Farm != "" && v.Caller.Peered && len(v.Origins) > 1 {
+			return v.Self.Addr
+		}
+	}
+	return ""
+}
+
 func (all *visits) up() map[string]bool {
 	ids := map[string]bool{}
 	for _, caller := range all.callers() {

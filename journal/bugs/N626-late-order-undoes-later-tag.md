@@ -16,8 +16,8 @@ Nothing dated an order, so an origin obeyed it whenever it came.
 ## Fix
 
 An order names the moves that it replaces. If others stand, the origin does nothing and returns them, and the command, if it still
-lives, asks again. `untag` goes the same way. The other orders cannot undo a later command: a name is bound or removed once, and a
-publish's move already gives way to any later one.
+lives, asks again. `untag` goes the same way. A name is bound once, a publish's move already gives way to any later one, and
+removals [are dated too](N810-late-rm-removes-tagged-image.md).
 
 ## Test
 

@@ -26,3 +26,7 @@ The script `x5-only-copy-of-name-is-lost.sh` shows it.
 
 Hosts could serve as a second copy of names, but there may be none up, and a node's key could then block a name. Without
 `--min-origins` every origin has the name before the command returns.
+
+The origin that is left can tell that it [missed a stretch of the other's life](X4-lost-origin-knew-a-host.md), but not which names were
+given in it. It could refuse every new name until the operator's word. That stops publishing after each lost disk, brings no image
+back, and leaves the name just as free once the word is given.

@@ -8,7 +8,7 @@ A model, in an earlier round. See [doubt.md](../doubt.md).
 
 ## How it shows
 
-An origin's disk is replaced. Before its origin has caught up, `publish --store` gives one of the farm's names to other bytes, and
+An origin's disk is replaced. While no other origin answers, `publish --store` gives one of the farm's names to other bytes, and
 exits 0. The other origin goes on giving the first image with no warning. The new one warns, until they meet. Then the name is
 disputed and refused, and must be removed.
 
@@ -17,11 +17,16 @@ disputed and refused, and must be removed.
 A store that has heard of the name refuses it, whether its origin runs, is stopped or is cut off: see
 [N27](N27-store-publish-rebinds-name.md). If neither side had the name before, both warn.
 
+`publish --store` also asks the origins in `--origins`, which an origin's machine has in its config file. It refuses a name that one
+of them has for other bytes, as a tag or as removed. `TestAPublishIntoAnEmptyStoreAsksTheOrigins` shows that. It costs up to 3 s if an
+origin is silent, and a store that is meant for another farm needs `--origins=` to reuse this one's names.
+
 ## Why the rest cannot be
 
-`publish IMAGE --name NAME --store DIR` on an empty folder is how a farm begins, and must succeed. It has no key and no address. A
-replaced disk gives it the same folder and the same arguments, so it succeeds there too. The other origin gets no message, so it
-answers as before. An old backup likewise looks like a store whose origin has merely stopped.
+`publish IMAGE --name NAME --store DIR` on an empty folder, before any origin has started, is how a farm can begin, and must succeed. A
+replaced disk whose other origins are down gives it the same folder, arguments and silence, so it succeeds there too. The other origin
+gets no message, so it answers as before. An old backup likewise looks like a store whose origin has merely stopped.
+`x9-empty-store-reuses-name.sh` shows it.
 
 ## Tried or weighed, and dropped
 

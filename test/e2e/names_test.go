@@ -34,6 +34,7 @@ func TestPublishingIntoAStoreCannotTakeATagsWord(t *testing.T) {
 	o.run("tag rc1 latest")
 	o.image("other.raw", smallImage+"2")
 	o.fails("publish other.raw --name latest --store "+o.Origins[0].Data, 1, "never reused")
+	o.fails("publish other.raw --name latest --store empty", 1, "is a tag on the origins")
 	expect(t, dial(t, o.run("attach latest --vm vm")), 0, want)
 }
 

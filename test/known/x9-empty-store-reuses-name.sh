@@ -1,8 +1,8 @@
 #!/bin/bash
-# C1, I1 (known bug X9): an origin's disk is replaced, and before its origin starts, `publish --store` gives a name of the farm to other
-# bytes and exits 0. The other origin goes on giving the first image with no warning. Once they meet, the name is disputed and refused.
-# Cause: an empty folder is also how a new farm begins, and `publish --store` has no key and no address with which to ask anyone.
-# Usage: $0 PATH_TO_SWARMBOOT, as root. Exits 1 on the bug, 0 when the product is right, 2 if the set-up failed. CONTROL=1 keeps the disk.
+# C1, I1 (known bug X9): an origin's disk is replaced, and while no origin runs, `publish --store` gives a name of the farm to other
+# bytes and exits 0. The other origin comes back, and gives the first image with no warning. Once they meet, the name is disputed and refused.
+# Cause: an empty folder is also how a new farm begins, and no origin answers then either.
+# Usage: $0 PATH_TO_SWARMBOOT, as root. Exits 1 on the bug, 0 when the product is right, 2 if the set-up failed. CONTROL=1 leaves the other origin running.
 PORT=25410
 set -u
 SB=$(realpath "${1:?path of swarmboot}"); W=$(mktemp -d); cd "$W" || exit 2; PIDS=(); CONTROL=${CONTROL:-0}; BAD=0
@@ -29,8 +29,9 @@ reads() { rm -f got; "$SB" run "$2" --data "n$1" -- sh -c 'nbdcopy "$SWARMBOOT_U
 origin 1; origin 2; instep
 mk rc1; mk other; pub rc1 || setup publish
 start_node 1; stop_origin 2
-[ "$CONTROL" = 1 ] || rm -rf s2
+rm -rf s2; [ "$CONTROL" = 1 ] || stop_origin 1
 "$SB" publish other.raw --format raw --name rc1 --store s2 >>publish.log 2>&1 || exit 0
+[ "$CONTROL" = 1 ] || origin 1
 reads 1 rc1 rc1.raw && wrong "publish --store of other bytes as rc1 exited 0, and a guest of rc1 reads the first ones"
 origin 2; sleep 3
 reads 1 rc1 other.raw && wrong "a guest of rc1 reads the second bytes"

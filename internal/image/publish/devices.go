@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"iter"
 	"os"
 	"path/filepath"
 	"strconv"
@@ -29,7 +30,14 @@ func (in *input) guardLoopBacking(name string, info fs.FileInfo) error {
 		device = filepath.Dir(device)
 	}
 	path := attribute(device, "loop/backing_file")
-	if path == "" || strings.HasSuffix(path, " (deleted)") {
+	if path == "" {
+		return nil
+	} else if strings.HasSuffix(path, " (deleted)") { // only another loop device can be seen to have it
+		for other, its := range loopWriters(filepath.Base(device)) {
+			if its == path {
+				return writableThrough(name, other)
+			}
+		}
 		return nil
 	}
 	backing, err := os.OpenFile(path, os.O_RDONLY|unix.O_NONBLOCK, 0)
@@ -41,17 +49,39 @@ func (in *input) guardLoopBacking(name string, info fs.FileInfo) error {
 	return err
 }
 
+// loopWriters yields the folder and the file's path of each loop device that can write, except one.
+func loopWriters(except string) iter.Seq2[string, string] {
+	return func(yield func(device, path string) bool) {
+		devices, _ := filepath.Glob("/sys/block/loop*")
+		for _, device := range devices {
+			path := attribute(device, "loop/backing_file")
+			if filepath.Base(device) != except && path != "" && attribute(device, "ro") == "0" && !yield(device, path) {
+				return
+			}
+		}
+	}
+}
+
+func writableThrough(name, device string) error {
+	return fmt.Errorf("%s can be written through /dev/%s; unmount that, and detach it with `losetup -d`", name, filepath.Base(device))
+}
+
+// overlap reports whether two files are one, or are a block device and itself or one of its partitions.
+func overlap(a, b fs.FileInfo) bool {
+	if a.Mode().Type() != os.ModeDevice || b.Mode().Type() != os.ModeDevice || os.SameFile(a, b) {
+		return os.SameFile(a, b)
+	}
+	one, err := deviceFolder(a)
+	other, otherErr := deviceFolder(b)
+	return err == nil && otherErr == nil && (one == other || one == filepath.Dir(other) || other == filepath.Dir(one))
+}
+
 // refuseLoopWriters fails if a loop device other than through can write to a file. refusal is askForLease's.
 func refuseLoopWriters(file *os.File, info fs.FileInfo, through string, refusal error) error {
-	devices, _ := filepath.Glob("/sys/block/loop*")
-	for _, device := range devices {
-		name, path := filepath.Base(device), attribute(device, "loop/backing_file")
-		if name == through || path == "" || attribute(device, "ro") != "0" {
-			continue
-		}
+	for device, path := range loopWriters(through) {
 		backing, err := os.Stat(path)
-		if err == nil && os.SameFile(backing, info) {
-			return fmt.Errorf("%s can be written through /dev/%s; unmount that, and detach it with `losetup -d`", file.Name(), name)
+		if err == nil && overlap(backing, info) {
+			return writableThrough(file.Name(), device)
 		}
 		// In a container, or once one link is deleted, the path leads nowhere. /sys has no inode's number, so a file is then judged by its looks.
 		if err == nil || refusal == nil || !info.Mode().IsRegular() {
@@ -59,7 +89,7 @@ func refuseLoopWriters(file *os.File, info fs.FileInfo, through string, refusal 
 		}
 		if spans(device, info.Size()) || errors.Is(refusal, unix.EAGAIN) && filepath.Base(path) == info.Name() {
 			return fmt.Errorf("%s can be written through /dev/%s, if it is the file that is %s elsewhere; unmount that, and detach it with `losetup -d`. "+
-				"If it is another file, close it and publish as its owner", file.Name(), name, path)
+				"If it is another file, close it and publish as its owner", file.Name(), filepath.Base(device), path)
 		}
 	}
 	return nil

@@ -95,6 +95,8 @@ func TestAFailedDownloadTakesNoName(t *testing.T) {
 		longPage("<meta charset=utf-8>"):                                          "a web page",
 		longPage("Warning: no session\n<HTML>"):                                   "a web page",
 		longPage("\xff\xfe<\x00p\x00>\x00"):                                       "a web page",
+		longPage("<\x00h\x00t\x00m\x00l\x00>\x00"):                                "a web page",
+		longPage("\x00<\x00h\x00t\x00m\x00l\x00>\x00 "):                           "a web page",
 		"<html><body>404 Not Found</body></html>\n":                               "a web page",
 		fmt.Sprintf("%-4096s", "\n<!DOCTYPE html>"):                               "a web page",
 		`<?xml version="1.0"?><Error><Code>AccessDenied</Code></Error>`:           "AccessDenied",

@@ -111,6 +111,9 @@ func isMarkup(text []byte) bool {
 	return markup.Match(bytes.TrimLeft(bytes.ReplaceAll(text, []byte{0}, nil), "\ufeff\ufffd"))
 }
 
+// wideStart is how UTF-16 with no byte order mark starts, in either order, if its first characters are ASCII.
+var wideStart = regexp.MustCompile(`^\x00?([\t\n\r -~]\x00){6}`)
+
 func identify(head, tail []byte, ragged bool) (what, advice string) {
 	if p := packerOf(head); p != nil {
 		return p.what, "it is unpacked if you give its path or URL, and its name ends in .gz, .xz or .zst"
@@ -128,7 +131,7 @@ func identify(head, tail []byte, ragged bool) (what, advice string) {
 		return "a fixed-size VHD image", "convert it with `qemu-img convert -f vpc -O raw`"
 	case has(tail, 0, "koly\x00\x00\x00\x04"):
 		return "a DMG image", "convert it with `qemu-img convert -f dmg -O raw`"
-	case strings.HasPrefix(kind, "text/html"), strings.HasPrefix(kind, "text/xml"), strings.HasPrefix(kind, "text/") && isMarkup(head):
+	case strings.HasPrefix(kind, "text/html"), strings.HasPrefix(kind, "text/xml"), (strings.HasPrefix(kind, "text/") || wideStart.Match(head)) && isMarkup(head):
 		return fmt.Sprintf("a web page that starts %.60q", head), downloadAgain
 	case strings.HasPrefix(kind, "text/") && short && !filled && (ragged || json.Valid(head)):
 		return fmt.Sprintf("text that starts %.60q", head), downloadAgain

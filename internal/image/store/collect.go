@@ -64,7 +64,7 @@ const (
 	needed
 )
 
-// Collect frees the space of a plan's images, and of uploads abandoned for a day. It needs a moment with no Pin or Finder,
+// Collect frees the space of a plan's images, and of uploads that were abandoned a day ago or crowd the disk. It needs a moment with no Pin or Finder,
 // and holds up publishes only from then on. It spares what leases rely on. It deletes nothing while anything that may tell what an image needs
 // cannot be read, and no pack that may hold a piece which an image lacks.
 func (s *Store) Collect(ctx context.Context, plan Plan) (Report, error) {
@@ -130,11 +130,25 @@ func (c *collection) uploads() map[uint32]bool {
 			claimed[e.pack] += int64(e.size)
 		}
 	}
-	uploads := map[uint32]bool{}
+	uploads, bytes := map[uint32]bool{}, int64(0)
 	for number, p := range c.table.packs {
-		uploads[number] = time.Since(packTime(p.name)) < uploadGrace && claimed[number] <= p.size/2
+		if time.Since(packTime(p.name)) < uploadGrace && claimed[number] <= p.size/2 {
+			uploads[number], bytes = true, bytes+p.size-claimed[number]
+		}
+	}
+	if c.crowdedBy(bytes) {
+		return nil
 	}
 	return uploads
+}
+
+// crowdedBy reports whether some bytes of uploads take more room than is left, and only save a repeat its time.
+func (c *collection) crowdedBy(bytes int64) bool {
+	for range c.leases.Range {
+		return false
+	}
+	free, _, err := c.fs.Space(c.dir)
+	return err == nil && c.whole && bytes > free
 }
 
 // chooseCopies returns the copies to keep, by pack.

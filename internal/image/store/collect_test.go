@@ -77,6 +77,22 @@ func TestCollectSparesUploadsForADay(t *testing.T) {
 	}
 }
 
+func TestCollectFreesAnAbandonedUploadThatCrowdsTheDisk(t *testing.T) {
+	disk := crashfs.New(1)
+	s, abandoned := open(t, disk, "/store"), newImage("a", 0, 9, 1)
+	must.Pass(t, abandoned.upload(s))
+	bytes := s.Size()
+	disk.SetCapacity(bytes * 3 / 2)
+	lease := must.Get(s.NewLease(t.Context()))
+	if freed := collect(t, s).Freed; freed > 0 {
+		t.Errorf("beside a publish it freed %d bytes", freed)
+	}
+	lease.Close()
+	if freed := collect(t, s).Freed; freed != bytes || freed == 0 {
+		t.Errorf("it freed %d bytes of %d", freed, bytes)
+	}
+}
+
 func TestCollectWaitsForAPublishInAnotherProcess(t *testing.T) {
 	dir := t.TempDir()
 	finder, err := open(t, vfs.OS, dir).NewFinder(t.Context())

@@ -30,6 +30,8 @@ const (
 type Quorum struct {
 	Runs map[string]string `json:"runs"`          // by address; empty for one that did not answer
 	Min  int               `json:"min,omitempty"` // 0 = every member
+	// Began, unless nil, is the deciding origin's Changes from just before a removal was ordered.
+	Began *uint64 `json:"began,omitempty"`
 }
 
 // A meeting is one Sync with each member.

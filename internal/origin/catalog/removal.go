@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -29,9 +30,32 @@ func (r *Replica) Remove(ctx context.Context, q Quorum, names []string) (removed
 				return Facts{}, fmt.Errorf("image %s has the tag %s: move or delete the tag first", l.Name, strings.Join(l.Tags, " and "))
 			}
 		}
-		return r.removal(names), r.checkTagsKnown(m)
+		return r.removal(names), cmp.Or(r.checkTagsKnown(m), r.checkTimely(q, names))
 	})
 	return removed, err
+}
+
+// ErrLate means that an order to remove may be older than a tag of its image. A command that still lives orders it again.
+var ErrLate = errors.New("nothing was removed, since a tag has moved meanwhile")
+
+// Changes counts the catalogue's changes in this run.
+func (r *Replica) Changes() uint64 {
+	r.mu.RLock()
+	defer r.mu.RUnlock()
+	return r.changes
+}
+
+// checkTimely fails if a tag that has had one of some images has moved since their removal was ordered. The caller holds mu.
+func (r *Replica) checkTimely(q Quorum, names []string) error {
+	if q.Began == nil {
+		return nil
+	}
+	for _, moves := range r.tags.since(*q.Began) {
+		if slices.ContainsFunc(moves, func(m Move) bool { return slices.Contains(names, m.Image) }) {
+			return ErrLate
+		}
+	}
+	return nil
 }
 
 func (r *Replica) removal(names []string) Facts {
@@ -85,7 +109,7 @@ func (r *Replica) Retire(ctx context.Context, q Quorum, rule Retention) (Retired
 		if rule.DryRun {
 			return Facts{}, m.intact()
 		}
-		return r.removal(old.Removed), m.intact()
+		return r.removal(old.Removed), cmp.Or(m.intact(), r.checkTimely(q, old.Removed))
 	})
 	return old, err
 }

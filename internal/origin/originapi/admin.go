@@ -17,6 +17,7 @@ import (
 const (
 	PathRun     = "/run"     // -> a word that is new for each process
 	PathRules   = "/rules"   // -> catalog.Rules
+	PathChanges = "/changes" // -> the catalogue's Changes
 	PathList    = "/list"    // ListQuery -> catalog.Inventory
 	PathLookUp  = "/lookup"  // a name or a tag -> store.Record
 	PathWho     = "/who"     // a host's address or ID -> []KnownHost
@@ -42,6 +43,8 @@ const (
 const (
 	// quorumGrace is how long a command that has enough origins waits for the rest.
 	quorumGrace = time.Second
+	// removalTries outlasts a burst of moves of a tag.
+	removalTries = 100
 	// collectPatience is how long gc waits for a moment with no publish. It outlasts a large one, and ends before a timer's next gc.
 	collectPatience = 10 * time.Minute
 )
@@ -73,7 +76,7 @@ func (c *Client) Remove(ctx context.Context, names []string) ([]catalog.Listing,
 	if err != nil {
 		return nil, err
 	}
-	return order[[]catalog.Listing](ctx, q, PathRemove, names)
+	return orderRemoval[[]catalog.Listing](ctx, q, PathRemove, names)
 }
 
 // Collection asks an origin to free what removed images leave.
@@ -114,7 +117,11 @@ func (c *Client) CollectAloud(ctx context.Context, r Retention, waiting func(why
 		_, err = c.collectEach(ctx, Order[Collection]{q.Quorum, Collection{DryRun: true, Strict: true}}, waiting)
 	}
 	if err == nil && r.KeepLast > 0 {
-		result.Retired, err = order[catalog.Retired](ctx, q, PathRetire, r)
+		retire := orderRemoval[catalog.Retired, Retention]
+		if r.DryRun {
+			retire = order
+		}
+		result.Retired, err = retire(ctx, q, PathRetire, r)
 	}
 	if err != nil {
 		return result, err

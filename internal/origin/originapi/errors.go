@@ -32,6 +32,7 @@ var statuses = []struct {
 	{http.StatusUnprocessableEntity, ErrDisputed},
 	{http.StatusPreconditionFailed, ErrCloned},
 	{http.StatusMisdirectedRequest, catalog.ErrOtherFarm},
+	{http.StatusTooEarly, catalog.ErrLate},
 	{http.StatusLocked, ErrBusy},
 	{http.StatusInsufficientStorage, catalog.ErrUnfit},
 	{http.StatusExpectationFailed, catalog.ErrUnsynced},

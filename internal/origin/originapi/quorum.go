@@ -146,6 +146,23 @@ func order[Reply, T any](ctx context.Context, q quorum, path string, what T) (Re
 	return firstAble(q, func(q quorum, origin string) (Reply, error) { return change[Reply](ctx, q, origin, path, what) })
 }
 
+// orderRemoval dates an order, so that one which the network holds up until after its command's end undoes no later tag.
+func orderRemoval[Reply, T any](ctx context.Context, q quorum, path string, what T) (reply Reply, err error) {
+	first := q.origins[0]
+	for range removalTries {
+		changes, askErr := askEach[uint64](ctx, q.Client, PathChanges, nil)
+		if askErr != nil {
+			return reply, askErr
+		}
+		q.Began = new(changes[first])
+		reply, err = change[Reply](ctx, q, first, path, what)
+		if !errors.Is(err, catalog.ErrLate) {
+			return reply, err
+		}
+	}
+	return reply, retry.Later(err)
+}
+
 // firstAble tries the origins in turn, until one has the image and, if the command can do without the rest, a disk that works.
 func firstAble[Reply any](q quorum, try func(q quorum, origin string) (Reply, error)) (reply Reply, err error) {
 	for _, origin := range q.origins {
