@@ -24,6 +24,12 @@ them. That took the peak from about 175 MiB to 135. 352526e takes 152.
 Still open: each connected disk has about 150 KiB of goroutines, buffers and figures that no part of the budget pays for. Neither half
 of that change helped alone. Charging the disks to the buffers that they share would save 8 MiB at most, so it was not built.
 
+It grows with the number of busy disks. On three cores the peak was 128 to 134 MiB with 200, 190 with 400, and 329 with 1,000. At 200, Go's
+stacks took 20 MiB, and requests' buffers 19. Cutting the least for decoded pieces from 16 MiB to 2, each connection's input buffer to 4 KiB
+and the histograms to one digit gave 117, 162 and 348 MiB, and the reads took up to half as long again. So that was dropped: it only moves
+the number at which the limit breaks. Holding it for 1,024 disks would take a bound on the disks that read at once, and then one guest's
+reads would wait for another's.
+
 ## Test
 
 `TestACrowdedHostTakesFewRequestsFromEachQueueInTurn`, which fails without either half, and

@@ -20,7 +20,7 @@ Both units set it to `infinity`.
 
 ## Test
 
-`TestSystemdLetsAStartTakeAsLongAsItNeeds`, which reads the units.
+`TestSystemdLetsAStartTakeAsLongAsItNeeds`, which reads the units, and fails without the setting.
 
 ## Cost
 

@@ -38,4 +38,5 @@ make a new group of them: `bind` first worked with 196 KiB free. Removing anothe
 elsewhere fails in the same way. Hard links and renames do work, but the old node leaves no socket or symbolic link to give a name.
 
 The node has nothing to give up either. In the script's case 60 KiB are free, the cache is empty, and all else is guests' records or
-files of one block that it needs. Mounting something over the sockets' folder would take a privilege that the node does not have.
+files of one block that it needs. Opening the overlays first, to cut off their torn tails, would free under 2 KiB.
+Mounting something over the sockets' folder would take a privilege that the node does not have.

@@ -29,6 +29,9 @@ The first is an estimate, and no exact figure exists: neither a Unix stream sock
 that came late in the pause is charged with all of it, and those that queued behind the first are not charged. That part is open,
 and `test/known/x14-paused-nodes-reads-are-estimated.sh` shows both errors. The host is rightly `slow` either way.
 
+The kernel gives no time of arrival either: on Linux 7.3, `SO_TIMESTAMPNS` and `SO_TIMESTAMPING` yield nothing on a Unix stream socket. The
+former works with `SOCK_SEQPACKET`, which no hypervisor dials.
+
 Charging every read that the node finds on waking would mend the second error and multiply the first. Only a second process on the
 path of every request could time them, and it would stop with the node when a cgroup or a machine is frozen.
 
