@@ -19,7 +19,9 @@ held back. The tester's script then had no late read at 41 MB/s, where it had 50
 
 ## Test
 
-`TestAnUplinkHoldsNothingBackWhileOthersSendOnItsCard`.
+`TestAnUplinkHoldsNothingBackWhileOthersSendOnItsCard` fails without the fix. The tests in `link/card_test.go` fail if the backlog is not
+carried over, or the wrong count is read. No Go test covers the line of `Server.Serve` that gives a link its card, which needs another
+interface than the loopback.
 
 ## Cost
 

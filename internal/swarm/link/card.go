@@ -78,10 +78,14 @@ func findCard(ip net.IP) *networkCard {
 }
 
 // bytesSent returns 0 if the kernel does not say.
-func bytesSent(card string) (sent int64) {
-	const column = 8
+func bytesSent(card string) int64 {
 	table, _ := os.ReadFile("/proc/self/net/dev")
-	for line := range strings.Lines(string(table)) {
+	return sentColumn(string(table), card)
+}
+
+func sentColumn(table, card string) (sent int64) {
+	const column = 8
+	for line := range strings.Lines(table) {
 		name, rest, _ := strings.Cut(line, ":")
 		if counts := strings.Fields(rest); strings.TrimSpace(name) == card && len(counts) > column {
 			sent, _ = strconv.ParseInt(counts[column], 10, 64)
