@@ -10,6 +10,10 @@ is off, and A's disk is lost. The operator replaces A and adds C, and a firewall
 marked the image as freed, since an origin asks only whether the others have judged its own run. B's later row for unknown hosts then
 leaves the image out. It showed in 3 runs of 3, and not without the first `gc`. e6407e2 passes, and the release fails too.
 
+**N971 (promise 6; low): a restored store goes unnoticed on a file system with no time of birth.** `placeOf` then has only the inode's
+number, which the rewrites of `starts.json` reuse. On ext4 with 128-byte inodes, I restored an only origin in place once that number had
+recurred, which took at most one more restart. `gc` freed a kept disk's image in 3 runs of 3, and not with 256-byte inodes. The release fails too.
+
 ## The changed tests
 
 | Change | Verdict |
@@ -39,8 +43,7 @@ I found no loss of data that the history check's changes hide.
 
 - A second run of the operator's fuzzer (seed 9712, four origins, backups) ended with `gc` waiting for three IDs. The fuzzer forgets an ID
   only once, and since N802 a forgotten row can come back, which probably explains it. I did not check that each was needed.
-- `placeOf` ignores a missing time of birth. On ext4 with 128-byte inodes, a restored `starts.json` once had the inode that its backup named.
-  My script's earlier rows hid any loss. A failed `statx` also gives equal places, against its comment.
+- NFS without times of birth probably has N971 too. A failed `statx` also gives equal places, against the comment in `placeOf`.
 - A file system whose inode numbers change at each mounting would cost an only origin a `forget` at each start.
 - With three origins, one that was down during a watched replacement probably asks for a needless `forget`.
 - `gc` waits 30 s before it fails while one origin lacks a new one in `--peers`.
