@@ -1,0 +1,25 @@
+# N846: on a crowded host whose cache hangs, a guest's reads are late
+
+Open.
+
+## Who found it
+
+A model tester, working on the disks part.
+
+## How it showed
+
+In [N424](N424-crowded-host-reads-one-at-a-time.md)'s case, with the image in a cache whose device hangs, a modest guest's 16 reads of
+256 KiB take 2.3 to 3.5 s. The bytes are right. 352526e hangs.
+
+## Cause
+
+A piece that the cache lists is not fetched ahead, so each part of a read pays a round trip once the cache has failed it.
+
+## Test
+
+`test/known/n846-crowded-host-with-hung-cache.sh`, which is expected to fail.
+
+## What was tried
+
+See [N850](N850-fetched-ahead-is-dropped.md#what-was-tried). Having a fetch take a read's path through the cache and the resident set gave 0.6 s.
+It also has every crowded host with a sound cache decode ahead, and two runs do not show that to be harmless.
