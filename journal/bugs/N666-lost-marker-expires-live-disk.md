@@ -24,6 +24,9 @@ A client's marker that could not be made was only logged, and nothing tried agai
 - If the host restarts, those are gone with their processes, and so is the time of the last use. Each disk's time to live then starts
   again, unless the node had stopped with nothing owed.
 
+Still open: a node whose `/dev/shm` does not outlast it, as in a container that has its own, forgets such a reader. It has no other place
+that takes a change. `test/known/n666-*.sh` shows it.
+
 ## Test
 
 `test/known/fixed/n666-*.sh`, `TestADiskInUseHasAMarkerOnAHostWithNoInodes`, `TestAMarkerThatCouldNotBeMadeIsMadeLater`,
