@@ -22,4 +22,5 @@ A piece that the cache lists is not fetched ahead, so each part of a read pays a
 ## What was tried
 
 See [N850](N850-fetched-ahead-is-dropped.md#what-was-tried). Having a fetch take a read's path through the cache and the resident set gave 0.6 s.
-It also has every crowded host with a sound cache decode ahead, and two runs do not show that to be harmless.
+But it harms a crowded host whose cache is sound. With their image cached, N420's 200 guests took 27 to 32 s in place of 22, and the node
+202 to 229 MiB in place of 130 to 134, in three alternating pairs of runs. Fetching ahead only while the cache is stalled was not tried.

@@ -32,5 +32,6 @@ and the peak memory of N420's 200 busy guests under `--memory 128MiB`.
 | Also fetch ahead what the cache lists | 0.7, 0.8 | 0.6, 0.6 | 166, 166 |
 | The same, but taking turns at the cache as reads do | 0.6, 10.0 | 0.6, 0.6 | 130, 129 |
 
-None was kept. The second takes more memory, and the third leaves N850. Neighbours can probably overrun the resident set too.
+None was kept. Fetching ahead what the cache lists takes more memory, with turns too (see N846), and only decoding leaves N850.
+Neighbours can probably overrun the resident set too.
 A sure cure holds each piece until its read is done, and that is memory which a stalled client could keep.
