@@ -15,12 +15,12 @@ An origin freed images once it had called the others, but a loss is noticed only
 
 ## Fix
 
-A reply says whether its sender has yet to call the caller's run. Until every member has, `gc` frees and marks nothing there. It waits for
-30 s, and exits 75.
+A reply lists the runs that its sender has called. Until every member has called [every
+other](N970-third-origin-frees-before-the-verdict.md), `gc` frees and marks nothing. It waits for 30 s, and exits 75.
 
 ## Test
 
-`TestAnOriginFreesNothingUntilTheOthersHaveReachedIt`.
+`TestAnOriginFreesNothingUntilAllHaveReachedEachOther`.
 
 ## Cost
 

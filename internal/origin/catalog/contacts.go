@@ -65,11 +65,15 @@ func (r *Replica) noteReply(addr string, reply Exchange) {
 	r.setContact(addr, contact{Run: reply.Run, Names: reply.Count, Start: latest(reply.Starts), watched: r.Now()})
 }
 
-// hasJudged reports whether noteReply has seen a run, and so has allowed for any loss before it.
-func (r *Replica) hasJudged(run string) bool {
+// judgedRuns lists this run and those that noteReply has seen last. It has allowed for any loss before them.
+func (r *Replica) judgedRuns() []string {
 	r.mu.RLock()
 	defer r.mu.RUnlock()
-	return run == r.Run || slices.ContainsFunc(slices.Collect(maps.Values(r.contacts)), func(c contact) bool { return c.Run == run })
+	runs := []string{r.Run}
+	for _, addr := range sortedKeys(r.contacts) {
+		runs = append(runs, r.contacts[addr].Run)
+	}
+	return runs
 }
 
 // dropContact is called with mu held for writing.

@@ -139,18 +139,26 @@ func TestARestoreOfOnlyTheChangedFilesIsNoticed(t *testing.T) {
 	}
 }
 
-func TestAnOriginFreesNothingUntilTheOthersHaveReachedIt(t *testing.T) {
-	up := map[string]*Replica{}
-	for addr, peer := range map[string]string{"a:1": "b:1", "b:1": "a:1"} {
-		disk := emptyDisk(1)
-		up[addr] = must.Get(Open(Config{Run: addr, Peers: []string{peer}, FS: disk.files, Dir: "/", Shelf: disk, Log: quiet,
-			Call: func(_ context.Context, to string, request Exchange) (Exchange, error) { return up[to].Serve(request) }}))
+func TestAnOriginFreesNothingUntilAllHaveReachedEachOther(t *testing.T) {
+	all := []string{"a:1", "b:1", "c:1"}
+	for _, unreached := range []string{"a:1", "c:1"} { // by b
+		up, q := map[string]*Replica{}, Quorum{Runs: map[string]string{}}
+		for _, addr := range all {
+			disk := emptyDisk(1)
+			q.Runs[addr], up[addr] = addr, must.Get(Open(Config{Run: addr, Peers: all, FS: disk.files, Dir: "/", Shelf: disk, Log: quiet,
+				Call: func(_ context.Context, to string, request Exchange) (Exchange, error) { return up[to].Serve(request) }}))
+		}
+		for _, addr := range all {
+			must.Get(up["c:1"].Sync(always, addr))
+			if addr != unreached {
+				must.Get(up["b:1"].Sync(always, addr))
+			}
+		}
+		if _, _, err := up["a:1"].Collectable(always, q, nil); !errors.Is(err, ErrBusy) {
+			t.Errorf("while b could not know whether %s has lost its disk, a gave %v", unreached, err)
+		}
+		must.Get(up["b:1"].Sync(always, unreached))
+		_, _, err := up["a:1"].Collectable(always, q, nil)
+		must.Pass(t, err)
 	}
-	q := Quorum{Runs: map[string]string{"a:1": "a:1", "b:1": "b:1"}}
-	if _, _, err := up["a:1"].Collectable(always, q, nil); !errors.Is(err, ErrBusy) {
-		t.Errorf("while the other could not know of a lost disk, it gave %v", err)
-	}
-	must.Get(up["b:1"].Sync(always, "a:1"))
-	_, _, err := up["a:1"].Collectable(always, q, nil)
-	must.Pass(t, err)
 }

@@ -39,9 +39,9 @@ type meeting struct {
 	runs   map[string]string // of those that answered, by address
 	silent map[string]error
 	damage string
-	sound  bool   // another origin has no damage
-	older  string // the address of one that lacks some of these rules
-	unsure string // the address of one that has yet to judge this run
+	sound  bool                // another origin has no damage
+	older  string              // the address of one that lacks some of these rules
+	judges map[string][]string // by address: the runs that each has judged
 }
 
 // current fails if a member would not keep to the rules of a command.
@@ -52,10 +52,14 @@ func (m meeting) current(what string) error {
 	return nil
 }
 
-// judged fails if a member may yet find that this origin has lost its disk, and with it some hosts.
+// judged fails if a member may yet find that another has lost its disk, and with it some hosts.
 func (m meeting) judged() error {
-	if m.unsure != "" {
-		return retry.Later(awaited{fmt.Errorf("origin %s has yet to reach this one", m.unsure)})
+	for _, judge := range sortedKeys(m.judges) {
+		for _, addr := range sortedKeys(m.runs) {
+			if !slices.Contains(m.judges[judge], m.runs[addr]) {
+				return retry.Later(awaited{fmt.Errorf("origin %s has yet to reach %s", judge, cmp.Or(addr, "this one"))})
+			}
+		}
 	}
 	return nil
 }
@@ -153,7 +157,7 @@ func (r *Replica) Check(ctx context.Context, q Quorum) error {
 
 // meet syncs with every member, and checks that those who answer are enough for a command.
 func (r *Replica) meet(ctx context.Context, q Quorum, deciding bool) (meeting, error) {
-	m := meeting{runs: map[string]string{"": r.Run}, silent: map[string]error{}, damage: r.damage()}
+	m := meeting{runs: map[string]string{"": r.Run}, silent: map[string]error{}, judges: map[string][]string{}, damage: r.damage()}
 	for {
 		// An exchange may bring more members.
 		addresses := slices.DeleteFunc(r.Others(), func(addr string) bool { return m.runs[addr] != "" || m.silent[addr] != nil })
@@ -165,8 +169,8 @@ func (r *Replica) meet(ctx context.Context, q Quorum, deciding bool) (meeting, e
 			if err == nil && reply.Rules < Rules {
 				m.older = addr
 			}
-			if reply.Unjudged {
-				m.unsure = addr
+			if len(reply.Judged) > 0 {
+				m.judges[addr] = reply.Judged
 			}
 			switch {
 			case q.Min > 0 && errors.As(err, new(saveError)): // it would decide without what the other has

@@ -26,14 +26,14 @@ type Exchange struct {
 	Rules   int               `json:"rules,omitempty"`
 	Freeing bool              `json:"freeing,omitempty"` // in a request: see Replica.Freeing
 	// A reply also says:
-	Stranger bool    `json:"stranger,omitempty"` // the caller may be a forgotten origin, which commands do not wait for
-	Unjudged bool    `json:"unjudged,omitempty"` // it has yet to call the caller, and to see whether that has lost its disk
-	Deciding bool    `json:"deciding,omitempty"`
-	Damage   string  `json:"damage,omitempty"`
-	Peerless bool    `json:"peerless,omitempty"` // it has no Peers
-	Count    int     `json:"count,omitempty"`    // how many names it has, removed ones too
-	Opened   int     `json:"opened,omitempty"`   // how many it started with
-	Starts   []Start `json:"starts,omitempty"`   // as on its disk
+	Stranger bool     `json:"stranger,omitempty"` // the caller may be a forgotten origin, which commands do not wait for
+	Judged   []string `json:"judged,omitempty"`   // see judgedRuns; an earlier release lists none
+	Deciding bool     `json:"deciding,omitempty"`
+	Damage   string   `json:"damage,omitempty"`
+	Peerless bool     `json:"peerless,omitempty"` // it has no Peers
+	Count    int      `json:"count,omitempty"`    // how many names it has, removed ones too
+	Opened   int      `json:"opened,omitempty"`   // how many it started with
+	Starts   []Start  `json:"starts,omitempty"`   // as on its disk
 }
 
 // peer is where the exchanges with an address stand.
@@ -84,11 +84,11 @@ func (r *Replica) Serve(request Exchange) (Exchange, error) {
 		r.stranger = request.From
 	}
 	r.mu.Unlock()
-	deciding, judged := r.deciding.Load(), r.hasJudged(request.From) // read first: what came of each by then is among the facts
+	deciding, judged := r.deciding.Load(), r.judgedRuns() // read first: what came of each by then is among the facts
 	reply := r.since(request.Change)
 	reply.Stranger, reply.Deciding, reply.Damage, reply.Rules = stranger, deciding, r.damage(), Rules
 	reply.withhold(request.Rules)
-	reply.Peerless, reply.Unjudged = len(r.Peers) == 0, !judged
+	reply.Peerless, reply.Judged = len(r.Peers) == 0, judged
 	return reply, nil
 }
 
