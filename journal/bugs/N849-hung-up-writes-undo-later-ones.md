@@ -16,8 +16,8 @@ front end already waited for broken ones, but not for an NBD connection, and one
 
 ## Fix
 
-Each write, trim or zeroing first waits until the disk's other connections that have hung up have no request left
-(`internal/disk/device/departed.go`). That holds across both protocols. Connections that were offered a read-only disk do not count.
+Each write, trim or zeroing first waits until the disk's other connections that have hung up have no change left
+(`internal/disk/device/departed.go`). That holds across both protocols. Connections that may not write do not count ([N952](N952-departed-reader-holds-up-writes.md)).
 
 ## Test
 
@@ -25,8 +25,8 @@ Each write, trim or zeroing first waits until the disk's other connections that 
 
 ## Cost
 
-One `poll` for each write and each other writable connection to the disk, so none for a guest with one connection. A process that shuts
-down only its sending side, and then takes no replies, holds up the disk's writes until it takes them or closes the socket.
+One `poll` for each write and each other writable connection to the disk, so none for a guest with one connection. If the writer shuts
+down only the sending side of one, with more requests than the node takes in at once, its other connections' writes wait until the last is taken in.
 
 ## What was tried or weighed
 

@@ -9,8 +9,9 @@ type writers struct {
 }
 
 type writer struct {
+	pass    Pass
 	hungUp  func() bool   // is valid only under writers.mu
-	drained chan struct{} // closed once it has no request left
+	drained chan struct{} // closed once it has no change left
 }
 
 // follow notes a session, or gives it a new test for whether its client has gone.
@@ -21,12 +22,12 @@ func (w *writers) follow(s *Session, hungUp func() bool) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if w.all[s] == nil {
-		w.all[s] = &writer{drained: make(chan struct{})}
+		w.all[s] = &writer{pass: s.pass, drained: make(chan struct{})}
 	}
 	w.all[s].hungUp = hungUp
 }
 
-// drop is for a session that has no request left.
+// drop is for a session that has no change left. It can be repeated.
 func (w *writers) drop(s *Session) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
@@ -51,10 +52,16 @@ func (w *writers) departed(s *Session) (gone []*writer) {
 	return gone
 }
 
-// awaitDeparted comes before each change. A client that gives up on a connection repeats its unanswered changes on another,
-// and the first attempt at one must not land after later ones have been acknowledged.
+// DoneWriting says that the session's changes have all been made, and that it takes no more. Its reads may go on.
+func (s *Session) DoneWriting() { s.writers.drop(s) }
+
+// awaitDeparted comes before each change, which has passed Check. A client that gives up on a connection repeats its unanswered changes
+// on another, and the first attempt at one must not land after later ones have been acknowledged.
 func (s *Session) awaitDeparted() error {
 	for _, other := range s.writers.departed(s) {
+		if other.pass.Claim() != nil { // s has claimed the disk, so this only asks whether the other may write too
+			continue
+		}
 		select {
 		case <-other.drained:
 		case <-s.ctx.Done(): // if its own client has gone too, nobody hears of the order

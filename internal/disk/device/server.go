@@ -92,7 +92,7 @@ func (s *Server) serve(peer net.Conn) {
 	c, err := s.open(session, peer)
 	if err == nil {
 		err = c.Run()
-		s.device.writers.drop(session)
+		session.DoneWriting()
 		session.pass.Leave(true)
 	}
 	if err != nil && !IsDeparture(err) && s.ctx.Err() == nil {
@@ -116,7 +116,7 @@ func (s *Server) open(session *Session, peer net.Conn) (Connection, error) {
 	s.device.writers.follow(session, func() bool { return PeerHungUp(peer) }) // a client can send requests before Open returns
 	c, err := s.frontEnd.Open(session, peer)
 	if err != nil {
-		s.device.writers.drop(session)
+		session.DoneWriting()
 		pass.Leave(false)
 		return nil, err
 	}

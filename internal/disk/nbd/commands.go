@@ -30,6 +30,10 @@ func (r request) forDevice() device.Request {
 	return device.Request{Op: commands[r.command].op, FUA: r.flags&flagFUA != 0, Offset: r.offset, Length: uint64(r.length)}
 }
 
+func (r request) changes() bool {
+	return r.command == cmdWrite || r.command == cmdTrim || r.command == cmdZero
+}
+
 // check returns why r must be refused, or 0.
 func (c *connection) check(r request) (Errno, string) {
 	switch {
@@ -67,6 +71,9 @@ func (c *connection) admit(r request) (job, error) {
 
 // execute does a checked request, and returns the reply, which lies in the job's buffer. It may block.
 func (c *connection) execute(j job) []byte {
+	if j.changes() {
+		defer c.changing.Done()
+	}
 	if j.isLong() {
 		return c.readInParts(j)
 	}

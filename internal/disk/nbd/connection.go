@@ -35,6 +35,7 @@ type connection struct {
 
 	borrower                // the reader's
 	working  sync.WaitGroup // requests in progress; only the reader raises it from zero
+	changing sync.WaitGroup // those of them that may change the disk, until they have
 	helpers  sync.WaitGroup // goroutines that end with the session
 	// sending is held for whole replies, and while a client that has stopped reading is waited for.
 	// So it is only tried, and never waited for, during a loan.
@@ -64,6 +65,8 @@ func (c *connection) Run() error {
 	if err != nil { // after a goodbye, though, the client still gets its replies
 		c.session.End()
 	}
+	c.changing.Wait()
+	c.session.DoneWriting()
 	c.working.Wait()
 	close(c.parked)
 	return err
@@ -138,6 +141,9 @@ func (c *connection) dispatch(r request) (replaced bool, err error) {
 			c.finish(j, nil)
 			return false, err
 		}
+	}
+	if r.changes() {
+		c.changing.Add(1)
 	}
 	if c.input.Buffered() > 0 {
 		c.start(j)
