@@ -17,7 +17,7 @@ front end already waited for broken ones, but not for an NBD connection, and one
 ## Fix
 
 Each write, trim or zeroing first waits until the disk's other connections that have hung up have no change left
-(`internal/disk/device/departed.go`). That holds across both protocols. Connections that may not write do not count ([N952](N952-departed-reader-holds-up-writes.md)).
+(`internal/disk/device/departed.go`, and see [N1001](N1001-half-closed-writer-skips-the-wait.md)). That holds across both protocols. Connections that may not write do not count ([N952](N952-departed-reader-holds-up-writes.md)).
 
 ## Test
 

@@ -9,13 +9,13 @@ type writers struct {
 }
 
 type writer struct {
-	pass    Pass
-	hungUp  func() bool   // is valid only under writers.mu
-	drained chan struct{} // closed once it has no change left
+	pass     Pass
+	presence func() Presence // is valid only under writers.mu
+	drained  chan struct{}   // closed once it has no change left
 }
 
 // follow notes a session, or gives it a new test for whether its client has gone.
-func (w *writers) follow(s *Session, hungUp func() bool) {
+func (w *writers) follow(s *Session, presence func() Presence) {
 	if s.ReadOnly() {
 		return
 	}
@@ -24,7 +24,7 @@ func (w *writers) follow(s *Session, hungUp func() bool) {
 	if w.all[s] == nil {
 		w.all[s] = &writer{pass: s.pass, drained: make(chan struct{})}
 	}
-	w.all[s].hungUp = hungUp
+	w.all[s].presence = presence
 }
 
 // drop is for a session that has no change left. It can be repeated.
@@ -37,17 +37,19 @@ func (w *writers) drop(s *Session) {
 	}
 }
 
-// departed returns the others whose clients have gone, unless that of s has too. It asks about s last, so no two wait for each other.
+// departed returns the others that s must wait for: those that are closed, and so wait for nobody, and the half-closed unless s has
+// hung up too. It asks about s last, so no two wait for each other.
 func (w *writers) departed(s *Session) (gone []*writer) {
 	w.mu.RLock()
 	defer w.mu.RUnlock()
-	for other, writer := range w.all {
-		if other != s && writer.hungUp() {
-			gone = append(gone, writer)
+	own := w.all[s]
+	for _, other := range w.all {
+		if other == own {
+			continue
 		}
-	}
-	if own := w.all[s]; len(gone) == 0 || own == nil || own.hungUp() {
-		return nil
+		if p := other.presence(); p == Closed || p == HalfClosed && own != nil && own.presence() == Connected {
+			gone = append(gone, other)
+		}
 	}
 	return gone
 }

@@ -8,8 +8,6 @@ import (
 	"sync"
 	"syscall"
 	"time"
-
-	"golang.org/x/sys/unix"
 )
 
 const (
@@ -30,8 +28,8 @@ type FrontEnd struct {
 type Connection interface {
 	// Run returns once the client has gone or the session has ended, and no request is in progress.
 	Run() error
-	// HungUp reports whether the client has gone, even while Run is busy with its requests. It may be called until Close.
-	HungUp() bool
+	// Presence tells whether the client has gone, even while Run is busy with its requests. It may be called until Close.
+	Presence() Presence
 	// Close follows Run, and the end of the session.
 	Close()
 }
@@ -113,36 +111,16 @@ func (s *Server) open(session *Session, peer net.Conn) (Connection, error) {
 		return nil, err
 	}
 	session.pass = pass
-	s.device.writers.follow(session, func() bool { return PeerHungUp(peer) }) // a client can send requests before Open returns
+	s.device.writers.follow(session, func() Presence { return PresenceOf(peer) }) // a client can send requests before Open returns
 	c, err := s.frontEnd.Open(session, peer)
 	if err != nil {
 		session.DoneWriting()
 		pass.Leave(false)
 		return nil, err
 	}
-	s.device.writers.follow(session, c.HungUp)
-	pass.Follow(c.HungUp)
+	s.device.writers.follow(session, c.Presence)
+	pass.Follow(func() bool { return c.Presence() != Connected })
 	return c, nil
-}
-
-// HungUp reports whether a socket's peer has closed its end.
-func HungUp(fd int) bool {
-	state := []unix.PollFd{{Fd: int32(fd), Events: unix.POLLRDHUP}}
-	_, _ = unix.Poll(state, 0) // a failure reports no event
-	return state[0].Revents != 0
-}
-
-// PeerHungUp is HungUp for a connection, which must be a socket. One that this process has closed counts too.
-func PeerHungUp(peer net.Conn) (gone bool) {
-	socket, ok := peer.(syscall.Conn)
-	if !ok {
-		return false
-	}
-	raw, err := socket.SyscallConn()
-	if err == nil {
-		err = raw.Control(func(fd uintptr) { gone = HungUp(int(fd)) })
-	}
-	return gone || err != nil
 }
 
 // IsDeparture tells whether err only says that the client has gone, as a killed VM's does at any moment.

@@ -251,5 +251,5 @@ func (c *connection) write(replies []byte) {
 	}
 }
 
-// HungUp implements device.Connection.
-func (c *connection) HungUp() bool { return device.HungUp(c.socket.fd) }
+// Presence implements device.Connection.
+func (c *connection) Presence() device.Presence { return device.PresenceOn(c.socket.fd) }

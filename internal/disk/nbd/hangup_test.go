@@ -78,3 +78,36 @@ func TestAWriteWaitsForNoReadOfAConnectionThatHasSaidGoodbye(t *testing.T) {
 		})
 	}
 }
+
+func TestAHalfClosedConnectionsWriteLandsAfterThoseOfAClosedOne(t *testing.T) {
+	const abandoned, later = 0, 512
+	disk, held, gate, landed := newMemoryDisk(4096), make(chan struct{}), make(chan struct{}), make(chan int64, 2)
+	disk.before = func(_ context.Context, _ int, off int64) error {
+		if off == abandoned {
+			close(held)
+			<-gate
+		}
+		landed <- off
+		return nil
+	}
+	halfClosed := make(chan struct{})
+	var requests atomic.Int32
+	f := serve(t, device.Config{Disk: disk, OnRequest: func() {
+		if requests.Add(1) > 1 {
+			<-halfClosed
+		}
+	}})
+	spare, old := f.transmit(t, false), f.transmit(t, false)
+	old.put(request{command: cmdWrite, offset: abandoned, length: 512}.withPayload())
+	<-held
+	must.Pass(t, old.Close())
+
+	spare.put(append(request{command: cmdWrite, offset: later, length: 512}.withPayload(), request{command: cmdDisconnect}.withPayload()...))
+	must.Pass(t, spare.Conn.(*net.UnixConn).CloseWrite())
+	close(halfClosed)
+	time.AfterFunc(100*time.Millisecond, func() { close(gate) }) // time for the later write to overtake
+	spare.expect(0, 0)
+	if <-landed != abandoned {
+		t.Error("the abandoned write landed after the acknowledged one")
+	}
+}

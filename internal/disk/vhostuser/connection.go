@@ -108,7 +108,7 @@ func (c *connection) ended() bool { return c.session.Context().Err() != nil }
 
 // broken reports whether the connection has ended, or is about to find out that it has.
 func (c *connection) broken() bool {
-	if c.HungUp() {
+	if c.Presence() != device.Connected {
 		c.end(net.ErrClosed)
 	}
 	return c.ended()
@@ -138,5 +138,5 @@ func (c *connection) Close() {
 	c.records.Close()
 }
 
-// HungUp implements device.Connection. The socket is closed as soon as the session ends.
-func (c *connection) HungUp() bool { return device.PeerHungUp(c.socket) }
+// Presence implements device.Connection. The socket is closed as soon as the session ends.
+func (c *connection) Presence() device.Presence { return device.PresenceOf(c.socket) }
