@@ -19,6 +19,7 @@ is listed, as the slowest boot in seconds. No run had a wrong byte, or a failed 
 | `warm` | 8f0f8e5 | 7.08, 6.66, 6.46 | 6.90, 6.43, 6.43 |
 | Its publish | 8f0f8e5 | 4.19, 3.70, 3.94 | 4.13, 3.96, 3.89 |
 | `same` | 3c985b9 | 13.58, 9.31, 9.61 | 11.07, 9.98, 10.32 |
+| `private` | e9ee664 | 17.88, 13.41, 13.62 | 14.29, 13.46, 13.38 |
 
 The first run on a fresh VM is always 352526e's, and is the slowest. In `same`, the origins used 3.0, 3.0 and 2.7 CPU-s at 3e63f9d, against
 2.5, 2.5 and 2.4. None of these storms fills the origins' links for long, so none showed [N763](../bugs/N763-large-farm-ignores-relays.md).
@@ -34,33 +35,36 @@ The first run on a fresh VM is always 352526e's, and is the slowest. In `same`, 
 | A first release, on disk | 10.2, 9.1, 8.7 | 11.0, 10.0, 11.0 |
 | The next, on disk | 1.3, 1.2, 1.2 | 2.3, 2.1, 2.6 |
 
-The direct reads of a block device (N664, N667 and N704) are not timed.
+At e9ee664, on disk and to two origins, a first release took 15.4, 14.5 and 13.7 against 15.0, 14.6 and 17.2, and the next 6.1, 5.0 and 5.5
+against 1.9, 2.3 and 1.8. So the manual's figures stand.
+
+An origin's reading of what a copy reuses (N930), and the direct reads of a block device (N664, N667 and N704), are not timed.
 
 ## Fixes that no second tester has attacked
 
-- Origins and publishing: N700 to N704. N622, N623, N626, N628 and N665 were only read.
-- Hosts: N720 to N725, and N680. N641, N643, N644 and N647 were only read, as were N462, N463, N465, N467, N468, N471 to N474, N476 and N477.
-- Disks: N669 and N740. N420, N541, N660 to N662 and N668 were only read.
-- The swarm: N760 to N763. Their finder ran their scripts again, and no more.
+- Origins and publishing: N970 and N971. N804, N805, N807 and N809 to N811 were only read, as were N628, N700, N701 and N703.
+  N800 to N803, N812 and N813 were rerun by their finder, and met a fuzzer of losses.
+- Hosts: N950, N951, N953 and N954. N723, N820, N821, N823, N826, N828 to N833, N840 and N843 were at most rerun by their finder.
+  N462, N468, N680, N721, N724 and N725 were not tried.
+- Disks: N952. N420, N660 to N662 and N668 were only read.
 
 ## Gaps in the tests
 
-- Nothing checks the 2 s of N541's case, or N763's count of copies with 100 hosts, on real processes. Each has a test of its mechanism.
+- Nothing checks the 2 s of N541's case on real processes, and N850 shows that it does not always hold.
 - The history check's rule for descriptors misses packs that pile up only under load.
-- No test checks the message of a `gc` that waits for a publish.
-- No scenario fails if `declinesRelaying` drops its guard for a trusted origin.
 - N680 was not staged under systemd, and N330's program for arm64 has never run.
+- [One failure of the history check](tests-that-fail-by-chance.md#the-history-check) has no known cause.
 
 ## Checks
 
-The whole suite passed on two cores at aae0b0c. The history check passed with `-harsh -seed 31` at 921163a, on eight cores: 45 faults and 1,717 VMs in 11.5
-minutes, with flat memory, and a slowest promised read of 908 ms. No run with `-soak` has been made since a short one failed on memory. [The last check](last-check.md) has the independent record of clients' requests.
+The whole suite last passed on two cores at aae0b0c. The history check passed with `-harsh -seed 31` at 921163a, on eight cores: 45 faults and 1,717 VMs in 11.5
+minutes, with flat memory, and a slowest promised read of 908 ms. [The last check](last-check-2.md) has the independent record of clients' requests.
 
 ## Other leads
 
 Each tester's report ends with its own. These are the likeliest to lose data or give a wrong answer:
 
-- A contact holds only one suspect, and a retired origin that keeps calling may fake a loss.
-- `--ttl` may delete a disk during a commit's comparison.
-- N427's mark of a torn tail is not kept over a restart that finds the tail already cut.
 - A direct write that is already under way when `publish` starts on a device.
+- A `forget` whose order arrives late, and a suspended origin whose clock hides a gap.
+- Resumed disks lack N666's spare marker, and N832's renewal is only in memory.
+- A commit's last step under `--min-origins`.

@@ -46,3 +46,17 @@ Lint, packaging and the scheduler's switch-off test run beside the tests of `int
 that need not run alone overlap. `internal/lab` and `lab/rig` now get a quiet machine under `-race` too, which costs 27 s.
 The race pass has the other passes' timeout of 30 minutes. From the last log's times, the gain should be about 100 s; it was not measured.
 Running the plain tests beside the race pass would gain 70 s more, and was undone because of `internal/origin`.
+
+## The history check
+
+Another model ran `TestPromisesHoldUnderFaults` in a loop, on five or six cores of a busy machine, after it had failed in CI with `-seed 150623076`.
+
+| Failure | Runs | Cause |
+|---|---|---|
+| `verify` could not repair a removed image | 2, and that of CI | [N930](../bugs/N930-copy-trusts-unread-pieces.md) and [N931](../bugs/N931-freed-image-is-needed-again.md) |
+| `images --check` did not pass within a minute | 2 | Rows for unknown hosts were never forgotten, so a new disk had dozens of images to copy; see N931 |
+| The run had no write that was flushed on another connection and met a power loss | 1 | Its guests were short of processors. Other runs there had 8 to 359, and CI's had 268. Not changed |
+| Three hosts each refused one advertised piece | 1, in the first run | Not found |
+
+The last came while eight builds shared the disk. A node takes a cache read of over 200 ms for a miss, and the check takes any such refusal for
+a false advertisement, so a stall of the disk would explain it. Every later run logged each slow read and refusal, and it did not come again.
