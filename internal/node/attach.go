@@ -57,6 +57,8 @@ func (n *Node) Attach(ctx context.Context, a nodeapi.Attach) (nodeapi.Disk, erro
 			return nodeapi.Disk{}, err
 		}
 		found := v.record
+		lastUse, _ := v.clients.UnusedSince()
+		found.Renewed = later(found.Renewed, lastUse) // the clients' folder goes with their socket
 		v, err = n.take(v, step)
 		if err := cmp.Or(err, v.usable()); err != nil {
 			if found.Kept { // nobody was given it, and the caller's clean-up must spare it

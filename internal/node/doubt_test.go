@@ -187,7 +187,10 @@ func TestAResumeThatFailsLeavesTheDiskKept(t *testing.T) {
 	h := f.newHost()
 	disk := h.attach("vm", "rc")
 	want := f.scribble(disk)
-	must.Get(h.Detach(t.Context(), nodeapi.Detach{VM: "vm", Keep: true}))
+	inspected := must.Get(h.Detach(t.Context(), nodeapi.Detach{VM: "vm", Keep: true, Lifetime: ttl(3600)})).Kept
+	earliest := time.Now().Add(time.Hour)
+	f.expect(*inspected, want)
+	eventually(t, "the reader has left", func() bool { return h.status().VMs[0].Clients == 0 })
 	must.Do(os.MkdirAll(disk.Socket+"/in the way", 0o700))
 	if _, err := h.Attach(t.Context(), nodeapi.Attach{VM: "vm", Image: "rc", Resume: true}); err == nil {
 		t.Fatal("the disk was resumed without a socket")
@@ -197,7 +200,21 @@ func TestAResumeThatFailsLeavesTheDiskKept(t *testing.T) {
 	if kept == nil {
 		t.Fatal("a plain detach deleted the disk")
 	}
+	if kept.Expires.Before(earliest) {
+		t.Errorf("it expires at %v, as if it had not been read", kept.Expires)
+	}
 	f.expect(*kept, want)
+}
+
+func TestAHostThatGoesDownDuringAResumeLeavesTheDiskSafeFromACleanUp(t *testing.T) {
+	h := newFarm(t).newHost()
+	h.attach("vm", "rc")
+	must.Get(h.Detach(t.Context(), nodeapi.Detach{VM: "vm", Keep: true, Lifetime: ttl(3600)}))
+	must.Get(h.Attach(t.Context(), nodeapi.Attach{VM: "vm", Image: "rc", Resume: true}))
+	h.restartAfter(true, false)
+	if must.Get(h.Detach(t.Context(), nodeapi.Detach{VM: "vm"})).Kept == nil {
+		t.Error("a plain detach deleted the disk")
+	}
 }
 
 func TestAJobThatTheNodeCanNoLongerSeeEndsItsDiskByItsID(t *testing.T) {

@@ -129,25 +129,30 @@ func TestUseOfADiskWhoseFolderTakesNoChangeOutlastsTheNode(t *testing.T) {
 	}
 }
 
+// restartAfter leaves the signs of a reboot or of none, and of a node that had stopped or had not.
+func (h *host) restartAfter(rebooted, stopped bool) {
+	must.Do(h.node.Close())
+	if rebooted {
+		must.Do(os.Chtimes(h.node.path("heartbeat"), time.Time{}, time.Unix(1e9, 0)))
+	}
+	if !stopped {
+		must.Do(os.RemoveAll(h.node.path(stoppedFile)))
+	}
+	h.start()
+}
+
 func TestADisksTimeStartsAgainIfItsHostWentDownUnderTheNode(t *testing.T) {
 	f := newFarm(t)
 	h := f.newHost()
+	earliest := time.Now().Add(time.Hour)
 	disk := must.Get(h.Attach(t.Context(), nodeapi.Attach{VM: "vm", Image: "rc", Lifetime: ttl(3600)}))
 	expiresAfter := func(rebooted, stopped bool) time.Time {
-		must.Do(h.node.Close())
-		if rebooted {
-			must.Do(os.Chtimes(h.node.path("heartbeat"), time.Time{}, time.Unix(1e9, 0)))
-		}
-		if !stopped {
-			must.Do(os.RemoveAll(h.node.path(stoppedFile)))
-		}
-		h.start()
+		h.restartAfter(rebooted, stopped)
 		return h.status().VMs[0].Expires
 	}
-	if kill, reboot := expiresAfter(false, false), expiresAfter(true, true); kill.After(disk.Expires) || !reboot.Equal(kill) {
+	if kill, reboot := expiresAfter(false, false), expiresAfter(true, true); kill.Before(earliest) || kill.After(disk.Expires) || !reboot.Equal(kill) {
 		t.Errorf("it was to expire at %v, after a kill at %v, and after an orderly reboot at %v", disk.Expires, kill, reboot)
 	}
-	time.Sleep(50 * time.Millisecond) // files' times are coarse
 	if crash, later := expiresAfter(true, false), expiresAfter(false, true); !crash.After(disk.Expires) || !later.After(disk.Expires) {
 		t.Errorf("it was to expire at %v, after a crash at %v, and after the next restart at %v", disk.Expires, crash, later)
 	}

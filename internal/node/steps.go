@@ -36,7 +36,7 @@ func (n *Node) unclaimed(v *vm) bool {
 	const fileTimeLag = 20 * time.Millisecond // behind the clock, at most
 	lastUse, unused := v.clients.UnusedSince()
 	r := v.record
-	return !r.Resumed.IsZero() && r.Job == nil && r.Renewed.Before(n.started) && unused && lastUse.Before(r.Resumed.Add(-fileTimeLag))
+	return !r.Resumed.IsZero() && r.Job == nil && !r.Renewed.After(n.started) && unused && lastUse.Before(r.Resumed.Add(-fileTimeLag))
 }
 
 func (v *vm) usable() error {

@@ -46,11 +46,17 @@ func (n *Node) findVMs() error {
 		return err
 	}
 	n.folders = folders
-	live := map[string]bool{}
+	live, entered := map[string]bool{}, n.enteredContainer()
 	for _, name := range names {
 		v := n.load(name)
+		if entered {
+			v.clients.LoseSight()
+		}
 		n.vms[name] = v
 		live[n.socket(v.record)], live[n.vhostUserSocket(v.record)] = v.refused == nil, v.refused == nil
+	}
+	if entered {
+		_ = os.Remove(n.path(hostPIDsFile)) // if it stays, more disks count as in use
 	}
 	n.countVMs()
 	n.config.Sockets.DropUnclaimed()
@@ -132,11 +138,13 @@ func (n *Node) restoreVMs(heartbeat health.Heartbeat) {
 			if known && len(v.clients.List()) > 0 {
 				found.cutOff = later(lastRan, v.record.Since())
 			}
-			restored := n.restore(&found)
 			if mayHaveLostUses && v.record.TTL != 0 {
-				restored.clients.NoteUse()
+				found.record.Renewed = n.started
+				if err := n.save(found.record); err != nil {
+					n.log.Warn("another restart may shorten a disk's time to live", "vm", v.record.Name, "err", err)
+				}
 			}
-			n.setVM(v.record.Name, restored)
+			n.setVM(v.record.Name, n.restore(&found))
 		})
 	}
 	all.Wait()

@@ -36,7 +36,7 @@ that takes a change. `test/known/n666-*.sh` shows it.
 
 Two inodes are taken at `attach` in place of the first connection, which makes two renames. An earlier release ignores both names.
 
-After a power loss, an unused disk stays for up to one more `--ttl`, and one that was never used counts as used in the figures of boots. A
+After a power loss, an unused disk stays for up to one more `--ttl`, and the start saves the record of each disk that has one. A
 node in a container needs the host's `/dev/shm`, as it needs its PID namespace.
 
 ## Tried or weighed, and dropped

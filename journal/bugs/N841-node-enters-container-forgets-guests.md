@@ -14,16 +14,14 @@ After the move, `--ttl` and a plain `detach` deleted the disks of running guests
 
 ## Fix
 
-A marker's name says whether its PID is of the host's own namespace. A node outside that turns the marker into one of a process that it
-cannot name, with the same role.
+A node in the host's own namespace leaves the file `host-pids`. One outside it that finds the file turns each marker into one of a process
+that it cannot name, with the same role.
 
 ## Test
 
-`TestANodeThatEntersAContainerKeepsItsWriter`.
+`TestANodeThatEntersAContainerKeepsItsWriter` and `test/known/fixed/n841-*.sh`.
 
 ## Cost
 
-The disk of such a guest may need `detach --force`. A client that only an earlier release has noted is not covered.
-
-After a rollback, 352526e reads these markers but cannot remove them. It then starts that disk's time to live again at each of its own
-starts.
+The disk of such a guest may need `detach --force`. A move in the same restart as the upgrade is not covered. Putting the namespace in each
+marker's name was [N953](N953-rollback-leaves-marker.md).

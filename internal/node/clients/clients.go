@@ -222,7 +222,7 @@ func (s *Set) admit(id process.ID, asReader bool) *Pass {
 	s.stopPresuming(func(presumed process.ID) bool { return id.Start != 0 && id.Start <= presumed.Start })
 	i := slices.IndexFunc(s.clients, func(c *client) bool { return c.is(id) })
 	if i < 0 {
-		c := &client{marker: markerOf(id)}
+		c := &client{marker: marker{id, Open}}
 		if slices.ContainsFunc(s.clients, func(c *client) bool { return c.role == Writer }) {
 			if !asReader {
 				return nil

@@ -17,20 +17,24 @@ func unnamed() marker {
 
 var confined = process.Confined // except in tests
 
-// markerOf is for a newcomer. Nothing may follow an empty boot ID in a marker's name.
-func markerOf(id process.ID) marker {
-	return marker{id: id, role: Open, host: id.PID > 0 && id.Boot != "" && !confined()}
-}
-
-// fromHere is what an earlier run's marker means to this one, which may have moved into a container or out of one.
+// fromHere is what an earlier run's marker means to this one, which may have left a container.
 func (m marker) fromHere() marker {
-	switch {
-	case m.host && confined():
-		return marker{id: process.ID{Boot: m.id.Boot}, role: m.role}
-	case m.id.PID == 0 && !m.presumed() && !confined() && m.mayLive(): // it will have a name when it comes back
+	if m.id.PID == 0 && !m.presumed() && !confined() && m.mayLive() { // it will have a name when it comes back
 		return unnamed()
 	}
 	return m
+}
+
+// LoseSight is for a node that has entered a container, where its clients' PIDs mean nothing. It must come straight after Load.
+func (s *Set) LoseSight() {
+	s.mu.Lock()
+	defer s.unlockAndAwaitNotes()
+	for _, c := range s.clients {
+		if named := c.marker; named.id.PID > 0 {
+			c.id = process.ID{Boot: named.id.Boot}
+			s.note(func(m marker) { s.folder.replace(named, m) }, c.marker)
+		}
+	}
 }
 
 func (m marker) presumed() bool { return m.id.PID == 0 && m.id.Start != 0 }
@@ -42,10 +46,11 @@ func (m marker) mayLive() bool {
 	return m.id.Alive()
 }
 
-// is reports whether a connection of a process is this client's. One that cannot be named takes the place of one that was cut off.
+// is reports whether a connection of a process is this client's. One that cannot be named takes the place of one that was cut off,
+// unless that could not write: it may be the guest, which must.
 func (c *client) is(id process.ID) bool {
 	if id.PID == 0 {
-		return c.id.PID == 0 && !c.presumed() && len(c.passes) == 0
+		return c.id.PID == 0 && !c.presumed() && len(c.passes) == 0 && (c.role == Open || c.role == Writer)
 	}
 	return c.id.PID == id.PID && c.id.Alive()
 }

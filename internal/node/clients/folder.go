@@ -9,7 +9,6 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -22,12 +21,10 @@ import (
 type marker struct {
 	id   process.ID
 	role Role
-	host bool // the PID is of the host's own namespace
 }
 
 const (
 	markerName = "v1 %d %d %s %s"
-	hostSuffix = " host"
 	// The spare is a file that becomes a marker by a new name, and is left by one that goes. So a disk in use has a marker even on a full host.
 	spareName = "spare"
 	// The first spare waits in a folder with this after its name, since the time of the real one says when the disk was last used.
@@ -38,11 +35,7 @@ const (
 var pastUse = marker{id: process.ID{PID: -1}, role: Open}
 
 func (m marker) name() string {
-	name := fmt.Sprintf(markerName, m.id.PID, m.id.Start, m.role, m.id.Boot)
-	if m.host {
-		name += hostSuffix
-	}
-	return name
+	return fmt.Sprintf(markerName, m.id.PID, m.id.Start, m.role, m.id.Boot)
 }
 
 // folder keeps markers for the node's next run. No process outlives a power loss, so only a writer is synced.
@@ -81,7 +74,7 @@ func listMarkers(disk vfs.FS, dir string) (markers []marker, _ error) {
 		return nil, nil
 	}
 	for _, entry := range entries {
-		m := marker{host: strings.HasSuffix(entry.Name(), hostSuffix)}
+		var m marker
 		if fields, _ := fmt.Sscanf(entry.Name(), markerName, &m.id.PID, &m.id.Start, &m.role, &m.id.Boot); fields >= 3 {
 			markers = append(markers, m)
 		}
