@@ -15,13 +15,13 @@ A connection that the node cannot name took the place of the first client that w
 
 ## Fix
 
-It takes only the place of one that may write.
+It takes only the place of one that may write. All such connections share that place until one writes, which bars the others. So it does not
+matter whether the inspector or the guest is back first.
 
 ## Test
 
-`TestANodeThatEntersAContainerKeepsItsWriter`.
+`TestANodeThatEntersAContainerKeepsItsWriter` and `TestAVisitorThatComesBackFirstLeavesAnUnnamedGuestItsWrites`.
 
 ## Cost
 
-None. Such a node still cannot tell connections apart: if the inspector reconnects first, the guest is offered a read-only disk until the
-inspector hangs up.
+Until the guest writes again, another process is offered a disk that it can write, as one already was if it came first.

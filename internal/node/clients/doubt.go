@@ -2,6 +2,7 @@ package clients
 
 import (
 	"os"
+	"slices"
 
 	"swarmboot/internal/platform/process"
 )
@@ -47,10 +48,27 @@ func (m marker) mayLive() bool {
 }
 
 // is reports whether a connection of a process is this client's. One that cannot be named takes the place of one that was cut off,
-// unless that could not write: it may be the guest, which must.
+// unless that could not write: it may be the guest, which must. So all such connections share the place until one claims it.
 func (c *client) is(id process.ID) bool {
 	if id.PID == 0 {
-		return c.id.PID == 0 && !c.presumed() && len(c.passes) == 0 && (c.role == Open || c.role == Writer)
+		vacant := c.cutOff && !slices.ContainsFunc(c.passes, func(p *Pass) bool { return p.claimed })
+		return c.id.PID == 0 && !c.presumed() && vacant && (c.role == Open || c.role == Writer)
 	}
 	return c.id.PID == id.PID && c.id.Alive()
+}
+
+// barSharers gives a connection that cannot be named its place to itself. It needs s.mu.
+func (s *Set) barSharers(p *Pass) {
+	c := p.client
+	if c.id.PID != 0 {
+		return
+	}
+	for _, other := range c.passes {
+		if other != p {
+			other.client = &client{marker: marker{c.id, Barred}, passes: []*Pass{other}}
+			s.clients = append(s.clients, other.client)
+			s.note(s.folder.add, other.client.marker)
+		}
+	}
+	c.passes = []*Pass{p}
 }

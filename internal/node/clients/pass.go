@@ -16,6 +16,7 @@ type Pass struct {
 	client   *client
 	readOnly bool
 	wrote    atomic.Bool
+	claimed  bool        // it has asked to write; guarded by set.mu
 	hungUp   func() bool // nil during the handshake; guarded by set.mu
 }
 
@@ -60,6 +61,8 @@ func (p *Pass) claim() Role {
 	s := p.set
 	s.mu.Lock()
 	defer s.unlockAndAwaitNotes()
+	p.claimed = true
+	s.barSharers(p)
 	if p.client.role == Open {
 		s.stopPresuming(func(process.ID) bool { return true }) // the disk has a new guest
 		for _, other := range s.clients {                      // these first: a crash in between must not leave one open beside a writer

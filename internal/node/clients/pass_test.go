@@ -28,6 +28,24 @@ func TestAVisitorNeverMakesTheNodeForgetAGuestThatItCannotName(t *testing.T) {
 	}
 }
 
+func TestAVisitorThatComesBackFirstLeavesAnUnnamedGuestItsWrites(t *testing.T) {
+	confine(t, true)
+	disk, unseen := crashfs.New(1), process.Of(0)
+	must.Pass(t, admitNow(load(disk), unseen).MayWrite())
+	s := load(disk)
+	visitor, guest := admitNow(s, unseen), admitNow(s, unseen)
+	must.Pass(t, guest.MayWrite())
+	late := admitNow(s, unseen)
+	if guest.ReadOnly() || visitor.MayWrite() == nil || !late.ReadOnly() {
+		t.Error("the guest is not the one writer")
+	}
+	visitor.Leave(true)
+	late.Leave(true)
+	wantClients(t, load(disk), Client{0, Writer, 0})
+	guest.Leave(true)
+	wantClients(t, load(disk))
+}
+
 func TestANewGuestWaitsForTheLastRequestsOfAWriterThatHasHungUp(t *testing.T) {
 	first, _ := spawn(t)
 	second, _ := spawn(t)
