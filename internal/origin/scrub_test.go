@@ -21,6 +21,9 @@ import (
 
 func rigOnRealDisks(t *testing.T, origins int) *rig {
 	r := newRig(t, origins)
+	for _, s := range r.origins { // all first, or one could take another's move for a lost disk
+		s.stop()
+	}
 	for _, s := range r.origins {
 		s.onRealDisk()
 	}

@@ -24,3 +24,4 @@ It counts like any other. A row for unknown hosts that the operator has forgotte
 ## Cost
 
 Replacing a forgotten origin at its address, or forgetting it again after a restart, costs one more `forget`.
+An origin on a backup judges the losses since that backup again, which can bring their rows back, once each.
