@@ -76,15 +76,8 @@ func (s *Scheduler) nthOrigin(f *fetch, n int) *peer {
 // spareOrigin returns an origin that has time for a second copy: it has just answered, and its queue does not explain
 // why the fetch is overdue. It is pinged a tick ahead.
 func (s *Scheduler) spareOrigin(f *fetch, overdue time.Duration) *peer {
-	order, shortest := s.spareOrder(f), -never
-	for _, p := range order {
-		shortest = min(shortest, s.queueAt(p))
-	}
-	for _, p := range order {
+	for _, p := range s.spareOrder(f) {
 		queue := s.queueAt(p)
-		if queue < prompt+s.slack {
-			queue = shortest // a difference between short queues must not undo the order
-		}
 		if s.linkWasFull() { // earlier waits were this host's own link's, whose queue swings about prompt
 			s.probe(p, 0)
 			queue = max(min(queue, p.transit)-prompt, 0)
