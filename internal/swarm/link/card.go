@@ -5,7 +5,6 @@ import (
 	"os"
 	"strconv"
 	"strings"
-	"sync"
 	"time"
 )
 
@@ -21,10 +20,9 @@ const (
 // rivals notices other traffic on a network card. Its queue is then not the uplink's to keep short, and
 // holding pieces back would only hand the link to the others.
 type rivals struct {
-	card        *networkCard // as of since
-	since       time.Duration
-	sent        int64 // the card's count then
-	own         int64 // the bytes let through since, or that had not left by then
+	since       time.Duration // 0 until the count has been read
+	sent        int64         // the card's count then
+	own         int64         // the bytes let through since, or that had not left by then
 	sharedUntil time.Duration
 }
 
@@ -33,13 +31,13 @@ func (r *rivals) shared(card *networkCard, size int, now time.Duration) bool {
 	if card != nil && now-r.since >= cardSpan {
 		sent := card.sent()
 		left, waiting := sent-r.sent, int64(0)
-		if card == r.card && now-r.since < sharedTime {
+		if r.since != 0 && now-r.since < sharedTime {
 			waiting = max(r.own-left, 0)
 			if left > r.own+r.own/4+cardSlack {
 				r.sharedUntil = now + sharedTime
 			}
 		}
-		r.card, r.since, r.sent, r.own = card, now, sent, waiting
+		r.since, r.sent, r.own = now, sent, waiting
 	}
 	r.own += int64(size)
 	return now < r.sharedUntil
@@ -48,33 +46,13 @@ func (r *rivals) shared(card *networkCard, size int, now time.Duration) bool {
 // networkCard counts the bytes that all programs have sent on one interface.
 type networkCard struct{ sent func() int64 }
 
-// cards finds the interface that has a local address, once for each.
-type cards struct{ byIP sync.Map }
-
-// of returns nil for the loopback, and if the interface cannot be found.
-func (c *cards) of(local net.Addr) *networkCard {
-	addr, ok := local.(*net.TCPAddr)
-	if !ok || addr.IP.IsLoopback() {
+// findCard takes an interface's index. It returns nil for the loopback, and if there is no such interface.
+func findCard(index int) *networkCard {
+	card, err := net.InterfaceByIndex(index)
+	if err != nil || card.Flags&net.FlagLoopback != 0 {
 		return nil
 	}
-	card, known := c.byIP.Load(addr.IP.String())
-	if !known {
-		card, _ = c.byIP.LoadOrStore(addr.IP.String(), findCard(addr.IP))
-	}
-	return card.(*networkCard)
-}
-
-func findCard(ip net.IP) *networkCard {
-	all, _ := net.Interfaces()
-	for _, card := range all {
-		addrs, _ := card.Addrs()
-		for _, addr := range addrs {
-			if own, ok := addr.(*net.IPNet); ok && own.IP.Equal(ip) {
-				return &networkCard{sent: func() int64 { return bytesSent(card.Name) }}
-			}
-		}
-	}
-	return nil
+	return &networkCard{sent: func() int64 { return bytesSent(card.Name) }}
 }
 
 // bytesSent returns 0 if the kernel does not say.

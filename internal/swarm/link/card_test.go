@@ -8,13 +8,12 @@ import (
 	"swarmboot/test/must"
 )
 
-func TestACardIsFoundByItsAddressAndCountsWhatIsSent(t *testing.T) {
+func TestTheKernelCountsWhatIsSent(t *testing.T) {
 	conn := must.Get(net.ListenUDP("udp", &net.UDPAddr{IP: net.IPv4(127, 0, 0, 1)}))
 	defer conn.Close()
-	card := findCard(net.IPv4(127, 0, 0, 1))
-	before := card.sent()
+	before := bytesSent("lo")
 	size := must.Get(conn.WriteTo(make([]byte, 1000), conn.LocalAddr()))
-	if sent := card.sent() - before; sent < int64(size) {
+	if sent := bytesSent("lo") - before; sent < int64(size) {
 		t.Errorf("the card counts %d bytes of %d", sent, size)
 	}
 }

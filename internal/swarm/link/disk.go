@@ -13,8 +13,8 @@ func (c *Client) load(item sendqueue.Item) {
 	s := c.server
 	s.locked(func() {
 		c.queue.Park(item)
-		if s.uplink != nil { // it is admitted again when it comes back
-			s.uplink.rivals.own -= int64(item.Size())
+		if c.uplink != nil { // it is admitted again when it comes back
+			c.uplink.rivals.own -= int64(item.Size())
 		}
 	})
 	go c.atDisk(func() {

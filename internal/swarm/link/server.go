@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"log/slog"
+	"net"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -32,16 +33,14 @@ type Server struct {
 	courier   *Courier
 	log       *slog.Logger
 	diskReads *semaphore.Weighted
-	cards     cards
 
 	born        time.Time
 	bytes, sent atomic.Int64
 
 	mu       sync.Mutex // guards the rest, and each Client's part of the queue
 	queue    *sendqueue.Queue
-	uplink   *uplink // nil unless paced
+	uplinks  uplinks // nil unless paced
 	checking bool    // a stall check is scheduled
-	polling  bool    // so is a poll of the uplink
 }
 
 // Handler takes one link's messages, in order, and then its end. It is called by the link's reader, under none of this package's locks.
@@ -56,7 +55,7 @@ type Handler interface {
 func NewServer(paced bool, store Store, courier *Courier, log *slog.Logger) *Server {
 	s := &Server{store: store, courier: courier, log: log, diskReads: semaphore.NewWeighted(maxDiskReads), born: time.Now(), queue: sendqueue.New(paced)}
 	if paced {
-		s.uplink = &uplink{}
+		s.uplinks = uplinks{}
 	}
 	return s
 }
@@ -74,6 +73,7 @@ type Client struct {
 	addr     string
 	queue    *sendqueue.Link // guarded by server.mu
 	carried  bool            // the courier will write, so nobody is woken; guarded by server.mu
+	uplink   *uplink         // nil unless paced; guarded by server.mu
 	sender   sender          // guarded by server.mu
 	rechecks atomic.Int32    // complaints that wait for the disk
 }
@@ -90,13 +90,10 @@ func (s *Server) Serve(ctx context.Context, conn *tls.Conn, handler Handler) {
 	if err == nil {
 		c := &Client{server: s, ctx: ctx, addr: addr, exchange: newExchange(conn, newOutbox())}
 		c.writePieces = c.writeDue
-		var card *networkCard
-		if s.uplink != nil {
-			card = s.cards.of(raw.LocalAddr())
-		}
+		defer c.joinUplink(raw.LocalAddr(), raw.RemoteAddr())()
 		s.locked(func() {
 			c.queue = s.queue.Open(c.wake)
-			c.sender = sender{queue: c.queue, backlog: raw.backlog, wake: c.out.wake, card: card}
+			c.sender = sender{queue: c.queue, backlog: raw.backlog, wake: c.out.wake}
 		})
 		handler.Opened(c)
 		err = c.run(func(m *wire.Message) { c.receive(m, handler) })
@@ -109,6 +106,18 @@ func (s *Server) Serve(ctx context.Context, conn *tls.Conn, handler Handler) {
 	if errors.Is(err, wire.ErrMalformed) || errors.As(err, new(*VersionError)) {
 		s.log.Warn("closed a link", "from", conn.RemoteAddr(), "err", err)
 	}
+}
+
+// joinUplink goes by the route of the moment, for as long as the link lasts.
+func (c *Client) joinUplink(local, remote net.Addr) (leave func()) {
+	s := c.server
+	if s.uplinks == nil {
+		return func() {}
+	}
+	index := exitIndex(local, remote)
+	card := findCard(index)
+	s.locked(func() { c.uplink = s.uplinks.join(index, card) })
+	return func() { s.locked(func() { s.uplinks.leave(index) }) }
 }
 
 func (s *Server) locked(call func()) {
@@ -207,8 +216,8 @@ func (c *Client) pop(onlyDemand bool) (sendqueue.Item, bool) {
 	if !ok || onlyDemand && item.Urgency != piece.Demand {
 		return sendqueue.Item{}, false
 	}
-	if s.uplink != nil && !s.uplink.admits(&c.sender, item.Size(), s.now()) {
-		s.watchUplink()
+	if c.uplink != nil && !c.uplink.admits(&c.sender, item.Size(), s.now()) {
+		s.watchUplink(c.uplink)
 		return sendqueue.Item{}, false
 	}
 	return c.queue.Pop()
@@ -243,19 +252,19 @@ func (s *Server) checkStalls() {
 }
 
 // watchUplink needs s.mu.
-func (s *Server) watchUplink() {
-	if !s.polling && len(s.uplink.held) > 0 {
-		s.polling = true
-		time.AfterFunc(uplinkPoll, s.pollUplink)
+func (s *Server) watchUplink(u *uplink) {
+	if !u.polling && len(u.held) > 0 {
+		u.polling = true
+		time.AfterFunc(uplinkPoll, func() { s.pollUplink(u) })
 	}
 }
 
-func (s *Server) pollUplink() {
+func (s *Server) pollUplink(u *uplink) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.polling = false
-	s.uplink.poll(s.now())
-	s.watchUplink()
+	u.polling = false
+	u.poll(s.now())
+	s.watchUplink(u)
 }
 
 // writePiece returns the piece's length, or 0 if there is no copy and it is refused.

@@ -23,12 +23,16 @@ const (
 	rateMemory = 128 * time.Millisecond
 )
 
-// uplink shares an origin's own network link among its callers: the most urgent request first, and then the oldest. Left to TCP,
+// uplink shares one of an origin's network cards among its callers: the most urgent request first, and then the oldest. Left to TCP,
 // a full link drops packets, and the unluckiest connection stands still for most of a second.
 //
-// It goes by the bytes that wait for this machine's network card. A caller that is slow, distant, starved or gone adds
+// It goes by the bytes that wait for that card. A caller that is slow, distant, starved or gone adds
 // nothing to those, and so holds nobody else back. Server.mu guards it and its senders.
 type uplink struct {
+	card    *networkCard // nil if it is not known
+	links   int          // that leave by it
+	polling bool         // a poll is scheduled
+
 	queued  int       // as last measured, and what has been let through since
 	senders []*sender // that may have a part of queued
 	held    []*sender // that wait for a turn; while there are any, poll must be called
@@ -40,12 +44,29 @@ type uplink struct {
 	shared bool // with other programs, so TCP shares the link out
 }
 
+// uplinks has one uplink for each interface that links leave by, so that a slow card holds no other back.
+type uplinks map[int]*uplink
+
+func (all uplinks) join(index int, card *networkCard) *uplink {
+	if all[index] == nil {
+		all[index] = &uplink{card: card}
+	}
+	all[index].links++
+	return all[index]
+}
+
+func (all uplinks) leave(index int) {
+	all[index].links--
+	if all[index].links == 0 {
+		delete(all, index)
+	}
+}
+
 // sender is one link's part in the uplink.
 type sender struct {
 	queue   *sendqueue.Link
 	backlog func() (atCard, inSocket int)
 	wake    func()
-	card    *networkCard // nil if it is not known
 
 	listed, held bool // in uplink.senders, and in uplink.held
 	credit       int  // bytes that it may send ahead of those that are held
@@ -100,7 +121,7 @@ func (u *uplink) admits(s *sender, size int, now time.Duration) bool {
 	}
 	s.batch += size
 	u.recent += float64(size)
-	u.shared = u.rivals.shared(s.card, size, now)
+	u.shared = u.rivals.shared(u.card, size, now)
 	return true
 }
 

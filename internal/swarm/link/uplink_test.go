@@ -16,7 +16,6 @@ type card struct {
 	uplink
 	now     time.Duration
 	perPoll int
-	counter *networkCard
 	waiting []*int // a sender's count of bytes at the card, once for each KiB of them
 	woken   []func()
 	sent    []time.Duration // when each piece that was sent had been asked for
@@ -26,7 +25,7 @@ type card struct {
 // link adds a caller that has asked for a piece at each of the times. What a stuck one is sent never leaves its socket.
 func (c *card) link(urgency piece.Urgency, stuck bool, asked ...time.Duration) {
 	var atCard, inSocket int
-	s := &sender{queue: sendqueue.New(false).Open(func() {}), backlog: func() (int, int) { return atCard, inSocket }, card: c.counter}
+	s := &sender{queue: sendqueue.New(false).Open(func() {}), backlog: func() (int, int) { return atCard, inSocket }}
 	for _, at := range asked {
 		s.queue.Push(sendqueue.Item{Ref: piece.Ref{Size: testPiece}, Urgency: urgency, Asked: at})
 	}
@@ -118,7 +117,7 @@ func TestAnUplinkHoldsNothingBackWhileOthersSendOnItsCard(t *testing.T) {
 	const perPoll, pieces = 4 << 10, 200
 	for others, wantHeld := range map[int64]bool{0: true, perPoll: false} {
 		c := &card{perPoll: perPoll}
-		c.counter = &networkCard{sent: func() int64 { return (perPoll + others) * int64(c.now/uplinkPoll) }}
+		c.card = &networkCard{sent: func() int64 { return (perPoll + others) * int64(c.now/uplinkPoll) }}
 		c.link(piece.Demand, false, make([]time.Duration, pieces)...)
 		c.drain()
 		if held := c.longest <= 3*testPiece; held != wantHeld || len(c.sent) != pieces {
@@ -149,13 +148,13 @@ func (coldStore) Get(piece.Name, []byte) ([]byte, bool) { return nil, false }
 
 func TestAPieceThatGoesToTheDiskIsNotCountedAsSent(t *testing.T) {
 	s := NewServer(true, coldStore{}, nil, nil)
-	c := &Client{server: s, ctx: t.Context(), queue: s.queue.Open(func() {})}
+	c := &Client{server: s, ctx: t.Context(), queue: s.queue.Open(func() {}), uplink: &uplink{}}
 	c.sender = sender{queue: c.queue}
 	c.queue.Push(sendqueue.Item{Ref: piece.Ref{Size: testPiece}, Urgency: piece.Demand})
 	item, _ := c.pop(false)
 	c.load(item)
 	s.locked(func() {
-		if own := s.uplink.rivals.own; own != 0 {
+		if own := c.uplink.rivals.own; own != 0 {
 			t.Errorf("%d bytes of other programs' traffic would pass for the origin's", own)
 		}
 	})
