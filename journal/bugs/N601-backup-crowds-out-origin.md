@@ -20,13 +20,12 @@ held back. The tester's script then had no late read at 41 MB/s, where it had 50
 ## Test
 
 `TestAnUplinkHoldsNothingBackWhileOthersSendOnItsCard` fails without the fix. The tests in `link/card_test.go` fail if the backlog is not
-carried over, or the wrong count is read. No Go test covers the line of `Server.Serve` that gives a link its card, which needs another
-interface than the loopback.
+carried over, or the wrong count is read.
 
 ## Cost
 
 An origin reads `/proc/self/net/dev` four times a second while it sends. On a shared card each guest needs 8 MB/s, as in 352526e.
-Traffic is missed if it leaves by another interface than the one with the origin's address, such as another VLAN of the same card.
+Traffic is missed if it leaves by another interface than the origin's pieces do, such as another VLAN of the same card.
 
 ## What was tried
 

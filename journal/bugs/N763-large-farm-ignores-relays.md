@@ -19,6 +19,7 @@ relays, so in a large farm it never did. It asked for second copies, and then su
 
 That part of N405's fix is undone, and the bar is a tenth of the row again. The origins then sent 1.06 and 1.14 copies. N405's script
 stayed on time in three runs, with worst reads of 1.91, 1.44 and 1.38 s, so its other parts are enough.
+Slower origins still do it, and now and then these: [N863](N863-slower-origins-send-pieces-again.md).
 
 ## Test
 

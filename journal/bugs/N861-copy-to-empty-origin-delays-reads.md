@@ -1,0 +1,20 @@
+# N861: the copy to an emptied origin makes reads late (open)
+
+## Who found it
+
+A model tester, working on the swarm. 352526e has it too.
+
+## How it shows
+
+One origin is back with an empty disk. The other's link gives each of eight guests 4.3 or 4.7 MB/s, and reads take up to 2.86 s while the
+empty one copies. At 6 MB/s the worst took 1.85 s. `test/known/n861-*.sh` shows it.
+
+## Cause
+
+From reading, and not traced: `givePieces` sends the copy past the uplink, so it takes about an eighth of the link. The empty origin also
+refuses its half of the requests first.
+
+## State
+
+Open, and no fix was tried. It is within the 8 MB/s that 352526e asked for. A copy that yields to guests would leave images on one
+disk for longer in a busy farm.

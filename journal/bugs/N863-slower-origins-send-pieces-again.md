@@ -1,0 +1,21 @@
+# N863: origins that are far too slow send pieces several times (open)
+
+## Who found it
+
+A model tester, working on the swarm. 352526e has it worse.
+
+## How it shows
+
+96 hosts miss the same 16 MiB, and each origin has 4 Mb/s. The origins send it 1.6 to 5.3 times, and the boot takes up to 104 s where 17
+would do. `test/known/n863-*.sh` shows it. At 8 Mb/s, the load of [N763](N763-large-farm-ignores-relays.md), about one round in nine does
+the same. With those 8 Mb/s beyond the origins' cards, e6407e2 sent 2.0 to 2.5 copies in three runs, and 352526e 2.35 in one.
+
+## Cause
+
+In traces of that last case, most second requests came from hosts that put the origin's queue under 400 ms, where it was seconds. Pongs
+pass that queue, and a relay's word is forgotten after 1.6 s, so a host that seldom gets a piece knows of none. Its copies make pieces
+rarer still. Others came from hosts that took their own link to be full.
+
+## State
+
+Open. N863RESULT
