@@ -23,7 +23,8 @@ longer, the ping that should leave a tick ahead left at the deadline. It now lea
 ## State
 
 Narrowed, and open. With 30 hosts on four cores, `test/known/n402-*.sh` had late reads in 4 runs of 7 at e6407e2, of up to 2.48 s.
-N402RESULT
+With the earlier ping it had them in 1 run of 2, of up to 2.16 s, which shows no gain.
+
 Each late read that was traced had two pieces in turn at the hung origin, on a host that waited 6 to 10 ms for each turn on a processor.
 That stretches each deadline to about 0.8 s. The sound origin's answers then take 30 to 150 ms, and the deadline waits for eight times
 that, so the hung one is still asked first.

@@ -14,14 +14,19 @@ One uplink added up what waited at all cards, under one limit. While a piece wai
 
 ## Fix
 
-Each interface has its own uplink. When a link comes up, `link/route.go` asks the kernel by which interface it leaves. That interface is
-also the one that is watched for [other traffic](N601-backup-crowds-out-origin.md). N860RESULT
+Each interface has its own uplink. While a link sends, `link/route.go` asks the kernel twice a second by which interface it leaves.
+That interface is also the one that is watched for [other traffic](N601-backup-crowds-out-origin.md). The tester's script then had no late read in three
+runs, and a worst of 0.98 s. A fourth shared its cores with a farm of 100 hosts, and had 88.
 
 ## Test
 
-`TestASlowCardHoldsNoOtherBack`.
+`TestASlowCardHoldsNoOtherBack` and `TestALinkFollowsItsRouteToAnotherCard`.
 
 ## Cost
 
-Two netlink requests for each link to an origin. A link keeps its uplink if its route changes. The members of a bond count as one card,
+An origin makes two netlink requests a second for each busy link, which was not timed. The members of a bond count as one card,
 and so do all cards if the origin may not use netlink.
+
+## What was tried
+
+Asking only when a link comes up changed nothing, since the script moves the routes later, as a failover does.

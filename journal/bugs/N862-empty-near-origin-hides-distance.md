@@ -14,7 +14,8 @@ An origin that refuses promptly stays trusted, so guests' room went by its dista
 
 ## Fix
 
-The room goes by the farthest trusted origin, as for [N760](N760-paused-near-origin-hides-distance.md). N862RESULT
+The room goes by the farthest trusted origin, as for [N760](N760-paused-near-origin-hides-distance.md). The tester's script then had no late read in
+one run, and the worst took 1.88 s.
 
 ## Test
 

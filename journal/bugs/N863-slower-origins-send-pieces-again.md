@@ -18,4 +18,4 @@ rarer still. Others came from hosts that took their own link to be full.
 
 ## State
 
-Open. N863RESULT
+Open. No fix was tried. A longer memory for relays' word would also put off the requests that go round a fault after the queue has gone.

@@ -17,4 +17,8 @@ covered the excess over 2 s for all 193. The count is summed over threads, so it
 
 ## State
 
-Open, with no change to the code: the measurement left no late read unexplained to fix. It was not repeated on a farm of the first size.
+With 110 hosts on four cores and a tenth of them paused, 16 of 2,053 reads were late, up to 2.59 s, and the count covered all 16. But the
+scheduler adds 48 times a host's usual wait for a processor to each deadline, so beside a fault the wait costs more than its own length
+([N402](N402-origins-hung-disk-makes-reads-late.md)).
+
+Open, with no change to the code: the measurements left no late read unexplained to fix. It was not repeated on a farm of the first size.

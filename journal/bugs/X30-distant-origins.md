@@ -36,6 +36,10 @@ and patience and the deadline allow for the distance. The worst simulated reads,
 Open from about 650 ms, where no scheduler can help. A first read needs two index pages and then its pieces, and each is named by the one
 before. `test/known/x30-*.sh` takes 1.87 s at a round trip of 600 ms and 3.01 s at 1 s, which is those three trips.
 
+The two waits for a mute holder did not show. Twenty hosts had both origins 200 ms away. One read 16 places of a new image, and was then
+paused or slowed to 2 Mb/s, with one more host. Six others then made the same first reads. In six rounds none of 576 was late, and the worst
+took 1.31 s. A holder that answers pings and sends nothing at all was not tried on real processes.
+
 A fault adds a ping's trip and the second request's to the 400 ms deadline, so a distant farm has little to spare for one.
 TCP's back-off just after a host's own link was slow was not measured.
 

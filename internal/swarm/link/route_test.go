@@ -9,7 +9,7 @@ import (
 	"testing"
 
 	"swarmboot/internal/image/piece"
-	"swarmboot/internal/swarm/sendqueue"
+	"swarmboot/test/must"
 )
 
 // No test may run on the main thread, whose network is the one that /proc/self shows.
@@ -36,29 +36,41 @@ func twoCards(t *testing.T) {
 	}
 }
 
+// stuckLink returns a link whose first piece will stay at its card.
+func stuckLink(s *Server, local, remote string) *Client {
+	c := &Client{server: s, route: route{local: &net.TCPAddr{IP: net.ParseIP(local)}, remote: &net.TCPAddr{IP: net.ParseIP(remote)}}}
+	c.sender = sender{backlog: func() (int, int) { return piece.MaxStored, piece.MaxStored }}
+	c.followRoute(0)
+	return c
+}
+
+func (c *Client) sends() bool { return c.uplink.admits(&c.sender, piece.MaxStored, 0) }
+
 func TestASlowCardHoldsNoOtherBack(t *testing.T) {
 	twoCards(t)
 	for _, ips := range [][3]string{{"10.77.1.1", "10.77.1.2", "10.77.2.2"}, {"fd01::1", "fd01::2", "fd02::2"}} {
 		s := NewServer(true, coldStore{}, nil, nil)
-		var leaves []func()
-		// The first piece of a link stays at its card.
-		sends := func(remote string) bool {
-			c := &Client{server: s}
-			leaves = append(leaves, c.joinUplink(&net.TCPAddr{IP: net.ParseIP(ips[0])}, &net.TCPAddr{IP: net.ParseIP(remote)}))
-			if c.uplink.card == nil {
-				t.Errorf("the link to %s has no card", remote)
-			}
-			c.sender = sender{queue: sendqueue.New(false).Open(func() {}), backlog: func() (int, int) { return piece.MaxStored, piece.MaxStored }}
-			return c.uplink.admits(&c.sender, piece.MaxStored, 0)
+		first, second, other := stuckLink(s, ips[0], ips[2]), stuckLink(s, ips[0], ips[2]), stuckLink(s, ips[0], ips[1])
+		if a, b, c := first.sends(), second.sends(), other.sends(); !a || b || !c || other.uplink.card == nil {
+			t.Errorf("from %s, two links of one card sent %v and %v, and that of card %v sent %v", ips[0], a, b, other.uplink.card, c)
 		}
-		if first, second, other := sends(ips[2]), sends(ips[2]), sends(ips[1]); !first || second || !other {
-			t.Errorf("from %s, two links of one card sent %v and %v, and the other card's %v", ips[0], first, second, other)
-		}
-		for _, leave := range leaves {
-			leave()
+		for _, c := range []*Client{first, second, other} {
+			c.leaveUplink()
 		}
 		if len(s.uplinks) > 0 {
 			t.Errorf("%d uplinks outlast their links", len(s.uplinks))
 		}
+	}
+}
+
+func TestALinkFollowsItsRouteToAnotherCard(t *testing.T) {
+	twoCards(t)
+	s := NewServer(true, coldStore{}, nil, nil)
+	moved, stays := stuckLink(s, "10.77.1.1", "10.77.1.2"), stuckLink(s, "10.77.1.1", "10.77.1.3")
+	moved.sends()
+	must.Pass(t, exec.Command("ip", "route", "add", "10.77.1.2", "dev", "slow").Run())
+	moved.followRoute(routeLife)
+	if !stays.sends() {
+		t.Error("a piece at another card holds the link back")
 	}
 }

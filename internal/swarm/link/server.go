@@ -5,7 +5,6 @@ import (
 	"crypto/tls"
 	"errors"
 	"log/slog"
-	"net"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -73,6 +72,8 @@ type Client struct {
 	addr     string
 	queue    *sendqueue.Link // guarded by server.mu
 	carried  bool            // the courier will write, so nobody is woken; guarded by server.mu
+	route    route           // guarded by writing
+	ended    bool            // guarded by server.mu
 	uplink   *uplink         // nil unless paced; guarded by server.mu
 	sender   sender          // guarded by server.mu
 	rechecks atomic.Int32    // complaints that wait for the disk
@@ -90,7 +91,7 @@ func (s *Server) Serve(ctx context.Context, conn *tls.Conn, handler Handler) {
 	if err == nil {
 		c := &Client{server: s, ctx: ctx, addr: addr, exchange: newExchange(conn, newOutbox())}
 		c.writePieces = c.writeDue
-		defer c.joinUplink(raw.LocalAddr(), raw.RemoteAddr())()
+		c.route = route{local: raw.LocalAddr(), remote: raw.RemoteAddr()}
 		s.locked(func() {
 			c.queue = s.queue.Open(c.wake)
 			c.sender = sender{queue: c.queue, backlog: raw.backlog, wake: c.out.wake}
@@ -101,23 +102,13 @@ func (s *Server) Serve(ctx context.Context, conn *tls.Conn, handler Handler) {
 		s.locked(func() {
 			c.queue.Close()
 			c.sender.endBatch()
+			c.leaveUplink()
+			c.ended = true
 		})
 	}
 	if errors.Is(err, wire.ErrMalformed) || errors.As(err, new(*VersionError)) {
 		s.log.Warn("closed a link", "from", conn.RemoteAddr(), "err", err)
 	}
-}
-
-// joinUplink goes by the route of the moment, for as long as the link lasts.
-func (c *Client) joinUplink(local, remote net.Addr) (leave func()) {
-	s := c.server
-	if s.uplinks == nil {
-		return func() {}
-	}
-	index := exitIndex(local, remote)
-	card := findCard(index)
-	s.locked(func() { c.uplink = s.uplinks.join(index, card) })
-	return func() { s.locked(func() { s.uplinks.leave(index) }) }
 }
 
 func (s *Server) locked(call func()) {
@@ -176,6 +167,7 @@ func (c *Client) wake() {
 
 // writeDue writes the next few pieces. It needs c.writing. The socket copies each, so one buffer serves them all.
 func (c *Client) writeDue() error {
+	c.followRoute(c.server.now())
 	buf := piece.NewBuffer(piece.MaxStored)
 	defer piece.Recycle(buf)
 	for written, urgent := 0, false; ; {

@@ -29,6 +29,7 @@ const (
 // It goes by the bytes that wait for that card. A caller that is slow, distant, starved or gone adds
 // nothing to those, and so holds nobody else back. Server.mu guards it and its senders.
 type uplink struct {
+	index   int          // of its interface
 	card    *networkCard // nil if it is not known
 	links   int          // that leave by it
 	polling bool         // a poll is scheduled
@@ -49,16 +50,19 @@ type uplinks map[int]*uplink
 
 func (all uplinks) join(index int, card *networkCard) *uplink {
 	if all[index] == nil {
-		all[index] = &uplink{card: card}
+		all[index] = &uplink{index: index, card: card}
 	}
 	all[index].links++
 	return all[index]
 }
 
-func (all uplinks) leave(index int) {
-	all[index].links--
-	if all[index].links == 0 {
-		delete(all, index)
+func (all uplinks) leave(u *uplink, s *sender) {
+	same := func(other *sender) bool { return other == s }
+	u.senders, u.held = slices.DeleteFunc(u.senders, same), slices.DeleteFunc(u.held, same)
+	s.listed, s.held = false, false
+	u.links--
+	if u.links == 0 {
+		delete(all, u.index)
 	}
 }
 
