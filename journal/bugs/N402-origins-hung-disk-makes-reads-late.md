@@ -17,25 +17,21 @@ The origin goes on sending cached pieces, so nobody suspects it. At the deadline
 The deadline asks the piece's own origin last, unless the other has lost more races, and the next origin after 400 ms and not 800.
 An origin that keeps losing becomes suspect, as a relay does in [N405](N405-crawling-rack-and-origin.md).
 
-Traces showed that the hung origin was still asked first when the sound one had only just been pinged. On a starved host, whose ticks are
-longer, the ping that should leave a tick ahead left at the deadline. It now leaves a whole tick ahead, and is not repeated at the last moment.
-
 ## State
 
 Narrowed, and open. With 30 hosts on four cores, `test/known/n402-*.sh` had late reads in 4 runs of 7 at e6407e2, of up to 2.48 s.
-With the earlier ping it had them in 1 run of 2, of up to 2.16 s, which shows no gain.
-
 Each late read that was traced had two pieces in turn at the hung origin, on a host that waited 6 to 10 ms for each turn on a processor.
 That stretches each deadline to about 0.8 s. The sound origin's answers then take 30 to 150 ms, and the deadline waits for eight times
-that, so the hung one is still asked first.
+that, so the hung one is still asked first. It also is when the sound one has only just been pinged, since a starved host's ticks are
+longer than the 50 ms by which that ping should lead.
 
 ## Tests
 
-The scenarios `other-origin-first`, `losing-origin-last`, `next-deadline`, `no-ping-at-the-last-moment` and `starved-host-pings-a-whole-tick-ahead`.
+The scenarios `other-origin-first`, `losing-origin-last` and `next-deadline`.
 
 ## Cost
 
-A second copy is read by an origin that may not have it in memory. A starved host asks for it up to a tick sooner.
+A second copy is read by an origin that may not have it in memory.
 
 ## What was tried
 
@@ -43,4 +39,5 @@ A second copy is read by an origin that may not have it in memory. A starved hos
 |---|---|
 | Waiting up to 200 ms for the other origin | Simulated reads beside a paused or crawling host took over their test's 500 ms, and two runs of six still had late reads |
 | Waiting one tick for its pong | The same test failed, at 506 ms |
+| The ping leaves a whole tick ahead, and is not repeated (c7a6151, undone) | Alone, late reads in 1 run of 2 |
 | Short queues at the origins count as equal (c7a6151, undone) | No late read in 3 runs. But the origin that seemed idle was then asked as well, and [full origins](N863-slower-origins-send-pieces-again.md) sent 1.24 copies against 1.15, and over 2 in 3 rounds of 9 against 1 |

@@ -22,32 +22,26 @@ Traces of every request on every host showed three causes.
    connection, which carries about 25 MB/s.
 3. A crawling origin that nobody asks answers a ping in time. It was pardoned, and sent a burst.
 
-## Fix
-
-1. `lineRoom` goes by the farthest trusted origin. No wait does, since a slow origin can raise that figure.
-2. `sharedQueue` leaves six trips of a farther origin's extra distance out of that excuse.
-3. An origin that has lost races is `doubted`: it gets one piece at a time, and as a rule none while guests are behind.
-
 ## State
+
+Open, and `test/known/n760-*.sh` shows it. The room goes by the nearest origin that is trusted, which narrowed it for a paused one. The scenario
+`room-follows-the-origin-that-answers` tests that. While the near origin is suspect, each guest may have up to 8 MiB in flight.
+
+## What was tried
+
+c7a6151 had a rule for each cause, and was undone because it made reads late with no fault ([N1020](N1020-wider-room-makes-reads-late.md)).
+
+1. `lineRoom` went by the farthest trusted origin.
+2. Six trips of a farther origin's extra distance were left out of that excuse.
+3. An origin that had lost races was doubted: it got one piece at a time, and as a rule none while guests were behind.
 
 | Near origin | At e6407e2 | At c7a6151 |
 |---|---|---|
 | Paused | None late in 3 runs, at 1.84 to 1.91 s; late in 2 of an earlier 4 | None late in 4 runs, at 1.48 to 1.60 s |
 | Crawling | 24 to 85 late in each of 6 runs, up to 2.75 s | None late in 8 runs of 10; 1 and 16 in the others, up to 2.97 s |
 
-Open for a crawling origin, which `test/known/n760-*.sh` shows now and then. In both late runs a relay had gone round it, and then trusted
-it again and waited a second for it. The guest's own deadline did not help, since it waits for eight times the far origin's queue.
-
-## Tests
-
-The scenarios `room-follows-the-farthest-origin`, `opening-window-is-no-excuse`, `doubted-origin-gets-one-piece` and those beside them.
-
-## Cost
-
-In a farm with a distant origin, each guest may have up to 8 MiB in flight, as on any distant host. A sound origin that has lost a race
-has part of its pieces asked of the other for a moment.
-
-## What was tried
+In both late runs a relay had gone round the crawling origin, and then trusted it again and waited a second for it. The second and third
+rules were not measured without the first. These are variants of c7a6151:
 
 | Design | Result |
 |---|---|
@@ -55,4 +49,4 @@ has part of its pieces asked of the other for a moment.
 | An unanswered ping is excused only by the other origin's delay on the network | Enough for a paused origin. A crawling one answers pings: 34 and 80 late |
 | No doubt | 1, 12 and 41 late, against 0, 0 and 1 |
 | Doubt that needs no recent piece from another origin | 100 hosts behind a narrow link beyond the origins got fewer reads done, in noisy runs |
-| The deadline goes by `sharedQueue` too | None late in 8 runs, but the worst took 1.54 to 1.95 s, more than most without it. Too few runs to choose |
+| The deadline leaves those six trips out too | None late in 8 runs, but the worst took 1.54 to 1.95 s, more than most without it. Too few runs to choose |

@@ -1,4 +1,4 @@
-# N862: an emptied near origin hides the other's distance
+# N862: an emptied near origin hides the other's distance (open)
 
 ## Who found it
 
@@ -12,15 +12,7 @@ The near origin was back with an empty disk, and the other was 120 ms away. Elev
 
 An origin that refuses promptly stays trusted, so guests' room went by its distance while the pieces came from afar.
 
-## Fix
+## State
 
-The room goes by the farthest trusted origin, as for [N760](N760-paused-near-origin-hides-distance.md). The tester's script then had no late read in
-one run, and the worst took 1.88 s.
-
-## Test
-
-The scenario `room-follows-the-farthest-origin`.
-
-## Cost
-
-That of N760.
+Open, and `test/known/n862-*.sh` shows it. With the room going by the farthest trusted origin, one run had no late read, and a worst of
+1.88 s. That was undone because of [N1020](N1020-wider-room-makes-reads-late.md).

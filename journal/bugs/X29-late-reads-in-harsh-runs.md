@@ -31,8 +31,8 @@ first second of [N209](N209-relaying-breaks-sizing-rule.md), makes it late.
 
 Later traces, of six runs, put most late reads in the load's first two seconds. For 0.6 s the guest's room is held by pieces at the two
 crawling machines, so the link is not full, and the host takes on 1.9 to 2.7 MB of relaying. That is half a second of its link, and the
-guest's own 5 MB need another 1.1 s. The others were pieces asked of the crawling origin just after a pardon. The doubt of
-[N760](N760-paused-near-origin-hides-distance.md) makes no measurable difference here: 1, 3 and 4 late reads, against 4, 3 and 3.
+guest's own 5 MB need another 1.1 s. The others were pieces asked of the crawling origin just after a pardon. The rules tried for
+[N760](N760-paused-near-origin-hides-distance.md) made no measurable difference here: 1, 3 and 4 late reads, against 4, 3 and 3.
 Refusing to relay before the link is seen full was not built, since hosts that wait for full origins look the same.
 
 The harsh run is `go test ./test/history -v -timeout 30m -harsh -seed 31`.

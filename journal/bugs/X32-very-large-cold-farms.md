@@ -19,5 +19,6 @@ Open, with no change to the code. Placing the release before the storm takes tho
 
 The 145 guests that did not finish when a storm began while nodes started ([starvation.md](../starvation.md)) were not reproduced.
 With `lab storm --image gen:1GiB --scale 0.02 --hosts 60 --cold-join` on five cores, all 120 guests finished in 7.2 s, and the worst
-read took 1.33 s. That farm is a seventeenth of the size, so this does not show that the fault has gone. The runs that each took longer
+read took 1.33 s. With 100 hosts on four cores, which is more crowded than the first farm, all 200 finished in 26 s, and 38 reads were late,
+up to 4.7 s. Those farms are a tenth of the size or less, so this does not show that the fault has gone. The runs that each took longer
 than the last are still unexplained.

@@ -2,7 +2,7 @@
 # Runs alone.
 # Shows only sometimes.
 # Promise 4. One origin is in the hosts' site and the other 120 ms away. The near one crawls at 2 Mb/s, and eleven guests of one host, each with 16 reads
-# of 256 KiB in flight, now and then have reads of over 2 s. Cause: a relay trusts that origin again after one pong, if it has seen it lose no race.
+# of 256 KiB in flight, have reads of over 2 s. Cause: that origin still answers pings, so lineRoom (internal/swarm/sched/distance.go) goes by its distance.
 # The control kills the near origin instead. Needs /dev/net/tun.
 # Usage: $0 PATH_TO_SWARMBOOT. Exits 0 when the product is right, 1 on the bug, and 2 if the set-up failed. CONTROL=1 leaves the trigger out.
 exec unshare -n -m python3 - "${1:?path of swarmboot}" "$(dirname "$0")/reads.py" <<'PY'

@@ -139,14 +139,13 @@ func (s *Scheduler) spared(addr string) bool {
 }
 
 // origin returns a trusted origin that has not been asked, in the order that every host uses for this
-// piece, but backed-up and shunned ones last. A doubted one is tried with one piece at a time, and as a rule not while guests are behind.
-// If there is none and anyWillDo, it returns one that is merely linked.
+// piece, but backed-up and shunned ones last. If there is none and anyWillDo, it returns one that is merely linked.
 func (s *Scheduler) origin(f *fetch, anyWillDo bool) *peer {
 	var backedUp, shunned, lastResort *peer
 	for n := range s.peers.origins {
 		switch p := s.nthOrigin(f, n); {
-		case s.worthAsking(f, p) && !s.shunned(p) && (p.owesSince == 0 || !s.doubted(p)):
-			if !s.backedUp(p) && (!s.behind || !s.doubted(p)) {
+		case s.worthAsking(f, p) && !s.shunned(p):
+			if !s.backedUp(p) {
 				return p
 			}
 			backedUp = cmp.Or(backedUp, p)

@@ -60,7 +60,7 @@ func (s *Scheduler) keepDeadline(f *fetch) {
 	// However old the read, each of its pieces gets time for a prompt answer.
 	due := max(f.since+wait, max(f.askedAt, f.demandedAt)+prompt+s.routeDistance())
 	overdue := s.now - due - 3*s.slack // for the three hops of a route
-	if overdue < -s.tickInterval() {
+	if overdue < -TickInterval {
 		return
 	}
 	var p *peer

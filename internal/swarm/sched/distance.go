@@ -16,22 +16,13 @@ func nearest(peers []*peer, counts func(*peer) bool) (least time.Duration) {
 }
 
 // distances are the round trips of a route's three hops, with no queue.
-type distances struct {
-	row, column, origin time.Duration
-	farthestOrigin      time.Duration // of those that are trusted. A slow one can raise it, so it never lengthens a wait.
-}
+type distances struct{ row, column, origin time.Duration }
 
 func (s *Scheduler) measureDistances() {
 	s.distances = distances{
 		row:    nearest(s.peers.all, func(p *peer) bool { return p.inRow }),
 		column: nearest(s.peers.all, func(p *peer) bool { return !p.inRow && !p.origin }),
 		origin: cmp.Or(nearest(s.peers.origins, s.trusted), nearest(s.peers.origins, func(*peer) bool { return true })),
-	}
-	s.distances.farthestOrigin = s.distances.origin
-	for _, p := range s.peers.origins {
-		if s.trusted(p) {
-			s.distances.farthestOrigin = max(s.distances.farthestOrigin, p.path.Shortest())
-		}
 	}
 }
 
@@ -61,9 +52,7 @@ func (s *Scheduler) beyondSite(trip time.Duration) time.Duration {
 }
 
 // lineRoom is the room that a guest needs because its pieces come from afar: what its rate brings in two trips along the route,
-// up to all the reads that it is promised. It goes by the farthest origin, which sends its share of the pieces, and all of
-// them from the moment that a nearer one fails.
+// up to all the reads that it is promised.
 func (s *Scheduler) lineRoom() int {
-	trip := s.beyondSite(s.distances.row) + s.beyondSite(s.distances.column) + s.beyondSite(s.distances.farthestOrigin)
-	return min(int(2*leastRate*trip.Seconds()), 4*demandWindow)
+	return min(int(2*leastRate*s.routeDistance().Seconds()), 4*demandWindow)
 }

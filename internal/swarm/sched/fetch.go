@@ -99,9 +99,6 @@ func (s *Scheduler) ask(f *fetch, p *peer, mode wire.Mode) {
 		s.dial(p)
 	}
 	p.lastUsed = s.now
-	if f.demanded() && p.owesSince == 0 {
-		p.owesSince = s.now
-	}
 	if len(f.tried) == 0 {
 		f.askedAt = s.now
 	}

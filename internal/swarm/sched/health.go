@@ -1,7 +1,6 @@
 package sched
 
 import (
-	"slices"
 	"time"
 
 	"swarmboot/internal/swarm/wire"
@@ -32,8 +31,8 @@ type health struct {
 	answeredAt time.Duration // when it last sent a piece or a pong
 	transit    time.Duration // how long that took, less the time for which the peer held the request
 	lastWork   time.Duration // when it last sent a piece, or said that it waits for its own source
-	owesSince  time.Duration // the oldest request for a guest that was open at the last tick or made since; 0 if there is none
-	lateSince  time.Duration // the latest open request that is halfway to its deadline, as of the last tick
+	owesSince  time.Duration // the oldest open request for a guest, as of the last tick; 0 if there was none
+	lateSince  time.Duration // the latest open request that is halfway to its deadline, likewise
 	idleSince  time.Duration // the first ping that it has answered, since owesSince and lastWork, with no work to show
 	lost       int           // races, less the pieces that it has sent since
 
@@ -68,7 +67,7 @@ func (p *peer) idles() bool { return p.owesSince != 0 && p.idleSince > max(p.owe
 func (s *Scheduler) patience(p *peer, since time.Duration) time.Duration {
 	others := s.quickestAnswer(p, since)
 	if p.origin { // going round an origin makes the other one busier, and costs a second copy
-		others = max(prompt, others, s.leastAmongOrigins(p, s.sharedQueue))
+		others = max(prompt, others, s.shortestQueue(p))
 	}
 	return prompt + s.slack + s.distanceTo(p) + lagWeight*others
 }
@@ -159,14 +158,6 @@ func (s *Scheduler) judgeRace(f *fetch, won ask) {
 			}
 		}
 	}
-}
-
-// doubted reports that an origin has not made up for its lost races, while another has just shown that it has time to spare.
-// One that crawls answers pings well enough once nobody asks it for pieces. But among full origins, a lost race is mere chance.
-func (s *Scheduler) doubted(p *peer) bool {
-	return p.lost > 0 && slices.ContainsFunc(s.peers.origins, func(other *peer) bool {
-		return other != p && s.now-other.lastPiece < queueMemory && s.sharedQueue(other) < readDeadline
-	})
 }
 
 func (s *Scheduler) suspect(p *peer) {

@@ -39,25 +39,13 @@ func (s *Scheduler) queueAt(p *peer) time.Duration {
 
 // shortestQueue is that of the least busy origin but one.
 func (s *Scheduler) shortestQueue(but *peer) time.Duration {
-	return s.leastAmongOrigins(but, s.queueAt)
-}
-
-// leastAmongOrigins is 0 if no other origin is linked.
-func (s *Scheduler) leastAmongOrigins(but *peer, wait func(*peer) time.Duration) time.Duration {
-	least := time.Duration(-1)
+	shortest := time.Duration(-1)
 	for _, p := range s.peers.origins {
-		if p != but && p.state == linked && (least < 0 || wait(p) < least) {
-			least = wait(p)
+		if p != but && p.state == linked && (shortest < 0 || s.queueAt(p) < shortest) {
+			shortest = s.queueAt(p)
 		}
 	}
-	return max(least, 0)
-}
-
-// sharedQueue leaves out of a farther origin's queue the round trips in which TCP opens its window. Those say nothing of the origins' load.
-func (s *Scheduler) sharedQueue(p *peer) time.Duration {
-	const openingTrips = 6
-	farther := p.path.Shortest() - nearest(s.peers.origins, func(*peer) bool { return true })
-	return max(s.queueAt(p)-openingTrips*s.beyondSite(farther), 0)
+	return max(shortest, 0)
 }
 
 // backedUp reports that guests' requests pile up on this host's link to an origin. TCP does not share a full link
@@ -77,34 +65,33 @@ func (s *Scheduler) nthOrigin(f *fetch, n int) *peer {
 // why the fetch is overdue. It is pinged a tick ahead.
 func (s *Scheduler) spareOrigin(f *fetch, overdue time.Duration) *peer {
 	for _, p := range s.spareOrder(f) {
+		if !s.worthAsking(f, p) {
+			continue
+		}
 		queue := s.queueAt(p)
 		if s.linkWasFull() { // earlier waits were this host's own link's, whose queue swings about prompt
 			s.probe(p, 0)
 			queue = max(min(queue, p.transit)-prompt, 0)
 		}
 		unexplained := overdue - copyWeight*queue
-		if unexplained < -s.tickInterval() {
-			continue
-		} else if unexplained < 0 {
-			s.probe(p, 0) // unless it has just answered
+		if unexplained < -TickInterval {
 			continue
 		}
-		s.probe(p, readDeadline/2+s.slack+s.tickInterval()) // an answer that spared it the ping a tick ago still counts
-		if !p.pinged {
+		s.probe(p, 0) // unless it has just answered
+		if unexplained >= 0 && !p.pinged {
 			return p
 		}
 	}
 	return nil
 }
 
-// spareOrder lists the origins worth asking, first those that have lost the fewest races. Among equals the piece's own comes last,
-// since the route may be waiting for it.
+// spareOrder lists first the origins that have lost the fewest races. Among equals the piece's own comes last, since the route may
+// be waiting for it.
 func (s *Scheduler) spareOrder(f *fetch) []*peer {
 	order := make([]*peer, len(s.peers.origins))
 	for n := range order {
 		order[n] = s.nthOrigin(f, n+1)
 	}
-	order = slices.DeleteFunc(order, func(p *peer) bool { return !s.worthAsking(f, p) })
 	slices.SortStableFunc(order, func(a, b *peer) int { return a.lost - b.lost })
 	return order
 }
