@@ -7,7 +7,7 @@ A model tester, working on the swarm. 352526e has it worse.
 ## How it shows
 
 96 hosts miss the same 16 MiB, and each origin has 4 Mb/s. The origins send it 1.6 to 5.3 times, and the boot takes up to 104 s where 17
-would do. `test/known/n863-*.sh` shows it. At 8 Mb/s, the load of [N763](N763-large-farm-ignores-relays.md), about one round in nine does
+would do. `test/known/n863-*.sh` shows it with 8 MiB. At 8 Mb/s, the load of [N763](N763-large-farm-ignores-relays.md), about one round in nine does
 the same. With those 8 Mb/s beyond the origins' cards, e6407e2 sent 2.0 to 2.5 copies in three runs, and 352526e 2.35 in one.
 
 ## Cause
