@@ -20,6 +20,7 @@ is listed, as the slowest boot in seconds. No run had a wrong byte, or a failed 
 | Its publish | 8f0f8e5 | 4.19, 3.70, 3.94 | 4.13, 3.96, 3.89 |
 | `same` | 3c985b9 | 13.58, 9.31, 9.61 | 11.07, 9.98, 10.32 |
 | `private` | e9ee664 | 17.88, 13.41, 13.62 | 14.29, 13.46, 13.38 |
+| `same` | e7ea4ab | 20.09, 11.19, 9.73 | 12.96, 9.59, 9.55 |
 
 The first run on a fresh VM is always 352526e's, and is the slowest. In `same`, the origins used 3.0, 3.0 and 2.7 CPU-s at 3e63f9d, against
 2.5, 2.5 and 2.4. None of these storms fills the origins' links for long, so none showed [N763](../bugs/N763-large-farm-ignores-relays.md).
@@ -46,11 +47,14 @@ An origin's reading of what a copy reuses (N930), and the direct reads of a bloc
   N800 to N803, N812 and N813 were rerun by their finder, and met a fuzzer of losses.
 - Hosts: N950, N951, N953 and N954. N723, N820, N821, N823, N826, N828 to N833, N840 and N843 were at most rerun by their finder.
   N462, N468, N680, N721, N724 and N725 were not tried.
-- Disks: N952. N420, N660 to N662 and N668 were only read.
+- The swarm: the last part of N860, in which a link follows its route.
+- Disks: N952, N1000 and N1001. N420, N660 to N662 and N668 were only read.
 
 ## Gaps in the tests
 
 - Nothing checks the 2 s of N541's case on real processes, and N850 shows that it does not always hold.
+- N841 misses a move into a container that is made during the upgrade, and N833's list is lost at a restart. Neither has a script.
+- N1020 was mended by a revert, and has no test. N863's shortened script has not had its control run.
 - The history check's rule for descriptors misses packs that pile up only under load.
 - N680 was not staged under systemd, and N330's program for arm64 has never run.
 - [One failure of the history check](tests-that-fail-by-chance.md#the-history-check) has no known cause.
@@ -58,7 +62,8 @@ An origin's reading of what a copy reuses (N930), and the direct reads of a bloc
 ## Checks
 
 The whole suite last passed on two cores at aae0b0c. The history check passed with `-harsh -seed 31` at 921163a, on eight cores: 45 faults and 1,717 VMs in 11.5
-minutes, with flat memory, and a slowest promised read of 908 ms. [The last check](last-check-2.md) has the independent record of clients' requests.
+minutes, with flat memory, and a slowest promised read of 908 ms. No run with `-soak` has been made since a short one failed on memory.
+[The last check](last-check-2.md) has the independent record of clients' requests.
 
 ## Other leads
 
