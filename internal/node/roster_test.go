@@ -1,27 +1,41 @@
 package node
 
 import (
+	"log/slog"
 	"testing"
-	"time"
+	"testing/synctest"
 
+	"swarmboot/internal/node/records"
 	"swarmboot/internal/platform/statefile"
 	"swarmboot/internal/platform/vfs"
+	"swarmboot/internal/platform/vfs/crashfs"
 	"swarmboot/internal/swarm/grid"
 )
 
-// Each try is a new host, so that one slow write does not decide.
-func TestAHostSavesItsFirstPeersAtOnce(t *testing.T) {
+func savedPeers(disk vfs.FS, path string) int {
+	saved, _ := statefile.Read[[]grid.Member](disk, path, 1)
+	return len(saved)
+}
+
+func TestARunningHostSavesItsRoster(t *testing.T) {
 	f := newFarm(t)
 	f.newHost()
-	for hosts := 2; hosts < 6; hosts++ {
-		began, h := time.Now(), f.newHost()
-		eventually(t, "it saves the roster", func() bool {
-			saved, _ := statefile.Read[[]grid.Member](vfs.OS, h.node.path("roster.json"), 1)
-			return len(saved) == hosts
-		})
-		if time.Since(began) < 2*time.Second { // a hint's usual delay
-			return
+	h := f.newHost()
+	eventually(t, "it saves the roster", func() bool { return savedPeers(vfs.OS, h.node.path("roster.json")) == 2 })
+}
+
+// The clock stands still, so no save comes from a hint's usual delay.
+func TestAHostSavesItsFirstPeersAtOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		disk := crashfs.New(1)
+		n := &Node{roster: records.OpenHint[[]grid.Member](disk, "/roster", slog.New(slog.DiscardHandler))}
+		defer n.roster.Close()
+		for hosts := 1; hosts <= 400; hosts++ {
+			n.saveRoster(make([]grid.Member, hosts))
+			synctest.Wait()
+			if saved := savedPeers(disk, "/roster"); 5*saved < 4*hosts {
+				t.Fatalf("a host that is killed now would know %d hosts of %d", saved, hosts)
+			}
 		}
-	}
-	t.Error("a host that is killed in its first seconds would know no peer")
+	})
 }

@@ -15,7 +15,12 @@ Suspected, and not traced: guests' room went by the farthest origin, so more req
 
 ## Fix
 
-All of that attempt is undone, and the scheduler is that of e6407e2. There is no new test.
+All of that attempt is undone, and the scheduler is that of e6407e2.
+
+## Test
+
+The scenario `a-far-origin-beside-a-near-one-adds-no-room`, which fails with c7a6151. Under full origins a guest's room there stays at 11 pieces,
+where it now shrinks to 2. It pins the suspected cause, and does not show a late read.
 
 ## Cost
 
