@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"slices"
-	"sync"
 
 	"swarmboot/internal/node/life"
 	"swarmboot/internal/node/nodeapi"
@@ -41,7 +40,7 @@ func (n *Node) Detach(ctx context.Context, d nodeapi.Detach) (nodeapi.Detached, 
 				v.taken = true
 				n.setVM(d.VM, v)
 			default:
-				n.givenUp.add(out.Disk.ID)
+				n.detached.addGivenUp(out.Disk.ID)
 			}
 			n.detached.save()
 			out.HandedIn = handIn(ctx)
@@ -61,22 +60,6 @@ func (n *Node) Detach(ctx context.Context, d nodeapi.Detach) (nodeapi.Detached, 
 }
 
 // GivenUp reports whether a job's disk was kept while the job ran, with no guest cut off. The disk may have gone since.
-func (n *Node) GivenUp(_ context.Context, id string) (bool, error) { return n.givenUp.has(id), nil }
-
-// tenancies are the IDs of the latest of some kind.
-type tenancies struct {
-	mu  sync.Mutex
-	ids []string
-}
-
-func (t *tenancies) add(id string) {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	t.ids = append(t.ids[max(0, len(t.ids)+1-maxVMs):], id)
-}
-
-func (t *tenancies) has(id string) bool {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	return slices.Contains(t.ids, id)
+func (n *Node) GivenUp(_ context.Context, id string) (bool, error) {
+	return slices.Contains(n.detached.saved.Get().GivenUp, id), nil
 }

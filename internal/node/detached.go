@@ -44,6 +44,8 @@ type detachedVMs struct {
 type unheardVMs struct {
 	VMs   []originapi.VM       `json:"vms"`   // oldest first
 	Heard map[string]time.Time `json:"heard"` // by origin: it has heard of all that were withdrawn before
+	// GivenUp has the IDs of the latest disks that were kept while their jobs ran on. No origin hears of those.
+	GivenUp []string `json:"given_up,omitempty"`
 }
 
 func openDetached(path string, origins []string, log *slog.Logger) *detachedVMs {
@@ -53,9 +55,21 @@ func openDetached(path string, origins []string, log *slog.Logger) *detachedVMs 
 func (d *detachedVMs) add(vm originapi.VM, outcome originapi.Outcome) {
 	d.saved.Update(func(u unheardVMs) unheardVMs {
 		vm.Outcome, vm.Withdrawn = outcome, time.Now()
-		u.VMs = append(slices.Clip(u.VMs[max(0, len(u.VMs)+1-maxVMs):]), vm)
+		u.VMs = latest(u.VMs, vm)
 		return u
 	})
+}
+
+func (d *detachedVMs) addGivenUp(id string) {
+	d.saved.Update(func(u unheardVMs) unheardVMs {
+		u.GivenUp = latest(u.GivenUp, id)
+		return u
+	})
+}
+
+// latest appends to a copy of a list, and keeps as many as a host has disks.
+func latest[T any](list []T, next T) []T {
+	return append(slices.Clip(list[max(0, len(list)+1-maxVMs):]), next)
 }
 
 // save lets the figures outlast a kill of the node, unless the disk takes longer than a figure is worth.
@@ -93,6 +107,7 @@ func (d *detachedVMs) NoteHeard(origin string, before time.Time) {
 			heard[other] = cmp.Or(heard[other], u.Heard[other])
 		}
 		byAll := slices.MinFunc(slices.Collect(maps.Values(heard)), time.Time.Compare)
-		return unheardVMs{slices.DeleteFunc(slices.Clone(u.VMs), func(vm originapi.VM) bool { return vm.Withdrawn.Before(byAll) }), heard}
+		u.VMs, u.Heard = slices.DeleteFunc(slices.Clone(u.VMs), func(vm originapi.VM) bool { return vm.Withdrawn.Before(byAll) }), heard
+		return u
 	})
 }

@@ -58,6 +58,18 @@ func TestLastFiguresAreSavedWhenADetachReturns(t *testing.T) {
 	}
 }
 
+func TestThatAJobGaveUpItsDiskOutlastsARestart(t *testing.T) {
+	h := newFarm(t).newHost()
+	disk := must.Get(h.Attach(t.Context(), nodeapi.Attach{VM: "vm", Image: "rc", UntilExit: true}))
+	must.Get(h.Detach(t.Context(), nodeapi.Detach{VM: "vm", Keep: true}))
+	must.Get(h.Detach(t.Context(), nodeapi.Detach{VM: "vm", Discard: true}))
+	h.node.detached.NoteHeard(h.farm.addr, time.Now())
+	h.restart()
+	if !must.Get(h.GivenUp(t.Context(), disk.ID)) {
+		t.Error("the job would be told that it had lost its disk")
+	}
+}
+
 func TestAnOriginThatReturnsLearnsWhenAGuestsWriteFailed(t *testing.T) {
 	f := newFarm(t)
 	h := f.newHost()

@@ -32,6 +32,9 @@ func (v *vm) expiry() time.Time {
 func (n *Node) renewed(v *vm) *vm {
 	v = new(*v)
 	v.record.Renewed = time.Now()
+	if v.record.TTL != 0 {
+		_ = n.folders.Renew(v.record.Name, v.record.Renewed) // without it, the next run counts from the save
+	}
 	n.setVM(v.record.Name, v)
 	return v
 }

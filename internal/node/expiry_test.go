@@ -158,6 +158,20 @@ func TestADisksTimeStartsAgainIfItsHostWentDownUnderTheNode(t *testing.T) {
 	}
 }
 
+func TestARestartTakesNothingFromADisksTime(t *testing.T) {
+	h := newFarm(t).newHost()
+	check := func(disk nodeapi.Disk) {
+		t.Helper()
+		h.restart()
+		if now := h.status().VMs[0].Expires; now.Before(disk.Expires) {
+			t.Errorf("it was to expire at %v, and after a restart at %v", disk.Expires, now)
+		}
+	}
+	check(must.Get(h.Attach(t.Context(), nodeapi.Attach{VM: "vm", Image: "rc", Lifetime: ttl(3600)})))
+	check(*must.Get(h.Detach(t.Context(), nodeapi.Detach{VM: "vm", Keep: true})).Kept)
+	check(must.Get(h.Attach(t.Context(), nodeapi.Attach{VM: "vm", Image: "rc", Resume: true})))
+}
+
 func TestADiskDoesNotExpireUnderAComparison(t *testing.T) {
 	f := newFarm(t)
 	h := f.newHost()

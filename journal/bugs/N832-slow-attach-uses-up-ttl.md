@@ -23,4 +23,4 @@ a job.
 
 ## Cost
 
-None. After a restart, the time runs from just before the record was saved, and not from just after.
+None. That renewal was at first lost at a restart, which is [N1181](N1181-restart-shortens-ttl.md).

@@ -22,4 +22,4 @@ The node remembers the IDs of the last 1,024 such disks, and `run` asks before i
 
 ## Cost
 
-One more call in the API. The list is in memory, so a restart of the node between two looks can still have such a job retried.
+One more call in the API. The list was at first lost at a restart, which is [N1182](N1182-restart-forgets-given-up-disks.md).

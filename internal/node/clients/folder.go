@@ -191,10 +191,19 @@ func (f *folder) unmake(m marker) {
 	}
 }
 
+// clear leaves the folder as Prepare does, and takes no inode for that.
 func (f *folder) clear() {
 	f.mu.Lock()
 	defer f.unlock()
 	clear(f.owed)
+	entries, err := f.disk.ReadDir(f.dir)
+	for _, entry := range entries {
+		err = errors.Join(err, f.disk.Rename(filepath.Join(f.dir, entry.Name()), f.spare()))
+	}
+	if err == nil {
+		_ = f.disk.Remove(f.dir + spareSuffix) // it stays if it has a spare already
+		_ = f.disk.Rename(f.dir, f.dir+spareSuffix)
+	}
 	f.note(f.disk.RemoveAll(f.dir))
 }
 

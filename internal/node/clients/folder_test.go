@@ -46,6 +46,26 @@ func TestADiskThatAnEarlierReleaseServedGetsASpare(t *testing.T) {
 	wantClients(t, load(disk), Client{guest.PID, Open, 0})
 }
 
+func TestADiskHasASpareAfterItsClientsHaveLostIt(t *testing.T) {
+	disk := crashfs.New(1)
+	must.Pass(t, Prepare(disk, "/clients"))
+	disk.SetHook(failing(syscall.ENOSPC, crashfs.Create, crashfs.Mkdir))
+	for _, leaves := range []bool{false, true, false} {
+		guest, _ := spawn(t)
+		s := load(disk)
+		pass := admitNow(s, guest)
+		wantClients(t, load(disk), Client{guest.PID, Open, 0})
+		if leaves {
+			pass.Leave(true)
+		}
+		s.Close()
+		s.Forget()
+		if since, unused := load(disk).UnusedSince(); !unused || !since.IsZero() {
+			t.Errorf("the disk counts as used: %v, %v", since, unused)
+		}
+	}
+}
+
 func TestAMarkerThatCouldNotBeMadeIsMadeLater(t *testing.T) {
 	for name, occasion := range map[string]func(*Set, *Pass){
 		"a sweep": func(s *Set, _ *Pass) { s.NoteAgain() },

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"os"
 	"path/filepath"
 	"regexp"
 	"strings"
@@ -114,12 +115,16 @@ func (s *VMs) Clients(name string) string { return filepath.Join(s.dir, name, "c
 
 // Load reads a VM's record.
 func (s *VMs) Load(name string) (VM, error) {
-	vm, err := statefile.Read[VM](s.disk, filepath.Join(s.dir, name, recordFile), version, unsyncedVersion)
+	path := filepath.Join(s.dir, name, recordFile)
+	vm, err := statefile.Read[VM](s.disk, path, version, unsyncedVersion)
 	if err == nil && vm.Name != name {
 		return VM{}, fmt.Errorf("the folder %s holds the record of VM %q", filepath.Join(s.dir, name), vm.Name)
 	}
 	vm.Size = WholeSectors(vm.Size)      // a record may hold the image's size as it is
 	vm.Socket = cmp.Or(vm.Socket, vm.ID) // older records have one name for both
+	if file, err := s.disk.Stat(path); err == nil && vm.TTL != 0 && !vm.Renewed.IsZero() && file.ModTime().After(vm.Renewed) {
+		vm.Renewed = file.ModTime()
+	}
 	return vm, err
 }
 
@@ -156,6 +161,11 @@ func (s *VMs) Create(vm VM) (err error) {
 // Update durably replaces a VM's record.
 func (s *VMs) Update(vm VM) error {
 	return statefile.Write(s.disk, filepath.Join(s.dir, vm.Name, recordFile), vm.version(), vm)
+}
+
+// Renew notes a later start of a VM's time to live than its record has, as the time of that file. It waits for no device.
+func (s *VMs) Renew(name string, at time.Time) error {
+	return os.Chtimes(filepath.Join(s.dir, name, recordFile), time.Time{}, at)
 }
 
 // Remove durably deletes a VM's record and overlay. After an error it can be repeated.
