@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"time"
 
+	"swarmboot/internal/disk/device"
 	"swarmboot/internal/node/clients"
 	"swarmboot/internal/node/life"
 	"swarmboot/internal/node/nodeapi"
@@ -60,7 +61,14 @@ func (n *Node) Attach(ctx context.Context, a nodeapi.Attach) (nodeapi.Disk, erro
 		lastUse, _ := v.clients.UnusedSince()
 		found.Renewed = later(found.Renewed, lastUse) // the clients' folder goes with their socket
 		v, err = n.take(v, step)
-		if err := cmp.Or(err, v.usable()); err != nil {
+		err = cmp.Or(err, v.usable())
+		if err == nil {
+			v = n.renewed(v)
+			if found.Kept && callerHasGone(ctx) { // asked last, since all before it can hang
+				err = errors.New("the caller has gone")
+			}
+		}
+		if err != nil {
 			if found.Kept { // nobody was given it, and the caller's clean-up must spare it
 				n.fallBack(v, found)
 			}
@@ -69,10 +77,15 @@ func (n *Node) Attach(ctx context.Context, a nodeapi.Attach) (nodeapi.Disk, erro
 		if a.Resume && len(v.clients.List()) == 0 {
 			v.boot.reads.forgetTrouble()
 		}
-		disk := n.describe(n.renewed(v))
+		disk := n.describe(v)
 		disk.Unsure = unsure
 		return disk, nil
 	})
+}
+
+// callerHasGone asks the socket, since a node that has just been paused ends the context only later.
+func callerHasGone(ctx context.Context) bool {
+	return device.PresenceOf(nodeapi.ConnOf(ctx)) == device.Closed
 }
 
 // Start takes a job's word that it has begun, after which its end may delete the disk that it resumed.

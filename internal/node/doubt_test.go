@@ -2,9 +2,12 @@ package node
 
 import (
 	"errors"
+	"fmt"
+	"net"
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
 	"syscall"
 	"testing"
 	"time"
@@ -202,6 +205,34 @@ func TestAResumeThatFailsLeavesTheDiskKept(t *testing.T) {
 	}
 	if kept.Expires.Before(earliest) {
 		t.Errorf("it expires at %v, as if it had not been read", kept.Expires)
+	}
+	f.expect(*kept, want)
+}
+
+func TestAResumeWhoseCallerHasGoneLeavesTheDiskKept(t *testing.T) {
+	f := newFarm(t)
+	c := f.newCrashable()
+	want := f.scribble(c.attach("vm", "rc"))
+	must.Get(c.Detach(t.Context(), nodeapi.Detach{VM: "vm", Keep: true}))
+	caller, gone := must.Get(c.Dial(t.Context())), make(chan struct{})
+	giveUp := sync.OnceFunc(func() {
+		must.Do(caller.(*net.UnixConn).CloseRead()) // a forked process may hold the descriptor
+		must.Do(caller.(*net.UnixConn).CloseWrite())
+		close(gone)
+	})
+	defer caller.Close()
+	c.files.SetHook(func(op crashfs.Op) error {
+		if op.Changes() && strings.Contains(op.Path, "vm.json") {
+			giveUp()
+		}
+		return nil
+	})
+	const body = `{"vm": "vm", "image": "rc", "resume": true}`
+	must.Get(fmt.Fprintf(caller, "POST /v1/attach HTTP/1.1\r\nHost: node\r\nContent-Length: %d\r\n\r\n%s", len(body), body))
+	<-gone
+	kept := must.Get(c.Detach(t.Context(), nodeapi.Detach{VM: "vm"})).Kept
+	if kept == nil {
+		t.Fatal("a plain detach deleted the disk")
 	}
 	f.expect(*kept, want)
 }

@@ -24,8 +24,8 @@ this run.
 
 ## Cost
 
-A disk whose resume did succeed, but which was not used before a restart, needs `detach --discard` or its time to live. A caller that is
-itself killed, or cannot print, has still resumed the disk.
+A disk whose resume did succeed, but which was not used before a restart, needs `detach --discard` or its time to live. A caller that gives up
+is [N1120](N1120-given-up-resume-unkeeps-disk.md).
 
 ## Tried or weighed, and dropped
 

@@ -34,7 +34,16 @@ func Peer(conn net.Conn) (Caller, error) {
 	return Caller{id, uid}, nil
 }
 
-type callerKey struct{}
+type (
+	callerKey struct{}
+	connKey   struct{}
+)
+
+// ConnOf returns the connection that a call came through, or nil.
+func ConnOf(ctx context.Context) net.Conn {
+	conn, _ := ctx.Value(connKey{}).(net.Conn)
+	return conn
+}
 
 // WithCaller marks calls as someone's.
 func WithCaller(ctx context.Context, c Caller) context.Context {

@@ -29,7 +29,7 @@ func NewServer(n Node, log *slog.Logger) *http.Server {
 		ErrorLog:          slog.NewLogLogger(log.Handler(), slog.LevelWarn),
 		ConnContext: func(ctx context.Context, conn net.Conn) context.Context {
 			caller, _ := Peer(conn)
-			return WithCaller(ctx, caller)
+			return context.WithValue(WithCaller(ctx, caller), connKey{}, conn)
 		},
 	}
 }
