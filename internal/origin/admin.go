@@ -286,7 +286,7 @@ func (o *Origin) forget(ctx context.Context, q catalog.Quorum, gone originapi.Fo
 	if was.Host {
 		err = o.catalog.ForgetHosts(ctx, q, gone.Hosts)
 	} else {
-		was.Origin, err = o.catalog.ForgetOrigin(ctx, gone.Addr)
+		was.Origin, err = o.catalog.ForgetOrigin(ctx, gone.Addr, gone.Clock)
 	}
 	if catalog.Made(err) && (was.Host || was.Origin) {
 		o.audit(ctx, "forgot", "addr", gone.Addr)

@@ -32,3 +32,12 @@ Only the root's hash is left to test a guess against, so the choices for each pi
 all would be a second index, in a record that every host is sent. Trying each codec for the whole image fails for any mixture.
 Reusing only pieces of the same codec would prevent mixtures, but a pack does not say which of the three zstd encoders made a piece,
 and the images that 352526e stored would stay as they are.
+
+Preventing mixtures was then built: `publish` encoded each piece that it found, and reused it only if its own codec gave the same. It
+passed the script, and was not kept:
+
+- The script still failed on a store that 352526e had written.
+- A next release of 400 MB took 1.8 s, against 0.4 s, in one run each.
+- The same image under `--codec lz4` grew the store from 195 to 372 MB, where the manual promises that all pieces are reused.
+
+A second copy of each index, outside the packs, would help only new images too, and only until both copies are lost.

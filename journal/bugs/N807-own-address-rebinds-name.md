@@ -1,4 +1,4 @@
-# N807: an empty origin with only its own address in --peers rebound a name
+# N807: an empty origin with only its own address in --peers rebound a name (narrowed, open)
 
 ## Who found it
 
@@ -25,3 +25,15 @@ names several. The new farm would have turned that host away.
 ## Cost
 
 The first change of such a farm can wait 1.5 s. Rebuilding a farm with only one origin takes the nodes' `--origins` first.
+
+## What stays open
+
+If no such host calls, the origin founds a new farm, and gives a used name to other bytes. A new host gets them with no warning.
+`n807-lone-empty-origin-rebinds-name.sh` shows it. The other origins are off, and the folder, arguments and messages are those with which
+a farm of one origin begins. That must succeed, so this does.
+
+## Tried or weighed, and dropped
+
+- Founding no farm while `--peers` has only the origin's own address. It stops every new farm of one that shares a list between `origins`
+  and `peers`. Its way out, leaving `--peers` off, gives the name away just the same.
+- A warning from a host that names more origins than the farm has. The name would still have two meanings.

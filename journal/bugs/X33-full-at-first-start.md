@@ -36,3 +36,8 @@ name, and was not kept:
 - Several origins must first write a notice into their catalogues, so it helps no farm of two.
 - Several names would no longer go all or none, and a failed `rm` could strike later, as in [N30](N30-failed-rm-strikes-at-restart.md).
 - The farm's identity could not be saved either, and hosts take removals with no farm for an earlier release's.
+
+The script's store needs 20 KiB for its first removal, and has only 4 KiB that are not packs. So nothing more can be given up there.
+
+Padding each record with 32 KiB of spaces, to be cut off in place, was built too, since every backup has the records. It passed the
+script, but not with a store that 352526e had written. It was not kept: it is a second reserve, and an origin reads every record each second.

@@ -49,3 +49,13 @@ I found no loss of data that the history check's changes hide.
 - `gc` waits 30 s before it fails while one origin lacks a new one in `--peers`.
 
 I only read the fixes of N804, N805, N807, N809, N810 and N811, and did not kill an origin at a commit's last step (N800, N801).
+
+## Two leads, followed up
+
+Seed 9712 passed its 127 steps once the operator forgot every row for unknown hosts after each step. Of five rows, one came back, straight
+after an origin was put on a backup from before that loss. That is [N802's cost](../bugs/N802-returned-forgotten-origin-is-lost.md): it
+spares images, and breaks no promise.
+
+A host that goes back to 352526e [logs that a copy has used its ID](hosts-fixes-2.md#leads), with a full disk or without. The words are that
+release's, which cannot prove the ID's secret. The host takes a new ID, its disks stay whole, and `gc` names the old ID until it is forgotten, as in
+[X34](../bugs/X34-gc-waits-for-a-host.md). No way back is promised. Restarts under 352526e and the upgrade from it logged nothing.

@@ -102,6 +102,8 @@ func TestAFailedDownloadTakesNoName(t *testing.T) {
 		`<?xml version="1.0"?><Error><Code>AccessDenied</Code></Error>`:           "AccessDenied",
 		"version https://git-lfs.github.com/spec/v1\noid sha256:abc\nsize 1234\n": "git lfs pull",
 		fmt.Sprintf("%-512s", `{"errors":[{"status":401}]}`):                      "text that starts",
+		`{"tags":[` + strings.Repeat(`"v1.0",`, 20_000) + `"v2"]}`:                "text that starts",
+		strings.Repeat(`{"error":"denied"}`+"\n", 20_000):                         "text that starts",
 		"Not Found":          `"Not Found"`,
 		"\xff\xfeN\x00o\x00": "text that starts",
 	} {
@@ -114,7 +116,7 @@ func TestAFailedDownloadTakesNoName(t *testing.T) {
 	reserved := filepath.Join(t.TempDir(), "reserved.iso")
 	must.Pass(t, os.WriteFile(reserved, patched(nil), 0o600))
 	mustRefuse(t, Config{Path: reserved}, "unfinished download")
-	for _, disk := range []string{strings.Repeat("line\n", 1024), strings.Repeat("line\n", 20_001), strings.Repeat("B", 1000)} {
+	for _, disk := range []string{strings.Repeat("line\n", 1024), strings.Repeat("line\n", 20_001), strings.Repeat("B", 1000), strings.Repeat("[line]\n", 20_000)} {
 		mustRun(t, crashfs.New(1), Config{Name: "a", Path: writeSparse(t, []byte(disk))})
 	}
 }

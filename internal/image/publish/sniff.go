@@ -3,7 +3,9 @@ package publish
 import (
 	"bytes"
 	"encoding/json"
+	"errors"
 	"fmt"
+	"io"
 	"net/http"
 	"path/filepath"
 	"regexp"
@@ -111,6 +113,13 @@ func isMarkup(text []byte) bool {
 	return markup.Match(bytes.TrimLeft(bytes.ReplaceAll(text, []byte{0}, nil), "\ufeff\ufffd"))
 }
 
+// startsJSON reports whether some text is JSON's object or array, as far as it goes.
+func startsJSON(text []byte) bool {
+	text = bytes.TrimLeft(text, "\ufeff \t\r\n")
+	err := json.NewDecoder(bytes.NewReader(text)).Decode(new(json.RawMessage))
+	return (has(text, 0, "{") || has(text, 0, "[")) && (err == nil || errors.Is(err, io.ErrUnexpectedEOF))
+}
+
 // wideStart is how UTF-16 with no byte order mark starts, in either order, if its first characters are ASCII.
 var wideStart = regexp.MustCompile(`^\x00?([\t\n\r -~]\x00){6}`)
 
@@ -133,7 +142,7 @@ func identify(head, tail []byte, ragged bool) (what, advice string) {
 		return "a DMG image", "convert it with `qemu-img convert -f dmg -O raw`"
 	case strings.HasPrefix(kind, "text/html"), strings.HasPrefix(kind, "text/xml"), (strings.HasPrefix(kind, "text/") || wideStart.Match(head)) && isMarkup(head):
 		return fmt.Sprintf("a web page that starts %.60q", head), downloadAgain
-	case strings.HasPrefix(kind, "text/") && short && !filled && (ragged || json.Valid(head)):
+	case strings.HasPrefix(kind, "text/") && !filled && (short && (ragged || json.Valid(head)) || startsJSON(head)):
 		return fmt.Sprintf("text that starts %.60q", head), downloadAgain
 	}
 	return "", ""

@@ -34,6 +34,8 @@ type contact struct {
 	Start string `json:"start,omitempty"`
 	// watched ends an unbroken time, in this run, for which the member was in step or its port was closed.
 	watched time.Time
+	// clock is what the member's clock would show then. An earlier release does not say.
+	clock time.Time
 }
 
 // IsUnknownHosts reports whether a row's Addr stands for hosts that no origin knows.
@@ -41,6 +43,15 @@ func IsUnknownHosts(addr string) bool { return strings.HasPrefix(addr, unknownHo
 
 func (c contact) watchedUntil(now time.Time) bool {
 	return !c.watched.IsZero() && now.Sub(c.watched) <= longestGap
+}
+
+// confirmedBy drops the watch unless another machine's present time, if known, agrees that it has only just ended.
+// This one's clocks all stand still while it is a paused VM.
+func (c contact) confirmedBy(outside time.Time) contact {
+	if !c.clock.IsZero() && !outside.IsZero() && outside.Sub(c.clock).Abs() > longestGap {
+		c.watched = time.Time{}
+	}
+	return c
 }
 
 // noteReply follows an exchange whose facts have been taken in.
@@ -56,13 +67,13 @@ func (r *Replica) noteReply(addr string, reply Exchange) {
 		return
 	case last.Run == reply.Run || last.Run == "":
 	case !last.keptDisk(reply):
-		r.allowForLoss(addr)
-	case !last.watchedUntil(r.Now()): // a snapshot that has every name looks like a restart
+		r.allowForLoss(addr, reply.Clock)
+	case !last.confirmedBy(reply.Clock).watchedUntil(r.Now()): // a snapshot that has every name looks like a restart
 		r.widenHorizons()
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.setContact(addr, contact{Run: reply.Run, Names: reply.Count, Start: latest(reply.Starts), watched: r.Now()})
+	r.setContact(addr, contact{Run: reply.Run, Names: reply.Count, Start: latest(reply.Starts), watched: r.Now(), clock: reply.Clock})
 }
 
 // judgedRuns lists this run and those that noteReply has seen last. It has allowed for any loss before them.
@@ -86,7 +97,7 @@ func (r *Replica) dropContact(addr string) {
 // setContact is called with mu held for writing.
 func (r *Replica) setContact(addr string, c contact) {
 	last := r.contacts[addr]
-	last.watched = c.watched
+	last.watched, last.clock = c.watched, c.clock
 	r.contacts[addr], r.contactsUnsaved = c, r.contactsUnsaved || last != c
 }
 
@@ -105,19 +116,19 @@ func (r *Replica) readContacts() {
 			continue
 		}
 		if !forgotten {
-			r.allowForLoss(addr)
+			r.allowForLoss(addr, time.Time{})
 		}
 		r.dropContact(addr)
 	}
 	if alone && copied {
-		r.allowForLoss(uncopied)
+		r.allowForLoss(uncopied, time.Time{})
 	} else if alone {
 		r.widenHorizons()
 	}
 	if err != nil && (started || !errors.Is(err, fs.ErrNotExist)) { // the first start writes the file
 		guess := contact{Run: unread + r.Run, Names: r.opened}
 		r.setContact(unread, guess) // one may have left Peers since
-		r.allowForLoss(unread)
+		r.allowForLoss(unread, time.Time{})
 		r.dropContact(unread)
 		for _, addr := range r.Peers { // each may have had every name
 			r.setContact(addr, guess)
@@ -128,6 +139,9 @@ func (r *Replica) readContacts() {
 // noteClosed follows a refused connection: nothing serves hosts at that address. The caller holds mu for writing.
 func (r *Replica) noteClosed(addr string) {
 	if last, now := r.contacts[addr], r.Now(); last.watchedUntil(now) {
+		if !last.clock.IsZero() {
+			last.clock = last.clock.Add(now.Sub(last.watched))
+		}
 		last.watched = now
 		r.contacts[addr] = last
 	}
@@ -135,12 +149,12 @@ func (r *Replica) noteClosed(addr string) {
 
 // allowForLoss makes gc spare what the lost disk of a member may have promised. If that member could have run unobserved,
 // it may have served hosts of which no trace is left. A row then stands for them, until the operator forgets it.
-func (r *Replica) allowForLoss(addr string) {
+func (r *Replica) allowForLoss(addr string, outside time.Time) {
 	r.widenHorizons()
 	r.mu.RLock()
 	last, newest := r.contacts[addr], r.newest()
 	r.mu.RUnlock()
-	if last.watchedUntil(r.Now()) {
+	if last.confirmedBy(outside).watchedUntil(r.Now()) {
 		return
 	}
 	if strings.HasPrefix(last.Run, unread) { // the damage has its row already

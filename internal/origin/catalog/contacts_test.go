@@ -43,9 +43,46 @@ func TestOnlyAnOriginThatCouldHaveRunUnobservedLeavesUnknownHosts(t *testing.T) 
 			_, _ = r.Sync(always, "lost:1")
 		}
 		failure = closed
-		must.Get(r.ForgetOrigin(always, "lost:1"))
+		must.Get(r.ForgetOrigin(always, "lost:1", time.Time{}))
 		if hosts := r.Hosts(); len(hosts) != c.unknown {
 			t.Errorf("%s, and gc would wait for %v", name, hosts)
+		}
+	}
+}
+
+func TestAnOriginWhoseClockStoodStillHasNotWatched(t *testing.T) {
+	for suspended, want := range map[time.Duration]int{0: 0, time.Minute: 1} {
+		for _, forgotten := range []bool{false, true} {
+			disk, own, outside := emptyDisk(1), time.Unix(1, 0), time.Unix(1e9, 0)
+			var other *Replica
+			start := func(run string) {
+				empty := emptyDisk(2)
+				other = must.Get(Open(Config{Run: run, FS: empty.files, Dir: "/", Shelf: empty, Log: quiet, Now: func() time.Time { return outside }}))
+			}
+			r := must.Get(Open(Config{Run: "left", Peers: []string{"lost:1"}, FS: disk.files, Dir: "/", Shelf: disk, Log: quiet,
+				Now: func() time.Time { return own },
+				Call: func(_ context.Context, _ string, request Exchange) (Exchange, error) {
+					if other == nil {
+						return Exchange{}, errors.Join(ErrSilent, syscall.ECONNREFUSED)
+					}
+					return other.Serve(request)
+				}}))
+			start("first")
+			must.Get(r.Sync(always, "lost:1"))
+			other, outside = nil, outside.Add(suspended)
+			for range 10 {
+				own, outside = own.Add(time.Second), outside.Add(time.Second)
+				_, _ = r.Sync(always, "lost:1")
+			}
+			if forgotten {
+				must.Get(r.ForgetOrigin(always, "lost:1", outside))
+			} else {
+				start("emptied")
+				must.Get(r.Sync(always, "lost:1"))
+			}
+			if hosts := r.Hosts(); len(hosts) != want {
+				t.Errorf("suspended for %v, forgotten: %v; gc would wait for %v", suspended, forgotten, hosts)
+			}
 		}
 	}
 }
@@ -63,7 +100,7 @@ func TestUnknownHostsClaimEveryRemovedImageThatNoGCHasFreed(t *testing.T) {
 			must.Pass(t, r.PrepareToFree(always, []string{"old"}))
 		}
 		now = now.Add(time.Minute)
-		r.allowForLoss("lost:1")
+		r.allowForLoss("lost:1", time.Time{})
 		if got := r.Unclaimed([]string{"old"}); len(r.Hosts()) != 1 || !slices.Equal(got, want) {
 			t.Errorf("freed: %v; %v are unclaimed, and the hosts are %+v", freed, got, r.Hosts())
 		}

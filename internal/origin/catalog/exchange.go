@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 	"syscall"
+	"time"
 
 	"swarmboot/internal/platform/retry"
 )
@@ -26,14 +27,15 @@ type Exchange struct {
 	Rules   int               `json:"rules,omitempty"`
 	Freeing bool              `json:"freeing,omitempty"` // in a request: see Replica.Freeing
 	// A reply also says:
-	Stranger bool     `json:"stranger,omitempty"` // the caller may be a forgotten origin, which commands do not wait for
-	Judged   []string `json:"judged,omitempty"`   // see judgedRuns; an earlier release lists none
-	Deciding bool     `json:"deciding,omitempty"`
-	Damage   string   `json:"damage,omitempty"`
-	Peerless bool     `json:"peerless,omitempty"` // it has no Peers
-	Count    int      `json:"count,omitempty"`    // how many names it has, removed ones too
-	Opened   int      `json:"opened,omitempty"`   // how many it started with
-	Starts   []Start  `json:"starts,omitempty"`   // as on its disk
+	Stranger bool      `json:"stranger,omitempty"` // the caller may be a forgotten origin, which commands do not wait for
+	Judged   []string  `json:"judged,omitempty"`   // see judgedRuns; an earlier release lists none
+	Deciding bool      `json:"deciding,omitempty"`
+	Damage   string    `json:"damage,omitempty"`
+	Peerless bool      `json:"peerless,omitempty"` // it has no Peers
+	Count    int       `json:"count,omitempty"`    // how many names it has, removed ones too
+	Opened   int       `json:"opened,omitempty"`   // how many it started with
+	Starts   []Start   `json:"starts,omitempty"`   // as on its disk
+	Clock    time.Time `json:"clock,omitzero"`     // see confirmedBy
 }
 
 // peer is where the exchanges with an address stand.
@@ -48,7 +50,7 @@ type peer struct {
 func (r *Replica) since(change uint64) Exchange {
 	r.mu.RLock()
 	defer r.mu.RUnlock()
-	return Exchange{Run: r.Run, Change: r.changes, Gone: r.gone, Count: len(r.names.rows), Opened: r.opened, Starts: r.starts,
+	return Exchange{Run: r.Run, Change: r.changes, Gone: r.gone, Count: len(r.names.rows), Opened: r.opened, Starts: r.starts, Clock: r.Now().UTC(),
 		Facts: Facts{r.farm, r.names.since(change), r.tags.since(change), r.members.since(change), r.hosts.since(change)}}
 }
 

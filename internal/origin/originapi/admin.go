@@ -159,8 +159,9 @@ type KnownHost struct {
 
 // Forgetting names what is gone for good.
 type Forgetting struct {
-	Addr  string   `json:"addr"`
-	Hosts []string `json:"hosts"` // IDs
+	Addr  string    `json:"addr"`
+	Hosts []string  `json:"hosts"`          // IDs
+	Clock time.Time `json:"clock,omitzero"` // the command's
 }
 
 // Forgotten says what the origins knew an address as.
@@ -198,6 +199,7 @@ func (c *Client) Forget(ctx context.Context, who string, force bool) (all Forgot
 		return all, fmt.Errorf("%w: host %s is up, and only a host that is down can be forgotten", ErrRefused, who)
 	}
 	for _, origin := range c.origins {
+		gone.Clock = time.Now().UTC()
 		was, err := call[Forgotten](ctx, c, origin, PathForget, Order[Forgetting]{q.Quorum, gone})
 		if err != nil {
 			return all, err
