@@ -5,6 +5,7 @@ import (
 	"os"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"time"
 )
 
@@ -43,8 +44,29 @@ func (r *rivals) shared(card *networkCard, size int, now time.Duration) bool {
 	return now < r.sharedUntil
 }
 
-// networkCard counts the bytes that all programs have sent on one interface.
-type networkCard struct{ sent func() int64 }
+// networkCard is what the kernel says of one interface.
+type networkCard struct {
+	sent       func() int64 // the bytes of all programs
+	hasClasses func() bool  // may wait
+
+	askedAt          time.Duration
+	asking, withMany atomic.Bool
+}
+
+// divided reports that the card had several queues when the kernel was last asked. A piece that waits in one is not in the way of another.
+func (c *networkCard) divided(now time.Duration) bool {
+	if c == nil {
+		return false
+	}
+	if (c.askedAt == 0 || now-c.askedAt >= cardSpan) && c.asking.CompareAndSwap(false, true) {
+		c.askedAt = now
+		go func() {
+			c.withMany.Store(c.hasClasses())
+			c.asking.Store(false)
+		}()
+	}
+	return c.withMany.Load()
+}
 
 // findCard takes an interface's index. It returns nil for the loopback, and if there is no such interface.
 func findCard(index int) *networkCard {
@@ -52,7 +74,7 @@ func findCard(index int) *networkCard {
 	if err != nil || card.Flags&net.FlagLoopback != 0 {
 		return nil
 	}
-	return &networkCard{sent: func() int64 { return bytesSent(card.Name) }}
+	return &networkCard{sent: func() int64 { return bytesSent(card.Name) }, hasClasses: func() bool { return hasClasses(index) }}
 }
 
 // bytesSent returns 0 if the kernel does not say.

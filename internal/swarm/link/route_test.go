@@ -74,3 +74,34 @@ func TestALinkFollowsItsRouteToAnotherCard(t *testing.T) {
 		t.Error("a piece at another card holds the link back")
 	}
 }
+
+func TestARouteMayDependOnAConnectionsPorts(t *testing.T) {
+	twoCards(t)
+	for _, command := range []string{"route add default dev slow table 7", "rule add ipproto tcp sport 7400 dport 50000 table 7"} {
+		if out, err := exec.Command("ip", strings.Fields(command)...).CombinedOutput(); err != nil {
+			t.Skipf("cannot make the rule: %v: %s", err, out)
+		}
+	}
+	for port, card := range map[int]string{50000: "slow", 50001: "fast"} {
+		got := exitIndex(&net.TCPAddr{IP: net.ParseIP("10.77.1.1"), Port: 7400}, &net.TCPAddr{IP: net.ParseIP("10.77.1.2"), Port: port})
+		if want := must.Get(net.InterfaceByName(card)).Index; got != want {
+			t.Errorf("port %d is reached by interface %d, want %d", port, got, want)
+		}
+	}
+}
+
+func TestTheKernelSaysWhetherACardHasClasses(t *testing.T) {
+	twoCards(t)
+	index := must.Get(net.InterfaceByName("fast")).Index
+	if hasClasses(index) {
+		t.Error("a card with no queue has classes")
+	}
+	for queue, want := range map[string]bool{"htb": true, "tbf rate 2mbit burst 16k latency 1s": false} {
+		if out, err := exec.Command("tc", strings.Fields("qdisc replace dev fast root "+queue)...).CombinedOutput(); err != nil {
+			t.Skipf("cannot make the queue: %v: %s", err, out)
+		}
+		if hasClasses(index) != want {
+			t.Errorf("%s has classes: want %v", queue, want)
+		}
+	}
+}

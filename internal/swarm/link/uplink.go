@@ -42,7 +42,7 @@ type uplink struct {
 	fadeAt time.Duration
 
 	rivals rivals
-	shared bool // with other programs, so TCP shares the link out
+	shared bool // with other programs, or among several queues, so TCP shares the link out
 }
 
 // uplinks has one uplink for each interface that links leave by, so that a slow card holds no other back.
@@ -125,7 +125,7 @@ func (u *uplink) admits(s *sender, size int, now time.Duration) bool {
 	}
 	s.batch += size
 	u.recent += float64(size)
-	u.shared = u.rivals.shared(u.card, size, now)
+	u.shared = u.rivals.shared(u.card, size, now) || u.card.divided(now)
 	return true
 }
 

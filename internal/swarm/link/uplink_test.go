@@ -3,6 +3,7 @@ package link
 import (
 	"slices"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"swarmboot/internal/image/piece"
@@ -117,13 +118,38 @@ func TestAnUplinkHoldsNothingBackWhileOthersSendOnItsCard(t *testing.T) {
 	const perPoll, pieces = 4 << 10, 200
 	for others, wantHeld := range map[int64]bool{0: true, perPoll: false} {
 		c := &card{perPoll: perPoll}
-		c.card = &networkCard{sent: func() int64 { return (perPoll + others) * int64(c.now/uplinkPoll) }}
+		c.card = &networkCard{sent: func() int64 { return (perPoll + others) * int64(c.now/uplinkPoll) }, hasClasses: func() bool { return false }}
 		c.link(piece.Demand, false, make([]time.Duration, pieces)...)
 		c.drain()
 		if held := c.longest <= 3*testPiece; held != wantHeld || len(c.sent) != pieces {
 			t.Errorf("beside %d bytes a poll from others, %d pieces were sent, and up to %d bytes waited", others, len(c.sent), c.longest)
 		}
 	}
+}
+
+func TestAnUplinkHoldsNothingBackWhileItsCardHasSeveralQueues(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const pieces = 20
+		c := &card{perPoll: 4 << 10}
+		c.card = &networkCard{sent: func() int64 { return 0 }}
+		for _, divided := range []bool{false, true, false} {
+			c.card.hasClasses = func() bool { return divided }
+			c.now += cardSpan
+			for _, count := range []int{1, 1, pieces} { // to ask the kernel, to take its answer in, and to use it
+				c.longest = 0
+				c.link(piece.Demand, false, make([]time.Duration, count)...)
+				c.drain()
+				synctest.Wait()
+				for _, waiting := range c.waiting {
+					*waiting = 0
+				}
+				c.waiting = nil
+			}
+			if held := c.longest < pieces*testPiece; held == divided {
+				t.Errorf("with several queues: %v, up to %d bytes waited", divided, c.longest)
+			}
+		}
+	})
 }
 
 func TestPrefetchFromTheDiskDoesNotPutALinksDemandLast(t *testing.T) {

@@ -1,0 +1,90 @@
+package link
+
+import (
+	"encoding/binary"
+	"net"
+	"slices"
+	"strings"
+	"syscall"
+
+	"golang.org/x/sys/unix"
+)
+
+// exitIndex asks the kernel by which interface a connection's packets leave, which need not be the one with its local address.
+// It returns 0 if the kernel does not say.
+func exitIndex(local, remote net.Addr) int {
+	from, isTCP := local.(*net.TCPAddr)
+	to, _ := remote.(*net.TCPAddr)
+	if !isTCP || to == nil {
+		return 0
+	}
+	if index := askKernel(unix.RTM_GETROUTE, routeRequest(from, to), unix.SizeofRtMsg, unix.RTA_OIF); len(index) == 4 {
+		return int(binary.NativeEndian.Uint32(index))
+	}
+	return 0
+}
+
+// routeRequest is the body of "ip route get TO from FROM ipproto tcp sport PORT dport PORT".
+func routeRequest(from, to *net.TCPAddr) []byte {
+	family, source, target := byte(unix.AF_INET), from.IP.To4(), to.IP.To4()
+	if target == nil {
+		family, source, target = unix.AF_INET6, from.IP, to.IP
+	}
+	request := make([]byte, unix.SizeofRtMsg)
+	copy(request, []byte{family, byte(8 * len(target)), byte(8 * len(source))})
+	for kind, value := range map[uint16][]byte{
+		unix.RTA_SRC: source, unix.RTA_SPORT: binary.BigEndian.AppendUint16(nil, from.AddrPort().Port()),
+		unix.RTA_DST: target, unix.RTA_DPORT: binary.BigEndian.AppendUint16(nil, to.AddrPort().Port()),
+		unix.RTA_IP_PROTO: {unix.IPPROTO_TCP},
+	} {
+		request = binary.NativeEndian.AppendUint16(request, uint16(unix.SizeofRtAttr+len(value)))
+		request = append(binary.NativeEndian.AppendUint16(request, kind), value...)
+		request = append(request, make([]byte, padded(len(value))-len(value))...)
+	}
+	return request
+}
+
+// hasClasses reports that an interface sorts its traffic into queues that may each go at their own speed.
+// It waits while the kernel reconfigures any interface.
+func hasClasses(index int) bool {
+	const sizeofTcMsg, root, kindAttribute = 20, 0xffffffff, 1
+	request := make([]byte, sizeofTcMsg)
+	binary.NativeEndian.PutUint32(request[4:], uint32(index))
+	binary.NativeEndian.PutUint32(request[12:], root)
+	kind := strings.TrimRight(string(askKernel(unix.RTM_GETQDISC, request, sizeofTcMsg, kindAttribute)), "\x00")
+	return slices.Contains([]string{"cbq", "drr", "ets", "hfsc", "htb", "mqprio", "prio", "qfq", "taprio"}, kind)
+}
+
+// askKernel returns one attribute of the answer to a routing request, or nil. The attributes follow a header of the given size.
+func askKernel(kind uint16, body []byte, header int, attribute uint16) []byte {
+	fd, err := unix.Socket(unix.AF_NETLINK, unix.SOCK_RAW|unix.SOCK_CLOEXEC, unix.NETLINK_ROUTE)
+	if err != nil {
+		return nil
+	}
+	defer unix.Close(fd)
+	order := binary.NativeEndian
+	request, _ := binary.Append(nil, order, unix.NlMsghdr{Len: uint32(unix.SizeofNlMsghdr + len(body)), Type: kind, Flags: unix.NLM_F_REQUEST | unix.NLM_F_ECHO})
+	if unix.Sendto(fd, append(request, body...), 0, &unix.SockaddrNetlink{Family: unix.AF_NETLINK}) != nil {
+		return nil
+	}
+	answer := make([]byte, 4096)
+	n, _, err := unix.Recvfrom(fd, answer, unix.MSG_DONTWAIT) // the kernel has answered within Sendto
+	if err != nil {
+		return nil
+	}
+	messages, _ := syscall.ParseNetlinkMessage(answer[:n])
+	if len(messages) == 0 || messages[0].Header.Type == unix.NLMSG_ERROR {
+		return nil
+	}
+	// The parser knows no header but that of a route, which is the shortest.
+	m := syscall.NetlinkMessage{Header: syscall.NlMsghdr{Type: unix.RTM_NEWROUTE}, Data: messages[0].Data[header-unix.SizeofRtMsg:]}
+	attributes, _ := syscall.ParseNetlinkRouteAttr(&m)
+	for _, a := range attributes {
+		if a.Attr.Type == attribute {
+			return a.Value
+		}
+	}
+	return nil
+}
+
+func padded(size int) int { return (size + unix.RTA_ALIGNTO - 1) &^ (unix.RTA_ALIGNTO - 1) }

@@ -1,0 +1,38 @@
+# N1100: a slow queue in an origin's own kernel stops its other links (narrowed, open)
+
+## Who found it
+
+A model tester, attacking [N860](N860-slow-card-holds-origin-back.md)'s fix. It came with the fix of [X28](X28-origins-links-need-slack.md), so 352526e does not have it.
+
+## How it showed
+
+Two idle hosts of 20 were limited to 2 Mb/s by a traffic class on each origin's card, or reached by a slow second card that a rule on ports picked.
+On the other hosts, 203 of 493 reads took over 2 s, and the worst 7.2 s.
+
+## Cause
+
+An uplink takes all that waits for one interface for one queue. It did not know of classes, and asked for routes without the connection's ports.
+
+## Fix
+
+The question about a route has the protocol and the ports. A card whose root queue has classes is left to TCP, like one that other programs share.
+The kernel is asked about that in the background, since the answer waits while any interface is reconfigured. Both forms of the tester's script then had no late read, and a worst of 0.87 s.
+
+## What stays open
+
+A slow way that the origin cannot look up: a route that a firewall's mark picks, one slow member of a bond, or classes below a VLAN or another queue.
+Only the first was staged, in `n1100-unseen-slow-queue-holds-origin-back.sh`: 47 of 897 reads were late, up to 3.7 s, and none on 352526e.
+X28's fix stays, because that bug needs no special set-up.
+
+## Test
+
+`TestARouteMayDependOnAConnectionsPorts`, `TestTheKernelSaysWhetherACardHasClasses` and `TestAnUplinkHoldsNothingBackWhileItsCardHasSeveralQueues`.
+
+## Cost
+
+An origin that sends makes four more netlink requests a second for each card. On a card with classes each guest needs 8 MB/s, as in 352526e.
+
+## Weighed, and not built
+
+Telling queues apart by which pieces overtake which would cover every kind. But fair queueing, which is the usual default, lets pieces overtake all the time.
+And nothing overtakes while the uplink holds all back, so it would need pieces that are sent only to probe.
