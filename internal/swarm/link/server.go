@@ -124,6 +124,9 @@ func (c *Client) receive(m *wire.Message, handler Handler) {
 	case wire.Got:
 		c.apply(m)
 	case wire.Promote, wire.Cancel:
+		if m.Name == (piece.Name{}) { // the caller hears nothing, and is testing the path
+			c.socket().resetIfBackedOff()
+		}
 		handler.Received(c, m) // first, or a piece could reach the queue just after its promotion
 		c.apply(m)
 	default:

@@ -173,3 +173,17 @@ func (s *socket) acknowledged() (ok bool) {
 	})
 	return ok
 }
+
+// resetIfBackedOff ends a connection on which TCP has lost the same packet several times running. The other end cannot see that
+// while small packets pass, and TCP's next try may be a minute away. An orderly close would wait behind that packet.
+func (s *socket) resetIfBackedOff() {
+	const tries = 3 // the next is at least 1.6 s later
+	lost := false
+	s.control(func(fd int) {
+		info, err := unix.GetsockoptTCPInfo(fd, unix.IPPROTO_TCP, unix.TCP_INFO)
+		lost = err == nil && info.Retransmits >= tries && unix.SetsockoptLinger(fd, unix.SOL_SOCKET, unix.SO_LINGER, &unix.Linger{Onoff: 1}) == nil
+	})
+	if lost {
+		s.Close()
+	}
+}
