@@ -7,16 +7,19 @@ exec unshare -n -m python3 - "${1:?path of swarmboot}" "$(dirname "$0")/../farm.
 import sys; exec(open(sys.argv[2]).read())
 O = os.environ["SWARMBOOT_ORIGINS"] = "127.0.0.1:23190"
 origin(); until(lambda: sb("images", check=False).returncode == 0); image("a", 8)
-sh("mkdir pool fs; mount -t tmpfs -o size=1100M tmpfs pool; truncate -s 1000M pool/dev; mkfs.btrfs -q -K pool/dev >/dev/null; mount -o loop,commit=120 pool/dev fs")
+sh("mkdir pool fs; mount -t tmpfs -o size=1100M tmpfs pool; truncate -s 1000M pool/dev; mkfs.btrfs -q -K pool/dev >/dev/null; mount -o loop,commit=120,nodiscard pool/dev fs")
 mounts += [W + "/fs", W + "/pool"]
 def start():
     p = daemon("n", "node", "--listen", "127.0.0.1:23200", "--data", "fs/n", "--memory", "128MiB", "--no-keep-awake"); until(lambda: status("fs/n")); return p
 def flush(): d.ask(3, 0, 0); return d.reply()[0]
 n = start(); d = Disk("a", "v", "fs/n"); assert d.write(0, b"1" * 65536) == 0 and flush() == 0; time.sleep(2)
-sh("sync -f fs; fallocate -o 22M -l 130M pool/dev")  # the thin device has blocks for all metadata
-data = b"".join(os.urandom(1024) * 4 for _ in range(16)); assert d.write(0, data) == 0
-n.send_signal(signal.SIGSTOP); sh("mount -o remount,size=$(du -k pool/dev | cut -f1)k pool"); n.send_signal(signal.SIGCONT)
-assert flush(); n.kill(); n.wait(); d.s.close(); sh("mount -o remount,size=1100M pool")
+sh("sync -f fs; fallocate -o 21M -l 131M pool/dev")  # the thin device has blocks for all metadata
+n.send_signal(signal.SIGSTOP); sh("sync -f fs; mount -o remount,size=$(du -k pool/dev | cut -f1)k pool"); n.send_signal(signal.SIGCONT)
+for _ in range(100):  # only now, or write-back could save them first; and until they land where the device has no blocks
+    data = b"".join(os.urandom(1024) * 4 for _ in range(16)); assert d.write(0, data) == 0
+    if flush(): break
+else: finish(2, "the device failed no sync")
+n.kill(); n.wait(); d.s.close(); sh("mount -o remount,size=1100M pool")
 if not CONTROL: sh("fallocate -l $(($(df -B1 --output=avail fs | tail -1) - 8000000)) fs/filler")
 n = start(); sh("rm -f fs/filler; btrfs -q filesystem sync fs"); n.kill(); n.wait(); n = start()
 r = sb("attach", "a", "--vm", "v", "--resume", "--json", "--data", "fs/n", check=False)
