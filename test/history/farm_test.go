@@ -90,6 +90,7 @@ type machine struct {
 
 	// These are guarded by farm.mu.
 	life    *check.Life  // of the running process
+	stall   *stallWatch  // likewise
 	private []piece.Name // that its guests' writes would have, not yet asked for
 	power   power
 	limited []string // the VMs whose disks are attached with overlayLimit
@@ -163,7 +164,7 @@ func (m *machine) launch(life check.Life) error {
 	}
 	life.Host, life.Start = m.Name, f.now()
 	f.locked(func() {
-		if m.life = &life; m.isHost() {
+		if m.life, m.stall = &life, new(stallWatch); m.isHost() {
 			f.record.Lives = append(f.record.Lives, m.life)
 		}
 	})

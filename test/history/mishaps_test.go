@@ -39,6 +39,7 @@ func TestPromisesHoldThroughMishaps(t *testing.T) {
 		{name: "deleted cache", stage: deleteCache, rule: "advertised pieces that met a power loss"},
 		{name: "hanging cache", stage: sickenCache(powercut.Hanging), rule: "reads with a deadline, under a burden"},
 		{name: "failing cache", stage: sickenCache(powercut.Failing), rule: "reads with a deadline, under a burden"},
+		{name: "hanging cache and a peer", stage: stallUnderPeer, rule: "pieces refused in a stall, and served after it"},
 		{name: "hanging store", stage: sickenStores(powercut.Hanging), rule: "reads with a deadline, during a fault"},
 		{name: "failing store", stage: sickenStores(powercut.Failing), rule: "reads with a deadline, during a fault"},
 		{name: "failed write-back", stage: failWriteBack, rule: "writes"},
@@ -102,12 +103,17 @@ func (m *machine) mustAttach(vm string) *guest {
 	return g
 }
 
+func (m *machine) startObserver() (stop func() error) {
+	ctx, cancel := context.WithCancel(m.farm.t.Context())
+	observed := make(chan error, 1)
+	go func() { observed <- m.observe(ctx, "") }()
+	return func() error { cancel(); return <-observed }
+}
+
 // deleteCache removes a running node's cache. All that the node advertises of the next image must be in the folder.
 func deleteCache(f *farm) {
 	m := f.hosts[0]
-	ctx, stop := context.WithCancel(f.t.Context())
-	observed := make(chan error, 1)
-	go func() { observed <- m.observe(ctx, "") }()
+	stop := m.startObserver()
 	readAndAdvertise := func(first int) {
 		must.Pass(f.t, m.readWhole())
 		poll.Wait{Limit: patience(), Every: 50 * time.Millisecond}.Until(f.t, "half of the image is advertised", func() (done bool) {
@@ -124,9 +130,8 @@ func deleteCache(f *farm) {
 	poll.Wait{Limit: patience(), Every: 10 * time.Millisecond}.Until(f.t, "the cache is deleted", func() bool { return os.RemoveAll(m.pieces()) == nil })
 	f.release(2)
 	readAndAdvertise(len(deleted))
-	stop()
 	// The journal knows nothing of the deletion, so the folder itself stands for what a power loss leaves.
-	must.Pass(f.t, <-observed, m.Only().Kill(), m.disk.Settle(), m.searchCache(m.life))
+	must.Pass(f.t, stop(), m.Only().Kill(), m.disk.Settle(), m.searchCache(m.life))
 	m.life.End, m.life.PowerLost = f.now(), true
 }
 
@@ -145,6 +150,27 @@ func sickenCache(a powercut.Ailment) func(*farm) {
 		must.Pass(f.t, m.readWhole(), m.end(rig.Group.Stop, false), m.start(check.Life{}))
 		f.busily(func() { m.inflict(fault{kind: "sick cache", strike: sicken(a), burden: true}) })
 	}
+}
+
+// stallUnderPeer hangs a cache's device until the host has refused a peer a piece that it advertised. The peer must get it afterwards.
+func stallUnderPeer(f *farm) {
+	m := f.hosts[0]
+	must.Pass(f.t, m.readWhole(), m.end(rig.Group.Stop, false), m.start(check.Life{}))
+	stop := m.startObserver()
+	await := func(done func() bool) { // the verdict shows what did not happen
+		poll.Wait{Limit: patience(), Every: 50 * time.Millisecond}.Holds(func() (is bool) {
+			f.locked(func() { is = done() })
+			return is
+		})
+	}
+	await(func() bool { return len(m.life.Answers) > 0 })
+	m.inflict(fault{kind: "sick cache", burden: true, strike: holding(sicken(powercut.Hanging), func() {
+		await(func() bool {
+			return slices.ContainsFunc(m.life.Answers, func(a check.Answer) bool { return a.Refused })
+		})
+	})})
+	await(func() bool { return len(check.Check(&check.Record{Lives: f.record.Lives}).Violations) == 0 })
+	must.Pass(f.t, stop())
 }
 
 // sickenStores strikes each origin in turn, under an image that no host has read. Both must then have every image.

@@ -10,6 +10,7 @@ import (
 	"runtime"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -83,8 +84,11 @@ func (m *machine) observeLife(ctx context.Context, ring *keys.Ring, config *tls.
 	f, caller := m.farm, link.NewCaller()
 	ctx, hangUp := context.WithCancel(ctx)
 	var life *check.Life
-	f.locked(func() { life = m.life })
+	var stall *stallWatch
+	f.locked(func() { life, stall = m.life, m.stall })
 	open := map[piece.Name]bool{} // requests, and whether each was advertised; guarded by f.mu
+	var unexplained []int         // of life.Answers: the newest refusals of advertised pieces; likewise
+	again := map[uint64]bool{}    // the requests that repeat one which met a stall; likewise
 	ask := func(name piece.Name, advertised bool) {
 		if _, asked := open[name]; !asked {
 			open[name] = advertised
@@ -96,12 +100,28 @@ func (m *machine) observeLife(ctx context.Context, ring *keys.Ring, config *tls.
 			ask(name, true)
 		}
 	}
-	asking := make(chan struct{})
-	go func() {
-		defer close(asking)
+	var asking sync.WaitGroup
+	asking.Go(func() {
+		for retry.Sleep(ctx, time.Second) {
+			m.lookForStall(ctx, stall)
+		}
+	})
+	asking.Go(func() {
 		swept := 0 // of life.Adverts
 		for retry.Sleep(ctx, 100*time.Millisecond) {
+			var refused []int
+			if f.locked(func() { refused, unexplained = unexplained, nil }); len(refused) > 0 {
+				m.lookForStall(ctx, stall)
+			}
 			f.locked(func() {
+				if stall.ticksLeft > 0 {
+					stall.ticksLeft--
+					for _, i := range refused {
+						a := &life.Answers[i]
+						a.Stalled, again[a.Key] = true, true
+						askFor(a.Key)
+					}
+				}
 				for _, name := range m.private {
 					ask(name, false)
 				}
@@ -113,7 +133,7 @@ func (m *machine) observeLife(ctx context.Context, ring *keys.Ring, config *tls.
 				}
 			})
 		}
-	}()
+	})
 	caller.Send(&wire.Message{Kind: wire.Subscribe})
 	stale := false
 	_ = caller.Run(ctx, "observer:1", m.Addr, ring, config, func(message *wire.Message) { // links break all the time
@@ -122,14 +142,17 @@ func (m *machine) observeLife(ctx context.Context, ring *keys.Ring, config *tls.
 				hangUp() // it cannot tell which process answered
 				return
 			}
-			m.heard(life, open, message)
+			if message.Kind == wire.Refuse && open[message.Name] {
+				unexplained = append(unexplained, len(life.Answers))
+			}
+			m.heard(life, open, again, message)
 		})
 	})
 	hangUp()
-	<-asking
+	asking.Wait()
 }
 
-func (m *machine) heard(life *check.Life, open map[piece.Name]bool, message *wire.Message) {
+func (m *machine) heard(life *check.Life, open map[piece.Name]bool, again map[uint64]bool, message *wire.Message) {
 	answer := check.Answer{Key: message.Name.Key(), Advertised: open[message.Name], Refused: message.Kind == wire.Refuse}
 	switch message.Kind {
 	case wire.Have:
@@ -147,7 +170,9 @@ func (m *machine) heard(life *check.Life, open map[piece.Name]bool, message *wir
 	default:
 		return
 	}
+	answer.Again = again[answer.Key]
 	delete(open, message.Name)
+	delete(again, answer.Key)
 	life.Answers = append(life.Answers, answer)
 }
 

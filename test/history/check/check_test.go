@@ -41,8 +41,9 @@ func TestRules(t *testing.T) {
 		first.Adverts, second.PowerLost, second.Searched = []uint64{7}, true, 1
 		return Record{Pieces: []uint64{7}, Lives: []*Life{&first, &second}}
 	}
-	answered := func(l Life, a Answer) Record {
-		l.Answers = []Answer{a}
+	refused, stalled := Answer{Advertised: true, Refused: true}, Answer{Advertised: true, Refused: true, Stalled: true}
+	answered := func(l Life, answers ...Answer) Record {
+		l.Answers = answers
 		return Record{Private: []uint64{9}, Lives: []*Life{&l}}
 	}
 	committed := func(bound []uint64, a Answer) Record {
@@ -163,10 +164,17 @@ func TestRules(t *testing.T) {
 		{"an advertised piece kept", "", lostAdvert(Life{}, Life{Survivors: []uint64{7}})},
 		{"an advertised piece evicted", "", lostAdvert(Life{Evicted: []uint64{7}}, Life{})},
 		{"an advertised piece lost, and another evicted", HonestAdverts, lostAdvert(Life{Evicted: []uint64{8}}, Life{})},
-		{"an advertised piece refused, and another evicted", HonestAdverts, answered(Life{Evicted: []uint64{8}}, Answer{Advertised: true, Refused: true})},
-		{"an advertised piece refused by a full cache with no journal", "", answered(Life{Crowded: true}, Answer{Advertised: true, Refused: true})},
+		{"an advertised piece refused, and another evicted", HonestAdverts, answered(Life{Evicted: []uint64{8}}, refused)},
+		{"an advertised piece refused by a full cache with no journal", "", answered(Life{Crowded: true}, refused)},
 		{"an advertised piece wiped", "", lostAdvert(Life{}, Life{Tainted: true})},
-		{"an advertised piece refused", HonestAdverts, answered(Life{}, Answer{Advertised: true, Refused: true})},
+		{"an advertised piece refused", HonestAdverts, answered(Life{}, refused)},
+		{"an advertised piece refused, and then served", HonestAdverts, answered(Life{}, refused, Answer{Again: true})},
+		{"an advertised piece refused in a stall, and then served", "", answered(Life{}, stalled, stalled, Answer{Again: true})},
+		{"an advertised piece refused in a stall, and served some other time", HonestAdverts, answered(Life{}, stalled, Answer{})},
+		{"an advertised piece refused beyond a stall", HonestAdverts, answered(Life{}, stalled, refused, Answer{Again: true})},
+		{"an advertised piece served, and then refused in a stall", HonestAdverts, answered(Life{}, Answer{Again: true}, stalled)},
+		{"an advertised piece refused in a stall, and another served", HonestAdverts, answered(Life{}, stalled, Answer{Key: 8, Again: true})},
+		{"an advertised piece refused in a stall, and then a lie", HonestAdverts, answered(Life{Lying: true}, stalled, Answer{Wrong: true, Again: true})},
 		{"wrong bytes served", HonestAdverts, answered(Life{}, Answer{Wrong: true})},
 		{"a write served by name", PrivateWrites, answered(Life{}, Answer{Key: 9})},
 		{"a write served as a piece", PrivateWrites, answered(Life{Lying: true}, Answer{Wrong: true, Private: true})},

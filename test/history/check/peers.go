@@ -27,7 +27,17 @@ func (c *checker) peers() {
 				c.violate(PrivateWrites, "%s (%v) advertised a guest's write as %016x", l.Host, l.Span, key)
 			}
 		}
-		for _, a := range l.Answers {
+		madeUp := map[uint64]int{} // the last answer that made up for a stall
+		for i, a := range l.Answers {
+			if a.Again && !a.Refused && !a.Wrong {
+				madeUp[a.Key] = i
+			}
+		}
+		for i, a := range l.Answers {
+			if a.Refused && a.Stalled && madeUp[a.Key] > i { // a slow disk's reads are misses, though the piece is there
+				c.Judged["pieces refused in a stall, and served after it"]++
+				continue
+			}
 			a.Private = a.Private && (a.Wrong || !bound[a.Key])
 			c.answer(l, a, private[a.Key], l.Crowded || evicted[a.Key])
 		}

@@ -118,6 +118,8 @@ type Answer struct {
 	Key        uint64
 	Advertised bool // in this life, before the request
 	Refused    bool
+	Stalled    bool // it was refused just after the process had given up on a slow read of its cache, and was asked for again at once
+	Again      bool // this answers that request
 	Wrong      bool // the bytes do not hash to the name
 	Private    bool // the bytes hold a guest's write
 }
