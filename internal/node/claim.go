@@ -55,7 +55,7 @@ func withVM[T any](ctx context.Context, n *Node, name string, change func(ctx co
 	if !awaitClaims(ctx, earlier) {
 		return none, context.Cause(ctx)
 	}
-	current, err := n.followJob(n.mend(n.vmNamed(name)))
+	current, err := n.followJob(n.mend(n.saveAgain(n.vmNamed(name))))
 	if err != nil {
 		return none, err
 	}

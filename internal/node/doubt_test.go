@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -237,6 +238,63 @@ func TestAResumeWhoseCallerHasGoneLeavesTheDiskKept(t *testing.T) {
 	f.expect(*kept, want)
 }
 
+func TestAResumeThatCannotBeUndoneAtOnceLeavesTheDiskKept(t *testing.T) {
+	f := newFarm(t)
+	c := f.newCrashable()
+	disk := c.attach("vm", "rc")
+	want := f.scribble(disk)
+	must.Get(c.Detach(t.Context(), nodeapi.Detach{VM: "vm", Keep: true}))
+	var saved atomic.Bool
+	c.files.SetHook(func(op crashfs.Op) error {
+		if strings.Contains(op.Path, "/clients") && op.Changes() { // which follows the save
+			saved.Store(true)
+		}
+		if saved.Load() {
+			return syscall.EIO
+		}
+		return nil
+	})
+	if _, err := c.Attach(t.Context(), nodeapi.Attach{VM: "vm", Image: "rc", Resume: true}); err == nil {
+		t.Fatal("the disk was resumed without its files")
+	}
+	if must.Do(c.node.catchUp("vm")); !c.status().VMs[0].Kept {
+		t.Error("the disk is no longer kept")
+	}
+	c.files.SetHook(nil)
+	eventually(t, "the record is saved", func() bool { record, _ := c.node.folders.Load("vm"); return record.Kept })
+	kept := must.Get(c.Detach(t.Context(), nodeapi.Detach{VM: "vm"})).Kept
+	if kept == nil {
+		t.Fatal("a plain detach deleted the disk")
+	}
+	f.expect(*kept, want)
+}
+
+func TestAResumeThatIsNotSavedLeavesTheKeptDiskOpenToReaders(t *testing.T) {
+	f := newFarm(t)
+	c := f.newCrashable()
+	c.attach("vm", "rc")
+	kept := must.Get(c.Detach(t.Context(), nodeapi.Detach{VM: "vm", Keep: true})).Kept
+	c.files.SetHook(func(op crashfs.Op) error {
+		if strings.Contains(op.Path, "vm.json") {
+			return syscall.EPERM
+		}
+		return nil
+	})
+	if _, err := c.Attach(t.Context(), nodeapi.Attach{VM: "vm", Image: "rc", Resume: true}); !errors.Is(err, nodeapi.Unavailable) {
+		t.Errorf("the resume gave %v", err)
+	}
+	f.expect(*kept, f.image)
+}
+
+func TestAJobIsKnownWithoutItsStartTime(t *testing.T) {
+	h, j := newFarm(t).newHost(), newJob(t)
+	vague := job{ID: process.ID{Boot: j.Boot, PID: j.PID}}
+	must.Get(h.node.Attach(vague.context(), nodeapi.Attach{VM: "vm", Image: "rc", UntilExit: true, KeepOnFailure: true}))
+	if must.Get(h.node.Detach(j.context(), nodeapi.Detach{VM: "vm", Outcome: nodeapi.JobFailed})).Kept == nil {
+		t.Error("the job's end was ignored")
+	}
+}
+
 func TestAHostThatGoesDownDuringAResumeLeavesTheDiskSafeFromACleanUp(t *testing.T) {
 	h := newFarm(t).newHost()
 	h.attach("vm", "rc")
@@ -265,10 +323,12 @@ func TestANodeThatDiesDuringAResumeLeavesTheDiskSafeFromACleanUp(t *testing.T) {
 	c := f.newCrashable()
 	want := c.flush(c.attach("vm", "rc"), f.image, 1)
 	f.expect(*must.Get(c.Detach(t.Context(), nodeapi.Detach{VM: "vm", Keep: true})).Kept, want)
-	eventually(t, "the reader has left", func() bool { return c.status().VMs[0].Clients == 0 })
-	time.Sleep(100 * time.Millisecond) // files' times are coarse
+	var saving atomic.Bool
 	c.files.SetHook(func(op crashfs.Op) error {
-		if op.Changes() && strings.Contains(op.Path, "/clients") { // as if it died just after saving the record
+		if strings.Contains(op.Path, "vm.json") {
+			saving.Store(true)
+		}
+		if saving.Load() && op.Changes() && strings.Contains(op.Path, "/clients") { // as if it died just after saving the record
 			return syscall.EIO
 		}
 		return nil

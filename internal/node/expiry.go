@@ -52,7 +52,7 @@ func (n *Node) sweep() {
 		n.vmReserve.Refill()
 		n.saveDrain()
 		for _, v := range n.allVMs() {
-			if !v.jobEnded() && !v.expired() && !v.mayRecover() && !v.sockets.lost() && (v.refused != nil || !v.clients.Unnoted()) {
+			if !v.jobEnded() && !v.expired() && !v.mayRecover() && !v.unsaved && !v.sockets.lost() && (v.refused != nil || !v.clients.Unnoted()) {
 				continue
 			}
 			key := [2]string{v.record.Name, v.record.ID}

@@ -20,7 +20,13 @@ func (n *Node) mend(v *vm) *vm {
 		return v
 	}
 	v.clients.Close()
-	again := n.restore(n.load(v.record.Name))
+	var again *vm
+	if v.unsaved {
+		again = n.restore(n.open(v.record))
+		again.unsaved = true
+	} else {
+		again = n.restore(n.load(v.record.Name))
+	}
 	if again.unread && !v.unread { // what is known of its life still holds
 		again.record, again.unread = v.record, false
 	}
@@ -29,4 +35,15 @@ func (n *Node) mend(v *vm) *vm {
 	}
 	n.setVM(v.record.Name, again)
 	return again
+}
+
+// saveAgain tries to save a record that fallBack could not. It needs the VM's claim.
+func (n *Node) saveAgain(v *vm) *vm {
+	if v == nil || !v.unsaved || n.save(v.record) != nil { // the first failure was logged
+		return v
+	}
+	v = new(*v)
+	v.unsaved = false
+	n.setVM(v.record.Name, v)
+	return v
 }

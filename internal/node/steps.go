@@ -32,8 +32,9 @@ func (n *Node) facts(v *vm) *life.Disk {
 	}
 }
 
+const fileTimeLag = 20 * time.Millisecond // behind the clock, at most
+
 func (n *Node) unclaimed(v *vm) bool {
-	const fileTimeLag = 20 * time.Millisecond // behind the clock, at most
 	lastUse, unused := v.clients.UnusedSince()
 	r := v.record
 	return !r.Resumed.IsZero() && r.Job == nil && !r.Renewed.After(n.started) && unused && lastUse.Before(r.Resumed.Add(-fileTimeLag))
@@ -74,7 +75,16 @@ func (n *Node) take(v *vm, step life.Step) (*vm, error) {
 				return v, fmt.Errorf("syncing the disk of VM %s: %w", record.Name, err)
 			}
 		}
+		resumes := v.record.Kept && !record.Kept
+		if resumes { // no use of the kept disk may pass for one of the resumed disk; see unclaimed
+			v.clients.Close()
+			time.Sleep(fileTimeLag + time.Millisecond)
+			record.Resumed = time.Now()
+		}
 		if err := n.save(record); err != nil {
+			if resumes {
+				v.clients.Reopen()
+			}
 			return v, err
 		}
 		return n.adopt(v, record)
@@ -100,7 +110,7 @@ func (n *Node) save(record records.VM) error {
 func (n *Node) adopt(v *vm, record records.VM) (*vm, error) {
 	if n.socket(record) == n.socket(v.record) {
 		changed := new(*v)
-		changed.record, changed.outcome = record, ""
+		changed.record, changed.outcome, changed.unsaved = record, "", false
 		n.setVM(record.Name, changed)
 		return changed, nil
 	}
@@ -118,6 +128,9 @@ func (n *Node) fallBack(v *vm, record records.VM) *vm {
 	if err := errors.Join(saveErr, closeErr); err != nil {
 		n.log.Error("a disk is kept, but not durably", "vm", record.Name, "err", err)
 	}
+	v = new(*v)
+	v.unsaved = saveErr != nil
+	n.setVM(record.Name, v)
 	return v
 }
 

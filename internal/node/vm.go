@@ -27,6 +27,7 @@ import (
 type vm struct {
 	record  records.VM
 	unread  bool // the record cannot be read, and only its Name and User are set
+	unsaved bool // the record is newer than its file
 	taken   bool // it was kept by force, while a job's guest used it
 	clients *clients.Set
 	outcome originapi.Outcome // set only on the copy that is about to be withdrawn

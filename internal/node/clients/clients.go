@@ -54,6 +54,7 @@ type Set struct {
 	mu      sync.Mutex
 	clients []*client
 	visits  int
+	visited bool // the folder has their marker
 	closed  bool
 	lastUse time.Time
 	noted   chan struct{} // closed once the folder has every change so far
@@ -106,7 +107,18 @@ func (s *Set) countVisits(change int) {
 	s.visits, s.lastUse = s.visits+change, time.Now()
 	if !s.closed {
 		s.note(s.folder.add, pastUse)
+		s.noteVisits()
 	}
+}
+
+// noteVisits needs s.mu.
+func (s *Set) noteVisits() {
+	if visited := s.visits > 0; visited && !s.visited {
+		s.note(s.folder.add, visitor)
+	} else if !visited && s.visited {
+		s.note(s.folder.remove, visitor)
+	}
+	s.visited = s.visits > 0
 }
 
 // Close must come before the node drops the connections, so that their processes are remembered.
@@ -115,6 +127,14 @@ func (s *Set) Close() {
 	s.mu.Lock()
 	defer s.unlockAndAwaitNotes()
 	s.closed = true
+}
+
+// Reopen undoes Close, if the node has dropped no connection.
+func (s *Set) Reopen() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.closed = false
+	s.noteVisits()
 }
 
 // Unnoted reports whether the disk's folder lacks some client's use. It never waits.

@@ -34,6 +34,9 @@ const (
 // pastUse stands for clients that came and went unnoted. No process has its PID, and it is removed as soon as it has set the folder's time.
 var pastUse = marker{id: process.ID{PID: -1}, role: Open}
 
+// visitor stands for visits that are under way. To the node's next run it is a client that has just gone.
+var visitor = marker{id: process.ID{PID: -2}, role: Open}
+
 func (m marker) name() string {
 	return fmt.Sprintf(markerName, m.id.PID, m.id.Start, m.role, m.id.Boot)
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"syscall"
 	"testing"
+	"time"
 
 	"swarmboot/internal/platform/vfs/crashfs"
 	"swarmboot/test/must"
@@ -62,6 +63,21 @@ func TestADiskHasASpareAfterItsClientsHaveLostIt(t *testing.T) {
 		s.Forget()
 		if since, unused := load(disk).UnusedSince(); !unused || !since.IsZero() {
 			t.Errorf("the disk counts as used: %v, %v", since, unused)
+		}
+	}
+}
+
+func TestAVisitThatTheNodeCutsShortLastsUntilItsNextRun(t *testing.T) {
+	for _, ends := range []bool{false, true} {
+		disk := crashfs.New(1)
+		s := load(disk)
+		if end := s.Visit(); ends {
+			end()
+		}
+		s.Close()
+		restarted := time.Now()
+		if since, unused := load(disk).UnusedSince(); !unused || since.Before(restarted) != ends {
+			t.Errorf("a visit ended (%v), and the disk is unused (%v) since %v before the restart", ends, unused, restarted.Sub(since))
 		}
 	}
 }

@@ -91,9 +91,6 @@ func (h Host) make(a nodeapi.Attach, caller nodeapi.Caller) Step {
 func (h Host) resume(d *Disk, a nodeapi.Attach, caller nodeapi.Caller) Step {
 	next := d.withTTL(a.Lifetime)
 	next.ID, next.Kept = NewName(), false
-	if d.Kept {
-		next.Resumed = time.Now()
-	}
 	if a.UntilExit {
 		next.Job = &Job{Process: caller.Process, KeepOnFailure: a.KeepOnFailure, Found: new(d.State), Pending: a.Pending, HostPID: h.SeesHost}
 	}
@@ -189,11 +186,11 @@ func (d *Disk) mayBeUsedBy(caller nodeapi.Caller) error {
 
 // isJobs reports whether a request is the holding job's. A node that has moved into a container can tell only by the tenancy's ID.
 func (d *Disk) isJobs(r nodeapi.Detach, caller nodeapi.Caller) bool {
-	return d.Job != nil && (d.Job.Process == caller.Process || caller.Process.PID == 0 && r.ID == d.ID)
+	return d.Job != nil && (d.Job.Process.Is(caller.Process) || caller.Process.PID == 0 && r.ID == d.ID)
 }
 
 func (d *Disk) heldAgainst(caller nodeapi.Caller) bool {
-	return d.Job != nil && d.Job.Process != caller.Process
+	return d.Job != nil && !d.Job.Process.Is(caller.Process)
 }
 
 func (d *Disk) errHeld() error {

@@ -83,11 +83,20 @@ func Peer(conn net.Conn) (_ ID, uid int, _ error) {
 	return Of(int(peer.Pid)), int(peer.Uid), nil
 }
 
+// Is reports whether two IDs name one process, as far as both know it.
+func (id ID) Is(other ID) bool {
+	return id.PID == other.PID && agree(id.Start, other.Start) && agree(id.Boot, other.Boot)
+}
+
+// agree takes the zero value for unknown.
+func agree[T comparable](a, b T) bool {
+	var unknown T
+	return a == b || a == unknown || b == unknown
+}
+
 // Alive reports whether the process still runs. In doubt, it does.
 func (id ID) Alive() bool {
-	boot := Boot()
-	rebooted := id.Boot != "" && boot != "" && id.Boot != boot
-	if id.PID <= 0 || rebooted {
+	if id.PID <= 0 || !agree(id.Boot, Boot()) {
 		return false
 	}
 	stat, err := statOf(id.PID)
