@@ -301,6 +301,9 @@ func TestAHostThatGoesDownDuringAResumeLeavesTheDiskSafeFromACleanUp(t *testing.
 	must.Get(h.Detach(t.Context(), nodeapi.Detach{VM: "vm", Keep: true, Lifetime: ttl(3600)}))
 	must.Get(h.Attach(t.Context(), nodeapi.Attach{VM: "vm", Image: "rc", Resume: true}))
 	h.restartAfter(true, false)
+	if renewed := must.Get(h.node.folders.Load("vm")).Renewed; renewed.After(h.node.started) {
+		t.Error("if the disk were refused and loaded again, it would count as attached since the start")
+	}
 	if must.Get(h.Detach(t.Context(), nodeapi.Detach{VM: "vm"})).Kept == nil {
 		t.Error("a plain detach deleted the disk")
 	}

@@ -101,7 +101,7 @@ func (v *vm) recordAfter(step life.Step) records.VM {
 
 func (n *Node) save(record records.VM) error {
 	if err := n.vmReserve.Do(func() error { return n.folders.Update(record) }); err != nil {
-		return fmt.Errorf("saving the record of VM %s: %w", record.Name, err)
+		return retry.Later(fmt.Errorf("saving the record of VM %s: %w", record.Name, err))
 	}
 	return nil
 }
@@ -150,7 +150,7 @@ func (n *Node) discard(v *vm) error {
 		left := n.refuse(v.record, err)
 		left.unread = v.unread
 		n.setVM(name, left)
-		return fmt.Errorf("deleting the disk of VM %s: %w", name, err)
+		return retry.Later(fmt.Errorf("deleting the disk of VM %s: %w", name, err))
 	}
 	v.clients.Forget()
 	n.setVM(name, nil)

@@ -144,6 +144,7 @@ func (n *Node) restoreVMs(heartbeat health.Heartbeat) {
 				if err := n.save(found.record); err != nil {
 					n.log.Warn("another restart may shorten a disk's time to live", "vm", v.record.Name, "err", err)
 				}
+				_ = n.folders.Renew(v.record.Name, n.started) // a later time would pass for an attach in this run
 			}
 			n.setVM(v.record.Name, n.restore(&found))
 		})

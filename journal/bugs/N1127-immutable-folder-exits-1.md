@@ -10,11 +10,11 @@ With `vms/` immutable, `run --resume`, `attach --fresh` and every `detach` exite
 
 ## Cause
 
-EPERM and EACCES were not among the failures of the host.
+Only some error numbers counted as failures of the host, and EPERM is not among them, since a wrong `--socket-owner` gives it too.
 
 ## Fix
 
-They are.
+Any failure to save a disk's record or to delete a disk is the host's, as one to make a disk already was.
 
 ## Test
 

@@ -57,7 +57,6 @@ type failure struct {
 // hostFailures are no fault of the request, which may work later or on another host.
 var hostFailures = []error{
 	syscall.EIO, syscall.EROFS, syscall.EUCLEAN, syscall.EBADMSG, syscall.ENOSPC, syscall.EDQUOT, syscall.EMFILE, syscall.ENFILE, syscall.ENOMEM,
-	syscall.EPERM, syscall.EACCES, // the node's own, on its files
 	keys.ErrWrongKey, // the node's, since callers use none
 }
 
