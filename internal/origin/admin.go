@@ -152,8 +152,8 @@ func (o *Origin) checkUploaded(ctx context.Context, q catalog.Quorum, record sto
 }
 
 // finishCommit lets hosts attach a commit, and moves its tag in the same change. Once that is made, the reply
-// says how many origins have heard of it, and is no error.
-func (o *Origin) finishCommit(ctx context.Context, q catalog.Quorum, t catalog.Tagging) (done catalog.Tagged, err error) {
+// says which origins have heard of it, and is no error.
+func (o *Origin) finishCommit(ctx context.Context, q catalog.Quorum, t catalog.Tagging) (done originapi.Finished, err error) {
 	from := callerOf(ctx)
 	if err := from.MayAdd(t.Image.Name); err != nil {
 		return done, refused("%w", err)
@@ -161,11 +161,12 @@ func (o *Origin) finishCommit(ctx context.Context, q catalog.Quorum, t catalog.T
 		return done, refused("a contributor's key may not move a tag")
 	}
 	if t.Tag == "" {
-		done, err = o.catalog.Finish(ctx, q, t.Image)
+		done.Tagged, err = o.catalog.Finish(ctx, q, t.Image)
 	} else {
-		done, err = o.tag(ctx, q, t)
+		done.Tagged, err = o.tag(ctx, q, t)
 	}
 	if catalog.Made(err) {
+		done.Runs = done.Told
 		_ = o.markFinished() // the timer logs any failure
 		return done, nil
 	}
@@ -268,7 +269,7 @@ func (o *Origin) who(_ *http.Request, who string) (hosts []originapi.KnownHost, 
 		if id != who && host.Addr != who {
 			continue
 		}
-		known := originapi.KnownHost{ID: id, Up: o.visits.up()[id]}
+		known := originapi.KnownHost{ID: id, Version: host.Version, Up: o.visits.up()[id]}
 		for _, digest := range host.Uses {
 			name := digest.String()[:catalog.ShortDigest]
 			if i := slices.IndexFunc(records, func(r store.Record) bool { return r.Digest == digest }); i >= 0 {
@@ -284,7 +285,10 @@ func (o *Origin) who(_ *http.Request, who string) (hosts []originapi.KnownHost, 
 func (o *Origin) forget(ctx context.Context, q catalog.Quorum, gone originapi.Forgetting) (was originapi.Forgotten, err error) {
 	was.Host = len(gone.Hosts) > 0
 	if was.Host {
-		err = o.catalog.ForgetHosts(ctx, q, gone.Hosts)
+		if err := o.awaitFarm(ctx); err != nil {
+			return originapi.Forgotten{}, err
+		}
+		err = o.catalog.ForgetHosts(ctx, q, gone.Hosts, gone.Seen)
 	} else {
 		was.Origin, err = o.catalog.ForgetOrigin(ctx, gone.Addr, gone.Clock)
 	}

@@ -1,6 +1,7 @@
 package origin
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"strings"
@@ -9,8 +10,10 @@ import (
 	"testing"
 	"time"
 
+	"swarmboot/internal/image/publish"
 	"swarmboot/internal/image/store"
 	"swarmboot/internal/origin/originapi"
+	"swarmboot/internal/platform/keys"
 	"swarmboot/internal/platform/retry"
 	"swarmboot/internal/platform/vfs"
 	"swarmboot/internal/platform/vfs/crashfs"
@@ -91,5 +94,25 @@ func TestACommitIntoAStoreIsWithdrawnIfItsSyncFails(t *testing.T) {
 	err := folder.Bind(record)
 	if _, absent := folder.Image("debug"); err == nil || !errors.Is(absent, store.ErrNotFound) {
 		t.Errorf("the commit gave %v, and its record %v", err, absent)
+	}
+}
+
+func TestACommitCountsOnlyTheCopiesThatHaveItsLastStep(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 2)
+	r.publish("rc", numbered(1))
+	other := r.origins[1]
+	other.failOn(func(op crashfs.Op) bool {
+		if !writesCatalogue(op) {
+			return false
+		}
+		_, err := other.store.Image("debug") // it has the record before the last step
+		return err == nil
+	})
+	u := must.Get(r.client(keys.Publisher).Upload(t.Context(), 1))
+	must.Get(publish.Run(t.Context(), publish.Config{Stream: bytes.NewReader(numbered(2)), Name: "debug",
+		To: func(context.Context) (publish.Destination, error) { return asCommit{u}, nil }}))
+	if copies, _ := u.Copies(); copies != 1 || !other.catalog.Unfinished(store.Record{Name: "debug"}) {
+		t.Errorf("it reports %d copies", copies)
 	}
 }

@@ -124,3 +124,24 @@ func TestACancelledRemovalThatArrivesLateSparesWhatWasTaggedSince(t *testing.T) 
 		name = r.publish(fmt.Sprint("rc", write), tinyImage).Name
 	})
 }
+
+func TestACancelledForgetThatArrivesLateSparesAHostThatHasReturned(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 1)
+	r.publish("rc", tinyImage) // from now on no order waits for the hosts
+	only, h := r.origins[0], r.joined(0)
+	id := h.ledger.Page().ID
+	h.leave()
+	eventually(t, "the host is down", func() bool { return len(only.visits.up()) == 0 })
+	withEachWriteLate(t, only, func(ctx context.Context, via *site) error {
+		_, err := r.client(keys.Publisher, via).Forget(ctx, id, false)
+		return err
+	}, func() {
+		h.ledger.Pass(0)
+		only.catalog.Hear(h.ledger.Statement())
+	}, func(write int32) {
+		if only.catalog.Host(id).Forgotten {
+			t.Fatalf("with write %d late, the host is forgotten", write)
+		}
+	})
+}

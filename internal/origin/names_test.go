@@ -300,12 +300,20 @@ func TestKeepLastSparesWhatACutOffHostMayHaveAttached(t *testing.T) {
 
 func TestAnOriginThatMayHaveLostItsTagsRemovesNothing(t *testing.T) {
 	t.Parallel()
+	loseTags(t, func(disk vfs.FS, path string) error { return vfs.ReplaceFile(disk, path, []byte("rot"), 0o666) })
+	loseTags(t, vfs.FS.Remove)
+}
+
+func loseTags(t *testing.T, lose func(disk vfs.FS, path string) error) {
 	r := newRig(t, 1)
 	s := r.origins[0]
 	r.publish("rc", numbered(1))
 	must.Pass(t, r.tagLatest("rc", 0))
 	s.stop()
-	must.Pass(t, vfs.ReplaceFile(s.disk, "/store/catalog.json", []byte("rot"), 0o666))
+	must.Pass(t, lose(s.disk, "/store/catalog.json"))
+	if _, _, err := (catalog.Saved{FS: s.disk, Dir: s.dir}).Check(); err == nil {
+		t.Error("verify would pass")
+	}
 	s.start()
 	_, lookUp := r.gives("latest")
 	_, _, reuse := upload(t.Context(), r.client(keys.Publisher), "latest", numbered(2))
@@ -333,6 +341,7 @@ func TestALostCatalogueNeitherSharesNorHidesACommit(t *testing.T) {
 	}
 	for _, s := range r.origins {
 		s.start()
+		must.Pass(t, s.disk.Remove("/store/catalog.json.damaged"))
 	}
 	r.publish("rc", numbered(3))
 	must.Get(r.gives("kept"))

@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"swarmboot/internal/image/store"
+	"swarmboot/internal/origin/catalog"
+	"swarmboot/internal/origin/originapi"
 	"swarmboot/internal/platform/keys"
 	"swarmboot/internal/platform/retry"
 	"swarmboot/internal/platform/vfs/crashfs"
@@ -68,6 +70,10 @@ func TestAnEmptyOriginThatIsToldItIsAloneHeedsAHostOfSeveral(t *testing.T) {
 		eventually(t, "the origin counts its hosts", func() bool { return len(emptied.visits.up()) == hosts })
 		_, _, err := upload(t.Context(), r.client(keys.Publisher, emptied), "rc", randomImage(1, 4096))
 		return err
+	}
+	eventually(t, "the host calls", func() bool { return len(emptied.visits.up()) == 1 })
+	if _, err := emptied.forget(t.Context(), catalog.Quorum{}, originapi.Forgetting{Hosts: []string{"dead"}}); err == nil {
+		t.Error("a forget has founded a farm")
 	}
 	if err := rebind(1); !retry.Worthwhile(err) || !strings.Contains(err.Error(), h.addr) {
 		t.Fatalf("the publish ended with %v", err)

@@ -169,7 +169,11 @@ func TestKeepLastTrustsNoClockAndNoEmptyPrefix(t *testing.T) {
 		path := filepath.Join(origin.Data, "images", "first.json")
 		must.Pass(t, errors.Join(err, os.Remove(path), st.Restore(record), st.Close(), os.RemoveAll(filepath.Join(origin.Data, "catalog.json"))))
 	}
-	o.up().publish("second", smallImage+"2")
+	o.up()
+	for _, origin := range o.Origins {
+		must.Pass(t, os.RemoveAll(filepath.Join(origin.Data, "catalog.json.damaged")))
+	}
+	o.publish("second", smallImage+"2")
 	o.run("gc --keep-last 1")
 	if names := o.names(); names != "second" {
 		t.Errorf("gc left %q", names)

@@ -29,6 +29,7 @@ func (in *input) watch(file *os.File, info fs.FileInfo) (io.ReaderAt, error) {
 	if err != nil {
 		return nil, err
 	}
+	awaitWrites(file)
 	in.checks = append(in.checks, func(int64) error {
 		after, err := stampOf(file)
 		if err == nil && after != before {
@@ -51,6 +52,10 @@ func (in *input) watch(file *os.File, info fs.FileInfo) (io.ReaderAt, error) {
 	})
 	return first, err
 }
+
+// awaitWrites waits for the calls of write that are under way, since each moves the stamp only as it begins. They hold the inode's lock.
+// The kernel takes that for this request, from any reader, and then refuses it: no attribute can have a name outside every namespace.
+func awaitWrites(file *os.File) { _ = unix.Fremovexattr(int(file.Fd()), "none") }
 
 func fileSystemOf(file *os.File) int64 {
 	var fileSystem unix.Statfs_t

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"swarmboot/internal/image/store"
+	"swarmboot/internal/platform/retry"
 )
 
 // Bind gives a name its meaning, and returns the record that stands: an earlier one, if this is a repeat.
@@ -75,11 +76,12 @@ func (r *Replica) admit(record store.Record) (store.Record, error) {
 
 // Finish lets hosts attach a commit. It returns what Tag would, with no tag.
 func (r *Replica) Finish(ctx context.Context, q Quorum, ref Ref) (done Tagged, err error) {
-	done.Copies, err = r.decide(ctx, q, func(meeting) (_ Facts, err error) {
+	done.Told, err = r.decide(ctx, q, func(meeting) (_ Facts, err error) {
 		done.Origins = r.origins()
 		done.Image, err = r.image(ref.Name)
 		return Facts{Names: map[string]Name{ref.Name: bound(done.Image)}}, cmp.Or(err, ref.Check(done.Image), r.checkNotice(ref.Name))
 	})
+	done.Copies = len(done.Told)
 	return done, err
 }
 
@@ -158,6 +160,7 @@ type Tagged struct {
 	Stayed  bool         `json:"stayed,omitempty"` // at Was: see Tagging.Publish
 	Copies  int          `json:"copies"`
 	Origins int          `json:"origins"`
+	Told    []string     `json:"-"` // the runs that Copies counts
 	// Standing, unless nil, says that nothing was done, since Tagging.Replacing must be this.
 	Standing []string `json:"standing,omitzero"`
 }
@@ -169,7 +172,7 @@ func (r *Replica) Tag(ctx context.Context, q Quorum, t Tagging) (done Tagged, er
 	if err := store.CheckName(t.Tag); err != nil {
 		return done, err
 	}
-	done.Copies, err = r.decide(ctx, q, func(meeting) (_ Facts, err error) {
+	done.Told, err = r.decide(ctx, q, func(meeting) (_ Facts, err error) {
 		moves := r.tags.rows[t.Tag]
 		if _, isName := r.names.rows[t.Tag]; isName && t.Image.Name != "" {
 			return Facts{}, NotATag(t.Tag)
@@ -205,6 +208,7 @@ func (r *Replica) Tag(ctx context.Context, q Quorum, t Tagging) (done Tagged, er
 		}
 		return facts, err
 	})
+	done.Copies = len(done.Told)
 	if errors.Is(err, errOvertaken) {
 		return done, nil
 	}
@@ -253,11 +257,15 @@ func (m meeting) intact() error {
 }
 
 // ForgetHosts stops gc from sparing images for hosts, given by ID, until they speak again.
-func (r *Replica) ForgetHosts(ctx context.Context, q Quorum, ids []string) error {
+// seen has the versions that the operator went by. A host makes a later one at each check-in.
+func (r *Replica) ForgetHosts(ctx context.Context, q Quorum, ids []string, seen map[string]uint64) error {
 	_, err := r.decide(ctx, Quorum{Runs: q.Runs}, func(meeting) (Facts, error) {
 		f := Facts{Hosts: map[string]Host{}}
 		for _, id := range ids {
-			if host, known := r.hosts.rows[id]; known {
+			host, known := r.hosts.rows[id]
+			if version, dated := seen[id]; dated && !host.Forgotten && host.Version > version {
+				return Facts{}, retry.Later(fmt.Errorf("%s has been heard of since the command began", host.Addr))
+			} else if known {
 				f.Hosts[id] = host.forget()
 			}
 		}

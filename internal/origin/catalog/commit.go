@@ -86,6 +86,9 @@ func (r *Replica) news(f Facts) Facts {
 
 // saveMain writes the catalogue, with some news. The caller holds savingMain.
 func (r *Replica) saveMain(news Facts) error {
+	if err := r.markLoss(); err != nil {
+		return err
+	}
 	r.mu.RLock()
 	all := Facts{Farm: r.farm.join(news.Farm), Names: r.names.with(news.Names), Tags: r.tags.with(news.Tags), Members: r.members.with(news.Members)}
 	r.mu.RUnlock()

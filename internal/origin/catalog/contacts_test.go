@@ -199,3 +199,25 @@ func TestAnOriginFreesNothingUntilAllHaveReachedEachOther(t *testing.T) {
 		must.Pass(t, err)
 	}
 }
+
+func TestAListOfHostsFromBeforeAHostsReturnIsNoticed(t *testing.T) {
+	for _, restored := range []bool{false, true} {
+		disk, path := emptyDisk(1), "/"+hostsFile
+		open := func(run string) *Replica {
+			return must.Get(Open(Config{Run: run, FS: disk.files, Dir: "/", Shelf: disk, Log: quiet}))
+		}
+		r, host := open("first"), Host{Statement: Statement{Version: 1, Addr: "host:1"}}
+		r.apply(Facts{Hosts: map[string]Host{"id": host.forget()}})
+		must.Pass(t, r.SaveContacts())
+		backup := must.Get(vfs.ReadFile(disk.files, path))
+		host.Version++
+		r.apply(Facts{Hosts: map[string]Host{"id": host}})
+		must.Pass(t, r.SaveContacts())
+		if restored {
+			must.Pass(t, vfs.ReplaceFile(disk.files, path, backup, 0o600))
+		}
+		if rows := slices.Collect(maps.Values(open("second").Hosts())); len(rows) != 1 || IsUnknownHosts(rows[0].Addr) != restored {
+			t.Errorf("restored: %v; gc would wait for %+v", restored, rows)
+		}
+	}
+}

@@ -89,17 +89,17 @@ func (m meeting) has(run string) bool {
 	return slices.Contains(slices.Collect(maps.Values(m.runs)), run)
 }
 
-// decide makes one change, in knowledge of all that the members have, and returns how many then have it.
+// decide makes one change, in knowledge of all that the members have, and returns the runs that then have it.
 // It raises a flag and then reads the others' flags, so of two origins that decide at once, at least one
 // sees the other and backs off. change runs under mu.
-func (r *Replica) decide(ctx context.Context, q Quorum, change func(meeting) (Facts, error)) (copies int, err error) {
+func (r *Replica) decide(ctx context.Context, q Quorum, change func(meeting) (Facts, error)) (runs []string, err error) {
 	if !r.deciding.CompareAndSwap(false, true) {
-		return 0, retry.Later(ErrBusy)
+		return nil, retry.Later(ErrBusy)
 	}
 	defer r.deciding.Store(false)
 	m, err := r.meet(ctx, q, true)
 	if err != nil {
-		return 0, err
+		return nil, err
 	}
 	r.found()
 	r.settle(m)
@@ -108,7 +108,7 @@ func (r *Replica) decide(ctx context.Context, q Quorum, change func(meeting) (Fa
 	notices, tags := r.notices(facts), r.tags.last
 	r.mu.RUnlock()
 	if err != nil {
-		return 0, err
+		return nil, err
 	}
 	err = r.giveNotice(ctx, m, notices, tags)
 	if err == nil {
@@ -121,7 +121,7 @@ func (r *Replica) decide(ctx context.Context, q Quorum, change func(meeting) (Fa
 		err = r.Shelf.WithRoom(r.SaveHosts)
 	}
 	if err != nil {
-		return 0, err
+		return nil, err
 	}
 	told := map[string]bool{r.Run: true}
 	for _, addr := range r.Others() { // one may have rejoined since the meeting
@@ -134,9 +134,9 @@ func (r *Replica) decide(ctx context.Context, q Quorum, change func(meeting) (Fa
 		}
 	}
 	if err != nil && (q.Min == 0 || len(told) < q.Min) {
-		return len(told), retry.Later(fmt.Errorf("%w: %w", errUntold, err))
+		return sortedKeys(told), retry.Later(fmt.Errorf("%w: %w", errUntold, err))
 	}
-	return len(told), nil
+	return sortedKeys(told), nil
 }
 
 // settle draws the conclusions that have waited for a meeting.

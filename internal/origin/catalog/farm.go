@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"path/filepath"
 	"slices"
 	"strings"
 
@@ -70,7 +71,10 @@ func (r *Replica) copyFarm() {
 	r.mu.RLock()
 	farm := r.farm
 	r.mu.RUnlock()
-	if farm.Founded && farm != r.copiedFarm && r.write(farmFile, farm) == nil { // Mend tries again
+	if !farm.Founded || farm == r.copiedFarm {
+		return
+	}
+	if _, err := r.FS.Stat(filepath.Join(r.Dir, mainFile)); err == nil && r.write(farmFile, farm) == nil { // see lostMain; Mend tries again
 		r.copiedFarm = farm
 	}
 }

@@ -45,6 +45,7 @@ type Replica struct {
 	Config
 	deciding atomic.Bool  // see decide
 	freeing  atomic.Int32 // see Freeing
+	lost     atomic.Bool  // see markLoss
 	opened   int          // how many names it started with
 
 	// Each is held through a write of its file, and taken before mu.
@@ -79,8 +80,8 @@ type Replica struct {
 
 	contacts        map[string]contact // by address
 	contactsUnsaved bool
-	starts          []Start // as on disk; replaced, never changed in place
-	hostsAtSave     int     // under savingContacts: see saveStarts
+	starts          []Start  // as on disk; replaced, never changed in place
+	hostsAtSave     []string // under savingContacts: see saveStarts
 }
 
 // Open reads a replica. It starts on a disk that takes no write, unless a file is damaged.
@@ -89,6 +90,11 @@ func Open(config Config) (*Replica, error) {
 		contacts: map[string]contact{}}
 	if r.Now == nil {
 		r.Now = time.Now
+	}
+	if (Saved{r.FS, r.Dir}).lostMain() {
+		r.Log.Warn("a file is missing, and counts as damaged", "file", filepath.Join(r.Dir, mainFile))
+		r.unsaved = true
+		r.lost.Store(true)
 	}
 	main, mainErr := read[Facts](r, mainFile)
 	hosts, hostsErr := read[map[string]Host](r, hostsFile)
@@ -123,7 +129,7 @@ func read[T any](r *Replica, file string) (T, error) {
 // damage says why the replica may have lost hosts or members, until the operator accepts the loss.
 func (r *Replica) damage() string {
 	for _, file := range []string{mainFile, hostsFile, firstHolds, firstRemembered} {
-		if err := statefile.CheckIntact(r.FS, filepath.Join(r.Dir, file)); err != nil {
+		if err := r.checkIntact(file); err != nil {
 			return err.Error()
 		}
 	}

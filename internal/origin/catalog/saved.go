@@ -21,7 +21,7 @@ type Saved struct {
 // read returns a replica that has only the main file's facts, and no disk.
 func (s Saved) read() (*Replica, error) {
 	main, err := statefile.Read[Facts](s.FS, filepath.Join(s.Dir, mainFile), fileVersion)
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+	if err != nil && (!errors.Is(err, fs.ErrNotExist) || s.lostMain()) {
 		return nil, fmt.Errorf("reading the store's catalogue: %w", err)
 	}
 	r := &Replica{changed: make(chan struct{})}

@@ -282,7 +282,7 @@ func (s *sim) recover() {
 			}
 			return slices.ContainsFunc(s.hosts, func(h *simHost) bool { return h.Page().ID == id })
 		})
-		if err := o.ForgetHosts(always, q, gone); err != nil {
+		if err := o.ForgetHosts(always, q, gone, nil); err != nil {
 			s.violate("forget failed: %v", err)
 		}
 		s.collectOn(o, q)

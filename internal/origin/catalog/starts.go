@@ -26,6 +26,15 @@ type Start struct {
 type history struct {
 	Place  string  `json:"place"` // of the file itself
 	Starts []Start `json:"starts"`
+	Heard  uint64  `json:"heard,omitempty"` // see heard; the store's list of hosts never has less
+}
+
+// heard rises with each new host, and with each statement.
+func heard(hosts map[string]Host) (sum uint64) {
+	for _, host := range hosts {
+		sum += 1 + host.Version
+	}
+	return sum
 }
 
 func (r *Replica) placeOf(path string) string {
@@ -40,22 +49,24 @@ func (r *Replica) readStarts() (found, copied bool) {
 	path := filepath.Join(r.Dir, startsFile)
 	saved, err := statefile.Read[history](r.FS, path, fileVersion)
 	found = !errors.Is(err, fs.ErrNotExist)
-	copied = found && (err != nil || saved.Place != r.placeOf(path))
+	older := heard(r.saved.rows) < saved.Heard && r.checkIntact(hostsFile) == nil // damage stops gc by itself
+	copied = found && (err != nil || older || saved.Place != r.placeOf(path))
 	if !copied {
 		r.starts = saved.Starts
 	}
 	return found, copied
 }
 
-// saveStarts adds this run to the history. It writes the file anew after each new host, so that restoring a backup
+// saveStarts adds this run to the history. It writes the file anew when a host comes or goes, so that restoring a backup
 // from before that host has to replace it. The caller holds savingContacts, and has saved the hosts and the contacts.
 func (r *Replica) saveStarts() error {
 	r.mu.RLock()
-	starts, hosts := r.starts, len(r.hosts.rows)
+	starts, rows := r.starts, r.saved.rows
 	r.mu.RUnlock()
+	hosts := slices.DeleteFunc(sortedKeys(rows), func(id string) bool { return rows[id].Forgotten })
 	if indexOf(starts, r.Run) < 0 {
 		starts = append(slices.Clone(starts[max(0, len(starts)+1-keptStarts):]), Start{r.Run, r.opened})
-	} else if hosts == r.hostsAtSave {
+	} else if slices.Equal(hosts, r.hostsAtSave) {
 		return nil
 	}
 	path := filepath.Join(r.Dir, startsFile)
@@ -66,7 +77,7 @@ func (r *Replica) saveStarts() error {
 		return err
 	}
 	file.Close() // nothing is written
-	if err := statefile.Write(r.FS, path, fileVersion, history{r.placeOf(partial), starts}); err != nil {
+	if err := statefile.Write(r.FS, path, fileVersion, history{r.placeOf(partial), starts, heard(rows)}); err != nil {
 		return err
 	}
 	r.mu.Lock()

@@ -198,6 +198,8 @@ func (w *world) start(o *simOrigin) {
 	if err != nil {
 		panic(err)
 	}
+	self.lost.Store(false) // the operator accepts a loss at once
+	_ = o.disk.files.Remove("/" + mainFile + ".damaged")
 	o.Replica, o.warned = self, never
 }
 

@@ -24,7 +24,7 @@ const (
 	PathMeet    = "/meet"    // nothing: fails if a change would
 	PathBind    = "/bind"    // store.Record -> the store.Record as bound
 	PathBegin   = "/begin"   // the same for a commit, which no host can attach yet
-	PathFinish  = "/finish"  // a commit's catalog.Tagging, perhaps with no tag -> catalog.Tagged
+	PathFinish  = "/finish"  // a commit's catalog.Tagging, perhaps with no tag -> Finished
 	PathShelve  = "/shelve"  // a bound image's catalog.Ref, not in an Order: the origin records that it holds the image
 	PathTag     = "/tag"     // catalog.Tagging -> catalog.Tagged
 	PathRemove  = "/remove"  // []string of names -> []catalog.Listing
@@ -152,16 +152,18 @@ func (c *Client) collectEach(ctx context.Context, request Order[Collection], wai
 
 // KnownHost is a data folder that an origin knows.
 type KnownHost struct {
-	ID     string   `json:"id"`
-	Up     bool     `json:"up"`
-	Images []string `json:"images"` // that its VMs stood on, when it last spoke
+	ID      string   `json:"id"`
+	Version uint64   `json:"version"` // of its latest statement
+	Up      bool     `json:"up"`
+	Images  []string `json:"images"` // that its VMs stood on, when it last spoke
 }
 
 // Forgetting names what is gone for good.
 type Forgetting struct {
-	Addr  string    `json:"addr"`
-	Hosts []string  `json:"hosts"`          // IDs
-	Clock time.Time `json:"clock,omitzero"` // the command's
+	Addr  string            `json:"addr"`
+	Hosts []string          `json:"hosts"`          // IDs
+	Seen  map[string]uint64 `json:"seen,omitempty"` // their versions, so that a late order spares one that has returned
+	Clock time.Time         `json:"clock,omitzero"` // the command's
 }
 
 // Forgotten says what the origins knew an address as.
@@ -185,7 +187,7 @@ func (c *Client) Forget(ctx context.Context, who string, force bool) (all Forgot
 	for _, origin := range c.origins {
 		hosts = append(hosts, known[origin]...)
 	}
-	gone := Forgetting{Addr: who}
+	gone := Forgetting{Addr: who, Seen: map[string]uint64{}}
 	for _, host := range hosts {
 		if slices.ContainsFunc(hosts, func(h KnownHost) bool { return h.ID == host.ID && h.Up }) {
 			continue
@@ -193,7 +195,7 @@ func (c *Client) Forget(ctx context.Context, who string, force bool) (all Forgot
 			return all, fmt.Errorf("%w: host %s has VMs on %s, and gc could then free those images; if its disks are gone for good, add --force",
 				ErrRefused, who, strings.Join(host.Images, ", "))
 		}
-		gone.Hosts = append(gone.Hosts, host.ID)
+		gone.Hosts, gone.Seen[host.ID] = append(gone.Hosts, host.ID), max(gone.Seen[host.ID], host.Version)
 	}
 	if len(hosts) > 0 && len(gone.Hosts) == 0 {
 		return all, fmt.Errorf("%w: host %s is up, and only a host that is down can be forgotten", ErrRefused, who)

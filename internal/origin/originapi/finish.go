@@ -156,6 +156,12 @@ func (u *Upload) finishCommit(ctx context.Context, image store.Record) (store.Re
 	return u.finished.Image, nil
 }
 
+// Finished is the reply to a commit's last step.
+type Finished struct {
+	catalog.Tagged
+	Runs []string `json:"runs"` // of the origins that have it
+}
+
 // lastStep is what is known of a commit's.
 type lastStep struct {
 	*Upload
@@ -167,19 +173,20 @@ type lastStep struct {
 func (s *lastStep) try(ctx context.Context) error {
 	limited, cancel := context.WithTimeout(ctx, lastStepPatience)
 	defer cancel()
-	var done catalog.Tagged
+	var done Finished
 	err := s.persist(limited, func() (err error) {
-		done, err = order[catalog.Tagged](limited, s.remaining(), PathFinish, s.tagging(s.image))
+		done, err = order[Finished](limited, s.remaining(), PathFinish, s.tagging(s.image))
 		s.maybeMade = s.maybeMade || err == nil || errors.Is(err, errUnanswered)
 		return err
 	})
+	done.Copies = s.remaining().copiesAmong(done.Runs) // one that was dropped may have the step, and no pieces
 	if err != nil && s.maybeMade {
-		done = catalog.Tagged{Tag: s.tag, Image: s.image, Origins: s.members, Copies: s.offering(ctx, s.image)}
+		done.Tagged = catalog.Tagged{Tag: s.tag, Image: s.image, Origins: s.members, Copies: s.offering(ctx, s.image)}
 	}
 	if done.Copies < cmp.Or(s.quorum.Min, min(s.members, s.remaining().copies())) {
 		return cmp.Or(err, errUnconfirmed)
 	}
-	s.finished = &done
+	s.finished = &done.Tagged
 	return nil
 }
 

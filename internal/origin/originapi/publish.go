@@ -2,6 +2,8 @@ package originapi
 
 import (
 	"context"
+	"maps"
+	"slices"
 
 	"swarmboot/internal/image/store"
 	"swarmboot/internal/origin/catalog"
@@ -44,13 +46,23 @@ func (c *Client) UploadFor(ctx context.Context, least int, audience Audience) (*
 }
 
 // Copies says how many origins take the image, and how many the farm has.
-func (u *Upload) Copies() (copies, origins int) { return u.remaining().copies(), u.members }
+func (u *Upload) Copies() (copies, origins int) {
+	copies = u.remaining().copies()
+	if u.finished != nil {
+		copies = min(copies, u.finished.Copies)
+	}
+	return copies, u.members
+}
 
 // copies counts an origin once, even if it was named by two addresses.
-func (q quorum) copies() int {
+func (q quorum) copies() int { return q.copiesAmong(slices.Collect(maps.Values(q.Runs))) }
+
+func (q quorum) copiesAmong(some []string) int {
 	runs := map[string]bool{}
 	for _, origin := range q.origins {
-		runs[q.Runs[origin]] = true
+		if slices.Contains(some, q.Runs[origin]) {
+			runs[q.Runs[origin]] = true
+		}
 	}
 	return len(runs)
 }
