@@ -206,6 +206,21 @@ func TestACopyReadsThePiecesThatItReuses(t *testing.T) {
 	}
 }
 
+func TestAnOriginReadsAnImageThatItRecordsByItself(t *testing.T) {
+	t.Parallel()
+	r := rigOnRealDisks(t, 1)
+	only, record := r.origins[0], r.publish("rc", randomImage(1, 4<<20))
+	flipByte(t, filepath.Join(only.dir, "packs"))
+	record.Name = "next"
+	must.Get(only.catalog.Bind(t.Context(), catalog.Quorum{Min: 1}, record))
+	eventually(t, "it has judged the image", func() bool {
+		return only.catalog.Holds("next") || len(must.Get(only.store.Missing(t.Context(), record))) > 0
+	})
+	if only.catalog.Holds("next") {
+		t.Error("it counts a rotten image as held")
+	}
+}
+
 func TestDamageThatAReadFindsIsMended(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, 2)

@@ -1,10 +1,12 @@
 package origin
 
 import (
+	"context"
 	"errors"
 	"time"
 
 	"swarmboot/internal/image/store"
+	"swarmboot/internal/platform/retry"
 )
 
 // finishPause is the wait before an image that was not whole is looked at again.
@@ -27,14 +29,13 @@ func (o *Origin) markFinished() (failures error) {
 func (o *Origin) finishPublishes() {
 	due := map[string]time.Time{}
 	o.every(lookPeriod, "finish a publish", func() (failures error) {
-		failures = o.markFinished()
 		before := due
 		due = map[string]time.Time{}
 		unheld, _ := o.catalog.Unheld()
 		for _, record := range unheld {
 			at, seen := before[record.Name] // its publisher gets one round
 			if seen && time.Now().After(at) && o.ctx.Err() == nil {
-				if err := o.shelve(record); err == nil {
+				if err := o.shelveSound(record); err == nil {
 					o.log.Info("finished a publish that had broken off", "image", record.Name)
 				} else if !errors.Is(err, store.ErrIncomplete) { // the copier's job
 					failures = errors.Join(failures, err)
@@ -45,4 +46,27 @@ func (o *Origin) finishPublishes() {
 		}
 		return failures
 	})
+}
+
+// shelveSound is shelve for an image that may reuse pieces which no check has read. It fails with store.ErrIncomplete
+// also if the publisher or the copier records the image first, and then reads no more.
+func (o *Origin) shelveSound(record store.Record) error {
+	ctx, cancel := context.WithCancel(o.ctx)
+	defer cancel()
+	o.tasks.Go(func() {
+		for !o.catalog.Holds(record.Name) && retry.Sleep(ctx, minSyncPause) {
+			continue
+		}
+		cancel()
+	})
+	lacking, err := o.store.Missing(ctx, record) // which costs far less
+	if err == nil && len(lacking) == 0 {
+		lacking, err = o.store.Damaged(ctx, record)
+	}
+	if len(lacking) > 0 || ctx.Err() != nil {
+		return store.ErrIncomplete
+	} else if err != nil {
+		return err
+	}
+	return o.shelve(record)
 }

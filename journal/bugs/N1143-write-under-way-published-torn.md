@@ -1,4 +1,4 @@
-# N1143: a write that was already under way was published half done
+# N1143: a write that was already under way was published half done (narrowed, open)
 
 ## Who found it
 
@@ -15,18 +15,24 @@ A write moves the file's times only as it begins, and a sync does not wait for i
 
 ## Fix
 
-After it has noted the times, `publish` waits for the inode's lock, which such a write holds. It does so by asking to remove an attribute
-that cannot exist. Any reader may ask, and nothing changes.
+If the lease shows a writer, and the file has changed within ten minutes, `publish` reads it before and after, as it does a device. It drops
+the cached pages before the last reading.
+
+## What stays open
+
+The kernel shows a writer only to the file's owner and to root. `n1143-write-under-way-is-published-torn.sh` shows the rest. A write that
+makes no progress during the whole publish is not noticed either.
 
 ## Test
 
-`n1143-write-under-way-is-published-torn.sh`, on ext4.
+`fixed/n1143-own-files-write-under-way.sh`.
 
 ## Cost
 
-One system call. It does not wait for an asynchronous write that has been submitted, or on a read-only mount of a file that is written
-through another.
+Two more readings of such a file. NFS may claim a writer for any file.
 
 ## Tried or weighed, and dropped
 
-Reading the file before and after, as for a device. The first reading would fill the page cache, which the others would only repeat.
+- Waiting for the inode's lock, by asking to remove an attribute that cannot exist. It worked for any user, but a tester found that it
+  hung on a frozen file system (N1148), and did nothing through a read-only mount.
+- Reading every fresh file of another user three times. That would slow down an everyday publish for a rare fault.

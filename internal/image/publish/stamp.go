@@ -7,9 +7,13 @@ import (
 	"io/fs"
 	"maps"
 	"os"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
+
+// longestWrite is how long one call of write may take, for at most 2 GiB.
+const longestWrite = 10 * time.Minute
 
 // A stamp moves with every write. A writer can put the time of modification back, but not the time of change.
 type stamp struct {
@@ -24,12 +28,11 @@ func stampOf(file *os.File) (stamp, error) {
 }
 
 // watch has the input fail in the end if a file has changed. It returns what to read the file through.
-func (in *input) watch(file *os.File, info fs.FileInfo) (io.ReaderAt, error) {
+func (in *input) watch(file *os.File, info fs.FileInfo, hasWriter bool) (io.ReaderAt, error) {
 	before, err := stampOf(file)
 	if err != nil {
 		return nil, err
 	}
-	awaitWrites(file)
 	in.checks = append(in.checks, func(int64) error {
 		after, err := stampOf(file)
 		if err == nil && after != before {
@@ -37,13 +40,18 @@ func (in *input) watch(file *os.File, info fs.FileInfo) (io.ReaderAt, error) {
 		}
 		return err
 	})
+	// A write moves the times only as it begins, so one may be under way.
+	midWrite := hasWriter && time.Since(time.Unix(before.changed.Unix())) < longestWrite
 	// A device's times are only those of one node. And a store through a mapping moves no time if its page is never cleaned:
 	// on tmpfs, and on an overlay that is volatile or on tmpfs.
-	if fileSystem := fileSystemOf(file); info.Mode().IsRegular() && fileSystem != unix.OVERLAYFS_SUPER_MAGIC && fileSystem != unix.TMPFS_MAGIC {
+	if fileSystem := fileSystemOf(file); !midWrite && info.Mode().IsRegular() && fileSystem != unix.OVERLAYFS_SUPER_MAGIC && fileSystem != unix.TMPFS_MAGIC {
 		return file, nil
 	}
 	first, err := in.sum(file, info)
 	in.checks = append(in.checks, func(int64) error {
+		if midWrite { // cached pages would hide a direct write until it ends
+			_ = unix.Fadvise(int(file.Fd()), 0, 0, unix.FADV_DONTNEED)
+		}
 		last, err := in.sum(file, info)
 		if err == nil && (last.size != first.size || !maps.Equal(last.sums, first.sums)) {
 			return changed(file.Name())
@@ -52,10 +60,6 @@ func (in *input) watch(file *os.File, info fs.FileInfo) (io.ReaderAt, error) {
 	})
 	return first, err
 }
-
-// awaitWrites waits for the calls of write that are under way, since each moves the stamp only as it begins. They hold the inode's lock.
-// The kernel takes that for this request, from any reader, and then refuses it: no attribute can have a name outside every namespace.
-func awaitWrites(file *os.File) { _ = unix.Fremovexattr(int(file.Fd()), "none") }
 
 func fileSystemOf(file *os.File) int64 {
 	var fileSystem unix.Statfs_t
