@@ -34,6 +34,13 @@ Each was repeated, and has a control that passes. "Old" says whether 352526e has
 - **N930** held on a fast disk. **N931:** after a `gc` that freed on one origin only, and damage to the other, `verify`, `images --check` and `gc` passed.
 - For N628, N809 and N971 I ran their scripts, which pass. N1142 and N1144 came from reading N971's fix.
 
+## The fixes
+
+- **N1148,** a regression from the first fix of N1143: `publish` hung on a frozen file system. That fix also did nothing through a read-only mount. It was replaced.
+- With the change "Read an image before finishing its publish", the scripts of N1140 to N1148 pass. So did 39 more power cuts, and 15 other faults.
+  The first form of the fixes passed 52 cuts, 19 faults and 18 farms with lost origins.
+- **N1149** (low) still showed there, twice: N1143 for a publisher that does not own the file. The kernel refuses it the lease, which counts as no writer.
+
 ## Leads
 
 - A read-only loop device whose file is deleted is published while QEMU has that file open, or while another link to it is mounted. Seen once each.
