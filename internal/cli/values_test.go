@@ -40,6 +40,7 @@ func TestWrongValuesExitWithTheUsageCode(t *testing.T) {
 			"data = 'k'", "data = '"+filepath.Join("d", strings.Repeat("d", 100))+"'", "cache-size = 1", "read-patience = '0s'"),
 		"origin": append(both, "peers = ['a']", "peers = "+many+"]", "store = 'k'", "store = ''"),
 		"gc":     {"keep-last = 0", "origins = []", "key = 'absent'"},
+		"vms":    {"image = 'rc1@0123456789ab'"},
 		"keygen": {"out = 'x'\nrole = 'node'", "out = 'x'\nfrom = 'k'\nrole = 'admin'"},
 	} {
 		for _, setting := range settings {

@@ -7,6 +7,7 @@ import (
 	"text/tabwriter"
 	"time"
 
+	"swarmboot/internal/image/store"
 	"swarmboot/internal/node/nodeapi"
 	"swarmboot/internal/origin/originapi"
 )
@@ -16,6 +17,13 @@ type vmsCommand struct {
 	All   bool      `help:"List the whole farm's disks, as the origins last heard of them."`
 	Image string    `placeholder:"NAME" help:"List only the disks that stand on this image, or were attached by this tag."`
 	Farm  farmFlags `embed:""`
+}
+
+func (c *vmsCommand) Validate() error {
+	if c.Image == "" {
+		return nil
+	}
+	return store.CheckName(c.Image)
 }
 
 func (c *vmsCommand) Run(e *env) error {

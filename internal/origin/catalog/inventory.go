@@ -57,11 +57,7 @@ func (r *Replica) CatchUp(ctx context.Context) error {
 	for _, addr := range sortedKeys(m.silent) {
 		err = errors.Join(err, m.silent[addr])
 	}
-	err = errors.Join(err, m.intact())
-	if err != nil {
-		return err
-	}
-	return r.rewrite()
+	return errors.Join(err, m.intact(), r.rewrite()) // it matters most while this origin is alone
 }
 
 // rewrite puts all that the replica knows on its disk, which may have been emptied or swapped under it.
