@@ -20,7 +20,7 @@ the cached pages before the last reading.
 
 ## What stays open
 
-The kernel shows a writer only to the file's owner and to root. `n1143-write-under-way-is-published-torn.sh` shows the rest. A write that
+The kernel shows a writer only to the file's owner and to root. `n1143-write-under-way-is-published-torn.sh` shows the rest, which a tester also found as N1149. A write that
 makes no progress during the whole publish is not noticed either.
 
 ## Test
