@@ -32,7 +32,8 @@ X28's fix stays, because that bug needs no special set-up.
 
 An origin that sends makes four more netlink requests a second for each card. On a card with classes each guest needs 8 MB/s, as in 352526e.
 
-## Weighed, and not built
+## What was tried
 
-Telling queues apart by which pieces overtake which would cover every kind. But fair queueing, which is the usual default, lets pieces overtake all the time.
-And nothing overtakes while the uplink holds all back, so it would need pieces that are sent only to probe.
+Telling queues apart by which pieces overtake which would cover every kind. Nothing overtakes while the uplink holds all back, so a second design let a trial
+piece past a full uplink, and stopped counting the senders that it overtook. That cured the tester's case, at 1.6 s. But in `fixed/n213` a slow origin then sent
+1.35 to 1.64 copies of the image, and not 1.05, so it was dropped.
