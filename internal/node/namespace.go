@@ -3,6 +3,7 @@ package node
 import (
 	"os"
 
+	"swarmboot/internal/node/records"
 	"swarmboot/internal/platform/process"
 )
 
@@ -19,4 +20,19 @@ func (n *Node) noteNamespace() {
 func (n *Node) enteredContainer() bool {
 	_, err := os.Stat(n.path(hostPIDsFile))
 	return err == nil && process.Confined()
+}
+
+// doubtPIDs is for an upgrade that starts in a container. The earlier release did not say whose PIDs it knew, so a process that is
+// older than the container may still run on the host. It returns the disk's record.
+func (n *Node) doubtPIDs(v *vm) records.VM {
+	v.clients.DoubtSight(process.ID.OlderThanNamespace)
+	record := v.record
+	if record.Job != nil && record.Job.Process.OlderThanNamespace() {
+		record.Job = new(*record.Job)
+		record.Job.HostPID = true
+		if err := n.save(record); err != nil {
+			n.log.Warn("another restart may end a running job's disk", "vm", record.Name, "err", err)
+		}
+	}
+	return record
 }

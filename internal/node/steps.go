@@ -55,6 +55,9 @@ func (n *Node) awaitTurn(ctx context.Context, v *vm, step life.Step) error {
 	if !step.IfUnused {
 		return nil
 	}
+	if step.Do != life.Change && v.clients.MayHaveReader() {
+		return life.InUse(v.record.Name, errors.New("a process that the node could not note may have had it open when the node restarted"))
+	}
 	ctx, cancel := context.WithTimeout(ctx, cmp.Or(n.config.Parting, clients.PartingTime))
 	defer cancel()
 	if err := v.clients.AwaitNone(ctx); err != nil {

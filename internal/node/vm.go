@@ -2,13 +2,10 @@ package node
 
 import (
 	"context"
-	"crypto/sha256"
 	"errors"
-	"fmt"
 	"io"
 	"net"
 	"os"
-	"path/filepath"
 	"sync"
 	"time"
 
@@ -103,20 +100,11 @@ func (n *Node) unserved(record records.VM, listeners sockets) *vm {
 	if record.Unsynced() {
 		files = vfs.WithoutSyncs(files)
 	}
-	known := clients.Load(files, n.folders.Clients(record.Name), n.refuge(record), n.log.With("vm", record.Name))
+	known := clients.Load(files, n.folders.Clients(record.Name), n.refuge(record), n.refugeNote.owe, n.log.With("vm", record.Name))
 	if record.Renewed.IsZero() && !record.Kept { // the first release made it, and noted no clients
 		known.PresumeOne(record.Attached)
 	}
 	return &vm{record: record, sockets: listeners, clients: known}
-}
-
-// refuge goes by the disk's socket, since whoever loses that is no longer its client.
-func (n *Node) refuge(record records.VM) string {
-	if n.config.Refuge == "" {
-		return ""
-	}
-	sum := sha256.Sum256([]byte(n.socket(record)))
-	return filepath.Join(n.config.Refuge, fmt.Sprintf("swarmboot-%x", sum[:16]))
 }
 
 func (n *Node) refuse(record records.VM, cause error) *vm {
@@ -129,13 +117,23 @@ func (n *Node) refuse(record records.VM, cause error) *vm {
 }
 
 // restoreVMs serves what findVMs found, and notes how long each guest has done without its node.
-func (n *Node) restoreVMs(heartbeat health.Heartbeat) {
+func (n *Node) restoreVMs(heartbeat health.Heartbeat, refugeLost bool) {
 	lastRan, known := heartbeat.Last()
-	mayHaveLostUses := !n.takeStopNote() && known && process.HostRestartedSince(lastRan)
+	stopped := n.takeStopNote()
+	mayHaveLostUses := !stopped && known && process.HostRestartedSince(lastRan)
+	if refugeLost && !stopped {
+		n.log.Warn("the node may have had readers of which no sign is left, so its disks do not expire", "refuge", n.config.Refuge)
+	}
 	var all sync.WaitGroup
 	for _, v := range n.allVMs() {
 		all.Go(func() {
 			found := *v
+			if refugeLost && !stopped && v.record.Job == nil {
+				v.clients.PresumeReader()
+			}
+			if !known && process.Confined() { // the last run was an earlier release's
+				found.record = n.doubtPIDs(v)
+			}
 			if known && len(v.clients.List()) > 0 {
 				found.cutOff = later(lastRan, v.record.Since())
 			}

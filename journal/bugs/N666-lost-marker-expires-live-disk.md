@@ -23,24 +23,29 @@ A client's marker that could not be made was only logged, and nothing tried agai
   client came and went.
 - If the host restarts, those are gone with their processes, and so is the time of the last use. Each disk's time to live then starts
   again, unless the node had stopped with nothing owed.
+- A container's own `/dev/shm` goes with it. So the node overwrites one byte of a file that it holds open when a marker is owed, which needs no
+  room. If even that fails, the file system has, and must be mounted anew. A run that finds either sign, and another `/dev/shm`, presumes a reader
+  of each disk that no job holds (`internal/node/refuge.go`).
 
-Still open: a node whose `/dev/shm` does not outlast it, as in a container that has its own, forgets such a reader. It has no other place
-that takes a change. `test/known/n666-*.sh` shows it.
+Not covered: a kernel before 5.13, which gives a tmpfs no ID, and a failure of a file system whose mounting the node cannot see.
 
 ## Test
 
 `test/known/fixed/n666-*.sh`, `TestADiskInUseHasAMarkerOnAHostWithNoInodes`, `TestAMarkerThatCouldNotBeMadeIsMadeLater`,
-`TestUseOfADiskWhoseFolderTakesNoChangeOutlastsTheNode` and `TestADisksTimeStartsAgainIfItsHostWentDownUnderTheNode`.
+`TestUseOfADiskWhoseFolderTakesNoChangeOutlastsTheNode`, `TestADiskThatMayHaveAnUnnotedReaderCanBeKeptButNotDeleted`,
+`TestWhenARunsReadersMayBeLost`, `TestAKnownClientIsNotTakenForAPresumedReader` and `TestADisksTimeStartsAgainIfItsHostWentDownUnderTheNode`.
 
 ## Cost
 
 Two inodes are taken at `attach` in place of the first connection, which makes two renames. An earlier release ignores both names.
 
-After a power loss, an unused disk stays for up to one more `--ttl`, and the start saves the record of each disk that has one. A
-node in a container needs the host's `/dev/shm`, as it needs its PID namespace.
+After a power loss, an unused disk stays for up to one more `--ttl`, and the start saves the record of each disk that has one.
+A start syncs one small file if the boot, `/dev/shm` or the mounting is new. Where a reader is presumed, the disk does not expire and
+needs `detach --force`, though it can be kept, resumed and committed.
 
 ## Tried or weighed, and dropped
 
 Refusing a guest that cannot be noted would keep it from reading on a sick host, which is how a kept disk is rescued. Starting the time
-again after every kill would still lose the disk of a guest that stays idle. Noting it in the disk's record would draw on the node's half of
+again after every kill would still lose the disk of a guest that stays idle. Presuming a reader after every kill in such a container would
+stop `--ttl` on sound hosts. Noting it in the disk's record would draw on the node's half of
 the reserve, which is [N660](N660-connecting-guests-spend-nodes-reserve.md).

@@ -24,7 +24,7 @@ detaches, or the host restarts.
 
 ## Cost
 
-If such a job is killed, its disk needs `detach --force`. A job that an earlier release recorded is not covered.
+If such a job is killed, its disk needs `detach --force`. A job that an earlier release recorded is [N1183](N1183-upgrade-into-container-deletes-disks.md).
 
 ## Tried or weighed, and dropped
 

@@ -85,9 +85,21 @@ func (c *connection) receive(messages chan<- *protocol.Message) {
 	defer close(messages)
 	m, err := c.first, error(nil)
 	for ; err == nil; m, err = nextMessage(c.session, c.socket) {
-		messages <- m
+		c.handOn(m, messages)
 	}
 	c.end(err)
+}
+
+// handOn looks for a hang-up while an earlier message waits, since the socket is not being read.
+func (c *connection) handOn(m *protocol.Message, messages chan<- *protocol.Message) {
+	for {
+		select {
+		case messages <- m:
+			return
+		case <-time.After(unblockPause):
+			c.broken() // which ends the wait
+		}
+	}
 }
 
 func nextMessage(s *device.Session, socket *net.UnixConn) (m *protocol.Message, err error) {

@@ -243,7 +243,9 @@ func TestAHangUpIsNoticedWhileAQueueIsStopping(t *testing.T) {
 	g := b.guest(1)
 	g.send(0, protocol.TypeRead, 0)
 	eventually(t, "the read stalls", func() bool { return disk.held.Load() == 1 })
-	must.Pass(t, (&protocol.Message{Kind: protocol.GetVringBase, Body: protocol.Encode(protocol.VringState{})}).Send(g.Conn))
+	for range 3 { // QEMU sends the next without waiting
+		must.Pass(t, (&protocol.Message{Kind: protocol.GetVringBase, Body: protocol.Encode(protocol.VringState{})}).Send(g.Conn))
+	}
 	g.HangUp()
 	if eventually(t, "the client is gone", func() bool { return b.Clients() == 0 }); b.logged() != "" {
 		t.Error(b.logged())

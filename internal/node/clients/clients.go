@@ -63,8 +63,9 @@ type Set struct {
 
 // Load finds the clients that an earlier run of the node left in dir, whose parent must exist.
 // Those that dir cannot take are noted in the folder refugeDir of the real file system, unless that is "".
-func Load(disk vfs.FS, dir, refugeDir string, log *slog.Logger) *Set {
-	s := &Set{folder: folder{disk: disk, dir: dir, log: log, owed: map[marker]bool{}, refuge: refuge{dir: refugeDir}}, noted: make(chan struct{})}
+// onOwed hears of it, and of whether that worked, before such a client is let in.
+func Load(disk vfs.FS, dir, refugeDir string, onOwed func(sheltered bool), log *slog.Logger) *Set {
+	s := &Set{folder: folder{disk: disk, dir: dir, log: log, owed: map[marker]bool{}, refuge: refuge{dir: refugeDir}, onOwed: onOwed}, noted: make(chan struct{})}
 	close(s.noted)
 	s.lastUse = s.folder.changed()
 	markers, err := s.folder.load()
@@ -173,9 +174,11 @@ func (s *Set) List() []Client {
 	s.mu.Lock()
 	defer s.unlockPromptly()
 	s.prune()
-	list := make([]Client, len(s.clients))
-	for i, c := range s.clients {
-		list[i] = Client{c.id.PID, c.role, len(c.passes)}
+	list := make([]Client, 0, len(s.clients))
+	for _, c := range s.clients {
+		if !c.presumedReader() {
+			list = append(list, Client{c.id.PID, c.role, len(c.passes)})
+		}
 	}
 	return list
 }
@@ -239,7 +242,8 @@ func (s *Set) admit(id process.ID, asReader bool) *Pass {
 	if s.closed {
 		return nil
 	}
-	s.stopPresuming(func(presumed process.ID) bool { return id.Start != 0 && id.Start <= presumed.Start })
+	known := slices.ContainsFunc(s.clients, func(c *client) bool { return c.is(id) })
+	s.stopPresuming(func(presumed process.ID) bool { return !known && id.Start != 0 && id.Start <= presumed.Start })
 	i := slices.IndexFunc(s.clients, func(c *client) bool { return c.is(id) })
 	if i < 0 {
 		c := &client{marker: marker{id, Open}}

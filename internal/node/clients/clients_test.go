@@ -24,7 +24,9 @@ func spawn(t *testing.T) (process.ID, func()) {
 	return process.Of(child.Process.Pid), end
 }
 
-func load(disk vfs.FS) *Set { return Load(disk, "/clients", "", slog.New(slog.DiscardHandler)) }
+func load(disk vfs.FS) *Set {
+	return Load(disk, "/clients", "", func(bool) {}, slog.New(slog.DiscardHandler))
+}
 
 // admitNow does not wait for the writer to go.
 func admitNow(s *Set, id process.ID) *Pass {

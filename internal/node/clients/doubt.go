@@ -28,15 +28,51 @@ func (m marker) fromHere() marker {
 
 // LoseSight is for a node that has entered a container, where its clients' PIDs mean nothing. It must come straight after Load.
 func (s *Set) LoseSight() {
+	s.renameEach(func(m marker) marker { return marker{process.ID{Boot: m.id.Boot}, m.role} })
+}
+
+// DoubtSight is LoseSight for a node that cannot tell whether it has entered its container, or that has restarted and ended the clients.
+// So those that are older than it are only presumed, and keep no later guest from writing.
+func (s *Set) DoubtSight(older func(process.ID) bool) {
+	s.renameEach(func(m marker) marker {
+		if older(m.id) {
+			return unnamed()
+		}
+		return m
+	})
+}
+
+// renameEach changes the markers that have a PID.
+func (s *Set) renameEach(change func(marker) marker) {
 	s.mu.Lock()
 	defer s.unlockAndAwaitNotes()
 	for _, c := range s.clients {
-		if named := c.marker; named.id.PID > 0 {
-			c.id = process.ID{Boot: named.id.Boot}
+		if named := c.marker; named.id.PID > 0 && change(named) != named {
+			c.marker = change(named)
 			s.note(func(m marker) { s.folder.replace(named, m) }, c.marker)
 		}
 	}
 }
+
+// PresumeReader is for a disk whose owed markers may be lost. No process wrote without its own, so List leaves this one out,
+// and it only keeps the disk from being deleted.
+func (s *Set) PresumeReader() {
+	s.mu.Lock()
+	defer s.unlockAndAwaitNotes()
+	reader := marker{unnamed().id, Reader}
+	s.clients = append(s.clients, &client{marker: reader, cutOff: true})
+	s.note(s.folder.add, reader)
+}
+
+// MayHaveReader reports whether one is still presumed.
+func (s *Set) MayHaveReader() bool {
+	s.mu.Lock()
+	defer s.unlockPromptly()
+	s.prune()
+	return slices.ContainsFunc(s.clients, (*client).presumedReader)
+}
+
+func (m marker) presumedReader() bool { return m.presumed() && m.role == Reader }
 
 func (m marker) presumed() bool { return m.id.PID == 0 && m.id.Start != 0 }
 

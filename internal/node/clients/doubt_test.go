@@ -1,6 +1,7 @@
 package clients
 
 import (
+	"os"
 	"syscall"
 	"testing"
 	"time"
@@ -27,6 +28,22 @@ func TestAPresumedClientOutlastsAVisitorButNotANewGuest(t *testing.T) {
 	guest.Leave(true)
 	wantClients(t, s)
 	wantClients(t, load(disk))
+}
+
+func TestAKnownClientIsNotTakenForAPresumedReader(t *testing.T) {
+	disk := crashfs.New(1)
+	reader, _ := spawn(t)
+	admitNow(load(disk), process.Of(os.Getpid()))
+	load(disk).PresumeReader()
+	s := load(disk)
+	if admitNow(s, process.Of(os.Getpid())).Leave(true); !s.MayHaveReader() {
+		t.Error("the reader is forgotten")
+	}
+	wantClients(t, s)
+	reader.Start = unnamed().id.Start
+	if admitNow(s, reader); s.MayHaveReader() {
+		t.Error("the reader has come back, and is still presumed")
+	}
 }
 
 // confine moves the node into a container, or out of one.

@@ -48,6 +48,8 @@ type folder struct {
 	dir  string
 	log  *slog.Logger
 
+	onOwed func(sheltered bool)
+
 	mu     sync.Mutex // held for each change; guards owed and refuge
 	owed   map[marker]bool
 	refuge refuge
@@ -142,7 +144,10 @@ func (f *folder) make(m marker) (err error) {
 }
 
 func (f *folder) unlock() {
-	_ = f.refuge.hold(f.owed) // add logs a failure, and each change tries again
+	err := f.refuge.hold(f.owed) // add logs a failure, and each change tries again
+	if len(f.owed) > 0 {
+		f.onOwed(err == nil)
+	}
 	f.behind.Store(len(f.owed) > 0)
 	f.mu.Unlock()
 }

@@ -14,7 +14,9 @@ import (
 func TestTheRefugeFollowsTheMarkersThatAreOwed(t *testing.T) {
 	disk, refuge := crashfs.New(1), filepath.Join(t.TempDir(), "refuge")
 	disk.SetHook(failing(syscall.EROFS, crashfs.Create, crashfs.Mkdir))
-	restart := func(refuge string) *Set { return Load(disk, "/clients", refuge, slog.New(slog.DiscardHandler)) }
+	restart := func(refuge string) *Set {
+		return Load(disk, "/clients", refuge, func(bool) {}, slog.New(slog.DiscardHandler))
+	}
 	first, _ := spawn(t)
 	second, _ := spawn(t)
 	s := restart(refuge)

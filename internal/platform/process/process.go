@@ -56,6 +56,12 @@ var Confined = sync.OnceValue(func() bool {
 	return namespace != "pid:[4026531836]"
 })
 
+// OlderThanNamespace reports whether a process began in this boot, and before the first one of our PID namespace.
+func (id ID) OlderThanNamespace() bool {
+	first := Of(1)
+	return id.Boot == first.Boot && id.Start != 0 && id.Start < first.Start
+}
+
 // Of identifies the process that has a PID now.
 func Of(pid int) ID {
 	stat, _ := statOf(pid)
