@@ -53,8 +53,12 @@ func startGuarded(line *os.File) (keeper int, err error) {
 	return keeper, err
 }
 
-// forkedWithoutExec is the kernel's PF_FORKNOEXEC.
-const forkedWithoutExec = 0x40
+// diedBeforeExec takes a child's flags once its descriptors have closed, which they do on the way through exec and on the way out.
+// Some kernels clear PF_FORKNOEXEC only after the first, and all set PF_EXITING before the second.
+func diedBeforeExec(flags uint) bool {
+	const exiting, forkedWithoutExec = 0x4, 0x40
+	return flags&exiting != 0 && flags&forkedWithoutExec != 0
+}
 
 // spawn starts a child with our environment, and with every descriptor that we inherited, such as a tap device, under its number.
 func spawn(path string, args []string, sys *syscall.SysProcAttr) (pid int, err error) {
@@ -62,7 +66,7 @@ func spawn(path string, args []string, sys *syscall.SysProcAttr) (pid int, err e
 	if err != nil {
 		return 0, &os.PathError{Op: "fork/exec", Path: path, Err: err}
 	}
-	if stat, err := statOf(pid); err == nil && stat.PPID == os.Getpid() && stat.Flags&forkedWithoutExec != 0 { // which ForkExec takes for success
+	if stat, err := statOf(pid); err == nil && stat.PPID == os.Getpid() && diedBeforeExec(stat.Flags) { // which ForkExec takes for success
 		return 0, fmt.Errorf("a signal came before %s started", path)
 	}
 	return pid, nil
