@@ -46,7 +46,7 @@ func (r *rivals) shared(card *networkCard, size int, now time.Duration) bool {
 
 // networkCard is what the kernel says of one interface.
 type networkCard struct {
-	sent       func() int64 // the bytes of all programs
+	sent       func() int64 // the bytes of all programs, on the card itself if this is a VLAN of one
 	hasClasses func() bool  // may wait
 
 	askedAt          time.Duration
@@ -73,6 +73,9 @@ func findCard(index int) *networkCard {
 	card, err := net.InterfaceByIndex(index)
 	if err != nil || card.Flags&net.FlagLoopback != 0 {
 		return nil
+	}
+	if below, err := net.InterfaceByIndex(lowest(index)); err == nil {
+		card = below
 	}
 	return &networkCard{sent: func() int64 { return bytesSent(card.Name) }, hasClasses: func() bool { return hasClasses(index) }}
 }

@@ -44,6 +44,26 @@ func routeRequest(from, to *net.TCPAddr) []byte {
 	return request
 }
 
+// lowest returns the interface that carries the packets of a VLAN or its like, and otherwise the interface itself.
+func lowest(index int) int {
+	for seen := []int{index}; ; {
+		request := make([]byte, unix.SizeofIfInfomsg)
+		binary.NativeEndian.PutUint32(request[4:], uint32(seen[len(seen)-1]))
+		ask := func(attribute uint16) []byte { return askKernel(unix.RTM_GETLINK, request, len(request), attribute) }
+		link := ask(unix.IFLA_LINK)
+		if len(link) != 4 || ask(unix.IFLA_LINK_NETNSID) != nil { // the index of another network means nothing here
+			return seen[len(seen)-1]
+		}
+		below := int(binary.NativeEndian.Uint32(link))
+		if below == 0 { // a tunnel that is bound to no interface
+			return seen[len(seen)-1]
+		} else if slices.Contains(seen, below) { // the two ends of a pair name each other
+			return below
+		}
+		seen = append(seen, below)
+	}
+}
+
 // hasClasses reports that an interface sorts its traffic into queues that may each go at their own speed.
 // It waits while the kernel reconfigures any interface.
 func hasClasses(index int) bool {
@@ -67,7 +87,7 @@ func askKernel(kind uint16, body []byte, header int, attribute uint16) []byte {
 	if unix.Sendto(fd, append(request, body...), 0, &unix.SockaddrNetlink{Family: unix.AF_NETLINK}) != nil {
 		return nil
 	}
-	answer := make([]byte, 4096)
+	answer := make([]byte, 16<<10)
 	n, _, err := unix.Recvfrom(fd, answer, unix.MSG_DONTWAIT) // the kernel has answered within Sendto
 	if err != nil {
 		return nil

@@ -105,3 +105,16 @@ func TestTheKernelSaysWhetherACardHasClasses(t *testing.T) {
 		}
 	}
 }
+
+func TestAVirtualInterfaceIsCountedAtItsCard(t *testing.T) {
+	twoCards(t)
+	if out, err := exec.Command("ip", "link", "add", "link", "fast", "name", "virtual", "type", "macvlan").CombinedOutput(); err != nil {
+		t.Skipf("cannot make the interface: %v: %s", err, out)
+	}
+	index := func(name string) int { return must.Get(net.InterfaceByName(name)).Index }
+	for name, card := range map[string]string{"virtual": "fast", "fast": "fast", "slow": "slow", "lo": "lo"} {
+		if got := lowest(index(name)); got != index(card) {
+			t.Errorf("%s sends on interface %d, want %s", name, got, card)
+		}
+	}
+}
