@@ -24,6 +24,7 @@ On real processes, six scanners on a 200 Mb/s host left a guest at depth 16 a wo
 
 Patience ran while a read's pieces were queued. It now runs only while no origin that may have the piece is linked, and not
 while pieces still crawl in. On a 2 Mb/s link, 16 reads of 2 MiB all completed, the last after 93 s, with the link 94% full.
+Slow answers keep a silent link only for [a few times as long as they take](bugs/N1103-crawling-origin-keeps-dead-link.md).
 
 ## Recovery
 

@@ -25,7 +25,7 @@ carried over, or the wrong count is read.
 ## Cost
 
 An origin reads `/proc/self/net/dev` four times a second while it sends. On a shared card each guest needs 8 MB/s, as in 352526e.
-Traffic is missed if it leaves by another interface than the origin's pieces do, such as another VLAN of the same card.
+Traffic on another VLAN of the same card was missed: see [N1102](N1102-backup-on-another-vlan-crowds-out-origin.md).
 
 ## What was tried
 

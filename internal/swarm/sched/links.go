@@ -95,6 +95,12 @@ func (s *Scheduler) crawling() bool {
 	return p != nil && p.transit >= prompt && s.now-p.answeredAt < keepAlive/2
 }
 
+// crawlExplains reports that a link may have been silent for so long only because this host's own is full.
+// The slow answers may instead be one peer's, so they do not explain a silence that is far longer than they took.
+func (s *Scheduler) crawlExplains(silent time.Duration) bool {
+	return s.crawling() && silent < 2*deadAfter+lagWeight*s.peers.latest.transit
+}
+
 // dueAt is when p next needs tending.
 func (s *Scheduler) dueAt(p *peer) time.Duration {
 	switch {
@@ -134,7 +140,8 @@ func (s *Scheduler) tend(p *peer) {
 // handshakes would slow it further. One more message shows by the next test whether the path still works.
 // That cancels nothing, so that it gets no answer: a second pong would pass for the next ping's, and make a full link seem quick.
 func (s *Scheduler) testPath(p *peer) {
-	if (s.world.Acknowledged(p.addr) || s.crawling()) && s.now-max(p.pingedAt, p.lastHeard) < stuckAfter {
+	silent := s.now - max(p.pingedAt, p.lastHeard)
+	if (s.world.Acknowledged(p.addr) || s.crawlExplains(silent)) && silent < stuckAfter {
 		p.testedAt = s.now
 		s.send(p, wire.Message{Kind: wire.Cancel})
 		return

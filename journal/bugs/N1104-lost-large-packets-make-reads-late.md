@@ -1,0 +1,24 @@
+# N1104: reads are just late while an origin and two hosts lose their large packets (open)
+
+## Who found it
+
+A model tester, attacking [N1101](N1101-links-stay-stuck-after-lost-packets.md)'s fix, which makes it worse.
+
+## How it showed
+
+One origin and two hosts of 20 kept losing large packets. On healthy hosts, 1 to 6 reads of 1,900 took 2.1 to 2.4 s, in 4 runs of 7. Before that fix none did, and the worst took 1.83 s.
+On shared cores both were late.
+
+## Cause
+
+Not proved. Handshakes and pongs are small, so each new link to those machines is trusted, and a read loses one deadline at a relay and another at the origin.
+A stuck link used to hold the pongs back too, for a minute.
+
+## What was weighed
+
+No fix was built. Keeping a peer suspect over a new link would last only until its first pong. Only a ping as large as a piece would tell, which changes the wire.
+N1101's fix stays, since that bug gave reads of up to 24 s after the fault had ended.
+
+## Test
+
+`n1104-lost-large-packets-make-reads-late.sh` shows it.

@@ -1,0 +1,15 @@
+#!/bin/bash
+# Shows only sometimes.
+# Promise 4. One origin and two idle hosts of 20 lose their large packets, as behind a wrong MTU. The other origin is sound, and no link has a limit.
+# A few reads on healthy hosts take 2.1 to 2.4 s. The control cuts the same machines off whole: 1.4 s.
+# Suspected cause: handshakes and pongs are small, so each new link to them is trusted (linkUp, internal/swarm/sched/links.go), and a relay that can get
+# no piece says that it is at work. A read loses a deadline at the relay and another at the origin, for its index page and again for its pieces.
+# Usage: $0 PATH_TO_SWARMBOOT. Exits 0 when the product is right, 1 on the bug, and 2 if the set-up failed. CONTROL=1 leaves the trigger out.
+exec unshare -n -m python3 - "${1:?path of swarmboot}" "$(dirname "$0")/reads.py" <<'PY'
+import sys; exec(open(sys.argv[2]).read())
+sh(f"mount -t tmpfs none {W} && cp k {W}"); mounts.append(W); os.chdir(W)  # no disk has a part in it
+two_origins(512); hosts = linked_hosts(20, lambda i: i % 2, "128MiB", "16MiB")
+who, large = "{ " + ", ".join(map(ip, (0, *hosts[18:]))) + " }", "" if CONTROL else "meta length gt 1200"
+sh(f"nft 'add table ip f; add chain ip f c {{ type filter hook forward priority 0; }}; add rule ip f c ip saddr {who} {large} drop; add rule ip f c ip daddr {who} {large} drop'")
+judge(*load(own_shares([Disk("rc1", "vm", f"n{i}") for i in hosts[:12]], 512), 8, rate=5e6))
+PY
