@@ -26,13 +26,21 @@ func (n *Node) enteredContainer() bool {
 // older than the container may still run on the host. It returns the disk's record.
 func (n *Node) doubtPIDs(v *vm) records.VM {
 	v.clients.DoubtSight(process.ID.OlderThanNamespace)
-	record := v.record
-	if record.Job != nil && record.Job.Process.OlderThanNamespace() {
-		record.Job = new(*record.Job)
-		record.Job.HostPID = true
-		if err := n.save(record); err != nil {
-			n.log.Warn("another restart may end a running job's disk", "vm", record.Name, "err", err)
-		}
+	if job := v.record.Job; job == nil || !job.Process.OlderThanNamespace() {
+		return v.record
+	}
+	return n.withHostsJob(v.record)
+}
+
+// withHostsJob notes that a disk's job, if any, has a PID of the host's own namespace, which an earlier release did not record.
+func (n *Node) withHostsJob(record records.VM) records.VM {
+	if record.Job == nil || record.Job.HostPID {
+		return record
+	}
+	record.Job = new(*record.Job)
+	record.Job.HostPID = true
+	if err := n.save(record); err != nil {
+		n.log.Warn("another restart may end a running job's disk", "vm", record.Name, "err", err)
 	}
 	return record
 }

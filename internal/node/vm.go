@@ -49,6 +49,7 @@ func (n *Node) findVMs() error {
 		v := n.load(name)
 		if entered {
 			v.clients.LoseSight()
+			v.record = n.withHostsJob(v.record)
 		}
 		n.vms[name] = v
 		live[n.socket(v.record)], live[n.vhostUserSocket(v.record)] = v.refused == nil, v.refused == nil

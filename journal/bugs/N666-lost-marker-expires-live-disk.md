@@ -27,7 +27,7 @@ A client's marker that could not be made was only logged, and nothing tried agai
   room. If even that fails, the file system has, and must be mounted anew. A run that finds either sign, and another `/dev/shm`, presumes a reader
   of each disk that no job holds (`internal/node/refuge.go`).
 
-Not covered: a kernel before 5.13, which gives a tmpfs no ID, and a failure of a file system whose mounting the node cannot see.
+What leaves neither sign is still open, as [N1130](N1130-container-forgets-reader-on-failed-folder.md).
 
 ## Test
 

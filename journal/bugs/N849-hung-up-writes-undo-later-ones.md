@@ -28,6 +28,10 @@ Each write, trim or zeroing first waits until the disk's other connections that 
 One `poll` for each write and each other writable connection to the disk, so none for a guest with one connection. If the writer shuts
 down only the sending side of one, with more requests than the node takes in at once, its other connections' writes wait until the last is taken in.
 
+That was measured with reads of 256 KiB. It takes 16 whose replies the client leaves unread, or 17 that wait for a paused origin. The write is
+answered within 40 ms of that connection's close. 352526e does not wait. No promise bounds a write's time, and only the writer can cause
+this wait, or end it. Not waiting would let an unread write on that connection undo a later one, so the wait stays.
+
 ## What was tried or weighed
 
 Waiting only when a client connects misses one that retries on a connection that it already has. Dropping a closed connection's input

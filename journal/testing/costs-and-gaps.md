@@ -53,7 +53,6 @@ An origin's reading of what a copy reuses (N930), and the direct reads of a bloc
 ## Gaps in the tests
 
 - Nothing checks the 2 s of N541's case on real processes, and N850 shows that it does not always hold.
-- N841 misses a move into a container that is made during the upgrade, and N833's list is lost at a restart. Neither has a script.
 - N1020 was mended by a revert, and has no test. N863's shortened script has not had its control run.
 - The history check's rule for descriptors misses packs that pile up only under load.
 - N680 was not staged under systemd, and N330's program for arm64 has never run.
@@ -71,5 +70,4 @@ Each tester's report ends with its own. These are the likeliest to lose data or 
 
 - A direct write that is already under way when `publish` starts on a device.
 - A `forget` whose order arrives late, and a suspended origin whose clock hides a gap.
-- Resumed disks lack N666's spare marker, and N832's renewal is only in memory.
 - A commit's last step under `--min-origins`.

@@ -1,0 +1,27 @@
+# N1130: a node in a container forgets a reader that left no sign at all (open)
+
+## Who found it
+
+A model tester, who was given the last part of [N666](N666-lost-marker-expires-live-disk.md)'s fix to break. 352526e has it too.
+
+## How it shows
+
+A guest connects while the whole data folder takes no change, and only reads. The node dies, and comes back with a new `/dev/shm`. A plain
+`detach`, or `--ttl`, then deletes the disk under the guest. It shows with every file immutable, and on a btrfs that was shut down and mounted
+again. A shutdown of ext4 or XFS is noticed. By reading, a kernel that gives a tmpfs no ID hides the new `/dev/shm`, and so all of N666's last part.
+
+## Cause
+
+The node has no place that takes a change and outlasts it, and the folder's mounting is the same or unknown. The next run finds just what a kill
+on a sound host leaves.
+
+## Test
+
+`test/known/n1130-*.sh` is expected to fail.
+
+## Tried or weighed, and dropped
+
+N666's fix covers every case that leaves a sign. For the rest, no fix was built.
+
+- Presuming a reader after every kill in such a container would stop `--ttl`, and make each plain `detach` exit 75, on sound hosts.
+- Refusing a reader that cannot be noted would keep a kept disk from being copied off a failed host.
