@@ -18,6 +18,6 @@ for _ in range(2):
         if sb("detach", vm, "--data", "n", check=False).returncode != 75: finish(1, f"WRONG: VM {vm} runs, and its disk is not in use")
 guest.connect(path)
 if guest.write(0, bytes(512)): finish(1, "WRONG: the guest may no longer write")
-guest.s.close(); sh("touch end"); job.wait(); sb("detach", "v", "--data", "n", check=False)
+guest.s.close(); sh("touch end"); job.wait(); any(sb("detach", "v", "--data", "n", check=False).returncode == 0 for _ in range(20))
 finish(1, "WRONG: a disk has outlived its user") if status("n")["vms"] else finish(0, "each disk lasted as long as its user")
 PY
