@@ -13,7 +13,7 @@ Each was repeated, and has a control that passes, except N1160. "Old" says wheth
 | N1161 | Trivial | Yes | `vms --image NAME@DIGEST` lists nothing, and exits 0. | The text is neither parsed nor checked. |
 | N1160 | A wrong check | | `packaging/check-upgrade` fails from 352526e. | It expected an old origin to refuse a new `publish`. It now expects that of `images --check`; the script was not run again. |
 
-The runbook now says to retire a dead origin before adding one, not to restart the survivor, and to give a machine that is off its
+At 4e852a2 the scripts of N1163 and N1162 pass. The runbook now says to retire a dead origin before adding one, not to restart the survivor, and to give a machine that is off its
 key. The changelog sends earlier releases through steps 1 to 3, and the monitoring page names the problems that keys cause.
 
 ## The upgrade
@@ -22,7 +22,7 @@ No guest had an I/O error, a wrong byte or a lost write.
 
 - By the changelog's steps, with two origins and four hosts, one of them off. Two emulated Linux guests checked their own writes,
   over NBD and vhost-user-blk, in at least 120,000 requests. Eleven NBD clients made 211,000, five of them under the old `run`. Kept
-  disks, some on removed images, were compared whole after `gc` and with empty caches. The refusals were those that step 4 and 5 list.
+  disks, some on removed images, were compared whole after `gc` and with empty caches. The refusals were those that steps 4 and 5 list.
 - The same without the Linux guests: with KILL and no earlier `peers`, and with the hosts first.
 - `packaging/check-upgrade` on emulated Debian machines with systemd: 3,619 writes and 7,238 reads, and three disks compared whole.
   Its last step, the first `run` of the new package, found N1163.
@@ -31,6 +31,8 @@ No guest had an I/O error, a wrong byte or a lost write.
 - Straight from efbb8a3 and from de13a33, with a guest on two hosts; a lone origin from 352526e and efbb8a3; two full origins; one
   origin dead; and an empty origin of either release beside one of the other.
 
+At 4e852a2 the first of these, the 15 jobs and the upgrades of two origins from efbb8a3 and de13a33 ran again, and held.
+
 ## What else held
 
 - Two runs of upgrade, rotation, replacement, addition and retirement in a row, under 469 jobs, 49 publishes and 80 commits. No job
@@ -38,8 +40,11 @@ No guest had an I/O error, a wrong byte or a lost write.
 - With an origin killed or silent: the runbook's scripts, retiring it, rotation, drain, and `gc` on a full survivor.
 - Restores by `tar`, `cp -al` and `cp -r`, of one origin, both and a lone one. A moved store, a copied one, a moved data folder, new
   addresses everywhere, a rebuild, a damaged catalogue, full origins and a full host.
-- The README's five commands with `qemu-img` as the guest, `--json` of 27 calls, and 80 wrong or odd calls. Each metric that the alerts name exists.
+- `demo` without root, the README's five commands with `qemu-img` as the guest, `--json` of 27 calls, and about 80 wrong or odd calls. Each metric that the alerts name exists.
 - `variants` wrote 25 forms of the config file and 18 of a key. Each was read rightly, or refused as not TOML or not a key, or as empty.
+- On the 6.1 kernel, with N1163 mended: jobs over a KILL of the node, `commit`, and publishes of a loop device and from tmpfs. So did the short
+  tests of `nbd`, `vhostuser`, `clients`, `gate`, `link` and `cache`, and of `process` and `publish` without their slowest. Those of `node` ran
+  out of time in the emulator, and one of `vfs` lacked `mkfs.ext4`.
 
 The checkers have not been tried against a lying build. KVM could not run Linux here.
 
@@ -47,5 +52,5 @@ The checkers have not been tried against a lying build. KVM could not run Linux 
 
 - Only one other kernel was tried, and briefly. N1163 shows that CI's one kernel can hide a failure of plain use.
 - After every origin is restored from a backup, `images` lists a name that was removed since, and the hosts refuse it.
-- A backup that root copies into the packaged store's existing folder stops the origin, with "permission denied", until `chown`.
-- Not tried: 1,008 disks through an upgrade, a reboot under systemd, libvirt, and `demo`.
+- A backup that root copies into the packaged store's existing folder stops the origin, with "permission denied".
+- Not tried: 1,008 disks through an upgrade, a reboot under systemd, and libvirt.
