@@ -38,6 +38,9 @@ func (n *Node) Attach(ctx context.Context, a nodeapi.Attach) (nodeapi.Disk, erro
 		var unsure bool
 		if v != nil && !a.Fresh {
 			unsure, unlike = n.compare(ctx, v.record, ref, a)
+			if err := v.clients.AwaitFirstWrite(ctx); err != nil {
+				return nodeapi.Disk{}, retry.Later(fmt.Errorf("waiting for the last requests to the disk of VM %s: %w", a.VM, err))
+			}
 		}
 		host := life.Host{Draining: n.drain.on.Load(), TTL: n.config.TTL, Mounting: n.vmFiles.Mounting(n.path("vms")), SeesHost: !process.Confined()}
 		step, err := host.Attach(n.facts(v), unlike, a, caller)

@@ -14,6 +14,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"swarmboot/internal/disk/nbd"
 	"swarmboot/internal/node/nodeapi"
 	"swarmboot/internal/node/records"
 	"swarmboot/internal/platform/keys"
@@ -273,4 +274,28 @@ func TestAStoppedNodeGivesUpNoInodeOfADisksSockets(t *testing.T) {
 	}
 	h.start()
 	f.expect(disk, f.image)
+}
+
+func TestARetryIsNotGivenADiskWhoseFirstWriteIsUnderWay(t *testing.T) {
+	c := newFarm(t).newCrashable()
+	a := nodeapi.Attach{VM: "vm", Image: "rc"}
+	guest := must.Get(nbd.Dial(t.Context(), must.Get(c.Attach(t.Context(), a)).URI))
+	hung, mended := make(chan struct{}), make(chan struct{})
+	defer close(mended)
+	hang := sync.OnceFunc(func() { close(hung) })
+	c.files.SetHook(func(op crashfs.Op) error {
+		if strings.Contains(op.Path, "clients") {
+			hang()
+			<-mended
+		}
+		return nil
+	})
+	go func() { _ = guest.WriteAt(make([]byte, 512), 0) }()
+	<-hung
+	guest.Close()
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	if _, err := c.Attach(ctx, a); !errors.Is(err, nodeapi.Written) {
+		t.Errorf("the retry's attach gave %v", err)
+	}
 }

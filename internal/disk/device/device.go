@@ -47,18 +47,18 @@ type Pass interface {
 	// MayWrite is asked just before the change. An error is a failure of the host, as if the disk had failed.
 	MayWrite() error
 	// Follow is called after the handshake, with a test for whether the client has gone. That may be used until Leave.
-	Follow(hungUp func() bool)
+	Follow(presence func() Presence)
 	// Leave is called once no request is in progress. served says whether the handshake was completed.
 	Leave(served bool)
 }
 
 type freePass struct{}
 
-func (freePass) ReadOnly() bool     { return false }
-func (freePass) Claim() error       { return nil }
-func (freePass) MayWrite() error    { return nil }
-func (freePass) Follow(func() bool) {}
-func (freePass) Leave(bool)         {}
+func (freePass) ReadOnly() bool         { return false }
+func (freePass) Claim() error           { return nil }
+func (freePass) MayWrite() error        { return nil }
+func (freePass) Follow(func() Presence) {}
+func (freePass) Leave(bool)             {}
 
 // Config describes a device. Only Disk is needed.
 type Config struct {

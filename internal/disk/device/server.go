@@ -119,7 +119,7 @@ func (s *Server) open(session *Session, peer net.Conn) (Connection, error) {
 		return nil, err
 	}
 	s.device.writers.follow(session, c.Presence)
-	pass.Follow(func() bool { return c.Presence() != Connected })
+	pass.Follow(c.Presence)
 	return c, nil
 }
 

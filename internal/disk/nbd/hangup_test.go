@@ -18,7 +18,9 @@ type followingPass struct {
 	hungUp chan func() bool
 }
 
-func (p followingPass) Follow(hungUp func() bool) { p.hungUp <- hungUp }
+func (p followingPass) Follow(presence func() device.Presence) {
+	p.hungUp <- func() bool { return presence() != device.Connected }
+}
 
 func TestAPassSeesItsClientHangUpAndNotBefore(t *testing.T) {
 	pass := followingPass{make(readersPass), make(chan func() bool, 1)}

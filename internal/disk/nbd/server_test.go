@@ -25,11 +25,11 @@ func TestEveryLackOfSpaceIsENOSPC(t *testing.T) {
 // readersPass reports how each connection left.
 type readersPass chan bool
 
-func (readersPass) ReadOnly() bool      { return true }
-func (readersPass) MayWrite() error     { return nil }
-func (readersPass) Claim() error        { return errors.New("taken") }
-func (readersPass) Follow(func() bool)  {}
-func (p readersPass) Leave(served bool) { p <- served }
+func (readersPass) ReadOnly() bool                { return true }
+func (readersPass) MayWrite() error               { return nil }
+func (readersPass) Claim() error                  { return errors.New("taken") }
+func (readersPass) Follow(func() device.Presence) {}
+func (p readersPass) Leave(served bool)           { p <- served }
 
 func TestAPassLimitsItsConnection(t *testing.T) {
 	disk, pass := newMemoryDisk(4096), make(readersPass, 1)

@@ -158,11 +158,11 @@ func TestADriverThatCannotFlushGetsDurableWrites(t *testing.T) {
 
 type barredPass struct{}
 
-func (barredPass) ReadOnly() bool     { return false }
-func (barredPass) MayWrite() error    { return nil }
-func (barredPass) Claim() error       { return errors.New("taken") }
-func (barredPass) Follow(func() bool) {}
-func (barredPass) Leave(bool)         {}
+func (barredPass) ReadOnly() bool                { return false }
+func (barredPass) MayWrite() error               { return nil }
+func (barredPass) Claim() error                  { return errors.New("taken") }
+func (barredPass) Follow(func() device.Presence) {}
+func (barredPass) Leave(bool)                    {}
 
 func TestOnlyTheWriterWrites(t *testing.T) {
 	disk := newDisk()

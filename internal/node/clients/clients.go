@@ -217,23 +217,42 @@ func await(ctx context.Context, done func() bool) bool {
 }
 
 // Admit counts a connection of a process, and returns nil after Close. A newcomer first gives the writer a moment to go,
-// and one that has hung up as long as its last requests take.
+// and a client that is leaving as long as its last requests take.
 func (s *Set) Admit(ctx context.Context, id process.ID) *Pass {
 	var pass *Pass
 	for !await(ctx, func() bool { pass = s.admit(id, false); return pass != nil }) {
-		if ctx.Err() != nil || !s.writerIsLeaving() {
+		if ctx.Err() != nil || !s.has((*client).leaving) {
 			return s.admit(id, true)
 		}
 	}
 	return pass
 }
 
-func (s *Set) writerIsLeaving() bool {
+// AwaitFirstWrite waits for the clients that have gone, until it is known whether their last requests make one the writer.
+func (s *Set) AwaitFirstWrite(ctx context.Context) error {
+	for !await(ctx, func() bool { return !s.has((*client).goneUndecided) }) {
+		if ctx.Err() != nil {
+			return ctx.Err()
+		}
+	}
+	return nil
+}
+
+func (s *Set) has(such func(*client) bool) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return !s.closed && slices.ContainsFunc(s.clients, func(c *client) bool {
-		return c.role == Writer && len(c.passes) > 0 && !slices.ContainsFunc(c.passes, (*Pass).connected)
-	})
+	return !s.closed && slices.ContainsFunc(s.clients, such)
+}
+
+// leaving reports whether it has hung up, and its last requests may change the disk. It needs the set's lock.
+func (c *client) leaving() bool {
+	return c.goneUndecided() || c.role == Writer && len(c.passes) > 0 && !slices.ContainsFunc(c.passes, (*Pass).connected)
+}
+
+// goneUndecided reports whether it has gone, and its first write may be among the requests that it left. It needs the set's lock.
+// One that still takes replies does not count, or a reader that stalls could keep every guest out.
+func (c *client) goneUndecided() bool {
+	return c.role == Open && len(c.passes) > 0 && !slices.ContainsFunc(c.passes, (*Pass).open)
 }
 
 func (s *Set) admit(id process.ID, asReader bool) *Pass {
@@ -246,6 +265,9 @@ func (s *Set) admit(id process.ID, asReader bool) *Pass {
 	s.stopPresuming(func(presumed process.ID) bool { return !known && id.Start != 0 && id.Start <= presumed.Start })
 	i := slices.IndexFunc(s.clients, func(c *client) bool { return c.is(id) })
 	if i < 0 {
+		if !asReader && slices.ContainsFunc(s.clients, (*client).goneUndecided) {
+			return nil
+		}
 		c := &client{marker: marker{id, Open}}
 		if slices.ContainsFunc(s.clients, func(c *client) bool { return c.role == Writer }) {
 			if !asReader {

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"sync/atomic"
 
+	"swarmboot/internal/disk/device"
 	"swarmboot/internal/platform/process"
 )
 
@@ -16,19 +17,20 @@ type Pass struct {
 	client   *client
 	readOnly bool
 	wrote    atomic.Bool
-	claimed  bool        // it has asked to write; guarded by set.mu
-	hungUp   func() bool // nil during the handshake; guarded by set.mu
+	claimed  bool                   // it has asked to write; guarded by set.mu
+	presence func() device.Presence // nil during the handshake; guarded by set.mu
 }
 
 // Follow lets the set see that the peer has hung up, while its last requests are still under way.
-func (p *Pass) Follow(hungUp func() bool) {
+func (p *Pass) Follow(presence func() device.Presence) {
 	p.set.mu.Lock()
 	defer p.set.mu.Unlock()
-	p.hungUp = hungUp
+	p.presence = presence
 }
 
-// connected needs set.mu.
-func (p *Pass) connected() bool { return p.hungUp == nil || !p.hungUp() }
+// connected and open need set.mu.
+func (p *Pass) connected() bool { return p.presence == nil || p.presence() == device.Connected }
+func (p *Pass) open() bool      { return p.presence == nil || p.presence() != device.Closed }
 
 // ReadOnly reports whether the process must be offered a read-only disk.
 func (p *Pass) ReadOnly() bool { return p.readOnly }

@@ -5,6 +5,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"swarmboot/internal/disk/device"
 	"swarmboot/internal/platform/process"
 	"swarmboot/internal/platform/vfs/crashfs"
 	"swarmboot/test/must"
@@ -52,15 +53,40 @@ func TestANewGuestWaitsForTheLastRequestsOfAWriterThatHasHungUp(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s := load(crashfs.New(1))
 		writer := admitNow(s, first)
-		hungUp := false
-		writer.Follow(func() bool { return hungUp })
+		presence := device.Connected
+		writer.Follow(func() device.Presence { return presence })
 		must.Pass(t, writer.MayWrite())
 		beside := s.Admit(t.Context(), second)
 		beside.Leave(true)
-		hungUp = true
+		presence = device.HalfClosed
 		time.AfterFunc(time.Minute, func() { writer.Leave(true) })
 		if after := s.Admit(t.Context(), second); !beside.ReadOnly() || after.ReadOnly() {
 			t.Errorf("it is a reader beside the writer: %v, and after it: %v", beside.ReadOnly(), after.ReadOnly())
 		}
+	})
+}
+
+func TestTheFirstWriteOfAClientThatHasGoneIsWaitedFor(t *testing.T) {
+	first, _ := spawn(t)
+	second, _ := spawn(t)
+	synctest.Test(t, func(t *testing.T) {
+		s, began := load(crashfs.New(1)), time.Now()
+		old, presence := admitNow(s, first), device.HalfClosed
+		old.Follow(func() device.Presence { return presence })
+		s.Admit(t.Context(), second).Leave(true)
+		if must.Pass(t, s.AwaitFirstWrite(t.Context())); time.Since(began) > 0 {
+			t.Error("a reader that still takes replies was waited for")
+		}
+
+		presence = device.Closed
+		time.AfterFunc(time.Minute, func() { must.Pass(t, old.MayWrite()) })
+		time.AfterFunc(2*time.Minute, func() { old.Leave(true) })
+		admitted := make(chan *Pass)
+		go func() { admitted <- s.Admit(t.Context(), second) }()
+		must.Pass(t, s.AwaitFirstWrite(t.Context()))
+		wantClients(t, s, Client{first.PID, Writer, 1})
+		next := <-admitted
+		time.Sleep(2 * time.Minute)
+		must.Pass(t, next.MayWrite())
 	})
 }
