@@ -53,16 +53,38 @@ An origin's reading of what a copy reuses (N930), and the direct reads of a bloc
 ## Gaps in the tests
 
 - Nothing checks the 2 s of N541's case on real processes, and N850 shows that it does not always hold.
-- N1020 was mended by a revert, and has no test. N863's shortened script has not had its control run.
+- N1020's scenario pins its suspected cause. Its late reads have not been sought on real processes since the revert.
+- N600, N761 and N762 have only Go tests in CI, and N600's case could not be staged again; see below.
 - The history check's rule for descriptors misses packs that pile up only under load.
 - N680 was not staged under systemd, and N330's program for arm64 has never run.
-- [One failure of the history check](tests-that-fail-by-chance.md#the-history-check) has no known cause.
+- [One failure of the history check](tests-that-fail-by-chance.md#the-history-check) has a likely cause, but no proven one.
 
 ## Checks
 
 The whole suite last passed on two cores at aae0b0c. The history check passed with `-harsh -seed 31` at 921163a, on eight cores: 45 faults and 1,717 VMs in 11.5
-minutes, with flat memory, and a slowest promised read of 908 ms. No run with `-soak` has been made since a short one failed on memory.
+minutes, with flat memory, and a slowest promised read of 908 ms.
 [The last check](last-check-2.md) has the independent record of clients' requests.
+
+`-soak 15m -seed 86410953` passed at 7483bd7, on five cores that also ran builds: 303 faults, 3,376 VMs and 667,594 reads, of which the slowest promised one took 970 ms.
+
+| Median by quarter | Memory, MB | Descriptors |
+|---|---|---|
+| A host with 128 MiB | 94, 97, 98, 98 | 68, 70, 70, 71 |
+| A host with 256 MiB | 202, 204, 203, 203 | 70, 71, 70, 71 |
+| An origin | 61, 66, 74, 76, and 62 at rest | 38, 37, 38, 38, and 36 at rest |
+
+The origin's memory rose within the limit while it took 201 publishes. It came back at rest, so that is probably no leak; the rise was not traced.
+
+N863's control passed 3 runs of 3 at 7483bd7, with 1.05 to 1.07 copies. With the trigger, one run had 1.52.
+
+The finders' scripts for N600, N761 and N762 were not kept. These stand-ins, written from the bugs' files, ran on five busy cores:
+
+| Bug | Load | Before its fix | 7483bd7 |
+|---|---|---|---|
+| N762 | Stores on overlayfs, 225 Mb/s an origin, 12 guests, four of them in order | Late in 2 runs of 2, up to 2.67 s | None late in 2, up to 1.91 s |
+| N761 | Such stores, 250 Mb/s, 6 guests, and four TCP streams from each origin after 4 s | Late in 2 of 2, up to 5.12 s | None late in 2, up to 1.67 s |
+| N761 | The same with 500 Mb/s, 12 guests, and streams after 2 s | None late in 2 | None late in 2 |
+| N600 | One origin on a bridge, and 10 or 18 hosts cut off during reads | None late in 2, so it proves nothing | None late in 2 |
 
 ## Other leads
 

@@ -23,8 +23,14 @@ the change and 0 of 12 after it. The third and fourth causes come from reading t
   went unobserved for 5 s, after which gc spares every image. At least two runs had 32 tests at once, as CI did.
   With `-parallel 8` it passed its one run, in 249 s on 10 cores beside `internal/node`. `.ci/run` now passes that. One run is weak evidence,
   and the tests still depend on real time.
-- `TestAHostSavesItsFirstPeersAtOnce` failed 1 of 13 runs, when four nodes in a row each took over 2 s to start.
-- `fixed/n428` could not be set up in 3 of 9 runs. In each, the flush that it wants to fail succeeded. That is a skip, so CI passes without its check.
+
+## Mended later
+
+- `TestAHostSavesItsFirstPeersAtOnce` failed 1 of 13 runs, when four nodes in a row each took over 2 s to start. It now runs on a clock that stands still,
+  for rosters of 1 to 400 hosts, and fails without X23's fix. `TestARunningHostSavesItsRoster` covers the real node. Both passed 20 of 20, half under `-race`.
+- `fixed/n428` could not be set up in 3 of 9 runs, because the flush that it wants to fail succeeded. That did not recur in 37 runs, but a write-back
+  before the device is filled does the same. The script now fills the device first, and writes until a flush fails. It also gives btrfs's system chunk
+  its blocks, without which a commit made the file system read-only. It passed 20 of 20, and 2 of 2 with a write-back forced. Before N428's fix it fails 3 of 3.
 
 ## What else ran, with no failure
 
@@ -56,7 +62,20 @@ Another model ran `TestPromisesHoldUnderFaults` in a loop, on five or six cores 
 | `verify` could not repair a removed image | 2, and that of CI | [N930](../bugs/N930-copy-trusts-unread-pieces.md) and [N931](../bugs/N931-freed-image-is-needed-again.md) |
 | `images --check` did not pass within a minute | 2 | Rows for unknown hosts were never forgotten, so a new disk had dozens of images to copy; see N931 |
 | The run had no write that was flushed on another connection and met a power loss | 1 | Its guests were short of processors. Other runs there had 8 to 359, and CI's had 268. Not changed |
-| Three hosts each refused one advertised piece | 1, in the first run | Not found |
+| Three hosts each refused one advertised piece | 1, in the first run | Probably a slow disk; see below |
 
-The last came while eight builds shared the disk. A node takes a cache read of over 200 ms for a miss, and the check takes any such refusal for
+The last came while eight builds shared the disk. A node takes a cache read of over 200 ms for a miss, and the check took any such refusal for
 a false advertisement, so a stall of the disk would explain it. Every later run logged each slow read and refusal, and it did not come again.
+
+### A slow disk is no false advertisement
+
+The mishap `hanging cache and a peer` gives the same message under the old rule. That reproduces the symptom, and does not prove the first failure's cause.
+The product is right: promise 2 is that an advertised piece was verified and durable, and a refusal only sends the peer elsewhere.
+
+The check now accepts such a refusal if the process's `slow_reads` rose in the last 5 s, its `damaged` did not, and it sends the right bytes when it is asked again at once.
+Another model (b-check), which did not write the change, read a first form and found it too lax: one slow read excused a whole process, and so did a lie or any later answer.
+It approved on condition that those, and a race in the mishap, were mended. They are, but it has not read the result. The mishap passed 10 of 10 under `-race`,
+and `TestPlantedBugsAreCaught` still catches all eight.
+
+- A piece that is silently lost and fetched again within 5 s of a real stall now passes.
+- A stall just before a kill, a broken link or the run's end still fails by chance.
