@@ -32,9 +32,9 @@ func TestWhenARunsReadersMayBeLost(t *testing.T) {
 	}
 }
 
-func TestADiskThatMayHaveAnUnnotedReaderCanBeKeptButNotDeleted(t *testing.T) {
-	f := newFarm(t)
-	c := f.newCrashable()
+// withUnnotedReader returns a host that has nowhere to note the reader of its one disk.
+func withUnnotedReader(t *testing.T) *crashable {
+	c := newFarm(t).newCrashable()
 	c.config.Refuge = filepath.Join(t.TempDir(), "missing")
 	c.restart()
 	disk := must.Get(c.Attach(t.Context(), nodeapi.Attach{VM: "vm", Image: "rc", Lifetime: ttl(3600)}))
@@ -44,7 +44,24 @@ func TestADiskThatMayHaveAnUnnotedReaderCanBeKeptButNotDeleted(t *testing.T) {
 		}
 		return nil
 	})
-	defer must.Get(nbd.Dial(t.Context(), disk.URI)).Close()
+	reader := must.Get(nbd.Dial(t.Context(), disk.URI))
+	t.Cleanup(func() { reader.Close() })
+	return c
+}
+
+func TestADebtThatWasPaidHasNoReaderPresumed(t *testing.T) {
+	c := withUnnotedReader(t)
+	c.files.SetHook(nil)
+	must.Do(c.node.catchUp("vm"))
+	c.attach("unused", "rc")
+	c.restartAfter(false, false)
+	if _, err := c.Detach(t.Context(), nodeapi.Detach{VM: "unused"}); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestADiskThatMayHaveAnUnnotedReaderCanBeKeptButNotDeleted(t *testing.T) {
+	c := withUnnotedReader(t)
 	c.restartOn(c.files.Kill(), nil)
 	if _, err := c.Detach(t.Context(), nodeapi.Detach{VM: "vm"}); !errors.Is(err, nodeapi.InUse) || !c.status().VMs[0].Expires.IsZero() {
 		t.Fatalf("a detach gave %v, and the disks are %+v", err, c.status().VMs)

@@ -101,7 +101,8 @@ func (n *Node) unserved(record records.VM, listeners sockets) *vm {
 	if record.Unsynced() {
 		files = vfs.WithoutSyncs(files)
 	}
-	known := clients.Load(files, n.folders.Clients(record.Name), n.refuge(record), n.refugeNote.owe, n.log.With("vm", record.Name))
+	onDebt := func(debt clients.Debt) { n.refugeNote.owe(record.Name, debt) }
+	known := clients.Load(files, n.folders.Clients(record.Name), n.refuge(record), onDebt, n.log.With("vm", record.Name))
 	if record.Renewed.IsZero() && !record.Kept { // the first release made it, and noted no clients
 		known.PresumeOne(record.Attached)
 	}

@@ -63,12 +63,13 @@ type Set struct {
 
 // Load finds the clients that an earlier run of the node left in dir, whose parent must exist.
 // Those that dir cannot take are noted in the folder refugeDir of the real file system, unless that is "".
-// onOwed hears of it, and of whether that worked, before such a client is let in.
-func Load(disk vfs.FS, dir, refugeDir string, onOwed func(sheltered bool), log *slog.Logger) *Set {
-	s := &Set{folder: folder{disk: disk, dir: dir, log: log, owed: map[marker]bool{}, refuge: refuge{dir: refugeDir}, onOwed: onOwed}, noted: make(chan struct{})}
+// onDebt hears of the debt now and at each change, before a client that adds to it is let in.
+func Load(disk vfs.FS, dir, refugeDir string, onDebt func(Debt), log *slog.Logger) *Set {
+	s := &Set{folder: folder{disk: disk, dir: dir, log: log, owed: map[marker]bool{}, refuge: refuge{dir: refugeDir}, onDebt: onDebt}, noted: make(chan struct{})}
 	close(s.noted)
 	s.lastUse = s.folder.changed()
 	markers, err := s.folder.load()
+	onDebt(s.folder.debt) // in place of an earlier set's
 	if err != nil {
 		markers = append(markers, unnamed())
 	}

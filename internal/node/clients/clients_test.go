@@ -25,7 +25,7 @@ func spawn(t *testing.T) (process.ID, func()) {
 }
 
 func load(disk vfs.FS) *Set {
-	return Load(disk, "/clients", "", func(bool) {}, slog.New(slog.DiscardHandler))
+	return Load(disk, "/clients", "", func(Debt) {}, slog.New(slog.DiscardHandler))
 }
 
 // admitNow does not wait for the writer to go.

@@ -48,10 +48,11 @@ type folder struct {
 	dir  string
 	log  *slog.Logger
 
-	onOwed func(sheltered bool)
+	onDebt func(Debt)
 
-	mu     sync.Mutex // held for each change; guards owed and refuge
+	mu     sync.Mutex // held for each change; guards owed, debt and refuge
 	owed   map[marker]bool
+	debt   Debt
 	refuge refuge
 	behind atomic.Bool // some marker is owed
 }
@@ -145,8 +146,17 @@ func (f *folder) make(m marker) (err error) {
 
 func (f *folder) unlock() {
 	err := f.refuge.hold(f.owed) // add logs a failure, and each change tries again
-	if len(f.owed) > 0 {
-		f.onOwed(err == nil)
+	was := f.debt
+	switch {
+	case len(f.owed) == 0:
+		f.debt = NoDebt
+	case err == nil:
+		f.debt = InRefuge
+	default:
+		f.debt = OnlyInMemory
+	}
+	if f.debt != was {
+		f.onDebt(f.debt)
 	}
 	f.behind.Store(len(f.owed) > 0)
 	f.mu.Unlock()

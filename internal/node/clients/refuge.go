@@ -11,6 +11,16 @@ import (
 	"swarmboot/internal/platform/vfs"
 )
 
+// Debt says what has become of the markers that a disk's folder lacks. The numbers are stored.
+type Debt uint8
+
+// The debts, with the worst last.
+const (
+	NoDebt Debt = iota
+	InRefuge
+	OnlyInMemory
+)
+
 // refuge has a copy of the markers that are owed, in memory that lasts as long as their processes can.
 // Its folder is there only while it has any, and may lie where every user can write.
 type refuge struct {

@@ -15,7 +15,7 @@ func TestTheRefugeFollowsTheMarkersThatAreOwed(t *testing.T) {
 	disk, refuge := crashfs.New(1), filepath.Join(t.TempDir(), "refuge")
 	disk.SetHook(failing(syscall.EROFS, crashfs.Create, crashfs.Mkdir))
 	restart := func(refuge string) *Set {
-		return Load(disk, "/clients", refuge, func(bool) {}, slog.New(slog.DiscardHandler))
+		return Load(disk, "/clients", refuge, func(Debt) {}, slog.New(slog.DiscardHandler))
 	}
 	first, _ := spawn(t)
 	second, _ := spawn(t)
