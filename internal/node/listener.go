@@ -6,7 +6,11 @@ import (
 	"net"
 	"os"
 	"sync"
+	"syscall"
+	"time"
 )
+
+const memoryPause = 50 * time.Millisecond
 
 // renewableListener is a Unix listener that can be given a new file if someone deletes its own. Its connections go on.
 type renewableListener struct {
@@ -73,7 +77,10 @@ func (l *renewableListener) Accept() (net.Conn, error) {
 		if current == nil {
 			return nil, net.ErrClosed
 		}
-		if conn, err := current.Accept(); !errors.Is(err, net.ErrClosed) {
+		conn, err := current.Accept()
+		if errors.Is(err, syscall.ENOMEM) || errors.Is(err, syscall.ENOBUFS) { // an HTTP server would give up for good
+			time.Sleep(memoryPause)
+		} else if !errors.Is(err, net.ErrClosed) {
 			return conn, err
 		}
 	}

@@ -24,4 +24,5 @@ After its last step that can hang, a resume asks the caller's socket, and keeps 
 
 ## Cost
 
-One `poll`. A caller that goes between that and reading the answer has still resumed the disk, as has one that cannot print it.
+One `poll`. A caller that goes between that and reading the answer has still resumed the disk, as has one that cannot print it. That is
+[N1131](N1131-resume-fails-after-its-last-step.md).
