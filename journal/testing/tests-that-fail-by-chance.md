@@ -79,3 +79,6 @@ and `TestPlantedBugsAreCaught` still catches all eight.
 
 - A piece that is silently lost and fetched again within 5 s of a real stall now passes.
 - A stall just before a kill, a broken link or the run's end still fails by chance.
+
+With that rule, seven runs with random seeds all passed, on five cores and on commits from 0b3ce0c to 9d7ca5a. The slowest promised read took 1.2 s.
+Six took 3 to 4 minutes. That of `-seed 566172849` took 6, for a reason that was not found.
