@@ -116,7 +116,8 @@ func TestAFailedDownloadTakesNoName(t *testing.T) {
 	reserved := filepath.Join(t.TempDir(), "reserved.iso")
 	must.Pass(t, os.WriteFile(reserved, patched(nil), 0o600))
 	mustRefuse(t, Config{Path: reserved}, "unfinished download")
-	for _, disk := range []string{strings.Repeat("line\n", 1024), strings.Repeat("line\n", 20_001), strings.Repeat("B", 1000), strings.Repeat("[line]\n", 20_000)} {
+	for _, disk := range []string{strings.Repeat("line\n", 1024), strings.Repeat("line\n", 20_001), strings.Repeat("B", 1000), strings.Repeat("[line]\n", 20_000),
+		fmt.Sprintf("%-1024s", `{"a":"config drive"}`) + string(make([]byte, 1<<20))} {
 		mustRun(t, crashfs.New(1), Config{Name: "a", Path: writeSparse(t, []byte(disk))})
 	}
 }

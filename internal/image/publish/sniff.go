@@ -113,11 +113,11 @@ func isMarkup(text []byte) bool {
 	return markup.Match(bytes.TrimLeft(bytes.ReplaceAll(text, []byte{0}, nil), "\ufeff\ufffd"))
 }
 
-// startsJSON reports whether some text is JSON's object or array, as far as it goes.
+// startsJSON reports whether some text is JSON's object or array, as far as it goes. Zeros after it make it a disk.
 func startsJSON(text []byte) bool {
 	text = bytes.TrimLeft(text, "\ufeff \t\r\n")
 	err := json.NewDecoder(bytes.NewReader(text)).Decode(new(json.RawMessage))
-	return (has(text, 0, "{") || has(text, 0, "[")) && (err == nil || errors.Is(err, io.ErrUnexpectedEOF))
+	return (has(text, 0, "{") || has(text, 0, "[")) && !bytes.Contains(text, []byte{0}) && (err == nil || errors.Is(err, io.ErrUnexpectedEOF))
 }
 
 // wideStart is how UTF-16 with no byte order mark starts, in either order, if its first characters are ASCII.
