@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"swarmboot/internal/node/clients"
@@ -27,11 +26,10 @@ func (n *Node) facts(v *vm) *life.Disk {
 	if v == nil {
 		return nil
 	}
-	users := v.clients.List() // before the overlay, since a writer stays listed until its writes have landed
-	writing := slices.ContainsFunc(users, func(c clients.Client) bool { return c.Role == clients.Writer })
+	writing := v.clients.Writing() // before the overlay, since a connection stays until its writes have landed
 	return &life.Disk{
 		State: v.record.State, VM: v.record.Name, User: v.record.User, Refused: v.usable(), Unread: v.unread,
-		Written: v.refused == nil && (writing || v.disk.Written()), InUse: len(users) > 0, Unclaimed: n.unclaimed(v),
+		Written: v.refused == nil && (writing || v.disk.Written()), InUse: len(v.clients.List()) > 0, Unclaimed: n.unclaimed(v),
 	}
 }
 

@@ -15,7 +15,7 @@ Only the overlay was asked whether the disk had been written to, and it did not 
 
 ## Fix
 
-A disk that has a writer counts as written to. The clients are asked before the overlay, so no write slips between the two.
+A disk counts as written to while a connection that has asked to write is open. The clients are asked before the overlay, so no write slips between the two.
 `attach` first waits for a client that has gone and may have left its first write unread ([N1124](N1124-dead-guests-first-write-bars-next.md)).
 
 ## Test
@@ -27,5 +27,8 @@ A disk that has a writer counts as written to. The clients are asked before the 
 A plain `attach` also fails while a writer is connected whose every write has failed.
 
 ## Tried or weighed, and dropped
+
+Counting every listed writer refused the disk of a process that had cut off half a write, and only read on another connection.
+`TestAbruptDisconnectsLeakNothingAndLogNothing` showed that.
 
 Asking again after the record is saved would miss a write that is slower than the record.

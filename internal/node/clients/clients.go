@@ -239,6 +239,13 @@ func (s *Set) AwaitFirstWrite(ctx context.Context) error {
 	return nil
 }
 
+// Writing reports whether the writer has a connection on which it has asked to write, so that a write may be under way.
+func (s *Set) Writing() bool {
+	return s.has(func(c *client) bool {
+		return c.role == Writer && slices.ContainsFunc(c.passes, func(p *Pass) bool { return p.claimed })
+	})
+}
+
 func (s *Set) has(such func(*client) bool) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
