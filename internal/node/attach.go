@@ -81,7 +81,7 @@ func (n *Node) Attach(ctx context.Context, a nodeapi.Attach) (nodeapi.Disk, erro
 			v.boot.reads.forgetTrouble()
 		}
 		disk := n.describe(v)
-		disk.Unsure = unsure
+		disk.Unsure, disk.WasKept = unsure, found.Kept
 		return disk, nil
 	})
 }

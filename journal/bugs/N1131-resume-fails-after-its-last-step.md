@@ -1,4 +1,4 @@
-# N1131: a resume that fails after the node's answer leaves the disk to the clean-up (open)
+# N1131: a resume that fails after the node's answer leaves the disk to the clean-up (narrowed, open)
 
 ## Who found it
 
@@ -13,13 +13,24 @@ the clean-up's plain `detach` deletes the disk.
 
 The node has resumed the disk while its caller was there, and never hears what became of the answer.
 
+## Fix
+
+The node's answer says whether the disk was kept. A command that then cannot print, or has had a signal, keeps the disk again. After a signal it waits
+a second for an answer that may be on its way; a node that takes longer finds the caller gone.
+
+## What stays open
+
+A KILL between the answer and the exit, which leaves the node just what a success does. So does a node that stalls for that second between its check and its answer.
+
 ## Test
 
-`test/known/n1131-*.sh` is expected to fail.
+`fixed/n1131-ended-resume-keeps-disk.sh` fails without the fix. `n1131-killed-resume-unkeeps-disk.sh` shows what is open.
 
-## Tried or weighed, and dropped
+## Cost
 
-No fix was built.
+An interrupted `attach --resume` takes up to two seconds to end. A disk that is kept again starts its time to live anew.
 
-- The command could keep the disk again if it cannot print. But the answer does not say whether it was kept, and a KILL would remain.
-- A plain `detach` could keep every resumed disk that nobody has used. That closes the gap, but changes what it does after a resume that succeeded.
+## Weighed, and dropped
+
+A plain `detach` could keep every resumed disk that nobody has used. That closes the gap, but after every resume that succeeded it breaks the manual's table,
+and leaves a disk that fails the next job of that name.

@@ -1,4 +1,4 @@
-# N1143: a write that was already under way was published half done (narrowed, open)
+# N1143: a write that was already under way was published half done
 
 ## Who found it
 
@@ -15,24 +15,21 @@ A write moves the file's times only as it begins, and a sync does not wait for i
 
 ## Fix
 
-If the lease shows a writer, and the file has changed within ten minutes, `publish` reads it before and after, as it does a device. It drops
+Unless a lease shows that there is no writer, if the file has changed within ten minutes, `publish` reads it before and after, as it does a device. It drops
 the cached pages before the last reading.
 
-## What stays open
-
-The kernel shows a writer only to the file's owner and to root. `n1143-write-under-way-is-published-torn.sh` shows the rest, which a tester also found as N1149. A write that
-makes no progress during the whole publish is not noticed either.
+The kernel gives a lease only to the file's owner and to root. A first fix took that refusal for no writer, which a tester found as N1149.
+A write that makes no progress during the whole publish is not noticed; the image is then the file as it stood all that time.
 
 ## Test
 
-`fixed/n1143-own-files-write-under-way.sh`.
+`fixed/n1143-write-under-way-is-published-torn.sh`, on another user's file.
 
 ## Cost
 
-Two more readings of such a file. NFS may claim a writer for any file.
+Two more readings of such a file, which includes every fresh file of another user, and perhaps those on NFS.
 
 ## Tried or weighed, and dropped
 
 - Waiting for the inode's lock, by asking to remove an attribute that cannot exist. It worked for any user, but a tester found that it
   hung on a frozen file system (N1148), and did nothing through a read-only mount.
-- Reading every fresh file of another user three times. That would slow down an everyday publish for a rare fault.

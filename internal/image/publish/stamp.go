@@ -28,7 +28,7 @@ func stampOf(file *os.File) (stamp, error) {
 }
 
 // watch has the input fail in the end if a file has changed. It returns what to read the file through.
-func (in *input) watch(file *os.File, info fs.FileInfo, hasWriter bool) (io.ReaderAt, error) {
+func (in *input) watch(file *os.File, info fs.FileInfo, mayHaveWriter bool) (io.ReaderAt, error) {
 	before, err := stampOf(file)
 	if err != nil {
 		return nil, err
@@ -41,7 +41,7 @@ func (in *input) watch(file *os.File, info fs.FileInfo, hasWriter bool) (io.Read
 		return err
 	})
 	// A write moves the times only as it begins, so one may be under way.
-	midWrite := hasWriter && time.Since(time.Unix(before.changed.Unix())) < longestWrite
+	midWrite := mayHaveWriter && time.Since(time.Unix(before.changed.Unix())) < longestWrite
 	// A device's times are only those of one node. And a store through a mapping moves no time if its page is never cleaned:
 	// on tmpfs, and on an overlay that is volatile or on tmpfs.
 	if fileSystem := fileSystemOf(file); !midWrite && info.Mode().IsRegular() && fileSystem != unix.OVERLAYFS_SUPER_MAGIC && fileSystem != unix.TMPFS_MAGIC {

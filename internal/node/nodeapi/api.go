@@ -110,6 +110,7 @@ type Disk struct {
 	Size     int64      `json:"size"`
 	ReadOnly bool       `json:"read_only"`
 	Kept     bool       `json:"kept"`
+	WasKept  bool       `json:"was_kept,omitempty"` // until the attach that this answers
 	Written  bool       `json:"written"`
 	Attached time.Time  `json:"attached"`
 	URI      string     `json:"uri,omitempty"`

@@ -1,12 +1,11 @@
 #!/bin/bash
-# I11 (what is left of N1143): one large direct write to another user's file is under way on a slow disk when `publish` starts.
+# I11: one large direct write to another user's file is under way on a slow disk when `publish` starts.
 # The name is bound to an image that is part new and part old.
-# Cause: a write moves the file's times only as it begins, and the kernel tells only the owner and root of a writer.
+# Cause: a write moves the file's times only as it begins.
 # CONTROL=1 waits for the write. OWN=1 leaves the file the publisher's. Usage: $0 PATH_TO_SWARMBOOT, as root, with cgroup v1's blkio.
-# Shows only sometimes.
 PORT=29440
 # shellcheck source=test/known/farm.bash
-. "$(dirname "$0")/farm.bash"
+. "$(dirname "$0")/../farm.bash"
 group=/sys/fs/cgroup/blkio/${W##*/}; trap '{ cleanup; rmdir "$group"; } 2>/dev/null' EXIT
 head -c 32M /dev/urandom >old.raw; head -c 32M /dev/urandom >new.raw; truncate -s 100M disk
 { mkdir fs "$group" && mkfs.ext4 -q disk && mount -o loop disk fs; } || broken mount
