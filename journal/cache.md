@@ -18,7 +18,8 @@ head of their segment, and one sync covers both. That halves the syncs that comp
 and leaves no second file to go stale.
 
 The price is hashing the whole cache after each restart, in the background, resting half the time. For 340 MB,
-opening takes 6 to 14 ms and everything is advertised after 0.9 s. Reads do not wait for it.
+opening takes 6 to 14 ms and everything is advertised after 0.9 s. Reads do not wait for it. Those times are from the page cache, which a restart [now
+empties](bugs/N1400-restart-advertises-lost-pieces.md).
 
 ## The check on the way from disk
 

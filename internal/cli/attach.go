@@ -98,48 +98,32 @@ func (c *attachCommand) Run(e *env, line *kong.Context) error {
 			return err
 		}
 	}
-	disk, err := c.attach(e, line, nodeapi.Attach{VM: c.VM}, c.call)
+	disk, err := c.attach(e, line, nodeapi.Attach{VM: c.VM}, c.node().Attach)
 	if err != nil {
 		return err
 	}
 	formatWins := config.Typed(line, "format") && !config.Typed(line, "json")
 	e.json = c.Format == "json" || e.json && !formatWins
 	err = e.print(disk.WithForms(), func(w io.Writer) { fmt.Fprintln(w, forms(disk)[c.Format]) })
-	if disk.WasKept && e.ctx.Err() != nil {
+	if disk.WasKept != nil && e.ctx.Err() != nil {
 		err = retry.Later(context.Cause(e.ctx))
 	}
-	if disk.WasKept && err != nil {
+	if disk.WasKept != nil && err != nil {
 		c.keepAgain(e, disk)
 	}
 	return err
 }
 
-// resumeGrace is how long an interrupted resume waits for the node, which may just have answered.
-const resumeGrace = time.Second
-
-func (c *attachCommand) call(ctx context.Context, a nodeapi.Attach) (nodeapi.Disk, error) {
-	if a.Resume {
-		var cancel func()
-		ctx, cancel = outlasting(ctx, resumeGrace)
-		defer cancel()
-	}
-	return c.node().Attach(ctx, a)
-}
+// keepPatience bounds keepAgain, which no signal ends.
+const keepPatience = 5 * time.Second
 
 // keepAgain undoes a resume that its caller takes for failed, since the caller's clean-up would delete the disk.
 func (c *attachCommand) keepAgain(e *env, disk nodeapi.Disk) {
-	ctx, cancel := outlasting(e.ctx, resumeGrace)
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(e.ctx), keepPatience)
 	defer cancel()
-	if _, err := c.node().Detach(ctx, nodeapi.Detach{VM: disk.VM, ID: disk.ID, Keep: true}); err != nil {
+	if _, err := c.node().Detach(ctx, nodeapi.Detach{VM: disk.VM, ID: disk.ID, Keep: true, Lifetime: *disk.WasKept}); err != nil {
 		e.log.Warn("the disk is resumed, and a plain detach would delete it: use detach --keep", "err", err)
 	} else {
 		e.log.Info("the disk is kept again")
 	}
-}
-
-// outlasting returns a context that ends some time after ctx.
-func outlasting(ctx context.Context, by time.Duration) (context.Context, func()) {
-	later, cancel := context.WithCancelCause(context.WithoutCancel(ctx))
-	stop := context.AfterFunc(ctx, func() { time.AfterFunc(by, func() { cancel(context.Cause(ctx)) }) })
-	return later, func() { stop(); cancel(nil) }
 }

@@ -81,7 +81,7 @@ func (n *Node) Attach(ctx context.Context, a nodeapi.Attach) (nodeapi.Disk, erro
 			v.boot.reads.forgetTrouble()
 		}
 		disk := n.describe(v)
-		disk.Unsure, disk.WasKept = unsure, found.Kept
+		disk.Unsure, disk.WasKept = unsure, found.KeptAgainFrom(v.record.State)
 		return disk, nil
 	})
 }

@@ -106,6 +106,9 @@ func (n *Node) unserved(record records.VM, listeners sockets) *vm {
 	if record.Renewed.IsZero() && !record.Kept { // the first release made it, and noted no clients
 		known.PresumeOne(record.Attached)
 	}
+	if last := n.vmNamed(record.Name); last != nil && last.clients.MayHaveReader() && !known.MayHaveReader() { // its marker may not have been made
+		known.PresumeReader()
+	}
 	return &vm{record: record, sockets: listeners, clients: known}
 }
 

@@ -290,7 +290,7 @@ func (o *Origin) forget(ctx context.Context, q catalog.Quorum, gone originapi.Fo
 		}
 		err = o.catalog.ForgetHosts(ctx, q, gone.Hosts, gone.Seen)
 	} else {
-		was.Origin, err = o.catalog.ForgetOrigin(ctx, gone.Addr, gone.Clock)
+		was.Origin, err = o.catalog.ForgetOrigin(ctx, gone.Addr)
 	}
 	if catalog.Made(err) && (was.Host || was.Origin) {
 		o.audit(ctx, "forgot", "addr", gone.Addr)

@@ -382,4 +382,10 @@ func TestAPublishIntoAnEmptyStoreAsksTheOrigins(t *testing.T) {
 		}
 	}
 	must.Pass(t, into("rc", numbered(1)), into("new", numbered(3)))
+
+	r.origins[0].restart() // it now gives hosts no tag
+	if err := into("latest", numbered(3)); err == nil || retry.Worthwhile(err) {
+		t.Errorf("beside an unsure origin, publishing under a tag's word gave %v", err)
+	}
+	must.Pass(t, into("new", numbered(3)))
 }

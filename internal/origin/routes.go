@@ -49,7 +49,7 @@ func (o *Origin) routes() http.Handler {
 	route(originapi.PathRun, answer(o.giveRun), adders...)
 	route(originapi.PathRules, answer(func(*http.Request, struct{}) (int, error) { return catalog.Rules, nil }), adders...)
 	route(originapi.PathChanges, answer(func(*http.Request, struct{}) (uint64, error) { return o.catalog.Changes(), nil }), keys.Publisher)
-	route(originapi.PathLookUp, answer(o.lookUp), adders...)
+	route(originapi.PathLookUp, answer(o.lookUp), everyone...)
 	route(originapi.PathWho, answer(o.who), keys.Publisher)
 	route(originapi.PathMeet, obey(o.meet), adders...)
 	route(originapi.PathBind, obey(o.bindRelease), adders...)

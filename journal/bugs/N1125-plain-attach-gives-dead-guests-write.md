@@ -15,7 +15,7 @@ Only the overlay was asked whether the disk had been written to, and it did not 
 
 ## Fix
 
-A disk counts as written to while a connection that has asked to write is open. The clients are asked before the overlay, so no write slips between the two.
+A disk counts as written to while a connection that has asked to write is open, and [while a writer that has gone has requests left](N1423-retry-gets-write-of-second-connection.md). The clients are asked before the overlay, so no write slips between the two.
 `attach` first waits for a client that has gone and may have left its first write unread ([N1124](N1124-dead-guests-first-write-bars-next.md)).
 
 ## Test

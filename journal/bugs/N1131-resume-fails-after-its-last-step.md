@@ -15,12 +15,13 @@ The node has resumed the disk while its caller was there, and never hears what b
 
 ## Fix
 
-The node's answer says whether the disk was kept. A command that then cannot print, or has had a signal, keeps the disk again. After a signal it waits
-a second for an answer that may be on its way; a node that takes longer finds the caller gone.
+The node's answer says whether the disk was kept. A command that then cannot print, or has had a signal, keeps the disk again,
+[with its old time to live](N1421-undone-resume-keeps-new-ttl.md).
 
 ## What stays open
 
-A KILL between the answer and the exit, which leaves the node just what a success does. So does a node that stalls for that second between its check and its answer.
+A KILL between the answer and the exit, which leaves the node just what a success does. HUP acts as KILL there ([N1422](N1422-hung-up-resume-unkeeps-disk.md)). So does any signal between the node's last look at its caller and
+the command's reading of the answer. And a clean-up that does not wait for the command's exit can come before the disk is kept again.
 
 ## Test
 
@@ -28,9 +29,11 @@ A KILL between the answer and the exit, which leaves the node just what a succes
 
 ## Cost
 
-An interrupted `attach --resume` takes up to two seconds to end. A disk that is kept again starts its time to live anew.
+If the node stalls just then, such a command takes up to 5 s to end. A disk that is kept again starts its time to live anew.
 
-## Weighed, and dropped
+## Tried or weighed, and dropped
+
+Waiting a second after a signal, for an answer that may be on its way, deleted disks in a likelier case: [N1420](N1420-interrupted-resume-is-finished.md).
 
 A plain `detach` could keep every resumed disk that nobody has used. That closes the gap, but after every resume that succeeded it breaks the manual's table,
 and leaves a disk that fails the next job of that name.

@@ -16,8 +16,8 @@ The watch went by the origin's own clock.
 
 ## Fix
 
-Each reply has its sender's time, and so has an order to forget. The watch counts only if the replacement's or the command's time is
-within 5 s of what the lost origin's clock would show at the watch's end.
+Each reply has its sender's time. The watch counts only if the replacement's time is
+within 5 s of what the lost origin's clock would show at the watch's end. For a `forget` it [never counts](N1441-forget-on-paused-origin-frees-image.md).
 
 ## Test
 
@@ -25,8 +25,8 @@ within 5 s of what the lost origin's clock would show at the watch's end.
 
 ## Cost
 
-An optional field in two messages. Clocks that differ by over 5 s cost one needless `forget` after a loss. A clock that is behind by just
-the length of the sleep still hides it, and so does an earlier release's `forget`, which sends no time.
+An optional field in a message. Clocks that differ by over 5 s cost one needless `forget` after a loss. A clock that is behind by just
+the length of the sleep still hides it.
 
 ## Tried or weighed, and dropped
 

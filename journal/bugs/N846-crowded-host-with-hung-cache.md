@@ -13,7 +13,8 @@ In [N424](N424-crowded-host-reads-one-at-a-time.md)'s case, with the image in a 
 
 ## Cause
 
-A piece that the cache lists is not fetched ahead, so each part of a read pays a round trip once the cache has failed it.
+A piece that the cache lists is not fetched ahead, so each part of a read pays a round trip once the cache has failed it. A stalled cache lists
+nothing, so this strikes the reads that were queued before the stall was seen: three rounds took 2.71, 1.15 and 1.89 s.
 
 ## Test
 
@@ -23,4 +24,5 @@ A piece that the cache lists is not fetched ahead, so each part of a read pays a
 
 See [N850](N850-fetched-ahead-is-dropped.md#what-was-tried). Having a fetch take a read's path through the cache and the resident set gave 0.6 s.
 But it harms a crowded host whose cache is sound. With their image cached, N420's 200 guests took 27 to 32 s in place of 22, and the node
-202 to 229 MiB in place of 130 to 134, in three alternating pairs of runs. Fetching ahead only while the cache is stalled was not tried.
+202 to 229 MiB in place of 130 to 134, in three alternating pairs of runs.
+Looking at each queued read again after 200 ms was weighed, and not built: the reads that have been served meanwhile would take the others' places.

@@ -22,8 +22,8 @@ No trace is left of a host that only the lost origin knew, but the other origin 
 lists its origin's starts, and the other records the latest, and how many names it has. So it notices a store that lacks that start, or
 has started with fewer names. The list names its own file's inode and time of birth, and counts for nothing in a copy, so a restored
 store shows too, even that of a farm's only origin. The other origin also knows whether that member could have run unobserved:
-whether 5 s ever passed with no exchange and no refused connection, or it has itself restarted since they last met. If so, a loss or a
-`forget` adds a row that stands for the unknown hosts. `gc` spares every image up to then for it, until the operator forgets it. Boots
+whether 5 s ever passed with no exchange and no refused connection, or it has itself restarted since they last met. If so, a loss
+adds a row that stands for the unknown hosts, and so does [every `forget`](N1441-forget-on-paused-origin-frees-image.md) of an origin. `gc` spares every image up to then for it, until the operator forgets it. Boots
 never wait.
 
 ## What stays open
@@ -47,7 +47,7 @@ never wait.
 
 ## Cost
 
-After an origin's machine dies and is replaced or forgotten, `gc` frees no earlier image until one more `forget`. After any origin is
+After an origin is forgotten, or its machine dies and is replaced, `gc` frees no earlier image until one more `forget`. After any origin is
 added, replaced, forgotten or restarted unobserved, a host that is down holds back every image up to then.
 Moving a store to another disk costs that `forget` too, unless another origin watches.
 Each origin writes one small file at its start, after a new host and after a new name, off the paths of reads and publishes.

@@ -41,7 +41,7 @@ func (in *input) guard(file *os.File, through string) (io.ReaderAt, error) {
 			return nil, err
 		}
 	}
-	return in.watch(file, info, through == "" && refusal != nil)
+	return in.watch(file, info, refusal != nil)
 }
 
 func changed(name string) error { return fmt.Errorf("%s changed while it was being published", name) }

@@ -168,7 +168,12 @@ func (s *Set) CloseIfUnused(since time.Time) bool {
 }
 
 // Forget must follow Close, if the clients have lost the disk for good.
-func (s *Set) Forget() { s.folder.clear() }
+func (s *Set) Forget() {
+	s.folder.clear()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.clients = slices.DeleteFunc(s.clients, (*client).presumedReader)
+}
 
 // List returns the clients in the order of their arrival.
 func (s *Set) List() []Client {
@@ -239,10 +244,10 @@ func (s *Set) AwaitFirstWrite(ctx context.Context) error {
 	return nil
 }
 
-// Writing reports whether the writer has a connection on which it has asked to write, so that a write may be under way.
+// Writing reports whether a write may be under way: the writer has asked for one on a connection, or has gone and left requests.
 func (s *Set) Writing() bool {
 	return s.has(func(c *client) bool {
-		return c.role == Writer && slices.ContainsFunc(c.passes, func(p *Pass) bool { return p.claimed })
+		return c.role == Writer && (c.gone() || slices.ContainsFunc(c.passes, func(p *Pass) bool { return p.claimed }))
 	})
 }
 
@@ -259,8 +264,11 @@ func (c *client) leaving() bool {
 
 // goneUndecided reports whether it has gone, and its first write may be among the requests that it left. It needs the set's lock.
 // One that still takes replies does not count, or a reader that stalls could keep every guest out.
-func (c *client) goneUndecided() bool {
-	return c.role == Open && len(c.passes) > 0 && !slices.ContainsFunc(c.passes, (*Pass).open)
+func (c *client) goneUndecided() bool { return c.role == Open && c.gone() }
+
+// gone reports whether it has closed every connection, and the node has yet to finish with one. It needs the set's lock.
+func (c *client) gone() bool {
+	return len(c.passes) > 0 && !slices.ContainsFunc(c.passes, (*Pass).open)
 }
 
 func (s *Set) admit(id process.ID, asReader bool) *Pass {

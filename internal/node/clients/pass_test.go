@@ -90,3 +90,19 @@ func TestTheFirstWriteOfAClientThatHasGoneIsWaitedFor(t *testing.T) {
 		must.Pass(t, next.MayWrite())
 	})
 }
+
+func TestAWriterThatHasGoneMayHaveLeftAWriteOnAnyConnection(t *testing.T) {
+	guest, _ := spawn(t)
+	s := load(crashfs.New(1))
+	cutOff, other, presence := admitNow(s, guest), admitNow(s, guest), device.Connected
+	other.Follow(func() device.Presence { return presence })
+	must.Pass(t, cutOff.Claim())
+	cutOff.Leave(true)
+	whileOpen := s.Writing()
+	presence = device.Closed
+	whileClosed := s.Writing()
+	other.Leave(true)
+	if whileOpen || !whileClosed || s.Writing() {
+		t.Errorf("it counts as writing while it reads: %v; once it has gone: %v; after its last request: %v", whileOpen, whileClosed, s.Writing())
+	}
+}

@@ -48,3 +48,14 @@ func (s State) Expiry(lastUse time.Time) time.Time {
 	}
 	return lastUse.Add(s.TTL)
 }
+
+// KeptAgainFrom returns what a keep must ask for to undo the step from s to resumed, or nil if s is not kept.
+func (s State) KeptAgainFrom(resumed State) *nodeapi.Lifetime {
+	switch {
+	case !s.Kept:
+		return nil
+	case s.TTL == resumed.TTL:
+		return &nodeapi.Lifetime{}
+	}
+	return &nodeapi.Lifetime{TTLSeconds: new(s.TTL.Seconds())}
+}

@@ -110,7 +110,7 @@ type Disk struct {
 	Size     int64      `json:"size"`
 	ReadOnly bool       `json:"read_only"`
 	Kept     bool       `json:"kept"`
-	WasKept  bool       `json:"was_kept,omitempty"` // until the attach that this answers
+	WasKept  *Lifetime  `json:"was_kept,omitempty"` // if the attach that this answers resumed it, what keeps it as it was
 	Written  bool       `json:"written"`
 	Attached time.Time  `json:"attached"`
 	URI      string     `json:"uri,omitempty"`

@@ -165,7 +165,7 @@ func TestAForgottenOriginCountsOnlyOnceItIsTakenBack(t *testing.T) {
 		return up[addr]
 	}
 	a := open("a:1", "b:1")
-	if _, err := a.ForgetOrigin(always, "b:1", a.Now()); err != nil || len(a.Sought()) > 0 {
+	if _, err := a.ForgetOrigin(always, "b:1"); err != nil || len(a.Sought()) > 0 {
 		t.Fatalf("it still calls %v (%v)", a.Sought(), err)
 	}
 	b, both := open("b:1", "a:1"), Quorum{Runs: map[string]string{"a:1": "a:1", "b:1": "b:1"}}

@@ -45,7 +45,7 @@ func (c contact) watchedUntil(now time.Time) bool {
 	return !c.watched.IsZero() && now.Sub(c.watched) <= longestGap
 }
 
-// confirmedBy drops the watch unless another machine's present time, if known, agrees that it has only just ended.
+// confirmedBy drops the watch unless the member's present time, if known, agrees that it has only just ended.
 // This one's clocks all stand still while it is a paused VM.
 func (c contact) confirmedBy(outside time.Time) contact {
 	if !c.clock.IsZero() && !outside.IsZero() && outside.Sub(c.clock).Abs() > longestGap {
@@ -62,13 +62,13 @@ func (r *Replica) noteReply(addr string, reply Exchange) {
 		r.dropContact(addr)
 	}
 	r.mu.Unlock()
-	switch {
+	switch watched := last.confirmedBy(reply.Clock).watchedUntil(r.Now()); {
 	case reply.Run == r.Run:
 		return
 	case last.Run == reply.Run || last.Run == "":
-	case !last.keptDisk(reply):
-		r.allowForLoss(addr, reply.Clock)
-	case !last.confirmedBy(reply.Clock).watchedUntil(r.Now()): // a snapshot that has every name looks like a restart
+	case !last.keptDisk(reply) && !watched:
+		r.allowForLoss(addr)
+	case !last.keptDisk(reply) || !watched: // a snapshot that has every name looks like a restart
 		r.widenHorizons()
 	}
 	r.mu.Lock()
@@ -116,19 +116,19 @@ func (r *Replica) readContacts() {
 			continue
 		}
 		if !forgotten {
-			r.allowForLoss(addr, time.Time{})
+			r.allowForLoss(addr)
 		}
 		r.dropContact(addr)
 	}
 	if alone && copied {
-		r.allowForLoss(uncopied, time.Time{})
+		r.allowForLoss(uncopied)
 	} else if alone {
 		r.widenHorizons()
 	}
 	if err != nil && (started || !errors.Is(err, fs.ErrNotExist)) { // the first start writes the file
 		guess := contact{Run: unread + r.Run, Names: r.opened}
 		r.setContact(unread, guess) // one may have left Peers since
-		r.allowForLoss(unread, time.Time{})
+		r.allowForLoss(unread)
 		r.dropContact(unread)
 		for _, addr := range r.Peers { // each may have had every name
 			r.setContact(addr, guess)
@@ -147,16 +147,13 @@ func (r *Replica) noteClosed(addr string) {
 	}
 }
 
-// allowForLoss makes gc spare what the lost disk of a member may have promised. If that member could have run unobserved,
-// it may have served hosts of which no trace is left. A row then stands for them, until the operator forgets it.
-func (r *Replica) allowForLoss(addr string, outside time.Time) {
+// allowForLoss makes gc spare what the lost disk of a member may have promised. That member could have run unobserved,
+// and served hosts of which no trace is left. A row stands for them, until the operator forgets it.
+func (r *Replica) allowForLoss(addr string) {
 	r.widenHorizons()
 	r.mu.RLock()
 	last, newest := r.contacts[addr], r.newest()
 	r.mu.RUnlock()
-	if last.confirmedBy(outside).watchedUntil(r.Now()) {
-		return
-	}
 	if strings.HasPrefix(last.Run, unread) { // the damage has its row already
 		addr = unread
 	}

@@ -28,7 +28,12 @@ func TestOnlyAnOriginThatCouldHaveRunUnobservedLeavesUnknownHosts(t *testing.T) 
 		"this origin was paused":         {closed, time.Minute, 1},
 	} {
 		var failure error
-		other, disk, now := newOnly(t), emptyDisk(1), time.Unix(1, 0)
+		disk, now := emptyDisk(1), time.Unix(1, 0)
+		start := func(run string) *Replica {
+			empty := emptyDisk(2)
+			return must.Get(Open(Config{Run: run, FS: empty.files, Dir: "/", Shelf: empty, Log: quiet, Now: func() time.Time { return now }}))
+		}
+		other := start("first")
 		r := must.Get(Open(Config{Run: "left", Peers: []string{"lost:1"}, FS: disk.files, Dir: "/", Shelf: disk, Log: quiet,
 			Now: func() time.Time { return now },
 			Call: func(_ context.Context, _ string, request Exchange) (Exchange, error) {
@@ -42,8 +47,8 @@ func TestOnlyAnOriginThatCouldHaveRunUnobservedLeavesUnknownHosts(t *testing.T) 
 			now, failure = now.Add(c.every), c.failure
 			_, _ = r.Sync(always, "lost:1")
 		}
-		failure = closed
-		must.Get(r.ForgetOrigin(always, "lost:1", time.Time{}))
+		other, failure = start("emptied"), nil
+		must.Get(r.Sync(always, "lost:1"))
 		if hosts := r.Hosts(); len(hosts) != c.unknown {
 			t.Errorf("%s, and gc would wait for %v", name, hosts)
 		}
@@ -51,7 +56,7 @@ func TestOnlyAnOriginThatCouldHaveRunUnobservedLeavesUnknownHosts(t *testing.T) 
 }
 
 func TestAnOriginWhoseClockStoodStillHasNotWatched(t *testing.T) {
-	for suspended, want := range map[time.Duration]int{0: 0, time.Minute: 1} {
+	for _, suspended := range []time.Duration{0, time.Minute} {
 		for _, forgotten := range []bool{false, true} {
 			disk, own, outside := emptyDisk(1), time.Unix(1, 0), time.Unix(1e9, 0)
 			var other *Replica
@@ -75,12 +80,13 @@ func TestAnOriginWhoseClockStoodStillHasNotWatched(t *testing.T) {
 				_, _ = r.Sync(always, "lost:1")
 			}
 			if forgotten {
-				must.Get(r.ForgetOrigin(always, "lost:1", outside))
+				must.Get(r.ForgetOrigin(always, "lost:1"))
 			} else {
 				start("emptied")
 				must.Get(r.Sync(always, "lost:1"))
 			}
-			if hosts := r.Hosts(); len(hosts) != want {
+			// A forget brings no clock but the operator's, which may be this origin's.
+			if hosts := r.Hosts(); (len(hosts) == 1) != (forgotten || suspended > 0) {
 				t.Errorf("suspended for %v, forgotten: %v; gc would wait for %v", suspended, forgotten, hosts)
 			}
 		}
@@ -100,7 +106,7 @@ func TestUnknownHostsClaimEveryRemovedImageThatNoGCHasFreed(t *testing.T) {
 			must.Pass(t, r.PrepareToFree(always, []string{"old"}))
 		}
 		now = now.Add(time.Minute)
-		r.allowForLoss("lost:1", time.Time{})
+		r.allowForLoss("lost:1")
 		if got := r.Unclaimed([]string{"old"}); len(r.Hosts()) != 1 || !slices.Equal(got, want) {
 			t.Errorf("freed: %v; %v are unclaimed, and the hosts are %+v", freed, got, r.Hosts())
 		}

@@ -81,6 +81,9 @@ func (r *Replica) LookUp(name string) (store.Record, error) {
 	defer r.mu.RUnlock()
 	record, _, err := r.lookUp(name)
 	if errors.Is(err, store.ErrNotFound) {
+		if len(r.tags.rows[name]) > 0 {
+			return record, tagTaken(name)
+		}
 		err = cmp.Or(r.checkRoom(0), err)
 	}
 	return record, err

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"time"
 
 	"swarmboot/internal/platform/retry"
 )
@@ -33,8 +32,7 @@ func (r *Replica) vouch(gone map[string]Member) {
 }
 
 // ForgetOrigin stops waiting for a member that does not answer, and reports whether the address was a member's.
-// ordered is the time on the operator's machine, or zero.
-func (r *Replica) ForgetOrigin(ctx context.Context, addr string, ordered time.Time) (bool, error) {
+func (r *Replica) ForgetOrigin(ctx context.Context, addr string) (bool, error) {
 	r.mu.RLock()
 	known, retired, member := slices.Contains(r.addresses(), addr), r.retired(addr), r.members.rows[addr]|1
 	r.mu.RUnlock()
@@ -49,7 +47,7 @@ func (r *Replica) ForgetOrigin(ctx context.Context, addr string, ordered time.Ti
 	case !errors.Is(err, ErrSilent):
 		return true, fmt.Errorf("origin %s may be running; stop it first, or take it out of --peers: %w", addr, err)
 	}
-	r.allowForLoss(addr, ordered)
+	r.allowForLoss(addr)              // even after a watch: no clock can confirm one, since the operator's may have stood still with this one
 	_ = r.Shelf.WithRoom(r.SaveHosts) // if the disk takes no write, the commit says so
 	if err := r.commit(Facts{Members: map[string]Member{addr: member}}); err != nil {
 		return true, err

@@ -70,7 +70,7 @@ func (s *sim) forgetOrigin() {
 	gone.behind, gone.away, gone.retired, gone.kept = true, true, true, true
 	gone.lost, s.lastLoss = s.now, s.now
 	for _, o := range s.named() {
-		known, err := ask(&s.world, desk, o, func(r *Replica) (bool, error) { return r.ForgetOrigin(always, gone.addr, r.Now()) })
+		known, err := ask(&s.world, desk, o, func(r *Replica) (bool, error) { return r.ForgetOrigin(always, gone.addr) })
 		if s.note("%s forgets it: %v", o.addr, err); known && err == nil {
 			s.judged["forgotten origins"]++
 		}

@@ -163,7 +163,6 @@ type Forgetting struct {
 	Addr  string            `json:"addr"`
 	Hosts []string          `json:"hosts"`          // IDs
 	Seen  map[string]uint64 `json:"seen,omitempty"` // their versions, so that a late order spares one that has returned
-	Clock time.Time         `json:"clock,omitzero"` // the command's
 }
 
 // Forgotten says what the origins knew an address as.
@@ -201,7 +200,6 @@ func (c *Client) Forget(ctx context.Context, who string, force bool) (all Forgot
 		return all, fmt.Errorf("%w: host %s is up, and only a host that is down can be forgotten", ErrRefused, who)
 	}
 	for _, origin := range c.origins {
-		gone.Clock = time.Now().UTC()
 		was, err := call[Forgotten](ctx, c, origin, PathForget, Order[Forgetting]{q.Quorum, gone})
 		if err != nil {
 			return all, err

@@ -22,18 +22,19 @@ type Beside struct {
 }
 
 // AskBeside asks the origins what a name stands for. Those that fail to answer count as not knowing it.
+// It does not ask as a host does, since an origin that is unsure, or lacks the image, tells a host nothing.
 func (c *Client) AskBeside(ctx context.Context, saved catalog.Saved, name string) Beside {
 	ctx, cancel := context.WithTimeout(ctx, besidePatience)
 	defer cancel()
 	b := Beside{Saved: saved, name: name, err: store.ErrNotFound}
-	answers, err := each[Answer](ctx, c, PathResolve, Query{Name: name})
-	for _, answer := range answers {
-		b.record, b.err = answer.Record, nil
-		if answer.Record.Name != name {
+	records, err := each[store.Record](ctx, c, PathLookUp, name)
+	for _, record := range records {
+		b.record, b.err = record, nil
+		if record.Name != name {
 			b.err = fmt.Errorf("%s is a tag on the origins, and so %w", name, ErrTaken)
 		}
 	}
-	if errors.Is(err, ErrRemoved) || errors.Is(err, ErrDisputed) {
+	if errors.Is(err, ErrRemoved) || errors.Is(err, ErrDisputed) || errors.Is(err, ErrTaken) {
 		b.err = errors.New(err.Error()) // another origin's "not found" must not show through
 	}
 	return b

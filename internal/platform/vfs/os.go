@@ -93,6 +93,10 @@ func (f *osFile) StartSync() {
 	}
 }
 
+func (f *osFile) Evict() {
+	_ = f.control(func(fd int) error { return unix.Fadvise(fd, 0, 0, unix.FADV_DONTNEED) }) // it fails only for what is no file
+}
+
 func (f *osFile) FreePreallocated() {
 	if !f.preallocates {
 		return

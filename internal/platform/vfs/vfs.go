@@ -58,6 +58,8 @@ type File interface {
 	// Stored reports whether the device has taken these bytes, so that Sync needs no new write to make them durable.
 	// It reads them from the device, and is false in doubt.
 	Stored(off, length int64) bool
+	// Evict drops the file's clean pages from memory. They may hold bytes that the device failed to take.
+	Evict()
 }
 
 // maxWholeFile is many times the largest file that is read whole, which is a catalogue.

@@ -64,3 +64,30 @@ func TestASegmentWhoseLastSyncFailsIsNotInherited(t *testing.T) {
 		}
 	})
 }
+
+// A run that is killed in a sync takes the error with it.
+func TestPiecesThatAreOnlyInCleanPagesAreNotInherited(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		disk := crashfs.New(1)
+		r := openRig(t, disk, 4<<20)
+		var syncFailed atomic.Bool
+		disk.SetHook(func(op crashfs.Op) error {
+			if op.Kind == crashfs.Sync && strings.HasSuffix(op.Path, segmentSuffix) {
+				syncFailed.Store(true)
+			}
+			if syncFailed.Load() { // the run does nothing more
+				return syscall.EIO
+			}
+			return nil
+		})
+		r.fill(1, 1, 1000, Used)
+		_ = r.Close()
+		disk.SetHook(nil)
+		r = openRig(t, disk, 4<<20)
+		settle()
+		if names := r.Durable(10); len(names) > 0 {
+			t.Fatalf("%d pieces that the device never took are advertised", len(names))
+		}
+	})
+}

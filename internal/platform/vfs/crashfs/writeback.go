@@ -29,6 +29,12 @@ func (f *FS) CrashAlone() *FS {
 	return after
 }
 
+func (f *file) Evict() {
+	f.fs.mu.Lock()
+	defer f.fs.mu.Unlock()
+	f.node.evict()
+}
+
 // Stored writes the file out, as a direct read does.
 func (f *file) Stored(off, length int64) (stored bool) {
 	_ = f.do(Read, anyAccess, func() error { // a failure leaves it in doubt
