@@ -116,12 +116,15 @@ func (c *releaseFlags) publish(e *env, config publish.Config, audience originapi
 		return err
 	}
 	config.Name, config.Codec = c.Name, codecs[c.Codec]
-	config.To = func(ctx context.Context) (publish.Destination, error) {
-		return publish.ToFarmStore(ctx, vfs.OS, c.Store, c.knownNames(ctx))
-	}
 	var upload *originapi.Upload
 	var client *originapi.Client
-	if len(c.To) > 0 {
+	if len(c.To) == 0 {
+		names, release := c.knownNames(e.ctx)
+		defer release()
+		config.To = func(ctx context.Context) (publish.Destination, error) {
+			return publish.ToFarmStore(ctx, vfs.OS, c.Store, names)
+		}
+	} else {
 		client, err = c.connect()
 		if err != nil {
 			return err
@@ -208,14 +211,13 @@ func (c *releaseFlags) publish(e *env, config publish.Config, audience originapi
 }
 
 // knownNames is what the store and any origins know. A new farm's first store has no origin to ask, and perhaps no key.
-func (c *releaseFlags) knownNames(ctx context.Context) publish.Catalogue {
+func (c *releaseFlags) knownNames(ctx context.Context) (_ publish.Catalogue, release func()) {
 	saved := catalog.Saved{FS: vfs.OS, Dir: c.Store}
 	client, err := farmFlags{c.Origins, c.Key}.connect("")
 	if err != nil {
-		return saved
+		return saved, func() {}
 	}
-	defer client.Close()
-	return client.AskBeside(ctx, saved, c.Name)
+	return client.AskBeside(ctx, saved, c.Name), client.Close
 }
 
 // connect refuses at once what the origins would refuse a contributor's key only after the upload.

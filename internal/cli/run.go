@@ -162,7 +162,9 @@ func (c *runCommand) report(e *env, disk nodeapi.Disk, outcome nodeapi.Outcome, 
 		e.log.Warn("leaving the disk to the node", "vm", disk.VM, "err", err)
 	case result.Kept != nil:
 		e.log.Info("the disk is kept until detach --discard", "vm", disk.VM, "uri", result.Kept.URI)
-		trouble.follow(ctx, c.node(), result.Kept, disk.ID)
+		if outcome != nodeapi.JobNotStarted { // which gives the disk its former ID back
+			trouble.follow(ctx, c.node(), result.Kept, disk.ID)
+		}
 	case !result.Existed && tries == 1: // an earlier try may have ended it
 		trouble.follow(ctx, c.node(), nil, disk.ID)
 	}

@@ -389,3 +389,15 @@ func TestAPublishIntoAnEmptyStoreAsksTheOrigins(t *testing.T) {
 	}
 	must.Pass(t, into("new", numbered(3)))
 }
+
+func TestAPublishIntoAStoreRemembersWhatAnOriginHasSaid(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 1)
+	want := r.publish("rc", numbered(1))
+	names := r.client(keys.Origin).AskBeside(t.Context(), catalog.Saved{FS: crashfs.New(1), Dir: "/store"}, "rc")
+	must.Get(names.LookUp("rc"))
+	r.origins[0].stop()
+	if got, err := names.LookUp("rc"); err != nil || got.Digest != want.Digest {
+		t.Errorf("once the origin is silent, the name stands for %s (%v)", got.Digest, err)
+	}
+}

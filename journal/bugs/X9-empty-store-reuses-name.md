@@ -18,7 +18,7 @@ A store that has heard of the name refuses it, whether its origin runs, is stopp
 [N27](N27-store-publish-rebinds-name.md). If neither side had the name before, both warn.
 
 `publish --store` also asks the origins in `--origins`, which an origin's machine has in its config file. It refuses a name that one
-of them has for other bytes, as a tag or as removed. `TestAPublishIntoAnEmptyStoreAsksTheOrigins` shows that. It costs up to 3 s if an
+of them has for other bytes, as a tag or as removed. `TestAPublishIntoAnEmptyStoreAsksTheOrigins` shows that. It costs up to 6 s if an
 origin is silent, and a store that is meant for another farm needs `--origins=` to reuse this one's names.
 
 ## Why the rest cannot be

@@ -58,21 +58,20 @@ func (c contact) confirmedBy(outside time.Time) contact {
 func (r *Replica) noteReply(addr string, reply Exchange) {
 	r.mu.Lock()
 	last := r.contacts[addr]
-	if reply.Run == r.Run {
-		r.dropContact(addr)
-	}
 	r.mu.Unlock()
 	switch watched := last.confirmedBy(reply.Clock).watchedUntil(r.Now()); {
-	case reply.Run == r.Run:
-		return
 	case last.Run == reply.Run || last.Run == "":
-	case !last.keptDisk(reply) && !watched:
+	case reply.Run == r.Run, !last.keptDisk(reply) && !watched: // in the first case, this store has taken that member's place
 		r.allowForLoss(addr)
 	case !last.keptDisk(reply) || !watched: // a snapshot that has every name looks like a restart
 		r.widenHorizons()
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	if reply.Run == r.Run {
+		r.dropContact(addr)
+		return
+	}
 	r.setContact(addr, contact{Run: reply.Run, Names: reply.Count, Start: latest(reply.Starts), watched: r.Now(), clock: reply.Clock})
 }
 
