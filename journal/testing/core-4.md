@@ -1,6 +1,6 @@
 # Checking a record of the farm a fourth time
 
-I am a model, and wrote none of the code. I ran unchanged programs on eight cores: 5e2261e, and then 6df9153.
+I am a model, and wrote none of the code. I ran unchanged programs on eight cores: 5e2261e, 6df9153 and 1ab315c.
 No read gave wrong bytes, and no confirmed data was lost.
 
 ## Finds
@@ -22,6 +22,9 @@ Those devices also failed, filled up and dropped out under live guests. The othe
 | 12005, half of the hosts failing | 5e2261e | 12 | 123 | 59 | One report: a guest waited for a rightly refused disk while my own fault was stuck |
 | 12006, harsh | 6df9153 | 20 | 289 | 61 | Passed |
 | 12007, with `--min-origins 1` | 6df9153 | 20 | 64 | 11 | Passed |
+
+The counts below are of those five. Seed 12008 ran later, on 1ab315c, with 77 faults and 239,159 reads. Its origins lost power nine times, five of them with a full disk.
+No data was wrong or lost. Its only reports were 22 of `publish` or `commit` exiting 1 at an origin whose disk was full or had failed, which the checker now excuses.
 
 The earlier checker, unchanged, passed seed 12001, with 189,990 reads and 76 faults. Seed 12002 only served to mend my recorder.
 
@@ -48,4 +51,4 @@ and 28 kills. Reads and block status matched a model.
 
 - N1400's fix was tried only on XFS. It cannot drop a large folio that holds both a block that failed and a later, dirty one.
 - The recorder's failing devices refuse only the overlays' records, or everything. One that refuses only some of a pack's or a segment's blocks was not tried.
-- An origin that loses power while its disk is full was not tried.
+- For a full or failing disk, a command exits 75 if that is a host's, and 1 if it is an origin's. So a pipeline does not retry the second.
