@@ -114,12 +114,9 @@ func (c *attachCommand) Run(e *env, line *kong.Context) error {
 	return err
 }
 
-// keepPatience bounds keepAgain, which no signal ends.
-const keepPatience = 5 * time.Second
-
 // keepAgain undoes a resume that its caller takes for failed, since the caller's clean-up would delete the disk.
 func (c *attachCommand) keepAgain(e *env, disk nodeapi.Disk) {
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(e.ctx), keepPatience)
+	ctx, cancel := forLastWord(e.ctx)
 	defer cancel()
 	if _, err := c.node().Detach(ctx, nodeapi.Detach{VM: disk.VM, ID: disk.ID, Keep: true, Lifetime: *disk.WasKept}); err != nil {
 		e.log.Warn("the disk is resumed, and a plain detach would delete it: use detach --keep", "err", err)

@@ -22,8 +22,12 @@ import (
 	"swarmboot/internal/platform/retry"
 )
 
-// lastWordTime is how long a signal leaves run to tell the node how its job ended.
-const lastWordTime = time.Second
+// forLastWord returns a context that leaves a command a second after a signal, to tell the node how it has ended.
+func forLastWord(signalled context.Context) (context.Context, func()) {
+	ctx, cancel := context.WithCancel(context.WithoutCancel(signalled))
+	stop := context.AfterFunc(signalled, func() { time.AfterFunc(time.Second, cancel) })
+	return ctx, func() { stop(); cancel() }
+}
 
 // exitStatus ends swarmboot with another program's exit code, and no word of its own.
 type exitStatus int
@@ -140,9 +144,8 @@ func (c *runCommand) reportStart(ctx context.Context, vm string) {
 func (c *runCommand) report(e *env, disk nodeapi.Disk, outcome nodeapi.Outcome, trouble *troubleLog) nodeapi.Detached {
 	signalled, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM) // anew: one may have ended the job
 	defer stop()
-	ctx, cancel := context.WithCancel(context.Background())
+	ctx, cancel := forLastWord(signalled)
 	defer cancel()
-	context.AfterFunc(signalled, func() { time.AfterFunc(lastWordTime, cancel) })
 	if outcome == nodeapi.JobFailed { // the detach may fail with the host's disk, and then says nothing of the job's
 		_ = trouble.look(ctx, c.node(), disk.ID) // the detach notices a node that is away
 	}

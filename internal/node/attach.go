@@ -81,7 +81,10 @@ func (n *Node) Attach(ctx context.Context, a nodeapi.Attach) (nodeapi.Disk, erro
 			v.boot.reads.forgetTrouble()
 		}
 		disk := n.describe(v)
-		disk.Unsure, disk.WasKept = unsure, found.KeptAgainFrom(v.record.State)
+		disk.Unsure = unsure
+		if found.Kept {
+			disk.WasKept = v.record.AsKept()
+		}
 		return disk, nil
 	})
 }

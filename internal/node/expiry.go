@@ -83,6 +83,9 @@ func (n *Node) catchUp(name string) error {
 			v.clients.NoteAgain()
 			return v, v.sockets.renew()
 		}
+		if v.record.KeptTTL != nil && n.unclaimed(v) { // that time came from a resume that may have failed
+			return n.renewed(n.fallBack(v, v.recordAfter(v.record.KeepAgain()))), nil
+		}
 		n.log.Info("a disk has expired", "vm", name, "ttl", v.record.TTL)
 		return nil, n.discard(v)
 	})

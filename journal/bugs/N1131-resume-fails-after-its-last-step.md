@@ -29,7 +29,7 @@ the command's reading of the answer. And a clean-up that does not wait for the c
 
 ## Cost
 
-If the node stalls just then, such a command takes up to 5 s to end. A disk that is kept again starts its time to live anew.
+If the node stalls just then, such a command waits for it, and for a second after a signal. A disk that is kept again starts its time to live anew.
 
 ## Tried or weighed, and dropped
 

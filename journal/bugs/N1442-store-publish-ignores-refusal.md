@@ -23,4 +23,4 @@ It asks for what the catalogue says, as `publish --to` does, and every role may.
 
 ## Cost
 
-An origin of 352526e answers that only for a publisher's key, and otherwise counts as silent.
+An origin of 352526e answers that only for a publisher's key, so with another the command [fails](N1481-old-origins-refusal-counts-as-free.md).

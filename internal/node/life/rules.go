@@ -91,6 +91,9 @@ func (h Host) make(a nodeapi.Attach, caller nodeapi.Caller) Step {
 func (h Host) resume(d *Disk, a nodeapi.Attach, caller nodeapi.Caller) Step {
 	next := d.withTTL(a.Lifetime)
 	next.ID, next.Kept = NewName(), false
+	if d.Kept && next.TTL != d.TTL {
+		next.KeptTTL = new(d.TTL)
+	}
 	if a.UntilExit {
 		next.Job = &Job{Process: caller.Process, KeepOnFailure: a.KeepOnFailure, Found: new(d.State), Pending: a.Pending, HostPID: h.SeesHost}
 	}
@@ -149,7 +152,7 @@ func Detach(d *Disk, r nodeapi.Detach, caller nodeapi.Caller) (step Step, err er
 	case d.Kept:
 		return Step{}, nil
 	case d.Unclaimed: // the caller may be cleaning up after a resume that failed
-		step = d.keep(false)
+		step = d.KeepAgain()
 	default:
 		step = d.end()
 	}

@@ -22,6 +22,8 @@ type State struct {
 
 	// Resumed is when the disk last ceased to be kept. Its guest boots anew from then.
 	Resumed time.Time `json:"resumed,omitzero"`
+	// KeptTTL is the time to live that it had until then, if the resume gave it another.
+	KeptTTL *time.Duration `json:"kept_ttl_ns,omitempty"`
 
 	TTL     time.Duration `json:"ttl_ns,omitempty"` // counted from Renewed or the last use, whichever is later; 0 = for ever
 	TTLFrom Source        `json:"ttl_from,omitempty"`
@@ -99,7 +101,7 @@ func (s State) keep(cutOff bool) Step {
 	if s.Job != nil || cutOff && !s.Kept {
 		s.Socket = NewName()
 	}
-	s.Kept, s.Job = true, nil
+	s.Kept, s.Job, s.KeptTTL = true, nil, nil
 	return change(s)
 }
 

@@ -49,13 +49,13 @@ func (s State) Expiry(lastUse time.Time) time.Time {
 	return lastUse.Add(s.TTL)
 }
 
-// KeptAgainFrom returns what a keep must ask for to undo the step from s to resumed, or nil if s is not kept.
-func (s State) KeptAgainFrom(resumed State) *nodeapi.Lifetime {
-	switch {
-	case !s.Kept:
-		return nil
-	case s.TTL == resumed.TTL:
+// AsKept is what a keep must ask for to undo a resume.
+func (s State) AsKept() *nodeapi.Lifetime {
+	if s.KeptTTL == nil {
 		return &nodeapi.Lifetime{}
 	}
-	return &nodeapi.Lifetime{TTLSeconds: new(s.TTL.Seconds())}
+	return &nodeapi.Lifetime{TTLSeconds: new(s.KeptTTL.Seconds())}
 }
+
+// KeepAgain undoes a resume of which its caller may never have heard.
+func (s State) KeepAgain() Step { return s.withTTL(*s.AsKept()).keep(false) }

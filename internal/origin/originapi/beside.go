@@ -56,5 +56,8 @@ func (c *Client) lookUpAnywhere(ctx context.Context, name string) (store.Record,
 		}
 		return record, nil
 	}
+	if errors.Is(err, ErrRefused) { // as the third release does to an origin's key
+		return store.Record{}, fmt.Errorf("the origins do not say whether %s is free, so upgrade them or use a publisher's key: %s", name, err.Error())
+	}
 	return store.Record{}, store.ErrNotFound
 }
