@@ -39,7 +39,8 @@ A limit on the share of excused refusals in a run with no sick disk would restor
 ## Leads
 
 - The runbook does not say how to take a backup.
-- N425's script failed on the emulated 6.1 kernel: 8 s after a restart on a full btrfs, the node had no control socket. That may be only the emulator's speed.
+- N425's script failed 2 of 2 runs on the emulated 6.1 kernel, where a restart on a full btrfs took 34 s and then worked. The node waited for room in `setxattr`,
+  which `holdMetadata` calls 2,048 times at each start, also for attributes that exist. It was not timed on real hardware.
 - A signal that comes between `run`'s attach and its command's start gives exit code 1 or 75, by the moment. It gave 1 in 14 of the 375.
 - `verify` says "which is removed" of an image that a restore has lost, and that a kept disk still uses.
 - Not tried: a reboot under systemd, 1,008 disks through an upgrade, arm64, and Debian 12's kernel under a sick disk.
