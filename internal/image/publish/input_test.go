@@ -105,6 +105,7 @@ func TestAFailedDownloadTakesNoName(t *testing.T) {
 		`{"tags":[` + strings.Repeat(`"v1.0",`, 20_000) + `"v2"]}`:                "text that starts",
 		strings.Repeat(`{"error":"denied"}`+"\n", 20_000):                         "text that starts",
 		"\xff\xfe[\x00" + strings.Repeat("1\x00,\x00", 30_000) + "1\x00]\x00":     "text that starts",
+		"\ufeff\ufeff[" + strings.Repeat("1,", 60_000) + "1]":                     "text that starts",
 		"Not Found":          `"Not Found"`,
 		"\xff\xfeN\x00o\x00": "text that starts",
 	} {

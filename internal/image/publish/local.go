@@ -85,6 +85,9 @@ func (l *local) Finish(ctx context.Context, r store.Record) (store.Record, error
 	err := l.writer.Commit()
 	if err == nil && r.Commit {
 		_, err = l.store.Damaged(ctx, r) // what it keeps of its parent was never read, and binding refuses what is found damaged
+		if err == nil {
+			err = l.checkName(ctx, r) // that reading can take minutes
+		}
 	}
 	if err == nil && r.Parent == (piece.Name{}) {
 		r.Parent, err = l.store.Closest(ctx, r, nil)
@@ -96,6 +99,14 @@ func (l *local) Finish(ctx context.Context, r store.Record) (store.Record, error
 	}
 	_ = l.store.Reserve(ctx) // the disk may be full before an origin first starts on it
 	return l.bind(ctx, r)
+}
+
+func (l *local) checkName(ctx context.Context, r store.Record) error {
+	bound, err := boundTo(ctx, l, r.Name)
+	if err == nil && bound != nil && bound.Digest != r.Digest {
+		return store.Taken(*bound)
+	}
+	return err
 }
 
 // bind writes a record that the store's catalogue allows. The origin takes it in from there.

@@ -119,7 +119,7 @@ func isMarkup(text []byte) bool {
 // startsJSON reports whether some text is JSON's object or array, as far as it goes. Zeros after it make it a disk.
 func startsJSON(text []byte) bool {
 	text, _, _ = transform.Bytes(unicode.BOMOverride(transform.Nop), text) // what cannot be decoded is replaced
-	text = bytes.TrimLeft(text, " \t\r\n")
+	text = bytes.TrimLeft(text, "\ufeff \t\r\n")
 	err := json.NewDecoder(bytes.NewReader(text)).Decode(new(json.RawMessage))
 	return (has(text, 0, "{") || has(text, 0, "[")) && !bytes.Contains(text, []byte{0}) && (err == nil || errors.Is(err, io.ErrUnexpectedEOF))
 }

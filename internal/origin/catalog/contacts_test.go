@@ -85,8 +85,11 @@ func TestAnOriginWhoseClockStoodStillHasNotWatched(t *testing.T) {
 				start("emptied")
 				must.Get(r.Sync(always, "lost:1"))
 			}
-			// A forget brings no clock but the operator's, which may be this origin's.
-			if hosts := r.Hosts(); (len(hosts) == 1) != (forgotten || suspended > 0) {
+			want := 0
+			if forgotten || suspended > 0 { // a forget brings no clock but the operator's, which may be this origin's
+				want = 1
+			}
+			if hosts := r.Hosts(); len(hosts) != want {
 				t.Errorf("suspended for %v, forgotten: %v; gc would wait for %v", suspended, forgotten, hosts)
 			}
 		}

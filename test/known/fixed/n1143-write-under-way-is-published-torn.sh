@@ -23,7 +23,7 @@ old=$(digest old.raw old) new=$(digest new.raw new); [ "$old" ] || broken publis
 slowly dd if=new.raw of=fs/rc1.raw bs=32M oflag=direct conv=notrunc status=none & PID[dd]=$!
 sleep 1; [ "$CONTROL" = 1 ] && wait "${PID[dd]}"
 case $(digest "$source" rc1) in
-'') right "refused: $(tail -n 1 publish.log)" ;;
+'') grep -q "changed while" publish.log && right "refused: $(tail -n 1 publish.log)"; broken "the publish" ;;
 "$old" | "$new") right "it is one version of the file" ;;
 esac
 wrong "rc1 is neither the old file nor the new"

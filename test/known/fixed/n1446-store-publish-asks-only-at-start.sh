@@ -9,7 +9,8 @@ PORT=29440
 farm "$A" "$B"; origin A; origin B; pub first; stop B; head -c 4M /dev/urandom >other.raw
 [ "$CONTROL" = 1 ] && pub rc1 --min-origins 1
 { head -c 1M other.raw; sleep 1; [ "$CONTROL" = 1 ] || pub rc1 --min-origins 1; tail -c 3M other.raw; } |
-  "$SB" publish - --size 4MiB --format raw --name rc1 --store sB >/dev/null 2>publish.log || right "refused: $(cat publish.log)"
+  "$SB" publish - --size 4MiB --format raw --name rc1 --store sB >/dev/null 2>publish.log
+grep -q "already names other bytes" publish.log && right "refused: $(cat publish.log)"
 origin B; node 1; sleep 2
 "$SB" attach rc1 --vm v --data n1 >/dev/null 2>attach.log && broken "the name works"
 wrong "$(cat attach.log)"
