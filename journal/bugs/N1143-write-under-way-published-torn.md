@@ -28,6 +28,7 @@ A write that makes no progress during the whole publish is not noticed; the imag
 ## Cost
 
 Two more readings of such a file, which includes every fresh file of another user, and perhaps those on NFS.
+[The timings](../testing/costs-and-gaps.md#publishing) are with the others.
 
 ## Tried or weighed, and dropped
 

@@ -23,3 +23,4 @@ A node drops each segment's clean pages before it reads the segment's table, so 
 ## Cost
 
 After a restart, the cache is read from its disk again, by guests too.
+[The timings](../testing/costs-and-gaps.md#publishing) are with the others.

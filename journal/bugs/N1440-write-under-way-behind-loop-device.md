@@ -24,3 +24,4 @@ makes no progress in the publish's quarter of a second. That is the manual's lim
 ## Cost
 
 Two more readings of such a file, if it has changed in the last ten minutes and may be open for writing, as it is by a writable loop device.
+[The timings](../testing/costs-and-gaps.md#publishing) are with the others.

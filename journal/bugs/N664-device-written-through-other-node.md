@@ -24,6 +24,7 @@ A block device gets [N453's hashes](N453-mapped-writer-on-volatile-overlay.md), 
 ## Cost
 
 Two more readings of the device.
+[The timings](../testing/costs-and-gaps.md#publishing) are with the others.
 
 ## Tried or weighed, and dropped
 

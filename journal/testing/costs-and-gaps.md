@@ -21,6 +21,13 @@ is listed, as the slowest boot in seconds. No run had a wrong byte, or a failed 
 | `same` | 3c985b9 | 13.58, 9.31, 9.61 | 11.07, 9.98, 10.32 |
 | `private` | e9ee664 | 17.88, 13.41, 13.62 | 14.29, 13.46, 13.38 |
 | `same` | e7ea4ab | 20.09, 11.19, 9.73 | 12.96, 9.59, 9.55 |
+| `same` | 9e2fd13 | 14.57, 10.79, 9.82 | 11.44, 11.28, 9.83 |
+| `private` | 25d0101 | 19.21, 13.74, 14.06 | 15.19, 13.87, 14.27 |
+| `warm` | 25d0101 | 7.84, 6.99, 7.24 | 7.23, 6.99, 6.95 |
+| Its publish | 25d0101 | 4.15, 3.67, 3.77 | 4.08, 4.25, 4.18 |
+| `same` | 1928118 | 20.66, 10.86, 9.91 | 10.69, 10.54, 10.61 |
+| `warm` | 1928118 | 7.85, 7.47, 7.24 | 7.62, 6.55, 7.01 |
+| Its publish | 1928118 | 4.36, 3.75, 3.69 | 4.23, 4.23, 4.39 |
 
 The first run on a fresh VM is always 352526e's, and is the slowest. In `same`, the origins used 3.0, 3.0 and 2.7 CPU-s at 3e63f9d, against
 2.5, 2.5 and 2.4. None of these storms fills the origins' links for long, so none showed [N763](../bugs/N763-large-farm-ignores-relays.md).
@@ -37,18 +44,29 @@ The first run on a fresh VM is always 352526e's, and is the slowest. In `same`, 
 | The next, on disk | 1.3, 1.2, 1.2 | 2.3, 2.1, 2.6 |
 
 At e9ee664, on disk and to two origins, a first release took 15.4, 14.5 and 13.7 against 15.0, 14.6 and 17.2, and the next 6.1, 5.0 and 5.5
-against 1.9, 2.3 and 1.8. So the manual's figures stand.
+against 1.9, 2.3 and 1.8. At 25d0101 those were 15.3, 17.0 and 18.5 against 18.2, 14.0 and 15.0, and 6.1, 4.6 and 6.4 against 2.0, 1.7 and 1.7.
+Into one store they were 11.4, 9.5 and 10.8 against 9.9, 10.4 and 10.2, and 2.6, 2.2 and 2.4 against 1.4, 1.5 and 1.4.
 
-An origin's reading of what a copy reuses (N930), and the direct reads of a block device (N664, N667 and N704), are not timed.
+These have an image of 4 GB, 8 cores for the command, and one store:
+
+| Case | Build | 352526e | That build |
+|---|---|---|---|
+| Publishing one's own file | 5e2261e | 5.9, 5.4, 5.0 | 5.6, 5.9, 5.2 |
+| A fresh file of another user (N1143) | 5e2261e | 5.1, 5.2, 4.7 | 7.1, 6.7, 7.1 |
+| A read-only loop device (N664, N667, N704) | 5e2261e | 10.2, 5.8, 5.0 | 9.1, 9.2, 8.9 |
+| A writable loop device of a fresh file (N1440) | 4b7bae6 | 12.2, 5.2, 5.4 | 10.4, 10.5, 11.5 |
+| A URL on the same machine, without `--sha256` | 4b7bae6 | 5.2, 5.7, 5.9 | 10.6, 10.4, 10.7 |
+| `nbdcopy` of the whole cached disk | 4b7bae6 | 2.7, 2.9, 3.0 | 2.8, 3.2, 3.2 |
+| The same, just after the node's restart (N1400) | 4b7bae6 | 3.2, 3.5, 3.2 | 3.7, 3.8, 3.9 |
+
+That machine's disk is fast, so the last row says little about a slow one. An origin's reading of what a copy reuses (N930) is not timed.
 
 ## Fixes that no second tester has attacked
 
-- Origins and publishing: N970 and N971. N804, N805, N807 and N809 to N811 were only read, as were N628, N700, N701 and N703.
-  N800 to N803, N812 and N813 were rerun by their finder, and met a fuzzer of losses.
-- Hosts: N950, N951, N953 and N954. N723, N820, N821, N823, N826, N828 to N833, N840 and N843 were at most rerun by their finder.
-  N462, N468, N680, N721, N724 and N725 were not tried.
-- The swarm: the last part of N860, in which a link follows its route.
-- Disks: N952, N1000 and N1001. N420, N660 to N662 and N668 were only read.
+- Only read, or rerun with their own scripts: N420, N628, N660, N661, N668, N680, N809, N953, N1182, N1420, N1423 and N1460.
+- Not looked into: N724, N828 and N829.
+
+Each tester's report says which fixes it attacked.
 
 ## Gaps in the tests
 
@@ -56,12 +74,13 @@ An origin's reading of what a copy reuses (N930), and the direct reads of a bloc
 - N1020's scenario pins its suspected cause. Its late reads have not been sought on real processes since the revert.
 - N600, N761 and N762 have only Go tests in CI, and N600's case could not be staged again; see below.
 - The history check's rule for descriptors misses packs that pile up only under load.
+- The history check excuses any number of refusals by a cache that says it is slow, even on a sound disk. [A tester](operator-3.md) would cap them.
 - N680 was not staged under systemd, and N330's program for arm64 has never run.
 - [One failure of the history check](tests-that-fail-by-chance.md#the-history-check) has a likely cause, but no proven one.
 
 ## Checks
 
-The whole suite last passed on two cores at aae0b0c. The history check passed with `-harsh -seed 31` at 921163a, on eight cores: 45 faults and 1,717 VMs in 11.5
+On two cores, the whole suite took an hour at 5e2261e, and passed but for [one test](tests-that-fail-by-chance.md#on-two-cores). The history check passed with `-harsh -seed 31` at 921163a, on eight cores: 45 faults and 1,717 VMs in 11.5
 minutes, with flat memory, and a slowest promised read of 908 ms.
 [The last check](last-check-2.md) has the independent record of clients' requests.
 
@@ -90,6 +109,6 @@ The finders' scripts for N600, N761 and N762 were not kept. These stand-ins, wri
 
 Each tester's report ends with its own. These are the likeliest to lose data or give a wrong answer:
 
-- A direct write that is already under way when `publish` starts on a device.
-- A `forget` whose order arrives late, and a suspended origin whose clock hides a gap.
-- A commit's last step under `--min-origins`.
+- A write in an overlay's lower layer was published torn, once ([origins-4](origins-4.md)).
+- A resume that follows a lost answer, or a node's death, is not undone if it fails in turn ([hosts-4](hosts-4.md)).
+- N1400's fix cannot drop a large folio that has both a block that failed and a dirty one ([core-4](core-4.md)).

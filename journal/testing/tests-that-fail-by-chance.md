@@ -82,3 +82,17 @@ and `TestPlantedBugsAreCaught` still catches all eight.
 
 With that rule, seven runs with random seeds all passed, on five cores and on commits from 0b3ce0c to 9d7ca5a. The slowest promised read took 1.2 s.
 Six took 3 to 4 minutes. That of `-seed 566172849` took 6, for a reason that was not found.
+
+## On two cores
+
+`TestOneOrigin/falls_silent` fails there in about one run of three, as it does at 352526e. It has ten hosts, two origins and twenty guests, and pauses an origin.
+That is [X27](../bugs/X27-starved-hosts-read-late.md): the hosts are short of processors, which stretches the wait before they go round that origin. It has not failed on CI's 32 cores.
+
+| Build | Waves with a late read, of 32, beside three other such farms | Of 20, alone | Worst read |
+|---|---|---|---|
+| 352526e | 6 | 6 | 2.70 s |
+| 9d9d585 | 6 | | 2.23 s |
+| aae0b0c | 5 | | 2.88 s |
+| b3f1b5a | 10 | 5 | 2.70 s |
+
+A run has two waves. The test is unchanged, and so is the scheduler: a shorter wait is what made [starved farms](../starvation.md) send everything twice.
