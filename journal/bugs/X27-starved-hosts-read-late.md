@@ -22,3 +22,5 @@ scheduler adds 48 times a host's usual wait for a processor to each deadline, so
 ([N402](N402-origins-hung-disk-makes-reads-late.md)).
 
 Open, with no change to the code: the measurements left no late read unexplained to fix. It was not repeated on a farm of the first size.
+
+It also fails [one fault test on two cores](../testing/tests-that-fail-by-chance.md#on-two-cores), where two shorter waits were tried.

@@ -85,7 +85,7 @@ Six took 3 to 4 minutes. That of `-seed 566172849` took 6, for a reason that was
 
 ## On two cores
 
-`TestOneOrigin/falls_silent` fails there in about one run of three, as it does at 352526e. It has ten hosts, two origins and twenty guests, and pauses an origin.
+`TestOneOrigin/falls_silent` fails there in about every second run, as it does at 352526e: 20 of 40, against 11 of 26. It has ten hosts, two origins and twenty guests, and pauses an origin.
 That is [X27](../bugs/X27-starved-hosts-read-late.md): the hosts are short of processors, which stretches the wait before they go round that origin. It has not failed on CI's 32 cores.
 
 | Build | Waves with a late read, of 32, beside three other such farms | Of 20, alone | Worst read |
@@ -95,4 +95,11 @@ That is [X27](../bugs/X27-starved-hosts-read-late.md): the hosts are short of pr
 | aae0b0c | 5 | | 2.88 s |
 | b3f1b5a | 10 | 5 | 2.70 s |
 
-A run has two waves. The test is unchanged, and so is the scheduler: a shorter wait is what made [starved farms](../starvation.md) send everything twice.
+A run has two waves. Two shorter waits were tried, and neither was kept. Each still had late reads, and failed `TestAStarvedFarmAddsNothingToItsOwnLoad`, whose limit is 1.1.
+The test is unchanged.
+
+| A host's wait for a processor counts | Failed runs, of 14 | What a [starved farm's](../starvation.md) origins send, over a sound one's |
+|---|---|---|
+| 48 times in a deadline, as now | 6 | Within the limit |
+| 16 times there | 2 | 1.22 |
+| A quarter as much in every rule | 1 | 1.33 |
