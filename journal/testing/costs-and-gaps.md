@@ -63,7 +63,7 @@ That machine's disk is fast, so the last row says little about a slow one. An or
 
 ## Fixes that no second tester has attacked
 
-- Only read, or rerun with their own scripts: N420, N628, N660, N661, N668, N680, N809, N953, N1182, N1420, N1423 and N1460.
+- Only read, or rerun with their own scripts: N420, N628, N660, N661, N668, N680, N809, N953, N1182, N1420, N1423 and N1460. So were N1484 and N1485, by their developer alone.
 - Not looked into: N724, N828 and N829.
 
 Each tester's report says which fixes it attacked.
@@ -82,7 +82,7 @@ Each tester's report says which fixes it attacked.
 
 On two cores, the whole suite took an hour at 5e2261e, and passed but for [one test](tests-that-fail-by-chance.md#on-two-cores). The history check passed with `-harsh -seed 31` at 921163a, on eight cores: 45 faults and 1,717 VMs in 11.5
 minutes, with flat memory, and a slowest promised read of 908 ms.
-[The last check](last-check-2.md) has the independent record of clients' requests.
+[The last check](last-check-3.md) has the independent record of clients' requests.
 
 `-soak 15m -seed 86410953` passed at 7483bd7, on five cores that also ran builds: 303 faults, 3,376 VMs and 667,594 reads, of which the slowest promised one took 970 ms.
 
