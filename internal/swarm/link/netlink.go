@@ -47,9 +47,7 @@ func routeRequest(from, to *net.TCPAddr) []byte {
 // lowest returns the interface that carries the packets of a VLAN or its like, and otherwise the interface itself.
 func lowest(index int) int {
 	for seen := []int{index}; ; {
-		request := make([]byte, unix.SizeofIfInfomsg)
-		binary.NativeEndian.PutUint32(request[4:], uint32(seen[len(seen)-1]))
-		ask := func(attribute uint16) []byte { return askKernel(unix.RTM_GETLINK, request, len(request), attribute) }
+		ask := func(attribute uint16) []byte { return linkAttribute(seen[len(seen)-1], attribute) }
 		link := ask(unix.IFLA_LINK)
 		if len(link) != 4 || ask(unix.IFLA_LINK_NETNSID) != nil { // the index of another network means nothing here
 			return seen[len(seen)-1]
@@ -67,12 +65,16 @@ func lowest(index int) int {
 // hasClasses reports that an interface sorts its traffic into queues that may each go at their own speed.
 // It waits while the kernel reconfigures any interface.
 func hasClasses(index int) bool {
-	const sizeofTcMsg, root, kindAttribute = 20, 0xffffffff, 1
-	request := make([]byte, sizeofTcMsg)
-	binary.NativeEndian.PutUint32(request[4:], uint32(index))
-	binary.NativeEndian.PutUint32(request[12:], root)
-	kind := strings.TrimRight(string(askKernel(unix.RTM_GETQDISC, request, sizeofTcMsg, kindAttribute)), "\x00")
+	// Linux would answer RTM_GETQDISC by announcing the qdisc to every listener for changes. This attribute names it in private.
+	kind := strings.TrimRight(string(linkAttribute(index, unix.IFLA_QDISC)), "\x00")
 	return slices.Contains([]string{"cbq", "drr", "ets", "hfsc", "htb", "mqprio", "prio", "qfq", "taprio"}, kind)
+}
+
+// linkAttribute returns one attribute of an interface, or nil.
+func linkAttribute(index int, attribute uint16) []byte {
+	request := make([]byte, unix.SizeofIfInfomsg)
+	binary.NativeEndian.PutUint32(request[4:], uint32(index))
+	return askKernel(unix.RTM_GETLINK, request, len(request), attribute)
 }
 
 // askKernel returns one attribute of the answer to a routing request, or nil. The attributes follow a header of the given size.
@@ -83,7 +85,7 @@ func askKernel(kind uint16, body []byte, header int, attribute uint16) []byte {
 	}
 	defer unix.Close(fd)
 	order := binary.NativeEndian
-	request, _ := binary.Append(nil, order, unix.NlMsghdr{Len: uint32(unix.SizeofNlMsghdr + len(body)), Type: kind, Flags: unix.NLM_F_REQUEST | unix.NLM_F_ECHO})
+	request, _ := binary.Append(nil, order, unix.NlMsghdr{Len: uint32(unix.SizeofNlMsghdr + len(body)), Type: kind, Flags: unix.NLM_F_REQUEST})
 	if unix.Sendto(fd, append(request, body...), 0, &unix.SockaddrNetlink{Family: unix.AF_NETLINK}) != nil {
 		return nil
 	}

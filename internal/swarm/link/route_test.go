@@ -1,12 +1,15 @@
 package link
 
 import (
+	"errors"
 	"net"
 	"os/exec"
 	"runtime"
 	"strings"
 	"syscall"
 	"testing"
+
+	"golang.org/x/sys/unix"
 
 	"swarmboot/internal/image/piece"
 	"swarmboot/test/must"
@@ -103,6 +106,23 @@ func TestTheKernelSaysWhetherACardHasClasses(t *testing.T) {
 		if hasClasses(index) != want {
 			t.Errorf("%s has classes: want %v", queue, want)
 		}
+	}
+}
+
+func TestAskingAboutACardAnnouncesNoChange(t *testing.T) {
+	twoCards(t)
+	if out, err := exec.Command("tc", "qdisc", "replace", "dev", "fast", "root", "htb").CombinedOutput(); err != nil {
+		t.Skipf("cannot make the queue: %v: %s", err, out)
+	}
+	monitor := must.Get(unix.Socket(unix.AF_NETLINK, unix.SOCK_RAW|unix.SOCK_NONBLOCK, unix.NETLINK_ROUTE))
+	defer unix.Close(monitor)
+	must.Pass(t, unix.Bind(monitor, &unix.SockaddrNetlink{Family: unix.AF_NETLINK, Groups: unix.RTMGRP_TC}))
+	if !findCard(must.Get(net.InterfaceByName("fast")).Index).hasClasses() {
+		t.Error("htb has no classes")
+	}
+	// The kernel announces within the request.
+	if n, err := unix.Read(monitor, make([]byte, 4096)); !errors.Is(err, unix.EAGAIN) {
+		t.Errorf("a listener for traffic control heard %d bytes (%v)", n, err)
 	}
 }
 
