@@ -6,6 +6,7 @@ import (
 
 	"swarmboot/internal/origin/dashboard"
 	"swarmboot/internal/origin/originapi"
+	"swarmboot/internal/platform/keys"
 )
 
 type farmCommand struct {
@@ -33,6 +34,9 @@ func (c *farmCommand) Run(e *env) error {
 	seen, err := c.Farm.watch(e, originapi.WatchQuery{VM: c.VM})
 	if err != nil {
 		return err
+	}
+	if ring, err := keys.Load(c.Farm.Key); err == nil && seen.Health.Key.Also != "" && ring.Trust() != seen.Health.Key {
+		e.log.Warn("this command's key is at another step of the rotation than the origin's", "own", ring.Trust(), "origin", seen.Health.Key)
 	}
 	if c.VM == "" {
 		return e.print(seen, seen.WriteText)

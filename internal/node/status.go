@@ -69,7 +69,7 @@ func (n *Node) report() originapi.Report {
 	stats := n.swarm.Stats()
 	hostname, _ := os.Hostname() // only a label
 	report := originapi.Report{
-		Hostname: hostname, Drain: n.drainState(n.guests()),
+		Hostname: hostname, Key: n.config.Keys.Trust(), Drain: n.drainState(n.guests()),
 		Started: n.started, FromPeers: stats.FromPeers, FromOrigins: stats.FromOrigins, Sent: stats.Sent,
 		Reads: n.reads.load(), Suspects: stats.Suspects, FailedWrites: n.reads.failedWrites.Load(), Pause: n.pauses.Last(),
 	}

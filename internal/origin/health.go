@@ -92,7 +92,7 @@ func (o *Origin) Images() []catalog.Listing { return o.census.correct(o.catalog.
 // Health describes this origin's disk, and who is turned away.
 func (o *Origin) Health() dashboard.Health {
 	free, problem := o.condition.disk.State()
-	h := dashboard.Health{FreeBytes: free, StoreBytes: o.condition.storeBytes.Load(), Lacking: int(o.condition.lackingSpared.Load())}
+	h := dashboard.Health{Key: o.peers.ring.Trust(), FreeBytes: free, StoreBytes: o.condition.storeBytes.Load(), Lacking: int(o.condition.lackingSpared.Load())}
 	for _, err := range []error{problem, o.condition.unreadable.Err(), o.condition.wrongKey.Err(), o.catalog.Refusal(),
 		o.catalog.Foreigner(), o.peers.ring.Problem()} {
 		if err != nil {

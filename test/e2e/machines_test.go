@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 
@@ -13,6 +14,7 @@ import (
 
 	"swarmboot/internal/lab/rig"
 	"swarmboot/internal/node/nodeapi"
+	"swarmboot/internal/origin/dashboard"
 	"swarmboot/test/must"
 )
 
@@ -36,6 +38,25 @@ func TestConnectionsEndWhenTheirFarmIsDropped(t *testing.T) {
 			o.until("the control connections end", func() bool { _, err := o.try("warm unknown"); return strings.Contains(err.Error(), "wrong key") })
 		})
 	}
+}
+
+func TestFarmShowsTheHostThatARotationMissed(t *testing.T) {
+	t.Parallel()
+	o := newOperator(t, 2)
+	o.run("keygen --out new.key")
+	o.run("keygen --from farm.key --out rotating.key")
+	for _, m := range slices.Concat(o.Origins, o.Hosts[:1]) {
+		m.Flags = []string{"--key", o.path("rotating.key")}
+	}
+	o.up().run("keygen --from farm.key --trust new.key --out next.key")
+	must.Pass(t, os.Rename(o.path("next.key"), o.path("rotating.key")))
+	o.until("farm lists the missed host alone", func() bool {
+		troubled := runJSON[dashboard.Farm](o, "farm").Troubled()
+		return len(troubled) == 1 && troubled[0].Addr == o.Hosts[1].Addr && troubled[0].State == dashboard.OtherKey
+	})
+	out, err := o.command(t.Context(), "farm").CombinedOutput()
+	must.Pass(t, err)
+	o.mentions(string(out), "keys: being rotated", "other-key", "this command's key is at another step")
 }
 
 func TestIdleConnectionsLeaveDescriptorsForGuests(t *testing.T) {

@@ -17,6 +17,7 @@ import (
 	"swarmboot/internal/origin/pieceserver"
 	"swarmboot/internal/origin/roster"
 	"swarmboot/internal/platform/health"
+	"swarmboot/internal/platform/keys"
 	"swarmboot/internal/swarm/grid"
 )
 
@@ -29,12 +30,14 @@ type fixture struct {
 	watcher *Watcher
 	started time.Time
 	images  []catalog.Listing
+	key     keys.Trust
+	others  []Origin
 }
 
 func (fixture) Stats() pieceserver.Stats    { return pieceserver.Stats{} }
 func (fixture) Addr() string                { return "origin:7400" }
-func (fixture) Health() Health              { return Health{} }
-func (fixture) Others() []Origin            { return nil }
+func (f fixture) Health() Health            { return Health{Key: f.key} }
+func (f fixture) Others() []Origin          { return f.others }
 func (f fixture) Images() []catalog.Listing { return f.images }
 
 func (f *fixture) publish(names ...string) {

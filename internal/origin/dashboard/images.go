@@ -109,7 +109,10 @@ func (image Image) Latest() Storm {
 // setOrigins lists the origins, and for each image those that hold it.
 func (v *View) setOrigins(origins []Origin) {
 	holders := map[string][]Origin{}
-	for _, origin := range origins {
+	for i, origin := range origins {
+		if mismatch := origin.Key.Mismatch(v.Health.Key); origin.Up && mismatch != "" {
+			origins[i].Problems = append(slices.Clip(origin.Problems), mismatch)
+		}
 		for _, name := range origin.Images {
 			holders[name] = append(holders[name], origin)
 		}

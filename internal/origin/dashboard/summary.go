@@ -9,6 +9,7 @@ import (
 
 	"swarmboot/internal/origin/originapi"
 	"swarmboot/internal/platform/health"
+	"swarmboot/internal/platform/keys"
 	"swarmboot/internal/swarm/grid"
 )
 
@@ -21,9 +22,10 @@ const (
 
 // View describes the farm now.
 func (w *Watcher) View(query originapi.WatchQuery) View {
-	v, vms, warmth := w.snapshot(query)
+	own := w.source.Health()
+	v, vms, warmth := w.snapshot(query, own.Key)
 	listings := w.source.Images()
-	v.Served, v.Health = w.source.Stats(), w.source.Health()
+	v.Served, v.Health = w.source.Stats(), own
 	v.Health.shelve(listings)
 	if query.Brief {
 		return View{Counts: v.Counts, Served: v.Served, Health: v.Health}
@@ -71,7 +73,7 @@ func (w *Watcher) View(query originapi.WatchQuery) View {
 }
 
 // snapshot returns a view with its hosts, VMs that will not change, and how warm each image is.
-func (w *Watcher) snapshot(query originapi.WatchQuery) (View, []*VM, map[string]Warmth) {
+func (w *Watcher) snapshot(query originapi.WatchQuery, key keys.Trust) (View, []*VM, map[string]Warmth) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	w.look()
@@ -107,7 +109,7 @@ func (w *Watcher) snapshot(query originapi.WatchQuery) (View, []*VM, map[string]
 	vms, copies := append(make([]*VM, 0, len(w.ended)+attached), w.ended...), make([]VM, 0, attached)
 	for _, h := range w.hosts {
 		out := Host{Addr: h.Addr, Name: h.Report.Hostname, Rack: h.Rack, VMs: len(h.vms)}
-		out.State, out.Why = h.state(suspectedBy[h.Addr], witnesses)
+		out.State, out.Why = h.state(suspectedBy[h.Addr], witnesses, key)
 		for _, vm := range h.vms {
 			copies = append(copies, *vm)
 			copied := &copies[len(copies)-1]
@@ -128,14 +130,18 @@ func (w *Watcher) snapshot(query originapi.WatchQuery) (View, []*VM, map[string]
 }
 
 // state is the most pressing thing about a host, and why if that is trouble.
-func (h *host) state(suspectedBy, witnesses int) (State, string) {
+func (h *host) state(suspectedBy, witnesses int, originsKey keys.Trust) (State, string) {
 	ago := func(t time.Time) time.Duration { return time.Since(t).Round(time.Second) }
 	var waiting time.Duration
 	for _, vm := range h.vms {
 		waiting = max(waiting, vm.WaitingFor)
 	}
+	var mismatch string
+	if !h.Reported.IsZero() {
+		mismatch = h.Report.Key.Mismatch(originsKey)
+	}
 	switch {
-	case h.Drain == grid.Drained:
+	case h.Drain == grid.Drained && (h.Down || mismatch == ""): // one that runs needs the right key to come back
 		return Drained, ""
 	case h.Down:
 		return Missing, fmt.Sprint("not checked in for ", ago(h.Since))
@@ -143,6 +149,8 @@ func (h *host) state(suspectedBy, witnesses int) (State, string) {
 		return Faulty, h.Report.Problem
 	case time.Since(h.Failed) < health.Memory:
 		return Faulty, fmt.Sprintf("%s, %v ago", h.Failure, ago(h.Failed))
+	case mismatch != "":
+		return OtherKey, mismatch
 	case h.Clash:
 		return Slow, "several hosts have this address: give each its own with --advertise"
 	case waiting > originapi.SlowRead:

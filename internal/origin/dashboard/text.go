@@ -26,6 +26,9 @@ func (f Farm) WriteText(w io.Writer) {
 		fmt.Fprintf(table, ", %d drained", c.Drained)
 	}
 	fmt.Fprintf(table, "\nVMs: %d, %d of them booting\n", c.VMs, c.Booting)
+	if f.Health.Key.Also != "" {
+		fmt.Fprintf(table, "keys: being rotated; %s has one of %s\n", f.SeenFrom, plain(f.Health.Key.String()))
+	}
 	fmt.Fprintln(table, "\nORIGIN\tHOSTS\tSENT\tDISTINCT\tSTORE\tUNCHECKED\tFREE\tSTATE")
 	for _, o := range f.Origins {
 		if o.Up {

@@ -7,6 +7,7 @@ import (
 	"swarmboot/internal/image/piece"
 	"swarmboot/internal/origin/originapi"
 	"swarmboot/internal/origin/pieceserver"
+	"swarmboot/internal/platform/keys"
 )
 
 // View is the farm as one origin sees it. Counts run from that origin's start.
@@ -61,6 +62,7 @@ type State string
 const (
 	Missing  State = "missing"
 	Faulty   State = "faulty"
+	OtherKey State = "other-key" // it runs, and is not at the origin's step of a key rotation
 	Slow     State = "slow"
 	Drained  State = "drained"
 	Draining State = "draining"
@@ -74,7 +76,7 @@ type Host struct {
 	Name  string `json:"hostname"`
 	Rack  string `json:"rack"`
 	State State  `json:"state"`
-	Why   string `json:"why,omitempty"` // set if and only if it is Missing, Faulty or Slow
+	Why   string `json:"why,omitempty"` // set if and only if it is Missing, Faulty, OtherKey or Slow
 	VMs   int    `json:"vms"`
 }
 
@@ -92,9 +94,9 @@ type Image struct {
 	Storms []Storm `json:"storms"` // the latest first, at most maxStorms
 }
 
-// Troubled lists the hosts that are faulty, slow or missing, in that order, so that a dead rack buries nothing.
+// Troubled lists the hosts that are faulty, have another key, are slow or are missing, in that order, so that a dead rack buries nothing.
 func (v View) Troubled() (hosts []Host) {
-	for _, state := range []State{Faulty, Slow, Missing} {
+	for _, state := range []State{Faulty, OtherKey, Slow, Missing} {
 		for _, h := range v.Hosts {
 			if h.State == state {
 				hosts = append(hosts, h)
@@ -107,6 +109,7 @@ func (v View) Troubled() (hosts []Host) {
 // Health is what an origin says of itself.
 type Health struct {
 	Problems   []string              `json:"problems,omitempty"`
+	Key        keys.Trust            `json:"key,omitzero"`
 	FreeBytes  int64                 `json:"free_bytes"`
 	StoreBytes int64                 `json:"store_bytes"`
 	Images     []string              `json:"images,omitempty"`   // that it holds

@@ -9,6 +9,7 @@ import (
 	"swarmboot/internal/image/store"
 	"swarmboot/internal/origin/catalog"
 	"swarmboot/internal/platform/health"
+	"swarmboot/internal/platform/keys"
 	"swarmboot/internal/swarm/grid"
 )
 
@@ -133,6 +134,7 @@ type Report struct {
 	Problem      string       `json:"problem,omitempty"` // with its disk
 	Pause        health.Pause `json:"pause,omitzero"`    // the node's last
 	Awaited      []string     `json:"awaited,omitempty"` // those asked for the piece that a slow read has longest waited for
+	Key          keys.Trust   `json:"key,omitzero"`      // of the key in use
 	// Busy means that its guests are booting, or waiting for pieces.
 	Busy bool `json:"busy,omitempty"`
 	// Detached has the last figures of detached VMs, the oldest first. Follow leaves out those that an origin has heard.
