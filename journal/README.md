@@ -44,6 +44,7 @@ To understand the design, read [routing](routing.md), [piece-format](piece-forma
 |---|---|---|
 | [nbd-server](nbd-server.md) | The goroutine that reads a request serves it, with no hand-off. | Yes. |
 | [vhost-user](vhost-user.md) | Each disk is also served over vhost-user-blk, straight from the guest's memory. | Yes. |
+| [longer-queues](longer-queues.md) | A queue that is longer than QEMU announced gets a spare record, and tests run with two releases of QEMU. | Yes. |
 | [awake](awake.md) | A busy node keeps idle processors out of deep sleep, and does not poll. | Yes, and [warm-storm](warm-storm.md) extends it to busy machines. |
 | [cpu](cpu.md) | Where the first release's processor time went, and why zstd stays the default. | The codec does. [resident-pieces](resident-pieces.md) replaced the data path. |
 | [decoded-pieces](decoded-pieces.md) | Keep a few decoded blocks in memory, and the rest in a scratch file. | No. [resident-pieces](resident-pieces.md) replaced it. |

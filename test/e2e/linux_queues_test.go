@@ -18,7 +18,7 @@ func TestRestartsFailNoRequestInALinuxGuestsDeepQueues(t *testing.T) {
 	const restarts = 8
 	o := operatorOf(t, rig.Config{Hosts: 1, NodeFlags: []string{"--background-rate=1B/s", "--memory=128MiB"}}).up()
 	image := o.publish("rc", "gen:40MiB")
-	g := o.startLinuxWith(",queue-size=1024", o.run("attach rc --vm vm --size 128MiB --format vhost-user"))
+	g := o.startLinux(installedQEMU, ",queue-size=1024", o.run("attach rc --vm vm --size 128MiB --format vhost-user"))
 	g.sh("echo 32 >/sys/block/vda/queue/max_sectors_kb")
 	must.Pass(t, o.Origins.Pause())
 	g.sh("for i in $(seq 0 9); do dd if=/dev/vda of=/dev/vda bs=4M count=1 skip=$i seek=$((10+i)) iflag=direct oflag=direct status=none & done")

@@ -7,9 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
-	"os"
 	"path/filepath"
-	"runtime"
 	"slices"
 	"strconv"
 	"strings"
@@ -29,13 +27,8 @@ type linux struct {
 }
 
 // startLinux boots what test/linuxguest/build has made, with a disk on each vhost-user socket, as docs/hypervisors.md says.
-func (o operator) startLinux(sockets ...string) *linux { return o.startLinuxWith("", sockets...) }
-
-func (o operator) startLinuxWith(deviceOptions string, sockets ...string) *linux {
-	files := filepath.Join(must.Get(os.UserCacheDir()), "swarmboot-linuxguest")
-	if _, err := os.Stat(files + "/vmlinuz"); err != nil && (os.Getenv("CI") == "" || runtime.GOARCH != "amd64") {
-		o.t.Skip("needs test/linuxguest/build to have run")
-	}
+func (o operator) startLinux(release qemuRelease, deviceOptions string, sockets ...string) *linux {
+	files := filepath.Dir(madeBy(o.t, "build", "swarmboot-linuxguest/vmlinuz"))
 	args := []string{
 		"-smp", "2", "-m", "192M,slots=1,maxmem=1G", "-object", "memory-backend-memfd,id=ram,size=192M,share=on", "-machine", "memory-backend=ram",
 		"-kernel", files + "/vmlinuz", "-initrd", files + "/initrd", "-serial", "unix:" + o.path("console"), "-no-reboot",
@@ -46,7 +39,7 @@ func (o operator) startLinuxWith(deviceOptions string, sockets ...string) *linux
 	}
 	listener := must.Get(net.Listen("unix", o.path("console")))
 	defer listener.Close()
-	l := &linux{qemu: startQEMU(o.t, args...), console: must.Get(listener.Accept())}
+	l := &linux{qemu: release.start(o.t, args...), console: must.Get(listener.Accept())}
 	o.t.Cleanup(func() { l.console.Close() })
 	l.lines = bufio.NewScanner(l.console)
 	l.until("ready")
@@ -87,11 +80,15 @@ func (l *linux) expect(command string, want []byte) {
 
 func TestALinuxGuestLosesNoByteWhenItsNodeIsKilled(t *testing.T) {
 	t.Parallel()
+	withEachQEMU(t, linuxGuestLosesNoByte)
+}
+
+func linuxGuestLosesNoByte(t *testing.T, release qemuRelease) {
 	const imageMiB, copiers, block = 32, 4, 128 << 10
 	o := operatorOf(t, rig.Config{Hosts: 1, NodeFlags: []string{"--background-rate=1B/s"}}).up()
 	image, unread := o.publish("rc", fmt.Sprintf("gen:%dMiB", imageMiB)), o.publish("other", "gen:16MiB,seed=2")
 	socket := o.run("attach rc --vm vm --size 16GiB --format vhost-user")
-	g := o.startLinux(socket, o.run("attach other --vm ro --read-only --format vhost-user"))
+	g := o.startLinux(release, "", socket, o.run("attach other --vm ro --read-only --format vhost-user"))
 	if got := g.sh("cd /sys/block; echo $(cat vda/size vda/serial) $(cat vda/ro vdb/ro) $(ls vda/mq)"); got != fmt.Sprint(16<<30/512, " vm 0 1 0 1") {
 		t.Errorf("the guest sees the size, serial number, read-only flags and queues %s", got)
 	}

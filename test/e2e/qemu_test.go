@@ -7,7 +7,10 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"os"
 	"os/exec"
+	"path/filepath"
+	"runtime"
 	"strings"
 	"testing"
 	"time"
@@ -20,6 +23,32 @@ import (
 
 const qemuSystem = "qemu-system-x86_64"
 
+// qemuRelease is the name or path of a QEMU.
+type qemuRelease string
+
+const installedQEMU qemuRelease = qemuSystem
+
+// withEachQEMU runs a test side by side with this machine's QEMU, which is 7.2 in CI, and with Debian 13's.
+func withEachQEMU(t *testing.T, test func(*testing.T, qemuRelease)) {
+	t.Run("installed", func(t *testing.T) {
+		t.Parallel()
+		test(t, installedQEMU)
+	})
+	t.Run("debian13", func(t *testing.T) {
+		t.Parallel()
+		test(t, qemuRelease(madeBy(t, "get-qemu", "swarmboot-qemu/"+qemuSystem)))
+	})
+}
+
+// madeBy returns the path of a file that a script of test/linuxguest makes. Outside CI, a missing one skips the test.
+func madeBy(t *testing.T, script, file string) string {
+	path := filepath.Join(must.Get(os.UserCacheDir()), file)
+	if _, err := os.Stat(path); err != nil && (os.Getenv("CI") == "" || runtime.GOARCH != "amd64") {
+		t.Skipf("needs test/linuxguest/%s to have run", script)
+	}
+	return path
+}
+
 // qemu is a running VM, driven through its monitor.
 type qemu struct {
 	*exec.Cmd
@@ -28,13 +57,13 @@ type qemu struct {
 	replies *bufio.Reader
 }
 
-func qemuCommand(t *testing.T, args ...string) *exec.Cmd {
-	tool(t, qemuSystem, "--version")
-	return probe.Command(t.Context(), append([]string{qemuSystem, "-nodefaults", "-display", "none"}, args...)...)
+func (r qemuRelease) command(t *testing.T, args ...string) *exec.Cmd {
+	tool(t, string(r), "--version")
+	return probe.Command(t.Context(), append([]string{string(r), "-nodefaults", "-display", "none"}, args...)...)
 }
 
-func startQEMU(t *testing.T, args ...string) *qemu {
-	q := &qemu{Cmd: qemuCommand(t, append(args, "-monitor", "stdio")...), t: t}
+func (r qemuRelease) start(t *testing.T, args ...string) *qemu {
+	q := &qemu{Cmd: r.command(t, append(args, "-monitor", "stdio")...), t: t}
 	input, inErr := q.StdinPipe()
 	output, outErr := q.StdoutPipe()
 	q.Stderr, q.input, q.replies = q.Stdout, input, bufio.NewReader(output)
@@ -68,10 +97,14 @@ func (q *qemu) io(command string) bool {
 
 func TestAnIdleQEMUKeepsItsDiskAndItsRightToWrite(t *testing.T) {
 	t.Parallel()
+	withEachQEMU(t, idleQEMUKeepsItsDisk)
+}
+
+func idleQEMUKeepsItsDisk(t *testing.T, release qemuRelease) {
 	o := newOperator(t, 1).up()
 	o.publish("rc", "gen:16MiB")
 	uri, drive := o.run("attach rc --vm vm"), o.run("attach rc --vm vm --format qemu")
-	first, second := startQEMU(t, "-S", "-drive", drive), startQEMU(t, "-S", "-drive", drive)
+	first, second := release.start(t, "-S", "-drive", drive), release.start(t, "-S", "-drive", drive)
 	if !first.io("write -P 7 0 4k") || second.io("write -P 8 0 4k") {
 		t.Fatal("want the first QEMU to write, and only the first")
 	}
@@ -80,7 +113,7 @@ func TestAnIdleQEMUKeepsItsDiskAndItsRightToWrite(t *testing.T) {
 	for _, end := range []func(rig.Group) error{rig.Group.Stop, rig.Group.Kill} {
 		must.Pass(t, errors.Join(end(o.Hosts), o.Up(t.Context())))
 		o.fails("detach vm", 75, fmt.Sprint("process ", first.Process.Pid))
-		if _, err := probe.Output(qemuCommand(t, "-drive", drive)); err == nil || !strings.Contains(err.Error(), "read-only") {
+		if _, err := probe.Output(release.command(t, "-drive", drive)); err == nil || !strings.Contains(err.Error(), "read-only") {
 			t.Errorf("another QEMU ended with %v", err)
 		}
 		reader := dial(t, uri)
@@ -127,6 +160,10 @@ func (o operator) publishFillingGuest() {
 
 func TestAGuestSeesItsDiskFillUp(t *testing.T) {
 	t.Parallel()
+	withEachQEMU(t, guestSeesItsDiskFillUp)
+}
+
+func guestSeesItsDiskFillUp(t *testing.T, release qemuRelease) {
 	o := newOperator(t, 1).up()
 	o.publishFillingGuest()
 	const attach = "attach rc --fresh --vm vm --size 1GiB --overlay-limit 512KiB"
@@ -140,7 +177,7 @@ func TestAGuestSeesItsDiskFillUp(t *testing.T) {
 			return []string{"-blockdev", string(blockdev), "-device", string(device)}
 		},
 	} {
-		vm := qemuCommand(t, append(arguments(), "-device", "isa-debug-exit,iobase=0xf4")...)
+		vm := release.command(t, append(arguments(), "-device", "isa-debug-exit,iobase=0xf4")...)
 		paused := time.AfterFunc(time.Minute, func() { _ = vm.Process.Kill() })
 		_, err := probe.Output(vm)
 		if paused.Stop(); vm.ProcessState.ExitCode() != 3 {

@@ -24,10 +24,14 @@ func withVhostUserDisk(path string) []string {
 
 func TestAVhostUserGuestOutlivesRestartsAndStaysTheOnlyWriter(t *testing.T) {
 	t.Parallel()
+	withEachQEMU(t, vhostUserGuestOutlivesRestarts)
+}
+
+func vhostUserGuestOutlivesRestarts(t *testing.T, release qemuRelease) {
 	o := newOperator(t, 1).up()
 	o.publishFillingGuest()
 	socket := o.run("attach rc --vm vm --size 1GiB --format vhost-user")
-	guest := startQEMU(t, withVhostUserDisk(socket)...)
+	guest := release.start(t, withVhostUserDisk(socket)...)
 	const copyBytes = 64 * 512
 	copies := func() int64 { return o.diskOfVM().OverlayBytes / (copyBytes + 4096) }
 	progress := func() {
@@ -65,6 +69,10 @@ func TestAVhostUserGuestOutlivesRestartsAndStaysTheOnlyWriter(t *testing.T) {
 
 func TestAJobGetsTheVhostUserSocket(t *testing.T) {
 	t.Parallel()
+	withEachQEMU(t, jobGetsTheVhostUserSocket)
+}
+
+func jobGetsTheVhostUserSocket(t *testing.T, release qemuRelease) {
 	o := newOperator(t, 1).up()
 	o.publishFillingGuest()
 	run := func(flags string, job ...string) (string, error) {
@@ -76,7 +84,7 @@ func TestAJobGetsTheVhostUserSocket(t *testing.T) {
 	if path := words[0]; strings.Join(words[1:], " ") != path+" a="+path+",b ${vhost-user}" {
 		t.Errorf("the job got %q", words)
 	}
-	qemu := qemuCommand(t, withVhostUserDisk("{vhost-user}")...)
+	qemu := release.command(t, withVhostUserDisk("{vhost-user}")...)
 	if _, err := run("--size 1GiB --overlay-limit 512KiB", qemu.Args...); err == nil || !strings.Contains(err.Error(), "exit status 3") {
 		t.Errorf("a guest that fills its disk ended with %v", err)
 	}

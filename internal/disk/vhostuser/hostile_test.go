@@ -106,6 +106,7 @@ func TestABadMessageCostsOnlyItsConnection(t *testing.T) {
 	memory := int(newGuest(t, 1).File.Fd())
 	table := func(r protocol.Region) []byte { return protocol.Encode(protocol.MemTable{Count: 1}, r) }
 	kick := protocol.Message{Kind: protocol.SetVringKick, Body: protocol.Encode(uint64(0)), FDs: []int{eventFD}}
+	noSpares := protocol.Message{Kind: protocol.SetInflightFD, Body: protocol.Encode(protocol.Inflight{Size: 4096, Queues: 1, QueueSize: 128}), FDs: []int{memory}}
 	for cause, messages := range map[string][]protocol.Message{
 		"not supported":          {{Kind: 999, FDs: []int{memory}}},
 		"too short":              {{Kind: protocol.SetMemTable, Body: protocol.Encode(protocol.MemTable{Count: math.MaxUint32})}},
@@ -118,7 +119,7 @@ func TestABadMessageCostsOnlyItsConnection(t *testing.T) {
 		"configuration space":    {{Kind: protocol.GetConfig, Body: protocol.Encode(protocol.ConfigRange{Offset: math.MaxUint32, Size: 2})}},
 		"64 queues at most":      {{Kind: protocol.SetVringNum, Body: protocol.Encode(protocol.VringState{Index: maxQueues})}},
 		"not a power of two":     {{Kind: protocol.SetVringNum, Body: protocol.Encode(protocol.VringState{Num: 100})}, kick},
-		"does not fit the":       {{Kind: protocol.SetVringNum, Body: protocol.Encode(protocol.VringState{Num: 256})}, kick},
+		"does not fit the":       {noSpares, {Kind: protocol.SetVringNum, Body: protocol.Encode(protocol.VringState{Num: 256})}, kick},
 		"not an eventfd":         {{Kind: protocol.SetVringCall, Body: protocol.Encode(uint64(0)), FDs: []int{int(other.Fd())}}},
 		"one file descriptor":    {{Kind: protocol.SetVringKick, Body: protocol.Encode(uint64(protocol.NoFD))}},
 		"over 32 file":           {{Kind: protocol.SetOwner, FDs: make([]int, 40)}},

@@ -39,9 +39,18 @@ func recordsSize(shape protocol.Inflight) uint64 {
 	return uint64(shape.Queues) * uint64(recordSize(shape))
 }
 
+// QEMU may offer its guest a longer queue than it has asked a record for, as 10.0.13 always does. Such a queue uses a spare record of
+// the largest size. The spares follow the records that were asked for, so a file from a release without them keeps its layout.
+// They take memory only where they are used. See journal/longer-queues.md.
+const spareSize = recordHeader + MaxSize*entrySize
+
+func sizeWithSpares(shape protocol.Inflight) uint64 {
+	return recordsSize(shape) + uint64(shape.Queues)*spareSize
+}
+
 // NewRecords makes an empty file for the front end to keep, and fills in where the records lie in it.
 func NewRecords(shape *protocol.Inflight) (fd int, err error) {
-	shape.Offset, shape.Size = 0, recordsSize(*shape)
+	shape.Offset, shape.Size = 0, sizeWithSpares(*shape)
 	fd, err = unix.MemfdCreate("swarmboot-inflight", unix.MFD_CLOEXEC)
 	if err != nil {
 		return 0, err
@@ -58,7 +67,7 @@ func OpenRecords(shape protocol.Inflight, fd int) (*Records, error) {
 	if shape.Offset%8 != 0 || shape.Size < recordsSize(shape) {
 		return nil, errors.New("the record of unfinished requests is misaligned, or too small")
 	}
-	mapped, err := mapShared(fd, shape.Offset, recordsSize(shape))
+	mapped, err := mapShared(fd, shape.Offset, min(shape.Size, sizeWithSpares(shape)))
 	if err != nil {
 		return nil, err
 	}
@@ -76,14 +85,19 @@ type record []byte
 
 func (r *Records) of(queue Layout) (record, error) {
 	index := int(queue.Addresses.Index)
-	if index >= int(r.shape.Queues) || queue.Size > int(r.shape.QueueSize) {
+	at, entries := index*recordSize(r.shape), r.shape.QueueSize
+	if queue.Size > int(entries) {
+		at, entries = int(recordsSize(r.shape))+index*spareSize, MaxSize
+	}
+	size := recordHeader + queue.Size*entrySize
+	if index >= int(r.shape.Queues) || at+size > len(r.bytes) { // an earlier release made no spares
 		return nil, fmt.Errorf("queue %d with %d entries does not fit the record of unfinished requests", index, queue.Size)
 	}
-	one := r.bytes[index*recordSize(r.shape):][:recordHeader+queue.Size*entrySize]
+	one := r.bytes[at:][:size]
 	if version := Load16(&one[versionAt]); version > recordVersion {
 		return nil, fmt.Errorf("the record of unfinished requests has version %d, from a later release", version)
 	}
-	Store16(&one[entryCountAt], r.shape.QueueSize)
+	Store16(&one[entryCountAt], entries)
 	Store16(&one[versionAt], recordVersion)
 	return one, nil
 }

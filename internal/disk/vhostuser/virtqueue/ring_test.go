@@ -29,8 +29,10 @@ type shared struct {
 	ram []byte
 }
 
-func newShared(t testing.TB) shared {
-	shape := protocol.Inflight{Queues: 1, QueueSize: testSize}
+func newShared(t testing.TB) shared { return newSharedAskingFor(t, testSize) }
+
+func newSharedAskingFor(t testing.TB, entries uint16) shared {
+	shape := protocol.Inflight{Queues: 1, QueueSize: entries}
 	record, ram := must.Get(NewRecords(&shape)), must.Get(unix.MemfdCreate("guest", unix.MFD_CLOEXEC))
 	defer unix.Close(record)
 	defer unix.Close(ram)
@@ -44,8 +46,12 @@ func newShared(t testing.TB) shared {
 
 // The back end dies between any two stores of Finish, and starts again. The guest reuses a head as soon as it has its answer.
 func TestEveryRequestIsAnsweredOnceWhereverTheBackEndDies(t *testing.T) {
-	s := newShared(t)
+	exact, tooShort := newShared(t), newSharedAskingFor(t, testSize/2)
 	rapid.Check(t, func(t *rapid.T) {
+		s := exact
+		if rapid.Bool().Draw(t, "the queue is longer than its record") {
+			s = tooShort
+		}
 		clear(s.ram)
 		clear(s.bytes)
 		offered := rapid.SampledFrom([]uint16{0, 65530}).Draw(t, "start")
@@ -120,6 +126,28 @@ func TestVersion1OfTheRecord(t *testing.T) {
 	if _, err := Start(s.Memory, testLayout, s.Records); err == nil {
 		t.Error("a later version was taken for this one")
 	}
+}
+
+func TestEachLongerQueueHasItsOwnSpareRecord(t *testing.T) {
+	shape := protocol.Inflight{Queues: 2, QueueSize: testSize}
+	fd := must.Get(NewRecords(&shape))
+	defer unix.Close(fd)
+	records := must.Get(OpenRecords(shape, fd))
+	defer records.Close()
+	const asked, spare = 16 + testSize*16, 16 + MaxSize*16
+	for start, queue := range map[int]Layout{
+		0: {Size: testSize}, asked: {Size: testSize, Addresses: protocol.VringAddr{Index: 1}},
+		2 * asked: {Size: MaxSize}, 2*asked + spare: {Size: MaxSize, Addresses: protocol.VringAddr{Index: 1}},
+	} {
+		if got := must.Get(records.of(queue)); &got[0] != &records.bytes[start] || got.entries() != queue.Size {
+			t.Errorf("the record of %+v is not at %d, or has %d entries", queue, start, got.entries())
+		}
+	}
+
+	shape.Size = 2 * asked // as a release without spares made it
+	earlier := must.Get(OpenRecords(shape, fd))
+	defer earlier.Close()
+	must.Get(earlier.of(Layout{Size: testSize, Addresses: protocol.VringAddr{Index: 1}}))
 }
 
 // FuzzRing serves whatever the memory and the record hold. Its writes may land on the ring itself, but never outside the region.
