@@ -69,6 +69,7 @@ To understand the design, read [routing](routing.md), [piece-format](piece-forma
 | [disks-that-end](disks-that-end.md) | The node ends a disk when its job's process has gone, or its time to live is over. | In part. [disk-life](disk-life.md) and [job-processes](job-processes.md) overturned who decides and what is ended. |
 | [disk-life](disk-life.md) | One state machine in the node decides every change in a disk's life. | Yes. |
 | [job-processes](job-processes.md) | A keeper process ends everything that a job started. | Yes. |
+| [job-verdicts](job-verdicts.md) | A job that leaves a guest on its disk has failed, a dropped guest is trouble, and placeholders belong to the innermost `run`. | Yes. |
 | [commit](commit.md) | The command, and not the node, publishes a disk, and reads only what changed. | Yes. |
 | [contributor-keys](contributor-keys.md) | Jobs get a role that can only add images under a prefix. | Yes. |
 | [ordinary-machines](ordinary-machines.md) | A store's folder is private, exit code 2 means wrong settings, and config numbers are read as written. | Yes. [job-processes](job-processes.md) changed when systemd restarts a daemon. |

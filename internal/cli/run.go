@@ -8,15 +8,14 @@ import (
 	"fmt"
 	"io"
 	"os"
-	"os/exec"
 	"os/signal"
 	"strings"
+	"sync"
 	"syscall"
 	"time"
 
 	"github.com/alecthomas/kong"
 
-	"swarmboot/internal/node/hypervisor"
 	"swarmboot/internal/node/nodeapi"
 	"swarmboot/internal/platform/process"
 	"swarmboot/internal/platform/retry"
@@ -38,31 +37,22 @@ type runCommand struct {
 	VM string `name:"vm" help:"The VM's name (default: a random one)."`
 	diskFlags
 	KeepOnFailure bool       `help:"Keep the disk unless the command exits with 0 of its own accord."`
-	Command       []verbatim `arg:"" help:"What to run, after --. An argument may begin with {drive}, {uri} or {blockdev}, and {vhost-user} may also follow an equals sign."`
-}
-
-// verbatim is an argument with its bytes as they were given. kong would replace those that are not UTF-8.
-type verbatim string
-
-// Decode implements kong.MapperValue.
-func (v *verbatim) Decode(ctx *kong.DecodeContext) error {
-	token, err := ctx.Scan.PopValue("argument")
-	*v = verbatim(token.String())
-	return err
+	Command       jobCommand `arg:"" help:"What to run, after --. An argument may begin with {drive}, {uri} or {blockdev}, and {uri} or {vhost-user} may be an option's value, as in file={uri}."`
 }
 
 // runResult is the last line of the output under --json.
 type runResult struct {
-	VM       string            `json:"vm"`
-	ExitCode int               `json:"exit_code"`
-	Trouble  []nodeapi.Trouble `json:"trouble"` // of the whole job, whereas a disk's figures start again with its node
-	Disk     *nodeapi.Disk     `json:"disk"`
-	Kept     *nodeapi.Disk     `json:"kept,omitempty"`
+	VM        string            `json:"vm"`
+	ExitCode  int               `json:"exit_code"`
+	Leftovers []leftover        `json:"leftovers,omitempty"`
+	Trouble   []nodeapi.Trouble `json:"trouble"` // of the whole job, whereas a disk's figures start again with its node
+	Disk      *nodeapi.Disk     `json:"disk"`
+	Kept      *nodeapi.Disk     `json:"kept,omitempty"`
 }
 
 func (c *runCommand) Run(e *env, line *kong.Context) error {
-	if _, err := exec.LookPath(string(c.Command[0])); err != nil {
-		return wrongValue{err}
+	if err := c.Command.check(); err != nil {
+		return err
 	}
 	request := nodeapi.Attach{VM: cmp.Or(c.VM, "run-"+strings.ToLower(rand.Text()[:8])), UntilExit: true, KeepOnFailure: c.KeepOnFailure, Pending: c.Resume}
 	disk, err := c.attach(e, line, request, func(ctx context.Context, a nodeapi.Attach) (nodeapi.Disk, error) {
@@ -77,18 +67,14 @@ func (c *runCommand) Run(e *env, line *kong.Context) error {
 		return err
 	}
 	trouble := newTroubleLog(e, disk.VM)
-	stopWatching := trouble.watch(c.node(), disk.ID)
-	running, stopReporting := context.WithCancel(context.Background())
-	code, err := process.Run(e.ctx, c.command(disk), func() {
-		if request.Pending {
-			go c.reportStart(running, disk.VM)
-		}
-	})
-	stopReporting()
-	stopWatching()
+	code, left, err := c.runJob(e, disk, trouble)
 	if err != nil {
 		c.report(e, disk, nodeapi.JobNotStarted, trouble)
 		return err
+	}
+	if code == 0 && len(left) > 0 {
+		code = exitFailed
+		e.stderr.fail(errLeftovers(left))
 	}
 	outcome := nodeapi.JobPassed
 	if code != 0 {
@@ -99,37 +85,33 @@ func (c *runCommand) Run(e *env, line *kong.Context) error {
 	if e.json {
 		fmt.Println() // the command's last line may be unfinished
 	}
-	err = e.print(runResult{disk.VM, code, trouble.told, cmp.Or(trouble.disk, &disk), ended.Kept}, func(io.Writer) {})
+	err = e.print(runResult{disk.VM, code, left, trouble.told, cmp.Or(trouble.disk, &disk), ended.Kept}, func(io.Writer) {})
 	if code != 0 {
 		return exitStatus(code)
 	}
 	return err
 }
 
-// command gives the job its disk. Only the start of an argument or of an option's value is replaced, so that a script's ${uri} stays as it is.
-func (c *runCommand) command(disk nodeapi.Disk) *exec.Cmd {
-	form := forms(disk)
-	var given []string
-	for _, argument := range c.Command {
-		given = append(given, string(argument))
-	}
-	cmd := exec.Command(given[0], given[1:]...)
-	cmd.Stdin, cmd.Stdout, cmd.Stderr = os.Stdin, os.Stdout, os.Stderr
-	cmd.Env = append(os.Environ(), "SWARMBOOT_VM_NAME="+disk.VM, "SWARMBOOT_LIBVIRT="+form["libvirt"])
-	for name, value := range map[string]string{"uri": form["uri"], "drive": form["qemu"], "blockdev": form["blockdev"], "vhost-user": form["vhost-user"]} {
-		cmd.Env = append(cmd.Env, "SWARMBOOT_"+strings.ToUpper(strings.ReplaceAll(name, "-", "_"))+"="+value)
-		for i, argument := range given {
-			if rest, found := strings.CutPrefix(argument, "{"+name+"}"); found {
-				cmd.Args[i] = value + rest
+// runJob returns once the command and all that it started have ended.
+func (c *runCommand) runJob(e *env, disk nodeapi.Disk, trouble *troubleLog) (code int, left []leftover, err error) {
+	stopWatching := sync.OnceFunc(trouble.watch(c.node(), disk.ID))
+	defer stopWatching()
+	running, stopReporting := context.WithCancel(context.Background())
+	defer stopReporting()
+	code, err = process.Run(e.ctx, c.Command.withDisk(e, disk), process.Hooks{
+		Started: func() {
+			if c.Resume {
+				go c.reportStart(running, disk.VM)
 			}
-		}
-	}
-	for i, argument := range given { // hypervisors take this path inside a list of options
-		if strings.Contains(argument, "={vhost-user}") {
-			cmd.Args[i] = strings.ReplaceAll(argument, "={vhost-user}", "="+hypervisor.OptionValue(disk.VhostUser))
-		}
-	}
-	return cmd
+		},
+		Succeeded: func(descendants func() []process.ID) {
+			stopWatching()
+			if e.ctx.Err() == nil { // a job that was told to stop has failed already
+				left = (&diskUsers{node: c.node(), disk: *cmp.Or(trouble.disk, &disk)}).await(e.ctx, descendants)
+			}
+		},
+	})
+	return code, left, err
 }
 
 // reportStart tries until the node has heard. Until then the node would leave the disk as it was, if this process vanished.

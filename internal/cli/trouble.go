@@ -3,14 +3,11 @@ package cli
 import (
 	"cmp"
 	"context"
-	"fmt"
 	"io"
 	"os"
-	"path/filepath"
 	"regexp"
 	"slices"
 	"strconv"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -18,6 +15,7 @@ import (
 	"swarmboot/internal/node/clients"
 	"swarmboot/internal/node/nodeapi"
 	"swarmboot/internal/origin/originapi"
+	"swarmboot/internal/platform/process"
 	"swarmboot/internal/platform/retry"
 )
 
@@ -160,15 +158,12 @@ var reconnectDelay = regexp.MustCompile(`reconnect-delay\W+(\d+)`)
 // waitsForNode reports whether a client's arguments show that its requests outlast a restart that is too brief to be a stall.
 // Nothing else does: one that fails them until it has reconnected looks the same to the node.
 func waitsForNode(c clients.Client, disk *nodeapi.Disk) bool {
-	line, _ := os.ReadFile(fmt.Sprintf("/proc/%d/cmdline", c.PID)) // it may be hidden
-	return slices.ContainsFunc(strings.Split(string(line), "\x00"), func(argument string) bool {
-		// A socket's own name is unique, and no form has to escape it.
-		names := func(socket string) bool { return socket != "" && strings.Contains(argument, filepath.Base(socket)) }
-		if delay := reconnectDelay.FindStringSubmatch(argument); delay != nil && names(disk.Socket) {
+	return slices.ContainsFunc(process.Of(c.PID).Arguments(), func(argument string) bool {
+		if delay := reconnectDelay.FindStringSubmatch(argument); delay != nil && namesSocket(argument, disk.Socket) {
 			seconds, _ := strconv.ParseFloat(delay[1], 64) // it is all digits
 			return seconds > originapi.SlowRead.Seconds()
 		}
-		return names(disk.VhostUser)
+		return namesSocket(argument, disk.VhostUser)
 	})
 }
 

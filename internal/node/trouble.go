@@ -38,6 +38,23 @@ func (w *writeWatch) longestStall() time.Duration {
 	return max(w.longest, w.open.age())
 }
 
+// strayClients may be turned away before that is trouble. A probe of the socket comes once, whereas a hypervisor tries again.
+const strayClients = 2
+
+// drops counts the connections that the node has ended for a cause.
+type drops struct {
+	count  int
+	served bool  // one was past its handshake, so a guest lost its disk, and for good unless it reconnects
+	cause  error // of the last
+}
+
+func (s *readStats) addDrop(cause error, served bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	before := s.tenant.drops
+	s.tenant.drops = drops{before.count + 1, before.served || served, cause}
+}
+
 // trouble lists what the host has done wrong by a guest since it began to serve the disk, or the disk was resumed.
 func (n *Node) trouble(v *vm, a originapi.VM) []nodeapi.Trouble {
 	all := []nodeapi.Trouble{}
@@ -54,6 +71,9 @@ func (n *Node) trouble(v *vm, a originapi.VM) []nodeapi.Trouble {
 		add(nodeapi.Lost, "the disk was taken from the job's guest, and kept")
 	}
 	tenant := v.boot.reads.ofTenant()
+	if tenant.drops.served || tenant.drops.count > strayClients {
+		add(nodeapi.Dropped, "the node dropped %d of the disk's connections: %v", tenant.drops.count, tenant.drops.cause)
+	}
 	if tenant.failedWrites > 0 {
 		add(nodeapi.FailedWrites, "%d of the guest's writes failed: %s", tenant.failedWrites, a.Failure)
 	}

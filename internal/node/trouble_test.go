@@ -3,6 +3,8 @@ package node
 import (
 	"context"
 	"fmt"
+	"io"
+	"net"
 	"slices"
 	"strings"
 	"syscall"
@@ -115,4 +117,18 @@ func TestAHungFlushIsAStallWhileOtherWritesEnd(t *testing.T) {
 			time.Sleep(time.Second)
 		}
 	})
+}
+
+func TestClientsThatAreTurnedAwayAgainAndAgainAreTrouble(t *testing.T) {
+	h := newFarm(t).newHost()
+	disk := h.attach("vm", "rc")
+	for tries := 1; tries <= strayClients+1; tries++ {
+		conn := must.Get(net.Dial("unix", disk.Socket))
+		must.Get(conn.Write([]byte("GET / HTTP/1.0\r\n\r\n")))
+		_, _ = io.Copy(io.Discard, conn) // a reset is as good as an end
+		conn.Close()
+		if got := h.inTrouble(disk, nodeapi.Dropped); got != (tries > strayClients) {
+			t.Errorf("after %d tries, the disk's trouble is %v", tries, got)
+		}
+	}
 }

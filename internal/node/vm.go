@@ -192,7 +192,7 @@ func (n *Node) serve(v *vm, b *boot) (*vm, error) {
 	}
 	server := v.sockets.serve(device.New(device.Config{
 		Name: record.Name, Disk: meteredOverlay{disk, b.reads}, ReadOnly: record.ReadOnly || record.Kept,
-		Admit: admit, OnRequest: n.awake.Count, OnRead: b.reads.add, Budget: n.requests, Log: n.log.With("vm", record.Name),
+		Admit: admit, OnRequest: n.awake.Count, OnRead: b.reads.add, OnDrop: b.reads.addDrop, Budget: n.requests, Log: n.log.With("vm", record.Name),
 	}))
 	return &vm{record: record, clients: v.clients, sockets: v.sockets, boot: b, disk: disk, server: server}, nil
 }

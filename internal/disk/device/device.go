@@ -69,6 +69,8 @@ type Config struct {
 	OnRequest func()
 	// OnRead hears of each read of the disk, concurrently, unless its client left meanwhile.
 	OnRead func(bytes int, took time.Duration, err error)
+	// OnDrop hears of each client that is dropped or turned away for a cause, concurrently. served says whether it had done its handshake.
+	OnDrop func(cause error, served bool)
 	// Admit says what a client may do, before its handshake. An error turns it away, and net.ErrClosed does so quietly.
 	Admit func(ctx context.Context, peer net.Conn) (Pass, error)
 	// Budget is shared with the host's other devices. If nil, this one has a small one of its own.
@@ -100,6 +102,9 @@ func New(c Config) *Device {
 	}
 	if c.OnRead == nil {
 		c.OnRead = func(int, time.Duration, error) {}
+	}
+	if c.OnDrop == nil {
+		c.OnDrop = func(error, bool) {}
 	}
 	return &Device{config: c, created: time.Now(), oversize: semaphore.NewWeighted(OwnBytes), ahead: semaphore.NewWeighted(OwnBytes),
 		writers: writers{all: map[*Session]*writer{}}, warnings: rate.Sometimes{First: 10, Interval: time.Second}}

@@ -3,6 +3,7 @@ package device
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"net"
 	"sync"
@@ -16,6 +17,8 @@ const (
 
 	acceptPause = 50 * time.Millisecond // after a failed Accept, and whenever descriptors have run out
 )
+
+var errTooManyClients = fmt.Errorf("the disk already has %d connections", MaxClients)
 
 // FrontEnd is a protocol in which clients reach a device.
 type FrontEnd struct {
@@ -76,6 +79,7 @@ func (s *Server) accept() {
 			time.Sleep(acceptPause)
 		case d.Clients() >= MaxClients:
 			d.warn("refused a client: too many connections", "protocol", s.frontEnd.Name, "limit", MaxClients)
+			d.config.OnDrop(errTooManyClients, false)
 			peer.Close()
 		default:
 			d.join()
@@ -95,6 +99,7 @@ func (s *Server) serve(peer net.Conn) {
 	}
 	if err != nil && !IsDeparture(err) && s.ctx.Err() == nil {
 		s.device.warn("dropped a client", "protocol", s.frontEnd.Name, "err", err)
+		s.device.config.OnDrop(err, c != nil)
 	}
 	s.device.leave() // first: a client that said goodbye and sees the end is not counted
 	session.End()

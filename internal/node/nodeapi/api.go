@@ -148,6 +148,7 @@ const (
 	Stall        TroubleKind = "stall"
 	Refused      TroubleKind = "refused"
 	Lost         TroubleKind = "lost"
+	Dropped      TroubleKind = "dropped"
 )
 
 // Detach ends a VM's use of its disk.

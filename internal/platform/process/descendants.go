@@ -28,7 +28,9 @@ func adoptOrphans() error {
 }
 
 // descendants lists our living children that started at that tick or later, and all that descend from them, parents first.
-func descendants(since uint64) (found []ID) {
+func descendants(since uint64) []ID { return descendantsOf(os.Getpid(), since) }
+
+func descendantsOf(ancestor int, since uint64) (found []ID) {
 	if self, err := procfs.Self(); err != nil || self.PID != os.Getpid() {
 		return nil // this /proc numbers the processes of another namespace
 	}
@@ -39,7 +41,7 @@ func descendants(since uint64) (found []ID) {
 			children[stat.PPID] = append(children[stat.PPID], ID{PID: p.PID, Start: stat.Starttime})
 		}
 	}
-	for parents := []ID{{PID: os.Getpid()}}; len(parents) > 0; parents = parents[1:] {
+	for parents := []ID{{PID: ancestor}}; len(parents) > 0; parents = parents[1:] {
 		next := children[parents[0].PID]
 		delete(children, parents[0].PID)
 		found, parents = append(found, next...), append(parents, next...)

@@ -56,7 +56,6 @@ func startGuarded(line *os.File) (keeper int, err error) {
 // diedBeforeExec takes a child's flags once its descriptors have closed, which they do on the way through exec and on the way out.
 // Some kernels clear PF_FORKNOEXEC only after the first, and all set PF_EXITING before the second.
 func diedBeforeExec(flags uint) bool {
-	const exiting, forkedWithoutExec = 0x4, 0x40
 	return flags&exiting != 0 && flags&forkedWithoutExec != 0
 }
 

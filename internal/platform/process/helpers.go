@@ -42,15 +42,16 @@ func inherited(argument int) *os.File {
 	return os.NewFile(uintptr(fd), os.Args[0])
 }
 
-// startOrder is the first message from Run. Each later one is a signalOrder.
+// startOrder is the first message from Run. Each later one is a keeperOrder.
 type startOrder struct {
 	Path string
 	Args []string
 }
 
-type signalOrder struct {
+type keeperOrder struct {
 	Signals       signalSet // that Run has got
 	WitnessMissed signalSet // those of them that cannot have gone to the whole group
+	EndLeftovers  bool      // Run has seen what the command left behind
 }
 
 // report is a message to Run. The first says that the command has started, or why not, and the second how it ended.
@@ -58,6 +59,8 @@ type report struct {
 	Failure string
 	Passing bool // the failure is the host's, for now
 	Code    int
+	// Adopter is the keeper's PID if the command has left processes behind. They run on until Run orders their end.
+	Adopter int
 	Signals signalSet // that the keeper has just had, and Run has not asked about
 }
 

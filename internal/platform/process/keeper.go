@@ -28,7 +28,8 @@ const (
 type keeper struct {
 	command    int // its PID, until it has been reaped
 	code       int
-	orders     chan signalOrder // closed once Run's process has gone
+	mayEnd     bool             // Run has ordered the end of the leftovers
+	orders     chan keeperOrder // closed once Run's process has gone
 	childEnded chan os.Signal
 	signals    chan os.Signal
 	got        lateSignals // since the command started
@@ -36,7 +37,7 @@ type keeper struct {
 
 // keep must run on the main thread, whose end makes the kernel kill the command.
 func keep(line, gate *os.File) {
-	k := &keeper{orders: make(chan signalOrder), childEnded: make(chan os.Signal, 1), signals: catch(), got: lateSignals{}}
+	k := &keeper{orders: make(chan keeperOrder), childEnded: make(chan os.Signal, 1), signals: catch(), got: lateSignals{}}
 	signal.Notify(k.childEnded, syscall.SIGCHLD)
 	unix.CloseOnExec(int(line.Fd()))
 	orders, reports := gob.NewDecoder(line), gob.NewEncoder(line) // a report fails only if Run has gone, which the orders show
@@ -48,7 +49,7 @@ func keep(line, gate *os.File) {
 	go func() {
 		defer close(k.orders)
 		for {
-			var order signalOrder
+			var order keeperOrder
 			if orders.Decode(&order) != nil {
 				return
 			}
@@ -57,7 +58,12 @@ func keep(line, gate *os.File) {
 	}()
 	present := k.serve(nil, func() bool { return k.reap() && k.command != 0 })
 	// On Ctrl-C, QEMU can exit with 0 before Run's own handler has run.
-	_ = reports.Encode(report{Code: k.code, Signals: k.claim(setOf(stopping...))})
+	end := report{Code: k.code, Signals: k.claim(setOf(stopping...))}
+	if k.reap() {
+		end.Adopter = os.Getpid()
+	}
+	_ = reports.Encode(end)
+	present = present && k.serve(nil, func() bool { return k.reap() && !k.mayEnd })
 	if present && k.reap() {
 		signalAll(descendants(0), syscall.SIGTERM, syscall.SIGCONT)
 		k.serve(time.After(graceTime), k.reap)
@@ -93,6 +99,7 @@ func (k *keeper) serve(deadline <-chan time.Time, busy func() bool) bool {
 			if !ok {
 				return false
 			}
+			k.mayEnd = k.mayEnd || order.EndLeftovers
 			groupGot := k.claim(order.Signals) &^ order.WitnessMissed
 			for _, s := range passedOn {
 				if order.Signals.has(s) {

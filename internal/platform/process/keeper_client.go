@@ -9,6 +9,7 @@ import (
 	"os"
 	"os/exec"
 	"strconv"
+	"sync"
 	"syscall"
 
 	"golang.org/x/sys/unix"
@@ -18,8 +19,9 @@ import (
 
 // keeperClient is Run's side of a keeper.
 type keeperClient struct {
-	orders *gob.Encoder
-	ended  chan ending
+	sending sync.Mutex
+	orders  *gob.Encoder
+	ended   chan ending
 }
 
 type ending struct {
@@ -29,7 +31,7 @@ type ending struct {
 }
 
 // startKeeper starts a keeper with cmd's files, folder and environment, and has it start the command.
-func startKeeper(cmd *exec.Cmd, started func()) (*keeperClient, error) {
+func startKeeper(cmd *exec.Cmd, hooks Hooks) (*keeperClient, error) {
 	if cmd.Err != nil {
 		return nil, cmd.Err
 	}
@@ -56,21 +58,25 @@ func startKeeper(cmd *exec.Cmd, started func()) (*keeperClient, error) {
 	}
 	k := &keeperClient{orders: gob.NewEncoder(line), ended: make(chan ending, 1)}
 	_ = k.orders.Encode(startOrder{cmd.Path, cmd.Args}) // if the keeper has died, await finds out
-	go func() { k.ended <- await(guard, line, started) }()
+	go func() { k.ended <- k.await(guard, line, hooks) }()
 	return k, nil
 }
 
 // await returns once both helpers have gone.
-func await(guard *exec.Cmd, line *os.File, started func()) ending {
+func (k *keeperClient) await(guard *exec.Cmd, line *os.File, hooks Hooks) ending {
 	defer line.Close()
 	id := Of(guard.Process.Pid)
 	reports := gob.NewDecoder(line)
 	start, end := report{}, report{}
 	startErr := reports.Decode(&start)
 	if startErr == nil && start.Failure == "" {
-		started()
+		hooks.Started()
 	}
 	endErr := reports.Decode(&end)
+	if endErr == nil && failIfStopped(end.Code, end.Signals) == 0 {
+		hooks.Succeeded(end.leftovers)
+	}
+	k.send(keeperOrder{EndLeftovers: true})
 	_, _ = io.Copy(io.Discard, line) // a reset is as good as an end
 	guardErr := guard.Wait()
 	if guardErr != nil { // both may have been killed
@@ -89,7 +95,16 @@ func await(guard *exec.Cmd, line *os.File, started func()) ending {
 	return ending{code: end.Code, signals: end.Signals}
 }
 
-// pass hands on signals that Run has got.
-func (k *keeperClient) pass(order signalOrder) {
+// leftovers lists the job's processes that still run.
+func (r report) leftovers() []ID {
+	if r.Adopter == 0 {
+		return nil
+	}
+	return descendantsOf(r.Adopter, 0)
+}
+
+func (k *keeperClient) send(order keeperOrder) {
+	k.sending.Lock()
+	defer k.sending.Unlock()
 	_ = k.orders.Encode(order) // the job may just have ended
 }

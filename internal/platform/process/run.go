@@ -12,13 +12,19 @@ import (
 // Signals of one kind that come within this time are one signal.
 const signalSpread = 50 * time.Millisecond
 
+// Hooks tell Run's caller how far the job has got. Both are needed.
+type Hooks struct {
+	Started func()
+	// Succeeded is called if the command exits with 0. What it has left behind runs on until the call returns, and leftovers lists that.
+	Succeeded func(leftovers func() []ID)
+}
+
 // Run runs a job in this process's stead. The command gets each of our signals once, and everything
 // that it started has ended when Run returns, or ends when we are killed. See journal/job-processes.md.
 //
 // The exit code is as a shell gives it, except that a job that was told to stop never has 0, but 128
-// plus that signal. An error means that the command is not known to have started. Otherwise started
-// was called when it had. ctx can only prevent the start.
-func Run(ctx context.Context, cmd *exec.Cmd, started func()) (code int, err error) {
+// plus that signal. An error means that the command is not known to have started. ctx can only prevent the start.
+func Run(ctx context.Context, cmd *exec.Cmd, hooks Hooks) (code int, err error) {
 	signals := catch()
 	defer signal.Stop(signals)
 	witness, look := newWitness(), time.Tick(orderDelay)
@@ -26,7 +32,7 @@ func Run(ctx context.Context, cmd *exec.Cmd, started func()) (code int, err erro
 	if ctx.Err() != nil {
 		return 0, context.Cause(ctx)
 	}
-	job, err := startKeeper(cmd, started)
+	job, err := startKeeper(cmd, hooks)
 	if err != nil {
 		return 0, err
 	}
@@ -37,7 +43,7 @@ func Run(ctx context.Context, cmd *exec.Cmd, started func()) (code int, err erro
 			time.Sleep(signalSpread)
 			batch := setOf(first.(syscall.Signal)) | collect(signals)
 			received |= batch
-			job.pass(signalOrder{batch, witness.missed(batch)})
+			job.send(keeperOrder{Signals: batch, WitnessMissed: witness.missed(batch)})
 		case <-look:
 			witness.look()
 		case end := <-job.ended:

@@ -6,6 +6,7 @@ import (
 	"context"
 	"encoding/gob"
 	"fmt"
+	"io"
 	"os"
 	"os/exec"
 	"os/signal"
@@ -35,7 +36,7 @@ func TestMain(m *testing.M) {
 		cmd.Stdout, cmd.Stderr = os.Stdout, os.Stderr
 		catPath = cmp.Or(os.Getenv("CAT"), catPath)
 		catch() // as swarmboot does, for all its life
-		code, err := Run(context.Background(), cmd, func() { _ = os.WriteFile("/dev/tty", []byte("started"), 0) })
+		code, err := Run(context.Background(), cmd, Hooks{func() { _ = os.WriteFile("/dev/tty", []byte("started"), 0) }, func(func() []ID) {}})
 		if err != nil {
 			code = notStarted
 		}
@@ -264,7 +265,7 @@ func TestWhatAJobLeavesIsAskedToEndAndThenKilled(t *testing.T) {
 func TestACommandThatCannotStartIsAnError(t *testing.T) {
 	notAProgram := filepath.Join(t.TempDir(), "text")
 	must.Pass(t, os.WriteFile(notAProgram, []byte("text"), 0o700))
-	if _, err := Run(t.Context(), exec.Command(notAProgram), func() { t.Error("it started") }); err == nil || !strings.Contains(err.Error(), "exec format error") || retry.Worthwhile(err) {
+	if _, err := Run(t.Context(), exec.Command(notAProgram), Hooks{Started: func() { t.Error("it started") }}); err == nil || !strings.Contains(err.Error(), "exec format error") || retry.Worthwhile(err) {
 		t.Errorf("got %v", err)
 	}
 }
@@ -275,7 +276,7 @@ func TestAHostThatIsOutOfProcessesIsWorthRetrying(t *testing.T) {
 	must.Pass(t, gob.NewEncoder(helpers).Encode(failureReport(&os.PathError{Op: "fork/exec", Path: "qemu", Err: syscall.EAGAIN})), helpers.Close())
 	guard := exec.Command("true")
 	must.Pass(t, guard.Start())
-	if end := await(guard, line, func() { t.Error("it started") }); !retry.Worthwhile(end.err) {
+	if end := (&keeperClient{orders: gob.NewEncoder(io.Discard)}).await(guard, line, Hooks{Started: func() { t.Error("it started") }}); !retry.Worthwhile(end.err) {
 		t.Errorf("got %v", end.err)
 	}
 }

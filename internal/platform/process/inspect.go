@@ -1,0 +1,46 @@
+package process
+
+import (
+	"fmt"
+	"os"
+	"slices"
+	"strings"
+
+	"github.com/prometheus/procfs"
+)
+
+// The kernel's flags PF_EXITING and PF_FORKNOEXEC.
+const exiting, forkedWithoutExec = 0x4, 0x40
+
+// Name is that of the process's program, cut to 15 bytes, or "" if it has gone or is hidden.
+func (id ID) Name() string {
+	stat, _ := statOf(id.PID)
+	return stat.Comm
+}
+
+// Arguments is the process's command line, which is empty if it has gone or is hidden.
+func (id ID) Arguments() []string {
+	line, _ := os.ReadFile(fmt.Sprintf("/proc/%d/cmdline", id.PID))
+	return strings.Split(string(line), "\x00")
+}
+
+// Busy reports whether any thread is running, or waiting for a processor or a device.
+func (id ID) Busy() bool {
+	return slices.ContainsFunc(id.threads(), func(t procfs.ProcStat) bool { return t.State == "R" || t.State == "D" })
+}
+
+// Dying reports whether the process is on its way out. A large guest gives its memory back for seconds before its sockets close.
+func (id ID) Dying() bool {
+	threads := id.threads()
+	return id.Alive() && len(threads) > 0 && !slices.ContainsFunc(threads, func(t procfs.ProcStat) bool { return t.Flags&exiting == 0 })
+}
+
+func (id ID) threads() (stats []procfs.ProcStat) {
+	threads, _ := procfs.AllThreads(id.PID) // it may have gone, or be hidden
+	for _, thread := range threads {
+		if stat, err := thread.Stat(); err == nil {
+			stats = append(stats, stat)
+		}
+	}
+	return stats
+}
