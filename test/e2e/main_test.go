@@ -15,8 +15,8 @@ func TestMain(m *testing.M) { os.Exit(rigtest.Main{M: m}.Run()) }
 // tool runs another project's program, and returns its output. Outside CI, a missing one skips the test.
 func tool(t *testing.T, argv ...string) string {
 	t.Helper()
-	if _, err := exec.LookPath(argv[0]); err != nil && os.Getenv("CI") != "true" {
-		t.Skipf("this test needs %s", argv[0])
+	if _, err := exec.LookPath(argv[0]); err != nil {
+		rigtest.SkipOutsideCI(t, "this test needs %s", argv[0])
 	}
 	cmd := probe.Command(t.Context(), argv...)
 	cmd.Dir = t.TempDir()

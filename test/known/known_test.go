@@ -7,6 +7,7 @@ package known
 import (
 	"context"
 	"errors"
+	"flag"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -32,6 +33,10 @@ const (
 	// A script with this line measures time or takes the whole machine.
 	alone = "\n# Runs alone.\n"
 )
+
+// Off by default, because these scripts take minutes and no outcome of theirs fails a test. Turn it on before a release,
+// to learn which of their bugs still show. See journal/ci-lanes.md.
+var runSometimes = flag.Bool("sometimes", false, "also run the scripts of bugs that show only sometimes")
 
 func TestMain(m *testing.M) { os.Exit(rigtest.Main{M: m}.Run()) }
 
@@ -62,57 +67,76 @@ func TestTheKnownIssuesAreThoseWithAScript(t *testing.T) {
 }
 
 func TestEachKnownBugStillShows(t *testing.T) {
-	rigtest.NeedRoot(t)
-	binary := rigtest.Binary(t)
-	eachScript(t, scripts(), max(2, runtime.NumCPU()/4), func(t *testing.T, script, text string) {
+	eachScript(t, slices.DeleteFunc(scripts(), showsSometimes), func(t *testing.T, script string) {
 		for range tries {
-			switch code, out := run(t, script, binary); {
-			case code == 1:
-				t.Logf("it fails, as expected:\n%s", out)
+			if bugShows(t, script) {
 				return
-			case code != 0:
-				t.Skipf("it could not be set up here (exit code %d):\n%s", code, out)
-			case strings.Contains(text, sometimes):
-				t.Skipf("it did not show this time, and may be gone:\n%s", out)
 			}
 		}
 		t.Errorf("%s is gone: give it a test of its own and a file in journal/bugs, and remove %s and its known issue", idOf(script), script)
 	})
 }
 
+func TestBugsThatShowOnlySometimes(t *testing.T) {
+	if !*runSometimes {
+		t.Skip("run with -sometimes before a release")
+	}
+	eachScript(t, slices.DeleteFunc(scripts(), func(script string) bool { return !showsSometimes(script) }), func(t *testing.T, script string) {
+		if !bugShows(t, script) {
+			t.Skip("it did not show this time, and may be gone")
+		}
+	})
+}
+
+// The scripts in fixed need a sick device, or an earlier release, that only they know how to make.
+func TestEachFixedBugStaysFixed(t *testing.T) {
+	eachScript(t, must.Get(filepath.Glob("fixed/*.sh")), func(t *testing.T, script string) {
+		if code, out := run(t, script); code == 1 {
+			t.Error(out)
+		} else if code != 0 {
+			rigtest.SkipOutsideCI(t, "it could not be set up here (exit code %d):\n%s", code, out)
+		}
+	})
+}
+
+func hasLine(script, line string) bool {
+	return strings.Contains(string(must.Get(os.ReadFile(script))), line)
+}
+
+func showsSometimes(script string) bool { return hasLine(script, sometimes) }
+
+// bugShows runs an open bug's script once.
+func bugShows(t *testing.T, script string) bool {
+	code, out := run(t, script)
+	if code != 0 && code != 1 {
+		t.Skipf("it could not be set up here (exit code %d):\n%s", code, out)
+	}
+	t.Logf("exit code %d:\n%s", code, out)
+	return code == 1
+}
+
+// places limits how many scripts run together. A script mostly waits, and has two cores for its bursts.
+var places = make(chan struct{}, max(2, runtime.NumCPU()/2))
+
 // eachScript makes a test of each script. Those that run alone come first, while no test is parallel yet.
-// Of the others it runs so many together, beside those of other tests.
-func eachScript(t *testing.T, scripts []string, together int, test func(t *testing.T, script, text string)) {
-	places := make(chan struct{}, together)
+func eachScript(t *testing.T, scripts []string, test func(t *testing.T, script string)) {
+	rigtest.NeedRoot(t)
 	for _, script := range scripts {
-		text := string(must.Get(os.ReadFile(script)))
 		t.Run(idOf(filepath.Base(script)), func(t *testing.T) {
-			if !strings.Contains(text, alone) {
+			if !hasLine(script, alone) {
 				t.Parallel()
 			}
 			places <- struct{}{}
 			defer func() { <-places }()
-			test(t, script, text)
+			test(t, script)
 		})
 	}
 	t.Parallel() // the subtests that have paused go on only once this test returns
 }
 
-// The scripts in fixed need a sick device, or an earlier release, that only they know how to make.
-func TestEachFixedBugStaysFixed(t *testing.T) {
-	rigtest.NeedRoot(t)
-	binary := rigtest.Binary(t)
-	eachScript(t, must.Get(filepath.Glob("fixed/*.sh")), max(1, runtime.NumCPU()/8), func(t *testing.T, script, _ string) {
-		if code, out := run(t, script, binary); code == 1 {
-			t.Error(out)
-		} else if code != 0 {
-			t.Skipf("it could not be set up here (exit code %d):\n%s", code, out)
-		}
-	})
-}
-
 // run gives a script a network and mounts of its own, since scripts use fixed ports.
-func run(t *testing.T, script, binary string) (code int, output string) {
+func run(t *testing.T, script string) (code int, output string) {
+	binary := rigtest.Binary(t)
 	ctx, cancel := context.WithTimeout(t.Context(), scriptTime)
 	defer cancel()
 	log := must.Get(os.Create(filepath.Join(t.TempDir(), "log")))

@@ -64,14 +64,18 @@ func NeedRoot(t testing.TB) {
 	slow.Test(t)
 	_, ipErr := exec.LookPath("ip")
 	_, nftErr := exec.LookPath("nft")
-	if os.Geteuid() == 0 && ipErr == nil && nftErr == nil {
-		return
+	if os.Geteuid() != 0 || ipErr != nil || nftErr != nil {
+		SkipOutsideCI(t, "this test needs root, iproute2 and nftables")
 	}
-	const reason = "this test needs root, iproute2 and nftables"
+}
+
+// SkipOutsideCI ends a test that this machine cannot run. In CI it fails, since a skip there would drop a check unnoticed.
+func SkipOutsideCI(t testing.TB, format string, args ...any) {
+	t.Helper()
 	if os.Getenv("CI") == "true" {
-		t.Fatal(reason)
+		t.Fatalf(format, args...)
 	}
-	t.Skip(reason)
+	t.Skipf(format, args...)
 }
 
 // New makes a rig that goes when the test ends. A daemon that ended by itself fails the test,
