@@ -116,6 +116,7 @@ A measurement holds for the commit that it names. [performance.md](../docs/perfo
 | [history-check-gaps](history-check-gaps.md) | The check gained large images, shaped links, long faults and full caches. | Yes. |
 | [final-check](final-check.md) | What independent checks of each release found. | As a record. [commits-stay-put](commits-stay-put.md) overturned one verdict, and [third-check](third-check.md) replaced its count of descriptors. |
 | [unsteady-tests](unsteady-tests.md) | Planted delays find the tests that wait for the wrong event. | Yes. |
+| [ci-lanes](ci-lanes.md) | CI runs in lanes side by side, each with its own cores, network and file system. | Yes. |
 | [third-check](third-check.md) | The history check gained origins that fail in turn, clones, replaced origins, failed commits and full disks. | Yes. |
 | [fourth-check](fourth-check.md) | The promises held on 9c4537e, with clones at one address, relayed publishes and inlets too. | As a record. |
 | [real-guest](real-guest.md) | What real Linux guests showed that trace replays hide. | As a record. |
