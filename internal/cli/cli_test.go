@@ -48,6 +48,21 @@ func TestPublishGoesWhereTheCommandLineSays(t *testing.T) {
 	}
 }
 
+func TestPublishAndCommitGoToTheOriginsByDefault(t *testing.T) {
+	t.Setenv("SWARMBOOT_CONFIG", configFile(t, "origins = ['farm:1']\n[origin]\nstore = 'own'"))
+	for flags, want := range map[string][]string{"--tag latest": {"farm:1"}, "--store typed": nil, "--to typed:1": {"typed:1"}} {
+		for _, command := range []string{"publish image", "commit vm"} {
+			line, _, err := parse(strings.Fields(command + " --name rc " + flags))
+			if err != nil {
+				t.Fatal(err)
+			}
+			if got := slices.Concat(line.Image.Publish.To, line.Host.Commit.To); !slices.Equal(got, want) {
+				t.Errorf("%s %s goes to %v, not %v", command, flags, got, want)
+			}
+		}
+	}
+}
+
 func TestExitCodes(t *testing.T) {
 	t.Setenv("SWARMBOOT_CONFIG", configFile(t, ""))
 	empty := t.TempDir()

@@ -26,9 +26,6 @@ func (c *gcCommand) Run(e *env) error {
 	if c.KeepLast != nil && *c.KeepLast < 1 {
 		return wrongValue{errors.New("--keep-last must be at least 1; `swarmboot rm` removes the last image")}
 	}
-	if c.Prefix != nil && *c.Prefix == "" {
-		return wrongValue{errors.New("--prefix is empty; to apply --keep-last to every image, leave it out")}
-	}
 	retention := originapi.Retention{DryRun: c.DryRun}
 	if c.Prefix != nil {
 		retention.Prefix = *c.Prefix

@@ -77,9 +77,9 @@ func hideLinks(err error, args []string) error {
 type releaseFlags struct {
 	Name    string   `required:"" help:"The name that guests attach by. It can never stand for other bytes."`
 	Store   string   `xor:"where" placeholder:"DIR" help:"Publish into this store's folder."`
-	Origins []string `placeholder:"HOST:PORT" help:"With --store: refuse a name that these origins have for other bytes, if they answer."`
+	Origins []string `placeholder:"HOST:PORT" help:"The farm's origins, to publish to. With --store: refuse a name that they have for other bytes, if they answer; none asks nobody."`
 
-	To  []string `xor:"where" placeholder:"HOST:PORT" help:"Publish to these origins instead. It succeeds only if all hold the image."`
+	To  []string `xor:"where" placeholder:"HOST:PORT" help:"Publish to these origins (default: --origins). It succeeds only if all hold the image."`
 	Key string   `default:"/etc/swarmboot/swarm.key" placeholder:"FILE" help:"With --to, a publisher's, a contributor's or the farm's key; with --store, any (default: ${default})."`
 	Tag string   `help:"With --to: then point this tag at the image, unless it has been moved since an earlier try."`
 	quorumFlag
@@ -98,7 +98,10 @@ func (c *releaseFlags) Validate() error {
 		return errors.New("give --store or --to, not both; in the config file, put the one that is meant under [publish] or [commit]")
 	}
 	if c.Store == "" && len(c.To) == 0 {
-		return errors.New("say where to, with --store or --to")
+		c.To = c.Origins
+	}
+	if c.Store == "" && len(c.To) == 0 {
+		return errors.New("say where to, with --origins, --to or --store")
 	}
 	if c.Tag != "" && len(c.To) == 0 {
 		return errors.New("only origins keep tags: use --to, or run `swarmboot tag` afterwards")

@@ -3,7 +3,6 @@ package cli
 import (
 	"fmt"
 	"net"
-	"reflect"
 	"slices"
 	"strings"
 
@@ -46,17 +45,11 @@ func checkValues(ctx *kong.Context) error {
 		return nil
 	}
 	for _, value := range ctx.Selected().Values() {
-		if value.Default != "" && value.Target.Interface() == any("") {
-			return fmt.Errorf("%s is empty", value.ShortSummary())
-		}
 		check := checks[value.Name]
 		if check == nil || value.Target.IsZero() {
 			continue
 		}
-		texts, _ := reflect.TypeAssert[[]string](value.Target)
-		if text, ok := reflect.TypeAssert[string](value.Target); ok {
-			texts = []string{text}
-		}
+		texts := config.Texts(value.Target)
 		if value.Flag != nil && len(slices.Compact(slices.Sorted(slices.Values(texts)))) > originapi.MaxOrigins {
 			return fmt.Errorf("%s: a farm has at most %d origins", value.ShortSummary(), originapi.MaxOrigins)
 		}

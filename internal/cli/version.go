@@ -18,11 +18,13 @@ func version() string {
 	return release
 }
 
+func versionLine() string {
+	return fmt.Sprintf("swarmboot %s (%s, %s)", version(), runtime.Version(), runtime.GOARCH)
+}
+
 type versionCommand struct{}
 
 func (versionCommand) Run(e *env) error {
 	result := map[string]string{"version": version(), "go": runtime.Version(), "arch": runtime.GOARCH}
-	return e.print(result, func(w io.Writer) {
-		fmt.Fprintf(w, "swarmboot %s (%s, %s)\n", result["version"], result["go"], result["arch"])
-	})
+	return e.print(result, func(w io.Writer) { fmt.Fprintln(w, versionLine()) })
 }

@@ -178,7 +178,7 @@ func TestKeepLastTrustsNoClockAndNoEmptyPrefix(t *testing.T) {
 	if names := o.names(); names != "second" {
 		t.Errorf("gc left %q", names)
 	}
-	o.fails("gc --keep-last 1 --prefix=", 2, "--prefix is empty")
+	o.fails("gc --keep-last 1 --prefix=", 2, "--prefix: the value is empty")
 }
 
 func TestANameWithTwoMeaningsIsRefusedWhileAnOriginPauses(t *testing.T) {

@@ -153,7 +153,7 @@ func TestOneOrigin(t *testing.T) {
 			f.up()
 			env := origin[0].Env
 			if !peers {
-				origin[0].Env = append(slices.Clone(env), "SWARMBOOT_PEERS=")
+				origin[0].Env = append(slices.Clone(env), "SWARMBOOT_PEERS=none")
 			}
 			f.storm(nil, func() error { return errors.Join(origin.Kill(), restore(), origin.Start()) }, nil)
 			if !peers {

@@ -20,7 +20,7 @@ import (
 const maxFile = 1 << 20
 
 // Flags that make no sense in a file.
-var commandLineOnly = []string{"help", "config"}
+var commandLineOnly = []string{"help", "config", "version", "check-settings"}
 
 // File is a kong.Resolver.
 type File struct {

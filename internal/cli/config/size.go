@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math"
 	"regexp"
+	"slices"
 	"strings"
 
 	"github.com/dustin/go-humanize"
@@ -20,7 +21,7 @@ func (s *Size) UnmarshalText(text []byte) error {
 	written := strings.ReplaceAll(strings.TrimSpace(string(text)), "_", "") // TOML's separator of digits
 	form := sizeForm.FindStringSubmatch(written)
 	if form == nil {
-		return fmt.Errorf("%.40q is not a size: write bytes, as in 4096, 500MB or 1.5GiB", text)
+		return fmt.Errorf("%.40q is not a size: write bytes, as in 500MB or 1.5GiB", text)
 	}
 	if bareUnit := form[1]; bareUnit != "" {
 		written += "iB"
@@ -38,5 +39,32 @@ type Rate int64
 
 // UnmarshalText parses a rate.
 func (r *Rate) UnmarshalText(text []byte) error {
-	return (*Size)(r).UnmarshalText([]byte(strings.TrimSuffix(string(text), "/s")))
+	size := strings.TrimSuffix(strings.TrimSpace(string(text)), "/s")
+	if strings.HasSuffix(size, "b") { // links are rated in bits
+		return fmt.Errorf("%.40q is not a size in bytes: write a rate as in 10MB/s", text)
+	}
+	return (*Size)(r).UnmarshalText([]byte(size))
+}
+
+// Zero lifts these limits, which is how a stronger source undoes a weaker one's.
+var zeroMeansNoLimit = []string{"overlay-limit", "background-rate"}
+
+// checkPlausible refuses a size or rate that parses, but that nobody can mean. Most often its unit was left out.
+func checkPlausible(flag, written string, bytes int64, isRate bool) error {
+	const sector, block, mebibyte = 512, 4 << 10, 1 << 20
+	least, leastBare := int64(block), int64(mebibyte)
+	if flag == "size" { // a disk's exact size, which scripts take from stat, and which is compared with the image's
+		least, leastBare = sector, sector
+	} else if isRate { // 1B/s is a way to say stop
+		least = 1
+	}
+	switch {
+	case slices.Contains(zeroMeansNoLimit, flag) && !strings.ContainsAny(written, "123456789"):
+		return nil
+	case bytes > 0 && bytes < leastBare && !strings.ContainsAny(written, "BKMGTkmgt"):
+		return fmt.Errorf("%.40q means %d bytes: add a unit, as in %[2]dMiB or %[2]dGiB", written, bytes)
+	case bytes < least:
+		return fmt.Errorf("%.40q is too small: the least is %s", written, humanize.IBytes(uint64(least)))
+	}
+	return nil
 }

@@ -7,6 +7,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"syscall"
@@ -108,11 +109,28 @@ func (m *Machine) daemonCommand() []string {
 	if m.Daemon != nil {
 		return m.Daemon
 	}
-	argv := []string{m.Bin, "origin", "--store", m.Data}
+	command, flags := "origin", []string{"--store", m.Data}
 	if m.Rack != "" {
-		argv = []string{m.Bin, "node", "--data", m.Data, "--origins", m.rig.Origins.Addrs(), "--rack", m.Rack}
+		command, flags = "node", []string{"--data", m.Data, "--origins", m.rig.Origins.Addrs(), "--rack", m.Rack}
 	}
-	return append(append(argv, "--listen", m.Addr, "--key", m.rig.Key), m.Flags...)
+	return append([]string{m.Bin, command}, lastOfEach(slices.Concat(flags, []string{"--listen", m.Addr, "--key", m.rig.Key}, m.Flags))...)
+}
+
+// lastOfEach lets a later flag replace an earlier one, since a daemon refuses to be given both. Lists of addresses add up.
+func lastOfEach(args []string) (kept []string) {
+	var later []string
+	end := len(args)
+	for i, arg := range slices.Backward(args) {
+		if !strings.HasPrefix(arg, "--") && i > 0 {
+			continue
+		}
+		name, _, _ := strings.Cut(strings.TrimPrefix(strings.TrimPrefix(arg, "--"), "no-"), "=")
+		if !slices.Contains(later, name) || name == "origins" || name == "peers" {
+			kept = slices.Concat(args[i:end], kept)
+		}
+		later, end = append(later, name), i
+	}
+	return kept
 }
 
 func (m *Machine) start() error {
