@@ -47,3 +47,11 @@ every mention of the outer disk would have ruled out a guest with two disks. The
 QEMU 9.2 added `reconnect-ms`, and 10.2 removed `reconnect`, so no one recipe suits all releases. A variable such as `SWARMBOOT_CHARDEV` would cost every job a
 start of QEMU, and would be a guess at which QEMU a script runs. So would a format of `attach`. `run` therefore rewrites only a `-chardev` on its own socket, in a command
 that is QEMU itself or a known launcher of it. It never runs another program with `--version`, which a test script might ignore.
+
+## Committing a job's disk
+
+`run --commit` keeps the disk, runs `commit`, and discards the disk, so a death between any two steps leaves it kept. Committing while the job still
+holds the disk would have saved a step, but the node deletes a plain job's disk when `run` vanishes, and does not sync it.
+
+The first idea was to give `run` the flags of `commit`. A config file with `store` and `to` at its top would then have broken every plain `run`, and the
+deployed `[commit]` table, with the jobs' narrow key, would have needed a copy. So `run` parses a `commit` command line of its own, before the job starts.

@@ -119,7 +119,11 @@ func (c jobCommand) withDisk(e *env, disk nodeapi.Disk) *exec.Cmd {
 	}
 	cmd := exec.Command(arguments[0], arguments[1:]...)
 	cmd.Stdin, cmd.Stdout, cmd.Stderr = os.Stdin, os.Stdout, os.Stderr
-	cmd.Env = append(os.Environ(), "SWARMBOOT_VM_NAME="+disk.VM, "SWARMBOOT_LIBVIRT="+form["libvirt"])
+	// An inner run must not spend this job's names on its own disk.
+	cmd.Env = slices.DeleteFunc(os.Environ(), func(setting string) bool {
+		return strings.HasPrefix(setting, "SWARMBOOT_COMMIT=") || strings.HasPrefix(setting, "SWARMBOOT_COMMIT_ON_FAILURE=")
+	})
+	cmd.Env = append(cmd.Env, "SWARMBOOT_VM_NAME="+disk.VM, "SWARMBOOT_LIBVIRT="+form["libvirt"])
 	for name, format := range placeholders {
 		cmd.Env = append(cmd.Env, "SWARMBOOT_"+strings.ToUpper(strings.ReplaceAll(name, "-", "_"))+"="+form[format])
 	}

@@ -36,8 +36,9 @@ func (s exitStatus) Error() string { return fmt.Sprint("exit status ", int(s)) }
 type runCommand struct {
 	VM string `name:"vm" help:"The VM's name (default: a random one)."`
 	diskFlags
-	KeepOnFailure bool       `help:"Keep the disk unless the command exits with 0 of its own accord."`
-	Command       jobCommand `arg:"" help:"What to run, after --. An argument may begin with {drive}, {uri} or {blockdev}, and {uri} or {vhost-user} may be an option's value, as in file={uri}."`
+	KeepOnFailure bool `help:"Keep the disk unless the command exits with 0 of its own accord."`
+	jobCommitFlags
+	Command jobCommand `arg:"" help:"What to run, after --. An argument may begin with {drive}, {uri} or {blockdev}, and {uri} or {vhost-user} may be an option's value, as in file={uri}."`
 }
 
 // runResult is the last line of the output under --json.
@@ -48,13 +49,20 @@ type runResult struct {
 	Trouble   []nodeapi.Trouble `json:"trouble"` // of the whole job, whereas a disk's figures start again with its node
 	Disk      *nodeapi.Disk     `json:"disk"`
 	Kept      *nodeapi.Disk     `json:"kept,omitempty"`
+	Committed string            `json:"committed,omitempty"` // the new image's name
 }
 
 func (c *runCommand) Run(e *env, line *kong.Context) error {
 	if err := c.Command.check(); err != nil {
 		return err
 	}
-	request := nodeapi.Attach{VM: cmp.Or(c.VM, "run-"+strings.ToLower(rand.Text()[:8])), UntilExit: true, KeepOnFailure: c.KeepOnFailure, Pending: c.Resume}
+	vm := cmp.Or(c.VM, "run-"+strings.ToLower(rand.Text()[:8]))
+	commits, err := c.plan(line, vm, c.Data)
+	if err != nil {
+		return err
+	}
+	// A disk that may be committed must outlast a job that cannot reach its node, or is killed.
+	request := nodeapi.Attach{VM: vm, UntilExit: true, KeepOnFailure: c.KeepOnFailure || len(commits) > 0, Pending: c.Resume}
 	disk, err := c.attach(e, line, request, func(ctx context.Context, a nodeapi.Attach) (nodeapi.Disk, error) {
 		return overRestart(ctx, e, func() (nodeapi.Disk, error) {
 			if err := c.node().CheckAge(ctx); err != nil {
@@ -69,7 +77,7 @@ func (c *runCommand) Run(e *env, line *kong.Context) error {
 	trouble := newTroubleLog(e, disk.VM)
 	code, left, err := c.runJob(e, disk, trouble)
 	if err != nil {
-		c.report(e, disk, nodeapi.JobNotStarted, trouble)
+		c.end(e, disk, nodeapi.JobNotStarted, commits, trouble)
 		return err
 	}
 	if code == 0 && len(left) > 0 {
@@ -80,16 +88,62 @@ func (c *runCommand) Run(e *env, line *kong.Context) error {
 	if code != 0 {
 		outcome = nodeapi.JobFailed
 	}
-	ended := c.report(e, disk, outcome, trouble)
-	trouble.see(ended.Disk)
 	if e.json {
 		fmt.Println() // the command's last line may be unfinished
 	}
-	err = e.print(runResult{disk.VM, code, left, trouble.told, cmp.Or(trouble.disk, &disk), ended.Kept}, func(io.Writer) {})
+	ended := c.end(e, disk, outcome, commits, trouble)
+	if ended.commitErr != nil {
+		e.stderr.fail(ended.commitErr)
+		code = cmp.Or(code, exitCode(ended.commitErr))
+	}
+	err = e.print(runResult{disk.VM, code, left, trouble.told, cmp.Or(trouble.disk, &disk), ended.kept, ended.committed}, func(io.Writer) {})
 	if code != 0 {
 		return exitStatus(code)
 	}
 	return err
+}
+
+// diskEnd is what became of a job's disk.
+type diskEnd struct {
+	kept      *nodeapi.Disk
+	committed string
+	commitErr error
+}
+
+// end gives the disk back, and commits it if the outcome calls for that.
+func (c *runCommand) end(e *env, disk nodeapi.Disk, outcome nodeapi.Outcome, commits jobCommits, trouble *troubleLog) (end diskEnd) {
+	commit := commits[outcome]
+	request := nodeapi.Detach{VM: disk.VM, ID: disk.ID, Outcome: outcome}
+	if commit != nil && outcome == nodeapi.JobPassed {
+		request.Outcome, request.Keep = "", true
+	}
+	detached, err := c.report(e, request, trouble)
+	trouble.see(detached.Disk)
+	end.kept = detached.Kept
+	if commit != nil {
+		if err == nil && outcome == nodeapi.JobPassed {
+			err = checkWhole(trouble.told)
+		}
+		if err == nil {
+			err = commitKept(e, commit, end.kept)
+		}
+		if err == nil {
+			end.committed = commit.Name
+		} else {
+			end.commitErr = fmt.Errorf("committing the disk of VM %s as %s: %w", disk.VM, commit.Name, err)
+		}
+	}
+	keptJustNow := end.kept != nil && detached.Disk != nil && detached.Disk.Job != 0
+	wanted := c.Resume || c.KeepOnFailure && outcome != nodeapi.JobPassed || end.commitErr != nil
+	if len(commits) > 0 && keptJustNow && !wanted {
+		if _, err := c.report(e, nodeapi.Detach{VM: disk.VM, ID: disk.ID, Discard: true}, trouble); err == nil {
+			end.kept = nil
+		}
+	}
+	if end.kept != nil {
+		e.log.Info("the disk is kept until detach --discard", "vm", disk.VM, "uri", end.kept.URI)
+	}
+	return end
 }
 
 // runJob returns once the command and all that it started have ended.
@@ -122,38 +176,37 @@ func (c *runCommand) reportStart(ctx context.Context, vm string) {
 	}
 }
 
-// report tells the node how the job ended. It only logs a failure: the node ends the tenancy anyway, once it sees that this process has gone.
-func (c *runCommand) report(e *env, disk nodeapi.Disk, outcome nodeapi.Outcome, trouble *troubleLog) nodeapi.Detached {
+// report tells the node how the job ended. It logs a failure, after which the node ends the tenancy anyway, once it sees that this process has gone.
+func (c *runCommand) report(e *env, request nodeapi.Detach, trouble *troubleLog) (nodeapi.Detached, error) {
 	signalled, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM) // anew: one may have ended the job
 	defer stop()
 	ctx, cancel := forLastWord(signalled)
 	defer cancel()
-	if outcome == nodeapi.JobFailed { // the detach may fail with the host's disk, and then says nothing of the job's
-		_ = trouble.look(ctx, c.node(), disk.ID) // the detach notices a node that is away
+	if request.Outcome == nodeapi.JobFailed { // the detach may fail with the host's disk, and then says nothing of the job's
+		_ = trouble.look(ctx, c.node(), request.ID) // the detach notices a node that is away
 	}
 	tries := 0
 	result, err := overRestart(ctx, e, func() (nodeapi.Detached, error) {
 		tries++
-		return c.node().Detach(ctx, nodeapi.Detach{VM: disk.VM, ID: disk.ID, Outcome: outcome})
+		return c.node().Detach(ctx, request)
 	})
-	if outcome == nodeapi.JobFailed {
+	if request.Outcome == nodeapi.JobFailed {
 		trouble.jobFailed(tries > 1 || errors.Is(err, nodeapi.NodeDown))
 	}
-	if err != nil && outcome == nodeapi.JobPassed {
-		err = errors.Join(err, c.node().NotePassed(disk.ID))
+	if err != nil && request.Outcome == nodeapi.JobPassed {
+		err = errors.Join(err, c.node().NotePassed(request.ID))
 	}
 	switch {
 	case err != nil:
-		e.log.Warn("leaving the disk to the node", "vm", disk.VM, "err", err)
+		e.log.Warn("leaving the disk to the node", "vm", request.VM, "err", err)
 	case result.Kept != nil:
-		e.log.Info("the disk is kept until detach --discard", "vm", disk.VM, "uri", result.Kept.URI)
-		if outcome != nodeapi.JobNotStarted { // which gives the disk its former ID back
-			trouble.follow(ctx, c.node(), result.Kept, disk.ID)
+		if request.Outcome != nodeapi.JobNotStarted { // which gives the disk its former ID back
+			trouble.follow(ctx, c.node(), result.Kept, request.ID)
 		}
 	case !result.Existed && tries == 1: // an earlier try may have ended it
-		trouble.follow(ctx, c.node(), nil, disk.ID)
+		trouble.follow(ctx, c.node(), nil, request.ID)
 	}
-	return result
+	return result, err
 }
 
 // overRestart repeats a call while the node is down.

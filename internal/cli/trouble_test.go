@@ -74,7 +74,7 @@ func TestAFailedJobHearsOfItsTroubleEvenIfItsDetachFails(t *testing.T) {
 	defer server.Close()
 	go server.Serve(must.Get(nodeapi.Listen(nodeapi.Socket(c.Data), nil))) //nolint:errcheck // it is closed
 	trouble := newTroubleLog(e, "vm")
-	c.report(e, nodeapi.Disk{VM: "vm", ID: "id"}, nodeapi.JobFailed, trouble)
+	c.end(e, nodeapi.Disk{VM: "vm", ID: "id"}, nodeapi.JobFailed, nil, trouble)
 	if len(trouble.told) != 1 || trouble.told[0].Kind != nodeapi.FailedWrites {
 		t.Errorf("the job heard of %v", trouble.told)
 	}

@@ -1,0 +1,104 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"os/signal"
+	"slices"
+	"strings"
+	"syscall"
+
+	"github.com/alecthomas/kong"
+
+	"swarmboot/internal/node/nodeapi"
+)
+
+// jobCommitFlags have a job's disk published as it ends. The rest of the settings are those of the command `commit`,
+// from its table and its variables, so that a host's jobs need no key in a second place.
+type jobCommitFlags struct {
+	Commit          string `placeholder:"NAME" help:"If the job passes, publish its disk under this name, with the settings of commit. If that fails, the disk is kept."`
+	CommitOnFailure string `placeholder:"NAME" help:"The same, if the job fails."`
+
+	Tag        []string `env:"-" config:"table" help:"With --commit: then point this tag at the image."`
+	To         []string `env:"-" config:"table" placeholder:"HOST:PORT" help:"Passed on to commit."`
+	Origins    []string `env:"-" config:"table" placeholder:"HOST:PORT" help:"Passed on to commit."`
+	Store      string   `env:"-" config:"table" placeholder:"DIR" help:"Passed on to commit."`
+	Key        string   `env:"-" config:"table" placeholder:"FILE" help:"Passed on to commit."`
+	MinOrigins string   `env:"-" config:"table" placeholder:"N" help:"Passed on to commit."`
+}
+
+// jobCommits has the commit for each outcome that has one.
+type jobCommits map[nodeapi.Outcome]*commitCommand
+
+// plan refuses, before the job starts, the settings with which its commit could never work.
+func (f jobCommitFlags) plan(line *kong.Context, vm, data string) (jobCommits, error) {
+	if len(f.Tag) > 0 && f.Commit == "" {
+		return nil, wrongValue{errors.New("--tag needs --commit")}
+	}
+	configFlag := slices.IndexFunc(line.Model.Flags, func(flag *kong.Flag) bool { return flag.Name == "config" })
+	shared := []string{"commit", vm}
+	for flag, value := range map[string]string{
+		"config": line.FlagValue(line.Model.Flags[configFlag]).(string), "data": data,
+		"to": strings.Join(f.To, ","), "origins": strings.Join(f.Origins, ","), "store": f.Store, "key": f.Key, "min-origins": f.MinOrigins,
+	} {
+		if value != "" {
+			shared = append(shared, "--"+flag+"="+value)
+		}
+	}
+	commits := jobCommits{}
+	for outcome, name := range map[nodeapi.Outcome]string{nodeapi.JobPassed: f.Commit, nodeapi.JobFailed: f.CommitOnFailure} {
+		if name == "" {
+			continue
+		}
+		arguments := append(slices.Clone(shared), "--name="+name)
+		for _, tag := range f.Tag {
+			if outcome == nodeapi.JobPassed {
+				arguments = append(arguments, "--tag="+tag)
+			}
+		}
+		commit, err := parseCommit(arguments)
+		if err != nil {
+			return nil, wrongValue{fmt.Errorf("the job's disk could not be committed as %q: %w", name, err)}
+		}
+		commits[outcome] = commit
+	}
+	return commits, nil
+}
+
+func parseCommit(arguments []string) (*commitCommand, error) {
+	line, _, err := parse(arguments)
+	if err != nil {
+		return nil, err
+	}
+	commit := &line.Host.Commit
+	if len(commit.To) == 0 {
+		return commit, nil
+	}
+	client, err := commit.connect() // which checks the key, and calls nobody
+	if err == nil {
+		client.Close()
+	}
+	return commit, err
+}
+
+// commitKept publishes the disk that the job has left. A signal that ended the job does not prevent that, but another one does.
+func commitKept(e *env, commit *commitCommand, kept *nodeapi.Disk) error {
+	if kept == nil {
+		return errors.New("the node did not hand over the job's disk")
+	}
+	anew := *e
+	var stop func()
+	anew.ctx, stop = signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	defer stop()
+	return commit.Run(&anew)
+}
+
+// checkWhole refuses to make the next image from a disk that failed its guest, since a command may exit with 0 all the same.
+func checkWhole(trouble []nodeapi.Trouble) error {
+	if i := slices.IndexFunc(trouble, func(t nodeapi.Trouble) bool { return t.Kind != nodeapi.Stall }); i >= 0 {
+		return fmt.Errorf("the disk may be incomplete: %s", trouble[i].Message)
+	}
+	return nil
+}
