@@ -67,6 +67,7 @@ To understand the design, read [routing](routing.md), [piece-format](piece-forma
 | [node](node.md) | systemd holds the sockets over a restart, and a VM's folder appears by a rename. | Yes. [filling-hosts](filling-hosts.md) has today's warming. |
 | [one-disk-one-job](one-disk-one-job.md) | The node knows a disk's users as processes, and the first to write is the writer. | Yes. |
 | [disks-that-end](disks-that-end.md) | The node ends a disk when its job's process has gone, or its time to live is over. | In part. [disk-life](disk-life.md) and [job-processes](job-processes.md) overturned who decides and what is ended. |
+| [unsure-clients](unsure-clients.md) | The node serves only processes that it can see, and deletes no disk without evidence that it knows them all. | Yes. |
 | [disk-life](disk-life.md) | One state machine in the node decides every change in a disk's life. | Yes. |
 | [job-processes](job-processes.md) | A keeper process ends everything that a job started. | Yes. |
 | [job-verdicts](job-verdicts.md) | A job that leaves a guest on its disk has failed, a dropped guest is trouble, and placeholders belong to the innermost `run`. | Yes. |

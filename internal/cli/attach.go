@@ -28,7 +28,7 @@ type diskFlags struct {
 }
 
 type ttlFlag struct {
-	TTL *time.Duration `name:"ttl" placeholder:"DURATION" help:"Delete the disk, even if it is kept, once nobody has used it for this long, such as 48h; 0 is never."`
+	TTL *time.Duration `name:"ttl" placeholder:"DURATION" help:"Delete the disk, even if it is kept, once nobody has used it for this long, such as 48h; 0 is never. A ttl from the environment or the config file spares an attached disk that a guest has used."`
 }
 
 // lifetime passes on a --ttl that was typed as the disk's own, and one from the environment or the config file as a default.
@@ -93,11 +93,6 @@ type attachCommand struct {
 }
 
 func (c *attachCommand) Run(e *env, line *kong.Context) error {
-	if c.Format == "vhost-user" {
-		if err := c.node().CheckAge(e.ctx); err != nil {
-			return err
-		}
-	}
 	disk, err := c.attach(e, line, nodeapi.Attach{VM: c.VM}, c.node().Attach)
 	if err != nil {
 		return err
@@ -114,12 +109,12 @@ func (c *attachCommand) Run(e *env, line *kong.Context) error {
 	return err
 }
 
-// keepAgain undoes a resume that its caller takes for failed, since the caller's clean-up would delete the disk.
+// keepAgain undoes a resume that its caller takes for failed, so that the disk does not wait for the caller's clean-up.
 func (c *attachCommand) keepAgain(e *env, disk nodeapi.Disk) {
 	ctx, cancel := forLastWord(e.ctx)
 	defer cancel()
 	if _, err := c.node().Detach(ctx, nodeapi.Detach{VM: disk.VM, ID: disk.ID, Keep: true, Lifetime: *disk.WasKept}); err != nil {
-		e.log.Warn("the disk is resumed, and a plain detach would delete it: use detach --keep", "err", err)
+		e.log.Warn("the disk is resumed, and detach will keep it again", "err", err)
 	} else {
 		e.log.Info("the disk is kept again")
 	}

@@ -12,7 +12,7 @@ import (
 type detachCommand struct {
 	VM string `arg:"" name:"vm" help:"The VM's name."`
 	dataFlag
-	Force   bool `help:"Detach even if a process is using the disk."`
+	Force   bool `help:"Detach even if a process is using the disk, or may be."`
 	Keep    bool `xor:"fate" help:"Keep the disk, and print a read-only URI from which to copy it."`
 	Discard bool `xor:"fate" help:"Delete the disk even if it was kept."`
 	ttlFlag

@@ -85,7 +85,8 @@ func (c *nodeCommand) Run(e *env) (err error) {
 	n, err := node.Start(node.Config{
 		Data: c.Data, Listen: c.Listen, Advertise: c.Advertise, Origins: c.Origins, Rack: c.Rack, Keys: ring,
 		CacheLimit: int64(c.CacheSize), Memory: budget, BackgroundRate: int64(c.BackgroundRate), Patience: c.ReadPatience, TTL: c.TTL,
-		KeepAwake: c.KeepAwake, Controllers: controllers, Refuge: "/dev/shm", OnVMs: processors.SetDisks, Sockets: systemd.Inherit(e.log), Version: version(), Log: e.log,
+		KeepAwake: c.KeepAwake, Controllers: controllers, SharedMemory: "/dev/shm", LastWord: 500 * time.Millisecond,
+		OnVMs: processors.SetDisks, Sockets: systemd.Inherit(e.log), Version: version(), Log: e.log,
 	})
 	if err != nil {
 		return cannotStart(err)

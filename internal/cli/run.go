@@ -65,9 +65,6 @@ func (c *runCommand) Run(e *env, line *kong.Context) error {
 	request := nodeapi.Attach{VM: vm, UntilExit: true, KeepOnFailure: c.KeepOnFailure || len(commits) > 0, Pending: c.Resume}
 	disk, err := c.attach(e, line, request, func(ctx context.Context, a nodeapi.Attach) (nodeapi.Disk, error) {
 		return overRestart(ctx, e, func() (nodeapi.Disk, error) {
-			if err := c.node().CheckAge(ctx); err != nil {
-				return nodeapi.Disk{}, err
-			}
 			return c.node().Attach(ctx, a)
 		})
 	})

@@ -45,6 +45,9 @@ func (c *vmsCommand) Run(e *env) error {
 		fmt.Fprintln(table, "VM\tIMAGE\tAGE\tCLIENTS\tOVERLAY\tEXPIRES\tSTATE")
 		for _, disk := range disks {
 			state := disk.Activity.State()
+			if disk.InDoubt {
+				state += ", in doubt"
+			}
 			if disk.Refused != "" {
 				state += ": " + disk.Refused
 			}
@@ -62,6 +65,8 @@ func expires(disk nodeapi.Disk) string {
 		return fmt.Sprint("with process ", disk.Job)
 	case !disk.Expires.IsZero():
 		return "in " + max(time.Until(disk.Expires), 0).Round(time.Second).String()
+	case disk.DefaultTTL && !disk.Kept:
+		return "once kept"
 	case disk.TTLSeconds > 0:
 		return "after use"
 	default:

@@ -14,7 +14,6 @@ import (
 	"swarmboot/internal/node/records"
 	"swarmboot/internal/origin/catalog"
 	"swarmboot/internal/origin/originapi"
-	"swarmboot/internal/platform/process"
 	"swarmboot/internal/platform/retry"
 )
 
@@ -31,7 +30,7 @@ func (n *Node) Attach(ctx context.Context, a nodeapi.Attach) (nodeapi.Disk, erro
 	}
 	caller := nodeapi.CallerOf(ctx)
 	if a.UntilExit && !caller.Process.Alive() {
-		return nodeapi.Disk{}, errors.New("the node cannot see the job's process: it must run in the host's PID namespace")
+		return nodeapi.Disk{}, errors.New("the job's process has ended")
 	}
 	return withVM(ctx, n, a.VM, func(ctx context.Context, v *vm) (nodeapi.Disk, error) {
 		var unlike error
@@ -42,7 +41,7 @@ func (n *Node) Attach(ctx context.Context, a nodeapi.Attach) (nodeapi.Disk, erro
 				return nodeapi.Disk{}, retry.Later(fmt.Errorf("waiting for the last requests to the disk of VM %s: %w", a.VM, err))
 			}
 		}
-		host := life.Host{Draining: n.drain.on.Load(), TTL: n.config.TTL, Mounting: n.vmFiles.Mounting(n.path("vms")), SeesHost: !process.Confined()}
+		host := life.Host{Draining: n.drain.on.Load(), TTL: n.config.TTL, Mounting: n.vmFiles.Mounting(n.path("vms"))}
 		step, err := host.Attach(n.facts(v), unlike, a, caller)
 		if err != nil {
 			return nodeapi.Disk{}, err

@@ -66,6 +66,7 @@ func (n *Node) Changes(caller context.Context, c nodeapi.Compare) (nodeapi.Chang
 		}
 		v.boot.reads.damage.Store(nil) // the guest may have written over it since
 		v.clients.NoteUse()
+		_ = n.seal.Follow(n.owesMarker) // if that fails, the commit's connection is refused
 		found := comparison{ctx: caller, clients: v.clients, images: n.images, vm: c.VM, disk: v.disk, revision: v.disk.Revision(), reads: &v.boot.commit}
 		found.image.Digest, found.image.Size = v.record.Digest, v.record.ImageSize
 		return nodeapi.Changes{Disk: n.describe(v), Revision: found.revision, Kept: found.kept, Data: found.data}, nil

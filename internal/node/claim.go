@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"slices"
+	"time"
 
 	"swarmboot/internal/node/nodeapi"
 	"swarmboot/internal/node/records"
@@ -90,6 +91,7 @@ func (n *Node) setVM(name string, v *vm) {
 	} else {
 		n.vms[name] = v
 	}
+	n.vmsChanged = time.Now()
 	n.countVMs()
 }
 

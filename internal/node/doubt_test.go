@@ -301,9 +301,6 @@ func TestAHostThatGoesDownDuringAResumeLeavesTheDiskSafeFromACleanUp(t *testing.
 	must.Get(h.Detach(t.Context(), nodeapi.Detach{VM: "vm", Keep: true, Lifetime: ttl(3600)}))
 	must.Get(h.Attach(t.Context(), nodeapi.Attach{VM: "vm", Image: "rc", Resume: true}))
 	h.restartAfter(true, false)
-	if renewed := must.Get(h.node.folders.Load("vm")).Renewed; renewed.After(h.node.started) {
-		t.Error("if the disk were refused and loaded again, it would count as attached since the start")
-	}
 	if must.Get(h.Detach(t.Context(), nodeapi.Detach{VM: "vm"})).Kept == nil {
 		t.Error("a plain detach deleted the disk")
 	}
@@ -312,7 +309,10 @@ func TestAHostThatGoesDownDuringAResumeLeavesTheDiskSafeFromACleanUp(t *testing.
 func TestAJobThatTheNodeCanNoLongerSeeEndsItsDiskByItsID(t *testing.T) {
 	f := newFarm(t)
 	h := f.newHost()
-	disk := must.Get(h.node.Attach(newJob(t).context(), nodeapi.Attach{VM: "vm", Image: "rc", UntilExit: true, KeepOnFailure: true}))
+	j := newJob(t)
+	j.Namespace++
+	disk := must.Get(h.node.Attach(j.context(), nodeapi.Attach{VM: "vm", Image: "rc", UntilExit: true, KeepOnFailure: true}))
+	j.end() // its PID means nothing here
 	unseen := job{ID: process.Of(0)}.context()
 	for _, id := range []string{"", disk.ID} {
 		if kept := must.Get(h.node.Detach(unseen, nodeapi.Detach{VM: "vm", ID: id, Outcome: nodeapi.JobFailed})).Kept; (kept != nil) != (id != "") {

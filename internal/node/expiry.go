@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"swarmboot/internal/node/clients"
 	"swarmboot/internal/node/life"
 	"swarmboot/internal/node/nodeapi"
 	"swarmboot/internal/origin/originapi"
@@ -17,15 +18,30 @@ const (
 	restPerTry        = 10               // times as long as it took, since opening a large overlay is work for a disk that is already sick
 )
 
-func (v *vm) jobEnded() bool { return v.record.Job != nil && v.record.Job.Ended() }
+// jobEnded reports whether a disk's job is over. One that the node cannot see, as after a restart of the container that held both,
+// counts as over once this run has seen nobody use its disk for clients.DoubtDelay.
+func (n *Node) jobEnded(v *vm) bool {
+	job := v.record.Job
+	if job == nil || !job.Process.OutOfSight() {
+		return job != nil && !job.Process.Alive()
+	}
+	lastUse, unused := v.clients.UnusedSince()
+	return unused && time.Since(later(lastUse, n.started)) > clients.DoubtDelay
+}
 
 // expiry is when the disk goes unless somebody uses it first, or the zero time.
 func (v *vm) expiry() time.Time {
-	since, unused := v.clients.UnusedSince()
+	until, unused := v.clients.MayBeUsedUntil()
 	if !unused {
 		return time.Time{}
 	}
-	return v.record.Expiry(since)
+	return v.record.Expiry(until, v.hadGuest())
+}
+
+// hadGuest reports whether a process may have used the disk since it was made or resumed.
+func (v *vm) hadGuest() bool {
+	lastUse, _ := v.clients.UnusedSince()
+	return v.clients.InDoubt() || !v.unclaimed() && (!lastUse.IsZero() || v.disk == nil || v.disk.Written())
 }
 
 // renewed starts a disk's time to live again at the end of a step, since saving its record may have taken all of that. It needs the VM's claim.
@@ -51,8 +67,9 @@ func (n *Node) sweep() {
 		n.reserve.Refill()
 		n.vmReserve.Refill()
 		n.saveDrain()
+		_ = n.seal.Follow(n.owesMarker) // the start logged why it cannot be made
 		for _, v := range n.allVMs() {
-			if !v.jobEnded() && !v.expired() && !v.mayRecover() && !v.unsaved && !v.sockets.lost() && (v.refused != nil || !v.clients.Unnoted()) {
+			if !n.jobEnded(v) && !v.expired() && !v.mayRecover() && !v.unsaved && !v.sockets.lost() && (v.refused != nil || !v.clients.Unnoted()) {
 				continue
 			}
 			key := [2]string{v.record.Name, v.record.ID}
@@ -83,7 +100,7 @@ func (n *Node) catchUp(name string) error {
 			v.clients.NoteAgain()
 			return v, v.sockets.renew()
 		}
-		if v.record.KeptTTL != nil && n.unclaimed(v) { // that time came from a resume that may have failed
+		if v.unclaimed() {
 			return n.renewed(n.fallBack(v, v.recordAfter(v.record.KeepAgain()))), nil
 		}
 		n.log.Info("a disk has expired", "vm", name, "ttl", v.record.TTL)
@@ -94,7 +111,7 @@ func (n *Node) catchUp(name string) error {
 
 // followJob ends the tenancy of a job that has vanished, and returns what is left of its disk.
 func (n *Node) followJob(v *vm) (*vm, error) {
-	if v == nil || !v.jobEnded() {
+	if v == nil || !n.jobEnded(v) {
 		return v, nil
 	}
 	outcome, step := originapi.JobVanished, v.record.JobVanished()

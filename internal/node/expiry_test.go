@@ -7,13 +7,14 @@ import (
 	"slices"
 	"strings"
 	"sync/atomic"
-	"syscall"
 	"testing"
 	"time"
 
 	"swarmboot/internal/disk/nbd"
 	"swarmboot/internal/image/index"
 	"swarmboot/internal/node/nodeapi"
+	"swarmboot/internal/node/records"
+	"swarmboot/internal/platform/vfs"
 	"swarmboot/internal/platform/vfs/crashfs"
 	"swarmboot/test/must"
 )
@@ -101,44 +102,51 @@ func TestALongCommandHoldsUpOnlyItsOwnDisksEnd(t *testing.T) {
 	eventually(t, "the held disk expires", func() bool { return !h.has("held") })
 }
 
-func TestUseOfADiskWhoseFolderTakesNoChangeOutlastsTheNode(t *testing.T) {
+func TestADefaultTimeToLiveSparesTheDiskOfAVMThatIsShutOff(t *testing.T) {
 	f := newFarm(t)
-	for _, leaves := range []bool{false, true} {
-		c := f.newCrashable()
-		c.config.Refuge = t.TempDir()
-		c.restart()
-		disk := must.Get(c.Attach(t.Context(), nodeapi.Attach{VM: "vm", Image: "rc", Lifetime: ttl(3600)}))
-		c.files.SetHook(func(op crashfs.Op) error {
-			if op.Changes() && strings.Contains(op.Path, "/vms/vm/") {
-				return syscall.EROFS
-			}
-			return nil
-		})
-		connected := time.Now()
-		guest := must.Get(nbd.Dial(t.Context(), disk.URI))
-		defer guest.Close()
-		if leaves {
-			guest.Close()
-			eventually(t, "the guest has left", func() bool { return c.status().VMs[0].Clients == 0 })
-		}
-		c.restartOn(c.files.Kill(), nil)
-		if expires := c.status().VMs[0].Expires; leaves && expires.Before(connected.Add(time.Hour)) || !leaves && !expires.IsZero() {
-			t.Errorf("a guest connected at %v and left (%v), and the disk expires at %v", connected, leaves, expires)
-		}
-		eventually(t, "the disk's own folder has the note", func() bool { return len(must.Get(os.ReadDir(c.config.Refuge))) == 0 })
+	h := f.newHost()
+	written, read := h.attach("written", "rc"), h.attach("read", "rc")
+	want := f.scribble(written)
+	f.expect(read, f.image)
+	h.attach("leaked", "rc")
+	for _, vm := range []string{"written", "read", "leaked"} {
+		must.Get(h.Attach(t.Context(), nodeapi.Attach{VM: vm, Image: "rc", Resume: true, Lifetime: nodeapi.Lifetime{DefaultTTLSeconds: new(1e-9)}}))
 	}
+	eventually(t, "the disk that nobody opened goes, and the guests have left", func() bool {
+		vms := h.status().VMs
+		return len(vms) == 2 && vms[0].Clients+vms[1].Clients == 0
+	})
+	for range 2 {
+		must.Do(errors.Join(h.node.catchUp("written"), h.node.catchUp("read")))
+		if vms := h.status().VMs; len(vms) != 2 || !vms[0].Expires.IsZero() || !vms[1].Expires.IsZero() {
+			t.Fatalf("the disks are %+v", vms)
+		}
+		h.restart()
+	}
+	f.expect(written, want)
+	must.Get(h.Detach(t.Context(), nodeapi.Detach{VM: "written", Keep: true}))
+	eventually(t, "the kept disk goes", func() bool { return !h.has("written") })
 }
 
 // restartAfter leaves the signs of a reboot or of none, and of a node that had stopped or had not.
 func (h *host) restartAfter(rebooted, stopped bool) {
-	must.Do(h.node.Close())
+	if stopped {
+		must.Do(h.node.Close())
+	} else {
+		h.kill()
+	}
 	if rebooted {
 		must.Do(os.Chtimes(h.node.path("heartbeat"), time.Time{}, time.Unix(1e9, 0)))
-	}
-	if !stopped {
-		must.Do(os.RemoveAll(h.node.path(stoppedFile)))
+		must.Do(records.SetRun(vfs.OS, h.Data, records.Run{Boot: "an earlier boot"}))
 	}
 	h.start()
+}
+
+// kill ends the node, and takes back the evidence that only a stop leaves.
+func (h *host) kill() {
+	sealed := h.node.seal.Found()
+	must.Do(errors.Join(h.node.Close(), os.RemoveAll(h.node.path(stoppedFile))))
+	must.Do(h.node.seal.Follow(func() bool { return !sealed }))
 }
 
 func TestADisksTimeStartsAgainIfItsHostWentDownUnderTheNode(t *testing.T) {

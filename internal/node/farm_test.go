@@ -90,7 +90,7 @@ func (f *testFarm) newHost(change ...func(*Config)) *host {
 	data := must.Get(os.MkdirTemp("", "node")) // TempDir's paths can be too long for a socket
 	h := &host{Client: nodeapi.Client{Data: data}, farm: f, config: Config{
 		Data: data, Listen: loopback.Own(), Origins: []string{f.addr}, Keys: must.Get(f.keys.Issue(keys.Node)),
-		CacheLimit: 64 << 20, Quiet: time.Hour, Log: f.log(),
+		SharedMemory: f.TempDir(), CacheLimit: 64 << 20, Quiet: time.Hour, Log: f.log(),
 	}}
 	for _, apply := range change {
 		apply(&h.config)

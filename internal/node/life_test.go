@@ -194,11 +194,11 @@ func (r *trial) event(actor int) move {
 	case kind == 1:
 		kill := r.kill(actor)
 		return event(kill.name+" while the node is down", func() { must.Do(errors.Join(r.node.Close(), kill.real())); r.start() },
-			func(m *model) { m.restart(); *m, _ = kill.model(*m) })
+			func(m *model) { *m, _ = kill.model(*m) })
 	case kind == 2 || seen.phase == absent:
-		return event("restart", r.restart, (*model).restart)
+		return event("restart", r.restart, func(*model) {})
 	case kind == 10:
-		return event("restart with the record mislaid", r.mislayRecord, (*model).restart)
+		return event("restart with the record mislaid", r.mislayRecord, func(*model) {})
 	case kind == 11:
 		return event("sockets deleted", func() { must.Do(errors.Join(os.Remove(disk.Socket), os.Remove(disk.VhostUser))) }, func(*model) {})
 	case seen.client:
@@ -210,12 +210,12 @@ func (r *trial) event(actor int) move {
 		return event("connect", func() {
 			r.dropClient()
 			r.client = must.Get(nbd.Dial(r.farm.Context(), disk.URI))
-		}, func(m *model) { m.disk.client, m.disk.untouched = true, false })
+		}, func(m *model) { m.disk.client, m.disk.untouched, m.disk.used = true, false, true })
 	default:
 		content := byte(1 + r.random.IntN(255))
 		return event(fmt.Sprint("write ", content), func() {
 			r.visit(disk, func(c *nbd.Client) error { return c.WriteAt([]byte{content}, 0) })
-		}, func(m *model) { m.disk.content, m.disk.untouched = content, false })
+		}, func(m *model) { m.disk.content, m.disk.untouched, m.disk.used = content, false, true })
 	}
 }
 
@@ -252,7 +252,7 @@ func (r *trial) visit(disk nodeapi.Disk, do func(*nbd.Client) error) {
 
 // look first lets the node catch up. It reads the disk from within, so as not to count as a client.
 func (r *trial) look() (disk nodeapi.Disk, seen view) {
-	must.Do(r.node.catchUp("vm"))
+	must.Do(errors.Join(r.node.catchUp("vm"), r.node.catchUp("vm"))) // a disk that is kept again may then expire
 	vms := r.node.allVMs()
 	if len(vms) == 0 {
 		if left := r.node.entries("vms"); len(left) != 1 || left[0] != ".mark" {

@@ -12,7 +12,6 @@ type model struct {
 	disk      modelDisk
 	found     modelDisk // before the job resumed it
 	draining  bool
-	restarted bool // with the disk attached, and nobody has asked for it since
 	tenancies int
 	knows     [actors]int // the tenancy that each actor was last given
 }
@@ -24,12 +23,18 @@ type modelDisk struct {
 	job           int // an actor, in the phase running
 	keepOnFailure bool
 	pending       bool // the job has yet to say that it has started
-	ttl           time.Duration
-	ttlChosen     bool
-	ttlSet        bool
-	content       byte // of the last write, or 0
-	client        bool
-	untouched     bool // by any client since it ceased to be kept
+	modelTTL
+	content   byte // of the last write, or 0
+	client    bool
+	untouched bool     // by any client since it ceased to be kept
+	whenKept  modelTTL // its time to live until then
+	used      bool     // by a client, since it was made or resumed
+}
+
+type modelTTL struct {
+	ttl       time.Duration
+	ttlChosen bool
+	ttlSet    bool
 }
 
 type phase string
@@ -78,13 +83,19 @@ func (m model) attach(actor int, a nodeapi.Attach, hostTTL time.Duration) (model
 		d = modelDisk{user: users[actor]}
 	}
 	if fresh || takesOver {
-		m.found, d.phase, d.untouched = d, attached, d.untouched || d.phase == kept
+		if d.unclaimed() {
+			d = m.keepAgain().disk
+		}
+		m.found = d
+		if d.phase == kept {
+			d.untouched, d.used, d.whenKept = true, false, d.modelTTL
+		}
+		d.phase = attached
 		if a.UntilExit {
 			d.phase, d.job, d.keepOnFailure, d.pending = running, actor, a.KeepOnFailure, a.Pending
 		}
 	}
 	m.tenancies++
-	m.restarted = false
 	d.tenancy = m.tenancies
 	d.setTTL(a.Lifetime)
 	if fresh && !d.ttlSet && hostTTL != 0 {
@@ -125,12 +136,19 @@ func (m model) detach(actor int, r nodeapi.Detach) (model, nodeapi.Code) {
 	case r.Keep:
 		m.disk.setTTL(r.Lifetime)
 		return m.leave(true), ""
+	case !r.Discard && d.unclaimed():
+		return m.keepAgain(), ""
 	default:
-		return m.leave(!r.Discard && (d.phase == running && m.found.phase == kept || d.phase == attached && d.untouched && m.restarted)), ""
+		return m.leave(!r.Discard && d.phase == running && m.found.phase == kept), ""
 	}
 }
 
-func (m *model) restart() { m.restarted = m.disk.phase == attached }
+func (d modelDisk) unclaimed() bool { return d.phase == attached && d.untouched }
+
+func (m model) keepAgain() model {
+	m.disk.modelTTL = m.disk.whenKept
+	return m.leave(true)
+}
 
 func (m model) start(actor int) (model, nodeapi.Code) {
 	if m.disk.phase != running || m.disk.job != actor {
@@ -153,7 +171,7 @@ func (m model) jobEnds(actor int, outcome nodeapi.Outcome) model {
 		return m
 	case outcome == nodeapi.JobNotStarted && m.found.phase != absent:
 		m.disk = m.found
-		m.disk.untouched = d.untouched
+		m.disk.untouched, m.disk.used = d.untouched, d.used
 		m.disk.content, m.disk.client = d.content, d.client && m.found.phase == attached
 		return m
 	default:
@@ -171,7 +189,11 @@ func (m model) leave(keep bool) model {
 
 // later is the model once any time to live of under a second has run out.
 func (m model) later() model {
-	if d := m.disk; d.phase != running && !d.client && d.ttl != 0 && d.ttl < time.Second {
+	switch d := m.disk; {
+	case d.phase == running || d.client || d.ttl == 0 || d.ttl >= time.Second:
+	case d.unclaimed():
+		return m.keepAgain().later()
+	case d.ttlChosen || d.phase == kept || !d.used:
 		m.disk = modelDisk{}
 	}
 	return m

@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"swarmboot/internal/disk/nbd"
+	"swarmboot/internal/node/life"
 	"swarmboot/internal/node/nodeapi"
 	"swarmboot/internal/node/prefetch"
 	"swarmboot/internal/origin/originapi"
@@ -122,7 +123,7 @@ func (n *Node) allVMs() []*vm {
 func (n *Node) describe(v *vm) nodeapi.Disk {
 	r := v.record
 	disk := nodeapi.Disk{
-		ID: r.ID, TTLSeconds: r.TTL.Seconds(), Expires: v.expiry(),
+		ID: r.ID, TTLSeconds: r.TTL.Seconds(), DefaultTTL: r.TTL != 0 && r.TTLFrom == life.Default, Expires: v.expiry(), InDoubt: r.Job == nil && v.clients.InDoubt(),
 		VM: r.Name, User: r.User, Image: r.Image, Tag: r.Tag, Unsure: r.Unsure, Digest: r.Digest, Size: r.Size, ReadOnly: r.ReadOnly || r.Kept, Kept: r.Kept,
 		Attached: r.Attached, OverlayLimit: r.OverlayLimit, Activity: v.activity(), Processes: v.clients.List(),
 	}

@@ -29,16 +29,18 @@ func (n *Node) facts(v *vm) *life.Disk {
 	writing := v.clients.Writing() // before the overlay, since a connection stays until its writes have landed
 	return &life.Disk{
 		State: v.record.State, VM: v.record.Name, User: v.record.User, Refused: v.usable(), Unread: v.unread,
-		Written: v.refused == nil && (writing || v.disk.Written()), InUse: len(v.clients.List()) > 0, Unclaimed: n.unclaimed(v),
+		Written: v.refused == nil && (writing || v.disk.Written()), InUse: len(v.clients.List()) > 0,
+		InDoubt: v.clients.InDoubt(), Unclaimed: v.unclaimed(),
 	}
 }
 
 const fileTimeLag = 20 * time.Millisecond // behind the clock, at most
 
-func (n *Node) unclaimed(v *vm) bool {
+// unclaimed reports whether the disk was kept and then resumed, and no process has used it since.
+func (v *vm) unclaimed() bool {
 	lastUse, unused := v.clients.UnusedSince()
 	r := v.record
-	return !r.Resumed.IsZero() && r.Job == nil && !r.Renewed.After(n.started) && unused && lastUse.Before(r.Resumed.Add(-fileTimeLag))
+	return !r.Resumed.IsZero() && !r.Kept && r.Job == nil && unused && lastUse.Before(r.Resumed.Add(-fileTimeLag))
 }
 
 func (v *vm) usable() error {
@@ -56,13 +58,13 @@ func (n *Node) awaitTurn(ctx context.Context, v *vm, step life.Step) error {
 	if !step.IfUnused {
 		return nil
 	}
-	if step.Do != life.Change && v.clients.MayHaveReader() {
-		return life.InUse(v.record.Name, errors.New("a process that the node could not note may have had it open when the node restarted"))
-	}
 	ctx, cancel := context.WithTimeout(ctx, cmp.Or(n.config.Parting, clients.PartingTime))
 	defer cancel()
 	if err := v.clients.AwaitNone(ctx); err != nil {
 		return life.InUse(v.record.Name, err)
+	}
+	if step.Do != life.Change && v.record.Job == nil && v.clients.InDoubt() {
+		return life.InDoubt(v.record.Name)
 	}
 	return nil
 }

@@ -1,15 +1,11 @@
 package node
 
 import (
-	"errors"
 	"os"
 	"testing"
-	"time"
 
 	"swarmboot/internal/disk/nbd"
 	"swarmboot/internal/node/nodeapi"
-	"swarmboot/internal/platform/statefile"
-	"swarmboot/internal/platform/vfs"
 	"swarmboot/test/must"
 )
 
@@ -46,33 +42,37 @@ func TestAGuestThatWasCutOffCannotReachTheResumedDisk(t *testing.T) {
 	}
 }
 
-func TestAGuestOfTheFirstReleaseIsPresumedUntilItComesBack(t *testing.T) {
+func TestAResumedDiskThatNoProcessHasUsedIsKeptAgain(t *testing.T) {
 	f := newFarm(t)
-	h := f.newHost(func(c *Config) { c.Parting = time.Millisecond })
-	idle, rebooted := h.attach("idle", "rc"), h.attach("rebooted", "rc")
-	must.Do(h.node.Close())
-	for vm, attached := range map[string]time.Time{idle.VM: time.Now(), rebooted.VM: time.Now().AddDate(-20, 0, 0)} {
-		path := h.node.path("vms", vm, "vm.json")
-		must.Do(statefile.Write(vfs.OS, path, 1, map[string]any{ // all that the first release stored
-			"name": vm, "id": must.Get(h.node.folders.Load(vm)).ID, "image": "rc", "digest": f.record.Digest,
-			"image_size": len(f.image), "size": len(f.image), "read_only": false, "overlay_limit": 0, "attached": attached, "kept": false,
-		}))
+	h := f.newHost()
+	want := f.scribble(h.attach("vm", "rc"))
+	must.Get(h.Detach(t.Context(), nodeapi.Detach{VM: "vm", Keep: true, Lifetime: nodeapi.Lifetime{DefaultTTLSeconds: new(3600.0)}}))
+	resume := func(l nodeapi.Lifetime) nodeapi.Disk {
+		return must.Get(h.Attach(t.Context(), nodeapi.Attach{VM: "vm", Image: "rc", Resume: true, Lifetime: l}))
 	}
-	h.start()
-	must.Get(h.node.Detach(job{uid: users[1]}.context(), nodeapi.Detach{VM: rebooted.VM})) // it has no user, so any member may
-	must.Get(h.Attach(t.Context(), nodeapi.Attach{VM: idle.VM, Image: "rc", Lifetime: ttl(3600)}))
-	for range 2 {
-		_, detachErr := h.Detach(t.Context(), nodeapi.Detach{VM: idle.VM})
-		_, commitErr := h.Changes(t.Context(), nodeapi.Compare{VM: idle.VM})
-		if !errors.Is(detachErr, nodeapi.InUse) || !errors.Is(commitErr, nodeapi.InUse) || !h.status().VMs[0].Expires.IsZero() {
-			t.Fatalf("detach gave %v and commit %v", detachErr, commitErr)
+	detach := func() { must.Get(h.Detach(t.Context(), nodeapi.Detach{VM: "vm"})) }
+	for how, end := range map[string]func(){
+		"a detach":                 detach,
+		"a retry and a detach":     func() { resume(ttl(60)); detach() },
+		"a restart and a detach":   func() { h.restart(); detach() },
+		"the end of a retry's ttl": func() { resume(ttl(1e-9)); must.Do(h.node.catchUp("vm")) },
+		"a retry by a job that passes": func() {
+			must.Get(h.Attach(t.Context(), nodeapi.Attach{VM: "vm", Image: "rc", Resume: true, UntilExit: true}))
+			must.Get(h.Detach(t.Context(), nodeapi.Detach{VM: "vm", Outcome: nodeapi.JobPassed}))
+		},
+	} {
+		for _, first := range []nodeapi.Lifetime{{}, ttl(120)} {
+			resume(first)
+			end()
+			if disk := must.Get(h.Disk(t.Context(), "vm")); disk == nil || !disk.Kept || disk.TTLSeconds != 3600 || !disk.DefaultTTL {
+				t.Fatalf("after %s the disk is %+v", how, disk)
+			}
 		}
-		h.restart()
 	}
-	f.expect(idle, f.image) // by this process, which is no younger than the node
-	eventually(t, "the disk is free", func() bool { return h.status().VMs[0].Clients == 0 })
-	h.restart()
-	must.Get(h.Detach(t.Context(), nodeapi.Detach{VM: idle.VM}))
+	f.expect(resume(nodeapi.Lifetime{}), want)
+	if detach(); h.has("vm") {
+		t.Error("the disk was used, and has outlasted a detach")
+	}
 }
 
 func TestAJobsDiskEndsAlthoughItsRecordCannotBeSaved(t *testing.T) {

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -38,24 +39,22 @@ type vm struct {
 }
 
 // findVMs reads the VMs' records and opens their sockets.
-func (n *Node) findVMs() error {
+func (n *Node) findVMs(past clients.Past) error {
 	folders, names, err := records.OpenVMs(n.vmFiles, n.path("vms"))
 	if err != nil {
 		return err
 	}
 	n.folders = folders
-	live, entered := map[string]bool{}, n.enteredContainer()
+	live := map[string]bool{}
+	n.past = past
+	defer func() { n.past = clients.Noted }()
 	for _, name := range names {
 		v := n.load(name)
-		if entered {
-			v.clients.LoseSight()
-			v.record = n.withHostsJob(v.record)
+		if v.clients.InDoubt() && v.record.Job == nil {
+			n.log.Warn("the disk may be in use by a process that the node cannot check, so a plain detach spares it", "vm", name)
 		}
 		n.vms[name] = v
 		live[n.socket(v.record)], live[n.vhostUserSocket(v.record)] = v.refused == nil, v.refused == nil
-	}
-	if entered {
-		_ = os.Remove(n.path(hostPIDsFile)) // if it stays, more disks count as in use
 	}
 	n.countVMs()
 	n.config.Sockets.DropUnclaimed()
@@ -101,14 +100,11 @@ func (n *Node) unserved(record records.VM, listeners sockets) *vm {
 	if record.Unsynced() {
 		files = vfs.WithoutSyncs(files)
 	}
-	onDebt := func(debt clients.Debt) { n.refugeNote.owe(record.Name, debt) }
-	known := clients.Load(files, n.folders.Clients(record.Name), n.refuge(record), onDebt, n.log.With("vm", record.Name))
-	if record.Renewed.IsZero() && !record.Kept { // the first release made it, and noted no clients
-		known.PresumeOne(record.Attached)
+	past := n.past
+	if last := n.vmNamed(record.Name); last != nil && last.clients.Unnoted() { // what it owed goes with it
+		past = clients.MaybeUnnoted
 	}
-	if last := n.vmNamed(record.Name); last != nil && last.clients.MayHaveReader() && !known.MayHaveReader() { // its marker may not have been made
-		known.PresumeReader()
-	}
+	known := clients.Load(files, n.folders.Clients(record.Name), past, n.v1Namespace(), n.log.With("vm", record.Name))
 	return &vm{record: record, sockets: listeners, clients: known}
 }
 
@@ -122,23 +118,13 @@ func (n *Node) refuse(record records.VM, cause error) *vm {
 }
 
 // restoreVMs serves what findVMs found, and notes how long each guest has done without its node.
-func (n *Node) restoreVMs(heartbeat health.Heartbeat, refugeLost bool) {
+func (n *Node) restoreVMs(heartbeat health.Heartbeat, stopped bool) {
 	lastRan, known := heartbeat.Last()
-	stopped := n.takeStopNote()
 	mayHaveLostUses := !stopped && known && process.HostRestartedSince(lastRan)
-	if refugeLost && !stopped {
-		n.log.Warn("the node may have had readers of which no sign is left, so its disks do not expire", "refuge", n.config.Refuge)
-	}
 	var all sync.WaitGroup
 	for _, v := range n.allVMs() {
 		all.Go(func() {
 			found := *v
-			if refugeLost && !stopped && v.record.Job == nil {
-				v.clients.PresumeReader()
-			}
-			if !known && process.Confined() { // the last run was an earlier release's
-				found.record = n.doubtPIDs(v)
-			}
 			if known && len(v.clients.List()) > 0 {
 				found.cutOff = later(lastRan, v.record.Since())
 			}
@@ -147,7 +133,7 @@ func (n *Node) restoreVMs(heartbeat health.Heartbeat, refugeLost bool) {
 				if err := n.save(found.record); err != nil {
 					n.log.Warn("another restart may shorten a disk's time to live", "vm", v.record.Name, "err", err)
 				}
-				_ = n.folders.Renew(v.record.Name, n.started) // a later time would pass for an attach in this run
+				_ = n.folders.Renew(v.record.Name, n.started) // the save has set a later time
 			}
 			n.setVM(v.record.Name, n.restore(&found))
 		})
@@ -177,7 +163,7 @@ func (n *Node) restore(v *vm) *vm {
 func (n *Node) serve(v *vm, b *boot) (*vm, error) {
 	record := v.record
 	disk, err := overlay.Open(n.guestFiles(), n.folders.Overlay(record.Name), b.base, overlay.Options{
-		Size: record.Size, Limit: record.OverlayLimit, Unsynced: record.Unsynced(), InUse: len(v.clients.List()) > 0,
+		Size: record.Size, Limit: record.OverlayLimit, Unsynced: record.Unsynced(), InUse: len(v.clients.List()) > 0 || v.clients.MayHaveUnseenWriter(),
 		Budget: n.overlays, Room: n.guestRoom, Reserve: n.vmReserve.DoForGuest, Log: n.log.With("vm", record.Name),
 	})
 	if err != nil {
@@ -188,7 +174,7 @@ func (n *Node) serve(v *vm, b *boot) (*vm, error) {
 	connected := b.noteAbsence(v.cutOff)
 	admit := func(ctx context.Context, peer net.Conn) (device.Pass, error) {
 		connected()
-		return v.admit(ctx, peer, b.reads)
+		return n.admit(ctx, v, peer, b.reads)
 	}
 	server := v.sockets.serve(device.New(device.Config{
 		Name: record.Name, Disk: meteredOverlay{disk, b.reads}, ReadOnly: record.ReadOnly || record.Kept,
@@ -197,19 +183,27 @@ func (n *Node) serve(v *vm, b *boot) (*vm, error) {
 	return &vm{record: record, clients: v.clients, sockets: v.sockets, boot: b, disk: disk, server: server}, nil
 }
 
-func (v *vm) admit(ctx context.Context, peer net.Conn, stats *readStats) (device.Pass, error) {
+// admit counts a connection as a client's, or says why it is not served.
+func (n *Node) admit(ctx context.Context, v *vm, peer net.Conn, stats *readStats) (device.Pass, error) {
 	caller, err := nodeapi.Peer(peer)
 	if err == nil && v.record.Owner == nil { // the socket is open to all who may control the node
 		err = caller.May(v.record.Name, v.record.User)
 	}
-	if err != nil {
+	if err := cmp.Or(err, caller.CheckVisible()); err != nil {
 		return nil, err
 	}
 	defer stats.writes.end(stats.writes.begin())
-	if pass := v.clients.Admit(ctx, caller.Process); pass != nil {
-		return meteredPass{pass, stats}, nil
+	pass := v.clients.Admit(ctx, caller.Process)
+	if pass == nil {
+		return nil, net.ErrClosed
 	}
-	return nil, net.ErrClosed
+	if v.clients.Unnoted() {
+		if err := n.withdrawEvidence(); err != nil {
+			pass.Leave(false)
+			return nil, err
+		}
+	}
+	return meteredPass{pass, stats}, nil
 }
 
 // close drops the clients and makes their writes durable.

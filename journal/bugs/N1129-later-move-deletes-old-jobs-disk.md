@@ -23,3 +23,7 @@ A node that finds that it has entered a container says so in each job's record, 
 ## Cost
 
 One save for each such job, once.
+
+## Since then
+
+[A later design](../unsure-clients.md) replaced this mechanism and its scripts.

@@ -1,4 +1,4 @@
-# N1130: a node in a container forgets a reader that left no sign at all (open)
+# N1130: a node in a container forgets a reader that left no sign at all
 
 ## Who found it
 
@@ -15,13 +15,18 @@ again. A shutdown of ext4 or XFS is noticed. By reading, a kernel that gives a t
 The node has no place that takes a change and outlasts it, and the folder's mounting is the same or unknown. The next run finds just what a kill
 on a sound host leaves.
 
+## Fix
+
+The node now needs evidence that it knows every client, and a killed one that comes back with a new `/dev/shm` has none. Its disks are then
+[in doubt](../unsure-clients.md): a plain `detach` exits 75, and `--ttl` starts 7 days later.
+
 ## Test
 
-`test/known/n1130-*.sh` is expected to fail.
+`test/known/fixed/n1130-*.sh`, and `TestOnlyEvidenceSparesARestartDoubt`.
 
-## Tried or weighed, and dropped
+## Weighed while it was open
 
-N666's fix covers every case that leaves a sign. For the rest, no fix was built.
+N666's fix covers every case that leaves a sign. For the rest, the first of these was taken in the end, with a delay in place of the stop.
 
 - Presuming a reader after every kill in such a container would stop `--ttl`, and make each plain `detach` exit 75, on sound hosts.
 - Refusing a reader that cannot be noted would keep a kept disk from being copied off a failed host.

@@ -1,4 +1,4 @@
-# N1131: a resume that fails after the node's answer leaves the disk to the clean-up (narrowed, open)
+# N1131: a resume that fails after the node's answer leaves the disk to the clean-up
 
 ## Who found it
 
@@ -18,14 +18,18 @@ The node has resumed the disk while its caller was there, and never hears what b
 The node's answer says whether the disk was kept. A command that then cannot print, or has had a signal, keeps the disk again,
 [with its old time to live](N1421-undone-resume-keeps-new-ttl.md).
 
-## What stays open
+## What that left open
 
 A KILL between the answer and the exit, which leaves the node just what a success does. HUP acts as KILL there ([N1422](N1422-hung-up-resume-unkeeps-disk.md)). So does any signal between the node's last look at its caller and
 the command's reading of the answer. And a clean-up that does not wait for the command's exit can come before the disk is kept again.
 
+## The second fix
+
+A resumed disk that no process has connected to [goes back to kept](../unsure-clients.md#a-resume-that-nobody-follows), whatever became of the command.
+
 ## Test
 
-`fixed/n1131-ended-resume-keeps-disk.sh` fails without the fix. `n1131-killed-resume-unkeeps-disk.sh` shows what is open.
+`fixed/n1131-killed-resume-unkeeps-disk.sh`, and `TestAResumedDiskThatNoProcessHasUsedIsKeptAgain`.
 
 ## Cost
 
@@ -36,4 +40,4 @@ If the node stalls just then, such a command waits for it, and for a second afte
 Waiting a second after a signal, for an answer that may be on its way, deleted disks in a likelier case: [N1420](N1420-interrupted-resume-is-finished.md).
 
 A plain `detach` could keep every resumed disk that nobody has used. That closes the gap, but after every resume that succeeded it breaks the manual's table,
-and leaves a disk that fails the next job of that name.
+and leaves a disk that fails the next job of that name. It was taken in the end, since that costs a `--discard` and the gap cost a disk.

@@ -26,3 +26,7 @@ is only presumed, so that it bars no later guest if it has ended after all.
 
 A container that holds both the node and its jobs looks the same, if the upgrade kills them. Their disks then need `detach --force`, once.
 Until an idle guest writes again, another process is offered a disk that it can write.
+
+## Since then
+
+[A later design](../unsure-clients.md) replaced this mechanism and its scripts.

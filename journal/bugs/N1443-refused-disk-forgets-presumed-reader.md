@@ -23,3 +23,7 @@ A set of clients inherits that reader from the disk's last one, unless its clien
 ## Cost
 
 None.
+
+## Since then
+
+[A later design](../unsure-clients.md) replaced this mechanism and its scripts.

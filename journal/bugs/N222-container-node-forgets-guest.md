@@ -25,3 +25,7 @@ up.
 ## Cost
 
 In such a container, a disk whose guest never wrote after a restart needs `detach --force`.
+
+## Since then
+
+[A later design](../unsure-clients.md) replaced this mechanism and its scripts.

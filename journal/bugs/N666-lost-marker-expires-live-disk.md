@@ -49,3 +49,7 @@ Refusing a guest that cannot be noted would keep it from reading on a sick host,
 again after every kill would still lose the disk of a guest that stays idle. Presuming a reader after every kill in such a container would
 stop `--ttl` on sound hosts. Noting it in the disk's record would draw on the node's half of
 the reserve, which is [N660](N660-connecting-guests-spend-nodes-reserve.md).
+
+## Since then
+
+[A later design](../unsure-clients.md) replaced this mechanism and its scripts.

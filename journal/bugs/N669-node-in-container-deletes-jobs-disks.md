@@ -31,3 +31,7 @@ If such a job is killed, its disk needs `detach --force`. A job that an earlier 
 Doubting every process from before the node's namespace began needs no new field, and would cover clients too. But a container that
 holds the node and its guests ends them all when it restarts, and its disks would then stay barred and undeleted until the host
 restarted.
+
+## Since then
+
+[A later design](../unsure-clients.md) replaced this mechanism and its scripts.

@@ -25,3 +25,7 @@ that it cannot name, with the same role.
 
 The disk of such a guest may need `detach --force`. A move in the same restart as the upgrade is [N1183](N1183-upgrade-into-container-deletes-disks.md). Putting the namespace in each
 marker's name was [N953](N953-rollback-leaves-marker.md).
+
+## Since then
+
+[A later design](../unsure-clients.md) replaced this mechanism and its scripts.

@@ -23,3 +23,7 @@ Markers have their old names, and [one file](N841-node-enters-container-forgets-
 ## Cost
 
 None.
+
+## Since then
+
+[A later design](../unsure-clients.md) replaced this mechanism and its scripts.

@@ -78,7 +78,7 @@ func TestCurlDrivesTheAPI(t *testing.T) {
 		call("/v1/attach", bad, "400 bad_request")
 	}
 	call("/v1/attach", "", "404 unknown_call")
-	call("/v2/status", "", "404 unknown_call")
+	call("/v3/status", "", "404 unknown_call")
 
 	client.Close()
 	call("/v1/detach", `{"vm":"vm","keep":true}`, "200")

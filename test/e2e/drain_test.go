@@ -60,3 +60,16 @@ func TestADrainedHostFinishesItsGuestsAndIsNotMissed(t *testing.T) {
 	o.run("farm", "4 up", "0 missing\n")
 	expect(t, dial(t, o.run("attach next --vm new")), 0, second)
 }
+
+func TestAHostThatIsEmptiedAndStoppedAtOnceCanBeForgotten(t *testing.T) {
+	t.Parallel()
+	o := newOperator(t, 1).up()
+	o.publish("rc", "gen:16MiB")
+	o.run("attach rc --vm evidence")
+	o.run("detach evidence --keep")
+	o.run("drain --wait")
+	o.until("the farm lists the disk", func() bool { return len(runJSON[dashboard.Disks](o, "vms --all")) == 1 })
+	o.run("detach evidence --discard")
+	must.Pass(t, o.Hosts.Stop())
+	o.until("the host is forgotten without force", func() bool { _, err := o.try("forget " + o.Hosts[0].Addr); return err == nil })
+}

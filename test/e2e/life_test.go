@@ -89,7 +89,7 @@ func TestAHostThatAnotherProgramFillsCanStillBeCleared(t *testing.T) {
 	fill()
 	must.Pass(t, o.Hosts.Kill())
 	o.up()
-	for _, line := range []string{"drain", "detach plain --keep", "detach failing --discard", "drain --undo", "attach rc --vm plain --resume", "detach plain"} {
+	for _, line := range []string{"drain", "detach plain --keep", "detach failing --discard", "drain --undo", "attach rc --vm plain --resume", "detach plain --discard"} {
 		fill()
 		o.run(line)
 	}

@@ -1,13 +1,7 @@
-// Package clients knows which processes use one disk, and lets one of them write at a time.
-//
-// A process uses a disk from its first connection until it closes its last. One that the node cut off goes on
-// using it for as long as it lives, because QEMU reconnects only when its guest next needs the disk.
-// In doubt, a disk is in use: a client that the node cannot name, whose PID is 0, lives until the host restarts.
 package clients
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"log/slog"
 	"slices"
@@ -53,6 +47,7 @@ type Set struct {
 
 	mu      sync.Mutex
 	clients []*client
+	doubt   doubt
 	visits  int
 	visited bool // the folder has their marker
 	closed  bool
@@ -62,36 +57,25 @@ type Set struct {
 }
 
 // Load finds the clients that an earlier run of the node left in dir, whose parent must exist.
-// Those that dir cannot take are noted in the folder refugeDir of the real file system, unless that is "".
-// onDebt hears of the debt now and at each change, before a client that adds to it is let in.
-func Load(disk vfs.FS, dir, refugeDir string, onDebt func(Debt), log *slog.Logger) *Set {
-	s := &Set{folder: folder{disk: disk, dir: dir, log: log, owed: map[marker]bool{}, refuge: refuge{dir: refugeDir}, onDebt: onDebt}, noted: make(chan struct{})}
+// Markers of version 1 are taken to be of v1Namespace.
+func Load(disk vfs.FS, dir string, past Past, v1Namespace uint64, log *slog.Logger) *Set {
+	s := &Set{folder: folder{disk: disk, dir: dir, log: log, owed: map[string]Role{}}, noted: make(chan struct{})}
 	close(s.noted)
-	s.lastUse = s.folder.changed()
-	markers, err := s.folder.load()
-	onDebt(s.folder.debt) // in place of an earlier set's
-	if err != nil {
-		markers = append(markers, unnamed())
-	}
+	s.doubt.since = s.folder.loadDoubt(past)
+	markers, err := s.folder.load(v1Namespace)
+	s.lastUse = s.folder.timeOf(dir)
 	for _, m := range markers {
-		known := m.fromHere()
-		if known != m {
-			s.folder.replace(m, known)
+		if m.id.OutOfSight() {
+			s.doubt.unseen = append(s.doubt.unseen, m)
+		} else {
+			s.clients = append(s.clients, &client{marker: m, cutOff: true})
 		}
-		s.clients = append(s.clients, &client{marker: known, cutOff: true})
+	}
+	if err != nil || len(s.doubt.unseen) > 0 {
+		s.doubt.since = time.Now()
+		s.doubt.writer = err != nil || slices.ContainsFunc(s.doubt.unseen, func(m marker) bool { return m.role == Writer })
 	}
 	return s
-}
-
-// PresumeOne is for a disk that was served from a time on by a node that noted no clients. It counts one that it cannot name,
-// unless the host has restarted since, or a later node has taken notes.
-func (s *Set) PresumeOne(since time.Time) {
-	s.mu.Lock()
-	defer s.unlockAndAwaitNotes()
-	if s.lastUse.IsZero() && len(s.clients) == 0 && !process.HostRestartedSince(since) {
-		s.clients = append(s.clients, &client{marker: unnamed(), cutOff: true})
-		s.note(s.folder.add, s.clients[0].marker)
-	}
 }
 
 // NoteUse counts the disk as used until now, though by no client.
@@ -108,7 +92,7 @@ func (s *Set) countVisits(change int) {
 	defer s.unlockPromptly()
 	s.visits, s.lastUse = s.visits+change, time.Now()
 	if !s.closed {
-		s.note(s.folder.add, pastUse)
+		s.note(s.folder.touch)
 		s.noteVisits()
 	}
 }
@@ -116,9 +100,9 @@ func (s *Set) countVisits(change int) {
 // noteVisits needs s.mu.
 func (s *Set) noteVisits() {
 	if visited := s.visits > 0; visited && !s.visited {
-		s.note(s.folder.add, visitor)
+		s.note(func() { s.folder.add(visitName, "") })
 	} else if !visited && s.visited {
-		s.note(s.folder.remove, visitor)
+		s.note(func() { s.folder.remove(visitName) })
 	}
 	s.visited = s.visits > 0
 }
@@ -157,12 +141,29 @@ func (s *Set) UnusedSince() (since time.Time, unused bool) {
 	return s.lastUse, len(s.clients)+s.visits == 0
 }
 
+// MayBeUsedUntil is UnusedSince, but a doubt counts as a use that lasts for DoubtDelay.
+func (s *Set) MayBeUsedUntil() (until time.Time, unused bool) {
+	s.mu.Lock()
+	defer s.unlockPromptly()
+	return s.mayBeUsedUntil()
+}
+
+// mayBeUsedUntil needs s.mu.
+func (s *Set) mayBeUsedUntil() (until time.Time, unused bool) {
+	s.prune()
+	until = s.lastUse
+	if end := s.doubt.since.Add(DoubtDelay); !s.doubt.since.IsZero() && end.After(until) {
+		until = end
+	}
+	return until, len(s.clients)+s.visits == 0
+}
+
 // CloseIfUnused closes the set if it has had no client since a time, and admits none in between.
 func (s *Set) CloseIfUnused(since time.Time) bool {
 	s.mu.Lock()
 	defer s.unlockAndAwaitNotes()
-	s.prune()
-	unused := len(s.clients)+s.visits == 0 && !s.lastUse.After(since)
+	until, unused := s.mayBeUsedUntil()
+	unused = unused && !until.After(since)
 	s.closed = s.closed || unused
 	return unused
 }
@@ -171,8 +172,9 @@ func (s *Set) CloseIfUnused(since time.Time) bool {
 func (s *Set) Forget() {
 	s.folder.clear()
 	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.clients = slices.DeleteFunc(s.clients, (*client).presumedReader)
+	defer s.unlockAndAwaitNotes()
+	s.doubt = doubt{}
+	s.note(s.folder.dropDoubt)
 }
 
 // List returns the clients in the order of their arrival.
@@ -182,9 +184,7 @@ func (s *Set) List() []Client {
 	s.prune()
 	list := make([]Client, 0, len(s.clients))
 	for _, c := range s.clients {
-		if !c.presumedReader() {
-			list = append(list, Client{c.id.PID, c.role, len(c.passes)})
-		}
+		list = append(list, Client{c.id.PID, c.role, len(c.passes)})
 	}
 	return list
 }
@@ -201,14 +201,10 @@ func (s *Set) CheckNone() error {
 	if len(left) == 0 {
 		return nil
 	}
-	switch c := left[0]; {
-	case c.Connections > 0:
-		return fmt.Errorf("process %d is connected to it", c.PID)
-	case c.PID == 0:
-		return errors.New("a process that the node cannot name may have had it open when the node restarted")
-	default:
-		return fmt.Errorf("process %d had it open when the node restarted, and still runs", c.PID)
+	if left[0].Connections > 0 {
+		return fmt.Errorf("process %d is connected to it", left[0].PID)
 	}
+	return fmt.Errorf("process %d had it open when the node restarted, and still runs", left[0].PID)
 }
 
 func await(ctx context.Context, done func() bool) bool {
@@ -277,9 +273,8 @@ func (s *Set) admit(id process.ID, asReader bool) *Pass {
 	if s.closed {
 		return nil
 	}
-	known := slices.ContainsFunc(s.clients, func(c *client) bool { return c.is(id) })
-	s.stopPresuming(func(presumed process.ID) bool { return !known && id.Start != 0 && id.Start <= presumed.Start })
-	i := slices.IndexFunc(s.clients, func(c *client) bool { return c.is(id) })
+	s.prune()
+	i := slices.IndexFunc(s.clients, func(c *client) bool { return c.id.PID == id.PID && c.id.Alive() })
 	if i < 0 {
 		if !asReader && slices.ContainsFunc(s.clients, (*client).goneUndecided) {
 			return nil
@@ -292,7 +287,7 @@ func (s *Set) admit(id process.ID, asReader bool) *Pass {
 			c.role = Reader
 			s.folder.log.Warn("a process gets the disk read-only, because another is writing to it", "pid", id.PID)
 		}
-		s.note(s.folder.add, c.marker)
+		s.noteMarker(c.marker)
 		i, s.clients = len(s.clients), append(s.clients, c)
 	}
 	c := s.clients[i]
@@ -301,21 +296,11 @@ func (s *Set) admit(id process.ID, asReader bool) *Pass {
 	return pass
 }
 
-// stopPresuming forgets the client that was only presumed, if it has been accounted for, and prunes. It needs s.mu.
-func (s *Set) stopPresuming(accountedFor func(presumed process.ID) bool) {
-	for _, c := range s.clients {
-		if c.presumed() && accountedFor(c.id) {
-			c.cutOff = false
-		}
-	}
-	s.prune()
-}
-
 // prune drops the processes that no longer use the disk. It needs s.mu.
 func (s *Set) prune() {
 	var gone []marker
 	s.clients = slices.DeleteFunc(s.clients, func(c *client) bool {
-		if s.closed || len(c.passes) > 0 || c.cutOff && c.mayLive() {
+		if s.closed || len(c.passes) > 0 || c.cutOff && c.id.Alive() {
 			return false
 		}
 		gone, s.lastUse = append(gone, c.marker), time.Now()
@@ -323,23 +308,23 @@ func (s *Set) prune() {
 	})
 	for _, m := range gone {
 		if !s.marked(m) {
-			s.note(s.folder.remove, m)
+			s.note(func() { s.folder.remove(m.name()) })
 		}
 	}
 }
 
-// marked reports whether a client has a marker. Those that cannot be named share theirs. It needs s.mu.
+// marked reports whether a client has a marker. Two entries of one process may share theirs, after a failed rename. It needs s.mu.
 func (s *Set) marked(m marker) bool {
 	return slices.ContainsFunc(s.clients, func(c *client) bool { return c.marker == m })
 }
+
+// noteMarker needs s.mu.
+func (s *Set) noteMarker(m marker) { s.note(func() { s.folder.add(m.name(), m.role) }) }
 
 // setRole needs s.mu.
 func (s *Set) setRole(c *client, role Role) {
 	old := c.marker
 	c.role = role
-	if s.marked(old) {
-		s.note(s.folder.add, c.marker)
-	} else {
-		s.note(func(m marker) { s.folder.replace(old, m) }, c.marker)
-	}
+	next := c.marker
+	s.note(func() { s.folder.replace(old.name(), next) })
 }

@@ -24,8 +24,10 @@ func spawn(t *testing.T) (process.ID, func()) {
 	return process.Of(child.Process.Pid), end
 }
 
-func load(disk vfs.FS) *Set {
-	return Load(disk, "/clients", "", func(Debt) {}, slog.New(slog.DiscardHandler))
+func load(disk vfs.FS) *Set { return loadAfter(disk, Noted) }
+
+func loadAfter(disk vfs.FS, past Past) *Set {
+	return Load(disk, "/clients", past, process.Namespace(), slog.New(slog.DiscardHandler))
 }
 
 // admitNow does not wait for the writer to go.
@@ -76,13 +78,6 @@ func TestANewcomerWaitsForAPartingWriter(t *testing.T) {
 	time.AfterFunc(20*time.Millisecond, func() { parting.Leave(true) })
 	if err := s.Admit(t.Context(), next).MayWrite(); err != nil {
 		t.Error(err)
-	}
-}
-
-func TestProcessesThatCannotBeSeenAreNotTakenForOne(t *testing.T) {
-	s := load(crashfs.New(1))
-	if one, other := admitNow(s, process.Of(0)), admitNow(s, process.Of(0)); one.MayWrite() != nil || other.MayWrite() == nil {
-		t.Error("want the first to write, and only the first")
 	}
 }
 

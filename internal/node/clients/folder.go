@@ -13,33 +13,15 @@ import (
 	"sync/atomic"
 	"time"
 
-	"swarmboot/internal/platform/process"
 	"swarmboot/internal/platform/vfs"
 )
 
-// marker is an empty file whose name says who uses the disk; see docs/formats/vm.md.
-type marker struct {
-	id   process.ID
-	role Role
-}
-
 const (
-	markerName = "v1 %d %d %s %s"
 	// The spare is a file that becomes a marker by a new name, and is left by one that goes. So a disk in use has a marker even on a full host.
 	spareName = "spare"
 	// The first spare waits in a folder with this after its name, since the time of the real one says when the disk was last used.
 	spareSuffix = ".unused"
 )
-
-// pastUse stands for clients that came and went unnoted. No process has its PID, and it is removed as soon as it has set the folder's time.
-var pastUse = marker{id: process.ID{PID: -1}, role: Open}
-
-// visitor stands for visits that are under way. To the node's next run it is a client that has just gone.
-var visitor = marker{id: process.ID{PID: -2}, role: Open}
-
-func (m marker) name() string {
-	return fmt.Sprintf(markerName, m.id.PID, m.id.Start, m.role, m.id.Boot)
-}
 
 // folder keeps markers for the node's next run. No process outlives a power loss, so only a writer is synced.
 // A marker that cannot be made is owed: a guest must be able to read while the host's disk is full or sick.
@@ -48,49 +30,43 @@ type folder struct {
 	dir  string
 	log  *slog.Logger
 
-	onDebt func(Debt)
-
-	mu     sync.Mutex // held for each change; guards owed, debt and refuge
-	owed   map[marker]bool
-	debt   Debt
-	refuge refuge
-	behind atomic.Bool // some marker is owed
+	mu        sync.Mutex      // held for each change; guards the three fields below
+	owed      map[string]Role // by the file's name; a visit has no role
+	owesUse   bool            // the folder's time is older than the last use
+	owesDoubt bool
+	behind    atomic.Bool // any of them is owed
 }
 
-func (f *folder) path(m marker) string { return filepath.Join(f.dir, m.name()) }
+func (f *folder) path(name string) string { return filepath.Join(f.dir, name) }
 
-// load returns the markers of an earlier run, and owes those that it owed.
-func (f *folder) load() ([]marker, error) {
-	f.mu.Lock()
-	defer f.unlock()
-	markers, err := listMarkers(f.disk, f.dir)
-	f.note(err)
-	f.note(f.refuge.load())
-	for m := range f.refuge.held {
-		if !slices.Contains(markers, m) {
-			markers, f.owed[m] = append(markers, m), true
-		}
-	}
-	return markers, err
-}
-
-func listMarkers(disk vfs.FS, dir string) (markers []marker, _ error) {
-	entries, err := disk.ReadDir(dir)
+// load returns the markers of an earlier run, renamed to the present version. A visit that the run cut short ends now.
+func (f *folder) load(v1Namespace uint64) (markers []marker, _ error) {
+	entries, err := f.disk.ReadDir(f.dir)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, nil
 	}
+	f.warn(err)
 	for _, entry := range entries {
-		var m marker
-		if fields, _ := fmt.Sscanf(entry.Name(), markerName, &m.id.PID, &m.id.Start, &m.role, &m.id.Boot); fields >= 3 {
+		m, ok := parseMarker(entry.Name(), v1Namespace)
+		switch {
+		case entry.Name() == visitName, entry.Name() == touchName:
+			f.remove(entry.Name())
+		case !ok:
+		case slices.Contains(markers, m): // a failed rename left both versions
+			f.remove(entry.Name())
+		default:
 			markers = append(markers, m)
+			if m.name() != entry.Name() {
+				f.replace(entry.Name(), m)
+			}
 		}
 	}
 	return markers, err
 }
 
-// changed is when a client last came or went, or the zero time if none ever did. In doubt, it is now.
-func (f *folder) changed() time.Time {
-	info, err := f.disk.Stat(f.dir)
+// timeOf is when a file last changed, or the zero time if there is none. If that cannot be found out, it is now.
+func (f *folder) timeOf(path string) time.Time {
+	info, err := f.disk.Stat(path)
 	if errors.Is(err, fs.ErrNotExist) {
 		return time.Time{}
 	} else if err != nil {
@@ -107,11 +83,12 @@ func Prepare(disk vfs.FS, dir string) error {
 	return create(disk, filepath.Join(dir+spareSuffix, spareName))
 }
 
+// create makes an empty file, or renews its time.
 func create(disk vfs.FS, path string) error {
 	if err := disk.MkdirAll(filepath.Dir(path), 0o700); err != nil {
 		return err
 	}
-	file, err := disk.OpenFile(path, os.O_WRONLY|os.O_CREATE, 0o600)
+	file, err := disk.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
 	if err != nil {
 		return err
 	}
@@ -120,92 +97,105 @@ func create(disk vfs.FS, path string) error {
 
 func (f *folder) spare() string { return filepath.Join(f.dir, spareName) }
 
-func (f *folder) add(m marker) {
+func (f *folder) add(name string, role Role) {
 	f.mu.Lock()
 	defer f.unlock()
-	f.note(f.make(m))
-	f.note(f.refuge.hold(f.owed))
+	f.warn(f.makeOrOwe(name, role))
+}
+
+// makeOrOwe needs f.mu.
+func (f *folder) makeOrOwe(name string, role Role) error {
+	delete(f.owed, name)
+	err := f.make(name)
+	if err != nil {
+		f.owed[name] = role
+	}
+	return err
 }
 
 // make needs f.mu.
-func (f *folder) make(m marker) (err error) {
+func (f *folder) make(name string) error {
 	if _, err := f.disk.Stat(f.dir); errors.Is(err, fs.ErrNotExist) {
 		_ = f.disk.Rename(f.dir+spareSuffix, f.dir) // create does without
 	}
-	if f.disk.Rename(f.spare(), f.path(m)) != nil && f.disk.Rename(filepath.Join(f.dir+spareSuffix, spareName), f.path(m)) != nil {
-		err = create(f.disk, f.path(m))
+	if f.disk.Rename(f.spare(), f.path(name)) == nil || f.disk.Rename(filepath.Join(f.dir+spareSuffix, spareName), f.path(name)) == nil {
+		return nil
 	}
-	delete(f.owed, m)
-	if err != nil {
-		f.owed[m] = true
-	} else if m == pastUse {
-		f.unmake(m)
+	return create(f.disk, f.path(name))
+}
+
+// touch sets the folder's time, for a use that leaves no marker.
+func (f *folder) touch() {
+	f.mu.Lock()
+	defer f.unlock()
+	f.warn(f.noteUse())
+}
+
+// noteUse needs f.mu.
+func (f *folder) noteUse() error {
+	err := f.make(touchName)
+	f.owesUse = err != nil
+	if err == nil {
+		f.unmake(touchName)
 	}
 	return err
 }
 
 func (f *folder) unlock() {
-	err := f.refuge.hold(f.owed) // add logs a failure, and each change tries again
-	was := f.debt
-	switch {
-	case len(f.owed) == 0:
-		f.debt = NoDebt
-	case err == nil:
-		f.debt = InRefuge
-	default:
-		f.debt = OnlyInMemory
-	}
-	if f.debt != was {
-		f.onDebt(f.debt)
-	}
-	f.behind.Store(len(f.owed) > 0)
+	f.behind.Store(len(f.owed) > 0 || f.owesUse || f.owesDoubt)
 	f.mu.Unlock()
 }
 
-// catchUp tries again to make the markers that are owed, and says why the writer's is still missing.
+// catchUp tries again to make what is owed, and says why the writer's marker is still missing. The first failures were logged.
 func (f *folder) catchUp() (err error) {
 	f.mu.Lock()
 	defer f.unlock()
-	for _, m := range slices.Collect(maps.Keys(f.owed)) {
-		if failed := f.make(m); m.role == Writer && failed != nil {
+	for name, role := range maps.Clone(f.owed) {
+		if failed := f.makeOrOwe(name, role); role == Writer && failed != nil {
 			err = fmt.Errorf("noting the disk's writer: %w", failed)
-		} else if m.role == Writer {
+		} else if role == Writer {
 			f.sync()
 		}
+	}
+	if f.owesUse {
+		_ = f.noteUse()
+	}
+	if f.owesDoubt {
+		_ = f.noteDoubt()
 	}
 	return err
 }
 
 // replace renames a marker if it can, which takes no room.
-func (f *folder) replace(from, to marker) {
+func (f *folder) replace(from string, to marker) {
 	f.mu.Lock()
 	defer f.unlock()
 	delete(f.owed, from)
-	if f.disk.Rename(f.path(from), f.path(to)) != nil {
-		f.note(f.make(to))
+	if f.disk.Rename(f.path(from), f.path(to.name())) != nil {
+		f.warn(f.makeOrOwe(to.name(), to.role))
 	}
 }
 
 // sync is for a writer, which may outlive a crash of the file system, and must then not get a disk without its writes.
 func (f *folder) sync() {
-	f.note(errors.Join(f.disk.SyncDir(f.dir), f.disk.SyncDir(filepath.Dir(f.dir))))
+	f.warn(errors.Join(f.disk.SyncDir(f.dir), f.disk.SyncDir(filepath.Dir(f.dir))))
 }
 
-func (f *folder) remove(m marker) {
+func (f *folder) remove(name string) {
 	f.mu.Lock()
 	defer f.unlock()
-	owed := f.owed[m]
-	delete(f.owed, m)
-	f.unmake(m)
+	_, owed := f.owed[name]
+	delete(f.owed, name)
+	f.unmake(name)
 	if owed {
-		_ = f.make(pastUse) // the marker's failure was logged
+		_ = f.noteUse() // the marker's failure was logged
 	}
 }
 
 // unmake needs f.mu.
-func (f *folder) unmake(m marker) {
-	if f.disk.Rename(f.path(m), f.spare()) != nil {
-		f.note(f.disk.Remove(f.path(m)))
+func (f *folder) unmake(name string) {
+	if f.disk.Rename(f.path(name), f.spare()) != nil {
+		f.warn(f.disk.Remove(f.path(name)))
 	}
 }
 
@@ -214,6 +204,7 @@ func (f *folder) clear() {
 	f.mu.Lock()
 	defer f.unlock()
 	clear(f.owed)
+	f.owesUse = false
 	entries, err := f.disk.ReadDir(f.dir)
 	for _, entry := range entries {
 		err = errors.Join(err, f.disk.Rename(filepath.Join(f.dir, entry.Name()), f.spare()))
@@ -222,10 +213,10 @@ func (f *folder) clear() {
 		_ = f.disk.Remove(f.dir + spareSuffix) // it stays if it has a spare already
 		_ = f.disk.Rename(f.dir, f.dir+spareSuffix)
 	}
-	f.note(f.disk.RemoveAll(f.dir))
+	f.warn(f.disk.RemoveAll(f.dir))
 }
 
-func (f *folder) note(err error) {
+func (f *folder) warn(err error) {
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		f.log.Warn("cannot keep track of the disk's clients over a restart", "err", err)
 	}

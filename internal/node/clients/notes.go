@@ -2,19 +2,17 @@ package clients
 
 import "time"
 
-// The folder follows the set in order, and outside its lock, so that a hung disk holds up only those who change the set.
-
 // notePatience is how long after a change those who only look wait for the folder to have it.
 const notePatience = 250 * time.Millisecond
 
 // note changes the folder, after all earlier changes. It needs s.mu.
-func (s *Set) note(change func(marker), m marker) {
+func (s *Set) note(change func()) {
 	earlier, done := s.noted, make(chan struct{})
 	s.noted, s.notedAt = done, time.Now()
 	go func() {
 		defer close(done)
 		<-earlier
-		change(m)
+		change()
 	}()
 }
 

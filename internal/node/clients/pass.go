@@ -6,7 +6,6 @@ import (
 	"sync/atomic"
 
 	"swarmboot/internal/disk/device"
-	"swarmboot/internal/platform/process"
 )
 
 var errOtherWriter = errors.New("another process has written to this disk")
@@ -64,16 +63,16 @@ func (p *Pass) claim() Role {
 	s.mu.Lock()
 	defer s.unlockAndAwaitNotes()
 	p.claimed = true
-	s.barSharers(p)
 	if p.client.role == Open {
-		s.stopPresuming(func(process.ID) bool { return true }) // the disk has a new guest
-		for _, other := range s.clients {                      // these first: a crash in between must not leave one open beside a writer
+		s.prune()
+		for _, other := range s.clients { // these first: a crash in between must not leave one open beside a writer
 			if other != p.client && other.role == Open {
 				s.setRole(other, Barred)
 			}
 		}
 		s.setRole(p.client, Writer)
-		s.note(func(marker) { s.folder.sync() }, p.client.marker)
+		s.note(s.folder.sync)
+		s.endDoubt()
 	}
 	return p.client.role
 }
@@ -83,11 +82,8 @@ func (p *Pass) Leave(served bool) {
 	p.set.mu.Lock()
 	defer p.set.unlockAndAwaitNotes()
 	p.client.passes = slices.DeleteFunc(p.client.passes, func(other *Pass) bool { return other == p })
-	if p.client.id.PID == 0 { // it may have been a visitor, in the place of a guest that is idle
-		served = served && p.wrote.Load()
-	}
 	for _, c := range p.set.clients { // a sick disk may have left two markers of one process
-		c.cutOff = c.cutOff && (!served || c.id.PID != p.client.id.PID || c.presumed())
+		c.cutOff = c.cutOff && (!served || c.id.PID != p.client.id.PID)
 	}
 	p.set.prune()
 }

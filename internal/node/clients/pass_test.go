@@ -6,46 +6,9 @@ import (
 	"time"
 
 	"swarmboot/internal/disk/device"
-	"swarmboot/internal/platform/process"
 	"swarmboot/internal/platform/vfs/crashfs"
 	"swarmboot/test/must"
 )
-
-func TestAVisitorNeverMakesTheNodeForgetAGuestThatItCannotName(t *testing.T) {
-	confine(t, true)
-	for _, role := range []Role{Open, Writer} {
-		disk, unseen := crashfs.New(1), process.Of(0)
-		s := load(disk)
-		guest := admitNow(s, unseen)
-		admitNow(s, unseen).Leave(true)
-		if role == Writer {
-			must.Pass(t, guest.MayWrite())
-		}
-		for range 2 {
-			s = load(disk)
-			wantClients(t, s, Client{0, role, 0})
-			admitNow(s, unseen).Leave(true)
-		}
-	}
-}
-
-func TestAVisitorThatComesBackFirstLeavesAnUnnamedGuestItsWrites(t *testing.T) {
-	confine(t, true)
-	disk, unseen := crashfs.New(1), process.Of(0)
-	must.Pass(t, admitNow(load(disk), unseen).MayWrite())
-	s := load(disk)
-	visitor, guest := admitNow(s, unseen), admitNow(s, unseen)
-	must.Pass(t, guest.MayWrite())
-	late := admitNow(s, unseen)
-	if guest.ReadOnly() || visitor.MayWrite() == nil || !late.ReadOnly() {
-		t.Error("the guest is not the one writer")
-	}
-	visitor.Leave(true)
-	late.Leave(true)
-	wantClients(t, load(disk), Client{0, Writer, 0})
-	guest.Leave(true)
-	wantClients(t, load(disk))
-}
 
 func TestANewGuestWaitsForTheLastRequestsOfAWriterThatHasHungUp(t *testing.T) {
 	first, _ := spawn(t)

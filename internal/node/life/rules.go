@@ -15,7 +15,8 @@ type Disk struct {
 	User    *int
 	Written bool
 	InUse   bool
-	// Unclaimed says that an earlier run of the node resumed it, and may have died before its answer. Nobody has used it or asked for it since.
+	InDoubt bool // it may have a client that the node does not know of
+	// Unclaimed says that it was kept and then resumed, and that no process has used it since. The resume's caller may have failed.
 	Unclaimed bool
 	Refused   error // why it is not served
 	Unread    bool  // its record cannot be read, so State says nothing
@@ -26,7 +27,6 @@ type Host struct {
 	Draining bool
 	TTL      time.Duration // for a new disk whose request has none; 0 = none
 	Mounting string        // of the VMs' file system, or "" if unknown
-	SeesHost bool          // the node is in the host's own PID namespace
 }
 
 var errDraining = retry.Later(nodeapi.Draining.Errorf("this host is drained and takes no new VM: use another, or `drain --undo`"))
@@ -58,7 +58,7 @@ func (h Host) Attach(d *Disk, unlike error, a nodeapi.Attach, caller nodeapi.Cal
 	newTenant := d.Kept || a.UntilExit && d.Job == nil
 	switch {
 	case a.Resume && newTenant:
-		return h.resume(d, a, caller), nil
+		return d.resume(a, caller), nil
 	case a.Resume:
 	case d.Kept:
 		return Step{}, nodeapi.Kept.Errorf("the disk of VM %s was kept for inspection: %s", d.VM, waysOut)
@@ -67,9 +67,17 @@ func (h Host) Attach(d *Disk, unlike error, a nodeapi.Attach, caller nodeapi.Cal
 	case newTenant: // the job's end would delete it
 		return Step{}, nodeapi.Conflict.Errorf("VM %s already has a disk: %s", d.VM, waysOut)
 	}
+	return change(d.newTenancy(a)), nil
+}
+
+// newTenancy gives the disk a new ID, since a retry looks like a repeat, and the time to live that the request asks for.
+func (d *Disk) newTenancy(a nodeapi.Attach) State {
 	next := d.withTTL(a.Lifetime)
-	next.ID = NewName() // a retry looks like a repeat
-	return change(next), nil
+	next.ID = NewName()
+	if d.Kept || d.Unclaimed {
+		return next.withKeptTTL(d.State)
+	}
+	return next
 }
 
 func (h Host) make(a nodeapi.Attach, caller nodeapi.Caller) Step {
@@ -79,7 +87,7 @@ func (h Host) make(a nodeapi.Attach, caller nodeapi.Caller) Step {
 		s.TTL, s.TTLFrom = h.TTL, Default
 	}
 	if a.UntilExit {
-		s.Job = &Job{Process: caller.Process, KeepOnFailure: a.KeepOnFailure, HostPID: h.SeesHost}
+		s.Job = &Job{Process: caller.Process, KeepOnFailure: a.KeepOnFailure}
 		if !a.KeepOnFailure && caller.Process.Boot != "" && h.Mounting != "" { // without those, a loss would go unnoticed
 			s.Job.Unsynced, s.Job.Mounting = true, h.Mounting
 		}
@@ -88,14 +96,14 @@ func (h Host) make(a nodeapi.Attach, caller nodeapi.Caller) Step {
 }
 
 // resume begins a new tenancy, unless someone is copying the disk or booting from it.
-func (h Host) resume(d *Disk, a nodeapi.Attach, caller nodeapi.Caller) Step {
-	next := d.withTTL(a.Lifetime)
-	next.ID, next.Kept = NewName(), false
-	if d.Kept && next.TTL != d.TTL {
-		next.KeptTTL = new(d.TTL)
+func (d *Disk) resume(a nodeapi.Attach, caller nodeapi.Caller) Step {
+	if d.Unclaimed { // this may be the retry of a resume that failed, and the job's end must not delete what was kept
+		d = &Disk{State: d.KeepAgain().Next}
 	}
+	next := d.newTenancy(a)
+	next.Kept = false
 	if a.UntilExit {
-		next.Job = &Job{Process: caller.Process, KeepOnFailure: a.KeepOnFailure, Found: new(d.State), Pending: a.Pending, HostPID: h.SeesHost}
+		next.Job = &Job{Process: caller.Process, KeepOnFailure: a.KeepOnFailure, Found: new(d.State), Pending: a.Pending}
 	}
 	step := change(next)
 	step.IfUnused = true
@@ -142,7 +150,7 @@ func Detach(d *Disk, r nodeapi.Detach, caller nodeapi.Caller) (step Step, err er
 	case r.Keep && d.Refused != nil:
 		return Step{}, d.Refused
 	case r.Keep: // also under a job, whose own commands may ask for it
-		step = d.withTTL(r.Lifetime).keep(r.Force && d.InUse)
+		step = d.withTTL(r.Lifetime).keep(r.Force && d.InUse || d.InDoubt)
 		step.IfUnused = !r.Force && !d.Kept
 		return step, nil
 	case d.heldAgainst(caller) && !r.Force:
@@ -151,6 +159,8 @@ func Detach(d *Disk, r nodeapi.Detach, caller nodeapi.Caller) (step Step, err er
 		step.Do = Delete
 	case d.Kept:
 		return Step{}, nil
+	case d.Unclaimed && d.InDoubt && !r.Force:
+		return Step{}, InDoubt(d.VM)
 	case d.Unclaimed: // the caller may be cleaning up after a resume that failed
 		step = d.KeepAgain()
 	default:
@@ -187,9 +197,9 @@ func (d *Disk) mayBeUsedBy(caller nodeapi.Caller) error {
 	return caller.May(d.VM, d.User)
 }
 
-// isJobs reports whether a request is the holding job's. A node that has moved into a container can tell only by the tenancy's ID.
+// isJobs reports whether a request is the holding job's. A node that has changed its PID namespace can tell only by the tenancy's ID.
 func (d *Disk) isJobs(r nodeapi.Detach, caller nodeapi.Caller) bool {
-	return d.Job != nil && (d.Job.Process.Is(caller.Process) || caller.Process.PID == 0 && r.ID == d.ID)
+	return d.Job != nil && (d.Job.Process.Is(caller.Process) || d.Job.Process.OutOfSight() && r.ID == d.ID)
 }
 
 func (d *Disk) heldAgainst(caller nodeapi.Caller) bool {
@@ -197,7 +207,16 @@ func (d *Disk) heldAgainst(caller nodeapi.Caller) bool {
 }
 
 func (d *Disk) errHeld() error {
+	if d.Job.Process.OutOfSight() {
+		return InUse(d.VM, fmt.Errorf("it belongs to a job that began while the node was in another PID namespace, as process %d there", d.Job.Process.PID))
+	}
 	return InUse(d.VM, fmt.Errorf("it belongs to the job of process %d", d.Job.Process.PID))
+}
+
+// InDoubt is the refusal of a step that would delete a disk whose clients the node cannot be sure of.
+func InDoubt(vm string) error {
+	return retry.Later(nodeapi.InUse.Errorf("the disk of VM %s may be in use by a process from before the node's restart, which the node cannot check; "+
+		"make sure that its guest has ended, and use `detach --force`", vm))
 }
 
 // InUse is the refusal of a step that would take a disk from someone.

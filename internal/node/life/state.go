@@ -22,12 +22,13 @@ type State struct {
 
 	// Resumed is when the disk last ceased to be kept. Its guest boots anew from then.
 	Resumed time.Time `json:"resumed,omitzero"`
-	// KeptTTL is the time to live that it had until then, if the resume gave it another.
-	KeptTTL *time.Duration `json:"kept_ttl_ns,omitempty"`
+	// KeptTTL is the time to live that it had until then, and KeptTTLFrom its source. It is nil if the resume left that as it was.
+	KeptTTL     *time.Duration `json:"kept_ttl_ns,omitempty"`
+	KeptTTLFrom Source         `json:"kept_ttl_from,omitempty"`
 
 	TTL     time.Duration `json:"ttl_ns,omitempty"` // counted from Renewed or the last use, whichever is later; 0 = for ever
 	TTLFrom Source        `json:"ttl_from,omitempty"`
-	Renewed time.Time     `json:"renewed,omitzero"` // when the state last changed; the first release left it zero
+	Renewed time.Time     `json:"renewed,omitzero"` // when the state last changed
 }
 
 // Job is the process that holds a disk until it ends.
@@ -42,14 +43,8 @@ type Job struct {
 	Unsynced bool `json:"unsynced,omitempty"`
 	// Mounting is that of the file system in whose memory an unsynced disk's writes are.
 	Mounting string `json:"mounting,omitempty"`
-	// HostPID says that the PID is of the host's own namespace, which lasts as long as the boot.
+	// HostPID is only in records from before Process had a namespace. It says that the PID is of the host's own.
 	HostPID bool `json:"host_pid,omitempty"`
-}
-
-// Ended reports whether the job is known to be over. A node that has moved into a container cannot see the host's processes.
-func (j *Job) Ended() bool {
-	hidden := j.HostPID && process.Confined() && j.Process.Boot == process.Boot()
-	return !hidden && !j.Process.Alive()
 }
 
 // Step is what must happen to a VM's disk.
@@ -96,12 +91,12 @@ func (s State) wasKept() bool {
 	return s.Kept || s.Job != nil && s.Job.Found != nil && s.Job.Found.Kept
 }
 
-// keep ends the tenancy and leaves the disk. cutOff says that a process loses it against its will.
+// keep ends the tenancy and leaves the disk. cutOff says that a process may lose it against its will.
 func (s State) keep(cutOff bool) Step {
 	if s.Job != nil || cutOff && !s.Kept {
 		s.Socket = NewName()
 	}
-	s.Kept, s.Job, s.KeptTTL = true, nil, nil
+	s.Kept, s.Job, s.KeptTTL, s.KeptTTLFrom = true, nil, nil, Chosen
 	return change(s)
 }
 

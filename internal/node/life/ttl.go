@@ -12,7 +12,7 @@ type Source string
 // The sources. Older records have none, and so count as chosen.
 const (
 	Chosen  Source = ""        // for this disk, so no default changes it
-	Default Source = "default" // another default may lengthen it
+	Default Source = "default" // another default may lengthen it, and it spares a disk that a VM may still want
 	Unset   Source = "unset"
 )
 
@@ -38,9 +38,10 @@ func duration(seconds float64) time.Duration {
 
 func outlasts(a, b time.Duration) bool { return b != 0 && (a == 0 || a > b) }
 
-// Expiry is when a disk that nobody has used since lastUse is deleted, or the zero time.
-func (s State) Expiry(lastUse time.Time) time.Time {
-	if s.TTL == 0 || s.Job != nil {
+// Expiry is when the time to live of a disk that nobody has used since lastUse ends, or the zero time.
+// A default is not a word about this disk, so it spares an attached one that a guest has used: that VM may only be shut off.
+func (s State) Expiry(lastUse time.Time, hadGuest bool) time.Time {
+	if s.TTL == 0 || s.Job != nil || s.TTLFrom == Default && !s.Kept && hadGuest {
 		return time.Time{}
 	}
 	if lastUse.Before(s.Renewed) {
@@ -57,5 +58,18 @@ func (s State) AsKept() *nodeapi.Lifetime {
 	return &nodeapi.Lifetime{TTLSeconds: new(s.KeptTTL.Seconds())}
 }
 
-// KeepAgain undoes a resume of which its caller may never have heard.
-func (s State) KeepAgain() Step { return s.withTTL(*s.AsKept()).keep(false) }
+// withKeptTTL remembers the time to live of a kept or unclaimed disk, if the request that led to s has changed it.
+func (s State) withKeptTTL(before State) State {
+	if s.KeptTTL == nil && (s.TTL != before.TTL || s.TTLFrom != before.TTLFrom) {
+		s.KeptTTL, s.KeptTTLFrom = new(before.TTL), before.TTLFrom
+	}
+	return s
+}
+
+// KeepAgain undoes a resume that no process has followed.
+func (s State) KeepAgain() Step {
+	if s.KeptTTL != nil {
+		s.TTL, s.TTLFrom = *s.KeptTTL, s.KeptTTLFrom
+	}
+	return s.keep(false)
+}

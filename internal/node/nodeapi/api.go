@@ -15,6 +15,10 @@ import (
 	"swarmboot/internal/swarm/sched"
 )
 
+// protocol begins the path of each command's call. The node also serves the same calls under v1, which docs/api.md promises to programs.
+// A node from before a change of the disks' rules lacks the new path, and so refuses a command that counts on those rules.
+const protocol = "v2"
+
 // Socket is where the node of a data folder listens for commands.
 func Socket(data string) string { return filepath.Join(data, "control.sock") }
 
@@ -124,7 +128,10 @@ type Disk struct {
 	OverlayLimit int64            `json:"overlay_limit"`
 	Job          int              `json:"job,omitempty"` // the PID of the process with which the disk ends
 	TTLSeconds   float64          `json:"ttl_seconds,omitempty"`
-	Expires      time.Time        `json:"expires,omitzero"` // unless it is used before then
+	DefaultTTL   bool             `json:"ttl_is_default,omitempty"` // it then spares an attached disk that a guest has used
+	Expires      time.Time        `json:"expires,omitzero"`         // unless it is used before then
+	// InDoubt says that it may have a client that Processes lacks, so that only a forced detach deletes it.
+	InDoubt bool `json:"in_doubt,omitempty"`
 	// Refused says why the disk is not served. It then has no URI.
 	Refused string    `json:"refused,omitempty"`
 	Trouble []Trouble `json:"trouble"`

@@ -25,6 +25,15 @@ func (c Caller) May(vm string, user *int) error {
 	return Forbidden.Errorf("the disk of VM %s belongs to user %d, and not to user %d", vm, *user, c.UID)
 }
 
+// CheckVisible refuses a caller whose end the node could not notice. The kernel gives it no PID.
+func (c Caller) CheckVisible() error {
+	if c.Process.PID != 0 {
+		return nil
+	}
+	return Forbidden.Errorf("the node serves only processes that it can see, and this one is outside its PID namespace: " +
+		"give the node's container the host's namespace (`--pid=host`, or `hostPID: true`), or run guests and commands in that container")
+}
+
 // Peer identifies a connection's caller. With an error, that is nobody's user and no live process.
 func Peer(conn net.Conn) (Caller, error) {
 	id, uid, err := process.Peer(conn)

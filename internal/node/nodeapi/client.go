@@ -43,7 +43,6 @@ func (c Client) Disk(ctx context.Context, vm string) (*Disk, error) {
 
 // Attach implements Node.
 func (c Client) Attach(ctx context.Context, a Attach) (Disk, error) {
-	a.Lifetime = a.unmistakable()
 	return call[Disk](ctx, c, http.MethodPost, "attach", a)
 }
 
@@ -54,21 +53,12 @@ func (c Client) Start(ctx context.Context, s Start) (Disk, error) {
 
 // Detach implements Node.
 func (c Client) Detach(ctx context.Context, d Detach) (Detached, error) {
-	d.Lifetime = d.unmistakable()
 	return call[Detached](ctx, c, http.MethodPost, "detach", d)
 }
 
 // GivenUp implements Node.
 func (c Client) GivenUp(ctx context.Context, id string) (bool, error) {
 	return call[bool](ctx, c, http.MethodGet, "given-up/"+url.PathEscape(id), nil)
-}
-
-// unmistakable adds to "never" a default that changes nothing. A node that would read the 0 as "unchanged" refuses that field.
-func (l Lifetime) unmistakable() Lifetime {
-	if l.TTLSeconds != nil && *l.TTLSeconds == 0 {
-		l.DefaultTTLSeconds = l.TTLSeconds
-	}
-	return l
 }
 
 // Drain implements Node.
@@ -79,19 +69,6 @@ func (c Client) Drain(ctx context.Context, d Drain) (Drained, error) {
 // Warm implements Node.
 func (c Client) Warm(ctx context.Context, w Warm) (Warmed, error) {
 	return longCall[Warmed](ctx, c, http.MethodPost, "warm", w)
-}
-
-// CheckAge refuses a node that neither hears of a job's outcome nor serves vhost-user-blk. Those came with the call for one disk.
-func (c Client) CheckAge(ctx context.Context) error {
-	_, err := c.Disk(ctx, noVM)
-	if errors.Is(err, UnknownCall) {
-		return olderNode(err)
-	}
-	return err
-}
-
-func olderNode(refusal error) error {
-	return retry.Later(fmt.Errorf("the node is older than this command, and needs a restart to finish its upgrade: %w", refusal))
 }
 
 // Dial opens a connection to the node.
@@ -111,7 +88,7 @@ func exchange[Out any](ctx context.Context, c Client, method, name string, in an
 			return out, err
 		}
 	}
-	request, err := http.NewRequestWithContext(ctx, method, "http://node/v1/"+name, bytes.NewReader(body))
+	request, err := http.NewRequestWithContext(ctx, method, "http://node/"+protocol+"/"+name, bytes.NewReader(body))
 	if err != nil {
 		return out, err
 	}
@@ -144,13 +121,14 @@ func exchange[Out any](ctx context.Context, c Client, method, name string, in an
 
 func parseFailure(text []byte, status int) error {
 	var f failure
-	if json.Unmarshal(text, &f) != nil { // not from this version's node
+	if json.Unmarshal(text, &f) != nil { // the HTTP server's own refusal
 		f.Error.Code, f.Error.Message = Failed, strings.TrimSpace(string(text))
 	}
-	err := f.Error.Code.Errorf("%s", f.Error.Message)
-	if strings.HasPrefix(f.Error.Message, notUnderstood) && strings.Contains(f.Error.Message, "unknown") {
-		return olderNode(err)
+	if status == http.StatusNotFound {
+		return retry.Later(UnknownCall.Errorf("the node is of another release than this command, and does not speak its protocol %s: "+
+			"restart the node to finish its upgrade, or use the node's own program", protocol))
 	}
+	err := f.Error.Code.Errorf("%s", f.Error.Message)
 	if status == http.StatusServiceUnavailable || f.Error.Retry {
 		err = retry.Later(err)
 	}

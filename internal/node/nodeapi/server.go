@@ -17,9 +17,6 @@ import (
 
 const maxRequest = 64 << 10
 
-// notUnderstood is how every release begins its refusal of a request with a field that it does not know.
-const notUnderstood = "the node does not understand the request"
-
 // NewServer serves a node's calls, as docs/api.md describes them.
 func NewServer(n Node, log *slog.Logger) *http.Server {
 	return &http.Server{
@@ -36,30 +33,34 @@ func NewServer(n Node, log *slog.Logger) *http.Server {
 
 func handler(n Node) http.Handler {
 	mux := http.NewServeMux()
-	mux.Handle("GET /v1/status", query(n.Status))
-	mux.Handle("GET /v1/disks", query(n.Disks))
-	mux.HandleFunc("GET /v1/disks/{vm}", func(w http.ResponseWriter, r *http.Request) {
+	handle := func(method, call string, serve http.HandlerFunc) {
+		mux.Handle(method+" /v1/"+call, serve)
+		mux.Handle(method+" /"+protocol+"/"+call, serve)
+	}
+	handle("GET", "status", query(n.Status))
+	handle("GET", "disks", query(n.Disks))
+	handle("GET", "disks/{vm}", func(w http.ResponseWriter, r *http.Request) {
 		disk, err := n.Disk(r.Context(), r.PathValue("vm"))
 		reply(w, disk, err)
 	})
-	mux.HandleFunc("GET /v1/given-up/{id}", func(w http.ResponseWriter, r *http.Request) {
+	handle("GET", "given-up/{id}", func(w http.ResponseWriter, r *http.Request) {
 		givenUp, err := n.GivenUp(r.Context(), r.PathValue("id"))
 		reply(w, givenUp, err)
 	})
-	mux.Handle("POST /v1/attach", command(func(ctx context.Context, a Attach) (Attached, error) {
+	handle("POST", "attach", command(forVisible(func(ctx context.Context, a Attach) (Attached, error) {
 		disk, err := n.Attach(ctx, a)
 		return disk.WithForms(), err
-	}))
-	mux.Handle("POST /v1/start", command(n.Start))
-	mux.Handle("POST /v1/detach", command(n.Detach))
-	mux.Handle("POST /v1/drain", command(n.Drain))
-	mux.Handle("POST /v1/warm", command(func(ctx context.Context, w Warm) (Warmed, error) {
+	})))
+	handle("POST", "start", command(n.Start))
+	handle("POST", "detach", command(n.Detach))
+	handle("POST", "drain", command(n.Drain))
+	handle("POST", "warm", command(func(ctx context.Context, w Warm) (Warmed, error) {
 		if _, err := catalog.ParseRef(w.Image); err != nil {
 			return Warmed{}, badRequest(err)
 		}
 		return n.Warm(ctx, w)
 	}))
-	mux.Handle("POST /v1/changes", command(n.Changes))
+	handle("POST", "changes", command(forVisible(n.Changes)))
 	mux.HandleFunc("/", unknownCall)
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if r.URL.Path != path.Clean("/"+r.URL.Path) { // the mux would redirect, in HTML
@@ -70,8 +71,18 @@ func handler(n Node) http.Handler {
 	})
 }
 
+// forVisible refuses a call that leads to a connection to a disk, if the node would refuse that. A disk's socket cannot say why.
+func forVisible[In, Out any](call func(context.Context, In) (Out, error)) func(context.Context, In) (Out, error) {
+	return func(ctx context.Context, in In) (none Out, _ error) {
+		if err := CallerOf(ctx).CheckVisible(); err != nil && ConnOf(ctx) != nil {
+			return none, err
+		}
+		return call(ctx, in)
+	}
+}
+
 func unknownCall(w http.ResponseWriter, r *http.Request) {
-	reply(w, nil, UnknownCall.Errorf("the node has no call %.20s %.80q: is it an older version?", r.Method, r.URL.Path))
+	reply(w, nil, UnknownCall.Errorf("the node has no call %.20s %.80q; it speaks the protocols v1 and %s", r.Method, r.URL.Path, protocol))
 }
 
 func query[Out any](call func(context.Context) (Out, error)) http.HandlerFunc {
@@ -83,7 +94,7 @@ func query[Out any](call func(context.Context) (Out, error)) http.HandlerFunc {
 
 func command[In, Out any](call func(context.Context, In) (Out, error)) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
-		// Whatever is in doubt is refused: an old node must not ignore an option such as "keep", nor pick one of two.
+		// Whatever is in doubt is refused: the node must not ignore an option such as "keep", nor pick one of two.
 		// Reading the body to its end also lets the server notice a caller's departure.
 		var in *In
 		err := strict.UnmarshalRead(http.MaxBytesReader(w, r.Body, maxRequest), &in, strict.RejectUnknownMembers(true))
@@ -91,7 +102,7 @@ func command[In, Out any](call func(context.Context, In) (Out, error)) http.Hand
 			err = errors.New("it is null, not an object")
 		}
 		if err != nil {
-			reply(w, nil, BadRequest.Errorf("%s: %w", notUnderstood, err))
+			reply(w, nil, BadRequest.Errorf("the node does not understand the request: %w", err))
 			return
 		}
 		out, err := call(r.Context(), *in)

@@ -17,6 +17,7 @@ import (
 	"swarmboot/internal/image/piece"
 	"swarmboot/internal/node/life"
 	"swarmboot/internal/node/nodeapi"
+	"swarmboot/internal/platform/process"
 	"swarmboot/internal/platform/statefile"
 	"swarmboot/internal/platform/vfs"
 )
@@ -122,6 +123,9 @@ func (s *VMs) Load(name string) (VM, error) {
 	}
 	vm.Size = WholeSectors(vm.Size)      // a record may hold the image's size as it is
 	vm.Socket = cmp.Or(vm.Socket, vm.ID) // older records have one name for both
+	if vm.Job != nil && vm.Job.HostPID {
+		vm.Job.Process.Namespace = process.HostNamespace
+	}
 	if file, err := s.disk.Stat(path); err == nil && vm.TTL != 0 && !vm.Renewed.IsZero() && file.ModTime().After(vm.Renewed) {
 		vm.Renewed = file.ModTime()
 	}

@@ -23,6 +23,8 @@ type ID struct {
 	PID int `json:"pid"`
 	// Start is in clock ticks since the boot. It is 0 if /proc hides the process, and then any process with its PID passes for it.
 	Start uint64 `json:"start"`
+	// Namespace is the inode of the PID namespace in which the process has that PID, or 0 if it is unknown.
+	Namespace uint64 `json:"namespace,omitempty"`
 }
 
 var (
@@ -50,22 +52,23 @@ func HostRestartedSince(t time.Time) bool {
 	return err == nil && time.Duration(uptime.Nano()) < time.Since(t)
 }
 
-// Confined reports whether this process is in another PID namespace than the host's own, whose inode the kernel fixes.
-var Confined = sync.OnceValue(func() bool {
-	namespace, _ := os.Readlink("/proc/self/ns/pid")
-	return namespace != "pid:[4026531836]"
+// HostNamespace is the inode of the host's own PID namespace, which the kernel fixes.
+const HostNamespace = 4026531836
+
+// Namespace returns the inode of this process's PID namespace, or 0 if /proc hides it.
+var Namespace = sync.OnceValue(func() uint64 {
+	var namespace unix.Stat_t
+	_ = unix.Stat("/proc/self/ns/pid", &namespace) // the inode stays 0
+	return namespace.Ino
 })
 
-// OlderThanNamespace reports whether a process began in this boot, and before the first one of our PID namespace.
-func (id ID) OlderThanNamespace() bool {
-	first := Of(1)
-	return id.Boot == first.Boot && id.Start != 0 && id.Start < first.Start
-}
+// OutOfSight reports whether the process was identified in this boot from another PID namespace, so that we cannot tell if it still runs.
+func (id ID) OutOfSight() bool { return agree(id.Boot, Boot()) && !agree(id.Namespace, Namespace()) }
 
 // Of identifies the process that has a PID now.
 func Of(pid int) ID {
 	stat, _ := statOf(pid)
-	return ID{Boot: Boot(), PID: pid, Start: stat.Starttime}
+	return ID{Boot: Boot(), PID: pid, Start: stat.Starttime, Namespace: Namespace()}
 }
 
 // Peer identifies the process that dialled a Unix socket, and the user that it then was.
@@ -91,7 +94,7 @@ func Peer(conn net.Conn) (_ ID, uid int, _ error) {
 
 // Is reports whether two IDs name one process, as far as both know it.
 func (id ID) Is(other ID) bool {
-	return id.PID == other.PID && agree(id.Start, other.Start) && agree(id.Boot, other.Boot)
+	return id.PID == other.PID && agree(id.Start, other.Start) && agree(id.Boot, other.Boot) && agree(id.Namespace, other.Namespace)
 }
 
 // agree takes the zero value for unknown.
@@ -104,6 +107,9 @@ func agree[T comparable](a, b T) bool {
 func (id ID) Alive() bool {
 	if id.PID <= 0 || !agree(id.Boot, Boot()) {
 		return false
+	}
+	if id.OutOfSight() {
+		return true
 	}
 	stat, err := statOf(id.PID)
 	if err != nil {

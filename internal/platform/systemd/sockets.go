@@ -34,25 +34,13 @@ func Inherit(log *slog.Logger) *Sockets {
 		return nil
 	}
 	s := &Sockets{manager: manager, log: log, inherited: map[string]*net.UnixListener{}}
-	named, _ := activation.ListenersWithNames() // leaves out what is not a listener, and never fails
-	s.inherit(named)
-	return s
-}
-
-func (s *Sockets) inherit(named map[string][]net.Listener) {
-	for name, listeners := range named {
-		for _, listener := range listeners {
-			unix, ok := listener.(*net.UnixListener)
-			if !ok {
-				continue
-			}
+	listeners, _ := activation.Listeners() // it gives nil for what is not a listener, and never fails
+	for _, listener := range listeners {
+		if unix, ok := listener.(*net.UnixListener); ok {
 			s.inherited[unix.Addr().String()] = unix
-			if name != storedName(unix) { // an earlier release stored it
-				s.notify("FDSTOREREMOVE=1", name, nil)
-				_ = s.store(unix) // it has just been opened
-			}
 		}
 	}
+	return s
 }
 
 // storedName is short, since systemd joins all the names in one variable, which the kernel limits to 128 KiB.

@@ -1,7 +1,6 @@
 #!/bin/bash
 # L3, L5 (only an unused disk is deleted). A guest connects while its disk's folder and /dev/shm take no change, and reads. The node is killed, and starts
-# before either is mended. It presumes a reader of every disk but this one. Once the folder is mended, a plain `detach` deletes the disk under the guest.
-# Cause: the disk is refused at the start, and `refuse` loads a new set of clients, without the presumed reader that was only in memory.
+# before either is mended. The disk is then refused and loaded again, which must not end its doubt.
 # Usage: $0 PATH_TO_SWARMBOOT. Exits 0 when the product is right, 1 on the bug, and 2 if the set-up failed. CONTROL=1 mends the folder before the start.
 exec unshare -n -m python3 - "${1:?path of swarmboot}" "$(dirname "$0")/../farm.py" <<'PY'
 import sys; exec(open(sys.argv[2]).read())

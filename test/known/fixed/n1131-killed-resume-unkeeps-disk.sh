@@ -1,14 +1,13 @@
 #!/bin/bash
 # hosts, A disk's life (a kept disk whose resume fails stays as it was). `attach --resume` gets KILL after the node has answered.
-# The clean-up's plain `detach` then deletes the disk. ENDS lists the ways to end the command: KILL, TERM, or a closed output (PIPE).
-# Cause: the node has resumed the disk while its caller was there, and never hears what became of the answer.
+# The clean-up's plain `detach` must leave the disk kept. ENDS lists the ways to end the command: a signal, or a closed output (PIPE).
 # Usage: $0 PATH_TO_SWARMBOOT. Exits 0 when the product is right, 1 on the bug, and 2 if the set-up failed. CONTROL=1 leaves out the resume.
-exec unshare -n -m python3 - "${1:?path of swarmboot}" "$(dirname "$0")/farm.py" <<'PY'
+exec unshare -n -m python3 - "${1:?path of swarmboot}" "$(dirname "$0")/../farm.py" <<'PY'
 import sys; exec(open(sys.argv[2]).read())
 import fcntl
 O = os.environ["SWARMBOOT_ORIGINS"] = "127.0.0.1:23190"
 origin(); until(lambda: sb("images", check=False).returncode == 0); image("a", 8); node(0); until(lambda: status("n0"))
-for end in os.environ.get("ENDS", "KILL").split():
+for end in os.environ.get("ENDS", "KILL HUP TERM PIPE").split():
     sb("attach", "a", "--vm", end, "--data", "n0"); sb("detach", end, "--keep", "--ttl", "720h", "--data", "n0")
     if not CONTROL:
         out, full = os.pipe(); os.write(full, bytes(fcntl.fcntl(full, fcntl.F_SETPIPE_SZ, 4096)))  # the command stops at its result

@@ -1,9 +1,9 @@
 #!/bin/bash
 # L3, L5 (only an unused disk is deleted). A guest connects while the WHOLE data folder takes no change, and only reads. The node dies, the folder is mended, and
-# the node comes back with a new /dev/shm. A plain `detach` deletes the disk under the guest. HOW=ext4, xfs or btrfs shuts that file system
-# down and mounts it again instead. Cause: the write of the debt to the file `refuge` fails too, and the mounting is the same or unknown.
+# the node comes back with a new /dev/shm. A plain `detach` must spare the disk. HOW=ext4, xfs or btrfs shuts that file system
+# down and mounts it again instead.
 # Usage: $0 PATH_TO_SWARMBOOT. Exits 0 when the product is right, 1 on the bug, and 2 if the set-up failed. CONTROL=1 keeps /dev/shm.
-exec unshare -n -m python3 - "${1:?path of swarmboot}" "$(dirname "$0")/farm.py" <<'PY'
+exec unshare -n -m python3 - "${1:?path of swarmboot}" "$(dirname "$0")/../farm.py" <<'PY'
 import sys; exec(open(sys.argv[2]).read())
 O = os.environ["SWARMBOOT_ORIGINS"] = "127.0.0.1:23190"
 o = origin(); until(lambda: sb("images", check=False).returncode == 0); image("a", 8)

@@ -1,0 +1,30 @@
+package node
+
+import (
+	"context"
+	"time"
+)
+
+// unreportedFor is how long a change to the list of disks may take to reach the origins by the periodic reports.
+const unreportedFor = 2 * time.Second
+
+// untilLastWord returns the context of the node's check-ins, which outlasts the node's own.
+// A host that is emptied and then stopped at once would otherwise stay listed with its last disks, and `forget` would refuse it.
+func (n *Node) untilLastWord() context.Context {
+	ctx, hangUp := context.WithCancel(context.Background())
+	n.tasks.Go(func() {
+		defer hangUp()
+		<-n.ctx.Done()
+		patient, cancel := context.WithTimeout(ctx, n.config.LastWord)
+		defer cancel()
+		n.awaitCommands(patient) // no new one can begin
+		n.mu.Lock()
+		changed := n.vmsChanged
+		n.mu.Unlock()
+		if time.Since(changed) < unreportedFor && len(n.origins.CheckedIn()) > 0 {
+			n.origins.ReportNow()
+			<-patient.Done() // origins do not acknowledge reports
+		}
+	})
+	return ctx
+}

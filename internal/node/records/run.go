@@ -1,0 +1,38 @@
+package records
+
+import (
+	"errors"
+	"io/fs"
+	"path/filepath"
+
+	"swarmboot/internal/platform/statefile"
+	"swarmboot/internal/platform/vfs"
+)
+
+const runFile = "run.json"
+
+// Run is what a node's next run needs to find out how this one ended.
+type Run struct {
+	Boot string `json:"boot"` // the kernel's boot ID, if it could be read
+	Seal string `json:"seal"` // a random text, which names the run's seal
+}
+
+// LastRun returns the zero value if the record is missing or damaged, which is no evidence of anything.
+func LastRun(disk vfs.FS, data string) Run {
+	run, _ := statefile.Read[Run](disk, filepath.Join(data, runFile), version)
+	return run
+}
+
+// SetRun is durable.
+func SetRun(disk vfs.FS, data string, run Run) error {
+	return statefile.Write(disk, filepath.Join(data, runFile), version, run)
+}
+
+// DropRun removes a record that could not be replaced, so that it does not speak for a later run.
+func DropRun(disk vfs.FS, data string) error {
+	err := disk.Remove(filepath.Join(data, runFile))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	return err
+}
