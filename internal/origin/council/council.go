@@ -1,0 +1,325 @@
+package council
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"swarmboot/internal/origin/council/member"
+	"swarmboot/internal/platform/statefile"
+	"swarmboot/internal/platform/vfs"
+)
+
+const (
+	tailEntries = 128
+	patience    = 5 * time.Second
+	callTimeout = 3 * time.Second
+	forceAfter  = 2500 * time.Millisecond // longer than an election
+	closeWait   = time.Second
+)
+
+type (
+	// Machine is the state that the log's commands change. The council calls it with its own lock held,
+	// so nobody may call the council while holding the machine's lock.
+	Machine = member.Machine
+	// Seat is a member's place in the log.
+	Seat = member.Seat
+	// Status is what a member knows of the council.
+	Status = member.Status
+)
+
+var (
+	// ErrNoMajority means that a read could not be confirmed, or that a change was not made and never will be.
+	ErrNoMajority = member.ErrNoMajority
+	// ErrUnknown means that a change may have been made, or may still be.
+	ErrUnknown = member.ErrUnknown
+
+	errClosed = errors.New("this origin is stopping")
+)
+
+// Config describes a member.
+type Config struct {
+	// Peers may or may not include this member. A lone origin has none, or only itself.
+	// A newcomer that no other member lists must list itself.
+	Peers []string
+	FS    vfs.FS
+	Dir   string
+	// WithRoom wraps every save. It may be nil.
+	WithRoom func(write func() error) error
+	Machine  Machine
+	// Seed returns what this member brings to a founding. Open calls it once, after it has restored Machine. It may be nil.
+	Seed func() []byte
+	// Found returns the first snapshot, from each founder's seed by address, which is "" for a lone origin.
+	// previous is nil, or the snapshot of a lone origin's log that is being given further members. Found must do no I/O.
+	Found func(previous []byte, seeds map[string][]byte) ([]byte, error)
+	// Call delivers a request to the Serve of the member at an address.
+	Call func(ctx context.Context, addr string, request []byte) (reply []byte, err error)
+	Log  *slog.Logger
+}
+
+// Council is one running member. Its methods are safe for concurrent use.
+type Council struct {
+	config  Config
+	files   files
+	ctx     context.Context // ends with Close
+	stop    context.CancelFunc
+	workers sync.WaitGroup // all goroutines but the one that saves, which may hang
+
+	mu         sync.Mutex // never held during I/O
+	member     *member.Member
+	progress   [3]uint64
+	progressed chan struct{} // closed and replaced when progress changes
+	saving     chan struct{} // closed when the save under way ends; nil if there is none
+}
+
+// Open restores Machine to the committed state on the disk, if there is a log, and begins to wake.
+// A damaged log counts as an empty disk, except that no new farm is founded in its place.
+func Open(config Config) (*Council, error) {
+	if config.Log == nil {
+		config.Log = slog.New(slog.DiscardHandler)
+	}
+	if config.WithRoom == nil {
+		config.WithRoom = func(write func() error) error { return write() }
+	}
+	c := &Council{config: config, files: files{fs: config.FS, dir: config.Dir}, progressed: make(chan struct{})}
+	saved, err := c.files.read()
+	var damage error
+	if errors.Is(err, statefile.ErrDamaged) {
+		config.Log.Error("the log must be repaired from another member", "err", err)
+		damage = err
+	} else if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
+	c.member, err = member.Start(member.Config{
+		Peers: config.Peers, Machine: config.Machine, Seed: config.Seed, Found: config.Found, Logger: config.Log,
+		Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Tail: tailEntries, Patience: patience,
+	}, saved, damage)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", config.Dir, err)
+	}
+	c.ctx, c.stop = context.WithCancel(context.Background())
+	c.update(func() {})
+	c.workers.Go(c.tick)
+	return c, nil
+}
+
+// update changes the member, and starts the work that follows.
+func (c *Council) update(change func()) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	change()
+	c.flush()
+}
+
+func (c *Council) flush() {
+	if c.ctx.Err() != nil {
+		return
+	}
+	work := c.member.Flush()
+	for _, request := range work.Calls {
+		c.workers.Go(func() {
+			reply := c.call(request)
+			c.update(func() { c.member.Replied(request, reply) })
+		})
+	}
+	if work.Save != nil {
+		c.saving = make(chan struct{})
+		go c.save(work.Save)
+	}
+	if progress := c.member.Progress(); progress != c.progress {
+		close(c.progressed)
+		c.progress, c.progressed = progress, make(chan struct{})
+	}
+}
+
+func (c *Council) tick() {
+	for interval := time.Duration(0); c.sleep(c.ctx, interval); {
+		c.update(func() {
+			c.member.Tick()
+			interval = c.member.Interval()
+		})
+	}
+}
+
+// sleep reports whether the time passed before the context ended.
+func (c *Council) sleep(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-time.After(d):
+		return true
+	case <-ctx.Done():
+	case <-c.ctx.Done():
+	}
+	return false
+}
+
+func (c *Council) save(log *member.Log) {
+	err := c.config.WithRoom(func() error { return c.files.write(log) })
+	c.update(func() {
+		close(c.saving)
+		c.saving = nil
+		c.member.Saved(err)
+	})
+}
+
+// call returns nil if it fails.
+func (c *Council) call(request *member.Request) *member.Reply {
+	ctx, cancel := context.WithTimeout(c.ctx, callTimeout)
+	defer cancel()
+	var reply member.Reply
+	data, err := json.Marshal(request)
+	if err == nil {
+		data, err = c.config.Call(ctx, request.To, data)
+	}
+	if err == nil {
+		err = json.Unmarshal(data, &reply)
+	}
+	if err != nil {
+		return nil
+	}
+	return &reply
+}
+
+// Serve answers another member's Call. It never waits.
+func (c *Council) Serve(_ context.Context, data []byte) ([]byte, error) {
+	var request member.Request
+	if err := json.Unmarshal(data, &request); err != nil {
+		return nil, fmt.Errorf("cannot read a member's request: %w", err)
+	}
+	c.mu.Lock()
+	if c.ctx.Err() != nil {
+		c.mu.Unlock()
+		return nil, errClosed
+	}
+	c.member.Serve(&request)
+	c.flush()
+	reply := c.member.Answer(&request)
+	c.mu.Unlock()
+	return json.Marshal(reply)
+}
+
+// Read returns nil once Machine has every change that was made before the call. touches says whether an uncommitted command matters
+// to this reader, and is called with the council's lock held. If it is nil, a majority must confirm. When ctx ends, Read returns ErrNoMajority.
+func (c *Council) Read(ctx context.Context, touches func(command []byte) bool) error {
+	read := member.NewRead(touches)
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for c.ctx.Err() == nil {
+		progressed := c.progressed
+		confirmed, flush := c.member.Confirm(read)
+		switch {
+		case confirmed:
+			return nil
+		case ctx.Err() != nil:
+			return c.member.NoMajority()
+		case flush:
+			c.flush()
+		}
+		c.mu.Unlock()
+		select {
+		case <-progressed:
+		case <-ctx.Done():
+		}
+		c.mu.Lock()
+	}
+	return fmt.Errorf("%w: %w", ErrNoMajority, errClosed)
+}
+
+// Propose commits a command, and returns its result once it is applied here. The command may be applied more than once.
+// The error is ErrNoMajority if it will never be applied, and otherwise ErrUnknown.
+func (c *Council) Propose(ctx context.Context, command []byte) (result []byte, err error) {
+	var proposal *member.Proposal
+	c.update(func() { proposal = c.member.Propose(command) })
+	return c.await(ctx, proposal)
+}
+
+func (c *Council) await(ctx context.Context, proposal *member.Proposal) ([]byte, error) {
+	select {
+	case <-proposal.Done:
+		return proposal.Result, proposal.Err
+	case <-ctx.Done():
+	case <-c.ctx.Done():
+	}
+	c.update(func() { c.member.Abandon(proposal) })
+	return proposal.Result, proposal.Err
+}
+
+// Forget takes the seat of the member at an address. With no majority that needs force, which begins a new epoch with the members that answer.
+// A forgotten member rejoins when it starts again.
+func (c *Council) Forget(ctx context.Context, addr string, force bool) error {
+	if !force {
+		return c.forget(ctx, addr)
+	}
+	for {
+		wait := forceAfter
+		if !c.Status().Awake {
+			wait = 0
+		}
+		attempt, cancel := context.WithTimeout(ctx, wait)
+		err := c.forget(attempt, addr)
+		cancel()
+		if !errors.Is(err, ErrNoMajority) && !errors.Is(err, ErrUnknown) || !c.sleep(ctx, 0) {
+			return err
+		}
+		c.update(func() { err = c.member.Force(addr) })
+		if err != nil {
+			return err
+		}
+		// The next attempt succeeds only once the new epoch has been saved.
+		for !c.Status().Awake {
+			if !c.sleep(ctx, 10*time.Millisecond) {
+				return fmt.Errorf("%w: %w", ErrUnknown, c.Status().Problem)
+			}
+		}
+	}
+}
+
+func (c *Council) forget(ctx context.Context, addr string) (err error) {
+	var proposal *member.Proposal
+	c.update(func() { proposal, err = c.member.Forget(addr) })
+	if err == nil {
+		_, err = c.await(ctx, proposal)
+	}
+	return err
+}
+
+// Pending returns the commands in this member's log that are not known to be committed.
+func (c *Council) Pending() [][]byte {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.member.Pending()
+}
+
+// Status returns what this member knows of the council.
+func (c *Council) Status() Status {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.member.Status()
+}
+
+// Close stops the member. It gives the disk a second to finish its saves, on which no promise depends.
+func (c *Council) Close() error {
+	timeout := time.After(closeWait)
+	c.mu.Lock()
+	for waiting := true; waiting && c.saving != nil && c.ctx.Err() == nil; {
+		saving := c.saving
+		c.mu.Unlock()
+		select {
+		case <-saving:
+		case <-timeout:
+			waiting = false
+		}
+		c.mu.Lock()
+	}
+	c.stop()
+	close(c.progressed)
+	c.progressed = make(chan struct{})
+	c.mu.Unlock()
+	c.workers.Wait()
+	return nil
+}

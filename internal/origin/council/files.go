@@ -1,0 +1,128 @@
+package council
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io/fs"
+	"path/filepath"
+
+	"swarmboot/internal/origin/council/member"
+	"swarmboot/internal/platform/statefile"
+	"swarmboot/internal/platform/vfs"
+)
+
+// See docs/formats/log.md.
+const (
+	logFile     = "log.json"
+	stateFile   = "state.json"
+	fileVersion = 1
+)
+
+// stateRecord is the log's base. It is written first, so a crash can leave its serial one ahead of the log's.
+type stateRecord struct {
+	Serial uint64 `json:"serial"`
+	member.State
+}
+
+// logRecord is the rest of the log. One with serial 0 is written before the first state, so that a missing file is always a loss.
+type logRecord struct {
+	Serial uint64 `json:"serial"`
+	baseName
+	Term    uint64         `json:"term"`
+	Commit  uint64         `json:"commit"`
+	Entries []member.Entry `json:"entries"`
+}
+
+// baseName identifies the state that a log's entries follow.
+type baseName struct {
+	Era   member.Era   `json:"era"`
+	After member.Point `json:"after"`
+}
+
+// files keeps a log in a folder. It is not safe for concurrent use.
+type files struct {
+	fs  vfs.FS
+	dir string
+
+	serial uint64   // of log.json, or beyond both files' if they are damaged
+	base   baseName // zero unless both files are known to have it
+}
+
+// read returns the saved log, fs.ErrNotExist if there is none, or statefile.ErrDamaged.
+func (f *files) read() (member.Log, error) {
+	// The log is read first, so that a save by another process looks like a crash between the two files.
+	tail, logErr := statefile.Read[logRecord](f.fs, filepath.Join(f.dir, logFile), fileVersion)
+	state, stateErr := statefile.Read[stateRecord](f.fs, filepath.Join(f.dir, stateFile), fileVersion)
+	for _, err := range []error{logErr, stateErr} {
+		if err != nil && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, statefile.ErrDamaged) {
+			return member.Log{}, err
+		}
+	}
+	if errors.Is(stateErr, fs.ErrNotExist) && tail.Serial == 0 && !errors.Is(logErr, statefile.ErrDamaged) {
+		return member.Log{}, stateErr
+	}
+	err := cmp.Or(logErr, stateErr)
+	if err == nil && state.Serial != tail.Serial && state.Serial != tail.Serial+1 {
+		err = fmt.Errorf("%s and %s are of different ages", logFile, stateFile)
+	}
+	if err != nil {
+		f.serial = max(state.Serial, tail.Serial) + 1
+		return member.Log{}, fmt.Errorf("the log in %s is %w (%s)", f.dir, statefile.ErrDamaged, err.Error())
+	}
+	f.serial = tail.Serial
+	if state.Serial == tail.Serial && tail.baseName == (baseName{state.Era, state.Point}) {
+		f.base = tail.baseName
+	}
+	log := member.Log{Base: member.State{Era: tail.Era, Point: tail.After}, Entries: tail.Entries, Term: tail.Term, Commit: tail.Commit}
+	if !log.Rebase(state.State) {
+		log = member.Log{Base: state.State, Term: max(tail.Term, state.Term), Commit: state.Index}
+	}
+	return log, nil
+}
+
+// write saves a log. After a crash or a failure, the files have the old log or the new one, or the new base with what follows it in the old log.
+func (f *files) write(log *member.Log) error {
+	logPath, base, serial := filepath.Join(f.dir, logFile), baseName{log.Base.Era, log.Base.Point}, f.serial
+	if base != f.base {
+		f.base, serial = baseName{}, serial+1
+		if err := f.prepare(); err != nil {
+			return err
+		}
+		if err := statefile.Write(f.fs, filepath.Join(f.dir, stateFile), fileVersion, stateRecord{serial, log.Base}); err != nil {
+			return err
+		}
+	}
+	if err := statefile.Write(f.fs, logPath, fileVersion, logRecord{serial, base, log.Term, log.Commit, log.Entries}); err != nil {
+		return err
+	}
+	f.serial, f.base = serial, base
+	return nil
+}
+
+// prepare makes the folder ready for its first state.
+func (f *files) prepare() error {
+	if f.serial > 0 {
+		return nil
+	}
+	if err := f.fs.MkdirAll(f.dir, 0o755); err != nil {
+		return err
+	}
+	if err := f.fs.SyncDir(filepath.Dir(f.dir)); err != nil {
+		return err
+	}
+	return statefile.Write(f.fs, filepath.Join(f.dir, logFile), fileVersion, logRecord{})
+}
+
+// Load restores a machine to the committed state that is saved in a folder, for a program beside a store. It returns the seats,
+// and the commands that are not known to be committed. Its error is fs.ErrNotExist if there is no log.
+func Load(disk vfs.FS, dir string, machine Machine) (seats []Seat, pending [][]byte, err error) {
+	log, err := (&files{fs: disk, dir: dir}).read()
+	if errors.Is(err, statefile.ErrDamaged) { // A running member may have saved twice between the two reads.
+		log, err = (&files{fs: disk, dir: dir}).read()
+	}
+	if err != nil {
+		return nil, nil, err
+	}
+	return log.Replay(machine)
+}

@@ -1,0 +1,186 @@
+package member
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+)
+
+// missingPeers returns the peers that are silent, or whose logs it must not found over.
+func (m *Member) missingPeers() []string {
+	mine := m.head()
+	return slices.DeleteFunc(slices.Clone(m.peers), func(addr string) bool {
+		r := m.reportFrom(addr)
+		return m.isSelf(addr) || r != nil && !mine.foreign(r.Head) && r.Head.compare(mine) <= 0
+	})
+}
+
+// excused reports whether a founding need not wait for an address.
+func (m *Member) excused(addr string) bool {
+	_, forgotten := m.state.Forgotten[addr]
+	return m.isSelf(addr) || forgotten && (m.links[addr] == nil || m.links[addr].tried)
+}
+
+// founders returns one answer for each member that is ready to be given a seat in a new era.
+func (m *Member) founders() (ready []answer) {
+	mine := m.head()
+	for _, a := range m.answers() {
+		r := &a.From
+		waits := r.awake() || len(m.unmet(r)) > 0
+		repeated := slices.ContainsFunc(ready, func(b answer) bool { return b.From.Run == r.Run })
+		if m.links[a.addr].seeded && !mine.foreign(r.Head) && !repeated && (m.forcing != "" || !waits && !m.state.keepsOut(r.Run)) {
+			ready = append(ready, a)
+		}
+	}
+	return ready
+}
+
+// awaitedFounders returns the peers without which a member that has no log, or a lone origin's, does not go on.
+func (m *Member) awaitedFounders() (awaited []string) {
+	founders := m.founders()
+	var indirect []string // the peers that answer but are not ready, or else those for which they wait
+	for _, addr := range m.peers {
+		switch r := m.reportFrom(addr); {
+		case m.excused(addr):
+		case r == nil:
+			awaited = including(awaited, addr)
+		case !slices.ContainsFunc(founders, func(a answer) bool { return a.From.Run == r.Run }):
+			indirect = including(indirect, cmp.Or(cmp.Or(m.unmet(r)...), addr))
+		}
+	}
+	if len(awaited) == 0 {
+		return indirect
+	}
+	return awaited
+}
+
+// unmet returns the peers that another member is missing, and this one cannot vouch for.
+func (m *Member) unmet(r *report) []string {
+	return slices.DeleteFunc(slices.Clone(r.Missing), func(addr string) bool { return m.excused(addr) || m.reportFrom(addr) != nil })
+}
+
+// considerFounding is for a member that has no log or a lone origin's, and knows of none better.
+// Among members with equal logs, one that is awake founds, and otherwise the one with the lowest run.
+func (m *Member) considerFounding() {
+	founders, mine := m.founders(), m.head()
+	if m.seated == nil {
+		goesFirst := func(a answer) bool {
+			return a.From.Head.compare(mine) == 0 && (a.From.awake() || a.From.Run < m.run)
+		}
+		if len(m.awaitedFounders()) > 0 || slices.ContainsFunc(m.answers(), goesFirst) {
+			return
+		}
+	}
+	if len(founders) > 0 || !m.log.exists() {
+		m.found(founders, nil)
+	} else if m.seated == nil {
+		m.wake()
+	}
+}
+
+// Force has the member begin a new epoch with those that answer, on the operator's word that addr and the silent ones are off.
+func (m *Member) Force(addr string) error {
+	if _, forgotten := m.state.Forgotten[addr]; forgotten && m.seated != nil && m.seatOf(addr) == 0 && m.diskTrouble() != nil {
+		return m.NoMajority() // It has taken effect, and another epoch could not be saved either.
+	}
+	if !slices.Contains(m.named(), addr) && m.seatOf(addr) == 0 && !slices.Contains(m.Status().Awaited, addr) {
+		return fmt.Errorf("%s is neither a member of this farm nor among this origin's peers", addr)
+	}
+	if !m.log.exists() && m.damage != nil {
+		return m.problem()
+	}
+	m.forcing = addr
+	m.sleep()
+	return nil
+}
+
+func (m *Member) considerForcing(better []answer) {
+	if slices.ContainsFunc(m.order, func(addr string) bool { return !m.links[addr].tried }) {
+		return
+	}
+	goesOn := m.state.majority(func(id uint64) bool {
+		r := m.reportFrom(m.state.Seats[id].Addr)
+		return r != nil && r.awake() && r.Head.Era == m.state.Era
+	})
+	if goesOn || len(better) > 0 { // The others need no new epoch, and one would lose their changes.
+		m.forcing = ""
+		return
+	}
+	forget := m.forgetting(m.forcing)
+	founders := slices.DeleteFunc(m.founders(), func(a answer) bool { return a.From.Run == forget[m.forcing] })
+	for _, addr := range m.order {
+		if m.reportFrom(addr) == nil {
+			forget[addr] = ""
+		}
+	}
+	if m.found(founders, forget) || m.failure != nil {
+		m.forcing = ""
+	}
+}
+
+// ownAddr returns an address at which others have reached it, by preference one that its peers list too.
+func (m *Member) ownAddr() string {
+	for _, addr := range m.peers {
+		if slices.Contains(m.called, addr) {
+			return addr
+		}
+	}
+	return cmp.Or(m.called...)
+}
+
+// damagedFounder reports whether some member had a log that it cannot read, while none has been found.
+func (m *Member) damagedFounder() bool {
+	return !m.log.exists() && (m.damage != nil || slices.ContainsFunc(m.answers(), func(a answer) bool { return a.From.Damaged }))
+}
+
+// found begins a new era, with a vote for itself and each of the others. It then wakes in that era as in any other.
+func (m *Member) found(others []answer, forget map[string]string) bool {
+	self := ""
+	if len(others) > 0 {
+		self = m.ownAddr()
+	}
+	if len(others) > 0 && self == "" || m.damagedFounder() {
+		return false
+	}
+	if m.seated == nil { // Any of these entries may have been committed.
+		m.commitTo(m.log.lastIndex())
+	}
+	base := State{
+		Era: m.state.Era, Point: Point{m.log.Term + 1, m.log.lastIndex() + uint64(len(others)) + 1}, Commands: m.state.Commands,
+		Seats: map[uint64]Seat{1: {self, true}}, Forgotten: merged(m.state.Forgotten, forget),
+	}
+	seeds := map[string][]byte{self: m.seed}
+	for i, a := range others {
+		base.Seats[uint64(i+2)], seeds[a.addr] = Seat{a.addr, true}, a.Seed
+		for _, addr := range including(a.From.Addrs, a.addr) {
+			delete(base.Forgotten, addr)
+		}
+	}
+	if m.log.exists() {
+		base.Machine = m.config.Machine.Snapshot()
+	} else {
+		base.Era.Log = fmt.Sprintf("%016x", m.config.Rand.Uint64())
+	}
+	base.Era.Epoch, base.Era.Draw, base.Era.Start = base.Era.Epoch+1, m.config.Rand.Uint64(), base.Index
+	var err error
+	if !m.log.exists() || m.state.lone() && len(others) > 0 {
+		base.Machine, err = m.config.Found(base.Machine, seeds)
+	}
+	if err == nil {
+		err = m.take(Log{Base: base, Term: base.Term, Commit: base.Index})
+	}
+	m.failure = err
+	if err != nil {
+		return false
+	}
+	m.config.Logger.Info("founded the log", "log", base.Era.Log, "epoch", base.Era.Epoch, "members", len(base.Seats))
+	m.changed(true)
+	if m.seated != nil {
+		m.sleep()
+	}
+	m.callAll()
+	if len(others) == 0 {
+		m.wake()
+	}
+	return true
+}

@@ -1,0 +1,204 @@
+package member
+
+import (
+	"encoding/json"
+	"maps"
+	"slices"
+)
+
+// Machine is the state that the log's commands change. It is deterministic, and does its own locking.
+type Machine interface {
+	// Apply is given the committed commands, in order.
+	Apply(index uint64, command []byte) (result []byte)
+	// Snapshot returns the whole state, as JSON.
+	Snapshot() []byte
+	// Restore replaces the whole state, also with an older one or another farm's.
+	Restore(snapshot []byte) error
+	// Blank reports whether no user has changed anything yet.
+	Blank() bool
+}
+
+// Era names one unbroken run of Raft. Only members of the same era exchange Raft's messages.
+type Era struct {
+	Log   string `json:"log"`   // the log's random identity, which it keeps for good
+	Epoch uint64 `json:"epoch"` // rises each time that the log is founded again
+	Draw  uint64 `json:"draw"`  // random, to tell two foundings of one epoch apart
+	Start uint64 `json:"start"` // the index of the founding
+}
+
+// Seat is a member's place in the log. A lone origin's has no address.
+type Seat struct {
+	Addr  string `json:"addr"`
+	Voter bool   `json:"voter"`
+}
+
+// Point is a position in a log.
+type Point struct {
+	Term  uint64 `json:"term"`
+	Index uint64 `json:"index"`
+}
+
+// State is the result of a log up to a point. Its maps are replaced and never changed, so copies may share them.
+type State struct {
+	Era Era `json:"era"`
+	Point
+	Commands uint64          `json:"commands"` // how many have been applied, in all eras
+	Seats    map[uint64]Seat `json:"seats"`    // by Raft's ID, which is never used twice in an era
+	// Forgotten has the addresses that nobody waits for. Each has the run that must stay out, if one was known.
+	Forgotten map[string]string `json:"forgotten,omitempty"`
+	Machine   json.RawMessage   `json:"machine"` // kept only in a log's base
+}
+
+// Entry is a command, a change of seats, or a new leader's empty entry.
+type Entry struct {
+	Term     uint64      `json:"term"`
+	Proposal string      `json:"proposal,omitempty"` // lets the proposer recognise it
+	Command  []byte      `json:"command,omitempty"`
+	Change   *SeatChange `json:"change,omitempty"`
+}
+
+// SeatChange gives an ID a seat, or takes it away if Seat is nil. An ID of 0 changes no seat.
+type SeatChange struct {
+	ID     uint64            `json:"id"`
+	Seat   *Seat             `json:"seat,omitempty"`
+	Forget map[string]string `json:"forget,omitempty"` // added to State.Forgotten
+}
+
+// Log is what a member saves. It has no vote, since each start counts its vote as spent. The zero value is an empty disk.
+// Entries are never overwritten in place, so copies may share them.
+type Log struct {
+	Base    State   `json:"base"`
+	Entries []Entry `json:"entries"`
+	Term    uint64  `json:"term"`
+	Commit  uint64  `json:"commit"`
+}
+
+func (l *Log) exists() bool { return l.Base.Era.Log != "" }
+
+func (l *Log) lastIndex() uint64 { return l.Base.Index + uint64(len(l.Entries)) }
+
+// after returns the entries that follow an index, which is not before the base.
+func (l *Log) after(index uint64) []Entry { return l.Entries[index-l.Base.Index:] }
+
+// at returns the point at an index, or the zero point if the log does not reach it.
+func (l *Log) at(index uint64) Point {
+	switch {
+	case index < l.Base.Index || index > l.lastIndex():
+		return Point{}
+	case index == l.Base.Index:
+		return l.Base.Point
+	}
+	return Point{l.after(index - 1)[0].Term, index}
+}
+
+// Rebase drops the entries up to a state, if the log has that state's point, and reports whether it has.
+func (l *Log) Rebase(base State) bool {
+	if base.Era != l.Base.Era || l.at(base.Index) != base.Point {
+		return false
+	}
+	l.Base, l.Entries, l.Commit = base, slices.Clone(l.after(base.Index)), max(l.Commit, base.Index)
+	return true
+}
+
+// Replay restores a machine to the log's committed state, and returns the seats and the commands that are not known to be committed.
+func (l *Log) Replay(machine Machine) (seats []Seat, pending [][]byte, err error) {
+	state, err := l.replay(machine)
+	if err != nil {
+		return nil, nil, err
+	}
+	return state.seatList(), commands(l.after(state.Index)), nil
+}
+
+func (l *Log) replay(machine Machine) (State, error) {
+	if err := machine.Restore(l.Base.Machine); err != nil {
+		return State{}, err
+	}
+	state, commit := l.Base, l.Commit
+	if state.lone() { // Whatever the only voter has saved is committed.
+		commit = l.lastIndex()
+	}
+	state.Machine = nil
+	for state.Index < commit {
+		state.apply(l.after(state.Index)[0], machine)
+	}
+	return state, nil
+}
+
+func commands(entries []Entry) (found [][]byte) {
+	for _, entry := range entries {
+		if entry.isCommand() {
+			found = append(found, entry.Command)
+		}
+	}
+	return found
+}
+
+func (e Entry) isCommand() bool { return e.Proposal != "" && e.Change == nil }
+
+func (e Entry) changesSeats() bool { return e.Change != nil }
+
+func (e Entry) changesVoters() bool {
+	return e.Change != nil && e.Change.ID != 0 && (e.Change.Seat == nil || e.Change.Seat.Voter)
+}
+
+// apply takes the next entry.
+func (s *State) apply(entry Entry, machine Machine) (result []byte) {
+	s.Point = Point{entry.Term, s.Index + 1}
+	if entry.isCommand() {
+		s.Commands++
+		return machine.Apply(s.Index, entry.Command)
+	}
+	if change := entry.Change; change != nil {
+		s.Seats, s.Forgotten = maps.Clone(s.Seats), merged(s.Forgotten, change.Forget)
+		delete(s.Seats, change.ID)
+		if change.Seat != nil {
+			s.Seats[change.ID] = *change.Seat
+			delete(s.Forgotten, change.Seat.Addr)
+		}
+	}
+	return nil
+}
+
+func merged(a, b map[string]string) map[string]string {
+	both := map[string]string{}
+	maps.Copy(both, a)
+	maps.Copy(both, b)
+	return both
+}
+
+// lone reports whether the log belongs to whoever holds it.
+func (s *State) lone() bool { return len(s.Seats) == 1 && s.Seats[1] == Seat{Voter: true} }
+
+// unseated reports whether an ID has had a seat and lost it. An ID is at most the index of the entry that added it.
+func (s *State) unseated(id uint64) bool {
+	_, seated := s.Seats[id]
+	return id != 0 && !seated && id <= s.Index
+}
+
+func (s *State) keepsOut(run string) bool {
+	return slices.Contains(slices.Collect(maps.Values(s.Forgotten)), run)
+}
+
+func (s *State) ids() []uint64 { return slices.Sorted(maps.Keys(s.Seats)) }
+
+func (s *State) voters() []uint64 {
+	return slices.DeleteFunc(s.ids(), func(id uint64) bool { return !s.Seats[id].Voter })
+}
+
+// majority reports whether most voters pass a test.
+func (s *State) majority(test func(id uint64) bool) bool {
+	voters, passed := s.voters(), 0
+	for _, id := range voters {
+		if test(id) {
+			passed++
+		}
+	}
+	return 2*passed > len(voters)
+}
+
+func (s *State) seatList() (seats []Seat) {
+	for _, id := range s.ids() {
+		seats = append(seats, s.Seats[id])
+	}
+	return seats
+}

@@ -1,0 +1,184 @@
+// Package member is one member of a council, as a state machine that does no I/O and reads no clock.
+// Package council, which gives it a disk, a network and time, explains its states and invariants.
+package member
+
+import (
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"slices"
+	"time"
+)
+
+const (
+	wakingTick = 10 * time.Millisecond
+	raftTick   = 50 * time.Millisecond
+)
+
+// Config describes a member. See council.Config for the fields that both have.
+type Config struct {
+	Peers   []string
+	Machine Machine
+	Seed    func() []byte
+	Found   func(previous []byte, seeds map[string][]byte) ([]byte, error)
+	Logger  *slog.Logger
+	Rand    *rand.Rand
+
+	Tail     int           // how many entries the log may have before they are folded into its base
+	Patience time.Duration // how long a member may be silent, or unable to save, and keep its seat
+	Without  Without
+}
+
+// Without switches rules off. Each is needed for safety, so only the tests that show this set one; see journal/council.md.
+type Without struct {
+	Waking, EveryVoter, SpentVote, Fencing, Confirming, PendingCheck, Saving bool
+}
+
+// Member is one run of an origin or witness. It is not safe for concurrent use. Call Flush after any other method that changes it.
+type Member struct {
+	config Config
+	run    string
+	seed   []byte
+	now    time.Duration
+
+	log    Log   // as it is in memory, which may be ahead of the disk
+	state  State // what has been applied to the machine
+	damage error // why the disk's log could not be read, until another replaces it
+
+	network
+	waking
+	saves
+	requests
+	*seated // nil while it wakes
+}
+
+// Start begins a run on what the disk holds. If that was unreadable, the log is empty and damage says why.
+func Start(config Config, saved Log, damage error) (*Member, error) {
+	m := &Member{config: config, run: fmt.Sprintf("%016x", config.Rand.Uint64()), damage: damage}
+	m.peers, m.links = slices.Clone(config.Peers), map[string]*link{}
+	if saved.exists() {
+		if err := m.take(saved); err != nil {
+			return nil, err
+		}
+	}
+	if config.Seed != nil {
+		m.seed = config.Seed()
+	}
+	m.sleep()
+	return m, nil
+}
+
+// Work is what a member wants done. Each call must be answered with Replied, and a save with Saved.
+type Work struct {
+	Calls []*Request
+	Save  *Log
+}
+
+// Flush acts on all that has happened since the last one.
+func (m *Member) Flush() Work {
+	m.updateLinks()
+	m.considerLogs()
+	for m.seated != nil {
+		m.advanceRequests()
+		m.lead()
+		if !m.node.HasReady() {
+			m.compact()
+			break
+		}
+		m.handleReady()
+		if m.seated != nil && m.state.unseated(m.id) {
+			m.sleep()
+		}
+	}
+	if m.seated != nil && len(m.state.voters()) == 1 && !m.state.lone() {
+		m.found(nil, nil)
+		return m.Flush()
+	}
+	return Work{Calls: m.dueCalls(), Save: m.dueSave()}
+}
+
+// Interval is the time from now to the next Tick.
+func (m *Member) Interval() time.Duration {
+	if m.seated == nil {
+		return wakingTick
+	}
+	return raftTick
+}
+
+// Tick passes one Interval. Time in which the process did not run is not counted.
+func (m *Member) Tick() {
+	m.now += m.Interval()
+	if m.seated != nil {
+		m.tickRaft()
+	}
+}
+
+// take replaces the log, and the machine's state with it.
+func (m *Member) take(log Log) error {
+	state, err := log.replay(m.config.Machine)
+	if err != nil {
+		return fmt.Errorf("cannot read the state in the log: %w", err)
+	}
+	log.Commit, log.Entries = state.Index, slices.Clip(log.Entries)
+	m.log, m.state, m.damage = log, state, nil
+	return nil
+}
+
+// commitTo applies the entries up to an index.
+func (m *Member) commitTo(index uint64) {
+	for m.state.Index < index {
+		entry := m.uncommitted()[0]
+		result := m.state.apply(entry, m.config.Machine)
+		m.log.Commit = m.state.Index
+		m.changed(false)
+		m.applied(entry, result)
+		if m.seated != nil && entry.Change != nil {
+			m.applySeatChange(entry.Change)
+		}
+	}
+}
+
+func (m *Member) uncommitted() []Entry { return m.log.after(m.state.Index) }
+
+// Pending returns the commands in the log that are not known to be committed.
+func (m *Member) Pending() [][]byte { return commands(m.uncommitted()) }
+
+// snapshot returns the applied state, with the machine's.
+func (m *Member) snapshot() State {
+	state := m.state
+	state.Machine = m.config.Machine.Snapshot()
+	return state
+}
+
+// compact folds the applied entries into the base once they are many or large, since each save writes them all.
+func (m *Member) compact() {
+	const maxBytes = 256 << 10
+	applied, bytes := m.log.Entries[:m.state.Index-m.log.Base.Index], 0
+	for _, entry := range applied {
+		bytes += len(entry.Command)
+	}
+	if len(applied) > m.config.Tail || bytes > maxBytes {
+		m.log.Rebase(m.snapshot())
+		m.changed(false)
+	}
+}
+
+func (m *Member) head() head {
+	return head{
+		Era: m.state.Era, Term: m.log.Term, Last: m.log.at(m.log.lastIndex()), Commit: m.state.Point, Commands: m.state.Commands,
+		Lone: m.state.lone(), Blank: m.log.exists() && m.config.Machine.Blank() && !slices.ContainsFunc(m.uncommitted(), Entry.isCommand),
+	}
+}
+
+func (m *Member) report() report {
+	r := report{Run: m.run, Gate: m.gate, Addrs: m.addrs, Head: m.head(), Saved: m.durable >= m.needed, Damaged: m.damage != nil}
+	if err := m.diskTrouble(); err != nil {
+		r.Disk = err.Error()
+	}
+	if m.seated != nil {
+		r.ID = m.id
+	} else {
+		r.WantsSeat, r.Missing = m.wantsSeat(), m.missingPeers()
+	}
+	return r
+}

@@ -1,0 +1,92 @@
+package member
+
+import (
+	"errors"
+	"slices"
+	"time"
+)
+
+const (
+	saveRetry = 250 * time.Millisecond
+	slowSave  = 3 * time.Second // a save that takes longer counts as failing
+)
+
+var errSlowSave = errors.New("a write to the disk has not returned")
+
+// saves tracks how far the disk is behind the log in memory. Each change of that log has the next version.
+type saves struct {
+	version   uint64
+	needed    uint64 // the version that must be durable before it votes or acknowledges
+	durable   uint64
+	saving    uint64 // the version that is being saved, or 0
+	saveBegan time.Duration
+	saveError error
+	retryAt   time.Duration
+	held      []heldNote
+}
+
+type heldNote struct {
+	version, to uint64
+	note
+}
+
+// changed records a change of the log. Every change is saved soon, but only one that binds the member delays its notes.
+func (m *Member) changed(binding bool) {
+	m.version++
+	if binding {
+		m.needed = m.version
+	}
+}
+
+func (m *Member) sendOnceSaved(to uint64, n note) {
+	if m.durable >= m.needed {
+		m.send(to, n)
+		return
+	}
+	if len(m.held) > maxInbox { // Raft repeats what is lost, and the latest acknowledgement covers the earlier ones.
+		m.held = slices.Delete(m.held, maxInbox/2, maxInbox/2+1)
+	}
+	m.held = append(m.held, heldNote{m.needed, to, n})
+}
+
+func (m *Member) dueSave() *Log {
+	if m.saving != 0 || m.durable == m.version || m.now < m.retryAt {
+		return nil
+	}
+	m.saving, m.saveBegan = m.version, m.now
+	return new(m.log)
+}
+
+// Saved ends a save.
+func (m *Member) Saved(err error) {
+	if err != nil && m.saveError == nil {
+		m.config.Logger.Error("cannot save the log", "err", err)
+	} else if err == nil && m.saveError != nil {
+		m.config.Logger.Info("the log is saved again")
+	}
+	version, held := m.saving, m.held
+	m.saving, m.saveError, m.held = 0, err, nil
+	if err == nil {
+		m.durable = version
+	} else if m.needed <= version {
+		m.retryAt = m.now + saveRetry
+	}
+	for _, h := range held {
+		switch {
+		case h.version <= m.durable:
+			m.send(h.to, h.note)
+		case h.version <= version && h.Probed != nil:
+			m.send(h.to, note{Probed: &probe{h.Probed.Session, h.Probed.Number, err.Error()}})
+		default:
+			m.held = append(m.held, h)
+		}
+	}
+}
+
+// diskTrouble returns why the member cannot save, or nil.
+func (m *Member) diskTrouble() error {
+	if m.saving != 0 && m.now-m.saveBegan > slowSave {
+		return errSlowSave
+	}
+	return m.saveError
+}

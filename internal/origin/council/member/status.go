@@ -1,0 +1,142 @@
+package member
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+)
+
+// Status is what a member knows of the council.
+type Status struct {
+	Run           string // new for each process
+	Self          string // its address, as the log or its peers have it; "" if it is lone, or does not know yet
+	HasLog, Awake bool
+	Leader        string // the leader's address; "" if none is known, or it is lone
+	Seats         []Seat
+	Awaited       []string // whom it waits for, to wake or to found
+	Wakes         int      // how often it has woken in this run
+	Problem       error    // what is wrong, and the cure
+}
+
+// Status returns the member's.
+func (m *Member) Status() Status {
+	status := Status{
+		Run: m.run, HasLog: m.log.exists(), Awake: m.seated != nil, Seats: m.state.seatList(), Awaited: m.awaited(), Wakes: m.wakes, Problem: m.problem(),
+	}
+	if id := m.ownSeat(); id != 0 {
+		status.Self = m.state.Seats[id].Addr
+	} else {
+		status.Self = cmp.Or(m.ownAddr(), cmp.Or(m.addrs...))
+	}
+	if m.seated != nil {
+		status.Leader = m.state.Seats[m.leader].Addr
+	}
+	return status
+}
+
+func (m *Member) awaited() []string {
+	switch {
+	case m.seated != nil:
+		return nil
+	case !m.log.exists() || m.state.lone():
+		return m.awaitedFounders()
+	}
+	return slices.Sorted(slices.Values(m.silentVoters()))
+}
+
+func (m *Member) problem() error {
+	switch foreign := m.foreignProblem(); {
+	case foreign != nil:
+		return foreign
+	case m.seated == nil:
+		return m.wakingProblem()
+	case m.diskTrouble() != nil:
+		return m.diskProblem()
+	case m.failure != nil:
+		return fmt.Errorf("cannot give the farm another member: %w", m.failure)
+	case !m.state.lone() && (m.leader == 0 || !m.state.majority(m.maySave)):
+		return m.NoMajority()
+	}
+	return nil
+}
+
+func (m *Member) maySave(id uint64) bool {
+	r := m.reportFrom(m.state.Seats[id].Addr)
+	return r == nil || r.Disk == ""
+}
+
+func (m *Member) diskProblem() error {
+	return fmt.Errorf("this origin cannot save its log, so make room on its disk or mend it: %w", m.diskTrouble())
+}
+
+func (m *Member) foreignProblem() error {
+	const cure = "take it out of peers, or start one of the two on an empty store"
+	mine := m.head()
+	for _, a := range m.answers() {
+		if mine.foreign(a.From.Head) {
+			return fmt.Errorf("%s is a member of another farm: %s", a.addr, cure)
+		}
+	}
+	if m.now < m.foreign.until {
+		return fmt.Errorf("a member of another farm, at %s, lists this origin: %s", cmp.Or(cmp.Or(m.foreign.addrs...), "an unknown address"), cure)
+	}
+	if m.torn() {
+		return errors.New("this origin's peers are members of different farms: list only one farm's")
+	}
+	return nil
+}
+
+func (m *Member) wakingProblem() error {
+	switch awaited := m.awaited(); {
+	case m.failure != nil:
+		return m.failure
+	case slices.ContainsFunc(m.answers(), func(a answer) bool { return a.Forgotten }):
+		return errors.New("this origin has been forgotten: stop it, or restart it to rejoin the farm")
+	case m.damage != nil && len(awaited) == 0:
+		return fmt.Errorf("%w; no other member has the log, so restore the store from a backup, or list the farm's other members in peers", m.damage)
+	case len(awaited) > 0:
+		return fmt.Errorf("waiting for %s, which may know of later changes: start it, even on an empty store, or if it is off for good, run `swarmboot forget --force %s`",
+			strings.Join(awaited, " and "), awaited[0])
+	case m.damagedFounder():
+		return errors.New("another member's log is damaged, and none has a copy: restore its store from a backup")
+	case len(m.addrs) == 0:
+		return errors.New("no member knows this origin's address: add it to peers")
+	}
+	return errors.New("waiting for the other members to give this origin a seat")
+}
+
+// NoMajority returns ErrNoMajority, with the cause.
+func (m *Member) NoMajority() error { return fmt.Errorf("%w: %w", ErrNoMajority, m.obstacle()) }
+
+// obstacle says why the council may be unable to answer.
+func (m *Member) obstacle() error {
+	if m.seated == nil {
+		return m.problem()
+	}
+	var causes []string
+	for _, id := range m.state.voters() {
+		addr := m.state.Seats[id].Addr
+		switch r, l := m.reportFrom(addr), m.links[addr]; {
+		case id == m.id:
+		case r == nil || l != nil && l.sending != nil && m.now-l.sentAt > recently:
+			causes = append(causes, addr+" does not answer, so start it")
+		case r.Disk != "":
+			causes = append(causes, addr+" cannot save its log, so make room on its disk or mend it: "+r.Disk)
+		case !r.awake():
+			causes = append(causes, addr+" is still catching up")
+		}
+	}
+	switch {
+	case m.diskTrouble() != nil && len(causes) > 0:
+		return fmt.Errorf("%s; %w", strings.Join(causes, "; "), m.diskProblem())
+	case m.diskTrouble() != nil:
+		return m.diskProblem()
+	case len(causes) > 0:
+		return errors.New(strings.Join(causes, "; "))
+	case m.leader == 0:
+		return errors.New("they are choosing a leader, so try again")
+	}
+	return errors.New("a member or its disk is slow, so try again")
+}

@@ -1,0 +1,150 @@
+package member
+
+import (
+	"slices"
+)
+
+// waking is a member's state on its way to a seat.
+type waking struct {
+	wakes   int
+	forcing string // the address that the operator has said is off, until a new epoch leaves it out
+	failure error  // why it last failed to take or found a log
+}
+
+// sleep leaves Raft, and begins a session in which no earlier reply counts.
+func (m *Member) sleep() {
+	m.seated, m.held = nil, nil
+	m.gate = gate{Session: m.config.Rand.Uint64()}
+	for _, l := range m.links {
+		*l = link{sending: l.sending}
+	}
+}
+
+// adopt takes the log in a reply, if it is better than its own.
+func (m *Member) adopt(reply *Reply) {
+	log, mine, theirs := reply.Log, m.head(), reply.From.Head
+	reply.Log = nil
+	if log == nil || mine.foreign(theirs) || theirs.compare(mine) <= 0 || m.torn() {
+		return
+	}
+	if mine.Era == theirs.Era {
+		log.Term = max(log.Term, mine.Term)
+		log.Rebase(m.log.Base) // With an older base, a crash in the middle of the save would lose entries.
+	}
+	m.failure = m.take(*log)
+	if m.failure != nil {
+		return
+	}
+	m.changed(true)
+	if mine.Era != theirs.Era {
+		m.config.Logger.Info("took the log from another member", "log", theirs.Era.Log, "epoch", theirs.Era.Epoch, "index", theirs.Last.Index)
+		m.callAll()
+	}
+}
+
+// torn reports whether the members that answer are of two farms, and this one has no reason to prefer either.
+func (m *Member) torn() bool {
+	answers := m.answers()
+	return !m.head().firm() && slices.ContainsFunc(answers, func(a answer) bool {
+		return slices.ContainsFunc(answers, func(b answer) bool { return a.From.Head.foreign(b.From.Head) })
+	})
+}
+
+// betterLogs returns the answers of members whose logs should replace its own.
+func (m *Member) betterLogs() []answer {
+	mine := m.head()
+	return slices.DeleteFunc(m.answers(), func(a answer) bool { return mine.foreign(a.From.Head) || a.From.Head.compare(mine) <= 0 })
+}
+
+// considerLogs gives way to a better era, founds a log, or wakes, if the latest replies allow it.
+func (m *Member) considerLogs() {
+	better := m.betterLogs()
+	switch {
+	case m.seated == nil && m.forcing != "":
+		m.considerForcing(better)
+	case m.seated == nil && len(better) > 0:
+	case len(better) > 0:
+		if i := slices.IndexFunc(better, func(a answer) bool { return a.From.Head.Era != m.state.Era || m.state.lone() }); i >= 0 {
+			m.config.Logger.Warn("giving way to another member's log", "member", better[i].addr)
+			m.peers = including(m.peers, better[i].addr)
+			m.sleep()
+		}
+	case !m.log.exists() || m.state.lone():
+		m.considerFounding()
+	case m.seated == nil:
+		m.considerWaking()
+	}
+}
+
+// ownSeat returns the ID of the latest seat that has one of its addresses, or 0.
+func (m *Member) ownSeat() uint64 {
+	for _, id := range slices.Backward(m.state.ids()) {
+		if m.state.lone() || m.isSelf(m.state.Seats[id].Addr) {
+			return id
+		}
+	}
+	return 0
+}
+
+// wantsSeat reports whether it has called every seat, and found itself in none.
+func (m *Member) wantsSeat() bool {
+	return m.log.exists() && m.ownSeat() == 0 && !slices.ContainsFunc(m.state.seatList(), func(seat Seat) bool {
+		return m.links[seat.Addr] == nil || !m.links[seat.Addr].tried
+	})
+}
+
+// silentVoters returns the other voters, before and after each uncommitted entry, that have not shown a log of this era.
+func (m *Member) silentVoters() (silent []string) {
+	seats := m.state.seatList()
+	for _, entry := range m.uncommitted() {
+		if entry.Change != nil && entry.Change.Seat != nil {
+			seats = append(seats, *entry.Change.Seat)
+		}
+	}
+	for _, seat := range seats {
+		if r := m.reportFrom(seat.Addr); seat.Voter && !m.isSelf(seat.Addr) && (r == nil || r.Head.Era != m.state.Era) {
+			silent = including(silent, seat.Addr)
+		}
+	}
+	return silent
+}
+
+// considerWaking starts Raft once every other voter has shown a log that is no better than its own.
+func (m *Member) considerWaking() {
+	term := m.log.Term
+	for _, a := range m.answers() {
+		if theirs := a.From.Head; theirs.Era == m.state.Era {
+			term = max(term, theirs.Term)
+			if m.log.at(theirs.Commit.Index) == theirs.Commit {
+				m.commitTo(theirs.Commit.Index)
+			}
+		}
+	}
+	silent, without := len(m.silentVoters()), m.config.Without
+	excused := without.Waking && m.wakes == 0 || without.EveryVoter && 2*silent < len(m.state.voters())
+	if m.ownSeat() == 0 || silent > 0 && !excused {
+		return
+	}
+	if m.pairHasSavedAll() {
+		m.commitTo(m.log.lastIndex())
+	}
+	if term > m.log.Term {
+		m.log.Term = term
+		m.changed(true)
+	}
+	m.wake()
+}
+
+// pairHasSavedAll reports whether both voters of a pair are waking, and have saved the same log. Any later leader will commit all of it,
+// so it counts as committed now, and no tag waits for an election that a full disk would prevent.
+func (m *Member) pairHasSavedAll() bool {
+	mine := m.report()
+	return len(m.state.Seats) == 2 && !slices.ContainsFunc(m.uncommitted(), Entry.changesSeats) &&
+		!slices.ContainsFunc(m.state.seatList(), func(seat Seat) bool {
+			r := m.reportFrom(seat.Addr)
+			if m.isSelf(seat.Addr) {
+				r = &mine
+			}
+			return r == nil || r.awake() || !r.Saved || r.Head.Last != mine.Head.Last
+		})
+}
