@@ -14,14 +14,23 @@ type farmFlags struct {
 	Key     string   `default:"/etc/swarmboot/swarm.key" placeholder:"FILE" help:"The farm's key, or a narrower one (default: ${default})."`
 }
 
-// connect returns a client in a role, or in whichever the key has if as is empty.
-func (f farmFlags) connect(as keys.Role) (*originapi.Client, error) {
+// key returns the key and the role in which to use it: as, or whichever the key has if as is empty.
+func (f farmFlags) key(as keys.Role) (*keys.Ring, keys.Role, error) {
 	if len(f.Origins) == 0 {
-		return nil, wrongValue{errors.New("name the origins with --origins")}
+		return nil, "", wrongValue{errors.New("name the origins with --origins")}
 	}
 	ring, err := keys.Load(f.Key)
 	if err != nil {
+		return nil, "", err
+	}
+	return ring, cmp.Or(as, ring.Info().Role, keys.Publisher), nil
+}
+
+// connect returns a client in the role that key chooses.
+func (f farmFlags) connect(as keys.Role) (*originapi.Client, error) {
+	ring, role, err := f.key(as)
+	if err != nil {
 		return nil, err
 	}
-	return originapi.NewClient(f.Origins, ring, cmp.Or(as, ring.Info().Role, keys.Publisher))
+	return originapi.NewClient(f.Origins, ring, role)
 }

@@ -2,6 +2,7 @@ package cli
 
 type imageCommands struct {
 	Publish publishCommand `cmd:"" help:"Turn a disk image into pieces, and give it a name for good."`
+	Export  exportCommand  `cmd:"" help:"Write an image to a raw or qcow2 file, on any machine that has a key."`
 	Images  imagesCommand  `cmd:"" help:"List the farm's images."`
 	Tag     tagCommand     `cmd:"" help:"Point a movable tag at an image. The same command rolls a release back."`
 	Untag   untagCommand   `cmd:"" help:"Delete a tag."`

@@ -14,7 +14,7 @@ import (
 type keygenCommand struct {
 	Out    string    `required:"" placeholder:"KEYFILE" help:"The file to write. It must not exist."`
 	From   string    `placeholder:"KEYFILE" help:"Start from this key instead of making a new farm."`
-	Role   keys.Role `placeholder:"ROLE" help:"Issue a key for one role only: node, origin, publisher or contributor. Needs --from."`
+	Role   keys.Role `placeholder:"ROLE" help:"Issue a key for one role only: node, origin, publisher, contributor or reader. Needs --from."`
 	Prefix string    `env:"SWARMBOOT_KEY_PREFIX" config:"table" placeholder:"TEXT" help:"With --role contributor: the key can only add images whose names start with this."`
 	Label  string    `env:"SWARMBOOT_KEY_LABEL" config:"table" placeholder:"TEXT" help:"With --role: say whose key it is. Origins log this with each change that the key makes."`
 	Trust  []string  `placeholder:"KEYFILE" help:"Also trust the farm of this key, while keys are rotated."`

@@ -22,7 +22,7 @@ import (
 type handler func(http.ResponseWriter, *http.Request) error
 
 func (o *Origin) routes() http.Handler {
-	everyone := []keys.Role{keys.Node, keys.Origin, keys.Publisher, keys.Contributor}
+	everyone := []keys.Role{keys.Node, keys.Origin, keys.Publisher, keys.Contributor, keys.Reader}
 	adders := []keys.Role{keys.Publisher, keys.Contributor}
 	mux := http.NewServeMux()
 	route := func(path string, h handler, roles ...keys.Role) {

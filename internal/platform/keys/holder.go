@@ -24,8 +24,8 @@ var validLabel = regexp.MustCompile(`^[A-Za-z0-9._+@-]{0,64}$`)
 // Check refuses what no key can be.
 func (h Holder) Check() error {
 	switch {
-	case h.Role != Contributor && !slices.Contains(roles, h.Role):
-		return fmt.Errorf("unknown role %q: want node, origin, publisher or contributor", h.Role)
+	case h.Role != Contributor && h.Role != Reader && !slices.Contains(roles, h.Role):
+		return fmt.Errorf("unknown role %q: want node, origin, publisher, contributor or reader", h.Role)
 	case (h.Role == Contributor) != (h.Prefix != ""):
 		return errors.New("a contributor's key needs a prefix, and no other takes one")
 	case !validLabel.MatchString(h.Label):

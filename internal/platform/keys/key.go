@@ -35,6 +35,8 @@ const (
 	Publisher Role = "publisher" // publishes, removes and collects images
 	// Contributor only adds images under a prefix. It is a role of its own, so that an older origin refuses it outright.
 	Contributor Role = "contributor"
+	// Reader only looks at the farm and reads images. It is never a host, so it slows nobody and holds back no gc.
+	Reader Role = "reader"
 )
 
 // roles are those in which the farm's own key can act.

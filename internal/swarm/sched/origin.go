@@ -52,6 +52,8 @@ func (o *Origin) serve(c Client, m *wire.Message) {
 		refuse(c, m.Name, holder)
 		return
 	}
-	o.sentTo.Set(m.Name.Key(), o.ids[c])
+	if c.Addr() != "" { // a reader serves nobody, so it must not take the place of a host that does
+		o.sentTo.Set(m.Name.Key(), o.ids[c])
+	}
 	c.Upload(m.Ref(), m.Urgency, m.Guest, nil, 0, 0)
 }

@@ -1,0 +1,105 @@
+package cli
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"path/filepath"
+	"strings"
+	"time"
+
+	"github.com/dustin/go-humanize"
+
+	"swarmboot/internal/image/export"
+	"swarmboot/internal/image/piece"
+	"swarmboot/internal/origin/catalog"
+	"swarmboot/internal/origin/originapi"
+	"swarmboot/internal/swarm/direct"
+)
+
+const (
+	// exportStall lets the largest piece cross a link of 0.2 Mb/s.
+	exportStall = 10 * time.Second
+	// exportPatience outlasts an origin's reboot, and a cold storm that leaves nothing of the origins' links.
+	exportPatience = 5 * time.Minute
+)
+
+type exportCommand struct {
+	Image  string        `arg:"" help:"NAME, NAME@DIGEST, or a tag."`
+	File   string        `arg:"" help:"The file to write. It must not exist."`
+	Format export.Format `env:"SWARMBOOT_EXPORT_FORMAT" config:"table" placeholder:"raw|qcow2" help:"How the file holds the disk (default: qcow2 if its name ends in .qcow2, and otherwise sparse raw)."`
+	Farm   farmFlags     `embed:""`
+
+	ref catalog.Ref
+}
+
+// formatsByExtension has "" for the names that promise a format that export does not write.
+var formatsByExtension = map[string]export.Format{
+	".qcow2": export.QCOW2, ".qcow": "", ".vmdk": "", ".vhd": "", ".vhdx": "", ".vdi": "", ".ova": "",
+	".xz": "", ".gz": "", ".zst": "", ".bz2": "", ".zip": "", ".tar": "",
+}
+
+// Validate is called by the parser, even if an argument is missing.
+func (c *exportCommand) Validate() (err error) {
+	promised, promises := formatsByExtension[strings.ToLower(filepath.Ext(c.File))]
+	switch {
+	case c.File == "":
+		return nil
+	case c.File == "-" || strings.HasSuffix(c.File, "/"):
+		return errors.New("name a file to write: pieces arrive in any order, so a pipe or a folder will not do")
+	case c.Format != "" && c.Format != export.Raw && c.Format != export.QCOW2:
+		return fmt.Errorf("--format is raw or qcow2, not %.40q", c.Format)
+	case c.Format == "" && promises && promised == "":
+		return fmt.Errorf("only raw and qcow2 are written, and %s is neither: choose another name, or give --format", filepath.Ext(c.File))
+	}
+	c.Format = cmp.Or(c.Format, promised, export.Raw)
+	c.ref, err = catalog.ParseRef(c.Image)
+	return err
+}
+
+type exported struct {
+	File      string        `json:"file"`
+	Format    export.Format `json:"format"`
+	Name      string        `json:"name"`
+	Digest    piece.Name    `json:"digest"`
+	Size      int64         `json:"size"`
+	DataBytes int64         `json:"data_bytes"`
+}
+
+func (c *exportCommand) Run(e *env) error {
+	if err := export.CheckFree(c.File); err != nil {
+		return err
+	}
+	ring, role, err := c.Farm.key("")
+	if err != nil {
+		return err
+	}
+	client, err := originapi.NewClient(c.Farm.Origins, ring, role)
+	if err != nil {
+		return err
+	}
+	defer client.Close()
+	image, err := client.Resolve(e.ctx, c.ref)
+	if err != nil {
+		return err
+	}
+	if image.Unsure {
+		e.log.Warn("an origin is silent, and may know that this name has been moved or removed", "image", c.Image)
+	}
+	source, err := direct.Open(direct.Config{Origins: c.Farm.Origins, Keys: ring, Role: role, Stall: exportStall, Patience: exportPatience, Log: e.log})
+	if err != nil {
+		return err
+	}
+	defer source.Close()
+	show, finish := progressBar(image.Name)
+	data, err := export.Write(e.ctx, export.Config{Source: source, Digest: image.Digest, Size: image.Size, Path: c.File, Format: c.Format, Progress: show})
+	finish()
+	if err != nil {
+		return fmt.Errorf("exporting to %s: %w", c.File, err)
+	}
+	return e.print(exported{c.File, c.Format, image.Name, image.Digest, image.Size, data}, func(w io.Writer) {
+		fmt.Fprintf(w, "%s: %s as %s, %s with %s of data\n%s\n", c.File, image.Name, c.Format,
+			humanize.Bytes(uint64(image.Size)), humanize.Bytes(uint64(data)), image.Digest)
+	})
+}

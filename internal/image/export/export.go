@@ -1,0 +1,186 @@
+// Package export writes a published image to a file, as sparse raw or as qcow2.
+//
+// The index is walked in order, and gives each piece its place in the file. Pieces are then fetched, decoded and
+// written in any order. The file gets its name only once it is whole and durable.
+package export
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"runtime"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
+	"golang.org/x/sys/unix"
+
+	"swarmboot/internal/image/index"
+	"swarmboot/internal/image/piece"
+	"swarmboot/internal/platform/retry"
+	"swarmboot/internal/platform/vfs"
+)
+
+const (
+	// window bounds the stored bytes that are asked for and not yet written. It fills 10 Gb/s over a round trip of 25 ms.
+	window = 32 << 20
+	// leastWeight is what a small piece counts for, so that a window has fewer requests than a link may have open.
+	leastWeight = 8 << 10
+	// writebackPeriod is how often the disk is given what has been written, so that it works beside the link and not after it.
+	writebackPeriod = 100 * time.Millisecond
+)
+
+// Format is how a file holds a disk.
+type Format string
+
+// The formats.
+const (
+	Raw   Format = "raw"
+	QCOW2 Format = "qcow2"
+)
+
+// Config says what to write, and where.
+type Config struct {
+	Source piece.Source
+	Digest piece.Name
+	Size   int64
+	Path   string
+	Format Format
+	// Progress is told how far into the disk the export has got.
+	Progress func(done, total int64)
+}
+
+// layout says where a disk's bytes go in the file.
+type layout interface {
+	// place returns the file's offset for a range, which stays in one stretch. Ranges come in order.
+	place(offset, length int64) int64
+	// finish writes whatever else the file needs, and sets its length.
+	finish(file *os.File, size int64) error
+}
+
+type rawLayout struct{}
+
+func (rawLayout) place(offset, _ int64) int64            { return offset }
+func (rawLayout) finish(file *os.File, size int64) error { return file.Truncate(size) }
+
+// CheckFree fails if anything has the name. An export never replaces a file.
+func CheckFree(path string) error {
+	_, err := os.Lstat(path)
+	if err == nil {
+		return fmt.Errorf("%s exists, and is never overwritten", path)
+	} else if !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return nil
+}
+
+// Write makes the file, and returns the bytes of the disk that are not holes. If it fails, it leaves nothing behind.
+func Write(ctx context.Context, config Config) (data int64, err error) {
+	dir, name := filepath.Split(config.Path)
+	partial := dir + fmt.Sprintf("%.40s.%.8s.partial", name, rand.Text())
+	file, err := os.OpenFile(partial, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o666)
+	if err != nil {
+		return 0, err
+	}
+	data, err = fill(ctx, file, config)
+	if err := errors.Join(err, file.Close()); err != nil {
+		return 0, errors.Join(err, os.Remove(partial))
+	}
+	err = CheckFree(config.Path)
+	if err == nil {
+		err = os.Rename(partial, config.Path)
+	}
+	if err != nil {
+		return 0, errors.Join(err, os.Remove(partial))
+	}
+	return data, vfs.OS.SyncDir(dir + ".")
+}
+
+func fill(ctx context.Context, file *os.File, config Config) (data int64, err error) {
+	var where layout = rawLayout{}
+	if config.Format == QCOW2 {
+		where = new(qcow2Layout)
+	}
+	stop := writeBackEarly(file)
+	data, err = copyPieces(ctx, file, where, config)
+	stop()
+	if err != nil {
+		return 0, err
+	}
+	if err := where.finish(file, config.Size); err != nil {
+		return 0, err
+	}
+	config.Progress(config.Size, config.Size)
+	return data, file.Sync()
+}
+
+func copyPieces(ctx context.Context, file *os.File, where layout, config Config) (data int64, err error) {
+	ctx, fail := context.WithCancelCause(ctx)
+	defer fail(nil)
+	var copies errgroup.Group
+	room, decoders := semaphore.NewWeighted(window), make(chan struct{}, runtime.GOMAXPROCS(0))
+	// Pieces go at the lowest urgency, after all that guests and hosts want. The few pages go ahead of them, or each would drain the window.
+	err = index.New(config.Source, config.Digest, config.Size).Walk(ctx, piece.Bulk, nil, func(entry index.Entry) error {
+		weight := max(int64(entry.Ref.Size), leastWeight)
+		if err := room.Acquire(ctx, weight); err != nil {
+			return err
+		}
+		at := where.place(entry.Offset, int64(entry.Length))
+		copies.Go(func() error {
+			defer room.Release(weight)
+			stored, err := config.Source.Get(ctx, entry.Ref, piece.Need{Urgency: piece.Idle})
+			if err == nil {
+				decoders <- struct{}{}
+				err = writePiece(file, at, entry, stored)
+				<-decoders
+			}
+			if err != nil {
+				fail(err)
+			}
+			return err
+		})
+		data += int64(entry.Length)
+		config.Progress(entry.Offset, config.Size)
+		return nil
+	})
+	if err != nil {
+		fail(err)
+	}
+	if copies.Wait() != nil || err != nil {
+		return 0, context.Cause(ctx) // the first failure, which caused the others
+	}
+	return data, nil
+}
+
+func writePiece(file *os.File, at int64, entry index.Entry, stored []byte) error {
+	buf := piece.NewBuffer(piece.BufferSize)
+	defer piece.Recycle(buf)
+	plain, err := piece.Decode(buf, stored)
+	if err != nil {
+		return fmt.Errorf("piece %s: %w", entry.Ref.Name, err)
+	}
+	if len(plain) != int(entry.Length) {
+		return fmt.Errorf("piece %s has %d bytes, and the index says %d", entry.Ref.Name, len(plain), entry.Length)
+	}
+	_, err = file.WriteAt(plain, at)
+	return err
+}
+
+func writeBackEarly(file *os.File) (stop func()) {
+	ctx, cancel := context.WithCancel(context.Background())
+	var writer sync.WaitGroup
+	writer.Go(func() {
+		for retry.Sleep(ctx, writebackPeriod) {
+			_ = unix.SyncFileRange(int(file.Fd()), 0, 0, unix.SYNC_FILE_RANGE_WRITE) // the final Sync reports any failure
+		}
+	})
+	return func() {
+		cancel()
+		writer.Wait()
+	}
+}

@@ -1,0 +1,171 @@
+// Package direct reads pieces straight from the origins, for a program that is not a host.
+// It is in no roster, gives no address, and serves nobody.
+//
+// Each origin has at most one link. A link is down, then up from the origin's greeting, and down again when it breaks
+// or stalls; its open requests then go to the other origins, and it is dialled anew.
+package direct
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/singleflight"
+
+	"swarmboot/internal/image/piece"
+	"swarmboot/internal/platform/keys"
+	"swarmboot/internal/platform/retry"
+	"swarmboot/internal/swarm/wire"
+)
+
+// ErrNoCopy means that every origin has refused a piece, or sent it damaged.
+var ErrNoCopy = errors.New("no origin has a sound copy")
+
+// Config says whom to ask.
+type Config struct {
+	Origins []string
+	Keys    *keys.Ring
+	Role    keys.Role
+	// Stall is how long a link may owe pieces and bring none before it is dialled anew.
+	Stall time.Duration
+	// Patience is how long pieces may be wanted while no origin sends any, before every Get fails.
+	Patience time.Duration
+	Log      *slog.Logger
+}
+
+// Source is a piece.Source. It is safe for concurrent use.
+type Source struct {
+	config  Config
+	tls     *tls.Config
+	life    context.Context
+	end     context.CancelCauseFunc
+	tasks   sync.WaitGroup
+	fetches singleflight.Group // a link has at most one open request for each name
+
+	mu      sync.Mutex
+	links   map[string]*origin // those that are up, by address
+	changed chan struct{}      // closed, and replaced, when a link comes up
+	wanted  progress           // of all fetches together
+	failure error              // of the last link that went down
+}
+
+// progress tells how long some requests have been open without any answer.
+type progress struct {
+	open  int
+	since time.Time
+}
+
+func (p *progress) ask() {
+	if p.open == 0 {
+		p.since = time.Now()
+	}
+	p.open++
+}
+
+func (p *progress) answer() { p.open, p.since = p.open-1, time.Now() }
+
+func (p *progress) stalled(limit time.Duration) bool {
+	return p.open > 0 && time.Since(p.since) > limit
+}
+
+// Open starts to dial the origins.
+func Open(config Config) (*Source, error) {
+	client, err := config.Keys.Client(config.Role, keys.Origin)
+	if err != nil {
+		return nil, err
+	}
+	config.Origins = slices.Compact(slices.Sorted(slices.Values(config.Origins)))
+	s := &Source{config: config, tls: client, links: map[string]*origin{}, changed: make(chan struct{})}
+	s.life, s.end = context.WithCancelCause(context.Background())
+	for _, addr := range config.Origins {
+		s.tasks.Go(func() { s.keepLinked(addr) })
+	}
+	s.tasks.Go(s.watch)
+	return s, nil
+}
+
+// Close ends the links, and every Get.
+func (s *Source) Close() {
+	s.end(nil)
+	s.tasks.Wait()
+}
+
+// Get implements piece.Source. Those who want one piece at once share the urgency of the first.
+func (s *Source) Get(ctx context.Context, ref piece.Ref, need piece.Need) ([]byte, error) {
+	select {
+	case result := <-s.fetches.DoChan(string(ref.Name[:]), func() (any, error) { return s.fetch(ref, need.Urgency) }):
+		return result.Val.([]byte), result.Err
+	case <-ctx.Done():
+		return nil, context.Cause(ctx)
+	}
+}
+
+func (s *Source) fetch(ref piece.Ref, urgency piece.Urgency) ([]byte, error) {
+	s.locked(s.wanted.ask)
+	defer s.locked(s.wanted.answer)
+	var lacking []string
+	for len(lacking) < len(s.config.Origins) {
+		asked, answer, changed := s.ask(ref, urgency, lacking)
+		select {
+		case stored, answered := <-answer:
+			if !answered { // the link went down
+				continue
+			}
+			if stored != nil && piece.Sum(stored) == ref.Name {
+				return stored, nil
+			}
+			if stored != nil {
+				s.config.Log.Warn("an origin sent a damaged piece", "origin", asked.addr, "piece", ref.Name)
+				asked.caller.Send(&wire.Message{Kind: wire.Complain, Name: ref.Name})
+			}
+			lacking = append(lacking, asked.addr)
+		case <-changed:
+		case <-s.life.Done():
+			return nil, context.Cause(s.life)
+		}
+	}
+	return nil, fmt.Errorf("%w of piece %s: the image is damaged, or was removed meanwhile", ErrNoCopy, ref.Name)
+}
+
+// ask sends a request to the origin that owes least, which shares the work out by their speeds.
+// If no link will do, it returns only a channel that is closed when that may have changed.
+func (s *Source) ask(ref piece.Ref, urgency piece.Urgency, lacking []string) (best *origin, answer <-chan []byte, changed <-chan struct{}) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for addr, o := range s.links {
+		if !slices.Contains(lacking, addr) && (best == nil || o.owed.open < best.owed.open) {
+			best = o
+		}
+	}
+	if best == nil {
+		return nil, nil, s.changed
+	}
+	return best, best.ask(ref, urgency), nil
+}
+
+// watch drops the links that have stalled, and gives up when all have for too long.
+func (s *Source) watch() {
+	for retry.Sleep(s.life, s.config.Stall/10) {
+		s.locked(func() {
+			for _, o := range s.links {
+				if o.owed.stalled(s.config.Stall) {
+					o.drop(fmt.Errorf("it has sent no piece for %v, and may be busy with a storm", s.config.Stall))
+				}
+			}
+			if s.wanted.stalled(s.config.Patience) {
+				s.end(retry.Later(errors.Join(fmt.Errorf("no origin has sent a piece for %v", s.config.Patience), s.failure)))
+			}
+		})
+	}
+}
+
+func (s *Source) locked(call func()) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	call()
+}

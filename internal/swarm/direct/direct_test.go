@@ -1,0 +1,115 @@
+package direct
+
+import (
+	"bytes"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"net"
+	"sync"
+	"testing"
+	"time"
+
+	"go.uber.org/goleak"
+
+	"swarmboot/internal/image/piece"
+	"swarmboot/internal/origin/pieceserver"
+	"swarmboot/internal/platform/keys"
+	"swarmboot/internal/platform/retry"
+	"swarmboot/internal/swarm/link"
+	"swarmboot/test/must"
+)
+
+func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
+
+// A disk is how an origin reads a piece.
+type disk func(piece.Name) ([]byte, error)
+
+var pieces = func() map[piece.Name][]byte {
+	all := map[piece.Name][]byte{}
+	for i := range 100 {
+		stored := fmt.Append([]byte{byte(piece.Raw)}, i)
+		all[piece.Sum(stored)] = stored
+	}
+	return all
+}()
+
+func sound(name piece.Name) ([]byte, error) { return pieces[name], nil }
+func lying(piece.Name) ([]byte, error)      { return []byte("other bytes"), nil }
+func empty(piece.Name) ([]byte, error)      { return nil, fs.ErrNotExist }
+
+func hung(t *testing.T) disk {
+	return func(piece.Name) ([]byte, error) {
+		<-t.Context().Done()
+		return nil, fs.ErrClosed
+	}
+}
+
+// open serves each disk from a real origin's piece server, and returns a reader's source.
+func open(t *testing.T, patience time.Duration, disks ...disk) *Source {
+	farm, log := must.Get(keys.Generate()), slog.New(slog.DiscardHandler)
+	config := Config{Keys: must.Get(farm.Issue(keys.Reader)), Role: keys.Reader, Stall: 300 * time.Millisecond, Patience: patience, Log: log}
+	for _, read := range disks {
+		server, serverTLS := pieceserver.New(pieceserver.Config{Read: read, Log: log}), must.Get(farm.Server(keys.Origin))
+		serverTLS.NextProtos = []string{link.Protocol}
+		listener := link.Listen(must.Get(net.Listen("tcp", "127.0.0.1:0")), farm, serverTLS)
+		t.Cleanup(func() { listener.Close(); server.Close() })
+		go func() {
+			for conn, err := listener.Accept(); err == nil; conn, err = listener.Accept() {
+				go server.ServeConn(conn.(*tls.Conn))
+			}
+		}()
+		config.Origins = append(config.Origins, listener.Addr().String())
+	}
+	source := must.Get(Open(config))
+	t.Cleanup(source.Close)
+	return source
+}
+
+// getAll asks for every piece twice at once, and returns one of the errors.
+func getAll(t *testing.T, source *Source) error {
+	var all sync.WaitGroup
+	failures := make(chan error, 2*len(pieces))
+	for name, want := range pieces {
+		for range 2 {
+			all.Go(func() {
+				got, err := source.Get(t.Context(), piece.Ref{Name: name}, piece.Need{Urgency: piece.Idle})
+				if err != nil {
+					failures <- err
+				} else if !bytes.Equal(got, want) {
+					t.Errorf("got %q, want %q", got, want)
+				}
+			})
+		}
+	}
+	all.Wait()
+	close(failures)
+	return <-failures
+}
+
+func TestOneSoundOriginIsEnough(t *testing.T) {
+	for name, faulty := range map[string]disk{"lying": lying, "empty": empty, "hung": hung(t)} {
+		t.Run(name, func(t *testing.T) {
+			// The sound origin is of no use until the faulty one has been asked, so that the fault is always met.
+			asked := make(chan struct{})
+			meet := sync.OnceFunc(func() { close(asked) })
+			must.Pass(t, getAll(t, open(t, time.Hour,
+				func(name piece.Name) ([]byte, error) { meet(); return faulty(name) },
+				func(name piece.Name) ([]byte, error) { <-asked; return sound(name) })))
+		})
+	}
+}
+
+func TestAPieceThatNoOriginHasFailsForGood(t *testing.T) {
+	if err := getAll(t, open(t, time.Hour, lying, empty)); !errors.Is(err, ErrNoCopy) || retry.Worthwhile(err) {
+		t.Errorf("got %v", err)
+	}
+}
+
+func TestSilenceIsWorthAnotherTry(t *testing.T) {
+	if err := getAll(t, open(t, time.Second, hung(t))); !retry.Worthwhile(err) {
+		t.Errorf("got %v", err)
+	}
+}

@@ -1,0 +1,53 @@
+package e2e
+
+import (
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"swarmboot/internal/origin/dashboard"
+	"swarmboot/test/must"
+)
+
+func TestAReaderExportsWithoutBeingAHost(t *testing.T) {
+	t.Parallel()
+	o := newOperator(t, 1).up()
+	o.publish("rc", "gen:64MiB")
+	o.run("tag rc latest")
+	o.run("keygen --from farm.key --role reader --out reader.key", "the reader key")
+	export := func(args, file, format string) {
+		t.Helper()
+		o.run("export --key reader.key "+args+" "+file, file+": rc as "+format)
+		tool(t, "qemu-img", "compare", "-f", "raw", "-F", format, o.path("rc.raw"), o.path(file))
+		if format == "qcow2" {
+			tool(t, "qemu-img", "check", o.path(file))
+		}
+	}
+	export("rc", "a.img", "raw")
+	export("latest", "b.qcow2", "qcow2")
+	export("--format qcow2 rc", "c.img", "qcow2")
+	if hosts := runJSON[dashboard.Farm](o, "farm --key reader.key").Hosts; len(hosts) != 1 {
+		t.Errorf("the farm's hosts are %+v", hosts)
+	}
+
+	o.fails("export rc a.img", 1, "never overwritten")
+	o.fails("export unknown bad", 1, "unknown")
+	o.fails("export rc@"+strings.Repeat("0", 64)+" bad", 1, "0000")
+	o.fails("export rc absent/bad", 1, "no such file")
+	o.fails("export rc bad --format vmdk", 2, "raw or qcow2")
+	o.fails("export rc bad.vmdk", 2, "--format")
+	o.fails("export rc -", 2, "name a file")
+	for _, change := range []string{"publish rc.raw --name rc2", "tag rc other", "rm rc", "gc", "node --data d --listen 127.0.0.1:0"} {
+		o.fails(change+" --key reader.key", 2, "wrong role")
+	}
+
+	must.Pass(t, o.Origins[:1].Kill())
+	export("rc", "d.img", "raw")
+	must.Pass(t, o.Origins[1:].Kill())
+	o.fails("export rc bad", 75, "origin")
+	for _, pattern := range []string{"bad*", "*.partial"} {
+		if left := must.Get(filepath.Glob(o.path(pattern))); len(left) > 0 {
+			t.Errorf("%v is left", left)
+		}
+	}
+}
