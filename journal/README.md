@@ -72,6 +72,8 @@ To understand the design, read [routing](routing.md), [piece-format](piece-forma
 | [job-processes](job-processes.md) | A keeper process ends everything that a job started. | Yes. |
 | [job-verdicts](job-verdicts.md) | A job that leaves a guest on its disk has failed, a dropped guest is trouble, and placeholders belong to the innermost `run`. | Yes. |
 | [commit](commit.md) | The command, and not the node, publishes a disk, and reads only what changed. | Yes. |
+| [rotation](rotation.md) | Daemons report their key's step of a rotation, and `farm` lists those that differ. | Yes. |
+| [strict-settings](strict-settings.md) | One wrapper round every flag's parser refuses empty values and sizes that cannot be meant. | Yes. |
 | [contributor-keys](contributor-keys.md) | Jobs get a role that can only add images under a prefix. | Yes. |
 | [ordinary-machines](ordinary-machines.md) | A store's folder is private, exit code 2 means wrong settings, and config numbers are read as written. | Yes. [job-processes](job-processes.md) changed when systemd restarts a daemon. |
 
@@ -85,6 +87,7 @@ To understand the design, read [routing](routing.md), [piece-format](piece-forma
 | [libzstd](libzstd.md) | libzstd compresses new pieces where there is a C compiler, and stored pieces keep their names. | Yes. |
 | [next-release](next-release.md) | Origins scrub their stores, so that a publish can trust receipts and need not read old pieces. | The scrub does. A publish [reads what it reuses](bugs/X3-publish-trusts-rotten-piece.md) again. |
 | [skimming](skimming.md) | A next release is hashed in the core's cache and holds no bytes, and origins pass new pieces on to each other. | Yes. |
+| [export](export.md) | A reader asks the origins directly at the lowest urgency, and writes raw or qcow2 itself. | Yes. |
 | [reading-images](reading-images.md) | Swarmboot reads qcow2 itself, and refuses input that is ambiguous, in use or unproven. | Yes. |
 | [sources](sources.md) | `publish` unpacks files and pulls container disks, and `xz` is an outside program. | Yes. |
 | [origin-catch-up](origin-catch-up.md) | Origins agree without a leader, through claims, witnesses and holds. | Only the copying of pieces does. [catalogue](catalogue.md) replaced the rest. |

@@ -100,6 +100,8 @@ func TestBadFilesAreRefusedByName(t *testing.T) {
 		"patience = 60":                  "patience",
 		"rack = ['a', 'b']":              "rack",
 		"rack = 2024-01-02":              "want a string",
+		"rack =\u00a0'a'":                `rack =\u00a0`,
+		"origins = [\n":                  "line ",
 		"origins = [['a']]":              "a list holds",
 		"rack = 'a'\nstore = unquoted":   "line 2",
 		strings.Repeat("#", maxFile+1):   "at most 1 MiB",

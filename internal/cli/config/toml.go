@@ -3,6 +3,7 @@ package config
 import (
 	"errors"
 	"fmt"
+	"strings"
 
 	"github.com/pelletier/go-toml/v2"
 	"github.com/pelletier/go-toml/v2/unstable"
@@ -19,7 +20,7 @@ func decode(saved string) (table map[string]any, err error) {
 	err = toml.Unmarshal(quoteNumbers(text), &table)
 	if syntax, ok := errors.AsType[*toml.DecodeError](err); ok {
 		line, _ := syntax.Position()
-		return nil, fmt.Errorf("line %d: %w", line, err)
+		return nil, fmt.Errorf("line %d, %.60q: %w", line, strings.Split(string(text), "\n")[line-1], err) // quoting shows invisible characters
 	}
 	return table, err
 }

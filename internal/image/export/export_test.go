@@ -13,6 +13,7 @@ import (
 
 	"swarmboot/internal/image/index"
 	"swarmboot/internal/image/piece"
+	"swarmboot/internal/lab/rigtest"
 	"swarmboot/test/must"
 )
 
@@ -54,8 +55,8 @@ func newImage(t *testing.T, size int64, data ...index.Range) (*image, string) {
 
 func qemuImg(t *testing.T, args ...string) {
 	t.Helper()
-	if _, err := exec.LookPath("qemu-img"); err != nil && os.Getenv("CI") != "true" {
-		t.Skip("this test needs qemu-img")
+	if _, err := exec.LookPath("qemu-img"); err != nil {
+		rigtest.SkipOutsideCI(t, "this test needs qemu-img")
 	}
 	if out, err := exec.CommandContext(t.Context(), "qemu-img", args...).CombinedOutput(); err != nil {
 		t.Errorf("qemu-img %s: %v\n%s", args, err, out)
@@ -74,11 +75,11 @@ func TestQEMUReadsTheSameDisk(t *testing.T) {
 		size int64
 		data []index.Range
 	}{
-		"nothing but a hole":    {1 << 30, nil},
-		"part of a sector":      {block + 700, []index.Range{at(0, block+700)}},
-		"shared clusters":       {1 << 20, []index.Range{at(block, block), at(3*block, cluster), at(cluster+4*block, block), at(2*cluster, piece.MaxPlain), at(9*cluster, block)}},
-		"across L2 tables":      {1 << 40, []index.Range{at(table-block, 2*block), at(5*table, block), at(1<<40-block, block)}},
-		"many, in an odd order": {64 << 20, scattered},
+		"nothing but a hole": {1 << 30, nil},
+		"part of a sector":   {block + 700, []index.Range{at(0, block+700)}},
+		"shared clusters":    {1 << 20, []index.Range{at(block, block), at(3*block, cluster), at(cluster+4*block, block), at(2*cluster, piece.MaxPlain), at(9*cluster, block)}},
+		"across L2 tables":   {1 << 40, []index.Range{at(table-block, 2*block), at(5*table, block), at(1<<40-block, block)}},
+		"many small pieces":  {64 << 20, scattered},
 	} {
 		for _, format := range []Format{Raw, QCOW2} {
 			t.Run(name+" as "+string(format), func(t *testing.T) {
