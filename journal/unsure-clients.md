@@ -32,6 +32,8 @@ different folders at one path, and a seal from the run before last could speak f
 for that text, since it takes no room. It was dropped unbuilt: the history check rebuilds a folder from its journal, as a restore would, and times do not survive that.
 
 The note of doubt lies beside `clients/`, because that folder's time is the disk's last use. Inside, it would make a resumed disk look used.
+The first build (89c4559) made those notes and `run.json` before the control socket, and N740's script caught it on a host with no inodes. They now come last,
+and an unnoted client waits for them.
 
 ## PID namespaces
 

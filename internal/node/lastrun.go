@@ -2,9 +2,11 @@ package node
 
 import (
 	"cmp"
+	"context"
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"net"
 	"os"
 	"path/filepath"
 	"slices"
@@ -55,9 +57,13 @@ func (n *Node) sealOf(run records.Run) *clients.Seal {
 	return &clients.Seal{Path: filepath.Join(n.config.SharedMemory, "swarmboot-"+run.Seal)}
 }
 
-// beginRun replaces the last run's evidence with this one's. It comes after the disks have noted their doubts, and before any is served.
+// beginRun replaces the last run's evidence with this one's. It comes after all sockets, which have the first call on a full host's inodes.
 // A seal that was not found may still exist in some other container, so the new one gets a new name.
 func (n *Node) beginRun(last lastRun) {
+	defer close(n.begun)
+	for _, v := range n.allVMs() {
+		v.clients.NoteAgain()
+	}
 	var unsealed error
 	if !last.sealed || last.rebooted {
 		run := records.Run{Boot: process.Boot(), Seal: rand.Text()}
@@ -78,7 +84,12 @@ func (n *Node) beginRun(last lastRun) {
 }
 
 // withdrawEvidence must succeed before a client is served whose marker is owed.
-func (n *Node) withdrawEvidence() error {
+func (n *Node) withdrawEvidence(ctx context.Context) error {
+	select {
+	case <-n.begun:
+	case <-ctx.Done():
+		return net.ErrClosed
+	}
 	if err := cmp.Or(n.staleEvidence, n.seal.Break()); err != nil {
 		return fmt.Errorf("the node can note the disk's use neither in its folder nor anywhere else: %w", err)
 	}

@@ -12,7 +12,7 @@ import (
 )
 
 // serveControl takes commands, and does those that time and the end of a job imply.
-func (n *Node) serveControl() error {
+func (n *Node) serveControl(last lastRun) error {
 	n.openPassed()
 	listener, err := listenRenewably(nodeapi.Socket(n.config.Data), n.listenForCommands)
 	if vfs.NoRoom(err) { // the guests whose sockets systemd has kept need none
@@ -20,6 +20,7 @@ func (n *Node) serveControl() error {
 	} else if err != nil {
 		return err
 	}
+	n.beginRun(last)
 	n.tasks.Go(func() {
 		for retry.Sleep(n.ctx, sweepEvery) {
 			_ = listener.renew() // it is tried again

@@ -198,7 +198,7 @@ func (n *Node) admit(ctx context.Context, v *vm, peer net.Conn, stats *readStats
 		return nil, net.ErrClosed
 	}
 	if v.clients.Unnoted() {
-		if err := n.withdrawEvidence(); err != nil {
+		if err := n.withdrawEvidence(ctx); err != nil {
 			pass.Leave(false)
 			return nil, err
 		}

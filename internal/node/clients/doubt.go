@@ -64,17 +64,10 @@ func (f *folder) loadDoubt(past Past) time.Time {
 	f.mu.Lock()
 	defer f.unlock()
 	if past == MaybeUnnoted {
-		f.warn(f.noteDoubt())
+		f.owesDoubt = true // the node makes its sockets first, in case the host is short of inodes
 		return time.Now()
 	}
 	return f.timeOf(f.dir + doubtSuffix)
-}
-
-// noteDoubt makes the note or renews its time, or else owes it. It needs f.mu.
-func (f *folder) noteDoubt() error {
-	err := create(f.disk, f.dir+doubtSuffix)
-	f.owesDoubt = err != nil
-	return err
 }
 
 func (f *folder) dropDoubt() {

@@ -16,7 +16,7 @@ import (
 
 func TestDoubtOutlastsRestartsAndReaders(t *testing.T) {
 	disk, began := crashfs.New(1), time.Now()
-	loadAfter(disk, MaybeUnnoted)
+	loadAfter(disk, MaybeUnnoted).NoteAgain()
 	if since, _ := load(disk).UnusedSince(); !since.IsZero() {
 		t.Error("the doubt passes for a use")
 	}
@@ -40,7 +40,8 @@ func TestWhatEndsDoubt(t *testing.T) {
 		"a reboot":     func(disk *crashfs.FS, _ *Set) { loadAfter(disk, Rebooted) },
 	} {
 		disk := crashfs.New(1)
-		end(disk, loadAfter(disk, MaybeUnnoted))
+		loadAfter(disk, MaybeUnnoted).NoteAgain()
+		end(disk, load(disk))
 		if load(disk).InDoubt() {
 			t.Errorf("doubt outlasts %s", name)
 		}
@@ -51,7 +52,7 @@ func TestANoteOfDoubtThatCannotBeMadeIsOwed(t *testing.T) {
 	disk := crashfs.New(1)
 	disk.SetHook(failing(syscall.EROFS, crashfs.Create))
 	s := loadAfter(disk, MaybeUnnoted)
-	if !s.InDoubt() || !s.Unnoted() {
+	if s.NoteAgain(); !s.InDoubt() || !s.Unnoted() {
 		t.Fatal("the doubt is lost")
 	}
 	disk.SetHook(nil)

@@ -146,7 +146,7 @@ func (f *folder) unlock() {
 	f.mu.Unlock()
 }
 
-// catchUp tries again to make what is owed, and says why the writer's marker is still missing. The first failures were logged.
+// catchUp tries again to make what is owed, and says why the writer's marker is still missing.
 func (f *folder) catchUp() (err error) {
 	f.mu.Lock()
 	defer f.unlock()
@@ -161,7 +161,7 @@ func (f *folder) catchUp() (err error) {
 		_ = f.noteUse()
 	}
 	if f.owesDoubt {
-		_ = f.noteDoubt()
+		f.owesDoubt = create(f.disk, f.dir+doubtSuffix) != nil
 	}
 	return err
 }
