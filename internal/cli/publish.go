@@ -26,16 +26,18 @@ import (
 )
 
 type publishCommand struct {
-	Image string `arg:"" help:"A raw or qcow2 file or URL (https, or http with --sha256), perhaps packed as .xz, .gz or .zst; oci://REGISTRY/REPOSITORY:TAG for a container disk; a block device; or - for raw bytes on standard input."`
+	Image string `arg:"" help:"A disk image, perhaps packed or in a tar or zip archive: a file, a URL (https, or http with --sha256), oci://REGISTRY/REPOSITORY:TAG, a block device, or - for standard input."`
 	releaseFlags
 
-	Format         publish.Format `env:"SWARMBOOT_IMAGE_FORMAT" config:"table" placeholder:"raw|qcow2" help:"How the file holds its disk. Without it, a file that could be either is refused."`
-	Parent         string         `placeholder:"NAME" help:"The image whose boots predict this one's (default: the one that it shares most with)."`
-	SHA256         *piece.Name    `name:"sha256" env:"SWARMBOOT_SHA256" placeholder:"HEX" help:"Refuse the input file unless it has this checksum."`
-	Size           *config.Size   `placeholder:"SIZE" help:"Refuse a disk of any other size. A pipe needs this or --sha256, unless its content states its length."`
-	FollowBacking  bool           `help:"Read the backing files that a qcow2 image names."`
-	AllowTruncated bool           `help:"Accept a disk that is shorter than its partition table or file system says."`
-	Warm           bool           `help:"With --to: have every host fetch its share meanwhile, and return when every rack holds the image."`
+	Format         publish.Format  `env:"SWARMBOOT_IMAGE_FORMAT" config:"table" placeholder:"FORMAT" help:"How the file holds its disk: raw, qcow2, vmdk, vhd, vhdx or vdi. A file of another format is refused, and so is one that is in doubt without this."`
+	ForceRaw       bool            `help:"Publish a raw disk as it is, although its guest wrote the header of an image, an archive or a packed file on it."`
+	Parent         string          `placeholder:"NAME" help:"The image whose boots predict this one's (default: the one that it shares most with)."`
+	SHA256         *piece.Name     `name:"sha256" env:"SWARMBOOT_SHA256" placeholder:"HEX" help:"Refuse the input file unless it has this checksum."`
+	SHA512         *publish.SHA512 `name:"sha512" env:"SWARMBOOT_SHA512" placeholder:"HEX" help:"Like --sha256, for a SHA-512."`
+	Size           *config.Size    `placeholder:"SIZE" help:"Refuse a disk of any other size. A pipe needs this or --sha256, unless its content states its length."`
+	FollowBacking  bool            `help:"Read the backing files and extents that an image names."`
+	AllowTruncated bool            `help:"Accept a disk that is shorter than its partition table or file system says."`
+	Warm           bool            `help:"With --to: have every host fetch its share meanwhile, and return when every rack holds the image."`
 }
 
 func (c *publishCommand) Run(e *env) error {
@@ -46,6 +48,9 @@ func (c *publishCommand) Run(e *env) error {
 	if c.Warm && len(c.To) == 0 {
 		return wrongValue{errors.New("only origins can warm hosts: use --to, or run `swarmboot warm --farm` afterwards")}
 	}
+	if c.SHA256 != nil && c.SHA512 != nil {
+		return wrongValue{errors.New("give --sha256 or --sha512, not both")}
+	}
 	var size int64
 	if c.Size != nil {
 		size = int64(*c.Size)
@@ -54,8 +59,9 @@ func (c *publishCommand) Run(e *env) error {
 		}
 	}
 	return c.publish(e, publish.Config{
-		Path: c.Image, Format: c.Format, Parent: c.Parent, SHA256: c.SHA256, Size: size,
-		FollowBacking: c.FollowBacking, AllowTruncated: c.AllowTruncated,
+		Path: c.Image, Format: c.Format, Parent: c.Parent, SHA256: c.SHA256, SHA512: c.SHA512, Size: size,
+		FollowBacking: c.FollowBacking, AllowTruncated: c.AllowTruncated, ForceRaw: c.ForceRaw,
+		Remark: func(line string) { e.remark("%s", line) },
 	}, audience)
 }
 

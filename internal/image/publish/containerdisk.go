@@ -2,6 +2,7 @@ package publish
 
 import (
 	"archive/tar"
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -14,7 +15,8 @@ import (
 )
 
 const (
-	diskFolder = "/disk"
+	diskFolder  = "/disk"
+	brokenLayer = "a layer is truncated, damaged, or not a tar archive"
 	// A layer deletes a lower one's file by an entry with this prefix, and empties a folder by the opaque marker.
 	whiteoutPrefix = ".wh."
 	opaqueMarker   = ".wh..wh..opq"
@@ -32,6 +34,28 @@ type containerDisk struct {
 
 	hidden, hides []string       // the paths that the layers above replace or delete, and that this one does
 	folders       map[string]int // the highest layer, counted from the bottom, that has a folder at each path under /disk
+}
+
+func (in *input) openContainerDisk(ctx context.Context, from *repository, image manifest) (*layer, error) {
+	in.growth.counting = true
+	disk, err := findContainerDisk(image.Layers, func(part oci.Descriptor) (io.Reader, error) {
+		if strings.HasSuffix(part.MediaType, "+encrypted") {
+			return nil, errors.New("a layer is encrypted; decrypt the image first")
+		}
+		head, blob, err := peek(in.growth.counted(from.blob(ctx, part.Digest)))
+		if err != nil || len(head) == 0 {
+			return blob, err
+		}
+		if k := identify(head, nil, -1); k != nil && k.decode != nil {
+			return in.unpack(ctx, k, blob, new(trailer))
+		}
+		return readAhead(ctx, io.NopCloser(blob)), nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	// A sparse file grows without being unpacked.
+	return &layer{name: fmt.Sprintf("%s's %s", in.name, printable(disk.path)), fileName: disk.path, stream: in.growth.bound(disk)}, nil
 }
 
 func findContainerDisk(layers []oci.Descriptor, open func(oci.Descriptor) (io.Reader, error)) (*containerDisk, error) {
@@ -52,7 +76,7 @@ func (d *containerDisk) Read(p []byte) (int, error) {
 	if err == nil {
 		return n, nil
 	} else if failed(err) {
-		return n, explainTar(err)
+		return n, explainTar(brokenLayer, err)
 	}
 	other, err := d.nextFile()
 	if err == nil && other != "" {
@@ -86,7 +110,7 @@ func (d *containerDisk) nextFile() (string, error) {
 		case slices.ContainsFunc(d.hidden, func(hidden string) bool { return within(name, hidden) }):
 		case d.folders[name] > len(d.unread): // a folder replaces a lower file, which had itself replaced whatever is lower still
 			d.hide(name)
-		case name == diskFolder || entry.Typeflag != tar.TypeReg && entry.Typeflag != tar.TypeGNUSparse:
+		case name == diskFolder || !isPlainFile(entry):
 			return "", fmt.Errorf("its %s is not a plain file inside /disk", printable(name))
 		default:
 			d.hide(name)
@@ -108,7 +132,7 @@ func (d *containerDisk) nextEntry() (entry *tar.Header, err error) {
 	}
 	entry, err = d.files.Next()
 	if err == nil || failed(err) {
-		return entry, explainTar(err)
+		return entry, explainTar(brokenLayer, err)
 	}
 	if _, err := io.Copy(io.Discard, d.layer); err != nil { // its digest is checked at its very end
 		return nil, err
@@ -133,13 +157,6 @@ func (d *containerDisk) hide(name string) {
 // within reports whether a path is a folder or lies under it.
 func within(name, folder string) bool {
 	return name == folder || strings.HasPrefix(name, strings.TrimSuffix(folder, "/")+"/")
-}
-
-func explainTar(err error) error {
-	if errors.Is(err, tar.ErrHeader) || err == io.ErrUnexpectedEOF { //nolint:errorlint // a download's failure may wrap it
-		return errors.New("a layer is truncated, damaged, or not a tar archive")
-	}
-	return err
 }
 
 // printable keeps a stranger's text from steering the terminal.

@@ -20,9 +20,10 @@ func deviceFolder(info fs.FileInfo) (string, error) {
 	return filepath.EvalSymlinks(fmt.Sprintf("/sys/dev/block/%d:%d", unix.Major(number), unix.Minor(number)))
 }
 
-// guardLoopBacking guards the file behind a loop device or one of its partitions, which changes without the device's knowing.
-func (in *input) guardLoopBacking(name string, info fs.FileInfo) error {
-	device, err := deviceFolder(info)
+// watchBehind watches the file behind a loop device or one of its partitions, which changes without the device's knowing.
+func (in *input) watchBehind(w *watch) error {
+	name := w.file.Name()
+	device, err := deviceFolder(w.info)
 	if err != nil {
 		return fmt.Errorf("looking for a file behind %s: %w", name, err)
 	}
@@ -32,8 +33,8 @@ func (in *input) guardLoopBacking(name string, info fs.FileInfo) error {
 	path := attribute(device, "loop/backing_file")
 	if path == "" {
 		return nil
-	} else if strings.HasSuffix(path, " (deleted)") { // only another loop device can be seen to have it
-		for other, its := range loopWriters(filepath.Base(device)) {
+	} else if strings.HasSuffix(path, " (deleted)") { // Only another loop device can be seen to have it.
+		for other, its := range loopWriters(device) {
 			if its == path {
 				return writableThrough(name, other)
 			}
@@ -42,20 +43,24 @@ func (in *input) guardLoopBacking(name string, info fs.FileInfo) error {
 	}
 	backing, err := os.OpenFile(path, os.O_RDONLY|unix.O_NONBLOCK, 0)
 	if err != nil {
-		return fmt.Errorf("the file behind %s must be watched for changes: %w", name, err)
+		return fmt.Errorf("without --sha256, the file behind %s must be watched for changes: %w", name, err)
 	}
 	in.files = append(in.files, backing)
-	_, err = in.guard(backing, filepath.Base(device))
-	return err
+	info, err := backing.Stat()
+	if err != nil {
+		return err
+	}
+	w.behind = &watch{file: backing, info: info, grace: w.grace, through: device}
+	return in.startWatch(w.behind)
 }
 
-// loopWriters yields the folder and the file's path of each loop device that can write, except one.
+// loopWriters yields the folder and the file's path of each loop device that can write, except the one with a given folder.
 func loopWriters(except string) iter.Seq2[string, string] {
 	return func(yield func(device, path string) bool) {
 		devices, _ := filepath.Glob("/sys/block/loop*")
 		for _, device := range devices {
 			path := attribute(device, "loop/backing_file")
-			if filepath.Base(device) != except && path != "" && attribute(device, "ro") == "0" && !yield(device, path) {
+			if filepath.Base(device) != filepath.Base(except) && path != "" && attribute(device, "ro") == "0" && !yield(device, path) {
 				return
 			}
 		}
@@ -76,20 +81,17 @@ func overlap(a, b fs.FileInfo) bool {
 	return err == nil && otherErr == nil && (one == other || one == filepath.Dir(other) || other == filepath.Dir(one))
 }
 
-// refuseLoopWriters fails if a loop device other than through can write to a file. refusal is askForLease's.
-func refuseLoopWriters(file *os.File, info fs.FileInfo, through string, refusal error) error {
-	for device, path := range loopWriters(through) {
+// refuseLoopWriters fails if a loop device, other than the one that is being published, can write to the file.
+func (w *watch) refuseLoopWriters() error {
+	for device, path := range loopWriters(w.through) {
 		backing, err := os.Stat(path)
-		if err == nil && overlap(backing, info) {
-			return writableThrough(file.Name(), device)
+		if err == nil && overlap(backing, w.info) {
+			return writableThrough(w.file.Name(), device)
 		}
-		// In a container, or once one link is deleted, the path leads nowhere. /sys has no inode's number, so a file is then judged by its looks.
-		if err == nil || refusal == nil || !info.Mode().IsRegular() {
-			continue
-		}
-		if spans(device, info.Size()) || errors.Is(refusal, unix.EAGAIN) && filepath.Base(path) == info.Name() {
+		// In a container, or once one link is deleted, the path leads nowhere, and only the size is left to go by.
+		if err != nil && !w.leased && !w.isDevice() && spans(device, w.info.Size()) {
 			return fmt.Errorf("%s can be written through /dev/%s, if it is the file that is %s elsewhere; unmount that, and detach it with `losetup -d`. "+
-				"If it is another file, close it and publish as its owner", file.Name(), filepath.Base(device), path)
+				"If it is another file, give --sha256", w.file.Name(), filepath.Base(device), path)
 		}
 	}
 	return nil
@@ -143,23 +145,19 @@ func flushNode(device string) bool {
 	return actual == device && flush(node) == nil
 }
 
-// uncached returns a way to read whole blocks from a device itself. Its cached pages know nothing of writes to a partition,
-// to the whole disk of a partition, or to the file behind a loop device.
-func (in *input) uncached(device *os.File, info fs.FileInfo) (*os.File, error) {
-	if err := flushOverlapping(device, info); err != nil {
-		return nil, err
+func flush(file *os.File) error {
+	if err := file.Sync(); err != nil && !errors.Is(err, unix.EINVAL) && !errors.Is(err, unix.EROFS) { // A read-only device gives these.
+		return err
 	}
-	direct, err := reopen(device, unix.O_DIRECT)
-	if err != nil { // as when another user has opened standard input; this drops the pages that nobody has mapped
-		return device, unix.Fadvise(int(device.Fd()), 0, 0, unix.FADV_DONTNEED)
-	}
-	in.files = append(in.files, direct)
-	return direct, nil
+	return nil
 }
 
 // sizeOf measures a file or a block device.
-func sizeOf(file *os.File, info fs.FileInfo) (int64, error) {
-	if info.Mode().IsRegular() {
+func sizeOf(file *os.File) (int64, error) {
+	info, err := file.Stat()
+	if err != nil {
+		return 0, err
+	} else if info.Mode().IsRegular() {
 		return info.Size(), nil
 	}
 	size, err := unix.IoctlGetInt(int(file.Fd()), unix.BLKGETSIZE64)

@@ -13,8 +13,14 @@ import (
 	"swarmboot/internal/platform/retry"
 )
 
-// A download is given up after this many connections in a row bring nothing new. The pauses between them double.
-const maxSetbacks = 8
+// A download is given up after so many connections in a row bring nothing new. The pauses between them double.
+const (
+	maxSetbacks = 8 // in a quarter of a minute
+	// maxOutage applies to a server that is known to be there, and takes two minutes, as a restart may.
+	maxOutage = 11
+	// A server may pause at the same place on every connection, so each stall in a row is borne for four times as long.
+	maxStalls = 4
+)
 
 var errChanged = errors.New("the file changed on the server during the download")
 
@@ -54,33 +60,50 @@ func readTwice(ctx context.Context, from *resource) io.Reader {
 // Read goes on after any failure that may pass.
 func (d *download) Read(p []byte) (int, error) {
 	backoff := retry.Backoff{Pause: d.firstPause}
-	for setbacks := 1; ; setbacks++ {
-		n, err := d.advance(p)
+	for setbacks, stalls := 1, 0; ; setbacks++ {
+		n, err := d.advance(p, d.patience<<(2*stalls))
 		if err == nil {
 			return n, nil
 		}
 		d.hangUp()
-		var pause time.Duration
-		switch {
-		case !retry.Worthwhile(err):
+		_, atMirror := errors.AsType[mirrorError](err)
+		if !retry.Worthwhile(err) && !atMirror || d.ctx.Err() != nil {
 			return n, err
-		case n > 0:
+		} else if n > 0 {
 			return n, nil
-		case setbacks == maxSetbacks:
+		}
+		if errors.Is(err, errStalled) {
+			stalls++
+		}
+		if setbacks >= d.tries(err) || stalls == maxStalls || errors.Is(err, errSilent) {
 			return 0, fmt.Errorf("%d tries in a row got no further than byte %d: %w", setbacks, d.offset, err)
-		case setbacks > 1:
+		}
+		var pause time.Duration
+		if setbacks > 1 {
 			pause = backoff.Next()
 		}
-		if told, ok := errors.AsType[*waitError](err); ok {
+		if told, ok := errors.AsType[busyError](err); ok {
 			if told.pause > maxPause {
 				return 0, err
 			}
 			pause = max(pause, told.pause)
 		}
+		if pause >= time.Second || errors.Is(err, errStalled) {
+			d.tell(fmt.Sprintf("%v; trying again from byte %d in %v", err, d.offset, pause))
+		}
 		if !retry.Sleep(d.ctx, pause) {
 			return 0, d.ctx.Err()
 		}
 	}
+}
+
+// tries is how many connections in a row may fail, if the last has failed with err. A mistyped address must fail soon.
+func (d *download) tries(err error) int {
+	_, answered := errors.AsType[busyError](err)
+	if retry.Worthwhile(err) && (answered || d.encoding.Load() != nil) {
+		return maxOutage
+	}
+	return maxSetbacks
 }
 
 func (d *download) hangUp() {
@@ -91,9 +114,9 @@ func (d *download) hangUp() {
 }
 
 // advance uses one connection.
-func (d *download) advance(p []byte) (int, error) {
+func (d *download) advance(p []byte, patience time.Duration) (int, error) {
 	if d.reply == nil && !d.ended {
-		if err := d.connect(); err != nil {
+		if err := d.connect(patience); err != nil {
 			return 0, err
 		}
 	}
@@ -117,15 +140,16 @@ func (d *download) advance(p []byte) (int, error) {
 }
 
 // connect gets a reply that goes on from the offset, or that shows the download to be complete.
-func (d *download) connect() (err error) {
-	d.reply, err = d.get(d.ctx, d.offset)
+func (d *download) connect(patience time.Duration) (err error) {
+	d.reply, err = d.await(d.ctx, d.offset)
 	if err != nil {
 		return err
 	}
+	d.reply.patience = patience
 	switch {
 	case d.reply.StatusCode == http.StatusRequestedRangeNotSatisfiable:
 		if d.size >= 0 {
-			return errChanged
+			return d.otherFile()
 		}
 		d.ended = true
 		return nil
@@ -134,10 +158,14 @@ func (d *download) connect() (err error) {
 	case d.offset == 0:
 		d.size = d.reply.size
 	case min(d.reply.size, d.size) >= 0 && d.reply.size != d.size:
-		return errChanged
+		return d.otherFile()
 	case d.reply.start == 0:
 		if err := d.compareStart(); err != nil {
 			return err
+		}
+	case d.reply.start < d.offset: // A cache may start at the edge of one of its blocks.
+		if _, err := io.CopyN(io.Discard, d.reply, d.offset-d.reply.start); err != nil {
+			return retry.Later(err)
 		}
 	}
 	d.size = max(d.size, d.reply.size)
@@ -150,7 +178,16 @@ func (d *download) compareStart() error {
 	if _, err := io.CopyN(again, d.reply, d.offset); err != nil {
 		return retry.Later(fmt.Errorf("the server can only start again from the beginning, and then: %w", err))
 	} else if again.Sum128() != d.soFar.Sum128() {
-		return errChanged
+		return d.otherFile()
 	}
 	return nil
+}
+
+// otherFile is the error for a reply that has another file than the earlier ones. With a checksum, a stale mirror
+// can be passed over.
+func (d *download) otherFile() error {
+	if d.summed {
+		return mirrorError{errChanged}
+	}
+	return errChanged
 }

@@ -3,6 +3,7 @@ package publish
 import (
 	"bytes"
 	"context"
+	"crypto/sha512"
 	"fmt"
 	"io"
 	"net/http"
@@ -38,9 +39,8 @@ func TestAReplyThatEndsCleanlyProvesNothing(t *testing.T) {
 }
 
 func TestAStallIsNoEnd(t *testing.T) {
-	r := &response{stalls: time.Millisecond}
+	r := &response{patience: time.Millisecond}
 	r.ctx, r.abort = context.WithCancelCause(t.Context())
-	r.stall = time.AfterFunc(time.Hour, func() { r.abort(errStalled) })
 	r.Response = &http.Response{Body: io.NopCloser(readerFunc(func([]byte) (int, error) {
 		<-r.ctx.Done()
 		return 0, io.EOF
@@ -99,15 +99,64 @@ func TestAChecksumSparesASecondReading(t *testing.T) {
 	})}, data)
 }
 
-func TestAnEncodedReplyIsRefused(t *testing.T) {
+// encoded serves a file under a name and a Content-Encoding, which starts at some request.
+func encoded(t *testing.T, name, encoding string, from int, file []byte) string {
+	return strings.Replace(serve(t, func(w http.ResponseWriter, r *http.Request, n int) {
+		if n >= from {
+			w.Header().Set("Content-Encoding", encoding)
+		}
+		w.Header().Set("Content-Length", fmt.Sprint(len(file))) // ServeContent leaves it out of an encoded reply.
+		send(w, r, file, `"1"`, len(file)*2/3)
+	}), "image", name, 1)
+}
+
+func TestEncodedBytesAreNeverTheDisk(t *testing.T) {
 	data := content(1, 1<<20)
-	for _, from := range []int{0, 1} {
-		mustRefuse(t, Config{Format: Raw, Path: serve(t, func(w http.ResponseWriter, r *http.Request, n int) {
-			if n >= from {
-				w.Header().Set("Content-Encoding", "br")
-			}
-			send(w, r, data, `"1"`, 600_000)
-		})}, `Content-Encoding "br"`)
+	for _, sum := range []*piece.Name{nil, new(piece.Sum(data))} {
+		for _, from := range []int{0, 1} {
+			mustRefuse(t, Config{Format: Raw, SHA256: sum, Path: encoded(t, "disk", "br", from, data)}, `Content-Encoding "br"`)
+		}
+	}
+	mustRefuse(t, Config{Path: encoded(t, "disk", "br, gzip", 0, pack(t, "gzip -1", data))}, `Content-Encoding "br"`)
+	mustRefuse(t, Config{Path: encoded(t, "disk", "aws-chunked", 0, data)}, `Content-Encoding "aws-chunked"`)
+}
+
+func TestAnEncodingThatCanBeUndoneOrIsFalseDoesNoHarm(t *testing.T) {
+	data, table := content(1, 1<<20), partitioned(1<<20)
+	packed := pack(t, "gzip -1", data)
+	twice := pack(t, "gzip -1", packed)
+	for _, c := range []struct {
+		name, encoding     string
+		sent, summed, want []byte
+	}{
+		{"disk.raw", "aws-chunked", data, data, data},
+		{"disk.raw", "UTF-8", table, nil, table},
+		{"disk.raw.gz", "x-gzip", packed, packed, data},
+		{"disk.raw.gz", "gzip", packed, nil, data},
+		{"disk.raw", "gzip,aws-chunked", packed, packed, data},
+		{"disk.raw", "gzip", packed, data, data},
+		{"disk.raw.gz", "gzip", twice, packed, data},
+	} {
+		config := Config{Path: encoded(t, c.name, c.encoding, 0, c.sent), Format: Raw}
+		if c.summed != nil {
+			config.SHA256 = new(piece.Sum(c.summed))
+		}
+		mustDownload(t, config, c.want)
+	}
+	mustFail(t, Config{Path: encoded(t, "disk.raw", "gzip", 0, packed), SHA256: new(piece.Sum(table))}, "has SHA-256 "+piece.Sum(packed).String())
+}
+
+func TestASHA512PinsTheSource(t *testing.T) {
+	data := content(1, 1<<20)
+	var sum SHA512
+	must.Pass(t, sum.UnmarshalText(fmt.Appendf(nil, "%X", sha512.Sum512(data))))
+	mustSay(t, new(SHA512).UnmarshalText([]byte(piece.Sum(data).String())), "128 hexadecimal digits")
+	once := func() string {
+		return serve(t, func(w http.ResponseWriter, r *http.Request, n int) { send(w, r, data[:len(data)>>n], "", len(data)) })
+	}
+	for _, path := range []func() string{once, func() string { return writeSparse(t, data) }, func() string { return pipe(t, data) }} {
+		mustDownload(t, Config{Path: path(), SHA512: &sum}, data)
+		mustRefuse(t, Config{Path: path(), SHA512: new(SHA512)}, "has SHA-512")
 	}
 }
 
@@ -194,7 +243,7 @@ func TestRetryAfterIsObeyed(t *testing.T) {
 
 func TestAProxyIsAskedAgainOnlyIfThatMayHelp(t *testing.T) {
 	address := serve(t, nil)
-	for status, want := range map[int]int64{http.StatusForbidden: 1, http.StatusProxyAuthRequired: 1, http.StatusBadGateway: maxSetbacks} {
+	for status, want := range map[int]int64{http.StatusForbidden: 1, http.StatusProxyAuthRequired: 1, http.StatusBadGateway: maxOutage} {
 		var asked atomic.Int64
 		proxy := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
 			asked.Add(1)
@@ -239,7 +288,8 @@ func TestAPackedOrUnfinishedFileIsNoRawDisk(t *testing.T) {
 		must.Pass(t, os.WriteFile(file, blank, 0o600))
 		for _, path := range []string{file, strings.Replace(address, "image", name, 1)} {
 			mustRefuse(t, Config{Path: path}, "unfinished download")
-			mustDownload(t, Config{Path: path, Format: Raw}, blank)
+			mustRefuse(t, Config{Path: path, Format: Raw}, "unfinished download")
+			mustDownload(t, Config{Path: path, ForceRaw: true}, blank)
 		}
 	}
 }

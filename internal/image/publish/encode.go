@@ -36,9 +36,6 @@ func encode(ctx context.Context, in *input, maker *pieceMaker, report func(Progr
 			if _, err := receive(ctx, s.marked); err != nil {
 				return err
 			}
-			if in.hash != nil {
-				in.hash.Write(s.data())
-			}
 			pieces := s.cut(&left)
 			group.Go(func() error {
 				defer room.leave(s)

@@ -2,6 +2,7 @@ package publish
 
 import (
 	"fmt"
+	"slices"
 )
 
 // Format is how a file holds its disk. The zero value means that nobody has said.
@@ -11,44 +12,91 @@ type Format string
 const (
 	Raw   Format = "raw"
 	Qcow2 Format = "qcow2"
+	VMDK  Format = "vmdk"
+	VHD   Format = "vhd"
+	VHDX  Format = "vhdx"
+	VDI   Format = "vdi"
 )
 
 // UnmarshalText accepts the name of a format.
 func (f *Format) UnmarshalText(text []byte) error {
 	*f = Format(text)
-	if *f != Raw && *f != Qcow2 {
-		return fmt.Errorf("%.20q is neither raw nor qcow2", text)
+	if *f != Raw && kindOfFormat(*f) == nil {
+		return fmt.Errorf("%.20q is not raw, qcow2, vmdk, vhd, vhdx or vdi", text)
 	}
 	return nil
 }
 
-// guessFormat refuses to choose when the evidence is mixed, because a guest can write any header on its raw disk.
-// advice says how to settle that.
-func guessFormat(file *rawFile, head []byte, advice string) (Format, error) {
-	if !isQcow2(head) {
-		return Raw, refuseMisnamed(file.Name(), head, advice)
+// choose decides how a layer is read. It returns nil for a raw disk, and else a kind that can be unpacked or opened.
+//
+// A guest can write any header on its raw disk, and a user can take any file for a raw one. So a header is obeyed only
+// if nothing speaks against it, and is ignored only under --force-raw. Whenever the content, the name and the declared
+// format disagree, the file is refused.
+func (l *layer) choose(declared Format, forceRaw bool) (*kind, error) {
+	k, extension := identify(l.head, l.tail, l.knownSize()), extensionOf(l.fileName)
+	declaresImage := declared != "" && declared != Raw
+	if k == nil && declaresImage {
+		return nil, fmt.Errorf("%s does not start with a %s header", l.name, printable(string(declared)))
+	} else if k == nil {
+		return nil, l.refuseMisnamed(declared, forceRaw)
 	}
-	h, err := readQcow2Header(file)
-	extension := extensionOf(file.Name())
-	var doubt string
+	named := l.namedAs(k) || l.encodedAs(k) || l.repacked == k
+	wrapper := k.decode != nil || k.archive != ""
 	switch {
-	case extension == ".qcow2":
-		return Qcow2, nil
-	case err != nil:
-		doubt = err.Error()
-	case file.device:
-		doubt = "it is a block device"
-	case !h.usesLastCluster(file):
-		doubt = "that image does not reach the file's end, or is truncated"
-	case extension == ".raw" && h.backingName != "":
-		doubt = "its name says raw"
-	default:
-		return Qcow2, nil
+	case k.format != "" && k.format == declared, wrapper && (named || declaresImage):
+		return k, nil
+	case forceRaw && (declared == Raw || declared == "" && !named):
+		return nil, nil
+	case k.format == "" && !wrapper:
+		return nil, fmt.Errorf("%s is %s: %s. %s", l.name, k.what, k.advice, l.howToSettle(k))
+	case declared != "":
+		return nil, fmt.Errorf("%s is %s, and not %s as declared. %s", l.name, k.what, printable(string(declared)), l.howToSettle(k))
+	case named:
+		return k, nil
+	case isTelling(extension) && (extension != ".img" || k.format != Qcow2): // Cloud images in qcow2 are often named .img.
+		return nil, fmt.Errorf("%s is %s, but is named as a %s file. %s", l.name, k.what, extension, l.howToSettle(k))
+	case l.file != nil && l.file.device, !wrapper && k.format != Qcow2: // The others are checked for filling their file.
+		return nil, fmt.Errorf("%s looks like %s, but may be a raw disk. %s", l.name, k.what, l.howToSettle(k))
 	}
-	header := "a qcow2 header"
-	if h.backingName != "" {
-		header += fmt.Sprintf(" that names the backing file %q", h.backingName)
+	return k, nil
+}
+
+const ifRaw = "If it really is a raw disk whose guest wrote those bytes, give --force-raw"
+
+// howToSettle tells the user how to publish a layer that looks like a kind of file, whichever it really is.
+func (l *layer) howToSettle(k *kind) string {
+	switch {
+	case l.depth > 0:
+		return "Record its format in the image above it with `qemu-img rebase -u -F`"
+	case k.format != "":
+		return fmt.Sprintf("To publish the disk inside, give --format %s. %s", k.format, ifRaw)
+	case k.decode != nil || k.archive != "":
+		return fmt.Sprintf("To publish the disk inside, end the file's name in %s, or pipe it into `publish -` with no --format. %s", k.extensions[0], ifRaw)
 	}
-	return "", fmt.Errorf("%s starts with %s, but %s. It may be a raw disk on which a guest wrote that header: %s",
-		file.Name(), header, doubt, advice)
+	return ifRaw
+}
+
+// refuseMisnamed catches a file that would pass for a raw disk, although something promises another kind of file.
+// Some packers write no magic number, and a download may lack its start.
+func (l *layer) refuseMisnamed(declared Format, forceRaw bool) error {
+	extension := extensionOf(l.fileName)
+	content, stated := statedSize(l.head)
+	promise := l.promise
+	if len(l.encodings) > 0 {
+		promise = fmt.Sprintf("is sent with Content-Encoding %.20q", l.encodings[0])
+	}
+	switch {
+	case isFlatExtent(l.fileName):
+	case extension == ".iso" && stated == 0 && !has(l.head, 32769, "BEA01"), // UDF
+		isTelling(extension) && !slices.Contains(rawExtensions, extension):
+		promise = fmt.Sprintf("is named as a %s file", extension)
+		if stated > 0 && declared != Raw && !forceRaw {
+			return fmt.Errorf("%s %s, but is a raw disk with a plain %s; rename it, or give --format raw", l.name, promise, content)
+		}
+	}
+	if promise == "" || stated > 0 || forceRaw {
+		return nil
+	}
+	return fmt.Errorf("%s %s, but has no header, partition table or file system that is known here, so it may be packed, damaged or an unfinished download. "+
+		"If it really is a raw disk, give --force-raw", l.name, promise)
 }

@@ -68,7 +68,6 @@ func TestBadInputIsNamed(t *testing.T) {
 	mustRefuse(t, Config{Path: filepath.Join(t.TempDir(), "absent")}, "no such file")
 	mustRefuse(t, Config{Path: t.TempDir()}, "not a file")
 	mustRefuse(t, Config{Path: "/dev/zero"}, "not a file")
-	mustRefuse(t, Config{Stream: bytes.NewReader(tinyQcow2())}, "cannot be read from a pipe")
 	mustRefuse(t, Config{Path: writeSparse(t, tinyQcow2()[:100])}, "truncated")
 	inputs := map[string][]byte{
 		"is empty":         {},
@@ -111,8 +110,9 @@ func TestAFailedDownloadTakesNoName(t *testing.T) {
 	} {
 		mustRefuse(t, Config{Path: writeSparse(t, []byte(text))}, want)
 		mustRefuse(t, stream("a", []byte(text)), want)
+		mustRefuse(t, Config{Path: writeSparse(t, []byte(text)), Format: Raw}, want)
 		if len(text)%sectorSize != 0 {
-			mustRefuse(t, Config{Path: writeSparse(t, []byte(text)), Format: Raw}, want)
+			mustRefuse(t, Config{Path: writeSparse(t, []byte(text)), ForceRaw: true}, want)
 		}
 	}
 	reserved := filepath.Join(t.TempDir(), "reserved.iso")
@@ -140,7 +140,7 @@ func TestAGuestCannotChooseItsDisksFormat(t *testing.T) {
 	qemu(t, "qemu-img", "create", "-f", "qcow2", secret+".plain", "4M")
 	qemu(t, "qemu-img", "create", "-f", "qcow2", "-b", secret, "-F", "raw", secret+".raw")
 	must.Pass(t, os.WriteFile(secret+".tar", patched(map[int]string{257: "ustar"}), 0o600))
-	for written, want := range map[string]string{".plain": "--format raw", ".raw": secret, ".tar": "--format raw"} {
+	for written, want := range map[string]string{".plain": "--force-raw", ".raw": secret, ".tar": "tar archive"} {
 		start, err := os.ReadFile(secret + written)
 		must.Pass(t, err)
 		data := content(2, 4<<20)
@@ -149,17 +149,19 @@ func TestAGuestCannotChooseItsDisksFormat(t *testing.T) {
 		mustRefuse(t, Config{Path: path, FollowBacking: true}, want)
 		for _, c := range []Config{{Name: "a", Path: path}, stream("a", data)} {
 			disk := crashfs.New(1)
-			c.Format, c.FollowBacking = Raw, true
+			c.ForceRaw, c.FollowBacking = true, true
 			mustRun(t, disk, c)
 			mustHold(t, disk, "a", data)
 		}
 		// The same disk as a backing file.
 		disk := crashfs.New(1)
 		qemu(t, "qemu-img", "create", "-f", "qcow2", "-b", path, "-F", "raw", path+".top")
-		mustRun(t, disk, Config{Name: "a", Path: path + ".top", FollowBacking: true})
+		must.Pass(t, os.Rename(path+".top", path+".qcow2"))
+		mustRefuse(t, Config{Path: path + ".qcow2", FollowBacking: true}, "--force-raw")
+		mustRun(t, disk, Config{Name: "a", Path: path + ".qcow2", FollowBacking: true, ForceRaw: true})
 		mustHold(t, disk, "a", data)
 	}
-	mustRefuse(t, Config{Path: secret + ".raw", FollowBacking: true}, "its name says raw")
+	mustRefuse(t, Config{Path: secret + ".raw", FollowBacking: true}, "is named as a .raw file")
 	mustRun(t, crashfs.New(1), Config{Name: "a", Path: secret + ".raw", FollowBacking: true, Format: Qcow2})
 	mustRefuse(t, Config{Path: secret, Format: Qcow2}, "does not start with a qcow2 header")
 }
@@ -173,7 +175,7 @@ func TestOtherDiskFormatsAreRefusedByName(t *testing.T) {
 		"encrypted":          "-f qcow2 --object secret,id=s,data=x -o encrypt.format=aes,encrypt.key-secret=s",
 		"external data file": "-f qcow2 -o data_file=" + filepath.Join(dir, "data"),
 	} {
-		path := filepath.Join(t.TempDir(), "disk.raw")
+		path := filepath.Join(t.TempDir(), "disk.img")
 		qemu(t, "qemu-img", slices.Concat([]string{"create"}, strings.Fields(options), []string{path, "4M"})...)
 		mustRefuse(t, Config{Path: path, FollowBacking: true}, want)
 	}
@@ -186,7 +188,7 @@ func TestQcow2HasItsRawImagesDigest(t *testing.T) {
 	for _, options := range []string{"", "-c", "-c -o compression_type=zstd", "-o compat=0.10", "-o cluster_size=512",
 		"-c -o cluster_size=2M", "-c -o cluster_size=2M,compression_type=zstd", "-o extended_l2=on", "-o preallocation=metadata",
 		"-o refcount_bits=1", "-o refcount_bits=64,cluster_size=4096"} {
-		path := filepath.Join(t.TempDir(), "disk.raw")
+		path := filepath.Join(t.TempDir(), "disk.img")
 		qemu(t, "qemu-img", slices.Concat([]string{"convert", "-f", "raw", "-O", "qcow2"}, strings.Fields(options), []string{raw, path})...)
 		if got, _ := mustRun(t, crashfs.New(1), Config{Name: "a", Path: path}); got.Digest != want.Digest {
 			t.Errorf("%q: the digest differs", options)
@@ -258,6 +260,9 @@ func FuzzInput(f *testing.F) {
 			return
 		}
 		defer in.close()
+		if in.disk == nil { // It was packed.
+			return
+		}
 		got := make([]byte, min(in.size, 64<<10))
 		if err := in.disk.read(got, 0); !isQcow2(data) && (err != nil || !bytes.HasPrefix(data, got)) {
 			t.Fatalf("a raw image reads differently: %v", err)

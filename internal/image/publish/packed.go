@@ -1,6 +1,8 @@
 package publish
 
 import (
+	"bufio"
+	"compress/bzip2"
 	"context"
 	"errors"
 	"fmt"
@@ -13,102 +15,130 @@ import (
 	"github.com/klauspost/compress/zstd"
 )
 
-// maxUnpackingMemory bounds what a file's header can make its decoder allocate. `xz -9` needs 65 MiB, and `zstd --long` 128.
-const maxUnpackingMemory = 1 << 30
+const (
+	gzipMagic = "\x1f\x8b"
+	// maxWindow bounds what a file's header can make its decoder remember. It is the most that `zstd --long` can ask for.
+	maxWindow = 2 << 30
+	// maxTrailer is ample for a signature, metadata or padding.
+	maxTrailer = 512 << 10
+)
 
-// A packer is a compressed format that is unpacked on the way in.
-type packer struct {
-	what   string
-	magics []string
-	open   func(context.Context, io.Reader) (io.ReadCloser, error)
+// A decoder returns what a packed file holds. It reads the file to its end, and notes any trailer there.
+type decoder func(ctx context.Context, packed io.Reader, after *trailer) (io.ReadCloser, error)
+
+// A trailer is what follows the end of a packed file or an archive: padding, or metadata as in OpenWrt's gzip files.
+// Its fields are set by the time that the unpacked bytes end.
+type trailer struct {
+	size    int64
+	nonZero bool
 }
 
-var packers = []*packer{
-	{"a gzip file", []string{"\x1f\x8b\x08"}, func(_ context.Context, r io.Reader) (io.ReadCloser, error) { return gzip.NewReader(r) }},
-	{"an xz file", []string{"\xfd7zXZ\x00"}, startXZ},
-	{"a zstd file", zstdMagics(), openZstd},
+// Write counts the trailer's bytes.
+func (t *trailer) Write(p []byte) (int, error) {
+	t.size, t.nonZero = t.size+int64(len(p)), t.nonZero || !isZero(p)
+	return len(p), nil
 }
 
-// zstdMagics are those of a frame of data, and of the 16 kinds of skippable frame that may come before it.
-func zstdMagics() []string {
-	magics := []string{"\x28\xb5\x2f\xfd"}
-	for kind := range byte(16) {
-		magics = append(magics, string([]byte{0x50 + kind, 0x2a, 0x4d, 0x18}))
+// mayHideData reports whether the trailer is more than padding. It may then be a member whose header is damaged.
+func (t *trailer) mayHideData() bool { return t.nonZero || t.size > maxTrailer }
+
+func openGzip(_ context.Context, packed io.Reader, after *trailer) (io.ReadCloser, error) {
+	source := bufio.NewReaderSize(packed, 64<<10)
+	member, err := gzip.NewReader(source)
+	if err != nil {
+		return nil, err
 	}
-	return magics
+	member.Multistream(false)
+	return io.NopCloser(readerFunc(func(p []byte) (int, error) {
+		n, err := member.Read(p)
+		if err == nil || failed(err) {
+			return n, err
+		}
+		if next, _ := source.Peek(len(gzipMagic)); len(next) > 0 && strings.HasPrefix(gzipMagic, string(next)) {
+			err := member.Reset(source)
+			member.Multistream(false)
+			return n, err
+		}
+		if _, err := io.Copy(after, source); err != nil {
+			return n, err
+		}
+		return n, io.EOF
+	})), nil
 }
 
-var packerExtensions = strings.Fields(".gz .xz .zst .zstd")
-
-func openZstd(_ context.Context, r io.Reader) (io.ReadCloser, error) {
+func openZstd(_ context.Context, packed io.Reader, _ *trailer) (io.ReadCloser, error) {
 	// The window is kept twice over, which saves moving it all the time.
-	decoder, err := zstd.NewReader(r, zstd.WithDecoderMaxWindow(maxUnpackingMemory/2), zstd.WithDecoderLowmem(false))
+	decoder, err := zstd.NewReader(packed, zstd.WithDecoderMaxWindow(maxWindow), zstd.WithDecoderLowmem(false))
 	if err != nil {
 		return nil, err
 	}
 	return decoder.IOReadCloser(), nil
 }
 
-// packerOf returns nil for a file that does not start like a packed one.
-func packerOf(head []byte) *packer {
-	for _, p := range packers {
-		if slices.ContainsFunc(p.magics, func(magic string) bool { return has(head, 0, magic) }) {
-			return p
+func openBzip2(_ context.Context, packed io.Reader, _ *trailer) (io.ReadCloser, error) {
+	return io.NopCloser(bzip2.NewReader(packed)), nil
+}
+
+// packedTarExtensions stand for .tar and a packer's extension together.
+var packedTarExtensions = strings.Fields(".tgz .txz .tzst .tbz .tbz2 .box")
+
+// unpackLayer returns the file inside a packed one.
+func (in *input) unpackLayer(ctx context.Context, l *layer, k *kind) (*layer, error) {
+	after := new(trailer)
+	unpacked, err := in.unpack(ctx, k, in.growth.count(l.reader()), after)
+	if err != nil {
+		return nil, in.readError(err)
+	}
+	inner := &layer{name: "the unpacked " + l.name, fileName: l.fileName, stream: unpacked, piped: l.piped, promise: l.promise,
+		trailers: append(l.trailers, after), encodings: slices.DeleteFunc(slices.Clone(l.encodings), func(e string) bool { return e == k.encoding })}
+	extension := extensionOf(l.fileName)
+	named := l.namedAs(k)
+	if named {
+		inner.fileName = l.fileName[:len(l.fileName)-len(extension)]
+		if slices.Contains(packedTarExtensions, extension) {
+			inner.fileName += ".tar"
 		}
 	}
-	return nil
-}
-
-// choosePacker returns nil for a file that is to be taken as it is. A guest can write a whole packed file on its raw
-// disk, so a header alone does not outweigh --format raw, or a raw disk's name.
-func choosePacker(name string, head []byte, declared Format) (*packer, error) {
-	p, extension := packerOf(head), extensionOf(name)
-	switch {
-	case p == nil:
-		return nil, nil
-	case slices.Contains(packerExtensions, extension):
-		if inner := extensionOf(unpackedName(name)); slices.Contains(packedExtensions, inner) {
-			return nil, fmt.Errorf("%s holds a %s file, and only raw and qcow2 can be published: %s", name, inner, unpack)
+	if l.encodedAs(k) { // The checksum may be that of the file that a browser would save.
+		inner.stream = in.pin(ctx, unpacked, in.config.checksum())
+		if named {
+			inner.repacked = k
 		}
-	case declared == Raw:
-		return nil, nil
-	case declared == "" && (extension == ".raw" || extension == ".img"):
-		return nil, fmt.Errorf("%s starts like %s, but is named as a disk. If it is packed, end its name in .gz, .xz or .zst. "+
-			"If it is a raw disk on which a guest wrote that header, give --format raw", name, p.what)
 	}
-	return p, nil
+	in.judgeTrailer(l, k, after)
+	return inner, nil
 }
 
-// unpackedName ends in the extension that the file inside has.
-func unpackedName(name string) string {
-	if slices.Contains(packerExtensions, extensionOf(name)) {
-		name = name[:strings.LastIndexByte(name, '.')]
-	}
-	return "the unpacked " + name
+// judgeTrailer refuses in the end a layer that may be a raw disk, at whose start a guest wrote a packed file or an archive.
+func (in *input) judgeTrailer(l *layer, k *kind, after *trailer) {
+	in.require(func() error {
+		if after.size > maxTrailer && !l.namedAs(k) {
+			return fmt.Errorf("%s starts like %s, but has %d other bytes after that. %s", l.name, k.what, after.size, l.howToSettle(k))
+		} else if after.nonZero {
+			in.remark("%s has %d bytes after its packed part, which are left out", l.name, after.size)
+		}
+		return nil
+	})
 }
 
-// unpack returns what a source holds, which ends cleanly only if the source does too. With no packer, that is the source.
-func (in *input) unpack(ctx context.Context, p *packer, source io.Reader) (io.Reader, error) {
+// unpack returns what a packed file holds, which ends cleanly only if the source does too.
+func (in *input) unpack(ctx context.Context, k *kind, source io.Reader, after *trailer) (io.Reader, error) {
 	// Decoders take some of their source's failures for its end, or for damage.
 	var failure atomic.Pointer[error]
 	packed := readAhead(ctx, io.NopCloser(readerFunc(func(buffer []byte) (int, error) {
 		n, err := source.Read(buffer)
-		in.growth.packed.Add(int64(n))
 		if failed(err) {
 			failure.Store(&err)
 		}
 		return n, err
 	})))
-	if p == nil {
-		return packed, nil
-	}
 	explain := func(err error) error {
 		if cause := failure.Load(); cause != nil {
 			return *cause
 		}
-		return p.explain(err)
+		return k.explain(err)
 	}
-	decoder, err := p.open(ctx, packed)
+	decoder, err := k.decode(ctx, packed, after)
 	if err != nil {
 		return nil, explain(err)
 	}
@@ -125,16 +155,16 @@ func (in *input) unpack(ctx context.Context, p *packer, source io.Reader) (io.Re
 }
 
 // explain words a decoder's error. It leaves io.EOF as it is.
-func (p *packer) explain(err error) error {
+func (k *kind) explain(err error) error {
 	switch {
 	case !failed(err), errors.Is(err, context.Canceled):
 		return err
 	case errors.Is(err, io.ErrUnexpectedEOF):
-		return fmt.Errorf("it is packed as %s, which is truncated; %s", p.what, downloadAgain)
+		return fmt.Errorf("it is packed as %s, which is truncated; %s", k.what, downloadAgain)
 	case errors.Is(err, gzip.ErrHeader), errors.Is(err, zstd.ErrMagicMismatch):
-		return fmt.Errorf("it is packed as %s, which is damaged or has other data after its end", p.what)
+		return fmt.Errorf("it is packed as %s, which is damaged or has other data after its end", k.what)
 	case errors.Is(err, zstd.ErrWindowSizeExceeded), errors.Is(err, zstd.ErrDecoderSizeExceeded):
-		return fmt.Errorf("it is packed as %s, which is damaged or needs more than %d GiB of memory", p.what, maxUnpackingMemory>>30)
+		return fmt.Errorf("it is packed as %s, which is damaged or needs a window of more than %d GiB", k.what, maxWindow>>30)
 	}
-	return fmt.Errorf("it is packed as %s, which cannot be unpacked: %w", p.what, err)
+	return fmt.Errorf("it is packed as %s, which cannot be unpacked: %w", k.what, err)
 }

@@ -71,7 +71,7 @@ func mustFail(t *testing.T, c Config, want string) {
 	mustRun(t, disk, stream("a", content(99, 4096)))
 }
 
-var packTools = map[string]string{".gz": "gzip -1", ".xz": "xz -0", ".zst": "zstd"}
+var packTools = map[string]string{".gz": "gzip -1", ".xz": "xz -0", ".zst": "zstd", ".bz2": "bzip2 -1"}
 
 func TestAPackedImageIsTheDiskInside(t *testing.T) {
 	slow.Test(t)
@@ -81,6 +81,7 @@ func TestAPackedImageIsTheDiskInside(t *testing.T) {
 	t.Setenv("XZ_OPT", "--single-stream")
 	for command, extension := range map[string]string{
 		"gzip -1": ".gz", "xz -0": ".XZ", "xz -T2 --block-size=1MiB --x86 --lzma2=preset=0": ".xz", "zstd --long": ".zst", "pzstd -q": ".zstd",
+		"bzip2 -1": ".bz2",
 	} {
 		for format, inside := range insides {
 			t.Run(command+" "+string(format), func(t *testing.T) {
@@ -116,18 +117,18 @@ func TestABrokenPackedImageLeavesItsNameFree(t *testing.T) {
 			}{
 				{file[:7], "truncated"}, {file[:len(file)/2], "truncated"}, {file[:len(file)-1], "truncated"},
 				{damaged, "it is packed as"},
-				{slices.Concat(file, []byte("a signature follows")), "it is packed as"},
+				{slices.Concat(file, []byte("a signature follows")), "packed"},
 				{pack(t, command, nil), "is empty"},
 				{pack(t, command, truncatedDisks["GPT"]), "its GPT partition table needs"},
 				{pack(t, command, []byte("<html>Sign in</html>")), "a web page"},
-				{pack(t, command, file), "the unpacked"},
+				{pack(t, command, damaged), "it is packed as"},
 				{pack(t, command, must.Get(os.ReadFile(base+".top"))), "never followed"},
 			} {
 				mustFail(t, Config{Path: saveAs(t, "disk"+extension, c.file), FollowBacking: true}, c.want)
 				mustFail(t, Config{Path: offer(t, "disk"+extension, c.file), FollowBacking: true}, c.want)
 			}
-			mustFail(t, Config{Path: saveAs(t, "disk"+extension, file), SHA256: new(piece.Sum(data))}, "the packed file has the checksum")
-			mustFail(t, Config{Path: saveAs(t, "disk.tar"+extension, file), Format: Raw}, "holds a .tar file")
+			mustFail(t, Config{Path: saveAs(t, "disk"+extension, file), SHA256: new(piece.Sum(data))}, "has SHA-256 "+piece.Sum(file).String())
+			mustFail(t, Config{Path: saveAs(t, "disk.tar"+extension, file), Format: Raw}, "is named as a .tar file")
 
 			// The first of two members looks whole to the decoder.
 			two := slices.Concat(file, file)
@@ -145,16 +146,36 @@ func TestABrokenPackedImageLeavesItsNameFree(t *testing.T) {
 func TestAGuestCannotPassItsDiskOffAsPacked(t *testing.T) {
 	disk := patched(map[int]string{0: string(pack(t, "xz", content(1, 4096)))}) // to xz, the zeros that follow are padding
 	for _, name := range []string{"disk.raw", "disk.img"} {
-		mustFail(t, Config{Path: saveAs(t, name, disk)}, "is named as a disk")
-		mustDownload(t, Config{Path: saveAs(t, name, disk), Format: Raw}, disk)
-		mustDownload(t, Config{Path: offer(t, name, disk), Format: Raw}, disk)
+		mustFail(t, Config{Path: saveAs(t, name, disk)}, "is named as a")
+		mustFail(t, Config{Path: saveAs(t, name, disk), Format: Raw}, "--force-raw")
+		mustDownload(t, Config{Path: saveAs(t, name, disk), ForceRaw: true}, disk)
+		mustDownload(t, Config{Path: offer(t, name, disk), ForceRaw: true}, disk)
+		mustDownload(t, Config{Path: saveAs(t, name+".gz", pack(t, "gzip", disk)), ForceRaw: true}, disk)
 	}
+	for _, written := range [][]byte{pack(t, "xz", partitioned(4096)), pack(t, "gzip", partitioned(4096)), tarOf(member{"a.raw", partitioned(4096)})} {
+		disk := slices.Concat(written, make([]byte, 1<<20-len(written)))
+		mustFail(t, Config{Path: saveAs(t, "disk", disk), SHA256: new(piece.Sum(disk))}, "other bytes after that")
+	}
+}
+
+func TestAGzipFilesTrailerIsLeftOutIfTheDiskIsProvenWhole(t *testing.T) {
+	data, table, metadata := content(1, 1<<20), partitioned(1<<20), []byte("\x00\x00\x00\x00{\"board\": \"pc\"}\n")
+	file := slices.Concat(pack(t, "gzip -1", data), metadata)
+	mustFail(t, Config{Path: saveAs(t, "disk.img.gz", file)}, "give --size or --sha256")
+	mustDownload(t, Config{Path: saveAs(t, "disk.img.gz", file), SHA256: new(piece.Sum(file))}, data)
+	mustDownload(t, Config{Path: offer(t, "disk.img.gz", file), SHA256: new(piece.Sum(file))}, data)
+	mustDownload(t, Config{Path: saveAs(t, "disk.img.gz", slices.Concat(pack(t, "gzip -1", table), metadata))}, table)
+	mustDownload(t, Config{Path: saveAs(t, "disk.img.gz", slices.Concat(pack(t, "gzip -1", data), make([]byte, 3000)))}, data)
+
+	second := pack(t, "gzip -1", table[1<<19:])
+	second[0]++
+	mustFail(t, Config{Path: saveAs(t, "disk.img.gz", slices.Concat(pack(t, "gzip -1", table[:1<<19]), second)), AllowTruncated: true}, "damaged part")
 }
 
 func TestABombIsRefusedAndAnEmptyDiskIsNot(t *testing.T) {
 	const part, size = 8 << 20, 48 << 20
-	defer func(usual int64) { freeGrowth = usual }(freeGrowth)
-	freeGrowth = 2 * part
+	defer func(growth, saving int64) { freeGrowth, freeSaving = growth, saving }(freeGrowth, freeSaving)
+	freeGrowth, freeSaving = 2*part, 1<<20
 	zeros := pack(t, "zstd", make([]byte, part))
 	disk := func(head []byte, size int) string {
 		start := pack(t, "zstd", append(head, make([]byte, part-len(head))...))
@@ -162,14 +183,24 @@ func TestABombIsRefusedAndAnEmptyDiskIsNot(t *testing.T) {
 	}
 	mustFail(t, Config{Path: disk(nil, 1<<32)}, "decompression bomb")
 	mustFail(t, Config{Path: disk(tinyQcow2(), 1<<32)}, "decompression bomb")
-	partitioned := patched(map[int]string{510: "\x55\xaa", 446 + 4: "\x83", 446 + 12: "\x00\x40\x01"}) // 40 MiB
-	for _, c := range []Config{{Name: "a", Path: disk(partitioned, size)}, {Name: "a", Path: disk(nil, size), Size: size}} {
+	mustFail(t, Config{Path: disk(nil, 1<<32), Size: size}, "not the 50331648 of --size")
+	ones := pack(t, "zstd", append(tinyQcow2(), bytes.Repeat([]byte{1}, part)...))
+	mustFail(t, Config{Path: saveAs(t, "disk.qcow2.zst", ones)}, "decompression bomb")
+	blank := disk(nil, size)
+	for _, c := range []Config{{Name: "a", Path: disk(partitioned(40 << 20)[:sectorSize], size)}, {Name: "a", Path: blank, Size: size},
+		{Name: "a", Path: blank, SHA256: new(piece.Sum(must.Get(os.ReadFile(blank))))}} {
 		if r, _ := mustRun(t, crashfs.New(1), c); r.Size != size {
 			t.Errorf("%+v has %d bytes", c, r.Size)
 		}
 	}
-	mustFail(t, Config{Path: saveAs(t, "window.zst", pack(t, "zstd --long=31", content(1, 1<<20)))}, "1 GiB of memory")
-	mustFail(t, Config{Path: saveAs(t, "window.xz", pack(t, "xz --lzma2=preset=0,dict=1100MiB", []byte("x")))}, "Memory usage limit")
+}
+
+func TestTheLongestWindowThatZstdWritesIsTheLimit(t *testing.T) {
+	data := content(1, 1<<20)
+	file := pack(t, "zstd --long=31", data)
+	mustDownload(t, Config{Path: saveAs(t, "window.zst", file)}, data)
+	file[5] += 8 // The window's exponent is in this byte's upper five bits.
+	mustFail(t, Config{Path: saveAs(t, "window.zst", file)}, "a window of more than 2 GiB")
 }
 
 func TestAFullScratchDiskIsNamed(t *testing.T) {

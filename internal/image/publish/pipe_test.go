@@ -34,6 +34,13 @@ func TestAPipeMustConfirmItsLength(t *testing.T) {
 	mustRun(t, crashfs.New(1), Config{Name: "a", Path: pipe(t, data), Size: size})
 	mustRun(t, crashfs.New(1), Config{Name: "a", Path: pipe(t, data), SHA256: sum})
 
+	twoMembers := slices.Concat(pack(t, "gzip -1", cut), pack(t, "gzip -1", data[len(cut):]))
+	mustRefuse(t, Config{Path: pipe(t, twoMembers)}, "give --size or --sha256")
+	mustDownload(t, Config{Path: pipe(t, twoMembers), Size: size}, data)
+	image := asQcow2(t, data)
+	mustDownload(t, Config{Path: pipe(t, image)}, data)
+	mustRefuse(t, Config{Path: pipe(t, image[:len(image)-1<<16]), Format: Qcow2}, "truncated")
+
 	for _, short := range truncatedDisks {
 		_, stated := statedSize(short)
 		whole := slices.Concat(short, make([]byte, int(stated)-len(short)))

@@ -16,10 +16,10 @@ import (
 
 // Config says what to publish, and where.
 type Config struct {
-	// Path is a raw or qcow2 file or URL, perhaps packed; a container disk; a block device; or a pipe of raw bytes.
+	// Path is a disk image, perhaps packed or in an archive: a file, a URL, a container disk, a block device or a pipe.
 	// "-" is standard input.
 	Path string
-	// Stream, if set, supplies raw bytes in place of Path. Unlike a pipe, it must fail if it is cut short.
+	// Stream, if set, supplies the bytes in place of Path. Unlike a pipe, it must fail if it is cut short.
 	Stream io.Reader
 	// Patch, if set, supplies the disk in place of Path, and the parent.
 	Patch  *Patch
@@ -34,12 +34,16 @@ type Config struct {
 	Codec          piece.Codec // for new pieces; default Libzstd
 	Parent         string      // the name of the image whose boots this one inherits; by default the most alike
 	SHA256         *piece.Name // of the input file; nil = unchecked
+	SHA512         *SHA512     // the same, if SHA256 is nil
 	Size           int64       // of the disk; 0 = unchecked
-	FollowBacking  bool        // read the files that a qcow2 image names
+	FollowBacking  bool        // read the files that an image names
+	ForceRaw       bool        // publish a disk that starts or ends like an image, an archive or a packed file
 	AllowTruncated bool        // publish a disk that is shorter than its own tables say
 
 	// Progress, if set, is called often, by one goroutine at a time.
 	Progress func(Progress)
+	// Remark, if set, gets lines for the user about the source. It must be safe for concurrent use.
+	Remark func(line string)
 }
 
 // Progress counts bytes.
@@ -115,11 +119,11 @@ func Run(ctx context.Context, c Config) (store.Record, error) {
 	if err != nil {
 		return store.Record{}, err
 	}
-	if err := in.checkSize(r.Size, c.Size); err != nil {
+	if err := in.prove(r.Size); err != nil {
 		return store.Record{}, err
 	}
-	if err := in.confirm(r.Size); err != nil {
-		return store.Record{}, err
+	for _, line := range in.remarks {
+		in.tell(line)
 	}
 	bound, err = boundTo(ctx, to, c.Name)
 	if err != nil {

@@ -1,20 +1,18 @@
 package publish
 
 import (
+	"context"
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"path/filepath"
 	"slices"
-	"strings"
 
 	"swarmboot/internal/image/index"
 )
 
 const (
-	qcow2Magic      = "QFI\xfb"
-	maxBackingFiles = 32
-	maxL1Entries    = 4 << 20 // as in QEMU
+	qcow2Magic   = "QFI\xfb"
+	maxL1Entries = 4 << 20 // as in QEMU
 
 	backingFormatExtension = 0xe2792aca
 )
@@ -121,14 +119,31 @@ func findExtension(list []byte, want uint32) []byte {
 	return nil
 }
 
-// usesLastCluster reports whether the image reaches the file's end. One that a guest wrote on its disk stops short.
-func (h *qcow2Header) usesLastCluster(file *rawFile) bool {
-	last, perBlock := (file.size-1)/h.cluster, h.cluster*8/h.refcountBits
+// fillsFile reports whether the file has no more in it than the image. One that a guest wrote on its raw disk stops
+// short, but so does a real one whose last clusters were freed, as by deleting a snapshot. Those are few, or else the
+// file's length is one that no disk has. An image that names a backing file gets no such benefit of the doubt.
+func (h *qcow2Header) fillsFile(file *rawFile) bool {
+	const fewClusters, diskUnit = 8, 1 << 20
+	last := (file.size - 1) / h.cluster
+	if h.backingName != "" {
+		return h.usesCluster(file, last)
+	}
+	for cluster := last; cluster >= 0 && cluster > last-fewClusters; cluster-- {
+		if h.usesCluster(file, cluster) {
+			return true
+		}
+	}
+	return file.size%sectorSize != 0 || file.size%h.cluster == 0 && file.size%diskUnit != 0
+}
+
+// usesCluster reports whether a cluster of the file has a reference.
+func (h *qcow2Header) usesCluster(file *rawFile, cluster int64) bool {
+	perBlock := h.cluster * 8 / h.refcountBits
 	entry, count := make([]byte, 8), make([]byte, (h.refcountBits+7)/8)
-	if at := last / perBlock * 8; at >= h.refcountBytes || file.read(entry, h.refcountOffset+at) != nil {
+	if at := cluster / perBlock * 8; at >= h.refcountBytes || file.read(entry, h.refcountOffset+at) != nil {
 		return false
 	}
-	block, bit := int64(binary.BigEndian.Uint64(entry)&offsetMask), last%perBlock*h.refcountBits
+	block, bit := int64(binary.BigEndian.Uint64(entry)&offsetMask), cluster%perBlock*h.refcountBits
 	if block == 0 || file.read(count, block+bit/8) != nil {
 		return false
 	}
@@ -138,44 +153,34 @@ func (h *qcow2Header) usesLastCluster(file *rawFile) bool {
 	return slices.Max(count) != 0
 }
 
-func (in *input) openQcow2(file *rawFile, c Config, depth int) (disk, int64, error) {
-	h, err := readQcow2Header(file)
-	if err != nil {
-		return nil, 0, fmt.Errorf("cannot read %s as qcow2: %w", file.Name(), err)
-	}
-	q := &qcow2Disk{qcow2Header: h, file: file, l1: make([]byte, h.l1Bytes())}
-	if err := file.read(q.l1, h.l1Offset); err != nil || h.backingName == "" {
-		return q, h.size, err
-	}
+// refuseDoubtfulQcow2 fails if a file that starts like qcow2 may be a raw disk, since a guest can write any header.
+func refuseDoubtfulQcow2(l *layer) error {
+	h, err := readQcow2Header(l.file)
+	var doubt string
 	switch {
-	case in.remote:
-		return nil, 0, fmt.Errorf("%s has the backing file %q, which is never followed from a download or a packed file", file.Name(), WithoutSecrets(h.backingName))
-	case !c.FollowBacking:
-		return nil, 0, fmt.Errorf("%s has the backing file %q; give --follow-backing to publish that file's content too",
-			file.Name(), WithoutSecrets(h.backingName))
-	case depth == maxBackingFiles:
-		return nil, 0, fmt.Errorf("%s has a loop of backing files, or more than %d", in.name, maxBackingFiles)
+	case err != nil:
+		doubt = err.Error()
+	case !h.fillsFile(l.file):
+		doubt = "that image does not reach the file's end, or is truncated"
+	default:
+		return nil
 	}
-	path, err := backingPath(file.Name(), h.backingName)
-	if err != nil {
-		return nil, 0, err
+	header := "a qcow2 header"
+	if h.backingName != "" {
+		header += fmt.Sprintf(" that names the backing file %q", WithoutSecrets(h.backingName))
 	}
-	q.backing, q.backingSize, err = in.openBacking(path, h.backingFormat, c, depth+1)
-	return q, h.size, err
+	return fmt.Errorf("%s starts with %s, but %s. %s", l.name, header, doubt, l.howToSettle(kindOfFormat(Qcow2)))
 }
 
-// backingPath resolves the name of an image's backing file as QEMU does. A colon before any slash ends a protocol's
-// name, and what follows it is not relative to the image.
-func backingPath(image, name string) (string, error) {
-	protocol, path, found := strings.Cut(name, ":")
-	switch {
-	case filepath.IsAbs(name):
-		return name, nil
-	case !found || strings.Contains(protocol, "/"):
-		dir, _ := filepath.Split(image) // filepath.Join would resolve ".." as text, which is wrong after a symbolic link
-		return dir + name, nil
-	case protocol == "file" || protocol == "host_device":
-		return path, nil
+func (in *input) openQcow2(ctx context.Context, l *layer) (disk, int64, error) {
+	h, err := readQcow2Header(l.file)
+	if err != nil {
+		return nil, 0, fmt.Errorf("cannot read %s as qcow2: %w", l.name, err)
 	}
-	return "", fmt.Errorf("%s reaches its backing file through QEMU's protocol %.20q, and only files can be followed; %s", image, protocol, convert)
+	q := &qcow2Disk{qcow2Header: h, file: l.file, l1: make([]byte, h.l1Bytes())}
+	if err := l.file.read(q.l1, h.l1Offset); err != nil || h.backingName == "" {
+		return q, h.size, err
+	}
+	q.backing, q.backingSize, err = in.openBacking(ctx, l, h.backingName, h.backingFormat)
+	return q, h.size, err
 }

@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"swarmboot/internal/platform/vfs/crashfs"
@@ -48,6 +49,30 @@ func TestRandomChainsReadAsInQEMU(t *testing.T) {
 		disk := crashfs.New(1)
 		mustRun(t, disk, Config{Name: "a", Path: below, FollowBacking: true})
 		mustHold(t, disk, "a", want)
+	}
+}
+
+func TestAnImageWhoseLastClustersWereFreedIsStillQcow2(t *testing.T) {
+	data := partitioned(4 << 20)
+	for name, steps := range map[string][]string{
+		"a snapshot":          {"qemu-img snapshot -c s", "qemu-img snapshot -d s"},
+		"a bitmap":            {"qemu-img bitmap --add IMAGE b", "qemu-img bitmap --remove IMAGE b"},
+		"a snapshot's writes": {"qemu-img snapshot -c s", "qemu-io -c write_0_3M", "qemu-img snapshot -a s", "qemu-img snapshot -d s"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			path := saveAs(t, "cloud.img", asQcow2(t, data))
+			for _, step := range steps {
+				if !strings.Contains(step, "IMAGE") {
+					step += " IMAGE"
+				}
+				argv := strings.Fields(step)
+				for i, arg := range argv {
+					argv[i] = strings.NewReplacer("_", " ", "IMAGE", path).Replace(arg)
+				}
+				qemu(t, argv[0], argv[1:]...)
+			}
+			mustDownload(t, Config{Path: path}, data)
+		})
 	}
 }
 

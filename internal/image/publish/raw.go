@@ -1,26 +1,61 @@
 package publish
 
 import (
-	"context"
-	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
+	"math"
 	"os"
 
 	"golang.org/x/sys/unix"
-
-	"swarmboot/internal/image/piece"
 )
 
 // rawFile is a file or block device taken byte for byte.
 type rawFile struct {
-	file   io.ReaderAt
-	holes  *os.File // the same file with a position of its own, which asking for holes moves; nil if nothing can be asked
+	reader io.ReaderAt
+	// seekData returns an offset in the whole file, from off on, before which there are only zeros.
+	seekData func(off int64) int64
+	// file has a position of its own. It is nil if the bytes are proven only when they come through the reader.
+	file *os.File
+
 	name   string
 	start  int64 // of the image, in the file
 	size   int64
 	device bool
+}
+
+// measure takes a file or block device from its position on, and leaves that position as it is.
+func (in *input) measure(file *os.File) (*rawFile, error) {
+	start, err := file.Seek(0, io.SeekCurrent) // Standard input may have been read in part.
+	if err != nil {
+		return nil, err
+	}
+	end, err := sizeOf(file)
+	if err != nil {
+		return nil, err
+	}
+	info, err := file.Stat()
+	if err != nil {
+		return nil, err
+	}
+	raw := &rawFile{reader: file, name: file.Name(), start: start, size: max(0, end-start), device: !info.Mode().IsRegular()}
+	if !raw.device {
+		if own, err := reopen(file, 0); err == nil {
+			raw.file, in.files = own, append(in.files, own)
+		}
+	}
+	raw.seekData = func(off int64) int64 {
+		next, err := raw.file.Seek(off, unix.SEEK_DATA)
+		switch {
+		case errors.Is(err, unix.ENXIO):
+			return math.MaxInt64
+		case err != nil: // also if the file is nil
+			return off
+		}
+		return next
+	}
+	return raw, nil
 }
 
 // reopen opens a file again, with a position of its own.
@@ -30,34 +65,40 @@ func reopen(file *os.File, flags int) (*os.File, error) {
 
 func (r *rawFile) Name() string { return r.name }
 
+func (r *rawFile) section() *io.SectionReader { return io.NewSectionReader(r.reader, r.start, r.size) }
+
 func (r *rawFile) read(p []byte, off int64) error {
-	_, err := r.file.ReadAt(p, r.start+off)
+	_, err := r.reader.ReadAt(p, r.start+off)
 	if errors.Is(err, io.EOF) {
 		return fmt.Errorf("%s is truncated: it ends before offset %d", r.Name(), off+int64(len(p)))
 	}
 	return err
 }
 
-func (r *rawFile) nextData(off int64) int64 {
-	next, err := r.holes.Seek(r.start+off, unix.SEEK_DATA)
-	switch {
-	case errors.Is(err, unix.ENXIO):
-		return r.size
-	case err != nil: // also if holes is nil
-		return off
+func (r *rawFile) nextData(off int64) int64 { return min(r.size, r.seekData(r.start+off)-r.start) }
+
+// scratchFile makes a file in TMPDIR that has no name, so that none is ever left behind.
+func (in *input) scratchFile() (*os.File, error) {
+	file, err := os.CreateTemp("", "swarmboot-*")
+	if err != nil {
+		return nil, err
 	}
-	return next - r.start
+	in.files = append(in.files, file)
+	return file, os.Remove(file.Name())
 }
 
-func (r *rawFile) hash(ctx context.Context, sum *piece.Name) error {
-	hash, buf := sha256.New(), make([]byte, 256<<10)
-	for off := int64(0); off < r.size; off += int64(len(buf)) {
-		buf = buf[:min(int64(len(buf)), r.size-off)]
-		if err := errors.Join(ctx.Err(), r.read(buf, off)); err != nil {
-			return err
-		}
-		hash.Write(buf)
+// measureScratch takes a whole scratch file, under the name of what it holds.
+func (in *input) measureScratch(file *os.File, name string) (*rawFile, error) {
+	raw, err := in.measure(file)
+	if err == nil {
+		raw.name = name
 	}
-	hash.Sum(sum[:0])
-	return nil
+	return raw, err
+}
+
+func scratchError(name string, err error) error {
+	if failure, ok := errors.AsType[*fs.PathError](err); ok { // Its path is of no use to anyone.
+		err = failure.Err
+	}
+	return fmt.Errorf("saving %s in %s: %w; set TMPDIR to a folder with room for it", name, os.TempDir(), err)
 }

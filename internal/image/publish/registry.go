@@ -3,7 +3,6 @@ package publish
 import (
 	"cmp"
 	"context"
-	_ "crypto/sha512" // the other algorithm that a digest may name
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -25,7 +24,6 @@ import (
 )
 
 const (
-	ociScheme        = "oci://"
 	maxManifestBytes = 4 << 20 // as in registries
 	maxNestedIndexes = 4
 )
@@ -41,35 +39,32 @@ type repository struct {
 	login     *auth.Client
 }
 
-func (in *input) openRegistry(ctx context.Context, c Config) error {
-	ref, err := registry.ParseReference(strings.TrimPrefix(c.Path, ociScheme))
+func (in *input) openRegistry(ctx context.Context, address string) (*layer, error) {
+	ref, err := registry.ParseReference(address)
 	if err != nil { // which may quote a password
-		return errors.New("a container disk's address is oci://REGISTRY/REPOSITORY:TAG or oci://REGISTRY/REPOSITORY@sha256:HEX, " +
+		return nil, errors.New("a container disk's address is oci://REGISTRY/REPOSITORY:TAG or oci://REGISTRY/REPOSITORY@sha256:HEX, " +
 			"with the repository in lower case. Credentials come from `docker login`")
 	}
-	in.name, in.remote = ociScheme+ref.String(), true
+	in.name = "oci://" + ref.String()
 	from := newRepository(ref)
+	from.tell = in.tellOfDownload()
 	in.files = append(in.files, from)
-	layers, err := from.layers(ctx, ref.ReferenceOrDefault())
+	image, err := from.image(ctx, ref.ReferenceOrDefault())
 	if errors.Is(err, errNotTLS) && isLoopback(from.address.Hostname()) { // as Docker does
 		from.address.Scheme, from.plainHTTP = "http", true
-		layers, err = from.layers(ctx, ref.ReferenceOrDefault())
+		image, err = from.image(ctx, ref.ReferenceOrDefault())
+	}
+	var l *layer
+	if err == nil && image.isArtifact() {
+		l, err = in.openArtifact(ctx, from, image)
+	} else if err == nil {
+		l, err = in.openContainerDisk(ctx, from, image)
 	}
 	if err != nil {
-		return in.readError(err)
+		return nil, in.readError(err)
 	}
-	disk, err := findContainerDisk(layers, func(layer oci.Descriptor) (io.Reader, error) {
-		head, blob, err := peek(from.blob(ctx, layer.Digest))
-		if err != nil {
-			return nil, err
-		}
-		return in.unpack(ctx, packerOf(head), blob)
-	})
-	if err != nil {
-		return in.readError(err)
-	}
-	in.origin, in.name = in.name, fmt.Sprintf("%s's %s", in.name, printable(disk.path))
-	return in.useProven(ctx, c, in.growth.bound(disk)) // a sparse file grows without being unpacked
+	l.stream = in.pin(ctx, l.stream, in.config.checksum())
+	return l, nil
 }
 
 func isLoopback(host string) bool {
@@ -159,9 +154,9 @@ type manifest struct {
 	digest digest.Digest
 }
 
-// layers reads a tag only once, and all else by digest, so that a tag that moves meanwhile cannot mix two images.
+// image reads a tag only once, and all else by digest, so that a tag that moves meanwhile cannot mix two images.
 // Only an address with a digest may give another architecture's image.
-func (r *repository) layers(ctx context.Context, reference string) ([]oci.Descriptor, error) {
+func (r *repository) image(ctx context.Context, reference string) (manifest, error) {
 	pinned := digest.Digest(reference).Validate() == nil
 	for range maxNestedIndexes + 1 {
 		m, err := r.manifest(ctx, reference)
@@ -169,15 +164,15 @@ func (r *repository) layers(ctx context.Context, reference string) ([]oci.Descri
 			err = r.requireNative(ctx, m)
 		}
 		if err != nil || len(m.Manifests) == 0 {
-			return m.Layers, err
+			return m, err
 		}
 		image, err := choosePlatform(m.Manifests, pinned)
 		if err != nil {
-			return nil, err
+			return m, err
 		}
 		reference = image.String()
 	}
-	return nil, fmt.Errorf("its indexes are nested more than %d deep", maxNestedIndexes)
+	return manifest{}, fmt.Errorf("its indexes are nested more than %d deep", maxNestedIndexes)
 }
 
 func (r *repository) manifest(ctx context.Context, reference string) (m manifest, err error) {

@@ -124,8 +124,8 @@ type member struct {
 	data []byte
 }
 
-// layer is a tar archive, in which "NAME/" is a folder and "NAME@" a symbolic link.
-func layer(members ...member) []byte {
+// tarOf makes a tar archive, in which "NAME/" is a folder and "NAME@" a symbolic link.
+func tarOf(members ...member) []byte {
 	var archive bytes.Buffer
 	w := tar.NewWriter(&archive)
 	for _, m := range members {
@@ -145,14 +145,14 @@ func TestAContainerDiskIsTheOneFileUnderDisk(t *testing.T) {
 	r, data, old := startRegistry(t), content(1, 2<<20), content(2, 1<<20)
 	disk, oldDisk := member{"disk/disk.img", data}, member{"disk/old.img", old}
 	for tag, layers := range map[string][][]byte{
-		"plain":    {layer(member{"disk/", nil}, disk, member{"disks/notes", old})},
-		"gzip":     {pack(t, "gzip -1", layer(member{"./disk/downloaded", asQcow2(t, data, "-c")}))},
-		"zstd":     {pack(t, "zstd", layer(member{"/disk/disk.raw.xz", pack(t, "xz -0", data)}))},
-		"between":  {layer(member{"bin/sh", old}), layer(disk), layer(member{"etc/motd", nil})},
-		"replaced": {layer(member{disk.name, old}), layer(disk)},
-		"deleted":  {layer(oldDisk), layer(member{"disk/.wh.old.img", nil}), layer(disk)},
-		"emptied":  {layer(oldDisk), layer(member{"disk/.wh..wh..opq", nil}, disk)},
-		"remade":   {layer(oldDisk), layer(member{".wh.disk", nil}), layer(disk)},
+		"plain":    {tarOf(member{"disk/", nil}, disk, member{"disks/notes", old})},
+		"gzip":     {pack(t, "gzip -1", tarOf(member{"./disk/downloaded", asQcow2(t, data, "-c")}))},
+		"zstd":     {pack(t, "zstd", tarOf(member{"/disk/disk.raw.xz", pack(t, "xz -0", data)}))},
+		"between":  {tarOf(member{"bin/sh", old}), tarOf(disk), tarOf(member{"etc/motd", nil})},
+		"replaced": {tarOf(member{disk.name, old}), tarOf(disk)},
+		"deleted":  {tarOf(oldDisk), tarOf(member{"disk/.wh.old.img", nil}), tarOf(disk)},
+		"emptied":  {tarOf(oldDisk), tarOf(member{"disk/.wh..wh..opq", nil}, disk)},
+		"remade":   {tarOf(oldDisk), tarOf(member{".wh.disk", nil}), tarOf(disk)},
 	} {
 		t.Run(tag, func(t *testing.T) {
 			image := r.push(tag, layers...)
@@ -162,33 +162,33 @@ func TestAContainerDiskIsTheOneFileUnderDisk(t *testing.T) {
 	}
 	mustDownload(t, Config{Path: r.address("plain"), SHA256: new(piece.Sum(data)), Format: Raw}, data)
 
-	whole := pack(t, "gzip -1", layer(disk))
+	whole := pack(t, "gzip -1", tarOf(disk))
 	for want, layers := range map[string][][]byte{
-		"both /disk/disk.img and /disk/old.img":     {layer(disk, oldDisk)},
-		"both /disk/old.img and /disk/disk.img":     {layer(disk), layer(oldDisk)},
-		`both /disk/disk.img and /disk/a/\x1b`:      {layer(member{disk.name, asQcow2(t, data)}, member{"disk/a/\x1b", nil})},
-		"no file under /disk":                       {layer(disk), layer(member{".wh.disk", nil})},
-		"not a plain file":                          {layer(member{"disk/link@", nil})},
+		"both /disk/disk.img and /disk/old.img":     {tarOf(disk, oldDisk)},
+		"both /disk/old.img and /disk/disk.img":     {tarOf(disk), tarOf(oldDisk)},
+		`both /disk/disk.img and /disk/a/\x1b`:      {tarOf(member{disk.name, asQcow2(t, data)}, member{"disk/a/\x1b", nil})},
+		"no file under /disk":                       {tarOf(disk), tarOf(member{".wh.disk", nil})},
+		"not a plain file":                          {tarOf(member{"disk/link@", nil})},
 		"not a tar archive":                         {data},
-		"a layer is truncated":                      {layer(disk)[:1<<20]},
+		"a layer is truncated":                      {tarOf(disk)[:1<<20]},
 		"a gzip file, which is truncated":           {whole[:len(whole)-1]},
-		"/disk/cut.img is truncated: it has 65536 ": {layer(member{"disk/cut.img", truncatedDisks["GPT"]})},
+		"/disk/cut.img is truncated: it has 65536 ": {tarOf(member{"disk/cut.img", truncatedDisks["GPT"]})},
 	} {
 		r.push("bad", layers...)
 		mustFail(t, Config{Path: r.address("bad")}, want)
 	}
 	mustFail(t, Config{Path: r.address("absent")}, "404")
 
-	r.push("rotten", layer(member{"disk/rotten", old}))
-	hex := digest.FromBytes(layer(member{"disk/rotten", old})).Encoded()
+	r.push("rotten", tarOf(member{"disk/rotten", old}))
+	hex := digest.FromBytes(tarOf(member{"disk/rotten", old})).Encoded()
 	must.Pass(t, os.WriteFile(filepath.Join(r.storage, "docker/registry/v2/blobs/sha256", hex[:2], hex, "data"),
-		layer(member{"disk/rotten", content(3, len(old))}), 0o600))
+		tarOf(member{"disk/rotten", content(3, len(old))}), 0o600))
 	mustFail(t, Config{Path: r.address("rotten")}, "a layer has the checksum")
 }
 
 func TestAnIndexGivesThisMachinesImage(t *testing.T) {
 	r, data := startRegistry(t), content(1, 1<<20)
-	ours, other := r.push("ours", layer(member{"disk/a", data})), r.push("other", layer(member{"disk/a", content(2, 4096)}))
+	ours, other := r.push("ours", tarOf(member{"disk/a", data})), r.push("other", tarOf(member{"disk/a", content(2, 4096)}))
 	index := func(images ...oci.Descriptor) Config {
 		r.pushManifest("index", oci.MediaTypeImageIndex, map[string]any{"manifests": images})
 		return Config{Path: r.address("index")}
@@ -205,7 +205,7 @@ func TestAnIndexGivesThisMachinesImage(t *testing.T) {
 
 func TestARegistryGetsDockersCredentials(t *testing.T) {
 	r, data := startRegistry(t), content(1, 1<<20)
-	r.push("v1", layer(member{"disk/a", data}))
+	r.push("v1", tarOf(member{"disk/a", data}))
 	tokens := r.front(func(w http.ResponseWriter, request *http.Request) bool {
 		_, given, _ := request.BasicAuth()
 		switch {
@@ -243,9 +243,9 @@ func TestARegistryGetsDockersCredentials(t *testing.T) {
 
 func TestAContainerDiskSurvivesItsRegistry(t *testing.T) {
 	r, data := startRegistry(t), content(1, 2<<20)
-	blob := layer(member{"disk/a", data})
+	blob := tarOf(member{"disk/a", data})
 	image := r.push("v1", blob)
-	r.push("v2", layer(member{"disk/a", content(2, 4096)}))
+	r.push("v2", tarOf(member{"disk/a", content(2, 4096)}))
 	storage := serve(t, func(w http.ResponseWriter, request *http.Request, n int) {
 		if request.Header.Get("Authorization") != "" {
 			t.Error("the registry's credentials went to its storage")
@@ -288,4 +288,34 @@ func TestAContainerDiskSurvivesItsRegistry(t *testing.T) {
 		return true
 	})
 	mustFail(t, Config{Path: "oci://" + page + "/farm/disks:v1"}, "not the manifest")
+}
+
+func TestAnArtifactsDiskIsItsLayer(t *testing.T) {
+	r, data := startRegistry(t), partitioned(1<<20)
+	file := func(kind, title string, data []byte) oci.Descriptor {
+		part := r.pushBlob(kind, data)
+		if title != "" {
+			part.Annotations = map[string]string{oci.AnnotationTitle: title}
+		}
+		return part
+	}
+	config := r.pushBlob(oci.MediaTypeEmptyJSON, []byte("{}"))
+	artifact := func(files ...oci.Descriptor) Config {
+		r.pushManifest("artifact", oci.MediaTypeImageManifest, map[string]any{"layers": files, "config": config})
+		return Config{Path: r.address("artifact")}
+	}
+	image := asQcow2(t, data)
+	untitled, notes := file("application/vnd.diskimage.qcow2", "", image), file("text/plain", "notes", []byte("Boot it."))
+	packed, raw := file("application/zstd", "os.qcow2.zst", pack(t, "zstd", image)), file(oci.MediaTypeImageLayer, "os.raw", data)
+	mustDownload(t, artifact(untitled), data)
+	mustDownload(t, artifact(raw), data)
+	mustDownload(t, artifact(notes, packed), data)
+	mustFail(t, artifact(raw, packed), "2 are named as disks")
+	mustFail(t, artifact(file("application/wasm", "", content(1, 4096))), `an OCI artifact of type "application/wasm"`)
+
+	declared := artifact(untitled)
+	declared.Format = Raw
+	mustFail(t, declared, "is a qcow2 image")
+	r.push("misnamed", tarOf(member{"disk/disk.img", converted(t, data, "vmdk")}))
+	mustFail(t, Config{Path: r.address("misnamed"), Format: Raw}, "is a VMDK image")
 }

@@ -11,6 +11,7 @@ import (
 	"net/url"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"swarmboot/internal/platform/retry"
@@ -20,18 +21,23 @@ const (
 	maxRedirects = 10
 	// A server that asks for a longer wait is left to whoever repeats the command.
 	maxPause = 5 * time.Minute
+	// maxAsks requests, each after twice the wait for the last, give a server that builds the image on demand a quarter of an hour.
+	maxAsks = 5
 )
 
 // A network is how downloads are made.
 type network struct {
-	transport          *http.Transport
-	firstPause, stalls time.Duration
+	transport  *http.Transport
+	firstPause time.Duration
+	patience   time.Duration // how long a silent server is first waited for
+	tell       func(line string)
 }
 
-var internet = network{http.DefaultTransport.(*http.Transport), 250 * time.Millisecond, 30 * time.Second}
+var internet = network{http.DefaultTransport.(*http.Transport), 250 * time.Millisecond, 30 * time.Second, func(string) {}}
 
 var (
 	errStalled = errors.New("the server has stopped sending")
+	errSilent  = errors.New("the server takes the request, but never answers it")
 	errNotTLS  = errors.New("the server does not speak https")
 )
 
@@ -41,11 +47,15 @@ type resource struct {
 	address   *url.URL
 	plainHTTP bool // is allowed
 	send      func(*http.Request) (*http.Response, error)
+
+	// encoding is the Content-Encoding of the first reply with the file's bytes, and empty if that had none.
+	encoding atomic.Pointer[string]
 }
 
 func newResource(address *url.URL, plainHTTP bool) *resource {
 	r := &resource{network: internet, address: address, plainHTTP: plainHTTP}
 	r.transport, r.send = r.transport.Clone(), r.RoundTrip
+	r.transport.TLSHandshakeTimeout = 0 // await bounds it.
 	// One large download over HTTP/2 takes half as long again, and its window caps a distant server's speed.
 	r.transport.Protocols = new(http.Protocols)
 	r.transport.Protocols.SetHTTP1(true)
@@ -70,11 +80,16 @@ func (r *resource) Close() error {
 // A proxyError is a proxy's refusal to connect. It already says whether to try again.
 type proxyError struct{ error }
 
-// A waitError says when to try again.
-type waitError struct {
+// A busyError is a server's answer that it cannot send the file now.
+type busyError struct {
 	error
-	pause time.Duration
+	pause time.Duration // that it asks for, if any
 }
+
+// A mirrorError is a failure that another try may avoid by reaching another mirror, though waiting would not cure it.
+type mirrorError struct{ error }
+
+func (e mirrorError) Unwrap() error { return e.error }
 
 // A response has the file's own bytes from start on, unless its status is 416.
 type response struct {
@@ -82,50 +97,104 @@ type response struct {
 	start int64
 	size  int64 // of the whole file; -1 if unknown
 
-	ctx    context.Context
-	abort  context.CancelCauseFunc
-	stall  *time.Timer
-	stalls time.Duration
+	ctx      context.Context
+	abort    context.CancelCauseFunc
+	patience time.Duration // for each read of the body
 }
 
-// get asks for the file from an offset on. The server may send it from its start instead.
-func (r *resource) get(ctx context.Context, from int64) (*response, error) {
-	reply := &response{stalls: r.stalls}
-	reply.ctx, reply.abort = context.WithCancelCause(ctx)
-	reply.stall = time.AfterFunc(r.stalls, func() { reply.abort(errStalled) })
-	defer reply.stall.Stop()
-	var err error
-	reply.Response, err = r.follow(reply.ctx, from) //nolint:bodyclose // close does
-	if err != nil {
-		reply.abort(nil)
-		return nil, err
+// await asks for the file from an offset on. A silent server may have lost the request, or may be building the image,
+// which hanging up would cancel. So the request is repeated beside the earlier ones, and the first answer wins.
+func (r *resource) await(ctx context.Context, from int64) (*response, error) {
+	type outcome struct {
+		reply *response
+		err   error
+		first bool
 	}
-	if err := reply.locate(from); err != nil {
-		reply.close()
-		return nil, err
+	outcomes := make(chan outcome, maxAsks)
+	var asked []*response
+	var winner *response
+	pending := 0
+	defer func() {
+		for _, reply := range asked {
+			if reply != winner {
+				reply.abort(nil)
+			}
+		}
+		for range pending {
+			if late := <-outcomes; late.err == nil {
+				late.reply.close()
+			}
+		}
+	}()
+	for began, wait := time.Now(), r.patience; len(asked) < maxAsks; wait *= 2 {
+		reply, first := new(response), len(asked) == 0
+		reply.ctx, reply.abort = context.WithCancelCause(ctx)
+		asked, pending = append(asked, reply), pending+1
+		go func() { outcomes <- outcome{reply, r.get(reply, from), first} }()
+		for timeout := time.After(wait); timeout != nil; {
+			select {
+			case <-timeout:
+				timeout = nil
+				r.tell(fmt.Sprintf("the server has not answered in %v; still waiting", time.Since(began).Round(time.Second)))
+			case o := <-outcomes:
+				pending--
+				if o.err == nil {
+					winner = o.reply
+					return winner, nil
+				} else if o.first { // A repeat may fail only because the link works once.
+					return nil, o.err
+				}
+			}
+		}
 	}
-	return reply, nil
+	return nil, retry.Later(errSilent)
 }
 
-// follow starts at the given address each time, because the one that it redirects to may have expired.
+// get makes one request. The server may send the file from an earlier offset than the one that is asked for.
+// It starts at the given address each time, because the one that it redirects to may have expired.
 // http.Client would pass addresses on as Referer, quote them in errors, and forget the password on the way.
-func (r *resource) follow(ctx context.Context, from int64) (*http.Response, error) {
+func (r *resource) get(reply *response, from int64) (err error) {
 	address := r.address
-	for range maxRedirects + 1 {
-		reply, err := r.ask(ctx, address, from)
-		if err != nil || reply.StatusCode/100 != 3 || reply.Header.Get("Location") == "" {
-			return reply, err
+	for redirects := range maxRedirects + 1 {
+		reply.Response, err = r.ask(reply.ctx, address, from) //nolint:bodyclose // close does
+		if err == nil && reply.StatusCode/100 == 3 && reply.Header.Get("Location") != "" {
+			reply.Body.Close()
+			address, err = reply.Location()
+			if err != nil {
+				return errors.New("the server redirects to an address that is not a valid URL")
+			}
+			if address.User == nil && address.Scheme == r.address.Scheme && strings.EqualFold(address.Host, r.address.Host) {
+				address.User = r.address.User
+			}
+			continue
 		}
-		reply.Body.Close()
-		address, err = reply.Location()
-		if err != nil {
-			return nil, errors.New("the server redirects to an address that is not a valid URL")
+		if err == nil {
+			err = r.accept(reply, from)
 		}
-		if address.User == nil && address.Scheme == r.address.Scheme && strings.EqualFold(address.Host, r.address.Host) {
-			address.User = r.address.User
+		if err != nil && (redirects > 0 || r.encoding.Load() != nil) { // It was sent to a mirror, or has worked before.
+			return mirrorError{err}
+		}
+		return err
+	}
+	return fmt.Errorf("it redirects in a loop, or more than %d times", maxRedirects)
+}
+
+// accept closes a reply unless it has more of the same file.
+func (r *resource) accept(reply *response, from int64) error {
+	err := reply.locate(from)
+	if err == nil && reply.StatusCode != http.StatusRequestedRangeNotSatisfiable {
+		encoding := strings.ToLower(strings.Join(reply.Header.Values("Content-Encoding"), ","))
+		if encoding == "identity" {
+			encoding = ""
+		}
+		if !r.encoding.CompareAndSwap(nil, &encoding) && *r.encoding.Load() != encoding {
+			err = fmt.Errorf("the server sends it with Content-Encoding %.20q, and at first with %.20q", encoding, *r.encoding.Load())
 		}
 	}
-	return nil, fmt.Errorf("it redirects in a loop, or more than %d times", maxRedirects)
+	if err != nil {
+		reply.Body.Close()
+	}
+	return err
 }
 
 func (r *resource) ask(ctx context.Context, address *url.URL, from int64) (*http.Response, error) {
@@ -163,24 +232,17 @@ func (r *response) locate(from int64) error {
 	switch {
 	case r.StatusCode == http.StatusOK:
 		r.size = r.ContentLength
-	case r.StatusCode == http.StatusPartialContent && from > 0:
+	case r.StatusCode == http.StatusPartialContent:
 		part, whole, _ := strings.Cut(r.Header.Get("Content-Range"), "/")
-		if !strings.HasPrefix(part, fmt.Sprintf("bytes %d-", from)) {
+		if _, err := fmt.Sscanf(part, "bytes %d-", &r.start); err != nil || r.start < 0 || r.start > from {
 			return fmt.Errorf("asked for the bytes from %d, the server sent %.60q", from, part)
 		}
-		r.start, r.size = from, -1
-		if size, err := strconv.ParseInt(whole, 10, 64); err == nil { // it may be "*"
+		r.size = -1
+		if size, err := strconv.ParseInt(whole, 10, 64); err == nil { // It may be "*".
 			r.size = size
 		}
-	case r.StatusCode == http.StatusRequestedRangeNotSatisfiable && from > 0:
-		return nil
-	default:
+	case r.StatusCode != http.StatusRequestedRangeNotSatisfiable || from == 0:
 		return statusError("the server", r.Response)
-	}
-	for _, encoding := range r.Header.Values("Content-Encoding") {
-		if encoding != "" && !strings.EqualFold(encoding, "identity") {
-			return fmt.Errorf("the server sends it with Content-Encoding %.20q, so its bytes are not the image's: store it without one", encoding)
-		}
 	}
 	return nil
 }
@@ -189,11 +251,12 @@ func statusError(who string, reply *http.Response) error {
 	status := reply.StatusCode
 	err := fmt.Errorf("%s answered %d %s", who, status, http.StatusText(status))
 	switch {
-	case status >= 500 || status == http.StatusRequestTimeout || status == http.StatusTooManyRequests:
-		if pause := retryAfter(reply); pause > 0 {
-			err = &waitError{fmt.Errorf("%w, and asks for a wait of %v", err, pause), pause}
+	case status >= 500 || status == http.StatusRequestTimeout || status == http.StatusTooManyRequests || status == http.StatusAccepted:
+		pause := retryAfter(reply)
+		if pause > 0 {
+			err = fmt.Errorf("%w, and asks for a wait of %v", err, pause)
 		}
-		return retry.Later(err)
+		return retry.Later(busyError{err, pause})
 	case who == "the server" && isRefusal(status):
 		return fmt.Errorf("%w; a signed link may have expired, or lost its quotes", err)
 	}
@@ -218,8 +281,7 @@ func serverTime(reply *http.Response) time.Time {
 
 // Read reads the body. Only time spent here counts as a stall.
 func (r *response) Read(p []byte) (int, error) {
-	r.stall.Reset(r.stalls)
-	defer r.stall.Stop()
+	defer time.AfterFunc(r.patience, func() { r.abort(errStalled) }).Stop()
 	n, err := r.Body.Read(p)
 	if err != nil {
 		// A server may end its reply cleanly when it sees the connection being aborted.

@@ -114,7 +114,7 @@ func TestFlagsThatQEMURefusesAreDamage(t *testing.T) {
 
 func TestATagNeverGivesAnotherArchitecture(t *testing.T) {
 	r, data := startRegistry(t), content(1, 1<<20)
-	disk := r.pushBlob(oci.MediaTypeImageLayer, layer(member{"disk/a", data}))
+	disk := r.pushBlob(oci.MediaTypeImageLayer, tarOf(member{"disk/a", data}))
 	push := func(architecture string) oci.Descriptor {
 		config := r.pushBlob(oci.MediaTypeImageConfig, fmt.Appendf(nil, `{"os": "linux", "architecture": %q}`, architecture))
 		return r.pushManifest(architecture, oci.MediaTypeImageManifest, map[string]any{"layers": []oci.Descriptor{disk}, "config": config})
@@ -134,19 +134,19 @@ func TestATagNeverGivesAnotherArchitecture(t *testing.T) {
 
 func TestAFolderReplacesALowerLayersFile(t *testing.T) {
 	r, data := startRegistry(t), content(1, 1<<20)
-	old := layer(member{"disk/a", bytes.Repeat([]byte{1}, 4096)})
-	r.push("gone", old, layer(member{"disk/a/", nil}))
+	old := tarOf(member{"disk/a", bytes.Repeat([]byte{1}, 4096)})
+	r.push("gone", old, tarOf(member{"disk/a/", nil}))
 	mustFail(t, Config{Path: r.address("gone")}, "no file under /disk")
-	r.push("inside", old, layer(member{"disk/a/b/new", data}))
+	r.push("inside", old, tarOf(member{"disk/a/b/new", data}))
 	mustDownload(t, Config{Path: r.address("inside")}, data)
-	r.push("twice", layer(member{"disk/a/older", nil}), old, layer(member{"disk/a/", nil}, member{"disk/new", data}))
+	r.push("twice", tarOf(member{"disk/a/older", nil}), old, tarOf(member{"disk/a/", nil}, member{"disk/new", data}))
 	mustDownload(t, Config{Path: r.address("twice")}, data)
 }
 
 func TestAPackedImgThatIsDeclaredQcow2IsUnpacked(t *testing.T) {
 	data := content(1, 1<<20)
 	path := saveAs(t, "disk.img", pack(t, "gzip -1", asQcow2(t, data)))
-	mustFail(t, Config{Path: path}, "is named as a disk")
+	mustFail(t, Config{Path: path}, "is named as a .img file")
 	mustDownload(t, Config{Path: path, Format: Qcow2}, data)
 }
 

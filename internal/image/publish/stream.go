@@ -1,70 +1,86 @@
 package publish
 
 import (
-	"bufio"
 	"bytes"
 	"cmp"
 	"context"
-	"crypto/sha256"
+	"errors"
 	"fmt"
 	"io"
-
-	"swarmboot/internal/image/piece"
+	"slices"
 )
 
-func (in *input) openStream(ctx context.Context, c Config, r io.Reader) error {
-	if c.SHA256 != nil {
-		in.hash = sha256.New()
-		in.checks = append(in.checks, func(int64) error { return in.checkSum(piece.Name(in.hash.Sum(nil)), *c.SHA256) })
-	}
+// useRawStream publishes a raw disk as it arrives.
+func (in *input) useRawStream(l *layer) error {
 	var tail lastBytes
-	buffered := bufio.NewReaderSize(io.TeeReader(r, &tail), headBytes)
-	head, err := interruptibly(ctx, func() ([]byte, error) { return buffered.Peek(headBytes) })
-	head = bytes.Clone(head)
-	switch {
-	case failed(err):
-		return in.readError(err)
-	case len(head) == 0:
-		return fmt.Errorf("%s is empty", in.name)
-	case c.Format == Qcow2 || c.Format == "" && isQcow2(head):
-		return fmt.Errorf("%s is a qcow2 image, which cannot be read from a pipe; save it to a file first, "+
-			"or give --format raw if it is a raw disk", in.name)
+	in.stream = io.TeeReader(l.stream, &tail)
+	what, stated := statedSize(l.head)
+	const advice = "give --size or --sha256"
+	lengthKnown := in.config.Size != 0 || in.config.checksum() != nil
+	if l.piped && !lengthKnown && stated == 0 {
+		return fmt.Errorf("%s has no partition table or file system that states its length, so a writer that died would go unnoticed: %s", l.name, advice)
 	}
-	in.stream = buffered
 	in.checks = append(in.checks, func(size int64) error {
-		if err := refuseForeign(in.name, head, tail, size, c.Format); err != nil || c.AllowTruncated {
+		if err := in.checkDisk(l.name, l.head, tail, size); err != nil || lengthKnown {
 			return err
 		}
-		return refuseTruncated(in.name, head, size)
-	})
-	size := int64(-1)
-	if len(head) < headBytes {
-		size = int64(len(head))
-	}
-	err = refuseForeign(in.name, head, nil, size, c.Format)
-	if err == nil && c.Format == "" {
-		err = refuseMisnamed(in.name, head, "give --format raw")
-	}
-	if err != nil || c.Stream != nil || c.Size != 0 || c.SHA256 != nil {
-		return err
-	}
-	return in.expectStatedSize(head)
-}
-
-// expectStatedSize has a pipe's content confirm its length, since a writer that dies looks like the image's end.
-func (in *input) expectStatedSize(head []byte) error {
-	const advice = "so a writer that died would go unnoticed: give --size or --sha256"
-	what, stated := statedSize(head)
-	if stated == 0 {
-		return fmt.Errorf("%s has no partition table or file system that states its length, %s", in.name, advice)
-	}
-	in.checks = append(in.checks, func(size int64) error {
-		if float64(size) != stated {
-			return fmt.Errorf("%s has %d bytes and its %s states %.0f, %s", in.name, size, what, stated, advice)
+		if l.piped && float64(size) != stated {
+			return fmt.Errorf("%s has %d bytes and its %s states %.0f, so a writer that died would go unnoticed: %s", l.name, size, what, stated, advice)
+		}
+		if slices.ContainsFunc(l.trailers, (*trailer).mayHideData) && (stated == 0 || stated > float64(size)) {
+			return fmt.Errorf("%s has other data after its packed part, which may be a damaged part of the disk: %s", in.name, advice)
 		}
 		return nil
 	})
 	return nil
+}
+
+// save copies a layer's bytes to a sparse scratch file, for a format that is not read in order.
+func (in *input) save(ctx context.Context, l *layer) (*rawFile, error) {
+	file, err := in.scratchFile()
+	if err != nil {
+		return nil, scratchError(l.name, err)
+	}
+	var size, written int64
+	source, buffer := l.reader(), make([]byte, chunkBytes)
+	for ended := false; !ended; {
+		n, err := interruptibly(ctx, func() (int, error) { return fill(source, buffer) })
+		if failed(err) {
+			return nil, in.readError(err)
+		}
+		ended = err != nil
+		if !isZero(buffer[:n]) {
+			if _, err := file.WriteAt(buffer[:n], size); err != nil {
+				return nil, scratchError(l.name, err)
+			}
+			written += int64(n)
+		}
+		if err := in.growth.checkSaved(written); err != nil {
+			return nil, in.readError(err)
+		}
+		size += int64(n)
+	}
+	if err := file.Truncate(size); err != nil {
+		return nil, scratchError(l.name, err)
+	}
+	if in.checkStream != nil { // A wrong checksum is a better cause than the damage that would be found next.
+		if err := in.checkStream(); err != nil {
+			return nil, err
+		}
+	}
+	return in.measureScratch(file, l.name)
+}
+
+// peek returns a source's head, and a reader of the whole.
+func peek(source io.Reader) (head []byte, whole io.Reader, err error) {
+	head = make([]byte, headBytes)
+	n, err := fill(source, head)
+	if failed(err) {
+		return nil, nil, err
+	} else if errors.Is(err, io.EOF) {
+		return head[:n], bytes.NewReader(head[:n]), nil
+	}
+	return head, io.MultiReader(bytes.NewReader(head), source), nil
 }
 
 // lastBytes keeps the last tailBytes written to it.
@@ -82,11 +98,15 @@ func (in *input) readStream(ctx context.Context, p []byte) (n int, last bool, er
 	if failed(err) {
 		return 0, false, in.readError(err)
 	}
+	in.streamed += int64(n)
+	if limit := in.config.Size; limit != 0 && in.streamed > limit {
+		return 0, false, fmt.Errorf("%s has a disk of at least %d bytes, not the %d of --size", in.name, in.streamed, limit)
+	}
 	return n, err != nil, nil
 }
 
 func (in *input) readError(err error) error {
-	return fmt.Errorf("reading %s: %w", cmp.Or(in.origin, in.name), err)
+	return fmt.Errorf("reading %s: %w", in.name, err)
 }
 
 // interruptibly abandons a call that may block for ever, once ctx ends.

@@ -11,7 +11,7 @@ import (
 )
 
 var (
-	isURL = regexp.MustCompile(`^[A-Za-z][A-Za-z0-9+]*://`).MatchString
+	isURL = regexp.MustCompile(`^[A-Za-z][A-Za-z0-9+-]*://`).MatchString
 	// secrets matches a query, whose "?" may have been mangled, and a user's name and password.
 	secrets = regexp.MustCompile(`(?is)(\?|%3F|[&;#]).*|[^/]*:[^/]*@`)
 	// login matches the start of an address that lacks its scheme, up to the end of a password that may hold anything.
@@ -33,18 +33,55 @@ func MayBeLink(text string) bool {
 	return strings.Contains(text, ":/") || strings.Contains(text, "?") || strings.Contains(text, "@") && WithoutSecrets(text) != text
 }
 
-func (in *input) openURL(ctx context.Context, c Config) error {
-	address, err := url.Parse(c.Path)
+// openAddress opens a source that is named by a URL.
+func (in *input) openAddress(ctx context.Context) (*layer, error) {
+	scheme, rest, _ := strings.Cut(in.config.Path, "://")
+	var advice string
+	switch strings.ToLower(scheme) {
+	case "https", "http":
+		return in.openDownload(ctx)
+	case "oci":
+		return in.openRegistry(ctx, rest)
+	case "docker", "oras", "registry":
+		advice = "for a disk in a container registry, write oci:// instead"
+	case "s3", "s3a", "gs", "az", "abfs", "abfss", "wasbs", "swift":
+		advice = "give the object's https address, or a signed one such as `aws s3 presign` makes"
+	case "file":
+		advice = "give the file's path"
+	default:
+		advice = "it reads https://, http:// and oci://, so copy the image to a file, or pipe it into `swarmboot publish -`"
+	}
+	return nil, fmt.Errorf("publish does not support %.20s:// addresses: %s", scheme, advice)
+}
+
+// compressions are the values of Content-Encoding that mean packed bytes. Object stores send others, such as
+// aws-chunked, with a file that is as it was stored.
+var compressions = regexp.MustCompile(`zip|deflate|compress|zstd|xz|\b(br|dcb|dcz)\b`)
+
+func (in *input) openDownload(ctx context.Context) (*layer, error) {
+	address, err := url.Parse(in.config.Path)
 	if err != nil || address.Host == "" {
-		return errors.New("the image's address is not a valid URL")
+		return nil, errors.New("the image's address is not a valid URL")
 	}
-	in.name, in.remote = WithoutSecrets((&url.URL{Scheme: address.Scheme, Host: address.Host, Path: address.Path}).String()), true
-	from := newResource(address, c.SHA256 != nil)
+	in.name = WithoutSecrets((&url.URL{Scheme: address.Scheme, Host: address.Host, Path: address.Path}).String())
+	sum := in.config.checksum()
+	from := newResource(address, sum != nil)
+	from.tell = in.tellOfDownload()
 	in.files = append(in.files, from)
-	if c.SHA256 == nil {
-		return in.useProven(ctx, c, readTwice(ctx, from))
+	l := &layer{name: in.name, fileName: address.Path, stream: in.provenDownload(ctx, from, sum)}
+	if err := in.look(ctx, l); err != nil {
+		return nil, err
 	}
-	return in.useProven(ctx, c, newDownload(ctx, from, true))
+	for encoding := range strings.FieldsSeq(strings.ReplaceAll(*from.encoding.Load(), ",", " ")) {
+		if sum == nil || compressions.MatchString(encoding) {
+			l.encodings = append(l.encodings, strings.TrimPrefix(encoding, "x-"))
+		}
+	}
+	return l, nil
+}
+
+func (in *input) tellOfDownload() func(string) {
+	return func(line string) { in.tell(in.name + ": " + line) }
 }
 
 // hideMistypedURL mends the failure to open a path that was meant as an address.

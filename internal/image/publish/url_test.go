@@ -204,7 +204,7 @@ func TestAStalledDownloadIsResumedOrInterrupted(t *testing.T) {
 	mustSay(t, err, "canceled")
 
 	disk, address := crashfs.New(1), serve(t, stalls(func() {}))
-	internet.stalls = 500 * time.Millisecond
+	internet.patience = 500 * time.Millisecond
 	mustRun(t, disk, Config{Name: "a", Path: address})
 	mustHold(t, disk, "a", data)
 }

@@ -3,9 +3,9 @@ package publish
 import (
 	"errors"
 	"fmt"
-	"io"
 	"io/fs"
 	"os"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -16,64 +16,116 @@ const (
 	qemuRead, qemuWrite, qemuResize = 0, 1, 3
 )
 
-// guard fails if a file may be in the middle of a change, and has the input fail in the end if it has changed.
-// It returns what to read the file through. If that is a loop device instead, through names it.
-func (in *input) guard(file *os.File, through string) (io.ReaderAt, error) {
-	info, err := file.Stat()
-	if err != nil {
-		return nil, err
-	}
-	refusal := askForLease(file)
-	if err := in.excludeWriters(file, info); err != nil {
-		return nil, err
-	}
-	if err := refuseLoopWriters(file, info, through, refusal); err != nil {
-		return nil, err
-	}
-	if err := exposeMappedWrites(file, through, refusal); err != nil {
-		return nil, err
-	}
-	if info.Mode().Type() == os.ModeDevice {
-		if err := flushOverlapping(file, info); err != nil { // first, since it changes the file behind a loop device
-			return nil, err
-		}
-		if err := in.guardLoopBacking(file.Name(), info); err != nil {
-			return nil, err
-		}
-	}
-	return in.watch(file, info, refusal != nil)
+// closingTime outlasts a writer that is already on its way out. A child that was forked with the file open holds it until its exec,
+// and a loop device lets go of its file only after it has been detached.
+const closingTime = 2 * time.Second
+
+// A watch is what the kernel can tell about the writers of a file or block device.
+type watch struct {
+	file       *os.File
+	info       fs.FileInfo
+	fileSystem int64
+	before     stamp
+	grace      time.Duration // how long a writer gets to go
+	leased     bool          // The kernel has said that nobody has the file open for writing.
+
+	behind  *watch // of a loop device's file
+	through string // the folder under /sys of the loop device that is being published, if this is its file
 }
 
-func changed(name string) error { return fmt.Errorf("%s changed while it was being published", name) }
+// watch starts to watch a file. It fails if a writer is known, and returns the watch even then.
+// Until the input is closed, QEMU cannot open the file for writing, and a device cannot be mounted.
+func (in *input) watch(file *os.File, info fs.FileInfo, grace time.Duration) (*watch, error) {
+	w := &watch{file: file, info: info, grace: grace}
+	return w, in.startWatch(w)
+}
 
-// askForLease returns nil if nobody has a file open for writing, EAGAIN if somebody has, and another error if the kernel will not say.
+func (in *input) startWatch(w *watch) (err error) {
+	if w.isDevice() {
+		if err := flushOverlapping(w.file, w.info); err != nil { // first, since it changes the file behind a loop device
+			return err
+		}
+		if err := in.claim(w.file); err != nil {
+			return err
+		}
+		if err := in.watchBehind(w); err != nil {
+			return err
+		}
+	} else {
+		var stat unix.Statfs_t
+		_ = unix.Fstatfs(int(w.file.Fd()), &stat) // An unknown file system is trusted with nothing.
+		w.fileSystem = stat.Type
+	}
+	w.before, err = stampOf(w.file)
+	if err != nil {
+		return err
+	}
+	w.before.awaitTick()
+	return w.refuseWriters()
+}
+
+func (w *watch) isDevice() bool { return w.info.Mode().Type() == os.ModeDevice }
+
+// unchanged fails if the file's stamp has moved, or that of a file behind it.
+func (w *watch) unchanged() error {
+	for ; w != nil; w = w.behind {
+		after, err := stampOf(w.file)
+		if err != nil {
+			return err
+		} else if after != w.before {
+			return changed(w.file.Name())
+		}
+	}
+	return nil
+}
+
+// refuseWriters fails if the file, or a file behind it, is known to be open for writing.
+func (w *watch) refuseWriters() error {
+	if w == nil {
+		return nil
+	}
+	if qemuIsWriting(w.file) {
+		return fmt.Errorf("%s is open for writing in QEMU or one of its tools; wait until that process has exited", w.file.Name())
+	}
+	// A writable loop device is itself a writer of its file, so the kernel's word cannot point to another.
+	refusalMeansWriter := !fileSystems[w.fileSystem].needsDelegation && (w.through == "" || attribute(w.through, "ro") == "1")
+	refusal := askForLease(w.file)
+	hasWriter := func() bool { return refusalMeansWriter && errors.Is(refusal, unix.EAGAIN) }
+	for deadline := time.Now().Add(w.grace); hasWriter() && time.Now().Before(deadline); refusal = askForLease(w.file) {
+		time.Sleep(10 * time.Millisecond)
+	}
+	w.leased = refusal == nil
+	if err := w.refuseLoopWriters(); err != nil {
+		return err
+	} else if hasWriter() {
+		return fmt.Errorf("%s is open for writing, so it may be unfinished; wait until its writer has closed it, or give --sha256", w.file.Name())
+	}
+	return w.behind.refuseWriters()
+}
+
+// askForLease returns nil if nobody has a file open for writing, EAGAIN if somebody has, and another error if the
+// kernel will not say. It says so only to the file's owner and to root.
 func askForLease(file *os.File) error {
 	_, err := unix.FcntlInt(file.Fd(), unix.F_SETLEASE, unix.F_RDLCK)
 	if err == nil {
-		_, err = unix.FcntlInt(file.Fd(), unix.F_SETLEASE, unix.F_UNLCK) // keeping it would make writers wait
+		_, err = unix.FcntlInt(file.Fd(), unix.F_SETLEASE, unix.F_UNLCK) // Keeping it would make writers wait.
 	}
 	return err
 }
 
-// excludeWriters fails if QEMU or a file system may still hold some of the image's writes in memory.
-// Until the input is closed, QEMU cannot open the image for writing, and a device cannot be mounted.
-func (in *input) excludeWriters(file *os.File, info fs.FileInfo) error {
-	if qemuIsWriting(file) {
-		return fmt.Errorf("%s is open for writing in QEMU or one of its tools; wait until that process has exited", file.Name())
-	}
-	if info.Mode().Type() != os.ModeDevice {
-		return nil
-	}
-	claim, err := os.OpenFile(file.Name(), os.O_RDONLY|os.O_EXCL, 0)
+// claim fails if a block device is mounted, and keeps it from being mounted.
+func (in *input) claim(device *os.File) error {
+	claim, err := os.OpenFile(device.Name(), os.O_RDONLY|os.O_EXCL, 0)
 	if errors.Is(err, unix.EBUSY) {
-		return fmt.Errorf("%s or one of its partitions is mounted or in use; unmount it, or publish a snapshot", file.Name())
+		return fmt.Errorf("%s or one of its partitions is mounted or in use; unmount it, or publish a snapshot", device.Name())
 	} else if err == nil {
 		in.files = append(in.files, claim)
 	}
 	return err
 }
 
-// qemuIsWriting takes a reader's locks, and looks for a writer's. On a file system without locks it finds none.
+// qemuIsWriting takes a reader's locks, and looks for a writer's. Unlike leases, these work on block devices and
+// across NFS. On a file system without locks it finds none.
 func qemuIsWriting(file *os.File) bool {
 	for _, at := range []int64{qemuDoes + qemuRead, qemuForbids + qemuWrite, qemuForbids + qemuResize} {
 		_ = unix.FcntlFlock(file.Fd(), unix.F_OFD_SETLK, &unix.Flock_t{Type: unix.F_RDLCK, Start: at, Len: 1})

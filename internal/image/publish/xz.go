@@ -1,6 +1,7 @@
 package publish
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"fmt"
@@ -20,7 +21,7 @@ type xzProcess struct {
 	wait   func() error
 }
 
-func startXZ(ctx context.Context, packed io.Reader) (io.ReadCloser, error) {
+func startXZ(ctx context.Context, packed io.Reader, after *trailer) (io.ReadCloser, error) {
 	output, childsEnd, err := os.Pipe()
 	if err != nil {
 		return nil, err
@@ -28,8 +29,8 @@ func startXZ(ctx context.Context, packed io.Reader) (io.ReadCloser, error) {
 	defer childsEnd.Close()
 	widenPipe(output)
 	var complaint strings.Builder
-	xz := exec.CommandContext(ctx, "xz", "--decompress", "--threads=0", fmt.Sprint("--memlimit-decompress=", maxUnpackingMemory))
-	xz.Stdin, xz.Stdout, xz.Stderr = packed, childsEnd, &complaint
+	xz := exec.CommandContext(ctx, "xz", "--decompress", "--threads=0", fmt.Sprint("--memlimit-decompress=", int64(maxWindow)))
+	xz.Stdin, xz.Stdout, xz.Stderr = countPadding(packed, after), childsEnd, &complaint
 	xz.Env = append(os.Environ(), "XZ_OPT=", "XZ_DEFAULTS=", "LC_ALL=C") // the first two could turn its checks off
 	xz.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}                 // or Ctrl-C would look like a damaged file
 	if err := xz.Start(); err != nil {
@@ -60,6 +61,19 @@ func (x *xzProcess) Read(p []byte) (int, error) {
 func (x *xzProcess) Close() error {
 	x.output.Close()
 	return x.wait()
+}
+
+// countPadding counts the zeros at the end of an xz file. They are padding, since a stream ends in two letters.
+func countPadding(packed io.Reader, after *trailer) io.Reader {
+	return readerFunc(func(p []byte) (int, error) {
+		n, err := packed.Read(p)
+		data := len(bytes.TrimRight(p[:n], "\x00"))
+		if data > 0 {
+			after.size = 0
+		}
+		after.size += int64(n - data)
+		return n, err
+	})
 }
 
 // widenPipe makes for fewer wake-ups, if that is allowed.

@@ -1,0 +1,100 @@
+package publish
+
+import (
+	"bytes"
+	"context"
+	"crypto"
+	_ "crypto/sha256" // for crypto.SHA256
+	"crypto/sha512"
+	"encoding/hex"
+	"fmt"
+	"hash"
+	"io"
+
+	"github.com/opencontainers/go-digest"
+)
+
+// SHA512 is a checksum, written in hexadecimal.
+type SHA512 [sha512.Size]byte
+
+// UnmarshalText accepts 128 hexadecimal digits.
+func (s *SHA512) UnmarshalText(text []byte) error {
+	sum, err := hex.DecodeString(string(text))
+	if err != nil || len(sum) != len(s) {
+		return fmt.Errorf("%.20q is not a SHA-512, which has %d hexadecimal digits", text, 2*len(s))
+	}
+	*s = SHA512(sum)
+	return nil
+}
+
+// A checksum is the user's word for the bytes of the source file.
+type checksum struct {
+	algorithm crypto.Hash
+	want      []byte
+}
+
+// checksum returns nil if the user has given none.
+func (c *Config) checksum() *checksum {
+	switch {
+	case c.SHA256 != nil:
+		return &checksum{crypto.SHA256, c.SHA256[:]}
+	case c.SHA512 != nil:
+		return &checksum{crypto.SHA512, c.SHA512[:]}
+	}
+	return nil
+}
+
+func (c *checksum) start() hash.Hash { return c.algorithm.New() }
+
+// check fails unless one of some hashes has the checksum. The first is that of the file as it was delivered.
+func (c *checksum) check(name string, hashes ...hash.Hash) error {
+	for _, hash := range hashes {
+		if bytes.Equal(hash.Sum(nil), c.want) {
+			return nil
+		}
+	}
+	return fmt.Errorf("%s has %v %x, not %x", name, c.algorithm, hashes[0].Sum(nil), c.want)
+}
+
+func (c *checksum) checkFile(ctx context.Context, raw *rawFile) error {
+	hash, buffer := c.start(), make([]byte, 256<<10)
+	for off := int64(0); off < raw.size; off += int64(len(buffer)) {
+		buffer = buffer[:min(int64(len(buffer)), raw.size-off)]
+		if err := raw.read(buffer, off); err != nil {
+			return err
+		} else if ctx.Err() != nil {
+			return ctx.Err()
+		}
+		hash.Write(buffer)
+	}
+	return c.check(raw.name, hash)
+}
+
+// pin requires a stream to have a checksum, which may be nil. If it is called again for the same bytes in another
+// encoding, either may have it.
+func (in *input) pin(ctx context.Context, stream io.Reader, sum *checksum) io.Reader {
+	if sum == nil {
+		return stream
+	}
+	if len(in.streamHashes) == 0 {
+		name := in.name
+		in.checkStream = func() error { return sum.check(name, in.streamHashes...) }
+		in.require(in.checkStream)
+	}
+	hash := sum.start()
+	in.streamHashes = append(in.streamHashes, hash)
+	return io.TeeReader(readAhead(ctx, io.NopCloser(stream)), hash)
+}
+
+// verified makes a source fail at its end unless it has a digest, which must be valid.
+func verified(source io.Reader, want digest.Digest, what string) io.Reader {
+	digester := want.Algorithm().Digester()
+	return readerFunc(func(p []byte) (int, error) {
+		n, err := source.Read(p)
+		digester.Hash().Write(p[:n])
+		if err == io.EOF && digester.Digest() != want {
+			return 0, fmt.Errorf("%s has the checksum %s, not %s", what, digester.Digest(), want)
+		}
+		return n, err
+	})
+}

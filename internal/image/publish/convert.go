@@ -1,0 +1,163 @@
+package publish
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"encoding/binary"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"regexp"
+	"strings"
+	"syscall"
+)
+
+const vhdMagic = "conectix"
+
+// A conversion has qemu-img write an image's disk to a scratch file. qemu-img probes no format and opens no file by a
+// name from the image: it is given each file as a descriptor, once that file has passed the same checks as any source.
+type conversion struct {
+	in    *input
+	files []*os.File
+}
+
+// A blockNode tells QEMU how to open an image.
+type blockNode map[string]any
+
+func (n blockNode) String() string {
+	text, _ := json.Marshal(n) // It holds only strings and other nodes.
+	return "json:" + string(text)
+}
+
+// openForeignImage reads a VMDK, VHD, VHDX or VDI image.
+func (in *input) openForeignImage(ctx context.Context, l *layer, k *kind) (disk, int64, error) {
+	if k.footer {
+		return openFixedVHD(l)
+	}
+	if _, err := exec.LookPath("qemu-img"); err != nil {
+		return nil, 0, fmt.Errorf("%s is %s, which is read through qemu-img; install the package qemu-utils", l.name, k.what)
+	}
+	c := &conversion{in: in}
+	image, err := c.describe(ctx, l, k.format)
+	if err != nil {
+		return nil, 0, err
+	}
+	scratch, err := in.scratchFile()
+	if err != nil {
+		return nil, 0, scratchError(l.name, err)
+	}
+	if _, err := c.run(ctx, l, "convert", "-W", "-O", "raw", image.String(), c.pass(scratch)); err != nil {
+		return nil, 0, err
+	}
+	raw, err := in.measureScratch(scratch, l.name)
+	if err != nil {
+		return nil, 0, err
+	}
+	return raw, raw.size, nil
+}
+
+// openFixedVHD needs no conversion, since such an image is the disk with a footer after it.
+func openFixedVHD(l *layer) (disk, int64, error) {
+	if len(l.tail) < sectorSize || vhdType(l.tail) != fixedVHD || binary.BigEndian.Uint64(l.tail[48:]) != uint64(l.file.size-sectorSize) {
+		return nil, 0, fmt.Errorf("%s ends like a VHD image, but not like one of its length, so it is damaged or lacks its start", l.name)
+	}
+	raw := *l.file
+	raw.size -= sectorSize
+	return &raw, raw.size, nil
+}
+
+// The types of VHD image that hold a whole disk.
+const fixedVHD, dynamicVHD = 2, 3
+
+func vhdType(footer []byte) uint32 { return binary.BigEndian.Uint32(footer[60:]) }
+
+// describe checks that an image is whole, and says how to open it.
+func (c *conversion) describe(ctx context.Context, l *layer, format Format) (blockNode, error) {
+	if err := c.in.needFile(ctx, l); err != nil {
+		return nil, err
+	}
+	image := blockNode{"driver": string(format)}
+	switch format {
+	case VMDK:
+		return c.describeVMDK(ctx, l)
+	case VHD:
+		// QEMU refuses a VHDX or VDI image that has a parent, but would read this one with zeros for the parent's data.
+		if len(l.head) >= sectorSize && vhdType(l.head) != dynamicVHD {
+			return nil, fmt.Errorf("%s is a differencing VHD image, which holds only a part of its disk; merge it with its parent first", l.name)
+		}
+		image = blockNode{"driver": "vpc", "force_size_calc": "current_size"} // Its geometry may cover less than the disk.
+	}
+	path, err := c.passLayer(ctx, l)
+	if err != nil {
+		return nil, err
+	}
+	image["file"] = fileNode(path)
+	return image, c.refuseTruncated(ctx, l, image)
+}
+
+func fileNode(path string) blockNode {
+	return blockNode{"driver": "file", "filename": path, "locking": "off"}
+}
+
+// pass returns the path by which qemu-img can open a file.
+func (c *conversion) pass(file *os.File) string {
+	c.files = append(c.files, file)
+	return fmt.Sprint("/proc/self/fd/", syscall.Stderr+len(c.files))
+}
+
+// passLayer passes a copy, unless qemu-img's own reading of the file is covered by its proof.
+func (c *conversion) passLayer(ctx context.Context, l *layer) (string, error) {
+	raw := l.file
+	if raw.file == nil || raw.start != 0 {
+		var err error
+		raw, err = c.in.save(ctx, l)
+		if err != nil {
+			return "", err
+		}
+	}
+	return c.pass(raw.file), nil
+}
+
+// refuseTruncated fails if an image of one file has data past that file's end, which QEMU would read as zeros.
+func (c *conversion) refuseTruncated(ctx context.Context, l *layer, image blockNode) error {
+	output, err := c.run(ctx, l, "map", "--output=json", image.String())
+	if err != nil {
+		return err
+	}
+	var extents []struct {
+		Length int64
+		Offset *int64
+	}
+	if err := json.Unmarshal(output, &extents); err != nil {
+		return fmt.Errorf("reading qemu-img's map of %s: %w", l.name, err)
+	}
+	for _, e := range extents {
+		if e.Offset != nil && *e.Offset+e.Length > l.file.size {
+			return fmt.Errorf("%s is truncated: it ends before offset %d; %s", l.name, *e.Offset+e.Length, downloadAgain)
+		}
+	}
+	return nil
+}
+
+// qemuNoise matches the parts of qemu-img's complaints that mean nothing to the user.
+var qemuNoise = regexp.MustCompile(`qemu-img: |Could not open 'json:\{.*\}': |json:\{.*\}|/proc/self/fd/\d+:?`)
+
+func (c *conversion) run(ctx context.Context, l *layer, args ...string) ([]byte, error) {
+	var complaint bytes.Buffer
+	command := exec.CommandContext(ctx, "qemu-img", args...)
+	command.ExtraFiles, command.Stderr, command.Env = c.files, &complaint, append(os.Environ(), "LC_ALL=C")
+	// In the terminal's process group, Ctrl-C would look like a damaged file.
+	command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true, Pdeathsig: syscall.SIGKILL}
+	output, err := command.Output()
+	if err == nil || ctx.Err() != nil {
+		return output, ctx.Err()
+	}
+	cause := strings.Join(strings.Fields(qemuNoise.ReplaceAllString(complaint.String(), "")), " ")
+	if strings.Contains(cause, "No space left") {
+		return nil, scratchError(l.name, errors.New("no space left on device"))
+	}
+	return nil, fmt.Errorf("qemu-img cannot read %s, which may be damaged or truncated, or hold only changes to a parent: %s", l.name, printable(cmp.Or(cause, err.Error())))
+}

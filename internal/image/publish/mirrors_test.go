@@ -1,0 +1,102 @@
+package publish
+
+import (
+	"fmt"
+	"net/http"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"swarmboot/internal/image/piece"
+)
+
+// The server answers its first request only once the client has lost patience twice, and lets no other use the link.
+func TestARequestIsKeptWhileTheServerBuildsTheImage(t *testing.T) {
+	data, impatient := content(1, 1<<20), make(chan struct{})
+	release := sync.OnceFunc(func() { close(impatient) })
+	address := serve(t, func(w http.ResponseWriter, r *http.Request, n int) {
+		if n == 2 {
+			release()
+		}
+		if n > 0 {
+			w.WriteHeader(http.StatusForbidden)
+			return
+		}
+		select {
+		case <-impatient:
+			send(w, r, data, "", len(data))
+		case <-r.Context().Done():
+		}
+	})
+	internet.patience = time.Second
+	mustDownload(t, Config{Path: address, SHA256: new(piece.Sum(data))}, data)
+}
+
+func TestALostRequestIsRepeated(t *testing.T) {
+	data := content(1, 1<<20)
+	answersFrom := func(first int) string {
+		return serve(t, func(w http.ResponseWriter, r *http.Request, n int) {
+			if n < first {
+				<-r.Context().Done()
+				return
+			}
+			send(w, r, data, "", len(data))
+		})
+	}
+	address := answersFrom(1)
+	internet.patience = 500 * time.Millisecond
+	mustDownload(t, Config{Path: address}, data)
+
+	address = answersFrom(maxAsks)
+	internet.patience = time.Millisecond
+	mustFail(t, Config{Path: address}, gaveUp)
+}
+
+func TestAPauseThatEveryConnectionMeetsIsOutwaited(t *testing.T) {
+	const patience = 200 * time.Millisecond
+	data := content(1, 1<<20)
+	address := serve(t, func(w http.ResponseWriter, _ *http.Request, _ int) {
+		_, _ = w.Write(data[:100_000])
+		time.Sleep(2 * patience)
+		_, _ = w.Write(data[100_000:])
+	})
+	internet.patience = patience
+	mustDownload(t, Config{Path: address, SHA256: new(piece.Sum(data))}, data)
+}
+
+func TestABadMirrorIsPassedOver(t *testing.T) {
+	data := content(1, 1<<20)
+	status := func(code int) http.HandlerFunc {
+		return func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(code) }
+	}
+	for name, c := range map[string]struct {
+		bad   http.HandlerFunc
+		turns string // which requests reach it
+	}{
+		"not yet synced":  {status(http.StatusNotFound), "x.x.x"},
+		"forbidden":       {status(http.StatusForbidden), "xx.x"},
+		"building":        {status(http.StatusAccepted), "xxx"},
+		"restarting":      {func(http.ResponseWriter, *http.Request) { panic(http.ErrAbortHandler) }, "." + strings.Repeat("x", maxSetbacks+1)},
+		"stale":           {func(w http.ResponseWriter, r *http.Request) { send(w, r, content(2, 2<<20), "", 2<<20) }, ".x.x"},
+		"stale and short": {func(w http.ResponseWriter, r *http.Request) { send(w, r, content(2, 4096), "", 2<<20) }, ".x"},
+		"aligning ranges": {func(w http.ResponseWriter, r *http.Request) {
+			r.Header.Set("Range", fmt.Sprintf("bytes=%d-", 256<<10))
+			send(w, r, data, "", len(data))
+		}, ".xxxxxxxxxxxxxxxxxxxx"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			mustDownload(t, Config{SHA256: new(piece.Sum(data)), Path: serve(t, func(w http.ResponseWriter, r *http.Request, n int) {
+				w.Header().Set("Connection", "close") // Go would repeat a request that fails on a reused connection.
+				switch turn := n / 2; {
+				case r.URL.Path == "/image":
+					http.Redirect(w, r, "/mirror?"+signature, http.StatusFound)
+				case turn < len(c.turns) && c.turns[turn] == 'x':
+					c.bad(w, r)
+				default:
+					send(w, r, data, "", 300_000)
+				}
+			})}, data)
+		})
+	}
+}
