@@ -19,16 +19,26 @@ At bd3661c, `run` took a job's outcome from the command's exit code alone. Three
 
 The watch ends early when no client is the job's and no descendant is left, which takes one call to the node. With harmless leftovers it ends
 once all their threads have slept through five looks, 20 ms apart, since a guest that is starting is runnable or waits for a device.
+A loop of brief clients can be between two of them at the last look, so a disk whose figures still change counts as in use too.
 A process that is already exiting does not count, because the kernel frees a guest's memory before it closes its sockets.
 
 A descendant with the disk's socket among its arguments looked like a cheap test that needs no node. But every subshell of `test.sh {drive}` has those
-arguments, such as the common watchdog `(sleep 600; kill $qemu) &`. So that test applies only if the disk has never been read or written, or the node is away.
+arguments, such as the common watchdog `(sleep 600; kill $qemu) &`. So that test applies to a sleeping process only if the disk has never been read or written, or the node is away.
 
 A guest that libvirt started is no descendant. It is told from an operator's `qemu-img` by its role and its age: a process counts if it may
 write and is younger than the job. That can blame an onlooker of a disk that nobody has written to, which is the safe side.
 
 One case still passes: a leftover that sleeps for over 2 s, or for over 0.1 s if the disk has been used, and only then opens the disk, which it knows
 from its environment. Nothing tells it from a watchdog. A guest that ends by itself within the 2 s passes too, since nothing was cut off.
+
+Mean times of 20 jobs, in three alternating runs on four cores of a shared machine:
+
+| Job | bd3661c | With the watch |
+|---|---|---|
+| `true` | 43, 50 and 48 ms | 44, 49 and 44 ms |
+| One read, and a `sleep` that is left behind | 68, 57 and 69 ms | 256, 258 and 255 ms |
+
+A job whose leftover is busy, or that never used its disk and leaves anything behind, waits the whole 2 s.
 
 ## When a drop is trouble
 

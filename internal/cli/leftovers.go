@@ -40,53 +40,63 @@ func errLeftovers(left []leftover) error {
 
 // diskUsers finds a job's leftovers.
 type diskUsers struct {
-	node  nodeapi.Client
-	disk  nodeapi.Disk // as last seen
-	fresh bool         // the node has answered the last look
-	ours  bool         // the job has neither kept nor lost the disk
+	node   nodeapi.Client
+	disk   nodeapi.Disk // as last seen
+	fresh  bool         // the node has answered the last look
+	active time.Time    // when the disk's figures last changed between two looks
 }
 
 // await gives those that use the disk time to go, and those that are starting time to reach it. It returns the ones that stay.
 // A job that leaves nothing behind pays for one call to the node.
 func (u *diskUsers) await(ctx context.Context, descendants func() []process.ID) []leftover {
-	u.ours = true
 	deadline := time.Now().Add(leftoverPatience)
-	for quiet := 0; ; {
+	for quiet := 0; ; quiet++ {
 		remaining := descendants()
-		u.look(ctx)
-		if !u.ours {
+		if !u.look(ctx) {
 			return nil
 		}
-		quiet++
-		if !u.used() || slices.ContainsFunc(remaining, process.ID.Busy) {
+		if !u.used() || !u.active.IsZero() || slices.ContainsFunc(remaining, process.ID.Busy) {
 			quiet = 0
 		}
 		users := u.among(remaining)
-		settled := len(remaining) == 0 || quiet >= quietLooks
-		if len(users) == 0 && settled || time.Now().After(deadline) || !retry.Sleep(ctx, leftoverPoll) {
-			return users
+		if len(users) == 0 && (len(remaining) == 0 || quiet >= quietLooks) {
+			return nil
 		}
+		if time.Now().Before(deadline) && retry.Sleep(ctx, leftoverPoll) {
+			continue
+		}
+		// A loop of brief clients may have none connected just now.
+		if len(users) == 0 && len(u.disk.Processes) == 0 && time.Since(u.active) < leftoverPatience/2 {
+			return []leftover{{remaining[0].PID, remaining[0].Name()}}
+		}
+		return users
 	}
 }
 
-func (u *diskUsers) look(ctx context.Context) {
+// look reports whether the disk may still be the job's, which has neither kept nor lost it.
+func (u *diskUsers) look(ctx context.Context) bool {
 	ctx, cancel := context.WithTimeout(ctx, leftoverPatience)
 	defer cancel()
 	disk, err := u.node.Disk(ctx, u.disk.VM)
-	u.fresh = err == nil
-	if u.fresh {
-		u.ours = disk != nil && disk.ID == u.disk.ID && !disk.Kept
+	if err != nil {
+		u.fresh = false
+		return true
 	}
-	if u.fresh && u.ours {
-		u.disk = *disk
+	if disk == nil || disk.ID != u.disk.ID || disk.Kept {
+		return false
 	}
+	if u.fresh && (disk.Activity.Reads != u.disk.Activity.Reads || disk.OverlayBytes != u.disk.OverlayBytes) {
+		u.active = time.Now()
+	}
+	u.disk, u.fresh = *disk, true
+	return true
 }
 
 // used reports whether the node is known to have served a guest from the disk.
 func (u *diskUsers) used() bool { return u.fresh && (u.disk.Written || u.disk.Activity.Reads > 0) }
 
-// among returns the clients that count as the job's. Unless the node has served a guest, it adds the descendants that were given
-// the disk as an argument: one may be waiting for the node, or for something else before it opens the disk.
+// among returns the clients that count as the job's. It adds the descendants that have the disk among their arguments and may be
+// on their way to it. Once the node has served a guest, one that sleeps is taken for a subshell of the job's script.
 func (u *diskUsers) among(descendants []process.ID) (users []leftover) {
 	for _, c := range u.disk.Processes {
 		if u.isJobs(c, descendants) {
@@ -95,7 +105,7 @@ func (u *diskUsers) among(descendants []process.ID) (users []leftover) {
 	}
 	for _, id := range descendants {
 		listed := slices.ContainsFunc(users, func(l leftover) bool { return l.PID == id.PID })
-		if !listed && !u.used() && !id.Dying() && namesDisk(strings.Join(id.Arguments(), " "), u.disk) {
+		if !listed && (!u.used() || id.Busy()) && !id.Dying() && namesDisk(strings.Join(id.Arguments(), " "), u.disk) {
 			users = append(users, leftover{id.PID, id.Name()})
 		}
 	}

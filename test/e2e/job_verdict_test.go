@@ -57,6 +57,7 @@ func TestAJobThatLeavesAGuestBehindHasNotPassed(t *testing.T) {
 		"on vhost-user":    installedQEMU.command(t, append(withVhostUserDisk("{vhost-user}"), "-daemonize", "-S")...).Args,
 		"still starting":   {"sh", "-c", `qemu-io -f raw -c 'write 0 4k' "$SWARMBOOT_URI"; "$@" -S -drive "$SWARMBOOT_DRIVE" &`, "sh", qemuSystem, "-nodefaults", "-display", "none"},
 		"waiting to start": {"sh", "-c", `sh -c 'sleep 600; qemu-io "$0"' "$SWARMBOOT_URI" &`},
+		"in a loop":        {"sh", "-c", `while :; do qemu-io -f raw -c 'read 0 4k' "$SWARMBOOT_URI"; done >/dev/null &`},
 		"connected":        {"sh", "-c", connected},
 		"in a child":       {"python3", "-c", "import os, socket, sys, time\ns = socket.socket(socket.AF_UNIX); s.connect(os.environ['SWARMBOOT_VHOST_USER'])\nif not os.fork(): time.sleep(600)"},
 	} {
