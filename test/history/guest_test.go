@@ -108,7 +108,7 @@ func (g *guest) leave() {
 func (m *machine) newGuest(image *image, vm, label string, limit int64) *guest {
 	f := m.farm
 	began := f.now()
-	out, ok := m.attach(image, vm, "--overlay-limit", fmt.Sprint(limit))
+	out, ok := m.attach(image, vm, "--overlay-limit", fmt.Sprint(limit, "B"))
 	if !ok {
 		return nil
 	}
