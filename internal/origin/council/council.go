@@ -17,7 +17,7 @@ import (
 )
 
 const (
-	tailEntries = 128
+	tailEntries = 64
 	patience    = 5 * time.Second
 	callTimeout = 3 * time.Second
 	forceAfter  = 2500 * time.Millisecond // longer than an election

@@ -17,9 +17,18 @@ func (m *Member) missingPeers() []string {
 
 // excused reports whether a founding need not wait for an address.
 func (m *Member) excused(addr string) bool {
-	_, forgotten := m.state.Forgotten[addr]
-	return m.isSelf(addr) || forgotten && (m.links[addr] == nil || m.links[addr].tried)
+	return m.isSelf(addr) || !m.awaits(addr) && m.tried(addr)
 }
+
+// awaits reports whether a lone origin that starts with this peer waits for it.
+func (m *Member) awaits(peer string) bool {
+	_, forgotten := m.state.Forgotten[peer]
+	return !forgotten && !m.isSelf(peer)
+}
+
+// withholding reports whether it has just given seats to others, and a crash would make it a lone origin again.
+// Until that is saved it shows nobody the log, so it is still the only member that knows anything.
+func (m *Member) withholding() bool { return m.durable < m.withheldUntil }
 
 // founders returns one answer for each member that is ready to be given a seat in a new era.
 func (m *Member) founders() (ready []answer) {
@@ -95,7 +104,7 @@ func (m *Member) Force(addr string) error {
 }
 
 func (m *Member) considerForcing(better []answer) {
-	if slices.ContainsFunc(m.order, func(addr string) bool { return !m.links[addr].tried }) {
+	if slices.ContainsFunc(m.order, func(addr string) bool { return !m.tried(addr) }) {
 		return
 	}
 	goesOn := m.state.majority(func(id uint64) bool {
@@ -162,6 +171,7 @@ func (m *Member) found(others []answer, forget map[string]string) bool {
 		base.Era.Log = fmt.Sprintf("%016x", m.config.Rand.Uint64())
 	}
 	base.Era.Epoch, base.Era.Draw, base.Era.Start = base.Era.Epoch+1, m.config.Rand.Uint64(), base.Index
+	couldGoOnAlone := m.state.lone() && len(others) > 0 && !slices.ContainsFunc(m.config.Peers, m.awaits)
 	var err error
 	if !m.log.exists() || m.state.lone() && len(others) > 0 {
 		base.Machine, err = m.config.Found(base.Machine, seeds)
@@ -175,6 +185,9 @@ func (m *Member) found(others []answer, forget map[string]string) bool {
 	}
 	m.config.Logger.Info("founded the log", "log", base.Era.Log, "epoch", base.Era.Epoch, "members", len(base.Seats))
 	m.changed(true)
+	if couldGoOnAlone {
+		m.withheldUntil = m.needed
+	}
 	if m.seated != nil {
 		m.sleep()
 	}

@@ -59,7 +59,7 @@ func (m *Member) lead() {
 	for len(m.inbox) > 0 {
 		entry := m.inbox[0]
 		m.inbox = m.inbox[1:]
-		if entry.Term != m.log.Term || slices.ContainsFunc(m.log.Entries, func(e Entry) bool { return e.Proposal == entry.Proposal }) {
+		if entry.Term != m.log.Term || m.underWay(entry) {
 			continue
 		}
 		if entry.Change != nil && entry.Change.ID == m.id {

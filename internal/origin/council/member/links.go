@@ -1,7 +1,6 @@
 package member
 
 import (
-	"maps"
 	"slices"
 	"time"
 )
@@ -43,38 +42,48 @@ func (m *Member) isSelf(addr string) bool { return slices.Contains(m.addrs, addr
 
 func (m *Member) addLink(addr string) {
 	if addr != "" && m.links[addr] == nil && !m.isSelf(addr) {
-		m.links[addr] = &link{}
+		m.links[addr], m.order = &link{}, append(m.order, addr)
 	}
 }
 
 // named returns the addresses that the peers and the log name, which may repeat.
 func (m *Member) named() []string {
-	named := slices.Clone(m.peers)
-	for _, seat := range m.state.seatList() {
+	seats := m.possibleSeats()
+	named := append(make([]string, 0, len(m.peers)+len(seats)), m.peers...)
+	for _, seat := range seats {
 		named = append(named, seat.Addr)
 	}
+	return named
+}
+
+// possibleSeats returns the seats, and those that uncommitted entries would add.
+func (m *Member) possibleSeats() []Seat {
+	seats := m.state.seatList()
 	for _, entry := range m.uncommitted() {
 		if entry.Change != nil && entry.Change.Seat != nil {
-			named = append(named, entry.Change.Seat.Addr)
+			seats = append(seats, *entry.Change.Seat)
 		}
 	}
-	return named
+	return seats
 }
 
 // updateLinks keeps a link to each named address, and to any other for as long as it answers.
 func (m *Member) updateLinks() {
 	named := m.named()
-	maps.DeleteFunc(m.links, func(addr string, l *link) bool {
-		return l.sending == nil && (m.isSelf(addr) || l.tried && l.reply == nil && !slices.Contains(named, addr))
-	})
-	m.order = m.order[:0]
-	for _, addr := range append(named, slices.Sorted(maps.Keys(m.links))...) {
+	for _, addr := range named {
 		m.addLink(addr)
-		if addr != "" && !m.isSelf(addr) && !slices.Contains(m.order, addr) {
-			m.order = append(m.order, addr)
-		}
 	}
+	m.order = slices.DeleteFunc(m.order, func(addr string) bool {
+		l := m.links[addr]
+		if l.sending == nil && (m.isSelf(addr) || l.tried && l.reply == nil && !slices.Contains(named, addr)) {
+			delete(m.links, addr)
+		}
+		return m.links[addr] == nil
+	})
 }
+
+// tried reports whether a call to an address that has had a link has ended in this session.
+func (m *Member) tried(addr string) bool { return m.links[addr] == nil || m.links[addr].tried }
 
 // answer is another member's latest reply, and where it was reached.
 type answer struct {
@@ -85,7 +94,7 @@ type answer struct {
 // answers returns one answer for each address that replies. A member with two addresses has two.
 func (m *Member) answers() (all []answer) {
 	for _, addr := range m.order {
-		if l := m.links[addr]; l != nil && l.reply != nil {
+		if l := m.links[addr]; l.reply != nil {
 			all = append(all, answer{addr, l.reply})
 		}
 	}
@@ -180,10 +189,10 @@ func (m *Member) Serve(request *Request) {
 		const remembered = 32
 		m.wakers = append(m.wakers[max(0, len(m.wakers)-remembered):], from.Gate.Session)
 		m.gate.Count++
-		m.leaderMayHaveRestarted(from)
 	}
 	if m.heeds(from) && (request.Gate == m.gate || m.config.Without.Fencing) {
 		m.heardFrom(from)
+		m.noticeRestart(from)
 		for _, n := range request.Notes {
 			m.receive(from.ID, n)
 		}
@@ -227,7 +236,7 @@ func (m *Member) Answer(request *Request) *Reply {
 		reply.Resend = m.heeds(from) && request.Gate != m.gate && !m.config.Without.Fencing
 		reply.Unseated = from.Head.Era == mine.Era && m.state.unseated(from.ID)
 		reply.Forgotten = m.state.keepsOut(from.Run)
-		if !from.awake() && !mine.Lone && mine.compare(from.Head) > 0 {
+		if !from.awake() && !mine.Lone && !m.withholding() && mine.compare(from.Head) > 0 {
 			reply.Log = new(m.log)
 		}
 		if request.WantSeed {

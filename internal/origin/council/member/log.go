@@ -91,9 +91,13 @@ func (l *Log) at(index uint64) Point {
 	return Point{l.after(index - 1)[0].Term, index}
 }
 
+func (l *Log) has(state State) bool {
+	return state.Era == l.Base.Era && l.at(state.Index) == state.Point
+}
+
 // Rebase drops the entries up to a state, if the log has that state's point, and reports whether it has.
 func (l *Log) Rebase(base State) bool {
-	if base.Era != l.Base.Era || l.at(base.Index) != base.Point {
+	if !l.has(base) {
 		return false
 	}
 	l.Base, l.Entries, l.Commit = base, slices.Clone(l.after(base.Index)), max(l.Commit, base.Index)
@@ -179,7 +183,11 @@ func (s *State) keepsOut(run string) bool {
 	return slices.Contains(slices.Collect(maps.Values(s.Forgotten)), run)
 }
 
-func (s *State) ids() []uint64 { return slices.Sorted(maps.Keys(s.Seats)) }
+func (s *State) ids() []uint64 {
+	ids := slices.AppendSeq(make([]uint64, 0, len(s.Seats)), maps.Keys(s.Seats))
+	slices.Sort(ids)
+	return ids
+}
 
 func (s *State) voters() []uint64 {
 	return slices.DeleteFunc(s.ids(), func(id uint64) bool { return !s.Seats[id].Voter })
@@ -197,6 +205,7 @@ func (s *State) majority(test func(id uint64) bool) bool {
 }
 
 func (s *State) seatList() (seats []Seat) {
+	seats = slices.Grow(seats, len(s.Seats))
 	for _, id := range s.ids() {
 		seats = append(seats, s.Seats[id])
 	}

@@ -24,7 +24,7 @@ type Config struct {
 	Logger  *slog.Logger
 	Rand    *rand.Rand
 
-	Tail     int           // how many entries the log may have before they are folded into its base
+	Tail     int           // how many entries lie between two snapshots
 	Patience time.Duration // how long a member may be silent, or unable to save, and keep its seat
 	Without  Without
 }
@@ -41,9 +41,10 @@ type Member struct {
 	seed   []byte
 	now    time.Duration
 
-	log    Log   // as it is in memory, which may be ahead of the disk
-	state  State // what has been applied to the machine
-	damage error // why the disk's log could not be read, until another replaces it
+	log      Log   // as it is in memory, which may be ahead of the disk
+	state    State // what has been applied to the machine
+	nextBase State // the snapshot that the next compaction makes the base
+	damage   error // why the disk's log could not be read, until another replaces it
 
 	network
 	waking
@@ -76,7 +77,6 @@ type Work struct {
 
 // Flush acts on all that has happened since the last one.
 func (m *Member) Flush() Work {
-	m.updateLinks()
 	m.considerLogs()
 	for m.seated != nil {
 		m.advanceRequests()
@@ -120,7 +120,7 @@ func (m *Member) take(log Log) error {
 		return fmt.Errorf("cannot read the state in the log: %w", err)
 	}
 	log.Commit, log.Entries = state.Index, slices.Clip(log.Entries)
-	m.log, m.state, m.damage = log, state, nil
+	m.log, m.state, m.nextBase, m.damage = log, state, State{}, nil
 	return nil
 }
 
@@ -150,16 +150,23 @@ func (m *Member) snapshot() State {
 	return state
 }
 
-// compact folds the applied entries into the base once they are many or large, since each save writes them all.
+// compact folds applied entries into the base once they are many or large, since each save writes them all.
+// It keeps those since its last snapshot, so that a member which is a little behind needs none.
 func (m *Member) compact() {
-	const maxBytes = 256 << 10
-	applied, bytes := m.log.Entries[:m.state.Index-m.log.Base.Index], 0
+	const maxBytes = 128 << 10
+	since := m.log.Base.Index
+	if m.log.has(m.nextBase) {
+		since = m.nextBase.Index
+	}
+	applied, bytes := m.log.after(since)[:m.state.Index-since], 0
 	for _, entry := range applied {
 		bytes += len(entry.Command)
 	}
 	if len(applied) > m.config.Tail || bytes > maxBytes {
-		m.log.Rebase(m.snapshot())
-		m.changed(false)
+		if m.log.Rebase(m.nextBase) {
+			m.changed(false)
+		}
+		m.nextBase = m.snapshot()
 	}
 }
 

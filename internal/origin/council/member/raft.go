@@ -12,17 +12,20 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 )
 
-// leaseTicks is how long a follower stays loyal to a silent leader, and a leader goes on without a majority.
+// leaseTicks is how long a follower stays loyal to a silent leader. A leader goes on for twice as long without a majority,
+// since it must hear a round trip, and no read depends on its stepping down.
 const leaseTicks = 12
 
 // seated is the state of a member that is awake.
 type seated struct {
-	id         uint64
-	node       *raft.RawNode
-	leader     uint64
-	ledTerm    uint64 // the last term in which it knew of a leader
-	campaignAt time.Duration
-	eagerUntil time.Duration // it campaigns at every tick until then, if it knows of no leader
+	id            uint64
+	node          *raft.RawNode
+	leader        uint64
+	ledTerm       uint64 // the last term in which it knew of a leader
+	leaderSession uint64 // the one in which the leader last sent a note
+	promised      uint64 // the version with its latest vote or entry, which it must save before it campaigns
+	campaignAt    time.Duration
+	eagerUntil    time.Duration // it campaigns at every tick until then, if it knows of no leader
 	leading
 }
 
@@ -31,7 +34,7 @@ func (m *Member) wake() {
 	m.seated = &seated{id: m.ownSeat(), ledTerm: m.log.Term}
 	m.health = map[uint64]*health{}
 	m.node = must(raft.NewRawNode(&raft.Config{
-		ID: m.id, ElectionTick: leaseTicks, HeartbeatTick: 2, Storage: storage{m}, Applied: m.state.Index,
+		ID: m.id, ElectionTick: 2 * leaseTicks, HeartbeatTick: 2, Storage: storage{m}, Applied: m.state.Index,
 		MaxSizePerMsg: math.MaxUint64, MaxInflightMsgs: 1024, AsyncStorageWrites: true, CheckQuorum: true, PreVote: true,
 		StepDownOnRemoval: true, DisableProposalForwarding: true, Logger: &raft.DefaultLogger{Logger: log.New(io.Discard, "", 0)},
 	}))
@@ -67,20 +70,26 @@ func (m *Member) tickRaft() {
 		return
 	}
 	m.node.TickQuiesced() // This ages the lease, and starts no election.
+	m.node.TickQuiesced()
 	switch {
-	case m.leader == 0 && m.durable < m.needed: // A vote is being saved.
-		m.campaignAt = max(m.campaignAt, m.now+leaseTicks/2*raftTick+m.stagger())
+	case m.leader == 0 && m.durable < m.promised: // The others' disks may be as slow, and busy with an earlier save.
+		m.campaignAt = max(m.campaignAt, m.now+2*min(m.now-m.saveBegan, slowSave)+leaseTicks/2*raftTick+m.stagger())
 	case m.now >= m.campaignAt, m.leader == 0 && m.now < m.eagerUntil && m.log.Term == m.ledTerm:
 		m.putOffCampaign(leaseTicks / 2)
 		_ = m.node.Campaign()
 	}
 }
 
-// leaderMayHaveRestarted ends its loyalty to a leader that is waking, so that the next election need not wait.
-func (m *Member) leaderMayHaveRestarted(waker *report) {
-	if m.seated != nil && m.leader != m.id && slices.Contains(waker.Addrs, m.state.Seats[m.leader].Addr) {
-		_ = m.node.ForgetLeader()
+// noticeRestart ends its loyalty to a leader that has woken again, so that the next election need not wait.
+func (m *Member) noticeRestart(from *report) {
+	if from.ID != m.leader {
+		return
 	}
+	if m.leaderSession != 0 && m.leaderSession != from.Gate.Session {
+		_ = m.node.ForgetLeader()
+		m.campaignAt = m.now + raftTick + m.stagger()
+	}
+	m.leaderSession = from.Gate.Session
 }
 
 func (m *Member) receive(from uint64, n note) {
@@ -126,10 +135,12 @@ func (m *Member) handleReady() {
 			return
 		}
 		m.changed(true)
+		m.restartRequests()
 	}
 	m.append(ready.Entries)
 	if ready.MustSync {
 		m.changed(true)
+		m.promised = m.needed
 	}
 	if !raft.IsEmptyHardState(ready.HardState) {
 		m.log.Term = ready.GetTerm()
@@ -181,7 +192,7 @@ func (m *Member) follow(leader uint64) {
 	if leader != m.leader && leader != 0 && !m.state.lone() {
 		m.config.Logger.Info("the log has a leader", "leader", m.state.Seats[leader].Addr, "term", m.log.Term)
 	}
-	m.leader, m.leading = leader, leading{health: map[uint64]*health{}}
+	m.leader, m.leaderSession, m.leading = leader, 0, leading{health: map[uint64]*health{}}
 	if leader != 0 {
 		m.ledTerm, m.eagerUntil = m.log.Term, 0
 	}

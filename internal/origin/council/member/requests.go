@@ -44,11 +44,12 @@ type Proposal struct {
 	Result []byte
 	Err    error
 
-	entry Entry
-	probe uint64 // the first that began after it
-	sent  bool
-	index uint64        // at which it was applied
-	due   time.Duration // when to send it again, or to stop waiting for the other voter
+	entry  Entry
+	forget string // the address whose seat it takes, if it is no command
+	probe  uint64 // the first that began after it
+	sent   bool
+	index  uint64        // at which it was applied
+	due    time.Duration // when to send it again, or to stop waiting for the other voter
 }
 
 // Read is a read that waits for its confirmation.
@@ -80,7 +81,7 @@ func (m *Member) Progress() [3]uint64 { return [3]uint64{m.confirmed, m.state.In
 // knowsAlone reports whether nothing is committed without this member, and no uncommitted entry matters to the reader.
 func (m *Member) knowsAlone(touches func([]byte) bool) bool {
 	if m.seated == nil {
-		return false
+		return m.withholding()
 	}
 	if m.state.lone() || m.config.Without.Confirming {
 		return true
@@ -111,22 +112,22 @@ func (m *Member) advanceReads() {
 }
 
 // Propose begins a change.
-func (m *Member) Propose(command []byte) *Proposal { return m.propose(Entry{Command: command}) }
+func (m *Member) Propose(command []byte) *Proposal {
+	m.proposed++
+	p := &Proposal{Done: make(chan struct{}), entry: Entry{Proposal: fmt.Sprint(m.run, "-", m.proposed), Command: command}, probe: m.probes + 1}
+	m.proposals, m.probeDue = append(m.proposals, p), 0
+	return p
+}
 
 // Forget begins to take the seat of the member at an address.
 func (m *Member) Forget(addr string) (*Proposal, error) {
 	if addr == "" || m.isSelf(addr) {
 		return nil, fmt.Errorf("%q is the origin that was asked: stop it, and ask another", addr)
 	}
-	return m.propose(Entry{Change: &SeatChange{Forget: map[string]string{addr: ""}}}), nil
-}
-
-func (m *Member) propose(entry Entry) *Proposal {
-	m.proposed++
-	entry.Proposal = fmt.Sprint(m.run, "-", m.proposed)
-	p := &Proposal{Done: make(chan struct{}), entry: entry, probe: m.probes + 1}
-	m.proposals, m.probeDue = append(m.proposals, p), 0
-	return p
+	m.addLink(addr) // The log may spell the address in another way.
+	p := m.Propose(nil)
+	p.forget = addr
+	return p, nil
 }
 
 // Abandon ends a proposal that is not done, and says in its Err whether it may still be made.
@@ -166,6 +167,12 @@ func (m *Member) applied(entry Entry, result []byte) {
 	}
 }
 
+// underWay reports whether a proposal is among the uncommitted entries. A committed one may be repeated,
+// since a proposer that caught up by a snapshot has no other way to get a result.
+func (m *Member) underWay(entry Entry) bool {
+	return slices.ContainsFunc(m.uncommitted(), func(e Entry) bool { return e.Proposal == entry.Proposal && e.Term == m.log.Term })
+}
+
 func (m *Member) probed(from uint64, outcome probe) {
 	if outcome.Session == m.gate.Session && outcome.Number >= m.outcomes[from].Number {
 		m.outcomes[from] = outcome
@@ -202,13 +209,12 @@ func (m *Member) advanceProposal(p *Proposal) (done bool) {
 		})
 	case !p.sent && !m.state.majority(saved):
 		return !m.state.majority(maySave)
-	case m.leader != 0 && m.now >= p.due:
+	case !m.tried(p.forget) && m.seatOf(p.forget) == 0:
+	case m.leader != 0 && m.now >= p.due && !m.underWay(p.entry):
 		entry := p.entry
 		entry.Term = m.log.Term
-		if entry.Change != nil {
-			for addr := range p.entry.Change.Forget {
-				entry.Change = &SeatChange{ID: m.seatOf(addr), Forget: m.forgetting(addr)}
-			}
+		if p.forget != "" {
+			entry.Change = &SeatChange{ID: m.seatOf(p.forget), Forget: m.forgetting(p.forget)}
 		}
 		p.sent, p.due = true, m.now+2*askAgain
 		m.send(m.leader, note{Propose: &entry})

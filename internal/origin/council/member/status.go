@@ -8,6 +8,8 @@ import (
 	"strings"
 )
 
+const cannotSave = " cannot save its log, so make room on its disk or mend it: "
+
 // Status is what a member knows of the council.
 type Status struct {
 	Run           string // new for each process
@@ -68,7 +70,7 @@ func (m *Member) maySave(id uint64) bool {
 }
 
 func (m *Member) diskProblem() error {
-	return fmt.Errorf("this origin cannot save its log, so make room on its disk or mend it: %w", m.diskTrouble())
+	return fmt.Errorf("this origin%s%w", cannotSave, m.diskTrouble())
 }
 
 func (m *Member) foreignProblem() error {
@@ -123,7 +125,9 @@ func (m *Member) obstacle() error {
 		case r == nil || l != nil && l.sending != nil && m.now-l.sentAt > recently:
 			causes = append(causes, addr+" does not answer, so start it")
 		case r.Disk != "":
-			causes = append(causes, addr+" cannot save its log, so make room on its disk or mend it: "+r.Disk)
+			causes = append(causes, addr+cannotSave+r.Disk)
+		case m.outcomes[id].Number+1 >= m.probes && m.outcomes[id].Failure != "":
+			causes = append(causes, addr+cannotSave+m.outcomes[id].Failure)
 		case !r.awake():
 			causes = append(causes, addr+" is still catching up")
 		}

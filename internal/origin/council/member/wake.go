@@ -8,7 +8,9 @@ import (
 type waking struct {
 	wakes   int
 	forcing string // the address that the operator has said is off, until a new epoch leaves it out
-	failure error  // why it last failed to take or found a log
+	// withheldUntil is the version that must be durable before others may take a log that it has founded.
+	withheldUntil uint64
+	failure       error // why it last failed to take or found a log
 }
 
 // sleep leaves Raft, and begins a session in which no earlier reply counts.
@@ -18,6 +20,7 @@ func (m *Member) sleep() {
 	for _, l := range m.links {
 		*l = link{sending: l.sending}
 	}
+	m.updateLinks()
 }
 
 // adopt takes the log in a reply, if it is better than its own.
@@ -36,6 +39,8 @@ func (m *Member) adopt(reply *Reply) {
 		return
 	}
 	m.changed(true)
+	m.withheldUntil = 0
+	m.updateLinks()
 	if mine.Era != theirs.Era {
 		m.config.Logger.Info("took the log from another member", "log", theirs.Era.Log, "epoch", theirs.Era.Epoch, "index", theirs.Last.Index)
 		m.callAll()
@@ -88,20 +93,12 @@ func (m *Member) ownSeat() uint64 {
 
 // wantsSeat reports whether it has called every seat, and found itself in none.
 func (m *Member) wantsSeat() bool {
-	return m.log.exists() && m.ownSeat() == 0 && !slices.ContainsFunc(m.state.seatList(), func(seat Seat) bool {
-		return m.links[seat.Addr] == nil || !m.links[seat.Addr].tried
-	})
+	return m.log.exists() && m.ownSeat() == 0 && !slices.ContainsFunc(m.state.seatList(), func(seat Seat) bool { return !m.tried(seat.Addr) })
 }
 
 // silentVoters returns the other voters, before and after each uncommitted entry, that have not shown a log of this era.
 func (m *Member) silentVoters() (silent []string) {
-	seats := m.state.seatList()
-	for _, entry := range m.uncommitted() {
-		if entry.Change != nil && entry.Change.Seat != nil {
-			seats = append(seats, *entry.Change.Seat)
-		}
-	}
-	for _, seat := range seats {
+	for _, seat := range m.possibleSeats() {
 		if r := m.reportFrom(seat.Addr); seat.Voter && !m.isSelf(seat.Addr) && (r == nil || r.Head.Era != m.state.Era) {
 			silent = including(silent, seat.Addr)
 		}

@@ -1,0 +1,250 @@
+package member_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"swarmboot/internal/origin/council/member"
+)
+
+// script is a farm with no faults but those that a test makes.
+type script struct {
+	*words
+	t *testing.T
+}
+
+func newScript(t *testing.T, seed uint64, size int) script {
+	s := script{newWords().(*words), t}
+	s.farm = newFarm(seed, size, s.words)
+	t.Cleanup(func() {
+		if s.wrong != "" {
+			t.Errorf("seed %d: %s", seed, s.wrong)
+		}
+	})
+	return s
+}
+
+// startAll returns the machines, with the leader first.
+func (s script) startAll() []*machine {
+	for _, m := range s.machines {
+		m.start()
+	}
+	s.settle(time.Minute, s.machines...)
+	s.runFor(2*time.Second + s.upTo(time.Second))
+	return slices.Concat(s.those(true), s.those(false))
+}
+
+func (s script) those(leading bool) []*machine {
+	return slices.DeleteFunc(slices.Clone(s.machines), func(m *machine) bool { return m.leads() != leading })
+}
+
+func (m *machine) leads() bool {
+	return m.process != nil && m.Status().Awake && m.Status().Leader == m.Status().Self
+}
+
+// serves returns how long it takes until these machines have each made a change and a read.
+func (s script) serves(machines ...*machine) time.Duration {
+	began, left := s.now, 2*len(machines)
+	for _, m := range machines {
+		m.propose([]byte("x "+m.name), time.Minute, func([]byte, error) { left-- })
+		m.read(nil, time.Minute, func(bool) { left-- })
+	}
+	s.runUntil(2*time.Minute, func() bool { return left == 0 })
+	return s.now - began
+}
+
+func has(request *member.Request, kind pb.MessageType) bool {
+	for _, note := range request.Notes {
+		if note.Raft != nil && note.Raft.GetType() == kind {
+			return true
+		}
+	}
+	return false
+}
+
+func TestThreeServeWithinTwoSecondsOfLosingTheirLeader(t *testing.T) {
+	var slowest time.Duration
+	for seed := range uint64(200) {
+		s := newScript(t, seed, 3)
+		members := s.startAll()
+		if seed%2 == 0 {
+			members[0].crash(never)
+		} else {
+			members[0].pausedUntil = never
+		}
+		slowest = max(slowest, s.serves(members[1:]...))
+	}
+	if t.Log(slowest); slowest > 2*time.Second {
+		t.Error("too slow")
+	}
+}
+
+func TestMembersServeSoonAfterTheLastHasStarted(t *testing.T) {
+	var founding, restart time.Duration
+	for seed := range uint64(100) {
+		s := newScript(t, seed, 2+int(seed%2))
+		if seed%4 < 2 {
+			lone := s.machines[0]
+			lone.peers = nil
+			lone.start()
+			s.serves(lone)
+			lone.crash(never)
+			for _, m := range s.machines {
+				m.disk, m.peers = lone.disk, s.machines[1].peers
+			}
+		}
+		for _, m := range s.machines {
+			s.runFor(s.upTo(2 * time.Second))
+			m.start()
+		}
+		founding = max(founding, s.serves(s.machines...))
+		m := oneOf(s.farm, s.machines...)
+		m.crash(never)
+		m.start()
+		restart = max(restart, s.serves(s.machines...))
+	}
+	if t.Log(founding, restart); founding > 300*ms || restart > 700*ms {
+		t.Error("too slow")
+	}
+}
+
+func TestAFarmOfSlowMachinesSettles(t *testing.T) {
+	for seed := range uint64(20) {
+		s := newScript(t, seed, 3)
+		for _, m := range s.machines {
+			m.saveTime = 1500 * ms
+			for _, other := range s.machines {
+				s.slow[[2]*machine{m, other}] = 150 * ms
+			}
+		}
+		members := s.startAll()
+		members[0].crash(never)
+		if took := s.serves(members[1:]...); took > 40*time.Second {
+			t.Errorf("seed %d took %v", seed, took)
+		}
+	}
+}
+
+func TestAnIdleFarmSavesNothing(t *testing.T) {
+	for size := 1; size <= 3; size++ {
+		s := newScript(t, 0, size)
+		members := s.startAll()
+		s.afterSave = func(m *machine) { t.Errorf("%s of %d has saved", m.name, size) }
+		s.often(100*ms, func() { oneOf(s.farm, members...).read(nil, time.Second, func(bool) {}) })
+		s.runFor(time.Minute)
+	}
+}
+
+func TestOneOfThreeWithABadDiskStallsNobodyAndLosesItsVote(t *testing.T) {
+	for seed := range uint64(12) {
+		s := newScript(t, seed, 3)
+		members := s.startAll()
+		sick := members[seed%2]
+		if seed%4 < 2 {
+			sick.diskFails = true
+		} else {
+			sick.hungUntil = s.now + 25*time.Second
+		}
+		for end := s.now + 20*time.Second; s.now < end; s.runFor(100 * ms) {
+			if took := s.serves(members...); took > time.Second {
+				t.Fatalf("seed %d: at %v it took %v", seed, s.now, took)
+			}
+		}
+		if !slices.Contains(members[2].Status().Seats, member.Seat{Addr: sick.name}) || sick.Status().Problem == nil {
+			t.Errorf("seed %d: %+v", seed, sick.Status())
+		}
+		sick.diskFails = false
+		s.settle(20*time.Second, members...)
+	}
+}
+
+// Two candidates of one term each have their own vote on its way to a slow disk. The third member votes for one, restarts, and is asked by the other.
+func TestARestartedMemberDoesNotVoteTwice(t *testing.T) {
+	twoLeaders := func(without member.Without) bool {
+		s := newScript(t, 0, 3)
+		s.without = without
+		members := s.startAll()
+		voter, asks := members[0], map[*machine]*member.Request{}
+		s.sever(members[1], members[2], never)
+		s.sever(members[2], members[1], never)
+		resume := s.now + 2500*ms
+		s.intercept = func(from, to *machine, request *member.Request, _ func()) bool {
+			if to == voter && has(request, pb.MsgVote) {
+				asks[from] = new(*request)
+			} else if from != voter && has(request, pb.MsgPreVote) {
+				from.hungUntil = resume
+			}
+			if has(request, pb.MsgVote) || from == voter && has(request, pb.MsgPreVote) {
+				request.Notes = nil
+			}
+			return false
+		}
+		voter.crash(ms)
+		if !s.runUntil(2*time.Second, func() bool { return len(asks) == 2 }) {
+			t.Fatal("there are not two candidates")
+		}
+		for _, candidate := range members[1:] {
+			ask := asks[candidate]
+			ask.Gate = voter.Answer(ask).From.Gate // as when the candidate sends it again
+			voter.in(voter.process, func() { voter.Serve(ask) })
+			s.runFor(50 * ms)
+			voter.crash(ms)
+			s.runFor(50 * ms)
+		}
+		return s.runUntil(resume+100*ms-s.now, func() bool { return len(s.those(true)) == 2 })
+	}
+	if twoLeaders(member.Without{}) || !twoLeaders(member.Without{SpentVote: true}) {
+		t.Error("want two leaders in one term without the spent vote, and only then")
+	}
+}
+
+func TestWhatAnEarlierRunSentDoesNotCount(t *testing.T) {
+	counts := func(without member.Without) bool {
+		s := newScript(t, 0, 3)
+		s.without = without
+		follower := s.startAll()[1]
+		var held func()
+		s.intercept = func(_, _ *machine, request *member.Request, deliver func()) bool {
+			for _, note := range request.Notes {
+				if note.Propose != nil && held == nil {
+					held = deliver
+					return true
+				}
+			}
+			return false
+		}
+		follower.propose([]byte("y old"), time.Second, func([]byte, error) {})
+		s.runUntil(time.Second, func() bool { return held != nil })
+		follower.crash(never)
+		follower.start()
+		s.serves(follower)
+		held()
+		s.serves(follower)
+		return follower.state.(*counters).Versions["y"] > 0
+	}
+	if counts(member.Without{}) || !counts(member.Without{Fencing: true}) {
+		t.Error("want the dead run's proposal to be made without the fencing, and only then")
+	}
+}
+
+// If the newcomer had the new log and the lone origin did not, a crash would leave both sure that they know everything.
+func TestALoneOriginSavesItsNewSeatsBeforeItShowsThem(t *testing.T) {
+	s := newScript(t, 0, 2)
+	lone, newcomer := s.machines[0], s.machines[1]
+	lone.peers = nil
+	lone.start()
+	s.serves(lone)
+	s.runFor(time.Second)
+	lone.hungUntil = s.now + 10*time.Second
+	newcomer.start()
+	s.runFor(5 * time.Second)
+	read := false
+	s.get(lone, "x", func() { read = true })
+	if !read || newcomer.Status().HasLog {
+		t.Errorf("the lone origin could read: %v, and the newcomer has %+v", read, newcomer.Status())
+	}
+	s.settle(10*time.Second, lone, newcomer)
+}
