@@ -22,6 +22,7 @@ type diskFlags struct {
 	Size         config.Size `placeholder:"SIZE" help:"Make the disk larger than the image; the rest reads as zeros."`
 	OverlayLimit config.Size `placeholder:"SIZE" help:"Fail this guest's writes with ENOSPC once they fill this much of the host's disk."`
 	SocketOwner  string      `placeholder:"USER[:GROUP]" help:"Who may open the disk's socket (default: you, root and the node's user)."`
+	Confirmed    bool        `help:"Exit 75 unless the origins can confirm that the name has not been removed. A tag is always confirmed."`
 	Resume       bool        `xor:"old" help:"Go on with the VM's disk, although it has been written to or kept."`
 	Fresh        bool        `xor:"old" help:"If the VM has a disk, delete it and make a clean one."`
 	ttlFlag
@@ -61,7 +62,7 @@ func (f *diskFlags) attach(e *env, line *kong.Context, a nodeapi.Attach, call fu
 		return disk, err
 	}
 	a.Image, a.ReadOnly, a.Size, a.OverlayLimit = f.Image, f.ReadOnly, int64(f.Size), int64(f.OverlayLimit)
-	a.Resume, a.Fresh = f.Resume, f.Fresh
+	a.Resume, a.Fresh, a.Confirmed = f.Resume, f.Fresh, f.Confirmed
 	disk, err = call(e.ctx, a)
 	if err != nil {
 		return disk, err
@@ -70,7 +71,7 @@ func (f *diskFlags) attach(e *env, line *kong.Context, a nodeapi.Attach, call fu
 		e.remark("%s stands on %s@%.12s, from the tag %s", disk.VM, disk.Image, disk.Digest, disk.Tag)
 	}
 	if disk.Unsure {
-		e.log.Warn("an origin did not answer, and may know of a later move, a removal or other bytes; NAME@DIGEST pins the bytes", "image", f.Image)
+		e.log.Warn("the name is unconfirmed: no origin could reach the log, so it may have been removed; --confirmed refuses such a name", "image", f.Image)
 	}
 	if folder := barrier(disk.Socket, a.Owner); folder != "" {
 		e.log.Warn("the socket's owner may be unable to pass through a folder on the way to it: use chmod o+x", "folder", folder)

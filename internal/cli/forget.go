@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"slices"
@@ -11,13 +12,16 @@ import (
 )
 
 type forgetCommand struct {
-	Addr  string    `arg:"" name:"host:port" help:"The host or origin that is gone for good. A host's ID will also do."`
-	Force bool      `help:"Forget a host although it has VMs. gc may then free their images."`
-	Farm  farmFlags `embed:""`
+	Addr        string    `arg:"" optional:"" name:"host:port" help:"The host, origin or witness that is gone for good. A host's ID will also do."`
+	Force       bool      `help:"Forget a host although it has VMs, whose images gc may then free. Or forget a member although the rest are no majority: your word that all who do not answer are off."`
+	LostHistory bool      `env:"-" help:"Accept that the farm has lost changes, as after every member was restored from a backup, so that it takes tags and changes again."`
+	Farm        farmFlags `embed:""`
 }
 
 func (c *forgetCommand) Run(e *env) error {
-	if err := originapi.CheckAddress(c.Addr); err != nil && !catalog.IsID(c.Addr) {
+	if c.LostHistory == (c.Addr != "") {
+		return wrongValue{errors.New("give either an address or --lost-history")}
+	} else if err := originapi.CheckAddress(c.Addr); err != nil && !catalog.IsID(c.Addr) && !c.LostHistory {
 		return wrongValue{err}
 	}
 	// A config file may still list the origin that is being forgotten.
@@ -27,6 +31,14 @@ func (c *forgetCommand) Run(e *env) error {
 		return err
 	}
 	defer client.Close()
+	if c.LostHistory {
+		if err := client.Pardon(e.ctx); err != nil {
+			return err
+		}
+		return e.print(struct{}{}, func(w io.Writer) {
+			fmt.Fprintln(w, "the farm goes on from the history that it has: check every tag with `swarmboot tags`, and publish any lost image again")
+		})
+	}
 	was, err := client.Forget(e.ctx, c.Addr, c.Force)
 	if err != nil {
 		return err
@@ -34,7 +46,7 @@ func (c *forgetCommand) Run(e *env) error {
 	return e.print(was, func(w io.Writer) {
 		switch {
 		case was.Origin:
-			fmt.Fprintf(w, "forgot origin %s: publishing and gc no longer wait for it\n", c.Addr)
+			fmt.Fprintf(w, "forgot %s: the farm no longer waits for it\n", c.Addr)
 		case was.Host:
 			fmt.Fprintf(w, "forgot host %s: gc no longer spares any image for it\n", c.Addr)
 		default:

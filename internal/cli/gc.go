@@ -7,6 +7,7 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/dustin/go-humanize"
 
@@ -16,17 +17,22 @@ import (
 )
 
 type gcCommand struct {
-	KeepLast *int      `placeholder:"N" help:"First remove all images but the newest N releases, the newest N commits, and those with a VM or a tag."`
-	Prefix   *string   `placeholder:"TEXT" help:"Apply --keep-last only to the names that start with this."`
-	DryRun   bool      `help:"Say what would happen, and change nothing."`
-	Farm     farmFlags `embed:""`
+	KeepLast   *int          `placeholder:"N" help:"First remove all images but the newest N releases, the newest N commits, and those with a VM, a tag or a recent tag."`
+	KeepTagged int           `default:"3" placeholder:"N" help:"With --keep-last: also keep the last N images that each tag pointed at before, to roll back to (default: ${default})."`
+	Grace      time.Duration `default:"168h" placeholder:"DURATION" help:"How long a removed image stays in the trash after a host or an origin has restarted, in case that hid a disk on it. 0 frees it now (default: ${default})."`
+	Prefix     *string       `placeholder:"TEXT" help:"Apply --keep-last only to the names that start with this."`
+	DryRun     bool          `help:"Say what would happen, and change nothing."`
+	Farm       farmFlags     `embed:""`
 }
 
 func (c *gcCommand) Run(e *env) error {
 	if c.KeepLast != nil && *c.KeepLast < 1 {
 		return wrongValue{errors.New("--keep-last must be at least 1; `swarmboot rm` removes the last image")}
 	}
-	retention := originapi.Retention{DryRun: c.DryRun}
+	if c.KeepTagged < 0 || c.Grace < 0 {
+		return wrongValue{errors.New("--keep-tagged and --grace cannot be negative")}
+	}
+	retention := originapi.Retention{DryRun: c.DryRun, KeepTagged: &c.KeepTagged, Grace: &c.Grace}
 	if c.Prefix != nil {
 		retention.Prefix = *c.Prefix
 	}
@@ -56,6 +62,9 @@ func (c *gcCommand) Run(e *env) error {
 		for _, name := range result.Tagged {
 			fmt.Fprintf(w, "spared %s: it has a tag\n", name)
 		}
+		for _, name := range result.WasTagged {
+			fmt.Fprintf(w, "spared %s: it had a tag lately, which may be rolled back to it\n", name)
+		}
 		explainSpares(w, result.Unheard, "the old image")
 		var spares []catalog.Spare
 		for _, origin := range slices.Sorted(maps.Keys(result.Origins)) {
@@ -64,6 +73,10 @@ func (c *gcCommand) Run(e *env) error {
 			spares = append(spares, report.SparedFor...)
 		}
 		explainSpares(w, spares, "the data of the removed image")
+		for _, held := range result.Trash {
+			fmt.Fprintf(w, "the data of the removed image %s stays in the trash until %s, since a host or an origin has restarted, which can hide a disk on it; "+
+				"if every host with a disk has been up since, `swarmboot gc --grace 0` frees it now\n", held.Image, time.Now().Add(held.For).Format(time.DateTime))
+		}
 	})
 }
 
@@ -81,8 +94,6 @@ func explainSpares(w io.Writer, spares []catalog.Spare, what string) {
 			host += " (" + s.ID + ")"
 		}
 		switch {
-		case catalog.IsUnknownHosts(s.Host):
-			why = "stays until every host with a VM has been up, and you then run `swarmboot forget` on the ID of"
 		case !s.InUse && up[s.ID]:
 			why = "stays for hosts that cannot vouch for their disks (see `swarmboot vms` and the log there):"
 		case !s.InUse:

@@ -63,15 +63,9 @@ func printImages(e *env, all originapi.Overview) error {
 		for _, l := range all.Images {
 			if l.Removed {
 				l.Tags = []string{"(removed)"}
-			} else if l.Unfinished {
-				l.Tags = []string{"(unfinished)"}
 			}
-			holders := fmt.Sprint(len(l.Origins))
-			if len(l.Unsure) > 0 {
-				holders += fmt.Sprint("-", len(l.Origins)+len(l.Unsure))
-			}
-			fmt.Fprintf(table, "%s\t%.12s\t%s\t%s\t%s/%d\t%d\t%s\n", l.Name, l.Digest, humanize.Bytes(uint64(l.Size)),
-				l.Published.Local().Format(time.DateTime), holders, all.Origins, len(l.Hosts), cmp.Or(strings.Join(l.Tags, ","), "-"))
+			fmt.Fprintf(table, "%s\t%.12s\t%s\t%s\t%d/%d\t%d\t%s\n", l.Name, l.Digest, humanize.Bytes(uint64(l.Size)),
+				l.Published.Local().Format(time.DateTime), len(l.Origins), all.Origins, len(l.Hosts), cmp.Or(strings.Join(l.Tags, ","), "-"))
 		}
 		table.Flush()
 	})
@@ -91,6 +85,8 @@ func showOverview(e *env, flags farmFlags, show func(originapi.Overview) error) 
 	err = show(all)
 	if silent != nil { // beside an origin that answers, one that refuses is as good as down
 		return retry.Later(fmt.Errorf("the list may be incomplete: %w", silent))
+	} else if all.Doubt != "" {
+		return retry.Later(fmt.Errorf("the list may be out of date: %s", all.Doubt))
 	}
 	return err
 }

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"bufio"
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -14,6 +15,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"swarmboot/internal/origin/originapi"
 	"swarmboot/internal/platform/logqueue"
 	"swarmboot/internal/platform/retry"
 	"swarmboot/internal/platform/vfs"
@@ -47,7 +49,9 @@ func (line *commandLine) openStderr() *stderr {
 
 // fail gives the error with which a command ends.
 func (s *stderr) fail(err error) {
-	if s.json {
+	if s.json && errors.Is(err, originapi.ErrUnknown) {
+		s.log.Error("the outcome is unknown", "err", err, "retry", true, "outcome", "unknown")
+	} else if s.json {
 		s.log.Error("failed", "err", err, "retry", retry.Worthwhile(err))
 	} else {
 		fmt.Fprintln(s.queue, "swarmboot:", err)
@@ -81,7 +85,19 @@ func reserveOutput() error {
 	return nil
 }
 
-// print writes a command's result: as JSON under --json, otherwise through text. A result that is lost is a failure.
+// awaitOutput returns once standard output can take a short result, so that a command is not stuck between a change and its exit.
+func awaitOutput(ctx context.Context) error {
+	const pause = 100 // milliseconds
+	for ctx.Err() == nil {
+		if ready, err := unix.Poll([]unix.PollFd{{Fd: int32(unix.Stdout), Events: unix.POLLOUT}}, pause); ready > 0 || err != nil && !errors.Is(err, unix.EINTR) {
+			break
+		}
+	}
+	return ctx.Err()
+}
+
+// print writes a command's result: as JSON under --json, otherwise through text. A result that is lost exits 75, since 1 would say
+// that nothing was changed.
 func (e *env) print(result any, text func(w io.Writer)) error {
 	out := bufio.NewWriter(os.Stdout) // it keeps the first error
 	var err error
@@ -96,7 +112,7 @@ func (e *env) print(result any, text func(w io.Writer)) error {
 	if errors.Is(err, syscall.EPIPE) { // as for any program in front of `head`
 		return exitStatus(128 + syscall.SIGPIPE)
 	} else if err != nil {
-		return fmt.Errorf("the command has had its effect, but its result could not be printed: %w", err)
+		return retry.Later(fmt.Errorf("the command has had its effect, but its result could not be printed: %w", err))
 	}
 	return nil
 }

@@ -1,15 +1,10 @@
 package cli
 
 import (
-	"context"
 	"errors"
-	"fmt"
-	"io"
 	"os"
 	"strings"
-	"time"
 
-	"github.com/dustin/go-humanize"
 	"github.com/vbauerster/mpb/v8"
 	"github.com/vbauerster/mpb/v8/decor"
 	"golang.org/x/term"
@@ -17,12 +12,7 @@ import (
 	"swarmboot/internal/cli/config"
 	"swarmboot/internal/image/piece"
 	"swarmboot/internal/image/publish"
-	"swarmboot/internal/image/store"
-	"swarmboot/internal/origin/catalog"
 	"swarmboot/internal/origin/originapi"
-	"swarmboot/internal/platform/keys"
-	"swarmboot/internal/platform/retry"
-	"swarmboot/internal/platform/vfs"
 )
 
 type publishCommand struct {
@@ -77,171 +67,6 @@ func hideLinks(err error, args []string) error {
 		}
 	}
 	return err
-}
-
-// releaseFlags say what a new image is called, and where it goes.
-type releaseFlags struct {
-	Name    string   `required:"" help:"The name that guests attach by. It can never stand for other bytes."`
-	Store   string   `xor:"where" placeholder:"DIR" help:"Publish into this store's folder."`
-	Origins []string `placeholder:"HOST:PORT" help:"The farm's origins, to publish to. With --store: refuse a name that they have for other bytes, if they answer; none asks nobody."`
-
-	To  []string `xor:"where" placeholder:"HOST:PORT" help:"Publish to these origins (default: --origins). It succeeds only if all hold the image."`
-	Key string   `default:"/etc/swarmboot/swarm.key" placeholder:"FILE" help:"With --to, a publisher's, a contributor's or the farm's key; with --store, any (default: ${default})."`
-	Tag string   `help:"With --to: then point this tag at the image, unless it has been moved since an earlier try."`
-	quorumFlag
-
-	Codec string `enum:"zstd,zstd-small,lz4" default:"zstd" help:"How new pieces are compressed: ${enum}. zstd-small sends the fewest bytes, and lz4 costs hosts the least CPU."`
-}
-
-// remarkAfter is longer than the wait for an origin that --min-origins does without.
-const remarkAfter = 5 * time.Second
-
-var codecs = map[string]piece.Codec{"zstd": piece.Libzstd, "zstd-small": piece.ZstdSmall, "lz4": piece.LZ4}
-
-// Validate is called by the parser, once the stronger source has chosen between --store and --to.
-func (c *releaseFlags) Validate() error {
-	if c.Store != "" && len(c.To) > 0 {
-		return errors.New("give --store or --to, not both; in the config file, put the one that is meant under [publish] or [commit]")
-	}
-	if c.Store == "" && len(c.To) == 0 {
-		c.To = c.Origins
-	}
-	if c.Store == "" && len(c.To) == 0 {
-		return errors.New("say where to, with --origins, --to or --store")
-	}
-	if c.Tag != "" && len(c.To) == 0 {
-		return errors.New("only origins keep tags: use --to, or run `swarmboot tag` afterwards")
-	}
-	if c.Tag == c.Name && c.Tag != "" {
-		return errors.New("--tag must differ from --name")
-	}
-	return nil
-}
-
-// publish sends the input that config describes, and prints the outcome.
-func (c *releaseFlags) publish(e *env, config publish.Config, audience originapi.Audience) error {
-	least, err := c.least()
-	if err != nil {
-		return err
-	}
-	config.Name, config.Codec = c.Name, codecs[c.Codec]
-	var upload *originapi.Upload
-	var client *originapi.Client
-	if len(c.To) == 0 {
-		names, release := c.knownNames(e.ctx)
-		defer release()
-		config.To = func(ctx context.Context) (publish.Destination, error) {
-			return publish.ToFarmStore(ctx, vfs.OS, c.Store, names)
-		}
-	} else {
-		client, err = c.connect()
-		if err != nil {
-			return err
-		}
-		defer client.Close()
-		config.To = func(ctx context.Context) (_ publish.Destination, err error) {
-			remark := time.AfterFunc(remarkAfter, func() { e.log.Warn("waiting for the origins, which may be busy with a gc or with other publishes") })
-			defer remark.Stop()
-			upload, err = client.UploadFor(ctx, least, audience)
-			if err == nil && c.Tag != "" {
-				if err := upload.PlanTag(ctx, c.Tag); err != nil {
-					upload.Close()
-					return nil, err
-				}
-			}
-			return upload, err
-		}
-	}
-	var progress publish.Progress
-	show, finish := progressBar(c.Name)
-	config.Progress = func(p publish.Progress) { progress = p; show(p.Done, p.Total) }
-	record, err := publish.Run(e.ctx, config)
-	finish()
-	if err != nil && e.ctx.Err() != nil && !errors.Is(err, originapi.ErrMayBeShared) {
-		return retry.Later(fmt.Errorf("interrupted; the same command finishes publishing %s", c.Name))
-	} else if err != nil {
-		return err
-	}
-	size := func(n int64) string { return humanize.Bytes(uint64(n)) }
-	cost := fmt.Sprintf("%s was already stored, and the rest took %s", size(progress.Known), size(progress.Added))
-	data := "data"
-	if config.Patch != nil {
-		data = "changed data"
-	}
-	var sent *int64
-	var held, origins int
-	if upload != nil {
-		sent = new(upload.Sent())
-		held, origins = upload.Copies()
-		cost += fmt.Sprintf("; %s went to the origins in all; it is %s", size(*sent), copies(held, origins))
-	}
-	var warming *originapi.Warming
-	if audience == originapi.Everyone { // before the tag moves, since that starts jobs
-		result, err := orderWarming(e, client, record, true)
-		if err != nil {
-			return fmt.Errorf("%s is published, but warming it failed: %w", record.Name, err)
-		}
-		warming = &result
-		cost += "\n" + describeWarming(result)
-	}
-	if c.Tag != "" {
-		moved, err := upload.MoveTag(e.ctx, record)
-		if err != nil {
-			return fmt.Errorf("%s is published, but tagging it failed: %w", record.Name, err)
-		}
-		cost += "\n" + describeMove(moved)
-		if moved.Stayed {
-			c.Tag = ""
-		}
-	}
-	err = e.print(struct {
-		store.Record
-		publish.Progress
-		Sent    *int64             `json:"sent,omitempty"`
-		Copies  int                `json:"copies,omitempty"`
-		Origins int                `json:"origins,omitempty"`
-		Tag     string             `json:"tag,omitempty"`
-		Warming *originapi.Warming `json:"warming,omitempty"`
-	}{record, progress, sent, held, origins, c.Tag, warming}, func(w io.Writer) {
-		e.remark("%s: a disk of %s with %s of %s; %s", record.Name, size(record.Size), size(progress.Data), data, cost)
-		fmt.Fprintln(w, record.Digest)
-	})
-	if err != nil && config.Patch != nil { // a failure would say that the guest's writes are still private
-		e.log.Error("the commit has succeeded, but its result could not be printed", "digest", record.Digest, "err", err)
-		return nil
-	}
-	if err == nil && warming != nil {
-		err = judgeWarming(*warming)
-	}
-	if err != nil {
-		return fmt.Errorf("%s is published, but %w", record.Name, err)
-	}
-	return nil
-}
-
-// knownNames is what the store and any origins know. A new farm's first store has no origin to ask, and perhaps no key.
-func (c *releaseFlags) knownNames(ctx context.Context) (_ publish.Catalogue, release func()) {
-	saved := catalog.Saved{FS: vfs.OS, Dir: c.Store}
-	client, err := farmFlags{c.Origins, c.Key}.connect("")
-	if err != nil {
-		return saved, func() {}
-	}
-	return client.AskBeside(ctx, saved, c.Name), client.Close
-}
-
-// connect refuses at once what the origins would refuse a contributor's key only after the upload.
-func (c *releaseFlags) connect() (*originapi.Client, error) {
-	ring, err := keys.Load(c.Key)
-	if err != nil {
-		return nil, err
-	}
-	if key := ring.Info(); key.Role == keys.Contributor && c.Tag == "" {
-		if err := key.MayAdd(c.Name); err != nil {
-			return nil, err
-		}
-		return originapi.NewClient(c.To, ring, keys.Contributor)
-	}
-	return originapi.NewClient(c.To, ring, keys.Publisher)
 }
 
 // progressBar counts bytes on standard error, if that is a terminal. A negative total is unknown.

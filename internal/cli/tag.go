@@ -17,7 +17,7 @@ import (
 
 // quorumFlag is that of the commands that can do without an origin.
 type quorumFlag struct {
-	MinOrigins *int `placeholder:"N" help:"Succeed if this many origins take the change; the rest catch up (default: every origin)."`
+	MinOrigins *int `placeholder:"N" help:"Go on if this many origins take the image; the rest catch up. A farm of two origins needs a witness for that (default: every origin, and one for a tag)."`
 }
 
 // least is 0 for every origin.
@@ -30,7 +30,7 @@ func (f quorumFlag) least() (int, error) {
 	return *f.MinOrigins, nil
 }
 
-// copies words how far a change has got.
+// copies words how far an image has got.
 func copies(copies, origins int) string {
 	text := fmt.Sprintf("on %d of %d origins", copies, origins)
 	if copies < origins {
@@ -78,13 +78,13 @@ func moveTag(e *env, flags farmFlags, quorum quorumFlag, tagging catalog.Tagging
 	if err != nil {
 		return err
 	}
-	return e.print(done, func(w io.Writer) { fmt.Fprintln(w, describeMove(done)) })
+	return e.print(done, func(w io.Writer) { fmt.Fprintln(w, describeMove(done.Tagged)) })
 }
 
 func describeMove(done catalog.Tagged) string {
 	if done.Stayed {
 		return fmt.Sprintf("%s has moved since %s was first published, and stays as it is (%s); `swarmboot tag %[2]s %[1]s` moves it",
-			done.Tag, done.Image.Name, cmp.Or(done.Was, "deleted or disputed"))
+			done.Tag, done.Image.Name, cmp.Or(done.Was, "deleted"))
 	}
 	text := done.Tag + " is deleted"
 	if done.Image.Name != "" {
@@ -93,7 +93,7 @@ func describeMove(done catalog.Tagged) string {
 	if done.Was != "" && done.Was != done.Image.Name {
 		text += " (it was " + done.Was + ")"
 	}
-	return text + " " + copies(done.Copies, done.Origins)
+	return text
 }
 
 type tagsCommand struct {
@@ -113,9 +113,6 @@ func (c *tagsCommand) Run(e *env) error {
 			for _, tag := range slices.Sorted(maps.Keys(all.Tags)) {
 				for _, move := range all.Tags[tag] {
 					fmt.Fprintf(table, "%s\t%d\t%s\t%s\n", tag, move.Number, cmp.Or(move.Image, "(deleted)"), move.At.Local().Format(time.DateTime))
-				}
-				if !all.Tags[tag].Settled() {
-					fmt.Fprintf(table, "%s\t?\t(disputed: tag the right image again)\n", tag)
 				}
 			}
 			table.Flush()

@@ -13,7 +13,7 @@ import (
 
 	"swarmboot/internal/image/piece"
 	"swarmboot/internal/image/store"
-	"swarmboot/internal/origin/catalog"
+	"swarmboot/internal/origin/beside"
 	"swarmboot/internal/platform/vfs"
 )
 
@@ -47,18 +47,13 @@ func (c *verifyCommand) Run(e *env) error {
 	if err != nil {
 		return err
 	}
-	named, doubtful, failures := catalog.Saved{FS: vfs.OS, Dir: c.Store}.Check()
+	named, _, failures := beside.Folder{FS: vfs.OS, Dir: c.Store}.Check(nil)
 	if failures != nil {
 		failures = fmt.Errorf("the store's catalogue needs `swarmboot images --check` while its origin still runs, or another origin's, or a backup: %w", failures)
 	}
 	for _, record := range named {
 		if _, err := st.Image(record.Name); errors.Is(err, store.ErrNotFound) {
 			found = append(found, store.Damage{Name: record.Name, Record: record, Reason: "the catalogue lists it, and the store has no record of it"})
-		}
-	}
-	for _, name := range doubtful {
-		if _, err := st.Image(name); errors.Is(err, store.ErrNotFound) {
-			failures = errors.Join(failures, catalog.FailedCommit(name))
 		}
 	}
 	result := verifyResult{Damaged: []damagedImage{}}
@@ -128,7 +123,7 @@ func neededDigests(e *env, st *store.Store, dir string) ([]piece.Name, error) {
 	if err != nil {
 		return nil, err
 	}
-	needed, err := catalog.Needed(vfs.OS, dir, records)
+	_, needed, err := beside.Folder{FS: vfs.OS, Dir: dir}.Check(records)
 	if err != nil {
 		e.log.Warn("checking every removed image, since any may be in use", "err", err)
 		for _, record := range records {

@@ -121,6 +121,9 @@ func (n *Node) create(ctx context.Context, ref catalog.Ref, a nodeapi.Attach, ol
 		return nil, err
 	}
 	defer n.origins.Release(image) // by then the VM is in the report
+	if a.Confirmed && image.Unsure {
+		return nil, errUnconfirmed(image.Name)
+	}
 	record.Tag, record.Unsure = image.Tag, image.Unsure
 	record.Image, record.Digest, record.ImageSize, record.Size = image.Name, image.Digest, image.Size, cmp.Or(a.Size, records.WholeSectors(image.Size))
 	if record.Size < image.Size {
@@ -207,7 +210,7 @@ func (n *Node) compare(ctx context.Context, r records.VM, ref catalog.Ref, a nod
 	switch {
 	case byName && errors.Is(err, originapi.ErrRemoved): // a disk outlives its image's name
 		return r.Unsure, nil
-	case byName && retry.Worthwhile(err) && ctx.Err() == nil:
+	case byName && retry.Worthwhile(err) && ctx.Err() == nil && !a.Confirmed:
 		return true, nil
 	case err != nil:
 		return false, err
@@ -221,7 +224,14 @@ func (n *Node) compare(ctx context.Context, r records.VM, ref catalog.Ref, a nod
 		return false, nodeapi.Conflict.Errorf("VM %s stands on %s@%s, and the origins have other bytes under that name, as after a rebuild: --fresh replaces its disk",
 			r.Name, r.Image, r.Digest)
 	}
+	if a.Confirmed && now.Unsure {
+		return true, errUnconfirmed(now.Name)
+	}
 	return now.Unsure, nil
+}
+
+func errUnconfirmed(name string) error {
+	return retry.Later(fmt.Errorf("no origin can confirm that image %s has not been removed", name))
 }
 
 // conflict names a setting that a repeated attach asks for and the disk lacks.

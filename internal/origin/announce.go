@@ -8,52 +8,38 @@ import (
 
 	"swarmboot/internal/image/piece"
 	"swarmboot/internal/image/store"
+	"swarmboot/internal/platform/retry"
 )
 
 const (
 	// lookPeriod is how soon hosts hear of an image that another process published into the store.
 	lookPeriod = time.Second
-	// savePause gathers hosts' statements into one write.
-	savePause = 250 * time.Millisecond
+	// announcePause gathers the catalogue's changes into one announcement.
+	announcePause = 30 * time.Millisecond
 	// announced is how many of the newest releases hosts hear of, and how many of the newest commits.
 	announced = 64
 	// plannedAhead is how many of those releases get their plans compiled before anyone asks.
 	plannedAhead = 4
 )
 
-// look lists the store, and tells the hosts of any change.
-func (o *Origin) look() error {
-	o.looking.Lock()
-	err := o.catalog.Look()
-	o.looking.Unlock()
-	o.announce()
-	return err
+// followCatalog passes each change on to the hosts.
+func (o *Origin) followCatalog() {
+	for retry.Sleep(o.ctx, announcePause) {
+		changed := o.catalog.Changed()
+		o.announce()
+		select {
+		case <-changed:
+		case <-o.ctx.Done():
+		}
+	}
 }
 
 // announce tells the hosts of any change to the catalogue's images.
 func (o *Origin) announce() {
 	o.announcing.Lock()
 	defer o.announcing.Unlock()
-	live, removed := o.catalog.Held()
-	live = slices.DeleteFunc(live, o.catalog.Unfinished)
-	if len(live) > 0 && live[len(live)-1].Seq > o.horizon {
-		o.horizon = live[len(live)-1].Seq
-		o.catalog.Hear(o.visits.callers()...) // so that their attaches will write nothing
-	}
-	images := append(o.withPlans(newest(live, false)), newest(live, true)...)
-	o.roster.SetImages(images, append(removed, o.unreadable...), o.catalog.Hearsay())
-}
-
-// announceUnreadable has the hosts release removed names whose digests are lost. A host then says so even if it has a VM
-// on the image, but that statement lists the VM's digest, which gc keeps with or without a record.
-func (o *Origin) announceUnreadable(names []string) {
-	o.announcing.Lock()
-	o.unreadable = nil
-	for _, name := range names {
-		o.unreadable = append(o.unreadable, store.Record{Name: name})
-	}
-	o.announcing.Unlock()
-	o.announce()
+	live, _ := o.catalog.Live()
+	o.roster.SetImages(append(o.withPlans(newest(live, false)), newest(live, true)...), o.catalog.Trash(), o.receipt())
 }
 
 // newest returns the commits to announce, or the releases. They are counted apart, so that no number of commits hides a release.
@@ -105,7 +91,7 @@ func (o *Origin) planAhead(image store.Record) {
 
 // checkDigest fails unless the store has an image with a digest, if only a removed one.
 func (o *Origin) checkDigest(digest piece.Name) error {
-	if live, _ := o.catalog.Held(); slices.ContainsFunc(live, func(r store.Record) bool { return r.Digest == digest }) {
+	if live, _ := o.catalog.Live(); slices.ContainsFunc(live, func(r store.Record) bool { return r.Digest == digest }) {
 		return nil
 	}
 	_, err := o.store.ByDigest(digest)

@@ -3,7 +3,6 @@ package origin
 import (
 	"context"
 	"maps"
-	"net/http"
 	"slices"
 	"sync"
 	"time"
@@ -12,7 +11,6 @@ import (
 	"swarmboot/internal/image/piece"
 	"swarmboot/internal/image/store"
 	"swarmboot/internal/origin/catalog"
-	"swarmboot/internal/origin/originapi"
 	"swarmboot/internal/platform/retry"
 )
 
@@ -55,20 +53,15 @@ type duty struct {
 
 // duties lists the images that gc would keep, except the live ones that the copier has yet to bring.
 func (o *Origin) duties() (duties []duty) {
-	inventory, known := o.catalog.Inventory(), map[piece.Name]bool{}
-	for _, image := range slices.Concat(inventory.Removed, inventory.Images) {
-		if image.Held && (!image.Removed || slices.Contains(inventory.Spared, image.Name)) {
-			duties = append(duties, duty{image.Record, true})
-		}
-		known[image.Digest] = true
+	live, unheld := o.catalog.Live()
+	spared, _ := o.catalog.Spared()
+	known := map[piece.Name]bool{}
+	for _, image := range slices.Backward(slices.Concat(spared, live)) { // the newest is likeliest to be booted
+		duties, known[image.Digest] = append(duties, duty{image, true}), true
 	}
-	slices.Reverse(duties) // the newest is likeliest to be booted
-	for _, host := range o.catalog.Hosts() {
-		for _, digest := range host.Uses {
-			if !known[digest] {
-				known[digest] = true
-				duties = append(duties, duty{Record: store.Record{Name: digest.String()[:catalog.ShortDigest], Digest: digest, Size: index.AnySize}})
-			}
+	for _, digest := range o.catalog.Uses() {
+		if !known[digest] && !slices.ContainsFunc(unheld, func(r store.Record) bool { return r.Digest == digest }) {
+			duties = append(duties, duty{Record: store.Record{Name: digest.String()[:catalog.ShortDigest], Digest: digest, Size: index.AnySize}})
 		}
 	}
 	return duties
@@ -217,20 +210,4 @@ func (o *Origin) awaitFirstCount() {
 	case <-o.census.begun:
 	case <-time.After(time.Until(o.started.Add(countPatience))):
 	}
-}
-
-func (o *Origin) list(r *http.Request, query originapi.ListQuery) (catalog.Inventory, error) {
-	err := retry.Later(o.look()) // an origin whose disk has failed is as good as down
-	if err == nil && query.CatchUp {
-		err = o.catalog.CatchUp(r.Context())
-	}
-	o.awaitFirstCount()
-	inventory := o.catalog.Inventory()
-	o.census.correct(inventory.Images)
-	o.census.correct(inventory.Removed)
-	if query.CatchUp {
-		inventory.CaughtUp = true
-		inventory.Visitors, inventory.Unaware = o.visits.addresses(o.catalog.Others())
-	}
-	return inventory, err
 }

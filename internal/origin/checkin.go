@@ -26,13 +26,15 @@ func (o *Origin) checkIn(w http.ResponseWriter, r *http.Request) error {
 	if err := errors.Join(checkHost(hello.Self.Addr, hello.Self.Rack, hello.Run), checkCaller(hello.Caller)); err != nil {
 		return err
 	}
-	if err := o.catalog.Greet(hello.Caller, len(hello.Origins)); err != nil {
+	if err := o.greet(r.Context(), hello); err != nil {
 		return err
 	}
-	if err := o.catalog.Admit(hello.Caller); err != nil {
+	if err := o.catalog.Arrive(hello.Caller); err != nil {
 		o.log.Warn("a host's data folder is a copy, or lacks its secret, so it takes a new ID", "addr", hello.Self.Addr, "id", hello.Caller.ID)
 		return err
 	}
+	defer o.catalog.Leave(hello.Caller.ID, 0)
+	o.show(hello.Caller.Receipt)
 	ctx, cancel := context.WithCancel(r.Context())
 	defer cancel()
 	v := &visit{Hello: hello, end: cancel, roll: roll{due: make(chan uint64, 1)}}
@@ -61,9 +63,7 @@ func (o *Origin) checkIn(w http.ResponseWriter, r *http.Request) error {
 		defer sending.Unlock()
 		return send(w, line)
 	}
-	if hello.AnswersRoll {
-		reader.Go(func() { v.roll.passOn(ctx, sendLine) })
-	}
+	reader.Go(func() { v.roll.passOn(ctx, sendLine) })
 	// However the feed ends, the host is Down until it checks in again.
 	_ = o.roster.Listen(ctx, sendLine)
 	cancel()
@@ -72,14 +72,27 @@ func (o *Origin) checkIn(w http.ResponseWriter, r *http.Request) error {
 	return nil
 }
 
-// welcome enters a host in the catalogue, and returns the first line for it.
-func (o *Origin) welcome(v *visit, clash bool) []byte {
-	welcome := originapi.Welcome{Version: o.catalog.Host(v.Caller.ID).Version, Hearsay: o.catalog.Hearsay(), Clash: clash}
-	if len(o.catalog.Unmet()) == 0 { // until then it may count itself twice
-		welcome.Origins = o.catalog.Origins()
+// greet turns away a host of another farm, unless this farm is all that the host has: it has as many origins as the host names,
+// and a majority. The host then moves here.
+func (o *Origin) greet(ctx context.Context, hello originapi.Hello) error {
+	err := o.checkFarm(hello.Caller)
+	if err != nil && o.catalog.Summary().Origins >= len(hello.Origins) && o.confirm(ctx) == nil {
+		return nil
 	}
-	o.catalog.Hear(v.Caller)
-	o.catalog.Succeed(v.Formerly)
+	return err
+}
+
+func (o *Origin) checkFarm(caller catalog.Caller) error {
+	if own := o.catalog.Farm(); own.Excludes(caller.Farm) {
+		return fmt.Errorf("it is %w (%q) than this host (%q), which moves to a new farm only once every origin in its --origins has joined that",
+			catalog.ErrOtherFarm, own, caller.Farm)
+	}
+	return nil
+}
+
+// welcome returns the first line for a host.
+func (o *Origin) welcome(v *visit, clash bool) []byte {
+	welcome := originapi.Welcome{Version: o.catalog.Host(v.Caller.ID).Version, Receipt: o.receipt(), Clash: clash, Origins: o.catalog.Summary().Origins}
 	for _, name := range v.Knows {
 		if _, err := o.catalog.Image(name); errors.Is(err, originapi.ErrRemoved) {
 			welcome.Removed = append(welcome.Removed, name)
@@ -91,9 +104,6 @@ func (o *Origin) welcome(v *visit, clash bool) []byte {
 	line, _ := json.Marshal(welcome) // it has only strings and numbers
 	return append(line, '\n')
 }
-
-// inherit retires the former IDs of the upgraded hosts that are checked in.
-func (o *Origin) inherit(ctx context.Context) { o.catalog.Inherit(ctx, o.visits.heirs()...) }
 
 func checkCaller(c catalog.Caller) error {
 	if c.ID == "" {
@@ -131,10 +141,9 @@ func (o *Origin) takePulses(v *visit, messages originapi.Messages) {
 		if pulse.Statement != nil {
 			caller := v.Caller
 			caller.Statement = *pulse.Statement
-			if o.catalog.Admit(caller) != nil {
+			if o.catalog.Restate(caller) != nil {
 				return // its next check-in hears why
 			}
-			o.catalog.Hear(caller)
 		}
 		if pulse.Report != nil {
 			o.roster.SetReport(v.Self.Addr, *pulse.Report)

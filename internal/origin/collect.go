@@ -1,12 +1,13 @@
 package origin
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"maps"
+	"net/http"
 	"slices"
-	"time"
 
 	"swarmboot/internal/image/store"
 	"swarmboot/internal/origin/catalog"
@@ -14,43 +15,64 @@ import (
 	"swarmboot/internal/platform/retry"
 )
 
-const (
-	// releasePatience covers a host's write of a removal, and its next statement.
-	releasePatience = 3 * time.Second
-	// returnTime is how long after the start the hosts that were trying to check in have done so.
-	returnTime = 1500 * time.Millisecond
-)
-
-// awaitHosts keeps a disk from a backup from missing the hosts that came after it.
-func (o *Origin) awaitHosts(ctx context.Context) {
-	retry.SleepUntil(ctx, o.started.Add(returnTime))
+// giveRoll is this origin's part in a sweep. It takes in the removals first, so that it gives those images to no more hosts,
+// and then reports every host to which it may have given them.
+func (o *Origin) giveRoll(r *http.Request, _ struct{}) (roll originapi.Roll, err error) {
+	ctx := r.Context()
+	o.awaitHosts(ctx)
+	if err := o.confirm(ctx); err != nil {
+		return roll, err
+	} else if err := errors.Join(o.look(), o.takeStrays(ctx)); err != nil {
+		return roll, err
+	}
+	roll.Summary, roll.Run = o.catalog.Summary(), o.farm.run
+	roll.Up, roll.Heard = o.visits.callRoll(ctx, o.catalog.Heeding)
+	o.awaitFirstCount()
+	for _, image := range o.Images() {
+		if !image.Held {
+			roll.Lacking = append(roll.Lacking, image.Name)
+		}
+	}
+	return roll, o.report(ctx)
 }
 
-// collect frees the removed images that every host has released.
-func (o *Origin) collect(ctx context.Context, q catalog.Quorum, c originapi.Collection) (freed originapi.Freed, err error) {
-	o.awaitHosts(ctx)
-	o.inherit(ctx)
-	// The first meeting brings any removal that this origin has missed.
-	if err := errors.Join(o.catalog.Check(ctx, q), o.look()); err != nil {
-		return freed, err
+// try serves a dry run.
+func (o *Origin) try(r *http.Request, commands []catalog.Command) ([]catalog.Outcome, error) {
+	if len(commands) == 0 {
+		return nil, refused("there is nothing to try")
+	} else if err := o.confirm(r.Context()); err != nil {
+		return nil, err
 	}
-	plan, spares, err := o.plan(ctx, q, c)
-	if err == nil && !c.DryRun {
-		err = o.catalog.PrepareToFree(ctx, plan.Free)
+	commands[0].Tick = o.catalog.Tick()
+	return o.catalog.Try(commands...), nil
+}
+
+// collect frees the data of the images that the log has freed.
+func (o *Origin) collect(r *http.Request, c originapi.Collection) (report store.Report, err error) {
+	ctx := r.Context()
+	if err := o.confirm(ctx); err != nil {
+		return report, err
+	} else if err := errors.Join(o.bury(), o.look()); err != nil {
+		return report, err
 	}
+	unreadable, err := o.store.UnreadableRemoved()
 	if err != nil {
-		return freed, err
+		return report, err
 	}
-	freed.SparedFor = spares
-	freed.Report, err = o.store.Collect(ctx, plan)
+	if !c.DryRun {
+		c.Assume = nil
+	}
+	plan := o.catalog.Plan(slices.Sorted(maps.Keys(unreadable)), c.Assume)
+	plan.DryRun, plan.Strict = c.DryRun, c.Strict
+	report, err = o.store.Collect(ctx, plan)
 	if errors.Is(err, store.ErrPublishing) {
-		return freed, fmt.Errorf("%w: %s", err, o.publishers())
+		return report, fmt.Errorf("%w: one with --store on the origin's machine, or a copy from another origin", err)
 	} else if err != nil || c.DryRun {
-		return freed, err
+		return report, err
 	}
 	_ = o.keepRoom() // the timer logs any failure
-	o.audit(ctx, "collected", "images", len(freed.Images), "freed", freed.Freed)
-	return freed, errors.Join(o.look(), o.library.Prune(plan.Keep))
+	o.audit(ctx, "collected", "images", len(report.Images), "freed", report.Freed)
+	return report, errors.Join(o.look(), o.library.Prune(plan.Keep))
 }
 
 // keepRoom tops up the store's reserve.
@@ -60,43 +82,33 @@ func (o *Origin) keepRoom() error {
 	return o.store.Reserve(o.ctx)
 }
 
-// plan gives the hosts that are up time to release the latest removals. A dry run takes it that they will.
-func (o *Origin) plan(ctx context.Context, q catalog.Quorum, c originapi.Collection) (store.Plan, []catalog.Spare, error) {
-	if !c.DryRun {
-		c.Assume = nil
+func (o *Origin) list(r *http.Request, query originapi.ListQuery) (catalog.Inventory, error) {
+	if err := o.look(); err != nil {
+		return catalog.Inventory{}, retry.Later(err) // an origin whose disk has failed is as good as down
 	}
-	for began := time.Now(); ; retry.Sleep(ctx, releasePatience/100) {
-		unreadable, listErr := o.store.UnreadableRemoved() // before the meeting, which makes the hosts' claims final
-		lost := slices.Sorted(maps.Keys(unreadable))
-		o.announceUnreadable(lost)
-		plan, spares, err := o.catalog.Collectable(ctx, q, c.Assume)
-		err = errors.Join(err, listErr)
-		released := o.catalog.Unclaimed(slices.Clone(lost))
-		if len(released) < len(lost) && err == nil && time.Since(began) < releasePatience && ctx.Err() == nil {
-			continue
-		}
-		plan.Free = append(plan.Free, released...)
-		plan.Named = o.catalog.Unrecorded
-		up, expected, firm := o.visits.up(), map[string]bool{}, map[string]bool{}
-		for i, spare := range spares {
-			spares[i].Up = up[spare.ID]
-			if spares[i].Up && !spare.InUse {
-				expected[spare.Image] = true
-			} else {
-				firm[spare.Image] = true
-			}
-		}
-		plan.DryRun, plan.Strict = c.DryRun, c.Strict
-		if c.DryRun {
-			for name := range expected {
-				if !firm[name] {
-					plan.Free = append(plan.Free, name)
-				}
-			}
-			return plan, slices.DeleteFunc(spares, func(s catalog.Spare) bool { return s.Up && !s.InUse }), err
-		}
-		if len(expected) == 0 || time.Since(began) > releasePatience || ctx.Err() != nil {
-			return plan, spares, err
-		}
+	doubt := o.checkList(r.Context(), query)
+	o.awaitFirstCount()
+	inventory := o.catalog.Inventory()
+	inventory.Run = o.farm.run
+	if doubt != nil {
+		inventory.Doubt = doubt.Error()
 	}
+	o.census.correct(inventory.Images)
+	if query.CatchUp {
+		inventory.Visitors, inventory.Unaware = o.visits.addresses(o.otherOrigins())
+	}
+	return inventory, nil
+}
+
+// checkList says why the catalogue may be out of date or, for a check, why this origin's disk may lack some of it.
+func (o *Origin) checkList(ctx context.Context, query originapi.ListQuery) error {
+	shown := o.farm.shown.Load()
+	reading, cancel := context.WithTimeout(ctx, tagPatience)
+	defer cancel()
+	_ = o.takeStrays(reading) // the timer logs any failure
+	err := o.farm.Read(reading, func(entry []byte) bool { return catalog.IDOf(entry) != "" })
+	if err == nil && query.CatchUp {
+		err = cmp.Or(o.confirm(ctx), o.report(ctx), o.farm.Rewrite(ctx), o.bury())
+	}
+	return cmp.Or(err, o.checkHistory(shown))
 }

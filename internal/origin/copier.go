@@ -59,14 +59,23 @@ func (o *Origin) copyFromPeers() {
 
 func (c *copier) round() {
 	c.nextDone = map[job]attempt{}
+	_, lacking := c.catalog.Live()
+	_, lackingSpared := c.catalog.Spared()
+	lacks := map[string]store.Record{}
+	for _, image := range slices.Concat(lacking, lackingSpared) {
+		lacks[image.Name] = image
+	}
+	offered := map[string]bool{} // of the removed ones
 	for addr, peer := range c.others {
-		stock, _ := peer.Stock(c.ctx) // keepInStep reports an origin that does not answer
-		if c.catalog.Farm().Excludes(stock.Farm) {
+		stock, _ := peer.Stock(c.ctx) // the origin's health tells of one that does not answer
+		if c.catalog.Farm().Excludes(stock.Farm) || c.estranged() != nil {
 			continue
 		}
-		c.countSpared(stock.Images)
 		for _, image := range stock.Images {
-			if c.catalog.Lacks(image) {
+			if wanted := lacks[image.Name]; wanted.Digest == image.Digest && !c.catalog.Holds(image.Name) {
+				if slices.Contains(lackingSpared, wanted) {
+					offered[image.Name] = true
+				}
 				c.try(job{addr, "image " + image.Name, image.Digest, 0}, func() error { return c.copyImage(peer, image) })
 			}
 			if version := stock.Profiles[image.Digest]; version != 0 && c.catalog.Holds(image.Name) {
@@ -74,27 +83,8 @@ func (c *copier) round() {
 			}
 		}
 	}
+	c.condition.lackingSpared.Store(int64(len(offered)))
 	c.done, c.proof = c.nextDone, nil
-}
-
-// countSpared counts the removed images in a peer's stock that this origin lacks. The catalogue has no record of those.
-func (c *copier) countSpared(stock []store.Record) {
-	var count int64
-	for _, image := range stock {
-		if _, err := c.catalog.Image(image.Name); errors.Is(err, store.ErrRemoved) && c.catalog.Lacks(image) {
-			count++
-		}
-	}
-	c.condition.lackingSpared.Store(count)
-}
-
-// others yields the other origins, with their addresses.
-func (o *Origin) others(yield func(string, *originapi.Client) bool) {
-	for _, addr := range o.catalog.Others() {
-		if client, err := o.peers.client(addr); err == nil && !yield(addr, client) {
-			return
-		}
-	}
 }
 
 // fetch brings what the store lacks of an image from a peer.

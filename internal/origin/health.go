@@ -1,6 +1,8 @@
 package origin
 
 import (
+	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"net/http"
@@ -26,8 +28,8 @@ type condition struct {
 	storeBytes    atomic.Int64
 	lackingSpared atomic.Int64 // removed images that gc spares, and that it has yet to copy
 	wrongKey      health.Lately
-	unreadable    health.Lately // a piece
-	outOfStep     sync.Map      // by address: the error with which exchanges keep failing
+	unreadable    health.Lately            // a piece
+	witnesses     atomic.Pointer[[]string] // their problems
 	others        atomic.Pointer[[]dashboard.Origin]
 }
 
@@ -36,6 +38,7 @@ func (o *Origin) startWatching(dir string) {
 	disk := &o.condition.disk
 	disk.FS, disk.Dir, disk.Check, disk.Log = o.disk, dir, o.tryStore, o.log
 	o.condition.others.Store(new([]dashboard.Origin))
+	o.condition.witnesses.Store(new([]string))
 	o.rememberHosts(filepath.Join(dir, racksFile))
 	o.tasks.Go(func() { disk.Run(o.ctx) })
 	o.tasks.Go(func() { o.watcher.Run(o.ctx) })
@@ -62,24 +65,34 @@ func (o *Origin) tryStore() error {
 }
 
 func (o *Origin) askOthers() error {
-	addrs := o.catalog.Others()
-	others := make([]dashboard.Origin, len(addrs))
+	addrs, origins := o.otherMembers(), o.otherOrigins()
+	members := make([]dashboard.Origin, len(addrs))
 	var all sync.WaitGroup
 	for i, addr := range addrs {
 		all.Go(func() {
-			var views map[string]dashboard.View
-			client, err := o.peers.client(addr)
-			if err == nil {
-				views, err = originapi.Watch[dashboard.View](o.ctx, client, originapi.WatchQuery{Brief: true})
-			}
-			others[i] = views[addr].Origin(addr)
+			views, err := originapi.Watch[dashboard.View](o.ctx, o.peers.control(addr), originapi.WatchQuery{Brief: true})
+			members[i] = views[addr].Origin(addr)
 			if err != nil {
-				others[i] = dashboard.Origin{Addr: addr, Health: dashboard.Health{Problems: []string{err.Error()}}}
+				members[i] = dashboard.Origin{Addr: addr, Health: dashboard.Health{Problems: []string{err.Error()}}}
 			}
 		})
 	}
 	all.Wait()
+	others, witnesses := []dashboard.Origin{}, []string{}
+	for _, member := range members {
+		if slices.Contains(origins, member.Addr) {
+			others = append(others, member)
+			continue
+		}
+		if mismatch := member.Key.Mismatch(o.peers.ring.Trust()); member.Up && mismatch != "" {
+			member.Problems = append(member.Problems, mismatch)
+		}
+		if len(member.Problems) > 0 {
+			witnesses = append(witnesses, fmt.Sprintf("witness %s: %s", member.Addr, member.Problems[0]))
+		}
+	}
 	o.condition.others.Store(&others)
+	o.condition.witnesses.Store(&witnesses)
 	return nil
 }
 
@@ -87,32 +100,28 @@ func (o *Origin) askOthers() error {
 func (o *Origin) Others() []dashboard.Origin { return *o.condition.others.Load() }
 
 // Images lists the images that are not removed, oldest first.
-func (o *Origin) Images() []catalog.Listing { return o.census.correct(o.catalog.Listings()) }
+func (o *Origin) Images() []catalog.Listing {
+	if o.witness {
+		return nil
+	}
+	return o.census.correct(o.catalog.Listings())
+}
 
 // Health describes this origin's disk, and who is turned away.
 func (o *Origin) Health() dashboard.Health {
 	free, problem := o.condition.disk.State()
 	h := dashboard.Health{Key: o.peers.ring.Trust(), FreeBytes: free, StoreBytes: o.condition.storeBytes.Load(), Lacking: int(o.condition.lackingSpared.Load())}
-	for _, err := range []error{problem, o.condition.unreadable.Err(), o.condition.wrongKey.Err(), o.catalog.Refusal(),
-		o.catalog.Foreigner(), o.peers.ring.Problem()} {
+	for _, err := range []error{problem, o.condition.unreadable.Err(), o.condition.wrongKey.Err(), o.estranged(),
+		o.farm.Status().Problem, o.catalog.CheckHistory(), o.peers.ring.Problem()} {
 		if err != nil {
 			h.Problems = append(h.Problems, err.Error())
 		}
 	}
-	h.Problems = append(h.Problems, o.unreached()...)
+	if !o.witness { // or two would repeat each other
+		h.Problems = append(h.Problems, *o.condition.witnesses.Load()...)
+	}
 	o.scrubbed.describe(&h)
 	return h
-}
-
-// unreached describes the origins that this one has met, and then lost. The catalogue's Refusal tells of those never met.
-func (o *Origin) unreached() (problems []string) {
-	unmet := o.catalog.Unmet()
-	for _, addr := range o.catalog.Others() {
-		if err, failing := o.condition.outOfStep.Load(addr); failing && !slices.Contains(unmet, addr) {
-			problems = append(problems, fmt.Sprintf("changes that need every origin fail, since it cannot keep in step with %s: %v", addr, err))
-		}
-	}
-	return problems
 }
 
 // View describes the farm as this origin sees it.
@@ -125,7 +134,10 @@ func (o *Origin) giveView(_ *http.Request, query originapi.WatchQuery) (dashboar
 // Ready fails if the disk is unusable, if tags are refused, or if every host that calls has another farm's key.
 func (o *Origin) Ready() error {
 	_, problem := o.condition.disk.State()
-	problem = errors.Join(problem, o.catalog.Refusal())
+	shown := o.farm.shown.Load()
+	ctx, cancel := context.WithTimeout(o.ctx, tagPatience)
+	defer cancel()
+	problem = errors.Join(problem, o.estranged(), cmp.Or(o.farm.Read(ctx, func([]byte) bool { return false }), o.checkHistory(shown)))
 	if err := o.condition.wrongKey.Err(); err != nil && len(o.visits.up()) == 0 {
 		return errors.Join(problem, err)
 	}

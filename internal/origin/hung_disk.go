@@ -13,11 +13,11 @@ import (
 // hangPeriod is how soon a caller that can do without this origin hears that its disk hangs.
 const hangPeriod = 500 * time.Millisecond
 
-// unlessHung makes an origin whose disk hangs look down to other origins, and to the commands that can do without it.
+// unlessHung makes an origin whose disk hangs look down to the commands that can do without it.
 // Other commands wait, since the disk may only be slow.
 func (o *Origin) unlessHung(h handler) handler {
 	return func(w http.ResponseWriter, r *http.Request) error {
-		if !r.URL.Query().Has(originapi.Optional) && r.URL.Path != originapi.PathExchange {
+		if !r.URL.Query().Has(originapi.Optional) {
 			return h(w, r)
 		}
 		if err := o.condition.disk.Hung(); err != nil {

@@ -1,14 +1,14 @@
 package origin
 
 import (
-	"cmp"
-	"crypto/rand"
 	"errors"
 	"net/http"
-	"slices"
-	"strings"
-	"time"
+	"sync"
+	"sync/atomic"
 
+	"golang.org/x/sync/semaphore"
+
+	"swarmboot/internal/image/piece"
 	"swarmboot/internal/image/store"
 	"swarmboot/internal/origin/originapi"
 	"swarmboot/internal/platform/retry"
@@ -17,67 +17,60 @@ import (
 // maxLeases bounds the publishes under way.
 const maxLeases = 16
 
-// A tenancy is the lease of one publish.
-type tenancy struct {
+// leases are the publishes under way.
+type leases struct {
+	places *semaphore.Weighted
+	open   sync.Map // *lease, by its ID
+}
+
+// A lease is one publish's.
+type lease struct {
 	*store.Lease
-	pinnedBy string // describes a publisher that keeps gc away altogether
+	readied atomic.Pointer[piece.Name] // the digest that the store has whole, and that the lease keeps so
+}
+
+func (l *lease) hasReadied(digest piece.Name) bool {
+	readied := l.readied.Load()
+	return readied != nil && *readied == digest
 }
 
 // lease keeps gc from the pieces that the publisher asks about, for as long as the request lasts.
-// A publisher of an earlier release does not say which requests are its own, so it keeps gc from all pieces.
 func (o *Origin) lease(w http.ResponseWriter, r *http.Request) error {
-	if err := o.leases.Acquire(r.Context(), 1); err != nil {
+	id := originapi.LeaseOf(r)
+	if id == "" {
+		return refused("the lease has no ID")
+	} else if err := o.leases.places.Acquire(r.Context(), 1); err != nil {
 		return err
 	}
-	defer o.leases.Release(1)
-	id, pinnedBy := originapi.LeaseOf(r), ""
-	if id == "" {
-		unpin, err := o.store.Pin(r.Context())
-		if err != nil {
-			return err
-		}
-		defer unpin()
-		id, pinnedBy = rand.Text(), "one from "+r.RemoteAddr+" since "+time.Now().UTC().Format(time.RFC3339)
-	}
-	lease, err := o.store.NewLease(r.Context())
+	defer o.leases.places.Release(1)
+	held, err := o.store.NewLease(r.Context())
 	if err != nil {
 		return err
 	}
-	defer lease.Close()
-	if _, taken := o.tenancies.LoadOrStore(id, &tenancy{lease, pinnedBy}); taken {
+	defer held.Close()
+	if _, taken := o.leases.open.LoadOrStore(id, &lease{Lease: held}); taken {
 		return refused("another publish has this lease")
 	}
-	defer o.tenancies.Delete(id)
+	defer o.leases.open.Delete(id)
 	if send(w, nil) == nil {
 		<-r.Context().Done()
 	}
 	return nil
 }
 
-// leaseOf returns the lease that a request names. For one that names none, it is any of an earlier release's publishers', or nil.
-func (o *Origin) leaseOf(r *http.Request) (*store.Lease, error) {
-	if id := originapi.LeaseOf(r); id != "" {
-		if held, open := o.tenancies.Load(id); open {
-			return held.(*tenancy).Lease, nil
-		}
-		return nil, retry.Later(errors.New("the publish has lost its lease"))
+// of returns the lease that a request names.
+func (all *leases) of(r *http.Request) (*lease, error) {
+	if held, open := all.open.Load(originapi.LeaseOf(r)); open {
+		return held.(*lease), nil
 	}
-	for _, held := range o.tenancies.Range {
-		if held := held.(*tenancy); held.pinnedBy != "" {
-			return held.Lease, nil
-		}
-	}
-	return nil, nil
+	return nil, retry.Later(errors.New("the publish has lost its lease"))
 }
 
-// publishers says who keeps gc waiting.
-func (o *Origin) publishers() string {
-	var who []string
-	for _, held := range o.tenancies.Range {
-		if description := held.(*tenancy).pinnedBy; description != "" {
-			who = append(who, description)
+func (all *leases) haveReadied(digest piece.Name) bool {
+	for _, held := range all.open.Range {
+		if held.(*lease).hasReadied(digest) {
+			return true
 		}
 	}
-	slices.Sort(who)
-	return cmp.Or(strings.Join(who, ", "), "one with --store on the origin's machine, or a copy from another origin")
+	return false
 }

@@ -5,8 +5,8 @@ import (
 	"reflect"
 	"slices"
 
-	"swarmboot/internal/origin/catalog"
 	"swarmboot/internal/origin/dashboard"
+	"swarmboot/internal/origin/originapi"
 	"swarmboot/internal/platform/retry"
 	"swarmboot/internal/platform/statefile"
 )
@@ -52,7 +52,7 @@ type muster struct {
 func (o *Origin) hostAddresses() map[string]string {
 	addrs := map[string]string{}
 	for id, host := range o.catalog.Hosts() {
-		if !catalog.IsUnknownHosts(host.Addr) {
+		if originapi.CheckAddress(host.Addr) == nil { // a converted catalogue may have a row that stands for unknown hosts
 			addrs[id] = host.Addr
 		}
 	}

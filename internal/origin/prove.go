@@ -9,7 +9,6 @@ import (
 
 	"swarmboot/internal/image/store"
 	"swarmboot/internal/origin/originapi"
-	"swarmboot/internal/platform/retry"
 )
 
 // progressPeriod is how often a proof says how far it has got.
@@ -42,7 +41,7 @@ func (o *Origin) proveStore(w http.ResponseWriter, r *http.Request) error {
 }
 
 func (o *Origin) proveDuties(ctx context.Context, proof *store.Proof) originapi.Proven {
-	result := originapi.Proven{Done: true, Run: o.catalog.Run}
+	result := originapi.Proven{Done: true, Run: o.farm.run}
 	for _, image := range o.duties() {
 		switch lacking, err := o.prove(ctx, proof, image); {
 		case err != nil:
@@ -57,23 +56,17 @@ func (o *Origin) proveDuties(ctx context.Context, proof *store.Proof) originapi.
 	return result
 }
 
-// proveImage reads a commit before it has a name. Its publisher offers only what differs from the parent.
-func (o *Origin) proveImage(r *http.Request, record store.Record) (none struct{}, _ error) {
-	if err := record.Check(); err != nil {
-		return none, refused("%w", err)
-	}
-	if lease, _ := o.leaseOf(r); lease != nil { // a restart ends it, and then only the VM keeps the parent
-		lease.Keep(record.Digest)
-	}
+// proveCommit reads a commit before it has a name.
+func (o *Origin) proveCommit(ctx context.Context, record store.Record) error {
 	proof, err := o.store.NewProof()
 	if err != nil {
-		return none, err
+		return err
 	}
-	lacking, err := o.prove(r.Context(), proof, duty{Record: record})
+	lacking, err := o.prove(ctx, proof, duty{Record: record})
 	if err == nil && lacking > 0 {
 		err = fmt.Errorf("image %s is %w: at least %d pieces of its parent are missing or damaged", record.Name, store.ErrIncomplete, lacking)
 	}
-	return none, retry.Later(err)
+	return err
 }
 
 // prove returns how many of an image's pieces have no sound copy here, once the other origins have been asked for them.

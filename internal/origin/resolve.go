@@ -1,59 +1,203 @@
 package origin
 
 import (
-	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"net/http"
+	"slices"
+	"sync"
 	"time"
 
-	"swarmboot/internal/image/profile"
 	"swarmboot/internal/image/store"
+	"swarmboot/internal/origin/catalog"
+	"swarmboot/internal/origin/council"
 	"swarmboot/internal/origin/originapi"
 	"swarmboot/internal/platform/keys"
+	"swarmboot/internal/platform/retry"
 )
 
-func (o *Origin) resolve(r *http.Request, q originapi.Query) (originapi.Answer, error) {
+const (
+	// tagPatience outlasts an election.
+	tagPatience = 2500 * time.Millisecond
+	// namePatience is how long a name waits to be confirmed. It can only have been removed, so its boot does not wait for an election.
+	namePatience = 300 * time.Millisecond
+	// passPatience is the wait for another member's answer.
+	passPatience = 150 * time.Millisecond
+)
+
+func (o *Origin) resolve(r *http.Request, q originapi.Query) (answer originapi.Answer, err error) {
 	if err := store.CheckName(q.Name); err != nil {
-		return originapi.Answer{}, refused("%w", err)
+		return answer, refused("%w", err)
 	}
-	if callerOf(r.Context()).Role != keys.Node {
-		q.By = nil
-	} else if q.By != nil {
+	question := originapi.Confirmation{Name: q.Name}
+	if q.By != nil && callerOf(r.Context()).Role == keys.Node {
 		if err := checkCaller(*q.By); err != nil {
-			return originapi.Answer{}, err
+			return answer, err
 		}
+		// The host is noted first, so a sweep that this lookup has missed does not miss the host.
+		if err := o.checkFarm(*q.By); err != nil {
+			return answer, retry.Later(err) // its check-in may move it
+		} else if err := o.catalog.Arrive(*q.By); err != nil {
+			return answer, retry.Later(err) // its check-in renews the ID
+		}
+		defer func() { o.catalog.Leave(q.By.ID, answer.Record.Seq) }()
+		question.Receipt = q.By.Receipt
 	}
-	// The other origins' first answers, or else the hosts, may show that this disk is old.
-	for time.Since(o.started) < returnTime && len(o.catalog.Unmet()) > 0 {
-		time.Sleep(5 * time.Millisecond)
-	}
-	o.notice(q.Name)
-	answer, err := o.catalog.Resolve(q.Name, q.By)
-	if errors.Is(err, store.ErrNotFound) {
-		err = cmp.Or(o.catalog.CheckWhole(), err)
-	}
+	answer, err = o.lookUpAnyhow(r.Context(), question)
 	if err != nil {
-		return originapi.Answer{}, err
+		return answer, err
+	} else if !o.offers(answer.Record) {
+		return answer, retry.Later(fmt.Errorf("it has yet to get image %s from another origin, or from a repeat of its publish", answer.Record.Name))
 	}
-	plan, err := o.library.Plan(r.Context(), answer.Record)
+	answer.Plan, err = o.library.Plan(r.Context(), answer.Record)
 	if err != nil && r.Context().Err() == nil { // a plan only saves time
 		o.diskTrouble.Do(func() { o.log.Warn("no fresh prefetch plan", "image", q.Name, "err", err) })
 	}
-	return originapi.Answer{Answer: answer, Plan: plan}, nil
+	return answer, nil
 }
 
-func (o *Origin) handIn(r *http.Request, in originapi.Boot) (struct{}, error) {
-	return struct{}{}, o.addBoot(r.Context(), in)
+// offers reports whether the store has an image whole. A tag can move in the entry that binds its image, before the record is written.
+func (o *Origin) offers(record store.Record) bool {
+	return o.leases.haveReadied(record.Digest) || o.catalog.HoldsDigest(record.Name, record.Digest)
 }
 
-func (o *Origin) addBoot(ctx context.Context, in originapi.Boot) error {
-	var boot profile.Boot
-	if err := boot.UnmarshalBinary(in.Data); err != nil {
-		return refused("%w", err)
+// lookUpAnyhow answers from the confirmed catalogue, or else by another member's, or else gives a name unconfirmed.
+// It never gives a tag unconfirmed, and never says so that an image does not exist.
+func (o *Origin) lookUpAnyhow(ctx context.Context, q originapi.Confirmation) (originapi.Answer, error) {
+	record, err := o.catalog.LookUp(q.Name)
+	if errors.Is(err, store.ErrRemoved) {
+		return originapi.Answer{}, err
+	} else if errors.Is(err, store.ErrNotFound) {
+		if proposal, unlogged := o.notice(ctx, q.Name); unlogged {
+			return originapi.Answer{Record: proposal, Unconfirmed: true}, nil
+		}
 	}
-	if err := o.checkDigest(in.Digest); err != nil {
-		return err
+	patience := namePatience
+	if record.Name != q.Name && o.votes() {
+		patience = tagPatience
 	}
-	return o.library.Add(ctx, in.Digest, in.ID, boot)
+	record, doubt := o.lookUpConfirmed(ctx, q, patience)
+	if !retry.Worthwhile(doubt) {
+		return originapi.Answer{Record: record}, doubt
+	}
+	if errors.Is(doubt, council.ErrNoMajority) {
+		if answer, err := o.passOn(ctx, q); !retry.Worthwhile(err) {
+			return answer, err
+		}
+	}
+	if record, err := o.catalog.Image(q.Name); !errors.Is(err, store.ErrNotFound) {
+		return originapi.Answer{Record: record, Unconfirmed: true}, err
+	}
+	return originapi.Answer{}, retry.Later(fmt.Errorf("it cannot confirm what %s means%s: %w", q.Name, o.describePendingMove(q.Name), doubt))
+}
+
+// votes reports whether waiting for an election can help this member.
+func (o *Origin) votes() bool {
+	status := o.farm.Status()
+	return status.Awake && slices.Contains(status.Seats, council.Seat{Addr: status.Self, Voter: true})
+}
+
+// lookUpConfirmed gives what a word meant at some moment of the call. Its doubts are worth retrying, and its verdicts are not.
+func (o *Origin) lookUpConfirmed(ctx context.Context, q originapi.Confirmation, patience time.Duration) (store.Record, error) {
+	o.show(q.Receipt)
+	shown := o.farm.shown.Load()
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	if err := o.farm.Read(ctx, o.catalog.Touching(q.Name)); err != nil {
+		return store.Record{}, retry.Later(err)
+	} else if err := o.checkHistory(shown); err != nil {
+		return store.Record{}, err
+	}
+	return o.catalog.LookUp(q.Name)
+}
+
+// describePendingMove names both images of a tag whose move was cut off.
+func (o *Origin) describePendingMove(tag string) string {
+	for _, entry := range slices.Backward(o.farm.Pending()) {
+		if catalog.IDOf(entry) == "" {
+			continue
+		} else if image, moves := catalog.Decode(entry).Moves(tag); moves {
+			was, _ := o.catalog.LookUp(tag)
+			return fmt.Sprintf(", since its move from %q to %q was cut off", was.Name, image)
+		}
+	}
+	return ""
+}
+
+// confirmForPeer answers a lookup that another origin has passed on. A member with no log gives its store's word, unconfirmed.
+func (o *Origin) confirmForPeer(r *http.Request, q originapi.Confirmation) (answer originapi.Answer, err error) {
+	if !o.farm.Status().HasLog {
+		answer.Unconfirmed = true
+		if !o.witness {
+			answer.Record, err = o.catalog.LookUp(q.Name)
+		}
+		return answer, retry.Later(err)
+	}
+	answer.Record, err = o.lookUpConfirmed(r.Context(), q, passPatience/2)
+	return answer, err
+}
+
+var errNobodyConfirms = retry.Later(errors.New("no other member can confirm it"))
+
+// passOn asks the other members. The first that can confirm the lookup answers it.
+func (o *Origin) passOn(ctx context.Context, q originapi.Confirmation) (originapi.Answer, error) {
+	if !o.farm.Status().HasLog && o.catalog.Farm() != "" {
+		if record, agreed := o.askBeforeFounding(ctx, q.Name); agreed {
+			return originapi.Answer{Record: record}, nil
+		}
+	}
+	type reply struct {
+		originapi.Answer
+		err error
+	}
+	var asking sync.WaitGroup
+	defer asking.Wait()
+	ctx, cancel := context.WithTimeout(ctx, passPatience)
+	defer cancel()
+	members := o.otherMembers()
+	replies := make(chan reply, len(members))
+	for _, addr := range members {
+		asking.Go(func() {
+			answer, err := o.peers.control(addr).Confirm(ctx, q)
+			replies <- reply{answer, err}
+		})
+	}
+	for range members {
+		reply := <-replies
+		if reply.err == nil && !reply.Unconfirmed || errors.Is(reply.err, store.ErrRemoved) {
+			return reply.Answer, reply.err
+		}
+	}
+	return originapi.Answer{}, errNobodyConfirms
+}
+
+// askBeforeFounding confirms a lookup in a farm whose origins are being upgraded, and so has no log yet. Every change that has
+// succeeded is in some origin's older catalogue, so an answer on which all agree is right.
+func (o *Origin) askBeforeFounding(ctx context.Context, word string) (_ store.Record, agreed bool) {
+	own, err := o.catalog.LookUp(word)
+	ctx, cancel := context.WithTimeout(ctx, namePatience)
+	defer cancel()
+	older := false
+	for _, addr := range o.otherMembers() {
+		answer, theirErr := o.peers.control(addr).Confirm(ctx, originapi.Confirmation{Name: word})
+		if errors.Is(theirErr, originapi.ErrRefused) {
+			older = true
+			answer.Record, theirErr = o.peers.control(addr).LookUpBeforeLog(ctx, word)
+		}
+		isWitness := answer.Unconfirmed && answer.Record.Name == ""
+		if err != nil || theirErr != nil || !isWitness && (answer.Record.Name != own.Name || answer.Record.Digest != own.Digest) {
+			return own, false
+		}
+	}
+	return own, older
+}
+
+// lookUp answers a publish, which has just met the farm.
+func (o *Origin) lookUp(r *http.Request, word string) (store.Record, error) {
+	o.notice(r.Context(), word)
+	if _, err := o.lookUpConfirmed(r.Context(), originapi.Confirmation{Name: word}, majorityPatience); retry.Worthwhile(err) {
+		return store.Record{}, err
+	}
+	return o.catalog.LookUpToBind(word)
 }

@@ -12,7 +12,6 @@ import (
 	"slices"
 	"time"
 
-	"swarmboot/internal/origin/catalog"
 	"swarmboot/internal/origin/originapi"
 	"swarmboot/internal/platform/keys"
 	"swarmboot/internal/platform/retry"
@@ -25,46 +24,39 @@ func (o *Origin) routes() http.Handler {
 	everyone := []keys.Role{keys.Node, keys.Origin, keys.Publisher, keys.Contributor, keys.Reader}
 	adders := []keys.Role{keys.Publisher, keys.Contributor}
 	mux := http.NewServeMux()
-	route := func(path string, h handler, roles ...keys.Role) {
-		mux.Handle("POST "+path, o.guard(o.unlessHung(h), roles))
-	}
+	member := func(path string, h handler, roles ...keys.Role) { mux.Handle("POST "+path, o.guard(h, roles)) }
+	route := func(path string, h handler, roles ...keys.Role) { member(path, o.asOrigin(o.unlessHung(h)), roles...) }
+	member(originapi.PathCouncil, o.serveCouncil, keys.Origin)
+	member(originapi.PathConfirm, answer(o.confirmForPeer), keys.Origin)
+	member(originapi.PathIdentify, o.unlessHung(answer(o.identify)), everyone...)
+	member(originapi.PathWatch, answer(o.giveView), everyone...)
 	route(originapi.PathCheckIn, o.checkIn, keys.Node)
 	route(originapi.PathResolve, answer(o.resolve), everyone...)
 	route(originapi.PathHandIn, answer(o.handIn), keys.Node, keys.Origin, keys.Publisher)
 	route(originapi.PathList, answer(o.list), everyone...)
 	route(originapi.PathProveStore, o.proveStore, everyone...)
-	route(originapi.PathProveImage, answer(o.proveImage), adders...)
-	route(originapi.PathExchange, answer(o.exchange), keys.Origin)
-	route(originapi.PathRoll, answer(o.giveRoll), keys.Origin)
 	route(originapi.PathStock, answer(o.giveStock), keys.Origin)
 	route(originapi.PathPieces, o.givePieces, keys.Origin, keys.Publisher)
 	route(originapi.PathBoots, answer(o.listBoots), keys.Origin)
 	route(originapi.PathBoot, answer(o.giveBoot), keys.Origin)
+	route(originapi.PathMeet, answer(o.meet), adders...)
+	route(originapi.PathLookUp, answer(o.lookUp), adders...)
 	route(originapi.PathLease, o.lease, adders...)
 	route(originapi.PathFind, o.findContents, adders...)
-	route(originapi.PathRecall, o.findContents, adders...)
 	route(originapi.PathOffer, answer(o.offer), adders...)
 	route(originapi.PathUpload, o.upload, keys.Publisher, keys.Contributor, keys.Origin)
 	route(originapi.PathRelay, o.relay, adders...)
-	route(originapi.PathRun, answer(o.giveRun), adders...)
-	route(originapi.PathRules, answer(func(*http.Request, struct{}) (int, error) { return catalog.Rules, nil }), adders...)
-	route(originapi.PathChanges, answer(func(*http.Request, struct{}) (uint64, error) { return o.catalog.Changes(), nil }), keys.Publisher)
-	route(originapi.PathLookUp, answer(o.lookUp), everyone...)
-	route(originapi.PathWho, answer(o.who), keys.Publisher)
-	route(originapi.PathMeet, obey(o.meet), adders...)
-	route(originapi.PathBind, obey(o.bindRelease), adders...)
-	route(originapi.PathBegin, obey(o.beginCommit), adders...)
-	route(originapi.PathFinish, obey(o.finishCommit), adders...)
+	route(originapi.PathReady, answer(o.ready), adders...)
+	route(originapi.PathChange, answer(o.change), adders...)
 	route(originapi.PathShelve, answer(o.offerImage), adders...)
-	route(originapi.PathTag, obey(o.tag), keys.Publisher)
-	route(originapi.PathRemove, freeing(o, o.remove), keys.Publisher)
-	route(originapi.PathRetire, freeing(o, o.retireUnused), keys.Publisher)
-	route(originapi.PathCollect, freeing(o, o.collect), keys.Publisher)
-	route(originapi.PathForget, freeing(o, o.forget), keys.Publisher)
+	route(originapi.PathRoll, answer(o.giveRoll), keys.Publisher)
+	route(originapi.PathTry, answer(o.try), keys.Publisher)
+	route(originapi.PathCollect, answer(o.collect), keys.Publisher)
+	route(originapi.PathWho, answer(o.who), keys.Publisher)
+	route(originapi.PathForget, answer(o.forget), keys.Publisher)
 	route(originapi.PathWarm, answer(o.warm), keys.Publisher)
-	route(originapi.PathWatch, answer(o.giveView), everyone...)
 	mux.Handle("/", o.guard(func(_ http.ResponseWriter, r *http.Request) error {
-		return refused("this origin does not know the request %.80q: upgrade it", r.URL.Path)
+		return refused("this origin does not know the request %.80q", r.URL.Path)
 	}, everyone))
 	return mux
 }
@@ -86,23 +78,29 @@ func (o *Origin) audit(ctx context.Context, change string, details ...any) {
 	o.log.Info(change, append(details, "key", from.String(), "from", from.addr)...)
 }
 
-// ownVerdicts are the paths that an origin serves even if its store may be another farm's: they say so themselves.
-var ownVerdicts = []string{originapi.PathExchange, originapi.PathResolve, originapi.PathWatch}
+// asOrigin refuses a request that needs a store of this farm's images.
+func (o *Origin) asOrigin(h handler) handler {
+	return func(w http.ResponseWriter, r *http.Request) error {
+		if o.witness {
+			return refused("it is a witness, which belongs only in --peers")
+		} else if err := o.estranged(); err != nil {
+			return retry.Later(err)
+		}
+		return h(w, r)
+	}
+}
 
 // guard admits callers of this version in one of the roles.
 func (o *Origin) guard(h handler, roles []keys.Role) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
 		var err error
 		from := caller{keys.Peer(*r.TLS), r.RemoteAddr}
-		estranged := o.catalog.Estranged()
 		switch version, role := r.Header.Get(originapi.HeaderVersion), from.Role; {
 		case version != originapi.Version:
 			err = refused("it speaks version %s of the control protocol, and this program version %.20s: upgrade the older one",
 				originapi.Version, cmp.Or(version, "none"))
 		case !slices.Contains(roles, role):
 			err = refused("a caller in the %s role may not use %s", role, r.URL.Path)
-		case estranged != nil && !slices.Contains(ownVerdicts, r.URL.Path):
-			err = estranged
 		case !o.enter():
 			err = retry.Later(errors.New("the origin is stopping"))
 		default:
@@ -142,7 +140,7 @@ func readRequest(w http.ResponseWriter, r *http.Request, parse func(io.Reader) e
 		return err
 	}
 	limit := int64(originapi.MaxMessage)
-	if r.URL.Path == originapi.PathExchange {
+	if r.URL.Path == originapi.PathCouncil {
 		limit = originapi.MaxReply
 	}
 	err := parse(http.MaxBytesReader(w, r.Body, limit))

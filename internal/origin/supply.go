@@ -40,7 +40,8 @@ func (o *Origin) givePieces(w http.ResponseWriter, r *http.Request) error {
 }
 
 func (o *Origin) giveStock(*http.Request, struct{}) (originapi.Stock, error) {
-	live, removed := o.catalog.Stock()
+	live, _ := o.catalog.Live()
+	removed, _ := o.catalog.Spared()
 	stock := originapi.Stock{Farm: o.catalog.Farm(), Images: append(removed, live...), Profiles: map[piece.Name]uint64{}}
 	slices.Reverse(stock.Images) // the newest is likeliest to be booted
 	for _, image := range live {

@@ -12,7 +12,6 @@ import (
 	"swarmboot/internal/image/piece"
 	"swarmboot/internal/image/store"
 	"swarmboot/internal/origin/originapi"
-	"swarmboot/internal/platform/keys"
 	"swarmboot/internal/platform/retry"
 )
 
@@ -25,11 +24,11 @@ func (o *Origin) findContents(w http.ResponseWriter, r *http.Request) error {
 	if err := readRequest(w, r, func(body io.Reader) error { return json.UnmarshalRead(body, &contents) }); err != nil {
 		return err
 	}
-	lease, err := o.leaseOf(r)
+	lease, err := o.leases.of(r)
 	if err != nil {
 		return err
 	}
-	finds, err := o.find(r.Context(), lease, contents)
+	finds, err := o.find(r.Context(), lease.Lease, contents)
 	if err == nil {
 		_ = json.MarshalWrite(w, finds) // fails only if the caller has gone
 	}
@@ -40,7 +39,7 @@ func (o *Origin) find(ctx context.Context, lease *store.Lease, contents originap
 	finds := make(originapi.Finds, len(contents))
 	var shares sync.WaitGroup
 	defer shares.Wait()
-	for first := 0; first < len(contents) && lease != nil; first += findShare {
+	for first := 0; first < len(contents); first += findShare {
 		if err := o.finding.Acquire(ctx, 1); err != nil {
 			return nil, err
 		}
@@ -58,15 +57,11 @@ func (o *Origin) offer(r *http.Request, names []piece.Name) ([]bool, error) {
 	for i, name := range names {
 		refs[i].Name = name
 	}
-	lease, err := o.leaseOf(r)
+	lease, err := o.leases.of(r)
 	if err != nil {
 		return nil, err
 	}
-	sift := o.store.Lacks
-	if lease != nil {
-		sift = lease.Lacks
-	}
-	lacks, err := sift(r.Context(), refs)
+	lacks, err := lease.Lacks(r.Context(), refs)
 	return lacks, retry.Later(err)
 }
 
@@ -75,21 +70,10 @@ func (o *Origin) upload(w http.ResponseWriter, r *http.Request) error { return o
 // relay is upload, for every origin. The others are the catalogue's: a caller cannot send an origin to an address.
 func (o *Origin) relay(w http.ResponseWriter, r *http.Request) error {
 	var peers []*originapi.Client
-	runs := map[string]bool{o.catalog.Run: true} // an origin may have two addresses
-	for _, addr := range o.catalog.Others() {
-		met, err := o.catalog.Sync(r.Context(), addr)
-		if err != nil {
-			return err
-		} else if runs[met.Run] {
-			continue
-		}
-		// On the usual connection, a peer's slow disk would hold up the catalogue.
-		peer, err := originapi.NewClient([]string{addr}, o.peers.ring, keys.Origin)
-		if err != nil {
-			return err
-		}
+	for _, addr := range o.otherOrigins() {
+		peer := originapi.NewPeer(addr, o.peers.ring) // on a shared connection, one slow disk would hold up every publish
 		defer peer.Close()
-		peers, runs[met.Run] = append(peers, peer), true
+		peers = append(peers, peer)
 	}
 	return o.receive(w, r, peers)
 }

@@ -64,23 +64,12 @@ func (all *visits) callers() (callers []catalog.Caller) {
 	return callers
 }
 
-func (all *visits) heirs() (heirs []catalog.Heir) {
+// ofLargerFarm returns the address of a host that has been in a farm, and names more than some number of origins, or "".
+func (all *visits) ofLargerFarm(origins int) string {
 	all.mu.Lock()
 	defer all.mu.Unlock()
 	for v := range all.open {
-		if v.Former.ID != "" {
-			heirs = append(heirs, catalog.Heir{ID: v.Caller.ID, Former: v.Former})
-		}
-	}
-	return heirs
-}
-
-// ofSeveralOrigins returns the address of a host that has been in a farm of several origins and still names several, or "".
-func (all *visits) ofSeveralOrigins() string {
-	all.mu.Lock()
-	defer all.mu.Unlock()
-	for v := range all.open {
-		if v.Caller.Farm != "" && v.Caller.Peered && len(v.Origins) > 1 {
+		if v.Caller.Farm != "" && len(v.Origins) > origins {
 			return v.Self.Addr
 		}
 	}
@@ -113,7 +102,7 @@ func (all *visits) addresses(members []string) (visitors, unaware []string) {
 	defer all.mu.Unlock()
 	for v := range all.open {
 		visitors = append(visitors, v.Self.Addr)
-		if len(v.Origins) > 0 && slices.ContainsFunc(members, func(addr string) bool { return !slices.Contains(v.Origins, addr) }) {
+		if slices.ContainsFunc(members, func(addr string) bool { return !slices.Contains(v.Origins, addr) }) {
 			unaware = append(unaware, v.Self.Addr)
 		}
 	}

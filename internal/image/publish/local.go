@@ -25,6 +25,8 @@ type Catalogue interface {
 	LookUp(name string) (store.Record, error)
 	// Propose says why a record's name is not free, or returns the record to write, and whether that is the catalogue's own.
 	Propose(store.Record) (_ store.Record, agreed bool, _ error)
+	// Await returns a record that has been written as the farm has bound it, or says why it has not.
+	Await(context.Context, store.Record) (store.Record, error)
 }
 
 // noCatalogue is that of a store by itself.
@@ -33,6 +35,8 @@ type noCatalogue struct{}
 func (noCatalogue) LookUp(string) (store.Record, error) { return store.Record{}, store.ErrNotFound }
 
 func (noCatalogue) Propose(r store.Record) (store.Record, bool, error) { return r, false, nil }
+
+func (noCatalogue) Await(_ context.Context, r store.Record) (store.Record, error) { return r, nil }
 
 // ToStore opens a store that belongs to no farm as a destination.
 func ToStore(ctx context.Context, disk vfs.FS, dir string) (Destination, error) {
@@ -98,7 +102,11 @@ func (l *local) Finish(ctx context.Context, r store.Record) (store.Record, error
 		return store.Record{}, err
 	}
 	_ = l.store.Reserve(ctx) // the disk may be full before an origin first starts on it
-	return l.bind(ctx, r)
+	r, err = l.bind(ctx, r)
+	if err != nil {
+		return r, err
+	}
+	return l.names.Await(ctx, r)
 }
 
 func (l *local) checkName(ctx context.Context, r store.Record) error {
@@ -109,7 +117,7 @@ func (l *local) checkName(ctx context.Context, r store.Record) error {
 	return err
 }
 
-// bind writes a record that the store's catalogue allows. The origin takes it in from there.
+// bind writes a record that the store's catalogue allows. The origin proposes it to the log.
 func (l *local) bind(ctx context.Context, r store.Record) (store.Record, error) {
 	release, err := l.store.LockNames(ctx)
 	if err != nil {

@@ -8,6 +8,7 @@ import (
 	"os"
 	"slices"
 	"strings"
+	"time"
 
 	"swarmboot/internal/platform/vfs"
 )
@@ -25,10 +26,26 @@ func Claim(disk vfs.FS, dir string) (release func(), err error) {
 		return nil, err
 	}
 	release, err = (&folderLock{path: dir}).try(exclusive)
+	if errors.Is(err, errBusy) { // Claimed holds the lock for a moment
+		time.Sleep(100 * time.Millisecond)
+		release, err = (&folderLock{path: dir}).try(exclusive)
+	}
 	if errors.Is(err, errBusy) {
 		return nil, fmt.Errorf("another origin is already running on the store %s: give each origin its own, which `cp -al` can make", dir)
 	}
 	return release, err
+}
+
+// Claimed reports whether an origin runs on a store.
+func Claimed(disk vfs.FS, dir string) bool {
+	if disk != vfs.OS {
+		return true
+	}
+	release, err := (&folderLock{path: dir}).try(shared)
+	if err == nil {
+		release()
+	}
+	return errors.Is(err, errBusy)
 }
 
 // keepPrivate makes the store's folder and shuts other users out of it. The files keep their modes,

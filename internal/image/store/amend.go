@@ -1,20 +1,19 @@
 package store
 
-import "context"
+import (
+	"context"
+	"errors"
+	"io/fs"
+)
 
-// MarkFinished replaces the record of a commit that has succeeded with one that says so.
-func (s *Store) MarkFinished(ctx context.Context, name string) error {
-	release, err := s.lock(ctx, &s.content, shared) // or it could bring back a record that gc deletes
+// Drop deletes a record that the farm has not taken. Its pieces stay until a collection finds no use for them.
+func (s *Store) Drop(ctx context.Context, name string) error {
+	release, err := s.lock(ctx, &s.content, shared)
 	if err != nil {
 		return err
 	}
 	defer release()
-	r, err := s.readRecord(name)
-	if err != nil {
-		return err
-	}
-	r.Unfinished = false
-	if err := s.writeRecord(r, s.fs.Rename); err != nil {
+	if err := s.fs.Remove(s.recordPath(name)); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
 	return s.fs.SyncDir(s.path(imagesDir))

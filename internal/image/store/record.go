@@ -21,13 +21,12 @@ type Record struct {
 	Published time.Time  `json:"published"`
 	// Seq is higher than that of every image known when this one was bound. The first release left it 0.
 	Seq uint64 `json:"seq,omitempty"`
-	// Unranked means that Seq was chosen without word from every origin, by `publish --store` or under --min-origins.
-	// The catalogue numbers such an image again once all have met.
+	// Unranked means that Seq is only one store's, as after `publish --store`. The log numbers such an image again.
 	Unranked bool `json:"unranked,omitempty"`
 	// Commit marks a VM's disk, which is no release. The catalogue clears it for good when the image is tagged,
 	// so ask the catalogue, or an origin: a store's own file keeps it.
 	Commit bool `json:"commit,omitempty"`
-	// Unfinished marks a commit that has not succeeded, and that no host can attach. In a store's file, it outlasts a lost catalogue.
+	// Unfinished marks a commit that had not succeeded when a release from before the log stored it. No host may attach it.
 	Unfinished bool `json:"unfinished,omitempty"`
 	// Libzstd means that piece.Libzstd encoded the image's new pieces, which a repair must know if the index is lost too.
 	Libzstd bool `json:"libzstd,omitempty"`

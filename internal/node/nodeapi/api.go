@@ -86,6 +86,7 @@ type Attach struct {
 	Size         int64  `json:"size,omitempty"`          // 0 = the image's
 	OverlayLimit int64  `json:"overlay_limit,omitempty"` // 0 = none
 	Owner        *Owner `json:"owner,omitempty"`         // nil = the caller
+	Confirmed    bool   `json:"confirmed,omitempty"`     // refuse a name that would be Unsure
 	// A VM that has a written or kept disk gets none, unless one of these is set.
 	Resume bool `json:"resume,omitempty"` // go on with that disk
 	Fresh  bool `json:"fresh,omitempty"`  // delete it, and make a new one
@@ -109,7 +110,7 @@ type Disk struct {
 	User     *int       `json:"user,omitempty"` // to whom it belongs
 	Image    string     `json:"image"`
 	Tag      string     `json:"tag,omitempty"`    // the one that led to Image
-	Unsure   bool       `json:"unsure,omitempty"` // an origin that did not answer may have known better
+	Unsure   bool       `json:"unsure,omitempty"` // no origin could confirm that the name had not been removed
 	Digest   piece.Name `json:"digest"`
 	Size     int64      `json:"size"`
 	ReadOnly bool       `json:"read_only"`

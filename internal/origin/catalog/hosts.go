@@ -1,143 +1,160 @@
 package catalog
 
 import (
-	"cmp"
-	"context"
-	"maps"
+	"fmt"
 	"slices"
 
 	"swarmboot/internal/image/piece"
-	"swarmboot/internal/image/store"
+	"swarmboot/internal/platform/retry"
 )
 
-// Hear takes in what hosts say, and lets them attach every image that is held here.
-// Once SaveHosts has run, Resolve needs no write for them. It ignores those that Admit refuses.
-func (r *Replica) Hear(callers ...Caller) {
-	var horizon uint64
-	r.mu.RLock()
-	for _, record := range r.held {
-		horizon = max(horizon, r.names.rows[record.Name].rank())
-	}
-	r.mu.RUnlock()
-	hosts := map[string]Host{}
-	for _, caller := range callers {
-		if r.Admit(caller) == nil {
-			hosts[caller.ID] = Host{Statement: r.heardAs(caller.Statement), Horizon: horizon}
+// Statement is a host's account of its images. Only the host makes one.
+type Statement struct {
+	Version uint64 `json:"version"`
+	Run     string `json:"run,omitempty"` // new for each process
+	Addr    string `json:"addr"`
+	Farm    FarmID `json:"farm,omitempty"`
+	// Uses is sorted, and has what its disks stand on, or are about to. A zero digest is a disk whose record cannot be read.
+	Uses []piece.Name `json:"uses,omitempty"`
+	// Heeded has, for each origin, the last name of its Trash, once the host has saved that whole list and so attaches none of it again.
+	Heeded  []string `json:"heeded,omitempty"`
+	Drained bool     `json:"drained,omitempty"` // so that an origin which has never met the host does not miss it
+	Trail   Trail    `json:"trail,omitempty"`
+}
+
+// unsure reports whether the host has a disk that may stand on anything.
+func (s Statement) unsure() bool { return len(s.Uses) > 0 && s.Uses[0] == piece.Name{} }
+
+// Host is a data folder that has called an origin.
+type Host struct {
+	Statement
+	// A host that is Present can attach any image. One that has left can have attached those whose Seq is at most its Horizon.
+	Present bool   `json:"present,omitempty"`
+	Horizon uint64 `json:"horizon,omitempty"`
+	// Removals is the highest Removal of any name that it has heeded.
+	Removals uint64 `json:"removals,omitempty"`
+	// Forked means that two copies of a folder have spoken under this ID. Neither may again, so it releases nothing.
+	Forked bool `json:"forked,omitempty"`
+}
+
+// admits reports whether a statement is from the folder that this ID stands for, and not from a copy.
+func (h Host) admits(s Statement) bool { return !h.Forked && s.continues(h.Statement) }
+
+// mayUse reports whether the host could have attached an image, and has yet to say that it has done with it.
+func (h Host) mayUse(name Name) bool {
+	heeded := !name.live() && h.Removals >= name.Removal && !h.Forked && !h.unsure()
+	return (h.Present || h.Horizon >= name.Record.Seq) && !heeded
+}
+
+// News is what an origin has heard of some hosts, by ID.
+type News map[string]Heard
+
+// Heard is what an origin knows of a host that the log may not.
+type Heard struct {
+	Statement Statement `json:"statement"`
+	Present   bool      `json:"present,omitempty"`
+	Horizon   uint64    `json:"horizon,omitempty"`
+	Formers   []Former  `json:"formers,omitempty"`
+}
+
+func (s *State) hear(news News) {
+	claimed := map[piece.Name]bool{}
+	for _, id := range sortedKeys(news) {
+		heard := news[id]
+		row, known := s.Hosts[id]
+		if known && heard.Statement.Run != row.Run {
+			s.noteRestart()
+		}
+		row = s.merge(row, heard)
+		for _, former := range heard.Formers {
+			if old, known := s.Hosts[former.ID]; known && former.continues(old) {
+				row.Horizon = max(row.Horizon, old.Horizon)
+				delete(s.Hosts, former.ID)
+				s.noteRestart()
+			}
+		}
+		s.Hosts[id] = row
+		for _, digest := range heard.Statement.Uses {
+			claimed[digest] = true
 		}
 	}
-	r.apply(Facts{Hosts: hosts})
-}
-
-// widenHorizons takes it that every host may have attached every image so far, since an origin is lost with what it had seen.
-func (r *Replica) widenHorizons() {
-	r.mu.RLock()
-	newest := r.newest()
-	r.mu.RUnlock()
-	hosts := r.Hosts()
-	for id, host := range hosts {
-		host.Horizon = newest
-		hosts[id] = host
+	for _, key := range s.Trash {
+		if name := s.Names[key]; claimed[name.Record.Digest] {
+			name.Released = nil
+			s.Names[key] = name
+		}
 	}
-	r.apply(Facts{Hosts: hosts})
 }
 
-// Admit returns ErrCloned if the caller lacks its ID's secret, or if another folder has spoken under the ID. That one keeps it.
-// If the two speak to origins that are apart, Host.join finds it out later, and neither keeps it.
-func (r *Replica) Admit(caller Caller) error {
-	if !caller.proven() || !r.Host(caller.ID).admits(caller.Statement) {
-		return ErrCloned
+// merge returns a host's row after some news. Origins hear statements in different orders, and the highest version stands.
+func (s *State) merge(row Host, heard Heard) Host {
+	newer, older := heard.Statement, row.Statement
+	if older.Version > newer.Version {
+		newer, older = older, newer
+	}
+	if row.Present && !heard.Present { // another origin may have relied on that until now
+		row.Horizon = s.Seq
+	}
+	row.Statement, row.Present, row.Horizon = newer, heard.Present, max(row.Horizon, heard.Horizon)
+	row.Forked = row.Forked || !newer.continues(older)
+	if row.Forked {
+		row.Uses = sortedDigests(newer.Uses, older.Uses)
+	}
+	if newer.Farm.shares(s.Farm) { // a name that it has heeded in another farm may be live in this one
+		for _, name := range newer.Heeded {
+			row.Removals = max(row.Removals, s.Names[name].Removal)
+		}
+	}
+	return row
+}
+
+// forgetHosts stops gc from sparing images for some hosts, until they speak again.
+func (s *State) forgetHosts(versions map[string]uint64) error {
+	for _, id := range sortedKeys(versions) {
+		if host := s.Hosts[id]; host.Version > versions[id] {
+			return retry.Later(fmt.Errorf("%s has been heard of since the command began", host.Addr))
+		}
+	}
+	for id := range versions {
+		delete(s.Hosts, id)
 	}
 	return nil
 }
 
-// Host returns what is known of a host, if anything.
-func (r *Replica) Host(id string) Host {
-	r.mu.RLock()
-	defer r.mu.RUnlock()
-	return r.hosts.rows[id]
-}
-
-// Hosts returns the hosts that are not forgotten, by ID.
-func (r *Replica) Hosts() map[string]Host {
-	r.mu.RLock()
-	defer r.mu.RUnlock()
-	hosts := maps.Clone(r.hosts.rows)
-	maps.DeleteFunc(hosts, func(_ string, h Host) bool { return h.Forgotten })
-	return hosts
-}
-
-// Spare is a host's claim on a removed image's data.
+// Spare is a host's claim on an image's data.
 type Spare struct {
 	Image string `json:"image"`
 	Host  string `json:"host"` // its address
 	ID    string `json:"id"`
 	InUse bool   `json:"in_use"` // otherwise it has not said that nothing stands on the image
-	Up    bool   `json:"up"`     // for the origin to fill in
+	Up    bool   `json:"up"`     // for the command to fill in
 }
 
-// spares lists the hosts for which a removed image must stay: all that can have attached it and have not released it.
-func (r *Replica) spares(record store.Record) (spares []Spare) {
-	for id, host := range r.hosts.rows {
-		if inUse := slices.Contains(host.Uses, record.Digest); inUse || r.released.mayNeed(id, host, record.Name, r.names.rows[record.Name]) {
-			spares = append(spares, Spare{Image: record.Name, Host: host.Addr, ID: id, InUse: inUse})
+// spares lists the hosts for which an image's data must stay, by ID.
+func spares(hosts map[string]Host, name Name) (spares []Spare) {
+	digest := name.Record.Digest
+	for _, id := range sortedKeys(hosts) {
+		host := hosts[id]
+		// An image whose digest is lost may be any that the host uses. gc keeps those by their digests.
+		inUse := digest != piece.Name{} && slices.Contains(host.Uses, digest)
+		if inUse || host.mayUse(name) {
+			spares = append(spares, Spare{Image: name.Record.Name, Host: host.Addr, ID: id, InUse: inUse})
 		}
 	}
 	return spares
 }
 
-// mayHaveAttached reports whether a host could have attached an image, and has not released it.
-// Every origin had told of its hosts when an image was freed, so no unknown one has that.
-func (h Host) mayHaveAttached(name string, row Name) bool {
-	return h.covers(row.Seq) && !listed(h.Released, name) && (!row.Freed || !IsUnknownHosts(h.Addr))
-}
-
-// Collectable says what this origin may free, and for whom it spares the other removed images.
-// A dry run also counts the names in assume as removed, and is not to be acted on.
-func (r *Replica) Collectable(ctx context.Context, q Quorum, assume []string) (plan store.Plan, spares []Spare, err error) {
-	// Only a removal from before the meeting has reached every origin by its end. None answers for the
-	// image after that, so the horizons that the meeting brings are final.
-	_, removed := r.Held()
-	m, err := r.meet(ctx, Quorum{Runs: q.Runs}, false)
-	if err == nil {
-		err = cmp.Or(m.intact(), m.judged())
-	}
-	if err != nil {
-		return plan, nil, err
-	}
-	if len(removed) > 0 { // hosts release nothing for a catalogue that has lost its farm
-		r.found()
-	}
-	r.forgetReleases()
-	plan, spares = r.plan(removed, assume)
-	return plan, spares, r.Bury()
-}
-
-func (r *Replica) plan(removed []store.Record, assume []string) (plan store.Plan, spares []Spare) {
-	r.mu.RLock()
-	defer r.mu.RUnlock()
-	for _, name := range assume {
-		if record, held := r.held[name]; held {
-			removed = append(removed, record)
-		}
-	}
-	for _, record := range removed {
-		claims := r.spares(record)
-		spares = append(spares, claims...)
-		if len(claims) == 0 {
-			plan.Free = append(plan.Free, record.Name)
-		}
-	}
-	plan.Keep = slices.Collect(maps.Keys(r.users()))
-	return plan, spares
-}
-
-// users returns, for each digest in use, its hosts' addresses. The caller holds mu.
-func (r *Replica) users() map[piece.Name][]string {
+// users returns, for each digest in use, its hosts' addresses, sorted.
+func users(hosts map[string]Host) map[piece.Name][]string {
 	users := map[piece.Name][]string{}
-	for _, host := range r.hosts.rows {
+	for _, host := range hosts {
 		for _, digest := range host.Uses {
 			users[digest] = append(users[digest], host.Addr)
 		}
+	}
+	delete(users, piece.Name{})
+	for _, addrs := range users {
+		slices.Sort(addrs)
 	}
 	return users
 }

@@ -17,6 +17,7 @@ import (
 )
 
 const (
+	fileVersion = 1
 	// maxKnown is how many images a host can attach while no origin answers.
 	maxKnown = 256
 	// versionsPerRun spares the ledger a write for each statement.
@@ -58,24 +59,26 @@ type Page struct {
 	Known    []store.Record `json:"known,omitempty"`    // what origins have let this ID attach, the latest first
 	Earlier  []store.Record `json:"earlier,omitempty"`  // what was Known in other farms or under a shared ID, or until no origin had it
 	Removed  []string       `json:"removed,omitempty"`  // sorted; never attached again, whatever an origin says
-	Hearsay
+	Farm     FarmID         `json:"farm,omitempty"`
+	Receipt  Receipt        `json:"receipt,omitzero"`
 }
 
 // Ledger is a host's side of the catalogue.
 type Ledger struct {
 	config LedgerConfig
+	run    string
 	// Each is taken before mu.
 	saving, stating sync.Mutex
 
 	mu      sync.Mutex
 	page    Page // its slices are replaced, never changed in place; it has no ID until the file has been read
 	unsaved bool
-	savedID string                    // page.ID as on disk
-	begun   bool                      // this run is on disk
-	saved   []string                  // page.Removed as on disk
-	trail   Trail                     // page.Trail as on disk, since the next run must continue whatever origins hear
-	doomed  map[string][]store.Record // by origin: the removed images that it still holds
-	taken   map[piece.Name]int        // images on their way to a VM
+	savedID string              // page.ID as on disk
+	begun   bool                // this run is on disk
+	saved   []string            // page.Removed as on disk
+	trail   Trail               // page.Trail as on disk, since the next run must continue whatever origins hear
+	trash   map[string][]string // by origin: its Trash
+	taken   map[piece.Name]int  // images on their way to a VM
 	version uint64
 	said    *Statement    // the latest, unless the next must have a new version anyway
 	changed chan struct{} // closed when the next statement may differ
@@ -84,7 +87,7 @@ type Ledger struct {
 // OpenLedger reads a ledger. One that is absent, damaged or copied makes a new host, and gc goes on
 // sparing whatever the old one could have attached.
 func OpenLedger(config LedgerConfig) *Ledger {
-	l := &Ledger{config: config, doomed: map[string][]store.Record{}, taken: map[piece.Name]int{}, changed: make(chan struct{})}
+	l := &Ledger{config: config, run: rand.Text(), trash: map[string][]string{}, taken: map[piece.Name]int{}, changed: make(chan struct{})}
 	_ = l.Save() // a failing disk must not stop the host's VMs, and the next Save tries again
 	return l
 }
@@ -101,7 +104,7 @@ func (l *Ledger) load() error {
 	case err != nil:
 		return err
 	}
-	if page.Farm == "" && len(page.Removed)+page.Removals > 0 { // only an earlier release tells of removals and of no farm
+	if page.Farm == "" && len(page.Removed) > 0 { // stored before farms had IDs
 		page.Farm = originalFarm
 	}
 	mark, err := readMark(config.FS, config.MarkPath)
@@ -120,7 +123,7 @@ func (l *Ledger) load() error {
 	page.Start, page.Trail, page.Addr, page.Machine, page.Mark = page.Start+versionsPerRun, page.Trail.started(), config.Addr, config.Machine, mark
 	l.page, l.unsaved = page, true
 	switch {
-	case page.ID == "" || moved || !(Caller{ID: page.ID, Secret: page.Secret}).proven(): // an earlier release drops the secret
+	case page.ID == "" || moved || sealed(page.ID) && idOf(page.Secret) != page.ID:
 		l.renew()
 	case !sealed(page.ID):
 		l.takeID(Former{page.ID, page.Start, page.Trail})
@@ -153,7 +156,7 @@ func (l *Ledger) ReadyToAttach() error { return l.await(func() bool { return l.b
 // await saves the ledger, unless its ID is saved and a condition holds. That runs under mu.
 func (l *Ledger) await(condition func() bool) error {
 	l.mu.Lock()
-	ready := l.savedID != "" && l.savedID == l.speaker().ID && condition()
+	ready := l.savedID != "" && l.savedID == l.page.ID && condition()
 	l.mu.Unlock()
 	if ready {
 		return nil
@@ -162,14 +165,6 @@ func (l *Ledger) await(condition func() bool) error {
 		return fmt.Errorf("the host cannot read or save its identity: %w", err)
 	}
 	return nil
-}
-
-// speaker names the host. One whose disk has yet to take its upgrade still has its former ID. The caller holds mu.
-func (l *Ledger) speaker() Caller {
-	if l.savedID != "" && l.savedID == l.page.Former.ID {
-		return Caller{ID: l.savedID}
-	}
-	return Caller{ID: l.page.ID, Secret: l.page.Secret}
 }
 
 // Pass makes the next statement outrank the last, and a version that an origin has. That undoes a mistaken forget.
@@ -195,7 +190,7 @@ func (l *Ledger) Accepted() {
 func (l *Ledger) Renew(shared string) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if l.speaker().ID == shared {
+	if l.page.ID == shared {
 		l.shelveKnown()
 		l.renew()
 	}
@@ -274,16 +269,12 @@ func (l *Ledger) announce() {
 	l.changed = make(chan struct{})
 }
 
-// Doom takes in the removed images that an origin still holds. They can be released after Save.
-func (l *Ledger) Doom(origin string, records []store.Record) {
-	names := make([]string, len(records))
-	for i, record := range records {
-		names[i] = record.Name
-	}
-	l.Refuse(names)
+// Heed takes in an origin's Trash. Statements tell of it after Save.
+func (l *Ledger) Heed(origin string, trash []string) {
+	l.Refuse(trash)
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.doomed[origin] = records
+	l.trash[origin] = trash
 	l.announce()
 }
 
@@ -297,20 +288,36 @@ func (l *Ledger) Refuse(names []string) {
 	}
 }
 
-// Witness takes in what an origin says of the farm. If that is another, the host must check in again.
-func (l *Ledger) Witness(news Hearsay) error {
+// Welcome is Keep for an origin that has let the host check in. If that is of another farm, the host moves there.
+// What was removed in the old farm says nothing of the new one, but a name that the host has used keeps its meaning.
+func (l *Ledger) Welcome(receipt Receipt) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if l.page.Farm.Excludes(news.Farm) {
+	if l.page.Farm.Excludes(receipt.Farm) {
+		l.config.Log.Warn("the origins are of another farm, which this host now joins", "was", l.page.Farm, "is", receipt.Farm)
+		l.shelveKnown()
+		l.page.Removed, l.saved, l.page.Farm, l.page.Receipt = nil, nil, "", Receipt{}
+		clear(l.trash)
+	}
+	l.keep(receipt)
+}
+
+// Keep takes in an origin's receipt. If that is of another farm, the host must check in again.
+func (l *Ledger) Keep(receipt Receipt) error {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.page.Farm.Excludes(receipt.Farm) {
 		return retry.Later(fmt.Errorf("the origin has turned out to be %w", ErrOtherFarm))
 	}
-	l.witness(news)
+	l.keep(receipt)
 	return nil
 }
 
-func (l *Ledger) witness(news Hearsay) {
-	if all := news.join(l.page.Hearsay); all != l.page.Hearsay {
-		l.page.Hearsay, l.unsaved = all, true
+func (l *Ledger) keep(receipt Receipt) {
+	held := l.page.Receipt
+	resigned := receipt.Signature != held.Signature && receipt.Pardons == held.Pardons && receipt.Point == held.Point // as after a key's rotation
+	if receipt.Farm != "" && (l.page.Farm == "" || receipt.after(held) || resigned) {
+		l.page.Farm, l.page.Receipt, l.unsaved = receipt.Farm, receipt, true
 		l.announce()
 	}
 }
@@ -356,13 +363,12 @@ func (l *Ledger) Take(record store.Record) error {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if known, err := l.recall(record.Name); err == nil && known.Digest != record.Digest {
-		return Disputed(record.Name, known.Digest, record.Digest)
+		return errOtherBytes(record.Name)
 	} else if errors.Is(err, store.ErrRemoved) {
 		return err
 	}
 	if slices.ContainsFunc(l.page.Earlier, func(r store.Record) bool { return r.Name == record.Name && r.Digest != record.Digest }) {
-		return fmt.Errorf("%w about image %s with this host, which has used it for other bytes. If the farm was rebuilt on purpose, "+
-			"stop the node and delete its host.json", ErrDisputed, record.Name)
+		return errOtherBytes(record.Name)
 	}
 	others := without(l.page.Known, record.Name)
 	l.page.Known = append([]store.Record{record}, others[:min(len(others), maxKnown-1)]...)
@@ -370,6 +376,11 @@ func (l *Ledger) Take(record store.Record) error {
 	l.taken[record.Digest]++
 	l.announce()
 	return nil
+}
+
+func errOtherBytes(name string) error {
+	return fmt.Errorf("%w: this host has used %s for other bytes than the origins now give. If the farm was rebuilt on purpose, "+
+		"stop the node and delete its host.json", ErrConflict, name)
 }
 
 // Drop undoes Take. Call it once VMs lists the new disk, or when there will be none.

@@ -2,46 +2,46 @@ package catalog
 
 import (
 	"maps"
+	"reflect"
 	"slices"
-
-	"swarmboot/internal/image/piece"
 )
 
-// Statement says what the host uses, and which removed images it has done with.
+// Statement says who the host is, what it uses, and which removals it has saved.
 func (l *Ledger) Statement() Caller {
 	l.stating.Lock()
 	defer l.stating.Unlock()
 	now := l.survey()
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if l.said == nil || now.Hearsay != l.said.Hearsay || now.Drained != l.said.Drained || !slices.Equal(now.Trail, l.said.Trail) ||
-		!slices.Equal(now.Uses, l.said.Uses) || !slices.Equal(now.Released, l.said.Released) {
+	if l.said != nil {
+		now.Version = l.said.Version
+	}
+	if l.said == nil || !reflect.DeepEqual(now, *l.said) {
 		l.version++
 		now.Version, l.said = l.version, &now
 	}
-	caller := l.speaker()
-	caller.Statement = *l.said
+	caller := Caller{ID: l.page.ID, Secret: l.page.Secret, Statement: *l.said, Receipt: l.page.Receipt}
+	for _, former := range []Former{l.page.Former, {ID: l.page.Formerly}} {
+		if former.ID != "" {
+			caller.Formers = append(caller.Formers, former)
+		}
+	}
 	return caller
 }
 
 func (l *Ledger) survey() Statement {
 	// An image goes from not being removed to being taken, and then to having a VM. Read in that order, none is missed.
 	l.mu.Lock()
-	c := Statement{Addr: l.config.Addr, Hearsay: l.page.Hearsay, Trail: l.trail}
-	saved, uses, doomed := l.saved, slices.Collect(maps.Keys(l.taken)), slices.Concat(slices.Collect(maps.Values(l.doomed))...)
+	s := Statement{Run: l.run, Addr: l.config.Addr, Farm: l.page.Farm, Trail: l.trail}
+	for _, origin := range sortedKeys(l.trash) {
+		trash := l.trash[origin]
+		if len(trash) > 0 && !slices.ContainsFunc(trash, func(name string) bool { return !listed(l.saved, name) }) {
+			s.Heeded = append(s.Heeded, trash[len(trash)-1])
+		}
+	}
+	taken := slices.Collect(maps.Keys(l.taken))
 	l.mu.Unlock()
-	c.Drained = l.config.Drained != nil && l.config.Drained()
-	uses = append(uses, l.config.VMs()...)
-	slices.SortFunc(uses, compareDigests)
-	c.Uses = slices.Compact(uses)
-	if len(uses) > 0 && uses[0] == (piece.Name{}) {
-		c.Uses = c.Uses[1:]
-		return c // that disk may stand on anything
-	}
-	inUse := map[string]bool{}
-	for _, record := range doomed {
-		inUse[record.Name] = inUse[record.Name] || slices.Contains(c.Uses, record.Digest)
-	}
-	c.Released = slices.DeleteFunc(sortedKeys(inUse), func(name string) bool { return inUse[name] || !listed(saved, name) })
-	return c
+	s.Heeded, s.Uses = slices.Compact(s.Heeded), sortedDigests(taken, l.config.VMs())
+	s.Drained = l.config.Drained != nil && l.config.Drained()
+	return s
 }

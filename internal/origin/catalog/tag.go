@@ -5,87 +5,136 @@ import (
 	"fmt"
 	"slices"
 	"time"
+
+	"swarmboot/internal/image/store"
 )
 
-// keptMoves bounds a tag's history: years of daily releases, in about 150 kB.
-const keptMoves = 1000
+const (
+	// keptMoves bounds a tag's history: years of daily releases, in about 100 kB.
+	keptMoves = 1000
+	// spareMoves are beyond maxEntries, so that a full farm can still roll back and delete its tags.
+	spareMoves = 10_000
+)
 
-// Tag is the latest moves of a tag, each after those that were known when it was made.
+// Tag is the latest moves of a tag, the oldest first.
 type Tag []Move
 
 // Move points a tag at an image.
 type Move struct {
-	Number int       `json:"number"` // above those of the moves then known
-	ID     string    `json:"id"`
-	After  []string  `json:"after,omitempty"` // the IDs of the moves that it replaced
+	Number int       `json:"number"`
 	Image  string    `json:"image,omitempty"` // none: the tag was deleted
 	At     time.Time `json:"at,omitzero"`     // for people only
 	// Newest is the highest Seq when an operator made the move. A publish's move counts as made when its image was bound.
-	Newest uint64 `json:"newest,omitempty"`
+	Newest   uint64 `json:"newest,omitempty"`
+	Decision uint64 `json:"decision,omitempty"` // its number in the History
 }
 
-func (m Move) same(other Move) bool { return m.ID == other.ID }
-
-func (t Tag) join(other Tag) Tag {
-	all := Tag(slices.CompactFunc(slices.SortedFunc(slices.Values(slices.Concat(t, other)), func(a, b Move) int {
-		return cmp.Or(cmp.Compare(a.Number, b.Number), cmp.Compare(a.ID, b.ID))
-	}), Move.same))
-	// Cutting by number keeps whatever replaced a move that stays, so no old move comes to stand again.
-	oldest := all.number() - keptMoves + 1
-	return slices.DeleteFunc(all, func(m Move) bool { return m.Number < oldest })
-}
-
-// number is the last move's.
-func (t Tag) number() int {
+func (t Tag) last() Move {
 	if len(t) == 0 {
-		return 0
+		return Move{}
 	}
-	return t[len(t)-1].Number
+	return t[len(t)-1]
 }
 
-// moved numbers a move, and adds it.
-func (t Tag) moved(run string, move Move) Tag {
-	move.Number, move.ID = t.number()+1, fmt.Sprintf("%.10s-%d", run, t.number()+1)
-	move.After = append(move.After, t.standingIDs()...)
-	return t.join(Tag{move})
+// Image is the name that the tag points at, if any.
+func (t Tag) Image() string { return t.last().Image }
+
+func (t Tag) movedAfter(decision uint64) bool { return t.last().Decision > decision }
+
+// with returns the tag after one more move.
+func (t Tag) with(move Move) Tag {
+	move.Number = t.last().Number + 1
+	return append(slices.Clone(t[max(0, len(t)-keptMoves+1):]), move)
 }
 
-// standingIDs is never nil.
-func (t Tag) standingIDs() []string {
-	ids := []string{}
-	for _, move := range t.standing() {
-		ids = append(ids, move.ID)
-	}
-	return ids
-}
-
-// standing returns the moves that none has replaced: several if origins moved the tag while apart.
-func (t Tag) standing() []Move {
-	chain := true
-	for i := 1; i < len(t); i++ {
-		chain = chain && slices.Contains(t[i].After, t[i-1].ID)
-	}
-	if chain { // the usual case, which every attach of the tag meets
-		return t[max(0, len(t)-1):]
-	}
-	replaced := map[string]bool{}
-	for _, move := range t {
-		for _, id := range move.After {
-			replaced[id] = true
+// earlier lists up to count images that a tag pointed at before its present one, the latest first. A deleted tag has none.
+func (t Tag) earlier(count int) (images []string) {
+	for _, move := range slices.Backward(t) {
+		if t.Image() == "" || len(images) == count {
+			break
+		}
+		if move.Image != "" && move.Image != t.Image() && !slices.Contains(images, move.Image) {
+			images = append(images, move.Image)
 		}
 	}
-	return slices.DeleteFunc(slices.Clone(t), func(m Move) bool { return replaced[m.ID] })
+	return images
 }
 
-// Settled reports whether the standing moves agree. If not, no clock is trusted to say which was later.
-func (t Tag) Settled() bool {
-	return !slices.ContainsFunc(t.standing(), func(m Move) bool { return m.Image != t[len(t)-1].Image })
+// Tagging points a tag at an image or at another tag's image. With no image, it deletes the tag.
+type Tagging struct {
+	Tag   string `json:"tag"`
+	Image Ref    `json:"image,omitzero"`
 }
 
-// Image is the name that a settled tag points at, if any.
-func (t Tag) Image() string {
-	if len(t) == 0 || !t.Settled() {
-		return ""
+// Tagged is what became of a tag.
+type Tagged struct {
+	Tag    string       `json:"tag"`
+	Image  store.Record `json:"image,omitzero"`
+	Was    string       `json:"was,omitempty"`
+	Stayed bool         `json:"stayed,omitempty"` // at Was, since it has moved after the image was first published
+}
+
+func (s *State) tag(c Command, t Tagging) (_ []Tagged, err error) {
+	var image store.Record
+	if t.Image.Name != "" {
+		image, err = s.lookUp(t.Image.Name)
+		err = cmp.Or(err, t.Image.Check(image))
+	} else if len(s.Tags[t.Tag]) == 0 {
+		err = fmt.Errorf("tag %s: %w", t.Tag, store.ErrNotFound)
 	}
-	return t[len(t)-1].Image
+	if err := cmp.Or(s.checkMove(c, t.Tag, t.Image.Name), err); err != nil {
+		return nil, err
+	}
+	// A move to where the tag is counts too, since it must void any earlier command that is still on its way.
+	return []Tagged{s.move(t.Tag, Move{Image: image.Name, At: c.At, Newest: s.Seq})}, nil
+}
+
+// checkMove fails unless a command may point a tag at an image, or delete it if that is "".
+func (s *State) checkMove(c Command, tag, image string) error {
+	moves := s.Tags[tag]
+	switch _, isName := s.Names[tag]; {
+	case isName && image != "":
+		return NotATag(tag)
+	case moves.movedAfter(c.Began):
+		return ErrLate
+	case len(moves) == 0:
+		return cmp.Or(store.CheckName(tag), s.checkRoom(0))
+	case len(moves) < keptMoves:
+		return s.checkRoom(spareMoves)
+	default:
+		return nil // the oldest move makes way
+	}
+}
+
+// move makes a move that has been checked. A commit that gets a tag is a release from then on.
+func (s *State) move(tag string, move Move) Tagged {
+	done := Tagged{Tag: tag, Was: s.Tags[tag].Image()}
+	move.Decision = s.History.Decided
+	s.Tags[tag] = s.Tags[tag].with(move)
+	if name, known := s.Names[move.Image]; known {
+		name.Record.Commit = false
+		s.Names[move.Image], done.Image = name, name.Record
+	}
+	return done
+}
+
+// movedSince reports whether a tag has moved since an image was bound.
+func (s *State) movedSince(tag string, image store.Record) bool {
+	return slices.ContainsFunc(s.Tags[tag], func(m Move) bool { return max(m.Newest, s.Names[m.Image].Record.Seq) >= image.Seq })
+}
+
+// tagsByImage gives each image's tags, sorted.
+func (s *State) tagsByImage() map[string][]string {
+	tags := map[string][]string{}
+	for _, tag := range sortedKeys(s.Tags) {
+		if image := s.Tags[tag].Image(); image != "" {
+			tags[image] = append(tags[image], tag)
+		}
+	}
+	return tags
+}
+
+// NotATag is the error for using an image's name as a tag.
+func NotATag(word string) error {
+	return fmt.Errorf("%s is, or was, an image's name, and cannot be a tag", word)
 }

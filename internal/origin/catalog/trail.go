@@ -33,15 +33,10 @@ func (t Trail) took() Trail {
 
 func sameRun(a, b uint64) bool { return a>>32 == b>>32 }
 
-// knowsRun reports whether s shows that the run which made another statement took place. A copy from before that run cannot continue s.
-func (s Statement) knowsRun(other Statement) bool {
-	return len(other.Trail) == 0 || slices.ContainsFunc(s.Trail, func(step uint64) bool { return sameRun(step, other.Trail[len(other.Trail)-1]) })
-}
-
 // continues reports whether the folder that made s can have been through an earlier statement, or is still in its run.
 // If not, one of the two is a copy, and neither speaks for the other.
 func (s Statement) continues(earlier Statement) bool {
-	if len(s.Trail) == 0 || len(earlier.Trail) == 0 { // a forgotten host has none, and nor has an older release
+	if len(s.Trail) == 0 || len(earlier.Trail) == 0 { // the oldest stored rows have none
 		return true
 	}
 	last := earlier.Trail[len(earlier.Trail)-1]

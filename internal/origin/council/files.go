@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io/fs"
 	"path/filepath"
+	"sync/atomic"
 
 	"swarmboot/internal/origin/council/member"
 	"swarmboot/internal/platform/statefile"
@@ -45,8 +46,9 @@ type files struct {
 	fs  vfs.FS
 	dir string
 
-	serial uint64   // of log.json, or beyond both files' if they are damaged
-	base   baseName // zero unless both files are known to have it
+	serial uint64      // of log.json, or beyond both files' if they are damaged
+	base   baseName    // zero unless both files are known to have it
+	anew   atomic.Bool // the next write must write both files; anyone may set it
 }
 
 // read returns the saved log, fs.ErrNotExist if there is none, or statefile.ErrDamaged.
@@ -84,7 +86,7 @@ func (f *files) read() (member.Log, error) {
 // write saves a log. After a crash or a failure, the files have the old log or the new one, or the new base with what follows it in the old log.
 func (f *files) write(log *member.Log) error {
 	logPath, base, serial := filepath.Join(f.dir, logFile), baseName{log.Base.Era, log.Base.Point}, f.serial
-	if base != f.base {
+	if anew := f.anew.Swap(false); anew || base != f.base {
 		f.base, serial = baseName{}, serial+1
 		if err := f.prepare(); err != nil {
 			return err

@@ -47,25 +47,12 @@ func (w Warmth) Of(hosts int) string {
 	return text
 }
 
-// shelve says which of the images an origin holds. Of a disputed name it never gets the other meaning.
+// shelve says which of the images an origin holds.
 func (h *Health) shelve(listings []catalog.Listing) {
-	meanings := map[string][]piece.Name{}
 	for _, image := range listings {
-		meanings[image.Name] = append(meanings[image.Name], image.Digest)
-	}
-	h.Disputed = map[string]piece.Name{}
-	for _, image := range listings {
-		digests := meanings[image.Name]
-		disputed := len(digests) > 1
-		if disputed && image.Digest == digests[0] {
-			h.Problems = append(h.Problems, catalog.Disputed(image.Name, digests[0], digests[1]).Error())
-		}
 		if image.Held {
 			h.Images = append(h.Images, image.Name)
-		}
-		if image.Held && disputed {
-			h.Disputed[image.Name] = image.Digest
-		} else if !image.Held && !disputed {
+		} else {
 			h.Lacking, h.CopyLag = h.Lacking+1, max(h.CopyLag, time.Since(image.Published))
 		}
 	}
@@ -121,9 +108,7 @@ func (v *View) setOrigins(origins []Origin) {
 	for i, image := range v.Images {
 		v.Images[i].Origins = []string{}
 		for _, origin := range holders[image.Name] {
-			if held, disputed := origin.Disputed[image.Name]; !disputed || held == image.Digest {
-				v.Images[i].Origins = append(v.Images[i].Origins, origin.Addr)
-			}
+			v.Images[i].Origins = append(v.Images[i].Origins, origin.Addr)
 		}
 	}
 }

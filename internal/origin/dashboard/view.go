@@ -108,14 +108,13 @@ func (v View) Troubled() (hosts []Host) {
 
 // Health is what an origin says of itself.
 type Health struct {
-	Problems   []string              `json:"problems,omitempty"`
-	Key        keys.Trust            `json:"key,omitzero"`
-	FreeBytes  int64                 `json:"free_bytes"`
-	StoreBytes int64                 `json:"store_bytes"`
-	Images     []string              `json:"images,omitempty"`   // that it holds
-	Disputed   map[string]piece.Name `json:"disputed,omitempty"` // which it holds, of those whose names have several meanings
-	Lacking    int                   `json:"lacking"`            // images that it has yet to copy
-	CopyLag    time.Duration         `json:"copy_lag_ns"`        // the age of the oldest of those
+	Problems   []string      `json:"problems,omitempty"`
+	Key        keys.Trust    `json:"key,omitzero"`
+	FreeBytes  int64         `json:"free_bytes"`
+	StoreBytes int64         `json:"store_bytes"`
+	Images     []string      `json:"images,omitempty"` // that it holds
+	Lacking    int           `json:"lacking"`          // images that it has yet to copy
+	CopyLag    time.Duration `json:"copy_lag_ns"`      // the age of the oldest of those
 
 	UncheckedBytes int64 `json:"unchecked_bytes"` // of the store, that the scrub is due to read
 	MendedPieces   int64 `json:"mended_pieces"`   // that the scrub has repaired since the origin started

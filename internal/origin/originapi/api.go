@@ -14,7 +14,7 @@ import (
 )
 
 // Version changes whenever two releases cannot use each other's control API.
-const Version = "2"
+const Version = "3"
 
 // HeaderVersion is in every request.
 const HeaderVersion = "Swarmboot-Version"
@@ -26,7 +26,7 @@ const Optional = "optional"
 const (
 	MaxOrigins = 16
 	MaxMessage = 4 << 20   // bytes of JSON in a request, or in one Pulse
-	MaxReply   = 256 << 20 // bytes of JSON in a reply, an exchange or one Update: a full catalogue of the longest names, and its hosts
+	MaxReply   = 256 << 20 // bytes in a reply, a message between members or one Update: a full catalogue of the longest names, and its hosts
 )
 
 // The API's paths. All take POST.
@@ -41,7 +41,7 @@ type Image struct {
 	store.Record
 	Plan piece.Ref `json:"plan"` // zero if there is none
 	Tag  string    `json:"-"`    // the tag that led to it, if any
-	// Unsure means that an origin which did not answer may know of a later move of the tag, or of a removal or another digest of the name.
+	// Unsure means that no origin could confirm the name, so it may have been removed. A tag is never given so.
 	Unsure bool `json:"-"`
 }
 
@@ -54,8 +54,10 @@ type Query struct {
 
 // Answer is one origin's reply to a Query.
 type Answer struct {
-	catalog.Answer
-	Plan piece.Ref `json:"plan"`
+	Record store.Record `json:"record"`
+	Plan   piece.Ref    `json:"plan"`
+	// Unconfirmed means that the origin could not reach the log, and gives a name as it last knew it.
+	Unconfirmed bool `json:"unconfirmed,omitempty"`
 }
 
 // Boot is a guest's profile on its way to an origin.
@@ -70,22 +72,17 @@ type Hello struct {
 	Self    grid.Member    `json:"self"`
 	Run     string         `json:"run"` // new for each process
 	Caller  catalog.Caller `json:"caller"`
-	Origins []string       `json:"calls,omitempty"` // those that it names; an earlier release does not say
-	// Former, Formerly and Knows are from its ledger: catalog.Page's fields of those names, and the names of its Known.
-	Former   catalog.Former `json:"former,omitzero"`
-	Formerly string         `json:"formerly,omitempty"`
-	Knows    []string       `json:"knows,omitempty"`
-	// AnswersRoll means that the host understands Update.Roll.
-	AnswersRoll bool `json:"answers_roll,omitempty"`
+	Origins []string       `json:"calls"`           // those that it names
+	Knows   []string       `json:"knows,omitempty"` // the names that it may attach with no origin
 }
 
 // Welcome answers a Hello.
 type Welcome struct {
-	Version uint64   `json:"version"`           // of the host's last statement that the origin had
-	Removed []string `json:"removed,omitempty"` // among Hello.Knows
-	Origins int      `json:"origins"`           // members, or 0 if it is not sure
-	Clash   bool     `json:"clash,omitempty"`   // another host is checked in with this address
-	catalog.Hearsay
+	Version uint64          `json:"version"`           // of the host's last statement that the origin had
+	Removed []string        `json:"removed,omitempty"` // among Hello.Knows
+	Origins int             `json:"origins"`           // members, or 0 if it is not sure
+	Clash   bool            `json:"clash,omitempty"`   // another host is checked in with this address
+	Receipt catalog.Receipt `json:"receipt,omitzero"`
 }
 
 // Pulse is what a host says during a check-in. Each part is nil if it is unchanged.
@@ -110,9 +107,10 @@ type Update struct {
 	// Images join the list of the newest, and the names in Unlisted leave it.
 	Images   []store.Record `json:"images,omitempty"`
 	Unlisted []string       `json:"unlisted,omitempty"`
-	// Doomed, unless nil, is all the removed images that the origin still holds.
-	Doomed *[]store.Record `json:"doomed,omitempty"`
-	catalog.Hearsay
+	// Trash, unless nil, is the catalogue's.
+	Trash *[]string `json:"trash,omitempty"`
+	// Receipt is set if it has changed.
+	Receipt catalog.Receipt `json:"receipt,omitzero"`
 	// Orders are those given lately. A host may hear of one more than once.
 	Orders []WarmOrder `json:"orders,omitempty"`
 	// Previews are of the images being uploaded. A host that checks in later never hears of them.
@@ -144,11 +142,11 @@ type Report struct {
 	// Warmed is by the IDs of the latest orders.
 	Warmed map[string]WarmOutcome `json:"warmed,omitempty"`
 	// SlowRead and Failed are the times of the latest slow read, and failed read or write. They and all its other times are on the
-	// host's clock, and so is Dated, which Follow sets. An older release gives none of the three.
+	// host's clock, and so is Dated, which Follow sets.
 	SlowRead time.Time `json:"slow_read,omitzero"`
 	Failed   time.Time `json:"failed,omitzero"`
 	Dated    time.Time `json:"dated,omitzero"`
-	// Told is what the host had last sent to this origin before the present check-in. An older release does not say.
+	// Told is what the host had last sent to this origin before the present check-in.
 	Told *Totals `json:"told,omitempty"`
 }
 

@@ -41,10 +41,12 @@ type Client struct {
 	transport *http.Transport
 	optional  bool // see Optional
 
+	// expected has further addresses that the operator has given for the farm's origins. See Expect.
+	expected []string
+
 	ledger *catalog.Ledger // nil unless the client is a host's
 	absent sync.Map        // the error of each origin whose last check-in failed, or that a command did without
 	drains sync.Map        // for each origin, the grid.Drain with which it last listed this host
-	rivals sync.Map        // for each name that origins have announced with two digests, the error
 	// reports has, for each origin, the channel by which ReportNow wakes its check-in.
 	reports sync.Map
 
@@ -84,6 +86,16 @@ func NewClient(origins []string, ring *keys.Ring, as keys.Role) (*Client, error)
 	if err != nil {
 		return nil, err
 	}
+	return newClient(origins, ring, config), nil
+}
+
+// NewPeer returns one member's client for another. The ring must have served in the origin's role, and so cannot lose it.
+func NewPeer(addr string, ring *keys.Ring) *Client {
+	config, _ := ring.Client(keys.Origin, keys.Origin)
+	return newClient([]string{addr}, ring, config)
+}
+
+func newClient(origins []string, ring *keys.Ring, config *tls.Config) *Client {
 	c := &Client{origins: origins, ring: ring, transport: &http.Transport{
 		TLSClientConfig:    config,
 		MaxConnsPerHost:    1,
@@ -95,7 +107,7 @@ func NewClient(origins []string, ring *keys.Ring, as keys.Role) (*Client, error)
 	c.transport.DialTLSContext = c.dial
 	c.transport.Protocols.SetHTTP2(true)
 	c.life, c.end = context.WithCancel(context.Background())
-	return c, nil
+	return c
 }
 
 // briefly bounds a call that does little work. Slow name servers do not use up its time.
@@ -142,11 +154,15 @@ func (c *Client) Close() {
 
 // post sends one request to one origin. The caller closes the reply.
 func (c *Client) post(ctx context.Context, origin, path string, body io.Reader) (io.ReadCloser, error) {
+	return c.postAs(ctx, Version, origin, path, body)
+}
+
+func (c *Client) postAs(ctx context.Context, version, origin, path string, body io.Reader) (io.ReadCloser, error) {
 	request, err := http.NewRequestWithContext(ctx, http.MethodPost, "https://"+origin+path, body)
 	if err != nil {
 		return nil, err
 	}
-	request.Header.Set(HeaderVersion, Version)
+	request.Header.Set(HeaderVersion, version)
 	if c.optional {
 		request.URL.RawQuery = strings.TrimPrefix(request.URL.RawQuery+"&"+Optional, "&")
 	}
@@ -176,10 +192,10 @@ func (c *Client) unreachable(origin string, err error) error {
 	return retry.Later(silence{err})
 }
 
-// silence is catalog.ErrSilent, in other words.
+// silence is ErrSilent, in other words.
 type silence struct{ error }
 
-func (s silence) Unwrap() []error { return []error{s.error, catalog.ErrSilent} }
+func (s silence) Unwrap() []error { return []error{s.error, ErrSilent} }
 
 func (c *Client) postJSON(ctx context.Context, origin, path string, request any) (io.ReadCloser, error) {
 	body, err := json.Marshal(request)

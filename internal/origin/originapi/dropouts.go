@@ -44,7 +44,7 @@ func (d *dropouts) drop(origin string, why error) bool {
 	dropped := maps.Clone(d.dropped)
 	dropped[origin] = true
 	blameless := errors.Is(why, store.ErrMiscoded) || errors.Is(why, context.Canceled) || isVerdict(why) || errors.Is(why, ErrTaken)
-	if blameless || d.quorum.Min == 0 || d.quorum.without(dropped).copies() < d.quorum.Min {
+	if blameless || d.quorum.least == 0 || d.quorum.without(dropped).copies() < d.quorum.least {
 		return false
 	}
 	slog.Warn("going on without an origin", "origin", origin, "err", why)

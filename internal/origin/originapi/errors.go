@@ -17,25 +17,26 @@ var (
 	ErrNotFound = store.ErrNotFound
 	ErrRemoved  = store.ErrRemoved
 	ErrTaken    = store.ErrTaken
-	ErrDisputed = catalog.ErrDisputed
+	ErrConflict = catalog.ErrConflict
 	ErrCloned   = catalog.ErrCloned
 	ErrBusy     = store.ErrPublishing
 	ErrRefused  = errors.New("refused") // the request itself is at fault: its form, version or role
+	// ErrUnknown means that a change may have been made. Any other failure of a change means that it never will be.
+	ErrUnknown = errors.New("the outcome is unknown")
+	// ErrSilent marks the failure of a call that nothing answered.
+	ErrSilent = errors.New("no answer")
 )
 
 var statuses = []struct {
 	status int
 	err    error
 }{
+	{http.StatusGatewayTimeout, ErrUnknown},
 	{http.StatusGone, ErrRemoved},
 	{http.StatusConflict, ErrTaken},
-	{http.StatusUnprocessableEntity, ErrDisputed},
 	{http.StatusPreconditionFailed, ErrCloned},
 	{http.StatusMisdirectedRequest, catalog.ErrOtherFarm},
-	{http.StatusTooEarly, catalog.ErrLate},
 	{http.StatusLocked, ErrBusy},
-	{http.StatusInsufficientStorage, catalog.ErrUnfit},
-	{http.StatusExpectationFailed, catalog.ErrUnsynced},
 	{http.StatusFailedDependency, store.ErrIncomplete},
 	{http.StatusNotFound, ErrNotFound},
 	{http.StatusBadRequest, ErrRefused},
@@ -62,7 +63,7 @@ func WriteError(w http.ResponseWriter, err error) {
 }
 
 func statusOf(err error) int {
-	if retry.Worthwhile(err) {
+	if retry.Worthwhile(err) && !errors.Is(err, ErrUnknown) {
 		return http.StatusServiceUnavailable
 	}
 	for _, known := range statuses {

@@ -54,7 +54,7 @@ type Follower struct {
 // The origins then mark the host Down. OnRoster and OnImages are called one at a time.
 func (c *Client) Follow(ctx context.Context, f Follower) {
 	f.Log = cmp.Or(f.Log, slog.Default())
-	host := &following{Follower: f, client: c, run: cryptorand.Text(), merged: newMerger(f, &c.rivals)}
+	host := &following{Follower: f, client: c, run: cryptorand.Text(), merged: newMerger(f)}
 	host.unheard.Store(int32(len(c.origins)))
 	var all sync.WaitGroup
 	for _, origin := range c.origins {
@@ -136,8 +136,7 @@ func (f *following) checkIn(ctx context.Context, origin string, told *receipts, 
 	if err := ledger.ReadyToSpeak(); err != nil {
 		return err
 	}
-	hello := Hello{Self: f.Self, Run: f.run, Caller: ledger.Statement(), Origins: f.client.origins,
-		Former: ledger.Page().Former, Formerly: ledger.Page().Formerly, AnswersRoll: true}
+	hello := Hello{Self: f.Self, Run: f.run, Caller: ledger.Statement(), Origins: f.client.origins}
 	if f.Report != nil {
 		hello.Self.Drain = f.Report().Drain
 	}
@@ -184,11 +183,11 @@ func (f *following) checkIn(ctx context.Context, origin string, told *receipts, 
 			continue
 		}
 		f.storms.set(origin, update.Storm, f.OnStorm)
-		if err := ledger.Witness(update.Hearsay); err != nil {
+		if err := ledger.Keep(update.Receipt); err != nil {
 			return err
 		}
-		if update.Doomed != nil {
-			ledger.Doom(origin, *update.Doomed)
+		if update.Trash != nil {
+			ledger.Heed(origin, *update.Trash)
 		}
 		for _, member := range update.Members {
 			if member.Addr == f.Self.Addr {
@@ -210,7 +209,7 @@ func (f *following) checkIn(ctx context.Context, origin string, told *receipts, 
 }
 
 func (f *following) heed(welcome Welcome) {
-	f.client.ledger.Welcome(welcome.Hearsay)
+	f.client.ledger.Welcome(welcome.Receipt)
 	f.client.ledger.Pass(welcome.Version)
 	f.client.ledger.Refuse(welcome.Removed)
 	if welcome.Clash {

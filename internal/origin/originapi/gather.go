@@ -7,6 +7,7 @@ import (
 	"net"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"swarmboot/internal/platform/retry"
@@ -76,9 +77,38 @@ func gather[Reply any](ctx context.Context, c *Client, path string, request any,
 }
 
 // isVerdict reports whether an error stands whatever the other origins say.
-func isVerdict(err error) bool { return errors.Is(err, ErrRemoved) || errors.Is(err, ErrDisputed) }
+func isVerdict(err error) bool { return errors.Is(err, ErrRemoved) }
 
 func (c *Client) present(origin string) bool {
 	_, absent := c.absent.Load(origin)
 	return !absent
+}
+
+// each calls every origin at once, and returns the successes by origin and the failures joined.
+func each[Reply any](ctx context.Context, c *Client, path string, request any) (map[string]Reply, error) {
+	return withEach(c, func(origin string) (Reply, error) { return call[Reply](ctx, c, origin, path, request) })
+}
+
+// withEach is each for any dealing with an origin.
+func withEach[Reply any](c *Client, deal func(origin string) (Reply, error)) (map[string]Reply, error) {
+	replies, errs := make([]Reply, len(c.origins)), make([]error, len(c.origins))
+	var all sync.WaitGroup
+	for i, origin := range c.origins {
+		all.Go(func() { replies[i], errs[i] = deal(origin) })
+	}
+	all.Wait()
+	byOrigin := map[string]Reply{}
+	for i, origin := range c.origins {
+		if errs[i] == nil {
+			byOrigin[origin] = replies[i]
+		}
+	}
+	return byOrigin, errors.Join(errs...)
+}
+
+// askEach is each for a call that does little work.
+func askEach[Reply any](ctx context.Context, c *Client, path string, request any) (map[string]Reply, error) {
+	ctx, cancel := briefly(ctx, c.origins...)
+	defer cancel()
+	return each[Reply](ctx, c, path, request)
 }

@@ -14,7 +14,8 @@ type Overview = catalog.Overview
 
 // ListQuery asks for an origin's catalog.Inventory.
 type ListQuery struct {
-	CatchUp bool `json:"catch_up,omitempty"` // first
+	// CatchUp has the origin first hear from a majority, and write the log to its disk anew.
+	CatchUp bool `json:"catch_up,omitempty"`
 }
 
 // List merges the inventories of the origins that answer, and returns an error if any does not.

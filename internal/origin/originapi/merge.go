@@ -7,7 +7,6 @@ import (
 	"sync"
 
 	"swarmboot/internal/image/store"
-	"swarmboot/internal/origin/catalog"
 	"swarmboot/internal/swarm/grid"
 )
 
@@ -21,7 +20,6 @@ type view struct {
 // merger makes one roster and one list of images from the connected origins' views.
 type merger struct {
 	follower Follower
-	rivals   *sync.Map // see Client
 
 	mu     sync.Mutex
 	views  map[string]*view // by origin
@@ -30,8 +28,8 @@ type merger struct {
 	images []store.Record   // nil until an origin has spoken
 }
 
-func newMerger(f Follower, rivals *sync.Map) *merger {
-	m := &merger{follower: f, rivals: rivals, views: map[string]*view{}}
+func newMerger(f Follower) *merger {
+	m := &merger{follower: f, views: map[string]*view{}}
 	for _, member := range f.Known {
 		m.set(member)
 	}
@@ -140,9 +138,7 @@ func (m *merger) mergeImages() {
 	byName := map[string]store.Record{}
 	for _, v := range m.views {
 		for _, image := range v.images {
-			if other, listed := byName[image.Name]; listed && other.Digest != image.Digest {
-				m.rivals.Store(image.Name, catalog.Disputed(image.Name, other.Digest, image.Digest))
-			} else if listed && !other.Commit {
+			if other, listed := byName[image.Name]; listed && !other.Commit {
 				image.Commit = false // one origin has yet to hear of its tag
 			}
 			byName[image.Name] = image

@@ -1,27 +1,25 @@
 package originapi
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"io"
-	"syscall"
-	"time"
 
 	"swarmboot/internal/image/piece"
 	"swarmboot/internal/image/profile"
 	"swarmboot/internal/image/store"
 	"swarmboot/internal/origin/catalog"
-	"swarmboot/internal/platform/retry"
 )
 
 // The paths that origins use among themselves.
 const (
-	PathExchange = "/exchange" // catalog.Exchange -> catalog.Exchange
-	PathRoll     = "/roll"     // -> []string: the IDs of the hosts that have answered a roll call
-	PathStock    = "/stock"    // -> Stock
-	PathPieces   = "/pieces"   // []piece.Name -> those that the origin has, see AppendPiece
-	PathBoots    = "/boots"    // a digest -> []profile.Summary
-	PathBoot     = "/boot"     // Boot without Data -> Boot
+	PathCouncil = "/council" // a message of package council -> its reply
+	PathConfirm = "/confirm" // Confirmation -> Answer, without a plan
+	PathStock   = "/stock"   // -> Stock
+	PathPieces  = "/pieces"  // []piece.Name -> those that the origin has, see AppendPiece
+	PathBoots   = "/boots"   // a digest -> []profile.Summary
+	PathBoot    = "/boot"    // Boot without Data -> Boot
 )
 
 // Stock is what can be copied from an origin.
@@ -32,28 +30,31 @@ type Stock struct {
 	Profiles map[piece.Name]uint64 `json:"profiles,omitempty"`
 }
 
-// Exchange trades changes to the catalogue with the client's only origin. Facts may arrive twice, so it tries again if the
-// connection turns out to be closed: otherwise a command would fail just after that origin had restarted.
-func (c *Client) Exchange(ctx context.Context, request catalog.Exchange) (catalog.Exchange, error) {
-	const tries = 3 // the transport may hand out a closed connection once more before it notices
-	backoff := retry.Backoff{Pause: 20 * time.Millisecond}
-	for try := 1; ; try++ {
-		replies, err := askEach[catalog.Exchange](ctx, c, PathExchange, request)
-		if !hungUp(err) || try == tries || !retry.Sleep(ctx, backoff.Next()) {
-			return replies[c.origins[0]], err
-		}
+// Confirmation passes a lookup to another member.
+type Confirmation struct {
+	Name    string          `json:"name"`
+	Receipt catalog.Receipt `json:"receipt,omitzero"` // the host's
+}
+
+// Confirm has the client's only member look up a name or a tag by itself.
+func (c *Client) Confirm(ctx context.Context, question Confirmation) (Answer, error) {
+	return call[Answer](ctx, c, c.origins[0], PathConfirm, question)
+}
+
+// Council carries a message of the log to the client's only member.
+func (c *Client) Council(ctx context.Context, message []byte) ([]byte, error) {
+	body, err := c.post(ctx, c.origins[0], PathCouncil, bytes.NewReader(message))
+	if err != nil {
+		return nil, err
 	}
+	defer body.Close()
+	return io.ReadAll(io.LimitReader(body, MaxReply))
 }
 
-// CallRoll has the client's only origin ask its hosts what they use, and returns the IDs of those that said.
-func (c *Client) CallRoll(ctx context.Context) ([]string, error) {
-	replies, err := askEach[[]string](ctx, c, PathRoll, nil)
+// Identify asks the client's only member who it is.
+func (c *Client) Identify(ctx context.Context) (Identity, error) {
+	replies, err := askEach[Identity](ctx, c, PathIdentify, Purpose{})
 	return replies[c.origins[0]], err
-}
-
-// hungUp reports whether the other side had closed the connection. That is found at once, unlike silence.
-func hungUp(err error) bool {
-	return errors.Is(err, syscall.EPIPE) || errors.Is(err, syscall.ECONNRESET) || errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF)
 }
 
 // Stock returns that of the client's only origin.

@@ -12,11 +12,8 @@ import (
 	"swarmboot/internal/platform/retry"
 )
 
-// The paths by which an origin reads from its device, and repairs what it can from the others.
-const (
-	PathProveStore = "/prove-store" // -> a Proven now and then, until one is Done
-	PathProveImage = "/prove-image" // store.Record -> nothing, if the image is whole
-)
+// PathProveStore has an origin read from its device, and repair what it can from the others.
+const PathProveStore = "/prove-store" // -> a Proven now and then, until one is Done
 
 // Proven is how far an origin has read all that gc would keep.
 type Proven struct {

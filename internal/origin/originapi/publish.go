@@ -2,23 +2,34 @@ package originapi
 
 import (
 	"context"
-	"maps"
-	"slices"
+	"fmt"
+	"log/slog"
 
 	"swarmboot/internal/image/store"
 	"swarmboot/internal/origin/catalog"
+)
+
+// The paths of an upload, in the order of their use.
+const (
+	PathLease  = "/lease"  // a reply that stays open, and meanwhile keeps gc from the pieces of the requests that name it
+	PathFind   = "/find"   // Contents -> Finds
+	PathOffer  = "/offer"  // []piece.Name -> []bool: whether the origin lacks each
+	PathUpload = "/upload" // pieces, see AppendPiece -> their tally, see StorePieces
+	PathRelay  = "/relay"  // the same, for this origin and every other
+	PathReady  = "/ready"  // store.Record -> the same with a parent, if the image is whole; the lease may then bind it
+	PathShelve = "/shelve" // a bound image's catalog.Ref: the origin records that it holds the image
 )
 
 // Upload sends an image to the origins while it is being cut into pieces. It is a publish.Destination.
 // After any failure a new Upload goes on from the pieces that each origin has kept.
 type Upload struct {
 	*transfer
-	farm    *Client
-	members int
+	members int // origins
+	first   string
 	finds   *findQueue
 
-	tag      string          // see PlanTag
-	finished *catalog.Tagged // a commit's last step
+	tags   []string // that move with the binding
+	tagged []catalog.Tagged
 }
 
 // Upload starts an upload to every origin or, if least is not 0, to those that answer if they are that many.
@@ -29,43 +40,24 @@ func (c *Client) Upload(ctx context.Context, least int) (*Upload, error) {
 
 // UploadFor is Upload for a release, which some hosts fetch as it arrives.
 func (c *Client) UploadFor(ctx context.Context, least int, audience Audience) (*Upload, error) {
-	q, err := c.convene(ctx, least)
+	q, err := c.convene(ctx, least, Purpose{})
 	if err != nil {
 		return nil, err
 	}
-	members, err := order[int](ctx, q, PathMeet, struct{}{})
+	m, err := q.meet(ctx) // before the long work
 	if err != nil {
 		return nil, err
 	}
-	// A command that needs every origin also needs them to reach each other, so relaying adds no way to fail.
-	t, err := q.startTransfer(ctx, audience, least == 0 && members > 1 && members == len(q.origins) && members == q.copies())
+	// Relaying needs every origin, so it is only for a command that needs them anyway.
+	t, err := q.startTransfer(ctx, audience, least == 0 && m.Origins > 1 && m.Origins == len(q.origins) && m.Origins == q.copies())
 	if err != nil {
 		return nil, err
 	}
-	return &Upload{transfer: t, farm: c, members: members, finds: newFindQueue(t.find)}, nil
+	return &Upload{transfer: t, members: m.Origins, first: m.origin, finds: newFindQueue(t.find)}, nil
 }
 
 // Copies says how many origins take the image, and how many the farm has.
-func (u *Upload) Copies() (copies, origins int) {
-	copies = u.remaining().copies()
-	if u.finished != nil {
-		copies = min(copies, u.finished.Copies)
-	}
-	return copies, u.members
-}
-
-// copies counts an origin once, even if it was named by two addresses.
-func (q quorum) copies() int { return q.copiesAmong(slices.Collect(maps.Values(q.Runs))) }
-
-func (q quorum) copiesAmong(some []string) int {
-	runs := map[string]bool{}
-	for _, origin := range q.origins {
-		if slices.Contains(some, q.Runs[origin]) {
-			runs[q.Runs[origin]] = true
-		}
-	}
-	return len(runs)
-}
+func (u *Upload) Copies() (copies, origins int) { return u.remaining().copies(), u.members }
 
 // Find counts a piece as held if every origin has it.
 func (u *Upload) Find(contents ...store.Content) []store.Found {
@@ -76,5 +68,66 @@ func (u *Upload) Find(contents ...store.Content) []store.Found {
 func (u *Upload) Image(ctx context.Context, name string) (store.Record, error) {
 	ctx, cancel := briefly(ctx)
 	defer cancel()
-	return call[store.Record](ctx, u.client, u.remaining().origins[0], PathLookUp, name)
+	q, origin := u.remaining(), u.first
+	if !q.has(origin) {
+		origin = q.origins[0]
+	}
+	return call[store.Record](ctx, u.client, origin, PathLookUp, name)
+}
+
+// CheckTags refuses, before the long work, a word that cannot be a tag.
+func (u *Upload) CheckTags(ctx context.Context, tags []string) error {
+	for _, tag := range tags {
+		if err := store.CheckName(tag); err != nil {
+			return fmt.Errorf("--tag: %w", err)
+		}
+		if image, err := u.Image(ctx, tag); err == nil && image.Name == tag { // the move meets any other failure
+			return catalog.NotATag(tag)
+		}
+	}
+	return nil
+}
+
+// PlanTags has Finish move some tags, in the entry that binds the name.
+func (u *Upload) PlanTags(tags []string) { u.tags = tags }
+
+// Tagged says what became of the tags.
+func (u *Upload) Tagged() []catalog.Tagged { return u.tagged }
+
+// Finish binds the name once each origin of the upload holds every piece durably. That entry of the log is the commit point:
+// Finish succeeds if it is made, and fails with ErrUnknown if it may have been. The origins set the time and the order,
+// and the parent if r has none.
+func (u *Upload) Finish(ctx context.Context, r store.Record) (store.Record, error) {
+	if err := u.complete(); err != nil {
+		return r, err
+	}
+	ready, err := withEach(u.remaining().Client, func(origin string) (store.Record, error) {
+		record, err := call[store.Record](u.ctx, u.client, origin, u.leased(origin, PathReady), r)
+		if err != nil && u.drop(origin, err) {
+			err = nil
+		}
+		return record, err
+	})
+	if err != nil {
+		return r, err
+	}
+	r, err = u.Bind(ctx, ready[u.remaining().origins[0]])
+	if err != nil {
+		return r, err
+	}
+	ref := catalog.Ref{Name: r.Name, Digest: r.Digest.String()}
+	if _, err := each[struct{}](ctx, u.remaining().Client, PathShelve, ref); err != nil {
+		slog.Warn("the image is published, and an origin that has all of its pieces has yet to record that", "err", err)
+	}
+	return r, nil
+}
+
+// Bind is Finish's entry alone. For an image that is finished, it moves the tags that have been planned since.
+func (u *Upload) Bind(ctx context.Context, r store.Record) (store.Record, error) {
+	q := u.remaining()
+	q.least = max(q.least, 1) // the pieces are durable, so an origin that is lost now does not matter
+	outcome, err := q.change(ctx, catalog.Command{Bind: &catalog.Binding{Record: r, Tags: u.tags}},
+		func(origin string) string { return u.leased(origin, PathChange) })
+	u.tagged = outcome.Tagged
+	return outcome.Image, err
 }

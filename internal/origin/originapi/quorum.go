@@ -7,175 +7,193 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"sync"
+	"time"
 
-	"swarmboot/internal/image/store"
 	"swarmboot/internal/origin/catalog"
 	"swarmboot/internal/platform/retry"
 )
 
-// Order is a request that changes the farm.
-type Order[T any] struct {
-	Quorum catalog.Quorum `json:"quorum"`
-	What   T              `json:"what"`
+// The paths with which every command that changes the farm begins.
+const (
+	PathIdentify = "/identify" // Purpose -> Identity
+	PathMeet     = "/meet"     // -> catalog.Summary, once a majority has confirmed it; fails if a change would
+)
+
+const (
+	// quorumGrace is how long a command that has enough origins waits for the rest.
+	quorumGrace = time.Second
+	// joinPatience is how long an origin that has just started gets to enter the log.
+	joinPatience = 3 * time.Second
+)
+
+// Purpose is what an origin must know of a command before it begins.
+type Purpose struct {
+	// Freeing lets the log spend the store's whole reserve for a while, since the command leads to room on a full disk.
+	Freeing bool `json:"freeing,omitempty"`
 }
 
-// each calls every origin at once, and returns the successes by origin and the failures joined.
-func each[Reply any](ctx context.Context, c *Client, path string, request any) (map[string]Reply, error) {
-	return withEach(c, func(origin string) (Reply, error) { return call[Reply](ctx, c, origin, path, request) })
-}
-
-// withEach is each for any dealing with an origin.
-func withEach[Reply any](c *Client, deal func(origin string) (Reply, error)) (map[string]Reply, error) {
-	replies, errs := make([]Reply, len(c.origins)), make([]error, len(c.origins))
-	var all sync.WaitGroup
-	for i, origin := range c.origins {
-		all.Go(func() { replies[i], errs[i] = deal(origin) })
-	}
-	all.Wait()
-	byOrigin := map[string]Reply{}
-	for i, origin := range c.origins {
-		if errs[i] == nil {
-			byOrigin[origin] = replies[i]
-		}
-	}
-	return byOrigin, errors.Join(errs...)
-}
-
-// askEach is each for a call that does little work.
-func askEach[Reply any](ctx context.Context, c *Client, path string, request any) (map[string]Reply, error) {
-	ctx, cancel := briefly(ctx, c.origins...)
-	defer cancel()
-	return each[Reply](ctx, c, path, request)
+// Identity is who answers at an address.
+type Identity struct {
+	Run     string         `json:"run"`            // new for each process
+	Self    string         `json:"self,omitempty"` // its address among the members
+	Farm    catalog.FarmID `json:"farm,omitempty"`
+	Witness bool           `json:"witness,omitempty"`
 }
 
 // A quorum is the origins that answered a command.
 type quorum struct {
-	*Client // has only those
-	catalog.Quorum
+	*Client                     // has only those
+	who     map[string]Identity // by address
+	named   []string            // every address that the operator gave
+	least   int                 // how many the command needs; 0 = every origin
 }
 
+// Expect adds addresses that the operator has given for the farm's origins, and that this client does not call.
+// A farm makes its first change only if they are all its members.
+func (c *Client) Expect(origins []string) { c.expected = origins }
+
 // convene finds the origins that answer, and fails if they are fewer than least. With 0 it needs all.
-func (c *Client) convene(ctx context.Context, least int) (quorum, error) {
-	path := PathRun
+func (c *Client) convene(ctx context.Context, least int, purpose Purpose) (quorum, error) {
+	path := PathIdentify
 	if least > 0 {
 		path += "?" + Optional
 	}
-	outcomes, err := gather(ctx, c, path, nil, cmp.Or(least, len(c.origins)), func(string) grace { return grace{Duration: quorumGrace} })
-	runs := map[string]string{}
+	outcomes, err := gather(ctx, c, path, purpose, cmp.Or(least, len(c.origins)), func(Identity) grace { return grace{Duration: quorumGrace} })
+	who := map[string]Identity{}
 	for _, o := range outcomes {
 		err = errors.Join(err, o.err)
-		if o.err == nil {
-			runs[o.origin] = o.reply
+		if o.err == nil && o.reply.Witness {
+			return quorum{}, fmt.Errorf("%w: %s is a witness, which belongs only in --peers", ErrRefused, o.origin)
+		} else if o.err == nil {
+			who[o.origin] = o.reply
 		}
 	}
-	if err != nil && (least == 0 || len(runs) < least) {
+	if err != nil && (least == 0 || len(who) < least) {
 		return quorum{}, err
-	} else if len(runs) < least {
-		return quorum{}, fmt.Errorf("%d origins are needed, and only %d are named", least, len(runs))
 	}
-	q := quorum{c.only(runs), catalog.Quorum{Runs: map[string]string{}, Min: least}}
+	q := quorum{c.only(who), who, slices.Concat(c.origins, c.expected), least}
 	q.optional = least > 0
 	for _, origin := range c.origins {
-		q.Runs[origin] = runs[origin]
-		if runs[origin] == "" {
-			c.absent.Store(origin, cmp.Or(err, context.DeadlineExceeded))
-		} else {
+		if q.has(origin) {
 			c.absent.Delete(origin)
+		} else {
+			c.absent.Store(origin, cmp.Or(err, context.DeadlineExceeded))
 		}
 	}
 	if q.copies() < least {
 		return q, cmp.Or(err, fmt.Errorf("%d origins are needed, and the addresses lead to only %d", least, q.copies()))
 	}
-	// A load balancer would take a second connection elsewhere.
-	second := q.only(runs)
-	second.transport = c.transport.Clone()
+	return q, q.checkUnbalanced(ctx)
+}
+
+// checkUnbalanced fails if a second connection to an address leads to another origin.
+func (q quorum) checkUnbalanced(ctx context.Context) error {
+	second := q.only(q.who)
+	second.transport = q.transport.Clone()
 	defer second.transport.CloseIdleConnections()
-	again, _ := askEach[string](ctx, second, PathRun, nil) // the command itself meets any failure
-	for origin, run := range again {
-		if run != runs[origin] {
-			return q, catalog.Balanced(origin)
-		}
-	}
-	return q, nil
-}
-
-// only returns a view of a client that has some of its origins. It needs no Close.
-func (c *Client) only(origins map[string]string) *Client {
-	some := slices.DeleteFunc(c.Origins(), func(origin string) bool { return origins[origin] == "" })
-	return &Client{origins: some, ring: c.ring, transport: c.transport, optional: c.optional, life: c.life}
-}
-
-// without returns the quorum of a command that treats some origins as silent.
-func (q quorum) without(origins map[string]bool) quorum {
-	runs := maps.Clone(q.Runs)
-	for origin := range origins {
-		runs[origin] = ""
-	}
-	q.Client, q.Runs = q.only(runs), runs
-	return q
-}
-
-// checkRules fails if an origin would remove images by an earlier release's rules. Such a one does not ask the others for theirs.
-func (q quorum) checkRules(ctx context.Context) error {
-	kept, err := askEach[int](ctx, q.Client, PathRules, nil)
-	if err != nil && !errors.Is(err, ErrRefused) {
-		return err
-	}
-	for _, origin := range q.origins {
-		if kept[origin] < catalog.Rules {
-			return catalog.Outdated(origin, "remove images")
+	again, _ := askEach[Identity](ctx, second, PathIdentify, Purpose{}) // the command itself meets any failure
+	for origin, who := range again {
+		if who.Run != q.who[origin].Run {
+			return retry.Later(fmt.Errorf("origin %s has just restarted, or its address leads to several origins: give each its own, with no load balancer", origin))
 		}
 	}
 	return nil
 }
 
-var errUnanswered = errors.New("the change may have been made, and the same command finishes it")
+// only returns a view of a client that has some of its origins. It needs no Close.
+func (c *Client) only(origins map[string]Identity) *Client {
+	some := slices.DeleteFunc(c.Origins(), func(origin string) bool { return origins[origin].Run == "" })
+	return &Client{origins: some, ring: c.ring, transport: c.transport, optional: c.optional, life: c.life}
+}
 
-// change has one origin make a change, which it passes on to the others before it answers.
-func change[Reply, T any](ctx context.Context, q quorum, origin, path string, what T) (Reply, error) {
-	reply, err := call[Reply](ctx, q.Client, origin, path, Order[T]{q.Quorum, what})
-	if path != PathMeet && err != nil && (!errors.As(err, new(remoteError)) || errors.Is(err, catalog.ErrUnsynced)) {
-		err = fmt.Errorf("%w; %w", err, errUnanswered)
+func (q quorum) has(origin string) bool { return q.who[origin].Run != "" }
+
+// without returns the quorum of a command that treats some origins as silent.
+func (q quorum) without(origins map[string]bool) quorum {
+	q.who = maps.Clone(q.who)
+	maps.DeleteFunc(q.who, func(origin string, _ Identity) bool { return origins[origin] })
+	q.Client = q.only(q.who)
+	return q
+}
+
+// copies counts an origin once, even if it was named by two addresses.
+func (q quorum) copies() int {
+	runs := map[string]bool{}
+	for _, who := range q.who {
+		runs[who.Run] = true
 	}
-	return reply, err
+	return len(runs)
 }
 
-// order is change on the first origin that is able to.
-func order[Reply, T any](ctx context.Context, q quorum, path string, what T) (Reply, error) {
-	return firstAble(q, func(q quorum, origin string) (Reply, error) { return change[Reply](ctx, q, origin, path, what) })
+// A meeting is the farm as a majority has just confirmed it, and the origin that said so first.
+type meeting struct {
+	catalog.Summary
+	origin string
 }
 
-// orderRemoval dates an order, so that one which the network holds up until after its command's end undoes no later tag.
-func orderRemoval[Reply, T any](ctx context.Context, q quorum, path string, what T) (reply Reply, err error) {
-	first := q.origins[0]
-	for range removalTries {
-		changes, askErr := askEach[uint64](ctx, q.Client, PathChanges, nil)
-		if askErr != nil {
-			return reply, askErr
+// meet fails unless the farm can make a change now, and the command's origins are its own.
+func (q quorum) meet(ctx context.Context) (meeting, error) {
+	for began := time.Now(); ; {
+		outcomes, err := gather(ctx, q.Client, PathMeet, nil, 1, func(catalog.Summary) grace { return grace{} })
+		first := slices.IndexFunc(outcomes, func(o outcome[catalog.Summary]) bool { return o.err == nil })
+		if first < 0 {
+			for _, o := range outcomes {
+				err = errors.Join(err, o.err)
+			}
+			return meeting{}, err
 		}
-		q.Began = new(changes[first])
-		reply, err = change[Reply](ctx, q, first, path, what)
-		if !errors.Is(err, catalog.ErrLate) {
-			return reply, err
+		m := meeting{outcomes[first].reply, outcomes[first].origin}
+		err = q.checkMembers(ctx, m)
+		if !errors.Is(err, errStranger) || time.Since(began) > joinPatience || !retry.Sleep(ctx, 50*time.Millisecond) {
+			return m, err
+		}
+		now, _ := askEach[Identity](ctx, q.Client, PathIdentify, Purpose{}) // one that fails stays as it was
+		for origin, who := range now {
+			if who.Run == q.who[origin].Run {
+				q.who[origin] = who
+			}
 		}
 	}
-	return reply, retry.Later(err)
 }
 
-// firstAble tries the origins in turn, until one has the image and, if the command can do without the rest, a disk that works.
-func firstAble[Reply any](q quorum, try func(q quorum, origin string) (Reply, error)) (reply Reply, err error) {
+// leadsToMember reports whether an address is a member's, perhaps spelled in another way.
+func (q quorum) leadsToMember(ctx context.Context, m meeting, addr string) bool {
+	if _, listed := m.Members[addr]; listed {
+		return true
+	}
+	ctx, cancel := context.WithTimeout(ctx, quorumGrace)
+	defer cancel()
+	who, err := call[Identity](ctx, q.Client, addr, PathIdentify, Purpose{})
+	return err == nil && m.Members[who.Self].Run == who.Run
+}
+
+var errStranger = errors.New("is no member of the farm")
+
+// checkMembers fails if a command has reached an origin that is no member, or needs every origin and has missed one.
+func (q quorum) checkMembers(ctx context.Context, m meeting) error {
+	stranger := func(addr string) error {
+		return retry.Later(fmt.Errorf("%s %w of origin %s, or has yet to join it: give every origin and witness the whole list in --peers", addr, errStranger, m.origin))
+	}
+	reached := map[string]bool{}
 	for _, origin := range q.origins {
-		reply, err = try(q, origin)
-		rest := q.without(map[string]bool{origin: true})
-		switch {
-		case errors.Is(err, store.ErrIncomplete):
-			err = retry.Later(err)
-		case errors.Is(err, catalog.ErrUnfit) && q.Min > 0 && rest.copies() >= q.Min:
-			q = rest
-		default:
-			return reply, err
+		who := q.who[origin]
+		member, listed := m.Members[who.Self]
+		if who.Farm.Excludes(m.Farm) {
+			return fmt.Errorf("origin %s is %w than %s, as when its store is from before a rebuild: start the wrong one on an empty folder", origin, catalog.ErrOtherFarm, m.origin)
+		} else if who.Run != q.who[m.origin].Run && (!listed || who.Self == "" || member.Witness) {
+			return stranger(origin)
+		}
+		reached[who.Self] = true
+	}
+	for _, addr := range q.named { // an origin on an empty disk must not begin a farm beside the one that the operator means
+		if m.Farm == "" && !q.has(addr) && !q.leadsToMember(ctx, m, addr) {
+			return fmt.Errorf("this change would begin a new farm, and %w", stranger(addr))
 		}
 	}
-	return reply, err
+	for _, addr := range slices.Sorted(maps.Keys(m.Members)) {
+		if q.least == 0 && len(m.Members) > 1 && !m.Members[addr].Witness && !reached[addr] {
+			return retry.Later(fmt.Errorf("the command needs every origin, and does not name %s: add it or, if it is gone for good, run `swarmboot forget %[1]s`", addr))
+		}
+	}
+	return nil
 }

@@ -15,15 +15,16 @@ import (
 // How long the other origins get once one has answered.
 const (
 	resolveGrace = 50 * time.Millisecond
-	loneGrace    = 500 * time.Millisecond // another origin may know better
+	confirmGrace = 500 * time.Millisecond // after an unconfirmed answer
 	handInGrace  = 250 * time.Millisecond
+	warmGrace    = 500 * time.Millisecond
 )
 
 // SpeakFor makes this a host's client. Call it before Follow and Resolve.
 func (c *Client) SpeakFor(ledger *catalog.Ledger) { c.ledger = ledger }
 
 // Resolve finds the image that a name or a tag means. It returns ErrNotFound only if every origin says so,
-// and ErrRemoved or ErrDisputed if any does.
+// and ErrRemoved if any does.
 //
 // On a host's client, the image is safe from gc until Release, and after that while a VM stands on it.
 func (c *Client) Resolve(ctx context.Context, ref catalog.Ref) (Image, error) {
@@ -32,8 +33,8 @@ func (c *Client) Resolve(ctx context.Context, ref catalog.Ref) (Image, error) {
 		query.By = new(c.ledger.Statement())
 	}
 	outcomes, err := gather(ctx, c, PathResolve, query, 1, func(first Answer) grace {
-		if first.Lone {
-			return grace{loneGrace, true}
+		if first.Unconfirmed {
+			return grace{confirmGrace, true}
 		}
 		return grace{Duration: resolveGrace}
 	})
@@ -61,9 +62,6 @@ func (c *Client) Recall(ref catalog.Ref) (image Image, err error) {
 }
 
 func (c *Client) take(ref catalog.Ref, image Image) error {
-	if dispute, heard := c.rivals.Load(image.Name); heard {
-		return dispute.(error)
-	}
 	if err := ref.Check(image.Record); err != nil || c.ledger == nil {
 		return err
 	}
@@ -73,14 +71,15 @@ func (c *Client) take(ref catalog.Ref, image Image) error {
 // Release follows a Resolve or a Recall that succeeded, once the host lists the new VM or there will be none.
 func (c *Client) Release(image Image) { c.ledger.Drop(image.Digest) }
 
-// choose makes one image of the origins' answers, with the first plan that any has for it.
+// choose makes one image of the origins' answers, with the first plan that any has for it. Every confirmed answer was true at
+// some moment of the lookup, so any will do.
 func choose(name string, outcomes []outcome[Answer]) (image Image, err error) {
-	var answers []catalog.Answer
+	var answers []Answer
 	var failures []error
 	for _, o := range outcomes {
 		switch {
 		case o.err == nil:
-			answers = append(answers, o.reply.Answer)
+			answers = append(answers, o.reply)
 		case isVerdict(o.err):
 			return image, o.err
 		case !errors.Is(o.err, ErrNotFound):
@@ -92,17 +91,19 @@ func choose(name string, outcomes []outcome[Answer]) (image Image, err error) {
 	} else if len(answers) == 0 {
 		return image, fmt.Errorf("cannot look up image %q: %w", name, errors.Join(failures...))
 	}
-	record, sure, err := catalog.Choose(name, answers)
-	image = (Image{Record: record, Unsure: !sure})
-	if record.Name != name {
+	best := answers[max(0, slices.IndexFunc(answers, func(a Answer) bool { return !a.Unconfirmed }))]
+	image = Image{Record: best.Record, Unsure: best.Unconfirmed}
+	if image.Name != name {
 		image.Tag = name
 	}
-	for _, o := range slices.Backward(outcomes) {
-		if o.reply.Record.Digest == record.Digest && o.reply.Plan != (piece.Ref{}) {
-			image.Plan = o.reply.Plan
+	for _, a := range slices.Backward(answers) {
+		if a.Record.Name == image.Name && a.Record.Digest != image.Digest && a.Unconfirmed == best.Unconfirmed {
+			return Image{}, catalog.Conflict(image.Name, image.Digest, a.Record.Digest)
+		} else if a.Record.Digest == image.Digest && a.Plan != (piece.Ref{}) {
+			image.Plan = a.Plan
 		}
 	}
-	return image, err
+	return image, nil
 }
 
 // HandIn sends a boot's profile to every origin, and succeeds if one has stored it durably.

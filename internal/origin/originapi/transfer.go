@@ -97,7 +97,7 @@ func (u *transfer) leased(origin, path string) string {
 
 const leaseParameter = "lease"
 
-// LeaseOf returns the ID of the lease that a request belongs to. Earlier releases give none.
+// LeaseOf returns the ID of the lease that a request belongs to.
 func LeaseOf(r *http.Request) string { return r.URL.Query().Get(leaseParameter) }
 
 // lose fails the transfer, unless it can do without an origin that has failed.
@@ -159,7 +159,7 @@ func callAll[Answers ~[]A, Questions ~[]Q, A, Q any](u *transfer, path string, q
 	var asking errgroup.Group
 	remaining := u.remaining()
 	for i, origin := range u.origins {
-		if remaining.Runs[origin] == "" {
+		if !remaining.has(origin) {
 			continue
 		}
 		asking.Go(func() error {

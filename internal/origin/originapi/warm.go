@@ -99,7 +99,7 @@ type Warming struct {
 // the progress so far, it waits until the order is done or has come to a standstill.
 func (c *Client) Warm(ctx context.Context, image store.Record, wait func(Warming) bool) (Warming, error) {
 	return warm(ctx, catalog.Ref{Name: image.Name, Digest: image.Digest.String()}, wait, func(order WarmOrder) (Warming, error) {
-		outcomes, err := gather(ctx, c, PathWarm, order, 1, func(WarmProgress) grace { return grace{Duration: loneGrace} })
+		outcomes, err := gather(ctx, c, PathWarm, order, 1, func(WarmProgress) grace { return grace{Duration: warmGrace} })
 		if err != nil {
 			return Warming{}, err
 		}

@@ -14,14 +14,15 @@ import (
 
 // feed batches the roster's changes. Each batch is encoded once, whatever the number of listeners.
 type feed struct {
-	changed   map[string]bool // addresses since the last batch
-	images    map[string]bool // names since the last batch
-	newDoomed bool
-	previews  []originapi.Preview
-	orders    []originapi.WarmOrder // since the last batch
-	timer     *time.Timer           // non-nil while a batch is due
-	sent      time.Time
-	next      *news
+	changed    map[string]bool // addresses since the last batch
+	images     map[string]bool // names since the last batch
+	newTrash   bool
+	newReceipt bool
+	previews   []originapi.Preview
+	orders     []originapi.WarmOrder // since the last batch
+	timer      *time.Timer           // non-nil while a batch is due
+	sent       time.Time
+	next       *news
 	// whole is the roster at some moment since the last batch, or nil. Updates state facts,
 	// not differences, so it does no harm that the next batch repeats some of it.
 	whole []byte
@@ -61,9 +62,9 @@ func (r *Roster) whole() ([]byte, *news) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if orders := r.liveOrders(); r.feed.whole == nil {
-		update := originapi.Update{Images: r.images, Orders: orders}
-		if len(r.doomed) > 0 {
-			update.Doomed = &r.doomed
+		update := originapi.Update{Images: r.images, Orders: orders, Receipt: r.receipt}
+		if len(r.trash) > 0 {
+			update.Trash = &r.trash
 		}
 		for _, e := range r.hosts {
 			update.Members = append(update.Members, e.Member)
@@ -111,8 +112,11 @@ func (r *Roster) sendBatch() {
 		}
 	}
 	update.Unlisted = slices.Collect(maps.Keys(r.feed.images))
-	if r.feed.newDoomed {
-		update.Doomed = &r.doomed
+	if r.feed.newTrash {
+		update.Trash = &r.trash
+	}
+	if r.feed.newReceipt {
+		update.Receipt = r.receipt
 	}
 	batch := r.feed.next
 	batch.line, batch.next = r.encode(update), newNews()
@@ -122,7 +126,7 @@ func (r *Roster) sendBatch() {
 }
 
 func (r *Roster) encode(update originapi.Update) []byte {
-	update.Settled, update.Hearsay, update.Storm = r.settled, r.hearsay, r.storm.on
+	update.Settled, update.Storm = r.settled, r.storm.on
 	// Hosts keep their rosters sorted, so sorted input is appended, not inserted.
 	slices.SortFunc(update.Members, func(a, b grid.Member) int { return strings.Compare(a.Addr, b.Addr) })
 	line, _ := json.Marshal(update) // its strings, numbers and times all came from JSON or from the clock

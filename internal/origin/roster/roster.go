@@ -49,8 +49,8 @@ type Roster struct {
 	hosts   map[string]*entry
 	settled bool
 	images  []store.Record // the newest
-	doomed  []store.Record
-	hearsay catalog.Hearsay
+	trash   []string
+	receipt catalog.Receipt
 	orders  []order // the latest asked last
 	storm   storm
 	closed  bool
@@ -162,11 +162,11 @@ func (r *Roster) SetReport(addr string, report originapi.Report) {
 	}
 }
 
-// SetImages tells the hosts of the newest images, of the removed ones that the store still holds, and what they are to witness.
-func (r *Roster) SetImages(images, doomed []store.Record, hearsay catalog.Hearsay) {
+// SetImages tells the hosts of the newest images, of the catalogue's trash, and of the farm's latest receipt.
+func (r *Roster) SetImages(images []store.Record, trash []string, receipt catalog.Receipt) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if hearsay == r.hearsay && slices.EqualFunc(r.images, images, originapi.SameImage) && slices.EqualFunc(r.doomed, doomed, originapi.SameImage) {
+	if receipt == r.receipt && slices.EqualFunc(r.images, images, originapi.SameImage) && slices.Equal(r.trash, trash) {
 		return
 	}
 	for _, image := range slices.Concat(r.images, images) {
@@ -174,8 +174,9 @@ func (r *Roster) SetImages(images, doomed []store.Record, hearsay catalog.Hearsa
 			r.feed.images[image.Name] = true
 		}
 	}
-	r.feed.newDoomed = r.feed.newDoomed || !slices.EqualFunc(r.doomed, doomed, originapi.SameImage)
-	r.images, r.doomed, r.hearsay = images, append([]store.Record{}, doomed...), hearsay
+	r.feed.newTrash = r.feed.newTrash || !slices.Equal(r.trash, trash)
+	r.feed.newReceipt = r.feed.newReceipt || receipt != r.receipt
+	r.images, r.trash, r.receipt = images, append([]string{}, trash...), receipt
 	r.schedule()
 }
 

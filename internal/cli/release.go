@@ -1,0 +1,226 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"time"
+
+	"github.com/dustin/go-humanize"
+
+	"swarmboot/internal/image/piece"
+	"swarmboot/internal/image/publish"
+	"swarmboot/internal/image/store"
+	"swarmboot/internal/origin/beside"
+	"swarmboot/internal/origin/originapi"
+	"swarmboot/internal/platform/keys"
+	"swarmboot/internal/platform/retry"
+	"swarmboot/internal/platform/vfs"
+)
+
+// releaseFlags say what a new image is called, and where it goes.
+type releaseFlags struct {
+	Name    string   `required:"" help:"The name that guests attach by. It can never stand for other bytes."`
+	Store   string   `xor:"where" placeholder:"DIR" help:"Publish into this store's folder."`
+	Origins []string `placeholder:"HOST:PORT" help:"The farm's origins, to publish to. With --store, several mean that the store's origin must be running; give none for the first store of a new farm."`
+
+	To  []string `xor:"where" placeholder:"HOST:PORT" help:"Publish to these origins (default: --origins). It succeeds only if all hold the image."`
+	Key string   `default:"/etc/swarmboot/swarm.key" placeholder:"FILE" help:"With --to, a publisher's, a contributor's or the farm's key (default: ${default})."`
+	Tag []string `help:"With --to: also point this tag at the image, unless it has been moved since an earlier try. It can be given several times."`
+	quorumFlag
+
+	Codec string `enum:"zstd,zstd-small,lz4" default:"zstd" help:"How new pieces are compressed: ${enum}. zstd-small sends the fewest bytes, and lz4 costs hosts the least CPU."`
+}
+
+// remarkAfter is longer than the wait for an origin that --min-origins does without.
+const remarkAfter = 5 * time.Second
+
+var codecs = map[string]piece.Codec{"zstd": piece.Libzstd, "zstd-small": piece.ZstdSmall, "lz4": piece.LZ4}
+
+// Validate is called by the parser, once the stronger source has chosen between --store and --to.
+func (c *releaseFlags) Validate() error {
+	if c.Store != "" && len(c.To) > 0 {
+		return errors.New("give --store or --to, not both; in the config file, put the one that is meant under [publish] or [commit]")
+	}
+	if c.Store == "" && len(c.To) == 0 {
+		c.To = c.Origins
+	}
+	if c.Store == "" && len(c.To) == 0 {
+		return errors.New("say where to, with --origins, --to or --store")
+	}
+	if len(c.Tag) > 0 && len(c.To) == 0 {
+		return errors.New("only origins keep tags: use --to, or run `swarmboot tag` afterwards")
+	}
+	if slices.Contains(c.Tag, c.Name) {
+		return errors.New("--tag must differ from --name")
+	}
+	return nil
+}
+
+// released is the result of publish and commit.
+type released struct {
+	store.Record
+	publish.Progress
+	Sent    *int64             `json:"sent,omitempty"`
+	Copies  int                `json:"copies,omitempty"`
+	Origins int                `json:"origins,omitempty"`
+	Tag     string             `json:"tag,omitempty"`  // the first of Tags
+	Tags    []string           `json:"tags,omitempty"` // those given that point at it now
+	Warming *originapi.Warming `json:"warming,omitempty"`
+	// Proposed means that the image is in the store, and that its origin has yet to put the name in the log.
+	Proposed bool `json:"proposed,omitempty"`
+
+	remarks string // for a person, after the sizes
+}
+
+// publish sends the input that config describes, and prints the outcome. Once the name is bound, it exits 0 or 75, and never 1.
+func (c *releaseFlags) publish(e *env, config publish.Config, audience originapi.Audience) error {
+	least, err := c.least()
+	if err != nil {
+		return err
+	}
+	config.Name, config.Codec = c.Name, codecs[c.Codec]
+	var result released
+	if len(c.To) == 0 {
+		err = c.intoStore(e, config, &result)
+	} else {
+		err = c.toOrigins(e, config, least, audience, &result)
+	}
+	if err != nil {
+		return err
+	}
+	data := "data"
+	if config.Patch != nil {
+		data = "changed data"
+	}
+	err = e.print(result, func(w io.Writer) {
+		e.remark("%s: a disk of %s with %s of %s; %s was already stored, and the rest took %s%s",
+			result.Name, inBytes(result.Size), inBytes(result.Data), data, inBytes(result.Known), inBytes(result.Added), result.remarks)
+		fmt.Fprintln(w, result.Digest)
+	})
+	if err != nil && config.Patch != nil { // a failure would say that the guest's writes are still private
+		e.log.Error("the commit has succeeded, but its result could not be printed", "digest", result.Digest, "err", err)
+		return nil
+	}
+	if err == nil && result.Warming != nil {
+		err = judgeWarming(*result.Warming)
+	}
+	if err != nil {
+		return retry.Later(fmt.Errorf("%s is published, but %w", result.Name, err))
+	}
+	return nil
+}
+
+func inBytes(n int64) string { return humanize.Bytes(uint64(n)) }
+
+func (c *releaseFlags) intoStore(e *env, config publish.Config, result *released) error {
+	folder := beside.Folder{FS: vfs.OS, Dir: c.Store, Origins: c.Origins}
+	err := c.run(e, config, result, func(ctx context.Context) (publish.Destination, error) {
+		return publish.ToFarmStore(ctx, vfs.OS, c.Store, folder)
+	})
+	result.Proposed = err == nil && folder.Proposed(c.Name)
+	if result.Proposed {
+		result.remarks = "; the name is a proposal until the store's origin puts it in the log"
+	}
+	return err
+}
+
+func (c *releaseFlags) toOrigins(e *env, config publish.Config, least int, audience originapi.Audience, result *released) error {
+	client, err := c.connect()
+	if err != nil {
+		return err
+	}
+	defer client.Close()
+	tags, warms := slices.Compact(slices.Sorted(slices.Values(c.Tag))), audience == originapi.Everyone
+	var upload *originapi.Upload
+	err = c.run(e, config, result, func(ctx context.Context) (_ publish.Destination, err error) {
+		remark := time.AfterFunc(remarkAfter, func() { e.log.Warn("waiting for the origins, which may be busy with a gc or with other publishes") })
+		defer remark.Stop()
+		upload, err = client.UploadFor(ctx, least, audience)
+		if err != nil {
+			return nil, err
+		} else if err := upload.CheckTags(ctx, tags); err != nil {
+			upload.Close()
+			return nil, err
+		}
+		if !warms {
+			upload.PlanTags(tags)
+		}
+		return upload, nil
+	})
+	if err != nil {
+		return err
+	}
+	result.Sent = new(upload.Sent())
+	result.Copies, result.Origins = upload.Copies()
+	result.remarks = fmt.Sprintf("; %s went to the origins in all; it is %s", inBytes(*result.Sent), copies(result.Copies, result.Origins))
+	if warms { // before the tags move, since that starts jobs
+		warming, err := orderWarming(e, client, result.Record, true)
+		if err != nil {
+			return retry.Later(fmt.Errorf("%s is published, but not warmed: %w", result.Name, err))
+		}
+		result.Warming, result.remarks = &warming, result.remarks+"\n"+describeWarming(warming)
+	}
+	if warms && len(tags) > 0 {
+		upload.PlanTags(tags)
+		if _, err := upload.Bind(e.ctx, result.Record); err != nil {
+			return retry.Later(fmt.Errorf("%s is published, and its tags remain to be moved: %w", result.Name, err))
+		}
+	}
+	for _, moved := range upload.Tagged() {
+		result.remarks += "\n" + describeMove(moved)
+		if !moved.Stayed {
+			result.Tags = append(result.Tags, moved.Tag)
+			result.Tag = result.Tags[0]
+		}
+	}
+	return nil
+}
+
+// run cuts the input into a destination, and shows its progress.
+func (c *releaseFlags) run(e *env, config publish.Config, result *released, open func(context.Context) (publish.Destination, error)) (err error) {
+	show, finish := progressBar(c.Name)
+	defer finish()
+	config.Progress = func(p publish.Progress) { result.Progress = p; show(p.Done, p.Total) }
+	config.To = func(ctx context.Context) (publish.Destination, error) {
+		to, err := open(ctx)
+		return printable{to}, err
+	}
+	result.Record, err = publish.Run(e.ctx, config)
+	if err != nil && e.ctx.Err() != nil && !errors.Is(err, originapi.ErrUnknown) {
+		return retry.Later(fmt.Errorf("interrupted; the same command finishes publishing %s", c.Name))
+	}
+	return err
+}
+
+// printable binds no name while the result could not be printed. A command that is killed while it waits has then made no change.
+type printable struct{ publish.Destination }
+
+func (p printable) Finish(ctx context.Context, r store.Record) (store.Record, error) {
+	if err := awaitOutput(ctx); err != nil {
+		return r, err
+	}
+	return p.Destination.Finish(ctx, r)
+}
+
+// connect refuses at once what the origins would refuse a contributor's key only after the upload.
+func (c *releaseFlags) connect() (*originapi.Client, error) {
+	ring, err := keys.Load(c.Key)
+	if err != nil {
+		return nil, err
+	}
+	role := keys.Publisher
+	if key := ring.Info(); key.Role == keys.Contributor && len(c.Tag) == 0 {
+		if err := key.MayAdd(c.Name); err != nil {
+			return nil, err
+		}
+		role = keys.Contributor
+	}
+	client, err := originapi.NewClient(c.To, ring, role)
+	if err == nil {
+		client.Expect(c.Origins)
+	}
+	return client, err
+}

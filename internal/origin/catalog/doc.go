@@ -1,0 +1,35 @@
+// Package catalog is what a farm knows of its images, tags, origins and hosts, and the rules that keep a name to one
+// meaning and an image under its disks. It opens no connection and starts no goroutine, so a simulation can run it.
+//
+// # The state machine
+//
+// Every origin and witness has a Catalog, which applies the same Commands in the same order: those of the log in package
+// council. State is the result. Applying a command reads nothing but the state and the command, so all members agree on its
+// Outcome. To add a kind of entry, give Command a field and State.apply a case.
+//
+// An operator's command has an ID, and says how many commands had been decided when it began. A repeat of an ID gets the first
+// outcome again. A command that the network has held up is void if it would undo what came after it.
+//
+// # A name's life
+//
+//	free --bind--> live --remove--> removed --sweep--> released --sweep--> freed
+//	                                   ^                   |
+//	                                   +--a disk uses it---+
+//
+// A name has one digest for good, and never becomes free again. Removed and released images are the trash: no host can attach
+// them, and every origin keeps their data.
+//
+// A sweep releases an image when no disk uses it, and every host that could have attached it has saved its removal. That rests on
+// what hosts have said, and a restart can make this false: the host may be a copy of one that is switched off, or an origin may
+// have lost what it heard. Nobody can tell such a restart from a harmless one. So if any came after the image was bound, the image
+// is freed only once a grace has passed since the last, in which the missing host can call.
+//
+// # Hosts
+//
+// An attach writes nothing to the log. An origin notes the host in memory before it answers, proposes such News soon afterwards,
+// and always does so before it takes part in a sweep. A sweep needs every origin.
+//
+// Each host keeps a Ledger, which has its identity, the names that it may attach while no origin answers, the removed names, and
+// its latest Receipt. A receipt proves that the farm made a change. If the log lacks that change, every copy of it has been rolled
+// back, and the farm refuses tags and changes until the operator accepts the loss.
+package catalog

@@ -1,0 +1,152 @@
+package catalog
+
+import (
+	"cmp"
+	"encoding/json"
+	"fmt"
+	"maps"
+	"slices"
+
+	"swarmboot/internal/image/piece"
+	"swarmboot/internal/image/store"
+)
+
+// Seed is what a folder with no log brings to the founding of one.
+type Seed struct {
+	Witness bool           `json:"witness,omitempty"`
+	Farm    FarmID         `json:"farm,omitempty"`    // that the folder has been in
+	Records []store.Record `json:"records,omitempty"` // the store's, removed ones too
+	Removed []string       `json:"removed,omitempty"` // its tombstones
+	// Lost means that the folder has had a catalogue, which is damaged or gone.
+	Lost  bool         `json:"lost,omitempty"`
+	Older olderCatalog `json:"older,omitzero"`
+}
+
+// Encode gives a seed's form on the wire.
+func (seed Seed) Encode() []byte {
+	data, _ := json.Marshal(seed) // its times all came from JSON
+	return data
+}
+
+// Found makes a log's first snapshot from its founders' seeds, by address. If previous is not nil, it is the snapshot of a lone
+// origin that is getting further members, and their stores' records are only proposals.
+func Found(previous []byte, encoded map[string][]byte) ([]byte, error) {
+	s, members := newState(), map[string]Member{}
+	var seeds []Seed
+	for _, addr := range sortedKeys(encoded) {
+		var seed Seed
+		if err := json.Unmarshal(encoded[addr], &seed); err != nil {
+			return nil, fmt.Errorf("what %s has brought cannot be read: %w", addr, err)
+		}
+		members[addr], seeds = Member{Witness: seed.Witness}, append(seeds, seed)
+	}
+	if previous != nil {
+		if err := json.Unmarshal(previous, s); err != nil {
+			return nil, err
+		}
+	}
+	for _, seed := range seeds {
+		if s.Farm.Excludes(seed.Farm) {
+			return nil, fmt.Errorf("one origin's store is %w than another's (%q and %q), as when it is from before a rebuild: start the wrong one on an empty folder",
+				ErrOtherFarm, s.Farm, seed.Farm)
+		}
+		s.Farm = cmp.Or(s.Farm, seed.Farm)
+	}
+	delete(s.Members, "")
+	maps.Copy(s.Members, members)
+	if previous == nil || len(s.Names) == 0 {
+		s.plant(seeds)
+	}
+	if s.Farm == "" && len(members) > 1 && len(s.Names) > 0 {
+		// The same stores give the same ID, and the receipts then show whether such a farm has lost its log.
+		s.Farm = newFarmID(piece.Sum(fmt.Append(nil, s.liveRecords())).String())
+	}
+	s.loseOrigin()
+	return json.Marshal(s)
+}
+
+// plant fills an empty state with what some seeds have.
+func (s *State) plant(seeds []Seed) {
+	var older olderCatalog
+	meanings, removed, lost, sound := map[string][]store.Record{}, map[string]bool{}, false, false
+	for _, seed := range seeds {
+		older.merge(seed.Older)
+		for _, name := range seed.Removed {
+			removed[name] = true
+		}
+		lost, sound = lost || seed.Lost, sound || !seed.Lost && seed.Farm != ""
+	}
+	older.addMeanings(meanings, removed)
+	for _, seed := range seeds {
+		for _, record := range seed.Records {
+			if older.shares(record) || removed[record.Name] {
+				meanings[record.Name] = addMeaning(meanings[record.Name], record)
+			}
+		}
+	}
+	s.Tags = older.tags()
+	var live []store.Record
+	for _, key := range sortedKeys(meanings) {
+		switch records := meanings[key]; {
+		case removed[key]:
+		case len(records) == 1 && s.Tags[key].Image() == "":
+			live = append(live, records[0])
+		default: // the word has had two meanings, so it keeps neither, and each image gets a name of its own
+			for _, record := range records {
+				live = append(live, Aside(record))
+			}
+			removed[key] = true
+			delete(meanings, key)
+		}
+	}
+	s.number(live, older.newest())
+	for _, key := range sortedKeys(removed) {
+		// With no Seq, every host may have attached the image, and every restart came after it.
+		name := Name{Record: store.Record{Name: key}, Freed: len(meanings[key]) == 0 && !older.mayBeHeld(key) || older.Names[key].Freed}
+		if records := meanings[key]; len(records) == 1 {
+			name.Record = records[0]
+			name.Record.Seq, name.Record.Unranked = 0, false
+		}
+		s.discard(name)
+	}
+	s.settleTags()
+	s.Hosts = older.hosts(s.Seq)
+	if lost && !sound {
+		s.History.Lost = &Receipt{}
+	}
+}
+
+func addMeaning(records []store.Record, record store.Record) []store.Record {
+	if slices.ContainsFunc(records, func(r store.Record) bool { return r.Digest == record.Digest }) {
+		return records
+	}
+	record.Unfinished = false
+	return append(records, record)
+}
+
+// number binds some records. Those that a catalogue had ranked keep their Seq, since tags' moves refer to it.
+func (s *State) number(records []store.Record, newest uint64) {
+	s.Seq = max(s.Seq, newest)
+	for _, record := range slices.SortedFunc(slices.Values(records), store.OldestFirst) { // the unranked come last
+		if record.Unranked {
+			record.Seq, record.Unranked = s.Seq+1, false
+		}
+		s.Names[record.Name], s.Seq = Name{Record: record}, max(s.Seq, record.Seq)
+	}
+}
+
+// settleTags deletes the tags that cannot stand, and makes releases of the commits that have had a tag.
+func (s *State) settleTags() {
+	for tag, moves := range s.Tags {
+		_, isName := s.Names[tag]
+		if _, err := s.image(moves.Image()); moves.Image() != "" && (err != nil || isName) {
+			s.Tags[tag] = moves.with(Move{Newest: s.Seq})
+		}
+		for _, move := range moves {
+			if name, known := s.Names[move.Image]; known {
+				name.Record.Commit = false
+				s.Names[move.Image] = name
+			}
+		}
+	}
+}

@@ -1,0 +1,112 @@
+package catalog
+
+import (
+	"maps"
+	"slices"
+)
+
+// hearing is a host that is calling this origin, or whose last call has yet to reach the log.
+type hearing struct {
+	Heard
+	calls int // check-ins and lookups in progress
+}
+
+// Arrive notes that a host has begun a check-in or a lookup, and so can attach any image until Leave. It returns ErrCloned if the
+// caller lacks its ID's secret, or if another folder has spoken under the ID. That one keeps it. If the two speak to origins that are
+// apart, the log finds it out later, and neither keeps it.
+func (c *Catalog) Arrive(caller Caller) error { return c.note(caller, 1) }
+
+// Restate takes a new statement from a host that has arrived. It fails as Arrive does.
+func (c *Catalog) Restate(caller Caller) error { return c.note(caller, 0) }
+
+func (c *Catalog) note(caller Caller, calls int) error {
+	proven := caller.proven()
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	h := c.heard[caller.ID]
+	if !proven || !c.state.Hosts[caller.ID].admits(caller.Statement) || !caller.continues(h.Statement) {
+		return ErrCloned
+	}
+	if caller.Version >= h.Statement.Version {
+		h.Statement, h.Formers = caller.Statement, caller.Formers
+	}
+	h.calls, h.Present = h.calls+calls, true
+	c.heard[caller.ID] = h
+	return nil
+}
+
+// Leave ends a call that Arrive accepted. given is the Seq of any image that the host was given by another member's word.
+func (c *Catalog) Leave(id string, given uint64) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	h := c.heard[id]
+	h.calls--
+	h.Present, h.Horizon = h.calls > 0, max(h.Horizon, c.state.Seq, given)
+	c.heard[id] = h
+}
+
+// News returns what this origin must propose, as a Command's Hear, or nil.
+func (c *Catalog) News() (news News) {
+	c.mu.RLock()
+	defer c.mu.RUnlock()
+	for id, h := range c.heard {
+		row := c.state.Hosts[id]
+		if h.Present && row.Present && row.Version >= h.Statement.Version {
+			continue
+		}
+		if news == nil {
+			news = News{}
+		}
+		news[id] = h.Heard
+	}
+	return news
+}
+
+// Logged drops the hosts that have left, once the log has some News.
+func (c *Catalog) Logged(news News) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for id, logged := range news {
+		h := c.heard[id]
+		if !h.Present && !logged.Present && h.Horizon == logged.Horizon && h.Statement.Version == logged.Statement.Version {
+			delete(c.heard, id)
+		}
+	}
+}
+
+// Host returns what this origin knows of a host, if anything.
+func (c *Catalog) Host(id string) Host {
+	c.mu.RLock()
+	defer c.mu.RUnlock()
+	if h, calling := c.heard[id]; calling {
+		return c.state.merge(c.state.Hosts[id], h.Heard)
+	}
+	return c.state.Hosts[id]
+}
+
+// Hosts returns all that this origin knows of the hosts, by ID.
+func (c *Catalog) Hosts() map[string]Host {
+	c.mu.RLock()
+	defer c.mu.RUnlock()
+	return c.hosts()
+}
+
+// hosts is Hosts. The caller holds mu.
+func (c *Catalog) hosts() map[string]Host {
+	hosts := maps.Clone(c.state.Hosts)
+	for id, h := range c.heard {
+		hosts[id] = c.state.merge(hosts[id], h.Heard)
+	}
+	return hosts
+}
+
+// Heeding reports whether some hosts have all heeded the whole trash.
+func (c *Catalog) Heeding(ids []string) bool {
+	c.mu.RLock()
+	var last uint64
+	if trash := c.state.Trash; len(trash) > 0 {
+		last = c.state.Names[trash[len(trash)-1]].Removal
+	}
+	c.mu.RUnlock()
+	return !slices.ContainsFunc(ids, func(id string) bool { return c.Host(id).Removals < last })
+}

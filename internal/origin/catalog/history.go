@@ -1,0 +1,136 @@
+package catalog
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"swarmboot/internal/platform/retry"
+)
+
+// keptDecisions is how many commands can be decided between a command and its repeat.
+const keptDecisions = 512
+
+// History is the farm's latest decisions on names and tags.
+type History struct {
+	Decided uint64     `json:"decided"` // how many there have been, refusals included
+	Recent  []Decision `json:"recent"`
+	Last    Point      `json:"last"` // the latest that was no refusal
+	// Pardons rises each time that the operator accepts a loss, which voids the receipts from before.
+	Pardons uint64 `json:"pardons,omitempty"`
+	// Lost is set from when the log is found to lack a change until the operator accepts that.
+	Lost *Receipt `json:"lost,omitempty"`
+}
+
+// Decision is a command's ID and what came of it.
+type Decision struct {
+	ID      string  `json:"id"`
+	Outcome Outcome `json:"outcome"`
+}
+
+// Point is a decision's place in the history. After a rollback, other commands get the same numbers.
+type Point struct {
+	Number uint64 `json:"number,omitempty"`
+	ID     string `json:"id,omitempty"`
+}
+
+// forgotten is the number of the last decision that is no longer among Recent.
+func (h History) forgotten() uint64 { return h.Decided - uint64(len(h.Recent)) }
+
+func (h History) outcome(id string) (Outcome, bool) {
+	if i := slices.IndexFunc(h.Recent, func(d Decision) bool { return d.ID == id }); i >= 0 {
+		return h.Recent[i].Outcome, true
+	}
+	return Outcome{}, false
+}
+
+// decide carries out a command with an ID, once.
+func (s *State) decide(c Command) Outcome {
+	h := &s.History
+	if outcome, decided := h.outcome(c.ID); decided {
+		return outcome
+	} else if c.Began < h.forgotten() { // it may be the repeat of one that is forgotten
+		return refuse(ErrLate)
+	}
+	h.Decided++
+	outcome, err := s.change(c)
+	if err != nil {
+		outcome = refuse(err)
+	} else if s.Farm != "" || c.Bind == nil || !c.Bind.Proposal || len(s.Members) > 1 {
+		if s.Farm == "" {
+			s.Farm = newFarmID(c.ID)
+			outcome.Begun = s.Farm
+		}
+		h.Last = Point{h.Decided, c.ID}
+	}
+	kept := outcome
+	kept.Retired.Unheard = nil // it can list every host
+	h.Recent = append(h.Recent[max(0, len(h.Recent)-keptDecisions+1):], Decision{c.ID, kept})
+	return outcome
+}
+
+// ErrHistoryLost is the refusal of tags and changes by a farm whose log lacks a change that it once made.
+var ErrHistoryLost = retry.Later(errors.New("the farm refuses tags and changes, since its log has lost changes, as when every member is restored from a backup: " +
+	"start the members on newer copies, or accept the loss with `swarmboot forget --lost-history`, and then check every tag"))
+
+// Receipt is an origin's signed word that the farm has reached a point. Hosts keep the latest, and show it to every origin.
+type Receipt struct {
+	Farm    FarmID `json:"farm,omitempty"`
+	Pardons uint64 `json:"pardons,omitempty"`
+	Point
+	Signature string `json:"signature,omitempty"` // of Claim, so that no host can stop the farm with a false receipt
+}
+
+// Claim is what a receipt's signature covers.
+func (r Receipt) Claim() []byte {
+	return fmt.Appendf(nil, "swarmboot receipt %q %d %d %q", r.Farm, r.Pardons, r.Number, r.ID)
+}
+
+func (r Receipt) after(other Receipt) bool {
+	return r.Pardons > other.Pardons || r.Pardons == other.Pardons && r.Number > other.Number
+}
+
+// lacks reports whether a receipt is of this farm, and tells of a change that the state does not have.
+func (s *State) lacks(r Receipt) bool {
+	h := s.History
+	switch {
+	case !r.Farm.shares(s.Farm) || r.Pardons < h.Pardons:
+		return false
+	case r.Pardons > h.Pardons || r.Number > h.Decided:
+		return true
+	default:
+		return r.Number > h.forgotten() && h.Recent[r.Number-h.forgotten()-1].ID != r.ID
+	}
+}
+
+func (s *State) pardon() {
+	h := &s.History
+	if h.Lost != nil {
+		h.Pardons = max(h.Pardons, h.Lost.Pardons)
+	}
+	h.Pardons, h.Lost = h.Pardons+1, nil
+	s.noteRestart() // the lost history may have had hosts that this one lacks
+}
+
+// ErrOtherFarm means that two machines have the same key, and catalogues with no past in common.
+var ErrOtherFarm = errors.New("of another farm")
+
+// A FarmID tells a farm from the one that was there before a rebuild. The IDs of farms from before the log list a mark for each
+// founding origin, and a host may have heard only some. So two IDs that share a mark are of one farm.
+type FarmID string
+
+func newFarmID(random string) FarmID {
+	return FarmID(strings.ToLower(fmt.Sprintf("%.*s", ShortDigest, random)))
+}
+
+func (id FarmID) shares(other FarmID) bool {
+	if id == other {
+		return id != ""
+	}
+	theirs := strings.Fields(string(other))
+	return slices.ContainsFunc(strings.Fields(string(id)), func(mark string) bool { return slices.Contains(theirs, mark) })
+}
+
+// Excludes reports whether both IDs are known, and of different farms.
+func (id FarmID) Excludes(other FarmID) bool { return id != "" && other != "" && !id.shares(other) }

@@ -1,0 +1,171 @@
+package catalog
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"swarmboot/internal/image/piece"
+	"swarmboot/internal/image/store"
+)
+
+// maxEntries bounds the names, removed or not, and the tags' moves. A name is never reused, so none can be dropped.
+const maxEntries = 250_000
+
+// ErrConflict means that one name has been seen with two digests, which only separate farms can give it.
+var ErrConflict = errors.New("the name has had other bytes")
+
+// Conflict is the error for a name with two digests.
+func Conflict(name string, a, b piece.Name) error {
+	return fmt.Errorf("%w: image %s is %s in one place and %s in another, so these are not of one farm. Give every origin the same --peers", ErrConflict, name, a, b)
+}
+
+// Binding gives an image its name, and moves tags to it in the same entry.
+type Binding struct {
+	Record store.Record `json:"record"`
+	Tags   []string     `json:"tags,omitempty"`
+	// Proposal marks a record that an origin has found in its store, where `publish --store` left it.
+	Proposal bool `json:"proposal,omitempty"`
+}
+
+// bind returns the record that stands, which is an earlier one if the same bytes had the name already.
+func (s *State) bind(c Command, b Binding) (store.Record, []Tagged, error) {
+	record, err := s.admit(b.Record)
+	if err != nil {
+		return record, nil, err
+	}
+	for _, tag := range b.Tags {
+		if tag == record.Name {
+			return record, nil, NotATag(tag)
+		} else if err := s.checkMove(c, tag, record.Name); err != nil {
+			return record, nil, err
+		}
+	}
+	s.Names[record.Name], s.Seq = Name{Record: record}, max(s.Seq, record.Seq)
+	var tagged []Tagged
+	for _, tag := range b.Tags {
+		if s.movedSince(tag, record) { // so a job that is run again cannot undo a rollback
+			was := s.Tags[tag].Image()
+			tagged = append(tagged, Tagged{Tag: tag, Image: record, Was: was, Stayed: was != record.Name})
+		} else {
+			tagged = append(tagged, s.move(tag, Move{Image: record.Name, At: c.At}))
+		}
+	}
+	return s.Names[record.Name].Record, tagged, nil
+}
+
+// admit numbers a record, or returns the one that it repeats, or says why its name is not free.
+func (s *State) admit(record store.Record) (store.Record, error) {
+	switch old, err := s.lookUpToBind(record.Name); {
+	case errors.Is(err, store.ErrNotFound):
+		record.Seq, record.Unranked = s.Seq+1, false
+		return record, record.Check()
+	case err != nil:
+		return record, err
+	case old.Name != record.Name:
+		return record, tagTaken(record.Name)
+	case old.Digest != record.Digest:
+		return record, store.Taken(old)
+	default:
+		return old, nil
+	}
+}
+
+// lookUpToBind is lookUp that says "not found" only of a word that can be bound.
+func (s *State) lookUpToBind(word string) (store.Record, error) {
+	record, err := s.lookUp(word)
+	if !errors.Is(err, store.ErrNotFound) {
+		return record, err
+	} else if len(s.Tags[word]) > 0 {
+		return record, tagTaken(word)
+	} else if full := s.checkRoom(0); full != nil {
+		return record, full
+	}
+	return record, err
+}
+
+// lookUp finds the live image that a name or a tag means.
+func (s *State) lookUp(word string) (store.Record, error) {
+	if image := s.Tags[word].Image(); image != "" {
+		word = image
+	}
+	return s.image(word)
+}
+
+func (s *State) image(name string) (store.Record, error) {
+	switch n, known := s.Names[name]; {
+	case !known:
+		return store.Record{}, fmt.Errorf("image %s: %w", name, store.ErrNotFound)
+	case !n.live():
+		return store.Record{}, fmt.Errorf("image %s was %w", name, store.ErrRemoved)
+	default:
+		return n.Record, nil
+	}
+}
+
+// checkRoom fails if the catalogue has no room for another entry, which may be one of some spare ones.
+func (s *State) checkRoom(spare int) error {
+	entries := len(s.Names)
+	for _, moves := range s.Tags {
+		entries += len(moves)
+	}
+	if entries >= maxEntries+spare {
+		return fmt.Errorf("the farm has reached its limit of %d names and tag moves, removed names included: publish to new, empty origins", maxEntries)
+	}
+	return nil
+}
+
+func tagTaken(name string) error { return fmt.Errorf("%s is a tag, and so %w", name, store.ErrTaken) }
+
+// Aside is the name under which the farm keeps a store's image if the name in its record means something else.
+func Aside(record store.Record) store.Record {
+	record.Name = fmt.Sprintf("%.100s.conflict-%.*s", record.Name, ShortDigest, record.Digest)
+	return record
+}
+
+// Removal retires names for good, all or none.
+type Removal struct {
+	Names []string `json:"names"`
+	// Unreadable are those among them that only a damaged record in the origin's store tells of.
+	Unreadable []string `json:"unreadable,omitempty"`
+}
+
+// remove returns the names that were live.
+func (s *State) remove(c Command, r Removal) ([]string, error) {
+	tags := s.tagsByImage()
+	for _, name := range r.Names {
+		switch _, known := s.Names[name]; {
+		case len(tags[name]) > 0:
+			return nil, fmt.Errorf("image %s has the tag %s: move or delete the tag first", name, strings.Join(tags[name], " and "))
+		case !known && len(s.Tags[name]) > 0:
+			return nil, fmt.Errorf("%s is a tag: `swarmboot untag %s` deletes it", name, name)
+		case !known && !slices.Contains(r.Unreadable, name):
+			return nil, fmt.Errorf("image %.200s: %w", name, store.ErrNotFound)
+		}
+	}
+	for _, moves := range s.Tags {
+		if moves.movedAfter(c.Began) && slices.ContainsFunc(moves, func(m Move) bool { return slices.Contains(r.Names, m.Image) }) {
+			return nil, ErrLate
+		}
+	}
+	removed := []string{}
+	for _, key := range r.Names {
+		if name := s.Names[key]; name.live() {
+			name.Record.Name = key
+			s.discard(name)
+			removed = append(removed, key)
+		}
+	}
+	return removed, nil
+}
+
+// discard puts an image in the trash.
+func (s *State) discard(name Name) {
+	s.Removals++
+	name.Removal = s.Removals
+	s.Names[name.Record.Name] = name
+	if !name.Freed {
+		s.Trash = append(s.Trash, name.Record.Name)
+	}
+}

@@ -1,0 +1,126 @@
+package catalog
+
+import (
+	"bytes"
+	"maps"
+	"slices"
+	"time"
+
+	"swarmboot/internal/image/piece"
+	"swarmboot/internal/image/store"
+)
+
+// State is the result of the log's commands. Its slices are replaced or appended to, and never changed in place.
+type State struct {
+	// Farm is empty until the first change. Until then the stores' records are all that the farm has, and it may join another.
+	Farm    FarmID            `json:"farm,omitempty"`
+	Members map[string]Member `json:"members"` // by address, which is "" for a lone origin
+	Names   map[string]Name   `json:"names"`
+	Tags    map[string]Tag    `json:"tags"`
+	Hosts   map[string]Host   `json:"hosts"` // by ID
+
+	Seq      uint64   `json:"seq"`      // the newest image's
+	Removals uint64   `json:"removals"` // how many names have been removed
+	Trash    []string `json:"trash"`    // the removed names that are not freed, in the order of their removal
+
+	Steps   uint64        `json:"steps"` // how many commands have been applied
+	Clock   time.Duration `json:"clock"` // how long the farm has run, at the least
+	Restart Restart       `json:"restart"`
+
+	History History `json:"history"`
+}
+
+// Member is an origin or a witness. It stays one while it is away, until the operator forgets it.
+type Member struct {
+	Run     string `json:"run,omitempty"` // the process that last woke there
+	Witness bool   `json:"witness,omitempty"`
+}
+
+// Name is what an image's name stands for.
+type Name struct {
+	// Record has a zero digest if the name was removed and its record was lost before the log began.
+	Record store.Record `json:"record"`
+	// Removal counts the removals up to this one, and is 0 while the name is live.
+	Removal uint64 `json:"removal,omitempty"`
+	// Released has the last restart before a sweep found no claim on the image.
+	Released *Restart `json:"released,omitempty"`
+	Freed    bool     `json:"freed,omitempty"`
+}
+
+func (n Name) live() bool { return n.Removal == 0 }
+
+// Restart is the last time that a known host began a new run, or that an origin woke or was forgotten.
+type Restart struct {
+	Seq   uint64        `json:"seq"` // the newest image's, then
+	Clock time.Duration `json:"clock"`
+}
+
+func newState() *State {
+	return &State{Members: map[string]Member{}, Names: map[string]Name{}, Tags: map[string]Tag{}, Hosts: map[string]Host{}}
+}
+
+func (s *State) clone() *State {
+	c := *s
+	c.Members, c.Names, c.Tags, c.Hosts = maps.Clone(s.Members), maps.Clone(s.Names), maps.Clone(s.Tags), maps.Clone(s.Hosts)
+	c.Trash, c.History.Recent = slices.Clone(s.Trash), slices.Clone(s.History.Recent)
+	return &c
+}
+
+// origins counts the members that hold images.
+func (s *State) origins() (count int) {
+	for _, member := range s.Members {
+		if !member.Witness {
+			count++
+		}
+	}
+	return count
+}
+
+func (s *State) noteRestart() { s.Restart = Restart{s.Seq, s.Clock} }
+
+// Waking is a member's first command in each run.
+type Waking struct {
+	Addr string `json:"addr"`
+	Member
+}
+
+func (s *State) wake(w Waking) {
+	last, known := s.Members[w.Addr]
+	for addr, member := range s.Members { // an origin has an address only while it is not alone
+		if addr == "" || member.Run == w.Run {
+			delete(s.Members, addr)
+		}
+	}
+	s.Members[w.Addr] = w.Member
+	if last.Run != w.Run && (!w.Witness || known && !last.Witness) {
+		s.loseOrigin()
+	}
+}
+
+func (s *State) forgetMember(addr string) {
+	member, known := s.Members[addr]
+	delete(s.Members, addr)
+	if known && !member.Witness {
+		s.loseOrigin()
+	}
+}
+
+// loseOrigin allows for what an origin had heard and not yet proposed. It will never say that its hosts have left, so all count as
+// having left now, and the origins that still hear them say so again.
+func (s *State) loseOrigin() {
+	s.noteRestart()
+	for id, host := range s.Hosts {
+		if host.Present {
+			host.Present, host.Horizon = false, s.Seq
+			s.Hosts[id] = host
+		}
+	}
+}
+
+func sortedKeys[T any](m map[string]T) []string { return slices.Sorted(maps.Keys(m)) }
+
+func compareDigests(a, b piece.Name) int { return bytes.Compare(a[:], b[:]) }
+
+func sortedDigests(lists ...[]piece.Name) []piece.Name {
+	return slices.Compact(slices.SortedFunc(slices.Values(slices.Concat(lists...)), compareDigests))
+}

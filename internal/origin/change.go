@@ -1,0 +1,211 @@
+package origin
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"slices"
+	"time"
+
+	"swarmboot/internal/image/store"
+	"swarmboot/internal/origin/catalog"
+	"swarmboot/internal/origin/originapi"
+	"swarmboot/internal/platform/keys"
+	"swarmboot/internal/platform/retry"
+)
+
+// returnTime is how long after the start the hosts that were trying to check in have done so.
+const returnTime = 1500 * time.Millisecond
+
+// awaitHosts lets the hosts show what a store from a backup lacks.
+func (o *Origin) awaitHosts(ctx context.Context) { retry.SleepUntil(ctx, o.started.Add(returnTime)) }
+
+func (o *Origin) identify(_ *http.Request, purpose originapi.Purpose) (originapi.Identity, error) {
+	if purpose.Freeing {
+		o.farm.freeingUntil.Store(new(time.Now().Add(freeingTime)))
+	}
+	return originapi.Identity{Run: o.farm.run, Self: o.farm.Status().Self, Farm: o.catalog.Farm(), Witness: o.witness}, nil
+}
+
+// meet fails unless the farm can make a change now.
+func (o *Origin) meet(r *http.Request, _ struct{}) (catalog.Summary, error) {
+	ctx, cancel := context.WithTimeout(r.Context(), proposePatience)
+	defer cancel()
+	if err := o.confirm(ctx); err != nil {
+		return catalog.Summary{}, err
+	}
+	// Other members have repaired this one's log. If it is alone, or all were rolled back, only the hosts know.
+	if len(o.catalog.Summary().Members) == 1 || len(o.catalog.Hosts()) > 0 {
+		o.awaitHosts(ctx)
+	}
+	if err := o.report(ctx); err != nil {
+		return catalog.Summary{}, err
+	}
+	summary := o.catalog.Summary()
+	if host := o.visits.ofLargerFarm(summary.Origins); summary.Farm == "" && host != "" {
+		return summary, retry.Later(fmt.Errorf("its store is new, but host %s is of a farm with more origins: "+
+			"give it every origin's address in --peers or, for a new farm, restart the nodes with only these in --origins", host))
+	}
+	return summary, nil
+}
+
+// change puts an operator's command in the log. An error means that this request has not done so, unless it is originapi.ErrUnknown.
+func (o *Origin) change(r *http.Request, asked catalog.Command) (catalog.Outcome, error) {
+	ctx := r.Context()
+	command, err := permit(callerOf(ctx).Holder, asked)
+	if err != nil {
+		return catalog.Outcome{}, refused("%w", err)
+	} else if outcome, decided := o.catalog.Decided(command.ID); decided {
+		return outcome, nil
+	}
+	var release func()
+	switch {
+	case command.Bind != nil:
+		release, err = o.prepareBinding(r, command.Bind)
+	case command.Tag != nil:
+		release, err = o.prepareTagging(ctx, *command.Tag)
+	case command.Remove != nil:
+		o.prepareRemoval(ctx, command.Remove)
+	}
+	if err != nil {
+		return catalog.Outcome{}, err
+	} else if release != nil {
+		defer release()
+	}
+	outcome, err := o.propose(context.WithoutCancel(ctx), command) // the locks are held until the outcome is known
+	if err == nil && outcome.Refusal == nil {
+		o.auditOutcome(ctx, command, outcome)
+	}
+	return outcome, err
+}
+
+// permit returns the part of a command that an operator may give, if the key allows it.
+func permit(key keys.Holder, c catalog.Command) (catalog.Command, error) {
+	command := catalog.Command{ID: c.ID, Began: c.Began, At: time.Now().UTC()}
+	switch {
+	case c.ID == "" && c.Sweep == nil && c.ForgetHosts == nil || CheckLabel(c.ID) != nil:
+		return command, errors.New("the command needs a short ID")
+	case c.Bind != nil:
+		command.Bind = &catalog.Binding{Record: c.Bind.Record, Tags: c.Bind.Tags}
+		record := &command.Bind.Record
+		record.Published, record.Unfinished = command.At, false
+		if key.Role == keys.Contributor {
+			record.Commit = true // or it could push the releases out of --keep-last
+			if len(c.Bind.Tags) > 0 {
+				return command, errors.New("a contributor's key may not move a tag")
+			}
+		}
+		return command, cmp.Or(record.Check(), key.MayAdd(record.Name))
+	case key.Role == keys.Contributor:
+		return command, errors.New("a contributor's key may only add images")
+	}
+	command.Tag, command.Remove, command.Retire, command.Pardon = c.Tag, c.Remove, c.Retire, c.Pardon
+	command.Sweep, command.ForgetHosts = c.Sweep, c.ForgetHosts
+	if c.Remove != nil {
+		for _, name := range c.Remove.Names {
+			if err := store.CheckName(name); err != nil {
+				return command, err
+			}
+		}
+	}
+	return command, nil
+}
+
+// prepareBinding checks that the store has the image whole, keeps gc from it, and chooses its parent.
+func (o *Origin) prepareBinding(r *http.Request, b *catalog.Binding) (release func(), err error) {
+	ctx, record := r.Context(), &b.Record
+	unpin, pinErr := o.store.Pin(ctx) // the publisher's lease ends if it dies, and the name may still be bound
+	if pinErr != nil {
+		unpin = func() {}
+	}
+	unclaim, err := o.claim(ctx, append([]string{record.Name}, b.Tags...))
+	if err != nil {
+		unpin()
+		return nil, err
+	}
+	if _, unbound := o.catalog.Image(record.Name); errors.Is(unbound, store.ErrNotFound) {
+		err = o.checkUnbound(r, record)
+	}
+	if err != nil {
+		unclaim()
+		unpin()
+		return nil, err
+	}
+	return func() { unclaim(); unpin() }, nil
+}
+
+func (o *Origin) checkUnbound(r *http.Request, record *store.Record) (err error) {
+	if lease, err := o.leases.of(r); err != nil {
+		return err
+	} else if !lease.hasReadied(record.Digest) {
+		return refused("image %s has not been uploaded", record.Name)
+	}
+	if _, err := o.store.Image(record.Name); errors.Is(err, store.ErrDamaged) {
+		return fmt.Errorf("what %s stands for is unknown, so remove the name, or restore its record: %w", record.Name, err)
+	}
+	if _, unknown := o.store.ByDigest(record.Parent); unknown != nil {
+		record.Parent, err = o.store.Closest(r.Context(), *record, o.isRelease)
+	}
+	return err
+}
+
+// prepareTagging fails unless hosts could boot the image from this origin.
+func (o *Origin) prepareTagging(ctx context.Context, t catalog.Tagging) (release func(), err error) {
+	o.notice(ctx, t.Image.Name)
+	o.awaitFirstCount()
+	if err := o.confirm(ctx); err != nil {
+		return nil, err
+	}
+	if image, err := o.catalog.LookUp(t.Image.Name); err == nil && (!o.offers(image) || !o.census.whole(image.Digest)) {
+		return nil, fmt.Errorf("image %s is %w: wait for its copy, or repeat its publish", image.Name, store.ErrIncomplete)
+	}
+	return o.claim(ctx, []string{t.Tag})
+}
+
+func (o *Origin) prepareRemoval(ctx context.Context, removal *catalog.Removal) {
+	removal.Unreadable = nil
+	for _, name := range removal.Names {
+		o.notice(ctx, name)
+		if _, unknown := o.catalog.Image(name); !errors.Is(unknown, store.ErrNotFound) {
+			continue
+		} else if _, err := o.store.Image(name); errors.Is(err, store.ErrDamaged) {
+			removal.Unreadable = append(removal.Unreadable, name)
+		}
+	}
+}
+
+// claim takes in what `publish --store` has made of some words, and keeps it waiting until release.
+// A disk that cannot be locked cannot be published into either.
+func (o *Origin) claim(ctx context.Context, words []string) (release func(), _ error) {
+	release, err := o.store.ShareNames(ctx)
+	if err != nil {
+		release = func() {}
+	}
+	for _, word := range words {
+		if _, unlogged := o.notice(ctx, word); unlogged {
+			release()
+			return nil, retry.Later(fmt.Errorf("%s has been published into the store, and the log has yet to take it", word))
+		}
+	}
+	return release, nil
+}
+
+func (o *Origin) auditOutcome(ctx context.Context, command catalog.Command, outcome catalog.Outcome) {
+	if command.Bind != nil {
+		o.audit(ctx, "published", "image", outcome.Image.Name, "digest", outcome.Image.Digest)
+	}
+	for _, done := range slices.DeleteFunc(slices.Clone(outcome.Tagged), func(t catalog.Tagged) bool { return t.Stayed }) {
+		o.audit(ctx, "tagged", "tag", done.Tag, "image", done.Image.Name, "was", done.Was)
+	}
+	if len(outcome.Retired.Removed) > 0 {
+		o.audit(ctx, "removed", "images", outcome.Retired.Removed)
+	}
+	if command.Pardon {
+		o.audit(ctx, "accepted a loss of history")
+	}
+	for id := range command.ForgetHosts {
+		o.audit(ctx, "forgot", "host", id)
+	}
+}

@@ -1,0 +1,26 @@
+package council
+
+import (
+	"cmp"
+	"context"
+	"time"
+)
+
+// Rewrite returns once both files have been written anew, in case they have been damaged or deleted under the running member.
+func (c *Council) Rewrite(ctx context.Context) error {
+	c.files.anew.Store(true)
+	if _, err := c.Propose(ctx, []byte("{}")); err != nil { // every member saves an entry
+		return err
+	}
+	for {
+		c.mu.Lock()
+		written := !c.files.anew.Load() && c.saving == nil
+		c.mu.Unlock()
+		if written {
+			_, err := (&files{fs: c.files.fs, dir: c.files.dir}).read()
+			return err
+		} else if !c.sleep(ctx, 5*time.Millisecond) {
+			return cmp.Or(c.Status().Problem, ctx.Err(), errClosed)
+		}
+	}
+}

@@ -1,0 +1,79 @@
+package origin
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"slices"
+
+	"swarmboot/internal/image/store"
+	"swarmboot/internal/origin/catalog"
+	"swarmboot/internal/origin/council"
+	"swarmboot/internal/origin/originapi"
+	"swarmboot/internal/platform/retry"
+)
+
+func (o *Origin) who(_ *http.Request, who string) (hosts []originapi.KnownHost, _ error) {
+	live, _ := o.catalog.Live()
+	spared, _ := o.catalog.Spared()
+	records := slices.Concat(live, spared)
+	for id, host := range o.catalog.Hosts() {
+		if id != who && host.Addr != who {
+			continue
+		}
+		known := originapi.KnownHost{ID: id, Version: host.Version, Up: o.visits.up()[id]}
+		for _, digest := range host.Uses {
+			name := digest.String()[:catalog.ShortDigest]
+			if i := slices.IndexFunc(records, func(r store.Record) bool { return r.Digest == digest }); i >= 0 {
+				name = records[i].Name
+			}
+			known.Images = append(known.Images, name)
+		}
+		hosts = append(hosts, known)
+	}
+	return hosts, nil
+}
+
+func (o *Origin) forget(r *http.Request, gone originapi.Forgetting) (was originapi.Forgotten, err error) {
+	status := o.farm.Status()
+	_, isMember := o.catalog.Summary().Members[gone.Addr]
+	isSeated := slices.ContainsFunc(status.Seats, func(seat council.Seat) bool { return seat.Addr == gone.Addr })
+	was.Origin = gone.Addr != "" && (isMember || isSeated || slices.Contains(status.Awaited, gone.Addr))
+	if !was.Origin {
+		was.Host = o.unlist(gone.Addr)
+		return was, nil
+	}
+	if err := o.forgetMember(r.Context(), gone); err != nil {
+		return was, err
+	}
+	o.audit(r.Context(), "forgot", "addr", gone.Addr)
+	return was, nil
+}
+
+func (o *Origin) forgetMember(ctx context.Context, gone originapi.Forgetting) error {
+	switch who, err := o.peers.control(gone.Addr).Identify(ctx); {
+	case who.Run == o.farm.run && who.Self == "": // its own address, from before it was left alone
+	case err == nil:
+		return fmt.Errorf("%s is running; stop it first", gone.Addr)
+	case ctx.Err() != nil:
+		return ctx.Err()
+	case !errors.Is(err, originapi.ErrSilent):
+		return fmt.Errorf("%s may be running; stop it first: %w", gone.Addr, err)
+	}
+	patience := majorityPatience
+	if gone.Force {
+		patience += proposePatience
+	}
+	unseating, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	if err := o.farm.Forget(unseating, gone.Addr, gone.Force); errors.Is(err, council.ErrNoMajority) && !gone.Force {
+		return retry.Later(fmt.Errorf("%w. If the members that do not answer are off, and stay off until this is done, add --force", err))
+	} else if errors.Is(err, council.ErrNoMajority) || errors.Is(err, council.ErrUnknown) {
+		return o.explain(err)
+	} else if err != nil {
+		return err
+	}
+	_, err := o.propose(ctx, catalog.Command{ForgetMember: gone.Addr})
+	return err
+}

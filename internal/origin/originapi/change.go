@@ -1,0 +1,92 @@
+package originapi
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+	"time"
+
+	"swarmboot/internal/image/store"
+	"swarmboot/internal/origin/catalog"
+	"swarmboot/internal/platform/retry"
+)
+
+// PathChange takes a catalog.Command, and answers with its catalog.Outcome once the log has it.
+const PathChange = "/change"
+
+const (
+	// lateTries outlasts a burst of other commands on the same tag.
+	lateTries = 100
+	// settlePatience is how long a command whose answer was lost keeps asking. It outlasts an origin's restart.
+	settlePatience = 20 * time.Second
+	settlePause    = 100 * time.Millisecond
+	// answerGrace is how long an interrupted command still waits for an answer that is on its way.
+	answerGrace = time.Second
+)
+
+// change has the farm make a change. It fails with ErrUnknown if the change may have been made, and otherwise only if it never will be.
+// path gives the request's path for an origin, and may be nil.
+func (q quorum) change(ctx context.Context, command catalog.Command, path func(origin string) string) (outcome catalog.Outcome, err error) {
+	if path == nil {
+		path = func(string) string { return PathChange }
+	}
+	for range lateTries {
+		m, meetErr := q.meet(ctx)
+		if meetErr != nil {
+			return outcome, meetErr
+		}
+		if command.Sweep == nil && command.ForgetHosts == nil {
+			command.ID, command.Began = rand.Text(), m.Decided
+		}
+		outcome, err = q.settle(ctx, m.origin, command, path)
+		if outcome.Begun != "" {
+			slog.Info("this begins farm " + string(outcome.Begun))
+		}
+		if !errors.Is(err, catalog.ErrLate) || command.ID == "" {
+			return outcome, err
+		}
+	}
+	return outcome, retry.Later(err)
+}
+
+// settle sends a command to the origins in turn, starting with first, until one knows its outcome.
+func (q quorum) settle(ctx context.Context, first string, command catalog.Command, path func(origin string) string) (catalog.Outcome, error) {
+	origins := slices.Insert(slices.DeleteFunc(q.Origins(), func(origin string) bool { return origin == first }), 0, first)
+	var lost error // the first answer that was
+	for began := time.Now(); ; {
+		var failures error
+		for _, origin := range origins {
+			if ctx.Err() != nil {
+				failures = errors.Join(failures, retry.Later(context.Cause(ctx)))
+				break
+			}
+			outcome, err := q.send(ctx, origin, path(origin), command)
+			switch {
+			case err == nil:
+				return outcome, outcome.Err()
+			case lost == nil && (errors.Is(err, ErrUnknown) || !errors.As(err, new(remoteError))):
+				lost = err
+			case errors.Is(err, store.ErrIncomplete): // another origin may have the image
+				err = retry.Later(err)
+			case lost == nil && !retry.Worthwhile(err):
+				return outcome, err
+			}
+			failures = errors.Join(failures, err)
+		}
+		if lost == nil {
+			return catalog.Outcome{}, failures
+		} else if time.Since(began) > settlePatience || !retry.Sleep(ctx, settlePause) {
+			return catalog.Outcome{}, retry.Later(fmt.Errorf("%w, and the same command settles it: %s", ErrUnknown, lost.Error()))
+		}
+	}
+}
+
+func (q quorum) send(ctx context.Context, origin, path string, command catalog.Command) (catalog.Outcome, error) {
+	sending, cancel := briefly(context.WithoutCancel(ctx), origin)
+	defer cancel()
+	defer context.AfterFunc(ctx, func() { time.AfterFunc(answerGrace, cancel) })()
+	return call[catalog.Outcome](sending, q.Client, origin, path, command)
+}

@@ -1,0 +1,211 @@
+package originapi
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"strings"
+	"time"
+
+	"swarmboot/internal/image/store"
+	"swarmboot/internal/origin/catalog"
+	"swarmboot/internal/platform/retry"
+)
+
+// The paths that gc uses.
+const (
+	PathRoll    = "/roll"    // -> Roll
+	PathTry     = "/try"     // []catalog.Command -> []catalog.Outcome, with nothing changed
+	PathCollect = "/collect" // Collection -> store.Report
+)
+
+const (
+	// collectPatience is how long gc waits for a moment with no publish. It outlasts a large one, and ends before a timer's next gc.
+	collectPatience = 10 * time.Minute
+	// DefaultKeepTagged is how far a tag can be rolled back after a gc.
+	DefaultKeepTagged = 3
+)
+
+// Roll is an origin's word that it has asked its hosts what they use, and that the log has all that it has heard.
+type Roll struct {
+	catalog.Summary          // from before it asked
+	Run             string   `json:"run"`
+	Up              []string `json:"up"`      // the IDs of the hosts that are checked in
+	Heard           []string `json:"heard"`   // those of them that answered
+	Lacking         []string `json:"lacking"` // the live images that it does not hold
+}
+
+// Collection asks an origin to free what the log has freed.
+type Collection struct {
+	DryRun bool     `json:"dry_run,omitempty"`
+	Assume []string `json:"assume,omitempty"` // names that a dry run takes as freed
+	Strict bool     `json:"strict,omitempty"` // see store.Plan
+}
+
+// Freed is one origin's collection.
+type Freed struct {
+	store.Report
+	SparedFor []catalog.Spare `json:"spared_for,omitempty"`
+}
+
+// Retention says what Collect may do.
+type Retention struct {
+	KeepLast   int // how many of the newest images stay, as in catalog.Retention; 0 removes no name
+	Prefix     string
+	KeepTagged *int           // nil = DefaultKeepTagged
+	Grace      *time.Duration // nil = catalog.DefaultGrace
+	DryRun     bool
+}
+
+// Collected is what Collect did, or would do.
+type Collected struct {
+	catalog.Retired
+	Trash   []catalog.Held   `json:"trash,omitempty"`
+	Origins map[string]Freed `json:"origins"`
+}
+
+// Collect removes the old images that nothing needs, and has every origin free what the trash can give up.
+func (c *Client) Collect(ctx context.Context, r Retention) (Collected, error) {
+	return c.CollectAloud(ctx, r, func(error) {})
+}
+
+// CollectAloud is Collect that says why it waits, at most once for each origin, and perhaps concurrently.
+func (c *Client) CollectAloud(ctx context.Context, r Retention, waiting func(why error)) (Collected, error) {
+	run := collector{Retention: r, waiting: waiting}
+	run.Retired = catalog.Retired{Removed: []string{}, InUse: []string{}, Tagged: []string{}}
+	var err error
+	run.quorum, err = c.convene(ctx, 0, Purpose{Freeing: true})
+	if err == nil {
+		run.meeting, err = run.meet(ctx)
+	}
+	if err == nil && r.KeepLast > 0 {
+		err = run.retire(ctx)
+	}
+	if err == nil {
+		err = run.free(ctx)
+	}
+	if err != nil && !r.DryRun && len(run.Removed) > 0 {
+		err = retry.Later(fmt.Errorf("removed %s, but could not free the space: %w", strings.Join(run.Removed, ", "), err))
+	}
+	return run.Collected, err
+}
+
+// A collector is one run of Collect.
+type collector struct {
+	quorum
+	Retention
+	Collected
+	meeting meeting
+	waiting func(why error)
+	tried   []catalog.Command // so far in a dry run
+}
+
+// callRoll returns what all origins' rolls have in common, and the origins' runs.
+func (c *collector) callRoll(ctx context.Context) (all Roll, runs []string, err error) {
+	rolls, err := askEach[Roll](ctx, c.Client, PathRoll, nil)
+	all.Seq, all.Removals = math.MaxUint64, math.MaxUint64
+	for _, roll := range rolls {
+		all.Seq, all.Removals = min(all.Seq, roll.Seq), min(all.Removals, roll.Removals)
+		all.Up, all.Heard = append(all.Up, roll.Up...), append(all.Heard, roll.Heard...)
+		if len(runs) > 0 {
+			roll.Lacking = slices.DeleteFunc(roll.Lacking, func(name string) bool { return !slices.Contains(all.Lacking, name) })
+		}
+		all.Lacking, runs = roll.Lacking, append(runs, roll.Run)
+	}
+	all.Up, all.Heard = slices.Compact(slices.Sorted(slices.Values(all.Up))), slices.Compact(slices.Sorted(slices.Values(all.Heard)))
+	return all, runs, err
+}
+
+// order makes a change or, in a dry run, works out what it would do after the earlier ones.
+func (c *collector) order(ctx context.Context, command catalog.Command) (catalog.Outcome, error) {
+	if !c.DryRun {
+		return c.change(ctx, command, nil)
+	}
+	if command.Retire != nil {
+		command.ID, command.Began = "dry run", math.MaxUint64
+	}
+	c.tried = append(c.tried, command)
+	outcomes, err := call[[]catalog.Outcome](ctx, c.Client, c.meeting.origin, PathTry, c.tried)
+	if err != nil {
+		return catalog.Outcome{}, err
+	}
+	last := outcomes[len(outcomes)-1]
+	return last, last.Err()
+}
+
+func (c *collector) retire(ctx context.Context) error {
+	// A name is removed for good, so no origin may be about to refuse.
+	if _, err := c.collectEach(ctx, Collection{DryRun: true, Strict: true}); err != nil {
+		return err
+	}
+	roll, _, err := c.callRoll(ctx)
+	if err != nil {
+		return err
+	}
+	rule := catalog.Retention{KeepLast: c.KeepLast, Prefix: c.Prefix, KeepTagged: DefaultKeepTagged, Heard: roll.Heard, Newest: roll.Seq, Lacking: roll.Lacking}
+	if c.KeepTagged != nil {
+		rule.KeepTagged = *c.KeepTagged
+	}
+	outcome, err := c.order(ctx, catalog.Command{Retire: &rule})
+	if err == nil {
+		c.Retired = outcome.Retired
+		markUp(c.Unheard, roll.Heard)
+	}
+	return err
+}
+
+func (c *collector) free(ctx context.Context) error {
+	roll, runs, err := c.callRoll(ctx)
+	if err != nil {
+		return err
+	}
+	sweep := catalog.Sweep{Removals: roll.Removals, Runs: runs, Grace: catalog.DefaultGrace}
+	if c.Grace != nil {
+		sweep.Grace = *c.Grace
+	}
+	if c.DryRun { // it takes it that the hosts which are up would heed its removals
+		sweep.Removals, sweep.Heeding = math.MaxUint64, roll.Heard
+	}
+	outcome, err := c.order(ctx, catalog.Command{Sweep: &sweep})
+	if errors.Is(err, catalog.ErrLate) {
+		return retry.Later(fmt.Errorf("an origin has restarted or joined: %w", err))
+	} else if err != nil {
+		return err
+	}
+	collection := Collection{DryRun: c.DryRun}
+	if c.DryRun {
+		collection.Assume = outcome.Swept.Freed
+	}
+	reports, err := c.collectEach(ctx, collection)
+	markUp(outcome.Swept.Spares, roll.Up)
+	c.Trash, c.Collected.Origins = outcome.Swept.Held, map[string]Freed{}
+	for origin, report := range reports {
+		c.Collected.Origins[origin] = Freed{report, outcome.Swept.Spares}
+	}
+	return err
+}
+
+func markUp(spares []catalog.Spare, up []string) {
+	for i := range spares {
+		_, spares[i].Up = slices.BinarySearch(up, spares[i].ID)
+	}
+}
+
+func (c *collector) collectEach(ctx context.Context, request Collection) (map[string]store.Report, error) {
+	began := time.Now()
+	return withEach(c.Client, func(origin string) (store.Report, error) {
+		for first := true; ; first = false {
+			report, err := call[store.Report](ctx, c.Client, origin, PathCollect, request) // it waits a while before it says that it is busy
+			switch {
+			case !errors.Is(err, ErrBusy):
+				return report, err
+			case time.Since(began) > collectPatience:
+				return report, retry.Later(fmt.Errorf("gave up after %v: %w", collectPatience, err))
+			case first:
+				c.waiting(err)
+			}
+		}
+	})
+}

@@ -1,0 +1,252 @@
+package origin
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"net/http"
+	"slices"
+	"sync"
+	"time"
+
+	"swarmboot/internal/image/store"
+	"swarmboot/internal/origin/catalog"
+	"swarmboot/internal/platform/retry"
+)
+
+// This file keeps the store's records and tombstones in line with the catalogue.
+
+const (
+	// finishPause is the wait before an image that was not whole is looked at again.
+	finishPause = 5 * time.Second
+	// noticePatience is how long a lookup waits for the log to take a proposal.
+	noticePatience = time.Second
+)
+
+// look lists the store, and tells the hosts of any change.
+func (o *Origin) look() error {
+	o.looking.Lock()
+	records, err := o.store.Records()
+	if err == nil {
+		o.catalog.Shelve(records)
+	}
+	o.looking.Unlock()
+	o.announce()
+	return err
+}
+
+// notice does not leave an image that `publish --store` has just written to the next look. If the log cannot take it now, and this
+// origin is alone, nothing else can get the name, and notice returns the record.
+func (o *Origin) notice(ctx context.Context, word string) (_ store.Record, unlogged bool) {
+	if _, err := o.catalog.LookUp(word); !errors.Is(err, store.ErrNotFound) {
+		return store.Record{}, false
+	}
+	record, err := o.store.Image(word)
+	if err != nil || record.Unfinished {
+		return record, false
+	}
+	ctx, cancel := context.WithTimeout(ctx, noticePatience)
+	defer cancel()
+	_ = errors.Join(o.look(), o.takeStrays(ctx)) // the timer logs any failure
+	_, err = o.catalog.LookUpToBind(word)
+	summary := o.catalog.Summary()
+	proposed, _ := o.catalog.Strays()
+	record.Seq = summary.Seq + uint64(len(proposed)) // at the most
+	return record, errors.Is(err, store.ErrNotFound) && len(summary.Members) == 1 && len(o.otherMembers()) == 0
+}
+
+// reconcile is one round of keeping the store in line.
+func (o *Origin) reconcile() error {
+	if err := o.look(); err != nil || o.estranged() != nil || !o.farm.Status().Awake {
+		return err
+	}
+	return errors.Join(o.bury(), o.takeStrays(o.ctx))
+}
+
+// bury marks the folder as this farm's, and writes the tombstones that it lacks. gc and the programs beside the origin go by them.
+func (o *Origin) bury() error {
+	o.burying.Lock()
+	defer o.burying.Unlock()
+	summary := o.catalog.Summary()
+	if summary.Farm == "" || summary.Members[o.farm.Status().Self].Run != o.farm.run { // until then the log may be on no disk
+		return nil
+	}
+	if !catalog.Marked(o.disk, o.dir) {
+		if err := o.withRoom(func() error { return catalog.Mark(o.disk, o.dir, summary.Farm) }); err != nil {
+			return err
+		}
+	}
+	tombstones, err := o.store.Removed()
+	unburied := slices.DeleteFunc(o.catalog.Removed(), func(name string) bool { return isListed(tombstones, name) })
+	if err != nil || len(unburied) == 0 {
+		return err
+	}
+	return o.store.WithRoom(func() error { return o.store.Remove(unburied...) })
+}
+
+func isListed(sorted []string, name string) bool {
+	_, found := slices.BinarySearch(sorted, name)
+	return found
+}
+
+// takeStrays proposes what the store has and the log lacks. A record is from `publish --store`, or from a history that the log has
+// lost, and so is a tombstone.
+func (o *Origin) takeStrays(ctx context.Context) error {
+	if err := o.adopting.Acquire(ctx, 1); err != nil {
+		return nil //nolint:nilerr // whoever holds it is doing the same
+	}
+	defer o.adopting.Release(1)
+	tombstones, err := o.store.Removed()
+	removed := o.catalog.Removed()
+	unlogged := slices.DeleteFunc(slices.Clone(tombstones), func(name string) bool { return isListed(removed, name) })
+	proposed, conflicting := o.catalog.Strays()
+	if err != nil || len(unlogged)+len(proposed)+len(conflicting) == 0 || o.confirm(ctx) != nil {
+		return err
+	}
+	for _, name := range unlogged {
+		_ = o.adopt(ctx, catalog.Command{Remove: &catalog.Removal{Names: []string{name}, Unreadable: []string{name}}}) // a tag keeps it
+	}
+	proposed, conflicting = o.catalog.Strays()
+	for _, record := range slices.Concat(proposed, conflicting) {
+		switch {
+		case record.Unfinished: // a commit that failed before there was a log, whose writes are private
+			err = errors.Join(err, o.store.Drop(ctx, record.Name), o.look())
+		case slices.Contains(conflicting, record):
+			err = errors.Join(err, o.setAside(ctx, record))
+		case !isListed(tombstones, record.Name):
+			err = errors.Join(err, o.adopt(ctx, catalog.Command{Bind: &catalog.Binding{Record: record, Proposal: true}}))
+		}
+	}
+	return err
+}
+
+// adopt proposes a command of this origin's own, unless the catalogue would refuse it.
+func (o *Origin) adopt(ctx context.Context, command catalog.Command) error {
+	command.ID, command.Began = rand.Text(), o.catalog.Summary().Decided
+	outcome := o.catalog.Try(command)[0]
+	if outcome.Refusal != nil {
+		return outcome.Err()
+	}
+	outcome, err := o.propose(ctx, command)
+	return cmp.Or(err, outcome.Err())
+}
+
+// setAside keeps an image whose name means something else under a name of its own.
+func (o *Origin) setAside(ctx context.Context, record store.Record) error {
+	aside := catalog.Aside(record)
+	_, err := o.catalog.Image(aside.Name)
+	if errors.Is(err, store.ErrNotFound) {
+		err = o.adopt(ctx, catalog.Command{Bind: &catalog.Binding{Record: aside, Proposal: true}})
+	}
+	if err != nil && !errors.Is(err, store.ErrRemoved) {
+		return err
+	}
+	o.log.Warn("the store has an image whose name means something else in the farm, so it gets another", "was", record.Name, "is", aside.Name)
+	return errors.Join(o.store.Drop(ctx, record.Name), o.look()) // finishPublishes writes the new record
+}
+
+// ready reports whether the store has an upload whole, and lets its lease bind it. A commit's publisher has offered only what differs
+// from the parent, so all of that image is read.
+func (o *Origin) ready(r *http.Request, record store.Record) (store.Record, error) {
+	if err := cmp.Or(record.Check(), callerOf(r.Context()).MayAdd(record.Name)); err != nil {
+		return record, refused("%w", err)
+	}
+	lease, err := o.leases.of(r)
+	if err != nil {
+		return record, err
+	}
+	lease.Keep(record.Digest)
+	if record.Commit {
+		err = o.proveCommit(r.Context(), record)
+	} else if missing, listErr := o.store.Missing(r.Context(), record); listErr != nil || len(missing) > 0 {
+		err = cmp.Or(listErr, fmt.Errorf("%d pieces of %s have gone since they were offered, so publish it again", len(missing), record.Name))
+	}
+	if err != nil {
+		return record, retry.Later(err)
+	}
+	lease.readied.Store(&record.Digest)
+	return record, nil
+}
+
+// offerImage ends a publish, once the name is bound.
+func (o *Origin) offerImage(r *http.Request, ref catalog.Ref) (none struct{}, _ error) {
+	if err := callerOf(r.Context()).MayAdd(ref.Name); err != nil {
+		return none, refused("%w", err)
+	}
+	record, err := o.catalog.Image(ref.Name)
+	if errors.Is(err, store.ErrNotFound) && o.confirm(r.Context()) == nil { // the entry is on its way here
+		record, err = o.catalog.Image(ref.Name)
+	}
+	if err := cmp.Or(err, ref.Check(record)); err != nil {
+		return none, err
+	}
+	if !record.Commit && o.enter() { // a release's plan is compiled while the store checks that it has every piece
+		go func() {
+			defer o.tasks.Done()
+			_, _ = o.library.Plan(o.ctx, record) // whoever needs it hears of any failure
+		}()
+	}
+	return none, o.shelve(record)
+}
+
+// shelve records that the store holds an image whole, and offers it to the hosts.
+// It returns only once gc has the room to free it again, for the disk may fill at any moment.
+func (o *Origin) shelve(record store.Record) error {
+	var reserving sync.WaitGroup
+	defer reserving.Wait()
+	reserving.Go(func() { _ = o.keepRoom() }) // the timer logs any failure
+	if err := o.store.WithSpareRoom(func() error { return o.store.Restore(record) }); err != nil {
+		return err
+	}
+	o.census.sawWhole(record.Digest)
+	return o.look()
+}
+
+// finishPublishes records the images that have a name and all their pieces, but whose publisher has not said so.
+// A name is bound only once the pieces are durable, so whatever cuts a publish off after that, it completes.
+func (o *Origin) finishPublishes() {
+	due := map[string]time.Time{}
+	o.every(lookPeriod, "finish a publish", func() (failures error) {
+		before := due
+		due = map[string]time.Time{}
+		_, unheld := o.catalog.Live()
+		for _, record := range unheld {
+			at, seen := before[record.Name] // its publisher gets one round
+			if seen && time.Now().After(at) && o.ctx.Err() == nil && o.estranged() == nil {
+				if err := o.shelveSound(record); err == nil {
+					o.log.Info("finished a publish that had broken off", "image", record.Name)
+				} else if !errors.Is(err, store.ErrIncomplete) { // the copier's job
+					failures = errors.Join(failures, err)
+				}
+				at = time.Now().Add(finishPause)
+			}
+			due[record.Name] = at
+		}
+		return failures
+	})
+}
+
+// shelveSound is shelve for an image that may reuse pieces which no check has read. It fails with store.ErrIncomplete
+// also if the publisher or the copier records the image first, and then reads no more.
+func (o *Origin) shelveSound(record store.Record) error {
+	ctx, cancel := context.WithCancel(o.ctx)
+	defer cancel()
+	o.tasks.Go(func() {
+		for !o.catalog.Holds(record.Name) && retry.Sleep(ctx, announcePause) {
+			continue
+		}
+		cancel()
+	})
+	lacking, err := o.store.Missing(ctx, record) // which costs far less
+	if err == nil && len(lacking) == 0 {
+		lacking, err = o.store.Damaged(ctx, record)
+	}
+	if len(lacking) > 0 || ctx.Err() != nil {
+		return store.ErrIncomplete
+	} else if err != nil {
+		return err
+	}
+	return o.shelve(record)
+}

@@ -1,0 +1,28 @@
+package keys
+
+import (
+	"crypto/ed25519"
+	"crypto/x509"
+	"encoding/base64"
+	"slices"
+)
+
+// Sign returns a signature of a message in a role, with the certificate that anyone of the farm needs to check it.
+// It is "" if the key lacks the role.
+func (r *Ring) Sign(as Role, message []byte) string {
+	cert := r.current().certs[as]
+	if cert == nil {
+		return ""
+	}
+	return base64.StdEncoding.EncodeToString(slices.Concat(ed25519.Sign(cert.PrivateKey.(ed25519.PrivateKey), message), cert.Leaf.Raw))
+}
+
+// Signed reports whether a key of a trusted farm has signed a message in a role.
+func (r *Ring) Signed(as Role, message []byte, signature string) bool {
+	raw, err := base64.StdEncoding.DecodeString(signature)
+	if err != nil || len(raw) < ed25519.SignatureSize {
+		return false
+	}
+	cert, err := x509.ParseCertificate(raw[ed25519.SignatureSize:])
+	return err == nil && r.current().verify(cert, as) == nil && cert.CheckSignature(x509.PureEd25519, message, raw[:ed25519.SignatureSize]) == nil
+}
