@@ -19,11 +19,11 @@ import (
 	"swarmboot/internal/platform/retry"
 )
 
-// Machine is a host or an origin. A change to Bin, Flags or Env holds from its next start.
+// Machine is a host, an origin or a witness. A change to Bin, Flags or Env holds from its next start.
 type Machine struct {
-	probe.Node        // Data is a host's data folder, or an origin's store
+	probe.Node        // Data is a host's data folder, an origin's store or a witness's folder
 	Name, Addr string // such as "host3" or "origin0", and IP:PORT
-	Rack       string // "" for an origin
+	Rack       string // "" for an origin or a witness
 	Flags, Env []string
 	Daemon     []string // if set, the command that runs in place of swarmboot's daemon
 
@@ -64,8 +64,8 @@ func (m *Machine) command(ctx context.Context, argv []string) *exec.Cmd {
 			cmd.Env = append(cmd.Env, setting)
 		}
 	}
-	if m.Rack == "" && m.Addr != "" && len(m.rig.Origins) > 1 { // a variable, so that Flags and Env can override it
-		cmd.Env = append(cmd.Env, "SWARMBOOT_PEERS="+m.rig.Origins.Addrs())
+	if m.Rack == "" && m.Addr != "" && len(m.rig.Members()) > 1 { // a variable, so that Flags and Env can override it
+		cmd.Env = append(cmd.Env, "SWARMBOOT_PEERS="+m.rig.Members().Addrs())
 	}
 	cmd.Env = append(cmd.Env, m.Env...)
 	return cmd
@@ -112,6 +112,8 @@ func (m *Machine) daemonCommand() []string {
 	command, flags := "origin", []string{"--store", m.Data}
 	if m.Rack != "" {
 		command, flags = "node", []string{"--data", m.Data, "--origins", m.rig.Origins.Addrs(), "--rack", m.Rack}
+	} else if slices.Contains(m.rig.Witnesses, m) {
+		command = "witness"
 	}
 	return append([]string{m.Bin, command}, lastOfEach(slices.Concat(flags, []string{"--listen", m.Addr, "--key", m.rig.Key}, m.Flags))...)
 }

@@ -32,6 +32,8 @@ type Config struct {
 	Hosts    int
 	Origins  int // default 2
 	RackSize int // default 20
+	// Witnesses vote with the origins, and take OriginFlags too.
+	Witnesses int
 	// Dir holds the rig's own temporary folder. It must be short, as socket paths must be.
 	Dir   string
 	Logs  string // a folder that outlives the rig, for the daemons' logs; by default they go with it
@@ -46,9 +48,10 @@ type Config struct {
 
 // Rig is a farm. Nothing runs in it until Up, or Start on some of its machines.
 type Rig struct {
-	Hosts, Origins Group
-	Dir            string // removed by Close
-	Key            string // the farm's key file
+	Hosts, Origins, Witnesses Group
+
+	Dir string // removed by Close
+	Key string // the farm's key file
 
 	config    Config
 	publisher *Machine        // has no daemon, and a link of no limit
@@ -59,7 +62,8 @@ type Rig struct {
 // New lays out a farm and makes its key.
 func New(ctx context.Context, c Config) (_ *Rig, err error) {
 	c.Origins, c.RackSize = cmp.Or(c.Origins, 2), cmp.Or(c.RackSize, 20)
-	if c.Hosts < 0 || c.Origins < 1 || c.RackSize < 1 || c.Hosts+c.Origins > maxMachines {
+	machines := c.Origins + c.Hosts + c.Witnesses
+	if c.Hosts < 0 || c.Witnesses < 0 || c.Origins < 1 || c.RackSize < 1 || machines > maxMachines {
 		return nil, fmt.Errorf("a rig needs an origin and a rack size, and has at most %d machines", maxMachines)
 	}
 	if !c.Namespaces && c.HostMbit+c.OriginMbit != 0 {
@@ -78,12 +82,16 @@ func New(ctx context.Context, c Config) (_ *Rig, err error) {
 	if err != nil {
 		return nil, err
 	}
-	for i := range c.Origins + c.Hosts {
+	for i := range machines {
 		m := &Machine{rig: r, number: i, Addr: address(i), Node: probe.Node{Bin: c.Bin}, Env: slices.Clone(c.Env)}
-		if host := i - c.Origins; host < 0 {
+		switch host := i - c.Origins; {
+		case host < 0:
 			m.Name, m.Flags, m.mbit = fmt.Sprint("origin", i), slices.Clone(c.OriginFlags), c.OriginMbit
 			m.Data, r.Origins = filepath.Join(r.Dir, m.Name), append(r.Origins, m)
-		} else {
+		case host >= c.Hosts:
+			m.Name, m.Flags, m.mbit = fmt.Sprint("witness", host-c.Hosts), slices.Clone(c.OriginFlags), c.HostMbit
+			m.Data, r.Witnesses = filepath.Join(r.Dir, m.Name), append(r.Witnesses, m)
+		default:
 			m.Name, m.Flags, m.mbit = fmt.Sprint("host", host), slices.Clone(c.NodeFlags), c.HostMbit
 			m.Data, r.Hosts = filepath.Join(r.Dir, "h", strconv.Itoa(host)), append(r.Hosts, m)
 			m.Rack = fmt.Sprint("rack", host/c.RackSize)
@@ -93,7 +101,7 @@ func New(ctx context.Context, c Config) (_ *Rig, err error) {
 		}
 	}
 	r.undo = append(r.undo, r.All().Kill)
-	r.publisher = &Machine{rig: r, number: c.Origins + c.Hosts, Node: probe.Node{Bin: c.Bin}, Env: c.Env}
+	r.publisher = &Machine{rig: r, number: machines, Node: probe.Node{Bin: c.Bin}, Env: c.Env}
 	if c.Bin != "" {
 		_, err = probe.Output(probe.Command(ctx, c.Bin, "keygen", "--out", r.Key))
 	}
@@ -133,7 +141,7 @@ func shortTempDir() string {
 func (r *Rig) makeNetwork() (address func(machine int) string, err error) {
 	c := r.config
 	if c.Namespaces {
-		r.network, err = netlab.New(slices.Concat(slices.Repeat([]float64{c.OriginMbit}, c.Origins), slices.Repeat([]float64{c.HostMbit}, c.Hosts), []float64{0}))
+		r.network, err = netlab.New(slices.Concat(slices.Repeat([]float64{c.OriginMbit}, c.Origins), slices.Repeat([]float64{c.HostMbit}, c.Hosts+c.Witnesses), []float64{0}))
 		if err == nil {
 			r.undo = append(r.undo, r.network.Close)
 		}
@@ -162,8 +170,11 @@ func (r *Rig) Close() (err error) {
 	return err
 }
 
-// All is the origins and the hosts.
-func (r *Rig) All() Group { return slices.Concat(r.Origins, r.Hosts) }
+// All is the origins, the witnesses and the hosts.
+func (r *Rig) All() Group { return slices.Concat(r.Members(), r.Hosts) }
+
+// Members is the origins and the witnesses, which keep the farm's log.
+func (r *Rig) Members() Group { return slices.Concat(r.Origins, r.Witnesses) }
 
 // Rack is the hosts of rack i.
 func (r *Rig) Rack(i int) Group {
@@ -171,12 +182,12 @@ func (r *Rig) Rack(i int) Group {
 	return r.Hosts[min(i*size, len(r.Hosts)):min((i+1)*size, len(r.Hosts))]
 }
 
-// Up starts whatever is not running, and waits until the origins serve and every host knows all the others.
+// Up starts whatever is not running, and waits until the members serve and every host knows all the others.
 func (r *Rig) Up(ctx context.Context) error {
 	if err := r.All().Start(); err != nil {
 		return err
 	}
-	if err := r.Origins.Each(func(m *Machine) error { return m.awaitServing(ctx) }); err != nil {
+	if err := r.Members().Each(func(m *Machine) error { return m.awaitServing(ctx) }); err != nil {
 		return err
 	}
 	return r.Hosts.Await(ctx, len(r.Hosts))
