@@ -3,7 +3,8 @@
 set -u
 SRC=${SRC:-$PWD} SB=$(realpath "${1:?path of swarmboot}") CONTROL=${CONTROL:-0}
 W=$(mktemp -d "${TMPDIR:-/var/tmp}/sbr.XXXXXX"); cd "$W" || exit 2; declare -A PID
-cleanup() { kill -9 "${PID[@]}"; wait; cd /; for m in "$W"/fs*; do umount -l "$m"; done; rm -rf "$W"; }
+# Only live jobs are killed, since the ID of an ended one may by now belong to another process.
+cleanup() { kill -9 $(jobs -pr); wait; cd /; for m in "$W"/fs*; do umount -l "$m"; done; rm -rf "$W"; }
 trap 'cleanup 2>/dev/null' EXIT
 broken() { echo "BROKEN: $*"; tail -n 4 ./*.log; exit 2; }; wrong() { echo "WRONG: $*"; exit 1; }; right() { echo "right: $*"; exit 0; }
 await() { local end=$((SECONDS + $1)); shift; until "$@" >/dev/null 2>&1; do [ $SECONDS -lt $end ] || return 1; sleep .1; done; }

@@ -2,7 +2,8 @@
 # shellcheck shell=bash
 set -u
 SB=$(realpath "${1:?path of swarmboot}"); W=$(mktemp -d "${TMPDIR:-/var/tmp}/sbr.XXXXXX"); cd "$W" || exit 2; PIDS=()
-cleanup() { kill -9 "${PIDS[@]}" 2>/dev/null; wait 2>/dev/null; cd /; umount "$W/fs" 2>/dev/null || umount -l "$W/fs" 2>/dev/null; rm -rf "$W"; }
+# Only live jobs are killed, since the ID of an ended one may by now belong to another process.
+cleanup() { kill -9 $(jobs -pr) 2>/dev/null; wait 2>/dev/null; cd /; umount "$W/fs" 2>/dev/null || umount -l "$W/fs" 2>/dev/null; rm -rf "$W"; }
 trap cleanup EXIT
 O=127.0.0.1:$PORT; echo "origins = [\"$O\"]" >sb.toml
 export SWARMBOOT_CONFIG=$W/sb.toml SWARMBOOT_KEY=$W/k SWARMBOOT_MONITOR=off

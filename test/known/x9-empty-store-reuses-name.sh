@@ -6,7 +6,8 @@
 PORT=25410
 set -u
 SB=$(realpath "${1:?path of swarmboot}"); W=$(mktemp -d); cd "$W" || exit 2; PIDS=(); CONTROL=${CONTROL:-0}; BAD=0
-cleanup() { kill -9 "${PIDS[@]}"; wait; cd /; for m in "$W"/fs*/; do umount "$m" || umount -l "$m"; done; rm -rf "$W"; }
+# Only live jobs are killed, since the ID of an ended one may by now belong to another process.
+cleanup() { kill -9 $(jobs -pr); wait; cd /; for m in "$W"/fs*/; do umount "$m" || umount -l "$m"; done; rm -rf "$W"; }
 trap 'cleanup 2>/dev/null' EXIT
 O1=127.0.0.1:$((PORT + 1)) O2=127.0.0.1:$((PORT + 2)); FARM=$O1,$O2
 : >empty.toml; export SWARMBOOT_CONFIG=$W/empty.toml SWARMBOOT_KEY=$W/k SWARMBOOT_MONITOR=off SWARMBOOT_ORIGINS=$FARM

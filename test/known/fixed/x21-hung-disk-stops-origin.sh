@@ -42,7 +42,7 @@ sick() { local n=${1//\//-}; mkdir -p "$1" "$n.fuse"; truncate -s "$2" "$n.img";
 
 sick fs 300M; RA=$(blockdev --getra $LOOP); blockdev --setra 8192 $LOOP; trap 'blockdev --setra $RA $LOOP; cleanup' EXIT
 head -c 8M /dev/urandom >fs/other
-origin 0 fs/s --monitor 127.0.0.1:$((PORT + 5)); SIZE=100M pub rc1; stop $PID
+origin 0 fs/s --monitor 127.0.0.1:$((PORT + 5)); SIZE=100M pub rc1; stop $PID; unset 'PIDS[-1]'
 sync -f fs; P=$(ls -S fs/s/packs/*.pack | head -1); uncache $P
 if [ "$CONTROL" = 1 ]; then cat $P >/dev/null; else head -c 20M $P >/dev/null; fi # some program has read the start of the pack
 origin 0 fs/s --monitor 127.0.0.1:$((PORT + 5)); OP=$PID; node 2 n --background-rate 1kB/s
