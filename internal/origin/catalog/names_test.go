@@ -1,0 +1,200 @@
+package catalog
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"testing"
+
+	"swarmboot/internal/image/piece"
+	"swarmboot/internal/image/store"
+	"swarmboot/internal/platform/vfs/crashfs"
+	"swarmboot/test/must"
+)
+
+func TestARefusedCommandChangesNoNameOrTag(t *testing.T) {
+	otherBytes := binding("rc1")
+	otherBytes.Bind.Record.Digest = piece.Name{9}
+	for what, c := range map[string]struct {
+		Command
+		kind error
+	}{
+		"other bytes":                 {otherBytes, store.ErrTaken},
+		"a removed name":              {binding("old"), store.ErrRemoved},
+		"a tag's word":                {binding("latest"), store.ErrTaken},
+		"a deleted tag's word":        {binding("was"), store.ErrTaken},
+		"a name as one of two tags":   {binding("rc3", "latest", "rc2"), nil},
+		"its own name as a tag":       {binding("rc3", "rc3"), nil},
+		"a tag that is no word":       {binding("rc3", "latest", "a/b"), nil},
+		"a tag on nothing":            {tagging("nothing", "latest"), store.ErrNotFound},
+		"a tag on a removed image":    {tagging("old", "latest"), store.ErrRemoved},
+		"deleting no tag":             {tagging("", "nothing"), store.ErrNotFound},
+		"removing one with a tag":     {removal("rc2", "rc1"), nil},
+		"removing one that never was": {removal("rc2", "nothing"), store.ErrNotFound},
+	} {
+		f := newFarm(t)
+		for _, step := range []Command{binding("old", "was"), tagging("", "was"), removal("old"), binding("rc1", "latest"), binding("rc2")} {
+			f.do(step)
+		}
+		before, receipt := fmt.Sprint(f.state.Names, f.state.Tags), f.Receipt()
+		if err := f.log(f.begin(c.Command)).Err(); err == nil || c.kind != nil && !errors.Is(err, c.kind) {
+			t.Errorf("%s gave %v", what, err)
+		} else if fmt.Sprint(f.state.Names, f.state.Tags) != before || f.Receipt() != receipt {
+			t.Errorf("%s was refused, and changed the farm", what)
+		}
+	}
+}
+
+func TestARepeatedEntryGetsItsFirstOutcome(t *testing.T) {
+	f := newFarm(t)
+	early := f.begin(tagging("rc1", "latest"))
+	refusal := f.log(early).Err()
+	f.do(binding("rc1"))
+	f.do(binding("rc2"))
+	if err := f.log(early).Err(); refusal == nil || err == nil {
+		t.Errorf("a command was refused with %v, and its repeat gave %v", refusal, err)
+	}
+	move := f.begin(tagging("rc1", "latest"))
+	must.Pass(t, f.log(move).Err())
+	f.do(tagging("rc2", "latest"))
+	if outcome := f.log(move); outcome.Err() != nil || outcome.Tagged[0].Image.Name != "rc1" {
+		t.Errorf("the repeat gave %+v", outcome)
+	}
+	for range keptDecisions {
+		f.do(tagging("rc1", "other"))
+	}
+	if err := f.log(early).Err(); !errors.Is(err, ErrLate) {
+		t.Errorf("a repeat that is no longer remembered gave %v", err)
+	}
+	f.expectTag("latest", "rc2")
+}
+
+func TestACommandThatWasHeldUpUndoesNoLaterOne(t *testing.T) {
+	for what, late := range map[string]Command{"a move": tagging("rc2", "latest"), "a publish": binding("rc3", "latest"), "a deletion": tagging("", "latest")} {
+		f := newFarm(t)
+		f.do(binding("rc1", "latest"))
+		f.do(binding("rc2"))
+		late = f.begin(late)
+		f.do(tagging("rc1", "latest")) // to where it is
+		if err := f.log(late).Err(); !errors.Is(err, ErrLate) {
+			t.Errorf("%s gave %v", what, err)
+		}
+		f.expectTag("latest", "rc1")
+	}
+	f := newFarm(t)
+	f.do(binding("rc1"))
+	f.do(binding("rc2"))
+	late := f.begin(removal("rc1"))
+	f.do(tagging("rc1", "latest"))
+	f.do(tagging("rc2", "latest"))
+	if err := f.log(late).Err(); !errors.Is(err, ErrLate) {
+		t.Errorf("removing what has had a tag since gave %v", err)
+	}
+}
+
+func TestARepeatedPublishUndoesNoRollback(t *testing.T) {
+	f := newFarm(t)
+	f.do(binding("rc1", "latest"))
+	f.do(binding("rc2", "latest"))
+	f.do(tagging("rc1", "latest"))
+	tagged := f.do(binding("rc2", "latest", "nightly")).Tagged
+	if !tagged[0].Stayed || tagged[1].Stayed {
+		t.Errorf("the repeat says %+v", tagged)
+	}
+	f.expectTag("latest", "rc1")
+	f.expectTag("nightly", "rc2")
+}
+
+func TestWhatKeepLastSpares(t *testing.T) {
+	f := newFarm(t)
+	for i := range 5 {
+		f.do(binding(fmt.Sprint("tagged", i), "latest"))
+	}
+	f.do(binding("untagged", "deleted"))
+	f.do(tagging("", "deleted"))
+	for _, name := range []string{"used", "plain"} {
+		f.do(binding(name))
+	}
+	host := ledgerOn(crashfs.New(1), "h:1", recordOf("used").Digest)
+	must.Do(f.call(host))
+	for _, name := range []string{"commit1", "commit2"} {
+		commit := binding(name)
+		commit.Bind.Record.Commit = true
+		f.do(commit)
+	}
+	f.do(binding("bootable"))
+	f.do(binding("lost"))
+	rule := Retention{KeepLast: 1, KeepTagged: 3, Newest: f.Summary().Seq, Lacking: []string{"lost"}}
+	f.do(binding("since"))
+
+	if old := f.Try(f.begin(Command{Retire: &rule}))[0].Retired; !slices.Equal(old.Removed, []string{"commit1"}) || len(old.Unheard) != 3 {
+		t.Errorf("while the host is silent, the rule gives %+v", old)
+	}
+	rule.Heard = []string{host.Page().ID}
+	old := f.do(Command{Retire: &rule}).Retired
+	if got := fmt.Sprint(old.Removed, old.InUse, old.Tagged, old.WasTagged); got != "[tagged0 untagged plain commit1] [used] [tagged4] [tagged1 tagged2 tagged3]" {
+		t.Errorf("removed, in use, tagged and tagged before are %s", got)
+	}
+}
+
+func TestOnlyAnEntryAboutAWordHoldsUpItsLookup(t *testing.T) {
+	f := newFarm(t)
+	f.do(binding("rc1", "latest"))
+	for _, c := range []struct {
+		Command
+		name, tag bool
+	}{
+		{f.begin(binding("rc2", "latest")), false, true},
+		{f.begin(binding("rc2", "other")), false, false},
+		{f.begin(tagging("", "latest")), false, true},
+		{f.begin(removal("rc1")), true, false},
+		{f.begin(Command{Retire: &Retention{}}), true, false},
+		{Command{Hear: News{"id": {}}}, false, false},
+	} {
+		if entry := c.Encode(); f.Touching("rc1")(entry) != c.name || f.Touching("latest")(entry) != c.tag {
+			t.Errorf("%s is misjudged", entry)
+		}
+	}
+}
+
+func TestAReceiptShowsARollback(t *testing.T) {
+	f := newFarm(t)
+	f.do(binding("rc1", "latest"))
+	backup, older := f.Snapshot(), f.Receipt()
+	f.do(binding("rc2", "latest"))
+	receipt := f.Receipt()
+	f.log(Command{Lose: &receipt})
+	must.Pass(t, f.CheckHistory())
+
+	f.restartOn(backup)
+	f.do(binding("rc3")) // it gets the lost change's number
+	if f.Lacks(older) || !f.Lacks(receipt) || f.Lacks(Receipt{Farm: "other", Point: Point{9, "id"}}) {
+		t.Fatal("the receipts are misjudged")
+	}
+	f.log(Command{Lose: &receipt})
+	f.restart()
+	sweep := f.log(Command{Sweep: &Sweep{Runs: []string{f.run}}})
+	if f.CheckHistory() == nil || f.log(f.begin(binding("rc4"))).Err() == nil || sweep.Err() == nil {
+		t.Error("the farm goes on")
+	}
+	f.do(Command{Pardon: true})
+	f.log(Command{Lose: &receipt})
+	f.do(binding("rc4"))
+
+	pardoned := f.Receipt()
+	f.restartOn(backup)
+	if !f.Lacks(pardoned) {
+		t.Error("a second rollback goes unnoticed")
+	}
+}
+
+func TestAFarmBeginsWithItsFirstChangeAndNotWithAProposal(t *testing.T) {
+	f, proposal := newFarm(t), binding("rc1")
+	proposal.Bind.Proposal = true
+	if outcome := f.do(proposal); !f.Blank() || outcome.Begun != "" {
+		t.Errorf("a lone origin's proposal began farm %q", f.Farm())
+	}
+	if outcome := f.do(tagging("rc1", "latest")); f.Blank() || outcome.Begun != f.Farm() || f.do(binding("rc2")).Begun != "" {
+		t.Errorf("the first change said %q of farm %q", outcome.Begun, f.Farm())
+	}
+}
