@@ -89,7 +89,9 @@ To understand the design, read [routing](routing.md), [piece-format](piece-forma
 | [skimming](skimming.md) | A next release is hashed in the core's cache and holds no bytes, and origins pass new pieces on to each other. | Yes. |
 | [export](export.md) | A reader asks the origins directly at the lowest urgency, and writes raw or qcow2 itself. | Yes. |
 | [reading-images](reading-images.md) | Swarmboot reads qcow2 itself, and refuses input that is ambiguous, in use or unproven. | Yes. |
-| [sources](sources.md) | `publish` unpacks files and pulls container disks, and `xz` is an outside program. | Yes. |
+| [sources](sources.md) | `publish` unpacks files and pulls container disks, and `xz` is an outside program. | Yes. [judging-sources](judging-sources.md) changed the rules for bombs and ambiguous files. |
+| [proving-sources](proving-sources.md) | Bytes get a name only by a checksum, the kernel's guarantee, or two readings that agree. | Yes. |
+| [judging-sources](judging-sources.md) | Every layer of a source is judged alike, and only `--force-raw` ignores a header. | Yes. |
 | [origin-catch-up](origin-catch-up.md) | Origins agree without a leader, through claims, witnesses and holds. | Only the copying of pieces does. [catalogue](catalogue.md) replaced the rest. |
 | [removed-names](removed-names.md) | Hosts hear of removed names, so that they do not attach them from memory. | The aim does. [catalogue](catalogue.md) replaced the mechanism. |
 | [catalogue](catalogue.md) | Names, tags and hosts are facts that merge in any order, and hosts release an image before it is freed. | Yes, but [keeping-images](keeping-images.md) overturned its handling of clones. |

@@ -25,3 +25,8 @@ makes no progress in the publish's quarter of a second. That is the manual's lim
 
 Two more readings of such a file, if it has changed in the last ten minutes and may be open for writing, as it is by a writable loop device.
 [The timings](../testing/costs-and-gaps.md#publishing) are with the others.
+
+## Later
+
+[One rule](../proving-sources.md) replaced this fix and N1143's. A file that the kernel says is open for writing is now refused, also behind a read-only loop
+device, whether or not the write makes progress. `TestAnIdleWriterBehindALoopDeviceIsKnown` checks that.

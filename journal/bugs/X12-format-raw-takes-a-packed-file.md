@@ -1,24 +1,24 @@
-# X12: `--format raw` binds a packed file that has no packed name
+# X12: `--format raw` bound a packed file that had no packed name
 
 ## Who found it
 
-It was known before this round, from [sources.md](../sources.md).
+It was known from [sources.md](../sources.md).
 
-## How it shows
+## How it showed
 
-A packed file that is not named `.gz`, `.xz` or `.zst`, and happens to be whole sectors long, is published as it is under
-`--format raw`. Also, a writer that takes no locks is noticed only if it writes during the publish.
+A packed file or an image that happened to be whole sectors long was published as it was under `--format raw`. Also, a writer that takes no locks
+was noticed only if it wrote during the publish.
 
-## Why it breaks no promise
+## Why it was accepted at first
 
-`--format raw` is the user's word that the file is the disk, and the manual says that it overrides look-alikes. A guest can write
-a whole packed file at the start of its disk, so no test of the bytes can tell the two apart. Refusing would leave no way to
-publish such a disk. Without the flag, the file is unpacked or refused.
+A guest can write a whole packed file at the start of its disk, so no test of the bytes can tell the two apart, and refusing seemed to leave no way to
+publish such a disk. An idle writer leaves one whole state of the file. But users give `--format raw` for files that they only believe to be raw, and
+that one state may be half of a download.
 
-A writer that does not write during the publish leaves one whole state of the file, which is what gets published. Writers that
-used to go unnoticed although they did write are [N54](N54-rewritten-file-with-same-date.md),
-[N55](N55-mapped-writer-unnoticed.md) and [N56](N56-loop-device-changes-unnoticed.md).
+## Fix
+
+[Only `--force-raw` ignores a header](../judging-sources.md), and [a file that is known to be open for writing is refused](../proving-sources.md).
 
 ## Test
 
-`TestAGuestCannotPassItsDiskOffAsPacked` pins the behaviour.
+`TestNoContainerIsPublishedAsARawDisk` and `TestAFileWithAnIdleWriterNeedsAChecksum`.

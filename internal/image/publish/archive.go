@@ -10,6 +10,8 @@ import (
 	"path"
 	"slices"
 	"strings"
+
+	"github.com/klauspost/compress/flate"
 )
 
 type archiveType string
@@ -83,7 +85,7 @@ func (s *diskSearch) nextDisk() (name string, content io.Reader, err error) {
 			return name, content, nil
 		}
 	}
-	return "", nil, fmt.Errorf("it is an archive of more than %d files, and not of one disk; make a disk image from it, or %s", maxCompanions, unpack)
+	return "", nil, fmt.Errorf("it is an archive of more than %d files, and not of one disk; make a disk image of those files, or unpack the one among them", maxCompanions)
 }
 
 // isNamedAsDisk looks past the extensions of packers. A name that starts with "._" is macOS's for a file's attributes.
@@ -130,12 +132,11 @@ func readTar(source io.Reader, after *trailer) archiveReader {
 
 // finishTar reads what follows an archive, since the checks of the layers around it come at their very end.
 func finishTar(rest io.Reader, after *trailer) error {
-	if _, err := io.Copy(after, rest); err != nil {
-		return err
-	} else if after.nonZero {
+	err := after.readFrom(rest)
+	if !failed(err) && after.nonZero {
 		return errors.New("the tar archive has other data after its end")
 	}
-	return io.EOF
+	return err
 }
 
 func isPlainFile(entry *tar.Header) bool {
@@ -162,6 +163,7 @@ func readZip(file *rawFile) archiveReader {
 	if err != nil {
 		return func() (string, io.Reader, error) { return "", nil, explain(fmt.Errorf("%w", err)) }
 	}
+	archive.RegisterDecompressor(zip.Deflate, flate.NewReader) // It is faster than the standard library's.
 	unread := slices.DeleteFunc(archive.File, func(f *zip.File) bool { return !f.Mode().IsRegular() && f.Name != "-" })
 	return func() (string, io.Reader, error) {
 		if len(unread) == 0 {

@@ -143,7 +143,7 @@ func (c *conversion) refuseTruncated(ctx context.Context, l *layer, image blockN
 }
 
 // qemuNoise matches the parts of qemu-img's complaints that mean nothing to the user.
-var qemuNoise = regexp.MustCompile(`qemu-img: |Could not open 'json:\{.*\}': |json:\{.*\}|/proc/self/fd/\d+:?`)
+var qemuNoise = regexp.MustCompile(`qemu-img: |Could not open '.*': |json:\{.*\}|/proc/self/fd/\d+:?`)
 
 func (c *conversion) run(ctx context.Context, l *layer, args ...string) ([]byte, error) {
 	var complaint bytes.Buffer

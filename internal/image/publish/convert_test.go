@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"swarmboot/test/must"
+	"swarmboot/test/slow"
 )
 
 func TestOtherHypervisorsImagesAreTheDiskInside(t *testing.T) {
@@ -38,6 +39,7 @@ func TestOtherHypervisorsImagesAreTheDiskInside(t *testing.T) {
 }
 
 func TestAVMDKImagesOtherFilesAreFollowedOnlyOnRequest(t *testing.T) {
+	slow.Test(t)
 	data := partitioned(4 << 20)
 	raw, changed := writeSparse(t, data), slices.Clone(data)
 	copy(changed[1<<20:], bytes.Repeat([]byte{7}, 4096))

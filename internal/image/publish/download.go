@@ -67,7 +67,7 @@ func (d *download) Read(p []byte) (int, error) {
 		}
 		d.hangUp()
 		_, atMirror := errors.AsType[mirrorError](err)
-		if !retry.Worthwhile(err) && !atMirror || d.ctx.Err() != nil {
+		if !retry.Worthwhile(err) && !atMirror || errors.Is(err, errSilent) || d.ctx.Err() != nil {
 			return n, err
 		} else if n > 0 {
 			return n, nil
@@ -75,7 +75,7 @@ func (d *download) Read(p []byte) (int, error) {
 		if errors.Is(err, errStalled) {
 			stalls++
 		}
-		if setbacks >= d.tries(err) || stalls == maxStalls || errors.Is(err, errSilent) {
+		if setbacks >= d.tries(err) || stalls == maxStalls {
 			return 0, fmt.Errorf("%d tries in a row got no further than byte %d: %w", setbacks, d.offset, err)
 		}
 		var pause time.Duration

@@ -31,7 +31,7 @@ func (f *Format) UnmarshalText(text []byte) error {
 //
 // A guest can write any header on its raw disk, and a user can take any file for a raw one. So a header is obeyed only
 // if nothing speaks against it, and is ignored only under --force-raw. Whenever the content, the name and the declared
-// format disagree, the file is refused.
+// format disagree, the file is refused. journal/judging-sources.md has the reasoning.
 func (l *layer) choose(declared Format, forceRaw bool) (*kind, error) {
 	k, extension := identify(l.head, l.tail, l.knownSize()), extensionOf(l.fileName)
 	declaresImage := declared != "" && declared != Raw

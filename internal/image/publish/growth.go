@@ -20,7 +20,7 @@ var (
 	freeSaving int64 = 2 << 30
 )
 
-// growth bounds what an input may unpack to. journal/sources.md has the reasoning.
+// growth bounds what an input may unpack to. journal/judging-sources.md has the reasoning.
 type growth struct {
 	vouchedFor bool         // The user has given a checksum or a size, so only the limit of any image applies.
 	packed     atomic.Int64 // read so far from the outermost packed layer

@@ -62,13 +62,15 @@ var kinds = []*kind{
 	{what: "a VDI image", extensions: []string{".vdi"}, matches: magic(64, "\x7f\x10\xda\xbe"), format: VDI},
 
 	{what: "a gzip file", extensions: strings.Fields(".gz .gzip .tgz .box"), matches: magic(0, gzipMagic+"\x08"), decode: openGzip, encoding: "gzip"},
-	{what: "an xz file", extensions: strings.Fields(".xz .txz"), matches: magic(0, "\xfd7zXZ\x00"), decode: startXZ, encoding: "xz"},
+	{what: "an xz file", extensions: strings.Fields(".xz .txz"), matches: magic(0, xzMagic), decode: startXZ, encoding: "xz"},
 	{what: "a zstd file", extensions: strings.Fields(".zst .zstd .tzst"), matches: magic(0, zstdMagics()...), decode: openZstd, encoding: "zstd"},
 	{what: "a bzip2 file", extensions: strings.Fields(".bz2 .bzip2 .tbz .tbz2"), matches: isBzip2, decode: openBzip2, encoding: "bzip2"},
+	{what: "an lz4 file", extensions: []string{".lz4"}, matches: magic(0, "\x04\x22\x4d\x18"), decode: openLZ4},
 	{what: "a tar archive", extensions: strings.Fields(".tar .ova .box"), matches: isTar, archive: tarArchive},
 	{what: "a zip archive", extensions: strings.Fields(".zip .box"), matches: magic(0, "PK\x03\x04", "PK\x05\x06", "PK\x07\x08"), archive: zipArchive},
 
 	refused("a VMDK image of ESXi", "", magic(0, "COWD", "\xbe\xba\xfe\xca\x00\x00\x00\x00"), convert),
+	refused("an encrypted LUKS image, as qemu-img makes them", "", magic(0, "LUKS\xba\xbe\x00\x01"), convert),
 	refused("a QED image", ".qed", magic(0, "QED\x00"), convert),
 	refused("a Parallels image", ".hds", magic(0, "WithoutFreeSpace", "WithouFreSpacExt"), convert),
 	refused("a Bochs image", "", magic(0, "Bochs Virtual HD Image"), convert),
@@ -87,7 +89,7 @@ var kinds = []*kind{
 	refused("a VM's saved memory", "", magic(0, "QEVM\x00\x00\x00", "LibvirtQemudSave"), "publish the VM's disk"),
 	refused("a backup of a VM", ".xva .vbk .vib .tib .tibx .gho .mrimg", never, restore),
 
-	refused("an lz4 file", ".lz4", magic(0, "\x04\x22\x4d\x18", "\x02\x21\x4c\x18"), decompress),
+	refused("an lz4 file in the legacy format, which does not mark its end", "", magic(0, "\x02\x21\x4c\x18"), decompress),
 	refused("an lzma file", ".lzma", magic(0, "\x5d\x00\x00"), decompress),
 	refused("an lzop file", ".lzo", magic(0, "\x89LZO\x00\r\n"), decompress),
 	refused("an lzip file", ".lz", magic(0, "LZIP\x01"), decompress),
@@ -108,6 +110,7 @@ var kinds = []*kind{
 	refused("an RPM package", ".rpm", magic(0, "\xed\xab\xee\xdb"), unpack),
 	refused("a cabinet archive", ".cab", magic(0, "MSCF\x00\x00\x00\x00"), unpack),
 	refused("a xar archive", ".xar", magic(0, "xar!\x00"), unpack),
+	refused("an LHA or ARJ archive", ".lha .lzh .arj", magic(2, "-lh0-", "-lh5-", "-lh6-", "-lh7-"), unpack),
 	refused("a ZPAQ archive", ".zpaq", magic(0, "7kSt\xa0\x31\x83\xd3"), unpack),
 
 	refused("an encrypted or signed file", ".age .gpg .pgp", magic(0, "age-encryption.org/", "Salted__", "-----BEGIN "), decrypt),

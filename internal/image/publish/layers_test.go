@@ -16,6 +16,7 @@ import (
 	"swarmboot/internal/image/piece"
 	"swarmboot/internal/platform/vfs/crashfs"
 	"swarmboot/test/must"
+	"swarmboot/test/slow"
 )
 
 // partitioned is a disk whose partition table states its size.
@@ -59,6 +60,7 @@ func loopDevice(t *testing.T, path string) string {
 }
 
 func TestNoContainerIsPublishedAsARawDisk(t *testing.T) {
+	slow.Test(t)
 	data := partitioned(256 << 10)
 	var deflated bytes.Buffer
 	w := zlib.NewWriter(&deflated)

@@ -1,6 +1,7 @@
 package publish
 
 import (
+	"errors"
 	"fmt"
 	"net/http"
 	"strings"
@@ -9,6 +10,8 @@ import (
 	"time"
 
 	"swarmboot/internal/image/piece"
+	"swarmboot/internal/platform/retry"
+	"swarmboot/internal/platform/vfs/crashfs"
 )
 
 // The server answers its first request only once the client has lost patience twice, and lets no other use the link.
@@ -50,11 +53,13 @@ func TestALostRequestIsRepeated(t *testing.T) {
 
 	address = answersFrom(maxAsks)
 	internet.patience = time.Millisecond
-	mustFail(t, Config{Path: address}, gaveUp)
+	if _, _, err := run(t.Context(), crashfs.New(1), Config{Name: "a", Path: address}); !errors.Is(err, errSilent) || !retry.Worthwhile(err) {
+		t.Errorf("a server that never answers gave %v", err)
+	}
 }
 
 func TestAPauseThatEveryConnectionMeetsIsOutwaited(t *testing.T) {
-	const patience = 200 * time.Millisecond
+	const patience = 500 * time.Millisecond
 	data := content(1, 1<<20)
 	address := serve(t, func(w http.ResponseWriter, _ *http.Request, _ int) {
 		_, _ = w.Write(data[:100_000])

@@ -3,6 +3,8 @@ package publish
 import (
 	"bytes"
 	"context"
+	"io"
+	"math/rand/v2"
 	"net/http"
 	"os"
 	"os/exec"
@@ -71,7 +73,7 @@ func mustFail(t *testing.T, c Config, want string) {
 	mustRun(t, disk, stream("a", content(99, 4096)))
 }
 
-var packTools = map[string]string{".gz": "gzip -1", ".xz": "xz -0", ".zst": "zstd", ".bz2": "bzip2 -1"}
+var packTools = map[string]string{".gz": "gzip -1", ".xz": "xz -0", ".zst": "zstd", ".bz2": "bzip2 -1", ".lz4": "lz4"}
 
 func TestAPackedImageIsTheDiskInside(t *testing.T) {
 	slow.Test(t)
@@ -81,7 +83,7 @@ func TestAPackedImageIsTheDiskInside(t *testing.T) {
 	t.Setenv("XZ_OPT", "--single-stream")
 	for command, extension := range map[string]string{
 		"gzip -1": ".gz", "xz -0": ".XZ", "xz -T2 --block-size=1MiB --x86 --lzma2=preset=0": ".xz", "zstd --long": ".zst", "pzstd -q": ".zstd",
-		"bzip2 -1": ".bz2",
+		"bzip2 -1": ".bz2", "lz4": ".lz4",
 	} {
 		for format, inside := range insides {
 			t.Run(command+" "+string(format), func(t *testing.T) {
@@ -143,6 +145,22 @@ func TestABrokenPackedImageLeavesItsNameFree(t *testing.T) {
 	}
 }
 
+func TestEveryCutOfAPackedFileIsNoticed(t *testing.T) {
+	for extension, command := range packTools {
+		member := pack(t, command, bytes.Repeat([]byte("\x00\x01disk"), 50))
+		file, k := slices.Concat(member, member), identify(member, nil, -1)
+		for size := 1; size < len(file); size++ {
+			unpacked, err := new(input).unpack(t.Context(), k, bytes.NewReader(file[:size]), new(trailer))
+			if err == nil {
+				_, err = io.Copy(io.Discard, unpacked)
+			}
+			if (err == nil) != (size == len(member)) {
+				t.Errorf("%s: %d of twice %d bytes gave %v", extension, size, len(member), err)
+			}
+		}
+	}
+}
+
 func TestAGuestCannotPassItsDiskOffAsPacked(t *testing.T) {
 	disk := patched(map[int]string{0: string(pack(t, "xz", content(1, 4096)))}) // to xz, the zeros that follow are padding
 	for _, name := range []string{"disk.raw", "disk.img"} {
@@ -158,18 +176,26 @@ func TestAGuestCannotPassItsDiskOffAsPacked(t *testing.T) {
 	}
 }
 
-func TestAGzipFilesTrailerIsLeftOutIfTheDiskIsProvenWhole(t *testing.T) {
-	data, table, metadata := content(1, 1<<20), partitioned(1<<20), []byte("\x00\x00\x00\x00{\"board\": \"pc\"}\n")
-	file := slices.Concat(pack(t, "gzip -1", data), metadata)
-	mustFail(t, Config{Path: saveAs(t, "disk.img.gz", file)}, "give --size or --sha256")
-	mustDownload(t, Config{Path: saveAs(t, "disk.img.gz", file), SHA256: new(piece.Sum(file))}, data)
-	mustDownload(t, Config{Path: offer(t, "disk.img.gz", file), SHA256: new(piece.Sum(file))}, data)
-	mustDownload(t, Config{Path: saveAs(t, "disk.img.gz", slices.Concat(pack(t, "gzip -1", table), metadata))}, table)
-	mustDownload(t, Config{Path: saveAs(t, "disk.img.gz", slices.Concat(pack(t, "gzip -1", data), make([]byte, 3000)))}, data)
+func TestATrailerIsLeftOutIfTheDiskIsProvenWhole(t *testing.T) {
+	data, table, metadata := make([]byte, 3<<20), partitioned(1<<20), []byte("\x00\x00\x00\x00{\"board\": \"pc\"}\n")
+	must.Get(rand.NewChaCha8([32]byte{}).Read(data))
+	copy(data[len(data)-100_000:], pack(t, "xz -0", data[:50_000])) // Its footer is stored as it is, and ends no stream.
+	for extension, command := range packTools {
+		t.Run(extension, func(t *testing.T) {
+			name, packed := "disk.img"+extension, pack(t, command, data)
+			file := slices.Concat(packed, metadata)
+			mustFail(t, Config{Path: saveAs(t, name, file)}, "give --size or --sha256")
+			mustDownload(t, Config{Path: offer(t, name, file), SHA256: new(piece.Sum(file))}, data)
+			mustDownload(t, Config{Path: saveAs(t, name, slices.Concat(pack(t, command, table), metadata))}, table)
+			mustDownload(t, Config{Path: saveAs(t, name, slices.Concat(packed, make([]byte, 3001)))}, data)
+			mustFail(t, Config{Path: saveAs(t, name, packed[:len(packed)-1000]), Size: int64(len(data))}, "truncated")
 
-	second := pack(t, "gzip -1", table[1<<19:])
-	second[0]++
-	mustFail(t, Config{Path: saveAs(t, "disk.img.gz", slices.Concat(pack(t, "gzip -1", table[:1<<19]), second)), AllowTruncated: true}, "damaged part")
+			first, second := pack(t, command, table[:1<<19]), pack(t, command, table[1<<19:])
+			mustFail(t, Config{Path: saveAs(t, name, slices.Concat(first, second[:len(second)/2])), AllowTruncated: true}, "truncated")
+			second[0]++
+			mustFail(t, Config{Path: saveAs(t, name, slices.Concat(first, second)), AllowTruncated: true}, "packed")
+		})
+	}
 }
 
 func TestABombIsRefusedAndAnEmptyDiskIsNot(t *testing.T) {

@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"swarmboot/internal/platform/retry"
 )
 
 // This file has the one rule that decides whether bytes may get a name. They may if any of these holds:
@@ -90,7 +92,10 @@ func (in *input) provenFile(ctx context.Context, file *os.File, sum *checksum) (
 		})
 	} else {
 		in.require(watch.unchanged) // first too, since it is quick
-		in.require(func() error { return first.repeat(ctx, nil) })
+		in.require(func() error {
+			watch.awaitStillness(ctx)
+			return first.repeat(ctx, nil)
+		})
 		in.require(watch.unchanged)
 		in.require(watch.refuseWriters)
 	}
@@ -101,6 +106,23 @@ func (in *input) provenFile(ctx context.Context, file *os.File, sum *checksum) (
 // where every write by a later opener moves the file's stamp.
 func (w *watch) kernelSeesEveryWrite() bool {
 	return w.leased && fileSystems[w.fileSystem].stampsEveryWrite
+}
+
+// isLocalAndClosed reports whether the page cache is as good as the disk. That of a local file hides only a direct write
+// that is under way, which the lease has ruled out.
+func (w *watch) isLocalAndClosed() bool { return w.leased && fileSystems[w.fileSystem].local }
+
+// stillTime is how long a file that may have an unseen writer must go without a change. Otherwise both readings of a
+// small file could fall between two writes.
+const stillTime = 2 * time.Second
+
+// awaitStillness returns once that time has passed for the file, and for any behind it. A long first reading covers it.
+func (w *watch) awaitStillness(ctx context.Context) {
+	for ; w != nil; w = w.behind {
+		if !w.isDevice() && !w.isLocalAndClosed() {
+			retry.Sleep(ctx, min(stillTime, time.Until(w.before.changedAt().Add(stillTime))))
+		}
+	}
 }
 
 // fileSystems says what each file system can be trusted with. One that is not listed is trusted with nothing.
@@ -139,6 +161,8 @@ func stampOf(file *os.File) (stamp, error) {
 	return stamp{size: stat.Size, modified: stat.Mtime, changed: stat.Ctime}, nil
 }
 
+func (s stamp) changedAt() time.Time { return time.Unix(s.changed.Sec, int64(s.changed.Nsec)) }
+
 // awaitTick returns once a new write would get another stamp. Times move only with the kernel's tick, or by whole
 // seconds on old file systems.
 func (s stamp) awaitTick() {
@@ -146,5 +170,5 @@ func (s stamp) awaitTick() {
 	if s.changed.Nsec == 0 {
 		tick += time.Second
 	}
-	time.Sleep(min(tick, time.Until(time.Unix(s.changed.Sec, int64(s.changed.Nsec)).Add(tick))))
+	time.Sleep(min(tick, time.Until(s.changedAt().Add(tick))))
 }

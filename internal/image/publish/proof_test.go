@@ -7,10 +7,12 @@ import (
 	"path/filepath"
 	"slices"
 	"testing"
+	"time"
 
 	"swarmboot/internal/image/piece"
 	"swarmboot/internal/platform/vfs/crashfs"
 	"swarmboot/test/must"
+	"swarmboot/test/slow"
 )
 
 // saveInMemory makes a file on tmpfs, where the kernel guarantees nothing.
@@ -79,6 +81,7 @@ func share(t *testing.T, folder string) string {
 }
 
 func TestAChangeOnAFileServerIsNoticed(t *testing.T) {
+	slow.Test(t)
 	data := slices.Concat(content(1, 1<<20), make([]byte, 4<<20), content(2, 1000))
 	for name, at := range map[string]int64{"in data": 5000, "in a hole": 3 << 20, "past the end": int64(len(data))} {
 		t.Run(name, func(t *testing.T) {
@@ -93,6 +96,17 @@ func TestAChangeOnAFileServerIsNoticed(t *testing.T) {
 				}
 			}}, "changed while")
 		})
+	}
+}
+
+func TestAFreshFileOnAServerIsWatchedLongEnoughToMeetASlowWriter(t *testing.T) {
+	slow.Test(t)
+	data := content(1, 4096)
+	onServer := writeSparse(t, data)
+	path := filepath.Join(share(t, filepath.Dir(onServer)), filepath.Base(onServer))
+	mustDownload(t, Config{Path: path}, data)
+	if age := time.Since(must.Get(os.Stat(path)).ModTime()); age < stillTime {
+		t.Errorf("it was published at an age of %v", age)
 	}
 }
 

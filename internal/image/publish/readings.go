@@ -91,7 +91,7 @@ func (r *reading) getPastCaches(direct bool) error {
 	if err == nil {
 		r.file, r.in.files = fresh, append(r.in.files, fresh)
 	}
-	for ; stale != nil; stale = stale.behind {
+	for ; stale != nil && !stale.isLocalAndClosed(); stale = stale.behind {
 		if err := unix.Fadvise(int(stale.file.Fd()), 0, 0, unix.FADV_DONTNEED); err != nil {
 			return fmt.Errorf("dropping the cached pages of %s: %w", stale.file.Name(), err)
 		}
@@ -172,13 +172,12 @@ func isZero(data []byte) bool { return bytes.Count(data, []byte{0}) == len(data)
 
 // repeat is the second reading. It feeds the image's bytes to a hash, if there is one, and else skips lasting holes.
 func (r *reading) repeat(ctx context.Context, hash hash.Hash) error {
-	// The page cache of a local file hides only a direct write that is under way, and a lease has ruled that out.
-	if !fileSystems[r.watch.fileSystem].local || !r.watch.leased {
+	if !r.watch.isLocalAndClosed() {
 		if err := r.getPastCaches(true); err != nil {
 			return err
 		}
 	}
-	if size, err := sizeOf(r.file); err != nil || size != r.size && r.raw.size > 0 {
+	if size, err := sizeOf(r.file); err != nil || size != r.size {
 		return cmp.Or(err, changed(r.raw.name))
 	}
 	batch := make([]byte, min(readsAtOnce, r.size/chunkBytes+1)*chunkBytes)

@@ -108,7 +108,6 @@ func (r *resource) await(ctx context.Context, from int64) (*response, error) {
 	type outcome struct {
 		reply *response
 		err   error
-		first bool
 	}
 	outcomes := make(chan outcome, maxAsks)
 	var asked []*response
@@ -127,10 +126,10 @@ func (r *resource) await(ctx context.Context, from int64) (*response, error) {
 		}
 	}()
 	for began, wait := time.Now(), r.patience; len(asked) < maxAsks; wait *= 2 {
-		reply, first := new(response), len(asked) == 0
+		reply := new(response)
 		reply.ctx, reply.abort = context.WithCancelCause(ctx)
 		asked, pending = append(asked, reply), pending+1
-		go func() { outcomes <- outcome{reply, r.get(reply, from), first} }()
+		go func() { outcomes <- outcome{reply, r.get(reply, from)} }()
 		for timeout := time.After(wait); timeout != nil; {
 			select {
 			case <-timeout:
@@ -141,7 +140,7 @@ func (r *resource) await(ctx context.Context, from int64) (*response, error) {
 				if o.err == nil {
 					winner = o.reply
 					return winner, nil
-				} else if o.first { // A repeat may fail only because the link works once.
+				} else if pending == 0 { // A repeat may fail only because the link works once.
 					return nil, o.err
 				}
 			}
