@@ -146,7 +146,7 @@ func (m *Member) damagedFounder() bool {
 func (m *Member) found(others []answer, forget map[string]string) bool {
 	self := ""
 	if len(others) > 0 {
-		self = m.ownAddr()
+		self = m.state.spelling(m.addrs, m.ownAddr())
 	}
 	if len(others) > 0 && self == "" || m.damagedFounder() {
 		return false
@@ -156,15 +156,17 @@ func (m *Member) found(others []answer, forget map[string]string) bool {
 	}
 	base := State{
 		Era: m.state.Era, Point: Point{m.log.Term + 1, m.log.lastIndex() + uint64(len(others)) + 1}, Commands: m.state.Commands,
-		Seats: map[uint64]Seat{1: {self, true}}, Forgotten: merged(m.state.Forgotten, forget),
+		Seats: map[uint64]Seat{1: {self, true}}, Away: m.state.Away, Forgotten: merged(m.state.Forgotten, forget),
 	}
 	seeds := map[string][]byte{self: m.seed}
 	for i, a := range others {
-		base.Seats[uint64(i+2)], seeds[a.addr] = Seat{a.addr, true}, a.Seed
-		for _, addr := range including(a.From.Addrs, a.addr) {
-			delete(base.Forgotten, addr)
+		addr := m.state.spelling(a.From.Addrs, a.addr)
+		base.Seats[uint64(i+2)], seeds[addr] = Seat{addr, true}, a.Seed
+		for _, alias := range a.From.Addrs {
+			delete(base.Forgotten, alias)
 		}
 	}
+	base.tidyAway()
 	if m.log.exists() {
 		base.Machine = m.config.Machine.Snapshot()
 	} else {

@@ -113,7 +113,7 @@ func (m *Member) nextSeatChange() *SeatChange {
 	}
 	for _, a := range m.answers() {
 		if a.From.WantsSeat && a.From.Head.Era == m.state.Era && m.seatOf(a.addr) == 0 && !m.state.keepsOut(a.From.Run) {
-			return &SeatChange{ID: m.log.lastIndex() + 1, Seat: &Seat{Addr: a.addr}}
+			return &SeatChange{ID: m.log.lastIndex() + 1, Seat: &Seat{Addr: m.state.spelling(a.From.Addrs, a.addr)}}
 		}
 	}
 	return nil

@@ -53,7 +53,7 @@ func (m *Member) named() []string {
 	for _, seat := range seats {
 		named = append(named, seat.Addr)
 	}
-	return named
+	return append(named, m.state.Away...)
 }
 
 // possibleSeats returns the seats, and those that uncommitted entries would add.
@@ -196,6 +196,7 @@ func (m *Member) Serve(request *Request) {
 		for _, n := range request.Notes {
 			m.receive(from.ID, n)
 		}
+		m.checkHistory(from)
 	}
 }
 

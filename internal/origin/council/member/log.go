@@ -2,6 +2,8 @@ package member
 
 import (
 	"encoding/json"
+	"fmt"
+	"hash/crc32"
 	"maps"
 	"slices"
 )
@@ -38,12 +40,15 @@ type Point struct {
 	Index uint64 `json:"index"`
 }
 
-// State is the result of a log up to a point. Its maps are replaced and never changed, so copies may share them.
+// State is the result of a log up to a point. Its maps and slices are replaced and never changed, so copies may share them.
 type State struct {
 	Era Era `json:"era"`
 	Point
 	Commands uint64          `json:"commands"` // how many have been applied, in all eras
+	Chain    uint32          `json:"chain"`    // a checksum of this era's entries, which shows two histories apart
 	Seats    map[uint64]Seat `json:"seats"`    // by Raft's ID, which is never used twice in an era
+	// Away has the addresses of members that have lost their seats and are not forgotten, so that each returns under the same spelling.
+	Away []string `json:"away,omitempty"`
 	// Forgotten has the addresses that nobody waits for. Each has the run that must stay out, if one was known.
 	Forgotten map[string]string `json:"forgotten,omitempty"`
 	Machine   json.RawMessage   `json:"machine"` // kept only in a log's base
@@ -148,19 +153,53 @@ func (e Entry) changesVoters() bool {
 // apply takes the next entry.
 func (s *State) apply(entry Entry, machine Machine) (result []byte) {
 	s.Point = Point{entry.Term, s.Index + 1}
+	s.Chain = crc32.Update(s.Chain, crc32.IEEETable, fmt.Append(nil, entry.Term, entry.Proposal))
+	if entry.Change != nil {
+		s.Chain = crc32.Update(s.Chain, crc32.IEEETable, fmt.Append(nil, entry.Change.ID, entry.Change.Seat))
+	}
 	if entry.isCommand() {
 		s.Commands++
 		return machine.Apply(s.Index, entry.Command)
 	}
 	if change := entry.Change; change != nil {
 		s.Seats, s.Forgotten = maps.Clone(s.Seats), merged(s.Forgotten, change.Forget)
+		if seat, seated := s.Seats[change.ID]; seated {
+			s.Away = including(s.Away, seat.Addr)
+		}
 		delete(s.Seats, change.ID)
 		if change.Seat != nil {
 			s.Seats[change.ID] = *change.Seat
 			delete(s.Forgotten, change.Seat.Addr)
 		}
+		s.tidyAway()
 	}
 	return nil
+}
+
+func (s *State) tidyAway() {
+	s.Away = slices.DeleteFunc(slices.Clone(s.Away), func(addr string) bool {
+		_, forgotten := s.Forgotten[addr]
+		return forgotten || slices.ContainsFunc(s.seatList(), func(seat Seat) bool { return seat.Addr == addr })
+	})
+}
+
+// addrs returns those of the members, with or without a seat.
+func (s *State) addrs() []string {
+	addrs := make([]string, 0, len(s.Seats)+len(s.Away))
+	for _, seat := range s.seatList() {
+		addrs = append(addrs, seat.Addr)
+	}
+	return append(addrs, s.Away...)
+}
+
+// spelling returns the one of a member's addresses that the log has, or else a fallback.
+func (s *State) spelling(addrs []string, fallback string) string {
+	for _, addr := range s.addrs() {
+		if slices.Contains(addrs, addr) {
+			return addr
+		}
+	}
+	return fallback
 }
 
 func merged(a, b map[string]string) map[string]string {

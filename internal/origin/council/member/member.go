@@ -172,8 +172,9 @@ func (m *Member) compact() {
 
 func (m *Member) head() head {
 	return head{
-		Era: m.state.Era, Term: m.log.Term, Last: m.log.at(m.log.lastIndex()), Commit: m.state.Point, Commands: m.state.Commands,
-		Lone: m.state.lone(), Blank: m.log.exists() && m.config.Machine.Blank() && !slices.ContainsFunc(m.uncommitted(), Entry.isCommand),
+		Era: m.state.Era, Term: m.log.Term, Last: m.log.at(m.log.lastIndex()), Commit: m.state.Point, Chain: m.state.Chain,
+		Commands: m.state.Commands,
+		Lone:     m.state.lone(), Blank: m.log.exists() && m.config.Machine.Blank() && !slices.ContainsFunc(m.uncommitted(), Entry.isCommand),
 	}
 }
 

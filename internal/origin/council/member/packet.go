@@ -67,6 +67,7 @@ type head struct {
 	Term     uint64 `json:"term"`
 	Last     Point  `json:"last"`
 	Commit   Point  `json:"commit"`
+	Chain    uint32 `json:"chain"` // at Commit
 	Commands uint64 `json:"commands"`
 	Lone     bool   `json:"lone,omitempty"`
 	Blank    bool   `json:"blank,omitempty"`

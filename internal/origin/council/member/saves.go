@@ -50,7 +50,7 @@ func (m *Member) sendOnceSaved(to uint64, n note) {
 }
 
 func (m *Member) dueSave() *Log {
-	if m.saving != 0 || m.durable == m.version || m.now < m.retryAt {
+	if m.saving != 0 || m.durable == m.version || !m.log.exists() || m.now < m.retryAt {
 		return nil
 	}
 	m.saving, m.saveBegan = m.version, m.now

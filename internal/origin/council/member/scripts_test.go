@@ -230,6 +230,24 @@ func TestWhatAnEarlierRunSentDoesNotCount(t *testing.T) {
 	}
 }
 
+func TestAMemberReturnsUnderTheSameAddress(t *testing.T) {
+	s := newScript(t, 0, 3)
+	members := s.startAll()
+	away := members[1]
+	away.crash(never)
+	for _, m := range s.machines {
+		m.peers = []string{"A", "B", "C"}
+	}
+	s.settle(10*time.Second, members[0], members[2])
+	members[0].crash(ms)
+	members[2].crash(ms)
+	away.disk = member.Log{}
+	away.start()
+	if s.settle(10*time.Second, members...) && away.Status().Self != away.name {
+		t.Errorf("%s has returned as %s", away.name, away.Status().Self)
+	}
+}
+
 // If the newcomer had the new log and the lone origin did not, a crash would leave both sure that they know everything.
 func TestALoneOriginSavesItsNewSeatsBeforeItShowsThem(t *testing.T) {
 	s := newScript(t, 0, 2)

@@ -147,7 +147,7 @@ func (s *storm) restart(m *machine, down time.Duration) {
 		return
 	}
 	m.crash(down)
-	atRisk := slices.ContainsFunc(s.machines, func(other *machine) bool {
+	atRisk := !s.reckless && slices.ContainsFunc(s.machines, func(other *machine) bool {
 		return other != m && (other.lostState || len(other.disk.Base.Seats) < 2)
 	})
 	if atRisk || len(m.backups) == 0 || s.rand.IntN(2) == 0 {

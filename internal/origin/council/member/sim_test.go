@@ -41,6 +41,9 @@ type farm struct {
 	intercept func(from, to *machine, request *member.Request, deliver func()) bool
 	afterSave func(m *machine)
 
+	// reckless lets several members lose state at once. No promise holds then, but the farm must not crash or get stuck.
+	reckless bool
+
 	applied map[uint64]string // the command at each index
 	counts  map[string]int
 	wrong   string // the first violation
@@ -158,7 +161,9 @@ func (f *farm) runFor(d time.Duration) { f.runUntil(d, func() bool { return fals
 
 func (f *farm) fail(format string, args ...any) {
 	f.say(format, args...)
-	f.wrong = cmp.Or(f.wrong, fmt.Sprintf(format, args...))
+	if !f.reckless || strings.HasPrefix(format, "panic") || strings.HasPrefix(format, "stuck") {
+		f.wrong = cmp.Or(f.wrong, fmt.Sprintf(format, args...))
+	}
 }
 
 func (f *farm) say(format string, args ...any) {

@@ -135,6 +135,17 @@ func TestStormsBreakNoPromise(t *testing.T) {
 		"torn saves", "disk faults", "forgettings")
 }
 
+type reckless struct{ workload }
+
+func (r reckless) begin(f *farm) {
+	f.reckless = true
+	r.workload.begin(f)
+}
+
+func TestStormsThatRollBackEveryCopyLeaveAWorkingFarm(t *testing.T) {
+	expectNoFailure(t, func() workload { return reckless{newWords()} }, "old disks", "empty disks")
+}
+
 // The spent vote and the fencing need rarer timing than a storm has, so they have scripts.
 func TestStormsNeedEachRule(t *testing.T) {
 	for name, without := range map[string]member.Without{

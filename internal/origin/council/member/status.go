@@ -30,7 +30,7 @@ func (m *Member) Status() Status {
 	if id := m.ownSeat(); id != 0 {
 		status.Self = m.state.Seats[id].Addr
 	} else {
-		status.Self = cmp.Or(m.ownAddr(), cmp.Or(m.addrs...))
+		status.Self = m.state.spelling(m.addrs, cmp.Or(m.ownAddr(), cmp.Or(m.addrs...)))
 	}
 	if m.seated != nil {
 		status.Leader = m.state.Seats[m.leader].Addr

@@ -1,6 +1,7 @@
 package member
 
 import (
+	"errors"
 	"slices"
 )
 
@@ -44,6 +45,16 @@ func (m *Member) adopt(reply *Reply) {
 	if mine.Era != theirs.Era {
 		m.config.Logger.Info("took the log from another member", "log", theirs.Era.Log, "epoch", theirs.Era.Epoch, "index", theirs.Last.Index)
 		m.callAll()
+	}
+}
+
+// checkHistory discards its log if the leader has committed other entries. That takes a rollback of every voter while this member was away.
+func (m *Member) checkHistory(from *report) {
+	if from.ID == m.leader && from.Head.Commit.Index == m.state.Index && from.Head.Chain != m.state.Chain {
+		m.damage = errors.New("this origin's log has changes that the others have lost, as when they are restored from backups")
+		m.config.Logger.Error("taking the other members' log instead of its own", "err", m.damage)
+		m.log, m.state = Log{}, State{}
+		m.sleep()
 	}
 }
 
@@ -91,9 +102,9 @@ func (m *Member) ownSeat() uint64 {
 	return 0
 }
 
-// wantsSeat reports whether it has called every seat, and found itself in none.
+// wantsSeat reports whether it has called every member, and found itself in no seat.
 func (m *Member) wantsSeat() bool {
-	return m.log.exists() && m.ownSeat() == 0 && !slices.ContainsFunc(m.state.seatList(), func(seat Seat) bool { return !m.tried(seat.Addr) })
+	return m.log.exists() && m.ownSeat() == 0 && !slices.ContainsFunc(m.state.addrs(), func(addr string) bool { return !m.tried(addr) })
 }
 
 // silentVoters returns the other voters, before and after each uncommitted entry, that have not shown a log of this era.
