@@ -196,7 +196,6 @@ func (m *Member) Serve(request *Request) {
 		for _, n := range request.Notes {
 			m.receive(from.ID, n)
 		}
-		m.checkHistory(from)
 	}
 }
 
@@ -261,7 +260,9 @@ func (m *Member) Replied(request *Request, reply *Reply) {
 		l.reply, m.addrs = nil, including(m.addrs, request.To)
 	case m.seated == nil:
 		m.adopt(reply)
-	case reply.Unseated && request.From.ID == m.id:
+	case m.hasOtherHistory(request.From.Head, &reply.From):
+		m.discardLog()
+	case reply.Unseated && request.From.ID == m.id, m.leftAlone(&reply.From):
 		m.sleep()
 	case reply.Resend:
 		l.queue = append(slices.Clip(request.Notes), l.queue...)

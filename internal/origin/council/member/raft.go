@@ -108,6 +108,9 @@ func (m *Member) receive(from uint64, n note) {
 }
 
 func (m *Member) step(message *pb.Message) {
+	if message.GetType() == pb.MsgAppResp && !message.GetReject() && message.GetIndex() > m.log.lastIndex() {
+		return // The sender has another history.
+	}
 	// Raft ignores an append that begins before its commit index, and waits for the leader to hear of that.
 	// A member that cannot save acknowledges nothing, and must still follow the log.
 	if known := m.state.Index - message.GetIndex(); message.GetType() == pb.MsgApp && message.GetIndex() < m.state.Index && known <= uint64(len(message.GetEntries())) {

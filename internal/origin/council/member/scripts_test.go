@@ -248,6 +248,24 @@ func TestAMemberReturnsUnderTheSameAddress(t *testing.T) {
 	}
 }
 
+// The leader hands over, and is elected again while its removal is uncommitted.
+func TestAPairOutlivesALeaderThatCommitsItsOwnRemoval(t *testing.T) {
+	s := newScript(t, 0, 2)
+	members := s.startAll()
+	gone, stays := members[0], members[1]
+	s.afterSave = func(m *machine) {
+		if last := m.disk.Entries[len(m.disk.Entries)-1]; m == gone && last.Change != nil {
+			s.afterSave = nil
+			s.after(0, func() { gone.crash(ms); stays.crash(ms) })
+		}
+	}
+	stays.in(stays.process, func() { _, _ = stays.Forget(gone.name) })
+	s.runFor(time.Second)
+	if s.settle(10*time.Second, members...) && stays.disk.Base.Era.Epoch != 3 {
+		t.Errorf("want an epoch alone, and one with the restarted member, and have %+v", stays.disk.Base.Era)
+	}
+}
+
 // If the newcomer had the new log and the lone origin did not, a crash would leave both sure that they know everything.
 func TestALoneOriginSavesItsNewSeatsBeforeItShowsThem(t *testing.T) {
 	s := newScript(t, 0, 2)

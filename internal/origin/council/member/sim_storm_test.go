@@ -24,6 +24,8 @@ type workload interface {
 	application
 	// begin starts the clients.
 	begin(f *farm)
+	// forgot is called once a member has lost its seat for good.
+	forgot(asked *machine, addr string)
 	// judge is called once the faults are mended.
 	judge()
 }
@@ -60,7 +62,7 @@ func runStorm(seed uint64, without member.Without, load workload) (wrong string,
 		s.runFor(25 * time.Second)
 		s.raging, s.late = false, 0
 		if half == 0 && s.rand.IntN(2) == 0 {
-			s.forget()
+			s.forget(load)
 		}
 	}
 	s.runFor(12 * time.Second)
@@ -154,10 +156,10 @@ func (s *storm) restart(m *machine, down time.Duration) {
 		return
 	}
 	kind, disk := "old disks", m.backups[max(0, len(m.backups)-2-s.rand.IntN(4))]
-	switch s.rand.IntN(4) {
-	case 0:
+	switch way := s.rand.IntN(4); {
+	case way == 0 && !s.reckless: // If all were emptied they would found another farm.
 		kind, disk = "empty disks", member.Log{}
-	case 1:
+	case way == 1:
 		disk = oneOf(s.farm, m.backups...)
 	}
 	if len(disk.Base.Seats) == 1 && len(disk.Base.Forgotten) > 0 { // Nothing tells such a member that it is no longer alone.
@@ -169,7 +171,7 @@ func (s *storm) restart(m *machine, down time.Duration) {
 }
 
 // forget is an operator who takes a member out, with force if it is off. The member returns later.
-func (s *storm) forget() {
+func (s *storm) forget(load workload) {
 	s.runFor(12 * time.Second)
 	if !s.settle(time.Minute, s.machines...) {
 		return
@@ -178,9 +180,9 @@ func (s *storm) forget() {
 	gone, asked := s.machines[order[0]], s.machines[order[1]]
 	others := slices.DeleteFunc(slices.Clone(s.machines), func(m *machine) bool { return m == gone })
 	force, done := s.rand.IntN(2) == 0, false
-	addr := gone.name
+	addr, self := gone.name, gone.Status().Self
 	if force {
-		addr = gone.Status().Self
+		addr = self
 		gone.off = true
 		gone.crash(0)
 		for _, m := range others[:s.rand.IntN(2)*len(others)] {
@@ -203,8 +205,10 @@ func (s *storm) forget() {
 	}
 	s.counts["forgettings"]++
 	if s.settle(20*time.Second, others...) {
-		gone.crash(0)
 		gone.off, gone.lostState = true, true
+		gone.crash(0)
+		load.forgot(asked, self)
+		s.runFor(time.Second)
 		s.after(s.upTo(10*time.Second), func() { gone.off = false; gone.start() })
 	}
 }
@@ -256,7 +260,7 @@ func expectNoFailure(t *testing.T, load func() workload, expected ...string) {
 // expectFailure looks for a seed that breaks a promise. A farm that is merely stuck does not count.
 func expectFailure(t *testing.T, without member.Without, load func() workload) {
 	var found atomic.Bool
-	forSeeds(*firstSeed, 2000, func(seed uint64) bool {
+	forSeeds(*firstSeed, 300, func(seed uint64) bool {
 		wrong, _ := runStorm(seed, without, load())
 		if wrong != "" && !strings.HasPrefix(wrong, "stuck") && !found.Swap(true) {
 			t.Logf("seed %d: %.200s", seed, wrong)

@@ -120,6 +120,8 @@ func (w *words) set(m *machine, word string, then func()) {
 	})
 }
 
+func (w *words) forgot(*machine, string) {}
+
 func (w *words) judge() {
 	for _, m := range w.machines {
 		served := false
@@ -143,7 +145,7 @@ func (r reckless) begin(f *farm) {
 }
 
 func TestStormsThatRollBackEveryCopyLeaveAWorkingFarm(t *testing.T) {
-	expectNoFailure(t, func() workload { return reckless{newWords()} }, "old disks", "empty disks")
+	expectNoFailure(t, func() workload { return reckless{newWords()} }, "old disks")
 }
 
 // The spent vote and the fencing need rarer timing than a storm has, so they have scripts.

@@ -48,14 +48,27 @@ func (m *Member) adopt(reply *Reply) {
 	}
 }
 
-// checkHistory discards its log if the leader has committed other entries. That takes a rollback of every voter while this member was away.
-func (m *Member) checkHistory(from *report) {
-	if from.ID == m.leader && from.Head.Commit.Index == m.state.Index && from.Head.Chain != m.state.Chain {
-		m.damage = errors.New("this origin's log has changes that the others have lost, as when they are restored from backups")
-		m.config.Logger.Error("taking the other members' log instead of its own", "err", m.damage)
-		m.log, m.state = Log{}, State{}
-		m.sleep()
-	}
+// hasOtherHistory reports whether its leader's reply lacks what it had committed before the call.
+// That takes a rollback of every voter while this member was away.
+func (m *Member) hasOtherHistory(mine head, from *report) bool {
+	theirs := from.Head
+	return from.awake() && from.ID == m.leader && theirs.Era == mine.Era && theirs.Term == m.log.Term && mine.Term == m.log.Term &&
+		(theirs.Last.Index < mine.Commit.Index || theirs.Commit.Index == mine.Commit.Index && theirs.Chain != mine.Chain)
+}
+
+func (m *Member) discardLog() {
+	m.damage = errors.New("this origin's log has changes that the others have lost, as when they are restored from backups")
+	m.config.Logger.Error("taking the other members' log instead of its own", "err", m.damage)
+	m.log, m.state = Log{}, State{}
+	m.sleep()
+}
+
+// leftAlone reports whether the other voter of a pair has committed its own removal, and left Raft without saying so.
+// This member then learns of the commit by waking.
+func (m *Member) leftAlone(from *report) bool {
+	commit := from.Head.Commit
+	return m.inPair() && !from.awake() && from.Head.Era == m.state.Era && commit.Index > m.state.Index && m.log.at(commit.Index) == commit &&
+		slices.ContainsFunc(m.uncommitted()[:commit.Index-m.state.Index], func(e Entry) bool { return e.changesVoters() && e.Change.Seat == nil })
 }
 
 // torn reports whether the members that answer are of two farms, and this one has no reason to prefer either.
