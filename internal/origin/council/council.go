@@ -255,28 +255,25 @@ func (c *Council) Forget(ctx context.Context, addr string, force bool) error {
 	if !force {
 		return c.forget(ctx, addr)
 	}
-	for {
-		wait := forceAfter
-		if !c.Status().Awake {
-			wait = 0
-		}
-		attempt, cancel := context.WithTimeout(ctx, wait)
-		err := c.forget(attempt, addr)
+	attempt, cancel := context.WithTimeout(ctx, forceAfter)
+	defer cancel()
+	if !c.Status().Awake {
 		cancel()
-		if !errors.Is(err, ErrNoMajority) && !errors.Is(err, ErrUnknown) || !c.sleep(ctx, 0) {
-			return err
-		}
-		c.update(func() { err = c.member.Force(addr) })
-		if err != nil {
-			return err
-		}
-		// The next attempt succeeds only once the new epoch has been saved.
-		for !c.Status().Awake {
-			if !c.sleep(ctx, 10*time.Millisecond) {
-				return fmt.Errorf("%w: %w", ErrUnknown, c.Status().Problem)
-			}
-		}
 	}
+	err := c.forget(attempt, addr)
+	if !errors.Is(err, ErrNoMajority) && !errors.Is(err, ErrUnknown) || ctx.Err() != nil {
+		return err
+	}
+	c.update(func() { err = c.member.Force(addr) })
+	if err != nil {
+		return err
+	}
+	// This succeeds once the new epoch is saved, or once the member has woken among a majority that needed none.
+	err = c.forget(ctx, addr)
+	if err != nil && !errors.Is(err, ErrUnknown) {
+		return fmt.Errorf("%w: %s", ErrUnknown, err.Error())
+	}
+	return err
 }
 
 func (c *Council) forget(ctx context.Context, addr string) (err error) {

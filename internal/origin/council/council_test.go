@@ -78,6 +78,18 @@ func TestARunningLoneOriginGrows(t *testing.T) {
 	f.start("a").expect("tag=2")
 }
 
+func TestALoneOriginGoesOnIfItCannotTakeANewcomer(t *testing.T) {
+	f := newFarm(t)
+	f.seeds["b"] = "unfit"
+	a := f.start("a")
+	f.start("b", "a", "b")
+	f.awaitProblem("a", "a seed is unfit")
+	f.awaitProblem("b", "a seed is unfit")
+	a.set("tag=1")
+	f.stop("b")
+	f.await("the problem has passed", func() bool { return a.Status().Problem == nil })
+}
+
 func TestABlankLogGivesWayAndOthersStayApart(t *testing.T) {
 	f := newFarm(t)
 	f.startAll("a", "b")

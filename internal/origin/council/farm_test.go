@@ -69,7 +69,9 @@ func foundWords(previous []byte, seeds map[string][]byte) ([]byte, error) {
 		}
 	}
 	for _, addr := range slices.Sorted(maps.Keys(seeds)) {
-		if seeds[addr] != nil {
+		if string(seeds[addr]) == "unfit" {
+			return nil, errors.New("a seed is unfit")
+		} else if seeds[addr] != nil {
 			w.Apply(0, seeds[addr])
 		}
 	}
@@ -78,7 +80,7 @@ func foundWords(previous []byte, seeds map[string][]byte) ([]byte, error) {
 
 // farm runs members in this process. An address is a member's name, in either case.
 type farm struct {
-	t       *testing.T
+	t       testing.TB
 	mu      sync.Mutex
 	running map[string]*origin
 	paused  map[string]bool
@@ -89,11 +91,15 @@ type farm struct {
 type origin struct {
 	*council.Council
 	*words
-	t *testing.T
+	t testing.TB
 }
 
 func newFarm(t *testing.T) *farm {
 	t.Parallel()
+	return farmFor(t)
+}
+
+func farmFor(t testing.TB) *farm {
 	return &farm{t: t, running: map[string]*origin{}, paused: map[string]bool{}, disks: map[string]*crashfs.FS{}, seeds: map[string]string{}}
 }
 
@@ -220,7 +226,7 @@ func (f *farm) roles(names ...string) []string {
 	return append([]string{leader}, slices.DeleteFunc(slices.Clone(names), func(name string) bool { return name == leader })...)
 }
 
-func within(t *testing.T, d time.Duration) context.Context {
+func within(t testing.TB, d time.Duration) context.Context {
 	ctx, cancel := context.WithTimeout(t.Context(), d)
 	t.Cleanup(cancel)
 	return ctx

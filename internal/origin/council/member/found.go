@@ -80,17 +80,20 @@ func (m *Member) considerFounding() {
 			return
 		}
 	}
-	if len(founders) > 0 || !m.log.exists() {
+	switch {
+	case len(founders) > 0 || !m.log.exists():
 		m.found(founders, nil)
-	} else if m.seated == nil {
+	case m.seated == nil:
 		m.wake()
+	default:
+		m.failure = nil
 	}
 }
 
 // Force has the member begin a new epoch with those that answer, on the operator's word that addr and the silent ones are off.
 func (m *Member) Force(addr string) error {
-	if _, forgotten := m.state.Forgotten[addr]; forgotten && m.seated != nil && m.seatOf(addr) == 0 && m.diskTrouble() != nil {
-		return m.NoMajority() // It has taken effect, and another epoch could not be saved either.
+	if _, forgotten := m.state.Forgotten[addr]; forgotten && m.seated != nil && m.seatOf(addr) == 0 {
+		return nil
 	}
 	if !slices.Contains(m.named(), addr) && m.seatOf(addr) == 0 && !slices.Contains(m.Status().Awaited, addr) {
 		return fmt.Errorf("%s is neither a member of this farm nor among this origin's peers", addr)
@@ -98,7 +101,7 @@ func (m *Member) Force(addr string) error {
 	if !m.log.exists() && m.damage != nil {
 		return m.problem()
 	}
-	m.forcing = addr
+	m.forcing, m.failure, m.foundAt = addr, nil, 0
 	m.sleep()
 	return nil
 }
@@ -148,7 +151,7 @@ func (m *Member) found(others []answer, forget map[string]string) bool {
 	if len(others) > 0 {
 		self = m.state.spelling(m.addrs, m.ownAddr())
 	}
-	if len(others) > 0 && self == "" || m.damagedFounder() {
+	if len(others) > 0 && self == "" || m.damagedFounder() || len(others) > 0 && m.now < m.foundAt {
 		return false
 	}
 	if m.seated == nil { // Any of these entries may have been committed.
@@ -183,6 +186,7 @@ func (m *Member) found(others []answer, forget map[string]string) bool {
 	}
 	m.failure = err
 	if err != nil {
+		m.foundAt = m.now + idlePause
 		return false
 	}
 	m.config.Logger.Info("founded the log", "log", base.Era.Log, "epoch", base.Era.Epoch, "members", len(base.Seats))

@@ -66,15 +66,24 @@ func (m *Member) lead() {
 			m.handOver()
 			continue
 		}
-		m.appendEntry(entry)
 		if entry.Change != nil {
+			m.appendForgetting(entry)
 			return
 		}
+		m.appendEntry(entry)
 	}
 }
 
 func (m *Member) appendEntry(entry Entry) bool {
 	return m.node.Propose(must(json.Marshal(entry))) == nil
+}
+
+// appendForgetting adds the run that must stay out, which the proposer may not know.
+func (m *Member) appendForgetting(entry Entry) {
+	if addr := m.state.Seats[entry.Change.ID].Addr; m.reportFrom(addr) != nil {
+		entry.Change = &SeatChange{ID: entry.Change.ID, Forget: merged(entry.Change.Forget, m.forgetting(addr))}
+	}
+	m.appendEntry(entry)
 }
 
 // handOver asks a sound voter to take the lead.

@@ -183,6 +183,9 @@ func (m *Member) report() report {
 	if err := m.diskTrouble(); err != nil {
 		r.Disk = err.Error()
 	}
+	if m.failure != nil {
+		r.Failure = m.failure.Error()
+	}
 	if m.seated != nil {
 		r.ID = m.id
 	} else {

@@ -38,8 +38,9 @@ type report struct {
 	Addrs     []string `json:"addrs,omitempty"` // at which it has been reached
 	ID        uint64   `json:"id,omitempty"`    // its seat, or 0 while it wakes
 	Head      head     `json:"head"`
-	Saved     bool     `json:"saved,omitempty"` // its whole log is on its disk
-	Disk      string   `json:"disk,omitempty"`  // why it cannot save
+	Saved     bool     `json:"saved,omitempty"`   // its whole log is on its disk
+	Disk      string   `json:"disk,omitempty"`    // why it cannot save
+	Failure   string   `json:"failure,omitempty"` // why it could not found a log
 	Damaged   bool     `json:"damaged,omitempty"`
 	WantsSeat bool     `json:"wants_seat,omitempty"`
 	Missing   []string `json:"missing,omitempty"` // the peers that keep it from taking part in a founding

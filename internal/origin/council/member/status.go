@@ -91,9 +91,16 @@ func (m *Member) foreignProblem() error {
 }
 
 func (m *Member) wakingProblem() error {
+	for _, a := range m.answers() {
+		if a.From.Failure != "" {
+			return fmt.Errorf("%s cannot go on with this origin: %s", a.addr, a.From.Failure)
+		}
+	}
 	switch awaited := m.awaited(); {
 	case m.failure != nil:
 		return m.failure
+	case m.withholding() && m.diskTrouble() != nil:
+		return m.diskProblem()
 	case slices.ContainsFunc(m.answers(), func(a answer) bool { return a.Forgotten }):
 		return errors.New("this origin has been forgotten: stop it, or restart it to rejoin the farm")
 	case m.damage != nil && len(awaited) == 0:

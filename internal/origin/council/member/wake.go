@@ -3,6 +3,7 @@ package member
 import (
 	"errors"
 	"slices"
+	"time"
 )
 
 // waking is a member's state on its way to a seat.
@@ -11,7 +12,8 @@ type waking struct {
 	forcing string // the address that the operator has said is off, until a new epoch leaves it out
 	// withheldUntil is the version that must be durable before others may take a log that it has founded.
 	withheldUntil uint64
-	failure       error // why it last failed to take or found a log
+	foundAt       time.Duration // when it may try a founding again
+	failure       error         // why it last failed to take or found a log
 }
 
 // sleep leaves Raft, and begins a session in which no earlier reply counts.
