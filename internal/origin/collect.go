@@ -50,6 +50,7 @@ func (o *Origin) try(r *http.Request, commands []catalog.Command) ([]catalog.Out
 // collect frees the data of the images that the log has freed.
 func (o *Origin) collect(r *http.Request, c originapi.Collection) (report store.Report, err error) {
 	ctx := r.Context()
+	o.buried.Store(nil)
 	if err := o.confirm(ctx); err != nil {
 		return report, err
 	} else if err := errors.Join(o.bury(), o.look()); err != nil {
@@ -108,6 +109,7 @@ func (o *Origin) checkList(ctx context.Context, query originapi.ListQuery) error
 	_ = o.takeStrays(reading) // the timer logs any failure
 	err := o.farm.Read(reading, func(entry []byte) bool { return catalog.IDOf(entry) != "" })
 	if err == nil && query.CatchUp {
+		o.buried.Store(nil)
 		err = cmp.Or(o.confirm(ctx), o.report(ctx), o.farm.Rewrite(ctx), o.bury())
 	}
 	return cmp.Or(err, o.checkHistory(shown))

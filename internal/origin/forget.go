@@ -61,7 +61,7 @@ func (o *Origin) forgetMember(ctx context.Context, gone originapi.Forgetting) er
 	case !errors.Is(err, originapi.ErrSilent):
 		return fmt.Errorf("%s may be running; stop it first: %w", gone.Addr, err)
 	}
-	patience := majorityPatience
+	patience, self := majorityPatience, o.farm.Status().Self
 	if gone.Force {
 		patience += proposePatience
 	}
@@ -75,5 +75,9 @@ func (o *Origin) forgetMember(ctx context.Context, gone originapi.Forgetting) er
 		return err
 	}
 	_, err := o.propose(ctx, catalog.Command{ForgetMember: gone.Addr})
+	// An origin that is left alone has no address. If it had not woken in this run, nothing else links the old one to it.
+	if _, listed := o.catalog.Summary().Members[self]; err == nil && listed && self != o.farm.Status().Self {
+		_, err = o.propose(ctx, catalog.Command{ForgetMember: self})
+	}
 	return err
 }

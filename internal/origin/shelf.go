@@ -78,29 +78,47 @@ func (o *Origin) bury() error {
 			return err
 		}
 	}
-	tombstones, err := o.store.Removed()
-	unburied := slices.DeleteFunc(o.catalog.Removed(), func(name string) bool { return isListed(tombstones, name) })
+	unburied, _, err := o.compareTombstones()
 	if err != nil || len(unburied) == 0 {
 		return err
 	}
 	return o.store.WithRoom(func() error { return o.store.Remove(unburied...) })
 }
 
-func isListed(sorted []string, name string) bool {
-	_, found := slices.BinarySearch(sorted, name)
-	return found
+// removalMark changes whenever the catalogue's removed names may have.
+type removalMark struct {
+	catalog.Point
+	removals uint64
+}
+
+// compareTombstones lists the removed names that only the catalogue has, and those that only the store has. Names are never dropped,
+// so there may be very many, and once the two agree it reads neither until the catalogue changes.
+func (o *Origin) compareTombstones() (unburied, unlogged []string, err error) {
+	mark := removalMark{o.catalog.Receipt().Point, o.catalog.Summary().Removals}
+	if agreed := o.buried.Load(); agreed != nil && *agreed == mark {
+		return nil, nil, nil
+	}
+	tombstones, err := o.store.Removed()
+	removed := o.catalog.Removed()
+	unburied, unlogged = without(removed, tombstones), without(tombstones, removed)
+	if err == nil && len(unburied)+len(unlogged) == 0 {
+		o.buried.Store(&mark)
+	}
+	return unburied, unlogged, err
+}
+
+func without(names, sorted []string) []string {
+	return slices.DeleteFunc(slices.Clone(names), func(name string) bool { _, found := slices.BinarySearch(sorted, name); return found })
 }
 
 // takeStrays proposes what the store has and the log lacks. A record is from `publish --store`, or from a history that the log has
 // lost, and so is a tombstone.
 func (o *Origin) takeStrays(ctx context.Context) error {
 	if err := o.adopting.Acquire(ctx, 1); err != nil {
-		return nil //nolint:nilerr // whoever holds it is doing the same
+		return nil // whoever holds it is doing the same
 	}
 	defer o.adopting.Release(1)
-	tombstones, err := o.store.Removed()
-	removed := o.catalog.Removed()
-	unlogged := slices.DeleteFunc(slices.Clone(tombstones), func(name string) bool { return isListed(removed, name) })
+	_, unlogged, err := o.compareTombstones()
 	proposed, conflicting := o.catalog.Strays()
 	if err != nil || len(unlogged)+len(proposed)+len(conflicting) == 0 || o.confirm(ctx) != nil {
 		return err
@@ -115,7 +133,7 @@ func (o *Origin) takeStrays(ctx context.Context) error {
 			err = errors.Join(err, o.store.Drop(ctx, record.Name), o.look())
 		case slices.Contains(conflicting, record):
 			err = errors.Join(err, o.setAside(ctx, record))
-		case !isListed(tombstones, record.Name):
+		case !slices.Contains(unlogged, record.Name):
 			err = errors.Join(err, o.adopt(ctx, catalog.Command{Bind: &catalog.Binding{Record: record, Proposal: true}}))
 		}
 	}

@@ -71,6 +71,7 @@ type Stocked struct {
 // Overview is the farm's images, oldest first, and its tags.
 // A removed image is among them only while gc would spare it, and one origin has it and another does not.
 type Overview struct {
+	Farm     FarmID
 	Images   []Stocked
 	Tags     map[string]Tag
 	Origins  int // members, or those named if they are more
@@ -98,7 +99,7 @@ func Survey(answers map[string]Inventory, named int) Overview {
 			newest = answer
 		}
 	}
-	all := Overview{Images: []Stocked{}, Tags: newest.Tags, Origins: max(named, newest.Origins), Answered: len(inventories), Doubt: newest.Doubt,
+	all := Overview{Farm: newest.Farm, Images: []Stocked{}, Tags: newest.Tags, Origins: max(named, newest.Origins), Answered: len(inventories), Doubt: newest.Doubt,
 		inventories: inventories, answers: answers, kept: map[string]bool{}}
 	places := map[string]int{}
 	for _, image := range newest.Images {

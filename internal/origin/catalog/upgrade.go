@@ -22,6 +22,8 @@ const (
 	// and keeps older programs from starting on it.
 	markerFile    = "catalog.json"
 	markerVersion = 2
+	// logFile is package council's. Beside it, tombstones with no sound marker do not show that the folder is from before farms had IDs.
+	logFile = "log.json"
 
 	// originalFarm is every farm from before there were IDs.
 	originalFarm FarmID = "original"
@@ -75,7 +77,7 @@ func ReadSeed(disk vfs.FS, dir string, st *store.Store) (seed Seed, err error) {
 	var recordsErr, removedErr error
 	seed.Records, recordsErr = st.Records()
 	seed.Removed, removedErr = st.Removed()
-	if seed.Farm == "" && len(seed.Removed) > 0 {
+	if _, noLog := disk.Stat(filepath.Join(dir, logFile)); seed.Farm == "" && len(seed.Removed) > 0 && noLog != nil {
 		seed.Farm = originalFarm
 	}
 	unreadable, unreadableErr := st.UnreadableRemoved()

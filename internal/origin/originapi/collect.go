@@ -180,9 +180,9 @@ func (c *collector) free(ctx context.Context) error {
 	}
 	reports, err := c.collectEach(ctx, collection)
 	markUp(outcome.Swept.Spares, roll.Up)
-	c.Trash, c.Collected.Origins = outcome.Swept.Held, map[string]Freed{}
+	c.Trash, c.Origins = outcome.Swept.Held, map[string]Freed{}
 	for origin, report := range reports {
-		c.Collected.Origins[origin] = Freed{report, outcome.Swept.Spares}
+		c.Origins[origin] = Freed{report, outcome.Swept.Spares}
 	}
 	return err
 }

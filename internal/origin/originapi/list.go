@@ -2,6 +2,7 @@ package originapi
 
 import (
 	"context"
+	"errors"
 
 	"swarmboot/internal/origin/catalog"
 )
@@ -18,11 +19,17 @@ type ListQuery struct {
 	CatchUp bool `json:"catch_up,omitempty"`
 }
 
-// List merges the inventories of the origins that answer, and returns an error if any does not.
+// List merges the inventories of the origins that answer, and returns an error if any does not, or is of another farm.
 func (c *Client) List(ctx context.Context) (Overview, error) { return c.Survey(ctx, ListQuery{}) }
 
 // Survey is List with a query.
 func (c *Client) Survey(ctx context.Context, query ListQuery) (Overview, error) {
 	inventories, silent := askEach[catalog.Inventory](ctx, c, PathList, query)
-	return catalog.Survey(inventories, len(c.origins)), silent
+	all := catalog.Survey(inventories, len(c.origins))
+	for origin, inventory := range inventories {
+		if inventory.Farm.Excludes(all.Farm) {
+			silent = errors.Join(silent, otherFarm(origin, "the others"))
+		}
+	}
+	return all, silent
 }

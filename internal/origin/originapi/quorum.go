@@ -167,6 +167,10 @@ func (q quorum) leadsToMember(ctx context.Context, m meeting, addr string) bool 
 	return err == nil && m.Members[who.Self].Run == who.Run
 }
 
+func otherFarm(origin, than string) error {
+	return fmt.Errorf("origin %s is %w than %s, as when its store is from before a rebuild: start the wrong one on an empty folder", origin, catalog.ErrOtherFarm, than)
+}
+
 var errStranger = errors.New("is no member of the farm")
 
 // checkMembers fails if a command has reached an origin that is no member, or needs every origin and has missed one.
@@ -179,7 +183,7 @@ func (q quorum) checkMembers(ctx context.Context, m meeting) error {
 		who := q.who[origin]
 		member, listed := m.Members[who.Self]
 		if who.Farm.Excludes(m.Farm) {
-			return fmt.Errorf("origin %s is %w than %s, as when its store is from before a rebuild: start the wrong one on an empty folder", origin, catalog.ErrOtherFarm, m.origin)
+			return otherFarm(origin, m.origin)
 		} else if who.Run != q.who[m.origin].Run && (!listed || who.Self == "" || member.Witness) {
 			return stranger(origin)
 		}
