@@ -4,6 +4,7 @@ import (
 	"os"
 	"slices"
 	"testing"
+	"time"
 
 	"swarmboot/internal/node/nodeapi"
 	"swarmboot/internal/origin/originapi"
@@ -17,8 +18,9 @@ func (f *testFarm) operator() *originapi.Client {
 	return client
 }
 
+// collect gives the trash no grace, so only the hosts' claims keep an image.
 func (f *testFarm) collect() (freed []string) {
-	return must.Get(f.operator().Collect(f.Context(), originapi.Retention{})).Origins[f.addr].Images
+	return must.Get(f.operator().Collect(f.Context(), originapi.Retention{Grace: new(time.Duration(0))})).Origins[f.addr].Images
 }
 
 // remembering returns a host that knows "rc" and has no VM.
@@ -38,6 +40,9 @@ func TestARemovedNameComesBackNeitherFromMemoryNorFromAnOldDisk(t *testing.T) {
 	must.Do(os.CopyFS(backup, os.DirFS(f.store)))
 	h := f.remembering()
 	must.Get(f.operator().Remove(t.Context(), []string{"rc"}))
+	if held := must.Get(f.operator().Collect(t.Context(), originapi.Retention{})).Trash; len(held) != 1 {
+		t.Fatalf("the origin has started since the image was published, and the trash holds %v", held)
+	}
 	if freed := f.collect(); !slices.Equal(freed, []string{"rc"}) {
 		t.Fatalf("gc freed %v, though the only host is up", freed)
 	}

@@ -6,8 +6,6 @@ import (
 	"syscall"
 	"testing"
 	"time"
-
-	"swarmboot/internal/platform/vfs"
 )
 
 func cpuTime() time.Duration {
@@ -46,10 +44,7 @@ func BenchmarkJoin1000(b *testing.B) {
 // Two guests on each of 400 hosts attach at once, and the stores are under TMPDIR.
 // Run it with -benchtime 1x.
 func BenchmarkResolve800(b *testing.B) {
-	r := newRig(b, 2)
-	for _, s := range r.origins {
-		s.onRealDisk()
-	}
+	r := rigOnRealDisks(b, 2)
 	r.publish("rc", tinyImage)
 	hosts := r.crowd(400)
 	time.Sleep(time.Second)
@@ -72,14 +67,15 @@ func BenchmarkResolve800(b *testing.B) {
 
 // An origin with an empty disk copies an image of 1 GiB, which does not compress.
 func BenchmarkCatchUp(b *testing.B) {
-	r := newRig(b, 1)
-	r.origins[0].onRealDisk()
+	r := rigOnRealDisks(b, 2)
 	const size = 1 << 30
 	r.publish("rc", randomImage(1, size))
 	b.SetBytes(size)
 	cpu := cpuTime()
 	for b.Loop() {
-		empty := &site{rig: r, addr: "127.0.0.1:0", disk: vfs.OS, dir: b.TempDir(), peers: []string{r.origins[0].addr}}
+		empty := r.origins[1]
+		empty.stop()
+		empty.dir = b.TempDir()
 		empty.start()
 		eventually(b, "the copy", func() bool { _, err := empty.store.Image("rc"); return err == nil })
 		empty.stop()

@@ -9,62 +9,62 @@ import (
 	"testing"
 	"time"
 
+	"swarmboot/internal/image/store"
 	"swarmboot/internal/origin/catalog"
 	"swarmboot/internal/origin/originapi"
 	"swarmboot/internal/platform/keys"
 	"swarmboot/internal/platform/statefile"
 	"swarmboot/internal/platform/vfs/crashfs"
 	"swarmboot/test/must"
+	"swarmboot/test/slow"
 )
 
 func TestAttachNeedsNoWriteAtAnOrigin(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, 2)
-	h := r.joined(0)
-	eventually(t, "both origins list the host", func() bool { return len(r.origins[0].Hosts())+len(r.origins[1].Hosts()) == 2 })
-	r.publish("rc", tinyImage)
-	for _, s := range r.origins {
-		s.disk.(*crashfs.FS).SetHook(func(op crashfs.Op) error {
-			if op.Changes() {
-				return syscall.EROFS
-			}
-			return nil
-		})
-	}
-	must.Pass(t, h.attach(t.Context(), "rc"))
-	wantRetry(t, r.joined(1).attach(t.Context(), "rc")) // gc could come to overlook a host that no origin has saved
+	known, record := r.joined(0), r.publish("rc", tinyImage)
+	must.Pass(t, r.tagLatest("rc", 0))
+	r.awaitLatest("rc")
+	mendFirst, mendSecond := r.origins[0].failWith(syscall.EROFS, crashfs.Op.Changes), r.origins[1].hangOn(crashfs.Op.Changes)
+	must.Pass(t, known.attach(t.Context(), "latest"))
+	known.detachAll()
+	fresh := r.joined(1)
+	must.Pass(t, fresh.attach(t.Context(), "latest"))
+	fresh.leave()
+	mendFirst()
+	mendSecond()
+
+	eventually(t, "the tag is deleted", func() bool { return r.tagLatest("", 0) == nil })
+	must.Pass(t, r.remove("rc"))
+	r.emptyTrash() // the log must have the new host by now
+	r.wantData(record, true)
 }
 
 func TestAnIdleOriginDoesNoWorkForRemovedNames(t *testing.T) {
+	slow.Test(t)
 	t.Parallel()
-	r := newRig(t, 2)
-	r.publish("rc", tinyImage)
+	r := planFarm(t, 2, 0)
+	first, second := r.origins[0], r.origins[1]
 	names := make([]string, 2000)
 	for i := range names {
 		names[i] = fmt.Sprint("old", i)
 	}
-	first, second := r.origins[0], r.origins[1]
-	must.Pass(t, first.store.Remove(names...))
-	first.restart()
-	eventually(t, "the other origin has them", func() bool {
-		_, err := second.catalog.Image(names[len(names)-1])
-		return errors.Is(err, originapi.ErrRemoved)
+	folder := must.Get(store.Open(first.disk, first.dir))
+	must.Pass(t, folder.Remove(names...), folder.Close())
+	r.start()
+	r.publish("rc", tinyImage)
+	eventually(t, "the other origin has them", func() bool { return len(must.Get(second.store.Removed())) == len(names) })
+	eventually(t, "it has been idle for two looks at its store", func() bool {
+		var touches atomic.Int64
+		second.failOn(func(op crashfs.Op) bool {
+			if strings.Contains(op.Path, "/removed") && !strings.HasSuffix(op.Path, "/rc") && op.Kind != crashfs.Stat || writesLog(op) {
+				touches.Add(1)
+			}
+			return false
+		})
+		time.Sleep(2*lookPeriod + reportPause)
+		return touches.Load() == 0
 	})
-	var touches atomic.Int64
-	second.disk.(*crashfs.FS).SetHook(func(op crashfs.Op) error {
-		if !op.Changes() && strings.Contains(op.Path, "/removed") && !strings.HasSuffix(op.Path, "/rc") {
-			touches.Add(1)
-		}
-		return nil
-	})
-	farm := catalog.Facts{Farm: catalog.Farm{ID: second.catalog.Farm(), Founded: true}}
-	before, err := second.catalog.Serve(catalog.Exchange{Facts: farm})
-	must.Pass(t, err)
-	time.Sleep(2*maxSyncPause + lookPeriod)
-	since, err := second.catalog.Serve(catalog.Exchange{Facts: farm, Run: before.Run, Change: before.Change})
-	if err != nil || len(since.Names) > 0 || touches.Load() > 0 {
-		t.Errorf("it would send %d names again, and went to the tombstones %d times (%v)", len(since.Names), touches.Load(), err)
-	}
 }
 
 func TestCopiesOfAWholeDiskBecomeTwoHosts(t *testing.T) {
@@ -89,7 +89,7 @@ func TestCopiesOfAWholeDiskBecomeTwoHosts(t *testing.T) {
 	first.leave()
 	_, err := operator.Remove(t.Context(), []string{"rc"})
 	must.Pass(t, err)
-	r.collect(originapi.Retention{})
+	r.emptyTrash()
 	r.wantData(record, true)
 }
 
@@ -117,14 +117,12 @@ func TestAnUpgradedHostLeavesNoIDBehind(t *testing.T) {
 	record := r.publish("rc", tinyImage)
 	const former = "AAAAAAAAAAAAAAAA"
 	must.Pass(t, statefile.Write(disk, "/host.json", 1, catalog.Page{ID: former}))
-	r.origins[1].catalog.Hear(catalog.Caller{ID: former, Statement: catalog.Statement{Version: 1, Addr: "host0000.invalid:1"}})
+	must.Get(r.origins[1].propose(t.Context(), catalog.Command{Hear: catalog.News{former: {Statement: catalog.Statement{Version: 1, Addr: "host0000.invalid:1"}}}}))
 	h := r.hostOn(disk, 0, r.origins[0])
 	eventually(t, "both origins know it by its new ID alone", func() bool {
 		a, b, id := r.origins[0].catalog.Hosts(), r.origins[1].catalog.Hosts(), h.ledger.Page().ID
 		return id != former && len(a) == 1 && len(b) == 1 && b[id].Addr == h.addr
 	})
 	must.Get(r.client(keys.Publisher).Remove(t.Context(), []string{"rc"}))
-	eventually(t, "it releases the image", func() bool { return len(r.origins[0].catalog.Host(h.ledger.Page().ID).Released) == 1 })
-	r.collect(originapi.Retention{})
-	r.wantData(record, false)
+	r.wantOnlyTheGraceToKeep(record)
 }

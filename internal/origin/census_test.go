@@ -105,11 +105,14 @@ func TestTheCheckPutsTheCatalogueOnADiskThatWasEmptied(t *testing.T) {
 	r.publish("rc", randomImage(1, 4096))
 	must.Get(operator.Tag(t.Context(), catalog.Tagging{Tag: "latest", Image: catalog.Ref{Name: "rc"}}, 0))
 	must.Get(operator.Remove(t.Context(), []string{"old"}))
-	emptied.empty("catalog.json")
+	emptied.empty("*.json")
 	emptied.empty("removed/*")
 	r.awaitCheck()
-	if image, err := (catalog.Saved{FS: emptied.disk, Dir: emptied.dir}).LookUp("latest"); err != nil || image.Name != "rc" {
+	if image, err := emptied.folder().LookUp("latest"); err != nil || image.Name != "rc" {
 		t.Errorf("the disk has %+v: %v", image, err)
+	}
+	if !catalog.Marked(emptied.disk, emptied.dir) {
+		t.Error("the folder is not marked as the farm's")
 	}
 	_, err := emptied.store.Image("old")
 	wantError(t, err, store.ErrRemoved)

@@ -50,8 +50,11 @@ func TestAStoresGroupCanReadItsCatalogue(t *testing.T) {
 	t.Parallel()
 	r := rigOnRealDisks(t, 1)
 	r.publish("rc", tinyImage)
-	if mode := must.Get(os.Stat(filepath.Join(r.origins[0].dir, "catalog.json"))).Mode(); mode&0o004 == 0 {
-		t.Errorf("with the mode %v, only the origin's own group can", mode)
+	r.collect(originapi.Retention{}) // by then the folder is marked
+	for _, file := range []string{"catalog.json", "log.json", "state.json"} {
+		if mode := must.Get(os.Stat(filepath.Join(r.origins[0].dir, file))).Mode(); mode&0o004 == 0 {
+			t.Errorf("with the mode %v, only the origin's own group can read %s", mode, file)
+		}
 	}
 }
 
@@ -86,9 +89,9 @@ func TestGCKeepsANameThatWasBoundWhileItWaited(t *testing.T) {
 	})
 	time.Sleep(500 * time.Millisecond) // for gc to make its plan; if it is later, the test only proves less
 	record.Name = "new"
-	_, err := s.catalog.Bind(t.Context(), catalog.Quorum{Min: 1}, record)
+	s.order(catalog.Command{Bind: &catalog.Binding{Record: record}})
 	endPublish()
-	if must.Pass(t, err, collecting.Wait()); !s.hasData(record) {
+	if must.Pass(t, collecting.Wait()); !s.hasData(record) {
 		t.Error("gc freed it")
 	}
 }

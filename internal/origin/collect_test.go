@@ -10,7 +10,6 @@ import (
 	"syscall"
 	"testing"
 
-	"swarmboot/internal/image/piece"
 	"swarmboot/internal/image/store"
 	"swarmboot/internal/origin/catalog"
 	"swarmboot/internal/origin/originapi"
@@ -80,13 +79,13 @@ func TestASilentHostKeepsItsImagesUntilForgotten(t *testing.T) {
 	ctx := t.Context()
 	record := r.publish("rc", randomImage(1, 1<<20))
 	h := r.joined(0, r.origins[0])
+	r.awaitRow(h)
 	r.origins[1].stop()
 	_, err := h.Resolve(ctx, catalog.Ref{Name: "rc"})
 	must.Pass(t, err)
 	r.origins[0].stop()
 	h.leave()
-	r.origins[0].start()
-	r.origins[1].start()
+	r.start()
 
 	operator := r.client(keys.Publisher)
 	later := r.publish("later", randomImage(2, 1<<20))
@@ -101,67 +100,58 @@ func TestASilentHostKeepsItsImagesUntilForgotten(t *testing.T) {
 	r.origins[0].stop()
 	_, err = r.client(keys.Publisher, r.origins[1]).Collect(ctx, originapi.Retention{})
 	wantRetry(t, err)
-	r.origins[0].start()
+	r.start()
+	r.emptyTrash()
+	r.wantData(record, true)
 
 	if was, err := r.client(keys.Publisher).Forget(ctx, h.addr, true); err != nil || !was.Host {
 		t.Fatal(was, err)
 	}
-	r.collect(originapi.Retention{})
-	r.wantData(record, false)
+	r.wantOnlyTheGraceToKeep(record)
 }
 
-func TestDamagedHostsStopGCButNotTheOrigin(t *testing.T) {
+func TestADamagedLogIsRepairedFromAPeerAndFreesNothing(t *testing.T) {
+	t.Parallel()
+	for _, file := range []string{"log.json", "state.json", "catalog.json"} {
+		t.Run(file, func(t *testing.T) {
+			t.Parallel()
+			r := newRig(t, 2)
+			r.publishAndRemove("old")
+			r.emptyTrash() // by then the store has the tombstone
+			s, record := r.origins[0], r.publish("rc", numbered(1))
+			h := r.joined(0, s)
+			must.Pass(t, h.attach(t.Context(), "rc"))
+			r.origins[1].heard("rc")
+			h.leave()
+			s.stop()
+			must.Pass(t, vfs.ReplaceFile(s.disk, "/store/"+file, []byte("{}"), 0o644))
+			r.start()
+			must.Pass(t, r.remove("rc"))
+			r.emptyTrash()
+			r.wantData(record, true)
+			_, _, err := s.folder().Check(nil)
+			must.Pass(t, err)
+		})
+	}
+}
+
+func TestKeepLastSparesWhatATagCanBeRolledBackTo(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, 1)
-	s := r.origins[0]
-	record := r.publish("rc", tinyImage)
-	h := r.joined(0)
-	must.Pass(t, h.attach(t.Context(), "rc"))
-	s.heard("rc")
-	h.leave()
-	must.Pass(t, s.catalog.SaveHosts())
-	s.stop()
-	data, err := vfs.ReadFile(s.disk, "/store/hosts.json")
-	must.Pass(t, err)
-	otherImage := strings.Replace(string(data), record.Digest.String(), piece.Sum(nil).String(), 1)
-	must.Pass(t, vfs.ReplaceFile(s.disk, "/store/hosts.json", []byte(otherImage), 0o644))
-	s.start()
-	operator := r.client(keys.Publisher)
-	_, err = operator.Remove(t.Context(), []string{"rc"})
-	must.Pass(t, err)
-	if _, err := operator.Collect(t.Context(), originapi.Retention{}); err == nil || !strings.Contains(err.Error(), "hosts.json.damaged") {
-		t.Fatalf("gc gave %v", err)
+	for i := range 6 {
+		r.publishTagged(fmt.Sprint("rc", i), numbered(i), "latest")
 	}
-	r.wantData(record, true)
-	must.Pass(t, s.disk.Remove("/store/hosts.json.damaged"))
-	r.collect(originapi.Retention{})
-	r.wantData(record, false)
-}
-
-func TestDamageOnOneOriginStopsGCOnAll(t *testing.T) {
-	slow.Test(t)
-	t.Parallel()
-	for _, file := range []string{"hosts.json", "catalog.json"} {
-		r := newRig(t, 2)
-		s := r.origins[0]
-		record := r.publish("rc", tinyImage)
-		h := r.joined(0, s)
-		must.Pass(t, h.attach(t.Context(), "rc"))
-		h.leave()
-		s.stop()
-		must.Pass(t, vfs.ReplaceFile(s.disk, "/store/"+file, []byte("{}"), 0o644))
-		s.start()
-		operator := r.client(keys.Publisher)
-		_, err := operator.Remove(t.Context(), []string{"rc"})
-		must.Pass(t, err)
-		if _, err := operator.Collect(t.Context(), originapi.Retention{}); err == nil || !strings.Contains(err.Error(), file+".damaged") {
-			t.Fatalf("gc gave %v", err)
-		}
-		r.wantData(record, true)
+	if old := r.collect(originapi.Retention{KeepLast: 1}); !slices.Equal(old.Removed, []string{"rc0", "rc1"}) || len(old.WasTagged) != originapi.DefaultKeepTagged {
+		t.Fatalf("gc did %+v", old)
+	}
+	must.Pass(t, r.tagLatest("rc2", 0))
+	if old := r.collect(originapi.Retention{KeepLast: 1, KeepTagged: new(0)}); !slices.Equal(old.Removed, []string{"rc3", "rc4"}) || !slices.Equal(old.Tagged, []string{"rc2"}) {
+		t.Errorf("with no earlier image kept, gc did %+v", old)
 	}
 }
 
 func TestRemoveIsAllOrNothing(t *testing.T) {
+	slow.Test(t)
 	t.Parallel()
 	r := newRig(t, 2)
 	r.publish("rc", tinyImage)
@@ -171,7 +161,8 @@ func TestRemoveIsAllOrNothing(t *testing.T) {
 	r.origins[1].stop()
 	_, err = operator.Remove(t.Context(), []string{"rc"})
 	wantRetry(t, err)
-	if !r.origins[0].has("rc") {
+	r.start()
+	if _, err := r.gives("rc"); err != nil || !r.origins[0].has("rc") {
 		t.Fatal("a refused removal removed the image")
 	}
 }

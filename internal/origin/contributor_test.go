@@ -8,28 +8,26 @@ import (
 	"swarmboot/internal/origin/catalog"
 	"swarmboot/internal/origin/originapi"
 	"swarmboot/internal/platform/keys"
-	"swarmboot/internal/platform/vfs/crashfs"
 	"swarmboot/test/must"
+	"swarmboot/test/slow"
 )
 
 func TestAContributorMakesNoMemberOfAnOriginThatItNames(t *testing.T) {
+	slow.Test(t)
 	t.Parallel()
-	r := newRig(t, 2)
+	r := planFarm(t, 2, 0)
 	for _, s := range r.origins { // two farms with one key
-		s.stop()
-	}
-	for _, s := range r.origins {
-		s.disk, s.peers = crashfs.New(1), []string{s.addr}
+		s.peers = []string{s.addr}
 		s.start()
 	}
 	ring := must.Get(r.ring.IssueTo(keys.Holder{Role: keys.Contributor, Prefix: "failed-"}))
 	job := must.Get(originapi.NewClient([]string{r.origins[0].addr, r.origins[1].addr}, ring, keys.Contributor))
 	defer job.Close()
-	if _, _, err := upload(t.Context(), job, "failed-0", tinyImage); err == nil || !strings.Contains(err.Error(), "not among its --peers") {
+	if _, _, err := upload(t.Context(), job, "failed-0", tinyImage); err == nil || !strings.Contains(err.Error(), "is no member") {
 		t.Errorf("the upload ended with %v", err)
 	}
 	for i, s := range r.origins {
-		if slices.Contains(s.catalog.Others(), r.origins[1-i].addr) {
+		if slices.Contains(s.otherMembers(), r.origins[1-i].addr) || s.catalog.Farm() != "" {
 			t.Errorf("origin %d has the other as a member", i)
 		}
 	}
@@ -53,7 +51,8 @@ func TestAContributorOnlyAddsImagesUnderItsPrefix(t *testing.T) {
 	_, retire := job.Collect(ctx, originapi.Retention{KeepLast: 1})
 	_, collect := job.Collect(ctx, originapi.Retention{})
 	_, forget := job.Forget(ctx, "host.invalid:1", true)
-	for _, err := range []error{outside, tag, remove, retire, collect, forget, job.HandIn(ctx, release.Digest, "boot", someBoot)} {
+	_, _, tagged := uploadTagged(ctx, job, 0, "failed-2", tinyImage, "failed-tag")
+	for _, err := range []error{outside, tag, remove, retire, collect, forget, tagged, job.Pardon(ctx), job.HandIn(ctx, release.Digest, "boot", someBoot)} {
 		wantError(t, err, originapi.ErrRefused)
 	}
 	if all := must.Get(job.List(ctx)); len(all.Images) != 2 || len(all.Tags) > 0 {
@@ -68,8 +67,8 @@ func TestOriginsFinishAContributorsPublishThatBrokeOff(t *testing.T) {
 	job := must.Get(originapi.NewClient([]string{r.origins[0].addr}, ring, keys.Contributor))
 	defer job.Close()
 	mend := r.origins[0].failOn(writesRecord)
-	if _, _, err := upload(t.Context(), job, "job-1", tinyImage); err == nil {
-		t.Fatal("the publish succeeded with no record")
+	if _, _, err := upload(t.Context(), job, "job-1", tinyImage); err != nil || r.origins[0].has("job-1") {
+		t.Fatalf("with its name bound and no record, the publish gave %v", err)
 	}
 	mend()
 	eventually(t, "the origin has finished it", func() bool { return r.origins[0].catalog.Holds("job-1") })

@@ -34,7 +34,6 @@ func TestEmptyOriginCatchesUp(t *testing.T) {
 	_, err := r.client(keys.Publisher).Remove(ctx, []string{"removed"})
 	must.Pass(t, err)
 
-	must.Pass(t, full.catalog.SaveHosts())
 	full.stop()
 	empty.stop()
 	empty.disk, empty.peers = crashfs.New(2), []string{full.addr, empty.addr}
@@ -47,7 +46,7 @@ func TestEmptyOriginCatchesUp(t *testing.T) {
 	_, err = alone.Collect(ctx, originapi.Retention{})
 	wantRetry(t, err)
 
-	full.start()
+	r.start()
 	eventually(t, "the image resolves", func() bool {
 		image, err := alone.Resolve(ctx, catalog.Ref{Name: "live"})
 		if err != nil {
@@ -61,23 +60,22 @@ func TestEmptyOriginCatchesUp(t *testing.T) {
 	})
 	_, err = alone.Resolve(ctx, catalog.Ref{Name: "removed"})
 	wantError(t, err, originapi.ErrRemoved)
-	r.collect(originapi.Retention{})
+	r.emptyTrash()
 	r.wantData(removed, true)
 }
 
-func TestOriginsLearnOfEachOtherFromACommandAndRemember(t *testing.T) {
-	slow.Test(t)
+func TestARestartedOriginWaitsForItsPeerEvenWithNoList(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, 2)
 	r.origins[0].publishLocally("first", randomImage(1, 1<<20))
-	r.collect(originapi.Retention{})
 	eventually(t, "the first image is copied", func() bool { return r.origins[1].has("first") })
 	r.origins[0].stop()
+	r.origins[1].peers = nil
 	r.origins[1].restart()
 	_, err := r.client(keys.Node, r.origins[1]).Resolve(t.Context(), catalog.Ref{Name: "second"})
 	wantRetry(t, err)
+	r.start()
 	r.origins[0].publishLocally("second", randomImage(2, 1<<20))
-	r.origins[0].start()
 	eventually(t, "the second image is copied", func() bool { return r.origins[1].has("second") })
 }
 
@@ -90,16 +88,18 @@ func TestOldDiskDoesNotBringARemovedNameBack(t *testing.T) {
 	backup := old.backup()
 	_, err := r.client(keys.Publisher).Remove(ctx, []string{"rc"})
 	must.Pass(t, err)
-	witness := r.joined(0)
+	h := r.joined(0)
+	eventually(t, "the host hears of the removal", func() bool { return len(h.ledger.Page().Removed) == 1 })
 
 	current.stop()
 	old.stop()
 	old.disk = backup
 	old.start()
-	_, err = witness.Resolve(ctx, catalog.Ref{Name: "rc"})
-	wantRetry(t, err)
-	_, err = r.joined(1).Resolve(ctx, catalog.Ref{Name: "rc"}) // this host saw nothing, but the origin has heard the witness
-	wantRetry(t, err)
+	_, err = h.Resolve(ctx, catalog.Ref{Name: "rc"})
+	wantError(t, err, originapi.ErrRemoved)
+	if image, err := r.joined(1).Resolve(ctx, catalog.Ref{Name: "rc"}); err != nil || !image.Unsure {
+		t.Fatalf("a host that cannot know of the removal got %+v (%v)", image, err)
+	}
 
 	current.start()
 	eventually(t, "the tombstone is copied", func() bool { return !old.has("rc") })
@@ -107,42 +107,6 @@ func TestOldDiskDoesNotBringARemovedNameBack(t *testing.T) {
 		_, err = r.client(keys.Node, s).Resolve(ctx, catalog.Ref{Name: "rc"})
 		wantError(t, err, originapi.ErrRemoved)
 	}
-}
-
-func TestRestartedOriginServesAloneAndPublishesOnceItsPeerIsForgotten(t *testing.T) {
-	slow.Test(t)
-	t.Parallel()
-	r := newRig(t, 2)
-	left, lost := r.origins[0], r.origins[1]
-	ctx := t.Context()
-	r.publish("removed", tinyImage)
-	r.publish("rc", randomImage(1, 1<<20))
-	_, err := r.client(keys.Publisher).Remove(ctx, []string{"removed"})
-	must.Pass(t, err)
-	h, operator := r.joined(0), r.client(keys.Publisher, left)
-	if _, err = operator.Forget(ctx, lost.addr, false); err == nil {
-		t.Fatal("a running origin was forgotten")
-	}
-
-	lost.stop()
-	left.restart()
-	eventually(t, "attach works", func() bool { return h.attach(ctx, "rc") == nil })
-	_, _, err = upload(ctx, operator, "next", tinyImage)
-	wantRetry(t, err)
-	if was, err := operator.Forget(ctx, lost.addr, false); err != nil || !was.Origin {
-		t.Fatal(was, err)
-	}
-	left.restart() // its disk could be a backup from before the other's return
-	_, _, err = upload(ctx, r.client(keys.Publisher, left), "next", tinyImage)
-	wantRetry(t, err)
-	must.Get(r.client(keys.Publisher, left).Forget(ctx, lost.addr, false))
-	eventually(t, "the host, which still lists the lost origin, is back", func() bool { return len(left.Hosts()) == 1 })
-	_, _, err = upload(ctx, r.client(keys.Publisher, left), "next", tinyImage)
-	must.Pass(t, err)
-
-	lost.start()
-	eventually(t, "a forgotten origin that returns catches up", func() bool { return lost.has("next") })
-	eventually(t, "it is a member again", func() bool { return left.catalog.Origins() == 2 })
 }
 
 // flipByte damages the middle of the largest file in a folder.
@@ -163,9 +127,8 @@ func flipByte(t *testing.T, dir string) {
 
 func TestRepair(t *testing.T) {
 	t.Parallel()
-	r := newRig(t, 2)
+	r := rigOnRealDisks(t, 2)
 	damaged := r.origins[0]
-	damaged.onRealDisk()
 	r.publish("rc", randomImage(1, 4<<20))
 	damaged.stop()
 	flipByte(t, filepath.Join(damaged.dir, "packs"))
@@ -187,9 +150,8 @@ func TestRepair(t *testing.T) {
 
 func TestACopyReadsThePiecesThatItReuses(t *testing.T) {
 	t.Parallel()
-	r := newRig(t, 2)
+	r := rigOnRealDisks(t, 2)
 	damaged := r.origins[0]
-	damaged.onRealDisk()
 	record, h := r.publish("rc", randomImage(1, 4<<20)), r.joined(0)
 	must.Pass(t, h.attach(t.Context(), "rc"))
 	r.origins[1].heard("rc")
@@ -212,7 +174,7 @@ func TestAnOriginReadsAnImageThatItRecordsByItself(t *testing.T) {
 	only, record := r.origins[0], r.publish("rc", randomImage(1, 4<<20))
 	flipByte(t, filepath.Join(only.dir, "packs"))
 	record.Name = "next"
-	must.Get(only.catalog.Bind(t.Context(), catalog.Quorum{Min: 1}, record))
+	only.order(catalog.Command{Bind: &catalog.Binding{Record: record}})
 	eventually(t, "it has judged the image", func() bool {
 		return only.catalog.Holds("next") || len(must.Get(only.store.Missing(t.Context(), record))) > 0
 	})
@@ -223,9 +185,8 @@ func TestAnOriginReadsAnImageThatItRecordsByItself(t *testing.T) {
 
 func TestDamageThatAReadFindsIsMended(t *testing.T) {
 	t.Parallel()
-	r := newRig(t, 2)
+	r := rigOnRealDisks(t, 2)
 	damaged := r.origins[0]
-	damaged.onRealDisk()
 	record := r.publish("rc", randomImage(1, 4<<20))
 	flipByte(t, filepath.Join(damaged.dir, "packs"))
 	onlooker := must.Get(store.Open(vfs.OS, damaged.dir)) // the origin's own store would have the piece mended at once

@@ -8,24 +8,27 @@ import (
 	"swarmboot/internal/origin/catalog"
 	"swarmboot/internal/platform/keys"
 	"swarmboot/test/must"
+	"swarmboot/test/slow"
 )
 
 func TestAnOriginThatRefusesTagsSaysSoAndNamesTheWayOut(t *testing.T) {
+	slow.Test(t)
 	t.Parallel()
 	r := newRig(t, 2)
 	r.publish("rc", tinyImage)
 	must.Get(r.client(keys.Publisher).Tag(t.Context(), catalog.Tagging{Tag: "latest", Image: catalog.Ref{Name: "rc"}}, 0))
 	lone, dead := r.origins[0], r.origins[1]
+	r.awaitLatest("rc")
 	dead.stop()
 	must.Pass(t, lone.Ready())
 	lone.restart()
 	h := r.joined(0)
 	for _, said := range []any{h.attach(t.Context(), "latest"), lone.Ready(), lone.Health().Problems} {
-		if !strings.Contains(fmt.Sprint(said), "swarmboot forget "+dead.addr) {
+		if !strings.Contains(fmt.Sprint(said), "swarmboot forget --force "+dead.addr) {
 			t.Errorf("it says %v", said)
 		}
 	}
-	must.Get(r.client(keys.Publisher, lone).Forget(t.Context(), dead.addr, false))
+	must.Get(r.client(keys.Publisher, lone).Forget(t.Context(), dead.addr, true))
 	must.Pass(t, lone.Ready())
 	must.Pass(t, h.attach(t.Context(), "latest"))
 }

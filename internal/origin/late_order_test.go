@@ -76,7 +76,7 @@ func withEachWriteLate(t *testing.T, to *site, command func(ctx context.Context,
 		select {
 		case <-line.stalled:
 			cancel()
-			t.Log(<-ended)
+			_ = <-ended // whatever it says, its request may yet arrive
 		case err := <-ended:
 			must.Pass(t, err)
 			through = true
@@ -138,9 +138,11 @@ func TestACancelledForgetThatArrivesLateSparesAHostThatHasReturned(t *testing.T)
 		return err
 	}, func() {
 		h.ledger.Pass(0)
-		only.catalog.Hear(h.ledger.Statement())
+		must.Pass(t, only.catalog.Arrive(h.ledger.Statement()))
+		only.catalog.Leave(id, 0)
+		must.Pass(t, only.report(t.Context()))
 	}, func(write int32) {
-		if only.catalog.Host(id).Forgotten {
+		if _, known := only.catalog.Hosts()[id]; !known {
 			t.Fatalf("with write %d late, the host is forgotten", write)
 		}
 	})

@@ -12,6 +12,8 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"swarmboot/internal/image/publish"
 	"swarmboot/internal/image/store"
 	"swarmboot/internal/origin/catalog"
@@ -66,48 +68,32 @@ func TestNoNameIsBoundToPiecesThatGCHasFreed(t *testing.T) {
 	}
 }
 
-// holdLease keeps a lease open until the test ends. The request names it, if the query does.
-func (s *site) holdLease(t *testing.T, query string) *http.Request {
+// holdLease keeps a lease open until ctx ends, and returns a publisher's request that names it.
+func (s *site) holdLease(ctx context.Context) *http.Request {
+	t := s.rig.t
 	var leasing sync.WaitGroup
 	t.Cleanup(leasing.Wait)
-	request := httptest.NewRequestWithContext(t.Context(), http.MethodPost, originapi.PathLease+query, nil)
+	request := httptest.NewRequestWithContext(context.WithValue(ctx, callerKey{}, caller{Holder: keys.Holder{Role: keys.Publisher}}),
+		http.MethodPost, originapi.PathLease+"?lease=a", nil)
 	leasing.Go(func() { _ = s.lease(patientWriter{httptest.NewRecorder()}, request) })
 	eventually(t, "the lease is open", func() bool {
-		lease, _ := s.leaseOf(request)
+		lease, _ := s.leases.of(request)
 		return lease != nil
 	})
 	return request
 }
 
-func TestAPublisherOfAnEarlierReleaseKeepsGCAway(t *testing.T) {
-	t.Parallel()
-	s := newRig(t, 1).origins[0]
-	request := s.holdLease(t, "")
-	if _, err := s.store.Collect(t.Context(), store.Plan{}); !errors.Is(err, store.ErrPublishing) || !strings.Contains(s.publishers(), request.RemoteAddr) {
-		t.Errorf("gc gave %v, and would name %s", err, s.publishers())
-	}
-}
-
 func TestGCSaysWhichPublishItWaitsFor(t *testing.T) {
 	t.Parallel()
-	for _, intoStore := range []bool{false, true} {
-		t.Run(fmt.Sprint("into the store: ", intoStore), func(t *testing.T) {
-			t.Parallel()
-			r, want := newRig(t, 1), "one with --store on the origin's machine"
-			s := r.origins[0]
-			if intoStore {
-				defer must.Get(s.store.Pin(t.Context()))()
-			} else {
-				want = "one from " + s.holdLease(t, "").RemoteAddr + " since "
-			}
-			ctx, giveUp := context.WithCancelCause(t.Context())
-			defer giveUp(nil)
-			_, err := r.client(keys.Publisher).CollectAloud(ctx, originapi.Retention{}, giveUp)
-			want = "origin " + s.addr + ": gc has to wait for the publishes under way: " + want
-			if said := fmt.Sprint(context.Cause(ctx)); err == nil || !strings.HasPrefix(said, want) {
-				t.Errorf("gc said %q, and gave %v", said, err)
-			}
-		})
+	r := newRig(t, 1)
+	s := r.origins[0]
+	defer must.Get(s.store.Pin(t.Context()))()
+	ctx, giveUp := context.WithCancelCause(t.Context())
+	defer giveUp(nil)
+	_, err := r.client(keys.Publisher).CollectAloud(ctx, originapi.Retention{}, giveUp)
+	want := "origin " + s.addr + ": gc has to wait for the publishes under way: one with --store on the origin's machine"
+	if said := fmt.Sprint(context.Cause(ctx)); err == nil || !strings.HasPrefix(said, want) {
+		t.Errorf("gc said %q, and gave %v", said, err)
 	}
 }
 
@@ -116,7 +102,8 @@ func TestGCKeepsWhatAProvedCommitHasOfItsParent(t *testing.T) {
 	r := newRig(t, 1)
 	s, record := r.origins[0], r.publish("parent", randomImage(1, 1<<20))
 	must.Pass(t, r.remove("parent"))
-	must.Get(s.proveImage(s.holdLease(t, "?lease=a"), record))
+	record.Name, record.Commit = "debug", true
+	must.Get(s.ready(s.holdLease(t.Context()), record))
 	if must.Get(s.store.Collect(t.Context(), store.Plan{Free: []string{"parent"}})); !s.hasData(record) {
 		t.Error("gc freed it")
 	}
@@ -126,21 +113,32 @@ type patientWriter struct{ *httptest.ResponseRecorder }
 
 func (patientWriter) SetWriteDeadline(time.Time) error { return nil }
 
-// The publisher has been killed, so it has no lease.
 func TestGCKeepsAnImageWhoseNameIsBeingBound(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, 1)
 	s, record := r.origins[0], r.publish("old", randomImage(1, 1<<20))
 	must.Pass(t, r.remove("old"))
 	record.Name = "new"
-	ctx := context.WithValue(t.Context(), callerKey{}, caller{Holder: keys.Holder{Role: keys.Publisher}})
-	must.Get(s.bind(ctx, catalog.Quorum{Min: 1}, record, func(ctx context.Context, q catalog.Quorum, record store.Record) (store.Record, error) {
-		if _, err := s.store.Collect(ctx, store.Plan{Free: []string{"old"}, Named: s.catalog.Unrecorded}); !errors.Is(err, store.ErrPublishing) {
-			t.Errorf("gc gave %v", err)
-		}
-		return s.catalog.Bind(ctx, q, record)
-	}))
-	if !s.hasData(record) {
+	ctx, killPublisher := context.WithCancel(t.Context())
+	defer killPublisher()
+	request := s.holdLease(ctx)
+	must.Get(s.ready(request, record))
+	save := s.hangOn(s.savesChange("new"))
+	var binding errgroup.Group
+	binding.Go(func() error {
+		_, err := s.change(request, catalog.Command{ID: "a", Bind: &catalog.Binding{Record: record}})
+		return err
+	})
+	eventually(t, "the entry is proposed", func() bool { return s.isPending("new") })
+	killPublisher()
+	eventually(t, "its lease ends", func() bool { _, err := s.leases.of(request); return err != nil })
+	plan := s.catalog.Plan(nil, []string{"old"})
+	if _, err := s.store.Collect(t.Context(), plan); !errors.Is(err, store.ErrPublishing) {
+		t.Errorf("gc gave %v", err)
+	}
+	save()
+	must.Pass(t, binding.Wait())
+	if must.Get(s.store.Collect(t.Context(), plan)); !s.hasData(record) {
 		t.Error("gc freed it")
 	}
 }

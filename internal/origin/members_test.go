@@ -2,8 +2,6 @@ package origin
 
 import (
 	"net"
-	"path/filepath"
-	"slices"
 	"strings"
 	"testing"
 
@@ -11,89 +9,153 @@ import (
 	"swarmboot/internal/origin/originapi"
 	"swarmboot/internal/platform/keys"
 	"swarmboot/internal/platform/retry"
-	"swarmboot/internal/platform/statefile"
 	"swarmboot/internal/platform/vfs/crashfs"
-	"swarmboot/test/loopback"
 	"swarmboot/test/must"
+	"swarmboot/test/slow"
 )
 
-func wantPeersNamed(t *testing.T, err error) {
-	t.Helper()
-	if err == nil || retry.Worthwhile(err) || !strings.Contains(err.Error(), "only when each has --peers") {
-		t.Errorf("the change ended with %v", err)
-	}
-}
-
-func TestSeveralOriginsTakeChangesOnlyWhenEachHasPeers(t *testing.T) {
+func TestALogIsFoundedOnlyOnceEveryPeerHasAnswered(t *testing.T) {
+	slow.Test(t)
 	t.Parallel()
-	for _, lacking := range [][]int{{0}, {1}, {0, 1}} {
-		r := newRig(t, 2)
-		for _, i := range lacking {
-			r.origins[i].peers = nil
-			r.origins[i].restart()
-		}
-		_, _, err := upload(t.Context(), r.client(keys.Publisher), "rc", tinyImage)
-		wantPeersNamed(t, err)
-		if len(lacking) == 1 {
-			peerless := r.origins[lacking[0]]
-			eventually(t, "the other origin calls", func() bool { return !peerless.catalog.Solitary() })
-			_, _, err = upload(t.Context(), r.client(keys.Publisher, peerless), "rc", tinyImage)
-			wantPeersNamed(t, err)
-		}
-		if images := must.Get(r.client(keys.Publisher).List(t.Context())).Images; len(images) > 0 {
-			t.Errorf("the farm has %+v", images)
-		}
+	r := planFarm(t, 2, 1)
+	r.origins[0].start()
+	r.origins[1].start()
+	_, _, err := upload(t.Context(), r.client(keys.Publisher), "rc", tinyImage)
+	wantRetry(t, err)
+	wantWords(t, err, "waiting for "+r.witnesses[0].addr)
+	r.start()
+	r.publish("rc", tinyImage)
+	for _, s := range r.members() {
+		eventually(t, "every member is of one farm", func() bool { return s.catalog.Farm() != "" && s.catalog.Farm() == r.origins[0].catalog.Farm() })
 	}
 }
 
-// Earlier releases made members of the origins that a command named.
-func TestAFarmThatWasFormedWithoutPeersStillBoots(t *testing.T) {
+func TestALoneOriginGainsAPeerAndAWitness(t *testing.T) {
+	slow.Test(t)
+	t.Parallel()
+	for name, restarted := range map[string]bool{"once it lists them": true, "while it runs": false} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			r := newRig(t, 1)
+			first := r.origins[0]
+			r.publishAndRemove("old")
+			r.publishTagged("rc1", numbered(1), "latest")
+			farm, h := first.catalog.Farm(), r.joined(0)
+			second, _ := r.add(false), r.add(true)
+			r.listPeers()
+			if restarted {
+				first.stop()
+			}
+			r.start()
+			must.Pass(t, h.attach(t.Context(), "latest"))
+			r.awaitCopies("rc1")
+			if summary := second.catalog.Summary(); summary.Farm != farm || len(summary.Members) != 3 || summary.Origins != 2 {
+				t.Errorf("farm %s has become %+v", farm, summary)
+			}
+			first.stop()
+			_, _, err := uploadTagged(t.Context(), r.client(keys.Publisher), 1, "rc2", numbered(2), "latest")
+			must.Pass(t, err)
+			r.wantTag("latest", "rc2")
+			_, err = r.gives("old")
+			wantError(t, err, originapi.ErrRemoved)
+		})
+	}
+}
+
+func TestAPairShrinksToOneAndGrowsAgain(t *testing.T) {
+	slow.Test(t)
+	t.Parallel()
+	for name, restarted := range map[string]bool{"with the other running": false, "after the other has restarted": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			r, ctx := newRig(t, 2), t.Context()
+			left, lost := r.origins[0], r.origins[1]
+			r.publishTagged("rc1", numbered(1), "latest")
+			h, operator := r.joined(0), r.client(keys.Publisher, left)
+			_, err := operator.Forget(ctx, lost.addr, true)
+			wantWords(t, err, "is running")
+
+			lost.stop()
+			if restarted {
+				left.restart()
+			}
+			eventually(t, "attach works", func() bool { return h.attach(ctx, "rc1") == nil })
+			_, _, err = uploadTo(ctx, operator, 1, "rc2", numbered(2))
+			wantRetry(t, err)
+			wantWords(t, err, "swarmboot witness")
+			_, err = operator.Forget(ctx, lost.addr, false)
+			wantRetry(t, err)
+			wantWords(t, err, "--force")
+			if was, err := operator.Forget(ctx, lost.addr, true); err != nil || !was.Origin {
+				t.Fatal(was, err)
+			}
+			_, _, err = uploadTagged(ctx, operator, 0, "rc2", numbered(2), "latest")
+			must.Pass(t, err, h.attach(ctx, "latest"))
+
+			left.peers = nil
+			left.restart()
+			must.Get(r.client(keys.Publisher, left).Collect(ctx, originapi.Retention{}))
+			eventually(t, "the host, which still lists the lost origin, attaches the tag", func() bool { return h.attach(ctx, "latest") == nil })
+
+			r.start()
+			eventually(t, "a forgotten origin that returns catches up", func() bool { return lost.has("rc2") })
+			if summary := left.catalog.Summary(); summary.Origins != 2 {
+				t.Errorf("the farm is %+v", summary)
+			}
+			r.wantTag("latest", "rc2")
+		})
+	}
+}
+
+// The operator's word was untrue: the member that goes on alone is on a backup, and gives a name away again.
+func TestAReturningMemberKeepsToTheNewEpochAndLosesNoImage(t *testing.T) {
+	slow.Test(t)
 	t.Parallel()
 	r, ctx := newRig(t, 2), t.Context()
-	r.publish("rc", tinyImage)
-	must.Get(r.client(keys.Publisher).Tag(ctx, catalog.Tagging{Tag: "latest", Image: catalog.Ref{Name: "rc"}}, 0))
-	for _, s := range r.origins { // all first, or one would meet the other's new identity
-		s.stop()
-	}
+	left, away := r.origins[0], r.origins[1]
+	r.publishTagged("rc1", numbered(1), "latest")
+	backup := left.backup()
+	r.publishTagged("twice", numbered(2), "latest")
+	earlier := must.Get(away.store.Image("twice"))
+	r.publish("once", numbered(3))
+	r.stop()
+	left.startOn(backup)
+	operator := r.client(keys.Publisher, left)
+	must.Get(operator.Forget(ctx, away.addr, true))
+	later, _, err := upload(ctx, operator, "twice", numbered(4))
+	must.Pass(t, err)
+
+	r.start()
+	r.awaitCopies("once", "twice", catalog.Aside(earlier).Name)
 	for _, s := range r.origins {
-		path := filepath.Join(s.dir, "catalog.json")
-		facts := must.Get(statefile.Read[catalog.Facts](s.disk, path, 1))
-		old := catalog.Facts{Names: facts.Names, Tags: facts.Tags, Members: map[string]catalog.Member{s.peers[0]: 0, s.peers[1]: 0}}
-		must.Do(statefile.Write(s.disk, path, 1, old))
-		asThirdRelease(s.disk)
-		s.peers = nil
-		s.start()
+		if image, err := r.client(keys.Node, s).Resolve(ctx, catalog.Ref{Name: "twice"}); err != nil || image.Digest != later.Digest || !s.hasData(earlier) {
+			t.Errorf("origin %s gives %+v (%v)", s.addr, image, err)
+		}
 	}
-	h := r.joined(0)
-	eventually(t, "a host attaches the tag", func() bool { return h.attach(ctx, "latest") == nil })
-	_, _, err := upload(ctx, r.client(keys.Publisher), "next", tinyImage)
-	wantPeersNamed(t, err)
 }
 
-func TestABackupFromWhileAPeerWasForgottenWaitsForThatPeer(t *testing.T) {
+// Such a backup does not wait for the peer, so only a host can tell that it is old.
+func TestABackupFromWhileAPeerWasForgottenIsFoundOutByAReceipt(t *testing.T) {
+	slow.Test(t)
 	t.Parallel()
 	r, ctx := newRig(t, 2), t.Context()
 	a, b := r.origins[0], r.origins[1]
-	tag := func(image string) {
-		r.publish(image, tinyImage)
-		must.Get(r.client(keys.Publisher).Tag(ctx, catalog.Tagging{Tag: "latest", Image: catalog.Ref{Name: image}}, 0))
-	}
-	tag("rc1")
+	r.publishTagged("rc1", numbered(1), "latest")
 	b.stop()
-	must.Get(r.client(keys.Publisher, a).Forget(ctx, b.addr, false))
+	must.Get(r.client(keys.Publisher, a).Forget(ctx, b.addr, true))
 	backup := a.backup()
-	b.start()
-	eventually(t, "it is back", func() bool { return a.catalog.Origins() == 2 && b.Ready() == nil })
-	tag("rc2")
-	a.stop()
-	b.stop()
-	a.disk = backup
-	a.start()
-	if answer, err := a.catalog.Resolve("latest", nil); !retry.Worthwhile(err) {
-		t.Errorf("for the tag it answered %+v (%v)", answer, err)
-	}
-	_, _, err := uploadTo(ctx, r.client(keys.Publisher), 1, "rc2", randomImage(1, 4096))
+	r.start()
+	r.publishTagged("rc2", numbered(2), "latest")
+	h := r.joined(0)
+	r.awaitReceipt(h)
+	r.stop()
+	a.startOn(backup)
+	wantRetry(t, h.attach(ctx, "latest"))
+	eventually(t, "the log has the loss", func() bool { return a.catalog.CheckHistory() != nil })
+	_, _, err := uploadTo(ctx, r.client(keys.Publisher), 1, "rc2", numbered(3))
 	wantRetry(t, err)
+	b.start()
+	eventually(t, "the peer mends it", func() bool { image, _ := r.gives("latest"); return image == "rc2" })
 }
 
 func TestOriginsThatRestartInTurnRememberThatAThirdIsForgotten(t *testing.T) {
@@ -116,49 +178,11 @@ func TestAnOriginThatAnswersWithAnotherKeyIsNotForgotten(t *testing.T) {
 		Keys: must.Get(keys.Generate()), Log: quiet}))
 	defer running.Close()
 	eventually(t, "it sees the key", func() bool {
-		_, err := r.origins[0].catalog.Sync(t.Context(), other.addr)
+		_, err := r.origins[0].Origin.peers.control(other.addr).Identify(t.Context())
 		return err != nil && !retry.Worthwhile(err)
 	})
-	if _, err := r.client(keys.Publisher, r.origins[0]).Forget(t.Context(), other.addr, false); err == nil {
-		t.Error("a running origin was forgotten")
-	}
-}
-
-// The origin that stays was down during the attach, and last heard of the host before the image was published.
-func TestAnImageThatAHostGotFromALostOriginIsSpared(t *testing.T) {
-	t.Parallel()
-	for _, replaced := range []bool{false, true} {
-		r, ctx, disk := newRig(t, 2), t.Context(), crashfs.New(1)
-		left, lost := r.origins[0], r.origins[1]
-		r.publish("first", randomImage(1, 4096))
-		h := r.hostOn(disk, 0)
-		must.Pass(t, h.attach(ctx, "first"))
-		left.heard("first")
-		h.leave()
-		eventually(t, "the host is down", func() bool { return len(left.visits.up())+len(lost.visits.up()) == 0 })
-		r.publish("rc", tinyImage)
-		must.Do(left.catalog.SaveHosts())
-		left.stop()
-		h = r.hostOn(disk, 0)
-		must.Pass(t, h.attach(ctx, "rc"))
-		h.leave()
-		lost.stop()
-		left.start()
-
-		operator := r.client(keys.Publisher, left)
-		if replaced {
-			lost.disk = crashfs.New(2)
-			lost.start()
-			eventually(t, "it copies the image", func() bool { return lost.has("rc") })
-			operator = r.client(keys.Publisher)
-		} else {
-			must.Get(operator.Forget(ctx, lost.addr, false))
-		}
-		must.Get(operator.Remove(ctx, []string{"rc"}))
-		if freed := must.Get(operator.Collect(ctx, originapi.Retention{})).Origins[left.addr]; len(freed.SparedFor) == 0 {
-			t.Errorf("with the origin replaced (%v), gc did %+v", replaced, freed)
-		}
-	}
+	_, err := r.client(keys.Publisher, r.origins[0]).Forget(t.Context(), other.addr, true)
+	wantWords(t, err, "may be running")
 }
 
 func TestTagsAreAttachedWhileAnOriginIsAdded(t *testing.T) {
@@ -167,16 +191,15 @@ func TestTagsAreAttachedWhileAnOriginIsAdded(t *testing.T) {
 	r.publish("rc", tinyImage)
 	must.Get(r.client(keys.Publisher).Tag(ctx, catalog.Tagging{Tag: "latest", Image: catalog.Ref{Name: "rc"}}, 0))
 	h := r.joined(0)
-	added := &site{rig: r, addr: loopback.Own(), disk: crashfs.New(1), dir: "/store", peers: r.origins[0].peers}
+	added := r.add(false)
+	r.listPeers()
 	added.start()
-	t.Cleanup(added.stop)
-	for _, s := range r.origins {
-		s.peers = append(slices.Clone(s.peers), added.addr)
+	for _, s := range r.origins[:2] {
 		s.restart()
 		eventually(t, "the restarted origin is ready", func() bool { return s.Ready() == nil })
 		must.Pass(t, h.attach(ctx, "latest"))
 	}
-	r.origins = append(r.origins, added)
+	r.settle()
 	r.publish("next", randomImage(1, 4096))
 	eventually(t, "the new origin has every image", func() bool { return added.has("rc") && added.has("next") })
 }

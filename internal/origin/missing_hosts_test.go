@@ -87,7 +87,7 @@ func TestAnOriginThatHasLostAnotherHasAProblemButIsReady(t *testing.T) {
 	r.publish("rc", tinyImage)
 	lone, lost := r.origins[0], r.origins[1]
 	lost.stop()
-	eventually(t, "the problem shows", func() bool { return strings.Contains(fmt.Sprint(lone.Health().Problems), "in step with "+lost.addr) })
+	eventually(t, "the problem shows", func() bool { return strings.Contains(fmt.Sprint(lone.Health().Problems), lost.addr+" does not answer") })
 	must.Pass(t, lone.Ready())
 	lost.start()
 	eventually(t, "the problem goes", func() bool { return len(lone.Health().Problems) == 0 })

@@ -5,9 +5,6 @@ import (
 	"context"
 	"errors"
 	"slices"
-	"strings"
-	"sync/atomic"
-	"syscall"
 	"testing"
 
 	"swarmboot/internal/image/publish"
@@ -15,7 +12,6 @@ import (
 	"swarmboot/internal/origin/catalog"
 	"swarmboot/internal/origin/originapi"
 	"swarmboot/internal/platform/keys"
-	"swarmboot/internal/platform/retry"
 	"swarmboot/internal/platform/vfs"
 	"swarmboot/internal/platform/vfs/crashfs"
 	"swarmboot/test/must"
@@ -24,24 +20,6 @@ import (
 
 // numbered is a small image that differs for each number.
 func numbered(n int) []byte { return randomImage(byte(n), 4096) }
-
-// failOn makes the operations that fails picks return EIO, until the origin restarts or mend is called.
-func (s *site) failOn(fails func(crashfs.Op) bool) (mend func()) {
-	disk := s.disk.(*crashfs.FS)
-	disk.SetHook(func(op crashfs.Op) error {
-		if fails(op) {
-			return syscall.EIO
-		}
-		return nil
-	})
-	return func() { disk.SetHook(func(crashfs.Op) error { return nil }) }
-}
-
-func writesCatalogue(op crashfs.Op) bool {
-	return op.Kind == crashfs.Create && strings.Contains(op.Path, "catalog.json")
-}
-
-func writesRecord(op crashfs.Op) bool { return op.Kind == crashfs.Link }
 
 func (r *rig) tagLatest(image string, least int) error {
 	_, err := r.client(keys.Publisher).Tag(r.t.Context(), catalog.Tagging{Tag: "latest", Image: catalog.Ref{Name: image}}, least)
@@ -64,6 +42,21 @@ func (r *rig) keepNewest() []string {
 func (r *rig) gives(word string) (string, error) {
 	image, err := r.client(keys.Publisher).Resolve(r.t.Context(), catalog.Ref{Name: word})
 	return image.Name, err
+}
+
+// wantTag fails unless a word stands for an image now.
+func (r *rig) wantTag(word, want string) {
+	r.t.Helper()
+	if got, err := r.gives(word); err != nil || got != want {
+		r.t.Fatalf("%s gives %q (%v), want %s", word, got, err, want)
+	}
+}
+
+// awaitLatest waits until every member has applied a move of the tag latest.
+func (r *rig) awaitLatest(image string) {
+	for _, s := range r.members() {
+		eventually(r.t, "a member has the move", func() bool { record, _ := s.catalog.LookUp("latest"); return record.Name == image })
+	}
 }
 
 func (r *rig) awaitCopies(names ...string) {
@@ -104,15 +97,11 @@ func TestAReleaseIntoAnEmptyStoreIsTheNewest(t *testing.T) {
 	emptied := r.origins[1]
 	emptied.stop()
 	emptied.disk = crashfs.New(1)
-	emptied.publishLocally("rc4", numbered(4))
-	emptied.start()
+	emptied.seed("rc4", numbered(4))
+	r.start()
 	r.awaitCopies("rc1", "rc2", "rc3", "rc4")
-	if removed := r.keepNewest(); !slices.Equal(removed, []string{"rc1", "rc2"}) { // nothing shows that rc4 came after rc3
+	if removed := r.keepNewest(); !slices.Equal(removed, []string{"rc1", "rc2", "rc3"}) {
 		t.Errorf("--keep-last 1 removed %v", removed)
-	}
-	r.publish("rc5", numbered(5))
-	if removed := r.keepNewest(); !slices.Equal(removed, []string{"rc3", "rc4"}) {
-		t.Errorf("after the next release it removed %v", removed)
 	}
 }
 
@@ -140,7 +129,8 @@ func TestAStoreDoesNotReuseAFreedImagesNumber(t *testing.T) {
 	freed := r.publish("rc2", numbered(2))
 	must.Pass(t, r.remove("rc2"))
 	r.keepNewest()
-	if next := r.origins[0].publishLocally("rc3", numbered(3)); next.Seq <= freed.Seq {
+	r.origins[0].publishLocally("rc3", numbered(3))
+	if next := must.Get(r.client(keys.Publisher).Resolve(t.Context(), catalog.Ref{Name: "rc3"})); next.Seq <= freed.Seq {
 		t.Errorf("rc3 has the number %d, and rc2 had %d", next.Seq, freed.Seq)
 	}
 }
@@ -172,37 +162,14 @@ func TestAnRmThatFailsHasNoEffectLater(t *testing.T) {
 	r := newRig(t, 1)
 	s := r.origins[0]
 	r.publish("rc", numbered(1))
-	mend := s.failOn(writesCatalogue)
-	if err := r.remove("rc"); err == nil {
-		t.Fatal("rm succeeded with no write")
+	mend := s.failOn(writesLog)
+	if err := r.remove("rc"); err == nil || errors.Is(err, originapi.ErrUnknown) {
+		t.Fatalf("with no write, rm gave %v", err)
 	}
 	mend()
 	must.Pass(t, r.tagLatest("rc", 0))
 	s.restart()
 	must.Get(r.gives("latest"))
-}
-
-func TestAnImageIsNotTaggedWhileAnOriginThatIsAwayMayHaveRemovedIt(t *testing.T) {
-	t.Parallel()
-	r := newRig(t, 2)
-	decider, other := r.origins[0], r.origins[1]
-	r.publish("rc", numbered(1))
-	var removed atomic.Bool // from then on the other takes no change
-	decider.failOn(func(op crashfs.Op) bool {
-		if op.Kind == crashfs.Create && strings.Contains(op.Path, "removed/rc") {
-			removed.Store(true)
-		}
-		return false
-	})
-	mend := other.failOn(func(op crashfs.Op) bool { return removed.Load() && op.Kind == crashfs.Create })
-	if err := r.remove("rc"); err == nil {
-		t.Fatal("rm succeeded on one origin")
-	}
-	decider.stop()
-	mend()
-	if err := r.tagLatest("rc", 1); err == nil {
-		t.Error("the image got a tag, and goes when the first origin returns")
-	}
 }
 
 func TestGCWorksOnABackupWhoseTombstonesAreOlderThanItsCatalogue(t *testing.T) {
@@ -225,9 +192,11 @@ func TestOriginsFinishAPublishThatBrokeOffAfterItsName(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, 2)
 	mendFirst, mendSecond := r.origins[0].failOn(writesRecord), r.origins[1].failOn(writesRecord)
-	if _, _, err := upload(t.Context(), r.client(keys.Publisher), "rc", numbered(1)); err == nil {
-		t.Fatal("the publish succeeded with no record")
-	}
+	r.publish("rc", numbered(1)) // the entry is the commit point
+	eventually(t, "the publish has ended", func() bool {
+		record := must.Get(r.origins[0].catalog.Image("rc"))
+		return !r.origins[0].offers(record) && !r.origins[1].offers(record)
+	})
 	if err := r.tagLatest("rc", 0); err == nil {
 		t.Error("an image that no origin offers got a tag")
 	}
@@ -238,16 +207,23 @@ func TestOriginsFinishAPublishThatBrokeOffAfterItsName(t *testing.T) {
 }
 
 func TestNobodyAttachesACommitThatFailed(t *testing.T) {
+	slow.Test(t)
 	t.Parallel()
 	r := newRig(t, 2)
 	r.publish("rc", numbered(1))
-	mend := r.origins[1].failOn(writesRecord)
-	if err := r.commit("debug", numbered(2)); err == nil {
-		t.Fatal("the commit succeeded on one origin")
+	var mend func()
+	_, err := publish.Run(t.Context(), publish.Config{Stream: bytes.NewReader(numbered(2)), Name: "debug",
+		To: func(ctx context.Context) (publish.Destination, error) {
+			u, err := r.client(keys.Publisher).Upload(ctx, 0)
+			mend = r.origins[1].failOn(writesLog)
+			return asCommit{u}, err
+		}})
+	if err == nil || errors.Is(err, originapi.ErrUnknown) {
+		t.Fatalf("with one of a pair unable to save, the commit gave %v", err)
 	}
 	mend()
-	r.awaitCopies("debug")
 	r.origins[0].restart()
+	r.settle()
 	r.publish("rc2", numbered(3))
 	if _, err := r.gives("debug"); !errors.Is(err, store.ErrNotFound) {
 		t.Errorf("looking it up: %v", err)
@@ -257,25 +233,6 @@ func TestNobodyAttachesACommitThatFailed(t *testing.T) {
 	}
 	must.Pass(t, r.commit("debug", numbered(2)))
 	must.Get(r.gives("debug"))
-}
-
-func TestOneOriginIsEnoughBesideOneWhoseDiskFails(t *testing.T) {
-	t.Parallel()
-	for sick := range 2 {
-		for _, fails := range []func(crashfs.Op) bool{crashfs.Op.Changes, writesCatalogue, writesRecord,
-			func(op crashfs.Op) bool { return op.Kind == crashfs.Write && strings.Contains(op.Path, ".pack") }} {
-			r := newRig(t, 2)
-			r.publish("good", numbered(1))
-			mend := r.origins[sick].failOn(fails)
-			must.Pass(t, r.tagLatest("good", 1))
-			_, _, err := uploadTo(t.Context(), r.client(keys.Publisher), 1, "next", randomImage(2, 8<<20))
-			must.Pass(t, errors.Join(err, r.tagLatest("next", 1)))
-			if got := must.Get(r.gives("latest")); got != "next" {
-				t.Errorf("the tag gives %s", got)
-			}
-			mend()
-		}
-	}
 }
 
 func TestKeepLastSparesWhatACutOffHostMayHaveAttached(t *testing.T) {
@@ -298,106 +255,63 @@ func TestKeepLastSparesWhatACutOffHostMayHaveAttached(t *testing.T) {
 	}
 }
 
-func TestAnOriginThatMayHaveLostItsTagsRemovesNothing(t *testing.T) {
+func TestALoneOriginThatMayHaveLostItsTagsRemovesNothing(t *testing.T) {
+	slow.Test(t)
 	t.Parallel()
-	loseTags(t, func(disk vfs.FS, path string) error { return vfs.ReplaceFile(disk, path, []byte("rot"), 0o666) })
-	loseTags(t, vfs.FS.Remove)
+	for name, c := range map[string]struct {
+		lose func(vfs.FS) error
+		want string
+	}{
+		"a damaged log":   {func(disk vfs.FS) error { return vfs.ReplaceFile(disk, "/store/log.json", []byte("rot"), 0o666) }, "damaged"},
+		"a missing state": {func(disk vfs.FS) error { return disk.Remove("/store/state.json") }, "damaged"},
+		"neither file": {func(disk vfs.FS) error {
+			return errors.Join(disk.Remove("/store/log.json"), disk.Remove("/store/state.json"))
+		}, "--lost-history"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			r := newRig(t, 1)
+			s := r.origins[0]
+			r.publishTagged("rc", numbered(1), "latest")
+			eventually(t, "the folder is marked", func() bool { return catalog.Marked(s.disk, s.dir) })
+			s.stop()
+			must.Pass(t, c.lose(s.disk))
+			if _, _, err := s.folder().Check(nil); err == nil {
+				t.Error("verify would pass")
+			}
+			s.start()
+			_, lookUp := r.gives("latest")
+			_, _, reuse := upload(t.Context(), r.client(keys.Publisher), "latest", numbered(2))
+			for _, err := range []error{lookUp, reuse, r.remove("rc"), s.Ready()} {
+				wantWords(t, err, c.want)
+			}
+			must.Pass(t, r.joined(0).attach(t.Context(), "rc"))
+
+			s.stop() // with no backup, the way out is to begin the log again from the store
+			_, _ = s.disk.Remove("/store/log.json"), s.disk.Remove("/store/state.json")
+			r.start()
+			must.Pass(t, r.client(keys.Publisher).Pardon(t.Context()), r.tagLatest("rc", 0))
+			r.wantTag("latest", "rc")
+		})
+	}
 }
 
-func loseTags(t *testing.T, lose func(disk vfs.FS, path string) error) {
-	r := newRig(t, 1)
-	s := r.origins[0]
-	r.publish("rc", numbered(1))
-	must.Pass(t, r.tagLatest("rc", 0))
-	s.stop()
-	must.Pass(t, lose(s.disk, "/store/catalog.json"))
-	if _, _, err := (catalog.Saved{FS: s.disk, Dir: s.dir}).Check(); err == nil {
-		t.Error("verify would pass")
-	}
-	s.start()
-	_, lookUp := r.gives("latest")
-	_, _, reuse := upload(t.Context(), r.client(keys.Publisher), "latest", numbered(2))
-	for _, err := range []error{lookUp, reuse, r.remove("rc")} {
-		if err == nil || !strings.Contains(err.Error(), "damaged") {
-			t.Errorf("got %v, want word of the damage", err)
-		}
-	}
-	must.Pass(t, r.tagLatest("rc", 0))
-	must.Get(r.gives("latest"))
-}
-
-func TestALostCatalogueNeitherSharesNorHidesACommit(t *testing.T) {
+func TestALostLogHidesNoCommit(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, 2)
 	must.Pass(t, r.commit("kept", numbered(1)))
-	mend := r.origins[1].failOn(writesRecord)
-	if err := r.commit("failed", numbered(2)); err == nil {
-		t.Fatal("the commit succeeded on one origin")
-	}
-	mend()
+	r.collect(originapi.Retention{}) // by then the folders are marked
+	farm := r.origins[0].catalog.Farm()
+	r.stop()
 	for _, s := range r.origins {
-		s.stop()
-		must.Pass(t, s.disk.Remove("/store/catalog.json"))
+		must.Pass(t, s.disk.Remove("/store/log.json"), s.disk.Remove("/store/state.json"))
 	}
-	for _, s := range r.origins {
-		s.start()
-		must.Pass(t, s.disk.Remove("/store/catalog.json.damaged"))
+	r.start()
+	must.Pass(t, r.client(keys.Publisher).Pardon(t.Context()))
+	if image := must.Get(r.client(keys.Publisher).Resolve(t.Context(), catalog.Ref{Name: "kept"})); !image.Commit || image.Unsure {
+		t.Errorf("the commit is now %+v", image)
 	}
-	r.publish("rc", numbered(3))
-	must.Get(r.gives("kept"))
-	if _, err := r.gives("failed"); !errors.Is(err, store.ErrNotFound) {
-		t.Errorf("looking up the failed commit: %v", err)
-	}
-}
-
-func TestACommitThatFailedUnmarkedIsNotRepeated(t *testing.T) {
-	t.Parallel()
-	r := newRig(t, 1)
-	s, record := r.origins[0], r.publish("rc", numbered(1))
-	record.Name, record.Commit = "debug", true
-	must.Get(s.catalog.Bind(t.Context(), catalog.Quorum{Min: 1}, record)) // as the third release did
-	if _, err := s.catalog.Begin(t.Context(), catalog.Quorum{Min: 1}, record); err == nil {
-		t.Error("the repeat has begun, and hosts could attach it before it succeeds")
-	}
-}
-
-func TestAPublishIntoAnEmptyStoreAsksTheOrigins(t *testing.T) {
-	t.Parallel()
-	r := newRig(t, 2)
-	r.publish("rc", numbered(1))
-	r.publish("removed", numbered(2))
-	must.Pass(t, r.tagLatest("rc", 0), r.remove("removed"))
-	r.origins[1].stop()
-	into := func(name string, image []byte) error {
-		saved := catalog.Saved{FS: crashfs.New(1), Dir: "/store"}
-		_, err := publish.Run(t.Context(), publish.Config{Stream: bytes.NewReader(image), Name: name,
-			To: func(ctx context.Context) (publish.Destination, error) {
-				return publish.ToFarmStore(ctx, saved.FS, saved.Dir, r.client(keys.Origin).AskBeside(ctx, saved, name))
-			}})
-		return err
-	}
-	for name, image := range map[string][]byte{"rc": numbered(3), "removed": numbered(2), "latest": numbered(1)} {
-		if err := into(name, image); err == nil || retry.Worthwhile(err) {
-			t.Errorf("publishing %s gave %v", name, err)
-		}
-	}
-	must.Pass(t, into("rc", numbered(1)), into("new", numbered(3)))
-
-	r.origins[0].restart() // it now gives hosts no tag
-	if err := into("latest", numbered(3)); err == nil || retry.Worthwhile(err) {
-		t.Errorf("beside an unsure origin, publishing under a tag's word gave %v", err)
-	}
-	must.Pass(t, into("new", numbered(3)))
-}
-
-func TestAPublishIntoAStoreRemembersWhatAnOriginHasSaid(t *testing.T) {
-	t.Parallel()
-	r := newRig(t, 1)
-	want := r.publish("rc", numbered(1))
-	names := r.client(keys.Origin).AskBeside(t.Context(), catalog.Saved{FS: crashfs.New(1), Dir: "/store"}, "rc")
-	must.Get(names.LookUp("rc"))
-	r.origins[0].stop()
-	if got, err := names.LookUp("rc"); err != nil || got.Digest != want.Digest {
-		t.Errorf("once the origin is silent, the name stands for %s (%v)", got.Digest, err)
+	if now := r.origins[0].catalog.Farm(); now != farm {
+		t.Errorf("the farm %q has become %q, and would refuse its own backups", farm, now)
 	}
 }

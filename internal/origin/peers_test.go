@@ -8,12 +8,10 @@ import (
 	"swarmboot/test/must"
 )
 
-func TestAnExchangeOutlastsTheConnectionOfAnEarlierRun(t *testing.T) {
+func TestAMemberThatLosesItsConnectionsStillTakesChanges(t *testing.T) {
 	t.Parallel()
-	r := newRig(t, 1)
-	peer := r.client(keys.Origin)
-	must.Get(peer.Exchange(t.Context(), catalog.Exchange{}))
-	r.origins[0].gate.budget.Store(1) // it hangs up as the next request arrives
-	_, err := peer.Exchange(t.Context(), catalog.Exchange{})
-	must.Pass(t, err)
+	r := newRig(t, 2)
+	r.publish("rc", tinyImage)
+	r.origins[1].gate.budget.Store(1) // it hangs up as the next request arrives
+	must.Get(r.client(keys.Publisher, r.origins[0]).Tag(t.Context(), catalog.Tagging{Tag: "latest", Image: catalog.Ref{Name: "rc"}}, 0))
 }

@@ -35,6 +35,13 @@ func wantError(t *testing.T, err, want error) {
 	}
 }
 
+func wantWords(t *testing.T, err error, want string) {
+	t.Helper()
+	if err == nil || !strings.Contains(err.Error(), want) {
+		t.Errorf("got %v, want an error with %q", err, want)
+	}
+}
+
 func TestResolve(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, 2)
@@ -54,6 +61,7 @@ func TestResolve(t *testing.T) {
 		return errors.Is(err, originapi.ErrNotFound) && !retry.Worthwhile(err)
 	})
 	r.origins[0].stop()
+	r.origins[1].restart()
 	_, err := h.Resolve(t.Context(), catalog.Ref{Name: "other"})
 	wantRetry(t, err)
 	_, err = h.Resolve(t.Context(), catalog.Ref{Name: "rc"})
@@ -125,24 +133,6 @@ func TestAnAnnouncedImageHasItsInheritedPlanReady(t *testing.T) {
 	if plan, err := r.origins[0].library.Plan(impatient, child); err != nil || plan == (piece.Ref{}) {
 		t.Fatalf("got the plan %v, %v", plan, err)
 	}
-}
-
-func TestDisagreementIsAnErrorThatRemovalSettles(t *testing.T) {
-	t.Parallel()
-	r := newRig(t, 2)
-	r.origins[1].stop() // or it would hear of the name, and its store refuse it
-	r.origins[0].publishLocally("rc", randomImage(1, 1<<20))
-	r.origins[1].publishLocally("rc", randomImage(2, 1<<20))
-	r.origins[1].start()
-	h := r.joined(0)
-	eventually(t, "both answer in time", func() bool {
-		_, err := h.Resolve(t.Context(), catalog.Ref{Name: "rc"})
-		return err != nil && strings.Contains(err.Error(), "disagree")
-	})
-	_, err := r.client(keys.Publisher).Remove(t.Context(), []string{"rc"})
-	must.Pass(t, err)
-	_, err = h.Resolve(t.Context(), catalog.Ref{Name: "rc"})
-	wantError(t, err, originapi.ErrRemoved)
 }
 
 func TestWrongKeyIsNamed(t *testing.T) {

@@ -3,15 +3,20 @@ package origin
 import (
 	"bytes"
 	"context"
+	"flag"
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
 	"net"
 	"os"
 	"path/filepath"
+	"runtime"
 	"slices"
+	"strconv"
+	"strings"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -20,7 +25,9 @@ import (
 	"swarmboot/internal/image/piece"
 	"swarmboot/internal/image/publish"
 	"swarmboot/internal/image/store"
+	"swarmboot/internal/origin/beside"
 	"swarmboot/internal/origin/catalog"
+	"swarmboot/internal/origin/council"
 	"swarmboot/internal/origin/originapi"
 	"swarmboot/internal/platform/keys"
 	"swarmboot/internal/platform/vfs"
@@ -31,7 +38,11 @@ import (
 	"swarmboot/test/poll"
 )
 
-func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
+// The tests mostly wait for the origins' timers, so more of them run at once than a small machine has cores.
+func TestMain(m *testing.M) {
+	must.Do(flag.Set("test.parallel", strconv.Itoa(max(8, 3*runtime.GOMAXPROCS(0)))))
+	goleak.VerifyTestMain(m)
+}
 
 var quiet = slog.New(slog.DiscardHandler)
 
@@ -39,45 +50,146 @@ var eventually = poll.Wait{Limit: time.Minute, Every: 5 * time.Millisecond}.Unti
 
 // rig is a farm of origins on loopback, each with an in-memory disk that can lose power.
 type rig struct {
-	t       testing.TB
-	ring    *keys.Ring
-	origins []*site
+	t         testing.TB
+	ring      *keys.Ring
+	origins   []*site
+	witnesses []*site
+	log       *slog.Logger
 }
 
 // site is an origin's address and disk, which outlive its process.
 type site struct {
 	*Origin
-	rig   *rig
-	addr  string
-	disk  vfs.FS
-	dir   string
-	peers []string
-	gate  gate
+	rig     *rig
+	addr    string
+	disk    vfs.FS
+	dir     string
+	peers   []string
+	gate    gate
+	witness bool
+	unhang  func() // lets go the operations that hangOn holds
 
 	scrubPause time.Duration
 }
 
-// newRig starts origins. If there are several, each has them all as its peers.
-func newRig(t testing.TB, origins int) *rig {
-	ring, err := keys.Generate()
-	must.Pass(t, err)
-	r := &rig{t: t, ring: ring}
-	var addresses []string
-	for range origins {
-		spare := must.Get(net.Listen("tcp", loopback.Own()))
-		must.Do(spare.Close())
-		s := &site{rig: r, addr: spare.Addr().String(), disk: crashfs.New(1), dir: "/store"}
-		r.origins, addresses = append(r.origins, s), append(addresses, s.addr)
-	}
-	for _, s := range r.origins {
-		if origins > 1 {
-			s.peers = addresses
-		}
-		s.start()
-		t.Cleanup(s.stop)
-	}
-	slices.SortFunc(r.origins, func(a, b *site) int { return bytes.Compare([]byte(a.addr), []byte(b.addr)) })
+// newRig starts origins with no witness.
+func newRig(t testing.TB, origins int) *rig { return newFarm(t, origins, 0) }
+
+// newFarm starts origins and witnesses, and waits until they have founded a log.
+func newFarm(t testing.TB, origins, witnesses int) *rig {
+	r := planFarm(t, origins, witnesses)
+	r.start()
 	return r
+}
+
+// planFarm starts nothing. If there are several members, each has them all as its peers.
+func planFarm(t testing.TB, origins, witnesses int) *rig {
+	log := new(bytes.Buffer) // the handler writes to it under a lock
+	r := &rig{t: t, ring: must.Get(keys.Generate()), log: slog.New(slog.NewTextHandler(log, nil))}
+	t.Cleanup(func() {
+		if t.Failed() {
+			t.Log(log)
+		}
+	})
+	for i := range origins + witnesses {
+		r.add(i >= origins)
+	}
+	slices.SortFunc(r.origins, func(a, b *site) int { return strings.Compare(a.addr, b.addr) })
+	if origins+witnesses > 1 {
+		r.listPeers()
+	}
+	return r
+}
+
+// add gives a further member an address and an empty disk.
+func (r *rig) add(witness bool) *site {
+	spare := must.Get(net.Listen("tcp", loopback.Own()))
+	must.Do(spare.Close())
+	s := &site{rig: r, addr: spare.Addr().String(), disk: crashfs.New(1), dir: "/store", witness: witness}
+	if witness {
+		r.witnesses = append(r.witnesses, s)
+	} else {
+		r.origins = append(r.origins, s)
+	}
+	r.t.Cleanup(s.stop)
+	return s
+}
+
+// listPeers gives each member the whole list, from its next start on.
+func (r *rig) listPeers() {
+	for _, s := range r.members() {
+		s.peers = addresses(r.members())
+	}
+}
+
+func addresses(sites []*site) (addrs []string) {
+	for _, s := range sites {
+		addrs = append(addrs, s.addr)
+	}
+	return addrs
+}
+
+func (r *rig) members() []*site { return slices.Concat(r.origins, r.witnesses) }
+
+// start starts the members that are off, and waits for all.
+func (r *rig) start() {
+	r.t.Helper()
+	for _, s := range r.members() {
+		if s.Origin == nil {
+			s.start()
+		}
+	}
+	r.settle()
+}
+
+func (r *rig) stop() {
+	for _, s := range r.members() {
+		s.stop()
+	}
+}
+
+// settle waits until each running member votes, and has every other's present run in its catalogue.
+func (r *rig) settle() {
+	r.t.Helper()
+	running := slices.DeleteFunc(r.members(), func(s *site) bool { return s.Origin == nil })
+	eventually(r.t, "the members have joined", func() bool {
+		return !slices.ContainsFunc(running, func(s *site) bool {
+			members, status := s.catalog.Summary().Members, s.farm.Status()
+			return !s.votes() || status.Problem != nil || slices.ContainsFunc(status.Seats, func(seat council.Seat) bool { return !seat.Voter }) ||
+				slices.ContainsFunc(running, func(other *site) bool { return members[other.farm.Status().Self].Run != other.farm.run })
+		})
+	})
+}
+
+// leader returns the member that leads, of several that all run.
+func (r *rig) leader() (leader *site) {
+	eventually(r.t, "a member leads", func() bool {
+		for _, s := range r.members() {
+			if s.farm.Status().Leader == s.addr {
+				leader = s
+			}
+		}
+		return leader != nil
+	})
+	return leader
+}
+
+// backup copies each member's disk, and restore starts them all on such copies.
+func (r *rig) backup() (disks []vfs.FS) {
+	r.stop()
+	for _, s := range r.members() {
+		disks = append(disks, s.backup())
+	}
+	r.start()
+	return disks
+}
+
+func (r *rig) restore(disks []vfs.FS) {
+	r.stop()
+	for i, s := range r.members() {
+		s.disk = disks[i]
+	}
+	r.start()
 }
 
 func (s *site) start() {
@@ -85,7 +197,7 @@ func (s *site) start() {
 	must.Pass(s.rig.t, err)
 	s.addr = listener.Addr().String()
 	s.Origin, err = Start(Config{Store: s.dir, Listener: gatedListener{listener, &s.gate}, Keys: s.rig.ring,
-		Peers: s.peers, FS: s.disk, Log: quiet, ScrubPause: s.scrubPause})
+		Peers: s.peers, FS: s.disk, Witness: s.witness, Log: s.rig.log.With("member", s.addr), ScrubPause: s.scrubPause})
 	must.Pass(s.rig.t, err)
 }
 
@@ -98,6 +210,9 @@ func (s *site) stop() {
 		s.disk = disk.Crash()
 	}
 	s.gate.resume()
+	if s.unhang != nil {
+		s.unhang()
+	}
 	must.Pass(s.rig.t, s.Close())
 	s.Origin = nil
 }
@@ -106,12 +221,66 @@ func (s *site) restart() { s.stop(); s.start() }
 
 func (s *site) backup() vfs.FS { return s.disk.(*crashfs.FS).Crash() }
 
-// onRealDisk moves an empty origin to a temporary folder.
-func (s *site) onRealDisk() {
+// startOn restarts a member on another disk.
+func (s *site) startOn(disk vfs.FS) {
 	s.stop()
-	s.disk, s.dir = vfs.OS, filepath.Join(s.rig.t.TempDir(), "store")
+	s.disk = disk
 	s.start()
-	s.rig.t.Cleanup(s.stop)
+}
+
+// rigOnRealDisks is newRig with the stores in temporary folders.
+func rigOnRealDisks(t testing.TB, origins int) *rig {
+	r := planFarm(t, origins, 0)
+	for _, s := range r.origins {
+		s.disk, s.dir = vfs.OS, filepath.Join(t.TempDir(), "store")
+	}
+	t.Cleanup(r.stop)
+	r.start()
+	return r
+}
+
+// failOn makes the operations that fails picks return EIO, until the member restarts or mend is called.
+func (s *site) failOn(fails func(crashfs.Op) bool) (mend func()) {
+	return s.failWith(syscall.EIO, fails)
+}
+
+func (s *site) failWith(err error, fails func(crashfs.Op) bool) (mend func()) {
+	disk := s.disk.(*crashfs.FS)
+	disk.SetHook(func(op crashfs.Op) error {
+		if fails(op) {
+			return err
+		}
+		return nil
+	})
+	return func() { disk.SetHook(nil) }
+}
+
+// hangOn holds the operations that hangs picks, until the member stops or mend is called.
+func (s *site) hangOn(hangs func(crashfs.Op) bool) (mend func()) {
+	mended := make(chan struct{})
+	s.unhang = sync.OnceFunc(func() { close(mended) })
+	s.failOn(func(op crashfs.Op) bool {
+		if hangs(op) {
+			<-mended
+		}
+		return false
+	})
+	return s.unhang
+}
+
+func writesLog(op crashfs.Op) bool {
+	return op.Kind == crashfs.Create && strings.Contains(op.Path, "log.json")
+}
+
+func writesRecord(op crashfs.Op) bool { return op.Kind == crashfs.Link }
+
+// order puts a command in the log, with none of the origin's checks.
+func (s *site) order(command catalog.Command) catalog.Outcome {
+	s.rig.t.Helper()
+	command.ID, command.Began = fmt.Sprint(rand.Uint64()), s.catalog.Summary().Decided
+	outcome, err := s.propose(s.rig.t.Context(), command)
+	must.Pass(s.rig.t, err, outcome.Err())
+	return outcome
 }
 
 // has reports whether the store lists a name, and every byte of its image is there and right.
@@ -135,8 +304,12 @@ func (s *site) publishLocally(name string, image []byte) store.Record {
 func (s *site) tryLocally(name string, image []byte) (store.Record, error) {
 	return publish.Run(s.rig.t.Context(), publish.Config{Stream: bytes.NewReader(image), Name: name,
 		To: func(ctx context.Context) (publish.Destination, error) {
-			return publish.ToFarmStore(ctx, s.disk, s.dir, catalog.Saved{FS: s.disk, Dir: s.dir})
+			return publish.ToFarmStore(ctx, s.disk, s.dir, s.folder())
 		}})
+}
+
+func (s *site) folder() beside.Folder {
+	return beside.Folder{FS: s.disk, Dir: s.dir, Origins: s.peers[:min(len(s.peers), len(s.rig.origins))]}
 }
 
 // client talks to some origins, or to all if none is given.
@@ -144,13 +317,9 @@ func (r *rig) client(as keys.Role, sites ...*site) *originapi.Client {
 	if len(sites) == 0 {
 		sites = r.origins
 	}
-	var addresses []string
-	for _, s := range sites {
-		addresses = append(addresses, s.addr)
-	}
 	ring, err := r.ring.Issue(as)
 	must.Pass(r.t, err)
-	client, err := originapi.NewClient(addresses, ring, as)
+	client, err := originapi.NewClient(addresses(sites), ring, as)
 	must.Pass(r.t, err)
 	r.t.Cleanup(client.Close)
 	return client
@@ -161,16 +330,30 @@ func upload(ctx context.Context, client *originapi.Client, name string, image []
 }
 
 func uploadTo(ctx context.Context, client *originapi.Client, least int, name string, image []byte) (record store.Record, sent int64, err error) {
-	var u *originapi.Upload
-	record, err = publish.Run(ctx, publish.Config{Stream: bytes.NewReader(image), Name: name,
-		To: func(ctx context.Context) (_ publish.Destination, err error) {
-			u, err = client.Upload(ctx, least)
-			return u, err
-		}})
+	record, u, err := uploadTagged(ctx, client, least, name, image)
 	if u != nil {
 		sent = u.Sent()
 	}
 	return record, sent, err
+}
+
+func uploadTagged(ctx context.Context, client *originapi.Client, least int, name string, image []byte, tags ...string) (record store.Record, u *originapi.Upload, err error) {
+	record, err = publish.Run(ctx, publish.Config{Stream: bytes.NewReader(image), Name: name,
+		To: func(ctx context.Context) (_ publish.Destination, err error) {
+			u, err = client.Upload(ctx, least)
+			if err == nil {
+				u.PlanTags(tags)
+			}
+			return u, err
+		}})
+	return record, u, err
+}
+
+func (r *rig) publishTagged(name string, image []byte, tags ...string) []catalog.Tagged {
+	r.t.Helper()
+	_, u, err := uploadTagged(r.t.Context(), r.client(keys.Publisher), 0, name, image, tags...)
+	must.Pass(r.t, err)
+	return u.Tagged()
 }
 
 func (r *rig) publish(name string, image []byte) store.Record {

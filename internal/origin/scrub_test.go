@@ -19,17 +19,6 @@ import (
 	"swarmboot/test/must"
 )
 
-func rigOnRealDisks(t *testing.T, origins int) *rig {
-	r := newRig(t, origins)
-	for _, s := range r.origins { // all first, or one could take another's move for a lost disk
-		s.stop()
-	}
-	for _, s := range r.origins {
-		s.onRealDisk()
-	}
-	return r
-}
-
 func (s *site) packs() []string {
 	packs, err := filepath.Glob(filepath.Join(s.dir, "packs", "*"))
 	must.Pass(s.rig.t, err)
@@ -160,8 +149,10 @@ func (w watchedFS) ReadDir(path string) ([]os.DirEntry, error) {
 // The search for the damaged images uses the disk, so the test looks at the origin's health from within it.
 func TestADamagedStoreNeverLooksSoundOnceItsScrubHasBegun(t *testing.T) {
 	t.Parallel()
-	s := rigOnRealDisks(t, 1).origins[0]
+	r := rigOnRealDisks(t, 1)
+	s := r.origins[0]
 	s.publishLocally("rc1", tinyImage)
+	r.wantTag("rc1", "rc1") // the log has it now
 	if packs := s.packs(); len(packs) != 1 {
 		t.Fatalf("the damaged pack must be the last that is due, but there are %v", packs)
 	}

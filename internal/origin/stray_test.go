@@ -1,50 +1,16 @@
 package origin
 
 import (
-	"errors"
-	"strings"
 	"testing"
 	"time"
 
 	"swarmboot/internal/image/store"
-	"swarmboot/internal/origin/catalog"
 	"swarmboot/internal/origin/originapi"
 	"swarmboot/internal/platform/keys"
-	"swarmboot/internal/platform/retry"
 	"swarmboot/internal/platform/vfs/crashfs"
 	"swarmboot/test/must"
+	"swarmboot/test/slow"
 )
-
-func TestAnEmptyOriginThatAHostHasWarnedRebindsNoName(t *testing.T) {
-	t.Parallel()
-	r := newRig(t, 2)
-	emptied, other := r.origins[0], r.origins[1]
-	h := r.joined(1)
-	r.publish("rc", tinyImage)
-	eventually(t, "the host hears that there are two", func() bool { return h.ledger.Page().Peered })
-	other.stop()
-	emptied.stop()
-	emptied.disk, emptied.peers = crashfs.New(2), nil
-	emptied.start()
-	eventually(t, "the origin says that it is not ready", func() bool { return emptied.Ready() != nil })
-
-	rebind := func() error {
-		_, _, err := upload(t.Context(), r.client(keys.Publisher, emptied), "rc", randomImage(1, 4096))
-		return err
-	}
-	if err := rebind(); !retry.Worthwhile(err) || !strings.Contains(err.Error(), "--peers") {
-		t.Fatalf("a publish that names only the empty origin ended with %v", err)
-	}
-	other.start()
-	eventually(t, "it catches up", func() bool { return emptied.Ready() == nil })
-	wantPeersNamed(t, rebind())
-	emptied.peers = other.peers
-	emptied.restart()
-	eventually(t, "it copies the image", func() bool { return emptied.has("rc") })
-	if _, _, err := upload(t.Context(), r.client(keys.Publisher), "rc", randomImage(1, 4096)); !errors.Is(err, store.ErrTaken) {
-		t.Errorf("the name is not taken: %v", err)
-	}
-}
 
 func TestAnOriginThatKnowsNoOtherBindsOnlyOnceItsFarmHasHadTimeToCall(t *testing.T) {
 	t.Parallel()
@@ -56,28 +22,47 @@ func TestAnOriginThatKnowsNoOtherBindsOnlyOnceItsFarmHasHadTimeToCall(t *testing
 	must.Get(r.origins[0].catalog.Image(record.Name))
 }
 
-func TestAnEmptyOriginThatIsToldItIsAloneHeedsAHostOfSeveral(t *testing.T) {
+func TestAnEmptyOriginWithNoPeersHeedsAHostOfSeveral(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, 2)
 	emptied, h := r.origins[0], r.joined(1)
 	r.publish("rc", tinyImage)
-	eventually(t, "the host hears of the farm", func() bool { page := h.ledger.Page(); return page.Peered && page.Farm != "" })
-	r.origins[1].stop()
-	emptied.stop()
-	emptied.disk, emptied.peers = crashfs.New(2), []string{emptied.addr}
-	emptied.start()
-	rebind := func(hosts int) error {
-		eventually(t, "the origin counts its hosts", func() bool { return len(emptied.visits.up()) == hosts })
-		_, _, err := upload(t.Context(), r.client(keys.Publisher, emptied), "rc", randomImage(1, 4096))
-		return err
-	}
+	eventually(t, "the host hears of the farm", func() bool { return h.ledger.Page().Farm != "" })
+	r.stop()
+	emptied.peers = nil
+	emptied.startOn(crashfs.New(2))
 	eventually(t, "the host calls", func() bool { return len(emptied.visits.up()) == 1 })
-	if _, err := emptied.forget(t.Context(), catalog.Quorum{}, originapi.Forgetting{Hosts: []string{"dead"}}); err == nil {
-		t.Error("a forget has founded a farm")
+	operator := r.client(keys.Publisher, emptied)
+	_, _, err := upload(t.Context(), operator, "rc", numbered(1))
+	wantRetry(t, err)
+	wantWords(t, err, h.addr)
+	wantRetry(t, operator.Pardon(t.Context()))
+
+	r.start()
+	eventually(t, "it copies the image", func() bool { return emptied.has("rc") })
+	_, _, err = upload(t.Context(), operator, "rc", numbered(1))
+	wantWords(t, err, "needs every origin")
+	_, _, err = uploadTo(t.Context(), operator, 1, "rc", numbered(1))
+	wantError(t, err, store.ErrTaken)
+}
+
+func TestAnEmptyOriginBeginsNoFarmBesideTheOneThatACommandNames(t *testing.T) {
+	slow.Test(t)
+	t.Parallel()
+	r := newRig(t, 2)
+	emptied, other := r.origins[0], r.origins[1]
+	r.publish("rc", tinyImage)
+	r.stop()
+	emptied.peers = []string{emptied.addr}
+	emptied.startOn(crashfs.New(2))
+	configured := r.client(keys.Publisher, emptied)
+	configured.Expect([]string{other.addr})
+	for _, operator := range []*originapi.Client{r.client(keys.Publisher), configured} {
+		_, _, err := uploadTo(t.Context(), operator, 1, "rc", numbered(1))
+		wantRetry(t, err)
+		wantWords(t, err, "would begin a new farm, and "+other.addr)
 	}
-	if err := rebind(1); !retry.Worthwhile(err) || !strings.Contains(err.Error(), h.addr) {
-		t.Fatalf("the publish ended with %v", err)
+	if farm := emptied.catalog.Farm(); farm != "" {
+		t.Errorf("it has begun farm %s", farm)
 	}
-	h.leave()
-	must.Pass(t, rebind(0))
 }

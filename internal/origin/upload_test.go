@@ -6,7 +6,6 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
-	"syscall"
 	"testing"
 
 	"swarmboot/internal/image/store"
@@ -68,28 +67,29 @@ func TestInterruptedPublishGoesOn(t *testing.T) {
 	}
 }
 
-// The second origin's disk dies at each step of a publish in turn.
+// The second origin's disk dies at each step of a publish in turn, and the power then goes.
 func TestPublishSucceedsOnlyIfDurableEverywhere(t *testing.T) {
 	slow.Test(t)
 	t.Parallel()
-	r := newRig(t, 2)
+	r := newFarm(t, 2, 1)
 	for step, done := int64(1), false; !done; step++ {
 		name, image := fmt.Sprint("rc", step), randomImage(byte(step), 128<<10)
 		var changes atomic.Int64
-		r.origins[1].disk.(*crashfs.FS).SetHook(func(op crashfs.Op) error {
-			if op.Changes() && changes.Add(1) >= step {
-				return syscall.EIO
-			}
-			return nil
-		})
-		_, _, err := upload(t.Context(), r.client(keys.Publisher), name, image)
+		r.origins[1].failOn(func(op crashfs.Op) bool { return op.Changes() && changes.Add(1) >= step })
+		record, _, err := upload(t.Context(), r.client(keys.Publisher), name, image)
+		done = changes.Load() < step
 		r.origins[1].restart()
-		if done = err == nil; !done {
+		if err == nil && !r.origins[1].hasData(record) {
+			t.Fatalf("step %d: the publish succeeded, and an origin lacks its pieces", step)
+		}
+		r.settle()
+		if err != nil {
+			if _, lookUp := r.gives(name); !errors.Is(err, originapi.ErrUnknown) && !errors.Is(lookUp, originapi.ErrNotFound) {
+				t.Fatalf("step %d: the publish gave %v, and its name %v", step, err, lookUp)
+			}
 			r.publish(name, image)
 		}
-		if !r.origins[0].has(name) || !r.origins[1].has(name) {
-			t.Fatalf("step %d: the image is not on both origins", step)
-		}
+		eventually(t, "both origins have "+name, func() bool { return r.origins[0].has(name) && r.origins[1].has(name) })
 	}
 }
 

@@ -118,14 +118,15 @@ func TestOperatorsDay(t *testing.T) {
 	o.expect(1, "is up", "forget", host.Addr)
 	must.Pass(o, o.Hosts.Stop())
 	patience.Until(o, "the origins see the connections close", func() bool { _, _, code := o.run("forget", host.Addr, "--force"); return code == 0 })
-	o.expect(0, `"images":["rc1"]`, "gc", "--json")
+	o.expect(0, `"trash":[{"image":"rc1"`, "gc", "--json") // the host and the origins have restarted
+	o.expect(0, `"images":["rc1"]`, "gc", "--json", "--grace", "0")
 
 	must.Pass(o, o.Origins[:1].Corrupt())
-	must.Pass(o, os.WriteFile(filepath.Join(o.Origins[0].Data, "hosts.json"), []byte("damaged"), 0o644))
+	must.Pass(o, os.WriteFile(filepath.Join(o.Origins[0].Data, "log.json"), []byte("damaged"), 0o644))
 	o.expect(75, "cannot repair", "verify", "--store", o.Origins[0].Data, "--origins", o.Origins[0].Addr)
 	o.expect(1, "repaired", "verify", "--store", o.Origins[0].Data)
-	o.expect(1, "hosts.json is damaged", "verify", "--store", o.Origins[0].Data)
-	must.Pass(o, o.Origins.Start()) // it sets the catalogue's damaged files aside
+	o.expect(1, "log.json is damaged", "verify", "--store", o.Origins[0].Data)
+	must.Pass(o, o.Origins.Start()) // it takes the log from the other
 	o.await("the origin has started", func(l []originapi.Listing) bool { return len(l) == 1 && len(l[0].Origins) == 2 })
 	must.Pass(o, o.Origins[:1].Stop())
 	o.expect(0, "1 image: 0 damaged", "verify", "--store", o.Origins[0].Data)

@@ -108,13 +108,10 @@ func TestAVMIsOneWhenItsHostTakesAnotherAddress(t *testing.T) {
 	}
 }
 
-func TestEachMeaningOfADisputedNameIsShownApart(t *testing.T) {
+func TestAVMOnOtherBytesOfANameDoesNotCountForTheImage(t *testing.T) {
 	watching(t, 1, func(f *fixture) {
-		f.publish("rc", "rc")
-		f.images[1].Digest, f.images[1].Held = piece.Name{1}, false
-		f.report(0, originapi.Report{VMs: []originapi.VM{{Name: "vm", Image: "rc"}}})
-		v := f.view()
-		f.expect("holders and guests", []any{v.Images[0].Origins, v.Images[0].Guests, v.Images[1].Origins, v.Images[1].Guests}, "[[] 0 [origin:7400] 1]")
-		f.expect("the origin says so, and copies nothing", []any{strings.Contains(v.Origins[0].State(), "disagree about image rc"), v.Health.Lacking}, "[true 0]")
+		f.publish("rc")
+		f.report(0, originapi.Report{VMs: []originapi.VM{{Name: "vm", Image: "rc"}, {Name: "of-another-farm", Image: "rc", Digest: piece.Name{1}}}})
+		f.expect("guests", f.view().Images[0].Guests, 1)
 	})
 }

@@ -13,19 +13,19 @@ import (
 	"swarmboot/test/must"
 )
 
-// A restarted origin is sent the whole catalogue in one message.
-func TestAFullCatalogueFitsAnExchange(t *testing.T) {
+// A waking member is sent the whole catalogue in one message.
+func TestAFullCatalogueFitsAMessage(t *testing.T) {
 	const entries, forHosts = 260_000, 64 << 20 // see docs/origins.md
 	name, now := strings.Repeat("n", 128), time.Date(2100, 1, 1, 1, 1, 1, 123456789, time.UTC)
 	record := store.Record{Name: name, Digest: piece.Name{1}, Parent: piece.Name{2}, Size: math.MaxInt64, Published: now, Seq: entries, Commit: true}
-	id := strings.Repeat("r", 10) + "-1000000"
-	move := catalog.Move{Number: 1_000_000, ID: id, After: []string{id}, Image: name, At: now, Newest: entries}
+	move := catalog.Move{Number: 1_000_000, Image: name, At: now, Newest: entries, Decision: 1_000_000}
 	for _, entry := range []any{
-		map[string]catalog.Name{name: {Seq: entries, Records: []store.Record{record}}},
+		map[string]catalog.Name{name: {Record: record, Removal: entries, Freed: true}},
 		map[string]catalog.Tag{name: {move}},
 	} {
-		if text := must.Get(json.Marshal(entry)); len(text)*entries+forHosts > MaxReply {
-			t.Errorf("%d entries of %d bytes do not fit: %s", entries, len(text), text)
+		text := must.Get(json.Marshal(entry))
+		if size := len(text) * entries; size+forHosts > MaxReply {
+			t.Errorf("%d entries take %d bytes, and do not fit: %s", entries, size, text)
 		}
 	}
 }

@@ -5,14 +5,12 @@ import (
 	"errors"
 	"fmt"
 	"strings"
-	"sync"
 	"testing"
 
 	"go.uber.org/goleak"
 
 	"swarmboot/internal/image/piece"
 	"swarmboot/internal/image/store"
-	"swarmboot/internal/origin/catalog"
 	"swarmboot/internal/platform/retry"
 	"swarmboot/internal/swarm/grid"
 )
@@ -31,7 +29,7 @@ func members(text string) (list []grid.Member) {
 
 func TestMerge(t *testing.T) {
 	var got []grid.Member
-	m := newMerger(Follower{Self: grid.Member{Addr: "me"}, Known: members("a old"), OnRoster: func(r []grid.Member) { got = r }}, new(sync.Map))
+	m := newMerger(Follower{Self: grid.Member{Addr: "me"}, Known: members("a old"), OnRoster: func(r []grid.Member) { got = r }})
 	for _, step := range []struct {
 		why, origin string
 		update      *Update // nil: the connection breaks
@@ -62,8 +60,10 @@ func TestMerge(t *testing.T) {
 
 func TestChoose(t *testing.T) {
 	found := func(digest, plan byte) outcome[Answer] {
-		return outcome[Answer]{reply: Answer{Answer: catalog.Answer{Record: store.Record{Digest: piece.Name{digest}}}, Plan: piece.Ref{Name: piece.Name{plan}}}}
+		return outcome[Answer]{reply: Answer{Record: store.Record{Digest: piece.Name{digest}}, Plan: piece.Ref{Name: piece.Name{plan}}}}
 	}
+	unconfirmed := found(2, 9)
+	unconfirmed.reply.Unconfirmed = true
 	absent, removed := outcome[Answer]{err: ErrNotFound}, outcome[Answer]{err: ErrRemoved}
 	dead := outcome[Answer]{err: retry.Later(errors.New("dead"))}
 	for _, c := range []struct {
@@ -74,7 +74,10 @@ func TestChoose(t *testing.T) {
 		{found(1, 0), found(1, 8), "plan 8"},
 		{absent, found(1, 0), "plan 0"},
 		{found(1, 7), dead, "plan 7"},
-		{found(1, 7), found(2, 7), "disagree"},
+		{found(1, 7), found(2, 7), "other bytes"},
+		{unconfirmed, found(1, 7), "plan 7"},
+		{unconfirmed, dead, "plan 9"},
+		{unconfirmed, removed, "removed"},
 		{found(1, 7), removed, "removed"},
 		{absent, absent, "not found"},
 		{absent, dead, "retry"},
@@ -106,7 +109,7 @@ func FuzzUpdates(f *testing.F) {
 	f.Add([]byte(`{"members":[{"addr":"b"},{"addr":"me","down":true}],"images":[{"name":"rc"}]}` + "\n" + `{"gone":["b","me"],"settled":true}`))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		self := grid.Member{Addr: "me"}
-		m := newMerger(Follower{Self: self}, new(sync.Map))
+		m := newMerger(Follower{Self: self})
 		for messages := ReadMessages(bytes.NewReader(data), 1<<16); ; {
 			var update Update
 			if messages.Next(&update) != nil {

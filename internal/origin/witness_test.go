@@ -1,0 +1,142 @@
+package origin
+
+import (
+	"fmt"
+	"net"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+
+	"swarmboot/internal/origin/catalog"
+	"swarmboot/internal/origin/originapi"
+	"swarmboot/internal/platform/keys"
+	"swarmboot/internal/platform/vfs/crashfs"
+	"swarmboot/test/must"
+	"swarmboot/test/slow"
+)
+
+func TestAWitnessTakesNoHostsOrImages(t *testing.T) {
+	t.Parallel()
+	r, ctx := newFarm(t, 2, 1), t.Context()
+	witness := r.witnesses[0]
+	r.publishTagged("rc", randomImage(1, 1<<20), "latest")
+	_, _, publish := upload(ctx, r.client(keys.Publisher, r.members()...), "next", tinyImage)
+	_, resolve := r.client(keys.Node, witness).Resolve(ctx, catalog.Ref{Name: "rc"})
+	for _, err := range []error{publish, resolve} {
+		wantError(t, err, originapi.ErrRefused)
+		wantWords(t, err, "witness")
+	}
+	for path, role := range map[string]keys.Role{originapi.PathCheckIn: keys.Node, originapi.PathUpload: keys.Publisher, originapi.PathChange: keys.Publisher} {
+		if reply := witness.rawPost(role, originapi.Version, path, "{}"); !strings.Contains(reply, "it is a witness") {
+			t.Errorf("%s gave %s", path, reply)
+		}
+	}
+	must.Pass(t, r.host(0, r.members()...).attach(ctx, "latest"), witness.Ready()) // a host that lists it by mistake still boots
+	r.awaitCheck()
+	if len(witness.Hosts())+len(witness.Images()) > 0 || witness.store.Size() > 0 {
+		t.Errorf("the witness has %v, %v and %d bytes", witness.Hosts(), witness.Images(), witness.store.Size())
+	}
+}
+
+func TestAWitnessDoesNotStartOnAnOriginsStore(t *testing.T) {
+	t.Parallel()
+	r := planFarm(t, 1, 0)
+	s := r.origins[0]
+	s.seed("rc", tinyImage)
+	_, err := Start(Config{Store: s.dir, FS: s.disk, Listener: must.Get(net.Listen("tcp", s.addr)), Keys: r.ring, Witness: true, Log: quiet})
+	wantWords(t, err, "holds images")
+	r.start()
+	r.wantTag("rc", "rc")
+}
+
+func TestAnOriginTellsOfAWitnessThatIsDown(t *testing.T) {
+	t.Parallel()
+	r := newFarm(t, 2, 1)
+	s, witness := r.origins[0], r.witnesses[0]
+	witness.stop()
+	eventually(t, "the problem shows", func() bool { return strings.Contains(fmt.Sprint(s.Health().Problems), "witness "+witness.addr) })
+	r.start()
+	eventually(t, "the problem goes", func() bool { return len(s.Health().Problems) == 0 && len(s.Others()) == 1 })
+}
+
+func writesPack(op crashfs.Op) bool {
+	return op.Kind == crashfs.Write && strings.Contains(op.Path, ".pack")
+}
+
+func TestAFarmWithAWitnessDoesWithoutAnyOneMember(t *testing.T) {
+	slow.Test(t)
+	t.Parallel()
+	for fault, harm := range map[string]func(*site) (mend func()){
+		"dead":                    func(s *site) func() { s.stop(); return s.start },
+		"hung":                    func(s *site) func() { return s.hangOn(crashfs.Op.Changes) },
+		"read-only":               func(s *site) func() { return s.failWith(syscall.EROFS, crashfs.Op.Changes) },
+		"full":                    (*site).fill,
+		"unable to write records": func(s *site) func() { return s.failOn(writesRecord) },
+		"unable to write packs":   func(s *site) func() { return s.failOn(writesPack) },
+	} {
+		for role, leads := range map[string]bool{"the leader": true, "another origin": false} {
+			t.Run(role+" is "+fault, func(t *testing.T) {
+				t.Parallel()
+				r, ctx := newFarm(t, 2, 1), t.Context()
+				r.publish("good", numbered(1))
+				r.publishTagged("bad", numbered(2), "latest")
+				h, sick := r.joined(0), r.leader()
+				if !leads {
+					sick = r.origins[slices.IndexFunc(r.origins, func(s *site) bool { return s != sick })]
+				}
+				mend := harm(sick)
+				must.Pass(t, h.attach(ctx, "latest"), r.tagLatest("good", 1))
+				r.wantTag("latest", "good")
+				_, _, err := uploadTagged(ctx, r.client(keys.Publisher), 1, "next", randomImage(3, 4<<20), "latest")
+				must.Pass(t, err)
+				r.wantTag("latest", "next")
+				mend()
+				r.settle()
+				r.awaitLatest("next")
+				r.awaitCopies("next")
+			})
+		}
+	}
+}
+
+// fill leaves a disk no room but the store's reserve.
+func (s *site) fill() (mend func()) {
+	disk := s.disk.(*crashfs.FS)
+	disk.SetCapacity(disk.Used())
+	return func() { disk.SetCapacity(0) }
+}
+
+func TestAFullFarmCanStillBeFreed(t *testing.T) {
+	t.Parallel()
+	for _, origins := range []int{1, 2} {
+		t.Run(fmt.Sprint(origins, " origins"), func(t *testing.T) {
+			t.Parallel()
+			r := newRig(t, origins)
+			r.publishTagged("old", randomImage(1, 4<<20), "latest")
+			old := must.Get(r.origins[0].store.Image("old"))
+			for _, s := range r.origins {
+				s.fill()
+			}
+			h := r.joined(0)
+			must.Pass(t, h.attach(t.Context(), "latest"))
+			h.detachAll()
+			must.Pass(t, r.tagLatest("", 0), r.remove("old"))
+			r.wantFreed(old)
+			r.publish("new", randomImage(2, 1<<20))
+		})
+	}
+}
+
+func TestCommandsDoNotCountAnOriginWhoseDiskHangs(t *testing.T) {
+	slow.Test(t)
+	t.Parallel()
+	r := newFarm(t, 2, 1)
+	r.publish("good", tinyImage)
+	hung := r.origins[0]
+	hung.hangOn(crashfs.Op.Changes)
+	eventually(t, "the hang is noticed", func() bool { return hung.condition.disk.Hung() != nil })
+	if done, err := r.client(keys.Publisher).Tag(t.Context(), catalog.Tagging{Tag: "latest", Image: catalog.Ref{Name: "good"}}, 1); err != nil || done.Copies != 1 {
+		t.Errorf("the move gave %+v (%v)", done, err)
+	}
+}
