@@ -8,6 +8,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"strings"
+	"sync"
 	"testing"
 
 	"swarmboot/test/must"
@@ -22,9 +23,11 @@ var journaling = map[string]string{"cmd/swarmboot/powercut.go": "testdata/powerc
 // The planted binary has these additions and patches. Each does nothing unless the environment asks for it.
 var (
 	plantFiles = map[string]string{
-		"cmd/swarmboot/powercut.go":       "testdata/powercut.go.txt",
-		"internal/image/piece/planted.go": "testdata/piece.go.txt",
-		"internal/swarm/cache/planted.go": "testdata/cache.go.txt",
+		"cmd/swarmboot/powercut.go":          "testdata/powercut.go.txt",
+		"internal/image/piece/planted.go":    "testdata/piece.go.txt",
+		"internal/swarm/cache/planted.go":    "testdata/cache.go.txt",
+		"internal/origin/planted.go":         "testdata/origin.go.txt",
+		"internal/origin/catalog/planted.go": "testdata/catalog.go.txt",
 		// The overlay's bugs wrap its methods, which the patches rename.
 		"internal/disk/overlay/planted.go": "testdata/overlay.go.txt",
 	}
@@ -39,28 +42,59 @@ var (
 		{"internal/disk/overlay/policy.go", "func newPolicy(", "func unplantedNewPolicy("},
 		{"internal/disk/overlay/files.go", ") closeFiles(", ") unplantedCloseFiles("},
 		{"internal/image/index/builder.go", "shape: standardShape", `shape: map[bool]shape{false: standardShape, true: {4, 8, 4}}[piece.Plant == "small-pages"]`},
-		{"internal/origin/catalog/lookup.go", "unmet := r.unmet()", `unmet := r.unmet(); if piece.Plant == "answer-unmet" { unmet = nil }`},
 		{"internal/disk/imagedisk/disk.go", "use(l.parts, lasting)", "piece.PlantedDawdle(); use(l.parts, lasting)"},
 		{"internal/disk/resident/arena.go", "s.pins.Load() == 0", `(s.pins.Load() == 0 || piece.Plant == "ignore-pins")`},
-		{"internal/origin/catalog/ledger.go", "page.Addr != config.Addr", `page.Addr != config.Addr && piece.Plant != "keep-id"`},
-		{"internal/origin/catalog/inventory.go", "if len(r.spares(record)) > 0 {", `if len(r.spares(record)) > 0 && !planted {`},
-		{"internal/origin/catalog/listing.go", "len(r.spares(record)) == 0", "len(r.spares(record)) == 0 || planted"},
-		{"internal/origin/catalog/inventory.go", "// Inventory is what", `var planted = os.Getenv("PLANT") == "forget-spared"` + "\n// Inventory is what"},
-		{"internal/origin/catalog/inventory.go", `"maps"`, `"maps"; "os"`},
+		{"internal/origin/catalog/ledger.go", "page.Addr != config.Addr", `page.Addr != config.Addr && planted != "keep-id"`},
+		{"internal/origin/catalog/shelf.go", "case c.state.graceLeft(", `case planted == "forget-spared" || c.state.graceLeft(`},
+		{"internal/origin/catalog/trash.go", "restart.Seq < name.Record.Seq", `restart.Seq < name.Record.Seq || planted == "no-trash"`},
+		{"internal/origin/catalog/tag.go", "case moves.movedAfter(c.Began)", `case moves.movedAfter(c.Began) && planted != "late-move"`},
+		{"internal/origin/catalog/names.go", "func (s *State) lookUpToBind(word string) (store.Record, error) {",
+			`func (s *State) lookUpToBind(word string) (store.Record, error) { if planted == "reuse-name" { return store.Record{}, store.ErrNotFound }`},
+		{"internal/origin/log.go", ") propose(", ") unplantedPropose("},
+		{"internal/origin/resolve.go", "o.catalog.Touching(q.Name)); err != nil", `o.catalog.Touching(q.Name)); err != nil && planted != "answer-asleep"`},
+		{"internal/origin/resolve.go", "o.catalog.Image(q.Name); !errors.Is(err, store.ErrNotFound)", `o.catalog.Image(q.Name); !errors.Is(err, store.ErrNotFound) && planted != "names-wait"`},
+		{"internal/origin/originapi/admin.go", "cmp.Or(least, 1)", `map[bool]int{false: cmp.Or(least, 1)}[piece.Plant == "need-all"]`},
+		{"internal/origin/originapi/admin.go", "import (", `import ("swarmboot/internal/image/piece"`},
 		{"internal/cli/commit.go", "originapi.Nobody", `map[bool]originapi.Audience{false: originapi.Nobody, true: originapi.Everyone}[piece.Plant == "show-commit"]`},
 		{"internal/cli/commit.go", "import (", `import ("swarmboot/internal/image/piece"`},
 		// These are faults, and no bugs: a folder has its original's inodes, and a commit gives up just before it binds its name.
 		{"internal/node/identity.go", "syscall.Stat(folder,", "syscall.Stat(piece.PlantedOriginal(folder, n.path()),"},
-		{"internal/origin/originapi/finish.go", "u.complete(); err != nil", "errors.Join(u.complete(), piece.PlantedGiveUp()); err != nil"},
-		{"internal/origin/originapi/finish.go", "import (", `import ("swarmboot/internal/image/piece"`},
+		{"internal/origin/originapi/publish.go", "u.complete(); err != nil", "piece.PlantedGiveUp(u.complete()); err != nil"},
+		{"internal/origin/originapi/publish.go", "import (", `import ("swarmboot/internal/image/piece"`},
 		{"internal/image/piece/piece.go", "func Sum(", "func unplantedSum("},
 	}
 )
 
+// membersPlants are the bugs and faults that origins and witnesses have. The rest are those of hosts or of commands.
+var membersPlants = []string{"forget-spared", "no-trash", "late-move", "reuse-name", "answer-asleep", "names-wait", "drop-change", "deny-change", "delay"}
+
+// binaries are what most tests share. The folder lasts as long as the package's tests.
+var binaries struct {
+	sync.Mutex
+	dir, checked, planted string
+}
+
+func TestMain(m *testing.M) {
+	binaries.dir = must.Get(os.MkdirTemp("", "history"))
+	defer os.RemoveAll(binaries.dir)
+	m.Run()
+}
+
+func buildOnce(t *testing.T) (checked, planted string) {
+	t.Helper()
+	binaries.Lock()
+	defer binaries.Unlock()
+	if binaries.planted == "" {
+		binaries.checked = build(t, journaling, nil)
+		binaries.planted = build(t, plantFiles, plantPatches)
+	}
+	return binaries.checked, binaries.planted
+}
+
 // build makes swarmboot with files added and patched, leaving the checkout as it is.
 func build(t *testing.T, added map[string]string, patches []patch) string {
 	t.Helper()
-	dir, replace := t.TempDir(), map[string]string{}
+	dir, replace := must.Get(os.MkdirTemp(binaries.dir, "")), map[string]string{}
 	inCheckout := func(file string) string { return filepath.Join("..", "..", file) }
 	for file, source := range added {
 		replace[inCheckout(file)] = source

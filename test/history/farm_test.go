@@ -5,7 +5,6 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
-	"fmt"
 	"hash/crc32"
 	"log/slog"
 	"math/rand/v2"
@@ -18,9 +17,9 @@ import (
 	"time"
 
 	"swarmboot/internal/image/piece"
+	"swarmboot/internal/image/store"
 	"swarmboot/internal/lab/rig"
 	"swarmboot/internal/lab/rigtest"
-	"swarmboot/internal/platform/retry"
 	"swarmboot/internal/platform/vfs"
 	"swarmboot/internal/swarm/cache"
 	"swarmboot/test/history/check"
@@ -49,10 +48,13 @@ func patience() time.Duration {
 type setup struct {
 	seed         uint64
 	hosts        int
+	witnesses    int
 	rack         int // hosts in each; 0 is 4
 	bin, planted string
 	plant        string // the planted bug, if any
 	falseData    bool   // the origins lie about the images' data, from start to end
+	twin         bool   // a clone takes its original's ID
+	grace        bool   // gc has its default grace. Otherwise it has none, so that the trash hides no mistake.
 	network      bool   // namespaces, for rates, cuts and crawls
 	steady       bool   // the first origin and two hosts never restart, so that leaks add up
 }
@@ -63,22 +65,33 @@ type farm struct {
 	t              *testing.T
 	rig            *rig.Rig
 	hosts, origins []*machine
+	witnesses      []*machine
 	desk           *rig.Machine   // where the operator's commands run
 	spare          *rig.Machine   // where a clone runs
 	removals       sync.WaitGroup // of committed images and clones
 	lodgers        atomic.Int64   // numbers them
+	tries          atomic.Int64   // numbers the VMs that are only attached
+	smallNames     atomic.Int64   // the number of the newest
 	born           time.Time
+	logs           string
+	// intact is held by a fault that makes a member lose state, until it has caught up. A publish to only one origin shares it,
+	// so that no image has its only copy on a disk that is about to be lost.
+	intact sync.RWMutex
+	// witnessing is held by a fault that strikes a witness, since two lanes have such faults. It is taken before intact.
+	witnessing sync.Mutex
 
 	mu      sync.Mutex
 	record  check.Record
 	names   map[uint64]piece.Name // of record.Pieces
 	images  []*image              // confirmed, oldest first
 	removed []*image
-	large   *image // of a harsh run
-	evicted int64  // the most bytes of decoded pieces that one process was seen to have dropped
+	bound   map[string]store.Record  // what commands have said that they bound
+	usual   map[string]time.Duration // how long each verb takes
+	large   *image                   // of a harsh run
+	evicted int64                    // the most bytes of decoded pieces that one process was seen to have dropped
 }
 
-// machine is a host or an origin. Only its lane of faults starts and ends it.
+// machine is a host, an origin or a witness. Only its lane of faults starts and ends it.
 type machine struct {
 	*rig.Machine
 	farm      *farm
@@ -86,6 +99,7 @@ type machine struct {
 	steady    bool
 	cacheSize int64
 	wiped     time.Duration // when an origin's disk was emptied, until it serves
+	runs      []string      // of a member, that any log had before its latest start
 	files     sync.RWMutex  // held while its folder is changed from outside
 
 	// These are guarded by farm.mu.
@@ -99,36 +113,45 @@ type machine struct {
 }
 
 func newFarm(t *testing.T, s setup) *farm {
-	config := rig.Config{Bin: s.bin, Hosts: s.hosts + 2, RackSize: cmp.Or(s.rack, 4), Namespaces: s.network, Logs: *logs}
+	config := rig.Config{Bin: s.bin, Hosts: s.hosts + 2, Witnesses: s.witnesses, RackSize: cmp.Or(s.rack, 4), Namespaces: s.network}
+	if *logs != "" {
+		config.Logs = filepath.Join(*logs, t.Name())
+	}
 	if s.network {
 		config.HostMbit, config.OriginMbit = hostMbit, originMbit
 	}
 	r := rigtest.New(t, config)
-	f := &farm{setup: s, t: t, rig: r, desk: r.Hosts[s.hosts], spare: r.Hosts[s.hosts+1], born: time.Now(), names: map[uint64]piece.Name{}}
+	f := &farm{setup: s, t: t, rig: r, desk: r.Hosts[s.hosts], spare: r.Hosts[s.hosts+1], born: time.Now(), logs: config.Logs,
+		names: map[uint64]piece.Name{}, bound: map[string]store.Record{}, usual: map[string]time.Duration{}}
 	add := func(m *rig.Machine, steady bool) *machine {
 		return &machine{Machine: m, farm: f, steady: steady && s.steady, advertised: make(chan struct{}, 1),
 			disk: powercut.Disk{Dir: m.Data, Seed: f.random("disk " + m.Name).Uint64()}}
 	}
 	for i, m := range r.Origins {
-		m.Flags = []string{"--peers", r.Origins.Addrs()}
 		f.origins, f.record.Origins = append(f.origins, add(m, i == 0)), append(f.record.Origins, m.Name)
+	}
+	for _, m := range r.Witnesses {
+		f.witnesses, f.record.Witnesses = append(f.witnesses, add(m, false)), append(f.record.Witnesses, m.Name)
 	}
 	for i, m := range r.Hosts[:s.hosts] {
 		host := add(m, i < 2)
 		host.cacheSize = []int64{roomyCache, smallCache, midCache, roomyCache, roomyCache, roomyCache, midCache, roomyCache}[i%8]
 		host.disk.Removing = host.noteEviction
 		m.Flags = []string{"--cache-size", strconv.FormatInt(host.cacheSize, 10), "--memory", []string{"128MiB", "256MiB"}[i%2]}
-		if s.plant != "" { // a bug may send a host after a piece that does not exist
+		if s.plant != "" || s.twin { // a bug may send a host after a piece that does not exist
 			m.Flags = append(m.Flags, "--read-patience", "5s")
 		}
 		f.hosts, f.record.Hosts = append(f.hosts, host), append(f.record.Hosts, m.Name)
 	}
-	for _, m := range slices.Concat(f.origins, f.hosts) {
+	for _, m := range slices.Concat(f.members(), f.hosts) {
 		must.Pass(t, errors.Join(m.disk.Settle(), m.launch(check.Life{})))
 	}
 	ctx, cancel := context.WithTimeout(t.Context(), patience())
 	defer cancel()
 	must.Pass(t, r.Hosts[:s.hosts].Await(ctx, s.hosts))
+	for _, m := range f.members() {
+		must.Pass(t, m.awaitServing())
+	}
 	return f
 }
 
@@ -145,7 +168,10 @@ func (f *farm) locked(call func()) {
 	call()
 }
 
-func (m *machine) isHost() bool { return m.Rack != "" }
+func (m *machine) isHost() bool   { return m.Rack != "" }
+func (m *machine) isOrigin() bool { return slices.Contains(m.farm.origins, m) }
+
+func (f *farm) members() []*machine { return slices.Concat(f.origins, f.witnesses) }
 
 // launch starts a process, with the fields of life that describe its start.
 func (m *machine) launch(life check.Life) error {
@@ -156,11 +182,14 @@ func (m *machine) launch(life check.Life) error {
 		m.Bin, m.Env = f.planted, []string{"PLANT=lie", "WRITE_MARK=" + writeMark}
 	case f.falseData && !m.isHost():
 		m.Bin, m.Env = f.planted, []string{"PLANT=lie-in-data"}
-	case f.plant != "" && m.isHost() != (f.plant == "answer-unmet" || f.plant == "forget-spared"): // those bugs are an origin's
+	case f.plant != "" && m.isHost() != slices.Contains(membersPlants, f.plant):
 		m.Bin, m.Env = f.planted, []string{"PLANT=" + f.plant}
 	}
 	if !m.steady {
 		m.Env = append(m.Env, powercut.Variable+"="+m.disk.Journal())
+	}
+	if !m.isHost() {
+		m.noteRuns()
 	}
 	life.Host, life.Start = m.Name, f.now()
 	f.locked(func() {
@@ -176,18 +205,7 @@ func (m *machine) start(life check.Life) error {
 	if err := m.launch(life); err != nil {
 		return err
 	}
-	ctx, cancel := context.WithTimeout(context.Background(), patience())
-	defer cancel()
-	if m.isHost() {
-		return m.Only().Await(ctx, 1)
-	}
-	for m.farm.desk.Command(ctx, "images", "--origins", m.Addr, "--key", m.farm.rig.Key).Run() != nil {
-		if !retry.Sleep(ctx, 20*time.Millisecond) {
-			return fmt.Errorf("%s did not answer after its start", m.Name)
-		}
-	}
-	m.noteServing(m.farm.now())
-	return nil
+	return m.awaitServing()
 }
 
 // end ends the process by stop, and leaves in its folder what that, or a power loss, would.
@@ -209,7 +227,7 @@ func (m *machine) end(stop func(rig.Group) error, powerLost bool) error {
 	err := m.disk.Ended(powerLost)
 	m.files.Unlock()
 	switch {
-	case err != nil || !powerLost:
+	case err != nil || !powerLost || slices.Contains(f.witnesses, m):
 		return err
 	case m.isHost():
 		return m.searchCache(life)

@@ -8,6 +8,7 @@ import (
 	"os"
 	"runtime"
 	"slices"
+	"sync"
 	"time"
 
 	"swarmboot/internal/lab/probe"
@@ -36,21 +37,24 @@ type fault struct {
 	burden bool
 	// lodger has a VM stand on a removed image meanwhile: on the victim, if that is a host.
 	lodger bool
-	before func(*farm) error // comes before each strike, and is no part of the fault
+	// loses is set if the victim loses state. One member at a time may, and only while both origins have every image.
+	loses bool
+	// blackout is set if it also strikes every witness.
+	blackout bool
 }
 
 var (
 	powerLoss = fault{kind: "power loss", strike: losePower}
 	lying     = fault{kind: "lying", strike: lie}
-	damage    = fault{kind: "damaged disk", strike: tamper(func(m *machine) error { return m.Only().Corrupt() })}
+	damage    = fault{kind: check.DamagedDisk, strike: tamper(func(m *machine) error { return m.Only().Corrupt() }), loses: true}
 	cloning   = fault{kind: "clone", strike: clone, lodger: true}
-	replacing = fault{kind: "replaced disk", strike: replace, before: (*farm).awaitReplaceable, count: 2, inTurn: true, lodger: true}
+	replacing = fault{kind: "replaced disk", strike: replace, loses: true, count: 2, inTurn: true, lodger: true}
 	either    = []fault{
 		powerLoss, lying,
 		{kind: "kill", strike: restart(rig.Group.Kill)},
-		{kind: "empty disk", strike: tamper(wipe)},
+		{kind: "empty disk", strike: tamper(wipe), loses: true},
 		damage,
-		{kind: "old disk", strike: rewind(tamper)},
+		{kind: "old disk", strike: rewind(tamper), loses: true},
 		{kind: "pause", strike: pause, gentle: true},
 		{kind: "cut", strike: onLink(rig.Group.Cut), gentle: true, network: true},
 		{kind: "crawl", strike: onLink(func(g rig.Group) error { return g.Slow(2) }), gentle: true, network: true},
@@ -58,20 +62,22 @@ var (
 	hostFaults = append([]fault{
 		powerLoss, cloning,
 		{kind: "clean restart", strike: restart(rig.Group.Stop)},
-		{kind: "cut outwards", strike: onLink(func(g rig.Group) error { return g.CutTo(g.Others()) }), gentle: true, network: true},
+		{kind: "cut outwards", strike: cutOutwards, gentle: true, network: true},
 		{kind: "cut inwards", strike: onLink(func(g rig.Group) error { return g.Others().CutTo(g) }), gentle: true, network: true},
 		{kind: "cut of many", strike: onLink(rig.Group.Cut), count: 4, gentle: true, network: true},
 		{kind: "power loss of many", strike: losePower, count: 5},
 	}, either...)
 	originFaults = append([]fault{
 		{kind: "pause of all", strike: pause, count: 2, gentle: true},
-		{kind: "lone empty disk", strike: tamperAlone(wipe)},
-		{kind: "lone old disk", strike: rewind(tamperAlone)},
+		{kind: "lone empty disk", strike: tamperAlone(wipe), loses: true},
+		{kind: "lone old disk", strike: rewind(tamperAlone), loses: true},
+		{kind: "old disk in a blackout", strike: rewind(tamperInBlackout), loses: true, blackout: true},
 		{kind: "pause in turn", strike: pause, count: 2, inTurn: true, gentle: true},
 		{kind: "cut in turn", strike: onLink(rig.Group.Cut), count: 2, inTurn: true, gentle: true, network: true},
 		{kind: "kill in turn", strike: restart(rig.Group.Kill), count: 2, inTurn: true},
 		replacing,
 	}, either...)
+	witnessFaults = slices.DeleteFunc(slices.Clone(either), func(d fault) bool { return d.kind == lying.kind })
 	// Burdens have lanes of their own, so they also fall on machines that are failing or recovering.
 	hostBurdens = slices.Repeat([]fault{
 		{kind: check.FullDisk, strike: fill, count: 4, burden: true},
@@ -117,6 +123,10 @@ func (f *farm) deal(d fault, machines []*machine, random *rand.Rand) error {
 	if d.long {
 		hold = longFault
 	}
+	if d.blackout || slices.Contains(f.witnesses, victims[0]) {
+		f.witnessing.Lock()
+		defer f.witnessing.Unlock()
+	}
 	strike := func() error {
 		if !d.inTurn {
 			return f.strikeAtOnce(d, victims, hold)
@@ -140,8 +150,10 @@ func (f *farm) deal(d fault, machines []*machine, random *rand.Rand) error {
 }
 
 func (f *farm) strikeAtOnce(d fault, victims []*machine, hold time.Duration) error {
-	if d.before != nil {
-		if err := d.before(f); err != nil {
+	if d.loses && !victims[0].isHost() {
+		f.intact.Lock()
+		defer f.intact.Unlock()
+		if err := f.awaitReplaceable(); err != nil {
 			return err
 		}
 	}
@@ -196,6 +208,19 @@ func onLink(harm func(rig.Group) error) strike {
 	}
 }
 
+var cutOutwards = onLink(func(g rig.Group) error { return g.CutTo(g.Others()) })
+
+// cutFromMembers leaves a member its hosts and its operators.
+func cutFromMembers(m *machine, hold func()) error {
+	others := slices.DeleteFunc(m.farm.rig.Members(), func(other *rig.Machine) bool { return other == m.Machine })
+	return onLink(func(g rig.Group) error { return errors.Join(g.CutTo(others), others.CutTo(g)) })(m, hold)
+}
+
+// outlastSeat holds a fault for longer than a silent member keeps its vote.
+func outlastSeat(s strike) strike {
+	return func(m *machine, hold func()) error { return s(m, func() { hold(); time.Sleep(4 * time.Second) }) }
+}
+
 func restart(stop func(rig.Group) error) strike {
 	return func(m *machine, hold func()) error {
 		err := m.end(stop, false)
@@ -244,7 +269,7 @@ func (f *farm) awaitColdImage() error {
 func tamper(change func(*machine) error) strike {
 	return func(m *machine, hold func()) error {
 		err := errors.Join(m.end(rig.Group.Kill, false), m.change(change), m.start(check.Life{Tainted: true}))
-		if m.isHost() || err != nil {
+		if !m.isOrigin() || err != nil {
 			return err
 		}
 		hold()
@@ -262,12 +287,37 @@ func tamperAlone(change func(*machine) error) strike {
 			hold()
 			return errors.Join(err, other.Only().Resume())
 		}}
-		return errors.Join(m.end(rig.Group.Kill, false), m.change(change), f.deal(absence, []*machine{m.otherOrigin()}, f.random("absence")), m.recoverStore())
+		return errors.Join(m.end(rig.Group.Kill, false), m.change(change), f.deal(absence, m.others(f.origins), f.random("absence")),
+			m.awaitServing(), m.recoverStore())
 	}
 }
 
+// tamperInBlackout changes a member's folder while every member is without power. That one starts first.
+func tamperInBlackout(change func(*machine) error) strike {
+	return func(m *machine, _ func()) error {
+		f := m.farm
+		others := slices.DeleteFunc(m.others(f.members()), func(other *machine) bool { return other.steady })
+		var dark sync.WaitGroup
+		dark.Add(len(others))
+		victim := sync.OnceValue(func() error {
+			return errors.Join(m.end(rig.Group.Kill, true), m.change(change), m.launch(check.Life{Tainted: true}))
+		})
+		err := f.strikeAtOnce(fault{kind: powerLoss.kind, strike: func(other *machine, _ func()) error {
+			err := other.end(rig.Group.Kill, true)
+			dark.Done()
+			dark.Wait()
+			return errors.Join(err, victim(), other.start(check.Life{}))
+		}}, others, 0)
+		return errors.Join(err, victim(), m.awaitServing(), m.recoverStore())
+	}
+}
+
+func (m *machine) others(group []*machine) []*machine {
+	return slices.DeleteFunc(slices.Clone(group), func(other *machine) bool { return other == m })
+}
+
 func wipe(m *machine) error {
-	if !m.isHost() {
+	if m.isOrigin() {
 		m.wiped = m.farm.now()
 	}
 	return m.Only().Wipe()

@@ -65,7 +65,7 @@ func (f *farm) publishLarge() {
 	source, err := synth.FromLayout(strings.NewReader(layout.String()))
 	must.Pass(f.t, err)
 	f.large = &image{name: name, content: name, source: source}
-	out, exit := f.publishAs(name, f.large, "--tag", "spared-by-gc")
+	out, exit := f.publishAs(check.Command{Name: name, Tag: "spared-by-gc"}, f.large)
 	if exit != 0 || f.learnPieces(out.Digest, out.Size) < 3 {
 		f.t.Fatalf("the large image was not published, or its index is shallow: %+v", f.record.Commands)
 	}

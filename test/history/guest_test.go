@@ -19,6 +19,7 @@ import (
 	"swarmboot/internal/lab/synth"
 	"swarmboot/internal/platform/retry"
 	"swarmboot/test/history/check"
+	"swarmboot/test/poll"
 )
 
 const (
@@ -198,7 +199,14 @@ func (g *guest) keepAndResume() {
 func (g *guest) commitAndCompare() {
 	f, name := g.host.farm, fmt.Sprint("of-", g.disk.VM, "-", len(g.disk.Ops))
 	defer f.removals.Go(func() { persist(func() int { return f.remove(name) }) }) // or a soak's stores would grow
-	image, exit := f.command(check.Command{Verb: "commit", Name: name}, nil, f.toOrigins("--to", g.vm, "--name", name, "--data", g.host.Data)...)
+	commit := func(signalled bool) (result, int) {
+		return f.command(check.Command{Verb: "commit", Name: name, Content: name, Host: g.host.Name, Signalled: signalled}, nil,
+			f.toOrigins("--to", g.vm, "--name", name, "--data", g.host.Data)...)
+	}
+	image, exit := commit(g.random.IntN(3) == 0)
+	if image.unknown() && !(poll.Wait{Limit: patience(), Every: 200 * time.Millisecond}).Holds(func() bool { image, exit = commit(false); return exit == 0 }) {
+		f.t.Errorf("no repeat settled the commit of %s: %s", name, image.failure)
+	}
 	if exit != 0 {
 		return
 	}

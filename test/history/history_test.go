@@ -41,7 +41,8 @@ func skipInSoak(t *testing.T) {
 
 func newSetup(t *testing.T) setup {
 	slow.Test(t)
-	s := setup{seed: *seed, bin: build(t, journaling, nil), planted: build(t, plantFiles, plantPatches)}
+	s := setup{seed: *seed}
+	s.bin, s.planted = buildOnce(t)
 	if s.seed == 0 {
 		s.seed = 1 + rand.Uint64N(1<<30)
 	}
@@ -66,6 +67,7 @@ func (f *farm) run(lanes ...func(context.Context) error) check.Verdict {
 	load.Go(func() error { f.keepHouse(ctx); return nil })
 	load.Go(func() error { f.keepTagging(ctx); return nil })
 	load.Go(func() error { f.keepAsking(ctx); return nil })
+	load.Go(func() error { f.keepChanging(ctx, 0, 400*time.Millisecond); return nil })
 	load.Go(func() error { return f.watchUsage(ctx) })
 	load.Go(func() error { f.watchEviction(ctx); return nil })
 	for _, m := range f.hosts[:2] {
@@ -96,7 +98,7 @@ func (f *farm) run(lanes ...func(context.Context) error) check.Verdict {
 	if f.steady {
 		err = errors.Join(err, f.watchRest())
 	}
-	for _, m := range slices.Concat(f.hosts, f.origins) { // one at a time, since each takes memory
+	for _, m := range slices.Concat(f.hosts, f.members()) { // one at a time, since each takes memory
 		err = errors.Join(err, m.end(rig.Group.Kill, !m.steady))
 	}
 	if err != nil {
@@ -107,7 +109,7 @@ func (f *farm) run(lanes ...func(context.Context) error) check.Verdict {
 
 func TestPromisesHoldUnderFaults(t *testing.T) {
 	s := newSetup(t)
-	s.hosts, s.steady = 10, *soak > 0 || *harsh
+	s.hosts, s.witnesses, s.steady = 10, 1, *soak > 0 || *harsh
 	t.Run("cuts and crawls", func(t *testing.T) { rigtest.NeedRoot(t); s.network = true })
 	f := newFarm(t, s)
 	hostFaults := slices.Concat(hostFaults, lasting(hostFaults, "kill", "pause", "cut", "crawl", "cut inwards"))
@@ -119,17 +121,15 @@ func TestPromisesHoldUnderFaults(t *testing.T) {
 	verdict := f.run(
 		func(ctx context.Context) error { return f.lane(ctx, f.hosts, hostFaults, time.Second, *soak) },
 		func(ctx context.Context) error { return f.lane(ctx, f.origins, originFaults, 3*time.Second, *soak) },
+		func(ctx context.Context) error {
+			return f.lane(ctx, f.witnesses, witnessFaults, 12*time.Second, burdened)
+		},
 		func(ctx context.Context) error { return f.lane(ctx, f.hosts, hostBurdens, 12*time.Second, burdened) },
 		func(ctx context.Context) error {
 			return f.lane(ctx, f.origins, originBurdens, 25*time.Second, burdened)
 		},
 	)
 	f.report(verdict)
-	for promise, examples := range verdict.Violations {
-		for _, example := range examples {
-			t.Errorf("promise %s: %s", promise, example)
-		}
-	}
 	if t.Logf("a host evicted %d MB of decoded pieces or more", f.evicted/1e6); f.evicted == 0 {
 		t.Error("the run had no eviction")
 	}
@@ -147,10 +147,31 @@ func TestPromisesHoldUnderFaults(t *testing.T) {
 	if *harsh {
 		rules = append(rules, "reads with a deadline, over a minute into a fault")
 	}
+	expectKept(t, verdict, rules...)
+}
+
+// expectKept wants every promise kept, and each of some rules applied at least once.
+func expectKept(t *testing.T, verdict check.Verdict, rules ...string) {
+	t.Helper()
+	for promise, examples := range verdict.Violations {
+		for _, example := range examples {
+			t.Errorf("promise %s: %s", promise, example)
+		}
+	}
 	for _, rule := range rules {
 		if verdict.Judged[rule] == 0 {
 			t.Errorf("the run had no %s", rule)
 		}
+	}
+}
+
+// expectBroken wants a promise broken if a bug was planted, and otherwise none.
+func expectBroken(t *testing.T, verdict check.Verdict, promise check.Promise, broken bool) {
+	t.Helper()
+	if caught := verdict.Violations[promise]; broken && len(caught) > 0 {
+		t.Logf("caught %d times or more: %s", len(caught), caught[0])
+	} else if broken || len(verdict.Violations) > 0 {
+		t.Errorf("the verdict: %+v", verdict)
 	}
 }
 
@@ -168,7 +189,7 @@ func (f *farm) report(verdict check.Verdict) {
 	}
 	if *logs != "" {
 		timeline, err := json.MarshalIndent(map[string]any{"Start": f.born, "Faults": f.record.Faults, "Burdens": f.record.Burdens, "Commands": f.record.Commands, "Usage": f.record.Usage}, "", " ")
-		must.Pass(t, errors.Join(err, os.WriteFile(filepath.Join(*logs, "timeline.json"), timeline, 0o644)))
+		must.Pass(t, errors.Join(err, os.WriteFile(filepath.Join(f.logs, "timeline.json"), timeline, 0o644)))
 	}
 }
 

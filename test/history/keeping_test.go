@@ -57,7 +57,10 @@ func clone(m *machine, hold func()) error {
 			err = errors.Join(err, os.WriteFile(filepath.Join(spare.Data, name), record, 0o600))
 		}
 	}
-	spare.Bin, spare.Flags, spare.Env = f.planted, m.Flags, []string{"CLONE_OF=" + m.Data, "PLANT=" + f.plant}
+	spare.Bin, spare.Flags, spare.Env = f.planted, m.Flags, []string{"CLONE_OF=" + m.Data}
+	if f.twin {
+		spare.Env = append(spare.Env, "PLANT=keep-id")
+	}
 	err = errors.Join(err, spare.Only().Start())
 	hold()
 	poll.Wait{Limit: 10 * time.Second, Every: 200 * time.Millisecond}.Holds(func() bool { return f.collect() == 0 }) // an origin may be away
@@ -86,10 +89,7 @@ func (f *farm) awaitReplaceable() error {
 
 // replace gives an origin an empty disk, and looks at what it holds as soon as the check lets the operator go on.
 func replace(m *machine, _ func()) error {
-	f := m.farm
-	err := errors.Join(m.end(rig.Group.Kill, false), m.change(wipe), m.start(check.Life{Tainted: true}))
-	began := f.now()
-	return errors.Join(err, f.awaitReplaceable(), m.end(rig.Group.Kill, false), m.searchStore(began, true), m.start(check.Life{}))
+	return errors.Join(m.end(rig.Group.Kill, false), m.change(wipe), m.start(check.Life{Tainted: true}), m.inspect(rig.Group.Kill))
 }
 
 // commitAndFail uploads the disk, and gives up before the name is bound. No host may then have any piece of it.
@@ -122,26 +122,36 @@ func (g *guest) commitAndFail() {
 	}
 }
 
-// TestPlantedLossesAreCaught has each fault that once lost an image meet the bug that lost it.
+// TestPlantedLossesAreCaught has each fault that once lost an image meet the bug that lost it. A clone that keeps its ID is an exact
+// twin of its host, against which only the trash helps.
 func TestPlantedLossesAreCaught(t *testing.T) {
 	skipInSoak(t)
 	t.Parallel()
 	s := newSetup(t)
 	s.hosts = 2
-	for plant, d := range map[string]fault{"keep-id": cloning, "forget-spared": replacing} {
-		t.Run(plant, func(t *testing.T) {
+	for _, c := range []struct {
+		name, plant       string
+		fault             fault
+		twin, grace, lost bool
+	}{
+		{name: "twin", fault: cloning, twin: true, grace: true},
+		{name: "twin and no grace", fault: cloning, twin: true, lost: true},
+		{name: "twin and no trash", plant: "no-trash", fault: cloning, twin: true, grace: true, lost: true},
+		{name: "forget-spared", plant: "forget-spared", fault: replacing, lost: true},
+	} {
+		t.Run(c.name, func(t *testing.T) {
 			t.Parallel()
 			s := s
-			s.plant = plant
+			s.plant, s.twin, s.grace = c.plant, c.twin, c.grace
 			f := newFarm(t, s)
 			victims := f.hosts
-			if d.kind == replacing.kind {
+			if c.fault.kind == replacing.kind {
 				victims = f.origins
 			}
 			must.Pass(t, f.publish(t.Context(), f.newImage(0)))
-			must.Pass(t, f.deal(d, victims, f.random("victim")))
+			must.Pass(t, f.deal(c.fault, victims, f.random("victim")))
 			f.removals.Wait()
-			expectBroken(t, check.Check(&f.record), check.KeptImages, true)
+			expectBroken(t, check.Check(&f.record), check.KeptImages, c.lost)
 		})
 	}
 }

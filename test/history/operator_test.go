@@ -2,20 +2,14 @@ package history
 
 import (
 	"context"
-	"encoding/json"
 	"fmt"
-	"io"
 	"math/rand/v2"
-	"os/exec"
 	"slices"
 	"strconv"
-	"strings"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
-	"swarmboot/internal/image/piece"
-	"swarmboot/internal/lab/probe"
 	"swarmboot/internal/lab/synth"
 	"swarmboot/internal/platform/retry"
 	"swarmboot/test/history/check"
@@ -44,63 +38,6 @@ func (f *farm) newImageOf(n int, size int64) *image {
 	return &image{name: fmt.Sprint("rc", n), content: spec.String(), source: source, deep: n%4 >= 2}
 }
 
-// result is the part of the commands' JSON that the record keeps.
-type result struct {
-	URI       string          `json:"uri"`
-	VhostUser string          `json:"vhost_user"`
-	Digest    piece.Name      `json:"digest"`
-	Size      int64           `json:"size"`
-	Removed   []string        `json:"removed"`
-	Image     json.RawMessage `json:"image"` // attach: its name
-	Unsure    bool            `json:"unsure"`
-	Copies    int             `json:"copies"`
-	Origins   json.RawMessage `json:"origins"` // gc: what each freed
-	failure   string
-}
-
-// command runs and records one.
-func (f *farm) command(c check.Command, input *image, args ...string) (out result, exit int) {
-	ctx, cancel := context.WithTimeout(context.Background(), 2*patience())
-	defer cancel()
-	args = slices.Concat([]string{c.Verb, "--json"}, args)
-	cmd := f.desk.Command(ctx, args...)
-	if input != nil {
-		if input.deep {
-			cmd = f.plantedCommand(ctx, args, "PLANT=small-pages")
-		}
-		cmd.Stdin = io.NewSectionReader(input.source, 0, input.source.Size())
-	}
-	c.Start = f.now()
-	text, err := probe.Output(cmd)
-	if c.End, c.Exit = f.now(), cmd.ProcessState.ExitCode(); err != nil {
-		c.Error, out.failure = err.Error(), err.Error()
-	} else if slices.Contains([]string{"publish", "commit", "attach", "gc", "tag"}, c.Verb) {
-		if err := json.Unmarshal([]byte(text), &out); err != nil {
-			f.t.Errorf("%s printed %q: %v", c.Verb, text, err)
-		}
-		c.Digest, c.Removed = out.Digest.String(), out.Removed
-		c.Got, c.Unsure, c.Copies = strings.Trim(string(out.Image), `"`), out.Unsure, out.Copies
-	}
-	if c.Verb == "gc" && c.Exit == 0 {
-		var origins map[string]struct{ Images []string }
-		if err := json.Unmarshal(out.Origins, &origins); err != nil {
-			f.t.Errorf("gc printed %q: %v", text, err)
-		}
-		for _, freed := range origins {
-			c.Freed = append(c.Freed, freed.Images...)
-		}
-	}
-	f.locked(func() { f.record.Commands = append(f.record.Commands, c) })
-	return out, c.Exit
-}
-
-func (f *farm) plantedCommand(ctx context.Context, args []string, env ...string) *exec.Cmd {
-	cmd := f.desk.Command(ctx, args...)
-	cmd.Args[slices.Index(cmd.Args, f.desk.Bin)], cmd.Env = f.planted, append(cmd.Environ(), env...)
-	cmd.Path = strings.Replace(cmd.Path, f.desk.Bin, f.planted, 1)
-	return cmd
-}
-
 func (f *farm) toOrigins(flag string, args ...string) []string {
 	return append(args, flag, f.rig.Origins.Addrs(), "--key", f.rig.Key)
 }
@@ -120,9 +57,16 @@ func (m *machine) detach(vm string) {
 	}
 }
 
-func (f *farm) publishAs(name string, image *image, flags ...string) (result, int) {
-	return f.command(check.Command{Verb: "publish", Name: name, Content: image.content},
-		image, f.toOrigins("--to", append(flags, "-", "--name", name, "--size", strconv.FormatInt(image.source.Size(), 10))...)...)
+func (f *farm) publishAs(c check.Command, image *image) (result, int) {
+	c.Verb, c.Content = "publish", image.content
+	args := []string{"-", "--name", c.Name, "--size", strconv.FormatInt(image.source.Size(), 10)}
+	if c.Tag != "" {
+		args = append(args, "--tag", c.Tag)
+	}
+	if c.OneOrigin {
+		args = append(args, "--min-origins", "1")
+	}
+	return f.command(c, image, f.toOrigins("--to", args...)...)
 }
 
 // publish offers an image to guests once it is confirmed.
@@ -136,7 +80,7 @@ func (f *farm) publish(ctx context.Context, image *image) error {
 
 func (f *farm) publishUntilConfirmed(ctx context.Context, image *image) (confirmed bool, err error) {
 	for {
-		out, exit := f.publishAs(image.name, image)
+		out, exit := f.publishAs(check.Command{Name: image.name}, image)
 		if exit == 0 {
 			if levels := f.learnPieces(out.Digest, out.Size); image.deep && levels < 3 {
 				return false, fmt.Errorf("the index of %s has only %d levels", image.name, levels)
@@ -189,7 +133,6 @@ func (f *farm) keepHouse(ctx context.Context) {
 		f.locked(func() { images, removed = slices.Clone(f.images), slices.Clone(f.removed) })
 		switch other := f.newImage(1 << 19); {
 		case n%5 == 0:
-			f.origins[n%len(f.origins)].forgetUnknownHosts()
 			f.collect()
 		case n%10 == 1 && len(images) > keepLast:
 			name := images[random.IntN(len(images)-1)].name // whatever stands on it
@@ -197,39 +140,36 @@ func (f *farm) keepHouse(ctx context.Context) {
 				f.noteRemoved(name)
 			}
 		case n%10 == 2:
-			f.publishAs(images[random.IntN(len(images))].name, other)
+			f.publishAs(check.Command{Name: images[random.IntN(len(images))].name}, other)
 		case n%10 == 7 && len(removed) > 0:
-			f.publishAs(removed[len(removed)-1].name, removed[len(removed)-1])
+			f.publishAs(check.Command{Name: removed[len(removed)-1].name}, removed[len(removed)-1])
 		case len(removed) > 0:
-			host, vm := f.hosts[random.IntN(len(f.hosts))], fmt.Sprint("ghost", n)
-			host.attach(removed[max(0, len(removed)-1-random.IntN(8))], vm)
-			host.detach(vm)
+			f.hosts[random.IntN(len(f.hosts))].try(check.Command{Name: removed[max(0, len(removed)-1-random.IntN(8))].name})
 		}
 	}
 }
 
-// keepTagging moves a tag among the newest images, every third time with one origin enough, and attaches it.
+// keepTagging moves a tag among the newest images, and attaches it.
 func (f *farm) keepTagging(ctx context.Context) {
 	random := f.random("tagger")
 	for n := 0; retry.Sleep(ctx, between(random, 300*time.Millisecond, time.Second)); n++ {
 		var name string
 		f.locked(func() { name = f.images[max(0, len(f.images)-1-n%2)].name })
-		if n%3 == 0 {
-			f.moveTag(name, "--min-origins", "1")
-		} else {
-			f.moveTag(name)
-		}
-		f.hosts[random.IntN(len(f.hosts))].attachTag(fmt.Sprint("tagged", n))
+		f.moveTag(name)
+		f.hosts[random.IntN(len(f.hosts))].try(check.Command{Tag: tag})
 	}
 }
 
-func (f *farm) moveTag(name string, flags ...string) (exit int) {
-	_, exit = f.command(check.Command{Verb: "tag", Name: name, Tag: tag}, nil, f.toOrigins("--origins", append(flags, name, tag)...)...)
+func (f *farm) moveTag(name string) (exit int) {
+	_, exit = f.command(check.Command{Verb: "tag", Name: name, Tag: tag}, nil, f.toOrigins("--origins", name, tag)...)
 	return exit
 }
 
-func (m *machine) attachTag(vm string) {
-	m.farm.command(check.Command{Verb: "attach", Tag: tag, Host: m.Name}, nil, tag, "--vm", vm, "--data", m.Data)
+// try attaches a name or a tag, for the record alone.
+func (m *machine) try(c check.Command) {
+	vm := fmt.Sprint("tried", m.farm.tries.Add(1))
+	c.Verb, c.Host = "attach", m.Name
+	m.farm.command(c, nil, c.Name+c.Tag, "--vm", vm, "--data", m.Data, fmt.Sprint("--confirmed=", c.Confirmed))
 	m.detach(vm)
 }
 
@@ -240,15 +180,14 @@ func (f *farm) keepAsking(ctx context.Context) {
 	asking.SetLimit(8)
 	random := f.random("asker")
 	for n := 0; retry.Sleep(ctx, between(random, 200*time.Millisecond, 600*time.Millisecond)); n++ {
-		host, vm := f.hosts[random.IntN(len(f.hosts))], fmt.Sprint("asked", n)
+		host := f.hosts[random.IntN(len(f.hosts))]
 		var removed []*image
 		f.locked(func() { removed = f.removed })
 		asking.TryGo(func() error {
 			if n%3 > 0 || len(removed) == 0 {
-				host.attachTag(vm)
+				host.try(check.Command{Tag: tag})
 			} else {
-				host.attach(removed[len(removed)-1], vm)
-				host.detach(vm)
+				host.try(check.Command{Name: removed[len(removed)-1].name})
 			}
 			return nil
 		})
@@ -262,9 +201,18 @@ func (f *farm) remove(name string) (exit int) {
 }
 
 func (f *farm) collect() (exit int) {
-	out, exit := f.command(check.Command{Verb: "gc", KeepLast: keepLast, Prefix: "rc"}, nil, f.toOrigins("--origins", "--prefix", "rc", "--keep-last", strconv.Itoa(keepLast))...)
+	out, exit := f.collectAs(check.Command{Prefix: "rc"})
 	f.noteRemoved(out.Removed...)
 	return exit
+}
+
+func (f *farm) collectAs(c check.Command) (result, int) {
+	c.Verb, c.KeepLast = "gc", keepLast
+	flags := []string{"--prefix", c.Prefix, "--keep-last", strconv.Itoa(keepLast), "--keep-tagged", "1"}
+	if !f.grace {
+		flags = append(flags, "--grace", "0")
+	}
+	return f.command(c, nil, f.toOrigins("--origins", flags...)...)
 }
 
 // persist repeats a command while it says that it is worth retrying, and reports whether it succeeded.

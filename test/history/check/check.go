@@ -3,7 +3,6 @@ package check
 import (
 	"fmt"
 	"slices"
-	"strings"
 	"time"
 )
 
@@ -43,7 +42,7 @@ type checker struct {
 // Check applies every rule.
 func Check(r *Record) Verdict {
 	c := &checker{Record: r, Verdict: Verdict{Violations: map[Promise][]string{}, Judged: map[string]int{}}}
-	c.byName = c.histories()
+	c.byName = c.outlines()
 	for _, d := range r.Disks {
 		c.contents(d)
 		c.service(d)
@@ -54,6 +53,8 @@ func Check(r *Record) Verdict {
 	c.peers()
 	c.names()
 	c.tags()
+	c.images()
+	c.availability()
 	c.usage()
 	return c.Verdict
 }
@@ -78,9 +79,6 @@ func (c *checker) full(s Span, machines ...string) bool {
 		return f.Kind == FullDisk && failed([]Fault{f}, machines...) > 0
 	})
 }
-
-// BlamesRoom reports whether a command's error says that a disk is full.
-func BlamesRoom(text string) bool { return strings.Contains(text, "no space left on device") }
 
 func during(faults []Fault, s Span) (active []Fault) {
 	for _, f := range faults {

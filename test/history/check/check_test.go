@@ -54,10 +54,10 @@ func TestRules(t *testing.T) {
 	published := Command{Verb: "publish", Name: "a", Digest: "d", Content: "c", Span: at(1, 2)}
 	removed := Command{Verb: "rm", Name: "a", Span: at(3, 4)}
 	attach := func(exit int, digest string) Command {
-		return Command{Verb: "attach", Name: "a", Host: "h0", Exit: exit, Digest: digest, Span: at(7, 7)}
+		return Command{Verb: "attach", Name: "a", Host: "h0", Exit: exit, Error: map[int]string{1: wasRemoved}[exit], Digest: digest, Span: at(7, 7)}
 	}
 	after := func(commands ...Command) Record { return Record{Commands: append([]Command{published}, commands...)} }
-	next := Command{Verb: "publish", Name: "b", Span: at(3, 4)}
+	next := Command{Verb: "publish", Name: "b", Content: "e", Span: at(3, 4)}
 	gc := Command{Verb: "gc", KeepLast: 1, Removed: []string{"a"}, Span: at(5, 6)}
 	failsAfterRemoval := func(attached Span) Record {
 		r := after(removed)
@@ -72,12 +72,6 @@ func TestRules(t *testing.T) {
 	full := func(limit int64) Record {
 		return Record{Disks: []*Disk{{Sectors: 1, Limit: limit, Ops: []Op{{Kind: Write, Count: 1, Error: "ENOSPC", Full: true}}}}}
 	}
-	stale := func(copies int, unsure bool, faults ...Fault) Record {
-		return Record{Origins: []string{"o0", "o1"}, Faults: faults, Commands: []Command{
-			{Verb: "tag", Tag: "t", Name: "a", Copies: 2, Span: at(1, 2)}, {Verb: "tag", Tag: "t", Name: "b", Copies: copies, Span: at(3, 4)},
-			{Verb: "attach", Tag: "t", Got: "a", Unsure: unsure, Span: at(5, 6)}}}
-	}
-	lostDisk := Fault{Span: at(4, 5), Kind: "empty disk", Machines: []string{"o0"}}
 	usage := func(last Usage) Record {
 		return Record{Usage: map[string][]Usage{"h0": {{1, 1}, {100 << 20, 50}, {100 << 20, 50}, last}}}
 	}
@@ -107,10 +101,6 @@ func TestRules(t *testing.T) {
 		return r
 	}
 	frees := Command{Verb: "gc", Freed: []string{"a"}, Span: at(5, 6)}
-	const cannotRepair = "swarmboot: cannot repair a, which is removed, and is kept: no origin supplied the pieces\norigin o1: refused\n"
-	verify := func(unknownHosts bool, failure string) Command {
-		return Command{Verb: "verify", Span: at(7, 8), Exit: 75, UnknownHosts: unknownHosts, Error: failure}
-	}
 	replaced := func(spared ...string) Record {
 		return lodged(Record{Stores: []Store{{Span: at(5, 6), Replaceable: true, Spared: spared}}}, 7)
 	}
@@ -184,34 +174,27 @@ func TestRules(t *testing.T) {
 		{"a write served in place of a committed piece", PrivateWrites, committed([]uint64{9}, Answer{Key: 9, Wrong: true, Private: true})},
 		{"a write refused", "", answered(Life{}, Answer{Key: 9, Refused: true})},
 
-		{"an image not found", KeptImages, after(attach(1, ""))},
+		{"a live image said to be removed", FixedNames, after(attach(1, ""))},
 		{"an image with a new digest", FixedNames, after(attach(0, "e"))},
-		{"a tag's old image", FixedNames, stale(2, true, lostDisk)},
-		{"a tag's old image, after a move on one origin", FixedNames, stale(1, false)},
-		{"the same with a warning", "", stale(1, true)},
-		{"the same after a lost disk", "", stale(1, false, lostDisk)},
-		{"a name with new bytes", FixedNames, after(Command{Verb: "publish", Name: "a", Digest: "d", Span: at(5, 6)})},
-		{"a removed image not found", "", after(removed, attach(1, ""))},
+		{"a name with new bytes", FixedNames, after(Command{Verb: "publish", Name: "a", Digest: "d", Content: "e", Span: at(5, 6)})},
+		{"a removed image refused", "", after(removed, attach(1, ""))},
 		{"a removed image attached", FixedNames, after(removed, attach(0, "d"))},
 		{"a removal that a host missed", "", attachWhileCut(at(3, 21), true)},
 		{"the same with no warning", FixedNames, attachWhileCut(at(3, 21), false)},
 		{"a removal that a host forgot", FixedNames, attachWhileCut(at(19, 21), true)},
 		{"a removed name published", FixedNames, after(removed, Command{Verb: "publish", Name: "a", Digest: "d", Content: "c", Span: at(5, 6)})},
-		{"a commit that fails in a sound farm", KeptImages, after(Command{Verb: "commit", Exit: 75})},
+		{"a commit that fails in a sound farm", KeptImages, after(Command{Verb: "commit", Name: "b", Exit: 75})},
 		{"an old image collected", "", after(next, gc, attach(1, ""))},
 		{"the newest image collected", KeptImages, after(gc, attach(1, ""))},
 		{"an image collected while in use", KeptImages, Record{Commands: []Command{published, next, gc},
 			Disks: []*Disk{{Image: "a", Attached: at(2, 3), Ops: []Op{op(Flush, 7, 8)}}}}},
 		{"gc under a VM", TimelyReads, failsAfterRemoval(at(2, 2))},
 		{"gc before an attach from memory", TimelyReads, failsAfterRemoval(at(7, 8))},
-		{"an image published after a failed gc", KeptImages, Record{Commands: []Command{
-			{Verb: "publish", Name: "b"}, {Verb: "gc", KeepLast: 1, Exit: 75, Span: at(0, 1)}, published, next, attach(1, "")}}},
+		{"an image published after a gc that was cut off", FixedNames, Record{Commands: []Command{
+			{Verb: "publish", Name: "z", Content: "z"}, {Verb: "gc", KeepLast: 1, Exit: -1, Unknown: true, Signalled: true}, published, next, attach(1, "")}}},
 		{"an image lost from a store", KeptImages, Record{Commands: []Command{published}, Stores: []Store{{Span: at(5, 6)}}}},
-		{"a verify that seeks a removed image for unknown hosts", "", after(removed, verify(true, cannotRepair))},
-		{"the same with no such hosts", KeptImages, after(removed, verify(false, cannotRepair))},
-		{"the same for a freed image", KeptImages, after(removed, frees, verify(true, cannotRepair))},
-		{"the same under a VM", KeptImages, lodged(after(removed, verify(true, cannotRepair)), 9)},
-		{"the same and a live image", KeptImages, after(removed, verify(true, cannotRepair+"cannot repair b: no origin"))},
+		{"a verify that fails", KeptImages, after(removed, Command{Verb: "verify", Exit: 75})},
+		{"a live image freed", KeptImages, after(frees)},
 		{"data freed under a VM", KeptImages, lodged(after(removed, frees), 7)},
 		{"data freed after its VM", "", lodged(after(removed, frees), 4)},
 		{"a replaced origin has a removed image", "", replaced("a")},
@@ -237,13 +220,19 @@ func TestRules(t *testing.T) {
 		{"growing memory", FlatUsage, usage(Usage{140 << 20, 50})},
 		{"growing descriptors", FlatUsage, usage(Usage{100 << 20, 80})},
 	} {
-		c.Origins = []string{"o0", "o1"}
-		for i := range 10 {
-			c.Hosts = append(c.Hosts, fmt.Sprint("h", i))
-		}
-		got := Check(&c.Record).Violations
-		if want := slices.DeleteFunc([]Promise{c.breaks}, func(p Promise) bool { return p == "" }); !slices.Equal(slices.Collect(maps.Keys(got)), want) {
-			t.Errorf("%s: got %v, want a violation of %q only", c.name, got, c.breaks)
-		}
+		expect(t, c.name, c.breaks, c.Record)
+	}
+}
+
+// expect wants a record of two origins and ten hosts to break one promise only, or none.
+func expect(t *testing.T, name string, breaks Promise, r Record) {
+	t.Helper()
+	r.Origins = []string{"o0", "o1"}
+	for i := range 10 {
+		r.Hosts = append(r.Hosts, fmt.Sprint("h", i))
+	}
+	got := Check(&r).Violations
+	if want := slices.DeleteFunc([]Promise{breaks}, func(p Promise) bool { return p == "" }); !slices.Equal(slices.Collect(maps.Keys(got)), want) {
+		t.Errorf("%s: got %v, want a violation of %q only", name, got, breaks)
 	}
 }

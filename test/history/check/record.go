@@ -14,6 +14,7 @@ func (s Span) took() time.Duration      { return s.End - s.Start }
 // Record is all that was seen from outside a farm. Machines go by name.
 type Record struct {
 	Hosts, Origins []string
+	Witnesses      []string
 	Faults         []Fault
 	Burdens        []Fault // full disks and busy loops, under which a machine does not count as failed
 	Wipes          []Fault // each from an origin's getting an empty disk until it first answers
@@ -39,6 +40,9 @@ type Fault struct {
 
 // FullDisk is the kind of burden under which a machine may refuse new data.
 const FullDisk = "full disk"
+
+// DamagedDisk is the kind of fault under which gc may refuse to work, until verify has run.
+const DamagedDisk = "damaged disk"
 
 // Disk is one VM's history.
 type Disk struct {
@@ -123,33 +127,6 @@ type Answer struct {
 	Wrong      bool // the bytes do not hash to the name
 	Private    bool // the bytes hold a guest's write
 }
-
-// Command is one run of swarmboot.
-type Command struct {
-	Span
-	Verb, Name string
-	Host       string // for attach and detach
-	Exit       int
-	Error      string
-	Digest     string   // printed by publish or attach
-	Content    string   // publish: equal for equal bytes
-	KeepLast   int      // gc
-	Prefix     string   // gc
-	Removed    []string // gc
-	Freed      []string // gc: the images whose data some origin dropped
-	Tag        string   // the one that tag points at Name, or that attach is given
-	Copies     int      // tag: the origins that took it
-	Got        string   // attach: the image's name
-	Unsure     bool     // attach: it warned that an origin may know better
-	// UnknownHosts means that verify's store had a row for hosts that only a lost disk knew. If it fails, it is repeated without.
-	UnknownHosts bool
-}
-
-// The exit codes that the docs give.
-const (
-	exitDone  = 0
-	exitRetry = 75
-)
 
 // Store is what one origin had on its disk, after it lost power, caught up or was repaired.
 type Store struct {

@@ -2,37 +2,70 @@ package check
 
 import (
 	"slices"
-	"strings"
+	"time"
 )
 
-// tags checks that each attach of a tag got a move that no other had replaced before the attach began.
+// pointer is a tag's state.
+type pointer struct {
+	image string // "" if it has none
+	// since is the latest start of any move that has succeeded. A command that had ended by then can no longer take effect.
+	since time.Duration
+}
+
+// tags checks that each tag is a linearizable register.
 func (c *checker) tags() {
-	moves := slices.DeleteFunc(slices.Clone(c.Commands), func(cmd Command) bool { return cmd.Verb != "tag" })
-	for _, attach := range c.Commands {
-		if attach.Verb != "attach" || attach.Tag == "" || attach.Exit != exitDone {
-			continue
+	steps := map[string][]step[pointer]{}
+	for _, cmd := range c.Commands {
+		switch {
+		case cmd.Tag == "":
+		case cmd.Verb == "attach" && (cmd.Exit == exitDone || cmd.says(notFound)):
+			c.Judged["attaches by tag"]++
+			if cmd.Unsure {
+				c.violate(FixedNames, "%v gave a tag unconfirmed", cmd)
+			}
+			steps[cmd.Tag] = append(steps[cmd.Tag], sees(cmd, func(p pointer) bool { return p.image == cmd.Got }))
+		case cmd.Verb != "attach" && cmd.mayBeMade() && !cmd.Stayed:
+			steps[cmd.Tag] = append(steps[cmd.Tag], c.move(cmd))
 		}
-		c.Judged["attaches by tag"]++
-		standing := func(move Command) bool {
-			return move.Tag == attach.Tag && move.Name == attach.Got && move.Start < attach.End &&
-				!slices.ContainsFunc(moves, func(later Command) bool { return replaces(later, move) && c.binds(later, attach) })
-		}
-		if !slices.ContainsFunc(moves, standing) {
-			c.violate(FixedNames, "attach on %s at %v got %s, to which %s no longer pointed; faults: %v",
-				attach.Host, attach.Span, attach.Got, attach.Tag, c.faultsIn(attach.Span))
-		}
+	}
+	for tag, steps := range steps {
+		linearize(c, tag, steps)
 	}
 }
 
-// replaces takes it that a move which failed may yet take effect at any time.
-func replaces(later, move Command) bool {
-	return later.Tag == move.Tag && later.Exit == exitDone && move.Exit == exitDone && move.End < later.Start
+// move is the step of tag, untag or `publish --tag`. One whose outcome is unknown may take effect after its command has ended,
+// but not after a later move has succeeded.
+func (c *checker) move(cmd Command) step[pointer] {
+	if cmd.Unknown {
+		c.Judged["moves of tags with an unknown outcome"]++
+		return step[pointer]{Command: cmd, until: c.voidFrom(cmd), optional: true, apply: func(p pointer) (pointer, bool) {
+			return pointer{cmd.Name, p.since}, p.since <= cmd.End
+		}}
+	}
+	c.Judged["moves of tags"]++
+	var since time.Duration
+	if !c.repeats(cmd) {
+		since = cmd.Start
+	}
+	return step[pointer]{Command: cmd, until: cmd.End, apply: func(p pointer) (pointer, bool) {
+		return pointer{cmd.Name, max(p.since, since)}, cmd.Verb == "publish" || p.image == cmd.Was
+	}}
 }
 
-// binds reports whether an attach had to know of a move. One that missed an origin is lost with the
-// other's disk, and may be missed by an attach that says so.
-func (c *checker) binds(move, attach Command) bool {
-	lostDisk := func(f Fault) bool { return strings.HasSuffix(f.Kind, " disk") && failed([]Fault{f}, c.Origins...) > 0 }
-	return move.End < attach.Start && (move.Copies == len(c.Origins) ||
-		!attach.Unsure && !slices.ContainsFunc(c.faultsIn(Span{move.Start, attach.End}), lostDisk))
+// voidFrom is when the first move after an unknown one had succeeded. It only shortens the search.
+func (c *checker) voidFrom(unknown Command) time.Duration {
+	void := never
+	for _, later := range c.Commands {
+		if later.Tag == unknown.Tag && later.Verb != "attach" && later.Exit == exitDone && later.Start > unknown.End && later.End < void && !c.repeats(later) {
+			void = later.End
+		}
+	}
+	return void
+}
+
+// repeats reports whether a publish may have found its image bound by another, in which case it moves no tag.
+func (c *checker) repeats(cmd Command) bool {
+	return cmd.Verb == "publish" && slices.ContainsFunc(c.Commands, func(other Command) bool {
+		return other.Verb == "publish" && other.Name == cmd.Name && other.Span != cmd.Span && other.Start < cmd.End && other.mayBeMade()
+	})
 }

@@ -1,0 +1,48 @@
+package history
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"swarmboot/internal/origin/catalog"
+	"swarmboot/internal/origin/council"
+	"swarmboot/internal/platform/vfs"
+	"swarmboot/test/poll"
+)
+
+// loggedRun returns the latest run of a member that the log in this machine's folder has, and whether that log gives it a vote.
+func (m *machine) loggedRun(member *machine) (run string, votes bool) {
+	saved := catalog.New(time.Now)
+	seats, _, err := council.Load(vfs.OS, m.Data, saved)
+	if err != nil { // it has no sound log yet
+		return "", false
+	}
+	return saved.Summary().Members[member.Addr].Run, slices.Contains(seats, council.Seat{Addr: member.Addr, Voter: true})
+}
+
+// noteRuns comes before a member starts, so that its new run can be told from those that it may copy from a log.
+func (m *machine) noteRuns() {
+	for _, holder := range m.farm.members() {
+		run, _ := holder.loggedRun(m)
+		m.runs = append(m.runs, run)
+	}
+}
+
+// awaitServing waits until a host has joined the swarm, or a member has caught up, has a vote, and has saved that.
+func (m *machine) awaitServing() error {
+	ctx, cancel := context.WithTimeout(context.Background(), patience())
+	defer cancel()
+	if m.isHost() {
+		return m.Only().Await(ctx, 1)
+	}
+	if !(poll.Wait{Limit: patience(), Every: 50 * time.Millisecond}).Holds(func() bool {
+		run, votes := m.loggedRun(m)
+		return votes && run != "" && !slices.Contains(m.runs, run)
+	}) {
+		return fmt.Errorf("%s did not catch up after its start", m.Name)
+	}
+	m.noteServing(m.farm.now())
+	return nil
+}

@@ -1,0 +1,176 @@
+package history
+
+import (
+	"context"
+	"errors"
+	"os"
+	"slices"
+	"strings"
+	"sync"
+	"syscall"
+	"testing"
+	"time"
+
+	"swarmboot/internal/lab/rig"
+	"swarmboot/test/history/check"
+	"swarmboot/test/must"
+	"swarmboot/test/poll"
+)
+
+// TestStagedFaultsOfMembers runs scenes that random faults reach in only some runs. Each must keep every promise,
+// and must be reported in the given words with each of its planted bugs.
+func TestStagedFaultsOfMembers(t *testing.T) {
+	skipInSoak(t)
+	t.Parallel()
+	s := newSetup(t)
+	const noOrder, failed = "no order of the commands on ", "failed; faults"
+	killed := restart(rig.Group.Kill)
+	for _, c := range []struct {
+		name      string
+		witnesses int
+		stage     func(*farm)
+		rule      string
+		plants    map[string][]string
+	}{
+		{"old origin alone", 0, returnAlone, "attaches of removed images",
+			map[string][]string{"answer-asleep": {noOrder + smallTag, noOrder + "removed"}}},
+		{"late move", 0, delayMove, "moves of tags with an unknown outcome", map[string][]string{"late-move": {noOrder + smallTag}}},
+		{"no fault", 0, (*farm).work, "publishes refused", map[string][]string{
+			"deny-change": {noOrder + smallTag, noOrder + "removed"}, "drop-change": {noOrder + smallTag, noOrder + "new"}, "reuse-name": {noOrder + "new"},
+		}},
+		{"only one origin", 1, attachFromLastOrigin, "attaches of names with a member down", map[string][]string{"names-wait": {failed}}},
+		{"half of a pair", 0, attachTagFromHalf, "confirmed attaches with a member down", nil},
+		{"first origin dead", 1, workWithout(0, killed), "changes with a member down", map[string][]string{"need-all": {failed}}},
+		{"first origin paused", 1, workWithout(0, pause), "changes with a member down", nil},
+		{"second origin paused", 1, workWithout(1, pause), "changes with a member down", nil},
+		{"witness dead", 1, workWithout(2, killed), "changes with a member down", nil},
+	} {
+		run := func(t *testing.T, plant string) check.Verdict {
+			t.Parallel()
+			s := s
+			s.hosts, s.witnesses, s.plant = 1, c.witnesses, plant
+			f := newFarm(t, s)
+			for _, name := range []string{"old", "removed"} {
+				f.mustChange(check.Command{Verb: "publish", Name: name, Tag: map[string]string{"old": smallTag}[name]})
+			}
+			c.stage(f)
+			return check.Check(&f.record)
+		}
+		t.Run(c.name, func(t *testing.T) { expectKept(t, run(t, "delay"), c.rule) })
+		for plant, reports := range c.plants {
+			t.Run(c.name+" with "+plant, func(t *testing.T) {
+				verdict := run(t, plant)
+				caught := slices.Concat(verdict.Violations[check.KeptImages], verdict.Violations[check.FixedNames])
+				for _, words := range reports {
+					if !slices.ContainsFunc(caught, func(report string) bool { return strings.Contains(report, words) }) {
+						t.Errorf("no report has %q: %v", words, caught)
+					}
+				}
+			})
+		}
+	}
+}
+
+// change publishes, tags or removes a small image.
+func (f *farm) change(c check.Command) (exit int) {
+	if c.Verb == "publish" {
+		_, exit = f.publishAs(c, f.smallImage(c.Name, 0))
+	} else {
+		_, exit = f.command(c, nil, f.toOrigins("--origins", strings.Fields(c.Name+" "+c.Tag)...)...)
+	}
+	return exit
+}
+
+func (f *farm) mustChange(c check.Command) {
+	if !persist(func() int { return f.change(c) }) {
+		f.t.Fatalf("%v did not succeed", c)
+	}
+}
+
+// lookAround attaches the tag and every name, all at once.
+func (m *machine) lookAround() {
+	var all sync.WaitGroup
+	for _, c := range []check.Command{{Tag: smallTag}, {Name: "old"}, {Name: "new"}, {Name: "removed"}} {
+		all.Go(func() { m.try(c) })
+	}
+	all.Wait()
+}
+
+// work gives each kind of command once, and tries to reuse a name.
+func (f *farm) work() {
+	f.change(check.Command{Verb: "publish", Name: "new", OneOrigin: true})
+	f.publishAs(check.Command{Name: "new", OneOrigin: true}, f.smallImage("new", 1))
+	f.change(check.Command{Verb: "tag", Name: "removed", Tag: smallTag})
+	f.hosts[0].try(check.Command{Tag: smallTag})
+	f.change(check.Command{Verb: "tag", Name: "old", Tag: smallTag})
+	f.change(check.Command{Verb: "rm", Name: "removed"})
+	f.hosts[0].lookAround()
+}
+
+// workWithout keeps a member down until the work is done, so that no command can succeed by waiting for it.
+func workWithout(member int, s strike) func(*farm) {
+	return func(f *farm) { f.members()[member].inflict(fault{kind: "outage", strike: holding(s, f.work)}) }
+}
+
+// attachFromLastOrigin has a host attach a name that is new to it, while every member but one origin is dead.
+func attachFromLastOrigin(f *farm) {
+	killed := restart(rig.Group.Kill)
+	f.witnesses[0].inflict(fault{kind: "kill", strike: func(witness *machine, _ func()) error {
+		err := witness.end(rig.Group.Kill, false)
+		f.origins[0].inflict(fault{kind: "kill", strike: holding(killed, func() {
+			f.hosts[0].try(check.Command{Name: "old"})
+			err = errors.Join(err, witness.launch(check.Life{})) // the origin cannot wake without it
+		})})
+		return errors.Join(err, witness.awaitServing())
+	}})
+}
+
+// attachTagFromHalf has a host attach a tag while one origin of a pair is dead.
+func attachTagFromHalf(f *farm) {
+	must.Pass(f.t, f.awaitReplaceable())
+	time.Sleep(time.Second) // the check excuses a move that has only just been made
+	f.origins[f.random("victim").IntN(2)].inflict(fault{kind: "kill", strike: holding(restart(rig.Group.Kill), func() {
+		f.hosts[0].try(check.Command{Tag: smallTag})
+	})})
+}
+
+// returnAlone has an origin come back from before a publish, a move and a removal, while the other is paused.
+// The host was off during those changes, so it knows no better.
+func returnAlone(f *farm) {
+	host := f.hosts[0]
+	f.origins[f.random("victim").IntN(2)].inflict(fault{kind: "lone old disk", strike: func(m *machine, _ func()) error {
+		return rewind(func(change func(*machine) error) strike {
+			return func(*machine, func()) error {
+				err := errors.Join(m.end(rig.Group.Kill, false), m.change(change))
+				m.others(f.origins)[0].inflict(fault{kind: "pause", strike: holding(pause, func() {
+					err = errors.Join(err, m.launch(check.Life{}), host.start(check.Life{}))
+					host.lookAround()
+				})})
+				return errors.Join(err, m.awaitServing())
+			}
+		})(m, func() {
+			must.Pass(f.t, host.end(rig.Group.Stop, false))
+			f.mustChange(check.Command{Verb: "publish", Name: "new", Tag: smallTag})
+			f.mustChange(check.Command{Verb: "rm", Name: "removed"})
+		})
+	}})
+	host.lookAround()
+}
+
+// delayMove kills a tag command whose request is held up, moves the tag again, and only then lets that request through.
+func delayMove(f *farm) {
+	m, wait := f.origins[0], poll.Wait{Limit: patience(), Every: 10 * time.Millisecond}
+	exists := func(suffix string) func() bool {
+		return func() bool { _, err := os.Stat(m.Data + suffix); return err == nil }
+	}
+	f.mustChange(check.Command{Verb: "publish", Name: "new"})
+	must.Pass(f.t, os.WriteFile(m.Data+".hold", nil, 0o600))
+	ctx, kill := context.WithCancel(f.t.Context())
+	go func() { wait.Holds(exists(".held")); kill() }()
+	f.commandUntil(ctx, syscall.SIGKILL, check.Command{Verb: "tag", Name: "removed", Tag: smallTag, Signalled: true}, nil,
+		"removed", smallTag, "--origins", m.Addr, "--key", f.rig.Key)
+	f.mustChange(check.Command{Verb: "tag", Name: "new", Tag: smallTag})
+	must.Pass(f.t, os.Remove(m.Data+".held"))
+	wait.Until(f.t, "the late request is decided", exists(".done"))
+	f.hosts[0].lookAround()
+}
