@@ -1,4 +1,59 @@
 # CI in lanes
 
 `.ci/run` took 25 to 30 minutes on 32 cores, because the packages that hold farms to deadlines ran one after another on an otherwise
-idle machine. Each now has cores, a network and a file system of its own, and they run side by side.
+idle machine. Each now has cores, a network and a file system of its own, and they run side by side. The aim is 12 minutes.
+
+## What each lane costs
+
+These are single runs, before the catalogue became a Raft log. The machine had 32 cores and was busy with other work, with a load
+average of 9 to 43. Most of the build cache was warm.
+
+| Lane | Cores in CI | On 8 cores | Processor time | On 2 cores |
+|---|---|---|---|---|
+| `history` | 8 | 5:23, 5:47 | 14 min | Not run |
+| `faults` | 16 | 2:22, 2:12 | 7 min | 4:52 |
+| `race` | 8 | 8:18 | 39 min | Not run |
+| `known` | 8 | 4:23, 4:10 | 7 min | 6:45 |
+| `unit` | 8 | 2:59 | 9 min | 11:12, partly on shared cores |
+| `lint` | 8 | 1:38 | 7 min | Not run |
+| `e2e` | 8 | 2:03, 2:02 | 7 min | 6:35 |
+| `lab` | 8 | 1:18 | 2 min | 2:03 |
+
+Packed into 32 cores, these times give about 8.5 minutes, plus the installation. That is a sum, and no measurement. `race` is the floor:
+`publish` took 182 s of it and `origin` 162 s. In the other slow packages the long tests were already parallel, so none was changed.
+On two cores the lanes run in turn, and the whole should take 70 to 80 minutes.
+
+## Choices
+
+| Question | Choice | Why |
+|---|---|---|
+| How many cores for a farm | 8, and 16 for `faults` | Below 8 the history check reads a third as fast, and below 16 `faults` has 10 hosts in place of 20. Eight for each would have lost a check unnoticed |
+| Fixed groups of cores, or a pool | A pool, in a fixed order | The same loop serves 2, 12 and 32 cores |
+| One disk for all | An ext4 for each lane, on a loop device in memory | On one file system a sync waits for others' writes, and a node takes a cache read of over 200 ms for a miss. Plain tmpfs has no write-back, and hosts do not use it. The fullest lane seen, `known`, held 1.1 GB. The price is that no test meets a real disk's delays, except where it plants them |
+| A PID namespace for each lane | No | It would stop stray signals, but a node behaves differently in a container |
+| Scripts of bugs that show only sometimes | Before a release | No outcome of theirs fails a test, and 11 of the 16 need the lane to themselves |
+| How many other scripts at once | One for two cores | They mostly wait: the lane uses under two of its eight cores |
+| Stop at the first failure | No | One run now shows every failure, and lists them at its end |
+
+No lane can reach the network, so `.ci/run` first downloads all modules, those of the earlier releases that scripts build included.
+
+## What the runs found
+
+**A hidden skip.** A fixed bug's script that could not set up was skipped, even in CI. Now it fails. Within the hour that caught
+`fixed/n372`, which a change of the node's protocol had broken.
+
+**A stray SIGKILL.** In the `race` lane the test program of `node/clients` was killed after a second, with no shortage of memory.
+This kernel has 32,768 process IDs, and had used 660,000 in 28 minutes, so an ID came round about every 80 s. A signal to any thread's ID
+also kills its whole process. Several bugs' scripts ended by killing every process that they had ever started, ended ones included, and other
+checkouts' scripts were free to run at the time. That is the likely cause, but the sender was not seen. The scripts now kill only their live jobs.
+
+**A wrong guess.** `fixed/n371` took 25 s, and races to kill a commit in up to six tries, so the faster disk seemed to make it need several.
+With the origin's renames delayed by `strace`, the first try won 6 of 6 times, but so it did without. The script is unchanged.
+
+Nothing else failed: `history` ran twice, `faults`, `e2e` and `known` three times, and `lab` and `unit` twice. So few runs would miss most
+failures that come once in ten. `faults` never ran with 20 hosts here.
+
+## What lanes still share
+
+They share the kernel's loop devices, process IDs, memory and build cache. A call of `sync(2)` in one lane waits for a device that
+another has hung on purpose, as `fixed/x21` does for some seconds.
