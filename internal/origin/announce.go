@@ -39,7 +39,11 @@ func (o *Origin) announce() {
 	o.announcing.Lock()
 	defer o.announcing.Unlock()
 	live, _ := o.catalog.Live()
-	o.roster.SetImages(append(o.withPlans(newest(live, false)), newest(live, true)...), o.catalog.Trash(), o.receipt())
+	receipt, trash := o.receipt(), o.catalog.Trash()
+	if receipt.Farm == "" { // hosts keep removals for good, and this store may be from before a rebuild
+		trash = nil
+	}
+	o.roster.SetImages(append(o.withPlans(newest(live, false)), newest(live, true)...), trash, receipt)
 }
 
 // newest returns the commits to announce, or the releases. They are counted apart, so that no number of commits hides a release.

@@ -196,12 +196,11 @@ func (o *Origin) report(ctx context.Context) error {
 	return nil
 }
 
-// receipt is what hosts keep of the farm. A member that has yet to wake tells only which farm it is of, so that a host which has
-// taken in the removals of a store from before a rebuild drops them when it meets the real farm.
+// receipt is what hosts keep of the farm. A member that has yet to wake has nothing to tell them.
 func (o *Origin) receipt() catalog.Receipt {
 	receipt := o.catalog.Receipt()
 	if receipt.Farm == "" || !o.farm.Status().Awake {
-		return catalog.Receipt{Farm: receipt.Farm}
+		return catalog.Receipt{}
 	}
 	receipt.Signature = o.peers.ring.Sign(keys.Origin, receipt.Claim())
 	return receipt
