@@ -177,3 +177,17 @@ func TestAnOriginThatCannotConfirmALookupPassesItOn(t *testing.T) {
 		t.Error("it has woken, so the test shows nothing")
 	}
 }
+
+func TestANameBootsAfterAPowerCutThatFollowedItsPublishAtOnce(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 2)
+	s := r.origins[0]
+	o := s.Origin
+	s.hangOn(func(op crashfs.Op) bool { _, unbound := o.catalog.Image("rc"); return writesLog(op) && unbound == nil })
+	record := r.publish("rc", tinyImage)
+	r.stop()
+	s.start()
+	if image, err := r.joined(0).Resolve(t.Context(), catalog.Ref{Name: "rc"}); err != nil || image.Record != record || !image.Unsure {
+		t.Errorf("got %+v (%v)", image, err)
+	}
+}

@@ -76,7 +76,7 @@ func withEachWriteLate(t *testing.T, to *site, command func(ctx context.Context,
 		select {
 		case <-line.stalled:
 			cancel()
-			_ = <-ended // whatever it says, its request may yet arrive
+			t.Logf("with write %d held back: %v", writes, <-ended)
 		case err := <-ended:
 			must.Pass(t, err)
 			through = true

@@ -142,24 +142,23 @@ func TestTheCheckFailsWhileAHostLacksAnOrigin(t *testing.T) {
 	eventually(t, "the check passes", func() bool { return check() == nil })
 }
 
-func TestANewHostThatFirstMeetsAStoreFromBeforeARebuildForgetsItsRemovals(t *testing.T) {
+func TestANewHostTakesNoRemovalFromAStoreThatMayBeFromBeforeARebuild(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, 2)
-	old, sound := r.origins[0], r.origins[1]
 	r.publishAndRemove("rc")
-	must.Pass(t, old.farm.Rewrite(t.Context()), old.farm.Rewrite(t.Context())) // its disk now says that the removal is committed
-	backup := old.backup()
+	r.publish("only-old", tinyImage)
+	old, backup := r.origins[0], r.backup()[0]
 	r.rebuild()
 	r.publish("rc", numbered(1))
 	old.startOn(backup)
 	disk := crashfs.New(1)
 	h := r.hostOn(disk, 0, old)
-	eventually(t, "the host hears of the old removal", func() bool { return len(h.ledger.Page().Removed) == 1 })
+	eventually(t, "the host hears of the old store's images", func() (heard bool) {
+		h.with(func() { heard = len(h.images) == 1 })
+		return heard
+	})
 	h.leave()
 	must.Pass(t, h.ledger.Save())
-	r.origins = []*site{sound} // the operator retires the wrong one
-	old.stop()
-	must.Get(r.client(keys.Publisher).Forget(t.Context(), old.addr, true))
 	h = r.hostOn(disk, 0)
 	eventually(t, "the host attaches the name", func() bool { return h.attach(t.Context(), "rc") == nil })
 }

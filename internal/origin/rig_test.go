@@ -3,6 +3,7 @@ package origin
 import (
 	"bytes"
 	"context"
+	"errors"
 	"flag"
 	"fmt"
 	"log/slog"
@@ -451,6 +452,15 @@ func (h *host) await(t testing.TB, wantUp, wantDown int) {
 		up, down := h.count()
 		return up == wantUp && down == wantDown
 	})
+}
+
+// Resolve tries again, as a node does, since a connection may be to an origin's last run.
+func (h *host) Resolve(ctx context.Context, ref catalog.Ref) (originapi.Image, error) {
+	image, err := h.Client.Resolve(ctx, ref)
+	if errors.Is(err, originapi.ErrSilent) {
+		return h.Client.Resolve(ctx, ref)
+	}
+	return image, err
 }
 
 func (h *host) attach(ctx context.Context, name string) error {

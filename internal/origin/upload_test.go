@@ -71,8 +71,15 @@ func TestInterruptedPublishGoesOn(t *testing.T) {
 func TestPublishSucceedsOnlyIfDurableEverywhere(t *testing.T) {
 	slow.Test(t)
 	t.Parallel()
+	const farms = 4
+	for first := range int64(farms) {
+		t.Run(fmt.Sprint(first), func(t *testing.T) { t.Parallel(); failEachStep(t, 1+first, farms) })
+	}
+}
+
+func failEachStep(t *testing.T, first, stride int64) {
 	r := newFarm(t, 2, 1)
-	for step, done := int64(1), false; !done; step++ {
+	for step, done := first, false; !done; step += stride {
 		name, image := fmt.Sprint("rc", step), randomImage(byte(step), 128<<10)
 		var changes atomic.Int64
 		r.origins[1].failOn(func(op crashfs.Op) bool { return op.Changes() && changes.Add(1) >= step })

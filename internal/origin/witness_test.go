@@ -1,6 +1,7 @@
 package origin
 
 import (
+	"errors"
 	"fmt"
 	"net"
 	"slices"
@@ -70,6 +71,7 @@ func TestAFarmWithAWitnessDoesWithoutAnyOneMember(t *testing.T) {
 	for fault, harm := range map[string]func(*site) (mend func()){
 		"dead":                    func(s *site) func() { s.stop(); return s.start },
 		"hung":                    func(s *site) func() { return s.hangOn(crashfs.Op.Changes) },
+		"hung, for reads too":     func(s *site) func() { return s.hangOn(func(crashfs.Op) bool { return true }) },
 		"read-only":               func(s *site) func() { return s.failWith(syscall.EROFS, crashfs.Op.Changes) },
 		"full":                    (*site).fill,
 		"unable to write records": func(s *site) func() { return s.failOn(writesRecord) },
@@ -138,5 +140,83 @@ func TestCommandsDoNotCountAnOriginWhoseDiskHangs(t *testing.T) {
 	eventually(t, "the hang is noticed", func() bool { return hung.condition.disk.Hung() != nil })
 	if done, err := r.client(keys.Publisher).Tag(t.Context(), catalog.Tagging{Tag: "latest", Image: catalog.Ref{Name: "good"}}, 1); err != nil || done.Copies != 1 {
 		t.Errorf("the move gave %+v (%v)", done, err)
+	}
+}
+
+func TestOriginsThatRestartOnDisksThatTakeNoWriteStillGiveTags(t *testing.T) {
+	t.Parallel()
+	for _, origins := range []int{1, 2} {
+		t.Run(fmt.Sprint(origins, " origins"), func(t *testing.T) {
+			t.Parallel()
+			r := newRig(t, origins)
+			r.publishTagged("rc", tinyImage, "latest")
+			r.backup() // every disk now has the whole log
+			r.stop()
+			for _, s := range r.origins {
+				s.failWith(syscall.EROFS, func(op crashfs.Op) bool {
+					return op.Changes() && op.Kind != crashfs.Mkdir && op.Kind != crashfs.SyncDir
+				})
+				s.start()
+			}
+			h := r.joined(0)
+			eventually(t, "the host attaches the tag", func() bool { return h.attach(t.Context(), "latest") == nil })
+		})
+	}
+}
+
+func TestAFarmThatHasLostTwoOfThreeGoesOnOnceBothAreForgotten(t *testing.T) {
+	slow.Test(t)
+	t.Parallel()
+	for name, restarted := range map[string]bool{"with the last running": false, "after the last has restarted": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			r := newFarm(t, 2, 1)
+			r.publishTagged("rc1", numbered(1), "latest")
+			r.awaitLatest("rc1")
+			lost := r.members()[1:]
+			r.origins, r.witnesses = r.origins[:1], nil
+			for _, s := range lost {
+				s.stop()
+			}
+			if restarted {
+				r.origins[0].restart()
+			}
+			for _, s := range lost {
+				if was, err := r.client(keys.Publisher).Forget(t.Context(), s.addr, true); err != nil || !was.Origin {
+					t.Fatal(was, err)
+				}
+			}
+			r.publishTagged("rc2", numbered(2), "latest")
+			r.emptyTrash()
+			r.wantTag("latest", "rc2")
+			if members := r.origins[0].catalog.Summary().Members; len(members) != 1 {
+				t.Errorf("the members are %v", members)
+			}
+		})
+	}
+}
+
+func TestAPairTakesNoChangeWhileOneDiskFailsAndStillGivesTags(t *testing.T) {
+	slow.Test(t)
+	t.Parallel()
+	for fault, harm := range map[string]func(*site) (mend func()){
+		"hung":      func(s *site) func() { return s.hangOn(crashfs.Op.Changes) },
+		"read-only": func(s *site) func() { return s.failWith(syscall.EROFS, crashfs.Op.Changes) },
+	} {
+		t.Run(fault, func(t *testing.T) {
+			eitherOfAPair(t, func(t *testing.T, r *rig, sick *site) {
+				r.publish("next", numbered(2))
+				mend := harm(sick)
+				err := r.tagLatest("next", 1)
+				wantRetry(t, err)
+				must.Pass(t, r.joined(0).attach(t.Context(), "latest"))
+				mend()
+				r.settle()
+				r.publish("later", numbered(3))
+				if fault != "hung" || !errors.Is(err, originapi.ErrUnknown) { // an origin that is stuck in a write can give no verdict
+					r.wantTag("latest", "rc")
+				}
+			})
+		})
 	}
 }

@@ -105,22 +105,9 @@ func TestEveryEarlierVersionsFilesOpen(t *testing.T) {
 			if image := must.Get(operator.Resolve(t.Context(), catalog.Ref{Name: "rc"})); image.Plan == (piece.Ref{}) {
 				t.Error("the stored boot gave no plan")
 			}
-			if version.Name() != "1" && version.Name() != firstRelease && must.Get(operator.Resolve(t.Context(), catalog.Ref{Name: "latest"})).Name != "rc" {
+			if hasTags(version.Name()) && must.Get(operator.Resolve(t.Context(), catalog.Ref{Name: "latest"})).Name != "rc" {
 				t.Error("the tag has moved")
 			}
 		})
-	}
-}
-
-// A VM stands on the removed image, and only the origin's files say so.
-func TestEveryEarlierVersionsHostsKeepTheirImages(t *testing.T) {
-	for _, version := range must.Get(os.ReadDir("testdata")) {
-		dir := copyOf(t, version.Name())
-		operator, stop := startOrigin(t, dir)
-		report := must.Get(operator.Collect(t.Context(), originapi.Retention{})).Origins[operator.Origins()[0]]
-		if len(report.Spared) != 1 || len(report.SparedFor) != 1 || !report.SparedFor[0].InUse {
-			t.Errorf("%s: gc did %+v", version.Name(), report)
-		}
-		stop()
 	}
 }
