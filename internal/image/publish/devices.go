@@ -88,13 +88,25 @@ func (w *watch) refuseLoopWriters() error {
 		if err == nil && overlap(backing, w.info) {
 			return writableThrough(w.file.Name(), device)
 		}
-		// In a container, or once one link is deleted, the path leads nowhere, and only the size is left to go by.
-		if err != nil && !w.leased && !w.isDevice() && spans(device, w.info.Size()) {
+		// In a container, or once one link is deleted, the path leads nowhere, and another clue must do.
+		if err != nil && !w.leased && !w.isDevice() && mayHave(device, w.info) {
 			return fmt.Errorf("%s can be written through /dev/%s, if it is the file that is %s elsewhere; unmount that, and detach it with `losetup -d`. "+
 				"If it is another file, give --sha256", w.file.Name(), filepath.Base(device), path)
 		}
 	}
 	return nil
+}
+
+// mayHave reports whether a loop device may have a file. Only those who can open the device learn the file's inode.
+func mayHave(device string, file fs.FileInfo) bool {
+	if node, err := openNode(device); err == nil {
+		defer node.Close()
+		if status, err := unix.IoctlLoopGetStatus64(int(node.Fd())); err == nil {
+			stat := file.Sys().(*syscall.Stat_t)
+			return status.Device == stat.Dev && status.Inode == stat.Ino
+		}
+	}
+	return spans(device, file.Size())
 }
 
 // spans reports whether a loop device has the size that a file of some length would give it.
@@ -132,17 +144,27 @@ func flushOverlapping(file *os.File, info fs.FileInfo) error {
 
 // flushNode reports whether it has synced the device with a folder under /sys.
 func flushNode(device string) bool {
-	node, err := os.OpenFile(filepath.Join("/dev", filepath.Base(device)), os.O_RDONLY|unix.O_NONBLOCK, 0)
+	node, err := openNode(device)
 	if err != nil {
 		return false
 	}
 	defer node.Close()
-	info, err := node.Stat()
+	return flush(node) == nil
+}
+
+// openNode opens the device with a folder under /sys. A container's node of that name may be another device.
+func openNode(device string) (*os.File, error) {
+	node, err := os.OpenFile(filepath.Join("/dev", filepath.Base(device)), os.O_RDONLY|unix.O_NONBLOCK, 0)
 	if err != nil {
-		return false
+		return nil, err
 	}
-	actual, _ := deviceFolder(info) // a container's node of that name may be another device
-	return actual == device && flush(node) == nil
+	if info, err := node.Stat(); err == nil {
+		if actual, _ := deviceFolder(info); filepath.Base(actual) == filepath.Base(device) {
+			return node, nil
+		}
+	}
+	node.Close()
+	return nil, fs.ErrNotExist
 }
 
 func flush(file *os.File) error {

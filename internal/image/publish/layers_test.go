@@ -48,9 +48,9 @@ func wholeSectors(data []byte) []byte {
 	return slices.Concat(data, make([]byte, -len(data)&(sectorSize-1)))
 }
 
-// loopDevice returns a read-only block device of a file.
-func loopDevice(t *testing.T, path string) string {
-	out, err := exec.Command("losetup", "--find", "--show", "--read-only", path).Output()
+// attachLoop returns a block device of a file.
+func attachLoop(t *testing.T, path string, options ...string) string {
+	out, err := exec.Command("losetup", append(options, "--find", "--show", path)...).Output()
 	if err != nil {
 		t.Skip("needs root and loop devices: ", err)
 	}
@@ -81,7 +81,9 @@ func TestNoContainerIsPublishedAsARawDisk(t *testing.T) {
 			return Config{Path: pipe(t, file), Format: Raw, SHA256: new(piece.Sum(file))}
 		},
 		"a download": func(t *testing.T, file []byte) Config { return Config{Path: offer(t, "disk.img", file), Format: Raw} },
-		"a device":   func(t *testing.T, file []byte) Config { return Config{Path: loopDevice(t, saveAs(t, "disk", file))} },
+		"a device": func(t *testing.T, file []byte) Config {
+			return Config{Path: attachLoop(t, saveAs(t, "disk", file), "--read-only")}
+		},
 		"a packed file": func(t *testing.T, file []byte) Config {
 			return Config{Path: saveAs(t, "disk.raw.zst", pack(t, "zstd", file))}
 		},

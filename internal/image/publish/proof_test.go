@@ -37,7 +37,7 @@ func TestAFileWithAnIdleWriterNeedsAChecksum(t *testing.T) {
 
 func TestAnIdleWriterBehindALoopDeviceIsKnown(t *testing.T) {
 	path := writeSparse(t, content(1, 1<<20))
-	device, writer := loopDevice(t, path), must.Get(os.OpenFile(path, os.O_WRONLY, 0))
+	device, writer := attachLoop(t, path, "--read-only"), must.Get(os.OpenFile(path, os.O_WRONLY, 0))
 	defer writer.Close()
 	mustFail(t, Config{Path: device}, path+" is open for writing")
 }

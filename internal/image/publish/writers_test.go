@@ -76,3 +76,18 @@ func TestADeviceInUseIsRefused(t *testing.T) {
 	}})
 	mustHold(t, disk, "a", data)
 }
+
+// A writable loop device keeps the kernel from vouching for its file, and the other one's path leads nowhere.
+func TestALoopDeviceWhoseFileIsOutOfSightIsKnownByItsInode(t *testing.T) {
+	data := content(1, 1<<20+7*sectorSize)
+	path, unrelated := writeSparse(t, data), writeSparse(t, data)
+	device := attachLoop(t, path)
+	attachLoop(t, unrelated)
+	must.Pass(t, os.Remove(unrelated))
+	mustDownload(t, Config{Path: device}, data)
+
+	must.Pass(t, os.Link(path, path+".link"))
+	other := attachLoop(t, path+".link")
+	must.Pass(t, os.Remove(path+".link"))
+	mustFail(t, Config{Path: device}, "can be written through "+other)
+}
