@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"strings"
 	"time"
 
 	"github.com/alecthomas/kong"
@@ -18,8 +19,9 @@ import (
 type diskFlags struct {
 	Image string `arg:"" help:"A name or a tag, or either with @DIGEST to pin the bytes."`
 	dataFlag
-	ReadOnly     bool        `help:"Refuse writes."`
-	Size         config.Size `placeholder:"SIZE" help:"Make the disk larger than the image; the rest reads as zeros."`
+	Disk         []diskValue `env:"-" config:"table" sep:"none" placeholder:"NAME=IMAGE" help:"Give the VM a further disk, or with NAME=blank:SIZE an empty one. Repeat it for more."`
+	ReadOnly     bool        `help:"Refuse writes to all of the VM's disks."`
+	Size         config.Size `placeholder:"SIZE" help:"Make the first disk larger than the image; the rest reads as zeros."`
 	OverlayLimit config.Size `placeholder:"SIZE" help:"Fail this guest's writes with ENOSPC once they fill this much of the host's disk."`
 	SocketOwner  string      `placeholder:"USER[:GROUP]" help:"Who may open the disk's socket (default: you, root and the node's user)."`
 	Confirmed    bool        `help:"Exit 75 unless the origins can confirm that the name has not been removed. A tag is always confirmed."`
@@ -48,6 +50,39 @@ func (f ttlFlag) lifetime(line *kong.Context) (nodeapi.Lifetime, error) {
 
 var errNegativeTTL = errors.New("--ttl is negative")
 
+// diskValue is NAME=IMAGE or NAME=blank:SIZE.
+type diskValue nodeapi.DiskRequest
+
+// UnmarshalText leaves the check of the name and the image to nodeapi.CheckDisks.
+func (v *diskValue) UnmarshalText(text []byte) error {
+	name, source, found := strings.Cut(string(text), "=")
+	if !found || source == "" {
+		return fmt.Errorf("%.80q is not a disk: write NAME=IMAGE or NAME=blank:SIZE", text)
+	}
+	written, blank := strings.CutPrefix(source, "blank:")
+	if !blank {
+		*v = diskValue{Name: name, Image: source}
+		return nil
+	}
+	var size config.Size
+	if err := size.UnmarshalText([]byte(written)); err != nil {
+		return err
+	}
+	*v = diskValue{Name: name, Blank: int64(size)}
+	return nil
+}
+
+// furtherDisks returns what --disk asks for.
+func (f *diskFlags) furtherDisks() (disks []nodeapi.DiskRequest, _ error) {
+	for _, disk := range f.Disk {
+		disks = append(disks, nodeapi.DiskRequest(disk))
+	}
+	if err := nodeapi.CheckDisks(disks, f.ReadOnly); err != nil {
+		return nil, wrongValue{fmt.Errorf("--disk: %w", err)}
+	}
+	return disks, nil
+}
+
 // attach completes a request from the flags, and sends it through call.
 func (f *diskFlags) attach(e *env, line *kong.Context, a nodeapi.Attach, call func(context.Context, nodeapi.Attach) (nodeapi.Disk, error)) (disk nodeapi.Disk, err error) {
 	a.Owner, err = lookupOwner(e.ctx, f.SocketOwner)
@@ -56,6 +91,10 @@ func (f *diskFlags) attach(e *env, line *kong.Context, a nodeapi.Attach, call fu
 	}
 	if err := nodeapi.CheckSize(int64(f.Size)); err != nil {
 		return disk, wrongValue{fmt.Errorf("--size: %w", err)}
+	}
+	a.Disks, err = f.furtherDisks()
+	if err != nil {
+		return disk, err
 	}
 	a.Lifetime, err = f.lifetime(line)
 	if err != nil {
@@ -67,11 +106,13 @@ func (f *diskFlags) attach(e *env, line *kong.Context, a nodeapi.Attach, call fu
 	if err != nil {
 		return disk, err
 	}
-	if disk.Tag != "" {
-		e.remark("%s stands on %s@%.12s, from the tag %s", disk.VM, disk.Image, disk.Digest, disk.Tag)
-	}
-	if disk.Unsure {
-		e.log.Warn("the name is unconfirmed: no origin could reach the log, so it may have been removed; --confirmed refuses such a name", "image", f.Image)
+	for _, d := range disk.All() {
+		if d.Tag != "" {
+			e.remark("%s stands on %s@%.12s, from the tag %s", qualified(disk.VM, d.Name), d.Image, d.Digest, d.Tag)
+		}
+		if d.Unsure {
+			e.log.Warn("the name is unconfirmed: no origin could reach the log, so it may have been removed; --confirmed refuses such a name", "image", d.Image)
+		}
 	}
 	if folder := barrier(disk.Socket, a.Owner); folder != "" {
 		e.log.Warn("the socket's owner may be unable to pass through a folder on the way to it: use chmod o+x", "folder", folder)
@@ -79,18 +120,40 @@ func (f *diskFlags) attach(e *env, line *kong.Context, a nodeapi.Attach, call fu
 	return disk, nil
 }
 
-// forms returns the ways to name a disk, by the value of --format.
+// qualified adds a further disk's name to a word, as in drive:data.
+func qualified(word, disk string) string {
+	if disk == "" {
+		return word
+	}
+	return word + ":" + disk
+}
+
+// forms returns the ways to name each of a VM's disks, by the value of --format, qualified.
 func forms(disk nodeapi.Disk) map[string]string {
-	export := disk.Export()
-	return map[string]string{
-		"uri": disk.URI, "qemu": export.QEMU(), "libvirt": export.Libvirt(), "blockdev": export.NamedBlockdev(), "vhost-user": disk.VhostUser,
+	all, exports := map[string]string{}, disk.Exports()
+	for i, d := range disk.All() {
+		export := exports[i]
+		for format, form := range map[string]string{
+			"uri": d.URI, "qemu": export.QEMU(), "libvirt": export.Libvirt(), "blockdev": export.NamedBlockdev(), "vhost-user": d.VhostUser,
+		} {
+			all[qualified(format, d.Name)] = form
+		}
+	}
+	return all
+}
+
+// printForms prints one form of each of a VM's disks, in the guest's order.
+func printForms(w io.Writer, disk nodeapi.Disk, format string) {
+	form := forms(disk)
+	for _, d := range disk.All() {
+		fmt.Fprintln(w, form[qualified(format, d.Name)])
 	}
 }
 
 type attachCommand struct {
 	VM string `name:"vm" required:"" help:"The VM's name, which is also the NBD export's."`
 	diskFlags
-	Format string `enum:"uri,qemu,libvirt,blockdev,vhost-user,json" default:"uri" help:"What to print: ${enum}."`
+	Format string `enum:"uri,qemu,libvirt,blockdev,vhost-user,json" default:"uri" help:"What to print for each disk: ${enum}."`
 }
 
 func (c *attachCommand) Run(e *env, line *kong.Context) error {
@@ -100,7 +163,7 @@ func (c *attachCommand) Run(e *env, line *kong.Context) error {
 	}
 	formatWins := config.Typed(line, "format") && !config.Typed(line, "json")
 	e.json = c.Format == "json" || e.json && !formatWins
-	err = e.print(disk.WithForms(), func(w io.Writer) { fmt.Fprintln(w, forms(disk)[c.Format]) })
+	err = e.print(disk.WithForms(), func(w io.Writer) { printForms(w, disk, c.Format) })
 	if disk.WasKept != nil && e.ctx.Err() != nil {
 		err = retry.Later(context.Cause(e.ctx))
 	}

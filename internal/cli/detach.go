@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"fmt"
 	"io"
 
 	"github.com/alecthomas/kong"
@@ -39,7 +38,7 @@ func (c *detachCommand) Run(e *env, line *kong.Context) (err error) {
 	}
 	return e.print(result, func(w io.Writer) {
 		if c.Keep {
-			fmt.Fprintln(w, result.Kept.URI)
+			printForms(w, *result.Kept, "uri")
 		}
 	})
 }

@@ -27,11 +27,27 @@ func (v *verbatim) Decode(ctx *kong.DecodeContext) error {
 	return err
 }
 
-// placeholders maps each placeholder's name to its form of the disk. Its variable is that name in capitals, after SWARMBOOT_.
-var placeholders = map[string]string{"uri": "uri", "drive": "qemu", "blockdev": "blockdev", "vhost-user": "vhost-user"}
+// formats maps each placeholder's name to its form of the disk. libvirt's is only a variable.
+var formats = map[string]string{"uri": "uri", "drive": "qemu", "blockdev": "blockdev", "vhost-user": "vhost-user", "libvirt": "libvirt"}
 
-// uriOption matches {uri} as the whole value of an option, alone or in a list. The text of a script hardly ever looks like that.
-var uriOption = regexp.MustCompile(`((?:^|,)[-.\w]+=)\{uri\}(,|$)`)
+// variable returns the name of a placeholder's variable, such as SWARMBOOT_DRIVE_DATA for {drive:data}.
+func variable(placeholder string) string {
+	return "SWARMBOOT_" + strings.ToUpper(strings.NewReplacer("-", "_", ":", "_").Replace(placeholder))
+}
+
+// isVariableOf reports whether NAME=VALUE sets a placeholder's variable, for any disk.
+func isVariableOf(placeholder, setting string) bool {
+	return strings.HasPrefix(setting, variable(placeholder)+"=") || strings.HasPrefix(setting, variable(placeholder)+"_")
+}
+
+// Each pattern's groups are the text before a placeholder, its name, its disk's name, and any text after it.
+// A disk's name is matched loosely, so that a wrong one is refused and not passed on.
+var (
+	leadingPlaceholder = regexp.MustCompile(`^()\{(uri|drive|blockdev|vhost-user)(?::([-.\w]+))?\}`)
+	// uriOption matches {uri} as the whole value of an option, alone or in a list. The text of a script hardly ever looks like that.
+	uriOption       = regexp.MustCompile(`((?:^|,)[-.\w]+=)\{(uri)(?::([-.\w]+))?\}(,|$)`)
+	vhostUserOption = regexp.MustCompile(`(=)\{(vhost-user)(?::([-.\w]+))?\}()`)
+)
 
 // jobCommand is a job's program and its arguments, with their placeholders.
 type jobCommand []verbatim
@@ -50,14 +66,32 @@ func (c jobCommand) check() error {
 var errOuterDisk = errors.New("the outer `run` or a shell has filled that in too early; write the placeholder after the inner `run` itself, or pass the outer disk in a variable of another name")
 
 func (c jobCommand) namesOuterDisk() bool {
-	var outer nodeapi.Disk
-	_, outer.Socket, _ = nbd.ParseURI(os.Getenv("SWARMBOOT_URI")) // there is none outside a job
-	outer.VhostUser = os.Getenv("SWARMBOOT_VHOST_USER")
+	var outer nodeapi.Disk // it has no socket outside a job
+	for _, setting := range os.Environ() {
+		_, value, _ := strings.Cut(setting, "=")
+		if isVariableOf("uri", setting) {
+			_, socket, _ := nbd.ParseURI(value) // any other text names none
+			outer.Disks = append(outer.Disks, nodeapi.NamedDisk{Socket: socket})
+		} else if isVariableOf("vhost-user", setting) {
+			outer.Disks = append(outer.Disks, nodeapi.NamedDisk{VhostUser: value})
+		}
+	}
 	return slices.ContainsFunc(c, func(argument verbatim) bool { return namesDisk(string(argument), outer) })
 }
 
-func (c jobCommand) hasPlaceholder() bool {
-	return slices.ContainsFunc(c, func(argument verbatim) bool { return expand(string(argument), nil) != string(argument) })
+func (c jobCommand) hasPlaceholder() bool { return len(disksOfPlaceholders(c)) > 0 }
+
+// diskNames lists the disks that the job's own placeholders stand for.
+func (c jobCommand) diskNames() []string { return disksOfPlaceholders(c[:c.ownLength()]) }
+
+func disksOfPlaceholders(arguments []verbatim) (names []string) {
+	for _, argument := range arguments {
+		expand(string(argument), func(_, disk string) string {
+			names = append(names, disk)
+			return ""
+		})
+	}
+	return names
 }
 
 // namesSocket goes by the socket's own name, which is unique, and which no form has to escape.
@@ -66,7 +100,7 @@ func namesSocket(text, socket string) bool {
 }
 
 func namesDisk(text string, disk nodeapi.Disk) bool {
-	return namesSocket(text, disk.Socket) || namesSocket(text, disk.VhostUser)
+	return slices.ContainsFunc(disk.All(), func(d nodeapi.NamedDisk) bool { return namesSocket(text, d.Socket) || namesSocket(text, d.VhostUser) })
 }
 
 // ownLength counts the arguments before an inner `swarmboot run`, to which any later placeholder belongs.
@@ -90,17 +124,22 @@ func isThisProgram(name string) bool {
 }
 
 // expand replaces only the start of an argument or an option's value, so that a script's ${uri} stays as it is.
-func expand(argument string, form map[string]string) string {
-	start := ""
-	for name, format := range placeholders {
-		if rest, found := strings.CutPrefix(argument, "{"+name+"}"); found {
-			start, argument = form[format], rest
-			break
+func expand(argument string, form func(format, disk string) string) string {
+	// replace also finds a placeholder that follows another's comma, and never looks into what it has put in.
+	replace := func(pattern *regexp.Regexp, text string) (done string) {
+		for m := pattern.FindStringSubmatch(text); m != nil; m = pattern.FindStringSubmatch(text) {
+			at := pattern.FindStringIndex(text)
+			done += text[:at[0]] + m[1] + hypervisor.OptionValue(form(formats[m[2]], m[3]))
+			text = text[at[1]-len(m[4]):]
 		}
+		return done + text
 	}
-	// A URI has its commas and dollar signs percent-encoded, so neither a list of options nor the template can misread it.
-	argument = uriOption.ReplaceAllString(argument, "${1}"+form["uri"]+"${2}")
-	return start + strings.ReplaceAll(argument, "={vhost-user}", "="+hypervisor.OptionValue(form["vhost-user"]))
+	start := ""
+	if m := leadingPlaceholder.FindStringSubmatch(argument); m != nil {
+		start, argument = form(formats[m[2]], m[3]), argument[len(m[0]):]
+	}
+	// A URI has its commas and braces percent-encoded, so neither a list of options nor the next pattern can misread it.
+	return start + replace(vhostUserOption, replace(uriOption, argument))
 }
 
 // withDisk gives the job its disk, in its arguments and in its environment.
@@ -110,10 +149,14 @@ func (c jobCommand) withDisk(e *env, disk nodeapi.Disk) *exec.Cmd {
 	for i, argument := range c {
 		arguments[i] = string(argument)
 		if i < own {
-			arguments[i] = expand(arguments[i], form)
+			arguments[i] = expand(arguments[i], func(format, disk string) string { return form[qualified(format, disk)] })
 		}
 	}
-	arguments, err := hypervisor.WithReconnection(e.ctx, arguments, disk.VhostUser)
+	var sockets []string
+	for _, d := range disk.All() {
+		sockets = append(sockets, d.VhostUser)
+	}
+	arguments, err := hypervisor.WithReconnection(e.ctx, arguments, sockets...)
 	if err != nil {
 		e.log.Warn("the -chardev is left as it is, and needs reconnect or reconnect-ms to outlast a restart of the node", "err", err)
 	}
@@ -123,9 +166,12 @@ func (c jobCommand) withDisk(e *env, disk nodeapi.Disk) *exec.Cmd {
 	cmd.Env = slices.DeleteFunc(os.Environ(), func(setting string) bool {
 		return strings.HasPrefix(setting, "SWARMBOOT_COMMIT=") || strings.HasPrefix(setting, "SWARMBOOT_COMMIT_ON_FAILURE=")
 	})
-	cmd.Env = append(cmd.Env, "SWARMBOOT_VM_NAME="+disk.VM, "SWARMBOOT_LIBVIRT="+form["libvirt"])
-	for name, format := range placeholders {
-		cmd.Env = append(cmd.Env, "SWARMBOOT_"+strings.ToUpper(strings.ReplaceAll(name, "-", "_"))+"="+form[format])
+	for name, format := range formats {
+		cmd.Env = slices.DeleteFunc(cmd.Env, func(setting string) bool { return isVariableOf(name, setting) }) // an outer job's
+		for _, d := range disk.All() {
+			cmd.Env = append(cmd.Env, variable(qualified(name, d.Name))+"="+form[qualified(format, d.Name)])
+		}
 	}
+	cmd.Env = append(cmd.Env, "SWARMBOOT_VM_NAME="+disk.VM)
 	return cmd
 }

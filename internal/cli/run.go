@@ -38,7 +38,7 @@ type runCommand struct {
 	diskFlags
 	KeepOnFailure bool `help:"Keep the disk unless the command exits with 0 of its own accord."`
 	jobCommitFlags
-	Command jobCommand `arg:"" help:"What to run, after --. An argument may begin with {drive}, {uri} or {blockdev}, and {uri} or {vhost-user} may be an option's value, as in file={uri}."`
+	Command jobCommand `arg:"" help:"What to run, after --. An argument may begin with {drive}, {uri} or {blockdev}, and {uri} or {vhost-user} may be an option's value, as in file={uri}. {drive:NAME} and so on stand for a further disk."`
 }
 
 // runResult is the last line of the output under --json.
@@ -59,6 +59,9 @@ func (c *runCommand) Run(e *env, line *kong.Context) error {
 	vm := cmp.Or(c.VM, "run-"+strings.ToLower(rand.Text()[:8]))
 	commits, err := c.plan(line, vm, c.Data)
 	if err != nil {
+		return err
+	}
+	if err := c.checkDisks(); err != nil {
 		return err
 	}
 	// A disk that may be committed must outlast a job that cannot reach its node, or is killed.
@@ -98,6 +101,29 @@ func (c *runCommand) Run(e *env, line *kong.Context) error {
 		return exitStatus(code)
 	}
 	return err
+}
+
+// checkDisks comes before --fresh has deleted anything. A resumed VM may have disks that no flag names, so its check waits for the node's answer.
+func (c *runCommand) checkDisks() error {
+	disks, err := c.furtherDisks()
+	if err != nil || c.Resume {
+		return err
+	}
+	var names []string
+	for _, disk := range disks {
+		names = append(names, disk.Name)
+	}
+	return c.checkDiskNames(names)
+}
+
+// checkDiskNames refuses a job that names a further disk which its VM lacks.
+func (c *runCommand) checkDiskNames(names []string) error {
+	for _, name := range append(c.Command.diskNames(), c.CommitDisk) {
+		if _, err := nodeapi.FindDisk(names, name); err != nil {
+			return wrongValue{err}
+		}
+	}
+	return nil
 }
 
 // diskEnd is what became of a job's disk.
@@ -145,6 +171,9 @@ func (c *runCommand) end(e *env, disk nodeapi.Disk, outcome nodeapi.Outcome, com
 
 // runJob returns once the command and all that it started have ended.
 func (c *runCommand) runJob(e *env, disk nodeapi.Disk, trouble *troubleLog) (code int, left []leftover, err error) {
+	if err := c.checkDiskNames(disk.Names()); err != nil {
+		return 0, nil, err
+	}
 	stopWatching := sync.OnceFunc(trouble.watch(c.node(), disk.ID))
 	defer stopWatching()
 	running, stopReporting := context.WithCancel(context.Background())

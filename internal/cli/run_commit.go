@@ -20,6 +20,7 @@ import (
 type jobCommitFlags struct {
 	Commit          string `placeholder:"NAME" help:"If the job passes, publish its disk under this name, with the settings of commit. If that fails, the disk is kept."`
 	CommitOnFailure string `placeholder:"NAME" help:"The same, if the job fails."`
+	CommitDisk      string `env:"-" config:"table" placeholder:"NAME" help:"Have those two publish the disk of this name, and not the first."`
 
 	Tag        []string `env:"-" config:"table" help:"With --commit: then point this tag at the image."`
 	To         []string `env:"-" config:"table" placeholder:"HOST:PORT" help:"Passed on to commit."`
@@ -37,10 +38,13 @@ func (f jobCommitFlags) plan(line *kong.Context, vm, data string) (jobCommits, e
 	if len(f.Tag) > 0 && f.Commit == "" {
 		return nil, wrongValue{errors.New("--tag needs --commit")}
 	}
+	if f.CommitDisk != "" && f.Commit == "" && f.CommitOnFailure == "" {
+		return nil, wrongValue{errors.New("--commit-disk needs --commit or --commit-on-failure")}
+	}
 	configFlag := slices.IndexFunc(line.Model.Flags, func(flag *kong.Flag) bool { return flag.Name == "config" })
 	shared := []string{"commit", vm}
 	for flag, value := range map[string]string{
-		"config": line.FlagValue(line.Model.Flags[configFlag]).(string), "data": data,
+		"config": line.FlagValue(line.Model.Flags[configFlag]).(string), "data": data, "disk": f.CommitDisk,
 		"to": strings.Join(f.To, ","), "origins": strings.Join(f.Origins, ","), "store": f.Store, "key": f.Key, "min-origins": f.MinOrigins,
 	} {
 		if value != "" {

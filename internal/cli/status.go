@@ -40,7 +40,11 @@ func (c *statusCommand) Run(e *env) error {
 		fmt.Fprintf(table, "cache\t%s of %s, %d pieces, %d found damaged\n",
 			binarySize(s.Cache.Bytes), binarySize(s.Cache.Limit), s.Cache.Pieces, s.Cache.Damaged)
 		fmt.Fprintf(table, "decoded\t%s of %s in memory\n", binarySize(s.Decoded.Bytes), binarySize(s.Decoded.Limit))
-		fmt.Fprintf(table, "disks\t%d\n", len(s.VMs))
+		disks := 0
+		for _, vm := range s.VMs {
+			disks += len(vm.All())
+		}
+		fmt.Fprintf(table, "disks\t%d\n", disks)
 		if len(s.Warming) > 0 {
 			fmt.Fprintf(table, "warming\t%s\n", strings.Join(s.Warming, ", "))
 		}

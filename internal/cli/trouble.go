@@ -155,16 +155,24 @@ func (l *troubleLog) noteReturn() {
 
 var reconnectDelay = regexp.MustCompile(`reconnect-delay\W+(\d+)`)
 
-// waitsForNode reports whether a client's arguments show that its requests outlast a restart that is too brief to be a stall.
+// waitsForNode reports whether a client's arguments show that its requests to each disk outlast a restart that is too brief to be a stall.
 // Nothing else does: one that fails them until it has reconnected looks the same to the node.
 func waitsForNode(c clients.Client, disk *nodeapi.Disk) bool {
-	return slices.ContainsFunc(process.Of(c.PID).Arguments(), func(argument string) bool {
-		if delay := reconnectDelay.FindStringSubmatch(argument); delay != nil && namesSocket(argument, disk.Socket) {
-			seconds, _ := strconv.ParseFloat(delay[1], 64) // it is all digits
-			return seconds > originapi.SlowRead.Seconds()
+	arguments, named := process.Of(c.PID).Arguments(), false
+	for _, d := range disk.All() {
+		waits := slices.ContainsFunc(arguments, func(argument string) bool {
+			if delay := reconnectDelay.FindStringSubmatch(argument); delay != nil && namesSocket(argument, d.Socket) {
+				seconds, _ := strconv.ParseFloat(delay[1], 64) // it is all digits
+				return seconds > originapi.SlowRead.Seconds()
+			}
+			return namesSocket(argument, d.VhostUser)
+		})
+		if !waits && slices.ContainsFunc(arguments, func(argument string) bool { return namesSocket(argument, d.Socket) }) {
+			return false
 		}
-		return namesSocket(argument, disk.VhostUser)
-	})
+		named = named || waits
+	}
+	return named
 }
 
 // jobFailed blames the node, if that went and no guest is known to have waited for it: any other client fails at once.

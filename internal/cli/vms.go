@@ -54,7 +54,7 @@ func (c *vmsCommand) Run(e *env) error {
 			if i := slices.IndexFunc(disk.Trouble, func(t nodeapi.Trouble) bool { return t.Kind == nodeapi.Dropped }); i >= 0 {
 				state += ": " + disk.Trouble[i].Message
 			}
-			fmt.Fprintf(table, "%s\t%s\t%s\t%d\t%s\t%s\t%s\n", disk.VM, disk.Image, disk.Activity.Age(), disk.Clients, binarySize(disk.OverlayBytes), expires(disk), state)
+			fmt.Fprintf(table, "%s\t%s\t%s\t%d\t%s\t%s\t%s\n", disk.VM, disk.Activity.Images(), disk.Activity.Age(), disk.Clients, binarySize(disk.OverlayBytes), expires(disk), state)
 		}
 	})
 }

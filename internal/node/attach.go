@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"time"
 
 	"swarmboot/internal/disk/device"
@@ -12,20 +13,18 @@ import (
 	"swarmboot/internal/node/life"
 	"swarmboot/internal/node/nodeapi"
 	"swarmboot/internal/node/records"
-	"swarmboot/internal/origin/catalog"
-	"swarmboot/internal/origin/originapi"
 	"swarmboot/internal/platform/retry"
 )
 
 const maxVMs = 1024
 
-// Attach gives a VM its disk. When it returns, the VM is bound to the image's digest durably.
+// Attach gives a VM its disks. When it returns, each is bound to its image's digest durably.
 func (n *Node) Attach(ctx context.Context, a nodeapi.Attach) (nodeapi.Disk, error) {
-	ref, err := catalog.ParseRef(a.Image)
-	if err != nil {
-		return nodeapi.Disk{}, nodeapi.BadRequest.Errorf("%w", err)
-	}
 	if err := a.Check(); err != nil {
+		return nodeapi.Disk{}, err
+	}
+	wanted, err := wantedDisks(a)
+	if err != nil {
 		return nodeapi.Disk{}, err
 	}
 	caller := nodeapi.CallerOf(ctx)
@@ -34,9 +33,9 @@ func (n *Node) Attach(ctx context.Context, a nodeapi.Attach) (nodeapi.Disk, erro
 	}
 	return withVM(ctx, n, a.VM, func(ctx context.Context, v *vm) (nodeapi.Disk, error) {
 		var unlike error
-		var unsure bool
+		var unsure []bool
 		if v != nil && !a.Fresh {
-			unsure, unlike = n.compare(ctx, v.record, ref, a)
+			unsure, unlike = n.compare(ctx, v.record, wanted, a)
 			if err := v.clients.AwaitFirstWrite(ctx); err != nil {
 				return nodeapi.Disk{}, retry.Later(fmt.Errorf("waiting for the last requests to the disk of VM %s: %w", a.VM, err))
 			}
@@ -47,7 +46,7 @@ func (n *Node) Attach(ctx context.Context, a nodeapi.Attach) (nodeapi.Disk, erro
 			return nodeapi.Disk{}, err
 		}
 		if step.Do == life.Make {
-			v, err = n.create(ctx, ref, a, v, step)
+			v, err = n.create(ctx, wanted, a, v, step)
 			if err != nil {
 				return nodeapi.Disk{}, err
 			}
@@ -80,7 +79,10 @@ func (n *Node) Attach(ctx context.Context, a nodeapi.Attach) (nodeapi.Disk, erro
 			v.boot.reads.forgetTrouble()
 		}
 		disk := n.describe(v)
-		disk.Unsure = unsure
+		disk.Unsure = unsure[0]
+		for i := range disk.Disks {
+			disk.Disks[i].Unsure = unsure[1+i]
+		}
 		if found.Kept {
 			disk.WasKept = v.record.AsKept()
 		}
@@ -107,28 +109,21 @@ func (n *Node) Start(ctx context.Context, s nodeapi.Start) (nodeapi.Disk, error)
 	})
 }
 
-// create makes a new disk. The old one, if any, goes only once the request has proved sound.
-func (n *Node) create(ctx context.Context, ref catalog.Ref, a nodeapi.Attach, old *vm, step life.Step) (*vm, error) {
-	unhold, err := n.holdPlace(a.VM)
+// create makes a VM's disks. The old ones, if any, go only once the request has proved sound.
+func (n *Node) create(ctx context.Context, wanted []wantedDisk, a nodeapi.Attach, old *vm, step life.Step) (*vm, error) {
+	unhold, err := n.holdPlace(a.VM, len(wanted))
 	if err != nil {
 		return nil, err
 	}
 	defer unhold()
 	record := records.VM{Name: a.VM, State: step.Next, ReadOnly: a.ReadOnly, OverlayLimit: a.OverlayLimit, Owner: a.Owner, Attached: step.Next.Renewed}
 	record.User = new(nodeapi.CallerOf(ctx).UID)
-	image, err := n.resolver.resolve(ctx, ref)
+	disks, images, release, err := n.bind(ctx, wanted, a.Confirmed)
+	defer release() // by then the VM is in the report
 	if err != nil {
 		return nil, err
 	}
-	defer n.origins.Release(image) // by then the VM is in the report
-	if a.Confirmed && image.Unsure {
-		return nil, errUnconfirmed(image.Name)
-	}
-	record.Tag, record.Unsure = image.Tag, image.Unsure
-	record.Image, record.Digest, record.ImageSize, record.Size = image.Name, image.Digest, image.Size, cmp.Or(a.Size, records.WholeSectors(image.Size))
-	if record.Size < image.Size {
-		return nil, fmt.Errorf("a disk of %d bytes cannot hold the image %s, which has %d", record.Size, image.Name, image.Size)
-	}
+	record.SetAll(disks)
 	listeners, err := n.listen(record)
 	if errors.Is(err, nodeapi.ErrHandOver) {
 		return nil, err
@@ -145,8 +140,8 @@ func (n *Node) create(ctx context.Context, ref catalog.Ref, a nodeapi.Attach, ol
 			return nil, err
 		}
 	}
-	record.Renewed = time.Now()             // the origins may have taken long
-	b := n.newBoot(record, image, justMade) // prefetch runs while the disk syncs
+	record.Renewed = time.Now()              // the origins may have taken long
+	b := n.newBoot(record, images, justMade) // prefetch runs while the disk syncs
 	if err := n.createFolder(record); err != nil {
 		listeners.Close()
 		b.close()
@@ -157,8 +152,10 @@ func (n *Node) create(ctx context.Context, ref catalog.Ref, a nodeapi.Attach, ol
 		return nil, errors.Join(err, n.folders.Remove(a.VM))
 	}
 	n.setVM(a.VM, v)
-	n.resolver.booted(image.Digest)
-	n.log.Info("attached", "vm", a.VM, "image", image.Name, "took", time.Since(record.Attached))
+	for _, digest := range record.Digests() {
+		n.resolver.booted(digest)
+	}
+	n.log.Info("attached", "vm", a.VM, "image", record.Image, "took", time.Since(record.Attached))
 	return v, nil
 }
 
@@ -172,79 +169,25 @@ func (n *Node) createFolder(record records.VM) error {
 	return nil
 }
 
-// holdPlace counts a VM among the host's, while it may have no disk.
-func (n *Node) holdPlace(name string) (release func(), _ error) {
+// holdPlace counts a VM's new disks among the host's, in place of any that it has.
+func (n *Node) holdPlace(name string, disks int) (release func(), _ error) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	taken := len(n.vms)
-	for other := range n.arriving {
-		if n.vms[other] == nil {
-			taken++
-		}
+	places := maps.Clone(n.arriving)
+	for other, v := range n.vms {
+		places[other] = max(places[other], 1+len(v.record.Disks))
 	}
-	if n.vms[name] == nil && taken >= maxVMs {
-		return nil, retry.Later(fmt.Errorf("this host already has %d disks: look for leaked ones with `swarmboot vms`", maxVMs))
+	taken := 0
+	for _, count := range places {
+		taken += count
 	}
-	n.arriving[name] = true
+	if more := disks - places[name]; more > 0 && taken+more > maxVMs {
+		return nil, retry.Later(fmt.Errorf("this host already has %d disks, and can have %d: look for leaked ones with `swarmboot vms`", taken, maxVMs))
+	}
+	n.arriving[name] = disks
 	return func() {
 		n.mu.Lock()
 		defer n.mu.Unlock()
 		delete(n.arriving, name)
 	}, nil
-}
-
-// compare says how a VM's disk differs from the one that a repeated attach asks for. It asks the origins, so that neither
-// a tag's old image nor one from before a rebuild of the farm is passed off as the present one.
-func (n *Node) compare(ctx context.Context, r records.VM, ref catalog.Ref, a nodeapi.Attach) (unsure bool, unlike error) {
-	if ref.Name != r.Image && ref.Name != r.Tag || !ref.Allows(r.Digest) {
-		return false, nodeapi.Conflict.Errorf("VM %s stands on %s@%s, not on %s: --fresh replaces its disk", r.Name, r.Image, r.Digest, a.Image)
-	}
-	if setting := conflict(r, a); setting != "" {
-		return false, nodeapi.Conflict.Errorf("VM %s is already attached with another %s: --fresh replaces its disk", r.Name, setting)
-	}
-	byName := ref.Name != r.Tag
-	if a.Resume || byName && ref.Digest != "" {
-		return r.Unsure, nil
-	}
-	now, err := n.resolver.resolve(ctx, ref)
-	switch {
-	case byName && errors.Is(err, originapi.ErrRemoved): // a disk outlives its image's name
-		return r.Unsure, nil
-	case byName && retry.Worthwhile(err) && ctx.Err() == nil && !a.Confirmed:
-		return true, nil
-	case err != nil:
-		return false, err
-	}
-	n.origins.Release(now)
-	if now.Name != r.Image {
-		return false, nodeapi.Conflict.Errorf("VM %s stands on %s, and %s has moved to %s: --fresh replaces its disk, and --resume goes on with it",
-			r.Name, r.Image, ref.Name, now.Name)
-	}
-	if now.Digest != r.Digest {
-		return false, nodeapi.Conflict.Errorf("VM %s stands on %s@%s, and the origins have other bytes under that name, as after a rebuild: --fresh replaces its disk",
-			r.Name, r.Image, r.Digest)
-	}
-	if a.Confirmed && now.Unsure {
-		return true, errUnconfirmed(now.Name)
-	}
-	return now.Unsure, nil
-}
-
-func errUnconfirmed(name string) error {
-	return retry.Later(fmt.Errorf("no origin can confirm that image %s has not been removed", name))
-}
-
-// conflict names a setting that a repeated attach asks for and the disk lacks.
-func conflict(r records.VM, a nodeapi.Attach) string {
-	switch {
-	case a.ReadOnly != r.ReadOnly:
-		return "read-only setting"
-	case a.Size != 0 && a.Size != r.Size:
-		return "size"
-	case a.OverlayLimit != 0 && a.OverlayLimit != r.OverlayLimit:
-		return "overlay limit"
-	case a.Owner != nil && (r.Owner == nil || *a.Owner != *r.Owner):
-		return "socket owner"
-	}
-	return ""
 }

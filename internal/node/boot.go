@@ -12,6 +12,7 @@ import (
 	"swarmboot/internal/image/profile"
 	"swarmboot/internal/node/prefetch"
 	"swarmboot/internal/node/records"
+	"swarmboot/internal/node/slots"
 	"swarmboot/internal/origin/originapi"
 	"swarmboot/internal/platform/health"
 	"swarmboot/internal/platform/retry"
@@ -23,9 +24,10 @@ const (
 	maxOutage = 10 * time.Minute
 )
 
-// boot follows one guest's reads: it steers prefetch by them, times them, and hands in their order.
+// boot follows one guest's reads of one image: it steers prefetch by them, times them, and hands in their order.
 type boot struct {
 	record  records.VM
+	disk    records.Disk
 	origins *originapi.Client
 	folders *records.VMs
 	pauses  *health.Pauses
@@ -39,8 +41,10 @@ type boot struct {
 	reads   *readStats
 	guest   *prefetch.Guest // nil for a kept disk
 	since   time.Time       // when the node began to serve the disk
-	commit  commitReads
+	commit  *commitReads
 	rereads rereads
+	// others has the boots of the VM's further disks, by slot, if this is the first disk's. All share its reads and commit.
+	others map[int]*boot
 
 	mu    sync.Mutex
 	timer bootTimer
@@ -59,10 +63,27 @@ const (
 	used
 )
 
-func (n *Node) newBoot(record records.VM, image originapi.Image, past diskPast) *boot {
-	fresh := past == justMade
-	b := &boot{record: record, origins: n.origins, folders: n.folders, past: past, pauses: &n.pauses, log: n.log,
-		reads: newReadStats(&n.reads, &n.pauses), since: time.Now(), stopWatching: func() {}}
+// newBoot returns the boot of a VM's first disk. images has an entry for each slot.
+func (n *Node) newBoot(record records.VM, images []originapi.Image, past diskPast) *boot {
+	reads, commit, disks := newReadStats(&n.reads, &n.pauses), new(commitReads), record.All()
+	start := func(slot int) *boot {
+		b := &boot{record: record, disk: disks[slot], origins: n.origins, folders: n.folders, past: past, pauses: &n.pauses, log: n.log,
+			reads: reads, commit: commit, since: time.Now(), stopWatching: func() {}}
+		n.startBoot(b, images[slot])
+		return b
+	}
+	first := start(0)
+	first.others = map[int]*boot{}
+	for slot, disk := range disks {
+		if slot > 0 && !disk.Blank() {
+			first.others[slot] = start(slot)
+		}
+	}
+	return first
+}
+
+func (n *Node) startBoot(b *boot, image originapi.Image) {
+	record, fresh := b.record, b.past == justMade
 	pace := eager
 	if record.Kept {
 		pace = never
@@ -70,7 +91,7 @@ func (n *Node) newBoot(record records.VM, image originapi.Image, past diskPast) 
 		n.calm.Attached()
 	}
 	if !record.Kept && !n.resolver.byDigest(image.Digest).Image.Commit { // one job's disk must not displace a release
-		n.placer.Place(prefetch.Release{Name: record.Image, Digest: image.Digest, Size: image.Size})
+		n.placer.Place(prefetch.Release{Name: b.disk.Image, Digest: image.Digest, Size: image.Size})
 	}
 	use := n.images.use(image, pace)
 	b.release, b.index = use.release, use.index
@@ -88,9 +109,9 @@ func (n *Node) newBoot(record records.VM, image originapi.Image, past diskPast) 
 	b.timer = bootTimer{attached: record.Since(), quiet: cmp.Or(n.config.Quiet, defaultQuiet)}
 	if fresh {
 		b.id = profile.NewBootID(time.Now())
-		b.timer.begin(record.ImageSize)
+		b.timer.begin(b.disk.ImageSize)
 	} else {
-		b.goOn(n.folders.LoadBoot(record.Name))
+		b.goOn(n.folders.LoadBoot(record.Name, b.disk.Name))
 	}
 	if start := b.timer; start.Phase != records.Over {
 		ctx, cancel := context.WithCancel(n.ctx)
@@ -101,10 +122,22 @@ func (n *Node) newBoot(record records.VM, image originapi.Image, past diskPast) 
 			b.watch(ctx, start.Boot, start.quiet)
 		}()
 	}
-	return b
+}
+
+// images returns what lies under the VM's overlay.
+func (b *boot) images() slots.Image {
+	images := make([]slots.Image, 1+len(b.record.Disks))
+	images[0] = b.base
+	for slot, other := range b.others {
+		images[slot] = other.base
+	}
+	return slots.Join(images)
 }
 
 func (b *boot) close() {
+	for _, other := range b.others {
+		other.close()
+	}
 	b.stopWatching()
 	if b.guest != nil {
 		b.guest.Close()
@@ -151,7 +184,7 @@ func (b *boot) watch(ctx context.Context, saved records.Boot, quiet time.Duratio
 	for retry.Sleep(ctx, quiet/5) {
 		now := b.advance(false)
 		if now != saved {
-			if now.Took != saved.Took {
+			if now.Took != saved.Took && b.disk.Name == "" {
 				b.log.Info("booted", "vm", b.record.Name, "image", b.record.Image, "took", now.Took)
 			}
 			saved = now
@@ -180,7 +213,10 @@ func (b *boot) watch(ctx context.Context, saved records.Boot, quiet time.Duratio
 // fill adds the guest's figures to a report.
 func (b *boot) fill(out *originapi.VM) {
 	b.reads.fill(out)
-	b.base.fill(out)
+	b.base.addWaits(out)
+	for _, other := range b.others {
+		other.base.addWaits(out)
+	}
 	if out.Reads > 0 {
 		b.noteStall(b.pauses.LongestSince(b.since))
 	}
@@ -212,9 +248,29 @@ func (b *boot) noteAbsence(went time.Time) (connected func()) {
 	})
 }
 
-// lastHandIn notes the boot as it is now, and returns a call that hands it in, even after close.
+// lastHandIn notes the boots of all disks as they are now, and returns a call that hands them in, even after close.
+// That reports whether an origin took the first disk's.
 func (b *boot) lastHandIn() func(context.Context) bool {
-	if b == nil || b.advance(true).Copy || b.id == "" || b.guest.Pieces() == 0 {
+	if b == nil {
+		return func(context.Context) bool { return false }
+	}
+	own := b.ownLastHandIn()
+	var others []func(context.Context) bool
+	for _, other := range b.others {
+		others = append(others, other.ownLastHandIn())
+	}
+	return func(ctx context.Context) bool {
+		var all sync.WaitGroup
+		defer all.Wait()
+		for _, handIn := range others {
+			all.Go(func() { handIn(ctx) })
+		}
+		return own(ctx)
+	}
+}
+
+func (b *boot) ownLastHandIn() func(context.Context) bool {
+	if b.advance(true).Copy || b.id == "" || b.guest.Pieces() == 0 {
 		return func(context.Context) bool { return false }
 	}
 	order := b.guest.Boot()
@@ -227,7 +283,7 @@ func (b *boot) handIn(ctx context.Context, order profile.Boot) bool {
 	}
 	attempt, cancel := context.WithTimeout(ctx, handInTime)
 	defer cancel()
-	err := b.origins.HandIn(attempt, b.record.Digest, b.id, order)
+	err := b.origins.HandIn(attempt, b.disk.Digest, b.id, order)
 	if err != nil && ctx.Err() == nil {
 		b.log.Warn("no origin took the boot's profile", "vm", b.record.Name, "err", err)
 	}

@@ -24,7 +24,7 @@ func (r *rereads) touched(offset int64) {
 // goOn takes up the boot of a disk that is not new. It must come before the first read.
 func (b *boot) goOn(saved records.SavedBoot) {
 	if !saved.Resumed.Equal(b.record.Resumed) { // it was an earlier guest's
-		b.timer.begin(b.record.ImageSize)
+		b.timer.begin(b.disk.ImageSize)
 	} else {
 		b.timer.Boot, b.timer.before = saved.Boot, saved.Pieces
 		b.rereads.earlier, b.rereads.again = saved.Read, make([]atomic.Bool, len(saved.Read))
@@ -43,5 +43,5 @@ func (b *boot) save(now records.Boot) {
 		slices.Sort(saved.Read)
 		saved.Read = slices.Compact(saved.Read)
 	}
-	_ = b.folders.SaveBoot(b.record.Name, saved) // only a figure depends on it
+	_ = b.folders.SaveBoot(b.record.Name, b.disk.Name, saved) // only a figure depends on it
 }

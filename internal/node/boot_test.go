@@ -148,7 +148,7 @@ func TestABootIsTimedAcrossARestart(t *testing.T) {
 	if whole.Boot < restarted {
 		t.Errorf("the boot took %v, though the node restarted after %v", whole.Boot, restarted)
 	}
-	eventually(t, "the boot is saved", func() bool { return h.node.folders.LoadBoot("vm").Took > 0 })
+	eventually(t, "the boot is saved", func() bool { return h.node.folders.LoadBoot("vm", "").Took > 0 })
 	h.restart()
 	if again := h.status().VMs[0].Activity; again.Boot != whole.Boot || again.Booting {
 		t.Errorf("after another restart the boot is %+v", again)

@@ -6,11 +6,11 @@ import (
 	"sync/atomic"
 	"time"
 
-	"swarmboot/internal/disk/overlay"
 	"swarmboot/internal/image/index"
 	"swarmboot/internal/image/piece"
 	"swarmboot/internal/node/clients"
 	"swarmboot/internal/node/nodeapi"
+	"swarmboot/internal/node/slots"
 	"swarmboot/internal/origin/originapi"
 	"swarmboot/internal/platform/retry"
 )
@@ -49,6 +49,10 @@ func (n *Node) Changes(caller context.Context, c nodeapi.Compare) (nodeapi.Chang
 		if err := cmp.Or(nodeapi.CallerOf(ctx).May(c.VM, v.record.User), v.usable()); err != nil {
 			return out, err
 		}
+		slot, err := nodeapi.FindDisk(v.record.Names(), c.Disk)
+		if err != nil {
+			return out, err
+		}
 		if c.Revision != "" {
 			v.boot.commit.end()
 			if damage := v.boot.reads.damage.Load(); damage != nil {
@@ -67,8 +71,10 @@ func (n *Node) Changes(caller context.Context, c nodeapi.Compare) (nodeapi.Chang
 		v.boot.reads.damage.Store(nil) // the guest may have written over it since
 		v.clients.NoteUse()
 		_ = n.seal.Follow(n.owesMarker) // if that fails, the commit's connection is refused
-		found := comparison{ctx: caller, clients: v.clients, images: n.images, vm: c.VM, disk: v.disk, revision: v.disk.Revision(), reads: &v.boot.commit}
-		found.image.Digest, found.image.Size = v.record.Digest, v.record.ImageSize
+		disk := v.record.All()[slot]
+		found := comparison{ctx: caller, clients: v.clients, images: n.images, vm: c.VM, disk: slots.NewDisk(v.disk, slot, disk.Size), revision: v.disk.Revision(), reads: v.boot.commit}
+		found.image.Digest, found.image.Size = disk.Digest, disk.ImageSize
+		found.blank = disk.Blank()
 		return nodeapi.Changes{Disk: n.describe(v), Revision: found.revision, Kept: found.kept, Data: found.data}, nil
 	})
 }
@@ -85,12 +91,16 @@ type comparison struct {
 	images       *images
 	image        originapi.Image
 	vm, revision string
-	disk         *overlay.Disk
+	disk         slots.Disk
+	blank        bool
 	clients      *clients.Set
 	reads        *commitReads
 }
 
 func (c comparison) kept(visit func(index.Part) error) error {
+	if c.blank {
+		return nil
+	}
 	defer c.clients.Visit()()
 	use := c.images.use(c.image, never)
 	defer use.release()

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -22,9 +23,10 @@ import (
 	"swarmboot/test/must"
 )
 
-// commit publishes a VM's disk into a store, after calling meddle before each read.
+// commit publishes VM or VM:DISK into a store, after calling meddle before each read.
 func (h *host) commit(vm, name, folder string, meddle func(length int)) (store.Record, error) {
-	patch, release, err := commit.Open(h.farm.Context(), h, vm)
+	vm, disk, _ := strings.Cut(vm, ":")
+	patch, release, err := commit.Open(h.farm.Context(), h, vm, disk)
 	if err != nil {
 		return store.Record{}, err
 	}
@@ -143,7 +145,7 @@ func TestRivalCommitsDoNotHoldUpTheOneThatHasTheDisk(t *testing.T) {
 	f := newFarm(t)
 	h := f.newHost()
 	f.scribble(h.attach("vm", "rc"))
-	patch, release, err := commit.Open(t.Context(), h, "vm")
+	patch, release, err := commit.Open(t.Context(), h, "vm", "")
 	must.Pass(t, err)
 	defer release()
 	var all sync.WaitGroup

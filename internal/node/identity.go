@@ -89,7 +89,7 @@ func networkCards(net fs.FS) []string {
 // digests lists what every disk stands on, kept and refused ones too.
 func (n *Node) digests() (digests []piece.Name) {
 	for _, v := range n.allVMs() {
-		digests = append(digests, v.record.Digest)
+		digests = append(digests, v.record.Digests()...)
 	}
 	return digests
 }

@@ -19,6 +19,7 @@ import (
 
 	"swarmboot/internal/disk/nbd"
 	"swarmboot/internal/node/nodeapi"
+	"swarmboot/internal/node/slots"
 	"swarmboot/internal/platform/process"
 	"swarmboot/test/must"
 )
@@ -70,6 +71,7 @@ type move struct {
 type trial struct {
 	*host
 	random   *rand.Rand
+	several  bool // most requests are for several disks
 	jobs     [actors]job
 	ids      [actors]string
 	client   *nbd.Client
@@ -80,9 +82,10 @@ type trial struct {
 // Each step is one move, or two at once by different jobs. The replies and the disk must be those of the model, in some order.
 func TestADisksLifeFollowsTheModel(t *testing.T) {
 	t.Parallel()
-	for seed := *lifeSeed; seed < *lifeSeed+*lifeSeeds; seed++ {
-		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
-			r := &trial{random: rand.New(rand.NewPCG(seed, 0)), possible: map[model]bool{{}: true}}
+	for i := range 2 * *lifeSeeds {
+		seed, several := *lifeSeed+i/2, i%2 == 1
+		t.Run(fmt.Sprint("seed ", seed, " several ", several), func(t *testing.T) {
+			r := &trial{random: rand.New(rand.NewPCG(seed, 0)), several: several, possible: map[model]bool{{}: true}}
 			r.host = newFarm(t).newHost(func(c *Config) {
 				c.Parting, c.TTL, c.Log = time.Millisecond, time.Duration(seed%2)*90*time.Minute, slog.New(slog.DiscardHandler)
 			})
@@ -141,6 +144,9 @@ func (r *trial) command(actor int) move {
 	if kind < 8 {
 		a := nodeapi.Attach{VM: "vm", Image: "rc", Resume: kind < 5, Fresh: kind == 5, UntilExit: !r.oneIn(3), Lifetime: r.lifetime()}
 		a.KeepOnFailure, a.Pending = a.UntilExit && r.oneIn(2), a.UntilExit && a.Resume && r.oneIn(2)
+		if r.several {
+			a.Disks = dataAndScratch[:[]int{0, 1, 2, 2, 2, 2}[r.random.IntN(6)]]
+		}
 		return move{named(a), func() error {
 			disk, err := r.node.Attach(ctx, a)
 			if err == nil {
@@ -187,6 +193,11 @@ func (r *trial) event(actor int) move {
 		return move{name, func() error { do(); return nil }, func(m model) (model, nodeapi.Code) { change(&m); return m, "" }}
 	}
 	disk, seen := r.look()
+	slot := 0
+	if r.several {
+		slot = r.random.IntN(1 + seen.further)
+	}
+	one := disk.All()[slot]
 	switch kind := r.random.IntN(12); {
 	case kind == 0:
 		on := r.oneIn(4)
@@ -200,22 +211,22 @@ func (r *trial) event(actor int) move {
 	case kind == 10:
 		return event("restart with the record mislaid", r.mislayRecord, func(*model) {})
 	case kind == 11:
-		return event("sockets deleted", func() { must.Do(errors.Join(os.Remove(disk.Socket), os.Remove(disk.VhostUser))) }, func(*model) {})
+		return event("sockets deleted", func() { must.Do(errors.Join(os.Remove(one.Socket), os.Remove(one.VhostUser))) }, func(*model) {})
 	case seen.client:
 		return event("hang up", func() {
 			r.dropClient()
-			r.visit(disk, func(*nbd.Client) error { return nil }) // a client that a restart cut off must come back to say so
+			r.visit(one, func(*nbd.Client) error { return nil }) // a client that a restart cut off must come back to say so
 		}, func(m *model) { m.disk.client = false })
 	case kind < 6 || seen.phase == kept:
 		return event("connect", func() {
 			r.dropClient()
-			r.client = must.Get(nbd.Dial(r.farm.Context(), disk.URI))
+			r.client = must.Get(nbd.Dial(r.farm.Context(), one.URI))
 		}, func(m *model) { m.disk.client, m.disk.untouched, m.disk.used = true, false, true })
 	default:
 		content := byte(1 + r.random.IntN(255))
-		return event(fmt.Sprint("write ", content), func() {
-			r.visit(disk, func(c *nbd.Client) error { return c.WriteAt([]byte{content}, 0) })
-		}, func(m *model) { m.disk.content, m.disk.untouched, m.disk.used = content, false, true })
+		return event(fmt.Sprint("write ", content, " to disk ", slot), func() {
+			r.visit(one, func(c *nbd.Client) error { return c.WriteAt([]byte{content}, 0) })
+		}, func(m *model) { m.disk.content[slot], m.disk.untouched, m.disk.used = content, false, true })
 	}
 }
 
@@ -241,7 +252,7 @@ func (r *trial) dropClient() {
 }
 
 // visit returns once the node has seen the visitor go.
-func (r *trial) visit(disk nodeapi.Disk, do func(*nbd.Client) error) {
+func (r *trial) visit(disk nodeapi.NamedDisk, do func(*nbd.Client) error) {
 	client := must.Get(nbd.Dial(r.farm.Context(), disk.URI))
 	must.Do(errors.Join(do(client), client.Close()))
 	eventually(r.farm.T, "the visitor has gone", func() bool {
@@ -264,7 +275,7 @@ func (r *trial) look() (disk nodeapi.Disk, seen view) {
 	disk = r.node.describe(vms[0])
 	seen = view{phase: attached, ttl: time.Duration(disk.TTLSeconds * 1e9), client: disk.Clients > 0}
 	seen.job = slices.IndexFunc(r.jobs[:], func(j job) bool { return j.PID == disk.Job })
-	must.Get(os.Stat(disk.Socket))
+	seen.further = len(disk.Disks)
 	if disk.Kept {
 		seen.phase = kept
 	} else if disk.Job != 0 {
@@ -273,10 +284,14 @@ func (r *trial) look() (disk nodeapi.Disk, seen view) {
 	for actor, id := range r.ids {
 		seen.known[actor] = id == disk.ID
 	}
-	if disk.Written {
-		content := []byte{0}
-		must.Do(vms[0].disk.ReadAt(r.farm.Context(), content, 0))
-		seen.content = content[0]
+	for slot, one := range disk.All() {
+		must.Get(os.Stat(one.Socket))
+		if must.Get(vms[0].disk.Changed(slots.Start(slot), 1)) {
+			must.Do(vms[0].disk.ReadAt(r.farm.Context(), seen.content[slot:][:1], slots.Start(slot)))
+		}
+	}
+	if disk.Written != (seen.content != contents{}) {
+		r.farm.Fatalf("the disks hold %v, and written is %v", seen.content, disk.Written)
 	}
 	return disk, seen
 }

@@ -24,12 +24,16 @@ type modelDisk struct {
 	keepOnFailure bool
 	pending       bool // the job has yet to say that it has started
 	modelTTL
-	content   byte // of the last write, or 0
+	further   int // disks beside the first
+	content   contents
 	client    bool
 	untouched bool     // by any client since it ceased to be kept
 	whenKept  modelTTL // its time to live until then
 	used      bool     // by a client, since it was made or resumed
 }
+
+// contents has the last write to each of a VM's disks, or 0.
+type contents [3]byte
 
 type modelTTL struct {
 	ttl       time.Duration
@@ -68,11 +72,13 @@ func (m model) attach(actor int, a nodeapi.Attach, hostTTL time.Duration) (model
 		return m, nodeapi.Draining
 	case d.phase == running && d.job != actor:
 		return m, nodeapi.InUse
+	case !fresh && len(a.Disks) != d.further && (!a.Resume || len(a.Disks) > 0):
+		return m, nodeapi.Conflict
 	case !fresh && d.phase == running && a.KeepOnFailure && !d.keepOnFailure:
 		return m, nodeapi.Conflict
 	case !fresh && !a.Resume && d.phase == kept:
 		return m, nodeapi.Kept
-	case !fresh && !a.Resume && d.content != 0:
+	case !fresh && !a.Resume && d.content != contents{}:
 		return m, nodeapi.Written
 	case !fresh && !a.Resume && takesOver:
 		return m, nodeapi.Conflict
@@ -80,7 +86,7 @@ func (m model) attach(actor int, a nodeapi.Attach, hostTTL time.Duration) (model
 		return m, nodeapi.InUse
 	}
 	if fresh {
-		d = modelDisk{user: users[actor]}
+		d = modelDisk{user: users[actor], further: len(a.Disks)}
 	}
 	if fresh || takesOver {
 		if d.unclaimed() {
@@ -204,14 +210,15 @@ type view struct {
 	phase   phase
 	job     int // an actor, or -1
 	ttl     time.Duration
-	content byte
+	further int
+	content contents
 	client  bool
 	known   [actors]bool // its ID is the one that the actor was last given
 }
 
 func (m model) view() view {
 	d := m.disk
-	v := view{phase: d.phase, job: -1, ttl: d.ttl, content: d.content, client: d.client}
+	v := view{phase: d.phase, job: -1, ttl: d.ttl, further: d.further, content: d.content, client: d.client}
 	if d.phase == running {
 		v.job = d.job
 	}
@@ -222,5 +229,5 @@ func (m model) view() view {
 }
 
 func (v view) String() string {
-	return fmt.Sprintf("{%q job:%d ttl:%v content:%d client:%v known:%v}", v.phase, v.job, v.ttl, v.content, v.client, v.known)
+	return fmt.Sprintf("{%q job:%d ttl:%v further:%d content:%d client:%v known:%v}", v.phase, v.job, v.ttl, v.further, v.content, v.client, v.known)
 }

@@ -110,17 +110,17 @@ func TestADeletedControlSocketComesBack(t *testing.T) {
 }
 
 func TestTheLastPlaceOnAHostGoesToOneVM(t *testing.T) {
-	n := &Node{vms: map[string]*vm{}, arriving: map[string]bool{}}
+	n := &Node{vms: map[string]*vm{}, arriving: map[string]int{}}
 	for i := range maxVMs - 1 {
 		n.vms[fmt.Sprint(i)] = &vm{}
 	}
-	release := must.Get(n.holdPlace("first"))
-	must.Get(n.holdPlace("0")) // a replacement has its place
-	if _, err := n.holdPlace("second"); !retry.Worthwhile(err) {
+	release := must.Get(n.holdPlace("first", 1))
+	must.Get(n.holdPlace("0", 1)) // a replacement has its place
+	if _, err := n.holdPlace("second", 1); !retry.Worthwhile(err) {
 		t.Errorf("got %v", err)
 	}
 	release()
-	must.Get(n.holdPlace("second"))
+	must.Get(n.holdPlace("second", 1))
 }
 
 func TestTheControlSocketHasItsGroupBeforeItHasItsName(t *testing.T) {

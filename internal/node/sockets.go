@@ -3,9 +3,11 @@ package node
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"io"
 	"net"
 	"os"
+	"slices"
 
 	"swarmboot/internal/disk/device"
 	"swarmboot/internal/disk/nbd"
@@ -18,23 +20,28 @@ const socketFolder = "nbd"
 
 // socket is a disk's path for NBD, which no other disk ever has: a QEMU that outlived its disk keeps reconnecting, and
 // would write to whatever it found. A kept disk has another, since QEMU spins on a disk that has become read-only.
-func (n *Node) socket(record records.VM) string {
-	if record.Kept {
-		return n.path(socketFolder, record.Socket+".kept")
-	}
-	return n.path(socketFolder, record.Socket+".sock")
+func (n *Node) socket(record records.VM, slot int) string {
+	return n.socketPath(record, slot, ".sock", ".kept")
 }
 
-// vhostUserSocket is like socket, and as long, so that any data folder that fits one fits both.
-func (n *Node) vhostUserSocket(record records.VM) string {
-	if record.Kept {
-		return n.path(socketFolder, record.Socket+".vkpt")
-	}
-	return n.path(socketFolder, record.Socket+".vblk")
+// vhostUserSocket is like socket.
+func (n *Node) vhostUserSocket(record records.VM, slot int) string {
+	return n.socketPath(record, slot, ".vblk", ".vkpt")
 }
 
-// sockets are a disk's listeners, one for each front end. A refused disk has neither.
-type sockets struct{ nbd, vhostUser *renewableListener }
+// socketPath puts a further disk's slot in the last two letters. All paths are equally long, so a data folder that fits one fits all.
+func (n *Node) socketPath(record records.VM, slot int, suffix, keptSuffix string) string {
+	if record.Kept {
+		suffix = keptSuffix
+	}
+	if slot > 0 {
+		suffix = fmt.Sprintf("%.3s%02d", suffix, slot)
+	}
+	return n.path(socketFolder, record.Socket+suffix)
+}
+
+// sockets are a VM's listeners: for each slot that of NBD, and then that of vhost-user. A refused VM has none.
+type sockets []*renewableListener
 
 func (n *Node) listen(record records.VM) (s sockets, err error) {
 	open := func(path string) (*renewableListener, error) {
@@ -44,14 +51,15 @@ func (n *Node) listen(record records.VM) (s sockets, err error) {
 			})
 		})
 	}
-	s.nbd, err = open(n.socket(record))
-	if err != nil {
-		return sockets{}, err
-	}
-	s.vhostUser, err = open(n.vhostUserSocket(record))
-	if err != nil {
-		s.nbd.Close()
-		return sockets{}, err
+	for slot := range record.All() {
+		for _, path := range []string{n.socket(record, slot), n.vhostUserSocket(record, slot)} {
+			listener, err := open(path)
+			if err != nil {
+				s.Close()
+				return nil, err
+			}
+			s = append(s, listener)
+		}
 	}
 	return s, nil
 }
@@ -76,32 +84,42 @@ func (n *Node) listenFor(path string, owner *nodeapi.Owner) (listener net.Listen
 }
 
 // lost reports whether someone has deleted a socket's file.
-func (s sockets) lost() bool { return s.nbd != nil && (s.nbd.lost() || s.vhostUser.lost()) }
+func (s sockets) lost() bool { return slices.ContainsFunc(s, (*renewableListener).lost) }
 
 // renew listens again where a socket is lost.
-func (s sockets) renew() error {
-	if s.nbd == nil {
-		return nil
+func (s sockets) renew() (err error) {
+	for _, listener := range s {
+		err = errors.Join(err, listener.renew())
 	}
-	return errors.Join(s.nbd.renew(), s.vhostUser.renew())
+	return err
 }
 
 // leaveFiles keeps the sockets' inodes for the next run, since another program may take any that is free meanwhile.
 func (s sockets) leaveFiles() {
-	if s.nbd != nil {
-		s.nbd.leaveFile()
-		s.vhostUser.leaveFile()
+	for _, listener := range s {
+		listener.leaveFile()
 	}
 }
 
 // Close is for sockets that were never served.
-func (s sockets) Close() error { return errors.Join(s.nbd.Close(), s.vhostUser.Close()) }
+func (s sockets) Close() error { return closeAll(s) }
 
-// serve hands the sockets over to their front ends.
-func (s sockets) serve(d *device.Device) io.Closer {
-	return servers{nbd.Serve(s.nbd, d), vhostuser.Serve(s.vhostUser, d)}
+// serve hands the sockets over to their front ends, given each slot's device.
+func (s sockets) serve(devices []*device.Device) io.Closer {
+	var all servers
+	for slot, d := range devices {
+		all = append(all, nbd.Serve(s[2*slot], d), vhostuser.Serve(s[2*slot+1], d))
+	}
+	return all
 }
 
-type servers struct{ nbd, vhostUser *device.Server }
+type servers []*device.Server
 
-func (s servers) Close() error { return errors.Join(s.nbd.Close(), s.vhostUser.Close()) }
+func (s servers) Close() error { return closeAll(s) }
+
+func closeAll[T io.Closer](all []T) (err error) {
+	for _, closer := range all {
+		err = errors.Join(err, closer.Close())
+	}
+	return err
+}

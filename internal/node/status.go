@@ -127,6 +127,9 @@ func (n *Node) describe(v *vm) nodeapi.Disk {
 		VM: r.Name, User: r.User, Image: r.Image, Tag: r.Tag, Unsure: r.Unsure, Digest: r.Digest, Size: r.Size, ReadOnly: r.ReadOnly || r.Kept, Kept: r.Kept,
 		Attached: r.Attached, OverlayLimit: r.OverlayLimit, Activity: v.activity(), Processes: v.clients.List(),
 	}
+	for _, d := range r.Disks {
+		disk.Disks = append(disk.Disks, nodeapi.NamedDisk{Name: d.Name, Image: d.Image, Tag: d.Tag, Unsure: d.Unsure, Digest: d.Digest, Size: d.Size})
+	}
 	disk.Trouble = n.trouble(v, disk.Activity)
 	if r.Job != nil {
 		disk.Job = r.Job.Process.PID
@@ -138,8 +141,13 @@ func (n *Node) describe(v *vm) nodeapi.Disk {
 		disk.Refused = v.refused.Error()
 		return disk
 	}
-	disk.Socket, disk.VhostUser = n.socket(r), n.vhostUserSocket(r)
+	disk.Socket, disk.VhostUser = n.socket(r, 0), n.vhostUserSocket(r, 0)
 	disk.URI = nbd.URI(r.Name, disk.Socket)
+	for i := range disk.Disks {
+		d := &disk.Disks[i]
+		d.Socket, d.VhostUser = n.socket(r, 1+i), n.vhostUserSocket(r, 1+i)
+		d.URI = nbd.URI(d.Name, d.Socket)
+	}
 	if v.disk != nil {
 		disk.Written, disk.OverlayBytes = v.disk.Written(), v.disk.Usage()
 	}
@@ -150,6 +158,9 @@ func (v *vm) activity() originapi.VM {
 	r := v.record
 	out := originapi.VM{Name: r.Name, Image: r.Image, Digest: r.Digest, Attached: r.Attached, Resumed: r.Resumed, Kept: r.Kept, Tag: r.Tag,
 		Refused: v.refused != nil && !v.detaching()}
+	for _, d := range r.Disks {
+		out.Disks = append(out.Disks, originapi.NamedDisk{Name: d.Name, Image: d.Image, Tag: d.Tag})
+	}
 	if v.boot != nil {
 		v.boot.fill(&out)
 	}

@@ -114,7 +114,7 @@ func (n *Node) save(record records.VM) error {
 
 // adopt serves a disk as its new record says. If that moves it to another socket, its clients lose it.
 func (n *Node) adopt(v *vm, record records.VM) (*vm, error) {
-	if n.socket(record) == n.socket(v.record) {
+	if n.socket(record, 0) == n.socket(v.record, 0) {
 		changed := new(*v)
 		changed.record, changed.outcome, changed.unsaved = record, "", false
 		n.setVM(record.Name, changed)

@@ -15,6 +15,7 @@ import (
 	"swarmboot/internal/disk/nbd"
 	"swarmboot/internal/disk/overlay"
 	"swarmboot/internal/node/nodeapi"
+	"swarmboot/internal/node/slots"
 	"swarmboot/internal/platform/health"
 	"swarmboot/internal/platform/vfs/crashfs"
 	"swarmboot/test/must"
@@ -98,7 +99,7 @@ func TestAFailedBlockStatusIsAFailedRead(t *testing.T) {
 	must.Do(overlay.Create(files, "/overlay"))
 	disk := must.Get(overlay.Open(files, "/overlay", indexlessImage{}, overlay.Options{}))
 	defer disk.Close()
-	err := meteredOverlay{disk, stats}.Extents(t.Context(), 0, 4096, func(int64, bool) bool { return true })
+	err := meteredOverlay{slots.NewDisk(disk, 0, disk.Size()), stats}.Extents(t.Context(), 0, 4096, func(int64, bool) bool { return true })
 	if failed := stats.ofTenant().failedReads; err == nil || failed != 1 {
 		t.Errorf("it gave %v, and %d reads have failed", err, failed)
 	}

@@ -15,13 +15,15 @@ import (
 	"swarmboot/internal/node/clients"
 	"swarmboot/internal/node/nodeapi"
 	"swarmboot/internal/node/records"
+	"swarmboot/internal/node/slots"
 	"swarmboot/internal/origin/originapi"
 	"swarmboot/internal/platform/health"
 	"swarmboot/internal/platform/process"
 	"swarmboot/internal/platform/vfs"
 )
 
-// vm is one disk, served or refused. It does not change once it is in Node.vms.
+// vm is a VM's disks, all served or all refused. They have one life, one set of clients and one overlay, so the rest of this package
+// calls them the VM's disk. It does not change once it is in Node.vms.
 type vm struct {
 	record  records.VM
 	unread  bool // the record cannot be read, and only its Name and User are set
@@ -54,7 +56,9 @@ func (n *Node) findVMs(past clients.Past) error {
 			n.log.Warn("the disk may be in use by a process that the node cannot check, so a plain detach spares it", "vm", name)
 		}
 		n.vms[name] = v
-		live[n.socket(v.record)], live[n.vhostUserSocket(v.record)] = v.refused == nil, v.refused == nil
+		for slot := range v.record.All() {
+			live[n.socket(v.record, slot)], live[n.vhostUserSocket(v.record, slot)] = v.refused == nil, v.refused == nil
+		}
 	}
 	n.countVMs()
 	n.config.Sockets.DropUnclaimed()
@@ -112,7 +116,7 @@ func (n *Node) refuse(record records.VM, cause error) *vm {
 	if known := n.vmNamed(record.Name); known == nil || known.refused == nil || known.refused.Error() != cause.Error() {
 		n.log.Error("refusing a disk", "vm", record.Name, "err", cause)
 	}
-	v := n.unserved(record, sockets{})
+	v := n.unserved(record, nil)
 	v.refused = cause
 	return v
 }
@@ -146,13 +150,16 @@ func (n *Node) restore(v *vm) *vm {
 	if v.refused != nil {
 		return v
 	}
-	image := originapi.Image{Plan: n.resolver.plan(v.record.Digest)}
-	image.Digest, image.Size = v.record.Digest, v.record.ImageSize
+	disks := v.record.All()
+	images := make([]originapi.Image, len(disks))
+	for slot, disk := range disks {
+		images[slot].Plan, images[slot].Digest, images[slot].Size = n.resolver.plan(disk.Digest), disk.Digest, disk.ImageSize
+	}
 	past := used
 	if since, unused := v.clients.UnusedSince(); unused && since.IsZero() {
 		past = neverUsed
 	}
-	served, err := n.serve(v, n.newBoot(v.record, image, past))
+	served, err := n.serve(v, n.newBoot(v.record, images, past))
 	if err != nil {
 		return n.refuse(v.record, err)
 	}
@@ -161,9 +168,9 @@ func (n *Node) restore(v *vm) *vm {
 
 // serve builds a disk's layers. It closes the sockets and the boot if it fails.
 func (n *Node) serve(v *vm, b *boot) (*vm, error) {
-	record := v.record
-	disk, err := overlay.Open(n.guestFiles(), n.folders.Overlay(record.Name), b.base, overlay.Options{
-		Size: record.Size, Limit: record.OverlayLimit, Unsynced: record.Unsynced(), InUse: len(v.clients.List()) > 0 || v.clients.MayHaveUnseenWriter(),
+	record, base := v.record, b.images()
+	disk, err := overlay.Open(n.guestFiles(), n.folders.Overlay(record.Name), base, overlay.Options{
+		Size: max(record.Size, base.Size()), Limit: record.OverlayLimit, Unsynced: record.Unsynced(), InUse: len(v.clients.List()) > 0 || v.clients.MayHaveUnseenWriter(),
 		Budget: n.overlays, Room: n.guestRoom, Reserve: n.vmReserve.DoForGuest, Log: n.log.With("vm", record.Name),
 	})
 	if err != nil {
@@ -176,10 +183,14 @@ func (n *Node) serve(v *vm, b *boot) (*vm, error) {
 		connected()
 		return n.admit(ctx, v, peer, b.reads)
 	}
-	server := v.sockets.serve(device.New(device.Config{
-		Name: record.Name, Disk: meteredOverlay{disk, b.reads}, ReadOnly: record.ReadOnly || record.Kept,
-		Admit: admit, OnRequest: n.awake.Count, OnRead: b.reads.add, OnDrop: b.reads.addDrop, Budget: n.requests, Log: n.log.With("vm", record.Name),
-	}))
+	var devices []*device.Device
+	for slot, d := range record.All() {
+		devices = append(devices, device.New(device.Config{
+			Name: nodeapi.ExportName(record.Name, d.Name), Disk: meteredOverlay{slots.NewDisk(disk, slot, d.Size), b.reads}, ReadOnly: record.ReadOnly || record.Kept,
+			Admit: admit, OnRequest: n.awake.Count, OnRead: b.reads.add, OnDrop: b.reads.addDrop, Budget: n.requests, Log: n.log.With("vm", record.Name),
+		}))
+	}
+	server := v.sockets.serve(devices)
 	return &vm{record: record, clients: v.clients, sockets: v.sockets, boot: b, disk: disk, server: server}, nil
 }
 

@@ -192,9 +192,9 @@ func TestPiecesThatAreReadAgainAfterARestartAreNotNew(t *testing.T) {
 	f.readMiBs(disk, 0, 8)
 	eventually(t, "the boot is saved", func() bool { // slow reads may have made an earlier lull
 		now := h.node.vmNamed("vm").boot.advance(false)
-		return now.Took > 0 && now.Phase != records.Reading && h.node.folders.LoadBoot("vm").Boot == now
+		return now.Took > 0 && now.Phase != records.Reading && h.node.folders.LoadBoot("vm", "").Boot == now
 	})
-	first := h.node.folders.LoadBoot("vm").Took
+	first := h.node.folders.LoadBoot("vm", "").Took
 	h.restart()
 	f.readMiBs(disk, 0, 8)
 	h.node.vmNamed("vm").boot.advance(false)

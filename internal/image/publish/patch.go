@@ -14,7 +14,7 @@ import (
 type Patch struct {
 	Name   string // for messages
 	Size   int64
-	Image  string        // the parent
+	Image  string        // the parent, or "" for a disk that began blank
 	Digest piece.Name    // the parent's
 	Kept   []index.Part  // of the image, in order
 	Data   []index.Range // to be read, in order and in whole blocks; the rest of the disk is zeros
@@ -32,6 +32,9 @@ func (in *input) openPatch(p *Patch) {
 
 // checkParent fails if the destination cannot have the kept parts. A removed image's pieces stay while a VM stands on it.
 func (p *Patch) checkParent(ctx context.Context, to Destination) error {
+	if p.Image == "" {
+		return nil
+	}
 	parent, err := to.Image(ctx, p.Image)
 	switch {
 	case errors.Is(err, store.ErrRemoved):

@@ -15,13 +15,18 @@ import (
 	"swarmboot/internal/platform/retry"
 )
 
-// Open returns a VM's disk as a patch on its image. Until release is called, the disk counts as in use.
-func Open(ctx context.Context, node nodeapi.Node, vm string) (patch *publish.Patch, release func(), err error) {
-	changes, err := node.Changes(ctx, nodeapi.Compare{VM: vm})
+// Open returns one of a VM's disks as a patch on its image; the first has the name "".
+// Until release is called, the disk counts as in use.
+func Open(ctx context.Context, node nodeapi.Node, vm, name string) (patch *publish.Patch, release func(), err error) {
+	changes, err := node.Changes(ctx, nodeapi.Compare{VM: vm, Disk: name})
 	if err != nil {
 		return nil, nil, err
 	}
-	disk := changes.Disk
+	slot, err := nodeapi.FindDisk(changes.Disk.Names(), name)
+	if err != nil {
+		return nil, nil, err
+	}
+	disk := changes.Disk.All()[slot]
 	if disk.Size > index.MaxSize {
 		return nil, nil, fmt.Errorf("the disk of VM %s has %d bytes, and an image has at most %d TiB", vm, disk.Size, index.MaxSize>>40)
 	}
@@ -41,7 +46,7 @@ func Open(ctx context.Context, node nodeapi.Node, vm string) (patch *publish.Pat
 	}
 	unlink := context.AfterFunc(ctx, func() { client.Close() }) // ends the reads
 	confirm := func() error {
-		_, err := node.Changes(ctx, nodeapi.Compare{VM: vm, Revision: changes.Revision})
+		_, err := node.Changes(ctx, nodeapi.Compare{VM: vm, Disk: name, Revision: changes.Revision})
 		return err
 	}
 	read := func(p []byte, off int64) error {

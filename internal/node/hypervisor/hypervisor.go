@@ -18,6 +18,7 @@ const openSeconds = 20
 type Export struct {
 	Name, Socket string
 	ReadOnly     bool
+	Index        int // among its VM's disks, below 26. After the first, Name is the disk's own
 }
 
 // Blockdev is the argument of QEMU's -blockdev and of QMP's blockdev-add, lacking only a node-name.
@@ -31,10 +32,14 @@ func (e Export) Blockdev() Blockdev {
 	}
 }
 
-// NamedBlockdev is the value of a -blockdev option, for QEMU or its storage daemon. The node's name is "disk".
+// NamedBlockdev is the value of a -blockdev option, for QEMU or its storage daemon. The node's name is "disk",
+// or "disk-NAME" for a further disk.
 func (e Export) NamedBlockdev() string {
 	blockdev := e.Blockdev()
 	blockdev["node-name"] = "disk"
+	if e.Index > 0 {
+		blockdev["node-name"] = "disk-" + e.Name
+	}
 	text, _ := json.Marshal(blockdev) // it holds only strings, numbers and booleans
 	return string(text)
 }
@@ -65,9 +70,12 @@ func OptionValue(text string) string { return strings.ReplaceAll(text, ",", ",,"
 
 // Libvirt is a <disk> element of a domain's XML.
 func (e Export) Libvirt() string {
-	readOnly := ""
+	more := ""
+	if e.Index > 0 {
+		more += "\n  <serial>" + escapeXML(e.Name) + "</serial>"
+	}
 	if e.ReadOnly {
-		readOnly = "\n  <readonly/>"
+		more += "\n  <readonly/>"
 	}
 	return fmt.Sprintf(`<disk type="network" device="disk">
   <driver name="qemu" type="raw" discard="unmap" error_policy="report"/>
@@ -75,8 +83,8 @@ func (e Export) Libvirt() string {
     <host transport="unix" socket="%s"/>
     <reconnect delay="%d"/>
   </source>
-  <target dev="vda" bus="virtio"/>%s
-</disk>`, escapeXML(e.Name), escapeXML(e.Socket), reconnectSeconds, readOnly)
+  <target dev="vd%c" bus="virtio"/>%s
+</disk>`, escapeXML(e.Name), escapeXML(e.Socket), reconnectSeconds, 'a'+e.Index, more)
 }
 
 func escapeXML(text string) string {

@@ -32,14 +32,17 @@ var (
 // WithReconnection makes each -chardev on a vhost-user socket reconnect, in the words of the QEMU that the command runs.
 // Without that a guest hangs once its node restarts, and no one option suits all releases: 9.2 added reconnect-ms, and 10.2 removed
 // reconnect. A command that is not known to run QEMU is left as it is, and so is any command if there is an error.
-func WithReconnection(ctx context.Context, command []string, socket string) ([]string, error) {
+func WithReconnection(ctx context.Context, command []string, sockets ...string) ([]string, error) {
 	qemu := slices.IndexFunc(command, func(argument string) bool { return qemuName.MatchString(filepath.Base(argument)) })
 	if qemu < 0 || qemu > 0 && !slices.Contains(launchers, filepath.Base(command[0])) {
 		return command, nil
 	}
+	isOurs := func(option string) bool {
+		return slices.ContainsFunc(sockets, func(socket string) bool { return option == "path="+OptionValue(socket) })
+	}
 	var chardevs []int
 	for i := qemu + 1; i < len(command); i++ {
-		if strings.TrimLeft(command[i-1], "-") == "chardev" && slices.Contains(listedOption.FindAllString(command[i], -1), "path="+OptionValue(socket)) {
+		if strings.TrimLeft(command[i-1], "-") == "chardev" && slices.ContainsFunc(listedOption.FindAllString(command[i], -1), isOurs) {
 			chardevs = append(chardevs, i)
 		}
 	}

@@ -87,6 +87,8 @@ type Attach struct {
 	OverlayLimit int64  `json:"overlay_limit,omitempty"` // 0 = none
 	Owner        *Owner `json:"owner,omitempty"`         // nil = the caller
 	Confirmed    bool   `json:"confirmed,omitempty"`     // refuse a name that would be Unsure
+	// Disks follow the first. Size is only the first's, and every other setting covers them all.
+	Disks []DiskRequest `json:"disks,omitempty"`
 	// A VM that has a written or kept disk gets none, unless one of these is set.
 	Resume bool `json:"resume,omitempty"` // go on with that disk
 	Fresh  bool `json:"fresh,omitempty"`  // delete it, and make a new one
@@ -103,7 +105,7 @@ type Start struct {
 	VM string `json:"vm"`
 }
 
-// Disk describes one VM's disk.
+// Disk describes a VM's first disk, and all that its further disks share with that one.
 type Disk struct {
 	ID       string     `json:"id"` // tells this tenancy from others that the VM had or will have
 	VM       string     `json:"vm"`
@@ -121,7 +123,8 @@ type Disk struct {
 	URI      string     `json:"uri,omitempty"`
 	Socket   string     `json:"socket,omitempty"`
 	// VhostUser is the path of the socket that serves the disk as a vhost-user-blk back end.
-	VhostUser string `json:"vhost_user,omitempty"`
+	VhostUser string      `json:"vhost_user,omitempty"`
+	Disks     []NamedDisk `json:"disks,omitempty"` // after the first
 	// Clients counts the open connections, and the processes that have yet to reconnect after a restart.
 	Clients      int              `json:"clients"`
 	Processes    []clients.Client `json:"processes"`

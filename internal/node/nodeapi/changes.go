@@ -12,7 +12,8 @@ import (
 
 // Compare asks how a stopped VM's disk differs from its image.
 type Compare struct {
-	VM string `json:"vm"`
+	VM   string `json:"vm"`
+	Disk string `json:"disk,omitempty"` // "" = the first
 	// Revision, if set, asks only for a failure if the disk may have changed since the reply that gave it.
 	Revision string `json:"revision,omitempty"`
 }

@@ -28,7 +28,7 @@ func CheckSize(size int64) error {
 
 // Check refuses the options that could never work, whatever disk the VM has.
 func (a Attach) Check() error {
-	err := cmp.Or(CheckSize(a.Size), a.check(), a.Owner.check())
+	err := cmp.Or(CheckSize(a.Size), CheckDisks(a.Disks, a.ReadOnly), a.check(), a.Owner.check())
 	switch {
 	case a.Resume && a.Fresh:
 		err = errors.New("--resume and --fresh exclude each other")

@@ -1,23 +1,53 @@
 package nodeapi
 
-import "swarmboot/internal/node/hypervisor"
+import (
+	"cmp"
 
-// Attached is a disk with its descriptions for hypervisors, as the reply to an attach has it.
-type Attached struct {
-	Disk
+	"swarmboot/internal/node/hypervisor"
+)
+
+// Forms are a disk's descriptions for hypervisors.
+type Forms struct {
 	Drive    string              `json:"drive"`
 	Libvirt  string              `json:"libvirt"`
 	Blockdev hypervisor.Blockdev `json:"blockdev"`
 	Device   hypervisor.Device   `json:"device"`
 }
 
-// Export describes a disk that is served.
-func (d Disk) Export() hypervisor.Export {
-	return hypervisor.Export{Name: d.VM, Socket: d.Socket, ReadOnly: d.ReadOnly}
+// Attached is a VM's disks with their forms, as the reply to an attach has them.
+type Attached struct {
+	Disk
+	Forms
+	Disks []AttachedDisk `json:"disks,omitempty"`
 }
+
+// AttachedDisk is a further disk with its forms.
+type AttachedDisk struct {
+	NamedDisk
+	Forms
+}
+
+// ExportName is what NBD clients call a VM's disk, and the serial number that vhost-user-blk shows.
+func ExportName(vm, disk string) string { return cmp.Or(disk, vm) }
+
+// Exports describes the disks of a VM that is served, in the order of All.
+func (d Disk) Exports() (exports []hypervisor.Export) {
+	for i, disk := range d.All() {
+		exports = append(exports, hypervisor.Export{Name: ExportName(d.VM, disk.Name), Socket: disk.Socket, ReadOnly: d.ReadOnly, Index: i})
+	}
+	return exports
+}
+
+// Export describes the first of them.
+func (d Disk) Export() hypervisor.Export { return d.Exports()[0] }
 
 // WithForms adds the descriptions.
 func (d Disk) WithForms() Attached {
-	e := d.Export()
-	return Attached{d, e.QEMU(), e.Libvirt(), e.Blockdev(), e.Device()}
+	formsOf := func(e hypervisor.Export) Forms { return Forms{e.QEMU(), e.Libvirt(), e.Blockdev(), e.Device()} }
+	exports := d.Exports()
+	out := Attached{Disk: d, Forms: formsOf(exports[0])}
+	for i, disk := range d.Disks {
+		out.Disks = append(out.Disks, AttachedDisk{disk, formsOf(exports[1+i])})
+	}
+	return out
 }

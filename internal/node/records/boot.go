@@ -7,7 +7,12 @@ import (
 	"swarmboot/internal/platform/statefile"
 )
 
-const bootFile = "boot.json"
+func (s *VMs) bootFile(vm, disk string) string {
+	if disk == "" {
+		return filepath.Join(s.dir, vm, "boot.json")
+	}
+	return filepath.Join(s.dir, vm, "boot-"+disk+".json")
+}
 
 // Phase says whether a boot's time can still grow.
 type Phase string
@@ -35,8 +40,8 @@ type SavedBoot struct {
 }
 
 // LoadBoot returns what SaveBoot saved, or else a boot that has had no lull.
-func (s *VMs) LoadBoot(name string) SavedBoot {
-	boot, err := statefile.Read[SavedBoot](s.disk, filepath.Join(s.dir, name, bootFile), version)
+func (s *VMs) LoadBoot(vm, disk string) SavedBoot {
+	boot, err := statefile.Read[SavedBoot](s.disk, s.bootFile(vm, disk), version)
 	if err != nil {
 		return SavedBoot{Boot: Boot{Phase: Reading}}
 	}
@@ -44,6 +49,6 @@ func (s *VMs) LoadBoot(name string) SavedBoot {
 }
 
 // SaveBoot may overlap with any call but the VM's Remove.
-func (s *VMs) SaveBoot(name string, boot SavedBoot) error {
-	return statefile.Write(s.disk, filepath.Join(s.dir, name, bootFile), version, boot)
+func (s *VMs) SaveBoot(vm, disk string, boot SavedBoot) error {
+	return statefile.Write(s.disk, s.bootFile(vm, disk), version, boot)
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"reflect"
 	"slices"
 	"strings"
 	"sync"
@@ -147,7 +148,7 @@ func TestDamageNeverChangesARecord(t *testing.T) {
 		if err := vfs.ReplaceFile(disk, "/f", bad, 0o600); err != nil {
 			t.Fatal(err)
 		}
-		if vm, err := statefile.Read[VM](disk, "/f", version); err == nil && vm != sample {
+		if vm, err := statefile.Read[VM](disk, "/f", version); err == nil && !reflect.DeepEqual(vm, sample) {
 			t.Fatalf("bit %d gave %+v", bit, vm)
 		}
 	}
@@ -179,7 +180,7 @@ func FuzzLoad(f *testing.F) {
 		if err := vfs.ReplaceFile(disk, "/f", data, 0o600); err != nil {
 			t.Fatal(err)
 		}
-		if vm, err := statefile.Read[VM](disk, "/f", version); err != nil && vm != (VM{}) {
+		if vm, err := statefile.Read[VM](disk, "/f", version); err != nil && !reflect.DeepEqual(vm, VM{}) {
 			t.Errorf("%+v came with %v", vm, err)
 		}
 	})

@@ -22,7 +22,7 @@ import (
 	"swarmboot/internal/platform/vfs"
 )
 
-// VM binds a VM's name to an image. Only its State ever changes.
+// VM binds a VM's name to its disks, the first of which is in its own fields. Only its State ever changes.
 type VM struct {
 	Name         string         `json:"name"`
 	Image        string         `json:"image"`
@@ -36,6 +36,7 @@ type VM struct {
 	Owner        *nodeapi.Owner `json:"owner,omitempty"`
 	User         *int           `json:"user,omitempty"` // who made it; nil if an earlier release did not record that
 	Attached     time.Time      `json:"attached"`
+	Disks        []Disk         `json:"disks,omitempty"` // after the first
 	life.State
 }
 
@@ -45,7 +46,14 @@ func (vm VM) Since() time.Time { return cmp.Or(vm.Resumed, vm.Attached) }
 // unsyncedVersion is that of an unsynced disk's record, so that a release that would serve it after a power loss refuses it.
 const unsyncedVersion = 2
 
+// severalVersion is that of a VM with several disks, so that a release that would serve only the first, and let gc take the others'
+// images, refuses it.
+const severalVersion = 3
+
 func (vm VM) version() int {
+	if len(vm.Disks) > 0 {
+		return severalVersion
+	}
 	if vm.Unsynced() {
 		return unsyncedVersion
 	}
@@ -117,7 +125,7 @@ func (s *VMs) Clients(name string) string { return filepath.Join(s.dir, name, "c
 // Load reads a VM's record.
 func (s *VMs) Load(name string) (VM, error) {
 	path := filepath.Join(s.dir, name, recordFile)
-	vm, err := statefile.Read[VM](s.disk, path, version, unsyncedVersion)
+	vm, err := statefile.Read[VM](s.disk, path, version, unsyncedVersion, severalVersion)
 	if err == nil && vm.Name != name {
 		return VM{}, fmt.Errorf("the folder %s holds the record of VM %q", filepath.Join(s.dir, name), vm.Name)
 	}

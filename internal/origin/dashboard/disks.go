@@ -92,6 +92,6 @@ func (disks Disks) WriteText(w io.Writer) {
 		if d.HostDown {
 			state += ", host down"
 		}
-		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\t%s\n", plain(d.Hostname), plain(d.Host), plain(d.Name), plain(d.Image), d.Age(), state)
+		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\t%s\n", plain(d.Hostname), plain(d.Host), plain(d.Name), plain(d.Images()), d.Age(), state)
 	}
 }

@@ -3,6 +3,9 @@
 package originapi
 
 import (
+	"cmp"
+	"slices"
+	"strings"
 	"time"
 
 	"swarmboot/internal/image/piece"
@@ -200,6 +203,14 @@ type VM struct {
 	Copy         bool          `json:"copy,omitempty"`     // the whole disk was read in order, which is no boot
 	Outcome      Outcome       `json:"outcome,omitempty"`  // only in Report.Detached
 	Withdrawn    time.Time     `json:"withdrawn,omitzero"` // likewise
+	Disks        []NamedDisk   `json:"disks,omitempty"`    // after the first
+}
+
+// NamedDisk is a further disk of a VM. A blank one has no image.
+type NamedDisk struct {
+	Name  string `json:"name"`
+	Image string `json:"image,omitempty"`
+	Tag   string `json:"tag,omitempty"`
 }
 
 // Since is when the disk's latest guest got it.
@@ -253,7 +264,19 @@ func (vm VM) Failed() bool { return vm.FailedReads+vm.FailedWrites > 0 }
 func (vm VM) Stuck() bool { return vm.WaitingFor > SlowRead }
 
 // Matches reports whether the disk has this image or tag. Any disk matches "".
-func (vm VM) Matches(image string) bool { return image == "" || image == vm.Image || image == vm.Tag }
+func (vm VM) Matches(image string) bool {
+	return image == "" || image == vm.Image || image == vm.Tag ||
+		slices.ContainsFunc(vm.Disks, func(d NamedDisk) bool { return image == d.Image || image == d.Tag })
+}
+
+// Images says what the VM's disks stand on.
+func (vm VM) Images() string {
+	words := []string{vm.Image}
+	for _, d := range vm.Disks {
+		words = append(words, d.Name+"="+cmp.Or(d.Image, "blank"))
+	}
+	return strings.Join(words, " ")
+}
 
 // Age says how long ago the disk was made, if that is known.
 func (vm VM) Age() string {

@@ -1,0 +1,176 @@
+package node
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+
+	"swarmboot/internal/node/nodeapi"
+	"swarmboot/internal/node/records"
+	"swarmboot/internal/origin/catalog"
+	"swarmboot/internal/origin/originapi"
+	"swarmboot/internal/platform/retry"
+)
+
+// This file finds the images of the disks that an attach asks for, and compares those disks with the ones that a VM has.
+
+// wantedDisk is one disk of a request. A blank one has no image.
+type wantedDisk struct {
+	name, image string
+	ref         catalog.Ref
+	size        int64 // 0 = the image's
+}
+
+// wantedDisks lists a request's disks, the first included.
+func wantedDisks(a nodeapi.Attach) (wanted []wantedDisk, err error) {
+	wanted = []wantedDisk{{image: a.Image, size: a.Size}}
+	for _, disk := range a.Disks {
+		wanted = append(wanted, wantedDisk{name: disk.Name, image: disk.Image, size: disk.Blank})
+	}
+	for i, w := range wanted {
+		if w.blank() {
+			continue
+		}
+		wanted[i].ref, err = catalog.ParseRef(w.image)
+		if err != nil {
+			return nil, nodeapi.BadRequest.Errorf("%w", err)
+		}
+	}
+	return wanted, nil
+}
+
+func (w wantedDisk) blank() bool { return w.name != "" && w.image == "" }
+
+// eachDisk calls do for all disks at once, so that several cost one wait for the origins. It returns the first disk's error that
+// no retry would mend, or else the first.
+func eachDisk(wanted []wantedDisk, do func(slot int, w wantedDisk) error) error {
+	errs := make([]error, len(wanted))
+	var all sync.WaitGroup
+	for slot, w := range wanted {
+		all.Go(func() {
+			errs[slot] = do(slot, w)
+			if errs[slot] != nil && w.name != "" {
+				errs[slot] = fmt.Errorf("disk %s: %w", w.name, errs[slot])
+			}
+		})
+	}
+	all.Wait()
+	if i := slices.IndexFunc(errs, func(err error) bool { return err != nil && !retry.Worthwhile(err) }); i >= 0 {
+		return errs[i]
+	}
+	return cmp.Or(errs...)
+}
+
+// bind resolves the images of new disks. Until release, which is due also after an error, gc spares those images.
+func (n *Node) bind(ctx context.Context, wanted []wantedDisk, confirmed bool) (disks []records.Disk, images []originapi.Image, release func(), err error) {
+	disks, images = make([]records.Disk, len(wanted)), make([]originapi.Image, len(wanted))
+	held := make([]bool, len(wanted))
+	err = eachDisk(wanted, func(slot int, w wantedDisk) error {
+		if w.blank() {
+			disks[slot] = records.Disk{Name: w.name, Size: w.size}
+			return nil
+		}
+		image, err := n.resolver.resolve(ctx, w.ref)
+		if err != nil {
+			return err
+		}
+		images[slot], held[slot] = image, true
+		if confirmed && image.Unsure {
+			return errUnconfirmed(image.Name)
+		}
+		size := cmp.Or(w.size, records.WholeSectors(image.Size))
+		if size < image.Size {
+			return fmt.Errorf("a disk of %d bytes cannot hold the image %s, which has %d", size, image.Name, image.Size)
+		}
+		disks[slot] = records.Disk{Name: w.name, Image: image.Name, Tag: image.Tag, Unsure: image.Unsure, Digest: image.Digest, ImageSize: image.Size, Size: size}
+		return nil
+	})
+	return disks, images, func() {
+		for slot, image := range images {
+			if held[slot] {
+				n.origins.Release(image)
+			}
+		}
+	}, err
+}
+
+// compare says how a VM's disks differ from those that a repeated attach asks for, and whose names are now unconfirmed.
+// A resume that names no further disk goes on with all that the VM has.
+func (n *Node) compare(ctx context.Context, r records.VM, wanted []wantedDisk, a nodeapi.Attach) (unsure []bool, unlike error) {
+	disks := r.All()
+	for _, disk := range disks {
+		unsure = append(unsure, disk.Unsure)
+	}
+	sameNames := slices.EqualFunc(disks, wanted, func(d records.Disk, w wantedDisk) bool { return d.Name == w.name })
+	if !sameNames && (!a.Resume || len(a.Disks) > 0) {
+		return unsure, nodeapi.Conflict.Errorf("the named disks of VM %s are, in order: %s; --resume with no --disk goes on with them, and --fresh replaces all its disks",
+			r.Name, cmp.Or(strings.Join(r.Names(), ", "), "none"))
+	}
+	return unsure, eachDisk(wanted, func(slot int, w wantedDisk) (err error) {
+		if err := conflict(r, disks[slot], w, a); err != nil || w.blank() {
+			return err
+		}
+		unsure[slot], err = n.compareImage(ctx, r.Name, disks[slot], w.ref, a)
+		return err
+	})
+}
+
+// compareImage asks the origins, so that neither a tag's old image nor one from before a rebuild of the farm is passed off as the present one.
+func (n *Node) compareImage(ctx context.Context, vm string, d records.Disk, ref catalog.Ref, a nodeapi.Attach) (unsure bool, unlike error) {
+	byName := ref.Name != d.Tag
+	if a.Resume || byName && ref.Digest != "" {
+		return d.Unsure, nil
+	}
+	now, err := n.resolver.resolve(ctx, ref)
+	switch {
+	case byName && errors.Is(err, originapi.ErrRemoved): // a disk outlives its image's name
+		return d.Unsure, nil
+	case byName && retry.Worthwhile(err) && ctx.Err() == nil && !a.Confirmed:
+		return true, nil
+	case err != nil:
+		return false, err
+	}
+	n.origins.Release(now)
+	if now.Name != d.Image {
+		return false, nodeapi.Conflict.Errorf("VM %s stands on %s, and %s has moved to %s: --fresh replaces its disk, and --resume goes on with it",
+			vm, d.Image, ref.Name, now.Name)
+	}
+	if now.Digest != d.Digest {
+		return false, nodeapi.Conflict.Errorf("VM %s stands on %s@%s, and the origins have other bytes under that name, as after a rebuild: --fresh replaces its disk",
+			vm, d.Image, d.Digest)
+	}
+	if a.Confirmed && now.Unsure {
+		return true, errUnconfirmed(now.Name)
+	}
+	return now.Unsure, nil
+}
+
+func errUnconfirmed(name string) error {
+	return retry.Later(fmt.Errorf("no origin can confirm that image %s has not been removed", name))
+}
+
+// conflict describes an image or a setting that a repeated attach asks for and one of the VM's disks lacks.
+func conflict(r records.VM, d records.Disk, w wantedDisk, a nodeapi.Attach) error {
+	var setting string
+	switch {
+	case d.Blank() != w.blank():
+		setting = "image"
+	case !w.blank() && (w.ref.Name != d.Image && w.ref.Name != d.Tag || !w.ref.Allows(d.Digest)):
+		return nodeapi.Conflict.Errorf("VM %s stands on %s@%s, not on %s: --fresh replaces its disk", r.Name, d.Image, d.Digest, w.image)
+	case a.ReadOnly != r.ReadOnly:
+		setting = "read-only setting"
+	case w.size != 0 && w.size != d.Size:
+		setting = "size"
+	case a.OverlayLimit != 0 && a.OverlayLimit != r.OverlayLimit:
+		setting = "overlay limit"
+	case a.Owner != nil && (r.Owner == nil || *a.Owner != *r.Owner):
+		setting = "socket owner"
+	default:
+		return nil
+	}
+	return nodeapi.Conflict.Errorf("VM %s is already attached with another %s: --fresh replaces its disk", r.Name, setting)
+}
