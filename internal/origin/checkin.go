@@ -33,17 +33,17 @@ func (o *Origin) checkIn(w http.ResponseWriter, r *http.Request) error {
 		o.log.Warn("a host's data folder is a copy, or lacks its secret, so it takes a new ID", "addr", hello.Self.Addr, "id", hello.Caller.ID)
 		return err
 	}
-	defer o.catalog.Leave(hello.Caller.ID, 0)
 	o.show(hello.Caller.Receipt)
 	ctx, cancel := context.WithCancel(r.Context())
 	defer cancel()
 	v := &visit{Hello: hello, end: cancel, roll: roll{due: make(chan uint64, 1)}}
+	defer o.visits.finish(v) // last, so that a host counts as down only once its departure is among the news
+	defer o.catalog.Leave(hello.Caller.ID, 0)
 	v.from, _, _ = net.SplitHostPort(r.RemoteAddr)
 	clash, err := o.visits.begin(v)
 	if err != nil {
 		return err
 	}
-	defer o.visits.finish(v)
 	if err := o.roster.Join(hello.Self); err != nil {
 		return err
 	}

@@ -14,7 +14,8 @@ import (
 	"swarmboot/internal/platform/retry"
 )
 
-func (o *Origin) who(_ *http.Request, who string) (hosts []originapi.KnownHost, _ error) {
+// who first has the log take the news of the hosts that it finds down, which would otherwise bring them back once they are forgotten.
+func (o *Origin) who(r *http.Request, who string) (hosts []originapi.KnownHost, _ error) {
 	live, _ := o.catalog.Live()
 	spared, _ := o.catalog.Spared()
 	records := slices.Concat(live, spared)
@@ -31,6 +32,11 @@ func (o *Origin) who(_ *http.Request, who string) (hosts []originapi.KnownHost, 
 			known.Images = append(known.Images, name)
 		}
 		hosts = append(hosts, known)
+	}
+	if len(hosts) > 0 {
+		ctx, cancel := context.WithTimeout(r.Context(), majorityPatience)
+		defer cancel()
+		_ = o.report(ctx) // the other origins may be a majority without this one
 	}
 	return hosts, nil
 }

@@ -92,23 +92,15 @@ func (o *Origin) lookUpAnyhow(ctx context.Context, q originapi.Confirmation) (or
 	return originapi.Answer{}, retry.Later(fmt.Errorf("it cannot confirm what %s means%s: %w", q.Name, o.describePendingMove(q.Name), doubt))
 }
 
-// lastKnown looks up a name with no other member's help. A power cut can leave a binding among the pending entries although it was
-// committed. The store's record shows that, since only an applied entry gives a record its rank.
+// lastKnown looks up a name with no other member's help. A member applies a committed entry before its own disk says so, and a power
+// cut can come between. The store's record then vouches for the binding, since only an applied entry gives a record its rank.
 func (o *Origin) lastKnown(name string) (store.Record, error) {
-	record, err := o.catalog.Image(name)
-	if !errors.Is(err, store.ErrNotFound) {
-		return record, err
-	}
-	for _, entry := range o.farm.Pending() {
-		if catalog.IDOf(entry) == "" {
-			continue
-		} else if b := catalog.Decode(entry).Bind; b != nil && b.Record.Name == name && o.catalog.HoldsDigest(name, b.Record.Digest) {
-			if held, err := o.store.Image(name); err == nil && !held.Unranked {
-				return held, nil
-			}
+	if _, err := o.catalog.LookUpToBind(name); errors.Is(err, store.ErrNotFound) {
+		if held, err := o.store.Image(name); err == nil && !held.Unranked && !held.Unfinished {
+			return held, nil
 		}
 	}
-	return record, err
+	return o.catalog.Image(name)
 }
 
 // votes reports whether waiting for an election can help this member.
