@@ -126,3 +126,22 @@ func TestAnUpgradedHostLeavesNoIDBehind(t *testing.T) {
 	must.Get(r.client(keys.Publisher).Remove(t.Context(), []string{"rc"}))
 	r.wantOnlyTheGraceToKeep(record)
 }
+
+func TestAHostThatIsForgottenAsSoonAsItLeavesStaysForgotten(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 2)
+	r.publish("rc", tinyImage)
+	h, late := r.joined(0), r.origins[1]
+	r.awaitRow(h)
+	eventually(t, "it has checked in with both", func() bool { return len(r.origins[0].visits.up())+len(late.visits.up()) == 2 })
+	late.awaitHosts(t.Context())
+	must.Pass(t, late.farm.reporting.Acquire(t.Context(), 1)) // it is slow to report the departure
+	time.AfterFunc(time.Second, func() { late.farm.reporting.Release(1) })
+	h.leave()
+	operator := r.client(keys.Publisher)
+	eventually(t, "it is forgotten", func() bool { was, err := operator.Forget(t.Context(), h.addr, false); return err == nil && was.Host })
+	must.Pass(t, late.report(t.Context()), late.confirm(t.Context()))
+	if hosts := late.catalog.Hosts(); len(hosts) > 0 {
+		t.Errorf("the farm has %+v again", hosts)
+	}
+}

@@ -180,14 +180,22 @@ func TestAnOriginThatCannotConfirmALookupPassesItOn(t *testing.T) {
 
 func TestANameBootsAfterAPowerCutThatFollowedItsPublishAtOnce(t *testing.T) {
 	t.Parallel()
-	r := newRig(t, 2)
-	s := r.origins[0]
-	o := s.Origin
-	s.hangOn(func(op crashfs.Op) bool { _, unbound := o.catalog.Image("rc"); return writesLog(op) && unbound == nil })
-	record := r.publish("rc", tinyImage)
-	r.stop()
-	s.start()
-	if image, err := r.joined(0).Resolve(t.Context(), catalog.Ref{Name: "rc"}); err != nil || image.Record != record || !image.Unsure {
-		t.Errorf("got %+v (%v)", image, err)
+	for name, witnesses := range map[string]int{"the disk lacks that the entry is committed": 0, "the disk lacks the entry": 1} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			r := newFarm(t, 2, witnesses)
+			s, o := r.origins[0], r.origins[0].Origin
+			s.hangOn(func(op crashfs.Op) bool {
+				_, unbound := o.catalog.Image("rc")
+				return writesLog(op) && (unbound == nil || witnesses > 0 && o.isPending("rc"))
+			})
+			record := r.publish("rc", tinyImage)
+			r.awaitCopies("rc")
+			r.stop()
+			s.start()
+			if image, err := r.joined(0).Resolve(t.Context(), catalog.Ref{Name: "rc"}); err != nil || image.Record != record || !image.Unsure {
+				t.Errorf("got %+v (%v)", image, err)
+			}
+		})
 	}
 }

@@ -172,7 +172,7 @@ func TestAFarmThatHasLostTwoOfThreeGoesOnOnceBothAreForgotten(t *testing.T) {
 			t.Parallel()
 			r := newFarm(t, 2, 1)
 			r.publishTagged("rc1", numbered(1), "latest")
-			r.awaitLatest("rc1")
+			must.Pass(t, r.origins[0].farm.Rewrite(t.Context())) // a majority need not include it
 			lost := r.members()[1:]
 			r.origins, r.witnesses = r.origins[:1], nil
 			for _, s := range lost {
