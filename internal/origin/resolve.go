@@ -86,7 +86,9 @@ func (o *Origin) lookUpAnyhow(ctx context.Context, q originapi.Confirmation) (or
 			return answer, err
 		}
 	}
-	if record, err := o.lastKnown(q.Name); !errors.Is(err, store.ErrNotFound) {
+	// The records of a store that has been in no farm are proposals, and the other members may have given their names to other bytes.
+	onlyProposals := !o.farm.Status().HasLog && o.catalog.Farm() == "" && len(o.otherMembers()) > 0
+	if record, err := o.lastKnown(q.Name); !errors.Is(err, store.ErrNotFound) && !onlyProposals {
 		return originapi.Answer{Record: record, Unconfirmed: true}, err
 	}
 	return originapi.Answer{}, retry.Later(fmt.Errorf("it cannot confirm what %s means%s: %w", q.Name, o.describePendingMove(q.Name), doubt))
