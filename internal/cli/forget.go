@@ -35,7 +35,7 @@ func (c *forgetCommand) Run(e *env) error {
 		if err := client.Pardon(e.ctx); err != nil {
 			return err
 		}
-		return e.print(struct{}{}, func(w io.Writer) {
+		return e.printChange(struct{}{}, func(w io.Writer) {
 			fmt.Fprintln(w, "the farm goes on from the history that it has: check every tag with `swarmboot tags`, and publish any lost image again")
 		})
 	}
@@ -43,7 +43,7 @@ func (c *forgetCommand) Run(e *env) error {
 	if err != nil {
 		return err
 	}
-	return e.print(was, func(w io.Writer) {
+	return e.printChange(was, func(w io.Writer) {
 		switch {
 		case was.Origin:
 			fmt.Fprintf(w, "forgot %s: the farm no longer waits for it\n", c.Addr)

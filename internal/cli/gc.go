@@ -52,7 +52,7 @@ func (c *gcCommand) Run(e *env) error {
 	if c.DryRun {
 		removed, freed = "would remove", "would free"
 	}
-	return e.print(result, func(w io.Writer) {
+	return e.printChange(result, func(w io.Writer) {
 		for _, name := range result.Removed {
 			fmt.Fprintln(w, removed, name)
 		}

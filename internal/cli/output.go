@@ -49,12 +49,13 @@ func (line *commandLine) openStderr() *stderr {
 
 // fail gives the error with which a command ends.
 func (s *stderr) fail(err error) {
-	if s.json && errors.Is(err, originapi.ErrUnknown) {
-		s.log.Error("the outcome is unknown", "err", err, "retry", true, "outcome", "unknown")
-	} else if s.json {
-		s.log.Error("failed", "err", err, "retry", retry.Worthwhile(err))
-	} else {
+	switch {
+	case !s.json:
 		fmt.Fprintln(s.queue, "swarmboot:", err)
+	case errors.Is(err, originapi.ErrUnknown):
+		s.log.Error("the outcome is unknown", "err", err, "retry", true, "outcome", "unknown")
+	default:
+		s.log.Error("failed", "err", err, "retry", retry.Worthwhile(err))
 	}
 }
 
@@ -96,8 +97,16 @@ func awaitOutput(ctx context.Context) error {
 	return ctx.Err()
 }
 
-// print writes a command's result: as JSON under --json, otherwise through text. A result that is lost exits 75, since 1 would say
-// that nothing was changed.
+// printChange is print for a command that has changed the farm. A result that is lost exits 75, since 1 would say that it has not.
+func (e *env) printChange(result any, text func(w io.Writer)) error {
+	err := e.print(result, text)
+	if err == nil || errors.As(err, new(exitStatus)) {
+		return err
+	}
+	return retry.Later(fmt.Errorf("the change is made, but %w", err))
+}
+
+// print writes a command's result: as JSON under --json, otherwise through text.
 func (e *env) print(result any, text func(w io.Writer)) error {
 	out := bufio.NewWriter(os.Stdout) // it keeps the first error
 	var err error
@@ -112,7 +121,7 @@ func (e *env) print(result any, text func(w io.Writer)) error {
 	if errors.Is(err, syscall.EPIPE) { // as for any program in front of `head`
 		return exitStatus(128 + syscall.SIGPIPE)
 	} else if err != nil {
-		return retry.Later(fmt.Errorf("the command has had its effect, but its result could not be printed: %w", err))
+		return fmt.Errorf("the result could not be printed: %w", err)
 	}
 	return nil
 }

@@ -24,7 +24,7 @@ func (c *rmCommand) Run(e *env) error {
 	if err != nil {
 		return err
 	}
-	return e.print(removed, func(w io.Writer) {
+	return e.printChange(removed, func(w io.Writer) {
 		for _, image := range removed {
 			fmt.Fprint(w, "removed ", image.Name)
 			if len(image.Hosts) > 0 {

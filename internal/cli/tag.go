@@ -78,7 +78,7 @@ func moveTag(e *env, flags farmFlags, quorum quorumFlag, tagging catalog.Tagging
 	if err != nil {
 		return err
 	}
-	return e.print(done, func(w io.Writer) { fmt.Fprintln(w, describeMove(done.Tagged)) })
+	return e.printChange(done, func(w io.Writer) { fmt.Fprintln(w, describeMove(done.Tagged)) })
 }
 
 func describeMove(done catalog.Tagged) string {
