@@ -12,15 +12,15 @@ One origin was down, and a slow `publish --store` ran on its store. Meanwhile `p
 
 The origins were asked once, before the long work.
 
-## Fix
+## The first fix
 
-They are asked again before the name is bound. A first form forgot the first answer if they then fell silent, so an answer that knows the name now stands.
-Two commands that end within the same moment still make a dispute, as they do in [X9](X9-empty-store-reuses-name.md): neither side has a say in the other's store.
+The origins were asked again before the name was bound, and an answer that knew the name stood. Two commands that ended within the same moment still made a dispute, as in
+[X9](X9-empty-store-reuses-name.md). A silent origin cost 6 s.
+
+## The fix: one log
+
+`publish --store` proposes the name, and waits for the verdict of [the log](../one-log.md). It exits 75 if the folder's origin has stopped meanwhile.
 
 ## Test
 
-`fixed/n1446-store-publish-asks-only-at-start.sh` fails without the fix. `TestAPublishIntoAStoreRemembersWhatAnOriginHasSaid` covers the first form's fault.
-
-## Cost
-
-A silent origin costs 6 s, and not 3.
+`fixed/n1446-store-publish-asks-only-at-start.sh`.

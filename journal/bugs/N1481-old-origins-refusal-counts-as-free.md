@@ -23,3 +23,7 @@ The command fails, and says to upgrade or to use a publisher's key.
 ## Cost
 
 In a mixed farm, `publish --store` needs a publisher's key. Asking such an origin as a host does would have kept N1442 there.
+
+## Since then
+
+Releases no longer share a farm ([one log](../one-log.md)), so this cannot happen, and its script is gone. `TestAnUpgradeUnderGuests` checks that they refuse each other.

@@ -30,3 +30,7 @@ is rolled back while it is down still goes unnoticed.
 
 Ignoring the old origin's echo is not enough: it would copy the image and serve it itself. Saving each member's release would lift
 the cost, but changes the catalogue's format.
+
+## Since then
+
+Releases no longer share a farm ([one log](../one-log.md)), so this cannot happen, and its script is gone. `TestAnUpgradeUnderGuests` checks that they refuse each other.

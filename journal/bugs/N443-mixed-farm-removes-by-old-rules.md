@@ -29,3 +29,7 @@ One more round trip for each removal. This release's `rm` and `gc --keep-last` a
 ## Tried
 
 An upgraded origin cannot refuse for the old one: an exchange does not say which command it is for, so it would have to block every change.
+
+## Since then
+
+Releases no longer share a farm ([one log](../one-log.md)), so this cannot happen, and its script is gone. `TestAnUpgradeUnderGuests` checks that they refuse each other.

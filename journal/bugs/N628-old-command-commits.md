@@ -25,3 +25,7 @@ The route that binds a release refuses a new name for a commit, with exit code 7
 ## Cost
 
 A host cannot `commit` between the first origin's upgrade and its own. Its disks can be kept until then.
+
+## Since then
+
+Releases no longer share a farm ([one log](../one-log.md)), so this cannot happen, and its script is gone. `TestAnUpgradeUnderGuests` checks that they refuse each other.

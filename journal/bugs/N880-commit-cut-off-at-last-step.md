@@ -1,4 +1,4 @@
-# N880: a commit that is cut off at its last step may have shared the disk (narrowed, open)
+# N880: a commit that is cut off at its last step may have shared the disk
 
 ## Who found it
 
@@ -24,7 +24,7 @@ A step that may have been made is repeated until every origin has it, or as many
 reserves room for its result first, and fails there if it cannot. After the last step, a result that cannot be printed goes to the log,
 and the exit code is 0. `commit --store` deletes the record whose sync has failed.
 
-## What stays open, and why
+## Why the first fix could go no further
 
 **A killed command.** Promise 6 needs the image to be attachable before the exit with 0, so the step comes first. A kill between the two
 sends the origins what that exit does: a closed connection. They must keep the image in one history, so they keep it in the other. An
@@ -36,10 +36,10 @@ interrupted in that wait, or has waited for a minute, exits 75 and says that oth
 
 **`--store` on a failing disk.** A running origin may read the record before it is deleted, or the disk may refuse that too. The message says so.
 
-## Test
+## Tests of the first fix, most of which went with it
 
 `TestACommitOutlastsAnOriginThatIsLostAtItsLastStep`, `TestACommitThatCannotPrintSharesOnlyIfItSucceeds` and
-`TestACommitIntoAStoreIsWithdrawnIfItsSyncFails` fail without the fix. `n880-commit-killed-after-last-step.sh` shows what is open.
+`TestACommitIntoAStoreIsWithdrawnIfItsSyncFails` fail without the fix.
 
 ## Cost
 
@@ -52,3 +52,12 @@ A commit whose origin dies at the last step waits for it. A commit into a pipe w
 | Finish on the origin that is left | The success, and the tag's move, would be on one disk, without `--min-origins`. |
 | Print the result before the last step | A failed commit would print a digest, and the JSON says what that step did to the tag. |
 | Wait with no limit | An origin that is gone for good would hang the job. |
+
+## The fix: one log
+
+The entry in [the log](../one-log.md) is the one step that makes a commit, and the promise now follows that step and not the exit. Exit 0 means made, and exit 1 never made. A signal, or 75 with
+`"outcome":"unknown"`, means unknown, and the same command settles it. A commit waits until its output takes bytes before it begins, so a stalled reader no longer widens the gap.
+
+`fixed/n880-commit-killed-after-last-step.sh` and `TestAnUnknownOutcomeIsSaidAndARepeatSettlesIt` check it.
+
+A command that is killed still cannot report.

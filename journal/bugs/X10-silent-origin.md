@@ -1,4 +1,4 @@
-# X10: a silent origin may know better (open)
+# X10: a silent origin may know better
 
 ## Who found it
 
@@ -13,7 +13,7 @@ warning.
 
 A change that needs one of two origins and a lookup that needs one of two need not meet.
 
-## Why it stays open
+## Why two lone writers could not fix it
 
 To the origin that is left, this is the same as its peer dying with no change made, and then jobs must go on. So it cannot both answer
 there and be right here. A host that reaches no origin is in the same place with a removal. Without `--min-origins`, any origin's
@@ -22,11 +22,16 @@ answer is right, and `NAME@DIGEST` always is.
 Of two origins that are cut off, one that gets 1,000 moves of a tag ahead wins without a dispute. The moves that would show whether it
 had seen the other's are dropped by then.
 
-## Test
-
-The script `x10-silent-origin-knows-later-tag.sh` shows it.
-
 ## Tried
 
 - Refusing instead of warning stops every attach of a tag while one origin is down, in farms that never use `--min-origins` too.
 - Leases would let the cut-off origin stop by itself, but it would also stop whenever its peer has died.
+
+## The fix: one log
+
+A move is an entry of [the log](../one-log.md), and a tag is read only from a confirmed log, so the two always meet. A pair makes no move without both, and so either of the two can answer alone.
+With a witness the move goes on, and an origin that missed it catches up or refuses.
+
+`fixed/x10-silent-origin-knows-later-tag.sh` checks a pair, and a farm with a witness.
+
+A pair with no witness cannot roll back while an origin is down.

@@ -1,4 +1,4 @@
-# X4: a lost origin was the only one to know of a disk (narrowed, open)
+# X4: a lost origin was the only one to know of a disk
 
 ## Who found it
 
@@ -26,19 +26,19 @@ whether 5 s ever passed with no exchange and no refused connection, or it has it
 adds a row that stands for the unknown hosts, and so does [every `forget`](N1441-forget-on-paused-origin-frees-image.md) of an origin. `gc` spares every image up to then for it, until the operator forgets it. Boots
 never wait.
 
-## What stays open
+## Why two lone writers could not fix it
 
 - A new host, and a volume's snapshot from the last run that another origin saw, with every name, or any snapshot of a farm's only
   origin. Take two histories: the origin was off since the snapshot, or it served a new host and was rolled back. Every byte on the
   origins' disks and every message is the same in both. `gc` must free the image in the first, so it does in the second.
-  `x4-restored-origin-alone-knew-host.sh` shows it. Hard links that are put back into the same folder count as a snapshot, and so does a
+  Hard links that are put back into the same folder count as a snapshot, and so does a
   backup of the third release. Known hosts are covered since [N625](N625-only-origin-trusts-its-backup.md).
 - A forgotten origin that serves a new host unobserved, and then leaves `--peers`. That looks like the runbook's retiring of it.
 - A host that first called, attached and went off within those 5 s, or while a firewall made a running origin's port look closed.
 - An origin that is emptied before the other has met it with this release.
 - The same bytes published anew under a lost name.
 
-## Test
+## Tests of the first fix, most of which went with it
 
 `TestAHostThatOnlyALostOriginKnewKeepsItsImage`, `TestOnlyAnOriginThatCouldHaveRunUnobservedLeavesUnknownHosts`,
 `TestAKnownHostKeepsItsImageThroughABackupThatLooksLikeARestart`, `TestARestoredStoreWithEveryNameIsNoRestart`,
@@ -61,3 +61,12 @@ Each origin writes one small file at its start, after a new host and after a new
 | Wait for unknown hosts after every restart that the other origin did not watch | It covers every backup, but each power cut would need a `forget`, and operators would learn to run it blindly |
 | A random mark on each disk, in place of the count of names | It notices an empty disk, and no backup |
 | Recognise a copied store by its folder's inode number alone | A restore into the same folder keeps it, and a new folder often gets the deleted one's |
+
+## The fix: one log
+
+[The log](../one-log.md) takes every start of an origin for a rollback, and every `forget` of one for a loss. An image that was bound before either stays in the trash for
+7 days, in which the host that nobody remembers can call. The lists of starts, the contacts and the row for unknown hosts are gone, and so is its `forget`.
+
+`fixed/x4-restored-origin-alone-knew-host.sh` checks it.
+
+It costs a week of removed images after each restart. A host that only the lost origin knew, and that stays off for longer, loses the image.

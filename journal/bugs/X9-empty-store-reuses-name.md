@@ -1,7 +1,5 @@
 # X9: publish --store can reuse a name in an empty or old store
 
-**This is open**, though narrower.
-
 ## Who found it
 
 A model, in an earlier round. See [doubt.md](../doubt.md).
@@ -21,14 +19,23 @@ A store that has heard of the name refuses it, whether its origin runs, is stopp
 of them has for other bytes, as a tag or as removed. `TestAPublishIntoAnEmptyStoreAsksTheOrigins` shows that. It costs up to 6 s if an
 origin is silent, and a store that is meant for another farm needs `--origins=` to reuse this one's names.
 
-## Why the rest cannot be
+## Why two lone writers could not fix it
 
 `publish IMAGE --name NAME --store DIR` on an empty folder, before any origin has started, is how a farm can begin, and must succeed. A
 replaced disk whose other origins are down gives it the same folder, arguments and silence, so it succeeds there too. The other origin
 gets no message, so it answers as before. An old backup likewise looks like a store whose origin has merely stopped.
-`x9-empty-store-reuses-name.sh` shows it.
+
 
 ## Tried or weighed, and dropped
 
 Letting the farm's name win when they meet would save the confirmed image. But whoever published the second would then get the first
 one's bytes for good, with no word. A refusal is the lesser harm.
+
+## The fix: one log
+
+`publish --store` only proposes a name, and [the log](../one-log.md) binds it. If the folder or `origins` shows several members, the command exits 75 unless the folder's origin runs.
+Where nothing shows that, the proposal loses when the store joins the farm, and its bytes are kept as `NAME.conflict-DIGEST`. The confirmed image is never refused.
+
+`fixed/x9-empty-store-reuses-name.sh` checks both.
+
+The first store of a new farm of several origins needs `--origins none` on a machine whose config file names them.

@@ -1,6 +1,6 @@
 # shellcheck shell=bash
 # For the scripts about commits that failed beside the third release, which this builds.
-third_release
+release 352526e
 # cut_off kills commits as soon as A's catalogue has their name, until one is left that nobody can attach. It sets name.
 cut_off() {
   uri=$("${BIN:-$SB}" attach rc1 --vm v --data n1) && qemu-io -f raw -c 'write -P 7 0 64k' "$uri" >/dev/null || broken write
@@ -14,7 +14,9 @@ os.kill(int(open('pid').read()), 9)" "\"name\":\"$name\"" & sleep .3
   done 2>/dev/null
   broken "no commit was cut off in time"
 }
+upgrade() { BIN=$SB; stop A; origin A; stop 1 2; node 1; node 2; stop B; origin B; sleep 5; } # that long for the origins to finish the commit, if they would
 judge() {
+  exits 0 attach rc1 --vm sound --data n2
   uri=$("$SB" attach "$name" --vm peek --data n2 2>attach.log) || right "$(head -n 1 attach.log)"
   qemu-io -r -f raw -c 'read -P 7 0 64k' "$uri" >/dev/null && wrong "the commit exited $status and nobody could attach it. Now another host reads the guest's writes"
   broken "other bytes"

@@ -1,9 +1,6 @@
 #!/bin/bash
-# O8 (N251 again, through X4's fix): a backup that was taken during a gc has the record of a freed image, and not its packs. After the runbook's
-# "Replace an origin" with it, step 3's `images --check` never passes, `verify` exits 1, and `farm` says to publish the removed image again,
-# although every host is up and has released it. It ends only with the `forget` of an ID that none of the three mentions.
-# Cause: the row for unknown hosts spares every removed image up to its horizon, even those that were freed before the lost origin's last exchange.
-# CONTROL=1 restores the backup while the other origin watches, so that no such row is made.
+# N624: a backup that was taken during a gc has the record of a freed image, and not its packs. After the runbook's "Replace a member" with it,
+# `images --check` must pass with no step by the operator. CONTROL=1 stops the origin cleanly.
 # Usage: $0 PATH_TO_SWARMBOOT. Exits 1 on the bug, 0 when the product is right, 2 if the set-up failed.
 PORT=26570
 . "$(dirname "$0")/../farm.bash"

@@ -1,9 +1,7 @@
 #!/bin/bash
-# P6 ("If the only origin that knew a host is lost, gc waits for your word") and origins.md (`forget` needs "every origin, except one that is being
-# forgotten"): of three origins, A is cut off while rc1 is published with --min-origins 2. Then C is cut off too, a host keeps a disk on rc1 through B,
-# and B dies. A is back first, and `forget B --origins A` exits 0. Once C is back, gc frees the disk's removed image, and names no host.
-# Cause: ForgetOrigin meets nobody, so its row for unknown hosts covers only the images that A has heard of. C then takes B as forgotten, and adds nothing.
-# CONTROL=1 runs `forget` once C is back. Needs root, qemu-img and a network namespace of its own.
+# N703, promise 6: of three origins, A is cut off while rc1 is published with --min-origins 2. Then C is cut off too, a host keeps a disk on rc1 through B,
+# and B dies. A is back first, and must not be able to forget B. Once C is back and B is forgotten, gc must not free the disk's removed image.
+# Needs root, qemu-img and a network namespace of its own.
 # Usage: $0 PATH_TO_SWARMBOOT. Exits 1 on the bug, 0 when the product is right, 2 if the set-up failed.
 PORT=27460
 . "$(dirname "$0")/../farm.bash"
@@ -16,8 +14,8 @@ apart() { # starts an origin behind a link of its own
 origin B; apart A 1; apart C 2
 pub rc0; sleep 2; ip link set pA down; SIZE=16M pub rc1 --min-origins 2; sleep 2; ip link set pC down; node 1 "${slow[@]}"
 "$SB" attach rc1 --vm job >/dev/null 2>&1 && uri=$("$SB" detach job --keep) || broken attach; stop 1 B; rm -r sB; sleep 6
-ip link set pA up; [ $CONTROL = 1 ] && { ip link set pC up; sleep 12; }; sleep 2
-"$SB" forget $B --origins $A || right "forget waits for C"; ip link set pC up; farm $A $C
+ip link set pA up; sleep 2; exits 75 forget $B --origins $A
+ip link set pC up; farm $A $C; await 60 "$SB" forget $B || wrong "A and C are a majority, and cannot forget B"
 await 60 "$SB" images --check || broken check; await 10 "$SB" rm rc1 || broken rm
 "$SB" gc || broken gc; node 1 "${slow[@]}"
 same rc1.raw "$uri" 2>read.log && right "the kept disk is whole"
