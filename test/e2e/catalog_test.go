@@ -181,19 +181,25 @@ func TestKeepLastTrustsNoClockAndNoEmptyPrefix(t *testing.T) {
 	o.fails("gc --keep-last 1 --prefix=", 2, "--prefix: the value is empty")
 }
 
-func TestANameWithTwoMeaningsIsRefusedWhileAnOriginPauses(t *testing.T) {
+func TestANameWithTwoMeaningsKeepsNeither(t *testing.T) {
 	t.Parallel()
 	o := newOperator(t, 1)
+	images := map[string][]byte{}
 	for i, origin := range o.Origins {
-		o.image("rc.raw", fmt.Sprint(smallImage, i+1))
-		o.run("publish rc.raw --name rc --store " + origin.Data)
+		data := o.image("rc.raw", fmt.Sprint(smallImage, i+1))
+		images[o.run("publish rc.raw --name rc --origins none --store "+origin.Data)] = data
 	}
-	o.up()
-	settle()
+	o.start(o.Origins[:1])
+	o.start(o.Hosts)
+	o.fails("attach rc --vm early", 75, "rc") // the other store may give the name to other bytes, and does
+	o.up().eventually("images --check")
 	for _, origin := range o.Origins {
 		must.Pass(t, origin.Only().Pause())
-		o.fails("attach rc --vm "+origin.Name, 1, "disagree")
+		o.fails("attach rc --vm "+origin.Name, 1, "removed")
 		must.Pass(t, origin.Only().Resume())
+	}
+	for digest, data := range images {
+		expect(t, dial(t, o.run("attach rc.conflict-"+digest[:12]+" --vm "+digest[:12])), 0, data)
 	}
 }
 
@@ -209,13 +215,32 @@ func TestAPublishToAnOldListDoesNotUndoForget(t *testing.T) {
 	o, _, _ := withVM(t, 1)
 	first := o.Origins[0].Addr
 	must.Pass(t, o.Origins[1:].Kill())
-	o.run("forget "+o.Origins[1].Addr, "forgot origin")
+	o.fails("forget "+o.Origins[1].Addr, 75, "--force")
+	o.run("forget --force "+o.Origins[1].Addr, "forgot "+o.Origins[1].Addr)
 	o.fails("publish old.raw --name b", 75, o.Origins[1].Addr)
 	o.run("publish old.raw --name b --to " + first)
 }
 
 // balance passes connections to each origin in turn, and returns its address.
 func balance(t *testing.T, origins rig.Group) string {
+	return relay(t, origins, func() bool { return false })
+}
+
+// A fuse is a writer that fails once blown says so.
+type fuse struct {
+	to    io.Writer
+	blown func() bool
+}
+
+func (f fuse) Write(data []byte) (int, error) {
+	if f.blown() {
+		return 0, io.ErrClosedPipe
+	}
+	return f.to.Write(data)
+}
+
+// relay is a balancer that ends a connection, in place of passing on an origin's answer, whenever cut says so.
+func relay(t *testing.T, origins rig.Group, cut func() bool) string {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	must.Pass(t, err)
 	var relays sync.WaitGroup
@@ -232,7 +257,7 @@ func balance(t *testing.T, origins rig.Group) string {
 				continue
 			}
 			context.AfterFunc(t.Context(), func() { back.Close() })
-			relays.Go(func() { _, _ = io.Copy(front, back); front.Close() })
+			relays.Go(func() { _, _ = io.Copy(fuse{front, cut}, back); front.Close() })
 			relays.Go(func() { _, _ = io.Copy(back, front); back.Close() })
 		}
 	})
@@ -244,7 +269,7 @@ func TestALoadBalancerIsRefused(t *testing.T) {
 	balancer := balance(t, o.Origins)
 	o.fails("publish old.raw --name new --to "+balancer, 75, "load balancer")
 	o.fails("gc --keep-last 1 --origins "+balancer, 75, "load balancer")
-	o.fails("gc --keep-last 1 --origins "+balance(t, o.Origins[:1]), 1, "load balancer") // one that keeps a client on one origin
+	o.fails("gc --keep-last 1 --origins "+balance(t, o.Origins[:1]), 75, "does not name "+o.Origins[1].Addr) // one that keeps a client on one origin
 	origins := o.Origins
 	o.Origins = rig.Group{{Addr: balancer}}
 	err := o.Hosts.Restart()

@@ -47,7 +47,7 @@ func TestACopyOfAWholeDiskDoesNotSpeakForTheOriginal(t *testing.T) {
 				must.Pass(t, errors.Join(os.Rename(o.path("vm"), vm), os.WriteFile(ledger, original, 0o600)))
 			}, uri, data)
 			o.run("detach vm --force")
-			o.until("gc frees it for the original", func() bool { return strings.Contains(o.run("gc --json"), `"images":["old"]`) })
+			o.until("gc frees it for the original", func() bool { return strings.Contains(o.run("gc --grace 0 --json"), `"images":["old"]`) })
 		})
 	}
 }
@@ -66,8 +66,9 @@ func TestOriginsAreReplaceableOnlyOnceARemovedImageInUseIsOnBoth(t *testing.T) {
 	}
 	must.Pass(t, errors.Join(o.Origins.Stop(), o.Origins[1:].Wipe(), os.Remove(pack[0]), o.Origins.Start()))
 	o.until("the live image is copied", func() bool { out, _ := o.try("images"); return strings.Contains(out, "2/2") })
-	o.run("images", "0/2", "(removed)") // the first origin has only its record
-	o.fails("images --check", 75, o.Origins[1].Addr+" lacks old")
+	for _, lack := range []string{o.Origins[0].Addr + " has no sound copy of old", o.Origins[1].Addr + " has no sound copy"} {
+		o.fails("images --check", 75, lack)
+	}
 	o.until("farm shows it", func() bool { return strings.Contains(o.run("farm"), "copying 1 image") })
 
 	must.Pass(t, errors.Join(o.Origins.Stop(), os.WriteFile(pack[0], packs[pack[0]], 0o600), o.Origins.Start()))

@@ -2,7 +2,6 @@ package e2e
 
 import (
 	"bytes"
-	"strings"
 	"testing"
 
 	"swarmboot/test/must"
@@ -18,11 +17,13 @@ func TestACommitWhoseTagIsRefusedSharesNothing(t *testing.T) {
 	must.Pass(t, guest.WriteAt(written, 0), guest.Close())
 	copy(want, written)
 	o.run("detach job --keep")
-	for _, tag := range []string{"base", "gone"} { // the second is found out only at the last step
+	for _, tag := range []string{"base", "gone"} {
 		o.fails("commit job --name debug --tag "+tag, 1, "cannot be a tag")
 		o.fails("attach debug --vm other", 1, "not found")
 	}
-	o.run("images", "(unfinished)")
+	if names := o.names(); names != "base" {
+		t.Errorf("the images are %s", names)
+	}
 	o.run("commit job --name debug --tag fixed")
 	expect(t, dial(t, o.run("attach fixed --vm other")), 0, want)
 }
@@ -34,7 +35,7 @@ func TestPublishingIntoAStoreCannotTakeATagsWord(t *testing.T) {
 	o.run("tag rc1 latest")
 	o.image("other.raw", smallImage+"2")
 	o.fails("publish other.raw --name latest --store "+o.Origins[0].Data, 1, "never reused")
-	o.fails("publish other.raw --name latest --store empty", 1, "is a tag on the origins")
+	o.fails("publish other.raw --name latest --store empty", 75, "only the farm's log can say")
 	expect(t, dial(t, o.run("attach latest --vm vm")), 0, want)
 }
 
@@ -44,6 +45,6 @@ func TestTheRunbookRollsBackWithAnOriginDown(t *testing.T) {
 	f.image("old.raw", smallImage+"1")
 	f.do("for n in 1 2; do swarmboot publish old.raw --name build-$n --tag latest --key ci.key; done")
 	must.Pass(t, f.Origins[1:].Kill())
-	f.do(strings.Replace(f.block("runbook", "2. Roll back a build", ""), "swarmboot tag ", "swarmboot tag --min-origins 1 ", 1), "BUILD=2", "GOOD=1")
+	f.do(f.block("runbook", "2. Roll back a build", ""), "BUILD=2", "GOOD=1")
 	f.run("attach latest --vm vm --json", "build-1")
 }

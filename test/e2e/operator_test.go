@@ -34,6 +34,11 @@ func newOperator(t *testing.T, hosts int) operator {
 	return operatorOf(t, rig.Config{Hosts: hosts})
 }
 
+// witnessed is newOperator with a witness beside the two origins.
+func witnessed(t *testing.T, hosts int) operator {
+	return operatorOf(t, rig.Config{Hosts: hosts, Witnesses: 1})
+}
+
 func operatorOf(t *testing.T, c rig.Config) operator {
 	c.RackSize, c.Env = 2, []string{"SWARMBOOT_MONITOR=off"}
 	return operator{Rig: rigtest.New(t, c), t: t}
@@ -104,6 +109,17 @@ func (o operator) mentions(text string, parts ...string) {
 func (o operator) until(what string, holds func() bool) {
 	o.t.Helper()
 	poll.Wait{Limit: time.Minute, Every: 50 * time.Millisecond}.Until(o.t, what, holds)
+}
+
+// eventually repeats a command until it succeeds, and checks that it then prints these parts.
+func (o operator) eventually(line string, parts ...string) (out string) {
+	o.t.Helper()
+	var err error
+	if !(poll.Wait{Limit: time.Minute, Every: 50 * time.Millisecond}).Holds(func() bool { out, err = o.try(line); return err == nil }) {
+		o.t.Fatal(err)
+	}
+	o.mentions(out, parts...)
+	return out
 }
 
 func (o operator) logs(m *rig.Machine, text string) {

@@ -72,18 +72,24 @@ func TestAJobKeepsTheUsualAnswerToAClosedPipe(t *testing.T) {
 }
 
 func TestAResultThatIsLostFailsItsCommand(t *testing.T) {
+	t.Parallel()
 	o := newOperator(t, 1).up()
 	o.publish("rc1", "gen:16MiB,seed=1")
 	full := must.Get(os.OpenFile("/dev/full", os.O_WRONLY, 0))
 	defer full.Close()
-	for _, line := range []string{"attach rc1 --vm a", "detach a --keep", "images", "version"} {
-		var log strings.Builder
-		cmd := o.command(t.Context(), line)
-		cmd.Stdout, cmd.Stderr = full, &log
-		if code := exitCodeOf(cmd.Run()); code != 1 || !strings.Contains(log.String(), "no space left") {
-			t.Errorf("%s exited with %d: %s", line, code, &log)
+	exits := func(want int, lines ...string) {
+		for _, line := range lines {
+			var log strings.Builder
+			cmd := o.command(t.Context(), line)
+			cmd.Stdout, cmd.Stderr = full, &log
+			if code := exitCodeOf(cmd.Run()); code != want || !strings.Contains(log.String(), "no space left") {
+				t.Errorf("%s exited with %d: %s", line, code, &log)
+			}
 		}
 	}
+	exits(1, "attach rc1 --vm a", "detach a --keep", "images", "version")
+	exits(75, "publish rc1.raw --name rc2", "tag rc1 latest", "untag latest", "rm rc2", "gc") // 1 would say that the farm is unchanged
+	o.fails("attach rc2 --vm b", 1, "removed")
 }
 
 func TestAJSONLogHasOnlyJSON(t *testing.T) {

@@ -75,7 +75,7 @@ func TestPublishTellsFormatsByContent(t *testing.T) {
 	o.run("publish layer.img --name layer --follow-backing", digest)
 	o.fails("publish layer.img --name other --format qed", 2, "is not raw, qcow2")
 	o.write("attach.toml", []byte(`format = "qemu"`))
-	o.run("publish raw.img --name raw --store other --config attach.toml", digest)
+	o.run("publish raw.img --name raw --store other --origins none --config attach.toml", digest)
 	if names := o.names(); names != "raw compressed layer" {
 		t.Errorf("the images are %s", names)
 	}

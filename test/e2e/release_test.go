@@ -13,7 +13,7 @@ import (
 func TestTheLifeOfABadRelease(t *testing.T) {
 	t.Parallel()
 	tool(t, "qemu-io", "--version")
-	o := newOperator(t, 1).up()
+	o := witnessed(t, 1).up()
 	boots := func(image, file string) {
 		t.Helper()
 		o.run("run "+image+" --keep-on-failure -- qemu-img compare -f raw -F raw {uri} "+file, "identical")
@@ -33,7 +33,7 @@ func TestTheLifeOfABadRelease(t *testing.T) {
 	o.run("commit test --name evidence --min-origins 1")
 	copy(bad[64<<10:], bytes.Repeat([]byte{7}, 4<<10))
 	o.write("evidence.raw", bad)
-	o.run("tag rc1 latest --min-origins 1", "(it was rc2)")
+	o.run("tag rc1 latest", "(it was rc2)")
 	boots("latest", "rc1.raw")
 
 	o.up()
@@ -44,7 +44,7 @@ func TestTheLifeOfABadRelease(t *testing.T) {
 		t.Errorf("the commit pushed out the newest release, leaving %q", names)
 	}
 	o.run("rm rc2")
-	o.until("gc frees the bad release", func() bool { return strings.Contains(o.run("gc --json"), `"images":["rc2"]`) })
+	o.until("gc frees the bad release", func() bool { return strings.Contains(o.run("gc --grace 0 --json"), `"images":["rc2"]`) })
 	o.fails("run rc2 -- true", 1, "removed")
 
 	// What was released meanwhile is now whole on the origin that was away, for a host with an empty cache.

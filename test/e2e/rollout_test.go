@@ -62,7 +62,7 @@ background-rate = "1MB/s"
 		})
 	}
 	data := o.image("rc.raw", "gen:16MiB")
-	o.run(fmt.Sprint("publish rc.raw --name rc --to localhost:", port))
+	o.run(fmt.Sprintf("publish rc.raw --name rc --to localhost:%d --origins localhost:%[1]d", port))
 	for _, host := range hosts {
 		expect(t, dial(t, o.run("attach rc --vm vm --data "+host)), 0, data)
 		if limit := runJSON[nodeapi.Status](o, "status --data "+host).Cache.Limit; limit != 64*mib {

@@ -38,9 +38,9 @@ type manualFarm struct {
 func newManualFarm(t *testing.T, hosts int) manualFarm {
 	rigtest.NeedRoot(t)
 	tool(t, "qemu-io", "--version")
-	o := newOperator(t, hosts)
+	o := witnessed(t, hosts)
 	f := manualFarm{o, strings.NewReplacer("origin1.example.com:7400", o.Origins[0].Addr, "origin2.example.com:7400", o.Origins[1].Addr,
-		"/etc/swarmboot", o.path("etc"), "vm-jobs", fmt.Sprint(jobUser.Groups[0]), "sudo ", "")}
+		"ci.example.com:7400", o.Witnesses[0].Addr, "/etc/swarmboot", o.path("etc"), "vm-jobs", fmt.Sprint(jobUser.Groups[0]), "sudo ", "")}
 	must.Pass(t, os.Mkdir(o.path("etc"), 0o755), os.Chmod(o.Dir, 0o711), os.Chmod(o.path("h"), 0o711),
 		os.WriteFile(o.path("etc/swarmboot.toml"), []byte(f.block("deploy", "3. Write one config file", "")), 0o644))
 	tool(t, "install", rigtest.Binary(t), o.path("swarmboot"))
@@ -48,6 +48,9 @@ func newManualFarm(t *testing.T, hosts int) manualFarm {
 	f.do(f.block("deploy", "5. Start the hosts", "jobs.key"))
 	for _, m := range o.All() {
 		m.Env = append(m.Env, "SWARMBOOT_CONFIG="+o.path("etc/swarmboot.toml"))
+	}
+	for _, m := range o.Members() { // only the config file names their peers
+		m.Daemon = []string{"env", "-u", "SWARMBOOT_PEERS", m.Bin, strings.TrimRight(m.Name, "01"), "--store", m.Data, "--listen", m.Addr, "--key", o.path("origin.key")}
 	}
 	o.up()
 	return f
@@ -168,8 +171,13 @@ func TestTheRunbookRunsAsWritten(t *testing.T) {
 	f.do(step("4. Finish"))
 	must.Pass(t, job(f.Hosts[0], "again", 0, 0))
 
+	// With an origin down, the runbook adds --min-origins 1. Its store is then replaced.
+	must.Pass(t, f.Origins[1:].Wipe())
+	f.do(strings.Replace(step("1. Publish"), "--key", "--min-origins 1 --key", 1), build("12")...)
+	f.up().eventually("images --check", "build-12")
+
 	// With no host up, warming fails, and the build goes on.
 	must.Pass(t, f.Hosts.Kill())
-	f.do(step("1. Publish"), build("12")...)
-	f.run("images --check", "build-12")
+	f.do(step("1. Publish"), build("13")...)
+	f.run("images --check", "build-13")
 }

@@ -2,7 +2,6 @@ package e2e
 
 import (
 	"errors"
-	"fmt"
 	"strings"
 	"testing"
 
@@ -62,7 +61,7 @@ func TestTagsMoveRollBackAndKeepTheirImage(t *testing.T) {
 
 func TestAReleaseGoesOutWithAnOriginDown(t *testing.T) {
 	t.Parallel()
-	o := newOperator(t, 1).up()
+	o := witnessed(t, 1).up()
 	left, away := o.Origins[:1], o.Origins[1:]
 	o.image("rc1.raw", smallImage+"1")
 	o.run("publish rc1.raw --name rc1 --tag latest")
@@ -71,19 +70,16 @@ func TestAReleaseGoesOutWithAnOriginDown(t *testing.T) {
 	o.fails("publish rc2.raw --name rc2 --tag latest", 75, away[0].Addr)
 	o.fails("publish rc2.raw --name rc2 --min-origins 2", 75, away[0].Addr)
 	o.says("publish rc2.raw --name rc2 --tag latest --min-origins 1", "it is on 1 of 2 origins", "latest is now rc2@")
-	o.says("attach latest --vm a", "stands on rc2@", "an origin did not answer")
+	o.says("attach latest --vm a", "stands on rc2@")
 
 	// The origin that missed the release neither answers for the tag nor takes changes until it has caught up.
-	must.Pass(t, errors.Join(left.Kill(), away.Start()))
-	o.until("it serves names", func() bool { _, err := o.try("attach rc1 --vm b"); return err == nil })
-	o.fails("attach latest --vm c", 75, "may be out of date")
-	o.fails("publish rc1.raw --name rc2 --min-origins 1", 75, "may be out of date")
-	o.fails("tag rc1 latest --min-origins 1", 75, "may be out of date")
+	must.Pass(t, errors.Join(left.Kill(), o.Witnesses.Kill(), away.Start()))
+	o.eventually("attach rc1 --vm b")
+	o.fails("attach latest --vm c", 75, "latest")
+	o.fails("publish rc1.raw --name rc2 --min-origins 1", 75, "no majority")
+	o.fails("tag rc1 latest", 75, "no majority")
 
-	must.Pass(t, left.Start())
-	o.until("both have rc2", func() bool { out, _ := o.try("images"); return strings.Count(out, "2/2") == 2 })
-	// It can be given the image before its own call gets through, and only that ends its doubt.
-	o.until("it no longer refuses tags", func() bool { return !strings.Contains(o.run("farm --json"), "refuses tags") })
+	o.up().eventually("images --check")
 	if disk := runJSON[nodeapi.Disk](o, "attach latest --vm c"); disk.Image != "rc2" || disk.Tag != "latest" || disk.Unsure {
 		t.Errorf("attached %+v", disk)
 	}
@@ -92,31 +88,45 @@ func TestAReleaseGoesOutWithAnOriginDown(t *testing.T) {
 	expect(t, dial(t, o.run("attach latest --vm d")), 0, data)
 }
 
+func TestOnePublishMovesSeveralTags(t *testing.T) {
+	t.Parallel()
+	o := newOperator(t, 1).up()
+	o.publish("rc1", smallImage+"1")
+	o.image("rc2.raw", smallImage+"2")
+	o.fails("publish rc2.raw --name rc2 --tag latest --tag rc1", 1, "cannot be a tag")
+	o.fails("attach latest --vm early", 1, "not found") // it is all or nothing
+	o.says("publish rc2.raw --name rc2 --tag latest --tag nightly", "latest is now rc2@", "nightly is now rc2@")
+	o.run("tag rc1 latest")
+	o.run("publish rc2.raw --name rc2 --tag latest --tag nightly --tag stable --json", `"tags":["nightly","stable"]`)
+	for tag, image := range map[string]string{"latest": "rc1", "nightly": "rc2", "stable": "rc2"} {
+		o.run("attach "+tag+" --json --vm "+tag, `"image":"`+image+`"`)
+	}
+}
+
 // on returns an operator who types on one host.
 func (o operator) on(host *rig.Machine) operator {
 	o.at = host
 	return o
 }
 
-func TestANameBoundOnBothSidesOfAPartitionIsNeverAttachedSilently(t *testing.T) {
+func TestOnlyOneSideOfAPartitionBindsAName(t *testing.T) {
 	t.Parallel()
-	o := operatorOf(t, rig.Config{Hosts: 2, Namespaces: true}).up()
+	o := operatorOf(t, rig.Config{Hosts: 2, Witnesses: 1, Namespaces: true}).up()
 	o.publish("before", smallImage+"3")
+	o.run("tag before latest")
+	minority, majority := o.on(o.Hosts[0]), o.on(o.Hosts[1])
 	must.Pass(t, rig.Group{o.Origins[0], o.Hosts[0]}.Cut())
-	var digest string
-	for side, host := range o.Hosts {
-		o.image("rc.raw", fmt.Sprint(smallImage, side+1))
-		o := o.on(host)
-		digest = o.run("publish rc.raw --name rc --min-origins 1")
-		o.says("attach rc --vm a", "an origin did not answer")
-		if runJSON[nodeapi.Disk](o, "attach before --vm b").Unsure {
-			t.Error("a name that both origins have came with a warning")
-		}
+	data := o.image("rc.raw", smallImage+"1")
+	majority.eventually("publish rc.raw --name rc --tag latest --min-origins 1")
+	o.image("other.raw", smallImage+"2")
+	minority.fails("publish other.raw --name rc --min-origins 1", 75, "no majority")
+	minority.fails("attach latest --vm a", 75, "latest")
+	minority.says("attach before --vm b", "unconfirmed")
+	if runJSON[nodeapi.Disk](majority, "attach before --vm b").Unsure {
+		t.Error("a name that a majority confirms came with a warning")
 	}
-	o.fails("attach rc@"+digest+" --vm c", 1, "has digest")
 	must.Pass(t, o.All().Heal())
-	o.until("the name is refused", func() bool {
-		_, err := o.try("attach rc --vm c --fresh")
-		return err != nil && strings.Contains(err.Error(), "disagree")
-	})
+	expect(t, dial(t, minority.eventually("attach latest --vm a")), 0, data)
+	o.eventually("images --check")
+	minority.fails("publish other.raw --name rc", 1, "never reused")
 }
