@@ -18,7 +18,7 @@ The command fails, and says to upgrade or to use a publisher's key.
 
 ## Test
 
-`fixed/n1481-old-origins-refusal-counts-as-free.sh` fails without the fix.
+A script that built the third release failed without the fix.
 
 ## Cost
 

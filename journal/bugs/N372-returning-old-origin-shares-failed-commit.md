@@ -19,7 +19,7 @@ In a farm that an earlier release has run, `commit` does without an origin only 
 
 ## Test
 
-`test/known/fixed/n372-*.sh`, which builds 352526e. It fails without the fix.
+A script that built the third release failed without the fix.
 
 ## Cost
 

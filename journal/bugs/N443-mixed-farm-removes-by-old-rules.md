@@ -20,7 +20,7 @@ the upgrade starts with the origin whose address sorts first.
 
 ## Test
 
-`test/known/fixed/n443-mixed-farm-removes-by-old-rules.sh`, which builds the third release.
+A script that built the third release checked it.
 
 ## Cost
 

@@ -20,7 +20,7 @@ The route that binds a release refuses a new name for a commit, with exit code 7
 
 ## Test
 
-`test/known/fixed/n628-old-command-commits.sh`, which builds the third release.
+A script that built the third release checked it.
 
 ## Cost
 

@@ -280,15 +280,20 @@ func TestALoadBalancerIsRefused(t *testing.T) {
 
 // onSmallDisks returns a farm whose origins each have a file system of some size.
 func onSmallDisks(t *testing.T, size string) operator {
+	return withSmallDisks(t, rig.Config{Hosts: 1}, size).up()
+}
+
+// withSmallDisks is onSmallDisks for any farm, which it does not start.
+func withSmallDisks(t *testing.T, c rig.Config, size string) operator {
 	rigtest.NeedRoot(t)
 	t.Parallel()
-	o := newOperator(t, 1)
+	o := operatorOf(t, c)
 	for _, origin := range o.Origins {
 		must.Pass(t, os.MkdirAll(origin.Data, 0o700))
 		tool(t, "mount", "-t", "tmpfs", "-o", "size="+size, "none", origin.Data)
 		t.Cleanup(func() { must.Pass(t, errors.Join(origin.Only().Kill(), syscall.Unmount(origin.Data, 0))) })
 	}
-	return o.up()
+	return o
 }
 
 func (o operator) fillOrigins() {
@@ -323,6 +328,48 @@ func TestFullOriginsStillBootAndCollect(t *testing.T) {
 			t.Errorf("%s: %+v", origin, report)
 		}
 	}
+}
+
+// Whatever room the origin gives up is taken at once, as by a log that grows on the same disk.
+func TestAnOriginThatStartsFullCanBeFreedAfterManyRestartsOfAHost(t *testing.T) {
+	o := withSmallDisks(t, rig.Config{Hosts: 1, Origins: 1}, "96m")
+	store := o.Origins[0].Data
+	data := make([]byte, 10*mib)
+	for _, name := range []string{"rc1", "rc2"} {
+		rand.Read(data)
+		o.write("rc.raw", data)
+		o.run("publish rc.raw --name " + name + " --store " + store)
+	}
+	log := must.Get(os.Create(filepath.Join(store, "other")))
+	defer log.Close()
+	fill := func() {
+		if _, err := io.Copy(log, rand.Reader); !errors.Is(err, syscall.ENOSPC) {
+			t.Fatalf("the disk did not fill: %v", err)
+		}
+	}
+	for range len(must.Get(os.ReadDir(filepath.Join(store, "reserve")))) + 3 {
+		fill()
+		must.Pass(t, o.Hosts.Stop())
+		o.up().run("run rc1 -- true")
+	}
+	fill()
+	o.run("rm rc2")
+	o.until("gc frees the image", func() bool { return strings.Contains(o.run("gc --grace 0 --json"), `"images":["rc2"]`) })
+}
+
+func TestAReleaseGoesOutBesideAnOriginWhoseDiskIsReadOnly(t *testing.T) {
+	o := withSmallDisks(t, rig.Config{Hosts: 1, Witnesses: 1}, "96m").up()
+	o.publish("good", smallImage+"1")
+	o.publish("bad", smallImage+"2")
+	o.run("tag bad latest")
+	o.until("no file is open for writing", func() bool {
+		return syscall.Mount("", o.Origins[0].Data, "", syscall.MS_REMOUNT|syscall.MS_RDONLY, "") == nil
+	})
+	o.eventually("tag good latest")
+	o.run("attach latest --vm a --json", `"image":"good"`)
+	data := o.image("next.raw", smallImage+"3")
+	o.eventually("publish next.raw --name next --min-origins 1")
+	expect(t, dial(t, o.run("attach next --vm b")), 0, data)
 }
 
 func TestRemovedNamesCostAnIdleOriginNothing(t *testing.T) {
