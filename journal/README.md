@@ -99,6 +99,7 @@ To understand the design, read [routing](routing.md), [piece-format](piece-forma
 | [keeping-images](keeping-images.md) | A copy of a host becomes a new host, commits are counted apart, and the catalogue is bounded. | Yes, but [doubt](doubt.md) closed most of what it left open. |
 | [doubt](doubt.md) | A host is also its machine, and an origin that knows no other listens to the hosts before it decides. | Yes. |
 | [one-authority](one-authority.md) | The catalogue alone says what a name means, and the store follows it. | Yes. |
+| [council](council.md) | A Raft log whose members repair old and empty disks before they vote, and wait for a disk only to acknowledge. | Yes. |
 
 ## Watching a farm
 

@@ -20,5 +20,5 @@
 //   - A vote or an acknowledgement leaves a member only after what it promises is on the disk. Nothing else waits for the disk.
 //   - A read is confirmed by a majority, except by one of at most two voters, without which nothing is committed.
 //   - A proposal goes to the leader only after a majority has saved something since it began. Until then it can be refused for certain.
-//   - A lone log is never copied to another member, so whoever holds it is its only voter.
+//   - A lone log is never copied to another member, so whoever holds it is its only voter. It gains seats on its disk before anyone sees them.
 package council

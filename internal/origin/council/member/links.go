@@ -260,7 +260,7 @@ func (m *Member) Replied(request *Request, reply *Reply) {
 		l.reply, m.addrs = nil, including(m.addrs, request.To)
 	case m.seated == nil:
 		m.adopt(reply)
-	case m.hasOtherHistory(request.From.Head, &reply.From):
+	case m.hasOtherHistory(request.From.Head, reply):
 		m.discardLog()
 	case reply.Unseated && request.From.ID == m.id, m.leftAlone(&reply.From):
 		m.sleep()

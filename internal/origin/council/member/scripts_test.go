@@ -248,6 +248,47 @@ func TestAMemberReturnsUnderTheSameAddress(t *testing.T) {
 	}
 }
 
+// Two members are restored from backups that were taken while the third had no seat.
+func TestAThirdMemberRepairsARollbackOfTwoOrElseFollowsThem(t *testing.T) {
+	for _, away := range []bool{false, true} {
+		s := newScript(t, 0, 3)
+		members := s.startAll()
+		pair, third := members[:2], members[2]
+		third.crash(never)
+		s.settle(10*time.Second, pair...)
+		s.runFor(time.Second)
+		backups := []member.Log{pair[0].disk, pair[1].disk}
+		third.start()
+		for range 5 { // This raises the term, so that the lost history will look the newer.
+			s.settle(10*time.Second, members...)
+			s.those(true)[0].crash(ms)
+			s.runFor(time.Second)
+		}
+		s.set(third, "y", func() {})
+		s.runFor(time.Second)
+		s.reckless = away
+		if away {
+			s.isolate(third, 5*time.Second)
+		}
+		for i, m := range pair {
+			m.crash(ms)
+			m.disk = backups[i]
+			s.slow[[2]*machine{third, m}] = 20 * ms
+		}
+		s.runFor(time.Second)
+		for range 20 {
+			s.serves(pair...)
+		}
+		s.settle(20*time.Second, members...)
+		s.serves(members...)
+		for _, m := range members {
+			if kept := m.state.(*counters).Versions["y"] > 0; kept == away {
+				t.Errorf("with the third away: %v, %s has the change: %v", away, m.name, kept)
+			}
+		}
+	}
+}
+
 // The leader hands over, and is elected again while its removal is uncommitted.
 func TestAPairOutlivesALeaderThatCommitsItsOwnRemoval(t *testing.T) {
 	s := newScript(t, 0, 2)

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"swarmboot/internal/origin/council/member"
+	"swarmboot/test/slow"
 )
 
 var (
@@ -232,6 +233,7 @@ func forSeeds(first, count uint64, each func(seed uint64) bool) {
 
 // expectNoFailure runs the seeds that the flags choose, and checks that certain things happened in them.
 func expectNoFailure(t *testing.T, load func() workload, expected ...string) {
+	slow.Test(t)
 	var mu sync.Mutex
 	totals := map[string]int{}
 	forSeeds(*firstSeed, *seeds, func(seed uint64) bool {
@@ -259,6 +261,7 @@ func expectNoFailure(t *testing.T, load func() workload, expected ...string) {
 
 // expectFailure looks for a seed that breaks a promise. A farm that is merely stuck does not count.
 func expectFailure(t *testing.T, without member.Without, load func() workload) {
+	slow.Test(t)
 	var found atomic.Bool
 	forSeeds(*firstSeed, 300, func(seed uint64) bool {
 		wrong, _ := runStorm(seed, without, load())

@@ -9,6 +9,7 @@ import (
 // waking is a member's state on its way to a seat.
 type waking struct {
 	wakes   int
+	sleptAt time.Duration
 	forcing string // the address that the operator has said is off, until a new epoch leaves it out
 	// withheldUntil is the version that must be durable before others may take a log that it has founded.
 	withheldUntil uint64
@@ -18,7 +19,7 @@ type waking struct {
 
 // sleep leaves Raft, and begins a session in which no earlier reply counts.
 func (m *Member) sleep() {
-	m.seated, m.held = nil, nil
+	m.seated, m.held, m.sleptAt = nil, nil, m.now
 	m.gate = gate{Session: m.config.Rand.Uint64()}
 	for _, l := range m.links {
 		*l = link{sending: l.sending}
@@ -50,12 +51,15 @@ func (m *Member) adopt(reply *Reply) {
 	}
 }
 
-// hasOtherHistory reports whether its leader's reply lacks what it had committed before the call.
-// That takes a rollback of every voter while this member was away.
-func (m *Member) hasOtherHistory(mine head, from *report) bool {
-	theirs := from.Head
-	return from.awake() && from.ID == m.leader && theirs.Era == mine.Era && theirs.Term == m.log.Term && mine.Term == m.log.Term &&
-		(theirs.Last.Index < mine.Commit.Index || theirs.Commit.Index == mine.Commit.Index && theirs.Chain != mine.Chain)
+// hasOtherHistory reports whether a reply contradicts what this member had committed before the call, and comes from its leader or
+// denies its seat. That takes a rollback of every voter while this member was away.
+func (m *Member) hasOtherHistory(mine head, reply *Reply) bool {
+	theirs := reply.From.Head
+	if reply.Unseated {
+		return theirs.Commit.Index <= mine.Commit.Index || theirs.Commit.Term < mine.Commit.Term
+	}
+	leads := reply.From.awake() && reply.From.ID == m.leader && theirs.Era == mine.Era && theirs.Term == m.log.Term && mine.Term == m.log.Term
+	return leads && (theirs.Last.Index < mine.Commit.Index || theirs.Commit.Index == mine.Commit.Index && theirs.Chain != mine.Chain)
 }
 
 func (m *Member) discardLog() {
@@ -145,7 +149,9 @@ func (m *Member) considerWaking() {
 	}
 	silent, without := len(m.silentVoters()), m.config.Without
 	excused := without.Waking && m.wakes == 0 || without.EveryVoter && 2*silent < len(m.state.voters())
-	if m.ownSeat() == 0 || silent > 0 && !excused {
+	// If every voter has been rolled back, a member that is no voter in this log may still have a later one.
+	listening := m.now < m.sleptAt+recently && slices.ContainsFunc(m.order, func(addr string) bool { return !m.tried(addr) })
+	if m.ownSeat() == 0 || (silent > 0 || listening) && !excused {
 		return
 	}
 	if m.pairHasSavedAll() {
