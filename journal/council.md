@@ -56,7 +56,12 @@ rollbacks, with a forgetting in half of the seeds. Scripts cover the rest.
 Two more came from reading. A lone origin showed its new seats before it had saved them, so after a crash both it and the newcomer would have answered alone.
 And a member could return under another spelling of its address, which the catalogue would have counted as one more origin.
 
-NUMBERS
+With these cures, 1,500 seeds had no failure. They had 51,600 crashes, 9,500 old and 3,100 empty disks, 10,900 power cuts, 741 forgettings, 403,000 changes and
+2.5 million reads. In 300 more, any number of members could be rolled back at once. That breaks promises, but no farm crashed or stayed stuck.
+
+The same storms run the real catalogue, with a migration in half of the seeds, and with model hosts that attach, restart, are copied and go quiet. In 300 seeds, tags were
+linearizable, and none of 8,000 images was freed under a disk that still had its promise. The hosts and the origin's use of the log are models, so a mistake in
+package `origin` or in the `Ledger` would not show here. Switching off the grace, the noting of lookups or a host's heeding makes it fail.
 
 A test switches off each of waking, asking every voter, confirming, the check of pending entries and saving before acknowledging, and some seed among the first
 30 then breaks a promise. The spent vote needs a script, in which two candidates have slow disks. **No history was found in which the fencing is needed for

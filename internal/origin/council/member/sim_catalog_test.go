@@ -1,3 +1,5 @@
+//go:build !race
+
 package member_test
 
 import (
@@ -327,8 +329,15 @@ func (n *names) sweep() {
 	}
 }
 
+// forgot is the end of Origin.forgetMember. An origin that is left alone has no address, so it forgets its own too.
 func (n *names) forgot(asked *machine, addr string) {
-	n.submit(asked, catalog.Command{ForgetMember: addr}, func(catalog.Outcome, error) {})
+	gone := []string{addr}
+	if asked.Status().Self == "" {
+		gone = slices.Sorted(maps.Keys(n.origins[asked.process].Summary().Members))
+	}
+	for _, addr := range gone {
+		n.submit(asked, catalog.Command{ForgetMember: addr}, func(catalog.Outcome, error) {})
+	}
 }
 
 // judge checks that the farm serves, that it has kept what the older release had, and that it frees what nothing needs.

@@ -1,3 +1,5 @@
+//go:build !race
+
 package member_test
 
 import (
@@ -25,6 +27,7 @@ const (
 )
 
 // A farm is some machines, their disks and their network, in simulated time. All chance comes from its seed.
+// It runs in one goroutine, so the race detector, which makes it five times slower, leaves it out.
 type farm struct {
 	rand     *rand.Rand
 	without  member.Without
