@@ -39,6 +39,8 @@ func TestStagedFaultsOfMembers(t *testing.T) {
 			"deny-change": {noOrder + smallTag, noOrder + "removed"}, "drop-change": {noOrder + smallTag, noOrder + "new"}, "reuse-name": {noOrder + "new"},
 		}},
 		{"only one origin", 1, attachFromLastOrigin, "attaches of names with a member down", map[string][]string{"names-wait": {failed}}},
+		{"only the first origin returns", 1, returnFromBlackout(0), "attaches of names with a member down", nil},
+		{"only the second origin returns", 0, returnFromBlackout(1), "attaches of names with a member down", nil},
 		{"half of a pair", 0, attachTagFromHalf, "confirmed attaches with a member down", nil},
 		{"first origin dead", 1, workWithout(0, killed), "changes with a member down", map[string][]string{"need-all": {failed}}},
 		{"first origin paused", 1, workWithout(0, pause), "changes with a member down", nil},
@@ -123,6 +125,25 @@ func attachFromLastOrigin(f *farm) {
 		})})
 		return errors.Join(err, witness.awaitServing())
 	}})
+}
+
+// returnFromBlackout cuts every member's power as soon as a publish has succeeded, and starts only one origin again.
+// That one cannot wake, and must still give the name to a host that has never heard of it.
+func returnFromBlackout(origin int) func(*farm) {
+	return func(f *farm) {
+		host, m := f.hosts[0], f.origins[origin]
+		must.Pass(f.t, host.end(rig.Group.Stop, false))
+		f.mustChange(check.Command{Verb: "publish", Name: "new"})
+		outage := check.Fault{Kind: powerLoss.kind, Span: check.Span{Start: f.now()}}
+		must.Pass(f.t, f.rig.Members().Kill())
+		for _, other := range m.others(f.members()) {
+			outage.Machines = append(outage.Machines, other.Name)
+		}
+		must.Pass(f.t, m.end(rig.Group.Kill, true), m.launch(check.Life{}), host.start(check.Life{}))
+		host.try(check.Command{Name: "new"})
+		outage.End = f.now()
+		f.record.Faults = append(f.record.Faults, outage)
+	}
 }
 
 // attachTagFromHalf has a host attach a tag while one origin of a pair is dead.
