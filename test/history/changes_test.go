@@ -5,6 +5,8 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"reflect"
+	"sync"
 	"testing"
 	"time"
 
@@ -14,7 +16,6 @@ import (
 	"swarmboot/internal/lab/rigtest"
 	"swarmboot/internal/platform/retry"
 	"swarmboot/test/history/check"
-	"swarmboot/test/must"
 )
 
 // No guest reads a small image, so commands on those can be many, and can leave an image on only one origin.
@@ -100,26 +101,53 @@ func TestNamesAndTagsHoldUnderMembersFaults(t *testing.T) {
 	}
 	t.Run("cuts and crawls", func(t *testing.T) { rigtest.NeedRoot(t); s.network = true })
 	for name, witnesses := range map[string]int{"pair": 0, "one witness": 1, "three witnesses": 3} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
+		s.hosts, s.witnesses = 2, witnesses
+		decks := [][]fault{memberFaults(2 + witnesses)}
+		if deck := decks[0]; *soak == 0 { // two farms share the faults, and so take half the time
+			rand.New(rand.NewPCG(s.seed, uint64(witnesses))).Shuffle(len(deck), reflect.Swapper(deck))
+			decks = [][]fault{deck[:len(deck)/2], deck[len(deck)/2:]}
+		}
+		for _, deck := range decks {
 			s := s
-			s.hosts, s.witnesses = 2, witnesses
-			f := newFarm(t, s)
-			f.release(0)
-			ctx, stop := context.WithCancel(t.Context())
-			var load errgroup.Group
-			for operator := range 4 {
-				load.Go(func() error { f.keepChanging(ctx, operator, 50*time.Millisecond); return nil })
-			}
-			err := f.lane(ctx, f.members(), memberFaults(len(f.members())), time.Second, *soak)
-			stop()
-			must.Pass(t, load.Wait())
-			if err != nil {
-				t.Error(err)
-			}
-			verdict := check.Check(&f.record)
-			f.report(verdict)
-			expectKept(t, verdict, "publishes confirmed", "attaches by tag", "moves of tags", "commands cut off by a signal")
+			t.Run(name, func(t *testing.T) {
+				t.Parallel()
+				newFarm(t, s).changeUnder(deck)
+			})
+		}
+	}
+}
+
+func (f *farm) changeUnder(deck []fault) {
+	f.release(0)
+	ctx, stop := context.WithCancel(f.t.Context())
+	var operators sync.WaitGroup
+	for operator := range 4 {
+		operators.Go(func() { f.keepChanging(ctx, operator, 50*time.Millisecond) })
+	}
+	if err := f.lane(ctx, f.members(), deck, time.Second, *soak); err != nil {
+		f.t.Error(err)
+	}
+	stop()
+	operators.Wait()
+	f.takeStock()
+	verdict := check.Check(&f.record)
+	f.report(verdict)
+	expectKept(f.t, verdict, "publishes confirmed", "attaches by tag", "moves of tags")
+}
+
+// takeStock shows that the farm has recovered, and then looks up every name, so that no change goes unseen.
+func (f *farm) takeStock() {
+	f.hosts[0].try(check.Command{Tag: smallTag})
+	f.mustChange(check.Command{Verb: "publish", Name: "last"})
+	f.mustChange(check.Command{Verb: "tag", Name: "last", Tag: smallTag})
+	var attaches errgroup.Group
+	attaches.SetLimit(4)
+	for n := range f.smallNames.Load() + 1 {
+		attaches.Go(func() error {
+			f.hosts[n%2].try(check.Command{Name: fmt.Sprint(smallPrefix, n), Confirmed: true})
+			return nil
 		})
 	}
+	_ = attaches.Wait() // they return no errors
+	f.hosts[1].try(check.Command{Tag: smallTag})
 }

@@ -53,6 +53,8 @@ func TestPromisesHoldThroughMishaps(t *testing.T) {
 			s.hosts, s.rack, s.network, s.steady = max(c.hosts, 1), c.hosts, c.network, c.steady
 			if s.network {
 				rigtest.NeedRoot(t)
+			} else { // these have one host each, and mostly wait
+				t.Parallel()
 			}
 			f := newFarm(t, s)
 			f.release(0)
