@@ -13,6 +13,8 @@ import (
 	"swarmboot/internal/platform/retry"
 )
 
+const askAgainPause = 250 * time.Millisecond
+
 type outcome[Reply any] struct {
 	origin string
 	reply  Reply
@@ -28,9 +30,12 @@ type grace struct {
 // gather calls every origin at once, and returns the outcomes so far, in the origins' order, once all
 // are in or once the last of the successes that it needs is patience(reply) old.
 // One origin's verdict is final. The other calls go on by themselves.
+// An origin that says to try later is asked again meanwhile, so that one which hangs cannot hide another's recovery.
 func gather[Reply any](ctx context.Context, c *Client, path string, request any, need int,
 	patience func(Reply) grace) ([]outcome[Reply], error) {
 	arrivals := make(chan outcome[Reply], len(c.origins))
+	gathering, stop := context.WithCancel(ctx)
+	defer stop()
 	c.mu.Lock()
 	if c.life.Err() != nil {
 		c.mu.Unlock()
@@ -38,10 +43,16 @@ func gather[Reply any](ctx context.Context, c *Client, path string, request any,
 	}
 	for _, origin := range c.origins {
 		c.stragglers.Go(func() {
-			ctx, cancel := briefly(c.life, origin)
-			defer cancel()
-			reply, err := call[Reply](ctx, c, origin, path, request)
-			arrivals <- outcome[Reply]{origin, reply, err}
+			for again := true; again; {
+				ctx, cancel := briefly(c.life, origin)
+				reply, err := call[Reply](ctx, c, origin, path, request)
+				cancel()
+				select {
+				case arrivals <- outcome[Reply]{origin, reply, err}:
+				case <-gathering.Done():
+				}
+				again = retry.Worthwhile(err) && retry.Sleep(gathering, askAgainPause)
+			}
 		})
 	}
 	c.mu.Unlock()
@@ -53,7 +64,7 @@ func gather[Reply any](ctx context.Context, c *Client, path string, request any,
 	for waiting := true; waiting; {
 		select {
 		case arrived := <-arrivals:
-			outcomes = append(outcomes, arrived)
+			outcomes = append(slices.DeleteFunc(outcomes, func(o outcome[Reply]) bool { return o.origin == arrived.origin }), arrived)
 			pending = slices.DeleteFunc(pending, func(origin string) bool { return origin == arrived.origin })
 			if arrived.err == nil {
 				need--

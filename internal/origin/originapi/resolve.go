@@ -10,6 +10,7 @@ import (
 	"swarmboot/internal/image/piece"
 	"swarmboot/internal/image/profile"
 	"swarmboot/internal/origin/catalog"
+	"swarmboot/internal/platform/retry"
 )
 
 // How long the other origins get once one has answered.
@@ -48,7 +49,11 @@ func (c *Client) Resolve(ctx context.Context, ref catalog.Ref) (Image, error) {
 		}
 		return Image{}, err
 	}
-	return image, c.take(ref, image)
+	err = c.take(ref, image)
+	if image.Tag != "" && errors.Is(err, ErrRemoved) { // a tag keeps its image from removal
+		return Image{}, retry.Later(fmt.Errorf("tag %s has moved on from %s, which has been removed", image.Tag, image.Name))
+	}
+	return image, err
 }
 
 // Recall is Resolve from the host's memory, which has names and no tags.
