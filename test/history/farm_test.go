@@ -138,7 +138,7 @@ func newFarm(t *testing.T, s setup) *farm {
 		host.cacheSize = []int64{roomyCache, smallCache, midCache, roomyCache, roomyCache, roomyCache, midCache, roomyCache}[i%8]
 		host.disk.Removing = host.noteEviction
 		m.Flags = []string{"--cache-size", strconv.FormatInt(host.cacheSize, 10), "--memory", []string{"128MiB", "256MiB"}[i%2]}
-		if s.plant != "" || s.twin { // a bug may send a host after a piece that does not exist
+		if s.plant != "" && s.plant != "delay" || s.twin { // a bug may send a host after a piece that does not exist
 			m.Flags = append(m.Flags, "--read-patience", "5s")
 		}
 		f.hosts, f.record.Hosts = append(f.hosts, host), append(f.record.Hosts, m.Name)

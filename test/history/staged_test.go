@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
@@ -12,6 +13,9 @@ import (
 	"time"
 
 	"swarmboot/internal/lab/rig"
+	"swarmboot/internal/origin/catalog"
+	"swarmboot/internal/platform/statefile"
+	"swarmboot/internal/platform/vfs"
 	"swarmboot/test/history/check"
 	"swarmboot/test/must"
 	"swarmboot/test/poll"
@@ -35,6 +39,8 @@ func TestStagedFaultsOfMembers(t *testing.T) {
 		{"old origin alone", 0, returnAlone, "attaches of removed images",
 			map[string][]string{"answer-asleep": {noOrder + smallTag, noOrder + "removed"}}},
 		{"late move", 0, delayMove, "moves of tags with an unknown outcome", map[string][]string{"late-move": {noOrder + smallTag}}},
+		{"late answers", 0, delayAnswers, "attaches by tag", nil},
+		{"return beside a hung origin", 0, returnBesideHungOrigin, "attaches of names with a member down", nil},
 		{"no fault", 0, (*farm).work, "publishes refused", map[string][]string{
 			"deny-change": {noOrder + smallTag, noOrder + "removed"}, "drop-change": {noOrder + smallTag, noOrder + "new"}, "reuse-name": {noOrder + "new"},
 		}},
@@ -178,20 +184,66 @@ func returnAlone(f *farm) {
 	host.lookAround()
 }
 
+// holdNext has an origin hold up its next move or answer, until release. It reports whether one is held.
+func (m *machine) holdNext(kind string) (holds func() bool, release func()) {
+	must.Pass(m.farm.t, os.WriteFile(m.Data+".hold-"+kind, nil, 0o600))
+	return exists(m.Data + ".held"), func() { must.Pass(m.farm.t, os.Remove(m.Data+".held")) }
+}
+
+func exists(path string) func() bool {
+	return func() bool { _, err := os.Stat(path); return err == nil }
+}
+
+func closely() poll.Wait { return poll.Wait{Limit: patience(), Every: 10 * time.Millisecond} }
+
 // delayMove kills a tag command whose request is held up, moves the tag again, and only then lets that request through.
 func delayMove(f *farm) {
-	m, wait := f.origins[0], poll.Wait{Limit: patience(), Every: 10 * time.Millisecond}
-	exists := func(suffix string) func() bool {
-		return func() bool { _, err := os.Stat(m.Data + suffix); return err == nil }
-	}
+	m := f.origins[0]
 	f.mustChange(check.Command{Verb: "publish", Name: "new"})
-	must.Pass(f.t, os.WriteFile(m.Data+".hold", nil, 0o600))
+	holds, release := m.holdNext("move")
 	ctx, kill := context.WithCancel(f.t.Context())
-	go func() { wait.Holds(exists(".held")); kill() }()
+	go func() { closely().Holds(holds); kill() }()
 	f.commandUntil(ctx, syscall.SIGKILL, check.Command{Verb: "tag", Name: "removed", Tag: smallTag, Signalled: true}, nil,
 		"removed", smallTag, "--origins", m.Addr, "--key", f.rig.Key)
 	f.mustChange(check.Command{Verb: "tag", Name: "new", Tag: smallTag})
-	must.Pass(f.t, os.Remove(m.Data+".held"))
-	wait.Until(f.t, "the late request is decided", exists(".done"))
+	release()
+	closely().Until(f.t, "the late request is decided", exists(m.Data+".done"))
 	f.hosts[0].lookAround()
+}
+
+// delayAnswers holds up what the origins say of a tag, until the tag has moved on and the host has heard that its old image is removed.
+func delayAnswers(f *farm) {
+	host := f.hosts[0]
+	firstHolds, releaseFirst := f.origins[0].holdNext("answer")
+	secondHolds, releaseSecond := f.origins[1].holdNext("answer")
+	var attach sync.WaitGroup
+	attach.Go(func() { host.try(check.Command{Tag: smallTag}) })
+	defer attach.Wait()
+	closely().Until(f.t, "both origins have an answer", func() bool { return firstHolds() && secondHolds() })
+	f.mustChange(check.Command{Verb: "tag", Name: "removed", Tag: smallTag})
+	f.mustChange(check.Command{Verb: "rm", Name: "old"})
+	closely().Until(f.t, "the host has saved the removal", func() bool {
+		ledger, _ := statefile.Read[catalog.Page](vfs.OS, filepath.Join(host.Data, "host.json"), 1) // the next look may succeed
+		return slices.Contains(ledger.Removed, "old")
+	})
+	releaseFirst()
+	releaseSecond()
+}
+
+// returnBesideHungOrigin starts an origin during an attach whose other origin never answers.
+func returnBesideHungOrigin(f *farm) {
+	host, hung, late := f.hosts[0], f.origins[0], f.origins[1]
+	must.Pass(f.t, host.end(rig.Group.Stop, false))
+	f.mustChange(check.Command{Verb: "publish", Name: "new"})
+	must.Pass(f.t, late.end(rig.Group.Stop, false))
+	hung.inflict(fault{kind: "pause", strike: holding(pause, func() { // the other is not on record, so the attach is owed an answer
+		err := host.start(check.Life{})
+		var attach sync.WaitGroup
+		attach.Go(func() { host.try(check.Command{Name: "new"}) })
+		time.Sleep(time.Second) // for its first call to be refused
+		err = errors.Join(err, late.launch(check.Life{}))
+		if attach.Wait(); err != nil {
+			f.t.Error(err)
+		}
+	})})
 }

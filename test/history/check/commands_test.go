@@ -68,6 +68,9 @@ func TestNamesAndTagsAreLinearizable(t *testing.T) {
 		{"a killed move that overtakes a later one", FixedNames, inTurn(move("b", "").killed(), move("c", "a"), tagIs("b"))},
 		{"a refused move that is made", FixedNames, inTurn(move("b", "").failing(1, tagged), tagIs("b"))},
 		{"an interrupted move that is made, and did not say that it might be", FixedNames, inTurn(move("b", "").interrupted(), tagIs("b"))},
+		{"a tag whose image is said to be removed", FixedNames, inTurn(tagIs("").failing(1, wasRemoved))},
+		{"an rm that a tag stops", "", inTurn(remove("a").failing(1, "has the tag t: "+tagged))},
+		{"an rm that a tag's old move stops", FixedNames, inTurn(move("b", "a"), remove("a").failing(1, "has the tag t: "+tagged))},
 		{"a tag on a removed name", FixedNames, inTurn(remove("b"), move("b", "a"))},
 
 		{"a confirmed name not found", FixedNames, inTurn(find("a").failing(1, notFound))},

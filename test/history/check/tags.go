@@ -1,9 +1,13 @@
 package check
 
 import (
+	"regexp"
 	"slices"
 	"time"
 )
+
+// keptByTag finds the tag in a refusal of rm.
+var keptByTag = regexp.MustCompile(`has the tag (\S+): ` + tagged)
 
 // pointer is a tag's state.
 type pointer struct {
@@ -16,8 +20,12 @@ type pointer struct {
 func (c *checker) tags() {
 	steps := map[string][]step[pointer]{}
 	for _, cmd := range c.Commands {
-		switch {
+		switch keeper := keptByTag.FindStringSubmatch(cmd.Error); {
+		case cmd.Verb == "rm" && keeper != nil:
+			steps[keeper[1]] = append(steps[keeper[1]], sees(cmd, func(p pointer) bool { return p.image == cmd.Name }))
 		case cmd.Tag == "":
+		case cmd.Verb == "attach" && cmd.says(wasRemoved):
+			c.violate(FixedNames, "%v said that a tag's image is removed", cmd)
 		case cmd.Verb == "attach" && (cmd.Exit == exitDone || cmd.says(notFound)):
 			c.Judged["attaches by tag"]++
 			if cmd.Unsure {
