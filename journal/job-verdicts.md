@@ -19,11 +19,13 @@ At bd3661c, `run` took a job's outcome from the command's exit code alone. Three
 
 The watch ends early when no client is the job's and no descendant is left, which takes one call to the node. With harmless leftovers it ends
 once all their threads have slept through five looks, 20 ms apart, since a guest that is starting is runnable or waits for a device.
-A loop of brief clients can be between two of them at the last look, so a disk whose figures still change counts as in use too.
+A loop of brief clients can be between two of them at the last look, so a disk that is still read or written counts as in use too. The overlay's size
+will not do for that, since compaction changes it after the guest has gone.
 A process that is already exiting does not count, because the kernel frees a guest's memory before it closes its sockets.
 
 A descendant with the disk's socket among its arguments looked like a cheap test that needs no node. But every subshell of `test.sh {drive}` has those
-arguments, such as the common watchdog `(sleep 600; kill $qemu) &`. So that test applies to a sleeping process only if the disk has never been read or written, or the node is away.
+arguments, such as the common watchdog `(sleep 600; kill $qemu) &`. So that test applies to a subshell or a sleeping process only if the disk has never been read or written, or the node is away.
+It then also covers newer processes that are no descendants, such as a guest that a service manager is starting.
 
 A guest that libvirt started is no descendant. It is told from an operator's `qemu-img` by its role and its age: a process counts if it may
 write and is younger than the job. That can blame an onlooker of a disk that nobody has written to, which is the safe side.

@@ -15,6 +15,7 @@ import (
 	"swarmboot/internal/image/piece"
 	"swarmboot/internal/origin/catalog"
 	"swarmboot/internal/origin/originapi"
+	"swarmboot/internal/platform/retry"
 	"swarmboot/internal/swarm/direct"
 )
 
@@ -36,7 +37,7 @@ type exportCommand struct {
 
 // formatsByExtension has "" for the names that promise a format that export does not write.
 var formatsByExtension = map[string]export.Format{
-	".qcow2": export.QCOW2, ".qcow": "", ".vmdk": "", ".vhd": "", ".vhdx": "", ".vdi": "", ".ova": "",
+	".raw": export.Raw, ".qcow2": export.QCOW2, ".qcow": "", ".vmdk": "", ".vhd": "", ".vhdx": "", ".vdi": "", ".ova": "",
 	".xz": "", ".gz": "", ".zst": "", ".bz2": "", ".zip": "", ".tar": "",
 }
 
@@ -52,6 +53,8 @@ func (c *exportCommand) Validate() (err error) {
 		return fmt.Errorf("--format is raw or qcow2, not %.40q", c.Format)
 	case c.Format == "" && promises && promised == "":
 		return fmt.Errorf("only raw and qcow2 are written, and %s is neither: choose another name, or give --format", filepath.Ext(c.File))
+	case c.Format != "" && promised != "" && c.Format != promised:
+		return fmt.Errorf("the format is %s, and the file's name says %s: change one of them", c.Format, promised)
 	}
 	c.Format = cmp.Or(c.Format, promised, export.Raw)
 	c.ref, err = catalog.ParseRef(c.Image)
@@ -95,6 +98,9 @@ func (c *exportCommand) Run(e *env) error {
 	show, finish := progressBar(image.Name)
 	data, err := export.Write(e.ctx, export.Config{Source: source, Digest: image.Digest, Size: image.Size, Path: c.File, Format: c.Format, Progress: show})
 	finish()
+	if err != nil && e.ctx.Err() != nil {
+		err = retry.Later(err)
+	}
 	if err != nil {
 		return fmt.Errorf("exporting to %s: %w", c.File, err)
 	}

@@ -9,8 +9,10 @@ import (
 	"strings"
 	"time"
 
+	"github.com/alecthomas/kong"
 	"github.com/dustin/go-humanize"
 
+	"swarmboot/internal/cli/config"
 	"swarmboot/internal/origin/catalog"
 	"swarmboot/internal/origin/originapi"
 	"swarmboot/internal/platform/keys"
@@ -25,13 +27,20 @@ type gcCommand struct {
 	Farm       farmFlags     `embed:""`
 }
 
+// Validate is called by the parser.
+func (c *gcCommand) Validate(line *kong.Context) error {
+	switch {
+	case c.KeepTagged < 0 || c.Grace < 0:
+		return errors.New("--keep-tagged and --grace cannot be negative")
+	case c.KeepLast == nil:
+		return config.RefuseTyped(line, "needs --keep-last", "prefix", "keep-tagged")
+	case *c.KeepLast < 1:
+		return errors.New("--keep-last must be at least 1; `swarmboot rm` removes the last image")
+	}
+	return nil
+}
+
 func (c *gcCommand) Run(e *env) error {
-	if c.KeepLast != nil && *c.KeepLast < 1 {
-		return wrongValue{errors.New("--keep-last must be at least 1; `swarmboot rm` removes the last image")}
-	}
-	if c.KeepTagged < 0 || c.Grace < 0 {
-		return wrongValue{errors.New("--keep-tagged and --grace cannot be negative")}
-	}
 	retention := originapi.Retention{DryRun: c.DryRun, KeepTagged: &c.KeepTagged, Grace: &c.Grace}
 	if c.Prefix != nil {
 		retention.Prefix = *c.Prefix

@@ -106,11 +106,21 @@ func namesDisk(text string, disk nodeapi.Disk) bool {
 // ownLength counts the arguments before an inner `swarmboot run`, to which any later placeholder belongs.
 func (c jobCommand) ownLength() int {
 	for i, argument := range c {
-		if slices.Contains(c[i+1:], "run") && isThisProgram(string(argument)) {
+		if slices.Contains(c[i+1:], "run") && isThisProgram(string(argument)) && c[i+1:].selectsRun() {
 			return i
 		}
 	}
 	return len(c)
+}
+
+// selectsRun reports whether these are arguments for `run`. After `sudo -u swarmboot`, they are another program's.
+func (c jobCommand) selectsRun() bool {
+	var words []string
+	for _, word := range c[:slices.Index(c, "run")+1] {
+		words = append(words, string(word))
+	}
+	line, err := kong.Trace(newParser(new(commandLine)), words)
+	return err == nil && line.Error == nil && line.Command() == "run"
 }
 
 func isThisProgram(name string) bool {

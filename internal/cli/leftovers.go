@@ -43,17 +43,20 @@ type diskUsers struct {
 	node   nodeapi.Client
 	disk   nodeapi.Disk // as last seen
 	fresh  bool         // the node has answered the last look
-	active time.Time    // when the disk's figures last changed between two looks
+	active time.Time    // when a client last read or wrote between two looks
 }
 
 // await gives those that use the disk time to go, and those that are starting time to reach it. It returns the ones that stay.
-// A job that leaves nothing behind pays for one call to the node.
+// A job that has used its disk and leaves nothing behind pays for one call to the node.
 func (u *diskUsers) await(ctx context.Context, descendants func() []process.ID) []leftover {
 	deadline := time.Now().Add(leftoverPatience)
 	for quiet := 0; ; quiet++ {
 		remaining := descendants()
 		if !u.look(ctx) {
 			return nil
+		}
+		if !u.used() {
+			remaining = append(remaining, u.startedElsewhere()...)
 		}
 		if !u.used() || !u.active.IsZero() || slices.ContainsFunc(remaining, process.ID.Busy) {
 			quiet = 0
@@ -85,18 +88,29 @@ func (u *diskUsers) look(ctx context.Context) bool {
 	if disk == nil || disk.ID != u.disk.ID || disk.Kept {
 		return false
 	}
-	if u.fresh && (disk.Activity.Reads != u.disk.Activity.Reads || disk.OverlayBytes != u.disk.OverlayBytes) {
+	if u.fresh && (disk.Activity.Reads != u.disk.Activity.Reads || disk.Revision != u.disk.Revision) {
 		u.active = time.Now()
 	}
 	u.disk, u.fresh = *disk, true
 	return true
 }
 
+// startedElsewhere lists the processes that are younger than the job and have its disk among their arguments. A service manager
+// returns before the guest that it was asked for has reached the disk.
+func (u *diskUsers) startedElsewhere() []process.ID {
+	return slices.DeleteFunc(process.Younger(), func(id process.ID) bool { return !u.isNamedBy(id) })
+}
+
+func (u *diskUsers) isNamedBy(id process.ID) bool {
+	return namesDisk(strings.Join(id.Arguments(), " "), u.disk)
+}
+
 // used reports whether the node is known to have served a guest from the disk.
 func (u *diskUsers) used() bool { return u.fresh && (u.disk.Written || u.disk.Activity.Reads > 0) }
 
 // among returns the clients that count as the job's. It adds the descendants that have the disk among their arguments and may be
-// on their way to it. Once the node has served a guest, one that sleeps is taken for a subshell of the job's script.
+// on their way to it. Once the node has served a guest, that takes a program that is busy starting: a subshell has the
+// arguments of the job's script, whatever it does.
 func (u *diskUsers) among(descendants []process.ID) (users []leftover) {
 	for _, c := range u.disk.Processes {
 		if u.isJobs(c, descendants) {
@@ -105,7 +119,7 @@ func (u *diskUsers) among(descendants []process.ID) (users []leftover) {
 	}
 	for _, id := range descendants {
 		listed := slices.ContainsFunc(users, func(l leftover) bool { return l.PID == id.PID })
-		if !listed && (!u.used() || id.Busy()) && !id.Dying() && namesDisk(strings.Join(id.Arguments(), " "), u.disk) {
+		if !listed && (!u.used() || id.Busy() && !id.Forked()) && !id.Dying() && u.isNamedBy(id) {
 			users = append(users, leftover{id.PID, id.Name()})
 		}
 	}

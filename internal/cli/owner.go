@@ -26,6 +26,14 @@ func lookupOwner(ctx context.Context, text string) (*nodeapi.Owner, error) {
 	return &nodeapi.Owner{UID: uid, GID: gid}, errors.Join(userErr, groupErr)
 }
 
+// checkOwner refuses what is left of "$USER:$GROUP" when the group's variable is not set.
+func checkOwner(text string) error {
+	if strings.HasSuffix(text, ":") {
+		return errors.New("the group is empty: give one, or leave out the colon")
+	}
+	return nil
+}
+
 // lookupID asks getent, because a static binary cannot load the modules that reach LDAP and other directories.
 func lookupID(ctx context.Context, database, name string) (int, error) {
 	if name == "" {

@@ -8,8 +8,10 @@ import (
 	"slices"
 	"time"
 
+	"github.com/alecthomas/kong"
 	"github.com/dustin/go-humanize"
 
+	"swarmboot/internal/cli/config"
 	"swarmboot/internal/image/piece"
 	"swarmboot/internal/image/publish"
 	"swarmboot/internal/image/store"
@@ -40,7 +42,7 @@ const remarkAfter = 5 * time.Second
 var codecs = map[string]piece.Codec{"zstd": piece.Libzstd, "zstd-small": piece.ZstdSmall, "lz4": piece.LZ4}
 
 // Validate is called by the parser, once the stronger source has chosen between --store and --to.
-func (c *releaseFlags) Validate() error {
+func (c *releaseFlags) Validate(line *kong.Context) error {
 	if c.Store != "" && len(c.To) > 0 {
 		return errors.New("give --store or --to, not both; in the config file, put the one that is meant under [publish] or [commit]")
 	}
@@ -55,6 +57,9 @@ func (c *releaseFlags) Validate() error {
 	}
 	if slices.Contains(c.Tag, c.Name) {
 		return errors.New("--tag must differ from --name")
+	}
+	if c.Store != "" {
+		return config.RefuseTyped(line, "is for origins, and not for --store", "min-origins")
 	}
 	return nil
 }

@@ -157,7 +157,7 @@ func (c *runCommand) end(e *env, disk nodeapi.Disk, outcome nodeapi.Outcome, com
 		}
 	}
 	keptJustNow := end.kept != nil && detached.Disk != nil && detached.Disk.Job != 0
-	wanted := c.Resume || c.KeepOnFailure && outcome != nodeapi.JobPassed || end.commitErr != nil
+	wanted := c.Resume || c.KeepOnFailure && outcome != nodeapi.JobPassed || end.commitErr != nil || commit != nil && c.keptAnew(end.kept)
 	if len(commits) > 0 && keptJustNow && !wanted {
 		if _, err := c.report(e, nodeapi.Detach{VM: disk.VM, ID: disk.ID, Discard: true}, trouble); err == nil {
 			end.kept = nil
@@ -167,6 +167,12 @@ func (c *runCommand) end(e *env, disk nodeapi.Disk, outcome nodeapi.Outcome, com
 		e.log.Info("the disk is kept until detach --discard", "vm", disk.VM, "uri", end.kept.URI)
 	}
 	return end
+}
+
+// keptAnew reports whether somebody else has asked to keep the disk while it was being committed.
+func (c *runCommand) keptAnew(kept *nodeapi.Disk) bool {
+	now, _ := c.node().Disk(context.Background(), kept.VM) // the discard notices a node that is away
+	return now != nil && now.ID == kept.ID && now.Renewed.After(kept.Renewed)
 }
 
 // runJob returns once the command and all that it started have ended.

@@ -12,6 +12,7 @@ import (
 
 	"github.com/alecthomas/kong"
 
+	"swarmboot/internal/cli/config"
 	"swarmboot/internal/node/nodeapi"
 )
 
@@ -33,19 +34,28 @@ type jobCommitFlags struct {
 // jobCommits has the commit for each outcome that has one.
 type jobCommits map[nodeapi.Outcome]*commitCommand
 
-// plan refuses, before the job starts, the settings with which its commit could never work.
-func (f jobCommitFlags) plan(line *kong.Context, vm, data string) (jobCommits, error) {
+// Validate is called by the parser. It refuses the flags that no commit would read.
+func (f *jobCommitFlags) Validate(line *kong.Context) error {
 	if len(f.Tag) > 0 && f.Commit == "" {
-		return nil, wrongValue{errors.New("--tag needs --commit")}
+		return errors.New("--tag needs --commit")
 	}
-	if f.CommitDisk != "" && f.Commit == "" && f.CommitOnFailure == "" {
-		return nil, wrongValue{errors.New("--commit-disk needs --commit or --commit-on-failure")}
+	if f.Commit != "" || f.CommitOnFailure != "" {
+		return nil
+	}
+	return config.RefuseTyped(line, "needs --commit or --commit-on-failure", "commit-disk", "to", "origins", "store", "key", "min-origins")
+}
+
+// plan refuses, before the job starts, the settings with which its commit could never work.
+func (f *jobCommitFlags) plan(line *kong.Context, vm, data string) (jobCommits, error) {
+	origins := strings.Join(f.Origins, ",")
+	if origins == "" && config.Typed(line, "origins") {
+		origins = config.None
 	}
 	configFlag := slices.IndexFunc(line.Model.Flags, func(flag *kong.Flag) bool { return flag.Name == "config" })
 	shared := []string{"commit", vm}
 	for flag, value := range map[string]string{
 		"config": line.FlagValue(line.Model.Flags[configFlag]).(string), "data": data, "disk": f.CommitDisk,
-		"to": strings.Join(f.To, ","), "origins": strings.Join(f.Origins, ","), "store": f.Store, "key": f.Key, "min-origins": f.MinOrigins,
+		"to": strings.Join(f.To, ","), "origins": origins, "store": f.Store, "key": f.Key, "min-origins": f.MinOrigins,
 	} {
 		if value != "" {
 			shared = append(shared, "--"+flag+"="+value)
@@ -62,7 +72,7 @@ func (f jobCommitFlags) plan(line *kong.Context, vm, data string) (jobCommits, e
 				arguments = append(arguments, "--tag="+tag)
 			}
 		}
-		commit, err := parseCommit(arguments)
+		commit, err := parseCommit(arguments, outcome)
 		if err != nil {
 			return nil, wrongValue{fmt.Errorf("the job's disk could not be committed as %q: %w", name, err)}
 		}
@@ -71,12 +81,15 @@ func (f jobCommitFlags) plan(line *kong.Context, vm, data string) (jobCommits, e
 	return commits, nil
 }
 
-func parseCommit(arguments []string) (*commitCommand, error) {
+func parseCommit(arguments []string, outcome nodeapi.Outcome) (*commitCommand, error) {
 	line, _, err := parse(arguments)
 	if err != nil {
 		return nil, err
 	}
 	commit := &line.Host.Commit
+	if outcome != nodeapi.JobPassed { // the environment and the config file can name tags too
+		commit.Tag = nil
+	}
 	if len(commit.To) == 0 {
 		return commit, nil
 	}

@@ -116,6 +116,11 @@ func TestWhatCanBeMeantIsTaken(t *testing.T) {
 		"node --background-rate 1B/s": true, "attach rc --vm a --overlay-limit 20B": false,
 		"node --keep-awake --no-keep-awake": false, "node --origins a:1 --origins b:1": true, "node --origins none": false,
 		"publish - --name rc --size 262144": true, "publish - --name rc --size 0": false, "origin --peers none": true,
+		"node --background-rate 500000": true, "node --background-rate 1000": false, "attach rc --vm a --overlay-limit 1000000": true,
+		"attach rc --vm a --socket-owner qemu:": false, "attach rc --vm a --socket-owner :kvm": true,
+		"run rc --to a:1 -- true": false, "run rc --tag t -- true": false, "run rc --to a:1 --commit-on-failure x -- true": true,
+		"gc --prefix a": false, "gc --keep-tagged 1": false, "gc --keep-last 0": false, "gc --keep-last 1 --prefix a": true,
+		"publish - --name rc --store s --min-origins 2": false, "export rc a.raw --format qcow2": false, "export rc a.qcow2 --format raw": false,
 		"tags _": false, "rm a _": false, "demo _": false, "run rc -- echo _ --json --json": true, "--json version --json": false,
 	} {
 		args := strings.Split(strings.ReplaceAll(line, "_", ""), " ")

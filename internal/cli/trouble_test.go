@@ -65,14 +65,18 @@ func (sickNode) Detach(context.Context, nodeapi.Detach) (nodeapi.Detached, error
 	return nodeapi.Detached{}, syscall.EIO
 }
 
+func serveNode(t *testing.T, node nodeapi.Node) nodeapi.Client {
+	data := must.Get(os.MkdirTemp("", "node")) // TempDir's paths can be too long for a socket
+	server := nodeapi.NewServer(node, slog.New(slog.DiscardHandler))
+	t.Cleanup(func() { server.Close(); os.RemoveAll(data) })
+	go server.Serve(must.Get(nodeapi.Listen(nodeapi.Socket(data), nil))) //nolint:errcheck // it is closed
+	return nodeapi.Client{Data: data}
+}
+
 func TestAFailedJobHearsOfItsTroubleEvenIfItsDetachFails(t *testing.T) {
 	var c runCommand
-	c.Data = must.Get(os.MkdirTemp("", "node")) // TempDir's paths can be too long for a socket
-	defer os.RemoveAll(c.Data)
+	c.Data = serveNode(t, sickNode{}).Data
 	e := &env{log: slog.New(slog.DiscardHandler)}
-	server := nodeapi.NewServer(sickNode{}, e.log)
-	defer server.Close()
-	go server.Serve(must.Get(nodeapi.Listen(nodeapi.Socket(c.Data), nil))) //nolint:errcheck // it is closed
 	trouble := newTroubleLog(e, "vm")
 	c.end(e, nodeapi.Disk{VM: "vm", ID: "id"}, nodeapi.JobFailed, nil, trouble)
 	if len(trouble.told) != 1 || trouble.told[0].Kind != nodeapi.FailedWrites {

@@ -31,6 +31,8 @@ var checks = map[string]func(string) error{
 	"tag":       store.CheckName,
 	"parent":    store.CheckName,
 	"vm":        records.CheckName,
+
+	"socket-owner": checkOwner,
 }
 
 // Validate is kong's last hook before it refuses two flags that exclude each other.

@@ -128,6 +128,18 @@ func TestADefaultTimeToLiveSparesTheDiskOfAVMThatIsShutOff(t *testing.T) {
 	eventually(t, "the kept disk goes", func() bool { return !h.has("written") })
 }
 
+func TestADefaultTimeToLiveStaysOneWhenAResumeIsUndone(t *testing.T) {
+	f := newFarm(t)
+	h := f.newHost()
+	h.attach("vm", "rc")
+	must.Get(h.Detach(t.Context(), nodeapi.Detach{VM: "vm", Keep: true, Lifetime: nodeapi.Lifetime{DefaultTTLSeconds: new(3600.0)}}))
+	resumed := must.Get(h.Attach(t.Context(), nodeapi.Attach{VM: "vm", Image: "rc", Resume: true, Lifetime: ttl(7200)}))
+	kept := must.Get(h.Detach(t.Context(), nodeapi.Detach{VM: "vm", ID: resumed.ID, Keep: true, Lifetime: *resumed.WasKept})).Kept
+	if kept.TTLSeconds != 3600 || !kept.DefaultTTL {
+		t.Errorf("the disk is %+v", kept)
+	}
+}
+
 // restartAfter leaves the signs of a reboot or of none, and of a node that had stopped or had not.
 func (h *host) restartAfter(rebooted, stopped bool) {
 	if stopped {

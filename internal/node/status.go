@@ -125,7 +125,7 @@ func (n *Node) describe(v *vm) nodeapi.Disk {
 	disk := nodeapi.Disk{
 		ID: r.ID, TTLSeconds: r.TTL.Seconds(), DefaultTTL: r.TTL != 0 && r.TTLFrom == life.Default, Expires: v.expiry(), InDoubt: r.Job == nil && v.clients.InDoubt(),
 		VM: r.Name, User: r.User, Image: r.Image, Tag: r.Tag, Unsure: r.Unsure, Digest: r.Digest, Size: r.Size, ReadOnly: r.ReadOnly || r.Kept, Kept: r.Kept,
-		Attached: r.Attached, OverlayLimit: r.OverlayLimit, Activity: v.activity(), Processes: v.clients.List(),
+		Attached: r.Attached, Renewed: r.Renewed, OverlayLimit: r.OverlayLimit, Activity: v.activity(), Processes: v.clients.List(),
 	}
 	for _, d := range r.Disks {
 		disk.Disks = append(disk.Disks, nodeapi.NamedDisk{Name: d.Name, Image: d.Image, Tag: d.Tag, Unsure: d.Unsure, Digest: d.Digest, Size: d.Size})
@@ -149,7 +149,7 @@ func (n *Node) describe(v *vm) nodeapi.Disk {
 		d.URI = nbd.URI(d.Name, d.Socket)
 	}
 	if v.disk != nil {
-		disk.Written, disk.OverlayBytes = v.disk.Written(), v.disk.Usage()
+		disk.Written, disk.Revision, disk.OverlayBytes = v.disk.Written(), v.disk.Revision(), v.disk.Usage()
 	}
 	return disk
 }

@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"fmt"
 	"strings"
 	"syscall"
 	"testing"
@@ -77,4 +78,34 @@ func TestACommitThatFailsKeepsTheJobsDisk(t *testing.T) {
 		o.fails("run rc --vm early "+flags+" -- echo started", 2, cause)
 	}
 	o.wantDisks("a* b* c* d*")
+}
+
+func TestNoSourceOfSettingsTagsAFailedJobsImage(t *testing.T) {
+	t.Parallel()
+	o := newOperator(t, 1).up()
+	o.publish("rc", "gen:16MiB")
+	for tag, job := range map[string]string{"for-passed": "true", "for-failed": "false"} {
+		cmd := o.command(t.Context(), "run rc --commit passed --commit-on-failure failed -- "+job)
+		cmd.Env = append(cmd.Environ(), "SWARMBOOT_TAG="+tag)
+		if output, err := cmd.CombinedOutput(); (err == nil) != (job == "true") {
+			t.Fatalf("%s ended with %v: %s", job, err, output)
+		}
+	}
+	o.run("attach failed --vm a")
+	o.run("attach for-passed --vm b")
+	o.fails("attach for-failed --vm c", 1, "not found")
+}
+
+func TestADiskThatIsKeptDuringItsJobsCommitStays(t *testing.T) {
+	t.Parallel()
+	o := newOperator(t, 1).up()
+	o.publish("rc", "gen:16MiB")
+	j := o.startJob("--vm vm --commit next")
+	must.Pass(t, o.Origins.Pause())
+	fmt.Fprintln(j.input, 0)
+	o.until("the commit begins", func() bool { return o.disks() == "vm*" })
+	o.run("detach vm --keep")
+	must.Pass(t, o.Origins.Resume())
+	j.endsWith(0)
+	o.wantDisks("vm*")
 }

@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"os/exec"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -58,6 +60,7 @@ func TestAJobThatLeavesAGuestBehindHasNotPassed(t *testing.T) {
 		"still starting":   {"sh", "-c", `qemu-io -f raw -c 'write 0 4k' "$SWARMBOOT_URI"; "$@" -S -drive "$SWARMBOOT_DRIVE" &`, "sh", qemuSystem, "-nodefaults", "-display", "none"},
 		"waiting to start": {"sh", "-c", `sh -c 'sleep 600; qemu-io "$0"' "$SWARMBOOT_URI" &`},
 		"in a loop":        {"sh", "-c", `while :; do qemu-io -f raw -c 'read 0 4k' "$SWARMBOOT_URI"; done >/dev/null &`},
+		"in a write loop":  {"sh", "-c", `qemu-io -f raw -c 'read 0 4k' "$SWARMBOOT_URI"; while :; do qemu-io -f raw -c 'write 0 4k' "$SWARMBOOT_URI"; done >/dev/null &`},
 		"connected":        {"sh", "-c", connected},
 		"in a child":       {"python3", "-c", "import os, socket, sys, time\ns = socket.socket(socket.AF_UNIX); s.connect(os.environ['SWARMBOOT_VHOST_USER'])\nif not os.fork(): time.sleep(600)"},
 	} {
@@ -80,6 +83,7 @@ func TestAJobPassesIfWhatItLeavesBehindIsDoneWithTheDisk(t *testing.T) {
 	for name, script := range map[string]string{
 		"a guest that it has killed": connected + "kill -KILL $!",
 		"a watchdog":                 `(sleep 600; true) & qemu-io -f raw -c 'read 0 4k' "$0"`,
+		"a busy subshell":            `(while :; do :; done) & qemu-io -f raw -c 'read 0 4k' "$0"`,
 	} {
 		if got := o.runJob("--keep-on-failure", "sh", "-c", script, "{uri}"); got.ExitCode != 0 || got.Kept != nil {
 			t.Errorf("with %s, the job ended with %+v", name, got)
@@ -96,6 +100,38 @@ func TestAJobThatLeavesADaemonsGuestRunningHasNotPassed(t *testing.T) {
 	installedQEMU.start(t, "-S", "-drive", o.diskOfVM().Export().QEMU())
 	fmt.Fprintln(j.input, 0)
 	j.endsWith(1)
+	o.wantDisks("vm*")
+}
+
+// The test stands for a service manager, which returns before the guest has reached its disk.
+func TestAJobWhoseGuestIsStillStartingElsewhereHasNotPassed(t *testing.T) {
+	t.Parallel()
+	o := newOperator(t, 1).up()
+	o.publish("rc", "gen:16MiB")
+	j := o.startJob("--vm vm --keep-on-failure")
+	guest := exec.CommandContext(t.Context(), "sh", "-c", "read line", o.diskOfVM().URI)
+	defer must.Get(guest.StdinPipe()).Close()
+	must.Pass(t, guest.Start())
+	t.Cleanup(func() { _ = guest.Wait() })
+	fmt.Fprintln(j.input, 0)
+	j.endsWith(1)
+	o.wantDisks("vm*")
+}
+
+func TestAJobThatCannotListItsProcessesDoesNotPassWithAGuestLeft(t *testing.T) {
+	t.Parallel()
+	if exec.Command("unshare", "--pid", "--fork", "true").Run() != nil {
+		t.Skip("needs the right to make a PID namespace")
+	}
+	o := newOperator(t, 1).up()
+	o.publish("rc", "gen:16MiB")
+	tool(t, "qemu-io", "--version")
+	job := o.command(t.Context(), "run rc --vm vm --keep-on-failure -- sh -c")
+	job.Args = slices.Concat([]string{"unshare", "--pid", "--fork", "--kill-child", job.Path}, job.Args[1:], []string{connected})
+	job.Path = must.Get(exec.LookPath("unshare"))
+	if output, _ := job.CombinedOutput(); job.ProcessState.ExitCode() != 1 || !strings.Contains(string(output), "has not passed") {
+		t.Errorf("the job ended with %v: %s", job.ProcessState, output)
+	}
 	o.wantDisks("vm*")
 }
 
@@ -133,6 +169,9 @@ func TestARunInsideARunGetsItsOwnDisk(t *testing.T) {
 		if got := o.runJob("--vm outer", job...); got.ExitCode != 0 || !strings.Contains(got.output, "nbd+unix:///inner?") {
 			t.Errorf("%q gave %+v", job, got)
 		}
+	}
+	if got := o.runJob("--vm outer", "echo", "sudo", "-u", self, "cargo", "run", "{uri}"); !strings.Contains(got.output, "nbd+unix:///outer?") {
+		t.Errorf("another program's run gave %+v", got)
 	}
 	for _, job := range [][]string{
 		{"sh", "-c", `"$0" run rc -- echo "$SWARMBOOT_DRIVE"`, self},

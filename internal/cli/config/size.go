@@ -51,12 +51,12 @@ var zeroMeansNoLimit = []string{"overlay-limit", "background-rate"}
 
 // checkPlausible refuses a size or rate that parses, but that nobody can mean. Most often its unit was left out.
 func checkPlausible(flag, written string, bytes int64, isRate bool) error {
-	const sector, block, mebibyte = 512, 4 << 10, 1 << 20
-	least, leastBare := int64(block), int64(mebibyte)
+	const sector, block, megabyte, slowestBareRate = 512, 4 << 10, 1_000_000, 100_000
+	least, leastBare := int64(block), int64(megabyte)
 	if flag == "size" { // a disk's exact size, which scripts take from stat, and which is compared with the image's
 		least, leastBare = sector, sector
-	} else if isRate { // 1B/s is a way to say stop
-		least = 1
+	} else if isRate { // 1B/s is a way to say stop, and no link has as many MB/s or Mb/s as the least bare number
+		least, leastBare = 1, slowestBareRate
 	}
 	switch {
 	case slices.Contains(zeroMeansNoLimit, flag) && !strings.ContainsAny(written, "123456789"):

@@ -1,6 +1,7 @@
 package config
 
 import (
+	"fmt"
 	"os"
 	"slices"
 
@@ -19,6 +20,17 @@ const (
 // Typed reports whether a flag is on the command line itself.
 func Typed(ctx *kong.Context, name string) bool {
 	return slices.ContainsFunc(ctx.Path, func(p *kong.Path) bool { return p.Flag != nil && p.Flag.Name == name && !p.Resolved })
+}
+
+// RefuseTyped fails if any of the flags is on the command line, where it would have no effect. A weaker source serves other
+// uses of the command too, so it may have them.
+func RefuseTyped(ctx *kong.Context, why string, names ...string) error {
+	for _, name := range names {
+		if Typed(ctx, name) {
+			return fmt.Errorf("--%s %s", name, why)
+		}
+	}
+	return nil
 }
 
 func inEnvironment(flag *kong.Flag) bool {

@@ -150,7 +150,11 @@ func Detach(d *Disk, r nodeapi.Detach, caller nodeapi.Caller) (step Step, err er
 	case r.Keep && d.Refused != nil:
 		return Step{}, d.Refused
 	case r.Keep: // also under a job, whose own commands may ask for it
-		step = d.withTTL(r.Lifetime).keep(r.Force && d.InUse || d.InDoubt)
+		next := d.withTTL(r.Lifetime)
+		if r.ID != "" && d.KeptTTL != nil && d.KeptTTLFrom == Default && next.TTL == *d.KeptTTL { // it undoes a resume, so a default stays one
+			next.TTLFrom = Default
+		}
+		step = next.keep(r.Force && d.InUse || d.InDoubt)
 		step.IfUnused = !r.Force && !d.Kept
 		return step, nil
 	case d.heldAgainst(caller) && !r.Force:

@@ -119,7 +119,9 @@ type Disk struct {
 	Kept     bool       `json:"kept"`
 	WasKept  *Lifetime  `json:"was_kept,omitempty"` // if the attach that this answers resumed it, what keeps it as it was
 	Written  bool       `json:"written"`
+	Revision string     `json:"revision,omitempty"` // changes with each write, and when the node reopens the disk
 	Attached time.Time  `json:"attached"`
+	Renewed  time.Time  `json:"renewed,omitzero"` // when it was last attached or kept
 	URI      string     `json:"uri,omitempty"`
 	Socket   string     `json:"socket,omitempty"`
 	// VhostUser is the path of the socket that serves the disk as a vhost-user-blk back end.

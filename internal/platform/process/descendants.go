@@ -3,6 +3,7 @@ package process
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -31,8 +32,25 @@ func adoptOrphans() error {
 func descendants(since uint64) []ID { return descendantsOf(os.Getpid(), since) }
 
 func descendantsOf(ancestor int, since uint64) (found []ID) {
-	if self, err := procfs.Self(); err != nil || self.PID != os.Getpid() {
-		return nil // this /proc numbers the processes of another namespace
+	children := byParent(since)
+	for parents := []ID{{PID: ancestor}}; len(parents) > 0; parents = parents[1:] {
+		next := children[parents[0].PID]
+		delete(children, parents[0].PID)
+		found, parents = append(found, next...), append(parents, next...)
+	}
+	return slices.DeleteFunc(found, func(id ID) bool { return !id.Alive() })
+}
+
+// Younger lists the other processes that are no older than this one, whoever started them.
+func Younger() []ID {
+	all := slices.Concat(slices.Collect(maps.Values(byParent(Of(os.Getpid()).Start)))...)
+	return slices.DeleteFunc(all, func(id ID) bool { return id.PID == os.Getpid() })
+}
+
+// byParent lists the processes that started at that tick or later, under their parents' PIDs.
+func byParent(since uint64) map[int][]ID {
+	if !procIsOurs() {
+		return nil
 	}
 	all, _ := procfs.AllProcs() // the caller tries again
 	children := map[int][]ID{}
@@ -41,12 +59,13 @@ func descendantsOf(ancestor int, since uint64) (found []ID) {
 			children[stat.PPID] = append(children[stat.PPID], ID{PID: p.PID, Start: stat.Starttime})
 		}
 	}
-	for parents := []ID{{PID: ancestor}}; len(parents) > 0; parents = parents[1:] {
-		next := children[parents[0].PID]
-		delete(children, parents[0].PID)
-		found, parents = append(found, next...), append(parents, next...)
-	}
-	return slices.DeleteFunc(found, func(id ID) bool { return !id.Alive() })
+	return children
+}
+
+// procIsOurs is false if /proc numbers the processes of another namespace.
+func procIsOurs() bool {
+	self, err := procfs.Self()
+	return err == nil && self.PID == os.Getpid()
 }
 
 // signal never hits a successor that has the same PID.

@@ -35,6 +35,12 @@ func (id ID) Dying() bool {
 	return id.Alive() && len(threads) > 0 && !slices.ContainsFunc(threads, func(t procfs.ProcStat) bool { return t.Flags&exiting == 0 })
 }
 
+// Forked reports whether the process still runs its parent's program, as a subshell does.
+func (id ID) Forked() bool {
+	stat, _ := statOf(id.PID)
+	return stat.Flags&forkedWithoutExec != 0
+}
+
 func (id ID) threads() (stats []procfs.ProcStat) {
 	threads, _ := procfs.AllThreads(id.PID) // it may have gone, or be hidden
 	for _, thread := range threads {

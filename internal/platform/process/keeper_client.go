@@ -95,10 +95,13 @@ func (k *keeperClient) await(guard *exec.Cmd, line *os.File, hooks Hooks) ending
 	return ending{code: end.Code, signals: end.Signals}
 }
 
-// leftovers lists the job's processes that still run.
+// leftovers lists the job's processes that still run. If /proc cannot list them, one with no PID stands for them all.
 func (r report) leftovers() []ID {
 	if r.Adopter == 0 {
 		return nil
+	}
+	if !procIsOurs() {
+		return []ID{{}}
 	}
 	return descendantsOf(r.Adopter, 0)
 }
