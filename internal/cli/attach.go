@@ -69,7 +69,7 @@ func (v *diskValue) UnmarshalText(text []byte) error {
 		return err
 	}
 	*v = diskValue{Name: name, Blank: int64(size)}
-	return nil
+	return config.CheckPlausible("disk", written, int64(size), false)
 }
 
 // furtherDisks returns what --disk asks for.

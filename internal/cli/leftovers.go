@@ -68,8 +68,9 @@ func (u *diskUsers) await(ctx context.Context, descendants func() []process.ID) 
 		if time.Now().Before(deadline) && retry.Sleep(ctx, leftoverPoll) {
 			continue
 		}
-		// A loop of brief clients may have none connected just now.
-		if len(users) == 0 && len(u.disk.Processes) == 0 && time.Since(u.active) < leftoverPatience/2 {
+		// A loop of brief clients may have none connected just now, or one that is exiting.
+		remaining = slices.DeleteFunc(remaining, process.ID.Dying)
+		if len(users) == 0 && len(remaining) > 0 && !u.hasOnlooker() && time.Since(u.active) < leftoverPatience/2 {
 			return []leftover{{remaining[0].PID, remaining[0].Name()}}
 		}
 		return users
@@ -93,6 +94,14 @@ func (u *diskUsers) look(ctx context.Context) bool {
 	}
 	u.disk, u.fresh = *disk, true
 	return true
+}
+
+// hasOnlooker reports whether a client that stays may account for the disk's activity.
+func (u *diskUsers) hasOnlooker() bool {
+	return slices.ContainsFunc(u.disk.Processes, func(c clients.Client) bool {
+		id := process.Of(c.PID)
+		return !u.sharesPIDs() || id.Alive() && !id.Dying()
+	})
 }
 
 // startedElsewhere lists the processes that are younger than the job and have its disk among their arguments. A service manager

@@ -17,7 +17,7 @@ type compactingNode struct {
 }
 
 func (n *compactingNode) Disk(context.Context, string) (*nodeapi.Disk, error) {
-	return &nodeapi.Disk{ID: "id", Job: os.Getpid(), Written: true, Revision: "1", OverlayBytes: 1<<30 - n.freed.Add(4096)}, nil
+	return &nodeapi.Disk{ID: "id", VM: "vm", Job: os.Getpid(), Written: true, Revision: "1", OverlayBytes: 1<<30 - n.freed.Add(4096)}, nil
 }
 
 func TestCompactionIsNoUseOfAJobsDisk(t *testing.T) {

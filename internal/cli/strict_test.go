@@ -121,6 +121,7 @@ func TestWhatCanBeMeantIsTaken(t *testing.T) {
 		"run rc --to a:1 -- true": false, "run rc --tag t -- true": false, "run rc --to a:1 --commit-on-failure x -- true": true,
 		"gc --prefix a": false, "gc --keep-tagged 1": false, "gc --keep-last 0": false, "gc --keep-last 1 --prefix a": true,
 		"publish - --name rc --store s --min-origins 2": false, "export rc a.raw --format qcow2": false, "export rc a.qcow2 --format raw": false,
+		"attach rc --vm a --disk d=blank:20480": false, "attach rc --vm a --disk d=blank:20KiB": true,
 		"tags _": false, "rm a _": false, "demo _": false, "run rc -- echo _ --json --json": true, "--json version --json": false,
 	} {
 		args := strings.Split(strings.ReplaceAll(line, "_", ""), " ")

@@ -10,17 +10,21 @@ real program, with one origin, one node and QEMU 7.2.
 | With `SWARMBOOT_TAG` set, `--commit-on-failure` moved that tag to the failed job's image | `run` held back only its own `--tag`, and its `commit` read the other sources | `TestNoSourceOfSettingsTagsAFailedJobsImage` |
 | `detach --keep` during a job's commit exited 0, and `run` then deleted the disk | `run` took the keep for its own. It now compares the disk's `renewed` first, which leaves the time between two calls to the node | `TestADiskThatIsKeptDuringItsJobsCommitStays` |
 | After an `attach --resume` that changed the time to live and then failed, the default `ttl` deleted the disk of a VM that was shut off | Undoing the resume turned the default into a chosen time | `TestADefaultTimeToLiveStaysOneWhenAResumeIsUndone` |
-| A job passed whose guest a service manager was still starting | Only descendants were searched for the disk's name. The wider search runs only if the disk is unused | `TestAJobWhoseGuestIsStillStartingElsewhereHasNotPassed` |
+| A job passed whose guest a service manager was still starting | Only descendants were searched for the disk's name. The wider search runs only if the disk is unused, and took `run -- true` from 45 to 63 ms among 660 processes | `TestAJobWhoseGuestIsStillStartingElsewhereHasNotPassed` |
 | `qemu -daemonize` passed under `unshare --pid --fork` with the outer `/proc` | Leftovers that could not be listed counted as none | `TestAJobThatCannotListItsProcessesDoesNotPassWithAGuestLeft` |
 | A sound job failed if it had written much and left a busy helper | Compaction changed the overlay's size, which counted as a use | `TestCompactionIsNoUseOfAJobsDisk` |
 | A sound `test.sh {uri}` failed if it left a busy subshell | A subshell has the script's arguments | `TestAJobPassesIfWhatItLeavesBehindIsDoneWithTheDisk` |
 | `sudo -u swarmboot cargo run {uri}` kept its placeholder | The user's name and a later `run` passed for an inner job | `TestARunInsideARunGetsItsOwnDisk` |
 | `run --to` with no commit, `gc --prefix` and `--keep-tagged` without `--keep-last`, `--min-origins` with `--store`, and `--socket-owner user:` were silently dropped | Nothing read them | `TestWhatCanBeMeantIsTaken` |
 | `--background-rate 500000` and `--overlay-limit 1000000` exited 2 | One bound of 1 MiB served rates and sizes | The same |
+| `--disk data=blank:20480` gave a disk of 20 KiB | The rule for units missed a size inside another value | The same |
 | `export` wrote qcow2 as `x.raw` and raw as `x.qcow2`, files that `publish` refuses | The format won over the name | The same |
 
 Two small faults were found by reading or in passing, and fixed with no test of their own: `run --origins none` did not reach its commit,
 and an interrupted `export` exited 1 and not 75.
+
+The case `in a loop` of `TestAJobThatLeavesAGuestBehindHasNotPassed` failed once. The code let such a job pass if its client was exiting at the
+very last look, and no longer does. That cause is inferred: 112 such jobs on four busy cores all failed as they should, before the change and after.
 
 ## What is still open
 

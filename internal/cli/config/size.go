@@ -49,8 +49,8 @@ func (r *Rate) UnmarshalText(text []byte) error {
 // Zero lifts these limits, which is how a stronger source undoes a weaker one's.
 var zeroMeansNoLimit = []string{"overlay-limit", "background-rate"}
 
-// checkPlausible refuses a size or rate that parses, but that nobody can mean. Most often its unit was left out.
-func checkPlausible(flag, written string, bytes int64, isRate bool) error {
+// CheckPlausible refuses a size or rate that parses, but that nobody can mean. Most often its unit was left out.
+func CheckPlausible(flag, written string, bytes int64, isRate bool) error {
 	const sector, block, megabyte, slowestBareRate = 512, 4 << 10, 1_000_000, 100_000
 	least, leastBare := int64(block), int64(megabyte)
 	if flag == "size" { // a disk's exact size, which scripts take from stat, and which is compared with the image's

@@ -54,9 +54,9 @@ func (m strictMapper) Decode(ctx *kong.DecodeContext, target reflect.Value) erro
 	}
 	switch value := reflect.Indirect(target).Interface().(type) {
 	case Size:
-		return checkPlausible(ctx.Value.Name, items[0], int64(value), false)
+		return CheckPlausible(ctx.Value.Name, items[0], int64(value), false)
 	case Rate:
-		return checkPlausible(ctx.Value.Name, items[0], int64(value), true)
+		return CheckPlausible(ctx.Value.Name, items[0], int64(value), true)
 	}
 	return nil
 }
