@@ -86,8 +86,8 @@ func (o *Origin) lookUpAnyhow(ctx context.Context, q originapi.Confirmation) (or
 			return answer, err
 		}
 	}
-	// The records of a store that has been in no farm are proposals, and the other members may have given their names to other bytes.
-	onlyProposals := !o.farm.Status().HasLog && o.catalog.Farm() == "" && len(o.otherMembers()) > 0
+	// A store that has yet to join the host's farm only proposes names, which the other members may have given to other bytes.
+	onlyProposals := !o.farm.Status().HasLog && len(o.otherMembers()) > 0 && o.catalog.IsNewTo(q.Receipt.Farm)
 	if record, err := o.lastKnown(q.Name); !errors.Is(err, store.ErrNotFound) && !onlyProposals {
 		return originapi.Answer{Record: record, Unconfirmed: true}, err
 	}

@@ -36,6 +36,10 @@ one's bytes for good, with no word. A refusal is the lesser harm.
 `publish --store` only proposes a name, and [the log](../one-log.md) binds it. If the folder or `origins` shows several members, the command exits 75 unless the folder's origin runs.
 Where nothing shows that, the proposal loses when the store joins the farm, and its bytes are kept as `NAME.conflict-DIGEST`. The confirmed image is never refused.
 
+A first form still gave the proposal's bytes, as unconfirmed, while that origin had no log and the others were off. It now refuses a host that has met the farm. Refusing every host
+was tried, and failed the fault tests: a new farm whose one origin died in its first moments booted nothing. To a host that has met no farm the two are the same, so it gets the
+store's bytes with the warning, and `attach --confirmed` refuses them.
+
 `fixed/x9-empty-store-reuses-name.sh` checks both.
 
 The first store of a new farm of several origins needs `--origins none` on a machine whose config file names them.

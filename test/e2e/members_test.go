@@ -194,6 +194,24 @@ func TestAWitnessIsAddedToAPairAndRetired(t *testing.T) {
 	f.eventually("gc")
 }
 
+// The host meets the farm that the two copies begin, and the second copy is then put back as it was before that.
+func TestACopyOfAFarmsFirstStoreGivesNamesWhileTheOtherIsOff(t *testing.T) {
+	t.Parallel()
+	o := newOperator(t, 1)
+	data := o.image("rc.raw", smallImage+"1")
+	must.Get(o.Publish(t.Context(), "rc", o.path("rc.raw")))
+	o.image("other.raw", smallImage+"2")
+	must.Get(o.Publish(t.Context(), "other", o.path("other.raw")))
+	restore := o.backUp(o.Origins[1])
+	o.up().eventually("images --check")
+	must.Pass(t, o.Hosts.Stop())
+	o.up().run("attach other --vm first")
+	must.Pass(t, o.Origins.Kill())
+	restore()
+	o.start(o.Origins[1:])
+	expect(t, dial(t, o.run("attach rc --vm vm")), 0, data)
+}
+
 func TestTheLastOfAPairGoesOnAloneAfterARestart(t *testing.T) {
 	f := newReleasedFarm(t, 0)
 	must.Pass(t, f.Origins.Kill(), f.Origins[:1].Start())

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"path/filepath"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -137,6 +138,10 @@ func TestAnUpgradeUnderGuests(t *testing.T) {
 				u.works()
 			}
 			u.fails("publish rc.raw --name early", 1, "upgrade")
+			u.until("a refusal names the older origin", func() bool { // it does not wait long for that one's answer
+				_, err := u.try("tag rc stable")
+				return exitCodeOf(err) == 75 && strings.Contains(err.Error(), "upgrade the older one")
+			})
 			u.install(u.Origins[1-first].Only())
 			u.works()
 			u.eventually("images --check")

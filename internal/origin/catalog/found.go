@@ -58,11 +58,23 @@ func Found(previous []byte, encoded map[string][]byte) ([]byte, error) {
 		s.plant(seeds)
 	}
 	if s.Farm == "" && len(members) > 1 && len(s.Names) > 0 {
-		// The same stores give the same ID, and the receipts then show whether such a farm has lost its log.
-		s.Farm = newFarmID(piece.Sum(fmt.Append(nil, s.liveRecords())).String())
+		s.Farm = s.seededFarm()
 	}
 	s.loseOrigin()
 	return json.Marshal(s)
+}
+
+// seededFarm is the ID of a farm that begins with these images. The same stores give the same ID, and the receipts then show
+// whether such a farm has lost its log.
+func (s *State) seededFarm() FarmID {
+	return newFarmID(piece.Sum(fmt.Append(nil, s.liveRecords())).String())
+}
+
+// IsNewTo reports whether a farm has begun, and neither this catalogue nor a copy of it has been part of that.
+func (c *Catalog) IsNewTo(farm FarmID) bool {
+	c.mu.RLock()
+	defer c.mu.RUnlock()
+	return c.state.Farm == "" && farm != "" && farm != c.state.seededFarm()
 }
 
 // plant fills an empty state with what some seeds have.

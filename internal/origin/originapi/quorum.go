@@ -46,6 +46,7 @@ type quorum struct {
 	who     map[string]Identity // by address
 	named   []string            // every address that the operator gave
 	least   int                 // how many the command needs; 0 = every origin
+	refusal error               // of an origin that runs and takes no part, such as one of another release
 }
 
 // Expect adds addresses that the operator has given for the farm's origins, and that this client does not call.
@@ -71,7 +72,10 @@ func (c *Client) convene(ctx context.Context, least int, purpose Purpose) (quoru
 	if err != nil && (least == 0 || len(who) < least) {
 		return quorum{}, err
 	}
-	q := quorum{c.only(who), who, slices.Concat(c.origins, c.expected), least}
+	q := quorum{c.only(who), who, slices.Concat(c.origins, c.expected), least, nil}
+	if errors.Is(err, ErrRefused) {
+		q.refusal = errors.New(err.Error())
+	}
 	q.optional = least > 0
 	for _, origin := range c.origins {
 		if q.has(origin) {
@@ -140,7 +144,7 @@ func (q quorum) meet(ctx context.Context) (meeting, error) {
 			for _, o := range outcomes {
 				err = errors.Join(err, o.err)
 			}
-			return meeting{}, err
+			return meeting{}, errors.Join(q.refusal, err)
 		}
 		m := meeting{outcomes[first].reply, outcomes[first].origin}
 		err = q.checkMembers(ctx, m)
