@@ -29,7 +29,7 @@ fail, fill or hang. Each fault below has a test that fails without its fix.
 - A backup of a lone origin from while its peer was forgotten does not wait for that peer, although `--peers` lists it. If the peer has returned since and is off now,
   only a host's receipt shows that the backup is old. The release before the log waited.
 - A store that `publish --store` has filled, and that has no log yet, gives its own names unconfirmed while its peers are off. A new farm's seeded copies need that to boot
-  before both have started. If such a store is put in place of an emptied one, with a used name, a host that does not know the name gets the wrong bytes until a peer answers.
+  before both have started. If such a store is put in place of an emptied one, with a used name, a host that has met no farm gets the wrong bytes until a peer answers.
 
 ## Speed
 
