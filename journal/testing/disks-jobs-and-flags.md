@@ -41,10 +41,13 @@ very last look, and no longer does. That cause is inferred: 112 such jobs on fou
   and the node's. Only the typed one expired, and after KILL it was 7 days late.
 - **Resumed disks** stayed through a killed node, a second resume, a job that could not start, a full standard output, `detach --force` and expiry.
 - **A container that restarted** with its node, guest and job, and a new `/dev/shm`: no `detach` and no time to live deleted a disk.
+- **Folders that took no change** (`chattr +i`) and an ext4 with no blocks or inodes left, with kills of the node: no disk was lost that had been read, kept
+  or resumed, or whose job had failed or could not commit.
+- **`forget`** took a host that was emptied and stopped at once, and refused one with a kept disk or one attached just before its stop.
 - **Guests left behind** by `-daemonize` (NBD, vhost-user, paused, read-only, and in a job with its own `/proc`), `setsid`, `nohup`, `qemu-nbd --fork`
   and `qemu-storage-daemon` failed their jobs. `ssh-agent`, a watchdog, a pipeline, process substitution and an unawaited `kill` passed.
 - **Exports** of nine sparse images, from 512 bytes to 3 TiB with odd sizes and data across table bounds, and of a grown commit, matched by
   `qemu-img compare` in both formats. A full folder, a damaged store and a signal left no file. A reader's key changed nothing.
 - **Empty and repeated settings** were refused from every source that was tried, and did not break commands that lack the flag.
 
-Not tried: full or read-only data folders, a reboot, key rotation, `forget`, QEMU 10, and real libvirt, systemd or Docker.
+Not tried: a reboot, key rotation, QEMU 10, and real libvirt, systemd or Docker.

@@ -170,7 +170,7 @@ func TestARunInsideARunGetsItsOwnDisk(t *testing.T) {
 			t.Errorf("%q gave %+v", job, got)
 		}
 	}
-	if got := o.runJob("--vm outer", "echo", "sudo", "-u", self, "cargo", "run", "{uri}"); !strings.Contains(got.output, "nbd+unix:///outer?") {
+	if got := o.runJob("--vm outer", "echo", "sudo", "-u", self, "cargo", "run", "{uri}"); !strings.Contains(got.output, "cargo run nbd+unix:///outer?") {
 		t.Errorf("another program's run gave %+v", got)
 	}
 	for _, job := range [][]string{
