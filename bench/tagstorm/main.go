@@ -39,7 +39,6 @@ var (
 	hosts    = flag.Int("hosts", 1000, "how many hosts")
 	attaches = flag.Int("attaches", 16000, "how many lookups begin in one second")
 	fault    = flag.String("fault", "kill", "what happens to the leader: kill, pause or none")
-	leader   = flag.String("leader", "origin", "who must lead then: origin or witness")
 )
 
 const images = 64 // the tag moves through these in turn, ten times a second
@@ -119,7 +118,7 @@ func (f *farm) stop(which ...int) {
 func persist(ctx context.Context, call func() error) error {
 	ctx, cancel := context.WithTimeout(ctx, 10*time.Second)
 	defer cancel()
-	err, backoff := call(), retry.Backoff{Pause: 50 * time.Millisecond}
+	err, backoff := call(), retry.Backoff{Pause: 50 * time.Millisecond, Max: 500 * time.Millisecond}
 	for retry.Worthwhile(err) && retry.Sleep(ctx, backoff.Next()) {
 		err = call()
 	}
@@ -133,7 +132,7 @@ func move(ctx context.Context, operator *originapi.Client, image int64) error {
 	})
 }
 
-// prepare publishes the images, and restarts the leader until a member of the wanted kind leads. It returns that member.
+// prepare publishes the images, and restarts the leader until an origin leads, which is the harder case. It returns that member.
 func (f *farm) prepare(ctx context.Context, operator *originapi.Client) (int, error) {
 	for i := range images {
 		err := persist(ctx, func() error {
@@ -153,7 +152,7 @@ func (f *farm) prepare(ctx context.Context, operator *originapi.Client) (int, er
 		leaders := regexp.MustCompile(`leader=(\S+)`).FindAllSubmatch(text, -1)
 		if err == nil && len(leaders) > 0 {
 			i := slices.Index(members, string(leaders[len(leaders)-1][1]))
-			if (i == 2) == (*leader == "witness") {
+			if i < 2 {
 				return i, nil
 			}
 			f.stop(i)

@@ -52,6 +52,9 @@ func (n *Node) Attach(ctx context.Context, a nodeapi.Attach) (nodeapi.Disk, erro
 			}
 			return n.describe(n.renewed(v)), nil
 		}
+		if err := n.checkImagesRemain(ctx, v.record); err != nil {
+			return nodeapi.Disk{}, err
+		}
 		if err := n.awaitTurn(ctx, v, step); err != nil {
 			return nodeapi.Disk{}, err
 		}

@@ -66,6 +66,9 @@ func (n *Node) Changes(caller context.Context, c nodeapi.Compare) (nodeapi.Chang
 		if v.writable() {
 			if err := v.clients.CheckNone(); err != nil {
 				return out, retry.Later(nodeapi.InUse.Errorf("the disk of VM %s is in use: %w; shut the VM down first", c.VM, err))
+			} else if v.record.Job == nil && v.clients.InDoubt() {
+				return out, retry.Later(nodeapi.InUse.Errorf("the disk of VM %s may be in use by a process from before the node's restart, which the node cannot check; "+
+					"make sure that its guest has ended, and run `detach --keep` first", c.VM))
 			}
 		}
 		v.boot.reads.damage.Store(nil) // the guest may have written over it since

@@ -125,6 +125,8 @@ func TestADiskInDoubtCanBeKeptOrGivenANewGuest(t *testing.T) {
 	h := f.newHost(func(c *Config) { c.SharedMemory = "" })
 	kept, written := h.attachForAnHour(), h.attach("written", "rc")
 	h.restartAfter(false, false)
+	_, err := h.commit("written", "next", f.store, leaveAlone)
+	wantError(t, err, "may be in use")
 	if expires := must.Get(h.Detach(t.Context(), nodeapi.Detach{VM: "vm", Keep: true})).Kept.Expires; expires.After(time.Now().Add(time.Hour)) {
 		t.Errorf("any reader has lost the disk, which expires only at %v", expires)
 	}

@@ -3,6 +3,7 @@ package node
 import (
 	"os"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -73,4 +74,29 @@ func TestGCSparesWhatAHostThatIsCutOffCanAttach(t *testing.T) {
 		t.Errorf("once the host was back, gc freed %v", freed)
 	}
 	f.expect(disk, f.image)
+}
+
+func TestADiskWhoseImageIsGoneIsRefusedUntilTheSameBytesArePublished(t *testing.T) {
+	f := newFarm(t)
+	h, operator := f.newHost(), f.operator()
+	f.scribble(h.attach("vm", "rc"))
+	must.Get(h.Detach(t.Context(), nodeapi.Detach{VM: "vm", Keep: true}))
+	addr := h.node.self.Addr
+	h.kill()
+	must.Get(operator.Remove(t.Context(), []string{"rc"}))
+	eventually(t, "the host is forgotten", func() bool {
+		was, err := operator.Forget(t.Context(), addr, true)
+		return err == nil && was.Host
+	})
+	if freed := f.collect(); !slices.Equal(freed, []string{"rc"}) {
+		t.Fatalf("gc freed %v", freed)
+	}
+	h.start()
+	eventually(t, "the host hears of the removal", func() bool { return slices.Contains(h.node.resolver.ledger.Page().Removed, "rc") })
+	eventually(t, "the disk is refused", func() bool {
+		_, err := h.Attach(t.Context(), nodeapi.Attach{VM: "vm", Image: "rc", Resume: true})
+		return err != nil && strings.Contains(err.Error(), "publish the same bytes")
+	})
+	f.publish("again", "", f.image)
+	must.Get(h.commit(h.resume("vm").VM, "next", f.store, leaveAlone))
 }

@@ -71,9 +71,13 @@ func (r *resolver) ask(ctx context.Context, ref catalog.Ref, mayRecall bool) (or
 	asking, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	image, err := r.origins.Resolve(asking, ref)
-	backoff := retry.Backoff{Pause: 50 * time.Millisecond}
+	backoff := retry.Backoff{Pause: 50 * time.Millisecond, Max: 500 * time.Millisecond}
 	for !mayRecall && retry.Worthwhile(err) && retry.Sleep(asking, backoff.Next()) {
+		refusal := err
 		image, err = r.origins.Resolve(asking, ref)
+		if retry.Worthwhile(err) && asking.Err() != nil { // the try that was cut short says less than the one before it
+			err = refusal
+		}
 	}
 	switch {
 	case err == nil:

@@ -9,6 +9,8 @@ import (
 	"net/http"
 	"slices"
 
+	"swarmboot/internal/image/index"
+	"swarmboot/internal/image/piece"
 	"swarmboot/internal/image/store"
 	"swarmboot/internal/origin/catalog"
 	"swarmboot/internal/origin/originapi"
@@ -74,6 +76,15 @@ func (o *Origin) collect(r *http.Request, c originapi.Collection) (report store.
 	_ = o.keepRoom() // the timer logs any failure
 	o.audit(ctx, "collected", "images", len(report.Images), "freed", report.Freed)
 	return report, errors.Join(o.look(), o.library.Prune(plan.Keep))
+}
+
+// gone asks the store, since it keeps the pieces of a freed image that a host has claimed in time.
+func (o *Origin) gone(r *http.Request, digest piece.Name) (bool, error) {
+	if _, err := o.store.ByDigest(digest); !errors.Is(err, store.ErrNotFound) {
+		return false, err
+	}
+	missing, err := o.store.Missing(r.Context(), store.Record{Digest: digest, Size: index.AnySize})
+	return len(missing) > 0, err
 }
 
 // keepRoom tops up the store's reserve.

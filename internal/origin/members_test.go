@@ -135,7 +135,7 @@ func TestAReturningMemberKeepsToTheNewEpochAndLosesNoImage(t *testing.T) {
 }
 
 // Such a backup does not wait for the peer, so only a host can tell that it is old.
-func TestABackupFromWhileAPeerWasForgottenIsFoundOutByAReceipt(t *testing.T) {
+func TestABackupFromWhileAPeerWasForgottenWaitsForThatPeer(t *testing.T) {
 	slow.Test(t)
 	t.Parallel()
 	r, ctx := newRig(t, 2), t.Context()
@@ -146,16 +146,23 @@ func TestABackupFromWhileAPeerWasForgottenIsFoundOutByAReceipt(t *testing.T) {
 	backup := a.backup()
 	r.start()
 	r.publishTagged("rc2", numbered(2), "latest")
-	h := r.joined(0)
-	r.awaitReceipt(h)
 	r.stop()
 	a.startOn(backup)
-	wantRetry(t, h.attach(ctx, "latest"))
-	eventually(t, "the log has the loss", func() bool { return a.catalog.CheckHistory() != nil })
+	wantRetry(t, r.joined(0).attach(ctx, "latest"))
 	_, _, err := uploadTo(ctx, r.client(keys.Publisher), 1, "rc2", numbered(3))
 	wantRetry(t, err)
 	b.start()
 	eventually(t, "the peer mends it", func() bool { image, _ := r.gives("latest"); return image == "rc2" })
+
+	for range 2 { // the operator's word lasts for one run
+		b.stop()
+		must.Get(r.client(keys.Publisher, a).Forget(ctx, b.addr, true))
+		must.Pass(t, a.Ready())
+		a.restart()
+	}
+	a.peers = nil
+	a.restart()
+	eventually(t, "it is ready once its peers lack the other", func() bool { return a.Ready() == nil })
 }
 
 func TestOriginsThatRestartInTurnRememberThatAThirdIsForgotten(t *testing.T) {

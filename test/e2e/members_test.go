@@ -69,7 +69,7 @@ func (f releasedFarm) changesAreRefused() (refusal string) {
 func (f releasedFarm) onlyNamesAttach() {
 	f.t.Helper()
 	f.until("a name is unconfirmed", func() bool { return strings.Contains(f.eventually(f.attach("rc1")), `"unsure":true`) })
-	f.refuses(map[string]string{f.attach("latest"): "latest", f.attach("rc1 --confirmed"): "confirm", "tag rc1 latest": "no majority"})
+	f.refuses(map[string]string{f.attach("latest"): "cannot confirm", f.attach("rc1 --confirmed"): "confirm", "tag rc1 latest": "no majority"})
 }
 
 // refuses runs some commands, each of which must exit 75 with its cause. They run together, since each first tries for a while.

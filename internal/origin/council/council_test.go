@@ -189,7 +189,10 @@ func TestForgettingEitherOfAPair(t *testing.T) {
 			f.get(stays).set("tag=1")
 			f.awaitProblem(gone, "forgotten")
 			f.stop(gone, stays)
-			f.start(stays, "a", "b").set("tag=2")
+			f.start(stays, "a", "b")
+			f.awaitProblem(stays, "waiting for "+gone) // its disk may be from before the other's return
+			f.stop(stays)
+			f.start(stays, stays).set("tag=2")
 			f.start(gone, "a", "b").expect("tag=2")
 			f.awaitVoters("a", "b")
 		})

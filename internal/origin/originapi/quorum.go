@@ -95,6 +95,8 @@ func (q quorum) checkUnbalanced(ctx context.Context) error {
 	second := q.only(q.who)
 	second.transport = q.transport.Clone()
 	defer second.transport.CloseIdleConnections()
+	ctx, cancel := context.WithTimeout(ctx, quorumGrace)
+	defer cancel()
 	again, _ := askEach[Identity](ctx, second, PathIdentify, Purpose{}) // the command itself meets any failure
 	for origin, who := range again {
 		if who.Run != q.who[origin].Run {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -71,6 +72,14 @@ func (c *Client) take(ref catalog.Ref, image Image) error {
 		return err
 	}
 	return c.ledger.Take(image.Record)
+}
+
+// Gone reports whether every origin says at once that gc has freed the image with a digest.
+func (c *Client) Gone(ctx context.Context, digest piece.Name) bool {
+	ctx, cancel := context.WithTimeout(ctx, confirmGrace)
+	defer cancel()
+	gone, err := each[bool](ctx, c, PathGone, digest)
+	return err == nil && !slices.Contains(slices.Collect(maps.Values(gone)), false)
 }
 
 // Release follows a Resolve or a Recall that succeeded, once the host lists the new VM or there will be none.

@@ -20,10 +20,11 @@ func (m *Member) excused(addr string) bool {
 	return m.isSelf(addr) || !m.awaits(addr) && m.tried(addr)
 }
 
-// awaits reports whether a lone origin that starts with this peer waits for it.
+// awaits reports whether a lone origin that starts with this peer waits for it. A disk on which the peer is forgotten may be from
+// before its return, and no other voter can show that. So while the operator still lists the peer, only their word in this run excuses it.
 func (m *Member) awaits(peer string) bool {
 	_, forgotten := m.state.Forgotten[peer]
-	return !forgotten && !m.isSelf(peer)
+	return (!forgotten || m.startedAlone && slices.Contains(m.config.Peers, peer)) && !m.isSelf(peer)
 }
 
 // withholding reports whether it has just given seats to others, and a crash would make it a lone origin again.
@@ -101,7 +102,7 @@ func (m *Member) Force(addr string) error {
 	if !m.log.exists() && m.damage != nil {
 		return m.problem()
 	}
-	m.forcing, m.failure, m.foundAt = addr, nil, 0
+	m.forcing, m.failure, m.foundAt, m.startedAlone = addr, nil, 0, false
 	m.sleep()
 	return nil
 }

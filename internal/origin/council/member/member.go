@@ -45,6 +45,8 @@ type Member struct {
 	state    State // what has been applied to the machine
 	nextBase State // the snapshot that the next compaction makes the base
 	damage   error // why the disk's log could not be read, until another replaces it
+	// startedAlone is set from a start on a lone origin's log until the operator forces an epoch.
+	startedAlone bool
 
 	network
 	waking
@@ -62,6 +64,7 @@ func Start(config Config, saved Log, damage error) (*Member, error) {
 			return nil, err
 		}
 	}
+	m.startedAlone = m.state.lone()
 	if config.Seed != nil {
 		m.seed = config.Seed()
 	}

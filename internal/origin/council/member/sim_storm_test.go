@@ -165,9 +165,6 @@ func (s *storm) restart(m *machine, down time.Duration) {
 	case way == 1:
 		disk = oneOf(s.farm, m.backups...)
 	}
-	if len(disk.Base.Seats) == 1 && len(disk.Base.Forgotten) > 0 { // Nothing tells such a member that it is no longer alone.
-		return
-	}
 	s.say("%s gets one of the %s, of epoch %d and commit %d", m.name, kind, disk.Base.Era.Epoch, disk.Commit)
 	s.counts[kind]++
 	m.disk, m.lostState = disk, true
