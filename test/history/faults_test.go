@@ -37,7 +37,7 @@ type fault struct {
 	burden bool
 	// lodger has a VM stand on a removed image meanwhile: on the victim, if that is a host.
 	lodger bool
-	// loses is set if the victim loses state. One member at a time may, and only while both origins have every image.
+	// loses is set if the victim loses state. One member at a time may, and an origin only while both origins have every image.
 	loses bool
 	// blackout is set if it also strikes every witness.
 	blackout bool
@@ -153,6 +153,8 @@ func (f *farm) strikeAtOnce(d fault, victims []*machine, hold time.Duration) err
 	if d.loses && !victims[0].isHost() {
 		f.intact.Lock()
 		defer f.intact.Unlock()
+	}
+	if d.loses && victims[0].isOrigin() {
 		if err := f.awaitReplaceable(); err != nil {
 			return err
 		}

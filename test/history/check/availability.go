@@ -54,7 +54,7 @@ func (c *checker) owed(cmd Command) (rule string, owed bool) {
 	}
 	whole := down == 0
 	majority := whole || down == 1 && len(c.Witnesses) > 0
-	if failed(faults, cmd.Host) > 0 || failed(faults, c.Origins...) > 0 && c.mayLackPieces(cmd) {
+	if failed(faults, cmd.Host) > 0 || failed(faults, c.Origins...) > 0 && (c.mayLackPieces(cmd) || c.mayMeanNothing(cmd)) {
 		return "", false
 	}
 	switch {
@@ -84,6 +84,27 @@ func (c *checker) mayLackPieces(cmd Command) bool {
 		return slices.ContainsFunc(c.Commands, func(move Command) bool { return move.Tag == cmd.Tag && move.Start < cmd.End && scarce(move.Name) })
 	}
 	return (cmd.Verb == "attach" || cmd.Verb == "tag") && scarce(cmd.Name)
+}
+
+// mayMeanNothing reports whether an attach's word may have been free. A host says "not found" only if every origin does,
+// since one of them may have begun another farm.
+func (c *checker) mayMeanNothing(attach Command) bool {
+	if attach.Verb != "attach" {
+		return false
+	} else if attach.Tag == "" {
+		return c.byName[attach.Name] == nil || c.byName[attach.Name].confirmed > attach.Start
+	}
+	set, deleted := time.Duration(-1), time.Duration(-1) // the start of the last move, and the end of the last untag
+	for _, move := range c.Commands {
+		switch {
+		case move.Tag != attach.Tag || move.Verb == "attach":
+		case move.Verb == "untag" && move.mayBeMade() && move.Start < attach.End:
+			deleted = max(deleted, move.End)
+		case move.Exit == exitDone && !move.Stayed && move.End < attach.Start:
+			set = max(set, move.Start)
+		}
+	}
+	return deleted >= set
 }
 
 // mayBeCutOff reports whether a change to an attach's word may have been under way when a fault began.

@@ -105,6 +105,8 @@ func TestCommandsAreOwedAnAnswer(t *testing.T) {
 		{name: "a name, from the last origin", command: find("a"), down: []string{"o0", "w0"}, owed: true},
 		{name: "a name, with no origin", command: find("a"), down: []string{"o0", "o1"}},
 		{name: "a name, on a failed host", command: find("a"), down: []string{"h0"}},
+		{name: "a free name, with an origin down", command: find("z"), down: []string{"o0"}},
+		{name: "a free name, with the witness down", command: find("z"), down: []string{"w0"}, owed: true},
 		{name: "a name that only one origin has", command: find("scarce"), down: []string{"o0"}},
 		{name: "a confirmed name, from the last origin", command: find("a").with(confirmed), down: []string{"o0", "w0"}},
 		{name: "a tag, with an origin down", command: tagIs("a"), down: []string{"o0"}, owed: true},
