@@ -8,7 +8,7 @@ release, efbb8a3 the second, and 352526e the third.
 [testing/](testing) has their reports and untried leads, and [what the fixes cost together](testing/costs-and-gaps.md).
 
 To understand the design, read [routing](routing.md), [piece-format](piece-format.md), [steering](steering.md), [resident-pieces](resident-pieces.md) and
-[catalogue](catalogue.md) first.
+[one-log](one-log.md) first.
 
 ## Moving pieces
 
@@ -95,10 +95,11 @@ To understand the design, read [routing](routing.md), [piece-format](piece-forma
 | [judging-sources](judging-sources.md) | Every layer of a source is judged alike, and only `--force-raw` ignores a header. | Yes. |
 | [origin-catch-up](origin-catch-up.md) | Origins agree without a leader, through claims, witnesses and holds. | Only the copying of pieces does. [catalogue](catalogue.md) replaced the rest. |
 | [removed-names](removed-names.md) | Hosts hear of removed names, so that they do not attach them from memory. | The aim does. [catalogue](catalogue.md) replaced the mechanism. |
-| [catalogue](catalogue.md) | Names, tags and hosts are facts that merge in any order, and hosts release an image before it is freed. | Yes, but [keeping-images](keeping-images.md) overturned its handling of clones. |
+| [catalogue](catalogue.md) | Names, tags and hosts are facts that merge in any order, and hosts release an image before it is freed. | Only the hosts' releases do. [one-log](one-log.md) replaced the merge. |
 | [keeping-images](keeping-images.md) | A copy of a host becomes a new host, commits are counted apart, and the catalogue is bounded. | Yes, but [doubt](doubt.md) closed most of what it left open. |
-| [doubt](doubt.md) | A host is also its machine, and an origin that knows no other listens to the hosts before it decides. | Yes. |
+| [doubt](doubt.md) | A host is also its machine, and an origin that knows no other listens to the hosts before it decides. | The first part does. [one-log](one-log.md) replaced the rest with a trash and receipts. |
 | [one-authority](one-authority.md) | The catalogue alone says what a name means, and the store follows it. | Yes. |
+| [one-log](one-log.md) | Names, tags and hosts are a state machine behind one log, and a removed image waits a week after any restart. | Yes. |
 | [council](council.md) | A Raft log whose members repair old and empty disks before they vote, and wait for a disk only to acknowledge. | Yes. |
 
 ## Watching a farm

@@ -38,7 +38,9 @@ func (f *testFarm) remembering() *host {
 func TestARemovedNameComesBackNeitherFromMemoryNorFromAnOldDisk(t *testing.T) {
 	f := newFarm(t)
 	backup := t.TempDir()
+	f.stopOrigin() // or a file could vanish under the copy
 	must.Do(os.CopyFS(backup, os.DirFS(f.store)))
+	f.startOrigin()
 	h := f.remembering()
 	must.Get(f.operator().Remove(t.Context(), []string{"rc"}))
 	if held := must.Get(f.operator().Collect(t.Context(), originapi.Retention{})).Trash; len(held) != 1 {
