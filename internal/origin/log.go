@@ -45,7 +45,7 @@ type membership struct {
 	folder catalog.FarmID // the farm that the store was in when it was opened, if it says
 
 	reporting    *semaphore.Weighted             // held from reading the catalogue's News until they are logged
-	shown        atomic.Pointer[catalog.Receipt] // a host's, of a change that this member lacked
+	shown        atomic.Pointer[catalog.Receipt] // a host's or its own, of a change that this member lacked
 	freeingUntil atomic.Pointer[time.Time]
 }
 
@@ -72,12 +72,34 @@ func (o *Origin) join(config Config) error {
 	o.peers.listed = slices.Compact(slices.Sorted(slices.Values(slices.Concat(config.Peers, seed.Peers()))))
 	o.farm.Council, err = council.Open(council.Config{
 		Peers: o.peers.listed, FS: sharedFiles{o.disk}, Dir: config.Store, WithRoom: o.withRoom, Log: o.log,
-		Machine: o.catalog, Seed: func() []byte { return encoded }, Found: catalog.Found, Call: o.peers.callCouncil,
+		Machine: machine{o.catalog, &o.farm}, Seed: func() []byte { return encoded }, Found: catalog.Found, Call: o.peers.callCouncil,
 	})
 	if err == nil {
 		o.farm.run = o.farm.Status().Run
 	}
 	return err
+}
+
+// machine is the catalogue as the log drives it.
+type machine struct {
+	*catalog.Catalog
+	farm *membership
+}
+
+// Restore keeps this member's own receipt as it would a host's, since the log that it takes may lack a change that it had applied.
+func (m machine) Restore(snapshot []byte) error {
+	before := m.Receipt()
+	err := m.Catalog.Restore(snapshot)
+	if m.farm.wants(m.Catalog, before) {
+		m.farm.shown.Store(&before)
+	}
+	return err
+}
+
+// wants reports whether a catalogue lacks a receipt's change, and not that of the receipt which is kept already.
+func (f *membership) wants(c *catalog.Catalog, receipt catalog.Receipt) bool {
+	shown := f.shown.Load()
+	return (shown == nil || !c.Lacks(*shown)) && c.Lacks(receipt)
 }
 
 // sharedFiles makes files that a group which may publish into the store can read.
@@ -179,7 +201,7 @@ func (o *Origin) report(ctx context.Context) error {
 	}
 	if shown := o.farm.shown.Load(); shown != nil && o.catalog.Lacks(*shown) && o.confirm(ctx) == nil {
 		if o.catalog.Lacks(*shown) && o.catalog.CheckHistory() == nil {
-			o.log.Error("a host has the receipt of a change that the log lacks", "err", catalog.ErrHistoryLost)
+			o.log.Error("a host or this member has the receipt of a change that the log lacks", "err", catalog.ErrHistoryLost)
 			commands = append(commands, catalog.Command{Lose: shown})
 		}
 	}
@@ -208,8 +230,7 @@ func (o *Origin) receipt() catalog.Receipt {
 
 // show takes a host's receipt, and keeps it if it is true and the catalogue lacks its change.
 func (o *Origin) show(receipt catalog.Receipt) {
-	shown := o.farm.shown.Load()
-	if (shown == nil || !o.catalog.Lacks(*shown)) && o.catalog.Lacks(receipt) && o.peers.ring.Signed(keys.Origin, receipt.Claim(), receipt.Signature) {
+	if o.farm.wants(o.catalog, receipt) && o.peers.ring.Signed(keys.Origin, receipt.Claim(), receipt.Signature) {
 		o.farm.shown.Store(&receipt)
 	}
 }

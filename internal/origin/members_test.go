@@ -126,6 +126,8 @@ func TestAReturningMemberKeepsToTheNewEpochAndLosesNoImage(t *testing.T) {
 	must.Pass(t, err)
 
 	r.start()
+	eventually(t, "the returning member has shown the loss, with no host's help", func() bool { return left.catalog.CheckHistory() != nil })
+	must.Pass(t, operator.Pardon(ctx))
 	r.awaitCopies("once", "twice", catalog.Aside(earlier).Name)
 	for _, s := range r.origins {
 		if image, err := r.client(keys.Node, s).Resolve(ctx, catalog.Ref{Name: "twice"}); err != nil || image.Digest != later.Digest || !s.hasData(earlier) {
@@ -134,7 +136,6 @@ func TestAReturningMemberKeepsToTheNewEpochAndLosesNoImage(t *testing.T) {
 	}
 }
 
-// Such a backup does not wait for the peer, so only a host can tell that it is old.
 func TestABackupFromWhileAPeerWasForgottenWaitsForThatPeer(t *testing.T) {
 	slow.Test(t)
 	t.Parallel()
@@ -220,4 +221,57 @@ func TestAHostThatNamesARetiredOriginInPlaceOfAMemberFailsTheCheck(t *testing.T)
 	if err := all.Replaceable(); err == nil || !strings.Contains(err.Error(), "would not call every origin") {
 		t.Errorf("the check gave %v", err)
 	}
+}
+
+func TestTheLastOfThreeMakesChangesOnceOneIsForgottenByForce(t *testing.T) {
+	slow.Test(t)
+	t.Parallel()
+	r, ctx := newFarm(t, 2, 1), t.Context()
+	r.publishTagged("rc1", numbered(1), "latest")
+	r.stop()
+	r.origins[0].start()
+	operator := r.client(keys.Publisher, r.origins[0])
+	must.Get(operator.Forget(ctx, r.origins[1].addr, true))
+	_, _, err := uploadTagged(ctx, operator, 0, "rc2", numbered(2), "latest")
+	must.Pass(t, err)
+	r.start()
+	r.wantTag("latest", "rc2")
+}
+
+// copiesOfALoneStore returns a farm that is off, in which two origins have each run alone on a copy of one store.
+// The second has been started more often, and then only the first has rolled the tag "latest" back to rc1.
+func copiesOfALoneStore(t *testing.T, alsoOnTheCopy ...string) *rig {
+	r := newRig(t, 1)
+	r.publishTagged("rc1", numbered(1), "latest")
+	r.publishTagged("rc2", numbered(2), "latest")
+	original, twin := r.origins[0], r.add(false)
+	twin.disk = original.backup()
+	original.order(catalog.Command{Tag: &catalog.Tagging{Tag: "latest", Image: catalog.Ref{Name: "rc1"}}})
+	original.stop()
+	for range 4 {
+		twin.restart()
+		r.settle()
+	}
+	for _, tag := range alsoOnTheCopy {
+		twin.order(catalog.Command{Tag: &catalog.Tagging{Tag: tag, Image: catalog.Ref{Name: "rc2"}}})
+	}
+	twin.stop()
+	r.listPeers()
+	return r
+}
+
+func TestACopyOfALoneStoreThatHasOnlyBeenStartedUndoesNoChange(t *testing.T) {
+	slow.Test(t)
+	t.Parallel()
+	r := copiesOfALoneStore(t)
+	r.start()
+	r.wantTag("latest", "rc1")
+}
+
+func TestCopiesOfALoneStoreThatHaveBothChangedShowTheLoss(t *testing.T) {
+	slow.Test(t)
+	t.Parallel()
+	r := copiesOfALoneStore(t, "beta", "nightly")
+	r.start()
+	eventually(t, "the log has the loss", func() bool { return r.origins[1].catalog.CheckHistory() != nil })
 }

@@ -63,8 +63,13 @@ func (c *Catalog) Restore(snapshot []byte) error {
 	return nil
 }
 
-// Blank reports whether the farm has yet to make its first change.
-func (c *Catalog) Blank() bool { return c.Farm() == "" }
+// Changes rises with each change to names and tags. It is 0 until the farm has an ID.
+func (c *Catalog) Changes() uint64 {
+	if receipt := c.Receipt(); receipt.Farm != "" {
+		return receipt.Number + 1
+	}
+	return 0
+}
 
 // Changed returns a channel that is closed at the next change to anything but the hosts.
 func (c *Catalog) Changed() <-chan struct{} {

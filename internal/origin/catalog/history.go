@@ -72,7 +72,7 @@ func (s *State) decide(c Command) Outcome {
 
 // ErrHistoryLost is the refusal of tags and changes by a farm whose log lacks a change that it once made.
 var ErrHistoryLost = retry.Later(errors.New("the farm refuses tags and changes, since its log has lost changes, as when every member is restored from a backup: " +
-	"start the members on newer copies, or accept the loss with `swarmboot forget --lost-history`, and then check every tag"))
+	"stop every member and then start them on newer copies, or accept the loss with `swarmboot forget --lost-history`, and then check every tag"))
 
 // Receipt is an origin's signed word that the farm has reached a point. Hosts keep the latest, and show it to every origin.
 type Receipt struct {

@@ -191,10 +191,10 @@ func TestAReceiptShowsARollback(t *testing.T) {
 func TestAFarmBeginsWithItsFirstChangeAndNotWithAProposal(t *testing.T) {
 	f, proposal := newFarm(t), binding("rc1")
 	proposal.Bind.Proposal = true
-	if outcome := f.do(proposal); !f.Blank() || outcome.Begun != "" {
+	if outcome := f.do(proposal); f.Changes() != 0 || outcome.Begun != "" {
 		t.Errorf("a lone origin's proposal began farm %q", f.Farm())
 	}
-	if outcome := f.do(tagging("rc1", "latest")); f.Blank() || outcome.Begun != f.Farm() || f.do(binding("rc2")).Begun != "" {
+	if outcome := f.do(tagging("rc1", "latest")); f.Changes() == 0 || outcome.Begun != f.Farm() || f.do(binding("rc2")).Begun != "" {
 		t.Errorf("the first change said %q of farm %q", outcome.Begun, f.Farm())
 	}
 }

@@ -19,7 +19,6 @@ import (
 const (
 	tailEntries = 64
 	patience    = 5 * time.Second
-	callTimeout = 3 * time.Second
 	forceAfter  = 2500 * time.Millisecond // longer than an election
 	closeWait   = time.Second
 )
@@ -58,7 +57,8 @@ type Config struct {
 	// Found returns the first snapshot, from each founder's seed by address, which is "" for a lone origin.
 	// previous is nil, or the snapshot of a lone origin's log that is being given further members. Found must do no I/O.
 	Found func(previous []byte, seeds map[string][]byte) ([]byte, error)
-	// Call delivers a request to the Serve of the member at an address.
+	// Call delivers a request to the Serve of the member at an address. It must fail if that is silent for a few seconds,
+	// but not because a message is long, since one may have the whole log.
 	Call func(ctx context.Context, addr string, request []byte) (reply []byte, err error)
 	Log  *slog.Logger
 }
@@ -169,12 +169,10 @@ func (c *Council) save(log *member.Log) {
 
 // call returns nil if it fails.
 func (c *Council) call(request *member.Request) *member.Reply {
-	ctx, cancel := context.WithTimeout(c.ctx, callTimeout)
-	defer cancel()
 	var reply member.Reply
 	data, err := json.Marshal(request)
 	if err == nil {
-		data, err = c.config.Call(ctx, request.To, data)
+		data, err = c.config.Call(c.ctx, request.To, data)
 	}
 	if err == nil {
 		err = json.Unmarshal(data, &reply)

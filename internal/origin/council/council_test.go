@@ -78,6 +78,13 @@ func TestARunningLoneOriginGrows(t *testing.T) {
 	f.start("a").expect("tag=2")
 }
 
+func TestANewcomerThatNobodyListsSaysSo(t *testing.T) {
+	f := newFarm(t)
+	f.start("a").set("tag=1")
+	f.start("b", "a")
+	f.awaitProblem("b", "add it to peers")
+}
+
 func TestALoneOriginGoesOnIfItCannotTakeANewcomer(t *testing.T) {
 	f := newFarm(t)
 	f.seeds["b"] = "unfit"

@@ -48,10 +48,10 @@ func (w *words) Restore(snapshot []byte) error {
 	return json.Unmarshal(snapshot, &w.values)
 }
 
-func (w *words) Blank() bool {
+func (w *words) Changes() uint64 {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	return len(w.values) == 0
+	return uint64(len(w.values))
 }
 
 func (w *words) get(word string) string {
@@ -132,6 +132,8 @@ func (f *farm) start(name string, peers ...string) *origin {
 			to, paused := f.running[addr], f.paused[addr] || f.paused[name]
 			f.mu.Unlock()
 			if paused {
+				ctx, cancel := context.WithTimeout(ctx, 3*time.Second)
+				defer cancel()
 				<-ctx.Done()
 				return nil, ctx.Err()
 			} else if to == nil {

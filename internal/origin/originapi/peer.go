@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"time"
 
 	"swarmboot/internal/image/piece"
 	"swarmboot/internal/image/profile"
@@ -41,9 +42,15 @@ func (c *Client) Confirm(ctx context.Context, question Confirmation) (Answer, er
 	return call[Answer](ctx, c, c.origins[0], PathConfirm, question)
 }
 
-// Council carries a message of the log to the client's only member.
+// Council carries a message of the log to the client's only member. The reply may have the whole log, so only its beginning
+// has a time limit. After that, the connection's pings find a member that has died.
 func (c *Client) Council(ctx context.Context, message []byte) ([]byte, error) {
+	const patience, slowestRate = 3 * time.Second, 250_000 // bytes a second
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	silent := time.AfterFunc(patience+time.Duration(len(message))*time.Second/slowestRate, cancel)
 	body, err := c.post(ctx, c.origins[0], PathCouncil, bytes.NewReader(message))
+	silent.Stop()
 	if err != nil {
 		return nil, err
 	}

@@ -190,7 +190,7 @@ func (q quorum) checkMembers(ctx context.Context, m meeting) error {
 		member, listed := m.Members[who.Self]
 		if who.Farm.Excludes(m.Farm) {
 			return otherFarm(origin, m.origin)
-		} else if (len(m.Members) > 1 || who.Run != q.who[m.origin].Run) && (!listed || who.Self == "" || member.Witness) {
+		} else if (len(m.Members) > 1 || who.Run != q.who[m.origin].Run) && (!listed || who.Self == "" && member.Run != who.Run || member.Witness) {
 			return stranger(origin)
 		}
 		reached[who.Self] = true

@@ -16,8 +16,8 @@ type Machine interface {
 	Snapshot() []byte
 	// Restore replaces the whole state, also with an older one or another farm's.
 	Restore(snapshot []byte) error
-	// Blank reports whether no user has changed anything yet.
-	Blank() bool
+	// Changes rises with each change that a user makes, and with nothing else. It is 0 until the first.
+	Changes() uint64
 }
 
 // Era names one unbroken run of Raft. Only members of the same era exchange Raft's messages.

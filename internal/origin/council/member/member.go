@@ -174,10 +174,11 @@ func (m *Member) compact() {
 }
 
 func (m *Member) head() head {
+	changes := m.config.Machine.Changes()
 	return head{
 		Era: m.state.Era, Term: m.log.Term, Last: m.log.at(m.log.lastIndex()), Commit: m.state.Point, Chain: m.state.Chain,
-		Commands: m.state.Commands,
-		Lone:     m.state.lone(), Blank: m.log.exists() && m.config.Machine.Blank() && !slices.ContainsFunc(m.uncommitted(), Entry.isCommand),
+		Commands: m.state.Commands, Changes: changes,
+		Lone: m.state.lone(), Blank: m.log.exists() && changes == 0 && !slices.ContainsFunc(m.uncommitted(), Entry.isCommand),
 	}
 }
 

@@ -70,6 +70,7 @@ type head struct {
 	Commit   Point  `json:"commit"`
 	Chain    uint32 `json:"chain"` // at Commit
 	Commands uint64 `json:"commands"`
+	Changes  uint64 `json:"changes"`
 	Lone     bool   `json:"lone,omitempty"`
 	Blank    bool   `json:"blank,omitempty"`
 }
@@ -101,8 +102,8 @@ func (h head) compare(other head) int {
 	case h.Era.Log != other.Era.Log:
 		return cmp.Or(prefer(h.exists(), other.exists()), prefer(h.firm(), other.firm()), prefer(!h.Blank, !other.Blank),
 			shared, used, cmp.Compare(h.Era.Log, other.Era.Log))
-	case h.Lone && other.Lone: // Copies of a lone log count their terms apart, so terms say nothing.
-		return cmp.Or(cmp.Compare(h.Era.Epoch, other.Era.Epoch), cmp.Compare(h.Commands, other.Commands))
+	case h.Lone && other.Lone: // Copies of a lone log count their terms apart, so terms say nothing, and each start adds commands.
+		return cmp.Or(cmp.Compare(h.Era.Epoch, other.Era.Epoch), cmp.Compare(h.Changes, other.Changes), cmp.Compare(h.Commands, other.Commands))
 	case h.Era != other.Era:
 		return cmp.Or(cmp.Compare(h.Era.Epoch, other.Era.Epoch), shared, used, cmp.Compare(h.Era.Draw, other.Era.Draw))
 	}

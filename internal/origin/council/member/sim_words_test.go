@@ -40,7 +40,7 @@ func (c *counters) Restore(snapshot []byte) error {
 	return json.Unmarshal(snapshot, c)
 }
 
-func (c *counters) Blank() bool { return len(c.Versions) == 0 }
+func (c *counters) Changes() uint64 { return uint64(len(c.Versions)) }
 
 // registers checks reads and changes of some words for linearizability. Since all members apply the same commands, versions give the only
 // possible order. So it is enough that no operation sees an earlier version than one that had been seen when it began.

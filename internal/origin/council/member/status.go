@@ -105,13 +105,13 @@ func (m *Member) wakingProblem() error {
 		return errors.New("this origin has been forgotten: stop it, or restart it to rejoin the farm")
 	case m.damage != nil && len(awaited) == 0:
 		return fmt.Errorf("%w; no other member has the log, so restore the store from a backup, or list the farm's other members in peers", m.damage)
+	case len(m.addrs) == 0 && !slices.ContainsFunc(awaited, func(addr string) bool { return m.reportFrom(addr) == nil }):
+		return errors.New("no member knows this origin's address: add it to peers")
 	case len(awaited) > 0:
 		return fmt.Errorf("waiting for %s, which may know of later changes: start it, even on an empty store, or if it is off for good, run `swarmboot forget --force %s`",
 			strings.Join(awaited, " and "), awaited[0])
 	case m.damagedFounder():
 		return errors.New("another member's log is damaged, and none has a copy: restore its store from a backup")
-	case len(m.addrs) == 0:
-		return errors.New("no member knows this origin's address: add it to peers")
 	}
 	return errors.New("waiting for the other members to give this origin a seat")
 }
