@@ -1,6 +1,6 @@
 # Breaking the log
 
-A model that had not written the code read the origin, the catalogue and the council, and then aimed about 30 sequences at promises 3, 6 and 7, on real processes. Each ran once or twice.
+A model that had not written the code read the origin, the catalogue and the council, and then aimed about 35 sequences at promises 3, 6 and 7, on real processes. Each ran once or twice.
 
 ## What broke
 
@@ -28,15 +28,19 @@ A member keeps its own receipt only in memory. If it dies between taking the oth
 - A full disk on one of three, and a read-only one on a lone origin, also while it grows.
 - `forget --force` killed at three moments, with the origin killed next. A repeated `forget`.
 - `publish --store` beside a witnessed farm, with a free name and a taken one.
+- A frozen file system under one of three, one of two and a lone origin. Tags attached, and no refused change was made after the thaw.
+- 60 publishes with INT or TERM after 25 to 320 ms. The 38 that exited 0 were bound, and the other 22 were not. None had an unknown outcome.
+- 40 s of `gc --grace 0 --keep-last 1` in a loop, beside 89 publishes, attaches, and an origin killed every 5 s. All 74 disks read right, though the host's cache may have had their pieces.
 
 ## Loud, and left as it is
 
 - With one origin emptied in mid-upgrade, tags are refused until the other is upgraded.
 - Origins of 0.4.0 that never were peers stay two farms, and one must be emptied.
+- `rm` on a lone origin whose disk is frozen exits 75 with a bare HTTP/2 stream error, which does not name the disk.
 - A rebuild that misses the witness keeps the old names, with no pieces.
 - `publish --store` into a witness's folder exits 75, and the witness then starts only on another folder.
 - A name that was removed a moment before a lone origin stopped and lost its log came back after `forget --lost-history`, since its tombstone was not yet written.
 
 ## Not tried
 
-Hung disks, `publish` and `commit` killed at their last step, and `gc` racing with attaches or restarts were only read, with no finding. The largest catalogue had 20,000 names.
+A killed `commit`, and `gc` racing with `forget`, were only read, with no finding. The largest catalogue had 20,000 names.
