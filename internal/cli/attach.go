@@ -23,7 +23,8 @@ type diskFlags struct {
 	ReadOnly     bool        `help:"Refuse writes to all of the VM's disks."`
 	Size         config.Size `placeholder:"SIZE" help:"Make the first disk larger than the image; the rest reads as zeros."`
 	OverlayLimit config.Size `placeholder:"SIZE" help:"Fail this guest's writes with ENOSPC once they fill this much of the host's disk."`
-	SocketOwner  string      `placeholder:"USER[:GROUP]" help:"Who may open the disk's socket (default: you, root and the node's user)."`
+	SocketOwner  string      `placeholder:"USER[:GROUP]" help:"Who may open the disk's socket or file (default: you, root and the node's user)."`
+	File         verbatim    `env:"-" config:"table" xor:"path" placeholder:"PATH" help:"Give the disk as an ordinary file at this path, and a further disk at PATH.NAME."`
 	Confirmed    bool        `help:"Exit 75 unless the origins can confirm that the name has not been removed. A tag is always confirmed."`
 	Resume       bool        `xor:"old" help:"Go on with the VM's disk, although it has been written to or kept."`
 	Fresh        bool        `xor:"old" help:"If the VM has a disk, delete it and make a clean one."`
@@ -129,7 +130,7 @@ func qualified(word, disk string) string {
 }
 
 // forms returns the ways to name each of a VM's disks, by the value of --format, qualified.
-func forms(disk nodeapi.Disk) map[string]string {
+func forms(disk nodeapi.Disk, file diskPath) map[string]string {
 	all, exports := map[string]string{}, disk.Exports()
 	for i, d := range disk.All() {
 		export := exports[i]
@@ -138,13 +139,16 @@ func forms(disk nodeapi.Disk) map[string]string {
 		} {
 			all[qualified(format, d.Name)] = form
 		}
+		if file != "" {
+			all[qualified("file", d.Name)] = file.of(d.Name)
+		}
 	}
 	return all
 }
 
 // printForms prints one form of each of a VM's disks, in the guest's order.
-func printForms(w io.Writer, disk nodeapi.Disk, format string) {
-	form := forms(disk)
+func printForms(w io.Writer, disk nodeapi.Disk, file diskPath, format string) {
+	form := forms(disk, file)
 	for _, d := range disk.All() {
 		fmt.Fprintln(w, form[qualified(format, d.Name)])
 	}
@@ -153,17 +157,39 @@ func printForms(w io.Writer, disk nodeapi.Disk, format string) {
 type attachCommand struct {
 	VM string `name:"vm" required:"" help:"The VM's name, which is also the NBD export's."`
 	diskFlags
-	Format string `enum:"uri,qemu,libvirt,blockdev,vhost-user,json" default:"uri" help:"What to print for each disk: ${enum}."`
+	Socket verbatim `env:"-" config:"table" xor:"path" placeholder:"PATH" help:"Link this path to the disk's socket, and PATH.NAME to a further disk's. Only processes that start later may connect."`
+	Format string   `enum:"uri,qemu,libvirt,blockdev,vhost-user,json" default:"uri" help:"What to print for each disk: ${enum}."`
 }
 
 func (c *attachCommand) Run(e *env, line *kong.Context) error {
-	disk, err := c.attach(e, line, nodeapi.Attach{VM: c.VM}, c.node().Attach)
+	socket, err := c.checkPath(e, c.VM, "--socket", c.Socket, fitsSocket)
+	if err != nil {
+		return err
+	}
+	file, err := c.checkFile(e, c.VM)
+	if err != nil {
+		return err
+	}
+	if file != "" && config.Typed(line, "format") && c.Format != "json" {
+		return wrongValue{errors.New("--file prints the file's path, so the only --format that goes with it is json")}
+	}
+	disk, err := c.attach(e, line, nodeapi.Attach{VM: c.VM, Fence: socket != ""}, c.node().Attach)
 	if err != nil {
 		return err
 	}
 	formatWins := config.Typed(line, "format") && !config.Typed(line, "json")
 	e.json = c.Format == "json" || e.json && !formatWins
-	err = e.print(disk.WithForms(), func(w io.Writer) { printForms(w, disk, c.Format) })
+	if socket != "" {
+		disk, err = socket.link(e.ctx, disk, c.Format == "vhost-user")
+	} else if file != "" {
+		c.Format = "file"
+		_, err = c.serveFiles(e.ctx, file, disk)
+	}
+	if err == nil {
+		err = e.print(disk.WithForms(), func(w io.Writer) { printForms(w, disk, file, c.Format) })
+	} else if disk.WasKept == nil {
+		e.log.Warn("the disk stays attached, without its path", "vm", disk.VM)
+	}
 	if disk.WasKept != nil && e.ctx.Err() != nil {
 		err = retry.Later(context.Cause(e.ctx))
 	}

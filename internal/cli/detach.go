@@ -5,6 +5,7 @@ import (
 
 	"github.com/alecthomas/kong"
 
+	"swarmboot/internal/node/diskpath"
 	"swarmboot/internal/node/nodeapi"
 )
 
@@ -31,6 +32,9 @@ func (c *detachCommand) Run(e *env, line *kong.Context) (err error) {
 		return err
 	}
 	newTroubleLog(e, c.VM).see(result.Disk)
+	if err := diskpath.Remove(e.ctx, socketsOf(result.Disk)...); err != nil {
+		e.log.Warn("leaving the disk's file to its server", "err", err)
+	}
 	if !result.Existed {
 		e.log.Info("there is no such VM, so nothing was detached", "vm", c.VM)
 	} else if result.Kept != nil && !c.Keep {
@@ -38,7 +42,7 @@ func (c *detachCommand) Run(e *env, line *kong.Context) (err error) {
 	}
 	return e.print(result, func(w io.Writer) {
 		if c.Keep {
-			printForms(w, *result.Kept, "uri")
+			printForms(w, *result.Kept, "", "uri")
 		}
 	})
 }

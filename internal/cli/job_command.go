@@ -28,7 +28,7 @@ func (v *verbatim) Decode(ctx *kong.DecodeContext) error {
 }
 
 // formats maps each placeholder's name to its form of the disk. libvirt's is only a variable.
-var formats = map[string]string{"uri": "uri", "drive": "qemu", "blockdev": "blockdev", "vhost-user": "vhost-user", "libvirt": "libvirt"}
+var formats = map[string]string{"uri": "uri", "drive": "qemu", "blockdev": "blockdev", "vhost-user": "vhost-user", "libvirt": "libvirt", "file": "file"}
 
 // variable returns the name of a placeholder's variable, such as SWARMBOOT_DRIVE_DATA for {drive:data}.
 func variable(placeholder string) string {
@@ -43,9 +43,9 @@ func isVariableOf(placeholder, setting string) bool {
 // Each pattern's groups are the text before a placeholder, its name, its disk's name, and any text after it.
 // A disk's name is matched loosely, so that a wrong one is refused and not passed on.
 var (
-	leadingPlaceholder = regexp.MustCompile(`^()\{(uri|drive|blockdev|vhost-user)(?::([-.\w]+))?\}`)
-	// uriOption matches {uri} as the whole value of an option, alone or in a list. The text of a script hardly ever looks like that.
-	uriOption       = regexp.MustCompile(`((?:^|,)[-.\w]+=)\{(uri)(?::([-.\w]+))?\}(,|$)`)
+	leadingPlaceholder = regexp.MustCompile(`^()\{(uri|drive|blockdev|vhost-user|file)(?::([-.\w]+))?\}`)
+	// uriOption matches {uri} or {file} as the whole value of an option, alone or in a list. The text of a script hardly ever looks like that.
+	uriOption       = regexp.MustCompile(`((?:^|,)[-.\w]+=)\{(uri|file)(?::([-.\w]+))?\}(,|$)`)
 	vhostUserOption = regexp.MustCompile(`(=)\{(vhost-user)(?::([-.\w]+))?\}()`)
 )
 
@@ -83,6 +83,17 @@ func (c jobCommand) hasPlaceholder() bool { return len(disksOfPlaceholders(c)) >
 
 // diskNames lists the disks that the job's own placeholders stand for.
 func (c jobCommand) diskNames() []string { return disksOfPlaceholders(c[:c.ownLength()]) }
+
+// wantsFile reports whether one of the job's own placeholders is {file} or {file:NAME}.
+func (c jobCommand) wantsFile() (wanted bool) {
+	for _, argument := range c[:c.ownLength()] {
+		expand(string(argument), func(format, _ string) string {
+			wanted = wanted || format == "file"
+			return ""
+		})
+	}
+	return wanted
+}
 
 func disksOfPlaceholders(arguments []verbatim) (names []string) {
 	for _, argument := range arguments {
@@ -153,8 +164,8 @@ func expand(argument string, form func(format, disk string) string) string {
 }
 
 // withDisk gives the job its disk, in its arguments and in its environment.
-func (c jobCommand) withDisk(e *env, disk nodeapi.Disk) *exec.Cmd {
-	form, own := forms(disk), c.ownLength()
+func (c jobCommand) withDisk(e *env, disk nodeapi.Disk, file diskPath) *exec.Cmd {
+	form, own := forms(disk, file), c.ownLength()
 	arguments := make([]string, len(c))
 	for i, argument := range c {
 		arguments[i] = string(argument)
@@ -179,7 +190,9 @@ func (c jobCommand) withDisk(e *env, disk nodeapi.Disk) *exec.Cmd {
 	for name, format := range formats {
 		cmd.Env = slices.DeleteFunc(cmd.Env, func(setting string) bool { return isVariableOf(name, setting) }) // an outer job's
 		for _, d := range disk.All() {
-			cmd.Env = append(cmd.Env, variable(qualified(name, d.Name))+"="+form[qualified(format, d.Name)])
+			if value, exists := form[qualified(format, d.Name)]; exists {
+				cmd.Env = append(cmd.Env, variable(qualified(name, d.Name))+"="+value)
+			}
 		}
 	}
 	cmd.Env = append(cmd.Env, "SWARMBOOT_VM_NAME="+disk.VM)

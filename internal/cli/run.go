@@ -9,6 +9,7 @@ import (
 	"io"
 	"os"
 	"os/signal"
+	"path/filepath"
 	"strings"
 	"sync"
 	"syscall"
@@ -38,7 +39,7 @@ type runCommand struct {
 	diskFlags
 	KeepOnFailure bool `help:"Keep the disk unless the command exits with 0 of its own accord."`
 	jobCommitFlags
-	Command jobCommand `arg:"" help:"What to run, after --. An argument may begin with {drive}, {uri} or {blockdev}, and {uri} or {vhost-user} may be an option's value, as in file={uri}. {drive:NAME} and so on stand for a further disk."`
+	Command jobCommand `arg:"" help:"What to run, after --. An argument may begin with {drive}, {uri}, {file} or {blockdev}, and {uri}, {file} or {vhost-user} may be an option's value, as in file={uri}. {drive:NAME} and so on stand for a further disk."`
 }
 
 // runResult is the last line of the output under --json.
@@ -64,6 +65,13 @@ func (c *runCommand) Run(e *env, line *kong.Context) error {
 	if err := c.checkDisks(); err != nil {
 		return err
 	}
+	if c.File == "" && c.Command.wantsFile() {
+		c.File = verbatim(filepath.Join(os.TempDir(), "swarmboot-"+strings.ToLower(rand.Text()[:16])+".raw"))
+	}
+	file, err := c.checkFile(e, vm)
+	if err != nil {
+		return err
+	}
 	// A disk that may be committed must outlast a job that cannot reach its node, or is killed.
 	request := nodeapi.Attach{VM: vm, UntilExit: true, KeepOnFailure: c.KeepOnFailure || len(commits) > 0, Pending: c.Resume}
 	disk, err := c.attach(e, line, request, func(ctx context.Context, a nodeapi.Attach) (nodeapi.Disk, error) {
@@ -75,7 +83,7 @@ func (c *runCommand) Run(e *env, line *kong.Context) error {
 		return err
 	}
 	trouble := newTroubleLog(e, disk.VM)
-	code, left, err := c.runJob(e, disk, trouble)
+	code, left, err := c.runJob(e, disk, file, trouble)
 	if err != nil {
 		c.end(e, disk, nodeapi.JobNotStarted, commits, trouble)
 		return err
@@ -176,15 +184,22 @@ func (c *runCommand) keptAnew(kept *nodeapi.Disk) bool {
 }
 
 // runJob returns once the command and all that it started have ended.
-func (c *runCommand) runJob(e *env, disk nodeapi.Disk, trouble *troubleLog) (code int, left []leftover, err error) {
+func (c *runCommand) runJob(e *env, disk nodeapi.Disk, file diskPath, trouble *troubleLog) (code int, left []leftover, err error) {
 	if err := c.checkDiskNames(disk.Names()); err != nil {
 		return 0, nil, err
+	}
+	if file != "" {
+		stopServing, err := c.serveFiles(e.ctx, file, disk)
+		if err != nil {
+			return 0, nil, err
+		}
+		defer stopServing()
 	}
 	stopWatching := sync.OnceFunc(trouble.watch(c.node(), disk.ID))
 	defer stopWatching()
 	running, stopReporting := context.WithCancel(context.Background())
 	defer stopReporting()
-	code, err = process.Run(e.ctx, c.Command.withDisk(e, disk), process.Hooks{
+	code, err = process.Run(e.ctx, c.Command.withDisk(e, disk, file), process.Hooks{
 		Started: func() {
 			if c.Resume {
 				go c.reportStart(running, disk.VM)

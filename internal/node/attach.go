@@ -13,6 +13,7 @@ import (
 	"swarmboot/internal/node/life"
 	"swarmboot/internal/node/nodeapi"
 	"swarmboot/internal/node/records"
+	"swarmboot/internal/platform/process"
 	"swarmboot/internal/platform/retry"
 )
 
@@ -44,6 +45,9 @@ func (n *Node) Attach(ctx context.Context, a nodeapi.Attach) (nodeapi.Disk, erro
 		step, err := host.Attach(n.facts(v), unlike, a, caller)
 		if err != nil {
 			return nodeapi.Disk{}, err
+		}
+		if a.Fence {
+			step.Next.Fence = process.Now()
 		}
 		if step.Do == life.Make {
 			v, err = n.create(ctx, wanted, a, v, step)

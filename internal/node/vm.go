@@ -4,9 +4,11 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"net"
 	"os"
+	"slices"
 	"sync"
 	"time"
 
@@ -203,6 +205,9 @@ func (n *Node) admit(ctx context.Context, v *vm, peer net.Conn, stats *readStats
 	if err := cmp.Or(err, caller.CheckVisible()); err != nil {
 		return nil, err
 	}
+	if err := n.checkFence(v, caller.Process); err != nil {
+		return nil, err
+	}
 	defer stats.writes.end(stats.writes.begin())
 	pass := v.clients.Admit(ctx, caller.Process)
 	if pass == nil {
@@ -215,6 +220,15 @@ func (n *Node) admit(ctx context.Context, v *vm, peer net.Conn, stats *readStats
 		}
 	}
 	return meteredPass{pass, stats}, nil
+}
+
+// checkFence goes by the latest record, since an attach moves the fence and keeps the sockets.
+func (n *Node) checkFence(v *vm, id process.ID) error {
+	fenced := v.record.Fenced(id) || cmp.Or(n.vmNamed(v.record.Name), v).record.Fenced(id)
+	if fenced && !slices.ContainsFunc(v.clients.List(), func(c clients.Client) bool { return c.PID == id.PID }) {
+		return fmt.Errorf("process %d is not known to have started after `attach --socket`, so it may be the guest of an earlier disk", id.PID)
+	}
+	return nil
 }
 
 // close drops the clients and makes their writes durable.

@@ -7,6 +7,8 @@ import (
 	"net"
 	"sync"
 	"time"
+
+	"swarmboot/internal/disk/device"
 )
 
 const (
@@ -54,6 +56,9 @@ func newClient(conn net.Conn, o offer) *Client {
 
 // Size is the export's length in bytes.
 func (c *Client) Size() int64 { return c.size }
+
+// Broken reports whether the connection has ended, even if no call has noticed yet.
+func (c *Client) Broken() bool { return device.PresenceOf(c.conn) != device.Connected }
 
 // ReadAt fills p from the export.
 func (c *Client) ReadAt(p []byte, off int64) error {

@@ -8,8 +8,8 @@ import (
 	"strings"
 )
 
-// reconnectSeconds is how long a guest waits for its node to come back before its requests fail.
-const reconnectSeconds = 600
+// ReconnectSeconds is how long a guest waits for its node to come back before its requests fail.
+const ReconnectSeconds = 600
 
 // openSeconds is how long QEMU waits for the node at its start. Its tries come after 1, 3, 7 and 15 s.
 const openSeconds = 20
@@ -28,7 +28,7 @@ type Blockdev map[string]any
 func (e Export) Blockdev() Blockdev {
 	return Blockdev{
 		"driver": "nbd", "export": e.Name, "server": map[string]string{"type": "unix", "path": e.Socket},
-		"open-timeout": openSeconds, "reconnect-delay": reconnectSeconds, "read-only": e.ReadOnly, "discard": "unmap",
+		"open-timeout": openSeconds, "reconnect-delay": ReconnectSeconds, "read-only": e.ReadOnly, "discard": "unmap",
 	}
 }
 
@@ -58,7 +58,7 @@ func (Export) Device() Device {
 func (e Export) QEMU() string {
 	drive := fmt.Sprintf("if=virtio,werror=report,rerror=report,format=raw,discard=unmap,"+
 		"file.driver=nbd,file.server.type=unix,file.server.path=%s,file.export=%s,file.open-timeout=%d,file.reconnect-delay=%d",
-		OptionValue(e.Socket), OptionValue(e.Name), openSeconds, reconnectSeconds)
+		OptionValue(e.Socket), OptionValue(e.Name), openSeconds, ReconnectSeconds)
 	if e.ReadOnly {
 		drive += ",readonly=on"
 	}
@@ -84,7 +84,7 @@ func (e Export) Libvirt() string {
     <reconnect delay="%d"/>
   </source>
   <target dev="vd%c" bus="virtio"/>%s
-</disk>`, escapeXML(e.Name), escapeXML(e.Socket), reconnectSeconds, 'a'+e.Index, more)
+</disk>`, escapeXML(e.Name), escapeXML(e.Socket), ReconnectSeconds, 'a'+e.Index, more)
 }
 
 func escapeXML(text string) string {

@@ -19,6 +19,9 @@ type State struct {
 	Socket string `json:"socket"`
 	Kept   bool   `json:"kept"`
 	Job    *Job   `json:"job,omitempty"`
+	// Fence keeps out every process that had started by then, unless it is a client already. It is for a disk behind a path
+	// that an earlier disk had, which that disk's QEMU goes on dialling.
+	Fence process.Moment `json:"fence,omitzero"`
 
 	// Resumed is when the disk last ceased to be kept. Its guest boots anew from then.
 	Resumed time.Time `json:"resumed,omitzero"`
@@ -75,6 +78,11 @@ func NewName() string { return strings.ToLower(rand.Text()[:nameLength]) }
 func change(s State) Step {
 	s.Renewed = time.Now()
 	return Step{Do: Change, Next: s}
+}
+
+// Fenced reports whether a process that is not yet a client must be kept out. Anyone may read a kept disk, which has other sockets.
+func (s State) Fenced(id process.ID) bool {
+	return s.Fence != process.Moment{} && !s.Kept && !id.StartedAfter(s.Fence)
 }
 
 // Unsynced reports whether the disk's flushes leave out the device.

@@ -87,6 +87,8 @@ type Attach struct {
 	OverlayLimit int64  `json:"overlay_limit,omitempty"` // 0 = none
 	Owner        *Owner `json:"owner,omitempty"`         // nil = the caller
 	Confirmed    bool   `json:"confirmed,omitempty"`     // refuse a name that would be Unsure
+	// Fence has the disk refuse every process that runs already, except its present clients.
+	Fence bool `json:"fence,omitempty"`
 	// Disks follow the first. Size is only the first's, and every other setting covers them all.
 	Disks []DiskRequest `json:"disks,omitempty"`
 	// A VM that has a written or kept disk gets none, unless one of these is set.

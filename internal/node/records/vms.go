@@ -50,7 +50,13 @@ const unsyncedVersion = 2
 // images, refuses it.
 const severalVersion = 3
 
+// fencedVersion is that of a disk with a fence, so that a release that would let an earlier disk's guest in refuses it.
+const fencedVersion = 4
+
 func (vm VM) version() int {
+	if vm.Fence != (process.Moment{}) {
+		return fencedVersion
+	}
 	if len(vm.Disks) > 0 {
 		return severalVersion
 	}
@@ -125,7 +131,7 @@ func (s *VMs) Clients(name string) string { return filepath.Join(s.dir, name, "c
 // Load reads a VM's record.
 func (s *VMs) Load(name string) (VM, error) {
 	path := filepath.Join(s.dir, name, recordFile)
-	vm, err := statefile.Read[VM](s.disk, path, version, unsyncedVersion, severalVersion)
+	vm, err := statefile.Read[VM](s.disk, path, version, unsyncedVersion, severalVersion, fencedVersion)
 	if err == nil && vm.Name != name {
 		return VM{}, fmt.Errorf("the folder %s holds the record of VM %q", filepath.Join(s.dir, name), vm.Name)
 	}

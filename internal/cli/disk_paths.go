@@ -1,0 +1,183 @@
+package cli
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"syscall"
+	"time"
+
+	"swarmboot/internal/disk/nbd"
+	"swarmboot/internal/node/diskpath"
+	"swarmboot/internal/node/hypervisor"
+	"swarmboot/internal/node/nodeapi"
+	"swarmboot/internal/platform/process"
+)
+
+// diskPath is the resolved value of --socket or --file. It is "" without either.
+type diskPath string
+
+// of returns the path of one of the VM's disks.
+func (p diskPath) of(name string) string {
+	if name == "" {
+		return string(p)
+	}
+	return string(p) + "." + name
+}
+
+func socketsOf(disk *nodeapi.Disk) (sockets []string) {
+	if disk != nil {
+		for _, d := range disk.All() {
+			sockets = append(sockets, d.Socket, d.VhostUser)
+		}
+	}
+	return sockets
+}
+
+// checkPath comes before --fresh has deleted anything. A path may lead to the VM's present disk.
+func (f *diskFlags) checkPath(e *env, vm, flag string, typed verbatim, fits func(path string) error) (diskPath, error) {
+	if typed == "" {
+		return "", nil
+	}
+	resolved, err := diskpath.Resolve(string(typed))
+	if err != nil {
+		return "", wrongValue{fmt.Errorf("%s: %w", flag, err)}
+	}
+	present, err := overRestart(e.ctx, e, func() (*nodeapi.Disk, error) { return f.node().Disk(e.ctx, vm) })
+	if err != nil {
+		return "", err
+	}
+	names := []string{""}
+	for _, disk := range f.Disk {
+		names = append(names, disk.Name)
+	}
+	if present != nil && !f.Fresh {
+		names = append(names, present.Names()...)
+	}
+	for _, name := range names {
+		path := diskPath(resolved).of(name)
+		if err := errors.Join(fits(path), diskpath.Check(path, socketsOf(present)...)); err != nil {
+			return "", wrongValue{fmt.Errorf("%s: %w", flag, err)}
+		}
+	}
+	return diskPath(resolved), nil
+}
+
+func (f *diskFlags) checkFile(e *env, vm string) (diskPath, error) {
+	return f.checkPath(e, vm, "--file", f.File, func(string) error { return diskpath.CheckFUSE() })
+}
+
+func fitsSocket(path string) error {
+	if nodeapi.CheckSocketPath(path) != nil {
+		return fmt.Errorf("%s is too long for a socket's address: choose a shorter path", path)
+	}
+	return nil
+}
+
+// link makes the path lead to a fenced disk's NBD or vhost-user sockets, and returns the disk as it is reached through the path.
+func (p diskPath) link(ctx context.Context, disk nodeapi.Disk, vhostUser bool) (nodeapi.Disk, error) {
+	time.Sleep(process.Tick) // so that whoever finds the link has started after the fence's tick
+	linked := disk
+	linked.Disks = slices.Clone(disk.Disks)
+	for i, d := range disk.All() {
+		path, socket := p.of(d.Name), d.Socket
+		if vhostUser {
+			socket, d.VhostUser = d.VhostUser, path
+		} else {
+			d.Socket, d.URI = path, nbd.URI(nodeapi.ExportName(disk.VM, d.Name), path)
+		}
+		if err := diskpath.Link(ctx, path, socket, socketsOf(&disk)...); err != nil {
+			return disk, err
+		}
+		if i == 0 {
+			linked.Socket, linked.URI, linked.VhostUser = d.Socket, d.URI, d.VhostUser
+		} else {
+			linked.Disks[i-1] = d
+		}
+	}
+	return linked, nil
+}
+
+// serveFiles starts the process that serves a VM's disks as files, unless one does already. That process ends with the disk, or through stop.
+func (f *diskFlags) serveFiles(ctx context.Context, path diskPath, disk nodeapi.Disk) (stop func(), _ error) {
+	owner, err := lookupOwner(ctx, f.SocketOwner)
+	if err != nil {
+		return nil, err
+	}
+	if owner == nil {
+		owner = &nodeapi.Owner{UID: -1, GID: -1}
+	}
+	data, err := filepath.Abs(f.Data)
+	if err != nil {
+		return nil, err
+	}
+	server := exec.Command("/proc/self/exe", "serve-files", "--config="+os.DevNull, "--data="+data, "--", disk.VM)
+	served := true
+	for _, d := range disk.All() {
+		file := diskpath.File{
+			Path: path.of(d.Name), Socket: d.Socket, Size: d.Size, ReadOnly: disk.ReadOnly,
+			UID: owner.UID, GID: owner.GID, DelaySeconds: hypervisor.ReconnectSeconds,
+		}
+		server.Args, served = append(server.Args, file.String()), served && file.Served()
+	}
+	if served {
+		return func() {}, nil
+	}
+	// It holds no terminal, folder or pipe of ours, and heeds none of our settings.
+	server.Args[0], server.Dir, server.Env = "swarmboot", "/", []string{"PATH=" + os.Getenv("PATH"), fileServerThreads}
+	server.SysProcAttr = &syscall.SysProcAttr{Setsid: true}
+	output, err := server.StdoutPipe()
+	if err != nil {
+		return nil, err
+	}
+	server.Stderr = server.Stdout
+	if err := server.Start(); err != nil {
+		return nil, err
+	}
+	stop = func() { _, _ = server.Process.Signal(syscall.SIGTERM), server.Wait() } // it may have ended with the disk
+	said, _ := io.ReadAll(output)                                                  // a failure cuts the last word off
+	if !bytes.HasSuffix(said, []byte(filesReady)) {
+		stop()
+		return nil, fmt.Errorf("serving the disk as a file: %s", bytes.TrimSpace(said))
+	}
+	return stop, nil
+}
+
+// fileServerThreads lets a thread that waits in the kernel keep its place in Go's scheduler. With four, small reads took up to a quarter longer.
+const fileServerThreads = "GOMAXPROCS=32"
+
+const filesReady = "ready\n"
+
+// serveFilesCommand is the process that serveFiles starts.
+type serveFilesCommand struct {
+	dataFlag
+	VM    string          `arg:"" name:"vm" help:"The VM's name."`
+	Files []diskpath.File `arg:"" help:"Its files."`
+}
+
+func (c *serveFilesCommand) Run(e *env) error {
+	_ = os.WriteFile("/proc/self/comm", []byte("serve-files"), 0) // only messages and ps would lose by a failure, and call it exe
+	null, err := os.OpenFile(os.DevNull, os.O_WRONLY, 0)
+	if err != nil {
+		return err
+	}
+	defer null.Close()
+	ready := func() {
+		fmt.Print(filesReady)
+		_, _ = syscall.Dup3(int(null.Fd()), 1, 0), syscall.Dup3(int(null.Fd()), 2, 0) // all three are open
+	}
+	return diskpath.Serve(e.ctx, c.Files, ready, func() bool {
+		disk, err := c.node().Disk(e.ctx, c.VM)
+		if err != nil {
+			_, err := os.Stat(c.Data)
+			return errors.Is(err, os.ErrNotExist)
+		}
+		return disk == nil || disk.Refused == "" && disk.Socket != c.Files[0].Socket
+	})
+}

@@ -1,0 +1,20 @@
+// Package diskpath puts a VM's disk at a path of the user's choice: as a link to its socket, or as an ordinary file.
+// It runs in commands, with their user's rights, and never in the node. See journal/disk-at-a-path.md.
+//
+// # Paths
+//
+// Either kind of path leads to one socket, which no other disk ever has. A link names it, and a file is a FUSE mount whose source
+// names it. A path is free if nothing is there, or if its socket has gone. Nothing else is ever replaced, and a path changes only
+// under a lock on its folder.
+//
+// # Files
+//
+// One process serves all files of a VM, as an NBD client of the node, so the files outlast the node. Each is in one of these states:
+//
+//	idle       Nobody has it open, and it has no connection, so the node counts the disk as unused.
+//	dialling   It is open, or the node's end broke its connection. Requests wait.
+//	connected  It is open.
+//	gone       The disk has lost its socket. The file is unmounted, and whoever still has it open gets errors.
+//
+// A write is answered only after the node has answered it, and a sync only after the node's flush. The kernel's write-back cache is off.
+package diskpath

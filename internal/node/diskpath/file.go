@@ -1,0 +1,139 @@
+package diskpath
+
+import (
+	"sync"
+	"syscall"
+	"time"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
+
+	"swarmboot/internal/disk/nbd"
+)
+
+// file is a FUSE file system whose root is one file of a fixed size.
+type file struct {
+	fuse.RawFileSystem
+	node     *connection
+	size     int64
+	readOnly bool
+
+	mu         sync.Mutex
+	attributes fuse.Attr
+	// uncached takes the page cache away, which lets writes run side by side. The first opener chooses it with O_DIRECT, for all who
+	// open the file before it is idle again, since the kernel does not keep cached and uncached handles coherent.
+	uncached bool
+}
+
+const uncachedHandle = 1
+
+func newFile(f File, node *connection) *file {
+	attributes := fuse.Attr{
+		Ino: fuse.FUSE_ROOT_ID, Size: uint64(f.Size), Blocks: uint64(f.Size / 512), Blksize: 4096, Nlink: 1,
+		Mode: syscall.S_IFREG | 0o600, Owner: *fuse.CurrentOwner(),
+	}
+	if f.UID >= 0 {
+		attributes.Uid = uint32(f.UID)
+	}
+	if f.GID >= 0 {
+		attributes.Gid, attributes.Mode = uint32(f.GID), attributes.Mode|0o060
+	}
+	if f.ReadOnly {
+		attributes.Mode &^= 0o222
+	}
+	now := time.Now()
+	attributes.SetTimes(&now, &now, &now)
+	return &file{RawFileSystem: fuse.NewDefaultRawFileSystem(), node: node, size: f.Size, readOnly: f.ReadOnly, attributes: attributes}
+}
+
+func (f *file) GetAttr(_ <-chan struct{}, _ *fuse.GetAttrIn, out *fuse.AttrOut) fuse.Status {
+	return f.SetAttr(nil, new(fuse.SetAttrIn), out)
+}
+
+// SetAttr lets libvirt change the owner. It refuses a truncation, after which a program would count on reading zeros.
+// The kernel has checked the caller's rights.
+func (f *file) SetAttr(_ <-chan struct{}, in *fuse.SetAttrIn, out *fuse.AttrOut) fuse.Status {
+	if size, set := in.GetSize(); set && size != uint64(f.size) {
+		return fuse.EPERM
+	}
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if mode, set := in.GetMode(); set {
+		f.attributes.Mode = syscall.S_IFREG | mode&0o777
+	}
+	if uid, set := in.GetUID(); set {
+		f.attributes.Uid = uid
+	}
+	if gid, set := in.GetGID(); set {
+		f.attributes.Gid = gid
+	}
+	out.Attr = f.attributes
+	out.SetTimeout(time.Hour)
+	return fuse.OK
+}
+
+func (f *file) StatFs(_ <-chan struct{}, _ *fuse.InHeader, out *fuse.StatfsOut) fuse.Status {
+	*out = fuse.StatfsOut{Blocks: uint64(f.size / 512), Bsize: 512, Frsize: 512, NameLen: unix.NAME_MAX}
+	return fuse.OK
+}
+
+// Open returns once the node counts the disk as used. The kernel then drops what it has cached, since another process may have written.
+func (f *file) Open(_ <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut) fuse.Status {
+	if f.readOnly && in.Flags&syscall.O_ACCMODE != syscall.O_RDONLY {
+		return fuse.EROFS
+	}
+	out.OpenFlags = fuse.FOPEN_NOFLUSH
+	f.mu.Lock()
+	if f.node.countOpens(1) == 1 {
+		f.uncached = in.Flags&syscall.O_DIRECT != 0
+	}
+	if f.uncached {
+		out.Fh, out.OpenFlags = uncachedHandle, out.OpenFlags|fuse.FOPEN_DIRECT_IO|fuse.FOPEN_PARALLEL_DIRECT_WRITES
+	}
+	f.mu.Unlock()
+	status := f.node.do(in.Pid, func(*nbd.Client) error { return nil })
+	if !status.Ok() {
+		f.node.countOpens(-1)
+	}
+	return status
+}
+
+func (f *file) Release(<-chan struct{}, *fuse.ReleaseIn) { f.node.countOpens(-1) }
+
+// within returns how much of a range lies on the disk.
+func (f *file) within(off, length uint64) int64 {
+	return int64(min(length, uint64(f.size)-min(off, uint64(f.size))))
+}
+
+func (f *file) Read(_ <-chan struct{}, in *fuse.ReadIn, buffer []byte) (fuse.ReadResult, fuse.Status) {
+	p := buffer[:f.within(in.Offset, uint64(in.Size))]
+	return fuse.ReadResultData(p), f.node.do(in.Pid, func(c *nbd.Client) error { return c.ReadAt(p, int64(in.Offset)) })
+}
+
+func (f *file) Write(_ <-chan struct{}, in *fuse.WriteIn, data []byte) (uint32, fuse.Status) {
+	p := data[:f.within(in.Offset, uint64(len(data)))]
+	if len(p) == 0 {
+		return 0, fuse.Status(syscall.ENOSPC)
+	}
+	write := (*nbd.Client).WriteAt
+	if in.Fh == uncachedHandle && in.Flags&syscall.O_DSYNC != 0 { // on other handles the kernel sends an fsync
+		write = (*nbd.Client).WriteDurablyAt
+	}
+	return uint32(len(p)), f.node.do(in.Pid, func(c *nbd.Client) error { return write(c, p, int64(in.Offset)) })
+}
+
+func (f *file) Fsync(_ <-chan struct{}, in *fuse.FsyncIn) fuse.Status {
+	return f.node.do(in.Pid, (*nbd.Client).Flush)
+}
+
+// Fallocate zeroes a range. It cannot reserve space.
+func (f *file) Fallocate(_ <-chan struct{}, in *fuse.FallocateIn) fuse.Status {
+	mode, length := in.Mode&^unix.FALLOC_FL_KEEP_SIZE, f.within(in.Offset, in.Length)
+	if mode != unix.FALLOC_FL_PUNCH_HOLE && mode != unix.FALLOC_FL_ZERO_RANGE {
+		return fuse.ENOTSUP
+	}
+	if mode == in.Mode && uint64(length) < in.Length {
+		return fuse.Status(syscall.ENOSPC)
+	}
+	return f.node.do(in.Pid, func(c *nbd.Client) error { return c.Zero(int64(in.Offset), length) })
+}

@@ -1,0 +1,143 @@
+package diskpath
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/url"
+	"os"
+	"os/exec"
+	"strconv"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
+
+	"swarmboot/internal/disk/nbd"
+	"swarmboot/internal/platform/retry"
+)
+
+const (
+	fileSystem = "swarmboot"
+	watchEvery = 200 * time.Millisecond
+)
+
+// File asks for one disk as a file.
+type File struct {
+	Path, Socket string
+	Size         int64
+	ReadOnly     bool
+	UID, GID     int // as for the socket; -1 is the server's own
+	DelaySeconds int // for which a request waits for the node
+}
+
+// String is the file as an argument of its server. `run` reads the socket and the delay there, as it does among QEMU's arguments.
+func (f File) String() string {
+	return url.Values{
+		"path": {f.Path}, "socket": {f.Socket}, "size": {fmt.Sprint(f.Size)}, "read-only": {fmt.Sprint(f.ReadOnly)},
+		"uid": {fmt.Sprint(f.UID)}, "gid": {fmt.Sprint(f.GID)}, "reconnect-delay": {fmt.Sprint(f.DelaySeconds)},
+	}.Encode()
+}
+
+// UnmarshalText undoes String.
+func (f *File) UnmarshalText(text []byte) error {
+	values, err := url.ParseQuery(string(text))
+	number := func(name string) int {
+		n, wrong := strconv.Atoi(values.Get(name))
+		err = errors.Join(err, wrong)
+		return n
+	}
+	*f = File{
+		values.Get("path"), values.Get("socket"), int64(number("size")), values.Get("read-only") == "true",
+		number("uid"), number("gid"), number("reconnect-delay"),
+	}
+	return err
+}
+
+// CheckFUSE says why this process can mount no file.
+func CheckFUSE() error {
+	if err := syscall.Access("/dev/fuse", mayWrite); err != nil {
+		return fmt.Errorf("a disk as a file needs /dev/fuse: %w", err)
+	}
+	if _, err := exec.LookPath("fusermount3"); err != nil && os.Geteuid() != 0 {
+		return fmt.Errorf("without root, a disk as a file needs the package fuse3: %w", err)
+	}
+	return nil
+}
+
+// Served reports whether a file is mounted, and its server lives.
+func (f File) Served() bool {
+	socket, _ := mountedAt(f.Path) // Serve would meet the error too
+	return socket == f.Socket && !errors.Is(syscall.Statfs(f.Path, new(syscall.Statfs_t)), syscall.ENOTCONN)
+}
+
+// Serve mounts a VM's files, all or none, and calls ready. It removes them when ctx ends, or once their disk has gone.
+// A socket's file can be missing while its disk lasts, so the node has the last word, through hasGone.
+func Serve(ctx context.Context, files []File, ready func(), hasGone func() bool) (err error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	var mounted sync.WaitGroup
+	for _, f := range files {
+		var server *fuse.Server
+		if err := locked(ctx, f.Path, func() (err error) { server, err = f.mount(ctx); return err }); err != nil {
+			return err
+		}
+		var unmounted atomic.Bool // by someone else, so the path may be another server's by now
+		mounted.Go(func() { server.Serve(); unmounted.Store(true) })
+		defer func() {
+			if !unmounted.Load() {
+				err = errors.Join(err, removeFile(context.WithoutCancel(ctx), f.Path, f.Socket))
+			}
+		}()
+	}
+	go func() { mounted.Wait(); cancel() }()
+	ready()
+	for retry.Sleep(ctx, watchEvery) {
+		if isGone(files[0].Socket) && hasGone() {
+			break
+		}
+	}
+	return nil
+}
+
+// mount needs the folder's lock.
+func (f File) mount(ctx context.Context) (*fuse.Server, error) {
+	if err := syscall.Access(f.Socket, mayWrite); err != nil {
+		return nil, fmt.Errorf("the file is served with your rights, so you must be able to open the disk's socket: %w", err)
+	}
+	if f.Served() {
+		return nil, fmt.Errorf("another process already serves %s", f.Path)
+	}
+	if err := vacate(f.Path, f.Socket); err != nil {
+		return nil, err
+	}
+	if err := unix.Mknod(f.Path, unix.S_IFREG|0o600, 0); err != nil {
+		return nil, fmt.Errorf("making %s: %w", f.Path, err)
+	}
+	root := os.Geteuid() == 0
+	node := connect(ctx, nbd.URI("", f.Socket), time.Duration(f.DelaySeconds)*time.Second)
+	server, err := fuse.NewServer(newFile(f, node), f.Path, &fuse.MountOptions{
+		Name: fileSystem, FsName: f.Socket, DirectMountStrict: root,
+		Options: []string{"default_permissions"}, AllowOther: root || f.GID >= 0 || f.UID >= 0 && f.UID != os.Geteuid(),
+		MaxWrite: 1 << 20, MaxBackground: 64, DisableXAttrs: true, DisableSplice: true, ExplicitDataCacheControl: true,
+		ExtraCapabilities: fuse.CAP_ASYNC_DIO,
+	})
+	if err != nil {
+		return nil, errors.Join(fmt.Errorf("mounting %s: %w", f.Path, err), vacate(f.Path, f.Socket))
+	}
+	return server, nil
+}
+
+// unmount frees the path at once. Whoever has the file open keeps that file, and never reaches the path's next one.
+func unmount(path string) error {
+	if os.Geteuid() == 0 {
+		return os.NewSyscallError("unmounting "+path, unix.Unmount(path, unix.MNT_DETACH|unix.UMOUNT_NOFOLLOW))
+	}
+	if said, err := exec.Command("fusermount3", "-u", "-z", "--", path).CombinedOutput(); err != nil {
+		return fmt.Errorf("unmounting %s: %w: %s", path, err, said)
+	}
+	return nil
+}
