@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"strings"
 	"sync"
 	"syscall"
@@ -39,6 +40,7 @@ func TestStagedFaultsOfMembers(t *testing.T) {
 		{"old origin alone", 0, returnAlone, "attaches of removed images",
 			map[string][]string{"answer-asleep": {noOrder + smallTag, noOrder + "removed"}}},
 		{"late move", 0, delayMove, "moves of tags with an unknown outcome", map[string][]string{"late-move": {noOrder + smallTag}}},
+		{"interrupted binding", 0, interruptBinding, "moves of tags", nil},
 		{"late answers", 0, delayAnswers, "attaches by tag", nil},
 		{"return beside a hung origin", 0, returnBesideHungOrigin, "attaches of names with a member down", nil},
 		{"no fault", 0, (*farm).work, "publishes refused", map[string][]string{
@@ -184,7 +186,7 @@ func returnAlone(f *farm) {
 	host.lookAround()
 }
 
-// holdNext has an origin hold up its next move or answer, until release. It reports whether one is held.
+// holdNext has an origin hold up its next move, binding or answer, until release. It reports whether one is held.
 func (m *machine) holdNext(kind string) (holds func() bool, release func()) {
 	must.Pass(m.farm.t, os.WriteFile(m.Data+".hold-"+kind, nil, 0o600))
 	return exists(m.Data + ".held"), func() { must.Pass(m.farm.t, os.Remove(m.Data+".held")) }
@@ -209,6 +211,24 @@ func delayMove(f *farm) {
 	release()
 	closely().Until(f.t, "the late request is decided", exists(m.Data+".done"))
 	f.hosts[0].lookAround()
+}
+
+// interruptBinding sends TERM to a publish whose name is about to be bound. If it succeeds all the same, its image can be tagged at once.
+func interruptBinding(f *farm) {
+	image := f.smallImage("new", 0)
+	holds, release := f.origins[0].holdNext("binding")
+	ctx, interrupt := context.WithCancel(f.t.Context())
+	var publish sync.WaitGroup
+	publish.Go(func() {
+		f.commandUntil(ctx, syscall.SIGTERM, check.Command{Verb: "publish", Name: image.name, Content: image.content, Signalled: true}, image,
+			"-", "--name", image.name, "--size", strconv.FormatInt(image.source.Size(), 10), "--min-origins", "1", "--to", f.origins[0].Addr, "--key", f.rig.Key)
+	})
+	closely().Holds(holds)
+	interrupt()
+	time.Sleep(100 * time.Millisecond) // for the signal to arrive first
+	release()
+	publish.Wait()
+	f.change(check.Command{Verb: "tag", Name: image.name, Tag: smallTag})
 }
 
 // delayAnswers holds up what the origins say of a tag, until the tag has moved on and the host has heard that its old image is removed.

@@ -85,8 +85,16 @@ func (q quorum) settle(ctx context.Context, first string, command catalog.Comman
 }
 
 func (q quorum) send(ctx context.Context, origin, path string, command catalog.Command) (catalog.Outcome, error) {
-	sending, cancel := briefly(context.WithoutCancel(ctx), origin)
+	ctx, stop := linger(ctx)
+	defer stop()
+	ctx, cancel := briefly(ctx, origin)
 	defer cancel()
-	defer context.AfterFunc(ctx, func() { time.AfterFunc(answerGrace, cancel) })()
-	return call[catalog.Outcome](sending, q.Client, origin, path, command)
+	return call[catalog.Outcome](ctx, q.Client, origin, path, command)
+}
+
+// linger returns a context that ends answerGrace after ctx.
+func linger(ctx context.Context) (_ context.Context, stop func()) {
+	lingering, cancel := context.WithCancel(context.WithoutCancel(ctx))
+	unwatch := context.AfterFunc(ctx, func() { time.AfterFunc(answerGrace, cancel) })
+	return lingering, func() { unwatch(); cancel() }
 }

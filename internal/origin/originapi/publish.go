@@ -116,6 +116,8 @@ func (u *Upload) Finish(ctx context.Context, r store.Record) (store.Record, erro
 		return r, err
 	}
 	ref := catalog.Ref{Name: r.Name, Digest: r.Digest.String()}
+	ctx, stop := linger(ctx) // an interrupted publish that succeeds must leave an image that can be tagged
+	defer stop()
 	if _, err := each[struct{}](ctx, u.remaining().Client, PathShelve, ref); err != nil {
 		slog.Warn("the image is published, and an origin that has all of its pieces has yet to record that", "err", err)
 	}
