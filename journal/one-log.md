@@ -79,3 +79,34 @@ that, since the log names no other voter, and 0.4.0 had refused it. A lone log n
 But the council took 2,600 lines, for founding, finding its own address, saving off the loop and saying what is wrong, none of which the prototype had. So `internal/origin` has grown, from
 12,838 lines to about 15,000. The council knows nothing of origins, and moving it to `platform` would have met the target on paper. That changes nothing for a reader, so it stays where it is.
 
+**The older catalogue does not list its origins.** I assumed that it did, and that a founding would therefore wait for them whatever `peers` said. It lists only the
+forgotten ones, and the others are in `contacts.json`. That came out only because the fix of [X61](bugs/X61-forced-upgrade-drops-later-tag.md) did nothing.
+
+## Costs
+
+The judge on a fresh 32-core VM, in turn with bd3661c, at 1658a90. The first run of bd3661c paid for the VM's new memory.
+
+| Seconds | bd3661c | With the log |
+|---|---|---|
+| `landing`, whole wait | 12.76, 11.28, 10.58 | 11.25, 10.60, 10.55 |
+| Its publish | 4.70, 4.02, 3.96 | 4.13, 3.96, 4.05 |
+| `same`, slowest boot | 11.74, 9.79, 9.51 | 10.22, 9.31, 9.62 |
+
+So the log costs nothing that these can show. A small publish or a tag's move takes 40 to 120 ms on a disk.
+
+`bench/tagstorm` starts 16,000 lookups by tag from 1,000 stand-in hosts in one second, against two origins and a witness, while the tag moves. These are six runs at 130bc6d. No lookup was
+stale or failed.
+
+| Halfway, the leading origin is | Slowest lookup, s | Slowest move, s |
+|---|---|---|
+| Left alone | 1.85, 0.98, 1.76, 1.08, 1.28, 0.94 | 0.9 to 2.1 |
+| Killed | 1.51, 1.72, 1.72, 1.87, 1.87, 1.71 | 1.1 to 2.0 |
+| Paused | 2.56, 2.78, 3.84, 1.60, 1.72, 1.65 | 1.6 to 2.8 in four runs; 7.2 and 7.6 in two |
+
+In the first and third runs the VM's host withheld processors. Even with no fault the lookups queue, and the log is not the cause: alone, it confirms as many in 27 ms. The stand-ins make 32,000
+HTTP requests from one process on the same cores, and I did not profile which side limits them.
+
+A move that takes 7 s had a call open to the origin just as it was paused, and waited for the connection's ping to fail. The check for a load balancer now has one second. The change itself
+is still sent to one origin at a time, and hedging it would be safe, since a repeat is harmless.
+
+I also wanted a witness to lead, and the benchmark restarted leaders for three minutes without getting one. Campaigns are staggered by rank, so the other origin always won.

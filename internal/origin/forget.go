@@ -71,6 +71,17 @@ func (o *Origin) forgetMember(ctx context.Context, gone originapi.Forgetting) er
 	if gone.Force {
 		patience += proposePatience
 	}
+	// Before the log, either origin could make a change alone, and no host has a receipt that would show its loss. So a founding
+	// without one of them begins with lost history.
+	if gone.Force && !o.farm.Status().HasLog && slices.Contains(o.farm.olderPeers, gone.Addr) {
+		unknown := &catalog.Receipt{Farm: o.catalog.Farm(), Pardons: 1}
+		o.farm.shown.Store(unknown)
+		defer func() {
+			if !o.farm.Status().HasLog {
+				o.farm.shown.CompareAndSwap(unknown, nil)
+			}
+		}()
+	}
 	unseating, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	if err := o.farm.Forget(unseating, gone.Addr, gone.Force); errors.Is(err, council.ErrNoMajority) && !gone.Force {

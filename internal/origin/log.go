@@ -41,8 +41,9 @@ const (
 // membership is an origin's part in the log.
 type membership struct {
 	*council.Council
-	run    string
-	folder catalog.FarmID // the farm that the store was in when it was opened, if it says
+	run        string
+	folder     catalog.FarmID // the farm that the store was in when it was opened, if it says
+	olderPeers []string       // the origins that its catalogue from before the log names
 
 	reporting    *semaphore.Weighted             // held from reading the catalogue's News until they are logged
 	shown        atomic.Pointer[catalog.Receipt] // a host's or its own, of a change that this member lacked
@@ -68,7 +69,7 @@ func (o *Origin) join(config Config) error {
 		return err
 	}
 	o.catalog.Shelve(seed.Records)
-	o.farm.folder, o.farm.reporting = seed.Farm, semaphore.NewWeighted(1)
+	o.farm.folder, o.farm.olderPeers, o.farm.reporting = seed.Farm, seed.Peers(), semaphore.NewWeighted(1)
 	o.peers.listed = slices.Compact(slices.Sorted(slices.Values(slices.Concat(config.Peers, seed.Peers()))))
 	o.farm.Council, err = council.Open(council.Config{
 		Peers: o.peers.listed, FS: sharedFiles{o.disk}, Dir: config.Store, WithRoom: o.withRoom, Log: o.log,

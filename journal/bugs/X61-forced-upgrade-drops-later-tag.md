@@ -1,4 +1,4 @@
-# X61: `forget --force` in an upgrade drops the absent origin's later tag moves (open)
+# X61: `forget --force` in an upgrade drops the absent origin's later tag moves
 
 ## Who found it
 
@@ -14,11 +14,12 @@ When the first returned, upgraded too, the tag stayed at the old image, and noth
 Only a founding reads an older catalogue. A member that joins later brings just its store's records and tombstones, and neither it nor a host
 has a receipt from before the log.
 
-## Why it stays open
+## Fix
 
-It takes two departures from the changelog's steps: origins that are out of step, and a forced `forget`. The joining member could compare its older
-tags with the log's and report a loss, which is more code for one upgrade. That was not tried.
+A founding that is forced without an origin of the older catalogue begins with lost history, so tags are refused until the operator accepts that.
+Having the returning member compare its older tags with the log's would raise no false alarm, but it leaves the tags stale until that member is back,
+and for good if it never is.
 
 ## Test
 
-`x61-forced-upgrade-drops-later-tag.sh`.
+`fixed/x61-forced-upgrade-drops-later-tag.sh`.

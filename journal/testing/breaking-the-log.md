@@ -13,7 +13,7 @@ A model that had not written the code read the origin, the catalogue and the cou
 | A log of 20,000 names needs 8 s to reach a replaced origin. | It never arrived, and the pair made no change. | [Fixed](../bugs/X60-log-never-crosses-slow-link.md). |
 | A newcomer does not list itself. | It said that it waited for a running origin, and advised `forget --force` of that. | It says to add its address. `TestANewcomerThatNobodyListsSaysSo` |
 | All are restored. As the error advised, one member is then started on a newer copy, while the others run. | The newer log was overwritten, since the restored one had a higher term. The farm stayed stopped. | Only the advice is changed: stop all first. The new steps were run, and bring the tags back. |
-| A forced `forget` in an upgrade, when the absent origin has a later move. | The move is dropped without a word. | [Open](../bugs/X61-forced-upgrade-drops-later-tag.md). |
+| A forced `forget` in an upgrade, when the absent origin has a later move. | The move is dropped without a word. | [Fixed later](../bugs/X61-forced-upgrade-drops-later-tag.md). |
 | A snapshot from an origin's lone days, with no `peers`, while its peer is down. | An old tag, for a host with no receipt. | [Open](../bugs/X62-backup-from-lone-days-answers-alone.md). |
 
 A member keeps its own receipt only in memory. If it dies between taking the other log and proposing the loss, only hosts can show that loss.

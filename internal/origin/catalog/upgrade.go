@@ -142,6 +142,10 @@ func (r *olderReader) catalog() olderCatalog {
 	if c.Farm.ID == "" && len(c.Names)+len(c.Tags)+len(c.Members)+len(c.Hosts) > 0 {
 		c.Farm = olderFarm{originalFarm, true}
 	}
+	contacts, _ := statefile.Read[map[string]struct{}](r.disk, filepath.Join(r.dir, "contacts.json"), 1) // --peers should have them too
+	for addr := range contacts {
+		c.merge(olderCatalog{Members: map[string]uint64{addr: 0}})
+	}
 	return c
 }
 

@@ -4,10 +4,12 @@
 # CONTROL=1 leaves out the forget.
 # Usage: $0 PATH_TO_SWARMBOOT. Exits 1 on the bug, 0 when the product is right, 2 if the set-up failed.
 PORT=27920
-. "$(dirname "$0")/farm.bash"
+. "$(dirname "$0")/../farm.bash"
 release bd3661c; farm $A $B; BIN=$OLD; origin A; origin B; pub rc1; pub rc2 --tag latest; stop A
 "$OLD" tag rc1 latest --min-origins 1 >/dev/null || broken tag
-stop B; BIN=; origin A; [ "$CONTROL" = 1 ] || "$SB" forget --force $B >/dev/null || broken forget; origin B
+stop B; BIN=; origin A; [ "$CONTROL" = 1 ] || "$SB" forget --force $B >/dev/null || broken forget
+[ "$CONTROL" = 1 ] || ! "$SB" tag rc2 latest --origins $A 2>/dev/null || wrong "the farm goes on without a word"
+origin B
 joined() { "$SB" images --check >said 2>&1 || grep -q lost-history said; }
 await 30 joined || broken "joining: $(cat said)"
 grep -qE 'lost-history|^rc1 .*latest' said && right "the rollback stands, or the farm says that it is lost"
