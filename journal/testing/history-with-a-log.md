@@ -2,7 +2,7 @@
 
 A model that did not write [the log](../../internal/origin/catalog/doc.go) adapted [the history check](../../test/history/README.md) to it, and ran it on
 real processes. No run showed a stale tag, a name with two digests, a lost name, a failed command that was made, or an image freed under a disk.
-Five faults of availability or wording turned up. All are fixed.
+Five faults of availability or wording turned up. All five are fixed.
 
 ## What changed in the check
 
@@ -41,6 +41,9 @@ All ran on 8 cores that other work shared. The counts cover four default runs of
 | VMs that met a `gc`, and those on removed images | 1,894 and 125 |
 | Guests' reads | 2.1 million |
 
+Three of those runs failed, on the faults and the wrong rules below, and so did the harsh one. A second harsh run, seed 655208392, is not in the counts.
+It passed: 58 faults and 2,113 VMs in 14 minutes, and no read with a deadline took over 1.4 s.
+
 The whole package took 6 min 38 s beside a harsh run. It builds its two binaries once, and the mishaps run side by side, which pays for the new farms.
 
 ## Faults in the product
@@ -52,6 +55,9 @@ The whole package took 6 min 38 s beside a harsh run. It builds its two binaries
 | A publish that was interrupted as its name was bound exited 0, and `tag` then exited 75 for up to 2 s | A soak, seed 388493163 | Fixed: it still tells the origins to record the image |
 | A command that met a waking origin said that it did not name that origin, and advised `forget` | The errors of a soak | Fixed: it waits for the origin |
 | The pauses between an attach's lookups double without limit, so the last comes at 6.4 s of its 10 s | An attach that failed 3 s after both origins were back | Fixed: they stop growing at 0.5 s |
+
+One more is open, and came from a test of `origin` that failed once on a busy machine. After a `forget --force` 40 ms into its start, the survivor still listed its own
+old address as another origin, and refused a publish. The likely cause is that `forgetMember` reads its own address before the member has found it.
 
 ## Where the check was wrong
 
