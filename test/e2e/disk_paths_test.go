@@ -168,7 +168,8 @@ func TestAFileThatIsStillOpenNeverReachesTheNextDisk(t *testing.T) {
 	o.write("want", want)
 	tool(t, "cmp", o.path("want"), o.path("disk"))
 
-	o.eventually("attach rc --vm vm --file disk --fresh --ttl 1ms")
+	o.eventually("attach rc --vm vm --file disk --fresh")
+	o.run("attach rc --vm vm --ttl 1ms")
 	o.until("the file goes with the expired disk", func() bool { return o.lacks("disk") })
 }
 
