@@ -85,10 +85,10 @@ func sumImages(listings []catalog.Listing, vms []*VM, warmth map[string]Warmth) 
 	return images
 }
 
-// Latest is the image's latest storm, or all its boots if the origin is too old to tell storms apart.
+// Latest is the image's latest storm, if it has had one.
 func (image Image) Latest() Storm {
 	if len(image.Storms) == 0 {
-		return Storm{Tally: image.Tally}
+		return Storm{}
 	}
 	return image.Storms[0]
 }

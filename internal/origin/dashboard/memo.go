@@ -93,7 +93,7 @@ func (w *Watcher) Expect(addr string, drained bool) {
 }
 
 // FollowDrains takes what the hosts' statements say, by address and ID, whichever origin they told. Only a change counts: a host
-// that is installed anew leaves its old ID behind, and one of an earlier release never says that it is drained.
+// that is installed anew leaves its old ID behind.
 func (w *Watcher) FollowDrains(stated map[string]map[string]bool) {
 	w.mu.Lock()
 	defer w.mu.Unlock()

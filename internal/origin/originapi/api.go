@@ -154,7 +154,7 @@ type Report struct {
 	Told *Totals `json:"told,omitempty"`
 }
 
-// Age is how long before the report one of its times was, or 0 if the host does not say.
+// Age is how long before the report one of its times was, or 0 if that is not set.
 func (r Report) Age(of time.Time) time.Duration {
 	if r.Dated.IsZero() || of.IsZero() {
 		return 0
@@ -222,7 +222,7 @@ func (vm VM) Since() time.Time {
 	return vm.Resumed
 }
 
-// Outcome is how a VM came to lose its disk. It is "" after a plain detach, and from hosts that do not say.
+// Outcome is how a VM came to lose its disk. It is "" after a plain detach.
 type Outcome string
 
 // The outcomes.

@@ -30,7 +30,7 @@ const (
 	shortestRun = time.Minute
 	// warmRounds is how many orders a wait gives to hosts that keep needing another.
 	warmRounds = 3
-	// WarmLost is the Error of a host that had carried an order out. It is a text, since older origins pass on no other field.
+	// WarmLost is the Error of a host that had carried an order out.
 	WarmLost = "its cache has lost part of the image since it was warmed"
 	// WarmDrained is likewise that of a host that has been put back into service since.
 	WarmDrained = "the host was drained when the order came"
@@ -63,9 +63,9 @@ const (
 type WarmOutcome struct {
 	State WarmState `json:"state"`
 	Error string    `json:"error,omitempty"`
-	// Progress grows while a host that is pending gets further. An older release does not say.
+	// Progress grows while a host that is pending gets further.
 	Progress int64 `json:"progress,omitempty"`
-	// Checked is the latest WarmOrder.Check that the outcome follows. It is 0 from an older host, or by way of an older origin.
+	// Checked is the latest WarmOrder.Check that the outcome follows.
 	Checked int `json:"checked,omitempty"`
 }
 
@@ -208,7 +208,7 @@ func sumUp(order WarmOrder, outcomes []outcome[WarmProgress]) (Warming, error) {
 		case WarmFailed:
 			sum.Failed[addr] = host.Error
 		case WarmDone:
-			if host.Checked == 0 || host.Checked >= order.Check {
+			if host.Checked >= order.Check {
 				sum.Warm++
 			} else {
 				sum.Pending, sum.unchecked = append(sum.Pending, addr), sum.unchecked+1

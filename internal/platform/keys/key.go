@@ -33,7 +33,7 @@ const (
 	Node      Role = "node"      // reads images, serves peers, checks in
 	Origin    Role = "origin"    // serves the store and the roster
 	Publisher Role = "publisher" // publishes, removes and collects images
-	// Contributor only adds images under a prefix. It is a role of its own, so that an older origin refuses it outright.
+	// Contributor only adds images under a prefix.
 	Contributor Role = "contributor"
 	// Reader only looks at the farm and reads images. It is never a host, so it slows nobody and holds back no gc.
 	Reader Role = "reader"

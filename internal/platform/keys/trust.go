@@ -28,13 +28,13 @@ func (t Trust) String() string {
 }
 
 // Mismatch says how a key differs from that of the origin that describes the farm, and returns "" if it does not.
-// An older release does not say which key it has, which matters only during a rotation.
+// A host that has yet to report has no Trust, which matters only during a rotation.
 func (t Trust) Mismatch(origins Trust) string {
 	switch {
 	case t == origins, origins == Trust{}, t == Trust{} && origins.Also == "":
 		return ""
 	case t == Trust{}:
-		return "its release does not say which key it has: upgrade it before the rotation goes on"
+		return "it has yet to say which key it has"
 	default:
 		return "its key is of " + t.String() + ", unlike an origin's, which is of " + origins.String()
 	}
