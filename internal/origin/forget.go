@@ -58,8 +58,7 @@ func (o *Origin) forget(r *http.Request, gone originapi.Forgetting) (was origina
 }
 
 func (o *Origin) forgetMember(ctx context.Context, gone originapi.Forgetting) error {
-	switch who, err := o.peers.control(gone.Addr).Identify(ctx); {
-	case who.Run == o.farm.run && who.Self == "": // its own address, from before it was left alone
+	switch _, err := o.peers.control(gone.Addr).Identify(ctx); {
 	case err == nil:
 		return fmt.Errorf("%s is running; stop it first", gone.Addr)
 	case ctx.Err() != nil:
@@ -67,7 +66,7 @@ func (o *Origin) forgetMember(ctx context.Context, gone originapi.Forgetting) er
 	case !errors.Is(err, originapi.ErrSilent):
 		return fmt.Errorf("%s may be running; stop it first: %w", gone.Addr, err)
 	}
-	patience, self := majorityPatience, o.farm.Status().Self
+	patience := majorityPatience
 	if gone.Force {
 		patience += proposePatience
 	}
@@ -92,9 +91,5 @@ func (o *Origin) forgetMember(ctx context.Context, gone originapi.Forgetting) er
 		return err
 	}
 	_, err := o.propose(ctx, catalog.Command{ForgetMember: gone.Addr})
-	// An origin that is left alone has no address. If it had not woken in this run, nothing else links the old one to it.
-	if _, listed := o.catalog.Summary().Members[self]; err == nil && listed && self != o.farm.Status().Self {
-		_, err = o.propose(ctx, catalog.Command{ForgetMember: self})
-	}
 	return err
 }

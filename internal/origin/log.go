@@ -197,8 +197,14 @@ func (o *Origin) report(ctx context.Context) error {
 	}
 	defer o.farm.reporting.Release(1)
 	var commands []catalog.Command
-	if self := o.farm.Status().Self; o.catalog.Summary().Members[self].Run != o.farm.run {
-		commands = append(commands, catalog.Command{Wake: &catalog.Waking{Addr: self, Member: catalog.Member{Run: o.farm.run, Witness: o.witness}}})
+	status, members := o.farm.Status(), o.catalog.Summary().Members
+	if members[status.Self].Run != o.farm.run {
+		commands = append(commands, catalog.Command{Wake: &catalog.Waking{Addr: status.Self, Member: catalog.Member{Run: o.farm.run, Witness: o.witness}}})
+	}
+	for _, addr := range status.Addrs { // an origin that is left alone has no address, and its earlier run must not count as another member
+		if member, listed := members[addr]; listed && addr != status.Self && member.Run != o.farm.run {
+			commands = append(commands, catalog.Command{ForgetMember: addr})
+		}
 	}
 	if shown := o.farm.shown.Load(); shown != nil && o.catalog.Lacks(*shown) && o.confirm(ctx) == nil {
 		if o.catalog.Lacks(*shown) && o.catalog.CheckHistory() == nil {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -40,6 +41,7 @@ func TestWarmingIsDoneWhenNoOriginKnowsOfAHostToWaitFor(t *testing.T) {
 func TestAWaitForWarmingEndsOnceNoHostGetsFurther(t *testing.T) {
 	type hosts = map[string]WarmOutcome
 	pending := func(progress int64) WarmOutcome { return WarmOutcome{State: WarmPending, Progress: progress} }
+	done := WarmOutcome{State: WarmDone, Checked: math.MaxInt}
 	for name, c := range map[string]struct {
 		at      func(second int64) hosts
 		minutes int
@@ -55,13 +57,13 @@ func TestAWaitForWarmingEndsOnceNoHostGetsFurther(t *testing.T) {
 			if s < 1800 {
 				return hosts{"a": pending(map[bool]int64{true: 1000 + s, false: s/60 - 1}[s < 60])}
 			}
-			return hosts{"a": {State: WarmDone}}
+			return hosts{"a": done}
 		}},
 		"slow": {minutes: 60, done: true, at: func(s int64) hosts {
 			if s < 3600 {
 				return hosts{"a": pending(s / 500)}
 			}
-			return hosts{"a": {State: WarmDone}}
+			return hosts{"a": done}
 		}},
 	} {
 		synctest.Test(t, func(t *testing.T) {
@@ -84,7 +86,6 @@ func TestAWaitForWarmingEndsOnlyOnTheHostsLatestWord(t *testing.T) {
 		heard                func(check int, since time.Duration) []WarmOutcome // by each origin
 		warm, failed, absent int
 	}{
-		"an older host": {warm: 1, heard: func(int, time.Duration) []WarmOutcome { return []WarmOutcome{{State: WarmDone}} }},
 		"it is cut off from one origin, and has lost the image": {failed: 1, heard: func(check int, _ time.Duration) []WarmOutcome {
 			return []WarmOutcome{stale, {State: WarmFailed, Error: WarmLost, Checked: check}}
 		}},

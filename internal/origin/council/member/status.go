@@ -12,8 +12,9 @@ const cannotSave = " cannot save its log, so make room on its disk or mend it: "
 
 // Status is what a member knows of the council.
 type Status struct {
-	Run           string // new for each process
-	Self          string // its address, as the log or its peers have it; "" if it is lone, or does not know yet
+	Run           string   // new for each process
+	Self          string   // its address, as the log or its peers have it; "" if it is lone, or does not know yet
+	Addrs         []string // all that are known to lead to it
 	HasLog, Awake bool
 	Leader        string // the leader's address; "" if none is known, or it is lone
 	Seats         []Seat
@@ -25,7 +26,7 @@ type Status struct {
 // Status returns the member's.
 func (m *Member) Status() Status {
 	status := Status{
-		Run: m.run, HasLog: m.log.exists(), Awake: m.seated != nil, Seats: m.state.seatList(), Awaited: m.awaited(), Wakes: m.wakes, Problem: m.problem(),
+		Run: m.run, Addrs: slices.Clone(m.addrs), HasLog: m.log.exists(), Awake: m.seated != nil, Seats: m.state.seatList(), Awaited: m.awaited(), Wakes: m.wakes, Problem: m.problem(),
 	}
 	if id := m.ownSeat(); id != 0 {
 		status.Self = m.state.Seats[id].Addr
