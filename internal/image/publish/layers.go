@@ -110,7 +110,7 @@ func (in *input) unwrap(ctx context.Context, l *layer) error {
 		}
 		in.growth.expect(l.head)
 		// A fixed-size VHD image shows what it is only at its end.
-		if (c.Format == VHD || c.Format == "" && extensionOf(l.fileName) == ".vhd") && identify(l.head, nil, -1) == nil {
+		if (c.Format == VHD || c.Format == "" && slices.Contains(fixedVHDExtensions, extensionOf(l.fileName))) && identify(l.head, nil, -1) == nil {
 			if err := in.needFile(ctx, l); err != nil {
 				return err
 			}

@@ -1,10 +1,7 @@
 package publish
 
 import (
-	"archive/tar"
 	"bytes"
-	"compress/zlib"
-	"encoding/binary"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -75,28 +72,6 @@ func identify(head, tail []byte, size int64) *kind {
 	return nil
 }
 
-// isTar also knows the oldest archives, which have a checksum but no magic number.
-func isTar(head []byte) bool {
-	_, err := tar.NewReader(bytes.NewReader(head)).Next()
-	return err == nil || has(head, 257, "ustar")
-}
-
-// isZlib decodes the head, since one disk in two thousand starts with a zlib header by chance.
-func isZlib(head []byte) bool {
-	decoder, err := zlib.NewReader(bytes.NewReader(head))
-	if err != nil {
-		return false
-	}
-	_, err = io.Copy(io.Discard, decoder)
-	return err == nil || errors.Is(err, io.ErrUnexpectedEOF) && len(head) == headBytes
-}
-
-// endsLikeZip finds an archive with a program in front of it, if it has no comment.
-func endsLikeZip(tail []byte) bool {
-	const recordBytes = 22
-	return len(tail) >= recordBytes && has(tail, len(tail)-recordBytes, "PK\x05\x06")
-}
-
 // rawExtensions promise a raw disk.
 var rawExtensions = strings.Fields(".raw .img .iso")
 
@@ -109,18 +84,3 @@ func isTelling(extension string) bool {
 
 // isFlatExtent reports whether a file has VMware's name for the raw disk behind a VMDK descriptor.
 func isFlatExtent(name string) bool { return strings.HasSuffix(strings.ToLower(name), "-flat.vmdk") }
-
-// isBinaryCpio knows what cpio writes by default. Its magic number has only two bytes, so the first name must be sound too.
-func isBinaryCpio(head []byte) bool {
-	const headerBytes = 26
-	if !has(head, 0, "\xc7\x71") || len(head) < headerBytes {
-		return false
-	}
-	nameBytes := int(binary.LittleEndian.Uint16(head[20:]))
-	return nameBytes > 1 && bytes.IndexByte(head[headerBytes:], 0) == nameBytes-1
-}
-
-// isBzip2 wants the start of the first block's magic number too, or of the one that ends an empty stream.
-func isBzip2(head []byte) bool {
-	return has(head, 0, "BZh") && (has(head, 4, "1AY") || has(head, 4, "\x17rE"))
-}

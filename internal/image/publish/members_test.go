@@ -1,0 +1,29 @@
+package publish
+
+import (
+	"slices"
+	"testing"
+)
+
+func TestASmallDiskIsNotPublishedInPlaceOfTheOneBesideIt(t *testing.T) {
+	root, seed := partitioned(256<<10), member{"seed.img", content(1, 512<<10)}
+	for _, other := range []member{
+		{"root.gz", pack(t, "gzip", root)}, {"root.xz", pack(t, "xz -0", root)}, {"root.bz2", pack(t, "bzip2", root)},
+		{"root.zip", zipOf(member{"root.raw", root})}, {"root.qed", converted(t, root, "qed")},
+		{"root.7z", slices.Concat([]byte("7z\xbc\xaf\x27\x1c"), root[:1000])}, {"root.bin", content(2, 2<<20)},
+	} {
+		mustFail(t, Config{Path: saveAs(t, "vm.tar", tarOf(seed, other))}, other.name)
+		mustFail(t, Config{Path: saveAs(t, "vm.zip", zipOf(other, seed))}, other.name)
+	}
+}
+
+func TestADisksUsualCompanionsArePassedOver(t *testing.T) {
+	root := partitioned(256 << 10)
+	companions := []member{
+		{"changelog.gz", pack(t, "gzip", []byte("First release."))}, {"root.asc", []byte("-----BEGIN PGP SIGNATURE-----")},
+		{"initrd.img", pack(t, "gzip", slices.Concat([]byte("070701"), content(1, 2<<20)))}, {"root.zsync", []byte("zsync: 0.6.2")},
+	}
+	for _, disk := range []member{{"root.raw", root}, {"root.gz", pack(t, "gzip", root)}} {
+		mustDownload(t, Config{Path: saveAs(t, "vm.tar", tarOf(append(companions, disk)...))}, root)
+	}
+}

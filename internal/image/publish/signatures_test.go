@@ -1,0 +1,43 @@
+package publish
+
+import (
+	"encoding/base64"
+	"encoding/binary"
+	"hash/crc32"
+	"slices"
+	"testing"
+)
+
+func TestAContainerWithAWeakMagicNumberIsRefused(t *testing.T) {
+	data := partitioned(128 << 10)
+	before := func(head string) []byte { return slices.Concat([]byte(head), content(1, 128<<10)) }
+	commented := slices.Concat(content(2, 100_000), zipOf(member{"disk.raw", data}), []byte("hello"))
+	commented[len(commented)-7] = 5
+	arj := binary.LittleEndian.AppendUint32([]byte("\x60\xea\x06\x00header"), crc32.ChecksumIEEE([]byte("header")))
+	for want, file := range map[string][]byte{
+		"an lzma file":             pack(t, "xz --format=lzma --lzma1=preset=0,lc=0,pb=0", data),
+		"a compress file":          before("\x1f\x9d\x8c"),
+		"an ARJ archive":           before(string(arj)),
+		"a cpio archive":           before("\x71\xc7" + string(make([]byte, 18)) + "\x00\x05\x00\x02\x00\x00disk\x00"),
+		"an encrypted OpenPGP":     before("\x8c\x0d\x04\x09\x03\x02saltsalt\x60\xd2"),
+		"a script with an archive": slices.Concat([]byte("#!/bin/sh\ntail -n +3 $0 | tar xz; exit\n"), pack(t, "gzip", tarOf(member{"disk.raw", data}))),
+		"a self-extracting zip":    commented,
+		"encoded as text":          base64.StdEncoding.AppendEncode(nil, data),
+	} {
+		mustRefuse(t, Config{Path: saveAs(t, "disk.img", file), Format: Raw}, want)
+	}
+	for _, disk := range [][]byte{before("\x60\xea\x06\x00"), before("\x8c\x0d\x04"), before("\x71\xc7"), base64.StdEncoding.AppendEncode(nil, content(1, 96<<10))} {
+		mustDownload(t, Config{Path: saveAs(t, "disk.img", disk)}, disk)
+	}
+}
+
+func TestUncommonFormsOfSupportedFilesAreRead(t *testing.T) {
+	data := content(1, 128<<10)
+	for name, file := range map[string][]byte{
+		"disk.lz4":          slices.Concat([]byte("\x50\x2a\x4d\x18\x04\x00\x00\x00note"), pack(t, "lz4", data)),
+		"azure.vhdfixed.gz": pack(t, "gzip", converted(t, data, "vpc -o subformat=fixed,force_size=on")),
+		"piped.zip":         zipOf(member{"-", data}),
+	} {
+		mustDownload(t, Config{Path: saveAs(t, name, file)}, data)
+	}
+}
