@@ -13,6 +13,7 @@ import (
 	"regexp"
 	"strings"
 	"syscall"
+	"time"
 )
 
 const vhdMagic = "conectix"
@@ -22,6 +23,7 @@ const vhdMagic = "conectix"
 type conversion struct {
 	in    *input
 	files []*os.File
+	bytes int64 // in those that hold the image
 }
 
 // A blockNode tells QEMU how to open an image.
@@ -49,7 +51,7 @@ func (in *input) openForeignImage(ctx context.Context, l *layer, k *kind) (disk,
 	if err != nil {
 		return nil, 0, scratchError(l.name, err)
 	}
-	if _, err := c.run(ctx, l, "convert", "-W", "-O", "raw", image.String(), c.pass(scratch)); err != nil {
+	if err := c.convert(ctx, l, image, scratch); err != nil {
 		return nil, 0, err
 	}
 	raw, err := in.measureScratch(scratch, l.name)
@@ -57,6 +59,37 @@ func (in *input) openForeignImage(ctx context.Context, l *layer, k *kind) (disk,
 		return nil, 0, err
 	}
 	return raw, raw.size, nil
+}
+
+// convert stops qemu-img once it has written more than the image's files can honestly hold.
+func (c *conversion) convert(ctx context.Context, l *layer, image blockNode, scratch *os.File) error {
+	const checkEvery, statBlockBytes = 50 * time.Millisecond, 512
+	c.in.growth.countAtOnce(c.bytes)
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	converted := make(chan error, 1)
+	go func() {
+		_, err := c.run(ctx, l, "convert", "-W", "-O", "raw", image.String(), c.pass(scratch))
+		converted <- err
+	}()
+	for ended := false; !ended; {
+		select {
+		case err := <-converted:
+			if err != nil {
+				return err
+			}
+			ended = true
+		case <-time.After(checkEvery):
+		}
+		info, err := scratch.Stat()
+		if err == nil {
+			err = c.in.growth.checkSaved(info.Sys().(*syscall.Stat_t).Blocks * statBlockBytes)
+		}
+		if err != nil {
+			return c.in.readError(err)
+		}
+	}
+	return nil
 }
 
 // openFixedVHD needs no conversion, since such an image is the disk with a footer after it.
@@ -118,11 +151,15 @@ func (c *conversion) passLayer(ctx context.Context, l *layer) (string, error) {
 			return "", err
 		}
 	}
+	c.bytes += raw.size
 	return c.pass(raw.file), nil
 }
 
 // refuseTruncated fails if an image of one file has data past that file's end, which QEMU would read as zeros.
 func (c *conversion) refuseTruncated(ctx context.Context, l *layer, image blockNode) error {
+	if err := c.refuseOversize(ctx, l, image); err != nil { // first, since the map of such a disk takes minutes
+		return err
+	}
 	output, err := c.run(ctx, l, "map", "--output=json", image.String())
 	if err != nil {
 		return err
@@ -140,6 +177,20 @@ func (c *conversion) refuseTruncated(ctx context.Context, l *layer, image blockN
 		}
 	}
 	return nil
+}
+
+func (c *conversion) refuseOversize(ctx context.Context, l *layer, image blockNode) error {
+	output, err := c.run(ctx, l, "info", "--output=json", image.String())
+	if err != nil {
+		return err
+	}
+	var info struct {
+		Size float64 `json:"virtual-size"`
+	}
+	if err := json.Unmarshal(output, &info); err != nil {
+		return fmt.Errorf("reading qemu-img's description of %s: %w", l.name, err)
+	}
+	return refuseOversize(l.name, info.Size)
 }
 
 // qemuNoise matches the parts of qemu-img's complaints that mean nothing to the user.

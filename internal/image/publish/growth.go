@@ -1,8 +1,11 @@
 package publish
 
 import (
+	"bytes"
+	"cmp"
 	"fmt"
 	"io"
+	"slices"
 	"sync/atomic"
 
 	"github.com/dustin/go-humanize"
@@ -14,10 +17,11 @@ import (
 const maxDataRatio = 100
 
 // A ratio cannot tell a bomb from an honest disk that is nearly empty, so any input may grow by this much more.
-// Unpacked bytes cost only time, and saved ones cost room in TMPDIR. Tests lower both.
+// Tests lower these.
 var (
-	freeGrowth int64 = 256 << 30
-	freeSaving int64 = 2 << 30
+	freeGrowth int64 = 256 << 30 // Zeros cost only time.
+	freeData   int64 = 2 << 30   // Other bytes cost room, in the store or in TMPDIR.
+	freeBlank  int64 = 32 << 30  // of zeros before any data, which a disk with anything on it has near its start
 )
 
 // growth bounds what an input may unpack to. journal/judging-sources.md has the reasoning.
@@ -61,21 +65,37 @@ func (g *growth) countAtOnce(size int64) {
 
 // bound makes a reader of unpacked bytes fail once they are too many.
 func (g *growth) bound(unpacked io.Reader) io.Reader {
-	var total int64
+	var total, data int64
 	return readerFunc(func(p []byte) (int, error) {
 		n, err := unpacked.Read(p)
-		total += int64(n)
+		total, data = total+int64(n), data+countData(p[:n])
 		if total > index.MaxSize {
 			return 0, fmt.Errorf("it unpacks to more than %d TiB, which is the limit for a disk", index.MaxSize>>40)
-		} else if err := g.check(total, freeGrowth+g.stated.Load()); err != nil {
+		}
+		stated := g.stated.Load()
+		free := freeGrowth + stated
+		if data == 0 {
+			free = freeBlank
+		}
+		if err := cmp.Or(g.check(total, free), g.check(data, freeData+min(stated, freeGrowth))); err != nil {
 			return 0, err
 		}
 		return n, err
 	})
 }
 
+// countData returns how many bytes are in blocks that are not all zeros.
+func countData(p []byte) (data int64) {
+	for block := range slices.Chunk(p, len(zeros)) {
+		if !bytes.Equal(block, zeros[:len(block)]) {
+			data += int64(len(block))
+		}
+	}
+	return data
+}
+
 // checkSaved fails once too much has been written to a scratch file.
-func (g *growth) checkSaved(written int64) error { return g.check(written, freeSaving) }
+func (g *growth) checkSaved(written int64) error { return g.check(written, freeData) }
 
 func (g *growth) check(total, free int64) error {
 	packed := g.packed.Load()
@@ -84,4 +104,12 @@ func (g *growth) check(total, free int64) error {
 	}
 	return fmt.Errorf("%s unpacked to %s and kept growing, so it may be a decompression bomb; if the disk really is so large, give --size or --sha256",
 		humanize.Bytes(uint64(packed)), humanize.Bytes(uint64(total)))
+}
+
+// refuseOversize fails if a disk, or something that is part of it, says that it is larger than any image may be.
+func refuseOversize(name string, size float64) error {
+	if size > index.MaxSize {
+		return fmt.Errorf("%s describes a disk of %.0f bytes; the limit is %d TiB", name, size, index.MaxSize>>40)
+	}
+	return nil
 }

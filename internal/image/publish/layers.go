@@ -7,8 +7,6 @@ import (
 	"io"
 	"slices"
 	"strings"
-
-	"swarmboot/internal/image/index"
 )
 
 // maxLayers is more than any real file has: a VMDK image in a tar archive in a gzip file in a gzip reply has four.
@@ -159,8 +157,10 @@ func (in *input) openImage(ctx context.Context, l *layer, k *kind, declared Form
 
 // useDisk publishes a disk that can be read anywhere.
 func (in *input) useDisk(name string, d disk, size int64) error {
-	if size == 0 || size > index.MaxSize {
-		return fmt.Errorf("%s describes a disk of %d bytes; the limits are 1 byte and %d TiB", in.name, size, index.MaxSize>>40)
+	if size == 0 {
+		return fmt.Errorf("%s describes a disk of 0 bytes", in.name)
+	} else if err := refuseOversize(in.name, float64(size)); err != nil {
+		return err
 	}
 	head, tail, err := readEnds(d, size)
 	if err != nil {

@@ -200,14 +200,14 @@ func TestATrailerIsLeftOutIfTheDiskIsProvenWhole(t *testing.T) {
 
 func TestABombIsRefusedAndAnEmptyDiskIsNot(t *testing.T) {
 	const part, size = 8 << 20, 48 << 20
-	defer func(growth, saving int64) { freeGrowth, freeSaving = growth, saving }(freeGrowth, freeSaving)
-	freeGrowth, freeSaving = 2*part, 1<<20
+	defer func(growth, data int64) { freeGrowth, freeData = growth, data }(freeGrowth, freeData)
+	freeGrowth, freeData = 2*part, 1<<20
 	zeros := pack(t, "zstd", make([]byte, part))
 	disk := func(head []byte, size int) string {
 		start := pack(t, "zstd", append(head, make([]byte, part-len(head))...))
 		return saveAs(t, "disk.zst", append(start, bytes.Repeat(zeros, size/part-1)...))
 	}
-	mustFail(t, Config{Path: disk(nil, 1<<32)}, "decompression bomb")
+	mustFail(t, Config{Path: disk([]byte{1}, 1<<32)}, "decompression bomb")
 	mustFail(t, Config{Path: disk(tinyQcow2(), 1<<32)}, "decompression bomb")
 	mustFail(t, Config{Path: disk(nil, 1<<32), Size: size}, "not the 50331648 of --size")
 	ones := pack(t, "zstd", append(tinyQcow2(), bytes.Repeat([]byte{1}, part)...))

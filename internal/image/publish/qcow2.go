@@ -53,7 +53,7 @@ type extent struct {
 func (q *qcow2Disk) extents(off, end int64) ([]extent, error) {
 	tableSpan := q.tableSpan()
 	end = min(end, (off/tableSpan+1)*tableSpan)
-	table := int64(binary.BigEndian.Uint64(q.l1[off/tableSpan*8:]) & offsetMask)
+	table := q.tableAt(off)
 	if table == 0 {
 		return []extent{{kind: inBacking, off: off, length: end - off}}, nil
 	}
@@ -116,6 +116,38 @@ func (q *qcow2Disk) locate(entry []byte, off int64) (extent, bool) {
 		e.kind, e.at = inFile, at+inside
 	}
 	return e, at%q.cluster == 0 && (q.hasZeroFlag || !zero)
+}
+
+// repeatsItself reports whether the tables use far more of the file than there is. QEMU uses each of its bytes once.
+// Whatever is damaged or past the file's end is left for a read to report.
+func (q *qcow2Disk) repeatsItself() bool {
+	const leastCompressed = 16 // Such a cluster's length is known only to the sector.
+	left := 2 * q.file.size
+	for off := int64(0); off < q.size && left >= 0; off += q.tableSpan() {
+		if q.tableAt(off) == 0 {
+			continue
+		}
+		extents, err := q.extents(off, q.size)
+		if err != nil {
+			break
+		}
+		left -= (min(q.tableSpan(), q.size-off) / q.cluster) * q.entryBytes
+		for _, e := range extents {
+			switch {
+			case e.at >= q.file.size:
+			case e.kind == inFile:
+				left -= min(e.length, q.file.size-e.at)
+			case e.kind == compressed:
+				left -= max(leastCompressed, e.packed-sectorSize)
+			}
+		}
+	}
+	return left < 0
+}
+
+// tableAt returns where the L2 table for an offset of the disk is in the file, or 0 if there is none.
+func (q *qcow2Disk) tableAt(off int64) int64 {
+	return int64(binary.BigEndian.Uint64(q.l1[off/q.tableSpan()*8:]) & offsetMask)
 }
 
 func (q *qcow2Disk) damaged(off int64) error {

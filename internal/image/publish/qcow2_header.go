@@ -178,8 +178,12 @@ func (in *input) openQcow2(ctx context.Context, l *layer) (disk, int64, error) {
 		return nil, 0, fmt.Errorf("cannot read %s as qcow2: %w", l.name, err)
 	}
 	q := &qcow2Disk{qcow2Header: h, file: l.file, l1: make([]byte, h.l1Bytes())}
-	if err := l.file.read(q.l1, h.l1Offset); err != nil || h.backingName == "" {
-		return q, h.size, err
+	if err := l.file.read(q.l1, h.l1Offset); err != nil {
+		return nil, 0, err
+	} else if !in.growth.vouchedFor && q.repeatsItself() {
+		return nil, 0, fmt.Errorf("%s maps the same bytes into its disk again and again, so it is damaged or a decompression bomb; run `qemu-img check`", l.name)
+	} else if h.backingName == "" {
+		return q, h.size, nil
 	}
 	q.backing, q.backingSize, err = in.openBacking(ctx, l, h.backingName, h.backingFormat)
 	return q, h.size, err

@@ -15,6 +15,9 @@ func (in *input) useRawStream(l *layer) error {
 	var tail lastBytes
 	in.stream = io.TeeReader(l.stream, &tail)
 	what, stated := statedSize(l.head)
+	if err := refuseOversize(l.name, stated); err != nil && !in.config.AllowTruncated {
+		return err
+	}
 	const advice = "give --size or --sha256"
 	lengthKnown := in.config.Size != 0 || in.config.checksum() != nil
 	if l.piped && !lengthKnown && stated == 0 {
