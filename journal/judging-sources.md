@@ -34,7 +34,7 @@ The gzip, zstd, bzip2 and lz4 decoders can say that no further member begins. Th
 
 The limit of [sources.md](sources.md), the stated size plus 2 GiB, refused a blank disk, and one whose partition had yet to grow. Unpacked zeros cost only time, and a forged table could already buy 256 GiB.
 So every input now gets those 256 GiB, a stated size is believed, and a checksum or `--size` lifts the limit. The price is that a bomb costs minutes and no longer 2.4 s, and hours with a forged table.
-What is saved in `TMPDIR` keeps the 2 GiB.
+What is saved in `TMPDIR` keeps the 2 GiB. [Testing](testing/sources.md#bombs) then narrowed this to zeros that follow some data.
 
 ## VMDK, VHD, VHDX and VDI
 

@@ -14,6 +14,10 @@ import (
 	"strings"
 	"syscall"
 	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"swarmboot/internal/platform/retry"
 )
 
 const vhdMagic = "conectix"
@@ -65,22 +69,7 @@ func (in *input) openForeignImage(ctx context.Context, l *layer, k *kind) (disk,
 func (c *conversion) convert(ctx context.Context, l *layer, image blockNode, scratch *os.File) error {
 	const checkEvery, statBlockBytes = 50 * time.Millisecond, 512
 	c.in.growth.countAtOnce(c.bytes)
-	ctx, stop := context.WithCancel(ctx)
-	defer stop()
-	converted := make(chan error, 1)
-	go func() {
-		_, err := c.run(ctx, l, "convert", "-W", "-O", "raw", image.String(), c.pass(scratch))
-		converted <- err
-	}()
-	for ended := false; !ended; {
-		select {
-		case err := <-converted:
-			if err != nil {
-				return err
-			}
-			ended = true
-		case <-time.After(checkEvery):
-		}
+	check := func() error {
 		info, err := scratch.Stat()
 		if err == nil {
 			err = c.in.growth.checkSaved(info.Sys().(*syscall.Stat_t).Blocks * statBlockBytes)
@@ -88,8 +77,24 @@ func (c *conversion) convert(ctx context.Context, l *layer, image blockNode, scr
 		if err != nil {
 			return c.in.readError(err)
 		}
+		return nil
 	}
-	return nil
+	group, ctx := errgroup.WithContext(ctx)
+	running, finish := context.WithCancel(ctx)
+	group.Go(func() error {
+		defer finish()
+		_, err := c.run(ctx, l, "convert", "-W", "-O", "raw", image.String(), c.pass(scratch))
+		return err
+	})
+	group.Go(func() error {
+		for retry.Sleep(running, checkEvery) {
+			if err := check(); err != nil {
+				return err
+			}
+		}
+		return check()
+	})
+	return group.Wait()
 }
 
 // openFixedVHD needs no conversion, since such an image is the disk with a footer after it.

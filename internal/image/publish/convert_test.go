@@ -13,12 +13,14 @@ import (
 )
 
 func TestOtherHypervisorsImagesAreTheDiskInside(t *testing.T) {
+	shareInternet(t)
 	data := slices.Concat(partitioned(1<<20), make([]byte, 6<<20), content(2, 1<<20))
 	for options, format := range map[string]Format{
 		"vmdk": VMDK, "vmdk -o subformat=streamOptimized": VMDK, "vdi": VDI, "vdi -o static=on": VDI, "vhdx -o block_size=1M": VHDX,
 		"vpc -o force_size=on": VHD, "vpc -o subformat=fixed,force_size=on": VHD,
 	} {
 		t.Run(options, func(t *testing.T) {
+			t.Parallel()
 			file, name := converted(t, data, options), "disk."+string(format)
 			mustDownload(t, Config{Path: saveAs(t, name, file)}, data)
 			mustDownload(t, Config{Path: saveInMemory(t, file), Format: format}, data)
@@ -33,7 +35,10 @@ func TestOtherHypervisorsImagesAreTheDiskInside(t *testing.T) {
 			}
 		})
 	}
-	image := saveAs(t, "disk.vdi", converted(t, data, "vdi"))
+}
+
+func TestAMissingQemuImgIsNamed(t *testing.T) {
+	image := saveAs(t, "disk.vdi", converted(t, partitioned(1<<20), "vdi"))
 	t.Setenv("PATH", t.TempDir())
 	mustFail(t, Config{Path: image}, "install the package qemu-utils")
 }

@@ -87,6 +87,8 @@ func (l *layer) refuseMisnamed(declared Format, forceRaw bool) error {
 	}
 	switch {
 	case isFlatExtent(l.fileName):
+	case isSplitPart(l.fileName):
+		promise = "is named as one part of a split file"
 	case extension == ".iso" && stated == 0 && !has(l.head, 32769, "BEA01"), // UDF
 		isTelling(extension) && !slices.Contains(rawExtensions, extension):
 		promise = fmt.Sprintf("is named as a %s file", extension)

@@ -61,6 +61,7 @@ func attachLoop(t *testing.T, path string, options ...string) string {
 
 func TestNoContainerIsPublishedAsARawDisk(t *testing.T) {
 	slow.Test(t)
+	shareInternet(t)
 	data := partitioned(256 << 10)
 	var deflated bytes.Buffer
 	w := zlib.NewWriter(&deflated)
@@ -94,6 +95,7 @@ func TestNoContainerIsPublishedAsARawDisk(t *testing.T) {
 	}
 	for route, reach := range routes {
 		t.Run(route, func(t *testing.T) {
+			t.Parallel()
 			for what, file := range containers {
 				file = wholeSectors(file)
 				mustRefuse(t, reach(t, file), what)
@@ -141,6 +143,7 @@ func TestDataWithNoPartitionTableIsPublishedWithARemark(t *testing.T) {
 }
 
 func TestTheOnlyDiskInAnArchiveIsPublished(t *testing.T) {
+	shareInternet(t)
 	data := slices.Concat(partitioned(1<<20), make([]byte, 4<<20))
 	disk, readme, kernel := member{"out/disk.raw", data}, member{"README", []byte("Boot it.")}, member{"vmlinuz", content(3, 300_000)}
 	folder := filepath.Dir(writeSparse(t, data))
@@ -157,6 +160,7 @@ func TestTheOnlyDiskInAnArchiveIsPublished(t *testing.T) {
 	}
 	for name, file := range files {
 		t.Run(name, func(t *testing.T) {
+			t.Parallel()
 			mustDownload(t, Config{Path: saveAs(t, name, file)}, data)
 			mustDownload(t, Config{Path: offer(t, name, file), SHA256: new(piece.Sum(file))}, data)
 			mustDownload(t, Config{Path: pipe(t, file), Size: int64(len(data))}, data)
@@ -182,10 +186,11 @@ func TestTheOnlyDiskInAnArchiveIsPublished(t *testing.T) {
 	damaged := zipOf(disk)
 	damaged[5000]++
 	mustFail(t, Config{Path: saveAs(t, "damaged.zip", damaged)}, "damaged")
+	onion := data
 	for range maxLayers {
-		data = pack(t, "gzip -1", data)
+		onion = pack(t, "gzip -1", onion)
 	}
-	mustFail(t, Config{Path: saveAs(t, "onion", data)}, "layers deep")
+	mustFail(t, Config{Path: saveAs(t, "onion", onion)}, "layers deep")
 }
 
 func TestAnUnsupportedAddressIsRefusedWithItsCause(t *testing.T) {

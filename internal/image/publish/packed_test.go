@@ -77,6 +77,7 @@ var packTools = map[string]string{".gz": "gzip -1", ".xz": "xz -0", ".zst": "zst
 
 func TestAPackedImageIsTheDiskInside(t *testing.T) {
 	slow.Test(t)
+	shareInternet(t)
 	data := slices.Concat(content(1, 2<<20), make([]byte, 3<<20), content(2, 512), make([]byte, 2<<20))
 	plain, _ := mustRun(t, crashfs.New(1), stream("a", data))
 	insides := map[Format][]byte{Raw: data, Qcow2: asQcow2(t, data, "-o", "preallocation=metadata")}
@@ -87,6 +88,7 @@ func TestAPackedImageIsTheDiskInside(t *testing.T) {
 	} {
 		for format, inside := range insides {
 			t.Run(command+" "+string(format), func(t *testing.T) {
+				t.Parallel()
 				file := slices.Concat(pack(t, command, inside[:1<<20]), pack(t, command, inside[1<<20:]))
 				name := "disk." + string(format) + extension
 				for _, c := range []Config{
@@ -105,11 +107,13 @@ func TestAPackedImageIsTheDiskInside(t *testing.T) {
 }
 
 func TestABrokenPackedImageLeavesItsNameFree(t *testing.T) {
+	shareInternet(t)
 	data := content(1, 1<<20)
 	base := writeSparse(t, data)
 	qemu(t, "qemu-img", "create", "-f", "qcow2", "-b", base, "-F", "raw", base+".top")
 	for extension, command := range packTools {
 		t.Run(extension, func(t *testing.T) {
+			t.Parallel()
 			file := pack(t, command, data)
 			damaged := slices.Clone(file)
 			damaged[len(file)/2] ^= 1
@@ -177,11 +181,13 @@ func TestAGuestCannotPassItsDiskOffAsPacked(t *testing.T) {
 }
 
 func TestATrailerIsLeftOutIfTheDiskIsProvenWhole(t *testing.T) {
+	shareInternet(t)
 	data, table, metadata := make([]byte, 3<<20), partitioned(1<<20), []byte("\x00\x00\x00\x00{\"board\": \"pc\"}\n")
 	must.Get(rand.NewChaCha8([32]byte{}).Read(data))
 	copy(data[len(data)-100_000:], pack(t, "xz -0", data[:50_000])) // Its footer is stored as it is, and ends no stream.
 	for extension, command := range packTools {
 		t.Run(extension, func(t *testing.T) {
+			t.Parallel()
 			name, packed := "disk.img"+extension, pack(t, command, data)
 			file := slices.Concat(packed, metadata)
 			mustFail(t, Config{Path: saveAs(t, name, file)}, "give --size or --sha256")

@@ -23,6 +23,8 @@ const (
 	// maxSkimmed covers a quarter of a second's reading, since answers queue behind pieces on a busy link.
 	// It is little enough for the page cache to keep what must be read again.
 	maxSkimmed = 64
+	// firstWindows is enough for a small image, which is then spared the memory of the rest.
+	firstWindows = 2
 	// leastCores keeps some reads and writes under way on a small machine.
 	leastCores = 4
 )
@@ -34,6 +36,7 @@ const (
 // Skimming comes first, since it goes on while the destination prepares its first answer.
 type room struct {
 	windows chan []byte // for held segments
+	unmade  int         // windows; only the one goroutine that calls enter makes them
 	skimmed chan struct{}
 	cores   chan struct{} // for skimming and compressing, whose memory stays in cache only if they take no turns
 
@@ -42,7 +45,6 @@ type room struct {
 }
 
 func newRoom(in *input) *room {
-	const windowBytes = piece.MaxPlain + segmentBytes
 	cores := runtime.GOMAXPROCS(0)
 	held := 2*cores + waitingSegments
 	if in.size >= 0 {
@@ -50,12 +52,20 @@ func newRoom(in *input) *room {
 	}
 	r := &room{windows: make(chan []byte, held), skimmed: make(chan struct{}, maxSkimmed), cores: make(chan struct{}, max(cores, leastCores))}
 	_, r.rereadable = in.disk.(*rawFile)
-	memory := make([]byte, held*windowBytes)
+	r.unmade = held
+	r.makeWindows(firstWindows)
+	return r
+}
+
+func (r *room) makeWindows(most int) {
+	const windowBytes = piece.MaxPlain + segmentBytes
+	count := min(most, r.unmade)
+	r.unmade -= count
+	memory := make([]byte, count*windowBytes)
 	_ = unix.Madvise(memory, unix.MADV_HUGEPAGE) // only faster
 	for window := range slices.Chunk(memory, windowBytes) {
 		r.windows <- window
 	}
-	return r
 }
 
 // segments is how many fit.
@@ -64,6 +74,9 @@ func (r *room) segments() int { return cap(r.windows) + cap(r.skimmed) }
 // enter waits for room, gives the segment a window if it is to be held, and returns the most that it may cover.
 func (r *room) enter(ctx context.Context, s *segment) (most int, err error) {
 	if !r.rereadable || r.balance.Load() < 0 {
+		if len(r.windows) == 0 && r.unmade > 0 {
+			r.makeWindows(r.unmade)
+		}
 		s.window, err = receive(ctx, r.windows)
 		return segmentBytes, err
 	}

@@ -41,3 +41,13 @@ func TestUncommonFormsOfSupportedFilesAreRead(t *testing.T) {
 		mustDownload(t, Config{Path: saveAs(t, name, file)}, data)
 	}
 }
+
+func TestALaterPartOfASplitFileIsRefused(t *testing.T) {
+	data := content(1, 128<<10)
+	for _, name := range []string{"disk.xz.01", "disk.7z.002", "disk.raw.ab", "disk.qcow2.part-ab"} {
+		mustFail(t, Config{Path: saveAs(t, name, data)}, "one part of a split file")
+	}
+	for _, name := range []string{"disk.img.01", "release.12"} {
+		mustDownload(t, Config{Path: saveAs(t, name, data)}, data)
+	}
+}

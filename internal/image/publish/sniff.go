@@ -82,5 +82,16 @@ func isTelling(extension string) bool {
 	return slices.Contains(rawExtensions, extension) || slices.ContainsFunc(kinds, func(k *kind) bool { return slices.Contains(k.extensions, extension) })
 }
 
+// partSuffix matches what split, 7z and their like add to a file's name.
+var partSuffix = regexp.MustCompile(`^\.(\d{2,3}|a[a-z]|part.{0,4})$`)
+
+// isSplitPart takes a number after a raw disk's extension for a version, as in disk.img.01.
+func isSplitPart(name string) bool {
+	suffix := extensionOf(name)
+	extension := extensionOf(strings.TrimSuffix(name, filepath.Ext(name)))
+	isVersion := slices.Contains(rawExtensions, extension) && strings.Trim(suffix, ".0123456789") == ""
+	return partSuffix.MatchString(suffix) && isTelling(extension) && !isVersion
+}
+
 // isFlatExtent reports whether a file has VMware's name for the raw disk behind a VMDK descriptor.
 func isFlatExtent(name string) bool { return strings.HasSuffix(strings.ToLower(name), "-flat.vmdk") }

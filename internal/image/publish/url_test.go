@@ -38,10 +38,22 @@ func serve(t *testing.T, answer reply) string {
 	server.Config.ErrorLog = log.New(io.Discard, "", 0)
 	server.EnableHTTP2, server.TLS = true, &tls.Config{NextProtos: []string{"h2", "http/1.1"}}
 	server.StartTLS()
-	usual := internet
-	internet.transport, internet.firstPause = server.Client().Transport.(*http.Transport), 0
-	t.Cleanup(func() { server.Close(); internet = usual })
+	if !internetIsShared {
+		usual := internet
+		internet.transport, internet.firstPause = server.Client().Transport.(*http.Transport), 0
+		t.Cleanup(func() { internet = usual })
+	}
+	t.Cleanup(server.Close)
 	return server.URL + "/image?" + signature
+}
+
+var internetIsShared bool
+
+// shareInternet lets a test's parallel subtests call serve, since all its servers have one certificate.
+func shareInternet(t *testing.T) {
+	serve(t, nil)
+	internetIsShared = true
+	t.Cleanup(func() { internetIsShared = false })
 }
 
 // dropping closes the connection after some bytes.
