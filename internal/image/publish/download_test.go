@@ -25,7 +25,7 @@ import (
 
 func mustDownload(t *testing.T, c Config, want []byte) {
 	t.Helper()
-	disk := crashfs.New(1)
+	disk := withoutReserve{crashfs.New(1)}
 	c.Name = "a"
 	mustRun(t, disk, c)
 	mustHold(t, disk, "a", want)

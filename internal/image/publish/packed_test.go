@@ -61,7 +61,7 @@ const gaveUp = "tries in a row"
 // mustFail expects an error that keeps its secrets, and a name that is still free.
 func mustFail(t *testing.T, c Config, want string) {
 	t.Helper()
-	disk := crashfs.New(1)
+	disk := withoutReserve{crashfs.New(1)}
 	c.Name = "a"
 	_, _, err := run(t.Context(), disk, c)
 	if mustSay(t, err, want); err != nil && strings.Contains(err.Error(), "secret") {

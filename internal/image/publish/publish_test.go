@@ -61,6 +61,16 @@ func run(ctx context.Context, disk vfs.FS, c Config) (r store.Record, last Progr
 	return r, last, err
 }
 
+// withoutReserve keeps a store from setting room aside, which would take most of a small test's time.
+type withoutReserve struct{ vfs.FS }
+
+func (w withoutReserve) OpenFile(name string, flags int, mode os.FileMode) (vfs.File, error) {
+	if filepath.Base(filepath.Dir(name)) == "reserve" {
+		return nil, syscall.ENOSPC
+	}
+	return w.FS.OpenFile(name, flags, mode)
+}
+
 func mustRun(t testing.TB, disk vfs.FS, c Config) (store.Record, Progress) {
 	t.Helper()
 	r, progress, err := run(t.Context(), disk, c)
