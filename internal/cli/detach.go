@@ -5,7 +5,6 @@ import (
 
 	"github.com/alecthomas/kong"
 
-	"swarmboot/internal/node/diskpath"
 	"swarmboot/internal/node/nodeapi"
 )
 
@@ -32,9 +31,7 @@ func (c *detachCommand) Run(e *env, line *kong.Context) (err error) {
 		return err
 	}
 	newTroubleLog(e, c.VM).see(result.Disk)
-	if err := diskpath.Remove(e.ctx, socketsOf(result.Disk)...); err != nil {
-		e.log.Warn("leaving the disk's file to its server", "err", err)
-	}
+	removeFiles(e.ctx, e, result.Disk)
 	if !result.Existed {
 		e.log.Info("there is no such VM, so nothing was detached", "vm", c.VM)
 	} else if result.Kept != nil && !c.Keep {

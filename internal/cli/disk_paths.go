@@ -10,6 +10,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"slices"
+	"strings"
 	"syscall"
 	"time"
 
@@ -29,6 +30,24 @@ func (p diskPath) of(name string) string {
 		return string(p)
 	}
 	return string(p) + "." + name
+}
+
+// isAmong reports whether a program's arguments have the path of one of the VM's disks, alone or as an option's value.
+func (p diskPath) isAmong(arguments []string, disk nodeapi.Disk) bool {
+	text := "," + strings.Join(arguments, ",") + ","
+	return p != "" && slices.ContainsFunc(disk.All(), func(d nodeapi.NamedDisk) bool {
+		return strings.Contains(text, ","+p.of(d.Name)+",") || strings.Contains(text, "="+hypervisor.OptionValue(p.of(d.Name))+",")
+	})
+}
+
+// lostFile returns one of the VM's files that is no longer served, or "".
+func (p diskPath) lostFile(disk nodeapi.Disk) string {
+	for _, d := range disk.All() {
+		if (diskpath.File{Path: p.of(d.Name), Socket: d.Socket}).Lost() {
+			return p.of(d.Name)
+		}
+	}
+	return ""
 }
 
 func socketsOf(disk *nodeapi.Disk) (sockets []string) {
@@ -59,6 +78,9 @@ func (f *diskFlags) checkPath(e *env, vm, flag string, typed verbatim, fits func
 	}
 	if present != nil && !f.Fresh {
 		names = append(names, present.Names()...)
+		if file, _ := diskpath.FileOf(socketsOf(present)...); file != "" && flag == "--socket" { // Check meets the error too
+			return "", wrongValue{fmt.Errorf("--socket: VM %s has the file %s, whose server the disk would then refuse: unmount that file first", vm, file)}
+		}
 	}
 	for _, name := range names {
 		path := diskPath(resolved).of(name)
@@ -117,7 +139,7 @@ func (f *diskFlags) serveFiles(ctx context.Context, path diskPath, disk nodeapi.
 	if err != nil {
 		return nil, err
 	}
-	server := exec.Command("/proc/self/exe", "serve-files", "--config="+os.DevNull, "--data="+data, "--", disk.VM)
+	server := exec.Command("/proc/self/exe", serveFilesVerb, "--config="+os.DevNull, "--data="+data, "--", disk.VM)
 	served := true
 	for _, d := range disk.All() {
 		file := diskpath.File{
@@ -149,10 +171,22 @@ func (f *diskFlags) serveFiles(ctx context.Context, path diskPath, disk nodeapi.
 	return stop, nil
 }
 
+// removeFiles takes away the files of a disk that has been deleted or kept, also if their server has died.
+func removeFiles(ctx context.Context, e *env, disk *nodeapi.Disk) {
+	if err := diskpath.Remove(ctx, socketsOf(disk)...); err != nil {
+		e.log.Warn("leaving the disk's file to its server", "err", err)
+	}
+}
+
 // fileServerThreads lets a thread that waits in the kernel keep its place in Go's scheduler. With four, small reads took up to a quarter longer.
 const fileServerThreads = "GOMAXPROCS=32"
 
-const filesReady = "ready\n"
+const (
+	serveFilesVerb = "serve-files"
+	filesReady     = "ready\n"
+)
+
+func isFileServer(id process.ID) bool { return slices.Index(id.Arguments(), serveFilesVerb) == 1 }
 
 // serveFilesCommand is the process that serveFiles starts.
 type serveFilesCommand struct {
@@ -162,7 +196,7 @@ type serveFilesCommand struct {
 }
 
 func (c *serveFilesCommand) Run(e *env) error {
-	_ = os.WriteFile("/proc/self/comm", []byte("serve-files"), 0) // only messages and ps would lose by a failure, and call it exe
+	_ = os.WriteFile("/proc/self/comm", []byte(serveFilesVerb), 0) // only messages and ps would lose by a failure, and call it exe
 	null, err := os.OpenFile(os.DevNull, os.O_WRONLY, 0)
 	if err != nil {
 		return err

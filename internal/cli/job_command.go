@@ -95,6 +95,18 @@ func (c jobCommand) wantsFile() (wanted bool) {
 	return wanted
 }
 
+var loneFileOption = regexp.MustCompile(`^[-.\w]+=\{file(:[-.\w]+)?\}$`)
+
+// checkFileOption refuses a comma where it cannot be written safely: QEMU needs it doubled in file={file}, and dd would then make another file for of={file}.
+func (c jobCommand) checkFileOption(file diskPath) error {
+	for _, argument := range c[:c.ownLength()] {
+		if strings.Contains(string(file), ",") && loneFileOption.MatchString(string(argument)) {
+			return wrongValue{fmt.Errorf("programs differ in how they read a comma in %s, and the file's path %s has one: give --file a path with none", argument, file)}
+		}
+	}
+	return nil
+}
+
 func disksOfPlaceholders(arguments []verbatim) (names []string) {
 	for _, argument := range arguments {
 		expand(string(argument), func(_, disk string) string {

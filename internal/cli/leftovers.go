@@ -42,8 +42,9 @@ func errLeftovers(left []leftover) error {
 type diskUsers struct {
 	node   nodeapi.Client
 	disk   nodeapi.Disk // as last seen
-	fresh  bool         // the node has answered the last look
-	active time.Time    // when a client last read or wrote between two looks
+	file   diskPath
+	fresh  bool      // the node has answered the last look
+	active time.Time // when a client last read or wrote between two looks
 }
 
 // await gives those that use the disk time to go, and those that are starting time to reach it. It returns the ones that stay.
@@ -107,11 +108,17 @@ func (u *diskUsers) hasOnlooker() bool {
 // startedElsewhere lists the processes that are younger than the job and have its disk among their arguments. A service manager
 // returns before the guest that it was asked for has reached the disk.
 func (u *diskUsers) startedElsewhere() []process.ID {
-	return slices.DeleteFunc(process.Younger(), func(id process.ID) bool { return !u.isNamedBy(id) })
+	own := process.Of(os.Getpid())
+	return slices.DeleteFunc(process.Younger(), func(id process.ID) bool {
+		// A wrapper of this command may be of the same tick, and has the value of --file among its arguments.
+		return !u.isNamedBy(id) || id.Start == own.Start && u.file.isAmong(id.Arguments(), u.disk)
+	})
 }
 
+// isNamedBy leaves out a file's server, which has the disk among its arguments whether or not anyone wants the file.
 func (u *diskUsers) isNamedBy(id process.ID) bool {
-	return namesDisk(strings.Join(id.Arguments(), " "), u.disk)
+	arguments := id.Arguments()
+	return u.file.isAmong(arguments, u.disk) || namesDisk(strings.Join(arguments, " "), u.disk) && !isFileServer(id)
 }
 
 // used reports whether the node is known to have served a guest from the disk.
@@ -139,13 +146,16 @@ func (u *diskUsers) among(descendants []process.ID) (users []leftover) {
 // older than the job.
 func (u *diskUsers) isJobs(c clients.Client, descendants []process.ID) bool {
 	id := process.Of(c.PID)
+	anyLives := func() bool { return slices.ContainsFunc(descendants, func(id process.ID) bool { return !id.Dying() }) }
+	mayWrite := c.Role == clients.Open || c.Role == clients.Writer
 	switch {
 	case !u.sharesPIDs() || !id.Alive(): // the connection is then a descendant's, or else the node is only finishing its requests
-		return u.fresh && slices.ContainsFunc(descendants, func(id process.ID) bool { return !id.Dying() })
+		return u.fresh && anyLives()
 	case id.Dying():
 		return false
+	case isFileServer(id): // it stands for whoever has the file open, so its own age and parent say nothing
+		return mayWrite || anyLives()
 	default:
-		mayWrite := c.Role == clients.Open || c.Role == clients.Writer
 		older := id.Start != 0 && id.Start < process.Of(os.Getpid()).Start
 		return slices.ContainsFunc(descendants, id.Is) || mayWrite && !older
 	}

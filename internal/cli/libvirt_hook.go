@@ -51,7 +51,9 @@ func (c *libvirtHookCommand) Run() error {
 		return nil
 	}
 	// The prefix keeps the hook away from others' disks. A plain detach spares one that is kept or in use, and attach then fails.
+	// No setting that is meant for other commands may change that.
 	vm := "libvirt-" + c.Domain
+	detach := []string{"detach", "--discard=false", "--keep=false", "--force=false", vm}
 	switch c.Operation {
 	case "prepare":
 		if err := disk.check(); err != nil {
@@ -60,16 +62,18 @@ func (c *libvirtHookCommand) Run() error {
 		if err := os.MkdirAll(filepath.Dir(disk.Socket), 0o755); err != nil {
 			return err
 		}
-		if code := Main([]string{"detach", "--log-level=warn", vm}); code != 0 { // a crash of the host may have left it
+		if code := Main(append(detach, "--log-level=warn")); code != 0 { // a crash of the host may have left it
 			return exitStatus(code)
 		}
-		attach := []string{"attach", "--vm=" + vm, "--socket=" + disk.Socket, "--socket-owner=" + cmp.Or(disk.Owner, "libvirt-qemu")}
+		attach := []string{
+			"attach", "--fresh=false", "--resume=false", "--vm=" + vm, "--socket=" + disk.Socket, "--socket-owner=" + cmp.Or(disk.Owner, "libvirt-qemu"),
+		}
 		if disk.Size != "" {
 			attach = append(attach, "--size="+disk.Size)
 		}
 		return exitStatus(Main(append(attach, "--", disk.Image)))
 	case "release":
-		return exitStatus(Main([]string{"detach", vm}))
+		return exitStatus(Main(detach))
 	case "restore", "migrate":
 		return errors.New("the domain's Swarmboot disk ends when the domain stops, and stays on its host, so the guest's memory cannot be restored or migrated; " +
 			"`virsh managedsave-remove` lets it boot anew")

@@ -72,6 +72,9 @@ func (c *runCommand) Run(e *env, line *kong.Context) error {
 	if err != nil {
 		return err
 	}
+	if err := c.Command.checkFileOption(file); err != nil {
+		return err
+	}
 	// A disk that may be committed must outlast a job that cannot reach its node, or is killed.
 	request := nodeapi.Attach{VM: vm, UntilExit: true, KeepOnFailure: c.KeepOnFailure || len(commits) > 0, Pending: c.Resume}
 	disk, err := c.attach(e, line, request, func(ctx context.Context, a nodeapi.Attach) (nodeapi.Disk, error) {
@@ -81,6 +84,9 @@ func (c *runCommand) Run(e *env, line *kong.Context) error {
 	})
 	if err != nil {
 		return err
+	}
+	if file != "" {
+		defer removeFiles(context.WithoutCancel(e.ctx), e, &disk)
 	}
 	trouble := newTroubleLog(e, disk.VM)
 	code, left, err := c.runJob(e, disk, file, trouble)
@@ -194,6 +200,11 @@ func (c *runCommand) runJob(e *env, disk nodeapi.Disk, file diskPath, trouble *t
 			return 0, nil, err
 		}
 		defer stopServing()
+		defer func() { // after the watch has ended
+			if lost := file.lostFile(disk); lost != "" {
+				trouble.tell(nodeapi.Trouble{Kind: nodeapi.Lost, Message: "the file " + lost + " was unmounted, or its server ended, while the job ran"})
+			}
+		}()
 	}
 	stopWatching := sync.OnceFunc(trouble.watch(c.node(), disk.ID))
 	defer stopWatching()
@@ -208,7 +219,7 @@ func (c *runCommand) runJob(e *env, disk nodeapi.Disk, file diskPath, trouble *t
 		Succeeded: func(descendants func() []process.ID) {
 			stopWatching()
 			if e.ctx.Err() == nil { // a job that was told to stop has failed already
-				left = (&diskUsers{node: c.node(), disk: *cmp.Or(trouble.disk, &disk)}).await(e.ctx, descendants)
+				left = (&diskUsers{node: c.node(), file: file, disk: *cmp.Or(trouble.disk, &disk)}).await(e.ctx, descendants)
 			}
 		},
 	})

@@ -104,11 +104,12 @@ func TestAWrongPathIsRefusedBeforeADiskIsReplaced(t *testing.T) {
 	id := o.diskOfVM().ID
 	o.write("mine", []byte("precious"))
 	o.write("free.data", []byte("precious"))
+	o.write("empty", nil)
 	must.Pass(t, errors.Join(os.Symlink("nowhere", o.path("link")), os.Mkdir(o.path("folder"), 0o700)))
 	for _, flag := range []string{"--socket", "--file"} {
 		for path, cause := range map[string]string{
 			"mine": "exists", "link": "exists", "folder": "exists", "folder/": "names a folder", "absent/disk": "no such file",
-			"free --disk data=rc": "free.data exists",
+			"free --disk data=rc": "free.data exists", "empty": "exists",
 		} {
 			o.fails("attach rc --vm vm --fresh "+flag+" "+path, 2, cause)
 		}
@@ -117,6 +118,7 @@ func TestAWrongPathIsRefusedBeforeADiskIsReplaced(t *testing.T) {
 	o.fails("attach rc --vm vm --fresh --socket a --file b", 2, "together")
 	o.fails("attach rc --vm vm --fresh --file b --format qemu", 2, "--format")
 	o.fails("run rc --vm vm --fresh --file mine -- true", 2, "exists")
+	o.fails("run rc --vm vm --fresh --file a,b -- dd if=mine of={file} conv=notrunc", 2, "comma")
 	if mine, _ := os.ReadFile(o.path("mine")); string(mine) != "precious" || o.diskOfVM().ID != id {
 		t.Errorf("the file holds %q, and the disk's ID went from %s to %s", mine, id, o.diskOfVM().ID)
 	}
@@ -173,6 +175,58 @@ func TestAFileThatIsStillOpenNeverReachesTheNextDisk(t *testing.T) {
 	o.until("the file goes with the expired disk", func() bool { return o.lacks("disk") })
 }
 
+// An unmounted file is what a restart of the host leaves, and what another mount namespace sees.
+func TestAFilesPathStaysItsDisks(t *testing.T) {
+	o, want := newFileOperator(t)
+	o.run("attach rc --vm vm --file disk")
+	o.fails("attach rc --vm vm --socket s", 2, "has the file")
+	must.Pass(t, syscall.Unmount(o.path("disk"), syscall.MNT_DETACH))
+	o.fails("attach rc --vm other --file disk", 2, "leads to another disk")
+	o.run("attach rc --vm vm --file disk")
+	o.write("want", want)
+	tool(t, "cmp", o.path("want"), o.path("disk"))
+
+	must.Pass(t, syscall.Unmount(o.path("disk"), syscall.MNT_DETACH))
+	o.eventually("detach vm")
+	o.run("attach rc --vm other --file disk")
+	o.run("detach other")
+}
+
+func TestAJobIsJudgedByTheUsersOfItsFile(t *testing.T) {
+	o, _ := newFileOperator(t)
+	if got := o.runJob("--file disk", "stat", "{file}"); got.ExitCode != 0 || len(got.Trouble) > 0 {
+		t.Errorf("a job that only looked at its file gave %+v", got)
+	}
+	const starting = `sh -c 'touch started; sleep 600; cat "$0"' "$0" & until [ -e started ]; do sleep 0.05; done`
+	if got := o.runJob("--file disk", "sh", "-c", starting, "{file}"); got.ExitCode != 1 {
+		t.Errorf("a job whose guest had yet to open the file gave %+v", got)
+	}
+	for _, flags := range []string{"--vm vm --resume", "--read-only"} { // the server is older than the first job, and only reads for the second
+		if strings.Contains(flags, "--resume") {
+			o.run("attach rc --vm vm --file disk")
+		}
+		if got := o.runJob(flags+" --file disk", "sh", "-c", `exec 3<disk; head -c1 <&3 >/dev/null; sleep 600 &`); got.ExitCode != 1 {
+			t.Errorf("with %s, a job that left its file open gave %+v", flags, got)
+		}
+	}
+}
+
+func TestAJobWhoseFilesServerDiesIsNotCommitted(t *testing.T) {
+	o, _ := newFileOperator(t)
+	const job = `exec 3<>disk; touch opened; while echo a >&3; do sleep 0.05; done`
+	cmd := o.command(t.Context(), "run rc --vm vm --file disk --commit next --")
+	cmd.Args = append(cmd.Args, "sh", "-c", job)
+	var said bytes.Buffer
+	cmd.Stderr = &said
+	must.Pass(t, cmd.Start())
+	o.until("the job has opened its file", func() bool { return !o.lacks("opened") })
+	must.Pass(t, syscall.Kill(o.diskOfVM().Processes[0].PID, syscall.SIGKILL))
+	if err := cmd.Wait(); err == nil || !o.diskOfVM().Kept || !o.lacks("disk") {
+		t.Errorf("the job should fail, keep its disk and leave no file, but gave %v: %s", err, &said)
+	}
+	o.mentions(said.String(), "the disk may be incomplete")
+}
+
 func TestAFileIsItsOwnersAlone(t *testing.T) {
 	o, _ := newFileOperator(t)
 	o.run("attach rc --vm vm --file disk --read-only --socket-owner 4001:4002")
@@ -211,6 +265,7 @@ func TestTheLibvirtHookGivesEachStartACleanDisk(t *testing.T) {
 	hook := func(operation, metadata string) error {
 		cmd := o.command(t.Context(), "libvirt-hook -- web "+operation+" begin -")
 		cmd.Stdin = strings.NewReader("<domain><name>web</name><metadata>" + metadata + "</metadata></domain>")
+		cmd.Env = append(cmd.Environ(), "SWARMBOOT_FRESH=true", "SWARMBOOT_DISCARD=true") // meant for other commands
 		_, err := probe.Output(cmd)
 		return err
 	}

@@ -4,7 +4,7 @@
 // # Paths
 //
 // Either kind of path leads to one socket, which no other disk ever has. A link names it, and a file is a FUSE mount whose source
-// names it. A path is free if nothing is there, or if its socket has gone. Nothing else is ever replaced, and a path changes only
+// and mount point name it. A path is free if nothing is there, or if its socket has gone. Nothing else is ever replaced, and a path changes only
 // under a lock on its folder.
 //
 // # Files

@@ -116,7 +116,8 @@ func (f *file) Write(_ <-chan struct{}, in *fuse.WriteIn, data []byte) (uint32, 
 		return 0, fuse.Status(syscall.ENOSPC)
 	}
 	write := (*nbd.Client).WriteAt
-	if in.Fh == uncachedHandle && in.Flags&syscall.O_DSYNC != 0 { // on other handles the kernel sends an fsync
+	// The kernel sends an fsync after a write through the page cache, but not after every write that passes it by.
+	if direct := in.Fh == uncachedHandle || in.Flags&syscall.O_DIRECT != 0; direct && in.Flags&syscall.O_DSYNC != 0 {
 		write = (*nbd.Client).WriteDurablyAt
 	}
 	return uint32(len(p)), f.node.do(in.Pid, func(c *nbd.Client) error { return write(c, p, int64(in.Offset)) })

@@ -55,7 +55,7 @@ func recordRequests(listener net.Listener, seen chan<- request) {
 
 func TestEveryWayToSyncReachesTheNode(t *testing.T) {
 	t.Parallel()
-	socket, seen := filepath.Join(t.TempDir(), "s"), make(chan request, 3)
+	socket, seen := filepath.Join(t.TempDir(), "s"), make(chan request, 4)
 	listener, err := new(net.ListenConfig).Listen(t.Context(), "unix", socket)
 	must.Pass(t, err)
 	defer listener.Close()
@@ -75,10 +75,11 @@ func TestEveryWayToSyncReachesTheNode(t *testing.T) {
 			t.Fatalf("a write over the end gave %d, %v", n, status)
 		}
 	}
-	if status := f.Fsync(nil, new(fuse.FsyncIn)); !status.Ok() || len(seen) != 3 {
+	f.Write(nil, &fuse.WriteIn{Flags: syscall.O_DSYNC | syscall.O_DIRECT}, make([]byte, 512)) // on a cached handle
+	if status := f.Fsync(nil, new(fuse.FsyncIn)); !status.Ok() || len(seen) != 4 {
 		t.Fatalf("fsync gave %v, after %d requests", status, len(seen))
 	}
-	for _, want := range []request{plainWrite, durableWrite, flush} {
+	for _, want := range []request{plainWrite, durableWrite, durableWrite, flush} {
 		if got := <-seen; got != want {
 			t.Errorf("the node got %+v, want %+v", got, want)
 		}

@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"syscall"
 	"time"
 
@@ -58,7 +59,7 @@ const mayWrite = 2 // for access(2)
 
 var socketSuffixes = []string{".sock", ".vblk", ".so[0-9][0-9]", ".vb[0-9][0-9]"}
 
-// socketAt returns the socket that a path leads to, or "". An empty file of ours is what a mount leaves when the host restarts.
+// socketAt returns the socket that a path leads to, or "".
 func socketAt(path string) (string, error) {
 	if socket, err := mountedAt(path); socket != "" || err != nil {
 		return socket, err
@@ -70,8 +71,11 @@ func socketAt(path string) (string, error) {
 	} else if err != nil {
 		return "", fmt.Errorf("%s: %w", path, err)
 	}
-	if file.Mode&syscall.S_IFMT == syscall.S_IFREG && file.Size == 0 && int(file.Uid) == os.Geteuid() {
-		return "", nil
+	if file.Mode == syscall.S_IFREG|mountPointMode && file.Size <= maxMountPoint {
+		text, err := os.ReadFile(path)
+		if socket, found := strings.CutPrefix(string(text), mountPointText); err == nil && (found || len(text) == 0) { // a crash may empty it
+			return socket, nil
+		}
 	}
 	target, _ := os.Readlink(path) // anything else has none
 	if filepath.Base(filepath.Dir(target)) == "nbd" && slices.ContainsFunc(socketSuffixes, func(suffix string) bool {
@@ -81,6 +85,34 @@ func socketAt(path string) (string, error) {
 		return target, nil
 	}
 	return "", fmt.Errorf("%s exists, and is not a disk's: remove it, or choose another path", path)
+}
+
+// A mount point is what shows after a restart of the host, and in another mount namespace. So it names its disk's socket,
+// and has the sticky bit, which no file of a user's has.
+const (
+	mountPointMode = syscall.S_ISVTX | 0o600
+	mountPointText = "This disk is not mounted here. Its socket is "
+	maxMountPoint  = 511 // less than any disk
+)
+
+func makeMountPoint(path, socket string) error {
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, fs.ModeSticky|0o600)
+	if err != nil {
+		return err
+	}
+	_, _ = file.WriteString(mountPointText + socket) // on a full device it stays empty, and the mount alone guards the path
+	return file.Close()
+}
+
+// FileOf returns where one of these sockets' disks is mounted, or "".
+func FileOf(sockets ...string) (string, error) {
+	all, err := mounts()
+	for _, mount := range all {
+		if slices.Contains(sockets, mount.Source) {
+			return mount.Mountpoint, nil
+		}
+	}
+	return "", err
 }
 
 func mounts() ([]*mountinfo.Info, error) {

@@ -71,8 +71,15 @@ func CheckFUSE() error {
 // Served reports whether a file is mounted, and its server lives.
 func (f File) Served() bool {
 	socket, _ := mountedAt(f.Path) // Serve would meet the error too
-	return socket == f.Socket && !errors.Is(syscall.Statfs(f.Path, new(syscall.Statfs_t)), syscall.ENOTCONN)
+	if socket != f.Socket {
+		return false
+	}
+	err := syscall.Statfs(f.Path, new(syscall.Statfs_t))
+	return !errors.Is(err, syscall.ENOTCONN) && !errors.Is(err, syscall.ECONNABORTED)
 }
+
+// Lost reports whether a file has ceased to be served while its disk lasts. A server that ends with its disk does so after the socket has gone.
+func (f File) Lost() bool { return !f.Served() && !isGone(f.Socket) }
 
 // Serve mounts a VM's files, all or none, and calls ready. It removes them when ctx ends, or once their disk has gone.
 // A socket's file can be missing while its disk lasts, so the node has the last word, through hasGone.
@@ -114,8 +121,8 @@ func (f File) mount(ctx context.Context) (*fuse.Server, error) {
 	if err := vacate(f.Path, f.Socket); err != nil {
 		return nil, err
 	}
-	if err := unix.Mknod(f.Path, unix.S_IFREG|0o600, 0); err != nil {
-		return nil, fmt.Errorf("making %s: %w", f.Path, err)
+	if err := makeMountPoint(f.Path, f.Socket); err != nil {
+		return nil, err
 	}
 	root := os.Geteuid() == 0
 	node := connect(ctx, nbd.URI("", f.Socket), time.Duration(f.DelaySeconds)*time.Second)
