@@ -74,14 +74,11 @@ func (n *Node) bind(ctx context.Context, wanted []wantedDisk, confirmed bool) (d
 			disks[slot] = records.Disk{Name: w.name, Size: w.size}
 			return nil
 		}
-		image, err := n.resolver.resolve(ctx, w.ref)
+		image, err := n.resolver.resolveToAttach(ctx, w.ref, confirmed)
 		if err != nil {
 			return err
 		}
 		images[slot], held[slot] = image, true
-		if confirmed && image.Unsure {
-			return errUnconfirmed(image.Name)
-		}
 		size := cmp.Or(w.size, records.WholeSectors(image.Size))
 		if size < image.Size {
 			return fmt.Errorf("a disk of %d bytes cannot hold the image %s, which has %d", size, image.Name, image.Size)
@@ -125,7 +122,7 @@ func (n *Node) compareImage(ctx context.Context, vm string, d records.Disk, ref 
 	if a.Resume || byName && ref.Digest != "" {
 		return d.Unsure, nil
 	}
-	now, err := n.resolver.resolve(ctx, ref)
+	now, err := n.resolver.resolveToAttach(ctx, ref, a.Confirmed)
 	switch {
 	case byName && errors.Is(err, originapi.ErrRemoved): // a disk outlives its image's name
 		return d.Unsure, nil
@@ -143,14 +140,7 @@ func (n *Node) compareImage(ctx context.Context, vm string, d records.Disk, ref 
 		return false, nodeapi.Conflict.Errorf("VM %s stands on %s@%s, and the origins have other bytes under that name, as after a rebuild: --fresh replaces its disk",
 			vm, d.Image, d.Digest)
 	}
-	if a.Confirmed && now.Unsure {
-		return true, errUnconfirmed(now.Name)
-	}
 	return now.Unsure, nil
-}
-
-func errUnconfirmed(name string) error {
-	return retry.Later(fmt.Errorf("no origin can confirm that image %s has not been removed", name))
 }
 
 // conflict describes an image or a setting that a repeated attach asks for and one of the VM's disks lacks.

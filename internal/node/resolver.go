@@ -47,15 +47,35 @@ type knownImage struct {
 // resolve asks the origins. A name is bound for good, so while they are away an earlier answer will do.
 // The origins spare the image from gc until the caller passes it to the client's Release.
 func (r *resolver) resolve(ctx context.Context, ref catalog.Ref) (originapi.Image, error) {
-	return r.ask(ctx, ref, true)
+	return r.ask(ctx, ref, r.origins.Resolve, true)
 }
 
 // resolveAfresh is resolve for a caller that needs the latest plan, which only an origin has.
 func (r *resolver) resolveAfresh(ctx context.Context, ref catalog.Ref) (originapi.Image, error) {
-	return r.ask(ctx, ref, false)
+	return r.ask(ctx, ref, r.origins.Resolve, false)
 }
 
-func (r *resolver) ask(ctx context.Context, ref catalog.Ref, mayRecall bool) (originapi.Image, error) {
+// resolveToAttach is resolve, except that a name which must be confirmed waits as a tag does, and so outlasts an election.
+func (r *resolver) resolveToAttach(ctx context.Context, ref catalog.Ref, confirmed bool) (originapi.Image, error) {
+	if !confirmed {
+		return r.resolve(ctx, ref)
+	}
+	return r.ask(ctx, ref, r.confirm, false)
+}
+
+func (r *resolver) confirm(ctx context.Context, ref catalog.Ref) (originapi.Image, error) {
+	image, err := r.origins.Resolve(ctx, ref)
+	if err != nil || !image.Unsure {
+		return image, err
+	}
+	r.origins.Release(image)
+	return originapi.Image{}, retry.Later(fmt.Errorf("no origin can confirm that image %s has not been removed", image.Name))
+}
+
+// A lookup asks the origins once.
+type lookup func(context.Context, catalog.Ref) (originapi.Image, error)
+
+func (r *resolver) ask(ctx context.Context, ref catalog.Ref, lookUp lookup, mayRecall bool) (originapi.Image, error) {
 	if err := r.ledger.ReadyToAttach(); err != nil {
 		return originapi.Image{}, retry.Later(err)
 	}
@@ -70,11 +90,11 @@ func (r *resolver) ask(ctx context.Context, ref catalog.Ref, mayRecall bool) (or
 	}
 	asking, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
-	image, err := r.origins.Resolve(asking, ref)
+	image, err := lookUp(asking, ref)
 	backoff := retry.Backoff{Pause: 50 * time.Millisecond, Max: 500 * time.Millisecond}
 	for !mayRecall && retry.Worthwhile(err) && retry.Sleep(asking, backoff.Next()) {
 		refusal := err
-		image, err = r.origins.Resolve(asking, ref)
+		image, err = lookUp(asking, ref)
 		if retry.Worthwhile(err) && asking.Err() != nil { // the try that was cut short says less than the one before it
 			err = refusal
 		}

@@ -68,14 +68,29 @@ func (o *Origin) collect(r *http.Request, c originapi.Collection) (report store.
 	plan := o.catalog.Plan(slices.Sorted(maps.Keys(unreadable)), c.Assume)
 	plan.DryRun, plan.Strict = c.DryRun, c.Strict
 	report, err = o.store.Collect(ctx, plan)
-	if errors.Is(err, store.ErrPublishing) {
-		return report, fmt.Errorf("%w: one with --store on the origin's machine, or a copy from another origin", err)
+	if errors.Is(err, store.ErrPublishing) || o.completes(ctx, err) {
+		return report, fmt.Errorf("%w: one with --store on the origin's machine, or a copy from another origin", store.ErrPublishing)
 	} else if err != nil || c.DryRun {
 		return report, err
 	}
 	_ = o.keepRoom() // the timer logs any failure
 	o.audit(ctx, "collected", "images", len(report.Images), "freed", report.Freed)
 	return report, errors.Join(o.look(), o.library.Prune(plan.Keep))
+}
+
+// completes fetches the image that a collection was refused for, and reports whether another origin has supplied it.
+// Beside an unreadable pack, the store cannot tell a page that is yet to be copied from one that is lost.
+func (o *Origin) completes(ctx context.Context, refusal error) bool {
+	var incomplete store.IncompleteError
+	if !errors.As(refusal, &incomplete) {
+		return false
+	}
+	for _, peer := range o.others {
+		if o.fetch(ctx, peer, store.Record{Digest: incomplete.Digest, Size: index.AnySize}) == nil {
+			return true
+		}
+	}
+	return false
 }
 
 // gone asks the store, since it keeps the pieces of a freed image that a host has claimed in time.

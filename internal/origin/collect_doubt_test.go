@@ -4,6 +4,8 @@ import (
 	"context"
 	"os"
 	"path/filepath"
+	"strings"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -16,6 +18,7 @@ import (
 	"swarmboot/internal/origin/originapi"
 	"swarmboot/internal/platform/keys"
 	"swarmboot/internal/platform/vfs"
+	"swarmboot/internal/platform/vfs/crashfs"
 	"swarmboot/test/must"
 )
 
@@ -93,5 +96,27 @@ func TestGCKeepsANameThatWasBoundWhileItWaited(t *testing.T) {
 	endPublish()
 	if must.Pass(t, collecting.Wait()); !s.hasData(record) {
 		t.Error("gc freed it")
+	}
+}
+
+func TestGCBesideAnUnreadablePackFetchesAnImageThatIsYetToBeCopied(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 2)
+	r.publish("old", tinyImage)
+	s := r.origins[1]
+	s.stop()
+	must.Pass(t, vfs.ReplaceFile(s.disk, "/store/packs/0000000000000001-cut.pack", []byte("cut short"), 0o644))
+	r.start()
+	var copyFailed atomic.Bool // after which the copier pauses
+	mend := s.failOn(func(op crashfs.Op) bool {
+		copying := op.Changes() && strings.Contains(op.Path, "/incoming/")
+		copyFailed.CompareAndSwap(false, copying)
+		return copying
+	})
+	record := r.origins[0].publishLocally("new", randomImage(1, 64<<10))
+	eventually(t, "a copy fails", copyFailed.Load)
+	mend()
+	if r.collect(originapi.Retention{KeepLast: 2}); !s.hasData(record) {
+		t.Error("gc went on without the image")
 	}
 }

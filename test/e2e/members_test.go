@@ -293,3 +293,14 @@ func TestAnUnknownOutcomeIsSaidAndARepeatSettlesIt(t *testing.T) {
 	}
 	expect(t, dial(t, o.run("attach latest --vm vm")), 0, data)
 }
+
+// Each member is paused in turn, so one of them is the leader.
+func TestAConfirmedAttachOutlastsAnElection(t *testing.T) {
+	f := newReleasedFarm(t, 1)
+	for _, member := range f.Members() {
+		f.seated(f.Members())
+		must.Pass(t, member.Only().Pause())
+		f.run(f.attach("rc1 --confirmed"))
+		must.Pass(t, member.Only().Resume())
+	}
+}

@@ -16,6 +16,14 @@ func refusal(what, advice string, cause error) error {
 	return fmt.Errorf("nothing was deleted, because of %s; %s: %w", what, advice, cause)
 }
 
+// An IncompleteError refuses a collection for an image that has no live record here, and so may only be waiting for its copy.
+type IncompleteError struct {
+	error
+	Digest piece.Name
+}
+
+func (e IncompleteError) Unwrap() error { return e.error }
+
 const repairFirst = "repair it with `swarmboot verify`, or remove it"
 
 // mark sets the fates.
@@ -48,12 +56,12 @@ func (c *collection) mark(ctx context.Context, plan Plan) error {
 	}
 	for _, r := range named {
 		if err := c.markImage(ctx, r.Digest, needed, false); err != nil {
-			return refusal("image "+r.Name, repairFirst, err)
+			return IncompleteError{refusal("image "+r.Name, repairFirst, err), r.Digest}
 		}
 	}
 	for _, digest := range keep {
 		if err := c.markImage(ctx, digest, needed, false); err != nil {
-			return refusal(fmt.Sprintf("image %s, which is in use", digest), "repair it with `swarmboot verify`", err)
+			return IncompleteError{refusal(fmt.Sprintf("image %s, which is in use", digest), "repair it with `swarmboot verify`", err), digest}
 		}
 	}
 	return ctx.Err()
