@@ -19,9 +19,11 @@ average of 9 to 43. Most of the build cache was warm.
 | `e2e` | 8 | 2:03, 2:02 | 7 min | 6:35 |
 | `lab` | 8 | 1:18 | 2 min | 2:03 |
 
-Packed into 32 cores, these times give about 8.5 minutes, plus the installation. That is a sum, and no measurement. `race` is the floor:
-`publish` took 182 s of it and `origin` 162 s. In the other slow packages the long tests were already parallel, so none was changed.
-On two cores the lanes run in turn, and the whole should take 70 to 80 minutes.
+Packed into 32 cores, these times add up to about 8.5 minutes. The first whole run, at 633ada0, took 13:10. `race` was the floor at 12:49, of which
+300 s went on the tests that walk every flag. They now run only without the detector.
+
+At 2cc1a39 each lane but `lint` was given 2 cores, side by side: `lab` took 1:36, `faults` 4:24, `known` 6:52, `e2e` 10:53, `unit` 11:35 and
+`history` 15:48. Only `history` failed, and [rightly](testing/history-with-a-log.md#what-two-cores-found).
 
 ## Choices
 

@@ -59,6 +59,19 @@ The whole package took 6 min 38 s beside a harsh run. It builds its two binaries
 One more is open, and came from a test of `origin` that failed once on a busy machine. After a `forget --force` 40 ms into its start, the survivor still listed its own
 old address as another origin, and refused a publish. The likely cause is that `forgetMember` reads its own address before the member has found it.
 
+## What two cores found
+
+The whole check failed once on 2 cores, with seed 282108854. Eight repeats of that one farm, on 2 cores each, failed twice, and for two causes.
+Both were the product's, neither lost data, and each has a test that fails without its fix.
+
+| Bug | Cause | Fix |
+|---|---|---|
+| `gc` exited 1 and asked for `verify`, on a store that `verify` had just passed | A pack that was cut short stays until a `gc` finds every image whole. Beside it, a page that the copier has yet to bring looks like a lost one | The origin fetches that image from a peer, and `gc` goes on. If no peer has it, `gc` still refuses |
+| `attach --confirmed` exited 75 after 0.5 s, while the members elected a leader | It had a name's short wait, which is meant for boots that take an unconfirmed answer | It waits as a tag does |
+
+The first failure looked like the refusal of a damaged store, which the check already allows during that fault. Widening the allowance would have hidden
+both bugs. Repeating one farm with `-seed` and `-logs` on few cores took a minute, and is the way to chase the next one.
+
 ## Where the check was wrong
 
 Each of these failed a run, and the rule or the harness was changed.
