@@ -59,14 +59,16 @@ func (c *verifyCommand) Run(e *env) error {
 	result := verifyResult{Damaged: []damagedImage{}}
 	for _, damage := range found {
 		err := c.repair(e, st, damage)
-		if err != nil {
+		if damage.Record.Name == "" && errors.Is(err, store.ErrRemoved) {
+			continue
+		} else if err != nil {
 			failures = errors.Join(failures, fmt.Errorf("cannot repair %s: %w", describeDamaged(damage), err))
 		}
 		result.Damaged = append(result.Damaged, damagedImage{damage.Name, damage.Reason, err == nil})
 	}
 	images, err := st.Images()
 	result.Images = len(images)
-	for _, damage := range found { // removed, or with no sound record
+	for _, damage := range result.Damaged { // removed, or with no sound record
 		if !slices.ContainsFunc(images, func(r store.Record) bool { return r.Name == damage.Name }) {
 			result.Images++
 		}
@@ -79,7 +81,7 @@ func (c *verifyCommand) Run(e *env) error {
 			}
 			fmt.Fprintln(w)
 		}
-		fmt.Fprintf(w, "checked %s: %d damaged\n", english.Plural(result.Images, "image", ""), len(found))
+		fmt.Fprintf(w, "checked %s: %d damaged\n", english.Plural(result.Images, "image", ""), len(result.Damaged))
 	}))
 }
 

@@ -21,8 +21,8 @@ func TestADamagedRecordOfARemovedImageStopsNoGCAndKeepsItsVMsData(t *testing.T) 
 	path := filepath.Join(s.dir, "images", "rc.json")
 	must.Pass(t, os.Remove(path), os.WriteFile(path, []byte("damaged"), 0o600))
 	s.start()
-	if r.collect(originapi.Retention{}); !s.hasData(record) {
-		t.Error("gc freed it under its VM")
+	if freed := r.collect(originapi.Retention{}).Origins[s.addr].Images; !s.hasData(record) || len(freed) > 0 {
+		t.Errorf("gc freed it under its VM, or says that it freed %v", freed)
 	}
 	if _, err := os.Stat(path); err == nil {
 		t.Error("the damaged record is still there")

@@ -72,6 +72,16 @@ Both were the product's, neither lost data, and each has a test that fails witho
 The first failure looked like the refusal of a damaged store, which the check already allows during that fault. Widening the allowance would have hidden
 both bugs. Repeating one farm with `-seed` and `-logs` on few cores took a minute, and is the way to chase the next one.
 
+After those fixes that farm passed 5 of 5 times, and all the members' farms passed 10 of 10 times with new seeds, on 2 cores each. A whole run on 8 cores
+beside them failed, with seed 234380458. An image under a VM was removed while one origin's record of it was damaged, and that origin was killed a second later.
+
+| Bug | Cause | Fix |
+|---|---|---|
+| `gc` reported an image as freed under a VM. Its pieces were kept | One list both named the freed images and chose the records to delete | A record that goes only because it is unreadable is not reported |
+| `verify` exited 75, since no origin listed the image whose record was damaged | The store had no tombstone yet | It asks the origins whether the name was removed |
+
+The check draws a new seed in every run, so it can go on finding such bugs in CI. All four followed a `damaged disk` fault or a leader's pause by seconds.
+
 ## Where the check was wrong
 
 Each of these failed a run, and the rule or the harness was changed.

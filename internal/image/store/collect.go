@@ -39,6 +39,8 @@ type Plan struct {
 	Free   []string     // removed images; a dry run takes these names as removed
 	Keep   []piece.Name // digests in use, with or without a record
 	DryRun bool
+	// Unrecord has removed images that stay, by their digests in Keep, so that their records can go if those cannot be read.
+	Unrecord []string
 	// Named lists the catalogue's images whose records are not in the store. It is called once no name is being bound, since a publish
 	// that Collect has waited for may have left such a name. It may be nil.
 	Named func() []Record
@@ -54,6 +56,8 @@ type collection struct {
 	leased []bool // the same, for the pieces that a publish relies on
 	whole  bool   // every needed piece is in the table, and none is known to be damaged
 	report Report
+	// unrecorded has the images that lose only their records.
+	unrecorded []string
 }
 
 type fate uint8

@@ -79,10 +79,14 @@ func (c *collection) checkReadable(images recordFiles, plan Plan) error {
 	}
 	removed, err := c.UnreadableRemoved()
 	for name, err := range removed {
-		if !slices.Contains(plan.Free, name) {
+		switch {
+		case slices.Contains(plan.Free, name):
+			c.report.Images = append(c.report.Images, name)
+		case slices.Contains(plan.Unrecord, name):
+			c.unrecorded = append(c.unrecorded, name)
+		default:
 			return refusal("the removed image "+name+", on which a VM may stand", "start or forget the hosts that are down, or restore its record", err)
 		}
-		c.report.Images = append(c.report.Images, name)
 	}
 	return err
 }

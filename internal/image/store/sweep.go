@@ -51,7 +51,7 @@ func (c *collection) sweep(ctx context.Context, doomed []*pack, live map[uint32]
 		doomed = doomed[count:]
 	}
 	// Records go last, so that an interrupted collection still knows what was retired.
-	for _, name := range c.report.Images {
+	for _, name := range slices.Concat(c.report.Images, c.unrecorded) {
 		if err := c.fs.Remove(c.recordPath(name)); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return err
 		}

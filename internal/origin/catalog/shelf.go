@@ -123,9 +123,11 @@ func (c *Catalog) Plan(unreadable, assume []string) store.Plan {
 			plan.Free = append(plan.Free, key)
 		}
 	}
-	for _, key := range unreadable { // the record can go if the log has its digest, which keeps the pieces
-		if name := c.state.Names[key]; name.Freed || name.Record.Digest != (piece.Name{}) {
+	for _, key := range unreadable {
+		if name := c.state.Names[key]; name.Freed {
 			plan.Free = append(plan.Free, key)
+		} else if name.Record.Digest != (piece.Name{}) { // the log's digest keeps the pieces
+			plan.Unrecord = append(plan.Unrecord, key)
 		}
 	}
 	for _, key := range c.state.Trash {
