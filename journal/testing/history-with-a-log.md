@@ -80,6 +80,11 @@ beside them failed, with seed 234380458. An image under a VM was removed while o
 | `gc` reported an image as freed under a VM. Its pieces were kept | One list both named the freed images and chose the records to delete | A record that goes only because it is unreadable is not reported |
 | `verify` exited 75, since no origin listed the image whose record was damaged | The store had no tombstone yet | It asks the origins whether the name was removed |
 
+That fix of `verify` was wrong at first, and a tester who had not written it showed so within three minutes. It passed over every removed name, so
+it exited 0 on a store whose pieces were damaged under a VM that this origin had not heard of. It now mends any image that the farm keeps.
+The tester's smaller findings are open: `verify` once counted an image twice; `gc --dry-run` may fetch a pending copy; the refusal of
+`--confirmed` begins "no origin answered" although one did; and an image whose record was damaged on every origin is not freed at once.
+
 The check draws a new seed in every run, so it can go on finding such bugs in CI. All four followed a `damaged disk` fault or a leader's pause by seconds.
 
 ## Where the check was wrong

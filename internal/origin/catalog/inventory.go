@@ -80,7 +80,7 @@ type Overview struct {
 
 	inventories map[string]Inventory
 	answers     map[string]Inventory // also by an origin's other addresses
-	kept        map[string]bool
+	kept        map[string]store.Record
 }
 
 // Survey combines the inventories, by address, of those of the named origins that answered. The one that has applied most of the
@@ -100,11 +100,11 @@ func Survey(answers map[string]Inventory, named int) Overview {
 		}
 	}
 	all := Overview{Farm: newest.Farm, Images: []Stocked{}, Tags: newest.Tags, Origins: max(named, newest.Origins), Answered: len(inventories), Doubt: newest.Doubt,
-		inventories: inventories, answers: answers, kept: map[string]bool{}}
+		inventories: inventories, answers: answers, kept: map[string]store.Record{}}
 	places := map[string]int{}
 	for _, image := range newest.Images {
 		image.Held = false
-		places[image.Name], all.kept[image.Name] = len(all.Images), true
+		places[image.Name], all.kept[image.Name] = len(all.Images), image.Record
 		all.Images = append(all.Images, Stocked{Listing: image, Origins: []string{}})
 	}
 	for _, origin := range sortedKeys(inventories) {
@@ -138,7 +138,10 @@ func (i Inventory) outranks(other Inventory) bool {
 func (all Overview) Run(origin string) string { return all.answers[origin].Run }
 
 // Keeps reports whether gc would keep an image's data.
-func (all Overview) Keeps(name string) bool { return all.kept[name] }
+func (all Overview) Keeps(name string) bool { return all.Kept(name).Name != "" }
+
+// Kept returns the record of an image whose data gc would keep, removed or not. It is zero for any other.
+func (all Overview) Kept(name string) store.Record { return all.kept[name] }
 
 // union keeps what one list repeats, such as an address that two hosts share.
 func union(a, b []string) []string {

@@ -3,6 +3,7 @@ package commands_test
 import (
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"swarmboot/internal/lab/rig"
@@ -11,7 +12,7 @@ import (
 )
 
 // The store is like that of an origin which stopped before it heard of the removal.
-func TestVerifyPassesADamagedRecordOfANameThatTheFarmHasRemoved(t *testing.T) {
+func TestVerifyPassesARemovedImageOnlyOnceTheFarmKeepsNoneOfIt(t *testing.T) {
 	t.Parallel()
 	o, store := operator{t, rigtest.New(t, rig.Config{Hosts: 1})}, filepath.Join(t.TempDir(), "store")
 	path, _ := o.image(1)
@@ -20,6 +21,19 @@ func TestVerifyPassesADamagedRecordOfANameThatTheFarmHasRemoved(t *testing.T) {
 	must.Pass(t, o.Up(t.Context()))
 	o.expect(1, "0 versions of its record", "verify", "--store", store)
 	o.expect(0, "", "publish", path, "--format", "raw", "--name", "rc")
+	o.expect(0, "", "attach", "rc", "--vm", "vm", "--data", o.Hosts[0].Data)
 	o.expect(0, "", "rm", "rc")
-	o.expect(0, "0 damaged", "verify", "--store", store)
+	packs := must.Get(filepath.Glob(filepath.Join(store, "packs", "*.pack")))
+	must.Pass(t, os.Remove(packs[0]))
+	o.expect(0, "repaired", "verify", "--store", store)
+	o.expect(0, "checked 1 image: 0 damaged", "verify", "--store", store, "--origins", "none")
+
+	o.expect(0, "", "detach", "vm", "--data", o.Hosts[0].Data)
+	record := filepath.Join(store, "images", "rc.json")
+	patience.Until(t, "verify passes the freed image", func() bool {
+		o.expect(0, "", "gc", "--grace", "0")
+		must.Pass(t, os.Remove(record), os.WriteFile(record, []byte("damaged"), 0o644))
+		stdout, _, code := o.run("verify", "--store", store)
+		return code == 0 && strings.Contains(stdout, "0 damaged")
+	})
 }

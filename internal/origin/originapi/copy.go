@@ -20,22 +20,18 @@ func (c *Client) CopyImage(ctx context.Context, st *store.Store, record store.Re
 	return c.copyUntilWhole(ctx, st, func() ([]piece.Ref, error) { return st.Missing(ctx, record) })
 }
 
-// Repair mends one damaged image of a local store with what the origins have. It returns ErrRemoved for the unreadable record of a name
-// whose removal has yet to reach that store. gc drops such a record.
+// Repair mends one damaged image of a local store with what the origins have. It returns ErrRemoved for the unreadable record of a removed
+// image whose data the farm no longer keeps. gc drops such a record.
 func (c *Client) Repair(ctx context.Context, st *store.Store, damage store.Damage) error {
 	record := damage.Record
 	if record.Name == "" {
 		all, silent := c.List(ctx)
-		listings := slices.DeleteFunc(all.Images, func(l Listing) bool { return l.Name != damage.Name })
-		if len(listings) == 0 {
-			if _, err := c.Resolve(ctx, catalog.Ref{Name: damage.Name}); errors.Is(err, ErrRemoved) {
+		if record = all.Kept(damage.Name); record.Name == "" {
+			if _, err := c.Resolve(ctx, catalog.Ref{Name: damage.Name}); errors.Is(err, ErrRemoved) && all.Answered > 0 {
 				return err
 			}
+			return errors.Join(errors.New("the origins have 0 versions of its record"), silent)
 		}
-		if len(listings) != 1 {
-			return errors.Join(fmt.Errorf("the origins have %d versions of its record", len(listings)), silent)
-		}
-		record = listings[0].Record
 	}
 	if err := c.copyUntilWhole(ctx, st, func() ([]piece.Ref, error) { return st.Damaged(ctx, record) }); err != nil || damage.Removed {
 		return err
