@@ -26,7 +26,8 @@ func (c *Client) Repair(ctx context.Context, st *store.Store, damage store.Damag
 	record := damage.Record
 	if record.Name == "" {
 		all, silent := c.List(ctx)
-		if record = all.Kept(damage.Name); record.Name == "" {
+		record = all.Kept(damage.Name)
+		if record.Name == "" {
 			if _, err := c.Resolve(ctx, catalog.Ref{Name: damage.Name}); errors.Is(err, ErrRemoved) && all.Answered > 0 {
 				return err
 			}
