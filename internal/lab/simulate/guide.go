@@ -83,6 +83,9 @@ func (g *guide) follow(ctx context.Context, t trace.Trace, flush time.Duration) 
 			read.Think += flush
 		case trace.Read:
 			from, to := g.overlap(op.Offset, op.End())
+			// Read-ahead sees only the leaves of the index that reads have brought into memory.
+			// The pages are all at hand, so this fails only if the simulation is cancelled.
+			_, _ = g.index.Lookup(ctx, piece.Need{Urgency: piece.Demand}, nil, op.Offset, int64(op.Length))
 			g.soon, g.bulk = read.Ahead, read.Later
 			for _, e := range g.entries[from:to] {
 				read.Pieces = append(read.Pieces, e.Ref)
