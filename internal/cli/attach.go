@@ -19,15 +19,16 @@ import (
 type diskFlags struct {
 	Image string `arg:"" help:"A name or a tag, or either with @DIGEST to pin the bytes."`
 	dataFlag
-	Disk         []diskValue `env:"-" config:"table" sep:"none" placeholder:"NAME=IMAGE" help:"Give the VM a further disk, or with NAME=blank:SIZE an empty one. Repeat it for more."`
-	ReadOnly     bool        `help:"Refuse writes to all of the VM's disks."`
-	Size         config.Size `placeholder:"SIZE" help:"Make the first disk larger than the image; the rest reads as zeros."`
-	OverlayLimit config.Size `placeholder:"SIZE" help:"Fail this guest's writes with ENOSPC once they fill this much of the host's disk."`
-	SocketOwner  string      `placeholder:"USER[:GROUP]" help:"Who may open the disk's socket or file (default: you, root and the node's user)."`
-	File         verbatim    `env:"-" config:"table" xor:"path" placeholder:"PATH" help:"Give the disk as an ordinary file at this path, and a further disk at PATH.NAME."`
-	Confirmed    bool        `help:"Exit 75 unless the origins can confirm that the name has not been removed. A tag is always confirmed."`
-	Resume       bool        `xor:"old" help:"Go on with the VM's disk, although it has been written to or kept."`
-	Fresh        bool        `xor:"old" help:"If the VM has a disk, delete it and make a clean one."`
+	Disk         []diskValue   `env:"-" config:"table" sep:"none" placeholder:"NAME=IMAGE" help:"Give the VM a further disk, or with NAME=blank:SIZE an empty one. Repeat it for more."`
+	ReadOnly     bool          `help:"Refuse writes to all of the VM's disks."`
+	Size         config.Size   `placeholder:"SIZE" help:"Make the first disk larger than the image; the rest reads as zeros."`
+	OverlayLimit config.Size   `placeholder:"SIZE" help:"Fail this guest's writes with ENOSPC once they fill this much of the host's disk."`
+	SocketOwner  string        `placeholder:"USER[:GROUP]" help:"Who may open the disk's socket or file (default: you, root and the node's user)."`
+	File         verbatim      `env:"-" config:"table" xor:"path" placeholder:"PATH" help:"Give the disk as an ordinary file at this path, and a further disk at PATH.NAME."`
+	Confirmed    bool          `help:"Exit 75 unless the origins can confirm that the name has not been removed. A tag is always confirmed."`
+	Wait         time.Duration `env:"-" config:"table" placeholder:"DURATION" help:"Wait this long for an image that is not bootable yet, such as 10m, and then exit 75."`
+	Resume       bool          `xor:"old" help:"Go on with the VM's disk, although it has been written to or kept."`
+	Fresh        bool          `xor:"old" help:"If the VM has a disk, delete it and make a clean one."`
 	ttlFlag
 }
 
@@ -84,8 +85,25 @@ func (f *diskFlags) furtherDisks() (disks []nodeapi.DiskRequest, _ error) {
 	return disks, nil
 }
 
-// attach completes a request from the flags, and sends it through call.
-func (f *diskFlags) attach(e *env, line *kong.Context, a nodeapi.Attach, call func(context.Context, nodeapi.Attach) (nodeapi.Disk, error)) (disk nodeapi.Disk, err error) {
+// send asks the node for the disk. A job, or a command that waits for its image, outlasts a restart of the node, and then waits for the time that is left.
+func (f *diskFlags) send(e *env, a nodeapi.Attach) (nodeapi.Disk, error) {
+	if !a.UntilExit && f.Wait == 0 {
+		return f.node().Attach(e.ctx, a)
+	}
+	deadline := time.Now().Add(f.Wait)
+	return overRestart(e.ctx, e, deadline, func() (nodeapi.Disk, error) {
+		if f.Wait > 0 { // it stays above zero, since an attach that does not wait exits 1 for a missing image
+			a.WaitSeconds = max(time.Until(deadline), time.Millisecond).Seconds()
+		}
+		return f.node().Attach(e.ctx, a)
+	})
+}
+
+// attach completes a request from the flags, and sends it.
+func (f *diskFlags) attach(e *env, line *kong.Context, a nodeapi.Attach) (disk nodeapi.Disk, err error) {
+	if f.Wait < 0 || f.Wait > nodeapi.MaxWait {
+		return disk, wrongValue{fmt.Errorf("--wait: %w", nodeapi.ErrWait)}
+	}
 	a.Owner, err = lookupOwner(e.ctx, f.SocketOwner)
 	if err != nil {
 		return disk, wrongValue{fmt.Errorf("--socket-owner: %w", err)}
@@ -103,7 +121,7 @@ func (f *diskFlags) attach(e *env, line *kong.Context, a nodeapi.Attach, call fu
 	}
 	a.Image, a.ReadOnly, a.Size, a.OverlayLimit = f.Image, f.ReadOnly, int64(f.Size), int64(f.OverlayLimit)
 	a.Resume, a.Fresh, a.Confirmed = f.Resume, f.Fresh, f.Confirmed
-	disk, err = call(e.ctx, a)
+	disk, err = f.send(e, a)
 	if err != nil {
 		return disk, err
 	}
@@ -173,7 +191,7 @@ func (c *attachCommand) Run(e *env, line *kong.Context) error {
 	if file != "" && config.Typed(line, "format") && c.Format != "json" {
 		return wrongValue{errors.New("--file prints the file's path, so the only --format that goes with it is json")}
 	}
-	disk, err := c.attach(e, line, nodeapi.Attach{VM: c.VM, Fence: socket != ""}, c.node().Attach)
+	disk, err := c.attach(e, line, nodeapi.Attach{VM: c.VM, Fence: socket != ""})
 	if err != nil {
 		return err
 	}

@@ -68,7 +68,7 @@ func (f *diskFlags) checkPath(e *env, vm, flag string, typed verbatim, fits func
 	if err != nil {
 		return "", wrongValue{fmt.Errorf("%s: %w", flag, err)}
 	}
-	present, err := overRestart(e.ctx, e, func() (*nodeapi.Disk, error) { return f.node().Disk(e.ctx, vm) })
+	present, err := overRestart(e.ctx, e, time.Time{}, func() (*nodeapi.Disk, error) { return f.node().Disk(e.ctx, vm) })
 	if err != nil {
 		return "", err
 	}

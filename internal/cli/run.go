@@ -77,11 +77,7 @@ func (c *runCommand) Run(e *env, line *kong.Context) error {
 	}
 	// A disk that may be committed must outlast a job that cannot reach its node, or is killed.
 	request := nodeapi.Attach{VM: vm, UntilExit: true, KeepOnFailure: c.KeepOnFailure || len(commits) > 0, Pending: c.Resume}
-	disk, err := c.attach(e, line, request, func(ctx context.Context, a nodeapi.Attach) (nodeapi.Disk, error) {
-		return overRestart(ctx, e, func() (nodeapi.Disk, error) {
-			return c.node().Attach(ctx, a)
-		})
-	})
+	disk, err := c.attach(e, line, request)
 	if err != nil {
 		return err
 	}
@@ -244,7 +240,7 @@ func (c *runCommand) report(e *env, request nodeapi.Detach, trouble *troubleLog)
 		_ = trouble.look(ctx, c.node(), request.ID) // the detach notices a node that is away
 	}
 	tries := 0
-	result, err := overRestart(ctx, e, func() (nodeapi.Detached, error) {
+	result, err := overRestart(ctx, e, time.Time{}, func() (nodeapi.Detached, error) {
 		tries++
 		return c.node().Detach(ctx, request)
 	})
@@ -267,15 +263,19 @@ func (c *runCommand) report(e *env, request nodeapi.Detach, trouble *troubleLog)
 	return result, err
 }
 
-// overRestart repeats a call while the node is down.
-func overRestart[Out any](ctx context.Context, e *env, call func() (Out, error)) (Out, error) {
+// overRestart repeats a call while the node is down. Until waitEnds, a node that has held the call for a while has come back, and may restart again.
+func overRestart[Out any](ctx context.Context, e *env, waitEnds time.Time, call func() (Out, error)) (Out, error) {
 	down := func(err error) bool { return errors.Is(err, nodeapi.NodeDown) && !errors.Is(err, nodeapi.ErrGaveUp) }
 	out, err := call()
 	if down(err) {
 		e.log.Info("waiting for the node", "at_most", nodeapi.Patience, "err", err)
 	}
 	for deadline := time.Now().Add(nodeapi.Patience); down(err) && time.Now().Before(deadline) && retry.Sleep(ctx, redialEvery); {
+		began := time.Now()
 		out, err = call()
+		if now := time.Now(); now.Sub(began) > time.Second && now.Before(waitEnds) {
+			deadline = now.Add(nodeapi.Patience)
+		}
 	}
 	return out, err
 }

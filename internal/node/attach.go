@@ -28,6 +28,9 @@ func (n *Node) Attach(ctx context.Context, a nodeapi.Attach) (nodeapi.Disk, erro
 	if err != nil {
 		return nodeapi.Disk{}, err
 	}
+	if err := n.awaitImages(ctx, wanted, a); err != nil {
+		return nodeapi.Disk{}, err
+	}
 	caller := nodeapi.CallerOf(ctx)
 	if a.UntilExit && !caller.Process.Alive() {
 		return nodeapi.Disk{}, errors.New("the job's process has ended")

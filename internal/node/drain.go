@@ -33,9 +33,29 @@ type drainSwitch struct {
 	writing sync.Mutex // held through a write, which may hang
 	on      atomic.Bool
 
-	mu      sync.Mutex // guards the rest, and changes of on
-	drains  int        // commands so far
-	unsaved error      // why the file may not say that it is on
+	mu      sync.Mutex    // guards the rest, and changes of on
+	drains  int           // commands so far
+	unsaved error         // why the file may not say that it is on
+	waking  chan struct{} // closed when it goes on; nil unless somebody waits for that
+}
+
+// begun returns a channel that is closed once the host is drained.
+func (d *drainSwitch) begun() <-chan struct{} {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if d.waking == nil {
+		d.waking = make(chan struct{})
+	}
+	defer d.wake()
+	return d.waking
+}
+
+// wake needs mu.
+func (d *drainSwitch) wake() {
+	if d.on.Load() && d.waking != nil {
+		close(d.waking)
+		d.waking = nil
+	}
 }
 
 func (d *drainSwitch) whyUnsaved() error {
@@ -155,6 +175,7 @@ func (n *Node) undoDrain(ctx context.Context) error {
 func (n *Node) setDrain(on bool) (changed bool) {
 	changed = n.drain.on.Swap(on) != on
 	if changed {
+		n.drain.wake()
 		n.followShare()
 		n.log.Info("the host's drain has changed", "drained", on)
 	}

@@ -114,7 +114,7 @@ func (r *resolver) ask(ctx context.Context, ref catalog.Ref, lookUp lookup, mayR
 	case !retry.Worthwhile(err):
 		return originapi.Image{}, err
 	case !mayRecall:
-		return originapi.Image{}, retry.Later(fmt.Errorf("no origin answered for %s within %v: %w", ref.Name, patience, err))
+		return originapi.Image{}, retry.Later(fmt.Errorf("the origins gave no image for %s within %v: %w", ref.Name, patience, err))
 	}
 	r.log.Warn("no origin answered: using what is known of the image", "image", ref.Name, "err", err)
 	image, err = r.origins.Recall(ref)

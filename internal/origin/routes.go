@@ -32,6 +32,7 @@ func (o *Origin) routes() http.Handler {
 	member(originapi.PathWatch, answer(o.giveView), everyone...)
 	route(originapi.PathCheckIn, o.checkIn, keys.Node)
 	route(originapi.PathResolve, answer(o.resolve), everyone...)
+	route(originapi.PathAwait, o.await, keys.Node)
 	route(originapi.PathGone, answer(o.gone), keys.Node)
 	route(originapi.PathHandIn, answer(o.handIn), keys.Node, keys.Origin, keys.Publisher)
 	route(originapi.PathList, answer(o.list), everyone...)

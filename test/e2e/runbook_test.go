@@ -129,14 +129,13 @@ func TestTheRunbookRunsAsWritten(t *testing.T) {
 	build := func(number string) []string {
 		return []string{"BUILD=" + number, "ARTIFACT=" + web.URL + "/build.raw.gz", fmt.Sprintf("ARTIFACT_SHA256=%x", sha256.Sum256(artifact.Bytes()))}
 	}
-	f.do(step("1. Publish"), build("11")...)
 
 	must.Pass(t, os.WriteFile(f.path("test.sh"), []byte(`#!/bin/sh -e
 		qemu-img compare -f raw -F raw "$SWARMBOOT_URI" build.raw
 		qemu-io -f raw -c 'write -P 7 64k 4k' "$SWARMBOOT_URI"
 		exit $RESULT`), 0o755))
 	job := func(host *rig.Machine, name string, result, want int) error {
-		_, err := f.shell(host, jobUser, step("2. Run the jobs"), "BUILD=11", "JOB="+name, fmt.Sprint("RESULT=", result))
+		_, err := f.shell(host, jobUser, step("1. Start the jobs"), "BUILD=11", "JOB="+name, fmt.Sprint("RESULT=", result))
 		if exitCodeOf(err) != want {
 			return fmt.Errorf("%s did not exit with %d: %w", name, want, err)
 		}
@@ -146,6 +145,7 @@ func TestTheRunbookRunsAsWritten(t *testing.T) {
 	for i, result := range []int{0, 0, 0, 9} {
 		jobs.Go(func() error { return job(f.Hosts[i%2], fmt.Sprint("job", i), result, result) })
 	}
+	f.do(step("2. Publish"), build("11")...)
 	must.Pass(t, jobs.Wait())
 	for _, f.at = range f.Hosts {
 		f.wantDisks("")
@@ -173,11 +173,11 @@ func TestTheRunbookRunsAsWritten(t *testing.T) {
 
 	// With an origin down, the runbook adds --min-origins 1. Its store is then replaced.
 	must.Pass(t, f.Origins[1:].Wipe())
-	f.do(strings.Replace(step("1. Publish"), "--key", "--min-origins 1 --key", 1), build("12")...)
+	f.do(strings.Replace(step("2. Publish"), "--key", "--min-origins 1 --key", 1), build("12")...)
 	f.up().eventually("images --check", "build-12")
 
-	// With no host up, warming fails, and the build goes on.
+	// With no host up, the build goes on.
 	must.Pass(t, f.Hosts.Kill())
-	f.do(step("1. Publish"), build("13")...)
+	f.do(step("2. Publish"), build("13")...)
 	f.run("images --check", "build-13")
 }

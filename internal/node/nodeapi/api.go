@@ -87,6 +87,8 @@ type Attach struct {
 	OverlayLimit int64  `json:"overlay_limit,omitempty"` // 0 = none
 	Owner        *Owner `json:"owner,omitempty"`         // nil = the caller
 	Confirmed    bool   `json:"confirmed,omitempty"`     // refuse a name that would be Unsure
+	// WaitSeconds is how long the attach waits for images that are not bootable yet.
+	WaitSeconds float64 `json:"wait_seconds,omitempty"`
 	// Fence has the disk refuse every process that runs already, except its present clients.
 	Fence bool `json:"fence,omitempty"`
 	// Disks follow the first. Size is only the first's, and every other setting covers them all.
@@ -101,6 +103,9 @@ type Attach struct {
 	// Pending has the job's exit leave a resumed disk as it was, until the job has called Start.
 	Pending bool `json:"pending,omitempty"`
 }
+
+// Wait is WaitSeconds as a duration.
+func (a Attach) Wait() time.Duration { return time.Duration(a.WaitSeconds * float64(time.Second)) }
 
 // Start says that the caller's job has begun to use the disk that it resumed.
 type Start struct {

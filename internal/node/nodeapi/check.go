@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"time"
 
 	"github.com/go-json-experiment/json"
 )
@@ -17,6 +18,12 @@ const (
 	maxSize = 1 << 46            // 64 TiB
 	maxID   = math.MaxUint32 - 1 // to the kernel, the next one is -1
 )
+
+// MaxWait is the longest wait for an image.
+const MaxWait = 7 * 24 * time.Hour
+
+// ErrWait refuses a wait that is negative or longer than MaxWait.
+var ErrWait = fmt.Errorf("the wait for an image must be from 0 to %gh", MaxWait.Hours())
 
 // CheckSize reports whether a disk can have a size.
 func CheckSize(size int64) error {
@@ -32,6 +39,8 @@ func (a Attach) Check() error {
 	switch {
 	case a.Resume && a.Fresh:
 		err = errors.New("--resume and --fresh exclude each other")
+	case a.WaitSeconds < 0 || a.WaitSeconds > MaxWait.Seconds():
+		err = ErrWait
 	case a.OverlayLimit < 0:
 		err = errors.New("the overlay limit is negative")
 	case a.KeepOnFailure && !a.UntilExit:

@@ -43,7 +43,9 @@ func (c Client) Disk(ctx context.Context, vm string) (*Disk, error) {
 
 // Attach implements Node.
 func (c Client) Attach(ctx context.Context, a Attach) (Disk, error) {
-	return call[Disk](ctx, c, http.MethodPost, "attach", a)
+	ctx, cancel := context.WithTimeoutCause(ctx, a.Wait()+longestCall, ErrGaveUp)
+	defer cancel()
+	return longCall[Disk](ctx, c, http.MethodPost, "attach", a)
 }
 
 // Start implements Node.

@@ -16,6 +16,9 @@ func (c *Catalog) Shelve(records []store.Record) {
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	if !maps.EqualFunc(c.held, held, func(a, b store.Record) bool { return a.Digest == b.Digest && a.Unfinished == b.Unfinished }) {
+		c.announce()
+	}
 	c.held = held
 }
 

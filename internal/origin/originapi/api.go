@@ -36,6 +36,7 @@ const (
 const (
 	PathCheckIn = "/checkin" // a Hello and then Pulses -> a Welcome and then Updates
 	PathResolve = "/resolve" // Query -> Answer
+	PathAwait   = "/await"   // a catalog.Ref -> false if it is not there yet, and then true
 	PathGone    = "/gone"    // a digest -> whether the origin has no record of the image, and lacks some of it
 	PathHandIn  = "/handin"  // Boot
 )
