@@ -27,7 +27,8 @@ type nodeCommand struct {
 	Advertise      string        `placeholder:"HOST[:PORT]" help:"The address that peers dial (default: that of --listen, or else this machine's)."`
 	Origins        []string      `required:"" placeholder:"HOST:PORT" help:"The origins."`
 	Key            string        `default:"/etc/swarmboot/swarm.key" placeholder:"FILE" help:"A node key or the farm key (default: ${default})."`
-	Rack           string        `help:"This host's rack. A piece enters each rack once."`
+	Site           string        `placeholder:"NAME" help:"This host's site. A piece enters each site once."`
+	Rack           string        `help:"This host's rack. A piece enters each rack once (default: its subnet)."`
 	CacheSize      config.Size   `default:"20GiB" help:"The most that the cache keeps on disk."`
 	Memory         config.Size   `help:"The most memory that the node uses, apart from the kernel's buffers and guests' own (default: an eighth of the machine's, from 256MiB to 4GiB, and at most half of its cgroup's)."`
 	BackgroundRate config.Rate   `placeholder:"RATE" help:"The most that placing and warming on publish fetch, such as 10MB/s (default: no cap)."`
@@ -83,7 +84,7 @@ func (c *nodeCommand) Run(e *env) (err error) {
 	}
 	defer func() { err = errors.Join(err, stopProfiling()) }()
 	n, err := node.Start(node.Config{
-		Data: c.Data, Listen: c.Listen, Advertise: c.Advertise, Origins: c.Origins, Rack: c.Rack, Keys: ring,
+		Data: c.Data, Listen: c.Listen, Advertise: c.Advertise, Origins: c.Origins, Site: c.Site, Rack: c.Rack, Keys: ring,
 		CacheLimit: int64(c.CacheSize), Memory: budget, BackgroundRate: int64(c.BackgroundRate), Patience: c.ReadPatience, TTL: c.TTL,
 		KeepAwake: c.KeepAwake, Controllers: controllers, SharedMemory: "/dev/shm", LastWord: 500 * time.Millisecond,
 		OnVMs: processors.SetDisks, Sockets: systemd.Inherit(e.log), Version: version(), Log: e.log,

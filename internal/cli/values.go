@@ -15,6 +15,7 @@ import (
 	"swarmboot/internal/node/records"
 	"swarmboot/internal/origin"
 	"swarmboot/internal/origin/originapi"
+	"swarmboot/internal/swarm/grid"
 )
 
 // checks holds a test for the text of each flag or argument, by its name. A name means the same to every command.
@@ -27,6 +28,7 @@ var checks = map[string]func(string) error{
 	"monitor":   checkMonitor,
 	"advertise": node.CheckAdvertise,
 	"rack":      origin.CheckLabel,
+	"site":      grid.CheckSite,
 	"name":      store.CheckName,
 	"tag":       store.CheckName,
 	"parent":    store.CheckName,

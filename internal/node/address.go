@@ -124,3 +124,18 @@ func leadingTo(origins []string, patience time.Duration) string {
 	}
 	return ""
 }
+
+// subnetOf returns this machine's subnet for the first of the addresses that is its own, or "". Most farms route
+// between racks, so a subnet is the best guess at a rack. Where the farm has only one, nothing is lost.
+func subnetOf(addrs ...string) string {
+	own, _ := net.InterfaceAddrs() // without them there is no guess
+	for _, addr := range addrs {
+		host, _, _ := net.SplitHostPort(addr)
+		for _, address := range own {
+			if network, ok := address.(*net.IPNet); ok && network.IP.Equal(net.ParseIP(host)) {
+				return (&net.IPNet{IP: network.IP.Mask(network.Mask), Mask: network.Mask}).String()
+			}
+		}
+	}
+	return ""
+}

@@ -20,7 +20,7 @@ import (
 func (n *Node) Status(ctx context.Context) (nodeapi.Status, error) {
 	stats := n.swarm.Stats()
 	status := nodeapi.Status{
-		Version: n.config.Version, Addr: n.self.Addr, Rack: n.self.Rack, Started: n.started, Drain: n.drainState(n.guests()),
+		Version: n.config.Version, Addr: n.self.Addr, Site: n.self.Site, Rack: n.self.Rack, Started: n.started, Drain: n.drainState(n.guests()),
 		FromPeers: stats.FromPeers, FromOrigins: stats.FromOrigins, FromOtherRacks: stats.FromOtherRacks, Sent: stats.Sent,
 		Links: stats.Links, Cache: stats.Cache, Decoded: n.decoded.Stats(), Warming: n.warmer.names(), Origins: n.origins.CheckedIn(), Reads: n.reads.load(),
 		Placing: n.placer.Unfinished(), GuestBytes: n.guestBytes.Load(),

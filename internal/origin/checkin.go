@@ -23,7 +23,7 @@ func (o *Origin) checkIn(w http.ResponseWriter, r *http.Request) error {
 	if err := messages.Next(&hello); err != nil {
 		return refused("unreadable check-in: %w", err)
 	}
-	if err := errors.Join(checkHost(hello.Self.Addr, hello.Self.Rack, hello.Run), checkCaller(hello.Caller)); err != nil {
+	if err := errors.Join(checkHost(hello.Self.Addr, hello.Self.Site, hello.Self.Rack, hello.Run), checkCaller(hello.Caller)); err != nil {
 		return err
 	}
 	if err := o.greet(r.Context(), hello); err != nil {

@@ -114,6 +114,6 @@ type origin struct {
 
 func (o *origin) start() { o.server, o.queue, o.logic = o, sendqueue.New(true), sched.NewOrigin() }
 
-func (o *origin) opened(c sched.Client)                     { o.logic.Opened(c) }
+func (o *origin) opened(c sched.Client)                     { o.logic.Opened(c, "") }
 func (o *origin) requested(c sched.Client, m *wire.Message) { o.logic.Received(c, m) }
 func (o *origin) closed(c sched.Client)                     { o.logic.Closed(c) }

@@ -40,6 +40,7 @@ type Node interface {
 type Status struct {
 	Version string     `json:"version"`
 	Addr    string     `json:"addr"`
+	Site    string     `json:"site"`
 	Rack    string     `json:"rack"`
 	Started time.Time  `json:"started"`
 	Drain   grid.Drain `json:"drain"` // "" for a host in service

@@ -22,6 +22,7 @@ type Config struct {
 	// TryRead, if set, returns a piece that takes no waiting, unchecked: its host checks it anyway.
 	// If the host complains, Read is called for that piece. It may use buf.
 	TryRead func(name piece.Name, buf []byte) ([]byte, bool)
+	Site    string
 	Log     *slog.Logger
 }
 
@@ -53,6 +54,7 @@ func New(config Config) *Server {
 	s := &Server{config: config, origin: sched.NewOrigin(), sent: recent.Map[struct{}]{Limit: 1 << 20}}
 	s.ctx, s.stop = context.WithCancel(context.Background())
 	s.links = link.NewServer(true, store{s}, nil, config.Log)
+	s.links.Site = config.Site
 	return s
 }
 
@@ -116,7 +118,7 @@ type handler struct{ *Server }
 func (h handler) Opened(c *link.Client) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	h.origin.Opened(c)
+	h.origin.Opened(c, c.Site())
 }
 
 func (h handler) Received(c *link.Client, m *wire.Message) {

@@ -1,13 +1,30 @@
 // Package grid turns a roster into routes: which hosts a host links to, and whom it asks for a piece.
 package grid
 
+import (
+	"fmt"
+	"regexp"
+)
+
 // Member is one host of the roster.
 type Member struct {
 	Addr string `json:"addr"` // host:port; also the host's identity
+	Site string `json:"site,omitempty"`
 	Rack string `json:"rack"`
 	// Down marks a host that stopped checking in. It keeps its range while alternates cover it.
 	Down  bool  `json:"down,omitempty"`
 	Drain Drain `json:"drain,omitempty"` // "" for a host in service
+}
+
+// siteName allows what fits in a link's greeting.
+var siteName = regexp.MustCompile(`^[A-Za-z0-9._-]{0,32}$`)
+
+// CheckSite reports whether a site may have a name.
+func CheckSite(name string) error {
+	if !siteName.MatchString(name) {
+		return fmt.Errorf("a site's name has at most 32 letters, digits, dots, dashes and underscores, unlike %.40q", name)
+	}
+	return nil
 }
 
 // Drain is how far a host has been taken out of service.
@@ -23,9 +40,14 @@ const (
 
 // SeenBy returns the members that a host routes by. It is itself always among them, and up.
 func SeenBy(self string, members []Member) []Member {
-	seen := make([]Member, 0, len(members))
+	seen, site := make([]Member, 0, len(members)), ""
 	for _, m := range members {
-		if m.Addr == self || m.Drain != Drained {
+		if m.Addr == self {
+			site = m.Site
+		}
+	}
+	for _, m := range members {
+		if m.Addr == self || m.Drain != Drained && m.Site == site {
 			m.Down, m.Drain = m.Addr != self && (m.Down || m.Drain != ""), ""
 			seen = append(seen, m)
 		}

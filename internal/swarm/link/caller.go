@@ -15,6 +15,8 @@ import (
 // Caller is one attempt at a link to a host or an origin. It is not used again once it ends.
 // It is safe for concurrent use.
 type Caller struct {
+	Site string // this machine's; set before Run
+
 	out      *outbox
 	courier  *Courier
 	exchange atomic.Pointer[exchange] // once greeted
@@ -72,13 +74,14 @@ func (c *Caller) RunOn(ctx context.Context, self string, raw net.Conn, ring *key
 	config = config.Clone()
 	config.NextProtos = []string{Protocol}
 	conn := tls.Client(socket, config)
-	if _, err := greet(conn, self); err != nil {
+	hello, err := greet(conn, self, c.Site)
+	if err != nil {
 		return err
 	}
 	ring.Watch(conn)
 	e := newExchange(conn, c.out)
 	c.exchange.Store(e)
-	receive(&wire.Message{Kind: wire.Hello})
+	receive(hello)
 	return e.run(func(m *wire.Message) {
 		c.out.received(m)
 		if m.Kind == wire.Mark {

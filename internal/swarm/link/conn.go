@@ -27,23 +27,23 @@ func Listen(l net.Listener, ring *keys.Ring, config *tls.Config) net.Listener {
 	return gate.ListenTLS(l, ring, config, func(raw net.Conn) net.Conn { return &socket{Conn: raw} })
 }
 
-// greet exchanges Hello, and returns the address that the other end gave.
-func greet(conn *tls.Conn, self string) (string, error) {
+// greet exchanges Hello, and returns the other end's.
+func greet(conn *tls.Conn, self, site string) (*wire.Message, error) {
 	_ = conn.SetDeadline(time.Now().Add(handshakeTime)) // fails only if closed, as the write then does
-	if _, err := conn.Write(wire.Append(nil, &wire.Message{Kind: wire.Hello, Size: wire.Version, Addr: self})); err != nil {
-		return "", err
+	if _, err := conn.Write(wire.Append(nil, &wire.Message{Kind: wire.Hello, Size: wire.Version, Addr: self, Site: site})); err != nil {
+		return nil, err
 	}
 	var hello wire.Message
 	if err := (&wire.Decoder{From: conn}).Read(&hello); err != nil {
-		return "", err
+		return nil, err
 	}
 	if hello.Kind != wire.Hello {
-		return "", fmt.Errorf("%w: a link must start with a greeting", wire.ErrMalformed)
+		return nil, fmt.Errorf("%w: a link must start with a greeting", wire.ErrMalformed)
 	}
 	if hello.Size != wire.Version {
-		return "", &VersionError{hello.Size}
+		return nil, &VersionError{hello.Size}
 	}
-	return hello.Addr, conn.SetDeadline(time.Time{})
+	return &hello, conn.SetDeadline(time.Time{})
 }
 
 // VersionError says that the other end runs a Swarmboot that this one cannot talk to.

@@ -28,6 +28,8 @@ type Store interface {
 // Server is the answering end of many links. It sends pieces in order of urgency; a Handler
 // decides which. The goroutines that read and write a link never wait for the disk.
 type Server struct {
+	Site string // this machine's; set before Serve
+
 	store     Store
 	courier   *Courier
 	log       *slog.Logger
@@ -70,6 +72,7 @@ type Client struct {
 	server   *Server
 	ctx      context.Context // ends with the link
 	addr     string
+	site     string
 	queue    *sendqueue.Link // guarded by server.mu
 	carried  bool            // the courier will write, so nobody is woken; guarded by server.mu
 	route    route           // guarded by writing
@@ -87,9 +90,9 @@ func (s *Server) Serve(ctx context.Context, conn *tls.Conn, handler Handler) {
 	defer cancel()
 	defer context.AfterFunc(ctx, func() { raw.Close() })()
 	raw.limitUnsent()
-	addr, err := greet(conn, "")
+	hello, err := greet(conn, "", s.Site)
 	if err == nil {
-		c := &Client{server: s, ctx: ctx, addr: addr, exchange: newExchange(conn, newOutbox())}
+		c := &Client{server: s, ctx: ctx, addr: hello.Addr, site: hello.Site, exchange: newExchange(conn, newOutbox())}
 		c.writePieces = c.writeDue
 		c.route = route{local: raw.LocalAddr(), remote: raw.RemoteAddr()}
 		s.locked(func() {
@@ -138,6 +141,9 @@ func (c *Client) apply(m *wire.Message) { c.server.locked(func() { c.queue.Apply
 
 // Addr is the address at which the caller says that it listens.
 func (c *Client) Addr() string { return c.addr }
+
+// Site is the site at which the caller says that it is.
+func (c *Client) Site() string { return c.site }
 
 // Send queues a small message, ahead of all pieces. It never blocks.
 func (c *Client) Send(m *wire.Message) {

@@ -139,13 +139,14 @@ func (s *Scheduler) spared(addr string) bool {
 }
 
 // origin returns a trusted origin that has not been asked, in the order that every host uses for this
-// piece, but backed-up and shunned ones last. If there is none and anyWillDo, it returns one that is merely linked.
+// piece, but backed-up ones last at their site, and shunned ones last of all.
+// If there is none and anyWillDo, it returns one that is merely linked.
 func (s *Scheduler) origin(f *fetch, anyWillDo bool) *peer {
 	var backedUp, shunned, lastResort *peer
 	for n := range s.peers.origins {
 		switch p := s.nthOrigin(f, n); {
 		case s.worthAsking(f, p) && !s.shunned(p):
-			if !s.backedUp(p) {
+			if !s.backedUp(p) && (backedUp == nil || backedUp.far == p.far) {
 				return p
 			}
 			backedUp = cmp.Or(backedUp, p)

@@ -1,39 +1,46 @@
 package sched
 
 import (
+	"github.com/zeebo/xxh3"
+
 	"swarmboot/internal/platform/recent"
 	"swarmboot/internal/swarm/wire"
 )
 
-// Origin is an origin's side of the protocol. It sends a piece once, and points later callers
-// at the host that got it, so that hosts whose rosters disagree do not multiply its load.
+// Origin is an origin's side of the protocol. It sends a piece once to each site, and points later callers
+// at the host there that got it, so that hosts whose rosters disagree do not multiply its load.
 type Origin struct {
-	sentTo recent.Map[uint32] // by piece key: a number in addrs
-	ids    map[Client]uint32
-	addrs  map[uint32]string // of the links that are open
-	lastID uint32
+	sentTo  recent.Map[uint32] // by piece key and site: a number in addrs
+	callers map[Client]caller
+	addrs   map[uint32]string // of the links that are open
+	lastID  uint32
+}
+
+type caller struct {
+	id   uint32
+	site uint64 // a hash of its name
 }
 
 // NewOrigin returns an origin that has sent nothing.
 func NewOrigin() *Origin {
 	// A million pieces cover a 30 GB image.
-	return &Origin{sentTo: recent.Map[uint32]{Limit: 1 << 20}, ids: map[Client]uint32{}, addrs: map[uint32]string{}}
+	return &Origin{sentTo: recent.Map[uint32]{Limit: 1 << 20}, callers: map[Client]caller{}, addrs: map[uint32]string{}}
 }
 
-// Opened adds a link.
-func (o *Origin) Opened(c Client) {
+// Opened adds a link from a site.
+func (o *Origin) Opened(c Client, site string) {
 	o.lastID++
-	o.ids[c], o.addrs[o.lastID] = o.lastID, c.Addr()
+	o.callers[c], o.addrs[o.lastID] = caller{o.lastID, xxh3.HashString(site)}, c.Addr()
 }
 
 // Closed removes a link.
 func (o *Origin) Closed(c Client) {
-	delete(o.addrs, o.ids[c])
-	delete(o.ids, c)
+	delete(o.addrs, o.callers[c].id)
+	delete(o.callers, c)
 }
 
 // Links is the number of open links.
-func (o *Origin) Links() int { return len(o.ids) }
+func (o *Origin) Links() int { return len(o.callers) }
 
 // Received takes a message from a caller.
 func (o *Origin) Received(c Client, m *wire.Message) {
@@ -47,13 +54,15 @@ func (o *Origin) Received(c Client, m *wire.Message) {
 }
 
 func (o *Origin) serve(c Client, m *wire.Message) {
-	earlier, _ := o.sentTo.Get(m.Name.Key())
+	from := o.callers[c]
+	key := m.Name.Key() ^ from.site
+	earlier, _ := o.sentTo.Get(key)
 	if holder := o.addrs[earlier]; holder != "" && holder != c.Addr() && m.Mode != wire.Insist {
 		refuse(c, m.Name, holder)
 		return
 	}
 	if c.Addr() != "" { // a reader serves nobody, so it must not take the place of a host that does
-		o.sentTo.Set(m.Name.Key(), o.ids[c])
+		o.sentTo.Set(key, from.id)
 	}
 	c.Upload(m.Ref(), m.Urgency, m.Guest, nil, 0, 0)
 }

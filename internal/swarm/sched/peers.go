@@ -24,6 +24,7 @@ type peer struct {
 	inRow     bool
 	neighbour bool // in this host's row or column
 	otherRack bool
+	far       bool // an origin at another site
 
 	state                          linkState
 	failures                       int           // attempts since the link was last up

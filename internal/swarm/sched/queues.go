@@ -1,10 +1,9 @@
 package sched
 
 import (
+	"cmp"
 	"slices"
 	"time"
-
-	"swarmboot/internal/swarm/grid"
 )
 
 // queueMemory is how long a wait at an origin stands for its queue. A queue comes and goes, so the latest wait alone
@@ -55,12 +54,6 @@ func (s *Scheduler) backedUp(p *peer) bool {
 	return p.owesSince != 0 && s.now-p.owesSince > limit || s.queueAt(p) > limit+2*s.shortestQueue(p)
 }
 
-// nthOrigin lists the origins in the order that every host uses for the fetch's piece.
-func (s *Scheduler) nthOrigin(f *fetch, n int) *peer {
-	origins := s.peers.origins
-	return origins[(grid.Origin(f.ref.Name.Key(), len(origins))+n)%len(origins)]
-}
-
 // spareOrigin returns an origin that has time for a second copy: it has just answered, and its queue does not explain
 // why the fetch is overdue. It is pinged a tick ahead.
 func (s *Scheduler) spareOrigin(f *fetch, overdue time.Duration) *peer {
@@ -92,6 +85,6 @@ func (s *Scheduler) spareOrder(f *fetch) []*peer {
 	for n := range order {
 		order[n] = s.nthOrigin(f, n+1)
 	}
-	slices.SortStableFunc(order, func(a, b *peer) int { return a.lost - b.lost })
+	slices.SortStableFunc(order, func(a, b *peer) int { return cmp.Or(a.lost-b.lost, nearFirst(a, b)) })
 	return order
 }

@@ -56,6 +56,7 @@ const (
 // Config describes one host.
 type Config struct {
 	Self    string
+	Site    string
 	Origins []string
 	// IdleRate caps prefetch of Idle urgency, in bytes a second; 0 is no cap.
 	IdleRate int64
@@ -162,6 +163,7 @@ func (s *Scheduler) Received(addr string, m *wire.Message) {
 	p.lastHeard = s.now
 	switch m.Kind {
 	case wire.Hello:
+		s.placeOrigin(p, m.Site)
 		s.linkUp(p)
 	case wire.Pong:
 		s.answeredPing(p, m)

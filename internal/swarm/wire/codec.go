@@ -1,6 +1,7 @@
 package wire
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -32,7 +33,9 @@ func Append(buf []byte, m *Message) []byte {
 	buf = be.AppendUint32(buf, m.Size)
 	buf = be.AppendUint32(buf, micros(m.Time))
 	buf = be.AppendUint32(buf, uint32(m.TailSize()))
-	buf = append(append(buf, m.Name[:]...), m.Addr...)
+	name := m.Name
+	copy(name[:], m.Site)
+	buf = append(append(buf, name[:]...), m.Addr...)
 	for _, key := range m.Keys {
 		buf = be.AppendUint64(buf, key)
 	}
@@ -62,6 +65,9 @@ func (d *Decoder) Read(m *Message) error {
 	}
 	if m.Kind == Piece {
 		m.Guest, m.Origin = 0, time.Duration(m.Guest)*time.Microsecond
+	}
+	if m.Kind == Hello {
+		m.Name, m.Site = piece.Name{}, string(bytes.TrimRight(h[20:], "\x00"))
 	}
 	length := be.Uint32(h[16:])
 	switch {

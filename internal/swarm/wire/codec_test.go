@@ -12,6 +12,8 @@ import (
 
 var samples = []Message{
 	{Kind: Hello, Size: Version, Addr: "host:7400"},
+	{Kind: Hello, Size: Version, Site: "a-site-with-a-name-of-full-width"},
+	{Kind: Hello, Size: Version, Site: "east"},
 	{Kind: Ask, Name: piece.Name{1}, Size: 99, Urgency: piece.Bulk, Mode: Insist, Rank: 7, Guest: 1<<31 + 5, Time: time.Second},
 	{Kind: Piece, Name: piece.Name{2}, Data: []byte("bytes"), Time: time.Second, Origin: time.Millisecond},
 	{Kind: Have, Keys: []uint64{1, 1 << 63}},

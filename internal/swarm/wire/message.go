@@ -19,7 +19,7 @@ type Kind uint8
 
 // Messages from the caller, then from the server.
 const (
-	Hello     Kind = iota + 1 // Size (the version), Addr (the caller's); the server answers in kind
+	Hello     Kind = iota + 1 // Size (the version), Site, Addr (the caller's); the server answers in kind
 	Ask                       // Name, Size, Urgency, Guest, Mode, Rank
 	Promote                   // Name, Urgency, Guest: an open request became more urgent
 	Cancel                    // Name
@@ -71,6 +71,7 @@ type Message struct {
 	Time    time.Duration
 	Origin  time.Duration // the part of Time that went on waiting for an origin
 	Name    piece.Name
+	Site    string // travels in the place of Name
 	Addr    string
 	Keys    []uint64
 	Data    []byte
