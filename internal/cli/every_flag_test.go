@@ -84,7 +84,7 @@ func TestNoFlagTakesAnEmptyValue(t *testing.T) {
 
 func TestNoSingleFlagIsGivenTwice(t *testing.T) {
 	eachFlag(t, func(t *testing.T, command []string, flag *kong.Flag) {
-		values := []string{flag.Default, "1", "1s", "1GiB", "raw", "1s:pause:10%", strings.Repeat("0", 64), strings.Repeat("0", 128)}
+		values := []string{flag.Default, "1", "1s", "1GiB", "raw", "1s:pause:10%", "1:1s:1", strings.Repeat("0", 64), strings.Repeat("0", 128)}
 		i := slices.IndexFunc(values, func(value string) bool {
 			return flag.Parse(kong.Scan().PushTyped(value, kong.FlagValueToken), reflect.New(flag.Target.Type()).Elem()) == nil
 		})

@@ -9,7 +9,7 @@ import (
 
 	"swarmboot/internal/lab/record"
 	"swarmboot/internal/lab/report"
-	"swarmboot/internal/lab/storm"
+	"swarmboot/internal/lab/shape"
 	"swarmboot/internal/lab/workload"
 	"swarmboot/internal/origin/pieceserver"
 )
@@ -35,7 +35,7 @@ func (c *labReportCommand) Run(e *env) error {
 		}
 	}
 	for _, text := range c.Faulted {
-		first, last, err := storm.ParseRange(text, workload.MaxHosts)
+		first, last, err := shape.ParseRange(text, workload.MaxHosts)
 		if err != nil {
 			return fmt.Errorf("--faulted: %w", err)
 		}
@@ -87,7 +87,10 @@ func (c *labDistinctCommand) Run(e *env) error {
 	if err != nil {
 		return err
 	}
-	d, err := record.CountDistinct(e.ctx, c.Store, c.Name, w, c.RackSize)
+	if c.RackSize < 1 {
+		return fmt.Errorf("a rack cannot have %d hosts", c.RackSize)
+	}
+	d, err := record.CountDistinct(e.ctx, c.Store, c.Name, w, func(host int) int { return host / c.RackSize })
 	if err == nil && c.Out != "" {
 		err = record.Save(c.Out, d)
 	}

@@ -58,6 +58,9 @@ func TestStorms(t *testing.T) {
 		"--train none --cold-join": func(r storm.Result) bool {
 			return r.FromOrigins > r.Distinct/2 && r.Distinct > 0 && r.SendsPerPiece >= 1
 		},
+		"--warm --images 2 --guests 3 --fewest-guests 1 --empty host1 --late 200ms:host2": func(r storm.Result) bool {
+			return len(r.Classes) == 3 && r.Guests.Count == 4 && r.Faulted == nil && r.FromPeers > 0
+		},
 		"--local --depth 4": func(r storm.Result) bool { return r.Local && r.FromOrigins == 0 && r.PeakRSS.Median > 0 },
 		"--train stale --think-scale 90 --fault 500ms:corrupt:host1,600ms:restart:host1,0s:pause:host2": func(r storm.Result) bool {
 			return r.Guests.Count == 2 && r.Faulted.Unfinished == 2 && r.Restarts == 1
@@ -70,6 +73,22 @@ func TestStorms(t *testing.T) {
 				t.Error(out)
 			}
 		})
+	}
+}
+
+func TestAStormOnAnUnevenFarm(t *testing.T) {
+	rigtest.NeedRoot(t)
+	t.Parallel()
+	out := run(t, "lab storm --json --rack-size 1 --host-mbit 1000 --link 300:host1 --uplink-mbit 2000 --far-site 1:20ms:500"+small)
+	r := decode[storm.Result](t, out)
+	if len(r.Classes) != 3 || r.Classes[1].Name != "near, slow" || r.Classes[2].Name != "site1, fast" {
+		t.Fatal(out)
+	}
+	if far := r.Classes[2]; far.Attach.Max < 0.020 {
+		t.Errorf("a far host's attach took %.3f s, less than a round trip to the origins", far.Attach.Max)
+	}
+	if c := r.Crossings; c.Sites[0].In < r.Distinct/4 || c.IntoRacks < r.Distinct {
+		t.Errorf("the guests read %d distinct bytes, and the links counted %+v", r.Distinct, c)
 	}
 }
 

@@ -34,7 +34,8 @@ type Config struct {
 	Index     int
 	Node      probe.Node
 	Server    Server        // by default, Node
-	Name      string        // under which the image is published
+	Name      string        // under which the first image is published
+	Delay     time.Duration // from the storm's start until this host's own
 	Grace     time.Duration // how long past its think time a guest may take
 	Interval  time.Duration // between samples of the node, at first; at least 250 ms
 	PowerLoss bool          // as in guest.Config
@@ -81,16 +82,17 @@ func New(ctx context.Context, c Config) (*Host, error) {
 	if c.Journals != "" {
 		run = int64(crc32.ChecksumIEEE([]byte(filepath.Base(c.Journals))))
 	}
-	for id := c.Index * w.Guests; id < (c.Index+1)*w.Guests; id++ {
+	for id := range w.GuestsOf(c.Index) {
+		image := w.PerImage()[w.ImageOf(id)]
 		v := &vm{id: id, name: fmt.Sprintf("g%d-%x", id, run), trace: w.Trace(id)}
 		attach := func(ctx context.Context) (string, error) { return h.attach(ctx, v) }
 		if c.Local {
-			if err := disks.Add(ctx, c.Node, w.Image, v.name); err != nil {
+			if err := disks.Add(ctx, c.Node, image.Image, v.name); err != nil {
 				h.Close()
 				return nil, err
 			}
 		}
-		v.Guest = guest.New(guest.Config{ID: id, Image: w.Source, Depth: w.Depth, Attach: attach, PowerLoss: c.PowerLoss, Progress: &h.read})
+		v.Guest = guest.New(guest.Config{ID: id, Image: image.Source, Depth: w.Depth, Attach: attach, PowerLoss: c.PowerLoss, Progress: &h.read})
 		if err := h.resume(v); err != nil {
 			h.Close()
 			return nil, err
@@ -104,11 +106,12 @@ func New(ctx context.Context, c Config) (*Host, error) {
 // attach gives a guest with a journal the disk that it wrote to before the power was cut, if there is one.
 func (h *Host) attach(ctx context.Context, v *vm) (string, error) {
 	c := h.config
-	uri, err := c.Server.Attach(ctx, c.Name, v.name)
+	image := workload.ImageName(c.Name, c.Workload.ImageOf(v.id))
+	uri, err := c.Server.Attach(ctx, image, v.name)
 	if err == nil || v.journal == "" {
 		return uri, err
 	}
-	uri, resumeErr := c.Node.Run(ctx, "attach", c.Name, "--vm", v.name, "--resume")
+	uri, resumeErr := c.Node.Run(ctx, "attach", image, "--vm", v.name, "--resume")
 	if resumeErr != nil {
 		return "", errors.Join(err, resumeErr)
 	}
@@ -136,7 +139,7 @@ func (h *Host) Boot(ctx context.Context, start time.Time) {
 	h.start, h.late = start, max(0, time.Since(start))
 	h.watch.begin(ctx, start, max(minInterval, h.config.Interval))
 	h.eachVM(func(v *vm) {
-		start := start.Add(h.config.Workload.Start(v.id))
+		start := start.Add(h.config.Delay + h.config.Workload.Start(v.id))
 		ctx, cancel := context.WithDeadlineCause(ctx, start.Add(v.trace.Think()+h.config.Grace), errors.New("out of time"))
 		defer cancel()
 		v.result = v.Replay(ctx, start, v.trace)

@@ -5,24 +5,36 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"time"
 )
 
-// Shape limits a machine's link to mbit in each direction, with a queue of 20 ms. 0 lifts the limit.
+// linkQueue is how much waits for a full link before packets are dropped.
+const linkQueue = 20 * time.Millisecond
+
+// Shape limits a machine's link to mbit in each direction. 0 lifts the limit.
 func (n *Network) Shape(machine int, mbit float64) error {
-	const minBurst, minQueue = 128 << 10, 256 << 10 // room for whole 64 KiB offloaded packets
-	perMs := int(mbit * 1e6 / 8 / 1000)
-	qdisc := fmt.Sprintf("tbf rate %.0fbit burst %d limit %d", mbit*1e6, max(perMs, minBurst), max(20*perMs, minQueue))
+	qdisc := tokenBucket(mbit, linkQueue)
 	if mbit == 0 {
 		qdisc = "noqueue"
 	}
-	return errors.Join(
-		feed(n.Enter(machine, "tc", "-batch", "-"), "qdisc replace dev eth0 root "+qdisc),
-		feed(n.onRouter("tc", "-batch", "-"), "qdisc replace dev "+port(machine)+" root "+qdisc))
+	return errors.Join(n.setQdisc(port(machine), "eth0", qdisc), n.setQdisc(n.routerOf(machine), port(machine), qdisc))
 }
+
+func tokenBucket(mbit float64, queue time.Duration) string {
+	const minBurst, minQueue = 128 << 10, 256 << 10 // room for whole 64 KiB offloaded packets
+	perMs := int64(mbit * 1e6 / 8 / 1000)
+	return fmt.Sprintf("tbf rate %.0fbit burst %d limit %d", mbit*1e6, max(perMs, minBurst), max(queue.Milliseconds()*perMs, minQueue))
+}
+
+func (n *Network) setQdisc(namespace, device, qdisc string) error {
+	return feed(n.enter(namespace, []string{"tc", "-batch", "-"}), "qdisc replace dev "+device+" root "+qdisc)
+}
+
+func (n *Network) routerOf(machine int) string { return routerName(n.plan.Machines[machine].Router) }
 
 // Choke limits only what a machine receives, with a queue so short that its pings stay prompt. Shape undoes it.
 func (n *Network) Choke(machine int, mbit float64) error {
-	return feed(n.onRouter("tc", "-batch", "-"), fmt.Sprintf("qdisc replace dev %s root tbf rate %.0fbit burst 16k latency 20ms", port(machine), mbit*1e6))
+	return n.setQdisc(n.routerOf(machine), port(machine), fmt.Sprintf("tbf rate %.0fbit burst 16k latency 20ms", mbit*1e6))
 }
 
 // Drop silently loses every packet from one of these machines to one of those.
@@ -50,7 +62,7 @@ func (n *Network) Rejoin(machines []int) error {
 	return n.applyCuts()
 }
 
-// applyCuts replaces the router's rules in one transaction.
+// applyCuts replaces each router's rules in one transaction.
 func (n *Network) applyCuts() error {
 	lines := []string{
 		"flush ruleset",
@@ -66,5 +78,9 @@ func (n *Network) applyCuts() error {
 		}
 		lines = append(lines, "}")
 	}
-	return feed(n.onRouter("nft", "-f", "-"), lines...)
+	var err error
+	for router := range n.plan.Routers {
+		err = errors.Join(err, feed(n.onRouter(router, "nft", "-f", "-"), lines...))
+	}
+	return err
 }

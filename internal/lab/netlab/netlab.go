@@ -1,6 +1,6 @@
-// Package netlab builds a closed network: a namespace for each machine, joined by a router in a
-// namespace of its own. Nothing is added to the caller's namespace, and no route leads out.
-// It needs root, iproute2 and nsenter, and nft for cuts.
+// Package netlab builds a closed network: a namespace for each machine, joined by a tree of routers in
+// namespaces of their own. Nothing is added to the caller's namespace, and no route leads out.
+// It needs root, iproute2 and nsenter, nft for cuts, and /dev/net/tun for delay.
 package netlab
 
 import (
@@ -29,23 +29,39 @@ const (
 
 var networksMade atomic.Int64
 
-// Network is one lab's network. Its machines are numbered from 0.
+// Plan describes a network. Routers and machines are numbered from 0.
+type Plan struct {
+	Routers  []Router // the first is the root, and is zero
+	Machines []Machine
+}
+
+// Machine is a machine's link to its router.
+type Machine struct {
+	Router int
+	Mbit   float64 // each way; 0 is no limit
+}
+
+// Network is one lab's network.
 type Network struct {
 	name string // unique on this computer: it has the owner's process ID
+	plan Plan
+
+	devices  []*os.File // the ends of the links with delay
+	carriers sync.WaitGroup
 
 	mu   sync.Mutex
 	cuts map[[2]int]bool // from, to
 }
 
-// New builds a network whose machine i has a link of mbit[i] Mb/s, or no limit if that is 0.
-func New(mbit []float64) (*Network, error) {
+// New builds a network.
+func New(plan Plan) (*Network, error) {
 	_ = remove(func(name string) bool { // best effort: another lab may be sweeping too
 		var owner int
 		_, err := fmt.Sscanf(name, prefix+"-%d-", &owner)
 		return err == nil && errors.Is(syscall.Kill(owner, 0), syscall.ESRCH)
 	})
-	n := &Network{name: fmt.Sprintf("%s-%d-%d-", prefix, os.Getpid(), networksMade.Add(1)), cuts: map[[2]int]bool{}}
-	if err := n.build(mbit); err != nil {
+	n := &Network{name: fmt.Sprintf("%s-%d-%d-", prefix, os.Getpid(), networksMade.Add(1)), plan: plan, cuts: map[[2]int]bool{}}
+	if err := n.build(); err != nil {
 		return nil, errors.Join(fmt.Errorf("building the network (this needs root and iproute2): %w", err), n.Close())
 	}
 	return n, nil
@@ -53,6 +69,10 @@ func New(mbit []float64) (*Network, error) {
 
 // Close removes the network.
 func (n *Network) Close() error {
+	for _, device := range n.devices {
+		device.Close()
+	}
+	n.carriers.Wait()
 	return remove(func(name string) bool { return strings.HasPrefix(name, n.name) })
 }
 
@@ -62,33 +82,35 @@ func IP(machine int) string { return fmt.Sprintf("10.198.%d.%d", machine/250, 1+
 // Enter prefixes a command so that it runs on a machine.
 func (n *Network) Enter(machine int, argv ...string) []string { return n.enter(port(machine), argv) }
 
-func (n *Network) onRouter(argv ...string) []string { return n.enter("router", argv) }
+func (n *Network) onRouter(router int, argv ...string) []string {
+	return n.enter(routerName(router), argv)
+}
+
+func (n *Network) path(namespace string) string { return filepath.Join(namespaceDir, n.name+namespace) }
 
 func (n *Network) enter(namespace string, argv []string) []string {
-	return append([]string{"nsenter", "--net=" + filepath.Join(namespaceDir, n.name+namespace)}, argv...)
+	return append([]string{"nsenter", "--net=" + n.path(namespace)}, argv...)
 }
 
 func port(machine int) string { return fmt.Sprint("m", machine) }
 
-func (n *Network) build(mbit []float64) error {
-	namespaces, ports := []string{"netns add " + n.name + "router"}, []string{"link set lo up"}
-	for i := range mbit {
+func (n *Network) build() error {
+	var namespaces []string
+	for i := range n.plan.Routers {
+		namespaces = append(namespaces, "netns add "+n.name+routerName(i))
+	}
+	for i := range n.plan.Machines {
 		namespaces = append(namespaces, "netns add "+n.name+port(i))
-		ports = append(ports,
-			fmt.Sprintf("link add name %s address %s type veth peer name eth0 address %s netns %s", port(i), gatewayMAC, machineMAC, n.name+port(i)),
-			fmt.Sprintf("link set dev %s addrgenmode none up", port(i)),
-			fmt.Sprintf("neigh add %s lladdr %s dev %s nud permanent", IP(i), machineMAC, port(i)),
-			fmt.Sprintf("route add %s dev %s", IP(i), port(i)))
 	}
 	if err := feed([]string{"ip", "-batch", "-"}, namespaces...); err != nil {
 		return err
 	}
-	if err := errors.Join(feed(n.onRouter("tee", "/proc/sys/net/ipv4/ip_forward"), "1"), feed(n.onRouter("ip", "-batch", "-"), ports...)); err != nil {
+	if err := n.buildRouters(); err != nil {
 		return err
 	}
 	var group errgroup.Group
 	group.SetLimit(2 * runtime.NumCPU())
-	for i, rate := range mbit {
+	for i, m := range n.plan.Machines {
 		group.Go(func() error {
 			err := feed(n.Enter(i, "ip", "-batch", "-"),
 				"link set lo up",
@@ -96,10 +118,10 @@ func (n *Network) build(mbit []float64) error {
 				fmt.Sprintf("addr add %s/32 dev eth0", IP(i)),
 				fmt.Sprintf("neigh add %s lladdr %s dev eth0 nud permanent", gateway, gatewayMAC),
 				fmt.Sprintf("route add 10.198.0.0/16 via %s dev eth0 onlink congctl cubic", gateway))
-			if err != nil || rate == 0 {
+			if err != nil || m.Mbit == 0 {
 				return err
 			}
-			return n.Shape(i, rate)
+			return n.Shape(i, m.Mbit)
 		})
 	}
 	return group.Wait()

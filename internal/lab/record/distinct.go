@@ -2,7 +2,7 @@ package record
 
 import (
 	"context"
-	"fmt"
+	"slices"
 
 	"swarmboot/internal/image/index"
 	"swarmboot/internal/image/piece"
@@ -12,19 +12,34 @@ import (
 	"swarmboot/internal/platform/vfs"
 )
 
-// CountDistinct looks the workload's reads up in a published image. Host i is in rack i / rackSize.
-func CountDistinct(ctx context.Context, storeDir, name string, w *workload.Workload, rackSize int) (*Distinct, error) {
-	if rackSize < 1 {
-		return nil, fmt.Errorf("a rack cannot have %d hosts", rackSize)
-	}
+// CountDistinct looks the workload's reads up in its published images. Each rack must be one run of hosts.
+func CountDistinct(ctx context.Context, storeDir, name string, w *workload.Workload, rackOf func(host int) int) (*Distinct, error) {
 	pieces, err := store.Open(vfs.OS, storeDir)
 	if err != nil {
 		return nil, err
 	}
 	defer pieces.Close()
+	d := &Distinct{Format: DistinctFormat, Workload: w.Spec}
+	for number := range w.PerImage() {
+		var guests []int
+		for host := range w.Hosts {
+			guests = slices.AppendSeq(guests, w.GuestsOf(host))
+		}
+		guests = slices.DeleteFunc(guests, func(i int) bool { return w.ImageOf(i) != number })
+		if len(guests) == 0 {
+			continue
+		}
+		if err := d.addImage(ctx, pieces, workload.ImageName(name, number), w, guests, rackOf); err != nil {
+			return nil, err
+		}
+	}
+	return d, nil
+}
+
+func (d *Distinct) addImage(ctx context.Context, pieces *store.Store, name string, w *workload.Workload, guests []int, rackOf func(host int) int) error {
 	image, err := pieces.Image(name)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	x, pages := index.New(pieces, image.Digest, image.Size), int64(0)
 	err = x.Walk(ctx, piece.Demand, func(page piece.Ref, _, _ int64) error {
@@ -32,15 +47,15 @@ func CountDistinct(ctx context.Context, storeDir, name string, w *workload.Workl
 		return nil
 	}, nil)
 	if err != nil {
-		return nil, err
+		return err
 	}
 
-	d := &Distinct{Format: DistinctFormat, Workload: w.Spec, Farm: pages}
+	d.Farm += pages
 	lastRack := map[piece.Name]int{} // the last rack that read each piece
 	var entries []index.Entry
-	for i := range w.Hosts * w.Guests {
-		rack := i / w.Guests / rackSize
-		if i%(w.Guests*rackSize) == 0 {
+	for n, i := range guests {
+		rack := rackOf(i / w.Guests)
+		if n == 0 || rack != rackOf(guests[n-1]/w.Guests) {
 			d.Racks += pages
 		}
 		for _, op := range w.Trace(i) {
@@ -49,7 +64,7 @@ func CountDistinct(ctx context.Context, storeDir, name string, w *workload.Workl
 			}
 			entries, err = x.Lookup(ctx, piece.Need{Urgency: piece.Demand}, entries[:0], op.Offset, int64(op.Length))
 			if err != nil {
-				return nil, err
+				return err
 			}
 			for _, e := range entries {
 				last, seen := lastRack[e.Ref.Name]
@@ -62,5 +77,5 @@ func CountDistinct(ctx context.Context, storeDir, name string, w *workload.Workl
 			}
 		}
 	}
-	return d, nil
+	return nil
 }

@@ -2,6 +2,7 @@
 package report
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -11,6 +12,7 @@ import (
 	"swarmboot/internal/lab/latency"
 	"swarmboot/internal/lab/probe"
 	"swarmboot/internal/lab/record"
+	"swarmboot/internal/lab/shape"
 	"swarmboot/internal/lab/workload"
 	"swarmboot/internal/origin/pieceserver"
 )
@@ -23,6 +25,10 @@ type Options struct {
 	OriginsLost bool  // at some time no origin was in good order
 	// Served is what each origin counted, from a start with the storm.
 	Served []pieceserver.Stats
+	// Classes names each host's kind, as shape.Farm does. It may be nil.
+	Classes []string
+	// Crossings is what the network counted. If it counted nothing into racks, the nodes' own counts are taken.
+	Crossings shape.Crossings
 }
 
 // Report is a whole storm. Times are seconds, and sizes are bytes.
@@ -33,13 +39,21 @@ type Report struct {
 	Healthy  bool     `json:"healthy"`
 	Problems []string `json:"problems"` // the first few reasons why the run failed; none if it passed
 
-	Guests  Group  `json:"guests"`
-	Faulted *Group `json:"faulted_guests,omitempty"`
-	Traffic `json:"traffic"`
-	Nodes   `json:"nodes"`
+	Guests    Group           `json:"guests"`
+	Faulted   *Group          `json:"faulted_guests,omitempty"`
+	Classes   []Class         `json:"classes,omitempty"` // Guests by kind of host, if there are several
+	Crossings shape.Crossings `json:"crossings"`
+	Traffic   `json:"traffic"`
+	Nodes     `json:"nodes"`
 
 	hosts   []record.Host
 	faulted map[int]bool
+}
+
+// Class is the guests of the hosts of one kind that no fault touched.
+type Class struct {
+	Name string `json:"name"`
+	Group
 }
 
 // Group is the guests of some hosts.
@@ -103,11 +117,20 @@ func New(set record.Set, o Options) (*Report, error) {
 		r.faulted[host] = true
 	}
 	r.Healthy = !o.OriginsLost && 10*len(r.faulted) <= r.Workload.Hosts
-	r.Guests = r.group(false, r.Workload.Hosts-len(r.faulted))
+	r.Guests = r.group(func(host int) bool { return !r.faulted[host] })
 	if len(r.faulted) > 0 {
-		r.Faulted = new(r.group(true, len(r.faulted)))
+		r.Faulted = new(r.group(func(host int) bool { return r.faulted[host] }))
+	}
+	if names := slices.Compact(slices.Sorted(slices.Values(o.Classes))); len(names) > 1 {
+		for _, name := range names {
+			if g := r.group(func(host int) bool { return o.Classes[host] == name && !r.faulted[host] }); g.Count > 0 {
+				r.Classes = append(r.Classes, Class{name, g})
+			}
+		}
 	}
 	r.addNodes(set.Distinct)
+	r.Crossings = o.Crossings
+	r.Crossings.IntoRacks = cmp.Or(o.Crossings.IntoRacks, r.FromOrigins+r.FromOtherRacks)
 	var distinctSent int64
 	for _, served := range o.Served {
 		r.OriginsSent, distinctSent = r.OriginsSent+served.Bytes, distinctSent+served.DistinctBytes
@@ -143,7 +166,7 @@ func checkSet(set record.Set) error {
 			return fmt.Errorf("the records of hosts %d and %d differ in workload or start time: give those of one storm", first.Index, h.Index)
 		case seen[h.Index]:
 			return fmt.Errorf("host %d has two records", h.Index)
-		case h.Index < 0 || h.Index >= h.Workload.Hosts || len(h.Guests) != h.Workload.Guests:
+		case h.Index < 0 || h.Index >= h.Workload.Hosts || len(h.Guests) != h.Workload.GuestsOn(h.Index):
 			return fmt.Errorf("the record of host %d does not fit its workload", h.Index)
 		}
 		seen[h.Index] = true
@@ -154,13 +177,18 @@ func checkSet(set record.Set) error {
 	return nil
 }
 
-func (r *Report) group(faulted bool, hosts int) Group {
-	g := Group{Count: hosts * r.Workload.Guests, Missing: hosts * r.Workload.Guests}
+func (r *Report) group(includes func(host int) bool) (g Group) {
+	for host := range r.Workload.Hosts {
+		if includes(host) {
+			g.Count += r.Workload.GuestsOn(host)
+		}
+	}
+	g.Missing = g.Count
 	var reads latency.Histogram
 	var boot, think, attach, lag []float64
 	var slowest time.Duration
 	for _, h := range r.hosts {
-		if r.faulted[h.Index] != faulted {
+		if !includes(h.Index) {
 			continue
 		}
 		reads.Merge(h.Reads)

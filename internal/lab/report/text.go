@@ -10,6 +10,9 @@ import (
 func (r *Report) WriteText(w io.Writer) {
 	table := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
 	r.Guests.write(table, "guests")
+	for _, c := range r.Classes {
+		fmt.Fprintf(table, "  %s\t%d guests: median %.2f s, slowest %.2f s (host %d); reads %v\n", c.Name, c.Count, c.Boot.Median, c.Boot.Max, c.SlowestHost, c.Reads)
+	}
 	if r.Faulted != nil {
 		r.Faulted.write(table, "on faulted hosts")
 	}
@@ -24,6 +27,7 @@ func (r *Report) WriteText(w io.Writer) {
 		if r.Unread > 0 {
 			fmt.Fprintf(table, "  unread\t%s of that was placed, or prefetched in vain\n", MB(r.Unread))
 		}
+		fmt.Fprintf(table, "  crossings\t%v\n", r.Crossings)
 		fmt.Fprintf(table, "  upload\tthe largest is %.2fx the mean\n", r.UploadOverMean)
 		fmt.Fprintf(table, "nodes\tmedian/most: CPU %.2f/%.2f s, memory %.0f/%.0f MB, links %.0f/%.0f; %d restarts\n",
 			r.CPU.Median, r.CPU.Max, r.PeakRSS.Median/1e6, r.PeakRSS.Max/1e6, r.Links.Median, r.Links.Max, r.Restarts)

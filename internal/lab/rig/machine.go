@@ -24,6 +24,7 @@ type Machine struct {
 	probe.Node        // Data is a host's data folder, an origin's store or a witness's folder
 	Name, Addr string // such as "host3" or "origin0", and IP:PORT
 	Rack       string // "" for an origin or a witness
+	Site       string // "" in a farm of one site
 	Flags, Env []string
 	Daemon     []string // if set, the command that runs in place of swarmboot's daemon
 
@@ -66,6 +67,9 @@ func (m *Machine) command(ctx context.Context, argv []string) *exec.Cmd {
 	}
 	if m.Rack == "" && m.Addr != "" && len(m.rig.Members()) > 1 { // a variable, so that Flags and Env can override it
 		cmd.Env = append(cmd.Env, "SWARMBOOT_PEERS="+m.rig.Members().Addrs())
+	}
+	if m.Site != "" { // a variable, which a build without sites ignores
+		cmd.Env = append(cmd.Env, "SWARMBOOT_SITE="+m.Site)
 	}
 	cmd.Env = append(cmd.Env, m.Env...)
 	return cmd

@@ -12,8 +12,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math/rand/v2"
-	"net"
 	"os"
 	"path/filepath"
 	"slices"
@@ -22,6 +20,7 @@ import (
 
 	"swarmboot/internal/lab/netlab"
 	"swarmboot/internal/lab/probe"
+	"swarmboot/internal/lab/shape"
 )
 
 const maxMachines = 2000
@@ -42,8 +41,15 @@ type Config struct {
 	// Namespaces gives each machine a network of its own, which rates and cuts need. It needs root.
 	Namespaces           bool
 	HostMbit, OriginMbit float64 // each link's rate; 0 is no limit
+	// Network makes the links uneven, and may add origins at far sites.
+	Network shape.Network
 
 	NodeFlags, OriginFlags, Env []string
+}
+
+// Even is the farm without its Network.
+func (c Config) Even() shape.Even {
+	return shape.Even{Hosts: c.Hosts, Origins: c.Origins, RackSize: c.RackSize, HostMbit: c.HostMbit, OriginMbit: c.OriginMbit}
 }
 
 // Rig is a farm. Nothing runs in it until Up, or Start on some of its machines.
@@ -54,22 +60,27 @@ type Rig struct {
 	Key string // the farm's key file
 
 	config    Config
-	publisher *Machine        // has no daemon, and a link of no limit
-	network   *netlab.Network // nil on loopback
-	undo      []func() error  // Close runs these, last first
+	farm      *shape.Farm
+	crossed   map[int]shape.SiteCrossing // by router, at the last call of Crossings
+	publisher *Machine                   // has no daemon, and a link of no limit
+	network   *netlab.Network            // nil on loopback
+	undo      []func() error             // Close runs these, last first
 }
 
 // New lays out a farm and makes its key.
 func New(ctx context.Context, c Config) (_ *Rig, err error) {
 	c.Origins, c.RackSize = cmp.Or(c.Origins, 2), cmp.Or(c.RackSize, 20)
-	machines := c.Origins + c.Hosts + c.Witnesses
-	if c.Hosts < 0 || c.Witnesses < 0 || c.Origins < 1 || c.RackSize < 1 || machines > maxMachines {
+	if c.Hosts < 0 || c.Witnesses < 0 || c.Origins < 1 || c.RackSize < 1 || c.Origins+c.Hosts+c.Witnesses > maxMachines {
 		return nil, fmt.Errorf("a rig needs an origin and a rack size, and has at most %d machines", maxMachines)
 	}
-	if !c.Namespaces && c.HostMbit+c.OriginMbit != 0 {
+	if !c.Namespaces && (c.HostMbit+c.OriginMbit != 0 || !c.Network.IsEven()) {
 		return nil, ErrLoopback
 	}
-	r := &Rig{config: c}
+	farm, err := shape.Spec{Network: c.Network}.Lay(c.Even())
+	if err != nil {
+		return nil, err
+	}
+	r := &Rig{config: c, farm: farm, crossed: map[int]shape.SiteCrossing{}}
 	defer func() {
 		if err != nil {
 			err = errors.Join(err, r.Close())
@@ -82,19 +93,22 @@ func New(ctx context.Context, c Config) (_ *Rig, err error) {
 	if err != nil {
 		return nil, err
 	}
-	for i := range machines {
+	places := r.places()
+	machines := len(places) - 1
+	for i, place := range places[:machines] {
 		m := &Machine{rig: r, number: i, Addr: address(i), Node: probe.Node{Bin: c.Bin}, Env: slices.Clone(c.Env)}
-		switch host := i - c.Origins; {
+		m.Site, m.mbit = farm.Sites[place.Site].Name, place.Mbit
+		switch host := i - len(farm.Origins); {
 		case host < 0:
-			m.Name, m.Flags, m.mbit = fmt.Sprint("origin", i), slices.Clone(c.OriginFlags), c.OriginMbit
+			m.Name, m.Flags = fmt.Sprint("origin", i), slices.Clone(c.OriginFlags)
 			m.Data, r.Origins = filepath.Join(r.Dir, m.Name), append(r.Origins, m)
 		case host >= c.Hosts:
-			m.Name, m.Flags, m.mbit = fmt.Sprint("witness", host-c.Hosts), slices.Clone(c.OriginFlags), c.HostMbit
+			m.Name, m.Flags = fmt.Sprint("witness", host-c.Hosts), slices.Clone(c.OriginFlags)
 			m.Data, r.Witnesses = filepath.Join(r.Dir, m.Name), append(r.Witnesses, m)
 		default:
-			m.Name, m.Flags, m.mbit = fmt.Sprint("host", host), slices.Clone(c.NodeFlags), c.HostMbit
+			m.Name, m.Flags = fmt.Sprint("host", host), slices.Clone(c.NodeFlags)
 			m.Data, r.Hosts = filepath.Join(r.Dir, "h", strconv.Itoa(host)), append(r.Hosts, m)
-			m.Rack = fmt.Sprint("rack", host/c.RackSize)
+			m.Rack = farm.Racks[place.Rack].Name
 		}
 		if err := os.Mkdir(m.Data, 0o700); err != nil {
 			return nil, err
@@ -138,29 +152,6 @@ func shortTempDir() string {
 	return "/tmp"
 }
 
-func (r *Rig) makeNetwork() (address func(machine int) string, err error) {
-	c := r.config
-	if c.Namespaces {
-		r.network, err = netlab.New(slices.Concat(slices.Repeat([]float64{c.OriginMbit}, c.Origins), slices.Repeat([]float64{c.HostMbit}, c.Hosts+c.Witnesses), []float64{0}))
-		if err == nil {
-			r.undo = append(r.undo, r.network.Close)
-		}
-		return func(i int) string { return netlab.IP(i) + ":7400" }, err
-	}
-	// Machines share a port below the ephemeral range, on a block of loopback addresses that
-	// this listener claims against other rigs.
-	for range 20 {
-		block, port := 1+rand.IntN(250), 20000+rand.IntN(10000)
-		var claim net.Listener
-		claim, err = net.Listen("tcp", fmt.Sprintf("127.%d.255.1:%d", block, port))
-		if err == nil {
-			r.undo = append(r.undo, claim.Close)
-			return func(i int) string { return fmt.Sprintf("127.%d.%d.%d:%d", block, i/250, 1+i%250, port) }, nil
-		}
-	}
-	return nil, err
-}
-
 // Close kills every process, and removes the network and the folders.
 func (r *Rig) Close() (err error) {
 	for _, undo := range slices.Backward(r.undo) {
@@ -177,9 +168,13 @@ func (r *Rig) All() Group { return slices.Concat(r.Members(), r.Hosts) }
 func (r *Rig) Members() Group { return slices.Concat(r.Origins, r.Witnesses) }
 
 // Rack is the hosts of rack i.
-func (r *Rig) Rack(i int) Group {
-	size := r.config.RackSize
-	return r.Hosts[min(i*size, len(r.Hosts)):min((i+1)*size, len(r.Hosts))]
+func (r *Rig) Rack(i int) (hosts Group) {
+	for n, m := range r.Hosts {
+		if r.farm.Hosts[n].Rack == i {
+			hosts = append(hosts, m)
+		}
+	}
+	return hosts
 }
 
 // Up starts whatever is not running, and waits until the members serve and every host knows all the others.

@@ -2,8 +2,11 @@ package sim
 
 import (
 	"container/heap"
+	"math"
 	"time"
 )
+
+const never = time.Duration(math.MaxInt64)
 
 // clock runs events in order of time, and of scheduling among equals.
 type clock struct {

@@ -46,6 +46,10 @@ func (f *Farm) Lie(n int) { f.machine(n).lying = true }
 // Kill ends a machine's program, and may empty its cache.
 func (f *Farm) Kill(n int, wipe bool) {
 	m := f.machine(n)
+	if wipe && n < len(f.hosts) {
+		f.hosts[n].held.SetInt64(0)
+		f.hosts[n].preloaded = nil
+	}
 	if m.server == nil {
 		return
 	}
@@ -62,11 +66,8 @@ func (f *Farm) Kill(n int, wipe bool) {
 	if n < len(f.hosts) {
 		h := f.hosts[n]
 		add(&h.before, h.sched.Status().Counts)
-		h.sched = nil
+		h.sched, h.killed = nil, true
 		h.timer++
-		if wipe {
-			h.held.SetInt64(0)
-		}
 	}
 }
 
@@ -74,18 +75,20 @@ func (f *Farm) Kill(n int, wipe bool) {
 func (f *Farm) Repair(n int) {
 	m := f.machine(n)
 	m.paused, m.deaf, m.mute, m.lying = false, false, false, false
-	m.Rate = f.config.Host.Rate
-	if n >= len(f.hosts) {
-		m.Rate = f.config.Origin.Rate
-	}
+	m.Rate = m.normalRate
+	f.start(n)
+	m.resume()
+}
+
+// start starts a machine's program, unless it runs.
+func (f *Farm) start(n int) {
 	switch {
-	case m.server != nil:
+	case f.machine(n).server != nil:
 	case n < len(f.hosts):
 		f.hosts[n].start()
 	default:
 		f.origins[n-len(f.hosts)].start()
 	}
-	m.resume()
 }
 
 // resume does what a fault has held up.

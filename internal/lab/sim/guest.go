@@ -13,6 +13,8 @@ type Boot struct {
 	// VM, unless 0, is shared by boots on one host that stand for one guest's reads in flight.
 	VM    uint32
 	Start time.Duration
+	// Image, unless 0, is shared by boots with the same Plan, Expected and Idle, which a host then asks for once.
+	Image int
 	// Plan is prefetched from the start.
 	Plan []piece.Ref
 	// Expected is what else other hosts will want, and Idle is fetched when links are idle.
@@ -33,6 +35,7 @@ type Read struct {
 
 // Outcome is how a boot went.
 type Outcome struct {
+	Host        int
 	Finished    bool
 	Took        time.Duration
 	SlowestRead time.Duration
@@ -63,6 +66,10 @@ func (g *guest) resume() {
 	if g.missing > 0 {
 		g.ask()
 	}
+	if g.host.images[g.Image] {
+		return
+	}
+	g.host.images[g.Image] = g.Image != 0
 	g.host.sched.Expect(g.Plan)
 	g.host.sched.Expect(g.Expected)
 	g.host.sched.Prefetch(0, g.Plan, piece.Bulk)
@@ -77,7 +84,7 @@ func (g *guest) think() {
 	g.read = read
 	if !ok {
 		g.Finished, g.Took = true, f.now-g.Start
-		f.booting--
+		delete(f.booting, g)
 		return
 	}
 	f.after(read.Think, func() {

@@ -24,20 +24,24 @@ func Piece(number, size uint32) piece.Ref {
 	return ref
 }
 
-func numberOf(name piece.Name) int { return int(binary.BigEndian.Uint32(name[8:])) }
+// NumberOf is the number that Piece was given.
+func NumberOf(name piece.Name) int { return int(binary.BigEndian.Uint32(name[8:])) }
 
 // host is a sched.World.
 type host struct {
 	machine
 	sched  *sched.Scheduler // nil while killed
+	killed bool
 	grid   *grid.Grid
 	calls  map[string]*conn
 	timer  uint64 // which wish for a Tick is the latest
 	guests []*guest
 
-	held     big.Int // a bit for each piece number
-	unsynced []piece.Name
-	before   sched.Counts // of earlier lives
+	held      big.Int                           // a bit for each piece number
+	preloaded func(number int, key uint64) bool // what else it holds; may be nil
+	images    map[int]bool                      // those that a guest has opened in this life
+	unsynced  []piece.Name
+	before    sched.Counts // of earlier lives
 }
 
 func (h *host) start() {
@@ -45,6 +49,7 @@ func (h *host) start() {
 	random := rand.New(rand.NewPCG(h.farm.random.Uint64(), 0))
 	h.sched = sched.New(sched.Config{Self: h.addr, Origins: h.farm.originAddrs, Random: random}, h)
 	h.sched.SetGrid(h.grid)
+	h.killed, h.images = false, map[int]bool{}
 	for _, g := range h.guests {
 		g.resume()
 	}
@@ -75,7 +80,7 @@ func (h *host) Send(addr string, m *wire.Message) { h.calls[addr].request(*m) }
 
 func (h *host) Acknowledged(addr string) bool {
 	peer := h.farm.machines[addr]
-	return !h.deaf && !h.mute && !peer.deaf && !peer.mute
+	return h.canSendTo(peer) && peer.canSendTo(&h.machine)
 }
 
 func (h *host) HangUp(addr string) {
@@ -85,14 +90,17 @@ func (h *host) HangUp(addr string) {
 	}
 }
 
-func (h *host) Has(name piece.Name) bool { return h.held.Bit(numberOf(name)) == 1 }
-func (h *host) Congested() bool          { return false }
+func (h *host) Has(name piece.Name) bool {
+	return h.held.Bit(NumberOf(name)) == 1 || h.preloaded != nil && h.preloaded(NumberOf(name), name.Key())
+}
+
+func (h *host) Congested() bool { return false }
 
 // Durable leaves out the inventory that a real host sends on a new link.
 func (h *host) Durable(int) []piece.Name { return nil }
 
 func (h *host) Keep(name piece.Name, _ []byte, _ sched.Reason, _ bool) {
-	h.held.SetBit(&h.held, numberOf(name), 1)
+	h.held.SetBit(&h.held, NumberOf(name), 1)
 	h.unsynced = append(h.unsynced, name)
 	if len(h.unsynced) == 1 {
 		h.farm.after(syncDelay, func() { h.run(h.sync) })

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"swarmboot/internal/image/piece"
+	"swarmboot/internal/lab/shape"
 	"swarmboot/internal/swarm/sched"
 	"swarmboot/internal/swarm/sendqueue"
 	"swarmboot/internal/swarm/wire"
@@ -34,6 +35,8 @@ type machine struct {
 	Machine
 	farm          *Farm
 	addr          string
+	place         shape.Machine
+	normalRate    float64
 	up, down, cpu resource
 	sent          int64
 
@@ -43,8 +46,11 @@ type machine struct {
 	conns    []*conn
 
 	paused, deaf, mute, lying bool
-	starvation                time.Duration // what its program measures
-	deferred                  []func()      // what came due while paused
+	starvation                time.Duration     // what its program measures
+	deferred                  []func()          // what came due while paused
+	reaches                   map[*machine]bool // those on its own side of a cut
+	absent                    bool              // it has not joined yet
+	heard                     time.Duration     // if it is silent, since when
 }
 
 // run does something in the machine's program, as soon as that is not paused.
@@ -56,36 +62,54 @@ func (m *machine) run(work func()) {
 	}
 }
 
-func (m *machine) wireTime(bytes int) time.Duration {
-	return time.Duration(float64(bytes) / m.Rate * float64(time.Second))
+func wireTime(bytes int, rate float64) time.Duration {
+	return time.Duration(float64(bytes) / rate * float64(time.Second))
 }
 
 // pipe is one direction of a TCP connection: late perhaps, but in order and without loss.
 type pipe struct {
 	from, to *machine
 	held     []func() // arrivals that a fault is holding up
+
+	trunks  []*trunk
+	queued  int    // bytes that wait at them
+	blocked func() // the writer, while it waits for those to drain
+}
+
+func newPipe(from, to *machine) pipe {
+	return pipe{from: from, to: to, trunks: from.farm.path(from.place, to.place)}
 }
 
 // send schedules arrive, and returns when the bytes will have left the sender.
 func (p *pipe) send(bytes int, arrive func()) time.Duration {
 	f, from, to := p.from.farm, p.from, p.to
 	ready := from.cpu.use(f.now, from.CPUPerMessage+perMB(from.CPUPerMBSent, bytes))
-	left := from.up.use(ready, from.wireTime(bytes))
+	left := from.up.use(ready, wireTime(bytes, from.Rate))
 	f.at(left+(f.config.RoundTrip+from.Distance+to.Distance)/2, func() {
-		f.at(to.down.use(f.now, to.wireTime(bytes)), func() {
-			f.at(to.cpu.use(f.now, to.CPUPerMessage+perMB(to.CPUPerMBReceived, bytes)), func() {
-				if len(p.held) == 0 && p.open() {
-					arrive()
-				} else {
-					p.held = append(p.held, arrive)
-				}
-			})
-		})
+		p.cross(p.trunks, bytes, func() { p.receive(bytes, arrive) })
 	})
 	return left
 }
 
-func (p *pipe) open() bool { return !p.from.mute && !p.to.deaf && !p.to.paused }
+// receive takes a message through the receiver's link and its processor.
+func (p *pipe) receive(bytes int, arrive func()) {
+	f, to := p.to.farm, p.to
+	f.at(to.down.use(f.now, wireTime(bytes, to.Rate)), func() {
+		f.at(to.cpu.use(f.now, to.CPUPerMessage+perMB(to.CPUPerMBReceived, bytes)), func() {
+			if len(p.held) == 0 && p.open() {
+				arrive()
+			} else {
+				p.held = append(p.held, arrive)
+			}
+		})
+	})
+}
+
+func (p *pipe) open() bool { return p.from.canSendTo(p.to) && !p.to.paused }
+
+func (m *machine) canSendTo(to *machine) bool {
+	return (!m.mute || m.reaches[to]) && (!to.deaf || to.reaches[m])
+}
 
 func (p *pipe) flush() {
 	for ; len(p.held) > 0 && p.open(); p.held = p.held[1:] {
@@ -106,7 +130,7 @@ type conn struct {
 func (c *conn) server() *machine { return c.out.to }
 
 func dial(caller *host, to *machine) *conn {
-	c := &conn{caller: caller, out: pipe{from: &caller.machine, to: to}, back: pipe{from: to, to: &caller.machine}}
+	c := &conn{caller: caller, out: newPipe(&caller.machine, to), back: newPipe(to, &caller.machine)}
 	caller.conns, to.conns = append(caller.conns, c), append(to.conns, c)
 	c.out.send(wire.HeaderSize, func() {
 		if to.server == nil {
@@ -192,6 +216,10 @@ var filler [piece.MaxStored]byte
 
 // write sends one piece, and comes back when that has left the machine.
 func (c *conn) write() {
+	if c.back.queued >= trunkWindow {
+		c.back.blocked = c.write
+		return
+	}
 	m := c.server()
 	m.run(func() {
 		c.writing = false

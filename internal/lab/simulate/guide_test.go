@@ -10,7 +10,7 @@ import (
 
 func TestASequentialReaderIsReadAheadOf(t *testing.T) {
 	const reads, length = 200, 64 << 10
-	m, err := newImage(t.Context(), 1<<30)
+	m, err := newImage(t.Context(), 1<<30, 0)
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"maps"
 	"math/rand/v2"
+	"slices"
 	"sort"
 
 	"swarmboot/internal/image/index"
@@ -23,23 +24,24 @@ const (
 // image is a real index over pieces that have only a name and a size.
 type image struct {
 	index   *index.Index
-	entries []index.Entry // by offset, without gaps; entry i is piece number i
+	first   int           // the number of its first piece; its pages are numbered after its pieces
+	entries []index.Entry // by offset, without gaps; entry i is piece number first+i
 	pages   [][]piece.Ref // for each entry, the index pages that lead to it, root first
 
 	stored   map[piece.Name][]byte    // the pages of the index and the plan
 	standIns map[piece.Name]piece.Ref // what the simulator calls those pages
 }
 
-func newImage(ctx context.Context, size int64) (*image, error) {
-	m := &image{stored: map[piece.Name][]byte{}, standIns: map[piece.Name]piece.Ref{}}
-	random := rand.New(rand.NewPCG(0, 0))
+func newImage(ctx context.Context, size int64, first int) (*image, error) {
+	m := &image{first: first, stored: map[piece.Name][]byte{}, standIns: map[piece.Name]piece.Ref{}}
+	random := rand.New(rand.NewPCG(uint64(first), 0))
 	for offset := int64(0); offset < size; offset = m.entries[len(m.entries)-1].End() {
 		blocks := int64(leastBlocks)
 		for blocks < mostBlocks && random.IntN(cutOdds) > 0 {
 			blocks++
 		}
 		length := min(blocks*piece.BlockSize, size-offset)
-		ref := sim.Piece(uint32(len(m.entries)), 1+uint32(float64(length)/compression))
+		ref := sim.Piece(uint32(first+len(m.entries)), 1+uint32(float64(length)/compression))
 		for i := 12; i < len(ref.Name); i++ { // so that pages compress no better than real ones
 			ref.Name[i] = byte(random.Uint32())
 		}
@@ -60,15 +62,20 @@ func newImage(ctx context.Context, size int64) (*image, error) {
 	}
 	m.index, m.pages = index.New(m, digest, size), make([][]piece.Ref, len(m.entries))
 	return m, m.index.Walk(ctx, piece.Bulk, func(page piece.Ref, offset, length int64) error {
-		for i, end := m.overlap(offset, offset+length); i < end; i++ {
-			m.pages[i] = append(m.pages[i], m.standIns[page.Name])
+		from, to := m.overlap(offset, offset+length)
+		path := append(slices.Clip(m.pages[from]), m.standIns[page.Name])
+		for i := from; i < to; i++ {
+			m.pages[i] = path
 		}
 		return nil
 	}, nil)
 }
 
+// pieces counts the pages too.
+func (m *image) pieces() int { return len(m.entries) + len(m.standIns) }
+
 func (m *image) addPage(name piece.Name, stored []byte) {
-	m.stored[name], m.standIns[name] = stored, sim.Piece(uint32(len(m.entries)+len(m.standIns)), uint32(len(stored)))
+	m.stored[name], m.standIns[name] = stored, sim.Piece(uint32(m.first+m.pieces()), uint32(len(stored)))
 }
 
 // Get makes the image a piece.Source of its pages.

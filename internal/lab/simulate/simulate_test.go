@@ -1,6 +1,7 @@
 package simulate
 
 import (
+	"reflect"
 	"testing"
 	"time"
 
@@ -11,7 +12,7 @@ import (
 
 func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
 
-var small = Farm{RackSize: 4, Training: 3, HostMbit: 1000, OriginMbit: 5000, RoundTrip: 2 * time.Millisecond}
+var small = Farm{Origins: 2, RackSize: 4, Training: 3, HostMbit: 1000, OriginMbit: 5000, RoundTrip: 2 * time.Millisecond}
 
 func run(t *testing.T, f Farm) (*Result, error) {
 	t.Helper()
@@ -33,7 +34,7 @@ func mustRun(t *testing.T, f Farm) Result {
 
 func TestAStormRepeatsExactlyAndSharesPieces(t *testing.T) {
 	first, second := mustRun(t, small), mustRun(t, small)
-	if first != second {
+	if !reflect.DeepEqual(first, second) {
 		t.Errorf("got %+v, then %+v", first, second)
 	}
 	if first.OriginOverDistinct < 1 || first.OriginOverDistinct > 2 {
@@ -58,7 +59,7 @@ func TestAWorseFarmBootsLater(t *testing.T) {
 }
 
 func TestAFarmWithoutLinksIsRefused(t *testing.T) {
-	if _, err := run(t, Farm{RackSize: 1}); err == nil {
+	if _, err := run(t, Farm{Origins: 2, RackSize: 1}); err == nil {
 		t.Error("it was accepted")
 	}
 }

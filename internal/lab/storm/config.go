@@ -7,6 +7,7 @@ import (
 	"swarmboot/internal/lab/host"
 	"swarmboot/internal/lab/probe"
 	"swarmboot/internal/lab/rig"
+	"swarmboot/internal/lab/shape"
 	"swarmboot/internal/lab/workload"
 )
 
@@ -22,11 +23,11 @@ type Config struct {
 	ColdJoin       bool   `xor:"hosts" help:"Start the nodes at the same moment as their guests."`
 	Local          bool   `xor:"hosts" help:"The yardstick: no farm, and every guest boots from the image itself."`
 
-	Origins    int     `default:"2" env:"SWARMBOOT_LAB_ORIGINS" config:"table" help:"Origins in the farm."`
-	RackSize   int     `default:"20" help:"Hosts in a rack."`
-	HostMbit   float64 `placeholder:"MBIT" help:"Each host's link rate. Rates and network faults need root."`
-	OriginMbit float64 `placeholder:"MBIT" help:"The origins' link rates together."`
-	Faults     []Fault `name:"fault" placeholder:"AT:ACTION:TARGET" help:"Such as 1s:pause:10%,16s:resume:10% or 2s:slow=2:host3."`
+	Origins    int        `default:"2" env:"SWARMBOOT_LAB_ORIGINS" config:"table" help:"Origins at the main site."`
+	RackSize   int        `default:"20" help:"Hosts in a rack."`
+	HostMbit   float64    `placeholder:"MBIT" help:"Each host's link rate. Rates, sites and network faults need root."`
+	OriginMbit float64    `placeholder:"MBIT" help:"Those origins' link rates together. One at a far site gets as much as each of them."`
+	Shape      shape.Spec `embed:""`
 
 	Bin         string        `placeholder:"FILE" help:"The build to run (default: this one)."`
 	NodeFlags   []string      `name:"node-flag" sep:"none" placeholder:"FLAG" help:"Pass this to every node, as in --node-flag=--cache-size=1GiB."`

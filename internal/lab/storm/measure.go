@@ -16,17 +16,20 @@ import (
 	"swarmboot/internal/platform/retry"
 )
 
-// hosts prepares the first hosts of the rig to boot a workload.
-func (s *storm) hosts(ctx context.Context, w *workload.Workload, name string) (hosts []*host.Host, closeAll func(), err error) {
-	hosts = make([]*host.Host, w.Hosts)
-	err = s.rig.Hosts[:w.Hosts].Each(func(m *rig.Machine) (err error) {
+// hosts prepares these machines to boot a workload.
+func (s *storm) hosts(ctx context.Context, machines rig.Group, w *workload.Workload, name string) (hosts []*host.Host, closeAll func(), err error) {
+	hosts = make([]*host.Host, len(machines))
+	err = machines.Each(func(m *rig.Machine) (err error) {
 		i := slices.Index(s.rig.Hosts, m)
 		c := host.Config{Workload: w, Index: i, Node: m.Node, Name: name, Grace: s.Grace, Local: s.Local,
 			Interval: time.Duration(w.Hosts) * time.Second / samplesASecond}
+		if w == s.workload {
+			c.Delay = s.farm.Hosts[i].Joins
+		}
 		if s.Rival != nil {
 			c.Server = s.Rival.Server(m)
 		}
-		hosts[i], err = host.New(ctx, c)
+		hosts[slices.Index(machines, m)], err = host.New(ctx, c)
 		return err
 	})
 	return hosts, func() {
@@ -48,33 +51,32 @@ func together(hosts []*host.Host, do func(int, *host.Host)) {
 }
 
 // measure is the timed part. It does not wait for guests whose host the faults leave down.
-func (s *storm) measure(ctx context.Context, faults *schedule) error {
-	hosts, closeAll, err := s.hosts(ctx, s.workload, imageName)
+func (s *storm) measure(ctx context.Context) error {
+	faults := s.farm.Faults
+	hosts, closeAll, err := s.hosts(ctx, s.rig.Hosts, s.workload, imageName)
 	defer closeAll()
 	if err != nil {
 		return err
 	}
 	lead := host.Lead
 	if s.AtPublish {
-		if err := s.publish(ctx, imageName, s.workload.Image); err != nil {
+		if err := s.publish(ctx, imageName, s.workload); err != nil {
 			return err
 		}
 		lead = shortLead
 	}
-	s.Say("booting %d guests", s.workload.Hosts*s.workload.Guests)
-	start, originCPU, originWire := time.Now().Add(lead), s.originCPU(), s.originWire()
-	if s.ColdJoin {
-		faults.faults = slices.Insert(faults.faults, 0, Fault{Action: "restart"})
-		faults.targets = slices.Insert(faults.targets, 0, s.rig.Hosts)
+	s.Say("booting %d guests", s.workload.AllGuests())
+	if _, err := s.rig.Crossings(); err != nil {
+		return err
 	}
+	start, originCPU, originWire := time.Now().Add(lead), s.originCPU(), s.originWire()
 	faultsDone := make(chan error, 1)
-	go func() { faultsDone <- faults.run(ctx, start) }()
+	go func() { faultsDone <- s.applyFaults(ctx, start) }()
 
-	leftDown := func(i int) bool { return faults.state[s.rig.Hosts[i]] != 0 }
 	doomed, giveUp := context.WithCancelCause(ctx)
 	var awaited, rest sync.WaitGroup
 	for i, h := range hosts {
-		if leftDown(i) {
+		if faults.LeavesDown(i) {
 			rest.Go(func() { h.Boot(doomed, start) })
 		} else {
 			awaited.Go(func() { h.Boot(ctx, start) })
@@ -91,11 +93,15 @@ func (s *storm) measure(ctx context.Context, faults *schedule) error {
 	for m, sent := range s.originWire() {
 		s.result.OriginWire += sent - originWire[m]
 	}
+	crossings, err := s.rig.Crossings()
 	if err := <-faultsDone; err != nil {
 		return fmt.Errorf("applying faults: %w", err)
 	}
+	if err != nil {
+		return err
+	}
 
-	options := report.Options{OriginsLost: faults.originsLost, Served: s.served(ctx, faults)}
+	options := report.Options{OriginsLost: faults.OriginsLost, Served: s.served(ctx), Classes: s.farm.Classes(), Crossings: crossings}
 	for _, m := range s.rig.Origins {
 		if usage, err := m.Usage(); err == nil {
 			s.result.OriginRSS = max(s.result.OriginRSS, usage.PeakRSS)
@@ -104,17 +110,17 @@ func (s *storm) measure(ctx context.Context, faults *schedule) error {
 
 	records, problems := make([]record.Host, len(hosts)), make([]error, len(hosts))
 	together(hosts, func(i int, h *host.Host) {
-		if leftDown(i) {
+		if faults.LeavesDown(i) {
 			records[i] = h.Record()
 		} else {
 			records[i], problems[i] = h.Finish(ctx)
 		}
 	})
-	for i, m := range s.rig.Hosts {
-		if _, faulted := faults.state[m]; faulted {
+	for i := range s.rig.Hosts {
+		if faults.Touches(i) {
 			options.Faulted = append(options.Faulted, i)
 			for _, g := range records[i].Guests {
-				if !g.Finished && !leftDown(i) {
+				if !g.Finished && !faults.LeavesDown(i) {
 					problems = append(problems, fmt.Errorf("host %d came back, but %w", i, g.Err()))
 				}
 			}

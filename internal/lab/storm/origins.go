@@ -37,10 +37,9 @@ func (s *storm) awaitOrigins(ctx context.Context) error {
 }
 
 // served is the origins' own counts, or nil unless they are of this storm, and of all of it.
-func (s *storm) served(ctx context.Context, faults *schedule) []pieceserver.Stats {
+func (s *storm) served(ctx context.Context) []pieceserver.Stats {
 	faulted := func(m *rig.Machine) bool {
-		_, ok := faults.state[m]
-		return ok
+		return s.farm.Faults.Touches(len(s.rig.Hosts) + slices.Index(s.rig.Origins, m))
 	}
 	if s.Local || s.Warm || s.Rival != nil || slices.ContainsFunc(s.rig.Origins, faulted) {
 		return nil

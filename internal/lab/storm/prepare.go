@@ -6,12 +6,14 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 	"sync/atomic"
 	"time"
 
 	"swarmboot/internal/lab/host"
 	"swarmboot/internal/lab/record"
 	"swarmboot/internal/lab/rig"
+	"swarmboot/internal/lab/shape"
 	"swarmboot/internal/lab/synth"
 	"swarmboot/internal/lab/workload"
 	"swarmboot/internal/platform/retry"
@@ -61,11 +63,11 @@ func (s *storm) prepare(ctx context.Context, training *workload.Workload) error 
 		s.result.Publish = took.Seconds()
 		return err
 	}
-	trainOn, trainImage := imageName, s.workload.Image
+	trainOn, trainImages := imageName, s.workload
 	if s.Train == "previous" {
-		trainOn, trainImage = "previous", training.Image
+		trainOn, trainImages = "previous", training
 	}
-	if err := s.publish(ctx, trainOn, trainImage); err != nil {
+	if err := s.publish(ctx, trainOn, trainImages); err != nil {
 		return err
 	}
 	if err := s.rig.Origins.Start(); err != nil {
@@ -76,40 +78,57 @@ func (s *storm) prepare(ctx context.Context, training *workload.Workload) error 
 			return fmt.Errorf("training: %w", err)
 		}
 	}
+	punctual := s.hostsWhere(func(m shape.Machine) bool { return !m.Late })
 	if s.Warm {
-		return s.warm(ctx, training, trainOn)
+		if err := s.warm(ctx, training, trainOn); err != nil || len(s.Shape.Empty) == 0 {
+			return err
+		}
+		return s.join(ctx, punctual)
 	}
 	if training != nil { // so that the origins' counts are the storm's alone
 		if err := errors.Join(s.rig.Origins.Stop(), s.rig.Origins.Start()); err != nil {
 			return err
 		}
 	}
-	if err := errors.Join(s.release(ctx, trainOn), s.awaitOrigins(ctx)); err != nil || s.ColdJoin {
+	if err := errors.Join(s.release(ctx, trainOn), s.awaitOrigins(ctx)); err != nil {
 		return err
 	}
-	return s.join(ctx, s.rig.Hosts)
+	return s.join(ctx, punctual)
 }
 
-func (s *storm) publish(ctx context.Context, name, image string) error {
-	s.Say("publishing %s", image)
+func (s *storm) hostsWhere(chosen func(shape.Machine) bool) (hosts rig.Group) {
+	for i, m := range s.rig.Hosts {
+		if chosen(s.farm.Hosts[i]) {
+			hosts = append(hosts, m)
+		}
+	}
+	return hosts
+}
+
+func (s *storm) publish(ctx context.Context, name string, w *workload.Workload) error {
 	began := time.Now()
 	how := s.rig.Publish
 	if s.AtPublish && name == imageName {
 		how = s.rig.Upload
 	}
-	_, err := how(ctx, name, image)
+	for number, one := range w.PerImage() {
+		s.Say("publishing %s", one.Image)
+		if _, err := how(ctx, workload.ImageName(name, number), one.Image); err != nil {
+			return err
+		}
+	}
 	s.result.Publish = time.Since(began).Seconds()
-	return err
+	return nil
 }
 
 // release publishes the storm's image, unless training used it, and counts what the storm reads of it.
 func (s *storm) release(ctx context.Context, trainedOn string) (err error) {
 	if trainedOn != imageName {
-		if err := s.publish(ctx, imageName, s.workload.Image); err != nil {
+		if err := s.publish(ctx, imageName, s.workload); err != nil {
 			return err
 		}
 	}
-	s.result.Records.Distinct, err = record.CountDistinct(ctx, s.rig.Origins[0].Data, imageName, s.workload, s.RackSize)
+	s.result.Records.Distinct, err = record.CountDistinct(ctx, s.rig.Origins[0].Data, imageName, s.workload, func(host int) int { return s.farm.Hosts[host].Rack })
 	return err
 }
 
@@ -135,22 +154,28 @@ func (s *storm) train(ctx context.Context, training *workload.Workload, name str
 		return err
 	}
 	s.Say("training: %d boot(s) on one host, which is then emptied", training.Guests)
-	return errors.Join(s.bootUntimed(ctx, training, name), first.Stop(), os.RemoveAll(first[0].Data), os.Mkdir(first[0].Data, 0o700))
+	for number, one := range training.PerImage() {
+		if err := s.bootUntimed(ctx, first, one, workload.ImageName(name, number)); err != nil {
+			return err
+		}
+	}
+	return errors.Join(first.Stop(), os.RemoveAll(first[0].Data), os.Mkdir(first[0].Data, 0o700))
 }
 
-// warm has every host boot the training image, and then fetch ahead for the storm's.
+// warm has every host but the empty ones boot the training image, and then fetch ahead for the storm's.
 func (s *storm) warm(ctx context.Context, training *workload.Workload, name string) error {
-	if err := s.join(ctx, s.rig.Hosts); err != nil {
+	hosts := s.hostsWhere(func(m shape.Machine) bool { return !m.Empty })
+	if err := s.join(ctx, hosts); err != nil {
 		return err
 	}
-	s.Say("warming every host")
+	s.Say("warming %d hosts", len(hosts))
 	everywhere := *training
-	everywhere.Hosts, everywhere.Guests = s.workload.Hosts, s.workload.Guests
-	if err := s.bootUntimed(ctx, &everywhere, name); err != nil {
+	everywhere.Hosts, everywhere.Guests, everywhere.FewestGuests = s.workload.Hosts, s.workload.Guests, s.workload.FewestGuests
+	if err := s.bootUntimed(ctx, hosts, &everywhere, name); err != nil {
 		return fmt.Errorf("warming: %w", err)
 	}
 	began := time.Now()
-	if err := s.awaitPlacement(ctx); err != nil {
+	if err := s.awaitPlacement(ctx, hosts); err != nil {
 		return err
 	}
 	s.result.Placing = time.Since(began).Seconds()
@@ -159,7 +184,7 @@ func (s *storm) warm(ctx context.Context, training *workload.Workload, name stri
 	}
 	var fetched, fromOrigins atomic.Int64
 	count := func(sign int64) error {
-		return s.rig.Hosts.Each(func(m *rig.Machine) error {
+		return hosts.Each(func(m *rig.Machine) error {
 			status, err := m.Status(ctx)
 			fetched.Add(sign * (status.FromOrigins + status.FromPeers))
 			fromOrigins.Add(sign * status.FromOrigins)
@@ -169,20 +194,24 @@ func (s *storm) warm(ctx context.Context, training *workload.Workload, name stri
 	if err := errors.Join(count(-1), s.release(ctx, name)); err != nil {
 		return err
 	}
-	err := errors.Join(s.rig.Hosts.Each(func(m *rig.Machine) error {
-		_, err := m.Run(ctx, "warm", imageName, "--wait")
-		return err
-	}), s.awaitPlacement(ctx), count(1))
+	err := errors.Join(hosts.Each(func(m *rig.Machine) error {
+		for _, image := range s.workload.ImagesOn(slices.Index(s.rig.Hosts, m)) {
+			if _, err := m.Run(ctx, "warm", workload.ImageName(imageName, image), "--wait"); err != nil {
+				return err
+			}
+		}
+		return nil
+	}), s.awaitPlacement(ctx, hosts), count(1))
 	s.result.Warming, s.result.WarmingFromOrigins = fetched.Load(), fromOrigins.Load()
 	return err
 }
 
-func (s *storm) awaitPlacement(ctx context.Context) error {
+func (s *storm) awaitPlacement(ctx context.Context, hosts rig.Group) error {
 	if !s.Placed {
 		return nil
 	}
 	s.Say("waiting for the hosts to place the image")
-	return s.rig.Hosts.Each(func(m *rig.Machine) error {
+	return hosts.Each(func(m *rig.Machine) error {
 		for retry.Sleep(ctx, watchInterval) {
 			if status, err := m.Status(ctx); err != nil || len(status.Placing) == 0 {
 				return err
@@ -192,8 +221,8 @@ func (s *storm) awaitPlacement(ctx context.Context) error {
 	})
 }
 
-func (s *storm) bootUntimed(ctx context.Context, w *workload.Workload, name string) error {
-	hosts, closeAll, err := s.hosts(ctx, w, name)
+func (s *storm) bootUntimed(ctx context.Context, machines rig.Group, w *workload.Workload, name string) error {
+	hosts, closeAll, err := s.hosts(ctx, machines, w, name)
 	defer closeAll()
 	if err != nil {
 		return err

@@ -10,6 +10,7 @@ import (
 	"swarmboot/internal/lab/record"
 	"swarmboot/internal/lab/report"
 	"swarmboot/internal/lab/rig"
+	"swarmboot/internal/lab/shape"
 	"swarmboot/internal/lab/workload"
 )
 
@@ -41,6 +42,7 @@ type Result struct {
 type storm struct {
 	Config
 	rig      *rig.Rig
+	farm     *shape.Farm
 	workload *workload.Workload
 	result   Result
 }
@@ -51,7 +53,7 @@ func Run(ctx context.Context, c Config, w *workload.Workload) (_ *Result, err er
 	if c.Origins < 1 || c.RackSize < 1 || c.TrainBoots < 1 || c.Grace <= 0 || !(c.HostMbit >= 0 && c.OriginMbit >= 0) {
 		return nil, errors.New("origins, rack size, training boots, grace and link rates must be positive")
 	}
-	if c.Idle > 0 && (c.Local || c.ColdJoin) {
+	if c.Idle > 0 && (c.Local || c.ColdJoin || len(c.Shape.Late) > 0) {
 		return nil, errors.New("--idle needs nodes that run before the storm")
 	}
 	if c.AtPublish && (!c.Warm || c.Train != "previous") {
@@ -61,23 +63,34 @@ func Run(ctx context.Context, c Config, w *workload.Workload) (_ *Result, err er
 		if c.Train == "same" { // the yardstick boots the traces that the farm would
 			_, w = w.Training(c.TrainBoots)
 		}
-		c.Train, c.Faults, c.HostMbit, c.OriginMbit = "none", nil, 0, 0
+		c.Train, c.Shape, c.HostMbit, c.OriginMbit = "none", shape.Spec{}, 0, 0
+	}
+	if len(c.Shape.Empty) > 0 && !c.Warm {
+		return nil, shape.ErrAllEmpty
+	}
+	if c.Rival != nil && (w.Images > 1 || len(c.Shape.Empty)+len(c.Shape.Late) > 0) {
+		return nil, errors.New("a rival takes no --images, --empty or --late")
+	}
+	if c.ColdJoin {
+		c.Shape.Late = slices.Concat([]shape.Late{{Target: "100%"}}, c.Shape.Late)
 	}
 	s := &storm{Config: c, workload: w, result: Result{Train: c.Train}}
 	training, err := s.training()
 	if err != nil {
 		return nil, err
 	}
-	s.rig, err = rig.New(ctx, rig.Config{
+	config := rig.Config{
 		Bin: c.Bin, Hosts: w.Hosts, Origins: c.Origins, RackSize: c.RackSize, Dir: c.Dir, Logs: c.Logs, Tmpfs: c.Tmpfs,
-		Namespaces: c.Rival != nil || c.HostMbit+c.OriginMbit > 0 || slices.ContainsFunc(c.Faults, func(f Fault) bool { return actions[f.Action].network }),
+		Namespaces: c.Rival != nil || c.HostMbit+c.OriginMbit > 0 || !c.Shape.IsEven() || slices.ContainsFunc(c.Shape.Faults, shape.Fault.OnNetwork),
 		HostMbit:   c.HostMbit, OriginMbit: c.OriginMbit / float64(c.Origins), NodeFlags: c.NodeFlags, OriginFlags: c.OriginFlags,
-	})
+		Network: c.Shape.Network,
+	}
+	s.rig, err = rig.New(ctx, config)
 	if err != nil {
 		return nil, err
 	}
 	defer func() { err = errors.Join(err, s.rig.Close()) }()
-	faults, err := newSchedule(s.rig, c)
+	s.farm, err = c.Shape.Lay(config.Even())
 	if err == nil && !c.Local {
 		err = s.prepare(ctx, training)
 	}
@@ -85,7 +98,7 @@ func Run(ctx context.Context, c Config, w *workload.Workload) (_ *Result, err er
 		s.result.Idle, err = s.idle(ctx)
 	}
 	if err == nil {
-		err = s.measure(ctx, faults)
+		err = s.measure(ctx)
 	}
 	if ctx.Err() != nil {
 		return nil, errors.New("interrupted")

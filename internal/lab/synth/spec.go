@@ -20,8 +20,12 @@ const (
 	spareShare    = 0.04 // room at the end for files to grow into
 	maxHotShare   = 0.6
 	hotBytes      = 1.8e9 // what all boots together may read, private reads aside
-	changedShare  = 0.04  // of the image, in each release
-	hotChanged    = 0.09  // of what boots read, as measured on a real release
+)
+
+// What each release rewrites.
+const (
+	ChangedShare = 0.04 // of the image
+	HotChanged   = 0.09 // of what boots read, as measured on a real release
 )
 
 // Spec describes one release of a generated file system.
@@ -72,8 +76,8 @@ func (s Spec) Build() (*Image, []File) {
 	total := s.Size / BlockSize
 	spare := int64(spareShare * float64(total))
 	hotShare := min(maxHotShare, hotBytes/float64(s.Size))
-	hotRate := min(hotChanged, changedShare/hotShare)
-	coldRate := max(0, changedShare-hotRate*hotShare) / (1 - hotShare)
+	hotRate := min(HotChanged, ChangedShare/hotShare)
+	coldRate := max(0, ChangedShare-hotRate*hotShare) / (1 - hotShare)
 	longest := float64(min(maxFileBlocks, total/128))
 
 	releases := map[bool][]changes{} // by File.Hot; from release 2 on

@@ -66,7 +66,7 @@ func TestNextReleaseChangesFourPercentAndMovesTheRest(t *testing.T) {
 	for _, size := range []int64{4 << 30, 28 << 30} {
 		old, oldFiles := Spec{size, 1, 1}.Build()
 		next, files := Spec{size, 1, 2}.Build()
-		var changed, hot, hotChanged, moved float64
+		var changed, hot, HotChanged, moved float64
 		for i, file := range files {
 			differs := old.runs[i].content != next.runs[i].content
 			count := func(sum *float64, when bool) {
@@ -76,11 +76,11 @@ func TestNextReleaseChangesFourPercentAndMovesTheRest(t *testing.T) {
 			}
 			count(&changed, differs)
 			count(&hot, file.Hot)
-			count(&hotChanged, differs && file.Hot)
+			count(&HotChanged, differs && file.Hot)
 			count(&moved, file.Start != oldFiles[i].Start)
 		}
-		if next.Size() != size || changed < 0.03 || changed > 0.05 || hotChanged/hot < 0.07 || hotChanged/hot > 0.11 || moved < 0.9 {
-			t.Errorf("size %d: %.3f changed, %.3f of hot files, %.2f moved", next.Size(), changed, hotChanged/hot, moved)
+		if next.Size() != size || changed < 0.03 || changed > 0.05 || HotChanged/hot < 0.07 || HotChanged/hot > 0.11 || moved < 0.9 {
+			t.Errorf("size %d: %.3f changed, %.3f of hot files, %.2f moved", next.Size(), changed, HotChanged/hot, moved)
 		}
 	}
 }

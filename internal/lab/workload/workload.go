@@ -33,6 +33,9 @@ type Spec struct {
 	Spread  time.Duration `json:"spread_ns" help:"Spread the guests' starts over this long."`
 	Waves   int           `json:"waves" help:"Start in this many waves of hosts, first to last within --spread, instead of at random."`
 	Depth   int           `json:"depth" default:"1" help:"Reads in flight for each guest."`
+
+	Images       int `json:"images,omitempty" default:"1" help:"Boot this many generated images. The Nth is 1/N as popular as the first."`
+	FewestGuests int `json:"fewest_guests,omitempty" placeholder:"N" help:"Let hosts differ: each has from this many guests to --guests."`
 }
 
 // Small is a workload for tests: a 64 MiB image and boots that read 14 MB.
@@ -45,6 +48,10 @@ func (s Spec) Check() error {
 	switch {
 	case s.Hosts < 1 || s.Hosts > MaxHosts || s.Guests < 1 || s.Guests > 256:
 		return errors.New("want 1 to 100000 hosts and 1 to 256 guests on each")
+	case s.FewestGuests < 0 || s.FewestGuests > s.Guests:
+		return errors.New("--fewest-guests must be from 1 to --guests")
+	case s.Images < 0 || s.Images > maxImages:
+		return fmt.Errorf("want 1 to %d images", maxImages)
 	case !(s.Scale > 0 && s.Scale <= 1):
 		return errors.New("the scale must be above 0 and at most 1")
 	case !(s.Private >= 0 && s.Private <= 1 && s.Added >= 0 && s.Added <= 1):
@@ -72,8 +79,9 @@ func (s Spec) Start(i int) time.Duration {
 // Workload is a Spec made ready. It is safe for concurrent use.
 type Workload struct {
 	Spec
-	Source synth.Source
+	Source synth.Source // the first image
 
+	others    []*Workload // one for each further image
 	recorded  []trace.Trace
 	generator *generator  // nil if there are recorded traces
 	data      *dataChunks // nil unless reads must be moved onto the image's data
@@ -94,6 +102,9 @@ func On(s Spec, source synth.Source) (*Workload, error) {
 		return nil, err
 	}
 	w := &Workload{Spec: s, Source: source}
+	if err := w.addImages(); err != nil {
+		return nil, err
+	}
 	if s.Traces != "" {
 		err := w.load()
 		if err == nil && s.Added > 0 {
@@ -143,6 +154,9 @@ func (w *Workload) load() error {
 
 // Trace is guest i's boot. Callers must not change it.
 func (w *Workload) Trace(i int) trace.Trace {
+	if image := w.ImageOf(i); image > 0 {
+		return w.others[image-1].Trace(i)
+	}
 	if w.generator == nil {
 		return w.addPrivate(w.recorded[i%len(w.recorded)], i)
 	}
@@ -156,9 +170,14 @@ func (w *Workload) Trace(i int) trace.Trace {
 
 // Training splits off n boots to train on, as guests 0 to n-1 of the first result. The second is
 // the workload without them: recorded traces are held out as long as one is left.
+// With several images, train on each of the first result's PerImage.
 func (w *Workload) Training(n int) (training, rest *Workload) {
 	a, b := *w, *w
-	a.Hosts, a.Guests, a.Spread, a.Waves, a.Added = 1, n, 0, 0, 0
+	a.Hosts, a.Guests, a.Spread, a.Waves, a.Added, a.FewestGuests, a.others = 1, n, 0, 0, 0, 0, nil
+	for _, other := range w.others {
+		training, _ := other.Training(n)
+		a.others = append(a.others, training)
+	}
 	if w.generator != nil {
 		other := *w.generator
 		other.seed = ^other.seed
