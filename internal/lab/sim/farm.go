@@ -37,7 +37,7 @@ type Farm struct {
 	guests      []*guest
 	booting     map[*guest]bool // those that Run waits for
 
-	grid               *grid.Grid // of the latest roster
+	grids              []*grid.Grid // of the latest roster, for each site
 	uplinks, siteLinks []*duplex
 }
 
@@ -61,12 +61,12 @@ func New(config Config) *Farm {
 	for i, place := range config.Shape.Hosts {
 		h := &host{machine: f.newMachine(config.Host, place, fmt.Sprint("host", i))}
 		f.hosts, f.machines[h.addr] = append(f.hosts, h), &h.machine
-		f.members = append(f.members, grid.Member{Addr: h.addr, Rack: config.Shape.Racks[place.Rack].Name})
+		f.members = append(f.members, grid.Member{Addr: h.addr, Site: h.site(), Rack: config.Shape.Racks[place.Rack].Name})
 	}
-	f.grid = grid.New(f.roster())
+	f.arrange()
 	for _, h := range f.hosts {
 		if !h.absent {
-			h.grid = f.grid
+			h.grid = f.grids[h.place.Site]
 			h.start()
 		}
 	}
@@ -88,7 +88,7 @@ func (f *Farm) Preload(host int, holds func(number int, key uint64) bool) {
 
 // Share tells which keys a host is now its rack's delegate for.
 func (f *Farm) Share(host int) func(key uint64) bool {
-	return f.grid.View(f.hosts[host].addr).Share().Holds
+	return f.hosts[host].grid.View(f.hosts[host].addr).Share().Holds
 }
 
 // Boot schedules a guest.

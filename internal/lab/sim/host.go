@@ -47,7 +47,7 @@ type host struct {
 func (h *host) start() {
 	h.server, h.queue, h.calls = h, sendqueue.New(false), map[string]*conn{}
 	random := rand.New(rand.NewPCG(h.farm.random.Uint64(), 0))
-	h.sched = sched.New(sched.Config{Self: h.addr, Origins: h.farm.originAddrs, Random: random}, h)
+	h.sched = sched.New(sched.Config{Self: h.addr, Site: h.site(), Origins: h.farm.originAddrs, Random: random}, h)
 	h.sched.SetGrid(h.grid)
 	h.killed, h.images = false, map[int]bool{}
 	for _, g := range h.guests {
@@ -55,7 +55,7 @@ func (h *host) start() {
 	}
 }
 
-func (h *host) opened(sched.Client)                       {}
+func (h *host) opened(sched.Client, string)               {}
 func (h *host) requested(c sched.Client, m *wire.Message) { h.sched.Requested(c, m) }
 func (h *host) closed(c sched.Client)                     { h.sched.ClientGone(c) }
 
@@ -122,6 +122,6 @@ type origin struct {
 
 func (o *origin) start() { o.server, o.queue, o.logic = o, sendqueue.New(true), sched.NewOrigin() }
 
-func (o *origin) opened(c sched.Client)                     { o.logic.Opened(c, "") }
+func (o *origin) opened(c sched.Client, site string)        { o.logic.Opened(c, site) }
 func (o *origin) requested(c sched.Client, m *wire.Message) { o.logic.Received(c, m) }
 func (o *origin) closed(c sched.Client)                     { o.logic.Closed(c) }

@@ -26,7 +26,7 @@ func perMB(cost time.Duration, bytes int) time.Duration { return cost * time.Dur
 
 // server is the program that answers a machine's links.
 type server interface {
-	opened(c sched.Client)
+	opened(c sched.Client, site string)
 	requested(c sched.Client, m *wire.Message)
 	closed(c sched.Client)
 }
@@ -52,6 +52,8 @@ type machine struct {
 	absent                    bool              // it has not joined yet
 	heard                     time.Duration     // if it is silent, since when
 }
+
+func (m *machine) site() string { return m.farm.config.Shape.Sites[m.place.Site].Name }
 
 // run does something in the machine's program, as soon as that is not paused.
 func (m *machine) run(work func()) {
@@ -138,8 +140,8 @@ func dial(caller *host, to *machine) *conn {
 			return
 		}
 		c.queue = to.queue.Open(c.wake)
-		to.server.opened(c)
-		c.Send(&wire.Message{Kind: wire.Hello})
+		to.server.opened(c, caller.site())
+		c.Send(&wire.Message{Kind: wire.Hello, Site: to.site()})
 	})
 	return c
 }

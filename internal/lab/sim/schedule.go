@@ -32,7 +32,7 @@ func (f *Farm) apply(step shape.Step) {
 			f.Kill(n, false)
 			m.paused = false
 			if n < len(f.hosts) {
-				f.hosts[n].grid = f.grid.With(grid.SeenBy(m.addr, current))
+				f.hosts[n].grid = grid.New(grid.SeenBy(m.addr, current))
 			}
 			f.start(n)
 		case shape.Pause, shape.Resume:
@@ -66,15 +66,23 @@ func (f *Farm) roster() (members []grid.Member) {
 	return members
 }
 
+// arrange makes each site's grid from the roster.
+func (f *Farm) arrange() {
+	f.grids = nil
+	for _, site := range f.config.Shape.Sites {
+		f.grids = append(f.grids, grid.New(slices.DeleteFunc(f.roster(), func(m grid.Member) bool { return m.Site != site.Name })))
+	}
+}
+
 // announce gives the roster to the hosts that can hear it, if an origin is there to send it.
 func (f *Farm) announce() {
 	if !slices.ContainsFunc(f.origins, func(o *origin) bool { return o.server != nil && !o.silent() }) {
 		return
 	}
-	f.grid = f.grid.With(f.roster())
+	f.arrange()
 	for _, h := range f.hosts {
 		if h.sched != nil && !h.silent() {
-			h.grid = f.grid
+			h.grid = f.grids[h.place.Site]
 			h.sched.SetGrid(h.grid)
 		}
 	}
