@@ -21,7 +21,7 @@ type Reading struct {
 // Read asks the node's control socket itself: starting a command for every sample would take
 // more CPU than the node does.
 func (n Node) Read(ctx context.Context) (Reading, error) {
-	s, err := nodeapi.Client{Data: n.Data}.Status(ctx)
+	s, err := nodeapi.Client{Data: n.Data, Protocol: "v1"}.Status(ctx)
 	if err != nil {
 		return Reading{}, err
 	}

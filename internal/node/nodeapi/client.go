@@ -2,6 +2,7 @@ package nodeapi
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -22,7 +23,9 @@ const noVM = "-"
 
 // Client is the Node that runs on the data folder Data.
 type Client struct {
-	Data     string
+	Data string
+	// Protocol is by default the one of this release's commands. Whoever only watches a node can give "v1", which every release speaks.
+	Protocol string
 	patience time.Duration // 0 = Patience
 }
 
@@ -90,7 +93,7 @@ func exchange[Out any](ctx context.Context, c Client, method, name string, in an
 			return out, err
 		}
 	}
-	request, err := http.NewRequestWithContext(ctx, method, "http://node/"+protocol+"/"+name, bytes.NewReader(body))
+	request, err := http.NewRequestWithContext(ctx, method, "http://node/"+cmp.Or(c.Protocol, protocol)+"/"+name, bytes.NewReader(body))
 	if err != nil {
 		return out, err
 	}
