@@ -262,7 +262,8 @@ func TestHostsTakeOverTheShareOfOneThatIsDrained(t *testing.T) {
 	hosts[0].bootBriefly("rc")
 	eventually(t, "the share is placed", func() bool { return len(hosts[0].status().Placing) == 0 })
 	must.Get(hosts[1].Drain(t.Context(), nodeapi.Drain{}))
-	eventually(t, "the other host holds it all", func() bool { return hosts[0].node.swarm.Share().Of == 1 && f.holdShares(hosts[:1], f.record) })
+	everything := grid.New(nil).View("alone").Share()
+	eventually(t, "the other host holds it all", func() bool { return hosts[0].node.swarm.Share() == everything && f.holdShares(hosts[:1], f.record) })
 }
 
 // unfinished is an upload that pauses before its image gets a name.

@@ -61,7 +61,7 @@ func New(config Config) *Farm {
 	for i, place := range config.Shape.Hosts {
 		h := &host{machine: f.newMachine(config.Host, place, fmt.Sprint("host", i))}
 		f.hosts, f.machines[h.addr] = append(f.hosts, h), &h.machine
-		f.members = append(f.members, grid.Member{Addr: h.addr, Site: h.site(), Rack: config.Shape.Racks[place.Rack].Name})
+		f.members = append(f.members, grid.Member{Addr: h.addr, Site: h.site(), Rack: config.Shape.Racks[place.Rack].Name, Mbit: int(place.Mbit)})
 	}
 	f.arrange()
 	for _, h := range f.hosts {

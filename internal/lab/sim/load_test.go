@@ -94,7 +94,7 @@ func TestFarmFallsQuietSoonAfterOverload(t *testing.T) {
 	}
 }
 
-// The limit is the origins, 29 neighbours and 32 others.
+// The limit is the origins, 67 neighbours and 32 others.
 func TestLinksStayFew(t *testing.T) {
 	slow.Test(t)
 	for name, c := range map[string]struct{ hosts, batches int }{
@@ -116,7 +116,7 @@ func TestLinksStayFew(t *testing.T) {
 					return sim.Read{Think: 10 * ms, Pieces: []piece.Ref{sim.Piece(next, pieceSize)}}
 				})
 			}
-			if result := l.Run(time.Minute, 0); result.MostLinks > 2+29+32 {
+			if result := l.Run(time.Minute, 0); result.MostLinks > 2+67+32 {
 				t.Errorf("a host has %d links", result.MostLinks)
 			}
 		})

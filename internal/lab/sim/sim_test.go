@@ -144,7 +144,7 @@ func TestPieceEntersEachRackOnce(t *testing.T) {
 	const hosts, racks = 100, 10
 	result := newStorm(1, hosts, hosts/racks, false).check(t, 100*ms)
 	entries := float64(result.FromOrigins+result.FromOtherRacks) / float64((common*racks+hosts*private)*pieceSize)
-	if entries > 1.3 || result.MostLinks > hosts/2 {
+	if entries > 1.3 || result.MostLinks > 2+80 { // the origins and its neighbours
 		t.Errorf("a piece entered a rack %.2f times, and a host had %d links", entries, result.MostLinks)
 	}
 }

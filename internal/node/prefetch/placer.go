@@ -286,7 +286,7 @@ func (p *Placer) placeAll(ctx context.Context, share grid.Share, placings []*pla
 		if err == nil {
 			p.watchShare(g, share, placed)
 		}
-		if share.Of == 0 || errors.Is(err, ErrNotKept) { // a drained host will boot nothing more
+		if !share.InService() || errors.Is(err, ErrNotKept) { // a drained host will boot nothing more
 			found[i] = survey{}
 		}
 		if err == nil || errors.Is(err, ErrNoRoom) || errors.As(err, new(cacheError)) { // the swarm's troubles pass, so those are waited out

@@ -48,7 +48,16 @@ func (f *fixture) wantHeld(shares ...grid.Share) {
 	}
 }
 
-var third = grid.Share{Position: 1, Of: 3}
+// shareOf returns the share of one host in a row of so many.
+func shareOf(position, hosts int) grid.Share {
+	row := make([]grid.Member, hosts)
+	for i := range row {
+		row[i].Addr = string(rune('a' + i))
+	}
+	return grid.New(row).View(row[position].Addr).Share()
+}
+
+var third = shareOf(1, 3)
 
 func TestAHostPlacesItsShareAsIdleWorkOnceItIsToldTo(t *testing.T) {
 	scenario(t, func(f *fixture) {
@@ -72,12 +81,12 @@ func TestAHostPlacesItsShareAsIdleWorkOnceItIsToldTo(t *testing.T) {
 
 func TestPlacingFollowsTheRow(t *testing.T) {
 	scenario(t, func(f *fixture) {
-		p, rc := f.placer(grid.Share{Position: 0, Of: 1})
+		p, rc := f.placer(shareOf(0, 1))
 		p.Place(rc)
 		synctest.Wait()
 		p.SetShare(third) // the roster comes just after the attach
 		f.wantHeld(third)
-		half := grid.Share{Position: 0, Of: 2}
+		half := shareOf(0, 2)
 		p.SetShare(half)
 		f.wantHeld(third, half)
 		p.SetShare(grid.Share{})
@@ -106,7 +115,7 @@ func TestPlacingResumesAfterAnOutageUnlessTheImageIsDropped(t *testing.T) {
 func TestPlacingTakesAtMostAQuarterOfTheCache(t *testing.T) {
 	scenario(t, func(f *fixture) {
 		f.config.CacheLimit = 4 * 1000 * storedEach
-		p, rc := f.placer(grid.Share{Position: 0, Of: 1})
+		p, rc := f.placer(shareOf(0, 1))
 		if err := p.Await(f.Context(), rc); !errors.Is(err, ErrNoRoom) {
 			f.Errorf("Await: %v", err)
 		}
@@ -194,7 +203,7 @@ func TestAwaitFailsUnlessTheShareIsOnTheDisk(t *testing.T) {
 	}
 }
 
-var everything = grid.Share{Position: 0, Of: 1}
+var everything = shareOf(0, 1)
 
 func mayFill(c *PlacerConfig) { c.FillLimit = 1 << 30 }
 

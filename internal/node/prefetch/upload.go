@@ -55,7 +55,7 @@ type uploads struct {
 // Hear has the placer start on a part of a release ahead of its name. It never waits.
 func (p *Placer) Hear(leaf Leaf) {
 	p.mu.Lock()
-	concerned := p.share.Of > 0 && (leaf.Ordered || len(p.placings) > 0)
+	concerned := p.share.InService() && (leaf.Ordered || len(p.placings) > 0)
 	p.mu.Unlock()
 	if !concerned {
 		return

@@ -3,137 +3,132 @@ package grid
 import (
 	"maps"
 	"math"
+	"math/bits"
 	"slices"
 
 	"github.com/zeebo/xxh3"
 )
 
-// maxPods is the number of rows up to which every row is a pod of its own.
-// Beyond it, larger pods keep the links few, at the price of one more hop.
+// maxPods is the number of rows up to which every row is a pod of its own. Beyond it, a root would send
+// too many copies of each piece, so rows are grouped, at the price of one more hop.
 const maxPods = 64
 
-// Grid arranges a roster: hosts in rows, rows in pods. It never changes once made.
+// Grid arranges a roster: hosts in rows, rows in pods, and pods in sites. It never changes once made.
 type Grid struct {
 	members []Member // in order of address
-	racks   map[string]rack
+	sites   map[string]*site
+}
+
+type site struct {
+	members []Member        // in order of address
+	rows    map[string]*row // by name
 	pods    []*pod
+	roots   *election // among pods
 }
 
-// A pod's rows split one key line into equal ranges, and a row's hosts split another.
 type pod struct {
-	seed  uint64
-	hosts int
-	rows  []*row
-}
-
-type row struct {
-	name    string
-	members []Member
-}
-
-type place struct {
-	pod       *pod
-	row, host int // indexes in the pod and in the row
+	candidate
+	rows      []*row
+	delegates *election // among rows
 }
 
 // New arranges members. Equal rosters give equal grids, whatever their order.
 func New(members []Member) *Grid { return new(Grid).With(members) }
 
-// With returns New(members), but takes the rows of unchanged racks from g.
+// With returns New(members), but takes the rows and pods that have not changed from g.
 func (g *Grid) With(members []Member) *Grid {
 	members = slices.Clone(members)
 	slices.SortFunc(members, byAddr) // quick if they are in order already
-	g = &Grid{members: members, racks: g.racksOf(members)}
-	rows := g.liveRows()
-	podName := func(r *row) string { return r.name }
-	if len(rows) > maxPods {
-		// Another pod costs a host about two links, and another row of its own pod one.
-		count := bucketCount(len(rows), 2*int(math.Sqrt(float64(len(rows)))))
-		podName = func(r *row) string { return bucket(r.name, count) }
-	}
-	byPod := groupBy(rows, podName)
-	for _, name := range slices.Sorted(maps.Keys(byPod)) {
-		p := &pod{seed: xxh3.HashString(name), rows: byPod[name]}
-		for _, r := range p.rows {
-			p.hosts += len(r.members)
+	next := &Grid{members: members, sites: map[string]*site{}}
+	for name, hosts := range groupBy(members, func(m Member) string { return m.Site }) {
+		before := g.sites[name]
+		if before == nil {
+			before = &site{}
 		}
-		g.pods = append(g.pods, p)
+		next.sites[name] = before.with(hosts)
 	}
-	return g
+	return next
 }
 
-// View is the grid as one host sees it.
-type View struct {
-	grid *Grid
-	self place
-}
-
-// View returns self's view. A host that is not in the grid sees only itself.
-func (g *Grid) View(self string) View {
-	for _, p := range g.pods {
-		for i, r := range p.rows {
-			if j, found := find(r.members, self); found {
-				return View{g, place{p, i, j}}
-			}
+func (s *site) with(members []Member) *site {
+	next := &site{members: members, rows: map[string]*row{}}
+	for name, hosts := range divide(members) {
+		if r := s.rows[name]; r != nil && slices.Equal(r.members, hosts) {
+			next.rows[name] = r
+		} else {
+			next.rows[name] = newRow(name, hosts)
 		}
 	}
-	return New([]Member{{Addr: self}}).View(self)
-}
-
-func find(sorted []Member, addr string) (int, bool) {
-	return slices.BinarySearchFunc(sorted, Member{Addr: addr}, byAddr)
-}
-
-// Row returns this host's row, itself included. The slice is shared.
-func (v View) Row() []Member { return v.self.pod.rows[v.self.row].members }
-
-// Position is this host's index in Row.
-func (v View) Position() int { return v.self.host }
-
-// Members returns the whole roster, in order of address. The slice is shared.
-func (v View) Members() []Member { return v.grid.members }
-
-// Number is this host's index in Members.
-func (v View) Number() int {
-	i, _ := find(v.grid.members, v.Row()[v.self.host].Addr)
-	return i
-}
-
-// Rack returns a host's rack label, and whether the roster lists the host.
-func (v View) Rack(addr string) (string, bool) {
-	i, found := find(v.grid.members, addr)
-	if !found {
-		return "", false
-	}
-	return v.grid.members[i].Rack, true
-}
-
-// IsDown reports whether the roster lists a host as down or draining.
-func (v View) IsDown(addr string) bool {
-	i, found := find(v.grid.members, addr)
-	return found && v.grid.members[i].Down
-}
-
-// Column returns the live hosts of other rows whose ranges overlap this host's.
-// With Row, they are all the hosts that a route can name.
-func (v View) Column() (addrs []string) {
-	for _, p := range v.grid.pods {
-		rows := p.rows
-		if p != v.self.pod {
-			rows = overlapping(rows, v.self.row, len(v.self.pod.rows))
-		}
-		for _, r := range rows {
-			if r != v.self.pod.rows[v.self.row] {
-				for _, m := range overlapping(r.members, v.self.host, len(v.Row())) {
-					addrs = appendLive(addrs, m)
-				}
-			}
+	byPod := groupBy(slices.SortedFunc(maps.Values(next.rows), byName), podSeed(len(next.rows)))
+	for _, seed := range slices.Sorted(maps.Keys(byPod)) {
+		if i := slices.IndexFunc(s.pods, func(p *pod) bool { return p.seed == seed && slices.Equal(p.rows, byPod[seed]) }); i >= 0 {
+			next.pods = append(next.pods, s.pods[i])
+		} else {
+			next.pods = append(next.pods, newPod(seed, byPod[seed]))
 		}
 	}
-	return addrs
+	if slices.Equal(next.pods, s.pods) {
+		next.roots = s.roots
+		return next
+	}
+	candidates := make([]candidate, len(next.pods))
+	for i, p := range next.pods {
+		candidates[i] = p.candidate
+	}
+	next.roots = elect(candidates)
+	return next
 }
 
-// overlapping returns the items whose equal ranges overlap range i of n.
-func overlapping[T any](items []T, i, n int) []T {
-	return items[i*len(items)/n : ((i+1)*len(items)+n-1)/n]
+// podSeed returns the function that gives the rows of one pod the same number.
+func podSeed(rows int) func(*row) uint64 {
+	if rows <= maxPods {
+		return func(r *row) uint64 { return r.seed }
+	}
+	// A power of two near the square root changes seldom, so that one row's joining moves no other row.
+	pods := uint64(1) << bits.Len(uint(math.Sqrt(float64(rows))))
+	return func(r *row) uint64 { return mix(1 + r.seed%pods) }
+}
+
+func newPod(seed uint64, rows []*row) *pod {
+	p := &pod{candidate: candidate{seed: seed}, rows: rows}
+	candidates, speeds := make([]candidate, len(rows)), make([]int, len(rows))
+	for i, r := range rows {
+		candidates[i], speeds[i] = r.candidate, r.mbit
+		p.weight += r.weight
+	}
+	p.mbit, p.delegates = pace(speeds, min(witnesses(len(rows)), len(rows))), elect(candidates)
+	if len(rows) == 1 {
+		p.deal = rows[0].deal
+	}
+	return p
+}
+
+func hash(name string) uint64 { return xxh3.HashString(name) }
+
+// golden is 2^64 over the golden ratio. Its multiples lie far apart.
+const golden = 0x9e3779b97f4a7c15
+
+// mix scrambles the bits of x.
+func mix(x uint64) uint64 {
+	high, low := bits.Mul64(x^x>>32, golden)
+	high, low = bits.Mul64(high^low, golden)
+	return high ^ low
+}
+
+// groupBy keeps the items' order within each group.
+func groupBy[T any, K comparable](items []T, key func(T) K) map[K][]T {
+	groups := map[K][]T{}
+	for len(items) > 0 { // neighbours mostly have one key, and such a run needs no copy
+		k, run := key(items[0]), 1
+		for run < len(items) && key(items[run]) == k {
+			run++
+		}
+		if earlier, found := groups[k]; found {
+			groups[k] = append(earlier, items[:run]...)
+		} else {
+			groups[k] = items[:run:run]
+		}
+		items = items[run:]
+	}
+	return groups
 }

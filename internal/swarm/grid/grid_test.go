@@ -3,6 +3,7 @@ package grid
 import (
 	"fmt"
 	"maps"
+	"math"
 	"math/rand/v2"
 	"reflect"
 	"slices"
@@ -25,7 +26,7 @@ func racksOf(size int) func(int) string {
 	return func(host int) string { return fmt.Sprint("r", host/size) }
 }
 
-func TestRoutesFallInRankAndUseOnlyNeighbours(t *testing.T) {
+func TestRoutesFallInRankStayInTheSiteAndBeginWithANeighbour(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		racks := rapid.IntRange(1, 150).Draw(t, "racks")
 		random := rand.New(rand.NewPCG(rapid.Uint64().Draw(t, "seed"), 0))
@@ -33,19 +34,21 @@ func TestRoutesFallInRankAndUseOnlyNeighbours(t *testing.T) {
 			return []string{"", fmt.Sprint(random.IntN(racks))}[min(1, random.IntN(20))]
 		})
 		for i := 1; i < len(members); i++ {
-			members[i].Down = random.IntN(10) == 0
+			members[i].Down, members[i].Mbit = random.IntN(10) == 0, []int{0, -1, 100, 400, 1000, math.MaxInt}[random.IntN(6)]
+			members[i].Site = []string{"far", ""}[min(1, random.IntN(8))]
 		}
 		g := New(members)
 		view := g.View("h0")
 		neighbours := view.Column()
 		for _, m := range view.Row() {
-			neighbours = appendLive(neighbours, m)
+			neighbours = appendLive(neighbours, &m)
 		}
 		for range 300 {
 			key := random.Uint64()
 			rank, route := view.Route(nil, key)
 			for _, addr := range route {
-				if next, _ := g.View(addr).Route(nil, key); next >= rank || !slices.Contains(neighbours, addr) {
+				other := g.View(addr)
+				if next, _ := other.Route(nil, key); next >= rank || other.site != view.site || !slices.Contains(neighbours, route[0]) {
 					t.Fatalf("h0 (rank %d) would ask %s (rank %d); its neighbours are %v", rank, addr, next, neighbours)
 				}
 			}
@@ -81,16 +84,31 @@ func TestEachKeyHasOneRootAndLoadIsEven(t *testing.T) {
 	}
 }
 
-func TestLinksStayFew(t *testing.T) {
-	for _, c := range []struct{ hosts, rackSize, links int }{
-		{400, 20, 38}, {400, 1, 100}, {400, 400, 75}, {1000, 20, 68}, {10000, 20, 110},
+func TestLinksStayFewAndNoHostSendsMuchMoreThanItReads(t *testing.T) {
+	for _, c := range []struct {
+		hosts, rackSize, links int
+		copies                 float64
+	}{
+		{400, 20, 74, 1.1}, {400, 1, 85, 1.25}, {400, 400, 85, 1.25}, {1000, 20, 74, 1.15}, {10000, 20, 74, 1.25}, {10000, 10000, 85, 1.4},
 	} {
-		g := New(farm(c.hosts, racksOf(c.rackSize)))
-		for host := 0; host < c.hosts; host += 7 {
-			view := g.View(fmt.Sprint("h", host))
-			if links := len(view.Row()) - 1 + len(view.Column()); links > c.links {
-				t.Fatalf("%d hosts in racks of %d: a host has %d links, want at most %d", c.hosts, c.rackSize, links, c.links)
+		members := farm(c.hosts, racksOf(c.rackSize))
+		g, sends, links := New(members), map[string]int{}, 0
+		for _, m := range members {
+			view := g.View(m.Addr)
+			links = max(links, len(view.Row())-1+len(view.Column()))
+			for slot, owner := range view.row.deal.owner {
+				if int(owner) == view.host {
+					sends[m.Addr] += len(view.Row()) - 1
+					if _, _, above := view.above(nil, slot); len(above) > 0 {
+						sends[above[0]]++
+					}
+				}
 			}
+		}
+		copies := float64(slices.Max(slices.Collect(maps.Values(sends)))) / slots
+		t.Logf("%+v: at most %d links, and %.2f copies sent", c, links, copies)
+		if links > c.links || copies > c.copies {
+			t.Fail()
 		}
 	}
 }
@@ -111,7 +129,7 @@ func TestRowWithNoLiveHostOwnsNothing(t *testing.T) {
 func TestHostsOfAPartRackJoinAnotherRow(t *testing.T) {
 	for hosts := 401; hosts < 400+minRow; hosts++ {
 		view := New(farm(hosts, racksOf(20))).View("h400")
-		if links := len(view.Row()) - 1 + len(view.Column()); links > 64 {
+		if links := len(view.Row()) - 1 + len(view.Column()); links > 74 {
 			t.Errorf("of %d hosts, one in the last rack has %d links", hosts, links)
 		}
 	}
@@ -131,7 +149,7 @@ func TestChangedGridIsTheGridOfItsRoster(t *testing.T) {
 				}
 			}
 			members := slices.Collect(maps.Values(byAddr))
-			if g = g.With(members); !reflect.DeepEqual(g.pods, New(members).pods) {
+			if g = g.With(members); !reflect.DeepEqual(g.sites, New(members).sites) {
 				t.Fatal("the grid depends on the rosters before")
 			}
 		}
@@ -162,18 +180,33 @@ func BenchmarkRosterBatchAt10000Hosts(b *testing.B) {
 	}
 }
 
-func TestOriginsShareTheKeysEquallyAndMostDelegatesNeedOnlyOne(t *testing.T) {
-	const hosts, keys = 20, 10000
-	view := New(farm(hosts, racksOf(hosts))).View("h0")
+func TestOriginsShareTheKeysEqually(t *testing.T) {
+	const keys = 10000
 	var taken [2]int
-	links := map[[2]int]bool{}
 	for key := range uint64(keys) {
-		origin := Origin(key, len(taken))
-		taken[origin]++
-		links[[2]int{view.Delegate(key), origin}] = true
+		taken[Origin(key, len(taken))]++
 	}
-	if min(taken[0], taken[1]) < keys*48/100 || len(links) > hosts*5/4 {
-		t.Errorf("the origins have %v keys, and %d delegates use %d links to them", taken, hosts, len(links))
+	if min(taken[0], taken[1]) < keys*48/100 {
+		t.Errorf("the origins have %v keys", taken)
+	}
+}
+
+func TestATourLeavesTheSiteLastAndMissesNobody(t *testing.T) {
+	members := farm(30, racksOf(10))
+	for i := range members {
+		members[i].Site = fmt.Sprint("site", i%2)
+	}
+	g, seen := New(members), map[string]bool{}
+	view := g.View("h12")
+	for step := range view.TourLength() {
+		addr := view.Tour(step)
+		if g.View(addr).site != view.site && len(seen) < len(members)/2 {
+			t.Fatalf("step %d leaves the site, after only %v", step, seen)
+		}
+		seen[addr] = true
+	}
+	if len(seen) != len(members) {
+		t.Errorf("the tour names %d hosts", len(seen))
 	}
 }
 

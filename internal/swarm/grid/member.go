@@ -1,4 +1,3 @@
-// Package grid turns a roster into routes: which hosts a host links to, and whom it asks for a piece.
 package grid
 
 import (
@@ -11,7 +10,9 @@ type Member struct {
 	Addr string `json:"addr"` // host:port; also the host's identity
 	Site string `json:"site,omitempty"`
 	Rack string `json:"rack"`
-	// Down marks a host that stopped checking in. It keeps its range while alternates cover it.
+	// Mbit is how fast the host has found that it can send, in megabits a second, or 0 if it does not know.
+	Mbit int `json:"mbit,omitempty"`
+	// Down marks a host that stopped checking in. It keeps its slots while alternates cover it.
 	Down  bool  `json:"down,omitempty"`
 	Drain Drain `json:"drain,omitempty"` // "" for a host in service
 }
@@ -32,22 +33,17 @@ type Drain string
 
 const (
 	// Draining is a host that takes no new VMs, but still has some. Nobody is routed to it. It keeps its
-	// range as if it were down, so that it agrees with the others on the routes of its guests' reads.
+	// slots as if it were down, so that it agrees with the others on the routes of its guests' reads.
 	Draining Drain = "draining"
-	// Drained is such a host with no VMs. Its range is shared out.
+	// Drained is such a host with no VMs. Its slots are shared out.
 	Drained Drain = "drained"
 )
 
 // SeenBy returns the members that a host routes by. It is itself always among them, and up.
 func SeenBy(self string, members []Member) []Member {
-	seen, site := make([]Member, 0, len(members)), ""
+	seen := make([]Member, 0, len(members))
 	for _, m := range members {
-		if m.Addr == self {
-			site = m.Site
-		}
-	}
-	for _, m := range members {
-		if m.Addr == self || m.Drain != Drained && m.Site == site {
+		if m.Addr == self || m.Drain != Drained {
 			m.Down, m.Drain = m.Addr != self && (m.Down || m.Drain != ""), ""
 			seen = append(seen, m)
 		}

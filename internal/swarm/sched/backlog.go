@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"swarmboot/internal/image/piece"
+	"swarmboot/internal/swarm/grid"
 	"swarmboot/internal/swarm/pace"
 )
 
@@ -27,19 +28,23 @@ const (
 // backlog is the prefetch that has not started. It has a lane for each delegate of the row,
 // so that a slow delegate holds up only its own pieces, and every uplink has work.
 type backlog struct {
+	view   grid.View // for which the lanes were made
 	lanes  []*lane
 	queued int
 	serial uint64
-	window pace.Window   // bytes in flight, shared equally by the lanes
+	window pace.Window   // bytes in flight, shared by the lanes
 	idleAt time.Duration // when the rate cap next lets an Idle piece start
 }
 
 type lane struct {
-	own      bool // this host is the delegate
+	own      bool    // this host is the delegate
+	part     float64 // of all keys
 	queues   [piece.Urgencies][]wish
 	inFlight int
 	guesses  int // the part of inFlight that is guessed
 }
+
+func (l *lane) partOf(bytes int) int { return int(l.part * float64(bytes)) }
 
 type wish struct {
 	ref         piece.Ref
@@ -106,12 +111,13 @@ func (s *Scheduler) enqueue(w wish, urgency piece.Urgency) {
 // arrangeLanes deals the backlog out again if the row has changed.
 func (s *Scheduler) arrangeLanes() {
 	old := s.backlog.lanes
-	if len(old) == len(s.view.Row()) && old[s.view.Position()].own {
+	if s.view.SameDelegates(s.backlog.view) {
 		return
 	}
+	s.backlog.view = s.view
 	s.backlog.lanes, s.backlog.queued = make([]*lane, len(s.view.Row())), 0
 	for i := range s.backlog.lanes {
-		s.backlog.lanes[i] = &lane{own: i == s.view.Position()}
+		s.backlog.lanes[i] = &lane{own: i == s.view.Position(), part: s.view.Part(i)}
 	}
 	for urgency := range piece.Urgency(piece.Urgencies) {
 		var wishes []wish
@@ -135,7 +141,7 @@ func (s *Scheduler) pump() {
 // so that requests, and so answers, travel in batches. A starved host's guests wait for its processors, so a piece
 // that is not read soon only delays them. It starts only its own share, which keeps the origins' links at work.
 func (s *Scheduler) refill(l *lane) {
-	room := s.backlog.window.Bytes / len(s.backlog.lanes)
+	room := l.partOf(s.backlog.window.Bytes)
 	if l.own {
 		room = max(room, shareWindow)
 	}
@@ -162,7 +168,7 @@ func (s *Scheduler) start(l *lane, urgency piece.Urgency, room int) {
 	for len(*queue) > 0 && (urgency < piece.Idle || s.now >= s.backlog.idleAt) {
 		ref, tag, needless := (*queue)[0].ref, (*queue)[0].tag, s.needless(&(*queue)[0])
 		guess := tag&piece.Guess != 0
-		if !needless && (l.inFlight >= room || guess && l.guesses >= s.guessRoom()/len(s.backlog.lanes)) {
+		if !needless && (l.inFlight >= room || guess && l.guesses >= l.partOf(s.guessRoom())) {
 			break
 		}
 		*queue = (*queue)[1:]

@@ -109,7 +109,7 @@ func (s *Scheduler) firstWorthAsking(f *fetch, addrs []string) *peer {
 // search returns a host of another row, which knows what its row holds. Hosts on the route are
 // left to be asked in the usual way, since they may be able to reach an origin.
 func (s *Scheduler) search(f *fetch) *peer {
-	for _, addr := range s.column {
+	for _, addr := range s.counterparts {
 		if p := s.peer(addr); s.worthAsking(f, p) && !slices.Contains(f.route, addr) {
 			return p
 		}

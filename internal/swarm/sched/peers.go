@@ -88,7 +88,7 @@ func (s *Scheduler) linkNeighbours() {
 			p.inRow, p.neighbour = true, true
 		}
 	}
-	for _, addr := range s.column {
+	for _, addr := range s.view.Column() {
 		s.peer(addr).neighbour = true
 	}
 	for _, p := range s.peers.all {

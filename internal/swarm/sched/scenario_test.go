@@ -59,6 +59,10 @@ func newStage() *stage {
 	}
 	s.sched = New(Config{Self: self, Origins: []string{"o1", "o2"}, Random: rand.New(rand.NewPCG(1, 1))}, s)
 	s.sched.SetGrid(roster(strings.Fields("a0 a1 a2 a3 b1 b2 b3 b4 c1 c2 c3 c4")...))
+	for addr := range strings.FieldsSeq("b2 b3 b4 c2 c3 c4") { // as in a large farm, most hosts of other racks are no neighbours
+		p := s.sched.peer(addr)
+		p.neighbour, p.lastUsed = false, never
+	}
 	s.run(time.Second, false)
 	s.start, s.sched.intake.most = s.now, 1<<30
 	for word := range strings.FieldsSeq("ask promote cancel complain deliver fail send refuse tell answer status") {
@@ -117,6 +121,8 @@ func (s *stage) do(st step) error {
 			a.does, a.holder, a.delay, a.takes = rest[1], st.options["holder"], st.duration("delay", "1ms"), st.duration("takes", "0s")
 			a.connect()
 		}
+	case "far":
+		s.sched.Received(rest[0], &wire.Message{Kind: wire.Hello, Site: "far"})
 	case "roster":
 		s.sched.SetGrid(roster(rest...))
 	case "config":

@@ -73,7 +73,8 @@ type Scheduler struct {
 	config Config
 	world  World
 	view   grid.View
-	column []string
+
+	counterparts []string
 
 	now       time.Duration // of the event in hand
 	nextTick  time.Duration
@@ -149,7 +150,7 @@ func New(config Config, world World) *Scheduler {
 func (s *Scheduler) SetGrid(g *grid.Grid) {
 	s.begin()
 	s.view = g.View(s.config.Self)
-	s.column = s.view.Column()
+	s.counterparts = s.view.Counterparts()
 	s.linkNeighbours()
 	s.arrangeLanes()
 	s.pump()

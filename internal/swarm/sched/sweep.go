@@ -8,7 +8,7 @@ const sweepStep = 32
 
 // sweep is the last resort: a fetch goes through the whole roster, since advertisements and routes miss many holders.
 type sweep struct {
-	next  int // among the row and then all hosts
+	next  int // the step of the grid's tour
 	asked int // in this round
 }
 
@@ -20,16 +20,9 @@ func (s *Scheduler) nextInSweep(f *fetch) *peer {
 	if slices.ContainsFunc(s.peers.origins, mayAnswer) {
 		return nil
 	}
-	row, all := s.view.Row(), s.view.Members()
-	for f.sweep.asked < min(sweepStep, len(row)+len(all)) {
-		at := f.sweep.next % (len(row) + len(all))
-		f.sweep.next, f.sweep.asked = at+1, f.sweep.asked+1
-		var addr string
-		if at < len(row) {
-			addr = row[(s.view.Position()+at)%len(row)].Addr
-		} else { // each host starts beside itself, so that no one host is asked by all
-			addr = all[(s.view.Number()+at-len(row))%len(all)].Addr
-		}
+	for f.sweep.asked < min(sweepStep, s.view.TourLength()) {
+		addr := s.view.Tour(f.sweep.next)
+		f.sweep.next, f.sweep.asked = f.sweep.next+1, f.sweep.asked+1
 		if addr != s.config.Self && s.worthAsking(f, s.peer(addr)) {
 			return s.peer(addr)
 		}

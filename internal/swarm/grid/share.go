@@ -1,0 +1,48 @@
+package grid
+
+import "slices"
+
+// Share is the keys for which a host is its row's first delegate, or the first that is not away.
+// Shares can be compared, and the zero Share is empty.
+type Share struct {
+	own, away slotSet
+	inService bool
+}
+
+type slotSet [slots / 64]uint64
+
+func (s *slotSet) add(slot int)      { s[slot/64] |= 1 << (slot % 64) }
+func (s *slotSet) has(slot int) bool { return s[slot/64]&(1<<(slot%64)) != 0 }
+
+// Share returns this host's share. It includes its part of the shares of those hosts, among the given ones, that are down.
+func (v View) Share(standingInFor ...string) Share {
+	away := make([]bool, len(v.Row()))
+	for i, m := range v.Row() {
+		away[i] = m.Down && slices.Contains(standingInFor, m.Addr)
+	}
+	share := Share{inService: true}
+	for slot, owner := range v.row.deal.owner {
+		if int(owner) == v.host {
+			share.own.add(slot)
+		} else if away[owner] {
+			share.away.add(slot)
+		}
+	}
+	return share
+}
+
+// InService is false only for the zero Share, which is that of a drained host. A slow host is in service, though it may hold no key.
+func (s Share) InService() bool { return s.inService }
+
+// StandsIn reports whether the share includes parts of others'.
+func (s Share) StandsIn() bool { return s.away != slotSet{} }
+
+// Holds reports whether a key is in the share. It goes on beyond the delegates of a route, so that every key is in one share.
+func (s Share) Holds(key uint64) bool {
+	for choice := 0; s.own != (slotSet{}); choice++ {
+		if slot := slotOf(key, choice); !s.away.has(slot) {
+			return s.own.has(slot)
+		}
+	}
+	return false
+}

@@ -1,0 +1,32 @@
+package grid
+
+import "slices"
+
+// fullWeight is the weight of a host that keeps its row's pace. Nobody has more.
+const fullWeight = 4
+
+// witnesses is how many of n hosts must be as fast as their pace. It is more than the tenth that may be faulty, and never one alone.
+func witnesses(n int) int { return max(2, n/10+1) }
+
+// pace returns the highest speed that so many have reached, or 0 if fewer are known.
+func pace(speeds []int, witnesses int) int {
+	if len(speeds) < witnesses {
+		return 0
+	}
+	return slices.Sorted(slices.Values(speeds))[len(speeds)-witnesses]
+}
+
+// weigh compares a speed with the pace. The steps are wide, so that the errors of measuring seldom move a share.
+// A speed that is not known counts as the pace.
+func weigh(mbit, pace int) int {
+	switch {
+	case mbit <= 0 || mbit > pace/2:
+		return fullWeight
+	case mbit > pace/3:
+		return fullWeight / 2
+	case mbit > pace/7:
+		return fullWeight / 4
+	default: // it would add little, and each piece that it relayed would queue behind its own guests'
+		return 0
+	}
+}
