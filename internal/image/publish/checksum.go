@@ -2,6 +2,7 @@ package publish
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto"
 	_ "crypto/sha256" // for crypto.SHA256
@@ -10,6 +11,7 @@ import (
 	"fmt"
 	"hash"
 	"io"
+	"sync"
 
 	"github.com/opencontainers/go-digest"
 )
@@ -56,18 +58,57 @@ func (c *checksum) check(name string, hashes ...hash.Hash) error {
 	return fmt.Errorf("%s has %v %x, not %x", name, c.algorithm, hashes[0].Sum(nil), c.want)
 }
 
+// zeroChunk stands in for a hole. Reading one would fill the page cache with zeros.
+var zeroChunk [chunkBytes]byte
+
+// checkFile fails unless a file has the checksum. The hash is serial, so other goroutines read ahead of it.
 func (c *checksum) checkFile(ctx context.Context, raw *rawFile) error {
-	hash, buffer := c.start(), make([]byte, 256<<10)
-	for off := int64(0); off < raw.size; off += int64(len(buffer)) {
-		buffer = buffer[:min(int64(len(buffer)), raw.size-off)]
-		if err := raw.read(buffer, off); err != nil {
-			return err
-		} else if ctx.Err() != nil {
-			return ctx.Err()
+	ctx, stop := context.WithCancel(ctx)
+	var reading sync.WaitGroup
+	defer reading.Wait()
+	defer stop()
+	inOrder := make(chan chan chunk, readsAtOnce)
+	reading.Go(func() {
+		defer close(inOrder)
+		for off := int64(0); off < raw.size; off += chunkBytes {
+			next := make(chan chunk, 1)
+			select {
+			case inOrder <- next:
+				reading.Go(func() { next <- raw.readChunk(off) })
+			case <-ctx.Done():
+				return
+			}
 		}
-		hash.Write(buffer)
+	})
+	hash := c.start()
+	for next := range inOrder {
+		read := <-next
+		if read.err != nil {
+			return read.err
+		}
+		hash.Write(read.unread)
+		if read.buffer != nil {
+			chunkBuffers.Put((*[chunkBytes]byte)(read.buffer))
+		}
 	}
-	return c.check(raw.name, hash)
+	return cmp.Or(ctx.Err(), c.check(raw.name, hash))
+}
+
+// readChunk takes its buffer from chunkBuffers, unless the chunk is a hole.
+func (r *rawFile) readChunk(off int64) chunk {
+	length := min(chunkBytes, r.size-off)
+	if r.nextData(off) >= off+length {
+		return chunk{unread: zeroChunk[:length]}
+	}
+	buffer := chunkBuffers.Get().(*[chunkBytes]byte)[:]
+	return chunk{buffer, buffer[:length], r.read(buffer[:length], off)}
+}
+
+// startChecksum hashes a file while the image is being published. It returns the check, which waits for that.
+func (in *input) startChecksum(ctx context.Context, raw rawFile, sum *checksum) (check func() error) {
+	check = sync.OnceValue(func() error { return sum.checkFile(ctx, &raw) })
+	in.background.Go(func() { _ = check() }) // The next call returns the same.
+	return check
 }
 
 // pin requires a stream to have a checksum, which may be nil. If it is called again for the same bytes in another

@@ -6,6 +6,7 @@ import (
 	"hash"
 	"io"
 	"os"
+	"sync"
 )
 
 // input is the image as a guest will see it: a disk, or else a stream.
@@ -24,8 +25,9 @@ type input struct {
 	checkStream  func() error             // compares them with it, once the source has ended; nil if there are none
 	remarks      []string                 // for the user, once the image is proven
 
-	files []io.Closer
-	stop  context.CancelFunc // whatever reads ahead
+	files      []io.Closer
+	background sync.WaitGroup     // reads the files until stop
+	stop       context.CancelFunc // whatever reads ahead
 }
 
 // A disk can be read anywhere.
@@ -114,6 +116,7 @@ func (in *input) tell(line string) {
 
 func (in *input) close() {
 	in.stop()
+	in.background.Wait()
 	for _, file := range in.files {
 		file.Close()
 	}

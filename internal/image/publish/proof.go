@@ -1,6 +1,7 @@
 package publish
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -72,9 +73,8 @@ func (in *input) provenFile(ctx context.Context, file *os.File, sum *checksum) (
 	if doubt == nil && watch.kernelSeesEveryWrite() {
 		in.require(watch.unchanged)
 		if sum != nil {
-			hashed := make(chan error, 1)
-			go func(raw rawFile) { hashed <- sum.checkFile(ctx, &raw) }(*raw)
-			in.require(func() error { return <-hashed })
+			in.require(in.startChecksum(ctx, *raw, sum))
+			in.require(watch.unchanged) // The hash may outlast the published reading.
 		}
 		return raw, nil
 	}
@@ -82,24 +82,25 @@ func (in *input) provenFile(ctx context.Context, file *os.File, sum *checksum) (
 	if err != nil {
 		return nil, err
 	}
-	if sum != nil {
+	proven := &rawFile{reader: first, seekData: first.seekData, name: raw.name, start: raw.start, size: raw.size, device: raw.device}
+	if sum != nil { // A reading never returns two versions of a block, so the bytes that are hashed are those that are published.
+		matches := in.startChecksum(ctx, *proven, sum)
 		in.require(func() error {
-			hash := sum.start()
-			if err := first.repeat(ctx, hash); err != nil {
-				return err
+			if matches() != nil && !watch.isDevice() { // A change explains the mismatch.
+				return cmp.Or(watch.unchanged(), matches())
 			}
-			return sum.check(raw.name, hash)
+			return matches()
 		})
-	} else {
-		in.require(watch.unchanged) // first too, since it is quick
-		in.require(func() error {
-			watch.awaitStillness(ctx)
-			return first.repeat(ctx, nil)
-		})
-		in.require(watch.unchanged)
-		in.require(watch.refuseWriters)
+		return proven, nil
 	}
-	return &rawFile{reader: first, seekData: first.seekData, name: raw.name, start: raw.start, size: raw.size, device: raw.device}, nil
+	in.require(watch.unchanged) // first too, since it is quick
+	in.require(func() error {
+		watch.awaitStillness(ctx)
+		return first.repeat(ctx)
+	})
+	in.require(watch.unchanged)
+	in.require(watch.refuseWriters)
+	return proven, nil
 }
 
 // kernelSeesEveryWrite reports whether the kernel has said that nobody has the file open for writing, on a file system

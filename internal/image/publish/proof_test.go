@@ -52,6 +52,23 @@ func TestAChecksumPinsTheBytesThatArePublished(t *testing.T) {
 	mustFail(t, c, "changed while")
 }
 
+func TestBytesThatChangeAfterTheChecksumHasPassedThemAreRefused(t *testing.T) {
+	const size, at = 8 << 20, 4 << 20
+	right := append(content(1, size), make([]byte, size)...)
+	path := saveInMemory(t, right[:size])
+	must.Pass(t, os.Truncate(path, 2*size))
+	in := must.Get(openInput(t.Context(), Config{Path: path, SHA256: new(piece.Sum(right))}))
+	defer in.close()
+	in.background.Wait()
+	must.Pass(t, in.prove(2*size))
+	writer := must.Get(os.OpenFile(path, os.O_WRONLY, 0))
+	defer writer.Close()
+	for _, at := range []int64{at, size + at} { // in the data, and in the hole
+		must.Get(writer.WriteAt([]byte("other"), at))
+		mustSay(t, in.read(make([]byte, sumBytes), at), "changed while")
+	}
+}
+
 func TestAFileThatTheKernelVouchesForIsReadOnce(t *testing.T) {
 	path := writeSparse(t, content(1, 1<<20))
 	file := must.Get(os.Open(path))
@@ -120,9 +137,9 @@ func TestTheSecondReadingCoversHoles(t *testing.T) {
 	defer file.Close()
 	defer in.close()
 	first := must.Get(in.beginReading(must.Get(in.measure(file)), &watch{file: file, info: must.Get(file.Stat())}))
-	must.Pass(t, first.repeat(context.Background(), nil))
+	must.Pass(t, first.repeat(context.Background()))
 	must.Get(writer.WriteAt([]byte("new"), 70<<20))
-	mustSay(t, first.repeat(context.Background(), nil), "changed while")
+	mustSay(t, first.repeat(context.Background()), "changed while")
 }
 
 func TestAChecksumOfStandardInputStartsAtItsPosition(t *testing.T) {

@@ -6,10 +6,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"hash"
 	"io"
 	"math/rand/v2"
 	"os"
+	"runtime"
 	"sort"
 	"sync"
 	"sync/atomic"
@@ -30,11 +30,12 @@ const (
 // bytes there. The first reading is the one that is published. If a second one, begun after its end, finds the same
 // bytes, then the file held all of them at the moment between the two.
 type reading struct {
-	in    *input
-	watch *watch
-	raw   *rawFile
-	file  *os.File
-	size  int64 // of the whole file
+	in     *input
+	watch  *watch
+	raw    *rawFile
+	file   *os.File
+	size   int64 // of the whole file
+	direct bool  // The file may be open with O_DIRECT, which needs aligned buffers.
 
 	// data has the ranges that were not holes when the reading began, in order and in whole blocks.
 	// The reading has taken every other block for zeros.
@@ -80,7 +81,7 @@ func (r *reading) getPastCaches(direct bool) error {
 	}
 	flags := 0
 	if direct {
-		flags = unix.O_DIRECT
+		flags, r.direct = unix.O_DIRECT, true
 	}
 	stale := r.watch.behind
 	fresh, err := reopen(r.watch.file, flags)
@@ -115,6 +116,10 @@ var chunkBuffers = sync.Pool{New: func() any { return new([chunkBytes]byte) }}
 
 // ReadAt is safe for concurrent use.
 func (r *reading) ReadAt(p []byte, off int64) (done int, _ error) {
+	if !r.direct && (off|int64(len(p)))%sumBytes == 0 && off+int64(len(p)) <= r.size { // Whole blocks need no copy.
+		read, err := r.readBlocks(p, off)
+		return len(read), err
+	}
 	buffer := chunkBuffers.Get().(*[chunkBytes]byte)
 	defer chunkBuffers.Put(buffer)
 	for done < len(p) {
@@ -170,9 +175,11 @@ func (r *reading) agrees(block []byte, at int64) bool {
 
 func isZero(data []byte) bool { return bytes.Count(data, []byte{0}) == len(data) }
 
-// repeat is the second reading. It feeds the image's bytes to a hash, if there is one, and else skips lasting holes.
-func (r *reading) repeat(ctx context.Context, hash hash.Hash) error {
+// repeat is the second reading. It skips lasting holes.
+func (r *reading) repeat(ctx context.Context) error {
+	readers, step := runtime.GOMAXPROCS(0), int64(skimStep)
 	if !r.watch.isLocalAndClosed() {
+		readers, step = max(readers, readsAtOnce), chunkBytes
 		if err := r.getPastCaches(true); err != nil {
 			return err
 		}
@@ -180,25 +187,29 @@ func (r *reading) repeat(ctx context.Context, hash hash.Hash) error {
 	if size, err := sizeOf(r.file); err != nil || size != r.size {
 		return cmp.Or(err, changed(r.raw.name))
 	}
-	batch := make([]byte, min(readsAtOnce, r.size/chunkBytes+1)*chunkBytes)
-	for at := int64(0); at < r.size; at += int64(len(batch)) {
-		if hash == nil {
-			at = min(r.seekData(at), r.raw.seekData(at)) / sumBytes * sumBytes
-		}
-		length := max(0, min(int64(len(batch)), r.size-at))
-		var group errgroup.Group
-		for from := int64(0); from < length; from += chunkBytes {
-			group.Go(func() error {
-				_, err := r.readBlocks(batch[from:][:chunkBytes], at+from)
-				return err
-			})
-		}
-		if err := cmp.Or(group.Wait(), ctx.Err()); err != nil {
-			return err
-		}
-		if hash != nil {
-			hash.Write(batch[min(length, max(0, r.raw.start-at)):length])
+	group, failed := errgroup.WithContext(ctx)
+	chunks := make(chan int64, 64*readers)
+	for range readers {
+		group.Go(func() error {
+			buffer := chunkBuffers.Get().(*[chunkBytes]byte)
+			defer chunkBuffers.Put(buffer)
+			for start := range chunks {
+				for at := start; at < min(start+chunkBytes, r.size) && failed.Err() == nil; at += step {
+					if _, err := r.readBlocks(buffer[:step], at); err != nil {
+						return err
+					}
+				}
+			}
+			return nil
+		})
+	}
+	for at := int64(0); at < r.size && failed.Err() == nil; at += chunkBytes {
+		at = min(r.seekData(at), r.raw.seekData(at)) / sumBytes * sumBytes
+		select {
+		case chunks <- at:
+		case <-failed.Done():
 		}
 	}
-	return nil
+	close(chunks)
+	return cmp.Or(group.Wait(), ctx.Err())
 }

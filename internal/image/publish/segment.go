@@ -1,11 +1,12 @@
 package publish
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"slices"
 	"sync"
+
+	"golang.org/x/sync/errgroup"
 
 	"swarmboot/internal/image/index"
 	"swarmboot/internal/image/piece"
@@ -174,27 +175,56 @@ func (s *segment) store(ctx context.Context, maker *pieceMaker, cores chan struc
 		return err
 	}
 	finds := maker.to.Find(contents...)
-	if err := take(ctx, cores); err != nil {
+	s.entries = make([]index.Entry, len(pieces))
+	added := make([]int, len(pieces))
+	var making errgroup.Group
+	for first, end := 0, 0; first < len(pieces); first = end {
+		end = first + shareLength(finds[first:])
+		from, to := first, end
+		making.Go(func() error {
+			if err := take(ctx, cores); err != nil {
+				return err
+			}
+			defer func() { <-cores }()
+			space := scratches.Get().(*scratch)
+			defer scratches.Put(space)
+			for i := from; i < to && ctx.Err() == nil; i++ {
+				p := pieces[i]
+				p.content = contents[i]
+				ref, bytes, err := maker.make(ctx, space, p, finds[i])
+				if err != nil {
+					return err
+				}
+				s.entries[i], added[i] = index.Entry{Offset: p.offset, Length: uint32(p.length), Ref: ref}, bytes
+			}
+			return ctx.Err()
+		})
+	}
+	if err := making.Wait(); err != nil {
 		return err
 	}
-	defer func() { <-cores }()
-	space := scratches.Get().(*scratch)
-	defer scratches.Put(space)
-	s.entries = make([]index.Entry, 0, len(pieces))
 	for i, p := range pieces {
-		p.content = contents[i]
-		ref, added, err := maker.make(ctx, space, p, finds[i])
-		err = cmp.Or(err, ctx.Err())
-		if err != nil {
-			return err
-		}
-		s.entries = append(s.entries, index.Entry{Offset: p.offset, Length: uint32(p.length), Ref: ref})
 		s.counts.Data += int64(p.length)
-		s.counts.Added += int64(added)
-		if added == 0 {
+		s.counts.Added += int64(added[i])
+		if added[i] == 0 {
 			s.counts.Known += int64(p.length)
 		}
 	}
 	close(s.done)
 	return nil
+}
+
+// shareLength says how many pieces one core takes at a time. New ones cost twenty times as much as the rest, and come in
+// runs, so a core that took a whole segment of them would still be compressing when the others had finished.
+func shareLength(finds []store.Found) int {
+	const newPieces = 32
+	lacking := 0
+	for i, found := range finds {
+		if lacking == newPieces {
+			return i
+		} else if !found.Held {
+			lacking++
+		}
+	}
+	return len(finds)
 }
