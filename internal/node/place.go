@@ -21,12 +21,16 @@ import (
 func (n *Node) startPlacer() {
 	n.calm = prefetch.NewCalm(func(to sched.Yield, busy bool) {
 		n.swarm.Yield(to)
+		if to != sched.ToNobody {
+			n.placer.Yield()
+		}
 		if n.guestsBusy.Swap(busy) != busy {
 			n.origins.ReportNow()
 		}
 	})
 	n.placer = prefetch.NewPlacer(prefetch.PlacerConfig{
 		Swarm: n.swarm, CacheLimit: n.config.CacheLimit, Calm: n.calm, Plan: n.latestPlan, FillLimit: n.fillLimit(), Log: n.log,
+		IsRoot: n.swarm.IsRoot, InUse: func() bool { return len(n.resolver.known.Get()) > 0 }, Capped: n.config.BackgroundRate > 0,
 		Decode: n.decoded.Expect, WasRead: n.decoded.Holds, WatchCache: func(refs []piece.Ref) prefetch.Watch { return n.swarm.WatchCache(refs) },
 	})
 	n.followShare()

@@ -314,14 +314,26 @@ func TestAHostFetchesChangesDuringAPublishAndIsUnharmedIfThatIsAbandoned(t *test
 	f.expect(veteran.attach("next", "rc2"), next)
 }
 
-func TestAHostThatHasBootedNothingIgnoresAPublish(t *testing.T) {
+func TestHostsThatHaveBootedNothingFetchOneCopyOfAnUploadBetweenThem(t *testing.T) {
 	f := newFarm(t)
-	h := f.newHost()
-	h.node.preview(originapi.Preview{Page: piece.Ref{Name: f.record.Digest}})
-	// A page that it had taken up would have come long before this other image.
-	other := f.publish("other", "", randomImage(2))
-	f.expect(h.attach("vm", other.Name), randomImage(2))
-	if h.node.swarm.Has(f.record.Digest) {
-		t.Error("the host fetched the page")
+	hosts := f.racks()
+	image := randomImage(2)
+	client := must.Get(originapi.NewClient([]string{f.addr}, f.keys, keys.Publisher))
+	defer client.Close()
+	must.Get(publish.Run(t.Context(), publish.Config{Stream: bytes.NewReader(image), Name: "new", To: func(ctx context.Context) (publish.Destination, error) {
+		return client.UploadFor(ctx, 0, originapi.Followers)
+	}}))
+	st := must.Get(store.Open(vfs.OS, f.store))
+	defer st.Close()
+	record := must.Get(st.Image("new"))
+	for _, e := range must.Get(index.New(st, record.Digest, record.Size).Lookup(t.Context(), piece.Need{}, nil, 0, record.Size)) {
+		eventually(t, "only its root holds a piece", func() bool {
+			return !slices.ContainsFunc(hosts, func(h *host) bool { return h.node.swarm.Has(e.Ref.Name) != h.node.swarm.IsRoot(e.Ref.Name.Key()) })
+		})
+	}
+	before := f.origin.Stats().Bytes
+	f.expect(hosts[0].attach("vm", "new"), image)
+	if sent := f.origin.Stats().Bytes - before; sent > int64(len(image))/4 {
+		t.Errorf("the origin sent %d bytes for a guest that read %d", sent, len(image))
 	}
 }

@@ -22,3 +22,9 @@ func (s *Swarm) WatchCache(refs []piece.Ref) *cache.Watch { return s.cache.Watch
 
 // SpareInCache has some pieces evicted last, until it is released.
 func (s *Swarm) SpareInCache(refs []piece.Ref) (release func()) { return s.cache.Spare(refs) }
+
+// IsRoot reports whether this host is the one that fetches a key's piece from the origins for the others.
+func (s *Swarm) IsRoot(key uint64) bool {
+	rank, _ := s.grid.Load().View(s.config.Self).Route(nil, key)
+	return rank == 1
+}

@@ -41,6 +41,12 @@ type PlacerConfig struct {
 	// Decode is as in Config, and WasRead reports whether the host's guests have lately read a piece.
 	Decode  func(refs []piece.Ref, u piece.Urgency) []piece.Ref
 	WasRead func(piece.Name) bool
+	// IsRoot reports whether the host is the one that fetches a piece from the origins.
+	IsRoot func(key uint64) bool
+	// InUse reports whether the host has ever booted or warmed an image.
+	InUse func() bool
+	// Capped means that idle work has a rate limit, which nothing that the placer fetches may escape.
+	Capped bool
 	// WatchCache follows whether some pieces are on the disk.
 	WatchCache func([]piece.Ref) Watch
 	// FillLimit bounds the images that the host holds whole, besides the cache's own room.
@@ -83,7 +89,7 @@ func (g *placing) settle(outcome error) {
 
 // NewPlacer returns a placer with nothing to place.
 func NewPlacer(c PlacerConfig) *Placer {
-	return &Placer{PlacerConfig: c, uploads: uploads{leaves: make(chan Leaf, queuedLeaves)}, interrupt: func() {}}
+	return &Placer{PlacerConfig: c, uploads: uploads{leaves: make(chan Leaf, queuedLeaves), hotTag: tags.Add(1)}, interrupt: func() {}}
 }
 
 // SetShare follows the roster.

@@ -21,8 +21,9 @@ func (f *fixture) placer(share grid.Share, changes ...func(*PlacerConfig)) (*Pla
 	f.got = [piece.Urgencies][]piece.Ref{}
 	config := PlacerConfig{
 		Swarm: f.fakeSwarm, CacheLimit: f.config.CacheLimit, Calm: NewCalm(func(sched.Yield, bool) {}), Log: f.config.Log,
-		Plan:       func(context.Context, Release) piece.Ref { return f.config.Plan },
-		WasRead:    func(piece.Name) bool { return false },
+		Plan:    func(context.Context, Release) piece.Ref { return f.config.Plan },
+		WasRead: func(piece.Name) bool { return false },
+		IsRoot:  isRoot, InUse: func() bool { return true },
 		WatchCache: func(refs []piece.Ref) Watch { return fakeWatch{f.fakeSwarm, refs} },
 		Decode: func(refs []piece.Ref, _ piece.Urgency) []piece.Ref {
 			return slices.DeleteFunc(refs, func(ref piece.Ref) bool { return f.Has(ref.Name) })
@@ -58,6 +59,9 @@ func shareOf(position, hosts int) grid.Share {
 }
 
 var third = shareOf(1, 3)
+
+// isRoot picks a quarter of any share.
+func isRoot(key uint64) bool { return key%4 == 0 }
 
 func TestAHostPlacesItsShareAsIdleWorkOnceItIsToldTo(t *testing.T) {
 	scenario(t, func(f *fixture) {

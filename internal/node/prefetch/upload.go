@@ -35,18 +35,19 @@ type Leaf struct {
 	heard time.Time
 }
 
-// upload is a host's account of one. It has no name yet, so only its leaves can show whether it concerns the host.
+// upload is a host's account of one. It has no name yet, so only its leaves can show how it concerns the host.
 type upload struct {
 	id     string
 	leaves map[uint64]bool // heard of, from any origin
-	// kinship counts the older pieces in the host's share that it holds, less those that it lacks.
-	kinship             int
+	// These count the older pieces that the host holds, less those that it lacks: in its share, and outside it.
+	shareHeld, restHeld int
 	shareRoom, restRoom int64
 }
 
 // uploads are the latest that a host has heard of.
 type uploads struct {
 	leaves chan Leaf
+	hotTag uint64 // marks the queued pieces that guests will probably read
 
 	mu     sync.Mutex // guards latest, and each upload; never held with Placer.mu
 	latest []*upload
@@ -54,12 +55,6 @@ type uploads struct {
 
 // Hear has the placer start on a part of a release ahead of its name. It never waits.
 func (p *Placer) Hear(leaf Leaf) {
-	p.mu.Lock()
-	concerned := p.share.InService() && (leaf.Ordered || len(p.placings) > 0)
-	p.mu.Unlock()
-	if !concerned {
-		return
-	}
 	p.uploads.mu.Lock()
 	defer p.uploads.mu.Unlock()
 	u, key := p.uploadOf(leaf.Upload), leaf.Page.Name.Key()
@@ -73,13 +68,16 @@ func (p *Placer) Hear(leaf Leaf) {
 	}
 }
 
+// Yield leaves only idle work queued for uploads, so that a booting guest's plan does not wait behind them.
+func (p *Placer) Yield() { p.Swarm.Forget(p.uploads.hotTag) }
+
 // uploadOf needs uploads.mu.
 func (p *Placer) uploadOf(id string) *upload {
 	all := &p.uploads
 	if i := slices.IndexFunc(all.latest, func(u *upload) bool { return u.id == id }); i >= 0 {
 		return all.latest[i]
 	}
-	// The upload may be abandoned, and its size is unknown. A sixteenth of the default cache is twice a usual release's changes.
+	// The upload may be abandoned, and its size is unknown. If an image fits the cache, a sixteenth is twice a usual release's changes.
 	u := &upload{id: id, leaves: map[uint64]bool{}, shareRoom: p.CacheLimit / 4, restRoom: p.CacheLimit / 16}
 	all.latest = append(all.latest[max(0, len(all.latest)+1-maxUploads):], u)
 	return u
@@ -96,72 +94,97 @@ func (p *Placer) followUploads(ctx context.Context) {
 	}
 }
 
-// readLeaf fetches the host's share of a leaf. Of its own images' next release it also fetches the new pieces
-// that guests will probably read, or all of them if it holds the last release whole.
+// readLeaf queues the pieces of a leaf that the host wants. Those that its guests will probably read go ahead of all idle work.
 func (p *Placer) readLeaf(ctx context.Context, leaf Leaf) {
 	ctx, cancel := context.WithDeadline(ctx, leaf.heard.Add(leafLife))
 	defer cancel()
-	p.uploads.mu.Lock()
-	u := p.uploadOf(leaf.Upload)
-	worthReading := leaf.Ordered || leaf.AnyOld || u.kinship > 0
-	p.uploads.mu.Unlock()
-	if !worthReading || p.Calm.Wait(ctx) != nil {
+	if p.Calm.Wait(ctx) != nil {
 		return
 	}
-	stored, err := p.Swarm.Get(ctx, leaf.Page, piece.Need{Urgency: piece.Idle})
-	if err != nil {
+	host := p.standing()
+	if host.share == (grid.Share{}) { // it is drained
 		return
 	}
-	p.mu.Lock()
-	share, fills := p.share, len(p.placings) > 0 && p.placings[0].fits
-	p.mu.Unlock()
+	urgency := piece.Idle
+	if leaf.AnyOld && host.inUse && !p.Capped {
+		urgency = piece.Bulk
+	}
+	stored, err := p.Swarm.Get(ctx, leaf.Page, piece.Need{Urgency: urgency})
+	if err != nil || p.Calm.Wait(ctx) != nil {
+		return
+	}
 	refs := index.LeafRefs(stored)
-	var likely, others []piece.Ref
-	follows := p.weigh(u, leaf, refs, share)
-	if follows {
-		likely = p.Decode(likelyRead(leaf, refs, p.WasRead), piece.Bulk)
+	hot, all := p.choose(leaf, refs, p.Decode(likelyRead(leaf, refs, p.WasRead), piece.Bulk), host)
+	if urgency == piece.Bulk {
+		p.Swarm.Prefetch(p.uploads.hotTag, hot, urgency)
 	}
-	for i, ref := range refs {
-		if share.Holds(ref.Name.Key()) && (follows || leaf.Ordered) || follows && fills && leaf.IsNew(i) {
-			others = append(others, ref)
-		}
-	}
-	p.Swarm.Prefetch(0, p.afford(u, share, append(likely, others...)), piece.Idle)
+	p.Swarm.Prefetch(0, all, piece.Idle)
 }
 
-// weigh adds a leaf's evidence, and reports whether the upload seems to be the next release of one of the host's images.
-func (p *Placer) weigh(u *upload, leaf Leaf, refs []piece.Ref, share grid.Share) bool {
-	p.uploads.mu.Lock()
-	defer p.uploads.mu.Unlock()
-	for i, ref := range refs {
-		switch {
-		case leaf.IsNew(i) || !share.Holds(ref.Name.Key()):
-		case p.Swarm.Has(ref.Name):
-			u.kinship++
-		default:
-			u.kinship--
-		}
-	}
-	return u.kinship > 0
+// standing is what a host does with images, which decides what it wants of an upload.
+type standing struct {
+	share  grid.Share
+	inUse  bool // it has booted or warmed some image
+	places bool // it keeps its share of one
+	fills  bool // it keeps one whole
 }
 
-// afford returns the pieces that the host lacks, each once, as far as the upload's room goes.
-func (p *Placer) afford(u *upload, share grid.Share, refs []piece.Ref) []piece.Ref {
+func (p *Placer) standing() standing {
+	inUse := p.InUse()
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return standing{p.share, inUse, len(p.placings) > 0, slices.ContainsFunc(p.placings, func(g *placing) bool { return g.fits })}
+}
+
+// choose returns the pieces of a leaf to fetch, as far as the upload's room goes. They begin with hot, which are the likely ones.
+//
+// A host takes as much of a release as it holds of the last one: all of it, or its share. Any host takes the new pieces for which it is
+// the root, so the farm fetches one copy of each upload. An unused host has missed the earlier uploads, and takes such old pieces too.
+func (p *Placer) choose(leaf Leaf, refs, likely []piece.Ref, host standing) (hot, all []piece.Ref) {
 	p.uploads.mu.Lock()
 	defer p.uploads.mu.Unlock()
-	seen := map[piece.Name]bool{}
-	return slices.DeleteFunc(refs, func(ref piece.Ref) bool {
+	u, taken := p.uploadOf(leaf.Upload), map[piece.Name]bool{}
+	take := func(ref piece.Ref) {
 		room := &u.restRoom
-		if share.Holds(ref.Name.Key()) {
+		if host.share.Holds(ref.Name.Key()) {
 			room = &u.shareRoom
 		}
-		if seen[ref.Name] || *room < int64(ref.Size) || p.Swarm.Has(ref.Name) {
-			return true
+		if !taken[ref.Name] && *room >= int64(ref.Size) && !p.Swarm.Has(ref.Name) {
+			taken[ref.Name], all = true, append(all, ref)
+			*room -= int64(ref.Size)
 		}
-		seen[ref.Name] = true
-		*room -= int64(ref.Size)
-		return false
-	})
+	}
+	for _, ref := range likely {
+		take(ref)
+	}
+	hot = slices.Clip(all)
+	p.weigh(u, leaf, refs, host.share)
+	wantsShare := leaf.Ordered || host.places && u.shareHeld > 0
+	wantsNew := host.fills && u.restHeld > 0
+	for i, ref := range refs {
+		key, isNew := ref.Name.Key(), leaf.IsNew(i)
+		if wantsNew && isNew || host.share.Holds(key) && (wantsShare || (isNew || !host.inUse) && p.IsRoot(key)) {
+			take(ref)
+		}
+	}
+	return hot, all
+}
+
+// weigh adds a leaf's evidence of how much of the last release the host holds. It needs uploads.mu.
+func (p *Placer) weigh(u *upload, leaf Leaf, refs []piece.Ref, share grid.Share) {
+	for i, ref := range refs {
+		held := &u.restHeld
+		if share.Holds(ref.Name.Key()) {
+			held = &u.shareHeld
+		}
+		switch {
+		case leaf.IsNew(i):
+		case p.Swarm.Has(ref.Name):
+			*held++
+		default:
+			*held--
+		}
+	}
 }
 
 // likelyRead guesses as the inherited plan will: a piece that guests have read brings the new ones that touch it.

@@ -3,65 +3,82 @@ package prefetch
 import (
 	"slices"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"swarmboot/internal/image/index"
 	"swarmboot/internal/image/piece"
+	"swarmboot/internal/image/profile"
 	"swarmboot/test/must"
 )
 
+// The upload of these tests brings the first pieces of the first leaf, and the pieces from a later one to the end.
+const changedPieces, allNewFrom = 100, 1000
+
+func isNew(n int) bool { return n < changedPieces || n >= allNewFrom }
+
+func (f *fixture) inShare(n int) bool { return third.Holds(f.entries[n].Ref.Name.Key()) }
+func (f *fixture) isRoot(n int) bool  { return f.inShare(n) && isRoot(f.entries[n].Ref.Name.Key()) }
+
+// upload has a host hear of each leaf, once from each origin. It holds the old pieces that held picks, unless that is nil.
+func (f *fixture) upload(p *Placer, ordered bool, held func(*fixture, int) bool) {
+	var leaves []piece.Ref
+	must.Pass(f, f.config.Index.Walk(f.Context(), piece.Demand, func(page piece.Ref, _, _ int64) error {
+		if index.LeafRefs(f.pieces[page.Name]) != nil {
+			leaves = append(leaves, page)
+		}
+		return nil
+	}, nil))
+	f.mu.Lock()
+	for n, e := range f.entries {
+		f.held[e.Ref.Name] = !isNew(n) && held != nil && held(f, n)
+	}
+	f.mu.Unlock()
+	for _, page := range leaves {
+		first := f.numbers[index.LeafRefs(f.pieces[page.Name])[0].Name]
+		for range 2 {
+			p.Hear(Leaf{Upload: "u", Page: page, IsNew: func(i int) bool { return isNew(first + i) }, AnyOld: first < allNewFrom, Ordered: ordered})
+		}
+		time.Sleep(time.Second)
+	}
+	synctest.Wait()
+}
+
 func TestWhatAHostFetchesOfAnUpload(t *testing.T) {
-	const changed, allNew = 100, 1000 // the first pieces of the first leaf, and the pieces from there to the end
-	inShare := func(f *fixture, n int) bool { return third.Holds(f.entries[n].Ref.Name.Key()) }
-	isNew := func(n int) bool { return n < changed || n >= allNew }
+	anyPiece := func(*fixture, int) bool { return true }
+	newOf := func(part func(*fixture, int) bool) func(*fixture, int) bool {
+		return func(f *fixture, n int) bool { return isNew(n) && part(f, n) }
+	}
+	share, root := (*fixture).inShare, (*fixture).isRoot
 	for name, c := range map[string]struct {
-		placing, kin, whole, ordered bool
-		limit                        int64
-		want                         func(f *fixture, n int) bool
+		placing, whole, ordered bool
+		limit                   int64
+		held, want              func(f *fixture, n int) bool
 	}{
-		"an empty host":                             {want: func(*fixture, int) bool { return false }},
-		"a host of other images":                    {placing: true, want: func(*fixture, int) bool { return false }},
-		"an empty host, ordered":                    {ordered: true, want: inShare},
-		"a host with its share of the last release": {placing: true, kin: true, want: func(f *fixture, n int) bool { return isNew(n) && inShare(f, n) }},
-		"a host with all of it":                     {placing: true, kin: true, whole: true, want: func(_ *fixture, n int) bool { return isNew(n) }},
-		"the same with a small cache":               {placing: true, kin: true, whole: true, limit: 16 * 3000 * storedEach / 10, want: nil},
+		"an empty host":                             {want: root},
+		"an empty host, ordered":                    {ordered: true, want: share},
+		"a host of other images":                    {placing: true, whole: true, want: newOf(root)},
+		"a host with its share of the last release": {placing: true, held: share, want: newOf(share)},
+		"the same with all of another image":        {placing: true, whole: true, held: share, want: newOf(share)},
+		"a host with all of the last release":       {placing: true, whole: true, held: anyPiece, want: newOf(anyPiece)},
+		"the same with a small cache":               {placing: true, whole: true, held: anyPiece, limit: 16 * 3000 * storedEach / 10},
 	} {
 		scenario(t, func(f *fixture) {
 			if c.limit > 0 {
 				f.config.CacheLimit = c.limit
 			}
-			var leaves []piece.Ref
-			must.Pass(f, f.config.Index.Walk(f.Context(), piece.Demand, func(page piece.Ref, _, _ int64) error {
-				if index.LeafRefs(f.pieces[page.Name]) != nil {
-					leaves = append(leaves, page)
-				}
-				return nil
-			}, nil))
-			p, _ := f.placer(third)
+			p, _ := f.placer(third, func(config *PlacerConfig) { config.InUse = func() bool { return c.placing } })
 			if c.placing {
 				p.Place(Release{"absent", piece.Name{1}, 1})
 				p.update(f.Context(), func() { p.placings[0].fits = c.whole })
 			}
-			f.mu.Lock()
-			for n, e := range f.entries {
-				f.held[e.Ref.Name] = c.kin && !isNew(n) && inShare(f, n)
-			}
-			f.mu.Unlock()
-			for _, page := range leaves {
-				first := f.numbers[index.LeafRefs(f.pieces[page.Name])[0].Name]
-				for range 2 { // once from each origin
-					p.Hear(Leaf{Upload: "u", Page: page, IsNew: func(i int) bool { return isNew(first + i) }, AnyOld: first < allNew, Ordered: c.ordered})
-				}
-				time.Sleep(time.Second)
-			}
-			f.mu.Lock()
-			defer f.mu.Unlock()
+			f.upload(p, c.ordered, c.held)
 			got := f.order()
 			if len(got) != len(f.queued[piece.Idle]) {
 				f.Errorf("%s asked for some pieces twice", name)
 			}
 			if c.want == nil {
-				if rest := slices.DeleteFunc(got, func(n int) bool { return inShare(f, n) }); len(rest) != 300 {
+				if rest := slices.DeleteFunc(got, f.inShare); len(rest) != 300 {
 					f.Errorf("%s fetched %d pieces beyond its share", name, len(rest))
 				}
 			} else if want := slices.DeleteFunc(count(0, imageCount), func(n int) bool { return !c.want(f, n) }); !slices.Equal(got, want) {
@@ -69,6 +86,37 @@ func TestWhatAHostFetchesOfAnUpload(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestAnUploadsLikelyPiecesGoAheadOfIdleWorkUnlessThatIsCapped(t *testing.T) {
+	for _, capped := range []bool{false, true} {
+		scenario(t, func(f *fixture) {
+			p, _ := f.placer(third, func(c *PlacerConfig) {
+				c.Capped, c.WasRead = capped, func(name piece.Name) bool { return f.numbers[name] == changedPieces }
+			})
+			f.upload(p, false, nil)
+			likely := count(changedPieces-profile.GuessedRun, changedPieces)
+			slices.Reverse(likely)
+			if idle := f.order(); !slices.Equal(idle[:len(likely)], likely) {
+				f.Errorf("the idle work is %v", idle)
+			}
+			if capped {
+				likely = nil
+			}
+			f.want(piece.Bulk, likely)
+		})
+	}
+}
+
+func TestNothingOfAnUploadIsFetchedDuringAStorm(t *testing.T) {
+	scenario(t, func(f *fixture) {
+		p, _ := f.placer(third, func(c *PlacerConfig) { c.WasRead = func(piece.Name) bool { return true } })
+		p.Calm.SetStorm(true)
+		f.upload(p, false, nil)
+		if asked := slices.Concat(f.got[piece.Bulk], f.got[piece.Idle], f.queued[piece.Bulk], f.queued[piece.Idle]); len(asked) > 0 {
+			f.Errorf("it asked for %d pieces", len(asked))
+		}
+	})
 }
 
 func TestNewPiecesThatTouchOnesThatGuestsReadAreLikelyToBeRead(t *testing.T) {
