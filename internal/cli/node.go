@@ -29,7 +29,7 @@ type nodeCommand struct {
 	Key            string        `default:"/etc/swarmboot/swarm.key" placeholder:"FILE" help:"A node key or the farm key (default: ${default})."`
 	Site           string        `placeholder:"NAME" help:"This host's site. A piece enters each site once."`
 	Rack           string        `help:"This host's rack. A piece enters each rack once (default: its subnet)."`
-	CacheSize      config.Size   `default:"20GiB" help:"The most that the cache keeps on disk."`
+	CacheSize      config.Size   `help:"The most that the cache keeps on disk (default: half of the room on its disk, from 20GiB to 128GiB; on tmpfs, 20GiB)."`
 	Memory         config.Size   `help:"The most memory that the node uses, apart from the kernel's buffers and guests' own (default: an eighth of the machine's, from 256MiB to 4GiB, and at most half of its cgroup's)."`
 	BackgroundRate config.Rate   `placeholder:"RATE" help:"The most that placing and warming on publish fetch, such as 10MB/s (default: no cap)."`
 	ReadPatience   time.Duration `default:"60s" help:"How long a read waits, while no origin that has its piece can be reached, before it fails."`
@@ -46,7 +46,7 @@ func (c *nodeCommand) Validate() error {
 	if len(c.Origins) == 0 {
 		return errors.New("name the origins with --origins")
 	}
-	if c.CacheSize < cache.MinLimit {
+	if c.CacheSize != 0 && c.CacheSize < cache.MinLimit {
 		return errors.New("--cache-size must be at least 1MiB")
 	}
 	if c.Memory != 0 && memory.Budget(c.Memory) < memory.Least {

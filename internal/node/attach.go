@@ -162,9 +162,7 @@ func (n *Node) create(ctx context.Context, wanted []wantedDisk, a nodeapi.Attach
 		return nil, errors.Join(err, n.folders.Remove(a.VM))
 	}
 	n.setVM(a.VM, v)
-	for _, digest := range record.Digests() {
-		n.resolver.booted(digest)
-	}
+	n.noteJob(record)
 	n.log.Info("attached", "vm", a.VM, "image", record.Image, "took", time.Since(record.Attached))
 	return v, nil
 }

@@ -90,9 +90,6 @@ func (n *Node) startBoot(b *boot, image originapi.Image) {
 	} else if fresh {
 		n.calm.Attached()
 	}
-	if !record.Kept && !n.resolver.byDigest(image.Digest).Image.Commit { // one job's disk must not displace a release
-		n.placer.Place(prefetch.Release{Name: b.disk.Image, Digest: image.Digest, Size: image.Size})
-	}
 	use := n.images.use(image, pace)
 	b.release, b.index = use.release, use.index
 	var touched func(index.Entry)

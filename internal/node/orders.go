@@ -91,8 +91,9 @@ func (n *Node) carryOut(ctx context.Context, order originapi.WarmOrder, came tim
 	if n.drain.on.Load() {
 		return nil, errors.New(originapi.WarmDrained)
 	}
-	image, hot, err := n.warmer.persist(ctx, order.Image, eager, came)
+	image, hot, err := n.warmer.persist(ctx, order.Image, eager)
 	if err == nil {
+		n.placeAsTold(image, came)
 		err = n.placer.AwaitOrdered(ctx, releaseOf(image), came)
 	}
 	if err == nil { // last, since the share outranks the hot set in a full cache

@@ -6,8 +6,6 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/sys/unix"
-
 	"swarmboot/internal/image/piece"
 	"swarmboot/internal/image/store"
 	"swarmboot/internal/node/prefetch"
@@ -21,7 +19,7 @@ import (
 func (n *Node) startPlacer() {
 	n.calm = prefetch.NewCalm(func(to sched.Yield, busy bool) {
 		n.swarm.Yield(to)
-		if to != sched.ToNobody {
+		if to.Holds() {
 			n.placer.Yield()
 		}
 		if n.guestsBusy.Swap(busy) != busy {
@@ -33,6 +31,7 @@ func (n *Node) startPlacer() {
 		IsRoot: n.swarm.IsRoot, InUse: func() bool { return len(n.resolver.known.Get()) > 0 }, Capped: n.config.BackgroundRate > 0,
 		Decode: n.decoded.Expect, WasRead: n.decoded.Holds, WatchCache: func(refs []piece.Ref) prefetch.Watch { return n.swarm.WatchCache(refs) },
 	})
+	n.earned = n.openEarnedImages()
 	n.followShare()
 	n.tasks.Go(func() { n.placer.Run(n.ctx) })
 }
@@ -50,18 +49,6 @@ func (n *Node) latestPlan(ctx context.Context, r prefetch.Release) piece.Ref {
 	}
 	n.origins.Release(image)
 	return image.Plan
-}
-
-// fillLimit keeps a cache that is itself in memory from taking what guests and decoded pieces need, for pieces of which few are read.
-func (n *Node) fillLimit() int64 {
-	var disk unix.Statfs_t
-	if unix.Statfs(n.path("cache"), &disk) != nil { // the first write makes the folder
-		_ = unix.Statfs(n.path(), &disk)
-	}
-	if disk.Type == unix.TMPFS_MAGIC {
-		return int64(n.config.Memory) / 8
-	}
-	return n.config.CacheLimit
 }
 
 // waitedFor is the swarm as a guest's disk sees it. Only reads that cannot be served at once call Get.
@@ -125,18 +112,8 @@ func lists(list []store.Record, digest piece.Name) bool {
 	return slices.ContainsFunc(list, func(r store.Record) bool { return r.Digest == digest })
 }
 
-// dropUnlisted takes the first list after a start, at which every VM had its image placed, removed or not.
-// If the list is only old, a later one brings the image back.
-func (n *Node) dropUnlisted(list []store.Record) {
-	for _, digest := range n.placer.Digests() {
-		if !lists(list, digest) {
-			n.placer.Drop(digest)
-		}
-	}
-}
-
 // followList stops placing the images that have left the origins' list, and resumes those that this host
-// had warmed, or had booted as releases, before it restarted.
+// was told to warm before it restarted.
 func (n *Node) followList(before, now []store.Record) {
 	for _, r := range before {
 		if !lists(now, r.Digest) {
@@ -147,8 +124,8 @@ func (n *Node) followList(before, now []store.Record) {
 	slices.SortStableFunc(added, func(a, b store.Record) int { return n.resolver.age(b.Digest) - n.resolver.age(a.Digest) })
 	for _, r := range added { // the one used last goes in front of the others
 		switch known := n.resolver.byDigest(r.Digest); {
-		case known.Placed || known.Warmed || !known.Booted.IsZero() && !r.Commit: // an older release wrote only Warmed
-			n.placer.Place(releaseOf(r))
+		case known.Placed:
+			n.placer.PlaceOrdered(releaseOf(r), time.Time{})
 		case !r.Commit:
 			n.placer.Watch(releaseOf(r))
 		}

@@ -183,7 +183,7 @@ func TestANewImageFillsACacheThatIsFullOfWhatGuestsReadOfAnother(t *testing.T) {
 	f.expect(h.attach("vm", "old"), old)
 	before := placed()
 	record := f.publish("new", "", next)
-	h.attach("next", "new")
+	must.Get(h.Warm(t.Context(), nodeapi.Warm{Image: "new", Wait: true}))
 	if fetched := placed() - before; fetched > int64(len(next))*3/2 {
 		t.Errorf("the host fetched %d bytes for an image of %d", fetched, len(next))
 	}
@@ -228,6 +228,35 @@ func TestWhatAHostHoldsInAnothersPlaceOutlastsOldShares(t *testing.T) {
 			n.coverAbsentees()
 		}
 		must.Pass(t, n.placer.Await(t.Context(), releaseOf(f.publish(fmt.Sprint("release", release), "", image))))
+	}
+}
+
+func TestABranchIsPlacedOnlyOnceItsJobsHaveEarnedThat(t *testing.T) {
+	f := newFarm(t)
+	other := bytes.Clone(f.image)
+	copy(other[mib:], randomImage(2)[:4096])
+	later := f.publish("later", "rc", other)
+	h := f.newHost()
+	must.Get(h.Warm(t.Context(), nodeapi.Warm{Image: "later", Wait: true}))
+	h.bootBriefly("rc")
+	eventually(t, "placement ends", func() bool { return len(h.status().Placing) == 0 })
+	if placed := h.node.placer.Digests(); !slices.Equal(placed, []piece.Name{later.Digest}) {
+		t.Errorf("after one job the host places %v", placed)
+	}
+	for range 15 {
+		h.bootBriefly("rc")
+	}
+	must.Do(h.node.Close())
+	h.remove(h.node.path("cache"))
+	h.start()
+	eventually(t, "the image is placed", func() bool { return f.holdShares([]*host{h}, f.record) })
+
+	f.publish("unrelated", "", randomImage(3))
+	for i := range 8 {
+		h.attach(fmt.Sprint("vm", i), "unrelated")
+	}
+	if placed := h.node.placer.Digests(); !slices.Equal(placed, []piece.Name{later.Digest}) {
+		t.Errorf("after other jobs the host places %v, and not only what it was told to", placed)
 	}
 }
 

@@ -29,14 +29,13 @@ const (
 	sparingPoll    = 100 * time.Millisecond
 )
 
-// warmer fetches images' hot sets ahead of any guest, and then has the images placed.
+// warmer fetches images' hot sets ahead of any guest.
 type warmer struct {
 	node   *Node
 	listed []store.Record // the origins' last list; only published uses it
-	heard  bool           // there has been one
 
 	mu      sync.Mutex
-	running map[catalog.Ref]bool // in the background
+	running map[catalog.Ref]bool // in the background; true if somebody asked for it
 }
 
 func newWarmer(n *Node) *warmer { return &warmer{node: n, running: map[catalog.Ref]bool{}} }
@@ -62,13 +61,20 @@ func (n *Node) Warm(ctx context.Context, w nodeapi.Warm) (out nodeapi.Warmed, er
 	defer n.origins.Release(image)
 	out = nodeapi.Warmed{Image: image.Name, Digest: image.Digest, Profiled: image.Plan.Name != piece.Name{}, Done: w.Wait}
 	if w.Wait {
-		hot, err := n.warmer.fetch(ctx, image, eager, time.Time{})
+		hot, err := n.warmer.fetch(ctx, image, eager)
 		if err != nil {
 			return out, err
 		}
+		n.placeAsTold(image.Record, time.Time{})
 		return out, n.keepHot(ctx, image.Digest, hot)
 	}
-	return out, n.warmer.start(pinned(image.Record), eager)
+	return out, n.warmer.start(pinned(image.Record), eager, true)
+}
+
+// placeAsTold places a warmed image whatever its use, also after a restart. ordered is when the farm's order came, or zero.
+func (n *Node) placeAsTold(image store.Record, ordered time.Time) {
+	n.placer.PlaceOrdered(releaseOf(image), ordered)
+	n.resolver.placed(image.Digest)
 }
 
 // tallied is the swarm as prefetch sees it. Only a warming waits for pieces in bulk, and those are its progress.
@@ -100,17 +106,18 @@ func (n *Node) keepHot(ctx context.Context, digest piece.Name, hot []piece.Ref) 
 	return err
 }
 
-// published warms the newest releases whose parents this host has booted. A commit is fetched only by hosts that ask for it.
+// published warms the newest releases whose parents this host has booted, or whose line it follows.
+// A commit is fetched only by hosts that ask for it.
 func (w *warmer) published(all []store.Record) {
-	if !w.heard {
-		w.node.dropUnlisted(all)
-	}
 	w.node.followList(w.listed, all)
-	w.listed, w.heard = all, true
+	w.node.earned.followList(all)
+	w.listed = all
 	if w.node.drain.on.Load() {
 		return
 	}
-	all = slices.DeleteFunc(slices.Clone(all), func(r store.Record) bool { return r.Commit || !w.node.resolver.succeeds(r) })
+	all = slices.DeleteFunc(slices.Clone(all), func(r store.Record) bool {
+		return r.Commit || !w.node.resolver.succeeds(r) && !w.node.earned.includes(r.Digest)
+	})
 	slices.SortFunc(all, func(a, b store.Record) int { return store.OldestFirst(b, a) })
 	pace := eager
 	if w.node.config.BackgroundRate > 0 {
@@ -118,16 +125,17 @@ func (w *warmer) published(all []store.Record) {
 	}
 	for _, record := range all[:min(len(all), maxExpected)] {
 		if w.node.resolver.cold(record.Digest) {
-			_ = w.start(pinned(record), pace) // if refused, the next list brings it up again
+			_ = w.start(pinned(record), pace, false) // if refused, the next list brings it up again
 		}
 	}
 }
 
-// start warms an image in the background, until it is done or the origins refuse it.
-func (w *warmer) start(ref catalog.Ref, pace pace) error {
+// start warms an image in the background, until it is done or the origins refuse it. If somebody asked, the image is then placed.
+func (w *warmer) start(ref catalog.Ref, pace pace, asked bool) error {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	if w.running[ref] {
+	if askedBefore, running := w.running[ref]; running {
+		w.running[ref] = asked || askedBefore
 		return nil
 	}
 	if len(w.running) >= maxWarming {
@@ -137,23 +145,26 @@ func (w *warmer) start(ref catalog.Ref, pace pace) error {
 	if err != nil {
 		return err
 	}
-	w.running[ref] = true
+	w.running[ref] = asked
 	go func() {
 		defer end()
-		_, _, _ = w.persist(ctx, ref, pace, time.Time{}) // it logs its failures
+		image, _, err := w.persist(ctx, ref, pace) // it logs its failures
 		w.mu.Lock()
 		defer w.mu.Unlock()
+		if err == nil && w.running[ref] {
+			w.node.placeAsTold(image, time.Time{})
+		}
 		delete(w.running, ref)
 	}()
 	return nil
 }
 
-func (w *warmer) persist(ctx context.Context, ref catalog.Ref, pace pace, ordered time.Time) (_ store.Record, hot []piece.Ref, _ error) {
+func (w *warmer) persist(ctx context.Context, ref catalog.Ref, pace pace) (_ store.Record, hot []piece.Ref, _ error) {
 	backoff := retry.Backoff{Pause: warmRetry}
 	for {
 		image, err := w.node.resolver.resolveAfresh(ctx, ref)
 		if err == nil {
-			hot, err = w.fetch(ctx, image, pace, ordered)
+			hot, err = w.fetch(ctx, image, pace)
 			w.node.origins.Release(image)
 		}
 		if err == nil || ctx.Err() != nil {
@@ -166,8 +177,8 @@ func (w *warmer) persist(ctx context.Context, ref catalog.Ref, pace pace, ordere
 	}
 }
 
-// fetch returns the hot pieces, which may not have reached the disk yet. ordered is when its order came, or zero.
-func (w *warmer) fetch(ctx context.Context, image originapi.Image, pace pace, ordered time.Time) ([]piece.Ref, error) {
+// fetch returns the hot pieces, which may not have reached the disk yet.
+func (w *warmer) fetch(ctx context.Context, image originapi.Image, pace pace) ([]piece.Ref, error) {
 	start := time.Now()
 	use := w.node.images.use(image, pace)
 	defer use.release()
@@ -175,8 +186,6 @@ func (w *warmer) fetch(ctx context.Context, image originapi.Image, pace pace, or
 	if err != nil {
 		return nil, retry.Later(fmt.Errorf("warming %s: %w", image.Name, err))
 	}
-	w.node.placer.PlaceOrdered(releaseOf(image.Record), ordered)
-	w.node.resolver.placed(image.Digest)
 	if image.Plan.Name != (piece.Name{}) { // with no plan there was nothing to fetch, but there may be later
 		w.node.resolver.warmed(image.Digest)
 		w.node.log.Info("warmed", "image", image.Name, "took", time.Since(start))

@@ -20,7 +20,11 @@ const (
 	maxDebt = time.Second
 )
 
-// Calm decides whether placement may run: only while this host's guests are quiet and the origins know of no storm.
+// longestHold is the time over which a storm's guests may start. A farm that is busy for longer may never be quiet.
+const longestHold = 2 * time.Minute
+
+// Calm decides whether placement may run. It runs freely while this host's guests are quiet and the origins know of no storm.
+// Otherwise it is held, until it has been held for longestHold more than it has run freely. From then on it trickles.
 type Calm struct {
 	onChange func(sched.Yield, bool)
 
@@ -28,8 +32,12 @@ type Calm struct {
 	paidAt      time.Time
 	busy, storm bool
 
-	telling sync.Mutex    // held during onChange, and so never by a guest; guards begins
-	begins  chan struct{} // nil while it is calm; closed when it is again
+	telling   sync.Mutex    // held during onChange, and so never by a guest; guards the rest
+	begins    chan struct{} // nil while placement may run; closed when it may again
+	unquiet   bool          // there was a storm, or guests were busy, at changedAt
+	changedAt time.Time
+	held      time.Duration // of longestHold, at changedAt
+	holdEnds  *time.Timer   // nil unless placement is held
 }
 
 // NewCalm calls onChange, one call at a time, with what idle work must yield to and whether this host's guests are busy.
@@ -89,22 +97,38 @@ func (c *Calm) changed() {
 	c.mu.Lock()
 	busy, storm := c.busy, c.storm
 	c.mu.Unlock()
+	c.countHold(busy || storm)
 	to := sched.ToNobody
-	if storm {
+	switch {
+	case c.unquiet && c.held == longestHold:
+		to = sched.Trickle
+	case storm:
 		to = sched.ToStorm
-	} else if busy {
+	case busy:
 		to = sched.ToOwnGuests
 	}
 	c.onChange(to, busy)
-	if to == sched.ToNobody && c.begins != nil {
+	if !to.Holds() && c.begins != nil {
 		close(c.begins)
-		c.begins = nil
-	} else if to != sched.ToNobody && c.begins == nil {
-		c.begins = make(chan struct{})
+		c.holdEnds.Stop()
+		c.begins, c.holdEnds = nil, nil
+	} else if to.Holds() && c.begins == nil {
+		c.begins, c.holdEnds = make(chan struct{}), time.AfterFunc(longestHold-c.held, c.changed)
 	}
 }
 
-// Wait returns when it is calm. The swarm holds idle fetches back by itself, so this is for work that only takes a processor.
+// countHold brings held up to date. It needs telling.
+func (c *Calm) countHold(unquiet bool) {
+	now := time.Now()
+	if passed := min(now.Sub(c.changedAt), longestHold); c.unquiet {
+		c.held = min(c.held+passed, longestHold)
+	} else {
+		c.held = max(c.held-passed, 0)
+	}
+	c.unquiet, c.changedAt = unquiet, now
+}
+
+// Wait returns when placement may run. The swarm holds idle fetches back by itself, so this is for work that only takes a processor.
 func (c *Calm) Wait(ctx context.Context) error {
 	c.telling.Lock()
 	begins := c.begins

@@ -40,6 +40,27 @@ func TestAHostIsBusyWhileAGuestBootsOrWaitsButNotWhileOneRuns(t *testing.T) {
 	}
 }
 
+func TestPlacementTricklesOnAFarmThatIsNeverQuiet(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var yield atomic.Int32
+		calm := NewCalm(func(to sched.Yield, _ bool) { yield.Store(int32(to)) })
+		for _, quiet := range []time.Duration{time.Hour, time.Second, time.Minute, time.Hour} {
+			time.Sleep(quiet)
+			began := time.Now()
+			calm.SetStorm(true)
+			err := calm.Wait(t.Context())
+			if held := time.Since(began); err != nil || held != min(quiet, longestHold) || yield.Load() != int32(sched.Trickle) {
+				t.Errorf("after %v of quiet it was held for %v, and then yielded to %d (%v)", quiet, held, yield.Load(), err)
+			}
+			time.Sleep(time.Hour)
+			calm.SetStorm(false)
+			if yield.Load() != int32(sched.ToNobody) {
+				t.Error("it does not run freely once the farm is quiet")
+			}
+		}
+	})
+}
+
 func TestAGuestReportsItsNewPiecesAndOnlyItsBootsStarvation(t *testing.T) {
 	scenario(t, func(f *fixture) {
 		var pieces, starvedReads int

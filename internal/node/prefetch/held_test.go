@@ -15,7 +15,8 @@ func TestAnImageCountsAsHeldUntilItsShareLeavesTheCache(t *testing.T) {
 		p, rc := f.placer(third)
 		want := func(when string, held ...string) {
 			f.Helper()
-			if time.Sleep(time.Minute); !slices.Equal(p.Held(), held) {
+			time.Sleep(longestHold / 20)
+			if !slices.Equal(p.Held(), held) {
 				f.Errorf("%s, the host holds %v", when, p.Held())
 			}
 		}

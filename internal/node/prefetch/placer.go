@@ -72,6 +72,7 @@ type Placer struct {
 type placing struct {
 	Release
 	ordered time.Time      // when the latest order for it came, if any has
+	told    bool           // somebody asked for it, so it stays whatever its use
 	settled bool           // its share has been placed, or has failed, since the last change
 	whole   bool           // it has not failed
 	fits    bool           // the host is to hold all of it
@@ -110,14 +111,29 @@ func (p *Placer) restart() {
 	p.interrupt()
 }
 
-// Place has an image placed, ahead of earlier ones.
-func (p *Placer) Place(r Release) { p.PlaceOrdered(r, time.Time{}) }
+// Place has an image placed, ahead of earlier ones, until it is demoted.
+func (p *Placer) Place(r Release) { p.place(r, time.Time{}, false) }
 
-// PlaceOrdered is Place for an order that came at a time, unless that is zero. Its image must not take the room of a later order's.
-func (p *Placer) PlaceOrdered(r Release, came time.Time) {
+// PlaceOrdered is Place for an image that somebody asked for, which cannot be demoted.
+// came is the time of the farm's order, or zero. Its image must not take the room of a later order's.
+func (p *Placer) PlaceOrdered(r Release, came time.Time) { p.place(r, came, true) }
+
+// Demote stops placing an image that is no longer used enough, unless somebody asked for it. What was fetched stays until it is evicted.
+func (p *Placer) Demote(digest piece.Name) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	_, known := p.moveUp(r, came)
+	if i := slices.IndexFunc(p.placings, func(g *placing) bool { return g.Digest == digest && !g.told }); i >= 0 {
+		p.retire(p.placings[i])
+		p.placings = slices.Delete(p.placings, i, i+1)
+		p.restart()
+	}
+}
+
+func (p *Placer) place(r Release, came time.Time, told bool) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	g, known := p.moveUp(r, came)
+	g.told = g.told || told
 	if !known {
 		p.restart()
 	}
@@ -158,7 +174,7 @@ func (p *Placer) AwaitOrdered(ctx context.Context, r Release, came time.Time) er
 	done := make(chan error, 1)
 	p.mu.Lock()
 	g, _ := p.moveUp(r, came)
-	g.waiters = append(g.waiters, done)
+	g.told, g.waiters = true, append(g.waiters, done)
 	p.restart()
 	p.mu.Unlock()
 	select {

@@ -280,7 +280,9 @@ func TestThePlacerDoesNotEvenReadAnIndexDuringAStorm(t *testing.T) {
 		p, rc := f.placer(third, mayFill)
 		p.Calm.SetStorm(true)
 		p.Place(rc)
-		if f.wantHeld(); len(f.got[piece.Idle]) > 0 {
+		time.Sleep(longestHold - time.Second)
+		synctest.Wait()
+		if len(f.got[piece.Idle]) > 0 {
 			f.Errorf("%d pieces were read", len(f.got[piece.Idle]))
 		}
 		p.Calm.SetStorm(false)

@@ -8,7 +8,6 @@ import (
 
 	"swarmboot/internal/image/index"
 	"swarmboot/internal/image/piece"
-	"swarmboot/internal/image/profile"
 	"swarmboot/test/must"
 )
 
@@ -95,7 +94,7 @@ func TestAnUploadsLikelyPiecesGoAheadOfIdleWorkUnlessThatIsCapped(t *testing.T) 
 				c.Capped, c.WasRead = capped, func(name piece.Name) bool { return f.numbers[name] == changedPieces }
 			})
 			f.upload(p, false, nil)
-			likely := count(changedPieces-profile.GuessedRun, changedPieces)
+			likely := count(0, changedPieces)
 			slices.Reverse(likely)
 			if idle := f.order(); !slices.Equal(idle[:len(likely)], likely) {
 				f.Errorf("the idle work is %v", idle)

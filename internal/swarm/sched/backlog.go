@@ -155,7 +155,8 @@ func (s *Scheduler) refill(l *lane) {
 		}
 	}
 	if len(l.queues[piece.Idle]) > 0 && s.inLull() && !s.world.Congested() {
-		s.start(l, piece.Idle, min(room, idleWindow))
+		window, _ := s.idleLimits()
+		s.start(l, piece.Idle, min(room, window))
 	}
 }
 
@@ -182,8 +183,8 @@ func (s *Scheduler) start(l *lane, urgency piece.Urgency, room int) {
 			f.chargeLane(f.charge())
 			s.advance(f)
 		}
-		if urgency == piece.Idle && s.config.IdleRate > 0 {
-			s.backlog.idleAt = max(s.backlog.idleAt, s.now-TickInterval) + time.Duration(int64(ref.Size)*int64(time.Second)/s.config.IdleRate)
+		if _, rate := s.idleLimits(); urgency == piece.Idle && rate > 0 {
+			s.backlog.idleAt = max(s.backlog.idleAt, s.now-TickInterval) + time.Duration(int64(ref.Size)*int64(time.Second)/rate)
 		}
 	}
 	if len(*queue) == 0 {

@@ -1,6 +1,7 @@
 package sched
 
 import (
+	"cmp"
 	"slices"
 
 	"swarmboot/internal/image/piece"
@@ -16,7 +17,23 @@ const (
 	ToOwnGuests
 	// ToStorm holds idle work, as every other host does. What is on its way is still served: refused, it would end at an origin.
 	ToStorm
+	// Trickle lets a little idle work run between guests' fetches, on a host that has waited too long for a quiet moment.
+	Trickle
 )
+
+// trickleRate is in bytes a second. A tick's worth takes 2 ms of a link of 1 Gb/s, and all of it about a thirtieth of a processor.
+const trickleRate = 5 << 20
+
+// Holds reports whether no idle work may start.
+func (y Yield) Holds() bool { return y == ToOwnGuests || y == ToStorm }
+
+// idleLimits returns the most idle bytes that a lane may have in flight, and their rate, which is 0 if it has no cap.
+func (s *Scheduler) idleLimits() (window int, rate int64) {
+	if s.yield == Trickle {
+		return 1, min(trickleRate, cmp.Or(s.config.IdleRate, trickleRate))
+	}
+	return idleWindow, s.config.IdleRate
+}
 
 // SetYield holds idle work back, or lets it go on.
 func (s *Scheduler) SetYield(to Yield) {
@@ -27,7 +44,10 @@ func (s *Scheduler) SetYield(to Yield) {
 
 // inLull reports whether idle work may start.
 func (s *Scheduler) inLull() bool {
-	return s.yield == ToNobody && !slices.ContainsFunc(s.active, func(f *fetch) bool { return f.urgency < piece.Idle })
+	if s.yield.Holds() || s.yield == Trickle && s.starved() {
+		return false
+	}
+	return !slices.ContainsFunc(s.active, func(f *fetch) bool { return f.urgency < piece.Idle })
 }
 
 // wantIdly has a reader wait in the backlog, so that it yields to other work and keeps to the rate cap.

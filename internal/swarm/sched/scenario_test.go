@@ -153,7 +153,7 @@ func (s *stage) do(st step) error {
 	case "guess":
 		s.sched.Prefetch(piece.Guess, refs, urgency)
 	case "yield":
-		s.sched.SetYield(map[string]Yield{"nobody": ToNobody, "guests": ToOwnGuests, "storm": ToStorm}[rest[0]])
+		s.sched.SetYield(map[string]Yield{"nobody": ToNobody, "guests": ToOwnGuests, "storm": ToStorm, "trickle": Trickle}[rest[0]])
 	case "forget":
 		s.sched.Forget(uint64(st.number("tag", 0)))
 	case "expect":
