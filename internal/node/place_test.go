@@ -238,6 +238,11 @@ func TestABranchIsPlacedOnlyOnceItsJobsHaveEarnedThat(t *testing.T) {
 	later := f.publish("later", "rc", other)
 	h := f.newHost()
 	must.Get(h.Warm(t.Context(), nodeapi.Warm{Image: "later", Wait: true}))
+	eventually(t, "the host has heard of both", func() bool {
+		h.node.earned.mu.Lock()
+		defer h.node.earned.mu.Unlock()
+		return len(h.node.earned.releases) == 2
+	})
 	h.bootBriefly("rc")
 	eventually(t, "placement ends", func() bool { return len(h.status().Placing) == 0 })
 	if placed := h.node.placer.Digests(); !slices.Equal(placed, []piece.Name{later.Digest}) {

@@ -197,12 +197,9 @@ func TestAnImageIsWarmWhileHostsHoldIt(t *testing.T) {
 	images := []string{"rc2", "b", "c", "d", "e"}
 	f.publishAll(images...)
 	must.Pass(t, f.Up(t.Context()))
-	_, err := probe.Output(f.Hosts[0].Command(t.Context(), "warm", "rc2", "--farm", "--wait", "--origins", f.Origins.Addrs(), "--key", f.Key))
-	must.Pass(t, err)
-	for _, image := range images[1:] {
-		for _, host := range f.Hosts {
-			f.boot(host, image, "vm")
-		}
+	for _, image := range images {
+		_, err := probe.Output(f.Hosts[0].Command(t.Context(), "warm", image, "--farm", "--wait", "--origins", f.Origins.Addrs(), "--key", f.Key))
+		must.Pass(t, err)
 	}
 	page := f.openPage()
 	page.shows("#images table", "Warm on", "(3 of 3 hosts,?){5}")
