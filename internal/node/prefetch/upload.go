@@ -102,7 +102,7 @@ func (p *Placer) readLeaf(ctx context.Context, leaf Leaf) {
 		return
 	}
 	host := p.standing()
-	if host.share == (grid.Share{}) { // it is drained
+	if !host.share.InService() {
 		return
 	}
 	urgency := piece.Idle
