@@ -24,6 +24,12 @@ func (c *statusCommand) Run(e *env) error {
 		table := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
 		defer table.Flush()
 		fmt.Fprintf(table, "node\t%s, rack %q, version %s, up %s\n", s.Addr, s.Rack, s.Version, time.Since(s.Started).Round(time.Second))
+		if s.Site != "" {
+			fmt.Fprintf(table, "site\t%s\n", s.Site)
+		}
+		if s.Mbit > 0 {
+			fmt.Fprintf(table, "link\tmeasured at %d Mb/s, so it serves %.1f%% of its rack's pieces\n", s.Mbit, 100*s.Share)
+		}
 		if s.Drain != "" {
 			fmt.Fprintf(table, "state\t%s\n", s.Drain)
 		}

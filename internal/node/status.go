@@ -19,11 +19,12 @@ import (
 // Status describes the node.
 func (n *Node) Status(ctx context.Context) (nodeapi.Status, error) {
 	stats := n.swarm.Stats()
+	view := n.swarm.View()
 	status := nodeapi.Status{
 		Version: n.config.Version, Addr: n.self.Addr, Site: n.self.Site, Rack: n.self.Rack, Started: n.started, Drain: n.drainState(n.guests()),
 		FromPeers: stats.FromPeers, FromOrigins: stats.FromOrigins, FromOtherRacks: stats.FromOtherRacks, Sent: stats.Sent,
 		Links: stats.Links, Cache: stats.Cache, Decoded: n.decoded.Stats(), Warming: n.warmer.names(), Origins: n.origins.CheckedIn(), Reads: n.reads.load(),
-		Placing: n.placer.Unfinished(), GuestBytes: n.guestBytes.Load(),
+		Placing: n.placer.Unfinished(), GuestBytes: n.guestBytes.Load(), Mbit: n.gauge.Mbit(), Share: view.Part(view.Position()),
 		// JSON shows these as lists even when they are empty.
 		Suspects: append([]string{}, stats.Suspects...), Waiting: append([]sched.Wait{}, stats.Waiting...),
 	}
@@ -70,7 +71,7 @@ func (n *Node) report() originapi.Report {
 	stats := n.swarm.Stats()
 	hostname, _ := os.Hostname() // only a label
 	report := originapi.Report{
-		Hostname: hostname, Key: n.config.Keys.Trust(), Drain: n.drainState(n.guests()),
+		Hostname: hostname, Key: n.config.Keys.Trust(), Drain: n.drainState(n.guests()), Mbit: n.gauge.Mbit(),
 		Started: n.started, FromPeers: stats.FromPeers, FromOrigins: stats.FromOrigins, Sent: stats.Sent,
 		Reads: n.reads.load(), Suspects: stats.Suspects, FailedWrites: n.reads.failedWrites.Load(), Pause: n.pauses.Last(),
 	}

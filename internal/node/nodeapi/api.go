@@ -42,6 +42,8 @@ type Status struct {
 	Addr    string     `json:"addr"`
 	Site    string     `json:"site"`
 	Rack    string     `json:"rack"`
+	Mbit    int        `json:"mbit"`  // its link's measured speed, or 0
+	Share   float64    `json:"share"` // the fraction of its rack's pieces that it fetches and serves
 	Started time.Time  `json:"started"`
 	Drain   grid.Drain `json:"drain"` // "" for a host in service
 	// Members counts the hosts that are known and not down, this one included.

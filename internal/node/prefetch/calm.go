@@ -83,6 +83,13 @@ func (c *Calm) review() {
 	}
 }
 
+// Busy reports that it is not calm.
+func (c *Calm) Busy() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.busy || c.storm
+}
+
 // SetStorm takes the origins' word.
 func (c *Calm) SetStorm(on bool) {
 	c.mu.Lock()

@@ -126,8 +126,9 @@ type Update struct {
 type Report struct {
 	Hostname     string       `json:"hostname,omitempty"`
 	Drain        grid.Drain   `json:"drain,omitempty"`
-	Started      time.Time    `json:"started"`    // the node's start
-	FromPeers    int64        `json:"from_peers"` // bytes since the node started
+	Mbit         int          `json:"mbit,omitempty"` // as in grid.Member
+	Started      time.Time    `json:"started"`        // the node's start
+	FromPeers    int64        `json:"from_peers"`     // bytes since the node started
 	FromOrigins  int64        `json:"from_origins"`
 	Sent         int64        `json:"sent"`
 	Reads        Reads        `json:"reads"`

@@ -138,7 +138,8 @@ func (f *following) checkIn(ctx context.Context, origin string, told *receipts, 
 	}
 	hello := Hello{Self: f.Self, Run: f.run, Caller: ledger.Statement(), Origins: f.client.origins}
 	if f.Report != nil {
-		hello.Self.Drain = f.Report().Drain
+		report := f.Report()
+		hello.Self.Drain, hello.Self.Mbit = report.Drain, report.Mbit
 	}
 	for _, known := range ledger.Page().Known {
 		hello.Knows = append(hello.Knows, known.Name)

@@ -97,18 +97,20 @@ func (m *merger) reconsider(addresses []string) {
 	settled := slices.ContainsFunc(views, func(v *view) bool { return v.settled })
 	changed := !m.told
 	for _, addr := range addresses {
-		if addr == m.follower.Self.Addr {
-			continue
-		}
 		var best grid.Member
 		for _, v := range views {
 			if member, listed := v.members[addr]; listed && (best.Addr == "" || best.Down && !member.Down) {
 				best = member
 			}
 		}
+		self := m.follower.Self
+		if best.Addr == self.Addr { // it must route by the speed that the others have heard
+			self.Mbit = best.Mbit
+			best = self
+		}
 		if best.Addr != "" {
 			changed = m.set(best) || changed
-		} else if i, found := m.find(addr); found && settled {
+		} else if i, found := m.find(addr); found && settled && addr != self.Addr {
 			m.roster, changed = slices.Delete(m.roster, i, i+1), true
 		}
 	}

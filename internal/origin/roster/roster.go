@@ -8,6 +8,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"swarmboot/internal/image/store"
 	"swarmboot/internal/origin/catalog"
 	"swarmboot/internal/origin/originapi"
@@ -41,6 +43,8 @@ type entry struct {
 	checkIns int         // open now; after a restart the old one may outlast the new one's start
 	busy     bool        // it is up, and says that its guests are
 	expiry   *time.Timer // runs while the host is Down
+	// speedChanges keeps a faulty host from having its row deal its shares over and over.
+	speedChanges *rate.Limiter
 }
 
 // Roster lists the hosts and feeds its changes to them.
@@ -99,7 +103,7 @@ func (r *Roster) Join(member grid.Member) error {
 		if len(r.hosts) >= MaxHosts {
 			return retry.Later(fmt.Errorf("the roster is full at %d hosts", MaxHosts))
 		}
-		e = &entry{}
+		e = &entry{speedChanges: rate.NewLimiter(rate.Every(time.Minute), 4)}
 		r.hosts[member.Addr] = e
 	}
 	e.checkIns++
@@ -156,6 +160,10 @@ func (r *Roster) SetReport(addr string, report originapi.Report) {
 	e := r.hosts[addr]
 	e.Report, e.Reported = report, time.Now()
 	r.setBusy(e, report.Busy)
+	if e.Mbit != report.Mbit && e.speedChanges.Allow() { // otherwise a later report brings it again
+		e.Mbit = report.Mbit
+		r.announce(addr)
+	}
 	if e.Drain != report.Drain {
 		e.Drain = report.Drain
 		r.announce(addr)

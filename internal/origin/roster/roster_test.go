@@ -96,3 +96,22 @@ func TestJoinsAreCoalescedAndPrompt(t *testing.T) {
 		}
 	})
 }
+
+func TestAHostCannotKeepChangingItsSpeed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := New()
+		after := listen(t, r)
+		if err := r.Join(grid.Member{Addr: "a:1"}); err != nil {
+			t.Fatal(err)
+		}
+		after(2 * settle)
+		changes := 0
+		for second := range 100 {
+			r.SetReport("a:1", originapi.Report{Mbit: 100 + second})
+			changes += len(after(time.Second))
+		}
+		if changes != 5 {
+			t.Errorf("the hosts heard of %d changes, want four at once and one a minute", changes)
+		}
+	})
+}

@@ -71,9 +71,7 @@ func (c *Caller) RunOn(ctx context.Context, self string, raw net.Conn, ring *key
 	socket := &socket{Conn: raw}
 	c.socket.Store(socket)
 	defer context.AfterFunc(ctx, func() { raw.Close() })()
-	config = config.Clone()
-	config.NextProtos = []string{Protocol}
-	conn := tls.Client(socket, config)
+	conn := clientOn(socket, config)
 	hello, err := greet(conn, self, c.Site)
 	if err != nil {
 		return err

@@ -27,6 +27,12 @@ func Listen(l net.Listener, ring *keys.Ring, config *tls.Config) net.Listener {
 	return gate.ListenTLS(l, ring, config, func(raw net.Conn) net.Conn { return &socket{Conn: raw} })
 }
 
+func clientOn(socket *socket, config *tls.Config) *tls.Conn {
+	config = config.Clone()
+	config.NextProtos = []string{Protocol}
+	return tls.Client(socket, config)
+}
+
 // greet exchanges Hello, and returns the other end's.
 func greet(conn *tls.Conn, self, site string) (*wire.Message, error) {
 	_ = conn.SetDeadline(time.Now().Add(handshakeTime)) // fails only if closed, as the write then does

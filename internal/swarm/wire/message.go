@@ -28,7 +28,7 @@ const (
 	Ping                      // answered by Pong
 	Subscribe                 // send Have and Hot from now on
 
-	Piece  // Name, Data, Time (since the request arrived), Origin
+	Piece  // Name, Data, Time (since the request arrived), Origin; from a caller, it is filler
 	Refuse // Name, Addr (a host that may hold it, if any)
 	Pong   // Size: how many of the link's requests wait for the server's own sources
 	Have   // Keys: verified and synced here

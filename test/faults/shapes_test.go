@@ -1,0 +1,68 @@
+package faults
+
+import (
+	"encoding/json"
+	"testing"
+
+	"swarmboot/internal/lab/rig"
+	"swarmboot/internal/lab/rigtest"
+	"swarmboot/internal/lab/shape"
+	"swarmboot/internal/origin/dashboard"
+)
+
+func TestASlowHostGivesUpItsShareAndRemembersThat(t *testing.T) {
+	t.Parallel()
+	rigtest.NeedRoot(t)
+	f := newFarm(t, "gen:64MiB", rig.Config{Hosts: 5, Namespaces: true, HostMbit: 600,
+		Network: shape.Network{Links: []shape.Link{{Mbit: 10, Target: "host0"}}}})
+	slow, fast := f.Hosts[0], f.Hosts[1:]
+	f.up()
+	f.until("the fast hosts share all pieces among themselves", func() bool {
+		sum := 0.0
+		for _, m := range fast {
+			sum += f.status(m).Share
+		}
+		return sum == 1 && f.status(slow).Share == 0
+	})
+	f.boot(fast, scan(16*mib))
+
+	f.must(slow.Only().Stop(), f.Origins.Stop(), fast.Stop(), slow.Only().Start())
+	f.await(slow.Only(), 1)
+	if status := f.status(slow); status.Mbit == 0 || status.Share != 0 {
+		t.Errorf("after a restart it knows a speed of %d Mb/s, and has a share of %.2f", status.Mbit, status.Share)
+	}
+}
+
+func TestASiteKeepsToItselfUntilItHasNoOtherSource(t *testing.T) {
+	t.Parallel()
+	f := newFarm(t, "gen:128MiB", rig.Config{Hosts: 4, NodeFlags: []string{noFill}})
+	east, west := f.Hosts[:2], f.Hosts[2:]
+	for site, machines := range map[string]rig.Group{"east": {east[0], east[1], f.Origins[0]}, "west": {west[0], west[1], f.Origins[1]}} {
+		for _, m := range machines {
+			m.Flags = []string{"--site", site}
+		}
+	}
+	sent := func(hosts rig.Group) int64 { return f.status(hosts[0]).Sent + f.status(hosts[1]).Sent }
+	f.up()
+
+	f.boot(east, scan(64*mib))
+	var view dashboard.Farm
+	out, err := f.admin("farm", "--json")
+	f.must(err, json.Unmarshal([]byte(out), &view))
+	fromOrigin := map[string]int64{}
+	for _, origin := range view.Origins {
+		fromOrigin[origin.Addr] = origin.Bytes
+	}
+	// On a busy machine, a late read may also ask the far origin.
+	if own, far := fromOrigin[f.Origins[0].Addr], fromOrigin[f.Origins[1].Addr]; far >= own/4 || sent(west) > 0 {
+		t.Errorf("the east took %d bytes from its own origin, %d from the west's, and %d from its hosts", own, far, sent(west))
+	}
+
+	f.must(f.Origins[1].Only().Kill())
+	f.boot(west, scan(mib))
+	if f.status(west[0]).FromOrigins+f.status(west[1]).FromOrigins == 0 {
+		t.Error("a site that lost its origin did not turn to the other")
+	}
+	f.must(f.Origins[0].Only().Kill())
+	f.boot(west, scan(64*mib))
+}
