@@ -2,7 +2,8 @@ package device
 
 import (
 	"math/bits"
-	"sync"
+
+	"swarmboot/internal/platform/freelist"
 )
 
 const (
@@ -21,7 +22,7 @@ type Buffer struct {
 	charge charge
 }
 
-var bufferPools [largestBuffer + 1]sync.Pool
+var bufferPools [largestBuffer + 1]freelist.List[*Buffer]
 
 func bufferClass(size int) int { return max(smallestBuffer, bits.Len(uint(max(size, 1)-1))) }
 
@@ -30,10 +31,7 @@ func bufferBytes(size int) int64 { return 1 << bufferClass(size) }
 
 func newBuffer(size int, c charge) *Buffer {
 	class := bufferClass(size)
-	b, _ := bufferPools[class].Get().(*Buffer)
-	if b == nil {
-		b = &Buffer{bytes: make([]byte, Headroom+1<<class), class: class}
-	}
+	b := bufferPools[class].Get(func() *Buffer { return &Buffer{bytes: make([]byte, Headroom+1<<class), class: class} })
 	b.bytes, b.charge = b.bytes[:Headroom+size], c
 	return b
 }

@@ -83,7 +83,7 @@ const recoveryBuffers = 8
 // borrowBuffer waits for a buffer in which to check or rewrite records.
 func (b *Budget) borrowBuffer() *recordBuffer {
 	b.buffers <- struct{}{}
-	return recordBuffers.Get().(*recordBuffer)
+	return recordBuffers.Get(newRecordBuffer)
 }
 
 func (b *Budget) returnBuffer(buf *recordBuffer) {

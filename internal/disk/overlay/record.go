@@ -2,7 +2,8 @@ package overlay
 
 import (
 	"encoding/binary"
-	"sync"
+
+	"swarmboot/internal/platform/freelist"
 
 	"swarmboot/internal/platform/checksum"
 )
@@ -24,7 +25,9 @@ const (
 // recordBuffer fits any record. All overlays share them, so that a new one touches no new memory, and an idle one holds none.
 type recordBuffer [headerSize + maxRecord/chunkSize*chunkStride]byte
 
-var recordBuffers = sync.Pool{New: func() any { return new(recordBuffer) }}
+var recordBuffers freelist.List[*recordBuffer]
+
+func newRecordBuffer() *recordBuffer { return new(recordBuffer) }
 
 var le = binary.LittleEndian
 

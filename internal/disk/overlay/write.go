@@ -99,7 +99,7 @@ func (d *Disk) appendRecord(h header, data []byte, by author) error {
 		return err
 	}
 	h.durable = d.durable.Load()
-	buf := recordBuffers.Get().(*recordBuffer)
+	buf := recordBuffers.Get(newRecordBuffer)
 	defer recordBuffers.Put(buf)
 	if _, err := head.unsynced().WriteAt(d.salt.encode(buf[:], d.end, h, data), d.end-head.start); err != nil {
 		d.torn = true

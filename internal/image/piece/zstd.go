@@ -5,6 +5,8 @@ import (
 	"sync"
 
 	"github.com/klauspost/compress/zstd"
+
+	"swarmboot/internal/platform/freelist"
 )
 
 // The options are constant and valid, so the constructors cannot fail.
@@ -12,12 +14,13 @@ var (
 	quickEncoders    = zstdEncoders(zstd.SpeedDefault)
 	thoroughEncoders = zstdEncoders(zstd.SpeedBetterCompression)
 
-	zstdDecoders = sync.Pool{New: func() any {
-		decoder, _ := zstd.NewReader(nil, zstd.WithDecoderConcurrency(1), zstd.WithDecoderMaxMemory(MaxPlain),
-			zstd.WithDecoderLowmem(false))
-		return decoder
-	}}
+	zstdDecoders freelist.List[*zstd.Decoder]
 )
+
+func newZstdDecoder() *zstd.Decoder {
+	decoder, _ := zstd.NewReader(nil, zstd.WithDecoderConcurrency(1), zstd.WithDecoderMaxMemory(MaxPlain), zstd.WithDecoderLowmem(false))
+	return decoder
+}
 
 func zstdEncoders(level zstd.EncoderLevel) *sync.Pool {
 	return &sync.Pool{New: func() any {
@@ -47,7 +50,7 @@ func zstdSize(body []byte) (uint64, error) {
 }
 
 func decodeZstd(plain, body []byte) error {
-	decoder := zstdDecoders.Get().(*zstd.Decoder)
+	decoder := zstdDecoders.Get(newZstdDecoder)
 	defer zstdDecoders.Put(decoder)
 	decoded, err := decoder.DecodeAll(body, plain[:0])
 	if err != nil {
