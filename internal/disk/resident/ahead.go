@@ -12,7 +12,7 @@ const (
 )
 
 // Expect says that guests will probably read these pieces, in this order. Each is decoded when it arrives or,
-// if the cache has it, in the background. A piece that is wanted Soon takes the place of others; a Bulk one needs room.
+// if the cache has it, in the background. A piece that is wanted Soon takes the place of others, unless the set thrashes; a Bulk one needs room.
 // It returns the pieces that have yet to arrive.
 func (s *Set) Expect(refs []piece.Ref, urgency piece.Urgency) (missing []piece.Ref) {
 	var cached []piece.Name
@@ -127,7 +127,7 @@ func (s *Set) nextToLoad(bulkToo bool) (piece.Name, piece.Urgency, bool) {
 		name := (*queue)[0]
 		lacked := s.pieces[name.Key()] == nil
 		if lacked && !s.mayDecode(piece.MaxPlain, urgency, now) {
-			s.later = nil // the set is full
+			*queue = nil // the set is full
 			break
 		}
 		*queue = (*queue)[1:]

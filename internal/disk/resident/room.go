@@ -10,6 +10,9 @@ import (
 const (
 	// staleAfter is how long a shelf is safe from pieces that no guest is about to read. It outlasts a boot.
 	staleAfter = time.Minute
+	// A set thrashes if it reuses a shelf within thrashTime of its last use. Most of what it decoded ahead of guests would then be gone
+	// before they came. See journal/little-memory.md.
+	thrashTime = time.Second
 	// tendEvery is how soon a set that nobody uses follows a lower limit.
 	tendEvery = time.Second
 	// The limit is asked for again after this many shelves, since the heap may be growing as fast.
@@ -18,7 +21,9 @@ const (
 
 // mayDecode reports whether a piece of that urgency is worth decoding now. It needs s.mu.
 func (s *Set) mayDecode(size int, urgency piece.Urgency, now time.Duration) bool {
-	if urgency <= piece.Soon || s.arena.mayGrow() || s.arena.fits(size) && !s.crowded(now) {
+	if urgency <= piece.Soon {
+		return urgency == piece.Demand || now-s.lastThrashed > thrashTime
+	} else if s.arena.mayGrow() || s.arena.fits(size) && !s.crowded(now) {
 		return true
 	}
 	oldest := s.arena.oldest()
@@ -38,6 +43,9 @@ func (s *Set) startShelf(now time.Duration) bool {
 		}
 		if now-victim.used <= staleAfter {
 			s.lastCrowded = now
+		}
+		if now-victim.used <= thrashTime {
+			s.lastThrashed = now
 		}
 		bytes = s.evict(victim)
 	}

@@ -51,16 +51,17 @@ type Set struct {
 	workers   sync.WaitGroup
 	unchecked atomic.Int32 // shelves started since the limit was asked for
 
-	mu          sync.Mutex        // guards the rest, and the shelves
-	pieces      map[uint64]*entry // by Name.Key
-	arena       arena
-	lastRead    time.Duration             // by a guest
-	lastCrowded time.Duration             // when a shelf was last reused before it was stale
-	expected    recent.Map[piece.Urgency] // by Name.Key
-	soon        []piece.Name              // expected, and in the cache
-	later       []piece.Name
-	stats       Stats
-	closed      bool // the limit stays at 0
+	mu           sync.Mutex        // guards the rest, and the shelves
+	pieces       map[uint64]*entry // by Name.Key
+	arena        arena
+	lastRead     time.Duration             // by a guest
+	lastCrowded  time.Duration             // when a shelf was last reused before it was stale
+	lastThrashed time.Duration             // and within thrashTime of its use
+	expected     recent.Map[piece.Urgency] // by Name.Key
+	soon         []piece.Name              // expected, and in the cache
+	later        []piece.Name
+	stats        Stats
+	closed       bool // the limit stays at 0
 }
 
 // entry is a piece's place on a shelf. Whoever reads or writes plain has the shelf pinned.
@@ -97,7 +98,7 @@ func New(config Config) *Set {
 		config: config, born: time.Now(), wake: make(chan struct{}, 1), stop: make(chan struct{}), turns: newTurns(),
 		pieces: map[uint64]*entry{}, expected: recent.Map[piece.Urgency]{Limit: maxExpected},
 		arena:    arena{pool: cmp.Or(config.Slabs, new(slab.Pool)), limit: config.Max},
-		lastRead: longAgo, lastCrowded: longAgo,
+		lastRead: longAgo, lastCrowded: longAgo, lastThrashed: longAgo,
 	}
 	for range loaders {
 		s.workers.Go(s.load)

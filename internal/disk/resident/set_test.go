@@ -187,6 +187,7 @@ func TestOnlyWhatIsWantedSoonDisplacesWhatIsInUse(t *testing.T) {
 		if r.arrive(next); r.read(inUse) != 0 {
 			r.t.Fatal("a bulk piece displaced one in use")
 		}
+		time.Sleep(2 * thrashTime)
 		r.Expect(next, piece.Soon)
 		if r.arrive(next); r.read(next) != 0 {
 			r.t.Fatal("a piece that was wanted soon found no room")
@@ -195,6 +196,24 @@ func TestOnlyWhatIsWantedSoonDisplacesWhatIsInUse(t *testing.T) {
 		r.Expect(inUse, piece.Bulk)
 		if r.arrive(inUse); r.read(inUse) != 0 {
 			r.t.Fatal("stale pieces kept their place")
+		}
+	})
+}
+
+func TestNothingIsDecodedAheadWhileTheSetThrashes(t *testing.T) {
+	withRig(t, 2, 4*perSlab, func(r *rig) {
+		next := r.refs[3*perSlab:]
+		r.read(r.refs[:3*perSlab])
+		before := r.Stats().Decoded
+		r.Expect(next, piece.Soon)
+		r.arrive(next)
+		if r.Stats().Decoded != before {
+			r.t.Fatal("a set that thrashes decoded ahead")
+		}
+		time.Sleep(2 * thrashTime)
+		r.arrive(next)
+		if r.read(next) != 0 {
+			r.t.Fatal("a set that has stopped thrashing did not decode ahead")
 		}
 	})
 }
