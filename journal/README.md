@@ -85,6 +85,7 @@ To understand the design, read [routing](routing.md), [piece-format](piece-forma
 |---|---|---|
 | [piece-format](piece-format.md) | Pieces are cut by content at 4 KiB blocks, compressed with zstd, and indexed by a tree. | Yes. [libzstd](libzstd.md) changed the encoder. |
 | [publish](publish.md) | An image is cut in parallel with the same digest on any number of cores, and stored in packs. | Yes. [publish-cost](publish-cost.md) changed how stored pieces are recognised. |
+| [waiting-for-images](waiting-for-images.md) | Jobs wait for an image by one long poll for each host, which is only a hint. | Yes. |
 | [publish-cost](publish-cost.md) | New pieces use a faster level of zstd, and a seal confirms an old piece without decoding it. | The seal does. [libzstd](libzstd.md) replaced the encoder, and [next-release](next-release.md) the reading of every old piece. |
 | [libzstd](libzstd.md) | libzstd compresses new pieces where there is a C compiler, and stored pieces keep their names. | Yes. |
 | [next-release](next-release.md) | Origins scrub their stores, so that a publish can trust receipts and need not read old pieces. | The scrub does. A publish [reads what it reuses](bugs/X3-publish-trusts-rotten-piece.md) again. |
