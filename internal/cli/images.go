@@ -59,13 +59,13 @@ func (c *imagesCommand) check(e *env) error {
 func printImages(e *env, all originapi.Overview) error {
 	return e.print(all.Images, func(w io.Writer) {
 		table := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
-		fmt.Fprintln(table, "NAME\tDIGEST\tSIZE\tPUBLISHED\tORIGINS\tHOSTS\tTAGS")
+		fmt.Fprintln(table, "NAME\tDIGEST\tSIZE\tPUBLISHED\tORIGINS\tHOSTS\tTAGS\tSTAGE")
 		for _, l := range all.Images {
 			if l.Removed {
 				l.Tags = []string{"(removed)"}
 			}
-			fmt.Fprintf(table, "%s\t%.12s\t%s\t%s\t%d/%d\t%d\t%s\n", l.Name, l.Digest, humanize.Bytes(uint64(l.Size)),
-				l.Published.Local().Format(time.DateTime), len(l.Origins), all.Origins, len(l.Hosts), cmp.Or(strings.Join(l.Tags, ","), "-"))
+			fmt.Fprintf(table, "%s\t%.12s\t%s\t%s\t%d/%d\t%d\t%s\t%s\n", l.Name, l.Digest, humanize.Bytes(uint64(l.Size)),
+				l.Published.Local().Format(time.DateTime), len(l.Origins), all.Origins, len(l.Hosts), cmp.Or(strings.Join(l.Tags, ","), "-"), l.Stage)
 		}
 		table.Flush()
 	})

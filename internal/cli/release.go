@@ -2,10 +2,12 @@ package cli
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/alecthomas/kong"
@@ -30,7 +32,7 @@ type releaseFlags struct {
 
 	To  []string `xor:"where" placeholder:"HOST:PORT" help:"Publish to these origins (default: --origins). It succeeds only if all hold the image."`
 	Key string   `default:"/etc/swarmboot/swarm.key" placeholder:"FILE" help:"With --to, a publisher's, a contributor's or the farm's key (default: ${default})."`
-	Tag []string `help:"With --to: also point this tag at the image, unless it has been moved since an earlier try. It can be given several times."`
+	Tag []string `help:"With --to: point this tag at the image once it is safe, unless the tag has been moved since it was bootable. It can be given several times."`
 	quorumFlag
 
 	Codec string `enum:"zstd,zstd-small,lz4" default:"zstd" help:"How new pieces are compressed: ${enum}. zstd-small sends the fewest bytes, and lz4 costs hosts the least CPU."`
@@ -140,7 +142,10 @@ func (c *releaseFlags) toOrigins(e *env, config publish.Config, least int, audie
 	defer client.Close()
 	tags, warms := slices.Compact(slices.Sorted(slices.Values(c.Tag))), audience == originapi.Everyone
 	var upload *originapi.Upload
-	err = c.run(e, config, result, func(ctx context.Context) (_ publish.Destination, err error) {
+	var announcing sync.Once
+	bootable := func(r store.Record) { announcing.Do(func() { e.sayBootable(r) }) }
+	staged := config.Repeatable()
+	open := func(ctx context.Context) (_ publish.Destination, err error) {
 		remark := time.AfterFunc(remarkAfter, func() { e.log.Warn("waiting for the origins, which may be busy with a gc or with other publishes") })
 		defer remark.Stop()
 		upload, err = client.UploadFor(ctx, least, audience)
@@ -153,10 +158,20 @@ func (c *releaseFlags) toOrigins(e *env, config publish.Config, least int, audie
 		if !warms {
 			upload.PlanTags(tags)
 		}
+		if staged {
+			upload.InStages(ctx, c.Name, bootable)
+		}
 		return upload, nil
-	})
+	}
+	err = c.run(e, config, result, open)
+	if staged && errors.Is(err, store.ErrIncomplete) {
+		e.log.Warn("the origins lack sound copies of some pieces, so the source is read again", "err", err)
+		err = originapi.AfterRepeat(err, c.run(e, config, result, open))
+	}
 	if err != nil {
 		return err
+	} else if config.Patch == nil {
+		bootable(result.Record)
 	}
 	result.Sent = new(upload.Sent())
 	result.Copies, result.Origins = upload.Copies()
@@ -182,6 +197,18 @@ func (c *releaseFlags) toOrigins(e *env, config publish.Config, least int, audie
 		}
 	}
 	return nil
+}
+
+// sayBootable writes to standard error, so that standard output has only the result of a publish that has succeeded.
+func (e *env) sayBootable(r store.Record) {
+	switch {
+	case e.stderr.json:
+		e.log.Info("bootable", "event", "bootable", "name", r.Name, "digest", r.Digest)
+	case e.json:
+		_ = json.NewEncoder(e.stderr.queue).Encode(map[string]any{"event": "bootable", "name": r.Name, "digest": r.Digest}) // the queue never fails
+	default:
+		e.remark("bootable %s@%s", r.Name, r.Digest)
+	}
 }
 
 // run cuts the input into a destination, and shows its progress.

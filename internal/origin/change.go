@@ -88,7 +88,7 @@ func permit(key keys.Holder, c catalog.Command) (catalog.Command, error) {
 	case c.ID == "" && c.Sweep == nil && c.ForgetHosts == nil || CheckLabel(c.ID) != nil:
 		return command, errors.New("the command needs a short ID")
 	case c.Bind != nil:
-		command.Bind = &catalog.Binding{Record: c.Bind.Record, Tags: c.Bind.Tags}
+		command.Bind = &catalog.Binding{Record: c.Bind.Record, Tags: c.Bind.Tags, Rereaders: max(c.Bind.Rereaders, 0), Since: c.Bind.Since}
 		record := &command.Bind.Record
 		record.Published, record.Unfinished = command.At, false
 		if key.Role == keys.Contributor {
@@ -126,7 +126,9 @@ func (o *Origin) prepareBinding(r *http.Request, b *catalog.Binding) (release fu
 		return nil, err
 	}
 	if _, unbound := o.catalog.Image(record.Name); errors.Is(unbound, store.ErrNotFound) {
-		err = o.checkUnbound(r, record)
+		err = o.checkUnbound(r, b)
+	} else if pending := o.catalog.Pending(record.Name); pending != nil {
+		b.Promised, err = pending.Tags, o.checkReadied(r, b)
 	}
 	if err != nil {
 		unclaim()
@@ -136,12 +138,27 @@ func (o *Origin) prepareBinding(r *http.Request, b *catalog.Binding) (release fu
 	return func() { unclaim(); unpin() }, nil
 }
 
-func (o *Origin) checkUnbound(r *http.Request, record *store.Record) (err error) {
-	if lease, err := o.leases.of(r); err != nil {
+// checkReadied fails unless the request's lease has passed the check that the binding's stage needs.
+func (o *Origin) checkReadied(r *http.Request, b *catalog.Binding) error {
+	lease, err := o.leases.of(r)
+	if err != nil {
 		return err
-	} else if !lease.hasReadied(record.Digest) {
-		return refused("image %s has not been uploaded", record.Name)
 	}
+	switch extent := lease.extent(b.Record.Digest); {
+	case extent == "":
+		return refused("image %s has not been uploaded", b.Record.Name)
+	case extent != originapi.Sound && b.Rereaders == 0:
+		return refused("image %s has not been reread", b.Record.Name)
+	default:
+		return nil
+	}
+}
+
+func (o *Origin) checkUnbound(r *http.Request, b *catalog.Binding) (err error) {
+	if err := o.checkReadied(r, b); err != nil {
+		return err
+	}
+	record := &b.Record
 	if _, err := o.store.Image(record.Name); errors.Is(err, store.ErrDamaged) {
 		return fmt.Errorf("what %s stands for is unknown, so remove the name, or restore its record: %w", record.Name, err)
 	}
@@ -193,7 +210,9 @@ func (o *Origin) claim(ctx context.Context, words []string) (release func(), _ e
 }
 
 func (o *Origin) auditOutcome(ctx context.Context, command catalog.Command, outcome catalog.Outcome) {
-	if command.Bind != nil {
+	if command.Bind != nil && command.Bind.Rereaders > 0 {
+		o.audit(ctx, "bootable", "image", outcome.Image.Name, "digest", outcome.Image.Digest, "tags", command.Bind.Tags)
+	} else if command.Bind != nil {
 		o.audit(ctx, "published", "image", outcome.Image.Name, "digest", outcome.Image.Digest)
 	}
 	for _, done := range slices.DeleteFunc(slices.Clone(outcome.Tagged), func(t catalog.Tagged) bool { return t.Stayed }) {

@@ -125,7 +125,7 @@ func (c *copier) copyImage(peer *originapi.Client, image store.Record) error {
 // fetchSound also reads the pieces that the store had already. One that no recorded image uses has been through no check.
 func (c *copier) fetchSound(peer *originapi.Client, image store.Record) (err error) {
 	if c.proof == nil {
-		c.proof, err = c.store.NewProof()
+		c.proof, err = c.newProof()
 	}
 	if err != nil {
 		return err

@@ -26,12 +26,15 @@ type leases struct {
 // A lease is one publish's.
 type lease struct {
 	*store.Lease
-	readied atomic.Pointer[piece.Name] // the digest that the store has whole, and that the lease keeps so
+	readied atomic.Pointer[originapi.Ready] // what the store was last found to have of the image, which the lease keeps
 }
 
-func (l *lease) hasReadied(digest piece.Name) bool {
-	readied := l.readied.Load()
-	return readied != nil && *readied == digest
+// extent is "" unless the lease has readied the image.
+func (l *lease) extent(digest piece.Name) originapi.Extent {
+	if readied := l.readied.Load(); readied != nil && readied.Record.Digest == digest {
+		return readied.Extent
+	}
+	return ""
 }
 
 // lease keeps gc from the pieces that the publisher asks about, for as long as the request lasts.
@@ -48,6 +51,7 @@ func (o *Origin) lease(w http.ResponseWriter, r *http.Request) error {
 		return err
 	}
 	defer held.Close()
+	held.Proof.Yield = o.yieldToHosts
 	if _, taken := o.leases.open.LoadOrStore(id, &lease{Lease: held}); taken {
 		return refused("another publish has this lease")
 	}
@@ -68,7 +72,7 @@ func (all *leases) of(r *http.Request) (*lease, error) {
 
 func (all *leases) haveReadied(digest piece.Name) bool {
 	for _, held := range all.open.Range {
-		if held.(*lease).hasReadied(digest) {
+		if held.(*lease).extent(digest) != "" {
 			return true
 		}
 	}

@@ -103,7 +103,7 @@ func TestGCKeepsWhatAProvedCommitHasOfItsParent(t *testing.T) {
 	s, record := r.origins[0], r.publish("parent", randomImage(1, 1<<20))
 	must.Pass(t, r.remove("parent"))
 	record.Name, record.Commit = "debug", true
-	must.Get(s.ready(s.holdLease(t.Context()), record))
+	must.Get(s.ready(s.holdLease(t.Context()), originapi.Ready{Record: record, Extent: originapi.Sound}))
 	if must.Get(s.store.Collect(t.Context(), store.Plan{Free: []string{"parent"}})); !s.hasData(record) {
 		t.Error("gc freed it")
 	}
@@ -122,7 +122,7 @@ func TestGCKeepsAnImageWhoseNameIsBeingBound(t *testing.T) {
 	ctx, killPublisher := context.WithCancel(t.Context())
 	defer killPublisher()
 	request := s.holdLease(ctx)
-	must.Get(s.ready(request, record))
+	must.Get(s.ready(request, originapi.Ready{Record: record, Extent: originapi.Sound}))
 	save := s.hangOn(s.savesChange("new"))
 	var binding errgroup.Group
 	binding.Go(func() error {

@@ -3,10 +3,12 @@ package origin
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"net/http"
 	"time"
 
+	"swarmboot/internal/image/piece"
 	"swarmboot/internal/image/store"
 	"swarmboot/internal/origin/originapi"
 )
@@ -20,7 +22,7 @@ func (o *Origin) proveStore(w http.ResponseWriter, r *http.Request) error {
 		return err
 	}
 	defer o.proving.Release(1)
-	proof, err := o.store.NewProof()
+	proof, err := o.newProof()
 	if err != nil {
 		return err
 	}
@@ -43,38 +45,29 @@ func (o *Origin) proveStore(w http.ResponseWriter, r *http.Request) error {
 func (o *Origin) proveDuties(ctx context.Context, proof *store.Proof) originapi.Proven {
 	result := originapi.Proven{Done: true, Run: o.farm.run}
 	for _, image := range o.duties() {
-		switch lacking, err := o.prove(ctx, proof, image); {
-		case err != nil:
+		switch err := o.complete(ctx, image, proof.Damaged); {
+		case err == nil:
+		case !errors.Is(err, store.ErrIncomplete):
 			result.Failure = fmt.Sprintf("image %s: %v", image.Name, err)
 			return result
-		case lacking > 0 && image.recorded:
+		case image.recorded:
 			result.Damaged = append(result.Damaged, image.Name)
-		case lacking > 0:
+		default:
 			result.Unrecorded = append(result.Unrecorded, image.Name)
 		}
 	}
 	return result
 }
 
-// proveCommit reads a commit before it has a name.
-func (o *Origin) proveCommit(ctx context.Context, record store.Record) error {
-	proof, err := o.store.NewProof()
-	if err != nil {
-		return err
+// complete asks the other origins for the pieces that list finds lacking in an image. It fails with store.ErrIncomplete if any still are.
+func (o *Origin) complete(ctx context.Context, image duty, list func(context.Context, store.Record) ([]piece.Ref, error)) error {
+	lacking, err := list(ctx, image.Record)
+	if err == nil && len(lacking) > 0 {
+		o.mend(ctx, image, len(lacking))
+		lacking, err = list(ctx, image.Record)
 	}
-	lacking, err := o.prove(ctx, proof, duty{Record: record})
-	if err == nil && lacking > 0 {
-		err = fmt.Errorf("image %s is %w: at least %d pieces of its parent are missing or damaged", record.Name, store.ErrIncomplete, lacking)
+	if err == nil && len(lacking) > 0 {
+		err = fmt.Errorf("image %s is %w: at least %d pieces are missing or damaged", image.Name, store.ErrIncomplete, len(lacking))
 	}
 	return err
-}
-
-// prove returns how many of an image's pieces have no sound copy here, once the other origins have been asked for them.
-func (o *Origin) prove(ctx context.Context, proof *store.Proof, image duty) (lacking int, err error) {
-	damaged, err := proof.Damaged(ctx, image.Record)
-	if err == nil && len(damaged) > 0 {
-		o.mend(ctx, image, len(damaged))
-		damaged, err = proof.Damaged(ctx, image.Record)
-	}
-	return len(damaged), err
 }

@@ -45,6 +45,8 @@ func (o *Origin) routes() http.Handler {
 	route(originapi.PathLookUp, answer(o.lookUp), adders...)
 	route(originapi.PathLease, o.lease, adders...)
 	route(originapi.PathFind, o.findContents, adders...)
+	route(originapi.PathFindUnread, o.findContents, adders...)
+	route(originapi.PathReadAhead, answer(o.readAhead), adders...)
 	route(originapi.PathOffer, answer(o.offer), adders...)
 	route(originapi.PathUpload, o.upload, keys.Publisher, keys.Contributor, keys.Origin)
 	route(originapi.PathRelay, o.relay, adders...)

@@ -5,7 +5,6 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
-	"fmt"
 	"net/http"
 	"slices"
 	"sync"
@@ -13,17 +12,12 @@ import (
 
 	"swarmboot/internal/image/store"
 	"swarmboot/internal/origin/catalog"
-	"swarmboot/internal/platform/retry"
 )
 
 // This file keeps the store's records and tombstones in line with the catalogue.
 
-const (
-	// finishPause is the wait before an image that was not whole is looked at again.
-	finishPause = 5 * time.Second
-	// noticePatience is how long a lookup waits for the log to take a proposal.
-	noticePatience = time.Second
-)
+// noticePatience is how long a lookup waits for the log to take a proposal.
+const noticePatience = time.Second
 
 // look lists the store, and tells the hosts of any change.
 func (o *Origin) look() error {
@@ -165,30 +159,7 @@ func (o *Origin) setAside(ctx context.Context, record store.Record) error {
 	return errors.Join(o.store.Drop(ctx, record.Name), o.look()) // finishPublishes writes the new record
 }
 
-// ready reports whether the store has an upload whole, and lets its lease bind it. A commit's publisher has offered only what differs
-// from the parent, so all of that image is read.
-func (o *Origin) ready(r *http.Request, record store.Record) (store.Record, error) {
-	if err := cmp.Or(record.Check(), callerOf(r.Context()).MayAdd(record.Name)); err != nil {
-		return record, refused("%w", err)
-	}
-	lease, err := o.leases.of(r)
-	if err != nil {
-		return record, err
-	}
-	lease.Keep(record.Digest)
-	if record.Commit {
-		err = o.proveCommit(r.Context(), record)
-	} else if missing, listErr := o.store.Missing(r.Context(), record); listErr != nil || len(missing) > 0 {
-		err = cmp.Or(listErr, fmt.Errorf("%d pieces of %s have gone since they were offered, so publish it again", len(missing), record.Name))
-	}
-	if err != nil {
-		return record, retry.Later(err)
-	}
-	lease.readied.Store(&record.Digest)
-	return record, nil
-}
-
-// offerImage ends a publish, once the name is bound.
+// offerImage follows the binding of a name.
 func (o *Origin) offerImage(r *http.Request, ref catalog.Ref) (none struct{}, _ error) {
 	if err := callerOf(r.Context()).MayAdd(ref.Name); err != nil {
 		return none, refused("%w", err)
@@ -220,51 +191,4 @@ func (o *Origin) shelve(record store.Record) error {
 	}
 	o.census.sawWhole(record.Digest)
 	return o.look()
-}
-
-// finishPublishes records the images that have a name and all their pieces, but whose publisher has not said so.
-// A name is bound only once the pieces are durable, so whatever cuts a publish off after that, it completes.
-func (o *Origin) finishPublishes() {
-	due := map[string]time.Time{}
-	o.every(lookPeriod, "finish a publish", func() (failures error) {
-		before := due
-		due = map[string]time.Time{}
-		_, unheld := o.catalog.Live()
-		for _, record := range unheld {
-			at, seen := before[record.Name] // its publisher gets one round
-			if seen && time.Now().After(at) && o.ctx.Err() == nil && o.estranged() == nil {
-				if err := o.shelveSound(record); err == nil {
-					o.log.Info("finished a publish that had broken off", "image", record.Name)
-				} else if !errors.Is(err, store.ErrIncomplete) { // the copier's job
-					failures = errors.Join(failures, err)
-				}
-				at = time.Now().Add(finishPause)
-			}
-			due[record.Name] = at
-		}
-		return failures
-	})
-}
-
-// shelveSound is shelve for an image that may reuse pieces which no check has read. It fails with store.ErrIncomplete
-// also if the publisher or the copier records the image first, and then reads no more.
-func (o *Origin) shelveSound(record store.Record) error {
-	ctx, cancel := context.WithCancel(o.ctx)
-	defer cancel()
-	o.tasks.Go(func() {
-		for !o.catalog.Holds(record.Name) && retry.Sleep(ctx, announcePause) {
-			continue
-		}
-		cancel()
-	})
-	lacking, err := o.store.Missing(ctx, record) // which costs far less
-	if err == nil && len(lacking) == 0 {
-		lacking, err = o.store.Damaged(ctx, record)
-	}
-	if len(lacking) > 0 || ctx.Err() != nil {
-		return store.ErrIncomplete
-	} else if err != nil {
-		return err
-	}
-	return o.shelve(record)
 }

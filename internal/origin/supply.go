@@ -49,6 +49,9 @@ func (o *Origin) giveStock(*http.Request, struct{}) (originapi.Stock, error) {
 			stock.Profiles[image.Digest] = cmp.Or(xxh3.Hash(fmt.Append(nil, boots)), 1)
 		}
 	}
+	for name := range o.reread.Range {
+		stock.Reread = append(stock.Reread, name.(string))
+	}
 	return stock, nil
 }
 

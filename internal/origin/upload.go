@@ -1,21 +1,25 @@
 package origin
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
+	"runtime"
 	"sync"
 
 	"github.com/go-json-experiment/json"
 
+	"swarmboot/internal/image/index"
 	"swarmboot/internal/image/piece"
 	"swarmboot/internal/image/store"
 	"swarmboot/internal/origin/originapi"
 	"swarmboot/internal/platform/retry"
 )
 
-// findShare is how many contents one goroutine looks up: enough to repay its start, and few enough to spread the reading.
+// findShare is the fewest contents that repay a goroutine's start.
 const findShare = 256
 
 // findContents spares a publisher from compressing what is here. Its lists are too long for encoding/json to be quick.
@@ -28,24 +32,30 @@ func (o *Origin) findContents(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	finds, err := o.find(r.Context(), lease.Lease, contents)
+	lookUp := lease.Find
+	if r.URL.Path == originapi.PathFindUnread {
+		lookUp = lease.FindUnread
+	}
+	finds, err := o.find(r.Context(), lookUp, contents)
 	if err == nil {
 		_ = json.MarshalWrite(w, finds) // fails only if the caller has gone
 	}
 	return err
 }
 
-func (o *Origin) find(ctx context.Context, lease *store.Lease, contents originapi.Contents) (originapi.Finds, error) {
+func (o *Origin) find(ctx context.Context, lookUp func(...store.Content) []store.Found, contents originapi.Contents) (originapi.Finds, error) {
 	finds := make(originapi.Finds, len(contents))
 	var shares sync.WaitGroup
 	defer shares.Wait()
-	for first := 0; first < len(contents); first += findShare {
+	// Neighbouring shares' pieces are mixed in the packs, so each edge is read twice. Two requests are in flight.
+	share := max(findShare, 1+len(contents)/max(1, runtime.GOMAXPROCS(0)/4))
+	for first := 0; first < len(contents); first += share {
 		if err := o.finding.Acquire(ctx, 1); err != nil {
 			return nil, err
 		}
 		shares.Go(func() {
 			defer o.finding.Release(1)
-			copy(finds[first:], lease.Find(contents[first:min(first+findShare, len(contents))]...))
+			copy(finds[first:], lookUp(contents[first:min(first+share, len(contents))]...))
 		})
 	}
 	return finds, nil
@@ -87,4 +97,40 @@ func (o *Origin) receive(w http.ResponseWriter, r *http.Request, peers []*origin
 		_, _ = fmt.Fprint(w, tally) // fails only if the caller has gone
 	}
 	return err
+}
+
+// ready checks that the store has as much of an upload as the publisher says, and then lets its lease bind it.
+func (o *Origin) ready(r *http.Request, asked originapi.Ready) (none struct{}, _ error) {
+	record := asked.Record
+	if err := cmp.Or(record.Check(), callerOf(r.Context()).MayAdd(record.Name)); err != nil {
+		return none, refused("%w", err)
+	}
+	lease, err := o.leases.of(r)
+	if err != nil {
+		return none, err
+	}
+	lease.Keep(record.Digest)
+	switch asked.Extent {
+	case originapi.Whole:
+		err = o.complete(r.Context(), duty{Record: record}, o.store.Missing)
+	case originapi.Sound:
+		err = o.complete(r.Context(), duty{record, o.catalog.Holds(record.Name)}, lease.Proof.DamagedOld)
+	default:
+		err = refused("no upload has the extent %.20q", asked.Extent)
+	}
+	if err == nil {
+		lease.readied.Store(&asked)
+	} else if !errors.Is(err, store.ErrIncomplete) && !errors.Is(err, originapi.ErrRefused) {
+		err = retry.Later(err)
+	}
+	return none, err
+}
+
+// readAhead spares ready the reading of an image that the upload will mostly consist of.
+func (o *Origin) readAhead(r *http.Request, digest piece.Name) (none struct{}, _ error) {
+	lease, err := o.leases.of(r)
+	if err == nil {
+		_, err = lease.Proof.DamagedOld(r.Context(), store.Record{Digest: digest, Size: index.AnySize})
+	}
+	return none, err
 }

@@ -18,6 +18,8 @@ type pack struct {
 	modified   time.Time // under Store.refreshing: the file's, just before its table was read
 	hasGaps    bool      // its rows do not cover all of its bytes
 	sum        uint64    // of its entries
+	rows       int
+	firstRow   uint32 // its offset
 
 	mu      sync.RWMutex // read-locked while file is in use; TryRead does not wait for it
 	file    vfs.File     // nil while closed

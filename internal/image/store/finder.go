@@ -16,6 +16,7 @@ type Finder struct {
 	store      *Store
 	table      *table
 	inspection *inspection
+	proof      *Proof         // knows which pieces have been read
 	byHint     func() entries // where the rows are
 	release    func()
 }
@@ -75,7 +76,7 @@ func (s *Store) NewFinder(ctx context.Context) (*Finder, error) {
 
 // finderOf leaves the sorting to the first Find, so that a publisher's origins do it at the same time.
 func (s *Store) finderOf(t *table) *Finder {
-	return &Finder{store: s, table: t, inspection: s.inspect(t), byHint: sync.OnceValue(func() entries { return s.hints.update(s.fs, t) })}
+	return &Finder{store: s, table: t, inspection: s.inspect(t), proof: s.proofOf(t), byHint: sync.OnceValue(func() entries { return s.hints.update(s.fs, t) })}
 }
 
 // Close lets collection go on.
@@ -84,7 +85,7 @@ func (f *Finder) Close() { f.release() }
 // Found is what a store has of some content.
 type Found struct {
 	Ref  piece.Ref // of a piece that seems to have it, or zero
-	Held bool      // the piece is sound, and has it
+	Held bool      // the piece has it, and is not known to be damaged
 }
 
 // A nominee is a row whose hint matches.
@@ -92,11 +93,15 @@ type nominee struct {
 	asked int      // which content
 	place location // of the row
 	row   packRow  // zero if it is unreadable
+	sum   key      // zero if the piece is to be read
 }
 
 // Find reads from the device the pieces that may have each content, until one does.
 // It is safe for concurrent use, and quickest for hundreds at once.
-func (f *Finder) Find(contents ...Content) []Found {
+func (f *Finder) Find(contents ...Content) []Found { return f.find(contents, false) }
+
+// find takes the word of a row's seal if bySeal is set, and then reads only the pieces that have no sums or are suspect.
+func (f *Finder) find(contents []Content, bySeal bool) []Found {
 	buf := piece.NewBuffer(piece.BufferSize)
 	defer piece.Recycle(buf)
 	finds, untried := make([]Found, len(contents)), make([]entries, len(contents))
@@ -112,13 +117,13 @@ func (f *Finder) Find(contents ...Content) []Found {
 		if len(round) == 0 {
 			return finds
 		}
-		f.readRows(round, buf)
+		f.readRows(round, buf, bySeal)
 		f.check(round, contents, finds)
 	}
 }
 
 // readRows sorts the nominees by place, and reads neighbouring rows together. An image's rows are mostly near each other.
-func (f *Finder) readRows(nominees []nominee, buf []byte) {
+func (f *Finder) readRows(nominees []nominee, buf []byte, withSums bool) {
 	const readBytes = 16 << 10 // as quick as two reads of one row
 	slices.SortFunc(nominees, func(a, b nominee) int {
 		return cmp.Or(cmp.Compare(a.place.pack, b.place.pack), cmp.Compare(a.place.offset, b.place.offset))
@@ -136,23 +141,44 @@ func (f *Finder) readRows(nominees []nominee, buf []byte) {
 			n := &nominees[i]
 			n.row = parseRow(data[n.place.offset-all.offset:], place{n.place.offset, n.place.size})
 		}
+		if withSums {
+			f.readSums(nominees[:count], buf)
+		}
 		nominees = nominees[count:]
 	}
 }
 
-// check reads the nominees' pieces, and notes in finds which are sound and have their content.
+// readSums takes neighbouring rows of one pack, in order.
+func (f *Finder) readSums(nominees []nominee, buf []byte) {
+	p := f.table.packs[nominees[0].place.pack]
+	file := f.store.openSums(p)
+	if file == nil {
+		return
+	}
+	defer file.Close()
+	first, last := p.sumAt(nominees[0].place.offset), p.sumAt(nominees[len(nominees)-1].place.offset)
+	_, err := file.ReadAt(buf[:last-first+sumBytes], int64(first))
+	for i := 0; i < len(nominees) && err == nil; i++ {
+		nominees[i].sum = key(buf[p.sumAt(nominees[i].place.offset)-first:][:sumBytes])
+	}
+}
+
+// check notes in finds which nominees have their content. It reads the pieces of those whose sums do not show that.
 func (f *Finder) check(round []nominee, contents []Content, finds []Found) {
 	var listed []*nominee
 	var copies entries
 	for i, known := range f.table.entries.findEach(len(round), func(i int) key { return keyOf(round[i].row.name) }) {
 		n := &round[i]
 		if e := (entry{keyOf(n.row.name), location{n.place.pack, n.row.offset, n.row.size}}); slices.Contains(known, e) {
-			listed, copies = append(listed, n), append(copies, e)
-			finds[n.asked].Ref = piece.Ref{Name: n.row.name, Size: n.row.size}
+			sealed := n.sum != key{} && n.row.seal == sealOf(n.row.name, sumOf(e.key, n.sum), contents[n.asked]) && f.store.anySound(entries{e})
+			finds[n.asked] = Found{piece.Ref{Name: n.row.name, Size: n.row.size}, sealed}
+			if !sealed {
+				listed, copies = append(listed, n), append(copies, e)
+			}
 		}
 	}
 	// After an error the rest are not held, so they are sent again.
-	_, _ = f.inspection.checkWith(context.Background(), copies, func(i int, stored []byte) (sound bool) {
+	sound, _ := f.inspection.checkWith(context.Background(), copies, func(i int, stored []byte) bool {
 		row, c, found := listed[i].row, contents[listed[i].asked], &finds[listed[i].asked]
 		if row.seal == sealOf(row.name, checksumOf(stored), c) {
 			found.Held = true
@@ -162,6 +188,9 @@ func (f *Finder) check(round []nominee, contents []Content, finds []Found) {
 		found.Held = name == row.name && decodesTo(stored, c)
 		return keyOf(name) == copies[i].key
 	})
+	for i, is := range sound {
+		f.proof.flag(copies[i].key).CompareAndSwap(false, is)
+	}
 }
 
 func decodesTo(stored []byte, c Content) bool {

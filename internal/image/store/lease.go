@@ -13,6 +13,9 @@ import (
 // A collection spares all that an open lease has been asked about, and a lease answers nothing during one.
 // Another process cannot see a lease, so a publisher with a Store of its own needs a Finder.
 type Lease struct {
+	// Proof began with the lease, and does not read again what Find has read.
+	Proof *Proof
+
 	store  *Store
 	finder *Finder // guarded by store.collecting
 
@@ -28,7 +31,7 @@ func (s *Store) NewLease(ctx context.Context) (*Lease, error) {
 		return nil, err
 	}
 	defer finder.Close()
-	l := &Lease{store: s, finder: finder, pieces: map[key]struct{}{}}
+	l := &Lease{Proof: finder.proof, store: s, finder: finder, pieces: map[key]struct{}{}}
 	s.leases.Store(l, nil)
 	return l, nil
 }
@@ -37,10 +40,16 @@ func (s *Store) NewLease(ctx context.Context) (*Lease, error) {
 func (l *Lease) Close() { l.store.leases.Delete(l) }
 
 // Find is a Finder's. The pieces that are held stay.
-func (l *Lease) Find(contents ...Content) []Found {
+func (l *Lease) Find(contents ...Content) []Found { return l.find(contents, false) }
+
+// FindUnread is Find without the reading, as far as the packs have sums. A piece that it counts as held had the content
+// when it was written. It may have rotted since, which the Proof would show.
+func (l *Lease) FindUnread(contents ...Content) []Found { return l.find(contents, true) }
+
+func (l *Lease) find(contents []Content, bySeal bool) []Found {
 	l.store.collecting.RLock()
 	defer l.store.collecting.RUnlock()
-	finds := l.finder.Find(contents...)
+	finds := l.finder.find(contents, bySeal)
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	for _, found := range finds {

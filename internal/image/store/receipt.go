@@ -45,8 +45,13 @@ func (s *Store) writeReceipt(p *pack, stamp []byte, checked time.Time) {
 			data = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(data, at.offset), at.size)
 		}
 	}
-	path := s.path(checkedDir, p.name)
-	_ = s.fs.MkdirAll(s.path(checkedDir), 0o777)
+	s.writeNote(checkedDir, p.name, data)
+}
+
+// writeNote tries to write a pack's file in one of the noteDirs.
+func (s *Store) writeNote(folder, packName string, data []byte) {
+	path := s.path(folder, packName)
+	_ = s.fs.MkdirAll(s.path(folder), 0o777)
 	_ = s.fs.Remove(path) // it may be a hard link
 	if file, err := s.fs.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o666); err == nil {
 		_, _ = file.WriteAt(data, 0)

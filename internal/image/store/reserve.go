@@ -5,6 +5,7 @@ import (
 	"errors"
 	"math/rand/v2"
 	"os"
+	"slices"
 	"syscall"
 
 	"golang.org/x/sync/errgroup"
@@ -104,16 +105,18 @@ func (s *Store) writeFiller(path string, filler []byte, syncing *errgroup.Group)
 // WithRoom repeats a small write that finds the disk full, giving up a little of the reserve each time.
 func (s *Store) WithRoom(write func() error) error {
 	for {
-		if err := write(); !vfs.NoRoom(err) || !s.spend(1, 0) && !s.giveUpReceipts() {
+		if err := write(); !vfs.NoRoom(err) || !s.spend(1, 0) && !s.giveUpNotes() {
 			return err
 		}
 	}
 }
 
-// giveUpReceipts is the last resort of a disk that has never had room for a reserve. It costs only a scrub.
-func (s *Store) giveUpReceipts() bool {
-	names, _ := s.listOwn(checkedDir, ownPack) // what cannot be listed cannot be spent
-	return s.giveUp(checkedDir, names)
+// giveUpNotes is the last resort of a disk that has never had room for a reserve. It costs only a scrub.
+func (s *Store) giveUpNotes() bool {
+	return slices.ContainsFunc(noteDirs, func(folder string) bool {
+		names, _ := s.listOwn(folder, ownPack) // what cannot be listed cannot be spent
+		return s.giveUp(folder, names)
+	})
 }
 
 // WithSpareRoom is WithRoom for a write that rm and gc can do without. All such writes share reserveLoose files

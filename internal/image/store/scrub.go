@@ -1,9 +1,12 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
+
+	"swarmboot/internal/image/piece"
 )
 
 // scrubEvery is how often a pack is read through.
@@ -29,13 +32,17 @@ func (s *Store) NewScrubber(pace func(ctx context.Context, bytes int) error) *Sc
 	return &Scrubber{store: s, pace: pace}
 }
 
-// Due lists the packs that have changed or have not been checked lately, the longest unchecked first.
-// It also deletes the receipts of packs that are gone.
+// Due lists the packs that have changed, have not been checked lately or lack their sums, the longest unchecked first.
+// It also deletes the receipts and sums of packs that are gone.
 func (c *Scrubber) Due() ([]Scrubbing, error) {
 	s := c.store
-	receipts, err := s.listOwn(checkedDir, ownPack) // before the packs, since a pack precedes its receipt
-	if err != nil {
-		return nil, err
+	notes := map[string][]string{}
+	for _, folder := range noteDirs {
+		names, err := s.listOwn(folder, ownPack) // before the packs, since a pack precedes its notes
+		if err != nil {
+			return nil, err
+		}
+		notes[folder] = names
 	}
 	t, err := s.refresh()
 	if err != nil {
@@ -48,7 +55,7 @@ func (c *Scrubber) Due() ([]Scrubbing, error) {
 		stamp, _ := s.stamp(p.name) // Scrub meets the same error
 		job := Scrubbing{p.size, p, string(stamp)}
 		checked[job] = c.tried[job]
-		if time.Since(checked[job]) >= scrubEvery {
+		if time.Since(checked[job]) >= scrubEvery && s.hasSums(p) {
 			checked[job] = s.readReceipt(p).checked
 		}
 		if time.Since(checked[job]) >= scrubEvery {
@@ -57,15 +64,13 @@ func (c *Scrubber) Due() ([]Scrubbing, error) {
 	}
 	c.tried = checked
 	slices.SortFunc(due, func(a, b Scrubbing) int { return checked[a].Compare(checked[b]) })
-	for _, name := range receipts {
-		if !present[name] {
-			_ = s.fs.Remove(s.path(checkedDir, name)) // or the next call will
-		}
+	for folder, names := range notes {
+		s.giveUp(folder, slices.DeleteFunc(names, func(name string) bool { return present[name] }))
 	}
 	return due, nil
 }
 
-// Scrub checks a pack's pieces and rows. It returns how many pieces it leaves with no good copy, which Missing then lists.
+// Scrub checks a pack's pieces and rows, and writes its sums. It returns how many pieces it leaves with no good copy, which Missing then lists.
 func (c *Scrubber) Scrub(ctx context.Context, job Scrubbing) (lost int, err error) {
 	s, p := c.store, job.pack
 	t := s.recent()
@@ -80,10 +85,19 @@ func (c *Scrubber) Scrub(ctx context.Context, job Scrubbing) (lost int, err erro
 	}
 	paced := s.inspect(t)
 	paced.before = c.pace
-	sound, err := paced.check(ctx, own)
+	slices.SortFunc(own, func(a, b entry) int { return cmp.Compare(a.offset, b.offset) }) // as the rows are
+	sums := make([]key, len(own))
+	sound, err := paced.checkWith(ctx, own, func(i int, stored []byte) bool {
+		if keyOf(piece.Sum(stored)) != own[i].key {
+			return false
+		}
+		sums[i] = sumOf(own[i].key, checksumOf(stored))
+		return true
+	})
 	if err != nil {
 		return 0, err
 	}
+	s.writeSums(p.name, sums)
 	var doubted []key
 	for i, e := range own {
 		if !sound[i] {

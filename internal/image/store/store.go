@@ -25,7 +25,11 @@ const (
 	incomingDir = "incoming" // files being written; only ReadIncoming reads them
 	reserveDir  = "reserve"
 	checkedDir  = "checked" // receipts, named as their packs are
+	sumsDir     = "sums"    // likewise
 )
+
+// noteDirs have a file for each pack, whose loss costs only time.
+var noteDirs = []string{checkedDir, sumsDir}
 
 // Errors to test for with errors.Is.
 var (
@@ -125,7 +129,9 @@ func (s *Store) prepare() error {
 			return err
 		}
 	}
-	_ = s.fs.MkdirAll(s.path(checkedDir), 0o777) // an upgraded store may have no room for it, and needs no receipts
+	for _, folder := range noteDirs {
+		_ = s.fs.MkdirAll(s.path(folder), 0o777) // an upgraded store may have no room for it
+	}
 	for dir := filepath.Clean(s.dir); ; dir = filepath.Dir(dir) {
 		// A folder that we may not read, or that cannot be synced, is not one that we made.
 		if err := s.fs.SyncDir(dir); err != nil && !errors.Is(err, fs.ErrPermission) && !errors.Is(err, syscall.EINVAL) {

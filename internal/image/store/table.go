@@ -272,7 +272,10 @@ func (s *Store) addPack(t *table, name string) entries {
 	for _, row := range rows {
 		uncovered -= int64(row.size) + int64(row.place.size)
 	}
-	p.sum, p.hasGaps = added.sum(), uncovered != 0
+	p.sum, p.hasGaps, p.rows = added.sum(), uncovered != 0, len(rows)
+	if len(rows) > 0 {
+		p.firstRow = rows[0].place.offset
+	}
 	for _, at := range s.readReceipt(p).damaged {
 		s.judged(at, false)
 	}

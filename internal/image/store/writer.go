@@ -50,6 +50,7 @@ type openPack struct {
 	name    string
 	file    vfs.File
 	rows    []packRow
+	sums    []key          // parallels rows
 	syncing errgroup.Group // at most one Sync, which writing does not wait for
 
 	mu      sync.Mutex // held to change the rest, and by ReadIncoming
@@ -113,7 +114,8 @@ func (w *Writer) Add(name piece.Name, stored []byte) error {
 // AddEncoded is Add for a caller that has itself hashed stored, and seen it decode to this content.
 func (w *Writer) AddEncoded(name piece.Name, stored []byte, content Content) error {
 	w.tally.Add(content.Tally(name))
-	seal := sealOf(name, checksumOf(stored), content)
+	checksum := checksumOf(stored)
+	seal := sealOf(name, checksum, content)
 	w.turns <- struct{}{}
 	defer func() { <-w.turns }()
 	p, err := w.packFor(name)
@@ -121,6 +123,7 @@ func (w *Writer) AddEncoded(name piece.Name, stored []byte, content Content) err
 		return err
 	}
 	p.rows = append(p.rows, packRow{name: name, hint: content.Hint, seal: seal, offset: uint32(p.size()), size: uint32(len(stored))})
+	p.sums = append(p.sums, sumOf(keyOf(name), checksum))
 	at := incoming{p, p.size(), int64(len(stored))}
 	p.append(stored)
 	w.mu.Lock()
@@ -219,6 +222,7 @@ func (w *Writer) Commit() error {
 		return err
 	}
 	for _, p := range packs {
+		s.writeSums(p.name, p.sums)
 		if stamp, err := s.stamp(p.name); err == nil {
 			s.writeReceipt(&pack{name: p.name}, stamp, time.Now())
 		}

@@ -45,11 +45,12 @@ type Tick struct {
 
 // Outcome is what a command did.
 type Outcome struct {
-	Refusal *Refusal     `json:"refusal,omitempty"` // it did nothing
-	Image   store.Record `json:"image,omitzero"`    // as bound
-	Tagged  []Tagged     `json:"tagged,omitempty"`
-	Retired Retired      `json:"retired,omitzero"`
-	Swept   Swept        `json:"swept,omitzero"`
+	Refusal  *Refusal     `json:"refusal,omitempty"`  // it did nothing
+	Image    store.Record `json:"image,omitzero"`     // as bound
+	Decision uint64       `json:"decision,omitempty"` // a binding's number in the History
+	Tagged   []Tagged     `json:"tagged,omitempty"`
+	Retired  Retired      `json:"retired,omitzero"`
+	Swept    Swept        `json:"swept,omitzero"`
 	// Begun is set if this was the farm's first change.
 	Begun FarmID `json:"begun,omitempty"`
 }
@@ -126,6 +127,7 @@ func (s *State) change(c Command) (outcome Outcome, err error) {
 		err = ErrHistoryLost
 	case c.Bind != nil:
 		outcome.Image, outcome.Tagged, err = s.bind(c, *c.Bind)
+		outcome.Decision = s.History.Decided
 	case c.Tag != nil:
 		outcome.Tagged, err = s.tag(c, *c.Tag)
 	case c.Remove != nil:
@@ -181,7 +183,7 @@ func (c *Catalog) Touching(word string) func(entry []byte) bool {
 func (c Command) Moves(tag string) (image string, moves bool) {
 	switch {
 	case c.Bind != nil:
-		return c.Bind.Record.Name, slices.Contains(c.Bind.Tags, tag)
+		return c.Bind.Record.Name, c.Bind.Rereaders == 0 && slices.Contains(slices.Concat(c.Bind.Tags, c.Bind.Promised), tag)
 	case c.Tag != nil:
 		return c.Tag.Image.Name, c.Tag.Tag == tag
 	default:

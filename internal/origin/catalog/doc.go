@@ -16,6 +16,11 @@
 //	                                   ^                   |
 //	                                   +--a disk uses it---+
 //
+// A live name has two stages. A publish first binds it as bootable, and binds it again as safe once the origins have read the pieces
+// that it reuses. If the publisher is gone, an origin proposes the second entry. A commit, a proposal and a repeated publish make
+// only the second. Tags point only at safe images, so a publish's tags are Pending in between. Their moves count as made at the first
+// entry: it voids the commands that were on their way, and any later move stands.
+//
 // A name has one digest for good, and never becomes free again. Removed and released images are the trash: no host can attach
 // them, and every origin keeps their data.
 //

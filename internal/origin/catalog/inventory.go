@@ -14,6 +14,7 @@ import (
 // Listing is an image as an operator sees it.
 type Listing struct {
 	store.Record
+	Stage   Stage    `json:"stage"`
 	Held    bool     `json:"held,omitempty"` // by the origin that lists it
 	Hosts   []string `json:"hosts"`          // those with a VM on it, running or kept
 	Tags    []string `json:"tags"`
@@ -32,7 +33,7 @@ func (c *Catalog) listings(records []store.Record) []Listing {
 	listings, users, tags := []Listing{}, users(c.hosts()), c.state.tagsByImage()
 	for _, record := range records {
 		name := c.state.Names[record.Name]
-		listings = append(listings, Listing{Record: record, Held: c.holds(name), Removed: !name.live(),
+		listings = append(listings, Listing{Record: record, Stage: name.stage(), Held: c.holds(name), Removed: !name.live(),
 			Hosts: append([]string{}, users[record.Digest]...), Tags: append([]string{}, tags[record.Name]...)})
 	}
 	return listings

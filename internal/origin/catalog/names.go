@@ -1,10 +1,12 @@
 package catalog
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"swarmboot/internal/image/piece"
 	"swarmboot/internal/image/store"
@@ -21,12 +23,19 @@ func Conflict(name string, a, b piece.Name) error {
 	return fmt.Errorf("%w: image %s is %s in one place and %s in another, so these are not of one farm. Give every origin the same --peers", ErrConflict, name, a, b)
 }
 
-// Binding gives an image its name, and moves tags to it in the same entry.
+// Binding gives an image its name. Unless Rereaders is set, it also makes the image safe, and moves tags to it.
 type Binding struct {
 	Record store.Record `json:"record"`
 	Tags   []string     `json:"tags,omitempty"`
 	// Proposal marks a record that an origin has found in its store, where `publish --store` left it.
 	Proposal bool `json:"proposal,omitempty"`
+
+	// Rereaders leaves a new name only bootable, and its tags Pending. It changes nothing of a name that is bound already.
+	Rereaders int `json:"rereaders,omitempty"`
+	// Since is the Decision of this publish's first binding, if this is its second. The tags' moves count as made then.
+	Since uint64 `json:"since,omitempty"`
+	// Promised repeats the name's pending tags, since an entry must name every tag that it may move. See Catalog.Touching.
+	Promised []string `json:"promised,omitempty"`
 }
 
 // bind returns the record that stands, which is an earlier one if the same bytes had the name already.
@@ -42,17 +51,35 @@ func (s *State) bind(c Command, b Binding) (store.Record, []Tagged, error) {
 			return record, nil, err
 		}
 	}
-	s.Names[record.Name], s.Seq = Name{Record: record}, max(s.Seq, record.Seq)
+	before, bound := s.Names[record.Name]
+	s.Seq = max(s.Seq, record.Seq)
+	if b.Rereaders > 0 {
+		if !bound {
+			s.Names[record.Name] = Name{Record: record, Pending: &Pending{b.Rereaders, b.Tags, s.History.Decided}}
+		}
+		return record, nil, nil
+	}
+	s.Names[record.Name] = Name{Record: record}
 	var tagged []Tagged
 	for _, tag := range b.Tags {
-		if s.movedSince(tag, record) { // so a job that is run again cannot undo a rollback
-			was := s.Tags[tag].Image()
-			tagged = append(tagged, Tagged{Tag: tag, Image: record, Was: was, Stayed: was != record.Name})
-		} else {
-			tagged = append(tagged, s.move(tag, Move{Image: record.Name, At: c.At}))
+		tagged = append(tagged, s.release(tag, record, c.At, min(cmp.Or(b.Since, s.History.Decided), s.History.Decided)))
+	}
+	for _, tag := range b.Promised { // nobody is left to hear of a refusal, so a word that can no longer be a tag is passed over
+		if before.Pending != nil && !slices.Contains(b.Tags, tag) && s.checkTag(tag, record.Name) == nil {
+			s.release(tag, record, c.At, before.Pending.Decision)
 		}
 	}
 	return s.Names[record.Name].Record, tagged, nil
+}
+
+// release makes a publish's move, as of a decision. The tag stays if it has moved since then, or since the image was first bound.
+// So neither a publish that ends late nor a job that is run again can undo a rollback.
+func (s *State) release(tag string, image store.Record, at time.Time, decision uint64) Tagged {
+	if s.movedSince(tag, image) || s.Tags[tag].movedAfter(decision) {
+		was := s.Tags[tag].Image()
+		return Tagged{Tag: tag, Image: image, Was: was, Stayed: was != image.Name}
+	}
+	return s.move(tag, Move{Image: image.Name, At: at, Decision: decision})
 }
 
 // admit numbers a record, or returns the one that it repeats, or says why its name is not free.

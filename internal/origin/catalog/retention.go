@@ -64,7 +64,7 @@ func (s *State) retire(c Command, rule Retention) (old Retired, err error) {
 	return old, err
 }
 
-// replaced lists the images that have enough newer ones, the oldest first. Commits are counted apart, so that debug disks push
+// replaced lists the images that have enough newer ones that are safe, the oldest first. Commits are counted apart, so that debug disks push
 // no release out.
 func (s *State) replaced(rule Retention) (old []store.Record) {
 	newer := map[bool]int{}
@@ -73,7 +73,7 @@ func (s *State) replaced(rule Retention) (old []store.Record) {
 		case !strings.HasPrefix(record.Name, rule.Prefix) || record.Seq > rule.Newest:
 		case newer[record.Commit] >= rule.KeepLast:
 			old = append(old, record)
-		case !slices.Contains(rule.Lacking, record.Name):
+		case !slices.Contains(rule.Lacking, record.Name) && s.Names[record.Name].stage() == Safe:
 			newer[record.Commit]++
 		}
 	}

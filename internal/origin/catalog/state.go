@@ -40,6 +40,8 @@ type Member struct {
 type Name struct {
 	// Record has a zero digest if the name was removed and its record was lost before the log began.
 	Record store.Record `json:"record"`
+	// Pending is nil once the image is safe.
+	Pending *Pending `json:"pending,omitempty"`
 	// Removal counts the removals up to this one, and is 0 while the name is live.
 	Removal uint64 `json:"removal,omitempty"`
 	// Released has the last restart before a sweep found no claim on the image.

@@ -26,7 +26,7 @@ type Move struct {
 	At     time.Time `json:"at,omitzero"`     // for people only
 	// Newest is the highest Seq when an operator made the move. A publish's move counts as made when its image was bound.
 	Newest   uint64 `json:"newest,omitempty"`
-	Decision uint64 `json:"decision,omitempty"` // its number in the History
+	Decision uint64 `json:"decision,omitempty"` // its number in the History, or that of the binding which promised it
 }
 
 func (t Tag) last() Move {
@@ -78,7 +78,7 @@ func (s *State) tag(c Command, t Tagging) (_ []Tagged, err error) {
 	var image store.Record
 	if t.Image.Name != "" {
 		image, err = s.lookUp(t.Image.Name)
-		err = cmp.Or(err, t.Image.Check(image))
+		err = cmp.Or(err, t.Image.Check(image), s.checkSafe(image.Name))
 	} else if len(s.Tags[t.Tag]) == 0 {
 		err = fmt.Errorf("tag %s: %w", t.Tag, store.ErrNotFound)
 	}
@@ -86,17 +86,23 @@ func (s *State) tag(c Command, t Tagging) (_ []Tagged, err error) {
 		return nil, err
 	}
 	// A move to where the tag is counts too, since it must void any earlier command that is still on its way.
-	return []Tagged{s.move(t.Tag, Move{Image: image.Name, At: c.At, Newest: s.Seq})}, nil
+	return []Tagged{s.move(t.Tag, Move{Image: image.Name, At: c.At, Newest: s.Seq, Decision: s.History.Decided})}, nil
 }
 
 // checkMove fails unless a command may point a tag at an image, or delete it if that is "".
 func (s *State) checkMove(c Command, tag, image string) error {
+	if s.Tags[tag].movedAfter(c.Began) || s.promisedAfter(tag, c.Began) {
+		return ErrLate
+	}
+	return s.checkTag(tag, image)
+}
+
+// checkTag is the part of checkMove that holds for a command of any age.
+func (s *State) checkTag(tag, image string) error {
 	moves := s.Tags[tag]
 	switch _, isName := s.Names[tag]; {
 	case isName && image != "":
 		return NotATag(tag)
-	case moves.movedAfter(c.Began):
-		return ErrLate
 	case len(moves) == 0:
 		return cmp.Or(store.CheckName(tag), s.checkRoom(0))
 	case len(moves) < keptMoves:
@@ -109,7 +115,6 @@ func (s *State) checkMove(c Command, tag, image string) error {
 // move makes a move that has been checked. A commit that gets a tag is a release from then on.
 func (s *State) move(tag string, move Move) Tagged {
 	done := Tagged{Tag: tag, Was: s.Tags[tag].Image()}
-	move.Decision = s.History.Decided
 	s.Tags[tag] = s.Tags[tag].with(move)
 	if name, known := s.Names[move.Image]; known {
 		name.Record.Commit = false

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"swarmboot/internal/image/piece"
+	"swarmboot/internal/origin/catalog"
 	"swarmboot/internal/origin/originapi"
 	"swarmboot/internal/origin/pieceserver"
 	"swarmboot/internal/platform/keys"
@@ -82,14 +83,15 @@ type Host struct {
 
 // Image is a published image, with the sums of its remembered VMs.
 type Image struct {
-	Name         string     `json:"name"`
-	Digest       piece.Name `json:"digest"`
-	Size         int64      `json:"size"`
-	Published    time.Time  `json:"published"`
-	Tags         []string   `json:"tags"`
-	Origins      []string   `json:"origins"` // those that answer and hold it
-	Warm         Warmth     `json:"warm"`
-	LastAttached time.Time  `json:"last_attached,omitzero"`
+	Name         string        `json:"name"`
+	Digest       piece.Name    `json:"digest"`
+	Size         int64         `json:"size"`
+	Published    time.Time     `json:"published"`
+	Stage        catalog.Stage `json:"stage"`
+	Tags         []string      `json:"tags"`
+	Origins      []string      `json:"origins"` // those that answer and hold it
+	Warm         Warmth        `json:"warm"`
+	LastAttached time.Time     `json:"last_attached,omitzero"`
 	Tally
 	Storms []Storm `json:"storms"` // the latest first, at most maxStorms
 }

@@ -27,6 +27,8 @@ const (
 type Stock struct {
 	Farm   catalog.FarmID `json:"farm,omitempty"`
 	Images []store.Record `json:"images"` // removed ones too; the most wanted first
+	// Reread names the bootable images whose publishers are gone, and whose every piece this origin has since read from its device.
+	Reread []string `json:"reread,omitempty"`
 	// Profiles has, for each digest with boots, a number that changes when they do.
 	Profiles map[piece.Name]uint64 `json:"profiles,omitempty"`
 }

@@ -127,10 +127,10 @@ func (u *transfer) Get(ctx context.Context, ref piece.Ref, _ piece.Need) ([]byte
 	return nil, fmt.Errorf("piece %s: %w", ref.Name, store.ErrNotFound)
 }
 
-// find counts a piece as held if every origin has it sound, and with the content.
-func (u *transfer) find(contents []store.Content) []store.Found {
+// find counts a piece as held if every origin does.
+func (u *transfer) find(path string, contents []store.Content) []store.Found {
 	agreed := make([]store.Found, len(contents))
-	replies, err := callAll[Finds](u, PathFind, Contents(contents))
+	replies, err := callAll[Finds](u, path, Contents(contents))
 	if err != nil {
 		u.fail(err) // which the next Add reports
 		return agreed

@@ -1,0 +1,77 @@
+package store
+
+import (
+	"bytes"
+	"crypto/subtle"
+	"os"
+	"slices"
+
+	"swarmboot/internal/platform/vfs"
+)
+
+// A pack's sums are a file with sumsMagic, and then a sum for each of the pack's rows. With them, a row's seal can be checked
+// without reading its piece, and a piece that is read needs no SHA-256. Like a receipt, they vouch for nothing by themselves and are
+// never synced: a sum that is wrong or lost costs only that reading or hashing.
+const (
+	sumsMagic = "swbsums1"
+	sumBytes  = len(key{})
+)
+
+// sumOf ties the checksum of a piece's stored bytes to its name. Given a sum, it returns the checksum.
+func sumOf(name, checksum key) (sum key) {
+	subtle.XORBytes(sum[:], name[:], checksum[:])
+	return sum
+}
+
+// sumAt is the offset, in a pack's sums, of the row at an offset of the pack.
+func (p *pack) sumAt(row uint32) int {
+	return len(sumsMagic) + int(row-p.firstRow)/rowBytes*sumBytes
+}
+
+// writeSums takes them in the order of the pack's rows.
+func (s *Store) writeSums(packName string, sums []key) {
+	data := append(make([]byte, 0, len(sumsMagic)+len(sums)*sumBytes), sumsMagic...)
+	for _, sum := range sums {
+		data = append(data, sum[:]...)
+	}
+	s.writeNote(sumsDir, packName, data)
+}
+
+// hasSums reports whether a pack seems to have a sum for each row.
+func (s *Store) hasSums(p *pack) bool {
+	file := s.openSums(p)
+	if file == nil {
+		return false
+	}
+	defer file.Close()
+	size, err := file.Size()
+	return err == nil && size == int64(len(sumsMagic)+p.rows*sumBytes)
+}
+
+// openSums returns nil unless the pack has sums of this version.
+func (s *Store) openSums(p *pack) vfs.File {
+	file, err := s.fs.OpenFile(s.path(sumsDir, p.name), os.O_RDONLY, 0)
+	if err != nil {
+		return nil
+	}
+	var magic [len(sumsMagic)]byte
+	if _, err := file.ReadAt(magic[:], 0); err != nil || string(magic[:]) != sumsMagic {
+		file.Close()
+		return nil
+	}
+	return file
+}
+
+// readSums returns the set of a pack's sums, which is empty if they are lost.
+func (s *Store) readSums(p *pack) map[key]bool {
+	data, _ := vfs.ReadFile(s.fs, s.path(sumsDir, p.name))
+	data, known := bytes.CutPrefix(data, []byte(sumsMagic))
+	if !known || len(data)%sumBytes != 0 {
+		return nil
+	}
+	sums := make(map[key]bool, len(data)/sumBytes)
+	for sum := range slices.Chunk(data, sumBytes) {
+		sums[key(sum)] = true
+	}
+	return sums
+}

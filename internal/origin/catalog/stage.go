@@ -1,0 +1,70 @@
+package catalog
+
+import (
+	"fmt"
+	"slices"
+
+	"swarmboot/internal/image/store"
+	"swarmboot/internal/platform/retry"
+)
+
+// Stage is how far an image's publish has got.
+type Stage string
+
+// The stages, in order.
+const (
+	Bootable Stage = "bootable"
+	Safe     Stage = "safe"
+)
+
+// Pending is what remains of the publish of an image that is only bootable. It never changes.
+type Pending struct {
+	Rereaders int      `json:"rereaders"`      // how many origins must read the image if its publisher does not finish
+	Tags      []string `json:"tags,omitempty"` // that move once it is safe
+	Decision  uint64   `json:"decision"`       // the binding's number in the History
+}
+
+func (n Name) stage() Stage {
+	if n.Pending != nil {
+		return Bootable
+	}
+	return Safe
+}
+
+// checkSafe fails for an image that may have no tag yet.
+func (s *State) checkSafe(name string) error {
+	if s.Names[name].Pending != nil {
+		return retry.Later(fmt.Errorf("image %s is bootable, and can get a tag only once it is safe: wait for that, or repeat its publish", name))
+	}
+	return nil
+}
+
+// promisedAfter reports whether an image that was bound after a decision is still to get a tag.
+func (s *State) promisedAfter(tag string, decision uint64) bool {
+	for _, name := range s.Names {
+		if p := name.Pending; p != nil && p.Decision > decision && slices.Contains(p.Tags, tag) {
+			return true
+		}
+	}
+	return false
+}
+
+// Pending returns nil unless a name is live and only bootable.
+func (c *Catalog) Pending(name string) *Pending {
+	c.mu.RLock()
+	defer c.mu.RUnlock()
+	if n := c.state.Names[name]; n.live() {
+		return n.Pending
+	}
+	return nil
+}
+
+// Unfinished lists the live images that are only bootable, or that this origin's store has no record of. The oldest is first.
+func (c *Catalog) Unfinished() []store.Record {
+	c.mu.RLock()
+	defer c.mu.RUnlock()
+	return slices.DeleteFunc(c.state.liveRecords(), func(r store.Record) bool {
+		name := c.state.Names[r.Name]
+		return name.Pending == nil && c.holds(name)
+	})
+}

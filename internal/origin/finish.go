@@ -1,0 +1,95 @@
+package origin
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+	"time"
+
+	"swarmboot/internal/image/store"
+	"swarmboot/internal/origin/catalog"
+	"swarmboot/internal/platform/retry"
+)
+
+// finishPause is the wait before an image that was not whole is looked at again.
+const finishPause = 5 * time.Second
+
+// finishPublishes takes the remaining steps of each publish that was cut off after its name was bound.
+func (o *Origin) finishPublishes() {
+	due := map[string]time.Time{}
+	o.every(lookPeriod, "finish a publish", func() (failures error) {
+		before := due
+		due = map[string]time.Time{}
+		for _, record := range o.catalog.Unfinished() {
+			due[record.Name] = before[record.Name]
+			if time.Now().Before(due[record.Name]) || o.leases.haveReadied(record.Digest) || o.ctx.Err() != nil || o.estranged() != nil {
+				continue
+			}
+			if err := o.finish(record); err != nil && !retry.Worthwhile(err) {
+				due[record.Name] = time.Now().Add(finishPause)
+				if !errors.Is(err, store.ErrIncomplete) && !errors.Is(err, store.ErrRemoved) { // the copier and the census bring what is lacking
+					failures = errors.Join(failures, err)
+				}
+			}
+		}
+		for name := range o.reread.Range {
+			if o.catalog.Pending(name.(string)) == nil {
+				o.reread.Delete(name)
+			}
+		}
+		return failures
+	})
+}
+
+// finish records a bootable image before reading it, so that hosts can attach it meanwhile. It records a safe one only afterwards,
+// since its publish may not have counted this origin.
+func (o *Origin) finish(record store.Record) error {
+	pending := o.catalog.Pending(record.Name)
+	if pending == nil {
+		err := o.readWhole(record)
+		if err == nil {
+			o.log.Info("finished a publish that had broken off", "image", record.Name)
+			err = o.shelve(record)
+		}
+		return err
+	}
+	if _, done := o.reread.Load(record.Name); !done {
+		if err := o.shelve(record); err != nil {
+			return err
+		} else if err := o.readWhole(record); err != nil {
+			return err
+		}
+		o.reread.Store(record.Name, nil)
+	}
+	if o.countRereaders(record.Name) < min(pending.Rereaders, o.catalog.Summary().Origins) {
+		return nil
+	}
+	err := o.adopt(o.ctx, catalog.Command{At: time.Now().UTC(), Bind: &catalog.Binding{Record: record, Promised: pending.Tags}})
+	if err == nil {
+		o.log.Info("finished a publish that had broken off", "image", record.Name, "tags", pending.Tags)
+	}
+	return err
+}
+
+// readWhole fails with store.ErrIncomplete unless the device has a sound copy of each of an image's pieces.
+func (o *Origin) readWhole(record store.Record) error {
+	if missing, err := o.store.Missing(o.ctx, record); err != nil || len(missing) > 0 { // which costs far less
+		return cmp.Or(err, store.ErrIncomplete)
+	}
+	proof, err := o.newProof()
+	if err != nil {
+		return err
+	}
+	return o.complete(o.ctx, duty{record, true}, proof.Damaged)
+}
+
+// countRereaders counts this origin, and the others that say that they have read a bootable image.
+func (o *Origin) countRereaders(name string) int {
+	count := 1
+	for _, peer := range o.others {
+		if stock, err := peer.Stock(o.ctx); err == nil && slices.Contains(stock.Reread, name) && !o.catalog.Farm().Excludes(stock.Farm) {
+			count++
+		}
+	}
+	return count
+}
