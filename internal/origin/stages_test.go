@@ -1,0 +1,177 @@
+package origin
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"testing"
+	"time"
+
+	"swarmboot/internal/image/publish"
+	"swarmboot/internal/image/store"
+	"swarmboot/internal/origin/catalog"
+	"swarmboot/internal/origin/originapi"
+	"swarmboot/internal/platform/keys"
+	"swarmboot/internal/platform/retry"
+	"swarmboot/test/must"
+)
+
+// The staged tests publish firstRelease as rc1 with the tag latest, and then its next release as rc2.
+var firstRelease = randomImage(1, 1<<20)
+
+// publishInStages calls between once rc2 is bootable. kill ends the publisher.
+func (r *rig) publishInStages(least int, between func(kill func())) error {
+	ctx, kill := context.WithCancel(r.t.Context())
+	defer kill()
+	_, err := publish.Run(ctx, publish.Config{Stream: bytes.NewReader(nextRelease(firstRelease)), Name: "rc2",
+		To: func(ctx context.Context) (publish.Destination, error) {
+			u, err := r.client(keys.Publisher).Upload(ctx, least)
+			if err == nil {
+				u.PlanTags([]string{"latest"})
+				u.InStages(ctx, "rc2", func(store.Record) { between(kill) })
+			}
+			return u, err
+		}})
+	return err
+}
+
+func (r *rig) tagged() string {
+	return must.Get(r.client(keys.Reader).Resolve(r.t.Context(), catalog.Ref{Name: "latest"})).Name
+}
+
+func (r *rig) expectOnlyBootable() {
+	r.t.Helper()
+	all, _ := r.client(keys.Reader).List(r.t.Context()) // an origin may be down
+	if newest := all.Images[len(all.Images)-1]; newest.Name != "rc2" || newest.Stage != catalog.Bootable || len(newest.Tags) > 0 {
+		r.t.Errorf("the farm lists %+v", all.Images)
+	}
+}
+
+func (r *rig) awaitSafe() {
+	r.t.Helper()
+	for _, s := range r.origins {
+		if s.Origin != nil {
+			eventually(r.t, "rc2 is safe", func() bool { image, _ := s.catalog.LookUp("latest"); return image.Name == "rc2" })
+			if !s.has("rc2") || s.catalog.Pending("rc2") != nil {
+				r.t.Errorf("the tag has moved, and rc2 is not safe on %s", s.addr)
+			}
+		}
+	}
+}
+
+func expectUnknown(t *testing.T, err error) {
+	t.Helper()
+	if !errors.Is(err, originapi.ErrUnknown) || !retry.Worthwhile(err) {
+		t.Fatalf("the publish gives %v", err)
+	}
+}
+
+func TestANameAttachesBeforeItsTagMoves(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 2)
+	r.publishTagged("rc1", firstRelease, "latest")
+	h := r.joined(0)
+	must.Pass(t, r.publishInStages(0, func(func()) {
+		must.Pass(t, h.attach(t.Context(), "rc2"))
+		r.expectOnlyBootable()
+	}))
+	if r.tagged() != "rc2" {
+		t.Error("the tag has not moved")
+	}
+}
+
+func TestTheOriginsFinishForAKilledPublisherAndMendRot(t *testing.T) {
+	t.Parallel()
+	r := rigOnRealDisks(t, 2)
+	r.publishTagged("rc1", firstRelease, "latest")
+	r.origins[1].rot()
+	expectUnknown(t, r.publishInStages(0, func(kill func()) { kill() }))
+	r.awaitSafe()
+}
+
+func TestAnImageIsNotSafeWhileACountedOriginIsDown(t *testing.T) {
+	t.Parallel()
+	r := newFarm(t, 2, 1)
+	r.publishTagged("rc1", firstRelease, "latest")
+	expectUnknown(t, r.publishInStages(0, func(func()) { r.origins[1].stop() }))
+	survivor := r.origins[0]
+	eventually(t, "there is a majority", func() bool { return survivor.confirm(t.Context()) == nil })
+	must.Pass(t, survivor.finish(must.Get(survivor.catalog.Image("rc2"))))
+	r.expectOnlyBootable()
+	r.origins[1].start()
+	r.awaitSafe()
+}
+
+func TestMinOriginsDoesWithoutAnOriginThatDiesBetweenTheStages(t *testing.T) {
+	t.Parallel()
+	for _, killed := range []bool{false, true} {
+		r := newFarm(t, 2, 1)
+		r.publishTagged("rc1", firstRelease, "latest")
+		err := r.publishInStages(1, func(kill func()) {
+			r.origins[1].stop()
+			eventually(t, "there is a majority", func() bool { return r.origins[0].confirm(t.Context()) == nil })
+			if killed {
+				kill()
+			}
+		})
+		if (err != nil) != killed {
+			t.Errorf("killed is %v, and the publish gives %v", killed, err)
+		}
+		r.awaitSafe()
+	}
+}
+
+func TestRotOnEveryOriginKeepsAnImageFromBeingSafe(t *testing.T) {
+	t.Parallel()
+	r := rigOnRealDisks(t, 2)
+	r.publishTagged("rc1", firstRelease, "latest")
+	r.spoil(firstRelease[:512<<10])
+	err := r.publishInStages(0, func(func()) {})
+	if expectUnknown(t, err); !errors.Is(err, store.ErrIncomplete) {
+		t.Errorf("the publish gives %v", err)
+	}
+	for _, s := range r.origins {
+		if err := s.finish(must.Get(s.catalog.Image("rc2"))); !errors.Is(err, store.ErrIncomplete) {
+			t.Errorf("an origin's own try gives %v", err)
+		}
+	}
+	r.expectOnlyBootable()
+	must.Pass(t, r.publishInStages(0, func(func()) {}))
+	r.awaitSafe()
+}
+
+func TestARemovalBetweenTheStagesFailsThePublish(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 2)
+	r.publishTagged("rc1", firstRelease, "latest")
+	err := r.publishInStages(0, func(func()) { r.origins[0].order(catalog.Command{Remove: &catalog.Removal{Names: []string{"rc2"}}}) })
+	if expectUnknown(t, err); !errors.Is(err, store.ErrRemoved) || r.tagged() != "rc1" {
+		t.Errorf("the publish gives %v, and the tag is at %s", err, r.tagged())
+	}
+}
+
+func TestOnlyALeaseThatHasRereadAnImageMakesItSafe(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 1)
+	r.publishTagged("rc1", firstRelease, "latest")
+	must.Pass(t, r.publishInStages(0, func(func()) {
+		u := must.Get(r.client(keys.Publisher).Upload(t.Context(), 0))
+		defer u.Close()
+		if _, err := u.Bind(t.Context(), must.Get(r.origins[0].catalog.Image("rc2"))); !errors.Is(err, originapi.ErrRefused) {
+			t.Errorf("the binding gives %v", err)
+		}
+		r.expectOnlyBootable()
+	}))
+}
+
+func TestRereadingWaitsForHostsButNotForEver(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 1)
+	s, record := r.origins[0], r.publish("rc", randomImage(1, 4<<20))
+	s.precedence.diskReads.Add(1)
+	began := time.Now()
+	must.Pass(t, s.readWhole(record))
+	if took := time.Since(began); took < 4*longestYield {
+		t.Errorf("four windows were read in %v beside a host's read", took)
+	}
+}
