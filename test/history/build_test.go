@@ -60,7 +60,6 @@ var (
 		// These are faults, and no bugs: a folder has its original's inodes, and a commit gives up just before it binds its name.
 		{"internal/node/identity.go", "syscall.Stat(folder,", "syscall.Stat(piece.PlantedOriginal(folder, n.path()),"},
 		{"internal/origin/originapi/publish.go", "u.complete(); err != nil", "piece.PlantedGiveUp(u.complete()); err != nil"},
-		{"internal/origin/originapi/publish.go", "import (", `import ("swarmboot/internal/image/piece"`},
 		{"internal/image/piece/piece.go", "func Sum(", "func unplantedSum("},
 	}
 )
