@@ -16,7 +16,7 @@ func (n *Node) startGauge() {
 			n.origins.ReportNow()
 		},
 	})
-	n.tasks.Go(func() { n.gauge.Watch(n.ctx, n.traffic) })
+	n.tasks.Go(func() { n.gauge.Run(n.ctx) })
 }
 
 // listedSpeed returns the speed that a roster gives for a host, or 0.
@@ -25,9 +25,4 @@ func listedSpeed(members []grid.Member, addr string) int {
 		return members[i].Mbit
 	}
 	return 0
-}
-
-func (n *Node) traffic() (sent, received int64) {
-	stats := n.swarm.Stats()
-	return stats.Sent, stats.FromPeers + stats.FromOrigins
 }

@@ -148,15 +148,3 @@ func (g *Gauge) note(mbit int) {
 
 // differ reports that one speed is over a quarter more than the other.
 func differ(a, b int) bool { return 4*max(a, b) > 5*min(a, b) }
-
-// Watch takes the place of Run. It makes no trials, and estimates the speed as the highest rate of the host's own traffic.
-func (g *Gauge) Watch(ctx context.Context, traffic func() (sent, received int64)) {
-	var sentBefore, receivedBefore int64
-	for since := time.Now(); retry.Sleep(ctx, 100*time.Millisecond); since = time.Now() {
-		sent, received := traffic()
-		if mbit := int(8 * max(sent-sentBefore, received-receivedBefore) / time.Since(since).Microseconds()); mbit > g.Mbit() {
-			g.note(mbit)
-		}
-		sentBefore, receivedBefore = sent, received
-	}
-}
