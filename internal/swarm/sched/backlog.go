@@ -54,7 +54,7 @@ type wish struct {
 }
 
 func (s *Scheduler) expired(w *wish) bool {
-	return w.tag&piece.Guess != 0 && (s.behind || s.linkReserved() || s.now-w.at > guessLife)
+	return w.tag&piece.Guess != 0 && (s.behind || s.now-w.at > guessLife)
 }
 
 func (s *Scheduler) needless(w *wish) bool {
@@ -169,7 +169,7 @@ func (s *Scheduler) start(l *lane, urgency piece.Urgency, room int) {
 	for len(*queue) > 0 && (urgency < piece.Idle || s.now >= s.backlog.idleAt) {
 		ref, tag, needless := (*queue)[0].ref, (*queue)[0].tag, s.needless(&(*queue)[0])
 		guess := tag&piece.Guess != 0
-		if !needless && (l.inFlight >= room || guess && l.guesses >= l.partOf(s.guessRoom())) {
+		if !needless && (l.inFlight >= room || guess && l.guesses >= l.partOf(s.guessWindow())) {
 			break
 		}
 		*queue = (*queue)[1:]

@@ -2,30 +2,31 @@ package sched
 
 import "time"
 
-// A second request is one for a piece that another peer still owes. All of them draw on one budget, so that whatever
-// this host wrongly believes, it adds only a bounded part to the load. One that turns out to have been needed costs nothing.
+// Whatever this host wrongly believes, it must add only a bounded part to the farm's load. So each piece that arrives in vain is
+// charged to a token bucket, and a piece that one peer still owes is asked of another only while that has tokens.
+// A real fault costs nothing, since the first peer sends nothing.
 const (
-	// maxBudget lets a full demandWindow of usual pieces move at once, and as much prefetch.
+	// maxBudget is a full demandWindow of usual pieces, and as much prefetch.
 	maxBudget = 128
-	// Each piece that arrives earns this part of a second request, which covers the tenth of the hosts that may fail.
-	earned = 0.1
+	// budgetRefill earns one token. That allows about half a megabyte a second.
+	budgetRefill = TickInterval
+	// maxDebt is the longest that past waste can keep a guest from going round a real fault.
+	maxDebt = readHedgeDelay
 )
 
-// budget is a number of second requests.
-type budget struct {
-	left     float64
-	filledAt time.Duration
+// budget is kept as the time at which the bucket will be full again.
+type budget struct{ fullAt time.Duration }
+
+func (b *budget) tokens(now time.Duration) int {
+	return maxBudget - int(max(b.fullAt-now, 0)/budgetRefill)
 }
 
-func (b *budget) add(requests float64) { b.left = min(max(b.left+requests, 0), maxBudget) }
-
-// fill adds ten requests a second, so that a host to which nothing comes can still find out whether moving helps.
-func (b *budget) fill(now time.Duration) {
-	b.add(float64(now-b.filledAt) / float64(prompt))
-	b.filledAt = now
+func (b *budget) charge(now time.Duration) {
+	b.fullAt = min(max(b.fullAt, now)+budgetRefill, now+maxBudget*budgetRefill+maxDebt)
 }
 
 // affords reports whether the fetch may ask one more peer. Half of the budget is kept for guests' reads.
 func (s *Scheduler) affords(f *fetch) bool {
-	return len(f.asks) == 0 || s.budget.left >= 1 && f.demanded() || s.budget.left > maxBudget/2
+	tokens := s.budget.tokens(s.now)
+	return len(f.asks) == 0 || tokens > 0 && f.demanded() || tokens > maxBudget/2
 }

@@ -31,18 +31,19 @@ func (s *Scheduler) hopeful(f *fetch) bool {
 // review does what time has made due for one fetch.
 func (s *Scheduler) review(f *fetch) {
 	s.dismissReaders(f)
-	s.withdrawGuess(f)
-	s.passStraggler(f)
 	if f.retryAt != 0 && s.now >= f.retryAt {
 		f.retryAt, f.tried = 0, f.tried[:0]
 	}
-	s.keepDeadline(f)
+	s.hedge(f)
 	s.advance(f)
 }
 
 // askNext asks the best peer not yet tried. If there is none, a new round starts after a pause that doubles.
 func (s *Scheduler) askNext(f *fetch) {
 	p, mode := s.choose(f)
+	for ; p != nil && p.standing == halfOpen; p, mode = s.choose(f) {
+		s.ask(f, p, mode) // nobody waits for a trial
+	}
 	if len(f.asks) == 0 && (p == nil || f.sweep.asked > 0) {
 		f.leaveShare() // the guest's other reads may have better luck
 	}
@@ -50,7 +51,7 @@ func (s *Scheduler) askNext(f *fetch) {
 		s.ask(f, p, mode)
 		return
 	}
-	f.retryAt = s.now + doubled(TickInterval, f.rounds, 2*readDeadline)
+	f.retryAt = s.now + doubled(TickInterval, f.rounds, 2*readHedgeDelay)
 	f.rounds, f.sweep.asked = f.rounds+1, 0
 	if f.rounds >= prefetchRounds {
 		f.leaveLane()
@@ -92,7 +93,7 @@ func (s *Scheduler) choose(f *fetch) (*peer, wire.Mode) {
 }
 
 func (s *Scheduler) worthAsking(f *fetch, p *peer) bool {
-	return p != nil && s.trusted(p) && f.untried(p)
+	return p != nil && s.askable(p) && f.untried(p)
 }
 
 func (f *fetch) untried(p *peer) bool { return !slices.Contains(f.tried, p) && f.askOf(p) < 0 }

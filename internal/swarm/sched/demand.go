@@ -8,13 +8,14 @@ import (
 	"swarmboot/internal/swarm/wire"
 )
 
-// The guests that are waiting share up to demandWindow bytes in flight equally, which fills 10 Gb/s at a round trip of 1.6 ms.
-// As a rule each gets at least minShare, one read of the largest size that is promised. The rest of a guest's demand waits
-// on its own host, where it is in nobody's way and leaves oldest first.
-const demandWindow, minShare = 2 << 20, 256 << 10
-
-// peerQueueSpan is about as many pieces as thirty guests have in flight. With a short memory, each quick piece would let a burst in.
-const peerQueueSpan = 256
+// A guest's piece leaves its host if the guest is within its equal share of the window, or if its reservation is due. Whatever holds up
+// its earlier pieces, be it distance or a slow source, the next ones leave at reservedRate, until promisedLoad is in flight.
+// So all 16 promised reads have left within 1.3 s. The rest waits on the host, where it is in nobody's way.
+const (
+	// reservedRate, in bytes a second, must stay below what the sizing rule gives a guest, or the queues move into the network.
+	reservedRate = 4e6
+	promisedLoad = 5 << 20
+)
 
 // queued is the urgency of a fetch that has not started, because it waits for room in a guest's share or a lane.
 const queued = piece.Urgency(piece.Urgencies)
@@ -43,9 +44,8 @@ type reader struct {
 type share struct {
 	guest    wire.Guest
 	inFlight int
-	queue    []turn // the oldest read first
-
-	lastAsked, lastTook time.Duration // of the latest piece to arrive
+	queue    []turn        // the oldest read first
+	dueAt    time.Duration // when its reservation lets the next piece leave
 }
 
 // turn is a fetch that waits for room in a share, for a read that began at since.
@@ -79,7 +79,7 @@ func (s *Scheduler) Want(ref piece.Ref, need Need, r Reader) {
 	s.lastDemand = s.now
 	f, sh := s.fetchFor(ref, queued, 0), s.shareOf(s.firstGuest+wire.Guest(need.Guest))
 	f.readers = append(f.readers, reader{r, s.now})
-	if f.demanded() || len(sh.queue) == 0 && s.hasRoom(sh) {
+	if f.demanded() || len(sh.queue) == 0 && s.mayStart(sh) {
 		s.demand(f, sh, need.Since)
 	} else {
 		sh.enqueue(turn{f, need.Since})
@@ -137,38 +137,25 @@ func (s *Scheduler) shareOf(guest wire.Guest) *share {
 			return sh
 		}
 	}
-	sh := &share{guest: guest, lastAsked: never}
+	sh := &share{guest: guest}
 	s.shares = append(s.shares, sh)
 	return sh
 }
 
-// hasRoom lets many guests exceed demandWindow together while they wait for distant or slow origins, but not while they wait
-// for the links from other hosts. More in flight then only lets the unluckiest link hold some reads far longer than others.
-func (s *Scheduler) hasRoom(sh *share) bool {
-	least := minShare
-	if s.peerQueue > prompt/4+s.slack {
-		least = min(least, demandWindow/len(s.shares))
-	}
-	return sh.inFlight < max(least, s.lineRoom(), min(s.demandRoom, s.intakeLimit())/len(s.shares))
+func (s *Scheduler) mayStart(sh *share) bool {
+	return sh.inFlight < s.guestsWindow()/len(s.shares) || s.reservationIsDue(sh)
 }
 
-// fitDemandRoom takes how long a guest's piece spent in queues. Links to a full origin do not move equally fast, so the
-// longer their queues, the later the unluckiest read. Like TCP's, the room halves or grows by a step in each round trip.
-func (s *Scheduler) fitDemandRoom(f *fetch, queued time.Duration) {
-	if queued > prompt+s.slack {
-		s.demandRoom = max(min(s.demandRoom, s.intakeLimit())-f.charge()/2, minShare)
-	} else {
-		s.demandRoom = min(s.demandRoom+f.charge()*minShare/s.demandRoom, demandWindow)
-	}
+// reservationIsDue is false while this host's link plainly cannot carry what is reserved. More in flight would only delay its pongs.
+func (s *Scheduler) reservationIsDue(sh *share) bool {
+	return s.now >= sh.dueAt && sh.inFlight < promisedLoad && s.ownLink.queue < 2*prompt+s.slack
 }
 
-// passStraggler gives back the room of a fetch that has been overtaken, and whose wait no queue explains. Otherwise one slow source
-// would come to hold all of a guest's room, and stop its other pieces too.
-func (s *Scheduler) passStraggler(f *fetch) {
-	sh := f.share
-	if sh != nil && f.demandedAt <= sh.lastAsked && s.now-f.demandedAt > prompt+3*s.slack+2*max(sh.lastTook, s.shortestQueue(nil)) {
-		f.leaveShare()
-	}
+// reserve counts a piece toward its guest's reservation. What the window lets through beyond that leaves no lasting debt.
+// An idle guest saves up enough for two trips along the route, so that a burst from afar ends as soon as one from nearby.
+func (s *Scheduler) reserve(sh *share, bytes int) {
+	took, saved := time.Duration(bytes)*time.Second/reservedRate, s.tickInterval()+2*s.routeDistance()
+	sh.dueAt = min(max(sh.dueAt, s.now-saved)+took, s.now+prompt)
 }
 
 // demand starts a fetch for a guest. Joining one that another guest has started costs no room.
@@ -176,16 +163,17 @@ func (s *Scheduler) demand(f *fetch, sh *share, since time.Duration) {
 	if !f.demanded() {
 		f.share = sh
 		sh.inFlight += f.charge()
+		s.reserve(sh, f.charge())
 		s.promote(f, piece.Demand, sh.guest)
 	}
-	s.startDeadline(f, since)
+	f.awaitedSince(since)
 	s.advance(f)
 }
 
 // admit starts what a share has room for. A guest's wait behind its own reads is no reason to
 // turn to an origin, so the deadline starts now.
 func (s *Scheduler) admit(sh *share) {
-	for len(sh.queue) > 0 && s.hasRoom(sh) {
+	for len(sh.queue) > 0 && s.mayStart(sh) {
 		f := sh.queue[0].fetch
 		sh.queue[0], sh.queue = turn{}, sh.queue[1:]
 		if len(f.readers) > 0 {
@@ -208,4 +196,17 @@ func (f *fetch) leaveShare() {
 		f.share.inFlight -= f.charge()
 		f.share = nil
 	}
+}
+
+// watchGuests notes whether any read is stranded, with nobody left to ask, and whether any is behind: stranded, due for a hedge,
+// or halfway to one before even leaving this host.
+func (s *Scheduler) watchGuests() {
+	s.stranded = slices.ContainsFunc(s.active, func(f *fetch) bool { return f.guestWaits && f.retryAt != 0 })
+	s.behind = s.stranded || s.queuedFor(readHedgeDelay/2) ||
+		slices.ContainsFunc(s.active, func(f *fetch) bool { return f.guestWaits && s.now-f.since >= readHedgeDelay })
+}
+
+// queuedFor reports that a read of at least that age has yet to leave this host.
+func (s *Scheduler) queuedFor(age time.Duration) bool {
+	return slices.ContainsFunc(s.shares, func(sh *share) bool { return len(sh.queue) > 0 && s.now-sh.queue[0].since >= age })
 }

@@ -1,13 +1,10 @@
 package sched
 
-import (
-	"cmp"
-	"time"
-)
+import "time"
 
 // nearest is the quickest answer of any of the peers that count, which neither a queue nor a few slow peers can raise.
-func nearest(peers []*peer, counts func(*peer) bool) (least time.Duration) {
-	for _, p := range peers {
+func (s *Scheduler) nearest(counts func(*peer) bool) (least time.Duration) {
+	for _, p := range s.peers.all {
 		if trip := p.path.Shortest(); trip != 0 && counts(p) && (least == 0 || trip < least) {
 			least = trip
 		}
@@ -20,9 +17,9 @@ type distances struct{ row, column, origin time.Duration }
 
 func (s *Scheduler) measureDistances() {
 	s.distances = distances{
-		row:    nearest(s.peers.all, func(p *peer) bool { return p.inRow }),
-		column: nearest(s.peers.all, func(p *peer) bool { return !p.inRow && !p.origin }),
-		origin: cmp.Or(nearest(s.peers.origins, s.trusted), nearest(s.peers.origins, func(*peer) bool { return true })),
+		row:    s.nearest(func(p *peer) bool { return p.inRow }),
+		column: s.nearest(func(p *peer) bool { return !p.inRow && !p.origin }),
+		origin: s.nearest(isOrigin),
 	}
 }
 
@@ -49,10 +46,4 @@ func (s *Scheduler) beyondSite(trip time.Duration) time.Duration {
 		return 0
 	}
 	return trip
-}
-
-// lineRoom is the room that a guest needs because its pieces come from afar: what its rate brings in two trips along the route,
-// up to all the reads that it is promised.
-func (s *Scheduler) lineRoom() int {
-	return min(int(2*leastRate*s.routeDistance().Seconds()), 4*demandWindow)
 }

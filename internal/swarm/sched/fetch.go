@@ -36,8 +36,7 @@ type fetch struct {
 
 	started    time.Duration
 	askedAt    time.Duration // when this round's first request left
-	since      time.Duration // when the deadline began to run
-	missed     int           // deadlines so far
+	since      time.Duration // when the read began, or else the fetch
 	guestWaits bool          // on this host
 	retryAt    time.Duration // 0 unless this round has run out of peers
 	rounds     int
@@ -56,9 +55,9 @@ func (f *fetch) demanded() bool { return f.urgency == piece.Demand }
 
 // ask is an open request to a peer.
 type ask struct {
-	peer   *peer
-	at     time.Duration
-	second bool // it drew on the budget
+	peer  *peer
+	at    time.Duration
+	hedge bool // it was sent although a trusted peer owed the piece
 }
 
 // fetchFor returns the piece's fetch, at least as urgent as given. A new one has asked nobody yet.
@@ -99,14 +98,13 @@ func (s *Scheduler) ask(f *fetch, p *peer, mode wire.Mode) {
 		s.dial(p)
 	}
 	p.lastUsed = s.now
+	if p.standing == halfOpen {
+		p.standing, p.trial = suspect, trial{f.ref.Name, s.now}
+	}
 	if len(f.tried) == 0 {
 		f.askedAt = s.now
 	}
-	second := len(f.asks) > 0
-	if second {
-		s.budget.add(-1)
-	}
-	f.asks, f.tried = append(f.asks, ask{p, s.now, second}), append(f.tried, p)
+	f.asks, f.tried = append(f.asks, ask{peer: p, at: s.now}), append(f.tried, p)
 	s.send(p, wire.Message{
 		Kind: wire.Ask, Name: f.ref.Name, Size: f.ref.Size, Urgency: f.urgency, Guest: f.guest, Mode: mode, Rank: f.rank,
 	})
@@ -116,33 +114,33 @@ func (f *fetch) askOf(p *peer) int {
 	return slices.IndexFunc(f.asks, func(a ask) bool { return a.peer == p })
 }
 
-// dropAsk forgets the request to p, which has been answered or lost. So it was no waste.
-func (s *Scheduler) dropAsk(f *fetch, p *peer) {
+// dropAsk forgets the request to p, which has been answered or lost.
+func (f *fetch) dropAsk(p *peer) {
 	i := f.askOf(p)
-	if f.asks[i].second {
-		s.budget.add(1)
-	}
 	f.asks = slices.Delete(f.asks, i, i+1)
 }
 
 // arrived stores a piece and passes it to all who wait for it.
 func (s *Scheduler) arrived(p *peer, m *wire.Message) {
 	s.count(p, len(m.Data))
-	s.noteIntake(len(m.Data))
+	s.openWindow(len(m.Data))
 	p.lastWork, p.lastPiece = s.now, s.now
 	f := s.fetches[m.Name]
+	if askedAt, open := p.closeRequest(f, m.Name); open {
+		s.answered(p, s.now-askedAt-m.Time)
+		s.judgePiece(p, askedAt)
+	}
 	if f == nil {
-		s.budget.add(-1) // somebody was asked in vain
+		s.budget.charge(s.now) // somebody was asked in vain
 		return
 	}
-	s.budget.add(earned)
 	forOrigin, atOrigin := m.Origin, m.Origin
 	if i := f.askOf(p); i >= 0 {
 		if p.origin {
 			forOrigin, atOrigin = math.MaxInt64, s.now-f.asks[i].at // for a reader, all of any wait
 		}
 		s.timed(f, f.asks[i], m)
-		s.dropAsk(f, p)
+		f.dropAsk(p)
 	}
 	s.world.Keep(m.Name, m.Data, s.reason(f), len(f.readers)+len(f.waiters) > 0)
 	for _, r := range f.readers {
@@ -162,24 +160,33 @@ func (s *Scheduler) arrived(p *peer, m *wire.Message) {
 	}
 }
 
+// closeRequest takes p's answer about a piece, whose fetch is f or has ended. It returns when p was asked, unless that was cancelled.
+func (p *peer) closeRequest(f *fetch, name piece.Name) (askedAt time.Duration, open bool) {
+	if p.trial.isFor(name) {
+		askedAt, p.trial = p.trial.at, trial{}
+		return askedAt, true
+	}
+	if f == nil || f.askOf(p) < 0 {
+		return 0, false
+	}
+	return f.asks[f.askOf(p)].at, true
+}
+
 // timed learns from an answer how long the queues on its way are.
 func (s *Scheduler) timed(f *fetch, a ask, m *wire.Message) {
-	queued := s.answered(a.peer, s.now-a.at-m.Time)
-	if f.share != nil && !a.peer.origin {
-		s.peerQueue += (queued + m.Time - m.Origin - s.peerQueue) / peerQueueSpan
+	p := a.peer
+	s.backlog.window.Observe(s.now, p.queued())
+	if f.share != nil {
+		s.steerWindow(f, s.now-f.demandedAt)
 	}
-	s.backlog.window.Observe(s.now, queued)
-	if sh := f.share; sh != nil && len(s.peers.origins) > 0 {
-		sh.lastAsked = max(f.demandedAt, a.at) // the wait for a source that failed was no queue
-		sh.lastTook = s.now - sh.lastAsked
-		s.fitDemandRoom(f, sh.lastTook-s.nthOrigin(f, 0).path.Shortest())
+	if !f.demanded() { // prefetch is held back on purpose
+		return
 	}
-	if f.demanded() { // prefetch is held back on purpose
-		s.noteQueue(a.peer, min(queued+m.Time, s.now-f.demandedAt))
-		s.judgeRace(f, a)
-	}
-	if f.demanded() && !a.peer.origin && m.Origin > 0 && len(s.peers.origins) > 0 {
-		s.nthOrigin(f, 0).heard.add(a.peer.number, min(m.Origin-s.distanceTo(s.nthOrigin(f, 0)), s.now-f.demandedAt), s.now)
+	s.judgeRace(f, a)
+	if p.origin {
+		s.noteQueue(p, min(p.queued()+m.Time, s.now-f.demandedAt))
+	} else if m.Origin > 0 && len(s.peers.origins) > 0 {
+		s.noteQueue(p, min(m.Origin-s.distanceTo(s.nthOrigin(f, 0)), s.now-f.demandedAt))
 	}
 }
 
@@ -197,7 +204,9 @@ func (s *Scheduler) reason(f *fetch) Reason {
 // finish ends a fetch. Only f and the last of s.active change places.
 func (s *Scheduler) finish(f *fetch) {
 	for _, a := range f.asks {
-		s.send(a.peer, wire.Message{Kind: wire.Cancel, Name: f.ref.Name})
+		if !a.peer.trial.isFor(f.ref.Name) {
+			s.send(a.peer, wire.Message{Kind: wire.Cancel, Name: f.ref.Name})
+		}
 	}
 	end := len(s.active) - 1
 	last := s.active[end]
@@ -210,12 +219,14 @@ func (s *Scheduler) finish(f *fetch) {
 }
 
 func (s *Scheduler) refused(p *peer, name piece.Name, holder string) {
+	if p.trial.isFor(name) && p.standing == suspect { // a refusal proves nothing either way
+		p.standing, p.trial = halfOpen, trial{}
+	}
 	f := s.fetches[name]
 	if f == nil || f.askOf(p) < 0 {
 		return
 	}
-	asked := f.asks[f.askOf(p)]
-	s.dropAsk(f, p)
+	f.dropAsk(p)
 	s.retract(p, name)
 	switch _, listed := s.view.Rack(holder); {
 	case p.origin && holder != "":
@@ -223,7 +234,6 @@ func (s *Scheduler) refused(p *peer, name piece.Name, holder string) {
 		f.tried = slices.DeleteFunc(f.tried, func(other *peer) bool { return other == p })
 	case p.origin && !slices.Contains(f.lacking, p):
 		f.lacking = append(f.lacking, p)
-		s.returnDeadline(f, asked)
 	case listed:
 		f.lead = holder
 	}

@@ -5,6 +5,9 @@ import (
 	"time"
 )
 
+// fullQueue is the queueing that shows a full link. A few pieces that arrive together cause less.
+const fullQueue = prompt / 10
+
 // reserveTime is how long the link stays reserved after the guests were last short of it. Relief must not end its own cause at once.
 const reserveTime = time.Second
 
@@ -14,9 +17,9 @@ const shortageMemory = 5 * time.Second
 
 // ownLink is what a host makes of its link. Where guests read different pieces, relaying and guessing would take most of it.
 type ownLink struct {
-	short         bool          // it is full and guests are behind, as of the last tick
+	queue         time.Duration // what every answer has lately spent in queues, as of the last tick
 	overrun       bool          // it is full and other hosts' guests wait for it, likewise
-	shortAt       time.Duration // when it last was short
+	shortAt       time.Duration // when it last was full while guests were behind
 	reservedUntil time.Duration // for this host's guests
 }
 
@@ -25,18 +28,19 @@ func (s *Scheduler) watchOwnLink() {
 	relaysLate := slices.ContainsFunc(s.active, func(f *fetch) bool {
 		return f.demanded() && len(f.waiters) > 0 && s.now-f.demandedAt >= prompt+s.slack
 	})
+	s.ownLink.queue = s.commonQueue()
 	full := false
 	if s.behind || relaysLate {
 		full = s.linkIsFull()
 		s.seekWitnesses()
 	}
-	s.ownLink.short, s.ownLink.overrun = full && s.behind, full && relaysLate
-	if s.ownLink.short {
+	s.ownLink.overrun = full && relaysLate
+	short, wait := full && s.behind, readHedgeDelay
+	if short {
 		s.ownLink.shortAt = s.now
 	}
-	short, wait := s.ownLink.short, readDeadline
 	if s.linkReserved() {
-		short, wait = s.now-s.ownLink.shortAt < shortageMemory, readDeadline/2
+		short, wait = s.now-s.ownLink.shortAt < shortageMemory, readHedgeDelay/2
 	}
 	if short && s.queuedFor(wait+s.slack) {
 		s.ownLink.reservedUntil = s.now + reserveTime
@@ -45,42 +49,37 @@ func (s *Scheduler) watchOwnLink() {
 
 func (s *Scheduler) linkReserved() bool { return s.now < s.ownLink.reservedUntil }
 
-// linkWasFull reports that the waits which this host remembers may have been on its own link.
-func (s *Scheduler) linkWasFull() bool {
-	return s.linkReserved() || s.now-s.ownLink.shortAt < queueMemory
-}
-
-// answers counts the peers whose latest answers are fresh, by whether those queued on their way.
-func (s *Scheduler) answers(peers []*peer) (slow, quick int) {
-	for _, p := range peers {
-		switch {
-		case s.now-p.answeredAt > queueMemory:
-		case p.transit-p.path.Shortest() > prompt/10+s.slack:
-			slow++
-		default:
-			quick++
+// commonQueue is the least that any peer's latest answer queued. It is put down to this host's link only if several have answered.
+func (s *Scheduler) commonQueue() time.Duration {
+	least, peers := -never, 0
+	for _, p := range s.peers.all {
+		if s.now-p.answeredAt <= queueMemory {
+			least, peers = min(least, p.transit-s.distanceTo(p)), peers+1
 		}
 	}
-	return slow, quick
+	if peers < 2 {
+		return 0
+	}
+	return least
 }
 
 // linkIsFull reports that most peers' latest answers queued on their way. One slow peer cannot make that so, nor can distance,
 // nor the origins alone, whose own links may be the full ones.
 func (s *Scheduler) linkIsFull() bool {
-	slow, quick := s.answers(s.peers.all)
-	slowOrigins, _ := s.answers(s.peers.origins)
+	slow, quick := s.answers(anyPeer, fullQueue+s.slack)
+	slowOrigins, _ := s.answers(isOrigin, fullQueue+s.slack)
 	return slow > max(quick, slowOrigins, 1)
 }
 
 // seekWitnesses pings two neighbours while an origin's answers queue. A root, or a host that all relays turn away, hears from nobody else.
 func (s *Scheduler) seekWitnesses() {
-	if slow, _ := s.answers(s.peers.origins); slow == 0 {
+	if slow, _ := s.answers(isOrigin, fullQueue+s.slack); slow == 0 {
 		return
 	}
 	wanted := 2
 	for _, p := range s.peers.all {
 		if wanted > 0 && !p.origin && p.state == linked && s.trusted(p) {
-			s.probe(p, 0)
+			s.probe(p, 2*prompt+s.slack)
 			wanted--
 		}
 	}
@@ -89,11 +88,4 @@ func (s *Scheduler) seekWitnesses() {
 // declinesRelaying reports that the link has no room for more, and that the origins can do without this host.
 func (s *Scheduler) declinesRelaying() bool {
 	return (s.linkReserved() || s.ownLink.overrun) && slices.ContainsFunc(s.peers.origins, s.trusted)
-}
-
-// withdrawGuess gives up a guess that is on its way while guests are short of the link. The fetch ends unless someone waits for it.
-func (s *Scheduler) withdrawGuess(f *fetch) {
-	if f.guessed && s.ownLink.short {
-		f.leaveLane()
-	}
 }

@@ -38,8 +38,8 @@ func (s *Scheduler) linkUp(p *peer) {
 		return
 	}
 	p.state, p.failures = linked, 0
-	p.pingedAt = s.now // the handshake was not the peer's delay
-	s.trust(p)
+	p.pingedAt, p.lastWork = s.now, s.now // the handshake was not the peer's delay
+	s.retryNow()
 	if p.neighbour {
 		s.ping(p) // to learn its distance before it is busy
 	}
@@ -54,39 +54,15 @@ func (s *Scheduler) LinkDown(addr string) {
 
 func (s *Scheduler) linkDown(p *peer) {
 	wait := doubled(TickInterval, p.failures, maxRedial)
-	p.state, p.pinged = broken, false
+	p.state, p.pinged, p.trial = broken, false, trial{}
 	p.failures++
 	p.brokeAt, p.backOff = s.now, wait/2+time.Duration(s.config.Random.Int64N(int64(wait/2)))
 	for _, f := range slices.Backward(s.active) {
 		if f.askOf(p) >= 0 {
-			s.dropAsk(f, p)
+			f.dropAsk(p)
 			s.advance(f)
 		}
 	}
-}
-
-// probation is how long a suspect is left alone. One that keeps relapsing, as a crawling machine does, holds reads up each time
-// that it is trusted. So a late read shortens this only if the origins cannot serve it.
-func (s *Scheduler) probation(p *peer) time.Duration {
-	wait := doubled(2*prompt, p.relapses, keepAlive)
-	if s.originsServe {
-		return wait
-	}
-	return s.hurried(wait)
-}
-
-// originsCanServe reports that an origin is prompt, and that no read has run out of peers or found an origin without its piece.
-func (s *Scheduler) originsCanServe() bool {
-	return slices.ContainsFunc(s.peers.origins, func(p *peer) bool { return s.trusted(p) && s.lag(p) < prompt }) &&
-		!slices.ContainsFunc(s.active, func(f *fetch) bool { return f.guestWaits && (f.retryAt != 0 || len(f.lacking) > 0) })
-}
-
-// hurried shortens a wait while a guest's read is late.
-func (s *Scheduler) hurried(wait time.Duration) time.Duration {
-	if s.behind {
-		return min(wait, prompt+s.slack)
-	}
-	return wait
 }
 
 // crawling reports that the latest answer was slow, and not long ago. This host's own link may then be too full for a dial.
@@ -95,27 +71,21 @@ func (s *Scheduler) crawling() bool {
 	return p != nil && p.transit >= prompt && s.now-p.answeredAt < keepAlive/2
 }
 
-// crawlExplains reports that a link may have been silent for so long only because this host's own is full.
-// The slow answers may instead be one peer's, so they do not explain a silence that is far longer than they took.
-func (s *Scheduler) crawlExplains(silent time.Duration) bool {
-	return s.crawling() && silent < 2*deadAfter+lagWeight*s.peers.latest.transit
-}
-
 // dueAt is when p next needs tending.
 func (s *Scheduler) dueAt(p *peer) time.Duration {
 	switch {
 	case p.state == unlinked && p.neighbour:
 		return s.peers.linkAt
-	case p.state == broken && p.origin:
-		return p.brokeAt + s.hurried(p.backOff)
+	case p.state == broken && p.origin && s.behind:
+		return p.brokeAt + min(p.backOff, prompt+s.slack)
 	case p.state == broken:
 		return p.brokeAt + p.backOff
 	case p.state != linked: // a dial has its own time limit
 		return -never
 	case p.pinged:
 		return max(p.pingedAt, p.lastHeard, p.testedAt) + deadAfter + lagWeight*s.slack
-	case p.suspect:
-		return max(p.suspectedAt, p.pingedAt) + s.probation(p)
+	case p.standing == suspect:
+		return s.probationEnds(p)
 	default:
 		return (p.lastHeard + keepAlive*3/2).Truncate(keepAlive) // all idle links at once, so that an idle host seldom wakes
 	}
@@ -125,7 +95,7 @@ func (s *Scheduler) dueAt(p *peer) time.Duration {
 func (s *Scheduler) tend(p *peer) {
 	switch {
 	case p.state == broken && !p.neighbour:
-		p.state, p.failures, p.suspect = unlinked, 0, false // it is dialled again when it is next needed
+		p.state, p.failures, p.standing = unlinked, 0, sound // it is dialled again when it is next needed
 		s.world.HangUp(p.addr)
 	case p.state == broken || p.state == unlinked:
 		s.dial(p)
@@ -141,7 +111,7 @@ func (s *Scheduler) tend(p *peer) {
 // That cancels nothing, so that it gets no answer: a second pong would pass for the next ping's, and make a full link seem quick.
 func (s *Scheduler) testPath(p *peer) {
 	silent := s.now - max(p.pingedAt, p.lastHeard)
-	if (s.world.Acknowledged(p.addr) || s.crawlExplains(silent)) && silent < stuckAfter {
+	if s.world.Acknowledged(p.addr) && silent < stuckAfter {
 		p.testedAt = s.now
 		s.send(p, wire.Message{Kind: wire.Cancel})
 		return

@@ -33,11 +33,14 @@ type peer struct {
 	lastUsed                       time.Duration // when it last had an open request
 	lastHeard, lastPiece, testedAt time.Duration
 	path                           pace.Path
-	queue                          queue   // if it is an origin
-	heard                          hearsay // likewise
+	queue                          queueDelay
 
+	liveness
 	health
 }
+
+func anyPeer(*peer) bool    { return true }
+func isOrigin(p *peer) bool { return p.origin }
 
 type peerSet struct {
 	all      []*peer
@@ -116,17 +119,17 @@ func (s *Scheduler) strangers() (count int) {
 	return count
 }
 
-// watchPeers suspects, pardons, redials and forgets peers. It returns when it next has something to do.
+// watchPeers suspects, pings, redials and forgets peers. It returns when it next has something to do.
 func (s *Scheduler) watchPeers() time.Duration {
 	s.forgetStrangers()
 	next := -never
 	for _, p := range s.peers.all {
-		s.judge(p)
+		s.checkTimeout(p)
 		if s.now >= s.dueAt(p) {
 			s.tend(p)
 		}
 		next = min(next, s.dueAt(p))
-		if p.pinged && !p.suspect {
+		if p.pinged && p.standing != suspect {
 			next = min(next, p.pingedAt+prompt)
 		}
 	}

@@ -1,39 +1,54 @@
 package sched
 
 import (
-	"cmp"
 	"slices"
 	"time"
 )
 
 // queueMemory is how long a wait at an origin stands for its queue. A queue comes and goes, so the latest wait alone
 // would mislead. But one that has gone must not hold a read up for long.
-const queueMemory = 2 * readDeadline
+const queueMemory = 2 * readHedgeDelay
 
-// copyWeight is how many times an origin's queue a fetch must be overdue before it asks for a second copy.
-// Waits in one queue differ several times over, and each copy makes all of them longer.
-const copyWeight = 8
+// queueDelay is how long guests' pieces have lately waited at the origins, by one peer's account: an origin's own answers,
+// or what a relay says of its waits.
+type queueDelay struct{ wait, at time.Duration }
 
-// queue has this host's own recent waits at an origin. Each wait is longer and older than the next.
-type queue []waited
-
-type waited struct{ wait, at time.Duration }
-
-// noteQueue takes a wait at p. A suspect's is a fault, and no queue.
-func (s *Scheduler) noteQueue(p *peer, wait time.Duration) {
-	if p.origin && !p.suspect {
-		p.queue = slices.DeleteFunc(p.queue, func(w waited) bool { return w.wait <= wait || s.now-w.at > queueMemory })
-		p.queue = append(p.queue, waited{wait, s.now})
+// current returns the wait unless it is stale. The longer a queue, the rarer are the pieces that tell of it, so the longer they count.
+func (q queueDelay) current(now time.Duration) time.Duration {
+	if now-q.at > queueMemory+min(q.wait, queueMemory) {
+		return 0
 	}
+	return q.wait
+}
+
+// noteQueue believes a longer wait at once, and a shorter one by halves: a relay that joined a fetch late has waited little.
+// A suspect's wait is a fault, and no queue.
+func (s *Scheduler) noteQueue(p *peer, wait time.Duration) {
+	if p.standing == sound {
+		p.queue = queueDelay{max(wait, (wait+p.queue.current(s.now))/2, 1), s.now}
+	}
+}
+
+// reportedQueue is the longest wait at the origins that most relays tell of, and at least two. This host's own
+// link to a full origin may be idle, and its pings quick. But a relay with a slow link tells of the same waits.
+func (s *Scheduler) reportedQueue() time.Duration {
+	waits := make([]time.Duration, 0, 64)
+	for _, p := range s.peers.all {
+		if wait := p.queue.current(s.now); wait > 0 && !p.origin {
+			waits = append(waits, wait)
+		}
+	}
+	doubted := max(len(waits)/2, 1)
+	if len(waits) <= doubted {
+		return 0
+	}
+	slices.Sort(waits)
+	return waits[len(waits)-1-doubted]
 }
 
 // queueAt is how long a guest's piece may now wait at an origin. One that has long been silent is not taken to be busy for that long.
 func (s *Scheduler) queueAt(p *peer) time.Duration {
-	wait := max(min(s.lag(p), readDeadline), p.heard.queue(max(1, len(s.view.Row())/10), s.now))
-	if i := slices.IndexFunc(p.queue, func(w waited) bool { return s.now-w.at <= queueMemory }); i >= 0 {
-		return max(wait, p.queue[i].wait)
-	}
-	return wait
+	return max(min(s.lag(p)-p.path.Shortest(), readHedgeDelay), p.queue.current(s.now), s.reported, s.ownLink.queue)
 }
 
 // shortestQueue is that of the least busy origin but one.
@@ -50,41 +65,26 @@ func (s *Scheduler) shortestQueue(but *peer) time.Duration {
 // backedUp reports that guests' requests pile up on this host's link to an origin. TCP does not share a full link
 // equally, and the least lucky connection would otherwise come to hold every guest's reads.
 func (s *Scheduler) backedUp(p *peer) bool {
-	limit := readDeadline/2 + s.slack + s.distanceTo(p)
+	limit := readHedgeDelay/2 + s.slack + s.distanceTo(p)
 	return p.owesSince != 0 && s.now-p.owesSince > limit || s.queueAt(p) > limit+2*s.shortestQueue(p)
 }
 
-// spareOrigin returns an origin that has time for a second copy: it has just answered, and its queue does not explain
-// why the fetch is overdue. It is pinged a tick ahead.
-func (s *Scheduler) spareOrigin(f *fetch, overdue time.Duration) *peer {
+// spareOrigin returns an origin that a hedge is due to, if there is one. A silent one seems to have a queue, and so is passed over.
+func (s *Scheduler) spareOrigin(f *fetch) *peer {
 	for _, p := range s.spareOrder(f) {
-		if !s.worthAsking(f, p) {
-			continue
-		}
-		queue := s.queueAt(p)
-		if s.linkWasFull() { // earlier waits were this host's own link's, whose queue swings about prompt
-			s.probe(p, 0)
-			queue = max(min(queue, p.transit)-prompt, 0)
-		}
-		unexplained := overdue - copyWeight*queue
-		if unexplained < -TickInterval {
-			continue
-		}
-		s.probe(p, 0) // unless it has just answered
-		if unexplained >= 0 && !p.pinged {
+		if s.worthAsking(f, p) && s.hedgeIsDue(f, s.queueAt(p)) {
 			return p
 		}
 	}
 	return nil
 }
 
-// spareOrder lists first the origins that have lost the fewest races. Among equals the piece's own comes last, since the route may
-// be waiting for it.
+// spareOrder lists the piece's own origin last at its site, since the route may be waiting for it.
 func (s *Scheduler) spareOrder(f *fetch) []*peer {
 	order := make([]*peer, len(s.peers.origins))
 	for n := range order {
 		order[n] = s.nthOrigin(f, n+1)
 	}
-	slices.SortStableFunc(order, func(a, b *peer) int { return cmp.Or(a.lost-b.lost, nearFirst(a, b)) })
+	slices.SortStableFunc(order, nearFirst)
 	return order
 }

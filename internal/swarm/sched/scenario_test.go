@@ -64,7 +64,7 @@ func newStage() *stage {
 		p.neighbour, p.lastUsed = false, never
 	}
 	s.run(time.Second, false)
-	s.start, s.sched.intake.most = s.now, 1<<30
+	s.start, s.sched.window.bytes = s.now, 1<<30
 	for word := range strings.FieldsSeq("ask promote cancel complain deliver fail send refuse tell answer status") {
 		s.shown[word] = true
 	}
@@ -138,9 +138,9 @@ func (s *stage) do(st step) error {
 	case "starved":
 		s.starvation = must.Get(time.ParseDuration(rest[0]))
 	case "budget":
-		s.sched.budget = budget{float64(must.Get(strconv.Atoi(rest[0]))), s.now}
+		s.sched.budget = budget{s.now + time.Duration(maxBudget-must.Get(strconv.Atoi(rest[0])))*budgetRefill}
 	case "untried-link":
-		s.sched.intake = intake{}
+		s.sched.window = window{bytes: initialWindow}
 	case "lossy":
 		s.lossy = true
 	case "disk":

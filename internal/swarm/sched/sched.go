@@ -89,16 +89,14 @@ type Scheduler struct {
 	backlog backlog
 	yield   Yield
 
-	shares       []*share      // of the guests that wait
-	demandRoom   int           // the bytes that they may have in flight
-	peerQueue    time.Duration // what their latest pieces spent in queues among hosts, on average
-	firstGuest   wire.Guest    // the label of guest 0, which differs from host to host
-	behind       bool          // guestsAreBehind, as of the last tick
-	originsServe bool          // originsCanServe, likewise
-	distances    distances     // likewise
-	ownLink      ownLink
-	intake       intake
-	lastDemand   time.Duration // when this host's guests last missed a piece
+	shares           []*share // of the guests that wait
+	window           window
+	firstGuest       wire.Guest    // the label of guest 0, which differs from host to host
+	behind, stranded bool          // see watchGuests; as of the last tick
+	reported         time.Duration // reportedQueue, likewise
+	distances        distances     // likewise
+	ownLink          ownLink
+	lastDemand       time.Duration // when this host's guests last missed a piece
 
 	relayed     map[Client]int // how many waiters each client has
 	subscribers []Client
@@ -132,8 +130,7 @@ func New(config Config, world World) *Scheduler {
 		holders:    recent.Map[[2]uint32]{Limit: 128 << 10},
 		expected:   recent.Map[struct{}]{Limit: 128 << 10},
 		needs:      recent.Map[uint8]{Limit: 32 << 10},
-		budget:     budget{left: maxBudget},
-		demandRoom: demandWindow,
+		window:     window{bytes: initialWindow},
 		lastDemand: never,
 		ownLink:    ownLink{shortAt: never},
 	}
@@ -192,11 +189,10 @@ func (s *Scheduler) Tick() {
 	}
 	s.nextTick = s.now + s.tickInterval()
 	if !s.overslept {
-		s.budget.fill(s.now)
 		s.measureDistances()
+		s.reported = s.reportedQueue()
 		s.examine()
-		s.behind = s.guestsAreBehind()
-		s.originsServe = s.originsCanServe()
+		s.watchGuests()
 		s.watchOwnLink()
 		next := s.watchPeers()
 		for _, f := range slices.Backward(s.active) {

@@ -33,7 +33,7 @@ func (s *Scheduler) Status() Status {
 		if p.state == linked {
 			status.Links++
 		}
-		if p.neighbour && (!s.trusted(p) || s.shunned(p)) {
+		if p.neighbour && (!s.askable(p) || s.shunned(p)) {
 			status.Suspects = append(status.Suspects, p.addr)
 		}
 	}

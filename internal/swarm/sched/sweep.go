@@ -15,7 +15,7 @@ type sweep struct {
 // nextInSweep returns nil while an origin may yet send the piece, and at the end of the round.
 func (s *Scheduler) nextInSweep(f *fetch) *peer {
 	mayAnswer := func(p *peer) bool {
-		return p.failures == 0 && !slices.Contains(f.lacking, p) && (!p.suspect || s.now-p.suspectedAt < fetchDeadline)
+		return p.failures == 0 && !slices.Contains(f.lacking, p) && (p.standing != suspect || s.now-p.suspectedAt < prefetchHedgeDelay)
 	}
 	if slices.ContainsFunc(s.peers.origins, mayAnswer) {
 		return nil
