@@ -1,8 +1,3 @@
-// Package link carries wire messages over TLS: a Caller asks, and a Server answers.
-//
-// Locks are taken in this order: exchange.writing, Server.mu, and then one of Courier.mu and outbox.mu. socket.mu comes after
-// exchange.writing too. Only exchange.writing and socket.mu are held during I/O. Send and Upload take neither, so a scheduler may
-// call them under its own lock. Only a link's writer waits for exchange.writing. A Store is never called under Server.mu.
 package link
 
 import (

@@ -11,12 +11,7 @@ const maxDiskReads = 128
 // load reads a piece from the disk while the link goes on.
 func (c *Client) load(item sendqueue.Item) {
 	s := c.server
-	s.locked(func() {
-		c.queue.Park(item)
-		if c.uplink != nil { // it is admitted again when it comes back
-			c.uplink.rivals.own -= int64(item.Size())
-		}
-	})
+	s.locked(func() { c.queue.Park(item) })
 	go c.atDisk(func() {
 		loaded := item
 		loaded.Data, _ = s.store.Get(item.Ref.Name, nil)

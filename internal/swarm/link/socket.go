@@ -6,13 +6,18 @@ import (
 	"os"
 	"sync"
 	"syscall"
+	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
 
-// unsentLimit keeps the kernel's queue short: what is in there cannot be overtaken. It is 1 ms at 1 Gb/s.
-const unsentLimit = 128 << 10
+const (
+	// unsentLimit keeps the kernel's queue short: what is in there cannot be overtaken. It is 1 ms at 1 Gb/s.
+	unsentLimit = 128 << 10
+	// leastRTO replaces the 200 ms that TCP adds to a round trip before it sends a lost packet again. It outlasts a delayed acknowledgement.
+	leastRTO = 50 * time.Millisecond
+)
 
 // socket is what a link's TLS runs on. It can gather writes, because crypto/tls makes one for every 16 KiB.
 //
@@ -149,20 +154,16 @@ func (s *socket) control(use func(fd int)) {
 	}
 }
 
-// limitUnsent is a tuning that a link works without.
-func (s *socket) limitUnsent() {
-	s.control(func(fd int) { _ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, unsentLimit) })
-}
-
-// backlog returns the bytes that wait for this machine's network card, and all that are not yet acknowledged, with the kernel's overheads.
-func (s *socket) backlog() (atCard, inSocket int) {
+// tuneForPieces sets options that a link also works without, as it must where the kernel lacks or forbids them.
+//
+// Many links share a full network link in bursts. BBR sends each burst at the rate that it once saw, and ignores the losses, so
+// some connections stand still. CUBIC yields to the others. journal/origin-pacing.md has the figures.
+func (s *socket) tuneForPieces() {
 	s.control(func(fd int) {
-		var info [unix.SK_MEMINFO_VARS]uint32 // stays zero on a failure
-		size := uint32(unsafe.Sizeof(info))
-		_, _, _ = unix.RawSyscall6(unix.SYS_GETSOCKOPT, uintptr(fd), unix.SOL_SOCKET, unix.SO_MEMINFO, uintptr(unsafe.Pointer(&info)), uintptr(unsafe.Pointer(&size)), 0)
-		atCard, inSocket = int(info[unix.SK_MEMINFO_WMEM_ALLOC]), int(info[unix.SK_MEMINFO_WMEM_QUEUED])
+		_ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, unsentLimit)
+		_ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_RTO_MIN_US, int(leastRTO.Microseconds()))
+		_ = unix.SetsockoptString(fd, unix.IPPROTO_TCP, unix.TCP_CONGESTION, "cubic")
 	})
-	return atCard, inSocket
 }
 
 // acknowledged reports that the socket is open, and that TCP is not retransmitting on it or has had data in the last second.
@@ -177,11 +178,12 @@ func (s *socket) acknowledged() (ok bool) {
 // resetIfBackedOff ends a connection on which TCP has lost the same packet several times running. The other end cannot see that
 // while small packets pass, and TCP's next try may be a minute away. An orderly close would wait behind that packet.
 func (s *socket) resetIfBackedOff() {
-	const tries = 3 // the next is at least 1.6 s later
+	const tries, backedOff = 3, 1500 * time.Millisecond
 	lost := false
 	s.control(func(fd int) {
 		info, err := unix.GetsockoptTCPInfo(fd, unix.IPPROTO_TCP, unix.TCP_INFO)
-		lost = err == nil && info.Retransmits >= tries && unix.SetsockoptLinger(fd, unix.SOL_SOCKET, unix.SO_LINGER, &unix.Linger{Onoff: 1}) == nil
+		lost = err == nil && info.Retransmits >= tries && int64(info.Rto) >= backedOff.Microseconds() &&
+			unix.SetsockoptLinger(fd, unix.SOL_SOCKET, unix.SO_LINGER, &unix.Linger{Onoff: 1}) == nil
 	})
 	if lost {
 		s.Close()
