@@ -10,6 +10,8 @@ const (
 	// A peer is suspect once it has this many strikes. Each piece that it sends in good time takes one back, so a relay
 	// whose source is slow for only some pieces stays trusted.
 	maxStrikes = 4
+	// One piece can pass a policed link at full speed, on the credit that the link has saved up.
+	trialsToPass = 2
 	// Wrong bytes mean a bad disk or a bad program, which do not mend quickly.
 	shunTime = time.Minute
 )
@@ -30,6 +32,7 @@ type health struct {
 	strikes      int
 	slowAt       time.Duration // when a slow piece last cost it strikes
 	trial        trial
+	passed       int // trials running
 	shunnedUntil time.Duration
 }
 
@@ -87,16 +90,33 @@ func (s *Scheduler) probationEnds(p *peer) time.Duration {
 // round trip, and it takes two such rounds to show that the link has sagged.
 func (s *Scheduler) judgePiece(p *peer, askedAt time.Duration) {
 	switch {
+	case p.standing != sound:
+		s.judgeTrial(p, askedAt)
 	case !s.isOutlier(p):
 		p.strikes = max(p.strikes-1, 0)
-		if p.standing != sound && askedAt > p.suspectedAt && p.transit < s.timeout(p, askedAt) {
-			p.standing, p.trial = sound, trial{}
-			s.retryNow()
-		}
 	case askedAt >= p.slowAt:
 		p.slowAt = s.now
 		s.strike(p, maxStrikes/2)
 	}
+}
+
+// judgeTrial clears a suspect that has sent trialsToPass pieces running, none of which queued much longer than others' answers.
+// It keeps half of its strikes, so that one slow round trip is enough for a relapse.
+func (s *Scheduler) judgeTrial(p *peer, askedAt time.Duration) {
+	others := s.ownLink.queue
+	if p.origin {
+		others = s.shortestQueue(p)
+	}
+	if askedAt <= p.suspectedAt || s.isOutlier(p) || p.queued() > prompt/2+s.slack+lagWeight*others {
+		p.passed = 0
+		return
+	}
+	p.standing = halfOpen
+	p.passed++
+	if p.passed == trialsToPass {
+		p.standing, p.trial, p.passed, p.strikes = sound, trial{}, 0, maxStrikes/2
+	}
+	s.retryNow()
 }
 
 // isOutlier reports that a host's latest answer queued several times as long as most others from the same side of the rack's uplink.
