@@ -17,8 +17,8 @@ type hostCommands struct {
 	Drain  drainCommand  `cmd:"" help:"Take this host out of service, or put it back."`
 	Warm   warmCommand   `cmd:"" help:"Fetch what an image's boots read, ahead of any guest."`
 
-	LibvirtHook libvirtHookCommand `cmd:"" help:"As libvirt's hook, give a domain the disk that its metadata names."`
-	ServeFiles  serveFilesCommand  `cmd:"" hidden:"" help:"Serve a VM's disks as files, for attach and run."`
+	LibvirtHook libvirtHookCommand `cmd:"" name:"libvirt-hook" help:"As libvirt's hook, give a domain the disk that its metadata names."`
+	ServeFiles  serveFilesCommand  `cmd:"" name:"serve-files" hidden:"" help:"Serve a VM's disks as files, for attach and run."`
 }
 
 // dataFlag names the node that a command is for.

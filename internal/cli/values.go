@@ -38,7 +38,7 @@ var checks = map[string]func(string) error{
 }
 
 // Validate is kong's last hook before it refuses two flags that exclude each other.
-func (*commandLine) Validate(ctx *kong.Context) error {
+func (*globalFlags) Validate(ctx *kong.Context) error {
 	config.SettleOpposites(ctx)
 	return nil
 }

@@ -26,11 +26,18 @@ var commandLineOnly = []string{"help", "config", "version", "check-settings"}
 type File struct {
 	path string
 	// values holds, for the application and for each command with a table, a string or a []any of strings by flag name.
-	values map[*kong.Node]map[string]any
+	values  map[*kong.Node]map[string]any
+	unbuilt []Command
 }
 
-// Load reads a file, and refuses any key that is not one of the application's flags.
-func Load(path string, app *kong.Application) (*File, error) {
+// Command is one of the application's commands whose model is built only if the file's keys call for it.
+type Command struct {
+	Name  string
+	Model func() *kong.Node
+}
+
+// Load reads a file, and refuses any key that is not one of the application's flags, or of the unbuilt commands'.
+func Load(path string, app *kong.Application, unbuilt ...Command) (*File, error) {
 	source, err := os.Open(path)
 	if err != nil {
 		return nil, err
@@ -43,7 +50,7 @@ func Load(path string, app *kong.Application) (*File, error) {
 	if len(text) > maxFile {
 		return nil, fmt.Errorf("%s: a config file has at most 1 MiB", path)
 	}
-	file, err := parse(string(text), app)
+	file, err := parse(string(text), app, unbuilt...)
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
@@ -51,12 +58,12 @@ func Load(path string, app *kong.Application) (*File, error) {
 	return file, nil
 }
 
-func parse(text string, app *kong.Application) (*File, error) {
+func parse(text string, app *kong.Application, unbuilt ...Command) (*File, error) {
 	table, err := decode(text)
 	if err != nil {
 		return nil, err
 	}
-	file := &File{values: map[*kong.Node]map[string]any{}}
+	file := &File{values: map[*kong.Node]map[string]any{}, unbuilt: unbuilt}
 	return file, file.add(app.Node, table, "")
 }
 
@@ -64,17 +71,21 @@ func (f *File) add(command *kong.Node, table map[string]any, prefix string) erro
 	f.values[command] = map[string]any{}
 	for _, key := range slices.Sorted(maps.Keys(table)) {
 		if inner, ok := table[key].(map[string]any); ok {
-			i := slices.IndexFunc(command.Children, func(child *kong.Node) bool { return child.Name == key })
+			children := f.children(command)
+			i := slices.IndexFunc(children, func(child Command) bool { return child.Name == key })
 			if i < 0 {
 				return fmt.Errorf("unknown table [%s%s]: a table is named after a command", prefix, key)
 			}
-			if err := f.add(command.Children[i], inner, prefix+key+"."); err != nil {
+			if len(inner) == 0 {
+				continue
+			}
+			if err := f.add(children[i].Model(), inner, prefix+key+"."); err != nil {
 				return err
 			}
 			continue
 		}
 		name := strings.ReplaceAll(key, "_", "-")
-		if !takes(command, name) {
+		if !f.takes(command, name) {
 			return fmt.Errorf("unknown key %q: a key is the name of a flag", prefix+key)
 		}
 		if f.values[command][name] != nil {
@@ -89,14 +100,25 @@ func (f *File) add(command *kong.Node, table map[string]any, prefix string) erro
 	return nil
 }
 
+// children lists the commands under one, those that are built first.
+func (f *File) children(command *kong.Node) (children []Command) {
+	for _, child := range command.Children {
+		children = append(children, Command{child.Name, func() *kong.Node { return child }})
+	}
+	if command.Parent == nil {
+		children = append(children, f.unbuilt...)
+	}
+	return children
+}
+
 // takes reports whether a command, or one under it, has the flag.
-func takes(command *kong.Node, name string) bool {
+func (f *File) takes(command *kong.Node, name string) bool {
 	for node := command; node != nil; node = node.Parent {
 		if slices.ContainsFunc(node.Flags, func(flag *kong.Flag) bool { return flag.Name == name }) {
 			return !slices.Contains(commandLineOnly, name)
 		}
 	}
-	return slices.ContainsFunc(command.Children, func(child *kong.Node) bool { return takes(child, name) })
+	return slices.ContainsFunc(f.children(command), func(child Command) bool { return f.takes(child.Model(), name) })
 }
 
 // asText spells a value as it would be typed, so that the file and the command line share one parser.
