@@ -15,6 +15,7 @@ import (
 	"swarmboot/internal/disk/nbd"
 	"swarmboot/internal/node/hypervisor"
 	"swarmboot/internal/node/nodeapi"
+	"swarmboot/internal/platform/lazy"
 )
 
 // verbatim is an argument with its bytes as they were given. kong would replace those that are not UTF-8.
@@ -43,10 +44,10 @@ func isVariableOf(placeholder, setting string) bool {
 // Each pattern's groups are the text before a placeholder, its name, its disk's name, and any text after it.
 // A disk's name is matched loosely, so that a wrong one is refused and not passed on.
 var (
-	leadingPlaceholder = regexp.MustCompile(`^()\{(uri|drive|blockdev|vhost-user|file)(?::([-.\w]+))?\}`)
+	leadingPlaceholder = lazy.Regexp(`^()\{(uri|drive|blockdev|vhost-user|file)(?::([-.\w]+))?\}`)
 	// uriOption matches {uri} or {file} as the whole value of an option, alone or in a list. The text of a script hardly ever looks like that.
-	uriOption       = regexp.MustCompile(`((?:^|,)[-.\w]+=)\{(uri|file)(?::([-.\w]+))?\}(,|$)`)
-	vhostUserOption = regexp.MustCompile(`(=)\{(vhost-user)(?::([-.\w]+))?\}()`)
+	uriOption       = lazy.Regexp(`((?:^|,)[-.\w]+=)\{(uri|file)(?::([-.\w]+))?\}(,|$)`)
+	vhostUserOption = lazy.Regexp(`(=)\{(vhost-user)(?::([-.\w]+))?\}()`)
 )
 
 // jobCommand is a job's program and its arguments, with their placeholders.
@@ -95,12 +96,12 @@ func (c jobCommand) wantsFile() (wanted bool) {
 	return wanted
 }
 
-var loneFileOption = regexp.MustCompile(`^[-.\w]+=\{file(:[-.\w]+)?\}$`)
+var loneFileOption = lazy.Regexp(`^[-.\w]+=\{file(:[-.\w]+)?\}$`)
 
 // checkFileOption refuses a comma where it cannot be written safely: QEMU needs it doubled in file={file}, and dd would then make another file for of={file}.
 func (c jobCommand) checkFileOption(file diskPath) error {
 	for _, argument := range c[:c.ownLength()] {
-		if strings.Contains(string(file), ",") && loneFileOption.MatchString(string(argument)) {
+		if strings.Contains(string(file), ",") && loneFileOption().MatchString(string(argument)) {
 			return wrongValue{fmt.Errorf("programs differ in how they read a comma in %s, and the file's path %s has one: give --file a path with none", argument, file)}
 		}
 	}
@@ -168,11 +169,11 @@ func expand(argument string, form func(format, disk string) string) string {
 		return done + text
 	}
 	start := ""
-	if m := leadingPlaceholder.FindStringSubmatch(argument); m != nil {
+	if m := leadingPlaceholder().FindStringSubmatch(argument); m != nil {
 		start, argument = form(formats[m[2]], m[3]), argument[len(m[0]):]
 	}
 	// A URI has its commas and braces percent-encoded, so neither a list of options nor the next pattern can misread it.
-	return start + replace(vhostUserOption, replace(uriOption, argument))
+	return start + replace(vhostUserOption(), replace(uriOption(), argument))
 }
 
 // withDisk gives the job its disk, in its arguments and in its environment.

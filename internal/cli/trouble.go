@@ -5,7 +5,6 @@ import (
 	"context"
 	"io"
 	"os"
-	"regexp"
 	"slices"
 	"strconv"
 	"sync"
@@ -15,6 +14,7 @@ import (
 	"swarmboot/internal/node/clients"
 	"swarmboot/internal/node/nodeapi"
 	"swarmboot/internal/origin/originapi"
+	"swarmboot/internal/platform/lazy"
 	"swarmboot/internal/platform/process"
 	"swarmboot/internal/platform/retry"
 )
@@ -153,7 +153,7 @@ func (l *troubleLog) noteReturn() {
 	}
 }
 
-var reconnectDelay = regexp.MustCompile(`reconnect-delay\W+(\d+)`)
+var reconnectDelay = lazy.Regexp(`reconnect-delay\W+(\d+)`)
 
 // waitsForNode reports whether a client's arguments show that its requests to each disk outlast a restart that is too brief to be a stall.
 // Nothing else does: one that fails them until it has reconnected looks the same to the node.
@@ -161,7 +161,7 @@ func waitsForNode(c clients.Client, disk *nodeapi.Disk) bool {
 	arguments, named := process.Of(c.PID).Arguments(), false
 	for _, d := range disk.All() {
 		waits := slices.ContainsFunc(arguments, func(argument string) bool {
-			if delay := reconnectDelay.FindStringSubmatch(argument); delay != nil && namesSocket(argument, d.Socket) {
+			if delay := reconnectDelay().FindStringSubmatch(argument); delay != nil && namesSocket(argument, d.Socket) {
 				seconds, _ := strconv.ParseFloat(delay[1], 64) // it is all digits
 				return seconds > originapi.SlowRead.Seconds()
 			}

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"log"
 	"log/slog"
-	"regexp"
 	"strings"
 	"time"
 
@@ -14,6 +13,7 @@ import (
 
 	"swarmboot/internal/platform/health"
 	"swarmboot/internal/platform/keys"
+	"swarmboot/internal/platform/lazy"
 )
 
 // serverLog receives net/http's complaints. A wrong key deserves a warning, though not one for
@@ -26,7 +26,7 @@ type serverLog struct {
 }
 
 // callerIn finds the IP address in one of net/http's complaints.
-var callerIn = regexp.MustCompile(`\d+(\.\d+){3}|\[[^ ]+\]`)
+var callerIn = lazy.Regexp(`\d+(\.\d+){3}|\[[^ ]+\]`)
 
 func newServerLog(to *slog.Logger, ring *keys.Ring, wrongKey *health.Lately) *log.Logger {
 	return log.New(&serverLog{log: to, ring: ring, wrongKey: wrongKey, rate: rate.Sometimes{Interval: 10 * time.Second}}, "", 0)
@@ -36,7 +36,7 @@ func (s *serverLog) Write(line []byte) (int, error) {
 	text := s.ring.Explain(errors.New(strings.TrimSpace(string(line)))).Error()
 	switch {
 	case strings.Contains(text, keys.ErrWrongKey.Error()):
-		s.wrongKey.Note(fmt.Errorf("a caller at %s has the wrong key", cmp.Or(callerIn.FindString(string(line)), "an unknown address")))
+		s.wrongKey.Note(fmt.Errorf("a caller at %s has the wrong key", cmp.Or(callerIn().FindString(string(line)), "an unknown address")))
 		s.rate.Do(func() { s.log.Warn("a handshake failed", "err", text) })
 	case strings.Contains(text, "panic"):
 		s.log.Error(text)

@@ -3,23 +3,24 @@ package config
 import (
 	"fmt"
 	"math"
-	"regexp"
 	"slices"
 	"strings"
 
 	"github.com/dustin/go-humanize"
+
+	"swarmboot/internal/platform/lazy"
 )
 
 // Size is a flag's number of bytes, such as 4096, 20GiB or 1.5GB. As in QEMU, 20G means 20GiB.
 type Size int64
 
 // A comma could be a decimal point or a separator, and "Mb" could mean bits, so neither is guessed at.
-var sizeForm = regexp.MustCompile(`^(?:\d+ ?B?|\d+(?:\.\d+)? ?(?:[KMGTkmgt](?:i?B|ib|i)|[kmgt]b|([KMGTkmgt])))$`)
+var sizeForm = lazy.Regexp(`^(?:\d+ ?B?|\d+(?:\.\d+)? ?(?:[KMGTkmgt](?:i?B|ib|i)|[kmgt]b|([KMGTkmgt])))$`)
 
 // UnmarshalText parses a size.
 func (s *Size) UnmarshalText(text []byte) error {
 	written := strings.ReplaceAll(strings.TrimSpace(string(text)), "_", "") // TOML's separator of digits
-	form := sizeForm.FindStringSubmatch(written)
+	form := sizeForm().FindStringSubmatch(written)
 	if form == nil {
 		return fmt.Errorf("%.40q is not a size: write bytes, as in 500MB or 1.5GiB", text)
 	}

@@ -10,13 +10,13 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
-	"regexp"
 	"strings"
 	"syscall"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
+	"swarmboot/internal/platform/lazy"
 	"swarmboot/internal/platform/retry"
 )
 
@@ -199,7 +199,7 @@ func (c *conversion) refuseOversize(ctx context.Context, l *layer, image blockNo
 }
 
 // qemuNoise matches the parts of qemu-img's complaints that mean nothing to the user.
-var qemuNoise = regexp.MustCompile(`qemu-img: |Could not open '.*': |json:\{.*\}|/proc/self/fd/\d+:?`)
+var qemuNoise = lazy.Regexp(`qemu-img: |Could not open '.*': |json:\{.*\}|/proc/self/fd/\d+:?`)
 
 func (c *conversion) run(ctx context.Context, l *layer, args ...string) ([]byte, error) {
 	var complaint bytes.Buffer
@@ -211,7 +211,7 @@ func (c *conversion) run(ctx context.Context, l *layer, args ...string) ([]byte,
 	if err == nil || ctx.Err() != nil {
 		return output, ctx.Err()
 	}
-	cause := strings.Join(strings.Fields(qemuNoise.ReplaceAllString(complaint.String(), "")), " ")
+	cause := strings.Join(strings.Fields(qemuNoise().ReplaceAllString(complaint.String(), "")), " ")
 	if strings.Contains(cause, "No space left") {
 		return nil, scratchError(l.name, errors.New("no space left on device"))
 	}

@@ -10,8 +10,9 @@ import (
 	"hash/crc32"
 	"io"
 	"math/bits"
-	"regexp"
 	"slices"
+
+	"swarmboot/internal/platform/lazy"
 )
 
 // This file knows the kinds of file whose magic number is missing, or so short that a raw disk may have it by chance.
@@ -109,11 +110,11 @@ func isSelfExtractingScript(head []byte) bool {
 	return magic(0, "#!/", "#! /")(head) && stated == 0 && (hasPayload || bytes.Contains(head, []byte("# This is a shell archive")))
 }
 
-var uuencoded = regexp.MustCompile(`^begin(-base64)? [0-7]{3} \S`)
+var uuencoded = lazy.Regexp(`^begin(-base64)? [0-7]{3} \S`)
 
 // isEncodedAsText takes base64 only if it decodes to a disk, an image or a packed file, since disks for tests are often random text.
 func isEncodedAsText(head []byte) bool {
 	plain, _ := io.ReadAll(base64.NewDecoder(base64.StdEncoding, bytes.NewReader(head))) // The head may end anywhere.
 	_, stated := statedSize(plain)
-	return uuencoded.Match(head) || stated > 0 || isQcow2(plain) || magic(0, gzipMagic+"\x08", xzMagic, zstdMagics()[0], vmdkMagic, vhdMagic)(plain)
+	return uuencoded().Match(head) || stated > 0 || isQcow2(plain) || magic(0, gzipMagic+"\x08", xzMagic, zstdMagics()[0], vmdkMagic, vhdMagic)(plain)
 }

@@ -8,12 +8,13 @@ import (
 	"io"
 	"net/http"
 	"path/filepath"
-	"regexp"
 	"slices"
 	"strings"
 
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
+
+	"swarmboot/internal/platform/lazy"
 )
 
 // How much of each end of a file tells what it is.
@@ -29,11 +30,11 @@ func has(data []byte, at int, magic string) bool {
 }
 
 // markup matches text that starts with a tag or has one of a page's own. http.DetectContentType knows only a few starts.
-var markup = regexp.MustCompile(`(?i)^\s*<[a-z!?]|<(!doctype html|html|head|body)[\s>]`)
+var markup = lazy.Regexp(`(?i)^\s*<[a-z!?]|<(!doctype html|html|head|body)[\s>]`)
 
 // isMarkup takes text in UTF-8 or UTF-16, with or without a byte order mark.
 func isMarkup(text []byte) bool {
-	return markup.Match(bytes.TrimLeft(bytes.ReplaceAll(text, []byte{0}, nil), "\ufeff\ufffd"))
+	return markup().Match(bytes.TrimLeft(bytes.ReplaceAll(text, []byte{0}, nil), "\ufeff\ufffd"))
 }
 
 // startsJSON reports whether some text is JSON's object or array, as far as it goes. Zeros after it make it a disk.
@@ -45,7 +46,7 @@ func startsJSON(text []byte) bool {
 }
 
 // wideStart is how UTF-16 with no byte order mark starts, in either order, if its first characters are ASCII.
-var wideStart = regexp.MustCompile(`^\x00?([\t\n\r -~]\x00){6}`)
+var wideStart = lazy.Regexp(`^\x00?([\t\n\r -~]\x00){6}`)
 
 // identify returns nil for bytes that are of no known kind, and so may be a raw disk.
 // The tail is nil, and the size negative, while they are unknown.
@@ -64,7 +65,7 @@ func identify(head, tail []byte, size int64) *kind {
 	// A server's message is short. Disks for tests are often long text, or one letter.
 	short, ragged, filled := len(head) < headBytes, size > 0 && size%sectorSize != 0, bytes.Count(head, head[:1]) == len(head)
 	switch {
-	case strings.HasPrefix(contentType, "text/html"), strings.HasPrefix(contentType, "text/xml"), (isText || wideStart.Match(head)) && isMarkup(head):
+	case strings.HasPrefix(contentType, "text/html"), strings.HasPrefix(contentType, "text/xml"), (isText || wideStart().Match(head)) && isMarkup(head):
 		return &kind{what: fmt.Sprintf("a web page that starts %.60q", head), advice: downloadAgain}
 	case isText && !filled && (short && (ragged || json.Valid(head)) || startsJSON(head)):
 		return &kind{what: fmt.Sprintf("text that starts %.60q", head), advice: downloadAgain}
@@ -83,14 +84,14 @@ func isTelling(extension string) bool {
 }
 
 // partSuffix matches what split, 7z and their like add to a file's name.
-var partSuffix = regexp.MustCompile(`^\.(\d{2,3}|a[a-z]|part.{0,4})$`)
+var partSuffix = lazy.Regexp(`^\.(\d{2,3}|a[a-z]|part.{0,4})$`)
 
 // isSplitPart takes a number after a raw disk's extension for a version, as in disk.img.01.
 func isSplitPart(name string) bool {
 	suffix := extensionOf(name)
 	extension := extensionOf(strings.TrimSuffix(name, filepath.Ext(name)))
 	isVersion := slices.Contains(rawExtensions, extension) && strings.Trim(suffix, ".0123456789") == ""
-	return partSuffix.MatchString(suffix) && isTelling(extension) && !isVersion
+	return partSuffix().MatchString(suffix) && isTelling(extension) && !isVersion
 }
 
 // isFlatExtent reports whether a file has VMware's name for the raw disk behind a VMDK descriptor.

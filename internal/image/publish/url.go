@@ -6,26 +6,27 @@ import (
 	"fmt"
 	"io/fs"
 	"net/url"
-	"regexp"
 	"strings"
+
+	"swarmboot/internal/platform/lazy"
 )
 
 var (
-	isURL = regexp.MustCompile(`^[A-Za-z][A-Za-z0-9+-]*://`).MatchString
+	isURL = lazy.Matcher(`^[A-Za-z][A-Za-z0-9+-]*://`)
 	// secrets matches a query, whose "?" may have been mangled, and a user's name and password.
-	secrets = regexp.MustCompile(`(?is)(\?|%3F|[&;#]).*|[^/]*:[^/]*@`)
+	secrets = lazy.Regexp(`(?is)(\?|%3F|[&;#]).*|[^/]*:[^/]*@`)
 	// login matches the start of an address that lacks its scheme, up to the end of a password that may hold anything.
-	login = regexp.MustCompile(`(?s)^[^/]*:[^/].*@`)
+	login = lazy.Regexp(`(?s)^[^/]*:[^/].*@`)
 	// strayLogin matches the same after a scheme that is not at the start, or that is mistyped.
-	strayLogin = regexp.MustCompile(`(?s)(:/|//).*@`)
+	strayLogin = lazy.Regexp(`(?s)(:/|//).*@`)
 )
 
 // WithoutSecrets is an address as a message may show it.
 func WithoutSecrets(address string) string {
 	if !isURL(address) {
-		address = strayLogin.ReplaceAllString(address, "://")
+		address = strayLogin().ReplaceAllString(address, "://")
 	}
-	return secrets.ReplaceAllString(login.ReplaceAllString(address, ""), "")
+	return secrets().ReplaceAllString(login().ReplaceAllString(address, ""), "")
 }
 
 // MayBeLink reports whether text looks like an address, perhaps a mistyped one.
@@ -56,7 +57,7 @@ func (in *input) openAddress(ctx context.Context) (*layer, error) {
 
 // compressions are the values of Content-Encoding that mean packed bytes. Object stores send others, such as
 // aws-chunked, with a file that is as it was stored.
-var compressions = regexp.MustCompile(`zip|deflate|compress|zstd|xz|\b(br|dcb|dcz)\b`)
+var compressions = lazy.Regexp(`zip|deflate|compress|zstd|xz|\b(br|dcb|dcz)\b`)
 
 func (in *input) openDownload(ctx context.Context) (*layer, error) {
 	address, err := url.Parse(in.config.Path)
@@ -73,7 +74,7 @@ func (in *input) openDownload(ctx context.Context) (*layer, error) {
 		return nil, err
 	}
 	for encoding := range strings.FieldsSeq(strings.ReplaceAll(*from.encoding.Load(), ",", " ")) {
-		if sum == nil || compressions.MatchString(encoding) {
+		if sum == nil || compressions().MatchString(encoding) {
 			l.encodings = append(l.encodings, strings.TrimPrefix(encoding, "x-"))
 		}
 	}

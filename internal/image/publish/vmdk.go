@@ -5,9 +5,10 @@ import (
 	"context"
 	"encoding/binary"
 	"fmt"
-	"regexp"
 	"strconv"
 	"strings"
+
+	"swarmboot/internal/platform/lazy"
 )
 
 // A VMDK image is a descriptor, which is text, and extents, which hold the data. The descriptor is a file of its own
@@ -18,12 +19,12 @@ const (
 )
 
 var (
-	vmdkExtentLine = regexp.MustCompile(`(?m)^\s*(?:RW|RDONLY|NOACCESS)\s.*`)
-	vmdkExtent     = regexp.MustCompile(`^\s*\w+\s+(\d{1,15})\s+(FLAT|VMFS|SPARSE)\s+"([^"]+)"(?:\s+(\d{1,15}))?\s*$`)
+	vmdkExtentLine = lazy.Regexp(`(?m)^\s*(?:RW|RDONLY|NOACCESS)\s.*`)
+	vmdkExtent     = lazy.Regexp(`^\s*\w+\s+(\d{1,15})\s+(FLAT|VMFS|SPARSE)\s+"([^"]+)"(?:\s+(\d{1,15}))?\s*$`)
 )
 
 func isVMDKDescriptor(head []byte) bool {
-	return has(head, 0, "# Disk DescriptorFile") || vmdkDescriptor(head).field("createType") != "" && vmdkExtentLine.Match(head)
+	return has(head, 0, "# Disk DescriptorFile") || vmdkDescriptor(head).field("createType") != "" && vmdkExtentLine().Match(head)
 }
 
 type vmdkText string
@@ -93,7 +94,7 @@ func (c *conversion) openVMDKParts(ctx context.Context, l *layer) (vmdkText, []v
 		return text, []vmdkPart{part}, err
 	}
 	text := vmdkDescriptor(l.head)
-	lines := vmdkExtentLine.FindAllString(string(text), -1)
+	lines := vmdkExtentLine().FindAllString(string(text), -1)
 	if len(lines) == 0 || len(text) == headBytes {
 		return "", nil, fmt.Errorf("%s is a VMDK descriptor with no extents, or with too many; %s", l.name, convert)
 	}
@@ -109,7 +110,7 @@ func (c *conversion) openVMDKParts(ctx context.Context, l *layer) (vmdkText, []v
 }
 
 func (c *conversion) followExtent(ctx context.Context, descriptor *layer, line string) (part vmdkPart, err error) {
-	fields := vmdkExtent.FindStringSubmatch(line)
+	fields := vmdkExtent().FindStringSubmatch(line)
 	if fields == nil {
 		return part, fmt.Errorf("%s is a VMDK descriptor with the extent %.100q, and only flat and sparse ones can be read; %s", descriptor.name, strings.TrimSpace(line), convert)
 	}

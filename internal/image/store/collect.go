@@ -207,7 +207,7 @@ func (c *collection) choosePacks(live map[uint32]entries, doubted map[uint32]boo
 			liveBytes += int64(at.size) + int64(rowBytes)
 		}
 		switch {
-		case doubted[number] || !ownPack.MatchString(p.name):
+		case doubted[number] || !ownPack().MatchString(p.name):
 			liveBytes = p.size
 		case len(live[number]) == 0:
 			dead, liveBytes = append(dead, p), 0
@@ -221,7 +221,7 @@ func (c *collection) choosePacks(live map[uint32]entries, doubted map[uint32]boo
 	}
 	for name, err := range c.table.unreadable {
 		// A file that is no pack any more stays until nothing can be salvaged from it.
-		if info, statErr := c.fs.Stat(c.path(packsDir, name)); statErr == nil && c.whole && ownPack.MatchString(name) && errors.Is(err, ErrDamaged) {
+		if info, statErr := c.fs.Stat(c.path(packsDir, name)); statErr == nil && c.whole && ownPack().MatchString(name) && errors.Is(err, ErrDamaged) {
 			dead = append(dead, &pack{path: c.path(packsDir, name)})
 			c.report.Freed += info.Size()
 		}

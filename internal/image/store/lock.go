@@ -65,7 +65,7 @@ func (s *Store) clearIncoming() error {
 		return err
 	}
 	defer release()
-	names, err := s.listOwn(incomingDir, ownStaged)
+	names, err := s.listOwn(incomingDir, ownStaged())
 	for _, name := range names {
 		err = errors.Join(err, s.fs.Remove(s.path(incomingDir, name)))
 	}

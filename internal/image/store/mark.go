@@ -73,7 +73,7 @@ func (c *collection) checkReadable(images recordFiles, plan Plan) error {
 		return refusal("image "+name, repairFirst, err)
 	}
 	for name, err := range c.table.unreadable {
-		if ownPack.MatchString(name) && !errors.Is(err, ErrDamaged) {
+		if ownPack().MatchString(name) && !errors.Is(err, ErrDamaged) {
 			return refusal("a pack that cannot be read", "make it readable, or move it away and run `swarmboot verify`", err)
 		}
 	}

@@ -8,14 +8,17 @@ import (
 	"slices"
 	"syscall"
 
+	"swarmboot/internal/platform/lazy"
 	"swarmboot/internal/platform/vfs"
 )
 
+const packPattern = `^[0-9a-f]{16}-[0-9a-z]+\.pack$`
+
 // A store's folder may have other uses, so only a file whose name has the store's own form is ever deleted.
 var (
-	ownPack    = regexp.MustCompile(`^[0-9a-f]{16}-[0-9a-z]+\.pack$`)
-	ownStaged  = regexp.MustCompile(ownPack.String() + `|^[a-z2-7]{16}\.json(\.partial)?$`)
-	ownReserve = regexp.MustCompile(`^[a-z2-7]{16}$`)
+	ownPack    = lazy.Regexp(packPattern)
+	ownStaged  = lazy.Regexp(packPattern + `|^[a-z2-7]{16}\.json(\.partial)?$`)
+	ownReserve = lazy.Regexp(`^[a-z2-7]{16}$`)
 )
 
 // listOwn is list without the names of other forms.

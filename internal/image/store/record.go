@@ -5,11 +5,11 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"regexp"
 	"time"
 
 	"swarmboot/internal/image/index"
 	"swarmboot/internal/image/piece"
+	"swarmboot/internal/platform/lazy"
 )
 
 // Record binds a name to an image.
@@ -44,11 +44,11 @@ func OldestFirst(a, b Record) int {
 	return cmp.Or(cmp.Compare(a.Seq, b.Seq), a.Published.Compare(b.Published), cmp.Compare(a.Name, b.Name))
 }
 
-var validName = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._+-]{0,127}$`)
+var validName = lazy.Regexp(`^[A-Za-z0-9][A-Za-z0-9._+-]{0,127}$`)
 
 // CheckName refuses what cannot name an image.
 func CheckName(name string) error {
-	if !validName.MatchString(name) {
+	if !validName().MatchString(name) {
 		return fmt.Errorf("%.200q is not an image name: use up to 128 letters, digits and . _ + -, starting with a letter or digit", name)
 	}
 	return nil

@@ -41,7 +41,7 @@ func (s *Store) gcFiles() int {
 
 // fillers lists the reserve's files. A hollow one frees less than its share: a power loss has cut it, or `cp -al` has linked it.
 func (s *Store) fillers() (solid, hollow []string, err error) {
-	names, err := s.listOwn(reserveDir, ownReserve)
+	names, err := s.listOwn(reserveDir, ownReserve())
 	for _, name := range names {
 		info, err := s.fs.Stat(s.path(reserveDir, name))
 		if err != nil || info.IsDir() || info.Size() > reserveFile || info.Size()%directAlignment != 0 {
@@ -114,7 +114,7 @@ func (s *Store) WithRoom(write func() error) error {
 // giveUpNotes is the last resort of a disk that has never had room for a reserve. It costs only a scrub.
 func (s *Store) giveUpNotes() bool {
 	return slices.ContainsFunc(noteDirs, func(folder string) bool {
-		names, _ := s.listOwn(folder, ownPack) // what cannot be listed cannot be spent
+		names, _ := s.listOwn(folder, ownPack()) // what cannot be listed cannot be spent
 		return s.giveUp(folder, names)
 	})
 }

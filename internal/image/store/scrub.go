@@ -38,7 +38,7 @@ func (c *Scrubber) Due() ([]Scrubbing, error) {
 	s := c.store
 	notes := map[string][]string{}
 	for _, folder := range noteDirs {
-		names, err := s.listOwn(folder, ownPack) // before the packs, since a pack precedes its notes
+		names, err := s.listOwn(folder, ownPack()) // before the packs, since a pack precedes its notes
 		if err != nil {
 			return nil, err
 		}

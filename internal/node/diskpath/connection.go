@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"regexp"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -13,6 +12,7 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 
 	"swarmboot/internal/disk/nbd"
+	"swarmboot/internal/platform/lazy"
 	"swarmboot/internal/platform/retry"
 )
 
@@ -119,11 +119,11 @@ func (c *connection) do(caller uint32, request func(*nbd.Client) error) fuse.Sta
 }
 
 // pendingKill matches a thread's status if bit 8 of its pending signals is set, as the kernel does for every fatal signal.
-var pendingKill = regexp.MustCompile(`(?m)^SigPnd:\s*[0-9a-f]*[13579bdf][0-9a-f]{2}$`)
+var pendingKill = lazy.Regexp(`(?m)^SigPnd:\s*[0-9a-f]*[13579bdf][0-9a-f]{2}$`)
 
 // isKilled reports whether a thread only waits for its answer in order to die. Other signals must not fail a request,
 // as they would not on a disk.
 func isKilled(thread uint32) bool {
 	status, _ := os.ReadFile(fmt.Sprintf("/proc/%d/status", thread)) // a request of the kernel's own has no thread
-	return pendingKill.Match(status)
+	return pendingKill().Match(status)
 }

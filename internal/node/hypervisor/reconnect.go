@@ -5,11 +5,12 @@ import (
 	"fmt"
 	"os/exec"
 	"path/filepath"
-	"regexp"
 	"slices"
 	"strconv"
 	"strings"
 	"time"
+
+	"swarmboot/internal/platform/lazy"
 )
 
 const (
@@ -20,20 +21,20 @@ const (
 )
 
 var (
-	qemuName = regexp.MustCompile(`^(qemu-system-\w+|qemu-kvm|kvm)$`)
+	qemuName = lazy.Regexp(`^(qemu-system-\w+|qemu-kvm|kvm)$`)
 	// launchers run a program of this machine. After any other, such as docker, the name of a QEMU may stand for another release.
 	launchers   = []string{"chrt", "env", "ionice", "nice", "nohup", "numactl", "prlimit", "setpriv", "setsid", "stdbuf", "sudo", "taskset", "time", "timeout"}
-	versionLine = regexp.MustCompile(`QEMU emulator version (\d+)\.(\d+)`)
+	versionLine = lazy.Regexp(`QEMU emulator version (\d+)\.(\d+)`)
 	// listedOption matches one option of a list, in which a doubled comma is text.
-	listedOption    = regexp.MustCompile(`(?:[^,]|,,)+`)
-	reconnectOption = regexp.MustCompile(`^reconnect(-ms)?=(\d{1,9})$`)
+	listedOption    = lazy.Regexp(`(?:[^,]|,,)+`)
+	reconnectOption = lazy.Regexp(`^reconnect(-ms)?=(\d{1,9})$`)
 )
 
 // WithReconnection makes each -chardev on a vhost-user socket reconnect, in the words of the QEMU that the command runs.
 // Without that a guest hangs once its node restarts, and no one option suits all releases: 9.2 added reconnect-ms, and 10.2 removed
 // reconnect. A command that is not known to run QEMU is left as it is, and so is any command if there is an error.
 func WithReconnection(ctx context.Context, command []string, sockets ...string) ([]string, error) {
-	qemu := slices.IndexFunc(command, func(argument string) bool { return qemuName.MatchString(filepath.Base(argument)) })
+	qemu := slices.IndexFunc(command, func(argument string) bool { return qemuName().MatchString(filepath.Base(argument)) })
 	if qemu < 0 || qemu > 0 && !slices.Contains(launchers, filepath.Base(command[0])) {
 		return command, nil
 	}
@@ -42,7 +43,7 @@ func WithReconnection(ctx context.Context, command []string, sockets ...string) 
 	}
 	var chardevs []int
 	for i := qemu + 1; i < len(command); i++ {
-		if strings.TrimLeft(command[i-1], "-") == "chardev" && slices.ContainsFunc(listedOption.FindAllString(command[i], -1), isOurs) {
+		if strings.TrimLeft(command[i-1], "-") == "chardev" && slices.ContainsFunc(listedOption().FindAllString(command[i], -1), isOurs) {
 			chardevs = append(chardevs, i)
 		}
 	}
@@ -70,7 +71,7 @@ func versionOf(ctx context.Context, qemu string) ([]int, error) {
 	if err != nil {
 		return nil, fmt.Errorf("%s --version: %w", qemu, err)
 	}
-	match := versionLine.FindStringSubmatch(string(output))
+	match := versionLine().FindStringSubmatch(string(output))
 	if match == nil {
 		return nil, fmt.Errorf("%s --version names no release of QEMU", qemu)
 	}
@@ -83,8 +84,8 @@ func versionOf(ctx context.Context, qemu string) ([]int, error) {
 func reconnecting(chardev string, version []int) string {
 	every := reconnectEvery
 	var options []string
-	for _, option := range listedOption.FindAllString(chardev, -1) {
-		given := reconnectOption.FindStringSubmatch(option)
+	for _, option := range listedOption().FindAllString(chardev, -1) {
+		given := reconnectOption().FindStringSubmatch(option)
 		if given == nil {
 			options = append(options, option)
 			continue

@@ -4,12 +4,12 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"regexp"
 	"slices"
 	"strings"
 
 	"swarmboot/internal/image/piece"
 	"swarmboot/internal/origin/catalog"
+	"swarmboot/internal/platform/lazy"
 )
 
 // MaxDisks is the most disks that one VM has, its first included.
@@ -58,7 +58,7 @@ func FindDisk(names []string, name string) (int, error) {
 }
 
 // A name fits virtio's serial number, and stays distinct as part of a variable's name.
-var diskName = regexp.MustCompile(`^[a-z][a-z0-9-]{0,19}$`)
+var diskName = lazy.Regexp(`^[a-z][a-z0-9-]{0,19}$`)
 
 // CheckDisks refuses further disks that could never be made.
 func CheckDisks(disks []DiskRequest, readOnly bool) error {
@@ -66,7 +66,7 @@ func CheckDisks(disks []DiskRequest, readOnly bool) error {
 		return fmt.Errorf("a VM can have at most %d disks beside its first, not %d", MaxDisks-1, len(disks))
 	}
 	for i, disk := range disks {
-		if !diskName.MatchString(disk.Name) {
+		if !diskName().MatchString(disk.Name) {
 			return fmt.Errorf("%.40q is not a disk's name: use up to 20 small letters, digits and dashes, starting with a letter", disk.Name)
 		}
 		if slices.ContainsFunc(disks[:i], func(earlier DiskRequest) bool { return earlier.Name == disk.Name }) {

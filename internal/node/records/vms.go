@@ -7,7 +7,6 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"regexp"
 	"strings"
 	"time"
 
@@ -17,6 +16,7 @@ import (
 	"swarmboot/internal/image/piece"
 	"swarmboot/internal/node/life"
 	"swarmboot/internal/node/nodeapi"
+	"swarmboot/internal/platform/lazy"
 	"swarmboot/internal/platform/process"
 	"swarmboot/internal/platform/statefile"
 	"swarmboot/internal/platform/vfs"
@@ -79,11 +79,11 @@ const (
 
 const recordFile = "vm.json"
 
-var vmName = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]*$`)
+var vmName = lazy.Regexp(`^[A-Za-z0-9][A-Za-z0-9._-]*$`)
 
 // CheckName refuses a VM name that is not safe as a file name, an export name and part of a URI.
 func CheckName(name string) error {
-	if len(name) > 64 || !vmName.MatchString(name) {
+	if len(name) > 64 || !vmName().MatchString(name) {
 		return fmt.Errorf("%.80q is not a VM name: use up to 64 letters, digits, dots, dashes and underscores, starting with a letter or digit", name)
 	}
 	return nil

@@ -3,11 +3,12 @@ package catalog
 import (
 	"crypto/sha256"
 	"encoding/base32"
-	"regexp"
+
+	"swarmboot/internal/platform/lazy"
 )
 
 // IsID reports whether a text has the form of a host's ID. The shorter ones were stored before IDs had secrets.
-var IsID = regexp.MustCompile(`^[A-Z2-7]{16}([A-Z2-7]{8})?$`).MatchString
+var IsID = lazy.Matcher(`^[A-Z2-7]{16}([A-Z2-7]{8})?$`)
 
 const sealedLength = 24
 

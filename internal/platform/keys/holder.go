@@ -7,9 +7,10 @@ import (
 	"crypto/x509/pkix"
 	"errors"
 	"fmt"
-	"regexp"
 	"slices"
 	"strings"
+
+	"swarmboot/internal/platform/lazy"
 )
 
 // Holder is what a farm has signed about a key.
@@ -19,7 +20,7 @@ type Holder struct {
 	Prefix string `json:"prefix,omitempty"` // a contributor's: how the names that it adds must start
 }
 
-var validLabel = regexp.MustCompile(`^[A-Za-z0-9._+@-]{0,64}$`)
+var validLabel = lazy.Regexp(`^[A-Za-z0-9._+@-]{0,64}$`)
 
 // Check refuses what no key can be.
 func (h Holder) Check() error {
@@ -28,7 +29,7 @@ func (h Holder) Check() error {
 		return fmt.Errorf("unknown role %q: want node, origin, publisher, contributor or reader", h.Role)
 	case (h.Role == Contributor) != (h.Prefix != ""):
 		return errors.New("a contributor's key needs a prefix, and no other takes one")
-	case !validLabel.MatchString(h.Label):
+	case !validLabel().MatchString(h.Label):
 		return fmt.Errorf("%.80q is not a label: use up to 64 letters, digits and . _ + - @", h.Label)
 	}
 	return nil

@@ -2,7 +2,8 @@ package grid
 
 import (
 	"fmt"
-	"regexp"
+
+	"swarmboot/internal/platform/lazy"
 )
 
 // Member is one host of the roster.
@@ -18,11 +19,11 @@ type Member struct {
 }
 
 // siteName allows what fits in a link's greeting.
-var siteName = regexp.MustCompile(`^[A-Za-z0-9._-]{0,32}$`)
+var siteName = lazy.Regexp(`^[A-Za-z0-9._-]{0,32}$`)
 
 // CheckSite reports whether a site may have a name.
 func CheckSite(name string) error {
-	if !siteName.MatchString(name) {
+	if !siteName().MatchString(name) {
 		return fmt.Errorf("a site's name has at most 32 letters, digits, dots, dashes and underscores, unlike %.40q", name)
 	}
 	return nil
