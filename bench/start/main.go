@@ -18,7 +18,7 @@ import (
 	"swarmboot/internal/lab/rig"
 )
 
-const rounds = 101
+const rounds = 31
 
 var commands = []string{"status --json", "attach rc --vm vm", "detach vm", "run rc -- true {uri}"}
 
