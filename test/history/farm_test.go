@@ -20,6 +20,7 @@ import (
 	"swarmboot/internal/image/store"
 	"swarmboot/internal/lab/rig"
 	"swarmboot/internal/lab/rigtest"
+	"swarmboot/internal/lab/shape"
 	"swarmboot/internal/platform/vfs"
 	"swarmboot/internal/swarm/cache"
 	"swarmboot/test/history/check"
@@ -35,6 +36,16 @@ const (
 	midCache   = 24 << 20 // full early in a run, but keeps a piece for a while
 	smallCache = 4 << 20  // less than one image
 )
+
+// unevenNetwork is for a farm of ten hosts. The far site has the last four, the operator's desk, the spare host and the second origin.
+// Each site has a slow host and a fast one. The slow hosts' links and the site's own are about the least that promise 4 asks for.
+var unevenNetwork = shape.Network{
+	FarSites: []shape.FarSite{{Hosts: 6, RoundTrip: 10 * time.Millisecond, Mbit: 900, Origin: true}},
+	Links: []shape.Link{
+		{Mbit: 120, Target: "host2"}, {Mbit: 1000, Target: "host3"},
+		{Mbit: 120, Target: "host7"}, {Mbit: 1000, Target: "host8"},
+	},
+}
 
 // patience is how long anything may take, a fault that holds it up included.
 func patience() time.Duration {
@@ -56,6 +67,7 @@ type setup struct {
 	twin         bool   // a clone takes its original's ID
 	grace        bool   // gc has its default grace. Otherwise it has none, so that the trash hides no mistake.
 	network      bool   // namespaces, for rates, cuts and crawls
+	uneven       bool   // with network: two sites, and links of three rates
 	steady       bool   // the first origin and two hosts never restart, so that leaks add up
 }
 
@@ -119,6 +131,9 @@ func newFarm(t *testing.T, s setup) *farm {
 	}
 	if s.network {
 		config.HostMbit, config.OriginMbit = hostMbit, originMbit
+	}
+	if s.network && s.uneven {
+		config.Origins, config.Network = 1, unevenNetwork
 	}
 	r := rigtest.New(t, config)
 	f := &farm{setup: s, t: t, rig: r, desk: r.Hosts[s.hosts], spare: r.Hosts[s.hosts+1], born: time.Now(), logs: config.Logs,

@@ -109,7 +109,7 @@ func (f *farm) run(lanes ...func(context.Context) error) check.Verdict {
 
 func TestPromisesHoldUnderFaults(t *testing.T) {
 	s := newSetup(t)
-	s.hosts, s.witnesses, s.steady = 10, 1, *soak > 0 || *harsh
+	s.hosts, s.witnesses, s.uneven, s.steady = 10, 1, true, *soak > 0 || *harsh
 	t.Run("cuts and crawls", func(t *testing.T) { rigtest.NeedRoot(t); s.network = true })
 	f := newFarm(t, s)
 	hostFaults := slices.Concat(hostFaults, lasting(hostFaults, "kill", "pause", "cut", "crawl", "cut inwards"))
