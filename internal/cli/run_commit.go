@@ -12,7 +12,6 @@ import (
 
 	"github.com/alecthomas/kong"
 
-	"swarmboot/internal/cli/brief"
 	"swarmboot/internal/cli/config"
 	"swarmboot/internal/node/nodeapi"
 )
@@ -103,7 +102,6 @@ func parseCommit(arguments []string, outcome nodeapi.Outcome) (*commitCommand, e
 
 // commitKept publishes the disk that the job has left. A signal that ended the job does not prevent that, but another one does.
 func commitKept(e *env, commit *commitCommand, kept *nodeapi.Disk) error {
-	brief.End()
 	if kept == nil {
 		return errors.New("the node did not hand over the job's disk")
 	}
