@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"os/signal"
+	"runtime"
 	"slices"
 	"strings"
 	"syscall"
@@ -102,6 +103,7 @@ func parseCommit(arguments []string, outcome nodeapi.Outcome) (*commitCommand, e
 
 // commitKept publishes the disk that the job has left. A signal that ended the job does not prevent that, but another one does.
 func commitKept(e *env, commit *commitCommand, kept *nodeapi.Disk) error {
+	runtime.GOMAXPROCS(usualProcessors)
 	if kept == nil {
 		return errors.New("the node did not hand over the job's disk")
 	}

@@ -48,7 +48,7 @@ func startGuarded(line *os.File) (keeper int, err error) {
 	defer unix.Close(gate[0])
 	defer unix.Close(gate[1])
 	unix.CloseOnExec(gate[1])
-	keeper, err = spawn(thisProgram, []string{keeperName, strconv.Itoa(int(line.Fd())), strconv.Itoa(gate[0])}, nil)
+	keeper, err = spawn(thisProgram, []string{keeperName, strconv.Itoa(int(line.Fd())), strconv.Itoa(gate[0])}, os.Environ(), nil)
 	_, _ = unix.Setsid() // only a group's leader would be refused
 	return keeper, err
 }
@@ -59,9 +59,9 @@ func diedBeforeExec(flags uint) bool {
 	return flags&exiting != 0 && flags&forkedWithoutExec != 0
 }
 
-// spawn starts a child with our environment, and with every descriptor that we inherited, such as a tap device, under its number.
-func spawn(path string, args []string, sys *syscall.SysProcAttr) (pid int, err error) {
-	pid, err = syscall.ForkExec(path, args, &syscall.ProcAttr{Env: os.Environ(), Files: []uintptr{0, 1, 2}, Sys: sys})
+// spawn starts a child with every descriptor that we inherited, such as a tap device, under its number.
+func spawn(path string, args, env []string, sys *syscall.SysProcAttr) (pid int, err error) {
+	pid, err = syscall.ForkExec(path, args, &syscall.ProcAttr{Env: env, Files: []uintptr{0, 1, 2}, Sys: sys})
 	if err != nil {
 		return 0, &os.PathError{Op: "fork/exec", Path: path, Err: err}
 	}

@@ -20,6 +20,8 @@ const (
 	guardName   = "job-guard"
 	keeperName  = "job-keeper"
 	thisProgram = "/proc/self/exe"
+	// oneProcessor is added to the helpers' environment, and not to the command's. It spares them threads that they never use.
+	oneProcessor = "GOMAXPROCS=1"
 )
 
 // Any program that can call Run can be its helpers, which then skip the rest of the program's start-up.
@@ -44,8 +46,8 @@ func inherited(argument int) *os.File {
 
 // startOrder is the first message from Run. Each later one is a keeperOrder.
 type startOrder struct {
-	Path string
-	Args []string
+	Path      string
+	Args, Env []string
 }
 
 type keeperOrder struct {

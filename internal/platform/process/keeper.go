@@ -81,7 +81,7 @@ func (k *keeper) start(orders *gob.Decoder, gate *os.File) (err error) {
 	if s := collect(k.signals).firstStop(); s != 0 {
 		return fmt.Errorf("the job got %s before its command started", unix.SignalName(s))
 	}
-	k.command, err = spawn(order.Path, order.Args, &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL})
+	k.command, err = spawn(order.Path, order.Args, order.Env, &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL})
 	collect(k.signals) // the command may have been too late for these
 	return err
 }

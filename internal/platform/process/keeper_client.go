@@ -45,7 +45,7 @@ func startKeeper(cmd *exec.Cmd, hooks Hooks) (*keeperClient, error) {
 	line := os.NewFile(uintptr(ends[0]), "keeper")
 	guard := &exec.Cmd{
 		Path: thisProgram, Args: []string{guardName, strconv.Itoa(ends[1])},
-		Env: cmd.Env, Dir: cmd.Dir, Stdin: cmd.Stdin, Stdout: cmd.Stdout, Stderr: cmd.Stderr,
+		Env: append(cmd.Environ(), oneProcessor), Dir: cmd.Dir, Stdin: cmd.Stdin, Stdout: cmd.Stdout, Stderr: cmd.Stderr,
 	}
 	// The helpers' end keeps its number. ExtraFiles would displace descriptors that the command is to inherit, such as a tap device.
 	_, err = unix.FcntlInt(uintptr(ends[1]), unix.F_SETFD, 0)
@@ -57,7 +57,7 @@ func startKeeper(cmd *exec.Cmd, hooks Hooks) (*keeperClient, error) {
 		return nil, retry.Later(errors.Join(err, line.Close()))
 	}
 	k := &keeperClient{orders: gob.NewEncoder(line), ended: make(chan ending, 1)}
-	_ = k.orders.Encode(startOrder{cmd.Path, cmd.Args}) // if the keeper has died, await finds out
+	_ = k.orders.Encode(startOrder{cmd.Path, cmd.Args, cmd.Environ()}) // if the keeper has died, await finds out
 	go func() { k.ended <- k.await(guard, line, hooks) }()
 	return k, nil
 }

@@ -280,3 +280,13 @@ func TestAHostThatIsOutOfProcessesIsWorthRetrying(t *testing.T) {
 		t.Errorf("got %v", end.err)
 	}
 }
+
+func TestTheCommandDoesNotInheritTheHelpersOneProcessor(t *testing.T) {
+	for _, want := range []string{"7", ""} {
+		t.Setenv("GOMAXPROCS", want)
+		r := startRunner(t, `echo "$GOMAXPROCS"`)
+		if !r.output.Scan() || r.output.Text() != want {
+			t.Errorf("GOMAXPROCS is %q, not %q", r.output.Text(), want)
+		}
+	}
+}
