@@ -73,7 +73,7 @@ var unopposed = new(election)
 // elect ranks the candidates for each slot by weighted rendezvous hashing with bounded loads: a candidate comes
 // last if its host for the slot has already won its quota.
 func elect(candidates []candidate) *election {
-	if len(candidates) == 1 {
+	if len(candidates) <= 1 { // there are none at a site whose hosts are all down
 		return unopposed
 	}
 	runners := newRunners(candidates)
