@@ -3,6 +3,7 @@ package swarm
 import (
 	"swarmboot/internal/image/piece"
 	"swarmboot/internal/swarm/cache"
+	"swarmboot/internal/swarm/grid"
 )
 
 // Kept reports whether the cache lists a piece, and whether that would outlast a power loss.
@@ -25,6 +26,6 @@ func (s *Swarm) SpareInCache(refs []piece.Ref) (release func()) { return s.cache
 
 // IsRoot reports whether this host is the one that fetches a key's piece from the origins for the others.
 func (s *Swarm) IsRoot(key uint64) bool {
-	rank, _ := s.grid.Load().View(s.config.Self).Route(nil, key)
-	return rank == 1
+	rank, _ := s.View().Route(nil, key)
+	return rank == grid.Root
 }

@@ -6,10 +6,13 @@ import "slices"
 const hostChoices = 4
 
 // Rank orders the hosts for one key. A route names only hosts of a lower rank, so requests
-// cannot wait for each other in a circle. The root has rank 1; 0 is never used.
+// cannot wait for each other in a circle. 0 is never used.
 type Rank uint8
 
-func rank(host, row, pod int) Rank { return Rank(1 + (host*(choices+1)+row)*(choices+1) + pod) }
+// Root is the rank of the host that fetches a key from the origins for its site.
+const Root Rank = 1
+
+func rank(host, row, pod int) Rank { return Root + Rank((host*(choices+1)+row)*(choices+1)+pod) }
 
 // Route returns this host's rank for a key, and appends the live hosts that it may ask, best
 // first. They are all at its site. After them come the origins.
@@ -50,6 +53,17 @@ func appendLive(addrs []string, m *Member) []string {
 
 // Delegate returns the index in Row of the key's first delegate.
 func (v View) Delegate(key uint64) int { return int(v.row.deal.owner[slotOf(key, 0)]) }
+
+// NextRoot returns the key's first alternate root that is live, or "".
+func (v View) NextRoot(key uint64) string {
+	slot := slotOf(key, 0)
+	for choice := 1; choice < min(choices, len(v.site.pods)); choice++ {
+		if m := v.site.pod(slot, choice).row(slot, 0).delegate(slot); !m.Down {
+			return m.Addr
+		}
+	}
+	return ""
+}
 
 // Origin returns which of n origins is a key's own.
 func Origin(key uint64, n int) int { return int(mix(key) % uint64(n)) }

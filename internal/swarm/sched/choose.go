@@ -58,7 +58,7 @@ func (s *Scheduler) askNext(f *fetch) {
 	}
 }
 
-// choose goes down the list: the row's delegate, a known holder, the rest of the route,
+// choose goes down the list: the row's delegate, a known holder, the rest of the route, perhaps the next root,
 // the origins, a search of the other rows, which moves up if no origin can be reached, and last a sweep of all hosts.
 func (s *Scheduler) choose(f *fetch) (*peer, wire.Mode) {
 	key := f.ref.Name.Key()
@@ -77,6 +77,9 @@ func (s *Scheduler) choose(f *fetch) (*peer, wire.Mode) {
 	}
 	if p := s.firstWorthAsking(f, f.route); p != nil {
 		return p, wire.Routed
+	}
+	if p := s.nextRoot(f); p != nil {
+		return p, wire.Held
 	}
 	if p := s.origin(f, !f.awaitsOrigin()); p != nil && f.insist {
 		return p, wire.Insist

@@ -142,6 +142,7 @@ func (s *Scheduler) arrived(p *peer, m *wire.Message) {
 		s.timed(f, f.asks[i], m)
 		f.dropAsk(p)
 	}
+	s.creditRoot(f, p)
 	s.world.Keep(m.Name, m.Data, s.reason(f), len(f.readers)+len(f.waiters) > 0)
 	for _, r := range f.readers {
 		r.Deliver(m.Data, forOrigin)

@@ -63,6 +63,7 @@ func newStage() *stage {
 		p := s.sched.peer(addr)
 		p.neighbour, p.lastUsed = false, never
 	}
+	s.sched.rootCredit = -1 << 30
 	s.run(time.Second, false)
 	s.start, s.sched.window.bytes = s.now, 1<<30
 	for word := range strings.FieldsSeq("ask promote cancel complain deliver fail send refuse tell answer status") {
@@ -121,6 +122,8 @@ func (s *stage) do(st step) error {
 			a.does, a.holder, a.delay, a.takes = rest[1], st.options["holder"], st.duration("delay", "1ms"), st.duration("takes", "0s")
 			a.connect()
 		}
+	case "root-credit":
+		s.sched.rootCredit = lookCost * must.Get(strconv.Atoi(rest[0]))
 	case "far":
 		s.sched.Received(rest[0], &wire.Message{Kind: wire.Hello, Site: "far"})
 	case "roster":

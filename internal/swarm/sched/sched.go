@@ -75,6 +75,7 @@ type Scheduler struct {
 	view   grid.View
 
 	counterparts []string
+	rootCredit   int
 
 	now       time.Duration // of the event in hand
 	nextTick  time.Duration
@@ -122,6 +123,7 @@ func New(config Config, world World) *Scheduler {
 		config: config, world: world, now: world.Now(), view: grid.New(nil).View(config.Self),
 		peers:      newPeerSet(),
 		fetches:    map[piece.Name]*fetch{},
+		rootCredit: maxCredit,
 		backlog:    newBacklog(),
 		firstGuest: wire.Guest(xxh3.HashString(config.Self)),
 		relayed:    map[Client]int{},
