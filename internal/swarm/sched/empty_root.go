@@ -1,12 +1,6 @@
 package sched
 
-import (
-	"cmp"
-
-	"swarmboot/internal/image/piece"
-	"swarmboot/internal/swarm/grid"
-	"swarmboot/internal/swarm/wire"
-)
+import "swarmboot/internal/swarm/grid"
 
 // A root that lacks a piece cannot tell whether the farm is cold, or only the root itself is empty. Asking another row first
 // spares the origins and the link between sites in the second case, and wastes a round trip in the first. So a root asks as long
@@ -35,14 +29,4 @@ func (s *Scheduler) creditRoot(f *fetch, from *peer) {
 	if f.rank == grid.Root && !from.origin {
 		s.rootCredit = min(s.rootCredit+hitCredit, maxCredit)
 	}
-}
-
-// shortcut returns the host to which an empty delegate sends the first guest of its row that needs an unplanned piece, or "".
-func (s *Scheduler) shortcut(c Client, m *wire.Message) string {
-	key := m.Name.Key()
-	if count, _ := s.needs.Get(key); count != 1 || m.Urgency != piece.Demand || !s.inRow(c.Addr()) || s.fetches[m.Name] != nil || s.rootCredit < maxCredit/2 {
-		return ""
-	}
-	_, route := s.view.Route(nil, key)
-	return cmp.Or(s.advertiser(m.Name), cmp.Or(route...), s.view.NextRoot(key))
 }

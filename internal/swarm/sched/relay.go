@@ -73,10 +73,6 @@ func (s *Scheduler) serve(c Client, m *wire.Message) {
 		refuse(c, m.Name, s.advertiser(m.Name))
 		return
 	}
-	if source := s.shortcut(c, m); source != "" {
-		refuse(c, m.Name, source)
-		return
-	}
 	f := s.fetchFor(m.Ref(), m.Urgency, m.Guest)
 	if s.inRow(c.Addr()) && len(f.tried) == 0 {
 		// The sender has given up on the row's earlier delegates. Finding out why would take as long again.
