@@ -89,6 +89,7 @@ func (n *Node) report() originapi.Report {
 	for _, v := range n.allVMs() {
 		report.VMs = append(report.VMs, v.activity())
 	}
+	report.Stock = n.stock.observe(stats.Cache.Pieces > 0, n.calm.Busy())
 	report.Busy = n.guestsBusy.Load()
 	report.Images, report.Warmed = n.warmth(), n.orders.outcomes(n.placer, n.placer.Progress()+n.hotFetched.Load()/prefetch.Batch)
 	report.Detached = n.detached.list() // read last: a VM enters it before it leaves the others

@@ -37,7 +37,7 @@ type Farm struct {
 	guests      []*guest
 	booting     map[*guest]bool // those that Run waits for
 
-	grids              []*grid.Grid // of the latest roster, for each site
+	grid               *grid.Grid // of the latest roster
 	uplinks, siteLinks []*duplex
 }
 
@@ -63,10 +63,10 @@ func New(config Config) *Farm {
 		f.hosts, f.machines[h.addr] = append(f.hosts, h), &h.machine
 		f.members = append(f.members, grid.Member{Addr: h.addr, Site: h.site(), Rack: config.Shape.Racks[place.Rack].Name, Mbit: int(place.Mbit)})
 	}
-	f.arrange()
+	f.grid = grid.New(f.roster())
 	for _, h := range f.hosts {
 		if !h.absent {
-			h.grid = f.grids[h.place.Site]
+			h.grid = f.grid
 			h.start()
 		}
 	}
@@ -84,6 +84,16 @@ func (f *Farm) newMachine(kind Machine, place shape.Machine, addr string) machin
 // Preload has a host hold pieces from the start, by their numbers and keys.
 func (f *Farm) Preload(host int, holds func(number int, key uint64) bool) {
 	f.hosts[host].preloaded = holds
+}
+
+// AnnounceEmpty has the roster tell the shape's empty hosts from the others, as it does in a warm farm.
+func (f *Farm) AnnounceEmpty() {
+	for i, h := range f.hosts {
+		if h.place.Empty {
+			f.members[i].Stock = grid.Empty
+		}
+	}
+	f.announce()
 }
 
 // Share tells which keys a host is now its rack's delegate for.

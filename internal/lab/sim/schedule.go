@@ -66,23 +66,15 @@ func (f *Farm) roster() (members []grid.Member) {
 	return members
 }
 
-// arrange makes each site's grid from the roster.
-func (f *Farm) arrange() {
-	f.grids = nil
-	for _, site := range f.config.Shape.Sites {
-		f.grids = append(f.grids, grid.New(slices.DeleteFunc(f.roster(), func(m grid.Member) bool { return m.Site != site.Name })))
-	}
-}
-
 // announce gives the roster to the hosts that can hear it, if an origin is there to send it.
 func (f *Farm) announce() {
 	if !slices.ContainsFunc(f.origins, func(o *origin) bool { return o.server != nil && !o.silent() }) {
 		return
 	}
-	f.arrange()
+	f.grid = f.grid.With(f.roster())
 	for _, h := range f.hosts {
 		if h.sched != nil && !h.silent() {
-			h.grid = f.grids[h.place.Site]
+			h.grid = f.grid
 			h.sched.SetGrid(h.grid)
 		}
 	}

@@ -50,4 +50,5 @@ func (s *storm) warm(farm *sim.Farm) {
 			return p.old && (p.planned && slices.Contains(booted, int(p.image)) || inShare(key))
 		})
 	}
+	farm.AnnounceEmpty()
 }

@@ -127,8 +127,9 @@ type Report struct {
 	Hostname     string       `json:"hostname,omitempty"`
 	Drain        grid.Drain   `json:"drain,omitempty"`
 	Mbit         int          `json:"mbit,omitempty"` // as in grid.Member
-	Started      time.Time    `json:"started"`        // the node's start
-	FromPeers    int64        `json:"from_peers"`     // bytes since the node started
+	Stock        grid.Stock   `json:"stock,omitempty"`
+	Started      time.Time    `json:"started"`    // the node's start
+	FromPeers    int64        `json:"from_peers"` // bytes since the node started
 	FromOrigins  int64        `json:"from_origins"`
 	Sent         int64        `json:"sent"`
 	Reads        Reads        `json:"reads"`

@@ -139,7 +139,7 @@ func (f *following) checkIn(ctx context.Context, origin string, told *receipts, 
 	hello := Hello{Self: f.Self, Run: f.run, Caller: ledger.Statement(), Origins: f.client.origins}
 	if f.Report != nil {
 		report := f.Report()
-		hello.Self.Drain, hello.Self.Mbit = report.Drain, report.Mbit
+		hello.Self.Drain, hello.Self.Mbit, hello.Self.Stock = report.Drain, report.Mbit, report.Stock
 	}
 	for _, known := range ledger.Page().Known {
 		hello.Knows = append(hello.Knows, known.Name)

@@ -104,9 +104,8 @@ func (m *merger) reconsider(addresses []string) {
 			}
 		}
 		self := m.follower.Self
-		if best.Addr == self.Addr { // it must route by the speed that the others have heard
-			self.Mbit = best.Mbit
-			best = self
+		if best.Addr == self.Addr {
+			best = self.AsListed(best)
 		}
 		if best.Addr != "" {
 			changed = m.set(best) || changed

@@ -43,8 +43,8 @@ type entry struct {
 	checkIns int         // open now; after a restart the old one may outlast the new one's start
 	busy     bool        // it is up, and says that its guests are
 	expiry   *time.Timer // runs while the host is Down
-	// speedChanges keeps a faulty host from having its row deal its shares over and over.
-	speedChanges *rate.Limiter
+	// weightChanges keeps a faulty host from having its row deal its shares over and over.
+	weightChanges *rate.Limiter
 }
 
 // Roster lists the hosts and feeds its changes to them.
@@ -103,7 +103,7 @@ func (r *Roster) Join(member grid.Member) error {
 		if len(r.hosts) >= MaxHosts {
 			return retry.Later(fmt.Errorf("the roster is full at %d hosts", MaxHosts))
 		}
-		e = &entry{speedChanges: rate.NewLimiter(rate.Every(time.Minute), 4)}
+		e = &entry{weightChanges: rate.NewLimiter(rate.Every(time.Minute), 8)}
 		r.hosts[member.Addr] = e
 	}
 	e.checkIns++
@@ -160,8 +160,8 @@ func (r *Roster) SetReport(addr string, report originapi.Report) {
 	e := r.hosts[addr]
 	e.Report, e.Reported = report, time.Now()
 	r.setBusy(e, report.Busy)
-	if e.Mbit != report.Mbit && e.speedChanges.Allow() { // otherwise a later report brings it again
-		e.Mbit = report.Mbit
+	if (e.Mbit != report.Mbit || e.Stock != report.Stock) && e.weightChanges.Allow() { // otherwise a later report brings it again
+		e.Mbit, e.Stock = report.Mbit, report.Stock
 		r.announce(addr)
 	}
 	if e.Drain != report.Drain {

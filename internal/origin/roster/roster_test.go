@@ -110,8 +110,8 @@ func TestAHostCannotKeepChangingItsSpeed(t *testing.T) {
 			r.SetReport("a:1", originapi.Report{Mbit: 100 + second})
 			changes += len(after(time.Second))
 		}
-		if changes != 5 {
-			t.Errorf("the hosts heard of %d changes, want four at once and one a minute", changes)
+		if changes != 9 {
+			t.Errorf("the hosts heard of %d changes, want eight at once and one a minute", changes)
 		}
 	})
 }

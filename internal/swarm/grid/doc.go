@@ -20,10 +20,11 @@
 // Hosts report their measured speeds. A row's pace is the speed that more than a tenth of its hosts reach, and at least two.
 // A host near or above the pace has a full share, a slower one has less, and a far slower one has none. So a host
 // that overstates its speed gets no more than an honest fast one. Rows and pods are weighed by their paces in the same way.
+// A few empty hosts in a stocked row have no share either.
 //
 // # Invariants
 //
 //   - Along a route, ranks fall.
-//   - A row's deal depends only on the addresses and weights of its own hosts. A host that is down keeps its slots.
+//   - A row's deal depends only on its own hosts. A host that is down keeps its slots.
 //   - When a host joins or leaves a row, few slots change hands beyond its own.
 package grid

@@ -16,7 +16,26 @@ type Member struct {
 	// Down marks a host that stopped checking in. It keeps its slots while alternates cover it.
 	Down  bool  `json:"down,omitempty"`
 	Drain Drain `json:"drain,omitempty"` // "" for a host in service
+	Stock Stock `json:"stock,omitempty"`
 }
+
+// AsListed returns a host's own entry, with the speed and the stock from the roster's. It must route by what the others have heard.
+func (m Member) AsListed(listed Member) Member {
+	m.Mbit, m.Stock = listed.Mbit, listed.Stock
+	return m
+}
+
+// Stock says whether a host has pieces to serve. A host that starts with none goes from Empty through Filling to Stocked.
+type Stock string
+
+const (
+	// Empty is a host whose link its own guests will fill. It has no slots while most of its row is Stocked.
+	Empty Stock = "empty"
+	// Filling is a host that has slots, but takes none from an Empty one. So no slot moves as a whole new farm becomes Stocked.
+	Filling Stock = "filling"
+	// Stocked is the usual state.
+	Stocked Stock = ""
+)
 
 // siteName allows what fits in a link's greeting.
 var siteName = lazy.Regexp(`^[A-Za-z0-9._-]{0,32}$`)

@@ -21,15 +21,21 @@ type row struct {
 
 func newRow(name string, members []Member) *row {
 	r := &row{candidate: candidate{seed: hash(name)}, name: name, members: slices.Clone(members)} // or it would keep a whole roster alive
+	excused := excusesEmptyHosts(members)
+	serves := func(m Member) bool { return m.Stock != Empty || !excused }
 	speeds := make([]int, len(members))
 	for i, m := range members {
-		speeds[i] = m.Mbit
+		if serves(m) {
+			speeds[i] = m.Mbit
+		}
 	}
 	r.mbit = pace(speeds, witnesses(len(members)))
 	players := make([]player, len(members))
 	for i, m := range members {
-		players[i] = player{hash(m.Addr), weigh(m.Mbit, r.mbit)}
-		r.weight += players[i].weight
+		if serves(m) {
+			players[i] = player{hash(m.Addr), weigh(m.Mbit, r.mbit)}
+			r.weight += players[i].weight
+		}
 	}
 	r.deal = dealSlots(players)
 	return r

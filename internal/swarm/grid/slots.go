@@ -25,13 +25,15 @@ type deal struct {
 // draws if that is free, until it has its quota. The sequences never change, so when one host comes or goes the others keep most of their slots.
 // This is Maglev hashing (Eisenbud and others, 2016), except that a host loses its turn on a taken slot, which moves fewer.
 func dealSlots(players []player) *deal {
-	d, total := &deal{held: make([]int, len(players))}, 0
+	d, total, spare := &deal{held: make([]int, len(players))}, 0, 0
 	for _, p := range players {
-		total += p.weight
+		if p.weight > 0 {
+			total, spare = total+p.weight, spare+spareSlots
+		}
 	}
 	quotas := make([]int, len(players))
 	for i, p := range players { // each is rounded in its own way, so that they do not all change at once
-		quotas[i] = ((slots+spareSlots*len(players))*p.weight + int(p.seed>>56)*total/256) / total
+		quotas[i] = ((slots+spare)*p.weight + int(p.seed>>56)*total/256) / total
 	}
 	var taken [slots]bool
 	for turn, free := 1, slots; free > 0; turn++ {

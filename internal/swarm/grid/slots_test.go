@@ -89,3 +89,29 @@ func TestASlowRackHasNoRootsEvenIfOneOfItsHostsLies(t *testing.T) {
 		}
 	}
 }
+
+func TestEmptyHostsMoveNothingUnlessTheyAreMany(t *testing.T) {
+	members := farm(24, racksOf(24))
+	for i := 16; i < len(members); i++ {
+		members[i].Stock = Empty
+	}
+	if got := moved(members[:16], members[:20]); got != 0 {
+		t.Errorf("4 empty hosts among 20 move %.0f%% of the image", 100*got)
+	}
+	if got := moved(members[:16], members); got < 0.25 {
+		t.Errorf("8 empty hosts among 24 take only %.0f%% of the image", 100*got)
+	}
+}
+
+func TestNoSlotMovesAsANewFarmBecomesStocked(t *testing.T) {
+	members := farm(20, racksOf(20))
+	stocked := New(members).View("h0")
+	for _, state := range []Stock{Empty, Filling, Stocked} {
+		for i := range members {
+			members[i].Stock = state
+			if state != Empty && !New(members).View("h0").SameDelegates(stocked) {
+				t.Fatalf("slots moved when host %d became %q", i, state)
+			}
+		}
+	}
+}

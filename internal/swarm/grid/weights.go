@@ -30,3 +30,14 @@ func weigh(mbit, pace int) int {
 		return 0
 	}
 }
+
+// excusesEmptyHosts reports whether three quarters of a row are stocked and up. Those then have at most a third more to send.
+func excusesEmptyHosts(row []Member) bool {
+	stocked := 0
+	for _, m := range row {
+		if m.Stock == Stocked && !m.Down {
+			stocked++
+		}
+	}
+	return 4*stocked >= 3*len(row)
+}
