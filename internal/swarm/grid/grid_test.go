@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"maps"
 	"math"
+	"math/bits"
 	"math/rand/v2"
 	"reflect"
 	"slices"
@@ -126,6 +127,16 @@ func TestRowWithNoLiveHostOwnsNothing(t *testing.T) {
 	}
 }
 
+func TestAnotherSitesOutageChangesNoRoute(t *testing.T) {
+	members := farm(30, racksOf(10))
+	members[29].Site = "far"
+	before := New(members)
+	members[29].Down = true
+	if after := before.With(members); !reflect.DeepEqual(after.View("h0").site, before.View("h0").site) {
+		t.Error("the near site's grid changed")
+	}
+}
+
 func TestHostsOfAPartRackJoinAnotherRow(t *testing.T) {
 	for hosts := 401; hosts < 400+minRow; hosts++ {
 		view := New(farm(hosts, racksOf(20))).View("h400")
@@ -144,7 +155,9 @@ func TestChangedGridIsTheGridOfItsRoster(t *testing.T) {
 		for range 20 {
 			for range 1 << random.IntN(8) {
 				m := Member{Addr: fmt.Sprint("h", random.IntN(600)), Rack: strings.Repeat("r", random.IntN(racks)), Down: random.IntN(5) == 0}
-				if byAddr[m.Addr] = m; random.IntN(5) == 0 {
+				m.Site, m.Mbit, m.Stock = fmt.Sprint(bits.Len(random.UintN(256))), random.IntN(2000)-500, []Stock{Empty, Filling, Stocked}[min(2, random.IntN(10))]
+				byAddr[m.Addr] = m
+				if random.IntN(5) == 0 {
 					delete(byAddr, m.Addr)
 				}
 			}
