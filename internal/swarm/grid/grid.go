@@ -43,7 +43,7 @@ func (g *Grid) With(members []Member) *Grid {
 	for name, hosts := range groupBy(members, func(m Member) string { return m.Site }) {
 		before := g.sites[name]
 		if before == nil {
-			before = &site{}
+			before = &site{roots: unopposed}
 		}
 		next.sites[name] = before.with(hosts)
 	}

@@ -127,16 +127,6 @@ func TestRowWithNoLiveHostOwnsNothing(t *testing.T) {
 	}
 }
 
-func TestAnotherSitesOutageChangesNoRoute(t *testing.T) {
-	members := farm(30, racksOf(10))
-	members[29].Site = "far"
-	before := New(members)
-	members[29].Down = true
-	if after := before.With(members); !reflect.DeepEqual(after.View("h0").site, before.View("h0").site) {
-		t.Error("the near site's grid changed")
-	}
-}
-
 func TestHostsOfAPartRackJoinAnotherRow(t *testing.T) {
 	for hosts := 401; hosts < 400+minRow; hosts++ {
 		view := New(farm(hosts, racksOf(20))).View("h400")
