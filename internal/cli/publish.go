@@ -3,6 +3,7 @@ package cli
 import (
 	"errors"
 	"os"
+	"path/filepath"
 	"strings"
 
 	"github.com/vbauerster/mpb/v8"
@@ -26,6 +27,7 @@ type publishCommand struct {
 	SHA512         *publish.SHA512 `name:"sha512" env:"SWARMBOOT_SHA512" placeholder:"HEX" help:"Like --sha256, for a SHA-512."`
 	Size           *config.Size    `placeholder:"SIZE" help:"Refuse a disk of any other size. A pipe needs this or --sha256, unless its content states its length."`
 	FollowBacking  bool            `help:"Read the backing files and extents that an image names."`
+	Base           string          `env:"-" config:"table" placeholder:"NAME" help:"The published image that a qcow2 overlay was made on. It takes the place of the backing file."`
 	AllowTruncated bool            `help:"Accept a disk that is shorter than its partition table or file system says."`
 	Warm           bool            `help:"With --to: have every host fetch its share meanwhile, and return when every rack holds the image."`
 }
@@ -51,8 +53,18 @@ func (c *publishCommand) Run(e *env) error {
 	return c.publish(e, publish.Config{
 		Path: c.Image, Format: c.Format, Parent: c.Parent, SHA256: c.SHA256, SHA512: c.SHA512, Size: size,
 		FollowBacking: c.FollowBacking, AllowTruncated: c.AllowTruncated, ForceRaw: c.ForceRaw,
+		Base: c.Base, Notes: notesFolder(),
 		Remark: func(line string) { e.remark("%s", line) },
 	}, audience)
+}
+
+// notesFolder is where this user's publishes remember their files, or "" for a user without a home.
+func notesFolder() string {
+	cache, err := os.UserCacheDir()
+	if err != nil {
+		return ""
+	}
+	return filepath.Join(cache, "swarmboot", "published")
 }
 
 // hideLinks takes the secrets out of any link that the parser's error quotes.

@@ -124,9 +124,15 @@ func inBytes(n int64) string { return humanize.Bytes(uint64(n)) }
 
 func (c *releaseFlags) intoStore(e *env, config publish.Config, result *released) error {
 	folder := beside.Folder{FS: vfs.OS, Dir: c.Store, Origins: c.Origins}
-	err := c.run(e, config, result, func(ctx context.Context) (publish.Destination, error) {
+	open := func(ctx context.Context) (publish.Destination, error) {
 		return publish.ToFarmStore(ctx, vfs.OS, c.Store, folder)
-	})
+	}
+	err := c.run(e, config, result, open)
+	if config.Repeatable() && errors.Is(err, store.ErrIncomplete) {
+		e.log.Warn("the store lacks sound copies of some pieces, so the source is read again", "err", err)
+		config.Notes = ""
+		err = c.run(e, config, result, open)
+	}
 	result.Proposed = err == nil && folder.Proposed(c.Name)
 	if result.Proposed {
 		result.remarks = "; the name is a proposal until the store's origin puts it in the log"
@@ -166,6 +172,7 @@ func (c *releaseFlags) toOrigins(e *env, config publish.Config, least int, audie
 	err = c.run(e, config, result, open)
 	if staged && errors.Is(err, store.ErrIncomplete) {
 		e.log.Warn("the origins lack sound copies of some pieces, so the source is read again", "err", err)
+		config.Notes = ""
 		err = originapi.AfterRepeat(err, c.run(e, config, result, open))
 	}
 	if err != nil {

@@ -9,6 +9,9 @@ import (
 	"swarmboot/internal/image/piece"
 )
 
+// cutting numbers the rules in this file. It must rise with any change to them, since a delta's base must have been cut by the same.
+const cutting = 1
+
 // Piece sizes, in blocks. Changing one changes the digests of images published afterwards,
 // which then share little with earlier ones.
 const (

@@ -36,6 +36,9 @@ func encode(ctx context.Context, in *input, maker *pieceMaker, report func(Progr
 			if _, err := receive(ctx, s.marked); err != nil {
 				return err
 			}
+			if err := s.readSeam(left.marks); err != nil { // The segment has only guessed where its seam ends.
+				return err
+			}
 			pieces := s.cut(&left)
 			group.Go(func() error {
 				defer room.leave(s)
@@ -49,7 +52,7 @@ func encode(ctx context.Context, in *input, maker *pieceMaker, report func(Progr
 		return ctx.Err()
 	})
 	group.Go(func() (err error) {
-		digest, size, err = assemble(ctx, toAssemble, in.size, in.patch.kept(), newPageWriter(maker.to), report)
+		digest, size, err = assemble(ctx, toAssemble, in, newPageWriter(maker.to, in.delta), report)
 		return err
 	})
 	err = group.Wait()
@@ -59,7 +62,7 @@ func encode(ctx context.Context, in *input, maker *pieceMaker, report func(Progr
 // splitRange starts a range's segments in order, leaving out all but the first step of each long hole. A stream's end is negative.
 func (in *input) splitRange(ctx context.Context, offset, end int64, room *room, start func(*segment)) error {
 	for end < 0 || offset < end {
-		s := &segment{in: in, offset: offset, marked: make(chan struct{}), done: make(chan struct{})}
+		s := in.newSegment(offset)
 		most, err := room.enter(ctx, s)
 		if err != nil {
 			return err
@@ -68,15 +71,16 @@ func (in *input) splitRange(ctx context.Context, offset, end int64, room *room, 
 			s.length, s.last, err = in.readStream(ctx, s.window[piece.MaxPlain:])
 			offset += segmentBytes
 		}
-		for in.stream == nil && !s.last && s.length < most && offset == s.offset+int64(s.length) {
+		for in.stream == nil && !s.last && s.length < most && offset == s.end() {
 			s.length, s.last = s.length+int(min(segmentBytes, end-offset)), end-offset <= segmentBytes
 			offset = max(offset+segmentBytes, in.disk.nextData(offset)/segmentBytes*segmentBytes)
 		}
 		if err != nil {
 			return err
 		}
+		last := s.last // The segment is no longer this goroutine's once it has started.
 		start(s)
-		if s.last {
+		if last {
 			break
 		}
 	}
@@ -91,17 +95,25 @@ func receive[T any](ctx context.Context, c <-chan T) (value T, err error) {
 	return value, ctx.Err()
 }
 
-// assemble builds the index from the segments, in order. size is negative for a stream.
-func assemble(ctx context.Context, segments <-chan *segment, size int64, kept []index.Part,
-	pages *pageWriter, report func(Progress)) (piece.Name, int64, error) {
-	progress := Progress{Total: size}
+// assemble builds the index from the segments, in order.
+func assemble(ctx context.Context, segments <-chan *segment, in *input, pages *pageWriter, report func(Progress)) (piece.Name, int64, error) {
+	progress := Progress{Total: in.size}
 	defer func() { _, _ = pages.wait() }() // after a failure too, since the destination is about to be closed
 	builder := index.NewBuilder(pages.add)
-	builder.Reuse(kept)
+	builder.Reuse(in.patch.kept())
 	if report == nil {
 		report = func(Progress) {}
 	}
 	for s := range segments {
+		if s.kept.Length > 0 { // The last segment's seam may have covered the start of it.
+			kept, err := in.delta.keep(builder, max(s.kept.Offset, progress.Done), s.kept.End())
+			if err != nil {
+				return piece.Name{}, 0, err
+			}
+			progress.Data += kept
+			progress.Known += kept
+			progress.Unread += kept
+		}
 		if _, err := receive(ctx, s.done); err != nil {
 			return piece.Name{}, 0, err
 		}
@@ -110,13 +122,13 @@ func assemble(ctx context.Context, segments <-chan *segment, size int64, kept []
 				return piece.Name{}, 0, err
 			}
 		}
-		progress.Done = s.offset + int64(s.length)
+		progress.Done = s.end()
 		progress.Data += s.counts.Data
 		progress.Known += s.counts.Known
 		progress.Added += s.counts.Added
 		report(progress)
 	}
-	progress.Done = max(progress.Done, size)
+	progress.Done = max(progress.Done, in.size)
 	digest, err := builder.Finish(progress.Done)
 	added, pagesErr := pages.wait()
 	progress.Added += added

@@ -16,8 +16,10 @@ type input struct {
 	size     int64  // -1 for a stream
 	disk     disk
 	stream   io.Reader
-	streamed int64  // read from the stream so far
-	patch    *Patch // if set, it is also the disk
+	streamed int64      // read from the stream so far
+	patch    *Patch     // if set, it is also the disk
+	base     *baseImage // under the disk, if the user has named one
+	delta    *delta     // if set, it says which parts of the disk are read
 	growth   growth
 
 	checks       []func(size int64) error // for prove
@@ -49,6 +51,9 @@ func openInput(ctx context.Context, c Config) (*input, error) {
 	source, err := in.openSource(ctx)
 	if err == nil {
 		err = in.unwrap(ctx, source)
+	}
+	if err == nil && c.Base != "" && in.base == nil {
+		err = fmt.Errorf("--base is for a qcow2 image with a backing file, and %s is not one", in.name)
 	}
 	if err != nil {
 		in.close()

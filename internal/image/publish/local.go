@@ -3,7 +3,9 @@ package publish
 import (
 	"context"
 	"errors"
+	"sync"
 
+	"swarmboot/internal/image/index"
 	"swarmboot/internal/image/piece"
 	"swarmboot/internal/image/store"
 	"swarmboot/internal/platform/vfs"
@@ -16,7 +18,10 @@ type local struct {
 	writer *store.Writer
 	names  Catalogue
 
-	interrupted func() error
+	ctx context.Context
+
+	proof       func() (*store.Proof, error) // waits for ReadAhead's reading; nil if there is none
+	stopReading context.CancelFunc
 }
 
 // Catalogue is what a store's origin has saved of the farm's names. Each call reads it anew.
@@ -61,7 +66,7 @@ func ToFarmStore(ctx context.Context, disk vfs.FS, dir string, names Catalogue) 
 		finder.Close()
 		return nil, err
 	}
-	return &local{Finder: finder, store: s, writer: writer, names: names, interrupted: ctx.Err}, nil
+	return &local{Finder: finder, store: s, writer: writer, names: names, ctx: ctx}, nil
 }
 
 // Image asks the store's files only about what the catalogue has yet to take in.
@@ -85,13 +90,35 @@ func (l *local) Add(name piece.Name, stored []byte, content store.Content) error
 	return l.writer.AddEncoded(name, stored, content)
 }
 
+func (l *local) ReadAhead(earlier piece.Name) {
+	var ctx context.Context
+	ctx, l.stopReading = context.WithCancel(l.ctx)
+	l.proof = sync.OnceValues(func() (*store.Proof, error) {
+		proof, err := l.store.NewProof()
+		if err == nil {
+			_, _ = proof.Damaged(ctx, store.Record{Digest: earlier, Size: index.AnySize}) // Only what the new image keeps matters.
+		}
+		return proof, err
+	})
+	go l.proof() //nolint:errcheck // reread gets the same error
+}
+
+// reread reads the pieces of an image that ReadAhead has not. Binding refuses what is found damaged.
+func (l *local) reread(ctx context.Context, r store.Record) error {
+	proof, err := l.proof()
+	if err != nil {
+		return err
+	}
+	if _, err := proof.Damaged(ctx, r); err != nil {
+		return err
+	}
+	return l.checkName(ctx, r) // That reading can take minutes.
+}
+
 func (l *local) Finish(ctx context.Context, r store.Record) (store.Record, error) {
 	err := l.writer.Commit()
-	if err == nil && r.Commit {
-		_, err = l.store.Damaged(ctx, r) // what it keeps of its parent was never read, and binding refuses what is found damaged
-		if err == nil {
-			err = l.checkName(ctx, r) // that reading can take minutes
-		}
+	if err == nil && l.proof != nil {
+		err = l.reread(ctx, r)
 	}
 	if err == nil && r.Parent == (piece.Name{}) {
 		r.Parent, err = l.store.Closest(ctx, r, nil)
@@ -137,7 +164,11 @@ func (l *local) bind(ctx context.Context, r store.Record) (store.Record, error) 
 }
 
 func (l *local) Close() {
-	if l.interrupted() != nil {
+	if l.proof != nil {
+		l.stopReading()
+		_, _ = l.proof()
+	}
+	if l.ctx.Err() != nil {
 		_ = l.writer.Commit() // for the repeat, which otherwise starts again
 	}
 	l.writer.Abort()

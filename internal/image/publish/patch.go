@@ -57,7 +57,9 @@ func (p *Patch) kept() []index.Part {
 
 // split starts the segments of all that must be read, in order.
 func (in *input) split(ctx context.Context, room *room, start func(*segment)) error {
-	if in.patch == nil {
+	if in.delta != nil {
+		return in.delta.split(ctx, in, room, start)
+	} else if in.patch == nil {
 		return in.splitRange(ctx, 0, in.size, room, start)
 	}
 	for _, r := range in.patch.Data {

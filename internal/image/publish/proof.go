@@ -22,6 +22,9 @@ import (
 // Opening a source chooses its proof and adds it to input.checks. The image is then read, and prove is the single step
 // between that reading and the name. What a pipe has delivered cannot change, so a pipe need only prove its length: see
 // useRawStream. journal/proving-sources.md has the reasoning.
+//
+// Bytes that a delta does not read fall under the second rule: the kernel guarantees that nobody has written them since an
+// earlier publish read them. See fileVersion.
 
 // prove returns nil if the disk that has been read, of this size, is the one that the user meant.
 func (in *input) prove(size int64) error {
@@ -71,6 +74,7 @@ func (in *input) provenFile(ctx context.Context, file *os.File, sum *checksum) (
 		return nil, err
 	}
 	if doubt == nil && watch.kernelSeesEveryWrite() {
+		raw.version = fileVersion(file, watch.before)
 		in.require(watch.unchanged)
 		if sum != nil {
 			in.require(in.startChecksum(ctx, *raw, sum))
@@ -130,11 +134,12 @@ func (w *watch) awaitStillness(ctx context.Context) {
 var fileSystems = map[int64]struct {
 	local            bool // Every write passes through this kernel, so its page cache is never stale.
 	stampsEveryWrite bool // The first store through a new shared mapping moves the times too.
+	clones           bool // Files can share blocks, and FIEMAP gives each block one address.
 	needsDelegation  bool // It refuses a lease unless its server has granted one, so a refusal proves no writer.
 }{
 	unix.EXT4_SUPER_MAGIC:      {local: true, stampsEveryWrite: true},
-	unix.XFS_SUPER_MAGIC:       {local: true, stampsEveryWrite: true},
-	unix.BTRFS_SUPER_MAGIC:     {local: true, stampsEveryWrite: true},
+	unix.XFS_SUPER_MAGIC:       {local: true, stampsEveryWrite: true, clones: true},
+	unix.BTRFS_SUPER_MAGIC:     {local: true, stampsEveryWrite: true, clones: true},
 	unix.F2FS_SUPER_MAGIC:      {local: true, stampsEveryWrite: true},
 	unix.TMPFS_MAGIC:           {local: true},
 	unix.OVERLAYFS_SUPER_MAGIC: {local: true}, // Its leases miss mappings, which hold only the file underneath.

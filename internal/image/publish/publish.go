@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"sync"
 	"time"
 
 	"swarmboot/internal/image/piece"
@@ -40,6 +41,11 @@ type Config struct {
 	ForceRaw       bool        // publish a disk that starts or ends like an image, an archive or a packed file
 	AllowTruncated bool        // publish a disk that is shorter than its own tables say
 
+	// Base, if set, names the image that takes the place of a qcow2 overlay's backing file.
+	Base string
+	// Notes, if set, is a folder that remembers which files were published. Their overlays and copies are read only where they differ.
+	Notes string
+
 	// Progress, if set, is called often, by one goroutine at a time.
 	Progress func(Progress)
 	// Remark, if set, gets lines for the user about the source. It must be safe for concurrent use.
@@ -48,11 +54,12 @@ type Config struct {
 
 // Progress counts bytes.
 type Progress struct {
-	Done  int64 `json:"-"`      // of the image, from its start
-	Total int64 `json:"-"`      // -1 for a pipe
-	Data  int64 `json:"data"`   // of Done, those outside holes
-	Known int64 `json:"reused"` // of Data, those that the destination already had
-	Added int64 `json:"added"`  // stored bytes handed to the destination
+	Done   int64 `json:"-"`                // of the image, from its start
+	Total  int64 `json:"-"`                // -1 for a pipe
+	Data   int64 `json:"data"`             // of Done, those outside holes
+	Known  int64 `json:"reused"`           // of Data, those that the destination already had
+	Unread int64 `json:"unread,omitempty"` // of Known, those that were not read, since they are an earlier image's
+	Added  int64 `json:"added"`            // stored bytes handed to the destination
 }
 
 // Destination receives an image. Get, Find and Add are called concurrently, and must not keep their arguments.
@@ -65,6 +72,9 @@ type Destination interface {
 	Find(contents ...store.Content) []store.Found
 	// Add takes a piece or an index page, perhaps more than once. Unless it decodes to the content, Add or Finish fails.
 	Add(name piece.Name, stored []byte, content store.Content) error
+	// ReadAhead says that the image takes over pieces of an earlier one without asking about each. Finish must see
+	// that those are sound, and the destination may start to read them now.
+	ReadAhead(earlier piece.Name)
 	// Finish makes the pieces durable and then binds the name. It chooses the parent if r has none,
 	// and returns the record that stands, which is an earlier one if this publish is a repeat.
 	Finish(ctx context.Context, r store.Record) (store.Record, error)
@@ -73,25 +83,28 @@ type Destination interface {
 }
 
 // Run publishes an image. It can be repeated, and after an error the name is as it was.
+// It fails with store.ErrIncomplete if the destination has lost a part that was left unread. A run without Notes supplies that.
 func Run(ctx context.Context, c Config) (store.Record, error) {
 	if err := store.CheckName(c.Name); err != nil {
 		return store.Record{}, err
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	in, err := openInput(ctx, c)
+	var closeDestination func()
+	c.To, closeDestination = c.openOnce(ctx)
+	defer closeDestination()
+	reading, stopReading := context.WithCancel(ctx)
+	defer stopReading()
+	in, err := openInput(reading, c)
 	if err != nil {
 		return store.Record{}, err
 	}
 	defer in.close()
-	if c.To == nil {
-		c.To = func(ctx context.Context) (Destination, error) { return ToStore(ctx, vfs.OS, c.Store) }
-	}
+	defer stopReading()
 	to, err := c.To(ctx)
 	if err != nil {
 		return store.Record{}, err
 	}
-	defer to.Close()
 
 	// What can be known about the name is checked before the long work, and again before anything is kept.
 	bound, err := boundTo(ctx, to, c.Name)
@@ -100,18 +113,32 @@ func Run(ctx context.Context, c Config) (store.Record, error) {
 	} else if bound != nil && in.size >= 0 && bound.Size != in.size {
 		return store.Record{}, store.Taken(*bound)
 	}
-	r := store.Record{Name: c.Name}
+	r := store.Record{Name: c.Name, Cutting: cutting}
 	if c.Patch != nil {
 		if err := c.Patch.checkParent(ctx, to); err != nil {
 			return store.Record{}, err
 		}
-		r.Parent, r.Commit = c.Patch.Digest, true
+		r.Parent, r.Commit, r.Cutting = c.Patch.Digest, true, 0
+		if len(c.Patch.Kept) > 0 {
+			to.ReadAhead(c.Patch.Digest)
+		}
 	} else if c.Parent != "" && bound == nil { // a repeat keeps the parent that it has, which may be gone
 		parent, err := to.Image(ctx, c.Parent)
 		if err != nil {
 			return store.Record{}, fmt.Errorf("parent: %w", err)
 		}
 		r.Parent = parent.Digest
+	}
+	var known notes
+	if bound == nil { // A repeat is a repair, which needs every piece.
+		known = in.readNotes()
+	}
+	in.delta = in.findDelta(reading, to, known)
+	if in.delta != nil {
+		base := in.delta.base
+		in.background.Go(base.fetchIndex)
+		to.ReadAhead(base.Digest)
+		in.remark("%s was read only where it differs from %s", in.name, base.Name)
 	}
 	maker := newPieceMaker(to, cmp.Or(c.Codec, piece.Libzstd), bound)
 	r.Libzstd, r.Codec = maker.codec == piece.Libzstd && piece.HasLibzstd, codecNames[maker.codec]
@@ -135,7 +162,33 @@ func Run(ctx context.Context, c Config) (store.Record, error) {
 		r.Parent = piece.Name{}
 	}
 	r.Published = time.Now().UTC()
-	return to.Finish(ctx, r)
+	r, err = to.Finish(ctx, r)
+	if err == nil {
+		in.writeNote(r)
+	} else if in.base != nil && errors.Is(err, store.ErrIncomplete) {
+		err = fmt.Errorf("%w; an overlay cannot mend its base, so first publish %s again", err, c.Base)
+	}
+	return r, err
+}
+
+// openOnce lets the input and Run share one destination. An input that has a Base is the first to need it.
+func (c Config) openOnce(ctx context.Context) (open func(context.Context) (Destination, error), closeIfOpen func()) {
+	if c.To == nil {
+		c.To = func(ctx context.Context) (Destination, error) { return ToStore(ctx, vfs.OS, c.Store) }
+	}
+	var opened Destination
+	once := sync.OnceValues(func() (Destination, error) {
+		to, err := c.To(ctx)
+		if err == nil {
+			opened = to
+		}
+		return to, err
+	})
+	return func(context.Context) (Destination, error) { return once() }, func() {
+		if opened != nil {
+			opened.Close()
+		}
+	}
 }
 
 // boundTo returns what a name stands for, or nil if it is free.

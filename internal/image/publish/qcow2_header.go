@@ -172,19 +172,31 @@ func refuseDoubtfulQcow2(l *layer) error {
 	return fmt.Errorf("%s starts with %s, but %s. %s", l.name, header, doubt, l.howToSettle(kindOfFormat(Qcow2)))
 }
 
-func (in *input) openQcow2(ctx context.Context, l *layer) (disk, int64, error) {
-	h, err := readQcow2Header(l.file)
+// readQcow2 returns an image without its backing file.
+func readQcow2(file *rawFile) (*qcow2Disk, error) {
+	h, err := readQcow2Header(file)
 	if err != nil {
+		return nil, err
+	}
+	q := &qcow2Disk{qcow2Header: h, file: file, l1: make([]byte, h.l1Bytes())}
+	return q, file.read(q.l1, h.l1Offset)
+}
+
+func (in *input) openQcow2(ctx context.Context, l *layer) (disk, int64, error) {
+	q, err := readQcow2(l.file)
+	switch {
+	case err != nil:
 		return nil, 0, fmt.Errorf("cannot read %s as qcow2: %w", l.name, err)
-	}
-	q := &qcow2Disk{qcow2Header: h, file: l.file, l1: make([]byte, h.l1Bytes())}
-	if err := l.file.read(q.l1, h.l1Offset); err != nil {
-		return nil, 0, err
-	} else if !in.growth.vouchedFor && q.repeatsItself() {
+	case !in.growth.vouchedFor && q.repeatsItself():
 		return nil, 0, fmt.Errorf("%s maps the same bytes into its disk again and again, so it is damaged or a decompression bomb; run `qemu-img check`", l.name)
-	} else if h.backingName == "" {
-		return q, h.size, nil
+	case q.backingName == "":
+	case in.config.Base != "":
+		in.base, err = in.openBase(ctx, l, q.backingName)
+		if err == nil {
+			q.backing, q.backingSize = in.base, in.base.Size
+		}
+	default:
+		q.backing, q.backingSize, err = in.openBacking(ctx, l, q.backingName, q.backingFormat)
 	}
-	q.backing, q.backingSize, err = in.openBacking(ctx, l, h.backingName, h.backingFormat)
-	return q, h.size, err
+	return q, q.size, err
 }

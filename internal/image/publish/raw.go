@@ -19,10 +19,11 @@ type rawFile struct {
 	// file has a position of its own. It is nil if the bytes are proven only when they come through the reader.
 	file *os.File
 
-	name   string
-	start  int64 // of the image, in the file
-	size   int64
-	device bool
+	name    string
+	start   int64 // of the image, in the file
+	size    int64
+	device  bool
+	version version // of the whole file; empty unless the kernel sees every write to it
 }
 
 // measure takes a file or block device from its position on, and leaves that position as it is.
@@ -60,8 +61,10 @@ func (in *input) measure(file *os.File) (*rawFile, error) {
 
 // reopen opens a file again, with a position of its own.
 func reopen(file *os.File, flags int) (*os.File, error) {
-	return os.OpenFile(fmt.Sprint("/proc/self/fd/", file.Fd()), os.O_RDONLY|flags, 0)
+	return os.OpenFile(descriptorPath(file), os.O_RDONLY|flags, 0)
 }
+
+func descriptorPath(file *os.File) string { return fmt.Sprint("/proc/self/fd/", file.Fd()) }
 
 func (r *rawFile) Name() string { return r.name }
 

@@ -21,6 +21,11 @@ type segment struct {
 	last   bool
 	window []byte // room for a leftover, then the segment; nil if it is skimmed
 
+	// These are for a delta.
+	kept      index.Range // The base's pieces in it come before the segment's.
+	seamLimit int64       // The segment may grow up to this offset.
+	seamBytes int         // of length, by which it has grown; they are not in the window
+
 	marked  chan struct{} // closed once the next two are set
 	marks   []mark
 	guesses map[index.Range]store.Content // the pieces that there would be, if one began with the segment
@@ -41,7 +46,13 @@ type scratch struct {
 
 var scratches = sync.Pool{New: func() any { return new(scratch) }}
 
-func (s *segment) data() []byte { return s.window[piece.MaxPlain:][:s.length] }
+func (in *input) newSegment(offset int64) *segment {
+	return &segment{in: in, offset: offset, marked: make(chan struct{}), done: make(chan struct{})}
+}
+
+func (s *segment) end() int64 { return s.offset + int64(s.length) }
+
+func (s *segment) data() []byte { return s.window[piece.MaxPlain:][:s.length-s.seamBytes] }
 
 func (in *input) read(p []byte, off int64) error {
 	if err := in.disk.read(p, off); err != nil {
@@ -63,6 +74,9 @@ func (s *segment) read() (err error) {
 	}
 	if s.window != nil {
 		s.marks = appendMarks(s.marks, s.data())
+	}
+	if err := s.readSeam(nil); err != nil {
+		return err
 	}
 	close(s.marked)
 	return nil
@@ -95,7 +109,7 @@ func (s *segment) skim() error {
 // A leftover is the blocks of a piece that a segment left unfinished.
 type leftover struct {
 	marks []mark
-	data  []byte // empty if the segment was skimmed
+	data  []byte // all of their bytes, or none
 }
 
 // A cutPiece is a piece of the input, in its place.
@@ -115,18 +129,21 @@ func (s *segment) cut(left *leftover) []cutPiece {
 	firstHeld := before - len(left.data)
 	var data []byte // parallels marks
 	if s.window != nil {
-		data = s.window[piece.MaxPlain-before : piece.MaxPlain+s.length]
+		data = s.window[piece.MaxPlain-before : piece.MaxPlain+len(s.data())]
 		copy(data, left.data)
 	}
-	left.data, left.marks = append(left.data[:0], data[min(rest*piece.BlockSize, len(data)):]...), marks[rest:]
+	held := func(blocks span) []byte {
+		if from, to := blocks.bytes(before + s.length); firstHeld <= from && from < to && to <= len(data) {
+			return data[from:to]
+		}
+		return nil
+	}
+	left.data, left.marks = append(left.data[:0], held(span{rest, len(marks)})...), marks[rest:]
 
 	pieces := make([]cutPiece, len(spans))
 	for i, at := range spans {
 		from, to := at.bytes(before + s.length)
-		pieces[i] = cutPiece{in: s.in, offset: s.offset + int64(from-before), length: to - from}
-		if data != nil && from >= firstHeld {
-			pieces[i].held = data[from:to]
-		}
+		pieces[i] = cutPiece{in: s.in, offset: s.offset + int64(from-before), length: to - from, held: held(at)}
 	}
 	return pieces
 }

@@ -73,7 +73,7 @@ func TestHeldAndSkimmedSegmentsInAnyOrderGiveTheSamePieces(t *testing.T) {
 		disk.data = disk.data[:len(disk.data)-rapid.IntRange(0, piece.BlockSize-1).Draw(r, "short")]
 		want := describeAll(t, disk, func() (int, bool) { return len(disk.data), true })
 		got := describeAll(t, disk, func() (int, bool) {
-			return rapid.IntRange(maxBlocks, 200).Draw(r, "length") * piece.BlockSize, rapid.Bool().Draw(r, "hold")
+			return rapid.IntRange(1, 200).Draw(r, "length") * piece.BlockSize, rapid.Bool().Draw(r, "hold")
 		})
 		same := func(a, b cutPiece) bool {
 			return a.offset == b.offset && a.length == b.length && a.content == b.content

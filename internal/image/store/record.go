@@ -32,6 +32,9 @@ type Record struct {
 	Libzstd bool `json:"libzstd,omitempty"`
 	// Codec is the same for an encoder that is not the default: "lz4" or "zstd-small".
 	Codec string `json:"codec,omitempty"`
+	// Cutting numbers the rules by which all of the image was cut into pieces. It is 0 if that is unknown, and for a commit,
+	// whose pieces also end where its guest's writes did.
+	Cutting int `json:"cutting,omitempty"`
 }
 
 // OldestFirst orders images by when they were bound, the unranked last. Clocks only break ties.

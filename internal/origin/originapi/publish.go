@@ -97,7 +97,11 @@ func (u *Upload) InStages(ctx context.Context, name string, bootable func(store.
 }
 
 // ReadAhead has the origins start to reread an image that most of the upload's pieces will come from.
+// An upload in stages leaves that until it is bootable, which the reading would only delay.
 func (u *Upload) ReadAhead(digest piece.Name) {
+	if u.staged {
+		return
+	}
 	for _, origin := range u.remaining().origins {
 		go func() { // it ends with the upload, and Finish meets any failure
 			_, _ = call[struct{}](u.ctx, u.client, origin, u.leased(origin, PathReadAhead), digest)

@@ -1,0 +1,135 @@
+package publish
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"swarmboot/internal/image/piece"
+	"swarmboot/internal/image/store"
+	"swarmboot/internal/platform/statefile"
+	"swarmboot/internal/platform/vfs"
+)
+
+const (
+	noteVersion = 1
+	noteSuffix  = ".note"
+	maxNotes    = 256
+)
+
+// A note says that a disk on this machine was published as an image. Losing one costs only a whole reading.
+type note struct {
+	Disk    version    `json:"disk"`
+	File    version    `json:"file"` // of the disk's topmost file
+	Path    string     `json:"path"` // where that file was
+	Name    string     `json:"name"`
+	Digest  piece.Name `json:"digest"`
+	Cutting int        `json:"cutting"`
+}
+
+// notes has the newest first.
+type notes []note
+
+// noteFiles returns the paths of the notes, the newest first. A false note would put other bytes under a name, so a
+// folder that another user can write has none.
+func (in *input) noteFiles() (paths []string, usable bool) {
+	folder := in.config.Notes
+	var stat unix.Stat_t
+	if unix.Stat(folder, &stat) != nil || int(stat.Uid) != os.Geteuid() || stat.Mode&0o022 != 0 {
+		return nil, false
+	}
+	entries, err := os.ReadDir(folder)
+	for _, entry := range slices.Backward(entries) {
+		if strings.HasSuffix(entry.Name(), noteSuffix) {
+			paths = append(paths, filepath.Join(folder, entry.Name()))
+		}
+	}
+	return paths, err == nil
+}
+
+func (in *input) readNotes() (all notes) {
+	paths, _ := in.noteFiles()
+	for _, path := range paths {
+		if n, err := statefile.Read[note](vfs.OS, path, noteVersion); err == nil && n.Cutting == cutting {
+			all = append(all, n)
+		}
+	}
+	return all
+}
+
+// writeNote records that the input, which has been proven, is an image. It is only an aid, so it may fail.
+func (in *input) writeNote(r store.Record) {
+	disk, file := diskVersion(in.disk)
+	if disk == "" || os.MkdirAll(in.config.Notes, 0o700) != nil {
+		return
+	}
+	earlier, usable := in.noteFiles()
+	if !usable {
+		return
+	}
+	path, _ := os.Readlink(descriptorPath(file.file))
+	_ = statefile.Write(vfs.OS, filepath.Join(in.config.Notes, fmt.Sprintf("%016x-%d%s", time.Now().UnixNano(), os.Getpid(), noteSuffix)), noteVersion,
+		note{Disk: disk, File: file.version, Path: path, Name: r.Name, Digest: r.Digest, Cutting: cutting})
+	for _, old := range earlier[min(len(earlier), maxNotes-1):] {
+		_ = os.Remove(old)
+	}
+}
+
+// image returns the note's image, or nil unless a destination has it under the same name and lets its index be read.
+func (n note) image(ctx context.Context, to Destination) *baseImage {
+	r, err := to.Image(ctx, n.Name)
+	if err != nil || r.Digest != n.Digest {
+		return nil
+	}
+	base := newBaseImage(ctx, to, r)
+	if _, err := base.lookup(nil, 0, 1); err != nil {
+		return nil
+	}
+	return base
+}
+
+// openFile returns the note's file, or nil unless it is in its place and unchanged.
+func (n note) openFile() *os.File {
+	if info, err := os.Stat(n.Path); err != nil || !info.Mode().IsRegular() {
+		return nil
+	}
+	file, err := os.OpenFile(n.Path, os.O_RDONLY|unix.O_NONBLOCK, 0)
+	if err != nil {
+		return nil
+	} else if currentVersion(file) != n.File {
+		file.Close()
+		return nil
+	}
+	return file
+}
+
+// otherImageOf returns the image that a file is known to be, unless it is also known to be one with this digest.
+func (all notes) otherImageOf(ctx context.Context, to Destination, path string, digest piece.Name) (name string) {
+	path, err := filepath.EvalSymlinks(path)
+	if err != nil {
+		return ""
+	}
+	path, _ = filepath.Abs(path) // No note has the empty path.
+	for _, n := range all {
+		if n.Path != path {
+			continue
+		}
+		file := n.openFile()
+		if file == nil {
+			continue
+		}
+		file.Close()
+		if n.Digest == digest {
+			return ""
+		} else if n.image(ctx, to) != nil {
+			name = n.Name
+		}
+	}
+	return name
+}
