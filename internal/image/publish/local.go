@@ -117,6 +117,9 @@ func (l *local) reread(ctx context.Context, r store.Record) error {
 
 func (l *local) Finish(ctx context.Context, r store.Record) (store.Record, error) {
 	err := l.writer.Commit()
+	if err == nil && r.Commit && l.proof == nil { // Every commit is read before it has a name.
+		l.ReadAhead(r.Digest)
+	}
 	if err == nil && l.proof != nil {
 		err = l.reread(ctx, r)
 	}
