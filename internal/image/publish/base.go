@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"sync"
 	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
@@ -31,7 +30,6 @@ type baseImage struct {
 	ctx    context.Context
 	source piece.Source
 	index  *index.Index
-	pages  sync.Map                                  // has the names of those that fetchIndex has reached
 	recent [recentPieces]atomic.Pointer[storedPiece] // by name
 }
 
@@ -83,8 +81,7 @@ func (b *baseImage) fetchIndex() {
 	var fetching errgroup.Group
 	fetching.SetLimit(maxPagesInFlight)
 	room := baseIndexBytes / leafBytes
-	_ = b.index.Walk(b.ctx, piece.Bulk, func(page piece.Ref, off, _ int64) error {
-		b.pages.Store(page.Name, nil)
+	_ = b.index.Walk(b.ctx, piece.Bulk, func(_ piece.Ref, off, _ int64) error {
 		if room == 0 {
 			return index.ErrSkipPage
 		}
@@ -96,11 +93,6 @@ func (b *baseImage) fetchIndex() {
 		return nil
 	}, nil)
 	_ = fetching.Wait()
-}
-
-func (b *baseImage) hasPage(name piece.Name) bool {
-	_, found := b.pages.Load(name)
-	return found
 }
 
 // openPiece returns the piece that starts at a block, or that may still have been open when cutting reached it.

@@ -52,7 +52,7 @@ func encode(ctx context.Context, in *input, maker *pieceMaker, report func(Progr
 		return ctx.Err()
 	})
 	group.Go(func() (err error) {
-		digest, size, err = assemble(ctx, toAssemble, in, newPageWriter(maker.to, in.delta), report)
+		digest, size, err = assemble(ctx, toAssemble, in, newPageWriter(maker.to), report)
 		return err
 	})
 	err = group.Wait()

@@ -10,26 +10,22 @@ import (
 )
 
 // maxPagesInFlight bounds the memory of pages that wait for a slow destination.
-const maxPagesInFlight = 128
+const maxPagesInFlight = 64
 
 // A pageWriter stores an index's pages in the background, since each takes a round trip.
 type pageWriter struct {
 	to      Destination
-	delta   *delta // may be nil
 	storing errgroup.Group
 	added   atomic.Int64
 }
 
-func newPageWriter(to Destination, d *delta) *pageWriter {
-	w := &pageWriter{to: to, delta: d}
+func newPageWriter(to Destination) *pageWriter {
+	w := &pageWriter{to: to}
 	w.storing.SetLimit(maxPagesInFlight)
 	return w
 }
 
 func (w *pageWriter) add(name piece.Name, stored []byte) error {
-	if w.delta != nil && w.delta.base.hasPage(name) { // It is taken over as the base's pieces are.
-		return nil
-	}
 	w.storing.Go(func() error {
 		plain, err := piece.Decode(nil, stored)
 		if err != nil {
