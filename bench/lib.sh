@@ -44,7 +44,7 @@ origin=127.0.77.1:27400
 
 # start_origin serves $dir/store.
 start_origin() {
-	"$BIN" keygen --out "$dir/key" &>/dev/null
+	[[ -e $dir/key ]] || "$BIN" keygen --out "$dir/key" &>/dev/null
 	"$BIN" origin --store "$dir/store" --listen $origin --key "$dir/key" --monitor off --log-level error &
 	await "$BIN" farm --origins $origin --key "$dir/key"
 }

@@ -32,6 +32,7 @@ type Item struct {
 	Asked   time.Duration // when the request arrived
 	Origin  time.Duration // how long it has waited for an origin since
 	Parked  bool          // it has been to the disk, so nil Data means that there is no copy
+	Buffer  []byte        // that the disk was read into, to be recycled once the piece is written
 
 	round  uint64 // demand leaves in rounds, and a guest has one piece in each
 	charge int    // what it takes of the window
