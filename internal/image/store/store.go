@@ -58,7 +58,6 @@ type Store struct {
 	refreshing sync.Mutex    // held while the next table is read from the disk
 	refreshes  atomic.Uint64 // started
 	files      openFiles
-	ahead      readAhead
 	trying     atomic.Int32 // calls of TryRead
 	bad        sync.Map     // locations that have failed a read and passed no inspection since, and whether a receipt lists each
 	losses     atomic.Uint64

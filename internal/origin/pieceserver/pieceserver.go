@@ -23,9 +23,7 @@ type Config struct {
 	// If the host complains, Read is called for that piece. It may use buf.
 	TryRead func(name piece.Name, buf []byte) ([]byte, bool)
 	Site    string
-	// Missed is as in link.Server.
-	Missed func(name piece.Name, waiting int)
-	Log    *slog.Logger
+	Log     *slog.Logger
 }
 
 // Stats counts what an origin has sent since it started.
@@ -57,7 +55,6 @@ func New(config Config) *Server {
 	s.ctx, s.stop = context.WithCancel(context.Background())
 	s.links = link.NewServer(true, store{s}, nil, config.Log)
 	s.links.Site = config.Site
-	s.links.Missed = config.Missed
 	return s
 }
 
