@@ -23,6 +23,7 @@ type pack struct {
 
 	mu      sync.RWMutex // read-locked while file is in use; TryRead does not wait for it
 	file    vfs.File     // nil while closed
+	direct  *vfs.Direct  // the same file; nil also if it cannot be read in that way
 	serving atomic.Bool  // TryRead has used file
 }
 
@@ -85,13 +86,23 @@ func (o *openFiles) closeAll() {
 
 // swap replaces the pack's open file.
 func (p *pack) swap(file vfs.File) {
+	direct := vfs.OpenDirect(file)
 	p.mu.Lock()
 	defer p.mu.Unlock()
+	p.close()
+	p.file, p.direct = file, direct
+	p.serving.Store(false)
+}
+
+// close needs mu.
+func (p *pack) close() {
 	if p.file != nil {
 		p.file.Close() // read only
 	}
-	p.file = file
-	p.serving.Store(false)
+	if p.direct != nil {
+		p.direct.Close()
+	}
+	p.file, p.direct = nil, nil
 }
 
 // closeLater closes file after openFor, at a moment when no read would have to wait for that.
@@ -103,8 +114,7 @@ func (p *pack) closeLater(file vfs.File) {
 		}
 		defer p.mu.Unlock()
 		if p.file == file {
-			p.file.Close() // read only
-			p.file = nil
+			p.close()
 		}
 	})
 }

@@ -15,6 +15,17 @@ import (
 	"swarmboot/internal/swarm/wire"
 )
 
+// maxPlainReads is how many pieces are read through the page cache at once. Each such read holds a thread, and costs
+// twice the processor time of a direct one, so in a storm the others are direct. journal/cold-store.md has the figures.
+const maxPlainReads = 4
+
+// DirectReader reads pieces past the page cache. Like TryRead, it does not check them.
+type DirectReader interface {
+	// Uncached reports at once whether ReadDirect would read a piece.
+	Uncached(name piece.Name) bool
+	ReadDirect(name piece.Name, buf []byte) ([]byte, bool)
+}
+
 // Config says where the pieces are.
 type Config struct {
 	// Read returns a verified piece. Any error makes the caller look elsewhere.
@@ -22,8 +33,10 @@ type Config struct {
 	// TryRead, if set, returns a piece that takes no waiting, unchecked: its host checks it anyway.
 	// If the host complains, Read is called for that piece. It may use buf.
 	TryRead func(name piece.Name, buf []byte) ([]byte, bool)
-	Site    string
-	Log     *slog.Logger
+	// Direct, if set, serves the pieces that wait for the disk while Read has enough to do.
+	Direct DirectReader
+	Site   string
+	Log    *slog.Logger
 }
 
 // Stats counts what an origin has sent since it started.
@@ -37,11 +50,13 @@ type Stats struct {
 
 // Server serves pieces to hosts.
 type Server struct {
-	config  Config
-	links   *link.Server
-	ctx     context.Context
-	stop    context.CancelFunc
-	doubted atomic.Bool // a host has complained
+	config     Config
+	links      *link.Server
+	ctx        context.Context
+	stop       context.CancelFunc
+	doubted    atomic.Bool  // a host has complained
+	waiting    atomic.Int32 // pieces that wait for the disk
+	plainReads atomic.Int32 // those of them that are in Read
 
 	mu            sync.Mutex // guards the rest; never held while the store is read
 	origin        *sched.Origin
@@ -76,6 +91,9 @@ func (s *Server) Stats() Stats {
 type store struct{ *Server }
 
 func (s store) TryGet(name piece.Name, buf []byte) (stored []byte, ok bool) {
+	if s.waiting.Load() >= maxPlainReads && s.mayReadDirectly() && s.config.Direct.Uncached(name) {
+		return nil, false // TryRead would start a read of the device too
+	}
 	if s.config.TryRead != nil {
 		stored, ok = s.config.TryRead(name, buf)
 	}
@@ -86,7 +104,17 @@ func (s store) TryGet(name piece.Name, buf []byte) (stored []byte, ok bool) {
 	return stored, true
 }
 
-func (s store) Get(name piece.Name, _ []byte) ([]byte, bool) {
+func (s store) Get(name piece.Name, buf []byte) ([]byte, bool) {
+	s.waiting.Add(1)
+	defer s.waiting.Add(-1)
+	if s.plainReads.Load() >= maxPlainReads && s.mayReadDirectly() {
+		if stored, ok := s.config.Direct.ReadDirect(name, buf); ok {
+			s.count(name, stored)
+			return stored, true
+		}
+	}
+	s.plainReads.Add(1)
+	defer s.plainReads.Add(-1)
 	stored, err := s.config.Read(name)
 	if err != nil {
 		s.config.Log.Debug("refused a piece", "piece", name, "err", err)
@@ -95,6 +123,8 @@ func (s store) Get(name piece.Name, _ []byte) ([]byte, bool) {
 	s.count(name, stored)
 	return stored, true
 }
+
+func (s store) mayReadDirectly() bool { return s.config.Direct != nil && !s.doubted.Load() }
 
 // Recheck has the store find the damage. Where there is some there may be more, so from now on every piece is checked.
 func (s store) Recheck(name piece.Name) {

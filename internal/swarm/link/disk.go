@@ -12,20 +12,11 @@ const maxDiskReads = 128
 func (c *Client) load(item sendqueue.Item) {
 	s := c.server
 	s.locked(func() { c.queue.Park(item) })
-	waiting := s.loading.Add(1)
-	if s.Missed != nil {
-		s.Missed(item.Ref.Name, int(waiting))
-	}
 	go c.atDisk(func() {
 		loaded := item
 
-		defer s.loading.Add(-1)
 		loaded.Buffer = piece.NewBuffer(item.Size())
-		found := false
-		loaded.Data, found = s.store.TryGet(item.Ref.Name, loaded.Buffer[:0])
-		if !found {
-			loaded.Data, _ = s.store.Get(item.Ref.Name, loaded.Buffer[:0])
-		}
+		loaded.Data, _ = s.store.Get(item.Ref.Name, loaded.Buffer[:0])
 
 		s.locked(func() { c.queue.Unpark(loaded) })
 	})

@@ -28,15 +28,12 @@ type Store interface {
 // Server is the answering end of many links. It sends pieces in order of urgency; a Handler
 // decides which. The goroutines that read and write a link never wait for the disk.
 type Server struct {
-	// Missed, if set, hears of each piece that must wait for the disk, and of how many do. It must not wait.
-	Missed func(name piece.Name, waiting int)
-	Site   string // this machine's; set before Serve
+	Site string // this machine's; set before Serve
 
 	store     Store
 	courier   *Courier
 	log       *slog.Logger
 	diskReads *semaphore.Weighted
-	loading   atomic.Int32 // pieces that wait for the disk
 
 	born        time.Time
 	bytes, sent atomic.Int64
