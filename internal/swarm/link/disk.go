@@ -14,10 +14,8 @@ func (c *Client) load(item sendqueue.Item) {
 	s.locked(func() { c.queue.Park(item) })
 	go c.atDisk(func() {
 		loaded := item
-
 		loaded.Buffer = piece.NewBuffer(item.Size())
 		loaded.Data, _ = s.store.Get(item.Ref.Name, loaded.Buffer[:0])
-
 		s.locked(func() { c.queue.Unpark(loaded) })
 	})
 }

@@ -1,0 +1,57 @@
+package pieceserver
+
+import (
+	"log/slog"
+	"testing"
+	"testing/synctest"
+
+	"swarmboot/internal/image/piece"
+)
+
+var cached, uncached, slow = piece.Name{1}, piece.Name{2}, piece.Name{3}
+
+// coldDisk answers with the way in which it was read.
+type coldDisk struct{}
+
+func (coldDisk) Uncached(name piece.Name) bool { return name == uncached }
+
+func (coldDisk) ReadDirect(name piece.Name, _ []byte) ([]byte, bool) {
+	return []byte("direct"), name == uncached
+}
+
+func TestPiecesAreReadDirectlyOnlyInAStormAndUntilAHostComplains(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		tries := 0
+		s := store{New(Config{
+			Direct: coldDisk{}, Log: slog.New(slog.DiscardHandler),
+			TryRead: func(name piece.Name, _ []byte) ([]byte, bool) { tries++; return nil, name == cached },
+			Read: func(name piece.Name) ([]byte, error) {
+				if name == slow {
+					<-t.Context().Done()
+				}
+				return []byte("plain"), nil
+			},
+		})}
+		defer s.Close()
+		want := func(when string, name piece.Name, way string) {
+			if got, _ := s.Get(name, nil); string(got) != way {
+				t.Errorf("%s, the read was %s", when, got)
+			}
+		}
+		want("on an idle origin", uncached, "plain")
+		for range maxPlainReads {
+			go s.Get(slow, nil)
+		}
+		synctest.Wait()
+		want("in a storm", uncached, "direct")
+		want("for a piece that is in no pack", piece.Name{}, "plain")
+		if _, found := s.TryGet(uncached, nil); found || tries > 0 {
+			t.Error("a piece that will be read directly was also asked of the page cache")
+		}
+		if _, found := s.TryGet(cached, nil); !found {
+			t.Error("a cached piece was missed")
+		}
+		s.Recheck(uncached)
+		want("after a complaint", uncached, "plain")
+	})
+}
