@@ -21,6 +21,10 @@ const (
 	leafLife = 30 * time.Second
 	// maxUploads is how many an origin takes at once.
 	maxUploads = 16
+	// Origins pass an upload on to each other. With a whole copy for the hosts, they would send as much as they receive, and slow an upload
+	// that fills their links. So roots put off one in every putOffEvery pieces until no leaf has been read for uploadPause.
+	putOffEvery = 4
+	uploadPause = time.Second
 )
 
 // Leaf is an index page of a release that is still being published.
@@ -42,6 +46,8 @@ type upload struct {
 	// These count the older pieces that the host holds, less those that it lacks: in its share, and outside it.
 	shareHeld, restHeld int
 	shareRoom, restRoom int64
+	putOff              []piece.Ref
+	paused              *time.Timer // queues putOff
 }
 
 // uploads are the latest that a host has heard of.
@@ -79,8 +85,17 @@ func (p *Placer) uploadOf(id string) *upload {
 	}
 	// The upload may be abandoned, and its size is unknown. If an image fits the cache, a sixteenth is twice a usual release's changes.
 	u := &upload{id: id, leaves: map[uint64]bool{}, shareRoom: p.CacheLimit / 4, restRoom: p.CacheLimit / 16}
+	u.paused = time.AfterFunc(uploadPause, func() { p.queuePutOff(u) })
 	all.latest = append(all.latest[max(0, len(all.latest)+1-maxUploads):], u)
 	return u
+}
+
+func (p *Placer) queuePutOff(u *upload) {
+	p.uploads.mu.Lock()
+	refs := u.putOff
+	u.putOff = nil
+	p.uploads.mu.Unlock()
+	p.Swarm.Prefetch(0, refs, piece.Idle)
 }
 
 func (p *Placer) followUploads(ctx context.Context) {
@@ -144,18 +159,18 @@ func (p *Placer) choose(leaf Leaf, refs, likely []piece.Ref, host standing) (hot
 	p.uploads.mu.Lock()
 	defer p.uploads.mu.Unlock()
 	u, taken := p.uploadOf(leaf.Upload), map[piece.Name]bool{}
-	take := func(ref piece.Ref) {
+	take := func(ref piece.Ref, list *[]piece.Ref) {
 		room := &u.restRoom
 		if host.share.Holds(ref.Name.Key()) {
 			room = &u.shareRoom
 		}
 		if !taken[ref.Name] && *room >= int64(ref.Size) && !p.Swarm.Has(ref.Name) {
-			taken[ref.Name], all = true, append(all, ref)
+			taken[ref.Name], *list = true, append(*list, ref)
 			*room -= int64(ref.Size)
 		}
 	}
 	for _, ref := range likely {
-		take(ref)
+		take(ref, &all)
 	}
 	hot = slices.Clip(all)
 	p.weigh(u, leaf, refs, host.share)
@@ -163,10 +178,16 @@ func (p *Placer) choose(leaf Leaf, refs, likely []piece.Ref, host standing) (hot
 	wantsNew := host.fills && u.restHeld > 0
 	for i, ref := range refs {
 		key, isNew := ref.Name.Key(), leaf.IsNew(i)
-		if wantsNew && isNew || host.share.Holds(key) && (wantsShare || (isNew || !host.inUse) && p.IsRoot(key)) {
-			take(ref)
+		inShare := host.share.Holds(key)
+		asRoot := inShare && (isNew || !host.inUse) && p.IsRoot(key)
+		switch {
+		case wantsNew && isNew, wantsShare && inShare, asRoot && i%putOffEvery != 0:
+			take(ref, &all)
+		case asRoot:
+			take(ref, &u.putOff)
 		}
 	}
+	u.paused.Reset(uploadPause)
 	return hot, all
 }
 

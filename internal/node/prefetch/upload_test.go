@@ -20,7 +20,8 @@ func (f *fixture) inShare(n int) bool { return third.Holds(f.entries[n].Ref.Name
 func (f *fixture) isRoot(n int) bool  { return f.inShare(n) && isRoot(f.entries[n].Ref.Name.Key()) }
 
 // upload has a host hear of each leaf, once from each origin. It holds the old pieces that held picks, unless that is nil.
-func (f *fixture) upload(p *Placer, ordered bool, held func(*fixture, int) bool) {
+// It returns how many pieces were queued as idle work before the upload had ended.
+func (f *fixture) upload(p *Placer, ordered bool, held func(*fixture, int) bool) (meanwhile int) {
 	var leaves []piece.Ref
 	must.Pass(f, f.config.Index.Walk(f.Context(), piece.Demand, func(page piece.Ref, _, _ int64) error {
 		if index.LeafRefs(f.pieces[page.Name]) != nil {
@@ -38,9 +39,15 @@ func (f *fixture) upload(p *Placer, ordered bool, held func(*fixture, int) bool)
 		for range 2 {
 			p.Hear(Leaf{Upload: "u", Page: page, IsNew: func(i int) bool { return isNew(first + i) }, AnyOld: first < allNewFrom, Ordered: ordered})
 		}
-		time.Sleep(time.Second)
+		time.Sleep(uploadPause / 2)
 	}
 	synctest.Wait()
+	f.mu.Lock()
+	meanwhile = len(f.queued[piece.Idle])
+	f.mu.Unlock()
+	time.Sleep(uploadPause)
+	synctest.Wait()
+	return meanwhile
 }
 
 func TestWhatAHostFetchesOfAnUpload(t *testing.T) {
@@ -72,7 +79,7 @@ func TestWhatAHostFetchesOfAnUpload(t *testing.T) {
 				p.update(f.Context(), func() { p.placings[0].fits = c.whole })
 			}
 			f.upload(p, c.ordered, c.held)
-			got := f.order()
+			got := slices.Sorted(slices.Values(f.order()))
 			if len(got) != len(f.queued[piece.Idle]) {
 				f.Errorf("%s asked for some pieces twice", name)
 			}
@@ -105,6 +112,16 @@ func TestAnUploadsLikelyPiecesGoAheadOfIdleWorkUnlessThatIsCapped(t *testing.T) 
 			f.want(piece.Bulk, likely)
 		})
 	}
+}
+
+func TestARootLeavesPartOfItsShareUntilTheUploadPauses(t *testing.T) {
+	scenario(t, func(f *fixture) {
+		p, _ := f.placer(third)
+		meanwhile := f.upload(p, false, nil)
+		if all := len(f.order()); meanwhile < all*2/3 || meanwhile > all*5/6 {
+			f.Errorf("it asked for %d of %d pieces during the upload", meanwhile, all)
+		}
+	})
 }
 
 func TestNothingOfAnUploadIsFetchedDuringAStorm(t *testing.T) {
