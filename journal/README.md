@@ -35,7 +35,10 @@ To understand the design, read [routing](routing.md), [piece-format](piece-forma
 | [steering](steering.md) | A host fetches the hot set, follows each guest along the merged order, and reads ahead where that fails. | Yes. [filling-hosts](filling-hosts.md) has today's background fill. |
 | [placement](placement.md) | Every rack holds one copy of a release, shared among its hosts. | As a first step. [filling-hosts](filling-hosts.md) overturned stopping there. |
 | [early-fetch](early-fetch.md) | Hosts fetch a release while it is being published. | The idea does. [filling-hosts](filling-hosts.md) replaced the mechanism. |
-| [filling-hosts](filling-hosts.md) | One placer fills hosts with whole images, and the origins tell it when to wait. | Yes. |
+| [filling-hosts](filling-hosts.md) | One placer fills hosts with whole images, and the origins tell it when to wait. | Yes. [earning-placement](earning-placement.md) says which images. |
+| [earning-placement](earning-placement.md) | A host places the line of releases that it follows and images with many jobs, and trickles if the farm is never quiet. | Yes. |
+| [root-shares](root-shares.md) | Every host fetches the pieces of an upload for which it is the root. | Yes. |
+| [cold-store](cold-store.md) | In a storm, an origin reads its disk directly, on one thread. | Yes. |
 | [commits-stay-put](commits-stay-put.md) | Hosts do not fetch a commit unasked, and "warm" means on the disk. | Yes. |
 
 ## Serving a guest
