@@ -2,15 +2,16 @@
 package await
 
 import (
-	"runtime"
 	"sync/atomic"
 	"time"
+
+	"swarmboot/internal/platform/goruntime"
 )
 
 // RawLimit bounds a wait that Go's scheduler is not told of. Its signal to yield normally ends one sooner.
 // It is 0 while the runtime has fewer Ps than when the threads were claimed, and so none to spare.
 func RawLimit() time.Duration {
-	if int(threads.Load()) > runtime.GOMAXPROCS(0)/2 {
+	if int(threads.Load()) > goruntime.Dedicated() {
 		return 0
 	}
 	return 50 * time.Millisecond
@@ -21,7 +22,7 @@ var threads atomic.Int32
 // ClaimThread reports whether a connection may wait outside Go's poller, so that the kernel wakes the very thread that serves
 // the request. Such a wait can keep a P from other goroutines for 10 ms, so at most half of the Ps are spent this way.
 func ClaimThread() bool {
-	if int(threads.Add(1)) <= runtime.GOMAXPROCS(0)/2 {
+	if int(threads.Add(1)) <= goruntime.Dedicated() {
 		return true
 	}
 	ReleaseThread()

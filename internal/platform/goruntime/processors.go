@@ -4,21 +4,33 @@ import (
 	"os"
 	"runtime"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
-const (
-	threadsPerCore = 8
-	// A node that waits this long for each millisecond of work has far less than one core, and more threads only wake each other.
-	// It keeps to one until the wait is a quarter of this. journal/starvation.md has the figures.
-	crowdedFrom = 20 * time.Millisecond
-)
+// A node that waits this long for each millisecond of work has far less than one core, and more threads only wake each other.
+// It keeps to one until the wait is a quarter of this. journal/starvation.md has the figures.
+const crowdedFrom = 20 * time.Millisecond
+
+// leastThreads serve two disks, and leave as many for the swarm.
+const leastThreads = 4
+
+var dedicated atomic.Int32
+
+func init() { dedicated.Store(int32(runtime.GOMAXPROCS(0) / 2)) }
+
+// Dedicated is how many threads may each wait for one connection, unseen by Go's scheduler.
+// Unlike runtime.GOMAXPROCS it takes no lock, so it can be asked for every request.
+func Dedicated() int { return int(dedicated.Load()) }
 
 // Processors fits the runtime's threads to the number of disks that a node serves and to its wait for a processor, unless
-// GOMAXPROCS is set. Threads that have nothing to do spin, and wake each other. But a disk is served fastest by a thread
-// of its own, which mostly sleeps, so there may be more threads than cores. A change stops all goroutines, so it must be rare.
+// GOMAXPROCS is set. A change stops all goroutines, so it must be rare.
+//
+// While there are cores for every guest and its server, a disk is served fastest by a dedicated thread. With more disks, each request
+// would cost two switches of thread, so none is dedicated, and a thread for each core serves whichever disks have requests.
+// journal/dense-hosts.md has the figures.
 type Processors struct {
-	most int
+	most, cores int
 
 	mu      sync.Mutex
 	disks   int
@@ -27,7 +39,7 @@ type Processors struct {
 
 // NewProcessors allows no more threads than most.
 func NewProcessors(most int) *Processors {
-	return &Processors{most: min(most, threadsPerCore*runtime.GOMAXPROCS(0))}
+	return &Processors{most: most, cores: runtime.GOMAXPROCS(0)}
 }
 
 // SetDisks takes the number of disks.
@@ -48,11 +60,18 @@ func (p *Processors) SetWait(wait time.Duration) {
 
 // fit needs p.mu.
 func (p *Processors) fit() {
+	wanted := max(leastThreads, 2*p.disks)
+	threads := min(wanted, p.most, max(leastThreads, p.cores))
 	switch {
 	case os.Getenv("GOMAXPROCS") != "":
+		threads = p.cores
 	case p.crowded:
-		runtime.GOMAXPROCS(1)
-	default:
-		runtime.GOMAXPROCS(min(p.most, max(4, 2*p.disks)))
+		threads = 1
+	}
+	runtime.GOMAXPROCS(threads)
+	if 2*p.disks > threads {
+		dedicated.Store(0)
+	} else {
+		dedicated.Store(int32(threads / 2))
 	}
 }

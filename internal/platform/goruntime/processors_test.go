@@ -8,7 +8,7 @@ import (
 
 func TestACrowdedNodeKeepsToOneThread(t *testing.T) {
 	t.Setenv("GOMAXPROCS", "")
-	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(0))
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(16))
 	processors := NewProcessors(100)
 	processors.SetDisks(3)
 	for _, step := range []struct {
@@ -24,9 +24,21 @@ func TestACrowdedNodeKeepsToOneThread(t *testing.T) {
 
 func TestManyDisksGetNoMoreThreadsThanAreAllowed(t *testing.T) {
 	t.Setenv("GOMAXPROCS", "")
-	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(0))
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(16))
 	NewProcessors(5).SetDisks(64)
 	if got := runtime.GOMAXPROCS(0); got != 5 {
 		t.Errorf("there are %d threads", got)
+	}
+}
+
+func TestDisksThatOutnumberTheCoresShareAThreadForEach(t *testing.T) {
+	t.Setenv("GOMAXPROCS", "")
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(16))
+	processors := NewProcessors(100)
+	for _, step := range []struct{ disks, threads, dedicated int }{{1, 4, 2}, {8, 16, 8}, {9, 16, 0}, {200, 16, 0}, {3, 6, 3}} {
+		processors.SetDisks(step.disks)
+		if got := runtime.GOMAXPROCS(0); got != step.threads || Dedicated() != step.dedicated {
+			t.Errorf("%d of %d threads are dedicated, want %+v", Dedicated(), got, step)
+		}
 	}
 }
