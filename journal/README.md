@@ -55,6 +55,7 @@ To understand the design, read [routing](routing.md), [piece-format](piece-forma
 | [ready-memory](ready-memory.md) | An idle node touches the memory that the next boot will need. | Yes. |
 | [warm-storm](warm-storm.md) | While processors are contended, decode each piece just before it is read. | Yes. |
 | [memory-limit](memory-limit.md) | Requests, buffers and the cache's index all count against `--memory`. | Yes. |
+| [whole-shares](whole-shares.md) | Every disk has its whole share for requests, and `attach` refuses one that the budget cannot hold. | Yes. |
 | [cache](cache.md) | Pieces lie in segments that are evicted whole, and nothing stored is trusted. | Yes. |
 | [linger](linger.md) | New pieces wait in memory while guests boot, and are written afterwards. | Yes. They now wait in [ready memory](ready-memory.md). |
 | [overlay](overlay.md) | A guest's writes go to a log with a checkpoint, and not to qcow2. | Yes. |

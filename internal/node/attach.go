@@ -11,13 +11,12 @@ import (
 	"swarmboot/internal/disk/device"
 	"swarmboot/internal/node/clients"
 	"swarmboot/internal/node/life"
+	"swarmboot/internal/node/memory"
 	"swarmboot/internal/node/nodeapi"
 	"swarmboot/internal/node/records"
 	"swarmboot/internal/platform/process"
 	"swarmboot/internal/platform/retry"
 )
-
-const maxVMs = 1024
 
 // Attach gives a VM its disks. When it returns, each is bound to its image's digest durably.
 func (n *Node) Attach(ctx context.Context, a nodeapi.Attach) (nodeapi.Disk, error) {
@@ -189,8 +188,8 @@ func (n *Node) holdPlace(name string, disks int) (release func(), _ error) {
 	for _, count := range places {
 		taken += count
 	}
-	if more := disks - places[name]; more > 0 && taken+more > maxVMs {
-		return nil, retry.Later(fmt.Errorf("this host already has %d disks, and can have %d: look for leaked ones with `swarmboot vms`", taken, maxVMs))
+	if more := disks - places[name]; more > 0 && taken+more > n.config.Memory.Disks() {
+		return nil, retry.Later(tooManyDisks(taken, taken+more, n.config.Memory))
 	}
 	n.arriving[name] = disks
 	return func() {
@@ -198,4 +197,13 @@ func (n *Node) holdPlace(name string, disks int) (release func(), _ error) {
 		defer n.mu.Unlock()
 		delete(n.arriving, name)
 	}, nil
+}
+
+func tooManyDisks(taken, wanted int, budget memory.Budget) error {
+	const advice = "look for leaked disks with `swarmboot vms`"
+	if wanted > memory.MostDisks {
+		return fmt.Errorf("this host already has %d disks, and no host can have over %d: %s", taken, memory.MostDisks, advice)
+	}
+	return fmt.Errorf("this host already has %d disks, and its node's --memory of %dMiB holds %d: raise that to %dMiB or more, or %s",
+		taken, budget>>20, budget.Disks(), memory.ForDisks(wanted)>>20, advice)
 }

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"swarmboot/internal/node/memory"
 	"swarmboot/internal/node/nodeapi"
 	"swarmboot/internal/node/records"
 	"swarmboot/internal/origin/originapi"
@@ -69,7 +70,7 @@ func (d *detachedVMs) addGivenUp(id string) {
 
 // latest appends to a copy of a list, and keeps as many as a host has disks.
 func latest[T any](list []T, next T) []T {
-	return append(slices.Clip(list[max(0, len(list)+1-maxVMs):]), next)
+	return append(slices.Clip(list[max(0, len(list)+1-memory.MostDisks):]), next)
 }
 
 // save lets the figures outlast a kill of the node, unless the disk takes longer than a figure is worth.

@@ -10,6 +10,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"swarmboot/internal/node/memory"
 	"swarmboot/internal/node/nodeapi"
 	"swarmboot/internal/origin/originapi"
 	"swarmboot/test/must"
@@ -20,11 +21,11 @@ func TestLastFiguresOutlastALongCutAndAreBounded(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		detached := openDetached(filepath.Join(t.TempDir(), "detached.json"), nil, slog.Default())
 		defer detached.saved.Close()
-		for range maxVMs + 1 {
+		for range memory.MostDisks + 1 {
 			detached.add(originapi.VM{}, originapi.JobPassed)
 		}
 		time.Sleep(time.Hour)
-		if kept := len(detached.list()); kept != maxVMs {
+		if kept := len(detached.list()); kept != memory.MostDisks {
 			t.Errorf("%d are kept", kept)
 		}
 	})

@@ -3,6 +3,7 @@ package node
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"os"
 	"slices"
@@ -11,8 +12,10 @@ import (
 
 	"swarmboot/internal/disk/nbd"
 	"swarmboot/internal/image/piece"
+	"swarmboot/internal/node/memory"
 	"swarmboot/internal/node/nodeapi"
 	"swarmboot/internal/node/records"
+	"swarmboot/internal/platform/retry"
 	"swarmboot/internal/platform/statefile"
 	"swarmboot/internal/platform/vfs"
 	"swarmboot/internal/platform/vfs/crashfs"
@@ -114,11 +117,32 @@ func TestARequestForOtherOrImpossibleDisksLosesNothing(t *testing.T) {
 
 func TestEveryDiskCountsAmongTheHosts(t *testing.T) {
 	t.Parallel()
-	n := &Node{arriving: map[string]int{}, vms: map[string]*vm{"old": {record: records.VM{Disks: make([]records.Disk, maxVMs-3)}}}}
+	n := &Node{config: Config{Memory: 64 << 30}, arriving: map[string]int{}, vms: map[string]*vm{"old": {record: records.VM{Disks: make([]records.Disk, memory.MostDisks-3)}}}}
 	_, err := n.holdPlace("new", 3)
 	wantError(t, err, "already has 1022 disks")
 	must.Get(n.holdPlace("new", 2))
 	must.Get(n.holdPlace("old", 4)) // it replaces more
+}
+
+func TestTheMemoryBudgetRefusesNewDisksAndKeepsOldOnes(t *testing.T) {
+	f := newFarm(t)
+	h := f.newHost(func(c *Config) { c.Memory = memory.ForDisks(9) })
+	var disks []nodeapi.Disk
+	for i := range 9 {
+		disks = append(disks, h.attach(fmt.Sprint("vm", i), "rc"))
+	}
+	h.config.Memory = memory.Least
+	h.restart()
+	for _, disk := range disks {
+		f.expect(disk, f.image)
+	}
+	h.attach("vm0", "rc")
+	must.Get(h.Attach(t.Context(), nodeapi.Attach{VM: "vm1", Image: "rc", Fresh: true}))
+	_, err := h.Attach(t.Context(), nodeapi.Attach{VM: "another", Image: "rc"})
+	wantError(t, err, "has 9 disks, and its node's --memory of 128MiB holds 8: raise that to 144MiB")
+	if !retry.Worthwhile(err) {
+		t.Error("the refusal is final, although a place may come free")
+	}
 }
 
 // The job's disks are unsynced until they are kept, so this passes through every change that a VM's files can have.

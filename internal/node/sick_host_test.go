@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"swarmboot/internal/disk/nbd"
+	"swarmboot/internal/node/memory"
 	"swarmboot/internal/node/nodeapi"
 	"swarmboot/internal/node/records"
 	"swarmboot/internal/platform/keys"
@@ -110,8 +111,8 @@ func TestADeletedControlSocketComesBack(t *testing.T) {
 }
 
 func TestTheLastPlaceOnAHostGoesToOneVM(t *testing.T) {
-	n := &Node{vms: map[string]*vm{}, arriving: map[string]int{}}
-	for i := range maxVMs - 1 {
+	n := &Node{config: Config{Memory: 64 << 30}, vms: map[string]*vm{}, arriving: map[string]int{}}
+	for i := range memory.MostDisks - 1 {
 		n.vms[fmt.Sprint(i)] = &vm{}
 	}
 	release := must.Get(n.holdPlace("first", 1))

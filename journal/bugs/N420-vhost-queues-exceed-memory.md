@@ -1,4 +1,4 @@
-# N420: full vhost-user queues took the node over its memory (partly open)
+# N420: full vhost-user queues took the node over its memory
 
 ## Who found it
 
@@ -12,7 +12,7 @@ A model tester, working on the disks part.
 
 A connection started up to 1,024 goroutines before any asked the budget for memory, and their stacks were outside it.
 
-## Fix
+## The first fix
 
 A connection starts one for each 4 KiB of its part of the budget, as NBD does in effect, and at least 16. The rest stay in the
 guest's rings. Since that bound is now met in plain use, the queues take turns at it.
@@ -21,7 +21,7 @@ With 200 disks that each kept 16 cold reads of 256 KiB in flight, hundreds of go
 waited for a processor. A host that is short of memory now reads and decodes cached pieces a few at a time, and fetching ahead skips
 them. That took the peak from about 175 MiB to 135. 352526e takes 152.
 
-Still open: each connected disk has about 150 KiB of goroutines, buffers and figures that no part of the budget pays for. Neither half
+That left a part open: each connected disk had about 150 KiB of goroutines, buffers and figures that no part of the budget pays for. Neither half
 of that change helped alone. Charging the disks to the buffers that they share would save 8 MiB at most, so it was not built.
 
 It grows with the number of busy disks. On three cores the peak was 128 to 134 MiB with 200, 190 with 400, and 329 with 1,000. At 200, Go's
@@ -30,12 +30,15 @@ and the histograms to one digit gave 117, 162 and 348 MiB, and the reads took up
 the number at which the limit breaks. Holding it for 1,024 disks would take a bound on the disks that read at once, and then one guest's
 reads would wait for another's.
 
+## The second fix
+
+`attach` refuses more than one disk for each 8 MiB of the budget, and the turns are gone. See [whole shares](../whole-shares.md).
+The 16 busy disks that 128 MiB now holds take the node to 101, 100 and 101 MiB.
+
 ## Test
 
-`TestACrowdedHostTakesFewRequestsFromEachQueueInTurn`, which fails without either half, and
-`TestAHostThatIsShortOfMemoryHoldsFewStoredPiecesAtOnce`. `test/known/n420-*.sh` shows what is left.
+`TestASmallPartTakesFewRequestsFromEachQueueInTurn`, `TestTheMemoryBudgetRefusesNewDisksAndKeepsOldOnes` and `test/known/fixed/n420-*.sh`.
 
 ## Cost
 
-None for a disk with its whole share of 4 MiB. On a crowded host, a guest's reads can wait behind fewer of its own slow requests than before.
-While decoded pieces do not fit, a read may wait up to 250 ms for its turn at a cached one.
+A host with many disks needs a larger `--memory`.

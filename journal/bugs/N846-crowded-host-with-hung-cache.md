@@ -1,7 +1,5 @@
 # N846: on a crowded host whose cache hangs, a guest's reads are late
 
-Open.
-
 ## Who found it
 
 A model tester, working on the disks part.
@@ -16,9 +14,14 @@ In [N424](N424-crowded-host-reads-one-at-a-time.md)'s case, with the image in a 
 A piece that the cache lists is not fetched ahead, so each part of a read pays a round trip once the cache has failed it. A stalled cache lists
 nothing, so this strikes the reads that were queued before the stall was seen: three rounds took 2.71, 1.15 and 1.89 s.
 
+## Fix
+
+Every disk now has its whole share of memory for requests, so no read waits for memory and nothing is fetched ahead of it.
+`attach` refuses a disk that the budget cannot hold. See [whole shares](../whole-shares.md). With a full host, the rounds take 0.59, 0.37 and 0.37 s.
+
 ## Test
 
-`test/known/n846-crowded-host-with-hung-cache.sh`, which is expected to fail.
+`TestACrowdedHostDoesAGuestsReadsTogether`, and `test/known/fixed/n846-crowded-host-with-hung-cache.sh`.
 
 ## What was tried
 

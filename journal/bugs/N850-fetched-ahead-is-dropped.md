@@ -1,7 +1,5 @@
 # N850: on a crowded host, what was fetched ahead is dropped before it is read
 
-Open.
-
 ## Who found it
 
 A model tester, working on the disks part.
@@ -16,9 +14,14 @@ With a sound cache of 32 MiB on a busy disk, 3 rounds of 116 took 6 to 8 s. 3525
 A piece that is fetched ahead stays only in the cache's buffer, which neighbours overrun before the read has its turn.
 The read then fetches it again, part by part.
 
+## Fix
+
+Every disk now has its whole share of memory for requests, so no read waits for memory and nothing is fetched ahead of it.
+`attach` refuses a disk that the budget cannot hold. See [whole shares](../whole-shares.md). With a full host, the rounds take 0.62, 0.48 and 0.38 s.
+
 ## Test
 
-`test/known/n850-fetched-ahead-is-dropped.sh`, which is expected to fail.
+`TestACrowdedHostDoesAGuestsReadsTogether`, and `test/known/fixed/n850-fetched-ahead-is-dropped.sh`.
 
 ## What was tried
 

@@ -8,6 +8,7 @@ import (
 
 	"swarmboot/internal/disk/nbd"
 	"swarmboot/internal/lab/rig"
+	"swarmboot/internal/node/memory"
 	"swarmboot/test/must"
 )
 
@@ -19,7 +20,8 @@ func TestANodeKeepsToItsMemoryUnderManyBusyDisks(t *testing.T) {
 }
 
 func readManyDisksWithin(t *testing.T, budget int64) {
-	const disks, depth, request = 64, 16, 256 << 10
+	const reads, request = 1024, 256 << 10
+	disks := memory.Budget(budget).Disks()
 	o := operatorOf(t, rig.Config{Hosts: 1, NodeFlags: []string{fmt.Sprintf("--memory=%dMiB", budget/mib)}}).up()
 	data := o.publish("rc", "gen:256MiB")
 	var clients []*nbd.Client
@@ -27,7 +29,7 @@ func readManyDisksWithin(t *testing.T, budget int64) {
 		clients = append(clients, dial(t, o.run(fmt.Sprint("attach rc --vm vm", i))))
 	}
 	var readers sync.WaitGroup
-	for i := range disks * depth {
+	for i := range reads {
 		readers.Go(func() {
 			got := make([]byte, request)
 			for round := range 3 {

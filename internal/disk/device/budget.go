@@ -3,54 +3,35 @@ package device
 import (
 	"io"
 	"math/bits"
-	"sync/atomic"
 
 	"golang.org/x/sync/semaphore"
 )
 
 const (
-	// OwnBytes of requests in progress are a disk's whatever others do: 16 reads of 256 KiB. They are fewer if the host has
-	// more disks in use than its Budget allows for. A disk's connections have equal parts of them.
+	// OwnBytes of requests in progress are a disk's whatever others do: 16 reads of 256 KiB.
+	// A disk's connections have equal parts of them.
 	OwnBytes = 4 << 20
-	// leastPart fits most requests of a boot, and a thousand connections in a quarter of the least default budget.
-	leastPart = 32 << 10
 	// longestPart leaves most of a disk's OwnBytes to its other requests, while one is served in parts.
 	longestPart = 1 << 20
 	// MaxRequests is how many buffers one connection can hold. It is above a hypervisor's usual queue, and bounds the goroutines.
 	MaxRequests = 256
 )
 
-// Budget bounds the memory of a host's requests in progress. Each of three kinds gets the same number of bytes, and as many may be fetched ahead.
-// No request waits for the two that disks share, since a client that takes no replies holds its buffers for as long as it likes.
+// Budget is the memory that a host's requests may take beyond their disks' OwnBytes, for whoever comes first.
+// No request waits for it, since a client that takes no replies holds its buffers for as long as it likes.
 type Budget struct {
-	own      int64               // is divided among the disks
-	oversize *semaphore.Weighted // for requests that exceed their connection's part; each disk may take its share, or one request
-	shared   *semaphore.Weighted // for whoever comes first
-	half     int64               // of shared
-	disks    atomic.Int64        // that have a connection
-
-	fetches       int64 // at once, for reads that have no memory yet; they are divided among fetchingDisks
-	fetchingDisks atomic.Int64
+	shared *semaphore.Weighted
+	half   int64
 }
 
-// NewBudget returns a budget that admits a request of OwnBytes, however small it is.
+// NewBudget returns a budget of so many bytes.
 func NewBudget(bytes int64) *Budget {
-	own := max(bytes, OwnBytes)
-	return &Budget{own: own, oversize: semaphore.NewWeighted(own), shared: semaphore.NewWeighted(bytes), half: bytes / 2,
-		fetches: own / ordinaryRead}
+	return &Budget{shared: semaphore.NewWeighted(bytes), half: bytes / 2}
 }
 
 // Part is how much of requests this connection can have in progress whatever others do, for now.
 // A front end keeps its own buffers within the same size.
-func (s *Session) Part() int {
-	return int(max(s.share()/int64(max(s.Clients(), 1)), leastPart))
-}
-
-// share is the disk's part of the host's budget. Other disks' connections do not change it, however many they are.
-func (d *Device) share() int64 {
-	budget := d.config.Budget
-	return max(min(OwnBytes, budget.own/max(budget.disks.Load(), 1)), leastPart)
-}
+func (s *Session) Part() int { return OwnBytes / max(s.Clients(), 1) }
 
 // Longest is the most that Reserve gives.
 func (d *Device) Longest() int {
@@ -59,20 +40,6 @@ func (d *Device) Longest() int {
 
 // powerOfTwoWithin is the size of the largest buffer that fits in room.
 func powerOfTwoWithin(room int64) int { return 1 << (bits.Len64(uint64(room)) - 1) }
-
-// join counts a new connection.
-func (d *Device) join() {
-	if d.clients.Add(1) == 1 {
-		d.config.Budget.disks.Add(1)
-	}
-}
-
-// leave undoes join.
-func (d *Device) leave() {
-	if d.clients.Add(-1) == 0 {
-		d.config.Budget.disks.Add(-1)
-	}
-}
 
 // allowance is what one connection's requests may hold.
 type allowance struct{ own, requests *semaphore.Weighted }
@@ -95,12 +62,12 @@ func (s *Session) Reserve(size int) (*Buffer, error) {
 	if bufferBytes(size) > int64(part) {
 		size = min(powerOfTwoWithin(int64(part)), longestPart)
 	}
-	own := scaled(bufferBytes(size), int64(part))
+	own := ownWeight(bufferBytes(size), part)
 	if s.own.Acquire(s.serving, own) != nil {
 		s.requests.Release(1)
 		return nil, s.giveUp()
 	}
-	return newBuffer(size, charge{{s.requests, 1}, {s.own, own}}), nil
+	return newBuffer(size, charge{s.requests, s.own, own}), nil
 }
 
 // giveUp ends the session's context, which by itself ends a moment after the server's: long enough to send the guest an error.
@@ -126,45 +93,26 @@ func (s *Session) takeAtOnce(size, part int) *Buffer {
 	if size > s.Longest() {
 		return nil
 	}
-	budget, bytes := s.config.Budget, bufferBytes(size)
-	own, fits := taken{s.own, scaled(bytes, int64(part))}, bytes <= int64(part)
-	c := charge{{s.requests, 1}}
-	if fits && c.tryAdd(own) || c.tryAdd(taken{budget.shared, bytes}) ||
-		!fits && bytes <= OwnBytes && c.tryAdd(own, taken{s.oversize, scaled(bytes, s.share())}, taken{budget.oversize, bytes}) {
-		return newBuffer(size, c)
+	shared, bytes := s.config.Budget.shared, bufferBytes(size)
+	if own := ownWeight(bytes, part); own <= OwnBytes && s.own.TryAcquire(own) {
+		return newBuffer(size, charge{s.requests, s.own, own})
+	}
+	if shared.TryAcquire(bytes) {
+		return newBuffer(size, charge{s.requests, shared, bytes})
 	}
 	return nil
 }
 
-// scaled is what bytes count for in an allowance of OwnBytes that stands for whole. More than that takes it all.
-func scaled(bytes, whole int64) int64 { return min(bytes*OwnBytes/whole, OwnBytes) }
+// ownWeight scales bytes so that a connection's allowance, whose size is fixed at OwnBytes, stands for its present part.
+func ownWeight(bytes int64, part int) int64 { return bytes * OwnBytes / int64(part) }
 
-// charge is what a buffer has taken. The first is its place among the requests.
-type charge [4]taken
-
-type taken struct {
-	from   *semaphore.Weighted // nil if nothing
-	weight int64
+// charge is what a buffer has taken: one of requests, and weight of memory.
+type charge struct {
+	requests, memory *semaphore.Weighted
+	weight           int64
 }
 
-// tryAdd takes all that is wanted, or none of it.
-func (c *charge) tryAdd(wanted ...taken) bool {
-	var got charge
-	for i, t := range wanted {
-		if !t.from.TryAcquire(t.weight) {
-			got.refund()
-			return false
-		}
-		got[i] = t
-	}
-	copy(c[1:], wanted)
-	return true
-}
-
-func (c *charge) refund() {
-	for _, t := range c {
-		if t.from != nil {
-			t.from.Release(t.weight)
-		}
-	}
+func (c charge) refund() {
+	c.requests.Release(1)
+	c.memory.Release(c.weight)
 }

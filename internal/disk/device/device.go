@@ -10,7 +10,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 )
 
@@ -82,10 +81,7 @@ type Config struct {
 type Device struct {
 	config   Config
 	created  time.Time
-	clients  atomic.Int32        // on all its sockets
-	oversize *semaphore.Weighted // its share of Budget.oversize, scaled to OwnBytes
-	ahead    *semaphore.Weighted // the OwnBytes that its fetches may cover, running or not
-	fetching atomic.Int64        // how many are running
+	clients  atomic.Int32 // on all its sockets
 	writers  writers
 	warnings rate.Sometimes
 }
@@ -106,7 +102,7 @@ func New(c Config) *Device {
 	if c.OnDrop == nil {
 		c.OnDrop = func(error, bool) {}
 	}
-	return &Device{config: c, created: time.Now(), oversize: semaphore.NewWeighted(OwnBytes), ahead: semaphore.NewWeighted(OwnBytes),
+	return &Device{config: c, created: time.Now(),
 		writers: writers{all: map[*Session]*writer{}}, warnings: rate.Sometimes{First: 10, Interval: time.Second}}
 }
 

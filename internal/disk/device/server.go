@@ -82,7 +82,7 @@ func (s *Server) accept() {
 			d.config.OnDrop(errTooManyClients, false)
 			peer.Close()
 		default:
-			d.join()
+			d.clients.Add(1)
 			s.running.Go(func() { s.serve(peer) })
 		}
 	}
@@ -101,10 +101,9 @@ func (s *Server) serve(peer net.Conn) {
 		s.device.warn("dropped a client", "protocol", s.frontEnd.Name, "err", err)
 		s.device.config.OnDrop(err, c != nil)
 	}
-	s.device.leave() // first: a client that said goodbye and sees the end is not counted
+	s.device.clients.Add(-1) // first: a client that said goodbye and sees the end is not counted
 	session.End()
 	peer.Close()
-	session.fetches.done.Wait()
 	if c != nil {
 		c.Close()
 	}

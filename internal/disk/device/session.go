@@ -53,7 +53,6 @@ type Session struct {
 	serving context.Context // ends when the server closes
 	ctx     context.Context
 	cancel  context.CancelFunc
-	fetches fetchQueue
 }
 
 func (d *Device) newSession(serving context.Context) *Session {

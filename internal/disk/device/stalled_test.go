@@ -63,80 +63,43 @@ func connect(t *testing.T, prefix string, config device.Config) guest.Disk {
 	return disk
 }
 
-// distantDisk has nothing to read until enough of a guest's ordinary reads have been asked for, by a fetch or by a read.
+const (
+	ordinaryReads = 16
+	ordinary      = device.OwnBytes / ordinaryReads
+)
+
+// distantDisk has nothing to read until all of a guest's ordinary reads have reached it.
 type distantDisk struct {
 	coldDisk
-	asked   sync.Map
-	missing atomic.Int32
+	asked   atomic.Int32
 	arrived chan struct{}
 }
 
-const ordinary = device.OwnBytes / device.OrdinaryReads
-
-func (d *distantDisk) Fetch(ctx context.Context, off, _ int64) {
-	if _, again := d.asked.LoadOrStore(off/ordinary, nil); !again && d.missing.Add(-1) == 0 {
+func (d *distantDisk) ReadAt(ctx context.Context, p []byte, off int64) error {
+	if d.asked.Add(1) == ordinaryReads {
 		close(d.arrived)
 	}
 	select {
 	case <-d.arrived:
+		return d.coldDisk.ReadAt(ctx, p, off)
 	case <-ctx.Done():
+		return ctx.Err()
 	}
 }
 
-func (d *distantDisk) ReadAt(ctx context.Context, p []byte, off int64) error {
-	d.Fetch(ctx, off, int64(len(p)))
-	return errors.Join(ctx.Err(), d.coldDisk.ReadAt(ctx, p, off))
-}
-
-func TestACrowdedHostFetchesAGuestsReadsTogether(t *testing.T) {
+func TestACrowdedHostDoesAGuestsReadsTogether(t *testing.T) {
 	onCrowdedHost(t, func(t *testing.T, connect func(device.Disk) guest.Disk, await func(...func() error)) {
-		readTogether(t, connect, await, device.OrdinaryReads)
-	})
-}
-
-// readTogether makes a guest's ordinary reads of a disk that gives nothing until that many have been asked for.
-func readTogether(t *testing.T, connect func(device.Disk) guest.Disk, await func(...func() error), together int32) {
-	distant := &distantDisk{coldDisk: coldDisk{bytes: make([]byte, coldSize)}, arrived: make(chan struct{})}
-	distant.missing.Store(together)
-	_, _ = rand.Read(distant.bytes)
-	disk, got := connect(distant), make([]byte, device.OwnBytes)
-	var reads []func() error
-	for at := 0; at < len(got); at += ordinary {
-		reads = append(reads, func() error { return disk.ReadAt(got[at:at+ordinary], int64(at)) })
-	}
-	await(reads...)
-	if !bytes.HasPrefix(distant.bytes, got) {
-		t.Error("wrong bytes were read")
-	}
-}
-
-// lostDisk never gets what it fetches.
-type lostDisk struct {
-	coldDisk
-	fetching *atomic.Int32
-}
-
-func (d *lostDisk) Fetch(ctx context.Context, _, _ int64) {
-	d.fetching.Add(1)
-	<-ctx.Done()
-}
-
-func (d *lostDisk) ReadAt(ctx context.Context, _ []byte, _ int64) error {
-	<-ctx.Done()
-	return ctx.Err()
-}
-
-func TestANeighboursFetchesLeaveAGuestItsShare(t *testing.T) {
-	var lost sync.WaitGroup
-	t.Cleanup(lost.Wait)
-	onCrowdedHost(t, func(t *testing.T, connect func(device.Disk) guest.Disk, await func(...func() error)) {
-		fetching := new(atomic.Int32)
-		neighbour := connect(&lostDisk{fetching: fetching})
-		for i := range int64(device.OrdinaryReads) {
-			lost.Go(func() { _ = neighbour.ReadAt(make([]byte, ordinary), i*ordinary) }) // it fails at the test's end
+		distant := &distantDisk{coldDisk: coldDisk{bytes: make([]byte, coldSize)}, arrived: make(chan struct{})}
+		_, _ = rand.Read(distant.bytes)
+		disk, got := connect(distant), make([]byte, device.OwnBytes)
+		var reads []func() error
+		for at := 0; at < len(got); at += ordinary {
+			reads = append(reads, func() error { return disk.ReadAt(got[at:at+ordinary], int64(at)) })
 		}
-		poll.Wait{Limit: patience, Every: time.Millisecond}.Until(t, "the neighbour has all fetches", func() bool { return fetching.Load() == device.OrdinaryReads })
-		readTogether(t, connect, await, device.OrdinaryReads/2)
+		await(reads...)
+		if !bytes.HasPrefix(distant.bytes, got) {
+			t.Error("wrong bytes were read")
+		}
 	})
 }
 
@@ -155,7 +118,7 @@ func TestStalledDisksHoldUpNoRequestOfAnother(t *testing.T) {
 	})
 }
 
-// onCrowdedHost runs a test on each front end, beside many disks of which two have stalled with all that disks share.
+// onCrowdedHost runs a test on each front end, beside many disks of which one has stalled with all that disks share.
 // await makes its calls at once, and fails the test unless all succeed.
 func onCrowdedHost(t *testing.T, test func(t *testing.T, connect func(device.Disk) guest.Disk, await func(...func() error))) {
 	const each, neighbours, overNBD = device.OwnBytes, 40, "nbd+unix:///?socket="
@@ -168,8 +131,8 @@ func onCrowdedHost(t *testing.T, test func(t *testing.T, connect func(device.Dis
 			for range neighbours {
 				disks = append(disks, connect(t, overNBD, device.Config{Disk: &coldDisk{held: held}, Budget: budget}))
 			}
-			for _, disk := range disks[:2] {
-				guests.Go(func() { _ = disk.ReadAt(make([]byte, each), 0) }) // it fails at the test's end
+			for range 2 {
+				guests.Go(func() { _ = disks[0].ReadAt(make([]byte, each), 0) }) // it fails at the test's end
 			}
 			poll.Wait{Limit: patience, Every: time.Millisecond}.Until(t, "all that disks share is taken", func() bool { return held.Load() >= 2*each })
 

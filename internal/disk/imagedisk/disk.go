@@ -201,14 +201,6 @@ func (r read) fetch(ctx context.Context, e index.Entry) error {
 	if err := ctx.Err(); err != nil {
 		return err
 	}
-	var filled bool
-	r.decoded.InTurn(e.Ref.Name, func() {
-		loan, ok := r.tryDecode(e)
-		filled = ok && r.fill(e, loan) == nil // a failure comes again below
-	})
-	if filled {
-		return nil
-	}
 	stored, err := r.pieces.Get(ctx, e.Ref, r.need)
 	if err != nil {
 		return fmt.Errorf("fetch the piece at %d: %w", e.Offset, err)

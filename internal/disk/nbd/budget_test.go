@@ -66,12 +66,8 @@ func TestADisksConnectionsShareItsAllowance(t *testing.T) {
 	disk.ask(t, ordinary, 20, device.OwnBytes+2*ordinary, wires...)
 }
 
-func TestManyDisksStayWithinTheBudget(t *testing.T) {
-	const ordinary, small, disks, each = 256 << 10, 4 << 10, 64, device.OwnBytes
+func TestEachOfManyDisksHasItsWholeShareAndNoMore(t *testing.T) {
+	const ordinary, disks, shared = 256 << 10, 16, device.OwnBytes
 	disk := newHoldingDisk(ordinary)
-	wires := disk.connectDisks(t, device.NewBudget(each), disks)
-	// The shared and the oversize bytes, and the share of each disk that got none of the latter.
-	const crowded = 2*each + (disks-1-each/ordinary)*(each/disks)
-	disk.ask(t, ordinary, 20, crowded, wires[1:]...)
-	disk.ask(t, small, 20, crowded+each/disks, wires[0])
+	disk.ask(t, ordinary, 20, disks*device.OwnBytes+shared, disk.connectDisks(t, device.NewBudget(shared), disks)...)
 }

@@ -30,8 +30,6 @@ type connection struct {
 	input  *bufio.Reader // the reader's
 	output []byte        // the reader's: replies that leave together before it next waits
 	ended  chan error    // the last reader says why it stopped
-	// parked reads wait for memory while their bytes are fetched, and the reader goes on to the next. Each counts as working.
-	parked chan request
 
 	borrower                // the reader's
 	working  sync.WaitGroup // requests in progress; only the reader raises it from zero
@@ -46,7 +44,7 @@ func newConnection(s *device.Session, peer io.Closer, socket *socket, agreed ter
 	c := &connection{
 		terms: agreed, session: s, peer: peer, socket: socket,
 		input: bufio.NewReaderSize(socket, min(inputBuffer, s.Part()/4)+requestSize),
-		ended: make(chan error, 1), parked: make(chan request, device.OrdinaryReads),
+		ended: make(chan error, 1),
 	}
 	c.lent = s.NewBorrower(c.replyWith)
 	return c
@@ -56,7 +54,6 @@ func (c *connection) Run() error {
 	_ = c.peer.Close() // in favour of the socket
 	go c.read()
 	c.helpers.Go(c.watch)
-	c.helpers.Go(c.startParked)
 	c.helpers.Go(func() {
 		<-c.session.Context().Done()
 		c.socket.hangUp()
@@ -68,7 +65,6 @@ func (c *connection) Run() error {
 	c.changing.Wait()
 	c.session.DoneWriting()
 	c.working.Wait()
-	close(c.parked)
 	return err
 }
 
@@ -127,8 +123,8 @@ func (c *connection) dispatch(r request) (replaced bool, err error) {
 		return false, nil
 	}
 	c.flush()
-	j, parked, err := c.admitOrPark(r)
-	if parked || err != nil {
+	j, err := c.admit(r)
+	if err != nil {
 		return false, err
 	}
 	if r.command == cmdWrite {
@@ -156,31 +152,6 @@ func (c *connection) dispatch(r request) (replaced bool, err error) {
 	replaced = !c.socket.relay.ComeBack() // before the reply, which brings the next request
 	c.finish(j, reply)
 	return replaced, nil
-}
-
-// admitOrPark is the reader's admit.
-func (c *connection) admitOrPark(r request) (j job, parked bool, err error) {
-	if r.command == cmdRead {
-		switch buffer, fetching := c.session.TryReserveRead(r.forDevice()); {
-		case buffer != nil:
-			return job{r, buffer}, false, nil
-		case fetching:
-			c.working.Add(1)
-			c.parked <- r
-			return job{}, true, nil
-		}
-	}
-	j, err = c.admit(r)
-	return j, false, err
-}
-
-func (c *connection) startParked() {
-	for r := range c.parked {
-		if j, err := c.admit(r); err == nil { // otherwise the session has ended
-			c.start(j)
-		}
-		c.working.Done()
-	}
 }
 
 func (c *connection) refuse(r request, code Errno, why string) error {
@@ -230,7 +201,7 @@ func (c *connection) finish(j job, reply []byte) {
 func (c *connection) flush() {
 	c.send(c.output)
 	c.output = c.output[:0]
-	if cap(c.output) > 2*c.session.Part() { // it grew when the host had fewer connections
+	if cap(c.output) > 2*c.session.Part() { // it grew when the disk had fewer connections
 		c.output = nil
 	}
 }

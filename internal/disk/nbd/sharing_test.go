@@ -22,7 +22,7 @@ func TestADisksManyConnectionsTakeNothingFromItsNeighbour(t *testing.T) {
 	for _, w := range wires {
 		w.put(bytes.Repeat(request{command: cmdRead, length: large}.append(nil), 4))
 	}
-	eventually(t, "the greedy disk has its own and all that is shared", func() bool { return held.Load() >= 3*device.OwnBytes/large })
+	eventually(t, "the greedy disk has its own and all that is shared", func() bool { return held.Load() >= connections+2*device.OwnBytes/large })
 
 	modest, stalled, _ := stallingDisk(ordinary)
 	serve(t, device.Config{Disk: modest, Budget: budget}).transmit(t, false).put(bytes.Repeat(request{command: cmdRead, length: ordinary}.append(nil), 16))

@@ -9,10 +9,8 @@ import (
 )
 
 const (
-	// maxSlow bounds the goroutines of one guest. It is eight of QEMU's default queues, all full.
-	maxSlow = 1024
-	// Short of that, it gets one for each slowWeight of its part of the host's memory, as over NBD, and leastSlow at any rate.
-	slowWeight, leastSlow = 4 << 10, 16
+	// slowWeight bounds a guest's goroutines to one for so many bytes of its part. A whole part is eight of QEMU's default queues, all full.
+	slowWeight = 4 << 10
 	// smallRead is cheaper to answer than to hand to another core, and too short to be worth an interrupt of its own.
 	smallRead = 16 << 10
 )
@@ -78,7 +76,7 @@ func (c *connection) locked(step func() error) {
 
 // hasPlace reports whether another slow request may start. If not, the rest stay in the guest's memory until one has finished. It needs the lock.
 func (c *connection) hasPlace() bool {
-	c.crowded = c.slow >= leastSlow && c.slow >= min(c.session.Part()/slowWeight, maxSlow)
+	c.crowded = c.slow >= c.session.Part()/slowWeight
 	return !c.crowded
 }
 

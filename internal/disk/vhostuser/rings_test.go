@@ -2,6 +2,7 @@ package vhostuser
 
 import (
 	"bytes"
+	"net"
 	"slices"
 	"strings"
 	"testing"
@@ -40,6 +41,9 @@ func (g guest) expectStalled() {
 	}
 	g.expectSilence()
 }
+
+// maxSlow is how many requests a disk's only connection can have in progress.
+const maxSlow = device.OwnBytes / slowWeight
 
 func TestBlockedRequestsHoldUpNoQueue(t *testing.T) {
 	disk, open := gatedDisk(t)
@@ -108,14 +112,15 @@ func TestAGuestsRequestsInProgressAreBounded(t *testing.T) {
 	}
 }
 
-func TestACrowdedHostTakesFewRequestsFromEachQueueInTurn(t *testing.T) {
-	const disks, places = 32, device.OwnBytes / 32 / (4 << 10)
-	budget := device.NewBudget(device.OwnBytes)
+func TestASmallPartTakesFewRequestsFromEachQueueInTurn(t *testing.T) {
+	const clients, places = 32, device.OwnBytes / 32 / (4 << 10)
 	disk, _ := gatedDisk(t)
-	for range disks - 1 {
-		serve(t, device.Config{Disk: disk, Budget: budget}).guest(1)
+	b := serve(t, device.Config{Disk: disk})
+	for range clients - 1 {
+		idle := must.Get(net.Dial("unix", b.path))
+		t.Cleanup(func() { idle.Close() })
 	}
-	g := serve(t, device.Config{Disk: disk, Budget: budget}).guest(2)
+	g := b.guest(2)
 	g.send(0, protocol.TypeFlush, 0)
 	for range virtio.QueueSize - 1 {
 		g.Queues[0].Offer(0)

@@ -35,7 +35,7 @@ func (c *connection) perform(r *request) outcome {
 // performPart shows the disk only a private copy of the bytes, in one piece:
 // a guest that changes its buffers cannot spoil a checksum, and a read in many segments has one deadline.
 func (c *connection) performPart(r *request) outcome {
-	buffer, err := c.reserve(r)
+	buffer, err := c.session.Reserve(int(min(r.Length-r.done, uint64(c.session.Longest()))))
 	if err != nil {
 		return outcome{}
 	}
@@ -46,16 +46,6 @@ func (c *connection) performPart(r *request) outcome {
 	}
 	// The payload may be incomplete if the connection has ended.
 	return outcome{!c.ended() && c.session.Do(part, buffer.Payload()) == nil, buffer}
-}
-
-// reserve waits for memory for r's next part.
-func (c *connection) reserve(r *request) (*device.Buffer, error) {
-	if r.Op == device.Read && r.done == 0 {
-		if buffer, _ := c.session.TryReserveRead(r.Request); buffer != nil {
-			return buffer, nil
-		}
-	}
-	return c.session.Reserve(int(min(r.Length-r.done, uint64(c.session.Longest()))))
 }
 
 // finish answers a slow request, unless the connection has ended.

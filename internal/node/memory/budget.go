@@ -6,24 +6,38 @@ import "github.com/KimMachineGun/automemlimit/memlimit"
 const (
 	// Least is the smallest budget.
 	Least Budget = 128 << 20
-	// leastDefault and mostDefault bound the default.
-	leastDefault, mostDefault Budget = 256 << 20, 4 << 30
+	// leastDefault and usualDefault bound the default, except on a machine that is large enough for more disks than that holds.
+	leastDefault, usualDefault Budget = 256 << 20, 4 << 30
+	// MostDisks is how many disks a host can have with any budget.
+	MostDisks = 1024
+	// perDisk is the budget that each disk calls for. A busy one takes about 6 MiB: device.OwnBytes, and the pieces on their way into them.
+	perDisk Budget = 8 << 20
+	// base is for the program, its garbage and the least of decoded pieces.
+	base Budget = 64 << 20
 )
 
 // Budget is all the memory that a node may use, in bytes.
 type Budget int64
 
-// Default leaves a host's memory to its VMs: it is an eighth of the machine's, and at most half of the cgroup's limit.
+// Default leaves a host's memory to its VMs: it is an eighth of the machine's up to usualDefault, a sixty-fourth beyond that,
+// and at most half of the cgroup's limit.
 func Default() Budget {
 	machine, _ := memlimit.FromSystem() // 0 if unknown
 	return defaultFor(int64(machine), cgroupLimit())
 }
 
 func defaultFor(machine, group int64) Budget {
-	return max(min(max(Budget(machine/8), leastDefault), mostDefault, Budget(group/2)), Least)
+	most := min(max(Budget(machine/64), usualDefault), ForDisks(MostDisks))
+	return max(min(max(Budget(machine/8), leastDefault), most, Budget(group/2)), Least)
 }
 
-// Requests is the part for guests' requests in progress.
+// Disks is how many disks the budget holds while all of them are busy. Decoded pieces use what idle disks leave.
+func (b Budget) Disks() int { return int(min((b-base)/perDisk, MostDisks)) }
+
+// ForDisks is the least budget that holds so many disks.
+func ForDisks(disks int) Budget { return max(base+Budget(disks)*perDisk, Least) }
+
+// Requests is the part for guests' requests beyond each disk's own share.
 func (b Budget) Requests() int64 { return min(int64(b)/16, 256<<20) }
 
 // Overlays is the part for the maps of what guests have written.

@@ -58,9 +58,6 @@ func (d Disk) Lend(off, length int64, use func(parts [][]byte, lasting bool)) bo
 	return d.all.Lend(d.start+off, length, use)
 }
 
-// Fetch implements device.Fetcher.
-func (d Disk) Fetch(ctx context.Context, off, length int64) { d.all.Fetch(ctx, d.start+off, length) }
-
 // Changed reports whether the guest has written or zeroed any of a range.
 func (d Disk) Changed(off, length int64) (bool, error) { return d.all.Changed(d.start+off, length) }
 
@@ -71,7 +68,6 @@ func (d Disk) Revision() string { return d.all.Revision() }
 type Image interface {
 	overlay.Base
 	device.Lender
-	device.Fetcher
 }
 
 // Join returns the base of an overlay that has a slot for each image. A blank disk's image is nil, and the first is not.
@@ -129,10 +125,4 @@ func (j joined) Extents(ctx context.Context, off, length int64, yield func(lengt
 func (j joined) Lend(off, length int64, use func(parts [][]byte, lasting bool)) bool {
 	image, at, held := j.locate(off, length)
 	return held > 0 && held == length && image.Lend(at, length, use)
-}
-
-func (j joined) Fetch(ctx context.Context, off, length int64) {
-	if image, at, held := j.locate(off, length); held > 0 {
-		image.Fetch(ctx, at, held)
-	}
 }

@@ -28,7 +28,6 @@ func Dedicated() int { return int(dedicated.Load()) }
 //
 // While there are cores for every guest and its server, a disk is served fastest by a dedicated thread. With more disks, each request
 // would cost two switches of thread, so none is dedicated, and a thread for each core serves whichever disks have requests.
-// journal/dense-hosts.md has the figures.
 type Processors struct {
 	most, cores int
 
