@@ -22,7 +22,8 @@ func TestADisksManyConnectionsTakeNothingFromItsNeighbour(t *testing.T) {
 	for _, w := range wires {
 		w.put(bytes.Repeat(request{command: cmdRead, length: large}.append(nil), 4))
 	}
-	eventually(t, "the greedy disk has its own and all that is shared", func() bool { return held.Load() >= connections+2*device.OwnBytes/large })
+	const shared = 2 * device.OwnBytes / large // a connection that gets four of these needs nothing of its own
+	eventually(t, "the greedy disk has its own and all that is shared", func() bool { return held.Load() >= shared+connections-shared/4 })
 
 	modest, stalled, _ := stallingDisk(ordinary)
 	serve(t, device.Config{Disk: modest, Budget: budget}).transmit(t, false).put(bytes.Repeat(request{command: cmdRead, length: ordinary}.append(nil), 16))
