@@ -14,7 +14,11 @@ To understand the design, read [routing](routing.md), [piece-format](piece-forma
 
 | Entry | Decision | Does it stand? |
 |---|---|---|
-| [routing](routing.md) | A piece's hash picks a delegate in each rack and one root, and every read takes that route. | The routes do. [scheduler](scheduler.md) replaced its rules for slow peers. |
+| [routing](routing.md) | A piece's hash picks a delegate in each rack and one root, and every read takes that route. | The routes do, on [slots](slots.md). [scheduler](scheduler.md) replaced its rules for slow peers. |
+| [slots](slots.md) | Each rack deals 1,024 slots among its hosts by weight, so a join moves little. | Yes. |
+| [measured-speed](measured-speed.md) | A host measures its link with a short burst, and a slow one gets no share. | Yes. |
+| [sites](sites.md) | Each site has its own grid and prefers its own origins. | Yes. |
+| [empty-hosts](empty-hosts.md) | In a warm farm, an empty host takes its share only after its first storm. | Yes. |
 | [scheduler](scheduler.md) | One lag for each peer and one deadline for each read replace a rule for each fault. | Yes, but [starvation](starvation.md) replaced its patience. |
 | [overload](overload.md) | Guests get equal shares at every hop, and a farm is sized by its guests' bandwidth. | Yes. [starvation](starvation.md) overturned its handling of hosts that are short of processors. |
 | [starvation](starvation.md) | A node's patience follows one signal, the kernel's count of its wait for a processor. | Yes. |

@@ -1,0 +1,44 @@
+# Sites
+
+## The problem
+
+Roots and origins were chosen by hash across the whole farm. So half of a near host's pieces crossed to a second site and back, and switching that site on
+took the near hosts from 4.8 s to 13.3, even if it booted nothing.
+
+## The design
+
+Each site has its own grid, and its roots ask its own origins first. Both ends of a link name their site in the greeting. That is where a host learns an origin's site,
+so hosts need no list of those. An origin remembers a piece's holder for each site. With one holder for all, a far root would be referred to a near host, and would
+spend a second long round trip on insisting. Hosts of other sites are asked only in the last resort, when no origin can be reached.
+
+The site fits into a field that the greeting left empty. A new version of the protocol would have cut old hosts off from upgraded origins.
+
+Far roots could ask the near site's roots in place of the origins, which would then send each piece once and not once for each site. This was not built. Near hosts lose little
+to the second copy, and it would spread the long link's traffic over many connections, each too seldom used to keep a window open.
+
+A host without a rack takes its subnet. Where racks are routed, that is right, and in a flat network it gives one rack, which is split by hash as unlabelled hosts were.
+
+## Why far hosts take longer than their link needs
+
+`lab storm --image gen:2GiB --hosts 24 --rack-size 6 --guests 1 --scale 0.15 --host-mbit 300 --origin-mbit 600`, with 12 hosts at a far site. One run each on 8 cores.
+The site takes in 120 MB, for which 150 Mb/s needs 6.4 s.
+
+| Round trip, link | Slowest far boot, s | Slowest near boot |
+|---|---|---|
+| 50 ms, 150 Mb/s | 10.24 | 3.57 |
+| 50 ms, 1,500 Mb/s | 7.26 | 3.02 |
+| With a prefetch window for each site at the origin (commit 79aaef6): | | |
+| 50 ms, 150 Mb/s | 9.73 | 2.78 |
+| 1 ms, 150 Mb/s | 6.94 | 3.25 |
+| 50 ms, 1,500 Mb/s | 7.27 | 2.89 |
+| The same with `--private 0` | 6.05 | 2.77 |
+| 50 ms, 150 Mb/s, and an origin there; 0.3 MB cross each way | 4.47 | 4.36 |
+
+**The cause is round trips, taken one after another.** Without the delay, the boot is within 8% of the link's time. With the delay, ten times the link still leaves 4.4 s more
+than the near hosts take, which is about 90 round trips. A guest has one read in flight, and each read that neither the plan nor read-ahead foresaw must go to an origin.
+The simulator, which has no TCP, shows the same: 8.07 s, and 6.14 with a hundred times the link. Reads of up to 1.3 s on the narrow link suggest that lost packets explain the rest.
+
+The first guess was the origin's one window for prefetch, which far hosts hold for a whole round trip while near hosts' delays set its size. A window for each site gained
+0 to 5% above, and 3% at most in five simulated farms, so it was taken out.
+
+No route can save those round trips. The pieces must be at the site beforehand, on an origin or placed in its racks.
