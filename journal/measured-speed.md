@@ -27,6 +27,17 @@ On 32 cores, with recorded boots, 20 hosts at 1 Gb/s and 40 guests, in turns:
 | Every fourth at 100 Mb/s: the fast hosts | 15.19, 14.50, 13.86 | 7.36, 7.03, 6.98 |
 | The slow hosts, whose links need 31 s | 35.81, 35.44, 35.19 | 35.67, 34.72, 34.93 |
 
+Other mixes, with the first table's small boots, one run each. Pairs are the fast hosts and the slow ones.
+
+| Links | 0.4.0 | Now |
+|---|---|---|
+| 4 at 1 Gb/s, 16 at 100 Mb/s | 4.01, 4.90 | 1.18, 3.97 |
+| 10 at 300 Mb/s, 10 at 120 | 3.81, 4.12 | 3.28, 3.77 |
+| 6 at 10 Gb/s, 6 at 1 Gb/s; the fast ones measured 5.8 to 9.7 | 0.98, 0.98 | 0.94, 0.93 |
+| 24 at 200 Mb/s, in racks of 6 | 2.97 | 3.21 |
+
+In the last, three hosts first measured 9 to 68 Mb/s, and corrected that in the storm, which began as they joined. That may explain the loss.
+
 ## What the burst needed
 
 - **Two trials, not one.** When 20 hosts each made one trial of 100 ms at the same moment, on a busy machine, eight of the 15 at 1 Gb/s found under 500 Mb/s, and one under 100.
