@@ -1,0 +1,32 @@
+# Roots fetch an upload
+
+A host that had booted nothing ignored a publish, so a first storm began with every piece at the origins. In the simulator, with slow origins, roots that held the image
+beforehand took such a storm from 19.6 s to 7.9. It costs the farm one copy of each upload.
+
+A host that has booted something takes only new pieces. With old ones too, each rebuilt branch would bring its whole base system.
+
+## What it cost
+
+The judge's `fresh`, with 10 hosts on 8 cores, and origins that share 1 Gb/s. Builds took turns in several sittings, while other work on the machine moved the boots by 3 s.
+
+| Roots fetch | Publish, s | Origins' MB in the storm | Slowest boot, s |
+|---|---|---|---|
+| Nothing | 25.7, 26.2, 25.9, 26.0 | 517 | 12.5, 13.8, 15.2, 12.2 |
+| All at once, 33a6fd6 | 27.1, 26.7, 27.7, 28.4 | 58, 53, 23, 1 | 10.7, 15.6, 15.3, 13.5 |
+| The same, and an origin keeps one idle piece at a card that has other traffic | 25.7, 26.3 | 188, 153 | 15.2, 12.1 |
+
+The guess had been that an upload leaves the origins' outward links free. But each origin relays half of it to the other, so half a copy for the hosts fills that direction exactly.
+Holding idle pieces at the card cured that, but it was built on the origin's watch of its card, which has since been deleted. So roots now put off a quarter of their share until
+the upload pauses, which by the same arithmetic leaves an eighth of the link. That quarter is put off even where the origins have room for it.
+
+These boots are bound by processors, so taking the origins out of them shows no gain here.
+
+## The hot set first
+
+New pieces beside what guests have read were idle work, in one queue with the rest of the changes. They are now bulk work, as are the leaves that name them, and no idle work starts
+beside that. When guests begin to boot, the queue is dropped, so that the plan sets the order. In `landing`, on the same farm, the whole wait was 10.2 and 9.7 s against 11.8 (a first run) and 10.2,
+which is within the noise.
+
+## Limits
+
+Hosts hear only of leaves that the upload brings. So an empty farm gets nothing of the parts of a next release in which no piece has changed.
