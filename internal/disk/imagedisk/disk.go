@@ -14,7 +14,7 @@ import (
 )
 
 const (
-	// maxLend bounds what is lent, or decoded on the goroutine of TryReadAt's caller. It takes about 1 ms to decode.
+	// maxLend bounds what is lent at once.
 	maxLend = 1 << 20
 	// maxFetches bounds the pieces that one read waits for at once. They come to about a host's window of demand.
 	maxFetches = 64
@@ -71,11 +71,7 @@ var (
 
 // Lend calls use with a range's bytes, where they lie in memory, if all of them are decoded.
 // The bytes are valid only until use returns, and use must not wait. lasting is as for a resident.Loan.
-func (d *Disk) Lend(off, length int64, use func(parts [][]byte, lasting bool)) bool {
-	return d.lend(off, length, false, use)
-}
-
-func (d *Disk) lend(off, length int64, mayDecode bool, use func(parts [][]byte, lasting bool)) (ok bool) {
+func (d *Disk) Lend(off, length int64, use func(parts [][]byte, lasting bool)) (ok bool) {
 	if length > maxLend || !d.inside(off, length) {
 		return false
 	}
@@ -88,10 +84,6 @@ func (d *Disk) lend(off, length int64, mayDecode bool, use func(parts [][]byte, 
 	at, end, lasting := off, off+length, true
 	for _, e := range l.entries {
 		loan, ok := d.decoded.Borrow(e.Ref.Name)
-		if !ok && mayDecode {
-			d.touched(e) // what follows it can be made ready meanwhile
-			loan, ok = d.tryDecode(e)
-		}
 		if !ok {
 			return false
 		}
@@ -137,9 +129,9 @@ func (d *Disk) tryDecode(e index.Entry) (resident.Loan, bool) {
 	return loan, err == nil
 }
 
-// TryReadAt fills p if that needs no network and no device wait.
+// TryReadAt fills p if all of it is decoded. Decoding takes as long as twenty small reads, so it is left to ReadAt, which callers run on other cores.
 func (d *Disk) TryReadAt(p []byte, off int64) bool {
-	return d.lend(off, int64(len(p)), true, func(parts [][]byte, _ bool) {
+	return d.Lend(off, int64(len(p)), func(parts [][]byte, _ bool) {
 		rest := p
 		for _, part := range parts {
 			rest = rest[copy(rest, part):]
@@ -200,6 +192,9 @@ func (r read) fetchAll(ctx context.Context, missing []index.Entry) error {
 func (r read) fetch(ctx context.Context, e index.Entry) error {
 	if err := ctx.Err(); err != nil {
 		return err
+	}
+	if loan, ok := r.tryDecode(e); ok { // unlike Get, this leaves no garbage
+		return r.fill(e, loan)
 	}
 	stored, err := r.pieces.Get(ctx, e.Ref, r.need)
 	if err != nil {
