@@ -75,7 +75,10 @@ func (c *nodeCommand) Run(e *env) (err error) {
 	}
 	budget := cmp.Or(memory.Budget(c.Memory), memory.Default())
 	processors := goruntime.NewProcessors(budget.Processors())
-	go pressure.Watch(e.ctx, awake.FitTurns, processors.SetWait)
+	go pressure.Watch(e.ctx, awake.FitTurns, func(wait time.Duration) {
+		processors.SetWait(wait)
+		processors.SetBusy(pressure.Busy())
+	})
 	goruntime.Collector(budget.Heap())
 	go goruntime.ReturnMemory(e.ctx)
 	stopProfiling, err := goruntime.Profile(c.Pprof, c.CPUProfile)

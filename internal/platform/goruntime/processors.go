@@ -23,8 +23,8 @@ func init() { dedicated.Store(int32(runtime.GOMAXPROCS(0) / 2)) }
 // Unlike runtime.GOMAXPROCS it takes no lock, so it can be asked for every request.
 func Dedicated() int { return int(dedicated.Load()) }
 
-// Processors fits the runtime's threads to the number of disks that a node serves and to its wait for a processor, unless
-// GOMAXPROCS is set. A change stops all goroutines, so it must be rare.
+// Processors fits the runtime's threads to the number of disks that a node serves, to the processors that it keeps busy, and to its wait
+// for one, unless GOMAXPROCS is set. A change stops all goroutines, so it must be rare.
 //
 // While there are cores for every guest and its server, a disk is served fastest by a dedicated thread. With more disks, each request
 // would cost two switches of thread, so none is dedicated, and a thread for each core serves whichever disks have requests.
@@ -33,6 +33,7 @@ type Processors struct {
 
 	mu      sync.Mutex
 	disks   int
+	forWork int // twice the processors that were last seen busy, or up to twice as many again
 	crowded bool
 }
 
@@ -57,9 +58,17 @@ func (p *Processors) SetWait(wait time.Duration) {
 	p.fit()
 }
 
+// SetBusy takes how many processors the node keeps busy. One disk with a deep queue can give work to many.
+func (p *Processors) SetBusy(busy int) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.forWork = min(max(p.forWork, 2*busy), 4*busy)
+	p.fit()
+}
+
 // fit needs p.mu.
 func (p *Processors) fit() {
-	wanted := max(leastThreads, 2*p.disks)
+	wanted := max(leastThreads, 2*p.disks, p.forWork)
 	threads := min(wanted, p.most, max(leastThreads, p.cores))
 	switch {
 	case os.Getenv("GOMAXPROCS") != "":

@@ -42,3 +42,15 @@ func TestDisksThatOutnumberTheCoresShareAThreadForEach(t *testing.T) {
 		}
 	}
 }
+
+func TestABusyNodeGetsMoreThreadsAndGivesThemBackLate(t *testing.T) {
+	t.Setenv("GOMAXPROCS", "")
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(16))
+	processors := NewProcessors(100)
+	for _, step := range []struct{ busy, threads int }{{2, 4}, {3, 6}, {5, 10}, {4, 10}, {12, 16}, {2, 8}, {0, 4}} {
+		processors.SetBusy(step.busy)
+		if got := runtime.GOMAXPROCS(0); got != step.threads {
+			t.Errorf("there are %d threads, want %+v", got, step)
+		}
+	}
+}

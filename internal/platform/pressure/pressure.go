@@ -29,6 +29,9 @@ const (
 // It is 0 if the kernel does not say. Nothing runs between calls, and all but five calls a second only read the clock.
 func Wait() time.Duration { return process.read(time.Since(started)) }
 
+// Busy returns how many processors this process kept busy until the last call of Wait, rounded.
+func Busy() int { return int(process.busy.Load()) }
+
 // Contended reports that there is no processor to spare, so spinning and work done in advance take time from others.
 func Contended() bool { return Wait() >= contendedFrom }
 
@@ -36,7 +39,7 @@ func Contended() bool { return Wait() >= contendedFrom }
 func Starved() bool { return Wait() >= starvedFrom }
 
 // Watch reports the process's state at once, and again whenever it becomes starved or stops being so. In between, waited hears the wait
-// every second while the process is starved. Otherwise nothing runs, and it takes a call of Wait to notice a change.
+// whenever Busy changes, and every second while the process is starved. Otherwise nothing runs, and it takes a call of Wait to notice a change.
 // There is one watcher in a process, and it returns when ctx ends.
 func Watch(ctx context.Context, changed func(starved bool), waited func(time.Duration)) {
 	process.watch(ctx, Wait, changed, waited)
@@ -51,6 +54,7 @@ type gauge struct {
 	threads func() map[int]procfs.ProcSchedstat
 	changes chan struct{}
 	wait    atomic.Int64
+	busy    atomic.Int64
 	due     atomic.Int64 // when to sample next. The caller that sets it to never owns the fields below
 
 	starved   bool
@@ -106,9 +110,11 @@ func (g *gauge) sample(now time.Duration) {
 	}
 	kept := math.Exp2(-float64(now-g.sampledAt) / float64(halfLife))
 	g.wait.Store(int64(kept*float64(g.wait.Load()) + (1-kept)*max(waited, 0)/ran*float64(time.Millisecond)))
+	busy := int64(math.Round(ran / float64(now-g.sampledAt+1)))
 	g.sampledAt, g.last = now, threads
-	if starved := time.Duration(g.wait.Load()) >= starvedFrom; starved != g.starved {
+	if starved := time.Duration(g.wait.Load()) >= starvedFrom; starved != g.starved || busy != g.busy.Load() {
 		g.starved = starved
+		g.busy.Store(busy)
 		select {
 		case g.changes <- struct{}{}:
 		default:
