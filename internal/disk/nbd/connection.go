@@ -20,7 +20,7 @@ const (
 // connection serves one client after the handshake.
 //
 // One goroutine at a time is the reader. It answers at once what cannot block. A request that may block goes to
-// a new goroutine if others are waiting behind it. If none is, the reader steps away and serves it itself.
+// a new goroutine, or to the queue of writes, if others are waiting behind it. If none is, the reader steps away and serves it itself.
 type connection struct {
 	terms
 	session *device.Session
@@ -30,6 +30,9 @@ type connection struct {
 	input  *bufio.Reader // the reader's
 	output []byte        // the reader's: replies that leave together before it next waits
 	ended  chan error    // the last reader says why it stopped
+
+	writes device.WriteQueue
+	held   []byte // the replies of its writes that have yet to leave
 
 	borrower                // the reader's
 	working  sync.WaitGroup // requests in progress; only the reader raises it from zero
@@ -141,7 +144,10 @@ func (c *connection) dispatch(r request) (replaced bool, err error) {
 	if r.changes() {
 		c.changing.Add(1)
 	}
-	if c.input.Buffered() > 0 {
+	if r.forDevice().Queueable() && (c.input.Buffered() > 0 || c.writes.Busy()) {
+		c.queue(j)
+		return false, nil
+	} else if c.input.Buffered() > 0 {
 		c.start(j)
 		return false, nil
 	}
@@ -191,6 +197,19 @@ func (c *connection) outputLimit() int { return min(outputBuffer, c.session.Part
 
 func (c *connection) start(j job) {
 	c.working.Go(func() { c.finish(j, c.execute(j)) })
+}
+
+func (c *connection) queue(j job) {
+	c.working.Add(1)
+	c.writes.Add(j.forDevice(), func(mayHoldReply bool) {
+		defer c.working.Done()
+		c.held = append(c.held, c.execute(j)...)
+		j.buffer.Release()
+		if !mayHoldReply {
+			c.send(c.held)
+			c.held = c.held[:0]
+		}
+	})
 }
 
 func (c *connection) finish(j job, reply []byte) {

@@ -44,12 +44,11 @@ func (c *connection) serveRings() {
 			continue
 		}
 		for _, r := range slow[1:] {
-			c.working.Go(func() { c.finish(r, c.perform(r)) })
+			c.handOff(r)
 		}
 		c.kicks.take(0) // only a later one calls for another goroutine
-		if c.askForKicks() {
-			r := slow[0]
-			c.working.Go(func() { c.finish(r, c.perform(r)) })
+		if c.askForKicks() || c.writes.Busy() {
+			c.handOff(slow[0])
 			continue
 		}
 		c.kicks.StepAway()
@@ -60,6 +59,19 @@ func (c *connection) serveRings() {
 			return
 		}
 	}
+}
+
+// handOff has another goroutine do a request that may block.
+func (c *connection) handOff(r *request) {
+	if !r.Queueable() {
+		c.working.Go(func() { c.finish(r, c.perform(r)) })
+		return
+	}
+	c.working.Add(1)
+	c.writes.Add(r.Request, func(bool) { // the next write may be of another ring, so each gets its interrupt
+		defer c.working.Done()
+		c.finish(r, c.perform(r))
+	})
 }
 
 // locked runs a step that uses the guest's memory, unless the connection has ended. An error ends it.
