@@ -69,6 +69,19 @@ func TestBytesThatChangeAfterTheChecksumHasPassedThemAreRefused(t *testing.T) {
 	}
 }
 
+func TestAChangeWhileOnlyTheChecksumIsStillReadingIsRefused(t *testing.T) {
+	data := content(1, 1<<20)
+	path := writeSparse(t, data)
+	in := must.Get(openInput(t.Context(), Config{Path: path, SHA256: new(piece.Sum(data))}))
+	defer in.close()
+	if _, twice := in.disk.(*rawFile).reader.(*reading); twice {
+		t.Skip("needs a TMPDIR on ext4, XFS or Btrfs")
+	}
+	in.background.Wait()
+	in.checks = slices.Insert(in.checks, 1, func(int64) error { return os.WriteFile(path, data, 0o600) })
+	mustSay(t, in.prove(in.size), "changed while")
+}
+
 func TestAFileThatTheKernelVouchesForIsReadOnce(t *testing.T) {
 	path := writeSparse(t, content(1, 1<<20))
 	file := must.Get(os.Open(path))
