@@ -102,6 +102,7 @@ To understand the design, read [routing](routing.md), [piece-format](piece-forma
 | [reading-images](reading-images.md) | Swarmboot reads qcow2 itself, and refuses input that is ambiguous, in use or unproven. | Yes. |
 | [sources](sources.md) | `publish` unpacks files and pulls container disks, and `xz` is an outside program. | Yes. [judging-sources](judging-sources.md) changed the rules for bombs and ambiguous files. |
 | [proving-sources](proving-sources.md) | Bytes get a name only by a checksum, the kernel's guarantee, or two readings that agree. | Yes. |
+| [reading-the-change](reading-the-change.md) | An overlay or a reflink copy is read only around its changes, until its cuts meet those of its base. | Yes. |
 | [judging-sources](judging-sources.md) | Every layer of a source is judged alike, and only `--force-raw` ignores a header. | Yes. |
 | [origin-catch-up](origin-catch-up.md) | Origins agree without a leader, through claims, witnesses and holds. | Only the copying of pieces does. [catalogue](catalogue.md) replaced the rest. |
 | [removed-names](removed-names.md) | Hosts hear of removed names, so that they do not attach them from memory. | The aim does. [catalogue](catalogue.md) replaced the mechanism. |

@@ -25,6 +25,7 @@ page cache, since a stale page can only cause a refusal. The second opens the fi
 
 **A checksum** used to be computed by a reading of its own, so it pinned the file at some moment and not the published bytes. Without the kernel's guarantee it is now
 computed by the second reading, which is tied to the first. That makes it safe to let a checksum outweigh a known writer.
+The two now [run at the same time](reading-the-change.md#whole-readings).
 
 ## Weighed and dropped
 
