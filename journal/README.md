@@ -131,6 +131,8 @@ A measurement holds for the commit that it names. [performance.md](../docs/perfo
 | [lab](lab.md) | Stand-in guests check generated blocks without holding the image. | Yes. |
 | [rival](rival.md) | The libtorrent rival lives in this repository, under the lab's guests and network. | Yes. |
 | [simulator](simulator.md) | The simulator runs the real scheduler, with processor costs fitted to real storms. | Yes. It does not predict worst reads. |
+| [farm-shapes](farm-shapes.md) | One description of an uneven farm serves real storms, the simulator and the history check. | Yes. |
+| [command-start](command-start.md) | Commands start faster within one program, and the lab stays in it. | Yes. A start costs about half of what it did, and the aim was a third. |
 | [faults](faults.md) | Each named fault has a test on real processes that makes sure it is felt. | Yes. |
 | [history-check](history-check.md) | A pure function judges a record of a farm under random faults. | Yes. [history-check-gaps](history-check-gaps.md) extends it. |
 | [history-check-gaps](history-check-gaps.md) | The check gained large images, shaped links, long faults and full caches. | Yes. |

@@ -47,6 +47,8 @@ all later runs but one, and 61 once. That leaves the medians whole. With 20 link
 | 80 | 8.8 | 10.8 | 1.32 |
 | 40 | 9.1 | 11.4 | 1.63 |
 
+These runs lacked read-ahead. [With it](simulator.md#the-time-without-read-ahead) all three are faster, in the same order.
+
 Forty were chosen, since no real origin has yet filled its link in a storm. On a farm whose origins do, 80 or none would be better. Simulated farms of up to 40 hosts, forced to have five inlets, passed the fault tests but for one read of 524 ms
 among paused hosts, where that test allows 500. `test/faults` passed with two inlets forced. In 16 simulated storms of 220 hosts, with a tenth of them and an origin failing,
 the worst reads were 0.47 to 1.06 s with inlets, and 0.47 to 1.07 without.

@@ -57,3 +57,29 @@ the most links from 96 to 128. Busy hosts' refusals of idle work and the change 
 
 **Ratios mislead in very short storms.** The distinct bytes include the whole index. Without private reads the origins
 sent only 0.55 times that, presumably because the storm ends before the index is fetched.
+
+## The time without read-ahead
+
+A study of the data path found that simulated guests got almost no read-ahead. Read-ahead looks only at the index's leaves that are in memory. A real read loads its leaf, but a
+simulated one found its pieces in a table. That did no harm while compiling a plan loaded every leaf. The first guess was that de60659, which stopped a walk from keeping leaves, had ended this.
+Building the old commits showed that it was 0d5ad07, three minutes earlier:
+
+| `--image gen:4GB --hosts 10 --scale 0.2 --round-trip 2ms` | Slowest boot, s | Median | Origins sent, MB |
+|---|---|---|---|
+| Before 0d5ad07 | 1.57 | 1.41 | 176 |
+| 0d5ad07, and de60659 | 1.82 | 1.59 | 162 |
+| de60659, with each read looked up | 1.57 | 1.41 | 176 |
+
+So the one line restores the old figures exactly. `TestASequentialReaderIsReadAheadOf` now guards it. By the dates of their lines, the figures in [routing](routing.md), [cpu](cpu.md),
+[scheduler](scheduler.md), [gathering](gathering.md), [steering](steering.md), [separate-machines](separate-machines.md), [a-machine-each](a-machine-each.md) and above are older than the fault, and were not run again.
+The tests of `lab/sim`, which the entries on late reads cite, script their own reads and never used the index. [Starvation](starvation.md)'s trial of 60 rules does not name its command, and was not repeated.
+
+One decision rested on `lab simulate` in that time: taking the [inlets](inlets.md) out. Here is its storm again, on de07e2f and its parent with the line added:
+
+| Inlets | Median, s: then; mended | Slowest: then; mended | Largest upload over the mean, mended |
+|---|---|---|---|
+| None | 8.6; 8.06 | 10.7; 9.14 | 1.08 |
+| 80 | 8.8; 8.21 | 10.8; 9.29 | 1.30 |
+| 40 | 9.1; 8.49 | 11.4; 9.60 | 1.62 |
+
+**The decision stands.** Every slowest boot was 16 to 19% too high, but forty inlets still cost 5%, where they seemed to cost 6.
