@@ -21,13 +21,13 @@ kong, nearly all for building the parser of every command, and 18% to all initia
 | 2. And regular expressions at their first use (d7ccbc7) | 11.5 | 12.5 | 12.1 | 43.5 | Yes |
 | 2, with the lab left out of the build | 11.6 | 12.4 | 12.2 | 42.5 | No |
 | 2, static and stripped, as a release is | 11.2 | 12.1 | 11.8 | 42.7 | |
-| *Step 2 in a second session* | 11.2 | 12.0 | 11.2 | 40.5 | |
+| *Step 2 in a second series* | 11.2 | 12.0 | 11.2 | 40.5 | |
 | 3. And one processor from `Main` on, except for `run` | 10.0 | 10.4 | 10.2 | 40.9 | Yes |
 | One processor from before the libraries' initialisers, helpers too (c7ac427) | 9.7 | 10.4 | 9.8 | 35.6 | No |
 | That, and 1.5 MB of heap mapped by one `madvise` | 9.8 | 10.5 | 10.4 | 36.5 | No |
 | 2, with `GOMAXPROCS=1` in the environment: the most that step 3 could gain | 9.4 | 9.8 | 9.5 | 30.2 | For the helpers |
 
-The early initialiser depends on the order in which Go sorts packages, and gained nothing that the simpler step 3 and the helpers' environment do not. The result, c7695ec, in three more sessions:
+The early initialiser depends on the order in which Go sorts packages, and gained nothing that the simpler step 3 and the helpers' environment do not. The result, c7695ec, in three more series:
 
 | | `status` | `attach` | `detach` | `run` |
 |---|---|---|---|---|
