@@ -95,6 +95,8 @@ func (n *Node) startBoot(b *boot, image originapi.Image) {
 	var touched func(index.Entry)
 	if use.prefetch != nil {
 		b.guest = use.prefetch.Guest()
+		removeGuest := n.decoded.AddGuest()
+		b.release = func() { removeGuest(); use.release() }
 		touched = func(e index.Entry) {
 			if !b.commit.reading() {
 				b.rereads.touched(e.Offset) // first, so that the piece never counts as new

@@ -18,6 +18,7 @@ type images struct {
 	swarm      tallied
 	decoded    *resident.Set
 	calm       *prefetch.Calm
+	exchange   prefetch.Exchange
 	pages      *index.Cache
 	trails     *prefetch.Trails
 	cacheLimit int64
@@ -42,8 +43,8 @@ const (
 	eager
 )
 
-func newImages(swarm tallied, decoded *resident.Set, calm *prefetch.Calm, budget memory.Budget, cacheLimit int64, log *slog.Logger) *images {
-	return &images{swarm: swarm, decoded: decoded, calm: calm, cacheLimit: cacheLimit, log: log,
+func newImages(swarm tallied, decoded *resident.Set, calm *prefetch.Calm, exchange prefetch.Exchange, budget memory.Budget, cacheLimit int64, log *slog.Logger) *images {
+	return &images{swarm: swarm, decoded: decoded, calm: calm, exchange: exchange, cacheLimit: cacheLimit, log: log,
 		pages: index.NewCache(budget.Pages()), trails: prefetch.NewTrails(budget.Trails()),
 		indexes: shared[piece.Name, *index.Index]{}, prefetchers: shared[prefetcherKey, *prefetch.Image]{}}
 }
@@ -65,7 +66,7 @@ func (s *images) use(image originapi.Image, pace pace) imageUse {
 		use.prefetch = s.prefetchers.take(key, func() *prefetch.Image {
 			return prefetch.New(prefetch.Config{
 				Swarm: s.swarm, Decode: s.decoded.Expect, Index: use.index, Plan: image.Plan, Idle: pace == idle, Log: s.log,
-				CacheLimit: s.cacheLimit, OnRead: s.calm.Read, Starved: pressure.Starved, Trails: s.trails,
+				CacheLimit: s.cacheLimit, OnRead: s.calm.Read, Starved: pressure.Starved, Trails: s.trails, Exchange: s.exchange,
 			})
 		})
 	}

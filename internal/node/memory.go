@@ -1,6 +1,10 @@
 package node
 
 import (
+"os"
+"fmt"
+"time"
+"swarmboot/internal/image/profile"
 	"swarmboot/internal/disk/resident"
 	"swarmboot/internal/image/piece"
 	"swarmboot/internal/image/store"
@@ -23,6 +27,7 @@ func (n *Node) divideMemory() cache.Config {
 	n.onClose(func() error { n.decoded.Close(); return nil })
 	goruntime.FollowCollections(n.ctx, n.decoded.HeedLimit) // each may raise what the heap can reach
 	n.tasks.Go(func() { n.memory.Run(n.ctx, n.decoded) })
+	go func(){ for os.Getenv("DBG")!=""{time.Sleep(300*time.Millisecond); if s:=n.decoded.Stats(); n.decoded.InUse() {os.WriteFile(fmt.Sprint(os.Getenv("DBG"),".",os.Getpid()),fmt.Appendln(nil,os.Args[0],s.Bytes>>20,s.Decoded>>20,s.Late>>20),0o644)}}}()
 	return cache.Config{
 		FS: vfs.OS, Dir: n.path("cache"), Limit: n.config.CacheLimit, Precedence: &n.precedence, Log: n.log,
 		MaxPieces: int(budget.Index() / cache.PieceCost), Buffer: budget.Buffer(), Slabs: &n.memory.Slabs,
@@ -34,12 +39,16 @@ func (n *Node) divideMemory() cache.Config {
 // and steering will ask for each piece just before it is read. On a starved host even that would only hold up the links.
 // journal/warm-storm.md has the figures.
 func affordsDecoding(urgency piece.Urgency) bool {
-	if urgency <= piece.Soon {
+	if urgency <= piece.Soon && kAff > 0 {
 		return !pressure.Starved()
 	}
+	if urgency == piece.Idle {
+return pressure.Wait() < 600000
+}
 	return !pressure.Contended()
 }
 
+var kAff = profile.Knob("AFF",1)
 // heardOfImages takes the origins' list.
 func (n *Node) heardOfImages(all []store.Record) {
 	var largest int64

@@ -35,6 +35,7 @@ func (o *Origin) routes() http.Handler {
 	route(originapi.PathAwait, o.await, keys.Node)
 	route(originapi.PathGone, answer(o.gone), keys.Node)
 	route(originapi.PathHandIn, answer(o.handIn), keys.Node, keys.Origin, keys.Publisher)
+	route(originapi.PathLearn, answer(o.learn), keys.Node)
 	route(originapi.PathList, answer(o.list), everyone...)
 	route(originapi.PathProveStore, o.proveStore, everyone...)
 	route(originapi.PathStock, answer(o.giveStock), keys.Origin)

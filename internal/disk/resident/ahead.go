@@ -11,8 +11,35 @@ const (
 	loaders     = 2        // so that one can decode while the other waits for the disk
 )
 
+// expectation is what is known of a piece that the set lacks.
+type expectation struct {
+	claims   uint16 // by guests that are about to read it
+	likely bool
+	forLater bool   // later boots will read it too
+	decoded  bool   // the set has had it before
+}
+
+// urgency reports false for a piece that is not worth decoding ahead.
+func (e expectation) urgency() (piece.Urgency, bool) {
+	if e.claims > 0 {
+		return piece.Soon, true
+	}
+	if e.likely {
+return piece.Idle, true
+}
+	return piece.Bulk, e.forLater
+}
+
+func (e expectation) tenure() tenure {
+	if e.forLater || e.decoded && e.claims == 0 {
+		return kept
+	}
+	return onProbation
+}
+
 // Expect says that guests will probably read these pieces, in this order. Each is decoded when it arrives or,
-// if the cache has it, in the background. A piece that is wanted Soon takes the place of others, unless the set thrashes; a Bulk one needs room.
+// if the cache has it, in the background. Soon is one guest's claim on pieces that it is about to read, which take the place of others
+// unless the set thrashes. Bulk is for later boots: such pieces need room, and are then kept.
 // It returns the pieces that have yet to arrive.
 func (s *Set) Expect(refs []piece.Ref, urgency piece.Urgency) (missing []piece.Ref) {
 	var cached []piece.Name
@@ -26,7 +53,7 @@ func (s *Set) Expect(refs []piece.Ref, urgency piece.Urgency) (missing []piece.R
 		}
 		return has
 	})
-	if len(cached) > 0 {
+	if len(cached) > 0 && urgency != piece.Idle {
 		s.enqueue(cached, urgency)
 	}
 	return missing
@@ -38,12 +65,30 @@ func (s *Set) markExpected(absent, refs []piece.Ref, urgency piece.Urgency) []pi
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for i := range refs {
-		if name := refs[i].Name; s.use(name, now) == nil {
-			s.expected.Set(name.Key(), urgency)
+		switch e := s.use(refs[i].Name, now); {
+		case e == nil:
+			s.expect(refs[i].Name, urgency)
 			absent = append(absent, refs[i])
+		case urgency <= piece.Soon:
+			e.shelf.claims++
+		case urgency == piece.Bulk:
+			e.shelf.tenure = kept
 		}
 	}
 	return absent
+}
+
+// expect needs s.mu.
+func (s *Set) expect(name piece.Name, urgency piece.Urgency) {
+	expected, _ := s.expected.Get(name.Key())
+	if urgency <= piece.Soon {
+		expected.claims++
+	} else if urgency == piece.Idle {
+expected.likely = true
+} else {
+		expected.forLater = true
+	}
+	s.expected.Set(name.Key(), expected)
 }
 
 func (s *Set) enqueue(names []piece.Name, urgency piece.Urgency) {
@@ -61,9 +106,9 @@ func (s *Set) enqueue(names []piece.Name, urgency piece.Urgency) {
 // Arrived takes a piece that was just verified. If it is expected, it is decoded now, while the processor has it at hand.
 func (s *Set) Arrived(name piece.Name, stored []byte) {
 	s.mu.Lock()
-	urgency, expected := s.expected.Get(name.Key())
+	expected, _ := s.expected.Get(name.Key())
 	s.mu.Unlock()
-	if expected && s.config.Affords(urgency) {
+	if urgency, wanted := expected.urgency(); wanted && s.config.Affords(urgency) {
 		s.decodeAhead(name, stored, urgency)
 	}
 }

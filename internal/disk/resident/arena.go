@@ -15,12 +15,24 @@ const (
 	leastRoom = piece.BlockSize
 )
 
+// tenure says how long a shelf's pieces are worth keeping.
+type tenure uint8
+
+const (
+	kept        tenure = iota // until the set is full
+	onProbation               // until the guests have passed them
+	tenures
+)
+
 // shelf is a slab with pieces in it, back to back. It is evicted whole.
 type shelf struct {
 	bytes   []byte
+	filled  int
 	pins    atomic.Int32 // rises only under Set.mu
 	used    time.Duration
 	entries []*entry
+	tenure  tenure
+	claims  int // how often a guest was about to read one of its pieces
 	// givenAway says that a socket may still hold some of its pages, so they must not be written again.
 	givenAway bool
 }
@@ -29,8 +41,7 @@ type shelf struct {
 type arena struct {
 	pool    *slab.Pool
 	shelves []*shelf
-	current *shelf // is being filled; may be nil
-	filled  int
+	current [tenures]*shelf // are being filled; may be nil
 	limit   int64
 }
 
@@ -40,7 +51,9 @@ func room(size int) int {
 	return (max(size, leastRoom) + piece.Slack + cacheLine - 1) &^ (cacheLine - 1)
 }
 
-func (a *arena) fits(size int) bool { return a.current != nil && a.filled+room(size) <= slab.Size }
+func (a *arena) fits(size int, t tenure) bool {
+	return a.current[t] != nil && a.current[t].filled+room(size) <= slab.Size
+}
 
 func (a *arena) mayGrow() bool { return a.held()+slab.Size <= a.limit }
 
@@ -54,30 +67,23 @@ func (a *arena) oldest() (oldest *shelf) {
 	return oldest
 }
 
-// start makes a slab the current shelf.
-func (a *arena) start(bytes []byte) {
-	a.current, a.filled = &shelf{bytes: bytes}, 0
-	a.shelves = append(a.shelves, a.current)
+// start makes a slab the current shelf of its tenure.
+func (a *arena) start(bytes []byte, t tenure) {
+	a.current[t] = &shelf{bytes: bytes, tenure: t}
+	a.shelves = append(a.shelves, a.current[t])
 }
 
 // add gives an entry its place, which must fit, and pins it.
-func (a *arena) add(e *entry, size int, now time.Duration) {
-	s := a.current
-	e.shelf, e.plain = s, s.bytes[a.filled:][:size:size+piece.Slack]
+func (s *shelf) add(e *entry, size int, now time.Duration) {
+	e.shelf, e.plain = s, s.bytes[s.filled:][:size:size+piece.Slack]
 	s.pins.Add(1)
 	s.used, s.entries = now, append(s.entries, e)
-	a.filled += room(size)
+	s.filled += room(size)
 }
 
-// remove returns a shelf's slab, or nil if that may not be written again.
-func (a *arena) remove(s *shelf) []byte {
+func (a *arena) remove(s *shelf) {
 	a.shelves = slices.DeleteFunc(a.shelves, func(other *shelf) bool { return other == s })
-	if a.current == s {
-		a.current = nil
+	if t := slices.Index(a.current[:], s); t >= 0 {
+		a.current[t] = nil
 	}
-	if s.givenAway {
-		a.pool.Discard(s.bytes)
-		return nil
-	}
-	return s.bytes
 }

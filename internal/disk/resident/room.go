@@ -6,7 +6,7 @@ import (
 	"swarmboot/internal/image/piece"
 )
 
-// The set grows to its limit, whatever memory costs, and then reuses what was used least recently.
+// Apart from what probation frees, the set grows to its limit, and then reuses what was used least recently.
 const (
 	// staleAfter is how long a shelf is safe from pieces that no guest is about to read. It outlasts a boot.
 	staleAfter = time.Minute
@@ -21,9 +21,12 @@ const (
 
 // mayDecode reports whether a piece of that urgency is worth decoding now. It needs s.mu.
 func (s *Set) mayDecode(size int, urgency piece.Urgency, now time.Duration) bool {
+	if urgency == piece.Idle {
+return s.arena.mayGrow() && s.arena.held() < s.guests.Load()*180<<20
+}
 	if urgency <= piece.Soon {
 		return urgency == piece.Demand || now-s.lastThrashed > thrashTime
-	} else if s.arena.mayGrow() || s.arena.fits(size) && !s.crowded(now) {
+	} else if s.arena.mayGrow() || s.arena.fits(size, kept) && !s.crowded(now) {
 		return true
 	}
 	oldest := s.arena.oldest()
@@ -34,10 +37,13 @@ func (s *Set) mayDecode(size int, urgency piece.Urgency, now time.Duration) bool
 func (s *Set) crowded(now time.Duration) bool { return now-s.lastCrowded <= staleAfter }
 
 // startShelf reports false if there is no memory to be had. It needs s.mu.
-func (s *Set) startShelf(now time.Duration) bool {
-	var bytes []byte
-	if !s.arena.mayGrow() {
-		victim := s.arena.oldest()
+func (s *Set) startShelf(t tenure, now time.Duration) bool {
+	var victim *shelf
+	if t == onProbation {
+		victim = s.arena.spent(max(1, s.guests.Load()), now)
+	}
+	if victim == nil && !s.arena.mayGrow() {
+		victim = s.arena.oldest()
 		if victim == nil {
 			return false
 		}
@@ -47,7 +53,13 @@ func (s *Set) startShelf(now time.Duration) bool {
 		if now-victim.used <= thrashTime {
 			s.lastThrashed = now
 		}
-		bytes = s.evict(victim)
+	}
+	var bytes []byte
+	if victim != nil {
+		s.evict(victim)
+		if !victim.givenAway || s.arena.pool.Renew(victim.bytes) {
+			bytes = victim.bytes
+		}
 	}
 	if bytes == nil {
 		bytes = s.arena.pool.Take()
@@ -55,17 +67,17 @@ func (s *Set) startShelf(now time.Duration) bool {
 	if bytes == nil {
 		return false
 	}
-	s.arena.start(bytes)
+	s.arena.start(bytes, t)
 	s.unchecked.Add(1)
 	return true
 }
 
-// evict forgets a shelf that is not pinned, and returns its slab if that can be used again. It needs s.mu.
-func (s *Set) evict(victim *shelf) []byte {
+// evict forgets a shelf that is not pinned. It needs s.mu.
+func (s *Set) evict(victim *shelf) {
 	for _, e := range victim.entries {
 		delete(s.pieces, e.name.Key())
 	}
-	return s.arena.remove(victim)
+	s.arena.remove(victim)
 }
 
 // tend follows the limit, and has the loaders look again at what they left.
@@ -114,9 +126,11 @@ func (s *Set) dropSurplus() bool {
 	if victim == nil {
 		return false
 	}
-	bytes := s.evict(victim)
-	if bytes != nil {
-		s.arena.pool.Put(bytes)
+	s.evict(victim)
+	if victim.givenAway {
+		s.arena.pool.Discard(victim.bytes)
+	} else {
+		s.arena.pool.Put(victim.bytes)
 	}
 	return true
 }

@@ -49,15 +49,16 @@ type Set struct {
 	stop      chan struct{}
 	workers   sync.WaitGroup
 	unchecked atomic.Int32 // shelves started since the limit was asked for
+	guests    atomic.Int64
 
 	mu           sync.Mutex        // guards the rest, and the shelves
 	pieces       map[uint64]*entry // by Name.Key
 	arena        arena
-	lastRead     time.Duration             // by a guest
-	lastCrowded  time.Duration             // when a shelf was last reused before it was stale
-	lastThrashed time.Duration             // and within thrashTime of its use
-	expected     recent.Map[piece.Urgency] // by Name.Key
-	soon         []piece.Name              // expected, and in the cache
+	lastRead     time.Duration           // by a guest
+	lastCrowded  time.Duration           // when a shelf was last reused before it was stale
+	lastThrashed time.Duration           // and within thrashTime of its use
+	expected     recent.Map[expectation] // by Name.Key
+	soon         []piece.Name            // expected, and in the cache
 	later        []piece.Name
 	stats        Stats
 	closed       bool // the limit stays at 0
@@ -95,7 +96,7 @@ func New(config Config) *Set {
 	}
 	s := &Set{
 		config: config, born: time.Now(), wake: make(chan struct{}, 1), stop: make(chan struct{}),
-		pieces: map[uint64]*entry{}, expected: recent.Map[piece.Urgency]{Limit: maxExpected},
+		pieces: map[uint64]*entry{}, expected: recent.Map[expectation]{Limit: maxExpected},
 		arena:    arena{pool: cmp.Or(config.Slabs, new(slab.Pool)), limit: config.Max},
 		lastRead: longAgo, lastCrowded: longAgo, lastThrashed: longAgo,
 	}
@@ -242,12 +243,18 @@ func (s *Set) place(name piece.Name, size int, urgency piece.Urgency) *entry {
 	if s.pieces[name.Key()] != nil || !s.mayDecode(size, urgency, now) {
 		return nil
 	}
-	if !s.arena.fits(size) && !s.startShelf(now) {
+	expected, _ := s.expected.Get(name.Key())
+	t := expected.tenure()
+	if !s.arena.fits(size, t) && !s.startShelf(t, now) {
 		return nil
 	}
 	e := &entry{name: name}
 	e.decoding.Lock()
-	s.arena.add(e, size, now)
+	s.arena.current[t].add(e, size, now)
+if urgency != piece.Idle {
+	e.shelf.claims += max(1, int(expected.claims))
+}
+	s.expected.Set(name.Key(), expectation{forLater: expected.forLater, decoded: true})
 	s.pieces[name.Key()] = e
 	s.stats.Decoded += int64(size)
 	if urgency == piece.Demand {

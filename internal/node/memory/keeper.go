@@ -11,7 +11,6 @@ import (
 
 	"swarmboot/internal/platform/goruntime"
 	"swarmboot/internal/platform/pressure"
-	"swarmboot/internal/platform/retry"
 	"swarmboot/internal/platform/slab"
 )
 
@@ -19,8 +18,9 @@ const (
 	program = 24 << 20 // the binary's pages, which Go's runtime does not count
 	// leastDecoded is kept even under pressure. Without it, every small read would decode a whole piece.
 	leastDecoded = 16 << 20
-	// mostReady covers a Linux guest's boot, decoded and stored. More would only be held in vain.
-	mostReady = 1536 << 20
+	// firstBoot is the slabs that two Linux guests' first boot takes, for decoded and stored pieces. A host that holds as much
+	// has booted, and needs only nextRelease more. Further ready slabs would be held in vain.
+	firstBoot, nextRelease = 896 << 20, 192 << 20
 	// slabsPerLook is how many slabs are made ready or taken between two looks at the machine, which take 0.1 ms.
 	slabsPerLook = 8
 	// reserved is never shared out, since unwritten pieces can take that many slabs before decoded ones make way.
@@ -56,7 +56,7 @@ type usage struct {
 func NewKeeper(budget Budget) *Keeper {
 	mounts, _ := procfs.GetMounts() // with no /proc, no limit is known
 	groups := limitedGroups(os.DirFS("/"), mounts)
-	return &Keeper{budget: budget, measure: func() usage { return measure(groups) }, contended: pressure.Contended}
+	return &Keeper{Slabs: slab.Pool{Low: make(chan struct{}, 1)}, budget: budget, measure: func() usage { return measure(groups) }, contended: pressure.Contended}
 }
 
 // ExpectImage says how large the largest image is. No boot needs more than that kept ready.
@@ -91,7 +91,7 @@ func (k *Keeper) divide() (free int64, plenty bool) {
 	// A small budget is all spent on decoded pieces.
 	k.unwritten.Store(max(0, (taken+free)/3-64<<20))
 	// Some is left for the heap, which grows as a boot begins.
-	wanted := min(unspent-int64(k.budget)/16, mostReady, k.largest.Load())
+	wanted := min(unspent-int64(k.budget)/16, max(firstBoot-taken, nextRelease), k.largest.Load())
 	if now.available < now.machine/4 {
 		wanted = 0
 	}
@@ -103,8 +103,20 @@ func (k *Keeper) divide() (free int64, plenty bool) {
 func (k *Keeper) Run(ctx context.Context, decoded Decoded) {
 	defer k.Slabs.Want(0)
 	defer k.ExpectImage(0)
-	for pause := time.Duration(0); retry.Sleep(ctx, pause); {
-		pause = k.prepare(ctx, decoded)
+	for ctx.Err() == nil {
+		select {
+		case <-time.After(k.prepare(ctx, decoded)):
+		case <-k.Slabs.Low:
+			k.extendRunway()
+		case <-ctx.Done():
+		}
+	}
+}
+
+// extendRunway touches the next few slabs even on a busy host. They are about to be taken, and no guest or link should wait for that.
+func (k *Keeper) extendRunway() {
+	for _, ready := k.Slabs.Bytes(); os.Getenv("KRUN") != "0" && ready < slab.Runway && k.Slabs.Prepare(); {
+		_, ready = k.Slabs.Bytes()
 	}
 }
 

@@ -1,6 +1,7 @@
 package prefetch
 
 import (
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
@@ -21,6 +22,7 @@ const bootTime = time.Minute
 type Guest struct {
 	image    *Image
 	tag      uint64
+	id       uint64 // in reports
 	attached time.Time
 
 	// mu guards the rest. Each of the guest's reads takes it, so nothing waits for I/O under it.
@@ -35,6 +37,7 @@ type Guest struct {
 	read    int64              // stored bytes of the pieces read
 	lastNew time.Time
 	steer   steering // its guide is nil until the plan arrives
+	track   tracking
 	ahead   readAhead
 	batch   []piece.Ref   // scratch
 	entries []index.Entry // scratch
@@ -43,13 +46,9 @@ type Guest struct {
 // Guest starts following a new guest.
 func (m *Image) Guest() *Guest {
 	now := time.Now()
-	g := &Guest{image: m, tag: tags.Add(1) | piece.Guess, attached: now, seen: map[int64]struct{}{}, lastNew: now}
-	for _, signal := range []chan struct{}{m.inUse, m.attached} {
-		select {
-		case signal <- struct{}{}:
-		default:
-		}
-	}
+	g := &Guest{image: m, tag: tags.Add(1) | piece.Guess, id: rand.Uint64(), attached: now, seen: map[int64]struct{}{}, lastNew: now}
+	raise(m.inUse)
+	raise(m.attached)
 	return g
 }
 
@@ -70,10 +69,13 @@ func (g *Guest) touch(e index.Entry) (outgrown bool) {
 	g.record(e)
 	planned := g.followPlan(e)
 	g.ahead.note(planned)
-	if !planned {
-		near, far := g.ahead.next(e)
-		g.prefetch(g.piecesOf(g.batch[:0], near), piece.Soon)
-		g.guess(g.piecesOf(g.batch[:0], far))
+	if !planned && !g.followFarm(e) {
+		near, far, sure := g.ahead.next(e)
+		g.guess(g.piecesOf(g.batch[:0], near), piece.Soon)
+		g.guess(g.piecesOf(g.batch[:0], far), piece.Bulk)
+		if batch := g.piecesOf(g.batch[:0], sure); len(batch) > 0 {
+			g.image.Decode(batch, piece.Soon)
+		}
 	}
 	if len(g.seen) <= g.paid {
 		return false
@@ -99,10 +101,10 @@ func (g *Guest) prefetch(batch []piece.Ref, u piece.Urgency) {
 }
 
 // guess fetches pieces without decoding them, since many will not be read.
-func (g *Guest) guess(batch []piece.Ref) {
+func (g *Guest) guess(batch []piece.Ref, u piece.Urgency) {
 	g.batch = within(batch, g.image.lead())
 	if len(g.batch) > 0 {
-		g.image.Swarm.Prefetch(g.tag, g.batch, piece.Bulk)
+		g.image.Swarm.Prefetch(g.tag, g.batch, u)
 	}
 }
 
@@ -146,7 +148,27 @@ func (g *Guest) followPlan(e index.Entry) bool {
 	return planned
 }
 
-// piecesOf appends the pieces of x, unless their index page is not in memory.
+// followFarm has a read outside the plan reported, and reports whether the live profile knows what follows it.
+func (g *Guest) followFarm(e index.Entry) bool {
+	if g.pieces < profile.MaxBootPieces {
+		g.image.unreported.add(g.id, e.Offset)
+	}
+	runs := g.image.runs.Load()
+	if runs == nil {
+		return false
+	}
+	if g.track.runs != runs {
+		g.track = tracking{runs: runs}
+	}
+	batch, known := g.track.follow(g.batch[:0], e.Ref.Name)
+	g.prefetch(batch, piece.Soon)
+	if known {
+g.ahead.detour = kDet
+}
+	return known
+}
+
+// piecesOf appends the pieces that start in x, unless their index page is not in memory.
 func (g *Guest) piecesOf(batch []piece.Ref, x extent) []piece.Ref {
 	x.end = min(x.end, g.image.Index.Size())
 	if x.start >= x.end {
@@ -154,7 +176,9 @@ func (g *Guest) piecesOf(batch []piece.Ref, x extent) []piece.Ref {
 	}
 	g.entries, _ = g.image.Index.TryLookup(g.entries[:0], x.start, x.end-x.start)
 	for _, e := range g.entries {
-		batch = append(batch, e.Ref)
+		if e.Offset >= x.start {
+batch = append(batch, e.Ref)
+}
 	}
 	return batch
 }

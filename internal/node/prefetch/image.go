@@ -44,6 +44,8 @@ type Config struct {
 	Index  *index.Index
 	// Plan is the plan's head, or zero if there is none.
 	Plan piece.Ref
+	// Exchange, if set, lets the host learn what the plan lacks from other hosts' guests.
+	Exchange Exchange
 	// CacheLimit is the cache's size in bytes.
 	CacheLimit int64
 	// Idle is for an Image that only warms, as background work, which heeds the swarm's rate cap.
@@ -70,6 +72,9 @@ type Image struct {
 	planned chan struct{}         // closed once guide or planErr is set, or at once without a plan
 	planErr error                 // read only after that
 
+	unreported *unreported
+	runs       atomic.Pointer[runs] // of the live profile; nil until an origin has answered
+
 	inUse, attached chan struct{} // each holds a token once a guest has attached
 
 	bulkMu   sync.Mutex   // guards the next two, and keeps the batches in order
@@ -87,6 +92,10 @@ func New(c Config) *Image {
 	}
 	ctx, stop := context.WithCancel(context.Background())
 	m := &Image{Config: c, tag: tags.Add(1), stop: stop, planned: make(chan struct{}), inUse: make(chan struct{}, 1), attached: make(chan struct{}, 1)}
+	m.unreported = newUnreported()
+	if c.Exchange != nil && kLearn > 0 {
+		m.workers.Go(func() { m.learn(ctx) })
+	}
 	m.workers.Go(func() {
 		m.planErr = m.loadPlan(ctx)
 		close(m.planned)
@@ -152,7 +161,7 @@ func (m *Image) fetchPlan(ctx context.Context) error {
 	m.Swarm.Expect(head.First)
 	m.Swarm.Prefetch(m.tag, head.Pages, piece.Soon)
 	if !m.Idle {
-		m.prepare(m.tag, within(head.First, m.lead()), piece.Bulk)
+		m.Swarm.Prefetch(m.tag, within(head.First, m.lead()), piece.Bulk)
 	}
 	plan, err := head.FetchPlan(ctx, m.Swarm)
 	if err != nil {
@@ -173,7 +182,10 @@ func (m *Image) releaseBulk(g *guide, read int64) {
 	batch := within(g.hot[m.bulkNext:], read+m.lead()-m.bulkSize)
 	m.bulkNext, m.bulkSize = m.bulkNext+len(batch), m.bulkSize+storedSize(batch)
 	if len(batch) > 0 {
-		m.prepare(m.tag, batch, piece.Bulk)
+if profile.Knob("EARLY",0) > 0 {
+m.Decode(batch, piece.Idle)
+}
+		m.Swarm.Prefetch(m.tag, batch, piece.Bulk)
 	}
 	m.bulkDue.Store(read + m.lead()/8)
 	if m.bulkNext == len(g.hot) {

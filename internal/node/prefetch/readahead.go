@@ -1,6 +1,10 @@
 package prefetch
 
 import "swarmboot/internal/image/index"
+import "swarmboot/internal/image/profile"
+var kDet,kRem,kFirst,kWin=profile.Knob("D",4),profile.Knob("R",0),uint8(profile.Knob("F",8)),uint8(profile.Knob("W",96))
+func kb(n string, d int) int64 { return int64(profile.Knob(n,d))<<10 }
+var kSure0,kSureG,kSureMax,kLost,kGain,kMax=kb("S0",0),kb("SG",8)>>10,kb("SM",128),kb("L",256),kb("G",8)>>10,kb("M",1024)
 
 // Sizes are in plain bytes.
 const (
@@ -29,6 +33,7 @@ type extent struct{ start, end int64 }
 type stream struct {
 	extent       // read or prefetched
 	urgent int64 // where the last near extent ended
+	sure int64 // where the last sure extent ended
 	hits   int64 // bytes read there, the first piece aside
 	remote bool  // it began outside every other stream's district
 }
@@ -37,6 +42,7 @@ type stream struct {
 type readAhead struct {
 	streams []stream // latest first
 	offPlan float64  // the share of recent pieces that the plan lacked
+	detour int
 	guided  bool     // the plan has known some piece
 }
 
@@ -50,11 +56,12 @@ func (r *readAhead) note(planned bool) {
 }
 
 // next returns what to prefetch after e. Each end moves only in steps of a quarter of its reach, which makes batches.
-func (r *readAhead) next(e index.Entry) (near, far extent) {
+func (r *readAhead) next(e index.Entry) (near, far, sure extent) {
 	s := r.streamOf(e)
 	window := min(2*max(0, s.hits-strayAllowance), maxWindow)
-	if r.offPlan > lostShare && (!s.remote || !r.guided) {
-		window = min(lostWindow+s.hits, maxWindow)
+	r.detour = max(0, r.detour-1)
+	if (r.detour == 0 || kRem > 0 && !s.remote) && r.offPlan > lostShare && (!s.remote || !r.guided) {
+		window = min(kLost+s.hits*kGain/8, kMax)
 	}
 	reach := min(window, nearWindow)
 	if s.urgent < e.End() || s.urgent > e.End()+nearWindow {
@@ -70,7 +77,14 @@ func (r *readAhead) next(e index.Entry) (near, far extent) {
 		s.end = far.end
 	}
 	s.start = min(s.start, e.Offset)
-	return near, far
+	if s.sure < e.End() || s.sure > e.End()+nearWindow {
+		s.sure = e.End()
+	}
+	if reach := min(reach, kSure0+s.hits*kSureG/8, kSureMax); s.sure < e.End()+reach*3/4 {
+		sure = extent{s.sure, e.End() + reach}
+		s.sure = sure.end
+	}
+	return near, far, sure
 }
 
 // streamOf moves e's stream to the front. A new one pushes out the oldest.

@@ -39,6 +39,7 @@ const (
 	PathAwait   = "/await"   // a catalog.Ref -> false if it is not there yet, and then true
 	PathGone    = "/gone"    // a digest -> whether the origin has no record of the image, and lacks some of it
 	PathHandIn  = "/handin"  // Boot
+	PathLearn   = "/learn"   // profile.Report -> Lesson
 )
 
 // Image is a published image and its prefetch plan.

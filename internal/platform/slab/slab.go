@@ -14,12 +14,17 @@ import (
 const (
 	// Size is one huge page.
 	Size = 2 << 20
+	// Runway is how much should be ready while slabs are being taken. A boot takes as much in about a tenth of a second.
+	Runway = 8 * Size
 	// perMapping keeps the mappings few. They cost nothing but address space, and are never unmapped.
 	perMapping = 128
 )
 
 // Pool is safe for concurrent use. The zero value keeps nothing ready.
 type Pool struct {
+	// Low, if set, gets a token when a Take leaves fewer than half of Runway ready.
+	Low chan struct{}
+
 	mu       sync.Mutex
 	ready    [][]byte
 	unbacked [][]byte
@@ -37,6 +42,12 @@ func (p *Pool) Take() []byte {
 	}
 	if slab != nil {
 		p.taken++
+	}
+	if len(p.ready)*Size < Runway/2 {
+		select {
+		case p.Low <- struct{}{}:
+		default:
+		}
 	}
 	return slab
 }
@@ -56,6 +67,16 @@ func (p *Pool) Discard(slab []byte) {
 	p.taken--
 	p.mu.Unlock()
 	p.unback(slab)
+}
+
+// Renew leaves a taken slab's pages to whoever still holds them, so that it can be written again. If it reports false, the slab is lost.
+// It uses up no ready slab: the kernel as a rule answers the next write with the page that was just freed, whose touch is cheap.
+func (p *Pool) Renew(slab []byte) bool {
+	renewed := unix.Madvise(slab, unix.MADV_DONTNEED) == nil
+	if !renewed {
+		p.Discard(slab)
+	}
+	return renewed
 }
 
 // Bytes returns the size of the slabs that are taken, and of those that are ready.

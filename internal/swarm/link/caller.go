@@ -1,6 +1,7 @@
 package link
 
 import (
+"swarmboot/internal/image/profile"
 	"context"
 	"crypto/tls"
 	"net"
@@ -36,12 +37,13 @@ func (c *Courier) NewCaller(toOrigin bool) *Caller {
 	return caller
 }
 
+var kAsk, kUp = piece.Urgency(profile.Knob("ASK",0)), piece.Urgency(profile.Knob("UP",0))
 // Send queues a copy of a message. It never blocks. Prefetch leaves together with whatever the arriving pieces cause.
 func (c *Caller) Send(m *wire.Message) {
 	if !c.out.put(m) {
 		return
 	}
-	if m.Kind == wire.Got || m.Urgency != piece.Demand {
+	if m.Kind == wire.Got || m.Urgency > kAsk {
 		c.out.wake()
 	} else if e := c.exchange.Load(); e == nil || !c.courier.takes(e) {
 		c.out.wakeWriter() // the reader may have many pieces to check first

@@ -1,6 +1,7 @@
 package sched
 
 import (
+	"os"
 	"time"
 
 	"swarmboot/internal/image/piece"
@@ -18,6 +19,8 @@ const (
 	hotTag = piece.Guess
 )
 
+var rowHot = os.Getenv("KROW") != ""
+
 // Expect notes pieces that a plan lists, and that therefore need not be announced as hot.
 func (s *Scheduler) Expect(refs []piece.Ref) {
 	for i := range refs {
@@ -32,7 +35,7 @@ func (s *Scheduler) isExpected(name piece.Name) bool {
 
 // needed counts a request from this row, and tells the row when the piece turns out to be hot.
 func (s *Scheduler) needed(c Client, ref piece.Ref) {
-	if !s.inRow(c.Addr()) || s.isExpected(ref.Name) {
+	if !rowHot || !s.inRow(c.Addr()) || s.isExpected(ref.Name) {
 		return
 	}
 	count, _ := s.needs.Get(ref.Name.Key())

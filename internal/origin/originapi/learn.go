@@ -1,0 +1,36 @@
+package originapi
+
+import (
+	"context"
+	"time"
+
+	"swarmboot/internal/image/profile"
+)
+
+// learnTimeout is short, since news of a storm is soon stale.
+const learnTimeout = time.Second
+
+// Lesson answers a profile.Report.
+type Lesson struct {
+	profile.News
+	Pause time.Duration `json:"pause_ns"` // before the host's next report
+}
+
+// Learn trades a report for news of an image's live profile. All hosts try the origins in the same order, so their reports meet.
+func (c *Client) Learn(ctx context.Context, report profile.Report) (profile.News, time.Duration, error) {
+	err := ErrSilent
+	for i := range c.origins {
+		origin := c.origins[(int(report.Digest[0])+i)%len(c.origins)]
+		if !c.present(origin) {
+			continue
+		}
+		var lesson Lesson
+		attempt, cancel := context.WithTimeout(ctx, learnTimeout)
+		lesson, err = call[Lesson](attempt, c, origin, PathLearn, report)
+		cancel()
+		if err == nil {
+			return lesson.News, lesson.Pause, nil
+		}
+	}
+	return profile.News{}, 0, err
+}
