@@ -1,6 +1,8 @@
 package node
 
 import (
+"unsafe"
+"syscall"
 "os"
 "fmt"
 "time"
@@ -28,6 +30,7 @@ func (n *Node) divideMemory() cache.Config {
 	goruntime.FollowCollections(n.ctx, n.decoded.HeedLimit) // each may raise what the heap can reach
 	n.tasks.Go(func() { n.memory.Run(n.ctx, n.decoded) })
 	go func(){ for os.Getenv("DBG")!=""{time.Sleep(300*time.Millisecond); if s:=n.decoded.Stats(); n.decoded.InUse() {os.WriteFile(fmt.Sprint(os.Getenv("DBG"),".",os.Getpid()),fmt.Appendln(nil,os.Args[0],s.Bytes>>20,s.Decoded>>20,s.Late>>20),0o644)}}}()
+	go func(){ for os.Getenv("KTHP")!=""{time.Sleep(500*time.Millisecond); a:=uintptr(unsafe.Pointer(n))&^(2<<20-1); for i:=-40;i<64;i++{ syscall.Syscall(syscall.SYS_MADVISE,a+uintptr(i*2<<20),2<<20,25)}}}()
 	return cache.Config{
 		FS: vfs.OS, Dir: n.path("cache"), Limit: n.config.CacheLimit, Precedence: &n.precedence, Log: n.log,
 		MaxPieces: int(budget.Index() / cache.PieceCost), Buffer: budget.Buffer(), Slabs: &n.memory.Slabs,
@@ -42,9 +45,6 @@ func affordsDecoding(urgency piece.Urgency) bool {
 	if urgency <= piece.Soon && kAff > 0 {
 		return !pressure.Starved()
 	}
-	if urgency == piece.Idle {
-return pressure.Wait() < 600000
-}
 	return !pressure.Contended()
 }
 

@@ -96,7 +96,7 @@ func (d *Disk) Lend(off, length int64, use func(parts [][]byte, lasting bool)) (
 			l.parts, at = append(l.parts, zeros[:e.Offset-at]), e.Offset
 		}
 		next := min(e.End(), end)
-		l.parts, at = append(l.parts, loan.Plain[at-e.Offset:next-e.Offset]), next
+		l.parts, at = append(l.parts, loan.Read(at-e.Offset, next-e.Offset)), next
 	}
 	if at < end {
 		l.parts = append(l.parts, zeros[:end-at])
@@ -213,7 +213,7 @@ func (r read) fill(e index.Entry, loan resident.Loan) error {
 	if len(loan.Plain) != int(e.Length) {
 		return fmt.Errorf("piece %s holds %d bytes, but the image's index says %d", e.Ref.Name, len(loan.Plain), e.Length)
 	}
-	start := max(e.Offset, r.off)
-	copy(r.p[start-r.off:], loan.Plain[start-e.Offset:])
+	start, end := max(e.Offset, r.off), min(e.End(), r.off+int64(len(r.p)))
+	copy(r.p[start-r.off:], loan.Read(start-e.Offset, end-e.Offset))
 	return nil
 }

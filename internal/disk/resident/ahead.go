@@ -13,32 +13,28 @@ const (
 
 // expectation is what is known of a piece that the set lacks.
 type expectation struct {
-	claims   uint16 // by guests that are about to read it
-	likely bool
-	forLater bool   // later boots will read it too
-	decoded  bool   // the set has had it before
+	soon     bool // a guest is about to read it
+	forLater bool // later boots will read it
+	decoded  bool // the set has had it before
 }
 
 // urgency reports false for a piece that is not worth decoding ahead.
 func (e expectation) urgency() (piece.Urgency, bool) {
-	if e.claims > 0 {
+	if e.soon {
 		return piece.Soon, true
 	}
-	if e.likely {
-return piece.Idle, true
-}
 	return piece.Bulk, e.forLater
 }
 
 func (e expectation) tenure() tenure {
-	if e.forLater || e.decoded && e.claims == 0 {
+	if e.forLater || e.decoded && !e.soon {
 		return kept
 	}
 	return onProbation
 }
 
 // Expect says that guests will probably read these pieces, in this order. Each is decoded when it arrives or,
-// if the cache has it, in the background. Soon is one guest's claim on pieces that it is about to read, which take the place of others
+// if the cache has it, in the background. A piece that is wanted Soon takes the place of others,
 // unless the set thrashes. Bulk is for later boots: such pieces need room, and are then kept.
 // It returns the pieces that have yet to arrive.
 func (s *Set) Expect(refs []piece.Ref, urgency piece.Urgency) (missing []piece.Ref) {
@@ -53,7 +49,7 @@ func (s *Set) Expect(refs []piece.Ref, urgency piece.Urgency) (missing []piece.R
 		}
 		return has
 	})
-	if len(cached) > 0 && urgency != piece.Idle {
+	if len(cached) > 0 {
 		s.enqueue(cached, urgency)
 	}
 	return missing
@@ -65,13 +61,10 @@ func (s *Set) markExpected(absent, refs []piece.Ref, urgency piece.Urgency) []pi
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for i := range refs {
-		switch e := s.use(refs[i].Name, now); {
-		case e == nil:
+		if e := s.use(refs[i].Name, now); e == nil {
 			s.expect(refs[i].Name, urgency)
 			absent = append(absent, refs[i])
-		case urgency <= piece.Soon:
-			e.shelf.claims++
-		case urgency == piece.Bulk:
+		} else if urgency > piece.Soon {
 			e.shelf.tenure = kept
 		}
 	}
@@ -82,10 +75,8 @@ func (s *Set) markExpected(absent, refs []piece.Ref, urgency piece.Urgency) []pi
 func (s *Set) expect(name piece.Name, urgency piece.Urgency) {
 	expected, _ := s.expected.Get(name.Key())
 	if urgency <= piece.Soon {
-		expected.claims++
-	} else if urgency == piece.Idle {
-expected.likely = true
-} else {
+		expected.soon = true
+	} else {
 		expected.forLater = true
 	}
 	s.expected.Set(name.Key(), expected)

@@ -32,7 +32,7 @@ type shelf struct {
 	used    time.Duration
 	entries []*entry
 	tenure  tenure
-	claims  int // how often a guest was about to read one of its pieces
+	read atomic.Int64 // bytes, by all guests together
 	// givenAway says that a socket may still hold some of its pages, so they must not be written again.
 	givenAway bool
 }

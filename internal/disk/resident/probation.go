@@ -20,6 +20,7 @@ const (
 	passTime = 250 * time.Millisecond
 )
 
+var kSlack,kLo,kHi=float64(profile.Knob("SL",50))/100,int64(profile.Knob("LO",192))<<20,int64(profile.Knob("HI",256))<<20
 var kProb = profile.Knob("PROB",1)
 // AddGuest counts a guest among the set's readers, until remove is called.
 func (s *Set) AddGuest() (remove func()) {
@@ -27,8 +28,8 @@ func (s *Set) AddGuest() (remove func()) {
 	return func() { s.guests.Add(-1) }
 }
 
-// passedBy is how many guests have claimed the shelf's average piece.
-func (s *shelf) passedBy() float64 { return float64(s.claims) / float64(len(s.entries)) }
+// passes is how many times guests have read the shelf's average byte.
+func (s *shelf) passes() float64 { return float64(s.read.Load()) / float64(s.filled) }
 
 // spent returns the shelf on probation that a new one should replace, or nil if the set should grow instead.
 // It is the one that most guests have passed, and among equals the least recently used.
@@ -36,7 +37,7 @@ func (a *arena) spent(guests int64, now time.Duration) (victim *shelf) {
 	if kProb == 0 {
 return nil
 }
-	nearlyAll := float64(guests) - 0.25
+	nearlyAll := float64(guests) - kSlack
 	var held int64
 	var most float64
 	for _, s := range a.shelves {
@@ -47,11 +48,11 @@ return nil
 		if now-s.used < passTime || s.pins.Load() > 0 {
 			continue
 		}
-		if passed := min(s.passedBy(), nearlyAll); victim == nil || passed > most || passed == most && s.used < victim.used {
+		if passed := min(s.passes(), nearlyAll); victim == nil || passed > most || passed == most && s.used < victim.used {
 			victim, most = s, passed
 		}
 	}
-	if held >= guests*mostProbation || kProb == 1 && held >= guests*leastProbation && most == nearlyAll {
+	if held >= guests*kHi || kProb == 1 && held >= guests*kLo && most == nearlyAll {
 		return victim
 	}
 	return nil

@@ -21,9 +21,6 @@ const (
 
 // mayDecode reports whether a piece of that urgency is worth decoding now. It needs s.mu.
 func (s *Set) mayDecode(size int, urgency piece.Urgency, now time.Duration) bool {
-	if urgency == piece.Idle {
-return s.arena.mayGrow() && s.arena.held() < s.guests.Load()*180<<20
-}
 	if urgency <= piece.Soon {
 		return urgency == piece.Demand || now-s.lastThrashed > thrashTime
 	} else if s.arena.mayGrow() || s.arena.fits(size, kept) && !s.crowded(now) {

@@ -81,6 +81,14 @@ type Loan struct {
 	shelf   *shelf // nil if the set had no room for it
 }
 
+// Read returns a part of the piece, and counts it as read by a guest.
+func (l Loan) Read(from, to int64) []byte {
+	if l.shelf != nil {
+		l.shelf.read.Add(to - from)
+	}
+	return l.Plain[from:to]
+}
+
 // Return ends the loan.
 func (l Loan) Return() {
 	if l.shelf != nil {
@@ -251,9 +259,6 @@ func (s *Set) place(name piece.Name, size int, urgency piece.Urgency) *entry {
 	e := &entry{name: name}
 	e.decoding.Lock()
 	s.arena.current[t].add(e, size, now)
-if urgency != piece.Idle {
-	e.shelf.claims += max(1, int(expected.claims))
-}
 	s.expected.Set(name.Key(), expectation{forLater: expected.forLater, decoded: true})
 	s.pieces[name.Key()] = e
 	s.stats.Decoded += int64(size)

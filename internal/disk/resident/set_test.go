@@ -73,7 +73,7 @@ func (r *rig) borrow(ref piece.Ref) Loan {
 
 func (r *rig) check(ref piece.Ref, loan Loan) {
 	r.t.Helper()
-	if !bytes.Equal(loan.Plain, r.stored[ref.Name][1:]) {
+	if !bytes.Equal(loan.Read(0, int64(len(loan.Plain))), r.stored[ref.Name][1:]) {
 		r.t.Fatal("wrong bytes")
 	}
 }

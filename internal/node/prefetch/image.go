@@ -182,9 +182,6 @@ func (m *Image) releaseBulk(g *guide, read int64) {
 	batch := within(g.hot[m.bulkNext:], read+m.lead()-m.bulkSize)
 	m.bulkNext, m.bulkSize = m.bulkNext+len(batch), m.bulkSize+storedSize(batch)
 	if len(batch) > 0 {
-if profile.Knob("EARLY",0) > 0 {
-m.Decode(batch, piece.Idle)
-}
 		m.Swarm.Prefetch(m.tag, batch, piece.Bulk)
 	}
 	m.bulkDue.Store(read + m.lead()/8)
