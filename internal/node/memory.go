@@ -1,12 +1,6 @@
 package node
 
 import (
-"unsafe"
-"syscall"
-"os"
-"fmt"
-"time"
-"swarmboot/internal/image/profile"
 	"swarmboot/internal/disk/resident"
 	"swarmboot/internal/image/piece"
 	"swarmboot/internal/image/store"
@@ -29,8 +23,6 @@ func (n *Node) divideMemory() cache.Config {
 	n.onClose(func() error { n.decoded.Close(); return nil })
 	goruntime.FollowCollections(n.ctx, n.decoded.HeedLimit) // each may raise what the heap can reach
 	n.tasks.Go(func() { n.memory.Run(n.ctx, n.decoded) })
-	go func(){ for os.Getenv("DBG")!=""{time.Sleep(300*time.Millisecond); if s:=n.decoded.Stats(); n.decoded.InUse() {os.WriteFile(fmt.Sprint(os.Getenv("DBG"),".",os.Getpid()),fmt.Appendln(nil,os.Args[0],s.Bytes>>20,s.Decoded>>20,s.Late>>20),0o644)}}}()
-	go func(){ for os.Getenv("KTHP")!=""{time.Sleep(500*time.Millisecond); a:=uintptr(unsafe.Pointer(n))&^(2<<20-1); for i:=-40;i<64;i++{ syscall.Syscall(syscall.SYS_MADVISE,a+uintptr(i*2<<20),2<<20,25)}}}()
 	return cache.Config{
 		FS: vfs.OS, Dir: n.path("cache"), Limit: n.config.CacheLimit, Precedence: &n.precedence, Log: n.log,
 		MaxPieces: int(budget.Index() / cache.PieceCost), Buffer: budget.Buffer(), Slabs: &n.memory.Slabs,
@@ -42,13 +34,12 @@ func (n *Node) divideMemory() cache.Config {
 // and steering will ask for each piece just before it is read. On a starved host even that would only hold up the links.
 // journal/warm-storm.md has the figures.
 func affordsDecoding(urgency piece.Urgency) bool {
-	if urgency <= piece.Soon && kAff > 0 {
+	if urgency <= piece.Soon {
 		return !pressure.Starved()
 	}
 	return !pressure.Contended()
 }
 
-var kAff = profile.Knob("AFF",1)
 // heardOfImages takes the origins' list.
 func (n *Node) heardOfImages(all []store.Record) {
 	var largest int64

@@ -32,7 +32,7 @@ type shelf struct {
 	used    time.Duration
 	entries []*entry
 	tenure  tenure
-	read atomic.Int64 // bytes, by all guests together
+	read    atomic.Int64 // bytes, by all guests together
 	// givenAway says that a socket may still hold some of its pages, so they must not be written again.
 	givenAway bool
 }

@@ -35,9 +35,9 @@ func (r *rig) pass(refs []piece.Ref) (decoded int) {
 }
 
 func TestMemoryIsReusedOnceEveryGuestHasPassed(t *testing.T) {
-	withGuests(t, 1, leastProbation+40<<20, func(r *rig, boot []piece.Ref) {
+	withGuests(t, 1, allowance+20<<20, func(r *rig, boot []piece.Ref) {
 		r.pass(boot)
-		if r.backed() != leastProbation {
+		if r.backed() != allowance {
 			r.t.Errorf("one boot took %d MiB", r.backed()>>20)
 		}
 		r.read(boot)
@@ -48,30 +48,33 @@ func TestMemoryIsReusedOnceEveryGuestHasPassed(t *testing.T) {
 }
 
 func TestPiecesWaitForTheGuestThatIsBehind(t *testing.T) {
-	withGuests(t, 2, 2*leastProbation+40<<20, func(r *rig, boot []piece.Ref) {
+	withGuests(t, 2, 2*allowance+20<<20, func(r *rig, boot []piece.Ref) {
 		early, common := boot[:20*perSlab], boot[20*perSlab:]
 		r.pass(early)
 		for step := range slices.Chunk(common, 10*perSlab) {
 			r.pass(step)
 			r.pass(step)
 		}
-		if again := r.pass(early); again > 0 || r.backed() != 2*leastProbation {
+		if again := r.pass(early); again > 0 || r.backed() != 2*allowance {
 			r.t.Errorf("the second guest had %d pieces decoded again, in %d MiB", again, r.backed()>>20)
 		}
 	})
 }
 
-func TestAGuestThatNeverComesHoldsBoundedMemory(t *testing.T) {
-	withGuests(t, 2, 2*mostProbation+10<<20, func(r *rig, boot []piece.Ref) {
+func TestPiecesThatAGuestReadsAgainAndAgainAreKept(t *testing.T) {
+	withGuests(t, 1, allowance+20<<20, func(r *rig, boot []piece.Ref) {
+		busy := boot[:2*perSlab]
+		r.read(busy)
+		r.read(busy)
 		r.pass(boot)
-		if r.backed() != 2*mostProbation {
-			r.t.Errorf("the set took %d MiB", r.backed()>>20)
+		if late := r.read(busy); late > 0 {
+			r.t.Errorf("%d pieces were decoded again", late)
 		}
 	})
 }
 
 func TestPiecesForLaterBootsAreKeptEvenIfTheyWereNotDecodedInTime(t *testing.T) {
-	withGuests(t, 1, leastProbation+40<<20, func(r *rig, boot []piece.Ref) {
+	withGuests(t, 1, allowance+20<<20, func(r *rig, boot []piece.Ref) {
 		r.pass(boot)
 		r.Expect(boot, piece.Bulk)
 		r.pass(boot)

@@ -18,6 +18,11 @@ const (
 	maxLiveImages, maxCounted = 16, 2 * MaxBootPieces
 	// Only maxScouts guests of an image are counted at a time, so a larger farm costs no more. One that is silent for scoutTime is replaced.
 	maxScouts, scoutTime = 64, 5 * time.Second
+	// A piece is listed once leastQuorum guests have read it, and one more for every guestsPerVote: the more guests there are,
+	// the more of their private reads meet by chance.
+	leastQuorum, guestsPerVote = 2, 20
+	// A listed piece is hot once over one in hotShare guests have read it. A plan asks for half, but these boots are not over.
+	hotShare = 4
 )
 
 // Offsets are those of a Boot, with its compact form in JSON.
@@ -146,8 +151,8 @@ func (p *liveProfile) scout(guest uint64, now time.Time) *scout {
 	return p.scouts[guest]
 }
 
-// quorum is how many readers tell a shared piece from a private one. The more guests there are, the more of them meet by chance.
-func (p *liveProfile) quorum() int { return leastQuorum + p.guests/20 }
+// quorum is how many readers tell a shared piece from a private one.
+func (p *liveProfile) quorum() int { return leastQuorum + p.guests/guestsPerVote }
 
 func (p *liveProfile) count(s *scout, offset int64) {
 	counted, known := p.pieces[offset]

@@ -33,8 +33,8 @@ func TestGuestsThatPartWaysLeaveSeparateRuns(t *testing.T) {
 	live.hear(atBlocks(1, 2), 1, 2, 3, 4)
 	live.hear(atBlocks(10), 1, 2)
 	live.hear(atBlocks(20), 3, 4)
-	live.hear(atBlocks(99), 1)
-	live.hear(atBlocks(11), 2, 1)
+	live.hear(atBlocks(99), 2)
+	live.hear(atBlocks(11), 1, 2)
 	news := live.hear(atBlocks(21), 4, 3)
 	if !slices.Equal(news.Listed, atBlocks(1, 2, 10, 20, 11, 21)) || !slices.Equal(news.Back, []uint32{0, 1, 1, 0, 2, 2}) {
 		t.Errorf("%+v", news)
@@ -61,8 +61,8 @@ func TestPrivateReadsOfALargeFarmAreSeldomListed(t *testing.T) {
 		const pieces = 50_000
 		var live Live
 		random := rand.New(rand.NewPCG(1, 1))
-		for guest := range uint64(1000) {
-			for range pieces / 100 {
+		for range pieces / 100 {
+			for guest := range uint64(1000) {
 				live.hear(atBlocks(random.Int64N(pieces)), guest)
 			}
 		}

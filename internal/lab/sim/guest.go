@@ -13,12 +13,12 @@ type Boot struct {
 	// VM, unless 0, is shared by boots on one host that stand for one guest's reads in flight.
 	VM    uint32
 	Start time.Duration
-	// Image, unless 0, is shared by boots with the same Plan, Expected and Idle, which a host then asks for once.
+	// Image, unless 0, is shared by boots with the same Plan and Idle, which a host then asks for once.
 	Image int
 	// Plan is prefetched from the start.
 	Plan []piece.Ref
-	// Expected is what else other hosts will want, and Idle is fetched when links are idle.
-	Expected, Idle []piece.Ref
+	// Idle is fetched when links are idle.
+	Idle []piece.Ref
 	// Next returns the guest's next read. The read's slices stay valid until the next call.
 	Next func() (Read, bool)
 }
@@ -70,8 +70,6 @@ func (g *guest) resume() {
 		return
 	}
 	g.host.images[g.Image] = g.Image != 0
-	g.host.sched.Expect(g.Plan)
-	g.host.sched.Expect(g.Expected)
 	g.host.sched.Prefetch(0, g.Plan, piece.Bulk)
 	if len(g.Idle) > 0 {
 		g.host.sched.Prefetch(0, g.Idle, piece.Idle)

@@ -19,8 +19,8 @@ type guide struct {
 	policy  *prefetch.Image
 	opening sim.Boot // what a host asks for when its first guest attaches
 
-	expected, soon, bulk, idle []piece.Ref
-	opened                     chan struct{} // gets a token with the last of the opening requests
+	soon, bulk, idle []piece.Ref
+	opened           chan struct{} // gets a token with the last of the opening requests
 }
 
 // newGuide lets the policy make its opening requests, and then stops its goroutines.
@@ -34,7 +34,7 @@ func newGuide(ctx context.Context, m *image, plan piece.Ref) (*guide, error) {
 	case <-ctx.Done():
 	}
 	g.policy.Close()
-	g.opening = sim.Boot{Plan: append(g.soon, g.bulk...), Expected: g.expected, Idle: g.idle}
+	g.opening = sim.Boot{Plan: append(g.soon, g.bulk...), Idle: g.idle}
 	g.soon, g.bulk = nil, nil
 	return g, ctx.Err()
 }
@@ -54,9 +54,8 @@ func (g *guide) Prefetch(_ uint64, refs []piece.Ref, urgency piece.Urgency) {
 	}
 }
 
-func (g *guide) Expect(refs []piece.Ref) { g.expected = g.renamed(g.expected, refs) }
-func (*guide) Forget(uint64)             {}
-func (*guide) Has(piece.Name) bool       { return false }
+func (*guide) Forget(uint64)       {}
+func (*guide) Has(piece.Name) bool { return false }
 
 func (g *guide) renamed(list, refs []piece.Ref) []piece.Ref {
 	for _, ref := range refs {

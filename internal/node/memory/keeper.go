@@ -21,6 +21,8 @@ const (
 	// firstBoot is the slabs that two Linux guests' first boot takes, for decoded and stored pieces. A host that holds as much
 	// has booted, and needs only nextRelease more. Further ready slabs would be held in vain.
 	firstBoot, nextRelease = 896 << 20, 192 << 20
+	// Within settleTime of a boot, the cache has written its new pieces and freed their slabs, which need no touching.
+	settleTime = 2 * time.Second
 	// slabsPerLook is how many slabs are made ready or taken between two looks at the machine, which take 0.1 ms.
 	slabsPerLook = 8
 	// reserved is never shared out, since unwritten pieces can take that many slabs before decoded ones make way.
@@ -35,6 +37,7 @@ type Keeper struct {
 	largest   atomic.Int64 // image
 	unwritten atomic.Int64
 	divided   atomic.Int64 // the slabs that were taken at the last division
+	usedAt    time.Time    // when Run last saw guests read
 	// These are the functions of similar names, except in tests.
 	measure   func() usage
 	contended func() bool
@@ -115,7 +118,7 @@ func (k *Keeper) Run(ctx context.Context, decoded Decoded) {
 
 // extendRunway touches the next few slabs even on a busy host. They are about to be taken, and no guest or link should wait for that.
 func (k *Keeper) extendRunway() {
-	for _, ready := k.Slabs.Bytes(); os.Getenv("KRUN") != "0" && ready < slab.Runway && k.Slabs.Prepare(); {
+	for _, ready := k.Slabs.Bytes(); ready < slab.Runway && k.Slabs.Prepare(); {
 		_, ready = k.Slabs.Bytes()
 	}
 }
@@ -123,13 +126,16 @@ func (k *Keeper) extendRunway() {
 // prepare returns when to try again. Processors come and go faster than memory and guests do.
 func (k *Keeper) prepare(ctx context.Context, decoded Decoded) time.Duration {
 	const forProcessor, forOthers = 200 * time.Millisecond, time.Second
+	if decoded.InUse() {
+		k.usedAt = time.Now()
+	}
 	for made := 0; ctx.Err() == nil; made++ {
 		if made%slabsPerLook == 0 {
 			if _, plenty := k.divide(); !plenty {
 				break
 			}
 		}
-		if !k.Slabs.Lacks() || decoded.InUse() {
+		if !k.Slabs.Lacks() || decoded.InUse() || time.Since(k.usedAt) < settleTime {
 			break
 		}
 		if k.contended() {

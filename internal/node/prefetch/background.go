@@ -36,7 +36,6 @@ func (m *Image) background(ctx context.Context) {
 		}, nil)
 		pages = within(pages, min(idleIndex, m.CacheLimit/16))
 		eager := within(pages, eagerIndex)
-		m.Swarm.Expect(pages)
 		m.Swarm.Prefetch(m.tag, eager, piece.Bulk)
 		m.Swarm.Prefetch(m.tag, pages[len(eager):], piece.Idle)
 		if err == nil || !retry.Sleep(ctx, retryAfter) {

@@ -26,7 +26,6 @@ type fakeSwarm struct {
 	got       [piece.Urgencies][]piece.Ref
 	calls     int
 	guesses   int
-	expected  map[piece.Name]bool
 	held      map[piece.Name]bool
 	forgotten int
 	down      bool
@@ -37,7 +36,7 @@ type fakeSwarm struct {
 }
 
 func newFakeSwarm() *fakeSwarm {
-	return &fakeSwarm{pieces: map[piece.Name][]byte{}, expected: map[piece.Name]bool{}, held: map[piece.Name]bool{}, room: 1 << 30}
+	return &fakeSwarm{pieces: map[piece.Name][]byte{}, held: map[piece.Name]bool{}, room: 1 << 30}
 }
 
 func (s *fakeSwarm) Get(ctx context.Context, ref piece.Ref, need piece.Need) ([]byte, error) {
@@ -69,14 +68,6 @@ func (s *fakeSwarm) Forget(uint64) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.forgotten++
-}
-
-func (s *fakeSwarm) Expect(refs []piece.Ref) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	for _, ref := range refs {
-		s.expected[ref.Name] = true
-	}
 }
 
 func (s *fakeSwarm) Renew(name piece.Name) bool { return s.Has(name) }

@@ -93,10 +93,15 @@ func (g *Guest) forget() {
 	}
 }
 
-func (g *Guest) prefetch(batch []piece.Ref, u piece.Urgency) {
+// prepare has pieces fetched and decoded that the guest is about to read.
+func (g *Guest) prepare(batch []piece.Ref) {
 	g.batch = within(batch, g.image.lead())
-	if len(g.batch) > 0 {
-		g.image.prepare(g.tag, g.batch, u)
+	if len(g.batch) == 0 {
+		return
+	}
+	missing := g.image.Decode(g.batch, piece.Soon)
+	if len(missing) > 0 {
+		g.image.Swarm.Prefetch(g.tag, missing, piece.Soon)
 	}
 }
 
@@ -143,7 +148,7 @@ func (g *Guest) followPlan(e index.Entry) bool {
 	}
 	place, planned := guide.places[e.Ref.Name.Key()]
 	if planned {
-		g.prefetch(g.steer.follow(g.batch[:0], int(place)), piece.Soon)
+		g.prepare(g.steer.follow(g.batch[:0], int(place)))
 	}
 	return planned
 }
@@ -161,10 +166,10 @@ func (g *Guest) followFarm(e index.Entry) bool {
 		g.track = tracking{runs: runs}
 	}
 	batch, known := g.track.follow(g.batch[:0], e.Ref.Name)
-	g.prefetch(batch, piece.Soon)
+	g.prepare(batch)
 	if known {
-g.ahead.detour = kDet
-}
+		g.ahead.detour = detourPieces
+	}
 	return known
 }
 
@@ -177,8 +182,8 @@ func (g *Guest) piecesOf(batch []piece.Ref, x extent) []piece.Ref {
 	g.entries, _ = g.image.Index.TryLookup(g.entries[:0], x.start, x.end-x.start)
 	for _, e := range g.entries {
 		if e.Offset >= x.start {
-batch = append(batch, e.Ref)
-}
+			batch = append(batch, e.Ref)
+		}
 	}
 	return batch
 }

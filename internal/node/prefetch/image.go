@@ -30,8 +30,6 @@ type Swarm interface {
 	Prefetch(tag uint64, refs []piece.Ref, u piece.Urgency)
 	// Forget drops the prefetches still queued under tag.
 	Forget(tag uint64)
-	// Expect says that other hosts will want these pieces too.
-	Expect(refs []piece.Ref)
 	Has(name piece.Name) bool
 }
 
@@ -93,7 +91,7 @@ func New(c Config) *Image {
 	ctx, stop := context.WithCancel(context.Background())
 	m := &Image{Config: c, tag: tags.Add(1), stop: stop, planned: make(chan struct{}), inUse: make(chan struct{}, 1), attached: make(chan struct{}, 1)}
 	m.unreported = newUnreported()
-	if c.Exchange != nil && kLearn > 0 {
+	if c.Exchange != nil {
 		m.workers.Go(func() { m.learn(ctx) })
 	}
 	m.workers.Go(func() {
@@ -115,14 +113,6 @@ func (m *Image) Close() {
 	m.stop()
 	m.workers.Wait()
 	m.Swarm.Forget(m.tag)
-}
-
-// prepare has pieces fetched and decoded.
-func (m *Image) prepare(tag uint64, refs []piece.Ref, u piece.Urgency) {
-	missing := m.Decode(refs, u)
-	if len(missing) > 0 {
-		m.Swarm.Prefetch(tag, missing, u)
-	}
 }
 
 // lead is how far, in stored bytes, prefetch may run ahead of a guest.
@@ -152,13 +142,10 @@ func (m *Image) seekPlanForLaterGuests(ctx context.Context) {
 }
 
 func (m *Image) fetchPlan(ctx context.Context) error {
-	m.Swarm.Expect([]piece.Ref{m.Plan})
 	head, err := profile.FetchHead(ctx, m.Swarm, m.Plan)
 	if err != nil {
 		return err
 	}
-	m.Swarm.Expect(head.Pages)
-	m.Swarm.Expect(head.First)
 	m.Swarm.Prefetch(m.tag, head.Pages, piece.Soon)
 	if !m.Idle {
 		m.Swarm.Prefetch(m.tag, within(head.First, m.lead()), piece.Bulk)
@@ -168,7 +155,6 @@ func (m *Image) fetchPlan(ctx context.Context) error {
 		return err
 	}
 	g := newGuide(plan)
-	m.Swarm.Expect(g.order)
 	if m.guide.CompareAndSwap(nil, g) && !m.Idle {
 		m.releaseBulk(g, 0)
 	}

@@ -11,15 +11,12 @@ import (
 	"swarmboot/internal/image/profile"
 )
 
-func TestTheHotSetIsQueuedAtOnceAndAllOfThePlanIsExpected(t *testing.T) {
+func TestTheHotSetIsQueuedAtOnce(t *testing.T) {
 	scenario(t, func(f *fixture) {
 		hot := slices.Concat(count(500, 700), count(0, 100))
 		f.plan(count(0, 1000), hot)
 		f.start()
 		f.want(piece.Bulk, hot)
-		if !f.expected[f.entries[999].Ref.Name] || f.expected[f.entries[1000].Ref.Name] {
-			f.Error("Expect does not match the plan")
-		}
 	})
 }
 

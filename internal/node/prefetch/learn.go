@@ -98,14 +98,13 @@ func (m *Image) learn(ctx context.Context) {
 // learner is the state of the goroutine that follows the live profile.
 type learner struct {
 	*Image
-	known   profile.Cursor
-	hotSize int64 // the stored bytes that this epoch has had prefetched
+	known profile.Cursor
 }
 
 // adopt takes up all of the news, or none.
 func (l *learner) adopt(ctx context.Context, news profile.News) error {
 	if news.Epoch != l.known.Epoch {
-		l.known, l.hotSize = profile.Cursor{Epoch: news.Epoch}, 0
+		l.known = profile.Cursor{Epoch: news.Epoch}
 		l.runs.Store(newRuns())
 	}
 	listed, err := l.piecesAt(ctx, news.Listed)
@@ -121,15 +120,12 @@ func (l *learner) adopt(ctx context.Context, news profile.News) error {
 	}
 	l.known.Listed += uint32(len(listed))
 	l.known.Hot += uint32(len(hot))
-	hot = within(hot, l.lead()-l.hotSize)
+	hot = within(hot, l.lead())
 	if len(hot) > 0 {
-		l.hotSize += storedSize(hot)
-		l.Swarm.Prefetch(l.tag|uint64(kGuess)<<63, hot, piece.Bulk)
+		l.Swarm.Prefetch(l.tag|piece.Guess, hot, piece.Bulk)
 	}
 	return nil
 }
-
-var kGuess, kLearn = profile.Knob("GUESS", 1), profile.Knob("LEARN", 1)
 
 var errBadNews = errors.New("the live profile does not fit the image")
 

@@ -1,10 +1,6 @@
 package prefetch
 
 import "swarmboot/internal/image/index"
-import "swarmboot/internal/image/profile"
-var kDet,kRem,kFirst,kWin=profile.Knob("D",4),profile.Knob("R",0),uint8(profile.Knob("F",8)),uint8(profile.Knob("W",96))
-func kb(n string, d int) int64 { return int64(profile.Knob(n,d))<<10 }
-var kSure0,kSureG,kSureMax,kLost,kGain,kMax=kb("S0",0),kb("SG",8)>>10,kb("SM",128),kb("L",256),kb("G",8)>>10,kb("M",1024)
 
 // Sizes are in plain bytes.
 const (
@@ -12,6 +8,8 @@ const (
 	streamSlack = 128 << 10 // a read this close to a stream belongs to it: about two pieces
 	maxWindow   = 1 << 20   // wider ones fetched more in vain, and were slower: see journal/resident-pieces.md
 	nearWindow  = 512 << 10 // the part of a window that is urgent; making all of it urgent was slower
+	// A quarter of a window is never read. So only as much is decoded as the stream has read, up to likelyWindow.
+	likelyWindow = 128 << 10
 
 	// A guest is lost while the plan lacks over lostShare of about its last lostMemory pieces. Remembering 128 changed nothing.
 	lostShare  = 0.4
@@ -24,6 +22,8 @@ const (
 	// strayAllowance is how much more a stream must read before anything follows, if the guest is not lost.
 	// Its reads are then probably private, and all waste crosses the origins' link.
 	strayAllowance = 256 << 10
+	// A guest that leaves a run of the live profile is not lost before its detourPieces-th piece elsewhere, for the same reason.
+	detourPieces = 4
 )
 
 // extent is a range of the image. It is empty unless start < end.
@@ -33,7 +33,7 @@ type extent struct{ start, end int64 }
 type stream struct {
 	extent       // read or prefetched
 	urgent int64 // where the last near extent ended
-	sure int64 // where the last sure extent ended
+	likely int64 // where the last likely extent ended
 	hits   int64 // bytes read there, the first piece aside
 	remote bool  // it began outside every other stream's district
 }
@@ -42,7 +42,7 @@ type stream struct {
 type readAhead struct {
 	streams []stream // latest first
 	offPlan float64  // the share of recent pieces that the plan lacked
-	detour int
+	detour  int      // how many more pieces count as strays from a run of the live profile
 	guided  bool     // the plan has known some piece
 }
 
@@ -55,36 +55,36 @@ func (r *readAhead) note(planned bool) {
 	}
 }
 
-// next returns what to prefetch after e. Each end moves only in steps of a quarter of its reach, which makes batches.
-func (r *readAhead) next(e index.Entry) (near, far, sure extent) {
+// next returns what to prefetch after e, and the part of it that is worth decoding.
+// Each end moves only in steps of a quarter of its reach, which makes batches.
+func (r *readAhead) next(e index.Entry) (near, far, likely extent) {
 	s := r.streamOf(e)
 	window := min(2*max(0, s.hits-strayAllowance), maxWindow)
 	r.detour = max(0, r.detour-1)
-	if (r.detour == 0 || kRem > 0 && !s.remote) && r.offPlan > lostShare && (!s.remote || !r.guided) {
-		window = min(kLost+s.hits*kGain/8, kMax)
+	if r.detour == 0 && r.offPlan > lostShare && (!s.remote || !r.guided) {
+		window = min(lostWindow+s.hits, maxWindow)
 	}
-	reach := min(window, nearWindow)
-	if s.urgent < e.End() || s.urgent > e.End()+nearWindow {
-		s.urgent = e.End()
-	}
-	if s.urgent < e.End()+reach*3/4 {
-		near = extent{s.urgent, e.End() + reach}
-		s.urgent = near.end
-	}
+	near = advance(&s.urgent, e.End(), min(window, nearWindow))
+	likely = advance(&s.likely, e.End(), min(window, s.hits, likelyWindow))
 	s.end = max(s.end, s.urgent)
 	if s.end < e.End()+window*3/4 {
 		far = extent{s.end, e.End() + window}
 		s.end = far.end
 	}
 	s.start = min(s.start, e.Offset)
-	if s.sure < e.End() || s.sure > e.End()+nearWindow {
-		s.sure = e.End()
+	return near, far, likely
+}
+
+// advance moves a mark to reach bytes past a read's end, and returns what it passed. A mark that the guest has left starts again.
+func advance(mark *int64, end, reach int64) (passed extent) {
+	if *mark < end || *mark > end+nearWindow {
+		*mark = end
 	}
-	if reach := min(reach, kSure0+s.hits*kSureG/8, kSureMax); s.sure < e.End()+reach*3/4 {
-		sure = extent{s.sure, e.End() + reach}
-		s.sure = sure.end
+	if *mark < end+reach*3/4 {
+		passed = extent{*mark, end + reach}
+		*mark = passed.end
 	}
-	return near, far, sure
+	return passed
 }
 
 // streamOf moves e's stream to the front. A new one pushes out the oldest.

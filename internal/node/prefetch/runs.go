@@ -9,7 +9,7 @@ import (
 
 // firstWindow is how many pieces follow a guest's first read in a run. A run rests on a few guests, who may have another job,
 // so the window doubles up to steerWindow only as this guest keeps to it.
-const firstWindow = 12
+const firstWindow = 8
 
 // runs is a host's copy of the live profile's order: chains of pieces that guests have read one after another.
 // It only grows, and is safe for concurrent use.
@@ -54,8 +54,8 @@ func (t *tracking) follow(batch []piece.Ref, name piece.Name) ([]piece.Ref, bool
 		return batch, false
 	}
 	t.windows = append(t.windows, make([]uint8, len(t.pieces)-len(t.windows))...)
-	t.windows[place] = max(t.windows[place], kFirst/2)
-	window := min(2*t.windows[place], kWin)
+	t.windows[place] = max(t.windows[place], firstWindow/2)
+	window := min(2*t.windows[place], steerWindow)
 	for ahead, next := uint8(0), t.next[place]; ahead < window && next != 0; ahead, next = ahead+1, t.next[next] {
 		if len(batch) == 0 && ahead >= window/2 { // waiting until a piece this near is wanted makes batches
 			break

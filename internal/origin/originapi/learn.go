@@ -7,9 +7,6 @@ import (
 	"swarmboot/internal/image/profile"
 )
 
-// learnTimeout is short, since news of a storm is soon stale.
-const learnTimeout = time.Second
-
 // Lesson answers a profile.Report.
 type Lesson struct {
 	profile.News
@@ -25,7 +22,7 @@ func (c *Client) Learn(ctx context.Context, report profile.Report) (profile.News
 			continue
 		}
 		var lesson Lesson
-		attempt, cancel := context.WithTimeout(ctx, learnTimeout)
+		attempt, cancel := briefly(ctx, origin)
 		lesson, err = call[Lesson](attempt, c, origin, PathLearn, report)
 		cancel()
 		if err == nil {

@@ -1,7 +1,6 @@
 package link
 
 import (
-"swarmboot/internal/image/profile"
 	"context"
 	"crypto/tls"
 	"net"
@@ -37,13 +36,12 @@ func (c *Courier) NewCaller(toOrigin bool) *Caller {
 	return caller
 }
 
-var kAsk, kUp = piece.Urgency(profile.Knob("ASK",0)), piece.Urgency(profile.Knob("UP",0))
 // Send queues a copy of a message. It never blocks. Prefetch leaves together with whatever the arriving pieces cause.
 func (c *Caller) Send(m *wire.Message) {
 	if !c.out.put(m) {
 		return
 	}
-	if m.Kind == wire.Got || m.Urgency > kAsk {
+	if m.Kind == wire.Got || m.Urgency != piece.Demand {
 		c.out.wake()
 	} else if e := c.exchange.Load(); e == nil || !c.courier.takes(e) {
 		c.out.wakeWriter() // the reader may have many pieces to check first

@@ -141,7 +141,7 @@ func (c *Client) Upload(ref piece.Ref, urgency piece.Urgency, guest wire.Guest, 
 	s := c.server
 	s.mu.Lock()
 	// A piece that is asked for just now is written by the link's reader, with the others that it finds.
-	c.carried = urgency <= kUp && data != nil && s.courier.takes(c.exchange)
+	c.carried = urgency == piece.Demand && data != nil && s.courier.takes(c.exchange)
 	queued := c.queue.Push(sendqueue.Item{Ref: ref, Urgency: urgency, Guest: guest, Data: data, Asked: s.now() - ago, Origin: forOrigin})
 	c.carried = false
 	s.watchStalls()

@@ -1,7 +1,6 @@
 package link
 
 import (
-"bufio"
 	"io"
 	"net"
 	"os"
@@ -28,7 +27,6 @@ type socket struct {
 	net.Conn
 	raw   syscall.RawConn // nil until adopt, and for a connection that is no real socket
 	onDry func()
-br *bufio.Reader
 
 	mu    sync.Mutex // guards the rest, and is held while a write waits for the kernel
 	batch *[]byte    // nil unless gathering; set until all of it is sent
@@ -63,15 +61,7 @@ func (s *socket) failure(op string, errno syscall.Errno) error {
 	return &net.OpError{Op: op, Net: "tcp", Source: s.LocalAddr(), Addr: s.RemoteAddr(), Err: os.NewSyscallError(op, errno)}
 }
 
-var kBuf = os.Getenv("KBUF") != ""
-type rd struct{*socket}
-func (r rd) Read(p []byte) (int,error) {return r.read(p)}
 func (s *socket) Read(p []byte) (n int, err error) {
-if !kBuf {return s.read(p)}
-if s.br==nil {s.br=bufio.NewReaderSize(rd{s},128<<10)}
-return s.br.Read(p)
-}
-func (s *socket) read(p []byte) (n int, err error) {
 	if s.raw == nil {
 		if s.onDry != nil {
 			s.onDry()

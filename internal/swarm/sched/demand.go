@@ -76,7 +76,6 @@ func (s *Scheduler) Want(ref piece.Ref, need Need, r Reader) {
 		s.advance(f)
 		return
 	}
-	s.lastDemand = s.now
 	f, sh := s.fetchFor(ref, queued, 0), s.shareOf(s.firstGuest+wire.Guest(need.Guest))
 	f.readers = append(f.readers, reader{r, s.now})
 	if f.demanded() || len(sh.queue) == 0 && s.mayStart(sh) {

@@ -59,9 +59,6 @@ func (s *Scheduler) serve(c Client, m *wire.Message) {
 		refuse(c, m.Name, "") // the route's next host may have time for it
 		return
 	}
-	if m.Urgency == piece.Demand && m.Mode == wire.Routed {
-		s.needed(c, m.Ref())
-	}
 	if s.world.Has(m.Name) {
 		c.Upload(m.Ref(), m.Urgency, m.Guest, nil, 0, 0)
 		return

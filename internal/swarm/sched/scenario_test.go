@@ -159,8 +159,6 @@ func (s *stage) do(st step) error {
 		s.sched.SetYield(map[string]Yield{"nobody": ToNobody, "guests": ToOwnGuests, "storm": ToStorm, "trickle": Trickle}[rest[0]])
 	case "forget":
 		s.sched.Forget(uint64(st.number("tag", 0)))
-	case "expect":
-		s.sched.Expect(refs)
 	case "want":
 		need := Need{Urgency: urgency, Guest: uint32(st.number("guest", 1)), Since: s.now - st.duration("ago", "0s")}
 		for _, ref := range refs {
@@ -183,7 +181,7 @@ func (s *stage) do(st step) error {
 }
 
 var kinds = map[string]wire.Kind{
-	"ask": wire.Ask, "promote": wire.Promote, "cancel": wire.Cancel, "ping": wire.Ping, "subscribe": wire.Subscribe, "have": wire.Have, "hot": wire.Hot,
+	"ask": wire.Ask, "promote": wire.Promote, "cancel": wire.Cancel, "ping": wire.Ping, "subscribe": wire.Subscribe, "have": wire.Have,
 }
 
 // hear gives the scheduler a peer's message, once for each piece.
@@ -204,7 +202,7 @@ func (s *stage) hear(a *actor, what string, refs []piece.Ref, st step) error {
 			Urgency: piece.Urgency(st.choice(urgencies)), Mode: wire.Mode(st.choice(modes)),
 			Guest: wire.Guest(st.number("guest", 0)), Rank: grid.Rank(st.number("rank", 255)),
 		}
-		if m.Kind == wire.Have || m.Kind == wire.Hot {
+		if m.Kind == wire.Have {
 			s.sched.Received(a.addr, &m)
 		} else {
 			s.sched.Requested(a, &m)

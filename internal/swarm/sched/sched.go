@@ -97,13 +97,10 @@ type Scheduler struct {
 	reported         time.Duration // reportedQueue, likewise
 	distances        distances     // likewise
 	ownLink          ownLink
-	lastDemand       time.Duration // when this host's guests last missed a piece
 
 	relayed     map[Client]int // how many waiters each client has
 	subscribers []Client
 	holders     recent.Map[[2]uint32] // by piece key: the numbers of two peers that advertised it
-	expected    recent.Map[struct{}]  // the keys of pieces that a plan lists
-	needs       recent.Map[uint8]     // by piece key: how many hosts have needed it
 	counts      Counts
 }
 
@@ -128,13 +125,10 @@ func New(config Config, world World) *Scheduler {
 		firstGuest: wire.Guest(xxh3.HashString(config.Self)),
 		relayed:    map[Client]int{},
 
-		// A boot reads about 10,000 pieces, so these remember a dozen different boots, and three. What they forget costs only time.
-		holders:    recent.Map[[2]uint32]{Limit: 128 << 10},
-		expected:   recent.Map[struct{}]{Limit: 128 << 10},
-		needs:      recent.Map[uint8]{Limit: 32 << 10},
-		window:     window{bytes: initialWindow},
-		lastDemand: never,
-		ownLink:    ownLink{shortAt: never},
+		// A boot reads about 10,000 pieces, so this remembers a dozen different boots. What it forgets costs only time.
+		holders: recent.Map[[2]uint32]{Limit: 128 << 10},
+		window:  window{bytes: initialWindow},
+		ownLink: ownLink{shortAt: never},
 	}
 	for _, addr := range slices.Compact(slices.Sorted(slices.Values(config.Origins))) {
 		p := s.peer(addr)
@@ -173,8 +167,6 @@ func (s *Scheduler) Received(addr string, m *wire.Message) {
 		s.refused(p, m.Name, m.Addr)
 	case wire.Have:
 		s.advertised(p, m.Keys)
-	case wire.Hot:
-		s.heardHot(p, m.Ref())
 	default:
 	}
 }

@@ -251,8 +251,6 @@ func (a *actor) Send(m *wire.Message) {
 	switch m.Kind {
 	case wire.Refuse:
 		a.note(m.Name, "refuse %s, naming %s", a.addr, cmp.Or(m.Addr, "nobody"))
-	case wire.Hot:
-		a.note(m.Name, "tell %s what is hot", a.addr)
 	case wire.Pong:
 		a.note(m.Name, "answer %s's ping: relaying %d", a.addr, m.Size)
 	default:

@@ -26,13 +26,13 @@ const (
 	Complain                  // Name: the bytes sent for it were wrong
 	Got                       // the oldest Mark that is not yet answered has arrived
 	Ping                      // answered by Pong
-	Subscribe                 // send Have and Hot from now on
+	Subscribe                 // send Have from now on
 
 	Piece  // Name, Data, Time (since the request arrived), Origin; from a caller, it is filler
 	Refuse // Name, Addr (a host that may hold it, if any)
 	Pong   // Size: how many of the link's requests wait for the server's own sources
 	Have   // Keys: verified and synced here
-	Hot    // Name, Size: several hosts of the row have needed it
+	_      // a hint that older hosts send, which is ignored
 	Mark   // ends a batch of pieces, and is answered by Got
 )
 
