@@ -7,13 +7,16 @@ import (
 )
 
 // A booting guest reads a piece once, and then has it in its own page cache. So a newly decoded piece is on probation:
-// such pieces share an allowance for each guest, and those that guests have read most make way for new ones. The first touch
-// of memory can cost more than decoding, and keeping a piece saves one decoding for each other guest. See journal/probation.md.
+// once all of the host's guests have passed it, it makes way for a new one, long before the set is full.
+// The first touch of memory can cost twice as much as decoding. See journal/probation.md.
 //
 // A piece is kept instead if a guest comes back for it, or if it is expected for later boots.
 const (
-	// With this allowance, two Linux guests that boot in different orders have about a tenth of their pieces decoded twice.
-	allowance = 240 << 20
+	// allowance is what each guest may have on probation before any is given up, since guests return to some pieces.
+	allowance = 208 << 20
+	// Beyond that, a shelf is given up only once the last guest has read lastPass of it. Without that condition, two guests
+	// that boot in opposite orders had a third of their pieces decoded twice.
+	lastPass = 0.2
 	// passTime is how long a shelf must go unused before the guests are taken to have moved on.
 	passTime = 250 * time.Millisecond
 )
@@ -33,7 +36,7 @@ func (a *arena) spent(guests int64, now time.Duration) (victim *shelf) {
 	if a.held() < guests*allowance {
 		return nil
 	}
-	var held int64
+	held, most := int64(0), float64(guests-1)+lastPass
 	for _, s := range a.shelves {
 		if s.passes() >= float64(guests+1) {
 			s.tenure = kept
@@ -42,8 +45,8 @@ func (a *arena) spent(guests int64, now time.Duration) (victim *shelf) {
 			continue
 		}
 		held += slab.Size
-		if now-s.used >= passTime && s.pins.Load() == 0 && (victim == nil || s.passes() > victim.passes()) {
-			victim = s
+		if now-s.used >= passTime && s.pins.Load() == 0 && s.passes() > most {
+			victim, most = s, s.passes()
 		}
 	}
 	if held < guests*allowance {

@@ -61,6 +61,15 @@ func TestPiecesWaitForTheGuestThatIsBehind(t *testing.T) {
 	})
 }
 
+func TestTheSetGrowsRatherThanGiveUpWhatAGuestHasYetToRead(t *testing.T) {
+	withGuests(t, 2, 2*allowance+20<<20, func(r *rig, boot []piece.Ref) {
+		r.pass(boot)
+		if again := r.pass(boot); again > 0 {
+			r.t.Errorf("the second guest had %d pieces decoded again", again)
+		}
+	})
+}
+
 func TestPiecesThatAGuestReadsAgainAndAgainAreKept(t *testing.T) {
 	withGuests(t, 1, allowance+20<<20, func(r *rig, boot []piece.Ref) {
 		busy := boot[:2*perSlab]
