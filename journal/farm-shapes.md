@@ -27,10 +27,13 @@ Scheduled faults reach the roster: after 50 ms for a kill, and after 7 s for sil
 ## The large farm
 
 The command is in [the manual](../docs/lab.md#a-simulated-storm): 1,000 hosts at three sites, 17,613 guests and eight images of 80 GB. With boots of a twentieth of the size, bf64510 took 231 s of a busy core and 10.9 GB.
-The slowest boot took 2.58 s, on an empty slow host at a far site, and the slowest read 249 ms. Boots of full size were not run. In a profile of a tenth of that farm, 40% of the time went to following the guests' reads through
+The slowest boot took 2.58 s, on an empty slow host at a far site, and the slowest read 249 ms. Boots of a fifth of the size were stopped unfinished after 659 s of processor time, at 17.9 GB, and those of full size were not run. In a profile of a tenth of that farm, 40% of the time went to following the guests' reads through
 the index and the prefetch policy, so the cost grows with the reads.
 
 ## The history check
 
 Its main farm now has two sites and links of three rates, sized by promise 4. The first run found a crash: when all hosts of one site were down, the nodes of the other panicked in an election with no candidates.
 `TestASiteWhoseHostsAreAllDownHarmsNoOther` covers the fix. The check then passed on 16 busy cores and on 2, where the slowest reads with a deadline took 1.13 and 1.06 s.
+
+It is no longer than before. Side by side with seed 7, on 16 heavily oversubscribed cores, the uneven farm passed in 385 s and the even one took 383. That run of the even farm failed promise 4 with a read of 3.2 s,
+during a clone and two full disks. The cause was not looked for.
