@@ -41,6 +41,7 @@ var ops = [...]struct {
 type Request struct {
 	Op             Op
 	FUA            bool // the change must be durable before the reply
+	Staged         bool // the write is a QueuedWrite, whose batch is acknowledged later
 	Offset, Length uint64
 }
 
@@ -50,6 +51,7 @@ type Session struct {
 	allowance
 	size    uint64
 	pass    Pass
+	writes  writeQueue
 	serving context.Context // ends when the server closes
 	ctx     context.Context
 	cancel  context.CancelFunc
@@ -155,6 +157,9 @@ func (s *Session) modify(r Request, payload []byte) (err error) {
 	disk := s.config.Disk
 	switch r.Op {
 	case Write:
+		if batcher, batches := disk.(Batcher); batches && r.Staged {
+			return batcher.StageAt(payload, int64(r.Offset))
+		}
 		err = disk.WriteAt(payload, int64(r.Offset))
 	case Trim, Zero:
 		err = disk.Zero(int64(r.Offset), int64(r.Length))

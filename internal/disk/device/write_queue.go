@@ -2,60 +2,79 @@ package device
 
 import "sync"
 
-// replyBatch is how many bytes may be written before their replies must leave. A larger batch would let a client's queue run dry.
-const replyBatch = 32 << 10
+// batchBytes bounds the writes that are acknowledged together. A larger batch would let a client's queue run dry.
+const batchBytes = 32 << 10
 
-// Queueable reports whether r belongs in a WriteQueue. Requests that sync do not, since they can share one sync.
+// Batcher is a Disk on which several writes can share the cost of being acknowledged.
+type Batcher interface {
+	// StageAt is WriteAt, except that the client must not hear of its success until a later Acknowledge has succeeded.
+	StageAt(p []byte, off int64) error
+	Acknowledge() error
+}
+
+// Queueable reports whether r can be given to QueueWrite. Requests that sync cannot, since those that run at once share one sync.
 func (r Request) Queueable() bool { return r.Op == Write && !r.FUA }
 
-// WriteQueue does a connection's writes in order on one goroutine, which runs only while there are any. A disk takes one write
-// at a time anyway, and a goroutine for each would spend longer waking the next than writing. Its zero value is ready for use.
-type WriteQueue struct {
+// QueuedWrite is a front end's part in a write that waits its turn.
+type QueuedWrite struct {
+	Length uint64
+	// Do passes the write to Session.Do, as Staged.
+	Do func()
+	// Reply answers it, with a failure if Do had one or the batch has. After the batch's last, the replies must leave.
+	Reply func(batchErr error, last bool)
+}
+
+// writeQueue does a session's writes in order on one goroutine, which runs only while there are any. A disk takes one write
+// at a time anyway, and a goroutine for each would spend longer waking the next than writing.
+type writeQueue struct {
 	mu      sync.Mutex
-	waiting []queuedWrite
+	waiting []QueuedWrite
 	running bool
 }
 
-type queuedWrite struct {
-	length uint64
-	do     func(mayHoldReply bool)
-}
-
-// Add queues a write. If do may hold its reply, another write follows at once, and the replies can leave together.
-func (q *WriteQueue) Add(r Request, do func(mayHoldReply bool)) {
+// QueueWrite never blocks.
+func (s *Session) QueueWrite(write QueuedWrite) {
+	q := &s.writes
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	q.waiting = append(q.waiting, queuedWrite{r.Length, do})
+	q.waiting = append(q.waiting, write)
 	if !q.running {
 		q.running = true
-		go q.run()
+		go s.doQueuedWrites()
 	}
 }
 
-// Busy reports whether a write is queued or in progress.
-func (q *WriteQueue) Busy() bool {
-	q.mu.Lock()
-	defer q.mu.Unlock()
-	return q.running
+// HasQueuedWrites reports whether any is waiting or in progress.
+func (s *Session) HasQueuedWrites() bool {
+	s.writes.mu.Lock()
+	defer s.writes.mu.Unlock()
+	return s.writes.running
 }
 
-func (q *WriteQueue) run() {
-	for writes := q.takeAll(); len(writes) > 0; writes = q.takeAll() {
-		var unanswered uint64
-		for i, write := range writes {
-			unanswered += write.length
-			hold := i+1 < len(writes) && unanswered+writes[i+1].length <= replyBatch
-			write.do(hold)
-			if !hold {
-				unanswered = 0
-			}
+func (s *Session) doQueuedWrites() {
+	for batch := s.writes.nextBatch(); len(batch) > 0; batch = s.writes.nextBatch() {
+		for _, write := range batch {
+			write.Do()
 		}
+		var err error
+		if disk, batches := s.config.Disk.(Batcher); batches {
+			err = s.noteFailure(Request{Op: Write}, s.AwaitDescriptors(disk.Acknowledge))
+		}
+		for i, write := range batch {
+			write.Reply(err, i == len(batch)-1)
+		}
+		clear(batch)
 	}
 }
 
-func (q *WriteQueue) takeAll() (writes []queuedWrite) {
+func (q *writeQueue) nextBatch() (batch []QueuedWrite) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	writes, q.waiting, q.running = q.waiting, nil, len(q.waiting) > 0
-	return writes
+	count, bytes := 0, uint64(0)
+	for count < len(q.waiting) && (count == 0 || bytes+q.waiting[count].Length <= batchBytes) {
+		bytes += q.waiting[count].Length
+		count++
+	}
+	batch, q.waiting, q.running = q.waiting[:count], q.waiting[count:], count > 0
+	return batch
 }

@@ -1,27 +1,58 @@
 package device
 
 import (
-	"slices"
+	"errors"
+	"fmt"
+	"strings"
 	"testing"
 	"testing/synctest"
 )
 
-func TestQueuedWritesRunInOrderAndTheLastHoldsNoReply(t *testing.T) {
+// batchingDisk fails its third Acknowledge.
+type batchingDisk struct {
+	Disk
+	events  []string
+	batches int
+}
+
+func (*batchingDisk) Size() int64 { return 1 << 20 }
+
+func (d *batchingDisk) StageAt(_ []byte, off int64) error {
+	d.events = append(d.events, fmt.Sprint("stage", off))
+	return nil
+}
+
+func (d *batchingDisk) Acknowledge() error {
+	d.events = append(d.events, "acknowledge")
+	d.batches++
+	if d.batches == 3 {
+		return errors.New("lost")
+	}
+	return nil
+}
+
+func TestQueuedWritesAreAnsweredOnlyAfterTheirBatchIsAcknowledged(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		var queue WriteQueue
-		release := make(chan struct{})
-		queue.Add(Request{Length: 1}, func(bool) { <-release })
-		synctest.Wait()
-		lengths := []uint64{replyBatch / 2, replyBatch / 2, 1, 2 * replyBatch, 2, 3}
-		var done []uint64
-		var held []bool
-		for _, length := range lengths {
-			queue.Add(Request{Length: length}, func(hold bool) { done, held = append(done, length), append(held, hold) })
+		disk, release := new(batchingDisk), make(chan struct{})
+		s := New(Config{Disk: disk}).newSession(t.Context())
+		s.pass = freePass{}
+		for i, length := range []uint64{1, batchBytes / 2, batchBytes / 2, 1, 1, 2 * batchBytes} {
+			s.QueueWrite(QueuedWrite{length, func() {
+				<-release
+				if err := s.Do(Request{Op: Write, Staged: true, Offset: uint64(i), Length: length}, nil); err != nil {
+					t.Error(err)
+				}
+			}, func(err error, last bool) {
+				disk.events = append(disk.events, fmt.Sprintf("reply%d(%v,%v)", i, err, last))
+			}})
+			synctest.Wait()
 		}
 		close(release)
 		synctest.Wait()
-		if want := []bool{true, false, false, false, true, false}; queue.Busy() || !slices.Equal(done, lengths) || !slices.Equal(held, want) {
-			t.Errorf("did %v and held %v, want %v and %v; busy: %v", done, held, lengths, want, queue.Busy())
+		const want = "stage0 acknowledge reply0(<nil>,true) stage1 stage2 acknowledge reply1(<nil>,false) reply2(<nil>,true) " +
+			"stage3 stage4 acknowledge reply3(lost,false) reply4(lost,true) stage5 acknowledge reply5(<nil>,true)"
+		if got := strings.Join(disk.events, " "); got != want || s.HasQueuedWrites() {
+			t.Errorf("got  %s\nwant %s", got, want)
 		}
 	})
 }

@@ -54,6 +54,7 @@ func (c *connection) check(r request) (Errno, string) {
 type job struct {
 	request
 	buffer *device.Buffer
+	staged bool
 }
 
 // admit waits until there is memory for r, or for one part of it at a time.
@@ -66,7 +67,7 @@ func (c *connection) admit(r request) (job, error) {
 		size = maxExtents * extentSize
 	}
 	buffer, err := c.session.Reserve(size)
-	return job{r, buffer}, err
+	return job{request: r, buffer: buffer}, err
 }
 
 // execute does a checked request, and returns the reply, which lies in the job's buffer. It may block.
@@ -87,7 +88,9 @@ func (c *connection) execute(j job) []byte {
 	case cmdBlockStatus:
 		reply, err = c.blockStatus(j)
 	default:
-		err = c.session.Do(j.forDevice(), j.buffer.Payload())
+		change := j.forDevice()
+		change.Staged = j.staged
+		err = c.session.Do(change, j.buffer.Payload())
 		reply = appendSimpleReply(j.buffer.Payload()[:0], j.cookie, 0)
 	}
 	if err != nil {

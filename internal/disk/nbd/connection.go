@@ -31,8 +31,7 @@ type connection struct {
 	output []byte        // the reader's: replies that leave together before it next waits
 	ended  chan error    // the last reader says why it stopped
 
-	writes device.WriteQueue
-	held   []byte // the replies of its writes that have yet to leave
+	batched []byte // the replies to a batch of queued writes
 
 	borrower                // the reader's
 	working  sync.WaitGroup // requests in progress; only the reader raises it from zero
@@ -144,7 +143,7 @@ func (c *connection) dispatch(r request) (replaced bool, err error) {
 	if r.changes() {
 		c.changing.Add(1)
 	}
-	if r.forDevice().Queueable() && (c.input.Buffered() > 0 || c.writes.Busy()) {
+	if r.forDevice().Queueable() && (c.input.Buffered() > 0 || c.session.HasQueuedWrites()) {
 		c.queue(j)
 		return false, nil
 	} else if c.input.Buffered() > 0 {
@@ -201,15 +200,20 @@ func (c *connection) start(j job) {
 
 func (c *connection) queue(j job) {
 	c.working.Add(1)
-	c.writes.Add(j.forDevice(), func(mayHoldReply bool) {
+	j.staged = true
+	var reply []byte
+	c.session.QueueWrite(device.QueuedWrite{Length: uint64(j.length), Do: func() { reply = c.execute(j) }, Reply: func(err error, last bool) {
 		defer c.working.Done()
-		c.held = append(c.held, c.execute(j)...)
-		j.buffer.Release()
-		if !mayHoldReply {
-			c.send(c.held)
-			c.held = c.held[:0]
+		if err != nil {
+			reply = c.failure(j, err)
 		}
-	})
+		c.batched = append(c.batched, reply...)
+		j.buffer.Release()
+		if last {
+			c.send(c.batched)
+			c.batched = c.batched[:0]
+		}
+	}})
 }
 
 func (c *connection) finish(j job, reply []byte) {

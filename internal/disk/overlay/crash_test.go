@@ -57,7 +57,7 @@ func (h *history) change(d *Disk, random *rand.Rand) (err error) {
 		err = d.Zero(off, end-off)
 	default:
 		copy(next[off:], noise(random.Uint64(), end-off))
-		err = d.WriteAt(next[off:end], off)
+		err = writeEitherWay(d, next[off:end], off)
 	}
 	if err != nil {
 		h.uncertain = append(h.uncertain, next)
@@ -259,4 +259,14 @@ func killThenCrash(t *testing.T, bytesToMove int64) {
 			}
 		})
 	})
+}
+
+// writeEitherWay stages about half of all writes, as a queue does.
+func writeEitherWay(d *Disk, p []byte, off int64) error {
+	if len(p) == 0 || p[0]%2 == 0 {
+		return d.WriteAt(p, off)
+	} else if err := d.StageAt(p, off); err != nil {
+		return err
+	}
+	return d.Acknowledge()
 }

@@ -94,6 +94,7 @@ type Disk struct {
 	appending sync.Mutex // held from choosing a record's position until it is in the map
 	padded    int64      // zeros have been written up to this log position; changed under appending
 	torn      bool       // the device may hold some of a failed record after the log; changed under appending
+	staged    bool       // a write awaits Acknowledge
 	receipts  receipts
 	// unreceipted is the end of the last record for which there was no room for a receipt, so that it must be flushed instead.
 	unreceipted atomic.Int64

@@ -101,7 +101,7 @@ func TestAWriteThatAwaitsItsFlushIsNotClaimed(t *testing.T) {
 	defer d.Close()
 	must.Pass(t, d.WriteAt(noise(1, chunkSize), 0))
 	want := contents(t, d)
-	must.Pass(t, d.write(noise(2, chunkSize), 0))
+	must.Pass(t, d.write(noise(2, chunkSize), 0, byGuest))
 	disk.FailWriteBack()
 	disk.Evict()
 	expectContents(t, openedForGuest(t, blindFS{disk.Kill()}), want)

@@ -9,7 +9,22 @@ import (
 
 // WriteAt writes p, at any alignment, without reading the base. Once it returns, the write
 // survives the death of the process. If it fails, each sector is old or new.
-func (d *Disk) WriteAt(p []byte, off int64) error { return d.finishChange(d.write(p, off)) }
+func (d *Disk) WriteAt(p []byte, off int64) error { return d.finishChange(d.write(p, off, byGuest)) }
+
+// StageAt is WriteAt without the receipt, which is half of a small write's cost. The guest must not hear of the write before Acknowledge has succeeded.
+func (d *Disk) StageAt(p []byte, off int64) error { return d.write(p, off, byGuestStaged) }
+
+// Acknowledge gives every staged write the promise of WriteAt.
+func (d *Disk) Acknowledge() error {
+	d.appending.Lock()
+	err := d.usable()
+	if err == nil && d.staged {
+		err = d.receiptFor(0)
+		d.staged = err != nil
+	}
+	d.appending.Unlock()
+	return d.finishChange(err)
+}
 
 // Zero makes a range read as zeros, whatever the base holds.
 func (d *Disk) Zero(off, length int64) error { return d.finishChange(d.zero(off, length)) }
@@ -26,7 +41,7 @@ func (d *Disk) finishChange(err error) error {
 	return nil
 }
 
-func (d *Disk) write(p []byte, off int64) error {
+func (d *Disk) write(p []byte, off int64, by author) error {
 	length := int64(len(p))
 	if err := d.checkRange(off, length); err != nil || length == 0 {
 		return err
@@ -36,7 +51,7 @@ func (d *Disk) write(p []byte, off int64) error {
 		return err
 	}
 	defer d.appending.Unlock()
-	if err := d.appendData(p, off); err != nil {
+	if err := d.appendData(p, off, by); err != nil {
 		return err
 	}
 	d.mu.Lock()
@@ -61,10 +76,10 @@ func (d *Disk) zero(off, length int64) error {
 
 // appendData cuts p into records at the edges of the guest's blocks, so that a power loss tears
 // no sector. The caller holds d.appending.
-func (d *Disk) appendData(p []byte, off int64) error {
+func (d *Disk) appendData(p []byte, off int64, by author) error {
 	for len(p) > 0 {
 		n := min(int64(len(p)), d.policy.recordSize-off%chunkSize)
-		if err := d.appendRecord(header{kind: kindData, off: off, length: n}, p[:n], byGuest); err != nil {
+		if err := d.appendRecord(header{kind: kindData, off: off, length: n}, p[:n], by); err != nil {
 			return err
 		}
 		p, off = p[n:], off+n
@@ -73,11 +88,12 @@ func (d *Disk) appendData(p []byte, off int64) error {
 }
 
 // author says who appends a record.
-type author bool
+type author uint8
 
 const (
-	byGuest      author = true
-	byCompaction author = false
+	byGuest author = iota
+	byGuestStaged
+	byCompaction
 )
 
 // appendRecord adds a record to the log and the map. One that was written whole stays, even if it cannot be acknowledged.
@@ -106,16 +122,15 @@ func (d *Disk) appendRecord(h header, data []byte, by author) error {
 		_ = d.cutTail(head) // for its room; the next record erases it
 		return err
 	}
-	if by == byGuest && !d.writeThrough { // the mark then covers it, and a receipt would claim it too soon
-		err = d.acknowledge(h.size())
-		if vfs.NoRoom(err) {
-			d.unreceipted.Store(d.end + h.size())
-			err = nil
-		}
+	switch by {
+	case byGuest:
+		err = d.receiptFor(h.size())
+	case byGuestStaged:
+		d.staged = true
 	}
 	d.mu.Lock()
 	d.apply(head, h)
-	if by == byGuest {
+	if by != byCompaction {
 		d.revision++
 	} else {
 		d.tally.moved += h.size() + replayPerRecord
@@ -123,6 +138,19 @@ func (d *Disk) appendRecord(h header, data []byte, by author) error {
 	d.wakeIfDue()
 	d.mu.Unlock()
 	d.pad(head)
+	return err
+}
+
+// receiptFor has the receipt cover the log and size bytes more, or else leaves that to the flush of finishChange. The caller holds d.appending.
+func (d *Disk) receiptFor(size int64) error {
+	if d.writeThrough { // a receipt would claim the record too soon
+		return nil
+	}
+	err := d.acknowledge(size)
+	if vfs.NoRoom(err) {
+		d.unreceipted.Store(d.end + size)
+		return nil
+	}
 	return err
 }
 

@@ -25,7 +25,6 @@ type connection struct {
 	socket  *net.UnixConn
 	first   *protocol.Message
 	kicks   *kicks
-	writes  device.WriteQueue
 	working sync.WaitGroup // the goroutines that use the rings or the disk
 	drained chan struct{}  // closed once there are none
 

@@ -47,7 +47,7 @@ func (c *connection) serveRings() {
 			c.handOff(r)
 		}
 		c.kicks.take(0) // only a later one calls for another goroutine
-		if c.askForKicks() || c.writes.Busy() {
+		if c.askForKicks() || c.session.HasQueuedWrites() {
 			c.handOff(slow[0])
 			continue
 		}
@@ -68,10 +68,17 @@ func (c *connection) handOff(r *request) {
 		return
 	}
 	c.working.Add(1)
-	c.writes.Add(r.Request, func(bool) { // the next write may be of another ring, so each gets its interrupt
+	r.Staged = true
+	var done outcome
+	c.session.QueueWrite(device.QueuedWrite{Length: r.Length, Do: func() {
+		done = c.perform(r)
+		if done.buffer != nil { // the batch's next write may need its memory
+			done.buffer.Release()
+		}
+	}, Reply: func(err error, _ bool) { // a batch may span rings, so each write asks for its interrupt
 		defer c.working.Done()
-		c.finish(r, c.perform(r))
-	})
+		c.finish(r, outcome{ok: done.ok && err == nil})
+	}})
 }
 
 // locked runs a step that uses the guest's memory, unless the connection has ended. An error ends it.

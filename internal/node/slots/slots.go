@@ -42,6 +42,12 @@ func (d Disk) ReadAt(ctx context.Context, p []byte, off int64) error {
 // WriteAt implements device.Disk.
 func (d Disk) WriteAt(p []byte, off int64) error { return d.all.WriteAt(p, d.start+off) }
 
+// StageAt implements device.Batcher.
+func (d Disk) StageAt(p []byte, off int64) error { return d.all.StageAt(p, d.start+off) }
+
+// Acknowledge implements device.Batcher.
+func (d Disk) Acknowledge() error { return d.all.Acknowledge() }
+
 // Zero implements device.Disk.
 func (d Disk) Zero(off, length int64) error { return d.all.Zero(d.start+off, length) }
 
