@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"swarmboot/internal/disk/device"
+	"swarmboot/internal/platform/goruntime"
 	"swarmboot/test/must"
 )
 
@@ -24,10 +25,17 @@ import (
 func bothSockets(t *testing.T, test func(t *testing.T)) {
 	for name, procs := range map[string]int{"poller": 1, "thread": 8} {
 		t.Run(name, func(t *testing.T) {
-			defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(procs))
+			defer useThreads(runtime.GOMAXPROCS(0))
+			useThreads(procs)
 			test(t)
 		})
 	}
+}
+
+// useThreads lets half of that many threads be dedicated.
+func useThreads(threads int) {
+	runtime.GOMAXPROCS(threads)
+	goruntime.NewProcessors(threads).SetDisks(threads / 2)
 }
 
 // stallingDisk holds every operation at offset 0, and so every flush, until release is closed.
