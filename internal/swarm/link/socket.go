@@ -17,6 +17,8 @@ const (
 	unsentLimit = 128 << 10
 	// leastRTO replaces the 200 ms that TCP adds to a round trip before it sends a lost packet again. It outlasts a delayed acknowledgement.
 	leastRTO = 50 * time.Millisecond
+	// siteRoundTrip is longer than any within one site.
+	siteRoundTrip = 10 * time.Millisecond
 )
 
 // socket is what a link's TLS runs on. It can gather writes, because crypto/tls makes one for every 16 KiB.
@@ -157,12 +159,16 @@ func (s *socket) control(use func(fd int)) {
 // tuneForPieces sets options that a link also works without, as it must where the kernel lacks or forbids them.
 //
 // Many links share a full network link in bursts. BBR sends each burst at the rate that it once saw, and ignores the losses, so
-// some connections stand still. CUBIC yields to the others. journal/origin-pacing.md has the figures.
+// some connections stand still. CUBIC yields to the others. A distant link keeps the system's choice, since CUBIC is slow to fill it.
+// journal/origin-pacing.md has the figures.
 func (s *socket) tuneForPieces() {
 	s.control(func(fd int) {
 		_ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, unsentLimit)
 		_ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_RTO_MIN_US, int(leastRTO.Microseconds()))
-		_ = unix.SetsockoptString(fd, unix.IPPROTO_TCP, unix.TCP_CONGESTION, "cubic")
+		info, err := unix.GetsockoptTCPInfo(fd, unix.IPPROTO_TCP, unix.TCP_INFO)
+		if err == nil && int64(info.Min_rtt) < siteRoundTrip.Microseconds() {
+			_ = unix.SetsockoptString(fd, unix.IPPROTO_TCP, unix.TCP_CONGESTION, "cubic")
+		}
 	})
 }
 
