@@ -11,7 +11,12 @@ const maxDiskReads = 128
 // load reads a piece from the disk while the link goes on.
 func (c *Client) load(item sendqueue.Item) {
 	s := c.server
-	s.locked(func() { c.queue.Park(item) })
+	s.locked(func() {
+		c.queue.Park(item)
+		if c.uplink != nil { // it is admitted again when it comes back
+			c.uplink.rivals.own -= int64(item.Size())
+		}
+	})
 	go c.atDisk(func() {
 		loaded := item
 		loaded.Buffer = piece.NewBuffer(item.Size())

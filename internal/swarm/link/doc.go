@@ -19,7 +19,8 @@
 //   - Neither goroutine of a link waits for a disk. A piece that is not in memory is parked while another goroutine reads it.
 //   - Small messages leave before all pieces that have not reached the kernel, and the kernel holds little that is unsent.
 //     So a pong's delay is the path's, and demand can overtake prefetch. Package sendqueue has the order of pieces.
-//   - A server never holds demand back for another link's sake. TCP shares out a full network link, and the callers' windows keep its queue short.
+//   - Only an origin holds demand back, and only while its own network card has a queue: see uplink. Any other bottleneck is shared out
+//     by TCP, and the callers' windows keep its queue short.
 //   - While the way to an origin has a queue, a caller's requests gather and leave together. Pings and receipts are timed, so they never wait.
 //
 // # Locks

@@ -40,7 +40,8 @@ type Server struct {
 
 	mu       sync.Mutex // guards the rest, and each Client's part of the queue
 	queue    *sendqueue.Queue
-	checking bool // a stall check is scheduled
+	uplinks  uplinks // nil unless paced
+	checking bool    // a stall check is scheduled
 }
 
 // Handler takes one link's messages, in order, and then its end. It is called by the link's reader, under none of this package's locks.
@@ -51,9 +52,13 @@ type Handler interface {
 	Closed(c *Client)
 }
 
-// NewServer returns a server with no links. See sendqueue.Queue for paced.
+// NewServer returns a server with no links. See sendqueue.Queue and uplink for paced.
 func NewServer(paced bool, store Store, courier *Courier, log *slog.Logger) *Server {
-	return &Server{store: store, courier: courier, log: log, diskReads: semaphore.NewWeighted(maxDiskReads), born: time.Now(), queue: sendqueue.New(paced)}
+	s := &Server{store: store, courier: courier, log: log, diskReads: semaphore.NewWeighted(maxDiskReads), born: time.Now(), queue: sendqueue.New(paced)}
+	if paced {
+		s.uplinks = uplinks{}
+	}
+	return s
 }
 
 // Sent returns the bytes and the number of the pieces sent so far.
@@ -70,6 +75,10 @@ type Client struct {
 	site     string
 	queue    *sendqueue.Link // guarded by server.mu
 	carried  bool            // the courier will write, so nobody is woken; guarded by server.mu
+	route    route           // guarded by writing
+	ended    bool            // guarded by server.mu
+	uplink   *uplink         // nil unless paced; guarded by server.mu
+	sender   sender          // guarded by server.mu
 	rechecks atomic.Int32    // complaints that wait for the disk
 }
 
@@ -85,11 +94,20 @@ func (s *Server) Serve(ctx context.Context, conn *tls.Conn, handler Handler) {
 	if err == nil {
 		c := &Client{server: s, ctx: ctx, addr: hello.Addr, site: hello.Site, exchange: newExchange(conn, newOutbox())}
 		c.writePieces = c.writeDue
-		s.locked(func() { c.queue = s.queue.Open(c.wake) })
+		c.route = route{local: raw.LocalAddr(), remote: raw.RemoteAddr()}
+		s.locked(func() {
+			c.queue = s.queue.Open(c.wake)
+			c.sender = sender{queue: c.queue, backlog: raw.backlog, wake: c.out.wake}
+		})
 		handler.Opened(c)
 		err = c.run(func(m *wire.Message) { c.receive(m, handler) })
 		handler.Closed(c)
-		s.locked(c.queue.Close)
+		s.locked(func() {
+			c.queue.Close()
+			c.sender.endBatch()
+			c.leaveUplink()
+			c.ended = true
+		})
 	}
 	if errors.Is(err, wire.ErrMalformed) || errors.As(err, new(*VersionError)) {
 		s.log.Warn("closed a link", "from", conn.RemoteAddr(), "err", err)
@@ -160,6 +178,7 @@ func (c *Client) wake() {
 
 // writeDue writes the next few pieces. It needs c.writing. The socket copies each, so one buffer serves them all.
 func (c *Client) writeDue() error {
+	c.followRoute(c.server.now())
 	buf := piece.NewBuffer(piece.MaxStored)
 	defer piece.Recycle(buf)
 	for written, urgent := 0, false; ; {
@@ -203,6 +222,10 @@ func (c *Client) pop(onlyDemand bool) (sendqueue.Item, bool) {
 	if !ok || onlyDemand && item.Urgency != piece.Demand {
 		return sendqueue.Item{}, false
 	}
+	if c.uplink != nil && !c.uplink.admits(&c.sender, item.Size(), s.now()) {
+		s.watchUplink(c.uplink)
+		return sendqueue.Item{}, false
+	}
 	return c.queue.Pop()
 }
 
@@ -211,7 +234,8 @@ func (c *Client) endBatch() bool {
 	s := c.server
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if _, more := c.queue.Next(); more {
+	c.sender.endBatch()
+	if _, more := c.queue.Next(); more && !c.sender.held {
 		c.out.wake()
 	}
 	return c.queue.Sent(s.now())
@@ -231,6 +255,22 @@ func (s *Server) checkStalls() {
 	s.checking = false
 	s.queue.Tick(s.now())
 	s.watchStalls()
+}
+
+// watchUplink needs s.mu.
+func (s *Server) watchUplink(u *uplink) {
+	if !u.polling && len(u.held) > 0 {
+		u.polling = true
+		time.AfterFunc(uplinkPoll, func() { s.pollUplink(u) })
+	}
+}
+
+func (s *Server) pollUplink(u *uplink) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	u.polling = false
+	u.poll(s.now())
+	s.watchUplink(u)
 }
 
 // writePiece returns the piece's length, or 0 if there is no copy and it is refused.

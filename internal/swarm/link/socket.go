@@ -172,6 +172,17 @@ func (s *socket) tuneForPieces() {
 	})
 }
 
+// backlog returns the bytes that wait for this machine's network card, and all that are not yet acknowledged, with the kernel's overheads.
+func (s *socket) backlog() (atCard, inSocket int) {
+	s.control(func(fd int) {
+		var info [unix.SK_MEMINFO_VARS]uint32 // stays zero on a failure
+		size := uint32(unsafe.Sizeof(info))
+		_, _, _ = unix.RawSyscall6(unix.SYS_GETSOCKOPT, uintptr(fd), unix.SOL_SOCKET, unix.SO_MEMINFO, uintptr(unsafe.Pointer(&info)), uintptr(unsafe.Pointer(&size)), 0)
+		atCard, inSocket = int(info[unix.SK_MEMINFO_WMEM_ALLOC]), int(info[unix.SK_MEMINFO_WMEM_QUEUED])
+	})
+	return atCard, inSocket
+}
+
 // acknowledged reports that the socket is open, and that TCP is not retransmitting on it or has had data in the last second.
 func (s *socket) acknowledged() (ok bool) {
 	s.control(func(fd int) {

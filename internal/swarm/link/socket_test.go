@@ -6,7 +6,6 @@ import (
 	"net"
 	"os"
 	"os/exec"
-	"runtime"
 	"syscall"
 	"testing"
 	"time"
@@ -19,29 +18,15 @@ type idleHandler struct{ Handler }
 
 func (idleHandler) Received(*Client, *wire.Message) {}
 
-// No test may run on the main thread, which cannot end.
-func init() { runtime.LockOSThread() }
-
-// ownNetwork moves the test to a network that has only a loopback.
-func ownNetwork(t *testing.T) {
-	runtime.LockOSThread() // the thread ends with the test
-	if err := syscall.Unshare(syscall.CLONE_NEWNET); err != nil {
-		t.Skip("needs a network of its own:", err)
-	}
-	if out, err := exec.Command("ip", "link", "set", "lo", "up").CombinedOutput(); err != nil {
-		t.Skipf("cannot set the network up: %v: %s", err, out)
-	}
-}
-
 func TestACallerThatTestsItsPathIsResetOnceLargePacketsStayLost(t *testing.T) {
-	ownNetwork(t)
+	twoCards(t)
 	l := must.Get(net.Listen("tcp", "127.0.0.1:0"))
 	defer l.Close()
 	caller := must.Get(net.Dial("tcp", l.Addr().String()))
 	defer caller.Close()
 	raw := &socket{Conn: must.Get(l.Accept())}
 	defer raw.Close()
-	s := NewServer(false, nil, nil, nil)
+	s := NewServer(false, coldStore{}, nil, nil)
 	c := &Client{server: s, queue: s.queue.Open(func() {}), exchange: &exchange{conn: tls.Server(raw, nil)}}
 	sendAndProbe := func(size int, probes int) (err error) {
 		must.Get(raw.Write(make([]byte, size)))

@@ -171,6 +171,15 @@ func (l *Link) Next() (Item, bool) {
 	return Item{}, false
 }
 
+// Foremost is Next as the link ranks among others. Prefetch from the disk counts as demand, which it may have become, and which waits behind it.
+func (l *Link) Foremost() Item {
+	next, _ := l.Next()
+	if next.Parked {
+		next.Urgency = piece.Demand
+	}
+	return next
+}
+
 // nextLine returns the list whose first piece is due, if there is one.
 func (l *Link) nextLine() *[]Item {
 	switch {

@@ -1,0 +1,171 @@
+package link
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"time"
+
+	"swarmboot/internal/swarm/sendqueue"
+)
+
+const (
+	// uplinkPoll is how often a full uplink is looked at. It is as often as Go's timers go.
+	uplinkPoll = time.Millisecond
+	// uplinkQueue is how much may wait for the network card. It outlasts a late poll, and fits into the card's usual queue.
+	uplinkQueue = 8 * time.Millisecond
+	// In bytes, that is at least about one piece, and at most what fills 100 Gb/s.
+	leastUplinkQueue, mostUplinkQueue = 32 << 10, 100 << 20
+	// Bytes that have not moved for this long are in no card's queue: the kernel keeps them while it asks in vain for their host's address.
+	// A few pieces take less on a card of 8 Mb/s.
+	stuckAfter = 500 * time.Millisecond
+	// rateMemory is how long what was sent counts toward the link's rate.
+	rateMemory = 128 * time.Millisecond
+)
+
+// uplink shares one of an origin's network cards among its callers: the most urgent request first, and then the oldest. Left to TCP,
+// a full link drops packets, and the unluckiest connection stands still for most of a second.
+//
+// It goes by the bytes that wait for that card. A caller that is slow, distant, starved or gone adds
+// nothing to those, and so holds nobody else back. Server.mu guards it and its senders.
+type uplink struct {
+	index   int          // of its interface
+	card    *networkCard // nil if it is not known
+	links   int          // that leave by it
+	polling bool         // a poll is scheduled
+
+	queued  int       // as last measured, and what has been let through since
+	senders []*sender // that may have a part of queued
+	held    []*sender // that wait for a turn; while there are any, poll must be called
+
+	recent float64 // the bytes let through, fading over rateMemory
+	fadeAt time.Duration
+
+	rivals rivals
+	shared bool // with other programs, or among several queues, so TCP shares the link out
+}
+
+// uplinks has one uplink for each interface that links leave by, so that a slow card holds no other back.
+type uplinks map[int]*uplink
+
+func (all uplinks) join(index int, card *networkCard) *uplink {
+	if all[index] == nil {
+		all[index] = &uplink{index: index, card: card}
+	}
+	all[index].links++
+	return all[index]
+}
+
+func (all uplinks) leave(u *uplink, s *sender) {
+	same := func(other *sender) bool { return other == s }
+	u.senders, u.held = slices.DeleteFunc(u.senders, same), slices.DeleteFunc(u.held, same)
+	s.listed, s.held = false, false
+	u.links--
+	if u.links == 0 {
+		delete(all, u.index)
+	}
+}
+
+// sender is one link's part in the uplink.
+type sender struct {
+	queue   *sendqueue.Link
+	backlog func() (atCard, inSocket int)
+	wake    func()
+
+	listed, held bool // in uplink.senders, and in uplink.held
+	credit       int  // bytes that it may send ahead of those that are held
+	batch        int  // bytes that it has not yet given to the kernel
+
+	atCard, inSocket int           // as last measured
+	movedAt          time.Duration // when either last fell, or the socket was empty
+}
+
+// measure returns the bytes that wait for the card, unless they are stuck.
+func (s *sender) measure(now time.Duration) int {
+	atCard, inSocket := s.backlog()
+	if atCard < s.atCard || inSocket < s.inSocket || s.inSocket == 0 {
+		s.movedAt = now
+	}
+	s.atCard, s.inSocket = atCard, inSocket
+	if now-s.movedAt > stuckAfter {
+		return 0
+	}
+	return atCard
+}
+
+func (s *sender) endBatch() { s.credit, s.batch = 0, 0 }
+
+// limit is how many bytes may be queued.
+func (u *uplink) limit() int {
+	if u.shared {
+		return mostUplinkQueue
+	}
+	return min(max(int(u.recent*float64(uplinkQueue)/float64(rateMemory)), leastUplinkQueue), mostUplinkQueue)
+}
+
+// admits reports whether s may send a piece of that size now. If not, it is woken in its turn.
+func (u *uplink) admits(s *sender, size int, now time.Duration) bool {
+	u.recent, u.fadeAt = u.recent*math.Exp(float64(u.fadeAt-now)/float64(rateMemory)), now
+	if len(u.held) == 0 && u.queued >= u.limit() {
+		u.measure(now)
+	}
+	switch {
+	case s.credit > 0:
+		s.credit -= size
+	case len(u.held) == 0 && u.queued < u.limit():
+		u.queued += size
+	case s.held:
+		return false
+	default:
+		s.held, u.held = true, append(u.held, s)
+		return false
+	}
+	if !s.listed {
+		s.listed, u.senders = true, append(u.senders, s)
+	}
+	s.batch += size
+	u.recent += float64(size)
+	u.shared = u.rivals.shared(u.card, size, now) || u.card.divided(now)
+	return true
+}
+
+// measure counts the batches that are being made only if the card is busy. An idle one holds nothing back.
+func (u *uplink) measure(now time.Duration) {
+	atCard, batches := 0, 0
+	u.senders = slices.DeleteFunc(u.senders, func(s *sender) bool {
+		atCard, batches = atCard+s.measure(now), batches+s.batch
+		s.listed = s.atCard+s.inSocket+s.batch > 0
+		return !s.listed
+	})
+	u.queued = atCard
+	if atCard > 0 {
+		u.queued += batches
+	}
+}
+
+// poll gives turns until the limit is reached. If the card ran dry meanwhile, the limit was too low, and doubles.
+func (u *uplink) poll(now time.Duration) {
+	u.measure(now)
+	if u.queued == 0 && !u.shared {
+		u.recent = float64(2 * u.limit() * int(rateMemory/uplinkQueue))
+	}
+	if u.queued >= u.limit() {
+		return
+	}
+	slices.SortFunc(u.held, func(a, b *sender) int {
+		x, y := a.queue.Foremost(), b.queue.Foremost()
+		return cmp.Or(cmp.Compare(x.Urgency, y.Urgency), cmp.Compare(x.Asked, y.Asked))
+	})
+	u.held = slices.DeleteFunc(u.held, func(s *sender) bool {
+		if u.queued >= u.limit() {
+			return false
+		}
+		s.held = false
+		if item, ok := s.queue.Next(); ok {
+			s.credit = max(item.Size(), min(u.limit()/4, sendqueue.BatchBytes))
+			u.queued += s.credit
+			s.wake()
+		}
+		return true
+	})
+}
