@@ -25,11 +25,11 @@ func (c *Client) followRoute(now time.Duration) {
 	moved := r.staleAt == 0 || index != r.index
 	r.index, r.staleAt = index, now+routeLife
 	if moved {
-		card := findCard(index)
+		card, below := findCard(index), lowest(index) // the VLANs of one card share its queue
 		s.locked(func() {
 			if !c.ended {
 				c.leaveUplink()
-				c.uplink = s.uplinks.join(index, card)
+				c.uplink = s.uplinks.join(below, card)
 			}
 		})
 	}

@@ -16,9 +16,9 @@ const (
 	uplinkQueue = 8 * time.Millisecond
 	// In bytes, that is at least about one piece, and at most what fills 100 Gb/s.
 	leastUplinkQueue, mostUplinkQueue = 32 << 10, 100 << 20
-	// Bytes that have not moved for this long are in no card's queue: the kernel keeps them while it asks in vain for their host's address.
-	// A few pieces take less on a card of 8 Mb/s.
-	stuckAfter = 500 * time.Millisecond
+	// Bytes that are still there after this long are not in the card's queue. They wait for their host's address, or in a slow queue that
+	// the kernel does not tell of. A card that is too slow for a piece in this time is left to TCP.
+	stuckAfter = 4 * uplinkQueue
 	// rateMemory is how long what was sent counts toward the link's rate.
 	rateMemory = 128 * time.Millisecond
 )
@@ -29,7 +29,7 @@ const (
 // It goes by the bytes that wait for that card. A caller that is slow, distant, starved or gone adds
 // nothing to those, and so holds nobody else back. Server.mu guards it and its senders.
 type uplink struct {
-	index   int          // of its interface
+	index   int          // of its card
 	card    *networkCard // nil if it is not known
 	links   int          // that leave by it
 	polling bool         // a poll is scheduled
@@ -45,7 +45,7 @@ type uplink struct {
 	shared bool // with other programs, or among several queues, so TCP shares the link out
 }
 
-// uplinks has one uplink for each interface that links leave by, so that a slow card holds no other back.
+// uplinks has one uplink for each card that links leave by, so that a slow card holds no other back.
 type uplinks map[int]*uplink
 
 func (all uplinks) join(index int, card *networkCard) *uplink {
@@ -77,20 +77,16 @@ type sender struct {
 	batch        int  // bytes that it has not yet given to the kernel
 
 	atCard, inSocket int           // as last measured
-	movedAt          time.Duration // when either last fell, or the socket was empty
+	admittedAt       time.Duration // when it was last let through
 }
 
 // measure returns the bytes that wait for the card, unless they are stuck.
 func (s *sender) measure(now time.Duration) int {
-	atCard, inSocket := s.backlog()
-	if atCard < s.atCard || inSocket < s.inSocket || s.inSocket == 0 {
-		s.movedAt = now
-	}
-	s.atCard, s.inSocket = atCard, inSocket
-	if now-s.movedAt > stuckAfter {
+	s.atCard, s.inSocket = s.backlog()
+	if now-s.admittedAt > stuckAfter {
 		return 0
 	}
-	return atCard
+	return s.atCard
 }
 
 func (s *sender) endBatch() { s.credit, s.batch = 0, 0 }
@@ -123,7 +119,7 @@ func (u *uplink) admits(s *sender, size int, now time.Duration) bool {
 	if !s.listed {
 		s.listed, u.senders = true, append(u.senders, s)
 	}
-	s.batch += size
+	s.batch, s.admittedAt = s.batch+size, now
 	u.recent += float64(size)
 	u.shared = u.rivals.shared(u.card, size, now) || u.card.divided(now)
 	return true
