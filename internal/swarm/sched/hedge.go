@@ -59,8 +59,8 @@ func (s *Scheduler) hedgeIsDue(f *fetch, queue time.Duration) bool {
 			began, asked = max(began, a.at), max(asked, a.at)
 		}
 	}
-	const machines = 4 // on a route, each of which may wait for a processor
-	return s.now-began >= delay+machines*s.slack && s.now-asked >= max(prompt, copyWeight*queue)+s.slack+s.routeDistance()
+	const turns = 5 // on a processor, that a request and its piece wait for at two relays and an origin
+	return s.now-began >= delay+turns*s.slack && s.now-asked >= max(prompt, copyWeight*queue)+s.slack+s.routeDistance()
 }
 
 func (s *Scheduler) originLeft(f *fetch) bool {
