@@ -1,6 +1,3 @@
-// Package sched decides what to ask of whom, and when to ask someone else. It does no I/O and
-// reads no clock, so the same code runs in a node and in the simulator. Nothing here is safe
-// for concurrent use, and nothing depends on the order of a map.
 package sched
 
 import (
