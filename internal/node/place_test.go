@@ -194,14 +194,33 @@ func TestANewImageFillsACacheThatIsFullOfWhatGuestsReadOfAnother(t *testing.T) {
 	}
 }
 
+// publishToFit publishes a random image of which a node has room for its share. Shares follow the hosts' addresses,
+// and a small image has so few pieces that one is sometimes far above the mean.
+func (f *testFarm) publishToFit(n *Node, release byte, size int) store.Record {
+	for try := byte(0); ; try++ {
+		image := make([]byte, size)
+		must.Get(rand.NewChaCha8([32]byte{release, try, 1}).Read(image))
+		record := f.publish(fmt.Sprintf("release%d-%d", release, try), "", image)
+		st := must.Get(store.Open(vfs.OS, f.store))
+		share := int64(piece.MaxStored) // for the index
+		for _, e := range must.Get(index.New(st, record.Digest, record.Size).Lookup(f.Context(), piece.Need{}, nil, 0, record.Size)) {
+			if placed, _, _ := n.placer.Share(record.Digest); placed.Holds(e.Ref.Name.Key()) {
+				share += int64(e.Ref.Size)
+			}
+		}
+		must.Do(st.Close())
+		if share <= n.config.CacheLimit/4 || try == 20 {
+			return record
+		}
+	}
+}
+
 func TestAHotSetStaysInACacheThatIsFullOfOldShares(t *testing.T) {
 	slow.Test(t)
 	f := newFarm(t)
 	n := f.smallCaches(4)[0].node
 	for release := range byte(6) {
-		image := make([]byte, 12*mib)
-		must.Get(rand.NewChaCha8([32]byte{9, release}).Read(image))
-		record := f.publish(fmt.Sprint("release", release), "", image)
+		record := f.publishToFit(n, release, 12*mib)
 		must.Pass(t, n.placer.Await(t.Context(), releaseOf(record)))
 		var hot []piece.Ref
 		for _, e := range must.Get(index.New(n.swarm, record.Digest, record.Size).Lookup(t.Context(), piece.Need{}, nil, 0, 7*mib)) {
@@ -220,14 +239,12 @@ func TestWhatAHostHoldsInAnothersPlaceOutlastsOldShares(t *testing.T) {
 	hosts := f.smallCaches(4)
 	n := hosts[0].node
 	for release := range byte(10) {
-		image := make([]byte, 10*mib)
-		must.Get(rand.NewChaCha8([32]byte{8, release}).Read(image))
 		if release == 7 {
 			must.Do(hosts[1].node.Close())
 			eventually(t, "one is down", func() bool { return hosts[0].status().Members == 3 })
 			n.coverAbsentees()
 		}
-		must.Pass(t, n.placer.Await(t.Context(), releaseOf(f.publish(fmt.Sprint("release", release), "", image))))
+		must.Pass(t, n.placer.Await(t.Context(), releaseOf(f.publishToFit(n, release, 10*mib))))
 	}
 }
 
