@@ -32,6 +32,7 @@ import (
 	"swarmboot/internal/platform/retry"
 	"swarmboot/internal/platform/vfs"
 	"swarmboot/internal/swarm/grid"
+	"swarmboot/internal/upload"
 )
 
 var (
@@ -137,7 +138,9 @@ func (f *farm) prepare(ctx context.Context, operator *originapi.Client) (int, er
 	for i := range images {
 		err := persist(ctx, func() error {
 			_, err := publish.Run(ctx, publish.Config{Name: fmt.Sprint(i), Stream: bytes.NewReader(bytes.Repeat([]byte{byte(i + 1)}, 4096)),
-				To: func(ctx context.Context) (publish.Destination, error) { return operator.Upload(ctx, 0) }})
+				To: func(ctx context.Context) (publish.Destination, error) {
+					return upload.Start(ctx, operator, upload.Options{})
+				}})
 			return err
 		})
 		if err != nil {

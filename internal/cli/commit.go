@@ -6,6 +6,7 @@ import (
 	"swarmboot/internal/image/publish"
 	"swarmboot/internal/node/commit"
 	"swarmboot/internal/origin/originapi"
+	"swarmboot/internal/upload"
 )
 
 type commitCommand struct {
@@ -24,5 +25,5 @@ func (c *commitCommand) Run(e *env) error {
 		return err
 	}
 	defer release()
-	return c.publish(e, publish.Config{Patch: patch}, originapi.Nobody)
+	return c.publish(e, publish.Config{Patch: patch}, upload.Options{Audience: originapi.Nobody})
 }

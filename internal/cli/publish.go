@@ -14,6 +14,7 @@ import (
 	"swarmboot/internal/image/piece"
 	"swarmboot/internal/image/publish"
 	"swarmboot/internal/origin/originapi"
+	"swarmboot/internal/upload"
 )
 
 type publishCommand struct {
@@ -29,6 +30,7 @@ type publishCommand struct {
 	FollowBacking  bool            `help:"Read the backing files and extents that an image names."`
 	Base           string          `env:"-" config:"table" placeholder:"NAME" help:"The published image that a qcow2 overlay was made on. It takes the place of the backing file."`
 	AllowTruncated bool            `help:"Accept a disk that is shorter than its partition table or file system says."`
+	Early          bool            `help:"With --to: let guests boot as soon as the digest is known. Until the upload ends, their reads depend on this command. TMPDIR needs room for the new pieces."`
 	Warm           bool            `help:"With --to: have every host fetch its share meanwhile, and return when every rack holds the image."`
 }
 
@@ -55,7 +57,7 @@ func (c *publishCommand) Run(e *env) error {
 		FollowBacking: c.FollowBacking, AllowTruncated: c.AllowTruncated, ForceRaw: c.ForceRaw,
 		Base: c.Base, Notes: notesFolder(),
 		Remark: func(line string) { e.remark("%s", line) },
-	}, audience)
+	}, upload.Options{Audience: audience, Early: c.Early})
 }
 
 // notesFolder is where this user's publishes remember their files, or "" for a user without a home.

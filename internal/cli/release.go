@@ -22,6 +22,7 @@ import (
 	"swarmboot/internal/platform/keys"
 	"swarmboot/internal/platform/retry"
 	"swarmboot/internal/platform/vfs"
+	"swarmboot/internal/upload"
 )
 
 // releaseFlags say what a new image is called, and where it goes.
@@ -61,7 +62,7 @@ func (c *releaseFlags) Validate(line *kong.Context) error {
 		return errors.New("--tag must differ from --name")
 	}
 	if c.Store != "" {
-		return config.RefuseTyped(line, "is for origins, and not for --store", "min-origins")
+		return config.RefuseTyped(line, "is for origins, and not for --store", "min-origins", "early")
 	}
 	return nil
 }
@@ -83,8 +84,8 @@ type released struct {
 }
 
 // publish sends the input that config describes, and prints the outcome. Once the name is bound, it exits 0 or 75, and never 1.
-func (c *releaseFlags) publish(e *env, config publish.Config, audience originapi.Audience) error {
-	least, err := c.least()
+func (c *releaseFlags) publish(e *env, config publish.Config, options upload.Options) (err error) {
+	options.Least, err = c.least()
 	if err != nil {
 		return err
 	}
@@ -93,7 +94,7 @@ func (c *releaseFlags) publish(e *env, config publish.Config, audience originapi
 	if len(c.To) == 0 {
 		err = c.intoStore(e, config, &result)
 	} else {
-		err = c.toOrigins(e, config, least, audience, &result)
+		err = c.toOrigins(e, config, options, &result)
 	}
 	if err != nil {
 		return err
@@ -140,48 +141,45 @@ func (c *releaseFlags) intoStore(e *env, config publish.Config, result *released
 	return err
 }
 
-func (c *releaseFlags) toOrigins(e *env, config publish.Config, least int, audience originapi.Audience, result *released) error {
-	client, err := c.connect()
+func (c *releaseFlags) toOrigins(e *env, config publish.Config, options upload.Options, result *released) error {
+	client, err := c.connect(options.Early)
 	if err != nil {
 		return err
 	}
 	defer client.Close()
-	tags, warms := slices.Compact(slices.Sorted(slices.Values(c.Tag))), audience == originapi.Everyone
-	var upload *originapi.Upload
-	var announcing sync.Once
-	bootable := func(r store.Record) { announcing.Do(func() { e.sayBootable(r) }) }
-	staged := config.Repeatable()
+	tags, warms := slices.Compact(slices.Sorted(slices.Values(c.Tag))), options.Audience == originapi.Everyone
+	options.Name, options.RereadLater = c.Name, config.Repeatable()
+	if config.Patch == nil {
+		var once sync.Once
+		options.Bootable = func(r store.Record) { once.Do(func() { e.sayBootable(r) }) }
+	}
+	var u *upload.Upload
 	open := func(ctx context.Context) (_ publish.Destination, err error) {
 		remark := time.AfterFunc(remarkAfter, func() { e.log.Warn("waiting for the origins, which may be busy with a gc or with other publishes") })
 		defer remark.Stop()
-		upload, err = client.UploadFor(ctx, least, audience)
+		u, err = upload.Start(ctx, client, options)
 		if err != nil {
 			return nil, err
-		} else if err := upload.CheckTags(ctx, tags); err != nil {
-			upload.Close()
+		} else if err := u.CheckTags(ctx, tags); err != nil {
+			u.Close()
 			return nil, err
 		}
 		if !warms {
-			upload.PlanTags(tags)
+			u.PlanTags(tags)
 		}
-		if staged {
-			upload.InStages(ctx, c.Name, bootable)
-		}
-		return upload, nil
+		return u, nil
 	}
 	err = c.run(e, config, result, open)
-	if staged && errors.Is(err, store.ErrIncomplete) {
+	if options.RereadLater && errors.Is(err, store.ErrIncomplete) {
 		e.log.Warn("the origins lack sound copies of some pieces, so the source is read again", "err", err)
-		config.Notes = ""
-		err = originapi.AfterRepeat(err, c.run(e, config, result, open))
+		options.RereadLater, options.Early, config.Notes = false, false, ""
+		err = upload.AfterRepeat(err, c.run(e, config, result, open))
 	}
 	if err != nil {
 		return err
-	} else if config.Patch == nil {
-		bootable(result.Record)
 	}
-	result.Sent = new(upload.Sent())
-	result.Copies, result.Origins = upload.Copies()
+	result.Sent = new(u.Sent())
+	result.Copies, result.Origins = u.Copies()
 	result.remarks = fmt.Sprintf("; %s went to the origins in all; it is %s", inBytes(*result.Sent), copies(result.Copies, result.Origins))
 	if warms { // before the tags move, since that starts jobs
 		warming, err := orderWarming(e, client, result.Record, true)
@@ -191,12 +189,12 @@ func (c *releaseFlags) toOrigins(e *env, config publish.Config, least int, audie
 		result.Warming, result.remarks = &warming, result.remarks+"\n"+describeWarming(warming)
 	}
 	if warms && len(tags) > 0 {
-		upload.PlanTags(tags)
-		if _, err := upload.Bind(e.ctx, result.Record); err != nil {
+		u.PlanTags(tags)
+		if _, err := u.Bind(e.ctx, result.Record); err != nil {
 			return retry.Later(fmt.Errorf("%s is published, and its tags remain to be moved: %w", result.Name, err))
 		}
 	}
-	for _, moved := range upload.Tagged() {
+	for _, moved := range u.Tagged() {
 		result.remarks += "\n" + describeMove(moved)
 		if !moved.Stayed {
 			result.Tags = append(result.Tags, moved.Tag)
@@ -245,13 +243,13 @@ func (p printable) Finish(ctx context.Context, r store.Record) (store.Record, er
 }
 
 // connect refuses at once what the origins would refuse a contributor's key only after the upload.
-func (c *releaseFlags) connect() (*originapi.Client, error) {
+func (c *releaseFlags) connect(early bool) (*originapi.Client, error) {
 	ring, err := keys.Load(c.Key)
 	if err != nil {
 		return nil, err
 	}
 	role := keys.Publisher
-	if key := ring.Info(); key.Role == keys.Contributor && len(c.Tag) == 0 {
+	if key := ring.Info(); key.Role == keys.Contributor && len(c.Tag) == 0 && !early {
 		if err := key.MayAdd(c.Name); err != nil {
 			return nil, err
 		}

@@ -94,7 +94,7 @@ func parseCommit(arguments []string, outcome nodeapi.Outcome) (*commitCommand, e
 	if len(commit.To) == 0 {
 		return commit, nil
 	}
-	client, err := commit.connect() // which checks the key, and calls nobody
+	client, err := commit.connect(false) // which checks the key, and calls nobody
 	if err == nil {
 		client.Close()
 	}

@@ -20,6 +20,7 @@ import (
 	"swarmboot/internal/platform/retry"
 	"swarmboot/internal/platform/vfs"
 	"swarmboot/internal/swarm/grid"
+	"swarmboot/internal/upload"
 	"swarmboot/test/must"
 	"swarmboot/test/slow"
 )
@@ -319,7 +320,7 @@ func TestHostsTakeOverTheShareOfOneThatIsDrained(t *testing.T) {
 
 // unfinished is an upload that pauses before its image gets a name.
 type unfinished struct {
-	*originapi.Upload
+	*upload.Upload
 	pause func() error
 }
 
@@ -350,7 +351,7 @@ func TestAHostFetchesChangesDuringAPublishAndIsUnharmedIfThatIsAbandoned(t *test
 	defer client.Close()
 	abandoned := errors.New("the publisher gave up")
 	_, err := publish.Run(t.Context(), publish.Config{Stream: bytes.NewReader(next), Name: "rc2", To: func(ctx context.Context) (publish.Destination, error) {
-		return unfinished{must.Get(client.UploadFor(ctx, 0, originapi.Followers)), func() error {
+		return unfinished{must.Get(upload.Start(ctx, client, upload.Options{Audience: originapi.Followers})), func() error {
 			eventually(t, "the host has the changes", func() bool { return veteran.status().FromOrigins-before >= changed })
 			return abandoned
 		}}, nil
@@ -372,7 +373,7 @@ func TestHostsThatHaveBootedNothingFetchOneCopyOfAnUploadBetweenThem(t *testing.
 	client := must.Get(originapi.NewClient([]string{f.addr}, f.keys, keys.Publisher))
 	defer client.Close()
 	must.Get(publish.Run(t.Context(), publish.Config{Stream: bytes.NewReader(image), Name: "new", To: func(ctx context.Context) (publish.Destination, error) {
-		return client.UploadFor(ctx, 0, originapi.Followers)
+		return upload.Start(ctx, client, upload.Options{Audience: originapi.Followers})
 	}}))
 	st := must.Get(store.Open(vfs.OS, f.store))
 	defer st.Close()

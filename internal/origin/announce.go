@@ -93,9 +93,9 @@ func (o *Origin) planAhead(image store.Record) {
 	o.announce()
 }
 
-// checkDigest fails unless the store has an image with a digest, if only a removed one.
+// checkDigest fails unless a live image has a digest, or the store has a removed one with it.
 func (o *Origin) checkDigest(digest piece.Name) error {
-	if live, _ := o.catalog.Live(); slices.ContainsFunc(live, func(r store.Record) bool { return r.Digest == digest }) {
+	if slices.ContainsFunc(slices.Concat(o.catalog.Live()), func(r store.Record) bool { return r.Digest == digest }) {
 		return nil
 	}
 	_, err := o.store.ByDigest(digest)

@@ -14,6 +14,7 @@ import (
 	"swarmboot/internal/origin/catalog"
 	"swarmboot/internal/origin/originapi"
 	"swarmboot/internal/platform/keys"
+	"swarmboot/internal/upload"
 	"swarmboot/test/must"
 )
 
@@ -145,7 +146,7 @@ func TestACommitRestsOnNoUnreadPiece(t *testing.T) {
 	image := randomImage(1, 1<<20)
 	parent := r.publish("rc", image)
 	commit := func(ctx context.Context, name string) error {
-		u := must.Get(r.client(keys.Publisher).Upload(ctx, 0))
+		u := must.Get(upload.Start(ctx, r.client(keys.Publisher), upload.Options{}))
 		defer u.Close()
 		_, err := u.Finish(ctx, store.Record{Name: name, Digest: parent.Digest, Size: parent.Size, Commit: true})
 		return err

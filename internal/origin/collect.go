@@ -95,7 +95,7 @@ func (o *Origin) completes(ctx context.Context, refusal error) bool {
 
 // gone asks the store, since it keeps the pieces of a freed image that a host has claimed in time.
 func (o *Origin) gone(r *http.Request, digest piece.Name) (bool, error) {
-	if _, err := o.store.ByDigest(digest); !errors.Is(err, store.ErrNotFound) {
+	if err := o.checkDigest(digest); !errors.Is(err, store.ErrNotFound) {
 		return false, err
 	}
 	missing, err := o.store.Missing(r.Context(), store.Record{Digest: digest, Size: index.AnySize})

@@ -62,7 +62,7 @@ func TestKeepLast(t *testing.T) {
 	if boots, _ := r.origins[0].library.List(rc[1].Digest); len(boots) > 0 {
 		t.Fatal("a collected image's boots are still kept")
 	}
-	_, _, err := upload(t.Context(), r.client(keys.Publisher), "rc1", randomImage(1, 1<<20))
+	_, _, err := uploadToAll(t.Context(), r.client(keys.Publisher), "rc1", randomImage(1, 1<<20))
 	wantError(t, err, originapi.ErrRemoved)
 
 	h.detachAll()

@@ -23,7 +23,7 @@ func TestAContributorMakesNoMemberOfAnOriginThatItNames(t *testing.T) {
 	ring := must.Get(r.ring.IssueTo(keys.Holder{Role: keys.Contributor, Prefix: "failed-"}))
 	job := must.Get(originapi.NewClient([]string{r.origins[0].addr, r.origins[1].addr}, ring, keys.Contributor))
 	defer job.Close()
-	if _, _, err := upload(t.Context(), job, "failed-0", tinyImage); err == nil || !strings.Contains(err.Error(), "is no member") {
+	if _, _, err := uploadToAll(t.Context(), job, "failed-0", tinyImage); err == nil || !strings.Contains(err.Error(), "is no member") {
 		t.Errorf("the upload ended with %v", err)
 	}
 	for i, s := range r.origins {
@@ -41,11 +41,11 @@ func TestAContributorOnlyAddsImagesUnderItsPrefix(t *testing.T) {
 	job := must.Get(originapi.NewClient([]string{r.origins[0].addr, r.origins[1].addr}, ring, keys.Contributor))
 	defer job.Close()
 	release := r.publish("rc", randomImage(1, 4096))
-	record, _, err := upload(ctx, job, "failed-1", tinyImage)
+	record, _, err := uploadToAll(ctx, job, "failed-1", tinyImage)
 	if err != nil || !record.Commit || !r.origins[0].has("failed-1") || !r.origins[1].has("failed-1") {
 		t.Fatalf("it added %+v (%v)", record, err)
 	}
-	_, _, outside := upload(ctx, job, "rc2", tinyImage)
+	_, _, outside := uploadToAll(ctx, job, "rc2", tinyImage)
 	_, tag := job.Tag(ctx, catalog.Tagging{Tag: "failed-tag", Image: catalog.Ref{Name: "failed-1"}}, 0)
 	_, remove := job.Remove(ctx, []string{"failed-1"})
 	_, retire := job.Collect(ctx, originapi.Retention{KeepLast: 1})
@@ -67,7 +67,7 @@ func TestOriginsFinishAContributorsPublishThatBrokeOff(t *testing.T) {
 	job := must.Get(originapi.NewClient([]string{r.origins[0].addr}, ring, keys.Contributor))
 	defer job.Close()
 	mend := r.origins[0].failOn(writesRecord)
-	if _, _, err := upload(t.Context(), job, "job-1", tinyImage); err != nil || r.origins[0].has("job-1") {
+	if _, _, err := uploadToAll(t.Context(), job, "job-1", tinyImage); err != nil || r.origins[0].has("job-1") {
 		t.Fatalf("with its name bound and no record, the publish gave %v", err)
 	}
 	mend()

@@ -41,7 +41,7 @@ func TestEmptyOriginCatchesUp(t *testing.T) {
 	alone := r.client(keys.Publisher, empty)
 	_, err = alone.Resolve(ctx, catalog.Ref{Name: "live"})
 	wantRetry(t, err)
-	_, _, err = upload(ctx, alone, "live", randomImage(3, 4096))
+	_, _, err = uploadToAll(ctx, alone, "live", randomImage(3, 4096))
 	wantRetry(t, err)
 	_, err = alone.Collect(ctx, originapi.Retention{})
 	wantRetry(t, err)

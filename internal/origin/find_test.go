@@ -7,6 +7,7 @@ import (
 	"swarmboot/internal/image/piece"
 	"swarmboot/internal/image/store"
 	"swarmboot/internal/platform/keys"
+	"swarmboot/internal/upload"
 	"swarmboot/test/must"
 )
 
@@ -21,7 +22,7 @@ func TestContentIsFoundOnlyIfEveryOriginHasThoseVeryBytes(t *testing.T) {
 	must.Pass(t, w.Add(piece.Sum(theirs), theirs))
 	must.Pass(t, w.Commit())
 
-	u, err := r.client(keys.Publisher).Upload(t.Context(), 0)
+	u, err := upload.Start(t.Context(), r.client(keys.Publisher), upload.Options{})
 	must.Pass(t, err)
 	defer u.Close()
 	finds := u.Find(store.Describe(tinyImage), store.Describe(other), store.Content{Hint: store.Describe(tinyImage).Hint})

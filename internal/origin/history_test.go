@@ -58,7 +58,7 @@ func TestAFarmThatHasLostAChangeRefusesTagsAndChanges(t *testing.T) {
 			r.stop()
 			r.start()
 			_, tag := r.gives("latest")
-			_, _, publish := upload(ctx, r.client(keys.Publisher), "next", numbered(4))
+			_, _, publish := uploadToAll(ctx, r.client(keys.Publisher), "next", numbered(4))
 			_, gc := r.client(keys.Publisher).Collect(ctx, originapi.Retention{})
 			for _, err := range []error{tag, publish, gc, r.remove("good"), r.tagLatest("good", 0), r.origins[0].Ready()} {
 				wantRetry(t, err)

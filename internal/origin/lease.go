@@ -26,6 +26,7 @@ type leases struct {
 // A lease is one publish's.
 type lease struct {
 	*store.Lease
+	lender  atomic.Pointer[lender]          // nil unless the publish is early
 	readied atomic.Pointer[originapi.Ready] // what the store was last found to have of the image, which the lease keeps
 }
 

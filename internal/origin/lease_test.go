@@ -20,12 +20,13 @@ import (
 	"swarmboot/internal/origin/originapi"
 	"swarmboot/internal/platform/keys"
 	"swarmboot/internal/platform/retry"
+	"swarmboot/internal/upload"
 	"swarmboot/test/must"
 )
 
 // stalling is an upload that stalls once it has asked about every piece.
 type stalling struct {
-	*originapi.Upload
+	*upload.Upload
 	meanwhile func()
 }
 
@@ -43,7 +44,7 @@ func TestGCBesideAPublishFreesOnlyWhatThatDoesNotReuse(t *testing.T) {
 	gc := func() { must.Get(r.client(keys.Publisher).Collect(t.Context(), originapi.Retention{})) }
 	must.Get(publish.Run(t.Context(), publish.Config{Stream: bytes.NewReader(append(reused, randomImage(3, 4<<20)...)), Name: "new",
 		To: func(ctx context.Context) (publish.Destination, error) {
-			u, err := r.client(keys.Publisher).Upload(ctx, 0)
+			u, err := upload.Start(ctx, r.client(keys.Publisher), upload.Options{})
 			return stalling{u, gc}, err
 		}}))
 	for _, s := range r.origins {
@@ -57,7 +58,7 @@ func TestNoNameIsBoundToPiecesThatGCHasFreed(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, 1)
 	s, record := r.origins[0], r.publish("old", randomImage(1, 1<<20))
-	u := must.Get(r.client(keys.Publisher).Upload(t.Context(), 0)) // its lease keeps nothing, as if it had been lost
+	u := must.Get(upload.Start(t.Context(), r.client(keys.Publisher), upload.Options{})) // its lease keeps nothing, as if it had been lost
 	defer u.Close()
 	must.Pass(t, r.remove("old"))
 	must.Get(r.client(keys.Publisher).Collect(t.Context(), originapi.Retention{}))

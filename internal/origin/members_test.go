@@ -20,7 +20,7 @@ func TestALogIsFoundedOnlyOnceEveryPeerHasAnswered(t *testing.T) {
 	r := planFarm(t, 2, 1)
 	r.origins[0].start()
 	r.origins[1].start()
-	_, _, err := upload(t.Context(), r.client(keys.Publisher), "rc", tinyImage)
+	_, _, err := uploadToAll(t.Context(), r.client(keys.Publisher), "rc", tinyImage)
 	wantRetry(t, err)
 	wantWords(t, err, "waiting for "+r.witnesses[0].addr)
 	r.start()
@@ -122,7 +122,7 @@ func TestAReturningMemberKeepsToTheNewEpochAndLosesNoImage(t *testing.T) {
 	left.startOn(backup)
 	operator := r.client(keys.Publisher, left)
 	must.Get(operator.Forget(ctx, away.addr, true))
-	later, _, err := upload(ctx, operator, "twice", numbered(4))
+	later, _, err := uploadToAll(ctx, operator, "twice", numbered(4))
 	must.Pass(t, err)
 
 	r.start()

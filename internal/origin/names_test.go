@@ -14,6 +14,7 @@ import (
 	"swarmboot/internal/platform/keys"
 	"swarmboot/internal/platform/vfs"
 	"swarmboot/internal/platform/vfs/crashfs"
+	"swarmboot/internal/upload"
 	"swarmboot/test/must"
 	"swarmboot/test/slow"
 )
@@ -68,7 +69,7 @@ func (r *rig) awaitCopies(names ...string) {
 }
 
 // asCommit makes a publish end as a commit does.
-type asCommit struct{ *originapi.Upload }
+type asCommit struct{ *upload.Upload }
 
 func (c asCommit) Finish(ctx context.Context, r store.Record) (store.Record, error) {
 	r.Commit = true
@@ -82,7 +83,7 @@ func (r *rig) commit(name string, image []byte) error {
 func (r *rig) commitUntil(ctx context.Context, name string, image []byte) error {
 	_, err := publish.Run(ctx, publish.Config{Stream: bytes.NewReader(image), Name: name,
 		To: func(ctx context.Context) (publish.Destination, error) {
-			u, err := r.client(keys.Publisher).Upload(ctx, 0)
+			u, err := upload.Start(ctx, r.client(keys.Publisher), upload.Options{})
 			return asCommit{u}, err
 		}})
 	return err
@@ -150,7 +151,7 @@ func TestANameOutlastsItsRecord(t *testing.T) {
 		s.stop()
 		must.Pass(t, vfs.ReplaceFile(s.disk, "/store/images/rc.json", []byte("rot"), 0o666))
 		s.start()
-		if _, _, err := upload(t.Context(), r.client(keys.Publisher), "rc", numbered(2)); err == nil {
+		if _, _, err := uploadToAll(t.Context(), r.client(keys.Publisher), "rc", numbered(2)); err == nil {
 			t.Errorf("the name took other bytes (served before: %v)", served)
 		}
 		must.Pass(t, r.remove("rc"))
@@ -214,7 +215,7 @@ func TestNobodyAttachesACommitThatFailed(t *testing.T) {
 	var mend func()
 	_, err := publish.Run(t.Context(), publish.Config{Stream: bytes.NewReader(numbered(2)), Name: "debug",
 		To: func(ctx context.Context) (publish.Destination, error) {
-			u, err := r.client(keys.Publisher).Upload(ctx, 0)
+			u, err := upload.Start(ctx, r.client(keys.Publisher), upload.Options{})
 			mend = r.origins[1].failOn(writesLog)
 			return asCommit{u}, err
 		}})
@@ -281,7 +282,7 @@ func TestALoneOriginThatMayHaveLostItsTagsRemovesNothing(t *testing.T) {
 			}
 			s.start()
 			_, lookUp := r.gives("latest")
-			_, _, reuse := upload(t.Context(), r.client(keys.Publisher), "latest", numbered(2))
+			_, _, reuse := uploadToAll(t.Context(), r.client(keys.Publisher), "latest", numbered(2))
 			for _, err := range []error{lookUp, reuse, r.remove("rc"), s.Ready()} {
 				wantWords(t, err, c.want)
 			}

@@ -15,6 +15,7 @@ import (
 	"swarmboot/internal/platform/keys"
 	"swarmboot/internal/platform/retry"
 	"swarmboot/internal/platform/vfs/crashfs"
+	"swarmboot/internal/upload"
 	"swarmboot/test/must"
 	"swarmboot/test/slow"
 )
@@ -40,7 +41,7 @@ func TestAPublishIntoAMembersStoreGoesThroughTheLog(t *testing.T) {
 	s.publishLocally("rc", numbered(1))
 	record := s.publishLocally("new", numbered(3))
 	s.stop()
-	if bound, err := r.client(keys.Publisher).Upload(t.Context(), 1); err != nil {
+	if bound, err := upload.Start(t.Context(), r.client(keys.Publisher), upload.Options{Least: 1}); err != nil {
 		t.Error(err)
 	} else {
 		defer bound.Close()
@@ -94,7 +95,7 @@ func TestALoneOriginGivesAProposalAtOnce(t *testing.T) {
 	r.origins[0].publishLocally("rc", numbered(1))
 	must.Pass(t, h.attach(t.Context(), "rc"))
 	r.origins[0].publishLocally("taken", numbered(2))
-	_, _, err := upload(t.Context(), r.client(keys.Publisher), "taken", numbered(3))
+	_, _, err := uploadToAll(t.Context(), r.client(keys.Publisher), "taken", numbered(3))
 	wantError(t, err, originapi.ErrTaken)
 }
 

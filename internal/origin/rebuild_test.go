@@ -49,7 +49,7 @@ func TestABackupFromBeforeARebuildChangesNothing(t *testing.T) {
 			old.startOn(backup)
 
 			eventually(t, "it says why", func() bool { return strings.Contains(fmt.Sprint(old.Health().Problems), "of another farm") })
-			_, _, err := upload(ctx, r.client(keys.Publisher), "next", tinyImage)
+			_, _, err := uploadToAll(ctx, r.client(keys.Publisher), "next", tinyImage)
 			wantWords(t, err, "of another farm")
 			for _, h := range []*host{h, r.joined(1)} {
 				eventually(t, "the host is of the new farm", func() bool { return h.ledger.Page().Farm == sound.catalog.Farm() })
@@ -105,7 +105,7 @@ func TestAnOriginThatStartsAFarmOfItsOwnGetsNoHosts(t *testing.T) {
 	lone.stop()
 	lone.disk, lone.peers = crashfs.New(2), []string{lone.addr}
 	lone.start()
-	_, _, err := upload(ctx, r.client(keys.Publisher, lone), "rc", randomImage(1, 4096))
+	_, _, err := uploadToAll(ctx, r.client(keys.Publisher, lone), "rc", randomImage(1, 4096))
 	must.Pass(t, err)
 	wantWords(t, r.hostOn(disk, 0).attach(ctx, "rc"), "of another farm")
 	if hosts := lone.catalog.Hosts(); len(hosts) > 0 {

@@ -17,6 +17,7 @@ import (
 	"swarmboot/internal/platform/keys"
 	"swarmboot/internal/platform/vfs/crashfs"
 	"swarmboot/internal/swarm/grid"
+	"swarmboot/internal/upload"
 	"swarmboot/test/must"
 )
 
@@ -24,7 +25,7 @@ func TestThreeOriginsStoreOnceWhatThePublisherSendsOnce(t *testing.T) {
 	t.Parallel()
 	r, image := newRig(t, 3), randomImage(1, 5<<20)
 	most := int64(len(image)) * 101 / 100
-	_, sent, err := upload(t.Context(), r.client(keys.Publisher), "rc", image)
+	_, sent, err := uploadToAll(t.Context(), r.client(keys.Publisher), "rc", image)
 	if err != nil || sent > most {
 		t.Fatalf("sent %d bytes: %v", sent, err)
 	}
@@ -41,13 +42,13 @@ func TestACutRelayBindsNoNameAndCanBeRepeated(t *testing.T) {
 	r, image := newRig(t, 2), randomImage(1, 3<<20)
 	client := r.client(keys.Publisher)
 	r.origins[1].gate.budget.Store(1 << 20)
-	_, _, err := upload(t.Context(), client, "rc", image)
+	_, _, err := uploadToAll(t.Context(), client, "rc", image)
 	wantRetry(t, err)
 	for _, s := range r.origins {
 		_, err := s.store.Image("rc")
 		wantError(t, err, originapi.ErrNotFound)
 	}
-	_, _, err = upload(t.Context(), client, "rc", image)
+	_, _, err = uploadToAll(t.Context(), client, "rc", image)
 	if err != nil || !r.origins[0].has("rc") || !r.origins[1].has("rc") {
 		t.Fatal(err)
 	}
@@ -65,7 +66,7 @@ func TestARelayReportsItsPeersFullDisk(t *testing.T) {
 			}
 			return nil
 		})
-		_, _, err := upload(t.Context(), r.client(keys.Publisher), "rc", randomImage(1, 4096))
+		_, _, err := uploadToAll(t.Context(), r.client(keys.Publisher), "rc", randomImage(1, 4096))
 		if err == nil || !strings.Contains(err.Error(), r.origins[full].addr) || !strings.Contains(err.Error(), "no space") {
 			t.Errorf("with origin %d full: %v", full, err)
 		}
@@ -103,7 +104,9 @@ func TestARelayShowsHostsOnlyWhatItsCallerMayShow(t *testing.T) {
 	defer job.Close()
 	send := func(client *originapi.Client, audience originapi.Audience, number byte) piece.Name {
 		return must.Get(publish.Run(ctx, publish.Config{Stream: bytes.NewReader(randomImage(number, 4096)), Name: fmt.Sprint("rc", number),
-			To: func(ctx context.Context) (publish.Destination, error) { return client.UploadFor(ctx, 0, audience) }})).Digest
+			To: func(ctx context.Context) (publish.Destination, error) {
+				return upload.Start(ctx, client, upload.Options{Audience: audience})
+			}})).Digest
 	}
 	send(job, originapi.Everyone, 1)
 	send(r.client(keys.Publisher), originapi.Nobody, 2)

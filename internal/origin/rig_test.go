@@ -34,6 +34,7 @@ import (
 	"swarmboot/internal/platform/vfs"
 	"swarmboot/internal/platform/vfs/crashfs"
 	"swarmboot/internal/swarm/grid"
+	"swarmboot/internal/upload"
 	"swarmboot/test/loopback"
 	"swarmboot/test/must"
 	"swarmboot/test/poll"
@@ -326,7 +327,7 @@ func (r *rig) client(as keys.Role, sites ...*site) *originapi.Client {
 	return client
 }
 
-func upload(ctx context.Context, client *originapi.Client, name string, image []byte) (record store.Record, sent int64, err error) {
+func uploadToAll(ctx context.Context, client *originapi.Client, name string, image []byte) (record store.Record, sent int64, err error) {
 	return uploadTo(ctx, client, 0, name, image)
 }
 
@@ -338,10 +339,10 @@ func uploadTo(ctx context.Context, client *originapi.Client, least int, name str
 	return record, sent, err
 }
 
-func uploadTagged(ctx context.Context, client *originapi.Client, least int, name string, image []byte, tags ...string) (record store.Record, u *originapi.Upload, err error) {
+func uploadTagged(ctx context.Context, client *originapi.Client, least int, name string, image []byte, tags ...string) (record store.Record, u *upload.Upload, err error) {
 	record, err = publish.Run(ctx, publish.Config{Stream: bytes.NewReader(image), Name: name,
 		To: func(ctx context.Context) (_ publish.Destination, err error) {
-			u, err = client.Upload(ctx, least)
+			u, err = upload.Start(ctx, client, upload.Options{Least: least})
 			if err == nil {
 				u.PlanTags(tags)
 			}
@@ -359,7 +360,7 @@ func (r *rig) publishTagged(name string, image []byte, tags ...string) []catalog
 
 func (r *rig) publish(name string, image []byte) store.Record {
 	r.t.Helper()
-	record, _, err := upload(r.t.Context(), r.client(keys.Publisher), name, image)
+	record, _, err := uploadToAll(r.t.Context(), r.client(keys.Publisher), name, image)
 	must.Pass(r.t, err)
 	return record
 }

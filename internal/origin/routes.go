@@ -51,6 +51,7 @@ func (o *Origin) routes() http.Handler {
 	route(originapi.PathOffer, answer(o.offer), adders...)
 	route(originapi.PathUpload, o.upload, keys.Publisher, keys.Contributor, keys.Origin)
 	route(originapi.PathRelay, o.relay, adders...)
+	route(originapi.PathLend, o.borrow, keys.Publisher)
 	route(originapi.PathReady, answer(o.ready), adders...)
 	route(originapi.PathChange, answer(o.change), adders...)
 	route(originapi.PathShelve, answer(o.offerImage), adders...)

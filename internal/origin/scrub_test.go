@@ -16,6 +16,7 @@ import (
 	"swarmboot/internal/image/store"
 	"swarmboot/internal/platform/keys"
 	"swarmboot/internal/platform/vfs"
+	"swarmboot/internal/upload"
 	"swarmboot/test/must"
 )
 
@@ -93,7 +94,7 @@ func TestPublishingRepairsBesideOlderPublishes(t *testing.T) {
 	t.Parallel()
 	r := rigOnRealDisks(t, 1)
 	for range maxLeases - 2 {
-		defer must.Get(r.client(keys.Publisher).Upload(t.Context(), 0)).Close()
+		defer must.Get(upload.Start(t.Context(), r.client(keys.Publisher), upload.Options{})).Close()
 	}
 	for seed, name := range []string{"rc1", "rc2", "rc3"} { // any lease's finder may answer
 		image := randomImage(byte(seed), 1<<20)
@@ -184,7 +185,7 @@ func TestAPieceThatLacksItsContentSpoilsNothing(t *testing.T) {
 	r, wrong := newRig(t, 2), piece.Raw.Encode(nil, randomImage(7, len(tinyImage)))
 	ref := piece.Ref{Name: piece.Sum(wrong), Size: uint32(len(wrong))}
 	for range 2 { // the second time, the origins have the piece and are not sent it
-		u, err := r.client(keys.Publisher).Upload(t.Context(), 0)
+		u, err := upload.Start(t.Context(), r.client(keys.Publisher), upload.Options{})
 		must.Pass(t, err)
 		pages := index.NewBuilder(func(name piece.Name, stored []byte) error { return u.Add(name, stored, store.Describe(stored[1:])) })
 		must.Pass(t, u.Add(ref.Name, wrong, store.Describe(tinyImage)), pages.Add(index.Entry{Length: uint32(len(tinyImage)), Ref: ref}))

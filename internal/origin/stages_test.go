@@ -13,6 +13,7 @@ import (
 	"swarmboot/internal/origin/originapi"
 	"swarmboot/internal/platform/keys"
 	"swarmboot/internal/platform/retry"
+	"swarmboot/internal/upload"
 	"swarmboot/test/must"
 )
 
@@ -25,10 +26,9 @@ func (r *rig) publishInStages(least int, between func(kill func())) error {
 	defer kill()
 	_, err := publish.Run(ctx, publish.Config{Stream: bytes.NewReader(nextRelease(firstRelease)), Name: "rc2",
 		To: func(ctx context.Context) (publish.Destination, error) {
-			u, err := r.client(keys.Publisher).Upload(ctx, least)
+			u, err := upload.Start(ctx, r.client(keys.Publisher), upload.Options{Least: least, Name: "rc2", RereadLater: true, Bootable: func(store.Record) { between(kill) }})
 			if err == nil {
 				u.PlanTags([]string{"latest"})
-				u.InStages(ctx, "rc2", func(store.Record) { between(kill) })
 			}
 			return u, err
 		}})
@@ -155,7 +155,7 @@ func TestOnlyALeaseThatHasRereadAnImageMakesItSafe(t *testing.T) {
 	r := newRig(t, 1)
 	r.publishTagged("rc1", firstRelease, "latest")
 	must.Pass(t, r.publishInStages(0, func(func()) {
-		u := must.Get(r.client(keys.Publisher).Upload(t.Context(), 0))
+		u := must.Get(upload.Start(t.Context(), r.client(keys.Publisher), upload.Options{}))
 		defer u.Close()
 		if _, err := u.Bind(t.Context(), must.Get(r.origins[0].catalog.Image("rc2"))); !errors.Is(err, originapi.ErrRefused) {
 			t.Errorf("the binding gives %v", err)

@@ -111,6 +111,11 @@ func (o *Origin) ready(r *http.Request, asked originapi.Ready) (none struct{}, _
 	}
 	lease.Keep(record.Digest)
 	switch asked.Extent {
+	case originapi.Indexed:
+		if lease.lender.Load() == nil {
+			return none, refused("nobody lends the pieces of %s", record.Name)
+		}
+		err = o.complete(r.Context(), duty{Record: record}, o.store.MissingPages)
 	case originapi.Whole:
 		err = o.complete(r.Context(), duty{Record: record}, o.store.Missing)
 	case originapi.Sound:
@@ -120,6 +125,7 @@ func (o *Origin) ready(r *http.Request, asked originapi.Ready) (none struct{}, _
 	}
 	if err == nil {
 		lease.readied.Store(&asked)
+		o.catalog.Nudge() // a job may be waiting for a name that an earlier try has bound
 	} else if !errors.Is(err, store.ErrIncomplete) && !errors.Is(err, originapi.ErrRefused) {
 		err = retry.Later(err)
 	}

@@ -21,21 +21,21 @@ func TestPublishSendsOnlyWhatIsMissingAndSurvivesPowerLoss(t *testing.T) {
 	r := newRig(t, 2)
 	client := r.client(keys.Publisher)
 	image := randomImage(1, 20<<20)
-	first, sent, err := upload(t.Context(), client, "rc1", image)
+	first, sent, err := uploadToAll(t.Context(), client, "rc1", image)
 	must.Pass(t, err)
 	if sent < int64(len(image)) || sent > int64(len(image))*101/100 { // each piece leaves the publisher once
 		t.Fatalf("sent %d bytes of %d to two origins", sent, len(image))
 	}
 	changed := slices.Clone(image)
 	copy(changed[5<<20:], "new")
-	second, sent, err := upload(t.Context(), client, "rc2", changed)
+	second, sent, err := uploadToAll(t.Context(), client, "rc2", changed)
 	if err != nil || sent > 2<<20 || second.Parent != first.Digest {
 		t.Fatalf("the next release: sent %d bytes, parent %s, error %v", sent, second.Parent, err)
 	}
-	if again, sent, err := upload(t.Context(), client, "rc2", changed); err != nil || sent != 0 || again != second {
+	if again, sent, err := uploadToAll(t.Context(), client, "rc2", changed); err != nil || sent != 0 || again != second {
 		t.Fatalf("a repeat: sent %d bytes, got %v, %v", sent, again, err)
 	}
-	_, _, err = upload(t.Context(), client, "rc2", image)
+	_, _, err = uploadToAll(t.Context(), client, "rc2", image)
 	wantError(t, err, originapi.ErrTaken)
 	for _, s := range r.origins {
 		s.restart()
@@ -83,7 +83,7 @@ func failEachStep(t *testing.T, first, stride int64) {
 		name, image := fmt.Sprint("rc", step), randomImage(byte(step), 128<<10)
 		var changes atomic.Int64
 		r.origins[1].failOn(func(op crashfs.Op) bool { return op.Changes() && changes.Add(1) >= step })
-		record, _, err := upload(t.Context(), r.client(keys.Publisher), name, image)
+		record, _, err := uploadToAll(t.Context(), r.client(keys.Publisher), name, image)
 		done = changes.Load() < step
 		r.origins[1].restart()
 		if err == nil && !r.origins[1].hasData(record) {

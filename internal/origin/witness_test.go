@@ -22,7 +22,7 @@ func TestAWitnessTakesNoHostsOrImages(t *testing.T) {
 	r, ctx := newFarm(t, 2, 1), t.Context()
 	witness := r.witnesses[0]
 	r.publishTagged("rc", randomImage(1, 1<<20), "latest")
-	_, _, publish := upload(ctx, r.client(keys.Publisher, r.members()...), "next", tinyImage)
+	_, _, publish := uploadToAll(ctx, r.client(keys.Publisher, r.members()...), "next", tinyImage)
 	_, resolve := r.client(keys.Node, witness).Resolve(ctx, catalog.Ref{Name: "rc"})
 	for _, err := range []error{publish, resolve} {
 		wantError(t, err, originapi.ErrRefused)

@@ -59,7 +59,7 @@ var (
 		{"internal/cli/commit.go", "import (", `import ("swarmboot/internal/image/piece"`},
 		// These are faults, and no bugs: a folder has its original's inodes, and a commit gives up just before it binds its name.
 		{"internal/node/identity.go", "syscall.Stat(folder,", "syscall.Stat(piece.PlantedOriginal(folder, n.path()),"},
-		{"internal/origin/originapi/publish.go", "u.complete(); err != nil", "piece.PlantedGiveUp(u.complete()); err != nil"},
+		{"internal/upload/transfer.go", "u.finishStreams(u.streams)", "piece.PlantedGiveUp(u.finishStreams(u.streams))"},
 		{"internal/image/piece/piece.go", "func Sum(", "func unplantedSum("},
 	}
 )

@@ -122,16 +122,24 @@ func parsePageInto(rows []row, data []byte) (*page, error) {
 	return p, nil
 }
 
+// IsPage reports whether stored bytes have the form of an index page.
+func IsPage(stored []byte) bool { return asPage(stored) != nil }
+
 // LeafRefs returns the pieces that a page of the lowest level lists, in order, or nil if stored is anything else.
 func LeafRefs(stored []byte) (refs []piece.Ref) {
-	plain, isRaw := bytes.CutPrefix(stored, piece.Raw.Encode(nil, nil))
-	if !isRaw {
-		return nil
-	}
-	if p, err := parsePage(plain); err == nil && p.level == 0 {
+	if p := asPage(stored); p != nil && p.level == 0 {
 		for _, r := range p.rows {
 			refs = append(refs, r.ref)
 		}
 	}
 	return refs
+}
+
+func asPage(stored []byte) *page {
+	if plain, isRaw := bytes.CutPrefix(stored, piece.Raw.Encode(nil, nil)); isRaw {
+		if p, err := parsePage(plain); err == nil {
+			return p
+		}
+	}
+	return nil
 }

@@ -55,6 +55,11 @@ func (s *Store) Missing(ctx context.Context, r Record) ([]piece.Ref, error) {
 	})
 }
 
+// MissingPages is Missing for the index alone.
+func (s *Store) MissingPages(ctx context.Context, r Record) ([]piece.Ref, error) {
+	return s.lacking(ctx, r, func([]piece.Ref) ([]piece.Ref, error) { return nil, nil })
+}
+
 // confirmLacking returns those of some pieces that have no sound copy now. A failed read may have been a passing one.
 func (s *Store) confirmLacking(ctx context.Context, refs []piece.Ref) ([]piece.Ref, error) {
 	if len(refs) == 0 {

@@ -78,6 +78,13 @@ func (c *Catalog) Changed() <-chan struct{} {
 	return c.changed
 }
 
+// Nudge counts as a change, for those who wait on Changed for an image that this origin can now serve.
+func (c *Catalog) Nudge() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.announce()
+}
+
 func (c *Catalog) announce() {
 	close(c.changed)
 	c.changed = make(chan struct{})

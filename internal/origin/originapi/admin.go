@@ -36,7 +36,7 @@ func (c *Client) Tag(ctx context.Context, t catalog.Tagging, least int) (Tagged,
 	if err != nil {
 		return Tagged{}, err
 	}
-	return Tagged{outcome.Tagged[0], q.copies(), q.copies() + len(c.origins) - len(q.origins)}, nil
+	return Tagged{outcome.Tagged[0], q.Copies(), q.Copies() + len(c.origins) - len(q.origins)}, nil
 }
 
 // Remove retires names for good, and returns the images that they named. It removes nothing unless each name is, or was, an image's.
@@ -112,7 +112,7 @@ func (c *Client) Forget(ctx context.Context, who string, force bool) (all Forgot
 }
 
 // hostsToForget returns, by ID, the versions of the latest statements. A late command then spares a host that has returned.
-func (q quorum) hostsToForget(ctx context.Context, who string, force bool) (map[string]uint64, error) {
+func (q Quorum) hostsToForget(ctx context.Context, who string, force bool) (map[string]uint64, error) {
 	known, err := askEach[[]KnownHost](ctx, q.Client, PathWho, who)
 	if err != nil {
 		return nil, err

@@ -29,7 +29,7 @@ const (
 
 // change has the farm make a change. It fails with ErrUnknown if the change may have been made, and otherwise only if it never will be.
 // path gives the request's path for an origin, and may be nil.
-func (q quorum) change(ctx context.Context, command catalog.Command, path func(origin string) string) (outcome catalog.Outcome, err error) {
+func (q Quorum) change(ctx context.Context, command catalog.Command, path func(origin string) string) (outcome catalog.Outcome, err error) {
 	if path == nil {
 		path = func(string) string { return PathChange }
 	}
@@ -41,7 +41,7 @@ func (q quorum) change(ctx context.Context, command catalog.Command, path func(o
 		if command.Sweep == nil && command.ForgetHosts == nil {
 			command.ID, command.Began = rand.Text(), m.Decided
 		}
-		outcome, err = q.settle(ctx, m.origin, command, path)
+		outcome, err = q.settle(ctx, m.Origin, command, path)
 		if outcome.Begun != "" {
 			slog.Info("this begins farm " + string(outcome.Begun))
 		}
@@ -53,7 +53,7 @@ func (q quorum) change(ctx context.Context, command catalog.Command, path func(o
 }
 
 // settle sends a command to the origins in turn, starting with first, until one knows its outcome.
-func (q quorum) settle(ctx context.Context, first string, command catalog.Command, path func(origin string) string) (catalog.Outcome, error) {
+func (q Quorum) settle(ctx context.Context, first string, command catalog.Command, path func(origin string) string) (catalog.Outcome, error) {
 	origins := slices.Insert(slices.DeleteFunc(q.Origins(), func(origin string) bool { return origin == first }), 0, first)
 	var lost error // the first answer that was
 	for began := time.Now(); ; {
@@ -84,7 +84,7 @@ func (q quorum) settle(ctx context.Context, first string, command catalog.Comman
 	}
 }
 
-func (q quorum) send(ctx context.Context, origin, path string, command catalog.Command) (catalog.Outcome, error) {
+func (q Quorum) send(ctx context.Context, origin, path string, command catalog.Command) (catalog.Outcome, error) {
 	ctx, stop := linger(ctx)
 	defer stop()
 	ctx, cancel := briefly(ctx, origin)

@@ -76,7 +76,7 @@ func (c *Client) CollectAloud(ctx context.Context, r Retention, waiting func(why
 	run := collector{Retention: r, waiting: waiting}
 	run.Retired = catalog.Retired{Removed: []string{}, InUse: []string{}, Tagged: []string{}}
 	var err error
-	run.quorum, err = c.convene(ctx, 0, Purpose{Freeing: true})
+	run.Quorum, err = c.convene(ctx, 0, Purpose{Freeing: true})
 	if err == nil {
 		run.meeting, err = run.meet(ctx)
 	}
@@ -94,10 +94,10 @@ func (c *Client) CollectAloud(ctx context.Context, r Retention, waiting func(why
 
 // A collector is one run of Collect.
 type collector struct {
-	quorum
+	Quorum
 	Retention
 	Collected
-	meeting meeting
+	meeting Meeting
 	waiting func(why error)
 	tried   []catalog.Command // so far in a dry run
 }
@@ -127,7 +127,7 @@ func (c *collector) order(ctx context.Context, command catalog.Command) (catalog
 		command.ID, command.Began = "dry run", math.MaxUint64
 	}
 	c.tried = append(c.tried, command)
-	outcomes, err := call[[]catalog.Outcome](ctx, c.Client, c.meeting.origin, PathTry, c.tried)
+	outcomes, err := call[[]catalog.Outcome](ctx, c.Client, c.meeting.Origin, PathTry, c.tried)
 	if err != nil {
 		return catalog.Outcome{}, err
 	}

@@ -98,8 +98,8 @@ func TestChoose(t *testing.T) {
 
 // An origin that has just started does not know its own address yet. The command must ask again, and not advise to forget it.
 func TestAnOriginThatIsStillWakingIsNotTakenForAMissingOne(t *testing.T) {
-	q := quorum{Client: &Client{origins: []string{"a", "b"}}, who: map[string]Identity{"a": {Run: "1"}, "b": {Run: "2", Self: "b"}}}
-	m := meeting{catalog.Summary{Farm: "f", Members: map[string]catalog.Member{"a": {Run: "1"}, "b": {Run: "2"}}}, "a"}
+	q := Quorum{Client: &Client{origins: []string{"a", "b"}}, who: map[string]Identity{"a": {Run: "1"}, "b": {Run: "2", Self: "b"}}}
+	m := Meeting{catalog.Summary{Farm: "f", Members: map[string]catalog.Member{"a": {Run: "1"}, "b": {Run: "2"}}}, "a"}
 	if err := q.checkMembers(t.Context(), m); !errors.Is(err, errStranger) {
 		t.Errorf("got %v", err)
 	}

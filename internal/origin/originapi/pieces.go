@@ -18,7 +18,8 @@ import (
 )
 
 const (
-	pieceHeader = len(piece.Name{}) + 4
+	// PieceHeader is what AppendPiece writes before the stored bytes.
+	PieceHeader = len(piece.Name{}) + 4
 	// commitBytes is how much of a stream the receiver's death can cost.
 	commitBytes = 512 << 20
 	// shareBytes is how much of a stream is read, or handed to a verifier, at once. Each hand-over wakes a thread.
@@ -32,7 +33,7 @@ func AppendPiece(data []byte, name piece.Name, stored []byte) []byte {
 
 // readPiece reads one piece of a stream into buf, without verifying it. It returns io.EOF only between pieces.
 func readPiece(r io.Reader, buf *[piece.MaxStored]byte) (name piece.Name, stored []byte, err error) {
-	header := buf[:pieceHeader]
+	header := buf[:PieceHeader]
 	if _, err := io.ReadFull(r, header); err != nil {
 		return name, nil, err
 	}

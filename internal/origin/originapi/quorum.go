@@ -40,8 +40,8 @@ type Identity struct {
 	Witness bool           `json:"witness,omitempty"`
 }
 
-// A quorum is the origins that answered a command.
-type quorum struct {
+// A Quorum is the origins that answered a command.
+type Quorum struct {
 	*Client                     // has only those
 	who     map[string]Identity // by address
 	named   []string            // every address that the operator gave
@@ -54,7 +54,7 @@ type quorum struct {
 func (c *Client) Expect(origins []string) { c.expected = origins }
 
 // convene finds the origins that answer, and fails if they are fewer than least. With 0 it needs all.
-func (c *Client) convene(ctx context.Context, least int, purpose Purpose) (quorum, error) {
+func (c *Client) convene(ctx context.Context, least int, purpose Purpose) (Quorum, error) {
 	path := PathIdentify
 	if least > 0 {
 		path += "?" + Optional
@@ -64,40 +64,45 @@ func (c *Client) convene(ctx context.Context, least int, purpose Purpose) (quoru
 	for _, o := range outcomes {
 		err = errors.Join(err, o.err)
 		if o.err == nil && o.reply.Witness {
-			return quorum{}, fmt.Errorf("%w: %s is a witness, which belongs only in --peers", ErrRefused, o.origin)
+			return Quorum{}, fmt.Errorf("%w: %s is a witness, which belongs only in --peers", ErrRefused, o.origin)
 		} else if o.err == nil {
 			who[o.origin] = o.reply
 		}
 	}
 	if err != nil && (least == 0 || len(who) < least) {
-		return quorum{}, err
+		return Quorum{}, err
 	}
-	q := quorum{c.only(who), who, slices.Concat(c.origins, c.expected), least, nil}
+	q := Quorum{c.only(who), who, slices.Concat(c.origins, c.expected), least, nil}
 	if errors.Is(err, ErrRefused) {
 		q.refusal = errors.New(err.Error())
 	}
 	q.optional = least > 0
 	for _, origin := range c.origins {
-		if q.has(origin) {
+		if q.Has(origin) {
 			c.absent.Delete(origin)
 		} else {
 			c.absent.Store(origin, cmp.Or(err, context.DeadlineExceeded))
 		}
 	}
-	if q.copies() < least {
-		return q, cmp.Or(err, fmt.Errorf("%d origins are needed, and the addresses lead to only %d", least, q.copies()))
+	if q.Copies() < least {
+		return q, cmp.Or(err, fmt.Errorf("%d origins are needed, and the addresses lead to only %d", least, q.Copies()))
 	}
 	return q, q.checkUnbalanced(ctx)
 }
 
-// checkUnbalanced fails if a second connection to an address leads to another origin.
-func (q quorum) checkUnbalanced(ctx context.Context) error {
+// Apart returns a client with connections of its own, for requests that end with ctx. It needs no Close.
+func (q Quorum) Apart(ctx context.Context) *Client {
 	second := q.only(q.who)
 	second.transport = q.transport.Clone()
-	defer second.transport.CloseIdleConnections()
+	context.AfterFunc(ctx, second.transport.CloseIdleConnections)
+	return second
+}
+
+// checkUnbalanced fails if a second connection to an address leads to another origin.
+func (q Quorum) checkUnbalanced(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, quorumGrace)
 	defer cancel()
-	again, _ := askEach[Identity](ctx, second, PathIdentify, Purpose{}) // the command itself meets any failure
+	again, _ := askEach[Identity](ctx, q.Apart(ctx), PathIdentify, Purpose{}) // the command itself meets any failure
 	for origin, who := range again {
 		if who.Run != q.who[origin].Run {
 			return retry.Later(fmt.Errorf("origin %s has just restarted, or its address leads to several origins: give each its own, with no load balancer", origin))
@@ -112,18 +117,19 @@ func (c *Client) only(origins map[string]Identity) *Client {
 	return &Client{origins: some, ring: c.ring, transport: c.transport, optional: c.optional, life: c.life}
 }
 
-func (q quorum) has(origin string) bool { return q.who[origin].Run != "" }
+// Has reports whether an origin is among them.
+func (q Quorum) Has(origin string) bool { return q.who[origin].Run != "" }
 
-// without returns the quorum of a command that treats some origins as silent.
-func (q quorum) without(origins map[string]bool) quorum {
+// Without returns the quorum of a command that treats some origins as silent.
+func (q Quorum) Without(origins map[string]bool) Quorum {
 	q.who = maps.Clone(q.who)
 	maps.DeleteFunc(q.who, func(origin string, _ Identity) bool { return origins[origin] })
 	q.Client = q.only(q.who)
 	return q
 }
 
-// copies counts an origin once, even if it was named by two addresses.
-func (q quorum) copies() int {
+// Copies counts an origin once, even if it was named by two addresses.
+func (q Quorum) Copies() int {
 	runs := map[string]bool{}
 	for _, who := range q.who {
 		runs[who.Run] = true
@@ -131,14 +137,14 @@ func (q quorum) copies() int {
 	return len(runs)
 }
 
-// A meeting is the farm as a majority has just confirmed it, and the origin that said so first.
-type meeting struct {
+// A Meeting is the farm as a majority has just confirmed it, and the origin that said so first.
+type Meeting struct {
 	catalog.Summary
-	origin string
+	Origin string
 }
 
 // meet fails unless the farm can make a change now, and the command's origins are its own.
-func (q quorum) meet(ctx context.Context) (meeting, error) {
+func (q Quorum) meet(ctx context.Context) (Meeting, error) {
 	for began := time.Now(); ; {
 		outcomes, err := gather(ctx, q.Client, PathMeet, nil, 1, func(catalog.Summary) grace { return grace{} })
 		first := slices.IndexFunc(outcomes, func(o outcome[catalog.Summary]) bool { return o.err == nil })
@@ -146,9 +152,9 @@ func (q quorum) meet(ctx context.Context) (meeting, error) {
 			for _, o := range outcomes {
 				err = errors.Join(err, o.err)
 			}
-			return meeting{}, errors.Join(q.refusal, err)
+			return Meeting{}, errors.Join(q.refusal, err)
 		}
-		m := meeting{outcomes[first].reply, outcomes[first].origin}
+		m := Meeting{outcomes[first].reply, outcomes[first].origin}
 		err = q.checkMembers(ctx, m)
 		if !errors.Is(err, errStranger) || time.Since(began) > joinPatience || !retry.Sleep(ctx, 50*time.Millisecond) {
 			return m, err
@@ -163,7 +169,7 @@ func (q quorum) meet(ctx context.Context) (meeting, error) {
 }
 
 // leadsToMember reports whether an address is a member's, perhaps spelled in another way.
-func (q quorum) leadsToMember(ctx context.Context, m meeting, addr string) bool {
+func (q Quorum) leadsToMember(ctx context.Context, m Meeting, addr string) bool {
 	if _, listed := m.Members[addr]; listed {
 		return true
 	}
@@ -180,23 +186,23 @@ func otherFarm(origin, than string) error {
 var errStranger = errors.New("is no member of the farm")
 
 // checkMembers fails if a command has reached an origin that is no member, or needs every origin and has missed one.
-func (q quorum) checkMembers(ctx context.Context, m meeting) error {
+func (q Quorum) checkMembers(ctx context.Context, m Meeting) error {
 	stranger := func(addr string) error {
-		return retry.Later(fmt.Errorf("%s %w of origin %s, or has yet to join it: give every origin and witness the whole list in --peers", addr, errStranger, m.origin))
+		return retry.Later(fmt.Errorf("%s %w of origin %s, or has yet to join it: give every origin and witness the whole list in --peers", addr, errStranger, m.Origin))
 	}
 	reached := map[string]bool{}
 	for _, origin := range q.origins {
 		who := q.who[origin]
 		member, listed := m.Members[who.Self]
 		if who.Farm.Excludes(m.Farm) {
-			return otherFarm(origin, m.origin)
-		} else if (len(m.Members) > 1 || who.Run != q.who[m.origin].Run) && (!listed || who.Self == "" && member.Run != who.Run || member.Witness) {
+			return otherFarm(origin, m.Origin)
+		} else if (len(m.Members) > 1 || who.Run != q.who[m.Origin].Run) && (!listed || who.Self == "" && member.Run != who.Run || member.Witness) {
 			return stranger(origin)
 		}
 		reached[who.Self] = true
 	}
 	for _, addr := range q.named { // an origin on an empty disk must not begin a farm beside the one that the operator means
-		if m.Farm == "" && !q.has(addr) && !q.leadsToMember(ctx, m, addr) {
+		if m.Farm == "" && !q.Has(addr) && !q.leadsToMember(ctx, m, addr) {
 			return fmt.Errorf("this change would begin a new farm, and %w", stranger(addr))
 		}
 	}

@@ -9,12 +9,13 @@ import (
 
 	"github.com/go-json-experiment/json"
 
+	"swarmboot/internal/image/piece"
 	"swarmboot/internal/image/store"
 )
 
-// A stream carries pieces to one origin. That origin decodes them, so the sender need only compare tallies.
-// A write fails only if the request has, and then wait has the reason.
-type stream struct {
+// A Stream carries pieces to one origin. That origin decodes them, so the sender need only compare tallies.
+// A write fails only if the request has, and then Wait has the reason.
+type Stream struct {
 	*io.PipeWriter
 	tally atomic.Uint64 // of the pieces sent
 
@@ -23,14 +24,14 @@ type stream struct {
 	err   error
 }
 
-// openStream starts a request that lasts until the stream is closed or ctx ends. If it fails, it calls fail.
-func (c *Client) openStream(ctx context.Context, origin, path string, fail func(error)) *stream {
+// OpenStream starts a request to PathUpload or PathRelay that lasts until the stream is closed or ctx ends. If it fails, it calls fail.
+func (c *Client) OpenStream(ctx context.Context, origin, path string, showing Showing, fail func(error)) *Stream {
 	body, pipe := io.Pipe()
-	s := &stream{PipeWriter: pipe, ended: make(chan struct{})}
+	s := &Stream{PipeWriter: pipe, ended: make(chan struct{})}
 	context.AfterFunc(ctx, func() { body.Close() })
 	go func() {
 		defer close(s.ended)
-		s.heard, s.err = c.postPieces(ctx, origin, path, body)
+		s.heard, s.err = c.postPieces(ctx, origin, showing.path(path), body)
 		if s.err != nil {
 			fail(s.err)
 		}
@@ -50,8 +51,11 @@ func (c *Client) postPieces(ctx context.Context, origin, path string, body io.Re
 	return tally, nil
 }
 
-// wait returns nil once the origin holds, durably, the very contents that were sent.
-func (s *stream) wait() error {
+// Count must be called for each piece that is written.
+func (s *Stream) Count(name piece.Name, content store.Content) { s.tally.Add(content.Tally(name)) }
+
+// Wait returns nil once the origin holds, durably, the very contents that were sent.
+func (s *Stream) Wait() error {
 	<-s.ended
 	if s.err == nil && s.heard != s.tally.Load() {
 		return store.ErrMiscoded
@@ -65,9 +69,9 @@ func RelayPieces(ctx context.Context, peers []*Client, showing Showing, pieces i
 	keep func(io.Reader) (tally uint64, err error)) (uint64, error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	streams := make([]*stream, len(peers))
+	streams := make([]*Stream, len(peers))
 	for i, peer := range peers {
-		streams[i] = peer.openStream(ctx, peer.origins[0], showing.path(PathUpload), cancel)
+		streams[i] = peer.OpenStream(ctx, peer.origins[0], PathUpload, showing, cancel)
 		pieces = io.TeeReader(pieces, streams[i])
 	}
 	tally, err := keep(pieces)
@@ -81,7 +85,7 @@ func RelayPieces(ctx context.Context, peers []*Client, showing Showing, pieces i
 		}
 	}
 	for _, s := range streams { // one that fails ends the others
-		if err := s.wait(); err != nil {
+		if err := s.Wait(); err != nil {
 			cancel(err)
 		}
 	}

@@ -35,8 +35,10 @@ type Config struct {
 	TryRead func(name piece.Name, buf []byte) ([]byte, bool)
 	// Direct, if set, serves the pieces that wait for the disk while Read has enough to do.
 	Direct DirectReader
-	Site   string
-	Log    *slog.Logger
+	// Pull, if set, returns a verified piece that Read lacks, or nil.
+	Pull func(context.Context, piece.Name, piece.Urgency) []byte
+	Site string
+	Log  *slog.Logger
 }
 
 // Stats counts what an origin has sent since it started.
@@ -70,6 +72,9 @@ func New(config Config) *Server {
 	s.ctx, s.stop = context.WithCancel(context.Background())
 	s.links = link.NewServer(true, store{s}, nil, config.Log)
 	s.links.Site = config.Site
+	if config.Pull != nil {
+		s.links.Pull = s.pull
+	}
 	return s
 }
 
@@ -132,6 +137,14 @@ func (s store) Recheck(name piece.Name) {
 	if _, err := s.config.Read(name); err != nil {
 		s.config.Log.Warn("a host was sent a damaged piece", "piece", name, "err", err)
 	}
+}
+
+func (s *Server) pull(ctx context.Context, name piece.Name, urgency piece.Urgency) []byte {
+	stored := s.config.Pull(ctx, name, urgency)
+	if stored != nil {
+		s.count(name, stored)
+	}
+	return stored
 }
 
 func (s *Server) count(name piece.Name, stored []byte) {

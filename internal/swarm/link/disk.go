@@ -21,8 +21,18 @@ func (c *Client) load(item sendqueue.Item) {
 		loaded := item
 		loaded.Buffer = piece.NewBuffer(item.Size())
 		loaded.Data, _ = s.store.Get(item.Ref.Name, loaded.Buffer[:0])
+		if loaded.Data == nil && s.Pull != nil {
+			go c.pull(loaded)
+			return
+		}
 		s.locked(func() { c.queue.Unpark(loaded) })
 	})
+}
+
+// pull holds no turn at the disk, since it waits for another machine.
+func (c *Client) pull(item sendqueue.Item) {
+	item.Data = c.server.Pull(c.ctx, item.Ref.Name, item.Urgency)
+	c.server.locked(func() { c.queue.Unpark(item) })
 }
 
 func (c *Client) recheck(name piece.Name) {

@@ -29,6 +29,8 @@ type Store interface {
 // decides which. The goroutines that read and write a link never wait for the disk.
 type Server struct {
 	Site string // this machine's; set before Serve
+	// Pull, if it is set before Serve, gets a piece that the store lacks from elsewhere, or returns nil.
+	Pull func(context.Context, piece.Name, piece.Urgency) []byte
 
 	store     Store
 	courier   *Courier

@@ -1,4 +1,4 @@
-package originapi
+package upload
 
 import (
 	"sync"

@@ -1,4 +1,4 @@
-package originapi
+package upload
 
 import (
 	"context"
@@ -8,29 +8,35 @@ import (
 	"sync"
 
 	"swarmboot/internal/image/store"
+	"swarmboot/internal/origin/originapi"
 )
 
 // dropouts is the origins that an upload goes on without. That needs --min-origins, and enough others.
 type dropouts struct {
-	quorum quorum
+	quorum originapi.Quorum
+	least  int
 
 	dropping sync.Mutex
 	dropped  map[string]bool
-	ends     map[string]context.CancelFunc // of each origin's requests
+	ends     map[string][]context.CancelFunc // of each origin's requests
 }
 
 // remaining is the quorum without the origins that were dropped.
-func (d *dropouts) remaining() quorum {
+func (d *dropouts) remaining() originapi.Quorum {
 	d.dropping.Lock()
 	defer d.dropping.Unlock()
-	return d.quorum.without(d.dropped)
+	return d.quorum.Without(d.dropped)
 }
 
-// dealWith returns the context of an origin's requests, which ends if the origin is dropped.
+// dealWith returns a context for an origin's requests, which ends if the origin is dropped.
 func (d *dropouts) dealWith(ctx context.Context, origin string) context.Context {
 	d.dropping.Lock()
 	defer d.dropping.Unlock()
-	ctx, d.ends[origin] = context.WithCancel(ctx)
+	ctx, end := context.WithCancel(ctx)
+	d.ends[origin] = append(d.ends[origin], end)
+	if d.dropped[origin] {
+		end()
+	}
 	return ctx
 }
 
@@ -43,13 +49,13 @@ func (d *dropouts) drop(origin string, why error) bool {
 	}
 	dropped := maps.Clone(d.dropped)
 	dropped[origin] = true
-	blameless := errors.Is(why, store.ErrMiscoded) || errors.Is(why, context.Canceled) || isVerdict(why) || errors.Is(why, ErrTaken)
-	if blameless || d.quorum.least == 0 || d.quorum.without(dropped).copies() < d.quorum.least {
+	blameless := errors.Is(why, store.ErrMiscoded) || errors.Is(why, context.Canceled) || errors.Is(why, store.ErrRemoved) || errors.Is(why, store.ErrTaken)
+	if blameless || d.least == 0 || d.quorum.Without(dropped).Copies() < d.least {
 		return false
 	}
 	slog.Warn("going on without an origin", "origin", origin, "err", why)
 	d.dropped = dropped
-	if end := d.ends[origin]; end != nil {
+	for _, end := range d.ends[origin] {
 		end()
 	}
 	return true

@@ -1,0 +1,119 @@
+package origin
+
+import (
+	"bufio"
+	"bytes"
+	"context"
+	"net/http"
+
+	"swarmboot/internal/image/piece"
+	"swarmboot/internal/origin/originapi"
+)
+
+// maxPulls is how many pieces one publisher is asked for at once. They fill 1 Gb/s at a distance of 30 ms.
+const maxPulls = 256
+
+// A lender is an early publisher, from which the origin pulls the pieces that hosts ask for before the upload has brought them.
+// Those are passed on and not stored, since the upload brings every piece anyway.
+type lender struct {
+	demand, prefetch chan pull
+	gone             <-chan struct{}
+}
+
+type pull struct {
+	name   piece.Name
+	answer chan []byte // it has room for the answer, which is nil if the publisher lacks the piece
+}
+
+// borrow serves a lender for as long as its request lasts.
+func (o *Origin) borrow(w http.ResponseWriter, r *http.Request) error {
+	lease, err := o.leases.of(r)
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithCancel(r.Context())
+	defer cancel()
+	l := &lender{make(chan pull), make(chan pull), ctx.Done()}
+	lease.lender.Store(l)
+	asked := make(chan pull, maxPulls)
+	defer close(asked)
+	o.tasks.Go(func() { // the handler's return ends any read
+		answers, buf := bufio.NewReaderSize(r.Body, piece.MaxStored), new([piece.MaxStored]byte)
+		for p := range asked {
+			if stored, err := originapi.ReadLent(answers, p.name, buf); err != nil {
+				cancel()
+			} else {
+				p.answer <- bytes.Clone(stored)
+			}
+		}
+	})
+	for names := []byte{}; ctx.Err() == nil && send(w, names) == nil; {
+		names = names[:0]
+		for p, more := l.next(true); more; p, more = l.next(false) {
+			asked <- p
+			names = append(names, p.name[:]...)
+			if len(asked) == cap(asked) { // only an answer makes room, so the names must leave
+				break
+			}
+		}
+	}
+	return nil
+}
+
+// next takes the most urgent pull, if there is one or wait is set.
+func (l *lender) next(wait bool) (p pull, ok bool) {
+	for _, pulls := range []chan pull{l.demand, l.prefetch} {
+		select {
+		case p = <-pulls:
+			return p, true
+		default:
+		}
+	}
+	if wait {
+		select {
+		case p, ok = <-l.demand:
+		case p, ok = <-l.prefetch:
+		case <-l.gone:
+		}
+	}
+	return p, ok
+}
+
+func (l *lender) pull(ctx context.Context, name piece.Name, urgency piece.Urgency) []byte {
+	p, queue := pull{name, make(chan []byte, 1)}, l.prefetch
+	if urgency == piece.Demand {
+		queue = l.demand
+	}
+	for {
+		select {
+		case queue <- p:
+			queue = nil
+		case stored := <-p.answer:
+			return stored
+		case <-l.gone:
+			return nil
+		case <-ctx.Done():
+			return nil
+		}
+	}
+}
+
+// pull returns a verified piece from any early publisher, or nil. It asks all at once, so one that hangs delays only its own image.
+// Placement waits for the upload.
+func (o *Origin) pull(ctx context.Context, name piece.Name, urgency piece.Urgency) []byte {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	answers, asked := make(chan []byte, maxLeases), 0
+	for _, held := range o.leases.open.Range {
+		if l := held.(*lease).lender.Load(); l != nil && urgency != piece.Idle && asked < cap(answers) {
+			asked++
+			go func() { answers <- l.pull(ctx, name, urgency) }()
+		}
+	}
+	for range asked {
+		if stored := <-answers; stored != nil {
+			return stored
+		}
+	}
+	return nil
+}

@@ -1,0 +1,128 @@
+package origin
+
+import (
+	"bytes"
+	"context"
+	"sync"
+	"testing"
+
+	"swarmboot/internal/image/index"
+	"swarmboot/internal/image/piece"
+	"swarmboot/internal/image/publish"
+	"swarmboot/internal/image/store"
+	"swarmboot/internal/origin/catalog"
+	"swarmboot/internal/origin/originapi"
+	"swarmboot/internal/platform/keys"
+	"swarmboot/internal/platform/retry"
+	"swarmboot/internal/upload"
+	"swarmboot/test/must"
+)
+
+// earlyImage has more pieces than an origin pulls at once.
+var earlyImage = randomImage(2, 2*maxPulls*piece.MaxPlain/4)
+
+// publishEarly is publishInStages for earlyImage.
+func (r *rig) publishEarly(least int, between func(record store.Record, kill func())) error {
+	ctx, kill := context.WithCancel(r.t.Context())
+	defer kill()
+	_, err := publish.Run(ctx, publish.Config{Stream: bytes.NewReader(earlyImage), Name: "rc2",
+		To: func(ctx context.Context) (publish.Destination, error) {
+			u, err := upload.Start(ctx, r.client(keys.Publisher),
+				upload.Options{Least: least, Name: "rc2", Early: true, Bootable: func(record store.Record) { between(record, kill) }})
+			if err == nil {
+				u.PlanTags([]string{"latest"})
+			}
+			return u, err
+		}})
+	return err
+}
+
+func TestOriginsPullEveryPieceFromAnEarlyPublisher(t *testing.T) {
+	t.Parallel()
+	for least := range 2 { // which decides whether the origins relay
+		r := newRig(t, 2)
+		must.Pass(t, r.publishEarly(least, func(record store.Record, _ func()) {
+			r.expectOnlyBootable()
+			var pulling sync.WaitGroup
+			defer pulling.Wait()
+			for _, s := range r.origins {
+				must.Pass(t, index.New(s.store, record.Digest, record.Size).Walk(t.Context(), piece.Demand,
+					func(piece.Ref, int64, int64) error { return nil }, func(e index.Entry) error {
+						for _, urgency := range []piece.Urgency{piece.Demand, piece.Soon, piece.Bulk, piece.Idle} {
+							pulling.Go(func() {
+								if got := piece.Sum(s.pull(t.Context(), e.Ref.Name, urgency)) == e.Ref.Name; got == (urgency == piece.Idle) {
+									t.Errorf("a pull at urgency %v: %v", urgency, got)
+								}
+							})
+						}
+						return nil
+					}))
+				if s.pull(t.Context(), piece.Name{1}, piece.Demand) != nil {
+					t.Error("a piece of no image was lent")
+				}
+			}
+		}))
+		r.awaitSafe()
+	}
+}
+
+// onlyPages withholds the pieces, as if the upload had not reached them.
+type onlyPages struct{ *upload.Upload }
+
+func (p onlyPages) Add(name piece.Name, stored []byte, content store.Content) error {
+	if !index.IsPage(stored) {
+		return nil
+	}
+	return p.Upload.Add(name, stored, content)
+}
+
+func TestTheSameCommandResumesForAKilledEarlyPublisher(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 2)
+	h := r.joined(0)
+	ctx, kill := context.WithCancel(t.Context())
+	defer kill()
+	_, err := publish.Run(ctx, publish.Config{Stream: bytes.NewReader(earlyImage), Name: "rc2",
+		To: func(ctx context.Context) (publish.Destination, error) {
+			u, err := upload.Start(ctx, r.client(keys.Publisher), upload.Options{Name: "rc2", Early: true, Bootable: func(store.Record) {
+				must.Pass(t, h.attach(ctx, "rc2"))
+				kill()
+			}})
+			return onlyPages{u}, err
+		}})
+	expectUnknown(t, err)
+	r.restore(r.backup())
+	r.expectOnlyBootable()
+	record := must.Get(r.origins[0].catalog.Image("rc2"))
+	if _, err := h.Resolve(t.Context(), catalog.Ref{Name: "rc2"}); !retry.Worthwhile(err) || r.client(keys.Node).Gone(t.Context(), record.Digest) {
+		t.Errorf("with no publisher, an attach gives %v, or the image counts as freed", err)
+	}
+	must.Pass(t, r.publishEarly(0, func(store.Record, func()) { must.Pass(t, h.attach(t.Context(), "rc2")) }))
+	r.awaitSafe()
+}
+
+func TestALenderThatHangsOrLiesSpoilsNoPull(t *testing.T) {
+	t.Parallel()
+	r, stored := newRig(t, 1), piece.Raw.Encode(nil, tinyImage)
+	s := r.origins[0]
+	lend := func(id string, find func() []byte) {
+		lease := r.client(keys.Publisher).Lease(s.addr, id)
+		must.Get(lease.Take(t.Context()))
+		serve := must.Get(lease.Lend(t.Context(), func(piece.Name) ([]byte, error) { return find(), nil }))
+		go func() { _ = serve() }() // it ends with the test
+	}
+	lend("liar", func() []byte { return []byte("other bytes") })
+	if got := s.pull(t.Context(), piece.Sum(stored), piece.Demand); got != nil {
+		t.Errorf("the origin passes on %q", got)
+	}
+	lend("hung", func() []byte { <-t.Context().Done(); return nil })
+	lend("honest", func() []byte { return stored })
+	if !bytes.Equal(s.pull(t.Context(), piece.Sum(stored), piece.Demand), stored) {
+		t.Error("the honest lender's piece does not arrive")
+	}
+	lease := r.client(keys.Publisher).Lease(s.addr, "none")
+	must.Get(lease.Take(t.Context()))
+	if lease.Ready(t.Context(), r.publish("rc", tinyImage), originapi.Indexed) == nil {
+		t.Error("an index alone is enough, although nobody lends the pieces")
+	}
+}

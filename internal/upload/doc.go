@@ -1,0 +1,16 @@
+// Package upload is the publisher's side of `publish --to` and `commit`. It takes pieces from package publish, sends the origins
+// those that they lack, and leads the image through its stages.
+//
+//	one stage:  send the pieces,                         reread, bind as safe
+//	two stages: send the pieces, bind as bootable,       reread, bind as safe
+//	early:      send the index,  bind as bootable, send, reread, bind as safe
+//
+// To reread, each origin reads from its device every piece of the image that it has not just written, and mends what it can from
+// the others. In one stage it does most of that while it answers Find. A commit has one stage, since a failed one must share
+// nothing. So has a name that is bound already, and a source that could not be read again for a piece that proves to be damaged.
+//
+// An early upload puts its pieces in a spool on the disk, so that the link does not hold up the digest. The spool drains to the
+// origins from the start, and meanwhile lends them the pieces that hosts ask for.
+//
+// The first binding is the commit point. Any later failure is originapi.ErrUnknown, since the origins may finish by themselves.
+package upload

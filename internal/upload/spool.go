@@ -1,0 +1,168 @@
+package upload
+
+import (
+	"bufio"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"os"
+	"sync"
+
+	"swarmboot/internal/image/piece"
+	"swarmboot/internal/image/store"
+)
+
+const (
+	// spoolChains take 8 MiB. A lookup then reads one header for each million pieces, which is about 30 GB of an image.
+	spoolChains = 1 << 20
+	spoolBuffer = 1 << 20
+	// A header has the link to the chain's previous record, the stored size, the name and the content.
+	headerBytes = 8 + 4 + len(piece.Name{}) + len(store.Content{}.Hint) + len(store.Content{}.Hash)
+)
+
+// A spool keeps pieces in a temporary file with no name, and gives them back in order or by name. Its memory does not grow,
+// since the hash table's chains run through the file. It is safe for concurrent use.
+type spool struct {
+	file *os.File
+
+	mu     sync.Mutex
+	grown  sync.Cond // written has risen, or ended is set
+	writer *bufio.Writer
+	size   int64   // with what the writer still holds
+	chains []int64 // a link is 1 more than a record's offset, or 0
+	ended  bool
+}
+
+// A record is a piece in a spool.
+type record struct {
+	previous int64
+	size     int
+	name     piece.Name
+	content  store.Content
+}
+
+func (r record) header() []byte {
+	data := binary.BigEndian.AppendUint64(make([]byte, 0, headerBytes), uint64(r.previous))
+	data = binary.BigEndian.AppendUint32(data, uint32(r.size))
+	return append(append(append(data, r.name[:]...), r.content.Hint[:]...), r.content.Hash[:]...)
+}
+
+func newSpool() (*spool, error) {
+	file, err := os.CreateTemp("", "swarmboot-*")
+	if err != nil {
+		return nil, spoolError(err)
+	} else if err := os.Remove(file.Name()); err != nil {
+		return nil, errors.Join(spoolError(err), file.Close())
+	}
+	s := &spool{file: file, writer: bufio.NewWriterSize(file, spoolBuffer), chains: make([]int64, spoolChains)}
+	s.grown.L = &s.mu
+	return s, nil
+}
+
+func spoolError(err error) error {
+	if err == nil {
+		return nil
+	}
+	return fmt.Errorf("--early keeps the new pieces in TMPDIR until they are sent: %w", err)
+}
+
+func (s *spool) add(name piece.Name, stored []byte, content store.Content) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	chain, written := &s.chains[name.Key()%spoolChains], s.written()
+	_, _ = s.writer.Write(record{*chain, len(stored), name, content}.header()) // the writer keeps its first error
+	if _, err := s.writer.Write(stored); err != nil {
+		return spoolError(err)
+	}
+	*chain, s.size = s.size+1, s.size+int64(headerBytes+len(stored))
+	if s.written() > written {
+		s.grown.Broadcast()
+	}
+	return nil
+}
+
+// written is how much the file has. The caller holds mu.
+func (s *spool) written() int64 { return s.size - int64(s.writer.Buffered()) }
+
+// end says that no more pieces will come.
+func (s *spool) end() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.ended = true
+	s.grown.Broadcast()
+}
+
+// find returns a piece's stored bytes in buf, or nil if the spool lacks it.
+func (s *spool) find(name piece.Name, buf *[piece.MaxStored]byte) ([]byte, error) {
+	s.mu.Lock()
+	link := s.chains[name.Key()%spoolChains]
+	s.mu.Unlock()
+	for link != 0 {
+		r, err := s.recordAt(link - 1)
+		if err != nil {
+			return nil, err
+		} else if r.name == name {
+			return buf[:r.size], s.readAt(buf[:r.size], link-1+int64(headerBytes))
+		}
+		link = r.previous
+	}
+	return nil, nil
+}
+
+// drain shows take each piece in turn, waiting for more until end is called or take fails.
+func (s *spool) drain(take func(name piece.Name, stored []byte, content store.Content) error) error {
+	buf := make([]byte, piece.MaxStored)
+	for offset := int64(0); s.await(offset); {
+		r, err := s.recordAt(offset)
+		if err == nil {
+			err = s.readAt(buf[:r.size], offset+int64(headerBytes))
+		}
+		if err == nil {
+			err = take(r.name, buf[:r.size], r.content)
+		}
+		if err != nil {
+			return err
+		}
+		offset += int64(headerBytes + r.size)
+	}
+	return nil
+}
+
+// await reports whether a record begins at an offset, once that is known.
+func (s *spool) await(offset int64) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for s.written() <= offset && !s.ended {
+		s.grown.Wait()
+	}
+	return offset < s.size
+}
+
+func (s *spool) recordAt(offset int64) (r record, _ error) {
+	var header [headerBytes]byte
+	if err := s.readAt(header[:], offset); err != nil {
+		return r, err
+	}
+	r.previous, r.size = int64(binary.BigEndian.Uint64(header[:])), int(binary.BigEndian.Uint32(header[8:]))
+	rest := header[12+copy(r.name[:], header[12:]):]
+	copy(r.content.Hash[:], rest[copy(r.content.Hint[:], rest):])
+	if r.size > piece.MaxStored || r.previous < 0 || r.previous > offset { // the origins check the rest
+		return r, spoolError(store.ErrDamaged)
+	}
+	return r, nil
+}
+
+func (s *spool) readAt(p []byte, offset int64) (err error) {
+	s.mu.Lock()
+	if offset+int64(len(p)) > s.written() {
+		err = s.writer.Flush()
+	}
+	s.mu.Unlock()
+	if err == nil {
+		_, err = s.file.ReadAt(p, offset)
+	}
+	return spoolError(err)
+}
+
+// Close frees the file's room.
+func (s *spool) Close() error { return s.file.Close() }

@@ -1,0 +1,136 @@
+package upload
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"swarmboot/internal/image/piece"
+	"swarmboot/internal/image/store"
+	"swarmboot/internal/origin/catalog"
+	"swarmboot/internal/origin/originapi"
+)
+
+// Options say how an upload goes. The zero value needs every origin, is shown to no host, and has one stage.
+type Options struct {
+	Least    int // origins that must take it; 0 = all
+	Audience originapi.Audience
+
+	// Name is the image's. Only the next two need it.
+	Name string
+	// RereadLater binds a new name before the origins read the pieces that they hold. If one then proves damaged on all of them,
+	// Finish fails with store.ErrIncomplete, and another upload must bring it.
+	RereadLater bool
+	// Early binds the name before the pieces are sent, so guests boot during the upload. It is off by default, since their reads
+	// then wait for a publisher that has died. Turn it on if much of an image is new, or the link is slow. See journal/early-publish.md.
+	Early bool
+	// Bootable, if set, is called once hosts can attach the image.
+	Bootable func(store.Record)
+}
+
+// Upload sends an image to the origins while it is being cut into pieces. It is a publish.Destination.
+// After any failure a new Upload goes on from the pieces that each origin has kept.
+type Upload struct {
+	*transfer
+	meeting  originapi.Meeting
+	finds    *findQueue
+	early    *early // nil unless Options.Early
+	staged   bool   // the name is bound twice
+	bootable func(store.Record)
+
+	tags   []string // that move once the image is safe
+	tagged []catalog.Tagged
+}
+
+// Start waits for any gc to end. Until the upload is closed, gc spares its pieces.
+func Start(ctx context.Context, client *originapi.Client, options Options) (*Upload, error) {
+	q, m, err := client.Meet(ctx, options.Least) // before the long work
+	if err != nil {
+		return nil, err
+	}
+	// Relaying needs every origin, so it is only for a command that needs them anyway.
+	t, err := startTransfer(ctx, q, options, options.Least == 0 && m.Origins > 1 && m.Origins == len(q.Origins()) && m.Origins == q.Copies())
+	if err != nil {
+		return nil, err
+	}
+	u := &Upload{transfer: t, meeting: m, bootable: options.Bootable}
+	if u.bootable == nil {
+		u.bootable = func(store.Record) {}
+	}
+	if options.RereadLater || options.Early {
+		_, err := u.Image(ctx, options.Name) // the publish itself meets any other failure
+		u.staged = errors.Is(err, store.ErrNotFound)
+	}
+	unread := options.RereadLater && (u.staged || options.Early)
+	u.finds = newFindQueue(func(contents []store.Content) []store.Found { return t.find(contents, unread) })
+	if options.Early {
+		u.early, err = t.startEarly()
+	}
+	if err != nil {
+		u.Close()
+		return nil, err
+	}
+	return u, nil
+}
+
+// Copies says how many origins take the image, and how many the farm has.
+func (u *Upload) Copies() (copies, origins int) { return u.remaining().Copies(), u.meeting.Origins }
+
+// Find counts a piece as held if every origin has it.
+func (u *Upload) Find(contents ...store.Content) []store.Found { return u.finds.find(contents) }
+
+// Add takes a piece for the origins that lack it. Unless the upload is early, it blocks while they are behind.
+func (u *Upload) Add(name piece.Name, stored []byte, content store.Content) error {
+	switch {
+	case !u.seen.add(name):
+	case u.early != nil:
+		u.early.add(name, stored, content)
+	default:
+		u.queue(name, stored, content, false)
+	}
+	return context.Cause(u.ctx)
+}
+
+// Get reads a piece from the first origin that has a sound copy.
+func (u *Upload) Get(ctx context.Context, ref piece.Ref, _ piece.Need) ([]byte, error) {
+	return u.remaining().Piece(ctx, ref.Name)
+}
+
+// Image looks up a name or a tag.
+func (u *Upload) Image(ctx context.Context, name string) (store.Record, error) {
+	q, origin := u.remaining(), u.meeting.Origin
+	if !q.Has(origin) {
+		origin = q.Origins()[0]
+	}
+	return q.LookUp(ctx, origin, name)
+}
+
+// ReadAhead has the origins start to reread an image that most of the upload's pieces will come from.
+// An upload in stages leaves that until it is bootable, which the reading would only delay.
+func (u *Upload) ReadAhead(digest piece.Name) {
+	if u.staged {
+		return
+	}
+	for _, origin := range u.remaining().Origins() {
+		u.background.Go(func() { _ = u.lease(origin).ReadAhead(u.ctx, digest) }) // Finish meets any failure
+	}
+}
+
+// CheckTags refuses, before the long work, a word that cannot be a tag.
+func (u *Upload) CheckTags(ctx context.Context, tags []string) error {
+	for _, tag := range tags {
+		if err := store.CheckName(tag); err != nil {
+			return fmt.Errorf("--tag: %w", err)
+		}
+		if image, err := u.Image(ctx, tag); err == nil && image.Name == tag { // the move meets any other failure
+			return catalog.NotATag(tag)
+		}
+	}
+	return nil
+}
+
+// PlanTags has Finish move some tags, in the entry that makes the image safe.
+func (u *Upload) PlanTags(tags []string) { u.tags = tags }
+
+// Tagged says what became of the tags.
+func (u *Upload) Tagged() []catalog.Tagged { return u.tagged }
