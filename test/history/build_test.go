@@ -51,6 +51,11 @@ var (
 		{"internal/origin/catalog/names.go", "func (s *State) lookUpToBind(word string) (store.Record, error) {",
 			`func (s *State) lookUpToBind(word string) (store.Record, error) { if planted == "reuse-name" { return store.Record{}, store.ErrNotFound }`},
 		{"internal/origin/resolve.go", ") resolve(", ") unplantedResolve("},
+		{"internal/origin/prove.go", "lacking, err := list(ctx, image.Record)", `if planted == "skip-reread" { return nil }; lacking, err := list(ctx, image.Record)`},
+		{"internal/origin/finish.go", "readWhole(record store.Record) error {", `readWhole(record store.Record) error { if planted == "skip-reread" { return nil }`},
+		{"internal/origin/finish.go", "o.shelve(record); err != nil", `o.shelve(record); err != nil && planted != "skip-reread"`},
+		{"internal/origin/upload.go", "case originapi.Sound:", `case originapi.Sound: o.plantedDelay("rereading")`},
+		{"internal/origin/upload.go", "lacks, err := lease.Lacks(", `o.plantedDelay("offer"); lacks, err := lease.Lacks(`},
 		{"internal/origin/log.go", ") propose(", ") unplantedPropose("},
 		{"internal/origin/resolve.go", "o.catalog.Touching(q.Name)); err != nil", `o.catalog.Touching(q.Name)); err != nil && planted != "answer-asleep"`},
 		{"internal/origin/originapi/admin.go", "cmp.Or(least, 1)", `map[bool]int{false: cmp.Or(least, 1)}[piece.Plant == "need-all"]`},
@@ -65,7 +70,7 @@ var (
 )
 
 // membersPlants are the bugs and faults that origins and witnesses have. The rest are those of hosts or of commands.
-var membersPlants = []string{"forget-spared", "no-trash", "late-move", "reuse-name", "answer-asleep", "names-wait", "drop-change", "deny-change", "delay"}
+var membersPlants = []string{"forget-spared", "no-trash", "late-move", "reuse-name", "answer-asleep", "names-wait", "drop-change", "deny-change", "skip-reread", "delay"}
 
 // binaries are what most tests share. The folder lasts as long as the package's tests.
 var binaries struct {

@@ -3,7 +3,6 @@ package history
 import (
 	"context"
 	"encoding/json"
-	"io"
 	"math/rand/v2"
 	"os/exec"
 	"regexp"
@@ -12,6 +11,7 @@ import (
 	"syscall"
 	"time"
 
+	"swarmboot/internal/image/index"
 	"swarmboot/internal/image/piece"
 	"swarmboot/internal/image/store"
 	"swarmboot/internal/lab/probe"
@@ -64,7 +64,7 @@ func (f *farm) commandUntil(ctx context.Context, signal syscall.Signal, c check.
 		cmd = f.plantedCommand(ctx, args, "PLANT="+f.plant)
 	}
 	if input != nil {
-		cmd.Stdin = io.NewSectionReader(input.source, 0, input.source.Size())
+		cmd.Stdin = input.reader()
 	}
 	cmd.Cancel = func() error { return cmd.Process.Signal(signal) }
 	c.Start = f.now()
@@ -88,6 +88,8 @@ func (f *farm) commandUntil(ctx context.Context, signal syscall.Signal, c check.
 		}
 		if c.Exit == 0 && c.Content != "" {
 			f.bound[c.Name] = store.Record{Name: c.Name, Digest: out.Digest, Size: out.Size}
+		} else if c.Exit == 0 && c.Got != "" && c.Tag != "" {
+			f.bound[c.Got] = store.Record{Name: c.Got, Digest: out.Digest, Size: index.AnySize}
 		}
 	})
 	return out, c.Exit

@@ -27,6 +27,7 @@ type image struct {
 	content string // equal for equal bytes
 	source  synth.Source
 	deep    bool // it is published with pages so small that its index has three levels or more
+	early   bool // it is published with --early, and so until that succeeds
 }
 
 // newImage makes the nth image. Every other one shares nothing with those before, so that reads keep missing.
@@ -35,7 +36,7 @@ func (f *farm) newImage(n int) *image { return f.newImageOf(n, synth.MinSize) }
 func (f *farm) newImageOf(n int, size int64) *image {
 	spec := synth.Spec{Size: size, Seed: f.seed<<20 + uint64(n/2), Release: 1 + n%2}
 	source, _ := spec.Build()
-	return &image{name: fmt.Sprint("rc", n), content: spec.String(), source: source, deep: n%4 >= 2}
+	return &image{name: fmt.Sprint("rc", n), content: spec.String(), source: source, deep: n%4 >= 2, early: n%3 == 1}
 }
 
 func (f *farm) toOrigins(flag string, args ...string) []string {
@@ -59,7 +60,13 @@ func (m *machine) detach(vm string) {
 
 func (f *farm) publishAs(c check.Command, image *image) (result, int) {
 	c.Verb, c.Content = "publish", image.content
-	args := []string{"-", "--name", c.Name, "--size", strconv.FormatInt(image.source.Size(), 10)}
+	args := []string{"-", "--size", strconv.FormatInt(image.source.Size(), 10)}
+	if rand.IntN(4) > 0 && image.source.Size() <= synth.MinSize {
+		saved, remove := f.saveImage(image)
+		defer remove()
+		args = saved
+	}
+	args = append(args, "--name", c.Name, fmt.Sprint("--early=", image.early))
 	if c.Tag != "" {
 		args = append(args, "--tag", c.Tag)
 	}

@@ -2,6 +2,7 @@ package check
 
 import (
 	"slices"
+	"strings"
 	"time"
 )
 
@@ -27,6 +28,8 @@ func (c *checker) availability() {
 		}
 		switch {
 		case cmd.Exit == exitDone || slices.ContainsFunc([]string{notFound, wasRemoved, taken, tagged}, cmd.says):
+		case cmd.Exit == exitRetry && strings.Contains(cmd.Error, overtaken) && c.byName[cmd.Name] != nil && c.byName[cmd.Name].doomed < cmd.End:
+			c.Judged["publishes overtaken by a removal"]++
 		case BlamesRoom(cmd.Error):
 			c.outOfRoom(cmd)
 		case cmd.Signalled && (cmd.Unknown || cmd.Exit == exitRetry):

@@ -48,6 +48,7 @@ const (
 	wasRemoved = "a removed name is never reused"
 	taken      = "already names other bytes"
 	tagged     = "move or delete the tag first"
+	overtaken  = "has been removed before it was safe"
 	damaged    = "swarmboot verify"
 )
 

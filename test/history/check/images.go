@@ -66,7 +66,7 @@ func (c *checker) store(store Store) {
 		if whole && store.Replaceable && n.removed < store.Start {
 			c.violate(FixedNames, "%s had the removed name %s at %v", store.Origin, text, store.Span)
 		}
-		if n.exists(store.Span) && (store.Replaceable || !n.scarce) {
+		if n.safe(store.Span) && (store.Replaceable || !n.scarce) {
 			c.Judged["images sought in a store"]++
 			if !whole {
 				c.violate(KeptImages, "%s lacked %s at %v; faults: %v", store.Origin, text, store.Span, c.faultsIn(store.Span))

@@ -11,6 +11,7 @@ type name struct {
 	digest    string
 	bound     Span          // when it may have been bound
 	confirmed time.Duration // a publish or a commit had succeeded
+	tagged    time.Duration // an attach of a tag had got it
 	scarce    bool          // it may have been bound while an origin lacked its pieces
 	doomed    time.Duration // a command that may have removed it had begun
 	removed   time.Duration // a removal had succeeded
@@ -18,6 +19,9 @@ type name struct {
 
 // exists reports whether the image must exist throughout a span.
 func (n *name) exists(s Span) bool { return n != nil && n.confirmed < s.Start && s.End < n.doomed }
+
+// safe is exists, but also takes a tag's word for it, as when the origins have finished for a dead publisher.
+func (n *name) safe(s Span) bool { return min(n.confirmed, n.tagged) < s.Start && s.End < n.doomed }
 
 // outlines covers every name that some command may have bound.
 func (c *checker) outlines() map[string]*name {
@@ -27,7 +31,7 @@ func (c *checker) outlines() map[string]*name {
 			continue
 		}
 		if names[cmd.Name] == nil {
-			names[cmd.Name] = &name{bound: Span{never, never}, confirmed: never, doomed: never, removed: never}
+			names[cmd.Name] = &name{bound: Span{never, never}, confirmed: never, tagged: never, doomed: never, removed: never}
 		}
 		n := names[cmd.Name]
 		n.bound.Start, n.scarce = min(n.bound.Start, cmd.Start), n.scarce || cmd.OneOrigin && cmd.Copies < len(c.Origins)
@@ -37,6 +41,9 @@ func (c *checker) outlines() map[string]*name {
 		}
 	}
 	for _, cmd := range c.Commands {
+		if n := names[cmd.Got]; n != nil && cmd.Tag != "" {
+			n.tagged = min(n.tagged, cmd.End)
+		}
 		for text, n := range names {
 			if cmd.removes(text) {
 				c.Judged["removals by "+cmd.Verb]++

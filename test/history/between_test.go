@@ -1,0 +1,246 @@
+package history
+
+import (
+	"bytes"
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"sync"
+	"syscall"
+	"testing"
+	"time"
+
+	"swarmboot/internal/image/index"
+	"swarmboot/internal/image/piece"
+	"swarmboot/internal/image/store"
+	"swarmboot/internal/lab/rig"
+	"swarmboot/internal/platform/vfs"
+	"swarmboot/test/history/check"
+	"swarmboot/test/must"
+	"swarmboot/test/poll"
+)
+
+// TestFaultsBetweenBootableAndSafe holds a next release up between its stages, and then strikes. Where a scene has rot,
+// origins that skip the rereading must be caught.
+func TestFaultsBetweenBootableAndSafe(t *testing.T) {
+	skipInSoak(t)
+	t.Parallel()
+	s := newSetup(t)
+	s.hosts = 1
+	for _, c := range []struct {
+		name       string
+		strike     func(*interval)
+		rot, early bool
+	}{
+		{name: "killed publisher", strike: func(i *interval) { i.kill(); i.awaitTag() }},
+		{name: "origin loses power", strike: func(i *interval) { i.origins[1].inflict(powerLoss); i.resume(exitRetry); i.awaitTag() }},
+		{name: "gc", strike: func(i *interval) { i.mustCollect(); i.resume(0); i.awaitTag() }},
+		{name: "rm and gc", strike: removeBetween},
+		{name: "rot", strike: func(i *interval) { i.resume(0); i.awaitTag() }, rot: true},
+		{name: "rot and a killed publisher", strike: killAndRepeat, rot: true},
+		{name: "early", strike: func(i *interval) { i.reading.Wait(); i.mustCollect(); i.resume(0); i.awaitTag() }, early: true},
+		{name: "early and rm", strike: func(i *interval) { i.reading.Wait(); removeBetween(i) }, early: true},
+		{name: "early and a killed publisher", strike: killAndRepeat, early: true},
+	} {
+		run := func(t *testing.T, plant string) check.Verdict {
+			t.Parallel()
+			s := s
+			s.plant = plant
+			i := newFarm(t, s).openInterval(c.rot, c.early)
+			c.strike(i)
+			i.close(c.rot || c.early)
+			return check.Check(&i.record)
+		}
+		t.Run(c.name, func(t *testing.T) {
+			expectKept(t, run(t, "delay"), "reads", "attaches by tag", "images sought in a store")
+		})
+		if c.rot {
+			t.Run(c.name+" with skip-reread", func(t *testing.T) { expectBroken(t, run(t, "skip-reread"), check.KeptImages, true) })
+		}
+	}
+}
+
+// An interval is a farm whose next release is bootable and cannot yet become safe. A guest stands on that release.
+type interval struct {
+	*farm
+	next    *image
+	args    []string // of its publish
+	early   bool
+	began   time.Duration
+	guest   *guest
+	reading sync.WaitGroup
+
+	signal   func()
+	releases []func()
+	exit     chan int
+}
+
+func (f *farm) openInterval(rot, early bool) *interval {
+	host, i := f.hosts[0], &interval{farm: f, early: early, next: f.newImage(1), exit: make(chan int, 1)}
+	must.Pass(f.t, host.end(rig.Group.Stop, false)) // so that it has no copy of any piece
+	f.release(0)
+	f.mustChange(check.Command{Verb: "tag", Name: "rc0", Tag: tag})
+	hold := "rereading"
+	if early {
+		i.next, hold = f.newImage(4), "offer"
+	}
+	i.began = f.now()
+	for _, m := range f.origins {
+		if rot {
+			must.Pass(f.t, m.end(rig.Group.Stop, false), m.change(i.rotReusedPiece), m.start(check.Life{}))
+		}
+		_, release := m.holdNext(hold)
+		i.releases = append(i.releases, release)
+	}
+	source, remove := f.saveImage(i.next)
+	f.t.Cleanup(remove)
+	i.args = f.toOrigins("--to", append(source, "--name", i.next.name, "--tag", tag, fmt.Sprint("--early=", early))...)
+	ctx, signal := context.WithCancel(f.t.Context())
+	i.signal = signal
+	go func() { i.exit <- i.publishNext(ctx) }()
+	for _, m := range f.origins {
+		closely().Until(f.t, "the publish is held up", exists(m.Data+".held"))
+	}
+	must.Pass(f.t, host.start(check.Life{}))
+	closely().Until(f.t, "the name is bootable", func() bool { i.guest = host.newGuest(i.next, "first", "first", 0); return i.guest != nil })
+	host.try(check.Command{Tag: tag})
+	if early { // the rest is for a time when the publisher may be dead
+		i.reading.Go(func() { i.guest.scan(f.t.Context(), 256, 1, 128) })
+	} else {
+		i.readAll()
+	}
+	return i
+}
+
+// saveImage returns the arguments that publish an image from a file, which unlike a pipe is done in two stages.
+// The checksum covers the moment for which another command's process may have inherited the file.
+func (f *farm) saveImage(image *image) (args []string, remove func()) {
+	file, hash := must.Get(os.CreateTemp(binaries.dir, "*.raw")), sha256.New()
+	must.Get(io.Copy(io.MultiWriter(file, hash), image.reader()))
+	must.Do(file.Close())
+	return []string{file.Name(), "--sha256", fmt.Sprintf("%x", hash.Sum(nil))}, func() { must.Do(os.Remove(file.Name())) }
+}
+
+func (m *image) reader() io.Reader { return io.NewSectionReader(m.source, 0, m.source.Size()) }
+
+func (i *interval) publishNext(ctx context.Context) int {
+	_, exit := i.commandUntil(ctx, syscall.SIGKILL, check.Command{Verb: "publish", Name: i.next.name, Tag: tag, Content: i.next.content, Signalled: true}, nil, i.args...)
+	return exit
+}
+
+// rotReusedPiece damages a piece of the first release whose surroundings the next one has too, so that both are cut alike there.
+func (i *interval) rotReusedPiece(m *machine) error {
+	const margin = 2 * piece.MaxPlain
+	old, next := must.Get(io.ReadAll(i.newest().reader())), must.Get(io.ReadAll(i.next.reader()))
+	var stored []byte
+	s := must.Get(store.Open(vfs.OS, m.Data))
+	defer s.Close()
+	first := must.Get(s.Image("rc0"))
+	err := index.New(s, first.Digest, first.Size).Walk(i.t.Context(), piece.Demand, func(piece.Ref, int64, int64) error { return nil }, func(e index.Entry) (err error) {
+		if stored == nil && e.Offset > margin && bytes.Contains(next, old[e.Offset-margin:min(first.Size, e.Offset+margin)]) {
+			stored, err = s.Read(e.Ref.Name)
+		}
+		return err
+	})
+	for _, path := range must.Get(filepath.Glob(filepath.Join(m.Data, "packs", "*"))) {
+		pack := must.Get(os.ReadFile(path))
+		if at := bytes.Index(pack, stored); stored != nil && at >= 0 {
+			pack[at+len(stored)/2]++
+			return os.WriteFile(path, pack, 0)
+		}
+	}
+	return errors.Join(err, errors.New("no piece is reused"))
+}
+
+func (i *interval) readAll() {
+	i.reading.Go(func() { i.guest.scan(i.t.Context(), i.guest.disk.Sectors, 1, 512) })
+}
+
+// resume lets the publish go on, and wants it to end with an exit code.
+func (i *interval) resume(want int) {
+	for _, release := range i.releases {
+		release()
+	}
+	if exit := <-i.exit; exit != want {
+		i.t.Errorf("the publish exits %d, not %d", exit, want)
+	}
+}
+
+func (i *interval) kill() {
+	i.signal()
+	i.exit <- <-i.exit
+	i.resume(-1)
+}
+
+func (i *interval) mustCollect() {
+	if !persist(i.collect) {
+		i.t.Error("gc does not work")
+	}
+}
+
+func (i *interval) tagHasMoved() (moved bool) {
+	i.hosts[0].try(check.Command{Tag: tag})
+	i.locked(func() {
+		for _, c := range i.record.Commands {
+			moved = moved || c.Tag == tag && c.Got == i.next.name
+		}
+	})
+	return moved
+}
+
+func (i *interval) awaitTag() {
+	poll.Wait{Limit: patience(), Every: 200 * time.Millisecond}.Until(i.t, "the tag moves", i.tagHasMoved)
+}
+
+// searchStores judges only the next release, since the rot has damaged the first on every origin.
+func (i *interval) searchStores() {
+	for _, m := range i.origins {
+		must.Pass(i.t, m.searchStore(i.now(), false))
+		i.locked(func() { i.record.Stores[len(i.record.Stores)-1].Whole["rc0"] = i.bound["rc0"].Digest.String() })
+	}
+}
+
+func removeBetween(i *interval) {
+	i.mustChange(check.Command{Verb: "rm", Name: i.next.name})
+	i.mustCollect()
+	i.resume(exitRetry)
+	i.mustCollect()
+}
+
+// killAndRepeat leaves the origins an image that they cannot finish, and the time to claim that they have.
+func killAndRepeat(i *interval) {
+	if i.early {
+		i.reading.Wait()
+	}
+	i.kill()
+	if i.early {
+		i.readAll()
+	}
+	if i.plant == "skip-reread" {
+		i.awaitTag()
+	} else if (poll.Wait{Limit: 3 * time.Second, Every: 200 * time.Millisecond}).Holds(i.tagHasMoved) {
+		i.t.Error("the tag has moved")
+	}
+	i.searchStores()
+	if exit := i.publishNext(i.t.Context()); exit != 0 {
+		i.t.Errorf("the repeat exits %d", exit)
+	}
+	i.awaitTag()
+}
+
+// close has the guest read everything. If the origins have lacked pieces, they count as failed meanwhile, so reads may be late.
+func (i *interval) close(lacked bool) {
+	i.reading.Wait()
+	if lacked {
+		i.record.Faults = append(i.record.Faults, check.Fault{Kind: check.DamagedDisk, Machines: i.record.Origins, Span: check.Span{Start: i.began, End: i.now()}})
+	}
+	i.readAll()
+	i.reading.Wait()
+	i.guest.leave()
+	i.tagHasMoved()
+	i.searchStores()
+}
