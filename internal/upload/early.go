@@ -23,7 +23,6 @@ type early struct {
 	drained chan struct{}             // closed once every piece is queued, or the transfer has failed
 }
 
-// startEarly gives the index and the pulls connections of their own, so that they wait behind nothing that the bulk has buffered.
 func (u *transfer) startEarly() (*early, error) {
 	spool, err := newSpool()
 	if err != nil {
@@ -33,16 +32,15 @@ func (u *transfer) startEarly() (*early, error) {
 	e.urgent.Store(new(time.Time))
 	u.closers = append(u.closers, spool)
 	context.AfterFunc(u.ctx, spool.end)
-	apart := u.quorum.Apart(u.ctx)
 	for i, origin := range u.origins {
 		ctx, lose := u.dealWith(u.ctx, origin), func(err error) { u.lose(origin, err) }
 		if u.relays == nil {
-			e.pages = append(e.pages, apart.OpenStream(ctx, origin, originapi.PathUpload, originapi.Showing{}, lose))
+			e.pages = append(e.pages, u.quorum.OpenStream(ctx, origin, originapi.PathUpload, originapi.Showing{}, lose))
 		} else if i == 0 {
-			e.pages = append(e.pages, apart.OpenStream(ctx, origin, originapi.PathRelay, originapi.Showing{}, lose))
+			e.pages = append(e.pages, u.quorum.OpenStream(ctx, origin, originapi.PathRelay, originapi.Showing{}, lose))
 		}
 		buf := new([piece.MaxStored]byte)
-		if serve, err := apart.Lease(origin, u.id).Lend(ctx, func(name piece.Name) ([]byte, error) { return e.lend(name, buf) }); err != nil {
+		if serve, err := u.lease(origin).Lend(ctx, func(name piece.Name) ([]byte, error) { return e.lend(name, buf) }); err != nil {
 			lose(err)
 		} else {
 			u.background.Go(func() { lose(serve()) })

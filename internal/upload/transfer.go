@@ -27,6 +27,7 @@ const (
 // A transfer sends some origins the pieces that they lack, while an image is being cut.
 type transfer struct {
 	dropouts
+	bulk       *originapi.Client // for the pieces and their offers, so that no other request waits behind what those have buffered
 	origins    []string
 	ctx        context.Context // its cause is the first failure
 	fail       context.CancelCauseFunc
@@ -66,7 +67,7 @@ func startTransfer(ctx context.Context, q originapi.Quorum, options Options, rel
 		u.free <- &batch{}
 	}
 	u.ctx, u.fail = context.WithCancelCause(ctx)
-	u.id = rand.Text()
+	u.id, u.bulk = rand.Text(), q.Apart(u.ctx)
 	showing := originapi.Showing{Audience: options.Audience, Upload: rand.Text()}
 	// All publishers take the leases in one order, so they cannot wait for each other.
 	for _, origin := range u.origins {
@@ -77,12 +78,12 @@ func startTransfer(ctx context.Context, q originapi.Quorum, options Options, rel
 			u.Close()
 			return nil, err
 		}
-		u.streams = append(u.streams, q.OpenStream(ctx, origin, originapi.PathUpload, showing, func(err error) { u.lose(origin, err) }))
+		u.streams = append(u.streams, u.bulk.OpenStream(ctx, origin, originapi.PathUpload, showing, func(err error) { u.lose(origin, err) }))
 	}
 	if relay {
 		u.relays = make(chan *originapi.Stream, len(u.origins))
 		for _, origin := range u.origins {
-			s := q.OpenStream(u.ctx, origin, originapi.PathRelay, showing, u.fail)
+			s := u.bulk.OpenStream(u.ctx, origin, originapi.PathRelay, showing, u.fail)
 			u.streams = append(u.streams, s)
 			u.relays <- s
 		}
@@ -172,7 +173,7 @@ func (u *transfer) flush() {
 
 // send offers a batch to every origin, and sends what they lack.
 func (u *transfer) send(b *batch) error {
-	lacks, err := askAll(u, func(l originapi.Lease) ([]bool, error) { return l.Offer(u.ctx, b.names) })
+	lacks, err := askAll(u, func(l originapi.Lease) ([]bool, error) { return l.On(u.bulk).Offer(u.ctx, b.names) })
 	if err != nil {
 		return err
 	}

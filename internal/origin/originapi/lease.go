@@ -55,6 +55,9 @@ type Lease struct {
 // Lease is that of the upload with a random ID. It must be taken before any other use.
 func (c *Client) Lease(origin, upload string) Lease { return Lease{c, origin, upload} }
 
+// On returns the same lease on another client's connections.
+func (l Lease) On(c *Client) Lease { return c.Lease(l.origin, l.upload) }
+
 const leaseParameter = "lease"
 
 // LeaseOf returns the ID of the lease that a request belongs to. An origin with two addresses gives an upload two.
