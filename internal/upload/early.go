@@ -11,8 +11,14 @@ import (
 	"swarmboot/internal/origin/originapi"
 )
 
-// yieldTime is how long the bulk holds back after an origin has pulled a piece. It covers a booting guest's pauses.
-const yieldTime = 200 * time.Millisecond
+const (
+	// For yieldTime after a pull, the bulk builds up no queue. That covers a booting guest's pauses.
+	yieldTime = 200 * time.Millisecond
+	// While pulls come within stormGap of each other, the bulk also pauses that long after each batch, and so takes 6 MB/s at most.
+	stormGap = 20 * time.Millisecond
+	// earlyBatchBytes is small, since the batches under way cannot yield.
+	earlyBatchBytes = 512 << 10
+)
 
 // early sends an image's index at once, and its pieces through a spool, from which the origins can also pull them.
 type early struct {
@@ -30,6 +36,7 @@ func (u *transfer) startEarly() (*early, error) {
 	}
 	e := &early{transfer: u, spool: spool, drained: make(chan struct{})}
 	e.urgent.Store(new(time.Time))
+	u.batchBytes = earlyBatchBytes
 	u.closers = append(u.closers, spool)
 	context.AfterFunc(u.ctx, spool.end)
 	for i, origin := range u.origins {
@@ -75,8 +82,15 @@ func (e *early) lend(name piece.Name, buf *[piece.MaxStored]byte) ([]byte, error
 
 func (e *early) drain() {
 	defer close(e.drained)
+	unpaused := 0
 	err := e.spool.drain(func(name piece.Name, stored []byte, content store.Content) error {
-		e.queue(name, stored, content, time.Since(*e.urgent.Load()) < yieldTime)
+		quiet := time.Since(*e.urgent.Load())
+		unpaused += len(stored)
+		if unpaused >= yieldingBytes && quiet < stormGap {
+			time.Sleep(stormGap)
+			unpaused = 0
+		}
+		e.queue(name, stored, content, quiet < yieldTime)
 		return context.Cause(e.ctx)
 	})
 	if err != nil {

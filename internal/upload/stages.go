@@ -132,8 +132,7 @@ func (e unsafeError) Error() string {
 
 // AfterRepeat is the outcome of a publish that failed once and was repeated. No second failure takes back a name that the first try bound.
 func AfterRepeat(first, second error) error {
-	var unsafe unsafeError
-	if errors.As(first, &unsafe) {
+	if unsafe, bound := errors.AsType[unsafeError](first); bound {
 		return betweenStages(unsafe.name, second)
 	}
 	return second

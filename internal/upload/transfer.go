@@ -41,8 +41,9 @@ type transfer struct {
 	free       chan *batch
 	sent       atomic.Int64
 
-	mu      sync.Mutex
-	filling *batch
+	mu         sync.Mutex
+	filling    *batch
+	batchBytes int
 }
 
 type batch struct {
@@ -62,7 +63,7 @@ func (b *batch) add(name piece.Name, stored []byte, content store.Content) {
 // With relay, a piece that all origins lack goes to one, which passes it on. See journal/skimming.md.
 func startTransfer(ctx context.Context, q originapi.Quorum, options Options, relay bool) (*transfer, error) {
 	u := &transfer{dropouts: dropouts{quorum: q, least: options.Least, dropped: map[string]bool{}, ends: map[string][]context.CancelFunc{}},
-		origins: q.Origins(), filling: &batch{}, free: make(chan *batch, offers+1)}
+		origins: q.Origins(), filling: &batch{}, batchBytes: batchBytes, free: make(chan *batch, offers+1)}
 	for range offers {
 		u.free <- &batch{}
 	}
@@ -148,13 +149,13 @@ func (u *transfer) queue(name piece.Name, stored []byte, content store.Content, 
 	defer u.mu.Unlock()
 	b := u.filling
 	if b.data == nil {
-		b.data = make([]byte, 0, batchBytes+originapi.PieceHeader+piece.MaxStored)
+		b.data = make([]byte, 0, u.batchBytes+originapi.PieceHeader+piece.MaxStored)
 	}
 	b.add(name, stored, content)
 	if yield && len(b.data) >= yieldingBytes {
 		u.sending.Wait()
 		u.flush()
-	} else if len(b.data) >= batchBytes || len(b.names) == batchPieces {
+	} else if len(b.data) >= u.batchBytes || len(b.names) == batchPieces {
 		u.flush()
 	}
 }
