@@ -18,6 +18,27 @@ to the second copy, and it would spread the long link's traffic over many connec
 
 A host without a rack takes its subnet. Where racks are routed, that is right, and in a flat network it gives one rack, which is split by hash as unlabelled hosts were.
 
+## Results
+
+On 32 cores, in turns: 40 hosts at 1 Gb/s with 80 recorded boots, and origins that share 1 Gb/s. The far half is behind 300 Mb/s, with no delay. Times are the slowest boot in seconds.
+
+| | 0.4.0 | Commit f27ffb4 |
+|---|---|---|
+| One site | 18.94 (on new memory), 9.84, 9.67 | 10.09, 9.80, 9.65 |
+| Near hosts | 16.28, 15.22, 15.75 | 9.53, 9.38, 9.03 |
+| Far hosts | 16.44, 15.90, 15.88 | 14.57, 13.77, 13.75 |
+| MB between the sites | 594, 590, 589 | 387 each time |
+
+The far hosts' target was 0.85 of their old time, and this is 0.87 to 0.89. Their link needs 10.3 s. Two more designs were then tried, with 10 hosts on 8 cores:
+
+| | Far hosts | Near hosts |
+|---|---|---|
+| As above | 12.29, 12.13 | 8.47, 8.30 |
+| Requests to an origin never [gather](gathering.md) | 12.42, 12.12 | 8.49, 8.02 |
+| **An origin has a prefetch window for each site (chosen)** | **11.77, 11.68** | 8.34, 8.56 |
+
+The window has not been measured with 40 hosts.
+
 ## Why far hosts take longer than their link needs
 
 `lab storm --image gen:2GiB --hosts 24 --rack-size 6 --guests 1 --scale 0.15 --host-mbit 300 --origin-mbit 600`, with 12 hosts at a far site. One run each on 8 cores.
@@ -39,6 +60,6 @@ than the near hosts take, which is about 90 round trips. A guest has one read in
 The simulator, which has no TCP, shows the same: 8.07 s, and 6.14 with a hundred times the link. Reads of up to 1.3 s on the narrow link suggest that lost packets explain the rest.
 
 The first guess was the origin's one window for prefetch, which far hosts hold for a whole round trip while near hosts' delays set its size. A window for each site gained
-0 to 5% above, and 3% at most in five simulated farms, so it was taken out.
+0 to 5% above, and 3% at most in five simulated farms, so it is not the cause. It was taken out, and came back for its gain where the link is the limit.
 
 No route can save those round trips. The pieces must be at the site beforehand, on an origin or placed in its racks.

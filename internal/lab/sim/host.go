@@ -45,7 +45,7 @@ type host struct {
 }
 
 func (h *host) start() {
-	h.server, h.queue, h.calls = h, sendqueue.New(false), map[string]*conn{}
+	h.server, h.queue, h.calls = h, sendqueue.Sites{}, map[string]*conn{}
 	random := rand.New(rand.NewPCG(h.farm.random.Uint64(), 0))
 	h.sched = sched.New(sched.Config{Self: h.addr, Site: h.site(), Origins: h.farm.originAddrs, Random: random}, h)
 	h.sched.SetGrid(h.grid)
@@ -120,7 +120,9 @@ type origin struct {
 	logic *sched.Origin
 }
 
-func (o *origin) start() { o.server, o.queue, o.logic = o, sendqueue.New(true), sched.NewOrigin() }
+func (o *origin) start() {
+	o.server, o.queue, o.logic = o, sendqueue.Sites{Paced: true}, sched.NewOrigin()
+}
 
 func (o *origin) opened(c sched.Client, site string)        { o.logic.Opened(c, site) }
 func (o *origin) requested(c sched.Client, m *wire.Message) { o.logic.Received(c, m) }

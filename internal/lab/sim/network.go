@@ -41,7 +41,7 @@ type machine struct {
 	sent          int64
 
 	server   server // nil while killed
-	queue    *sendqueue.Queue
+	queue    sendqueue.Sites
 	checking bool // a look for overdue receipts is scheduled
 	conns    []*conn
 
@@ -139,7 +139,7 @@ func dial(caller *host, to *machine) *conn {
 			c.reset()
 			return
 		}
-		c.queue = to.queue.Open(c.wake)
+		c.queue = to.queue.Open(caller.site(), c.wake)
 		to.server.opened(c, caller.site())
 		c.Send(&wire.Message{Kind: wire.Hello, Site: to.site()})
 	})

@@ -41,7 +41,7 @@ type Server struct {
 	bytes, sent atomic.Int64
 
 	mu       sync.Mutex // guards the rest, and each Client's part of the queue
-	queue    *sendqueue.Queue
+	queue    sendqueue.Sites
 	uplinks  uplinks // nil unless paced
 	checking bool    // a stall check is scheduled
 }
@@ -56,7 +56,7 @@ type Handler interface {
 
 // NewServer returns a server with no links. See sendqueue.Queue and uplink for paced.
 func NewServer(paced bool, store Store, courier *Courier, log *slog.Logger) *Server {
-	s := &Server{store: store, courier: courier, log: log, diskReads: semaphore.NewWeighted(maxDiskReads), born: time.Now(), queue: sendqueue.New(paced)}
+	s := &Server{store: store, courier: courier, log: log, diskReads: semaphore.NewWeighted(maxDiskReads), born: time.Now(), queue: sendqueue.Sites{Paced: paced}}
 	if paced {
 		s.uplinks = uplinks{}
 	}
@@ -98,7 +98,7 @@ func (s *Server) Serve(ctx context.Context, conn *tls.Conn, handler Handler) {
 		c.writePieces = c.writeDue
 		c.route = route{local: raw.LocalAddr(), remote: raw.RemoteAddr()}
 		s.locked(func() {
-			c.queue = s.queue.Open(c.wake)
+			c.queue = s.queue.Open(c.site, c.wake)
 			c.sender = sender{queue: c.queue, backlog: raw.backlog, wake: c.out.wake}
 		})
 		handler.Opened(c)

@@ -27,7 +27,7 @@ func TestACallerThatTestsItsPathIsResetOnceLargePacketsStayLost(t *testing.T) {
 	raw := &socket{Conn: must.Get(l.Accept())}
 	defer raw.Close()
 	s := NewServer(false, coldStore{}, nil, nil)
-	c := &Client{server: s, queue: s.queue.Open(func() {}), exchange: &exchange{conn: tls.Server(raw, nil)}}
+	c := &Client{server: s, queue: s.queue.Open("", func() {}), exchange: &exchange{conn: tls.Server(raw, nil)}}
 	sendAndProbe := func(size int, probes int) (err error) {
 		must.Get(raw.Write(make([]byte, size)))
 		for range probes {

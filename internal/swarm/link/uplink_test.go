@@ -174,7 +174,7 @@ func (coldStore) Get(piece.Name, []byte) ([]byte, bool) { return nil, false }
 
 func TestAPieceThatGoesToTheDiskIsNotCountedAsSent(t *testing.T) {
 	s := NewServer(true, coldStore{}, nil, nil)
-	c := &Client{server: s, ctx: t.Context(), queue: s.queue.Open(func() {}), uplink: &uplink{}}
+	c := &Client{server: s, ctx: t.Context(), queue: s.queue.Open("", func() {}), uplink: &uplink{}}
 	c.sender = sender{queue: c.queue}
 	c.queue.Push(sendqueue.Item{Ref: piece.Ref{Size: testPiece}, Urgency: piece.Demand})
 	item, _ := c.pop(false)

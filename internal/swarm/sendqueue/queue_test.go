@@ -187,3 +187,27 @@ func TestPrefetchThatTheWindowLetThroughCanStillBePromoted(t *testing.T) {
 		t.Errorf("sent %v, and %d bytes of the window are taken", got, l.queue.inFlight)
 	}
 }
+
+func TestAFarSiteDoesNotHoldANearOnesWindow(t *testing.T) {
+	sites := Sites{Paced: true}
+	far, alsoFar, near := sites.Open("far", func() {}), sites.Open("far", func() {}), sites.Open("near", func() {})
+	for range 1000 {
+		far.Push(Item{Urgency: piece.Bulk})
+	}
+	for link, want := range map[*Link]bool{alsoFar: false, near: true} {
+		link.Push(Item{Urgency: piece.Bulk})
+		if _, due := link.Next(); due != want {
+			t.Errorf("a piece is due: %v, want %v", due, want)
+		}
+	}
+}
+
+func TestCallersCannotAddSitesWithoutEnd(t *testing.T) {
+	var sites Sites
+	for i := range rune(2 * maxSites) {
+		sites.Open(string(i), func() {}).Close()
+	}
+	if len(sites.queues) != maxSites {
+		t.Errorf("there are %d queues", len(sites.queues))
+	}
+}
