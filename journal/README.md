@@ -50,6 +50,8 @@ To understand the design, read [routing](routing.md), [piece-format](piece-forma
 | Entry | Decision | Does it stand? |
 |---|---|---|
 | [nbd-server](nbd-server.md) | The goroutine that reads a request serves it, with no hand-off. | Yes. |
+| [queued-requests](queued-requests.md) | Queued small reads are decoded on all cores, and queued writes share a goroutine and a receipt. | Yes. |
+| [little-memory](little-memory.md) | A set that thrashes decodes nothing ahead, large buffers are shared by all processors, and eviction stays as it is. | Yes. |
 | [vhost-user](vhost-user.md) | Each disk is also served over vhost-user-blk, straight from the guest's memory. | Yes. |
 | [longer-queues](longer-queues.md) | A queue that is longer than QEMU announced gets a spare record, and tests run with two releases of QEMU. | Yes. |
 | [awake](awake.md) | A busy node keeps idle processors out of deep sleep, and does not poll. | Yes, and [warm-storm](warm-storm.md) extends it to busy machines. |
