@@ -27,8 +27,20 @@ Count the memory when a disk is made, where a refusal is cheap and a scheduler c
 
 The share is a limit and no reservation: decoded pieces use whatever idle disks leave.
 
+## Two corrections
+
+The table above is of the first version, which had no base and no turns. With 128 reads in flight on each disk, `TestANodeKeepsToItsMemoryUnderManyBusyDisks` went over 128 MiB.
+
+| | Peak, MiB |
+|---|---|
+| A base of 64 MiB, so 8 disks | 129 to 144 |
+| And a disk with over two reads in progress decodes each one's pieces in turn (not kept) | 126 to 131 |
+| The base, and the host's turns at decoding again | 122 to 124 |
+
+So turns are back: they bound the stored bytes that wait for a processor, which no share counts. The least of decoded pieces also fell from 16 MiB to 8, for slack.
+
 ## Costs
 
 - A host that had many disks on a small budget must raise it. Disks that exist are served after a restart whatever the budget is, so until they are detached the node can exceed it.
-- The default of 4 GiB holds 512 disks. So that guests with two disks still fit, it grows to 8 GiB on machines of 256 to 512 GiB.
+- The default of 4 GiB holds 504 disks. So that guests with two disks still fit, it grows to 8 GiB on machines of 256 to 512 GiB.
 - A disk's connections divide its share. While other disks hold all that is shared, one of two connections has 8 such reads in progress, and not 16.

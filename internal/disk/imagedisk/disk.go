@@ -193,14 +193,17 @@ func (r read) fetch(ctx context.Context, e index.Entry) error {
 	if err := ctx.Err(); err != nil {
 		return err
 	}
-	if loan, ok := r.tryDecode(e); ok { // unlike Get, this leaves no garbage
+	var loan resident.Loan
+	var cached bool
+	r.decoded.InTurn(e.Ref.Name, func() { loan, cached = r.tryDecode(e) })
+	if cached {
 		return r.fill(e, loan)
 	}
 	stored, err := r.pieces.Get(ctx, e.Ref, r.need)
 	if err != nil {
 		return fmt.Errorf("fetch the piece at %d: %w", e.Offset, err)
 	}
-	loan, err := r.decoded.Decode(e.Ref.Name, stored)
+	loan, err = r.decoded.Decode(e.Ref.Name, stored)
 	if err != nil {
 		return err
 	}

@@ -47,6 +47,7 @@ type Set struct {
 	born      time.Time
 	wake      chan struct{} // holds a token while a loader has something to look at
 	stop      chan struct{}
+	turns     chan struct{}
 	workers   sync.WaitGroup
 	unchecked atomic.Int32 // shelves started since the limit was asked for
 	guests    atomic.Int64
@@ -103,7 +104,7 @@ func New(config Config) *Set {
 		config.Affords = func(piece.Urgency) bool { return true }
 	}
 	s := &Set{
-		config: config, born: time.Now(), wake: make(chan struct{}, 1), stop: make(chan struct{}),
+		config: config, born: time.Now(), wake: make(chan struct{}, 1), stop: make(chan struct{}), turns: newTurns(),
 		pieces: map[uint64]*entry{}, expected: recent.Map[expectation]{Limit: maxExpected},
 		arena:    arena{pool: cmp.Or(config.Slabs, new(slab.Pool)), limit: config.Max},
 		lastRead: longAgo, lastCrowded: longAgo, lastThrashed: longAgo,

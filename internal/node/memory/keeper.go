@@ -17,7 +17,7 @@ import (
 const (
 	program = 24 << 20 // the binary's pages, which Go's runtime does not count
 	// leastDecoded is kept even under pressure. Without it, every small read would decode a whole piece.
-	leastDecoded = 16 << 20
+	leastDecoded = 8 << 20
 	// firstBoot is the slabs that two Linux guests' first boot takes, for decoded and stored pieces. A host that holds as much
 	// has booted, and needs only nextRelease more. Further ready slabs would be held in vain.
 	firstBoot, nextRelease = 896 << 20, 192 << 20
