@@ -20,7 +20,7 @@ func TestARefusedDiskAndARetryInABrowser(t *testing.T) {
 	watcher := dashboard.New(madeUp{
 		hosts: []roster.Host{{Member: grid.Member{Addr: "host:7401"}, Reported: now,
 			Report: originapi.Report{VMs: []originapi.VM{retry, {Name: "damaged", Refused: true}}, Detached: []originapi.VM{failed}}}},
-		images: []catalog.Listing{{Record: store.Record{Name: "rc"}, Held: true}, {Record: store.Record{Name: "next", Digest: piece.Name{1}}}},
+		images: []catalog.Listing{{Record: store.Record{Name: "rc"}, Held: true}, {Record: store.Record{Name: "next", Digest: piece.Name{1}}, Stage: catalog.Bootable}},
 	})
 	page := open(t, watcher.View, "/?q=job")
 	first := page.Eval(`document.querySelector("time").innerText`)
@@ -28,7 +28,7 @@ func TestARefusedDiskAndARetryInABrowser(t *testing.T) {
 	awaitCount(page, "#found tbody", 2)
 	awaitCount(page, "#images tbody", 2)
 	for selector, words := range map[string]string{"#failing": "refuses its disk",
-		"#images": "1, 1 cut short", "#found": "its job failed", "#slowest": "stalled for 4 s"} {
+		"#images": "1, 1 cut short", "#images tbody": "bootable", "#found": "its job failed", "#slowest": "stalled for 4 s"} {
 		page.Await(`document.querySelector("` + selector + `").innerText.includes("` + words + `")`)
 	}
 }
