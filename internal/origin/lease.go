@@ -57,6 +57,7 @@ func (o *Origin) lease(w http.ResponseWriter, r *http.Request) error {
 		return refused("another publish has this lease")
 	}
 	defer o.leases.open.Delete(id)
+	o.tasks.Go(func() { held.Reread(r.Context()) }) // apart, so that a disk that hangs cannot keep the lease open
 	if send(w, nil) == nil {
 		<-r.Context().Done()
 	}

@@ -8,6 +8,9 @@ import (
 	"swarmboot/internal/image/piece"
 )
 
+// rereadBatch pieces fill about a pack. Smaller batches would read many windows twice.
+const rereadBatch = 4096
+
 // A Lease lets a publish rely on stored pieces while this Store is collected. It is safe for concurrent use.
 //
 // A collection spares all that an open lease has been asked about, and a lease answers nothing during one.
@@ -19,9 +22,11 @@ type Lease struct {
 	store  *Store
 	finder *Finder // guarded by store.collecting
 
-	mu     sync.Mutex
-	pieces map[key]struct{}
-	images []piece.Name
+	mu      sync.Mutex
+	pieces  map[key]struct{}
+	images  []piece.Name
+	unread  []key         // that FindUnread has counted as held, and Reread has yet to take
+	batched chan struct{} // has a token once they make a batch
 }
 
 // NewLease waits for any collection to end, and deletes what killed writers left behind.
@@ -31,7 +36,7 @@ func (s *Store) NewLease(ctx context.Context) (*Lease, error) {
 		return nil, err
 	}
 	defer finder.Close()
-	l := &Lease{Proof: finder.proof, store: s, finder: finder, pieces: map[key]struct{}{}}
+	l := &Lease{Proof: finder.proof, store: s, finder: finder, pieces: map[key]struct{}{}, batched: make(chan struct{}, 1)}
 	s.leases.Store(l, nil)
 	return l, nil
 }
@@ -56,8 +61,34 @@ func (l *Lease) find(contents []Content, bySeal bool) []Found {
 		if found.Held {
 			l.pieces[keyOf(found.Ref.Name)] = struct{}{}
 		}
+		if found.Held && bySeal {
+			l.unread = append(l.unread, keyOf(found.Ref.Name))
+		}
+	}
+	if len(l.unread) >= rereadBatch && len(l.batched) == 0 {
+		l.batched <- struct{}{}
 	}
 	return finds
+}
+
+// Reread gives the Proof a head start on what FindUnread finds, until ctx ends. No answer waits for it.
+func (l *Lease) Reread(ctx context.Context) {
+	for {
+		select {
+		case <-l.batched:
+		case <-ctx.Done():
+			return
+		}
+		l.mu.Lock()
+		batch := l.unread
+		l.unread = nil
+		l.mu.Unlock()
+		_ = l.Proof.readPacks(ctx, func(want func(key)) { // the Proof's own reading meets any failure
+			for _, k := range batch {
+				want(k)
+			}
+		})
+	}
 }
 
 // Lacks is a Store's. The pieces stay, also those that are added later.

@@ -61,10 +61,13 @@ func (p *Proof) DamagedOld(ctx context.Context, r Record) ([]piece.Ref, error) {
 }
 
 func (p *Proof) damaged(ctx context.Context, r Record, newToo bool) ([]piece.Ref, error) {
-	if err := p.readPacks(ctx, r); err != nil {
+	s := p.inspection.Store
+	err := p.readPacks(ctx, func(want func(key)) {
+		_ = s.walk(ctx, r.Digest, r.Size, func(ref piece.Ref, _ bool) { want(keyOf(ref.Name)) }) // the second walk meets any failure
+	})
+	if err != nil {
 		return nil, err
 	}
-	s := p.inspection.Store
 	now, err := s.refresh()
 	if err != nil {
 		return nil, err
@@ -79,20 +82,17 @@ func (p *Proof) damaged(ctx context.Context, r Record, newToo bool) ([]piece.Ref
 	})
 }
 
-// readPacks reads one copy of each of an image's pieces that the store had at the start. It goes pack by pack, since in the
+// readPacks reads one copy of each piece that list wants, if the store had it at the start. It goes pack by pack, since in an
 // image's order it would read many windows twice.
-func (p *Proof) readPacks(ctx context.Context, r Record) error {
+func (p *Proof) readPacks(ctx context.Context, list func(want func(key))) error {
 	p.reading.Lock()
 	defer p.reading.Unlock()
 	all, unread := p.inspection.table.entries, map[uint32][]int{}
-	err := p.inspection.walk(ctx, r.Digest, r.Size, func(ref piece.Ref, _ bool) {
-		if i, present := all.index(keyOf(ref.Name)); present && !p.sound[i].Load() {
+	list(func(k key) {
+		if i, present := all.index(k); present && !p.sound[i].Load() {
 			unread[all[i].pack] = append(unread[all[i].pack], i)
 		}
 	})
-	if err != nil {
-		return err
-	}
 	readers, ctx := errgroup.WithContext(ctx)
 	readers.SetLimit(proofReaders)
 	for _, number := range slices.Sorted(maps.Keys(unread)) {

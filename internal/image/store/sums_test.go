@@ -4,11 +4,13 @@ import (
 	"bytes"
 	"slices"
 	"testing"
+	"time"
 
 	"swarmboot/internal/image/piece"
 	"swarmboot/internal/platform/vfs"
 	"swarmboot/internal/platform/vfs/crashfs"
 	"swarmboot/test/must"
+	"swarmboot/test/poll"
 )
 
 func TestFindUnreadLeavesRotToTheProof(t *testing.T) {
@@ -91,4 +93,17 @@ func TestALeaseReadsEachPieceOnce(t *testing.T) {
 	if damaged := must.Get(lease.Proof.DamagedOld(t.Context(), m.Record)); len(damaged) > 0 || lease.Proof.Bytes() > 0 {
 		t.Errorf("the proof read %d bytes, and lists %v", lease.Proof.Bytes(), damaged)
 	}
+}
+
+func TestALeaseRereadsWhileTheUploadGoesOn(t *testing.T) {
+	s, m := open(t, crashfs.New(1), "store"), newImage("rc", 0, rereadBatch, 1)
+	s.packBytes = 1 << 20
+	must.Pass(t, m.publish(s))
+	flip(t, s, m.pieces[17])
+	lease := must.Get(s.NewLease(t.Context()))
+	go lease.Reread(t.Context())
+	for _, stored := range m.pieces {
+		lease.FindUnread(contentOf(stored))
+	}
+	poll.Wait{Limit: time.Minute, Every: time.Millisecond}.Until(t, "the rot is known", func() bool { return !s.Has(piece.Sum(m.pieces[17])) })
 }
