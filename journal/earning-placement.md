@@ -30,7 +30,7 @@ saturated, so the bytes are dependable and the times only show that nothing stan
 
 That is 1.74 and 1.35 times, or 1.17 and 1.08 over the whole runs. No image was placed. The rest is the fetching of uploads, and of successors' hot sets. On saturated cores
 most hosts were always busy, which held bd3661c back. A longer run would place the busiest few images once, after 32 jobs on a host; that was not measured.
-`bench/branches.sh` is a simpler form of this farm, with no rebuilds.
+`bench/branches.sh` is a simpler form of this farm, with unrelated images and no rebuilds. In one run a host fetched 66 MB, against 48 with no placement.
 
 A host with two guests that turns to an unrelated line is filled only at its sixth storm, unless it is warmed.
 
@@ -45,6 +45,8 @@ Six hosts booted one line at three jobs a second, with a release every minute, b
 |---|---|---|---|
 | bd3661c | 258 | 3.96, 7.05 | 3.78, 4.54 |
 | The trickle | 1,851 | 4.01, 7.02 | 3.72, 4.56 |
+
+By 280 s the hosts had logged 20 finished fills of its releases, and bd3661c's none.
 
 ## The cache's size
 

@@ -14,12 +14,18 @@ The judge's `fresh`, with 10 hosts on 8 cores, and origins that share 1 Gb/s. Bu
 | Nothing | 25.7, 26.2, 25.9, 26.0 | 517 | 12.5, 13.8, 15.2, 12.2 |
 | All at once, 33a6fd6 | 27.1, 26.7, 27.7, 28.4 | 58, 53, 23, 1 | 10.7, 15.6, 15.3, 13.5 |
 | The same, and an origin keeps one idle piece at a card that has other traffic | 25.7, 26.3 | 188, 153 | 15.2, 12.1 |
+| Nothing, at a later commit | 26.3, 25.8 | 516 | 14.2, 12.2 |
+| **Three quarters at once**, at that commit | 27.2, 26.9 | 120, 129 | 15.4, 12.2 |
 
 The guess had been that an upload leaves the origins' outward links free. But each origin relays half of it to the other, so half a copy for the hosts fills that direction exactly.
 Holding idle pieces at the card cured that, but it was built on the origin's watch of its card, which has since been deleted. So roots now put off a quarter of their share until
 the upload pauses, which by the same arithmetic leaves an eighth of the link. That quarter is put off even where the origins have room for it.
 
-These boots are bound by processors, so taking the origins out of them shows no gain here.
+**The aim of never slowing an upload is missed.** The publish is still 4% longer. Putting off a half gave 27.3 and 27.1 s, against 25.7 and 25.7 with no root shares, and was not kept.
+A sitting in which the machine's disk stalled is left out of the table: one publish of each build failed, and the others took 27.2 s with root shares and 28.9 without.
+
+These boots are bound by processors, so taking the origins out of them shows no gain, and `fresh` is 1 to 2 s longer in all. Root shares stay because they take three quarters
+of the origins' bytes out of the storm, and origins were the limit on 400 machines. That gain in time has only been simulated.
 
 ## The hot set first
 
