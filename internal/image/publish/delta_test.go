@@ -93,3 +93,12 @@ func TestADeltaGivesTheDigestOfAWholeReading(t *testing.T) {
 		t.Errorf("only %d of %d bytes were left unread", unread, all)
 	}
 }
+
+// Whether a segment gets a window depends on how far the others have come, so the test above seldom reaches this case.
+func TestTheEmptySegmentThatEndsADeltaReadsNothing(t *testing.T) {
+	const size = piece.BlockSize
+	in := &input{disk: &rawFile{reader: bytes.NewReader(content(1, size)), size: size}, size: size}
+	end := in.newSegment(size)
+	end.window = make([]byte, piece.MaxPlain)
+	must.Pass(t, end.read())
+}

@@ -66,7 +66,7 @@ func (s *segment) read() (err error) {
 	switch {
 	case s.window == nil:
 		err = s.skim()
-	case s.in.stream == nil:
+	case s.in.stream == nil && s.length > 0: // A reader may answer an empty read at its end with io.EOF.
 		err = s.in.read(s.data(), s.offset)
 	}
 	if err != nil {
