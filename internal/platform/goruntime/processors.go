@@ -15,7 +15,10 @@ const crowdedFrom = 20 * time.Millisecond
 // leastThreads serve two disks, and leave as many for the swarm.
 const leastThreads = 4
 
-var dedicated atomic.Int32
+var dedicated, shared atomic.Int32
+
+// Shared is how many threads may each wait for many connections. It is 0 while any are Dedicated.
+func Shared() int { return int(shared.Load()) }
 
 func init() { dedicated.Store(int32(runtime.GOMAXPROCS(0) / 2)) }
 
@@ -82,4 +85,5 @@ func (p *Processors) fit() {
 	} else {
 		dedicated.Store(int32(threads / 2))
 	}
+	shared.Store(int32(threads/2) - dedicated.Load())
 }
