@@ -22,7 +22,7 @@ var threads atomic.Int32
 // ClaimThread reports whether a connection may wait outside Go's poller, so that the kernel wakes the very thread that serves
 // the request. Such a wait can keep a P from other goroutines for 10 ms, so at most half of the Ps are spent this way.
 func ClaimThread() bool {
-	if int(threads.Add(1)) <= goruntime.Dedicated() || UseLanes {
+	if int(threads.Add(1)) <= goruntime.Dedicated() {
 		return true
 	}
 	ReleaseThread()

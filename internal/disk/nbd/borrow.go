@@ -25,7 +25,9 @@ func (c *connection) tryBorrow(r request) bool {
 		return false
 	}
 	if c.locked {
-		c.sendRest()
+		c.write(c.output)
+		c.output, c.locked = c.output[:0], false
+		c.sending.Unlock()
 	} else if len(c.output) > c.outputLimit()-smallRead {
 		c.flush()
 	}
@@ -37,7 +39,7 @@ func (c *connection) tryBorrow(r request) bool {
 func (c *connection) replyWith(parts [][]byte, lasting bool) {
 	c.output = c.appendReadHeader(c.output, c.current)
 	sent := 0
-	c.locked = (c.current.length > smallRead || c.socket.impatient || !c.requestWaiting()) && c.sending.TryLock()
+	c.locked = (c.current.length > smallRead || !c.requestWaiting()) && c.sending.TryLock()
 	if c.locked {
 		sent = c.trySend(parts, lasting)
 	}
@@ -68,10 +70,4 @@ func vectorOf(bytes []byte) unix.Iovec {
 	vector := unix.Iovec{Base: unsafe.SliceData(bytes)}
 	vector.SetLen(len(bytes))
 	return vector
-}
-
-func (c *connection) sendRest() {
-	c.write(c.output)
-	c.output, c.locked = c.output[:0], false
-	c.sending.Unlock()
 }

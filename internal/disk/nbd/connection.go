@@ -7,7 +7,6 @@ import (
 	"slices"
 	"sync"
 
-	"swarmboot/internal/disk/await"
 	"swarmboot/internal/disk/device"
 )
 
@@ -106,9 +105,6 @@ func (c *connection) read() {
 func (c *connection) nextRequest() (request, error) {
 	if !c.requestWaiting() {
 		c.flush()
-	}
-	if await.UseLanes && c.input.Buffered() == 0 {
-		c.park()
 	}
 	header, err := c.input.Peek(requestSize)
 	if err != nil {

@@ -20,20 +20,8 @@ const sendBuffer = 2 << 20
 // socket is a client's connection after the handshake. Only the reader reads it, and only the holder of connection.sending writes.
 type socket struct {
 	io.ReadWriteCloser
-	fd        int
-	relay     *await.Relay
-	impatient bool // the reader's: Read must not wait
-}
-
-func (s *socket) Read(p []byte) (int, error) {
-	if !s.impatient {
-		return s.ReadWriteCloser.Read(p)
-	}
-	n := count(unix.RawSyscall(unix.SYS_READ, uintptr(s.fd), uintptr(unsafe.Pointer(&p[0])), uintptr(len(p))))
-	if n == 0 {
-		return 0, unix.EAGAIN // the reader finds out why
-	}
-	return n, nil
+	fd    int
+	relay *await.Relay
 }
 
 // newSocket duplicates peer, which the caller must close and not use again.

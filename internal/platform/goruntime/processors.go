@@ -15,10 +15,7 @@ const crowdedFrom = 20 * time.Millisecond
 // leastThreads serve two disks, and leave as many for the swarm.
 const leastThreads = 4
 
-var dedicated, shared atomic.Int32
-
-// Shared is how many threads may each wait for many connections. It is 0 while any are Dedicated.
-func Shared() int { return int(shared.Load()) }
+var dedicated atomic.Int32
 
 func init() { dedicated.Store(int32(runtime.GOMAXPROCS(0) / 2)) }
 
@@ -90,5 +87,4 @@ func (p *Processors) fit() {
 	} else {
 		dedicated.Store(int32(threads / 2))
 	}
-	shared.Store(int32(threads/2) - dedicated.Load())
 }
