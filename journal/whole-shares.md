@@ -36,8 +36,10 @@ The table above is of the first version, which had no base and no turns. With 12
 | A base of 64 MiB, so 8 disks | 129 to 144 |
 | And a disk with over two reads in progress decodes each one's pieces in turn (not kept) | 126 to 131 |
 | The base, and the host's turns at decoding again | 122 to 124 |
+| And at least 8 MiB of decoded pieces, not 16 | 115 to 125 |
+| And a heap that is over its part may grow by an eighth between collections, not a third | 105 to 110 |
 
-So turns are back: they bound the stored bytes that wait for a processor, which no share counts. The least of decoded pieces also fell from 16 MiB to 8, for slack.
+So turns are back: they bound the stored bytes that wait for a processor, which no share counts. The last two rows are for slack, without which the test would fail by chance.
 
 ## Costs
 

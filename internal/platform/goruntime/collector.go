@@ -25,7 +25,7 @@ func Collector(budget int64) {
 		live := metric("/gc/heap/live:bytes")
 		debug.SetGCPercent(int(garbage(live) * 100 / max(live, leastHeap)))
 		// The limit rises with a heap that really is large, where a fixed one would have the collector run without pause.
-		debug.SetMemoryLimit(max(budget, live+live/3+16<<20))
+		debug.SetMemoryLimit(max(budget, live+live/8+16<<20))
 	})
 }
 
