@@ -12,6 +12,7 @@ import (
 
 	"swarmboot/internal/origin/catalog"
 	"swarmboot/internal/origin/originapi"
+	"swarmboot/internal/swarm/grid"
 )
 
 const maxLabel = 128 // bytes in a rack's name or a run's
@@ -23,7 +24,8 @@ func (o *Origin) checkIn(w http.ResponseWriter, r *http.Request) error {
 	if err := messages.Next(&hello); err != nil {
 		return refused("unreadable check-in: %w", err)
 	}
-	if err := errors.Join(checkHost(hello.Self.Addr, hello.Self.Site, hello.Self.Rack, hello.Run), checkCaller(hello.Caller)); err != nil {
+	if err := errors.Join(checkHost(hello.Self.Addr, hello.Self.Site, hello.Self.Rack, hello.Run),
+		checkStates(hello.Self.Drain, hello.Self.Stock), checkCaller(hello.Caller)); err != nil {
 		return err
 	}
 	if err := o.greet(r.Context(), hello); err != nil {
@@ -124,6 +126,11 @@ func checkHost(addr string, labels ...string) error {
 	return nil
 }
 
+// checkStates bounds the texts that a report adds to the roster, which every host receives and saves.
+func checkStates(drain grid.Drain, stock grid.Stock) error {
+	return errors.Join(CheckLabel(string(drain)), CheckLabel(string(stock)))
+}
+
 // CheckLabel reports whether an origin accepts a rack's name or a run's.
 func CheckLabel(label string) error {
 	if len(label) > maxLabel {
@@ -146,6 +153,9 @@ func (o *Origin) takePulses(v *visit, messages originapi.Messages) {
 			}
 		}
 		if pulse.Report != nil {
+			if checkStates(pulse.Report.Drain, pulse.Report.Stock) != nil {
+				return // likewise
+			}
 			o.roster.SetReport(v.Self.Addr, *pulse.Report)
 		}
 		if pulse.Roll != 0 {

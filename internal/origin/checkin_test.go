@@ -8,6 +8,7 @@ import (
 
 	"swarmboot/internal/origin/originapi"
 	"swarmboot/internal/platform/keys"
+	"swarmboot/internal/swarm/grid"
 	"swarmboot/test/must"
 	"swarmboot/test/slow"
 )
@@ -86,6 +87,20 @@ func TestReportsAndImagesTravel(t *testing.T) {
 	})
 }
 
+func TestAHostCannotSendTheFarmALongText(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 1)
+	h := r.joined(0)
+	h.with(func() { h.stock = grid.Stock(strings.Repeat("x", maxLabel+1)) })
+	eventually(t, "the origin has had the report", func() bool {
+		listed := r.origins[0].Hosts()[0]
+		return listed.Down || listed.Stock != grid.Stocked
+	})
+	if stock := r.origins[0].Hosts()[0].Stock; stock != grid.Stocked {
+		t.Errorf("the roster has a stock of %d bytes", len(stock))
+	}
+}
+
 func TestBadRequestsAreRefusedWithTheCause(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, 1)
@@ -101,6 +116,7 @@ func TestBadRequestsAreRefusedWithTheCause(t *testing.T) {
 		{keys.Node, originapi.Version, originapi.PathHandIn, `{"data":"AAAA"}`, "not a boot record"},
 		{keys.Node, originapi.Version, originapi.PathCheckIn, `{"self":{"addr":"nowhere"}}`, "not an address"},
 		{keys.Node, originapi.Version, originapi.PathCheckIn, `{"self":{"addr":"a:1"}}`, "has no ID"},
+		{keys.Node, originapi.Version, originapi.PathCheckIn, `{"self":{"addr":"a:1","drain":"` + strings.Repeat("x", maxLabel+1) + `"}}`, "is longer than"},
 		{keys.Node, originapi.Version, originapi.PathCouncil, `{}`, "may not use"},
 		{keys.Publisher, originapi.Version, originapi.PathCouncil, `{}`, "may not use"},
 		{keys.Origin, originapi.Version, originapi.PathCouncil, `{`, "cannot read"},

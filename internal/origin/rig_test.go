@@ -385,6 +385,7 @@ type host struct {
 	roster []grid.Member
 	images []store.Record
 	vms    []originapi.VM
+	stock  grid.Stock
 }
 
 func (r *rig) host(number int, sites ...*site) *host {
@@ -409,7 +410,7 @@ func (r *rig) hostOn(disk vfs.FS, number int, sites ...*site) *host {
 		h.Follow(ctx, originapi.Follower{
 			Self: grid.Member{Addr: h.addr, Rack: "r"}, Log: quiet,
 			Report: func() (report originapi.Report) {
-				h.with(func() { report.VMs = slices.Clone(h.vms) })
+				h.with(func() { report.VMs, report.Stock = slices.Clone(h.vms), h.stock })
 				return report
 			},
 			OnRoster: func(roster []grid.Member) { h.with(func() { h.roster = roster }) },
