@@ -18,7 +18,7 @@ const (
 	leastUplinkQueue, mostUplinkQueue = 32 << 10, 100 << 20
 	// Bytes that are still there after this long are not in the card's queue. They wait for their host's address, or in a slow queue that
 	// the kernel does not tell of. A card that is too slow for a piece in this time is left to TCP.
-	stuckAfter = 4 * uplinkQueue
+	stuckAfter = 100 * time.Millisecond
 	// rateMemory is how long what was sent counts toward the link's rate.
 	rateMemory = 128 * time.Millisecond
 )

@@ -109,8 +109,8 @@ func TestAHostThatCannotBeResolvedHoldsNobodyBackForLong(t *testing.T) {
 	c.admits(gone, testPiece, c.now)
 	gone.endBatch()
 	c.link(piece.Demand, false, 1, 2, 3, 4)
-	if c.drain(); len(c.sent) != 4 || c.now > 60*time.Millisecond {
-		t.Errorf("%d pieces were sent in %v, want 4 in 60 ms", len(c.sent), c.now)
+	if c.drain(); len(c.sent) != 4 || c.now > 120*time.Millisecond {
+		t.Errorf("%d pieces were sent in %v, want 4 in 120 ms", len(c.sent), c.now)
 	}
 }
 
