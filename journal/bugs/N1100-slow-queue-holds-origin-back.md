@@ -1,4 +1,4 @@
-# N1100: a slow queue in an origin's own kernel stops its other links (narrowed, open)
+# N1100: a slow queue in an origin's own kernel stops its other links
 
 ## Who found it
 
@@ -18,7 +18,7 @@ An uplink takes all that waits for one interface for one queue. It did not know 
 The question about a route has the protocol and the ports. A card whose root queue has classes is left to TCP, like one that other programs share.
 The kernel is asked about that in the background, since the answer waits while any interface is reconfigured. Both forms of the tester's script then had no late read, and a worst of 0.87 s.
 
-## What stays open
+## What the first fix left
 
 A slow way that the origin cannot look up: a route that a firewall's mark picks, one slow member of a bond, or classes below a VLAN or another queue.
 Only the first was staged, in `n1100-unseen-slow-queue-holds-origin-back.sh`: 47 of 897 reads were late, up to 3.7 s, and none on 352526e.
@@ -37,3 +37,8 @@ An origin that sends makes four more netlink requests a second for each card. On
 Telling queues apart by which pieces overtake which would cover every kind. Nothing overtakes while the uplink holds all back, so a second design let a trial
 piece past a full uplink, and stopped counting the senders that it overtook. That cured the tester's case, at 1.6 s. But in `fixed/n213` a slow origin then sent
 1.35 to 1.64 copies of the image, and not 1.05, so it was dropped.
+
+## The last fix
+
+A link's bytes count toward the card's queue only for 100 ms after it was last let through, whatever holds them. See [origin-pacing](../origin-pacing.md).
+The script is now in `test/known/fixed`. An origin behind a bridge or in a container still cannot see other traffic on its card, which the promise now says.

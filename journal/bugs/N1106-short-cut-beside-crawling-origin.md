@@ -1,4 +1,4 @@
-# N1106: reads are late just after a short cut of one origin while the other crawls (open)
+# N1106: reads are late just after a short cut of one origin while the other crawls
 
 ## Who found it
 
@@ -19,3 +19,8 @@ A shorter bound hung up on a sound origin when the host's own link was full: see
 ## Test
 
 The script `n1106-*.sh` in `test/known` shows it.
+
+## The last fix
+
+The rule that let slow answers excuse a silent link is deleted: see [reservation](../reservation.md). A link that is silent for a second while TCP retransmits is dialled afresh.
+The worst read of the script, now in `test/known/fixed`, took 0.03 to 0.58 s in six runs. `TestReadsOnACrawlingLinkOutlastTheirPatience`, which the rule was for, passes without it.

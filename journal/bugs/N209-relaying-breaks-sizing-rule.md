@@ -56,3 +56,7 @@ burst takes three more round trips. Storms of 12 hosts took as long as before.
 | No memory of the shortage | Relief ended the refusals, and the worst simulated read at 5 MB/s was 2.4 s |
 | Refusing while an origin is suspect, without the pings of neighbours | With a paused origin, simulated reads took up to 6.2 s |
 | Refusing alone, with guesses left in flight | 28 late reads at 7.5 MB/s, and 159 at 5 |
+
+## Since the reservation
+
+Unchanged: the worst read took 1.86 to 2.25 s in five runs, and 2.03 to 2.10 s in three of X29's script.

@@ -1,4 +1,4 @@
-# N402: an origin's hung disk makes a few reads late (narrowed)
+# N402: an origin's hung disk makes a few reads late
 
 ## Who found it
 
@@ -17,7 +17,7 @@ The origin goes on sending cached pieces, so nobody suspects it. At the deadline
 The deadline asks the piece's own origin last, unless the other has lost more races, and the next origin after 400 ms and not 800.
 An origin that keeps losing becomes suspect, as a relay does in [N405](N405-crawling-rack-and-origin.md).
 
-## State
+## State before the last fix
 
 Narrowed, and open. With 30 hosts on four cores, `test/known/n402-*.sh` had late reads in 4 runs of 7 at e6407e2, of up to 2.48 s.
 Each late read that was traced had two pieces in turn at the hung origin, on a host that waited 6 to 10 ms for each turn on a processor.
@@ -41,3 +41,8 @@ A second copy is read by an origin that may not have it in memory.
 | Waiting one tick for its pong | The same test failed, at 506 ms |
 | The ping leaves a whole tick ahead, and is not repeated (c7a6151, undone) | Alone, late reads in 1 run of 2 |
 | Short queues at the origins count as equal (c7a6151, undone) | No late read in 3 runs. But the origin that seemed idle was then asked as well, and [full origins](N863-slower-origins-send-pieces-again.md) sent 1.24 copies against 1.15, and over 2 in 3 rounds of 9 against 1 |
+
+## The last fix
+
+A hedge no longer waits for a fresh pong or for a short queue, either of which made the hung origin seem the better one. Starvation stretches a read's hedge delay once, and not for
+each piece. See [reservation](../reservation.md). The worst read of the script, now in `test/known/fixed`, took 1.03 to 1.30 s in five runs beside other farms.

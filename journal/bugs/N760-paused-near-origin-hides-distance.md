@@ -1,4 +1,4 @@
-# N760: reads are late while the nearer origin is paused (narrowed, open)
+# N760: reads are late while the nearer origin is paused
 
 ## Who found it
 
@@ -22,7 +22,7 @@ Traces of every request on every host showed three causes.
    connection, which carries about 25 MB/s.
 3. A crawling origin that nobody asks answers a ping in time. It was pardoned, and sent a burst.
 
-## State
+## State before the last fix
 
 Open, and `test/known/n760-*.sh` shows it. The room goes by the nearest origin that is trusted, which narrowed it for a paused one. The scenario
 `room-follows-the-origin-that-answers` tests that. While the near origin is suspect, each guest may have up to 8 MiB in flight.
@@ -50,3 +50,7 @@ rules were not measured without the first. These are variants of c7a6151:
 | No doubt | 1, 12 and 41 late, against 0, 0 and 1 |
 | Doubt that needs no recent piece from another origin | 100 hosts behind a narrow link beyond the origins got fewer reads done, in noisy runs |
 | The deadline leaves those six trips out too | None late in 8 runs, but the worst took 1.54 to 1.95 s, more than most without it. Too few runs to choose |
+
+## The last fix
+
+A guest's [reservation](../reservation.md) needs no distance, and a pong no longer clears the crawling origin. The worst read of the script, now in `test/known/fixed`, took 1.36 to 1.69 s in eight runs.

@@ -18,3 +18,7 @@ refuses its half of the requests first.
 
 Open, and no fix was tried. It is within the 8 MB/s that 352526e asked for. A copy that yields to guests would leave images on one
 disk for longer in a busy farm.
+
+## Since the reservation
+
+The worst read took 1.91 to 2.94 s in three runs. Without [the origin's pacing](../origin-pacing.md) it took 1.56 to 1.81 s in seven, so pacing does hand the copy too much of the card.

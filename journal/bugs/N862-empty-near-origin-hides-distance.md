@@ -1,4 +1,4 @@
-# N862: an emptied near origin hides the other's distance (open)
+# N862: an emptied near origin hides the other's distance
 
 ## Who found it
 
@@ -12,7 +12,11 @@ The near origin was back with an empty disk, and the other was 120 ms away. Elev
 
 An origin that refuses promptly stays trusted, so guests' room went by its distance while the pieces came from afar.
 
-## State
+## State before the last fix
 
 Open, and `test/known/n862-*.sh` shows it. With the room going by the farthest trusted origin, one run had no late read, and a worst of
 1.88 s. That was undone because of [N1020](N1020-wider-room-makes-reads-late.md).
+
+## The last fix
+
+A guest's [reservation](../reservation.md) needs no distance. The worst read of the script, now in `test/known/fixed`, took 1.35 to 1.82 s in eight runs beside other farms.

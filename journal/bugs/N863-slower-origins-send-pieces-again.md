@@ -19,3 +19,8 @@ rarer still. Others came from hosts that took their own link to be full.
 ## State
 
 Open. No fix was tried. A longer memory for relays' word would also put off the requests that go round a fault after the queue has gone.
+
+## Since the reservation
+
+The script gave 1.40 to 1.58 copies in four runs, against its limit of 1.5. Hedges are now rare there. What is left are roots that time out on an origin whose connection TCP has stalled,
+while their idle link to the other answers quickly.

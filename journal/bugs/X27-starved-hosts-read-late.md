@@ -24,3 +24,7 @@ scheduler adds 48 times a host's usual wait for a processor to each deadline, so
 Open, with no change to the code: the measurements left no late read unexplained to fix. It was not repeated on a farm of the first size.
 
 It also fails [one fault test on two cores](../testing/tests-that-fail-by-chance.md#on-two-cores), where two shorter waits were tried.
+
+## Since the reservation
+
+`TestOneOrigin/falls_silent` passed 20 times of 20 on two cores, with a worst read of 1.34 s. All hosts now find a silent origin at the same time, and sooner.

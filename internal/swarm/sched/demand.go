@@ -17,7 +17,7 @@ const (
 	promisedLoad = 5 << 20
 )
 
-// queued is the urgency of a fetch that has not started, because it waits for room in a guest's share or a lane.
+// queued is the urgency of a fetch that has not started, because it waits for a guest's share of the window, or for a lane.
 const queued = piece.Urgency(piece.Urgencies)
 
 // Reader is someone on this host who waits for a piece. Its methods never block, and never call the scheduler.
@@ -157,7 +157,7 @@ func (s *Scheduler) reserve(sh *share, bytes int) {
 	sh.dueAt = min(max(sh.dueAt, s.now-saved)+took, s.now+prompt)
 }
 
-// demand starts a fetch for a guest. Joining one that another guest has started costs no room.
+// demand starts a fetch for a guest. Joining one that another guest has started costs nothing.
 func (s *Scheduler) demand(f *fetch, sh *share, since time.Duration) {
 	if !f.demanded() {
 		f.share = sh
@@ -169,8 +169,8 @@ func (s *Scheduler) demand(f *fetch, sh *share, since time.Duration) {
 	s.advance(f)
 }
 
-// admit starts what a share has room for. A guest's wait behind its own reads is no reason to
-// turn to an origin, so the deadline starts now.
+// admit starts what the window or the reservation allows. A guest's wait behind its own reads is no reason to
+// turn to an origin, so the hedge delay starts now.
 func (s *Scheduler) admit(sh *share) {
 	for len(sh.queue) > 0 && s.mayStart(sh) {
 		f := sh.queue[0].fetch
@@ -189,7 +189,7 @@ func (s *Scheduler) admitAll() {
 	s.shares = slices.DeleteFunc(s.shares, func(sh *share) bool { return sh.inFlight == 0 && len(sh.queue) == 0 })
 }
 
-// leaveShare gives back the fetch's room.
+// leaveShare gives back the fetch's part of the window.
 func (f *fetch) leaveShare() {
 	if f.share != nil {
 		f.share.inFlight -= f.charge()

@@ -24,7 +24,7 @@ type fetch struct {
 	waiters []waiter // on other hosts
 	lane    *lane    // set if prefetch started it
 	guessed bool     // and did so on a guess
-	share   *share   // set if it takes up a guest's room
+	share   *share   // set if it counts toward a guest's share
 
 	rank    grid.Rank // fixed, and below that of every routed waiter
 	route   []string

@@ -11,7 +11,7 @@ const fullQueue = prompt / 10
 // reserveTime is how long the link stays reserved after the guests were last short of it. Relief must not end its own cause at once.
 const reserveTime = time.Second
 
-// shortageMemory is how long guests that stay behind count as short of a link that was last seen full. Their room keeps its queue
+// shortageMemory is how long guests that stay behind count as short of a link that was last seen full. The window keeps its queue
 // short, so it often seems free. A host that then relayed would be sent all that the others turn away.
 const shortageMemory = 5 * time.Second
 
@@ -23,7 +23,7 @@ type ownLink struct {
 	reservedUntil time.Duration // for this host's guests
 }
 
-// watchOwnLink reserves a full link once a read has used a whole deadline before leaving this host. Half of one renews that.
+// watchOwnLink reserves a full link once a read has used a whole hedge delay before leaving this host. Half of one renews that.
 func (s *Scheduler) watchOwnLink() {
 	relaysLate := slices.ContainsFunc(s.active, func(f *fetch) bool {
 		return f.demanded() && len(f.waiters) > 0 && s.now-f.demandedAt >= prompt+s.slack

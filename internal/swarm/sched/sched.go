@@ -62,7 +62,7 @@ type Config struct {
 	Random   *rand.Rand
 }
 
-// TickInterval is how often a scheduler with work in hand looks at the time. It is half of the least patience.
+// TickInterval is how often a scheduler with work in hand looks at the time. It is half of the least timeout.
 const TickInterval = 50 * time.Millisecond
 
 // Scheduler is one host's part in the swarm.
@@ -198,7 +198,7 @@ func (s *Scheduler) Tick() {
 	s.world.WakeAt(s.nextTick)
 }
 
-// tickInterval grows with patience: where processors are short, watching must not use them up.
+// tickInterval grows with the timeouts: where processors are short, watching must not use them up.
 func (s *Scheduler) tickInterval() time.Duration { return TickInterval + s.slack/2 }
 
 // begin starts on an event that may bring work, and so a need to watch the time.

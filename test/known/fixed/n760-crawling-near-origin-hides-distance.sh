@@ -1,14 +1,10 @@
 #!/bin/bash
 # Runs alone.
-# Shows only sometimes.
-# Promise 4, and a gap in N760's fix. One origin is in the hosts' site and the other 120 ms away. The near one is back with an empty disk, and is copying.
-# Eleven guests of one host, each with 16 reads of 256 KiB in flight, have reads of up to 2.7 s. 352526e has it too. Needs /dev/net/tun.
-# Cause: that origin refuses promptly and stays trusted, so measureDistances (internal/swarm/sched/distance.go) goes by it, while the pieces come from afar.
-# The control leaves the near origin stopped.
+# Promise 4. One origin is in the hosts' site and the other 120 ms away. The near one crawls at 2 Mb/s, and still answers pings.
+# Eleven guests of one host each have 16 reads of 256 KiB in flight. The control kills the near origin instead. Needs /dev/net/tun.
 # Usage: $0 PATH_TO_SWARMBOOT. Exits 0 when the product is right, 1 on the bug, and 2 if the set-up failed. CONTROL=1 leaves the trigger out.
-exec unshare -n -m python3 - "${1:?path of swarmboot}" "$(dirname "$0")/reads.py" <<'PY'
+exec unshare -n -m python3 - "${1:?path of swarmboot}" "$(dirname "$0")/../reads.py" <<'PY'
 import sys; exec(open(sys.argv[2]).read())
-sh(f"mount -t tmpfs none {W} && cp k {W}"); mounts.append(W); os.chdir(W)  # no disk has a part in it
 LINE = '''
 import collections, fcntl, os, select, struct, time
 fd, line = os.open("/dev/net/tun", os.O_RDWR | os.O_NONBLOCK), collections.deque(); fcntl.ioctl(fd, 0x400454ca, struct.pack("16sH", b"far", 0x1001))
@@ -23,7 +19,6 @@ sh("echo 0 | tee /proc/sys/net/ipv4/conf/*/rp_filter >/dev/null; ip tuntap add f
 procs.append(sp.Popen([sys.executable, "-c", LINE])); plain = machine
 def machine(i): n = plain(i); sh(f"ip link set p{i} mtu 9000; {' '.join(n)} ip link set eth0 mtu 9000"); return n
 two_origins(256); linked_hosts(4, lambda i: 0); disks = [Disk("rc1", f"vm{k}", "n10") for k in range(11)]; time.sleep(2)
-near = next(p for p in procs if "s0" in p.args); near.kill(); near.wait(); shutil.rmtree("s0")
-if not CONTROL: daemon("o0", *near.args[3:], prefix=ns[0])
-time.sleep(3); judge(*load(own_shares(disks, 256), 6))
+next(p for p in procs if "s0" in p.args).kill() if CONTROL else limit(0, "2mbit", inward=False)
+judge(*load(own_shares(disks, 256), 6))
 PY

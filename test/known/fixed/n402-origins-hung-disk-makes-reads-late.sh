@@ -1,12 +1,9 @@
 #!/bin/bash
 # Runs alone.
-# Shows only sometimes.
-# B5, R3. The disk of one origin hangs, with four fifths of the image in its page cache. The other origin is sound and idle, no host has failed, and no link
-# has a limit. Six guests on 30 hosts read 5 MB/s each, with at most 16 reads of 256 KiB in flight. On a busy machine some reads take about 2 s.
-# Cause: the origin goes on sending cached pieces and pongs. If the sound one has a short queue at the deadline, spareOrigin (internal/swarm/sched/queues.go)
-# picks the hung one first, for an index page and again for a piece. 352526e has it too. Needs root, a loop device, nbdkit and nbdfuse.
+# Promise 4. The disk of one origin hangs, with four fifths of the image in its page cache, so it goes on sending most pieces and all pongs.
+# Six guests on 30 hosts read 5 MB/s each, with at most 16 reads of 256 KiB in flight. Needs root, a loop device, nbdkit and nbdfuse.
 # Usage: $0 PATH_TO_SWARMBOOT. Exits 0 when the product is right, 1 on the bug, and 2 if the set-up failed. CONTROL=1 leaves the trigger out.
-exec unshare -n -m python3 - "${1:?path of swarmboot}" "$(dirname "$0")/reads.py" <<'PY'
+exec unshare -n -m python3 - "${1:?path of swarmboot}" "$(dirname "$0")/../reads.py" <<'PY'
 import sys; exec(open(sys.argv[2]).read())
 import glob
 def sick(d, size):  # a file system whose device hangs while the returned process is stopped

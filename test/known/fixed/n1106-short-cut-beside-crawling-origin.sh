@@ -1,11 +1,9 @@
 #!/bin/bash
-# Shows only sometimes.
-# Promise 4. On a farm of one host, one origin is down to 2 Mb/s. The other is cut off for 3.5 s, and comes back.
-# Reads that begin 0.2 s later take 2.8 to 3 s.
-# Suspected cause: crawlExplains (internal/swarm/sched/links.go) allows 2 s and three of the slow origin's transits, which outlasts the cut. Once data is
-# acknowledged again the link is kept, with the origin's TCP backed off. The control leaves the first origin at full speed.
+# Runs alone.
+# Promise 4. On a farm of one host, one origin is down to 2 Mb/s. The other is cut off for 3.5 s, and comes back. Reads that begin 0.2 s later
+# must not wait for TCP's back-off. The control leaves the first origin at full speed.
 # Usage: $0 PATH_TO_SWARMBOOT. Exits 0 when the product is right, 1 on the bug, and 2 if the set-up failed. CONTROL=1 leaves the trigger out.
-exec unshare -n -m python3 - "${1:?path of swarmboot}" "$(dirname "$0")/reads.py" <<'PY'
+exec unshare -n -m python3 - "${1:?path of swarmboot}" "$(dirname "$0")/../reads.py" <<'PY'
 import sys; exec(open(sys.argv[2]).read())
 sh(f"mount -t tmpfs none {W} && cp k {W}"); mounts.append(W); os.chdir(W)
 E = os.environ.get

@@ -1,0 +1,61 @@
+# One reservation, one window and a circuit breaker
+
+## The problem
+
+The scheduler had 182 pinned rules, and 15 known issues about late reads. Two causes ran through most of them. What a guest might have in flight came from five
+estimates, one of them a guessed distance. And a suspect was cleared by a pong, which a crawling machine sends in good time.
+
+A link that merely sagged was never gone round at all. In the simulator, a tenth of 60 hosts falling to 100 Mb/s took the others' boots from 7.2 s to 28.8.
+
+## The design
+
+`internal/swarm/sched/doc.go` has the states and invariants.
+
+- **A reservation.** A piece leaves its host within the guest's share of one window, or else at 4 MB/s. So the promised 5 MB have left within 1.3 s, whatever holds up earlier pieces.
+- **A circuit breaker.** A pong earns a suspect one trial request, which another peer is sent too. Two quick pieces clear it.
+- **Outliers.** A host is suspect once its pieces have queued for 20 ms plus three times as long as most others', in two round trips running. Overload delays all alike, and so makes no outlier.
+- **Earlier pings:** after 50 ms of silence for demand and 200 for prefetch, where they were 200 and 1,500. Once a read is 200 ms old its host pings the origins too, so all hosts find a silent one together.
+
+Deleted: the five estimates, withdrawing guesses, two exceptions for a host's own full link, hedges that doubled, refunds in the budget, and the excuse for a silent link.
+There are 165 rules. This change took out 19 net; other work added and removed some.
+
+## The window
+
+The load is the script of N1105 with [no pacing at the origins](origin-pacing.md): eight guests at 4.3 MB/s each, so the mean read cannot take under 1.2 s. Real processes, with three to eight farms on eight cores.
+
+| The window | Worst read of each run, s |
+|---|---|
+| Shrinks at a queue of 100 ms, to 256 KiB at least | 1.87, 2.03, 2.55 with three settings of TCP; 2.86 on crowded cores |
+| Is what arrived in the last 50 ms, with no feedback from delay | 2.35, 2.80, 3.28; 3.11 on crowded cores |
+| Shrinks at 40 ms, to 64 KiB | 1.94 on crowded cores |
+| That only while guests are behind, and otherwise follows what arrived (chosen) | 1.63 to 2.29 in eight runs, with a median of 1.97 |
+| That, with 3.7 MB/s reserved | 1.63, 1.64, but no better in three other scripts |
+
+The second was the simplest, and passed the simulator's tests of the sizing rule. On real TCP a lucky host's window grows at the others' cost. Reservations take 95% of that link, so a queue that has once formed does not drain,
+and it gathers on the unluckiest connection.
+
+## What failed
+
+- **An unconditional reservation** put 16 s of queue on a link of 2 Mb/s, and each piece left the origins 1.79 times. It now lapses while even the quickest answer queues for 200 ms. With the window above that gives 1.03; it was 1.19.
+- **One trial within the timeout** (7ce7a2e) cleared a crawling origin every second or two, and the worst simulated read took 1.96 s. Two trials that hardly queue give 1.37 s.
+- **A link's first ping had a timeout,** so every distant peer began as a suspect. A pong used to hide that.
+- **Hedging without waiting for a fresh pong** made a starved farm's origins send 1.18 times as much. Starvation now counts five times in a read's hedge delay and not three, but only once for its later pieces.
+  That gives 1.07, and 1.06 among hosts, where the old scheduler had 1.01 and 1.00. It is the price of the earlier pings.
+- Far from the origins, a host's first burst is slower: at 300 ms the worst simulated read takes 1.5 s, and took 1.0 to 1.1. At 600 ms on real processes it is unchanged, at 1.86 s.
+
+## Failures at the peak
+
+`lab simulate --image gen:4GiB --hosts 60 --fault 1s:...`, with an early form of this design. The cells are the slowest boot of the sound hosts in seconds, and their slowest read in ms.
+
+| Fault | Before | After |
+|---|---|---|
+| None | 7.20, 88 | 7.21, 87 |
+| A tenth killed | 7.15, 88 | 7.19, 87 |
+| A tenth paused | 7.46, 499 | 7.19, 430 |
+| A rack cut off | 7.32, 504 | 7.18, 433 |
+| An origin killed | 7.16, 88 | 7.18, 87 |
+| An origin paused | 7.28, 552 | 7.26, 455 |
+| A tenth sag to 100 Mb/s | 28.78, 506 | 7.22, 447 |
+
+There one origin can carry the storm. Where the origins' links are the limit, losing one has a floor that no scheduler moves: at 750 Mb/s each, 1,281 MB need 12.7 s,
+counting the first second of both. The old scheduler took 14.4 s there with a tenth of the hosts failing too, against 10.0 undisturbed.
