@@ -59,8 +59,19 @@ func (s *Scheduler) hedgeIsDue(f *fetch, queue time.Duration) bool {
 			began, asked = max(began, a.at), max(asked, a.at)
 		}
 	}
-	const turns = 5 // on a processor, that a request and its piece wait for at two relays and an origin
-	return s.now-began >= delay+turns*s.slack && s.now-asked >= max(prompt, copyWeight*queue)+s.slack+s.routeDistance()
+	return s.now-began >= delay+s.routeSlack && s.now-asked >= max(prompt, copyWeight*queue)+s.slack+s.routeDistance()
+}
+
+// measureRouteSlack notes what starvation adds to a whole route. A request and its piece wait for five turns on a processor, at two relays
+// and an origin. A host with many busy threads overstates that wait, so three of the turns count only as far as answers bear them out.
+func (s *Scheduler) measureRouteSlack() {
+	var slowest time.Duration
+	for _, p := range s.peers.all {
+		if s.now-p.answeredAt <= queueMemory+lagWeight*s.slack {
+			slowest = max(slowest, p.queued())
+		}
+	}
+	s.routeSlack = 2*s.slack + 3*min(s.slack, lagWeight*slowest)
 }
 
 func (s *Scheduler) originLeft(f *fetch) bool {

@@ -74,11 +74,12 @@ type Scheduler struct {
 	counterparts []string
 	rootCredit   int
 
-	now       time.Duration // of the event in hand
-	nextTick  time.Duration
-	overslept bool          // the last tick came late, and judged nobody
-	slack     time.Duration // what starvation adds to every wait, as of the last tick
-	message   wire.Message  // scratch space for sending
+	now        time.Duration // of the event in hand
+	nextTick   time.Duration
+	overslept  bool          // the last tick came late, and judged nobody
+	slack      time.Duration // what starvation adds to every wait, as of the last tick
+	routeSlack time.Duration // what it adds to a hedge delay, and twice what it adds to a timeout
+	message    wire.Message  // scratch space for sending
 
 	peers   peerSet
 	budget  budget
@@ -181,6 +182,7 @@ func (s *Scheduler) Tick() {
 	s.nextTick = s.now + s.tickInterval()
 	if !s.overslept {
 		s.measureDistances()
+		s.measureRouteSlack()
 		s.reported = s.reportedQueue()
 		s.examine()
 		s.watchGuests()

@@ -53,7 +53,7 @@ func (s *Scheduler) timeout(p *peer, since time.Duration) time.Duration {
 	if p.origin { // going round an origin makes the other one busier, and costs a second copy
 		others = max(prompt, others, s.shortestQueue(p))
 	}
-	return prompt + s.slack + s.distanceTo(p) + lagWeight*others
+	return prompt + s.routeSlack/2 + s.distanceTo(p) + lagWeight*others
 }
 
 // quickestAnswer is the least transit of what others than p have answered since then. If that is long,
