@@ -17,7 +17,7 @@ A link that merely sagged was never gone round at all. In the simulator, a tenth
 - **Earlier pings:** after 50 ms of silence for demand and 200 for prefetch, where they were 200 and 1,500. Once a read is 200 ms old its host pings the origins too, so all hosts find a silent one together.
 
 Deleted: the five estimates, withdrawing guesses, two exceptions for a host's own full link, hedges that doubled, refunds in the budget, and the excuse for a silent link.
-There are 165 rules. This change took out 19 net; other work added and removed some.
+That took 186 rules to 167.
 
 ## The window
 
@@ -39,8 +39,9 @@ and it gathers on the unluckiest connection.
 - **An unconditional reservation** put 16 s of queue on a link of 2 Mb/s, and each piece left the origins 1.79 times. It now lapses while even the quickest answer queues for 200 ms. With the window above that gives 1.03; it was 1.19.
 - **One trial within the timeout** (7ce7a2e) cleared a crawling origin every second or two, and the worst simulated read took 1.96 s. Two trials that hardly queue give 1.37 s.
 - **A link's first ping had a timeout,** so every distant peer began as a suspect. A pong used to hide that.
-- **Hedging without waiting for a fresh pong** made a starved farm's origins send 1.18 times as much. Starvation now counts five times in a read's hedge delay and not three, but only once for its later pieces.
-  That gives 1.07, and 1.06 among hosts, where the old scheduler had 1.01 and 1.00. It is the price of the earlier pings.
+- **Hedging without waiting for a fresh pong** made a starved farm's origins send 1.18 times as much. Counting starvation five times in the hedge delay, and not three, gave 1.07.
+  But N1104's hosts then waited over a second to hedge while answers took 1 to 17 ms. So three of the five, and part of each timeout, count only as far as answers are slow.
+  That gives 1.07, and 1.01 among hosts, where the old scheduler had 1.01 and 1.00.
 - Far from the origins, a host's first burst is slower: at 300 ms the worst simulated read takes 1.5 s, and took 1.0 to 1.1. At 600 ms on real processes it is unchanged, at 1.86 s.
 
 ## Failures at the peak

@@ -1,4 +1,4 @@
-# N1105: two VLANs of one card need the older sizing rule (open)
+# N1105: two VLANs of one card need the older sizing rule
 
 ## Who found it
 
@@ -21,3 +21,8 @@ No fix was built. One uplink for the card below would cure it. But a limit on on
 ## Test
 
 The script `n1105-*.sh` in `test/known` shows it.
+
+## The last fix
+
+The VLANs of one card share an uplink. That is safe now that [a slow queue holds nobody for long](N1100-slow-queue-holds-origin-back.md).
+The worst read of the script, now in `test/known/fixed`, took 1.45 to 1.60 s in seven runs.

@@ -1,11 +1,9 @@
 #!/bin/bash
-# Shows only sometimes.
+# Runs alone.
 # Promise 4. Each origin reaches its two racks by two virtual interfaces (macvlans, standing for VLANs) of one card, which no other program uses.
-# The cards give each of eight guests 4.3 MB/s, where the rule asks for 4.2. Some reads take over 2 s.
-# Cause: each interface has an uplink of its own. Each counts at the card, takes the other's pieces for another program's, and leaves
-# the link to TCP, as in X28. The control reaches both racks by one of them.
+# The cards give each of eight guests 4.3 MB/s, so they must be paced as one. The control reaches both racks by one interface.
 # Usage: $0 PATH_TO_SWARMBOOT. Exits 0 when the product is right, 1 on the bug, and 2 if the set-up failed. CONTROL=1 leaves the trigger out.
-exec unshare -n -m python3 - "${1:?path of swarmboot}" "$(dirname "$0")/reads.py" <<'PY'
+exec unshare -n -m python3 - "${1:?path of swarmboot}" "$(dirname "$0")/../reads.py" <<'PY'
 import sys; exec(open(sys.argv[2]).read())
 sh(f"mount -t tmpfs none {W} && cp k {W}"); mounts.append(W); os.chdir(W)  # no disk has a part in it
 two_origins(512); hosts = linked_hosts(8, lambda i: i % 2, "128MiB", "16MiB")
