@@ -61,7 +61,9 @@ To understand the design, read [routing](routing.md), [piece-format](piece-forma
 | [cpu](cpu.md) | Where the first release's processor time went, and why zstd stays the default. | The codec does. [resident-pieces](resident-pieces.md) replaced the data path. |
 | [decoded-pieces](decoded-pieces.md) | Keep a few decoded blocks in memory, and the rest in a scratch file. | No. [resident-pieces](resident-pieces.md) replaced it. |
 | [resident-pieces](resident-pieces.md) | Decode each piece once, and reply from that memory. | Yes, but [ready-memory](ready-memory.md) replaced its rationing of memory. |
-| [ready-memory](ready-memory.md) | An idle node touches the memory that the next boot will need. | Yes. |
+| [ready-memory](ready-memory.md) | An idle node touches the memory that the next boot will need. | Yes, but [probation](probation.md) made that less. |
+| [probation](probation.md) | A first boot reuses the memory of pieces that its guests have passed, since first touches made storms on new VMs slow. | Yes. |
+| [live-profiles](live-profiles.md) | Hosts learn from guests that are still booting. It also has a cold host's floor, and what did not lower its cost. | Yes, though it saves bytes and hardly any time. |
 | [warm-storm](warm-storm.md) | While processors are contended, decode each piece just before it is read. | Yes. |
 | [memory-limit](memory-limit.md) | Requests, buffers and the cache's index all count against `--memory`. | Yes. |
 | [whole-shares](whole-shares.md) | Every disk has its whole share for requests, and `attach` refuses one that the budget cannot hold. | Yes. |

@@ -3,6 +3,8 @@
 This overturns the credit rules of [resident-pieces.md](resident-pieces.md). [warm-storm.md](warm-storm.md) continues with the targets, and overturns
 the last trial of decoding late.
 
+[probation.md](probation.md) later cut the memory that a first boot takes, and so the memory that is kept ready.
+
 ## The problem
 
 A page's first touch costs 0.1 CPU-s a GB where memory is backed ("cheap"), and 2 to 5 in a VM that is new or hands free pages back ("dear"). A cold host touches 1.3 GB:

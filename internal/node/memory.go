@@ -30,8 +30,8 @@ func (n *Node) divideMemory() cache.Config {
 	}
 }
 
-// affordsDecoding puts off the hot set while processors are contended. It arrives in a storm's first seconds, when they are scarcest,
-// and steering will ask for each piece just before it is read. On a starved host even that would only hold up the links.
+// affordsDecoding puts off pieces for later boots while processors are contended, since steering will ask for each
+// just before it is read. On a starved host even that would only hold up the links.
 // journal/warm-storm.md has the figures.
 func affordsDecoding(urgency piece.Urgency) bool {
 	if urgency <= piece.Soon {
