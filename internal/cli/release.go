@@ -33,7 +33,7 @@ type releaseFlags struct {
 
 	To  []string `xor:"where" placeholder:"HOST:PORT" help:"Publish to these origins (default: --origins). It succeeds only if all hold the image."`
 	Key string   `default:"/etc/swarmboot/swarm.key" placeholder:"FILE" help:"With --to, a publisher's, a contributor's or the farm's key (default: ${default})."`
-	Tag []string `help:"With --to: point this tag at the image once it is safe, unless the tag has been moved since it was bootable. It can be given several times."`
+	Tag []string `help:"With --to: point this tag at the image once it is safe, unless you or a newer image have moved the tag since it was bootable. It can be given several times."`
 	quorumFlag
 
 	Codec string `enum:"zstd,zstd-small,lz4" default:"zstd" help:"How new pieces are compressed: ${enum}. zstd-small sends the fewest bytes, and lz4 costs hosts the least CPU."`

@@ -64,22 +64,23 @@ func (s *State) bind(c Command, b Binding) (store.Record, []Tagged, error) {
 	for _, tag := range b.Tags {
 		tagged = append(tagged, s.release(tag, record, c.At, min(cmp.Or(b.Since, s.History.Decided), s.History.Decided)))
 	}
-	for _, tag := range b.Promised { // nobody is left to hear of a refusal, so a word that can no longer be a tag is passed over
-		if before.Pending != nil && !slices.Contains(b.Tags, tag) && s.checkTag(tag, record.Name) == nil {
+	// These are the tags of a publish that was cut off. It undoes no later move, and nobody is left to hear of a refusal.
+	for _, tag := range b.Promised {
+		if !slices.Contains(b.Tags, tag) && s.awaitsTag(before, tag) && !s.Tags[tag].movedAfter(before.Pending.Decision) {
 			s.release(tag, record, c.At, before.Pending.Decision)
 		}
 	}
 	return s.Names[record.Name].Record, tagged, nil
 }
 
-// release makes a publish's move, as of a decision. The tag stays if it has moved since then, or since the image was first bound.
+// release makes a publish's move, as of a decision. The tag stays if an operator or a newer image has moved it since the image was first bound.
 // So neither a publish that ends late nor a job that is run again can undo a rollback.
 func (s *State) release(tag string, image store.Record, at time.Time, decision uint64) Tagged {
-	if s.movedSince(tag, image) || s.Tags[tag].movedAfter(decision) {
+	if s.movedSince(tag, image) {
 		was := s.Tags[tag].Image()
 		return Tagged{Tag: tag, Image: image, Was: was, Stayed: was != image.Name}
 	}
-	return s.move(tag, Move{Image: image.Name, At: at, Decision: decision})
+	return s.move(tag, Move{Image: image.Name, At: at, Decision: max(decision, s.Tags[tag].last().Decision)})
 }
 
 // admit numbers a record, or returns the one that it repeats, or says why its name is not free.

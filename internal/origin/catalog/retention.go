@@ -50,7 +50,7 @@ func (s *State) retire(c Command, rule Retention) (old Retired, err error) {
 		switch {
 		case inUse:
 			old.InUse = append(old.InUse, record.Name)
-		case len(tags[record.Name]) > 0:
+		case len(tags[record.Name]) > 0 || s.awaitsAnyTag(s.Names[record.Name]):
 			old.Tagged = append(old.Tagged, record.Name)
 		case wasTagged[record.Name]:
 			old.WasTagged = append(old.WasTagged, record.Name)

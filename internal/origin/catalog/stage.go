@@ -39,6 +39,15 @@ func (s *State) checkSafe(name string) error {
 	return nil
 }
 
+// awaitsTag reports whether an image is only bootable, and its publish would move a tag to it if that ended now.
+func (s *State) awaitsTag(n Name, tag string) bool {
+	return n.Pending != nil && !s.movedSince(tag, n.Record) && s.checkTag(tag, n.Record.Name) == nil
+}
+
+func (s *State) awaitsAnyTag(n Name) bool {
+	return n.Pending != nil && slices.ContainsFunc(n.Pending.Tags, func(tag string) bool { return s.awaitsTag(n, tag) })
+}
+
 // promisedAfter reports whether an image that was bound after a decision is still to get a tag.
 func (s *State) promisedAfter(tag string, decision uint64) bool {
 	for _, name := range s.Names {

@@ -51,13 +51,34 @@ func TestATagMovesOnlyOnceItsImageIsSafe(t *testing.T) {
 
 func TestBecomingSafeUndoesNoLaterMove(t *testing.T) {
 	for at, later := range map[string]Command{
-		"old": tagging("old", "latest"), "": tagging("", "latest"), "newer": binding("newer", "latest"), "other": binding("other", "latest"),
+		"old": tagging("old", "latest"), "": tagging("", "latest"), "newer": binding("newer", "latest"),
 	} {
 		forEachFinisher(t, func(f *farm, finisher string) {
 			second := f.bootable("new", "latest")[finisher]
 			f.do(later)
 			f.do(second)
 			f.expectTag("latest", at)
+		})
+	}
+}
+
+// An older publish ends late if it is repeated, or has waited for hosts to be warm. It then overlaps a newer one that still runs,
+// but follows one that was cut off.
+func TestAnOlderPublishTakesATagOnlyFromANewerOneThatWasCutOff(t *testing.T) {
+	for _, older := range []string{"other", "unfinished"} {
+		forEachFinisher(t, func(f *farm, finisher string) {
+			f.bootable("unfinished", "latest")
+			second := f.bootable("new", "latest")[finisher]
+			heldUp := []Command{f.begin(tagging("old", "latest")), f.begin(binding("new", "latest"))}
+			f.do(binding(older, "latest"))
+			f.expectTag("latest", older)
+			f.do(second)
+			for _, command := range heldUp {
+				if err := f.log(command).Err(); !errors.Is(err, ErrLate) {
+					f.t.Errorf("a command from before the older publish gives %v", err)
+				}
+			}
+			f.expectTag("latest", map[string]string{"the publisher": "new", "an origin": older}[finisher])
 		})
 	}
 }
@@ -105,6 +126,20 @@ func TestOnlyASafeImageReplacesAnOlderOne(t *testing.T) {
 		if after := f.do(retire).Retired.Removed; len(before) > 0 || !slices.Equal(after, []string{"other"}) {
 			f.t.Errorf("it removed %v, and then %v", before, after)
 		}
+	})
+}
+
+func TestRetentionSparesAnImageThatIsStillToGetATag(t *testing.T) {
+	forEachFinisher(t, func(f *farm, finisher string) {
+		f.bootable("overtaken", "latest")
+		second := f.bootable("new", "stable")[finisher]
+		f.do(binding("newer", "latest"))
+		retired := f.do(Command{Retire: &Retention{KeepLast: 1, Newest: f.Summary().Seq}}).Retired
+		if !slices.Equal(retired.Removed, []string{"old", "other", "overtaken"}) || !slices.Contains(retired.Tagged, "new") {
+			f.t.Fatalf("it gives %+v", retired)
+		}
+		f.do(second)
+		f.expectTag("stable", "new")
 	})
 }
 
