@@ -89,6 +89,7 @@ measure() {
 		"$build" origin --store "$dir/farm/store$i" --listen "10.77.0.1:2740$i" --peers "$origins" --key "$dir/key" "${quiet[@]}" &
 	done
 	await "$build" tag last ready "${farm[@]}"
+	sleep 1.5 # An origin that has hosts takes no change until this long after its start.
 	for host in $hosts; do start_host "$host"; done
 	if [[ -n $hosts ]]; then
 		"$build" warm last --farm --wait "${farm[@]}" &>/dev/null
