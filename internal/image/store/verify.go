@@ -147,7 +147,7 @@ func (s *Store) Verify(ctx context.Context, held ...piece.Name) ([]Damage, error
 	images := slices.Clone(c.live)
 	for _, digest := range held {
 		is := func(r Record) bool { return r.Digest == digest }
-		if i := slices.IndexFunc(c.removed, is); i >= 0 {
+		if i := slices.IndexFunc(c.removed, is); i >= 0 && !slices.Contains(images, c.removed[i]) {
 			images = append(images, c.removed[i])
 		} else if !slices.ContainsFunc(images, is) { // copied from another origin after its removal
 			images = append(images, Record{Name: digest.String(), Digest: digest, Size: index.AnySize})

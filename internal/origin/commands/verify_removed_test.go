@@ -25,7 +25,7 @@ func TestVerifyPassesARemovedImageOnlyOnceTheFarmKeepsNoneOfIt(t *testing.T) {
 	o.expect(0, "", "rm", "rc")
 	packs := must.Get(filepath.Glob(filepath.Join(store, "packs", "*.pack")))
 	must.Pass(t, os.Remove(packs[0]))
-	o.expect(0, "repaired", "verify", "--store", store)
+	o.expect(0, "repaired\nchecked 1 image: 1 damaged", "verify", "--store", store)
 	o.expect(0, "checked 1 image: 0 damaged", "verify", "--store", store, "--origins", "none")
 
 	o.expect(0, "", "detach", "vm", "--data", o.Hosts[0].Data)
