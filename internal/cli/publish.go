@@ -27,8 +27,8 @@ type publishCommand struct {
 	SHA256         *piece.Name     `name:"sha256" env:"SWARMBOOT_SHA256" placeholder:"HEX" help:"Refuse the input file unless it has this checksum."`
 	SHA512         *publish.SHA512 `name:"sha512" env:"SWARMBOOT_SHA512" placeholder:"HEX" help:"Like --sha256, for a SHA-512."`
 	Size           *config.Size    `placeholder:"SIZE" help:"Refuse a disk of any other size. A pipe needs this or --sha256, unless its content states its length."`
-	FollowBacking  bool            `help:"Read the backing files and extents that an image names."`
-	Base           string          `env:"-" config:"table" placeholder:"NAME" help:"The published image that a qcow2 overlay was made on. It takes the place of the backing file."`
+	FollowBacking  bool            `xor:"backing" help:"Read the backing files and extents that an image names."`
+	Base           string          `env:"-" config:"table" xor:"backing" placeholder:"NAME" help:"The published image that a qcow2 overlay was made on. It takes the place of the backing file."`
 	AllowTruncated bool            `help:"Accept a disk that is shorter than its partition table or file system says."`
 	Early          bool            `help:"With --to: let guests boot as soon as the digest is known. Until the upload ends, their reads depend on this command. TMPDIR needs room for the new pieces."`
 	Warm           bool            `help:"With --to: have every host fetch its share meanwhile, and return when every rack holds the image."`

@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"bytes"
+	"fmt"
 	"os"
 	"path/filepath"
 	"testing"
@@ -30,13 +31,14 @@ func withOverlay(t *testing.T) (operator, []byte) {
 	return o, data
 }
 
-// rotPiece damages a piece in the middle of rc1 on every origin, in place and unnoticed.
-func rotPiece(o operator) {
+// rotPiece damages a piece in the middle of rc1 on every origin, in place and unnoticed. It returns the piece's offset.
+func rotPiece(o operator) (offset int64) {
 	for _, origin := range o.Origins {
 		s := must.Get(store.Open(vfs.OS, origin.Data))
 		r := must.Get(s.Image("rc1"))
 		entries := must.Get(index.New(s, r.Digest, r.Size).Lookup(o.t.Context(), piece.Need{}, nil, 0, r.Size))
 		stored := must.Get(s.Read(entries[len(entries)/2].Ref.Name))
+		offset = entries[len(entries)/2].Offset
 		s.Close()
 		for _, path := range must.Get(filepath.Glob(origin.Data + "/packs/*.pack")) {
 			if at := bytes.Index(must.Get(os.ReadFile(path)), stored); at >= 0 {
@@ -47,6 +49,7 @@ func rotPiece(o operator) {
 			}
 		}
 	}
+	return offset
 }
 
 func TestAnOverlayOnANamedBaseHasTheDigestOfItsDisk(t *testing.T) {
@@ -59,6 +62,25 @@ func TestAnOverlayOnANamedBaseHasTheDigestOfItsDisk(t *testing.T) {
 		t.Errorf("it gives %+v, and a whole reading %s", change, whole)
 	}
 	expect(t, dial(t, o.run("attach rc2 --vm vm")), 0, data)
+}
+
+// A base stands for the topmost file's backing file, so the chain's middle would be left out.
+func TestAChainIsNotPublishedOnTheImageAtItsBottom(t *testing.T) {
+	t.Parallel()
+	o, _ := withOverlay(t)
+	tool(t, "qemu-img", "create", "-f", "qcow2", "-F", "qcow2", "-b", "rc2.qcow2", o.path("rc3.qcow2"))
+	o.fails("publish rc3.qcow2 --name rc3 --follow-backing --base rc1", 2, "can't be used together")
+}
+
+func TestAnOverlayThatMustReadALostPieceOfItsBaseIsWorthRepeating(t *testing.T) {
+	t.Parallel()
+	o, _ := withOverlay(t)
+	at := rotPiece(o)
+	tool(t, "qemu-img", "create", "-f", "qcow2", "-o", "cluster_size=512", "-F", "raw", "-b", "rc1.raw", o.path("near.qcow2"))
+	tool(t, "qemu-io", o.path("near.qcow2"), "-c", fmt.Sprintf("write -P 7 %d 512", at))
+	o.fails("publish near.qcow2 --name near --base rc1", 75, "publish rc1 again")
+	o.run("publish rc1.raw --name rc1")
+	o.run("publish near.qcow2 --name near --base rc1")
 }
 
 func TestAnOverlayMendsAnUnreadPieceThatHasRottedOnEveryOrigin(t *testing.T) {

@@ -13,6 +13,7 @@ import (
 	"swarmboot/internal/image/index"
 	"swarmboot/internal/image/piece"
 	"swarmboot/internal/image/store"
+	"swarmboot/internal/platform/retry"
 )
 
 const (
@@ -155,7 +156,7 @@ func (b *baseImage) decode(buffer []byte, e index.Entry) ([]byte, error) {
 	if p == nil || p.name != e.Ref.Name {
 		stored, err := b.source.Get(b.ctx, e.Ref, piece.Need{})
 		if errors.Is(err, store.ErrNotFound) {
-			return nil, fmt.Errorf("%w; it is lost or damaged, so first publish %s again", err, b.Name)
+			return nil, retry.Later(fmt.Errorf("%w; unless it is still being uploaded, it is lost or damaged, so first publish %s again", err, b.Name))
 		} else if err != nil {
 			return nil, err
 		}
