@@ -71,7 +71,8 @@ Real nodes did worse than that, on 8 cores. The figures are MiB on a host.
 | Peak in `same` after 5 idle seconds, 8 cores, MB | 1,690, 1,692, 1,689 | 1,094, 1,086, 1,087: 0.64 | 0.6: missed |
 | Its slowest boot | 7.76, 6.83, 7.86 | 7.24, 6.98, 6.68 | No slower: met |
 | Peak in `same` with no idle time, 32 cores, one run each | 1,356 | 1,084: 0.80 | 0.6: missed |
-| Its slowest boot | 10.0 | 10.6 | No slower: not shown |
+| Its slowest boot | 10.0 | 10.6 | No slower: missed in this pair |
+| `warm` on 8 cores, one run each, with that day's other changes: peak; slowest boot | 2,885; 4.78 | 1,261; 4.41 | |
 
 The first run still pays 5.7 CPU-s a host for its memory, where bd3661c paid 10. A host that charges twice as much for a page would break the first aim.
 
