@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"time"
 
 	"swarmboot/internal/image/piece"
 	"swarmboot/internal/image/store"
@@ -63,12 +62,7 @@ func Start(ctx context.Context, client *originapi.Client, options Options) (*Upl
 		u.staged = errors.Is(err, store.ErrNotFound)
 	}
 	unread := options.RereadLater && (u.staged || options.Early)
-	u.finds = newFindQueue(func(contents []store.Content) []store.Found {
-		if u.early != nil { // the digest waits for the answer
-			u.early.urgent.Store(new(time.Now()))
-		}
-		return t.find(contents, unread)
-	})
+	u.finds = newFindQueue(func(contents []store.Content) []store.Found { return t.find(contents, unread) })
 	if options.Early {
 		u.early, err = t.startEarly()
 	}
