@@ -109,6 +109,8 @@ To understand the design, read [routing](routing.md), [piece-format](piece-forma
 | [reading-images](reading-images.md) | Swarmboot reads qcow2 itself, and refuses input that is ambiguous, in use or unproven. | Yes. |
 | [sources](sources.md) | `publish` unpacks files and pulls container disks, and `xz` is an outside program. | Yes. [judging-sources](judging-sources.md) changed the rules for bombs and ambiguous files. |
 | [proving-sources](proving-sources.md) | Bytes get a name only by a checksum, the kernel's guarantee, or two readings that agree. | Yes. |
+| [bootable-then-safe](bootable-then-safe.md) | A name is bound before the origins reread what it reuses, and its tags move afterwards. | Yes. |
+| [early-publish](early-publish.md) | With `--early`, pieces wait in a spool on the publisher's disk, and origins pull what guests ask for. | Yes. |
 | [reading-the-change](reading-the-change.md) | An overlay or a reflink copy is read only around its changes, until its cuts meet those of its base. | Yes. |
 | [judging-sources](judging-sources.md) | Every layer of a source is judged alike, and only `--force-raw` ignores a header. | Yes. |
 | [origin-catch-up](origin-catch-up.md) | Origins agree without a leader, through claims, witnesses and holds. | Only the copying of pieces does. [catalogue](catalogue.md) replaced the rest. |

@@ -33,7 +33,7 @@ others.
 
 Each origin reads from its device all that a release shares with earlier ones, and the whole parent of a commit. So neither is
 quicker than the slowest origin's disk: 15 GB stored takes 15 s at 1 GB/s, and 100 s on a spinning disk. Receipts of version 1 are
-ignored, so an upgraded origin scrubs its store once.
+ignored, so an upgraded origin scrubs its store once. Guests [no longer wait](../bootable-then-safe.md) for that reading.
 
 352526e against 51d26d6, in turns, with `taskset -c 0-7 bench/publish.sh 8GB`, in seconds:
 
