@@ -27,14 +27,12 @@ func Dedicated() int { return int(dedicated.Load()) }
 // for one, unless GOMAXPROCS is set. A change stops all goroutines, so it must be rare.
 //
 // While there are cores for every guest and its server, a disk is served fastest by a dedicated thread. With more disks, each request
-// would cost two switches of thread, so none is dedicated, and all serve whichever disks have requests. There are then only a few more
-// than are busy, since every request would wake an idle one. journal/dense-hosts.md has the figures.
+// would cost two switches of thread, so none is dedicated, and a thread for each core serves whichever disks have requests.
 type Processors struct {
 	most, cores int
 
 	mu      sync.Mutex
 	disks   int
-	busy    int
 	forWork int // twice the processors that were last seen busy, or up to twice as many again
 	crowded bool
 }
@@ -64,16 +62,13 @@ func (p *Processors) SetWait(wait time.Duration) {
 func (p *Processors) SetBusy(busy int) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.busy, p.forWork = busy, min(max(p.forWork, 2*busy), 4*busy)
+	p.forWork = min(max(p.forWork, 2*busy), 4*busy)
 	p.fit()
 }
 
 // fit needs p.mu.
 func (p *Processors) fit() {
 	wanted := max(leastThreads, 2*p.disks, p.forWork)
-	if 2*p.disks > max(leastThreads, p.cores) {
-		wanted = max(leastThreads, p.busy+p.busy/4+1)
-	}
 	threads := min(wanted, p.most, max(leastThreads, p.cores))
 	switch {
 	case os.Getenv("GOMAXPROCS") != "":

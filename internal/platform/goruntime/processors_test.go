@@ -25,22 +25,17 @@ func TestACrowdedNodeKeepsToOneThread(t *testing.T) {
 func TestManyDisksGetNoMoreThreadsThanAreAllowed(t *testing.T) {
 	t.Setenv("GOMAXPROCS", "")
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(16))
-	processors := NewProcessors(5)
-	processors.SetDisks(64)
-	processors.SetBusy(5)
+	NewProcessors(5).SetDisks(64)
 	if got := runtime.GOMAXPROCS(0); got != 5 {
 		t.Errorf("there are %d threads", got)
 	}
 }
 
-func TestDisksThatOutnumberTheCoresShareFewMoreThreadsThanAreBusy(t *testing.T) {
+func TestDisksThatOutnumberTheCoresShareAThreadForEach(t *testing.T) {
 	t.Setenv("GOMAXPROCS", "")
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(16))
 	processors := NewProcessors(100)
-	for _, step := range []struct{ disks, busy, threads, dedicated int }{
-		{1, 0, 4, 2}, {8, 0, 16, 8}, {9, 0, 4, 0}, {200, 3, 4, 0}, {200, 4, 6, 0}, {200, 8, 11, 0}, {200, 15, 16, 0}, {3, 0, 6, 3},
-	} {
-		processors.SetBusy(step.busy)
+	for _, step := range []struct{ disks, threads, dedicated int }{{1, 4, 2}, {8, 16, 8}, {9, 16, 0}, {200, 16, 0}, {3, 6, 3}} {
 		processors.SetDisks(step.disks)
 		if got := runtime.GOMAXPROCS(0); got != step.threads || Dedicated() != step.dedicated {
 			t.Errorf("%d of %d threads are dedicated, want %+v", Dedicated(), got, step)
