@@ -31,8 +31,9 @@ func TestADrainedHostFinishesItsGuestsAndIsNotMissed(t *testing.T) {
 	for _, line := range []string{"attach rc --vm new", "run rc -- true", "attach rc --vm guest --fresh", "attach next --vm evidence --resume"} {
 		o.fails(line, 75, "drained")
 	}
+	sentInService := runJSON[nodeapi.Status](o, "status").Sent // hosts exchange pieces as soon as an image is published
 	readElsewhere("next", second)
-	if sent := runJSON[nodeapi.Status](o, "status").Sent; sent != 0 {
+	if sent := runJSON[nodeapi.Status](o, "status").Sent - sentInService; sent != 0 {
 		t.Errorf("the draining host sent %d bytes", sent)
 	}
 	guest := dial(t, uri)
