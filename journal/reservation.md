@@ -60,3 +60,16 @@ and it gathers on the unluckiest connection.
 
 There one origin can carry the storm. Where the origins' links are the limit, losing one has a floor that no scheduler moves: at 750 Mb/s each, 1,281 MB need 12.7 s,
 counting the first second of both. The old scheduler took 14.4 s there with a tenth of the hosts failing too, against 10.0 undisturbed.
+
+On real processes, with the design as kept: `lab storm --hosts 20 --rack-size 5 --guests 1 --image gen:1GiB --scale 0.2 --host-mbit 200 --origin-mbit 500 --tmpfs`, on eight cores, with the faults in turn.
+
+| Fault | Slowest boot, s | Worst read, ms |
+|---|---|---|
+| None | 5.60, 5.66, 5.42 | 275, 263, 398 |
+| A tenth killed | 5.55, 5.39, 5.67 | 368, 512, 410 |
+| A tenth paused | 5.73, 5.35, 5.54 | 780, 654, 512 |
+| A rack cut off, which is a quarter of this farm | 5.59, 5.28 | 647, 500 |
+| An origin killed | 6.13, 5.65 | 321, 274 |
+
+An earlier round that shared its cores with another storm had a read of 1,154 ms beside the lost rack. With a tenth sagging to 20 Mb/s, boots took 6.34 and 7.21 s where the undisturbed storm took 4.99.
+That was not traced. A sagging host that is left alone passes its trials, so it is probably trusted again several times in so short a storm.

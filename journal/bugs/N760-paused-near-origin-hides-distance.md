@@ -54,3 +54,4 @@ rules were not measured without the first. These are variants of c7a6151:
 ## The last fix
 
 A guest's [reservation](../reservation.md) needs no distance, and a pong no longer clears the crawling origin. The worst read of the script, now in `test/known/fixed`, took 1.36 to 1.69 s in eight runs.
+While one trial was enough to clear it, one run of three took 1.99 s.

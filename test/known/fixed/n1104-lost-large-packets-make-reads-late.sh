@@ -1,11 +1,9 @@
 #!/bin/bash
-# Shows only sometimes.
-# Promise 4. One origin and two idle hosts of 20 lose their large packets, as behind a wrong MTU. The other origin is sound, and no link has a limit.
-# A few reads on healthy hosts take 2.1 to 2.4 s. The control cuts the same machines off whole: 1.4 s.
-# Suspected cause: handshakes and pongs are small, so each new link to them is trusted (linkUp, internal/swarm/sched/links.go), and a relay that can get
-# no piece says that it is at work. A read loses a deadline at the relay and another at the origin, for its index page and again for its pieces.
+# Runs alone.
+# Promise 4. One origin and two idle hosts of 20 lose their large packets, as behind a wrong MTU, so their handshakes and pongs pass and their pieces do not.
+# The other origin is sound, and no link has a limit. The control cuts the same machines off whole.
 # Usage: $0 PATH_TO_SWARMBOOT. Exits 0 when the product is right, 1 on the bug, and 2 if the set-up failed. CONTROL=1 leaves the trigger out.
-exec unshare -n -m python3 - "${1:?path of swarmboot}" "$(dirname "$0")/reads.py" <<'PY'
+exec unshare -n -m python3 - "${1:?path of swarmboot}" "$(dirname "$0")/../reads.py" <<'PY'
 import sys; exec(open(sys.argv[2]).read())
 sh(f"mount -t tmpfs none {W} && cp k {W}"); mounts.append(W); os.chdir(W)  # no disk has a part in it
 two_origins(512); hosts = linked_hosts(20, lambda i: i % 2, "128MiB", "16MiB")
