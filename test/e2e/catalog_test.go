@@ -48,6 +48,8 @@ func (o operator) start(g rig.Group) {
 	must.Pass(o.t, g.Start())
 	if g[0].Rack != "" {
 		must.Pass(o.t, g.Await(o.t.Context(), 1))
+	} else {
+		must.Pass(o.t, g.AwaitServing(o.t.Context()))
 	}
 }
 

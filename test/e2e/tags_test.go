@@ -73,7 +73,8 @@ func TestAReleaseGoesOutWithAnOriginDown(t *testing.T) {
 	o.says("attach latest --vm a", "stands on rc2@")
 
 	// The origin that missed the release neither answers for the tag nor takes changes until it has caught up.
-	must.Pass(t, errors.Join(left.Kill(), o.Witnesses.Kill(), away.Start()))
+	must.Pass(t, errors.Join(left.Kill(), o.Witnesses.Kill()))
+	o.start(away)
 	o.eventually("attach rc1 --vm b")
 	o.fails("attach latest --vm c", 75, "cannot confirm")
 	o.fails("publish rc1.raw --name rc2 --min-origins 1", 75, "no majority")

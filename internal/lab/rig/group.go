@@ -45,6 +45,11 @@ func (g Group) Addrs() string {
 // Start starts the daemons that are not running, and does not wait for them to serve.
 func (g Group) Start() error { return g.Each((*Machine).start) }
 
+// AwaitServing waits until each daemon listens.
+func (g Group) AwaitServing(ctx context.Context) error {
+	return g.Each(func(m *Machine) error { return m.awaitServing(ctx) })
+}
+
 // Await waits until each of these hosts serves and knows this many members.
 func (g Group) Await(ctx context.Context, members int) error {
 	return g.Each(func(m *Machine) error { return m.await(ctx, members) })

@@ -182,7 +182,7 @@ func (r *Rig) Up(ctx context.Context) error {
 	if err := r.All().Start(); err != nil {
 		return err
 	}
-	if err := r.Members().Each(func(m *Machine) error { return m.awaitServing(ctx) }); err != nil {
+	if err := r.Members().AwaitServing(ctx); err != nil {
 		return err
 	}
 	return r.Hosts.Await(ctx, len(r.Hosts))
