@@ -1,7 +1,7 @@
 # The start of the scripts that leave a host no inodes: an origin with the image a, and a node in fs/n, which shares a small ext4 with fs/other.
 O = os.environ["SWARMBOOT_ORIGINS"] = "127.0.0.1:23190"
 def start():
-    p = daemon("n", "node", "--listen", "127.0.0.1:23200", "--data", "fs/n", "--memory", "128MiB", "--no-keep-awake"); until(lambda: status("fs/n")); return p
+    p = daemon("n", "node", "--listen", "127.0.0.1:23200", "--data", "fs/n", "--memory", "576MiB", "--no-keep-awake"); until(lambda: status("fs/n")); return p
 def small_host(inodes):  # returns its node
     origin(); until(lambda: sb("images", check=False).returncode == 0); image("a", 8)
     sh(f"truncate -s 1G dev; mkfs.ext4 -q -N {inodes} dev; mkdir fs; mount -o loop dev fs; mkdir fs/other"); mounts.append(W + "/fs")

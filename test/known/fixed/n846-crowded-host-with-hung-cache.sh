@@ -12,7 +12,7 @@ sh("mkdir -p n0/cache fuse; truncate -s 600M dev; mkfs.ext4 -q -b 4096 -m 0 -E l
 kit = sp.Popen("exec nbdkit -f -U sock file dev", shell=True); procs.append(kit); until(lambda: os.path.exists("sock"))
 procs.append(sp.Popen("exec nbdfuse fuse/d --unix sock", shell=True, stderr=sp.DEVNULL)); until(lambda: os.path.exists("fuse/d"))
 sh("mount -o loop fuse/d n0/cache; losetup --direct-io=on $(findmnt -no SOURCE n0/cache)"); mounts += [W + "/n0/cache", W + "/fuse"]
-def start(via): p = node(0, "--origins", via, cache="500MiB", memory=os.environ.get("MEMORY", "128MiB")); until(lambda: status("n0")); return p
+def start(via): p = node(0, "--origins", via, cache="500MiB", memory=os.environ.get("MEMORY", "192MiB")); until(lambda: status("n0")); return p
 n = start(O); assert boot("a", "n0", range(0, 256 << 20, N), n=N) == 0; until(lambda: cached(0) >= 250); n.terminate(); n.wait()
 start("127.0.0.1:23191"); time.sleep(5); sh("sync -f n0/cache; for f in n0/cache/*.seg; do dd if=$f iflag=nocache count=0 status=none; done")  # as after a night of other work
 others = [None] * DISKS

@@ -10,7 +10,7 @@ origin(); until(lambda: sb("images", check=False).returncode == 0); image("a", 2
 procs.append(sp.Popen([sys.executable, os.path.join(SRC, os.path.dirname(sys.argv[2]), "delay.py"), ONE_WAY])); time.sleep(.5)
 sh("mkdir -p n0/cache; mount -t tmpfs -o size=1200M tmpfs n0/cache"); mounts.append(W + "/n0/cache")
 if not CONTROL: sh("mount -o remount,ro n0/cache")
-node(0, "--origins", "127.0.0.1:23191", cache="1GiB", memory=os.environ.get("MEMORY", "128MiB")); until(lambda: status("n0"))
+node(0, "--origins", "127.0.0.1:23191", cache="1GiB", memory=os.environ.get("MEMORY", "192MiB")); until(lambda: status("n0"))
 BUSY, DEPTH, SIZE = (int(os.environ.get(k, v)) for k, v in (("BUSY", 4), ("DEPTH", 64), ("SIZE", 4096))); others = [None] * DISKS
 def connect(i): others[i] = Disk("c" if 8 <= i < 8 + BUSY else "b", f"v{i}", "n0")
 for k in range(0, DISKS, 8):
