@@ -21,6 +21,7 @@ type QueuedWrite struct {
 	// Do passes the write to Session.Do, as Staged.
 	Do func()
 	// Reply answers it, with a failure if Do had one or the batch has. After the batch's last, the replies must leave.
+	// It must not wait for the client to take them.
 	Reply func(batchErr error, last bool)
 }
 

@@ -208,12 +208,36 @@ func (c *connection) queue(j job) {
 			reply = c.failure(j, err)
 		}
 		c.batched = append(c.batched, reply...)
-		j.buffer.Release()
 		if last {
-			c.send(c.batched)
-			c.batched = c.batched[:0]
+			c.finishBatch(j)
+		} else {
+			j.buffer.Release()
 		}
 	}})
+}
+
+// finishBatch sends a batch's replies without waiting for the client, since the disk's other connections may be waiting for the
+// writes that are queued behind it. Replies that must wait keep the last job's buffer, which bounds their number.
+func (c *connection) finishBatch(last job) {
+	unsent, locked := c.batched, c.sending.TryLock()
+	c.batched = c.batched[:0]
+	if locked {
+		unsent = unsent[c.socket.tryWrite(unsent):]
+	}
+	if locked && len(unsent) == 0 {
+		c.sending.Unlock()
+		last.buffer.Release()
+		return
+	}
+	rest := slices.Clone(unsent)
+	c.working.Go(func() {
+		if !locked {
+			c.sending.Lock()
+		}
+		c.write(rest)
+		c.sending.Unlock()
+		last.buffer.Release()
+	})
 }
 
 func (c *connection) finish(j job, reply []byte) {

@@ -113,3 +113,32 @@ func TestAHalfClosedConnectionsWriteLandsAfterThoseOfAClosedOne(t *testing.T) {
 		t.Error("the abandoned write landed after the acknowledged one")
 	}
 }
+
+func TestQueuedWritesLandWhileTheirClientTakesNoReplies(t *testing.T) {
+	bothSockets(t, func(t *testing.T) {
+		const long, writes = device.MaxPayload, 64
+		disk, landed := newMemoryDisk(long), new(atomic.Int32)
+		disk.before = func(_ context.Context, command int, _ int64) error {
+			if command == cmdWrite {
+				landed.Add(1)
+			}
+			return nil
+		}
+		f := serve(t, device.Config{Disk: disk})
+		leaving := f.transmit(t, false)
+		later := append(bytes.Repeat(request{command: cmdWrite, cookie: 1, length: 1024}.withPayload(), writes), request{command: cmdDisconnect}.withPayload()...)
+		// The reply is more than the socket holds. With input behind the read, it is not the reader who waits to send it.
+		leaving.put(append(request{command: cmdRead, length: long}.withPayload(), later[0]))
+		leaving.take(simpleReplySize)
+		leaving.put(later[1:])
+		must.Pass(t, leaving.Conn.(*net.UnixConn).CloseWrite())
+		eventually(t, "the writes land", func() bool { return landed.Load() == writes })
+		must.Pass(t, dial(t, f.uri).WriteAt(make([]byte, 512), 0)) // it waits for those
+
+		leaving.take(long)
+		for range writes {
+			leaving.expect(1, 0)
+		}
+		leaving.expectEnd()
+	})
+}

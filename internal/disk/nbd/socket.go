@@ -60,6 +60,12 @@ func duplicate(peer net.Conn) (fd int, err error) {
 	return fd, errors.Join(closed, err)
 }
 
+// tryWrite returns how much of p the socket took without waiting. The next write meets any error again.
+func (s *socket) tryWrite(p []byte) int {
+	sent, _ := unix.Write(s.fd, p)
+	return max(sent, 0)
+}
+
 // hangUp fails all writes, and ends the input after what has arrived.
 func (s *socket) hangUp() { _ = unix.Shutdown(s.fd, unix.SHUT_RDWR) }
 
