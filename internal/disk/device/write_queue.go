@@ -18,11 +18,11 @@ func (r Request) Queueable() bool { return r.Op == Write && !r.FUA }
 // QueuedWrite is a front end's part in a write that waits its turn.
 type QueuedWrite struct {
 	Length uint64
-	// Do passes the write to Session.Do, as Staged.
-	Do func()
-	// Reply answers it, with a failure if Do had one or the batch has. After the batch's last, the replies must leave.
+	// Do passes the write to Session.Do, as Staged, and reports whether that succeeded.
+	Do func() (staged bool)
+	// Reply answers it, with a failure if Do had one or the write could not be acknowledged. After the batch's last, the replies must leave.
 	// It must not wait for the client to take them.
-	Reply func(batchErr error, last bool)
+	Reply func(unacknowledged error, last bool)
 }
 
 // writeQueue does a session's writes in order on one goroutine, which runs only while there are any. A disk takes one write
@@ -54,17 +54,26 @@ func (s *Session) HasQueuedWrites() bool {
 
 func (s *Session) doQueuedWrites() {
 	for batch := s.writes.nextBatch(); len(batch) > 0; batch = s.writes.nextBatch() {
-		for _, write := range batch {
-			write.Do()
-		}
-		var err error
-		if disk, batches := s.config.Disk.(Batcher); batches {
-			err = s.noteFailure(Request{Op: Write}, s.AwaitDescriptors(disk.Acknowledge))
-		}
-		for i, write := range batch {
-			write.Reply(err, i == len(batch)-1)
-		}
+		s.doBatch(batch)
 		clear(batch)
+	}
+}
+
+// doBatch asks for an acknowledgement once for each staged write, until one succeeds and so covers the rest.
+// The disk thus sees exactly one failure for each write that fails.
+func (s *Session) doBatch(batch []QueuedWrite) {
+	staged := make([]bool, len(batch))
+	for i, write := range batch {
+		staged[i] = write.Do()
+	}
+	disk, due := s.config.Disk.(Batcher)
+	for i, write := range batch {
+		var err error
+		if due && staged[i] {
+			err = s.noteFailure(Request{Op: Write, Length: write.Length}, s.AwaitDescriptors(disk.Acknowledge))
+			due = err != nil
+		}
+		write.Reply(err, i == len(batch)-1)
 	}
 }
 

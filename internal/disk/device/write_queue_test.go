@@ -8,7 +8,7 @@ import (
 	"testing/synctest"
 )
 
-// batchingDisk fails its third Acknowledge.
+// batchingDisk refuses writes at offsets 6 and 8, and fails its third and fourth Acknowledge.
 type batchingDisk struct {
 	Disk
 	events  []string
@@ -19,13 +19,16 @@ func (*batchingDisk) Size() int64 { return 1 << 20 }
 
 func (d *batchingDisk) StageAt(_ []byte, off int64) error {
 	d.events = append(d.events, fmt.Sprint("stage", off))
+	if off == 6 || off == 8 {
+		return errors.New("refused")
+	}
 	return nil
 }
 
 func (d *batchingDisk) Acknowledge() error {
 	d.events = append(d.events, "acknowledge")
 	d.batches++
-	if d.batches == 3 {
+	if d.batches == 3 || d.batches == 4 {
 		return errors.New("lost")
 	}
 	return nil
@@ -36,12 +39,10 @@ func TestQueuedWritesAreAnsweredOnlyAfterTheirBatchIsAcknowledged(t *testing.T) 
 		disk, release := new(batchingDisk), make(chan struct{})
 		s := New(Config{Disk: disk}).newSession(t.Context())
 		s.pass = freePass{}
-		for i, length := range []uint64{1, batchBytes / 2, batchBytes / 2, 1, 1, 2 * batchBytes} {
-			s.QueueWrite(QueuedWrite{length, func() {
+		for i, length := range []uint64{1, batchBytes / 2, batchBytes / 2, 1, 1, 2 * batchBytes, 1, 1, batchBytes} {
+			s.QueueWrite(QueuedWrite{length, func() bool {
 				<-release
-				if err := s.Do(Request{Op: Write, Staged: true, Offset: uint64(i), Length: length}, nil); err != nil {
-					t.Error(err)
-				}
+				return s.Do(Request{Op: Write, Staged: true, Offset: uint64(i), Length: length}, nil) == nil
 			}, func(err error, last bool) {
 				disk.events = append(disk.events, fmt.Sprintf("reply%d(%v,%v)", i, err, last))
 			}})
@@ -50,7 +51,8 @@ func TestQueuedWritesAreAnsweredOnlyAfterTheirBatchIsAcknowledged(t *testing.T) 
 		close(release)
 		synctest.Wait()
 		const want = "stage0 acknowledge reply0(<nil>,true) stage1 stage2 acknowledge reply1(<nil>,false) reply2(<nil>,true) " +
-			"stage3 stage4 acknowledge reply3(lost,false) reply4(lost,true) stage5 acknowledge reply5(<nil>,true)"
+			"stage3 stage4 acknowledge reply3(lost,false) acknowledge reply4(lost,true) stage5 acknowledge reply5(<nil>,true) " +
+			"stage6 stage7 reply6(<nil>,false) acknowledge reply7(<nil>,true) stage8 reply8(<nil>,true)" // a refused write fails only once
 		if got := strings.Join(disk.events, " "); got != want || s.HasQueuedWrites() {
 			t.Errorf("got  %s\nwant %s", got, want)
 		}

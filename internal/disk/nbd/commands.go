@@ -54,7 +54,6 @@ func (c *connection) check(r request) (Errno, string) {
 type job struct {
 	request
 	buffer *device.Buffer
-	staged bool
 }
 
 // admit waits until there is memory for r, or for one part of it at a time.
@@ -88,9 +87,7 @@ func (c *connection) execute(j job) []byte {
 	case cmdBlockStatus:
 		reply, err = c.blockStatus(j)
 	default:
-		change := j.forDevice()
-		change.Staged = j.staged
-		err = c.session.Do(change, j.buffer.Payload())
+		err = c.session.Do(j.forDevice(), j.buffer.Payload())
 		reply = appendSimpleReply(j.buffer.Payload()[:0], j.cookie, 0)
 	}
 	if err != nil {

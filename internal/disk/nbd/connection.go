@@ -2,6 +2,7 @@ package nbd
 
 import (
 	"bufio"
+	"cmp"
 	"fmt"
 	"io"
 	"slices"
@@ -200,14 +201,20 @@ func (c *connection) start(j job) {
 
 func (c *connection) queue(j job) {
 	c.working.Add(1)
-	j.staged = true
-	var reply []byte
-	c.session.QueueWrite(device.QueuedWrite{Length: uint64(j.length), Do: func() { reply = c.execute(j) }, Reply: func(err error, last bool) {
+	write := j.forDevice()
+	write.Staged = true
+	var unstaged error
+	c.session.QueueWrite(device.QueuedWrite{Length: write.Length, Do: func() bool {
+		defer c.changing.Done()
+		unstaged = c.session.Do(write, j.buffer.Payload())
+		return unstaged == nil
+	}, Reply: func(unacknowledged error, last bool) {
 		defer c.working.Done()
-		if err != nil {
-			reply = c.failure(j, err)
+		if err := cmp.Or(unstaged, unacknowledged); err != nil {
+			c.batched = append(c.batched, c.failure(j, err)...)
+		} else {
+			c.batched = appendSimpleReply(c.batched, j.cookie, 0)
 		}
-		c.batched = append(c.batched, reply...)
 		if last {
 			c.finishBatch(j)
 		} else {

@@ -70,11 +70,12 @@ func (c *connection) handOff(r *request) {
 	c.working.Add(1)
 	r.Staged = true
 	var done outcome
-	c.session.QueueWrite(device.QueuedWrite{Length: r.Length, Do: func() {
+	c.session.QueueWrite(device.QueuedWrite{Length: r.Length, Do: func() bool {
 		done = c.perform(r)
 		if done.buffer != nil { // the batch's next write may need its memory
 			done.buffer.Release()
 		}
+		return done.ok
 	}, Reply: func(err error, _ bool) { // a batch may span rings, so each write asks for its interrupt
 		defer c.working.Done()
 		c.finish(r, outcome{ok: done.ok && err == nil})
