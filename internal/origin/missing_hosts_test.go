@@ -39,9 +39,11 @@ func TestAnOriginThatNeverMetADrainedHostDoesNotMissIt(t *testing.T) {
 	r := newRig(t, 2)
 	h := r.joined(0, r.origins[0])
 	h.drained.Store(true)
-	eventually(t, "the origin hears of the drain", func() bool { return r.origins[0].catalog.Host(h.ledger.Page().ID).Drained })
-	h.leave()
 	replaced := r.origins[1]
+	eventually(t, "both origins have the drain in their logs", func() bool {
+		return replaced.catalog.Host(h.ledger.Page().ID).Drained && r.origins[0].catalog.News() == nil
+	})
+	h.leave()
 	replaced.stop()
 	replaced.disk = crashfs.New(2)
 	replaced.start()

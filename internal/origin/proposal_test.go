@@ -105,12 +105,20 @@ func TestAProposalThatConflictsIsSetAside(t *testing.T) {
 	r.publishTagged("rc", numbered(1), "latest")
 	r.publishAndRemove("removed")
 	emptied, want := r.origins[1], must.Get(r.origins[0].store.Image("rc"))
+	h, member, newcomer := r.joined(1), r.client(keys.Node, emptied), r.client(keys.Node, emptied)
+	eventually(t, "the host hears of the farm", func() bool { return h.ledger.Page().Farm != "" })
+	member.SpeakFor(h.ledger)
 	emptied.stop()
 	emptied.disk = crashfs.New(2)
 	losers := []store.Record{emptied.seed("rc", numbered(2)), emptied.seed("latest", numbered(3)), emptied.seed("removed", numbered(4))}
 	emptied.start()
 	eventually(t, "it gives the farm's image, and never its own", func() bool {
-		image, err := r.client(keys.Node, emptied).Resolve(t.Context(), catalog.Ref{Name: "rc"})
+		// A host that knows no farm gets the store's own image, unconfirmed, for as long as the other origin is slow to answer.
+		image, err := newcomer.Resolve(t.Context(), catalog.Ref{Name: "rc"})
+		if err == nil && !image.Unsure && image.Digest != want.Digest {
+			t.Fatalf("it confirmed %+v", image)
+		}
+		image, err = member.Resolve(t.Context(), catalog.Ref{Name: "rc"})
 		if err == nil && image.Digest != want.Digest {
 			t.Fatalf("it gave %+v", image)
 		}
