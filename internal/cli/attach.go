@@ -95,7 +95,11 @@ func (f *diskFlags) send(e *env, a nodeapi.Attach) (nodeapi.Disk, error) {
 		if f.Wait > 0 { // it stays above zero, since an attach that does not wait exits 1 for a missing image
 			a.WaitSeconds = max(time.Until(deadline), time.Millisecond).Seconds()
 		}
-		return f.node().Attach(e.ctx, a)
+		disk, err := f.node().Attach(e.ctx, a)
+		if errors.Is(err, nodeapi.NodeDown) && e.ctx.Err() != nil { // The node is not at fault.
+			err = retry.Later(fmt.Errorf("stopped waiting for image %s: %w", a.Image, context.Cause(e.ctx)))
+		}
+		return disk, err
 	})
 }
 

@@ -2,7 +2,9 @@ package commands_test
 
 import (
 	"fmt"
+	"os/exec"
 	"strings"
+	"syscall"
 	"testing"
 
 	"swarmboot/internal/lab/rig"
@@ -78,6 +80,22 @@ func TestAWaitEndsWhenItCannotHelp(t *testing.T) {
 	o.expect(0, "", "drain", "--data", data)
 	drained(75, "drained")
 	o.expect(75, "drained", "attach", "never", "--vm", "vm", "--wait", "1h", "--data", data)
+}
+
+func TestASignalEndsAWaitWithoutBlamingTheNode(t *testing.T) {
+	t.Parallel()
+	o := operator{t, rigtest.New(t, rig.Config{Hosts: 1})}
+	must.Pass(t, o.Up(t.Context()))
+	var stderr strings.Builder
+	command := exec.CommandContext(t.Context(), rigtest.Binary(t), "run", "never", "--wait", "1h", "--data", o.Hosts[0].Data, "--", "true")
+	command.Stderr = &stderr
+	must.Pass(t, command.Start())
+	patience.Until(t, "the node waits", func() bool { return strings.Contains(o.Hosts[0].Log(), "waiting for an image") })
+	must.Pass(t, command.Process.Signal(syscall.SIGTERM))
+	err := command.Wait()
+	if said := stderr.String(); command.ProcessState.ExitCode() != 75 || !strings.Contains(said, "stopped waiting") || strings.Contains(said, "node") {
+		t.Errorf("it gives %v: %s", err, said)
+	}
 }
 
 func TestAWaitOutlastsRestarts(t *testing.T) {
