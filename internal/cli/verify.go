@@ -53,6 +53,8 @@ func (c *verifyCommand) Run(e *env) error {
 	}
 	for _, record := range named {
 		if _, err := st.Image(record.Name); errors.Is(err, store.ErrNotFound) {
+			// If a VM stands on it, the store has taken it for a removed image, which it knows only by its digest.
+			found = slices.DeleteFunc(found, func(d store.Damage) bool { return d.Removed && d.Name == record.Digest.String() })
 			found = append(found, store.Damage{Name: record.Name, Record: record, Reason: "the catalogue lists it, and the store has no record of it"})
 		}
 	}

@@ -37,3 +37,18 @@ func TestVerifyPassesARemovedImageOnlyOnceTheFarmKeepsNoneOfIt(t *testing.T) {
 		return code == 0 && strings.Contains(stdout, "0 damaged")
 	})
 }
+
+// The store is like one that an early publish has left unfinished.
+func TestVerifyDoesNotTakeAnUnrecordedImageUnderAVMForARemovedOne(t *testing.T) {
+	t.Parallel()
+	o := operator{t, rigtest.New(t, rig.Config{Hosts: 1})}
+	must.Pass(t, o.Up(t.Context()))
+	path, _ := o.image(1)
+	o.expect(0, "", "publish", path, "--name", "rc")
+	o.expect(0, "", "attach", "rc", "--vm", "vm", "--data", o.Hosts[0].Data)
+	o.expect(0, "", "gc") // which puts the host's use in the log
+	store := o.Origins[0].Data
+	packs := must.Get(filepath.Glob(filepath.Join(store, "packs", "*.pack")))
+	must.Pass(t, o.Origins.Kill(), os.Remove(packs[0]), os.Remove(filepath.Join(store, "images", "rc.json")))
+	o.expect(1, "checked 1 image: 1 damaged", "verify", "--store", store, "--origins", "none")
+}
