@@ -258,7 +258,7 @@ func TestVerifyReadsARemovedImageThatIsHeld(t *testing.T) {
 	if found, err := s.Verify(t.Context()); err != nil || len(found) != 0 {
 		t.Fatal(found, err)
 	}
-	if found, err := s.Verify(t.Context(), a.Digest); err != nil || len(found) != 1 || !found[0].Removed || len(found[0].Pieces) != 1 {
+	if found, err := s.Verify(t.Context(), a.Digest, a.Digest); err != nil || len(found) != 1 || !found[0].Removed || len(found[0].Pieces) != 1 {
 		t.Fatal(found, err)
 	}
 }
