@@ -56,8 +56,7 @@ Ten times the image takes 1.33 times as long, where the aim was 1.5. At 4 GB, ei
 That is **1.26, 1.18 and 1.26, so the aim of 1.25 is just missed**; bd3661c had 1.48 and 1.44. The floor is the link, for which the new pieces need about 0.55 s, or 1.13.
 At 8 GB that floor is itself about 1.25, so only a faster link or `--early` could meet the aim there. That size was not run.
 
-**`commit` is slower than bd3661c's here,** although its rereading now starts with its upload. About 0.9 s passes before its first read, for a reason that was not found.
-913fc19, which has none of this work, is slow too: on busy cores it took 2.65 and 2.45 s, against 1.71 and 1.84 now.
+The row for `commit` includes about 1 s for which the origins, just started, took no change. [Without that](testing/stages-and-changes.md#the-slow-commit) it is no slower than bd3661c's.
 
 ## What was tried
 

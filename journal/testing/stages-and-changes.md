@@ -25,13 +25,14 @@ publish that had been killed, and so undo a later command that had exited 0. Pro
 showed one silent second, waiting for the reply to `/meet`. An origin takes no change until 1.5 s after its start, so that hosts can show a
 [lost history](../one-log.md), and the benchmark had started the origins 0.4 s before. Of its cases without `HOSTS`, only `commit` has a host, and so only that one waited.
 
-The wait protects promise 7, so it stays. The benchmark now lets it pass. COMMITFIGURES
+The wait protects promise 7, so it stays. The benchmark now lets it pass. A change of 80 MB on 1 GB then took 0.52, 0.72 and 0.52 s, against 0.76, 0.63 and 0.75 for bd3661c,
+alternating on 8 cores.
 
 ## What held
 
 **Reading only the change.** A random driver built families of raw and qcow2 files on ext4, XFS with blocks of 4 KiB and 1 KiB, and Btrfs with and without
-compression. It published FUZZCOUNT, into stores and to an origin. Each had the digest of a whole reading of
-what `qemu-img convert` made of it. EXPORTS were also exported and compared.
+compression. It published 2,614 of them, of which 1,521 were read only in part, into stores and to an origin. Each had the digest of a whole reading of
+what `qemu-img convert` made of it. Of them, 365 were also exported and compared.
 
 | What was varied | How |
 |---|---|
@@ -45,7 +46,7 @@ in a pipe, and a contributor's key.
 **Between the stages.** The publisher was killed, paused and interrupted, with and without `--early`. Origins were killed, paused and emptied, with a witness and
 `--min-origins`. Pieces rotted on one origin and on both, also in hard-linked stores of bd3661c. There were `rm`, `gc --grace 0`, `tag`, `untag`, a rival for the name, and a removed base. Exits,
 tags and guests' bytes were as promised. An early publish with a full or missing `TMPDIR`, a wrong checksum or a short pipe bound no name.
-MEMORY
+An early publisher's peak memory, on 16 cores and from a pipe of distinct blocks that compress well, was 255 MiB after 2 GiB, 400 MiB after 32, and 408 MiB after 96.
 
 **Waiting.** Sixty jobs outlasted two restarts of their node and one of both origins, and ended 0.3 s after the publish. The time limit held across those restarts. So did the rules for
 drains, tags, digests, a paused origin, `publish --store` on a lone origin, and bad values.
@@ -55,7 +56,8 @@ place of 64, since a node now refuses more than its memory holds.
 
 ## Left as it is
 
-- `--base` refused once where it need not have. It looks only at the topmost backing file's note, and a file below that had changed.
+- `--base` twice refused a backing file that had been published as another image. Such a file keeps its note when a file below it changes.
+  Which of the two disks the overlay was made on is then unknown, so the refusal stays.
 - `verify` exits 1 on an origin's store during an early upload, since that image is not whole there.
 - A wait ends with 75 if its node stays down for over 15 s. The manual now says so.
 - `untag` of a tag that is only promised says that it is not found, and the tag still comes. To stop it, `rm` the image.
