@@ -1,4 +1,4 @@
-# N1104: reads are just late while an origin and two hosts lose their large packets
+# N1104: reads are just late while an origin and two hosts lose their large packets (narrowed, open)
 
 ## Who found it
 
@@ -23,7 +23,7 @@ N1101's fix stays, since that bug gave reads of up to 24 s after the fault had e
 
 `n1104-lost-large-packets-make-reads-late.sh` shows it.
 
-## The last fix
+## Since the reservation
 
 Only delivered pieces clear a suspect, and a new link does not: see [reservation](../reservation.md). On crowded cores 3 runs of 12 were still late, until the hedge delay stopped stretching while answers are quick.
-The worst read of the script, now in `test/known/fixed`, then took 1.04 to 1.61 s in ten runs, each alone on six cores.
+The worst read of the script then took 1.04 to 1.84 s in eleven runs on quiet cores. That is too near 2 s to call it fixed.

@@ -1,9 +1,10 @@
 #!/bin/bash
-# Runs alone.
-# Promise 4. One origin and two idle hosts of 20 lose their large packets, as behind a wrong MTU, so their handshakes and pongs pass and their pieces do not.
-# The other origin is sound, and no link has a limit. The control cuts the same machines off whole.
+# Shows only sometimes.
+# Promise 4. One origin and two idle hosts of 20 lose their large packets, as behind a wrong MTU. The other origin is sound, and no link has a limit.
+# The worst read on healthy hosts takes 1 to 1.9 s, and more on busy cores. The control cuts the same machines off whole.
+# Suspected cause: until it is suspect, a relay that can get no piece says that it is at work. A read then waits for a hedge for each index page, and again for its pieces.
 # Usage: $0 PATH_TO_SWARMBOOT. Exits 0 when the product is right, 1 on the bug, and 2 if the set-up failed. CONTROL=1 leaves the trigger out.
-exec unshare -n -m python3 - "${1:?path of swarmboot}" "$(dirname "$0")/../reads.py" <<'PY'
+exec unshare -n -m python3 - "${1:?path of swarmboot}" "$(dirname "$0")/reads.py" <<'PY'
 import sys; exec(open(sys.argv[2]).read())
 sh(f"mount -t tmpfs none {W} && cp k {W}"); mounts.append(W); os.chdir(W)  # no disk has a part in it
 two_origins(512); hosts = linked_hosts(20, lambda i: i % 2, "128MiB", "16MiB")
