@@ -152,6 +152,7 @@ A measurement holds for the commit that it names. [performance.md](../docs/perfo
 | [fourth-check](fourth-check.md) | The promises held on 9c4537e, with clones at one address, relayed publishes and inlets too. | As a record. |
 | [testing/history-with-a-log](testing/history-with-a-log.md) | The history check judges names and tags by linearizability, with witnesses, blackouts and killed commands. | Yes. |
 | [testing/several-disks-and-files](testing/several-disks-and-files.md) | Eight faults of files and the libvirt hook, and what held for several disks. | As a record. |
+| [testing/dense-hosts](testing/dense-hosts.md) | Two faults of the write queue, what held under deep queues and failing disks, and five tests that failed by chance. | As a record. |
 | [testing/stages-and-changes](testing/stages-and-changes.md) | Six faults of staged publishes, `--base`, `verify` and `--wait`, and what held for overlays and reflink copies. | As a record. |
 | [real-guest](real-guest.md) | What real Linux guests showed that trace replays hide. | As a record. |
 | [one-machine-scale](one-machine-scale.md) | What grows with the farm, up to 1,000 nodes on one machine. | As a record. [farm-costs](farm-costs.md) has the cures. |
