@@ -48,24 +48,29 @@ The line `bootable` goes to standard error. On standard output it would break `D
 
 ### Yielding
 
-The rereading has four reads of 1 MiB in flight. It waits while a host's read waits for the disk, or while pieces are being sent with no processor to spare, but for no more
+The rereading has four reads of 1 MiB in flight. While guests are asking for pieces, it waits if a host's read needs the disk or there is no processor to spare, but for no more
 than 20 ms a read. `SCHED_IDLE` threads were not tried: one that is starved holds up Go's collector, and with it the serving. I/O priorities do nothing under the `none` scheduler.
+
+At first it also yielded to the hosts that fetch a release during its upload. That delayed the jobs which wait for safe: a Debian release onto 10 warm hosts on 8 cores was safe after 4.68 s,
+and after 3.97 once only guests counted. bd3661c took 4.84. The figures below are from before this change.
 
 ## Figures
 
 `gen:8GB` in the page cache, two origins on one disk that reads about 1.8 GB/s, a publisher at 1 Gb/s, four warm hosts and eight guests, all on the same 8 cores of a busy machine.
-Seconds, every run. The builds took turns.
+Seconds, every run.
 
 | Build | Bootable | Safe | Slowest boot | Whole wait |
 |---|---|---|---|---|
 | bd3661c | 5.03, 4.45, 6.12 | The same | 4.88, 4.43, 4.97 | 9.91, 8.89, 11.10 |
 | Rereading from bootable on (7631723) | 1.85, 1.92 | 5.66, 4.84 | 5.18, 5.03 | 7.03, 6.95 |
 | Rereading from the first finds on (74390ad) | 1.83, 2.03, 2.24 | 4.38, 5.19, 5.84 | 4.76, 4.85, 6.15 | 6.60, 6.88, 8.39 |
+| bd3661c, half an hour later | 6.80, 6.45, 5.51 | The same | 5.13, 4.97, 4.93 | 11.94, 11.43, 10.45 |
+| The second design, in strict turns with that (1dab382) | 1.87, 1.92, 2.11 | 5.25, 5.05, 6.00 | 5.29, 5.10, 5.65 | 7.16, 7.02, 7.76 |
 
-The whole wait fell from 2.03 warm boots to 1.41. The link's floor for bootable is 1.5 s.
+In the last two rows, the whole wait fell from 2.30 warm boots to 1.44. The link's floor for bootable is 1.5 s.
 
 The aim for safe was no later than before. Against the neighbouring runs of bd3661c, the first design took 1.13 and 1.09 times as long, since the disk was idle until bootable and
-then needed 3.6 s, which is the floor. The second has a median of 1.03, which is within the noise of this disk. Its head start is only about 0.5 GB, probably because it yields
+then needed 3.6 s, which is the floor. The second has medians of 1.03 and 0.81, so this disk is too noisy to tell the two apart. Its head start was only about 0.5 GB, probably because it yielded
 to the hosts that fetch the release meanwhile.
 
 With each origin limited to 212 MB/s, and no guests, bootable took 1.99, 2.35 and 1.86 s, against 2.22, 2.04 and 2.17 without the limit. bd3661c took 22.8 s (one run).

@@ -36,3 +36,21 @@ and the relay takes as much from the origins' outgoing links, which guests need.
 
 In bad926a, the requests that bind the name shared a connection with 16 MB of batches. From the last answer to a find until the first attach took 0.9 s on 10 hosts. With the bulk on its own connections and
 batches a quarter as large, it took 0.3 s on 6.
+
+Holding the bulk back until the digest is known (41e52ff) gained nothing for a next release: 6.21 s against 6.27, one run each. Its finds ended 0.13 s sooner, and two steps of the log
+then took 0.25 s each, as a lost packet would cause.
+
+## Figures
+
+The same first image on 10 hosts and 8 cores, in turns. It has not been run on 40 hosts.
+
+| Build | Bootable | Slowest boot | Whole wait | Safe |
+|---|---|---|---|---|
+| bd3661c | 24.4, 24.6, 24.7 | 15.6, 15.6, 14.1 | 40.0, 40.2, 38.8 | As bootable |
+| Early (1dab382) | 5.6, 6.8, 5.7 | 14.4, 14.7, 14.9 | 20.0, 21.5, 20.6 | 35.6, 35.0, 35.4 |
+| Not early (1dab382), one run | 27.3 | 13.8 | 41.1 | 27.6 |
+
+So the wait is 0.52 of what it was, and safe comes 11 s later. The publisher's peak memory was 263 MB for a first image of 8 GB.
+
+The last row's upload is 3 s slower than it was, and the stages account for only 0.6 s at its end. The likely cause, which was not isolated, is that hosts now fetch their shares meanwhile. Each origin then sends half of the image
+to its peer and half to the hosts, which fills its outgoing link exactly. In return the origins sent 129 MB during the storm, and not 516.

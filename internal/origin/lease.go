@@ -52,7 +52,7 @@ func (o *Origin) lease(w http.ResponseWriter, r *http.Request) error {
 		return err
 	}
 	defer held.Close()
-	held.Proof.Yield = o.yieldToHosts
+	held.Proof.Yield = o.yieldToGuests
 	if _, taken := o.leases.open.LoadOrStore(id, &lease{Lease: held}); taken {
 		return refused("another publish has this lease")
 	}

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"swarmboot/internal/image/publish"
@@ -164,14 +165,17 @@ func TestOnlyALeaseThatHasRereadAnImageMakesItSafe(t *testing.T) {
 	}))
 }
 
-func TestRereadingWaitsForHostsButNotForEver(t *testing.T) {
+func TestRereadingWaitsOnlyForGuestsAndNotForEver(t *testing.T) {
 	t.Parallel()
-	r := newRig(t, 1)
-	s, record := r.origins[0], r.publish("rc", randomImage(1, 4<<20))
-	s.precedence.diskReads.Add(1)
-	began := time.Now()
-	must.Pass(t, s.readWhole(record))
-	if took := time.Since(began); took < 4*longestYield {
-		t.Errorf("four windows were read in %v beside a host's read", took)
-	}
+	synctest.Test(t, func(t *testing.T) {
+		var p precedence
+		p.diskReads.Add(1)
+		for sinceGuestAsked, want := range map[time.Duration]time.Duration{0: longestYield, servingTime: 0} {
+			began := time.Now()
+			p.yield(t.Context(), func() time.Duration { return sinceGuestAsked })
+			if waited := time.Since(began); waited != want {
+				t.Errorf("%v after a guest's request, it waited for %v", sinceGuestAsked, waited)
+			}
+		}
+	})
 }

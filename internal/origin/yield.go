@@ -16,17 +16,15 @@ const (
 	// longestYield leaves all rereading together a window of 1 MiB in that time, so that it ends on a farm that never rests.
 	longestYield = 20 * time.Millisecond
 	yieldStep    = 500 * time.Microsecond
-	// servingTime is how long after it has sent a piece an origin counts as serving hosts.
-	servingTime = 20 * time.Millisecond
+	// servingTime is how long after a guest's request an origin counts as serving guests.
+	servingTime = 50 * time.Millisecond
 )
 
-// precedence puts hosts' reads before the rereading of images. See journal/bootable-then-safe.md.
+// precedence puts guests' reads before the rereading of images. Placement does not come first, since jobs may be waiting for
+// the image to be safe. See journal/bootable-then-safe.md.
 type precedence struct {
 	diskReads atomic.Int32 // for hosts, under way
-
-	yielding sync.Mutex // readers take turns to wait; guards the rest
-	sent     int64      // pieces
-	sentAt   time.Time  // when that count was last seen to rise
+	yielding  sync.Mutex   // readers take turns to wait
 }
 
 // readForHost is read for a host that is waiting.
@@ -36,26 +34,26 @@ func (o *Origin) readForHost(name piece.Name) ([]byte, error) {
 	return o.read(name)
 }
 
-// yieldToHosts waits while hosts need the disk, or are being served with no processor to spare.
-func (o *Origin) yieldToHosts(ctx context.Context) {
-	p := &o.precedence
+// yield waits while guests are being served, and either hosts need the disk or there is no processor to spare.
+func (p *precedence) yield(ctx context.Context, sinceGuestAsked func() time.Duration) {
 	p.yielding.Lock()
 	defer p.yielding.Unlock()
 	for began := time.Now(); time.Since(began) < longestYield; {
-		if sent := o.Stats().Pieces; sent != p.sent {
-			p.sent, p.sentAt = sent, time.Now()
-		}
-		contested := p.diskReads.Load() > 0 || time.Since(p.sentAt) < servingTime && pressure.Contended()
+		contested := sinceGuestAsked() < servingTime && (p.diskReads.Load() > 0 || pressure.Contended())
 		if !contested || !retry.Sleep(ctx, yieldStep) {
 			return
 		}
 	}
 }
 
+func (o *Origin) yieldToGuests(ctx context.Context) {
+	o.precedence.yield(ctx, o.pieceServer.SinceGuestAsked)
+}
+
 func (o *Origin) newProof() (*store.Proof, error) {
 	proof, err := o.store.NewProof()
 	if err == nil {
-		proof.Yield = o.yieldToHosts
+		proof.Yield = o.yieldToGuests
 	}
 	return proof, err
 }

@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"swarmboot/internal/image/piece"
 	"swarmboot/internal/platform/recent"
@@ -64,6 +65,7 @@ type Server struct {
 	origin        *sched.Origin
 	sent          recent.Map[struct{}]
 	distinctBytes int64
+	guestAsked    time.Time
 }
 
 // New returns a server with no links.
@@ -90,6 +92,13 @@ func (s *Server) Stats() Stats {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return Stats{Bytes: bytes, Pieces: pieces, DistinctBytes: s.distinctBytes, Links: int64(s.origin.Links())}
+}
+
+// SinceGuestAsked is how long ago a host last asked for a piece that a guest was waiting for, or was about to read.
+func (s *Server) SinceGuestAsked() time.Duration {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return time.Since(s.guestAsked)
 }
 
 // store is the link.Store of an origin.
@@ -167,6 +176,9 @@ func (h handler) Opened(c *link.Client) {
 func (h handler) Received(c *link.Client, m *wire.Message) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
+	if (m.Kind == wire.Ask || m.Kind == wire.Promote) && (m.Urgency == piece.Demand || m.Urgency == piece.Soon) {
+		h.guestAsked = time.Now()
+	}
 	h.origin.Received(c, m)
 }
 
