@@ -45,6 +45,9 @@ In the last, three hosts first measured 9 to 68 Mb/s, and corrected that in the 
 - **No overestimates.** The first plan divided the bytes by the time that the kernel says they waited for the network, to leave out waits for a processor.
   But a starved sender's bursts pass a shaper at once. Three hosts that overstated tenfold would be given their whole rack's work. So the speed is bytes over
   the clock's time, and the kernel's figure only decides whether the trial counts. A host with no estimate has a full share.
+- **Only acknowledged filler counts.** At first, the pieces that the host sent during a trial were added, and all figures above are from then. But those had only reached the kernel's buffers. With `--cold-join`, 15 links of
+  100 Mb/s measured up to 244, and six of them over a seventh of the pace, which earns a share. Without the pieces they measure at most 107. Boots were too noisy to show a gain: fast hosts took 3.62, 3.27 and 2.74 s before, and
+  2.74, 3.43 and 3.30 after. Without `--cold-join`, five runs gave 1.82 to 2.93 before and 2.31 to 2.96 after. One later run on 32 cores, before this change, took 9.04 s in place of 7.1; this may have been its cause.
 - **No share at all for a far slower host.** In proportion, five such hosts would serve 3% of the pieces, each behind a downlink that their own guests keep full.
 - **No new message.** The filler is a piece that nobody asked for, which 0.4.0 drops too.
 

@@ -118,17 +118,15 @@ func TestATrialCountsOnlyIfTheLinkWasTheLimitOrIsVeryFast(t *testing.T) {
 		return flow{mbit * trialTime.Microseconds() / 8, onNetwork, trialTime}
 	}
 	for name, c := range map[string]struct {
-		flows   []flow
-		besides int64
-		want    int
+		flows []flow
+		want  int
 	}{
-		"a full link":             {[]flow{at(400, trialTime), at(600, trialTime)}, 0, 1000},
-		"shared with pieces":      {[]flow{at(200, trialTime), at(200, trialTime)}, at(600, 0).bytes, 1000},
-		"one receiver":            {[]flow{at(100, trialTime)}, 0, 0},
-		"a starved receiver":      {[]flow{at(100, trialTime), at(100, trialTime/2)}, 0, 0},
-		"faster than a processor": {[]flow{at(9000, 0), at(9000, 0)}, 0, topMbit},
+		"a full link":             {[]flow{at(400, trialTime), at(600, trialTime)}, 1000},
+		"one receiver":            {[]flow{at(100, trialTime)}, 0},
+		"a starved receiver":      {[]flow{at(100, trialTime), at(100, trialTime/2)}, 0},
+		"faster than a processor": {[]flow{at(9000, 0), at(9000, 0)}, topMbit},
 	} {
-		if got := judge(c.flows, c.besides); got != c.want {
+		if got := judge(c.flows); got != c.want {
 			t.Errorf("%s: %d Mb/s, want %d", name, got, c.want)
 		}
 	}

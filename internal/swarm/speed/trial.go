@@ -25,8 +25,6 @@ const (
 // Sender makes trials on the real network.
 type Sender struct {
 	TLS *tls.Config
-	// Sent counts the bytes that the host sends besides, which share its link with a trial.
-	Sent func() int64
 }
 
 // flow is what one receiver was sent.
@@ -38,7 +36,7 @@ type flow struct {
 // Trial is a Config.Trial.
 func (s Sender) Trial(ctx context.Context, addrs []string) int {
 	probes := s.dial(ctx, addrs)
-	flows, before, start := make([]flow, len(probes)), s.Sent(), time.Now()
+	flows, start := make([]flow, len(probes)), time.Now()
 	var all sync.WaitGroup
 	for i, p := range probes {
 		all.Go(func() {
@@ -48,7 +46,7 @@ func (s Sender) Trial(ctx context.Context, addrs []string) int {
 		})
 	}
 	all.Wait()
-	return judge(flows, s.Sent()-before)
+	return judge(flows)
 }
 
 // dial leaves out loopback addresses, behind which there is no link to measure.
@@ -67,11 +65,11 @@ func (s Sender) dial(ctx context.Context, addrs []string) []*link.Probe {
 }
 
 // judge returns the speed that a trial shows, or 0 if something other than this host's link may have been the limit.
-func judge(flows []flow, besides int64) int {
+func judge(flows []flow) int {
 	if len(flows) < 2 {
 		return 0
 	}
-	bytes, took, linkLimited := besides, time.Duration(0), true
+	bytes, took, linkLimited := int64(0), time.Duration(0), true
 	for _, f := range flows {
 		bytes, took = bytes+f.bytes, max(took, f.took)
 		linkLimited = linkLimited && f.took >= trialTime/4 && f.onNetwork > f.took*3/4
