@@ -2,12 +2,19 @@ package faults
 
 import (
 	"encoding/json"
+	"fmt"
+	"log/slog"
+	"path/filepath"
+	"slices"
 	"testing"
 
 	"swarmboot/internal/lab/rig"
 	"swarmboot/internal/lab/rigtest"
 	"swarmboot/internal/lab/shape"
+	"swarmboot/internal/node/records"
 	"swarmboot/internal/origin/dashboard"
+	"swarmboot/internal/platform/vfs"
+	"swarmboot/internal/swarm/grid"
 )
 
 func TestASlowHostGivesUpItsShareAndRemembersThat(t *testing.T) {
@@ -65,4 +72,31 @@ func TestASiteKeepsToItselfUntilItHasNoOtherSource(t *testing.T) {
 	}
 	f.must(f.Origins[0].Only().Kill())
 	f.boot(west, scan(64*mib))
+}
+
+func TestHostsAgreeAfterMovingBetweenSitesAndRacksUnderGuests(t *testing.T) {
+	t.Parallel()
+	f := newFarm(t, "gen:64MiB", rig.Config{Hosts: 5, NodeFlags: []string{noFill}})
+	f.up()
+	sites := []string{"east", "west", "east", "lone"}
+	for i, site := range sites {
+		guests := f.launch(f.Hosts, scan(int64(i+1)*8*mib))
+		guests.underWay()
+		host, origin := f.Hosts[i], f.Origins[i%2]
+		host.Flags, origin.Flags = []string{noFill, "--site", site, "--rack", fmt.Sprint("moved", i)}, []string{"--site", site}
+		f.must(rig.Group{host, origin}.Restart())
+		guests.finish(f.Hosts)
+	}
+	saved := func(host *rig.Machine) []grid.Member {
+		return records.OpenHint[[]grid.Member](vfs.OS, filepath.Join(host.Data, "roster.json"), slog.Default()).Get()
+	}
+	f.until("every host has saved the same roster, with every move", func() bool {
+		roster := saved(f.Hosts[0])
+		for i, site := range sites {
+			if !slices.ContainsFunc(roster, func(m grid.Member) bool { return m.Addr == f.Hosts[i].Addr && m.Site == site && !m.Down }) {
+				return false
+			}
+		}
+		return !slices.ContainsFunc(f.Hosts, func(host *rig.Machine) bool { return !slices.Equal(saved(host), roster) })
+	})
 }
