@@ -151,6 +151,7 @@ A measurement holds for the commit that it names. [performance.md](../docs/perfo
 | [third-check](third-check.md) | The history check gained origins that fail in turn, clones, replaced origins, failed commits and full disks. | Yes. |
 | [fourth-check](fourth-check.md) | The promises held on 9c4537e, with clones at one address, relayed publishes and inlets too. | As a record. |
 | [testing/history-with-a-log](testing/history-with-a-log.md) | The history check judges names and tags by linearizability, with witnesses, blackouts and killed commands. | Yes. |
+| [testing/uneven-farms](testing/uneven-farms.md) | What held for sites, speeds and upgrades, and which tests failed by chance. | As a record. |
 | [testing/several-disks-and-files](testing/several-disks-and-files.md) | Eight faults of files and the libvirt hook, and what held for several disks. | As a record. |
 | [testing/dense-hosts](testing/dense-hosts.md) | Two faults of the write queue, what held under deep queues and failing disks, and five tests that failed by chance. | As a record. |
 | [testing/stages-and-changes](testing/stages-and-changes.md) | Six faults of staged publishes, `--base`, `verify` and `--wait`, and what held for overlays and reflink copies. | As a record. |
