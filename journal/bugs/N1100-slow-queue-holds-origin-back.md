@@ -41,4 +41,8 @@ piece past a full uplink, and stopped counting the senders that it overtook. Tha
 ## The last fix
 
 A link's bytes count toward the card's queue only for 100 ms after it was last let through, whatever holds them. See [origin-pacing](../origin-pacing.md).
-The script is now in `test/known/fixed`. An origin behind a bridge or in a container still cannot see other traffic on its card, which the promise now says.
+The script is now in `test/known`. An origin behind a bridge or in a container still cannot see other traffic on its card, which the promise now says.
+
+## State now
+
+Open on hosts that are short of processors. With the whole farm on two cores, the script [still has late reads](../testing/uneven-farms.md).

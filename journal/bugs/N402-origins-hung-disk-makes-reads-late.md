@@ -45,4 +45,8 @@ A second copy is read by an origin that may not have it in memory.
 ## The last fix
 
 A hedge no longer waits for a fresh pong or for a short queue, either of which made the hung origin seem the better one. Starvation stretches a read's hedge delay once, and not for
-each piece. See [reservation](../reservation.md). The worst read of the script, now in `test/known/fixed`, took 1.03 to 1.30 s in five runs beside other farms.
+each piece. See [reservation](../reservation.md). The worst read of the script took 1.03 to 1.30 s in five runs beside other farms.
+
+## State now
+
+Open on hosts that are short of processors. With the whole farm on two cores, the script [still has late reads](../testing/uneven-farms.md).

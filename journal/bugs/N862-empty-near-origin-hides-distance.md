@@ -19,4 +19,8 @@ Open, and `test/known/n862-*.sh` shows it. With the room going by the farthest t
 
 ## The last fix
 
-A guest's [reservation](../reservation.md) needs no distance. The worst read of the script, now in `test/known/fixed`, took 1.35 to 1.82 s in eight runs beside other farms.
+A guest's [reservation](../reservation.md) needs no distance. The worst read of the script took 1.35 to 1.82 s in eight runs beside other farms.
+
+## State now
+
+Open on hosts that are short of processors. With the whole farm on two cores, the script [still has late reads](../testing/uneven-farms.md).

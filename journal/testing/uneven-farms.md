@@ -32,7 +32,7 @@ Nodes and origins refuse a `--site` that is empty, too long, not ASCII, or has a
 |---|---|---|
 | `TestADeltaGivesTheDigestOfAWholeReading` failed six times in at most 28 runs | The empty segment that ends a delta sometimes gets a window, and was then read. A `bytes.Reader` answers that with `io.EOF` | Fixed. A new test gives it a window |
 | A host with a `stock` of 3 MB had the origins send that to every host, which saved it | Only the site and the rack had a limit | Fixed, also for `drain` |
-| The script of [X28](../bugs/X28-origins-links-need-slack.md), which had to pass, failed by chance | See below | The issue is open again |
+| Five scripts about late reads, which had to pass, failed by chance | See below | Their issues are open again |
 | `warm --farm --wait` failed in a rack with four fast hosts of ten and caches of 64 MiB | Their shares had doubled, to over a quarter of a cache | The message names the remedy, and now so do the manual and the changelog. Weights know nothing of caches |
 | A farm with a slow host sent a burst of 1.4 MB, 25 to 30 s after its last read | Most likely a trial, since a host that lags keeps measuring its link | Promise 4's quiet now excepts trials. The code is unchanged |
 | Under heavy load, hosts of 1,000 Mb/s in a rack of 100 measured 56 to 113, and on quiet cores 372 to 832 | Presumably a trial to fast receivers was discarded, since processors were its limit, and one to slow receivers counted | Left alone. Shares are then equal, as they used to be |
@@ -42,14 +42,25 @@ Nodes and origins refuse a `--site` that is empty, too long, not ASCII, or has a
 Most new unit tests ran 20 times on two shared cores, and 8 times with the race detector on two or four. The latest and those of the simulator ran 8 and 2 times, and new tests on real processes 4 to 8 times.
 Only the delta's test failed. The planted bugs of hosts, of lost images and of descriptors were all caught, in one run.
 
-HISTORY
+The history check passed all four runs that ended, with seeds 322315007, 7, 185806329 and 346833955. Their slowest reads took 0.71, 0.52, 1.03 and 0.60 s.
 
 An earlier run with seed 7 had three reads of 3.2 s, all in one round of one guest. Its cause is not proven. Its folders were on a disk that other programs saw stall at about that time.
-In the history check one lock covers a node's file operations, so a stalled write can hold up reads of the overlay. Run the check on a file system in memory, as CI does.
+It also had the even network and older code. The runs above had their folders in memory, as CI does.
 
 The scripts of the late reads that were just fixed have the least to spare. Worst reads in seconds, and the runs that failed:
 
-TABLE
+| Script | 8 shared cores | 8 quiet cores | 2 quiet cores |
+|---|---|---|---|
+| X28 | 1.54 to 2.22; 3 of 12 | 1.51 to 1.95; 0 of 8 |  |
+| N402 | 1.26 to 1.58; 0 of 4 |  | 2.05 to 2.78; 2 of 2 |
+| N862 | 1.36 to 2.12; 1 of 10 | 1.35 to 1.38; 0 of 2 | 1.81 to 2.52; 2 of 4 |
+| N1100 | 0.91 to 2.10; 1 of 13 | 0.92 to 1.09; 0 of 5 | 1.93 to 2.15; 1 of 3 |
+| N1104 | 1.12 to 2.24; 2 of 9 |  |  |
+| N760 | 1.40 to 1.68; 0 of 10 | 1.57; 0 of 1 | 1.47 to 1.78; 0 of 4 |
+| N1105 | 1.44 to 1.65; 0 of 4 |  | 1.44 to 1.62; 0 of 3 |
+| N1106 | 0.25 to 0.34; 0 of 4 |  | 0.28 to 0.33; 0 of 3 |
+
+The first five are open again, as bugs that show only sometimes. Their loads and limits are unchanged, and the causes were not traced.
 
 ## Tests that became less strict
 
