@@ -55,4 +55,4 @@ Hundreds of hosts on real cards were not measured.
 While guests are behind, a host's window now aims at a queue of 40 ms, and each guest has a [reservation](../reservation.md). With the narrow link beyond the card, the worst read of the
 script took 1.54 to 1.80 s in six runs. The promise still asks for 8 MB/s there, since hundreds of hosts [share such a link less evenly](../origin-pacing.md).
 
-The bug was closed on those runs, and is open again. On cores that other farms shared, [2 runs of 11](../testing/uneven-farms.md) had late reads, of up to 2.22 s, and two more came within 30 ms.
+The bug was closed on those runs, and is open again. On cores that other farms shared, [3 runs of 12](../testing/uneven-farms.md) had late reads, of up to 2.22 s, and two more came within 30 ms.
