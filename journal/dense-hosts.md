@@ -29,8 +29,7 @@ Every run is listed. The rows from the third on have other changes of the same d
 and a pass through Go's scheduler for each request, and I expected it to win. It did cut a quarter of the processor time, but the control with four ordinary threads
 gained as much. So the cost was probably not the poller, but the idle threads that each request woke. With two shared threads, requests queued. They were taken out.
 
-The node now follows the processors that it keeps busy, once its disks exceed half of the cores. It starts from four threads, and looks five times a second, so it needs
-about a second to reach 20.
+The row in bold won here, and [lost on 32 cores](#four-nodes-on-one-machine).
 
 Fewer guests, with the same script and one run each:
 
@@ -58,7 +57,28 @@ This is `perf` on 32 guests, with a thread for each core:
 Sending and reading are the floor of NBD: about 4 CPU-s for these 301,000 reads. Getting and decoding the boot adds about 3, so the node is at about 1.8 times its floor.
 The guests use as much time as the node. Two guests on a warm host need about 4.0 s for the same boots, which bounds what is left to gain.
 
+## Four nodes on one machine
+
+The standard dense storm has four hosts of 32 guests, which share 32 cores. Each design took turns with bd3661c.
+
+| Threads | Slowest boot, s | bd3661c | All nodes' CPU-s | bd3661c |
+|---|---|---|---|---|
+| A quarter more than are busy, from four (00cab64) | 11.85, 10.53, 11.87 | 10.71, 8.40, 8.77 | 97, 86, 98 | 156, 128, 134 |
+| One for each core (eb01822) | 9.16, 9.96, 10.32 | 9.05, 8.92, 8.75 | 128, 142, 146 | 139, 135, 132 |
+
+With the first, the median boot was 2.6 s ahead of the slowest. The likely cause is a trap: on contended cores four threads never look like more than three busy ones, so that node never got a fifth.
+With the second, each node has eight times the threads that it can run, which was bd3661c's own fault. Then, on 28 cores with 28 guests a host:
+
+| Threads | Slowest boot, s | CPU-s |
+|---|---|---|
+| bd3661c | 7.33, 7.42 | 105, 107 |
+| One for each core | 7.87, 8.00 | 107, 109 |
+| Twice as many as are busy, from four | 7.78, 7.67 | 88, 84 |
+| **Twice as many as are busy, from eight** (kept) | **6.72, 7.00, 7.22** | **78, 83, 85** |
+
+On 8 cores that is a thread for each core, so it gives up what the first table's row in bold had gained there. Counting the threads' wait for a processor as work might get both, and was not tried.
+
 ## Not measured
 
-Hosts with more than 8 cores, dense hosts over vhost-user-blk, overlays on a real disk, and detaching. The slowest attach of the 32 took 0.1 s.
+A host that has more than 8 cores to itself, dense hosts over vhost-user-blk, overlays on a real disk, and detaching. The slowest attach of the 32 took 0.1 s.
 A connection that got a dedicated thread before the host became dense keeps waiting outside Go's poller.

@@ -15,6 +15,9 @@ const crowdedFrom = 20 * time.Millisecond
 // leastThreads serve two disks, and leave as many for the swarm.
 const leastThreads = 4
 
+// leastDenseThreads keep a dense node that shares its cores from staying at a few threads, which could never look busier.
+const leastDenseThreads = 8
+
 var dedicated atomic.Int32
 
 func init() { dedicated.Store(int32(runtime.GOMAXPROCS(0) / 2)) }
@@ -27,7 +30,8 @@ func Dedicated() int { return int(dedicated.Load()) }
 // for one, unless GOMAXPROCS is set. A change stops all goroutines, so it must be rare.
 //
 // While there are cores for every guest and its server, a disk is served fastest by a dedicated thread. With more disks, each request
-// would cost two switches of thread, so none is dedicated, and a thread for each core serves whichever disks have requests.
+// would cost two switches of thread, so none is dedicated, and all serve whichever disks have requests. Their number then follows
+// the work alone, since every request would wake an idle one. journal/dense-hosts.md has the figures.
 type Processors struct {
 	most, cores int
 
@@ -69,6 +73,9 @@ func (p *Processors) SetBusy(busy int) {
 // fit needs p.mu.
 func (p *Processors) fit() {
 	wanted := max(leastThreads, 2*p.disks, p.forWork)
+	if 2*p.disks > max(leastThreads, p.cores) {
+		wanted = max(leastDenseThreads, p.forWork)
+	}
 	threads := min(wanted, p.most, max(leastThreads, p.cores))
 	switch {
 	case os.Getenv("GOMAXPROCS") != "":

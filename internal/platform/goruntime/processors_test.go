@@ -31,11 +31,11 @@ func TestManyDisksGetNoMoreThreadsThanAreAllowed(t *testing.T) {
 	}
 }
 
-func TestDisksThatOutnumberTheCoresShareAThreadForEach(t *testing.T) {
+func TestDisksThatOutnumberTheCoresShareAFewThreads(t *testing.T) {
 	t.Setenv("GOMAXPROCS", "")
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(16))
 	processors := NewProcessors(100)
-	for _, step := range []struct{ disks, threads, dedicated int }{{1, 4, 2}, {8, 16, 8}, {9, 16, 0}, {200, 16, 0}, {3, 6, 3}} {
+	for _, step := range []struct{ disks, threads, dedicated int }{{1, 4, 2}, {8, 16, 8}, {9, 8, 0}, {200, 8, 0}, {3, 6, 3}} {
 		processors.SetDisks(step.disks)
 		if got := runtime.GOMAXPROCS(0); got != step.threads || Dedicated() != step.dedicated {
 			t.Errorf("%d of %d threads are dedicated, want %+v", Dedicated(), got, step)
