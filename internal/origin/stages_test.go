@@ -179,3 +179,17 @@ func TestRereadingWaitsOnlyForGuestsAndNotForEver(t *testing.T) {
 		}
 	})
 }
+
+func TestAnOriginsRereadingTakesItsTurnToYield(t *testing.T) {
+	t.Parallel()
+	const turn = 10 * longestYield
+	r := newRig(t, 1)
+	s, record := r.origins[0], r.publish("rc", randomImage(1, 4<<20))
+	s.precedence.yielding.Lock()
+	began := time.Now()
+	time.AfterFunc(turn, s.precedence.yielding.Unlock)
+	must.Pass(t, s.readWhole(record))
+	if took := time.Since(began); took < turn {
+		t.Errorf("the image was read in %v, while another reader was yielding", took)
+	}
+}

@@ -4,8 +4,10 @@ import (
 	"log/slog"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"swarmboot/internal/image/piece"
+	"swarmboot/internal/swarm/wire"
 )
 
 var cached, uncached, slow = piece.Name{1}, piece.Name{2}, piece.Name{3}
@@ -53,5 +55,19 @@ func TestPiecesAreReadDirectlyOnlyInAStormAndUntilAHostComplains(t *testing.T) {
 		}
 		s.Recheck(uncached)
 		want("after a complaint", uncached, "plain")
+	})
+}
+
+func TestOnlyAGuestsRequestCountsAsServingGuests(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := New(Config{Log: slog.New(slog.DiscardHandler)})
+		defer s.Close()
+		for urgency, want := range map[piece.Urgency]bool{piece.Demand: true, piece.Soon: true, piece.Bulk: false, piece.Idle: false} {
+			time.Sleep(time.Second)
+			handler{s}.Received(nil, &wire.Message{Kind: wire.Promote, Urgency: urgency})
+			if got := s.SinceGuestAsked() == 0; got != want {
+				t.Errorf("whether urgency %v counts is %v", urgency, got)
+			}
+		}
 	})
 }
