@@ -63,3 +63,10 @@ place of 64, since a node now refuses more than its memory holds.
 - `untag` of a tag that is only promised says that it is not found, and the tag still comes. To stop it, `rm` the image.
 
 Not tried: power cuts between the stages, F2FS, a clock that is set back, and real guests. Piece sizes cannot be set.
+
+## A second reader of these fixes
+
+Another tester, also a model, ran 40 rounds of an early publish beside an older republish and `gc`, with 13 publishers killed. Tags and bytes stayed right. It found two things:
+
+- No test failed when the rereading's yielding was disconnected. Two now do.
+- With rc3 on rc2 on rc1, `publish rc3.qcow2 --base rc1` publishes rc3's clusters on rc1, and exits 0. `--base` rests on the user's word, as the manual says, since qcow2 does not identify its base's content.
