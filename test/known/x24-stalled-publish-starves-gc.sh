@@ -16,8 +16,7 @@ head -c 4M /dev/urandom | "$SB" publish - --format raw --size 4M --name old --to
 "$SB" rm old >/dev/null || exit 2
 if [ "${CONTROL:-}" != 1 ]; then
   mkfifo input; "$SB" publish - --format raw --size 64M --name new --store s <input >/dev/null 2>&1 & PIDS+=($!)
-  { head -c 32M /dev/urandom; exec sleep 60; } >input & PIDS+=($!)
-  sleep 3
+  exec 3>input; head -c 32M /dev/urandom >&3 || exit 2 # this ends only once the publish has begun to read
 fi
 timeout 20 "$SB" gc; code=$?
 if [ $code = 124 ] || [ $code = 75 ]; then echo "WRONG: gc has freed nothing in 20 s beside a stalled publish"; exit 1; fi
