@@ -133,7 +133,7 @@ func TestAHostThatIsForgottenAsSoonAsItLeavesStaysForgotten(t *testing.T) {
 	r.publish("rc", tinyImage)
 	h, late := r.joined(0), r.origins[1]
 	r.awaitRow(h)
-	eventually(t, "it has checked in with both", func() bool { return len(r.origins[0].visits.up())+len(late.visits.up()) == 2 })
+	eventually(t, "it has checked in with both", func() bool { return r.origins[0].visits.count()+late.visits.count() == 2 })
 	late.awaitHosts(t.Context())
 	must.Pass(t, late.farm.reporting.Acquire(t.Context(), 1)) // it is slow to report the departure
 	time.AfterFunc(time.Second, func() { late.farm.reporting.Release(1) })
@@ -144,4 +144,15 @@ func TestAHostThatIsForgottenAsSoonAsItLeavesStaysForgotten(t *testing.T) {
 	if hosts := late.catalog.Hosts(); len(hosts) > 0 {
 		t.Errorf("the farm has %+v again", hosts)
 	}
+}
+
+// up returns the IDs of the hosts that are checked in.
+func (all *visits) up() map[string]bool {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	ids := map[string]bool{}
+	for v := range all.open {
+		ids[v.Caller.ID] = true
+	}
+	return ids
 }

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"net"
 	"net/http"
+	"slices"
 	"sync"
 	"time"
 
@@ -15,7 +16,11 @@ import (
 	"swarmboot/internal/swarm/grid"
 )
 
-const maxLabel = 128 // bytes in a rack's name or a run's
+const (
+	maxLabel = 128 // bytes in a rack's name or a run's
+	// sendChunk keeps HTTP/2 frames small, since a connection keeps a buffer as large as its largest frame for life.
+	sendChunk = 4 << 10
+)
 
 // checkIn keeps a host in the roster, takes its pulses and sends it the roster, until either side stops.
 func (o *Origin) checkIn(w http.ResponseWriter, r *http.Request) error {
@@ -38,7 +43,8 @@ func (o *Origin) checkIn(w http.ResponseWriter, r *http.Request) error {
 	o.show(hello.Caller.Receipt)
 	ctx, cancel := context.WithCancel(r.Context())
 	defer cancel()
-	v := &visit{Hello: hello, end: cancel, roll: roll{due: make(chan uint64, 1)}}
+	v := &visit{Hello: hello, end: cancel, ended: ctx.Done(), welcomed: make(chan struct{}), out: w}
+	defer v.hangUp()
 	defer o.visits.finish(v) // last, so that a host counts as down only once its departure is among the news
 	defer o.catalog.Leave(hello.Caller.ID, 0)
 	v.from, _, _ = net.SplitHostPort(r.RemoteAddr)
@@ -46,28 +52,22 @@ func (o *Origin) checkIn(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	if err := o.roster.Join(hello.Self); err != nil {
+	if err := o.roster.Join(hello); err != nil {
 		return err
 	}
 	defer o.roster.Leave(hello.Self.Addr)
-	if err := send(w, o.welcome(v, clash)); err != nil {
+	if err := v.send(o.welcome(v, clash)); err != nil {
 		return err
 	}
+	close(v.welcomed)
 
 	var reader sync.WaitGroup
 	reader.Go(func() {
 		defer cancel()
 		o.takePulses(v, messages)
 	})
-	var sending sync.Mutex
-	sendLine := func(line []byte) error {
-		sending.Lock()
-		defer sending.Unlock()
-		return send(w, line)
-	}
-	reader.Go(func() { v.roll.passOn(ctx, sendLine) })
 	// However the feed ends, the host is Down until it checks in again.
-	_ = o.roster.Listen(ctx, sendLine)
+	_ = o.roster.Listen(ctx, hello, v.send)
 	cancel()
 	r.Body.Close()
 	reader.Wait()
@@ -158,20 +158,24 @@ func (o *Origin) takePulses(v *visit, messages originapi.Messages) {
 			}
 			o.roster.SetReport(v.Self.Addr, *pulse.Report)
 		}
-		if pulse.Roll != 0 {
-			v.roll.answered.Store(pulse.Roll)
+		if pulse.Reply != nil {
+			v.take(pulse.Reply)
 		}
 	}
 }
 
 // send writes and flushes part of a long reply, and fails if the caller does not take it in time.
-func send(w http.ResponseWriter, data []byte) error {
+func send(w http.ResponseWriter, parts ...[]byte) error {
 	control := http.NewResponseController(w)
 	if err := control.SetWriteDeadline(time.Now().Add(stallTimeout)); err != nil {
 		return err
 	}
-	if _, err := w.Write(data); err != nil {
-		return err
+	for _, part := range parts {
+		for chunk := range slices.Chunk(part, sendChunk) {
+			if _, err := w.Write(chunk); err != nil {
+				return err
+			}
+		}
 	}
 	if err := control.Flush(); err != nil {
 		return err

@@ -23,7 +23,7 @@ func (o *Origin) who(r *http.Request, who string) (hosts []originapi.KnownHost, 
 		if id != who && host.Addr != who {
 			continue
 		}
-		known := originapi.KnownHost{ID: id, Version: host.Version, Up: o.visits.up()[id]}
+		known := originapi.KnownHost{ID: id, Version: host.Version, Up: len(o.visits.of(id)) > 0}
 		for _, digest := range host.Uses {
 			name := digest.String()[:catalog.ShortDigest]
 			if i := slices.IndexFunc(records, func(r store.Record) bool { return r.Digest == digest }); i >= 0 {

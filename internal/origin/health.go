@@ -138,7 +138,7 @@ func (o *Origin) Ready() error {
 	ctx, cancel := context.WithTimeout(o.ctx, tagPatience)
 	defer cancel()
 	problem = errors.Join(problem, o.estranged(), cmp.Or(o.farm.Read(ctx, func([]byte) bool { return false }), o.checkHistory(shown)))
-	if err := o.condition.wrongKey.Err(); err != nil && len(o.visits.up()) == 0 {
+	if err := o.condition.wrongKey.Err(); err != nil && o.visits.count() == 0 {
 		return errors.Join(problem, err)
 	}
 	return problem

@@ -132,7 +132,7 @@ func TestACancelledForgetThatArrivesLateSparesAHostThatHasReturned(t *testing.T)
 	only, h := r.origins[0], r.joined(0)
 	id := h.ledger.Page().ID
 	h.leave()
-	eventually(t, "the host is down", func() bool { return len(only.visits.up()) == 0 })
+	eventually(t, "the host is down", func() bool { return only.visits.count() == 0 })
 	withEachWriteLate(t, only, func(ctx context.Context, via *site) error {
 		_, err := r.client(keys.Publisher, via).Forget(ctx, id, false)
 		return err

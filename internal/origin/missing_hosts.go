@@ -4,6 +4,7 @@ import (
 	"maps"
 	"reflect"
 	"slices"
+	"time"
 
 	"swarmboot/internal/origin/dashboard"
 	"swarmboot/internal/origin/originapi"
@@ -14,6 +15,8 @@ import (
 const (
 	racksFile    = "racks.json"
 	racksVersion = 1
+	// memoPause is the least time between saves, for each host in the file. That bounds the writes to a few hundred kB a second.
+	memoPause = 5 * time.Millisecond
 )
 
 // rememberHosts carries the watcher's memos over restarts, and lists the hosts that have not come back. The catalogue knows which there are.
@@ -35,8 +38,13 @@ func (o *Origin) rememberHosts(path string) {
 			return
 		}
 		o.followHosts(&muster)
+		lastSave := time.Now()
 		o.every(dashboard.Period, "save the hosts' labels and troubles", func() error {
 			o.followHosts(&muster)
+			if time.Since(lastSave) < time.Duration(len(saved))*memoPause {
+				return nil
+			}
+			lastSave = time.Now()
 			return save()
 		})
 		_ = save() // only what operators see depends on it

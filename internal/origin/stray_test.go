@@ -31,7 +31,7 @@ func TestAnEmptyOriginWithNoPeersHeedsAHostOfSeveral(t *testing.T) {
 	r.stop()
 	emptied.peers = nil
 	emptied.startOn(crashfs.New(2))
-	eventually(t, "the host calls", func() bool { return len(emptied.visits.up()) == 1 })
+	eventually(t, "the host calls", func() bool { return emptied.visits.count() == 1 })
 	operator := r.client(keys.Publisher, emptied)
 	_, _, err := uploadToAll(t.Context(), operator, "rc", numbered(1))
 	wantRetry(t, err)

@@ -114,7 +114,7 @@ func TestWhichRestartsKeepAnImageInTheTrash(t *testing.T) {
 			r.settle()
 			after := r.publish("after", numbered(2))
 			eventually(t, "the hosts are up", func() bool {
-				return !slices.ContainsFunc(r.origins, func(s *site) bool { return len(s.visits.up()) == 0 })
+				return !slices.ContainsFunc(r.origins, func(s *site) bool { return s.visits.count() == 0 })
 			})
 			must.Pass(t, r.remove("after"))
 			r.wantFreed(after)

@@ -1,29 +1,20 @@
 package origin
 
 import (
+	"context"
+	"maps"
 	"slices"
 	"sync"
 
-	"swarmboot/internal/origin/catalog"
 	"swarmboot/internal/origin/originapi"
 )
-
-// A visit is one check-in.
-type visit struct {
-	originapi.Hello
-	from string // the IP address that it came from
-	end  func()
-	roll roll
-}
 
 // visits knows the hosts that are checked in, by their IDs. The roster knows them by their addresses.
 type visits struct {
 	mu     sync.Mutex
 	open   map[*visit]bool
-	cloned map[string]bool // IDs that two hosts have shown
-
-	calling sync.Mutex // held through a roll call, and taken before mu
-	calls   uint64
+	named  map[string][]*visit // by ID, and also by address
+	cloned map[string]bool     // IDs that two hosts have shown
 }
 
 // begin adds a visit, and reports whether another host has its address. A restarted host's last visit
@@ -31,12 +22,9 @@ type visits struct {
 func (all *visits) begin(v *visit) (clash bool, err error) {
 	all.mu.Lock()
 	defer all.mu.Unlock()
-	id := v.Caller.ID
-	for other := range all.open {
-		sameAddr := other.Self.Addr == v.Self.Addr
-		if other.Caller.ID != id {
-			clash = clash || sameAddr
-		} else if other.Run != v.Run && (!sameAddr || other.from != v.from) {
+	id, addr := v.Caller.ID, v.Self.Addr
+	for _, other := range all.named[id] {
+		if other.Run != v.Run && (other.Self.Addr != addr || other.from != v.from) {
 			all.cloned[id] = true
 			other.end()
 		}
@@ -44,24 +32,57 @@ func (all *visits) begin(v *visit) (clash bool, err error) {
 	if all.cloned[id] {
 		return false, originapi.ErrCloned
 	}
-	all.open[v] = true
-	return clash, nil
+	all.open[v], all.named[id], all.named[addr] = true, append(all.named[id], v), append(all.named[addr], v)
+	return severalHosts(all.named[addr]), nil
+}
+
+func severalHosts(visits []*visit) bool {
+	return slices.ContainsFunc(visits, func(v *visit) bool { return v.Caller.ID != visits[0].Caller.ID })
 }
 
 func (all *visits) finish(v *visit) {
 	all.mu.Lock()
 	defer all.mu.Unlock()
 	delete(all.open, v)
+	for _, name := range []string{v.Caller.ID, v.Self.Addr} {
+		all.named[name] = slices.DeleteFunc(all.named[name], func(other *visit) bool { return other == v })
+		if len(all.named[name]) == 0 {
+			delete(all.named, name)
+		}
+	}
 }
 
-// callers returns each host as it introduced itself.
-func (all *visits) callers() (callers []catalog.Caller) {
+// of returns the visits with an ID or an address, the oldest first.
+func (all *visits) of(name string) []*visit {
 	all.mu.Lock()
 	defer all.mu.Unlock()
-	for v := range all.open {
-		callers = append(callers, v.Caller)
+	return slices.Clone(all.named[name])
+}
+
+// askAll returns each visit's reply, which is nil if none came before ctx ended.
+func (all *visits) askAll(ctx context.Context, ask originapi.Ask) map[*visit]*originapi.Reply {
+	all.mu.Lock()
+	asked := slices.Collect(maps.Keys(all.open))
+	all.mu.Unlock()
+	replies := make(map[*visit]*originapi.Reply, len(asked))
+	var mu sync.Mutex
+	var asking sync.WaitGroup
+	for _, v := range asked {
+		asking.Go(func() {
+			reply := v.ask(ctx, ask)
+			mu.Lock()
+			defer mu.Unlock()
+			replies[v] = reply
+		})
 	}
-	return callers
+	asking.Wait()
+	return replies
+}
+
+func (all *visits) count() int {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	return len(all.open)
 }
 
 // ofLargerFarm returns the address of a host that has been in a farm, and names more than some number of origins, or "".
@@ -74,26 +95,6 @@ func (all *visits) ofLargerFarm(origins int) string {
 		}
 	}
 	return ""
-}
-
-func (all *visits) up() map[string]bool {
-	ids := map[string]bool{}
-	for _, caller := range all.callers() {
-		ids[caller.ID] = true
-	}
-	return ids
-}
-
-// clashes returns the addresses that several hosts have.
-func (all *visits) clashes() map[string]bool {
-	owners, shared := map[string]string{}, map[string]bool{}
-	for _, caller := range all.callers() {
-		if owner, taken := owners[caller.Addr]; taken && owner != caller.ID {
-			shared[caller.Addr] = true
-		}
-		owners[caller.Addr] = caller.ID
-	}
-	return shared
 }
 
 // addresses lists the hosts' addresses, sorted, and apart those whose --origins lacks one of some members.

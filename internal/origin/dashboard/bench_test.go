@@ -17,7 +17,7 @@ func BenchmarkSample(b *testing.B) {
 	addrs := make([]string, 1000)
 	for i := range addrs {
 		addrs[i] = addr(i)
-		if err := f.Join(grid.Member{Addr: addrs[i], Rack: fmt.Sprint("rack", i/20)}); err != nil {
+		if err := f.Join(originapi.Hello{Self: grid.Member{Addr: addrs[i], Rack: fmt.Sprint("rack", i/20)}}); err != nil {
 			b.Fatal(err)
 		}
 	}

@@ -55,7 +55,7 @@ func watching(t *testing.T, hosts int, test func(f *fixture)) {
 		defer stop()
 		go f.watcher.Run(ctx)
 		for i := range hosts {
-			if err := f.Join(grid.Member{Addr: addr(i), Rack: fmt.Sprint("rack", i/20)}); err != nil {
+			if err := f.Join(originapi.Hello{Self: grid.Member{Addr: addr(i), Rack: fmt.Sprint("rack", i/20)}}); err != nil {
 				t.Fatal(err)
 			}
 		}

@@ -78,8 +78,11 @@ type Hello struct {
 	Self    grid.Member    `json:"self"`
 	Run     string         `json:"run"` // new for each process
 	Caller  catalog.Caller `json:"caller"`
-	Origins []string       `json:"calls"`           // those that it names
-	Knows   []string       `json:"knows,omitempty"` // the names that it may attach with no origin
+	Origins []string       `json:"calls"`            // those that it names
+	Knows   []string       `json:"knows,omitempty"`  // the names that it may attach with no origin
+	Roster  RosterSums     `json:"roster,omitempty"` // of the roster that it has
+	// Returning means that this process has been checked in here before, so the other hosts most likely have its entry as it is.
+	Returning bool `json:"returning,omitempty"`
 }
 
 // Welcome answers a Hello.
@@ -95,17 +98,19 @@ type Welcome struct {
 type Pulse struct {
 	Report    *Report            `json:"report,omitempty"`
 	Statement *catalog.Statement `json:"statement,omitempty"`
-	// Roll answers a roll call: the origin has a statement from after it.
-	Roll uint64 `json:"roll,omitempty"`
+	Reply     *Reply             `json:"reply,omitempty"`
 }
 
-// Update is a change to an origin's view of the farm. A check-in's first holds the whole view.
+// Update is a change to an origin's view of the farm. A check-in's first holds the whole view,
+// except that an origin which has just started tells a returning host of the members once the others have returned too.
 type Update struct {
-	// Roll numbers a roll call. An update with one has nothing else.
-	Roll uint64 `json:"roll,omitempty"`
+	// An update with an Ask has nothing else.
+	Ask *Ask `json:"ask,omitempty"`
 
 	Members []grid.Member `json:"members,omitempty"` // new or changed
-	Gone    []string      `json:"gone,omitempty"`
+	// Kept stands for further Members: those in these buckets of the roster that the Hello summed.
+	Kept BucketSet `json:"kept,omitempty"`
+	Gone []string  `json:"gone,omitempty"`
 	// Settled means that the origin has run long enough for every live host to have checked in.
 	Settled bool `json:"settled,omitempty"`
 	// Storm means that guests are booting, so placement waits on every host.

@@ -47,7 +47,17 @@ type Follower struct {
 	OnPreview func(Preview)
 	// OnStorm hears when a storm begins and ends.
 	OnStorm func(on bool)
+	// OnAsk answers an origin, perhaps concurrently. ctx ends with the check-in.
+	OnAsk   func(ctx context.Context, ask Ask) Reply
 	Log     *slog.Logger
+	StandIn StandIn // nil on a real host
+}
+
+// A StandIn keeps the roster in a host's place, so that one process can measure an origin with thousands of hosts.
+type StandIn interface {
+	Sums() RosterSums
+	// Skim takes the members out of a check-in's updates.
+	Skim(updates io.Reader) io.Reader
 }
 
 // Follow checks in with every origin, and keeps trying those that are down, until ctx ends.
@@ -105,9 +115,11 @@ func (f *following) follow(ctx context.Context, origin string) {
 			f.client.ledger.Accepted()
 		}
 	})
+	returning := false
 	for {
-		err := f.checkIn(ctx, origin, told, func() {
+		err := f.checkIn(ctx, origin, returning, told, func() {
 			heard()
+			returning = true
 			if complaint != "" {
 				f.Log.Info("checked in", "origin", origin)
 			}
@@ -130,20 +142,32 @@ func (f *following) follow(ctx context.Context, origin string) {
 	}
 }
 
-// checkIn runs one check-in until it breaks.
-func (f *following) checkIn(ctx context.Context, origin string, told *receipts, welcomed func()) error {
-	ledger := f.client.ledger
-	if err := ledger.ReadyToSpeak(); err != nil {
-		return err
+func (f *following) hello(origin string, returning bool, sums RosterSums) Hello {
+	hello := Hello{Self: f.Self, Run: f.run, Caller: f.client.ledger.Statement(), Origins: f.client.origins, Roster: sums}
+	if f.StandIn != nil {
+		hello.Roster = f.StandIn.Sums()
 	}
-	hello := Hello{Self: f.Self, Run: f.run, Caller: ledger.Statement(), Origins: f.client.origins}
 	if f.Report != nil {
 		report := f.Report()
 		hello.Self.Drain, hello.Self.Mbit, hello.Self.Stock = report.Drain, report.Mbit, report.Stock
 	}
-	for _, known := range ledger.Page().Known {
+	listed, _ := f.client.drains.Load(origin)
+	listedDrain, _ := listed.(grid.Drain)
+	hello.Returning = returning && listedDrain == hello.Self.Drain
+	for _, known := range f.client.ledger.Page().Known {
 		hello.Knows = append(hello.Knows, known.Name)
 	}
+	return hello
+}
+
+// checkIn runs one check-in until it breaks.
+func (f *following) checkIn(ctx context.Context, origin string, returning bool, told *receipts, welcomed func()) error {
+	ledger := f.client.ledger
+	if err := ledger.ReadyToSpeak(); err != nil {
+		return err
+	}
+	roster, sums := f.merged.summed()
+	hello := f.hello(origin, returning, sums)
 	var sender sync.WaitGroup
 	defer sender.Wait()
 	ctx, cancel := context.WithCancel(ctx)
@@ -160,28 +184,31 @@ func (f *following) checkIn(ctx context.Context, origin string, told *receipts, 
 	}
 	defer body.Close()
 	messages := ReadMessages(body, MaxReply)
+	if f.StandIn != nil {
+		messages = ReadMessages(f.StandIn.Skim(body), MaxReply)
+	}
 	var welcome Welcome
 	if err := messages.Next(&welcome); err != nil {
 		return f.client.unreachable(origin, err)
 	}
 	f.heed(welcome)
 	welcomed()
-	rolls := make(chan uint64, 1)
+	replies := make(chan *Reply)
 	sender.Go(func() {
 		defer pulses.Close()
-		f.sendPulses(ctx, json.NewEncoder(pulses), hello.Caller.ID, told, f.client.reportDue(origin), rolls)
+		f.sendPulses(ctx, json.NewEncoder(pulses), hello.Caller.ID, told, f.client.reportDue(origin), replies)
 	})
 	for {
 		var update Update
 		if err := messages.Next(&update); err != nil {
 			return f.client.unreachable(origin, err)
 		}
-		if update.Roll != 0 {
-			select {
-			case rolls <- update.Roll:
-			default: // one that is still unanswered leaves this one so too
-			}
+		if update.Ask != nil {
+			sender.Go(func() { f.answer(ctx, *update.Ask, replies) })
 			continue
+		}
+		if update.Kept != nil {
+			update.Members = append(update.Members, update.Kept.Pick(roster)...)
 		}
 		f.storms.set(origin, update.Storm, f.OnStorm)
 		if err := ledger.Keep(update.Receipt); err != nil {
@@ -209,6 +236,18 @@ func (f *following) checkIn(ctx context.Context, origin string, told *receipts, 
 	}
 }
 
+func (f *following) answer(ctx context.Context, ask Ask, replies chan<- *Reply) {
+	var reply Reply
+	if f.OnAsk != nil {
+		reply = f.OnAsk(ctx, ask)
+	}
+	reply.Number = ask.Number
+	select {
+	case replies <- &reply:
+	case <-ctx.Done():
+	}
+}
+
 func (f *following) heed(welcome Welcome) {
 	f.client.ledger.Welcome(welcome.Receipt)
 	f.client.ledger.Pass(welcome.Version)
@@ -224,17 +263,18 @@ func (f *following) heed(welcome Welcome) {
 
 // sendPulses sends a statement as soon as it changes, and a report once a period or when it is due.
 // It ends if the host takes a new ID.
-func (f *following) sendPulses(ctx context.Context, to *json.Encoder, id string, told *receipts, reportDue <-chan struct{}, rolls <-chan uint64) {
+func (f *following) sendPulses(ctx context.Context, to *json.Encoder, id string, told *receipts, reportDue <-chan struct{}, replies <-chan *Reply) {
 	tick := time.NewTicker(reportPeriod)
 	defer tick.Stop()
 	told.checkedIn()
-	var said, roll uint64
+	var said uint64
+	var reply *Reply
 	var reported Report
 	var sent time.Time
 	for due := true; ; {
 		changed, now := f.client.ledger.Changed(), f.client.ledger.Statement()
-		pulse := Pulse{Roll: roll}
-		roll = 0
+		pulse := Pulse{Reply: reply}
+		reply = nil
 		if now.Version != said {
 			said, pulse.Statement = now.Version, &now.Statement
 		}
@@ -258,7 +298,7 @@ func (f *following) sendPulses(ctx context.Context, to *json.Encoder, id string,
 			due = true
 		case <-changed:
 			due = false
-		case roll = <-rolls:
+		case reply = <-replies:
 			due = false
 		case <-ctx.Done():
 			return

@@ -24,6 +24,7 @@ type merger struct {
 	mu     sync.Mutex
 	views  map[string]*view // by origin
 	roster []grid.Member    // sorted by address
+	sums   RosterSums       // of the roster; nil until they are needed again
 	told   bool             // OnRoster has been called
 	images []store.Record   // nil until an origin has spoken
 }
@@ -35,6 +36,16 @@ func newMerger(f Follower) *merger {
 	}
 	m.set(f.Self)
 	return m
+}
+
+// summed returns a copy of the roster, and its checksums.
+func (m *merger) summed() ([]grid.Member, RosterSums) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if m.sums == nil {
+		m.sums = SumRoster(m.roster)
+	}
+	return slices.Clone(m.roster), m.sums
 }
 
 func (m *merger) apply(origin string, u Update) {
@@ -57,6 +68,7 @@ func (m *merger) apply(origin string, u Update) {
 		v.settled = true
 		touched = append(touched, m.addresses()...)
 	}
+	slices.Sort(touched) // so that a first roster is appended, and not inserted
 	m.reconsider(touched)
 	for _, name := range u.Unlisted {
 		delete(v.images, name)
@@ -112,6 +124,9 @@ func (m *merger) reconsider(addresses []string) {
 		} else if i, found := m.find(addr); found && settled && addr != self.Addr {
 			m.roster, changed = slices.Delete(m.roster, i, i+1), true
 		}
+	}
+	if changed {
+		m.sums = nil
 	}
 	if changed && m.follower.OnRoster != nil {
 		m.told = true

@@ -5,7 +5,6 @@ import (
 	"encoding/json"
 	"maps"
 	"slices"
-	"strings"
 	"time"
 
 	"swarmboot/internal/origin/originapi"
@@ -14,16 +13,17 @@ import (
 
 // feed batches the roster's changes. Each batch is encoded once, whatever the number of listeners.
 type feed struct {
-	changed    map[string]bool // addresses since the last batch
+	changed    map[string]bool // addresses since the last batch; false for a host that has only returned
 	images     map[string]bool // names since the last batch
 	newTrash   bool
 	newReceipt bool
 	previews   []originapi.Preview
 	orders     []originapi.WarmOrder // since the last batch
 	timer      *time.Timer           // non-nil while a batch is due
+	urgent     bool                  // it has more than members
 	sent       time.Time
 	next       *news
-	// whole is the roster at some moment since the last batch, or nil. Updates state facts,
+	// whole is all but the members, at some moment since the last batch, or nil. Updates state facts,
 	// not differences, so it does no harm that the next batch repeats some of it.
 	whole []byte
 }
@@ -35,30 +35,39 @@ func newFeed(next *news) feed {
 // news is one batch in a list that each listener walks at its own pace.
 type news struct {
 	ready chan struct{} // closed once the other fields are set
-	line  []byte
+	line  []byte        // nil if this only marks the end of the gathering
+	// brief is the line for a host that waits for the end of the gathering, or nil if it has nothing to hear.
+	brief []byte
 	next  *news
 }
 
 func newNews() *news { return &news{ready: make(chan struct{})} }
 
-// Listen passes send the whole roster and then its changes, each an originapi.Update on one line,
-// until send fails or ctx ends. Unsent changes pile up behind send, so it must have a deadline.
-func (r *Roster) Listen(ctx context.Context, send func(line []byte) error) error {
-	line, next := r.whole()
-	for {
-		if err := send(line); err != nil {
-			return err
-		}
+// Listen passes send what a host lacks and then the changes, until send fails or ctx ends. The parts of each call make one line,
+// with an originapi.Update. Unsent changes pile up behind send, so it must have a deadline.
+func (r *Roster) Listen(ctx context.Context, hello originapi.Hello, send func(line ...[]byte) error) error {
+	first, next, waits := r.whole(hello)
+	err := send(first...)
+	for ; err == nil; next = next.next {
 		select {
 		case <-next.ready:
-			line, next = next.line, next.next
 		case <-ctx.Done():
 			return ctx.Err()
 		}
+		switch {
+		case waits && next.line == nil:
+			waits, err = false, send(r.catchUp(hello.Roster)...)
+		case waits && next.brief != nil:
+			err = send(next.brief)
+		case !waits && next.line != nil:
+			err = send(next.line)
+		}
 	}
+	return err
 }
 
-func (r *Roster) whole() ([]byte, *news) {
+// whole returns a host's first update, and whether that leaves the members until the end of the gathering.
+func (r *Roster) whole(hello originapi.Hello) (line [][]byte, next *news, waits bool) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if orders := r.liveOrders(); r.feed.whole == nil {
@@ -66,12 +75,31 @@ func (r *Roster) whole() ([]byte, *news) {
 		if len(r.trash) > 0 {
 			update.Trash = &r.trash
 		}
-		for _, e := range r.hosts {
-			update.Members = append(update.Members, e.Member)
-		}
 		r.feed.whole = r.encode(update)
 	}
-	return r.feed.whole, r.feed.next
+	if hello.Returning && r.gathering() {
+		return [][]byte{r.feed.whole}, r.feed.next, true
+	}
+	return r.buckets.catchUp(hello.Roster, r.feed.whole), r.feed.next, false
+}
+
+func (r *Roster) catchUp(has originapi.RosterSums) [][]byte {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.buckets.catchUp(has, r.encode(originapi.Update{}))
+}
+
+// endGathering needs mu.
+func (r *Roster) endGathering() {
+	if r.gathering() {
+		if r.feed.timer != nil && r.feed.timer.Stop() { // or every host would hear of the last returns
+			r.flush()
+		}
+		mark := r.feed.next
+		mark.next = newNews()
+		r.feed.next, r.gatherUntil = mark.next, time.Time{}
+		close(mark.ready)
+	}
 }
 
 // Preview tells the hosts that are checked in of a page.
@@ -82,27 +110,54 @@ func (r *Roster) Preview(p originapi.Preview) {
 	r.schedule()
 }
 
+// announce tells every host of a member's entry, or that it has none.
 func (r *Roster) announce(addr string) {
 	r.feed.changed[addr] = true
-	r.schedule()
+	r.relist(addr)
+}
+
+// relist is announce for the hosts that do not wait for the end of the gathering.
+func (r *Roster) relist(addr string) {
+	if e := r.hosts[addr]; e != nil {
+		r.buckets.put(e.Member)
+	} else {
+		r.buckets.remove(addr)
+	}
+	if !r.feed.changed[addr] {
+		r.feed.changed[addr] = false
+	}
+	if r.feed.timer == nil && !r.closed {
+		pause := max(coalesce, time.Duration(len(r.hosts))*memberPause)
+		r.feed.timer = time.AfterFunc(time.Until(r.feed.sent.Add(pause)), r.sendBatch)
+	}
 }
 
 // schedule sends a batch at once after a quiet spell, and otherwise when the last is old enough.
 func (r *Roster) schedule() {
-	if r.feed.timer == nil && !r.closed {
+	if !r.feed.urgent && !r.closed && (r.feed.timer == nil || r.feed.timer.Stop()) {
 		r.feed.timer = time.AfterFunc(time.Until(r.feed.sent.Add(coalesce)), r.sendBatch)
 	}
+	r.feed.urgent = true
 }
 
 func (r *Roster) sendBatch() {
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	r.flush()
+}
+
+// flush sends the batch that is due. It needs mu.
+func (r *Roster) flush() {
 	update := originapi.Update{Orders: r.feed.orders, Previews: r.feed.previews}
-	for addr := range r.feed.changed {
-		if e := r.hosts[addr]; e != nil {
-			update.Members = append(update.Members, e.Member)
-		} else {
+	var returned []grid.Member
+	for addr, isNews := range r.feed.changed {
+		switch e := r.hosts[addr]; {
+		case e == nil:
 			update.Gone = append(update.Gone, addr)
+		case isNews:
+			update.Members = append(update.Members, e.Member)
+		default:
+			returned = append(returned, e.Member)
 		}
 	}
 	for _, image := range r.images {
@@ -119,6 +174,10 @@ func (r *Roster) sendBatch() {
 		update.Receipt = r.receipt
 	}
 	batch := r.feed.next
+	if r.gathering() && (r.feed.urgent || len(returned) < len(r.feed.changed)) {
+		batch.brief = r.encode(update)
+	}
+	update.Members = append(update.Members, returned...)
 	batch.line, batch.next = r.encode(update), newNews()
 	r.feed = newFeed(batch.next)
 	r.feed.sent = time.Now()
@@ -127,8 +186,6 @@ func (r *Roster) sendBatch() {
 
 func (r *Roster) encode(update originapi.Update) []byte {
 	update.Settled, update.Storm = r.settled, r.storm.on
-	// Hosts keep their rosters sorted, so sorted input is appended, not inserted.
-	slices.SortFunc(update.Members, func(a, b grid.Member) int { return strings.Compare(a.Addr, b.Addr) })
 	line, _ := json.Marshal(update) // its strings, numbers and times all came from JSON or from the clock
 	return append(line, '\n')
 }

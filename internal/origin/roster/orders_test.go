@@ -50,7 +50,7 @@ func TestAnOrderThatAHostHasForgottenIsPassedOnAgain(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		r, waited := New(), originapi.WarmOrder{ID: "waited for"}
 		after, report := listen(t, r), originapi.Report{Warmed: map[string]originapi.WarmOutcome{}}
-		must.Pass(t, r.Join(grid.Member{Addr: "host:1"}))
+		must.Pass(t, r.Join(originapi.Hello{Self: grid.Member{Addr: "host:1"}}))
 		after(time.Second)
 		for i := range originapi.MaxWarmOrders {
 			r.Warm(waited)
@@ -77,7 +77,7 @@ func TestProgressCountsOnlyThisOrderAndHostsInService(t *testing.T) {
 		"down:1":    {Warmed: map[string]originapi.WarmOutcome{"new": done}},
 		"drained:1": {Drain: grid.Drained},
 	} {
-		if err := r.Join(grid.Member{Addr: addr}); err != nil {
+		if err := r.Join(originapi.Hello{Self: grid.Member{Addr: addr}}); err != nil {
 			t.Fatal(err)
 		}
 		r.SetReport(addr, report)

@@ -1,4 +1,3 @@
-// Package roster is an origin's list of hosts. It is soft state: check-ins rebuild it after a restart.
 package roster
 
 import (
@@ -22,6 +21,12 @@ const (
 	MaxHosts = 1 << 16
 	// coalesce is the least time between updates.
 	coalesce = 50 * time.Millisecond
+	// memberPause is the least time between updates that have only members, for each host that gets them. So a farm of
+	// any size costs an origin at most 10,000 such messages a second, and one of up to 500 hosts waits only for coalesce.
+	memberPause = 100 * time.Microsecond
+	// The roster is gathering for at least leastGathering, in which every host tries again, and until none has returned for gatheringLull.
+	leastGathering = 1200 * time.Millisecond
+	gatheringLull  = 200 * time.Millisecond
 	// linger is how long a Down host keeps its place.
 	linger = 5 * time.Minute
 	// settle is how long after the start every live host has checked in: enough for one to
@@ -49,36 +54,55 @@ type entry struct {
 
 // Roster lists the hosts and feeds its changes to them.
 type Roster struct {
-	mu      sync.Mutex
-	hosts   map[string]*entry
-	settled bool
-	images  []store.Record // the newest
-	trash   []string
-	receipt catalog.Receipt
-	orders  []order // the latest asked last
-	storm   storm
-	closed  bool
-	settler *time.Timer
-	feed    feed
+	mu          sync.Mutex
+	hosts       map[string]*entry
+	buckets     buckets
+	gatherUntil time.Time // zero once it has gathered
+	gatherer    *time.Timer
+	settled     bool
+	images      []store.Record // the newest
+	trash       []string
+	receipt     catalog.Receipt
+	orders      []order // the latest asked last
+	storm       storm
+	closed      bool
+	settler     *time.Timer
+	feed        feed
 }
 
 // New returns an empty roster.
 func New() *Roster {
-	r := &Roster{hosts: map[string]*entry{}, feed: newFeed(newNews())}
+	r := &Roster{hosts: map[string]*entry{}, feed: newFeed(newNews()), gatherUntil: time.Now().Add(leastGathering)}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.buckets.sums = originapi.SumRoster(nil)
+	r.gatherer = time.AfterFunc(leastGathering, func() {
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		if left := time.Until(r.gatherUntil); left > 0 && !r.closed {
+			r.gatherer.Reset(left)
+		} else {
+			r.endGathering()
+		}
+	})
 	r.settler = time.AfterFunc(settle, func() {
 		r.mu.Lock()
 		defer r.mu.Unlock()
+		r.endGathering()
 		r.settled = true
 		r.schedule()
 	})
 	return r
 }
 
+func (r *Roster) gathering() bool { return !r.gatherUntil.IsZero() }
+
 // Close stops the roster's timers.
 func (r *Roster) Close() {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.closed = true
+	stop(r.gatherer)
 	stop(r.settler)
 	stop(r.feed.timer)
 	stop(r.storm.timer)
@@ -94,7 +118,8 @@ func stop(timer *time.Timer) {
 }
 
 // Join marks a host up. Each success needs one Leave.
-func (r *Roster) Join(member grid.Member) error {
+func (r *Roster) Join(hello originapi.Hello) error {
+	member := hello.Self
 	member.Down = false
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -108,9 +133,18 @@ func (r *Roster) Join(member grid.Member) error {
 	}
 	e.checkIns++
 	stop(e.expiry)
-	if e.Member != member {
-		e.Member, e.Since = member, time.Now()
+	if e.Member == member {
+		return nil
+	}
+	returns := hello.Returning && r.gathering() && e.Addr == ""
+	e.Member, e.Since = member, time.Now()
+	if !returns {
 		r.announce(member.Addr)
+		return nil
+	}
+	r.relist(member.Addr)
+	if lull := time.Now().Add(gatheringLull); lull.After(r.gatherUntil) {
+		r.gatherUntil = lull
 	}
 	return nil
 }

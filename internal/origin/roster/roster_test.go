@@ -5,23 +5,29 @@ import (
 	"encoding/json"
 	"fmt"
 	"reflect"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"swarmboot/internal/origin/originapi"
 	"swarmboot/internal/swarm/grid"
+	"swarmboot/test/must"
 )
 
 // listen returns a function that lets time pass, and returns the updates since its last call.
 func listen(t *testing.T, r *Roster) func(time.Duration) []originapi.Update {
+	return listenAs(t, r, originapi.Hello{})
+}
+
+func listenAs(t *testing.T, r *Roster, hello originapi.Hello) func(time.Duration) []originapi.Update {
 	updates := make(chan originapi.Update, 100)
 	ctx, cancel := context.WithCancel(context.Background())
 	t.Cleanup(func() { cancel(); r.Close() })
 	go func() {
-		_ = r.Listen(ctx, func(line []byte) error {
+		_ = r.Listen(ctx, hello, func(line ...[]byte) error {
 			var update originapi.Update
-			err := json.Unmarshal(line, &update)
+			err := json.Unmarshal(slices.Concat(line...), &update)
 			updates <- update
 			return err
 		})
@@ -48,7 +54,7 @@ func TestLifeOfAHost(t *testing.T) {
 		}
 		host := grid.Member{Addr: "a:1", Rack: "r"}
 		join := func() {
-			if err := r.Join(host); err != nil {
+			if err := r.Join(originapi.Hello{Self: host}); err != nil {
 				t.Fatal(err)
 			}
 		}
@@ -80,7 +86,7 @@ func TestJoinsAreCoalescedAndPrompt(t *testing.T) {
 		updates, told := 0, 0
 		for i := range 1100 {
 			if i < 1000 {
-				if err := r.Join(grid.Member{Addr: fmt.Sprint("h:", i)}); err != nil {
+				if err := r.Join(originapi.Hello{Self: grid.Member{Addr: fmt.Sprint("h:", i)}}); err != nil {
 					t.Fatal(err)
 				}
 			}
@@ -101,7 +107,7 @@ func TestAHostCannotKeepChangingItsSpeed(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		r := New()
 		after := listen(t, r)
-		if err := r.Join(grid.Member{Addr: "a:1"}); err != nil {
+		if err := r.Join(originapi.Hello{Self: grid.Member{Addr: "a:1"}}); err != nil {
 			t.Fatal(err)
 		}
 		after(2 * settle)
@@ -112,6 +118,27 @@ func TestAHostCannotKeepChangingItsSpeed(t *testing.T) {
 		}
 		if changes != 9 {
 			t.Errorf("the hosts heard of %d changes, want eight at once and one a minute", changes)
+		}
+	})
+}
+
+func TestALargeFarmHearsOfMembersSeldomAndOfOrdersAtOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := New()
+		for _, member := range fleet(5000) {
+			must.Pass(t, r.Join(originapi.Hello{Self: member}))
+		}
+		after := listen(t, r)
+		after(2 * settle)
+		updates := 0
+		for _, member := range fleet(100) {
+			r.Leave(member.Addr)
+			updates += len(after(10 * time.Millisecond))
+		}
+		r.Leave(fleet(101)[100].Addr)
+		r.Warm(originapi.WarmOrder{ID: "a"})
+		if last := after(coalesce); updates > 3 || len(last) != 1 || len(last[0].Orders) != 1 {
+			t.Errorf("a second of departures took %d updates, and an order brought %+v", updates, last)
 		}
 	})
 }

@@ -16,7 +16,7 @@ func TestAStormLastsWhileAnyHostIsBusyButAFewCannotHoldTheFarmForEver(t *testing
 		r := New()
 		addr := func(host int) string { return fmt.Sprint("h", host, ":1") }
 		for host := range 5 {
-			must.Pass(t, r.Join(grid.Member{Addr: addr(host)}))
+			must.Pass(t, r.Join(originapi.Hello{Self: grid.Member{Addr: addr(host)}}))
 		}
 		say := func(busy bool, hosts ...int) {
 			for _, host := range hosts {
