@@ -63,6 +63,11 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "Hosts that are slow: {{ $value }}. `swarmboot farm` says why."
+      - alert: SwarmbootKeysDue
+        expr: max by (job) (swarmboot_farm_due_keys) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "Keys that will soon expire: {{ $value }}. `swarmboot farm` names them."
 
       # These need the nodes to be scraped too.
       - alert: SwarmbootNodeProblem

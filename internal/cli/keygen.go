@@ -6,18 +6,43 @@ import (
 	"io"
 	"os"
 	"strings"
+	"time"
 
+	"swarmboot/internal/cli/config"
 	"swarmboot/internal/image/store"
 	"swarmboot/internal/platform/keys"
 )
 
 type keygenCommand struct {
-	Out    string    `required:"" placeholder:"KEYFILE" help:"The file to write. It must not exist."`
-	From   string    `placeholder:"KEYFILE" help:"Start from this key instead of making a new farm."`
-	Role   keys.Role `placeholder:"ROLE" help:"Issue a key for one role only: node, origin, publisher, contributor or reader. Needs --from."`
-	Prefix string    `env:"SWARMBOOT_KEY_PREFIX" config:"table" placeholder:"TEXT" help:"With --role contributor: the key can only add images whose names start with this."`
-	Label  string    `env:"SWARMBOOT_KEY_LABEL" config:"table" placeholder:"TEXT" help:"With --role: say whose key it is. Origins log this with each change that the key makes."`
-	Trust  []string  `placeholder:"KEYFILE" help:"Also trust the farm of this key, while keys are rotated."`
+	Out     string    `required:"" placeholder:"KEYFILE" help:"The file to write. It must not exist."`
+	From    string    `placeholder:"KEYFILE" help:"Start from this key instead of making a new farm."`
+	Role    keys.Role `placeholder:"ROLE" help:"Issue a key for one role only: node, origin, publisher, contributor or reader. Needs --from."`
+	Prefix  string    `env:"SWARMBOOT_KEY_PREFIX" config:"table" placeholder:"TEXT" help:"With --role contributor: the key can only add images whose names start with this."`
+	Label   string    `env:"SWARMBOOT_KEY_LABEL" config:"table" placeholder:"TEXT" help:"With --role: say whose key it is. Origins log this with each change that the key makes, and revoke takes it."`
+	Expires expiry    `env:"SWARMBOOT_KEY_EXPIRES" config:"table" placeholder:"WHEN" help:"With --role: the key stops working after this long, such as 90d or 12h, or at a time, such as 2030-01-31 or 2030-01-31T18:00:00Z."`
+	Trust   []string  `placeholder:"KEYFILE" help:"Also trust the farm of this key, while keys are rotated."`
+}
+
+// expiry is a flag's moment in the future.
+type expiry struct{ at time.Time }
+
+// UnmarshalText takes a duration, a time with its zone, or a date, which means its start in UTC.
+func (e *expiry) UnmarshalText(text []byte) error {
+	var life config.Age
+	at, err := time.Parse(time.RFC3339, string(text))
+	if err != nil {
+		at, err = time.Parse(time.DateOnly, string(text))
+	}
+	if life.UnmarshalText(text) == nil {
+		at, err = time.Now().Add(time.Duration(life)), nil
+	}
+	if err != nil {
+		return fmt.Errorf("%.40q is neither a duration above 0, such as 90d or 12h, nor a time, such as 2030-01-31 or 2030-01-31T18:00:00Z", text)
+	} else if at.Before(time.Now()) {
+		return fmt.Errorf("%s has passed", text)
+	}
+	e.at = at.UTC().Round(time.Second)
+	return nil
 }
 
 func (c *keygenCommand) Validate() error {
@@ -25,7 +50,7 @@ func (c *keygenCommand) Validate() error {
 	case c.holder() == keys.Holder{}:
 		return nil
 	case c.Role == "":
-		return errors.New("--label and --prefix need --role")
+		return errors.New("--label, --prefix and --expires need --role")
 	case c.From == "":
 		return errors.New("--role needs --from, the farm's key")
 	case c.Prefix != "" && store.CheckName(c.Prefix) != nil:
@@ -35,7 +60,7 @@ func (c *keygenCommand) Validate() error {
 }
 
 func (c *keygenCommand) holder() keys.Holder {
-	return keys.Holder{Role: c.Role, Label: c.Label, Prefix: c.Prefix}
+	return keys.Holder{Role: c.Role, Label: c.Label, Prefix: c.Prefix, Expires: c.Expires.at}
 }
 
 func (c *keygenCommand) Run(e *env) error {
@@ -72,7 +97,11 @@ func (c *keygenCommand) Run(e *env) error {
 		if info.Prefix != "" {
 			kind += " (for " + info.Prefix + "*)"
 		}
-		fmt.Fprintf(w, "%s: %s of farm %s, trusting %s\n", c.Out, kind, info.Farm, strings.Join(info.Trusts, " and "))
+		fmt.Fprintf(w, "%s: %s of farm %s, trusting %s", c.Out, kind, info.Farm, strings.Join(info.Trusts, " and "))
+		if !info.Expires.IsZero() {
+			fmt.Fprint(w, ", good until ", info.Expires.Format(time.RFC3339))
+		}
+		fmt.Fprintln(w)
 	})
 }
 

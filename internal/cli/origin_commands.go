@@ -2,6 +2,7 @@ package cli
 
 type originCommands struct {
 	Keygen  keygenCommand  `cmd:"" help:"Make a farm's key, or a narrower key from it."`
+	Revoke  revokeCommand  `cmd:"" help:"Shut a key out of the whole farm, for good. It needs the farm's key."`
 	Origin  originCommand  `cmd:"" help:"Serve a store of images, and the roster of hosts."`
 	Witness witnessCommand `cmd:"" help:"Vote with two origins, so that changes go on while one is down. It holds no images."`
 	Farm    farmCommand    `cmd:"" help:"Show hosts that are missing or slow, and each image's slowest boots."`

@@ -30,6 +30,7 @@ func (c *statusCommand) Run(e *env) error {
 		if s.Mbit > 0 {
 			fmt.Fprintf(table, "link\tmeasured at %d Mb/s, so it serves %.1f%% of its rack's pieces\n", s.Mbit, 100*s.Share)
 		}
+		fmt.Fprintf(table, "key\t%s\n", s.Key)
 		if s.Drain != "" {
 			fmt.Fprintf(table, "state\t%s\n", s.Drain)
 		}

@@ -50,6 +50,9 @@ func nodeMetrics(m *metrics, s nodeapi.Status) {
 	m.counter("node_cache_damaged_total", "Cached pieces or records that failed a check.", s.Cache.Damaged)
 	m.counter("node_cache_evicted_total", "Pieces removed to make room.", s.Cache.Evicted)
 	m.counter("node_cache_write_errors_total", "Failed writes and syncs of the cache.", s.Cache.WriteErrors)
+	if !s.Key.Expires.IsZero() {
+		m.gauge("node_key_expiry_timestamp_seconds", "When the node's key expires.", s.Key.Expires.Unix())
+	}
 	var overlays int64
 	var waiting int
 	var longest time.Duration

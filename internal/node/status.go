@@ -33,6 +33,7 @@ func (n *Node) Status(ctx context.Context) (nodeapi.Status, error) {
 			status.Members++
 		}
 	}
+	status.Key = n.config.Keys.Standing()
 	var diskProblem, err error
 	status.FreeBytes, diskProblem = n.dataDisk.State()
 	status.FailedWrites, status.Problems = n.reads.failedWrites.Load(), []string{}
@@ -75,6 +76,7 @@ func (n *Node) report() originapi.Report {
 		Started: n.started, FromPeers: stats.FromPeers, FromOrigins: stats.FromOrigins, Sent: stats.Sent,
 		Reads: n.reads.load(), Suspects: stats.Suspects, FailedWrites: n.reads.failedWrites.Load(), Pause: n.pauses.Last(),
 	}
+	report.KeyStanding, report.Revoked = n.config.Keys.Standing(), n.config.Keys.RevocationSum()
 	report.SlowRead, report.Failed = n.reads.lastSlow.load(), n.reads.lastFailed.load()
 	_, diskProblem := n.dataDisk.State()
 	if problem := cmp.Or(diskProblem, n.config.Keys.Problem()); problem != nil {

@@ -30,6 +30,7 @@ type condition struct {
 	wrongKey      health.Lately
 	unreadable    health.Lately            // a piece
 	witnesses     atomic.Pointer[[]string] // their problems
+	dueKeys       sync.Map                 // a []string for each witness's address, and for the hosts under ""
 	others        atomic.Pointer[[]dashboard.Origin]
 }
 
@@ -84,6 +85,7 @@ func (o *Origin) askOthers() error {
 			others = append(others, member)
 			continue
 		}
+		o.condition.dueKeys.Store(member.Addr, member.DueKeys)
 		if mismatch := member.Key.Mismatch(o.peers.ring.Trust()); member.Up && mismatch != "" {
 			member.Problems = append(member.Problems, mismatch)
 		}
@@ -112,7 +114,7 @@ func (o *Origin) Health() dashboard.Health {
 	free, problem := o.condition.disk.State()
 	h := dashboard.Health{Key: o.peers.ring.Trust(), FreeBytes: free, StoreBytes: o.condition.storeBytes.Load(), Lacking: int(o.condition.lackingSpared.Load())}
 	for _, err := range []error{problem, o.condition.unreadable.Err(), o.condition.wrongKey.Err(), o.estranged(),
-		o.farm.Status().Problem, o.catalog.CheckHistory(), o.peers.ring.Problem()} {
+		o.farm.Status().Problem, o.catalog.CheckHistory(), o.peers.ring.Problem(), o.keyBook.problem()} {
 		if err != nil {
 			h.Problems = append(h.Problems, err.Error())
 		}
@@ -120,6 +122,7 @@ func (o *Origin) Health() dashboard.Health {
 	if !o.witness { // or two would repeat each other
 		h.Problems = append(h.Problems, *o.condition.witnesses.Load()...)
 	}
+	h.DueKeys = o.dueKeys()
 	o.scrubbed.describe(&h)
 	return h
 }

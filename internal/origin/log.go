@@ -73,7 +73,7 @@ func (o *Origin) join(config Config) error {
 	o.peers.listed = slices.Compact(slices.Sorted(slices.Values(slices.Concat(config.Peers, seed.Peers()))))
 	o.farm.Council, err = council.Open(council.Config{
 		Peers: o.peers.listed, FS: sharedFiles{o.disk}, Dir: config.Store, WithRoom: o.withRoom, Log: o.log,
-		Machine: machine{o.catalog, &o.farm}, Seed: func() []byte { return encoded }, Found: catalog.Found, Call: o.peers.callCouncil,
+		Machine: machine{o.catalog, &o.farm}, Seed: func() []byte { return encoded }, Found: catalog.Found, Call: o.callCouncil,
 	})
 	if err == nil {
 		o.farm.run = o.farm.Status().Run

@@ -1,7 +1,6 @@
 package origin
 
 import (
-	"context"
 	"maps"
 	"slices"
 	"sync"
@@ -32,10 +31,6 @@ func (p *peers) client(to route) *originapi.Client {
 		client, _ = p.clients.LoadOrStore(to, originapi.NewPeer(to.addr, p.ring)) // an unused client needs no Close
 	}
 	return client.(*originapi.Client)
-}
-
-func (p *peers) callCouncil(ctx context.Context, addr string, message []byte) ([]byte, error) {
-	return p.control(addr).Council(ctx, message)
 }
 
 func (p *peers) close() {

@@ -30,6 +30,8 @@ func (o *Origin) routes() http.Handler {
 	member(originapi.PathConfirm, answer(o.confirmForPeer), keys.Origin)
 	member(originapi.PathIdentify, o.unlessHung(answer(o.identify)), everyone...)
 	member(originapi.PathWatch, answer(o.giveView), everyone...)
+	member(originapi.PathRevocations, answer(o.exchangeRevocations), everyone...)
+	member(originapi.PathKeyUse, answer(o.describeKeyUse), everyone...)
 	route(originapi.PathCheckIn, o.checkIn, keys.Node)
 	route(originapi.PathResolve, answer(o.resolve), everyone...)
 	route(originapi.PathAwait, o.await, keys.Node)
@@ -111,6 +113,7 @@ func (o *Origin) guard(h handler, roles []keys.Role) http.HandlerFunc {
 			err = retry.Later(errors.New("the origin is stopping"))
 		default:
 			defer o.tasks.Done()
+			o.keyBook.see(from.Holder)
 			err = h(w, r.WithContext(context.WithValue(r.Context(), callerKey{}, from)))
 		}
 		if err != nil {

@@ -10,6 +10,7 @@ import (
 	"swarmboot/internal/image/piece"
 	"swarmboot/internal/node/clients"
 	"swarmboot/internal/origin/originapi"
+	"swarmboot/internal/platform/keys"
 	"swarmboot/internal/swarm/cache"
 	"swarmboot/internal/swarm/grid"
 	"swarmboot/internal/swarm/sched"
@@ -65,7 +66,8 @@ type Status struct {
 	FailedWrites   int64           `json:"failed_writes"`
 	FreeBytes      int64           `json:"free_bytes"`  // on the data folder's disk
 	GuestBytes     int64           `json:"guest_bytes"` // left for guests' writes, with what the cache would give up
-	Problems       []string        `json:"problems"`    // why the host should get no new VM
+	Key            keys.Standing   `json:"key"`
+	Problems       []string        `json:"problems"` // why the host should get no new VM
 }
 
 // Owner is who may open a disk's socket. An ID of -1 is left as it is.

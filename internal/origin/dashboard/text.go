@@ -29,6 +29,9 @@ func (f Farm) WriteText(w io.Writer) {
 	if f.Health.Key.Also != "" {
 		fmt.Fprintf(table, "keys: being rotated; %s has one of %s\n", f.SeenFrom, plain(f.Health.Key.String()))
 	}
+	for _, key := range f.dueKeys() {
+		fmt.Fprintf(table, "key: %s\n", plain(key))
+	}
 	fmt.Fprintln(table, "\nORIGIN\tHOSTS\tSENT\tDISTINCT\tSTORE\tUNCHECKED\tFREE\tSTATE")
 	for _, o := range f.Origins {
 		if o.Up {

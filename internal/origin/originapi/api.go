@@ -115,6 +115,8 @@ type Update struct {
 	Settled bool `json:"settled,omitempty"`
 	// Storm means that guests are booting, so placement waits on every host.
 	Storm bool `json:"storm,omitempty"`
+	// Revoked is the sum of the origin's revocations. A host that has another exchanges revocations with it.
+	Revoked string `json:"revoked,omitempty"`
 	// Images join the list of the newest, and the names in Unlisted leave it.
 	Images   []store.Record `json:"images,omitempty"`
 	Unlisted []string       `json:"unlisted,omitempty"`
@@ -146,6 +148,9 @@ type Report struct {
 	Pause        health.Pause `json:"pause,omitzero"`    // the node's last
 	Awaited      []string     `json:"awaited,omitempty"` // those asked for the piece that a slow read has longest waited for
 	Key          keys.Trust   `json:"key,omitzero"`      // of the key in use
+	// KeyStanding is also of the key in use, and Revoked is the sum of the revocations that the host has.
+	KeyStanding keys.Standing `json:"key_standing,omitzero"`
+	Revoked     string        `json:"revoked,omitempty"`
 	// Busy means that its guests are booting, or waiting for pieces.
 	Busy bool `json:"busy,omitempty"`
 	// Detached has the last figures of detached VMs, the oldest first. Follow leaves out those that an origin has heard.

@@ -45,6 +45,8 @@ type Follower struct {
 	OnOrder func(WarmOrder)
 	// OnPreview likewise receives each Preview.
 	OnPreview func(Preview)
+	// OnRevocation is called, perhaps concurrently, when the client's ring has learned of a revoked key.
+	OnRevocation func()
 	// OnStorm hears when a storm begins and ends.
 	OnStorm func(on bool)
 	// OnAsk answers an origin, perhaps concurrently. ctx ends with the check-in.
@@ -198,6 +200,7 @@ func (f *following) checkIn(ctx context.Context, origin string, returning bool, 
 		defer pulses.Close()
 		f.sendPulses(ctx, json.NewEncoder(pulses), hello.Caller.ID, told, f.client.reportDue(origin), replies)
 	})
+	var tried revocationSums
 	for {
 		var update Update
 		if err := messages.Next(&update); err != nil {
@@ -209,6 +212,9 @@ func (f *following) checkIn(ctx context.Context, origin string, returning bool, 
 		}
 		if update.Kept != nil {
 			update.Members = append(update.Members, update.Kept.Pick(roster)...)
+		}
+		if err := f.matchRevocations(ctx, origin, update.Revoked, &tried); err != nil {
+			return err
 		}
 		f.storms.set(origin, update.Storm, f.OnStorm)
 		if err := ledger.Keep(update.Receipt); err != nil {

@@ -63,6 +63,7 @@ type Roster struct {
 	images      []store.Record // the newest
 	trash       []string
 	receipt     catalog.Receipt
+	revoked     string  // the sum of the origin's revocations
 	orders      []order // the latest asked last
 	storm       storm
 	closed      bool

@@ -9,34 +9,61 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"swarmboot/internal/platform/lazy"
 )
 
 // Holder is what a farm has signed about a key.
 type Holder struct {
-	Role   Role   `json:"role,omitempty"`   // empty for the farm's own key
-	Label  string `json:"label,omitempty"`  // whose it is, for the logs
-	Prefix string `json:"prefix,omitempty"` // a contributor's: how the names that it adds must start
+	Role    Role      `json:"role,omitempty"`   // empty for the farm's own key
+	Label   string    `json:"label,omitempty"`  // whose it is, for the logs
+	Prefix  string    `json:"prefix,omitempty"` // a contributor's: how the names that it adds must start
+	Expires time.Time `json:"expires,omitzero"` // in whole seconds; zero for never
 }
 
-var validLabel = lazy.Regexp(`^[A-Za-z0-9._+@-]{0,64}$`)
+const (
+	// farmLabel is on the certificates with which the farm's own key acts. No issued key can have it, so no revocation shuts that key out.
+	farmLabel = "(farm)"
+	// unlabelled and a role make the name of a key with no label.
+	unlabelled = "unlabelled-"
+)
+
+var validLabel = lazy.Regexp(`^[A-Za-z0-9._+@-]{1,64}$`)
 
 // Check refuses what no key can be.
 func (h Holder) Check() error {
 	switch {
-	case h.Role != Contributor && h.Role != Reader && !slices.Contains(roles, h.Role):
+	case !h.Role.valid():
 		return fmt.Errorf("unknown role %q: want node, origin, publisher, contributor or reader", h.Role)
 	case (h.Role == Contributor) != (h.Prefix != ""):
 		return errors.New("a contributor's key needs a prefix, and no other takes one")
-	case !validLabel().MatchString(h.Label):
-		return fmt.Errorf("%.80q is not a label: use up to 64 letters, digits and . _ + - @", h.Label)
+	case h.Label != "":
+		return CheckName(h.Label)
 	}
 	return nil
 }
 
-// String names the key in a log.
-func (h Holder) String() string { return cmp.Or(h.Label, "unlabelled-"+string(h.Role)) }
+func (r Role) valid() bool { return r == Contributor || r == Reader || slices.Contains(roles, r) }
+
+// CheckName refuses what no issued key can be called.
+func CheckName(name string) error {
+	if name == farmLabel {
+		return errors.New(farmLabel + " stands for the farm's own key, which only a rotation replaces")
+	} else if !validLabel().MatchString(name) {
+		return fmt.Errorf("%.80q is not a label: use up to 64 letters, digits and . _ + - @", name)
+	}
+	return nil
+}
+
+// IsLabel reports whether a key's name is one that a person chose.
+func IsLabel(name string) bool {
+	role, cut := strings.CutPrefix(name, unlabelled)
+	return name != "" && name != farmLabel && (!cut || !Role(role).valid())
+}
+
+// String names the key in a log, and in a revocation.
+func (h Holder) String() string { return cmp.Or(h.Label, unlabelled+string(h.Role)) }
 
 // MayAdd fails if a name is outside the key's prefix.
 func (h Holder) MayAdd(name string) error {
@@ -47,8 +74,13 @@ func (h Holder) MayAdd(name string) error {
 }
 
 // derivation differs for any two holders, so that no key's secret fits another's certificate. A label has no space.
+// Certificates are public, so without the expiry in it an expired key could borrow its successor's.
 func (h Holder) derivation() string {
-	return strings.TrimRight("swarmboot role "+string(h.Role)+" "+h.Label+" "+h.Prefix, " ")
+	text := "swarmboot role " + string(h.Role) + " " + h.Label + " " + h.Prefix
+	if !h.Expires.IsZero() {
+		text += fmt.Sprint(" ", h.Expires.Unix())
+	}
+	return strings.TrimRight(text, " ")
 }
 
 func (h Holder) subject() pkix.Name {
@@ -57,7 +89,11 @@ func (h Holder) subject() pkix.Name {
 
 func holderOf(cert *x509.Certificate) Holder {
 	name := cert.Subject
-	return Holder{Role(name.CommonName), strings.Join(name.OrganizationalUnit, " "), strings.Join(name.Organization, " ")}
+	holder := Holder{Role: Role(name.CommonName), Label: strings.Join(name.OrganizationalUnit, " "), Prefix: strings.Join(name.Organization, " ")}
+	if cert.NotAfter.Before(never) {
+		holder.Expires = cert.NotAfter
+	}
+	return holder
 }
 
 // Peer is the verified holder of a connection's other side, or zero before the handshake.

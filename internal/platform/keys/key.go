@@ -1,7 +1,7 @@
 // Package keys holds a farm's key files and makes TLS 1.3 configurations from them.
 //
 // A farm is an Ed25519 key. It signs one certificate for each holder, and a peer is whatever
-// role a trusted farm has signed for it. Host names and clocks play no part.
+// role a trusted farm has signed for it, until that farm revokes it. Host names play no part, and clocks only for keys that expire.
 package keys
 
 import (
@@ -12,7 +12,6 @@ import (
 	"crypto/tls"
 	"crypto/x509"
 	"crypto/x509/pkix"
-	"encoding/asn1"
 	"encoding/hex"
 	"encoding/json"
 	"errors"
@@ -59,11 +58,13 @@ type keyFile struct {
 	AlsoTrusts  [][]byte `json:"also_trusts,omitempty"` // other farms' public keys
 }
 
-// key is a checked keyFile. It never changes.
+// key is a checked keyFile, and the revocations that are known. It never changes.
 type key struct {
-	file  keyFile
-	certs map[Role]*tls.Certificate
-	// issuers only names the trusted farms to clients; verify decides.
+	file          keyFile
+	certs         map[Role]*tls.Certificate
+	revoked       map[keyID]Revocation
+	revocationSum string
+	// issuers only names the trusted farms and the revoked keys to clients; verify decides.
 	issuers *x509.CertPool
 }
 
@@ -87,18 +88,12 @@ func parse(data []byte) (*key, error) {
 
 func open(file keyFile) (*key, error) {
 	damaged := errors.New("the key file is damaged")
-	k := &key{file: file, certs: map[Role]*tls.Certificate{}, issuers: x509.NewCertPool()}
+	k := &key{file: file, certs: map[Role]*tls.Certificate{}}
 	wrongSize := func(farm []byte) bool { return len(farm) != ed25519.PublicKeySize }
 	if len(file.Secret) != ed25519.SeedSize || slices.ContainsFunc(k.trusted(), wrongSize) {
 		return nil, damaged
 	}
-	for _, farm := range k.trusted() {
-		name, err := asn1.Marshal(issuerName(farm).ToRDNSequence())
-		if err != nil {
-			return nil, err
-		}
-		k.issuers.AddCert(&x509.Certificate{Raw: name, RawSubject: name})
-	}
+	k = k.refusing(nil)
 	secret := ed25519.NewKeyFromSeed(file.Secret)
 	public := secret.Public().(ed25519.PublicKey)
 	if file.Certificate != nil {
@@ -113,7 +108,7 @@ func open(file keyFile) (*key, error) {
 		return nil, damaged
 	}
 	for _, role := range roles {
-		cert, err := certify(secret, Holder{Role: role})
+		cert, err := certify(secret, Holder{Role: role, Label: farmLabel})
 		if err != nil {
 			return nil, err
 		}
@@ -122,7 +117,7 @@ func open(file keyFile) (*key, error) {
 	return k, nil
 }
 
-// certify derives a holder's key from the farm's and signs it. The result is the same every time.
+// certify derives a holder's key from the farm's and signs it. For a key that never expires, the result is the same every time.
 func certify(farm ed25519.PrivateKey, holder Holder) (*tls.Certificate, error) {
 	seed, err := hkdf.Key(sha256.New, farm.Seed(), nil, holder.derivation(), ed25519.SeedSize)
 	if err != nil {
@@ -133,7 +128,10 @@ func certify(farm ed25519.PrivateKey, holder Holder) (*tls.Certificate, error) {
 		SerialNumber: big.NewInt(1),
 		Subject:      holder.subject(),
 		NotBefore:    time.Unix(0, 0),
-		NotAfter:     time.Date(9999, 12, 31, 23, 59, 59, 0, time.UTC), // X.509's "never"
+		NotAfter:     never,
+	}
+	if !holder.Expires.IsZero() {
+		template.NotBefore, template.NotAfter = time.Now(), holder.Expires
 	}
 	issuer := &x509.Certificate{Subject: issuerName(farm.Public().(ed25519.PublicKey))}
 	raw, err := x509.CreateCertificate(nil, template, issuer, secret.Public(), farm)
@@ -146,16 +144,25 @@ func certify(farm ed25519.PrivateKey, holder Holder) (*tls.Certificate, error) {
 
 func (k *key) trusted() [][]byte { return append([][]byte{k.file.Farm}, k.file.AlsoTrusts...) }
 
+func (k *key) trusts(farm []byte) bool {
+	return slices.ContainsFunc(k.trusted(), func(trusted []byte) bool { return bytes.Equal(trusted, farm) })
+}
+
 func (k *key) isFarm() bool { return k.file.Certificate == nil }
 
 func (k *key) holder() Holder {
 	if k.isFarm() {
 		return Holder{}
 	}
+	return holderOf(k.anyCert())
+}
+
+// anyCert returns one of the key's certificates, which differ only in their roles.
+func (k *key) anyCert() *x509.Certificate {
 	for _, cert := range k.certs {
-		return holderOf(cert.Leaf)
+		return cert.Leaf
 	}
-	return Holder{}
+	return nil
 }
 
 func (k *key) can(role Role) error {

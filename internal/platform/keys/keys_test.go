@@ -74,7 +74,9 @@ func TestRoles(t *testing.T) {
 
 func TestALimitedKeyCannotPassForAnother(t *testing.T) {
 	farm := must.Get(Generate())
-	holders := []Holder{{Role: Publisher}, {Publisher, "ci", ""}, {Contributor, "", "ci"}, {Contributor, "ci", "failed-"}, {Contributor, "ci", "f"}}
+	holders := []Holder{{Role: Publisher}, {Role: Publisher, Label: "ci"}, {Role: Contributor, Prefix: "ci"},
+		{Role: Contributor, Label: "ci", Prefix: "failed-"}, {Role: Contributor, Label: "ci", Prefix: "f"},
+		{Role: Publisher, Label: "ci", Expires: time.Unix(4e9, 0).UTC()}, {Role: Publisher, Label: "ci", Expires: time.Unix(5e9, 0).UTC()}}
 	var files []keyFile
 	for _, holder := range holders {
 		path := filepath.Join(t.TempDir(), "key")
@@ -91,7 +93,7 @@ func TestALimitedKeyCannotPassForAnother(t *testing.T) {
 		}
 		files = append(files, ring.key.file)
 	}
-	for _, holder := range []Holder{{Role: Contributor}, {Publisher, "", "failed-"}, {Publisher, "two\nlines", ""}} {
+	for _, holder := range []Holder{{Role: Contributor}, {Role: Publisher, Prefix: "failed-"}, {Role: Publisher, Label: "two\nlines"}, {Role: Node, Label: farmLabel}} {
 		if _, err := farm.IssueTo(holder); err == nil {
 			t.Errorf("%#v was issued", holder)
 		}

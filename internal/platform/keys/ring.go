@@ -34,6 +34,7 @@ type Ring struct {
 	checked  time.Time
 	unusable error         // why the file is not the key in use
 	inUse    map[Role]bool // a changed file must still allow these
+	warnedOf Standing
 
 	watching watchList
 }
@@ -67,7 +68,9 @@ func Load(path string) (*Ring, error) {
 	if err != nil {
 		return nil, fmt.Errorf("%w: %s: %w", ErrNoKey, path, err)
 	}
-	return &Ring{path: path, key: k, data: data, checked: time.Now(), inUse: map[Role]bool{}}, nil
+	r := &Ring{path: path, key: k, data: data, checked: time.Now(), inUse: map[Role]bool{}}
+	r.warnIfDue()
+	return r, nil
 }
 
 func readFile(path string) ([]byte, error) {
@@ -86,6 +89,7 @@ func (r *Ring) current() *key {
 	if r.path != "" && time.Since(r.checked) >= reloadPeriod {
 		r.checked = time.Now()
 		r.follow()
+		r.warnIfDue()
 	}
 	return r.key
 }
@@ -106,9 +110,12 @@ func (r *Ring) follow() {
 	}
 }
 
-// Problem says why the key in use is not the one in the file, if so.
+// Problem says why the key in use is void, or is not the one in the file, if so.
 func (r *Ring) Problem() error {
-	r.current()
+	k := r.current()
+	if err := k.checkLive(k.file.Farm, k.anyCert()); err != nil {
+		return fmt.Errorf("its key %w", err)
+	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	return r.unusable
@@ -124,7 +131,7 @@ func (r *Ring) use(data []byte) error {
 			return err
 		}
 	}
-	r.key = k
+	r.key = k.refusing(r.key.revoked)
 	return nil
 }
 

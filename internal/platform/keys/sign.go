@@ -4,6 +4,7 @@ import (
 	"crypto/ed25519"
 	"crypto/x509"
 	"encoding/base64"
+	"errors"
 	"slices"
 )
 
@@ -17,12 +18,16 @@ func (r *Ring) Sign(as Role, message []byte) string {
 	return base64.StdEncoding.EncodeToString(slices.Concat(ed25519.Sign(cert.PrivateKey.(ed25519.PrivateKey), message), cert.Leaf.Raw))
 }
 
-// Signed reports whether a key of a trusted farm has signed a message in a role.
+// Signed reports whether a key of a trusted farm has signed a message in a role. A revoked key's signatures are void, since a thief
+// may have made them. An expired key's stand.
 func (r *Ring) Signed(as Role, message []byte, signature string) bool {
 	raw, err := base64.StdEncoding.DecodeString(signature)
 	if err != nil || len(raw) < ed25519.SignatureSize {
 		return false
 	}
 	cert, err := x509.ParseCertificate(raw[ed25519.SignatureSize:])
-	return err == nil && r.current().verify(cert, as) == nil && cert.CheckSignature(x509.PureEd25519, message, raw[:ed25519.SignatureSize]) == nil
+	if err == nil {
+		err = r.current().verify(cert, as)
+	}
+	return (err == nil || errors.Is(err, errExpired)) && cert.CheckSignature(x509.PureEd25519, message, raw[:ed25519.SignatureSize]) == nil
 }

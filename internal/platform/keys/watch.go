@@ -12,16 +12,17 @@ import (
 // watchList holds connections weakly, so their owners need not say when they end.
 type watchList struct {
 	mu    sync.Mutex
-	conns map[weak.Pointer[tls.Conn]]*watched
+	conns map[weak.Pointer[tls.Conn]]*watched // nil unless keepWatching is due
 }
 
 type watched struct {
 	peer      *x509.Certificate
-	trustedBy *key // the last key that it was checked against
+	signer    []byte // the peer's farm, once its signature has been checked
+	trustedBy *key   // the last key that it was checked against
 }
 
-// Watch closes a connection, whose handshake is complete, within two seconds of a change to the
-// key file that drops the other side's farm.
+// Watch closes a connection, whose handshake is complete, once the other side's key is revoked. It also does so within two seconds
+// of that key's expiry, or of a change to the key file that drops its farm.
 func (r *Ring) Watch(conn *tls.Conn) {
 	if r.path == "" {
 		return
@@ -31,20 +32,30 @@ func (r *Ring) Watch(conn *tls.Conn) {
 	defer r.watching.mu.Unlock()
 	if r.watching.conns == nil {
 		r.watching.conns = map[weak.Pointer[tls.Conn]]*watched{}
-		time.AfterFunc(reloadPeriod, r.closeUntrusted)
+		time.AfterFunc(reloadPeriod, r.keepWatching)
 	}
 	r.watching.conns[weak.Make(conn)] = entry
 }
 
-// closeUntrusted repeats for as long as there is a connection to watch.
+// keepWatching repeats for as long as there is a connection to watch.
+func (r *Ring) keepWatching() {
+	r.closeUntrusted()
+	r.watching.mu.Lock()
+	defer r.watching.mu.Unlock()
+	if len(r.watching.conns) == 0 {
+		r.watching.conns = nil
+	} else {
+		time.AfterFunc(reloadPeriod, r.keepWatching)
+	}
+}
+
 func (r *Ring) closeUntrusted() {
 	k, closed := r.current(), 0
 	r.watching.mu.Lock()
 	defer r.watching.mu.Unlock()
 	for pointer, entry := range r.watching.conns {
 		conn := pointer.Value()
-		if conn != nil && (entry.trustedBy == k || k.verify(entry.peer, "") == nil) {
-			entry.trustedBy = k
+		if conn != nil && entry.passes(k) {
 			continue
 		}
 		if conn != nil && conn.NetConn().Close() == nil { // a farewell alert could block
@@ -53,11 +64,18 @@ func (r *Ring) closeUntrusted() {
 		delete(r.watching.conns, pointer)
 	}
 	if closed > 0 {
-		slog.Info("closed the connections of a farm that the key no longer trusts", "file", r.path, "connections", closed)
+		slog.Info("closed the connections of keys that are revoked, expired, or of a farm that the key no longer trusts", "file", r.path, "connections", closed)
 	}
-	if len(r.watching.conns) == 0 {
-		r.watching.conns = nil
-	} else {
-		time.AfterFunc(reloadPeriod, r.closeUntrusted)
+}
+
+// passes checks the peer's signature only once, since an origin has thousands of connections.
+func (w *watched) passes(k *key) bool {
+	if w.trustedBy == k {
+		return !expired(w.peer)
 	}
+	if w.signer == nil {
+		w.signer = k.signerOf(w.peer)
+	}
+	w.trustedBy = k
+	return k.trusts(w.signer) && k.checkLive(w.signer, w.peer) == nil
 }

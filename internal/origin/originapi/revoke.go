@@ -1,0 +1,223 @@
+package originapi
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"swarmboot/internal/platform/keys"
+	"swarmboot/internal/platform/retry"
+)
+
+// The paths by which revocations spread. Witnesses serve them too.
+const (
+	PathRevocations = "/revocations" // RevocationOffer -> every keys.Revocation that the member has, or none if the sums then agree
+	PathKeyUse      = "/keyuse"      // a key's name -> KeyUse
+)
+
+const (
+	// revokePatience is how long Revoke waits for members and hosts to confirm.
+	revokePatience = 5 * time.Second
+	revokePause    = 25 * time.Millisecond
+)
+
+// RevocationOffer is one side of an exchange, after which both sides have the union.
+type RevocationOffer struct {
+	Sum         string            `json:"sum,omitempty"` // the caller's keys.Ring.RevocationSum
+	Revocations []keys.Revocation `json:"revocations,omitempty"`
+}
+
+// KeyUse is what one member knows about the keys of one name.
+type KeyUse struct {
+	Self        string            `json:"self,omitempty"` // its address among the members
+	Members     []string          `json:"members"`        // the others
+	Key         string            `json:"key"`            // the name of its own
+	Farms       []string          `json:"farms"`          // that it trusts
+	Seen        []string          `json:"seen"`           // the labels that have called it
+	Revocations []keys.Revocation `json:"revocations"`    // those that are on its disk
+	Hosts       int               `json:"hosts"`          // that are checked in
+	Users       []string          `json:"users"`          // those of them that have such a key
+	Unaware     []string          `json:"unaware"`        // those of the rest that have yet to confirm its revocations
+}
+
+func (u KeyUse) saved(v keys.Revocation) bool {
+	return slices.ContainsFunc(u.Revocations, func(other keys.Revocation) bool { return slices.Equal(other.Signature, v.Signature) })
+}
+
+// exchangeRevocations offers a member some revocations, and reports whether the client's ring has learned any in return.
+func (c *Client) exchangeRevocations(ctx context.Context, member string, offered []keys.Revocation) (learned bool, err error) {
+	theirs, err := call[[]keys.Revocation](ctx, c, member, PathRevocations, RevocationOffer{c.ring.RevocationSum(), offered})
+	return c.ring.Learn(theirs), err
+}
+
+// PullRevocations learns those of the client's only member, and reports whether any was new.
+func (c *Client) PullRevocations(ctx context.Context) (learned bool, err error) {
+	return c.exchangeRevocations(ctx, c.origins[0], nil)
+}
+
+// revocationSums are a host's and an origin's.
+type revocationSums struct{ host, origin string }
+
+// matchRevocations exchanges revocations with an origin that has announced another sum than the host's. In the middle of a rotation
+// they may differ for good, so the pair that was last tried is not tried again.
+func (f *following) matchRevocations(ctx context.Context, origin, announced string, tried *revocationSums) error {
+	ring := f.client.ring
+	sums := revocationSums{ring.RevocationSum(), announced}
+	if sums.host == sums.origin || sums == *tried {
+		return nil
+	}
+	*tried = sums
+	ctx, cancel := briefly(ctx, origin)
+	defer cancel()
+	learned, err := f.client.exchangeRevocations(ctx, origin, ring.Revocations())
+	if learned && f.OnRevocation != nil {
+		f.OnRevocation()
+	}
+	return err
+}
+
+// Revoked is how far a revocation has spread.
+type Revoked struct {
+	Label   string   `json:"label"`
+	Members []string `json:"members"`  // the origins and witnesses that refuse the key, and have saved that
+	Hosts   int      `json:"hosts"`    // that have confirmed it
+	ShutOut []string `json:"shut_out"` // the hosts and members that were using the key
+	// Unconfirmed has the other members, and the hosts that are checked in and have not answered.
+	Unconfirmed []string `json:"unconfirmed"`
+}
+
+// Revoke gives a revocation to every member that answers, and waits for them and their hosts. It needs no majority: one member that
+// saves it passes it on to the rest. Without force, it refuses what is probably a mistake.
+func (c *Client) Revoke(ctx context.Context, name string, force bool) (Revoked, error) {
+	v, err := c.ring.Revoke(name)
+	if err != nil {
+		return Revoked{}, err
+	}
+	members, before, err := c.surveyKeys(ctx, v.Name)
+	if err != nil {
+		return Revoked{}, err
+	} else if err := before.permit(v, force); err != nil {
+		return Revoked{}, fmt.Errorf("%w: %w", ErrRefused, err)
+	}
+	after, err := withEach(members, func(member string) (KeyUse, error) { return c.deliver(ctx, member, v) })
+	if len(after) == 0 {
+		return Revoked{}, retry.Later(fmt.Errorf("%w, and the same command settles it: %s", ErrUnknown, err.Error()))
+	}
+	done := Revoked{Label: v.Name, Members: slices.Sorted(maps.Keys(after))}
+	done.ShutOut = append(before.union(func(u KeyUse) []string { return u.Users }), before.membersUsing(v.Name)...)
+	done.Unconfirmed = keySurvey(after).union(func(u KeyUse) []string { return u.Unaware })
+	for _, member := range members.origins {
+		use, confirmed := after[member]
+		done.Hosts = max(done.Hosts, use.Hosts-len(use.Users)-len(use.Unaware))
+		if !confirmed {
+			done.Unconfirmed = append(done.Unconfirmed, member)
+		}
+	}
+	return done, nil
+}
+
+// deliver fails unless a member saves a revocation in time. It returns early once the member's hosts have all confirmed.
+func (c *Client) deliver(ctx context.Context, member string, v keys.Revocation) (last KeyUse, _ error) {
+	ctx, cancel := context.WithTimeout(ctx, revokePatience)
+	defer cancel()
+	for {
+		_, offerErr := call[[]keys.Revocation](ctx, c, member, PathRevocations, RevocationOffer{Revocations: []keys.Revocation{v}})
+		use, err := call[KeyUse](ctx, c, member, PathKeyUse, v.Name)
+		if err == nil {
+			last = use
+		}
+		if (!last.saved(v) || len(last.Unaware) > 0) && retry.Sleep(ctx, revokePause) {
+			continue
+		} else if !last.saved(v) {
+			return last, errors.Join(fmt.Errorf("%s has not saved the revocation", member), offerErr)
+		}
+		return last, nil
+	}
+}
+
+// RevokedNames lists the names that any member refuses.
+func (c *Client) RevokedNames(ctx context.Context) ([]string, error) {
+	_, survey, err := c.surveyKeys(ctx, "")
+	return survey.union(KeyUse.revokedNames), err
+}
+
+func (u KeyUse) revokedNames() (names []string) {
+	for _, v := range u.Revocations {
+		if slices.Contains(u.Farms, v.FarmID()) {
+			names = append(names, v.Name)
+		}
+	}
+	return names
+}
+
+// keySurvey has the members' answers, by address.
+type keySurvey map[string]KeyUse
+
+// surveyKeys asks the origins, and then the other members that those name. It also returns a client for all of these.
+func (c *Client) surveyKeys(ctx context.Context, name string) (members *Client, _ keySurvey, err error) {
+	outcomes, err := gather(ctx, c, PathKeyUse, name, 1, func(KeyUse) grace { return grace{Duration: quorumGrace} })
+	survey := keySurvey{}
+	for _, o := range outcomes {
+		err = errors.Join(err, o.err)
+		if o.err == nil {
+			survey[o.origin] = o.reply
+		}
+	}
+	if len(survey) == 0 {
+		return nil, nil, err
+	}
+	asked := append(survey.union(func(u KeyUse) []string { return []string{u.Self} }), c.origins...)
+	others := slices.DeleteFunc(survey.union(func(u KeyUse) []string { return u.Members }), func(addr string) bool { return slices.Contains(asked, addr) })
+	members = &Client{origins: others, ring: c.ring, transport: c.transport, life: c.life}
+	ctx, cancel := context.WithTimeout(ctx, quorumGrace)
+	defer cancel()
+	more, _ := each[KeyUse](ctx, members, PathKeyUse, name) // Revoke tries the silent ones again, and reports them
+	maps.Copy(survey, more)
+	members.origins = slices.Concat(c.origins, others)
+	return members, survey, nil
+}
+
+// union is sorted, and never nil.
+func (s keySurvey) union(part func(KeyUse) []string) []string {
+	all := []string{}
+	for _, use := range s {
+		all = append(all, part(use)...)
+	}
+	slices.Sort(all)
+	return slices.Compact(all)
+}
+
+func (s keySurvey) membersUsing(name string) []string {
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(s)), func(addr string) bool { return s[addr].Key != name })
+}
+
+// permit refuses a revocation that would stop the farm, or that would leave a leaked key at work because its label was mistyped.
+func (s keySurvey) permit(v keys.Revocation, force bool) error {
+	hosts := 0
+	for _, use := range s {
+		if use.saved(v) {
+			return nil
+		}
+		hosts = max(hosts, use.Hosts)
+	}
+	members, users, seen := s.membersUsing(v.Name), s.union(func(u KeyUse) []string { return u.Users }), s.union(func(u KeyUse) []string { return u.Seen })
+	const cure = "give them a key with another label first, or add --force to shut them out until then"
+	switch {
+	case len(s.union(KeyUse.revokedNames)) >= keys.MaxRevocations:
+		return fmt.Errorf("a farm's key can revoke %d labels, so move the farm to a new key", keys.MaxRevocations)
+	case force:
+		return nil
+	case len(members) > 0:
+		return fmt.Errorf("origins or witnesses use the key %s (%s): %s", v.Name, strings.Join(members, ", "), cure)
+	case len(users) > 1 && len(users) > hosts/2:
+		return fmt.Errorf("%d of %d hosts use the key %s: %s", len(users), max(hosts, len(users)), v.Name, cure)
+	case keys.IsLabel(v.Name) && !slices.Contains(seen, v.Name) && len(users) == 0:
+		return fmt.Errorf("no key labelled %s has called the farm, so check the spelling, and add --force if it is right; these have: %.1000s",
+			v.Name, fmt.Sprint(seen))
+	}
+	return nil
+}

@@ -1,0 +1,192 @@
+package origin
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"path/filepath"
+	"slices"
+	"sync"
+	"time"
+
+	"swarmboot/internal/origin/originapi"
+	"swarmboot/internal/platform/keys"
+	"swarmboot/internal/platform/retry"
+	"swarmboot/internal/platform/statefile"
+)
+
+// This file spreads revocations. They are not in the log, so that they need no majority and no rollback loses them. A member takes them
+// from any caller, asks the other members for theirs, and announces their sum to its hosts, which call if their own differs.
+
+const (
+	keysFile    = "keys.json"
+	keysVersion = 1
+	// pullPeriod is the pause between asking the other members. `revoke` tells all that it can reach by itself.
+	pullPeriod   = time.Second
+	pullPatience = 3 * time.Second
+	// keptLabels bounds the record on a farm that issues a key for each job.
+	keptLabels = 4096
+)
+
+// keyRecord is the content of keysFile. Its slices are replaced, and never changed in place.
+type keyRecord struct {
+	Revocations []keys.Revocation `json:"revocations"`
+	Seen        []string          `json:"seen"` // the labels that have called, by their first call
+}
+
+// keyBook is what a member remembers of keys, beside the revocations in its ring.
+type keyBook struct {
+	changed    chan struct{} // holds a token while a save is due
+	pulled     sync.Map      // the addresses of the members that have given their revocations in this run
+	announcing sync.Mutex    // held from reading the ring's sum until the roster has it
+
+	mu      sync.Mutex
+	seen    []string
+	saved   []keys.Revocation
+	failure error // of the last save
+}
+
+func (b *keyBook) saveSoon() {
+	select {
+	case b.changed <- struct{}{}:
+	default:
+	}
+}
+
+// see notes a caller's label, so that `revoke` can tell a mistyped one.
+func (b *keyBook) see(caller keys.Holder) {
+	if !keys.IsLabel(caller.Label) {
+		return
+	}
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if !slices.Contains(b.seen, caller.Label) {
+		b.seen = slices.Concat(b.seen[max(0, len(b.seen)-keptLabels+1):], []string{caller.Label})
+		b.saveSoon()
+	}
+}
+
+func (b *keyBook) problem() error {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return b.failure
+}
+
+// openKeyBook must come before the first connection. What a damaged file has lost comes back from the other members and the hosts.
+func (o *Origin) openKeyBook() error {
+	record, err := statefile.ReadOrSetAside[keyRecord](o.disk, filepath.Join(o.dir, keysFile), keysVersion, o.log)
+	o.keyBook = &keyBook{changed: make(chan struct{}, 1), seen: record.Seen, saved: record.Revocations}
+	o.peers.ring.Recall(record.Revocations)
+	return err
+}
+
+// keepKeyBook saves the book as it changes. No request waits for that, so a member with a hung disk still shuts a key out.
+func (o *Origin) keepKeyBook() {
+	for {
+		select {
+		case <-o.keyBook.changed:
+		case <-o.ctx.Done():
+			return
+		}
+		if o.saveKeyBook() != nil && retry.Sleep(o.ctx, time.Second) {
+			o.keyBook.saveSoon()
+		}
+	}
+}
+
+func (o *Origin) saveKeyBook() error {
+	b := o.keyBook
+	record := keyRecord{Revocations: o.peers.ring.Revocations()}
+	b.mu.Lock()
+	record.Seen = b.seen
+	b.mu.Unlock()
+	err := o.withRoom(func() error {
+		return statefile.Write(sharedFiles{o.disk}, filepath.Join(o.dir, keysFile), keysVersion, record)
+	})
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if err == nil {
+		b.saved, b.failure = record.Revocations, nil
+	} else if len(record.Revocations) > len(b.saved) {
+		b.failure = fmt.Errorf("it cannot save the revoked keys: %w", err)
+	}
+	return err
+}
+
+func (o *Origin) announceRevocations() {
+	o.keyBook.announcing.Lock()
+	defer o.keyBook.announcing.Unlock()
+	o.roster.SetRevoked(o.peers.ring.RevocationSum())
+}
+
+// spreadRevocations follows each time that the ring learns one.
+func (o *Origin) spreadRevocations() {
+	o.announceRevocations()
+	o.keyBook.saveSoon()
+}
+
+func (o *Origin) exchangeRevocations(_ *http.Request, offer originapi.RevocationOffer) ([]keys.Revocation, error) {
+	ring := o.peers.ring
+	if ring.Learn(offer.Revocations) {
+		o.spreadRevocations()
+	}
+	if offer.Sum == ring.RevocationSum() {
+		return nil, nil
+	}
+	return ring.Revocations(), nil
+}
+
+func (o *Origin) pullRevocations(ctx context.Context, member string) error {
+	ctx, cancel := context.WithTimeout(ctx, pullPatience)
+	defer cancel()
+	learned, err := o.peers.control(member).PullRevocations(ctx)
+	if learned {
+		o.spreadRevocations()
+	}
+	if err == nil {
+		o.keyBook.pulled.Store(member, nil)
+	}
+	return err
+}
+
+func (o *Origin) pullAllRevocations() error {
+	var all sync.WaitGroup
+	for _, member := range o.otherMembers() {
+		all.Go(func() { _ = o.pullRevocations(o.ctx, member) }) // the origin's health tells of a member that does not answer
+	}
+	all.Wait()
+	return nil
+}
+
+// callCouncil takes a member's revocations before its log. So a member that starts on a backup refuses those keys
+// before it can confirm a lookup or make a change.
+func (o *Origin) callCouncil(ctx context.Context, member string, message []byte) ([]byte, error) {
+	if _, pulled := o.keyBook.pulled.Load(member); !pulled {
+		if err := o.pullRevocations(ctx, member); err != nil {
+			return nil, err
+		}
+	}
+	return o.peers.control(member).Council(ctx, message)
+}
+
+func (o *Origin) describeKeyUse(r *http.Request, name string) (originapi.KeyUse, error) {
+	o.awaitHosts(r.Context()) // or a key that every host uses would look unused after a restart
+	ring := o.peers.ring
+	use := originapi.KeyUse{Self: o.farm.Status().Self, Members: o.otherMembers(), Key: ring.Standing().Name, Farms: ring.Info().Trusts}
+	o.keyBook.mu.Lock()
+	use.Seen, use.Revocations = o.keyBook.seen, o.keyBook.saved
+	o.keyBook.mu.Unlock()
+	sum := ring.RevocationSum() // read last, so that it covers all that is saved
+	for _, host := range o.roster.Hosts() {
+		switch {
+		case host.Down:
+			continue
+		case host.Report.KeyStanding.Name == name:
+			use.Users = append(use.Users, host.Addr)
+		case host.Report.Revoked != sum:
+			use.Unaware = append(use.Unaware, host.Addr)
+		}
+		use.Hosts++
+	}
+	return use, nil
+}
