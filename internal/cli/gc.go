@@ -20,9 +20,10 @@ import (
 
 type gcCommand struct {
 	KeepLast   *int          `placeholder:"N" help:"First remove all images but the newest N releases, the newest N commits, and those with a VM, a tag or a recent tag."`
-	KeepTagged int           `default:"3" placeholder:"N" help:"With --keep-last: also keep the last N images that each tag pointed at before, to roll back to (default: ${default})."`
+	OlderThan  config.Age    `placeholder:"AGE" help:"First remove the images that were published longer ago than this, such as 30d. Those that --keep-last keeps stay, and it is 1 unless you give it."`
+	KeepTagged int           `default:"3" placeholder:"N" help:"With --keep-last or --older-than: also keep the last N images that each tag pointed at before, to roll back to (default: ${default})."`
 	Grace      time.Duration `default:"168h" placeholder:"DURATION" help:"How long a removed image stays in the trash after a host or an origin has restarted, in case that hid a disk on it. 0 frees it now (default: ${default})."`
-	Prefix     *string       `placeholder:"TEXT" help:"Apply --keep-last only to the names that start with this."`
+	Prefix     *string       `placeholder:"TEXT" help:"Apply --keep-last and --older-than only to the names that start with this."`
 	DryRun     bool          `help:"Say what would happen, and change nothing."`
 	Farm       farmFlags     `embed:""`
 }
@@ -32,21 +33,24 @@ func (c *gcCommand) Validate(line *kong.Context) error {
 	switch {
 	case c.KeepTagged < 0 || c.Grace < 0:
 		return errors.New("--keep-tagged and --grace cannot be negative")
+	case c.OlderThan > 0 && (c.KeepLast == nil || *c.KeepLast == 0):
 	case c.KeepLast == nil:
-		return config.RefuseTyped(line, "needs --keep-last", "prefix", "keep-tagged")
+		return config.RefuseTyped(line, "needs --keep-last or --older-than", "prefix", "keep-tagged")
 	case *c.KeepLast < 1:
-		return errors.New("--keep-last must be at least 1; `swarmboot rm` removes the last image")
+		return errors.New("--keep-last must be at least 1, or 0 with --older-than; `swarmboot rm` removes the last image")
 	}
 	return nil
 }
 
 func (c *gcCommand) Run(e *env) error {
-	retention := originapi.Retention{DryRun: c.DryRun, KeepTagged: &c.KeepTagged, Grace: &c.Grace}
+	retention := originapi.Retention{DryRun: c.DryRun, OlderThan: time.Duration(c.OlderThan), KeepTagged: &c.KeepTagged, Grace: &c.Grace}
 	if c.Prefix != nil {
 		retention.Prefix = *c.Prefix
 	}
 	if c.KeepLast != nil {
 		retention.KeepLast = *c.KeepLast
+	} else if c.OlderThan > 0 { // a farm that has had no release for a while keeps its last
+		retention.KeepLast = 1
 	}
 	client, err := c.Farm.connect(keys.Publisher)
 	if err != nil {

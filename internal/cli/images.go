@@ -5,30 +5,54 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"slices"
 	"strings"
 	"text/tabwriter"
 	"time"
 
+	"github.com/alecthomas/kong"
 	"github.com/dustin/go-humanize"
 	"golang.org/x/term"
 
+	"swarmboot/internal/cli/config"
 	"swarmboot/internal/origin/originapi"
 	"swarmboot/internal/platform/retry"
 )
 
 type imagesCommand struct {
-	Check bool      `config:"table" help:"Have every origin read all of its images, and exit 0 only if any one origin, or its disk, can safely be replaced."`
-	Farm  farmFlags `embed:""`
+	Check  bool      `config:"table" help:"Have every origin read all of its images, and exit 0 only if any one origin, or its disk, can safely be replaced."`
+	Label  []string  `env:"-" config:"table" sep:"none" placeholder:"KEY[=VALUE]" help:"List only the images with this label. If it is given several times, all must match."`
+	Prefix string    `env:"-" config:"table" placeholder:"TEXT" help:"List only the names that start with this."`
+	Farm   farmFlags `embed:""`
 }
 
 // checkRemarkPeriod is how often a long check logs its progress.
 const checkRemarkPeriod = 10 * time.Second
 
+// Validate is called by the parser.
+func (c *imagesCommand) Validate(line *kong.Context) error {
+	if c.Check {
+		return config.RefuseTyped(line, "cannot narrow --check, which reads every image", "label", "prefix")
+	}
+	for _, wanted := range c.Label {
+		key, value, _ := strings.Cut(wanted, "=")
+		if _, err := parseLabels([]string{key + "=" + value}); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 func (c *imagesCommand) Run(e *env) error {
 	if c.Check {
 		return c.check(e)
 	}
-	return showOverview(e, c.Farm, func(all originapi.Overview) error { return printImages(e, all) })
+	return showOverview(e, c.Farm, func(_ *originapi.Client, all originapi.Overview) error {
+		all.Images = slices.DeleteFunc(all.Images, func(l originapi.Listing) bool {
+			return !strings.HasPrefix(l.Name, c.Prefix) || !hasLabels(l.Record, c.Label)
+		})
+		return printImages(e, all)
+	})
 }
 
 func (c *imagesCommand) check(e *env) error {
@@ -72,7 +96,7 @@ func printImages(e *env, all originapi.Overview) error {
 }
 
 // showOverview shows what the origins that answer know, and fails if any does not.
-func showOverview(e *env, flags farmFlags, show func(originapi.Overview) error) error {
+func showOverview(e *env, flags farmFlags, show func(*originapi.Client, originapi.Overview) error) error {
 	client, err := flags.connect("")
 	if err != nil {
 		return err
@@ -82,7 +106,7 @@ func showOverview(e *env, flags farmFlags, show func(originapi.Overview) error) 
 	if all.Answered == 0 {
 		return silent
 	}
-	err = show(all)
+	err = show(client, all)
 	if silent != nil { // beside an origin that answers, one that refuses is as good as down
 		return retry.Later(fmt.Errorf("the list may be incomplete: %w", silent))
 	} else if all.Doubt != "" {

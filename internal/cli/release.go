@@ -28,6 +28,7 @@ import (
 // releaseFlags say what a new image is called, and where it goes.
 type releaseFlags struct {
 	Name    string   `required:"" help:"The name that guests attach by. It can never stand for other bytes."`
+	Label   []string `config:"table" sep:"none" placeholder:"KEY=VALUE" help:"Label the image, for good. It can be given 32 times, with up to 1024 bytes in a value and 4096 in all."`
 	Store   string   `xor:"where" placeholder:"DIR" help:"Publish into this store's folder."`
 	Origins []string `placeholder:"HOST:PORT" help:"The farm's origins, to publish to. With --store, several mean that the store's origin must be running; give none for the first store of a new farm."`
 
@@ -61,6 +62,9 @@ func (c *releaseFlags) Validate(line *kong.Context) error {
 	if slices.Contains(c.Tag, c.Name) {
 		return errors.New("--tag must differ from --name")
 	}
+	if _, err := parseLabels(c.Label); err != nil {
+		return err
+	}
 	if c.Store != "" {
 		return config.RefuseTyped(line, "is for origins, and not for --store", "min-origins", "early")
 	}
@@ -89,6 +93,10 @@ func (c *releaseFlags) publish(e *env, config publish.Config, options upload.Opt
 	if err != nil {
 		return err
 	}
+	config.Labels, err = parseLabels(c.Label)
+	if err != nil {
+		return err
+	}
 	config.Name, config.Codec = c.Name, codecs[c.Codec]
 	var result released
 	if len(c.To) == 0 {
@@ -98,6 +106,9 @@ func (c *releaseFlags) publish(e *env, config publish.Config, options upload.Opt
 	}
 	if err != nil {
 		return err
+	}
+	if !hasLabels(result.Record, c.Label) {
+		e.log.Warn("the name was published before, and keeps the labels that it got then", "name", result.Name, "labels", labelLines(result.Labels))
 	}
 	data := "data"
 	if config.Patch != nil {
@@ -124,6 +135,7 @@ func (c *releaseFlags) publish(e *env, config publish.Config, options upload.Opt
 func inBytes(n int64) string { return humanize.Bytes(uint64(n)) }
 
 func (c *releaseFlags) intoStore(e *env, config publish.Config, result *released) error {
+	config.Publisher = localPublisher()
 	folder := beside.Folder{FS: vfs.OS, Dir: c.Store, Origins: c.Origins}
 	open := func(ctx context.Context) (publish.Destination, error) {
 		return publish.ToFarmStore(ctx, vfs.OS, c.Store, folder)

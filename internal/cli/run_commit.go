@@ -25,6 +25,7 @@ type jobCommitFlags struct {
 	CommitDisk      string `env:"-" config:"table" placeholder:"NAME" help:"Have those two publish the disk of this name, and not the first."`
 
 	Tag        []string `env:"-" config:"table" help:"With --commit: then point this tag at the image."`
+	Label      []string `env:"-" config:"table" sep:"none" placeholder:"KEY=VALUE" help:"Passed on to commit."`
 	To         []string `env:"-" config:"table" placeholder:"HOST:PORT" help:"Passed on to commit."`
 	Origins    []string `env:"-" config:"table" placeholder:"HOST:PORT" help:"Passed on to commit."`
 	Store      string   `env:"-" config:"table" placeholder:"DIR" help:"Passed on to commit."`
@@ -43,7 +44,7 @@ func (f *jobCommitFlags) Validate(line *kong.Context) error {
 	if f.Commit != "" || f.CommitOnFailure != "" {
 		return nil
 	}
-	return config.RefuseTyped(line, "needs --commit or --commit-on-failure", "commit-disk", "to", "origins", "store", "key", "min-origins")
+	return config.RefuseTyped(line, "needs --commit or --commit-on-failure", "commit-disk", "label", "to", "origins", "store", "key", "min-origins")
 }
 
 // plan refuses, before the job starts, the settings with which its commit could never work.
@@ -61,6 +62,9 @@ func (f *jobCommitFlags) plan(line *kong.Context, vm, data string) (jobCommits, 
 		if value != "" {
 			shared = append(shared, "--"+flag+"="+value)
 		}
+	}
+	for _, label := range f.Label {
+		shared = append(shared, "--label="+label)
 	}
 	commits := jobCommits{}
 	for outcome, name := range map[nodeapi.Outcome]string{nodeapi.JobPassed: f.Commit, nodeapi.JobFailed: f.CommitOnFailure} {

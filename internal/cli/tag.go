@@ -10,6 +10,7 @@ import (
 	"text/tabwriter"
 	"time"
 
+	"swarmboot/internal/image/store"
 	"swarmboot/internal/origin/catalog"
 	"swarmboot/internal/origin/originapi"
 	"swarmboot/internal/platform/keys"
@@ -40,18 +41,36 @@ func copies(copies, origins int) string {
 }
 
 type tagCommand struct {
-	Image string `arg:"" help:"NAME, NAME@DIGEST, or another tag."`
-	Tag   string `arg:"" help:"The tag to make or move."`
+	Image string `arg:"" help:"NAME, NAME@DIGEST, or another tag. With --back, the tag itself."`
+	Tag   string `arg:"" optional:"" help:"The tag to make or move."`
+	Back  bool   `env:"-" config:"table" help:"Undo the tag's last move. A repeat changes nothing, so add --if to go further back."`
+	If    string `env:"-" config:"table" placeholder:"OLD" help:"Exit 1 unless the tag points at this NAME or NAME@DIGEST. Write none for a tag that must have no image yet."`
 	quorumFlag
 	Farm farmFlags `embed:""`
 }
 
-func (c *tagCommand) Run(e *env) error {
-	ref, err := catalog.ParseRef(c.Image)
+// Validate is called by the parser.
+func (c *tagCommand) Validate() error {
+	if c.Back == (c.Tag != "") {
+		return errors.New("want `tag IMAGE TAG` or `tag --back TAG`")
+	}
+	return nil
+}
+
+func (c *tagCommand) Run(e *env) (err error) {
+	tagging := catalog.Tagging{Tag: c.Tag, Back: c.Back}
+	if c.Back {
+		tagging.Tag, err = c.Image, store.CheckName(c.Image)
+	} else {
+		tagging.Image, err = catalog.ParseRef(c.Image)
+	}
+	if err == nil && c.If != "" {
+		tagging.If, err = catalog.ParseRef(c.If)
+	}
 	if err != nil {
 		return wrongValue{err}
 	}
-	return moveTag(e, c.Farm, c.quorumFlag, catalog.Tagging{Tag: c.Tag, Image: ref})
+	return moveTag(e, c.Farm, c.quorumFlag, tagging)
 }
 
 type untagCommand struct {
@@ -78,7 +97,12 @@ func moveTag(e *env, flags farmFlags, quorum quorumFlag, tagging catalog.Tagging
 	if err != nil {
 		return err
 	}
-	return e.printChange(done, func(w io.Writer) { fmt.Fprintln(w, describeMove(done.Tagged)) })
+	return e.printChange(done, func(w io.Writer) {
+		fmt.Fprintln(w, describeMove(done.Tagged))
+		if done.Repeat && tagging.Back {
+			fmt.Fprintf(w, "to go further back, run `swarmboot tag --back %s --if %s`\n", done.Tag, done.Image.Name)
+		}
+	})
 }
 
 func describeMove(done catalog.Tagged) string {
@@ -93,6 +117,9 @@ func describeMove(done catalog.Tagged) string {
 	if done.Was != "" && done.Was != done.Image.Name {
 		text += " (it was " + done.Was + ")"
 	}
+	if done.Repeat {
+		text += "; an earlier command did that, and this one changed nothing"
+	}
 	return text
 }
 
@@ -102,7 +129,7 @@ type tagsCommand struct {
 }
 
 func (c *tagsCommand) Run(e *env) error {
-	return showOverview(e, c.Farm, func(all originapi.Overview) error {
+	return showOverview(e, c.Farm, func(_ *originapi.Client, all originapi.Overview) error {
 		maps.DeleteFunc(all.Tags, func(tag string, _ catalog.Tag) bool { return c.Tag != "" && tag != c.Tag })
 		if c.Tag != "" && len(all.Tags) == 0 {
 			return fmt.Errorf("tag %s: %w", c.Tag, originapi.ErrNotFound)
@@ -112,7 +139,11 @@ func (c *tagsCommand) Run(e *env) error {
 			fmt.Fprintln(table, "TAG\tMOVE\tIMAGE\tWHEN")
 			for _, tag := range slices.Sorted(maps.Keys(all.Tags)) {
 				for _, move := range all.Tags[tag] {
-					fmt.Fprintf(table, "%s\t%d\t%s\t%s\n", tag, move.Number, cmp.Or(move.Image, "(deleted)"), move.At.Local().Format(time.DateTime))
+					image := cmp.Or(move.Image, "(deleted)")
+					if move.Back {
+						image += " (back)"
+					}
+					fmt.Fprintf(table, "%s\t%d\t%s\t%s\n", tag, move.Number, image, move.At.Local().Format(time.DateTime))
 				}
 			}
 			table.Flush()

@@ -58,6 +58,7 @@ func (o *Origin) change(r *http.Request, asked catalog.Command) (catalog.Outcome
 	if err != nil {
 		return catalog.Outcome{}, refused("%w", err)
 	} else if outcome, decided := o.catalog.Decided(command.ID); decided {
+		outcome.Image = o.catalog.WithProvenance(outcome.Image)
 		return outcome, nil
 	}
 	var release func()
@@ -78,6 +79,7 @@ func (o *Origin) change(r *http.Request, asked catalog.Command) (catalog.Outcome
 	if err == nil && outcome.Refusal == nil {
 		o.auditOutcome(ctx, command, outcome)
 	}
+	outcome.Image = o.catalog.WithProvenance(outcome.Image)
 	return outcome, err
 }
 
@@ -90,14 +92,16 @@ func permit(key keys.Holder, c catalog.Command) (catalog.Command, error) {
 	case c.Bind != nil:
 		command.Bind = &catalog.Binding{Record: c.Bind.Record, Tags: c.Bind.Tags, Rereaders: max(c.Bind.Rereaders, 0), Since: c.Bind.Since}
 		record := &command.Bind.Record
-		record.Published, record.Unfinished = command.At, false
+		record.Published, record.Publisher, record.Unfinished = command.At, key.String(), false
 		if key.Role == keys.Contributor {
 			record.Commit = true // or it could push the releases out of --keep-last
 			if len(c.Bind.Tags) > 0 {
 				return command, errors.New("a contributor's key may not move a tag")
 			}
 		}
-		return command, cmp.Or(record.Check(), key.MayAdd(record.Name))
+		var err error
+		record.Provenance, err = record.Checked()
+		return command, cmp.Or(err, record.Check(), key.MayAdd(record.Name))
 	case key.Role == keys.Contributor:
 		return command, errors.New("a contributor's key may only add images")
 	}
@@ -175,7 +179,7 @@ func (o *Origin) prepareTagging(ctx context.Context, t catalog.Tagging) (release
 	if err := o.confirm(ctx); err != nil {
 		return nil, err
 	}
-	if image, err := o.catalog.LookUp(t.Image.Name); err == nil && (!o.offers(image) || !o.census.whole(image.Digest)) {
+	if image, err := o.catalog.Target(t); err == nil && (!o.offers(image) || !o.census.whole(image.Digest)) {
 		return nil, fmt.Errorf("image %s is %w: wait for its copy, or repeat its publish", image.Name, store.ErrIncomplete)
 	}
 	return o.claim(ctx, []string{t.Tag})

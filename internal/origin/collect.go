@@ -8,6 +8,7 @@ import (
 	"maps"
 	"net/http"
 	"slices"
+	"time"
 
 	"swarmboot/internal/image/index"
 	"swarmboot/internal/image/piece"
@@ -45,7 +46,7 @@ func (o *Origin) try(r *http.Request, commands []catalog.Command) ([]catalog.Out
 	} else if err := o.confirm(r.Context()); err != nil {
 		return nil, err
 	}
-	commands[0].Tick = o.catalog.Tick()
+	commands[0].Tick, commands[0].At = o.catalog.Tick(), time.Now()
 	return o.catalog.Try(commands...), nil
 }
 
@@ -100,6 +101,20 @@ func (o *Origin) gone(r *http.Request, digest piece.Name) (bool, error) {
 	}
 	missing, err := o.store.Missing(r.Context(), store.Record{Digest: digest, Size: index.AnySize})
 	return len(missing) > 0, err
+}
+
+// usage compares an image with the other live ones. That reads all their indexes, so requests take turns.
+func (o *Origin) usage(r *http.Request, name string) (store.Usage, error) {
+	if err := o.measuring.Acquire(r.Context(), 1); err != nil {
+		return store.Usage{}, err
+	}
+	defer o.measuring.Release(1)
+	image, err := o.catalog.Image(name)
+	if err != nil {
+		return store.Usage{}, err
+	}
+	others := slices.DeleteFunc(slices.Concat(o.catalog.Live()), func(other store.Record) bool { return other.Name == name })
+	return o.store.Usage(r.Context(), image, others)
 }
 
 // keepRoom tops up the store's reserve.

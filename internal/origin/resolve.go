@@ -99,7 +99,7 @@ func (o *Origin) lookUpAnyhow(ctx context.Context, q originapi.Confirmation) (or
 func (o *Origin) lastKnown(name string) (store.Record, error) {
 	if _, err := o.catalog.LookUpToBind(name); errors.Is(err, store.ErrNotFound) {
 		if held, err := o.store.Image(name); err == nil && !held.Unranked && !held.Unfinished {
-			return held, nil
+			return held.Bare(), nil
 		}
 	}
 	return o.catalog.Image(name)

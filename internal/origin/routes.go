@@ -39,6 +39,7 @@ func (o *Origin) routes() http.Handler {
 	route(originapi.PathHandIn, answer(o.handIn), keys.Node, keys.Origin, keys.Publisher)
 	route(originapi.PathLearn, answer(o.learn), keys.Node)
 	route(originapi.PathList, answer(o.list), everyone...)
+	route(originapi.PathUsage, answer(o.usage), everyone...)
 	route(originapi.PathProveStore, o.proveStore, everyone...)
 	route(originapi.PathStock, answer(o.giveStock), keys.Origin)
 	route(originapi.PathPieces, o.givePieces, keys.Origin, keys.Publisher)

@@ -48,7 +48,7 @@ func (o *Origin) notice(ctx context.Context, word string) (_ store.Record, unlog
 	summary := o.catalog.Summary()
 	proposed, _ := o.catalog.Strays()
 	record.Seq = summary.Seq + uint64(len(proposed)) // at the most
-	return record, errors.Is(err, store.ErrNotFound) && len(summary.Members) == 1 && len(o.otherMembers()) == 0
+	return record.Bare(), errors.Is(err, store.ErrNotFound) && len(summary.Members) == 1 && len(o.otherMembers()) == 0
 }
 
 // reconcile is one round of keeping the store in line.
@@ -186,7 +186,7 @@ func (o *Origin) shelve(record store.Record) error {
 	var reserving sync.WaitGroup
 	defer reserving.Wait()
 	reserving.Go(func() { _ = o.keepRoom() }) // the timer logs any failure
-	if err := o.store.WithSpareRoom(func() error { return o.store.Restore(record) }); err != nil {
+	if err := o.store.WithSpareRoom(func() error { return o.store.Restore(o.catalog.WithProvenance(record)) }); err != nil {
 		return err
 	}
 	o.census.sawWhole(record.Digest)

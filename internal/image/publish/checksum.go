@@ -46,6 +46,14 @@ func (c *Config) checksum() *checksum {
 	return nil
 }
 
+// String is the form in a record, and "" for none.
+func (c *checksum) String() string {
+	if c == nil {
+		return ""
+	}
+	return fmt.Sprintf("sha%d:%x", 8*len(c.want), c.want)
+}
+
 func (c *checksum) start() hash.Hash { return c.algorithm.New() }
 
 // check fails unless one of some hashes has the checksum. The first is that of the file as it was delivered.

@@ -27,6 +27,9 @@ type Config struct {
 	Format Format // by default, whichever is beyond doubt
 	Name   string
 
+	Labels    store.Labels
+	Publisher string // origins put the key's label in its place
+
 	// Store is a store's folder. It is not used if To is set.
 	Store string
 	// To opens another destination, once the input has been found readable.
@@ -114,6 +117,7 @@ func Run(ctx context.Context, c Config) (store.Record, error) {
 		return store.Record{}, store.Taken(*bound)
 	}
 	r := store.Record{Name: c.Name, Cutting: cutting}
+	r.Provenance = store.Provenance{Labels: c.Labels, Publisher: c.Publisher, SourceChecksum: c.checksum().String()}
 	if c.Patch != nil {
 		if err := c.Patch.checkParent(ctx, to); err != nil {
 			return store.Record{}, err

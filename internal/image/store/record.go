@@ -35,6 +35,8 @@ type Record struct {
 	// Cutting numbers the rules by which all of the image was cut into pieces. It is 0 if that is unknown, and for a commit,
 	// whose pieces also end where its guest's writes did.
 	Cutting int `json:"cutting,omitempty"`
+
+	Provenance
 }
 
 // OldestFirst orders images by when they were bound, the unranked last. Clocks only break ties.

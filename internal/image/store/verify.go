@@ -18,13 +18,24 @@ import (
 // walk calls visit for each page and piece of an image. If a page cannot be read, readable
 // is false and what it covers is left out. size may be index.AnySize.
 func (s *Store) walk(ctx context.Context, digest piece.Name, size int64, visit func(ref piece.Ref, readable bool)) error {
+	return s.walkPages(ctx, digest, size, func(piece.Ref) bool { return true }, visit)
+}
+
+// walkPages is walk that leaves out the pages that enter refuses, and all below them.
+func (s *Store) walkPages(ctx context.Context, digest piece.Name, size int64, enter func(page piece.Ref) bool, visit func(ref piece.Ref, readable bool)) error {
 	var page lastPage
 	return index.New(&page, digest, size).Walk(ctx, piece.Bulk,
 		func(ref piece.Ref, _, _ int64) error {
+			if !enter(ref) {
+				return index.ErrSkipPage
+			}
 			var err error
 			page, err = s.readFrom(s.table.Load(), ref.Name, page) // the index is done with the last one
 			if err != nil {
 				page, err = s.Read(ref.Name) // which looks for new packs
+			}
+			if ref.Name == digest { // no page states the root's size
+				ref.Size = uint32(len(page))
 			}
 			visit(ref, err == nil)
 			if err != nil {

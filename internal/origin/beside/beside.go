@@ -110,7 +110,7 @@ func (f Folder) Propose(record store.Record) (_ store.Record, agreed bool, err e
 	_, unbound := s.Image(record.Name)
 	record, err = s.Admit(record)
 	record.Unranked = unbound != nil
-	return record, unbound == nil, err
+	return s.WithProvenance(record), unbound == nil, err
 }
 
 // Await returns a proposal as the log has bound it, in a farm of several members.
@@ -126,7 +126,7 @@ func (f Folder) Await(ctx context.Context, record store.Record) (store.Record, e
 			if _, unbound := s.Image(record.Name); err != nil {
 				return record, fmt.Errorf("%w; the farm keeps these bytes as %s", err, catalog.Aside(record).Name)
 			} else if unbound == nil {
-				return bound, nil
+				return s.WithProvenance(bound), nil
 			}
 		}
 		if !retry.Sleep(ctx, verdictPause) {

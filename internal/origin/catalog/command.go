@@ -17,7 +17,7 @@ type Command struct {
 	ID string `json:"id,omitempty"`
 	// Began is History.Decided from just before the command was first sent.
 	Began uint64    `json:"began,omitempty"`
-	At    time.Time `json:"at,omitzero"` // for people only
+	At    time.Time `json:"at,omitzero"` // by the proposer's clock; it orders nothing
 	Tick  Tick      `json:"tick,omitzero"`
 
 	// The commands with an ID.
@@ -179,7 +179,7 @@ func (c *Catalog) Touching(word string) func(entry []byte) bool {
 	}
 }
 
-// Moves reports whether a command would move a tag, and to where.
+// Moves reports whether a command would move a tag, and to where, if the command says.
 func (c Command) Moves(tag string) (image string, moves bool) {
 	switch {
 	case c.Bind != nil:

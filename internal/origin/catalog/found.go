@@ -116,7 +116,7 @@ func (s *State) plant(seeds []Seed) {
 		// With no Seq, every host may have attached the image, and every restart came after it.
 		name := Name{Record: store.Record{Name: key}, Freed: len(meanings[key]) == 0 && !older.mayBeHeld(key) || older.Names[key].Freed}
 		if records := meanings[key]; len(records) == 1 {
-			name.Record = records[0]
+			name.Record = records[0].Bare()
 			name.Record.Seq, name.Record.Unranked = 0, false
 		}
 		s.discard(name)
@@ -143,7 +143,8 @@ func (s *State) number(records []store.Record, newest uint64) {
 		if record.Unranked {
 			record.Seq, record.Unranked = s.Seq+1, false
 		}
-		s.Names[record.Name], s.Seq = Name{Record: record}, max(s.Seq, record.Seq)
+		s.setProvenance(record.Name, record.Provenance)
+		s.Names[record.Name], s.Seq = Name{Record: record.Bare()}, max(s.Seq, record.Seq)
 	}
 }
 

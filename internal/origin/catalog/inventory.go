@@ -33,6 +33,7 @@ func (c *Catalog) listings(records []store.Record) []Listing {
 	listings, users, tags := []Listing{}, users(c.hosts()), c.state.tagsByImage()
 	for _, record := range records {
 		name := c.state.Names[record.Name]
+		record.Provenance = c.state.Provenance[record.Name]
 		listings = append(listings, Listing{Record: record, Stage: name.stage(), Held: c.holds(name), Removed: !name.live(),
 			Hosts: append([]string{}, users[record.Digest]...), Tags: append([]string{}, tags[record.Name]...)})
 	}

@@ -12,7 +12,7 @@ import (
 	"swarmboot/internal/image/store"
 )
 
-// maxEntries bounds the names, removed or not, and the tags' moves. A name is never reused, so none can be dropped.
+// maxEntries bounds the names, removed or not, the tags' moves and the labels. A name is never reused, so none can be dropped.
 const maxEntries = 250_000
 
 // ErrConflict means that one name has been seen with two digests, which only separate farms can give it.
@@ -52,7 +52,10 @@ func (s *State) bind(c Command, b Binding) (store.Record, []Tagged, error) {
 		}
 	}
 	before, bound := s.Names[record.Name]
-	s.Seq = max(s.Seq, record.Seq)
+	if !bound {
+		s.setProvenance(record.Name, record.Provenance)
+	}
+	record, s.Seq = record.Bare(), max(s.Seq, record.Seq)
 	if b.Rereaders > 0 {
 		if !bound {
 			s.Names[record.Name] = Name{Record: record, Pending: &Pending{b.Rereaders, b.Tags, s.History.Decided}}
@@ -140,6 +143,8 @@ func (s *State) checkRoom(spare int) error {
 	}
 	if entries >= maxEntries+spare {
 		return fmt.Errorf("the farm has reached its limit of %d names and tag moves, removed names included: publish to new, empty origins", maxEntries)
+	} else if entries+s.LabelBytes/labelBytesPerEntry >= maxEntries+spare {
+		return fmt.Errorf("the farm's catalogue is full, with %d MB of labels: remove some images", s.LabelBytes/1e6)
 	}
 	return nil
 }
@@ -190,6 +195,7 @@ func (s *State) remove(c Command, r Removal) ([]string, error) {
 
 // discard puts an image in the trash.
 func (s *State) discard(name Name) {
+	s.setProvenance(name.Record.Name, store.Provenance{})
 	s.Removals++
 	name.Removal = s.Removals
 	s.Names[name.Record.Name] = name

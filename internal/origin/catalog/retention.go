@@ -4,6 +4,7 @@ import (
 	"errors"
 	"slices"
 	"strings"
+	"time"
 
 	"swarmboot/internal/image/store"
 )
@@ -12,6 +13,8 @@ import (
 type Retention struct {
 	KeepLast int    `json:"keep_last"`        // how many of the newest releases stay, and how many of the newest commits
 	Prefix   string `json:"prefix,omitempty"` // only names that start with this count
+	// OlderThan, unless it is 0, also keeps the images that were published less than this before Command.At.
+	OlderThan time.Duration `json:"older_than,omitempty"`
 	// KeepTagged is how many of the images that each tag last pointed at stay, so that it can be rolled back.
 	KeepTagged int `json:"keep_tagged,omitempty"`
 	// Heard has the sorted IDs of the hosts that have just said what they use. Any other may have attached an image unheard.
@@ -32,7 +35,7 @@ type Retired struct {
 }
 
 func (s *State) retire(c Command, rule Retention) (old Retired, err error) {
-	if rule.KeepLast < 1 {
+	if rule.KeepLast < 1 && rule.OlderThan <= 0 {
 		return old, errors.New("at least one image must be kept")
 	}
 	old = Retired{InUse: []string{}, Tagged: []string{}}
@@ -44,6 +47,9 @@ func (s *State) retire(c Command, rule Retention) (old Retired, err error) {
 	}
 	var unneeded []string
 	for _, record := range s.replaced(rule) {
+		if rule.OlderThan > 0 && c.At.Sub(record.Published) < rule.OlderThan {
+			continue
+		}
 		spares := spares(s.Hosts, s.Names[record.Name])
 		inUse := slices.ContainsFunc(spares, func(s Spare) bool { return s.InUse })
 		unheard := slices.DeleteFunc(spares, func(spare Spare) bool { return listed(rule.Heard, spare.ID) && !s.Hosts[spare.ID].unsure() })

@@ -19,6 +19,10 @@ type State struct {
 	Tags    map[string]Tag    `json:"tags"`
 	Hosts   map[string]Host   `json:"hosts"` // by ID
 
+	// Provenance is that of the live images, by name. It is kept apart, since the records in Names go to every host and stay for good.
+	Provenance map[string]store.Provenance `json:"provenance,omitempty"`
+	LabelBytes int                         `json:"label_bytes,omitempty"` // of all labels in Provenance
+
 	Seq      uint64   `json:"seq"`      // the newest image's
 	Removals uint64   `json:"removals"` // how many names have been removed
 	Trash    []string `json:"trash"`    // the removed names that are not freed, in the order of their removal
@@ -58,13 +62,15 @@ type Restart struct {
 }
 
 func newState() *State {
-	return &State{Members: map[string]Member{}, Names: map[string]Name{}, Tags: map[string]Tag{}, Hosts: map[string]Host{}}
+	return &State{Members: map[string]Member{}, Names: map[string]Name{}, Tags: map[string]Tag{}, Hosts: map[string]Host{},
+		Provenance: map[string]store.Provenance{}}
 }
 
 func (s *State) clone() *State {
 	c := *s
 	c.Members, c.Names, c.Tags, c.Hosts = maps.Clone(s.Members), maps.Clone(s.Names), maps.Clone(s.Tags), maps.Clone(s.Hosts)
 	c.Trash, c.History.Recent = slices.Clone(s.Trash), slices.Clone(s.History.Recent)
+	c.Provenance = maps.Clone(s.Provenance)
 	return &c
 }
 

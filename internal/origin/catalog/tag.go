@@ -24,6 +24,7 @@ type Move struct {
 	Number int       `json:"number"`
 	Image  string    `json:"image,omitempty"` // none: the tag was deleted
 	At     time.Time `json:"at,omitzero"`     // for people only
+	Back   bool      `json:"back,omitempty"`  // it undid a move
 	// Newest is the highest Seq when an operator made the move. A publish's move counts as made when its image was bound.
 	Newest   uint64 `json:"newest,omitempty"`
 	Decision uint64 `json:"decision,omitempty"` // its number in the History, or that of the binding which promised it
@@ -60,10 +61,14 @@ func (t Tag) earlier(count int) (images []string) {
 	return images
 }
 
-// Tagging points a tag at an image or at another tag's image. With no image, it deletes the tag.
+// Tagging points a tag at an image or at another tag's image. With no image and no Back, it deletes the tag.
 type Tagging struct {
 	Tag   string `json:"tag"`
 	Image Ref    `json:"image,omitzero"`
+	// Back undoes the tag's last move, in place of Image. If that was itself undoing one, going further back needs If.
+	Back bool `json:"back,omitempty"`
+	// If, unless it is zero, is the image that the tag must point at, or NoImage.
+	If Ref `json:"if,omitzero"`
 }
 
 // Tagged is what became of a tag.
@@ -72,21 +77,35 @@ type Tagged struct {
 	Image  store.Record `json:"image,omitzero"`
 	Was    string       `json:"was,omitempty"`
 	Stayed bool         `json:"stayed,omitempty"` // at Was, since it has moved after the image was first published
+	// Repeat means that an earlier command had made this move, from Was.
+	Repeat bool `json:"repeat,omitempty"`
 }
 
 func (s *State) tag(c Command, t Tagging) (_ []Tagged, err error) {
+	if s.repeats(t) {
+		arrival, from := s.Tags[t.Tag].arrival()
+		return []Tagged{{Tag: t.Tag, Image: s.Names[arrival.Image].Record, Was: from, Repeat: true}}, nil
+	} else if err := s.checkCondition(t); err != nil {
+		return nil, err
+	}
 	var image store.Record
-	if t.Image.Name != "" {
+	switch {
+	case t.Back:
+		image, err = s.undoTarget(c, t.Tag)
+		if err != nil {
+			return nil, err
+		}
+	case t.Image.Name != "":
 		image, err = s.lookUp(t.Image.Name)
 		err = cmp.Or(err, t.Image.Check(image), s.checkSafe(image.Name))
-	} else if len(s.Tags[t.Tag]) == 0 {
+	case len(s.Tags[t.Tag]) == 0:
 		err = fmt.Errorf("tag %s: %w", t.Tag, store.ErrNotFound)
 	}
 	if err := cmp.Or(s.checkMove(c, t.Tag, t.Image.Name), err); err != nil {
 		return nil, err
 	}
 	// A move to where the tag is counts too, since it must void any earlier command that is still on its way.
-	return []Tagged{s.move(t.Tag, Move{Image: image.Name, At: c.At, Newest: s.Seq, Decision: s.History.Decided})}, nil
+	return []Tagged{s.move(t.Tag, Move{Image: image.Name, At: c.At, Back: t.Back, Newest: s.Seq, Decision: s.History.Decided})}, nil
 }
 
 // checkMove fails unless a command may point a tag at an image, or delete it if that is "".

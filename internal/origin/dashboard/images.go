@@ -72,7 +72,7 @@ func sumImages(listings []catalog.Listing, vms []*VM, warmth map[string]Warmth) 
 	}
 	images := []Image{}
 	for _, l := range slices.Backward(listings) {
-		image := Image{Name: l.Name, Digest: l.Digest, Size: l.Size, Published: l.Published, Stage: l.Stage, Tags: l.Tags, Warm: warmth[l.Name]}
+		image := Image{Name: l.Name, Digest: l.Digest, Size: l.Size, Published: l.Published, Stage: l.Stage, Tags: l.Tags, Labels: l.Labels, Warm: warmth[l.Name]}
 		vms := byImage[meaning{l.Name, l.Digest}]
 		for _, vm := range vms {
 			if vm.Since().After(image.LastAttached) {

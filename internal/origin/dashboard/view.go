@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"swarmboot/internal/image/piece"
+	"swarmboot/internal/image/store"
 	"swarmboot/internal/origin/catalog"
 	"swarmboot/internal/origin/originapi"
 	"swarmboot/internal/origin/pieceserver"
@@ -89,6 +90,7 @@ type Image struct {
 	Published    time.Time     `json:"published"`
 	Stage        catalog.Stage `json:"stage"`
 	Tags         []string      `json:"tags"`
+	Labels       store.Labels  `json:"labels,omitzero"`
 	Origins      []string      `json:"origins"` // those that answer and hold it
 	Warm         Warmth        `json:"warm"`
 	LastAttached time.Time     `json:"last_attached,omitzero"`

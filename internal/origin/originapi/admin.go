@@ -15,6 +15,7 @@ import (
 const (
 	PathList   = "/list"   // ListQuery -> catalog.Inventory
 	PathLookUp = "/lookup" // a name or a tag -> store.Record; "not found" only if the word can be bound
+	PathUsage  = "/usage"  // a name -> store.Usage
 	PathWho    = "/who"    // a host's address or ID -> []KnownHost
 	PathForget = "/forget" // Forgetting -> Forgotten
 )
@@ -28,7 +29,7 @@ type Tagged struct {
 
 // Tag moves a tag. That needs a majority of the members, and at least one origin or as many as least.
 func (c *Client) Tag(ctx context.Context, t catalog.Tagging, least int) (Tagged, error) {
-	q, err := c.convene(ctx, cmp.Or(least, 1), Purpose{Freeing: t.Image.Name == ""}) // a tag keeps its image from rm
+	q, err := c.convene(ctx, cmp.Or(least, 1), Purpose{Freeing: t.Image.Name == "" && !t.Back}) // a tag keeps its image from rm
 	if err != nil {
 		return Tagged{}, err
 	}

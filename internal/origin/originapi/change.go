@@ -47,6 +47,8 @@ func (q Quorum) change(ctx context.Context, command catalog.Command, path func(o
 		}
 		if !errors.Is(err, catalog.ErrLate) || command.ID == "" {
 			return outcome, err
+		} else if command.Tag != nil && command.Tag.Back { // the log has forgotten this ID, and a new one could undo a second move
+			return outcome, retry.Later(fmt.Errorf("%w: see `swarmboot tags %s`", ErrUnknown, command.Tag.Tag))
 		}
 	}
 	return outcome, retry.Later(err)

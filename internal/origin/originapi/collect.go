@@ -52,7 +52,8 @@ type Freed struct {
 
 // Retention says what Collect may do.
 type Retention struct {
-	KeepLast   int // how many of the newest images stay, as in catalog.Retention; 0 removes no name
+	KeepLast   int           // how many of the newest images stay, as in catalog.Retention
+	OlderThan  time.Duration // likewise; if both are 0, no name is removed
 	Prefix     string
 	KeepTagged *int           // nil = DefaultKeepTagged
 	Grace      *time.Duration // nil = catalog.DefaultGrace
@@ -80,7 +81,7 @@ func (c *Client) CollectAloud(ctx context.Context, r Retention, waiting func(why
 	if err == nil {
 		run.meeting, err = run.meet(ctx)
 	}
-	if err == nil && r.KeepLast > 0 {
+	if err == nil && (r.KeepLast > 0 || r.OlderThan > 0) {
 		err = run.retire(ctx)
 	}
 	if err == nil {
@@ -144,7 +145,8 @@ func (c *collector) retire(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	rule := catalog.Retention{KeepLast: c.KeepLast, Prefix: c.Prefix, KeepTagged: DefaultKeepTagged, Heard: roll.Heard, Newest: roll.Seq, Lacking: roll.Lacking}
+	rule := catalog.Retention{KeepLast: c.KeepLast, OlderThan: c.OlderThan, Prefix: c.Prefix, KeepTagged: DefaultKeepTagged,
+		Heard: roll.Heard, Newest: roll.Seq, Lacking: roll.Lacking}
 	if c.KeepTagged != nil {
 		rule.KeepTagged = *c.KeepTagged
 	}

@@ -3,7 +3,9 @@ package originapi
 import (
 	"context"
 	"errors"
+	"fmt"
 
+	"swarmboot/internal/image/store"
 	"swarmboot/internal/origin/catalog"
 )
 
@@ -32,4 +34,17 @@ func (c *Client) Survey(ctx context.Context, query ListQuery) (Overview, error) 
 		}
 	}
 	return all, silent
+}
+
+// Usage asks the origins that hold an image, in turn, how much room it takes.
+func (c *Client) Usage(ctx context.Context, image Listing) (store.Usage, error) {
+	failures := fmt.Errorf("the stored size of %s is unknown, since no origin that holds it has answered", image.Name)
+	for _, origin := range image.Origins {
+		usage, err := call[store.Usage](ctx, c, origin, PathUsage, image.Name)
+		if err == nil {
+			return usage, nil
+		}
+		failures = errors.Join(failures, err)
+	}
+	return store.Usage{}, failures
 }

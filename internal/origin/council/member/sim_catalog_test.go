@@ -63,7 +63,9 @@ type watched struct {
 }
 
 func (w watched) Apply(index uint64, entry []byte) []byte {
+	judge := w.names.watchConditional(w.Catalog, entry)
 	result := w.Catalog.Apply(index, entry)
+	judge(result)
 	if id := catalog.IDOf(entry); w.names.refused[id] {
 		w.names.fail("a refused change was made: %s", entry)
 	}
@@ -130,6 +132,7 @@ func (n *names) begin(f *farm) {
 	f.often(1500*ms, func() {
 		n.change(n.anyOrigin(), catalog.Command{Remove: &catalog.Removal{Names: []string{n.recentName()}}}, func() {})
 	})
+	f.often(3*time.Second, n.moveConditionally)
 	f.often(2*time.Second, n.sweep)
 	for _, m := range f.machines {
 		f.often(500*ms, func() { m.in(m.process, func() { n.report(m, func() {}) }) })
@@ -215,7 +218,7 @@ func (n *names) change(m *machine, command catalog.Command, then func()) {
 			if command.Bind != nil {
 				n.sawBound(outcome.Image)
 			}
-			if len(outcome.Tagged) > 0 && !outcome.Tagged[0].Stayed {
+			if len(outcome.Tagged) > 0 && !outcome.Tagged[0].Stayed && !outcome.Tagged[0].Repeat {
 				end(n.moveOf(m, command.ID, outcome.Tagged[0].Image.Name), true)
 			}
 			then()
@@ -371,7 +374,8 @@ func (n *names) judge() {
 
 func TestTheCatalogueKeepsItsPromisesInStorms(t *testing.T) {
 	expectNoFailure(t, newNames(trashRules{}), "reads", "changes", "migrations", "attaches", "attaches from memory", "host restarts",
-		"host copies", "images freed", "old disks", "empty disks", "forgettings")
+		"host copies", "images freed", "old disks", "empty disks", "forgettings",
+		"moves undone", "conditions met", "conditions failed", "repeats recognised")
 }
 
 func TestTheCatalogueNeedsEachRule(t *testing.T) {
