@@ -120,6 +120,7 @@ To understand the design, read [routing](routing.md), [piece-format](piece-forma
 | [doubt](doubt.md) | A host is also its machine, and an origin that knows no other listens to the hosts before it decides. | The first part does. [one-log](one-log.md) replaced the rest with a trash and receipts. |
 | [one-authority](one-authority.md) | The catalogue alone says what a name means, and the store follows it. | Yes. |
 | [one-log](one-log.md) | Names, tags and hosts are a state machine behind one log, and a removed image waits a week after any restart. | Yes. |
+| [labels](labels.md) | Labels stay off the records that hosts get, sizes are worked out on demand, and a repeated `tag --back` undoes nothing more. | Yes. |
 | [council](council.md) | A Raft log whose members repair old and empty disks before they vote, and wait for a disk only to acknowledge. | Yes. |
 
 ## Watching a farm
