@@ -362,7 +362,7 @@ func (r *rig) publish(name string, image []byte) store.Record {
 	r.t.Helper()
 	record, _, err := uploadToAll(r.t.Context(), r.client(keys.Publisher), name, image)
 	must.Pass(r.t, err)
-	return record
+	return record.Bare() // as hosts get it
 }
 
 var tinyImage = randomImage(0, 4096)
