@@ -30,6 +30,8 @@ type diskFlags struct {
 	Resume       bool          `xor:"old" help:"Go on with the VM's disk, although it has been written to or kept."`
 	Fresh        bool          `xor:"old" help:"If the VM has a disk, delete it and make a clean one."`
 	ttlFlag
+
+	nodeIsOurs bool // it runs in this process, so the disk cannot outlive that
 }
 
 type ttlFlag struct {

@@ -19,6 +19,7 @@ import (
 	"swarmboot/internal/node/hypervisor"
 	"swarmboot/internal/node/nodeapi"
 	"swarmboot/internal/platform/process"
+	"swarmboot/internal/platform/retry"
 )
 
 // diskPath is the resolved value of --socket or --file. It is "" without either.
@@ -139,7 +140,11 @@ func (f *diskFlags) serveFiles(ctx context.Context, path diskPath, disk nodeapi.
 	if err != nil {
 		return nil, err
 	}
-	server := exec.Command("/proc/self/exe", serveFilesVerb, "--config="+os.DevNull, "--data="+data, "--", disk.VM)
+	server := exec.Command("/proc/self/exe", serveFilesVerb, "--config="+os.DevNull, "--data="+data)
+	if f.nodeIsOurs {
+		server.Args = append(server.Args, fmt.Sprint("--ends-with=", os.Getpid()))
+	}
+	server.Args = append(server.Args, "--", disk.VM)
 	served := true
 	for _, d := range disk.All() {
 		file := diskpath.File{
@@ -191,8 +196,9 @@ func isFileServer(id process.ID) bool { return slices.Index(id.Arguments(), serv
 // serveFilesCommand is the process that serveFiles starts.
 type serveFilesCommand struct {
 	dataFlag
-	VM    string          `arg:"" name:"vm" help:"The VM's name."`
-	Files []diskpath.File `arg:"" help:"Its files."`
+	EndsWith int             `env:"-" placeholder:"PID" help:"Remove the files when this process ends, which is the parent."`
+	VM       string          `arg:"" name:"vm" help:"The VM's name."`
+	Files    []diskpath.File `arg:"" help:"Its files."`
 }
 
 func (c *serveFilesCommand) Run(e *env) error {
@@ -206,7 +212,16 @@ func (c *serveFilesCommand) Run(e *env) error {
 		fmt.Print(filesReady)
 		_, _ = syscall.Dup3(int(null.Fd()), 1, 0), syscall.Dup3(int(null.Fd()), 2, 0) // all three are open
 	}
-	return diskpath.Serve(e.ctx, c.Files, ready, func() bool {
+	ctx, stop := context.WithCancel(e.ctx)
+	defer stop()
+	go func() {
+		for c.EndsWith != 0 && retry.Sleep(ctx, lookEvery/5) {
+			if os.Getppid() != c.EndsWith {
+				stop()
+			}
+		}
+	}()
+	return diskpath.Serve(ctx, c.Files, ready, func() bool {
 		disk, err := c.node().Disk(e.ctx, c.VM)
 		if err != nil {
 			_, err := os.Stat(c.Data)

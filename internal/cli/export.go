@@ -7,7 +7,6 @@ import (
 	"io"
 	"path/filepath"
 	"strings"
-	"time"
 
 	"github.com/dustin/go-humanize"
 
@@ -17,13 +16,6 @@ import (
 	"swarmboot/internal/origin/originapi"
 	"swarmboot/internal/platform/retry"
 	"swarmboot/internal/swarm/direct"
-)
-
-const (
-	// exportStall lets the largest piece cross a link of 0.2 Mb/s.
-	exportStall = 10 * time.Second
-	// exportPatience outlasts an origin's reboot, and a cold storm that leaves nothing of the origins' links.
-	exportPatience = 5 * time.Minute
 )
 
 type exportCommand struct {
@@ -90,7 +82,7 @@ func (c *exportCommand) Run(e *env) error {
 	if image.Unsure {
 		e.log.Warn("an origin is silent, and may know that this name has been moved or removed", "image", c.Image)
 	}
-	source, err := direct.Open(direct.Config{Origins: c.Farm.Origins, Keys: ring, Role: role, Stall: exportStall, Patience: exportPatience, Log: e.log})
+	source, err := direct.Open(direct.Config{Origins: c.Farm.Origins, Keys: ring, Role: role, Log: e.log})
 	if err != nil {
 		return err
 	}

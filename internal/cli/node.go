@@ -46,8 +46,8 @@ func (c *nodeCommand) Validate() error {
 	if len(c.Origins) == 0 {
 		return errors.New("name the origins with --origins")
 	}
-	if c.CacheSize != 0 && c.CacheSize < cache.MinLimit {
-		return errors.New("--cache-size must be at least 1MiB")
+	if err := checkCacheSize(c.CacheSize); err != nil {
+		return err
 	}
 	if c.Memory != 0 && memory.Budget(c.Memory) < memory.Least {
 		return errors.New("--memory must be at least 128MiB")
@@ -57,6 +57,13 @@ func (c *nodeCommand) Validate() error {
 	}
 	if c.ReadPatience <= 0 {
 		return errors.New("--read-patience must be positive")
+	}
+	return nil
+}
+
+func checkCacheSize(size config.Size) error {
+	if size != 0 && size < cache.MinLimit {
+		return errors.New("--cache-size must be at least 1MiB")
 	}
 	return nil
 }

@@ -29,22 +29,28 @@ type stderr struct {
 	log   *slog.Logger
 	queue *logqueue.Queue
 	json  bool
+	level slog.Level
 }
 
 func (line *commandLine) openStderr() *stderr {
 	// Go would end the process at a write to a closed pipe. A job does not inherit a caught signal, as it would an ignored one.
 	signal.Notify(make(chan os.Signal, 1), syscall.SIGPIPE)
-	s := &stderr{json: line.LogFormat == "json"}
+	s := &stderr{json: line.LogFormat == "json", level: line.LogLevel}
 	s.queue = logqueue.New(os.Stderr, func(lines int) {
 		s.log.Error("the log's reader was stalled or gone, and lines were dropped", "lines", lines)
 	})
-	options := &slog.HandlerOptions{Level: line.LogLevel}
-	s.log = slog.New(slog.NewTextHandler(s.queue, options))
-	if s.json {
-		s.log = slog.New(slog.NewJSONHandler(s.queue, options))
-	}
+	s.log = s.logFrom(s.level)
 	slog.SetDefault(s.log)
 	return s
+}
+
+// logFrom returns a log that leaves out what is below that level, or below --log-level.
+func (s *stderr) logFrom(level slog.Level) *slog.Logger {
+	options := &slog.HandlerOptions{Level: max(level, s.level)}
+	if s.json {
+		return slog.New(slog.NewJSONHandler(s.queue, options))
+	}
+	return slog.New(slog.NewTextHandler(s.queue, options))
 }
 
 // fail gives the error with which a command ends.

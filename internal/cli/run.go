@@ -39,6 +39,7 @@ type runCommand struct {
 	diskFlags
 	KeepOnFailure bool `help:"Keep the disk unless the command exits with 0 of its own accord."`
 	jobCommitFlags
+	standaloneFlags
 	Command jobCommand `arg:"" help:"What to run, after --. An argument may begin with {drive}, {uri}, {file} or {blockdev}, and {uri}, {file} or {vhost-user} may be an option's value, as in file={uri}. {drive:NAME} and so on stand for a further disk."`
 }
 
@@ -64,6 +65,13 @@ func (c *runCommand) Run(e *env, line *kong.Context) error {
 	}
 	if err := c.checkDisks(); err != nil {
 		return err
+	}
+	if c.Standalone {
+		stop, err := c.startNode(e, line)
+		if err != nil {
+			return err
+		}
+		defer stop()
 	}
 	if c.File == "" && c.Command.wantsFile() {
 		c.File = verbatim(filepath.Join(os.TempDir(), "swarmboot-"+strings.ToLower(rand.Text()[:16])+".raw"))

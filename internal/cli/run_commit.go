@@ -27,42 +27,40 @@ type jobCommitFlags struct {
 	Tag        []string `env:"-" config:"table" help:"With --commit: then point this tag at the image."`
 	Label      []string `env:"-" config:"table" sep:"none" placeholder:"KEY=VALUE" help:"Passed on to commit."`
 	To         []string `env:"-" config:"table" placeholder:"HOST:PORT" help:"Passed on to commit."`
-	Origins    []string `env:"-" config:"table" placeholder:"HOST:PORT" help:"Passed on to commit."`
+	Origins    []string `env:"-" config:"table" placeholder:"HOST:PORT" help:"For --standalone, or passed on to commit."`
 	Store      string   `env:"-" config:"table" placeholder:"DIR" help:"Passed on to commit."`
-	Key        string   `env:"-" config:"table" placeholder:"FILE" help:"Passed on to commit."`
+	Key        string   `env:"-" config:"table" placeholder:"FILE" help:"For --standalone, or passed on to commit."`
 	MinOrigins string   `env:"-" config:"table" placeholder:"N" help:"Passed on to commit."`
 }
 
 // jobCommits has the commit for each outcome that has one.
 type jobCommits map[nodeapi.Outcome]*commitCommand
 
-// Validate is called by the parser. It refuses the flags that no commit would read.
-func (f *jobCommitFlags) Validate(line *kong.Context) error {
-	if len(f.Tag) > 0 && f.Commit == "" {
-		return errors.New("--tag needs --commit")
+// asArguments writes the flags that have a value for another command's line.
+func asArguments(flags map[string]string) (arguments []string) {
+	for flag, value := range flags {
+		if value != "" {
+			arguments = append(arguments, "--"+flag+"="+value)
+		}
 	}
-	if f.Commit != "" || f.CommitOnFailure != "" {
-		return nil
-	}
-	return config.RefuseTyped(line, "needs --commit or --commit-on-failure", "commit-disk", "label", "to", "origins", "store", "key", "min-origins")
+	return arguments
 }
 
-// plan refuses, before the job starts, the settings with which its commit could never work.
-func (f *jobCommitFlags) plan(line *kong.Context, vm, data string) (jobCommits, error) {
+// farmArguments passes on the flags that say how to reach the farm.
+func (f *jobCommitFlags) farmArguments(line *kong.Context) []string {
 	origins := strings.Join(f.Origins, ",")
 	if origins == "" && config.Typed(line, "origins") {
 		origins = config.None
 	}
 	configFlag := slices.IndexFunc(line.Model.Flags, func(flag *kong.Flag) bool { return flag.Name == "config" })
-	shared := []string{"commit", vm}
-	for flag, value := range map[string]string{
-		"config": line.FlagValue(line.Model.Flags[configFlag]).(string), "data": data, "disk": f.CommitDisk,
-		"to": strings.Join(f.To, ","), "origins": origins, "store": f.Store, "key": f.Key, "min-origins": f.MinOrigins,
-	} {
-		if value != "" {
-			shared = append(shared, "--"+flag+"="+value)
-		}
-	}
+	return asArguments(map[string]string{"config": line.FlagValue(line.Model.Flags[configFlag]).(string), "origins": origins, "key": f.Key})
+}
+
+// plan refuses, before the job starts, the settings with which its commit could never work.
+func (f *jobCommitFlags) plan(line *kong.Context, vm, data string) (jobCommits, error) {
+	shared := slices.Concat([]string{"commit", vm}, f.farmArguments(line), asArguments(map[string]string{
+		"data": data, "disk": f.CommitDisk, "to": strings.Join(f.To, ","), "store": f.Store, "min-origins": f.MinOrigins,
+	}))
 	for _, label := range f.Label {
 		shared = append(shared, "--label="+label)
 	}

@@ -32,7 +32,7 @@ type boot struct {
 	folders *records.VMs
 	pauses  *health.Pauses
 	log     *slog.Logger
-	// id is "" unless the node has seen the disk from its start. Half a boot is no profile.
+	// id is "" unless a host has seen the disk from its start. Half a boot is no profile.
 	id   string
 	past diskPast
 
@@ -104,10 +104,12 @@ func (n *Node) startBoot(b *boot, image originapi.Image) {
 			}
 		}
 	}
-	b.base = &meteredBase{Disk: imagedisk.New(waitedFor{n.swarm, n.calm}, n.decoded, use.index, touched)}
+	b.base = &meteredBase{Disk: imagedisk.New(waitedFor{n.pieces, n.calm}, n.decoded, use.index, touched)}
 	b.timer = bootTimer{attached: record.Since(), quiet: cmp.Or(n.config.Quiet, defaultQuiet)}
-	if fresh {
+	if fresh && n.isHost() {
 		b.id = profile.NewBootID(time.Now())
+	}
+	if fresh {
 		b.timer.begin(b.disk.ImageSize)
 	} else {
 		b.goOn(n.folders.LoadBoot(record.Name, b.disk.Name))

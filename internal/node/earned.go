@@ -45,7 +45,7 @@ func (n *Node) noteJob(vm records.VM) {
 			releases = append(releases, image.Record)
 		}
 	}
-	if len(releases) > 0 {
+	if len(releases) > 0 && n.isHost() {
 		n.earned.add(releases)
 	}
 }

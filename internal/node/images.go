@@ -4,6 +4,7 @@ import (
 	"log/slog"
 	"sync"
 
+	"swarmboot/internal/disk/imagedisk"
 	"swarmboot/internal/disk/resident"
 	"swarmboot/internal/image/index"
 	"swarmboot/internal/image/piece"
@@ -13,9 +14,17 @@ import (
 	"swarmboot/internal/platform/pressure"
 )
 
+// pieces is where guests' disks get their pieces: the swarm on a host, and the origins for a Standalone.
+type pieces interface {
+	imagedisk.Pieces
+	Has(name piece.Name) bool
+	Cached(name piece.Name, buf []byte) ([]byte, bool)
+}
+
 // images shares an index among the users of an image, and a prefetcher among those who also have the same plan.
 type images struct {
-	swarm      tallied
+	source     piece.Source // of index pages
+	swarm      prefetch.Swarm
 	decoded    *resident.Set
 	calm       *prefetch.Calm
 	exchange   prefetch.Exchange
@@ -43,8 +52,8 @@ const (
 	eager
 )
 
-func newImages(swarm tallied, decoded *resident.Set, calm *prefetch.Calm, exchange prefetch.Exchange, budget memory.Budget, cacheLimit int64, log *slog.Logger) *images {
-	return &images{swarm: swarm, decoded: decoded, calm: calm, exchange: exchange, cacheLimit: cacheLimit, log: log,
+func newImages(source piece.Source, swarm prefetch.Swarm, decoded *resident.Set, calm *prefetch.Calm, exchange prefetch.Exchange, budget memory.Budget, cacheLimit int64, log *slog.Logger) *images {
+	return &images{source: source, swarm: swarm, decoded: decoded, calm: calm, exchange: exchange, cacheLimit: cacheLimit, log: log,
 		pages: index.NewCache(budget.Pages()), trails: prefetch.NewTrails(budget.Trails()),
 		indexes: shared[piece.Name, *index.Index]{}, prefetchers: shared[prefetcherKey, *prefetch.Image]{}}
 }
@@ -61,7 +70,7 @@ func (s *images) use(image originapi.Image, pace pace) imageUse {
 	defer s.mu.Unlock()
 	var use imageUse
 	key, prefetched := prefetcherKey{image.Digest, image.Plan.Name, pace}, pace != never
-	use.index = s.indexes.take(image.Digest, func() *index.Index { return s.pages.Index(s.swarm.Swarm, image.Digest, image.Size) })
+	use.index = s.indexes.take(image.Digest, func() *index.Index { return s.pages.Index(s.source, image.Digest, image.Size) })
 	if prefetched {
 		use.prefetch = s.prefetchers.take(key, func() *prefetch.Image {
 			return prefetch.New(prefetch.Config{

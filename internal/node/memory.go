@@ -17,8 +17,8 @@ func (n *Node) divideMemory() cache.Config {
 	n.memory = memory.NewKeeper(budget)
 	n.decoded = resident.New(resident.Config{
 		Max: int64(budget), Limit: n.memory.Decoded, Slabs: &n.memory.Slabs, Affords: affordsDecoding,
-		Has:  func(name piece.Name) bool { return n.swarm.Has(name) },
-		Read: func(name piece.Name, buf []byte) ([]byte, bool) { return n.swarm.Cached(name, buf) },
+		Has:  func(name piece.Name) bool { return n.pieces.Has(name) },
+		Read: func(name piece.Name, buf []byte) ([]byte, bool) { return n.pieces.Cached(name, buf) },
 	})
 	n.onClose(func() error { n.decoded.Close(); return nil })
 	goruntime.FollowCollections(n.ctx, n.decoded.HeedLimit) // each may raise what the heap can reach

@@ -11,7 +11,6 @@ import (
 	"swarmboot/internal/node/prefetch"
 	"swarmboot/internal/origin/catalog"
 	"swarmboot/internal/origin/originapi"
-	"swarmboot/internal/swarm"
 	"swarmboot/internal/swarm/grid"
 	"swarmboot/internal/swarm/sched"
 )
@@ -53,13 +52,13 @@ func (n *Node) latestPlan(ctx context.Context, r prefetch.Release) piece.Ref {
 
 // waitedFor is the swarm as a guest's disk sees it. Only reads that cannot be served at once call Get.
 type waitedFor struct {
-	*swarm.Swarm
+	pieces
 	calm *prefetch.Calm
 }
 
 func (s waitedFor) Get(ctx context.Context, ref piece.Ref, need piece.Need) ([]byte, error) {
 	start := time.Now()
-	stored, err := s.Swarm.Get(ctx, ref, need)
+	stored, err := s.pieces.Get(ctx, ref, need)
 	s.calm.Waited(time.Since(start))
 	return stored, err
 }

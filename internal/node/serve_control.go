@@ -26,7 +26,7 @@ func (n *Node) serveControl(last lastRun) error {
 			_ = listener.renew() // it is tried again
 		}
 	})
-	server, done := nodeapi.NewServer(n, n.log), make(chan struct{})
+	server, done := nodeapi.NewServer(n.api(), n.log), make(chan struct{})
 	go func() {
 		defer close(done)
 		if err := server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {

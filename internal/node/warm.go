@@ -95,7 +95,7 @@ func (s tallied) Get(ctx context.Context, ref piece.Ref, need piece.Need) ([]byt
 // so the cache spares it, with the image's own share, until the host has fetched the rest of the image too.
 func (n *Node) keepHot(ctx context.Context, digest piece.Name, hot []piece.Ref) error {
 	releaseShare, releaseHot := n.placer.Spare(digest), n.swarm.SpareInCache(hot)
-	err := prefetch.Keep(ctx, n.images.swarm, hot, piece.Bulk)
+	err := prefetch.Keep(ctx, tallied{n.swarm, &n.hotFetched}, hot, piece.Bulk)
 	n.tasks.Go(func() {
 		defer releaseShare()
 		defer releaseHot()

@@ -83,7 +83,11 @@ func (c *Client) Gone(ctx context.Context, digest piece.Name) bool {
 }
 
 // Release follows a Resolve or a Recall that succeeded, once the host lists the new VM or there will be none.
-func (c *Client) Release(image Image) { c.ledger.Drop(image.Digest) }
+func (c *Client) Release(image Image) {
+	if c.ledger != nil {
+		c.ledger.Drop(image.Digest)
+	}
+}
 
 // choose makes one image of the origins' answers, with the first plan that any has for it. Every confirmed answer was true at
 // some moment of the lookup, so any will do.

@@ -59,6 +59,8 @@ type Config struct {
 	Slabs *slab.Pool
 	// Precedence, if set, can take disk space from the cache.
 	Precedence *Precedence
+	// Shared lets other processes use the folder meanwhile. Such a cache advertises nothing, so it hashes an earlier run's piece only when that is read.
+	Shared bool
 	// OnDurable, if set, hears of pieces that are verified, recorded and synced. One goroutine calls it, holding no lock.
 	OnDurable func([]piece.Name)
 }
@@ -153,7 +155,12 @@ func (c *Cache) run(loaded chan<- struct{}) {
 	w := newWriter(c)
 	recovered := w.recoverSegments()
 	close(loaded)
-	workers.Go(func() { c.reverify(recovered) })
+	if c.config.Shared {
+		workers.Go(c.trimLoop)
+		defer c.trimFolder()
+	} else {
+		workers.Go(func() { c.reverify(recovered) })
+	}
 	workers.Go(c.syncLoop)
 	workers.Go(c.deletedLoop)
 	w.loop()

@@ -46,7 +46,9 @@ func (w *writer) load(path string, head []byte) bool {
 	if err != nil {
 		return false
 	}
-	file.Evict() // a sync that failed as the last run ended has left no error to report
+	if !w.config.Shared {
+		file.Evict() // a sync that failed as the last run ended has left no error to report
+	}
 	size, sizeErr := file.Size()
 	n, err := file.ReadAt(head, 0)
 	records, damaged := parseTable(head[:n], size)

@@ -6,6 +6,7 @@
 package direct
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -26,14 +27,21 @@ import (
 // ErrNoCopy means that every origin has refused a piece, or sent it damaged.
 var ErrNoCopy = errors.New("no origin has a sound copy")
 
+const (
+	// defaultStall lets the largest piece cross a link of 0.2 Mb/s.
+	defaultStall = 10 * time.Second
+	// defaultPatience outlasts an origin's reboot, and a cold storm that leaves nothing of the origins' links.
+	defaultPatience = 5 * time.Minute
+)
+
 // Config says whom to ask.
 type Config struct {
 	Origins []string
 	Keys    *keys.Ring
 	Role    keys.Role
-	// Stall is how long a link may owe pieces and bring none before it is dialled anew.
+	// Stall is how long a link may owe pieces and bring none before it is dialled anew. 0 is the default.
 	Stall time.Duration
-	// Patience is how long pieces may be wanted while no origin sends any, before every Get fails.
+	// Patience is how long pieces may be wanted while no origin sends any, before every waiting Get fails. 0 is the default.
 	Patience time.Duration
 	Log      *slog.Logger
 }
@@ -43,7 +51,7 @@ type Source struct {
 	config  Config
 	tls     *tls.Config
 	life    context.Context
-	end     context.CancelCauseFunc
+	end     context.CancelFunc
 	tasks   sync.WaitGroup
 	fetches singleflight.Group // a link has at most one open request for each name
 
@@ -52,6 +60,9 @@ type Source struct {
 	changed chan struct{}      // closed, and replaced, when a link comes up
 	wanted  progress           // of all fetches together
 	failure error              // of the last link that went down
+	// attempt ends, and is replaced, when Patience runs out. So a guest's later reads succeed if the origins come back.
+	attempt context.Context
+	giveUp  context.CancelCauseFunc
 }
 
 // progress tells how long some requests have been open without any answer.
@@ -80,8 +91,10 @@ func Open(config Config) (*Source, error) {
 		return nil, err
 	}
 	config.Origins = slices.Compact(slices.Sorted(slices.Values(config.Origins)))
+	config.Stall, config.Patience = cmp.Or(config.Stall, defaultStall), cmp.Or(config.Patience, defaultPatience)
 	s := &Source{config: config, tls: client, links: map[string]*origin{}, changed: make(chan struct{})}
-	s.life, s.end = context.WithCancelCause(context.Background())
+	s.life, s.end = context.WithCancel(context.Background())
+	s.attempt, s.giveUp = context.WithCancelCause(s.life)
 	for _, addr := range config.Origins {
 		s.tasks.Go(func() { s.keepLinked(addr) })
 	}
@@ -91,7 +104,7 @@ func Open(config Config) (*Source, error) {
 
 // Close ends the links, and every Get.
 func (s *Source) Close() {
-	s.end(nil)
+	s.end()
 	s.tasks.Wait()
 }
 
@@ -106,7 +119,8 @@ func (s *Source) Get(ctx context.Context, ref piece.Ref, need piece.Need) ([]byt
 }
 
 func (s *Source) fetch(ref piece.Ref, urgency piece.Urgency) ([]byte, error) {
-	s.locked(s.wanted.ask)
+	var attempt context.Context
+	s.locked(func() { s.wanted.ask(); attempt = s.attempt })
 	defer s.locked(s.wanted.answer)
 	var lacking []string
 	for len(lacking) < len(s.config.Origins) {
@@ -125,8 +139,8 @@ func (s *Source) fetch(ref piece.Ref, urgency piece.Urgency) ([]byte, error) {
 			}
 			lacking = append(lacking, asked.addr)
 		case <-changed:
-		case <-s.life.Done():
-			return nil, context.Cause(s.life)
+		case <-attempt.Done():
+			return nil, context.Cause(attempt)
 		}
 	}
 	return nil, fmt.Errorf("%w of piece %s: the image is damaged, or was removed meanwhile", ErrNoCopy, ref.Name)
@@ -158,7 +172,9 @@ func (s *Source) watch() {
 				}
 			}
 			if s.wanted.stalled(s.config.Patience) {
-				s.end(retry.Later(errors.Join(fmt.Errorf("no origin has sent a piece for %v", s.config.Patience), s.failure)))
+				s.giveUp(retry.Later(errors.Join(fmt.Errorf("no origin has sent a piece for %v", s.config.Patience), s.failure)))
+				s.attempt, s.giveUp = context.WithCancelCause(s.life)
+				s.wanted.since = time.Now()
 			}
 		})
 	}

@@ -49,6 +49,11 @@ func hung(t *testing.T) disk {
 
 // open serves each disk from a real origin's piece server, and returns a reader's source.
 func open(t *testing.T, patience time.Duration, disks ...disk) *Source {
+	source, _ := openWithServers(t, patience, disks...)
+	return source
+}
+
+func openWithServers(t *testing.T, patience time.Duration, disks ...disk) (_ *Source, servers []*pieceserver.Server) {
 	farm, log := must.Get(keys.Generate()), slog.New(slog.DiscardHandler)
 	config := Config{Keys: must.Get(farm.Issue(keys.Reader)), Role: keys.Reader, Stall: 300 * time.Millisecond, Patience: patience, Log: log}
 	for _, read := range disks {
@@ -62,10 +67,11 @@ func open(t *testing.T, patience time.Duration, disks ...disk) *Source {
 			}
 		}()
 		config.Origins = append(config.Origins, listener.Addr().String())
+		servers = append(servers, server)
 	}
 	source := must.Get(Open(config))
 	t.Cleanup(source.Close)
-	return source
+	return source, servers
 }
 
 // getAll asks for every piece twice at once, and returns one of the errors.
@@ -109,7 +115,11 @@ func TestAPieceThatNoOriginHasFailsForGood(t *testing.T) {
 }
 
 func TestSilenceIsWorthAnotherTry(t *testing.T) {
-	if err := getAll(t, open(t, time.Second, hung(t))); !retry.Worthwhile(err) {
+	recovered := make(chan struct{})
+	source := open(t, time.Second, func(name piece.Name) ([]byte, error) { <-recovered; return sound(name) })
+	if err := getAll(t, source); !retry.Worthwhile(err) {
 		t.Errorf("got %v", err)
 	}
+	close(recovered)
+	patiently.Until(t, "the same source supplies pieces again", func() bool { return getAll(t, source) == nil })
 }

@@ -1,0 +1,68 @@
+package direct
+
+import (
+	"bytes"
+	"slices"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"swarmboot/internal/image/piece"
+	"swarmboot/internal/platform/vfs/crashfs"
+	"swarmboot/internal/swarm/cache"
+	"swarmboot/test/must"
+	"swarmboot/test/poll"
+)
+
+func cached(t *testing.T, source *Source) *Cached {
+	c := NewCached(source, must.Get(cache.Open(cache.Config{FS: crashfs.New(1), Dir: "/cache", Limit: cache.MinLimit})), func(piece.Name, []byte) {})
+	t.Cleanup(func() { must.Pass(t, c.Close()) })
+	return c
+}
+
+// largeRefs overstates the pieces' sizes, so that only four fit the first window.
+func largeRefs() (refs []piece.Ref) {
+	for name := range pieces {
+		refs = append(refs, piece.Ref{Name: name, Size: piece.MaxPlain})
+	}
+	return refs
+}
+
+var patiently = poll.Wait{Limit: time.Minute, Every: time.Millisecond}
+
+func TestNoRequestOfAReadersGuestCountsAsUrgent(t *testing.T) {
+	source, servers := openWithServers(t, time.Hour, sound)
+	c, refs := cached(t, source), largeRefs()
+	c.Prefetch(1, refs[1:], piece.Soon)
+	if got := must.Get(c.Get(t.Context(), refs[0], piece.NewGuest().Reads())); !bytes.Equal(got, pieces[refs[0].Name]) {
+		t.Errorf("got %q", got)
+	}
+	patiently.Until(t, "the cache has every piece", func() bool {
+		return !slices.ContainsFunc(refs, func(ref piece.Ref) bool { return !c.Has(ref.Name) })
+	})
+	if since := servers[0].SinceGuestAsked(); since < 24*time.Hour {
+		t.Errorf("the origin had an urgent request %v ago", since)
+	}
+}
+
+func TestPrefetchBeyondTheWindowWaitsAndCanBeForgotten(t *testing.T) {
+	refs, release := largeRefs(), make(chan struct{})
+	forgotten, last := refs[8:90], refs[90]
+	var fetchedInVain atomic.Bool
+	c := cached(t, open(t, time.Hour, func(name piece.Name) ([]byte, error) {
+		<-release
+		if slices.ContainsFunc(forgotten, func(ref piece.Ref) bool { return ref.Name == name }) {
+			fetchedInVain.Store(true)
+		}
+		return sound(name)
+	}))
+	c.Prefetch(1, refs[:8], piece.Bulk)
+	c.Prefetch(2, forgotten, piece.Soon)
+	c.Prefetch(1, []piece.Ref{last}, piece.Bulk)
+	c.Forget(2)
+	close(release)
+	patiently.Until(t, "the last piece has come", func() bool { return c.Has(last.Name) })
+	if fetchedInVain.Load() {
+		t.Error("a forgotten piece was fetched")
+	}
+}
