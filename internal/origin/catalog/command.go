@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"swarmboot/internal/image/store"
+	"swarmboot/internal/platform/fastjson"
 	"swarmboot/internal/platform/retry"
 )
 
@@ -148,7 +149,7 @@ func (c Command) Encode() []byte {
 
 // Decode reads an entry of the log. One that is no command does nothing.
 func Decode(data []byte) (c Command) {
-	if json.Unmarshal(data, &c) != nil {
+	if fastjson.Unmarshal(data, &c) != nil {
 		return Command{}
 	}
 	return c

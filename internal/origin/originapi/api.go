@@ -78,9 +78,9 @@ type Hello struct {
 	Self    grid.Member    `json:"self"`
 	Run     string         `json:"run"` // new for each process
 	Caller  catalog.Caller `json:"caller"`
-	Origins []string       `json:"calls"`            // those that it names
-	Knows   []string       `json:"knows,omitempty"`  // the names that it may attach with no origin
-	Roster  RosterSums     `json:"roster,omitempty"` // of the roster that it has
+	Origins []string       `json:"calls"`           // those that it names
+	Knows   []string       `json:"knows,omitempty"` // the names that it may attach with no origin
+	Roster  RosterSums     `json:"roster,omitzero"` // of the roster that it has
 	// Returning means that this process has been checked in here before, so the other hosts most likely have its entry as it is.
 	Returning bool `json:"returning,omitempty"`
 }

@@ -24,7 +24,7 @@ type merger struct {
 	mu     sync.Mutex
 	views  map[string]*view // by origin
 	roster []grid.Member    // sorted by address
-	sums   RosterSums       // of the roster; nil until they are needed again
+	sums   *RosterSums      // of the roster; nil until they are needed again
 	told   bool             // OnRoster has been called
 	images []store.Record   // nil until an origin has spoken
 }
@@ -43,9 +43,9 @@ func (m *merger) summed() ([]grid.Member, RosterSums) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	if m.sums == nil {
-		m.sums = SumRoster(m.roster)
+		m.sums = new(SumRoster(m.roster))
 	}
-	return slices.Clone(m.roster), m.sums
+	return slices.Clone(m.roster), *m.sums
 }
 
 func (m *merger) apply(origin string, u Update) {

@@ -3,8 +3,9 @@ package originapi
 import (
 	"bufio"
 	"cmp"
-	"encoding/json"
 	"io"
+
+	"swarmboot/internal/platform/fastjson"
 )
 
 // Messages reads a stream of JSON values, one a line.
@@ -22,5 +23,5 @@ func (m Messages) Next(value any) error {
 	if !m.lines.Scan() {
 		return cmp.Or(m.lines.Err(), io.EOF)
 	}
-	return json.Unmarshal(m.lines.Bytes(), value)
+	return fastjson.Unmarshal(m.lines.Bytes(), value)
 }

@@ -20,28 +20,34 @@ const (
 func BucketOf(addr string) int { return int(xxh3.HashString(addr) % Buckets) }
 
 // RosterSums has a checksum for each bucket of a roster. A host sends them as it checks in, and is sent only the buckets that differ.
-type RosterSums []byte
+type RosterSums struct {
+	Buckets []byte `json:"buckets"`
+	Up      int    `json:"up"` // how many members are not down
+}
 
 // SumRoster returns a roster's checksums, which do not depend on its order.
 func SumRoster(members []grid.Member) RosterSums {
-	sums := make(RosterSums, Buckets*sumSize)
+	sums := RosterSums{Buckets: make([]byte, Buckets*sumSize)}
 	for _, member := range members {
-		sums.Toggle(member)
+		sums.Add(member, 1)
 	}
 	return sums
 }
 
-// Toggle adds a member to the sums, or takes out one that they have.
-func (s RosterSums) Toggle(member grid.Member) {
+// Add puts a member into the sums, or with a sign of -1 takes it out again.
+func (s *RosterSums) Add(member grid.Member, sign int) {
+	if !member.Down {
+		s.Up += sign
+	}
 	encoded, _ := json.Marshal(member) // it has only strings and numbers
-	sum := s[BucketOf(member.Addr)*sumSize:][:sumSize]
+	sum := s.Buckets[BucketOf(member.Addr)*sumSize:][:sumSize]
 	subtle.XORBytes(sum, sum, binary.BigEndian.AppendUint64(nil, xxh3.Hash(encoded)))
 }
 
 // Matching returns the buckets for which a host has the same checksum, other than the empty ones. It is nil if there are none.
 func (s RosterSums) Matching(hosts RosterSums) (same BucketSet) {
-	for bucket := 0; bucket < Buckets && len(hosts) == len(s); bucket++ {
-		if sum := binary.BigEndian.Uint32(s[bucket*sumSize:]); sum != 0 && sum == binary.BigEndian.Uint32(hosts[bucket*sumSize:]) {
+	for bucket := 0; bucket < Buckets && len(hosts.Buckets) == len(s.Buckets); bucket++ {
+		if sum := binary.BigEndian.Uint32(s.Buckets[bucket*sumSize:]); sum != 0 && sum == binary.BigEndian.Uint32(hosts.Buckets[bucket*sumSize:]) {
 			if same == nil {
 				same = make(BucketSet, Buckets/8)
 			}

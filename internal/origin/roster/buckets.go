@@ -20,13 +20,13 @@ func (b *buckets) put(member grid.Member) {
 	b.remove(member.Addr)
 	bucket := originapi.BucketOf(member.Addr)
 	b.members[bucket] = append(b.members[bucket], member)
-	b.sums.Toggle(member)
+	b.sums.Add(member, 1)
 }
 
 func (b *buckets) remove(addr string) {
 	bucket := originapi.BucketOf(addr)
 	if i := slices.IndexFunc(b.members[bucket], func(m grid.Member) bool { return m.Addr == addr }); i >= 0 {
-		b.sums.Toggle(b.members[bucket][i])
+		b.sums.Add(b.members[bucket][i], -1)
 		b.members[bucket] = slices.Delete(b.members[bucket], i, i+1)
 	}
 	b.encoded[bucket] = nil

@@ -5,7 +5,7 @@
 //
 // # After a start
 //
-//	gathering --returning hosts pause--> gathered --15 s after the start--> settled
+//	gathering --all are back, or no more come--> gathered --15 s after the start--> settled
 //
 // While the roster is gathering, it lacks hosts that are about to return, so every checksum differs and every return looks like a
 // change. Returning hosts are therefore not told of each other. They hear all other news at once, and their checksums are compared when

@@ -60,7 +60,7 @@ func TestAfterARestartAHostIsSentOnlyWhatHasChanged(t *testing.T) {
 		}
 		must.Pass(t, r.Join(originapi.Hello{Self: grid.Member{Addr: "new:1"}}))
 		r.Leave("h3:1")
-		host.hear(after(gatheringLull - 2*time.Millisecond))
+		host.hear(after(gatheringLull / 2))
 		if len(host.view) != 2 || !host.view["h3:1"].Down {
 			t.Errorf("while hosts returned it heard of %d, want the newcomer and the one that left", len(host.view))
 		}

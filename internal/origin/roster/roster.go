@@ -24,9 +24,8 @@ const (
 	// memberPause is the least time between updates that have only members, for each host that gets them. So a farm of
 	// any size costs an origin at most 10,000 such messages a second, and one of up to 500 hosts waits only for coalesce.
 	memberPause = 100 * time.Microsecond
-	// The roster is gathering for at least leastGathering, in which every host tries again, and until none has returned for gatheringLull.
-	leastGathering = 1200 * time.Millisecond
-	gatheringLull  = 200 * time.Millisecond
+	// gatheringLull is how long the roster waits for the next host to return. It outlasts a host's longest pause between tries.
+	gatheringLull = 1200 * time.Millisecond
 	// linger is how long a Down host keeps its place.
 	linger = 5 * time.Minute
 	// settle is how long after the start every live host has checked in: enough for one to
@@ -58,6 +57,7 @@ type Roster struct {
 	hosts       map[string]*entry
 	buckets     buckets
 	gatherUntil time.Time // zero once it has gathered
+	expected    int       // the most hosts that a returning one has known to be up
 	gatherer    *time.Timer
 	settled     bool
 	images      []store.Record // the newest
@@ -73,11 +73,11 @@ type Roster struct {
 
 // New returns an empty roster.
 func New() *Roster {
-	r := &Roster{hosts: map[string]*entry{}, feed: newFeed(newNews()), gatherUntil: time.Now().Add(leastGathering)}
+	r := &Roster{hosts: map[string]*entry{}, feed: newFeed(newNews()), gatherUntil: time.Now().Add(gatheringLull)}
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.buckets.sums = originapi.SumRoster(nil)
-	r.gatherer = time.AfterFunc(leastGathering, func() {
+	r.gatherer = time.AfterFunc(gatheringLull, func() {
 		r.mu.Lock()
 		defer r.mu.Unlock()
 		if left := time.Until(r.gatherUntil); left > 0 && !r.closed {
@@ -139,13 +139,14 @@ func (r *Roster) Join(hello originapi.Hello) error {
 	}
 	returns := hello.Returning && r.gathering() && e.Addr == ""
 	e.Member, e.Since = member, time.Now()
-	if !returns {
+	if returns {
+		r.relist(member.Addr)
+		r.gatherUntil, r.expected = time.Now().Add(gatheringLull), max(r.expected, hello.Roster.Up)
+	} else {
 		r.announce(member.Addr)
-		return nil
 	}
-	r.relist(member.Addr)
-	if lull := time.Now().Add(gatheringLull); lull.After(r.gatherUntil) {
-		r.gatherUntil = lull
+	if r.expected > 0 && len(r.hosts) >= r.expected {
+		r.endGathering()
 	}
 	return nil
 }

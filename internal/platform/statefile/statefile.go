@@ -12,6 +12,7 @@ import (
 	"slices"
 	"syscall"
 
+	"swarmboot/internal/platform/fastjson"
 	"swarmboot/internal/platform/vfs"
 )
 
@@ -45,12 +46,7 @@ func WriteWithMode(disk vfs.FS, path string, version int, value any, mode fs.Fil
 	if err != nil {
 		return err
 	}
-	file.CRC32 = file.sum()
-	data, err := json.Marshal(file)
-	if err != nil {
-		return err
-	}
-	return vfs.ReplaceFile(disk, path, append(data, '\n'), mode)
+	return vfs.ReplaceFile(disk, path, fmt.Appendf(nil, `{"version":%d,"crc32":%d,"body":%s}`+"\n", version, file.sum(), file.Body), mode)
 }
 
 // Read returns a file's value, or the zero value with any error. The file must have one of the versions, the newest last.
@@ -63,13 +59,13 @@ func Read[T any](disk vfs.FS, path string, versions ...int) (T, error) {
 		return zero, err
 	}
 	var file envelope
-	if json.Unmarshal(data, &file) != nil || file.sum() != file.CRC32 {
+	if fastjson.Unmarshal(data, &file) != nil || file.sum() != file.CRC32 {
 		return zero, fmt.Errorf("%s is %w: its checksum does not match", path, ErrDamaged)
 	}
 	if !slices.Contains(versions, file.Version) {
 		return zero, fmt.Errorf("%s has format version %d, and this Swarmboot reads version %d", path, file.Version, versions[len(versions)-1])
 	}
-	if err := json.Unmarshal(file.Body, &value); err != nil {
+	if err := fastjson.Unmarshal(file.Body, &value); err != nil {
 		return zero, fmt.Errorf("%s is %w: %w", path, ErrDamaged, err)
 	}
 	return value, nil

@@ -161,16 +161,23 @@ func (m *Member) compact() {
 	if m.log.has(m.nextBase) {
 		since = m.nextBase.Index
 	}
-	applied, bytes := m.log.after(since)[:m.state.Index-since], 0
-	for _, entry := range applied {
-		bytes += len(entry.Command)
+	applied := m.log.after(since)[:m.state.Index-since]
+	due := len(applied) > m.config.Tail || commandBytes(applied) > maxBytes
+	// A burst leaves large entries, which must not be written again with each of the small ones that follow.
+	burdened := len(applied) > m.config.Tail/16 && commandBytes(m.log.Entries[:since-m.log.Base.Index]) > maxBytes
+	if (due || burdened) && m.log.Rebase(m.nextBase) {
+		m.changed(false)
 	}
-	if len(applied) > m.config.Tail || bytes > maxBytes {
-		if m.log.Rebase(m.nextBase) {
-			m.changed(false)
-		}
+	if due {
 		m.nextBase = m.snapshot()
 	}
+}
+
+func commandBytes(entries []Entry) (bytes int) {
+	for _, entry := range entries {
+		bytes += len(entry.Command)
+	}
+	return bytes
 }
 
 func (m *Member) head() head {
