@@ -10,21 +10,46 @@ import (
 	"time"
 
 	"swarmboot/internal/node/nodeapi"
+	"swarmboot/internal/platform/keys"
 	"swarmboot/internal/platform/retry"
 	"swarmboot/internal/swarm/grid"
 )
 
 type drainCommand struct {
 	dataFlag
-	Wait bool `xor:"way" help:"Return only once every disk has been detached or kept."`
-	Undo bool `xor:"way" help:"Put the host back into service."`
+	Host  *string   `arg:"" optional:"" help:"Another host's address, name or ID. That needs --origins and a publisher's key."`
+	Wait  bool      `xor:"way" help:"Return only once every disk has been detached or kept."`
+	Leave bool      `xor:"leave" env:"-" config:"table" help:"Wait likewise, and then take the host out of the farm, so that gc spares nothing for it."`
+	Undo  bool      `xor:"way,leave" help:"Put the host back into service."`
+	Farm  farmFlags `embed:""`
+}
+
+// A drainer gives a command to the host, directly or through an origin.
+type drainer func(context.Context, nodeapi.Drain) (nodeapi.Drained, error)
+
+func (c *drainCommand) Validate() error {
+	if c.Host != nil && *c.Host == "" { // as from a script's unset variable, which must not drain this host instead
+		return errors.New("the host's name is empty")
+	}
+	return nil
 }
 
 func (c *drainCommand) Run(e *env) error {
-	result, err := c.node().Drain(e.ctx, nodeapi.Drain{Undo: c.Undo})
-	if err == nil && c.Wait && result.State == grid.Draining {
+	drain := drainer(c.node().Drain)
+	if c.Host != nil {
+		client, err := c.Farm.connect(keys.Publisher)
+		if err != nil {
+			return err
+		}
+		defer client.Close()
+		drain = func(ctx context.Context, d nodeapi.Drain) (nodeapi.Drained, error) {
+			return client.Drain(ctx, *c.Host, d)
+		}
+	}
+	result, err := drain(e.ctx, nodeapi.Drain{Undo: c.Undo, Leave: c.Leave})
+	if err == nil && !c.done(result) {
 		e.log.Info("waiting for VMs to end", "vms", strings.Join(result.VMs, " "))
-		result, err = c.await(e)
+		result, err = c.await(e.ctx, drain)
 	}
 	if err != nil {
 		return err
@@ -40,24 +65,34 @@ func (c *drainCommand) Run(e *env) error {
 		if result.State == grid.Draining {
 			fmt.Fprint(w, ", and still has ", strings.Join(result.VMs, ", "))
 		}
+		if result.Left {
+			fmt.Fprint(w, ", and has left the farm")
+		}
 		fmt.Fprintln(w)
 	})
 }
 
-// await only looks, so that it cannot override someone else's --undo.
-func (c *drainCommand) await(e *env) (nodeapi.Drained, error) {
-	for retry.Sleep(e.ctx, 200*time.Millisecond) {
-		switch status, err := c.node().Status(e.ctx); {
-		case errors.Is(err, nodeapi.NodeDown), status.Drain == grid.Draining:
+func (c *drainCommand) done(result nodeapi.Drained) bool {
+	if c.Leave {
+		return result.Left
+	}
+	return !c.Wait || result.State != grid.Draining
+}
+
+// await only looks while there are guests, so that it cannot override someone else's --undo.
+func (c *drainCommand) await(ctx context.Context, drain drainer) (nodeapi.Drained, error) {
+	for retry.Sleep(ctx, 200*time.Millisecond) {
+		switch seen, err := drain(ctx, nodeapi.Drain{Look: true}); {
+		case errors.Is(err, nodeapi.NodeDown), retry.Worthwhile(err), seen.State == grid.Draining:
 		case err != nil:
-			return nodeapi.Drained{}, err
-		case status.Drain == grid.Drained:
-			if result, err := c.node().Drain(e.ctx, nodeapi.Drain{}); err != nil || result.State != grid.Draining { // an attach may be under way
+			return seen, err
+		case seen.State == grid.Drained:
+			if result, err := drain(ctx, nodeapi.Drain{Leave: c.Leave}); err != nil || c.done(result) { // an attach may be under way
 				return result, err
 			}
 		default:
-			return nodeapi.Drained{}, errors.New("the host was put back into service meanwhile")
+			return seen, errors.New("the host was put back into service meanwhile")
 		}
 	}
-	return nodeapi.Drained{}, retry.Later(context.Cause(e.ctx))
+	return nodeapi.Drained{}, retry.Later(context.Cause(ctx))
 }

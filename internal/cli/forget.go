@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"time"
 
 	"swarmboot/internal/origin/catalog"
 	"swarmboot/internal/origin/originapi"
@@ -12,16 +13,17 @@ import (
 )
 
 type forgetCommand struct {
-	Addr        string    `arg:"" optional:"" name:"host:port" help:"The host, origin or witness that is gone for good. A host's ID will also do."`
-	Force       bool      `help:"Forget a host although it has VMs, whose images gc may then free. Or forget a member although the rest are no majority: your word that all who do not answer are off."`
-	LostHistory bool      `env:"-" help:"Accept that the farm has lost changes, as after every member was restored from a backup, so that it takes tags and changes again."`
-	Farm        farmFlags `embed:""`
+	Addr        string        `arg:"" optional:"" name:"host:port" help:"The host, origin or witness that is gone for good. A host's ID will also do."`
+	Force       bool          `help:"Forget a host although it has VMs, whose images gc may then free. Or forget a member although the rest are no majority: your word that all who do not answer are off."`
+	MissingFor  time.Duration `env:"-" config:"table" placeholder:"DURATION" help:"Forget every host that has been missing for this long. Those that had VMs need --force."`
+	LostHistory bool          `env:"-" help:"Accept that the farm has lost changes, as after every member was restored from a backup, so that it takes tags and changes again."`
+	Farm        farmFlags     `embed:""`
 }
 
 func (c *forgetCommand) Run(e *env) error {
-	if c.LostHistory == (c.Addr != "") {
-		return wrongValue{errors.New("give either an address or --lost-history")}
-	} else if err := originapi.CheckAddress(c.Addr); err != nil && !catalog.IsID(c.Addr) && !c.LostHistory {
+	if c.MissingFor < 0 || c.LostHistory && c.MissingFor > 0 || (c.LostHistory || c.MissingFor > 0) == (c.Addr != "") {
+		return wrongValue{errors.New("give either an address or --lost-history, or else a positive --missing-for")}
+	} else if err := originapi.CheckAddress(c.Addr); err != nil && !catalog.IsID(c.Addr) && c.Addr != "" {
 		return wrongValue{err}
 	}
 	// A config file may still list the origin that is being forgotten.
@@ -31,6 +33,9 @@ func (c *forgetCommand) Run(e *env) error {
 		return err
 	}
 	defer client.Close()
+	if c.MissingFor > 0 {
+		return c.forgetMissing(e, client)
+	}
 	if c.LostHistory {
 		if err := client.Pardon(e.ctx); err != nil {
 			return err
@@ -51,6 +56,19 @@ func (c *forgetCommand) Run(e *env) error {
 			fmt.Fprintf(w, "forgot host %s: gc no longer spares any image for it\n", c.Addr)
 		default:
 			fmt.Fprintf(w, "no origin knows %s\n", c.Addr)
+		}
+	})
+}
+
+func (c *forgetCommand) forgetMissing(e *env, client *originapi.Client) error {
+	missing, err := client.ForgetMissing(e.ctx, c.MissingFor, c.Force)
+	if err != nil {
+		return err
+	}
+	return e.printChange(missing, func(w io.Writer) {
+		fmt.Fprintln(w, "hosts forgotten:", len(missing.Forgotten))
+		for _, addr := range missing.WithVMs {
+			fmt.Fprintf(w, "kept %s, which had VMs: if its disks are gone for good, add --force\n", addr)
 		}
 	})
 }

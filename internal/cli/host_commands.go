@@ -14,7 +14,7 @@ type hostCommands struct {
 	Detach detachCommand `cmd:"" help:"Delete a VM's disk, or keep it for inspection."`
 	Commit commitCommand `cmd:"" help:"Publish a stopped or kept VM's disk as a new image."`
 	VMs    vmsCommand    `cmd:"" name:"vms" help:"List this host's disks, or the whole farm's."`
-	Drain  drainCommand  `cmd:"" help:"Take this host out of service, or put it back."`
+	Drain  drainCommand  `cmd:"" help:"Take a host out of service or out of the farm, or put it back."`
 	Warm   warmCommand   `cmd:"" help:"Fetch what an image's boots read, ahead of any guest."`
 
 	LibvirtHook libvirtHookCommand `cmd:"" name:"libvirt-hook" help:"As libvirt's hook, give a domain the disk that its metadata names."`

@@ -21,6 +21,9 @@ import (
 	"swarmboot/internal/swarm/cache"
 )
 
+// leastSilence outlasts a restart of the origins.
+const leastSilence = 5 * time.Second
+
 type nodeCommand struct {
 	dataFlag
 	Listen         string        `default:":7401" placeholder:"IP:PORT" help:"Where peers connect (default: ${default})."`
@@ -38,6 +41,9 @@ type nodeCommand struct {
 	ControlGroup   string        `placeholder:"GROUP" help:"Let this group's members have disks of their own, without root."`
 	Monitor        string        `placeholder:"IP:PORT" help:"Where to serve metrics and health checks, or off (default: 127.0.0.1:7481, if it is free)."`
 
+	Ephemeral        bool          `help:"Declare that this host's disks die with it, so that the farm forgets it by itself."`
+	EphemeralSilence time.Duration `default:"15m" placeholder:"DURATION" help:"How long the origins wait for an ephemeral host. Then gc may free its disks' images, even if it is only cut off (default: ${default})."`
+
 	Pprof      string `hidden:"" placeholder:"IP:PORT" help:"Serve Go's profiles on this address."`
 	CPUProfile string `hidden:"" name:"cpu-profile" placeholder:"DIR" help:"Write CPU and allocation profiles into this folder at exit."`
 }
@@ -51,6 +57,9 @@ func (c *nodeCommand) Validate() error {
 	}
 	if c.Memory != 0 && memory.Budget(c.Memory) < memory.Least {
 		return errors.New("--memory must be at least 128MiB")
+	}
+	if c.EphemeralSilence < leastSilence {
+		return fmt.Errorf("--ephemeral-silence must be at least %v", leastSilence)
 	}
 	if c.TTL < 0 {
 		return errNegativeTTL
@@ -93,8 +102,12 @@ func (c *nodeCommand) Run(e *env) (err error) {
 		return cannotStart(err)
 	}
 	defer func() { err = errors.Join(err, stopProfiling()) }()
+	var silence time.Duration
+	if c.Ephemeral {
+		silence = c.EphemeralSilence
+	}
 	n, err := node.Start(node.Config{
-		Data: c.Data, Listen: c.Listen, Advertise: c.Advertise, Origins: c.Origins, Site: c.Site, Rack: c.Rack, Keys: ring,
+		Data: c.Data, Listen: c.Listen, Advertise: c.Advertise, Origins: c.Origins, Site: c.Site, Rack: c.Rack, Keys: ring, Ephemeral: silence,
 		CacheLimit: int64(c.CacheSize), Memory: budget, BackgroundRate: int64(c.BackgroundRate), Patience: c.ReadPatience, TTL: c.TTL,
 		KeepAwake: c.KeepAwake, Controllers: controllers, SharedMemory: "/dev/shm", LastWord: 500 * time.Millisecond,
 		OnVMs: processors.SetDisks, Sockets: systemd.Inherit(e.log), Version: version(), Log: e.log,

@@ -6,6 +6,7 @@ type originCommands struct {
 	Origin  originCommand  `cmd:"" help:"Serve a store of images, and the roster of hosts."`
 	Witness witnessCommand `cmd:"" help:"Vote with two origins, so that changes go on while one is down. It holds no images."`
 	Farm    farmCommand    `cmd:"" help:"Show hosts that are missing or slow, and each image's slowest boots."`
+	Hosts   hostsCommand   `cmd:"" help:"List every host, and how much of an image each holds."`
 	Verify  verifyCommand  `cmd:"" help:"Check every byte of a store, and repair it from the origins."`
 	Forget  forgetCommand  `cmd:"" help:"Tell the origins that a host, an origin or a witness is gone for good."`
 }

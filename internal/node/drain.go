@@ -58,6 +58,15 @@ func (d *drainSwitch) wake() {
 	}
 }
 
+func (d *drainSwitch) lockWriting(ctx context.Context) error {
+	for !d.writing.TryLock() {
+		if !retry.Sleep(ctx, drainPoll) {
+			return context.Cause(ctx)
+		}
+	}
+	return nil
+}
+
 func (d *drainSwitch) whyUnsaved() error {
 	d.mu.Lock()
 	defer d.mu.Unlock()
@@ -68,6 +77,9 @@ func (d *drainSwitch) whyUnsaved() error {
 func (n *Node) Drain(ctx context.Context, d nodeapi.Drain) (out nodeapi.Drained, err error) {
 	if !nodeapi.CallerOf(ctx).Operator() {
 		return out, nodeapi.Forbidden.Errorf("only root and the node's user may drain the host, or put it back")
+	}
+	if d.Undo && d.Leave || d.Look && (d.Undo || d.Leave) {
+		return out, nodeapi.BadRequest.Errorf("give at most one of undo, leave and look")
 	}
 	ctx, end, err := n.begin(ctx)
 	if err != nil {
@@ -81,18 +93,21 @@ func (n *Node) Drain(ctx context.Context, d nodeapi.Drain) (out nodeapi.Drained,
 		if err := n.undoDrain(ctx); err != nil {
 			return out, err
 		}
-	} else {
+	} else if !d.Look {
 		if err := n.beginDrain(patient); err != nil {
 			out.Unsaved = err.Error()
 		}
 		unfinished = n.awaitCommands(patient) // an attach that came just before may yet make a disk
+	}
+	if d.Leave && len(unfinished)+len(n.guests()) == 0 {
+		return n.leave(ctx)
 	}
 	for deadline := time.Now().Add(echoTime); ; {
 		guests := n.guests()
 		out.VMs = append([]string{}, slices.Compact(slices.Sorted(slices.Values(slices.Concat(guests, unfinished))))...)
 		out.State = n.drainState(out.VMs)
 		out.Heard = n.origins.Heard(n.drainState(guests))
-		if out.Heard || time.Now().After(deadline) || !retry.Sleep(ctx, drainPoll) {
+		if out.Heard || d.Look || time.Now().After(deadline) || !retry.Sleep(ctx, drainPoll) {
 			return out, context.Cause(ctx)
 		}
 	}
@@ -139,10 +154,8 @@ func (n *Node) undoDrain(ctx context.Context) error {
 	n.drain.mu.Lock()
 	drains := n.drain.drains
 	n.drain.mu.Unlock()
-	for !n.drain.writing.TryLock() {
-		if !retry.Sleep(ctx, drainPoll) {
-			return context.Cause(ctx)
-		}
+	if err := n.drain.lockWriting(ctx); err != nil {
+		return err
 	}
 	defer n.drain.writing.Unlock()
 	n.drain.mu.Lock()
@@ -167,6 +180,7 @@ func (n *Node) undoDrain(ctx context.Context) error {
 		return errDrainedAgain
 	}
 	n.drain.unsaved = nil
+	n.resolver.ledger.Rejoin()
 	n.setDrain(false)
 	return nil
 }

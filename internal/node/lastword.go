@@ -17,7 +17,12 @@ func (n *Node) untilLastWord() context.Context {
 		<-n.ctx.Done()
 		patient, cancel := context.WithTimeout(ctx, n.config.LastWord)
 		defer cancel()
-		n.awaitCommands(patient) // no new one can begin
+		unfinished := n.awaitCommands(patient) // no new one can begin
+		// With no origin it stays, and so keeps the images that it may attach without one.
+		if n.config.Ephemeral > 0 && len(unfinished)+len(n.allVMs()) == 0 && len(n.origins.CheckedIn()) > 0 {
+			n.leaveUntilRestart(ctx)
+			return
+		}
 		n.mu.Lock()
 		changed := n.vmsChanged
 		n.mu.Unlock()

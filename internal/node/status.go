@@ -78,7 +78,9 @@ func (n *Node) report() originapi.Report {
 	}
 	report.KeyStanding, report.Revoked = n.config.Keys.Standing(), n.config.Keys.RevocationSum()
 	report.SlowRead, report.Failed = n.reads.lastSlow.load(), n.reads.lastFailed.load()
-	_, diskProblem := n.dataDisk.State()
+	view := n.swarm.View()
+	free, diskProblem := n.dataDisk.State()
+	report.Version, report.Ephemeral, report.FreeBytes, report.Share = n.config.Version, n.config.Ephemeral > 0, free, view.Part(view.Position())
 	if problem := cmp.Or(diskProblem, n.config.Keys.Problem()); problem != nil {
 		report.Problem = problem.Error()
 	}

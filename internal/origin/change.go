@@ -37,7 +37,7 @@ func (o *Origin) meet(r *http.Request, _ struct{}) (catalog.Summary, error) {
 		return catalog.Summary{}, err
 	}
 	// Other members have repaired this one's log. If it is alone, or all were rolled back, only the hosts know.
-	if len(o.catalog.Summary().Members) == 1 || len(o.catalog.Hosts()) > 0 {
+	if len(o.catalog.Summary().Members) == 1 || o.catalog.KnowsHosts() {
 		o.awaitHosts(ctx)
 	}
 	if err := o.report(ctx); err != nil {

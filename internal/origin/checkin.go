@@ -55,6 +55,7 @@ func (o *Origin) checkIn(w http.ResponseWriter, r *http.Request) error {
 	if err := o.roster.Join(hello); err != nil {
 		return err
 	}
+	defer o.unlistIfLeft(hello.Caller.ID)
 	defer o.roster.Leave(hello.Self.Addr)
 	if err := v.send(o.welcome(v, clash)); err != nil {
 		return err

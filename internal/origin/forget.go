@@ -15,15 +15,20 @@ import (
 )
 
 // who first has the log take the news of the hosts that it finds down, which would otherwise bring them back once they are forgotten.
-func (o *Origin) who(r *http.Request, who string) (hosts []originapi.KnownHost, _ error) {
+func (o *Origin) who(r *http.Request, who originapi.Who) (hosts []originapi.KnownHost, _ error) {
+	if who.SilentFor > 0 {
+		o.awaitHosts(r.Context())
+	}
+	clock := o.catalog.Clock()
 	live, _ := o.catalog.Live()
 	spared, _ := o.catalog.Spared()
 	records := slices.Concat(live, spared)
 	for id, host := range o.catalog.Hosts() {
-		if id != who && host.Addr != who {
+		named := who.Name != "" && (id == who.Name || host.Addr == who.Name)
+		if !named && (who.SilentFor <= 0 || host.Silence(clock) < who.SilentFor) {
 			continue
 		}
-		known := originapi.KnownHost{ID: id, Version: host.Version, Up: len(o.visits.of(id)) > 0}
+		known := originapi.KnownHost{ID: id, Addr: host.Addr, Version: host.Version, Up: len(o.visits.of(id)) > 0}
 		for _, digest := range host.Uses {
 			name := digest.String()[:catalog.ShortDigest]
 			if i := slices.IndexFunc(records, func(r store.Record) bool { return r.Digest == digest }); i >= 0 {

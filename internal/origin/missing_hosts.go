@@ -15,6 +15,8 @@ import (
 const (
 	racksFile    = "racks.json"
 	racksVersion = 1
+	// musterPause is the least time between looks at the catalogue's hosts, for each of them.
+	musterPause = 500 * time.Microsecond
 	// memoPause is the least time between saves, for each host in the file. That bounds the writes to a few hundred kB a second.
 	memoPause = 5 * time.Millisecond
 )
@@ -33,14 +35,17 @@ func (o *Origin) rememberHosts(path string) {
 		return err
 	}
 	o.tasks.Go(func() {
-		muster := muster{known: o.hostAddresses(), expected: map[string]bool{}}
+		muster := muster{expected: map[string]bool{}}
+		muster.known, _ = o.listedHosts()
 		if !retry.Sleep(o.ctx, returnTime) {
 			return
 		}
 		o.followHosts(&muster)
 		lastSave := time.Now()
 		o.every(dashboard.Period, "save the hosts' labels and troubles", func() error {
-			o.followHosts(&muster)
+			if time.Since(muster.looked) > time.Duration(len(muster.known))*musterPause {
+				o.followHosts(&muster)
+			}
 			if time.Since(lastSave) < time.Duration(len(saved))*memoPause {
 				return nil
 			}
@@ -53,30 +58,32 @@ func (o *Origin) rememberHosts(path string) {
 
 // muster is how far the watcher has followed the catalogue's hosts.
 type muster struct {
+	looked   time.Time
 	known    map[string]string // addresses by ID, at the last look
 	expected map[string]bool   // by address. Each is expected once, so that a missing host can lapse
 }
 
-func (o *Origin) hostAddresses() map[string]string {
-	addrs := map[string]string{}
+// listedHosts returns the addresses by ID of the catalogue's hosts that are worth showing, and whether each is drained, by address and ID.
+func (o *Origin) listedHosts() (addrs map[string]string, drained map[string]map[string]bool) {
+	addrs, drained = map[string]string{}, map[string]map[string]bool{}
+	clock := o.catalog.Clock()
 	for id, host := range o.catalog.Hosts() {
-		if originapi.CheckAddress(host.Addr) == nil { // a converted catalogue may have a row that stands for unknown hosts
-			addrs[id] = host.Addr
+		// A converted catalogue may have a row with no address, which stands for unknown hosts.
+		if host.HasLeft() || host.Silence(clock) > dashboard.MissingLife || originapi.CheckAddress(host.Addr) != nil {
+			continue
 		}
+		if drained[host.Addr] == nil {
+			drained[host.Addr] = map[string]bool{}
+		}
+		addrs[id], drained[host.Addr][id] = host.Addr, host.Drained
 	}
-	return addrs
+	return addrs, drained
 }
 
 // followHosts lists the hosts that the catalogue has gained, from whichever origin, and drops those that it has forgotten.
 // A new one has until the next look to check in here too.
 func (o *Origin) followHosts(m *muster) {
-	now, drained := o.hostAddresses(), map[string]map[string]bool{}
-	for id, addr := range now {
-		if drained[addr] == nil {
-			drained[addr] = map[string]bool{}
-		}
-		drained[addr][id] = o.catalog.Host(id).Drained
-	}
+	now, drained := o.listedHosts()
 	for id, addr := range now {
 		if m.known[id] == addr && !m.expected[addr] {
 			m.expected[addr] = true
@@ -90,7 +97,7 @@ func (o *Origin) followHosts(m *muster) {
 			o.unlist(addr)
 		}
 	}
-	m.known = now
+	m.known, m.looked = now, time.Now()
 }
 
 // unlist stops showing a host, unless it is up, and reports whether it was shown.

@@ -206,19 +206,12 @@ type Detached struct {
 	Kept     *Disk  `json:"kept,omitempty"` // the disk, if it is still there
 }
 
-// Drain takes the host out of service, or puts it back.
-type Drain struct {
-	Undo bool `json:"undo,omitempty"`
-}
-
-// Drained is the outcome of a Drain.
-type Drained struct {
-	State grid.Drain `json:"state"`
-	VMs   []string   `json:"vms"`   // whose disks are not kept
-	Heard bool       `json:"heard"` // the origins that answer know the state, and at least one does
-	// Unsaved says why the drain would not last over a restart of the node, which goes on trying to save it.
-	Unsaved string `json:"unsaved,omitempty"`
-}
+type (
+	// Drain takes the host out of service, or puts it back.
+	Drain = originapi.Drain
+	// Drained is the outcome of a Drain.
+	Drained = originapi.Drained
+)
 
 // Warm asks for what an image's boots read to be fetched now.
 type Warm struct {

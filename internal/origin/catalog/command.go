@@ -31,6 +31,7 @@ type Command struct {
 	// The others, which are harmless when they are repeated or late.
 	Sweep        *Sweep            `json:"sweep,omitempty"`
 	ForgetHosts  map[string]uint64 `json:"forget_hosts,omitempty"` // by ID, the version of the statement that the operator went by
+	Lapse        bool              `json:"lapse,omitempty"`        // forgets the hosts whose time is up
 	ForgetMember string            `json:"forget_member,omitempty"`
 	Wake         *Waking           `json:"wake,omitempty"`
 	Hear         News              `json:"hear,omitempty"`
@@ -104,6 +105,8 @@ func (s *State) apply(c Command) (outcome Outcome) {
 		outcome.Swept, err = s.sweep(*c.Sweep)
 	case c.ForgetHosts != nil:
 		err = s.forgetHosts(c.ForgetHosts)
+	case c.Lapse:
+		s.lapse()
 	case c.ForgetMember != "":
 		s.forgetMember(c.ForgetMember)
 	case c.Wake != nil:

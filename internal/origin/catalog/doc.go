@@ -34,6 +34,12 @@
 // An attach writes nothing to the log. An origin notes the host in memory before it answers, proposes such News soon afterwards,
 // and always does so before it takes part in a sweep. A sweep needs every origin.
 //
+//	present <--> silent --forget, or an ephemeral host's time is up--> no row
+//	   +--leave--> left --five minutes--> no row
+//
+// A silent host keeps every image that it could have attached, since it may only be switched off. One that has left keeps none, and
+// comes back only under a new ID. A host with no row gets one again when it speaks, and takes back whatever is not yet freed.
+//
 // Each host keeps a Ledger, which has its identity, the names that it may attach while no origin answers, the removed names, and
 // its latest Receipt. A receipt proves that the farm made a change. If the log lacks that change, every copy of it has been rolled
 // back, and the farm refuses tags and changes until the operator accepts the loss.

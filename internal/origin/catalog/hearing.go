@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"iter"
 	"maps"
 	"slices"
 )
@@ -88,16 +89,33 @@ func (c *Catalog) Host(id string) Host {
 func (c *Catalog) Hosts() map[string]Host {
 	c.mu.RLock()
 	defer c.mu.RUnlock()
-	return c.hosts()
+	return maps.Collect(c.hosts())
 }
 
-// hosts is Hosts. The caller holds mu.
-func (c *Catalog) hosts() map[string]Host {
-	hosts := maps.Clone(c.state.Hosts)
-	for id, h := range c.heard {
-		hosts[id] = c.state.merge(hosts[id], h.Heard)
+// KnowsHosts reports whether Hosts has any.
+func (c *Catalog) KnowsHosts() bool {
+	c.mu.RLock()
+	defer c.mu.RUnlock()
+	return len(c.state.Hosts)+len(c.heard) > 0
+}
+
+// hosts is Hosts without the copy. The caller holds mu while it ranges.
+func (c *Catalog) hosts() iter.Seq2[string, Host] {
+	return func(yield func(string, Host) bool) {
+		clock := c.clock()
+		for id, h := range c.heard {
+			host := c.state.merge(c.state.Hosts[id], h.Heard)
+			host.LastHeard = clock
+			if !yield(id, host) {
+				return
+			}
+		}
+		for id, host := range c.state.Hosts {
+			if _, calling := c.heard[id]; !calling && !yield(id, host) {
+				return
+			}
+		}
 	}
-	return hosts
 }
 
 // Heeding reports whether some hosts have all heeded the whole trash.

@@ -2,7 +2,10 @@ package catalog
 
 import (
 	"fmt"
+	"iter"
 	"slices"
+	"strings"
+	"time"
 
 	"swarmboot/internal/image/piece"
 	"swarmboot/internal/platform/retry"
@@ -20,6 +23,10 @@ type Statement struct {
 	Heeded  []string `json:"heeded,omitempty"`
 	Drained bool     `json:"drained,omitempty"` // so that an origin which has never met the host does not miss it
 	Trail   Trail    `json:"trail,omitempty"`
+	// Left is the host's last word: it has saved that it will never take an image under this ID again.
+	Left bool `json:"left,omitempty"`
+	// Ephemeral, unless 0, is the operator's word that the host's disks are gone once it has been silent for this long.
+	Ephemeral time.Duration `json:"ephemeral,omitempty"`
 }
 
 // unsure reports whether the host has a disk that may stand on anything.
@@ -31,6 +38,8 @@ type Host struct {
 	// A host that is Present can attach any image. One that has left can have attached those whose Seq is at most its Horizon.
 	Present bool   `json:"present,omitempty"`
 	Horizon uint64 `json:"horizon,omitempty"`
+	// LastHeard is the farm's Clock at the last news of the host, or when it ceased to be Present.
+	LastHeard time.Duration `json:"last_heard,omitempty"`
 	// Removals is the highest Removal of any name that it has heeded.
 	Removals uint64 `json:"removals,omitempty"`
 	// Forked means that two copies of a folder have spoken under this ID. Neither may again, so it releases nothing.
@@ -43,7 +52,7 @@ func (h Host) admits(s Statement) bool { return !h.Forked && s.continues(h.State
 // mayUse reports whether the host could have attached an image, and has yet to say that it has done with it.
 func (h Host) mayUse(name Name) bool {
 	heeded := !name.live() && h.Removals >= name.Removal && !h.Forked && !h.unsure()
-	return (h.Present || h.Horizon >= name.Record.Seq) && !heeded
+	return (h.Present || h.Horizon >= name.Record.Seq) && !heeded && !h.HasLeft()
 }
 
 // News is what an origin has heard of some hosts, by ID.
@@ -96,7 +105,7 @@ func (s *State) merge(row Host, heard Heard) Host {
 		row.Horizon = s.Seq
 	}
 	row.Statement, row.Present, row.Horizon = newer, heard.Present, max(row.Horizon, heard.Horizon)
-	row.Forked = row.Forked || !newer.continues(older)
+	row.LastHeard, row.Forked = s.Clock, row.Forked || !newer.continues(older)
 	if row.Forked {
 		row.Uses = sortedDigests(newer.Uses, older.Uses)
 	}
@@ -130,22 +139,35 @@ type Spare struct {
 	Up    bool   `json:"up"`     // for the command to fill in
 }
 
+// claim reports whether an image's data must stay for the host, and whether that is because a disk stands on it.
+func (h Host) claim(name Name) (claims, inUse bool) {
+	// An image whose digest is lost may be any that the host uses. gc keeps those by their digests.
+	inUse = name.Record.Digest != piece.Name{} && slices.Contains(h.Uses, name.Record.Digest)
+	return inUse || h.mayUse(name), inUse
+}
+
 // spares lists the hosts for which an image's data must stay, by ID.
 func spares(hosts map[string]Host, name Name) (spares []Spare) {
-	digest := name.Record.Digest
-	for _, id := range sortedKeys(hosts) {
-		host := hosts[id]
-		// An image whose digest is lost may be any that the host uses. gc keeps those by their digests.
-		inUse := digest != piece.Name{} && slices.Contains(host.Uses, digest)
-		if inUse || host.mayUse(name) {
+	for id, host := range hosts {
+		if claims, inUse := host.claim(name); claims {
 			spares = append(spares, Spare{Image: name.Record.Name, Host: host.Addr, ID: id, InUse: inUse})
 		}
 	}
+	slices.SortFunc(spares, func(a, b Spare) int { return strings.Compare(a.ID, b.ID) })
 	return spares
 }
 
+func isClaimed(hosts iter.Seq2[string, Host], name Name) bool {
+	for _, host := range hosts {
+		if claims, _ := host.claim(name); claims {
+			return true
+		}
+	}
+	return false
+}
+
 // users returns, for each digest in use, its hosts' addresses, sorted.
-func users(hosts map[string]Host) map[piece.Name][]string {
+func users(hosts iter.Seq2[string, Host]) map[piece.Name][]string {
 	users := map[piece.Name][]string{}
 	for _, host := range hosts {
 		for _, digest := range host.Uses {

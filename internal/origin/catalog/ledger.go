@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"slices"
 	"sync"
+	"time"
 
 	"swarmboot/internal/image/piece"
 	"swarmboot/internal/image/store"
@@ -37,7 +38,8 @@ type LedgerConfig struct {
 	// VMs lists what the host's disks stand on. A zero digest is a disk whose record cannot be read.
 	VMs func() []piece.Name
 	// Drained, if set, reports whether the host is out of service.
-	Drained func() bool
+	Drained   func() bool
+	Ephemeral time.Duration // as in Statement
 	// First is what the first release left in the folder. It counts if there is no ledger yet.
 	First Page
 	Log   *slog.Logger
@@ -53,6 +55,7 @@ type Page struct {
 	Addr    string  `json:"addr,omitempty"`
 	Machine Machine `json:"machine,omitzero"`
 	Trail   Trail   `json:"trail,omitempty"`
+	Left    Absence `json:"left,omitempty"`
 	// Start is where this run's versions begin, above all those of earlier runs.
 	Start    uint64         `json:"start"`
 	Formerly string         `json:"formerly,omitempty"` // the address by which the first release knew the host
@@ -74,6 +77,7 @@ type Ledger struct {
 	page    Page // its slices are replaced, never changed in place; it has no ID until the file has been read
 	unsaved bool
 	savedID string              // page.ID as on disk
+	leftID  string              // the ID whose Left is on disk
 	begun   bool                // this run is on disk
 	saved   []string            // page.Removed as on disk
 	trail   Trail               // page.Trail as on disk, since the next run must continue whatever origins hear
@@ -113,6 +117,7 @@ func (l *Ledger) load() error {
 	}
 	moved := page.Place != config.Place || page.Addr != "" && page.Addr != config.Addr || !config.Machine.follows(page.Machine) ||
 		page.Mark != "" && page.Mark != mark
+	staysAway := page.Left == WhileDrained && config.Drained != nil && config.Drained()
 	if len(page.Trail) >= maxTrailRuns { // it can no longer show what it has been through
 		moved, page.Trail = true, nil
 	}
@@ -127,6 +132,9 @@ func (l *Ledger) load() error {
 		l.renew()
 	case !sealed(page.ID):
 		l.takeID(Former{page.ID, page.Start, page.Trail})
+	}
+	if !staysAway {
+		l.rejoin()
 	}
 	return nil
 }
@@ -250,6 +258,10 @@ func (l *Ledger) Save() error {
 		return err
 	}
 	l.savedID, l.begun, l.version = page.ID, true, max(l.version, page.Start)
+	if page.Left != "" && l.leftID != page.ID {
+		l.leftID = page.ID
+		l.announce()
+	}
 	if !slices.Equal(l.saved, page.Removed) || !slices.Equal(l.trail, page.Trail) {
 		l.saved, l.trail = page.Removed, page.Trail
 		l.announce()
@@ -362,6 +374,9 @@ func (l *Ledger) recall(name string) (store.Record, error) {
 func (l *Ledger) Take(record store.Record) error {
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	if l.page.Left != "" {
+		return ErrLeft
+	}
 	if known, err := l.recall(record.Name); err == nil && known.Digest != record.Digest {
 		return errOtherBytes(record.Name)
 	} else if errors.Is(err, store.ErrRemoved) {

@@ -100,7 +100,7 @@ func (c *Catalog) Spared() (held, unheld []store.Record) {
 	hosts := c.hosts()
 	for _, key := range c.state.Trash {
 		switch name := c.state.Names[key]; {
-		case c.state.graceLeft(name, DefaultGrace) <= 0 && len(spares(hosts, name)) == 0:
+		case c.state.graceLeft(name, DefaultGrace) <= 0 && !isClaimed(hosts, name):
 		case c.holds(name):
 			held = append(held, c.held[key])
 		case name.Record.Digest != piece.Name{}:
@@ -112,7 +112,9 @@ func (c *Catalog) Spared() (held, unheld []store.Record) {
 
 // Uses lists the digests that disks stand on, sorted.
 func (c *Catalog) Uses() []piece.Name {
-	return sortedDigests(slices.Collect(maps.Keys(users(c.Hosts()))))
+	c.mu.RLock()
+	defer c.mu.RUnlock()
+	return sortedDigests(slices.Collect(maps.Keys(users(c.hosts()))))
 }
 
 // Plan says what the store may free, given the removed names whose records it cannot read.

@@ -119,7 +119,7 @@ func (s *State) loseOrigin() {
 	s.noteRestart()
 	for id, host := range s.Hosts {
 		if host.Present {
-			host.Present, host.Horizon = false, s.Seq
+			host.Present, host.Horizon, host.LastHeard = false, s.Seq, s.Clock
 			s.Hosts[id] = host
 		}
 	}

@@ -32,7 +32,8 @@ func (l *Ledger) Statement() Caller {
 func (l *Ledger) survey() Statement {
 	// An image goes from not being removed to being taken, and then to having a VM. Read in that order, none is missed.
 	l.mu.Lock()
-	s := Statement{Run: l.run, Addr: l.config.Addr, Farm: l.page.Farm, Trail: l.trail}
+	s := Statement{Run: l.run, Addr: l.config.Addr, Farm: l.page.Farm, Trail: l.trail, Ephemeral: l.config.Ephemeral}
+	left := l.page.Left != "" && l.leftID == l.page.ID
 	for _, origin := range sortedKeys(l.trash) {
 		trash := l.trash[origin]
 		if len(trash) > 0 && !slices.ContainsFunc(trash, func(name string) bool { return !listed(l.saved, name) }) {
@@ -42,6 +43,7 @@ func (l *Ledger) survey() Statement {
 	taken := slices.Collect(maps.Keys(l.taken))
 	l.mu.Unlock()
 	s.Heeded, s.Uses = slices.Compact(s.Heeded), sortedDigests(taken, l.config.VMs())
+	s.Left = left && len(s.Uses) == 0
 	s.Drained = l.config.Drained != nil && l.config.Drained()
 	return s
 }

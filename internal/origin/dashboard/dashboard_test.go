@@ -177,7 +177,7 @@ func TestMissingHostsOutlastTheRoster(t *testing.T) {
 		f.expect("why", f.view().Hosts[1].Why, "not checked in for 1h0m0s")
 		f.expect("forgotten", f.watcher.Forget(addr(2)), true)
 		f.expectStates(Up, Missing)
-		time.Sleep(missingLife)
+		time.Sleep(MissingLife)
 		f.expectStates(Up)
 	})
 }

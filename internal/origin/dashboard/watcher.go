@@ -19,7 +19,7 @@ const (
 	Period      = time.Second
 	maxSamples  = 300
 	maxEnded    = 10_000         // VMs remembered after they have gone
-	missingLife = 24 * time.Hour // how long a host is listed after it has gone
+	MissingLife = 24 * time.Hour // how long a host is listed after it has gone
 )
 
 // Source is the origin that is watched.
@@ -128,7 +128,7 @@ func (w *Watcher) look() {
 		if !h.Down {
 			h.Down, h.Since = true, time.Now()
 		}
-		if time.Since(h.Since) > missingLife || len(w.hosts) > roster.MaxHosts {
+		if time.Since(h.Since) > MissingLife || len(w.hosts) > roster.MaxHosts {
 			w.drop(h)
 		}
 	}

@@ -7,6 +7,7 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"time"
 
 	"swarmboot/internal/origin/catalog"
 )
@@ -16,7 +17,7 @@ const (
 	PathList   = "/list"   // ListQuery -> catalog.Inventory
 	PathLookUp = "/lookup" // a name or a tag -> store.Record; "not found" only if the word can be bound
 	PathUsage  = "/usage"  // a name -> store.Usage
-	PathWho    = "/who"    // a host's address or ID -> []KnownHost
+	PathWho    = "/who"    // Who -> []KnownHost
 	PathForget = "/forget" // Forgetting -> Forgotten
 )
 
@@ -69,9 +70,16 @@ func (c *Client) Pardon(ctx context.Context) error {
 	return err
 }
 
+// Who picks hosts: those with an address or an ID or, if that is "", those that have been silent for some of the farm's running time.
+type Who struct {
+	Name      string        `json:"name,omitempty"`
+	SilentFor time.Duration `json:"silent_for,omitempty"`
+}
+
 // KnownHost is a data folder that an origin knows.
 type KnownHost struct {
 	ID      string   `json:"id"`
+	Addr    string   `json:"addr"`
 	Version uint64   `json:"version"` // of its latest statement
 	Up      bool     `json:"up"`
 	Images  []string `json:"images"` // that its VMs stood on, when it last spoke
@@ -112,22 +120,67 @@ func (c *Client) Forget(ctx context.Context, who string, force bool) (all Forgot
 	return all, err
 }
 
+// Missing says what became of the hosts that have long been missing, by their addresses.
+type Missing struct {
+	Forgotten []string `json:"forgotten"`
+	WithVMs   []string `json:"with_vms"` // these stay
+}
+
+// ForgetMissing is Forget for every host that has been silent for some time. It passes over those that had VMs, unless forced.
+func (c *Client) ForgetMissing(ctx context.Context, silence time.Duration, force bool) (Missing, error) {
+	missing, gone := Missing{[]string{}, []string{}}, map[string]uint64{}
+	q, err := c.convene(ctx, 0, Purpose{Freeing: true})
+	if err != nil {
+		return missing, err
+	}
+	hosts, err := q.findHosts(ctx, Who{SilentFor: silence})
+	for id, host := range hosts {
+		switch {
+		case host.origins < len(q.origins): // another has heard from it
+		case len(host.Images) > 0 && !force:
+			missing.WithVMs = append(missing.WithVMs, host.Addr)
+		default:
+			gone[id], missing.Forgotten = host.Version, append(missing.Forgotten, host.Addr)
+		}
+	}
+	if err == nil && len(gone) > 0 {
+		_, err = q.change(ctx, catalog.Command{ForgetHosts: gone}, nil)
+	}
+	slices.Sort(missing.Forgotten)
+	slices.Sort(missing.WithVMs)
+	return missing, err
+}
+
+// foundHost is the latest that any origin knows of a host. It is up if any says so.
+type foundHost struct {
+	KnownHost
+	origins int // how many have listed it
+}
+
+func (q Quorum) findHosts(ctx context.Context, who Who) (map[string]foundHost, error) {
+	known, err := askEach[[]KnownHost](ctx, q.Client, PathWho, who)
+	hosts := map[string]foundHost{}
+	for _, host := range slices.Concat(slices.Collect(maps.Values(known))...) {
+		found := hosts[host.ID]
+		up := found.Up || host.Up
+		if host.Version >= found.Version {
+			found.KnownHost = host
+		}
+		found.Up, found.origins = up, found.origins+1
+		hosts[host.ID] = found
+	}
+	return hosts, err
+}
+
 // hostsToForget returns, by ID, the versions of the latest statements. A late command then spares a host that has returned.
 func (q Quorum) hostsToForget(ctx context.Context, who string, force bool) (map[string]uint64, error) {
-	known, err := askEach[[]KnownHost](ctx, q.Client, PathWho, who)
+	latest, err := q.findHosts(ctx, Who{Name: who})
 	if err != nil {
 		return nil, err
 	}
-	latest, up := map[string]KnownHost{}, map[string]bool{}
-	for _, host := range slices.Concat(slices.Collect(maps.Values(known))...) {
-		up[host.ID] = up[host.ID] || host.Up
-		if host.Version >= latest[host.ID].Version {
-			latest[host.ID] = host
-		}
-	}
 	gone := map[string]uint64{}
 	for id, host := range latest {
-		if up[id] {
+		if host.Up {
 			continue
 		} else if len(host.Images) > 0 && !force {
 			return nil, fmt.Errorf("%w: host %s has VMs on %s, and gc could then free those images; if its disks are gone for good, add --force",

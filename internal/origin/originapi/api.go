@@ -151,6 +151,10 @@ type Report struct {
 	// KeyStanding is also of the key in use, and Revoked is the sum of the revocations that the host has.
 	KeyStanding keys.Standing `json:"key_standing,omitzero"`
 	Revoked     string        `json:"revoked,omitempty"`
+	Version     string        `json:"version,omitempty"`
+	FreeBytes   int64         `json:"free_bytes,omitempty"` // on its data folder's disk
+	Share       float64       `json:"share,omitempty"`      // of its row's slots
+	Ephemeral   bool          `json:"ephemeral,omitempty"`
 	// Busy means that its guests are booting, or waiting for pieces.
 	Busy bool `json:"busy,omitempty"`
 	// Detached has the last figures of detached VMs, the oldest first. Follow leaves out those that an origin has heard.

@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"swarmboot/internal/image/store"
+	"swarmboot/internal/origin/catalog"
 	"swarmboot/internal/platform/retry"
 	"swarmboot/internal/swarm/grid"
 )
@@ -170,6 +171,9 @@ func (f *following) checkIn(ctx context.Context, origin string, returning bool, 
 	}
 	roster, sums := f.merged.summed()
 	hello := f.hello(origin, returning, sums)
+	if hello.Caller.Left {
+		return catalog.ErrLeft
+	}
 	var sender sync.WaitGroup
 	defer sender.Wait()
 	ctx, cancel := context.WithCancel(ctx)
@@ -268,7 +272,7 @@ func (f *following) heed(welcome Welcome) {
 }
 
 // sendPulses sends a statement as soon as it changes, and a report once a period or when it is due.
-// It ends if the host takes a new ID.
+// It ends if the host takes a new ID, or once it has said that it has left.
 func (f *following) sendPulses(ctx context.Context, to *json.Encoder, id string, told *receipts, reportDue <-chan struct{}, replies <-chan *Reply) {
 	tick := time.NewTicker(reportPeriod)
 	defer tick.Stop()
@@ -285,12 +289,16 @@ func (f *following) sendPulses(ctx context.Context, to *json.Encoder, id string,
 			said, pulse.Statement = now.Version, &now.Statement
 		}
 		if due && f.Report != nil {
-			if report := told.unheard(f.Report()); !reflect.DeepEqual(report, reported) || time.Since(sent) > repeatPeriod {
+			report := told.unheard(f.Report())
+			if change := report.FreeBytes - reported.FreeBytes; max(change, -change) < reported.FreeBytes/100 {
+				reported.FreeBytes = report.FreeBytes // a disk's free space always drifts, and that alone is not worth a report
+			}
+			if !reflect.DeepEqual(report, reported) || time.Since(sent) > repeatPeriod {
 				reported, sent, pulse.Report = report, time.Now(), &report
 				report.Dated = sent // which is no change
 			}
 		}
-		if now.ID != id || pulse != (Pulse{}) && to.Encode(pulse) != nil {
+		if now.ID != id || pulse != (Pulse{}) && to.Encode(pulse) != nil || now.Left {
 			return
 		}
 		if pulse.Report != nil {

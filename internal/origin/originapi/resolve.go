@@ -130,12 +130,9 @@ func (c *Client) HandIn(ctx context.Context, digest piece.Name, bootID string, b
 	if err != nil {
 		return err
 	}
-	outcomes, err := gather(ctx, c, PathHandIn, Boot{digest, bootID, data}, 1, func(struct{}) grace { return grace{Duration: handInGrace} })
-	for _, o := range outcomes {
-		if o.err == nil {
-			return nil
-		}
-		err = errors.Join(err, o.err)
+	_, err = successes(gather(ctx, c, PathHandIn, Boot{digest, bootID, data}, 1, func(struct{}) grace { return grace{Duration: handInGrace} }))
+	if err != nil {
+		return fmt.Errorf("handing in a profile: %w", err)
 	}
-	return fmt.Errorf("handing in a profile: %w", err)
+	return nil
 }

@@ -1,0 +1,163 @@
+// Fleet measures what a large and changing fleet costs the origins: joining, idling, a storm, operators' commands, and a restart of both.
+// Two origins and one node are real processes on loopback, and the node attaches by tag throughout. The other hosts are stand-ins.
+//
+//	unshare --net sh -c 'ip link set lo up && go run ./bench/fleet -bin PATH_TO_SWARMBOOT'
+package main
+
+import (
+	"context"
+	"flag"
+	"fmt"
+	"log"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"swarmboot/internal/node/nodeapi"
+)
+
+var (
+	binary   = flag.String("bin", "swarmboot", "the program")
+	hosts    = flag.Int("hosts", 5000, "how many stand-ins; each takes two descriptors")
+	departed = flag.Int("departed", 0, "how many hosts come and vanish beforehand")
+	silence  = flag.Duration("silence", 0, "the departed hosts are ephemeral, and are forgotten after this long")
+	restarts = flag.Int("restarts", 3, "how often both origins restart")
+	verbose  = flag.Bool("v", false, "show the daemons' logs")
+
+	failures atomic.Int64 // of attaches
+)
+
+func main() {
+	flag.Parse()
+	run()
+	if failures.Load() > 0 {
+		log.Fatal(failures.Load(), " attaches failed")
+	}
+}
+
+func run() {
+	f := &farm{}
+	defer f.close()
+	f.open()
+	if *departed > 0 {
+		f.phase("depart", f.comeAndGo)
+	}
+	f.join(0, 0)
+	f.hosts = make([]*standIn, *hosts)
+	f.phase("join", func() string {
+		return f.untilAllAreIn(func() { spread(*hosts, 5*time.Second, func(i int) { f.hosts[i] = f.join(1+i, 0) }) })
+	})
+	f.phase("idle", func() string { time.Sleep(3 * time.Second); return "" })
+	f.phase("storm", func() string { defer time.Sleep(7 * time.Second); return f.attachAll() })
+	for range *restarts {
+		f.phase("restart", func() string { return f.untilAllAreIn(f.restartOrigins) })
+	}
+	f.phase("restart in a storm", func() string {
+		attaches := make(chan string)
+		go func() { attaches <- f.attachAll() }()
+		return f.untilAllAreIn(f.restartOrigins) + "; " + <-attaches
+	})
+	f.phase("commands", func() string {
+		return f.timed("farm") + f.timed("hosts") + f.timed("hosts --image latest") + f.timed("rm old") + f.timed("gc")
+	})
+}
+
+// phase prints what a step cost the first origin, and how the real node's attaches fared meanwhile.
+func (f *farm) phase(name string, step func() string) {
+	origin, before, received, failed, began := f.origins[0], usageOf(f.origins[0]), f.received.Load(), failures.Load(), time.Now()
+	var over atomic.Bool
+	var attaching sync.WaitGroup
+	var slowest time.Duration
+	attaching.Go(func() {
+		for ; !over.Load(); time.Sleep(250 * time.Millisecond) {
+			asked := time.Now()
+			if _, err := (nodeapi.Client{Data: f.path("node")}).Attach(context.Background(), nodeapi.Attach{Image: "latest", VM: "probe", Fresh: true}); err != nil {
+				failures.Add(1)
+				log.Print(err)
+			}
+			slowest = max(slowest, time.Since(asked))
+		}
+	})
+	remark := step()
+	took, after := time.Since(began), usageOf(f.origins[0])
+	over.Store(true)
+	attaching.Wait()
+	if origin != f.origins[0] {
+		before = usage{}
+	}
+	fmt.Printf("%-18s %4.1f s | an origin: %5.2f CPU-s, peak %4.0f MB, sent %6.1f MB, wrote %5.1f MB | node's slowest attach %.2f s | %d failed | %s\n",
+		name, took.Seconds(), after.cpu-before.cpu, after.peakMB, float64(f.received.Load()-received)/2e6, after.writtenMB-before.writtenMB,
+		slowest.Seconds(), failures.Load()-failed, remark)
+}
+
+// spread makes some calls at even intervals, and waits for all.
+func spread(count int, over time.Duration, call func(i int)) {
+	var calls sync.WaitGroup
+	began := time.Now()
+	for i := range count {
+		time.Sleep(time.Until(began.Add(over * time.Duration(i) / time.Duration(count))))
+		calls.Go(func() { call(i) })
+	}
+	calls.Wait()
+}
+
+func (f *farm) restartOrigins() {
+	stop(syscall.SIGTERM, f.origins[:]...)
+	f.startOrigins()
+}
+
+// untilAllAreIn times an event, from its start until every host has checked in with both origins and has heard the last of the roster.
+func (f *farm) untilAllAreIn(event func()) string {
+	began, want := time.Now(), f.checkIns.Load()+2*int64(*hosts)
+	event()
+	await(func() bool { return f.checkIns.Load() >= want })
+	in := time.Now()
+	last := func() time.Time { return time.Unix(0, max(f.lastRoster.Load(), in.UnixNano())) }
+	await(func() bool { return time.Since(last()) > 2*time.Second })
+	return fmt.Sprintf("all in after %.2f s, over after %.2f s", in.Sub(began).Seconds(), last().Sub(began).Seconds())
+}
+
+func (f *farm) attachAll() string {
+	var mu sync.Mutex
+	var slowest time.Duration
+	spread(*hosts, time.Second, func(i int) {
+		began := time.Now()
+		if f.hosts[i].attach() != nil {
+			failures.Add(1)
+		}
+		mu.Lock()
+		defer mu.Unlock()
+		slowest = max(slowest, time.Since(began))
+	})
+	return fmt.Sprintf("stand-ins' slowest attach %.2f s", slowest.Seconds())
+}
+
+// comeAndGo ends with a restart of the origins, which empties their rosters as five minutes would.
+func (f *farm) comeAndGo() string {
+	const atOnce = 2000
+	for done := 0; done < *departed; done += atOnce {
+		batch := make([]*standIn, min(atOnce, *departed-done))
+		want := f.checkIns.Load() + 2*int64(len(batch))
+		spread(len(batch), time.Second/2, func(i int) { batch[i] = f.join(1+*hosts+done+i, *silence) })
+		await(func() bool { return f.checkIns.Load() >= want })
+		await(func() bool { return f.command("tag", "new", "latest").Run() == nil }) // the log then has them
+		stop(syscall.SIGTERM, f.origins[:]...)
+		for _, host := range batch {
+			host.vanish()
+		}
+		f.startOrigins()
+	}
+	time.Sleep(*silence + 4*time.Second)
+	return ""
+}
+
+func (f *farm) timed(command string) string {
+	began := time.Now()
+	out, err := f.command(strings.Fields(command)...).CombinedOutput()
+	if err != nil {
+		return fmt.Sprintf("%s: %v; ", command, err)
+	}
+	return fmt.Sprintf("%s %.2f s, %d kB; ", command, time.Since(began).Seconds(), len(out)/1000)
+}

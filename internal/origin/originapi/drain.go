@@ -1,0 +1,77 @@
+package originapi
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"swarmboot/internal/origin/catalog"
+	"swarmboot/internal/platform/retry"
+	"swarmboot/internal/swarm/grid"
+)
+
+// The paths by which a host is taken out.
+const (
+	PathDrain = "/drain" // RemoteDrain -> Drained
+	PathLeave = "/leave" // a catalog.Caller that has left; the reply comes once the log has that
+)
+
+// leaveGrace is how long the other origins get to hear from a host that it has left. The log tells them otherwise.
+const leaveGrace = 100 * time.Millisecond
+
+// Drain takes a host out of service. At most one of its fields is set.
+type Drain struct {
+	Undo  bool `json:"undo,omitempty"`  // put it back instead
+	Leave bool `json:"leave,omitempty"` // if it has no guests, it also leaves the farm
+	Look  bool `json:"look,omitempty"`  // change nothing
+}
+
+// Drained is the outcome of a Drain.
+type Drained struct {
+	State grid.Drain `json:"state"`
+	VMs   []string   `json:"vms"`   // whose disks are not kept
+	Heard bool       `json:"heard"` // the origins that answer know the state, and at least one does
+	// Unsaved says why the drain would not last over a restart of the node, which goes on trying to save it.
+	Unsaved string `json:"unsaved,omitempty"`
+	Left    bool   `json:"left,omitempty"` // and the log has that
+}
+
+// RemoteDrain is a Drain for an origin to pass on.
+type RemoteDrain struct {
+	Host string `json:"host"` // its address, host name or ID
+	Drain
+}
+
+// Drain reaches a host through the first origin that it is checked in with.
+func (c *Client) Drain(ctx context.Context, host string, d Drain) (Drained, error) {
+	q, failures := c.convene(ctx, 1, Purpose{})
+	if failures != nil {
+		return Drained{}, failures
+	}
+	for _, origin := range q.origins {
+		drained, err := call[Drained](ctx, c, origin, PathDrain, RemoteDrain{host, d})
+		if err == nil {
+			return drained, nil
+		}
+		failures = errors.Join(failures, err)
+	}
+	return Drained{}, failures
+}
+
+// Leave takes a host that has no disks out of the farm. If it fails, the host has left but the farm may not know, so call it again.
+func (c *Client) Leave(ctx context.Context, absence catalog.Absence) error {
+	if err := c.ledger.Leave(absence); err != nil {
+		return retry.Later(err)
+	}
+	caller := c.ledger.Statement()
+	for ; !caller.Left; caller = c.ledger.Statement() {
+		if !retry.Sleep(ctx, 20*time.Millisecond) {
+			return retry.Later(errors.New("the host is still fetching an image"))
+		}
+	}
+	if _, err := successes(gather(ctx, c, PathLeave, caller, 1, func(struct{}) grace { return grace{leaveGrace, true} })); err != nil {
+		return fmt.Errorf("the farm has not confirmed that the host has left: %w", err)
+	}
+	return nil
+}
