@@ -15,6 +15,7 @@ import (
 	"syscall"
 	"time"
 
+	"swarmboot/internal/image/profile"
 	"swarmboot/internal/node/nodeapi"
 )
 
@@ -59,6 +60,8 @@ func run() {
 		go func() { attaches <- f.attachAll() }()
 		return f.untilAllAreIn(f.restartOrigins) + "; " + <-attaches
 	})
+	booted := f.hosts[0]
+	check(booted.client.HandIn(context.Background(), booted.digests()[0], profile.NewBootID(time.Now()), profile.Boot{Offsets: []int64{0, 1 << 20}}))
 	f.phase("commands", func() string {
 		return f.timed("farm") + f.timed("hosts") + f.timed("hosts --image latest") + f.timed("rm old") + f.timed("gc")
 	})

@@ -91,6 +91,7 @@ func (f *farm) join(number int, silence time.Duration) *standIn {
 	config := catalog.LedgerConfig{FS: vfs.OS, Path: fmt.Sprint(f.ledgers, "/", number), Addr: s.addr, Log: quiet, VMs: s.digests, Ephemeral: silence}
 	s.client.SpeakFor(catalog.OpenLedger(config))
 	follower := originapi.Follower{Self: grid.Member{Addr: s.addr, Rack: fmt.Sprint("rack", number/20)}, Log: quiet, Report: s.report, StandIn: &f.crowd}
+	follower.OnAsk = func(context.Context, originapi.Ask) originapi.Reply { return originapi.Reply{Hot: &originapi.HotSet{}} }
 	if number == 0 {
 		follower.StandIn = nil
 		follower.OnRoster = func(roster []grid.Member) { f.sums.Store(originapi.SumRoster(roster)) }

@@ -9,8 +9,8 @@ import (
 
 	"swarmboot/internal/node/nodeapi"
 	"swarmboot/internal/origin/catalog"
+	"swarmboot/internal/origin/originapi"
 	"swarmboot/internal/platform/retry"
-	"swarmboot/internal/swarm/grid"
 )
 
 // leavePatience is how long a host waits for the farm to confirm that it has left. It outlasts an election.
@@ -37,7 +37,7 @@ func (n *Node) leave(ctx context.Context) (out nodeapi.Drained, _ error) {
 		return out, fmt.Errorf("the host is drained, but cannot leave while it keeps the disks of %s: delete each with `swarmboot detach VM --discard`",
 			strings.Join(disks, ", "))
 	}
-	return nodeapi.Drained{State: grid.Drained, VMs: []string{}, Heard: true, Left: true}, n.origins.Leave(ctx, catalog.WhileDrained)
+	return originapi.Departure(), n.origins.Leave(ctx, catalog.WhileDrained)
 }
 
 // leaveUntilRestart spares the farm the wait for an ephemeral host that stops with no disk.

@@ -10,7 +10,6 @@ import (
 	"swarmboot/internal/origin/catalog"
 	"swarmboot/internal/origin/originapi"
 	"swarmboot/internal/platform/retry"
-	"swarmboot/internal/swarm/grid"
 )
 
 // drainPatience outlasts a host's own waits in a drain, and ends before the command's.
@@ -21,20 +20,35 @@ func (o *Origin) drain(r *http.Request, d originapi.RemoteDrain) (drained origin
 	ctx, cancel := context.WithTimeout(r.Context(), drainPatience)
 	defer cancel()
 	v, err := o.findVisit(ctx, d.Host)
-	if err != nil {
+	if err != nil && d.Leave && o.hasLeft(d.Host) { // the command is being repeated
+		return originapi.Departure(), o.report(ctx)
+	} else if err != nil {
 		return drained, err
 	}
 	if !d.Look {
 		o.audit(ctx, "passed on a drain", "host", v.Self.Addr, "undo", d.Undo, "leave", d.Leave)
 	}
 	switch reply := v.ask(ctx, originapi.Ask{Drain: &d.Drain}); {
-	case d.Leave && o.catalog.Host(v.Caller.ID).HasLeft(): // it hangs up as it leaves, and so may not reply
-		return originapi.Drained{State: grid.Drained, VMs: []string{}, Heard: true, Left: true}, o.report(ctx)
+	case d.Leave && o.hasLeft(v.Caller.ID): // it hangs up as it leaves, and so may not reply
+		return originapi.Departure(), o.report(ctx)
 	case reply == nil:
 		return drained, retry.Later(fmt.Errorf("host %s has not answered, and may yet obey", v.Self.Addr))
 	default:
 		return reply.Drained, catalog.Outcome{Refusal: reply.Refusal}.Err()
 	}
+}
+
+// hasLeft reports whether the catalogue has hosts with an address or an ID, and all of them have left.
+func (o *Origin) hasLeft(who string) (left bool) {
+	for id, host := range o.catalog.Hosts() {
+		if id != who && host.Addr != who {
+			continue
+		} else if !host.HasLeft() {
+			return false
+		}
+		left = true
+	}
+	return left
 }
 
 // findVisit returns the check-in of the one host that has an address, a host name or an ID.

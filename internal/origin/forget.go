@@ -25,7 +25,7 @@ func (o *Origin) who(r *http.Request, who originapi.Who) (hosts []originapi.Know
 	records := slices.Concat(live, spared)
 	for id, host := range o.catalog.Hosts() {
 		named := who.Name != "" && (id == who.Name || host.Addr == who.Name)
-		if !named && (who.SilentFor <= 0 || host.Silence(clock) < who.SilentFor) {
+		if !named && (who.SilentFor <= 0 || host.HasLeft() || host.Silence(clock) < who.SilentFor) {
 			continue
 		}
 		known := originapi.KnownHost{ID: id, Addr: host.Addr, Version: host.Version, Up: len(o.visits.of(id)) > 0}

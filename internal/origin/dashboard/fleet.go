@@ -37,7 +37,7 @@ func (w *Watcher) Fleet() Fleet {
 	fleet := make(Fleet, 0, len(view.Hosts))
 	for _, seen := range view.Hosts {
 		if h := w.hosts[seen.Addr]; h != nil {
-			listed := FleetHost{Host: seen, Site: h.Site, Up: !h.Down, Version: h.Report.Version,
+			listed := FleetHost{Host: seen, Site: h.Site, Up: !h.Down, Version: h.Report.Version, Key: h.Report.KeyStanding.Name,
 				Ephemeral: h.Report.Ephemeral, FreeBytes: h.Report.FreeBytes}
 			if listed.Up && h.Drain == "" {
 				listed.Share = h.Report.Share

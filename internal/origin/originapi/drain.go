@@ -37,6 +37,11 @@ type Drained struct {
 	Left    bool   `json:"left,omitempty"` // and the log has that
 }
 
+// Departure is the outcome of a Drain by which the host has left.
+func Departure() Drained {
+	return Drained{State: grid.Drained, VMs: []string{}, Heard: true, Left: true}
+}
+
 // RemoteDrain is a Drain for an origin to pass on.
 type RemoteDrain struct {
 	Host string `json:"host"` // its address, host name or ID
