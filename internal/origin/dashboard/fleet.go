@@ -7,6 +7,7 @@ import (
 	"maps"
 	"slices"
 	"text/tabwriter"
+	"time"
 
 	"github.com/dustin/go-humanize"
 
@@ -16,14 +17,15 @@ import (
 // FleetHost is one line of `swarmboot hosts`. For a host that is not up, it has what the host last reported.
 type FleetHost struct {
 	Host
-	Site      string            `json:"site"`
-	Up        bool              `json:"up"` // it is checked in
-	Version   string            `json:"version"`
-	Key       string            `json:"key"`
-	Ephemeral bool              `json:"ephemeral"`
-	FreeBytes int64             `json:"free_bytes"`
-	Share     float64           `json:"share"`         // of its row's slots
-	Hot       *originapi.HotSet `json:"hot,omitempty"` // if the query named an image that has a hot set, and the host has answered
+	Site       string            `json:"site"`
+	Up         bool              `json:"up"` // it is checked in
+	Version    string            `json:"version"`
+	Key        string            `json:"key"`
+	KeyExpires time.Time         `json:"key_expires,omitzero"`
+	Ephemeral  bool              `json:"ephemeral"`
+	FreeBytes  int64             `json:"free_bytes"`
+	Share      float64           `json:"share"`         // of its row's slots
+	Hot        *originapi.HotSet `json:"hot,omitempty"` // if the query named an image that has a hot set, and the host has answered
 }
 
 // Fleet is a list of hosts.
@@ -38,7 +40,7 @@ func (w *Watcher) Fleet() Fleet {
 	for _, seen := range view.Hosts {
 		if h := w.hosts[seen.Addr]; h != nil {
 			listed := FleetHost{Host: seen, Site: h.Site, Up: !h.Down, Version: h.Report.Version, Key: h.Report.KeyStanding.Name,
-				Ephemeral: h.Report.Ephemeral, FreeBytes: h.Report.FreeBytes}
+				KeyExpires: h.Report.KeyStanding.Expires, Ephemeral: h.Report.Ephemeral, FreeBytes: h.Report.FreeBytes}
 			if listed.Up && h.Drain == "" {
 				listed.Share = h.Report.Share
 			}

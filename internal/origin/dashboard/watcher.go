@@ -16,10 +16,11 @@ import (
 
 const (
 	// Period is the time that one Sample covers.
-	Period      = time.Second
-	maxSamples  = 300
-	maxEnded    = 10_000         // VMs remembered after they have gone
-	MissingLife = 24 * time.Hour // how long a host is listed after it has gone
+	Period     = time.Second
+	maxSamples = 300
+	maxEnded   = 10_000 // VMs remembered after they have gone
+	// MissingLife is how long a host is listed after it has gone.
+	MissingLife = 24 * time.Hour
 )
 
 // Source is the origin that is watched.
