@@ -1,4 +1,4 @@
-# X24: a stalled publish starved `gc` (open for `--store`)
+# X24: a stalled publish starved `gc`
 
 ## Who found it
 
@@ -22,12 +22,14 @@ lease, and holds the lock as before.
 A pending host reports how many batches it has fetched, and `warm --farm --wait` exits 75 once no host has passed its own best for 10
 minutes. The hosts go on, so a repeat continues.
 
-**`gc` still waits for `publish --store`,** whose pieces the origin cannot see. That wait has an end, and loses nothing.
+The origin cannot see the pieces of a `publish --store`, so that still pins the store, but now yields. `gc` shows that it is waiting by a second lock. The publisher looks at that ten times
+a second, writes the pieces that it relies on to a keep file, and drops its pin until `gc` is done. With no `gc` it writes nothing. A publisher that is suspended cannot yield, so `gc` still
+waits for that one, says so, and exits 75 after 10 minutes.
 
 ## Test
 
 `TestAStalledPublishHoldsUpNothing`, `TestGCSaysWhichPublishItWaitsFor`, the other tests in both `lease_test.go`, and `TestAWaitForWarmingEndsOnceNoHostGetsFurther`.
-`x24-stalled-publish-starves-gc.sh` shows what is open.
+For `--store`, `TestGCPassesAStalledPublisherOfAnotherProcessAndSparesItsPieces` and `fixed/x24-stalled-publish-starves-gc.sh`.
 
 ## Cost
 
@@ -43,5 +45,6 @@ An origin keeps about 30 bytes for each piece of a publish until that ends. A pu
 | `gc` ends a lease that has been idle | It fails a publish whose pipe is merely slow, and a pipe cannot be repeated. |
 | `gc` spares each pack that a publish was told of | A next release reuses pieces in nearly every pack, so it would free little. |
 | One set of pieces for all publishes | It has no bound while one stalls. |
-| `publish --store` lists its pieces in a file, and drops the lock | An origin of 352526e would not read the file, and would free them. |
+| `publish --store` always lists its pieces in a file, and drops the lock | An older origin would not read the file, and would free them. Such an origin never asks a publisher to yield. |
+| `publish --store` drops its pin only while it is idle | Busy publishes that overlap would still leave `gc` no gap. |
 | Warming goes on beside busy guests | It would risk promise 4. |

@@ -13,7 +13,7 @@ import (
 
 // local is a store on this machine.
 type local struct {
-	*store.Finder
+	*store.YieldingFinder
 	store  *store.Store
 	writer *store.Writer
 	names  Catalogue
@@ -57,7 +57,7 @@ func ToFarmStore(ctx context.Context, disk vfs.FS, dir string, names Catalogue) 
 	if err != nil {
 		return nil, err
 	}
-	finder, err := s.NewFinder(ctx)
+	finder, err := s.NewYieldingFinder(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -66,7 +66,7 @@ func ToFarmStore(ctx context.Context, disk vfs.FS, dir string, names Catalogue) 
 		finder.Close()
 		return nil, err
 	}
-	return &local{Finder: finder, store: s, writer: writer, names: names, ctx: ctx}, nil
+	return &local{YieldingFinder: finder, store: s, writer: writer, names: names, ctx: ctx}, nil
 }
 
 // Image asks the store's files only about what the catalogue has yet to take in.
@@ -91,6 +91,7 @@ func (l *local) Add(name piece.Name, stored []byte, content store.Content) error
 }
 
 func (l *local) ReadAhead(earlier piece.Name) {
+	l.Keep(earlier)
 	var ctx context.Context
 	ctx, l.stopReading = context.WithCancel(l.ctx)
 	l.proof = sync.OnceValues(func() (*store.Proof, error) {
@@ -116,7 +117,7 @@ func (l *local) reread(ctx context.Context, r store.Record) error {
 }
 
 func (l *local) Finish(ctx context.Context, r store.Record) (store.Record, error) {
-	err := l.writer.Commit()
+	err := errors.Join(l.Hold(), l.writer.Commit())
 	if err == nil && r.Commit && l.proof == nil { // Every commit is read before it has a name.
 		l.ReadAhead(r.Digest)
 	}
@@ -175,6 +176,6 @@ func (l *local) Close() {
 		_ = l.writer.Commit() // for the repeat, which otherwise starts again
 	}
 	l.writer.Abort()
-	l.Finder.Close()
+	l.YieldingFinder.Close()
 	l.store.Close()
 }

@@ -72,13 +72,7 @@ const (
 // and holds up publishes only from then on. It spares what leases rely on. It deletes nothing while anything that may tell what an image needs
 // cannot be read, and no pack that may hold a piece which an image lacks.
 func (s *Store) Collect(ctx context.Context, plan Plan) (Report, error) {
-	mode := exclusive
-	if plan.DryRun {
-		mode = shared
-	}
-	waiting, cancel := context.WithTimeout(ctx, gapPatience)
-	defer cancel()
-	release, err := s.lock(waiting, &s.content, mode)
+	release, err := s.lockToCollect(ctx, plan.DryRun)
 	if errors.Is(err, context.DeadlineExceeded) && ctx.Err() == nil {
 		return Report{}, ErrPublishing
 	} else if err != nil {
@@ -93,7 +87,9 @@ func (s *Store) Collect(ctx context.Context, plan Plan) (Report, error) {
 		return Report{}, err
 	}
 	c := &collection{Store: s, table: t, fates: make([]fate, len(t.entries)), leased: make([]bool, len(t.entries)), whole: true}
-	c.markLeased(ctx) // first, since a publish ends its lease only after its image has a name
+	if err := c.markLeased(ctx); err != nil { // first, since a publish ends its lease only after its image has a name
+		return Report{}, err
+	}
 	if err := c.mark(ctx, plan); err != nil {
 		return Report{}, err
 	}
@@ -110,6 +106,25 @@ func (s *Store) Collect(ctx context.Context, plan Plan) (Report, error) {
 		return c.report, nil
 	}
 	return c.report, c.sweep(ctx, doomed, live)
+}
+
+// lockToCollect waits up to gapPatience for the content. Unless it is for a dry run, it has the publishers in other processes yield.
+func (s *Store) lockToCollect(ctx context.Context, dryRun bool) (release func(), err error) {
+	ctx, cancel := context.WithTimeout(ctx, gapPatience)
+	defer cancel()
+	if dryRun {
+		return s.Pin(ctx)
+	}
+	unwant, err := s.lock(ctx, &s.wanted, exclusive)
+	if err != nil {
+		return nil, err
+	}
+	unlock, err := s.lock(ctx, &s.content, exclusive)
+	if err != nil {
+		unwant()
+		return nil, err
+	}
+	return func() { unlock(); unwant() }, nil
 }
 
 // fated yields every copy, with its piece's fate.

@@ -14,7 +14,7 @@ const rereadBatch = 4096
 // A Lease lets a publish rely on stored pieces while this Store is collected. It is safe for concurrent use.
 //
 // A collection spares all that an open lease has been asked about, and a lease answers nothing during one.
-// Another process cannot see a lease, so a publisher with a Store of its own needs a Finder.
+// Another process cannot see a lease, so a publisher with a Store of its own needs a YieldingFinder.
 type Lease struct {
 	// Proof began with the lease, and does not read again what Find has read.
 	Proof *Proof
@@ -128,7 +128,7 @@ func (s *Store) pauseLeases() (resume func()) {
 }
 
 // markLeased notes the pieces that publishes rely on.
-func (c *collection) markLeased(ctx context.Context) {
+func (c *collection) markLeased(ctx context.Context) error {
 	mark := func(k key) {
 		if i, present := c.table.entries.index(k); present {
 			c.leased[i] = true
@@ -146,4 +146,5 @@ func (c *collection) markLeased(ctx context.Context) {
 			_ = c.walk(ctx, digest, index.AnySize, func(ref piece.Ref, _ bool) { mark(keyOf(ref.Name)) })
 		}
 	}
+	return c.readKeepFiles(mark)
 }

@@ -41,6 +41,15 @@ func (l *folderLock) try(mode vfs.LockMode) (release func(), err error) {
 	return vfs.TryLock(l.path, os.O_RDONLY, mode)
 }
 
+// isHeld reports whether anybody holds the lock exclusively.
+func (l *folderLock) isHeld() bool {
+	release, err := l.try(shared)
+	if err == nil {
+		release()
+	}
+	return errors.Is(err, errBusy)
+}
+
 // lock makes the store's folders and waits for one of its locks.
 func (s *Store) lock(ctx context.Context, l *folderLock, mode vfs.LockMode) (release func(), err error) {
 	if err := s.prepare(); err != nil {

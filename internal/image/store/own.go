@@ -12,12 +12,16 @@ import (
 	"swarmboot/internal/platform/vfs"
 )
 
-const packPattern = `^[0-9a-f]{16}-[0-9a-z]+\.pack$`
+const (
+	packPattern = `^[0-9a-f]{16}-[0-9a-z]+\.pack$`
+	keepPattern = `^[a-z2-7]{16}\` + keepSuffix + `$`
+)
 
 // A store's folder may have other uses, so only a file whose name has the store's own form is ever deleted.
 var (
 	ownPack    = lazy.Regexp(packPattern)
-	ownStaged  = lazy.Regexp(packPattern + `|^[a-z2-7]{16}\.json(\.partial)?$`)
+	ownStaged  = lazy.Regexp(packPattern + `|^[a-z2-7]{16}\.json(\.partial)?$|` + keepPattern)
+	ownKeep    = lazy.Regexp(keepPattern)
 	ownReserve = lazy.Regexp(`^[a-z2-7]{16}$`)
 )
 
