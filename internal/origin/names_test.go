@@ -118,7 +118,7 @@ func TestPublishingIntoAStoreObeysItsCatalogue(t *testing.T) {
 			t.Errorf("other bytes as %s: %v", word, err)
 		}
 	}
-	if again, err := s.tryLocally("rc1", numbered(1)); err != nil || again != first {
+	if again, err := s.tryLocally("rc1", numbered(1)); err != nil || again.Bare() != first || again.Publisher != "unlabelled-publisher" {
 		t.Errorf("the same bytes again gave %+v, want %+v (%v)", again, first, err)
 	}
 }
