@@ -31,6 +31,7 @@ func TestAnEmptyOriginWithNoPeersHeedsAHostOfSeveral(t *testing.T) {
 	r.stop()
 	emptied.peers = nil
 	emptied.startOn(crashfs.New(2))
+	r.settle()
 	eventually(t, "the host calls", func() bool { return emptied.visits.count() == 1 })
 	operator := r.client(keys.Publisher, emptied)
 	_, _, err := uploadToAll(t.Context(), operator, "rc", numbered(1))

@@ -251,9 +251,9 @@ func (m *machine) end(stop func(rig.Group) error, powerLost bool) error {
 	}
 }
 
-// noteEviction records the pieces in a segment, as docs/formats/cache.md lays it out, if the cache or its disk had no room for another write.
+// noteEviction records the pieces in a segment, if the cache or its disk had no room for another write.
 func (m *machine) noteEviction(disk vfs.FS, path string, full bool) {
-	const recordSize, nameAt, largestWrite = 56, 20, 2 << 20
+	const largestWrite = 2 << 20
 	if filepath.Dir(path) != m.pieces() {
 		return
 	}
@@ -264,13 +264,30 @@ func (m *machine) noteEviction(disk vfs.FS, path string, full bool) {
 			room -= info.Size()
 		}
 	}
-	segment, _ := vfs.ReadFile(disk, path)
-	for at, end := 0, len(segment); (full || room < largestWrite) && at+recordSize <= end; at += recordSize {
-		if record := segment[at:]; crc32.Checksum(record[:recordSize-4], castagnoli) == binary.LittleEndian.Uint32(record[recordSize-4:]) {
-			end = min(end, int(binary.LittleEndian.Uint32(record[4:])))
-			m.farm.locked(func() { m.life.Evicted = append(m.life.Evicted, piece.Name(record[nameAt:]).Key()) })
+	if full || room < largestWrite {
+		segment, _ := vfs.ReadFile(disk, path)
+		for _, s := range slotsOf(segment) {
+			m.farm.locked(func() { m.life.Evicted = append(m.life.Evicted, s.key) })
 		}
 	}
+}
+
+// A slot says where in a segment a piece begins.
+type slot struct {
+	key    uint64
+	offset int
+}
+
+// slotsOf reads a segment's table, as docs/formats/cache.md lays it out.
+func slotsOf(segment []byte) (slots []slot) {
+	const recordSize, nameAt = 56, 20
+	for at, end := 0, len(segment); at+recordSize <= end; at += recordSize {
+		if record := segment[at:]; crc32.Checksum(record[:recordSize-4], castagnoli) == binary.LittleEndian.Uint32(record[recordSize-4:]) {
+			s := slot{piece.Name(record[nameAt:]).Key(), int(binary.LittleEndian.Uint32(record[4:]))}
+			slots, end = append(slots, s), min(end, s.offset)
+		}
+	}
+	return slots
 }
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)

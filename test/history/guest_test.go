@@ -344,7 +344,7 @@ func (g *guest) send(client line, number int) {
 		op.Error, op.Broken, op.Full = err.Error(), !standin.Refused(err), errors.Is(err, nbd.ENOSPC)
 	case op.Kind == check.Read:
 		op.Got = g.describe(data, op.First)
-	case op.Kind == check.Write && number%8 == 0:
+	case op.Kind == check.Write && synth.Mix(g.id+uint64(number))%8 == 0: // not every eighth request, since writes have fixed places in a round
 		g.host.notePrivate(piece.Sum(data), piece.Sum(piece.Raw.Encode(nil, data)), piece.Sum(piece.Zstd.Encode(nil, data)))
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -98,7 +99,8 @@ func (g *guest) commitAndFail() {
 	ctx, cancel := context.WithTimeout(context.Background(), 2*patience())
 	defer cancel()
 	name := fmt.Sprint("failed-", g.disk.VM, "-", len(g.disk.Ops))
-	commit := f.plantedCommand(ctx, f.toOrigins("--to", "commit", g.vm, "--name", name, "--data", g.host.Data), "GIVE_UP="+writeMark, "PLANT="+f.plant)
+	commit := f.plantedCommand(ctx, f.toOrigins("--to", "commit", g.vm, "--name", name, "--data", g.host.Data), "GIVE_UP="+writeMark, "PLANT="+f.plant,
+		"HOLD="+g.host.Data+".hold-commit")
 	text, err := probe.Output(commit)
 	if err == nil {
 		f.t.Errorf("%s was committed, although it should have given up", name)
@@ -173,6 +175,19 @@ func TestAFailedCommitStaysOffQuietHosts(t *testing.T) {
 			var observers errgroup.Group
 			observers.Go(func() error { return f.hosts[0].observe(ctx, "") })
 			must.Pass(t, f.hosts[0].readWhole())
+			if hold := f.hosts[1].Data + ".hold-commit"; wrong { // the commit lasts until the bug has done its harm
+				must.Pass(t, os.WriteFile(hold, nil, 0o600))
+				observers.Go(func() error {
+					closely().Holds(func() (spread bool) {
+						f.locked(func() {
+							unpublished := slices.DeleteFunc(slices.Clone(f.hosts[0].life.Adverts), func(key uint64) bool { return slices.Contains(f.record.Pieces, key) })
+							spread = len(unpublished) > 2 // two may be a page of the index and a plan
+						})
+						return spread
+					})
+					return os.Remove(hold)
+				})
+			}
 			for n := range 3 {
 				vm := fmt.Sprint("committer", n)
 				g := f.hosts[1].newGuest(f.newest(), vm, vm, 0)

@@ -95,6 +95,8 @@ func TestEachFixedBugStaysFixed(t *testing.T) {
 			t.Error(out)
 		} else if code != 0 {
 			rigtest.SkipOutsideCI(t, "it could not be set up here (exit code %d):\n%s", code, out)
+		} else {
+			t.Log(out) // which shows how near it came to its limits
 		}
 	})
 }

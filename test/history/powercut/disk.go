@@ -22,6 +22,8 @@ type Disk struct {
 	Seed uint64
 	// Removing, if set, is shown the folder as it was just before the process removed a path from it, and told whether the disk was full.
 	Removing func(disk vfs.FS, path string, full bool)
+	// LosesAll makes a power loss take every unsynced write. Otherwise it takes a random share, which may be none.
+	LosesAll bool
 	model    *crashfs.FS
 }
 
@@ -47,6 +49,9 @@ func (d *Disk) Ended(powerLost bool) error {
 		return err
 	}
 	if powerLost {
+		if d.LosesAll {
+			d.model.DropUnsynced()
+		}
 		d.model = d.model.Crash()
 		if err := os.WriteFile(d.Journal()+bootSuffix, []byte(rand.Text()), 0o600); err != nil {
 			return err

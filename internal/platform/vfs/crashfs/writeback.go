@@ -8,6 +8,9 @@ import (
 // become clean, names and lengths are unharmed, and the next Sync of each such file fails, even in another process.
 func (f *FS) FailWriteBack() { f.eachFile((*node).failWriteBack) }
 
+// DropUnsynced makes sure that no write which is now unsynced survives a Crash.
+func (f *FS) DropUnsynced() { f.eachFile(func(n *node) { n.dirty = nil }) }
+
 // Evict drops clean sectors from memory, so those that the device failed to take read as they did before, or as zeros.
 func (f *FS) Evict() { f.eachFile((*node).evict) }
 
