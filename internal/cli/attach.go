@@ -25,7 +25,8 @@ type diskFlags struct {
 	OverlayLimit config.Size   `placeholder:"SIZE" help:"Fail this guest's writes with ENOSPC once they fill this much of the host's disk."`
 	SocketOwner  string        `placeholder:"USER[:GROUP]" help:"Who may open the disk's socket or file (default: you, root and the node's user)."`
 	File         verbatim      `env:"-" config:"table" xor:"path" placeholder:"PATH" help:"Give the disk as an ordinary file at this path, and a further disk at PATH.NAME."`
-	Confirmed    bool          `help:"Exit 75 unless the origins can confirm that the name has not been removed. A tag is always confirmed."`
+	Confirmed    bool          `help:"Exit 75 unless the origins can confirm that the name has not been removed, and that a tag has not moved. It overrides --stale-ok."`
+	StaleOK      bool          `name:"stale-ok" help:"If no origin can confirm a tag, take the image that this host last knew for it."`
 	Wait         time.Duration `env:"-" config:"table" placeholder:"DURATION" help:"Wait this long for an image that is not bootable yet, such as 10m, and then exit 75."`
 	Resume       bool          `xor:"old" help:"Go on with the VM's disk, although it has been written to or kept."`
 	Fresh        bool          `xor:"old" help:"If the VM has a disk, delete it and make a clean one."`
@@ -126,7 +127,7 @@ func (f *diskFlags) attach(e *env, line *kong.Context, a nodeapi.Attach) (disk n
 		return disk, err
 	}
 	a.Image, a.ReadOnly, a.Size, a.OverlayLimit = f.Image, f.ReadOnly, int64(f.Size), int64(f.OverlayLimit)
-	a.Resume, a.Fresh, a.Confirmed = f.Resume, f.Fresh, f.Confirmed
+	a.Resume, a.Fresh, a.Confirmed, a.StaleOK = f.Resume, f.Fresh, f.Confirmed, f.StaleOK
 	disk, err = f.send(e, a)
 	if err != nil {
 		return disk, err
@@ -135,7 +136,9 @@ func (f *diskFlags) attach(e *env, line *kong.Context, a nodeapi.Attach) (disk n
 		if d.Tag != "" {
 			e.remark("%s stands on %s@%.12s, from the tag %s", qualified(disk.VM, d.Name), d.Image, d.Digest, d.Tag)
 		}
-		if d.Unsure {
+		if d.Unsure && d.Tag != "" {
+			e.log.Warn("the tag is unconfirmed: no origin could reach the log, so it may have moved; --confirmed refuses such a tag", "tag", d.Tag, "image", d.Image)
+		} else if d.Unsure {
 			e.log.Warn("the name is unconfirmed: no origin could reach the log, so it may have been removed; --confirmed refuses such a name", "image", d.Image)
 		}
 	}

@@ -6,6 +6,10 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
+
+	"swarmboot/internal/node/hypervisor"
+	"swarmboot/internal/swarm"
 )
 
 func configFile(t *testing.T, text string) string {
@@ -29,6 +33,17 @@ func TestTheConfigFileSuppliesRequiredFlags(t *testing.T) {
 	}
 	if line.LogLevel.String() != "WARN" {
 		t.Errorf("the log level is %v", line.LogLevel)
+	}
+}
+
+func TestAGuestWaitsAsLongForTheOriginsAsForItsNode(t *testing.T) {
+	t.Setenv("SWARMBOOT_CONFIG", configFile(t, "origins = ['a:1']"))
+	line, _, err := parse([]string{"node"})
+	if err != nil {
+		t.Fatal(err)
+	}
+	if got, want := line.Host.Node.ReadPatience, hypervisor.ReconnectSeconds*time.Second; got != want || swarm.DefaultPatience != want {
+		t.Errorf("the flag's default is %v and the swarm's %v; want %v", got, swarm.DefaultPatience, want)
 	}
 }
 

@@ -35,7 +35,7 @@ type nodeCommand struct {
 	CacheSize      config.Size   `help:"The most that the cache keeps on disk (default: half of the room on its disk, from 20GiB to 128GiB; on tmpfs, 20GiB)."`
 	Memory         config.Size   `help:"The most memory that the node uses, apart from the kernel's buffers and guests' own. It needs 64MiB, and 8MiB for each disk (default: an eighth of the machine's, from 256MiB to 4GiB, or to 8GiB on the largest, and at most half of its cgroup's)."`
 	BackgroundRate config.Rate   `placeholder:"RATE" help:"The most that placing and warming on publish fetch, such as 10MB/s (default: no cap)."`
-	ReadPatience   time.Duration `default:"60s" help:"How long a read waits, while no origin that has its piece can be reached, before it fails."`
+	ReadPatience   time.Duration `default:"10m" help:"How long a read waits, while no origin that has its piece can be reached, before it fails."`
 	TTL            time.Duration `name:"ttl" placeholder:"DURATION" help:"The --ttl of a new disk whose job gives none (default: it never expires)."`
 	KeepAwake      bool          `default:"true" negatable:"" help:"Keep idle processors out of deep sleep while guests make many requests (default: on)."`
 	ControlGroup   string        `placeholder:"GROUP" help:"Let this group's members have disks of their own, without root."`

@@ -127,7 +127,7 @@ func (n *Node) create(ctx context.Context, wanted []wantedDisk, a nodeapi.Attach
 	defer unhold()
 	record := records.VM{Name: a.VM, State: step.Next, ReadOnly: a.ReadOnly, OverlayLimit: a.OverlayLimit, Owner: a.Owner, Attached: step.Next.Renewed}
 	record.User = new(nodeapi.CallerOf(ctx).UID)
-	disks, images, release, err := n.bind(ctx, wanted, a.Confirmed)
+	disks, images, release, err := n.bind(ctx, wanted, a)
 	defer release() // by then the VM is in the report
 	if err != nil {
 		return nil, err

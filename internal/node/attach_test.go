@@ -151,7 +151,6 @@ func TestADamagedVMIsRefusedAlone(t *testing.T) {
 
 func TestOnlyKnownImagesAttachWithoutAnOrigin(t *testing.T) {
 	f := newFarm(t)
-	f.publish("unseen", "", randomImage(2))
 	f.publish("withdrawn", "", randomImage(3))
 	h := f.newHost()
 	f.expect(h.attach("first", "rc"), f.image)
@@ -163,6 +162,7 @@ func TestOnlyKnownImagesAttachWithoutAnOrigin(t *testing.T) {
 	})
 
 	f.stopOrigin()
+	f.publish("unseen", "", randomImage(2))
 	h.config.Patience = time.Second
 	h.restart()
 	f.expect(h.attach("second", "rc"), f.image)

@@ -66,7 +66,7 @@ func eachDisk(wanted []wantedDisk, do func(slot int, w wantedDisk) error) error 
 }
 
 // bind resolves the images of new disks. Until release, which is due also after an error, gc spares those images.
-func (n *Node) bind(ctx context.Context, wanted []wantedDisk, confirmed bool) (disks []records.Disk, images []originapi.Image, release func(), err error) {
+func (n *Node) bind(ctx context.Context, wanted []wantedDisk, a nodeapi.Attach) (disks []records.Disk, images []originapi.Image, release func(), err error) {
 	disks, images = make([]records.Disk, len(wanted)), make([]originapi.Image, len(wanted))
 	held := make([]bool, len(wanted))
 	err = eachDisk(wanted, func(slot int, w wantedDisk) error {
@@ -74,7 +74,7 @@ func (n *Node) bind(ctx context.Context, wanted []wantedDisk, confirmed bool) (d
 			disks[slot] = records.Disk{Name: w.name, Size: w.size}
 			return nil
 		}
-		image, err := n.resolver.resolveToAttach(ctx, w.ref, confirmed)
+		image, err := n.resolver.resolveToAttach(ctx, w.ref, a)
 		if err != nil {
 			return err
 		}
@@ -122,7 +122,7 @@ func (n *Node) compareImage(ctx context.Context, vm string, d records.Disk, ref 
 	if a.Resume || byName && ref.Digest != "" {
 		return d.Unsure, nil
 	}
-	now, err := n.resolver.resolveToAttach(ctx, ref, a.Confirmed)
+	now, err := n.resolver.resolveToAttach(ctx, ref, a)
 	switch {
 	case byName && errors.Is(err, originapi.ErrRemoved): // a disk outlives its image's name
 		return d.Unsure, nil

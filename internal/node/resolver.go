@@ -10,6 +10,7 @@ import (
 
 	"swarmboot/internal/image/piece"
 	"swarmboot/internal/image/store"
+	"swarmboot/internal/node/nodeapi"
 	"swarmboot/internal/node/records"
 	"swarmboot/internal/origin/catalog"
 	"swarmboot/internal/origin/originapi"
@@ -21,6 +22,9 @@ const (
 	resolveTime    = 10 * time.Second
 	// refreshTime is the wait for a known image, for which the origins can only add a newer plan or a removal.
 	refreshTime = 500 * time.Millisecond
+	// answerTime is the wait for an image that the host has only heard of, while an origin may still be there. It outlasts
+	// an election and an origin's wait for a plan, so a farm that is only busy attaches nothing unconfirmed.
+	answerTime = 4 * time.Second
 )
 
 // resolver turns names into images, and remembers what this host has done with them.
@@ -44,23 +48,49 @@ type knownImage struct {
 	Warmed bool            `json:"warmed,omitempty"` // and it had a hot set to fetch
 }
 
+// A fallback says what may stand in for an origin's answer. Each includes those before it.
+type fallback int
+
+const (
+	noFallback fallback = iota
+	usedName            // a name that this host has looked up before
+	heardOf             // any name that it has heard of, and a tag that it last knew at the digest which is asked for
+	staleTag            // a tag as it was last known
+)
+
+func fallbackOf(a nodeapi.Attach) fallback {
+	switch {
+	case a.Confirmed:
+		return noFallback
+	case a.StaleOK:
+		return staleTag
+	default:
+		return heardOf
+	}
+}
+
 // resolve asks the origins. A name is bound for good, so while they are away an earlier answer will do.
 // The origins spare the image from gc until the caller passes it to the client's Release.
 func (r *resolver) resolve(ctx context.Context, ref catalog.Ref) (originapi.Image, error) {
-	return r.ask(ctx, ref, r.origins.Resolve, true)
+	return r.ask(ctx, ref, r.origins.Resolve, usedName)
 }
 
 // resolveAfresh is resolve for a caller that needs the latest plan, which only an origin has.
 func (r *resolver) resolveAfresh(ctx context.Context, ref catalog.Ref) (originapi.Image, error) {
-	return r.ask(ctx, ref, r.origins.Resolve, false)
+	return r.ask(ctx, ref, r.origins.Resolve, noFallback)
 }
 
-// resolveToAttach is resolve, except that a name which must be confirmed waits as a tag does, and so outlasts an election.
-func (r *resolver) resolveToAttach(ctx context.Context, ref catalog.Ref, confirmed bool) (originapi.Image, error) {
-	if !confirmed {
-		return r.resolve(ctx, ref)
+// resolveToAttach is resolve with the fallback that an attach allows. A name that must be confirmed waits as a tag does, and so outlasts an election.
+func (r *resolver) resolveToAttach(ctx context.Context, ref catalog.Ref, a nodeapi.Attach) (originapi.Image, error) {
+	lookUp := r.origins.Resolve
+	if a.Confirmed {
+		lookUp = r.confirm
 	}
-	return r.ask(ctx, ref, r.confirm, false)
+	image, err := r.ask(ctx, ref, lookUp, fallbackOf(a))
+	if last := r.ledger.Pointer(ref.Name).Image; retry.Worthwhile(err) && !a.Confirmed && last.Name != "" {
+		err = fmt.Errorf("%w. This host last knew the tag at %s@%.*s, which the bare tag gives with --stale-ok", err, last.Name, catalog.ShortDigest, last.Digest)
+	}
+	return image, err
 }
 
 func (r *resolver) confirm(ctx context.Context, ref catalog.Ref) (originapi.Image, error) {
@@ -75,51 +105,83 @@ func (r *resolver) confirm(ctx context.Context, ref catalog.Ref) (originapi.Imag
 // A lookup asks the origins once.
 type lookup func(context.Context, catalog.Ref) (originapi.Image, error)
 
-func (r *resolver) ask(ctx context.Context, ref catalog.Ref, lookUp lookup, mayRecall bool) (originapi.Image, error) {
+func (r *resolver) ask(ctx context.Context, ref catalog.Ref, lookUp lookup, allowed fallback) (originapi.Image, error) {
 	if err := r.ledger.ReadyToAttach(); err != nil {
 		return originapi.Image{}, retry.Later(err)
 	}
-	_, err := r.ledger.Recall(ref.Name)
+	last, err := r.ledger.LastKnown(ref.Name)
 	if errors.Is(err, originapi.ErrRemoved) {
 		return originapi.Image{}, err
 	}
-	isKnown, patience := err == nil, r.patience
-	mayRecall = mayRecall && isKnown
-	if mayRecall {
-		patience = refreshTime
+	wasKnown := last.Name == ref.Name
+	// A known image needs only one brief try, if the host has its plan or no origin is there to give one.
+	hasty := func() bool {
+		return r.recalls(ref, min(allowed, usedName)) || r.origins.Away() && r.recalls(ref, allowed)
 	}
-	asking, cancel := context.WithTimeout(ctx, patience)
+	patience := r.patience
+	if hasty() {
+		patience = refreshTime
+	} else if r.recalls(ref, allowed) {
+		patience = min(patience, answerTime)
+	}
+	image, err := keepAsking(ctx, ref, lookUp, patience, hasty)
+	switch {
+	case err == nil:
+	case ctx.Err() != nil:
+		err = context.Cause(ctx)
+	case wasKnown && errors.Is(err, originapi.ErrRemoved):
+		r.ledger.Refuse([]string{ref.Name})
+	case wasKnown && errors.Is(err, originapi.ErrNotFound):
+		r.ledger.Unknow(ref.Name)
+	case !retry.Worthwhile(err):
+	case r.recalls(ref, allowed):
+		r.log.Warn("no origin answered: using what is known of the image", "image", ref.Name, "err", err)
+		image, err = r.origins.Recall(ref)
+		image.Plan = r.plan(image.Digest)
+	default:
+		err = retry.Later(fmt.Errorf("the origins gave no image for %s within %v: %w", ref.Name, patience, err))
+	}
+	if err != nil {
+		return originapi.Image{}, err
+	}
+	r.remember(image)
+	return image, nil
+}
+
+// keepAsking repeats a lookup whose failure may pass, until patience runs out or the caller has had enough.
+func keepAsking(ctx context.Context, ref catalog.Ref, lookUp lookup, patience time.Duration, enough func() bool) (originapi.Image, error) {
+	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
-	image, err := lookUp(asking, ref)
+	image, err := lookUp(ctx, ref)
 	backoff := retry.Backoff{Pause: 50 * time.Millisecond, Max: 500 * time.Millisecond}
-	for !mayRecall && retry.Worthwhile(err) && retry.Sleep(asking, backoff.Next()) {
+	for retry.Worthwhile(err) && !enough() && retry.Sleep(ctx, backoff.Next()) {
 		refusal := err
-		image, err = lookUp(asking, ref)
-		if retry.Worthwhile(err) && asking.Err() != nil { // the try that was cut short says less than the one before it
+		image, err = lookUp(ctx, ref)
+		if retry.Worthwhile(err) && ctx.Err() != nil { // the try that was cut short says less than the one before it
 			err = refusal
 		}
 	}
-	switch {
-	case err == nil:
-		r.remember(image)
-		return image, nil
-	case ctx.Err() != nil:
-		return originapi.Image{}, context.Cause(ctx)
-	case isKnown && errors.Is(err, originapi.ErrRemoved):
-		r.ledger.Refuse([]string{ref.Name})
-		return originapi.Image{}, err
-	case isKnown && errors.Is(err, originapi.ErrNotFound):
-		r.ledger.Unknow(ref.Name)
-		return originapi.Image{}, err
-	case !retry.Worthwhile(err):
-		return originapi.Image{}, err
-	case !mayRecall:
-		return originapi.Image{}, retry.Later(fmt.Errorf("the origins gave no image for %s within %v: %w", ref.Name, patience, err))
-	}
-	r.log.Warn("no origin answered: using what is known of the image", "image", ref.Name, "err", err)
-	image, err = r.origins.Recall(ref)
-	image.Plan = r.plan(image.Digest)
 	return image, err
+}
+
+// recalls reports whether the host's memory may answer for the origins.
+func (r *resolver) recalls(ref catalog.Ref, allowed fallback) bool {
+	if _, err := r.ledger.Recall(ref.Name); err == nil {
+		return allowed >= usedName
+	}
+	record, err := r.ledger.LastKnown(ref.Name)
+	switch {
+	case err != nil || allowed < heardOf:
+		return false
+	case r.origins.MetOtherFarm(): // A rebuilt farm may have given the word to other bytes.
+		return false
+	case record.Name == ref.Name:
+		return true
+	case ref.Digest == "":
+		return allowed >= staleTag
+	default: // With another digest, the tag may have moved either there or away from there.
+		return ref.Allows(record.Digest)
+	}
 }
 
 func (r *resolver) find(match func(knownImage) bool) (knownImage, bool) {
@@ -133,11 +195,6 @@ func (r *resolver) find(match func(knownImage) bool) (knownImage, bool) {
 func (r *resolver) byDigest(digest piece.Name) knownImage {
 	known, _ := r.find(func(k knownImage) bool { return k.Image.Digest == digest })
 	return known
-}
-
-func (r *resolver) knows(name string) bool {
-	_, err := r.ledger.Recall(name)
-	return err == nil
 }
 
 // age counts the images that were resolved since this one. It is -1 for one that is not known.

@@ -39,7 +39,7 @@ func (n *Node) awaitImages(ctx context.Context, wanted []wantedDisk, a nodeapi.A
 	}
 	defer end()
 	return eachDisk(wanted, func(_ int, w wantedDisk) error {
-		if w.blank() || n.resolver.knows(w.ref.Name) {
+		if w.blank() || n.resolver.recalls(w.ref, max(usedName, fallbackOf(a))) {
 			return nil
 		}
 		return n.awaitImage(ctx, w, a.Wait())

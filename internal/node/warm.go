@@ -52,7 +52,7 @@ func (n *Node) Warm(ctx context.Context, w nodeapi.Warm) (out nodeapi.Warmed, er
 	}
 	defer end()
 	image, err := n.resolver.resolveAfresh(ctx, ref)
-	if retry.Worthwhile(err) && n.resolver.knows(ref.Name) { // other hosts may hold what the last plan lists
+	if retry.Worthwhile(err) && n.resolver.recalls(ref, usedName) { // other hosts may hold what the last plan lists
 		image, err = n.resolver.resolve(ctx, ref)
 	}
 	if err != nil {

@@ -34,16 +34,17 @@ func (o *Origin) followCatalog() {
 	}
 }
 
-// announce tells the hosts of any change to the catalogue's images.
+// announce tells the hosts of any change to the catalogue's images and tags.
 func (o *Origin) announce() {
 	o.announcing.Lock()
 	defer o.announcing.Unlock()
+	receipt := o.receipt() // It is read first, since it vouches that the rest comes from the log.
 	live, _ := o.catalog.Live()
-	receipt, trash := o.receipt(), o.catalog.Trash()
+	tags, trash := o.catalog.Pointers(), o.catalog.Trash()
 	if receipt.Farm == "" { // hosts keep removals for good, and this store may be from before a rebuild
-		trash = nil
+		tags, trash = nil, nil
 	}
-	o.roster.SetImages(append(o.withPlans(newest(live, false)), newest(live, true)...), trash, receipt)
+	o.roster.SetImages(append(o.withPlans(newest(live, false)), newest(live, true)...), tags, trash, receipt)
 }
 
 // newest returns the commits to announce, or the releases. They are counted apart, so that no number of commits hides a release.

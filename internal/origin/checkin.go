@@ -101,6 +101,7 @@ func (o *Origin) welcome(v *visit, clash bool) []byte {
 			welcome.Removed = append(welcome.Removed, name)
 		}
 	}
+	v.Knows = nil // The visit lasts, and has no more use for these hundreds of names.
 	if clash {
 		o.log.Warn("two hosts have one address: give each its own with --advertise", "addr", v.Self.Addr, "from", v.from)
 	}

@@ -77,7 +77,7 @@ func TestReportsAndImagesTravel(t *testing.T) {
 	h := r.joined(0)
 	record := r.origins[0].publishLocally("rc", randomImage(1, 1<<20))
 	eventually(t, "the host hears of the image", func() (heard bool) {
-		h.with(func() { heard = len(h.images) == 1 && originapi.SameImage(h.images[0], record) })
+		h.with(func() { heard = len(h.images) == 1 && h.images[0].SameImage(record) })
 		return heard
 	})
 	must.Pass(t, h.attach(t.Context(), "rc"))

@@ -200,7 +200,12 @@ type outcome struct {
 }
 
 func (f *farm) launch(hosts rig.Group, traceOf traces) *wave {
-	w, name := &wave{farm: f, ends: map[*rig.Machine]func() outcome{}}, f.name
+	return f.launchWith(hosts, traceOf, f.name)
+}
+
+// launchWith takes the image and any flags for attach.
+func (f *farm) launchWith(hosts rig.Group, traceOf traces, attach ...string) *wave {
+	w := &wave{farm: f, ends: map[*rig.Machine]func() outcome{}}
 	ctx, cancel := context.WithTimeout(f.t.Context(), patience)
 	var running sync.WaitGroup
 	f.t.Cleanup(func() { cancel(); running.Wait() })
@@ -218,7 +223,7 @@ func (f *farm) launch(hosts rig.Group, traceOf traces) *wave {
 			<-ready
 			o.Result = guest.Boot(ctx, guest.Config{ID: id, Image: source, Depth: depth, Progress: &w.read,
 				Attach: func(ctx context.Context) (string, error) {
-					uri, err := host.Attach(ctx, name, fmt.Sprint("vm", id))
+					uri, err := host.Run(ctx, append([]string{"attach", "--vm", fmt.Sprint("vm", id)}, attach...)...)
 					if err != nil {
 						o.attachErr = err
 					}

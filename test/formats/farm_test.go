@@ -91,7 +91,7 @@ func (f *farm) wantImages(want []store.Record) {
 		return !slices.ContainsFunc(all.Images, func(l originapi.Listing) bool { return len(l.Origins) < len(f.Origins()) })
 	})
 	for _, record := range want {
-		if image, err := f.lookUp(record.Name); err != nil || !originapi.SameImage(image.Record, record) || !image.Published.Equal(record.Published) {
+		if image, err := f.lookUp(record.Name); err != nil || !image.SameImage(record) || !image.Published.Equal(record.Published) {
 			f.Errorf("got %+v (%v), want %+v", image, err, record)
 		}
 	}

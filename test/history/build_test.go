@@ -45,6 +45,7 @@ var (
 		{"internal/disk/imagedisk/disk.go", "use(l.parts, lasting)", "piece.PlantedDawdle(); use(l.parts, lasting)"},
 		{"internal/disk/resident/arena.go", "s.pins.Load() == 0", `(s.pins.Load() == 0 || piece.Plant == "ignore-pins")`},
 		{"internal/origin/catalog/ledger.go", "page.Addr != config.Addr", `page.Addr != config.Addr && planted != "keep-id"`},
+		{"internal/origin/catalog/bulletin.go", "case id != page.ID:", `case id != page.ID || planted == "names-wait":`},
 		{"internal/origin/catalog/shelf.go", "case c.state.graceLeft(", `case planted == "forget-spared" || c.state.graceLeft(`},
 		{"internal/origin/catalog/trash.go", "restart.Seq < name.Record.Seq", `restart.Seq < name.Record.Seq || planted == "no-trash"`},
 		{"internal/origin/catalog/tag.go", "s.Tags[tag].movedAfter(c.Began)", `s.Tags[tag].movedAfter(c.Began) && planted != "late-move"`},

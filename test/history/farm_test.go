@@ -197,7 +197,7 @@ func (m *machine) launch(life check.Life) error {
 		m.Bin, m.Env = f.planted, []string{"PLANT=lie", "WRITE_MARK=" + writeMark}
 	case f.falseData && !m.isHost():
 		m.Bin, m.Env = f.planted, []string{"PLANT=lie-in-data"}
-	case f.plant != "" && m.isHost() != slices.Contains(membersPlants, f.plant):
+	case f.plant != "" && m.isHost() != slices.Contains(membersPlants, f.plant), f.plant == "names-wait": // It takes both sides to make a name wait.
 		m.Bin, m.Env = f.planted, []string{"PLANT=" + f.plant}
 	}
 	if !m.steady {

@@ -39,6 +39,11 @@ type Record struct {
 	Provenance
 }
 
+// SameImage reports whether two records bind one name to one digest, both as a release or both as a commit.
+func (r Record) SameImage(other Record) bool {
+	return r.Name == other.Name && r.Digest == other.Digest && r.Commit == other.Commit
+}
+
 // OldestFirst orders images by when they were bound, the unranked last. Clocks only break ties.
 func OldestFirst(a, b Record) int {
 	if a.Unranked && !b.Unranked {

@@ -91,7 +91,8 @@ type Attach struct {
 	Size         int64  `json:"size,omitempty"`          // 0 = the image's
 	OverlayLimit int64  `json:"overlay_limit,omitempty"` // 0 = none
 	Owner        *Owner `json:"owner,omitempty"`         // nil = the caller
-	Confirmed    bool   `json:"confirmed,omitempty"`     // refuse a name that would be Unsure
+	Confirmed    bool   `json:"confirmed,omitempty"`     // refuse an image that would be Unsure, even with StaleOK
+	StaleOK      bool   `json:"stale_ok,omitempty"`      // while no origin answers, take a tag as it was last known
 	// WaitSeconds is how long the attach waits for images that are not bootable yet.
 	WaitSeconds float64 `json:"wait_seconds,omitempty"`
 	// Fence has the disk refuse every process that runs already, except its present clients.
@@ -124,7 +125,7 @@ type Disk struct {
 	User     *int       `json:"user,omitempty"` // to whom it belongs
 	Image    string     `json:"image"`
 	Tag      string     `json:"tag,omitempty"`    // the one that led to Image
-	Unsure   bool       `json:"unsure,omitempty"` // no origin could confirm that the name had not been removed
+	Unsure   bool       `json:"unsure,omitempty"` // no origin could confirm that the name had not been removed, or that Tag had not moved
 	Digest   piece.Name `json:"digest"`
 	Size     int64      `json:"size"`
 	ReadOnly bool       `json:"read_only"`

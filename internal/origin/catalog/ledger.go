@@ -19,7 +19,7 @@ import (
 
 const (
 	fileVersion = 1
-	// maxKnown is how many images a host can attach while no origin answers.
+	// maxKnown is how many used images a host can attach while no origin answers, and how many that it has only heard of.
 	maxKnown = 256
 	// versionsPerRun spares the ledger a write for each statement.
 	versionsPerRun = 1 << 32
@@ -60,6 +60,8 @@ type Page struct {
 	Start    uint64         `json:"start"`
 	Formerly string         `json:"formerly,omitempty"` // the address by which the first release knew the host
 	Known    []store.Record `json:"known,omitempty"`    // what origins have let this ID attach, the latest first
+	Heard    []store.Record `json:"heard,omitempty"`    // what they have announced to this ID, the newest first
+	Tags     []Pointer      `json:"tags,omitempty"`     // as last known, the latest move first
 	Earlier  []store.Record `json:"earlier,omitempty"`  // what was Known in other farms or under a shared ID, or until no origin had it
 	Removed  []string       `json:"removed,omitempty"`  // sorted; never attached again, whatever an origin says
 	Farm     FarmID         `json:"farm,omitempty"`
@@ -208,6 +210,7 @@ func (l *Ledger) Renew(shared string) {
 func (l *Ledger) shelveKnown() {
 	l.shelve(l.page.Known...)
 	l.page.Known = nil
+	l.forgetBulletins()
 }
 
 func (l *Ledger) shelve(records ...store.Record) {
@@ -218,6 +221,7 @@ func (l *Ledger) shelve(records ...store.Record) {
 func (l *Ledger) renew() {
 	if l.page.ID != "" {
 		l.page.Formerly, l.page.Known = "", nil
+		l.forgetBulletins()
 	}
 	l.takeID(Former{})
 }
@@ -296,9 +300,12 @@ func (l *Ledger) Refuse(names []string) {
 	defer l.mu.Unlock()
 	if slices.ContainsFunc(names, func(name string) bool { return !listed(l.page.Removed, name) }) {
 		l.page.Removed, l.unsaved = slices.Compact(slices.Sorted(slices.Values(slices.Concat(l.page.Removed, names)))), true
-		l.page.Known = slices.DeleteFunc(slices.Clone(l.page.Known), func(r store.Record) bool { return listed(l.page.Removed, r.Name) })
+		l.page.Known = slices.DeleteFunc(slices.Clone(l.page.Known), l.isRemoved)
+		l.page.Heard = slices.DeleteFunc(slices.Clone(l.page.Heard), l.isRemoved)
 	}
 }
+
+func (l *Ledger) isRemoved(record store.Record) bool { return listed(l.page.Removed, record.Name) }
 
 // Welcome is Keep for an origin that has let the host check in. If that is of another farm, the host moves there.
 // What was removed in the old farm says nothing of the new one, but a name that the host has used keeps its meaning.
@@ -329,6 +336,9 @@ func (l *Ledger) keep(receipt Receipt) {
 	held := l.page.Receipt
 	resigned := receipt.Signature != held.Signature && receipt.Pardons == held.Pardons && receipt.Point == held.Point // as after a key's rotation
 	if receipt.Farm != "" && (l.page.Farm == "" || receipt.after(held) || resigned) {
+		if l.page.Farm == "" || receipt.Pardons != held.Pardons {
+			l.forgetBulletins()
+		}
 		l.page.Farm, l.page.Receipt, l.unsaved = receipt.Farm, receipt, true
 		l.announce()
 	}
@@ -341,6 +351,10 @@ func (l *Ledger) Unknow(name string) {
 	if record, err := l.recall(name); err == nil {
 		l.shelve(record)
 		l.page.Known, l.unsaved = without(l.page.Known, name), true
+	}
+	if slices.ContainsFunc(l.page.Attachable(), func(r store.Record) bool { return r.Name == name }) {
+		l.page.Tags = slices.DeleteFunc(slices.Clone(l.page.Tags), func(p Pointer) bool { return p.Image.Name == name })
+		l.page.Heard, l.unsaved = without(l.page.Heard, name), true
 	}
 }
 
@@ -370,7 +384,7 @@ func (l *Ledger) recall(name string) (store.Record, error) {
 	return store.Record{}, fmt.Errorf("image %s: %w", name, store.ErrNotFound)
 }
 
-// Take counts an image as in use, until Drop. The record is Recall's, or an origin's answer to this host.
+// Take counts an image as in use, until Drop. The record is from this ledger, or an origin's answer to this host.
 func (l *Ledger) Take(record store.Record) error {
 	l.mu.Lock()
 	defer l.mu.Unlock()

@@ -47,7 +47,8 @@ type Image struct {
 	store.Record
 	Plan piece.Ref `json:"plan"` // zero if there is none
 	Tag  string    `json:"-"`    // the tag that led to it, if any
-	// Unsure means that no origin could confirm the name, so it may have been removed. A tag is never given so.
+	// Unsure means that no origin could confirm the name, so it may have been removed, and any Tag may have moved.
+	// Only Recall gives a tag so.
 	Unsure bool `json:"-"`
 }
 
@@ -120,6 +121,8 @@ type Update struct {
 	// Images join the list of the newest, and the names in Unlisted leave it.
 	Images   []store.Record `json:"images,omitempty"`
 	Unlisted []string       `json:"unlisted,omitempty"`
+	// Tags are those that have moved, the latest first.
+	Tags []catalog.Pointer `json:"tags,omitempty"`
 	// Trash, unless nil, is the catalogue's.
 	Trash *[]string `json:"trash,omitempty"`
 	// Receipt is set if it has changed.

@@ -157,7 +157,7 @@ func (f *following) hello(origin string, returning bool, sums RosterSums) Hello 
 	listed, _ := f.client.drains.Load(origin)
 	listedDrain, _ := listed.(grid.Drain)
 	hello.Returning = returning && listedDrain == hello.Self.Drain
-	for _, known := range f.client.ledger.Page().Known {
+	for _, known := range f.client.ledger.Page().Attachable() {
 		hello.Knows = append(hello.Knows, known.Name)
 	}
 	return hello
@@ -205,6 +205,7 @@ func (f *following) checkIn(ctx context.Context, origin string, returning bool, 
 		f.sendPulses(ctx, json.NewEncoder(pulses), hello.Caller.ID, told, f.client.reportDue(origin), replies)
 	})
 	var tried revocationSums
+	var bulletin catalog.Bulletin
 	for {
 		var update Update
 		if err := messages.Next(&update); err != nil {
@@ -226,6 +227,10 @@ func (f *following) checkIn(ctx context.Context, origin string, returning bool, 
 		}
 		if update.Trash != nil {
 			ledger.Heed(origin, *update.Trash)
+		}
+		if len(update.Images)+len(update.Unlisted)+len(update.Tags) > 0 || update.Receipt.Farm != "" {
+			bulletin = bulletin.With(catalog.Bulletin{Receipt: update.Receipt, Images: update.Images, Tags: update.Tags}, update.Unlisted)
+			ledger.Hear(hello.Caller.ID, bulletin)
 		}
 		for _, member := range update.Members {
 			if member.Addr == f.Self.Addr {

@@ -161,14 +161,9 @@ func (m *merger) mergeImages() {
 		}
 	}
 	images := slices.SortedFunc(maps.Values(byName), store.OldestFirst)
-	same := m.images != nil && slices.EqualFunc(images, m.images, SameImage)
+	same := m.images != nil && slices.EqualFunc(images, m.images, store.Record.SameImage)
 	m.images = append([]store.Record{}, images...)
 	if !same && m.follower.OnImages != nil {
 		m.follower.OnImages(slices.Clone(images))
 	}
-}
-
-// SameImage reports whether two records bind one name to one digest, both as a release or both as a commit.
-func SameImage(a, b store.Record) bool {
-	return a.Name == b.Name && a.Digest == b.Digest && a.Commit == b.Commit
 }

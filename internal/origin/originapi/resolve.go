@@ -31,8 +31,9 @@ func (c *Client) SpeakFor(ledger *catalog.Ledger) { c.ledger = ledger }
 // On a host's client, the image is safe from gc until Release, and after that while a VM stands on it.
 func (c *Client) Resolve(ctx context.Context, ref catalog.Ref) (Image, error) {
 	query := Query{Name: ref.Name}
+	var before catalog.Pointer
 	if c.ledger != nil {
-		query.By = new(c.ledger.Statement())
+		query.By, before = new(c.ledger.Statement()), c.ledger.Pointer(ref.Name)
 	}
 	outcomes, err := gather(ctx, c, PathResolve, query, 1, func(first Answer) grace {
 		if first.Unconfirmed {
@@ -44,6 +45,9 @@ func (c *Client) Resolve(ctx context.Context, ref catalog.Ref) (Image, error) {
 		return Image{}, err
 	}
 	image, err := choose(ref.Name, outcomes)
+	if c.ledger != nil && (image.Tag != "" || errors.Is(err, ErrNotFound)) {
+		c.ledger.Confirm(before, image.Record)
+	}
 	if err != nil {
 		if c.ledger != nil {
 			c.ledger.Pass(0) // in case the origins have forgotten this host
@@ -57,14 +61,34 @@ func (c *Client) Resolve(ctx context.Context, ref catalog.Ref) (Image, error) {
 	return image, err
 }
 
-// Recall is Resolve from the host's memory, which has names and no tags.
+// Recall is Resolve from the host's memory. The caller decides whether a tag as it was last known will do.
 func (c *Client) Recall(ref catalog.Ref) (image Image, err error) {
-	image.Record, err = c.ledger.Recall(ref.Name)
-	if err != nil {
+	image.Record, err = c.ledger.LastKnown(ref.Name)
+	if errors.Is(err, ErrNotFound) { // Only the origins can say that an image does not exist.
+		return image, retry.Later(fmt.Errorf("this host no longer knows %s", ref.Name))
+	} else if err != nil {
 		return image, err
 	}
 	image.Unsure = true
+	if image.Name != ref.Name {
+		image.Tag = ref.Name
+	}
 	return image, c.take(ref, image)
+}
+
+// Away reports whether every origin has left the host's latest check-in unanswered.
+func (c *Client) Away() bool { return c.countAbsent(ErrSilent) == len(c.origins) }
+
+// MetOtherFarm reports whether an origin has turned the host's latest check-in away, as being of another farm.
+func (c *Client) MetOtherFarm() bool { return c.countAbsent(catalog.ErrOtherFarm) > 0 }
+
+func (c *Client) countAbsent(reason error) (count int) {
+	for _, why := range c.absent.Range {
+		if err, _ := why.(error); errors.Is(err, reason) {
+			count++
+		}
+	}
+	return count
 }
 
 func (c *Client) take(ref catalog.Ref, image Image) error {

@@ -7,14 +7,16 @@ import (
 	"slices"
 	"time"
 
+	"swarmboot/internal/origin/catalog"
 	"swarmboot/internal/origin/originapi"
 	"swarmboot/internal/swarm/grid"
 )
 
 // feed batches the roster's changes. Each batch is encoded once, whatever the number of listeners.
 type feed struct {
-	changed    map[string]bool // addresses since the last batch; false for a host that has only returned
-	images     map[string]bool // names since the last batch
+	changed    map[string]bool   // addresses since the last batch; false for a host that has only returned
+	images     map[string]bool   // names since the last batch
+	tags       []catalog.Pointer // those that have moved since, the latest first
 	newTrash   bool
 	newReceipt bool
 	previews   []originapi.Preview
@@ -71,7 +73,7 @@ func (r *Roster) whole(hello originapi.Hello) (line [][]byte, next *news, waits 
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if orders := r.liveOrders(); r.feed.whole == nil {
-		update := originapi.Update{Images: r.images, Orders: orders, Receipt: r.receipt}
+		update := originapi.Update{Images: r.images, Tags: r.tags, Orders: orders, Receipt: r.receipt}
 		if len(r.trash) > 0 {
 			update.Trash = &r.trash
 		}
@@ -148,7 +150,7 @@ func (r *Roster) sendBatch() {
 
 // flush sends the batch that is due. It needs mu.
 func (r *Roster) flush() {
-	update := originapi.Update{Orders: r.feed.orders, Previews: r.feed.previews}
+	update := originapi.Update{Tags: r.feed.tags, Orders: r.feed.orders, Previews: r.feed.previews}
 	var returned []grid.Member
 	for addr, isNews := range r.feed.changed {
 		switch e := r.hosts[addr]; {

@@ -61,6 +61,7 @@ type Roster struct {
 	gatherer    *time.Timer
 	settled     bool
 	images      []store.Record // the newest
+	tags        []catalog.Pointer
 	trash       []string
 	receipt     catalog.Receipt
 	revoked     string  // the sum of the origin's revocations
@@ -207,10 +208,11 @@ func (r *Roster) SetReport(addr string, report originapi.Report) {
 }
 
 // SetImages tells the hosts of the newest images, of the catalogue's trash, and of the farm's latest receipt.
-func (r *Roster) SetImages(images []store.Record, trash []string, receipt catalog.Receipt) {
+func (r *Roster) SetImages(images []store.Record, tags []catalog.Pointer, trash []string, receipt catalog.Receipt) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if receipt == r.receipt && slices.EqualFunc(r.images, images, originapi.SameImage) && slices.Equal(r.trash, trash) {
+	moved := catalog.MovedSince(r.tags, tags)
+	if receipt == r.receipt && len(moved) == 0 && slices.EqualFunc(r.images, images, store.Record.SameImage) && slices.Equal(r.trash, trash) {
 		return
 	}
 	for _, image := range slices.Concat(r.images, images) {
@@ -218,6 +220,7 @@ func (r *Roster) SetImages(images []store.Record, trash []string, receipt catalo
 			r.feed.images[image.Name] = true
 		}
 	}
+	r.tags, r.feed.tags = tags, append(moved, r.feed.tags...)
 	r.feed.newTrash = r.feed.newTrash || !slices.Equal(r.trash, trash)
 	r.feed.newReceipt = r.feed.newReceipt || receipt != r.receipt
 	r.images, r.trash, r.receipt = images, append([]string{}, trash...), receipt

@@ -8,7 +8,7 @@ import (
 
 const (
 	readDeadline = 2 * time.Second
-	readPatience = time.Minute
+	readPatience = 10 * time.Minute
 	never        = time.Duration(math.MaxInt64)
 )
 

@@ -1,0 +1,149 @@
+package catalog
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"testing"
+
+	"swarmboot/internal/image/store"
+	"swarmboot/internal/platform/vfs/crashfs"
+	"swarmboot/test/must"
+)
+
+func (f *farm) bulletin() Bulletin {
+	return Bulletin{f.Receipt(), slices.Concat(f.Live()), f.Pointers()}
+}
+
+// hear does what a host does with an origin's update.
+func hear(l *Ledger, b Bulletin) {
+	must.Do(l.Keep(b.Receipt))
+	l.Hear(l.Page().ID, b)
+}
+
+// expectLastKnown takes "" for a word that the host must not attach from memory.
+func expectLastKnown(t *testing.T, l *Ledger, word, image string) {
+	t.Helper()
+	if record, err := l.LastKnown(word); record.Name != image || (err == nil) != (image != "") {
+		t.Errorf("%s was last known as %q, not %q (%v)", word, record.Name, image, err)
+	}
+}
+
+// informedHost has heard of rc1, which has the tag latest.
+func informedHost(t *testing.T) (*farm, *crashfs.FS, *Ledger) {
+	f, disk := newFarm(t), crashfs.New(1)
+	f.do(binding("rc1", "latest"))
+	l := ledgerOn(disk, "a:1")
+	must.Pass(t, f.call(l))
+	hear(l, f.bulletin())
+	return f, disk, l
+}
+
+func TestAHostKeepsWhatItHasHeardOverARestart(t *testing.T) {
+	_, disk, l := informedHost(t)
+	must.Pass(t, l.Save())
+	l = ledgerOn(disk, "a:1")
+	expectLastKnown(t, l, "rc1", "rc1")
+	expectLastKnown(t, l, "latest", "rc1")
+	expectLastKnown(t, l, "rc2", "")
+}
+
+func TestALaggingOriginBringsBackNoTagAndNoName(t *testing.T) {
+	f, _, l := informedHost(t)
+	f.do(tagging("rc1", "stable"))
+	lagging := f.bulletin()
+	f.do(binding("rc2", "latest"))
+	f.do(tagging("", "stable"))
+	hear(l, f.bulletin())
+	hear(l, lagging)
+	expectLastKnown(t, l, "latest", "rc2")
+	expectLastKnown(t, l, "stable", "")
+
+	f.do(removal("rc1"))
+	l.Heed("origin", f.Trash())
+	hear(l, lagging)
+	if _, err := l.LastKnown("rc1"); !errors.Is(err, store.ErrRemoved) || len(l.Page().Attachable()) != 1 {
+		t.Errorf("the removed name gives %v, and the host may attach %v", err, l.Page().Attachable())
+	}
+}
+
+func TestATagWhoseLastKnownImageIsRemovedMeansNothing(t *testing.T) {
+	_, _, l := informedHost(t)
+	l.Refuse([]string{"rc1"})
+	expectLastKnown(t, l, "latest", "")
+}
+
+func TestGCSparesAnImageThatAnAbsentHostHasOnlyHeardOf(t *testing.T) {
+	f, _, l := informedHost(t)
+	f.do(tagging("", "latest"))
+	f.do(removal("rc1"))
+	f.expectFreed(0)
+	must.Pass(t, f.call(l))
+	expectLastKnown(t, l, "rc1", "")
+	f.expectFreed(0, "rc1")
+}
+
+func TestAHostDropsWhatItHasHeardOnceThatMayBeWrongOrUnspared(t *testing.T) {
+	otherBytes := store.Record{Name: "rc1", Digest: recordOf("other").Digest}
+	for name, happen := range map[string]func(*farm, *Ledger){
+		"it takes a new ID": func(f *farm, l *Ledger) {
+			shared := l.Page().ID
+			l.Renew(shared)
+			l.Hear(shared, f.bulletin())
+		},
+		"it joins another farm": func(_ *farm, l *Ledger) { l.Welcome(Receipt{Farm: "rebuilt"}) },
+		"the farm accepts a loss": func(f *farm, l *Ledger) {
+			hear(l, Bulletin{Receipt: Receipt{Farm: f.Farm(), Pardons: 1}})
+			hear(l, f.bulletin())
+		},
+		"a store gives the name other data": func(_ *farm, l *Ledger) { hear(l, Bulletin{Images: []store.Record{otherBytes}}) },
+		"no origin has the name":            func(_ *farm, l *Ledger) { l.Unknow("rc1") },
+	} {
+		t.Run(name, func(t *testing.T) {
+			f, _, l := informedHost(t)
+			happen(f, l)
+			expectLastKnown(t, l, "rc1", "")
+			expectLastKnown(t, l, "latest", "")
+			must.Pass(t, l.Take(otherBytes)) // Only a name that the host has used keeps its bytes.
+		})
+	}
+}
+
+func TestACopiedFolderHasHeardOfNothing(t *testing.T) {
+	_, disk, l := informedHost(t)
+	must.Pass(t, l.Save())
+	expectLastKnown(t, ledgerOn(disk, "b:1"), "rc1", "")
+}
+
+func TestAStoreOutsideTheFarmsLogTeachesAHostNothing(t *testing.T) {
+	_, _, l := informedHost(t)
+	hear(l, Bulletin{Images: []store.Record{recordOf("proposed")}})
+	expectLastKnown(t, l, "proposed", "")
+	expectLastKnown(t, l, "latest", "rc1")
+}
+
+func TestALookupMovesALastKnownTagOnlyForward(t *testing.T) {
+	f, _, l := informedHost(t)
+	l.Confirm(l.Pointer("latest"), recordOf("rc2")) // The announcement is still on its way.
+	hear(l, f.bulletin())
+	expectLastKnown(t, l, "latest", "rc2")
+
+	slowLookup := l.Pointer("latest")
+	f.do(binding("rc2", "latest"))
+	f.do(binding("rc3", "latest"))
+	hear(l, f.bulletin())
+	l.Confirm(slowLookup, recordOf("rc2"))
+	expectLastKnown(t, l, "latest", "rc3")
+}
+
+func TestAHostKeepsTheNewestImagesAndThoseWithTags(t *testing.T) {
+	f, _, l := informedHost(t)
+	for i := range maxKnown + 1 {
+		record := recordOf(fmt.Sprint("build", i))
+		record.Seq = uint64(2 + i)
+		hear(l, Bulletin{Receipt: f.Receipt(), Images: []store.Record{record}})
+	}
+	expectLastKnown(t, l, "build0", "")
+	expectLastKnown(t, l, "build1", "build1")
+	expectLastKnown(t, l, "rc1", "rc1")
+}
