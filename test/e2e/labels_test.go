@@ -234,3 +234,17 @@ func TestGCRemovesImagesByAge(t *testing.T) {
 	o.fails("gc --older-than 0s", 2, "above 0")
 	o.fails("gc --keep-last 0", 2, "at least 1")
 }
+
+func TestThePageShowsLabelsAsText(t *testing.T) {
+	t.Parallel()
+	f := newWatchedFarm(t, 1).start()
+	o := operator{Rig: f.Rig, t: t}
+	page := f.openPage()
+	const markup = `note=</code><img src=x onerror="window.ran=1"><script>window.ran=1</script>&amp;{{.}}`
+	o.write("next.raw", randomMiB(1, "next"))
+	_, err := o.withLabels("publish next.raw --name next", markup, "long="+strings.Repeat("W", 1024))
+	must.Pass(t, err)
+	page.Await(fmt.Sprintf(`[...document.querySelectorAll(".labels code")].some(label => label.textContent == %q)`, markup))
+	page.Await(`!window.ran && !document.querySelector(".labels img, .labels script")`)
+	page.Await(`document.querySelector(".labels").offsetWidth < 2 * innerWidth`)
+}
