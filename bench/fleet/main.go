@@ -9,6 +9,7 @@ import (
 	"flag"
 	"fmt"
 	"log"
+	"runtime/debug"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -32,6 +33,7 @@ var (
 
 func main() {
 	flag.Parse()
+	debug.SetGCPercent(400) // the stand-ins share the origins' cores, which real hosts do not
 	run()
 	if failures.Load() > 0 {
 		log.Fatal(failures.Load(), " attaches failed")
