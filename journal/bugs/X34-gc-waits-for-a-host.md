@@ -30,3 +30,8 @@ The script `x34-readdressed-host-holds-images.sh` shows it. The origins see the 
 
 - A time limit frees the images of a host that is away for longer.
 - Keeping the ID while the kernel's boot ID is the same fails for a clone of a running VM, which has that too.
+
+## What has narrowed it
+
+The host or the operator can now supply the fact that origins lack: see [departing-hosts](../departing-hosts.md). A host that runs `drain --leave`, or
+was started with `--ephemeral`, holds nothing back. The bug remains for a host that dies with neither.
