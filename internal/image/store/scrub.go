@@ -29,7 +29,7 @@ type Scrubbing struct {
 
 // NewScrubber returns a Scrubber that calls pace before it reads.
 func (s *Store) NewScrubber(pace func(ctx context.Context, bytes int) error) *Scrubber {
-	return &Scrubber{store: s, pace: pace}
+	return &Scrubber{store: s, pace: pace, tried: map[Scrubbing]time.Time{}}
 }
 
 // Due lists the packs that have changed, have not been checked lately or lack their sums, the longest unchecked first.

@@ -119,12 +119,29 @@ func (f *files) prepare() error {
 // Load restores a machine to the committed state that is saved in a folder, for a program beside a store. It returns the seats,
 // and the commands that are not known to be committed. Its error is fs.ErrNotExist if there is no log.
 func Load(disk vfs.FS, dir string, machine Machine) (seats []Seat, pending [][]byte, err error) {
-	log, err := (&files{fs: disk, dir: dir}).read()
-	if errors.Is(err, statefile.ErrDamaged) { // A running member may have saved twice between the two reads.
-		log, err = (&files{fs: disk, dir: dir}).read()
-	}
+	log, err := readBeside(disk, dir)
 	if err != nil {
 		return nil, nil, err
 	}
 	return log.Replay(machine)
+}
+
+// CopyLog durably replaces the log in one folder with that of another, whose member may be running. It does nothing if that has none.
+func CopyLog(disk vfs.FS, from, to string) error {
+	log, err := readBeside(disk, from)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	return (&files{fs: disk, dir: to}).write(&log)
+}
+
+// readBeside is read for another process than the folder's member.
+func readBeside(disk vfs.FS, dir string) (member.Log, error) {
+	log, err := (&files{fs: disk, dir: dir}).read()
+	if errors.Is(err, statefile.ErrDamaged) { // A running member may have saved twice between the two reads.
+		return (&files{fs: disk, dir: dir}).read()
+	}
+	return log, err
 }

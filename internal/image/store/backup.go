@@ -1,0 +1,177 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"runtime"
+	"slices"
+	"strings"
+	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
+
+	"swarmboot/internal/platform/vfs"
+)
+
+const (
+	// copiers keep a device busy while some of them wait for a sync.
+	copiers = 4
+	// earlyRounds bounds the chase after a store that is written faster than it can be copied.
+	earlyRounds = 3
+)
+
+// A Backup copies a store that is in use into an empty folder of the machine's file system.
+//
+// Packs never change, and only a collection deletes them. So the packs are copied with no lock, and collections are then kept away
+// only for as long as it takes to copy the names and the packs that have come since. See journal/backups.md.
+type Backup struct {
+	from, to *Store // neither reads the packs' tables
+	reuse    string
+
+	Copied, Reused atomic.Int64 // bytes
+}
+
+// NewBackup prepares to copy a store. The packs that the folder reuse has are hard-linked from there; it may be "".
+func NewBackup(from, to, reuse string) *Backup {
+	b := &Backup{from: &Store{fs: inheriting{vfs.OS}, dir: from}, to: &Store{fs: inheriting{vfs.OS}, dir: to}, reuse: reuse}
+	b.from.content.path = b.from.path(packsDir)
+	return b
+}
+
+// Take durably copies the packs, the records and the tombstones. It calls copyCatalog after it has read the records and tombstones,
+// so that they tell of nothing that the catalogue has yet to do. The copy has every piece that the store had during that call.
+func (b *Backup) Take(ctx context.Context, copyCatalog func() error) error {
+	if err := b.to.prepare(); err != nil {
+		return err
+	}
+	for range earlyRounds {
+		before := b.Copied.Load()
+		if err := b.matchPacks(ctx); err != nil {
+			return err
+		} else if b.Copied.Load()-before < fullPack {
+			break
+		}
+	}
+	tombstones, err := b.lastRound(ctx, copyCatalog)
+	if err != nil {
+		return err
+	}
+	return errors.Join(b.to.Remove(tombstones...), b.to.fs.SyncDir(b.to.path(packsDir)))
+}
+
+func (b *Backup) lastRound(ctx context.Context, copyCatalog func() error) (tombstones []string, err error) {
+	unpin, err := b.from.Pin(ctx)
+	if err != nil {
+		return nil, err
+	}
+	defer unpin()
+	if err := b.CopyFiles(ctx, imagesDir, recordSuffix); err != nil {
+		return nil, err
+	}
+	tombstones, err = b.from.Removed()
+	if err != nil {
+		return nil, err
+	} else if err := copyCatalog(); err != nil {
+		return nil, err
+	}
+	return tombstones, b.matchPacks(ctx)
+}
+
+// matchPacks gives the copy the packs that the store lists now, and no others.
+func (b *Backup) matchPacks(ctx context.Context) error {
+	wanted, wantedErr := b.from.list(packsDir)
+	had, hadErr := b.to.list(packsDir)
+	if err := errors.Join(wantedErr, hadErr); err != nil {
+		return err
+	}
+	return inParallel(ctx, slices.Concat(had, wanted), func(name string) error {
+		_, isWanted := slices.BinarySearch(wanted, name)
+		_, isHad := slices.BinarySearch(had, name)
+		switch {
+		case !isWanted:
+			return os.Remove(b.to.path(packsDir, name))
+		case isHad || !strings.HasSuffix(name, packSuffix):
+			return nil
+		}
+		return b.addPack(name)
+	})
+}
+
+// addPack goes by the name, which is random and never used again.
+func (b *Backup) addPack(name string) error {
+	original, err := os.Stat(b.from.path(packsDir, name))
+	earlier, absent := os.Stat(filepath.Join(b.reuse, packsDir, name))
+	if b.reuse == "" || err != nil || absent != nil || earlier.Size() != original.Size() {
+		return b.copyFile(packsDir, name)
+	}
+	if err := os.Link(filepath.Join(b.reuse, packsDir, name), b.to.path(packsDir, name)); err != nil {
+		return fmt.Errorf("two backups can share packs only on one file system that has hard links: %w", err)
+	}
+	for _, folder := range noteDirs {
+		_ = os.Link(filepath.Join(b.reuse, folder, name), b.to.path(folder, name)) // without them, the pack is read again
+	}
+	b.Reused.Add(earlier.Size())
+	return nil
+}
+
+// CopyFiles durably copies those files in one of the store's folders whose names end in a suffix, except any that are being written.
+func (b *Backup) CopyFiles(ctx context.Context, folder, suffix string) error {
+	names, err := b.from.list(folder)
+	if err != nil {
+		return err
+	} else if err := b.to.fs.MkdirAll(b.to.path(folder), 0o777); err != nil {
+		return err
+	}
+	names = slices.DeleteFunc(names, func(name string) bool { return !strings.HasSuffix(name, suffix) || strings.HasSuffix(name, ".partial") })
+	err = inParallel(ctx, names, func(name string) error { return b.copyFile(folder, name) })
+	return errors.Join(err, b.to.fs.SyncDir(b.to.path(folder)))
+}
+
+// copyFile skips a file that has been deleted since it was listed.
+func (b *Backup) copyFile(folder, name string) error {
+	from, err := os.Open(b.from.path(folder, name))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	defer from.Close()
+	to, err := os.OpenFile(b.to.path(folder, name), os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o644)
+	if err != nil {
+		return err
+	}
+	bytes, err := io.Copy(to, from)
+	b.Copied.Add(bytes)
+	return errors.Join(err, to.Sync(), to.Close())
+}
+
+func inParallel(ctx context.Context, names []string, do func(name string) error) error {
+	all, failed := errgroup.WithContext(ctx)
+	all.SetLimit(copiers)
+	for _, name := range names {
+		if failed.Err() == nil {
+			all.Go(func() error { return do(name) })
+		}
+	}
+	return errors.Join(all.Wait(), ctx.Err())
+}
+
+// ScrubDue scrubs every pack that is due, at full speed. Missing then knows of any damage in them.
+func (s *Store) ScrubDue(ctx context.Context) error {
+	unpaced := func(ctx context.Context, _ int) error { return ctx.Err() }
+	due, err := s.NewScrubber(unpaced).Due()
+	all, ctx := errgroup.WithContext(ctx)
+	all.SetLimit(max(2, runtime.GOMAXPROCS(0)/2)) // leaves cores for the origin
+	for _, job := range due {
+		all.Go(func() error {
+			_, err := s.NewScrubber(unpaced).Scrub(ctx, job)
+			return err
+		})
+	}
+	return errors.Join(err, all.Wait())
+}

@@ -1,0 +1,147 @@
+package e2e
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+
+	"swarmboot/internal/lab/rig"
+	"swarmboot/internal/origin/beside"
+	"swarmboot/test/must"
+)
+
+// releaseNonstop publishes rc1, rc2 and so on under the tag latest, and removes and collects the older ones, until stop.
+// released is the number of the last publish that has returned.
+func (o operator) releaseNonstop() (released *atomic.Int64, stop func()) {
+	released = new(atomic.Int64)
+	var done atomic.Bool
+	var all sync.WaitGroup
+	insist := func(line string) {
+		_, err := o.try(line)
+		for exitCodeOf(err) == 75 {
+			_, err = o.try(line)
+		}
+		if err != nil {
+			o.t.Error(err)
+			done.Store(true)
+		}
+	}
+	all.Go(func() {
+		for n := int64(1); !done.Load(); n++ {
+			data := make([]byte, mib)
+			must.Get(rand.NewChaCha8([32]byte{byte(n), byte(n >> 8)}).Read(data[4096:]))
+			o.write(fmt.Sprintf("rc%d.raw", n), data)
+			insist(fmt.Sprintf("publish rc%d.raw --name rc%[1]d --tag latest", n))
+			released.Store(n)
+		}
+	})
+	all.Go(func() {
+		for removed := int64(0); !done.Load(); insist("gc --grace 0") {
+			for ; removed < released.Load()-2; removed++ {
+				insist(fmt.Sprint("rm rc", removed+1))
+			}
+		}
+	})
+	stop = func() { done.Store(true); all.Wait() }
+	o.t.Cleanup(stop)
+	return released, stop
+}
+
+// restoreFarm starts the first origin on a copy of a backup, and the other members on nothing.
+func (o operator) restoreFarm(backup string) {
+	must.Pass(o.t, o.Members().Wipe(), os.RemoveAll(o.Origins[0].Data))
+	tool(o.t, "cp", "-a", o.path(backup), o.Origins[0].Data)
+	o.up()
+}
+
+func TestBackupsTakenUnderLoadRestoreTheFarm(t *testing.T) {
+	t.Parallel()
+	for name, config := range map[string]rig.Config{"a lone origin": {Hosts: 1, Origins: 1}, "a pair and a witness": {Hosts: 1, Witnesses: 1}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			o := operatorOf(t, config).up()
+			kept := o.publish("kept", smallImage+"1")
+			uri := o.run("attach kept --vm old")
+			o.run("rm kept")
+			o.issue("node", "leaked")
+			o.eventually("revoke leaked --force")
+			o.saves(o.Origins[0], "keys.json", "leaked")
+
+			released, stop := o.releaseNonstop()
+			const backups = 6
+			var before, after [backups]int64 // the tag's image at each is among these
+			reuse := ""
+			for i := range backups {
+				o.until("another release is out", func() bool { return released.Load() > after[max(0, i-1)] })
+				before[i] = released.Load()
+				o.eventually(fmt.Sprint("backup --store ", o.Origins[0].Data, " --out b", i, reuse)) // one of three members may be behind
+				after[i], reuse = released.Load()+1, fmt.Sprint(" --reuse b", i)
+			}
+			stop()
+			for i := range backups {
+				o.run(fmt.Sprint("verify --origins none --store b", i), " 0 damaged")
+			}
+
+			// The host outlives the members, and has heard of a change that the backup lacks.
+			o.run("untag latest")
+			o.publish("later", smallImage+"2")
+			o.run("rm later")
+			o.saves(o.Hosts[0], "host.json", `"later"`)
+			o.restoreFarm(fmt.Sprint("b", backups-1))
+			o.comesToSay("farm", "--lost-history")
+			o.eventually("forget --lost-history")
+			o.eventually("tags", "latest")
+			expect(t, dial(t, uri), 0, kept)
+
+			// Nothing is left but one backup.
+			must.Pass(t, o.Hosts.Kill(), os.RemoveAll(o.Hosts[0].Data), os.RemoveAll(o.path("b2")))
+			o.restoreFarm("b3")
+			if len(o.Origins) > 1 {
+				o.eventually("images --check")
+			}
+			o.eventually("tags")
+			var latest int64
+			must.Get(fmt.Sscanf(runJSON[struct{ Image string }](o, "attach latest --vm new").Image, "rc%d", &latest))
+			if latest < before[3] && config.Witnesses == 0 || latest > after[3] {
+				t.Errorf("latest is rc%d, and was from rc%d to rc%d during the backup", latest, before[3], after[3])
+			}
+			for name := range strings.FieldsSeq(o.names()) {
+				expect(t, dial(t, o.run("attach "+name+" --vm "+name)), 0, must.Get(os.ReadFile(o.path(name+".raw"))))
+			}
+			o.refuseLeakedKey(o.All())
+		})
+	}
+}
+
+func TestABackupCopiesOnlyWhatIsNewAndNeverHidesDamage(t *testing.T) {
+	t.Parallel()
+	o := operatorOf(t, rig.Config{Hosts: 1, Origins: 1})
+	o.image("rc.raw", smallImage+"1")
+	o.run("publish rc.raw --name rc --store store --origins none")
+	first := runJSON[beside.BackedUp](o, "backup --store store --out first/")
+	second := runJSON[beside.BackedUp](o, "backup --store store --out second --reuse first")
+	if first.Images != 1 || first.Reused != 0 || second.Copied > 4096 || second.Copied+second.Reused != first.Copied {
+		t.Errorf("got %+v, and then %+v", first, second)
+	}
+	o.fails("backup --store store --out first", 1, "never overwritten")
+	o.fails("backup --store stroe --out third", 1, "no store in stroe")
+	o.fails("backup --store store --out third --reuse frist", 1, "no store in frist")
+	o.fails("backup --store store --out unmounted/third", 1, "no such file")
+	must.Pass(t, os.Mkdir(o.path("mine.incomplete"), 0o700))
+	o.write("mine.incomplete/notes", nil)
+	o.fails("backup --store store --out mine", 1, "in use")
+
+	pack := must.Get(filepath.Glob(o.path("store/packs/*")))[0]
+	sound := must.Get(os.ReadFile(pack))
+	sound[len(sound)/3] ^= 1
+	must.Pass(t, os.WriteFile(pack, sound, 0o644))
+	o.fails("backup --store store --out third", 75, "all but these images: rc")
+	o.fails("backup --store third.incomplete --out third", 1, "in use")
+	o.run("backup --store store --out third --reuse second") // which has the pack from before the rot
+	o.run("verify --origins none --store third", "1 image: 0 damaged")
+}
