@@ -9,8 +9,8 @@ import (
 	"swarmboot/internal/platform/keys"
 )
 
-// peers has clients for each address at which a member has been sought. The log and lookups have a connection of their own,
-// so that no copy of pieces holds them up.
+// peers has clients for each address at which a member has been sought. The log and lookups each have a connection of their own,
+// so that no copy of pieces holds them up, and the log can give up on its own.
 type peers struct {
 	ring    *keys.Ring
 	listed  []string // in --peers, or in an older catalogue; this member may be among them
@@ -18,12 +18,12 @@ type peers struct {
 }
 
 type route struct {
-	addr    string
-	control bool
+	addr, purpose string
 }
 
-func (p *peers) control(addr string) *originapi.Client { return p.client(route{addr, true}) }
-func (p *peers) bulk(addr string) *originapi.Client    { return p.client(route{addr, false}) }
+func (p *peers) council(addr string) *originapi.Client { return p.client(route{addr, "log"}) }
+func (p *peers) control(addr string) *originapi.Client { return p.client(route{addr, "lookups"}) }
+func (p *peers) bulk(addr string) *originapi.Client    { return p.client(route{addr, "pieces"}) }
 
 func (p *peers) client(to route) *originapi.Client {
 	client, exists := p.clients.Load(to)

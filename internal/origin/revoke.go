@@ -166,7 +166,7 @@ func (o *Origin) callCouncil(ctx context.Context, member string, message []byte)
 			return nil, err
 		}
 	}
-	return o.peers.control(member).Council(ctx, message)
+	return o.peers.council(member).Council(ctx, message)
 }
 
 func (o *Origin) describeKeyUse(r *http.Request, name string) (originapi.KeyUse, error) {

@@ -487,6 +487,8 @@ func (h *host) detachAll() { h.with(func() { h.vms = nil }) }
 type gate struct {
 	paused atomic.Bool
 	budget atomic.Int64 // bytes until the next cut; 0 = never
+	// strandings counts the times that every connection was frozen for good, as a cut does to those that TCP has backed off on.
+	strandings atomic.Int64
 }
 
 func (g *gate) resume() { g.paused.Store(false) }
@@ -498,17 +500,18 @@ type gatedListener struct {
 
 func (l gatedListener) Accept() (net.Conn, error) {
 	conn, err := l.Listener.Accept()
-	return &gatedConn{Conn: conn, gate: l.gate}, err
+	return &gatedConn{Conn: conn, gate: l.gate, born: l.gate.strandings.Load()}, err
 }
 
 type gatedConn struct {
 	net.Conn
 	gate   *gate
+	born   int64 // gate.strandings at its start
 	closed atomic.Bool
 }
 
 func (c *gatedConn) wait() {
-	for c.gate.paused.Load() && !c.closed.Load() {
+	for (c.gate.paused.Load() || c.gate.strandings.Load() > c.born) && !c.closed.Load() {
 		time.Sleep(5 * time.Millisecond)
 	}
 }

@@ -3,8 +3,11 @@ package originapi
 import (
 	"bytes"
 	"context"
+	"crypto/tls"
 	"errors"
 	"io"
+	"net"
+	"net/http/httptrace"
 	"time"
 
 	"swarmboot/internal/image/piece"
@@ -46,14 +49,21 @@ func (c *Client) Confirm(ctx context.Context, question Confirmation) (Answer, er
 
 // Council carries a message of the log to the client's only member. The reply may have the whole log, so only its beginning
 // has a time limit. After that, the connection's pings find a member that has died.
+//
+// A connection on which the reply does not begin in time is closed, since after a cut TCP may wait as long again before it resends.
+// A dial that is slow goes on, for the next call.
 func (c *Client) Council(ctx context.Context, message []byte) ([]byte, error) {
 	const patience, slowestRate = 3 * time.Second, 250_000 // bytes a second
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
+	var used net.Conn
+	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(info httptrace.GotConnInfo) { used = info.Conn }})
 	silent := time.AfterFunc(patience+time.Duration(len(message))*time.Second/slowestRate, cancel)
 	body, err := c.post(ctx, c.origins[0], PathCouncil, bytes.NewReader(message))
-	silent.Stop()
-	if err != nil {
+	if late := !silent.Stop(); err != nil {
+		if conn, ok := used.(*tls.Conn); ok && late {
+			conn.NetConn().Close()
+		}
 		return nil, err
 	}
 	defer body.Close()

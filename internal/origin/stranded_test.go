@@ -1,0 +1,36 @@
+package origin
+
+import (
+	"context"
+	"net"
+	"net/http/httptrace"
+	"testing"
+
+	"swarmboot/internal/origin/originapi"
+	"swarmboot/test/slow"
+)
+
+func TestTheLogLeavesAConnectionOnWhichACallHadNoAnswer(t *testing.T) {
+	slow.Test(t)
+	t.Parallel()
+	r := newRig(t, 1)
+	peer := originapi.NewPeer(r.origins[0].addr, r.ring)
+	defer peer.Close()
+	var used net.Conn
+	traced := httptrace.WithClientTrace(context.Background(), &httptrace.ClientTrace{GotConn: func(info httptrace.GotConnInfo) { used = info.Conn }})
+	answered := func() bool { _, err := peer.Council(traced, []byte("{}")); return err == nil }
+	eventually(t, "a call is answered", answered)
+	stranded, calls := used, 0
+	r.origins[0].gate.strandings.Add(1)
+	eventually(t, "a call is answered again", func() bool {
+		used = nil
+		ok := answered()
+		if used == stranded {
+			calls++
+		}
+		return ok
+	})
+	if calls > 2 { // the second may meet it as it closes
+		t.Errorf("%d calls were sent on the silent connection", calls)
+	}
+}
