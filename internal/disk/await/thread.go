@@ -1,4 +1,3 @@
-// Package await is how a front end waits for a client's next request with as few wake-ups as can be.
 package await
 
 import (
@@ -14,8 +13,10 @@ func RawLimit() time.Duration {
 	if int(threads.Load()) > goruntime.Dedicated() {
 		return 0
 	}
-	return 50 * time.Millisecond
+	return rawLimit
 }
+
+const rawLimit = 50 * time.Millisecond
 
 var threads atomic.Int32
 

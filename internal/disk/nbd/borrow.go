@@ -25,7 +25,10 @@ func (c *connection) tryBorrow(r request) bool {
 		return false
 	}
 	if c.locked {
-		c.write(c.output)
+		if len(c.output) > 0 {
+			c.socket.reader.Leave()
+			c.write(c.output)
+		}
 		c.output, c.locked = c.output[:0], false
 		c.sending.Unlock()
 	} else if len(c.output) > c.outputLimit()-smallRead {
@@ -58,8 +61,11 @@ func (c *connection) trySend(parts [][]byte, lasting bool) int {
 		c.vector = append(c.vector, vectorOf(part))
 	}
 	defer clear(c.vector)
-	if length := c.current.length; lasting && length > worthPiping && length <= pipeSize && c.pipe.ready() {
-		return c.pipe.send(c.socket.fd, c.output, c.vector[1:])
+	if length := c.current.length; lasting && length > worthPiping && length <= pipeSize && len(c.output) <= headerRoom && c.pipe.ready() {
+		if header := c.pipe.keep(c.output); header != nil {
+			c.vector[0] = vectorOf(header)
+			return c.pipe.send(c.socket.fd, c.vector)
+		}
 	}
 	message := unix.Msghdr{Iov: &c.vector[0]}
 	message.SetIovlen(len(c.vector))

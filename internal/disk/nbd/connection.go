@@ -8,6 +8,7 @@ import (
 	"slices"
 	"sync"
 
+	"swarmboot/internal/disk/await"
 	"swarmboot/internal/disk/device"
 )
 
@@ -20,8 +21,8 @@ const (
 
 // connection serves one client after the handshake.
 //
-// One goroutine at a time is the reader. It answers at once what cannot block. A request that may block goes to
-// a new goroutine, or to the queue of writes, if others are waiting behind it. If none is, the reader steps away and serves it itself.
+// Whenever input arrives, a worker of package await becomes the reader. It answers at once what cannot block. A request that may block goes to
+// a new goroutine, or to the queue of writes, if others are waiting behind it. If none is, the worker stops being the reader and serves it itself.
 type connection struct {
 	terms
 	session *device.Session
@@ -55,8 +56,8 @@ func newConnection(s *device.Session, peer io.Closer, socket *socket, agreed ter
 
 func (c *connection) Run() error {
 	_ = c.peer.Close() // in favour of the socket
-	go c.read()
-	c.helpers.Go(c.watch)
+	// Ending the session frees stalled reads, so that a reader finds the input's end.
+	c.socket.start(c.read, c.session.End)
 	c.helpers.Go(func() {
 		<-c.session.Context().Done()
 		c.socket.hangUp()
@@ -75,31 +76,30 @@ func (c *connection) Close() {
 	c.helpers.Wait()
 	c.socket.release()
 	c.pipe.close()
+	c.pipe.dropHeaders()
 }
 
-// watch replaces a reader that is away when input arrives, until the socket hangs up.
-func (c *connection) watch() {
-	c.socket.relay.Watch(func() { go c.read() })
-	c.session.End() // frees stalled reads, so a reader comes back and finds the input's end
-}
-
-// read serves requests until the input ends or another goroutine has become the reader.
+// read serves the requests that have arrived.
 func (c *connection) read() {
 	for {
 		r, err := c.nextRequest()
 		if err == nil && r.command != cmdDisconnect {
-			var replaced bool
-			replaced, err = c.dispatch(r)
-			if replaced {
+			var relieved bool
+			relieved, err = c.dispatch(r)
+			if relieved {
 				return
 			}
-			if err == nil {
-				continue
-			}
 		}
-		c.flush()
-		c.ended <- err
-		return
+		if err != nil || r.command == cmdDisconnect {
+			c.flush()
+			c.ended <- err
+			return
+		}
+		if c.input.Buffered() == 0 {
+			c.flush()
+			c.socket.awaitInput()
+			return
+		}
 	}
 }
 
@@ -117,8 +117,12 @@ func (c *connection) nextRequest() (request, error) {
 
 func (c *connection) requestWaiting() bool { return c.input.Buffered() >= requestSize }
 
-func (c *connection) dispatch(r request) (replaced bool, err error) {
+func (c *connection) dispatch(r request) (relieved bool, err error) {
 	c.session.CountRequest()
+	worker := c.socket.reader
+	if r.command != cmdRead {
+		worker.Leave()
+	}
 	if code, why := c.check(r); code != 0 {
 		return false, c.refuse(r, code, why)
 	}
@@ -126,6 +130,7 @@ func (c *connection) dispatch(r request) (replaced bool, err error) {
 		return false, nil
 	}
 	c.flush()
+	worker.Leave()
 	j, err := c.admit(r)
 	if err != nil {
 		return false, err
@@ -153,11 +158,12 @@ func (c *connection) dispatch(r request) (replaced bool, err error) {
 	}
 	c.working.Add(1)
 	defer c.working.Done()
-	c.socket.relay.StepAway()
+	c.socket.awaitInput()
 	reply := c.execute(j)
-	replaced = !c.socket.relay.ComeBack() // before the reply, which brings the next request
-	c.finish(j, reply)
-	return replaced, nil
+	worker.Return()
+	c.sendFrom(worker, reply)
+	j.buffer.Release()
+	return true, nil
 }
 
 func (c *connection) refuse(r request, code Errno, why string) error {
@@ -253,7 +259,7 @@ func (c *connection) finish(j job, reply []byte) {
 }
 
 func (c *connection) flush() {
-	c.send(c.output)
+	c.sendFrom(c.socket.reader, c.output)
 	c.output = c.output[:0]
 	if cap(c.output) > 2*c.session.Part() { // it grew when the disk had fewer connections
 		c.output = nil
@@ -267,6 +273,22 @@ func (c *connection) send(replies []byte) {
 	c.sending.Lock()
 	defer c.sending.Unlock()
 	c.write(replies)
+}
+
+// sendFrom is send for a worker, which leaves the pool only if it must wait.
+func (c *connection) sendFrom(worker *await.Worker, replies []byte) {
+	if len(replies) == 0 {
+		return
+	}
+	if !c.sending.TryLock() {
+		worker.Leave()
+		c.sending.Lock()
+	}
+	defer c.sending.Unlock()
+	if rest := replies[c.socket.tryWrite(replies):]; len(rest) > 0 {
+		worker.Leave()
+		c.write(rest)
+	}
 }
 
 // write needs c.sending.

@@ -5,8 +5,8 @@ import (
 	"fmt"
 	"io"
 	"net"
-	"os"
 	"syscall"
+	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -17,34 +17,47 @@ import (
 // sendBuffer lets a whole reply leave in one write. The kernel caps it at net.core.wmem_max.
 const sendBuffer = 2 << 20
 
+// restOfRequest is how long a reader waits on its own thread for the rest of a request. A client that is sending a large write needs less.
+var restOfRequest = unix.NsecToTimespec(int64(200 * time.Microsecond))
+
 // socket is a client's connection after the handshake. Only the reader reads it, and only the holder of connection.sending writes.
 type socket struct {
-	io.ReadWriteCloser
-	fd    int
-	relay *await.Relay
+	fd     int           // the input's. Epoll takes a descriptor only once, so the output has a duplicate
+	input  *await.Source // is armed while there is no reader, or while the reader is hungry
+	output *await.Source // is armed for a hang-up until there is one, and for room while a writer waits
+
+	read, hungUp func()
+
+	reader        *await.Worker // the reader's
+	hungry        bool          // the reader's: it waits for readable
+	readable      chan struct{}
+	maybeWritable chan struct{}
 }
 
 // newSocket duplicates peer, which the caller must close and not use again.
-func newSocket(peer net.Conn) (*socket, error) {
-	fd, err := duplicate(peer)
-	if err != nil {
-		return nil, err
-	}
-	s := &socket{fd: fd}
-	if await.ClaimThread() {
-		s.ReadWriteCloser = threadSocket(fd)
-	} else {
-		s.ReadWriteCloser = os.NewFile(uintptr(fd), "socket")
-	}
-	err = errors.Join(unix.SetNonblock(fd, true), unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_SNDBUF, sendBuffer))
+func newSocket(peer net.Conn) (_ *socket, err error) {
+	s := &socket{readable: make(chan struct{}, 1), maybeWritable: make(chan struct{}, 1)}
+	s.fd, s.input, err = newSource(peer, s.onInput)
 	if err == nil {
-		s.relay, err = await.NewRelay(fd)
+		_, s.output, err = newSource(peer, s.onOutput)
+	}
+	if err == nil {
+		err = errors.Join(unix.SetNonblock(s.fd, true), unix.SetsockoptInt(s.fd, unix.SOL_SOCKET, unix.SO_SNDBUF, sendBuffer))
 	}
 	if err != nil {
-		s.Close()
+		s.release()
 		return nil, fmt.Errorf("preparing the socket: %w", err)
 	}
 	return s, nil
+}
+
+func newSource(peer net.Conn, handle func(*await.Worker, uint32)) (int, *await.Source, error) {
+	fd, err := duplicate(peer)
+	if err != nil {
+		return 0, nil, err
+	}
+	source, err := await.NewSource(fd, handle)
+	return fd, source, err
 }
 
 func duplicate(peer net.Conn) (fd int, err error) {
@@ -60,36 +73,44 @@ func duplicate(peer net.Conn) (fd int, err error) {
 	return fd, errors.Join(closed, err)
 }
 
-// tryWrite returns how much of p the socket took without waiting. The next write meets any error again.
-func (s *socket) tryWrite(p []byte) int {
-	sent, _ := unix.Write(s.fd, p)
-	return max(sent, 0)
+// start has read called whenever there is input and no reader, and hungUp once the socket has hung up.
+func (s *socket) start(read, hungUp func()) {
+	s.read, s.hungUp = read, hungUp
+	s.output.Arm(0)
+	s.awaitInput()
 }
 
-// hangUp fails all writes, and ends the input after what has arrived.
-func (s *socket) hangUp() { _ = unix.Shutdown(s.fd, unix.SHUT_RDWR) }
+// awaitInput ends the caller's time as the reader. It must not touch the reader's state afterwards.
+func (s *socket) awaitInput() { s.input.Arm(unix.EPOLLIN) }
 
-// release needs every other call to have returned.
-func (s *socket) release() {
-	s.relay.Close()
-	s.Close()
+func (s *socket) onInput(worker *await.Worker, _ uint32) {
+	if s.hungry {
+		s.readable <- struct{}{}
+		return
+	}
+	s.reader = worker
+	s.read()
 }
 
-// threadSocket is a socket outside Go's poller: the kernel wakes the very thread that serves the request.
-type threadSocket int
+// onOutput arms the source before it wakes a writer, so that it never undoes an Arm without the writer trying again.
+func (s *socket) onOutput(_ *await.Worker, events uint32) {
+	if events == unix.EPOLLOUT {
+		s.output.Arm(0)
+	} else {
+		s.hungUp()
+	}
+	select {
+	case s.maybeWritable <- struct{}{}:
+	default:
+	}
+}
 
-// Read first waits unseen by Go's scheduler, which would otherwise hand this thread's work to another
-// and keep its monitor awake. A busy guest's next request comes within that time.
-// It waits in poll, because a thread that sleeps in read is also woken whenever the client drains a reply.
-func (s threadSocket) Read(p []byte) (int, error) {
-	input, limit := unix.PollFd{Fd: int32(s), Events: unix.POLLIN}, unix.NsecToTimespec(int64(await.RawLimit()))
-	ready := count(unix.RawSyscall6(unix.SYS_PPOLL, uintptr(unsafe.Pointer(&input)), 1, uintptr(unsafe.Pointer(&limit)), 0, 0, 0)) > 0
-	for ; ; ready = false {
-		if !ready {
-			s.await(unix.POLLIN)
-		}
-		switch n, _, errno := unix.RawSyscall(unix.SYS_READ, uintptr(s), uintptr(unsafe.Pointer(&p[0])), uintptr(len(p))); {
+// Read is the reader's. It waits only for the rest of a request, since a reader starts with input at hand.
+func (s *socket) Read(p []byte) (int, error) {
+	for {
+		switch n, _, errno := unix.RawSyscall6(unix.SYS_RECVFROM, uintptr(s.fd), uintptr(unsafe.Pointer(&p[0])), uintptr(len(p)), 0, 0, 0); {
 		case errno == unix.EAGAIN:
+			s.awaitRest()
 		case errno != 0:
 			return 0, errno
 		case n == 0:
@@ -100,13 +121,26 @@ func (s threadSocket) Read(p []byte) (int, error) {
 	}
 }
 
-func (s threadSocket) Write(p []byte) (sent int, err error) {
+func (s *socket) awaitRest() {
+	s.reader.Leave()
+	input, limit := unix.PollFd{Fd: int32(s.fd), Events: unix.POLLIN}, restOfRequest
+	if await.MayWaitUnseen() && count(unix.RawSyscall6(unix.SYS_PPOLL, uintptr(unsafe.Pointer(&input)), 1, uintptr(unsafe.Pointer(&limit)), 0, 0, 0)) > 0 {
+		return
+	}
+	s.hungry = true
+	s.input.Arm(unix.EPOLLIN)
+	<-s.readable
+	s.hungry = false
+}
+
+func (s *socket) Write(p []byte) (sent int, err error) {
 	for sent < len(p) {
-		switch n, err := unix.Write(int(s), p[sent:]); {
+		switch n, err := unix.Write(s.fd, p[sent:]); {
 		case err == nil:
 			sent += n
 		case errors.Is(err, unix.EAGAIN):
-			s.await(unix.POLLOUT)
+			s.output.Arm(unix.EPOLLOUT)
+			<-s.maybeWritable
 		default:
 			return sent, err
 		}
@@ -114,12 +148,19 @@ func (s threadSocket) Write(p []byte) (sent int, err error) {
 	return sent, nil
 }
 
-// await may return early. The next call on the socket meets any error.
-func (s threadSocket) await(event int16) {
-	_, _ = unix.Poll([]unix.PollFd{{Fd: int32(s), Events: event}}, -1)
+// tryWrite returns how much of p the socket took without waiting. The next write meets any error again.
+func (s *socket) tryWrite(p []byte) int {
+	return count(unix.RawSyscall6(unix.SYS_SENDTO, uintptr(s.fd), uintptr(unsafe.Pointer(unsafe.SliceData(p))), uintptr(len(p)), unix.MSG_NOSIGNAL, 0, 0))
 }
 
-func (s threadSocket) Close() error {
-	await.ReleaseThread()
-	return unix.Close(int(s))
+// hangUp fails all writes, and ends the input after what has arrived.
+func (s *socket) hangUp() { _ = unix.Shutdown(s.fd, unix.SHUT_RDWR) }
+
+// release waits for the last reader. It needs every other call to have returned.
+func (s *socket) release() {
+	for _, source := range []*await.Source{s.input, s.output} {
+		if source != nil {
+			source.Close()
+		}
+	}
 }

@@ -18,9 +18,21 @@ const leastThreads = 4
 // leastDenseThreads keep a dense node that shares its cores from staying at a few threads, which could never look busier.
 const leastDenseThreads = 8
 
-var dedicated atomic.Int32
+var unseen, dedicated atomic.Int32
 
-func init() { dedicated.Store(int32(runtime.GOMAXPROCS(0) / 2)) }
+func init() { share(runtime.GOMAXPROCS(0), 0) }
+
+func share(threads, disks int) {
+	unseen.Store(int32(threads / 2))
+	if 2*disks > threads {
+		dedicated.Store(0)
+	} else {
+		dedicated.Store(int32(threads / 2))
+	}
+}
+
+// Unseen is how many threads in all may wait unseen by Go's scheduler. It takes no lock.
+func Unseen() int { return int(unseen.Load()) }
 
 // Dedicated is how many threads may each wait for one connection, unseen by Go's scheduler.
 // Unlike runtime.GOMAXPROCS it takes no lock, so it can be asked for every request.
@@ -29,9 +41,9 @@ func Dedicated() int { return int(dedicated.Load()) }
 // Processors fits the runtime's threads to the number of disks that a node serves, to the processors that it keeps busy, and to its wait
 // for one, unless GOMAXPROCS is set. A change stops all goroutines, so it must be rare.
 //
-// While there are cores for every guest and its server, a disk is served fastest by a dedicated thread. With more disks, each request
-// would cost two switches of thread, so none is dedicated, and all serve whichever disks have requests. Their number then follows
-// the work alone, since every request would wake an idle one. journal/dense-hosts.md has the figures.
+// Half of the threads may wait for requests unseen by Go's scheduler. While there are cores for every guest and its server, that is one
+// for each disk. With more disks, none is dedicated to a connection, and their number follows the work alone.
+// journal/dense-hosts.md has the figures.
 type Processors struct {
 	most, cores int
 
@@ -84,9 +96,5 @@ func (p *Processors) fit() {
 		threads = 1
 	}
 	runtime.GOMAXPROCS(threads)
-	if 2*p.disks > threads {
-		dedicated.Store(0)
-	} else {
-		dedicated.Store(int32(threads / 2))
-	}
+	share(threads, p.disks)
 }
