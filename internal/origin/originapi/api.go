@@ -64,7 +64,8 @@ type Answer struct {
 	Record store.Record `json:"record"`
 	Plan   piece.Ref    `json:"plan"`
 	// Unconfirmed means that the origin could not reach the log, and gives a name as it last knew it.
-	Unconfirmed bool `json:"unconfirmed,omitempty"`
+	Unconfirmed bool      `json:"unconfirmed,omitempty"`
+	Alone       *Solitude `json:"alone,omitempty"`
 }
 
 // Boot is a guest's profile on its way to an origin.
