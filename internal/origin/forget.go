@@ -53,13 +53,11 @@ func (o *Origin) forget(r *http.Request, gone originapi.Forgetting) (was origina
 	was.Origin = gone.Addr != "" && (isMember || isSeated || slices.Contains(status.Awaited, gone.Addr))
 	if !was.Origin {
 		was.Host = o.unlist(gone.Addr)
-		o.farm.farewells.note(gone.Addr, was)
 		return was, nil
 	}
 	if err := o.forgetMember(r.Context(), gone); err != nil {
 		return was, err
 	}
-	o.farm.farewells.note(gone.Addr, was)
 	o.audit(r.Context(), "forgot", "addr", gone.Addr)
 	return was, nil
 }

@@ -50,7 +50,7 @@ func (o *Origin) resolve(r *http.Request, q originapi.Query) (answer originapi.A
 	} else if !o.offers(answer.Record) {
 		return answer, retry.Later(fmt.Errorf("it has yet to get image %s from another origin, or from a repeat of its publish", answer.Record.Name))
 	}
-	answer.Alone = o.solitude()
+	answer.AlwaysAlone = o.farm.AlwaysAlone()
 	answer.Plan, err = o.library.Plan(r.Context(), answer.Record)
 	if err != nil && r.Context().Err() == nil { // a plan only saves time
 		o.diskTrouble.Do(func() { o.log.Warn("no fresh prefetch plan", "image", q.Name, "err", err) })

@@ -30,9 +30,9 @@ func TestAHostDoubtsAnOriginOnASnapshotFromItsLoneDays(t *testing.T) {
 	f.start(f.Hosts)
 
 	f.eventually("export latest alone.raw" + alone)
-	f.eventually("export latest twice.raw" + alone + "," + balance(t, first.Only())) // two addresses of one origin
+	f.eventually("export latest twice.raw" + alone + "," + balance(t, first.Only())) // These are two addresses of one origin.
 	f.eventually(f.attach("rc1"), `"unsure":true`)
 	f.fails(f.attach("latest"), 75, "may be on a snapshot")
-	f.eventually("forget " + second.Addr)
-	f.eventually(f.attach("latest"), `"image":"rc1"`)
+	f.start(second.Only())
+	f.eventually(f.attach("latest"), `"image":"rc2"`)
 }

@@ -297,6 +297,13 @@ func (c *Council) Status() Status {
 	return c.member.Status()
 }
 
+// AlwaysAlone reports whether this member's log tells of no other, present or forgotten.
+func (c *Council) AlwaysAlone() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.member.AlwaysAlone()
+}
+
 // Close stops the member. It gives the disk a second to finish its saves, on which no promise depends.
 func (c *Council) Close() error {
 	timeout := time.After(closeWait)

@@ -64,8 +64,9 @@ type Answer struct {
 	Record store.Record `json:"record"`
 	Plan   piece.Ref    `json:"plan"`
 	// Unconfirmed means that the origin could not reach the log, and gives a name as it last knew it.
-	Unconfirmed bool      `json:"unconfirmed,omitempty"`
-	Alone       *Solitude `json:"alone,omitempty"`
+	Unconfirmed bool `json:"unconfirmed,omitempty"`
+	// AlwaysAlone means that the origin's log has never had another member. It may be a snapshot from before others joined.
+	AlwaysAlone bool `json:"always_alone,omitempty"`
 }
 
 // Boot is a guest's profile on its way to an origin.

@@ -36,7 +36,7 @@ func (c *Client) Resolve(ctx context.Context, ref catalog.Ref) (Image, error) {
 		query.By, before = new(c.ledger.Statement()), c.ledger.Pointer(ref.Name)
 	}
 	outcomes, err := gather(ctx, c, PathResolve, query, 1, func(first Answer) grace {
-		if first.Unconfirmed || first.Alone != nil {
+		if first.Unconfirmed || first.AlwaysAlone {
 			return grace{confirmGrace, true}
 		}
 		return grace{Duration: resolveGrace}
@@ -44,7 +44,7 @@ func (c *Client) Resolve(ctx context.Context, ref catalog.Ref) (Image, error) {
 	if err != nil {
 		return Image{}, err
 	}
-	c.doubtSolitude(ref.Name, outcomes)
+	c.doubtLoneAnswers(ref.Name, outcomes)
 	image, err := choose(ref.Name, outcomes)
 	if c.ledger != nil && (image.Tag != "" || errors.Is(err, ErrNotFound)) {
 		c.ledger.Confirm(before, image.Record)

@@ -39,6 +39,9 @@ func (m *Member) Status() Status {
 	return status
 }
 
+// AlwaysAlone reports whether its log tells of no other member, present or forgotten.
+func (m *Member) AlwaysAlone() bool { return m.state.lone() && len(m.state.Forgotten) == 0 }
+
 func (m *Member) awaited() []string {
 	switch {
 	case m.seated != nil:
