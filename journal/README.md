@@ -92,6 +92,8 @@ To understand the design, read [routing](routing.md), [piece-format](piece-forma
 | [rotation](rotation.md) | Daemons report their key's step of a rotation, and `farm` lists those that differ. | Yes. |
 | [strict-settings](strict-settings.md) | One wrapper round every flag's parser refuses empty values and sizes that cannot be meant. | Yes. |
 | [contributor-keys](contributor-keys.md) | Jobs get a role that can only add images under a prefix. | Yes. |
+| [revocation](revocation.md) | The farm's key signs revocations, which members and hosts exchange outside the log. | Yes. |
+| [backups](backups.md) | A backup copies packs with no lock, keeps `gc` away for the last few, and is always a new folder. | Yes. |
 | [ordinary-machines](ordinary-machines.md) | A store's folder is private, exit code 2 means wrong settings, and config numbers are read as written. | Yes. [job-processes](job-processes.md) changed when systemd restarts a daemon. |
 
 ## Images and origins

@@ -64,6 +64,7 @@ tests:
       - {series: 'swarmboot_node_guest_free_bytes{job="hosts",instance="h1"}', values: 2e9x40}
       - {series: 'swarmboot_node_disk_free_bytes{job="hosts",instance="older"}', values: 1e9x40}
       - {series: 'swarmboot_node_cache_bytes{job="hosts",instance="older"}', values: 1e9x40}
+      - {series: 'swarmboot_farm_due_keys{job="farm",instance="o1"}', values: 1x60}
       - {series: 'swarmboot_node_disks{job="hosts",instance="h1",state="refused"}', values: 1x40}
     promql_expr_test:
       - eval_time: 40m
@@ -79,6 +80,7 @@ tests:
           - {labels: '{alertname="SwarmbootHostsMissing"}', value: 1}
           - {labels: '{alertname="SwarmbootHostsFaulty"}', value: 1}
           - {labels: '{alertname="SwarmbootHostsSlow"}', value: 1}
+          - {labels: '{alertname="SwarmbootKeysDue"}', value: 1}
           - {labels: '{alertname="SwarmbootNodeProblem",instance="h1"}', value: 1}
           - {labels: '{alertname="SwarmbootNodeDiskLow",instance="h1"}', value: 1}
           - {labels: '{alertname="SwarmbootNodeDiskLow",instance="older"}', value: 1}

@@ -135,6 +135,12 @@ func TestABackupCopiesOnlyWhatIsNewAndNeverHidesDamage(t *testing.T) {
 	must.Pass(t, os.Mkdir(o.path("mine.incomplete"), 0o700))
 	o.write("mine.incomplete/notes", nil)
 	o.fails("backup --store store --out mine", 1, "in use")
+	must.Pass(t, os.Mkdir(o.path("store/packs/unreadable.pack"), 0o700))
+	o.fails("backup --store store --out third", 1, "unreadable.pack")
+	if left := must.Get(filepath.Glob(o.path("third*"))); len(left) > 0 {
+		t.Errorf("a failed copy left %v", left)
+	}
+	must.Pass(t, os.Remove(o.path("store/packs/unreadable.pack")))
 
 	pack := must.Get(filepath.Glob(o.path("store/packs/*")))[0]
 	sound := must.Get(os.ReadFile(pack))

@@ -51,10 +51,11 @@ func BackUp(ctx context.Context, dir, out, reuse string) (BackedUp, error) {
 		}
 		return council.CopyLog(vfs.OS, dir, work) // its two files may just have been caught at different ages
 	})
+	if err == nil {
+		err = copyProfiles(ctx, backup, dir)
+	}
 	if err != nil {
-		return BackedUp{}, err
-	} else if err := copyProfiles(ctx, backup, dir); err != nil {
-		return BackedUp{}, err
+		return BackedUp{}, errors.Join(err, os.RemoveAll(work)) // It is of no use, and may have filled the disk.
 	}
 	images, err := Folder{FS: vfs.OS, Dir: work}.checkWhole(ctx)
 	if err != nil {
