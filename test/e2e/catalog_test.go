@@ -293,7 +293,9 @@ func withSmallDisks(t *testing.T, c rig.Config, size string) operator {
 	for _, origin := range o.Origins {
 		must.Pass(t, os.MkdirAll(origin.Data, 0o700))
 		tool(t, "mount", "-t", "tmpfs", "-o", "size="+size, "none", origin.Data)
-		t.Cleanup(func() { must.Pass(t, errors.Join(origin.Only().Kill(), syscall.Unmount(origin.Data, syscall.MNT_DETACH))) })
+		t.Cleanup(func() {
+			must.Pass(t, errors.Join(origin.Only().Kill(), syscall.Unmount(origin.Data, syscall.MNT_DETACH)))
+		})
 	}
 	return o
 }

@@ -47,7 +47,7 @@ type Set struct {
 	born      time.Time
 	wake      chan struct{} // holds a token while a loader has something to look at
 	stop      chan struct{}
-	turns     chan struct{}
+	turns     *turns
 	workers   sync.WaitGroup
 	unchecked atomic.Int32 // shelves started since the limit was asked for
 	guests    atomic.Int64
@@ -207,6 +207,8 @@ func (s *Set) use(name piece.Name, now time.Duration) *entry {
 
 // Decode lends a piece to a guest who could not Borrow it. The stored bytes must hash to name.
 func (s *Set) Decode(name piece.Name, stored []byte) (Loan, error) {
+	s.turns.decoding <- struct{}{}
+	defer func() { <-s.turns.decoding }()
 	loan, err := s.admit(name, stored, piece.Demand)
 	if err == nil && loan.shelf == nil {
 		var ok bool
