@@ -44,6 +44,7 @@ func mixture(random *rand.Rand, length int) (data []byte) {
 }
 
 func TestADeltaGivesTheDigestOfAWholeReading(t *testing.T) {
+	t.Parallel()
 	rounds := uint64(400)
 	if testing.Short() {
 		rounds = 20

@@ -310,6 +310,7 @@ func TestFailuresLeaveNothingHalfMade(t *testing.T) {
 }
 
 func TestPublishCanBeRepeatedAfterACrashAtEveryStep(t *testing.T) {
+	t.Parallel()
 	data := content(1, 150_000)
 	attempt := func(disk *crashfs.FS) {
 		_, _, err := run(t.Context(), disk, stream("a", data))

@@ -155,9 +155,10 @@ func (n *node) clone(copies map[*node]*node) *node {
 	if n == nil || copies[n] != nil {
 		return copies[n]
 	}
+	n.dataIsShared, n.syncedIsShared = true, true
 	twin := &node{
 		mode: n.mode, modified: n.modified, written: n.written, failed: slices.Clone(n.failed), unreported: n.unreported,
-		data: slices.Clone(n.data), synced: slices.Clone(n.synced), dirty: slices.Clone(n.dirty),
+		data: n.data, synced: n.synced, dataIsShared: true, syncedIsShared: true, dirty: slices.Clone(n.dirty),
 		names: maps.Clone(n.names), syncedNames: maps.Clone(n.syncedNames),
 	}
 	copies[n] = twin
@@ -173,7 +174,8 @@ func (n *node) clone(copies map[*node]*node) *node {
 func (n *node) losePower(keep func() bool, seen map[*node]bool) {
 	seen[n] = true
 	n.persist(keep)
-	n.data, n.failed, n.unreported = slices.Clone(n.synced), nil, false
+	n.data, n.failed, n.unreported = n.synced, nil, false
+	n.dataIsShared, n.syncedIsShared = true, true
 	clear(n.names)
 	for _, name := range slices.Sorted(maps.Keys(n.syncedNames)) {
 		child := n.syncedNames[name].target

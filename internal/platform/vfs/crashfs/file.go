@@ -24,6 +24,9 @@ type node struct {
 	failed       []int // the offsets of sectors that are clean, but that the device never took
 	unreported   bool  // the next Sync fails for that
 
+	// Copies of a file system share a file's bytes until they change, since most never do.
+	dataIsShared, syncedIsShared bool
+
 	names       map[string]*node
 	syncedNames map[string]binding
 }
@@ -38,10 +41,20 @@ func resize(data []byte, size int) []byte {
 	if size <= len(data) {
 		return data[:size]
 	}
-	return append(data, make([]byte, size-len(data))...)
+	grown := slices.Grow(data, size-len(data))[:size]
+	clear(grown[len(data):])
+	return grown
+}
+
+// ownData comes before any change to n.data.
+func (n *node) ownData() {
+	if n.dataIsShared {
+		n.data, n.dataIsShared = slices.Clone(n.data), false
+	}
 }
 
 func (n *node) truncate(size int) {
+	n.ownData()
 	n.data, n.modified = resize(n.data, size), time.Now()
 	n.dirty = append(n.dirty, dataChange{off: size})
 }
@@ -50,16 +63,27 @@ func (n *node) write(p []byte, off int) {
 	if len(p) == 0 {
 		return
 	}
+	n.ownData()
 	n.data, n.modified = resize(n.data, max(len(n.data), off+len(p))), time.Now()
 	copy(n.data[off:], p)
 	n.written = true
-	for at := off - off%SectorSize; at < off+len(p); at += SectorSize {
-		n.dirty = append(n.dirty, dataChange{at, slices.Clone(n.data[at:min(at+SectorSize, len(n.data))])})
+	at, end := off-off%SectorSize, (off+len(p)+SectorSize-1)/SectorSize*SectorSize
+	n.dirty = slices.Grow(n.dirty, (end-at)/SectorSize)
+	for sector := range slices.Chunk(slices.Clone(n.data[at:min(end, len(n.data))]), SectorSize) {
+		n.dirty = append(n.dirty, dataChange{at, sector})
+		at += SectorSize
 	}
 }
 
 // persist makes durable the changes that keep picks. A file can grow without its new data.
 func (n *node) persist(keep func() bool) {
+	if len(n.dirty) == 0 {
+		return
+	}
+	if n.syncedIsShared {
+		n.synced, n.syncedIsShared = slices.Clone(n.synced), false
+	}
+	n.synced = slices.Grow(n.synced, max(0, len(n.data)-len(n.synced)))
 	for _, change := range n.dirty {
 		grown := max(len(n.synced), change.off+len(change.sector))
 		switch kept := keep(); {

@@ -77,6 +77,7 @@ func (n *node) evict() {
 	for _, off := range n.failed {
 		rewritten := slices.ContainsFunc(n.dirty, func(c dataChange) bool { return c.off == off && c.sector != nil })
 		if !rewritten && off < len(n.data) {
+			n.ownData()
 			sector := n.data[off:min(off+SectorSize, len(n.data))]
 			clear(sector)
 			copy(sector, n.synced[min(off, len(n.synced)):])
