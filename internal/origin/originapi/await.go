@@ -17,7 +17,7 @@ func (c *Client) Await(ctx context.Context, ref catalog.Ref, absent func()) {
 	for _, origin := range c.origins {
 		all.Go(func() {
 			err := c.awaitAt(ctx, origin, ref, absent)
-			for backoff := checkInBackoff; retry.Worthwhile(err) && retry.Sleep(ctx, backoff.Next()); {
+			for backoff := checkInBackoff(0); retry.Worthwhile(err) && retry.Sleep(ctx, backoff.Next()); {
 				err = c.awaitAt(ctx, origin, ref, absent)
 			}
 			if err == nil {

@@ -26,8 +26,11 @@ const (
 	savePeriod   = 2 * time.Second  // of the ledger, for changes that nobody waits for
 )
 
-// checkInBackoff paces a host that cannot check in.
-var checkInBackoff = retry.Backoff{Pause: 20 * time.Millisecond, Max: time.Second, Growth: 1.25}
+// checkInBackoff paces a host that cannot check in. A farm of up to 10,000 hosts then tries each origin at most some 13,000 times a second.
+func checkInBackoff(hosts int) retry.Backoff {
+	first := min(max(20*time.Millisecond, time.Duration(hosts)*100*time.Microsecond), time.Second)
+	return retry.Backoff{Pause: first, Max: time.Second, Growth: 1.25}
+}
 
 // Follower is a host's side of Follow. Any of its functions may be nil.
 type Follower struct {
@@ -108,7 +111,7 @@ func (f *following) keepLedger(ctx context.Context) {
 }
 
 func (f *following) follow(ctx context.Context, origin string) {
-	backoff, complaint, told := checkInBackoff, "", new(receipts)
+	backoff, complaint, told := checkInBackoff(0), "", new(receipts)
 	if f.Receipts != nil {
 		told.heard, told.onHeard = f.Receipts.HeardBy(origin), func(before time.Time) { f.Receipts.NoteHeard(origin, before) }
 	}
@@ -126,7 +129,7 @@ func (f *following) follow(ctx context.Context, origin string) {
 			if complaint != "" {
 				f.Log.Info("checked in", "origin", origin)
 			}
-			backoff, complaint = checkInBackoff, ""
+			complaint = ""
 			f.client.absent.Delete(origin)
 		})
 		if ctx.Err() != nil {
@@ -135,6 +138,10 @@ func (f *following) follow(ctx context.Context, origin string) {
 		f.merged.lose(origin)
 		f.storms.set(origin, false, f.OnStorm)
 		f.client.absent.Store(origin, err)
+		if complaint == "" { // this is the first failure in a row
+			_, sums := f.roster()
+			backoff = checkInBackoff(sums.Up)
+		}
 		if kind := failureKind(err); kind != complaint {
 			complaint = kind
 			f.Log.Warn("cannot check in; trying again", "err", err)
@@ -145,11 +152,15 @@ func (f *following) follow(ctx context.Context, origin string) {
 	}
 }
 
+func (f *following) roster() ([]grid.Member, RosterSums) {
+	if f.StandIn != nil {
+		return nil, f.StandIn.Sums()
+	}
+	return f.merged.summed()
+}
+
 func (f *following) hello(origin string, returning bool, sums RosterSums) Hello {
 	hello := Hello{Self: f.Self, Run: f.run, Caller: f.client.ledger.Statement(), Origins: f.client.origins, Roster: sums}
-	if f.StandIn != nil {
-		hello.Roster = f.StandIn.Sums()
-	}
 	if f.Report != nil {
 		report := f.Report()
 		hello.Self.Drain, hello.Self.Mbit, hello.Self.Stock = report.Drain, report.Mbit, report.Stock
@@ -169,7 +180,7 @@ func (f *following) checkIn(ctx context.Context, origin string, returning bool, 
 	if err := ledger.ReadyToSpeak(); err != nil {
 		return err
 	}
-	roster, sums := f.merged.summed()
+	roster, sums := f.roster()
 	hello := f.hello(origin, returning, sums)
 	if hello.Caller.Left {
 		return catalog.ErrLeft
