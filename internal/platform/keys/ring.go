@@ -12,6 +12,7 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -36,7 +37,8 @@ type Ring struct {
 	inUse    map[Role]bool // a changed file must still allow these
 	warnedOf Standing
 
-	watching watchList
+	lastSigned atomic.Pointer[signed]
+	watching   watchList
 }
 
 // Generate makes a new farm's key.

@@ -2,6 +2,7 @@ package keys
 
 import (
 	"crypto/ed25519"
+	"crypto/tls"
 	"crypto/x509"
 	"encoding/base64"
 	"errors"
@@ -15,7 +16,19 @@ func (r *Ring) Sign(as Role, message []byte) string {
 	if cert == nil {
 		return ""
 	}
-	return base64.StdEncoding.EncodeToString(slices.Concat(ed25519.Sign(cert.PrivateKey.(ed25519.PrivateKey), message), cert.Leaf.Raw))
+	last := r.lastSigned.Load()
+	if last == nil || last.cert != cert || last.message != string(message) {
+		signature := slices.Concat(ed25519.Sign(cert.PrivateKey.(ed25519.PrivateKey), message), cert.Leaf.Raw)
+		last = &signed{cert, string(message), base64.StdEncoding.EncodeToString(signature)}
+		r.lastSigned.Store(last)
+	}
+	return last.signature
+}
+
+// signed is kept because an origin gives every host that checks in the same receipt.
+type signed struct {
+	cert               *tls.Certificate
+	message, signature string
 }
 
 // Signed reports whether a key of a trusted farm has signed a message in a role. A revoked key's signatures are void, since a thief
