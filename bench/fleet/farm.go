@@ -15,6 +15,8 @@ import (
 	"swarmboot/internal/platform/keys"
 )
 
+const nodeAddr = "127.0.0.1:7397"
+
 var origins = []string{"127.0.0.1:7398", "127.0.0.1:7399"}
 
 // A farm is two origins and a node, which are real processes, and the stand-ins.
@@ -69,7 +71,7 @@ func (f *farm) open() {
 		check(os.WriteFile(f.path(name), []byte(strings.Repeat(rand.Text(), 1<<16)), 0o600))
 		await(func() bool { return f.command("publish", f.path(name), "--name", name, "--tag", "latest").Run() == nil })
 	}
-	f.node = f.daemon("node", "--listen", "127.0.0.1:7397", "--memory", "256MiB")
+	f.node = f.daemon("node", "--listen", nodeAddr, "--memory", "256MiB")
 	await(func() bool { return f.command("status").Run() == nil })
 }
 

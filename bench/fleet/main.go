@@ -9,6 +9,7 @@ import (
 	"flag"
 	"fmt"
 	"log"
+	"os"
 	"runtime/debug"
 	"strings"
 	"sync"
@@ -65,8 +66,18 @@ func run() {
 	booted := f.hosts[0]
 	check(booted.client.HandIn(context.Background(), booted.digests()[0], profile.NewBootID(time.Now()), profile.Boot{Offsets: []int64{0, 1 << 20}}))
 	f.phase("commands", func() string {
-		return f.timed("farm") + f.timed("hosts") + f.timed("hosts --image latest") + f.timed("rm old") + f.timed("gc")
+		return f.timed("farm", "hosts", "hosts --image latest", "drain "+booted.addr, "rm old") + f.collect()
 	})
+	if *departed > 0 {
+		f.phase("forget", func() string { return f.timed("forget --missing-for 1s") + f.collect() })
+	}
+	fmt.Println(f.timed("detach probe", "drain "+nodeAddr, "drain "+nodeAddr+" --undo", "drain --leave"))
+}
+
+func (f *farm) collect() string {
+	took := f.timed("gc --grace 0")
+	_, err := os.Stat(f.path("store0/images/old.json"))
+	return fmt.Sprint(took, "freed: ", err != nil)
 }
 
 // phase prints what a step cost the first origin, and how the real node's attaches fared meanwhile.
@@ -158,11 +169,15 @@ func (f *farm) comeAndGo() string {
 	return ""
 }
 
-func (f *farm) timed(command string) string {
-	began := time.Now()
-	out, err := f.command(strings.Fields(command)...).CombinedOutput()
-	if err != nil {
-		return fmt.Sprintf("%s: %v; ", command, err)
+func (f *farm) timed(commands ...string) string {
+	var times strings.Builder
+	for _, command := range commands {
+		began := time.Now()
+		if out, err := f.command(strings.Fields(command)...).CombinedOutput(); err != nil {
+			fmt.Fprintf(&times, "%s: %v; ", command, err)
+		} else {
+			fmt.Fprintf(&times, "%s %.2f s, %d kB; ", command, time.Since(began).Seconds(), len(out)/1000)
+		}
 	}
-	return fmt.Sprintf("%s %.2f s, %d kB; ", command, time.Since(began).Seconds(), len(out)/1000)
+	return times.String()
 }

@@ -16,7 +16,7 @@ import (
 )
 
 const (
-	// echoTime is how long a drain waits for the origins to hear of it. Reports leave once a second.
+	// echoTime is how long a drain waits for the origins to hear of it.
 	echoTime = 3 * time.Second
 	// drainPatience is how long a drain waits for the host's disk, and for commands that may be stuck on it.
 	drainPatience = 5 * time.Second
@@ -191,6 +191,7 @@ func (n *Node) setDrain(on bool) (changed bool) {
 	if changed {
 		n.drain.wake()
 		n.followShare()
+		n.origins.ReportNow()
 		n.log.Info("the host's drain has changed", "drained", on)
 	}
 	return changed

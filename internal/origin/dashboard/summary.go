@@ -16,6 +16,7 @@ import (
 const (
 	// RecentImages is how many of the newest images a terminal and the metrics show.
 	RecentImages = 20
+	maxTroubled  = 100 // hosts in a terminal
 	maxSlowest   = 5
 	maxListed    = 10
 )

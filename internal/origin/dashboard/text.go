@@ -44,6 +44,9 @@ func (f Farm) WriteText(w io.Writer) {
 	for i, h := range f.Troubled() {
 		if i == 0 {
 			fmt.Fprintln(table, "\nHOST\tRACK\tSTATE\tWHY")
+		} else if i == maxTroubled {
+			fmt.Fprintln(table, "and more, which `swarmboot hosts` lists")
+			break
 		}
 		fmt.Fprintf(table, "%s\t%s\t%s\t%s\n", hostLabel(h.Name, h.Addr), plain(h.Rack), h.State, plain(h.Why))
 	}
