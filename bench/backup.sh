@@ -7,7 +7,8 @@ source "$(dirname "$0")/lib.sh"
 
 # publish NAME MIB adds an image that cannot be compressed.
 publish() {
-	{ head -c 4096 /dev/zero && head -c "$2M" /dev/urandom; } | "$BIN" publish - --format raw --name "$1" --store "$dir/store" --origins none &>/dev/null
+	{ head -c 4096 /dev/zero && head -c "$2M" /dev/urandom; } | "$BIN" publish - --format raw --size $((4096 + ($2 << 20))) --name "$1" \
+		--store "$dir/store" --origins none --log-level error >/dev/null
 }
 
 # cold COMMAND... times a command that makes $dir/out.

@@ -65,6 +65,9 @@ func run() {
 	})
 	booted := f.hosts[0]
 	check(booted.client.HandIn(context.Background(), booted.digests()[0], profile.NewBootID(time.Now()), profile.Boot{Offsets: []int64{0, 1 << 20}}))
+	f.phase("revoke", func() string { // Each waits up to 5 s for every host to confirm.
+		return f.timed("revoke a --force") + f.timed("revoke b --force") + f.timed("revoke c --force")
+	})
 	f.phase("commands", func() string {
 		return f.timed("farm", "hosts", "hosts --image latest", "drain "+booted.addr, "rm old") + f.collect()
 	})

@@ -81,17 +81,20 @@ type standIn struct {
 	addr    string
 	started time.Time
 	client  *originapi.Client
+	ring    *keys.Ring
 	vanish  func()
 	booting atomic.Pointer[originapi.Image]
 }
 
 func (f *farm) join(number int, silence time.Duration) *standIn {
 	quiet := slog.New(slog.DiscardHandler)
-	s := &standIn{addr: fmt.Sprintf("127.251.%d.%d:7401", number/250, 1+number%250), started: time.Now(), client: must(originapi.NewClient(origins, f.ring, keys.Node))}
+	ring := must(f.ring.Trusting()) // Each has a copy, and so must learn of a revocation by itself.
+	s := &standIn{ring: ring, addr: fmt.Sprintf("127.251.%d.%d:7401", number/250, 1+number%250), started: time.Now(), client: must(originapi.NewClient(origins, ring, keys.Node))}
 	config := catalog.LedgerConfig{FS: vfs.OS, Path: fmt.Sprint(f.ledgers, "/", number), Addr: s.addr, Log: quiet, VMs: s.digests, Ephemeral: silence}
 	s.client.SpeakFor(catalog.OpenLedger(config))
 	follower := originapi.Follower{Self: grid.Member{Addr: s.addr, Rack: fmt.Sprint("rack", number/20)}, Log: quiet, Report: s.report, StandIn: &f.crowd}
 	follower.OnAsk = func(context.Context, originapi.Ask) originapi.Reply { return originapi.Reply{Hot: &originapi.HotSet{}} }
+	follower.OnRevocation = s.client.ReportNow
 	if number == 0 {
 		follower.StandIn = nil
 		follower.OnRoster = func(roster []grid.Member) { f.sums.Store(originapi.SumRoster(roster)) }
@@ -111,7 +114,7 @@ func (s *standIn) digests() []piece.Name {
 
 // report has two guests whose figures keep changing, once the host has attached.
 func (s *standIn) report() originapi.Report {
-	report := originapi.Report{Hostname: s.addr, Started: s.started}
+	report := originapi.Report{Hostname: s.addr, Started: s.started, Revoked: s.ring.RevocationSum()}
 	if image := s.booting.Load(); image != nil {
 		reads := time.Since(s.started).Milliseconds()
 		report.Busy, report.FromPeers, report.Reads.ByLatency[1] = true, reads<<10, 2*reads

@@ -178,15 +178,18 @@ func (o *Origin) describeKeyUse(r *http.Request, name string) (originapi.KeyUse,
 	o.keyBook.mu.Unlock()
 	sum := ring.RevocationSum() // read last, so that it covers all that is saved
 	for _, host := range o.roster.Hosts() {
-		switch {
-		case host.Down:
-			continue
-		case host.Report.KeyStanding.Name == name:
+		if !host.Down {
+			use.Hosts++
+		}
+		switch uses := host.Report.KeyStanding.Name == name; {
+		case uses && !host.Down:
 			use.Users = append(use.Users, host.Addr)
-		case host.Report.Revoked != sum:
+		case uses || host.Report.Revoked == sum:
+		case host.Down:
+			use.Missing = append(use.Missing, host.Addr)
+		default:
 			use.Unaware = append(use.Unaware, host.Addr)
 		}
-		use.Hosts++
 	}
 	return use, nil
 }

@@ -150,7 +150,7 @@ func TestARevokedKeyIsShutOutWhileGuestsGoOn(t *testing.T) {
 	o.on(stolen).comesToSay("status", "leaked has been revoked")
 	o.until("all that are up have confirmed", func() bool {
 		done := runJSON[originapi.Revoked](o, "revoke leaked")
-		return len(done.Members) == 3 && done.Hosts == 2 && len(done.Unconfirmed) == 0
+		return len(done.Members) == 3 && done.Hosts == 2 && slices.Contains(done.Unconfirmed, away.Addr)
 	})
 	guestsGoOn()
 	o.eventually("tag busy latest --key ci.key")

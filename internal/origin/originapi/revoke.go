@@ -42,6 +42,8 @@ type KeyUse struct {
 	Hosts       int               `json:"hosts"`          // that are checked in
 	Users       []string          `json:"users"`          // those of them that have such a key
 	Unaware     []string          `json:"unaware"`        // those of the rest that have yet to confirm its revocations
+	// Missing hosts have lately gone down without confirming them. One that is only cut off from the origins still serves peers.
+	Missing []string `json:"missing"`
 }
 
 func (u KeyUse) saved(v keys.Revocation) bool {
@@ -86,7 +88,7 @@ type Revoked struct {
 	Members []string `json:"members"`  // the origins and witnesses that refuse the key, and have saved that
 	Hosts   int      `json:"hosts"`    // that have confirmed it
 	ShutOut []string `json:"shut_out"` // the hosts and members that were using the key
-	// Unconfirmed has the other members, and the hosts that are checked in and have not answered.
+	// Unconfirmed has the other members, and the other hosts in the roster.
 	Unconfirmed []string `json:"unconfirmed"`
 }
 
@@ -109,7 +111,7 @@ func (c *Client) Revoke(ctx context.Context, name string, force bool) (Revoked, 
 	}
 	done := Revoked{Label: v.Name, Members: slices.Sorted(maps.Keys(after))}
 	done.ShutOut = append(before.union(func(u KeyUse) []string { return u.Users }), before.membersUsing(v.Name)...)
-	done.Unconfirmed = keySurvey(after).union(func(u KeyUse) []string { return u.Unaware })
+	done.Unconfirmed = keySurvey(after).union(func(u KeyUse) []string { return slices.Concat(u.Unaware, u.Missing) })
 	for _, member := range members.origins {
 		use, confirmed := after[member]
 		done.Hosts = max(done.Hosts, use.Hosts-len(use.Users)-len(use.Unaware))

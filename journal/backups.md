@@ -1,0 +1,33 @@
+# Backups of a busy store
+
+## The problem, and how we knew
+
+The manual said how to restore a backup, but not how to take one. I copied one origin's store 60 times with `cp -a`, while the farm published, removed and collected 208 releases of 4 MB, and ran `verify` on each copy.
+
+| Copy | Sound | Lacks an image's record | Lacks a piece |
+|---|---|---|---|
+| `cp -a` | 29 | 28 | 3 |
+| `backup`, in turn with it | 60 | 0 | 0 |
+
+Each copy is counted by its first complaint. An origin mends a lost record if it has the pieces, and I did not count how often it had. The load is far heavier than a real farm's, but a real copy takes far longer.
+
+## The options
+
+Only the chosen design was built.
+
+| Design | Verdict |
+|---|---|
+| A file system's snapshot | It is as sound as a power cut, and still works. But ext4 on a plain disk has none, and nothing checks it. |
+| Keep `gc` away for the whole copy | `gc` gives up after 10 minutes, and a terabyte takes longer. |
+| Hard-link the packs under the lock, and then copy the links | A killed backup would leave links that keep `gc` from freeing anything. |
+| Fetch pieces over the network, as an empty origin does | It could run on any machine, and confirm its moment with the log. But it would load the serving origin, and the copy would need a `gc` of its own. |
+| **Copy the packs with no lock, and then the rest under the lock** | Packs never change, so the locked round has only what came meanwhile. Publishes never wait for it. |
+
+The locked round reads the records and tombstones, then the log, and then lists the packs. Records that were newer than the log would be proposed at the restore, and packs that were older would lack its images.
+
+**Every backup is a new folder.** Updating one folder in place is the usual way to be incremental. But it would copy a mistaken `rm` and `gc` over the only good backup. Hard links to the last backup save as much, and destroy nothing.
+
+**The check is the store's scrub.** Its receipts are linked along with the packs, so an incremental backup reads only the new packs, and each old one again after three days.
+
+**The moment is one origin's.** With a witness, a change can be made before this origin has saved it, so a backup may lack a change that had just returned. The test allows that only there.
+
