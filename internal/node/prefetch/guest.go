@@ -141,7 +141,7 @@ func (g *Guest) followPlan(e index.Entry) bool {
 		return false
 	}
 	if g.steer.guide == nil {
-		g.steer = steering{guide, make([]bool, len(guide.order))}
+		g.steer = steering{guide, make(windows, len(guide.order))}
 	}
 	if g.read >= g.image.bulkDue.Load() {
 		g.image.releaseBulk(guide, g.read)

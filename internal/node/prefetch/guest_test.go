@@ -17,15 +17,15 @@ func TestSteeringFollowsTheGuestInBatches(t *testing.T) {
 		order := slices.Concat(count(1000, 1100), count(0, 500))
 		f.plan(order, order)
 		g := f.start().Guest()
-		f.read(g, 1090)
-		f.want(piece.Soon, count(1091, 1100), count(0, steerWindow-9))
+		f.read(g, 1095)
+		f.want(piece.Soon, count(1096, 1100), count(0, firstWindow-4))
 		before := f.calls
 		f.read(g, count(0, 200)...)
-		if got := f.take(piece.Soon); got[len(got)-1] < 199+steerRefill || got[len(got)-1] > 199+steerWindow || f.calls-before > 25 {
+		if got := f.take(piece.Soon); got[len(got)-1] < 199+steerWindow/2 || got[len(got)-1] > 199+steerWindow || f.calls-before > 25 {
 			f.Errorf("%d calls asked for %v", f.calls-before, got)
 		}
 		f.read(g, 400)
-		f.want(piece.Soon, count(401, 401+steerWindow))
+		f.want(piece.Soon, count(401, 401+firstWindow))
 	})
 }
 
@@ -47,7 +47,7 @@ func TestRarePiecesWaitUntilTheGuestEntersTheirRun(t *testing.T) {
 		f.want(piece.Soon, count(1, 10))
 		f.want(piece.Bulk, count(0, 10))
 		f.read(g, 10)
-		f.want(piece.Soon, count(11, 11+steerWindow))
+		f.want(piece.Soon, count(11, 11+firstWindow))
 	})
 }
 
@@ -176,4 +176,19 @@ func BenchmarkTouched(b *testing.B) {
 			}
 		})
 	}
+}
+
+func TestAStrayReadInThePlanMakesLittleUrgent(t *testing.T) {
+	scenario(t, func(f *fixture) {
+		f.plan(count(0, 1000), count(0, 1000))
+		g := f.start().Guest()
+		f.read(g, count(0, 200)...)
+		f.take(piece.Soon)
+		f.read(g, count(700, 704)...)
+		f.want(piece.Soon, count(701, 702+2*firstWindow))
+		f.read(g, count(200, 300)...) // the guest's own place has kept its window
+		if got := f.take(piece.Soon); got[len(got)-1] < 299+steerWindow/2 {
+			f.Errorf("after the stray read, steering asked only for %v", got)
+		}
+	})
 }

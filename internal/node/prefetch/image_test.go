@@ -80,7 +80,7 @@ func TestALatePlanIsTakenUp(t *testing.T) {
 		time.Sleep(retryPlanAfter)
 		f.want(piece.Bulk, count(0, 100))
 		f.read(g, 50)
-		f.want(piece.Soon, count(51, min(100, 51+steerWindow)))
+		f.want(piece.Soon, count(51, 51+firstWindow))
 	})
 }
 

@@ -66,7 +66,7 @@ func TestAHostLearnsFromGuestsThatAreStillBooting(t *testing.T) {
 		f.read(g, order[0])
 		f.want(piece.Soon, order[1:1+firstWindow])
 		f.read(g, order[1:150]...)
-		if got := f.take(piece.Soon); len(got) < 150+steerRefill-firstWindow || !slices.Equal(got, order[1+firstWindow:][:len(got)]) {
+		if got := f.take(piece.Soon); len(got) < 150+steerWindow/2-firstWindow || !slices.Equal(got, order[1+firstWindow:][:len(got)]) {
 			f.Errorf("a guest that keeps to the run had %v prefetched", got)
 		}
 	})

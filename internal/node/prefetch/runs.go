@@ -7,10 +7,6 @@ import (
 	"swarmboot/internal/image/profile"
 )
 
-// firstWindow is how many pieces follow a guest's first read in a run. A run rests on a few guests, who may have another job,
-// so the window doubles up to steerWindow only as this guest keeps to it.
-const firstWindow = 8
-
 // runs is a host's copy of the live profile's order: chains of pieces that guests have read one after another.
 // It only grows, and is safe for concurrent use.
 type runs struct {
@@ -42,7 +38,7 @@ func (r *runs) extend(refs []piece.Ref, back []uint32) error {
 // tracking follows one guest through runs.
 type tracking struct {
 	*runs
-	windows []uint8 // by place: the window in which the piece was prefetched, or 0 if the guest has neither read it nor had it prefetched
+	windows
 }
 
 // follow appends to batch what comes soon after a piece, and reports whether the piece is in a run that goes on.
@@ -54,8 +50,7 @@ func (t *tracking) follow(batch []piece.Ref, name piece.Name) ([]piece.Ref, bool
 		return batch, false
 	}
 	t.windows = append(t.windows, make([]uint8, len(t.pieces)-len(t.windows))...)
-	t.windows[place] = max(t.windows[place], firstWindow/2)
-	window := min(2*t.windows[place], steerWindow)
+	window := t.after(int(place))
 	for ahead, next := uint8(0), t.next[place]; ahead < window && next != 0; ahead, next = ahead+1, t.next[next] {
 		if len(batch) == 0 && ahead >= window/2 { // waiting until a piece this near is wanted makes batches
 			break

@@ -5,10 +5,12 @@ import (
 	"swarmboot/internal/image/profile"
 )
 
-// These beat a window of 32 by a second, because requests travel in fewer messages. See journal/cpu.md.
+// A window is how many pieces are prefetched ahead of a guest. It starts small wherever the guest enters an order, and doubles as the guest
+// keeps to it. A stray read that lands in a plan would otherwise make megabytes urgent that nobody needs yet. See journal/slow-start.md.
+// Nothing is asked for until a piece in the nearer half of the window is wanted, which makes batches.
 const (
-	steerWindow = 96 // pieces ahead of a guest: about 2.4 MB stored, or 30 ms of its reading
-	steerRefill = 48 // nothing is asked for until a piece this near is wanted, which makes batches
+	firstWindow = 8
+	steerWindow = 96 // the largest: about 2.4 MB stored, or 30 ms of a guest's reading
 )
 
 // guide is a plan arranged for look-up. It never changes.
@@ -34,19 +36,29 @@ func newGuide(plan *profile.Plan) *guide {
 // steering follows one guest through a guide.
 type steering struct {
 	*guide
-	asked []bool // by place: read by this guest, or prefetched for it
+	windows
 }
 
 // follow appends to batch what comes soon after the piece at place. Only a rare piece leads to rare ones.
 func (s *steering) follow(batch []piece.Ref, place int) []piece.Ref {
-	s.asked[place] = true
-	for next := place + 1; next < min(place+1+steerWindow, len(s.order)); next++ {
-		if len(batch) == 0 && next > place+steerRefill {
+	window := s.after(place)
+	for next := place + 1; next < min(place+1+int(window), len(s.order)); next++ {
+		if len(batch) == 0 && next > place+int(window)/2 {
 			break
 		}
-		if !s.asked[next] && (s.isHot[next] || !s.isHot[place]) {
-			s.asked[next], batch = true, append(batch, s.order[next])
+		if s.windows[next] == 0 && (s.isHot[next] || !s.isHot[place]) {
+			s.windows[next], batch = window, append(batch, s.order[next])
 		}
 	}
 	return batch
+}
+
+// windows has, for each place in an order, the window in which the piece was prefetched for one guest.
+// It is 0 if the guest has neither read the piece nor had it prefetched.
+type windows []uint8
+
+// after notes a read, and returns how many pieces should follow it.
+func (w windows) after(place int) uint8 {
+	w[place] = max(w[place], firstWindow/2)
+	return min(2*w[place], steerWindow)
 }
