@@ -28,12 +28,13 @@ const (
 // backlog is the prefetch that has not started. It has a lane for each delegate of the row,
 // so that a slow delegate holds up only its own pieces, and every uplink has work.
 type backlog struct {
-	view   grid.View // for which the lanes were made
-	lanes  []*lane
-	queued int
-	serial uint64
-	window pace.Window   // bytes in flight, shared by the lanes
-	idleAt time.Duration // when the rate cap next lets an Idle piece start
+	view     grid.View // for which the lanes were made
+	lanes    []*lane
+	nextTurn int // the lane that startBulk looks at first
+	queued   int
+	serial   uint64
+	window   pace.Window   // bytes in flight, shared by the lanes
+	idleAt   time.Duration // when the rate cap next lets an Idle piece start
 }
 
 type lane struct {
@@ -41,7 +42,8 @@ type lane struct {
 	part     float64 // of all keys
 	queues   [piece.Urgencies][]wish
 	inFlight int
-	guesses  int // the part of inFlight that is guessed
+	turnAt   time.Duration // when startBulk last refilled it
+	guesses  int           // the part of inFlight that is guessed
 }
 
 func (l *lane) partOf(bytes int) int { return int(l.part * float64(bytes)) }
@@ -114,7 +116,7 @@ func (s *Scheduler) arrangeLanes() {
 	if s.view.SameDelegates(s.backlog.view) {
 		return
 	}
-	s.backlog.view = s.view
+	s.backlog.view, s.backlog.nextTurn = s.view, s.view.Position() // so the hosts of a row begin with different delegates
 	s.backlog.lanes, s.backlog.queued = make([]*lane, len(s.view.Row())), 0
 	for i := range s.backlog.lanes {
 		s.backlog.lanes[i] = &lane{own: i == s.view.Position(), part: s.view.Part(i)}
@@ -131,33 +133,37 @@ func (s *Scheduler) arrangeLanes() {
 	}
 }
 
-func (s *Scheduler) pump() {
-	for _, l := range s.backlog.lanes {
-		s.refill(l)
+func (s *Scheduler) pump() { s.refill(s.backlog.lanes...) }
+
+// refill starts what the lanes have room for. A starved host's guests wait for its processors, so a piece
+// that is not read soon only delays them. Of the bulk it starts only its own share, which keeps the origins' links at work.
+func (s *Scheduler) refill(lanes ...*lane) {
+	for _, l := range lanes {
+		s.start(l, piece.Soon, 2*s.room(l))
+		if s.starved() && !l.own {
+			s.start(l, piece.Bulk, 0)
+		} else if len(l.queues[piece.Bulk]) > 0 {
+			s.backlog.window.Limited()
+		}
+	}
+	if slices.ContainsFunc(lanes, s.halfEmpty) {
+		s.startBulk()
+	}
+	for _, l := range lanes {
+		if len(l.queues[piece.Idle]) > 0 && s.inLull() && !s.world.Congested() {
+			window, _ := s.idleLimits()
+			s.start(l, piece.Idle, min(s.room(l), window))
+		}
 	}
 }
 
-// refill starts what the lane has room for. Bulk waits until the lane is half empty,
-// so that requests, and so answers, travel in batches. A starved host's guests wait for its processors, so a piece
-// that is not read soon only delays them. It starts only its own share, which keeps the origins' links at work.
-func (s *Scheduler) refill(l *lane) {
+// room is a lane's part of the window.
+func (s *Scheduler) room(l *lane) int {
 	room := l.partOf(s.backlog.window.Bytes)
 	if l.own {
 		room = max(room, shareWindow)
 	}
-	s.start(l, piece.Soon, 2*room)
-	if s.starved() && !l.own {
-		s.start(l, piece.Bulk, 0)
-	} else if len(l.queues[piece.Bulk]) > 0 {
-		s.backlog.window.Limited()
-		if l.inFlight <= room/2 && !s.world.Congested() {
-			s.start(l, piece.Bulk, room)
-		}
-	}
-	if len(l.queues[piece.Idle]) > 0 && s.inLull() && !s.world.Congested() {
-		window, _ := s.idleLimits()
-		s.start(l, piece.Idle, min(room, window))
-	}
+	return room
 }
 
 // starved reports that the wait for a processor alone keeps this host from being prompt.

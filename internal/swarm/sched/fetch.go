@@ -148,8 +148,7 @@ func (s *Scheduler) arrived(p *peer, m *wire.Message) {
 		r.Deliver(m.Data, forOrigin)
 	}
 	for _, w := range f.waiters {
-		s.release(w.client)
-		w.client.Upload(f.ref, w.urgency, w.guest, m.Data, s.now-w.since, min(atOrigin, s.now-w.since))
+		s.passOn(w, f.ref, m.Data, min(atOrigin, s.now-w.since))
 	}
 	share, lane := f.share, f.lane
 	s.finish(f)

@@ -27,6 +27,7 @@ func (s *Scheduler) Requested(c Client, m *wire.Message) {
 	case wire.Ask:
 		s.serve(c, m)
 	case wire.Promote:
+		s.hurry(c, m.Name)
 		if f, i := s.waiterOf(c, m.Name); i >= 0 {
 			f.waiters[i].urgency, f.waiters[i].guest = min(f.waiters[i].urgency, m.Urgency), m.Guest
 			s.promote(f, m.Urgency, m.Guest)
@@ -47,6 +48,7 @@ func (s *Scheduler) Requested(c Client, m *wire.Message) {
 func (s *Scheduler) ClientGone(c Client) {
 	s.begin()
 	s.subscribers = slices.DeleteFunc(s.subscribers, func(other Client) bool { return other == c })
+	s.batches = slices.DeleteFunc(s.batches, func(b batch) bool { return b.client == c })
 	for i := len(s.active) - 1; i >= 0 && s.relayed[c] > 0; i-- {
 		if f, at := s.waiterOf(c, s.active[i].ref.Name); at >= 0 {
 			s.dropWaiter(f, at)

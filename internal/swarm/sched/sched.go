@@ -97,6 +97,7 @@ type Scheduler struct {
 	ownLink          ownLink
 
 	relayed     map[Client]int // how many waiters each client has
+	batches     []batch        // at most one for each client
 	subscribers []Client
 	holders     recent.Map[[2]uint32] // by piece key: the numbers of two peers that advertised it
 	counts      Counts
@@ -180,6 +181,7 @@ func (s *Scheduler) Tick() {
 		s.extendPatience(s.now - s.nextTick)
 	}
 	s.nextTick = s.now + s.tickInterval()
+	s.sendBatches()
 	if !s.overslept {
 		s.measureDistances()
 		s.measureRouteSlack()
