@@ -2,6 +2,7 @@ package cli
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -93,7 +94,22 @@ func (f *diskFlags) checkPath(e *env, vm, flag string, typed verbatim, fits func
 }
 
 func (f *diskFlags) checkFile(e *env, vm string) (diskPath, error) {
-	return f.checkPath(e, vm, "--file", f.File, func(string) error { return diskpath.CheckFUSE() })
+	return f.checkPath(e, vm, "--file", f.File, func(string) error {
+		owner, err := f.fileOwner(e.ctx)
+		if err != nil {
+			return err
+		}
+		return diskpath.CheckFUSE(owner.UID, owner.GID)
+	})
+}
+
+// fileOwner has -1 for each ID that --socket-owner does not give.
+func (f *diskFlags) fileOwner(ctx context.Context) (*nodeapi.Owner, error) {
+	owner, err := lookupOwner(ctx, f.SocketOwner)
+	if err != nil {
+		return nil, fmt.Errorf("--socket-owner: %w", err)
+	}
+	return cmp.Or(owner, &nodeapi.Owner{UID: -1, GID: -1}), nil
 }
 
 func fitsSocket(path string) error {
@@ -129,12 +145,9 @@ func (p diskPath) link(ctx context.Context, disk nodeapi.Disk, vhostUser bool) (
 
 // serveFiles starts the process that serves a VM's disks as files, unless one does already. That process ends with the disk, or through stop.
 func (f *diskFlags) serveFiles(ctx context.Context, path diskPath, disk nodeapi.Disk) (stop func(), _ error) {
-	owner, err := lookupOwner(ctx, f.SocketOwner)
+	owner, err := f.fileOwner(ctx)
 	if err != nil {
 		return nil, err
-	}
-	if owner == nil {
-		owner = &nodeapi.Owner{UID: -1, GID: -1}
 	}
 	data, err := filepath.Abs(f.Data)
 	if err != nil {

@@ -25,7 +25,7 @@ type laptop struct {
 
 func (o operator) newLaptop() laptop {
 	rigtest.NeedRoot(o.t)
-	l := laptop{o, o.path("home"), &syscall.Credential{Uid: 5007, Gid: 5007}}
+	l := laptop{o, o.path("home"), &syscall.Credential{Uid: 65534, Gid: 65534}} // nobody, since fusermount3 wants a user with a name
 	o.run("keygen --from farm.key --role reader --out reader.key")
 	o.write("laptop.toml", fmt.Appendf(nil, "origins = [%q, %q]\nkey = %q\n", o.Origins[0].Addr, o.Origins[1].Addr, l.home+"/reader.key"))
 	must.Pass(o.t, os.Chmod(o.Dir, 0o711), os.Mkdir(l.home, 0o711), os.Chown(l.home, int(l.user.Uid), int(l.user.Gid)))
@@ -47,6 +47,17 @@ func (l laptop) program(argv ...string) *exec.Cmd {
 
 func (l laptop) standalone(flags string, job ...string) *exec.Cmd {
 	return l.program(append(strings.Fields("./swarmboot run --standalone "+flags+" --"), job...)...)
+}
+
+// withFUSE gives a command mounts of its own, in which /dev/fuse has the mode that udev gives it. A machine that runs tests may have no udev.
+// Root may first run a line there.
+func (l laptop) withFUSE(cmd *exec.Cmd, asRoot ...string) *exec.Cmd {
+	script := fmt.Sprintf(`mount --mkdir -t tmpfs own ../own; mknod -m 666 ../own/fuse c 10 229; mount --bind ../own/fuse /dev/fuse
+		%s
+		exec setpriv --reuid=%d --regid=%d --clear-groups --pdeathsig=keep "$@"`, strings.Join(asRoot, "\n"), l.user.Uid, l.user.Gid)
+	wrapped := l.program(append([]string{"unshare", "--mount", "sh", "-euc", script, "sh"}, cmd.Args...)...)
+	wrapped.SysProcAttr.Credential = nil
+	return wrapped
 }
 
 // ends runs a command that must exit with this code. One that fails must say these parts.
@@ -147,4 +158,37 @@ func TestStandaloneRunsShareABoundedCacheAndStayOutOfTheFarm(t *testing.T) {
 	if left := l.cached("runs/*/*"); len(killed) != 1 || len(left) > 0 {
 		t.Errorf("the killed run left %v, and the next run left %v", killed, left)
 	}
+}
+
+func TestAKilledStandaloneRunLeavesNoFileMounted(t *testing.T) {
+	t.Parallel()
+	l := newOperator(t, 1).up().newLaptop()
+	l.publish("rc", "gen:16MiB")
+	l.ends(l.withFUSE(l.program("timeout", "2m", "sh", "-euc", `swarmboot run rc --standalone --file disk -- sh -c 'exec 3<disk; touch opened; sleep 600' &
+		until [ -e opened ]; do sleep 0.05; done
+		grep -q "$PWD/disk" /proc/mounts
+		kill -9 $!
+		while grep -q "$PWD/disk" /proc/mounts; do sleep 0.05; done`)), 0)
+}
+
+func TestAUserWhoIsNotRootGetsAFileAndSharesIt(t *testing.T) {
+	t.Parallel()
+	o := newOperator(t, 1)
+	o.Hosts[0].Flags = []string{"--control-group", "65534"}
+	l := o.up().newLaptop()
+	must.Pass(t, os.Chmod(o.path("h"), 0o711))
+	l.publish("rc", "gen:16MiB")
+	l.give(l.path("rc.raw"))
+	script := func(text, fuseConf string) *exec.Cmd {
+		return l.withFUSE(l.program("env", "SWARMBOOT_DATA="+o.Hosts[0].Data, "sh", "-euc", text),
+			"echo "+fuseConf+" >../own/conf; mount --bind ../own/conf /etc/fuse.conf")
+	}
+	const detach = "\nuntil swarmboot detach vm; do [ $? = 75 ]; done; [ ! -e disk ]" // the file's server hangs up a moment after the last close
+	l.ends(script(`swarmboot attach rc --vm vm --file disk --disk data=blank:16MiB
+		dd if=disk of=disk.data bs=1M conv=notrunc,fsync; cmp rc.raw disk.data`+detach, ""), 0)
+	l.ends(script(`swarmboot attach rc --vm vm --file disk --socket-owner 65534:4002
+		cmp rc.raw disk; [ "$(stat -c '%u %g %a' disk)" = '65534 4002 660' ]`+detach, "user_allow_other"), 0)
+	l.ends(script("swarmboot attach rc --vm vm --file disk --socket-owner 65534:4002", ""), 2, "user_allow_other")
+	l.ends(script("swarmboot attach rc --vm vm --file disk --socket-owner 4001", "user_allow_other"), 2, "include you")
+	l.wantDisks("")
 }

@@ -7,6 +7,7 @@ import (
 	"net/url"
 	"os"
 	"os/exec"
+	"slices"
 	"strconv"
 	"sync"
 	"sync/atomic"
@@ -17,6 +18,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"swarmboot/internal/disk/nbd"
+	"swarmboot/internal/platform/lazy"
 	"swarmboot/internal/platform/retry"
 )
 
@@ -57,16 +59,36 @@ func (f *File) UnmarshalText(text []byte) error {
 	return err
 }
 
-// CheckFUSE says why this process can mount no file.
-func CheckFUSE() error {
+// CheckFUSE says why this process can mount no file for an owner, whose IDs are as in a File.
+func CheckFUSE(uid, gid int) error {
 	if err := syscall.Access("/dev/fuse", mayWrite); err != nil {
 		return fmt.Errorf("a disk as a file needs /dev/fuse: %w", err)
 	}
-	if _, err := exec.LookPath("fusermount3"); err != nil && os.Geteuid() != 0 {
+	if os.Geteuid() == 0 {
+		return nil
+	}
+	if _, err := exec.LookPath("fusermount3"); err != nil {
 		return fmt.Errorf("without root, a disk as a file needs the package fuse3: %w", err)
+	}
+	if !isShared(uid, gid) {
+		return nil
+	}
+	groups, _ := os.Getgroups() // it fails only if the list changes meanwhile
+	if uid >= 0 && uid != os.Geteuid() && !slices.Contains(append(groups, os.Getegid()), gid) {
+		return errors.New("the file is served with your rights, so --socket-owner must include you, as its user or through its group")
+	}
+	if settings, err := os.ReadFile(fuseSettings); !allowsOthers().Match(settings) && !errors.Is(err, os.ErrPermission) { // fusermount3 reads it as root
+		return fmt.Errorf("without root, a file with --socket-owner needs the line user_allow_other in %s", fuseSettings)
 	}
 	return nil
 }
+
+const fuseSettings = "/etc/fuse.conf"
+
+var allowsOthers = lazy.Regexp(`(?m)^\s*user_allow_other\b`)
+
+// isShared reports whether an owner lets others than this process's user open a file.
+func isShared(uid, gid int) bool { return gid >= 0 || uid >= 0 && uid != os.Geteuid() }
 
 // Served reports whether a file is mounted, and its server lives.
 func (f File) Served() bool {
@@ -128,7 +150,7 @@ func (f File) mount(ctx context.Context) (*fuse.Server, error) {
 	node := connect(ctx, nbd.URI("", f.Socket), time.Duration(f.DelaySeconds)*time.Second)
 	server, err := fuse.NewServer(newFile(f, node), f.Path, &fuse.MountOptions{
 		Name: fileSystem, FsName: f.Socket, DirectMountStrict: root,
-		Options: []string{"default_permissions"}, AllowOther: root || f.GID >= 0 || f.UID >= 0 && f.UID != os.Geteuid(),
+		Options: []string{"default_permissions"}, AllowOther: root || isShared(f.UID, f.GID),
 		MaxWrite: 1 << 20, MaxBackground: 64, DisableXAttrs: true, DisableSplice: true, ExplicitDataCacheControl: true,
 		ExtraCapabilities: fuse.CAP_ASYNC_DIO,
 	})
