@@ -32,7 +32,8 @@ var jobUser = &syscall.Credential{Uid: 5001, Gid: 5001, Groups: []uint32{4321}}
 // A manualFarm has deploy.md's keys and config file, and runs the manual's commands as its pages have them.
 type manualFarm struct {
 	operator
-	places *strings.Replacer // from the manual's machines, folder and group to this farm's
+	places   *strings.Replacer // from the manual's machines, folder and group to this farm's
+	patience time.Duration     // for a script
 }
 
 func newManualFarm(t *testing.T, hosts int) manualFarm {
@@ -40,7 +41,7 @@ func newManualFarm(t *testing.T, hosts int) manualFarm {
 	tool(t, "qemu-io", "--version")
 	o := witnessed(t, hosts)
 	f := manualFarm{o, strings.NewReplacer("origin1.example.com:7400", o.Origins[0].Addr, "origin2.example.com:7400", o.Origins[1].Addr,
-		"ci.example.com:7400", o.Witnesses[0].Addr, "/etc/swarmboot", o.path("etc"), "vm-jobs", fmt.Sprint(jobUser.Groups[0]), "sudo ", "")}
+		"ci.example.com:7400", o.Witnesses[0].Addr, "/etc/swarmboot", o.path("etc"), "vm-jobs", fmt.Sprint(jobUser.Groups[0]), "sudo ", ""), 2 * time.Minute}
 	must.Pass(t, os.Mkdir(o.path("etc"), 0o755), os.Chmod(o.Dir, 0o711), os.Chmod(o.path("h"), 0o711),
 		os.WriteFile(o.path("etc/swarmboot.toml"), []byte(f.block("deploy", "3. Write one config file", "")), 0o644))
 	tool(t, "install", rigtest.Binary(t), o.path("swarmboot"))
@@ -69,7 +70,7 @@ func (f manualFarm) block(page, heading, word string) string {
 
 // shell runs a script on a host. Only the config file names the origins and the keys.
 func (f manualFarm) shell(host *rig.Machine, user *syscall.Credential, script string, env ...string) (string, error) {
-	ctx, cancel := context.WithTimeout(f.t.Context(), 2*time.Minute)
+	ctx, cancel := context.WithTimeout(f.t.Context(), f.patience)
 	defer cancel()
 	cmd := probe.Command(ctx, "sh", "-euc", script)
 	cmd.Dir, cmd.SysProcAttr.Credential = f.Dir, user
