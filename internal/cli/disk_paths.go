@@ -170,7 +170,7 @@ func (f *diskFlags) serveFiles(ctx context.Context, path diskPath, disk nodeapi.
 		return func() {}, nil
 	}
 	// It holds no terminal, folder or pipe of ours, and heeds none of our settings.
-	server.Args[0], server.Dir, server.Env = "swarmboot", "/", []string{"PATH=" + os.Getenv("PATH"), fileServerThreads}
+	server.Args[0], server.Dir, server.Env = "swarmboot", "/", []string{"PATH=" + os.Getenv("PATH")}
 	server.SysProcAttr = &syscall.SysProcAttr{Setsid: true}
 	output, err := server.StdoutPipe()
 	if err != nil {
@@ -195,9 +195,6 @@ func removeFiles(ctx context.Context, e *env, disk *nodeapi.Disk) {
 		e.log.Warn("leaving the disk's file to its server", "err", err)
 	}
 }
-
-// fileServerThreads lets a thread that waits in the kernel keep its place in Go's scheduler. With four, small reads took up to a quarter longer.
-const fileServerThreads = "GOMAXPROCS=32"
 
 const (
 	serveFilesVerb = "serve-files"

@@ -288,3 +288,49 @@ func TestTheLibvirtHookGivesEachStartACleanDisk(t *testing.T) {
 	must.Pass(t, errors.Join(hook("prepare", disk), hook("release", disk)))
 	o.fails("detach libvirt-web --keep", 1, "no VM")
 }
+
+// These are the rows of the table of a disk's life in docs/hosts.md, for a VM whose two disks are files, and have been written to.
+func TestFilesFollowTheTableOfADisksLife(t *testing.T) {
+	o, _ := newFileOperator(t)
+	const request = " rc --vm vm --file disk --disk data=blank:1MiB"
+	const written, clean, gone = "w", "\x00", ""
+	dataHolds := func(event, want string) {
+		t.Helper()
+		data, _ := os.ReadFile(o.path("disk.data")) // a missing file holds nothing
+		if got := string(data[:min(len(data), 1)]); got != want || o.lacks("disk") != (want == gone) {
+			t.Errorf("after %s, the second file starts with %q, and the first is missing: %v", event, got, o.lacks("disk"))
+		}
+	}
+	for _, row := range []struct {
+		event     string
+		whileOpen int // its exit code while a guest has the second file open
+		then      string
+		kept      bool
+	}{
+		{"attach" + request, 1, written, false},
+		{"attach --resume" + request, 0, written, false},
+		{"attach --fresh" + request, 75, clean, false},
+		{"run --resume" + request + " -- grep -q w disk.data", 75, gone, false},
+		{"detach vm", 75, gone, false},
+		{"detach vm --keep", 75, gone, true},
+		{"detach vm --discard", 75, gone, false},
+	} {
+		o.eventually("attach --fresh" + request)
+		guest := o.startQemuIO("-f", "raw", o.path("disk.data"))
+		guest.say("write -P 119 0 512")
+		guest.await("wrote 512")
+		if _, err := o.try(row.event); exitCodeOf(err) != row.whileOpen {
+			t.Errorf("%s gave %v under a guest", row.event, err)
+		}
+		dataHolds(row.event+" under a guest", written)
+		must.Pass(t, guest.cmd.Process.Kill())
+		if row.whileOpen != 1 {
+			o.eventually(row.event)
+		}
+		dataHolds(row.event, row.then)
+		if row.kept {
+			o.run("attach --resume" + request)
+			dataHolds("a resume", written)
+		}
+	}
+}

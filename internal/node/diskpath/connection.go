@@ -23,6 +23,8 @@ type connection struct {
 	uri   string
 	delay time.Duration // for which a request waits for the node
 	gone  <-chan struct{}
+	// setPipeline is given a second connection that lasts no longer than the client, and then nil.
+	setPipeline func(*nbd.Pipeline)
 
 	opens   atomic.Int64
 	changed chan struct{} // asks maintain to look again
@@ -32,8 +34,8 @@ type connection struct {
 	next   chan struct{} // closed when client changes
 }
 
-func connect(ctx context.Context, uri string, delay time.Duration) *connection {
-	c := &connection{uri: uri, delay: delay, gone: ctx.Done(), changed: make(chan struct{}, 1), next: make(chan struct{})}
+func connect(ctx context.Context, uri string, delay time.Duration, setPipeline func(*nbd.Pipeline)) *connection {
+	c := &connection{uri: uri, delay: delay, gone: ctx.Done(), setPipeline: setPipeline, changed: make(chan struct{}, 1), next: make(chan struct{})}
 	go c.maintain(ctx)
 	return c
 }
@@ -59,16 +61,19 @@ func (c *connection) maintain(ctx context.Context) {
 			c.await(nil)
 			continue
 		}
-		client, err := nbd.DialBlocking(ctx, c.uri)
+		client, err := nbd.Dial(ctx, c.uri)
 		if err != nil {
 			retry.Sleep(ctx, redialEvery)
 			continue
 		}
+		pipeline, _ := nbd.DialPipeline(ctx, c.uri) // without it, the client takes every request
+		c.setPipeline(pipeline)
 		c.set(client)
 		for c.opens.Load() > 0 && !client.Broken() && ctx.Err() == nil {
 			c.await(time.After(watchEvery))
 		}
 		c.set(nil)
+		c.setPipeline(nil)
 		cutOff = client.Broken()
 		client.Close()
 	}

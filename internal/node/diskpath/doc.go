@@ -16,5 +16,8 @@
 //	connected  It is open.
 //	gone       The disk has lost its socket. The file is unmounted, and whoever still has it open gets errors.
 //
+// A connected file has two connections. The relay's pipeline carries small requests in batches, and never waits or repeats.
+// The client carries the others, and whatever the pipeline had not answered when it broke.
+//
 // A write is answered only after the node has answered it, and a sync only after the node's flush. The kernel's write-back cache is off.
 package diskpath

@@ -116,11 +116,15 @@ func (f *file) Write(_ <-chan struct{}, in *fuse.WriteIn, data []byte) (uint32, 
 		return 0, fuse.Status(syscall.ENOSPC)
 	}
 	write := (*nbd.Client).WriteAt
-	// The kernel sends an fsync after a write through the page cache, but not after every write that passes it by.
-	if direct := in.Fh == uncachedHandle || in.Flags&syscall.O_DIRECT != 0; direct && in.Flags&syscall.O_DSYNC != 0 {
+	if isDurable(in) {
 		write = (*nbd.Client).WriteDurablyAt
 	}
 	return uint32(len(p)), f.node.do(in.Pid, func(c *nbd.Client) error { return write(c, p, int64(in.Offset)) })
+}
+
+// isDurable reports whether a write needs FUA. The kernel sends an fsync after a write through the page cache, but not after every write that passes it by.
+func isDurable(in *fuse.WriteIn) bool {
+	return (in.Fh == uncachedHandle || in.Flags&syscall.O_DIRECT != 0) && in.Flags&syscall.O_DSYNC != 0
 }
 
 func (f *file) Fsync(_ <-chan struct{}, in *fuse.FsyncIn) fuse.Status {

@@ -1,11 +1,12 @@
 package diskpath
 
 import (
-	"context"
 	"encoding/binary"
 	"io"
 	"net"
+	"os"
 	"path/filepath"
+	"slices"
 	"syscall"
 	"testing"
 	"time"
@@ -19,14 +20,10 @@ import (
 // request is the start of an NBD request.
 type request struct{ Flags, Command uint16 }
 
-var plainWrite, durableWrite, flush = request{0, 1}, request{1, 1}, request{0, 3}
+var plainWrite, durableWrite, goodbye, flush = request{0, 1}, request{1, 1}, request{0, 2}, request{0, 3}
 
-// recordRequests plays a node for one connection. It reports each request before it answers.
-func recordRequests(listener net.Listener, seen chan<- request) {
-	conn, err := listener.Accept()
-	if err != nil {
-		return
-	}
+// recordRequests plays a node for one connection. It reports each request before it answers, and hangs up at one that is in fatal.
+func recordRequests(conn net.Conn, seen chan<- request, fatal ...request) {
 	defer conn.Close()
 	send := func(values ...any) {
 		for _, value := range values {
@@ -48,21 +45,71 @@ func recordRequests(listener net.Listener, seen chan<- request) {
 			return
 		}
 		_, _ = io.CopyN(io.Discard, conn, int64(header.Length)) // only writes have one here
+		if header.Request == goodbye || slices.Contains(fatal, header.Request) {
+			return
+		}
 		seen <- header.Request
 		send(uint32(0x67446698), uint32(0), header.Cookie)
 	}
 }
 
+// playNode records the requests of a file's client, and those of its pipeline, which breaks at one that is in fatal.
+func playNode(t *testing.T, fatal ...request) (socket string, ofClient, ofPipeline chan request) {
+	socket, ofClient, ofPipeline = filepath.Join(t.TempDir(), "s"), make(chan request, 4), make(chan request, 4)
+	listener := must.Get(new(net.ListenConfig).Listen(t.Context(), "unix", socket))
+	t.Cleanup(func() { listener.Close() })
+	go func() {
+		if conn, err := listener.Accept(); err == nil {
+			go recordRequests(conn, ofClient)
+		}
+		if conn, err := listener.Accept(); err == nil {
+			recordRequests(conn, ofPipeline, fatal...)
+		}
+	}()
+	return socket, ofClient, ofPipeline
+}
+
+func TestARequestOutlivesThePipeline(t *testing.T) {
+	t.Parallel()
+	socket, ofClient, ofPipeline := playNode(t, plainWrite)
+	ends := must.Get(syscall.Socketpair(syscall.AF_UNIX, syscall.SOCK_SEQPACKET|syscall.SOCK_NONBLOCK|syscall.SOCK_CLOEXEC, 0))
+	kernel := os.NewFile(uintptr(ends[0]), "kernel")
+	defer kernel.Close()
+	go newRelay(t.Context(), File{Socket: socket, Size: 4096, DelaySeconds: 600}, ends[1]).run()
+	call := func(parts ...[]byte) (reply struct {
+		fuse.OutHeader
+		fuse.WriteOut
+	}) {
+		must.Get(kernel.Write(slices.Concat(parts...)))
+		must.Get(kernel.Read(bytesOf(&reply)))
+		if reply.Status != 0 || reply.Unique != 7 {
+			t.Fatalf("the kernel got %+v", reply)
+		}
+		return reply
+	}
+	header := func(operation uint32) fuse.InHeader {
+		return fuse.InHeader{Opcode: operation, Unique: 7, NodeId: fuse.FUSE_ROOT_ID}
+	}
+	write := func(flags uint32) {
+		if got := call(bytesOf(&fuse.WriteIn{InHeader: header(opWrite), Size: 512, Flags: flags}), make([]byte, 512)); got.Size != 512 {
+			t.Errorf("%d bytes were written", got.Size)
+		}
+	}
+	const opOpen, opInit = 14, 26
+	call(bytesOf(&fuse.InitIn{InHeader: header(opInit), Major: 7, Minor: 38}))
+	call(bytesOf(&fuse.OpenIn{InHeader: header(opOpen)}))
+	write(syscall.O_DIRECT | syscall.O_DSYNC)
+	call(bytesOf(&fuse.FsyncIn{InHeader: header(opFsync)}))
+	write(0)
+	if len(ofPipeline) != 2 || <-ofPipeline != durableWrite || <-ofPipeline != flush || len(ofClient) != 1 || <-ofClient != plainWrite {
+		t.Error("want a durable write and a flush on the pipeline, and the write that broke it on the other connection")
+	}
+}
+
 func TestEveryWayToSyncReachesTheNode(t *testing.T) {
 	t.Parallel()
-	socket, seen := filepath.Join(t.TempDir(), "s"), make(chan request, 4)
-	listener, err := new(net.ListenConfig).Listen(t.Context(), "unix", socket)
-	must.Pass(t, err)
-	defer listener.Close()
-	go recordRequests(listener, seen)
-	ctx, cancel := context.WithCancel(t.Context())
-	defer cancel()
-	f := newFile(File{Size: 4096}, connect(ctx, nbd.URI("", socket), time.Minute))
+	socket, seen, _ := playNode(t)
+	f := newFile(File{Size: 4096}, connect(t.Context(), nbd.URI("", socket), time.Minute, new(relay).setPipeline))
 
 	var first, second fuse.OpenOut
 	f.Open(nil, &fuse.OpenIn{Flags: syscall.O_RDWR | syscall.O_DIRECT}, &first)

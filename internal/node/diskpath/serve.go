@@ -5,20 +5,12 @@ import (
 	"errors"
 	"fmt"
 	"net/url"
-	"os"
-	"os/exec"
-	"slices"
 	"strconv"
 	"sync"
 	"sync/atomic"
 	"syscall"
 	"time"
 
-	"github.com/hanwen/go-fuse/v2/fuse"
-	"golang.org/x/sys/unix"
-
-	"swarmboot/internal/disk/nbd"
-	"swarmboot/internal/platform/lazy"
 	"swarmboot/internal/platform/retry"
 )
 
@@ -59,37 +51,6 @@ func (f *File) UnmarshalText(text []byte) error {
 	return err
 }
 
-// CheckFUSE says why this process can mount no file for an owner, whose IDs are as in a File.
-func CheckFUSE(uid, gid int) error {
-	if err := syscall.Access("/dev/fuse", mayWrite); err != nil {
-		return fmt.Errorf("a disk as a file needs /dev/fuse: %w", err)
-	}
-	if os.Geteuid() == 0 {
-		return nil
-	}
-	if _, err := exec.LookPath("fusermount3"); err != nil {
-		return fmt.Errorf("without root, a disk as a file needs the package fuse3: %w", err)
-	}
-	if !isShared(uid, gid) {
-		return nil
-	}
-	groups, _ := os.Getgroups() // it fails only if the list changes meanwhile
-	if uid >= 0 && uid != os.Geteuid() && !slices.Contains(append(groups, os.Getegid()), gid) {
-		return errors.New("the file is served with your rights, so --socket-owner must include you, as its user or through its group")
-	}
-	if settings, err := os.ReadFile(fuseSettings); !allowsOthers().Match(settings) && !errors.Is(err, os.ErrPermission) { // fusermount3 reads it as root
-		return fmt.Errorf("without root, a file with --socket-owner needs the line user_allow_other in %s", fuseSettings)
-	}
-	return nil
-}
-
-const fuseSettings = "/etc/fuse.conf"
-
-var allowsOthers = lazy.Regexp(`(?m)^\s*user_allow_other\b`)
-
-// isShared reports whether an owner lets others than this process's user open a file.
-func isShared(uid, gid int) bool { return gid >= 0 || uid >= 0 && uid != os.Geteuid() }
-
 // Served reports whether a file is mounted, and its server lives.
 func (f File) Served() bool {
 	socket, _ := mountedAt(f.Path) // Serve would meet the error too
@@ -110,12 +71,12 @@ func Serve(ctx context.Context, files []File, ready func(), hasGone func() bool)
 	defer cancel()
 	var mounted sync.WaitGroup
 	for _, f := range files {
-		var server *fuse.Server
+		var server *relay
 		if err := locked(ctx, f.Path, func() (err error) { server, err = f.mount(ctx); return err }); err != nil {
 			return err
 		}
 		var unmounted atomic.Bool // by someone else, so the path may be another server's by now
-		mounted.Go(func() { server.Serve(); unmounted.Store(true) })
+		mounted.Go(func() { server.run(); unmounted.Store(true) })
 		defer func() {
 			if !unmounted.Load() {
 				err = errors.Join(err, removeFile(context.WithoutCancel(ctx), f.Path, f.Socket))
@@ -133,7 +94,7 @@ func Serve(ctx context.Context, files []File, ready func(), hasGone func() bool)
 }
 
 // mount needs the folder's lock.
-func (f File) mount(ctx context.Context) (*fuse.Server, error) {
+func (f File) mount(ctx context.Context) (*relay, error) {
 	if err := syscall.Access(f.Socket, mayWrite); err != nil {
 		return nil, fmt.Errorf("the file is served with your rights, so you must be able to open the disk's socket: %w", err)
 	}
@@ -146,27 +107,9 @@ func (f File) mount(ctx context.Context) (*fuse.Server, error) {
 	if err := makeMountPoint(f.Path, f.Socket); err != nil {
 		return nil, err
 	}
-	root := os.Geteuid() == 0
-	node := connect(ctx, nbd.URI("", f.Socket), time.Duration(f.DelaySeconds)*time.Second)
-	server, err := fuse.NewServer(newFile(f, node), f.Path, &fuse.MountOptions{
-		Name: fileSystem, FsName: f.Socket, DirectMountStrict: root,
-		Options: []string{"default_permissions"}, AllowOther: root || isShared(f.UID, f.GID),
-		MaxWrite: 1 << 20, MaxBackground: 64, DisableXAttrs: true, DisableSplice: true, ExplicitDataCacheControl: true,
-		ExtraCapabilities: fuse.CAP_ASYNC_DIO,
-	})
+	device, err := f.mountFUSE()
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("mounting %s: %w", f.Path, err), vacate(f.Path, f.Socket))
 	}
-	return server, nil
-}
-
-// unmount frees the path at once. Whoever has the file open keeps that file, and never reaches the path's next one.
-func unmount(path string) error {
-	if os.Geteuid() == 0 {
-		return os.NewSyscallError("unmounting "+path, unix.Unmount(path, unix.MNT_DETACH|unix.UMOUNT_NOFOLLOW))
-	}
-	if said, err := exec.Command("fusermount3", "-u", "-z", "--", path).CombinedOutput(); err != nil {
-		return fmt.Errorf("unmounting %s: %w: %s", path, err, said)
-	}
-	return nil
+	return newRelay(ctx, f, device), nil
 }

@@ -1,0 +1,181 @@
+package diskpath
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"io"
+	"sync"
+	"time"
+	"unsafe"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
+
+	"swarmboot/internal/disk/nbd"
+)
+
+// The kernel's numbers for the requests that a relay passes on by itself.
+const opRead, opWrite, opFsync = 15, 16, 20
+
+const (
+	maxWrite = 1 << 20
+	// maxBatch is how many requests are taken from the kernel before the node gets them, so that the two work side by side.
+	maxBatch = 8
+)
+
+// A buffer holds any request or reply.
+type buffer [maxWrite + 4096]byte
+
+var buffers = sync.Pool{New: func() any { return new(buffer) }}
+
+// relay carries the kernel's requests for one file. One thread passes small reads, small writes and syncs to the node and back in batches,
+// and so wakes nobody else. Every other request gets a goroutine, in which the file may wait for the node.
+// So does each that the pipeline has not answered when it ends. See journal/disk-at-a-path.md.
+type relay struct {
+	device   int // of /dev/fuse; it never blocks, and stays open until the process ends
+	size     uint64
+	protocol *fuse.ProtocolServer
+
+	mu       sync.Mutex
+	pipeline *nbd.Pipeline     // nil unless connected
+	passed   map[uint64][]byte // the requests that it has not answered, by the kernel's ID
+}
+
+func newRelay(ctx context.Context, f File, device int) *relay {
+	r := &relay{device: device, size: uint64(f.Size)}
+	node := connect(ctx, nbd.URI("", f.Socket), time.Duration(f.DelaySeconds)*time.Second, r.setPipeline)
+	r.protocol = fuse.NewProtocolServer(newFile(f, node), &fuse.MountOptions{
+		MaxWrite: maxWrite, MaxBackground: 64, DisableXAttrs: true, ExplicitDataCacheControl: true, ExtraCapabilities: fuse.CAP_ASYNC_DIO,
+	})
+	return r
+}
+
+// run returns when the file has been unmounted, and its last user has closed it.
+func (r *relay) run() {
+	next := buffers.Get().(*buffer)
+	for {
+		fromKernel, fromNode := r.await()
+		r.mu.Lock()
+		var err error
+		for count := 0; fromKernel && count < maxBatch && err == nil; count++ {
+			next, err = r.take(next)
+		}
+		if r.pipeline != nil && (r.pipeline.Send() != nil || fromNode && r.pipeline.Receive(r.answer) != nil) {
+			r.switchTo(nil)
+		}
+		r.mu.Unlock()
+		if err != nil && !errors.Is(err, unix.EAGAIN) && !errors.Is(err, unix.ENOENT) { // the second is a request that was withdrawn
+			return
+		}
+	}
+}
+
+// spin is how long the relay polls for a reply before it sleeps. A trial sets spinText through the linker.
+var spin, _ = time.ParseDuration(spinText)
+var spinText = "0s"
+
+// await returns once either side may have something. If the pipeline is closed meanwhile, that only costs a round.
+func (r *relay) await() (fromKernel, fromNode bool) {
+	sides := [2]unix.PollFd{{Fd: int32(r.device), Events: unix.POLLIN}, {Fd: -1}}
+	r.mu.Lock()
+	if r.pipeline != nil {
+		sides[1] = r.pipeline.Awaited()
+	}
+	owed := len(r.passed) > 0
+	r.mu.Unlock()
+	for began, ready := time.Now(), 0; ready <= 0; {
+		timeout := -1
+		if owed && time.Since(began) < spin {
+			timeout = 0
+		}
+		ready, _ = unix.Poll(sides[:], timeout) // a signal interrupts it
+	}
+	return sides[0].Revents != 0, sides[1].Revents != 0
+}
+
+// take reads one request into a buffer, and returns the buffer for the next. It needs r.mu.
+func (r *relay) take(into *buffer) (next *buffer, _ error) {
+	length, err := unix.Read(r.device, into[:])
+	if length <= 0 {
+		return into, cmp.Or(err, io.EOF)
+	} else if r.pass(into[:length]) {
+		return into, nil
+	}
+	go func() {
+		r.serve(into[:length])
+		buffers.Put(into)
+	}()
+	return buffers.Get().(*buffer), nil
+}
+
+// pass queues a request in the pipeline, if that can take it. It needs r.mu.
+func (r *relay) pass(request []byte) bool {
+	start := unsafe.Pointer(unsafe.SliceData(request))
+	header, read, write := (*fuse.InHeader)(start), (*fuse.ReadIn)(start), (*fuse.WriteIn)(start)
+	fits := func(off uint64, length uint32) bool {
+		return length > 0 && length <= nbd.MaxPipelined && off+uint64(length) <= r.size
+	}
+	switch {
+	case r.pipeline == nil:
+		return false
+	case header.Opcode == opRead && fits(read.Offset, read.Size):
+		r.pipeline.QueueRead(header.Unique, read.Offset, read.Size)
+	case header.Opcode == opWrite && fits(write.Offset, write.Size):
+		r.pipeline.QueueWrite(header.Unique, write.Offset, request[unsafe.Sizeof(*write):][:write.Size], isDurable(write))
+	case header.Opcode == opFsync:
+		r.pipeline.QueueFlush(header.Unique)
+	default:
+		return false
+	}
+	r.passed[header.Unique] = bytes.Clone(request)
+	return true
+}
+
+// answer gives the kernel the node's reply. It needs r.mu.
+func (r *relay) answer(id uint64, payload []byte, code nbd.Errno) {
+	request := unsafe.Pointer(unsafe.SliceData(r.passed[id]))
+	delete(r.passed, id)
+	if code == 0 && (*fuse.InHeader)(request).Opcode == opWrite {
+		payload = bytesOf(&fuse.WriteOut{Size: (*fuse.WriteIn)(request).Size})
+	}
+	header := fuse.OutHeader{Status: -int32(code), Unique: id}
+	header.Length = uint32(int(unsafe.Sizeof(header)) + len(payload))
+	r.reply(bytesOf(&header), payload)
+}
+
+func bytesOf[T any](value *T) []byte {
+	return unsafe.Slice((*byte)(unsafe.Pointer(value)), unsafe.Sizeof(*value))
+}
+
+// serve has the file answer a request, however long that takes.
+func (r *relay) serve(request []byte) {
+	reply := buffers.Get().(*buffer)
+	defer buffers.Put(reply)
+	if length, _ := r.protocol.HandleRequest([][]byte{request}, [][]byte{reply[:]}); length > 0 { // some requests have no reply
+		r.reply(reply[:length])
+	}
+}
+
+func (r *relay) reply(parts ...[]byte) {
+	_, _ = unix.Writev(r.device, parts) // it fails only if nobody waits for the reply any more
+}
+
+// setPipeline takes a pipeline over, which may be nil, and closes the last.
+func (r *relay) setPipeline(pipeline *nbd.Pipeline) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.switchTo(pipeline)
+}
+
+// switchTo needs r.mu.
+func (r *relay) switchTo(pipeline *nbd.Pipeline) {
+	if r.pipeline != nil {
+		r.pipeline.Close()
+	}
+	for _, request := range r.passed {
+		go r.serve(request)
+	}
+	r.pipeline, r.passed = pipeline, map[uint64][]byte{}
+}
