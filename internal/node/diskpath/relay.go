@@ -72,10 +72,6 @@ func (r *relay) run() {
 	}
 }
 
-// spin is how long the relay polls for a reply before it sleeps. A trial sets spinText through the linker.
-var spin, _ = time.ParseDuration(spinText)
-var spinText = "0s"
-
 // await returns once either side may have something. If the pipeline is closed meanwhile, that only costs a round.
 func (r *relay) await() (fromKernel, fromNode bool) {
 	sides := [2]unix.PollFd{{Fd: int32(r.device), Events: unix.POLLIN}, {Fd: -1}}
@@ -83,14 +79,9 @@ func (r *relay) await() (fromKernel, fromNode bool) {
 	if r.pipeline != nil {
 		sides[1] = r.pipeline.Awaited()
 	}
-	owed := len(r.passed) > 0
 	r.mu.Unlock()
-	for began, ready := time.Now(), 0; ready <= 0; {
-		timeout := -1
-		if owed && time.Since(began) < spin {
-			timeout = 0
-		}
-		ready, _ = unix.Poll(sides[:], timeout) // a signal interrupts it
+	for ready := 0; ready <= 0; {
+		ready, _ = unix.Poll(sides[:], -1) // a signal interrupts it
 	}
 	return sides[0].Revents != 0, sides[1].Revents != 0
 }
