@@ -255,7 +255,7 @@ func (g *guest) connect(uri string) (all lines) {
 	defer cancel()
 	for start := f.now(); len(all) < g.connections; {
 		dialled, address := f.now(), g.nextAddress(uri)
-		if client, err := standin.Dial(ctx, address); err == nil {
+		if client, err := dialDisk(ctx, address); err == nil {
 			all = append(all, line{client, dialled, address != uri})
 		} else if !retry.Sleep(ctx, 20*time.Millisecond) {
 			g.disk.Ops = append(g.disk.Ops, check.Op{Kind: check.Connect, Span: check.Span{Start: start, End: f.now()}, Error: err.Error()})
