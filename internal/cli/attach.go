@@ -90,6 +90,7 @@ func (f *diskFlags) furtherDisks() (disks []nodeapi.DiskRequest, _ error) {
 
 // send asks the node for the disk. A job, or a command that waits for its image, outlasts a restart of the node, and then waits for the time that is left.
 func (f *diskFlags) send(e *env, a nodeapi.Attach) (nodeapi.Disk, error) {
+	a.Asked = time.Now()
 	if !a.UntilExit && f.Wait == 0 {
 		return f.node().Attach(e.ctx, a)
 	}
@@ -97,6 +98,7 @@ func (f *diskFlags) send(e *env, a nodeapi.Attach) (nodeapi.Disk, error) {
 	return overRestart(e.ctx, e, deadline, func() (nodeapi.Disk, error) {
 		if f.Wait > 0 { // it stays above zero, since an attach that does not wait exits 1 for a missing image
 			a.WaitSeconds = max(time.Until(deadline), time.Millisecond).Seconds()
+			a.Asked = time.Now() // An earlier try may have been waiting for the image.
 		}
 		disk, err := f.node().Attach(e.ctx, a)
 		if errors.Is(err, nodeapi.NodeDown) && e.ctx.Err() != nil { // The node is not at fault.

@@ -52,5 +52,9 @@ func originMetrics(m *metrics, v dashboard.View) {
 			m.gauge("farm_slowest_boot_seconds", "The slowest boot in a recent image's latest storm.",
 				slowest[0].Boot.Seconds(), label("image", image.Name))
 		}
+		if image.Release != nil {
+			m.gauge("farm_whole_wait_seconds", "The time from the start of a recent image's publish to the last of its first boots.",
+				image.Release.Wait.Seconds(), label("image", image.Name))
+		}
 	}
 }

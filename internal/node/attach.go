@@ -27,8 +27,12 @@ func (n *Node) Attach(ctx context.Context, a nodeapi.Attach) (nodeapi.Disk, erro
 	if err != nil {
 		return nodeapi.Disk{}, err
 	}
-	if err := n.awaitImages(ctx, wanted, a); err != nil {
+	a.Asked = a.Began(time.Now())
+	early, err := n.awaitImages(ctx, wanted, a)
+	if err != nil {
 		return nodeapi.Disk{}, err
+	} else if early { // The publish kept the job waiting until now, and not the farm.
+		a.Asked = time.Now()
 	}
 	caller := nodeapi.CallerOf(ctx)
 	if a.UntilExit && !caller.Process.Alive() {
@@ -125,7 +129,7 @@ func (n *Node) create(ctx context.Context, wanted []wantedDisk, a nodeapi.Attach
 		return nil, err
 	}
 	defer unhold()
-	record := records.VM{Name: a.VM, State: step.Next, ReadOnly: a.ReadOnly, OverlayLimit: a.OverlayLimit, Owner: a.Owner, Attached: step.Next.Renewed}
+	record := records.VM{Name: a.VM, State: step.Next, ReadOnly: a.ReadOnly, OverlayLimit: a.OverlayLimit, Owner: a.Owner, Attached: a.Asked}
 	record.User = new(nodeapi.CallerOf(ctx).UID)
 	disks, images, release, err := n.bind(ctx, wanted, a)
 	defer release() // by then the VM is in the report
@@ -160,6 +164,7 @@ func (n *Node) create(ctx context.Context, wanted []wantedDisk, a nodeapi.Attach
 	if err != nil {
 		return nil, errors.Join(err, n.folders.Remove(a.VM))
 	}
+	b.noteReady()
 	n.setVM(a.VM, v)
 	n.noteJob(record)
 	n.log.Info("attached", "vm", a.VM, "image", record.Image, "took", time.Since(record.Attached))

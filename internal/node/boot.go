@@ -46,9 +46,10 @@ type boot struct {
 	// others has the boots of the VM's further disks, by slot, if this is the first disk's. All share its reads and commit.
 	others map[int]*boot
 
-	mu    sync.Mutex
-	timer bootTimer
-	stall time.Duration // the longest for which the node was paused or down
+	mu     sync.Mutex
+	timer  bootTimer
+	stall  time.Duration // the longest for which the node was paused or down
+	attach time.Duration // how long its job waited for the disk
 
 	stopWatching func() // returns once watch has
 	release      func()
@@ -104,7 +105,7 @@ func (n *Node) startBoot(b *boot, image originapi.Image) {
 			}
 		}
 	}
-	b.base = &meteredBase{Disk: imagedisk.New(waitedFor{n.pieces, n.calm}, n.decoded, use.index, touched)}
+	b.base = &meteredBase{pauses: b.pauses, Disk: imagedisk.New(waitedFor{n.pieces, n.calm}, n.decoded, use.index, touched)}
 	b.timer = bootTimer{attached: record.Since(), quiet: cmp.Or(n.config.Quiet, defaultQuiet)}
 	if fresh && n.isHost() {
 		b.id = profile.NewBootID(time.Now())
@@ -224,7 +225,14 @@ func (b *boot) fill(out *originapi.VM) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	out.Boot, out.Booting = b.timer.read(b.progress())
-	out.Copy, out.WaitNode = b.timer.Copy, b.stall
+	out.Copy, out.WaitNode, out.WaitAttach = b.timer.Copy, b.stall, b.attach
+}
+
+// noteReady ends the wait of the job that asked for the disk.
+func (b *boot) noteReady() {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.attach = time.Since(b.record.Attached)
 }
 
 func (b *boot) noteStall(length time.Duration) {

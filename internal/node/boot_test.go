@@ -1,8 +1,10 @@
 package node
 
 import (
+	"context"
 	"math/rand/v2"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"swarmboot/internal/disk/nbd"
@@ -11,6 +13,7 @@ import (
 	"swarmboot/internal/node/nodeapi"
 	"swarmboot/internal/node/records"
 	"swarmboot/internal/origin/originapi"
+	"swarmboot/internal/platform/health"
 	"swarmboot/internal/platform/keys"
 	"swarmboot/test/must"
 )
@@ -53,12 +56,28 @@ func TestOverlappingWaitsAreCountedByTheClock(t *testing.T) {
 	at := func(second int64) time.Time { return time.Unix(second, 0) }
 	const s = int64(time.Second)
 	var w waits
-	w.add(at(0), at(1), [3]int64{300 * s, 0, 100 * s})     // one read of 400 pieces
-	w.add(at(0), at(4), [3]int64{300 * s, 4 * s, 100 * s}) // one beside it, of one piece
-	w.add(at(9), at(11), [3]int64{301 * s, 4 * s, 100 * s})
+	w.add(at(0), at(1), [3]int64{300 * s, 0, 100 * s}, new(health.Pauses))     // one read of 400 pieces
+	w.add(at(0), at(4), [3]int64{300 * s, 4 * s, 100 * s}, new(health.Pauses)) // one beside it, of one piece
+	w.add(at(9), at(11), [3]int64{301 * s, 4 * s, 100 * s}, new(health.Pauses))
 	if want := [3]time.Duration{1750 * time.Millisecond, 3 * time.Second, 250 * time.Millisecond}; w.spent != want {
 		t.Errorf("got %v, want %v", w.spent, want)
 	}
+}
+
+func TestAPauseOfTheNodeIsNoWaitForItsSources(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var pauses health.Pauses
+		start := time.Now()
+		running, stop := context.WithTimeout(t.Context(), 1100*time.Millisecond)
+		defer stop()
+		pauses.Run(running)
+		time.Sleep(time.Second)
+		var w waits
+		w.add(start, time.Now(), [3]int64{int64(time.Since(start))}, &pauses)
+		if w.paused != time.Second || w.spent[0].Round(time.Millisecond) != 1100*time.Millisecond {
+			t.Errorf("it was paused for %v, and waited %v for peers", w.paused, w.spent[0])
+		}
+	})
 }
 
 const mib = 1 << 20

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"swarmboot/internal/node/nodeapi"
@@ -29,24 +30,27 @@ type watch struct {
 
 // awaitImages waits for the images of an attach to become bootable. It holds no claim on the VM, so it delays no other command.
 // It decides nothing but that the time is up: the attach that follows looks each image up as any other does.
-func (n *Node) awaitImages(ctx context.Context, wanted []wantedDisk, a nodeapi.Attach) error {
+// It reports whether the attach came before one of its images.
+func (n *Node) awaitImages(ctx context.Context, wanted []wantedDisk, a nodeapi.Attach) (early bool, _ error) {
 	if a.Wait() == 0 || records.CheckName(a.VM) != nil || a.Resume && n.vmNamed(a.VM) != nil {
-		return nil
+		return false, nil
 	}
 	ctx, end, err := n.begin(ctx)
 	if err != nil {
-		return err
+		return false, err
 	}
 	defer end()
-	return eachDisk(wanted, func(_ int, w wantedDisk) error {
+	var absent atomic.Bool
+	err = eachDisk(wanted, func(_ int, w wantedDisk) error {
 		if w.blank() || n.resolver.recalls(w.ref, max(usedName, fallbackOf(a))) {
 			return nil
 		}
-		return n.awaitImage(ctx, w, a.Wait())
+		return n.awaitImage(ctx, w, a.Wait(), &absent)
 	})
+	return absent.Load(), err
 }
 
-func (n *Node) awaitImage(ctx context.Context, w wantedDisk, limit time.Duration) error {
+func (n *Node) awaitImage(ctx context.Context, w wantedDisk, limit time.Duration, wasAbsent *atomic.Bool) error {
 	watch, unwatch, err := n.watch(w.ref)
 	if err != nil {
 		return err
@@ -66,6 +70,7 @@ func (n *Node) awaitImage(ctx context.Context, w wantedDisk, limit time.Duration
 			return context.Cause(ctx)
 		case <-absent:
 			n.log.Info("waiting for an image", "image", w.image, "at_most", limit.Round(time.Second))
+			wasAbsent.Store(true)
 			absent, giveUp = nil, timeUp
 			failure = nodeapi.NoImage.Errorf("the wait is over, and image %s is not bootable yet", w.image)
 		case <-giveUp:

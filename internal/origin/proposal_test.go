@@ -45,7 +45,7 @@ func TestAPublishIntoAMembersStoreGoesThroughTheLog(t *testing.T) {
 		t.Error(err)
 	} else {
 		defer bound.Close()
-		if image, err := bound.Image(t.Context(), "new"); err != nil || image != record {
+		if image, err := bound.Image(t.Context(), "new"); err != nil || image != record.Bare() {
 			t.Errorf("the other members have %+v (%v), and the publish gave %+v", image, err, record)
 		}
 	}

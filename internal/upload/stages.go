@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"time"
 
 	"swarmboot/internal/image/store"
 	"swarmboot/internal/origin/catalog"
@@ -26,7 +27,7 @@ func (u *Upload) Finish(ctx context.Context, r store.Record) (store.Record, erro
 		return u.makeSafe(ctx, r, 0)
 	}
 	q := u.remaining()
-	first, err := q.Bind(ctx, u.id, catalog.Binding{Record: r, Tags: u.tags, Rereaders: cmp.Or(u.least, q.Copies())})
+	first, err := q.Bind(ctx, u.id, catalog.Binding{Record: timedToNow(r), Tags: u.tags, Rereaders: cmp.Or(u.least, q.Copies())})
 	if err != nil {
 		return r, err
 	} else if u.early == nil {
@@ -41,12 +42,20 @@ func (u *Upload) finishAtOnce(ctx context.Context, r store.Record) (store.Record
 	if err := u.deliver(r, originapi.Sound); err != nil {
 		return r, err
 	}
-	r, err := u.Bind(ctx, r)
+	r, err := u.Bind(ctx, timedToNow(r))
 	if err == nil {
 		u.shelve(ctx, r)
 		u.bootable(r)
 	}
 	return r, err
+}
+
+// timedToNow adds the time since a record was made to that of its publish.
+func timedToNow(r store.Record) store.Record {
+	if r.Publishing > 0 {
+		r.Publishing += max(0, time.Since(r.Published))
+	}
+	return r
 }
 
 // prepareBoot returns once the origins could serve all of the image.

@@ -91,6 +91,7 @@ func Run(ctx context.Context, c Config) (store.Record, error) {
 	if err := store.CheckName(c.Name); err != nil {
 		return store.Record{}, err
 	}
+	began := time.Now()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	var closeDestination func()
@@ -165,7 +166,7 @@ func Run(ctx context.Context, c Config) (store.Record, error) {
 	if r.Parent == r.Digest {
 		r.Parent = piece.Name{}
 	}
-	r.Published = time.Now().UTC()
+	r.Published, r.Publishing = time.Now().UTC(), time.Since(began)
 	r, err = to.Finish(ctx, r)
 	if err == nil {
 		in.writeNote(r)

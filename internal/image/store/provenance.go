@@ -7,6 +7,7 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"time"
 	"unicode"
 	"unicode/utf8"
 
@@ -20,6 +21,8 @@ type Provenance struct {
 	Publisher string `json:"publisher,omitempty"`
 	// SourceChecksum is the one that the source was checked against, as "sha256:HEX" or "sha512:HEX".
 	SourceChecksum string `json:"source_checksum,omitempty"`
+	// Publishing is how long the publish had run when it bound the name.
+	Publishing time.Duration `json:"publish_ns,omitempty"`
 }
 
 // The limits of one image's labels.

@@ -95,6 +95,8 @@ type Attach struct {
 	StaleOK      bool   `json:"stale_ok,omitempty"`      // while no origin answers, take a tag as it was last known
 	// WaitSeconds is how long the attach waits for images that are not bootable yet.
 	WaitSeconds float64 `json:"wait_seconds,omitempty"`
+	// Asked is when the caller began to ask for the disk. It only times the boot, since a node cannot see how long a request lay in its socket.
+	Asked time.Time `json:"asked,omitzero"`
 	// Fence has the disk refuse every process that runs already, except its present clients.
 	Fence bool `json:"fence,omitempty"`
 	// Disks follow the first. Size is only the first's, and every other setting covers them all.
@@ -112,6 +114,14 @@ type Attach struct {
 
 // Wait is WaitSeconds as a duration.
 func (a Attach) Wait() time.Duration { return time.Duration(a.WaitSeconds * float64(time.Second)) }
+
+// Began is Asked, if that is plausible for a request that has just arrived, and otherwise now. It has now's monotonic clock.
+func (a Attach) Began(now time.Time) time.Time {
+	if age := now.Sub(a.Asked); age > 0 && age < time.Hour {
+		return now.Add(-age)
+	}
+	return now
+}
 
 // Start says that the caller's job has begun to use the disk that it resumed.
 type Start struct {

@@ -22,6 +22,12 @@ func (w *Watcher) count(h *host, report originapi.Report, at time.Time) {
 		}
 	}
 	first, older := h.Reported.IsZero(), report.Started.Before(w.started)
+	if !report.Dated.IsZero() {
+		h.lags = appendBounded(h.lags, at.Sub(report.Dated), maxLags)
+	}
+	if first {
+		w.noteForgotten(h.onOwnClock(report.ToldDetached))
+	}
 	if first && older {
 		h.Report.Pause = report.Pause // it may be long past
 	}
@@ -37,6 +43,7 @@ func (w *Watcher) count(h *host, report originapi.Report, at time.Time) {
 		h.disksAsOf = at
 	}
 	w.total = w.total.Plus(1, news)
+	h.fromPeers, h.fromOrigins = h.fromPeers+news.FromPeers, h.fromOrigins+news.FromOrigins
 	if news.Reads.Slow() > 0 {
 		h.SlowRead = at
 	}
@@ -57,6 +64,15 @@ func (w *Watcher) count(h *host, report originapi.Report, at time.Time) {
 	}
 }
 
+// onOwnClock converts a time from the host's clock to the origin's. It goes by the promptest of the latest reports, since any one of
+// them may have lain in the socket of a paused origin.
+func (h *host) onOwnClock(t time.Time) time.Time {
+	if t.IsZero() || len(h.lags) == 0 {
+		return t
+	}
+	return t.Add(slices.Min(h.lags))
+}
+
 // backdate moves an event back to the age that a report gives it. Every report does so, since an earlier one may have lain in the
 // socket of a paused origin.
 func backdate(event *time.Time, at time.Time, age time.Duration) {
@@ -69,11 +85,11 @@ func backdate(event *time.Time, at time.Time, age time.Duration) {
 func (w *Watcher) updateVMs(h *host, report originapi.Report, at time.Time) (busy []*VM) {
 	reported, detached := report.VMs, report.Detached
 	newVM := func(vm originapi.VM) *VM {
-		began := vm.Since()
-		if began.After(at) || began.Before(h.Reported.Add(-stormGap)) { // it came between two reports, so its host's clock is wrong
+		began := h.onOwnClock(vm.Since())
+		if began.IsZero() || began.After(at) {
 			began = at
 		}
-		return &VM{Host: h.Addr, Hostname: report.Hostname, Rack: h.Rack, began: began.UnixNano()}
+		return &VM{Host: h.Addr, Hostname: report.Hostname, Site: h.Site, Rack: h.Rack, began: began.UnixNano()}
 	}
 	gone := map[vmKey]*VM{}
 	maps.Copy(gone, h.vms)
@@ -89,6 +105,9 @@ func (w *Watcher) updateVMs(h *host, report originapi.Report, at time.Time) (bus
 		}
 		if vm.update(now) || !known || now.Booting {
 			busy = append(busy, vm)
+		}
+		if now.Booting { // Every report so far may have been late.
+			vm.began = min(vm.began, at.Add(-report.Age(now.Since())).UnixNano())
 		}
 		h.vms[key] = vm
 		delete(gone, key)

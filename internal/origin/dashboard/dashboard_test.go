@@ -139,7 +139,7 @@ func TestImagesKeepTheirDetachedBootsAndTheirOwnBytes(t *testing.T) {
 func TestEndedVMsAreBounded(t *testing.T) {
 	watching(t, 1, func(f *fixture) {
 		f.publish("rc")
-		for range 12 {
+		for range maxEnded/1000 + 2 {
 			var vms []originapi.VM
 			for i := range 1000 {
 				vms = append(vms, originapi.VM{Name: fmt.Sprint("vm", i), Image: "rc", Attached: time.Now(), Boot: time.Second})
@@ -147,6 +147,7 @@ func TestEndedVMsAreBounded(t *testing.T) {
 			f.report(0, originapi.Report{VMs: vms})
 		}
 		f.expect("boots", f.view().Images[0].Boots, maxEnded+1000)
+		f.expect("partial", f.view().Images[0].Latest().Partial, true)
 	})
 }
 

@@ -17,7 +17,6 @@ import (
 // FleetHost is one line of `swarmboot hosts`. For a host that is not up, it has what the host last reported.
 type FleetHost struct {
 	Host
-	Site       string            `json:"site"`
 	Up         bool              `json:"up"` // it is checked in
 	Version    string            `json:"version"`
 	Key        string            `json:"key"`
@@ -39,7 +38,7 @@ func (w *Watcher) Fleet() Fleet {
 	fleet := make(Fleet, 0, len(view.Hosts))
 	for _, seen := range view.Hosts {
 		if h := w.hosts[seen.Addr]; h != nil {
-			listed := FleetHost{Host: seen, Site: h.Site, Up: !h.Down, Version: h.Report.Version, Key: h.Report.KeyStanding.Name,
+			listed := FleetHost{Host: seen, Up: !h.Down, Version: h.Report.Version, Key: h.Report.KeyStanding.Name,
 				KeyExpires: h.Report.KeyStanding.Expires, Ephemeral: h.Report.Ephemeral, FreeBytes: h.Report.FreeBytes}
 			if listed.Up && h.Drain == "" {
 				listed.Share = h.Report.Share

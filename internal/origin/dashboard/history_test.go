@@ -29,7 +29,7 @@ func TestStormsAreToldApartWhateverTheHostsClocks(t *testing.T) {
 		for _, storm := range []string{"first", "second"} {
 			for host, skew := range []time.Duration{0, time.Hour, -time.Hour} {
 				vm := originapi.VM{Name: fmt.Sprint(storm, host), Image: "rc", Attached: time.Now().Add(skew), Boot: time.Duration(1+host) * time.Second}
-				f.report(host, originapi.Report{VMs: []originapi.VM{vm}})
+				f.report(host, originapi.Report{Dated: vm.Attached, VMs: []originapi.VM{vm}})
 			}
 			time.Sleep(time.Minute)
 		}
@@ -185,7 +185,7 @@ func TestTheFirstReleasesMemosAreRead(t *testing.T) {
 		f.watcher.Recall(memos)
 		f.watcher.Expect("a:1", false)
 		f.watcher.Expect("b:1", false)
-		f.expect("hosts", f.view().Hosts, "[{a:1  r1 missing not checked in for 0s 0} {b:1  r2 drained  0}]")
+		f.expect("hosts", f.view().Hosts, "[{a:1   r1 missing not checked in for 0s 0} {b:1   r2 drained  0}]")
 	})
 }
 

@@ -58,8 +58,8 @@ func (h *Health) shelve(listings []catalog.Listing) {
 	}
 }
 
-// sumImages takes listings with the oldest first, and VMs with the slowest boot first.
-func sumImages(listings []catalog.Listing, vms []*VM, warmth map[string]Warmth) []Image {
+// sumImages takes listings with the oldest first, and VMs with the slowest boot first. Boots that ended before wholeSince may be missing.
+func sumImages(listings []catalog.Listing, vms []*VM, warmth map[string]Warmth, wholeSince time.Time) []Image {
 	type meaning struct {
 		name   string
 		digest piece.Name
@@ -79,7 +79,12 @@ func sumImages(listings []catalog.Listing, vms []*VM, warmth map[string]Warmth) 
 				image.LastAttached = vm.Since()
 			}
 		}
-		image.Tally, image.Storms = tally(vms), storms(vms)
+		image.Tally = tally(vms)
+		if l.Published.Before(wholeSince) {
+			image.Partial, image.Storms = true, storms(vms, wholeSince)
+		} else {
+			image.Release, image.Storms = releaseOf(l.Published, l.Publishing, vms), storms(vms, time.Time{})
+		}
 		images = append(images, image)
 	}
 	return images

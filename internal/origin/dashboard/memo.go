@@ -50,7 +50,7 @@ func (w *Watcher) Memos() []Memo {
 	memos := make([]Memo, 0, len(w.hosts))
 	for _, addr := range slices.Sorted(maps.Keys(w.hosts)) {
 		h := w.hosts[addr]
-		memo := Memo{Member: grid.Member{Addr: addr, Rack: h.Rack, Drain: h.Drain}, Hostname: h.Report.Hostname, Started: h.Report.Started,
+		memo := Memo{Member: grid.Member{Addr: addr, Site: h.Site, Rack: h.Rack, Drain: h.Drain}, Hostname: h.Report.Hostname, Started: h.Report.Started,
 			Incidents: h.Incidents, VMs: troubled[addr], DisksAsOf: h.disksAsOf, StatedDrains: h.statedDrains}
 		if h.Down {
 			memo.DownSince = h.Since
@@ -132,6 +132,9 @@ func (w *Watcher) add(addr string) *host {
 	}
 	h := &host{Host: roster.Host{Member: memo.Member, Since: since}, Incidents: memo.Incidents, vms: map[vmKey]*VM{}, detached: map[vmKey]*VM{}}
 	h.Addr, h.Down, h.Report.Hostname, h.Report.Started, h.Report.VMs = addr, true, memo.Hostname, memo.Started, memo.Disks
+	if recalled {
+		h.unheardSince = since
+	}
 	h.disksAsOf, h.statedDrains = memo.DisksAsOf, memo.StatedDrains
 	for _, saved := range memo.VMs {
 		vm := new(saved.VM)

@@ -48,12 +48,12 @@ func (v *View) find(text string, vms []*VM) {
 		}
 	}
 	for _, h := range v.Hosts {
-		if keep(s.rate(string(h.State), h.Addr, h.Name, h.Rack)) {
+		if keep(s.rate(string(h.State), h.Addr, h.Name, h.Site, h.Rack)) {
 			v.FoundHosts = append(v.FoundHosts, h)
 		}
 	}
 	for _, vm := range vms {
-		if keep(s.rate(vm.State(), vm.Name, vm.Image, vm.Tag, vm.Host, vm.Hostname, vm.Rack)) {
+		if keep(s.rate(vm.State(), vm.Name, vm.Image, vm.Tag, vm.Host, vm.Hostname, vm.Site, vm.Rack)) {
 			v.Found = append(v.Found, *vm)
 		}
 	}

@@ -25,6 +25,7 @@ type Tally struct {
 	Booting      int           `json:"booting"`
 	Booted       int           `json:"booted"`
 	CutShort     int           `json:"cut_short"`
+	HeldUp       int           `json:"held_up"` // their attaches took over 2 s
 	MedianBoot   time.Duration `json:"median_boot_ns"`
 	Reads        int64         `json:"reads"`
 	SlowReads    int64         `json:"slow_reads"`
@@ -33,6 +34,8 @@ type Tally struct {
 	FromPeers    int64         `json:"from_peers"`
 	FromOrigins  int64         `json:"from_origins"`
 	Slowest      []VM          `json:"slowest"` // at most maxSlowest
+	// Partial means that the origin may have forgotten some of the VMs, so the slowest boot may have been slower.
+	Partial bool `json:"partial,omitempty"`
 }
 
 // tally takes VMs with the slowest boot first.
@@ -53,6 +56,9 @@ func tally(vms []*VM) Tally {
 		case vm.Boot > 0:
 			t.Booted++
 		}
+		if vm.heldUp() {
+			t.HeldUp++
+		}
 		t.Reads += vm.Reads
 		t.SlowReads += vm.SlowReads
 		t.FailedReads += vm.FailedReads
@@ -67,31 +73,45 @@ func tally(vms []*VM) Tally {
 }
 
 // storms takes an image's VMs with the slowest boot first, and returns the latest storm first. VMs that never read make no storm.
-func storms(vms []*VM) []Storm {
-	type span struct{ from, to int64 }
-	spans := make([]span, len(vms))
-	for i, vm := range vms {
-		spans[i] = span{vm.began, vm.began + int64(vm.Boot+stormGap)}
-	}
-	slices.SortFunc(spans, func(a, b span) int { return cmp.Compare(a.from, b.from) })
-	var starts []int64
-	var end int64
-	for i, s := range spans {
-		if i == 0 || s.from > end {
-			starts, end = append(starts, s.from), s.to
-		}
-		end = max(end, s.to)
-	}
-	members := make([][]*VM, len(starts))
-	for _, vm := range vms {
-		next, _ := slices.BinarySearch(starts, vm.began+1)
-		members[next-1] = append(members[next-1], vm)
-	}
+// Boots that ended before wholeSince may be missing.
+func storms(vms []*VM, wholeSince time.Time) []Storm {
 	all := []Storm{}
-	for i, vms := range slices.Backward(members) {
-		if vms[0].Boot > 0 && len(all) < maxStorms {
-			all = append(all, Storm{time.Unix(0, starts[i]), tally(vms)})
+	for _, run := range slices.Backward(runsOf(vms, stormGap)) {
+		if run.vms[0].Boot > 0 && len(all) < maxStorms {
+			storm := Storm{run.began, tally(run.vms)}
+			storm.Partial = run.began.Before(wholeSince.Add(stormGap))
+			all = append(all, storm)
 		}
 	}
 	return all
+}
+
+// run is some VMs whose boots follow each other with no gap.
+type run struct {
+	began time.Time
+	vms   []*VM
+}
+
+// runsOf parts VMs wherever none was booting for so long. It returns the earliest run first, and keeps the VMs' order in each.
+func runsOf(vms []*VM, gap time.Duration) []run {
+	type span struct{ from, to int64 }
+	spans := make([]span, len(vms))
+	for i, vm := range vms {
+		spans[i] = span{vm.began, vm.began + int64(vm.Boot+gap)}
+	}
+	slices.SortFunc(spans, func(a, b span) int { return cmp.Compare(a.from, b.from) })
+	var starts []int64
+	var runs []run
+	var end int64
+	for i, s := range spans {
+		if i == 0 || s.from > end {
+			starts, runs, end = append(starts, s.from), append(runs, run{began: time.Unix(0, s.from)}), s.to
+		}
+		end = max(end, s.to)
+	}
+	for _, vm := range vms {
+		next, _ := slices.BinarySearch(starts, vm.began+1)
+		runs[next-1].vms = append(runs[next-1].vms, vm)
+	}
+	return runs
 }

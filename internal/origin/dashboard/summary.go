@@ -32,23 +32,22 @@ func (w *Watcher) View(query originapi.WatchQuery) View {
 		return View{Counts: v.Counts, Served: v.Served, Health: v.Health}
 	}
 	slices.SortFunc(v.Disks, byHost)
-	slices.SortFunc(v.Hosts, func(a, b Host) int { return cmp.Or(naturally(a.Rack, b.Rack), naturally(a.Addr, b.Addr)) })
+	slices.SortFunc(v.Hosts, func(a, b Host) int {
+		return cmp.Or(naturally(a.Site, b.Site), naturally(a.Rack, b.Rack), naturally(a.Addr, b.Addr))
+	})
 	slices.SortFunc(vms, func(a, b *VM) int {
 		if a.Boot != b.Boot {
 			return cmp.Compare(b.Boot, a.Boot)
 		}
 		return cmp.Or(strings.Compare(a.Name, b.Name), strings.Compare(a.Host, b.Host))
 	})
-	v.Images = sumImages(listings, vms, warmth)
+	v.Images = sumImages(listings, vms, warmth, v.wholeSince)
 	v.setOrigins(append([]Origin{v.Origin(w.source.Addr())}, w.source.Others()...))
 	var stranded []VM // listed after the others, so that a dead rack buries nothing
 	var ended []*VM
 	for _, vm := range vms {
-		if vm.inProgress() {
-			v.Counts.Booting++
-			if len(v.Booting) < maxListed {
-				v.Booting = append(v.Booting, *vm)
-			}
+		if vm.inProgress() && len(v.Booting) < maxListed {
+			v.Booting = append(v.Booting, *vm)
 		}
 		switch {
 		case vm.Ended:
@@ -80,36 +79,27 @@ func (w *Watcher) snapshot(query originapi.WatchQuery, key keys.Trust) (View, []
 	w.look()
 	// JSON shows lists as lists even when they are empty.
 	v := View{Taken: time.Now(), Started: w.started, Total: w.total, Samples: append([]Sample{}, w.samples...),
-		Hosts: make([]Host, 0, len(w.hosts)), Booting: []VM{}, Failing: []VM{}, Named: []VM{}}
+		Hosts: make([]Host, 0, len(w.hosts)), Booting: []VM{}, Failing: []VM{}, Named: []VM{}, wholeSince: w.wholeSince()}
 	if query.Disks {
 		v.Disks, v.DiskLists = w.disks(query.Image), w.diskLists()
 	}
-	suspectedBy, warmth, attached := map[string]int{}, map[string]Warmth{}, 0
+	suspectedBy, warmth, sites, attached, up := map[string]int{}, map[string]Warmth{}, siteSums{}, 0, 0
 	for _, h := range w.hosts {
 		attached += len(h.vms)
-		if h.Drain == grid.Drained {
-			v.Counts.Drained++
+		if !h.serves() {
 			continue
 		}
-		if h.Down {
-			v.Counts.Missing++
-			continue
-		}
-		v.Counts.Up++
-		v.Counts.VMs += len(h.vms)
-		for _, vm := range h.vms {
-			v.Counts.Waiting, v.Counts.WaitingFor = v.Counts.Waiting+vm.Waiting, max(v.Counts.WaitingFor, vm.WaitingFor)
-		}
+		up++
 		for _, suspect := range h.Report.Suspects {
 			suspectedBy[suspect]++
 		}
 		countWarmth(warmth, h.Report.Images)
 	}
 	// One witness is too few where there can be two: a host on a bad link suspects everyone.
-	witnesses := min(2, max(1, v.Counts.Up-1))
+	witnesses := min(2, max(1, up-1))
 	vms, copies := append(make([]*VM, 0, len(w.ended)+attached), w.ended...), make([]VM, 0, attached)
 	for _, h := range w.hosts {
-		out := Host{Addr: h.Addr, Name: h.Report.Hostname, Rack: h.Rack, VMs: len(h.vms)}
+		out := Host{Addr: h.Addr, Name: h.Report.Hostname, Site: h.Site, Rack: h.Rack, VMs: len(h.vms)}
 		out.State, out.Why = h.state(suspectedBy[h.Addr], witnesses, key)
 		for _, vm := range h.vms {
 			copies = append(copies, *vm)
@@ -120,15 +110,14 @@ func (w *Watcher) snapshot(query originapi.WatchQuery, key keys.Trust) (View, []
 			}
 		}
 		v.Hosts = append(v.Hosts, out)
-		switch out.State {
-		case Slow:
-			v.Counts.Slow++
-		case Faulty:
-			v.Counts.Faulty++
-		}
+		v.Counts.add(h, out.State)
+		sites.add(h, out.State)
 	}
+	v.Sites = sites.list()
 	return v, vms, warmth
 }
+
+func (h *host) serves() bool { return !h.Down && h.Drain != grid.Drained }
 
 // state is the most pressing thing about a host, and why if that is trouble.
 func (h *host) state(suspectedBy, witnesses int, originsKey keys.Trust) (State, string) {
@@ -161,7 +150,7 @@ func (h *host) state(suspectedBy, witnesses int, originsKey keys.Trust) (State, 
 	case suspectedBy >= witnesses:
 		return Slow, fmt.Sprintf("suspected by %d of its neighbours", suspectedBy)
 	case time.Since(h.SlowRead) < health.Memory:
-		return Slow, fmt.Sprintf("a read took over 2 s, %v ago", ago(h.SlowRead))
+		return Slow, fmt.Sprintf("a read took over 2 s, %v ago%s", ago(h.SlowRead), h.culprit())
 	case h.Drain == grid.Draining:
 		return Draining, ""
 	default:

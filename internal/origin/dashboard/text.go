@@ -41,6 +41,13 @@ func (f Farm) WriteText(w io.Writer) {
 			fmt.Fprintf(table, "%s\t-\t-\t-\t-\t-\t-\tno answer\n", o.Addr)
 		}
 	}
+	for i, s := range f.Sites {
+		if i == 0 {
+			fmt.Fprintln(table, "\nSITE\tUP\tSLOW\tFAULTY\tMISSING\tVMS\tBOOTING\tFROM PEERS\tFROM ORIGINS")
+		}
+		fmt.Fprintf(table, "%s\t%d\t%d\t%d\t%d\t%d\t%d\t%s\t%s\n", plain(cmp.Or(s.Name, "-")), s.Up, s.Slow, s.Faulty, s.Missing, s.VMs, s.Booting,
+			Size(s.FromPeers), Size(s.FromOrigins))
+	}
 	for i, h := range f.Troubled() {
 		if i == 0 {
 			fmt.Fprintln(table, "\nHOST\tRACK\tSTATE\tWHY")
@@ -72,6 +79,12 @@ func (image Image) writeText(w io.Writer, hosts int) {
 		fmt.Fprintf(w, "; tagged %s", plain(strings.Join(image.Tags, ", ")))
 	}
 	fmt.Fprintln(w)
+	if release := image.Release; release != nil {
+		fmt.Fprintf(w, "  whole wait %s: %s\n", release.Length(), release.Parts())
+		for _, site := range release.Sites {
+			fmt.Fprintf(w, "    at site %s %s: %s; median %s\n", plain(cmp.Or(site.Site, "-")), site.Length(), site.progress(), Span(site.MedianBoot))
+		}
+	}
 	if len(image.Storms) > 1 {
 		fmt.Fprintf(w, "  latest storm, %s\n", image.Storms[0].summary())
 	}
@@ -95,6 +108,12 @@ func (t Tally) progress() string {
 	text := fmt.Sprintf("%d started, %d booting, %d done", t.Guests, t.Booting, t.Booted)
 	if t.CutShort > 0 {
 		text += fmt.Sprintf(", %d cut short", t.CutShort)
+	}
+	if t.HeldUp > 0 {
+		text += fmt.Sprintf(", %d held up in attach", t.HeldUp)
+	}
+	if t.Partial {
+		text += " (only those that the origin remembers)"
 	}
 	return text
 }
@@ -121,7 +140,8 @@ func (vm VM) WriteText(w io.Writer) {
 	fmt.Fprintf(w, "  boot    %s, %s\n", vm.BootTime(), vm.State())
 	fmt.Fprintf(w, "  reads   %d: median %s, p99 %s, worst %s; %d over 2 s, %d failed\n",
 		vm.Reads, Span(vm.ReadP50), Span(vm.ReadP99), Span(vm.ReadMax), vm.SlowReads, vm.FailedReads)
-	fmt.Fprintf(w, "  waited  %s for peers, %s for origins, %s for the local disk\n", Span(vm.WaitPeer), Span(vm.WaitOrigin), Span(vm.WaitDisk))
+	fmt.Fprintf(w, "  waited  %s for peers, %s for origins, %s for the local disk, %s for its node, %s in attach\n",
+		Span(vm.WaitPeer), Span(vm.WaitOrigin), Span(vm.WaitDisk), Span(vm.waitForNode()), Span(vm.WaitAttach))
 	if trouble := vm.Trouble(); trouble != "" {
 		fmt.Fprintf(w, "  trouble %s\n", plain(trouble))
 	}
@@ -139,6 +159,14 @@ func Failures(reads, writes int64) string {
 	return strings.Join(parts, " and ")
 }
 
+// atLeast marks a figure that is only a lower bound.
+func atLeast(bound bool, figure string) string {
+	if bound {
+		return "≥ " + figure
+	}
+	return figure
+}
+
 // Size spells a number of bytes.
 func Size(bytes int64) string { return humanize.Bytes(uint64(max(bytes, 0))) }
 
@@ -154,6 +182,8 @@ func Clock(t time.Time) string {
 // Span spells a duration to two or three figures.
 func Span(d time.Duration) string {
 	switch {
+	case d >= 1000*time.Second:
+		return d.Round(time.Second).String()
 	case d >= time.Second:
 		return fmt.Sprintf("%.1f s", d.Seconds())
 	case d >= 10*time.Millisecond || d == 0:

@@ -21,7 +21,8 @@ type View struct {
 	Origins     []Origin            `json:"origins"`
 	Counts      Counts              `json:"counts"`
 	Total       Sample              `json:"total"`
-	Hosts       []Host              `json:"hosts"`           // by rack, then address
+	Sites       []Site              `json:"sites,omitempty"` // if any host names its site
+	Hosts       []Host              `json:"hosts"`           // by site, rack and address
 	Images      []Image             `json:"images"`          // the newest first
 	Booting     []VM                `json:"booting"`         // the longest first, at most maxListed
 	Failing     []VM                `json:"failing"`         // those that are stuck or refused, have had I/O errors, or lost their node in a boot, even if they have lately ended
@@ -32,6 +33,8 @@ type View struct {
 	Disks       Disks               `json:"disks,omitzero"`       // if the query asked for them
 	DiskLists   map[string]DiskList `json:"disk_lists,omitempty"` // likewise, by host
 	Samples     []Sample            `json:"samples"`              // one each Period, oldest first
+
+	wholeSince time.Time // see Watcher.wholeSince
 }
 
 // Counts sizes the farm. A host is Up, Missing or Drained. One that is Up may be Slow or Faulty.
@@ -76,6 +79,7 @@ const (
 type Host struct {
 	Addr  string `json:"addr"`
 	Name  string `json:"hostname"`
+	Site  string `json:"site"`
 	Rack  string `json:"rack"`
 	State State  `json:"state"`
 	Why   string `json:"why,omitempty"` // set if and only if it is Missing, Faulty, OtherKey or Slow
@@ -96,6 +100,8 @@ type Image struct {
 	LastAttached time.Time     `json:"last_attached,omitzero"`
 	Tally
 	Storms []Storm `json:"storms"` // the latest first, at most maxStorms
+	// Release is nil until a guest has read, and once the origin may have forgotten the first boots.
+	Release *Release `json:"release,omitempty"`
 }
 
 // Troubled lists the hosts that are faulty, have another key, are slow or are missing, in that order, so that a dead rack buries nothing.

@@ -22,6 +22,7 @@ type VM struct {
 	originapi.VM
 	Host        string    `json:"host"`
 	Hostname    string    `json:"hostname,omitempty"`
+	Site        string    `json:"site,omitempty"`
 	Rack        string    `json:"rack,omitempty"`
 	HostMissing bool      `json:"host_missing,omitempty"`
 	Ended       bool      `json:"ended,omitempty"` // detached. If it is still Booting, that was cut short, and Boot is a lower bound
@@ -66,6 +67,7 @@ func (vm *VM) update(now originapi.VM) (read bool) {
 		now.FailedReads, now.FailedWrites = now.FailedReads+was.FailedReads, now.FailedWrites+was.FailedWrites
 		now.WaitPeer, now.WaitOrigin = now.WaitPeer+was.WaitPeer, now.WaitOrigin+was.WaitOrigin
 		now.WaitDisk, now.WaitNode = now.WaitDisk+was.WaitDisk, max(now.WaitNode, was.WaitNode)
+		now.WaitAttach, now.WaitPaused = max(now.WaitAttach, was.WaitAttach), now.WaitPaused+was.WaitPaused
 		now.Failure = cmp.Or(now.Failure, was.Failure)
 		forgotten := now.Boot < was.Boot && !now.Copy
 		vm.Interrupted = was.Booting && forgotten && now.Reads == was.Reads
@@ -78,6 +80,10 @@ func (vm *VM) update(now originapi.VM) (read bool) {
 }
 
 func (vm VM) inProgress() bool { return vm.Booting && !vm.Ended && !vm.HostMissing }
+
+func (vm *VM) bootEnd() time.Time { return time.Unix(0, vm.began).Add(vm.Boot) }
+
+func (vm *VM) heldUp() bool { return vm.WaitAttach > originapi.SlowRead }
 
 func (vm VM) stuck() bool { return vm.Stuck() && !vm.Ended && !vm.HostMissing }
 
@@ -154,23 +160,24 @@ func (vm VM) Trouble() string {
 			parts = append(parts, how)
 		}
 	}
+	if vm.heldUp() {
+		parts = append(parts, "held up for "+Span(vm.WaitAttach)+" in attach")
+	}
 	if vm.WaitNode > originapi.SlowRead {
 		parts = append(parts, fmt.Sprintf("stalled for %.0f s while its node was paused or down", vm.WaitNode.Seconds()))
 	}
 	return strings.Join(parts, "; ")
 }
 
-// WorstWait is the longest that the guest is known to have waited, in a read or for its node.
-func (vm VM) WorstWait() time.Duration { return max(vm.ReadMax, vm.WaitingFor, vm.WaitNode) }
+// WorstWait is the longest that the guest is known to have waited, in its attach, in a read or for its node.
+func (vm VM) WorstWait() time.Duration {
+	return max(vm.WaitAttach, vm.ReadMax, vm.WaitingFor, vm.WaitNode)
+}
 
 // BootTime spells the boot's length, which is a lower bound unless the boot was seen to finish.
 func (vm VM) BootTime() string {
-	switch {
-	case vm.Boot == 0:
+	if vm.Boot == 0 {
 		return "-"
-	case vm.Booting || vm.Interrupted:
-		return "≥ " + Span(vm.Boot)
-	default:
-		return Span(vm.Boot)
 	}
+	return atLeast(vm.Booting || vm.Interrupted, Span(vm.Boot))
 }

@@ -17,8 +17,9 @@ import (
 const (
 	// Period is the time that one Sample covers.
 	Period     = time.Second
+	maxLags    = 8
 	maxSamples = 300
-	maxEnded   = 10_000 // VMs remembered after they have gone
+	maxEnded   = 20_000 // VMs remembered after they have gone: more than the largest farm's storm
 	// MissingLife is how long a host is listed after it has gone.
 	MissingLife = 24 * time.Hour
 )
@@ -38,13 +39,14 @@ type Watcher struct {
 	source  Source
 	started time.Time
 
-	mu       sync.Mutex
-	hosts    map[string]*host
-	recalled map[string]Memo // of the hosts that are not listed yet
-	ended    []*VM           // oldest first
-	total    Sample          // since started
-	sampled  Sample          // total, as it was at the end of the last sample
-	samples  []Sample        // oldest first
+	mu        sync.Mutex
+	hosts     map[string]*host
+	recalled  map[string]Memo // of the hosts that are not listed yet
+	ended     []*VM           // oldest first
+	forgotten time.Time       // see noteForgotten
+	total     Sample          // since started
+	sampled   Sample          // total, as it was at the end of the last sample
+	samples   []Sample        // oldest first
 }
 
 type host struct {
@@ -52,9 +54,12 @@ type host struct {
 	listed       bool            // in the roster at the last look
 	statedDrains map[string]bool // see FollowDrains; replaced, never changed
 	Incidents
-	disksAsOf time.Time // the first report with its present disks
-	vms       map[vmKey]*VM
-	detached  map[vmKey]*VM // those in its last report, all ended
+	fromPeers, fromOrigins int64           // its part of the watcher's total
+	lags                   []time.Duration // by which the origin's clock was ahead of the dates of its latest reports
+	unheardSince           time.Time       // if it is known from a memo: when it went down, or else the origin's start
+	disksAsOf              time.Time       // the first report with its present disks
+	vms                    map[vmKey]*VM
+	detached               map[vmKey]*VM // those in its last report, all ended
 }
 
 // vmKey tells apart VMs that had one name, and the guests that had one disk.
@@ -147,6 +152,9 @@ func (w *Watcher) drop(h *host) {
 func (w *Watcher) end(vms map[vmKey]*VM) {
 	for _, vm := range vms {
 		vm.Ended, vm.EndedAt = true, cmp.Or(vm.EndedAt, time.Now())
+		if len(w.ended) == maxEnded {
+			w.noteForgotten(w.ended[0].bootEnd())
+		}
 		w.ended = appendBounded(w.ended, vm, maxEnded)
 	}
 }

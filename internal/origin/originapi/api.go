@@ -175,6 +175,8 @@ type Report struct {
 	Dated    time.Time `json:"dated,omitzero"`
 	// Told is what the host had last sent to this origin before the present check-in.
 	Told *Totals `json:"told,omitempty"`
+	// ToldDetached is just after the end of the last VM that this origin had heard of by then, and that Detached leaves out.
+	ToldDetached time.Time `json:"told_detached,omitzero"`
 }
 
 // Age is how long before the report one of its times was, or 0 if that is not set.
@@ -219,6 +221,10 @@ type VM struct {
 	WaitDisk    time.Duration `json:"wait_disk_ns"`
 	// WaitNode is the longest for which its node was paused or down.
 	WaitNode time.Duration `json:"wait_node_ns,omitempty"`
+	// WaitPaused is the time for which its node was paused while it had a read in progress. The first three waits leave that out.
+	WaitPaused time.Duration `json:"wait_paused_ns,omitempty"`
+	// WaitAttach runs from Attached, when its job asked for the disk, until the disk was ready.
+	WaitAttach time.Duration `json:"wait_attach_ns,omitempty"`
 	// Waiting counts the reads in progress, and WaitingFor is the age of the oldest.
 	Waiting      int           `json:"waiting,omitempty"`
 	WaitingFor   time.Duration `json:"waiting_ns,omitempty"`

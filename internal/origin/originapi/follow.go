@@ -123,6 +123,9 @@ func (f *following) follow(ctx context.Context, origin string) {
 	})
 	returning := false
 	for {
+		if f.Receipts != nil {
+			told.detached = f.Receipts.HeardBy(origin)
+		}
 		err := f.checkIn(ctx, origin, returning, told, func() {
 			heard()
 			returning = true

@@ -17,11 +17,12 @@ type Receipts interface {
 
 // receipts knows which counts and detached VMs one origin has heard of. It counts periods, since no time passes for a paused host's check-in.
 type receipts struct {
-	heard   time.Time       // of all that were withdrawn before it
-	onHeard func(time.Time) // may be nil
-	periods []time.Time     // when the check-in's latest ones began
-	sent    Totals          // in the latest report
-	before  Totals          // sent, when the check-in began
+	heard    time.Time       // of all that were withdrawn before it
+	onHeard  func(time.Time) // may be nil
+	periods  []time.Time     // when the check-in's latest ones began
+	detached time.Time       // see Report.ToldDetached
+	sent     Totals          // in the latest report
+	before   Totals          // sent, when the check-in began
 }
 
 // checkedIn begins a check-in, which vouches for nothing that was sent on the last.
@@ -40,7 +41,7 @@ func (r *receipts) tick() {
 
 // unheard leaves out of a report what the origin need not hear again, and says where its counts are new.
 func (r *receipts) unheard(report Report) Report {
-	report.Told = new(r.before)
+	report.Told, report.ToldDetached = new(r.before), r.detached
 	if first := slices.IndexFunc(report.Detached, func(vm VM) bool { return !vm.Withdrawn.Before(r.heard) }); first >= 0 {
 		report.Detached = report.Detached[first:]
 	} else {

@@ -14,7 +14,9 @@ const (
 	beatPeriod = 200 * time.Millisecond
 	// longestGap between two beats is no pause. Any stop that makes a read late is longer.
 	longestGap = 2 * time.Second
-	maxPauses  = 64
+	// ShortestStop is the least gap between two beats that Stopped counts.
+	ShortestStop = 2*beatPeriod + beatPeriod/2
+	maxPauses    = 64
 )
 
 // Pause is a time in which the process did not run, to within a beat.
@@ -32,6 +34,7 @@ type Pauses struct {
 	mu     sync.Mutex
 	beaten time.Time
 	latest []Pause // the oldest first
+	stops  []Pause // likewise, with those that are too short to report
 }
 
 // Run keeps watch until ctx ends.
@@ -44,9 +47,13 @@ func (p *Pauses) Run(ctx context.Context) {
 // beat comes before every answer, since after a pause any goroutine may be the first to run. It needs p.mu.
 func (p *Pauses) beat() {
 	now := time.Now()
-	if !p.beaten.IsZero() && now.Sub(p.beaten) > longestGap {
-		p.latest = append(p.latest[max(0, len(p.latest)+1-maxPauses):], Pause{p.beaten.Add(beatPeriod / 2), now})
+	note := func(list []Pause, least time.Duration) []Pause {
+		if p.beaten.IsZero() || now.Sub(p.beaten) <= least {
+			return list
+		}
+		return append(list[max(0, len(list)+1-maxPauses):], Pause{p.beaten.Add(beatPeriod / 2), now})
 	}
+	p.latest, p.stops = note(p.latest, longestGap), note(p.stops, ShortestStop)
 	p.beaten = now
 }
 
@@ -65,6 +72,17 @@ func (p *Pauses) Last() Pause {
 func (p *Pauses) Between(from, to time.Time) (sum time.Duration) {
 	for _, length := range p.lengths(from, to) {
 		sum += length
+	}
+	return sum
+}
+
+// Stopped returns how much of the time between two moments the process did not run.
+func (p *Pauses) Stopped(from, to time.Time) (sum time.Duration) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.beat()
+	for _, stop := range p.stops {
+		sum += max(0, min(stop.Length(), to.Sub(from), stop.To.Sub(from), to.Sub(stop.From)))
 	}
 	return sum
 }

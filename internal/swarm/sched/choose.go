@@ -31,6 +31,7 @@ func (s *Scheduler) hopeful(f *fetch) bool {
 // review does what time has made due for one fetch.
 func (s *Scheduler) review(f *fetch) {
 	s.dismissReaders(f)
+	s.noteOriginsLate(f)
 	if f.retryAt != 0 && s.now >= f.retryAt {
 		f.retryAt, f.tried = 0, f.tried[:0]
 	}

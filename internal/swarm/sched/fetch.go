@@ -42,6 +42,8 @@ type fetch struct {
 	rounds     int
 	sweep      sweep
 
+	originsLateAt time.Duration // see noteOriginsLate
+
 	// The usual fetch needs no memory but its own.
 	room struct {
 		route   [4]string
@@ -134,7 +136,7 @@ func (s *Scheduler) arrived(p *peer, m *wire.Message) {
 		s.budget.charge(s.now) // somebody was asked in vain
 		return
 	}
-	forOrigin, atOrigin := m.Origin, m.Origin
+	forOrigin, atOrigin := s.heldByOrigins(f, m.Origin), m.Origin
 	if i := f.askOf(p); i >= 0 {
 		if p.origin {
 			forOrigin, atOrigin = math.MaxInt64, s.now-f.asks[i].at // for a reader, all of any wait

@@ -101,6 +101,8 @@ type Scheduler struct {
 	subscribers []Client
 	holders     recent.Map[[2]uint32] // by piece key: the numbers of two peers that advertised it
 	counts      Counts
+
+	originsLateAt time.Duration // when they last kept any demand waiting
 }
 
 // Counts are the bytes of the pieces that have arrived.

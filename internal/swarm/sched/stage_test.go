@@ -263,5 +263,9 @@ type read struct {
 	name piece.Name
 }
 
-func (r read) Deliver([]byte, time.Duration) { r.note(r.name, "deliver") }
-func (r read) Fail()                         { r.note(r.name, "fail") }
+func (r read) Deliver(_ []byte, forOrigin time.Duration) {
+	r.note(r.name, "deliver")
+	r.note(r.name, "blame the origins for %d ms", min(forOrigin, r.now-r.start).Milliseconds())
+}
+
+func (r read) Fail() { r.note(r.name, "fail") }

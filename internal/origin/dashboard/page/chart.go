@@ -82,18 +82,3 @@ func brief(count int64) string {
 	}
 	return humanize.SIWithDigits(float64(count), 1, "")
 }
-
-// wait is one source's part of a VM's waiting.
-type wait struct {
-	Source  string
-	Time    time.Duration
-	Percent int
-}
-
-func waits(vm dashboard.VM) []wait {
-	all := max(1, vm.WaitPeer+vm.WaitOrigin+vm.WaitDisk)
-	part := func(source string, d time.Duration) wait {
-		return wait{source, d, int(100 * d.Seconds() / all.Seconds())}
-	}
-	return []wait{part("peers", vm.WaitPeer), part("origins", vm.WaitOrigin), part("disk", vm.WaitDisk)}
-}

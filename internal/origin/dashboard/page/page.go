@@ -25,7 +25,7 @@ var files embed.FS
 // layout is parsed at first use, since every command pays for work done at start-up.
 var layout = sync.OnceValue(func() *template.Template {
 	return template.Must(template.New("page.html").Funcs(template.FuncMap{
-		"size": dashboard.Size, "span": dashboard.Span, "count": humanize.Comma, "waits": waits, "ago": humanize.Time, "failures": dashboard.Failures,
+		"size": dashboard.Size, "span": dashboard.Span, "count": humanize.Comma, "ago": humanize.Time, "failures": dashboard.Failures,
 		"clock": dashboard.Clock, "marks": marks,
 	}).ParseFS(files, "page.html"))
 })
@@ -42,8 +42,8 @@ type content struct {
 }
 
 type rack struct {
-	Name  string
-	Hosts []dashboard.Host
+	Site, Name string
+	Hosts      []dashboard.Host
 }
 
 // Handler serves the page and its files. ?q=TEXT adds the VMs, hosts and images that match, and ?all does not shorten those lists.
@@ -108,11 +108,11 @@ func marks(hosts []dashboard.Host) template.HTML {
 	return template.HTML(out.String())
 }
 
-// racks groups hosts that are sorted by rack.
+// racks groups hosts that are sorted by site and rack.
 func racks(hosts []dashboard.Host) (racks []rack) {
 	for _, h := range hosts {
-		if len(racks) == 0 || racks[len(racks)-1].Name != h.Rack {
-			racks = append(racks, rack{Name: h.Rack})
+		if len(racks) == 0 || racks[len(racks)-1].Name != h.Rack || racks[len(racks)-1].Site != h.Site {
+			racks = append(racks, rack{Site: h.Site, Name: h.Rack})
 		}
 		last := &racks[len(racks)-1]
 		last.Hosts = append(last.Hosts, h)
