@@ -31,3 +31,13 @@ The locked round reads the records and tombstones, then the log, and then lists 
 
 **The moment is one origin's.** With a witness, a change can be made before this origin has saved it, so a backup may lack a change that had just returned. The test allows that only there.
 
+## Numbers
+
+`bench/backup.sh`, on 8 cores and one virtual disk that other work was using. The store is dropped from the page cache before each copy, though the machine's host may still cache it. `cp` is followed by a sync, and checks nothing.
+
+| Store, seconds in each run | `cp -a` | `backup` | With `--reuse`, after a release |
+|---|---|---|---|
+| 17 MiB, of which 1 is that release | 0.030, 0.042, 0.027 | 0.167, 0.129, 0.054 | 0.031, 0.029, 0.028 |
+| 885 MiB, of which 35 | 0.91, 0.77, 0.82 | 1.20, 1.40, 1.26 | 0.17, 0.20, 0.19 |
+
+So a full backup is about half as slow again as `cp`, since it reads back and hashes what it wrote. No larger store was timed, for lack of scratch space.

@@ -48,6 +48,7 @@ stay open. `revoke` names the hosts that have not confirmed instead.
 |---|---|
 | 20 to 24 real nodes, idle | 109, 110, 56, 55, 109 |
 | 100 to 104 real nodes, of which 8 copy a disk without pause | 427, 322, 273, 468, 391 |
+| 5,000 stand-ins of `bench/fleet`, which have no links, with no witness, and a label that nobody uses | 2,060, 1,110, 1,390 |
 
 The busy hosts reported 25,972 reads, of which none failed or took over 2 s.
 

@@ -9,6 +9,7 @@ import (
 	"flag"
 	"fmt"
 	"log"
+	"log/slog"
 	"os"
 	"runtime/debug"
 	"strings"
@@ -34,6 +35,8 @@ var (
 
 func main() {
 	flag.Parse()
+	// Every stand-in would log each revocation.
+	slog.SetLogLoggerLevel(slog.LevelWarn)
 	debug.SetGCPercent(400) // the stand-ins share the origins' cores, which real hosts do not
 	run()
 	if failures.Load() > 0 {
