@@ -90,7 +90,7 @@ func spareThreads() int { return goruntime.Unseen() - int(threads.Load()) }
 func MayWaitUnseen() bool { return spareThreads() > 0 }
 
 // mostFree allows no more workers than connections, which have two sources each. It needs p.mu.
-func (p *pool) mostFree() int { return max(1, min(spareThreads()/shards, len(p.sources)/2)) }
+func (p *pool) mostFree() int { return max(1, min(spareThreads(), len(p.sources)/2)) }
 
 // hire needs p.mu.
 func (p *pool) hire() {

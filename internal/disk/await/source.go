@@ -11,22 +11,19 @@ import (
 // Source is a descriptor whose events go to the pool's workers. Each Arm allows one call of its handler,
 // so a handler owns the descriptor until it arms it again.
 type Source struct {
-	pool      *pool
-	fd, shard int
-	id        int32 // unlike fd, it is not soon reused, so a late event finds nobody
-	handle    func(w *Worker, events uint32)
-	armed     atomic.Bool // orders what precedes Arm before the handler, which Go's memory model would not infer from epoll
-	handling  sync.WaitGroup
+	pool     *pool
+	fd       int
+	id       int32 // unlike fd, it is not soon reused, so a late event finds nobody
+	handle   func(w *Worker, events uint32)
+	armed    atomic.Bool // orders what precedes Arm before the handler, which Go's memory model would not infer from epoll
+	handling sync.WaitGroup
 }
 
 // shared holds the pool while there are sources.
 var shared struct {
 	sync.Mutex
-	pools  [16]*pool
-	joined int
+	pool *pool
 }
-
-var shards = max(1, len(os.Getenv("SB_POOLS")))
 
 // NewSource takes a descriptor over, even if it fails. Nothing is reported before the first Arm.
 func NewSource(fd int, handle func(w *Worker, events uint32)) (*Source, error) {
@@ -45,13 +42,11 @@ func NewSource(fd int, handle func(w *Worker, events uint32)) (*Source, error) {
 func (s *Source) join() (err error) {
 	shared.Lock()
 	defer shared.Unlock()
-	s.shard = shared.joined / 2 % shards
-	shared.joined++
-	if shared.pools[s.shard] == nil {
-		shared.pools[s.shard], err = newPool()
+	if shared.pool == nil {
+		shared.pool, err = newPool()
 	}
 	if err == nil {
-		shared.pools[s.shard].add(s)
+		shared.pool.add(s)
 	}
 	return err
 }
@@ -71,7 +66,7 @@ func (s *Source) Close() {
 	shared.Lock()
 	last := s.pool.remove(s)
 	if last {
-		shared.pools[s.shard] = nil
+		shared.pool = nil
 	}
 	shared.Unlock()
 	s.handling.Wait()

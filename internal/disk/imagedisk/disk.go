@@ -4,7 +4,6 @@ package imagedisk
 import (
 	"context"
 	"fmt"
-	"os"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
@@ -167,14 +166,6 @@ func (d *Disk) ReadAt(ctx context.Context, p []byte, off int64) error {
 	return r.fetchAll(ctx, missing)
 }
 
-var inLine = os.Getenv("SB_INLINE")
-
-//go:noinline
-func growStack(i int) byte {
-	var frame [6 << 10]byte
-	return frame[i]
-}
-
 // read is one call of ReadAt.
 type read struct {
 	*Disk
@@ -192,18 +183,8 @@ func (r read) fetchAll(ctx context.Context, missing []index.Entry) error {
 	}
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(maxFetches)
-	for i, e := range missing {
-		if inLine == "all" && r.decoded.Cached(e.Ref.Name) || inLine == "last" && i == len(missing)-1 {
-			if loan, ok := r.tryDecode(e); ok && r.fill(e, loan) == nil {
-				continue
-			}
-		}
-		group.Go(func() error {
-			if inLine != "" {
-				growStack(0)
-			}
-			return r.fetch(ctx, e)
-		})
+	for _, e := range missing {
+		group.Go(func() error { return r.fetch(ctx, e) })
 	}
 	return group.Wait()
 }

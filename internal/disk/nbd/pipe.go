@@ -1,18 +1,16 @@
 package nbd
 
 import (
-	"os"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
 
 const (
-	pipeSize   = 512 << 10 // within the 1 MiB that Linux allows a pipe without privilege
-	headerRoom = 32 << 10  // for over a thousand replies
+	pipeSize    = 512 << 10 // within the 1 MiB that Linux allows a pipe without privilege
+	worthPiping = 32 << 10  // a shorter reply is copied faster than it is piped
+	headerRoom  = 32 << 10  // for over a thousand replies
 )
-
-var worthPiping = map[string]uint32{"": 32 << 10, "8": 8 << 10, "0": 0, "never": 1 << 30}[os.Getenv("SB_PIPE")]
 
 // pipe passes pages to a socket by reference, so that only the client copies them.
 // It is opened at its first use, and is empty between calls.

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"io"
 	"net"
-	"sync"
 	"syscall"
 	"time"
 	"unsafe"
@@ -35,12 +34,8 @@ type socket struct {
 	maybeWritable chan struct{}
 }
 
-var pairing sync.Mutex
-
 // newSocket duplicates peer, which the caller must close and not use again.
 func newSocket(peer net.Conn) (_ *socket, err error) {
-	pairing.Lock()
-	defer pairing.Unlock()
 	s := &socket{readable: make(chan struct{}, 1), maybeWritable: make(chan struct{}, 1)}
 	s.fd, s.input, err = newSource(peer, s.onInput)
 	if err == nil {

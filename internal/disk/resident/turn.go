@@ -22,9 +22,6 @@ func newTurns() *turns {
 	return &turns{reading: make(chan struct{}, count), decoding: make(chan struct{}, count)}
 }
 
-// Cached reports whether the cache has a piece.
-func (s *Set) Cached(name piece.Name) bool { return s.config.Has != nil && s.config.Has(name) }
-
 // InTurn calls decode, for a few callers at a time, if the cache has the piece.
 // Hundreds of reads would otherwise each hold a piece's stored bytes while they wait for a processor.
 func (s *Set) InTurn(name piece.Name, decode func()) {

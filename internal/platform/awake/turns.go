@@ -1,7 +1,6 @@
 package awake
 
 import (
-	"os"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -19,7 +18,7 @@ const turn = 100 * time.Microsecond
 // is left is the cost of switching: a third more time with 25 nodes on a core.
 func FitTurns(starved bool) {
 	length := turn
-	if starved || os.Getenv("SB_TURN") == "0" {
+	if starved {
 		length = 0 // the kernel's own
 	}
 	// A new thread inherits the setting from its maker, so this is done once a listing shows no thread that is new.

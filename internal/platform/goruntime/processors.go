@@ -3,7 +3,6 @@ package goruntime
 import (
 	"os"
 	"runtime"
-	"strconv"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -25,9 +24,6 @@ func init() { share(runtime.GOMAXPROCS(0), 0) }
 
 func share(threads, disks int) {
 	unseen.Store(int32(threads / 2))
-	if n, err := strconv.Atoi(os.Getenv("SB_W")); err == nil {
-		unseen.Store(int32(n))
-	}
 	if 2*disks > threads {
 		dedicated.Store(0)
 	} else {
