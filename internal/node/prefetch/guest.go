@@ -29,12 +29,12 @@ type Guest struct {
 	// It comes before Image.bulkMu, and both before the locks of the swarm and of whatever Config calls.
 	mu      sync.Mutex
 	closed  bool
-	seen    map[int64]struct{} // offsets of pieces read; emptied when it reaches MaxBootPieces
-	offsets []int64            // the first MaxBootPieces of them, in order
-	refs    []piece.Ref        // the pieces at offsets
-	pieces  int                // how many offsets there would be, had none been forgotten
-	paid    int                // how many pieces Trails has been asked to pay for
-	read    int64              // stored bytes of the pieces read
+	seen    pieceSet    // those read; emptied when it reaches MaxBootPieces
+	offsets []int64     // the first MaxBootPieces of them, in order
+	refs    []piece.Ref // the pieces at offsets
+	pieces  int         // how many offsets there would be, had none been forgotten
+	paid    int         // how many pieces Trails has been asked to pay for
+	read    int64       // stored bytes of the pieces read
 	lastNew time.Time
 	steer   steering // its guide is nil until the plan arrives
 	track   tracking
@@ -46,7 +46,7 @@ type Guest struct {
 // Guest starts following a new guest.
 func (m *Image) Guest() *Guest {
 	now := time.Now()
-	g := &Guest{image: m, tag: tags.Add(1) | piece.Guess, id: rand.Uint64(), attached: now, seen: map[int64]struct{}{}, lastNew: now}
+	g := &Guest{image: m, tag: tags.Add(1) | piece.Guess, id: rand.Uint64(), attached: now, lastNew: now}
 	raise(m.inUse)
 	raise(m.attached)
 	return g
@@ -63,7 +63,7 @@ func (g *Guest) Touched(e index.Entry) {
 func (g *Guest) touch(e index.Entry) (outgrown bool) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	if _, again := g.seen[e.Offset]; again || g.closed {
+	if g.seen.has(e.Offset) || g.closed {
 		return false
 	}
 	g.record(e)
@@ -77,7 +77,7 @@ func (g *Guest) touch(e index.Entry) (outgrown bool) {
 			g.image.Decode(batch, piece.Soon)
 		}
 	}
-	if len(g.seen) <= g.paid {
+	if g.seen.count <= g.paid {
 		return false
 	}
 	g.paid += trailStep
@@ -89,7 +89,7 @@ func (g *Guest) forget() {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	if !g.closed {
-		g.seen, g.offsets, g.refs, g.paid = map[int64]struct{}{}, nil, nil, 0
+		g.seen, g.offsets, g.refs, g.paid = pieceSet{}, nil, nil, 0
 	}
 }
 
@@ -114,10 +114,10 @@ func (g *Guest) guess(batch []piece.Ref, u piece.Urgency) {
 }
 
 func (g *Guest) record(e index.Entry) {
-	if len(g.seen) == profile.MaxBootPieces {
-		clear(g.seen)
+	if g.seen.count == profile.MaxBootPieces {
+		g.seen = pieceSet{}
 	}
-	g.seen[e.Offset] = struct{}{}
+	g.seen.add(e.Offset)
 	if g.pieces < profile.MaxBootPieces {
 		if len(g.offsets) == g.pieces {
 			g.offsets, g.refs = append(g.offsets, e.Offset), append(g.refs, e.Ref)
@@ -128,7 +128,7 @@ func (g *Guest) record(e index.Entry) {
 	g.lastNew = time.Now()
 	if m := g.image; m.OnRead != nil {
 		starved := g.lastNew.Sub(g.attached) < bootTime && m.Starved()
-		if starved || len(g.seen)%busyBatch == 0 {
+		if starved || g.seen.count%busyBatch == 0 {
 			m.OnRead(busyBatch, starved)
 		}
 	}
@@ -215,6 +215,6 @@ func (g *Guest) Close() {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	g.image.Decode(g.refs, piece.Bulk)
-	g.closed, g.seen, g.refs = true, nil, nil
+	g.closed, g.seen, g.refs = true, pieceSet{}, nil
 	g.image.Swarm.Forget(g.tag)
 }

@@ -145,8 +145,8 @@ func TestReadingAWholeLargeImageTakesBoundedMemory(t *testing.T) {
 		if grown, most := liveHeap()-before, int64(profile.MaxBootPieces/trailStep*stepCost); grown > most {
 			f.Errorf("the guest takes %d bytes, and pays for %d", grown, most)
 		}
-		if _, err := g.Boot().MarshalBinary(); err != nil || len(g.seen) > profile.MaxBootPieces || len(g.ahead.streams) > maxStreams {
-			f.Errorf("%d pieces, %d streams: %v", len(g.seen), len(g.ahead.streams), err)
+		if _, err := g.Boot().MarshalBinary(); err != nil || g.seen.count > profile.MaxBootPieces || len(g.ahead.streams) > maxStreams {
+			f.Errorf("%d pieces, %d streams: %v", g.seen.count, len(g.ahead.streams), err)
 		}
 	})
 }
