@@ -61,7 +61,7 @@ func (c *connection) trySend(parts [][]byte, lasting bool) int {
 		c.vector = append(c.vector, vectorOf(part))
 	}
 	defer clear(c.vector)
-	if length := c.current.length; lasting && length > worthPiping && length <= pipeSize && len(c.output) <= headerRoom && c.pipe.ready() {
+	if onlyHeader := len(c.output) <= device.Headroom; onlyHeader && lasting && c.current.length <= pipeSize && c.pipe.ready() {
 		if header := c.pipe.keep(c.output); header != nil {
 			c.vector[0] = vectorOf(header)
 			return c.pipe.send(c.socket.fd, c.vector)

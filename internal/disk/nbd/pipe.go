@@ -7,9 +7,8 @@ import (
 )
 
 const (
-	pipeSize    = 512 << 10 // within the 1 MiB that Linux allows a pipe without privilege
-	worthPiping = 32 << 10  // a shorter reply is copied faster than it is piped
-	headerRoom  = 32 << 10  // for over a thousand replies
+	pipeSize   = 512 << 10 // within the 1 MiB that Linux allows a pipe without privilege
+	headerRoom = 32 << 10  // for over a thousand replies
 )
 
 // pipe passes pages to a socket by reference, so that only the client copies them.
