@@ -2,8 +2,10 @@
 package imagedisk
 
 import (
+	"cmp"
 	"context"
 	"fmt"
+	"slices"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
@@ -60,6 +62,7 @@ func (d *Disk) outside(off, length int64) error {
 // lending is Lend's working space.
 type lending struct {
 	entries []index.Entry
+	names   []piece.Name
 	loans   []resident.Loan
 	parts   [][]byte
 }
@@ -78,16 +81,12 @@ func (d *Disk) Lend(off, length int64, use func(parts [][]byte, lasting bool)) (
 	l := lendings.Get().(*lending)
 	defer l.end()
 	l.entries, ok = d.index.TryLookup(l.entries, off, length)
-	if !ok {
+	if !ok || !l.borrow(d.decoded) {
 		return false
 	}
 	at, end, lasting := off, off+length, true
-	for _, e := range l.entries {
-		loan, ok := d.decoded.Borrow(e.Ref.Name)
-		if !ok {
-			return false
-		}
-		l.loans = append(l.loans, loan)
+	for i, e := range l.entries {
+		loan := l.loans[i]
 		if len(loan.Plain) != int(e.Length) {
 			return false // ReadAt says why
 		}
@@ -105,6 +104,20 @@ func (d *Disk) Lend(off, length int64, use func(parts [][]byte, lasting bool)) (
 	for _, e := range l.entries { // the guest has its answer, and need not wait for this
 		d.touched(e)
 	}
+	return true
+}
+
+// borrow takes a loan for every entry or for none, so that no byte counts as read unless the guest gets it.
+func (l *lending) borrow(decoded *resident.Set) bool {
+	l.names = l.names[:0]
+	for i := range l.entries {
+		l.names = append(l.names, l.entries[i].Ref.Name)
+	}
+	l.loans = slices.Grow(l.loans, len(l.names))
+	if len(l.names) > 0 && !decoded.BorrowAll(l.loans[:len(l.names)], l.names) {
+		return false
+	}
+	l.loans = l.loans[:len(l.names)]
 	return true
 }
 
@@ -181,12 +194,22 @@ func (r read) fetchAll(ctx context.Context, missing []index.Entry) error {
 	case 1:
 		return r.fetch(ctx, missing[0])
 	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
 	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(maxFetches)
-	for _, e := range missing {
+	group.SetLimit(maxFetches - 1)
+	last := len(missing) - 1
+	for _, e := range missing[:last] {
 		group.Go(func() error { return r.fetch(ctx, e) })
 	}
-	return group.Wait()
+	// The caller takes a piece too, since a new goroutine costs a wake-up and must grow its stack for the decoder.
+	err := r.fetch(ctx, missing[last])
+	if err != nil && ctx.Err() == nil {
+		cancel()
+		_ = group.Wait() // The others fail only because this one did.
+		return err
+	}
+	return cmp.Or(group.Wait(), err)
 }
 
 func (r read) fetch(ctx context.Context, e index.Entry) error {

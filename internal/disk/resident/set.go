@@ -167,23 +167,48 @@ func (s *Set) Holds(name piece.Name) bool {
 
 // Borrow lends a piece to a guest, if the set has it.
 func (s *Set) Borrow(name piece.Name) (Loan, bool) {
+	var one [1]Loan
+	if !s.BorrowAll(one[:], []piece.Name{name}) {
+		return Loan{}, false
+	}
+	return one[0], true
+}
+
+// BorrowAll fills loans with one for each name. If the set lacks any of the pieces, it lends none.
+func (s *Set) BorrowAll(loans []Loan, names []piece.Name) bool {
+	var few [8]*entry
+	entries, lasting := s.pinAll(few[:0], names)
+	sound := len(entries) == len(names)
+	for i, e := range entries {
+		loans[i], sound = Loan{Plain: e.plain, Lasting: lasting, shelf: e.shelf}, sound && e.awaitDecoding()
+	}
+	if !sound {
+		for _, loan := range loans[:len(entries)] {
+			loan.Return()
+		}
+	}
+	return sound
+}
+
+// pinAll appends the entries of all the names, or returns none.
+func (s *Set) pinAll(entries []*entry, names []piece.Name) (_ []*entry, lasting bool) {
 	now := s.now()
 	s.mu.Lock()
+	defer s.mu.Unlock()
 	s.lastRead = now
-	e := s.use(name, now)
-	if e == nil {
-		s.mu.Unlock()
-		return Loan{}, false
+	for _, name := range names {
+		e := s.use(name, now)
+		if e == nil {
+			return nil, false
+		}
+		entries = append(entries, e)
 	}
-	e.shelf.pins.Add(1)
-	loan := Loan{Plain: e.plain, Lasting: !s.crowded(now), shelf: e.shelf}
-	e.shelf.givenAway = e.shelf.givenAway || loan.Lasting
-	s.mu.Unlock()
-	if !e.awaitDecoding() {
-		loan.Return()
-		return Loan{}, false
+	lasting = !s.crowded(now)
+	for _, e := range entries {
+		e.shelf.pins.Add(1)
+		e.shelf.givenAway = e.shelf.givenAway || lasting
 	}
-	return loan, true
+	return entries, lasting
 }
 
 func (e *entry) awaitDecoding() (sound bool) {

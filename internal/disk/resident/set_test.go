@@ -330,3 +330,21 @@ func TestAStarvedHostDecodesOnlyWhatGuestsRead(t *testing.T) {
 		}
 	})
 }
+
+func TestBorrowAllLendsEveryPieceOrNone(t *testing.T) {
+	withRig(t, 2, 3, func(r *rig) {
+		names, loans := []piece.Name{r.refs[0].Name, r.refs[1].Name, r.refs[2].Name}, make([]Loan, 3)
+		r.read(r.refs[:2])
+		if r.BorrowAll(loans, names) || r.arena.shelves[0].pins.Load() != 0 {
+			t.Fatal("pieces were lent although one is missing")
+		}
+		r.read(r.refs[2:])
+		if !r.BorrowAll(loans, names) {
+			t.Fatal("nothing was lent")
+		}
+		for i, loan := range loans {
+			r.check(r.refs[i], loan)
+			loan.Return()
+		}
+	})
+}
