@@ -73,6 +73,33 @@ These trials were a few lines each, with two runs, so only the large differences
 Doing without the page cache hides two traps. The kernel then sends no `fsync` for an `O_DSYNC` write, so the server must use FUA. And not every kernel
 keeps such a handle coherent with a cached one, so all handles that are open together share the first one's mode.
 
+### One loop in place of threads
+
+The daemon did win by sleeping less. go-fuse gives each request a thread, which sleeps once for the kernel and once for the node. Now one thread polls
+`/dev/fuse` and a second NBD connection, and moves up to eight requests of up to 128 KiB with one system call to the node. Anything larger, and whatever a break
+cuts off, goes through go-fuse's `ProtocolServer` and the old path, so waiting and repeating are still written once. The price is mounting by ourselves, since go-fuse
+hides the descriptor. The larger `GOMAXPROCS` and the blocking client have gone.
+
+`bench/file.sh` on 8 quiet cores, three runs in turn. These are the median seconds, and the range:
+
+| | NBD | `qemu-storage-daemon` | Threads | One loop |
+|---|---|---|---|---|
+| 10,000 reads of 4 KiB, one at a time | 0.28 (0.27 to 0.31) | 0.56 (0.54 to 0.56) | 0.54 (0.49 to 0.63) | 0.49 (0.47 to 0.49) |
+| 30,000 reads of 4 KiB, 16 at a time | 0.27 (0.23 to 0.27) | 0.61 (0.52 to 0.80) | 0.70 (0.60 to 0.73) | 0.25 (0.24 to 0.28) |
+| The same with Linux's AIO | 0.25 (0.24 to 0.27) | 0.48 (0.46 to 0.51) | 0.59 (0.53 to 0.69) | 0.23 (0.19 to 0.23) |
+| 8,000 reads of 64 KiB, 16 at a time | 0.14 (0.11 to 0.16) | 0.54 (0.50 to 0.60) | 0.27 (0.25 to 0.30) | 0.15 (0.15 to 0.18) |
+| 512 reads of 1 MiB, 4 at a time | 0.13 (0.13 to 0.19) | 0.50 (0.45 to 0.62) | 0.16 (0.15 to 0.17) | 0.16 (0.15 to 0.17) |
+| 20,000 reads of 4 KiB in order, through the page cache | 0.56 (0.51 to 0.58) | 0.30 (0.29 to 0.30) | 0.32 (0.32 to 0.34) | 0.31 (0.30 to 0.35) |
+| 10,000 writes of 4 KiB, one at a time | 0.33 (0.28 to 0.34) | 0.62 (0.59 to 0.67) | 0.71 (0.66 to 0.82) | 0.59 (0.55 to 0.71) |
+| 20,000 writes of 4 KiB, 16 at a time | 0.34 (0.31 to 0.35) | 1.11 (1.10 to 1.20) | 0.48 (0.42 to 0.58) | 0.34 (0.33 to 0.42) |
+| 4,000 writes of 64 KiB, 16 at a time | 0.24 (0.22 to 0.27) | 0.51 (0.46 to 0.72) | 0.24 (0.23 to 0.47) | 0.28 (0.26 to 0.53) |
+| 200 writes of 1 MiB, 4 at a time | 0.21 (0.18 to 0.21) | 0.25 (0.20 to 0.48) | 0.18 (0.17 to 0.31) | 0.17 (0.16 to 0.46) |
+
+With a queue, the file is now about as fast as NBD. It ties with the daemon through the page cache, where the kernel answers nearly every read, and single small writes
+are within the noise. Writes of 64 KiB lost about a sixth against threads.
+
+Polling for 50 µs before each sleep (7846da45) took single small reads to 0.41 s (0.39 to 0.48), and gained nothing else. It keeps a processor busy, so it was taken out.
+
 ## The libvirt hook
 
 It is a command, since a script would have to parse XML with `sed`. It never uses `--fresh`, which would delete a kept disk, and it puts `libvirt-`
@@ -81,10 +108,12 @@ under its mounted file systems. The hook refuses the restore.
 
 ## What was tried
 
-The tests use QEMU, `qemu-img`, `qemu-io` and a loop device, and call the hook as libvirt does. These were run once, outside the tests:
+The tests use QEMU, `qemu-img`, `qemu-io`, `debugfs`, a loop device and libvirt 9.0, and the history check has a scene on files. These were run once, outside the tests:
 
-- libvirt 9.0 defined a domain, started and destroyed it twice on two disks, and refused to restore it after `managedsave`.
+- libvirt refused to restore a domain after `managedsave`.
+- `virt-install --import` booted a Debian guest from a file, and Packer 1.6 built an image with `{file}` as its `disk_image`.
 - fio verified its writes through libaio with `O_DIRECT`, through `pwrite` and through `mmap`, with a kill of the node 0.35 s into each run.
 - ext4 on a loop device passed `e2fsck`, and its file was there after the server was killed and the `attach` repeated.
 
-Mounting without root, Firecracker, virt-install and Packer have not been tried, and the history check does not use the file.
+Firecracker has not been tried. Without root, `--socket-owner` could fail only at the mount, after `--fresh` had deleted the old disk, so its two conditions are now checked first.
+`fusermount3` also refuses a user who has no name. The tests without root give their own mount namespace a `/dev/fuse` with udev's usual mode.

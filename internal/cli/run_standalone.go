@@ -18,8 +18,8 @@ import (
 	"swarmboot/internal/platform/goruntime"
 )
 
-// standaloneMemory is the most that a standalone run takes. One guest rereads little, and this much holds a VM with the most disks.
-const standaloneMemory memory.Budget = 256 << 20
+// standaloneMemory is the most that a standalone run takes. With 256 MiB a boot took a quarter longer: see journal/standalone.md.
+const standaloneMemory memory.Budget = 1 << 30
 
 type standaloneFlags struct {
 	Standalone bool        `help:"Do without a node: read the image straight from the origins, with the origins and the key that export would use. A reader's key will do."`
