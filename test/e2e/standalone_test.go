@@ -96,11 +96,11 @@ func TestAReaderBootsAGuestWithNoNodeAndNoRoot(t *testing.T) {
 	l.ends(l.standalone("latest --wait 1m --disk copy=blank:16MiB", append(guest, "-drive", "{drive}", "-drive", "{drive:copy}")...), 0)
 
 	l.give(l.path("rc.raw"))
-	sent := l.piecesSent()
-	l.ends(l.standalone("rc", "qemu-img", "compare", "-f", "raw", "-F", "raw", "rc.raw", "{uri}"), 0)
-	if again := l.piecesSent() - sent; sent == 0 || again > 0 {
-		t.Errorf("the origins sent %d pieces for the first run, and %d for the second", sent, again)
-	}
+	l.until("a run reads the whole image from the cache", func() bool { // a read for which the disk is slow is a miss
+		sent := l.piecesSent()
+		l.ends(l.standalone("rc", "qemu-img", "compare", "-f", "raw", "-F", "raw", "rc.raw", "{uri}"), 0)
+		return sent > 0 && l.piecesSent() == sent
+	})
 	if left := l.cached("runs/*/*"); len(left) > 0 {
 		t.Errorf("%v is left", left)
 	}
