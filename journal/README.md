@@ -133,6 +133,8 @@ To understand the design, read [routing](routing.md), [piece-format](piece-forma
 |---|---|---|
 | [monitoring](monitoring.md) | Metrics are written without a library, and the origin renders the live page. | Yes. |
 | [honest-figures](honest-figures.md) | Figures count what has not finished, and a boot ends at a lull. | Yes. [live-page](live-page.md) adds that a job's end ends its boot. |
+| [origins-away](origins-away.md) | Hosts save the names and tags that origins announce, and boot from those in an outage. | Yes. |
+| [blame](blame.md) | A wait counts against the attach, the node, the origins, the peers or the disk, and a storm that is known in part says so. | Yes. |
 | [live-page](live-page.md) | An image's boots are shown storm by storm, and trouble outlasts a restart. | Yes. |
 
 ## Code, tests and measurements
