@@ -3,10 +3,12 @@ package page
 import (
 	"flag"
 	"fmt"
+	"maps"
 	"net/http"
 	"net/http/httptest"
 	"path/filepath"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -88,8 +90,26 @@ func awaitCount(page browsertest.Page, selector string, want int) {
 	page.Await(fmt.Sprintf("document.querySelectorAll(%q).length == %d", selector, want))
 }
 
+// renderOnce answers each address as it did the first time. Under the race detector, a long list can take longer than the page waits.
+func renderOnce(handler http.Handler) http.HandlerFunc {
+	var replies sync.Map
+	return func(w http.ResponseWriter, r *http.Request) {
+		render, _ := replies.LoadOrStore(r.URL.String(), sync.OnceValue(func() *httptest.ResponseRecorder {
+			reply := httptest.NewRecorder()
+			handler.ServeHTTP(reply, r)
+			return reply
+		}))
+		reply := render.(func() *httptest.ResponseRecorder)()
+		maps.Copy(w.Header(), reply.Header())
+		w.WriteHeader(reply.Code)
+		_, _ = w.Write(reply.Body.Bytes()) // the page may have given up
+	}
+}
+
 func TestAThousandHostsInABrowser(t *testing.T) {
-	page := open(t, largeFarm().View, "/")
+	server := httptest.NewServer(renderOnce(Handler(largeFarm().View)))
+	t.Cleanup(server.Close)
+	page := browsertest.Open(t, server.URL)
 	for selector, want := range map[string]int{".rack": 50, ".rack i": 1000, ".rack .missing": 20, ".rack .slow": 5, ".rack .faulty": 1,
 		"#troubled tbody": 26, "#failing tbody": 15, "#origins tbody": 2, "#images .tag": 2, "#booting tbody": 10} {
 		awaitCount(page, selector, want)
