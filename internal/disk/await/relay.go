@@ -32,7 +32,11 @@ func NewRelay(input int) (*Relay, error) {
 		_ = unix.Close(epoll)
 		return nil, err
 	}
-	return &Relay{input: input, epoll: epoll, file: os.NewFile(uintptr(epoll), "relay")}, nil
+	file := os.NewFile(uintptr(epoll), "relay")
+	if err := file.SetReadDeadline(time.Time{}); err != nil { // Go's poller refused the file, so Watch could not wait.
+		return nil, errors.Join(err, file.Close())
+	}
+	return &Relay{input: input, epoll: epoll, file: file}, nil
 }
 
 // StepAway is for the reader. It must not touch the reader's state again, unless ComeBack says that it may.

@@ -21,7 +21,7 @@ import (
 	"swarmboot/test/must"
 )
 
-// bothSockets runs a test with sockets that wait in Go's poller, and with ones that wait on a thread.
+// bothSockets runs a test with workers that Go's poller starts, and with ones that wait on their threads.
 func bothSockets(t *testing.T, test func(t *testing.T)) {
 	for name, procs := range map[string]int{"poller": 1, "thread": 8} {
 		t.Run(name, func(t *testing.T) {
