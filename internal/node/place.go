@@ -18,6 +18,7 @@ import (
 func (n *Node) startPlacer() {
 	n.calm = prefetch.NewCalm(func(to sched.Yield, busy bool) {
 		n.swarm.Yield(to)
+		n.gauge.Notice()
 		if to.Holds() {
 			n.placer.Yield()
 		}

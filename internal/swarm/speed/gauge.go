@@ -2,8 +2,9 @@
 //
 // A trial sends filler to a few hosts of the row at once, for a moment. It can only understate the link's speed: the
 // receivers may be slow, or other traffic may be in the way. So the estimate is the best of the last few trials, and a trial in which
-// processors were the limit counts only if it was fast even so. The first trial runs as soon as the host knows its row, and
-// later ones ever more seldom. The estimate is told to the farm only when it has changed much, since that may move shares.
+// processors were the limit counts only if it was fast even so. Trials run only just after the row has grown, as when the host
+// joins it, and just after a storm, so a quiet farm stays quiet.
+// The estimate is told to the farm only when it has changed much, since that may move shares.
 //
 // journal/measured-speed.md has the designs that lost.
 package speed
@@ -41,15 +42,15 @@ type Config struct {
 
 // Gauge keeps a host's estimate.
 type Gauge struct {
-	config Config
-	mbit   atomic.Int64
-	roster chan struct{} // holds a token if the roster has changed
-	recent []int         // the results of the latest rounds
+	config    Config
+	mbit      atomic.Int64
+	occasions occasions
+	recent    []int // the results of the latest rounds
 }
 
 // New returns a gauge that does nothing until Run.
 func New(config Config) *Gauge {
-	g := &Gauge{config: config, roster: make(chan struct{}, 1)}
+	g := &Gauge{config: config, occasions: occasions{changed: make(chan struct{}, 1)}}
 	if config.Known > 0 {
 		g.mbit.Store(int64(config.Known))
 		g.recent = []int{config.Known}
@@ -60,27 +61,30 @@ func New(config Config) *Gauge {
 // Mbit returns the estimate, or 0 if there is none.
 func (g *Gauge) Mbit() int { return int(g.mbit.Load()) }
 
-// RosterChanged wakes a gauge that waits for hosts to send to.
-func (g *Gauge) RosterChanged() {
-	select {
-	case g.roster <- struct{}{}:
-	default:
-	}
-}
+// Notice must follow each change of the roster, and of what Config.Busy reports.
+func (g *Gauge) Notice() { g.occasions.notice(len(g.config.View().Row()), g.config.Busy()) }
 
 // Run measures until ctx ends.
 func (g *Gauge) Run(ctx context.Context) {
-	for round, pause := 0, firstPause; g.awaitRow(ctx); round++ {
+	g.Notice()
+	var dueAt time.Time
+	for round, pause := 0, firstPause; ; {
+		wanted := func() bool { // in a row of under three hosts, speeds change no share
+			return len(chooseReceivers(g.config.View(), 0)) >= 2 && (g.inDoubt() || time.Now().After(dueAt))
+		}
+		if !g.occasions.await(ctx, wanted) {
+			return
+		}
 		// A host that joins in a storm must not keep a wrong share throughout it.
 		if !g.config.Busy() || round < remembered && g.inDoubt() {
 			g.note(max(g.trial(ctx, 2*round), g.trial(ctx, 2*round+1)))
+			dueAt = time.Now().Add(lastPause/2 + rand.N(lastPause))
 		}
 		// Hosts that started together must not all make their later trials together.
 		retry.Sleep(ctx, pause/2+rand.N(pause))
-		pause = min(2*pause, lastPause)
+		round, pause = round+1, min(2*pause, lastPause)
 		if !g.inDoubt() {
 			pause = firstPause
-			g.awaitDoubt(ctx, lastPause/2+rand.N(lastPause))
 		}
 	}
 }
@@ -88,29 +92,6 @@ func (g *Gauge) Run(ctx context.Context) {
 // inDoubt reports that there is no estimate, that it costs the host some of its share, or that the latest round speaks against it.
 func (g *Gauge) inDoubt() bool {
 	return g.Mbit() == 0 || g.config.View().Lags(g.Mbit()) || differ(g.Mbit(), g.recent[len(g.recent)-1])
-}
-
-func (g *Gauge) awaitDoubt(ctx context.Context, limit time.Duration) {
-	ctx, cancel := context.WithTimeout(ctx, limit)
-	defer cancel()
-	for !g.inDoubt() && ctx.Err() == nil {
-		g.awaitRoster(ctx)
-	}
-}
-
-func (g *Gauge) awaitRoster(ctx context.Context) {
-	select {
-	case <-g.roster:
-	case <-ctx.Done():
-	}
-}
-
-// awaitRow waits for two other hosts, and reports whether ctx is still live. In a smaller row, speeds change no share.
-func (g *Gauge) awaitRow(ctx context.Context) bool {
-	for ctx.Err() == nil && len(chooseReceivers(g.config.View(), 0)) < 2 {
-		g.awaitRoster(ctx)
-	}
-	return ctx.Err() == nil
 }
 
 func (g *Gauge) trial(ctx context.Context, number int) int {

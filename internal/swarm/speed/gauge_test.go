@@ -43,11 +43,20 @@ func newHost(t *testing.T, known int, link int64, view grid.View) *host {
 	return h
 }
 
-// round waits for the next trials, which find the given speed.
+// round has storms end until the next trials, which find the given speed.
 func (h *host) round(link int64) {
 	h.link.Store(link)
 	for before := h.trials.Load(); h.trials.Load() == before; synctest.Wait() {
+		h.storm()
 		time.Sleep(firstPause / 4)
+	}
+}
+
+// storm has one begin and end.
+func (h *host) storm() {
+	for _, busy := range []bool{true, false} {
+		h.busy.Store(busy)
+		h.Notice()
 	}
 }
 
@@ -59,7 +68,7 @@ func TestTheFirstEstimateComesAsSoonAsThereIsARowEvenInAStorm(t *testing.T) {
 		}
 		h.busy.Store(true)
 		h.view.Store(row(0, 0))
-		h.RosterChanged()
+		h.Notice()
 		synctest.Wait()
 		if h.Mbit() != 1000 {
 			t.Errorf("the estimate is %d", h.Mbit())
@@ -83,7 +92,10 @@ func TestTheEstimateIgnoresNoiseButFollowsALastingChange(t *testing.T) {
 			t.Fatalf("a slow link is taken for %d", h.Mbit())
 		}
 		h.link.Store(1000)
-		time.Sleep(5 * time.Second)
+		for range 5 {
+			h.storm()
+			time.Sleep(time.Second)
+		}
 		if h.Mbit() != 1000 {
 			t.Errorf("a mended link is taken for %d", h.Mbit())
 		}
@@ -102,6 +114,32 @@ func TestASlowHostMakesFewTrialsAndNoneInALaterStorm(t *testing.T) {
 			t.Errorf("it made %d trials in a calm hour, and %d in a busy one", before, after-before)
 		}
 	})
+}
+
+func TestTrialsRunOnlyJustAfterAJoinOrAStorm(t *testing.T) {
+	for _, link := range []int64{0, 100, 1000} {
+		synctest.Test(t, func(t *testing.T) {
+			h, before := newHost(t, 0, link, row(1000, 1000, 1000)), int64(0)
+			check := func(event string, wantTrials bool) {
+				time.Sleep(9 * time.Second)
+				soon := h.trials.Load()
+				time.Sleep(time.Hour)
+				if later := h.trials.Load(); (soon > before) != wantTrials || later != soon {
+					t.Errorf("at %d Mb/s it made %d trials just after %s, and %d later", link, soon-before, event, later-soon)
+				}
+				before = h.trials.Load()
+			}
+			check("its start", true)
+			h.storm()
+			check("a storm", true)
+			h.view.Store(row(1000, 1000, 1000, 0))
+			h.Notice()
+			check("a join", true)
+			h.view.Store(row(9000, 9000, 9000, 9000))
+			h.Notice()
+			check("others' trials", false)
+		})
+	}
 }
 
 func TestReceiversAreFastHostsInTurn(t *testing.T) {
