@@ -15,8 +15,8 @@ import (
 	"swarmboot/internal/origin/originapi"
 )
 
-// supplyBytes is how much is gathered for one write.
-const supplyBytes = 1 << 20
+// supplyBytes is how much is gathered for one write. Guests' pieces cannot overtake what has been written.
+const supplyBytes = 128 << 10
 
 // givePieces serves other origins' copiers, and `verify`. It leaves out what it has no good copy of.
 func (o *Origin) givePieces(w http.ResponseWriter, r *http.Request) error {
@@ -30,9 +30,10 @@ func (o *Origin) givePieces(w http.ResponseWriter, r *http.Request) error {
 			stream = originapi.AppendPiece(stream, name, stored)
 		}
 		if len(stream) >= supplyBytes || i == len(names)-1 {
-			if err := send(w, stream); err != nil {
-				return err // the stream is broken, so the caller sees no more of it
+			if err := send(w, stream); err != nil || i == len(names)-1 {
+				return err // if the stream is broken, the caller sees no more of it
 			}
+			yieldLink(r.Context(), o.pieceServer)
 			stream = stream[:0]
 		}
 	}

@@ -18,6 +18,11 @@ const (
 	yieldStep    = 500 * time.Microsecond
 	// servingTime is how long after a guest's request an origin counts as serving guests.
 	servingTime = 50 * time.Millisecond
+	// longestLinkYield leaves a copy half a megabyte a second on a link that guests keep full, so that its stream never stalls.
+	longestLinkYield = 250 * time.Millisecond
+	linkYieldStep    = 10 * time.Millisecond
+	// guestsWaitTime is how long after a guest's request its piece may still be waiting for the link.
+	guestsWaitTime = 2 * time.Second
 )
 
 // precedence puts guests' reads before the rereading of images. Placement does not come first, since jobs may be waiting for
@@ -41,6 +46,22 @@ func (p *precedence) yield(ctx context.Context, sinceGuestAsked func() time.Dura
 	for began := time.Now(); time.Since(began) < longestYield; {
 		contested := sinceGuestAsked() < servingTime && (p.diskReads.Load() > 0 || pressure.Contended())
 		if !contested || !retry.Sleep(ctx, yieldStep) {
+			return
+		}
+	}
+}
+
+// linkLoad is what the piece server knows of the origin's network link.
+type linkLoad interface {
+	SinceGuestAsked() time.Duration
+	Backlogged() bool
+}
+
+// yieldLink holds a copy to another origin back while guests' pieces wait for the network card. So the copy gets what they leave of the link.
+func yieldLink(ctx context.Context, link linkLoad) {
+	for began := time.Now(); time.Since(began) < longestLinkYield; {
+		contested := link.SinceGuestAsked() < guestsWaitTime && link.Backlogged()
+		if !contested || !retry.Sleep(ctx, linkYieldStep) {
 			return
 		}
 	}

@@ -101,6 +101,9 @@ func (s *Server) SinceGuestAsked() time.Duration {
 	return time.Since(s.guestAsked)
 }
 
+// Backlogged reports whether any piece is waiting for a network card.
+func (s *Server) Backlogged() bool { return s.links.Backlogged() }
+
 // store is the link.Store of an origin.
 type store struct{ *Server }
 

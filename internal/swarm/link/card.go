@@ -3,6 +3,7 @@ package link
 import (
 	"net"
 	"os"
+	"slices"
 	"strconv"
 	"strings"
 	"sync/atomic"
@@ -44,28 +45,62 @@ func (r *rivals) shared(card *networkCard, size int, now time.Duration) bool {
 	return now < r.sharedUntil
 }
 
-// networkCard is what the kernel says of one interface.
-type networkCard struct {
-	sent       func() int64 // the bytes of all programs, on the card itself if this is a VLAN of one
-	hasClasses func() bool  // may wait
-
-	askedAt          time.Duration
-	asking, withMany atomic.Bool
+// waits notices other traffic on a hidden card by how long the origin's own bytes wait there. Alone, they wait for about uplinkQueue.
+// A hidden card of under about 500 Mb/s needs longer for its pieces, so it passes for a shared one.
+type waits struct {
+	polledAt time.Duration // or when polling began
+	since    time.Duration
+	byteTime time.Duration // the waits of all bytes since then, added up
+	admitted int           // bytes since then
 }
 
-// divided reports that the card had several queues when the kernel was last asked. A piece that waits in one is not in the way of another.
-func (c *networkCard) divided(now time.Duration) bool {
-	if c == nil {
+// overlong takes the bytes that a poll finds at the card. At the end of a span, it judges their mean wait, which Little's law gives.
+func (w *waits) overlong(queued int, now time.Duration) bool {
+	w.byteTime += time.Duration(queued) * (now - w.polledAt)
+	w.polledAt = now
+	if now-w.since < stuckAfter {
 		return false
+	}
+	overlong := w.byteTime > time.Duration(w.admitted)*(uplinkQueue+uplinkPoll)
+	*w = waits{since: now, polledAt: now}
+	return overlong
+}
+
+// networkCard is what the kernel says of one interface.
+type networkCard struct {
+	sent      func() int64  // the bytes of all programs, on the card itself if this is a VLAN of one
+	queueKind func() string // may wait
+
+	askedAt time.Duration
+	asking  atomic.Bool
+	kind    atomic.Value // queueKind's latest answer
+}
+
+// kindsWithClasses sort traffic into queues that may each go at their own speed.
+var kindsWithClasses = []string{"cbq", "drr", "ets", "hfsc", "htb", "mqprio", "prio", "qfq", "taprio"}
+
+// divided reports that the card has several queues. A piece that waits in one is not in the way of another.
+func (c *networkCard) divided(now time.Duration) bool {
+	return slices.Contains(kindsWithClasses, c.latestKind(now))
+}
+
+// hidden reports that the interface has no queue, like a bridge or a container's. Pieces then wait at a card whose count cannot be read.
+func (c *networkCard) hidden(now time.Duration) bool { return c.latestKind(now) == noQueue }
+
+// latestKind asks the kernel again in the background, once in each cardSpan.
+func (c *networkCard) latestKind(now time.Duration) string {
+	if c == nil {
+		return ""
 	}
 	if (c.askedAt == 0 || now-c.askedAt >= cardSpan) && c.asking.CompareAndSwap(false, true) {
 		c.askedAt = now
 		go func() {
-			c.withMany.Store(c.hasClasses())
+			c.kind.Store(c.queueKind())
 			c.asking.Store(false)
 		}()
 	}
-	return c.withMany.Load()
+	kind, _ := c.kind.Load().(string)
+	return kind
 }
 
 // findCard takes an interface's index. It returns nil for the loopback, and if there is no such interface.
@@ -77,7 +112,13 @@ func findCard(index int) *networkCard {
 	if below, err := net.InterfaceByIndex(lowest(index)); err == nil {
 		card = below
 	}
-	return &networkCard{sent: func() int64 { return bytesSent(card.Name) }, hasClasses: func() bool { return hasClasses(index) }}
+	kind := func() string {
+		if own := queueKind(index); own != noQueue {
+			return own
+		}
+		return queueKind(card.Index)
+	}
+	return &networkCard{sent: func() int64 { return bytesSent(card.Name) }, queueKind: kind}
 }
 
 // bytesSent returns 0 if the kernel does not say.

@@ -62,12 +62,12 @@ func lowest(index int) int {
 	}
 }
 
-// hasClasses reports that an interface sorts its traffic into queues that may each go at their own speed.
-// It waits while the kernel reconfigures any interface.
-func hasClasses(index int) bool {
+const noQueue = "noqueue"
+
+// queueKind names an interface's root queue. It waits while the kernel reconfigures any interface.
+func queueKind(index int) string {
 	// Linux would answer RTM_GETQDISC by announcing the qdisc to every listener for changes. This attribute names it in private.
-	kind := strings.TrimRight(string(linkAttribute(index, unix.IFLA_QDISC)), "\x00")
-	return slices.Contains([]string{"cbq", "drr", "ets", "hfsc", "htb", "mqprio", "prio", "qfq", "taprio"}, kind)
+	return strings.TrimRight(string(linkAttribute(index, unix.IFLA_QDISC)), "\x00")
 }
 
 // linkAttribute returns one attribute of an interface, or nil.

@@ -5,6 +5,7 @@ import (
 	"net"
 	"os/exec"
 	"runtime"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -96,14 +97,14 @@ func TestARouteMayDependOnAConnectionsPorts(t *testing.T) {
 func TestTheKernelSaysWhetherACardHasClasses(t *testing.T) {
 	twoCards(t)
 	index := must.Get(net.InterfaceByName("fast")).Index
-	if hasClasses(index) {
-		t.Error("a card with no queue has classes")
+	if findCard(index).queueKind() != noQueue {
+		t.Error("a card with no queue has one")
 	}
 	for queue, want := range map[string]bool{"htb": true, "tbf rate 2mbit burst 16k latency 1s": false} {
 		if out, err := exec.Command("tc", strings.Fields("qdisc replace dev fast root "+queue)...).CombinedOutput(); err != nil {
 			t.Skipf("cannot make the queue: %v: %s", err, out)
 		}
-		if hasClasses(index) != want {
+		if slices.Contains(kindsWithClasses, findCard(index).queueKind()) != want {
 			t.Errorf("%s has classes: want %v", queue, want)
 		}
 	}
@@ -117,7 +118,7 @@ func TestAskingAboutACardAnnouncesNoChange(t *testing.T) {
 	monitor := must.Get(unix.Socket(unix.AF_NETLINK, unix.SOCK_RAW|unix.SOCK_NONBLOCK, unix.NETLINK_ROUTE))
 	defer unix.Close(monitor)
 	must.Pass(t, unix.Bind(monitor, &unix.SockaddrNetlink{Family: unix.AF_NETLINK, Groups: unix.RTMGRP_TC}))
-	if !findCard(must.Get(net.InterfaceByName("fast")).Index).hasClasses() {
+	if findCard(must.Get(net.InterfaceByName("fast")).Index).queueKind() != "htb" {
 		t.Error("htb has no classes")
 	}
 	// The kernel announces within the request.

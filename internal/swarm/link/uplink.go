@@ -42,6 +42,7 @@ type uplink struct {
 	fadeAt time.Duration
 
 	rivals rivals
+	waits  waits
 	shared bool // with other programs, or among several queues, so TCP shares the link out
 }
 
@@ -104,6 +105,7 @@ func (u *uplink) admits(s *sender, size int, now time.Duration) bool {
 	u.recent, u.fadeAt = u.recent*math.Exp(float64(u.fadeAt-now)/float64(rateMemory)), now
 	if len(u.held) == 0 && u.queued >= u.limit() {
 		u.measure(now)
+		u.waits.polledAt = now
 	}
 	switch {
 	case s.credit > 0:
@@ -121,6 +123,7 @@ func (u *uplink) admits(s *sender, size int, now time.Duration) bool {
 	}
 	s.batch, s.admittedAt = s.batch+size, now
 	u.recent += float64(size)
+	u.waits.admitted += size
 	u.shared = u.rivals.shared(u.card, size, now) || u.card.divided(now)
 	return true
 }
@@ -139,9 +142,16 @@ func (u *uplink) measure(now time.Duration) {
 	}
 }
 
+func (u *uplink) backlogged(now time.Duration) bool {
+	return len(u.held) > 0 || slices.ContainsFunc(u.senders, func(s *sender) bool { return s.measure(now) > 0 })
+}
+
 // poll gives turns until the limit is reached. If the card ran dry meanwhile, the limit was too low, and doubles.
 func (u *uplink) poll(now time.Duration) {
 	u.measure(now)
+	if u.card.hidden(now) && u.waits.overlong(u.queued, now) {
+		u.rivals.sharedUntil, u.shared = now+sharedTime, true
+	}
 	if u.queued == 0 && !u.shared {
 		u.recent = float64(2 * u.limit() * int(rateMemory/uplinkQueue))
 	}

@@ -15,12 +15,13 @@ const testPiece = 64 << 10
 // card is a network card in front of an uplink, which sends so many bytes between two polls.
 type card struct {
 	uplink
-	now     time.Duration
-	perPoll int
-	waiting []*int // a sender's count of bytes at the card, once for each KiB of them
-	woken   []func()
-	sent    []time.Duration // when each piece that was sent had been asked for
-	longest int             // the most bytes that waited
+	now                time.Duration
+	perPoll            int
+	others, othersKeep int    // the bytes that another program has at the card, and tops that up to
+	waiting            []*int // a sender's count of bytes at the card, once for each KiB of them
+	woken              []func()
+	sent               []time.Duration // when each piece that was sent had been asked for
+	longest            int             // the most bytes that waited
 }
 
 // link adds a caller that has asked for a piece at each of the times. What a stuck one is sent never leaves its socket.
@@ -54,6 +55,9 @@ func (c *card) drain() {
 		for range min(c.perPoll>>10, len(c.waiting)) {
 			*c.waiting[0] -= 1 << 10
 			c.waiting = c.waiting[1:]
+		}
+		for ; c.others < c.othersKeep; c.others += 1 << 10 {
+			c.waiting = append(c.waiting, &c.others)
 		}
 		c.poll(c.now)
 		for _, write := range c.woken {
@@ -118,7 +122,7 @@ func TestAnUplinkHoldsNothingBackWhileOthersSendOnItsCard(t *testing.T) {
 	const perPoll, pieces = 4 << 10, 200
 	for others, wantHeld := range map[int64]bool{0: true, perPoll: false} {
 		c := &card{perPoll: perPoll}
-		c.card = &networkCard{sent: func() int64 { return (perPoll + others) * int64(c.now/uplinkPoll) }, hasClasses: func() bool { return false }}
+		c.card = &networkCard{sent: func() int64 { return (perPoll + others) * int64(c.now/uplinkPoll) }, queueKind: func() string { return "mq" }}
 		c.link(piece.Demand, false, make([]time.Duration, pieces)...)
 		c.drain()
 		if held := c.longest <= 3*testPiece; held != wantHeld || len(c.sent) != pieces {
@@ -133,7 +137,7 @@ func TestAnUplinkHoldsNothingBackWhileItsCardHasSeveralQueues(t *testing.T) {
 		c := &card{perPoll: 4 << 10}
 		c.card = &networkCard{sent: func() int64 { return 0 }}
 		for _, divided := range []bool{false, true, false} {
-			c.card.hasClasses = func() bool { return divided }
+			c.card.queueKind = func() string { return map[bool]string{false: "mq", true: "htb"}[divided] }
 			c.now += cardSpan
 			for _, count := range []int{1, 1, pieces} { // to ask the kernel, to take its answer in, and to use it
 				c.longest = 0
@@ -150,6 +154,37 @@ func TestAnUplinkHoldsNothingBackWhileItsCardHasSeveralQueues(t *testing.T) {
 			}
 		}
 	})
+}
+
+// The card has 1 Gb/s. Another program keeps 15 ms of its own bytes waiting there, which the origin's interface does not count.
+func TestAnUplinkBehindABridgeFindsOthersByItsOwnWait(t *testing.T) {
+	const perPoll, pieces = 128 << 10, 1000
+	for othersKeep, wantHeld := range map[int]bool{0: true, 15 * perPoll: false} {
+		synctest.Test(t, func(t *testing.T) {
+			c := &card{perPoll: perPoll, othersKeep: othersKeep}
+			c.card = &networkCard{sent: func() int64 { return 0 }, queueKind: func() string { return noQueue }}
+			c.card.hidden(c.now)
+			synctest.Wait()
+			c.link(piece.Demand, false, make([]time.Duration, pieces)...)
+			c.drain()
+			if held := c.longest < pieces*testPiece/4; held != wantHeld || len(c.sent) != pieces {
+				t.Errorf("behind %d bytes of others, %d pieces were sent, and up to %d bytes waited", othersKeep, len(c.sent), c.longest)
+			}
+		})
+	}
+}
+
+func TestAnUplinkIsBackloggedUntilItsLastPieceHasLeftTheCard(t *testing.T) {
+	c := &card{perPoll: 4 << 10}
+	c.link(piece.Demand, false, 1, 2)
+	c.drain()
+	if !c.backlogged(c.now) {
+		t.Error("a piece at the card is no backlog")
+	}
+	*c.waiting[0] = 0
+	if c.backlogged(c.now) {
+		t.Error("an idle card has a backlog")
+	}
 }
 
 func TestPrefetchFromTheDiskDoesNotPutALinksDemandLast(t *testing.T) {
