@@ -69,6 +69,7 @@ func TestSharesFollowSpeeds(t *testing.T) {
 		"the only one measured":    {withSpeeds(20, 0, 100), 1.0 / 20},
 		"one of three fast hosts":  {withSpeeds(20, 1000, 10000, 10000, 10000), 1.0 / 3},
 		"one of two liars":         {withSpeeds(20, 1000, math.MaxInt, math.MaxInt), 1.0 / 20},
+		"one of two liars in ten":  {withSpeeds(10, 1000, math.MaxInt, math.MaxInt), 1.0 / 10},
 		"a liar in a rack of four": {withSpeeds(4, 1000, math.MaxInt), 1.0 / 4},
 	} {
 		view := New(c.members).View("h0")

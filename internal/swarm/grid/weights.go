@@ -6,7 +6,8 @@ import "slices"
 const fullWeight = 4
 
 // witnesses is how many of n hosts must be as fast as their pace. It is more than the tenth that may be faulty, and never one alone.
-func witnesses(n int) int { return max(2, n/10+1) }
+// From six hosts on it is at least three, so two that overstate their speeds never get three times their equal shares.
+func witnesses(n int) int { return max(2, min(3, n/2), n/10+1) }
 
 // pace returns the highest speed that so many have reached, or 0 if fewer are known.
 func pace(speeds []int, witnesses int) int {
