@@ -10,7 +10,7 @@ import (
 
 // A guest's piece leaves its host if the guest is within its equal share of the window, or if its reservation is due. Whatever holds up
 // its earlier pieces, be it distance or a slow source, the next ones leave at reservedRate, until promisedLoad is in flight.
-// So all 16 promised reads have left within 1.3 s. The rest waits on the host, where it is in nobody's way.
+// So all 16 promised reads have left within 1.3 s, or 1.6 s while there is a queue to drain. The rest waits on the host, where it is in nobody's way.
 const (
 	// reservedRate, in bytes a second, must stay below what the sizing rule gives a guest, or the queues move into the network.
 	reservedRate = 4e6
@@ -145,15 +145,18 @@ func (s *Scheduler) mayStart(sh *share) bool {
 	return sh.inFlight < s.guestsWindow()/len(s.shares) || s.reservationIsDue(sh)
 }
 
-// reservationIsDue is false while this host's link plainly cannot carry what is reserved. More in flight would only delay its pongs.
+// reservationIsDue is false while the links plainly cannot carry what is reserved. More in flight would only lengthen their queues.
 func (s *Scheduler) reservationIsDue(sh *share) bool {
-	return s.now >= sh.dueAt && sh.inFlight < promisedLoad && s.ownLink.queue < 2*prompt+s.slack
+	return s.now >= sh.dueAt && sh.inFlight < promisedLoad && s.standingQueue < max(2*prompt, s.slack)
 }
 
 // reserve counts a piece toward its guest's reservation. What the window lets through beyond that leaves no lasting debt.
 // An idle guest saves up enough for two trips along the route, so that a burst from afar ends as soon as one from nearby.
 func (s *Scheduler) reserve(sh *share, bytes int) {
 	took, saved := time.Duration(bytes)*time.Second/reservedRate, s.tickInterval()+2*s.routeDistance()
+	if s.standingQueue > prompt/2+s.slack { // at the full rate, a queue that has once formed would never drain
+		took += took / 4
+	}
 	sh.dueAt = min(max(sh.dueAt, s.now-saved)+took, s.now+prompt)
 }
 

@@ -1,6 +1,9 @@
 package sched
 
-import "time"
+import (
+	"cmp"
+	"time"
+)
 
 // nearest is the quickest answer of any of the peers that count, which neither a queue nor a few slow peers can raise.
 func (s *Scheduler) nearest(counts func(*peer) bool) (least time.Duration) {
@@ -19,8 +22,13 @@ func (s *Scheduler) measureDistances() {
 	s.distances = distances{
 		row:    s.nearest(func(p *peer) bool { return p.inRow }),
 		column: s.nearest(func(p *peer) bool { return !p.inRow && !p.origin }),
-		origin: s.nearest(isOrigin),
+		origin: cmp.Or(s.nearest(s.isServingOrigin), s.nearest(isOrigin)),
 	}
+}
+
+// isServingOrigin leaves out one that has failed, or has just lacked a piece. It may be near, while the pieces come from afar.
+func (s *Scheduler) isServingOrigin(p *peer) bool {
+	return p.origin && s.trusted(p) && s.now-p.lackedAt > queueMemory
 }
 
 // distanceTo goes by the nearest peer of p's kind, so that one which was slow from the start has no excuse.

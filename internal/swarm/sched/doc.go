@@ -29,7 +29,7 @@
 //   - No read waits for a trial while another peer can be asked.
 //   - A host waits for a routed request's piece only if its rank for that piece is below the sender's. So no circle of hosts can wait for
 //     each other, whatever their rosters (relay.go).
-//   - A guest's pieces leave its host at the reserved rate or faster, unless the host's own link cannot carry that.
+//   - A guest's pieces leave its host at the reserved rate or faster, unless a queue shows that its link or the origins' cannot carry that.
 //     What other guests read, and what holds up its earlier pieces, makes no difference.
 //   - Overload is no fault. A peer is late only by comparison with what others answer meanwhile, and every timeout and hedge
 //     delay grows with the host's wait for a processor, with distance and, where an origin is concerned, with the origins' queues (queues.go).

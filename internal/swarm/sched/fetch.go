@@ -235,7 +235,7 @@ func (s *Scheduler) refused(p *peer, name piece.Name, holder string) {
 		f.lead, f.insist = holder, true
 		f.tried = slices.DeleteFunc(f.tried, func(other *peer) bool { return other == p })
 	case p.origin && !slices.Contains(f.lacking, p):
-		f.lacking = append(f.lacking, p)
+		f.lacking, p.lackedAt = append(f.lacking, p), s.now
 	case listed:
 		f.lead = holder
 	}

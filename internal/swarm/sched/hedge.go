@@ -18,6 +18,8 @@ const (
 	// copyWeight is how many times an origin's queue a request must have waited before it is hedged.
 	// Waits in one queue differ several times over, and each copy makes all of them longer.
 	copyWeight = 8
+	// routeTurns is how many turns on a processor a request and its piece wait for, at two relays and an origin.
+	routeTurns = 5
 )
 
 // awaitedSince notes that a guest on this host waits for the fetch, in a read that began at since.
@@ -59,20 +61,28 @@ func (s *Scheduler) hedgeIsDue(f *fetch, queue time.Duration) bool {
 			began, asked = max(began, a.at), max(asked, a.at)
 		}
 	}
+	queue -= s.turn() // that much is the wait for a processor, which counts once
 	return s.now-began >= delay+s.routeSlack && s.now-asked >= max(prompt, copyWeight*queue)+s.slack+s.routeDistance()
 }
 
-// measureRouteSlack notes what starvation adds to a whole route. A request and its piece wait for five turns on a processor, at two relays
-// and an origin. A host with many busy threads overstates that wait, so three of the turns count only as far as answers bear them out.
+// measureRouteSlack notes what starvation adds to a whole route. A host with many busy threads overstates its wait for a processor
+// several times over, so while answers are coming in, a turn counts as little longer than they have taken.
 func (s *Scheduler) measureRouteSlack() {
-	var slowest time.Duration
+	var queued, answers time.Duration
 	for _, p := range s.peers.all {
-		if s.now-p.answeredAt <= queueMemory+lagWeight*s.slack {
-			slowest = max(slowest, p.queued())
+		if s.now-p.answeredAt <= 2*prompt { // an older one may be from before the shortage
+			queued, answers = queued+p.queued(), answers+1
 		}
 	}
-	s.routeSlack = 2*s.slack + 3*min(s.slack, lagWeight*slowest)
+	turn := s.slack
+	if answers > 0 {
+		turn = min(turn, queued/answers+s.slack/8)
+	}
+	s.routeSlack = routeTurns * turn
 }
+
+// turn is what starvation adds to one answer.
+func (s *Scheduler) turn() time.Duration { return s.routeSlack / routeTurns }
 
 func (s *Scheduler) originLeft(f *fetch) bool {
 	return slices.ContainsFunc(s.peers.origins, func(p *peer) bool { return s.worthAsking(f, p) })

@@ -32,6 +32,7 @@ type peer struct {
 	subscribed                     bool
 	lastUsed                       time.Duration // when it last had an open request
 	lastHeard, lastPiece, testedAt time.Duration
+	lackedAt                       time.Duration // when an origin last had no good copy of a piece
 	path                           pace.Path
 	queue                          queueDelay
 
@@ -61,7 +62,7 @@ func (s *Scheduler) peer(addr string) *peer {
 	p := s.peers.byAddr[addr]
 	if p == nil {
 		s.peers.numbered++
-		p = &peer{addr: addr, number: s.peers.numbered, lastUsed: s.now, lastPiece: never}
+		p = &peer{addr: addr, number: s.peers.numbered, lastUsed: s.now, lastPiece: never, lackedAt: never}
 		p.answeredAt, p.pingedAt, p.suspectedAt, p.shunnedUntil = never, never, never, never
 		s.placePeer(p)
 		s.peers.all = append(s.peers.all, p)

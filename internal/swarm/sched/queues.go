@@ -62,6 +62,16 @@ func (s *Scheduler) shortestQueue(but *peer) time.Duration {
 	return max(shortest, 0)
 }
 
+// queueOnEveryWay is the queue that no choice of origin avoids, be it at their links or at this host's.
+// Pieces from afar also wait while TCP opens its window, which is no sign of a full link.
+func (s *Scheduler) queueOnEveryWay() time.Duration {
+	sendsFromAfar := func(p *peer) bool { return s.now-p.lastPiece < keepAlive && p.path.Shortest() > queueTarget }
+	if slices.ContainsFunc(s.peers.origins, sendsFromAfar) {
+		return s.ownLink.queue
+	}
+	return max(s.shortestQueue(nil), s.ownLink.queue)
+}
+
 // backedUp reports that guests' requests pile up on this host's link to an origin. TCP does not share a full link
 // equally, and the least lucky connection would otherwise come to hold every guest's reads.
 func (s *Scheduler) backedUp(p *peer) bool {
