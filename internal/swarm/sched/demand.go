@@ -176,10 +176,10 @@ func (s *Scheduler) demand(f *fetch, sh *share, since time.Duration) {
 // turn to an origin, so the hedge delay starts now.
 func (s *Scheduler) admit(sh *share) {
 	for len(sh.queue) > 0 && s.mayStart(sh) {
-		f, since := sh.queue[0].fetch, sh.queue[0].since
+		f := sh.queue[0].fetch
 		sh.queue[0], sh.queue = turn{}, sh.queue[1:]
 		if len(f.readers) > 0 {
-			s.demand(f, sh, max(since, s.now-readHedgeDelay/2))
+			s.demand(f, sh, s.now)
 		}
 	}
 }

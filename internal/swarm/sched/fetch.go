@@ -179,7 +179,7 @@ func (s *Scheduler) timed(f *fetch, a ask, m *wire.Message) {
 	p := a.peer
 	s.backlog.window.Observe(s.now, p.queued())
 	if f.share != nil {
-		s.steerWindow(f, s.now-max(f.demandedAt, a.at))
+		s.steerWindow(f, s.now-f.demandedAt)
 	}
 	if !f.demanded() { // prefetch is held back on purpose
 		return

@@ -32,9 +32,6 @@ func (s *Scheduler) noteQueue(p *peer, wait time.Duration) {
 // reportedQueue is the longest wait at the origins that most relays tell of, and at least two. This host's own
 // link to a full origin may be idle, and its pings quick. But a relay with a slow link tells of the same waits.
 func (s *Scheduler) reportedQueue() time.Duration {
-	if s.now-s.ownLink.shortAt < reserveTime {
-		return 0
-	}
 	waits := make([]time.Duration, 0, 64)
 	for _, p := range s.peers.all {
 		if wait := p.queue.current(s.now); wait > 0 && !p.origin {

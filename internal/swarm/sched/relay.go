@@ -34,9 +34,6 @@ func (s *Scheduler) Requested(c Client, m *wire.Message) {
 		}
 	case wire.Cancel:
 		if f, i := s.waiterOf(c, m.Name); i >= 0 {
-			if f.demanded() && len(f.waiters) == 1 && len(f.readers) == 0 { // the waiter's hedge has outrun this host's source
-				s.judgeRace(f, ask{at: s.now - prompt/2})
-			}
 			s.dropWaiter(f, i)
 		}
 	case wire.Ping:
