@@ -28,6 +28,7 @@ To understand the design, read [routing](routing.md), [piece-format](piece-forma
 | [inlets](inlets.md) | Letting only 40 hosts ask the origins, reading cached pieces unannounced, and the floors of a cold storm. | Inlets and the unannounced reads were taken out again. The floors stand. |
 | [farm-costs](farm-costs.md) | Small rows are pooled to bound a host's links, and an origin does not hash what it sends. | Yes, but unused links now close after 10 s. [overload](overload.md) and [starvation](starvation.md) correct its guesses about 1,000 nodes. |
 | [roster](roster.md) | Each host holds one open request to each origin, which carries the roster. | Yes. |
+| [roster-differences](roster-differences.md) | A host checks in with checksums of its roster, and returning hosts are not told of each other. | Yes. |
 | [connections](connections.md) | One package accepts and dials all connections, and strangers get a fixed share of descriptors. | Yes. |
 | [drain](drain.md) | A draining host counts as down while it has VMs, and then leaves the grid. | Yes. |
 | [comparison](comparison.md) | Why Swarmboot differs from VMTorrent, virtman, Dragonfly and DADI. | Yes. |
@@ -124,6 +125,7 @@ To understand the design, read [routing](routing.md), [piece-format](piece-forma
 | [doubt](doubt.md) | A host is also its machine, and an origin that knows no other listens to the hosts before it decides. | The first part does. [one-log](one-log.md) replaced the rest with a trash and receipts. |
 | [one-authority](one-authority.md) | The catalogue alone says what a name means, and the store follows it. | Yes. |
 | [one-log](one-log.md) | Names, tags and hosts are a state machine behind one log, and a removed image waits a week after any restart. | Yes. |
+| [departing-hosts](departing-hosts.md) | A host leaves by ending its ID, and an ephemeral one lapses by the clock of the log. | Yes. |
 | [labels](labels.md) | Labels stay off the records that hosts get, sizes are worked out on demand, and a repeated `tag --back` undoes nothing more. | Yes. |
 | [council](council.md) | A Raft log whose members repair old and empty disks before they vote, and wait for a disk only to acknowledge. | Yes. |
 
