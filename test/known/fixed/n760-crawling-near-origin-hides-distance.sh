@@ -6,7 +6,8 @@
 exec unshare -n -m python3 - "${1:?path of swarmboot}" "$(dirname "$0")/../reads.py" <<'PY'
 import sys; exec(open(sys.argv[2]).read())
 LINE = '''
-import collections, fcntl, os, select, struct, time
+import collections, contextlib, fcntl, os, select, struct, time
+with contextlib.suppress(PermissionError): os.sched_setscheduler(0, os.SCHED_FIFO, os.sched_param(1))  # a cable waits for no processor
 fd, line = os.open("/dev/net/tun", os.O_RDWR | os.O_NONBLOCK), collections.deque(); fcntl.ioctl(fd, 0x400454ca, struct.pack("16sH", b"far", 0x1001))
 while True:
     select.select([fd], [], [], max(0, line[0][0] - time.time()) if line else None)
