@@ -35,7 +35,7 @@ func TestRules(t *testing.T) {
 	powerLost := []*Life{{Host: "h0", Span: at(0, 10), PowerLost: true}}
 	late := guest(read(1, 4, image))
 	failedIn := func(read Span, kind, victim string) Record {
-		return Record{Faults: []Fault{{at(0, 70), kind, []string{victim}}}, Disks: guest(Op{Span: read, Error: "EIO"})}
+		return Record{Faults: []Fault{{at(0, 610), kind, []string{victim}}}, Disks: guest(Op{Span: read, Error: "EIO"})}
 	}
 	lostAdvert := func(first, second Life) Record {
 		first.Adverts, second.PowerLost, second.Searched = []uint64{7}, true, 1
@@ -145,10 +145,10 @@ func TestRules(t *testing.T) {
 		{"late, on the failed host", "", Record{Faults: down(at(0, 5), "h0"), Disks: late}},
 		{"late, and greedy", "", Record{Disks: []*Disk{{Greedy: true, Ops: late[0].Ops}}}},
 		{"late, beside a greedy guest", TimelyReads, Record{Disks: []*Disk{late[0], {Host: "h0", Greedy: true, Ops: late[0].Ops}}}},
-		{"an I/O error after a minute cut off", "", failedIn(at(1, 62), "cut", "h0")},
-		{"an I/O error too soon", TimelyReads, failedIn(at(1, 55), "cut", "h0")},
-		{"an I/O error on a crawling link", TimelyReads, failedIn(at(1, 62), "crawl", "h0")},
-		{"an I/O error with an origin left", TimelyReads, failedIn(at(1, 62), "cut", "o0")},
+		{"an I/O error after ten minutes cut off", "", failedIn(at(1, 602), "cut", "h0")},
+		{"an I/O error too soon", TimelyReads, failedIn(at(1, 595), "cut", "h0")},
+		{"an I/O error on a crawling link", TimelyReads, failedIn(at(1, 602), "crawl", "h0")},
+		{"an I/O error with an origin left", TimelyReads, failedIn(at(1, 602), "cut", "o0")},
 
 		{"an advertised piece lost", HonestAdverts, lostAdvert(Life{}, Life{})},
 		{"an advertised piece kept", "", lostAdvert(Life{}, Life{Survivors: []uint64{7}})},

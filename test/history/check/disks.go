@@ -129,7 +129,7 @@ func judge(read *Op, got Content, changes []*change) (promise Promise, why, over
 }
 
 // service checks that requests succeed, and reads in time. A failure is excused by the end of the guest's own node,
-// by a minute without origins, by a full disk, or by a limit that the guest has written at least half of. A kept disk must refuse every write.
+// by ten minutes without origins, by a full disk, or by a limit that the guest has written at least half of. A kept disk must refuse every write.
 func (c *checker) service(d *Disk) {
 	var written int64
 	neighbours := c.greedySpans(d.Host)
@@ -151,7 +151,7 @@ func (c *checker) service(d *Disk) {
 		case (op.Full || op.Virtio && op.Error != "" && !op.Broken) && (op.Kind == Write || op.Kind == Zero) && c.full(op.Span, d.Host):
 			c.Judged["writes refused on a full disk"]++
 		case op.Kind == Read && op.Error != "" && !op.Broken && c.outOfPatience(d.Host, op.Span):
-			c.Judged["reads that failed after a minute without origins"]++
+			c.Judged["reads that failed after ten minutes without origins"]++
 		case op.Error != "":
 			promise := KeptWrites
 			if op.Kind == Read {
@@ -200,7 +200,7 @@ func (c *checker) greedySpans(host string) (spans []Span) {
 	return spans
 }
 
-// outOfPatience reports whether a read waited for a minute, and one fault kept its host from every origin for nearly
+// outOfPatience reports whether a read waited for ten minutes, and one fault kept its host from every origin for nearly
 // all of it. The slack is for a link that is dialled again only some seconds after the fault. A crawl excuses nothing.
 func (c *checker) outOfPatience(host string, read Span) bool {
 	const slack = 10 * time.Second
