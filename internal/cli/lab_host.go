@@ -24,6 +24,7 @@ type labHostCommand struct {
 	Data      string        `required:"" placeholder:"DIR" help:"The node's data folder."`
 	Out       string        `required:"" placeholder:"FILE" help:"Where to write this host's record; end it in .json."`
 	Name      string        `default:"rc" help:"The name under which the image is published."`
+	ImageWait time.Duration `help:"Have each attach wait this long for the image. If its publish begins at --start, the slowest boot is the whole wait."`
 	Linger    time.Duration `help:"Go on sampling the node until this long after the start, so that what it sends to later guests counts."`
 	Grace     time.Duration `default:"5m" help:"How long past its think time a guest may take."`
 	PowerLoss bool          `help:"Forgive losing unflushed writes when the node dies."`
@@ -63,7 +64,7 @@ func (c *labHostCommand) Run(e *env) error {
 		c.Journal = filepath.Join(c.Journal, strconv.FormatInt(start.UnixMilli(), 10))
 	}
 	h, err := host.New(e.ctx, host.Config{
-		Workload: w, Index: c.Index, Node: probe.Node{Bin: c.Bin, Data: c.Data}, Name: c.Name, Grace: c.Grace, PowerLoss: c.PowerLoss, Local: c.Local,
+		Workload: w, Index: c.Index, Node: probe.Node{Bin: c.Bin, Data: c.Data, Wait: c.ImageWait}, Name: c.Name, Grace: c.Grace, PowerLoss: c.PowerLoss, Local: c.Local,
 		Journals: c.Journal,
 	})
 	if err != nil {

@@ -14,13 +14,13 @@ import (
 )
 
 type labImageCommand struct {
-	Image string `arg:"" help:"gen:SIZE[,seed=N][,release=N] or layout:FILE."`
+	Image string `arg:"" help:"gen:SIZE[,seed=N][,release=N][,patch=N] or layout:FILE."`
 	Out   string `placeholder:"FILE" help:"A new file to write (default: standard output)."`
 }
 
 func (c *labImageCommand) Run(e *env) error {
 	if !synth.Generated(c.Image) {
-		return fmt.Errorf("%.80q is not a generated image: want gen:SIZE[,seed=N][,release=N] or layout:FILE", c.Image)
+		return fmt.Errorf("%.80q is not a generated image: want gen:SIZE[,seed=N][,release=N][,patch=N] or layout:FILE", c.Image)
 	}
 	image, err := synth.Open(c.Image)
 	if err != nil {

@@ -16,7 +16,10 @@ import (
 )
 
 // Node is the command line of the node that keeps its data in Data.
-type Node struct{ Bin, Data string }
+type Node struct {
+	Bin, Data string
+	Wait      time.Duration // how long an attach waits for its image to become bootable
+}
 
 // Status is the part of "swarmboot status --json" that the lab uses.
 type Status struct {
@@ -48,7 +51,11 @@ func (n Node) Run(ctx context.Context, args ...string) (string, error) {
 
 // Attach returns the NBD URI of a VM's disk.
 func (n Node) Attach(ctx context.Context, image, vm string) (string, error) {
-	return n.Run(ctx, "attach", image, "--vm", vm)
+	args := []string{"attach", image, "--vm", vm}
+	if n.Wait > 0 {
+		args = append(args, "--wait", n.Wait.String())
+	}
+	return n.Run(ctx, args...)
 }
 
 // Detach returns once the VM's boot is handed in.

@@ -40,7 +40,7 @@ func Generated(ref string) bool {
 	return strings.HasPrefix(ref, specPrefix) || strings.HasPrefix(ref, layoutPrefix)
 }
 
-// Open takes "gen:SIZE[,seed=N][,release=N]", "layout:FILE" or the path of a raw image.
+// Open takes "gen:SIZE[,seed=N][,release=N][,patch=N]", "layout:FILE" or the path of a raw image.
 // An image file stays open until its Source is garbage.
 func Open(ref string) (Source, error) {
 	if spec, ok, err := SpecOf(ref); err != nil {

@@ -33,9 +33,10 @@ type Spec struct {
 	Size    int64
 	Seed    uint64
 	Release int // from 1
+	Patch   int // further releases that rewrite their files in place, as an overlay does
 }
 
-// ParseSpec reads "SIZE[,seed=N][,release=N]". The size is rounded down to whole blocks.
+// ParseSpec reads "SIZE[,seed=N][,release=N][,patch=N]". The size is rounded down to whole blocks.
 func ParseSpec(text string) (Spec, error) {
 	parts := strings.Split(text, ",")
 	size, err := humanize.ParseBytes(parts[0])
@@ -50,8 +51,10 @@ func ParseSpec(text string) (Spec, error) {
 			s.Seed = n
 		case err == nil && key == "release" && n >= 1 && n <= maxRelease:
 			s.Release = int(n)
+		case err == nil && key == "patch" && n <= maxRelease:
+			s.Patch = int(n)
 		default:
-			return Spec{}, fmt.Errorf("%.40q is neither seed=N nor release=1..%d", part, maxRelease)
+			return Spec{}, fmt.Errorf("%.40q is not seed=N, release=1..%d or patch=0..%[2]d", part, maxRelease)
 		}
 	}
 	return s, nil
@@ -59,7 +62,11 @@ func ParseSpec(text string) (Spec, error) {
 
 // String is the spec as Open takes it.
 func (s Spec) String() string {
-	return fmt.Sprintf("%s%d,seed=%d,release=%d", specPrefix, s.Size, s.Seed, s.Release)
+	text := fmt.Sprintf("%s%d,seed=%d,release=%d", specPrefix, s.Size, s.Seed, s.Release)
+	if s.Patch > 0 {
+		text += fmt.Sprintf(",patch=%d", s.Patch)
+	}
+	return text
 }
 
 // File is a run of blocks. It has the same index, Blocks and Hot in every release.
@@ -69,7 +76,7 @@ type File struct {
 	Hot    bool  // boots may share reads of it
 }
 
-// Build returns the release's image and its files. A changed file has all new content and has
+// Build returns the release's image and its files. A changed file has all new content. Unless a patch changed it, it has
 // grown, which moves every file after it.
 func (s Spec) Build() (*Image, []File) {
 	random := rand.New(rand.NewPCG(s.Seed, 0))
@@ -81,7 +88,7 @@ func (s Spec) Build() (*Image, []File) {
 	longest := float64(min(maxFileBlocks, total/128))
 
 	releases := map[bool][]changes{} // by File.Hot; from release 2 on
-	for release := range uint64(s.Release - 1) {
+	for release := range uint64(s.Release - 1 + s.Patch) {
 		releases[true] = append(releases[true], changes{random: rand.New(rand.NewPCG(s.Seed, Mix(2*release+1))), share: hotRate})
 		releases[false] = append(releases[false], changes{random: rand.New(rand.NewPCG(s.Seed, Mix(2*release+2))), share: coldRate})
 	}
@@ -101,7 +108,10 @@ func (s Spec) Build() (*Image, []File) {
 		version, growth := uint64(1), int64(0)
 		for i := range releases[hot] {
 			if releases[hot][i].pick(file.Blocks, longest) {
-				version, growth = uint64(i)+2, min(file.Blocks/16+1, spare)
+				version = uint64(i) + 2
+				if i+2 <= s.Release {
+					growth = min(file.Blocks/16+1, spare)
+				}
 			}
 		}
 		m.add(file.Blocks+growth, version<<40+2*uint64(used))

@@ -64,8 +64,8 @@ func TestCompressesLikeRealDataAndNoSectorRepeats(t *testing.T) {
 
 func TestNextReleaseChangesFourPercentAndMovesTheRest(t *testing.T) {
 	for _, size := range []int64{4 << 30, 28 << 30} {
-		old, oldFiles := Spec{size, 1, 1}.Build()
-		next, files := Spec{size, 1, 2}.Build()
+		old, oldFiles := Spec{Size: size, Seed: 1, Release: 1}.Build()
+		next, files := Spec{Size: size, Seed: 1, Release: 2}.Build()
 		var changed, hot, HotChanged, moved float64
 		for i, file := range files {
 			differs := old.runs[i].content != next.runs[i].content
@@ -157,4 +157,25 @@ func BenchmarkDecode(b *testing.B) {
 		buf, _ = piece.Decode(buf, pieces[i%len(pieces)])
 	}
 	b.ReportMetric(float64(len(all))/float64(stored), "ratio")
+}
+
+func TestAPatchChangesFourPercentAndMovesNothing(t *testing.T) {
+	base, baseFiles := Spec{Size: 28 << 30, Seed: 1, Release: 3}.Build()
+	spec, _, err := SpecOf(Spec{Size: 28 << 30, Seed: 1, Release: 3, Patch: 1}.String())
+	if err != nil {
+		t.Fatal(err)
+	}
+	patched, files := spec.Build()
+	var changed float64
+	for i, file := range files {
+		if file != baseFiles[i] {
+			t.Fatalf("file %d is %v, and was %v", i, file, baseFiles[i])
+		}
+		if base.runs[i].content != patched.runs[i].content {
+			changed += float64(file.Blocks) / float64(patched.blocks)
+		}
+	}
+	if changed < 0.03 || changed > 0.05 {
+		t.Errorf("%.3f changed", changed)
+	}
 }

@@ -20,7 +20,7 @@ const MaxHosts = 100_000
 
 // Spec is a whole workload. Its tags make it command-line flags too.
 type Spec struct {
-	Image   string        `json:"image" default:"gen:4GiB" help:"The image: gen:SIZE[,seed=N][,release=N], layout:FILE or a raw file."`
+	Image   string        `json:"image" default:"gen:4GiB" help:"The image: gen:SIZE[,seed=N][,release=N][,patch=N], layout:FILE or a raw file."`
 	Traces  string        `json:"traces,omitempty" placeholder:"DIR" help:"Boot these recorded traces, in turn, instead of generated ones."`
 	Think   float64       `json:"think_scale" name:"think-scale" default:"1" help:"Multiply think times by this (0.0417 for the recorded boots)."`
 	Hosts   int           `json:"hosts" default:"8" help:"Hosts in the farm."`
