@@ -95,7 +95,7 @@ func (d *delta) split(ctx context.Context, in *input, room *room, start func(*se
 	}
 	end := in.newSegment(in.size)
 	end.kept, end.last = kept, true
-	if _, err := room.enter(ctx, end); err != nil {
+	if _, err := room.enter(ctx, end, 0); err != nil {
 		return err
 	}
 	start(end)

@@ -22,10 +22,7 @@ func encode(ctx context.Context, in *input, maker *pieceMaker, report func(Progr
 		defer close(toCut)
 		return in.split(ctx, room, func(s *segment) {
 			toCut <- s // it holds as many as there is room for
-			group.Go(func() error {
-				defer room.leaveReading(s)
-				return s.read()
-			})
+			group.Go(func() error { return room.read(s) })
 		})
 	})
 	// One goroutine cuts, since handing the leftover from segment to segment would wait for a sleeping core each time.
@@ -62,8 +59,11 @@ func encode(ctx context.Context, in *input, maker *pieceMaker, report func(Progr
 // splitRange starts a range's segments in order, leaving out all but the first step of each long hole. A stream's end is negative.
 func (in *input) splitRange(ctx context.Context, offset, end int64, room *room, start func(*segment)) error {
 	for end < 0 || offset < end {
-		s := in.newSegment(offset)
-		most, err := room.enter(ctx, s)
+		s, wanted := in.newSegment(offset), end-offset
+		if in.stream != nil {
+			wanted = segmentBytes
+		}
+		most, err := room.enter(ctx, s, wanted)
 		if err != nil {
 			return err
 		}

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"sync/atomic"
 
+	"golang.org/x/sync/semaphore"
 	"golang.org/x/sys/unix"
 
 	"swarmboot/internal/image/piece"
@@ -15,6 +16,7 @@ import (
 const (
 	// segmentBytes is the length of a held segment, and the step by which others grow. Lengths have no effect on the result.
 	segmentBytes = 2 << 20
+	windowBytes  = piece.MaxPlain + segmentBytes
 	// skimBytes makes the few pieces that are guessed wrongly, at a segment's start, 2% of it.
 	skimBytes = 16 << 20
 
@@ -35,8 +37,9 @@ const (
 // the pieces that are wanted. That pays while most are not, and if the input is a raw file, where a read costs only a copy.
 // Skimming comes first, since it goes on while the destination prepares its first answer.
 type room struct {
-	windows chan []byte // for held segments
-	unmade  int         // windows; only the one goroutine that calls enter makes them
+	held    *semaphore.Weighted // the bytes of windows in use
+	windows chan []byte         // for held segments of full length
+	unmade  int                 // windows; only the one goroutine that calls enter makes them
 	skimmed chan struct{}
 	cores   chan struct{} // for skimming and compressing, whose memory stays in cache only if they take no turns
 
@@ -52,13 +55,12 @@ func newRoom(in *input) *room {
 	}
 	r := &room{windows: make(chan []byte, held), skimmed: make(chan struct{}, maxSkimmed), cores: make(chan struct{}, max(cores, leastCores))}
 	_, r.rereadable = in.disk.(*rawFile)
-	r.unmade = held
+	r.held, r.unmade = semaphore.NewWeighted(int64(held)*windowBytes), held
 	r.makeWindows(firstWindows)
 	return r
 }
 
 func (r *room) makeWindows(most int) {
-	const windowBytes = piece.MaxPlain + segmentBytes
 	count := min(most, r.unmade)
 	r.unmade -= count
 	memory := make([]byte, count*windowBytes)
@@ -69,15 +71,13 @@ func (r *room) makeWindows(most int) {
 }
 
 // segments is how many fit.
-func (r *room) segments() int { return cap(r.windows) + cap(r.skimmed) }
+func (r *room) segments() int { return cap(r.windows)*windowBytes/piece.MaxPlain + cap(r.skimmed) }
 
 // enter waits for room, gives the segment a window if it is to be held, and returns the most that it may cover.
-func (r *room) enter(ctx context.Context, s *segment) (most int, err error) {
+// The caller needs no more than the wanted bytes.
+func (r *room) enter(ctx context.Context, s *segment, wanted int64) (most int, err error) {
 	if !r.rereadable || r.balance.Load() < 0 {
-		if len(r.windows) == 0 && r.unmade > 0 {
-			r.makeWindows(r.unmade)
-		}
-		s.window, err = receive(ctx, r.windows)
+		s.window, err = r.takeWindow(ctx, piece.MaxPlain+min(wanted, segmentBytes))
 		return segmentBytes, err
 	}
 	if err := cmp.Or(take(ctx, r.skimmed), take(ctx, r.cores)); err != nil {
@@ -85,6 +85,19 @@ func (r *room) enter(ctx context.Context, s *segment) (most int, err error) {
 	}
 	// Segments shrink towards the end, so that the cores finish together.
 	return int(min(skimBytes, 1+(s.in.size-s.offset)/int64(4*cap(r.cores)))), nil
+}
+
+// takeWindow counts bytes and not segments. A delta has thousands of short ones, and each waits for several round trips.
+func (r *room) takeWindow(ctx context.Context, size int64) ([]byte, error) {
+	if err := r.held.Acquire(ctx, size); err != nil {
+		return nil, err
+	} else if size < windowBytes {
+		return make([]byte, size), nil
+	}
+	if len(r.windows) == 0 && r.unmade > 0 {
+		r.makeWindows(r.unmade)
+	}
+	return <-r.windows, nil
 }
 
 func take(ctx context.Context, places chan<- struct{}) error {
@@ -96,17 +109,24 @@ func take(ctx context.Context, places chan<- struct{}) error {
 	}
 }
 
-func (r *room) leaveReading(s *segment) {
+// read reads a segment that has entered.
+func (r *room) read(s *segment) error {
 	if s.window == nil {
-		<-r.cores
+		defer func() { <-r.cores }()
 	}
+	return s.read()
 }
 
 func (r *room) leave(s *segment) {
 	r.balance.Add(2*s.counts.Known - s.counts.Data)
 	if s.window == nil {
 		<-r.skimmed
-	} else {
+		return
+	}
+	size := len(s.window)
+	if size == windowBytes {
 		r.windows <- s.window
 	}
+	s.window = nil // A finished segment may wait long for its turn in the index.
+	r.held.Release(int64(size))
 }
