@@ -22,8 +22,6 @@ const (
 
 	// waitingSegments keeps the cores busy while other held segments wait for the destination's answer.
 	waitingSegments = 16
-	// fetchingSegments does the same while they wait for the pieces that they read from the destination, which is several in turn.
-	fetchingSegments = 48
 	// maxSkimmed covers a quarter of a second's reading, since answers queue behind pieces on a busy link.
 	// It is little enough for the page cache to keep what must be read again.
 	maxSkimmed = 64
@@ -52,9 +50,6 @@ type room struct {
 func newRoom(in *input) *room {
 	cores := runtime.GOMAXPROCS(0)
 	held := 2*cores + waitingSegments
-	if in.base != nil {
-		held += fetchingSegments
-	}
 	if in.size >= 0 {
 		held = min(held, int(in.size/segmentBytes)+1)
 	}
