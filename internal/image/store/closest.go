@@ -1,39 +1,89 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"math"
 	"runtime"
 	"slices"
+	"sync"
 
 	"golang.org/x/sync/errgroup"
 
 	"swarmboot/internal/image/piece"
+	"swarmboot/internal/platform/recent"
 )
 
-// maxSample fits in a core's cache, and tells a share of an image to within 1%.
-const maxSample = 16 << 10
+const (
+	// maxSample tells a share of an image to within 2%, and takes 64 KiB.
+	maxSample = 4 << 10
+	// keptSamples spares a publish the reading of every other image's index, for which all of its jobs would wait.
+	keptSamples = 256
+)
 
-// A sample is those of an image's pieces whose keys are at most highest.
+// A sample is those of an image's pieces whose keys are at most highest, in the order of their keys.
 type sample struct {
-	keys    map[uint64]bool
+	pieces  []sampled
 	highest uint64
 }
 
-func (m *sample) has(k uint64) bool { return k <= m.highest && m.keys[k] }
+type sampled struct {
+	key  uint64
+	size uint32
+}
 
-func (s *Store) sample(ctx context.Context, r Record) (*sample, error) {
-	m := &sample{keys: map[uint64]bool{}, highest: math.MaxUint64}
-	return m, s.walk(ctx, r.Digest, r.Size, func(ref piece.Ref, _ bool) {
-		if k := ref.Name.Key(); k <= m.highest {
-			m.keys[k] = true
+// shareIn estimates how much of the sample's image another one has, from 0 to 1.
+func (m sample) shareIn(other sample) float64 {
+	var all, shared float64
+	for _, p := range m.pieces {
+		if p.key > other.highest {
+			break
 		}
-		if len(m.keys) > maxSample {
+		all += float64(p.size)
+		if _, found := slices.BinarySearchFunc(other.pieces, p.key, func(p sampled, key uint64) int { return cmp.Compare(p.key, key) }); found {
+			shared += float64(p.size)
+		}
+	}
+	return shared / max(all, 1)
+}
+
+// samples is by the key of an image's digest. A collision would only spoil a guess.
+type samples struct {
+	mu    sync.Mutex
+	whole recent.Map[sample]
+}
+
+// sample leaves out what unreadable pages cover, and then does not keep the result.
+func (s *Store) sample(ctx context.Context, r Record) (sample, error) {
+	s.samples.mu.Lock()
+	m, known := s.samples.whole.Get(r.Digest.Key())
+	s.samples.mu.Unlock()
+	if known {
+		return m, nil
+	}
+	m.highest = math.MaxUint64
+	sizes, whole := map[uint64]uint32{}, true
+	err := s.walk(ctx, r.Digest, r.Size, func(ref piece.Ref, readable bool) {
+		whole = whole && readable
+		if k := ref.Name.Key(); k <= m.highest {
+			sizes[k] = ref.Size
+		}
+		if len(sizes) > maxSample {
 			m.highest /= 2
-			maps.DeleteFunc(m.keys, func(k uint64, _ bool) bool { return k > m.highest })
+			maps.DeleteFunc(sizes, func(k uint64, _ uint32) bool { return k > m.highest })
 		}
 	})
+	for _, key := range slices.Sorted(maps.Keys(sizes)) {
+		m.pieces = append(m.pieces, sampled{key, sizes[key]})
+	}
+	if err == nil && whole {
+		s.samples.mu.Lock()
+		defer s.samples.mu.Unlock()
+		s.samples.whole.Limit = keptSamples
+		s.samples.whole.Set(r.Digest.Key(), m)
+	}
+	return m, err
 }
 
 // Closest returns the digest of the image that shares most bytes with r, which must be whole,
@@ -54,27 +104,22 @@ func (s *Store) Closest(ctx context.Context, r Record, isRelease func(Record) bo
 	if err != nil {
 		return piece.Name{}, err
 	}
-	sharedBytes := make([]int64, len(others))
+	shares := make([]float64, len(others))
 	var group errgroup.Group
 	group.SetLimit(min(8, runtime.GOMAXPROCS(0)))
 	for i, other := range others {
 		group.Go(func() error {
-			counted := map[uint64]bool{}
-			_ = s.walk(ctx, other.Digest, other.Size, func(ref piece.Ref, _ bool) { // a damaged image only scores less
-				if k := ref.Name.Key(); own.has(k) && !counted[k] {
-					counted[k] = true
-					sharedBytes[i] += int64(ref.Size)
-				}
-			})
+			theirs, _ := s.sample(ctx, other) // a damaged image only scores less
+			shares[i] = own.shareIn(theirs)
 			return ctx.Err()
 		})
 	}
 	err = group.Wait()
 	var closest piece.Name
-	most := int64(1)
+	most := math.SmallestNonzeroFloat64
 	for i, other := range others {
-		if sharedBytes[i] >= most {
-			closest, most = other.Digest, sharedBytes[i]
+		if shares[i] >= most {
+			closest, most = other.Digest, shares[i]
 		}
 	}
 	return closest, err

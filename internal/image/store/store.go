@@ -65,6 +65,7 @@ type Store struct {
 	receipting sync.Mutex   // held while a receipt is written
 	writers    sync.Map     // set of *Writer
 	hints      hintIndex
+	samples    samples
 
 	leases     sync.Map     // set of *Lease
 	collecting sync.RWMutex // shared: a lease is answering; exclusive: pieces are being deleted
