@@ -1,12 +1,14 @@
 package upload
 
 import (
-	"bufio"
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"os"
 	"sync"
+
+	"golang.org/x/sync/errgroup"
 
 	"swarmboot/internal/image/piece"
 	"swarmboot/internal/image/store"
@@ -15,7 +17,7 @@ import (
 const (
 	// spoolChains take 8 MiB. A lookup then reads one header for each million pieces, which is about 30 GB of an image.
 	spoolChains = 1 << 20
-	spoolBuffer = 1 << 20
+	spoolBuffer = 4 << 20
 	// A header has the link to the chain's previous record, the stored size, the name and the content.
 	headerBytes = 8 + 4 + len(piece.Name{}) + len(store.Content{}.Hint) + len(store.Content{}.Hash)
 )
@@ -25,12 +27,14 @@ const (
 type spool struct {
 	file *os.File
 
-	mu     sync.Mutex
-	grown  sync.Cond // written has risen, or ended is set
-	writer *bufio.Writer
-	size   int64   // with what the writer still holds
-	chains []int64 // a link is 1 more than a record's offset, or 0
-	ended  bool
+	mu             sync.Mutex
+	grown          sync.Cond      // written has risen, or ended is set
+	size           int64          // with what is still in memory
+	written        int64          // how much the file is known to have
+	filling, spare []byte         // filling ends at size, and spare may be on its way to the file
+	writing        errgroup.Group // at most one write; it keeps its first error
+	chains         []int64        // a link is 1 more than a record's offset, or 0
+	ended          bool
 }
 
 // A record is a piece in a spool.
@@ -54,7 +58,7 @@ func newSpool() (*spool, error) {
 	} else if err := os.Remove(file.Name()); err != nil {
 		return nil, errors.Join(spoolError(err), file.Close())
 	}
-	s := &spool{file: file, writer: bufio.NewWriterSize(file, spoolBuffer), chains: make([]int64, spoolChains)}
+	s := &spool{file: file, chains: make([]int64, spoolChains)}
 	s.grown.L = &s.mu
 	return s, nil
 }
@@ -69,20 +73,38 @@ func spoolError(err error) error {
 func (s *spool) add(name piece.Name, stored []byte, content store.Content) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	chain, written := &s.chains[name.Key()%spoolChains], s.written()
-	_, _ = s.writer.Write(record{*chain, len(stored), name, content}.header()) // the writer keeps its first error
-	if _, err := s.writer.Write(stored); err != nil {
-		return spoolError(err)
-	}
+	chain := &s.chains[name.Key()%spoolChains]
+	s.filling = append(append(s.filling, record{*chain, len(stored), name, content}.header()...), stored...)
 	*chain, s.size = s.size+1, s.size+int64(headerBytes+len(stored))
-	if s.written() > written {
-		s.grown.Broadcast()
+	if len(s.filling) < spoolBuffer {
+		return nil
 	}
+	return spoolError(s.startWrite())
+}
+
+// startWrite writes in the background, since every core that compresses would otherwise wait for the file. The caller holds mu.
+func (s *spool) startWrite() error {
+	if err := s.finishWrite(); err != nil {
+		return err
+	}
+	data := s.filling
+	s.filling, s.spare = s.spare[:0], data
+	s.writing.Go(func() error {
+		_, err := s.file.Write(data)
+		return err
+	})
 	return nil
 }
 
-// written is how much the file has. The caller holds mu.
-func (s *spool) written() int64 { return s.size - int64(s.writer.Buffered()) }
+// finishWrite waits for any write under way. The caller holds mu.
+func (s *spool) finishWrite() error {
+	err := s.writing.Wait()
+	if err == nil {
+		s.written = s.size - int64(len(s.filling))
+		s.grown.Broadcast()
+	}
+	return err
+}
 
 // end says that no more pieces will come.
 func (s *spool) end() {
@@ -132,7 +154,7 @@ func (s *spool) drain(take func(name piece.Name, stored []byte, content store.Co
 func (s *spool) await(offset int64) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	for s.written() <= offset && !s.ended {
+	for s.written <= offset && !s.ended {
 		s.grown.Wait()
 	}
 	return offset < s.size
@@ -154,8 +176,8 @@ func (s *spool) recordAt(offset int64) (r record, _ error) {
 
 func (s *spool) readAt(p []byte, offset int64) (err error) {
 	s.mu.Lock()
-	if offset+int64(len(p)) > s.written() {
-		err = s.writer.Flush()
+	if offset+int64(len(p)) > s.written {
+		err = cmp.Or(s.startWrite(), s.finishWrite())
 	}
 	s.mu.Unlock()
 	if err == nil {
