@@ -59,3 +59,9 @@ failures that come once in ten. `faults` never ran with 20 hosts here.
 
 They share the kernel's loop devices, process IDs, memory and build cache. A call of `sync(2)` in one lane waits for a device that
 another has hung on purpose, as `fixed/x21` does for some seconds.
+
+## Two lanes for the race detector
+
+`race` took 11:19 while other cores stood idle, and half of that was two packages: `origin` and `image/publish`. They now have the lane `race-long`.
+Much of their time went on copying origins' reserves inside the simulated file system, since the detector maps and marks every new byte. Its copies now share unchanged files.
+That took the slowest test from 68 to 32 s of processor time.

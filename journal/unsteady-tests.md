@@ -34,3 +34,34 @@ turns are tested over pipes on `synctest`'s clock, with real handshakes whose pa
 asked the origin's own store, which tells the copier of what it finds, and the piece was sometimes mended before the answer was made:
 the folder then had one more pack, of one piece. The origin was right. The test now asks a second `Store` on the same folder, so the
 read is what finds the damage, and it asserts the same. That passed 224 times of 224.
+
+## The second search: margins, and crowded cores
+
+Three more full runs each failed on a different test. This time the scripts and the tests of real farms were read, the distance of each logged figure from its
+limit was noted, and two to four lanes ran at once on the same 8 cores. Crowding stretches the tails, so it found in minutes what CI meets once in dozens of runs.
+Two of the causes were bugs in the product.
+
+| Test | Cause | Fix |
+|---|---|---|
+| `TestPromisesHoldUnderFaults`, seed 166504186: `rm` found no majority with one origin down | **The product.** The witness had been cut off for 3.5 s. TCP then resends only at 6 s or later, and the log repeated its calls on that connection. So the witness lost its seat after the cut had healed | The log has a connection of its own, and closes it when a call times out. Cuts of 3.49 s changed the seats 9 times of 9 before, and 0 of 9 after |
+| `TestANodeKeepsToItsMemoryUnderManyBusyDisks`: 197 MiB of 192, where 155 is usual | **The product.** Reads wait for a turn at the cache, and gave up after 250 ms, which is meant for a slow disk. Short of processors, hundreds gave up at once, and each took a buffer and a decoder | They give up only if the queue has almost stopped, and decoders are bounded too. While heap profiles were taken on crowded cores, 5 of 14 runs were over before (up to 239 MiB), and none after (up to 163) |
+| X33 was "gone" | The script left the store its `sums`, one page for each pack, which an origin gives up for room. Three pages were enough and two were not, and the number of packs depends on a race. It passed 5 times of 6 | The script keeps only packs and records. The bug stays open, since such a store has nothing to give up |
+| `TestPlantedBugsAreCaught` | In four random runs, `serve-overlay` was caught 4, 2, 6 and 0 times, and one lost write only once. Guests offered every eighth request to the observer, but writes have fixed places in a round, so some guests offered none | Writes are sampled by a hash. Each bug has a scene in which it must do harm, and the scene must keep the promise without the bug. A power loss there takes all that is unsynced, where a random one keeps everything one time in six |
+| `TestAFailedCommitStaysOffQuietHosts` | The planted bug had half a second to show. Found by reading | The commit lasts until it has |
+| `TestAThousandHostsInABrowser` | Under the race detector a list of 2,000 VMs took 1.5 to 2 s to render, and the page waits for 3 | Each address is rendered once. The times that the test logs are now the browser's alone |
+| `TestAnEmptyOriginWithNoPeersHeedsAHostOfSeveral` | Not reproduced in 627 runs with pauses. Its publish could begin before the origin had founded its log | It waits for that |
+
+CI no longer shows that a short *random* run finds the hosts' planted bugs. `-unstaged` still does. Going on with the random load until a bug is caught
+was weighed, but that is a retry by another name.
+
+### What is still near its limit
+
+| Test | Measured | Limit | Why it stays |
+|---|---|---|---|
+| `fixed/n760` | 1.45 to 1.79 s in 12 runs on quiet cores. On crowded ones 6 of 11 runs were late | 2 s | Its guests get just their reservation, which takes 1.05 s, and finding the crawling origin adds the rest. The process that delays its packets now has real-time priority. With that, 1 of 4 crowded runs was late, at 2.05 s, beside 2 of 4 without, at up to 5.4 |
+| `fixed/n1105` | 1.51 to 1.70 s in 7 crowded runs | 2 s | Its link alone needs 1.2 s |
+| The history check's slowest read | 0.60 to 1.63 s in 10 crowded runs | 2 s | An earlier read of 3.2 s did not come again, and is unexplained |
+| `test/faults` with a silent origin | Up to 1.28 s on crowded cores, and once 2.11 s on overloaded ones | 2 s | CI gives it cores of its own. `TestTheOnlyHolder` took 0.83 s |
+| `TestWarming` | 12.7 MB | 14.0 | It counts bytes, not time |
+
+With well under one core for the whole package, five tests of `internal/origin` time out under the race detector, as the product's own calls do.
