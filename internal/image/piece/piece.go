@@ -53,8 +53,6 @@ type Ref struct {
 	Name Name `json:"name"`
 	// Size is the stored length, or 0 if unknown. It only paces transfers.
 	Size uint32 `json:"size"`
-	// Region, unless 0, is shared by neighbouring pieces of an image, so that prefetch can ask one host for all of them.
-	Region uint32 `json:"-"`
 }
 
 // Urgency orders requests in every queue; lower values go first.

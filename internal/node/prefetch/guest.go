@@ -182,17 +182,10 @@ func (g *Guest) piecesOf(batch []piece.Ref, x extent) []piece.Ref {
 	g.entries, _ = g.image.Index.TryLookup(g.entries[:0], x.start, x.end-x.start)
 	for _, e := range g.entries {
 		if e.Offset >= x.start {
-			batch = append(batch, inRegion(e.Ref, e.Offset))
+			batch = append(batch, e.Ref)
 		}
 	}
 	return batch
-}
-
-const regionBits = 19
-
-func inRegion(ref piece.Ref, offset int64) piece.Ref {
-	ref.Region = uint32(offset>>regionBits) + 1
-	return ref
 }
 
 // Boot returns the guest's first reads so far, or none if Trails has had them forgotten.

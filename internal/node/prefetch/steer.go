@@ -25,7 +25,6 @@ func newGuide(plan *profile.Plan) *guide {
 	n := len(plan.Pieces)
 	g := &guide{order: make([]piece.Ref, n), isHot: make([]bool, n), places: make(map[uint64]int32, n), hot: make([]piece.Ref, len(plan.Hot))}
 	for place, planned := range plan.Pieces {
-		planned.Ref.Region = uint32(place>>(regionBits-16)) + 1
 		g.order[place], g.places[planned.Ref.Name.Key()] = planned.Ref, int32(place)
 	}
 	for i, place := range plan.Hot {

@@ -79,11 +79,7 @@ func (s *Scheduler) Prefetch(tag uint64, refs []piece.Ref, urgency piece.Urgency
 	if urgency == piece.Bulk && tag&piece.Guess != 0 && s.starved() {
 		return // it would only fill the backlog, behind what is held there
 	}
-	for i, ref := range refs {
-		hasNeighbour := i > 0 && refs[i-1].Region == ref.Region || i+1 < len(refs) && refs[i+1].Region == ref.Region
-		if urgency != piece.Soon || !hasNeighbour {
-			ref.Region = 0
-		}
+	for _, ref := range refs {
 		if f := s.fetches[ref.Name]; f != nil && f.urgency != queued {
 			s.promote(f, urgency, 0)
 			if f.lane != nil || len(f.readers) > 0 {
@@ -110,9 +106,6 @@ func (s *Scheduler) Forget(tag uint64) {
 
 func (s *Scheduler) enqueue(w wish, urgency piece.Urgency) {
 	l := s.backlog.lanes[s.view.Delegate(w.ref.Name.Key())]
-	if w.ref.Region != 0 && !l.own {
-		l = s.backlog.lanes[s.view.Delegate(uint64(w.ref.Region))]
-	}
 	l.queues[urgency] = append(l.queues[urgency], w)
 	s.backlog.queued++
 }
@@ -191,9 +184,6 @@ func (s *Scheduler) start(l *lane, urgency piece.Urgency, room int) {
 			continue
 		}
 		f := s.fetchFor(ref, urgency, 0)
-		if ref.Region != 0 && !l.own && !f.wanted() {
-			f.rank, f.collector = collectedRank, s.view.Row()[s.view.Delegate(uint64(ref.Region))].Addr
-		}
 		if f.lane == nil {
 			f.lane, f.guessed = l, guess
 			f.chargeLane(f.charge())

@@ -64,7 +64,7 @@ type relayedPiece struct {
 func (s *Scheduler) passOn(w waiter, ref piece.Ref, data []byte, forOrigin time.Duration) {
 	s.release(w.client)
 	i := s.batchFor(w.client)
-	if w.urgency != piece.Bulk && (w.urgency != piece.Soon || !w.collected) {
+	if w.urgency != piece.Bulk {
 		w.client.Upload(ref, w.urgency, w.guest, data, s.now-w.since, forOrigin)
 	} else {
 		if i < 0 {
@@ -73,18 +73,9 @@ func (s *Scheduler) passOn(w waiter, ref piece.Ref, data []byte, forOrigin time.
 		b := &s.batches[i]
 		b.pieces, b.bytes = append(b.pieces, relayedPiece{ref, data, w.since, forOrigin}), b.bytes+len(data)
 	}
-	if i >= 0 && (s.batches[i].bytes >= batchBytes || s.relayed[w.client] == 0 || w.collected && !s.collectsMore(w, ref.Name)) {
+	if i >= 0 && (s.batches[i].bytes >= batchBytes || s.relayed[w.client] == 0) {
 		s.sendBatch(i)
 	}
-}
-
-// collectsMore reports whether a request that came with w's is still open.
-func (s *Scheduler) collectsMore(w waiter, arrived piece.Name) bool {
-	return slices.ContainsFunc(s.active, func(f *fetch) bool {
-		return slices.ContainsFunc(f.waiters, func(other waiter) bool {
-			return other.collected && other.client == w.client && (other.since-w.since).Abs() < time.Millisecond && f.ref.Name != arrived
-		})
-	})
 }
 
 func (s *Scheduler) batchFor(c Client) int {

@@ -62,9 +62,6 @@ func (s *Scheduler) askNext(f *fetch) {
 // choose goes down the list: the row's delegate, a known holder, the rest of the route, perhaps the next root,
 // the origins, a search of the other rows, which moves up if no origin can be reached, and last a sweep of all hosts.
 func (s *Scheduler) choose(f *fetch) (*peer, wire.Mode) {
-	if f.collector != "" && s.worthAsking(f, s.peer(f.collector)) {
-		return s.peer(f.collector), wire.Routed
-	}
 	key := f.ref.Name.Key()
 	if delegate := s.view.Row()[s.view.Delegate(key)].Addr; len(f.route) > 0 && f.route[0] == delegate {
 		if p := s.peer(delegate); s.worthAsking(f, p) {

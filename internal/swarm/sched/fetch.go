@@ -26,14 +26,13 @@ type fetch struct {
 	guessed bool     // and did so on a guess
 	share   *share   // set if it counts toward a guest's share
 
-	rank      grid.Rank // fixed, and below that of every routed waiter
-	route     []string
-	collector string // the host of the row that collects this piece's region, if it is to be asked first
-	asks      []ask
-	tried     []*peer // asked in this round
-	lead      string  // a host that someone said holds the piece
-	lacking   []*peer // the origins that have no good copy
-	insist    bool    // an origin has already pointed elsewhere
+	rank    grid.Rank // fixed, and below that of every routed waiter
+	route   []string
+	asks    []ask
+	tried   []*peer // asked in this round
+	lead    string  // a host that someone said holds the piece
+	lacking []*peer // the origins that have no good copy
+	insist  bool    // an origin has already pointed elsewhere
 
 	started    time.Duration
 	askedAt    time.Duration // when this round's first request left

@@ -11,17 +11,13 @@ import (
 // maxRelayed bounds the requests that one host may have waiting here. A host's largest prefetch window is half as many.
 const maxRelayed = 4096
 
-// collectedRank is above every rank of the grid, so any host of the row may relay such a request.
-const collectedRank = 255
-
 // waiter is another host's request, merged into a fetch.
 type waiter struct {
-	client    Client
-	urgency   piece.Urgency
-	guest     wire.Guest
-	held      bool // it may wait only for a piece on its way from an origin
-	since     time.Duration
-	collected bool
+	client  Client
+	urgency piece.Urgency
+	guest   wire.Guest
+	held    bool // it may wait only for a piece on its way from an origin
+	since   time.Duration
 }
 
 // Requested takes a message from a link that another host dialled.
@@ -77,12 +73,12 @@ func (s *Scheduler) serve(c Client, m *wire.Message) {
 		return
 	}
 	f := s.fetchFor(m.Ref(), m.Urgency, m.Guest)
-	if m.Rank != collectedRank && s.inRow(c.Addr()) && len(f.tried) == 0 {
+	if s.inRow(c.Addr()) && len(f.tried) == 0 {
 		// The sender has given up on the row's earlier delegates. Finding out why would take as long again.
 		f.route = slices.DeleteFunc(f.route, s.inRow)
 	}
 	s.relayed[c]++
-	f.waiters = append(f.waiters, waiter{c, m.Urgency, m.Guest, m.Mode != wire.Routed, s.now, m.Rank == collectedRank})
+	f.waiters = append(f.waiters, waiter{c, m.Urgency, m.Guest, m.Mode != wire.Routed, s.now})
 	s.advance(f)
 }
 
