@@ -15,8 +15,8 @@ const (
 	// allowance is what each guest may have on probation before any is given up, since guests return to some pieces.
 	allowance = 208 << 20
 	// Beyond that, a shelf is given up only once the last guest has read lastPass of it. Without that condition, two guests
-	// that boot in opposite orders had a third of their pieces decoded twice.
-	lastPass = 0.2
+	// that boot in opposite orders had a third of their pieces decoded twice, and with a fifth, up to a tenth.
+	lastPass = 0.6
 	// passTime is how long a shelf must go unused before the guests are taken to have moved on.
 	passTime = 250 * time.Millisecond
 )

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"slices"
 	"testing"
+	"time"
 
 	"swarmboot/internal/image/piece"
 	"swarmboot/internal/platform/slab"
@@ -66,6 +67,19 @@ func TestTheSetGrowsRatherThanGiveUpWhatAGuestHasYetToRead(t *testing.T) {
 		r.pass(boot)
 		if again := r.pass(boot); again > 0 {
 			r.t.Errorf("the second guest had %d pieces decoded again", again)
+		}
+	})
+}
+
+func TestAShelfWaitsForAGuestThatHasReadOnlyAPartOfIt(t *testing.T) {
+	withGuests(t, 1, allowance+20<<20, func(r *rig, boot []piece.Ref) {
+		for shelf := range slices.Chunk(boot, perSlab) {
+			r.arrive(r.Expect(shelf, piece.Soon))
+			r.read(shelf[:perSlab/2])
+			time.Sleep(passTime)
+		}
+		if late := r.read(boot); late > 0 {
+			r.t.Errorf("%d pieces were decoded again", late)
 		}
 	})
 }
