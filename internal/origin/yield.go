@@ -57,7 +57,7 @@ type linkLoad interface {
 	Backlogged() bool
 }
 
-// yieldLink holds a copy to another origin back while guests' pieces wait for the network card. So the copy gets what they leave of the link.
+// yieldLink holds a copy to another origin back while guests' pieces wait for the network. So the copy gets what they leave of the link.
 func yieldLink(ctx context.Context, link linkLoad) {
 	for began := time.Now(); time.Since(began) < longestLinkYield; {
 		contested := link.SinceGuestAsked() < guestsWaitTime && link.Backlogged()

@@ -101,7 +101,7 @@ func (s *Server) SinceGuestAsked() time.Duration {
 	return time.Since(s.guestAsked)
 }
 
-// Backlogged reports whether any piece is waiting for a network card.
+// Backlogged reports whether pieces are waiting for the network.
 func (s *Server) Backlogged() bool { return s.links.Backlogged() }
 
 // store is the link.Store of an origin.

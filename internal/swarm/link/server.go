@@ -66,7 +66,7 @@ func NewServer(paced bool, store Store, courier *Courier, log *slog.Logger) *Ser
 // Sent returns the bytes and the number of the pieces sent so far.
 func (s *Server) Sent() (bytes, pieces int64) { return s.bytes.Load(), s.sent.Load() }
 
-// Backlogged reports whether any piece is waiting for one of this machine's network cards. Only a paced server can tell.
+// Backlogged reports whether pieces are waiting for the network. Only a paced server can tell.
 func (s *Server) Backlogged() bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()

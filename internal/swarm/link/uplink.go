@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"swarmboot/internal/image/piece"
 	"swarmboot/internal/swarm/sendqueue"
 )
 
@@ -142,8 +143,12 @@ func (u *uplink) measure(now time.Duration) {
 	}
 }
 
+// backlogged also counts demand that waits for room in a socket which is still moving, as it does before a narrow link beyond the card.
 func (u *uplink) backlogged(now time.Duration) bool {
-	return len(u.held) > 0 || slices.ContainsFunc(u.senders, func(s *sender) bool { return s.measure(now) > 0 })
+	return len(u.held) > 0 || slices.ContainsFunc(u.senders, func(s *sender) bool {
+		next, waits := s.queue.Next()
+		return waits && next.Urgency == piece.Demand && now-s.admittedAt < 2*stuckAfter || s.measure(now) > 0
+	})
 }
 
 // poll gives turns until the limit is reached. If the card ran dry meanwhile, the limit was too low, and doubles.

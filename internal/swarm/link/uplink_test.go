@@ -187,6 +187,16 @@ func TestAnUplinkIsBackloggedUntilItsLastPieceHasLeftTheCard(t *testing.T) {
 	}
 }
 
+func TestDemandBehindAFullSocketIsABacklogUntilThatIsStuck(t *testing.T) {
+	var u uplink
+	s := &sender{queue: sendqueue.New(false).Open(func() {}), backlog: func() (int, int) { return 0, testPiece }}
+	u.admits(s, testPiece, 0)
+	s.queue.Push(sendqueue.Item{Urgency: piece.Demand})
+	if soon, later := u.backlogged(stuckAfter), u.backlogged(time.Second); !soon || later {
+		t.Errorf("it is a backlog at first: %v, and after a second: %v", soon, later)
+	}
+}
+
 func TestPrefetchFromTheDiskDoesNotPutALinksDemandLast(t *testing.T) {
 	c := &card{perPoll: 4 << 10}
 	c.link(piece.Demand, false, slices.Repeat([]time.Duration{time.Second}, 50)...)
