@@ -34,7 +34,7 @@ const (
 	alone = "\n# Runs alone.\n"
 )
 
-// Off by default, because these scripts take minutes and no outcome of theirs fails a test. Turn it on before a release,
+// Off by default, because these scripts take minutes and their outcomes depend on timing. Turn it on before a release,
 // to learn which of their bugs still show. See journal/ci-lanes.md.
 var runSometimes = flag.Bool("sometimes", false, "also run the scripts of bugs that show only sometimes")
 
@@ -89,8 +89,18 @@ func TestBugsThatShowOnlySometimes(t *testing.T) {
 }
 
 // The scripts in fixed need a sick device, or an earlier release, that only they know how to make.
-func TestEachFixedBugStaysFixed(t *testing.T) {
-	eachScript(t, must.Get(filepath.Glob("fixed/*.sh")), func(t *testing.T, script string) {
+func TestEachFixedBugStaysFixed(t *testing.T) { eachPasses(t, "fixed/*.sh") }
+
+// The scripts in timed need quiet cores. Each of their bugs also has a test that does not depend on time.
+func TestFixedBugsThatShowedOnlySometimes(t *testing.T) {
+	if !*runSometimes {
+		t.Skip("run with -sometimes before a release")
+	}
+	eachPasses(t, "timed/*.sh")
+}
+
+func eachPasses(t *testing.T, pattern string) {
+	eachScript(t, must.Get(filepath.Glob(pattern)), func(t *testing.T, script string) {
 		if code, out := run(t, script); code == 1 {
 			t.Error(out)
 		} else if code != 0 {

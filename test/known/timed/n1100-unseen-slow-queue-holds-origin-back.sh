@@ -1,10 +1,9 @@
 #!/bin/bash
 # Runs alone.
-# Shows only sometimes.
 # Promise 4. Each origin reaches two idle hosts of 20 by a second card of 2 Mb/s, which a firewall's mark picks. The kernel's answer about a route
 # knows no marks, so the origin takes both cards for one. That must not hold the healthy hosts back. The control puts the same limit beyond the origins.
 # Usage: $0 PATH_TO_SWARMBOOT. Exits 0 when the product is right, 1 on the bug, and 2 if the set-up failed. CONTROL=1 leaves the trigger out.
-exec unshare -n -m python3 - "${1:?path of swarmboot}" "$(dirname "$0")/reads.py" <<'PY'
+exec unshare -n -m python3 - "${1:?path of swarmboot}" "$(dirname "$0")/../reads.py" <<'PY'
 import sys; exec(open(sys.argv[2]).read())
 sh(f"mount -t tmpfs none {W} && cp k {W}"); mounts.append(W); os.chdir(W)  # no disk has a part in it
 two_origins(256); hosts = linked_hosts(20, lambda i: i % 2, "128MiB", "16MiB"); slow, gw = hosts[18:], "02:00:00:00:ff:ff"

@@ -1,12 +1,9 @@
 #!/bin/bash
 # Runs alone.
-# Shows only sometimes.
 # Promise 4. One origin is back with an empty disk. The other's link alone gives each of eight guests 4.3 MB/s, where the rule asks for 4.2, and no other
-# program uses it. Reads take up to 2.7 s for as long as the empty origin copies. 352526e has it too.
-# Cause: givePieces (internal/origin/supply.go) sends the copy past the uplink, so it does not yield to guests. It takes about an eighth of the link,
-# and the empty origin refuses its half of the requests first. The control leaves the empty origin stopped.
+# program uses it. The empty origin's copy must yield to them. The control leaves that origin stopped.
 # Usage: $0 PATH_TO_SWARMBOOT. Exits 0 when the product is right, 1 on the bug, and 2 if the set-up failed. CONTROL=1 leaves the trigger out.
-exec unshare -n -m python3 - "${1:?path of swarmboot}" "$(dirname "$0")/reads.py" <<'PY'
+exec unshare -n -m python3 - "${1:?path of swarmboot}" "$(dirname "$0")/../reads.py" <<'PY'
 import sys; exec(open(sys.argv[2]).read())
 sh(f"mount -t tmpfs none {W} && cp k {W}"); mounts.append(W); os.chdir(W)  # no disk has a part in it
 two_origins(512); hosts = linked_hosts(12, lambda i: i % 2, "128MiB", "16MiB"); disks = [Disk("rc1", "vm", f"n{i}") for i in hosts[:8]]

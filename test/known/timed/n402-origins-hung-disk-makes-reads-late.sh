@@ -1,10 +1,9 @@
 #!/bin/bash
 # Runs alone.
-# Shows only sometimes.
 # Promise 4. The disk of one origin hangs, with four fifths of the image in its page cache, so it goes on sending most pieces and all pongs.
 # Six guests on 30 hosts read 5 MB/s each, with at most 16 reads of 256 KiB in flight. Needs root, a loop device, nbdkit and nbdfuse.
 # Usage: $0 PATH_TO_SWARMBOOT. Exits 0 when the product is right, 1 on the bug, and 2 if the set-up failed. CONTROL=1 leaves the trigger out.
-exec unshare -n -m python3 - "${1:?path of swarmboot}" "$(dirname "$0")/reads.py" <<'PY'
+exec unshare -n -m python3 - "${1:?path of swarmboot}" "$(dirname "$0")/../reads.py" <<'PY'
 import sys; exec(open(sys.argv[2]).read())
 import glob
 def sick(d, size):  # a file system whose device hangs while the returned process is stopped
