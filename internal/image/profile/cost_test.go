@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"runtime"
 	"slices"
+	"sync/atomic"
 	"testing"
 
 	"swarmboot/internal/image/index"
@@ -19,11 +20,11 @@ const pieceBytes = 18 * piece.BlockSize
 // indexes holds images' pages and none of their data. It counts the pages that are read.
 type indexes struct {
 	pages map[piece.Name][]byte
-	reads int
+	reads atomic.Int64
 }
 
 func (s *indexes) Get(_ context.Context, ref piece.Ref, _ piece.Need) ([]byte, error) {
-	s.reads++
+	s.reads.Add(1)
 	return s.pages[ref.Name], nil
 }
 
@@ -98,13 +99,13 @@ func TestCompilingCostsWhatWasReadAndWhatChanged(t *testing.T) {
 		"rebuilt": {350, 100 * pieces}, // both indexes, once
 	} {
 		var before, after runtime.MemStats
-		s.reads = 0
+		s.reads.Store(0)
 		runtime.ReadMemStats(&before)
 		plan := must.Get(Compile(t.Context(), lineages[name]()))
 		runtime.ReadMemStats(&after)
 		allocated := int(after.TotalAlloc - before.TotalAlloc)
-		if len(plan.Hot) < 300 || s.reads > most.reads || allocated > most.bytes {
-			t.Errorf("%s: %d hot pieces took %d pages and %d bytes; the limits are %+v", name, len(plan.Hot), s.reads, allocated, most)
+		if len(plan.Hot) < 300 || int(s.reads.Load()) > most.reads || allocated > most.bytes {
+			t.Errorf("%s: %d hot pieces took %d pages and %d bytes; the limits are %+v", name, len(plan.Hot), s.reads.Load(), allocated, most)
 		}
 	}
 }
