@@ -70,7 +70,7 @@ func (o *Origin) collect(r *http.Request, c originapi.Collection) (report store.
 	plan.DryRun, plan.Strict = c.DryRun, c.Strict
 	report, err = o.store.Collect(ctx, plan)
 	if errors.Is(err, store.ErrPublishing) || o.completes(ctx, err) {
-		return report, fmt.Errorf("%w: one with --store on the origin's machine, or a copy from another origin", store.ErrPublishing)
+		return report, fmt.Errorf("%w: one with --store on the origin's machine, a backup, or a copy from another origin", store.ErrPublishing)
 	} else if err != nil || c.DryRun {
 		return report, err
 	}

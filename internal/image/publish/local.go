@@ -13,7 +13,7 @@ import (
 
 // local is a store on this machine.
 type local struct {
-	*store.YieldingFinder
+	*store.KeepingFinder
 	store  *store.Store
 	writer *store.Writer
 	names  Catalogue
@@ -57,7 +57,7 @@ func ToFarmStore(ctx context.Context, disk vfs.FS, dir string, names Catalogue) 
 	if err != nil {
 		return nil, err
 	}
-	finder, err := s.NewYieldingFinder(ctx)
+	finder, err := s.NewKeepingFinder(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -66,7 +66,7 @@ func ToFarmStore(ctx context.Context, disk vfs.FS, dir string, names Catalogue) 
 		finder.Close()
 		return nil, err
 	}
-	return &local{YieldingFinder: finder, store: s, writer: writer, names: names, ctx: ctx}, nil
+	return &local{KeepingFinder: finder, store: s, writer: writer, names: names, ctx: ctx}, nil
 }
 
 // Image asks the store's files only about what the catalogue has yet to take in.
@@ -176,6 +176,6 @@ func (l *local) Close() {
 		_ = l.writer.Commit() // for the repeat, which otherwise starts again
 	}
 	l.writer.Abort()
-	l.YieldingFinder.Close()
+	l.KeepingFinder.Close()
 	l.store.Close()
 }

@@ -108,23 +108,14 @@ func (s *Store) Collect(ctx context.Context, plan Plan) (Report, error) {
 	return c.report, c.sweep(ctx, doomed, live)
 }
 
-// lockToCollect waits up to gapPatience for the content. Unless it is for a dry run, it has the publishers in other processes yield.
+// lockToCollect waits up to gapPatience for the content.
 func (s *Store) lockToCollect(ctx context.Context, dryRun bool) (release func(), err error) {
 	ctx, cancel := context.WithTimeout(ctx, gapPatience)
 	defer cancel()
 	if dryRun {
 		return s.Pin(ctx)
 	}
-	unwant, err := s.lock(ctx, &s.wanted, exclusive)
-	if err != nil {
-		return nil, err
-	}
-	unlock, err := s.lock(ctx, &s.content, exclusive)
-	if err != nil {
-		unwant()
-		return nil, err
-	}
-	return func() { unlock(); unwant() }, nil
+	return s.lock(ctx, &s.content, exclusive)
 }
 
 // fated yields every copy, with its piece's fate.

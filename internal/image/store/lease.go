@@ -14,7 +14,7 @@ const rereadBatch = 4096
 // A Lease lets a publish rely on stored pieces while this Store is collected. It is safe for concurrent use.
 //
 // A collection spares all that an open lease has been asked about, and a lease answers nothing during one.
-// Another process cannot see a lease, so a publisher with a Store of its own needs a YieldingFinder.
+// Another process cannot see a lease, so a publisher with a Store of its own needs a KeepingFinder.
 type Lease struct {
 	// Proof began with the lease, and does not read again what Find has read.
 	Proof *Proof
@@ -134,6 +134,9 @@ func (c *collection) markLeased(ctx context.Context) error {
 			c.leased[i] = true
 		}
 	}
+	markImage := func(digest piece.Name) { // one whose index is damaged cannot be bound
+		_ = c.walk(ctx, digest, index.AnySize, func(ref piece.Ref, _ bool) { mark(keyOf(ref.Name)) })
+	}
 	for open := range c.leases.Range {
 		l := open.(*Lease)
 		l.mu.Lock()
@@ -142,9 +145,9 @@ func (c *collection) markLeased(ctx context.Context) error {
 		}
 		images := l.images
 		l.mu.Unlock()
-		for _, digest := range images { // one whose index is damaged cannot be bound
-			_ = c.walk(ctx, digest, index.AnySize, func(ref piece.Ref, _ bool) { mark(keyOf(ref.Name)) })
+		for _, digest := range images {
+			markImage(digest)
 		}
 	}
-	return c.readKeepFiles(mark)
+	return c.readKeepFiles(mark, markImage)
 }

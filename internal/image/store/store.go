@@ -72,7 +72,6 @@ type Store struct {
 	squeezed   atomic.Bool  // a collection has given up the reserve, and needs that room
 
 	content folderLock // shared: relies on stored pieces staying; exclusive: deletes them
-	wanted  folderLock // exclusive: a collection wants content, or has it; see YieldingFinder
 	naming  folderLock // see LockNames
 	staging folderLock // shared: has files in incomingDir; exclusive: clears it
 }
@@ -83,7 +82,6 @@ func Open(disk vfs.FS, dir string) (*Store, error) {
 	if disk == vfs.OS { // no other file system is shared between processes
 		s.fs = inheriting{disk}
 		s.content.path, s.naming.path, s.staging.path = s.path(packsDir), s.path(imagesDir), s.path(incomingDir)
-		s.wanted.path = s.path(removedDir)
 	}
 	s.table.Store(&table{})
 	if _, err := s.refresh(); err != nil {

@@ -4,11 +4,9 @@ import (
 	"errors"
 	"os"
 	"testing"
-	"time"
 
 	"swarmboot/internal/platform/vfs"
 	"swarmboot/test/must"
-	"swarmboot/test/poll"
 )
 
 func TestGCPassesAStalledPublisherOfAnotherProcessAndSparesItsPieces(t *testing.T) {
@@ -17,21 +15,10 @@ func TestGCPassesAStalledPublisherOfAnotherProcessAndSparesItsPieces(t *testing.
 	origin := open(t, vfs.OS, dir)
 	old, base, next := newImage("old", 0, 40, 1), newImage("base", 100, 120, 1), newImage("next", 0, 40, 4)
 	must.Pass(t, errors.Join(old.publish(origin), base.publish(origin), origin.Remove("old", "base")))
-	collectSoon := func() (report Report) {
-		t.Helper()
-		poll.Wait{Limit: time.Minute, Every: 10 * time.Millisecond}.Until(t, "gc gets its turn", func() bool {
-			var err error
-			report, err = origin.Collect(t.Context(), freeRemoved(origin))
-			if !errors.Is(err, ErrPublishing) {
-				must.Pass(t, err)
-			}
-			return err == nil
-		})
-		return report
-	}
+	collect := func() Report { return must.Get(origin.Collect(t.Context(), freeRemoved(origin))) }
 
 	publisher := open(t, vfs.OS, dir)
-	finder := must.Get(publisher.NewYieldingFinder(t.Context()))
+	finder := must.Get(publisher.NewKeepingFinder(t.Context()))
 	findAll := func() {
 		t.Helper()
 		for _, stored := range next.pieces[:len(next.pieces)-1] {
@@ -42,10 +29,11 @@ func TestGCPassesAStalledPublisherOfAnotherProcessAndSparesItsPieces(t *testing.
 	}
 	findAll()
 	finder.Keep(base.Digest)
-	if report := collectSoon(); report.Freed == 0 || report.Rewritten == 0 {
+	must.Get(origin.content.try(exclusive))() // with no help from the publisher, which may be suspended
+	if report := collect(); report.Freed == 0 || report.Rewritten == 0 {
 		t.Errorf("gc reports %+v", report)
 	}
-	collectSoon()
+	collect()
 	findAll() // in their new packs
 	base.mustBeReadable(t, origin)
 
@@ -60,9 +48,24 @@ func TestGCPassesAStalledPublisherOfAnotherProcessAndSparesItsPieces(t *testing.
 		t.Errorf("the publisher has left %v", left)
 	}
 	must.Pass(t, os.WriteFile(kept, list, 0o600)) // as after a kill
-	must.Pass(t, origin.readKeepFiles(func(key) { t.Fatal("a dead publisher keeps a piece") }))
-	collectSoon()
+	must.Pass(t, origin.readKeepFiles(func(key) { t.Fatal("a dead publisher keeps a piece") }, nil))
+	collect()
 	if len(mustList(t, origin, incomingDir)) > 0 {
 		t.Error("gc has left a dead publisher's file")
+	}
+}
+
+func TestAPublisherOfAnotherProcessReliesOnNothingThatGCHasFreed(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	origin, old := open(t, vfs.OS, dir), newImage("old", 0, 40, 1)
+	must.Pass(t, old.publish(origin), origin.Remove("old"))
+	finder := must.Get(open(t, vfs.OS, dir).NewKeepingFinder(t.Context()))
+	defer finder.Close()
+	kept, freed := contentOf(old.pieces[0]), contentOf(old.pieces[1])
+	finder.Find(kept) // The pack is now open, and stays readable when it is deleted.
+	must.Get(origin.Collect(t.Context(), freeRemoved(origin)))
+	if finds := finder.Find(kept, freed); !finds[0].Held || finds[1].Held {
+		t.Errorf("of a piece that was kept and one that was freed, it finds %+v", finds)
 	}
 }
