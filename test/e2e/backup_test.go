@@ -151,3 +151,21 @@ func TestABackupCopiesOnlyWhatIsNewAndNeverHidesDamage(t *testing.T) {
 	o.run("backup --store store --out third --reuse second") // which has the pack from before the rot
 	o.run("verify --origins none --store third", "1 image: 0 damaged")
 }
+
+func TestABackupThatCouldNotRestoreTheFarmFails(t *testing.T) {
+	t.Parallel()
+	o := operatorOf(t, rig.Config{Hosts: 1, Origins: 1}).up()
+	o.publish("rc", smallImage+"1")
+	o.saves(o.Origins[0], "catalog.json", "founded")
+	must.Pass(t, o.Origins.Stop(), os.Symlink(o.Origins[0].Data, o.path("store")), os.Symlink("store/packs", o.path("link")))
+	o.fails("backup --store store --out link/b", 1, "inside the store")
+	o.fails("backup --store store --out b --reuse "+o.Origins[0].Data, 1, "the store itself")
+	o.run("backup --store store --out sound")
+
+	o.write("store/keys.json", []byte("rot"))
+	o.fails("backup --store store --out b", 75, "no revocations")
+	must.Pass(t, os.Remove(o.path("store/log.json")), os.Remove(o.path("store/state.json")))
+	o.fails("backup --store store --out b", 75, "lost its log")
+	must.Pass(t, os.MkdirAll(o.path("emptied/packs"), 0o700))
+	o.fails("backup --store emptied --out b", 75, "the store is empty")
+}

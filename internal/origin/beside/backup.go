@@ -14,6 +14,7 @@ import (
 	"swarmboot/internal/origin/catalog"
 	"swarmboot/internal/origin/council"
 	"swarmboot/internal/platform/retry"
+	"swarmboot/internal/platform/statefile"
 	"swarmboot/internal/platform/vfs"
 )
 
@@ -21,6 +22,7 @@ const (
 	// incompleteSuffix ends a backup's name until it has been checked.
 	incompleteSuffix = ".incomplete"
 	profilesDir      = "profiles"
+	keysFile         = "keys.json"
 )
 
 // BackedUp describes a backup.
@@ -71,20 +73,37 @@ func checkFolders(dir, out, reuse string) error {
 		return fmt.Errorf("%s exists, and a backup is never overwritten: name a new folder, and give the last backup as --reuse", out)
 	} else if _, err := os.Stat(filepath.Dir(out)); err != nil { // as when the backups' disk is not mounted
 		return err
+	} else if isWithin(filepath.Dir(out), dir) {
+		return fmt.Errorf("%s is inside the store, so it would be lost with it: name a folder elsewhere", out)
+	} else if sameFolder(reuse, dir) {
+		return errors.New("--reuse is the store itself, so no pack would be copied: give an earlier backup, or leave it out")
 	} else if err := store.CheckExists(vfs.OS, dir); err != nil || reuse == "" {
 		return err
 	}
 	return store.CheckExists(vfs.OS, reuse)
 }
 
+// sameFolder is false if either does not exist.
+func sameFolder(one, other string) bool {
+	a, _ := os.Stat(one)
+	b, _ := os.Stat(other)
+	return os.SameFile(a, b)
+}
+
+// isWithin reports whether a folder is top, or is below it. It climbs by "..", since a path's own parts may be links.
+func isWithin(folder, top string) bool {
+	if sameFolder(folder, top) {
+		return true
+	}
+	parent := folder + "/.."
+	_, err := os.Stat(parent)
+	return err == nil && !sameFolder(folder, parent) && isWithin(parent, top)
+}
+
 // claimEmpty locks a folder, and deletes what an earlier attempt left in it. It refuses one that is among the sources, or is no store.
 func claimEmpty(work string, sources ...string) (release func(), err error) {
 	left, _ := os.ReadDir(work) // Claim reports a folder that cannot be read
-	isWork := func(source string) bool {
-		a, _ := os.Stat(source)
-		b, _ := os.Stat(work)
-		return os.SameFile(a, b)
-	}
+	isWork := func(source string) bool { return sameFolder(source, work) }
 	if len(left) > 0 && (store.CheckExists(vfs.OS, work) != nil || slices.ContainsFunc(sources, isWork)) || store.Claimed(vfs.OS, work) {
 		return nil, fmt.Errorf("the backup would be made in %s, which is in use: give it another name", work)
 	}
@@ -119,8 +138,12 @@ func copyProfiles(ctx context.Context, backup *store.Backup, dir string) error {
 // It returns how many of those are live.
 func (f Folder) checkWhole(ctx context.Context) (images int, err error) {
 	s, err := f.read()
-	if err != nil && !errors.Is(err, catalog.ErrHistoryLost) {
+	if errors.Is(err, catalog.ErrHistoryLost) && !s.hasLog {
+		return 0, retry.Later(fmt.Errorf("%s has no tags, since the store has lost its log: let another member refill it, or back up another origin", f.Dir))
+	} else if err != nil && !errors.Is(err, catalog.ErrHistoryLost) {
 		return 0, err
+	} else if _, err := statefile.Read[struct{}](f.FS, filepath.Join(f.Dir, keysFile), 1); errors.Is(err, statefile.ErrDamaged) {
+		return 0, retry.Later(fmt.Errorf("%s has no revocations, since the store's %s is damaged: restart its origin, which then learns them again", f.Dir, keysFile))
 	}
 	for _, entry := range s.pending { // a restored farm commits these
 		s.Apply(0, entry)
@@ -151,5 +174,9 @@ func (f Folder) checkWhole(ctx context.Context) (images int, err error) {
 		return 0, retry.Later(fmt.Errorf("%s has all but these images: %s. If the origin is still copying them, try again. "+
 			"Otherwise run `swarmboot verify` on the store, and leave out any --reuse", f.Dir, strings.Join(lacking, ", ")))
 	}
-	return len(held) + len(unrecorded) + len(proposed), nil
+	images = len(held) + len(unrecorded) + len(proposed)
+	if images == 0 && s.Farm() == "" {
+		return 0, retry.Later(errors.New("the store is empty, and of no farm yet: if its origin has still to catch up, try again, or back up another origin"))
+	}
+	return images, nil
 }
