@@ -13,7 +13,7 @@ import (
 
 type revokeCommand struct {
 	Label string    `arg:"" optional:"" help:"The label that keygen gave the key. For a key with none, unlabelled-ROLE, as in unlabelled-publisher."`
-	Force bool      `env:"-" help:"Revoke it although origins, witnesses or most hosts use it, or although no such key has ever called."`
+	Force bool      `env:"-" config:"table" help:"Revoke it although origins, witnesses or most hosts use it, or although no such key has ever called."`
 	List  bool      `env:"-" help:"List the revoked labels instead. Any key can."`
 	Farm  farmFlags `embed:""`
 }

@@ -31,7 +31,8 @@ const (
 // keyRecord is the content of keysFile. Its slices are replaced, and never changed in place.
 type keyRecord struct {
 	Revocations []keys.Revocation `json:"revocations"`
-	Seen        []string          `json:"seen"` // the labels that have called, by their first call
+	Seen        []string          `json:"seen"`                  // the labels that have called, by their first call
+	MemberKeys  []string          `json:"member_keys,omitempty"` // likewise, the names of the keys that have called in the origin role
 }
 
 // keyBook is what a member remembers of keys, beside the revocations in its ring.
@@ -42,6 +43,7 @@ type keyBook struct {
 
 	mu      sync.Mutex
 	seen    []string
+	members []string
 	saved   []keys.Revocation
 	failure error // of the last save
 }
@@ -53,15 +55,21 @@ func (b *keyBook) saveSoon() {
 	}
 }
 
-// see notes a caller's label, so that `revoke` can tell a mistyped one.
+// see notes a caller's key, so that `revoke` can tell a mistyped label, and the key of a member that is away.
 func (b *keyBook) see(caller keys.Holder) {
-	if !keys.IsLabel(caller.Label) {
-		return
+	if keys.IsLabel(caller.Label) {
+		b.note(&b.seen, caller.Label)
 	}
+	if caller.Role == keys.Origin && keys.CheckName(caller.String()) == nil {
+		b.note(&b.members, caller.String())
+	}
+}
+
+func (b *keyBook) note(names *[]string, name string) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	if !slices.Contains(b.seen, caller.Label) {
-		b.seen = slices.Concat(b.seen[max(0, len(b.seen)-keptLabels+1):], []string{caller.Label})
+	if !slices.Contains(*names, name) {
+		*names = slices.Concat((*names)[max(0, len(*names)-keptLabels+1):], []string{name})
 		b.saveSoon()
 	}
 }
@@ -75,7 +83,7 @@ func (b *keyBook) problem() error {
 // openKeyBook must come before the first connection. What a damaged file has lost comes back from the other members and the hosts.
 func (o *Origin) openKeyBook() error {
 	record, err := statefile.ReadOrSetAside[keyRecord](o.disk, filepath.Join(o.dir, keysFile), keysVersion, o.log)
-	o.keyBook = &keyBook{changed: make(chan struct{}, 1), seen: record.Seen, saved: record.Revocations}
+	o.keyBook = &keyBook{changed: make(chan struct{}, 1), seen: record.Seen, members: record.MemberKeys, saved: record.Revocations}
 	o.peers.ring.Recall(record.Revocations)
 	return err
 }
@@ -98,7 +106,7 @@ func (o *Origin) saveKeyBook() error {
 	b := o.keyBook
 	record := keyRecord{Revocations: o.peers.ring.Revocations()}
 	b.mu.Lock()
-	record.Seen = b.seen
+	record.Seen, record.MemberKeys = b.seen, b.members
 	b.mu.Unlock()
 	err := o.withRoom(func() error {
 		return statefile.Write(sharedFiles{o.disk}, filepath.Join(o.dir, keysFile), keysVersion, record)
@@ -174,7 +182,7 @@ func (o *Origin) describeKeyUse(r *http.Request, name string) (originapi.KeyUse,
 	ring := o.peers.ring
 	use := originapi.KeyUse{Self: o.farm.Status().Self, Members: o.otherMembers(), Key: ring.Standing().Name, Farms: ring.Info().Trusts}
 	o.keyBook.mu.Lock()
-	use.Seen, use.Revocations = o.keyBook.seen, o.keyBook.saved
+	use.Seen, use.MemberKeys, use.Revocations = o.keyBook.seen, o.keyBook.members, o.keyBook.saved
 	o.keyBook.mu.Unlock()
 	sum := ring.RevocationSum() // read last, so that it covers all that is saved
 	for _, host := range o.roster.Hosts() {

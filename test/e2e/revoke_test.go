@@ -269,3 +269,53 @@ func TestAKeyWarnsAndThenExpires(t *testing.T) {
 	o.giveKey("renewed.key", last.Only())
 	o.originsCount(3)
 }
+
+func TestRevokeFailsWhileTheOtherFarmOfARotationHasTheLabel(t *testing.T) {
+	t.Parallel()
+	o := operatorOf(t, rig.Config{Hosts: 1, Origins: 1})
+	o.run("keygen --out new.key")
+	o.run("keygen --from new.key --trust " + o.Key + " --out new-both.key")
+	o.run("keygen --from " + o.Key + " --trust new.key --out old-both.key")
+	o.issue("publisher", "leaked")
+	o.giveKey("old-both.key", o.Origins)
+	o.up()
+	o.until("revoke says what is left", func() bool {
+		_, err := o.try("revoke leaked --force --key new-both.key")
+		if err == nil {
+			t.Fatal("revoke has succeeded, and the key still works")
+		}
+		return exitCodeOf(err) == 75 && strings.Contains(err.Error(), "still works")
+	})
+	o.eventually("images --key leaked.key")
+	o.eventually("revoke leaked --key old-both.key", "revoked leaked for good")
+	o.fails("images --key leaked.key", 1, "has been revoked")
+}
+
+func TestRevokeRefusesTheKeyOfAnOriginThatIsDown(t *testing.T) {
+	t.Parallel()
+	o := operatorOf(t, rig.Config{Hosts: 1})
+	o.issue("origin", "second")
+	o.giveKey("second.key", o.Origins[1:])
+	o.up().saves(o.Origins[0], "keys.json", `"member_keys":["second"]`)
+	must.Pass(t, o.Origins.Kill())
+	o.start(o.Origins[:1])
+	o.write("force.toml", []byte("force = true")) // as for detach
+	o.fails("revoke second --config force.toml", 1, "may use the key second")
+}
+
+func TestJobsStartWhileTheOriginsKeyHasExpired(t *testing.T) {
+	t.Parallel()
+	o := operatorOf(t, rig.Config{Hosts: 1}).up()
+	o.publish("rc", smallImage+"1")
+	o.run("attach rc --vm before")
+	synctest.Test(t, func(t *testing.T) { // its clock says 2000
+		holder := keys.Holder{Role: keys.Origin, Label: "ended", Expires: time.Now().Add(time.Hour)}
+		must.Pass(t, must.Get(must.Get(keys.Load(o.Key)).IssueTo(holder)).Save(o.path("ended.key")))
+	})
+	must.Pass(t, o.Origins.Stop())
+	o.giveKey("ended.key", o.Origins)
+	o.start(o.Origins)
+	o.comesToSay("status", "ended expired at")
+	o.says("attach rc --vm after", "unconfirmed")
+	o.fails("images", 75, "ended expired at")
+}

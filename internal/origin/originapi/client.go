@@ -181,12 +181,13 @@ func (c *Client) postAs(ctx context.Context, version, origin, path string, body 
 const noControl = "remote error: tls: no application protocol"
 
 // unreachable describes a broken connection, which is worth retrying unless a key or the address is at fault.
+// An origin whose own key has ended is as good as down, so hosts go on without it.
 func (c *Client) unreachable(origin string, err error) error {
 	if strings.Contains(err.Error(), noControl) {
 		return fmt.Errorf("%s is not an origin: it may be a host (%w)", origin, err)
 	}
 	err = fmt.Errorf("origin %s: %w", origin, c.ring.Explain(err))
-	if errors.Is(err, keys.ErrWrongKey) {
+	if errors.Is(err, keys.ErrWrongKey) && !errors.Is(err, keys.ErrPeerKeyEnded) {
 		return err
 	}
 	return retry.Later(silence{err})

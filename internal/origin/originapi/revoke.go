@@ -38,6 +38,7 @@ type KeyUse struct {
 	Key         string            `json:"key"`            // the name of its own
 	Farms       []string          `json:"farms"`          // that it trusts
 	Seen        []string          `json:"seen"`           // the labels that have called it
+	MemberKeys  []string          `json:"member_keys"`    // the names of the keys that have called it in the origin role
 	Revocations []keys.Revocation `json:"revocations"`    // those that are on its disk
 	Hosts       int               `json:"hosts"`          // that are checked in
 	Users       []string          `json:"users"`          // those of them that have such a key
@@ -102,7 +103,7 @@ func (c *Client) Revoke(ctx context.Context, name string, force bool) (Revoked, 
 	members, before, err := c.surveyKeys(ctx, v.Name)
 	if err != nil {
 		return Revoked{}, err
-	} else if err := before.permit(v, force); err != nil {
+	} else if err := before.permit(v, members.origins, force); err != nil {
 		return Revoked{}, fmt.Errorf("%w: %w", ErrRefused, err)
 	}
 	after, err := withEach(members, func(member string) (KeyUse, error) { return c.deliver(ctx, member, v) })
@@ -119,7 +120,21 @@ func (c *Client) Revoke(ctx context.Context, name string, force bool) (Revoked, 
 			done.Unconfirmed = append(done.Unconfirmed, member)
 		}
 	}
-	return done, nil
+	return done, keySurvey(after).checkEveryFarm(v)
+}
+
+// checkEveryFarm fails if a member trusts a farm that has not revoked the name, as during a rotation. A farm's key revokes only what it has issued.
+func (s keySurvey) checkEveryFarm(v keys.Revocation) error {
+	farms := s.union(func(u KeyUse) []string {
+		return slices.DeleteFunc(slices.Clone(u.Farms), func(farm string) bool {
+			return slices.ContainsFunc(u.Revocations, func(other keys.Revocation) bool { return other.Name == v.Name && other.FarmID() == farm })
+		})
+	})
+	if len(farms) == 0 {
+		return nil
+	}
+	return retry.Later(fmt.Errorf("%s is revoked for farm %s, but a key with that label still works if farm %s issued it: repeat this with that farm's key, "+
+		"made to trust this one by `swarmboot keygen --from THAT --trust THIS --out FILE`, or finish the rotation", v.Name, v.FarmID(), strings.Join(farms, " or ")))
 }
 
 // deliver fails unless a member saves a revocation in time. It returns early once the member's hosts have all confirmed.
@@ -198,7 +213,7 @@ func (s keySurvey) membersUsing(name string) []string {
 }
 
 // permit refuses a revocation that would stop the farm, or that would leave a leaked key at work because its label was mistyped.
-func (s keySurvey) permit(v keys.Revocation, force bool) error {
+func (s keySurvey) permit(v keys.Revocation, asked []string, force bool) error {
 	hosts := 0
 	for _, use := range s {
 		if use.saved(v) {
@@ -207,6 +222,7 @@ func (s keySurvey) permit(v keys.Revocation, force bool) error {
 		hosts = max(hosts, use.Hosts)
 	}
 	members, users, seen := s.membersUsing(v.Name), s.union(func(u KeyUse) []string { return u.Users }), s.union(func(u KeyUse) []string { return u.Seen })
+	silent := slices.DeleteFunc(slices.Clone(asked), func(addr string) bool { _, answered := s[addr]; return answered })
 	const cure = "give them a key with another label first, or add --force to shut them out until then"
 	switch {
 	case len(s.union(KeyUse.revokedNames)) >= keys.MaxRevocations:
@@ -215,6 +231,8 @@ func (s keySurvey) permit(v keys.Revocation, force bool) error {
 		return nil
 	case len(members) > 0:
 		return fmt.Errorf("origins or witnesses use the key %s (%s): %s", v.Name, strings.Join(members, ", "), cure)
+	case len(silent) > 0 && slices.Contains(s.union(func(u KeyUse) []string { return u.MemberKeys }), v.Name):
+		return fmt.Errorf("origins or witnesses that do not answer may use the key %s (%s): %s", v.Name, strings.Join(silent, ", "), cure)
 	case len(users) > 1 && len(users) > hosts/2:
 		return fmt.Errorf("%d of %d hosts use the key %s: %s", len(users), max(hosts, len(users)), v.Name, cure)
 	case keys.IsLabel(v.Name) && !slices.Contains(seen, v.Name) && len(users) == 0:

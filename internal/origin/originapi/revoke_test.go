@@ -24,12 +24,13 @@ func TestWhichRevocationsAreRefused(t *testing.T) {
 		"that of half of the hosts":      {KeyUse{Hosts: 4, Users: []string{"a", "b"}}, "<nil>", "<nil>"},
 		"that of most hosts":             {KeyUse{Hosts: 3, Users: []string{"a", "b"}}, "2 of 3 hosts", "<nil>"},
 		"one member's":                   {KeyUse{Key: "k", Seen: []string{"k"}}, "(second)", "<nil>"},
+		"a silent member's":              {KeyUse{MemberKeys: []string{"k"}, Seen: []string{"k"}}, "(silent)", "<nil>"},
 		"an unknown one":                 {KeyUse{}, "spelling", "<nil>"},
 		"a repeat":                       {KeyUse{Key: "k", Revocations: []keys.Revocation{v}}, "<nil>", "<nil>"},
 		"one too many":                   {full, "new key", "new key"},
 	} {
 		for force, want := range map[bool]string{false: c.refusal, true: c.forced} {
-			if err := (keySurvey{"first": {}, "second": c.use}).permit(v, force); !strings.Contains(fmt.Sprint(err), want) {
+			if err := (keySurvey{"first": {}, "second": c.use}).permit(v, []string{"first", "second", "silent"}, force); !strings.Contains(fmt.Sprint(err), want) {
 				t.Errorf("%s, with force %v: got %v, want %s", name, force, err, want)
 			}
 		}

@@ -15,6 +15,9 @@ import (
 // ErrWrongKey marks a handshake that failed because of either side's key.
 var ErrWrongKey = errors.New("wrong key")
 
+// ErrPeerKeyEnded is the ErrWrongKey of a machine of this farm whose key has expired or is revoked. Nothing is wrong on this side.
+var ErrPeerKeyEnded = fmt.Errorf("%w: the other side's key", ErrWrongKey)
+
 var (
 	errRevoked = errors.New("has been revoked")
 	errExpired = errors.New("expired")
@@ -137,7 +140,7 @@ func (k *key) verify(cert *x509.Certificate, want Role) error {
 		return fmt.Errorf("%w: the other side acts in the %s role, not the %s role", ErrWrongKey, role, want)
 	}
 	if err := k.checkLive(farm, cert); err != nil {
-		return fmt.Errorf("%w: the other side's key %w", ErrWrongKey, err)
+		return fmt.Errorf("%w %w", ErrPeerKeyEnded, err)
 	}
 	return nil
 }
