@@ -7,21 +7,22 @@ import (
 	"slices"
 	"time"
 
+	"swarmboot/internal/cli/config"
 	"swarmboot/internal/origin/catalog"
 	"swarmboot/internal/origin/originapi"
 	"swarmboot/internal/platform/keys"
 )
 
 type forgetCommand struct {
-	Addr        string        `arg:"" optional:"" name:"host:port" help:"The host, origin or witness that is gone for good. A host's ID will also do."`
-	Force       bool          `help:"Forget a host although it has VMs, whose images gc may then free. Or forget a member although the rest are no majority: your word that all who do not answer are off."`
-	MissingFor  time.Duration `env:"-" config:"table" placeholder:"DURATION" help:"Forget every host that has been missing for this long. Those that had VMs need --force."`
-	LostHistory bool          `env:"-" help:"Accept that the farm has lost changes, as after every member was restored from a backup, so that it takes tags and changes again."`
-	Farm        farmFlags     `embed:""`
+	Addr        string     `arg:"" optional:"" name:"host:port" help:"The host, origin or witness that is gone for good. A host's ID will also do."`
+	Force       bool       `help:"Forget a host although it has VMs, whose images gc may then free. Or forget a member although the rest are no majority: your word that all who do not answer are off."`
+	MissingFor  config.Age `env:"-" config:"table" placeholder:"DURATION" help:"Forget every host that has been missing for this long, such as 30d. Those that had VMs need --force."`
+	LostHistory bool       `env:"-" help:"Accept that the farm has lost changes, as after every member was restored from a backup, so that it takes tags and changes again."`
+	Farm        farmFlags  `embed:""`
 }
 
 func (c *forgetCommand) Run(e *env) error {
-	if c.MissingFor < 0 || c.LostHistory && c.MissingFor > 0 || (c.LostHistory || c.MissingFor > 0) == (c.Addr != "") {
+	if c.LostHistory && c.MissingFor > 0 || (c.LostHistory || c.MissingFor > 0) == (c.Addr != "") {
 		return wrongValue{errors.New("give either an address or --lost-history, or else a positive --missing-for")}
 	} else if err := originapi.CheckAddress(c.Addr); err != nil && !catalog.IsID(c.Addr) && c.Addr != "" {
 		return wrongValue{err}
@@ -61,7 +62,7 @@ func (c *forgetCommand) Run(e *env) error {
 }
 
 func (c *forgetCommand) forgetMissing(e *env, client *originapi.Client) error {
-	missing, err := client.ForgetMissing(e.ctx, c.MissingFor, c.Force)
+	missing, err := client.ForgetMissing(e.ctx, time.Duration(c.MissingFor), c.Force)
 	if err != nil {
 		return err
 	}

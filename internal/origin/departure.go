@@ -20,10 +20,19 @@ func (o *Origin) drain(r *http.Request, d originapi.RemoteDrain) (drained origin
 	ctx, cancel := context.WithTimeout(r.Context(), drainPatience)
 	defer cancel()
 	v, err := o.findVisit(ctx, d.Host)
-	if err != nil && d.Leave && o.hasLeft(d.Host) { // the command is being repeated
+	who := d.Host
+	if id, named := o.leavers.Load(d.Host); named && len(o.watcher.AddressesOf(d.Host)) == 0 {
+		who = id.(string)
+	}
+	if err != nil && d.Leave && o.hasLeft(who) { // the command is being repeated
 		return originapi.Departure(), o.report(ctx)
 	} else if err != nil {
 		return drained, err
+	}
+	if d.Leave {
+		id := v.Caller.ID
+		o.leavers.Store(d.Host, id)
+		time.AfterFunc(catalog.LeftLife, func() { o.leavers.CompareAndDelete(d.Host, id) })
 	}
 	if !d.Look {
 		o.audit(ctx, "passed on a drain", "host", v.Self.Addr, "undo", d.Undo, "leave", d.Leave)

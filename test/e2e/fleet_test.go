@@ -226,6 +226,7 @@ func TestDepartedHostsHoldNothingBackUnlessTheirDisksMayExist(t *testing.T) {
 	o.expectSparedFor(lasting, idle, running)
 	o.until("they are not listed", func() bool { return o.listed(killed, "").Addr+o.listed(stopped, "").Addr == "" })
 
+	o.run("forget --missing-for 30d", "forgotten: 0")
 	o.run("forget --missing-for 1h", "forgotten: 0")
 	o.run("forget --missing-for 1ms", "forgotten: 1", "kept "+lasting.Addr)
 	o.expectSparedFor(lasting, running)
@@ -260,4 +261,14 @@ func TestHostsAgreeOnTheRosterAfterBothOriginsRestart(t *testing.T) {
 			return status.Members == 4 && bytes.Contains(saved, []byte(late.Addr)) && !bytes.Contains(saved, []byte(gone.Addr))
 		})
 	}
+}
+
+func TestALeaveByHostNameCanBeRepeated(t *testing.T) {
+	t.Parallel()
+	o := operatorOf(t, rig.Config{Hosts: 1, Origins: 1}).up()
+	o.until("the host has reported", func() bool { return o.listed(o.Hosts[0], "").Name != "" })
+	leave := "drain --leave " + must.Get(os.Hostname())
+	o.eventually(leave, "has left")
+	o.until("it is not listed", func() bool { return o.listed(o.Hosts[0], "").Addr == "" })
+	o.eventually(leave, "has left")
 }

@@ -8,9 +8,9 @@ import (
 
 // This file has the two ways in which a host goes with no operator's help: it leaves, or it is ephemeral and falls silent.
 
-// leftLife is how long the row of a host that has left stays. It claims nothing, and outranks any older statement that an origin has
+// LeftLife is how long the row of a host that has left stays. It claims nothing, and outranks any older statement that an origin has
 // yet to propose.
-const leftLife = 5 * time.Minute
+const LeftLife = 5 * time.Minute
 
 // ErrLeft is why a host that has left attaches nothing, and does not check in.
 var ErrLeft = errors.New("this host has left the farm, until `swarmboot drain --undo`")
@@ -28,7 +28,7 @@ func (h Host) Silence(clock time.Duration) time.Duration {
 
 func (h Host) lapsed(clock time.Duration) bool {
 	silence := h.Silence(clock)
-	return h.HasLeft() && silence > leftLife || h.Ephemeral > 0 && !h.Forked && silence > h.Ephemeral
+	return h.HasLeft() && silence > LeftLife || h.Ephemeral > 0 && !h.Forked && silence > h.Ephemeral
 }
 
 // lapse forgets the hosts whose time is up. An origin that still hears one proposes it again, and does so before any sweep.
