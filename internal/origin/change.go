@@ -26,7 +26,7 @@ func (o *Origin) identify(_ *http.Request, purpose originapi.Purpose) (originapi
 	if purpose.Freeing {
 		o.farm.freeingUntil.Store(new(time.Now().Add(freeingTime)))
 	}
-	return originapi.Identity{Run: o.farm.run, Self: o.farm.Status().Self, Farm: o.catalog.Farm(), Witness: o.witness}, nil
+	return originapi.Identity{Run: o.farm.run, Self: o.farm.Status().Self, Farm: o.catalog.Farm(), Witness: o.witness, ShutOut: o.revokedMemberKeys()}, nil
 }
 
 // meet fails unless the farm can make a change now.

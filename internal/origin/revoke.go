@@ -121,6 +121,13 @@ func (o *Origin) saveKeyBook() error {
 	return err
 }
 
+func (o *Origin) revokedMemberKeys() []keys.Revocation {
+	o.keyBook.mu.Lock()
+	names := o.keyBook.members
+	o.keyBook.mu.Unlock()
+	return slices.DeleteFunc(o.peers.ring.Revocations(), func(v keys.Revocation) bool { return !slices.Contains(names, v.Name) })
+}
+
 func (o *Origin) announceRevocations() {
 	o.keyBook.announcing.Lock()
 	defer o.keyBook.announcing.Unlock()

@@ -319,3 +319,21 @@ func TestJobsStartWhileTheOriginsKeyHasExpired(t *testing.T) {
 	o.says("attach rc --vm after", "unconfirmed")
 	o.fails("images", 75, "ended expired at")
 }
+
+func TestAPublishSendsNothingToARevokedOrigin(t *testing.T) {
+	t.Parallel()
+	o := witnessed(t, 1)
+	o.issue("origin", "second")
+	o.giveKey("second.key", o.Origins[1:])
+	o.up().publish("rc1", smallImage+"1")
+	o.saves(o.Origins[0], "keys.json", `"member_keys":["second"]`)
+	o.eventually("revoke second --force")
+	o.saves(o.Origins[0], "keys.json", `"name":"second"`)
+	o.image("rc2.raw", smallImage+"2")
+	packs := func() int { return len(must.Get(os.ReadDir(filepath.Join(o.Origins[1].Data, "packs")))) }
+	before := packs()
+	o.eventually("publish rc2.raw --name rc2 --min-origins 1 --json", `"copies":1`)
+	if packs() > before {
+		t.Error("the revoked origin has been sent pieces")
+	}
+}

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"swarmboot/internal/origin/catalog"
+	"swarmboot/internal/platform/keys"
 	"swarmboot/internal/platform/retry"
 )
 
@@ -38,6 +39,8 @@ type Identity struct {
 	Self    string         `json:"self,omitempty"` // its address among the members
 	Farm    catalog.FarmID `json:"farm,omitempty"`
 	Witness bool           `json:"witness,omitempty"`
+	// ShutOut has the revocations of keys that members have used. A command keeps none, and must not send images to such an origin.
+	ShutOut []keys.Revocation `json:"shut_out,omitempty"`
 }
 
 // A Quorum is the origins that answered a command.
@@ -63,6 +66,9 @@ func (c *Client) convene(ctx context.Context, least int, purpose Purpose) (Quoru
 	who := map[string]Identity{}
 	for _, o := range outcomes {
 		err = errors.Join(err, o.err)
+		if len(o.reply.ShutOut) > 0 && len(c.ring.LearnQuietly(o.reply.ShutOut)) > 0 {
+			return c.convene(ctx, least, purpose) // now without any origin that has such a key
+		}
 		if o.err == nil && o.reply.Witness {
 			return Quorum{}, fmt.Errorf("%w: %s is a witness, which belongs only in --peers", ErrRefused, o.origin)
 		} else if o.err == nil {

@@ -60,18 +60,21 @@ func (r *Ring) Revoke(name string) (Revocation, error) {
 // Learn takes in those revocations that a trusted farm has signed, and reports whether any was new.
 // When it returns, the connections of the revoked keys are closed.
 func (r *Ring) Learn(revocations []Revocation) (learned bool) {
+	news := r.LearnQuietly(revocations)
+	for _, v := range news {
+		slog.Info("a key is revoked", "key", v.Name, "farm", v.FarmID())
+	}
+	return len(news) > 0
+}
+
+// LearnQuietly is Learn for a command, to which the same revocations are new in every run. It returns those that it took in.
+func (r *Ring) LearnQuietly(revocations []Revocation) []Revocation {
 	k := r.current()
 	news := slices.DeleteFunc(slices.Clone(revocations), func(v Revocation) bool {
 		return k.hasRevoked(v.id()) || !k.trusts(v.Farm) || !ed25519.Verify(v.Farm, v.id().claim(), v.Signature)
 	})
-	if len(news) == 0 {
-		return false
-	}
 	r.Recall(news)
-	for _, v := range news {
-		slog.Info("a key is revoked", "key", v.Name, "farm", v.FarmID())
-	}
-	return true
+	return news
 }
 
 // Recall is Learn for what Revocations returned in an earlier run. It keeps those of a farm that is not trusted at present,
