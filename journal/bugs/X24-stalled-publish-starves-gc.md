@@ -22,14 +22,15 @@ lease, and holds the lock as before.
 A pending host reports how many batches it has fetched, and `warm --farm --wait` exits 75 once no host has passed its own best for 10
 minutes. The hosts go on, so a repeat continues.
 
-The origin cannot see the pieces of a `publish --store`, so that still pins the store, but now yields. `gc` shows that it is waiting by a second lock. The publisher looks at that ten times
-a second, writes the pieces that it relies on to a keep file, and drops its pin until `gc` is done. With no `gc` it writes nothing. A publisher that is suspended cannot yield, so `gc` still
-waits for that one, says so, and exits 75 after 10 minutes.
+The origin cannot see the pieces of a `publish --store`. So after each search, that publisher appends what it has found to a keep file, which `gc` spares. It then waits for any `gc` that
+has already begun, and checks that the packs which it searched still exist. If one has gone, it searches again. It pins the store only to read the packs' tables and to bind its name, and for an instant to see whether `gc` runs.
+Only a publisher that is suspended just then makes `gc` wait, which says so, and exits 75 after 10 minutes.
 
 ## Test
 
 `TestAStalledPublishHoldsUpNothing`, `TestGCSaysWhichPublishItWaitsFor`, the other tests in both `lease_test.go`, and `TestAWaitForWarmingEndsOnceNoHostGetsFurther`.
-For `--store`, `TestGCPassesAStalledPublisherOfAnotherProcessAndSparesItsPieces` and `fixed/x24-stalled-publish-starves-gc.sh`.
+For `--store`, `TestGCPassesAStalledPublisherOfAnotherProcessAndSparesItsPieces`, `TestAPublisherOfAnotherProcessReliesOnNothingThatGCHasFreed` and `fixed/x24-stalled-publish-starves-gc.sh`.
+In a trial beside 334 collections, 103 publishes were each sent a stop at a random moment while the image whose pieces they reused was removed. All succeeded, with the right bytes.
 
 ## Cost
 
@@ -45,6 +46,6 @@ An origin keeps about 30 bytes for each piece of a publish until that ends. A pu
 | `gc` ends a lease that has been idle | It fails a publish whose pipe is merely slow, and a pipe cannot be repeated. |
 | `gc` spares each pack that a publish was told of | A next release reuses pieces in nearly every pack, so it would free little. |
 | One set of pieces for all publishes | It has no bound while one stalls. |
-| `publish --store` always lists its pieces in a file, and drops the lock | An older origin would not read the file, and would free them. Such an origin never asks a publisher to yield. |
+| `publish --store` pins the store, and yields when `gc` asks by a second lock | It was built first, since it writes nothing without a `gc`, and 0.4.0's `gc` reads no keep file. But a suspended publisher cannot yield. Beside that older `gc`, a publish can now fail when it binds, and must then be repeated. |
 | `publish --store` drops its pin only while it is idle | Busy publishes that overlap would still leave `gc` no gap. |
 | Warming goes on beside busy guests | It would risk promise 4. |
