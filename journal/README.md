@@ -52,8 +52,9 @@ To understand the design, read [routing](routing.md), [piece-format](piece-forma
 
 | Entry | Decision | Does it stand? |
 |---|---|---|
-| [nbd-server](nbd-server.md) | The goroutine that reads a request serves it, with no hand-off. | Yes. |
-| [dense-hosts](dense-hosts.md) | A host with many disks dedicates no thread, and runs few more than are busy. | Yes. |
+| [nbd-server](nbd-server.md) | The goroutine that reads a request serves it, with no hand-off. | Yes, but worker-pool changed how it waits. |
+| [dense-hosts](dense-hosts.md) | A host with many disks dedicates no thread, and runs few more than are busy. | For the number of threads. |
+| [worker-pool](worker-pool.md) | A few workers wait in one epoll set, and serve every NBD connection. | Yes. |
 | [queued-requests](queued-requests.md) | Queued small reads are decoded on all cores, and queued writes share a goroutine and a receipt. | Yes. |
 | [little-memory](little-memory.md) | A set that thrashes decodes nothing ahead, large buffers are shared by all processors, and eviction stays as it is. | Yes. |
 | [vhost-user](vhost-user.md) | Each disk is also served over vhost-user-blk, straight from the guest's memory. | Yes. |

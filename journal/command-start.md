@@ -53,3 +53,18 @@ A third is 6.1 to 6.7 ms. So even a second program for just these commands would
 
 A quarter of what is left is libraries' initialisers, none over 3%: cpuid, oras, procfs, snappy's CRC table, go-digest, go-fuse and protobuf. Reaching a third would take a client with neither those
 nor `net/http`. Software that starts hundreds of guests can call the node's socket itself.
+
+## The floor of this program
+
+Later trials asked what any change inside the one program could gain. These are ms for `attach --check-settings`, by `perf stat`, in three series of 40 runs:
+
+| Build | ms |
+|---|---|
+| bd3661c | 15.1, 16.1, 18.6 |
+| Today's | 10.4, 9.5, 9.0 |
+| It grows its stack once, at the start of `main`; not kept | 9.7, 9.1, 13.5 |
+| It exits at the start of `main` | 9.6, 11.7, 7.6 |
+| It exits in the earliest initialiser that can make a system call | 4.2, 5.1, 5.1 |
+
+So loading the program and starting Go's runtime take 0.3 of bd3661c's time, and leave nothing of a third for the command. A shortcut in that initialiser could not use even `os`,
+and so would need a second parser for flags, variables and the config file. It was not built.

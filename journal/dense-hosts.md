@@ -1,5 +1,7 @@
 # A dense host runs few threads
 
+**Overturned in part:** NBD connections now share [a pool of workers](worker-pool.md).
+
 ## The problem
 
 The node ran two threads for each disk, up to eight a core, which was tuned for two guests a host. With 200 guests on 8 cores, most of its waiting was for Go's

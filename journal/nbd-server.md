@@ -1,5 +1,7 @@
 # Serving NBD with no hand-off
 
+**Overturned in part:** [a pool of workers](worker-pool.md) now waits for the requests.
+
 ## The problem
 
 A recorded boot makes about 12,000 requests, one at a time, and round trips are half of a boot from local disk. In a

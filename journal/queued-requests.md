@@ -33,3 +33,19 @@ up to 32 KiB of writes now share one. Half of the writes in the overlay's crash 
 ## A test that stopped testing
 
 NBD's tests chose between the two kinds of socket by setting GOMAXPROCS. Once that count was cached, both halves ran on threads. It showed only as one test that took 12 s instead of 1.
+
+## Three alternating runs
+
+`bench/queued.sh` on 8 cores of a VM that ran only one other benchmark, with its own disk. Thousands of requests a second, at 60eb27b, which has [the pool of workers](worker-pool.md).
+
+| Load | NBD | bd3661c | vhost-user-blk | bd3661c | qemu-nbd, six runs |
+|---|---|---|---|---|---|
+| Reads, depth 32 | 40.6, 34.3, 41.5 | 7.5, 7.4, 7.7 | 41.1, 38.5, 44.3 | 7.5, 7.5, 6.8 | 23 to 61 |
+| Writes, depth 32 | 73.0, 70.2, 77.1 | 30.9, 28.0, 33.0 | 57.4, 56.9, 54.2 | 28.4, 24.4, 30.8 | 31 to 35 |
+| Reads, depth 1 | 6.0, 5.5, 6.0 | 4.8, 5.8, 5.2 | 5.9, 5.8, 6.4 | 4.9, 6.0, 5.2 | 8 to 20 |
+| Writes, depth 1 | 20.2, 20.2, 19.9 | 18.3, 18.5, 17.8 | 24.0, 22.9, 22.2 | 21.9, 23.3, 24.4 | 7 to 12 |
+
+Both aims are met: four times the reads, and as many writes as qemu-nbd.
+
+An earlier run had given 13,000 writes at depth 1 over NBD, against up to 19,000 for bd3661c. **That did not come back, and its cause is not known.** On a shared disk, 13 alternating runs each gave 23,500 to 30,400 for 399a21d
+and 23,200 to 32,800 for bd3661c. I suspected threads left over from a deep queue, but the rate was the same before and after one.
