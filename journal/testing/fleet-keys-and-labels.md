@@ -25,10 +25,11 @@ Most of them lie where two features meet: revocation and rotation, expiry and ou
 |---|---|
 | `tag --if`, `--back` | 47 rounds of five rival `--if` moves and then five `--back`, each retried on exit 75, with an origin killed in each half. Each round had one winner and one undo. |
 | Backups under load | 27 chained backups beside `publish --to`, `publish --store` and `gc --older-than 1s --grace 0`. Each was first run under a kill after 10 to 90 ms. Three were restored, one onto the other origin, and every image matched its source. |
-| Damaged backups | An overwritten pack in the `--reuse` folder, missing packs, and a damaged or half missing log all failed the backup. |
+| Damaged backups | An overwritten pack in the `--reuse` folder, missing packs, and a damaged or half missing log all failed the backup. So did a full disk, and nothing was left on it. |
 | Upgrades | Backups of a 0.4.0 store, and of one halfway through its upgrade, restored with their tags. An old origin refused `--if`, `--back`, `--label` and `--older-than`, and did not just ignore them. |
 | Ephemeral hosts | One was paused past its silence, and its disk held its image again when it returned. One lost the flag at a restart, and was then not forgotten. One stopped with a kept disk. Both origins were paused for longer than the silence. |
 | Hosts that leave | Two copies of a data folder left while the original was paused with a disk. A new host took a departed one's address. A host left with the origins off. One rejoined with the origins off, and refused the images that had been freed meanwhile. |
+| Rosters | Four rounds in which hosts stopped, died, paused and joined while one origin or both were killed. Each of the 11 to 14 hosts then counted the right number of members. |
 | Outages | Hosts that had missed an `rm`, an `untag` and a `--back` while paused, killed, forgotten or departed, and had then checked in, obeyed all three with the origins off. An origin that lagged did not move a host's tag back. |
 | Revocation | With an origin paused or off; with every member restored from an earlier backup, and one host to teach them; a wrong role; a label in the wrong case. Expired keys were renewed with no restart. |
 | Bad input | An empty value for the new flags, as from an unset variable; commas, markup and a carriage return in labels; one label with two values; ages of centuries. |
@@ -45,4 +46,4 @@ Most of them lie where two features meet: revocation and rotation, expiry and ou
 
 ## Not tried
 
-Real network partitions (pauses stood in for them), clocks that jump, full disks under `backup`, thousands of hosts, and the roster's differences beyond what `hosts` showed after restarts.
+Real network partitions (pauses stood in for them), clocks that jump, and thousands of hosts.
