@@ -9,6 +9,7 @@ import (
 	"slices"
 	"syscall"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -131,4 +132,20 @@ func TestEveryWayToSyncReachesTheNode(t *testing.T) {
 			t.Errorf("the node got %+v, want %+v", got, want)
 		}
 	}
+}
+
+func TestAnInterruptGetsNoReply(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		ends := must.Get(syscall.Socketpair(syscall.AF_UNIX, syscall.SOCK_SEQPACKET|syscall.SOCK_NONBLOCK|syscall.SOCK_CLOEXEC, 0))
+		defer syscall.Close(ends[0])
+		defer syscall.Close(ends[1])
+		must.Get(syscall.Write(ends[0], bytesOf(&fuse.InterruptIn{InHeader: fuse.InHeader{Opcode: opInterrupt, Unique: 9}, Unique: 8})))
+		must.Get(newRelay(t.Context(), File{Size: 4096}, ends[1]).take(new(buffer)))
+		synctest.Wait()
+		var reply fuse.OutHeader
+		if length, _ := syscall.Read(ends[0], bytesOf(&reply)); length > 0 {
+			t.Errorf("the kernel got %+v, and repeats an interrupt at once after EAGAIN", reply)
+		}
+	})
 }

@@ -16,8 +16,8 @@ import (
 	"swarmboot/internal/disk/nbd"
 )
 
-// The kernel's numbers for the requests that a relay passes on by itself.
-const opRead, opWrite, opFsync = 15, 16, 20
+// The kernel's numbers for the requests that a relay takes by itself.
+const opRead, opWrite, opFsync, opInterrupt = 15, 16, 20, 36
 
 const (
 	maxWrite = 1 << 20
@@ -102,6 +102,9 @@ func (r *relay) take(into *buffer) (next *buffer, _ error) {
 }
 
 // pass queues a request in the pipeline, if that can take it. It needs r.mu.
+//
+// It drops an interrupt, since no signal fails a request. go-fuse knows nothing of the pipeline's requests, and would have the kernel
+// repeat the interrupt without pause.
 func (r *relay) pass(request []byte) bool {
 	start := unsafe.Pointer(unsafe.SliceData(request))
 	header, read, write := (*fuse.InHeader)(start), (*fuse.ReadIn)(start), (*fuse.WriteIn)(start)
@@ -109,6 +112,8 @@ func (r *relay) pass(request []byte) bool {
 		return length > 0 && length <= nbd.MaxPipelined && off+uint64(length) <= r.size
 	}
 	switch {
+	case header.Opcode == opInterrupt:
+		return true
 	case r.pipeline == nil:
 		return false
 	case header.Opcode == opRead && fits(read.Offset, read.Size):
