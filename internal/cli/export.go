@@ -2,11 +2,15 @@ package cli
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"io"
 	"path/filepath"
+	"slices"
 	"strings"
+	"sync"
+	"time"
 
 	"github.com/dustin/go-humanize"
 
@@ -87,8 +91,9 @@ func (c *exportCommand) Run(e *env) error {
 		return err
 	}
 	defer source.Close()
+	uploaded := func() error { return awaitSafe(e, client, image.Name) }
 	show, finish := progressBar(image.Name)
-	data, err := export.Write(e.ctx, export.Config{Source: source, Digest: image.Digest, Size: image.Size, Path: c.File, Format: c.Format, Progress: show})
+	data, err := export.Write(e.ctx, export.Config{Source: afterUpload{source, sync.OnceValue(uploaded)}, Digest: image.Digest, Size: image.Size, Path: c.File, Format: c.Format, Progress: show})
 	finish()
 	if err != nil && e.ctx.Err() != nil {
 		err = retry.Later(err)
@@ -100,4 +105,37 @@ func (c *exportCommand) Run(e *env) error {
 		fmt.Fprintf(w, "%s: %s as %s, %s with %s of data\n%s\n", c.File, image.Name, c.Format,
 			humanize.Bytes(uint64(image.Size)), humanize.Bytes(uint64(data)), image.Digest)
 	})
+}
+
+// afterUpload asks again for a piece that the origins lack, once the image is safe. Unlike a guest, an export does not have them
+// pull it from an early publisher, whose link would then carry the image twice.
+type afterUpload struct {
+	piece.Source
+	await func() error
+}
+
+func (s afterUpload) Get(ctx context.Context, ref piece.Ref, need piece.Need) ([]byte, error) {
+	if stored, err := s.Source.Get(ctx, ref, need); !errors.Is(err, direct.ErrNoCopy) {
+		return stored, err
+	} else if err := s.await(); err != nil {
+		return nil, err
+	}
+	return s.Source.Get(ctx, ref, need)
+}
+
+// awaitSafe returns once an image is safe, or has been removed.
+func awaitSafe(e *env, client *originapi.Client, name string) error {
+	const patience, period = 5 * time.Minute, time.Second
+	pending := func(l originapi.Listing) bool { return l.Name == name && l.Stage == catalog.Bootable && !l.Removed }
+	for waited := time.Duration(0); ; waited += period {
+		all, err := client.List(e.ctx)
+		if (err == nil || len(all.Images) > 0) && !slices.ContainsFunc(all.Images, pending) {
+			return nil
+		} else if waited == 0 {
+			e.log.Info("waiting for the image's upload", "image", name, "at_most", patience)
+		}
+		if waited >= patience || !retry.Sleep(e.ctx, period) {
+			return retry.Later(errors.Join(fmt.Errorf("the origins lack pieces of %s, which is not safe yet: let its publish end, or repeat that", name), err))
+		}
+	}
 }

@@ -1,11 +1,21 @@
 package e2e
 
 import (
+	"bufio"
+	"bytes"
+	"context"
 	"path/filepath"
 	"strings"
 	"testing"
 
+	"swarmboot/internal/image/index"
+	"swarmboot/internal/image/piece"
+	"swarmboot/internal/image/publish"
+	"swarmboot/internal/image/store"
 	"swarmboot/internal/origin/dashboard"
+	"swarmboot/internal/origin/originapi"
+	"swarmboot/internal/platform/keys"
+	"swarmboot/internal/upload"
 	"swarmboot/test/must"
 )
 
@@ -50,4 +60,44 @@ func TestAReaderExportsWithoutBeingAHost(t *testing.T) {
 			t.Errorf("%v is left", left)
 		}
 	}
+}
+
+// withheld uploads only an image's index, as an early publisher may have when the image becomes bootable.
+type withheld struct{ *upload.Upload }
+
+func (w withheld) Add(name piece.Name, stored []byte, content store.Content) error {
+	if index.IsPage(stored) {
+		return w.Upload.Add(name, stored, content)
+	}
+	return nil
+}
+
+func TestAnExportWaitsForAnEarlyImagesUpload(t *testing.T) {
+	t.Parallel()
+	o := newOperator(t, 1).up()
+	image := o.image("rc.raw", "gen:16MiB")
+	client := must.Get(originapi.NewClient([]string{o.Origins[0].Addr, o.Origins[1].Addr}, must.Get(keys.Load(o.path("farm.key"))), keys.Publisher))
+	defer client.Close()
+	publishEarly := func(ctx context.Context, through func(*upload.Upload) publish.Destination, bootable func(store.Record)) error {
+		_, err := publish.Run(ctx, publish.Config{Stream: bytes.NewReader(image), Name: "rc", To: func(ctx context.Context) (publish.Destination, error) {
+			u, err := upload.Start(ctx, client, upload.Options{Name: "rc", Early: true, Bootable: bootable})
+			return through(u), err
+		}})
+		return err
+	}
+	export := o.command(t.Context(), "export rc copy.raw --log-level info")
+	export.Stderr = nil
+	said := bufio.NewScanner(must.Get(export.StderrPipe()))
+	ctx, kill := context.WithCancel(t.Context())
+	defer kill()
+	t.Log("the first publish ends with:", publishEarly(ctx, func(u *upload.Upload) publish.Destination { return withheld{u} }, func(store.Record) {
+		defer kill()
+		must.Pass(t, export.Start())
+		for said.Scan() && !strings.Contains(said.Text(), "waiting for the image's upload") {
+			t.Log(said.Text())
+		}
+	}))
+	must.Pass(t, publishEarly(t.Context(), func(u *upload.Upload) publish.Destination { return u }, func(store.Record) {}))
+	must.Pass(t, export.Wait())
+	tool(t, "cmp", o.path("rc.raw"), o.path("copy.raw"))
 }

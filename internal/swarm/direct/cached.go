@@ -2,18 +2,20 @@ package direct
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"sync"
 	"time"
 
 	"swarmboot/internal/image/piece"
+	"swarmboot/internal/platform/retry"
 	"swarmboot/internal/swarm/cache"
 	"swarmboot/internal/swarm/pace"
 )
 
 // Cached is a Source behind a cache, with the prefetch that a guest needs.
 //
-// It asks for everything at the idle urgency, so the origins serve the farm's own guests first. They then cannot tell a read
+// It asks for all that the origins hold at the idle urgency, so they serve the farm's own guests first. They then cannot tell a read
 // from a guess, so a window keeps the prefetch that a read may have to wait behind to a few milliseconds of the link.
 type Cached struct {
 	*cache.Cache
@@ -67,15 +69,29 @@ func (c *Cached) Get(ctx context.Context, ref piece.Ref, need piece.Need) ([]byt
 		return stored, nil
 	}
 	asked := time.Now()
-	stored, err := c.fetch(ctx, ref)
+	stored, err := c.fetchForGuest(ctx, ref)
 	if need.Guest != nil {
 		need.Guest.WaitOrigin.Add(int64(time.Since(asked)))
 	}
 	return stored, err
 }
 
-func (c *Cached) fetch(ctx context.Context, ref piece.Ref) ([]byte, error) {
-	stored, err := c.source.Get(ctx, ref, piece.Need{Urgency: piece.Idle})
+// fetchForGuest outwaits the origins' refusals, as a host does, since an early publish may have yet to upload the piece.
+// It repeats the request as bulk, which is the lowest urgency for which an origin asks that publisher.
+func (c *Cached) fetchForGuest(ctx context.Context, ref piece.Ref) ([]byte, error) {
+	stored, err := c.fetch(ctx, ref, piece.Idle)
+	backoff := retry.Backoff{Pause: time.Millisecond, Max: time.Second, Growth: 4}
+	for left := c.source.config.Patience; left > 0 && errors.Is(err, ErrNoCopy); left -= backoff.Next() {
+		if !retry.Sleep(ctx, backoff.Pause) {
+			break
+		}
+		stored, err = c.fetch(ctx, ref, piece.Bulk)
+	}
+	return stored, err
+}
+
+func (c *Cached) fetch(ctx context.Context, ref piece.Ref, urgency piece.Urgency) ([]byte, error) {
+	stored, err := c.source.Get(ctx, ref, piece.Need{Urgency: urgency})
 	if err == nil {
 		c.Put(ref.Name, stored, cache.Used)
 		c.onPiece(ref.Name, stored)
@@ -128,7 +144,7 @@ func charge(ref piece.Ref) int { return max(int(ref.Size), 8<<10) }
 
 func (c *Cached) prefetch(ref piece.Ref) {
 	asked := time.Now()
-	_, err := c.fetch(context.Background(), ref) // a read of the piece would meet the error too
+	_, err := c.fetch(context.Background(), ref, piece.Idle) // a read of the piece would meet the error too
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if err == nil {

@@ -2,12 +2,15 @@ package direct
 
 import (
 	"bytes"
+	"context"
+	"errors"
 	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"swarmboot/internal/image/piece"
+	"swarmboot/internal/origin/pieceserver"
 	"swarmboot/internal/platform/vfs/crashfs"
 	"swarmboot/internal/swarm/cache"
 	"swarmboot/test/must"
@@ -31,7 +34,7 @@ func largeRefs() (refs []piece.Ref) {
 var patiently = poll.Wait{Limit: time.Minute, Every: time.Millisecond}
 
 func TestNoRequestOfAReadersGuestCountsAsUrgent(t *testing.T) {
-	source, servers := openWithServers(t, time.Hour, sound)
+	source, servers := openWithServers(t, time.Hour, pieceserver.Config{Read: sound})
 	c, refs := cached(t, source), largeRefs()
 	c.Prefetch(1, refs[1:], piece.Soon)
 	if got := must.Get(c.Get(t.Context(), refs[0], piece.NewGuest().Reads())); !bytes.Equal(got, pieces[refs[0].Name]) {
@@ -65,4 +68,29 @@ func TestPrefetchBeyondTheWindowWaitsAndCanBeForgotten(t *testing.T) {
 	if fetchedInVain.Load() {
 		t.Error("a forgotten piece was fetched")
 	}
+}
+
+func TestAGuestGetsAPieceThatOnlyAnEarlyPublisherHas(t *testing.T) {
+	var pulls atomic.Int32
+	source, servers := openWithServers(t, time.Minute, pieceserver.Config{Read: empty, Pull: func(_ context.Context, name piece.Name, urgency piece.Urgency) []byte {
+		if urgency == piece.Idle || pulls.Add(1) < 3 { // The publisher is away at first.
+			return nil
+		}
+		return pieces[name]
+	}})
+	ref := largeRefs()[0]
+	if got, err := cached(t, source).Get(t.Context(), ref, piece.NewGuest().Reads()); !bytes.Equal(got, pieces[ref.Name]) {
+		t.Errorf("got %q, %v", got, err)
+	}
+	if since := servers[0].SinceGuestAsked(); since < 24*time.Hour {
+		t.Errorf("the origin had an urgent request %v ago", since)
+	}
+}
+
+func TestAGuestsReadOfALostPieceFailsInTheEnd(t *testing.T) {
+	c := cached(t, open(t, 200*time.Millisecond, empty))
+	patiently.Until(t, "a read fails with that cause", func() bool { // On a busy machine, silence can fail it first.
+		_, err := c.Get(t.Context(), largeRefs()[0], piece.NewGuest().Reads())
+		return errors.Is(err, ErrNoCopy)
+	})
 }

@@ -65,23 +65,23 @@ type Source struct {
 	giveUp  context.CancelCauseFunc
 }
 
-// progress tells how long some requests have been open without any answer.
+// progress tells how long some requests have been open without any answer. It reads no clock, so that a pause of this process,
+// as by Ctrl-Z, does not count as the origins' silence.
 type progress struct {
-	open  int
-	since time.Time
+	open    int
+	silence time.Duration
 }
 
-func (p *progress) ask() {
-	if p.open == 0 {
-		p.since = time.Now()
+func (p *progress) ask() { p.open++ }
+
+func (p *progress) answer() { p.open, p.silence = p.open-1, 0 }
+
+// wait counts a period, and returns the silence so far.
+func (p *progress) wait(period time.Duration) time.Duration {
+	if p.open > 0 {
+		p.silence += period
 	}
-	p.open++
-}
-
-func (p *progress) answer() { p.open, p.since = p.open-1, time.Now() }
-
-func (p *progress) stalled(limit time.Duration) bool {
-	return p.open > 0 && time.Since(p.since) > limit
+	return p.silence
 }
 
 // Open starts to dial the origins.
@@ -143,7 +143,7 @@ func (s *Source) fetch(ref piece.Ref, urgency piece.Urgency) ([]byte, error) {
 			return nil, context.Cause(attempt)
 		}
 	}
-	return nil, fmt.Errorf("%w of piece %s: the image is damaged, or was removed meanwhile", ErrNoCopy, ref.Name)
+	return nil, fmt.Errorf("%w of piece %s: the image is damaged or incomplete, or was removed meanwhile", ErrNoCopy, ref.Name)
 }
 
 // ask sends a request to the origin that owes least, which shares the work out by their speeds.
@@ -162,21 +162,25 @@ func (s *Source) ask(ref piece.Ref, urgency piece.Urgency, lacking []string) (be
 	return best, best.ask(ref, urgency), nil
 }
 
-// watch drops the links that have stalled, and gives up when all have for too long.
 func (s *Source) watch() {
-	for retry.Sleep(s.life, s.config.Stall/10) {
-		s.locked(func() {
-			for _, o := range s.links {
-				if o.owed.stalled(s.config.Stall) {
-					o.drop(fmt.Errorf("it has sent no piece for %v, and may be busy with a storm", s.config.Stall))
-				}
-			}
-			if s.wanted.stalled(s.config.Patience) {
-				s.giveUp(retry.Later(errors.Join(fmt.Errorf("no origin has sent a piece for %v", s.config.Patience), s.failure)))
-				s.attempt, s.giveUp = context.WithCancelCause(s.life)
-				s.wanted.since = time.Now()
-			}
-		})
+	for period := s.config.Stall / 10; retry.Sleep(s.life, period); {
+		s.countSilence(period)
+	}
+}
+
+// countSilence drops the links that have stalled, and gives up when all have for too long.
+func (s *Source) countSilence(period time.Duration) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, o := range s.links {
+		if o.owed.wait(period) > s.config.Stall {
+			o.drop(fmt.Errorf("it has sent no piece for %v, and may be busy with a storm", s.config.Stall))
+		}
+	}
+	if s.wanted.wait(period) > s.config.Patience {
+		s.giveUp(retry.Later(errors.Join(fmt.Errorf("no origin has sent a piece for %v", s.config.Patience), s.failure)))
+		s.attempt, s.giveUp = context.WithCancelCause(s.life)
+		s.wanted.silence = 0
 	}
 }
 

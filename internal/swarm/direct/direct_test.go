@@ -10,6 +10,7 @@ import (
 	"net"
 	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"go.uber.org/goleak"
@@ -49,15 +50,20 @@ func hung(t *testing.T) disk {
 
 // open serves each disk from a real origin's piece server, and returns a reader's source.
 func open(t *testing.T, patience time.Duration, disks ...disk) *Source {
-	source, _ := openWithServers(t, patience, disks...)
+	var origins []pieceserver.Config
+	for _, read := range disks {
+		origins = append(origins, pieceserver.Config{Read: read})
+	}
+	source, _ := openWithServers(t, patience, origins...)
 	return source
 }
 
-func openWithServers(t *testing.T, patience time.Duration, disks ...disk) (_ *Source, servers []*pieceserver.Server) {
+func openWithServers(t *testing.T, patience time.Duration, origins ...pieceserver.Config) (_ *Source, servers []*pieceserver.Server) {
 	farm, log := must.Get(keys.Generate()), slog.New(slog.DiscardHandler)
 	config := Config{Keys: must.Get(farm.Issue(keys.Reader)), Role: keys.Reader, Stall: 300 * time.Millisecond, Patience: patience, Log: log}
-	for _, read := range disks {
-		server, serverTLS := pieceserver.New(pieceserver.Config{Read: read, Log: log}), must.Get(farm.Server(keys.Origin))
+	for _, origin := range origins {
+		origin.Log = log
+		server, serverTLS := pieceserver.New(origin), must.Get(farm.Server(keys.Origin))
 		serverTLS.NextProtos = []string{link.Protocol}
 		listener := link.Listen(must.Get(net.Listen("tcp", "127.0.0.1:0")), farm, serverTLS)
 		t.Cleanup(func() { listener.Close(); server.Close() })
@@ -122,4 +128,19 @@ func TestSilenceIsWorthAnotherTry(t *testing.T) {
 	}
 	close(recovered)
 	patiently.Until(t, "the same source supplies pieces again", func() bool { return getAll(t, source) == nil })
+}
+
+func TestAPauseOfTheReaderIsNotTheOriginsSilence(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var cause error
+		s := &Source{config: Config{Patience: 3 * time.Second}, life: t.Context(), giveUp: func(err error) { cause = err }}
+		s.wanted.ask()
+		time.Sleep(time.Hour)
+		for seconds := 1; seconds <= 4; seconds++ {
+			s.countSilence(time.Second)
+			if (cause != nil) != (seconds > 3) {
+				t.Fatalf("%d s after the pause, the reads' error is %v", seconds, cause)
+			}
+		}
+	})
 }
