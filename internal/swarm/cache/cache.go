@@ -92,6 +92,8 @@ type Cache struct {
 
 	claims    chan claim   // for disk space, served by the writer
 	discarded atomic.Int64 // segments
+	// othersBytes is what other processes' segments lately took of a shared folder.
+	othersBytes atomic.Int64
 
 	mu sync.Mutex // guards the rest; never held during I/O or a callback, so a scheduler may call in under its own lock
 	// The maps' keys are Name.Key. Of two names with one key, only one is kept.

@@ -41,10 +41,12 @@ func (p *Precedence) Do(operation func() error) error {
 // Spare returns the bytes that the cache could give up.
 func (p *Precedence) Spare() int64 {
 	if c := p.cache.Load(); c != nil {
-		return c.Stats().Bytes
+		return c.spare()
 	}
 	return 0
 }
+
+func (c *Cache) spare() int64 { return c.Stats().Bytes + c.othersBytes.Load() }
 
 // claim asks the writer for disk space.
 type claim struct {
@@ -54,7 +56,7 @@ type claim struct {
 
 // giveWay waits for the writer to free its reserve, and returns how many segments it has ever discarded.
 func (c *Cache) giveWay(overQuota bool) int64 {
-	if c.Stats().Bytes > 0 {
+	if c.spare() > 0 {
 		request := claim{overQuota, make(chan struct{})}
 		timeout := time.After(claimPatience)
 		for claims, waiting := c.claims, true; waiting; claims = nil {
@@ -81,14 +83,17 @@ func (w *writer) serveClaims() {
 			w.evict()
 		}
 		_ = w.makeRoom(0, 0) // the claimant finds out whether that was enough
+		if w.config.Shared {
+			w.trimFolder()
+		}
 		close(request.served)
 	}
 }
 
 // leavesReserve reports whether that many more bytes would leave the reserve free.
 // So a cache on a disk of its own loses nothing when another disk is full.
-func (w *writer) leavesReserve(bytes int64) bool {
-	free, size, err := w.space()
+func (c *Cache) leavesReserve(bytes int64) bool {
+	free, size, err := c.space()
 	return err != nil || free-bytes >= reserveOf(size)
 }
 

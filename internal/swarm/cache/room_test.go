@@ -3,6 +3,7 @@ package cache
 import (
 	"errors"
 	"fmt"
+	"sync"
 	"syscall"
 	"testing"
 	"testing/synctest"
@@ -78,4 +79,31 @@ func TestACacheOnAnotherDiskKeepsItsPieces(t *testing.T) {
 		}
 		r.holds(all)
 	})
+}
+
+func TestASharedFolderGivesWayWhoeverHoldsItsSegments(t *testing.T) {
+	t.Parallel()
+	for _, openedFirst := range []bool{true, false} {
+		synctest.Test(t, func(t *testing.T) {
+			disk := crashfs.New(1)
+			disk.SetCapacity(4_000_000)
+			open := func() *rig { return openRig(t, disk, 8<<20, func(c *Config) { c.Shared = true }) }
+			claimant := sync.OnceValue(open)
+			if openedFirst {
+				claimant()
+			}
+			other := open()
+			all := other.fill(1, 300, 20000, Used)
+			claimant()
+			settle()
+			if spare := claimant().config.Precedence.Spare(); spare < 3_000_000 || spare > 4_000_000 {
+				t.Errorf("guests are told that the cache could give up %d bytes", spare)
+			}
+			must.Pass(t, saveFiles(claimant(), disk, 20))
+			other.forgetMemory()
+			if hits := other.hits(all); hits < 40 {
+				t.Errorf("only %d pieces are left", hits)
+			}
+		})
+	}
 }

@@ -120,6 +120,9 @@ func (w *writer) discard(s *segment) {
 		w.open[i] = nil
 	}
 	_ = s.file.Close()
+	if w.config.Shared {
+		w.deleteShared(s.path)
+	}
 	w.unlink(s.path)
 	w.discarded.Add(1)
 	w.mu.Lock()
