@@ -58,6 +58,22 @@ func TestTheLogExampleReadsAFailedJobsDiskOnAnotherMachine(t *testing.T) {
 	l.ends(l.withFUSE(l.program("sh", "-c", strings.Replace(fetch, "/var/log", "/absent", 1))), 1, "File not found")
 }
 
+func TestTheLogExamplePrintsAWholeFileOrFails(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	// The partition starts at 1 MiB. The block of the file `unreadable` lies past the disk's end.
+	tool(t, "sh", "-euc", `cd "$0"; mkdir -p root/folder; echo words | tee root/log root/unreadable; ln -s log root/link
+		truncate -s 9M disk; mkfs.ext4 -q -O ^extent,^64bit -E offset=1048576 -d root disk 8M
+		printf '\203\0\0\0\0\10\0\0\0\100' | dd of=disk bs=1 seek=450 conv=notrunc; printf '\125\252' | dd of=disk bs=1 seek=510 conv=notrunc
+		debugfs -w -R 'set_inode_field unreadable block[0] 100000' 'disk?offset=1048576'`, dir)
+	for path, code := range map[string]int{"/log": 0, "/unreadable": 1, "/link": 1, "/folder": 1} {
+		out, err := probe.Output(probe.Command(t.Context(), "../../examples/fetch-log/print-file", dir+"/disk", path))
+		if exitCodeOf(err) != code || strings.HasPrefix(out, "words") != (code == 0) {
+			t.Errorf("%s: got %.40q and %v, want exit code %d", path, out, err, code)
+		}
+	}
+}
+
 // ownLibvirt starts a libvirtd whose files, user and cgroups are all in its own namespaces, and then runs its argument.
 // The farm's folder may be under /run, so it is mounted there again.
 const ownLibvirt = `farm=$PWD
