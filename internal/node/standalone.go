@@ -22,9 +22,9 @@ import (
 //
 // All of a user's standalone nodes share one folder:
 //
-//	pieces/       the cache, which they use side by side
-//	runs/N/       locked by one node for as long as it runs; never deleted, so that the lock cannot be lost
-//	runs/N/node/  that node's data folder, which ends with it
+//	pieces/          the cache, which they use side by side
+//	runs/N/          locked by one node for as long as it runs; never deleted, so that the lock cannot be lost
+//	runs/N/sb-node/  that node's data folder, which ends with it; no folder of the user's own is likely to have this name
 type Standalone struct {
 	*Node
 	unlock func()
@@ -90,7 +90,7 @@ func clearRun(runs string, number int) (data string, unlock func(), err error) {
 	if err != nil {
 		return "", nil, err
 	}
-	data = filepath.Join(run, "node")
+	data = filepath.Join(run, "sb-node")
 	if err := os.RemoveAll(data); err != nil {
 		unlock()
 		return "", nil, err

@@ -107,8 +107,9 @@ func TestAReaderBootsAGuestWithNoNodeAndNoRoot(t *testing.T) {
 
 	l.ends(l.standalone("rc", "sh", "-c", "exit 7"), 7)
 	l.ends(l.standalone("rc", "sh", "-c", connected), 1, "must wait for its guest")
-	l.ends(l.standalone("rc", "swarmboot", "status", "--data", ".cache/swarmboot/runs/0/node"), 2, "no host")
+	l.ends(l.standalone("rc", "swarmboot", "status", "--data", ".cache/swarmboot/runs/0/sb-node"), 2, "no host")
 	l.ends(l.standalone("unknown", "true"), 1, "unknown")
+	l.ends(l.program("sh", "-ec", "mkdir -p runs/7/node; touch runs/7/node/mine; swarmboot run rc --standalone --cache-dir . -- true; ls runs/7/node/mine"), 0)
 	l.ends(l.standalone("rc --cache-dir /", "true"), 1, "--cache-dir")
 	l.ends(l.standalone("rc --cache-dir "+strings.Repeat("x", 90), "true"), 2, "--cache-dir")
 	for _, flag := range []string{"--keep-on-failure", "--resume", "--commit x", "--data d"} {
