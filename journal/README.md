@@ -23,6 +23,7 @@ To understand the design, read [routing](routing.md), [piece-format](piece-forma
 | [overload](overload.md) | Guests get equal shares at every hop, and a farm is sized by its guests' bandwidth. | Yes. [starvation](starvation.md) overturned its handling of hosts that are short of processors. |
 | [starvation](starvation.md) | A node's patience follows one signal, the kernel's count of its wait for a processor. | Yes. |
 | [reservation](reservation.md) | Each guest has a reserved rate beside one window, only pieces clear a suspect, and a host that is far slower than its neighbours is gone round. | Yes. It replaces the rooms of [overload](overload.md) and the budget of [starvation](starvation.md). |
+| [late-reads](late-reads.md) | Fresh answers bound the allowance for starvation, reservations let a queue drain, and a copy between origins yields to guests. | Yes. |
 | [origin-pacing](origin-pacing.md) | An origin goes on pacing its network card, which halves the worst read of 240 hosts. | Yes. |
 | [gathering](gathering.md) | Requests to an origin gather while its link has a queue, and packs are not read ahead. | Yes. |
 | [inlets](inlets.md) | Letting only 40 hosts ask the origins, reading cached pieces unannounced, and the floors of a cold storm. | Inlets and the unannounced reads were taken out again. The floors stand. |

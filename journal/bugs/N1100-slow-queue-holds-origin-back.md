@@ -43,6 +43,11 @@ piece past a full uplink, and stopped counting the senders that it overtook. Tha
 A link's bytes count toward the card's queue only for 100 ms after it was last let through, whatever holds them. See [origin-pacing](../origin-pacing.md).
 The script is now in `test/known`. An origin behind a bridge or in a container still cannot see other traffic on its card, which the promise now says.
 
-## State now
+## State before it was traced
 
 Open on hosts that are short of processors. With the whole farm on two cores, the script [still has late reads](../testing/uneven-farms.md).
+
+## How it was closed
+
+What was left had the cause of [N402](N402-origins-hung-disk-makes-reads-late.md): busy hosts hedged late. It has the same fix and tests.
+[Tracing the late reads](../late-reads.md) has the runs. The script is in `test/known/timed`.

@@ -27,3 +27,7 @@ N1101's fix stays, since that bug gave reads of up to 24 s after the fault had e
 
 Only delivered pieces clear a suspect, and a new link does not: see [reservation](../reservation.md). On crowded cores 3 runs of 12 were still late, until the hedge delay stopped stretching while answers are quick.
 The worst read of the script then took 1.04 to 1.84 s in eleven runs on quiet cores. That is too near 2 s to call it fixed.
+
+## Traced again
+
+Still open. [Tracing the late reads](../late-reads.md) has the latest runs and the designs that were tried.

@@ -60,3 +60,7 @@ burst takes three more round trips. Storms of 12 hosts took as long as before.
 ## Since the reservation
 
 Unchanged: the worst read took 1.86 to 2.25 s in five runs, and 2.03 to 2.10 s in three of X29's script.
+
+## Traced again
+
+Still open. [Tracing the late reads](../late-reads.md) has the latest runs and the designs that were tried.

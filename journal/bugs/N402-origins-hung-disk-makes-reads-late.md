@@ -19,7 +19,7 @@ An origin that keeps losing becomes suspect, as a relay does in [N405](N405-craw
 
 ## State before the last fix
 
-Narrowed, and open. With 30 hosts on four cores, `test/known/n402-*.sh` had late reads in 4 runs of 7 at e6407e2, of up to 2.48 s.
+Narrowed, and open. With 30 hosts on four cores, `test/known/timed/n402-*.sh` had late reads in 4 runs of 7 at e6407e2, of up to 2.48 s.
 Each late read that was traced had two pieces in turn at the hung origin, on a host that waited 6 to 10 ms for each turn on a processor.
 That stretches each deadline to about 0.8 s. The sound origin's answers then take 30 to 150 ms, and the deadline waits for eight times
 that, so the hung one is still asked first. It also is when the sound one has only just been pinged, since a starved host's ticks are
@@ -47,6 +47,11 @@ A second copy is read by an origin that may not have it in memory.
 A hedge no longer waits for a fresh pong or for a short queue, either of which made the hung origin seem the better one. Starvation stretches a read's hedge delay once, and not for
 each piece. See [reservation](../reservation.md). The worst read of the script took 1.03 to 1.30 s in five runs beside other farms.
 
-## State now
+## State before it was traced
 
 Open on hosts that are short of processors. With the whole farm on two cores, the script [still has late reads](../testing/uneven-farms.md).
+
+## How it was closed
+
+A busy host overstated its starvation, and hedged after 1.4 s. Fresh answers now bound that. The scenarios `quick-answers-shorten-it` and `starvation-is-no-queue` cover it.
+[Tracing the late reads](../late-reads.md) has the runs. The script is in `test/known/timed`.

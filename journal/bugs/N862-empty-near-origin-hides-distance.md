@@ -14,13 +14,18 @@ An origin that refuses promptly stays trusted, so guests' room went by its dista
 
 ## State before the last fix
 
-Open, and `test/known/n862-*.sh` shows it. With the room going by the farthest trusted origin, one run had no late read, and a worst of
+Open, and `test/known/timed/n862-*.sh` shows it. With the room going by the farthest trusted origin, one run had no late read, and a worst of
 1.88 s. That was undone because of [N1020](N1020-wider-room-makes-reads-late.md).
 
 ## The last fix
 
 A guest's [reservation](../reservation.md) needs no distance. The worst read of the script took 1.35 to 1.82 s in eight runs beside other farms.
 
-## State now
+## State before it was traced
 
 Open on hosts that are short of processors. With the whole farm on two cores, the script [still has late reads](../testing/uneven-farms.md).
+
+## How it was closed
+
+An origin that has just lacked a piece no longer sets the distance, and its copy yields to guests. The scenario `empty-origin-hides-no-distance` and `TestDemandBehindAFullSocketIsABacklogUntilThatIsStuck` cover it.
+[Tracing the late reads](../late-reads.md) has the runs. The script is in `test/known/timed`.

@@ -24,3 +24,7 @@ Open. No fix was tried. A longer memory for relays' word would also put off the 
 
 The script gave 1.40 to 1.58 copies in four runs, against its limit of 1.5. Hedges are now rare there. What is left are roots that time out on an origin whose connection TCP has stalled,
 while their idle link to the other answers quickly.
+
+## Traced again
+
+Still open. [Tracing the late reads](../late-reads.md) has the latest runs and the designs that were tried.

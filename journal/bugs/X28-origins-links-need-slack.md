@@ -28,7 +28,7 @@ urgent and oldest request. It needs no receipts, and no change on the wire.
 ## State before reservations
 
 Fixed for an origin's own link. Open for a narrower link beyond it, which the origin cannot see, so the rule there is still 8 MB/s.
-`test/known/x28-*.sh` shows that, with 1 to 9 late reads at 4.2 MB/s. At 8 MB/s, which 352526e asked for, it had none of 2,048, and a worst of 1.33 s.
+`test/known/timed/x28-*.sh` shows that, with 1 to 9 late reads at 4.2 MB/s. At 8 MB/s, which 352526e asked for, it had none of 2,048, and a worst of 1.33 s.
 
 ## Tests
 
@@ -50,9 +50,14 @@ Hundreds of hosts on real cards were not measured.
 | TCP resends after 50 ms (`TCP_RTO_MIN_US`), with the narrow link beyond the card | 9 to 17 late |
 | A window on receipts | Not built. A receipt is also late when its host is starved, distant or cut off, which would hold everybody back |
 
-## State now
+## State before it was traced
 
 While guests are behind, a host's window now aims at a queue of 40 ms, and each guest has a [reservation](../reservation.md). With the narrow link beyond the card, the worst read of the
 script took 1.54 to 1.80 s in six runs. The promise still asks for 8 MB/s there, since hundreds of hosts [share such a link less evenly](../origin-pacing.md).
 
 The bug was closed on those runs, and is open again. On cores that other farms shared, [3 runs of 12](../testing/uneven-farms.md) had late reads, of up to 2.22 s, and two more came within 30 ms.
+
+## How it was closed
+
+Reservations took all of the link, so its queue never drained. They now shrink or lapse while it lasts. The scenarios `reservation-lets-a-queue-drain` and `reservation-lapses-at-full-origins` cover it.
+[Tracing the late reads](../late-reads.md) has the runs. The script is in `test/known/timed`.

@@ -55,3 +55,7 @@ A host that has relapsed often may be passed over for up to 10 s after it has re
 | Rooms on a reserved link shrink at a queue of 60 ms | 4, 10 and 2, against 0, 0 and 3 |
 | A lost race counts as a wait at that origin | 2, 3 and 1 |
 | That, and TCP resends after 50 ms (`TCP_RTO_MIN_US`) | 2, 4 and 0 |
+
+## Traced again
+
+Still open. [Tracing the late reads](../late-reads.md) has the latest runs and the designs that were tried.

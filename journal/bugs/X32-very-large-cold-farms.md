@@ -22,3 +22,7 @@ With `lab storm --image gen:1GiB --scale 0.02 --hosts 60 --cold-join` on five co
 read took 1.33 s. With 100 hosts on four cores, which is more crowded than the first farm, all 200 finished in 26 s, and 38 reads were late,
 up to 4.7 s. Those farms are a tenth of the size or less, so this does not show that the fault has gone. The runs that each took longer
 than the last are still unexplained.
+
+## Traced again
+
+Still open. [Tracing the late reads](../late-reads.md) has the latest runs and the designs that were tried.
