@@ -62,6 +62,7 @@ was weighed, but that is a retry by another name.
 | `fixed/n1105` | 1.51 to 1.70 s in 7 crowded runs | 2 s | Its link alone needs 1.2 s |
 | The history check's slowest read | 0.60 to 1.63 s in 10 crowded runs | 2 s | An earlier read of 3.2 s did not come again, and is unexplained |
 | `test/faults` with a silent origin | Up to 1.28 s on crowded cores, and once 2.11 s on overloaded ones | 2 s | CI gives it cores of its own. `TestTheOnlyHolder` took 0.83 s |
-| `TestWarming` | 12.7 MB | 14.0 | It counts bytes, not time |
+| `TestWarming` | A cold host fetched 52.4 to 55.1 MB in 20 runs, and a warm one at most 12.7 | A quarter, so the cold host needs 50.7 | It counts bytes, and one core gave the same |
+| The peaks of memory in `test/faults` | Up to 236 of 256 MiB, and 233 of 256 MB, in 8 runs | The budget | A node fills its budget on purpose |
 
 With well under one core for the whole package, five tests of `internal/origin` time out under the race detector, as the product's own calls do.
