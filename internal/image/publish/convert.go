@@ -24,10 +24,12 @@ const vhdMagic = "conectix"
 
 // A conversion has qemu-img write an image's disk to a scratch file. qemu-img probes no format and opens no file by a
 // name from the image: it is given each file as a descriptor, once that file has passed the same checks as any source.
+// An uncompressed image of one file is only mapped, and then read in place.
 type conversion struct {
-	in    *input
-	files []*os.File
-	bytes int64 // in those that hold the image
+	in     *input
+	files  []*os.File
+	layers []*rawFile  // those files that hold the image
+	mapped *mappedDisk // of the last layer by itself; nil if that cannot be read in place
 }
 
 // A blockNode tells QEMU how to open an image.
@@ -51,6 +53,9 @@ func (in *input) openForeignImage(ctx context.Context, l *layer, k *kind) (disk,
 	if err != nil {
 		return nil, 0, err
 	}
+	if len(c.layers) == 1 && c.mapped != nil && c.mapped.fitsFile() {
+		return c.mapped, c.mapped.size, nil
+	}
 	scratch, err := in.scratchFile()
 	if err != nil {
 		return nil, 0, scratchError(l.name, err)
@@ -68,7 +73,11 @@ func (in *input) openForeignImage(ctx context.Context, l *layer, k *kind) (disk,
 // convert stops qemu-img once it has written more than the image's files can honestly hold.
 func (c *conversion) convert(ctx context.Context, l *layer, image blockNode, scratch *os.File) error {
 	const checkEvery, statBlockBytes = 50 * time.Millisecond, 512
-	c.in.growth.countAtOnce(c.bytes)
+	var stored int64
+	for _, file := range c.layers {
+		stored += file.size
+	}
+	c.in.growth.countAtOnce(stored)
 	check := func() error {
 		info, err := scratch.Stat()
 		if err == nil {
@@ -133,7 +142,7 @@ func (c *conversion) describe(ctx context.Context, l *layer, format Format) (blo
 		return nil, err
 	}
 	image["file"] = fileNode(path)
-	return image, c.refuseTruncated(ctx, l, image)
+	return image, c.survey(ctx, l, image)
 }
 
 func fileNode(path string) blockNode {
@@ -156,46 +165,62 @@ func (c *conversion) passLayer(ctx context.Context, l *layer) (string, error) {
 			return "", err
 		}
 	}
-	c.bytes += raw.size
+	c.layers = append(c.layers, raw)
 	return c.pass(raw.file), nil
 }
 
-// refuseTruncated fails if an image of one file has data past that file's end, which QEMU would read as zeros.
-func (c *conversion) refuseTruncated(ctx context.Context, l *layer, image blockNode) error {
-	if err := c.refuseOversize(ctx, l, image); err != nil { // first, since the map of such a disk takes minutes
+// survey maps an image of one file. It fails if there is data past that file's end, which QEMU would read as zeros.
+func (c *conversion) survey(ctx context.Context, l *layer, image blockNode) error {
+	size, err := c.diskSize(ctx, l, image) // first, since the map of a disk that is too large takes minutes
+	if err != nil {
 		return err
+	}
+	file := c.layers[len(c.layers)-1]
+	if image["driver"] == string(VHDX) { // QEMU itself refuses one that is truncated.
+		c.mapped = mapVHDX(file, size)
+		return nil
 	}
 	output, err := c.run(ctx, l, "map", "--output=json", image.String())
 	if err != nil {
 		return err
 	}
 	var extents []struct {
-		Length int64
-		Offset *int64
+		Start, Length int64
+		Offset        *int64
+		Zero          bool
 	}
 	if err := json.Unmarshal(output, &extents); err != nil {
 		return fmt.Errorf("reading qemu-img's map of %s: %w", l.name, err)
 	}
+	mapped := &mappedDisk{file: file, size: size}
+	c.mapped = mapped
 	for _, e := range extents {
-		if e.Offset != nil && *e.Offset+e.Length > l.file.size {
+		switch {
+		case e.Offset != nil && *e.Offset+e.Length > file.size:
 			return fmt.Errorf("%s is truncated: it ends before offset %d; %s", l.name, *e.Offset+e.Length, downloadAgain)
+		case e.Zero:
+		case e.Offset == nil: // It is compressed.
+			c.mapped = nil
+		default:
+			mapped.runs = append(mapped.runs, mappedRun{e.Start, e.Start + e.Length, *e.Offset})
 		}
 	}
 	return nil
 }
 
-func (c *conversion) refuseOversize(ctx context.Context, l *layer, image blockNode) error {
+// diskSize fails for a disk that is larger than any image may be.
+func (c *conversion) diskSize(ctx context.Context, l *layer, image blockNode) (int64, error) {
 	output, err := c.run(ctx, l, "info", "--output=json", image.String())
 	if err != nil {
-		return err
+		return 0, err
 	}
 	var info struct {
 		Size float64 `json:"virtual-size"`
 	}
 	if err := json.Unmarshal(output, &info); err != nil {
-		return fmt.Errorf("reading qemu-img's description of %s: %w", l.name, err)
+		return 0, fmt.Errorf("reading qemu-img's description of %s: %w", l.name, err)
 	}
-	return refuseOversize(l.name, info.Size)
+	return int64(info.Size), refuseOversize(l.name, info.Size)
 }
 
 // qemuNoise matches the parts of qemu-img's complaints that mean nothing to the user.

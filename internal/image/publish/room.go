@@ -34,7 +34,7 @@ const (
 // A room bounds the segments under way, and chooses how each is read. See journal/skimming.md.
 //
 // A held segment keeps its bytes until the destination has its pieces. A skimmed one keeps only hashes, and reads again
-// the pieces that are wanted. That pays while most are not, and if the input is a raw file, where a read costs only a copy.
+// the pieces that are wanted. That pays while most are not, and if a read of the input costs only a copy.
 // Skimming comes first, since it goes on while the destination prepares its first answer.
 type room struct {
 	held    *semaphore.Weighted // the bytes of windows in use
@@ -54,7 +54,10 @@ func newRoom(in *input) *room {
 		held = min(held, int(in.size/segmentBytes)+1)
 	}
 	r := &room{windows: make(chan []byte, held), skimmed: make(chan struct{}, maxSkimmed), cores: make(chan struct{}, max(cores, leastCores))}
-	_, r.rereadable = in.disk.(*rawFile)
+	switch in.disk.(type) {
+	case *rawFile, *mappedDisk:
+		r.rereadable = true
+	}
 	r.held, r.unmade = semaphore.NewWeighted(int64(held)*windowBytes), held
 	r.makeWindows(firstWindows)
 	return r

@@ -151,7 +151,7 @@ func (c *conversion) passSparseExtent(ctx context.Context, l *layer) (part vmdkP
 	if err != nil {
 		return part, err
 	}
-	return part, c.refuseTruncated(ctx, l, alone)
+	return part, c.survey(ctx, l, alone)
 }
 
 func (c *conversion) writeDescriptor(l *layer, original vmdkText, parts []vmdkPart) (blockNode, error) {
