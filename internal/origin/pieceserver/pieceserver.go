@@ -9,6 +9,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"swarmboot/internal/image/piece"
 	"swarmboot/internal/platform/recent"
 	"swarmboot/internal/swarm/link"
@@ -19,6 +21,13 @@ import (
 // maxPlainReads is how many pieces are read through the page cache at once. Each such read holds a thread, and costs
 // twice the processor time of a direct one, so in a storm the others are direct. journal/cold-store.md has the figures.
 const maxPlainReads = 4
+
+const (
+	// maxWaiting is how many pieces may wait for the disk. It leaves the device a queue while finished reads are handed on.
+	maxWaiting = 512
+	// maxThreads bounds the calls of Read, and so the threads that a hung disk can hold.
+	maxThreads = 128
+)
 
 // DirectReader reads pieces past the page cache. Like TryRead, it does not check them.
 type DirectReader interface {
@@ -60,6 +69,7 @@ type Server struct {
 	doubted    atomic.Bool  // a host has complained
 	waiting    atomic.Int32 // pieces that wait for the disk
 	plainReads atomic.Int32 // those of them that are in Read
+	threads    *semaphore.Weighted
 
 	mu            sync.Mutex // guards the rest; never held while the store is read
 	origin        *sched.Origin
@@ -70,10 +80,11 @@ type Server struct {
 
 // New returns a server with no links.
 func New(config Config) *Server {
-	s := &Server{config: config, origin: sched.NewOrigin(), sent: recent.Map[struct{}]{Limit: 1 << 20}}
+	s := &Server{config: config, threads: semaphore.NewWeighted(maxThreads), origin: sched.NewOrigin(), sent: recent.Map[struct{}]{Limit: 1 << 20}}
 	s.ctx, s.stop = context.WithCancel(context.Background())
 	s.links = link.NewServer(true, store{s}, nil, config.Log)
 	s.links.Site = config.Site
+	s.links.AllowDiskReads(maxWaiting)
 	if config.Pull != nil {
 		s.links.Pull = s.pull
 	}
@@ -132,7 +143,7 @@ func (s store) Get(name piece.Name, buf []byte) ([]byte, bool) {
 	}
 	s.plainReads.Add(1)
 	defer s.plainReads.Add(-1)
-	stored, err := s.config.Read(name)
+	stored, err := s.read(name)
 	if err != nil {
 		s.config.Log.Debug("refused a piece", "piece", name, "err", err)
 		return nil, false
@@ -141,12 +152,21 @@ func (s store) Get(name piece.Name, buf []byte) ([]byte, bool) {
 	return stored, true
 }
 
+// read calls Read once it may take a thread for that.
+func (s store) read(name piece.Name) ([]byte, error) {
+	if err := s.threads.Acquire(s.ctx, 1); err != nil {
+		return nil, err
+	}
+	defer s.threads.Release(1)
+	return s.config.Read(name)
+}
+
 func (s store) mayReadDirectly() bool { return s.config.Direct != nil && !s.doubted.Load() }
 
 // Recheck has the store find the damage. Where there is some there may be more, so from now on every piece is checked.
 func (s store) Recheck(name piece.Name) {
 	s.doubted.Store(true)
-	if _, err := s.config.Read(name); err != nil {
+	if _, err := s.read(name); err != nil {
 		s.config.Log.Warn("a host was sent a damaged piece", "piece", name, "err", err)
 	}
 }

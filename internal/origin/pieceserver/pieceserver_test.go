@@ -2,6 +2,7 @@ package pieceserver
 
 import (
 	"log/slog"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -68,6 +69,32 @@ func TestOnlyAGuestsRequestCountsAsServingGuests(t *testing.T) {
 			if got := s.SinceGuestAsked() == 0; got != want {
 				t.Errorf("whether urgency %v counts is %v", urgency, got)
 			}
+		}
+	})
+}
+
+func TestAHungDiskHoldsFewerThreadsThanThereArePiecesWaiting(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var reads atomic.Int32
+		recovered := make(chan struct{})
+		s := store{New(Config{Log: slog.New(slog.DiscardHandler), Read: func(piece.Name) ([]byte, error) {
+			reads.Add(1)
+			<-recovered
+			return nil, nil
+		}})}
+		defer s.Close()
+		for range maxWaiting / 2 {
+			go s.Get(slow, nil)
+			go s.Recheck(slow)
+		}
+		synctest.Wait()
+		if got := reads.Load(); got != maxThreads {
+			t.Errorf("%d reads are at the hung disk", got)
+		}
+		close(recovered)
+		synctest.Wait()
+		if got := reads.Load(); got != maxWaiting {
+			t.Errorf("%d pieces were read once the disk had recovered", got)
 		}
 	})
 }

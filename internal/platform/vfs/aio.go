@@ -11,7 +11,7 @@ import (
 
 const (
 	// aioDepth is the most reads that are at the devices at once. It fills an NVMe drive.
-	aioDepth = 128
+	aioDepth = 256
 	// aioPoll is the longest that a new read waits to be submitted while none ends.
 	aioPoll = time.Millisecond
 )

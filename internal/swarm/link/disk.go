@@ -1,12 +1,17 @@
 package link
 
 import (
+	"golang.org/x/sync/semaphore"
+
 	"swarmboot/internal/image/piece"
 	"swarmboot/internal/swarm/sendqueue"
 )
 
 // maxDiskReads bounds the reads of all links that wait for the disk, and so the threads that a hung one can hold.
 const maxDiskReads = 128
+
+// AllowDiskReads replaces that bound, for a store that limits its threads itself. It must be called before Serve.
+func (s *Server) AllowDiskReads(most int64) { s.diskReads = semaphore.NewWeighted(most) }
 
 // load reads a piece from the disk while the link goes on.
 func (c *Client) load(item sendqueue.Item) {
