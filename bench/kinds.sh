@@ -18,7 +18,7 @@ mkdir -p "$files" "$xfs"
 [[ -e $files/xfs ]] || mkfs.xfs -q -d "file,name=$files/xfs,size=8g"
 mount -o loop "$files/xfs" "$xfs"
 trap '[[ -z ${device:-} ]] || losetup -d "$device"; umount -l "$xfs"; finish' EXIT
-if [[ ! -e $xfs/sha256 ]]; then
+if [[ ! -e $xfs/sum ]]; then
 	(
 		cd "$xfs"
 		"$BIN" lab image gen:1GiB --out last.raw
@@ -31,7 +31,7 @@ if [[ ! -e $xfs/sha256 ]]; then
 		zstd -q -T0 next.raw &
 		for format in vmdk vhdx; do qemu-img convert -f raw -O $format next.raw next.$format; done
 		wait
-		openssl sha256 -r next.raw | cut -d' ' -f1 >sha256
+		openssl sha256 -r next.raw | cut -d' ' -f1 >sum
 		sync -f .
 	)
 fi
@@ -43,10 +43,10 @@ nginx -e stderr -c "$dir/nginx.conf" &
 await curl -fsI --noproxy '*' "$url"
 XDG_CACHE_HOME=$dir/notes "$BIN" publish "$xfs/last.raw" --name last --store "$dir/last" &>/dev/null
 
-# timed COMMAND... prints the seconds that it took, and its user and system time.
+# timed OUTPUT COMMAND... prints the seconds that it took, and its user and system time.
 timed() {
 	local TIMEFORMAT='%2R s (%1U + %1S CPU-s)'
-	{ time "$@" >"$out" 2>"$dir/log"; } 2>&1 || tail -n 1 "$dir/log"
+	{ time "${@:2}" >"$1" 2>"$dir/log"; } 2>&1 || tail -n 1 "$dir/log"
 }
 
 for kind in "$@"; do
@@ -62,7 +62,7 @@ for kind in "$@"; do
 	reflink) floor=(head -c 40M "$source") ;;
 	device) source=$device floor=(dd "if=$device" iflag=direct bs=16M) ;;
 	url) source=$url floor=(curl -fsS --noproxy '*' "$url") ;;
-	url-sha256) floor=(openssl sha256 "$source") source=$url flags=(--sha256 "$(<"$xfs/sha256")") ;;
+	url-sha256) floor=(openssl sha256 "$source") source=$url flags=(--sha256 "$(<"$xfs/sum")") ;;
 	gz) floor=(pigz -dc "$source") ;;
 	zst) floor=(zstd -dc "$source") ;;
 	xz) floor=(xz -dc -T0 "$source") ;;
@@ -74,9 +74,9 @@ for kind in "$@"; do
 			mkdir "$dir/run" && cp -al "$dir/last" "$dir/run/store"
 			[[ $kind != reflink ]] || cp -a "$dir/notes" "$dir/run/notes"
 			if [[ $build == floor ]]; then
-				line+=" floor $(out=/dev/null timed "${floor[@]}")"
+				line+=" floor $(timed /dev/null "${floor[@]}")"
 			else
-				line+=" ${build##*/} $(out=$dir/digest XDG_CACHE_HOME=$dir/run/notes timed "$build" publish "$source" "${flags[@]}" --name next --store "$dir/run/store")"
+				line+=" ${build##*/} $(XDG_CACHE_HOME=$dir/run/notes timed "$dir/digest" "$build" publish "$source" "${flags[@]}" --name next --store "$dir/run/store")"
 				line+=" $(head -c 8 "$dir/digest");"
 			fi
 			rm -r "$dir/run"
