@@ -19,7 +19,7 @@ func (n *Node) startPlacer() {
 	n.calm = prefetch.NewCalm(func(to sched.Yield, busy bool) {
 		n.swarm.Yield(to)
 		n.gauge.Notice()
-		if to.Holds() {
+		if to.Holds() && busy {
 			n.placer.Yield()
 		}
 		if n.guestsBusy.Swap(busy) != busy {

@@ -90,6 +90,13 @@ func (c *Calm) Busy() bool {
 	return c.busy || c.storm
 }
 
+// GuestsBusy reports that this host's own guests are busy.
+func (c *Calm) GuestsBusy() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.busy
+}
+
 // SetStorm takes the origins' word.
 func (c *Calm) SetStorm(on bool) {
 	c.mu.Lock()

@@ -113,19 +113,19 @@ func (p *Placer) followUploads(ctx context.Context) {
 func (p *Placer) readLeaf(ctx context.Context, leaf Leaf) {
 	ctx, cancel := context.WithDeadline(ctx, leaf.heard.Add(leafLife))
 	defer cancel()
-	if p.Calm.Wait(ctx) != nil {
+	urgency := piece.Idle
+	if leaf.AnyOld && p.InUse() && !p.Capped {
+		urgency = piece.Bulk
+	}
+	if p.awaitTurn(ctx, urgency) != nil {
 		return
 	}
 	host := p.standing()
 	if !host.share.InService() {
 		return
 	}
-	urgency := piece.Idle
-	if leaf.AnyOld && host.inUse && !p.Capped {
-		urgency = piece.Bulk
-	}
 	stored, err := p.Swarm.Get(ctx, leaf.Page, piece.Need{Urgency: urgency})
-	if err != nil || p.Calm.Wait(ctx) != nil {
+	if err != nil || p.awaitTurn(ctx, urgency) != nil {
 		return
 	}
 	refs := index.LeafRefs(stored)
@@ -134,6 +134,14 @@ func (p *Placer) readLeaf(ctx context.Context, leaf Leaf) {
 		p.Swarm.Prefetch(p.uploads.hotTag, hot, urgency)
 	}
 	p.Swarm.Prefetch(0, all, piece.Idle)
+}
+
+// awaitTurn lets the next storm's hot pieces yield only to this host's own guests. In a large farm, some other host is always busy.
+func (p *Placer) awaitTurn(ctx context.Context, urgency piece.Urgency) error {
+	if urgency == piece.Bulk && !p.Calm.GuestsBusy() {
+		return ctx.Err()
+	}
+	return p.Calm.Wait(ctx)
 }
 
 // standing is what a host does with images, which decides what it wants of an upload.

@@ -1,6 +1,7 @@
 package prefetch
 
 import (
+	"context"
 	"slices"
 	"testing"
 	"testing/synctest"
@@ -8,6 +9,7 @@ import (
 
 	"swarmboot/internal/image/index"
 	"swarmboot/internal/image/piece"
+	"swarmboot/internal/platform/retry"
 	"swarmboot/test/must"
 )
 
@@ -124,13 +126,32 @@ func TestARootLeavesPartOfItsShareUntilTheUploadPauses(t *testing.T) {
 	})
 }
 
-func TestNothingOfAnUploadIsFetchedDuringAStorm(t *testing.T) {
+func TestNothingOfAnUploadIsFetchedByAHostThatBootsInAStorm(t *testing.T) {
+	scenario(t, func(f *fixture) {
+		p, _ := f.placer(third, func(c *PlacerConfig) { c.WasRead = func(piece.Name) bool { return true } })
+		p.Calm.SetStorm(true)
+		p.Calm.Attached()
+		booting, booted := context.WithCancel(f.Context())
+		defer booted()
+		go func() {
+			for retry.Sleep(booting, maxDebt/2) {
+				p.Calm.Attached()
+			}
+		}()
+		f.upload(p, false, nil)
+		if asked := slices.Concat(f.got[piece.Bulk], f.got[piece.Idle], f.queued[piece.Bulk], f.queued[piece.Idle]); len(asked) > 0 {
+			f.Errorf("it asked for %d pieces", len(asked))
+		}
+	})
+}
+
+func TestAQuietHostFetchesAnUploadsLikelyPiecesWhileOthersAreBusy(t *testing.T) {
 	scenario(t, func(f *fixture) {
 		p, _ := f.placer(third, func(c *PlacerConfig) { c.WasRead = func(piece.Name) bool { return true } })
 		p.Calm.SetStorm(true)
 		f.upload(p, false, nil)
-		if asked := slices.Concat(f.got[piece.Bulk], f.got[piece.Idle], f.queued[piece.Bulk], f.queued[piece.Idle]); len(asked) > 0 {
-			f.Errorf("it asked for %d pieces", len(asked))
+		if len(f.queued[piece.Bulk]) == 0 || len(f.got[piece.Idle]) > 0 {
+			f.Errorf("it queued %d likely pieces, and fetched %d others", len(f.queued[piece.Bulk]), len(f.got[piece.Idle]))
 		}
 	})
 }
