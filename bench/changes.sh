@@ -16,7 +16,7 @@ source "$(dirname "$0")/lib.sh"
 
 size=$1 megabytes=$2 kinds=("${@:3}") hosts=$(seq "${HOSTS:-0}") files=${files:-$dir/files}
 base=$files/$size.raw overlay=$files/$size+$megabytes.qcow2 merged=$files/$size+$megabytes.raw clone=$files/$size+$megabytes.clone
-origins=10.77.0.1:27400,10.77.0.1:27401
+origins=10.86.0.1:27400,10.86.0.1:27401
 farm=(--origins "$origins" --key "$dir/key") quiet=(--monitor off --log-level error)
 export XDG_CACHE_HOME=$dir/cache
 
@@ -56,8 +56,8 @@ fi
 ip netns add "publisher$$"
 trap 'ip netns delete "publisher$$"; finish' EXIT
 ip link add farm up type veth peer name eth0 netns "publisher$$"
-ip address add 10.77.0.1/24 dev farm
-ip -n "publisher$$" address add 10.77.0.2/24 dev eth0
+ip address add 10.86.0.1/24 dev farm
+ip -n "publisher$$" address add 10.86.0.2/24 dev eth0
 ip -n "publisher$$" link set eth0 up
 shape=(root tbf rate "${MBIT:-1000}mbit" burst $((${MBIT:-1000} * 250)) latency 20ms)
 tc qdisc add dev farm "${shape[@]}"
@@ -74,7 +74,7 @@ boot() {
 }
 
 start_host() {
-	"$build" node --data "$dir/farm/host$1" --listen "10.77.0.1:$((27410 + $1))" --rack r --memory 2GiB "${farm[@]}" "${quiet[@]}" &
+	"$build" node --data "$dir/farm/host$1" --listen "10.86.0.1:$((27410 + $1))" --rack r --memory 2GiB "${farm[@]}" "${quiet[@]}" &
 	await "$build" status --data "$dir/farm/host$1"
 }
 
@@ -86,7 +86,7 @@ measure() {
 	mkdir "$dir/farm"
 	for i in 0 1; do
 		cp -al "$dir/store" "$dir/farm/store$i"
-		"$build" origin --store "$dir/farm/store$i" --listen "10.77.0.1:2740$i" --peers "$origins" --key "$dir/key" "${quiet[@]}" &
+		"$build" origin --store "$dir/farm/store$i" --listen "10.86.0.1:2740$i" --peers "$origins" --key "$dir/key" "${quiet[@]}" &
 	done
 	await "$build" tag last ready "${farm[@]}"
 	sleep 1.5 # An origin that has hosts takes no change until this long after its start.

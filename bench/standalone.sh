@@ -9,15 +9,15 @@ mount --mkdir -t tmpfs netns /run/netns
 ip link set lo up
 ip netns add origin
 ip link add near up type veth peer far netns origin
-ip address add 10.77.0.2/24 dev near
-ip -n origin address add 10.77.0.1/24 dev far
+ip address add 10.86.0.2/24 dev near
+ip -n origin address add 10.86.0.1/24 dev far
 ip -n origin link set far up
 tc -n origin qdisc add dev far root tbf rate "${1:-1000}mbit" burst 256k latency 20ms
 
 "$BIN" lab image layout:testdata/boots/layouts/rc1.csv.gz | dd of="$dir/image" bs=64K iflag=fullblock conv=sparse status=none
 "$BIN" publish "$dir/image" --name rc --store "$dir/store" &>/dev/null
 "$BIN" keygen --out "$dir/key" &>/dev/null
-export SWARMBOOT_ORIGINS=10.77.0.1:7400 SWARMBOOT_KEY=$dir/key SWARMBOOT_DATA=$dir/node SWARMBOOT_CACHE_DIR=$dir/cache SWARMBOOT_MONITOR=off SWARMBOOT_LOG_LEVEL=error
+export SWARMBOOT_ORIGINS=10.86.0.1:7400 SWARMBOOT_KEY=$dir/key SWARMBOOT_DATA=$dir/node SWARMBOOT_CACHE_DIR=$dir/cache SWARMBOOT_MONITOR=off SWARMBOOT_LOG_LEVEL=error
 ip netns exec origin "$BIN" origin --store "$dir/store" --listen $SWARMBOOT_ORIGINS &
 await "$BIN" farm
 
@@ -26,7 +26,7 @@ boot() { seconds "$BIN" run rc "${@:2}" -- "$BIN" replay "testdata/boots/traces/
 sent() { "$BIN" farm --json | jq '.origins[0].bytes / 1e6 | round'; }
 empty_node() {
 	[[ -z ${node:-} ]] || stop_node
-	"$BIN" node --listen 10.77.0.2:7401 &
+	"$BIN" node --listen 10.86.0.2:7401 &
 	node=$!
 	await "$BIN" status
 }
