@@ -11,3 +11,109 @@ warm boot takes 7 s where it thinks for 3, and the publisher, the origins and th
 4. Do 1,000 nodes keep reads under 2 s when they have processors?
 
 `bench/machines.sh` is the method. Every guest calls `attach` at the moment when the publish begins, so the slowest boot is the whole wait.
+
+A fifth question came from the answer to the second: what does it gain if hosts fetch a release's hot pieces while another host is busy? Its cost is round trips between
+machines, so 40 hosts on their own machines answer it.
+
+## The farms
+
+Hosts were 4-core VMs (AMD EPYC, 16 GB), each with two nodes and their four guests: 20 machines for 40 hosts, and 200 for 400. Two origins and the publisher had 8 cores each.
+Racks had 20 hosts. Traffic ran through tunnels on the same cores, with round trips of 2 ms when idle and 5 to 12 under load. One plain TLS stream carried 270 MB/s. Streams to all
+200 machines drew 1,100 MB/s from one origin and 500 from the other.
+
+**The raw images have 24 GB, not 30,** since no larger file fitted a publisher's disk. Only the first overlays were on 30 GB. Times are in seconds. No record had a wrong byte.
+
+## What the wait consists of
+
+A rebuilt raw image of 24 GB with 4% new, on 40 filled hosts, in one run:
+
+| Part | Seconds | Its floor |
+|---|---|---|
+| Opening the file and meeting the origins | 0.3 | |
+| Reading, hashing, compressing and sending | 5.6 | 4.9: 32 CPU-s, on a VM that never gave more than about 6.5 cores. The link needs 0.9 |
+| Checking that the image is whole, choosing its parent, binding | 0.3 | |
+| Compiling its plan, for which every attach waits | 0.35 | |
+| The slowest boot | 6.8 | 3.3 of thinking. The same hosts' warm boots took 6.9, and the local disk's 10.4 |
+| **Whole wait** | **13.4** | |
+
+So the storm adds nothing to a warm boot, and the publisher's processors are the bottleneck. Ten seconds needs about 20 of these cores there. No such machine could join the farm.
+
+### What was changed
+
+Round trips had been free on one machine, which hid the first two.
+
+| Change | Measured by itself | Outcome |
+|---|---|---|
+| **Count held segments by their bytes** (10fc01a5). An overlay has thousands of short ones, and each waits for the base's pieces at its edges and then for the origins' answer. Only 32 were under way, and half the cores idled | A 4% overlay on 30 GB was read and sent in 4.45, 4.35, 4.34 and 4.19, against 6.13, 6.05 and 5.38 | Kept |
+| Give such an overlay 100 MB more room (37421c5e) | 3.97 and 4.23, around a run of 4.19 | Taken out. 22 CPU-s need 3.4 |
+| **Write the early spool in the background** (5fac7944). A dump of the goroutines showed five of eight compressors waiting for its lock | A first image of 3 GB was bootable after 4.95, 4.63 and 4.51, in turn with 6.63, 6.02 and 5.71 | Kept |
+| Keep each image's sample for the choice of a parent (0f74ac48). A publish read every image's index, so the step from its last byte to bootable grew from 0.46 to 0.77 over twelve releases | Binding took 0.03 at 400 hosts, where it had taken 0.18. Not alternated | Kept. The first publish after an origin's start still reads them all |
+| Compare a release with its parent on two cores (c0d56118) | Lookups waited 0.28 to 0.44 for the plan, and 0.34 before, on other images and loads | **No gain was shown.** Taken out again |
+
+The first guess for the overlay was the tunnel. A run with `--early`, which does not wait for the link, was just as slow.
+
+## 400 hosts
+
+The build was 24af001b with the changes above.
+
+### A next release
+
+Before each run, the nodes restarted on caches that held the last release, and booted it once. A tenth of the hosts, on the slowest machines, had filled only 60 to 99% of it.
+The runs took turns, in the order of the columns.
+
+| | Raw file | bd3661c, raw file | Overlay, with `--base` |
+|---|---|---|---|
+| Median attach | 10.5, 5.7, 5.3 | 15.3, 13.8, 12.5 | 5.0, 4.9, 4.9 |
+| The median guest has booted | 17.1, 13.4, 13.3 | 22.4, 20.2, 19.0 | 13.1, 13.1, 13.2 |
+| Nine in ten have | 21.3, 17.1, 16.1 | 26.1, 23.6, 22.7 | 16.5, 16.0, 16.1 |
+| **The slowest has** | 30.7, spoilt, 29.7 | 39.9, 40.3, 27.7 | Spoilt, 31.3, 21.8 |
+| The latest host was ready after | 5.7, 36.1, 13.6 | 19.6, 30.6, 10.9 | 32.3, 16.1, 5.4 |
+| Worst read | 0.31, 0.56, 0.57 | 0.63, 0.49, 0.43 | 1.05, 0.53, 0.38 |
+
+**The target of 10 s is missed, and the slowest boots say little about either build.** On a local disk the same guests had a median of 6.7, nine in ten took under 12.3, and the slowest took 26.0.
+About five of the 200 machines were three to five times slower than the rest. The schedule was also wrong for them: it left 16 s for the boot before, which took them up to 51. So they began late,
+which counts against the run. In the two spoilt runs they were so late that the image had been removed again, and 4 and 8 guests never booted. Next time, run the local disk first, replace such machines, and leave more time.
+Why the first raw publish took twice as long is not known.
+
+Those stragglers showed a real fault. While any host's guests were busy, no host fetched anything of an upload. So the median boot took 8.0 where bd3661c's took 6.5, whose publish was slow enough to outlast them.
+
+### A first image
+
+The publisher had 1 Gb/s. This is one run each.
+
+| | Bootable | Median guest | **Slowest** | Safe | Worst read |
+|---|---|---|---|---|---|
+| `--early` | 36.5 | 83.2 | **96.3** | 146 | 2.09; 3 over 2 s |
+| bd3661c | 82.6 | 112.1 | **141.2** | 82.6 | 0.72 |
+
+The target of 70 is missed. The link is the limit: the image is 9.9 GB stored, which takes 79 s, and 800 guests' private reads touch most of it. The link was full from the start until second 86.
+On 40 hosts, whose guests read little of the image, boots took 20 s and not 60. So `--early` gains much less on a large farm, and 70 s needs a faster link or less read-ahead: hosts took 9.3 GB from the origins.
+
+Pulled pieces are not kept, so 6 GB crossed the link twice, and safe came a minute later. Keeping and relaying them was weighed and not built. It would mend that, but hardly the whole wait, and
+the relay would take from origins' links that guests need when those are the limit.
+
+One more `--early` run was lost to a mistake in its script, which started no nodes. It was bootable after 42.7. bd3661c's guests asked for the image every 0.3 s, since it has no `--wait`.
+
+### Failures at the peak
+
+These are cold storms of 398 empty hosts with a known plan. After 4 s, a tenth of the hosts and one origin were killed: first one origin, and then the other. The runs took turns.
+
+| | Median boot | Slowest | Worst read | An origin's MB/s |
+|---|---|---|---|---|
+| Undisturbed | 17.3, 16.2 | 27.1, 28.4 | 0.86, 0.71 | 180 to 270 |
+| With the failures | 22.5, 18.4 | 29.4, 31.1 | 0.75, 0.68 | 250 to 380 |
+
+The slowest boot takes 1.09 times as long in both pairs, against a target of 1.2, and no read nears 2 s. But the slowest is a slow machine's. The median takes 1.30 and 1.14 times as long, since the origins are this
+storm's limit. They still send a quarter to a half of what plain streams do. A machine of hosts and an origin's were lost before these runs, and the new origin filled itself from the other in under 90 s.
+
+## 1,000 nodes
+
+Five nodes shared each of 199 machines, with one guest each, which read 0.3 of a boot and thought for 9.9 s. The one machine that was watched was at most 60% busy. Caches were empty.
+
+| Records | Median boot | Slowest | Worst read | Reads over 2 s |
+|---|---|---|---|---|
+| 995 of 995 | 19.6 | 45.5 | 1.39 | 0 |
+| 972 of 995 | 20.5 | 35.2 | 2.08 | 3 |
+
+**So the 2 s held in one run of two.** The late reads were on three different machines, whose boots were not the slowest, and their cause is not known. The second run began while the first one's slowest hosts were
+finishing, and every host had a new identity at an old address. Its other 23 records had not been written when the farm was dissolved, a minute after the start.
