@@ -1,12 +1,9 @@
 package profile
 
 import (
-	"cmp"
 	"context"
 	"math"
 	"slices"
-
-	"golang.org/x/sync/errgroup"
 
 	"swarmboot/internal/image/index"
 )
@@ -57,23 +54,19 @@ func readInheritance(ctx context.Context, ancestor *index.Index, image *layout) 
 		return nil, err
 	}
 	shared := sharedLeaves(old, image)
-	var before *outline
-	var reading errgroup.Group // every attach of a new release waits for this
-	reading.Go(func() (err error) {
-		before, err = readOutline(ctx, old, shared)
-		return err
-	})
+	before, err := readOutline(ctx, old, shared)
+	if err != nil {
+		return nil, err
+	}
 	after, err := readOutline(ctx, image, shared)
-	if err := cmp.Or(err, reading.Wait()); err != nil {
+	if err != nil {
 		return nil, err
 	}
 	return newInheritance(before, after), nil
 }
 
 func newInheritance(ancestor, image *outline) *inheritance {
-	matched := make(chan []int32)
-	go func() { matched <- matches(image, ancestor) }()
-	forward, backward := matches(ancestor, image), <-matched
+	forward, backward := matches(ancestor, image), matches(image, ancestor)
 	h := &inheritance{ancestor: ancestor, image: image, heirs: make([]span, len(forward)), listed: make([]bool, len(backward))}
 	for i := int32(0); int(i) < len(forward); i++ {
 		if at := forward[i]; at >= 0 {
