@@ -58,7 +58,7 @@ was weighed, but that is a retry by another name.
 
 | Test | Measured | Limit | Why it stays |
 |---|---|---|---|
-| `fixed/n760` | 1.45 to 1.79 s in 12 runs on quiet cores. On crowded ones 6 of 11 runs were late | 2 s | Its guests get just their reservation, which takes 1.05 s, and finding the crawling origin adds the rest. The process that delays its packets now has real-time priority. With that, 1 of 4 crowded runs was late, at 2.05 s, beside 2 of 4 without, at up to 5.4 |
+| `timed/n760`, which has since left CI for a test on the simulator | 1.45 to 1.79 s in 12 runs on quiet cores. On crowded ones 6 of 11 runs were late | 2 s | Its guests get just their reservation, which takes 1.05 s, and finding the crawling origin adds the rest. The process that delays its packets now has real-time priority. With that, 1 of 4 crowded runs was late, at 2.05 s, beside 2 of 4 without, at up to 5.4 |
 | `fixed/n1105` | 1.51 to 1.70 s in 7 crowded runs | 2 s | Its link alone needs 1.2 s |
 | The history check's slowest read | 0.60 to 1.63 s in 10 crowded runs | 2 s | An earlier read of 3.2 s did not come again, and is unexplained |
 | `test/faults` with a silent origin | Up to 1.28 s on crowded cores, and once 2.11 s on overloaded ones | 2 s | CI gives it cores of its own. `TestTheOnlyHolder` took 0.83 s |

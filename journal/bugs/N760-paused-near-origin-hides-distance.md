@@ -53,5 +53,8 @@ rules were not measured without the first. These are variants of c7a6151:
 
 ## The last fix
 
-A guest's [reservation](../reservation.md) needs no distance, and a pong no longer clears the crawling origin. The worst read of the script, now in `test/known/fixed`, took 1.36 to 1.69 s in eight runs.
+A guest's [reservation](../reservation.md) needs no distance, and a pong no longer clears the crawling origin. The worst read of the script, now in `test/known/timed`, took 1.36 to 1.69 s in eight runs.
 While one trial was enough to clear it, one run of three took 1.99 s.
+
+Later runs on quiet cores took up to 1.93 s, and on crowded ones over 2, so the script's outcome depends on the machine. It now runs before a release. In CI,
+`TestReadsMeetTheirDeadlineBesideANearAndAFarOrigin` holds the same farm and load to the same 2 s on the simulator's clock. That leaves out TCP's own start.
