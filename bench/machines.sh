@@ -8,7 +8,7 @@
 #   publish START FILE NAME [FLAG...] on the publisher: publishes at START, in Unix seconds, and prints each line's time
 #   boot START SPEC NAME [FLAG...]    on each host: its guests ask for NAME at START. The flags go to "lab host"
 #   streams START                     on each host: draws plain TLS streams from each origin for 5 s, which is the network's floor
-#   load START SECONDS                anywhere: prints each second's busy cores and MB sent and received
+#   load START SECONDS                anywhere: prints each second's busy cores, and the MB that CARD (default: eth0) sent
 #   stop                              anywhere: ends the daemons
 #
 # Then bring the RECORDS together, and run "lab report" on each START's folder. Its slowest boot is the whole wait.
@@ -81,8 +81,8 @@ load)
 		head -1 /proc/stat
 		grep "^ *${CARD:-eth0}:" /proc/net/dev | tr : ' '
 	done | awk '/^cpu/ { busy = $2 + $3 + $4 + $7 + $8; next }
-		NR > 2 { printf "%d: %.1f cores, %.0f out, %.0f in\n", NR / 2 - 1, (busy - was) / 100, ($10 - out) / 1e6, ($2 - in_) / 1e6 }
-		{ was = busy; out = $10; in_ = $2 }'
+		NR > 2 { printf "%d: %.1f cores, %.0f MB\n", NR / 2 - 1, (busy - was) / 100, ($10 - sent) / 1e6 }
+		{ was = busy; sent = $10 }'
 	;;
 stop)
 	cat "$WORK"/*.pid | xargs kill

@@ -170,6 +170,7 @@ A measurement holds for the commit that it names. [performance.md](../docs/perfo
 | [real-guest](real-guest.md) | What real Linux guests showed that trace replays hide. | As a record. |
 | [one-machine-scale](one-machine-scale.md) | What grows with the farm, up to 1,000 nodes on one machine. | As a record. [farm-costs](farm-costs.md) has the cures. |
 | [separate-machines](separate-machines.md) | Storms of 400 hosts on a real network. | As a record. [overload](overload.md) and [gathering](gathering.md) follow from it. |
+| [whole-wait](whole-wait.md) | Publish and storm in one run on 40 and 400 hosts, failures at the peak, and 1,000 nodes. | As a record, with the changes that it led to. |
 | [a-machine-each](a-machine-each.md) | Storms of 400 hosts on 400 machines, beside efbb8a3. | As a record. [inlets](inlets.md) follows from it. |
 | [command-times](command-times.md) | What the everyday commands take on 400 nodes. | As a record. |
 | [manual-disagreements](manual-disagreements.md) | How 18 places where the manual contradicted itself were settled. | As a record. |
