@@ -166,6 +166,7 @@ A measurement holds for the commit that it names. [performance.md](../docs/perfo
 | [testing/several-disks-and-files](testing/several-disks-and-files.md) | Eight faults of files and the libvirt hook, and what held for several disks. | As a record. |
 | [testing/dense-hosts](testing/dense-hosts.md) | Two faults of the write queue, what held under deep queues and failing disks, and five tests that failed by chance. | As a record. |
 | [testing/fleet-keys-and-labels](testing/fleet-keys-and-labels.md) | Nine faults of revocation, expiry, backups and departures, and what held for tags, ephemeral hosts and outages. | As a record. |
+| [testing/standalone-and-data-path](testing/standalone-and-data-path.md) | Six faults of standalone runs, exports, files and an example, and what held for the pool of workers and for publishing. | As a record. |
 | [testing/stages-and-changes](testing/stages-and-changes.md) | Six faults of staged publishes, `--base`, `verify` and `--wait`, and what held for overlays and reflink copies. | As a record. |
 | [real-guest](real-guest.md) | What real Linux guests showed that trace replays hide. | As a record. |
 | [one-machine-scale](one-machine-scale.md) | What grows with the farm, up to 1,000 nodes on one machine. | As a record. [farm-costs](farm-costs.md) has the cures. |

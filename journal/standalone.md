@@ -18,7 +18,7 @@ Only the last was built.
 The node does not check in, hand in profiles or speak for a ledger. Its folder ends with the job, so `--keep-on-failure`, `--resume` and the commits are refused:
 a commit that failed would have nowhere to keep the disk.
 
-**Yielding.** Every request has the idle urgency, even when the guest waits for it. An origin then sends a reader's pieces in the order of asking,
+**Yielding.** Every request has the idle urgency, even when the guest waits for it, [unless all origins lack the piece](testing/standalone-and-data-path.md). An origin then sends a reader's pieces in the order of asking,
 so the reader keeps its own prefetch within a window that aims at 5 ms of queue.
 
 **Two runs at once.** I expected to need a cache for each run, or hard links. But a cache extends only the segments that it made, trusts nothing

@@ -1,0 +1,54 @@
+# Standalone runs, the pool of workers, the file's relay and publishing
+
+A tester who had written none of this read the changes since 399a21d, and then tried them on real processes. The machine was crowded, with a load of 70 to 100,
+so the times here are no measurements. No wrong byte, lost write or hang was found. Six other faults were. Each was reproduced with real programs, and is fixed.
+
+## What did not hold
+
+| Fault | Cause | Fix and test |
+|---|---|---|
+| `fetch-log` printed 3.6 MB of a log of 31 MB, and exited 0, when a piece was lost. It printed nothing for a link, and also exited 0 | `debugfs` exits 0 after a failed read | Whatever `debugfs` complains of is a failure, and only a regular file is printed. `TestTheLogExamplePrintsAWholeFileOrFails` |
+| During `publish --early`, a standalone guest got `EIO`, and `export` exited 1 and called the image damaged. A host's guest read it well | Readers ask at the idle urgency, for which an origin does not pull from the publisher. They took the refusal as final | A guest's read asks again as bulk, for up to five minutes. An export waits as long for the image to be safe, and else exits 75. `TestAGuestGetsAPieceThatOnlyAnEarlyPublisherHas`, `TestAnExportWaitsForAnEarlyImagesUpload` |
+| Of three standalone runs that were stopped for 305 s, as by Ctrl-Z, two failed every read in flight when they went on. None did after the fix | The reader took its own pause for the origins' silence | Silence is counted in the watcher's ticks, and no longer by the clock. `TestAPauseOfTheReaderIsNotTheOriginsSilence` |
+| A standalone guest got `ENOSPC` after 32 MiB, on a disk of 550 MiB of which 504 were cached pieces | A cache gave up only the segments that it knew, and another run had written these. A segment that another run has open would not have freed its space either | The folder as a whole gives way, and a segment is emptied before it is deleted. `TestASharedFolderGivesWayWhoeverHoldsItsSegments` |
+| After one signal to a program that waited on `{file}`, `serve-files` took a whole core until the node answered | go-fuse does not know the pipeline's requests. It answered the interrupt with `EAGAIN`, and the kernel repeated it 15,000 to 44,000 times a second | The relay drops interrupts, which the file never heeded. `TestAnInterruptGetsNoReply` |
+| `--cache-dir .` deleted the user's own `runs/7/node` | It looked like what a killed run leaves | That folder is now `sb-node`. `TestAReaderBootsAGuestWithNoNodeAndNoRoot` |
+
+The second fix has a cost: a standalone guest's read of a piece that is lost for good now fails after five minutes, where it failed at once. A host waits too.
+Asking the origins for the image's stage would tell the two cases apart, but every waiting read would then list the catalogue. An export does ask, once a second for all of its pieces.
+It does not pull from the publisher, whose link would then carry the image twice.
+
+Two things were left. A user's own `pieces/*.seg` under `--cache-dir` is deleted as a damaged segment. A run whose cache folder is deleted under it, which the manual forbids,
+reads rightly but waits 15 s for its own node at its end.
+
+## What held
+
+The checking client keeps a copy of the disk. It has up to 12 requests in flight, of 1 byte to 3 MiB at any offset, and compares every read.
+
+| Trial | Result |
+|---|---|
+| Three libnbd clients, and four files (direct, buffered, mapped, and under a loop device), through 34 kills, restarts and pauses of the node | 1.0 million requests were right, and so was each whole disk afterwards. The same held through 21 faults under the race detector, which reported nothing |
+| 120 stuck clients at a time, which read no replies or stop within a request, beside four deep `fio` queues, `fio --verify` on a file, and two checking clients | Those two waited at most 0.10 s, or 0.75 s with one thread. The node peaked at 199 MiB of 256, and closed the connections. Under the race detector, departed clients piled up to a disk's limit of 64 |
+| Eight hosts with small caches, and standalone runs, through 69 kills and pauses of hosts, kills of the origin, and damage to caches | Every byte was right, and no request failed |
+| 36 standalone runs, six at a time with different limits and between killed ones, on one cache that was cut, overwritten and deleted throughout | Every byte was right, and nothing was left but pieces |
+| A standalone run under KILL and HUP, inside another, on a full disk, and with odd characters in its folder | No guest or mount was left, and reads worked. Its job inherits the same limits, signals and descriptors as under a node |
+| A file on a full disk, a read-only one, and the end of one of 3 TiB | The right errors and bytes |
+| 65 publishes of sizes around a piece's and a window's: from a file, a pipe, gzip and qcow2, early or not, on 1 to 9 threads. Six commits and six overlays of up to 3,000 scattered writes | Each export equalled its source |
+| `--early` with a `TMPDIR` that fills | Exit 1 with no name bound, and the repeat succeeded |
+
+The kept samples of `Closest`, and the changes to origins' uplinks and the grid, were not tried beyond these runs. Whole guests ran only in the project's own tests and the scripts below.
+
+## Scripts for earlier bugs
+
+Of 199, 185 held, as [before](dense-hosts.md). Three attach more disks than their budget holds. Two mix releases whose control protocols differ.
+Three expect `gc` to free data at once where it now waits or keeps a trash. Six change the catalogue in ways that [one log](../one-log.md) refuses.
+
+## Are the steadied tests as strict?
+
+[These changes](../unsteady-tests.md) were read beside the tests that they replaced. No limit was raised. Three cover less:
+
+- `TestPlantedBugsAreCaught` has the same eight cases, and now a control for seven. But it no longer shows that the random load finds them.
+- `TestAReaderBootsAGuestWithNoNodeAndNoRoot` repeats its run until one needs no origin. So it would pass a cache that keeps only a part of each run's pieces.
+- `TestAThousandHostsInABrowser` no longer fails if the server is too slow for the page.
+
+The scripts in `test/known/timed` run only with `-sometimes`, so CI does not run them.
