@@ -3,7 +3,6 @@ package vfs
 import (
 	"runtime"
 	"sync"
-	"sync/atomic"
 	"time"
 	"unsafe"
 
@@ -48,22 +47,13 @@ type aioQueue struct {
 	running bool
 }
 
-// aioThreads share the submitting, which in a VM costs an exit for each batch.
-const aioThreads = 2
-
-var aioTurn atomic.Uint32
-
 // sharedAIO returns nil if the kernel gives the process no asynchronous I/O.
-func sharedAIO() *aioQueue { return aioQueues()[aioTurn.Add(1)%aioThreads] }
-
-var aioQueues = sync.OnceValue(func() (queues [aioThreads]*aioQueue) {
-	for i := range queues {
-		queues[i] = &aioQueue{}
-		if _, _, errno := unix.Syscall(unix.SYS_IO_SETUP, aioDepth, uintptr(unsafe.Pointer(&queues[i].context)), 0); errno != 0 {
-			return [aioThreads]*aioQueue{}
-		}
+var sharedAIO = sync.OnceValue(func() *aioQueue {
+	q := &aioQueue{}
+	if _, _, errno := unix.Syscall(unix.SYS_IO_SETUP, aioDepth, uintptr(unsafe.Pointer(&q.context)), 0); errno != 0 {
+		return nil
 	}
-	return queues
+	return q
 })
 
 // read returns the count of bytes, which is negative after a failure.
