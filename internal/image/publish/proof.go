@@ -75,9 +75,6 @@ func (in *input) provenFile(ctx context.Context, file *os.File, sum *checksum) (
 	}
 	if doubt == nil && watch.kernelSeesEveryWrite() {
 		raw.version = fileVersion(file, watch.before)
-		if sum == nil {
-			raw.reader = passingReader{file}
-		}
 		in.require(watch.unchanged)
 		if sum != nil {
 			in.require(in.startChecksum(ctx, *raw, sum))

@@ -105,13 +105,3 @@ func scratchError(name string, err error) error {
 	}
 	return fmt.Errorf("saving %s in %s: %w; set TMPDIR to a folder with room for it", name, os.TempDir(), err)
 }
-
-// A passingReader leaves in the page cache only what was there before, so a large file keeps using the same few pages.
-type passingReader struct{ *os.File }
-
-func (r passingReader) ReadAt(p []byte, off int64) (int, error) {
-	if n, _ := unix.Preadv2(int(r.Fd()), [][]byte{p}, off, unix.RWF_DONTCACHE); n == len(p) {
-		return n, nil
-	}
-	return r.File.ReadAt(p, off)
-}
