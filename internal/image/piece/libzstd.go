@@ -12,7 +12,7 @@ import (
 const HasLibzstd = true
 
 // libzstdLevel is the lowest that stores no more bytes than Zstd does; see journal/libzstd.md.
-const libzstdLevel = 9
+const libzstdLevel = 3
 
 var libzstdEncoders = sync.Pool{New: func() any { return libzstd.NewCtx() }}
 
