@@ -57,7 +57,7 @@ func (c *publishCommand) Run(e *env) error {
 		FollowBacking: c.FollowBacking, AllowTruncated: c.AllowTruncated, ForceRaw: c.ForceRaw,
 		Base: c.Base, Notes: notesFolder(),
 		Remark: func(line string) { e.remark("%s", line) },
-	}, upload.Options{Audience: audience[:0], Early: c.Early})
+	}, upload.Options{Audience: audience, Early: c.Early})
 }
 
 // notesFolder is where this user's publishes remember their files, or "" for a user without a home.
