@@ -8,12 +8,36 @@ import (
 	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"swarmboot/internal/platform/slab"
 )
 
-// directAlign is the alignment that direct reads need on any common device.
-const directAlign = 4096
+const (
+	// directAlign is the alignment that direct reads need on any common device.
+	directAlign = 4096
+	// directBytes is the most that one request reads. Nearly every piece fits.
+	directBytes = 128 << 10
+)
 
-var directBuffers = sync.Pool{New: func() any { return new([]byte) }}
+// directBuffers has a buffer for each read that may be at the devices. They lie in huge pages, so the kernel pins and
+// passes on one range for a request, and not one for every 4 KiB. See journal/cold-store.md.
+var directBuffers = sync.OnceValue(func() chan []byte {
+	buffers := make(chan []byte, aioDepth)
+	go func() { // A page's first touch would otherwise hold up the thread that submits every read.
+		var slabs slab.Pool
+		for range aioDepth * directBytes / slab.Size {
+			memory := slabs.Take()
+			if memory == nil {
+				memory = make([]byte, slab.Size) // Go aligns so large a slice to a page.
+			}
+			slab.Touch(memory)
+			for buffer := range slices.Chunk(memory, directBytes) {
+				buffers <- buffer
+			}
+		}
+	}()
+	return buffers
+})
 
 // Direct reads a file that never changes past the page cache, and holds no thread while it waits.
 type Direct struct {
@@ -58,16 +82,17 @@ func (d *Direct) Uncached(offset int64, length int) bool {
 
 // ReadAt reports whether it has filled p.
 func (d *Direct) ReadAt(p []byte, offset int64) bool {
-	skip := int(offset % directAlign)
-	length := (skip + len(p) + directAlign - 1) &^ (directAlign - 1)
-	buf := directBuffers.Get().(*[]byte)
-	defer directBuffers.Put(buf)
-	*buf = slices.Grow((*buf)[:0], length+directAlign)[:length+directAlign]
-	aligned := (*buf)[-uintptr(unsafe.Pointer(&(*buf)[0]))%directAlign:][:length]
-	if len(p) == 0 || sharedAIO().read(d.fd, aligned, offset-int64(skip)) < skip+len(p) {
-		return false
+	buffer := <-directBuffers()
+	defer func() { directBuffers() <- buffer }()
+	for len(p) > 0 {
+		skip := int(offset % directAlign)
+		end := min(skip+len(p), directBytes)
+		if sharedAIO().read(d.fd, buffer[:(end+directAlign-1)&^(directAlign-1)], offset-int64(skip)) < end {
+			return false
+		}
+		n := copy(p, buffer[skip:end])
+		p, offset = p[n:], offset+int64(n)
 	}
-	copy(p, aligned[skip:])
 	return true
 }
 
