@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"net"
 	"os"
-	"path/filepath"
 	"slices"
 
 	"swarmboot/internal/node/clients"
@@ -54,7 +53,7 @@ func (n *Node) sealOf(run records.Run) *clients.Seal {
 	if n.config.SharedMemory == "" || run.Seal == "" {
 		return &clients.Seal{}
 	}
-	return &clients.Seal{Path: filepath.Join(n.config.SharedMemory, "swarmboot-"+run.Seal)}
+	return &clients.Seal{Path: run.SealPath(n.config.SharedMemory)}
 }
 
 // beginRun replaces the last run's evidence with this one's. It comes after all sockets, which have the first call on a full host's inodes.

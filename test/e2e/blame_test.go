@@ -35,18 +35,6 @@ func (f watchedFarm) awaitWaitingRead(m *rig.Machine, vm string) {
 	})
 }
 
-// pause returns once every thread has stopped. On a busy machine, some run on for a while after the signal.
-func (f watchedFarm) pause(machines rig.Group) {
-	f.t.Helper()
-	must.Pass(f.t, machines.Pause())
-	for _, m := range machines {
-		f.until(m.Name+" to stop", func() (any, bool) {
-			threads, err := procfs.AllThreads(m.PID())
-			return err, err == nil && !slices.ContainsFunc(threads, func(thread procfs.Proc) bool { stat, _ := thread.Stat(); return stat.State != "T" })
-		})
-	}
-}
-
 // readColdHalf reads far more than a host with a low background rate can have fetched ahead.
 func readColdHalf(disk *nbd.Client) error { return disk.ReadAt(make([]byte, 32*mib), 16*mib) }
 
@@ -75,7 +63,7 @@ func TestAPauseOfTheOriginsIsBlamedOnThem(t *testing.T) {
 	for _, host := range f.Hosts {
 		disks = append(disks, f.dial(f.attach(host, "on-"+host.Name)))
 	}
-	f.pause(f.Origins)
+	must.Pass(t, f.Origins.Pause())
 	var guests errgroup.Group
 	for i, host := range f.Hosts {
 		guests.Go(func() error { return readColdHalf(disks[i]) })
@@ -103,11 +91,11 @@ func TestAPauseOfANodeIsBlamedOnItAndHoldsUpItsAttaches(t *testing.T) {
 	f.start()
 	page := f.openPage()
 	prompt, reading := f.dial(f.attach(calm, "prompt")), f.dial(f.attach(paused, "reading"))
-	f.pause(f.Origins)
+	must.Pass(t, f.Origins.Pause())
 	var jobs errgroup.Group
 	jobs.Go(func() error { return readColdHalf(reading) })
 	f.awaitWaitingRead(paused, "reading")
-	f.pause(paused.Only())
+	must.Pass(t, paused.Only().Pause())
 	must.Pass(t, f.Origins.Resume())
 	var uri strings.Builder
 	attach := paused.Command(t.Context(), "attach", "rc", "--vm", "held", "--data", paused.Data)

@@ -8,7 +8,6 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
-	"strings"
 	"testing"
 	"time"
 
@@ -31,8 +30,7 @@ type livePage struct {
 
 // fixPage keeps the page at one address over the origin's restarts.
 func (f watchedFarm) fixPage() {
-	origin := f.Origins[0]
-	origin.Flags = []string{"--monitor", strings.Split(origin.Addr, ":")[0] + ":7479"}
+	f.Origins[0].Flags = []string{"--monitor", f.SpareAddr}
 }
 
 func (f watchedFarm) openPage() livePage {

@@ -71,8 +71,14 @@ func (g Group) end(sig syscall.Signal) error {
 // Restart is Kill, then Start.
 func (g Group) Restart() error { return errors.Join(g.Kill(), g.Start()) }
 
-// Pause freezes the daemons. Their kernels still acknowledge TCP.
-func (g Group) Pause() error { return g.signal(syscall.SIGSTOP) }
+// Pause freezes the daemons, and waits for that. Their kernels still acknowledge TCP.
+func (g Group) Pause() error {
+	err := g.signal(syscall.SIGSTOP)
+	for _, m := range g {
+		m.awaitPause()
+	}
+	return err
+}
 
 // Resume undoes Pause.
 func (g Group) Resume() error { return g.signal(syscall.SIGCONT) }

@@ -16,7 +16,9 @@ import (
 	"github.com/prometheus/procfs"
 
 	"swarmboot/internal/lab/probe"
+	"swarmboot/internal/node/records"
 	"swarmboot/internal/platform/retry"
+	"swarmboot/internal/platform/vfs"
 )
 
 // Machine is a host, an origin or a witness. A change to Bin, Flags or Env holds from its next start.
@@ -186,6 +188,25 @@ func (m *Machine) signal(sig syscall.Signal) *daemon {
 		_ = d.process.Signal(sig) // it may just have ended
 	}
 	return m.daemon
+}
+
+// awaitPause follows a SIGSTOP. The daemon runs on until the thread that takes the signal gets a processor, and stops the others.
+func (m *Machine) awaitPause() {
+	const patience = 5 * time.Second // That thread may be stuck on a hung disk.
+	for began := time.Now(); time.Since(began) < patience; time.Sleep(time.Millisecond) {
+		threads, err := procfs.AllThreads(m.PID())
+		if err != nil || slices.ContainsFunc(threads, func(thread procfs.Proc) bool { stat, _ := thread.Stat(); return stat.State == "T" }) {
+			return
+		}
+	}
+}
+
+// removeSeal deletes what a killed node has left outside its folder for its next run.
+func (m *Machine) removeSeal() error {
+	if run := records.LastRun(vfs.OS, m.Data); run.Seal != "" {
+		return os.RemoveAll(run.SealPath(records.SharedMemory))
+	}
+	return nil
 }
 
 func (m *Machine) end(sig syscall.Signal) error {

@@ -58,6 +58,8 @@ type Rig struct {
 
 	Dir string // removed by Close
 	Key string // the farm's key file
+	// SpareAddr, on loopback, is an IP:PORT that no machine of this or any other rig has.
+	SpareAddr string
 
 	config    Config
 	farm      *shape.Farm
@@ -95,6 +97,7 @@ func New(ctx context.Context, c Config) (_ *Rig, err error) {
 	}
 	places := r.places()
 	machines := len(places) - 1
+	r.SpareAddr = address(machines) // the publisher's, which listens nowhere
 	for i, place := range places[:machines] {
 		m := &Machine{rig: r, number: i, Addr: address(i), Node: probe.Node{Bin: c.Bin}, Env: slices.Clone(c.Env)}
 		m.Site, m.mbit = farm.Sites[place.Site].Name, place.Mbit
@@ -114,7 +117,7 @@ func New(ctx context.Context, c Config) (_ *Rig, err error) {
 			return nil, err
 		}
 	}
-	r.undo = append(r.undo, r.All().Kill)
+	r.undo = append(r.undo, func() error { return r.Hosts.Each((*Machine).removeSeal) }, r.All().Kill)
 	r.publisher = &Machine{rig: r, number: machines, Node: probe.Node{Bin: c.Bin}, Env: c.Env}
 	if c.Bin != "" {
 		_, err = probe.Output(probe.Command(ctx, c.Bin, "keygen", "--out", r.Key))

@@ -18,7 +18,10 @@ import (
 
 	"swarmboot/internal/lab/rig"
 	"swarmboot/internal/lab/rigtest"
+	"swarmboot/internal/node/records"
+	"swarmboot/internal/platform/vfs"
 	"swarmboot/test/must"
+	"swarmboot/test/poll"
 )
 
 func TestMain(m *testing.M) { goleak.VerifyTestMain(rigtest.Main{M: m}) }
@@ -45,6 +48,21 @@ func TestProcessesObeyAndNothingIsLeft(t *testing.T) {
 	must.Pass(t, r.Close())
 	if _, err := os.Stat(r.Dir); err == nil || before == after || syscall.Kill(before, 0) == nil || syscall.Kill(after, 0) == nil {
 		t.Errorf("%s, process %d or process %d is left", r.Dir, before, after)
+	}
+}
+
+func TestAKilledNodesSealGoesWithTheRig(t *testing.T) {
+	r := rigtest.New(t, rig.Config{Hosts: 1, Origins: 1})
+	must.Pass(t, r.Up(t.Context()))
+	var seal string
+	exists := func() bool { _, err := os.Stat(seal); return err == nil }
+	poll.Wait{Limit: time.Minute, Every: 10 * time.Millisecond}.Until(t, "the node has a seal", func() bool {
+		seal = records.LastRun(vfs.OS, r.Hosts[0].Data).SealPath(records.SharedMemory)
+		return exists()
+	})
+	must.Pass(t, r.Close())
+	if exists() {
+		t.Errorf("%s is left", seal)
 	}
 }
 

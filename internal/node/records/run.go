@@ -11,11 +11,17 @@ import (
 
 const runFile = "run.json"
 
+// SharedMemory is the folder in which nodes have their seals.
+const SharedMemory = "/dev/shm"
+
 // Run is what a node's next run needs to find out how this one ended.
 type Run struct {
 	Boot string `json:"boot"` // the kernel's boot ID, if it could be read
 	Seal string `json:"seal"` // a random text, which names the run's seal
 }
+
+// SealPath is where the run has its seal, in a folder such as SharedMemory.
+func (r Run) SealPath(folder string) string { return filepath.Join(folder, "swarmboot-"+r.Seal) }
 
 // LastRun returns the zero value if the record is missing or damaged, which is no evidence of anything.
 func LastRun(disk vfs.FS, data string) Run {
