@@ -76,6 +76,14 @@ which counts against the run. In the two spoilt runs they were so late that the 
 Why the first raw publish took twice as long is not known.
 
 Those stragglers showed a real fault. While any host's guests were busy, no host fetched anything of an upload. So the median boot took 8.0 where bd3661c's took 6.5, whose publish was slow enough to outlast them.
+Now a release's likely pieces yield only to a host's own guests. That was measured by itself on 40 filled hosts, with a 6 GB image, while one more host booted a guest from 3 s before the publish. The builds took turns.
+
+| | Median boot | Slowest boot | p99.9 read, ms | The other host's boot | Whole wait |
+|---|---|---|---|---|---|
+| Before | 5.55, 5.27, 5.29 | 6.69, 6.99, 6.84 | 10.2, 8.6, 8.6 | 8.68 (cold), 5.52, 5.30 | 9.55, 8.51, 8.52 |
+| After | 5.07, 4.84, 4.77 | 7.44, 6.16, 6.24 | 5.1, 4.3, 4.1 | 5.99, 5.26, 6.08 | 9.06, 8.06, 8.02 |
+
+It gains half a second, and may cost the guest that was already booting as much. It has not been run on 400 hosts.
 
 ### A first image
 
