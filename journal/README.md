@@ -41,6 +41,8 @@ To understand the design, read [routing](routing.md), [piece-format](piece-forma
 | [profiles](profiles.md) | The origins keep a sample of boots, merge them into one order, and translate it for a new release. | Yes. |
 | [plan-costs](plan-costs.md) | A plan is compiled from the index leaves that were read or have changed, and unasked only for a release. | Yes. |
 | [steering](steering.md) | A host fetches the hot set, follows each guest along the merged order, and reads ahead where that fails. | Yes. [filling-hosts](filling-hosts.md) has today's background fill. |
+| [slow-start](slow-start.md) | Steering starts with 8 pieces wherever a guest enters the plan, so stray reads do not crowd out the hot set. | Yes. |
+| [batches](batches.md) | Bulk travels in batches. It also has the collectors of neighbouring pieces, which lost, and a cold host's floor. | Yes, though no gain in time was shown. |
 | [placement](placement.md) | Every rack holds one copy of a release, shared among its hosts. | As a first step. [filling-hosts](filling-hosts.md) overturned stopping there. |
 | [early-fetch](early-fetch.md) | Hosts fetch a release while it is being published. | The idea does. [filling-hosts](filling-hosts.md) replaced the mechanism. |
 | [filling-hosts](filling-hosts.md) | One placer fills hosts with whole images, and the origins tell it when to wait. | Yes. [earning-placement](earning-placement.md) says which images. |

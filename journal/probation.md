@@ -78,3 +78,16 @@ The first run still pays 5.7 CPU-s a host for its memory, where bd3661c paid 10.
 
 **The floor of the peak** is 370 MB of lingering pieces, about 100 of program and heap, and what one guest has read and the other has not. For the worst pair that is about 600,
 which makes 1,070. Less is possible only by decoding twice.
+
+## The last guest must read more
+
+`same` later took 12.1 s against bd3661c's 11.2, with 7% more processor time. Hosts of one storm that ran without probation used [3 to 4% less](batches.md#other-designs), so decoding twice was about half of that.
+These are counts from four hosts, one run each: MiB decoded on the mean host, and the largest peak in MB.
+
+| The last guest has read | `same` | `blind` |
+|---|---|---|
+| A fifth | 766; 1,128 | 866; 1,345 |
+| **Three fifths (f456ba7e)** | 737; 1,173 | 817; 1,377 |
+| No slab is given up | 728; 1,276 | 778; 1,517 |
+
+With that and the day's other changes, `same` is [level with bd3661c](slow-start.md#the-result), at 0.84 of its peak.
