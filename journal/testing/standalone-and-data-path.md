@@ -28,7 +28,7 @@ The checking client keeps a copy of the disk. It has up to 12 requests in flight
 | Trial | Result |
 |---|---|
 | Three libnbd clients, and four files (direct, buffered, mapped, and under a loop device), through 34 kills, restarts and pauses of the node | 1.0 million requests were right, and so was each whole disk afterwards. The same held through 21 faults under the race detector, which reported nothing |
-| 120 stuck clients at a time, which read no replies or stop within a request, beside four deep `fio` queues, `fio --verify` on a file, and two checking clients | Those two waited at most 0.10 s, or 0.75 s with one thread. The node peaked at 199 MiB of 256, and closed the connections. Under the race detector, departed clients piled up to a disk's limit of 64 |
+| 120 stuck clients at a time, which read no replies or stop within a request, beside four deep `fio` queues, `fio --verify` on a file, and two checking clients | Those two waited at most 0.10 s, or 0.75 s with one thread. The node peaked at 199 MiB of 256, and closed the connections. Under the race detector, departed clients piled up to a disk's limit of 64, and on two cores some were still being worked off 18 s later |
 | Eight hosts with small caches, and standalone runs, through 69 kills and pauses of hosts, kills of the origin, and damage to caches | Every byte was right, and no request failed |
 | 36 standalone runs, six at a time with different limits and between killed ones, on one cache that was cut, overwritten and deleted throughout | Every byte was right, and nothing was left but pieces |
 | A standalone run under KILL and HUP, inside another, on a full disk, and with odd characters in its folder | No guest or mount was left, and reads worked. Its job inherits the same limits, signals and descriptors as under a node |
@@ -40,8 +40,8 @@ The kept samples of `Closest`, and the changes to origins' uplinks and the grid,
 
 ## Scripts for earlier bugs
 
-Of 199, 185 held, as [before](dense-hosts.md). Three attach more disks than their budget holds. Two mix releases whose control protocols differ.
-Three expect `gc` to free data at once where it now waits or keeps a trash. Six change the catalogue in ways that [one log](../one-log.md) refuses.
+Of 199, 185 held at d36a67fb, as many as [before](dense-hosts.md). Three attach more disks than their budget holds. Two mix releases whose control protocols differ.
+Three expect `gc` to free data at once where it now waits or keeps a trash. Six assume the catalogue as it was before [one log](../one-log.md).
 
 ## Are the steadied tests as strict?
 
@@ -52,3 +52,10 @@ Three expect `gc` to free data at once where it now waits or keeps a trash. Six 
 - `TestAThousandHostsInABrowser` no longer fails if the server is too slow for the page.
 
 The scripts in `test/known/timed` run only with `-sometimes`, so CI does not run them.
+N760's script is now among them, so each half of its fix was switched off. Without the reservation, `TestReadsMeetTheirDeadlineBesideANearAndAFarOrigin` fails three of its four cases.
+If a pong clears a suspect, that test passes at 1.73 s, but the scheduler's scenario `health` fails.
+
+## A gain that a large new region undoes
+
+Since e20b6d30, a quiet host fetches a release's hot pieces while other hosts are busy. But an index page with only new pieces still waits for calm, for up to 30 s,
+in one of eight readers. In the package's fixture at 8cf4b521, 106 hot pieces were queued behind seven such pages, and none behind eight. This costs only time.
