@@ -48,7 +48,7 @@ To understand the design, read [routing](routing.md), [piece-format](piece-forma
 | [filling-hosts](filling-hosts.md) | One placer fills hosts with whole images, and the origins tell it when to wait. | Yes. [earning-placement](earning-placement.md) says which images. |
 | [earning-placement](earning-placement.md) | A host places the line of releases that it follows and images with many jobs, and trickles if the farm is never quiet. | Yes. |
 | [root-shares](root-shares.md) | Every host fetches the pieces of an upload for which it is the root. | Yes. |
-| [cold-store](cold-store.md) | In a storm, an origin reads its disk directly, on one thread. | Yes. |
+| [cold-store](cold-store.md) | In a storm, an origin reads its disk directly, on one thread and into huge pages. | Yes. |
 | [commits-stay-put](commits-stay-put.md) | Hosts do not fetch a commit unasked, and "warm" means on the disk. | Yes. |
 
 ## Serving a guest
@@ -121,6 +121,7 @@ To understand the design, read [routing](routing.md), [piece-format](piece-forma
 | [bootable-then-safe](bootable-then-safe.md) | A name is bound before the origins reread what it reuses, and its tags move afterwards. | Yes. |
 | [early-publish](early-publish.md) | With `--early`, pieces wait in a spool on the publisher's disk, and origins pull what guests ask for. | Yes. |
 | [reading-the-change](reading-the-change.md) | An overlay or a reflink copy is read only around its changes, until its cuts meet those of its base. | Yes. |
+| [source-times](source-times.md) | Each kind of source is timed beside its floor, and uncompressed VMDK, VHD, VHDX and VDI images are read in place. | Yes. |
 | [judging-sources](judging-sources.md) | Every layer of a source is judged alike, and only `--force-raw` ignores a header. | Yes. |
 | [origin-catch-up](origin-catch-up.md) | Origins agree without a leader, through claims, witnesses and holds. | Only the copying of pieces does. [catalogue](catalogue.md) replaced the rest. |
 | [removed-names](removed-names.md) | Hosts hear of removed names, so that they do not attach them from memory. | The aim does. [catalogue](catalogue.md) replaced the mechanism. |

@@ -91,6 +91,6 @@ Seconds into a store on tmpfs, on 8 cores, alternating. The changes were not tim
 
 A raw file of 30 GB with 4% new, not in the page cache, was bootable in 12.1 and 10.7 s, and safe in 13.7 and 12.1. One direct `dd` of it took 13.9 s.
 **bd3661c was quicker, at 10.5 and 9.3 s.** User time was the same, and system time was 21 to 26 CPU-s against 10 to 11. bd3661c ran second in each pair, on a VM whose
-new memory is dear, but whether that explains it was not tested.
+new memory is dear, but whether that explains it was not tested. [Later runs](source-times.md#a-raw-file-that-is-not-in-the-page-cache) suggest that it explains most.
 
 This also closed a gap. The stamp was checked before the checksum had ended, so a file that got the right bytes just then could pass with the wrong ones published.

@@ -33,4 +33,4 @@ Three runs each on 8 cores, with all files in memory and one origin on loopback,
 | and `qemu-img convert` of VMDK | 0.07, 0.06, 0.07 | 1.51, 1.60, 1.20 |
 | or of VHDX | 0.04, 0.04, 0.04 | 0.90, 0.81, 0.75 |
 
-A commit is at its floor. A large VMDK or VHDX takes about 1.3 s more than its two steps, and I did not find out why.
+A commit is at its floor. A large VMDK or VHDX takes about 1.3 s more than its two steps, and I did not find out why. [It was a copy](source-times.md#reading-other-hypervisors-images-in-place).
