@@ -195,6 +195,11 @@ func (r *Roster) SetReport(addr string, report originapi.Report) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	e := r.hosts[addr]
+	// A check-in that the host has given up may still deliver old reports, as after a pause of the origin.
+	// Within one check-in they are in order, even if the host's clock is set back.
+	if e.checkIns > 1 && report.Started.Equal(e.Report.Started) && report.Dated.Before(e.Report.Dated) {
+		return
+	}
 	e.Report, e.Reported = report, time.Now()
 	r.setBusy(e, report.Busy)
 	if (e.Mbit != report.Mbit || e.Stock != report.Stock) && e.weightChanges.Allow() { // otherwise a later report brings it again

@@ -142,3 +142,22 @@ func TestALargeFarmHearsOfMembersSeldomAndOfOrdersAtOnce(t *testing.T) {
 		}
 	})
 }
+
+func TestAnAbandonedCheckInDoesNotTakeBackANewerReport(t *testing.T) {
+	r := New()
+	defer r.Close()
+	hello := originapi.Hello{Self: grid.Member{Addr: "a:1"}}
+	expect := func(what string, started, dated int64, kept bool) {
+		t.Helper()
+		r.SetReport("a:1", originapi.Report{Started: time.Unix(started, 0), Dated: time.Unix(dated, 0)})
+		if got := r.Hosts()[0].Report.Dated.Unix(); (got == dated) != kept {
+			t.Errorf("after %s, the roster has the one dated %d", what, got)
+		}
+	}
+	must.Pass(t, r.Join(hello), r.Join(hello))
+	expect("the first report", 10, 50, true)
+	expect("an older report", 10, 40, false)
+	expect("a report of another run", 5, 30, true)
+	r.Leave("a:1")
+	expect("a report by a clock that was set back", 5, 20, true)
+}
