@@ -66,3 +66,30 @@ was weighed, but that is a retry by another name.
 | The peaks of memory in `test/faults` | Up to 236 of 256 MiB, and 233 of 256 MB, in 8 runs | The budget | A node fills its budget on purpose |
 
 With well under one core for the whole package, five tests of `internal/origin` time out under the race detector, as the product's own calls do.
+
+## The third search: new tests
+
+This one covered the tests of outages, the live page, revocation, backups, the fleet, labels, standalone runs, the examples and the worker pool.
+Each was read, and then run on crowded cores in three ways: plainly, with delays planted as above, and while a script stopped random processes
+of the farm for up to 2.5 s. The stops found nothing in 256 runs. The delays failed four tests, and reading found the rest.
+
+| Test | What it took for granted | Found by | Fix |
+|---|---|---|---|
+| Four tests that keep the live page over a restart | That port 7479 was free on the origin's IP address. Rigs claim an address and a port together, so two share the address once in 250 times | Reading | A rig has a spare address |
+| `TestHostsBootWhatTheyHaveOnlyHeardOfWhileTheOriginsAreAway`, `TestAWitnessIsAddedToAPairAndRetired` | That both origins listen once the hosts serve | A late start | They wait for the origins, as does all of `test/faults` |
+| `TestACopyOfAWholeDiskDoesNotSpeakForTheOriginal` | That `forget` takes a host as soon as `farm` stops counting it. The check-in ends a moment later | A delay in that moment | It repeats `forget` |
+| `TestAPauseOfTheOriginsIsBlamedOnThem` | Nothing. **The product** let a report on an abandoned check-in replace a newer one. It lacked the VM, which `farm` then listed twice, once as ended | A delay of reports | While a host has two check-ins, an older report is dropped |
+| `TestTheCIMachineDrainsAHost` | That both origins know the hosts' names once one does | Reading | It asks each |
+| Tests that pause a daemon | That it has stopped when the signal has been sent | Reading. No node answered in 150 tries | `Pause` waits for the stop |
+
+The key that expires 4 s after it is made is no risk: its test also passes when the node starts 5 s late.
+
+One gap in the product stays. `drain NAME` goes on to the next origin after a refusal. If hosts share a name, and one origin has so far heard only one of them
+report, that host is drained. This is from reading the code.
+
+### Two false leads
+
+- **A first `publish --warm` takes 15 s.** A roster is complete only 15 s after its origin's start, and a warming cannot call all hosts warm before that.
+  Begun 1, 8 and 20 s after the start, a publish of 4 MB to three hosts took 14.1, 7.2 and 0.6 s. With 0.4.0 it took 14.3, 7.2 and 0.5 s.
+- **A test machine had 23,000 empty files in `/dev/shm`.** They are [seals](unsure-clients.md). A node removes its seal when it stops, and reuses it after a kill.
+  But every rig ended by killing its nodes and deleting their folders. It now removes their seals too. A script or test that kills a node and wipes its folder still leaves one.

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -190,8 +191,13 @@ func TestTheCIMachineDrainsAHost(t *testing.T) {
 	o.fails(drain+"typo", 1, "knows no host")
 	o.fails("drain --key node.key "+host.Addr, 2, "publisher")
 	must.Pass(t, dead.Only().Kill())
-	o.originsCount(2)
-	o.fails(drain+dead.Addr, 75, "not checked in")
+	o.until("the drain of a dead host is put off", func() bool {
+		_, err := o.try(drain + dead.Addr)
+		if exitCodeOf(err) != 75 {
+			t.Fatalf("the drain of a dead host gave %v", err)
+		}
+		return strings.Contains(err.Error(), "not checked in")
+	})
 
 	o.run("attach load --vm guest")
 	o.run(drain+host.Addr, "draining", "guest")

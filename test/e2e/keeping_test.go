@@ -25,8 +25,7 @@ func TestACopyOfAWholeDiskDoesNotSpeakForTheOriginal(t *testing.T) {
 			host, addr := o.Hosts[0], o.Hosts[0].Addr
 			ledger, vm := filepath.Join(host.Data, "host.json"), filepath.Join(host.Data, "vms", "vm")
 			must.Pass(t, o.Hosts[1:].Stop())
-			o.originsCount(1)
-			o.run("forget " + o.Hosts[1].Addr)
+			o.eventually("forget "+o.Hosts[1].Addr, "forgot host") // It is refused until both origins have seen the stop.
 			copied := must.Get(os.ReadFile(ledger))
 			if !c.live {
 				must.Pass(t, o.Hosts[:1].Stop())

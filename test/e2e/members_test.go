@@ -175,7 +175,7 @@ func TestAWitnessIsAddedToAPairAndRetired(t *testing.T) {
 	for _, origin := range f.Origins {
 		origin.Env = append(origin.Env, "SWARMBOOT_PEERS="+f.Origins.Addrs())
 	}
-	must.Pass(t, f.Origins.Start())
+	f.start(f.Origins)
 	f.start(f.Hosts)
 	f.publish("rc1", smallImage+"1")
 	f.image("rc.raw", smallImage+"2")

@@ -82,9 +82,11 @@ func (f *farm) release(name, image string) {
 
 func (f *farm) up() { f.start(f.Hosts) }
 
-// start starts these hosts and the origins, and waits until the hosts serve.
+// start starts these hosts and the origins, and waits until all serve. The hosts need only one origin for that.
 func (f *farm) start(hosts rig.Group) {
-	f.must(f.Origins.Start(), hosts.Start())
+	ctx, cancel := context.WithTimeout(f.t.Context(), patience)
+	defer cancel()
+	f.must(f.Origins.Start(), hosts.Start(), f.Origins.AwaitServing(ctx))
 	f.await(hosts, len(hosts))
 }
 
