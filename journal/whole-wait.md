@@ -84,6 +84,7 @@ Now a release's likely pieces yield only to a host's own guests. That was measur
 | After | 5.07, 4.84, 4.77 | 7.44, 6.16, 6.24 | 5.1, 4.3, 4.1 | 5.99, 5.26, 6.08 | 9.06, 8.06, 8.02 |
 
 It gains half a second, and may cost the guest that was already booting as much. It has not been run on 400 hosts.
+A tester then found that eight wholly new leaves, which still wait, took all the readers. They now have their own.
 
 ### A first image
 

@@ -90,7 +90,8 @@ func (g *placing) settle(outcome error) {
 
 // NewPlacer returns a placer with nothing to place.
 func NewPlacer(c PlacerConfig) *Placer {
-	return &Placer{PlacerConfig: c, uploads: uploads{leaves: make(chan Leaf, queuedLeaves), hotTag: tags.Add(1)}, interrupt: func() {}}
+	return &Placer{PlacerConfig: c, interrupt: func() {},
+		uploads: uploads{bulk: make(chan Leaf, queuedLeaves), idle: make(chan Leaf, queuedLeaves), hotTag: tags.Add(1)}}
 }
 
 // SetShare follows the roster.
@@ -275,7 +276,8 @@ func (p *Placer) Run(ctx context.Context) {
 	var readers sync.WaitGroup
 	defer readers.Wait()
 	for range leafReaders {
-		readers.Go(func() { p.followUploads(ctx) })
+		readers.Go(func() { p.followUploads(ctx, p.uploads.bulk, piece.Bulk) })
+		readers.Go(func() { p.followUploads(ctx, p.uploads.idle, piece.Idle) })
 	}
 	for ctx.Err() == nil {
 		unchanged, interrupt := context.WithCancel(ctx)

@@ -52,8 +52,8 @@ type upload struct {
 
 // uploads are the latest that a host has heard of.
 type uploads struct {
-	leaves chan Leaf
-	hotTag uint64 // marks the queued pieces that guests will probably read
+	bulk, idle chan Leaf // each has its own readers, since idle leaves wait out a storm
+	hotTag     uint64    // marks the queued pieces that guests will probably read
 
 	mu     sync.Mutex // guards latest, and each upload; never held with Placer.mu
 	latest []*upload
@@ -61,6 +61,10 @@ type uploads struct {
 
 // Hear has the placer start on a part of a release ahead of its name. It never waits.
 func (p *Placer) Hear(leaf Leaf) {
+	queue := p.uploads.idle
+	if leaf.AnyOld && p.InUse() && !p.Capped {
+		queue = p.uploads.bulk
+	}
 	p.uploads.mu.Lock()
 	defer p.uploads.mu.Unlock()
 	u, key := p.uploadOf(leaf.Upload), leaf.Page.Name.Key()
@@ -69,7 +73,7 @@ func (p *Placer) Hear(leaf Leaf) {
 	}
 	u.leaves[key], leaf.heard = true, time.Now()
 	select {
-	case p.uploads.leaves <- leaf:
+	case queue <- leaf:
 	default:
 	}
 }
@@ -98,11 +102,11 @@ func (p *Placer) queuePutOff(u *upload) {
 	p.Swarm.Prefetch(0, refs, piece.Idle)
 }
 
-func (p *Placer) followUploads(ctx context.Context) {
+func (p *Placer) followUploads(ctx context.Context, leaves <-chan Leaf, urgency piece.Urgency) {
 	for {
 		select {
-		case leaf := <-p.uploads.leaves:
-			p.readLeaf(ctx, leaf)
+		case leaf := <-leaves:
+			p.readLeaf(ctx, leaf, urgency)
 		case <-ctx.Done():
 			return
 		}
@@ -110,13 +114,9 @@ func (p *Placer) followUploads(ctx context.Context) {
 }
 
 // readLeaf queues the pieces of a leaf that the host wants. Those that its guests will probably read go ahead of all idle work.
-func (p *Placer) readLeaf(ctx context.Context, leaf Leaf) {
+func (p *Placer) readLeaf(ctx context.Context, leaf Leaf, urgency piece.Urgency) {
 	ctx, cancel := context.WithDeadline(ctx, leaf.heard.Add(leafLife))
 	defer cancel()
-	urgency := piece.Idle
-	if leaf.AnyOld && p.InUse() && !p.Capped {
-		urgency = piece.Bulk
-	}
 	if p.awaitTurn(ctx, urgency) != nil {
 		return
 	}

@@ -149,6 +149,9 @@ func TestAQuietHostFetchesAnUploadsLikelyPiecesWhileOthersAreBusy(t *testing.T) 
 	scenario(t, func(f *fixture) {
 		p, _ := f.placer(third, func(c *PlacerConfig) { c.WasRead = func(piece.Name) bool { return true } })
 		p.Calm.SetStorm(true)
+		for i := range 2 * leafReaders { // These have nothing old, so they wait, and must hold no other leaf up.
+			p.Hear(Leaf{Upload: "u", Page: piece.Ref{Name: piece.Sum([]byte{byte(i)})}})
+		}
 		f.upload(p, false, nil)
 		if len(f.queued[piece.Bulk]) == 0 || len(f.got[piece.Idle]) > 0 {
 			f.Errorf("it queued %d likely pieces, and fetched %d others", len(f.queued[piece.Bulk]), len(f.got[piece.Idle]))
