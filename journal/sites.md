@@ -63,3 +63,8 @@ The first guess was the origin's one window for prefetch, which far hosts hold f
 0 to 5% above, and 3% at most in five simulated farms, so it is not the cause. It was taken out, and came back for its gain where the link is the limit.
 
 No route can save those round trips. The pieces must be at the site beforehand, on an origin or placed in its racks.
+
+## At full size
+
+On 32 cores and 40 hosts, 8cf4b521 took turns with bd3661c. The far hosts' slowest boots were 12.60, 12.90 and 12.40 s, against 16.29, 16.13 and 16.19. That is 0.78, so the target of 0.85 is met.
+The near hosts took 8.98, 9.67 and 9.83 s, against 15.84, 15.96 and 16.05. Each run moved 386 MB between the sites, against 586 to 595.
