@@ -18,7 +18,7 @@ The second fix has a cost: a standalone guest's read of a piece that is lost for
 Asking the origins for the image's stage would tell the two cases apart, but every waiting read would then list the catalogue. An export does ask, once a second for all of its pieces.
 It does not pull from the publisher, whose link would then carry the image twice.
 
-Two things were left. A user's own `pieces/*.seg` under `--cache-dir` is deleted as a damaged segment. A run whose cache folder is deleted under it, which the manual forbids,
+A user's own `pieces/*.seg` under `--cache-dir` was deleted as a damaged segment. The cache now touches only names of its own form. A run whose cache folder is deleted under it, which the manual forbids,
 reads rightly but waits 15 s for its own node at its end.
 
 ## What held

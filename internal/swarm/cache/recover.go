@@ -6,7 +6,6 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"strings"
 	"time"
 
 	"swarmboot/internal/image/piece"
@@ -25,7 +24,7 @@ func (w *writer) recoverSegments() []*segment {
 	head := make([]byte, maxRecords*recordSize)
 	for _, file := range files {
 		path := filepath.Join(w.config.Dir, file.Name())
-		if strings.HasSuffix(path, segmentSuffix) && (!file.Type().IsRegular() || !w.load(path, head)) {
+		if isSegmentName(file.Name()) && (!file.Type().IsRegular() || !w.load(path, head)) {
 			w.unlink(path)
 		}
 		for w.entries() > w.config.MaxPieces { // a run with more memory wrote them

@@ -10,6 +10,8 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strconv"
+	"strings"
 	"syscall"
 
 	"swarmboot/internal/platform/vfs"
@@ -19,6 +21,13 @@ const (
 	segmentSuffix  = ".seg"
 	maxSegmentSize = 256 << 20 // each takes a descriptor and is evicted whole; a small cache has a sixteenth of its limit
 )
+
+// isSegmentName keeps the cache from deleting a file that it did not make.
+func isSegmentName(name string) bool {
+	number, found := strings.CutSuffix(name, segmentSuffix)
+	_, err := strconv.ParseUint(number, 16, 64)
+	return found && err == nil && len(number) == 16
+}
 
 // segment is one file: a table of records, then the pieces. It is evicted whole.
 type segment struct {

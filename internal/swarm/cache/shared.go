@@ -5,7 +5,6 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"strings"
 )
 
 // Processes can share a folder because each extends only the segments that it made, trusts nothing that it finds, and copes with
@@ -23,7 +22,7 @@ func (c *Cache) trimFolder() {
 	var segments []fs.FileInfo
 	var total int64
 	for _, file := range files {
-		if info, err := file.Info(); err == nil && info.Mode().IsRegular() && strings.HasSuffix(file.Name(), segmentSuffix) {
+		if info, err := file.Info(); err == nil && info.Mode().IsRegular() && isSegmentName(file.Name()) {
 			segments, total = append(segments, info), total+info.Size()
 		}
 	}
