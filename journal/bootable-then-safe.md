@@ -91,3 +91,23 @@ each origin must receive 189 MB, which takes 3.2 s at its rate. Connecting takes
 which makes safe half as late again.
 
 Binding once each new piece is on *one* origin would halve the 3.2 s. It was not built: one origin's death would then stall reads, and `--early` gains more for the same kind of risk.
+
+### More designs for that release
+
+Later runs on 40 hosts had 0.85 and 0.77, since bd3661c was slower that day. Four more designs were then tried on 10 hosts with 20 guests, on 8 cores, with the same links into the origins.
+They ran in three batches over half an hour, and not in strict turns. Every run that ended is listed, in seconds. None had a wrong byte.
+
+| Design | Bootable | Slowest boot | Whole wait | Safe |
+|---|---|---|---|---|
+| bd3661c | 4.35, 4.65 | 4.94, 4.50 | 9.29, 9.15 | As bootable |
+| Two stages (674b3e4f) | 3.90, 3.66 | 4.35, 5.30 | 8.25, 8.96 | 4.13, 3.86 |
+| Level 9 of zstd, for fewer bytes on the links (4b7ed0cc) | 3.40, 3.88 | 4.83, 4.74 | 8.22, 8.61 | 3.63, 4.15 |
+| No host fetches during the upload, which leaves the links to the relay (1ea16dde) | 3.46, 3.61 | 4.61, 5.67 | 8.07, 9.29 | 3.48, 3.81 |
+| Early | 1.50, 1.88 | 4.69, 5.67 | 6.19, 7.55 | 5.24, 4.71 |
+| Early at level 1, for a sooner digest (4b7ed0cc with that level) | 1.70 | 5.25 | 6.95 | 4.55 |
+| Early, and no host fetches during the upload | 1.40 | 5.66 | 7.06 | 4.82 |
+
+No design moved the whole wait by more than the runs differ, so none was kept. The floor here is the links' 3.2 s and the best boot's 4.35, or 0.82 of bd3661c's wait.
+When early, it is that boot and the [0.95 s that the digest takes](reading-the-change.md#whole-readings), or 0.57. On 40 hosts, the aim of 0.65 leaves only 0.35 s beside the boots.
+
+These boots leave processors free, so the rereading has little reason to yield. Safe then comes at 0.89 of bd3661c's publish, and at 1.11 when early. It is half as late again only where guests fill the origins' processors.

@@ -54,7 +54,19 @@ The change is new data, 1 MiB at a time in random places. Every run is listed, i
 
 Ten times the image takes 1.33 times as long, where the aim was 1.5. At 4 GB, eight guests' whole wait was 5.42, 5.01 and 5.50 s, over warm boots of 4.29, 4.25 and 4.35.
 That is **1.26, 1.18 and 1.26, so the aim of 1.25 is just missed**; bd3661c had 1.48 and 1.44. The floor is the link, for which the new pieces need about 0.55 s, or 1.13.
-At 8 GB that floor is itself about 1.25, so only a faster link or `--early` could meet the aim there. That size was not run.
+
+That ratio grows with the change, and **at 8 GB it is 1.46**. These later runs of 674b3e4f also tried two ways round the link:
+
+| Case | Design | Bootable | Whole wait over a warm boot |
+|---|---|---|---|
+| 2 GB, two hosts | The default | 0.47, 0.49 | 1.12, 1.14 |
+| | Level 9 of zstd (4b7ed0cc) | 0.52, 0.47 | 1.17, 1.14 |
+| | `--early` | 0.32, 0.31 | 1.11, 1.08 |
+| 8 GB with `--base`, one host | The default | 1.69, 1.71, 1.73 | 1.46, 1.45, 1.48 |
+| | `--early` | 1.24, 1.63, 1.57 | 1.35, 1.47, 1.41 |
+
+At 8 GB the change packs into about 140 MB, for which the link needs 1.15 s. So the floor is 1.28, which is above the aim. `--early` should avoid that floor, since the publisher's 5 CPU-s
+need only 0.65 s of 8 cores. Why it gained so little was not found. One guess is that its finds and index pages queue behind the bulk.
 
 The row for `commit` includes about 1 s for which the origins, just started, took no change. [Without that](testing/stages-and-changes.md#the-slow-commit) it is no slower than bd3661c's.
 
