@@ -71,7 +71,7 @@ With well under one core for the whole package, five tests of `internal/origin` 
 
 This one covered the tests of outages, the live page, revocation, backups, the fleet, labels, standalone runs, the examples and the worker pool.
 Each was read, and then run on crowded cores in three ways: plainly, with delays planted as above, and while a script stopped random processes
-of the farm for up to 2.5 s. The stops found nothing in 256 runs. The delays failed four tests, and reading found the rest.
+of the farm for up to 2.5 s. The stops found nothing in 256 runs. The delays showed faults in five tests, and reading found the rest.
 
 | Test | What it took for granted | Found by | Fix |
 |---|---|---|---|
@@ -79,10 +79,13 @@ of the farm for up to 2.5 s. The stops found nothing in 256 runs. The delays fai
 | `TestHostsBootWhatTheyHaveOnlyHeardOfWhileTheOriginsAreAway`, `TestAWitnessIsAddedToAPairAndRetired` | That both origins listen once the hosts serve | A late start | They wait for the origins, as does all of `test/faults` |
 | `TestACopyOfAWholeDiskDoesNotSpeakForTheOriginal` | That `forget` takes a host as soon as `farm` stops counting it. The check-in ends a moment later | A delay in that moment | It repeats `forget` |
 | `TestAPauseOfTheOriginsIsBlamedOnThem` | Nothing. **The product** let a report on an abandoned check-in replace a newer one. It lacked the VM, which `farm` then listed twice, once as ended | A delay of reports | While a host has two check-ins, an older report is dropped |
+| `TestHostsShowsTheFleetAndWhereAnImageIs` | That each `hosts --image` asks the hosts anew. It joins a round that is under way, which may have a paused host's last answer | A delay of replies | It waits until that answer is gone |
 | `TestTheCIMachineDrainsAHost` | That both origins know the hosts' names once one does | Reading | It asks each |
 | Tests that pause a daemon | That it has stopped when the signal has been sent | Reading. No node answered in 150 tries | `Pause` waits for the stop |
 
 The key that expires 4 s after it is made is no risk: its test also passes when the node starts 5 s late.
+Two more tests failed only because the planted delays added up to their time limits, and are unchanged. They are
+`TestARestartPausesQEMUBrieflyAndLosesNothing`, and `TestTheRunbookRunsAsWritten`, which normally takes 11 s and gives each script 120.
 
 One gap in the product stays. `drain NAME` goes on to the next origin after a refusal. If hosts share a name, and one origin has so far heard only one of them
 report, that host is drained. This is from reading the code.

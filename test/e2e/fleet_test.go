@@ -127,9 +127,13 @@ func TestHostsShowsTheFleetAndWhereAnImageIs(t *testing.T) {
 	o.run("hosts --image rc --key reader.key", "HOT SET")
 
 	must.Pass(t, far.Only().Pause())
-	if h := o.listed(far, "--image rc"); h.Addr == "" || h.Hot != nil {
-		t.Errorf("a paused host is %+v", h)
-	}
+	o.until("a paused host has no hot set", func() bool { // A command may share the answers to one from before the pause.
+		h := o.listed(far, "--image rc")
+		if h.Addr == "" {
+			t.Fatal("a paused host is not listed")
+		}
+		return h.Hot == nil
+	})
 	must.Pass(t, far.Only().Kill())
 	o.until("a dead host is missing", func() bool { h := o.listed(far, ""); return h.State == dashboard.Missing && h.Share == 0 })
 }
