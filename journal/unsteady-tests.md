@@ -96,3 +96,11 @@ report, that host is drained. This is from reading the code.
   Begun 1, 8 and 20 s after the start, a publish of 4 MB to three hosts took 14.1, 7.2 and 0.6 s. With 0.4.0 it took 14.3, 7.2 and 0.5 s.
 - **A test machine had 23,000 empty files in `/dev/shm`.** They are [seals](unsure-clients.md). A node removes its seal when it stops, and reuses it after a kill.
   But every rig ended by killing its nodes and deleting their folders. It now removes their seals too. A script or test that kills a node and wipes its folder still leaves one.
+
+## A verify during an early upload
+
+`TestPromisesHoldUnderFaults` failed with seed 640820560, since `verify` could not repair rc28 on a damaged origin: no origin had 50 of its pieces. The checker took every failed `verify` for a lost image.
+But rc28 is published with `--early`, at about the time of the fault, and the origin's death ends such an upload with the name bound and pieces unsent. `verify` is then right to fail. The run kept no
+timeline, so this is inferred. The image was whole seven seconds later, and a staged early publish that is killed gives the same message.
+
+The checker now excuses a `verify` only if every image that it names had an early publish, and was not yet known to be safe. The staged scene requires that `verify` fails there.

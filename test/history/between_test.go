@@ -128,7 +128,7 @@ func (f *farm) saveImage(image *image) (args []string, remove func()) {
 func (m *image) reader() io.Reader { return io.NewSectionReader(m.source, 0, m.source.Size()) }
 
 func (i *interval) publishNext(ctx context.Context) int {
-	_, exit := i.commandUntil(ctx, syscall.SIGKILL, check.Command{Verb: "publish", Name: i.next.name, Tag: tag, Content: i.next.content, Signalled: true}, nil, i.args...)
+	_, exit := i.commandUntil(ctx, syscall.SIGKILL, check.Command{Verb: "publish", Early: i.early, Name: i.next.name, Tag: tag, Content: i.next.content, Signalled: true}, nil, i.args...)
 	return exit
 }
 
@@ -219,6 +219,9 @@ func killAndRepeat(i *interval) {
 	i.kill()
 	if i.early {
 		i.readAll()
+		if _, exit := i.command(check.Command{Verb: "verify"}, nil, i.toOrigins("--origins", "--store", i.origins[0].Data)...); exit == 0 {
+			i.t.Error("verify passes a store that lacks the rest of the upload")
+		}
 	}
 	if i.plant == "skip-reread" {
 		i.awaitTag()

@@ -59,7 +59,7 @@ func (m *machine) detach(vm string) {
 }
 
 func (f *farm) publishAs(c check.Command, image *image) (result, int) {
-	c.Verb, c.Content = "publish", image.content
+	c.Verb, c.Content, c.Early = "publish", image.content, image.early
 	args := []string{"-", "--size", strconv.FormatInt(image.source.Size(), 10)}
 	if rand.IntN(4) > 0 && image.source.Size() <= synth.MinSize {
 		saved, remove := f.saveImage(image)

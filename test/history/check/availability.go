@@ -36,10 +36,27 @@ func (c *checker) availability() {
 			c.Judged["commands cut off by a signal"]++
 		case cmd.Verb == "gc" && cmd.says(damaged) && slices.ContainsFunc(c.faultsIn(cmd.Span), c.damagesStore):
 			c.Judged["gcs refused by a damaged store"]++
+		case cmd.Verb == "verify" && c.lacksOnlyEarlyUploads(cmd):
+			c.Judged["verifies during an early upload"]++
 		case owed || cmd.Exit != exitRetry:
 			c.violate(KeptImages, "%v failed; faults then or just before: %v; burdens: %v", cmd, c.faultsNear(cmd.Span), during(c.Burdens, cmd.Span))
 		}
 	}
+}
+
+// lacksOnlyEarlyUploads reports whether a verify failed only for names that an early publish had yet to finish.
+// No origin need have all of their pieces, and then verify must say so.
+func (c *checker) lacksOnlyEarlyUploads(verify Command) bool {
+	complaints := strings.Split(verify.Error, "cannot repair ")[1:]
+	for _, complaint := range complaints {
+		text, _, _ := strings.Cut(complaint, ":")
+		n := c.byName[text]
+		began := func(cmd Command) bool { return cmd.Early && cmd.Name == text && cmd.Start < verify.End }
+		if n == nil || min(n.confirmed, n.tagged) < verify.Start || !slices.ContainsFunc(c.Commands, began) {
+			return false
+		}
+	}
+	return len(complaints) > 0 && !strings.Contains(verify.Error, "the store's catalogue")
 }
 
 func (c *checker) damagesStore(f Fault) bool {

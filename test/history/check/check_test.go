@@ -194,6 +194,10 @@ func TestRules(t *testing.T) {
 			{Verb: "publish", Name: "z", Content: "z"}, {Verb: "gc", KeepLast: 1, Exit: -1, Unknown: true, Signalled: true}, published, next, attach(1, "")}}},
 		{"an image lost from a store", KeptImages, Record{Commands: []Command{published}, Stores: []Store{{Span: at(5, 6)}}}},
 		{"a verify that fails", KeptImages, after(removed, Command{Verb: "verify", Exit: 75})},
+		{"a verify during an early upload", "", after(cutOff(true), cannotRepair("b"))},
+		{"a verify during another upload", KeptImages, after(cutOff(false), cannotRepair("b"))},
+		{"a verify that also lacks a safe image", KeptImages, after(cutOff(true), cannotRepair("b", "a"))},
+		{"a verify after an early upload", KeptImages, after(Command{Verb: "publish", Name: "b", Content: "b", Digest: "b", Early: true, Span: at(5, 6)}, cannotRepair("b"))},
 		{"a live image freed", KeptImages, after(frees)},
 		{"data freed under a VM", KeptImages, lodged(after(removed, frees), 7)},
 		{"data freed after its VM", "", lodged(after(removed, frees), 4)},
@@ -235,4 +239,16 @@ func expect(t *testing.T, name string, breaks Promise, r Record) {
 	if want := slices.DeleteFunc([]Promise{breaks}, func(p Promise) bool { return p == "" }); !slices.Equal(slices.Collect(maps.Keys(got)), want) {
 		t.Errorf("%s: got %v, want a violation of %q only", name, got, breaks)
 	}
+}
+
+func cutOff(early bool) Command {
+	return Command{Verb: "publish", Name: "b", Content: "b", Early: early, Signalled: true, Unknown: true, Exit: -1, Span: at(5, 6)}
+}
+
+func cannotRepair(names ...string) Command {
+	verify := Command{Verb: "verify", Exit: 75, Span: at(7, 8)}
+	for _, name := range names {
+		verify.Error += "cannot repair " + name + ": no origin supplied the missing pieces\n"
+	}
+	return verify
 }

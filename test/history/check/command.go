@@ -15,6 +15,7 @@ type Command struct {
 	Tag        string // the one that is moved to Name, deleted or attached
 	Content    string // publish and commit: equal for equal bytes, and never empty
 	OneOrigin  bool   // publish: it had --min-origins 1
+	Early      bool   // publish: it had --early
 	Confirmed  bool   // attach: it had --confirmed
 	KeepLast   int    // gc
 	Prefix     string // gc
