@@ -59,3 +59,26 @@ If a pong clears a suspect, that test passes at 1.73 s, but the scheduler's scen
 
 Since e20b6d30, a quiet host fetches a release's hot pieces while other hosts are busy. But an index page with only new pieces still waits for calm, for up to 30 s,
 in one of eight readers. In the package's fixture at 8cf4b521, 106 hot pieces were queued behind seven such pages, and none behind eight. This costs only time.
+
+## Images read in place, and other late changes
+
+These were tested at d275dc53. No wrong byte, loss or false success was found. Each digest was compared with that of `qemu-img convert -O raw`.
+QEMU 7.2 made all the images, so none came from VMware, Hyper-V or VirtualBox.
+
+| VMDK, VHD, VHDX and VDI | Result |
+|---|---|
+| 35 images of 13 subformats and options, from 1,536 bytes to 5 GiB and a sector, with holes, zeroed clusters and split extents | All equal |
+| A VMDK child, smaller and larger qcow2 overlays, tar, gzip and standard input | All equal |
+| 200 flipped bits in headers and tables | 117 equal, 83 refused |
+| Each state of a VHDX block, and the flag of a parent | States 4 and 7 and the flag refused, the rest equal |
+| 48 truncations | 42 refused. Six lost only a footer or padding, and were equal |
+| 24 writes or truncations, 40 to 250 ms after a publish began | 16 refused. The eight latest gave the unchanged file's digest |
+
+**The [verify during an early upload](../unsteady-tests.md) was reproduced by an origin's death,** twice, in a scene that was not kept. The publish exited 75, `verify` of that
+origin's store said that no origin supplied the missing pieces, and a repeat made the image whole. The committed scene passed 14 times of 14.
+A loss from a confirmed or tagged image is still a violation. But the excuse ignores the cause and the exit code, and does not ask whether another origin had the pieces.
+So it would hide a repair that fails wrongly for an unfinished early image alone.
+
+Direct reads, the cache's file names, the two queues of leaves and `SetReport` were only read, and their tests run ten times with `-race`.
+A direct read returns its buffer only after the kernel has finished and the bytes are copied out. If a host's clock is set back while it has two check-ins open,
+`SetReport` drops its reports until one of them ends or the clock catches up.
