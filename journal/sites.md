@@ -68,3 +68,6 @@ No route can save those round trips. The pieces must be at the site beforehand, 
 
 On 32 cores and 40 hosts, 8cf4b521 took turns with bd3661c. The far hosts' slowest boots were 12.60, 12.90 and 12.40 s, against 16.29, 16.13 and 16.19. That is 0.78, so the target of 0.85 is met.
 The near hosts took 8.98, 9.67 and 9.83 s, against 15.84, 15.96 and 16.05. Each run moved 386 MB between the sites, against 586 to 595.
+
+The near hosts take 1.40 times as long as 20 even hosts, which took 6.80, 6.91 and 7.07 s, so **their target of 1.2 is missed**. Their floor is the machine, whose cores all 40 hosts share:
+the same 40 hosts with no second site took 9.23, 10.16 and 9.59 s. Those two sets were on other VMs.
