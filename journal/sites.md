@@ -37,7 +37,7 @@ The far hosts' target was 0.85 of their old time, and this is 0.87 to 0.89. Thei
 | Requests to an origin never [gather](gathering.md) | 12.42, 12.12 | 8.49, 8.02 |
 | **An origin has a prefetch window for each site (chosen)** | **11.77, 11.68** | 8.34, 8.56 |
 
-The window has not been measured with 40 hosts.
+The window was later [measured with 40 hosts](#at-full-size).
 
 ## Why far hosts take longer than their link needs
 
