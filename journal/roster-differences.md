@@ -57,3 +57,8 @@ Of the work in a restart, about 12 processor seconds are the stand-ins', which r
 
 Not tried: resuming TLS sessions, which needs ticket keys that outlast a restart and respect revocations. Not improved: 5,000 hosts that are all new must each learn of all, which
 is still 1.1 GB from each origin, and 8 to 9 s where it was 10 to 11. The log also rewrites its whole tail at each save, so four attaches a second cost an origin 1 to 1.7 MB/s in a farm of 20.
+
+## On 12 cores
+
+The target of 3 s was set on 12 cores. There, at 4a87ab83, a restart under 5,000 stand-ins was over after 3.18, 3.18 and 2.73 s, and after 3.31 in a storm. No attach failed,
+and an origin peaked at 1,030 MB. So the target is still just missed.
