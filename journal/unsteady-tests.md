@@ -104,3 +104,9 @@ But rc28 is published with `--early`, at about the time of the fault, and the or
 timeline, so this is inferred. The image was whole seven seconds later, and a staged early publish that is killed gives the same message.
 
 The checker now excuses a `verify` only if every image that it names had an early publish, and was not yet known to be safe. The staged scene requires that `verify` fails there.
+
+## A receipt that the journal did not know
+
+`TestNamesAndTagsHoldUnderMembersFaults` failed with seed 535904769 in the rig itself: a power loss could not replay the origin's opening of a pack's receipt, which the model of its disk lacked.
+The origin had just been stopped so that the test could search its store. That search used an ordinary `Store`, which writes receipts, past the journal. It now cannot.
+The cause was found by reading, and the failure was not reproduced.

@@ -3,7 +3,10 @@ package history
 import (
 	"context"
 	"errors"
+	"io/fs"
 	"maps"
+	"os"
+	"path/filepath"
 	"slices"
 	"time"
 
@@ -15,11 +18,40 @@ import (
 	"swarmboot/test/history/check"
 )
 
+// noNotes keeps the test's own reading of a store from writing receipts and sums there. The origin's journal would not know of them,
+// and its replay would then fail on a file that the origin had opened.
+type noNotes struct{ vfs.FS }
+
+func holdsNotes(folder string) bool {
+	return slices.Contains([]string{"checked", "sums"}, filepath.Base(folder))
+}
+
+func (n noNotes) MkdirAll(path string, perm fs.FileMode) error {
+	if holdsNotes(path) {
+		return fs.ErrPermission
+	}
+	return n.FS.MkdirAll(path, perm)
+}
+
+func (n noNotes) Remove(path string) error {
+	if holdsNotes(filepath.Dir(path)) {
+		return fs.ErrPermission
+	}
+	return n.FS.Remove(path)
+}
+
+func (n noNotes) OpenFile(path string, flag int, perm fs.FileMode) (vfs.File, error) {
+	if holdsNotes(filepath.Dir(path)) && flag&os.O_CREATE != 0 {
+		return nil, fs.ErrPermission
+	}
+	return n.FS.OpenFile(path, flag, perm)
+}
+
 // readStore opens an origin's store, which may be in use.
 func (m *machine) readStore(read func(*store.Store) error) error {
 	m.files.RLock()
 	defer m.files.RUnlock()
-	s, err := store.Open(vfs.OS, m.Data)
+	s, err := store.Open(noNotes{vfs.OS}, m.Data)
 	if err != nil {
 		return err
 	}
