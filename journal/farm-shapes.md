@@ -26,7 +26,7 @@ Scheduled faults reach the roster: after 50 ms for a kill, and after 7 s for sil
 
 ## The large farm
 
-The command is in [the manual](../docs/lab.md#a-simulated-storm): 1,000 hosts at three sites, 17,613 guests and eight images of 80 GB. With boots of a twentieth of the size, bf64510 took 231 s of a busy core and 10.9 GB.
+The command is in [the manual](../internal/lab/README.md#a-simulated-storm): 1,000 hosts at three sites, 17,613 guests and eight images of 80 GB. With boots of a twentieth of the size, bf64510 took 231 s of a busy core and 10.9 GB.
 The slowest boot took 2.58 s, on an empty slow host at a far site, and the slowest read 249 ms. Boots of a fifth of the size were stopped unfinished after 659 s of processor time, at 17.9 GB, and those of full size were not run. In a profile of a tenth of that farm, 40% of the time went to following the guests' reads through
 the index and the prefetch policy, so the cost grows with the reads.
 

@@ -8,7 +8,7 @@ and an overloaded farm is slower than de13a33's.
 
 Forty 8-core VMs (AMD EPYC, 32 GB) ran ten hosts each, and each build had two 8-core origins of its own. Links were not capped, and ran through
 tunnels that use the same cores; an idle round trip took 1.6 ms. A rack was 20 hosts, so half of its traffic stayed inside a machine. Guests were
-[`lab host`](../docs/lab.md#a-storm-on-separate-machines) with `--image gen:30GB --guests 2 --private 0.03`, and daemons had default flags unless
+[`lab host`](../internal/lab/README.md#a-storm-on-separate-machines) with `--image gen:30GB --guests 2 --private 0.03`, and daemons had default flags unless
 a row says otherwise. Before a cold storm the hosts' folders were deleted, and the origins went back to a store that had seen three boots.
 
 **Compare only runs that were made one after the other.** Within a run, the same work cost one machine up to 1.8 times the processor time of another,

@@ -1,5 +1,5 @@
 // Command libtorrent is "swarmboot lab storm --json" with a BitTorrent swarm in Swarmboot's place.
-// It needs root, nbdkit, and the programs that its Makefile builds. docs/lab.md describes it.
+// It needs root, nbdkit, and the programs that its Makefile builds. internal/lab/README.md describes it.
 package main
 
 import (
